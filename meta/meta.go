@@ -1,0 +1,208 @@
+// Package meta is the vocabulary of the metadata service: its operations,
+// requests, replies, error codes and limits, with their encodings. What the
+// operations mean is fixed by spec/SPEC.md; none of that logic lives here.
+package meta
+
+import "fmt"
+
+// Op names an operation.
+type Op uint8
+
+// The reads come first, then the writes.
+const (
+	OpStat Op = iota + 1
+	OpReadlink
+	OpList
+	OpGetXattr
+	OpListXattr
+	OpGetLease
+	OpChanges
+
+	OpCreate
+	OpMkdir
+	OpMknod
+	OpSymlink
+	OpLink
+	OpUnlink
+	OpRmdir
+	OpRename
+	OpSetAttr
+	OpSetXattr
+	OpRemoveXattr
+	OpRetain
+	OpHold
+	OpUnhold
+	OpWatch
+	OpUnwatch
+
+	OpOpenSession
+	OpKeepAlive
+	OpCloseSession
+	OpOpen
+	OpClose
+	OpNonce
+	OpAcquire
+	OpRenew
+	OpRelease
+
+	// LastOp is the highest operation.
+	LastOp = OpRelease
+)
+
+var opNames = [...]string{
+	"", "Stat", "Readlink", "List", "GetXattr", "ListXattr", "GetLease", "Changes",
+	"Create", "Mkdir", "Mknod", "Symlink", "Link", "Unlink", "Rmdir", "Rename", "SetAttr",
+	"SetXattr", "RemoveXattr", "Retain", "Hold", "Unhold", "Watch", "Unwatch",
+	"OpenSession", "KeepAlive", "CloseSession", "Open", "Close", "Nonce", "Acquire", "Renew", "Release",
+}
+
+func (o Op) String() string {
+	if o == 0 || o > LastOp {
+		return fmt.Sprintf("Op(%d)", uint8(o))
+	}
+	return opNames[o]
+}
+
+// IsRead reports whether o leaves the state alone.
+func (o Op) IsRead() bool { return o <= OpChanges }
+
+// ChangesTree reports whether o writes inodes or entries. These are the writes
+// that may be sent without a session.
+func (o Op) ChangesTree() bool { return o >= OpCreate && o <= OpUnwatch }
+
+// NeedsID reports whether o, sent in a session, carries a request ID.
+func (o Op) NeedsID() bool { return o.ChangesTree() || o > OpCloseSession }
+
+// Type is the kind of an inode.
+type Type uint8
+
+// The kinds of inode.
+const (
+	TypeFile Type = iota + 1
+	TypeDirectory
+	TypeSymlink
+	TypeFIFO
+	TypeSocket
+	TypeCharDevice
+	TypeBlockDevice
+)
+
+// Root is the inode number of the root directory.
+const Root uint64 = 1
+
+// Flags modify an operation.
+type Flags uint32
+
+// The flags of a request.
+const (
+	Follow    Flags = 1 << iota // follow a symlink in the last component
+	NoReplace                   // Rename, SetXattr: fail if the target exists
+	Exchange                    // Rename: swap the two entries
+	MustExist                   // SetXattr: fail unless the attribute exists
+	Override                    // an administrator overrides governance retention
+	Default                     // Retain: set a directory's default
+	Created                     // Open: the owner opens what it has just made, whatever its mode
+
+	allFlags = Created<<1 - 1
+)
+
+// Set says which attributes a SetAttr gives.
+type Set uint32
+
+// The attributes that SetAttr can change.
+const (
+	SetMode Set = 1 << iota
+	SetUID
+	SetGID
+	SetSize
+	SetContent // size, digest and locator together
+	SetAtime
+	SetMtime
+	SetAtimeNow
+	SetMtimeNow
+
+	allSet = SetMtimeNow<<1 - 1
+)
+
+// Access is what a handle is opened for.
+type Access uint8
+
+// The kinds of access, which may be combined.
+const (
+	Read Access = 1 << iota
+	Write
+)
+
+// LeaseMode says whether a lease tolerates others.
+type LeaseMode uint8
+
+// The modes of a lease.
+const (
+	Shared LeaseMode = iota + 1
+	Exclusive
+)
+
+// RetainMode says who can shorten a retention.
+type RetainMode uint8
+
+// The modes of retention, from weak to strong.
+const (
+	Governance RetainMode = iota + 1 // an administrator can override it
+	Compliance                       // it can only be extended
+)
+
+// EventKind says what happened to a name in the change feed.
+type EventKind uint8
+
+// The kinds of event.
+const (
+	EventCreated EventKind = iota + 1
+	EventRemoved
+	EventMovedFrom
+	EventMovedTo
+	EventChanged
+)
+
+// Digest is the SHA-256 of a file's contents. All zero means none.
+type Digest [32]byte
+
+// The limits of spec/SPEC.md.
+const (
+	MaxName       = 255
+	MaxPath       = 4095
+	MaxLocator    = 1024
+	MaxXattrValue = 64 << 10
+	MaxXattrs     = 128
+	MaxHoldName   = 64
+	MaxHolds      = 16
+	MaxGroups     = 64
+	MaxSymlinks   = 40
+	MaxDepth      = 1024
+	MaxLinks      = 65000
+	MaxList       = 1000
+	PageBytes     = 64 << 10
+
+	MaxSessions   = 200_000
+	MaxPerSession = 65536
+	MaxHandles    = 1_000_000
+	MaxLeases     = 2_000_000
+	MaxRetries    = 1_000_000
+	RetrySlots    = 1024
+
+	MinTTLMillis     = 10
+	MaxTTLMillis     = 3_600_000
+	GraceMillis      = 50
+	RetryKeepMillis  = 60_000
+	MaxPeriodSeconds = 100 * 366 * 24 * 3600
+
+	PurgeSessions = 512
+	PurgeRecords  = 2048
+	FeedEvents    = 1_000_000
+	FeedKeepNanos = 7 * 24 * 3600 * 1_000_000_000
+	FeedDepth     = 128
+	FeedScan      = 2000
+
+	// MaxRequestBytes and MaxReplyBytes bound the encodings.
+	MaxRequestBytes = 80 << 10
+	MaxReplyBytes   = 112 << 10
+)

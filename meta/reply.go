@@ -1,0 +1,205 @@
+package meta
+
+import (
+	"encoding/binary"
+	"iter"
+)
+
+// Attr is an inode.
+type Attr struct {
+	Inode    uint64
+	Type     Type
+	Mode     uint32
+	UID, GID uint32
+	Nlink    uint64
+	Size     uint64 // for a directory, its number of entries
+	Parent   uint64
+	Version  uint64
+
+	Atime, Mtime, Ctime int64 // nanoseconds since 1970
+
+	Digest  Digest
+	Locator string
+	Text    string // a symlink's target, or a directory's own name
+	Device  uint64
+	Xattrs  uint32
+
+	RetainMode    RetainMode
+	RetainUntil   int64
+	DefaultMode   RetainMode
+	DefaultPeriod uint64 // seconds
+	Holds         []string
+	Watched       bool
+}
+
+// Lease is a granted lease. Its ID is its fencing token: a later grant always
+// has a higher one.
+type Lease struct {
+	ID       uint64
+	Inode    uint64
+	Mode     LeaseMode
+	Deadline uint64 // lease time
+}
+
+// Event is one change beneath a watched directory.
+type Event struct {
+	Sequence uint64
+	Kind     EventKind
+	Time     int64
+	Caller   string
+	UID      uint32
+	Inode    uint64
+	Path     string // from the watched directory
+}
+
+// Reply is the answer to any request. Sections that it lacks are left zero.
+type Reply struct {
+	Code    Code
+	Attr    Attr
+	Page    Page
+	More    bool
+	Session uint64
+	Handle  uint64
+	Lease   Lease
+	Value   string
+	Names   []string
+	Events  []Event
+	Cursor  uint64
+}
+
+// Page is the entries of one List reply. They are decoded only when visited,
+// because listings are most of the bytes that a client receives.
+type Page struct {
+	sections string
+	// Len is the number of entries, and Last the name of the last one.
+	Len  int
+	Last string
+}
+
+// All yields each name with its attributes, which are valid until the next.
+func (p Page) All() iter.Seq2[string, *Attr] {
+	return func(yield func(string, *Attr) bool) {
+		var attr Attr
+		for r := (reader{rest: p.sections}); r.byte() == tagEntry; {
+			name := r.str()
+			if attr.Decode(r.u64(), r.str()) != nil || !yield(name, &attr) {
+				return
+			}
+		}
+	}
+}
+
+const (
+	tagAttr = iota + 1
+	tagEntry
+	tagMore
+	tagSession
+	tagHandle
+	tagLease
+	tagValue
+	tagName
+	tagEvent
+	tagCursor
+)
+
+// Decode fills p from a reply's bytes. The strings of p share the memory of src.
+func (p *Reply) Decode(src string) error {
+	r := reader{rest: src}
+	*p = Reply{Code: Code(r.byte())}
+	for r.rest != "" {
+		section := r.rest
+		switch r.byte() {
+		case tagAttr:
+			if p.Attr.Decode(r.u64(), r.str()) != nil {
+				r.fail()
+			}
+		case tagEntry:
+			if p.Page.Len == 0 {
+				p.Page.sections = section
+			}
+			p.Page.Len++
+			p.Page.Last = r.str()
+			r.u64()
+			r.str()
+		case tagMore:
+			p.More = true
+		case tagSession:
+			p.Session = r.u64()
+		case tagHandle:
+			if handle := r.take(8); handle != "" {
+				p.Handle = binary.BigEndian.Uint64([]byte(handle))
+			}
+		case tagLease:
+			p.Lease = Lease{ID: r.u64(), Inode: r.u64(), Mode: LeaseMode(r.byte()), Deadline: r.u64()}
+		case tagValue:
+			p.Value = r.str()
+		case tagName:
+			p.Names = append(p.Names, r.str())
+		case tagEvent:
+			p.Events = append(p.Events, Event{
+				Sequence: r.u64(), Kind: EventKind(r.byte()), Time: r.int(),
+				Caller: r.str(), UID: r.u32(), Inode: r.u64(), Path: r.str(),
+			})
+		case tagCursor:
+			p.Cursor = r.u64()
+		default:
+			r.fail()
+		}
+	}
+	if r.failed || p.Code > LastCode {
+		return ErrMalformed
+	}
+	return nil
+}
+
+const (
+	hasDigest = 1 << iota
+	hasLocator
+	hasText
+	hasDevice
+	hasXattrs
+	hasRetention
+	hasHolds
+	isWatched
+)
+
+// Decode fills a from an inode record. The strings of a share its memory.
+func (a *Attr) Decode(inode uint64, record string) error {
+	r := reader{rest: record}
+	*a = Attr{
+		Inode: inode, Type: Type(r.byte()), Mode: r.u32(), UID: r.u32(), GID: r.u32(),
+		Nlink: r.u64(), Size: r.u64(), Parent: r.u64(), Version: inode + r.u64(), Ctime: r.int(),
+	}
+	a.Mtime = a.Ctime + r.int()
+	a.Atime = a.Ctime + r.int()
+	extras := r.byte()
+	if extras&hasDigest != 0 {
+		copy(a.Digest[:], r.take(uint64(len(a.Digest))))
+	}
+	if extras&hasLocator != 0 {
+		a.Locator = r.str()
+	}
+	if extras&hasText != 0 {
+		a.Text = r.str()
+	}
+	if extras&hasDevice != 0 {
+		a.Device = r.u64()
+	}
+	if extras&hasXattrs != 0 {
+		a.Xattrs = r.u32()
+	}
+	if extras&hasRetention != 0 {
+		a.RetainMode, a.RetainUntil = RetainMode(r.byte()), r.int()
+		a.DefaultMode, a.DefaultPeriod = RetainMode(r.byte()), r.u64()
+	}
+	if extras&hasHolds != 0 {
+		for range r.uint(MaxHolds) {
+			a.Holds = append(a.Holds, r.str())
+		}
+	}
+	a.Watched = extras&isWatched != 0
+	if r.failed || r.rest != "" {
+		return ErrMalformed
+	}
+	return nil
+}

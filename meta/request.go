@@ -1,0 +1,188 @@
+package meta
+
+import (
+	"fmt"
+	"strings"
+)
+
+// Request is any operation with its arguments. spec/SPEC.md says which fields
+// each operation reads; the others are left zero.
+type Request struct {
+	Op    Op
+	Flags Flags
+
+	// Session and ID make a write take effect once. IDs rise within a session,
+	// and two that are unanswered must differ modulo RetrySlots.
+	Session uint64
+	ID      uint64
+
+	// At and Path name the subject, unless Handle does. At 0 is the root.
+	At     uint64
+	Path   string
+	Handle uint64
+
+	// ToAt and ToPath are the new place of a Link or Rename.
+	ToAt   uint64
+	ToPath string
+
+	// IfInode and IfVersion, unless 0, make a write conditional.
+	IfInode   uint64
+	IfVersion uint64
+
+	// Name is an extended attribute, a hold, or the name that a List resumes after.
+	Name string
+	// Value is an extended attribute's value, a symlink's target or a content locator.
+	Value string
+
+	Set          Set
+	Type         Type
+	Mode         uint32
+	UID, GID     uint32
+	Size         uint64
+	Device       uint64
+	Atime, Mtime int64
+	Digest       Digest
+
+	Access    Access
+	LeaseMode LeaseMode
+	TTL       uint32 // milliseconds
+	// Lease is the subject of a lease operation. On a write to the tree it is a
+	// fence: the write fails unless the session still holds that lease.
+	Lease uint64
+
+	Limit  uint32
+	Cursor uint64
+
+	RetainMode RetainMode
+	Until      int64  // wall time
+	Period     uint64 // seconds
+
+	// As lets an administrator act for another user.
+	As *User
+}
+
+// User is a POSIX identity.
+type User struct {
+	UID, GID uint32
+	Groups   []uint32
+}
+
+// Caller is who sent a request, as the gateway learned it from a certificate.
+type Caller struct {
+	Name  string
+	Admin bool
+	User
+}
+
+// Call is a request together with its caller. Request.As is already folded
+// into the caller.
+type Call struct {
+	Caller Caller
+	Request
+}
+
+// Check bounds every field of r. Its error wraps Invalid or NameTooLong.
+func (r *Request) Check() error {
+	if len(r.Path) > MaxPath || len(r.ToPath) > MaxPath || len(r.Name) > MaxName ||
+		r.Op == OpSymlink && len(r.Value) > MaxPath {
+		return fmt.Errorf("%w: a path holds at most %d bytes, and a name %d", NameTooLong, MaxPath, MaxName)
+	}
+	problem := r.checkFields()
+	if problem == "" {
+		problem = r.checkOperation()
+	}
+	if problem != "" {
+		return fmt.Errorf("%w: %s", Invalid, problem)
+	}
+	return nil
+}
+
+func (r *Request) checkFields() string {
+	switch {
+	case r.Op == 0 || r.Op > LastOp:
+		return "unknown operation"
+	case r.Flags&^allFlags != 0 || r.Set&^allSet != 0:
+		return "unknown flag"
+	case hasNUL(r.Path) || hasNUL(r.ToPath) || hasNUL(r.Name):
+		return "a path or name contains NUL"
+	case len(r.Value) > MaxXattrValue:
+		return "the value is too long"
+	case r.Mode > 0o7777:
+		return "the mode is above 07777"
+	case r.Size > 1<<63-1:
+		return "the size is too large"
+	case r.Access > Read|Write || r.LeaseMode > Exclusive || r.RetainMode > Compliance:
+		return "unknown access, lease or retention mode"
+	case r.Limit > MaxList:
+		return "the limit is too high"
+	case r.As != nil && len(r.As.Groups) > MaxGroups:
+		return "too many groups"
+	case r.Session == 0 && (r.Op > OpOpenSession || r.Handle != 0):
+		return "a session is needed"
+	case r.Session != 0 && r.Op.NeedsID() && r.ID == 0:
+		return "a write in a session needs a request ID"
+	}
+	return ""
+}
+
+func (r *Request) checkOperation() string {
+	switch r.Op {
+	case OpCreate, OpSetAttr:
+		if len(r.Value) > MaxLocator {
+			return "the locator is too long"
+		}
+	case OpMknod:
+		if r.Type < TypeFIFO || r.Type > TypeBlockDevice {
+			return "Mknod makes FIFOs, sockets and devices"
+		}
+	case OpSymlink:
+		if r.Value == "" || hasNUL(r.Value) {
+			return "the target is empty or contains NUL"
+		}
+	case OpRename:
+		if r.Flags&NoReplace != 0 && r.Flags&Exchange != 0 {
+			return "NoReplace and Exchange exclude each other"
+		}
+	case OpGetXattr, OpSetXattr, OpRemoveXattr:
+		if r.Name == "" {
+			return "the attribute has no name"
+		}
+	case OpHold, OpUnhold:
+		if r.Name == "" || len(r.Name) > MaxHoldName {
+			return "the hold's name is empty or too long"
+		}
+	case OpRetain:
+		return r.checkRetention()
+	case OpOpenSession, OpRenew, OpAcquire, OpOpen:
+		return r.checkTTL()
+	}
+	return ""
+}
+
+func (r *Request) checkRetention() string {
+	hasTerm := r.Until != 0
+	if r.Flags&Default != 0 {
+		hasTerm = r.Period != 0
+	}
+	switch {
+	case r.Until < 0 || r.Period > MaxPeriodSeconds:
+		return "the retention is out of range"
+	case hasTerm != (r.RetainMode != 0):
+		return "a retention needs both a mode and a term, or neither"
+	}
+	return ""
+}
+
+func (r *Request) checkTTL() string {
+	switch {
+	case r.Op == OpOpen && r.LeaseMode == 0:
+		return ""
+	case r.Op == OpAcquire && r.LeaseMode == 0:
+		return "the lease has no mode"
+	case r.TTL < MinTTLMillis || r.TTL > MaxTTLMillis:
+		return "the TTL must lie between 10 ms and an hour"
+	}
+	return ""
+}
+
+func hasNUL(s string) bool { return strings.IndexByte(s, 0) >= 0 }
