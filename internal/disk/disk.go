@@ -1,0 +1,66 @@
+// Package disk is the little of a file system that monitors and executor hosts
+// use, so that the simulator can stand in for it and forget what was not synced.
+package disk
+
+import (
+	"errors"
+	"io"
+)
+
+// FS is a node's own folder. Names are slash-separated and relative to it.
+// Creating, renaming and removing are durable when they return; a file's
+// contents only after Sync.
+type FS interface {
+	// Open opens a file for reading and writing, and creates it and its
+	// folders if need be.
+	Open(name string) (File, error)
+	// List returns the names in a folder, sorted; none if it does not exist.
+	List(dir string) ([]string, error)
+	Rename(from, to string) error
+	// Remove removes a file, or a folder with all in it, if it exists.
+	Remove(name string) error
+}
+
+// File is an open file.
+type File interface {
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
+	Size() (int64, error)
+	Sync() error
+}
+
+// ReadFile returns a file's contents, which are empty if it did not exist.
+func ReadFile(folder FS, name string) ([]byte, error) {
+	f, err := folder.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	size, err := f.Size()
+	if err != nil || size == 0 {
+		return nil, err
+	}
+	data := make([]byte, size)
+	_, err = f.ReadAt(data, 0)
+	return data, err
+}
+
+// Replace gives a file new contents, all or nothing, durably.
+func Replace(folder FS, name string, data []byte) error {
+	draft := name + ".new"
+	if err := folder.Remove(draft); err != nil {
+		return err
+	}
+	f, err := folder.Open(draft)
+	if err != nil {
+		return err
+	}
+	if _, err = f.WriteAt(data, 0); err == nil {
+		err = f.Sync()
+	}
+	if err := errors.Join(err, f.Close()); err != nil {
+		return err
+	}
+	return folder.Rename(draft, name)
+}

@@ -1,0 +1,80 @@
+package voter
+
+import (
+	"ledgerline/internal/wire"
+	"ledgerline/meta"
+)
+
+// class keeps apart the requests that the monitor treats differently.
+type class int
+
+const (
+	reads class = iota
+	writes
+	urgent
+	classes
+)
+
+func classOf(op meta.Op) class {
+	switch {
+	case op.IsRead():
+		return reads
+	case op == meta.OpRenew || op == meta.OpKeepAlive:
+		return urgent
+	}
+	return writes
+}
+
+// box is the ballot box of one bundle. It is answered once, and stays open
+// after that until every seat's ballot has been checked.
+type box struct {
+	gateway   string
+	id        uint64
+	class     class
+	calls     []byte
+	callBytes int
+	count     int
+	cost      uint32
+	waiting   []waiter
+
+	openedAt int64
+	deadline int64
+	// sentTo is the monitor that may have proposed the bundle, if any.
+	sentTo   string
+	ballots  []ballot
+	answered bool
+	closed   bool
+}
+
+type waiter struct {
+	to  Recipient
+	tag uint64
+}
+
+func newBox(gateway string, id uint64, c class, now int64) *box {
+	return &box{gateway: gateway, id: id, class: c, openedAt: now, deadline: now + leaderTicks}
+}
+
+func (b *box) fits(r Request) bool {
+	return b.count < wire.MaxBundleCalls && len(b.calls)+len(r.Call) < wire.MaxBundleBytes
+}
+
+func (b *box) add(r Request) {
+	b.calls = wire.AppendItem(b.calls, r.Call)
+	b.callBytes += len(r.Call)
+	b.waiting = append(b.waiting, waiter{r.To, r.Tag})
+	b.count++
+	// A write to the tree must reach nine disks, and a large one more so.
+	b.cost += 1 + uint32(len(r.Call)>>10)
+	if r.Op.ChangesTree() {
+		b.cost++
+	}
+}
+
+func (b *box) send(leader string, probe bool) *wire.Bundle {
+	b.sentTo, b.deadline = leader, b.openedAt+boxTicks
+	return &wire.Bundle{
+		Gateway: b.gateway, Id: b.id, Calls: b.calls, Count: uint32(b.count), Cost: b.cost,
+		Reads: b.class == reads, Urgent: b.class == urgent, Probe: probe,
+	}
+}

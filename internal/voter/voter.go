@@ -1,0 +1,320 @@
+// Package voter is the heart of a gateway: it packs requests into bundles,
+// sends them to the monitor's leader, and releases a reply once two seats of
+// different variants have sent the same bytes for the same round.
+//
+// It never sends a bundle that may have been proposed a second time. When it
+// loses track of one it says so, and the client retries by request ID.
+package voter
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+	"time"
+
+	"ledgerline/internal/node"
+	"ledgerline/internal/wire"
+	"ledgerline/meta"
+)
+
+// Time is counted in ticks, so that a stall of the gateway expires nothing.
+const (
+	// boxTicks is how long a bundle waits for its majority, and then for the third ballot.
+	boxTicks = int64(2 * time.Second / node.Tick)
+	// leaderTicks is how long a bundle waits for there to be a leader.
+	leaderTicks = int64(time.Second / node.Tick)
+	// doubtTicks is how long it waits after its leader is gone or its ballots differ.
+	doubtTicks = int64(100 * time.Millisecond / node.Tick)
+	// probeTicks is the least time between probes for one missing ballot.
+	probeTicks = int64(100 * time.Millisecond / node.Tick)
+
+	// maxPendingCalls and maxPendingBytes bound the requests that await an answer.
+	maxPendingCalls = 200_000
+	maxPendingBytes = 64 << 20
+)
+
+// Request is one checked call on its way to the executors.
+type Request struct {
+	Op meta.Op
+	// Call is the encoded caller followed by the encoded request. Submit copies it.
+	Call []byte
+	// To is given exactly one reply, with Tag.
+	To  Recipient
+	Tag uint64
+}
+
+// Recipient takes replies. Deliver is called by the actor and must not block.
+// It may keep the reply, but not change it.
+type Recipient interface {
+	Deliver(tag uint64, reply []byte)
+}
+
+// Voter is a gateway's actor. All its methods are events of that actor.
+type Voter struct {
+	env     node.Env
+	ticks   int64
+	view    *wire.View
+	history *wire.History
+	viewAt  int64
+	// leader is where bundles go; empty while the view's leader cannot be reached.
+	leader string
+
+	nextID  uint64
+	filling [classes]*box
+	unsent  []*box
+	boxes   map[uint64]*box
+	// byAge holds every box until it has been swept, oldest first.
+	byAge        []*box
+	pendingCalls int
+	pendingBytes int
+
+	// Bundles are probes until probeAllUntil, and once more if probeOnce is set.
+	probeAllUntil int64
+	probeOnce     bool
+	probedAt      int64
+
+	commands []command
+}
+
+type command struct {
+	id       uint64
+	deadline int64
+	done     func(error)
+}
+
+// New returns a voter that knows no leader yet.
+func New(env node.Env) *Voter {
+	// Bundle IDs start at random, so that no reply meant for an earlier life fits.
+	var start [8]byte
+	env.Random(start[:])
+	return &Voter{env: env, nextID: binary.BigEndian.Uint64(start[:]) >> 1, boxes: map[uint64]*box{}}
+}
+
+// Submit adds a request to the bundle of its class.
+func (v *Voter) Submit(r Request) {
+	class := classOf(r.Op)
+	if v.full(class) {
+		r.To.Deliver(r.Tag, codeReply(meta.Overloaded))
+		return
+	}
+	b := v.filling[class]
+	if b == nil || !b.fits(r) {
+		v.nextID++
+		b = newBox(v.env.Self().ID, v.nextID, class, v.ticks)
+		v.filling[class] = b
+		v.boxes[v.nextID] = b
+		v.byAge = append(v.byAge, b)
+		v.unsent = append(v.unsent, b)
+	}
+	b.add(r)
+	v.pendingCalls++
+	v.pendingBytes += len(r.Call)
+}
+
+// full keeps the last quarter of the room for renewals and keepalives.
+func (v *Voter) full(c class) bool {
+	quarters := 3
+	if c == urgent {
+		quarters = 4
+	}
+	return 4*v.pendingCalls >= quarters*maxPendingCalls || 4*v.pendingBytes >= quarters*maxPendingBytes
+}
+
+// Flush sends the bundles that have gathered.
+func (v *Voter) Flush() {
+	if v.leader == "" || len(v.unsent) == 0 {
+		return
+	}
+	v.filling = [classes]*box{}
+	for boxes := range slices.Chunk(v.unsent, wire.MaxMessageBytes/wire.MaxBundleBytes/2) {
+		submission := new(wire.Submission)
+		for _, b := range boxes {
+			if !b.answered {
+				submission.Bundles = append(submission.Bundles, b.send(v.leader, v.wantsProbe()))
+			}
+		}
+		v.env.Send(v.leader, &wire.Message{Body: &wire.Message_Submission{Submission: submission}})
+	}
+	v.unsent = nil
+}
+
+func (v *Voter) wantsProbe() bool {
+	if v.probeOnce && v.ticks-v.probedAt >= probeTicks {
+		v.probeOnce, v.probedAt = false, v.ticks
+		return true
+	}
+	return v.ticks < v.probeAllUntil
+}
+
+// Receive implements node.Actor.
+func (v *Voter) Receive(from *node.Peer, m *wire.Message) {
+	switch body := m.Body.(type) {
+	case *wire.Message_Replies:
+		v.cast(from.ID, from.Incarnation, body.Replies.Replies)
+	case *wire.Message_Relay:
+		v.cast(body.Relay.Executor, body.Relay.Incarnation, body.Relay.Replies)
+	case *wire.Message_View:
+		v.see(body.View)
+	case *wire.Message_History:
+		v.history = body.History
+	case *wire.Message_Refusal:
+		v.refused(from.ID, body.Refusal)
+	case *wire.Message_Outcome:
+		v.concluded(body.Outcome)
+	}
+}
+
+// see takes the leader and the seats from a view. A ballot may have come before
+// the news that its sender is seated, so a new epoch recounts every box.
+func (v *Voter) see(view *wire.View) {
+	// A new leader may not yet have applied the last seating that the old one announced.
+	if !view.Supersedes(v.view) || view.Epoch < v.view.GetEpoch() {
+		return
+	}
+	old := v.view
+	v.view, v.viewAt, v.leader = view, v.ticks, view.Leader
+	if old != nil && view.Term != old.Term {
+		v.doubtSent()
+	}
+	if view.Epoch != old.GetEpoch() {
+		for _, b := range v.byAge {
+			v.count(b)
+		}
+	}
+}
+
+// Link implements node.Actor.
+func (v *Voter) Link(peer *node.Peer, up bool) {
+	if !up && peer.ID == v.view.GetLeader() {
+		v.leader = ""
+		v.doubtSent()
+	}
+}
+
+// doubtSent gives the bundles in flight only a moment more: those that were
+// committed are about to be answered, and the rest never will be.
+func (v *Voter) doubtSent() {
+	for _, b := range v.byAge {
+		if b.sentTo != "" {
+			b.deadline = min(b.deadline, v.ticks+doubtTicks)
+		}
+	}
+}
+
+func (v *Voter) refused(by string, refusal *wire.Refusal) {
+	for _, id := range refusal.Bundles {
+		b := v.boxes[id]
+		if b == nil || b.sentTo != by || b.answered {
+			continue
+		}
+		b.sentTo = ""
+		switch refusal.Reason {
+		case wire.Refusal_NOT_LEADER:
+			if v.leader == by {
+				v.leader = ""
+			}
+			b.deadline = b.openedAt + leaderTicks
+			v.unsent = append(v.unsent, b)
+		case wire.Refusal_OVERLOADED:
+			v.fail(b, meta.Overloaded)
+		default:
+			v.fail(b, meta.NoMajority)
+		}
+	}
+}
+
+// Tick gives up on the bundles whose time has run out.
+func (v *Voter) Tick() {
+	v.ticks++
+	v.byAge = slices.DeleteFunc(v.byAge, func(b *box) bool {
+		if !b.answered && v.ticks >= b.deadline {
+			v.giveUp(b)
+		}
+		if !b.closed && b.answered && v.ticks >= b.openedAt+boxTicks {
+			v.probeOnce = true // a seat was silent, which proves nothing
+			v.close(b)
+		}
+		return b.closed
+	})
+	v.unsent = slices.DeleteFunc(v.unsent, func(b *box) bool { return b.answered })
+	v.commands = slices.DeleteFunc(v.commands, func(c command) bool {
+		if v.ticks < c.deadline {
+			return false
+		}
+		c.done(meta.OutcomeUnknown)
+		return true
+	})
+}
+
+// giveUp tells the truth about a bundle without a majority: only a write that
+// reached a leader can have taken effect.
+func (v *Voter) giveUp(b *box) {
+	if len(b.ballots) > 0 {
+		v.probeAllUntil = v.ticks + boxTicks
+	}
+	if b.sentTo != "" && b.class != reads {
+		v.fail(b, meta.OutcomeUnknown)
+	} else {
+		v.fail(b, meta.NoMajority)
+	}
+}
+
+func (v *Voter) fail(b *box, code meta.Code) {
+	reply := codeReply(code)
+	v.answer(b, slices.Repeat([][]byte{reply}, len(b.waiting)))
+	// Ballots that differ stay, so that a third can still show which was wrong.
+	if len(b.ballots) < 2 {
+		v.close(b)
+	}
+}
+
+func (v *Voter) answer(b *box, replies [][]byte) {
+	for i, w := range b.waiting {
+		w.to.Deliver(w.tag, replies[i])
+	}
+	v.pendingCalls -= len(b.waiting)
+	v.pendingBytes -= b.callBytes
+	b.answered, b.waiting, b.calls = true, nil, nil
+	if v.filling[b.class] == b {
+		v.filling[b.class] = nil
+	}
+}
+
+func (v *Voter) close(b *box) {
+	b.closed, b.ballots = true, nil
+	delete(v.boxes, b.id)
+}
+
+func codeReply(code meta.Code) []byte { return []byte{byte(code)} }
+
+// View returns the leader's last picture of the cell, which is nil before the
+// first, and whether it is fresh. Neither it nor the history may be changed.
+func (v *Voter) View() (view *wire.View, history *wire.History, fresh bool) {
+	return v.view, v.history, v.leader != "" && v.ticks-v.viewAt < leaderTicks
+}
+
+// Command passes an administrator's order to the leader, and calls done once.
+func (v *Voter) Command(kind wire.Command_Kind, executor string, done func(error)) {
+	if v.leader == "" {
+		done(meta.NoMajority)
+		return
+	}
+	v.nextID++
+	v.commands = append(v.commands, command{id: v.nextID, deadline: v.ticks + boxTicks, done: done})
+	order := &wire.Command{Id: v.nextID, Kind: kind, Executor: executor}
+	v.env.Send(v.leader, &wire.Message{Body: &wire.Message_Command{Command: order}})
+}
+
+func (v *Voter) concluded(outcome *wire.Outcome) {
+	i := slices.IndexFunc(v.commands, func(c command) bool { return c.id == outcome.Id })
+	if i < 0 {
+		return
+	}
+	done := v.commands[i].done
+	v.commands = slices.Delete(v.commands, i, i+1)
+	if outcome.Error != "" {
+		done(errors.New(outcome.Error))
+	} else {
+		done(nil)
+	}
+}

@@ -1,0 +1,117 @@
+// Package wire holds the messages that the nodes of a cell exchange, and the
+// few rules that every node must apply to them alike.
+package wire
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"iter"
+	"math"
+	"math/bits"
+)
+
+// Version is that of the messages. Links refuse a peer with another.
+const Version = 1
+
+const (
+	// SeatCount is the number of seats whose votes count.
+	SeatCount = 3
+	// Understudy is the index of the extra seat on which a standby warms up
+	// before a rotation.
+	Understudy = SeatCount
+
+	// MaxBundleCalls and MaxBundleBytes bound a bundle, and so its reply.
+	MaxBundleCalls = 256
+	MaxBundleBytes = 512 << 10
+	// MaxMessageBytes bounds every frame.
+	MaxMessageBytes = 32 << 20
+)
+
+// Digest is a SHA-256 sum.
+type Digest = [sha256.Size]byte
+
+// Hash digests its parts, each led by its length so that no two lists collide.
+func Hash(parts ...[]byte) (sum Digest) {
+	h := sha256.New()
+	var length [8]byte
+	for _, part := range parts {
+		binary.BigEndian.PutUint64(length[:], uint64(len(part)))
+		h.Write(length[:])
+		h.Write(part)
+	}
+	h.Sum(sum[:0])
+	return sum
+}
+
+// Number encodes n as a part for Hash.
+func Number(n uint64) []byte { return binary.BigEndian.AppendUint64(nil, n) }
+
+// RoundHash chains an encoded round to the one before.
+func RoundHash(previous []byte, number uint64, round []byte) []byte {
+	sum := Hash(previous, Number(number), round)
+	return sum[:]
+}
+
+// AppendItem appends one call or reply to a bundle's bytes.
+func AppendItem(dst, item []byte) []byte {
+	return append(binary.AppendUvarint(dst, uint64(len(item))), item...)
+}
+
+// Items yields the calls or replies in a bundle's bytes, up to the first that
+// is malformed.
+func Items(packed []byte) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for {
+			size, n := binary.Uvarint(packed)
+			if n <= 0 || size > uint64(len(packed)-n) {
+				return
+			}
+			end := n + int(size)
+			if !yield(packed[n:end:end]) {
+				return
+			}
+			packed = packed[end:]
+		}
+	}
+}
+
+// Signed returns the bytes that the signature of s covers.
+func (s *Statement) Signed() []byte {
+	sum := Hash([]byte("ledgerline statement"), Number(uint64(s.Kind)), []byte(s.Executor),
+		Number(s.Incarnation), Number(s.Number), s.Subject, s.Digests)
+	return sum[:]
+}
+
+// Empty reports whether nobody holds the seat.
+func (s *Seat) Empty() bool { return s.GetExecutor() == "" }
+
+// Before orders positions as Raft orders logs.
+func (p *Position) Before(q *Position) bool {
+	if p.GetTerm() != q.GetTerm() {
+		return p.GetTerm() < q.GetTerm()
+	}
+	return p.GetIndex() < q.GetIndex()
+}
+
+// Supersedes reports whether v is at least as new as old, which may be nil.
+func (v *View) Supersedes(old *View) bool {
+	return v.Term > old.GetTerm() || v.Term == old.GetTerm() && v.Round >= old.GetRound()
+}
+
+// LatenessBuckets is the length of Counters.Lateness: four to each doubling.
+const LatenessBuckets = 64
+
+// LatenessBucket returns the bucket for a decision made so long after its deadline.
+func LatenessBucket(millis uint64) int {
+	shift := max(bits.Len64(millis)-3, 0)
+	return min(4*shift+int(millis>>shift), LatenessBuckets-1)
+}
+
+// LatenessBound returns the most milliseconds that fall in a bucket.
+func LatenessBound(bucket int) uint64 {
+	if bucket == LatenessBuckets-1 {
+		return math.MaxUint64
+	}
+	shift := max(bucket/4-1, 0)
+	return uint64(bucket-4*shift+1)<<shift - 1
+}
