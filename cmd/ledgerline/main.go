@@ -1,0 +1,31 @@
+// Command ledgerline starts a cluster, administers it and uses its namespace.
+// Each command is one file, which adds it to root in its init function.
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+// root's commands get a context that SIGINT and SIGTERM cancel. An error that
+// one returns becomes a line on standard error and a non-zero exit.
+var root = &cobra.Command{
+	Use:           "ledgerline",
+	Short:         "A file-metadata service whose every answer is voted on",
+	SilenceUsage:  true,
+	SilenceErrors: true,
+}
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop) // a second signal ends the program at once
+	if err := root.ExecuteContext(ctx); err != nil {
+		fmt.Fprintln(os.Stderr, "ledgerline:", err)
+		os.Exit(1)
+	}
+}

@@ -1,0 +1,107 @@
+package pki
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"errors"
+	"io/fs"
+	"net"
+	"net/url"
+	"time"
+
+	"ledgerline/meta"
+)
+
+// Certificates are valid at any time: any one clock may be wrong, and must not
+// cut its node off. A node's key is retired by a higher incarnation instead.
+var (
+	validFrom  = time.Unix(0, 0)
+	validUntil = time.Date(9999, time.December, 31, 23, 59, 59, 0, time.UTC)
+)
+
+// Authority signs a cluster's certificates.
+type Authority struct {
+	own *Credentials
+}
+
+// NewAuthority makes the authority of a new cluster.
+func NewAuthority() (*Authority, error) {
+	template := &x509.Certificate{
+		Subject: pkix.Name{CommonName: "Ledgerline authority"},
+		IsCA:    true, BasicConstraintsValid: true, MaxPathLenZero: true,
+		KeyUsage: x509.KeyUsageCertSign,
+	}
+	own, err := certify(template, nil)
+	if err != nil {
+		return nil, err
+	}
+	return &Authority{own}, nil
+}
+
+// OpenAuthority reads the authority kept in a file, or makes one and keeps it there.
+func OpenAuthority(path string) (*Authority, error) {
+	own, err := ReadCredentials(path)
+	if err == nil {
+		return &Authority{own}, nil
+	}
+	if !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	a, err := NewAuthority()
+	if err != nil {
+		return nil, err
+	}
+	return a, a.own.Write(path)
+}
+
+// IssueNode makes a key and a certificate for a node. The hosts serve only
+// tools that insist on checking a gateway's address, such as grpcurl.
+func (a *Authority) IssueNode(n Node, hosts ...string) (*Credentials, error) {
+	template := leaf(n.ID, n.uri(), x509.ExtKeyUsageClientAuth, x509.ExtKeyUsageServerAuth)
+	for _, host := range hosts {
+		if ip := net.ParseIP(host); ip != nil {
+			template.IPAddresses = append(template.IPAddresses, ip)
+		} else {
+			template.DNSNames = append(template.DNSNames, host)
+		}
+	}
+	return certify(template, a.own)
+}
+
+// IssueClient makes a key and a certificate for a client.
+func (a *Authority) IssueClient(c meta.Caller) (*Credentials, error) {
+	if err := checkCaller(c); err != nil {
+		return nil, err
+	}
+	return certify(leaf(c.Name, callerURI(c), x509.ExtKeyUsageClientAuth), a.own)
+}
+
+func leaf(name string, identity *url.URL, uses ...x509.ExtKeyUsage) *x509.Certificate {
+	return &x509.Certificate{
+		Subject: pkix.Name{CommonName: name}, URIs: []*url.URL{identity},
+		KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: uses,
+	}
+}
+
+// certify makes a key, and a certificate for it that the issuer signs, or the
+// key itself if there is no issuer.
+func certify(template *x509.Certificate, issuer *Credentials) (*Credentials, error) {
+	public, key, err := ed25519.GenerateKey(rand.Reader)
+	if err != nil {
+		return nil, err
+	}
+	template.NotBefore, template.NotAfter = validFrom, validUntil
+	c := &Credentials{Certificate: template, Key: key}
+	if issuer == nil {
+		issuer = c
+	}
+	der, err := x509.CreateCertificate(rand.Reader, template, issuer.Certificate, public, issuer.Key)
+	if err != nil {
+		return nil, err
+	}
+	c.Certificate, err = x509.ParseCertificate(der)
+	c.Authority = issuer.Certificate
+	return c, err
+}
