@@ -1,0 +1,141 @@
+// Package control carries faults to real processes. A cell's nodes share two
+// files in the folder that the variable LEDGERLINE_FAULTS names: they poll one
+// for orders, and append to the other when an order first has effect.
+//
+// Both files only grow, a line of JSON at a time, and a node opens them as it
+// starts. So they keep working once the node is confined to its own folder.
+package control
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"io"
+	"math"
+	"os"
+	"path/filepath"
+	"time"
+
+	"ledgerline/internal/fault"
+	"ledgerline/internal/node"
+)
+
+// Variable is the environment variable that names the folder.
+const Variable = "LEDGERLINE_FAULTS"
+
+const pollEvery = 10 * time.Millisecond
+
+// Order is a setting for the nodes that match all of its other fields. A zero
+// field matches any, so an order may end with a process, end with a key, or
+// reach every copy of a variant for good.
+type Order struct {
+	fault.Setting
+	Node        string `json:",omitempty"`
+	Variant     string `json:",omitempty"`
+	PID         int    `json:",omitempty"`
+	Incarnation uint64 `json:",omitempty"`
+}
+
+// Effect says that an order first had effect on one life of a node.
+type Effect struct {
+	Order int
+	Node  string
+	At    time.Time
+}
+
+// Board is a process's hold on the two files.
+type Board struct{ orders, effects lines }
+
+// Open opens the files in a folder, and creates them if need be.
+func Open(dir string) (*Board, error) {
+	open := func(name string) (*os.File, error) {
+		return os.OpenFile(filepath.Join(dir, name), os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o666)
+	}
+	orders, err := open("orders")
+	if err != nil {
+		return nil, err
+	}
+	effects, err := open("effects")
+	if err != nil {
+		return nil, errors.Join(err, orders.Close())
+	}
+	return &Board{lines{file: orders}, lines{file: effects}}, nil
+}
+
+// Close releases the files.
+func (b *Board) Close() error { return errors.Join(b.orders.file.Close(), b.effects.file.Close()) }
+
+// Post replaces all the orders.
+func (b *Board) Post(orders []Order) error { return b.orders.append(orders) }
+
+// Effects returns those recorded since it was last called.
+func (b *Board) Effects() ([]Effect, error) { return readNew[Effect](&b.effects) }
+
+// Obey returns an injector that follows the orders for a node, as long as this
+// process lives. Those already posted are in force when it returns.
+func (b *Board) Obey(self *node.Peer) *fault.Injector {
+	in := &fault.Injector{Sleep: time.Sleep}
+	// A fault that cannot be delivered or recorded would let a test pass for
+	// nothing, so it ends the process.
+	in.Struck = func(s fault.Setting) {
+		if err := b.effects.append(Effect{Order: s.ID, Node: self.ID, At: time.Now()}); err != nil {
+			panic(err)
+		}
+	}
+	poll := func() {
+		posts, err := readNew[[]Order](&b.orders)
+		if err != nil {
+			panic(err)
+		}
+		if len(posts) > 0 {
+			in.Set(settingsFor(self, posts[len(posts)-1])...)
+		}
+	}
+	poll()
+	go func() {
+		for range time.Tick(pollEvery) {
+			poll()
+		}
+	}()
+	return in
+}
+
+func settingsFor(self *node.Peer, orders []Order) (settings []fault.Setting) {
+	for _, o := range orders {
+		if matches(o.Node, self.ID) && matches(o.Variant, self.Variant) &&
+			matches(o.PID, os.Getpid()) && matches(o.Incarnation, self.Incarnation) {
+			settings = append(settings, o.Setting)
+		}
+	}
+	return settings
+}
+
+func matches[T comparable](wanted, actual T) bool {
+	var unset T
+	return wanted == unset || wanted == actual
+}
+
+// lines is a file of JSON lines, of which the first read bytes have been seen.
+type lines struct {
+	file *os.File
+	read int64
+}
+
+func (l *lines) append(v any) error { return json.NewEncoder(l.file).Encode(v) }
+
+func readNew[T any](l *lines) (values []T, err error) {
+	data, err := io.ReadAll(io.NewSectionReader(l.file, l.read, math.MaxInt64-l.read))
+	if err != nil {
+		return nil, err
+	}
+	data = data[:bytes.LastIndexByte(data, '\n')+1]
+	l.read += int64(len(data))
+	for line := range bytes.Lines(data) {
+		var v T
+		if err := json.Unmarshal(line, &v); err != nil {
+			return nil, err
+		}
+		values = append(values, v)
+	}
+	return values, nil
+}

@@ -1,0 +1,48 @@
+package fault
+
+import (
+	"os"
+	"syscall"
+
+	"ledgerline/internal/disk"
+)
+
+// Disk decorates a node's folder.
+func (in *Injector) Disk(fs disk.FS) disk.FS { return folder{fs, in} }
+
+type folder struct {
+	disk.FS
+	in *Injector
+}
+
+func (d folder) Open(name string) (disk.File, error) {
+	f, err := d.FS.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	return file{f, d.in}, nil
+}
+
+type file struct {
+	disk.File
+	in *Injector
+}
+
+// WriteAt on a full disk leaves half of the write behind.
+func (f file) WriteAt(p []byte, offset int64) (int, error) {
+	if !f.in.strikes(FullDisk) {
+		return f.File.WriteAt(p, offset)
+	}
+	n, _ := f.File.WriteAt(p[:len(p)/2], offset)
+	return n, os.NewSyscallError("pwrite", syscall.ENOSPC)
+}
+
+func (f file) Sync() error {
+	if f.in.strikes(FailSyncs) {
+		return os.NewSyscallError("fdatasync", syscall.EIO)
+	}
+	if s := f.in.find(SlowSyncs); f.in.Sleep != nil && f.in.strike(s) {
+		f.in.Sleep(s.Span)
+	}
+	return f.File.Sync()
+}

@@ -1,0 +1,152 @@
+// Package fault makes a healthy node misbehave, by decorating its Env, its
+// Actor, its disk and its variant. Only programs built with the tag "faults"
+// link it: a release holds no such switch.
+//
+// The decorators start no goroutine and read no real clock or randomness, so
+// the simulator can replay them from a seed. Package control drives them in
+// real processes.
+package fault
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// Kind is a way to misbehave.
+type Kind string
+
+// Faults of a variant. Its lies are well formed, and the same in every copy.
+const (
+	LieWrites  Kind = "lie_writes"  // in the replies to writes
+	LieReads   Kind = "lie_reads"   // in the replies to reads
+	LieChanges Kind = "lie_changes" // in the records that a round changed
+	// CorruptState alters stored inodes once, through the engine, so that its
+	// checksums pass: Inode, or else some that Seed picks.
+	CorruptState Kind = "corrupt_state"
+	SilentTimers Kind = "silent_timers"
+	// EarlyTimers fires every timer as soon as it is set.
+	EarlyTimers Kind = "early_timers"
+	// CrashOnRequest fails the variant on any request for Path.
+	CrashOnRequest Kind = "crash_on_request"
+
+	// These switch synchronization off: the machine acts on its own mechanism.
+	OwnLeaseTimers   Kind = "own_lease_timers"
+	OwnSessionTimers Kind = "own_session_timers"
+	OwnPurges        Kind = "own_purges"
+	OwnEntropy       Kind = "own_entropy"
+)
+
+// Faults in what an executor sends.
+const (
+	WithholdReports Kind = "withhold_reports"
+	FloodReports    Kind = "flood_reports"
+	WithholdDigests Kind = "withhold_digests" // of checkpoints and audits
+	WithholdReplies Kind = "withhold_replies"
+	// ServeDamaged alters the checkpoints and ranges that it serves, under the
+	// signature for the true ones. ServeForged signs what it altered.
+	ServeDamaged Kind = "serve_damaged"
+	ServeForged  Kind = "serve_forged"
+)
+
+// Faults of any node.
+const (
+	// Hang stops the actor while its process and its connections live on.
+	Hang Kind = "hang"
+	// Dawdle delays all that the node sends by Span.
+	Dawdle Kind = "dawdle"
+	// Mute cuts what the node sends to Peers, and Deaf what it receives from
+	// them. Both together are a partition.
+	Mute Kind = "mute"
+	Deaf Kind = "deaf"
+	// ClockStep moves the time of day by Span. A step forward moves the
+	// monotonic clock too, for good.
+	ClockStep Kind = "clock_step"
+	// ClockRate runs both clocks at Rate times their speed.
+	ClockRate Kind = "clock_rate"
+	FullDisk  Kind = "full_disk"
+	FailSyncs Kind = "fail_syncs"
+	// SlowSyncs makes each sync take Span longer.
+	SlowSyncs Kind = "slow_syncs"
+)
+
+// Setting is one fault. Each kind says which of the other fields it reads.
+type Setting struct {
+	// ID tells settings apart. Each is reported once, when it first has effect.
+	ID   int
+	Kind Kind
+
+	Span  time.Duration `json:",omitempty"`
+	Rate  float64       `json:",omitempty"`
+	Peers []string      `json:",omitempty"` // none: all
+	Path  string        `json:",omitempty"`
+	Inode uint64        `json:",omitempty"`
+	Seed  uint64        `json:",omitempty"`
+}
+
+// Injector holds the faults of one life of one node, which may overlap. With
+// none set, its decorators only pass calls on.
+type Injector struct {
+	// Struck, unless nil, is told when a setting first has effect. It may be
+	// called from the actor or from any of its jobs.
+	Struck func(Setting)
+	// Sleep, unless nil, is how a job spends the time of a slow sync.
+	Sleep func(time.Duration)
+
+	settings atomic.Pointer[[]Setting]
+	struck   sync.Map // by Setting.ID
+}
+
+// Set replaces the faults. It may be called at any time.
+func (in *Injector) Set(settings ...Setting) {
+	settings = slices.Clone(settings)
+	in.settings.Store(&settings)
+}
+
+func (in *Injector) all() []Setting {
+	if settings := in.settings.Load(); settings != nil {
+		return *settings
+	}
+	return nil
+}
+
+// find returns the first setting of a kind, or nil.
+func (in *Injector) find(kind Kind) *Setting {
+	settings := in.all()
+	for i := range settings {
+		if settings[i].Kind == kind {
+			return &settings[i]
+		}
+	}
+	return nil
+}
+
+// toward is find among the settings that cover a peer.
+func (in *Injector) toward(kind Kind, peer string) *Setting {
+	settings := in.all()
+	for i := range settings {
+		if s := &settings[i]; s.Kind == kind && (len(s.Peers) == 0 || slices.Contains(s.Peers, peer)) {
+			return s
+		}
+	}
+	return nil
+}
+
+// strike notes that s is having its effect, and reports whether there is an s.
+func (in *Injector) strike(s *Setting) bool {
+	if s != nil && !in.hasStruck(s) {
+		if _, raced := in.struck.LoadOrStore(s.ID, true); !raced && in.Struck != nil {
+			in.Struck(*s)
+		}
+	}
+	return s != nil
+}
+
+func (in *Injector) hasStruck(s *Setting) bool {
+	_, struck := in.struck.Load(s.ID)
+	return struck
+}
+
+// strikes reports whether a kind is set, for a caller that then acts on it.
+func (in *Injector) strikes(kind Kind) bool { return in.strike(in.find(kind)) }
