@@ -1,0 +1,237 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"ledgerline/meta"
+)
+
+// maxCalls and maxCallBytes bound the requests that a cell holds. More are
+// refused as meta.Overloaded, unless they keep a session or lease alive.
+const (
+	maxCalls     = 1 << 20
+	maxCallBytes = 256 << 20
+)
+
+var errBacklog = fmt.Errorf("%w: this client has too many requests outstanding", meta.Overloaded)
+
+// cell is a client's connection to one cell: the requests that await an answer,
+// and a link to whichever gateway serves them now.
+//
+// Tags rise with each call, and so do deadlines. A call has at most one attempt
+// in flight, on the link that it names.
+type cell struct {
+	gateways gateways
+	patience time.Duration
+	ctx      context.Context // ends at close
+	cancel   context.CancelFunc
+	wake     chan struct{} // there is something to send
+
+	// reporting is held, before mu, by whoever runs callbacks.
+	reporting sync.Mutex
+	reply     meta.Reply
+	ended     []ending
+
+	mu        sync.Mutex
+	closed    bool
+	link      *link
+	dialError error // why there is no link
+	calls     map[uint64]*call
+	callBytes int
+	// Every call's tag lies after oldest, up to and including newest.
+	oldest, newest uint64
+	// unsent and resting hold tags, some of calls that have since ended.
+	unsent, resting []uint64
+	// credit is earned by answers, and spent on retrying meta.Overloaded.
+	credit   int
+	sweeper  *time.Timer
+	sweeping bool
+	sessions map[*Session]struct{}
+}
+
+// call is one request, through all its attempts.
+type call struct {
+	tag     uint64
+	op      meta.Op
+	request []byte
+	done    func(*meta.Reply, error)
+	// session, if not nil, lent the call its slot, unless that is noSlot.
+	session *Session
+	slot    int
+	// repeatable says that running the request twice is as good as running it once.
+	repeatable bool
+
+	startedAt, sentAt, retryAt time.Duration
+	link                       *link
+	attempts                   int
+	// unresolved says that an earlier attempt of a write may have been ordered.
+	unresolved bool
+	refusal    meta.Code // the latest
+}
+
+var spareCalls = sync.Pool{New: func() any { return new(call) }}
+
+// ending is a callback that is due, with either an error or a reply.
+type ending struct {
+	done  func(*meta.Reply, error)
+	reply string
+	err   error
+}
+
+var clockStart = time.Now()
+
+// now is the monotonic clock.
+func now() time.Duration { return time.Since(clockStart) }
+
+func dialCell(ctx context.Context, to gateways, patience time.Duration) (*cell, error) {
+	c := &cell{
+		gateways: to, patience: patience, wake: make(chan struct{}, 1), credit: maxCredit,
+		calls: map[uint64]*call{}, sessions: map[*Session]struct{}{},
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	first := c.connect(ctx, 0)
+	if first == nil {
+		return nil, c.unreachable()
+	}
+	c.ctx, c.cancel = context.WithCancel(context.Background())
+	c.link = first
+	go c.run(first)
+	return c, nil
+}
+
+// start begins a call, in the given session if that is not nil, and returns its tag.
+func (c *cell) start(session *Session, request *meta.Request, done func(*meta.Reply, error)) uint64 {
+	r := *request
+	if session != nil {
+		r.Session, r.ID = session.id, 1 // the real ID comes with a slot
+	}
+	err := r.Check()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch {
+	case err != nil:
+	case c.closed:
+		err = ErrClosed
+	case (len(c.calls) >= maxCalls || c.callBytes >= maxCallBytes) && !isUrgent(r.Op):
+		err = errBacklog
+	default:
+		return c.add(session, &r, done)
+	}
+	go c.report(func() { c.ended = append(c.ended, ending{done: done, err: err}) })
+	return 0
+}
+
+func (c *cell) add(session *Session, r *meta.Request, done func(*meta.Reply, error)) uint64 {
+	c.newest++
+	k := spareCalls.Get().(*call)
+	*k = call{
+		tag: c.newest, op: r.Op, request: k.request[:0], done: done, session: session, slot: noSlot,
+		repeatable: r.Session != 0 || !r.Op.ChangesTree(), startedAt: now(),
+	}
+	c.calls[k.tag] = k
+	ready := true
+	if session != nil {
+		r.ID = 0
+		if r.Op.NeedsID() {
+			r.ID, ready = session.slots.take(k)
+		}
+	}
+	k.request = r.Append(k.request)
+	c.callBytes += len(k.request)
+	if ready {
+		c.send(k)
+	}
+	c.keepSweeping()
+	return k.tag
+}
+
+// send queues an attempt. What gathers while the link is busy goes in one frame.
+func (c *cell) send(k *call) {
+	if c.unsent = append(c.unsent, k.tag); len(c.unsent) == 1 {
+		c.wakeSender()
+	}
+}
+
+func (c *cell) wakeSender() {
+	select {
+	case c.wake <- struct{}{}:
+	default:
+	}
+}
+
+// end forgets a call, and makes its callback due. It is for use within report.
+func (c *cell) end(k *call, reply string, err error) {
+	c.ended = append(c.ended, ending{k.done, reply, err})
+	delete(c.calls, k.tag)
+	c.callBytes -= len(k.request)
+	if k.link != nil {
+		k.link.inFlight--
+	}
+	if k.slot != noSlot {
+		k.session.passOn(k.slot)
+	}
+	*k = call{request: k.request}
+	spareCalls.Put(k)
+}
+
+// report runs change under the lock, and then the callbacks that it made due.
+func (c *cell) report(change func()) {
+	c.reporting.Lock()
+	defer c.reporting.Unlock()
+	c.mu.Lock()
+	change()
+	c.mu.Unlock()
+	for _, e := range c.ended {
+		if e.err != nil {
+			e.done(nil, e.err)
+		} else if err := c.reply.Decode(e.reply); err != nil {
+			e.done(nil, fmt.Errorf("%w: the reply cannot be read: %v", meta.OutcomeUnknown, err))
+		} else {
+			e.done(&c.reply, nil)
+		}
+	}
+	clear(c.ended)
+	c.ended = c.ended[:0]
+}
+
+// do is start with a wait.
+func (c *cell) do(ctx context.Context, session *Session, request *meta.Request) (reply *meta.Reply, err error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	finished := make(chan struct{})
+	tag := c.start(session, request, func(r *meta.Reply, e error) {
+		if err = e; e == nil {
+			reply = new(*r) // its strings lie in a frame that is never reused
+		}
+		close(finished)
+	})
+	select {
+	case <-finished:
+	case <-ctx.Done():
+		c.report(func() {
+			if k := c.calls[tag]; k != nil {
+				c.fail(k, ctx.Err())
+			}
+		})
+		<-finished
+	}
+	return reply, err
+}
+
+func (c *cell) close() {
+	c.cancel()
+	c.report(func() {
+		c.closed = true
+		for _, k := range c.calls {
+			c.fail(k, ErrClosed)
+		}
+		for session := range c.sessions {
+			session.lose()
+		}
+	})
+}

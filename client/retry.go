@@ -1,0 +1,170 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"ledgerline/meta"
+)
+
+const (
+	// sweepEvery is how often a cell with calls looks at their deadlines and its link.
+	sweepEvery = 20 * time.Millisecond
+	// The rest between attempts doubles, from firstRest up to longestRest.
+	firstRest   = 10 * time.Millisecond
+	longestRest = 320 * time.Millisecond
+
+	// overloadPatience is how long meta.Overloaded is retried. Each such retry
+	// costs the credit of ten answers, so together they add a tenth to the load.
+	overloadPatience = 100 * time.Millisecond
+	retryCost        = 10
+	maxCredit        = 100 * retryCost
+)
+
+var errSilence = fmt.Errorf("%w: no answer came in time", meta.NoMajority)
+
+func isUrgent(op meta.Op) bool { return op == meta.OpRenew || op == meta.OpKeepAlive }
+
+// answered handles the reply to a call's attempt.
+func (c *cell) answered(k *call, reply string) {
+	k.link.inFlight--
+	k.link = nil
+	code := meta.Code(reply[0])
+	switch code {
+	case meta.OutcomeUnknown:
+		k.unresolved = !k.op.IsRead()
+		c.retry(k, meta.NoMajority)
+	case meta.NoMajority, meta.Overloaded:
+		c.retry(k, code)
+	case meta.SessionEnded, meta.StaleRequest:
+		if code == meta.SessionEnded && k.session != nil {
+			k.session.lose()
+		}
+		c.fail(k, code)
+	case meta.OK:
+		c.credit = min(c.credit+1, maxCredit)
+		c.end(k, reply, nil)
+	default:
+		c.credit = min(c.credit+1, maxCredit)
+		c.end(k, "", code)
+	}
+}
+
+// retry rests a call before its next attempt, if it may have one.
+func (c *cell) retry(k *call, refusal meta.Code) {
+	at := now()
+	rest := min(firstRest<<min(k.attempts-1, 16), longestRest)
+	k.refusal, k.retryAt = refusal, at+rest/2+rand.N(rest)
+	// An attempt that the deadline cut short would turn a plain refusal into an
+	// unknown outcome, so none starts without the time that the last one took.
+	late := !k.unresolved && k.retryAt+(at-k.sentAt)+3*sweepEvery > k.startedAt+c.patience
+	if late || k.unresolved && !k.repeatable || refusal == meta.Overloaded && !c.mayAddLoad(k) {
+		c.fail(k, refusal)
+		return
+	}
+	c.resting = append(c.resting, k.tag)
+}
+
+// mayAddLoad decides whether a call is worth sending to an overloaded cell again.
+func (c *cell) mayAddLoad(k *call) bool {
+	if isUrgent(k.op) || k.unresolved {
+		return true
+	}
+	if k.retryAt > k.startedAt+overloadPatience || c.credit < retryCost {
+		return false
+	}
+	c.credit -= retryCost
+	return true
+}
+
+// fail ends a call that has no voted answer. If it may have taken effect, the
+// error says so, and matches no other code.
+func (c *cell) fail(k *call, why error) {
+	if k.unresolved || k.link != nil && !k.op.IsRead() {
+		if errors.As(why, new(meta.Code)) {
+			why = fmt.Errorf("%w: the request may have taken effect", meta.OutcomeUnknown)
+		} else {
+			why = fmt.Errorf("%w: the request may have taken effect: %w", meta.OutcomeUnknown, why)
+		}
+	}
+	c.end(k, "", why)
+}
+
+// recall takes back the attempts on a link that has ended, to send them again at once.
+func (c *cell) recall(l *link) {
+	for tag := c.oldest + 1; l.inFlight > 0; tag++ {
+		k := c.calls[tag]
+		if k == nil || k.link != l {
+			continue
+		}
+		l.inFlight--
+		k.link, k.unresolved = nil, !k.op.IsRead()
+		if k.repeatable {
+			c.send(k)
+		} else {
+			c.fail(k, meta.NoMajority)
+		}
+	}
+}
+
+// keepSweeping sets the timer for a sweep. An idle cell has none.
+func (c *cell) keepSweeping() {
+	switch {
+	case c.sweeping:
+	case c.sweeper == nil:
+		c.sweeper = time.AfterFunc(sweepEvery, func() { c.report(c.sweep) })
+	default:
+		c.sweeper.Reset(sweepEvery)
+	}
+	c.sweeping = true
+}
+
+// sweep ends the calls whose patience has run out, and sends those that have rested.
+func (c *cell) sweep() {
+	at := now()
+	for ; c.oldest < c.newest; c.oldest++ {
+		if k := c.calls[c.oldest+1]; k != nil {
+			if at < k.startedAt+c.patience {
+				break
+			}
+			c.fail(k, c.excuse(k))
+		}
+	}
+	c.resting = slices.DeleteFunc(c.resting, func(tag uint64) bool {
+		k := c.calls[tag]
+		if k != nil && at >= k.retryAt {
+			c.send(k)
+		}
+		return k == nil || at >= k.retryAt
+	})
+	for len(c.unsent) > 0 && c.unsent[0] <= c.oldest {
+		c.unsent = c.unsent[1:]
+	}
+	if c.link != nil {
+		c.watchSilence(c.link)
+	}
+	if c.sweeping = false; len(c.calls) > 0 {
+		c.keepSweeping()
+	}
+}
+
+// excuse says why a call got no answer in time.
+func (c *cell) excuse(k *call) error {
+	switch {
+	case c.link == nil:
+		return c.unreachable()
+	case k.refusal != meta.OK:
+		return k.refusal
+	}
+	return errSilence
+}
+
+func (c *cell) unreachable() error {
+	if c.dialError == nil {
+		return fmt.Errorf("%w in %s", ErrUnreachable, c.gateways.cell)
+	}
+	return fmt.Errorf("%w in %s (%v)", ErrUnreachable, c.gateways.cell, c.dialError)
+}

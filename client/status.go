@@ -1,0 +1,174 @@
+package client
+
+import (
+	"time"
+
+	"ledgerline/api"
+)
+
+// Status is the state of every cell. Its JSON is that of `ledgerline status --json`.
+type Status struct {
+	Cells []CellStatus `json:"cells"`
+}
+
+// CellStatus is the monitor's picture of one cell.
+type CellStatus struct {
+	Name string `json:"name"`
+	// Error says why nothing is known of the cell.
+	Error string `json:"error,omitempty"`
+	// Stale says that no gateway hears the monitor's leader. Voting is then 0,
+	// and the rest is the last that was heard.
+	Stale  bool   `json:"stale,omitempty"`
+	Leader string `json:"leader"`
+	Epoch  uint64 `json:"epoch"`
+	Round  uint64 `json:"round"`
+	// Voting counts the seats whose votes on fresh rounds are arriving and matching.
+	Voting int `json:"voting"`
+	// Checkpoint is the last that was certified.
+	Checkpoint  uint64    `json:"checkpoint"`
+	WallTime    time.Time `json:"wall_time,omitzero"`
+	LeaseTimeMS uint64    `json:"lease_time_ms"`
+	Alarms      []string  `json:"alarms"`
+	// Trusted is the executor whose copy alone is believed, and Quarantined the
+	// variant that may not be seated.
+	Trusted     string `json:"trusted,omitempty"`
+	Quarantined string `json:"quarantined,omitempty"`
+	Nodes       []Node `json:"nodes"`
+	// Ejections are the latest, oldest first.
+	Ejections []Ejection `json:"ejections"`
+	Counters  Counters   `json:"counters"`
+}
+
+// Node is one process of a cell. Only administrators see where it runs.
+type Node struct {
+	ID string `json:"id"`
+	// Kind is monitor, gateway or executor.
+	Kind string `json:"kind"`
+	// Role is leader, follower, serving, active, standby, rebuilding or down.
+	Role           string `json:"role"`
+	Variant        string `json:"variant,omitempty"`
+	Machine        string `json:"machine,omitempty"`
+	PID            int    `json:"pid"`
+	Dir            string `json:"dir"`
+	Incarnation    uint64 `json:"incarnation"`
+	MetricsAddress string `json:"metrics_address,omitempty"`
+	// Unconfined lists the measures of confinement that could not be applied.
+	Unconfined []string `json:"unconfined,omitempty"`
+	// LagMS is the age of the oldest round that an active has not voted on.
+	LagMS uint32 `json:"lag_ms,omitempty"`
+	// Checkpoint is the last that an executor applied.
+	Checkpoint uint64  `json:"checkpoint,omitempty"`
+	Resync     *Resync `json:"resync,omitempty"`
+}
+
+// Resync is how far a rebuilding executor has come.
+type Resync struct {
+	Share       float64 `json:"share"`
+	Bytes       uint64  `json:"bytes"`
+	Records     uint64  `json:"records"`
+	SecondsLeft uint32  `json:"seconds_left"`
+}
+
+// Ejection is the monitor's judgement of one executor.
+type Ejection struct {
+	Serial  uint64 `json:"serial"`
+	Node    string `json:"node"`
+	Variant string `json:"variant"`
+	// Reason is wrong, dead, late, early, operator or damaged.
+	Reason    string    `json:"reason"`
+	Detail    string    `json:"detail,omitempty"`
+	At        time.Time `json:"at"`
+	WasSeated bool      `json:"was_seated"`
+	// Rebuilt says that the executor's key and data were destroyed.
+	Rebuilt bool `json:"rebuilt"`
+	// RestoredMS is the time from the ejection to three-way voting, and nil until then.
+	RestoredMS *uint32    `json:"restored_ms,omitempty"`
+	Evidence   []Evidence `json:"evidence,omitempty"`
+}
+
+// Evidence is what one executor stated, with the certificate of the key that signed it.
+type Evidence struct {
+	// Kind is vote, checkpoint, audit, range or reply.
+	Kind        string `json:"kind"`
+	Executor    string `json:"executor"`
+	Incarnation uint64 `json:"incarnation"`
+	// Number is the round or checkpoint.
+	Number      uint64 `json:"number"`
+	Subject     []byte `json:"subject,omitempty"`
+	Digests     []byte `json:"digests"`
+	Signature   []byte `json:"signature,omitempty"`
+	Certificate []byte `json:"certificate,omitempty"`
+}
+
+// Counters run from the cell's beginning.
+type Counters struct {
+	Reads  uint64 `json:"reads"`
+	Writes uint64 `json:"writes"`
+	// The expiries are the timer decisions less the void ones.
+	Decisions uint64 `json:"decisions"`
+	Voided    uint64 `json:"voided"`
+	Rotations uint64 `json:"rotations"`
+	// Lateness counts the decisions by how long after their deadline they were
+	// made. It ascends, and leaves out the empty buckets at its end.
+	Lateness []Bucket `json:"lateness,omitempty"`
+}
+
+// Bucket counts the values above the bound of the bucket before, up to its own.
+type Bucket struct {
+	UpToMS uint64 `json:"up_to_ms"`
+	Count  uint64 `json:"count"`
+}
+
+func cellStatusOf(name string, s *api.CellStatus) CellStatus {
+	counters := s.GetCounters()
+	cell := CellStatus{
+		Name: name, Stale: s.Stale, Leader: s.Leader, Epoch: s.Epoch, Round: s.Round, Voting: int(s.Voting),
+		Checkpoint: s.Checkpoint, LeaseTimeMS: s.LeaseTimeMs, Alarms: append([]string{}, s.Alarms...),
+		Trusted: s.Trusted, Quarantined: s.Quarantined,
+		Nodes: each(s.Nodes, nodeOf), Ejections: each(s.Ejections, ejectionOf),
+		Counters: Counters{
+			Reads: counters.GetReads(), Writes: counters.GetWrites(), Decisions: counters.GetDecisions(),
+			Voided: counters.GetVoided(), Rotations: counters.GetRotations(),
+			Lateness: each(counters.GetLateness(), func(b *api.Bucket) Bucket { return Bucket{b.UpToMs, b.Count} }),
+		},
+	}
+	if s.WallTime != nil {
+		cell.WallTime = s.WallTime.AsTime()
+	}
+	return cell
+}
+
+func nodeOf(n *api.Node) Node {
+	node := Node{
+		ID: n.Id, Kind: n.Kind, Role: n.Role, Variant: n.Variant, Machine: n.Machine, PID: int(n.Pid), Dir: n.Dir,
+		Incarnation: n.Incarnation, MetricsAddress: n.MetricsAddress, Unconfined: n.Unconfined,
+		LagMS: n.LagMs, Checkpoint: n.Checkpoint,
+	}
+	if r := n.Resync; r != nil {
+		node.Resync = &Resync{Share: r.Share, Bytes: r.Bytes, Records: r.Records, SecondsLeft: r.SecondsLeft}
+	}
+	return node
+}
+
+func ejectionOf(e *api.Ejection) Ejection {
+	return Ejection{
+		Serial: e.Serial, Node: e.Node, Variant: e.Variant, Reason: e.Reason, Detail: e.Detail, At: e.At.AsTime(),
+		WasSeated: e.WasSeated, Rebuilt: e.Rebuilt, RestoredMS: e.RestoredMs, Evidence: each(e.Evidence, evidenceOf),
+	}
+}
+
+func evidenceOf(e *api.Evidence) Evidence {
+	return Evidence{
+		Kind: e.Kind, Executor: e.Executor, Incarnation: e.Incarnation, Number: e.Number,
+		Subject: e.Subject, Digests: e.Digests, Signature: e.Signature, Certificate: e.Certificate,
+	}
+}
+
+// each converts a slice. The result is never nil, which JSON would show as null.
+func each[From, To any](from []From, convert func(From) To) []To {
+	to := make([]To, len(from))
+	for i := range from {
+		to[i] = convert(from[i])
+	}
+	return to
+}
