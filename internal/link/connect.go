@@ -1,0 +1,159 @@
+package link
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"syscall"
+	"time"
+
+	"ledgerline/internal/node"
+	"ledgerline/internal/pki"
+	"ledgerline/internal/wire"
+)
+
+const (
+	firstRedial = 10 * time.Millisecond
+	lastRedial  = 200 * time.Millisecond
+	// dialTimeout is short because the kernel backs off for seconds after a lost
+	// SYN, and a fresh attempt finds a healed network sooner.
+	dialTimeout     = time.Second
+	greetingTimeout = 3 * time.Second
+	// maxGreetings bounds the connections that have not yet proved who they are.
+	maxGreetings = 256
+)
+
+func (m *Mesh) keepDialing(ctx context.Context, p *peer) {
+	var complaint string
+	for delay := firstRedial; ctx.Err() == nil; delay = min(2*delay, lastRedial) {
+		c, err := m.dial(ctx, p)
+		if err == nil {
+			began := time.Now()
+			m.serve(c)
+			if complaint = ""; time.Since(began) > lastRedial {
+				delay = firstRedial
+			}
+		} else if reason := rootCause(err).Error(); reason != complaint && ctx.Err() == nil {
+			complaint = reason
+			m.log.Info("cannot link", "peer", p.ID, "error", err)
+		}
+		select {
+		case <-time.After(delay):
+		case <-ctx.Done():
+		}
+	}
+}
+
+// rootCause drops the port numbers that make every failure look like a new one.
+func rootCause(err error) error {
+	for errors.Unwrap(err) != nil {
+		err = errors.Unwrap(err)
+	}
+	return err
+}
+
+func (m *Mesh) dial(ctx context.Context, p *peer) (*conn, error) {
+	dialer := net.Dialer{Timeout: dialTimeout}
+	raw, err := dialer.DialContext(ctx, "tcp", p.HostPort)
+	if err != nil {
+		return nil, err
+	}
+	return m.greet(ctx, ctx, raw, tls.Client, func(found *peer) bool { return found == p })
+}
+
+func (m *Mesh) keepAccepting(ctx context.Context, listener net.Listener) {
+	m.running.Go(func() {
+		<-ctx.Done()
+		listener.Close()
+	})
+	here := Address{ID: m.self.ID, Kind: m.self.Kind}
+	// A new greeting pushes out the oldest, so that idle sockets cannot lock a peer out.
+	var greetings [maxGreetings]context.CancelFunc
+	for slot := 0; ctx.Err() == nil; slot = (slot + 1) % maxGreetings {
+		raw, err := listener.Accept()
+		if err != nil {
+			time.Sleep(firstRedial) // out of descriptors, or stopping
+			continue
+		}
+		if greetings[slot] != nil {
+			greetings[slot]()
+		}
+		greeting, abandon := context.WithCancel(ctx)
+		greetings[slot] = abandon
+		m.running.Go(func() {
+			c, err := m.greet(ctx, greeting, raw, tls.Server, func(p *peer) bool { return dials(p.Address, here) })
+			abandon()
+			if err == nil {
+				m.serve(c)
+			} else if !errors.Is(err, io.EOF) && !errors.Is(err, syscall.ECONNRESET) {
+				m.log.Warn("refused a link", "from", raw.RemoteAddr(), "error", err)
+			}
+		})
+	}
+}
+
+// greet turns a socket into its peer's connection, which lasts until ctx ends,
+// or closes it. It gives up when greeting ends.
+func (m *Mesh) greet(ctx, greeting context.Context, raw net.Conn, side func(net.Conn, *tls.Config) *tls.Conn, expected func(*peer) bool) (c *conn, err error) {
+	greeting, cancel := context.WithTimeout(greeting, greetingTimeout)
+	defer cancel()
+	defer context.AfterFunc(greeting, func() { raw.Close() })()
+	defer func() {
+		if err != nil {
+			raw.Close()
+		}
+	}()
+
+	config := m.credentials.NodeConfig(m.cell, func(n pki.Node) error {
+		if p := m.peers[n.ID]; p == nil || p.Kind != node.Kind(n.Kind) || !expected(p) {
+			return fmt.Errorf("%s %s is not expected here", n.Kind, n.ID)
+		}
+		return nil
+	})
+	config.DynamicRecordSizingDisabled = true
+	socket := newSocket(raw)
+	secure := side(socket, config)
+	if err := exchangeVersions(secure); err != nil {
+		return nil, err
+	}
+	identity, _, err := identify(secure.ConnectionState().PeerCertificates[0])
+	if err != nil {
+		return nil, err
+	}
+	p := m.peers[identity.ID]
+	c = newConn(ctx, m, identity, p.meters, socket, secure)
+	if err := p.adopt(c); err != nil {
+		c.close(err)
+		return nil, err
+	}
+	return c, nil
+}
+
+// exchangeVersions also tells the dialer that its certificate was accepted,
+// which the end of a TLS 1.3 handshake does not.
+func exchangeVersions(secure *tls.Conn) error {
+	var theirs uint32
+	if err := binary.Write(secure, binary.BigEndian, uint32(wire.Version)); err != nil {
+		return err
+	}
+	if err := binary.Read(secure, binary.BigEndian, &theirs); err != nil {
+		return err
+	}
+	if theirs != wire.Version {
+		return fmt.Errorf("the peer speaks wire version %d, and this program version %d", theirs, wire.Version)
+	}
+	return nil
+}
+
+// serve returns when the connection has closed.
+func (m *Mesh) serve(c *conn) {
+	m.log.Info("link up", "peer", c.peer.ID, "incarnation", c.peer.Incarnation)
+	m.wake()
+	c.run()
+	m.wake()
+	m.log.Info("link down", "peer", c.peer.ID, "reason", context.Cause(c.ctx))
+}

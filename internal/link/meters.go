@@ -1,0 +1,25 @@
+package link
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+var (
+	linksUp = promauto.NewGaugeVec(prometheus.GaugeOpts{
+		Name: "ledgerline_link_up", Help: "Whether the link to a peer is up.",
+	}, []string{"peer"})
+	linkBytes = promauto.NewCounterVec(prometheus.CounterOpts{
+		Name: "ledgerline_link_bytes_total", Help: "Bytes of frames exchanged with a peer.",
+	}, []string{"peer", "direction"})
+)
+
+// meters are one peer's metrics.
+type meters struct {
+	up                       prometheus.Gauge
+	sentBytes, receivedBytes prometheus.Counter
+}
+
+func metersFor(peer string) meters {
+	return meters{linksUp.WithLabelValues(peer), linkBytes.WithLabelValues(peer, "sent"), linkBytes.WithLabelValues(peer, "received")}
+}

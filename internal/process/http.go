@@ -1,0 +1,60 @@
+package process
+
+import (
+	"io"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+)
+
+// durations run from 16 µs to 4 s.
+var durations = prometheus.ExponentialBuckets(16e-6, 2, 19)
+
+var (
+	burstSeconds = promauto.NewHistogram(prometheus.HistogramOpts{
+		Name: "ledgerline_loop_burst_seconds", Help: "Time that the actor spent on one burst of events.", Buckets: durations,
+	})
+	jobSeconds = promauto.NewHistogramVec(prometheus.HistogramOpts{
+		Name: "ledgerline_worker_job_seconds", Help: "Time that a worker spent on one job.", Buckets: durations,
+	}, []string{"worker"})
+)
+
+func newMux(l *loop) *http.ServeMux {
+	mux := http.NewServeMux()
+	mux.Handle("GET /metrics", promhttp.Handler())
+	mux.HandleFunc("GET /healthz", l.serveHealth)
+	mux.HandleFunc("/debug/pprof/", pprof.Index)
+	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	return mux
+}
+
+func serveHTTP(listener net.Listener, mux *http.ServeMux) error {
+	server := http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: time.Minute}
+	return server.Serve(listener)
+}
+
+// serveHealth answers when the loop has turned. A node that is still reading
+// its data answers at once: killing it would only make it start over.
+func (l *loop) serveHealth(w http.ResponseWriter, r *http.Request) {
+	if !l.running.Load() {
+		io.WriteString(w, "starting\n")
+		return
+	}
+	turned := make(chan struct{})
+	select {
+	case l.posts <- func() { close(turned) }:
+	case <-r.Context().Done():
+	}
+	select {
+	case <-turned:
+		io.WriteString(w, "ok\n")
+	case <-r.Context().Done():
+		http.Error(w, "the loop is not turning", http.StatusServiceUnavailable)
+	}
+}
