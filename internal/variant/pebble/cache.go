@@ -1,0 +1,96 @@
+package pebble
+
+import (
+	"math/bits"
+	"math/rand/v2"
+	"strings"
+	"sync/atomic"
+
+	"github.com/zeebo/xxh3"
+)
+
+const cacheShards = 256
+
+// entry is what is known of a key: its value, or that it has no record.
+type entry struct {
+	value  string
+	exists bool
+}
+
+// cache is a hash map from keys to entries, safe for concurrent use. It holds
+// the records that were read lately, and pins every record that the machine has
+// changed until that change is stored. Hence the invariant that all reads rest
+// on: an entry in the cache is current, and for any other key the store is.
+//
+// The strings that it returns never change, and may be kept.
+type cache struct {
+	seed uint64 // secret, so that clients cannot aim names at one slot
+	// released is the first round that is not stored. Changes of that round and
+	// later ones are pinned.
+	released atomic.Uint64
+	shards   [cacheShards]shard
+}
+
+func newCache(budgetBytes int) *cache {
+	c := &cache{seed: rand.Uint64()}
+	for i := range c.shards {
+		c.shards[i].init(c, budgetBytes/cacheShards)
+	}
+	return c
+}
+
+func (c *cache) locate(k key) (*shard, tag) {
+	seed := bits.RotateLeft64((k.number^c.seed)*0x9e3779b97f4a7c15, 29) + uint64(k.table)
+	h := xxh3.HashStringSeed(k.name, seed)
+	return &c.shards[h%cacheShards], tagOf(h)
+}
+
+// get takes no lock when it finds the key.
+func (c *cache) get(k key) (entry, bool) {
+	s, t := c.locate(k)
+	hit := s.index.Load().find(k, t)
+	if hit.segment == nil {
+		// The search may have raced an eviction that was moving slots.
+		s.mu.Lock()
+		hit = s.index.Load().find(k, t)
+		s.mu.Unlock()
+	} else if hit.segment.id < s.agingBelow.Load() {
+		s.refresh(k, t)
+	}
+	return hit.entry, hit.segment != nil
+}
+
+// change records what a round did to k, and returns a lasting copy of k's name.
+func (c *cache) change(k key, e entry, round uint64) (name string) {
+	s, t := c.locate(k)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	k, _ = s.put(k, t, e, round+1)
+	return k.name
+}
+
+// remember keeps a derived entry, which may be evicted at any time.
+func (c *cache) remember(k key, e entry) entry {
+	s, t := c.locate(k)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	_, e = s.put(k, t, e, 0)
+	return e
+}
+
+// fill offers what the store held for k, and returns a lasting entry. released
+// must have been loaded before the store was read: if it has moved since, a newer
+// change may have come and gone, and the offer is turned down.
+func (c *cache) fill(k key, e entry, released uint64) entry {
+	s, t := c.locate(k)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if hit := s.index.Load().find(k, t); hit.segment != nil {
+		return hit.entry
+	}
+	if c.released.Load() != released {
+		return entry{strings.Clone(e.value), e.exists}
+	}
+	_, e = s.put(k, t, e, 0)
+	return e
+}

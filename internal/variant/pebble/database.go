@@ -1,0 +1,79 @@
+package pebble
+
+import (
+	"encoding/binary"
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// writebackBytes keeps writes to the shared disk small and steady.
+const writebackBytes = 512 << 10
+
+// markKey holds a database's checkpoint. It sorts before all other keys, which
+// begin at firstKey.
+var markKey, firstKey = []byte{0}, []byte{1}
+
+// database is what the two tiers have in common. It has no write-ahead log: the
+// host keeps every checkpoint after the mark, and that is log enough.
+type database struct {
+	db      *pebble.DB
+	dir     string
+	options *pebble.Options
+}
+
+// openDatabase completes the options, and returns the database and its mark.
+func openDatabase(dir string, o *pebble.Options, h *health) (database, uint64, error) {
+	o.DisableWAL = true
+	o.Experimental.DisableIngestAsFlushable = func() bool { return true } // it relies on the log
+	o.FormatMajorVersion = pebble.FormatTableFormatV6
+	o.FS = vfs.Default
+	o.BytesPerSync = writebackBytes
+	o.MaxManifestFileSize = 4 << 20
+	o.Logger = quietLogger{}
+	o.EventListener = h.listener()
+	o.EnsureDefaults()
+	db, err := pebble.Open(dir, o)
+	if err != nil {
+		return database{}, 0, classify(err)
+	}
+	mark, err := readMark(db)
+	if err != nil {
+		return database{}, 0, errors.Join(classify(err), db.Close())
+	}
+	return database{db, dir, o}, mark, nil
+}
+
+func readMark(db *pebble.DB) (uint64, error) {
+	value, closer, err := db.Get(markKey)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return 0, nil
+	}
+	if err != nil {
+		return 0, err
+	}
+	defer closer.Close()
+	if len(value) != 8 {
+		return 0, errors.New("malformed mark")
+	}
+	return binary.BigEndian.Uint64(value), nil
+}
+
+func encodeMark(checkpoint uint64) []byte { return binary.BigEndian.AppendUint64(nil, checkpoint) }
+
+// stage writes and syncs a table file for the database to ingest. What a crash
+// leaves behind is replaced the next time that the name is used.
+func (d *database) stage(name string, fill func(*sstable.Writer) error) (path string, err error) {
+	path = d.dir + "." + name
+	file, err := vfs.Default.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return "", err
+	}
+	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: writebackBytes})
+	options := d.options.MakeWriterOptions(bottomLevel, d.db.TableFormat())
+	w := sstable.NewWriter(objstorageprovider.NewFileWritable(file), options)
+	return path, errors.Join(fill(w), w.Close())
+}

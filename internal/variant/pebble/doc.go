@@ -1,0 +1,11 @@
+// Package pebble is the variant that keeps its records in Pebble, an LSM tree.
+//
+// The store has two tiers, each a database with a mark of its own. The durable
+// tier (durable.go) holds entries, inodes, xattrs and events, record by record.
+// The live tier (live.go) holds the globals, sessions, leases, handles and retry
+// records in memory, and writes a snapshot of them every few seconds.
+//
+// The machine keeps the live tables in hash maps, and their timers in a
+// hierarchical wheel (wheel.go). It reaches the durable tables through one
+// hashed cache (cache.go), which also holds its changes until they are stored.
+package pebble

@@ -1,0 +1,215 @@
+package pebble
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/sstable"
+
+	"ledgerline/internal/record"
+)
+
+const (
+	bottomLevel = 6
+
+	// loadFileBytes is the most of a Load that goes into one file. The files of a
+	// Load are written side by side, at most loadWriters at a time.
+	loadFileBytes = 1500 << 10
+	loadWriters   = 4
+
+	// nearGap is the distance between numbers up to which stepping through the
+	// table beats a fresh search.
+	nearGap = 32
+)
+
+// durableTier holds the long-lived tables under their own keys. Every batch
+// carries the mark, and Pebble flushes whole batches in order, so the disk
+// always holds exactly one checkpoint.
+type durableTier struct {
+	database
+	checkpoint uint64
+}
+
+func openDurable(dir string, memoryBytes int64, h *health) (*durableTier, error) {
+	o := &pebble.Options{
+		CacheSize:                   max(memoryBytes/blockCacheShare, 8<<20),
+		MemTableSize:                uint64(min(max(memoryBytes/memtableShare, 1<<20), 64<<20)),
+		MemTableStopWritesThreshold: 4,
+		L0CompactionThreshold:       6,
+		L0StopWritesThreshold:       40,
+		LBaseMaxBytes:               128 << 20,
+		MaxOpenFiles:                8000,
+		CompactionConcurrencyRange:  func() (int, int) { return 1, 2 },
+	}
+	o.Experimental.ReadSamplingMultiplier = -1 // reads must not cause writes
+	for level := range o.Levels {
+		o.TargetFileSizes[level] = 8 << 20
+		o.Levels[level].Compression = func() *sstable.CompressionProfile { return sstable.SnappyCompression }
+		o.Levels[level].FilterPolicy = bloom.FilterPolicy(10)
+	}
+	// Most searches that come this far find their key.
+	o.Levels[bottomLevel].FilterPolicy = pebble.NoFilterPolicy
+	d, mark, err := openDatabase(dir, o, h)
+	return &durableTier{d, mark}, err
+}
+
+// writer is a Pebble batch or table file, as far as changes need it.
+type writer struct {
+	put    func(key, value []byte) error
+	delete func(key []byte) error
+}
+
+func (w writer) add(changes record.Batch) (err error) {
+	for c, rest, ok := changes.Next(); ok && err == nil; c, rest, ok = rest.Next() {
+		if c.Deleted {
+			err = w.delete(c.Key)
+		} else {
+			err = w.put(c.Key, c.Value)
+		}
+	}
+	return err
+}
+
+func (t *durableTier) apply(checkpoint uint64, parts []record.Batch) error {
+	size := 64
+	for _, part := range parts {
+		size += len(part) + len(part)/8
+	}
+	batch := t.db.NewBatchWithSize(size)
+	defer batch.Close()
+	w := writer{
+		put:    func(key, value []byte) error { return batch.Set(key, value, nil) },
+		delete: func(key []byte) error { return batch.Delete(key, nil) },
+	}
+	err := w.put(markKey, encodeMark(checkpoint))
+	for _, part := range parts {
+		err = errors.Join(err, w.add(part))
+	}
+	if err != nil {
+		return err
+	}
+	return classify(batch.Commit(pebble.NoSync))
+}
+
+// load writes table files and hands them to Pebble, which as a rule puts them
+// straight into the bottom level.
+func (t *durableTier) load(parts []record.Batch) error {
+	var pieces []record.Batch
+	for _, part := range parts {
+		pieces = appendPieces(pieces, part, loadFileBytes)
+	}
+	if len(pieces) == 0 {
+		return nil
+	}
+	paths, errs := make([]string, len(pieces)), make([]error, loadWriters)
+	var writers sync.WaitGroup
+	for w := range loadWriters {
+		writers.Go(func() {
+			for i := w; i < len(pieces) && errs[w] == nil; i += loadWriters {
+				paths[i], errs[w] = t.stage(fmt.Sprint("load", i), func(file *sstable.Writer) error {
+					return writer{file.Set, file.Delete}.add(pieces[i])
+				})
+			}
+		})
+	}
+	writers.Wait()
+	if err := errors.Join(errs...); err != nil {
+		return err
+	}
+	return classify(t.db.Ingest(context.Background(), paths))
+}
+
+// appendPieces cuts b into pieces of equal size, about maxBytes or less.
+func appendPieces(pieces []record.Batch, b record.Batch, maxBytes int) []record.Batch {
+	pieceBytes := len(b)/(len(b)/maxBytes+1) + 1
+	for len(b) > 0 {
+		rest := b
+		for len(rest) > 0 && len(b)-len(rest) < pieceBytes {
+			_, rest, _ = rest.Next()
+		}
+		pieces, b = append(pieces, b[:len(b)-len(rest)]), rest
+	}
+	return pieces
+}
+
+func (t *durableTier) flush(h *health) error {
+	flushed, err := t.db.AsyncFlush()
+	if err != nil {
+		return err
+	}
+	select {
+	case <-flushed:
+		return nil
+	case <-h.failed:
+		return h.cause
+	}
+}
+
+// scan yields the records in [start, end), and reports whether yield wants more.
+func (t *durableTier) scan(start, end []byte, yield func(key, value []byte) bool) (more bool, err error) {
+	if bytes.Compare(start, firstKey) < 0 {
+		start = firstKey
+	}
+	if end != nil && bytes.Compare(start, end) >= 0 {
+		return true, nil
+	}
+	it, err := t.db.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
+	if err != nil {
+		return false, classify(err)
+	}
+	defer func() { err = classify(it.Close()) }()
+	for valid := it.First(); valid; valid = it.Next() {
+		if value, err := it.ValueAndErr(); err != nil || !yield(it.Key(), value) {
+			return false, nil // Close reports the error
+		}
+	}
+	return true, nil
+}
+
+// get calls use with the record of k, which is valid only during the call.
+func (t *durableTier) get(k key, use func(entry)) error {
+	value, closer, err := t.db.Get(k.append(make([]byte, 0, keyPrefixBytes+len(k.name))))
+	if errors.Is(err, pebble.ErrNotFound) {
+		use(entry{})
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	use(entry{borrow(value), true})
+	return closer.Close()
+}
+
+// getAscending is get for many records of a table whose keys are bare numbers.
+// It skips those that do not exist.
+func (t *durableTier) getAscending(table byte, numbers []uint64, use func(key, entry)) error {
+	it, err := t.db.NewIter(nil)
+	if err != nil {
+		return err
+	}
+	want := key{table: table}.append(nil)
+	for i, number := range numbers {
+		binary.BigEndian.PutUint64(want[1:], number)
+		var found bool
+		if i > 0 && number-numbers[i-1] <= nearGap || i+1 < len(numbers) && numbers[i+1]-number <= nearGap {
+			found = it.SeekGE(want) && bytes.Equal(it.Key(), want)
+		} else {
+			found = it.SeekPrefixGE(want) // this consults the filters
+		}
+		if found {
+			if value, err := it.ValueAndErr(); err == nil {
+				use(key{table: table, number: number}, entry{borrow(value), true})
+			}
+		}
+		if it.Error() != nil {
+			break
+		}
+	}
+	return it.Close()
+}

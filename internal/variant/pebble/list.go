@@ -1,0 +1,122 @@
+package pebble
+
+import (
+	"sync"
+
+	"ledgerline/meta"
+)
+
+// tablePage is no table of the state. Under it the cache keeps the names and
+// inode numbers of recent listings, by directory and cursor. A page is led by its
+// limit and the directory's version, which every change to an entry moves, so
+// pages need no invalidation.
+const tablePage = 'p'
+
+// listing is scratch space for one List.
+type listing struct {
+	page    []byte
+	entries []listedEntry
+	missing []uint64
+}
+
+type listedEntry struct {
+	name   string
+	inode  uint64
+	record string // empty if the cache lacked it
+}
+
+var listings = sync.Pool{New: func() any { return new(listing) }}
+
+// list appends the sections of a List to a reply that so far is its code.
+func (t *tree) list(c *meta.Call, n *node, reply []byte) ([]byte, meta.Code) {
+	if !n.isDirectory() {
+		return reply, meta.NotDirectory
+	}
+	if !n.allows(&c.Caller, mayRead|maySearch) {
+		return reply, meta.AccessDenied
+	}
+	directory := n.decode()
+	if directory.size == 0 {
+		return reply, meta.OK
+	}
+	l := listings.Get().(*listing)
+	defer listings.Put(l)
+	page, ok := t.cachedPage(c, &directory)
+	if !ok {
+		page = t.buildPage(c, &directory, l)
+	}
+	more, full := t.gather(l, page, pageLimit(c)), fullLength(reply)
+	for _, e := range l.entries {
+		if len(reply) >= full {
+			more = true
+			break
+		}
+		if e.record == "" {
+			e.record = t.linkedNode(e.inode).record
+		}
+		reply = appendBytes(appendUints(appendBytes(append(reply, tagEntry), e.name), e.inode), e.record)
+	}
+	if more {
+		reply = append(reply, tagMore)
+	}
+	return reply, meta.OK
+}
+
+func (t *tree) cachedPage(c *meta.Call, directory *inode) (page string, ok bool) {
+	e, ok := t.cache.get(key{tablePage, directory.number, c.Name})
+	d := decoder{e.value}
+	ok = ok && d.uint() == directory.version && d.uint() == uint64(c.Limit)
+	return d.rest, ok
+}
+
+// buildPage reads a page, with one entry beyond the limit if there is one, and
+// keeps it in the cache.
+func (t *tree) buildPage(c *meta.Call, directory *inode, l *listing) string {
+	l.page = appendUints(l.page[:0], directory.version, uint64(c.Limit))
+	header := len(l.page)
+	t.scan(key{tableEntry, directory.number, c.Name}, l.collector(c, directory))
+	return t.cache.remember(key{tablePage, directory.number, c.Name}, entry{borrow(l.page), true}).value[header:]
+}
+
+// collector returns a function that adds entries to l.page until it is complete.
+func (l *listing) collector(c *meta.Call, directory *inode) func(name, value string) bool {
+	room := min(pageLimit(c)+1, int(directory.size))
+	return func(name, value string) bool {
+		l.page = append(appendBytes(l.page, name), value[:len(value)-1]...) // all but the type
+		room--
+		return room > 0
+	}
+}
+
+// gather decodes a page into l.entries, and fetches the inodes that the cache
+// lacks. It reports whether the page goes beyond the limit.
+func (t *tree) gather(l *listing, page string, limit int) (more bool) {
+	l.entries, l.missing = l.entries[:0], l.missing[:0]
+	d := decoder{page}
+	for d.rest != "" && len(l.entries) < limit {
+		name, inode := d.bytes(), d.uint()
+		e, ok := t.cache.get(key{table: tableInode, number: inode})
+		if !ok {
+			l.missing = append(l.missing, inode)
+		}
+		l.entries = append(l.entries, listedEntry{name, inode, e.value})
+	}
+	t.fetchAll(tableInode, l.missing)
+	return d.rest != ""
+}
+
+// prefetchList fetches the inodes of a listing as the store has it. The inodes of
+// a page that is still cached most likely are, too.
+func (t *tree) prefetchList(c *meta.Call, directory *inode) {
+	if directory.size == 0 || directory.number > t.storedCounter.Load() {
+		return
+	}
+	if _, ok := t.cache.get(key{tablePage, directory.number, c.Name}); ok {
+		return
+	}
+	l := listings.Get().(*listing)
+	defer listings.Put(l)
+	l.page = l.page[:0]
+	t.scanStored(key{tableEntry, directory.number, c.Name}, l.collector(c, directory))
+	t.gather(l, borrow(l.page), pageLimit(c))
+}

@@ -1,0 +1,207 @@
+package pebble
+
+import (
+	"bytes"
+	"errors"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"ledgerline/internal/record"
+	"ledgerline/internal/variant"
+)
+
+// savePeriod weighs the checkpoints that a crash must replay against the number
+// of snapshots and small flushes written.
+const savePeriod = 10 * time.Second
+
+// Shares of Options.MemoryBytes, as divisors. The cache's index adds up to a
+// third to the cache, and the live tables take what they need.
+const (
+	cacheShare      = 5
+	blockCacheShare = 8
+	memtableShare   = 64 // each; they count against the block cache
+)
+
+// store joins the two tiers. Each tier is always at exactly one checkpoint, in
+// memory and on disk; the two differ only after a crash.
+type store struct {
+	memoryBytes int64
+	health      *health
+	durable     *durableTier
+	live        *liveTier
+
+	saving sync.Mutex // held throughout a save, and before mu
+
+	mu             sync.Mutex // guards the fields below and the tiers' checkpoints and runs
+	unsaved        bool
+	oldest, newest uint64
+
+	closing chan struct{}
+	saver   sync.WaitGroup
+}
+
+// Open opens or creates a store.
+func Open(o variant.Options) (variant.Store, error) {
+	h := newHealth()
+	durable, err := openDurable(filepath.Join(o.Dir, "durable"), o.MemoryBytes, h)
+	if err != nil {
+		h.close()
+		return nil, err
+	}
+	live, err := openLive(filepath.Join(o.Dir, "live"), h)
+	if err != nil {
+		h.close()
+		return nil, errors.Join(err, durable.db.Close())
+	}
+	s := &store{memoryBytes: o.MemoryBytes, health: h, durable: durable, live: live, closing: make(chan struct{})}
+	s.setMarks(durable.checkpoint, live.checkpoint)
+	s.saver.Go(s.saveRegularly)
+	return s, nil
+}
+
+func (s *store) Marks() (oldest, newest uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.oldest, s.newest
+}
+
+func (s *store) setMarks(a, b uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.oldest, s.newest = min(a, b), max(a, b)
+}
+
+func (s *store) Apply(checkpoint uint64, changes record.Batch) error {
+	if err := s.health.err(); err != nil {
+		return err
+	}
+	live, durable := splitTiers(changes)
+	// After a crash one tier may be ahead. It waits for the replay to reach it.
+	if checkpoint > s.durable.checkpoint {
+		if err := s.durable.apply(checkpoint, durable); err != nil {
+			return err
+		}
+	}
+	runs := s.live.runs
+	if checkpoint > s.live.checkpoint {
+		runs = runs.merged(live)
+	}
+	s.advance(checkpoint, runs)
+	return nil
+}
+
+func (s *store) Load(records record.Batch) error {
+	if err := s.health.err(); err != nil {
+		return err
+	}
+	live, durable := splitTiers(records)
+	if err := s.durable.load(durable); err != nil {
+		return err
+	}
+	s.advance(0, s.live.runs.merged(live))
+	return nil
+}
+
+// advance shows the saver a new state. No tier moves backward.
+func (s *store) advance(checkpoint uint64, runs liveRuns) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.durable.checkpoint = max(s.durable.checkpoint, checkpoint)
+	s.live.checkpoint = max(s.live.checkpoint, checkpoint)
+	s.live.runs, s.unsaved = runs, true
+}
+
+// splitTiers cuts a sorted batch into its part for each live table, and the
+// stretches between those, which are the durable tier's.
+func splitTiers(b record.Batch) (live [len(liveTables)]record.Batch, durable []record.Batch) {
+	for i, table := range []byte(liveTables) {
+		var between record.Batch
+		if between, b = cutBefore(b, []byte{table}); len(between) > 0 {
+			durable = append(durable, between)
+		}
+		live[i], b = cutBefore(b, []byte{table + 1})
+	}
+	if len(b) > 0 {
+		durable = append(durable, b)
+	}
+	return live, durable
+}
+
+func (s *store) Scan(start, end []byte, yield func(key, value []byte) bool) error {
+	for i, table := range []byte(liveTables) {
+		more, err := s.durable.scan(start, earlierEnd(end, []byte{table}), yield)
+		if err != nil || !more {
+			return err
+		}
+		if !s.live.runs[i].scan(start, end, yield) {
+			return nil
+		}
+		if next := []byte{table + 1}; bytes.Compare(start, next) < 0 {
+			start = next
+		}
+	}
+	_, err := s.durable.scan(start, end, yield)
+	return err
+}
+
+func earlierEnd(end, limit []byte) []byte {
+	if end != nil && bytes.Compare(end, limit) < 0 {
+		return end
+	}
+	return limit
+}
+
+func (s *store) Flush() error {
+	s.saving.Lock()
+	defer s.saving.Unlock()
+	if err := s.health.err(); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	unsaved, durableMark, liveMark, runs := s.unsaved, s.durable.checkpoint, s.live.checkpoint, s.live.runs
+	s.unsaved = false
+	s.mu.Unlock()
+	if !unsaved {
+		return nil
+	}
+	if err := errors.Join(s.durable.flush(s.health), s.live.save(liveMark, runs)); err != nil {
+		s.health.fail(err)
+		return err
+	}
+	s.setMarks(durableMark, liveMark)
+	return nil
+}
+
+func (s *store) saveRegularly() {
+	ticker := time.NewTicker(savePeriod)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-s.closing:
+			return
+		case <-ticker.C:
+			if s.Flush() != nil {
+				return // the next Apply reports it
+			}
+		}
+	}
+}
+
+func (s *store) Start(leaseTime uint64, now time.Duration) (variant.Machine, error) {
+	if err := s.health.err(); err != nil {
+		return nil, err
+	}
+	m := newMachine(s.durable, int(s.memoryBytes/cacheShare), leaseTime, now)
+	if err := m.restore(s.live.runs); err != nil {
+		return nil, err
+	}
+	return m, nil
+}
+
+func (s *store) Close() error {
+	close(s.closing)
+	s.saver.Wait()
+	defer s.health.close()
+	return errors.Join(s.durable.db.Close(), s.live.db.Close())
+}

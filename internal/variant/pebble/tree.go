@@ -1,0 +1,143 @@
+package pebble
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"ledgerline/meta"
+)
+
+// tree is the machine's view of the durable tables: the store, as changed by the
+// rounds that it has not been given yet. Point reads are safe at any time, though
+// they may see half a write during Apply. All reads throw if the engine fails.
+type tree struct {
+	store   *durableTier
+	cache   *cache
+	pending pendingNames
+	// storedCounter is the counter after the last stored round. Whatever belongs
+	// to a greater inode is pinned in the cache, or does not exist.
+	storedCounter atomic.Uint64
+}
+
+func (t *tree) get(k key) entry {
+	e, ok := t.cache.get(k)
+	if ok || k.table != tableChange && k.number > t.storedCounter.Load() {
+		return e
+	}
+	return t.fetch(k)
+}
+
+func (t *tree) fetch(k key) (e entry) {
+	released := t.cache.released.Load()
+	throw(t.store.get(k, func(stored entry) { e = t.cache.fill(k, stored, released) }))
+	return e
+}
+
+// fetchAll brings inodes or events into the cache, in one pass over the store.
+// It reorders numbers.
+func (t *tree) fetchAll(table byte, numbers []uint64) {
+	if len(numbers) == 0 {
+		return
+	}
+	slices.Sort(numbers)
+	released := t.cache.released.Load()
+	throw(t.store.getAscending(table, numbers, func(k key, e entry) { t.cache.fill(k, e, released) }))
+}
+
+func (t *tree) change(k key, e entry, round uint64) {
+	if k.name = t.cache.change(k, e, round); k.name != "" {
+		t.pending.add(k, round)
+	}
+}
+
+// scanStored yields the store's entries or xattrs of after's owner whose names
+// are greater than after's, and reports whether yield wants more. The arguments
+// of yield are valid only during the call.
+func (t *tree) scanStored(after key, yield func(name, value string) bool) bool {
+	bounds := make([]byte, 0, 2*keyPrefixBytes+len(after.name)+1)
+	start := append(after.append(bounds), 0)
+	end := key{table: after.table, number: after.number + 1}.append(start[len(start):])
+	more, err := t.store.scan(start, end, func(k, value []byte) bool {
+		return yield(borrow(k[keyPrefixBytes:]), borrow(value))
+	})
+	throw(err)
+	return more
+}
+
+// scan is scanStored with the pending changes merged in. It must not run during
+// another goroutine's Apply.
+func (t *tree) scan(after key, yield func(name, value string) bool) {
+	queue := t.pending.after(after)
+	pending := queue.pop()
+	yieldPending := func() bool {
+		name := pending
+		pending = queue.pop()
+		e := t.get(key{after.table, after.number, name})
+		return !e.exists || yield(name, e.value)
+	}
+	more := after.number > t.storedCounter.Load() || t.scanStored(after, func(name, value string) bool {
+		for pending != "" && pending < name {
+			if !yieldPending() {
+				return false
+			}
+		}
+		if pending == name {
+			return yieldPending()
+		}
+		return yield(name, value)
+	})
+	for more && pending != "" {
+		more = yieldPending()
+	}
+}
+
+// node returns an inode that may not exist.
+func (t *tree) node(number uint64) (node, bool) {
+	e := t.get(key{table: tableInode, number: number})
+	if !e.exists {
+		return node{}, false
+	}
+	return nodeOf(number, e.value), true
+}
+
+// linkedNode returns an inode that an entry or a handle refers to.
+func (t *tree) linkedNode(number uint64) node {
+	n, ok := t.node(number)
+	if !ok {
+		throw(fmt.Errorf("inode %d is referred to, but missing", number))
+	}
+	return n
+}
+
+// child returns the inode that a name in a directory refers to, if any.
+func (t *tree) child(directory uint64, name string) (node, bool) {
+	e := t.get(key{tableEntry, directory, name})
+	if !e.exists {
+		return node{}, false
+	}
+	d := decoder{e.value}
+	return t.linkedNode(d.uint()), true
+}
+
+// xattr returns an extended attribute. The inode's count often spares the search.
+func (t *tree) xattr(in *inode, name string) entry {
+	if in.xattrs == 0 {
+		return entry{}
+	}
+	return t.get(key{tableXattr, in.number, name})
+}
+
+// xattrNames returns the names of an inode's extended attributes, ascending.
+func (t *tree) xattrNames(in *inode) []string {
+	if in.xattrs == 0 {
+		return nil
+	}
+	names := make([]string, 0, min(in.xattrs, meta.MaxXattrs))
+	t.scan(key{table: tableXattr, number: in.number}, func(name, _ string) bool {
+		names = append(names, strings.Clone(name))
+		return uint64(len(names)) < in.xattrs
+	})
+	return names
+}
