@@ -1,0 +1,194 @@
+package varianttest
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"reflect"
+	"strconv"
+	"strings"
+	"time"
+
+	"ledgerline/internal/record"
+	"ledgerline/meta"
+)
+
+// symbols names the values of the enumerations, from 1, or their bits, from
+// the lowest.
+var symbols = map[reflect.Type][]string{
+	reflect.TypeFor[meta.Flags]():      {"Follow", "NoReplace", "Exchange", "MustExist", "Override", "Default", "Created"},
+	reflect.TypeFor[meta.Set]():        {"Mode", "UID", "GID", "Size", "Content", "Atime", "Mtime", "AtimeNow", "MtimeNow"},
+	reflect.TypeFor[meta.Access]():     {"read", "write"},
+	reflect.TypeFor[meta.Type]():       {"file", "directory", "symlink", "fifo", "socket", "char", "block"},
+	reflect.TypeFor[meta.LeaseMode]():  {"shared", "exclusive"},
+	reflect.TypeFor[meta.RetainMode](): {"governance", "compliance"},
+	reflect.TypeFor[meta.EventKind]():  {"created", "removed", "moved-from", "moved-to", "changed"},
+}
+
+func isBitSet(v reflect.Value) bool {
+	switch v.Interface().(type) {
+	case meta.Flags, meta.Set, meta.Access:
+		return true
+	}
+	return false
+}
+
+func describeCall(c *meta.Call) string {
+	return strings.TrimSpace(c.Caller.Name + " " + c.Op.String() + " " + describeFields(c.Request))
+}
+
+// describeFields prints the fields of a struct that are not zero.
+func describeFields(of any) string {
+	var words []string
+	for field, v := range reflect.ValueOf(of).Fields() {
+		if !v.IsZero() && field.Name != "Op" {
+			words = append(words, strings.ToLower(field.Name)+"="+describeValue(field.Name, v))
+		}
+	}
+	return strings.Join(words, " ")
+}
+
+func describeValue(field string, v reflect.Value) string {
+	if names, ok := symbols[v.Type()]; ok {
+		var set []string
+		for i, name := range names {
+			if isBitSet(v) && v.Uint()>>i&1 != 0 || !isBitSet(v) && v.Uint() == uint64(i+1) {
+				set = append(set, name)
+			}
+		}
+		return strings.Join(set, "+")
+	}
+	switch value := v.Interface().(type) {
+	case string:
+		return describeString(value)
+	case int64:
+		return time.Duration(value).String()
+	case meta.Digest:
+		return fmt.Sprintf("%x", bytes.TrimRight(value[:], "\x00"))
+	}
+	switch field {
+	case "Mode":
+		return fmt.Sprintf("%#o", v.Uint())
+	case "Handle":
+		return fmt.Sprintf("%#x", v.Uint())
+	}
+	return fmt.Sprint(v.Interface())
+}
+
+func describeString(s string) string {
+	const longest, head = 80, 32
+	if len(s) > longest {
+		return fmt.Sprintf("%s...(%d bytes)", describeString(s[:head]), len(s))
+	}
+	if s == "" || strings.ContainsFunc(s, func(c rune) bool { return c <= ' ' || c > '~' }) {
+		return strconv.QuoteToASCII(s)
+	}
+	return s
+}
+
+// describeReply prints the code, and then a line for each section.
+func describeReply(encoded []byte) string {
+	var r meta.Reply
+	if err := r.Decode(string(encoded)); err != nil {
+		return fmt.Sprintf("malformed reply %x", encoded)
+	}
+	lines := []string{r.Code.String()}
+	add := func(present bool, format string, args ...any) {
+		if present {
+			lines = append(lines, fmt.Sprintf(format, args...))
+		}
+	}
+	add(r.Attr.Inode != 0, "attr %s", describeFields(r.Attr))
+	for name, attr := range r.Page.All() {
+		add(true, "entry %s %s", describeString(name), describeFields(*attr))
+	}
+	for _, name := range r.Names {
+		add(true, "name %s", describeString(name))
+	}
+	for _, event := range r.Events {
+		add(true, "event %s", describeFields(event))
+	}
+	add(r.More, "more")
+	add(r.Session != 0, "session %d", r.Session)
+	add(r.Handle != 0, "handle %#x", r.Handle)
+	add(r.Lease.ID != 0, "lease %s", describeFields(r.Lease))
+	add(r.Value != "", "value %s", describeString(r.Value))
+	add(r.Cursor != 0, "cursor %d", r.Cursor)
+	return strings.Join(lines, "\n")
+}
+
+// describeReplies prints two replies from where they first differ.
+func describeReplies(got, want []byte) string {
+	const shownLines, shownBytes = 6, 100
+	gotLines, wantLines := strings.Split(describeReply(got), "\n"), strings.Split(describeReply(want), "\n")
+	line, offset := max(commonPrefix(gotLines, wantLines)-1, 0), max(commonPrefix(got, want)-shownBytes/2, 0)
+	side := func(lines []string, encoded []byte) string {
+		return fmt.Sprintf("%d bytes, %d lines; from line %d:\n\t%s\n\tfrom byte %d: %x", len(encoded), len(lines), line+1,
+			strings.Join(lines[line:min(line+shownLines, len(lines))], "\n\t"), offset, encoded[offset:min(offset+shownBytes, len(encoded))])
+	}
+	return "got " + side(gotLines, got) + "\nwant " + side(wantLines, want)
+}
+
+func commonPrefix[T comparable](a, b []T) (n int) {
+	for n < len(a) && n < len(b) && a[n] == b[n] {
+		n++
+	}
+	return n
+}
+
+// numberOf returns the number that follows the table's letter in a key.
+func numberOf(key []byte) uint64 { return binary.BigEndian.Uint64(key[1:]) }
+
+func describeKey(key []byte) string {
+	switch {
+	case len(key) < 9:
+		return describeString(string(key))
+	case len(key) == 9:
+		return fmt.Sprintf("%c/%d", key[0], numberOf(key))
+	case key[0] == 'h' || key[0] == 'r':
+		return fmt.Sprintf("%c/%d/%#x", key[0], numberOf(key), key[9:])
+	}
+	return fmt.Sprintf("%c/%d/%s", key[0], numberOf(key), describeString(string(key[9:])))
+}
+
+func describeChange(c record.Change) string {
+	if c.Deleted {
+		return "delete " + describeKey(c.Key)
+	}
+	return strings.TrimSpace(fmt.Sprintf("put %s % .120x", describeKey(c.Key), c.Value))
+}
+
+// describeBatches prints the first few differences between two sorted batches.
+func describeBatches(got, want record.Batch) string {
+	const shown = 8
+	var lines []string
+	show := func(c record.Change, present bool) string {
+		var attr meta.Attr
+		switch {
+		case !present:
+			return "nothing"
+		case len(c.Key) == 9 && c.Key[0] == 'i' && attr.Decode(numberOf(c.Key), string(c.Value)) == nil:
+			return describeChange(c) + "\n\t     " + describeFields(attr)
+		}
+		return describeChange(c)
+	}
+	for len(lines) < shown {
+		g, afterGot, moreGot := got.Next()
+		w, afterWant, moreWant := want.Next()
+		if !moreGot && !moreWant {
+			break
+		}
+		inGot := moreGot && (!moreWant || bytes.Compare(g.Key, w.Key) <= 0)
+		inWant := moreWant && (!moreGot || bytes.Compare(w.Key, g.Key) <= 0)
+		if inGot != inWant || g.Deleted != w.Deleted || !bytes.Equal(g.Value, w.Value) {
+			lines = append(lines, fmt.Sprintf("\tgot  %s\n\twant %s", show(g, inGot), show(w, inWant)))
+		}
+		if inGot {
+			got = afterGot
+		}
+		if inWant {
+			want = afterWant
+		}
+	}
+	return strings.Join(lines, "\n\n")
+}
