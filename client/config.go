@@ -1,15 +1,14 @@
 package client
 
 import (
-	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 
 	"github.com/BurntSushi/toml"
+
+	"ledgerline/internal/pki"
 )
 
 // Config says where the service is and who the client is. It is the client.toml
@@ -50,9 +49,9 @@ func (c *Config) gateways(preferred int) ([]gateways, error) {
 	if len(c.Cells) == 0 {
 		return nil, errors.New("the configuration names no cell")
 	}
-	identity, err := c.tls()
+	identity, err := pki.ReadCredentials(c.Authority, c.Certificate, c.Key)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("the client's credentials: %w", err)
 	}
 	var cells []gateways
 	for _, cell := range c.Cells {
@@ -61,23 +60,7 @@ func (c *Config) gateways(preferred int) ([]gateways, error) {
 		}
 		first := uint(preferred) % uint(len(cell.Gateways))
 		addresses := slices.Concat(cell.Gateways[first:], cell.Gateways[:first])
-		cells = append(cells, gateways{cell: cell.Name, addresses: addresses, tls: identity})
+		cells = append(cells, gateways{cell: cell.Name, addresses: addresses, tls: identity.ClientConfig(cell.Name)})
 	}
 	return cells, nil
-}
-
-func (c *Config) tls() (*tls.Config, error) {
-	certificate, err := tls.LoadX509KeyPair(c.Certificate, c.Key)
-	if err != nil {
-		return nil, fmt.Errorf("reading the client's certificate: %w", err)
-	}
-	authority, err := os.ReadFile(c.Authority)
-	if err != nil {
-		return nil, fmt.Errorf("reading the authority's certificate: %w", err)
-	}
-	roots := x509.NewCertPool()
-	if !roots.AppendCertsFromPEM(authority) {
-		return nil, fmt.Errorf("%s holds no certificate", c.Authority)
-	}
-	return &tls.Config{MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{certificate}, RootCAs: roots}, nil
 }

@@ -1,0 +1,128 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"ledgerline/meta"
+)
+
+var (
+	// ErrUnvouched says that a lease's TTL, or its session's, passed on the
+	// holder's own clock without a renewal. Another may hold the file by now.
+	ErrUnvouched = fmt.Errorf("%w: it could not be renewed in time", meta.LeaseLost)
+	errReleased  = fmt.Errorf("%w: it was released", meta.LeaseLost)
+)
+
+// Lease is a lease that renews itself, at a third of its TTL, until it is
+// released or lost. Its ID is its fencing token.
+//
+// The cell promises that a lease lasts for its TTL after the holder sent the
+// grant or renewal. That is as long as the holder can vouch for it, unless the
+// same promise about the session runs out first.
+type Lease struct {
+	meta.Lease
+	session *Session
+	ttl     time.Duration
+	held    context.Context
+	end     context.CancelCauseFunc
+	// renewedAt is when the last grant or renewal that succeeded was sent.
+	renewedAt atomic.Int64
+}
+
+// Acquire takes a lease on a path. It fails with meta.Conflict if another is in the way.
+func (s *Session) Acquire(ctx context.Context, path string, mode meta.LeaseMode, ttl time.Duration) (*Lease, error) {
+	sentAt := now()
+	reply, err := s.Do(ctx, &meta.Request{Op: meta.OpAcquire, Path: path, Flags: meta.Follow, LeaseMode: mode, TTL: millis(ttl)})
+	if err != nil {
+		return nil, err
+	}
+	l := &Lease{Lease: reply.Lease, session: s, ttl: ttl}
+	l.held, l.end = context.WithCancelCause(context.Background())
+	l.renewedAt.Store(int64(sentAt))
+	go l.keep()
+	return l, nil
+}
+
+// Lost is closed once the lease must no longer be relied on.
+func (l *Lease) Lost() <-chan struct{} { return l.held.Done() }
+
+// Err is nil while the lease is held, and then says why it is not. It reads the
+// clock, so it is right even just after the process has been paused.
+func (l *Lease) Err() error {
+	if l.session.isLost() {
+		l.end(fmt.Errorf("%w: its session has ended", meta.LeaseLost))
+	} else if l.remaining() <= 0 {
+		l.end(ErrUnvouched)
+	}
+	return context.Cause(l.held)
+}
+
+// Release gives the lease up. If that fails, it expires.
+func (l *Lease) Release(ctx context.Context) error {
+	l.end(errReleased)
+	return errorOf(l.session.Do(ctx, &meta.Request{Op: meta.OpRelease, Lease: l.ID}))
+}
+
+func (l *Lease) remaining() time.Duration {
+	s := l.session
+	s.cell.mu.Lock()
+	defer s.cell.mu.Unlock()
+	return min(time.Duration(l.renewedAt.Load())+l.ttl, s.vouchedUntil) - now()
+}
+
+func (l *Lease) keep() {
+	renewals := time.NewTicker(l.ttl / 3)
+	defer renewals.Stop()
+	for l.Err() == nil {
+		select {
+		case <-renewals.C:
+			l.renew()
+		case <-time.After(l.remaining()):
+		case <-l.session.lost:
+		case <-l.held.Done():
+		}
+	}
+}
+
+func (l *Lease) renew() {
+	sentAt := int64(now())
+	l.session.Go(&meta.Request{Op: meta.OpRenew, Lease: l.ID, TTL: millis(l.ttl)}, func(_ *meta.Reply, err error) {
+		if err == nil {
+			l.renewedAt.Store(max(sentAt, l.renewedAt.Load()))
+		} else if errors.Is(err, meta.LeaseLost) {
+			l.end(err)
+		}
+	})
+}
+
+// Handle is an open file, which outlives its last name until it is closed.
+type Handle struct {
+	// ID goes in a request's Handle.
+	ID uint64
+	// Attr is the file as it was opened.
+	Attr    meta.Attr
+	session *Session
+}
+
+// Open opens a path for reading, writing or both.
+func (s *Session) Open(ctx context.Context, path string, access meta.Access) (*Handle, error) {
+	reply, err := s.Do(ctx, &meta.Request{Op: meta.OpOpen, Path: path, Flags: meta.Follow, Access: access})
+	if err != nil {
+		return nil, err
+	}
+	return &Handle{ID: reply.Handle, Attr: reply.Attr, session: s}, nil
+}
+
+// Stat returns the file as it is now.
+func (h *Handle) Stat(ctx context.Context) (*meta.Attr, error) {
+	return attrOf(h.session.Do(ctx, &meta.Request{Op: meta.OpStat, Handle: h.ID}))
+}
+
+// Close closes the handle.
+func (h *Handle) Close(ctx context.Context) error {
+	return errorOf(h.session.Do(ctx, &meta.Request{Op: meta.OpClose, Handle: h.ID}))
+}

@@ -1,0 +1,162 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"sync"
+	"sync/atomic"
+	"unsafe"
+
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/tap"
+
+	"ledgerline/api"
+	"ledgerline/internal/pki"
+	"ledgerline/meta"
+)
+
+// quota is what one caller may hold at one gateway, over all its connections.
+type quota struct {
+	connections, streams int64
+	// calls and callBytes are submitted and not yet answered.
+	calls, callBytes int64
+	// replyBytes are answered and not yet read by the client.
+	replyBytes int64
+}
+
+var (
+	// A user gets about a tenth of the voter's room.
+	userQuota = quota{connections: 1024, streams: 2048, calls: 16384, callBytes: 4 << 20, replyBytes: 64 << 20}
+	// An administrator may stand for a whole site, and leaves users a fifth of that room.
+	adminQuota = quota{connections: 50_000, streams: 100_000, calls: 120_000, callBytes: 38 << 20, replyBytes: 512 << 20}
+)
+
+// account is what a caller holds now. It lasts while the caller has a connection
+// or an unanswered call.
+type account struct {
+	name  string
+	quota quota
+
+	connections                           int64 // under the door's lock
+	streams, calls, callBytes, replyBytes atomic.Int64
+}
+
+// admit counts a call, unless the caller has too many. A quarter more is allowed
+// for renewals and keepalives, which are shed last.
+func (a *account) admit(op meta.Op, bytes int) bool {
+	quarters := int64(4)
+	if op == meta.OpRenew || op == meta.OpKeepAlive {
+		quarters++
+	}
+	calls, callBytes := a.calls.Add(1), a.callBytes.Add(int64(bytes))
+	if 4*calls > quarters*a.quota.calls || 4*callBytes > quarters*a.quota.callBytes {
+		a.settle(1, bytes)
+		return false
+	}
+	return true
+}
+
+func (a *account) settle(calls, bytes int) {
+	a.calls.Add(int64(-calls))
+	a.callBytes.Add(int64(-bytes))
+}
+
+// identity is who is at the other end of a connection.
+type identity struct {
+	credentials.TLSInfo
+	admin bool
+	// encoded is the meta.Caller, which leads each of its calls.
+	encoded []byte
+	account *account
+}
+
+// identityOf works for every stream, because only the door lets connections in.
+func identityOf(ctx context.Context) *identity {
+	p, _ := peer.FromContext(ctx)
+	return p.AuthInfo.(*identity)
+}
+
+// check decodes a call exactly as every executor will, and returns its operation.
+func check(call []byte) (meta.Op, error) {
+	var decoded meta.Call // it shares the call's memory, but does not outlive this function
+	err := decoded.Decode(unsafe.String(unsafe.SliceData(call), len(call)))
+	return decoded.Op, err
+}
+
+// door shakes hands with clients, and keeps their accounts.
+type door struct {
+	credentials.TransportCredentials
+	mu       sync.Mutex
+	accounts map[string]*account
+}
+
+// ServerHandshake implements credentials.TransportCredentials.
+func (d *door) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	conn, info, err := d.TransportCredentials.ServerHandshake(raw)
+	if err != nil {
+		return nil, nil, err
+	}
+	secured := info.(credentials.TLSInfo)
+	caller, err := pki.CallerOf(secured.State.PeerCertificates[0])
+	if err != nil {
+		return nil, nil, err
+	}
+	a := d.enter(caller)
+	if a == nil {
+		return nil, nil, fmt.Errorf("%s has too many connections", caller.Name)
+	}
+	who := &identity{TLSInfo: secured, admin: caller.Admin, encoded: caller.Append(nil), account: a}
+	return &countedConn{conn, sync.OnceFunc(func() { d.leave(a) })}, who, nil
+}
+
+func (d *door) enter(caller meta.Caller) *account {
+	name, allowed := "user "+caller.Name, userQuota
+	if caller.Admin {
+		name, allowed = "administrator "+caller.Name, adminQuota
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	a := d.accounts[name]
+	if a == nil {
+		a = &account{name: name, quota: allowed}
+		d.accounts[name] = a
+	}
+	if a.connections >= a.quota.connections {
+		return nil
+	}
+	a.connections++
+	return a
+}
+
+// leave keeps an account that still has calls, or hanging up would clear a
+// caller's debts. At worst there is one account for each certificate issued.
+func (d *door) leave(a *account) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if a.connections--; a.connections == 0 && a.calls.Load() == 0 {
+		delete(d.accounts, a.name)
+	}
+}
+
+type countedConn struct {
+	net.Conn
+	leave func()
+}
+
+func (c *countedConn) Close() error {
+	c.leave()
+	return c.Conn.Close()
+}
+
+// admitStream counts every gRPC call, before any of its bytes are held.
+func admitStream(ctx context.Context, _ *tap.Info) (context.Context, error) {
+	a := identityOf(ctx).account
+	if a.streams.Add(1) > a.quota.streams {
+		a.streams.Add(-1)
+		return nil, api.StatusError(fmt.Errorf("%w: %s has too many calls open", meta.Overloaded, a.name))
+	}
+	context.AfterFunc(ctx, func() { a.streams.Add(-1) })
+	return ctx, nil
+}

@@ -1,0 +1,151 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"google.golang.org/protobuf/types/known/emptypb"
+
+	"ledgerline/api"
+	"ledgerline/internal/node"
+	"ledgerline/internal/wire"
+	"ledgerline/meta"
+)
+
+// cellService implements api.CellServer.
+type cellService struct {
+	api.UnsafeCellServer
+	*gateway
+}
+
+func (s cellService) Eject(ctx context.Context, in *api.ExecutorRequest) (*emptypb.Empty, error) {
+	return s.order(ctx, wire.Command_EJECT, in.Executor)
+}
+
+func (s cellService) Rebuild(ctx context.Context, in *api.ExecutorRequest) (*emptypb.Empty, error) {
+	return s.order(ctx, wire.Command_REBUILD, in.Executor)
+}
+
+func (s cellService) Trust(ctx context.Context, in *api.ExecutorRequest) (*emptypb.Empty, error) {
+	return s.order(ctx, wire.Command_TRUST, in.Executor)
+}
+
+func (s cellService) Rotate(ctx context.Context, in *api.ExecutorRequest) (*emptypb.Empty, error) {
+	return s.order(ctx, wire.Command_ROTATE, in.Executor)
+}
+
+func (s cellService) ClearQuarantine(ctx context.Context, _ *emptypb.Empty) (*emptypb.Empty, error) {
+	return s.order(ctx, wire.Command_CLEAR_QUARANTINE, "")
+}
+
+func (s cellService) order(ctx context.Context, kind wire.Command_Kind, executor string) (*emptypb.Empty, error) {
+	if !identityOf(ctx).admin {
+		return nil, api.StatusError(fmt.Errorf("%w: only an administrator can steer the cell", meta.NotPermitted))
+	}
+	outcome, err := await(ctx, s.gateway, func(answer func(error)) { s.Command(kind, executor, answer) })
+	if outcome != nil {
+		err = api.StatusError(outcome)
+	}
+	return new(emptypb.Empty), err
+}
+
+// picture is what the voter last heard. None of it changes afterwards.
+type picture struct {
+	view    *wire.View
+	history *wire.History
+	fresh   bool
+}
+
+func (s cellService) Status(ctx context.Context, _ *emptypb.Empty) (*api.CellStatus, error) {
+	heard, err := await(ctx, s.gateway, func(answer func(picture)) {
+		view, history, fresh := s.View()
+		answer(picture{view, history, fresh})
+	})
+	if err != nil {
+		return nil, err
+	}
+	status := &api.CellStatus{Gateway: s.id, Stale: !heard.fresh}
+	if heard.view != nil {
+		heard.describe(status, identityOf(ctx).admin)
+	}
+	if !heard.fresh {
+		status.Leader, status.Voting = "", 0
+		status.Alarms = append([]string{"the monitor has no leader that gateway " + s.id + " can hear"}, status.Alarms...)
+	}
+	return status, nil
+}
+
+func (p picture) describe(s *api.CellStatus, admin bool) {
+	v := p.view
+	s.Leader, s.Epoch, s.Round, s.Voting, s.Checkpoint = v.Leader, v.Epoch, v.Round, v.Voting, v.Certified
+	s.Alarms, s.Trusted, s.Quarantined = v.Alarms, v.Trusted, v.Quarantined
+	s.WallTime, s.LeaseTimeMs, s.Counters = timestamp(v.WallTime), v.LeaseTime, countersOf(v.Counters)
+	for _, member := range v.Members {
+		s.Nodes = append(s.Nodes, nodeOf(member, admin))
+	}
+	for _, ejection := range p.history.GetEjections() {
+		s.Ejections = append(s.Ejections, ejectionOf(ejection, admin))
+	}
+}
+
+func lower(name fmt.Stringer) string { return strings.ToLower(name.String()) }
+
+// kindOf tells a node that is down by its ID, whose letter is that of its kind.
+func kindOf(m *wire.Member) node.Kind {
+	switch {
+	case m.Variant != "":
+		return node.Executor
+	case m.Role == wire.Member_SERVING || m.Role == wire.Member_DOWN && strings.HasPrefix(m.Id, "g"):
+		return node.Gateway
+	}
+	return node.Monitor
+}
+
+func nodeOf(m *wire.Member, admin bool) *api.Node {
+	n := &api.Node{
+		Id: m.Id, Kind: string(kindOf(m)), Role: lower(m.Role), Variant: m.Variant,
+		Incarnation: m.Process.GetIncarnation(), LagMs: m.LagMs, Checkpoint: m.Status.GetApplied(),
+	}
+	if p := m.Process; p != nil && admin {
+		n.Machine, n.Pid, n.Dir, n.MetricsAddress, n.Unconfined = p.Machine, p.Pid, p.Dir, p.MetricsAddress, p.Unconfined
+	}
+	if p := m.Status.GetProgress(); p != nil && m.Role == wire.Member_REBUILDING {
+		n.Resync = &api.Resync{Bytes: p.Bytes, Records: p.Records, SecondsLeft: p.SecondsLeft}
+		// The executor's own word, which may be NaN and so break every reader's JSON.
+		if p.Share > 0 {
+			n.Resync.Share = min(p.Share, 1)
+		}
+	}
+	return n
+}
+
+func ejectionOf(e *wire.Ejection, admin bool) *api.Ejection {
+	ejection := &api.Ejection{
+		Serial: e.Serial, Node: e.Executor, Variant: e.Variant, Reason: lower(e.Reason), Detail: e.Detail,
+		At: timestamp(e.WallTime), WasSeated: e.WasSeated, Rebuilt: e.Rebuild, RestoredMs: e.RestoredMs,
+	}
+	for _, evidence := range e.Evidence {
+		if s := evidence.Statement; s != nil && admin {
+			ejection.Evidence = append(ejection.Evidence, &api.Evidence{
+				Kind: lower(s.Kind), Executor: s.Executor, Incarnation: s.Incarnation, Number: s.Number,
+				Subject: s.Subject, Digests: s.Digests, Signature: s.Signature, Certificate: evidence.Certificate,
+			})
+		}
+	}
+	return ejection
+}
+
+func countersOf(c *wire.Counters) *api.Counters {
+	counters := &api.Counters{
+		Reads: c.GetReads(), Writes: c.GetWrites(), Decisions: c.GetDecisions(), Voided: c.GetVoided(), Rotations: c.GetRotations(),
+	}
+	lateness := c.GetLateness()
+	for len(lateness) > 0 && lateness[len(lateness)-1] == 0 {
+		lateness = lateness[:len(lateness)-1]
+	}
+	for bucket, count := range lateness {
+		counters.Lateness = append(counters.Lateness, &api.Bucket{UpToMs: wire.LatenessBound(bucket), Count: count})
+	}
+	return counters
+}

@@ -1,0 +1,146 @@
+// Package gateway serves the public API around a voter. It learns who a client
+// is from its certificate, checks every request, and bounds what each caller
+// can make it hold.
+//
+// Clients are served on goroutines of their own, which decode, check and encode.
+// The actor only submits checked calls and copies replies into outboxes, once a
+// frame and once a burst.
+package gateway
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/health"
+	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/reflection"
+	"google.golang.org/grpc/status"
+
+	"ledgerline/api"
+	"ledgerline/internal/node"
+	"ledgerline/internal/voter"
+	"ledgerline/internal/wire"
+)
+
+const (
+	// The windows are fixed, because gRPC's own estimate costs a ping for each
+	// burst and lets a client grow them to 16 MiB.
+	streamWindowBytes     = 512 << 10
+	connectionWindowBytes = 2 << 20
+	// maxMessageBytes leaves room for the envelope of a full frame.
+	maxMessageBytes = api.MaxFrameBytes + 16
+	maxHeaderBytes  = 8 << 10
+	handshakeTime   = 10 * time.Second
+	// quietTime is how long a connection may be silent before it is pinged.
+	quietTime = time.Minute
+
+	// cutOffTicks without a view is longer than an election takes.
+	cutOffTicks = int(time.Second / node.Tick)
+)
+
+// gateway is the actor. Other goroutines use only post, cutOff and the constant id.
+type gateway struct {
+	*voter.Voter
+	id     string
+	post   func(func())
+	health *health.Server
+	cutOff atomic.Bool
+
+	ticksSinceView int
+	serving        bool
+	// stirred are the pipelines that have been given something since the last flush.
+	stirred []*pipeline
+}
+
+// New returns a gateway's actor, and serves clients until the listener is closed.
+// post must run a function as one of the actor's events, and config must verify
+// the clients' certificates.
+func New(env node.Env, post func(func()), listener net.Listener, config *tls.Config) (node.Actor, error) {
+	if config.ClientAuth != tls.RequireAndVerifyClientCert && config.VerifyConnection == nil {
+		return nil, errors.New("the gateway's TLS configuration does not verify clients")
+	}
+	g := &gateway{Voter: voter.New(env), id: env.Self().ID, post: post, health: health.NewServer()}
+	g.showHealth()
+	server := grpc.NewServer(
+		grpc.Creds(&door{TransportCredentials: credentials.NewTLS(config), accounts: map[string]*account{}}),
+		grpc.InTapHandle(admitStream),
+		grpc.StaticStreamWindowSize(streamWindowBytes), grpc.StaticConnWindowSize(connectionWindowBytes),
+		grpc.ReadBufferSize(0), // TLS has a buffer already
+		grpc.MaxRecvMsgSize(maxMessageBytes), grpc.MaxHeaderListSize(maxHeaderBytes),
+		grpc.ConnectionTimeout(handshakeTime), grpc.KeepaliveParams(keepalive.ServerParameters{Time: quietTime}),
+	)
+	api.RegisterMetadataServer(server, metadataService{gateway: g})
+	api.RegisterCellServer(server, cellService{gateway: g})
+	grpc_health_v1.RegisterHealthServer(server, g.health)
+	reflection.Register(server)
+	go func() {
+		err := server.Serve(listener)
+		server.Stop()
+		if !errors.Is(err, net.ErrClosed) {
+			post(func() { env.Fail(fmt.Errorf("serving clients: %w", err)) })
+		}
+	}()
+	return g, nil
+}
+
+// Receive implements node.Actor.
+func (g *gateway) Receive(from *node.Peer, m *wire.Message) {
+	g.Voter.Receive(from, m)
+	if view, _, _ := g.View(); view != nil && view == m.GetView() {
+		g.ticksSinceView = 0
+	}
+}
+
+// Tick implements node.Actor.
+func (g *gateway) Tick() {
+	g.Voter.Tick()
+	g.ticksSinceView++
+	g.cutOff.Store(g.ticksSinceView > cutOffTicks)
+	view, _, fresh := g.View()
+	if serving := fresh && view.Voting >= 2; serving != g.serving {
+		g.serving = serving
+		g.showHealth()
+	}
+}
+
+func (g *gateway) showHealth() {
+	state := grpc_health_v1.HealthCheckResponse_NOT_SERVING
+	if g.serving {
+		state = grpc_health_v1.HealthCheckResponse_SERVING
+	}
+	g.health.SetServingStatus("", state)
+	g.health.SetServingStatus(api.Metadata_ServiceDesc.ServiceName, state)
+}
+
+// Flush implements node.Actor. Waking each pipeline only now puts all the
+// replies of a burst in one frame.
+func (g *gateway) Flush() {
+	g.Voter.Flush()
+	for _, p := range g.stirred {
+		p.stirred = false
+		p.outbox.wake()
+	}
+	clear(g.stirred)
+	g.stirred = g.stirred[:0]
+}
+
+// await runs event in the actor, and waits for the one answer that it or a later event gives.
+func await[T any](ctx context.Context, g *gateway, event func(answer func(T))) (T, error) {
+	answers := make(chan T, 1)
+	g.post(func() { event(func(answer T) { answers <- answer }) })
+	select {
+	case answer := <-answers:
+		return answer, nil
+	case <-ctx.Done():
+		var none T
+		return none, status.FromContextError(ctx.Err()).Err()
+	}
+}

@@ -1,0 +1,144 @@
+package gateway
+
+import (
+	"sync"
+
+	"ledgerline/api"
+	"ledgerline/meta"
+)
+
+const (
+	// pauseBytes of unread replies stop a pipeline from taking more requests.
+	pauseBytes = 16 << 20
+	// smallReplyBytes is the most that a reply may hold and never be dropped.
+	smallReplyBytes = 256
+)
+
+// outbox holds a pipeline's replies, packed as frames, until the client reads
+// them. Putting never blocks. A client that does not read is not read from; if
+// the requests that it has sent already would overdraw its account, their
+// large replies give way to a code that says so.
+type outbox struct {
+	account *account
+	filled  chan struct{}
+
+	mu     sync.Mutex
+	room   sync.Cond
+	frames []*[]byte
+	bytes  int // in frames, and in those being sent
+	// owed counts the requests and pings that have not been answered.
+	owed int
+	// finished says that no more will come, and failure why not.
+	finished bool
+	failure  error
+	closed   bool
+
+	// sending belongs to drain.
+	sending []*[]byte
+}
+
+var spareFrames = sync.Pool{New: func() any { return new([]byte) }}
+
+func (o *outbox) init(a *account) {
+	o.account, o.filled, o.room.L = a, make(chan struct{}, 1), &o.mu
+}
+
+func (o *outbox) expect(answers int) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.owed += answers
+}
+
+// put copies a reply, or the code instead if the caller has too many unread.
+func (o *outbox) put(tag uint64, reply []byte, instead meta.Code) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.owed--; o.closed {
+		return
+	}
+	if len(reply) > smallReplyBytes && o.overdrawn() {
+		reply = []byte{byte(instead)}
+	}
+	items := o.lastFrame()
+	before := len(*items)
+	*items = api.AppendItem(*items, tag, reply)
+	o.count(len(*items) - before)
+}
+
+// putNothing makes sure that a frame goes out.
+func (o *outbox) putNothing() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.owed--; !o.closed {
+		o.lastFrame()
+	}
+}
+
+func (o *outbox) lastFrame() *[]byte {
+	if len(o.frames) == 0 || len(*o.frames[len(o.frames)-1]) >= api.MaxFrameBytes {
+		o.frames = append(o.frames, spareFrames.Get().(*[]byte))
+	}
+	return o.frames[len(o.frames)-1]
+}
+
+func (o *outbox) count(bytes int) {
+	o.bytes += bytes
+	o.account.replyBytes.Add(int64(bytes))
+}
+
+func (o *outbox) overdrawn() bool { return o.account.replyBytes.Load() > o.account.quota.replyBytes }
+
+// wake tells the sender to drain.
+func (o *outbox) wake() {
+	select {
+	case o.filled <- struct{}{}:
+	default:
+	}
+}
+
+// awaitRoom waits until the client has read enough, and reports whether the stream goes on.
+func (o *outbox) awaitRoom() bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for !o.closed && (o.bytes > pauseBytes || o.bytes > 0 && o.overdrawn()) {
+		o.room.Wait()
+	}
+	return !o.closed
+}
+
+// drain sends the frames. It reports whether the stream has finished, and its error.
+func (o *outbox) drain(send func(items []byte) error) (finished bool, err error) {
+	o.mu.Lock()
+	o.frames, o.sending = o.sending[:0], o.frames
+	finished, failure := o.finished && o.owed == 0, o.failure
+	o.mu.Unlock()
+	for i, items := range o.sending {
+		if err := send(*items); err != nil {
+			return true, err
+		}
+		o.mu.Lock()
+		o.count(-len(*items))
+		o.room.Signal()
+		o.mu.Unlock()
+		*items, o.sending[i] = (*items)[:0], nil
+		spareFrames.Put(items)
+	}
+	return finished, failure
+}
+
+// finish ends the stream with err, once what it has asked has been answered.
+func (o *outbox) finish(err error) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.finished, o.failure = true, err
+	o.wake()
+}
+
+// close drops the replies, and those still to come.
+func (o *outbox) close() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.closed, o.frames, o.sending = true, nil, nil
+	o.count(-o.bytes)
+	o.room.Signal()
+}
