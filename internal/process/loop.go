@@ -39,25 +39,36 @@ func (l *loop) run(actor node.Actor) error {
 	ticker := time.NewTicker(node.Tick)
 	defer ticker.Stop()
 	for l.alive() {
-		var first func()
-		select {
-		case <-ticker.C:
-			first = actor.Tick
-		case first = <-l.posts:
-		case <-l.mesh.Ready():
-		}
-		l.burst(first)
+		l.burst(l.await(ticker.C))
 	}
 	return context.Cause(l.ctx)
 }
 
+// await returns when there is work, with the event that it took, if any. A
+// tick that is due comes first, or a busy node's time would run slow.
+func (l *loop) await(ticks <-chan time.Time) func() {
+	select {
+	case <-ticks:
+		return l.actor.Tick
+	default:
+	}
+	select {
+	case <-ticks:
+		return l.actor.Tick
+	case event := <-l.posts:
+		return event
+	case <-l.mesh.Ready():
+		return nil
+	}
+}
+
 // burst delivers messages before a tick, so that after a stall the actor hears
 // what had arrived before it judges what is overdue.
-func (l *loop) burst(first func()) {
+func (l *loop) burst(taken func()) {
 	began := time.Now()
 	l.mesh.Deliver(l)
-	if first != nil {
-		l.do(first)
+	if taken != nil {
+		l.do(taken)
 	}
 	for range len(l.posts) {
 		l.do(<-l.posts)

@@ -1,0 +1,40 @@
+# Every folder of cmd/ is a program. bin/faults/ holds the test builds of the same
+# programs, which alone can be made to lie.
+
+STATICCHECK = go run honnef.co/go/tools/cmd/staticcheck@v0.8.2
+GENERATORS = \
+	github.com/bufbuild/buf/cmd/buf@v1.75.0 \
+	google.golang.org/protobuf/cmd/protoc-gen-go@v1.36.12 \
+	google.golang.org/grpc/cmd/protoc-gen-go-grpc@v1.6.2
+
+# Where `make run` keeps its cell.
+DIR ?= cell
+
+export CGO_ENABLED = 0
+
+.PHONY: build run test race lint generate
+
+build:
+	go build -o bin/ ./cmd/...
+	go build -tags faults -o bin/faults/ ./cmd/...
+
+run: build
+	bin/ledgerline up --dir $(DIR)
+
+test:
+	go test -tags faults ./...
+
+# The race detector needs cgo, although no program does.
+race:
+	CGO_ENABLED=1 go test -tags faults -race -timeout 30m ./...
+
+lint:
+	@unformatted="$$(gofmt -l .)"; test -z "$$unformatted" || { echo "gofmt would change: $$unformatted"; exit 1; }
+	go vet ./...
+	go vet -tags faults ./...
+	$(STATICCHECK) ./...
+	$(STATICCHECK) -tags faults ./...
+
+generate:
+	for tool in $(GENERATORS); do GOBIN="$(CURDIR)/bin/tools" go install $$tool || exit 1; done
+	PATH="$(CURDIR)/bin/tools:$$PATH" buf generate

@@ -1,0 +1,199 @@
+package main
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"sync"
+
+	"github.com/BurntSushi/toml"
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"ledgerline/client"
+	"ledgerline/internal/cluster"
+	"ledgerline/internal/disk"
+	"ledgerline/internal/node"
+	"ledgerline/internal/pki"
+	"ledgerline/internal/warden"
+	"ledgerline/internal/wire"
+	"ledgerline/meta"
+)
+
+// ratedLoadPerCore is in operations a second.
+const ratedLoadPerCore = 4000
+
+type upOptions struct {
+	dir, programs  string
+	shape          cluster.Shape
+	executorMemory cluster.Bytes
+	ratedLoad      int
+	flags          *pflag.FlagSet
+}
+
+func init() {
+	o := &upOptions{executorMemory: 2 << 30}
+	command := &cobra.Command{
+		Use:   "up --dir DIR",
+		Short: "Run a whole cluster on this machine",
+		Long: `Run a whole cluster on this machine, in the foreground, until SIGINT or SIGTERM.
+
+Every node is its own process on free loopback ports, and is restarted if it dies.
+DIR/client.toml is an administrator's configuration, and DIR/logs holds the logs.
+The same DIR again resumes the cluster, with the nodes and settings in DIR/cluster.toml.`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return o.run(command) },
+	}
+	o.flags = command.Flags()
+	o.flags.StringVar(&o.dir, "dir", "", "the folder for keys, data and logs")
+	o.flags.IntVar(&o.shape.Cells, "cells", 1, "the number of cells")
+	o.flags.IntVar(&o.shape.Gateways, "gateways", 3, "the gateways of each cell")
+	o.flags.IntVar(&o.shape.Standbys, "standbys", 6, "the standbys of each cell")
+	o.flags.StringSliceVar(&o.shape.Variants, "variants", []string{"pebble", "bolt", "sqlite"}, "the variants, dealt to the executors in turn")
+	o.flags.Var(&o.executorMemory, "executor-memory", "the memory of each executor")
+	o.flags.IntVar(&o.ratedLoad, "rated-load", 0, "each cell's rated operations a second (default 4,000 a core, shared among the cells)")
+	o.flags.StringVar(&o.programs, "programs", "", "the folder of the executors' programs (default this program's)")
+	command.MarkFlagRequired("dir")
+	root.AddCommand(command)
+}
+
+func (o *upOptions) run(command *cobra.Command) error {
+	self, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	w, err := warden.Open(o.dir)
+	if err != nil {
+		return err
+	}
+	defer w.Close()
+	layout, err := o.layOut(filepath.Join(o.dir, "cluster.toml"))
+	if err != nil {
+		return err
+	}
+	if err := writeClientConfig(o.dir, layout, w.Authority); err != nil {
+		return err
+	}
+	fmt.Fprintf(command.ErrOrStderr(), "starting %d nodes; their logs are in the folder logs\n", len(layout.Cells)*len(layout.Cells[0].Nodes))
+	announcer := &announcer{to: command.OutOrStdout(), config: filepath.Join(o.dir, clientConfigName), cells: len(layout.Cells), whole: map[string]bool{}}
+	programs := warden.Programs{Ledgerline: self, ExecutorDir: cmp.Or(o.programs, filepath.Dir(self))}
+	return w.Run(command.Context(), layout, layout.Machines[0], programs, announcer.observe)
+}
+
+// layOut makes or resumes the layout, and keeps it at path.
+func (o *upOptions) layOut(path string) (*cluster.Layout, error) {
+	layout, err := cluster.Read(path)
+	fresh := errors.Is(err, fs.ErrNotExist)
+	if fresh {
+		layout, err = cluster.Local(o.shape)
+	} else if err == nil {
+		err = o.checkShape(layout)
+	}
+	if err != nil {
+		return nil, err
+	}
+	for i := range layout.Cells {
+		cell := &layout.Cells[i]
+		if fresh || o.flags.Changed("executor-memory") {
+			cell.ExecutorMemory = o.executorMemory
+		}
+		if fresh || o.flags.Changed("rated-load") {
+			cell.RatedLoad = cmp.Or(o.ratedLoad, ratedLoadPerCore*runtime.GOMAXPROCS(0)/len(layout.Cells))
+		}
+	}
+	if err := layout.ChoosePorts(); err != nil {
+		return nil, err
+	}
+	return layout, layout.Write(path)
+}
+
+// checkShape refuses a flag that asks for other nodes than the cluster has.
+func (o *upOptions) checkShape(layout *cluster.Layout) error {
+	if len(layout.Machines) != 1 {
+		return fmt.Errorf("the cluster in %s spans several machines", o.dir)
+	}
+	cell := layout.Cells[0].Describe()
+	sameVariants := len(o.shape.Variants) > 0
+	for i, executor := range cell.Executors {
+		sameVariants = sameVariants && executor.Variant == o.shape.Variants[i%len(o.shape.Variants)]
+	}
+	for flag, same := range map[string]bool{
+		"cells":    o.shape.Cells == len(layout.Cells),
+		"gateways": o.shape.Gateways == len(cell.Gateways),
+		"standbys": o.shape.Standbys == len(cell.Executors)-wire.SeatCount,
+		"variants": sameVariants,
+	} {
+		if o.flags.Changed(flag) && !same {
+			return fmt.Errorf("the cluster in %s was made with another --%s", o.dir, flag)
+		}
+	}
+	return nil
+}
+
+const clientConfigName = "client.toml"
+
+// writeClientConfig keeps the administrator's certificate if there is one,
+// since running clients may be reading it.
+func writeClientConfig(dir string, layout *cluster.Layout, authority *pki.Authority) error {
+	config := client.Config{Authority: "admin/authority.pem", Certificate: "admin/certificate.pem", Key: "admin/key.pem"}
+	files := []string{filepath.Join(dir, config.Authority), filepath.Join(dir, config.Certificate), filepath.Join(dir, config.Key)}
+	if _, err := pki.ReadCredentials(files...); err != nil {
+		admin, err := authority.IssueClient(meta.Caller{Name: "admin", Admin: true})
+		if err != nil {
+			return err
+		}
+		if err := admin.WriteApart(files[0], files[1], files[2]); err != nil {
+			return err
+		}
+	}
+	for _, cell := range layout.Cells {
+		listed := client.CellConfig{Name: cell.Name}
+		for _, n := range cell.Nodes {
+			if n.Kind == node.Gateway {
+				listed.Gateways = append(listed.Gateways, n.Clients)
+			}
+		}
+		config.Cells = append(config.Cells, listed)
+	}
+	var text bytes.Buffer
+	if err := toml.NewEncoder(&text).Encode(config); err != nil {
+		return err
+	}
+	return disk.Replace(disk.Dir(dir), clientConfigName, text.Bytes())
+}
+
+// announcer says once that the cluster is ready, when every cell is whole.
+type announcer struct {
+	to     io.Writer
+	config string
+	cells  int
+
+	mu    sync.Mutex
+	whole map[string]bool
+	once  sync.Once
+}
+
+func (a *announcer) observe(cell *cluster.Cell, view *wire.View) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.whole[cell.Name] = true; !isWhole(cell, view) {
+		delete(a.whole, cell.Name)
+	}
+	if len(a.whole) == a.cells {
+		a.once.Do(func() { fmt.Fprintf(a.to, "ready: export LEDGERLINE_CONFIG=%s\n", a.config) })
+	}
+}
+
+func isWhole(cell *cluster.Cell, view *wire.View) bool {
+	return view.Voting == wire.SeatCount && len(view.Members) == len(cell.Nodes) &&
+		!slices.ContainsFunc(view.Members, func(m *wire.Member) bool {
+			return m.Role == wire.Member_DOWN || m.Role == wire.Member_REBUILDING || m.Process.GetPid() == 0
+		})
+}

@@ -1,0 +1,97 @@
+package cluster
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+
+	"ledgerline/internal/node"
+	"ledgerline/internal/wire"
+)
+
+// Shape is the nodes of a cluster on one machine. The counts are for each cell.
+type Shape struct {
+	Cells, Gateways, Standbys int
+	// Variants are dealt to the executors in turn.
+	Variants []string
+}
+
+// Local lays a cluster out on one machine. It still needs its cells' settings,
+// and ChoosePorts.
+func Local(shape Shape) (*Layout, error) {
+	if len(shape.Variants) == 0 {
+		return nil, errors.New("a cell needs variants")
+	}
+	machine := Machine{Name: "local", Warden: "w1"}
+	l := &Layout{Version: Version, Machines: []Machine{machine}}
+	for i := range shape.Cells {
+		c := Cell{Name: fmt.Sprintf("cell-%d", i)}
+		add := func(kind node.Kind, index int, variant string) {
+			c.Nodes = append(c.Nodes, Node{ID: fmt.Sprintf("%c%d", kind[0], index+1), Kind: kind, Variant: variant, Machine: machine.Name})
+		}
+		for i := range monitorCount {
+			add(node.Monitor, i, "")
+		}
+		for i := range shape.Gateways {
+			add(node.Gateway, i, "")
+		}
+		for i := range wire.SeatCount + shape.Standbys {
+			add(node.Executor, i, shape.Variants[i%len(shape.Variants)])
+		}
+		l.Cells = append(l.Cells, c)
+	}
+	return l, nil
+}
+
+// Ports are drawn from below the range that Linux gives to outgoing
+// connections, so that none takes a node's port while it restarts.
+const (
+	firstPort = 10000
+	lastPort  = 32767
+)
+
+// ChoosePorts gives a free loopback port to every address that is missing or
+// taken. The others keep theirs, which clients may have noted.
+func (l *Layout) ChoosePorts() error {
+	var held []net.Listener
+	defer func() {
+		for _, listener := range held {
+			listener.Close()
+		}
+	}()
+	hold := func(address string) bool {
+		listener, err := net.Listen("tcp", address)
+		if err == nil {
+			held = append(held, listener)
+		}
+		return err == nil
+	}
+	var wanting []*string
+	for _, address := range l.listeners() {
+		if *address == "" || !hold(*address) {
+			wanting = append(wanting, address)
+		}
+	}
+	for _, offset := range rand.Perm(lastPort - firstPort + 1) {
+		if address := fmt.Sprintf("127.0.0.1:%d", firstPort+offset); len(wanting) > 0 && hold(address) {
+			*wanting[0], wanting = address, wanting[1:]
+		}
+	}
+	if len(wanting) > 0 {
+		return errors.New("too few loopback ports are free")
+	}
+	return nil
+}
+
+func (l *Layout) listeners() (addresses []*string) {
+	for _, c := range l.Cells {
+		for i := range c.Nodes {
+			n := &c.Nodes[i]
+			if addresses = append(addresses, &n.Links, &n.Metrics); n.Kind == node.Gateway {
+				addresses = append(addresses, &n.Clients)
+			}
+		}
+	}
+	return addresses
+}

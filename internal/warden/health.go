@@ -1,0 +1,74 @@
+package warden
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"time"
+)
+
+const (
+	checkEvery = 500 * time.Millisecond
+	// maxUnanswered makes 10 s. Time is counted in checks, so that a stall of the
+	// warden or its machine costs a node one at most.
+	maxUnanswered = 20
+	// maxStrayed gives whoever is replacing a folder a moment to finish.
+	maxStrayed = 2
+
+	maxAnswerBytes = 4 << 10
+)
+
+var (
+	errHung    = errors.New("it has not answered /healthz for 10 s")
+	errStrayed = errors.New("its data folder was removed or replaced while it ran")
+)
+
+// checker ignores proxies and redirects, and reads little: an executor may be hostile.
+var checker = &http.Transport{MaxResponseHeaderBytes: maxAnswerBytes, IdleConnTimeout: time.Minute}
+
+// watch returns why a node must be restarted, or nil when ctx ends.
+//
+// A node whose folder is gone goes on syncing files that no restart will find,
+// and nothing else would notice.
+func watch(ctx context.Context, address string, data folder, life uint64) error {
+	ticker := time.NewTicker(checkEvery)
+	defer ticker.Stop()
+	for unanswered, strayed := 0, 0; ; {
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return nil
+		}
+		switch {
+		case !answers(ctx, address):
+			unanswered++
+		case data.lastLife() != life:
+			unanswered, strayed = 0, strayed+1
+		default:
+			unanswered, strayed = 0, 0
+		}
+		if unanswered >= maxUnanswered {
+			return errHung
+		}
+		if strayed >= maxStrayed {
+			return errStrayed
+		}
+	}
+}
+
+func answers(ctx context.Context, address string) bool {
+	ctx, cancel := context.WithTimeout(ctx, checkEvery)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+address+"/healthz", nil)
+	if err != nil {
+		return false
+	}
+	response, err := checker.RoundTrip(request)
+	if err != nil {
+		return false
+	}
+	defer response.Body.Close()
+	io.CopyN(io.Discard, response.Body, maxAnswerBytes)
+	return response.StatusCode == http.StatusOK
+}

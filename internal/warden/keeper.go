@@ -1,0 +1,215 @@
+package warden
+
+import (
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"ledgerline/internal/cluster"
+	"ledgerline/internal/node"
+	"ledgerline/internal/pki"
+	"ledgerline/internal/process"
+	"ledgerline/internal/wire"
+)
+
+const (
+	// infancy is how long a life must last to show that the node can start.
+	infancy = 5 * time.Second
+	// An executor that crashes in infancy so many times in a row is reported as damaged.
+	crashesForDamage = 3
+	// The first failure costs no wait. From the second on, the wait doubles.
+	firstBackoff = 50 * time.Millisecond
+	lastBackoff  = 2 * time.Second
+)
+
+// keeper sees one node through its lives and incarnations, one process at a time.
+type keeper struct {
+	warden  *Warden
+	ward    *ward
+	node    cluster.Node
+	program string
+	args    []string
+	folder  folder
+	log     *slog.Logger
+	// sentenced holds a value when condemned or dismissed has risen.
+	sentenced chan struct{}
+
+	// These belong to run.
+	credentials *pki.Credentials
+	failures    int // attempts in a row that did not outlive infancy
+	crashes     int // those of them that may be the data's fault
+
+	mu    sync.Mutex
+	state state
+}
+
+// state is what a keeper and the monitors tell each other (see wire.Process and wire.Standby).
+type state struct {
+	pid                       int
+	life, exited, incarnation uint64
+	damaged                   bool
+	condemned, dismissed      uint64
+}
+
+func newKeeper(w *Warden, d *ward, n cluster.Node, programs Programs) (k *keeper, err error) {
+	k = &keeper{
+		warden: w, ward: d, node: n, folder: folder(w.path("data", d.cell.Name, n.ID)),
+		log: d.log.With("node", n.ID), sentenced: make(chan struct{}, 1),
+	}
+	if k.program, k.args, err = programs.command(n); err != nil {
+		return nil, err
+	}
+	var hosts []string
+	if host, _, err := net.SplitHostPort(n.Clients); err == nil {
+		hosts = []string{host, "localhost"}
+	}
+	k.state.life = k.folder.lastLife()
+	k.credentials, k.state.incarnation, err = w.keyOf(k.identity(0), hosts...)
+	return k, err
+}
+
+func (k *keeper) identity(incarnation uint64) pki.Node {
+	return pki.Node{Cell: k.ward.cell.Name, ID: k.node.ID, Kind: string(k.node.Kind), Variant: k.node.Variant, Incarnation: incarnation}
+}
+
+func (k *keeper) read() state {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.state
+}
+
+// update changes the state, and has the monitors told at once.
+func (k *keeper) update(change func(*state)) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	change(&k.state)
+	signal(k.ward.changed)
+}
+
+func (k *keeper) describe() *wire.Process {
+	s := k.read()
+	return &wire.Process{
+		Id: k.node.ID, Machine: k.node.Machine, Dir: string(k.folder), MetricsAddress: k.node.Metrics,
+		Pid: uint32(s.pid), Life: s.life, Exited: s.exited, Incarnation: s.incarnation, Damaged: s.damaged,
+	}
+}
+
+func (k *keeper) sentence(condemned, dismissed uint64) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if s := &k.state; condemned > s.condemned || dismissed > s.dismissed {
+		s.condemned, s.dismissed = max(s.condemned, condemned), max(s.dismissed, dismissed)
+		signal(k.sentenced)
+	}
+}
+
+func (k *keeper) run(ctx context.Context) {
+	output := k.warden.openLog(k.ward.cell.Name, k.node.ID)
+	defer output.Close()
+	for ctx.Err() == nil {
+		if err := k.live(ctx, output); err != nil {
+			k.log.Error("cannot start the node", "error", err)
+			k.failures++
+		}
+		if k.failures > 1 {
+			select {
+			case <-time.After(min(firstBackoff<<min(k.failures-2, 16), lastBackoff)):
+			case <-k.sentenced:
+			case <-ctx.Done():
+			}
+		}
+	}
+}
+
+// live sees the node through one life. An error is the warden's own trouble,
+// and says nothing about the node's data.
+func (k *keeper) live(ctx context.Context, output io.Writer) error {
+	if s := k.read(); s.condemned >= s.incarnation {
+		if err := k.rebuild(s.condemned + 1); err != nil {
+			return err
+		}
+	}
+	s := k.read()
+	life := max(s.life+1, s.dismissed+1, uint64(max(time.Now().UnixMilli(), 0)))
+	if err := k.folder.prepare(life); err != nil {
+		return err
+	}
+	c, err := k.spawn(life, output)
+	if err != nil {
+		return err
+	}
+	k.log.Info("started", "pid", c.process.Pid, "life", life, "incarnation", s.incarnation)
+	k.update(func(s *state) { s.pid, s.life = c.process.Pid, life })
+
+	reason := k.supervise(ctx, c, life)
+	c.kill()
+	if ctx.Err() != nil {
+		return nil
+	}
+	k.log.Warn("ended", "life", life, "status", c.status, "reason", reason)
+	return k.mourn(c, life)
+}
+
+// rebuild wipes before it re-keys. If it is interrupted, the old incarnation
+// is condemned still, and it happens again.
+func (k *keeper) rebuild(incarnation uint64) error {
+	k.log.Warn("wiping and re-keying", "incarnation", incarnation)
+	if err := k.folder.wipe(); err != nil {
+		return err
+	}
+	credentials, err := k.warden.rekey(k.identity(incarnation))
+	if err != nil {
+		return err
+	}
+	k.credentials, k.failures, k.crashes = credentials, 0, 0
+	k.update(func(s *state) { s.incarnation, s.damaged = incarnation, false })
+	return nil
+}
+
+// supervise returns why the life is over. The process may still be running.
+func (k *keeper) supervise(ctx context.Context, c *child, life uint64) error {
+	ctx, unwell := context.WithCancelCause(ctx)
+	defer unwell(nil)
+	go func() { unwell(watch(ctx, k.node.Metrics, k.folder, life)) }()
+	grown := time.After(infancy)
+	for {
+		if s := k.read(); s.condemned >= s.incarnation {
+			return errors.New("the monitor condemned this incarnation")
+		} else if s.dismissed >= life {
+			return errors.New("the monitor dismissed this life")
+		}
+		select {
+		case <-k.sentenced:
+		case <-grown:
+			k.failures, k.crashes = 0, 0
+			k.update(func(s *state) { s.damaged = false })
+		case <-c.dead:
+			return errors.New("it exited")
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}
+
+// mourn reports the end of a life. A node that was killed did not fail.
+func (k *keeper) mourn(c *child, life uint64) error {
+	if !c.wasKilled() {
+		k.failures++
+		k.crashes++
+	}
+	damaged := c.status.ExitCode() == process.ExitDamaged
+	k.update(func(s *state) {
+		s.pid, s.exited = 0, life
+		// Only the monitor knows whether the cell can spare an executor's data.
+		s.damaged = s.damaged || k.node.Kind == node.Executor && (damaged || k.crashes >= crashesForDamage)
+	})
+	if damaged && k.node.Kind == node.Monitor {
+		k.log.Warn("setting the damaged data aside")
+		return k.folder.setAside()
+	}
+	return nil
+}

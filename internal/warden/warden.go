@@ -1,0 +1,131 @@
+// Package warden starts, restarts, kills, wipes and re-keys one machine's
+// nodes. It tells the monitors what it sees, and does what their leader has
+// decided: it never judges an executor itself.
+//
+// A warden's folder holds:
+//
+//	lock                 held while the warden or any of its nodes lives
+//	keys/authority.pem   the authority, which signs each new incarnation
+//	keys/CELL/NODE.pem   a node's key and certificate
+//	data/CELL/NODE/      a node's data, which may be lost or rolled back
+//	logs/CELL/NODE.log   what a node wrote to standard error
+//	logs/warden.log
+package warden
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+	"gopkg.in/natefinch/lumberjack.v2"
+
+	"ledgerline/internal/cluster"
+	"ledgerline/internal/node"
+	"ledgerline/internal/pki"
+	"ledgerline/internal/wire"
+)
+
+// Warden has sole charge of a folder from Open to Close.
+type Warden struct {
+	Authority *pki.Authority
+
+	dir     string
+	lock    *os.File
+	log     *slog.Logger
+	logFile io.Closer
+}
+
+// Open takes charge of a folder, and creates it if need be.
+func Open(dir string) (*Warden, error) {
+	dir, err := filepath.Abs(dir)
+	if err != nil {
+		return nil, err
+	}
+	w := &Warden{dir: dir}
+	if w.lock, err = lock(dir); err != nil {
+		return nil, err
+	}
+	logFile := w.openLog("warden")
+	w.log, w.logFile = slog.New(slog.NewTextHandler(logFile, nil)), logFile
+	if w.Authority, err = pki.OpenAuthority(w.path("keys", "authority.pem")); err != nil {
+		return nil, errors.Join(err, w.Close())
+	}
+	return w, nil
+}
+
+// Close gives the folder up.
+func (w *Warden) Close() error { return errors.Join(w.logFile.Close(), w.lock.Close()) }
+
+func (w *Warden) path(names ...string) string { return filepath.Join(w.dir, filepath.Join(names...)) }
+
+// lockPatience gives the nodes of a warden that was just killed time to die.
+const lockPatience = 3 * time.Second
+
+func lock(dir string) (*os.File, error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	file, err := os.OpenFile(filepath.Join(dir, "lock"), os.O_RDONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	for deadline := time.Now().Add(lockPatience); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
+		if err = unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB); err == nil {
+			return file, nil
+		}
+	}
+	file.Close()
+	return nil, fmt.Errorf("another warden has charge of %s: %w", dir, err)
+}
+
+// A log is cut at logMegabytes, and one older piece is kept.
+const logMegabytes = 8
+
+func (w *Warden) openLog(names ...string) io.WriteCloser {
+	return &lumberjack.Logger{Filename: w.path("logs", filepath.Join(names...)) + ".log", MaxSize: logMegabytes, MaxBackups: 1}
+}
+
+// Programs says where the nodes' programs are.
+type Programs struct {
+	// Ledgerline runs monitors and gateways, with its "node" command.
+	Ledgerline string
+	// ExecutorDir holds ledgerline-executor-VARIANT for each variant.
+	ExecutorDir string
+}
+
+func (p Programs) command(n cluster.Node) (path string, args []string, err error) {
+	if path, args = p.Ledgerline, []string{"node", string(n.Kind)}; n.Kind == node.Executor {
+		path, args = filepath.Join(p.ExecutorDir, "ledgerline-executor-"+n.Variant), nil
+	}
+	if path, err = filepath.Abs(path); err == nil {
+		_, err = exec.LookPath(path)
+	}
+	return path, args, err
+}
+
+// Run keeps the machine's nodes running until ctx ends, and returns when they
+// are dead. It shows each cell's views to observe, which must not block, on a
+// goroutine for each cell.
+func (w *Warden) Run(ctx context.Context, layout *cluster.Layout, machine cluster.Machine, programs Programs, observe func(*cluster.Cell, *wire.View)) error {
+	var wards []*ward
+	for i := range layout.Cells {
+		ward, err := w.newWard(layout, &layout.Cells[i], machine, programs, observe)
+		if err != nil {
+			return err
+		}
+		wards = append(wards, ward)
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	for _, ward := range wards {
+		group.Go(func() error { return ward.run(ctx) })
+	}
+	return group.Wait()
+}
