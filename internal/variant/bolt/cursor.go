@@ -1,0 +1,146 @@
+package bolt
+
+import (
+	"bytes"
+
+	"ledgerline/internal/record"
+)
+
+// A cursor yields ascending changes. Each is valid until the following call.
+type cursor interface {
+	// next returns nil at the end, or after an error.
+	next() (*record.Change, error)
+}
+
+// runCursor is a cursor on a run.
+type runCursor struct {
+	following []*segment // those after body
+	body      *segmentBody
+	nextBlock int
+	block     decoder
+	start     []byte // keys below it are skipped; nil once it is reached
+	readAhead bool
+	change    record.Change
+}
+
+// seek puts the cursor before the first key of r that is at least start.
+func (c *runCursor) seek(r *run, start []byte) {
+	*c = runCursor{following: r.segments[r.findSegment(start):], start: start, change: record.Change{Key: c.change.Key[:0]}}
+}
+
+func (c *runCursor) next() (*record.Change, error) {
+	for {
+		if !c.block.more() {
+			if err := c.enterBlock(); err != nil || !c.block.more() {
+				return nil, err
+			}
+		}
+		d := &c.block
+		shared, suffixLen, valueTag := int(d.uint()), int(d.uint()), int(d.uint())
+		c.change.Key = append(c.change.Key[:shared], d.take(suffixLen)...)
+		c.change.Value, c.change.Deleted = d.take(max(valueTag-1, 0)), valueTag == 0
+		if c.start == nil {
+			return &c.change, nil
+		}
+		if bytes.Compare(c.change.Key, c.start) >= 0 {
+			c.start = nil
+			return &c.change, nil
+		}
+	}
+}
+
+// enterBlock moves to the next block, if there is one.
+func (c *runCursor) enterBlock() (err error) {
+	if c.body == nil || c.nextBlock == c.body.blockCount() {
+		if len(c.following) == 0 {
+			return nil
+		}
+		s := c.following[0]
+		if c.body, err = s.load(); err != nil {
+			return err
+		}
+		if c.readAhead && s.file != nil {
+			readAhead(c.body.blocks)
+		}
+		c.following, c.nextBlock = c.following[1:], c.body.findBlock(c.start)
+	}
+	c.block, err = c.body.block(c.nextBlock)
+	c.nextBlock++
+	return err
+}
+
+// merger reads several cursors as one. Where they share a key, the one that was
+// added first wins.
+type merger struct {
+	// sources are ordered by key, then by age. Exhausted ones are removed.
+	sources []source
+	added   int
+	started bool // sources[0] has been returned
+	err     error
+}
+
+type source struct {
+	change *record.Change
+	cursor cursor
+	age    int
+}
+
+// sweep returns a merger for a long read of runs, newest first, from start.
+func sweep(runs []*run, start []byte) *merger {
+	m := new(merger)
+	for _, r := range runs {
+		c := new(runCursor)
+		c.seek(r, start)
+		c.readAhead = true
+		m.add(c)
+	}
+	return m
+}
+
+func (m *merger) reset() { *m = merger{sources: m.sources[:0]} }
+
+// add adds a cursor that is older than those before it.
+func (m *merger) add(c cursor) {
+	m.sources = append(m.sources, source{})
+	copy(m.sources[1:], m.sources)
+	m.sources[0] = source{cursor: c, age: m.added}
+	m.added++
+	m.advance(0)
+}
+
+// next returns the next change, which may be a deletion, or nil at the end or
+// after an error.
+func (m *merger) next() *record.Change {
+	if m.started && len(m.sources) > 0 {
+		for len(m.sources) > 1 && bytes.Equal(m.sources[0].change.Key, m.sources[1].change.Key) {
+			m.advance(1)
+		}
+		m.advance(0)
+	}
+	m.started = true
+	if len(m.sources) == 0 || m.err != nil {
+		return nil
+	}
+	return m.sources[0].change
+}
+
+// advance steps source i, and moves it back to its place.
+func (m *merger) advance(i int) {
+	s := m.sources
+	change, err := s[i].cursor.next()
+	if change == nil {
+		if err != nil {
+			m.err = err
+		}
+		m.sources = append(s[:i], s[i+1:]...)
+		return
+	}
+	s[i].change = change
+	for ; i+1 < len(s); i++ {
+		order := bytes.Compare(change.Key, s[i+1].change.Key)
+		if order < 0 || order == 0 && s[i].age < s[i+1].age {
+			return
+		}
+		s[i], s[i+1] = s[i+1], s[i]
+	}
+}

@@ -1,0 +1,80 @@
+package bolt
+
+import (
+	"encoding/binary"
+	"math/bits"
+)
+
+// The first byte of a key names its table.
+const (
+	tableChange  = 'c'
+	tableEntry   = 'd'
+	tableGlobals = 'g'
+	tableHandle  = 'h'
+	tableInode   = 'i'
+	tableLease   = 'l'
+	tableRetry   = 'r'
+	tableSession = 's'
+	tableXattr   = 'x'
+)
+
+// prefixBytes is the length of a table's byte and the number that follows it.
+// The entries of one directory share such a prefix, as do one inode's xattrs.
+const prefixBytes = 9
+
+// appendKey appends the key of a numbered record, or of a name beneath one.
+func appendKey(dst []byte, table byte, number uint64, name string) []byte {
+	return append(binary.BigEndian.AppendUint64(append(dst, table), number), name...)
+}
+
+// keyNumber returns the number that follows a key's table.
+func keyNumber(key []byte) uint64 { return binary.BigEndian.Uint64(key[1:]) }
+
+// isLive reports whether a key belongs to one of the small, short-lived tables.
+func isLive(key []byte) bool {
+	switch key[0] {
+	case tableGlobals, tableHandle, tableLease, tableRetry, tableSession:
+		return true
+	}
+	return false
+}
+
+// commonPrefix returns the number of leading bytes that a and b share.
+func commonPrefix(a, b []byte) int {
+	n, limit := 0, min(len(a), len(b))
+	for ; n+8 <= limit; n += 8 {
+		if diff := binary.LittleEndian.Uint64(a[n:]) ^ binary.LittleEndian.Uint64(b[n:]); diff != 0 {
+			return n + bits.TrailingZeros64(diff)/8
+		}
+	}
+	for n < limit && a[n] == b[n] {
+		n++
+	}
+	return n
+}
+
+// hashKey is FNV-1a taken eight bytes at a time, with folds so that high bits
+// reach low ones. Filters on disk depend on it. It needs no secret, because a
+// collision costs only a false positive in a filter or a miss in the cache.
+func hashKey(key []byte) uint64 {
+	const offset, prime = 14695981039346656037, 1099511628211
+	const golden = 0x9e3779b97f4a7c15
+	h := offset ^ uint64(len(key))
+	for ; len(key) >= 8; key = key[8:] {
+		h = (h ^ binary.BigEndian.Uint64(key)) * prime
+		h = (h ^ h>>32) * golden
+	}
+	for _, b := range key {
+		h = (h ^ uint64(b)) * prime
+	}
+	h = (h ^ h>>32) * golden
+	h = (h ^ h>>29) * golden
+	return h ^ h>>32
+}
+
+// filterBits says which bits stand for a hash in a Bloom filter of so many
+// 64-bit words. All lie in one word, so that a probe is one memory access.
+func filterBits(hash uint64, words int) (word int, mask uint64) {
+	mask = 1<<(hash&63) | 1<<(hash>>6&63) | 1<<(hash>>12&63) | 1<<(hash>>18&63) | 1<<(hash>>24&63)
+	return int(hash >> 32 * uint64(words) >> 32), mask
+}

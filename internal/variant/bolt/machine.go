@@ -1,0 +1,212 @@
+package bolt
+
+import (
+	"crypto/cipher"
+	"crypto/sha256"
+	"encoding/binary"
+	"sync"
+	"time"
+
+	"github.com/tidwall/btree"
+
+	"ledgerline/internal/variant"
+	"ledgerline/meta"
+)
+
+// globals is the record of that name. Its counter is 0 before genesis.
+type globals struct {
+	counter, purgeCursor, watches, firstEvent, nextEvent uint64
+}
+
+// machine implements variant.Machine.
+type machine struct {
+	// Prefetch may use these at any time.
+	store   *store
+	cache   *cache
+	overlay overlay
+	readers sync.Pool
+	_       [64]byte // keeps what Apply writes off the lines that Prefetch reads
+
+	// The live tables, whole.
+	globals     globals
+	sessions    btree.Map[uint64, *session]
+	leases      btree.Map[uint64, lease]
+	leased      btree.Map[uint64, int32] // by inode: its shared leases, or exclusivelyLeased
+	opened      btree.Map[uint64, int32] // by inode: its handles
+	handleCount int
+	retryCount  int
+
+	timers    timers
+	lastPurge time.Duration
+	entropy   cipher.Stream
+
+	// The round and the write that are being applied.
+	reader
+	round    *variant.Round
+	results  *variant.Results
+	position int
+	session  *session // nil if the write has none
+	out      reply
+	value    []byte // scratch space for a record
+}
+
+func (m *machine) Apply(round *variant.Round, results *variant.Results) error {
+	m.round, m.results = round, results
+	m.timers.observe(round.LeaseTime, round.Now)
+	m.begin(nil)
+	before := m.globals
+	if m.globals.counter == 0 {
+		m.genesis()
+	}
+	for i, decision := range round.Decisions {
+		if !m.decide(decision) {
+			results.Void = append(results.Void, i)
+		}
+	}
+	if round.Purge {
+		m.purge()
+	}
+	for i := range round.Writes {
+		m.begin(&round.Writes[i])
+		m.position, m.out = i, beginReply(results.Replies)
+		m.write()
+		results.Replies = m.out.buffer
+		results.Ends = append(results.Ends, len(results.Replies))
+	}
+	if g := m.globals; g != before {
+		m.value = appendUints(m.value[:0], g.counter, g.purgeCursor, g.watches, g.firstEvent, g.nextEvent)
+		results.Changes.Put([]byte{tableGlobals}, m.value)
+	}
+	return m.err
+}
+
+func (m *machine) genesis() {
+	m.globals = globals{counter: 1, firstEvent: 1, nextEvent: 1}
+	now := m.round.WallTime
+	m.stamp(&inode{
+		node:  node{number: meta.Root, kind: meta.TypeDirectory, permissions: permissions{mode: modeSticky | 0o777}},
+		nlink: 2, parent: meta.Root, mtime: now, atime: now,
+	})
+}
+
+// write answers the current call in m.out (spec/SPEC.md §4).
+func (m *machine) write() {
+	m.session = nil
+	if m.call.Op == meta.OpOpenSession || m.call.Session == 0 {
+		m.out.end(m.execute())
+		return
+	}
+	var code meta.Code
+	switch m.session, code = m.sessionOf(m.call); {
+	case code != meta.OK:
+		m.out.end(code)
+	case m.call.Op == meta.OpKeepAlive:
+		m.keepAlive()
+	case m.call.Op == meta.OpCloseSession:
+		m.timers.cancel(m.session.timer)
+		m.endSession(m.session)
+	default:
+		m.executeOnce()
+	}
+}
+
+// operations holds the writes that execute runs.
+var operations = [meta.LastOp + 1]func(*machine) meta.Code{
+	meta.OpCreate:      (*machine).create,
+	meta.OpMkdir:       (*machine).create,
+	meta.OpMknod:       (*machine).create,
+	meta.OpSymlink:     (*machine).create,
+	meta.OpLink:        (*machine).link,
+	meta.OpUnlink:      (*machine).remove,
+	meta.OpRmdir:       (*machine).remove,
+	meta.OpRename:      (*machine).rename,
+	meta.OpSetAttr:     (*machine).setAttr,
+	meta.OpSetXattr:    (*machine).changeXattr,
+	meta.OpRemoveXattr: (*machine).changeXattr,
+	meta.OpRetain:      (*machine).retain,
+	meta.OpHold:        (*machine).changeHold,
+	meta.OpUnhold:      (*machine).changeHold,
+	meta.OpWatch:       (*machine).watch,
+	meta.OpUnwatch:     (*machine).unwatch,
+	meta.OpOpenSession: (*machine).openSession,
+	meta.OpOpen:        (*machine).open,
+	meta.OpClose:       (*machine).close,
+	meta.OpNonce:       (*machine).nonce,
+	meta.OpAcquire:     (*machine).acquire,
+	meta.OpRenew:       (*machine).renew,
+	meta.OpRelease:     (*machine).release,
+}
+
+func (m *machine) execute() meta.Code {
+	op := m.call.Op
+	if fenced := op >= meta.OpCreate && op <= meta.OpUnhold; fenced && m.call.Lease != 0 {
+		if _, held := m.ownLease(); !held {
+			return meta.LeaseLost
+		}
+	}
+	if operations[op] == nil {
+		return meta.Invalid
+	}
+	return operations[op](m)
+}
+
+// draw draws the write's number, which stamp then uses.
+func (m *machine) draw() uint64 {
+	m.globals.counter++
+	return m.globals.counter
+}
+
+func (m *machine) random(k uint32) [sha256.Size]byte {
+	var input [len(m.round.Seed) + 8]byte
+	n := copy(input[:], m.round.Seed[:])
+	binary.BigEndian.PutUint32(input[n:], uint32(m.position))
+	binary.BigEndian.PutUint32(input[n+4:], k)
+	return sha256.Sum256(input[:])
+}
+
+func (m *machine) nonce() meta.Code {
+	nonce := m.random(0)
+	m.out.text(tagValue, nonce[:])
+	return meta.OK
+}
+
+// put puts a record of the namespace.
+func (m *machine) put(table byte, number uint64, name string, value []byte) {
+	m.key = appendKey(m.key[:0], table, number, name)
+	m.results.Changes.Put(m.key, value)
+	m.remember(value, present)
+}
+
+// delete deletes a record of the namespace.
+func (m *machine) delete(table byte, number uint64, name string) {
+	m.key = appendKey(m.key[:0], table, number, name)
+	m.results.Changes.Delete(m.key)
+	m.remember(nil, absent)
+}
+
+// remember makes a change to m.key visible. The overlay comes first: a prefetch
+// that takes its ticket after the cache's turn must find the key in the filter.
+func (m *machine) remember(value []byte, found presence) {
+	hash := hashKey(m.key)
+	m.overlay.put(m.round.Number, m.key, hash, value, found)
+	m.cache.put(m.key, hash, value, found)
+}
+
+// liveKey returns the key, or the start of the key, of a record in a live table.
+func (m *machine) liveKey(table byte, number uint64) []byte {
+	m.key = appendKey(m.key[:0], table, number, "")
+	return m.key
+}
+
+func (m *machine) Stored(round uint64) { m.overlay.forget(round) }
+
+func (m *machine) Fired(now time.Duration, limit int, dst []variant.Timer) []variant.Timer {
+	return m.timers.fire(now, limit, dst)
+}
+
+func (m *machine) Entropy(p []byte) {
+	clear(p)
+	m.entropy.XORKeyStream(p, p)
+}
+
+func (m *machine) Stop() { m.cache.release() }

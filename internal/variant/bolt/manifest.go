@@ -1,0 +1,133 @@
+package bolt
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"go.etcd.io/bbolt"
+)
+
+const (
+	manifestName  = "manifest.db"
+	formatVersion = 1
+)
+
+var (
+	manifestBucket = []byte("manifest")
+	manifestKey    = []byte("current")
+)
+
+// A manifest says which files make up the store, and which checkpoint they
+// hold. It is replaced in one transaction, after those files are synced, so the
+// store has one mark and a power cut cannot tear it.
+type manifest struct {
+	mark uint64
+	live []uint64   // the files of the one run of the live tables
+	runs [][]uint64 // the files of each run of the namespace, newest first
+}
+
+func fileNumbers(r *run) (numbers []uint64) {
+	for _, f := range r.files {
+		numbers = append(numbers, f.number)
+	}
+	return numbers
+}
+
+func (m *manifest) files() []uint64 { return append(slices.Concat(m.runs...), m.live...) }
+
+func (m *manifest) write(db *bbolt.DB) error {
+	value := appendUints(nil, formatVersion, m.mark)
+	for _, files := range append([][]uint64{m.live}, m.runs...) {
+		value = appendUints(appendUints(value, uint64(len(files))), files...)
+	}
+	return db.Update(func(tx *bbolt.Tx) error {
+		bucket, err := tx.CreateBucketIfNotExists(manifestBucket)
+		if err != nil {
+			return err
+		}
+		return bucket.Put(manifestKey, withChecksum(value))
+	})
+}
+
+func (m *manifest) read(tx *bbolt.Tx) error {
+	value, ok := checked(tx.Bucket(manifestBucket).Get(manifestKey))
+	d := decoder{data: value}
+	if !ok || d.uint() != formatVersion {
+		return corrupt("the manifest is damaged, or of another version")
+	}
+	m.mark = d.uint()
+	var lists [][]uint64
+	for d.more() {
+		files := make([]uint64, d.uint())
+		for i := range files {
+			files[i] = d.uint()
+		}
+		lists = append(lists, files)
+	}
+	m.live, m.runs = lists[0], lists[1:]
+	return nil
+}
+
+// openManifest reads the manifest in dir, which it creates if the store is new,
+// and removes the files that a crash left unnamed.
+func openManifest(dir string) (db *bbolt.DB, m manifest, err error) {
+	path := filepath.Join(dir, manifestName)
+	found, err := listFiles(dir)
+	if err != nil {
+		return nil, m, err
+	}
+	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) && len(found) == 0 {
+		if err := createManifest(path); err != nil {
+			return nil, m, err
+		}
+	}
+	if db, err = openDatabase(path, bbolt.Options{}); err != nil {
+		return nil, m, err
+	}
+	if err = guarded(func() error { return db.View(m.read) }); err == nil {
+		for _, number := range m.files() {
+			delete(found, filePath(dir, number))
+		}
+		for stray := range found {
+			err = errors.Join(err, os.Remove(stray))
+		}
+	}
+	if err != nil {
+		return nil, m, errors.Join(err, db.Close())
+	}
+	return db, m, nil
+}
+
+// listFiles returns the paths of the files of runs in dir.
+func listFiles(dir string) (map[string]bool, error) {
+	entries, err := os.ReadDir(dir)
+	paths := make(map[string]bool)
+	for _, entry := range entries {
+		if filepath.Ext(entry.Name()) == fileSuffix {
+			paths[filepath.Join(dir, entry.Name())] = true
+		}
+	}
+	return paths, err
+}
+
+// createManifest makes an empty manifest appear whole or not at all.
+func createManifest(path string) error {
+	draft := path + ".new"
+	if err := os.RemoveAll(draft); err != nil {
+		return err
+	}
+	db, err := bbolt.Open(draft, 0o600, &bbolt.Options{Timeout: lockTimeout})
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(new(manifest).write(db), db.Close()); err != nil {
+		return err
+	}
+	if err := os.Rename(draft, path); err != nil {
+		return err
+	}
+	return syncPath(filepath.Dir(path))
+}

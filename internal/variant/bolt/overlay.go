@@ -1,0 +1,135 @@
+package bolt
+
+import (
+	"bytes"
+	"slices"
+	"sync/atomic"
+
+	"github.com/tidwall/btree"
+
+	"ledgerline/internal/record"
+)
+
+const (
+	generationChanges     = 64 << 10
+	generationFilterWords = 16 << 10
+	chunkBytes            = 128 << 10
+)
+
+// overlay holds the machine's changes to the namespace that the store may not
+// have yet. They are kept in generations, so that forgetting costs nothing.
+//
+// Prefetch runs during Apply, and so may use only mayHold.
+type overlay struct {
+	// generations is newest first. Only the first is written to.
+	generations atomic.Pointer[[]*generation]
+	open        *generation // nil if the next change starts a new one
+}
+
+// A generation holds the last change to each key during some consecutive rounds.
+type generation struct {
+	tree      *btree.BTreeG[overlayItem]
+	chunk     []byte // where the next items' bytes go
+	lastRound uint64
+	filter    [generationFilterWords]atomic.Uint64 // of the keys and their prefixes
+}
+
+type overlayItem struct {
+	data    []byte // the key, then the value
+	keyLen  uint16
+	deleted bool
+}
+
+func searchItem(key []byte) overlayItem { return overlayItem{data: key, keyLen: uint16(len(key))} }
+
+func (a overlayItem) less(b overlayItem) bool {
+	return bytes.Compare(a.data[:a.keyLen], b.data[:b.keyLen]) < 0
+}
+
+func (o *overlay) list() []*generation {
+	if list := o.generations.Load(); list != nil {
+		return *list
+	}
+	return nil
+}
+
+func (o *overlay) put(round uint64, key []byte, hash uint64, value []byte, found presence) {
+	if o.open == nil || o.open.tree.Len() >= generationChanges {
+		o.open = &generation{tree: btree.NewBTreeGOptions(overlayItem.less, btree.Options{Degree: 16, NoLocks: true})}
+		list := append([]*generation{o.open}, o.list()...)
+		o.generations.Store(&list)
+	}
+	g := o.open
+	g.lastRound = round
+	g.note(hash)
+	if len(key) > prefixBytes {
+		g.note(hashKey(key[:prefixBytes]))
+	}
+	if size := len(key) + len(value); size > cap(g.chunk) {
+		g.chunk = make([]byte, 0, max(size, chunkBytes))
+	}
+	data := append(append(g.chunk, key...), value...)
+	g.chunk = data[len(data):]
+	g.tree.Set(overlayItem{data: data, keyLen: uint16(len(key)), deleted: found == absent})
+}
+
+func (o *overlay) get(key []byte, hash uint64) ([]byte, presence) {
+	for _, g := range o.list() {
+		if !g.mayHold(hash) {
+			continue
+		}
+		if item, ok := g.tree.Get(searchItem(key)); ok && item.deleted {
+			return nil, absent
+		} else if ok {
+			return item.data[item.keyLen:], present
+		}
+	}
+	return nil, unknown
+}
+
+func (o *overlay) mayHold(hash uint64) bool {
+	return slices.ContainsFunc(o.list(), func(g *generation) bool { return g.mayHold(hash) })
+}
+
+// forget drops the generations that hold nothing after round, and closes the
+// open one so that a later call can drop it.
+func (o *overlay) forget(round uint64) {
+	list := slices.DeleteFunc(slices.Clone(o.list()), func(g *generation) bool { return g.lastRound <= round })
+	o.generations.Store(&list)
+	o.open = nil
+}
+
+func (g *generation) note(hash uint64) {
+	word, mask := filterBits(hash, generationFilterWords)
+	if g.filter[word].Load()&mask != mask {
+		g.filter[word].Or(mask)
+	}
+}
+
+func (g *generation) mayHold(hash uint64) bool {
+	word, mask := filterBits(hash, generationFilterWords)
+	return g.filter[word].Load()&mask == mask
+}
+
+// generationCursor is a cursor on a generation.
+type generationCursor struct {
+	iter   btree.IterG[overlayItem]
+	valid  bool // whether iter is at an item not yet returned
+	change record.Change
+}
+
+func (g *generation) seek(start []byte) *generationCursor {
+	c := &generationCursor{iter: g.tree.Iter()}
+	c.valid = c.iter.Seek(searchItem(start))
+	return c
+}
+
+func (c *generationCursor) next() (*record.Change, error) {
+	if !c.valid {
+		return nil, nil
+	}
+	item := c.iter.Item()
+	c.change = record.Change{Key: item.data[:item.keyLen], Value: item.data[item.keyLen:], Deleted: item.deleted}
+	c.valid = c.iter.Next()
+	return &c.change, nil
+}

@@ -1,0 +1,192 @@
+package bolt
+
+import (
+	"cmp"
+	"strings"
+
+	"ledgerline/meta"
+)
+
+// A subject is the inode that a request is about, and how it was found.
+type subject struct {
+	node
+	dir    uint64      // the directory of the entry that led to it, or 0
+	name   string      // that entry's name
+	access meta.Access // of the handle that led to it
+}
+
+// A location is a name in a directory.
+type location struct {
+	dir   inode
+	name  string
+	child node // the entry's inode, if there is one
+}
+
+// subject finds the call's subject.
+func (r *reader) subject() (subject, meta.Code) {
+	if r.call.Handle == 0 {
+		return r.resolve(r.call.At, r.call.Path)
+	}
+	s, code := r.m.sessionOf(r.call)
+	if code != meta.OK {
+		return subject{}, code
+	}
+	h, ok := s.handles.Get(r.call.Handle)
+	if !ok {
+		return subject{}, meta.BadHandle
+	}
+	n, ok := r.linkedNode(h.inode)
+	if !ok {
+		return subject{}, meta.NotFound
+	}
+	return subject{node: n, access: h.access}, meta.OK
+}
+
+// guardedSubject finds the call's subject and guards it.
+func (r *reader) guardedSubject() (subject, meta.Code) {
+	s, code := r.subject()
+	if code == meta.OK && !r.passesGuard(&s.node) {
+		code = meta.VersionMismatch
+	}
+	return s, code
+}
+
+func (r *reader) resolve(at uint64, path string) (s subject, code meta.Code) {
+	if s.node, code = r.startAt(at); code == meta.OK {
+		code = r.walk(&s, path, r.hasFlag(meta.Follow))
+	}
+	return s, code
+}
+
+func (r *reader) locate(at uint64, path string) (l location, code meta.Code) {
+	var s subject
+	if s.node, code = r.startAt(at); code != meta.OK {
+		return l, code
+	}
+	path = strings.TrimRight(path, "/")
+	if path == "" {
+		return l, meta.Invalid
+	}
+	split := strings.LastIndexByte(path, '/') + 1
+	l.name = path[split:]
+	if code = r.walk(&s, path[:split], true); code != meta.OK {
+		return l, code
+	}
+	if code = r.checkStep(&s.node, l.name); code != meta.OK {
+		return l, code
+	}
+	if l.name == "." || l.name == ".." {
+		return l, meta.Invalid
+	}
+	if l.dir = s.decode(); l.dir.nlink == 0 {
+		return l, meta.NotFound
+	}
+	l.child, _ = r.child(s.number, l.name)
+	return l, meta.OK
+}
+
+// startAt returns the inode at which a path starts, if the caller could have
+// walked to it.
+func (r *reader) startAt(at uint64) (node, meta.Code) {
+	start, ok := r.node(cmp.Or(at, meta.Root))
+	if !ok {
+		return start, meta.NotFound
+	}
+	if r.call.Caller.Admin || r.isSuperuser() {
+		return start, meta.OK
+	}
+	for n, visit := start, 1; n.number != meta.Root; visit++ {
+		if visit > meta.MaxDepth {
+			return start, meta.Loop
+		}
+		n, ok = r.node(n.decode().parent)
+		if !ok && r.owns(&start) {
+			break
+		}
+		if !ok || !r.may(maySearch, n.permissions) {
+			return start, meta.AccessDenied
+		}
+	}
+	return start, meta.OK
+}
+
+func (r *reader) checkStep(dir *node, name string) meta.Code {
+	switch {
+	case !dir.isDirectory():
+		return meta.NotDirectory
+	case !r.may(maySearch, dir.permissions):
+		return meta.AccessDenied
+	case len(name) > meta.MaxName:
+		return meta.NameTooLong
+	}
+	return meta.OK
+}
+
+// walk moves s through the components of path.
+func (r *reader) walk(s *subject, path string, followLast bool) meta.Code {
+	followed := 0
+	for path = trimSlashes(path); path != ""; path = trimSlashes(path) {
+		name := path
+		if end := strings.IndexByte(path, '/'); end >= 0 {
+			name = path[:end]
+		}
+		path = trimSlashes(path[len(name):])
+		next, code := r.step(&s.node, name)
+		if code != meta.OK {
+			return code
+		}
+		if next.kind != meta.TypeSymlink || path == "" && !followLast {
+			s.dir, s.name, s.node = s.number, name, next
+			continue
+		}
+		if followed++; followed > meta.MaxSymlinks {
+			return meta.Loop
+		}
+		if path = string(next.decode().text) + "/" + path; path[0] == '/' {
+			s.node, _ = r.linkedNode(meta.Root)
+		}
+	}
+	return meta.OK
+}
+
+func trimSlashes(path string) string {
+	for path != "" && path[0] == '/' {
+		path = path[1:]
+	}
+	return path
+}
+
+func (r *reader) step(dir *node, name string) (next node, code meta.Code) {
+	if code = r.checkStep(dir, name); code != meta.OK {
+		return next, code
+	}
+	switch name {
+	case ".":
+		next = *dir
+	case "..":
+		next, _ = r.node(dir.decode().parent)
+	default:
+		next, _ = r.child(dir.number, name)
+	}
+	if !next.exists() {
+		code = meta.NotFound
+	}
+	return next, code
+}
+
+// checkOutside answers ifInside if ancestor is a directory that contains dir.
+func (r *reader) checkOutside(ancestor *node, dir node, ifInside meta.Code) meta.Code {
+	if !ancestor.isDirectory() {
+		return meta.OK
+	}
+	for visit := 1; visit <= meta.MaxDepth; visit++ {
+		if dir.number == ancestor.number {
+			return ifInside
+		}
+		if dir.number == meta.Root || !dir.exists() {
+			return meta.OK
+		}
+		dir, _ = r.linkedNode(dir.decode().parent)
+	}
+	return meta.Loop
+}

@@ -1,0 +1,133 @@
+package bolt
+
+import (
+	"bytes"
+	"slices"
+
+	"ledgerline/internal/record"
+)
+
+// A run is an immutable sequence of segments whose keys ascend. Either all of
+// them are in memory or all are in files. It may be empty.
+type run struct {
+	segments []*segment
+	files    []*file
+	tally
+}
+
+func (r *run) addSegment(s *segment) {
+	r.segments = append(r.segments, s)
+	r.add(s.tally)
+}
+
+func (r *run) addFile(f *file) {
+	r.files = append(r.files, f)
+	for _, s := range f.segments {
+		r.addSegment(s)
+	}
+}
+
+// findSegment returns the index of the first segment that reaches key.
+func (r *run) findSegment(key []byte) int {
+	low, high := 0, len(r.segments)
+	for low < high {
+		if middle := (low + high) / 2; bytes.Compare(r.segments[middle].last, key) < 0 {
+			low = middle + 1
+		} else {
+			high = middle
+		}
+	}
+	return low
+}
+
+// candidate returns the first segment that reaches key, or nil if its filter
+// rules out hash.
+func (r *run) candidate(key []byte, hash uint64) (*segmentBody, error) {
+	i := r.findSegment(key)
+	if i == len(r.segments) {
+		return nil, nil
+	}
+	body, err := r.segments[i].load()
+	if err != nil || !body.mayHold(hash) {
+		return nil, err
+	}
+	return body, nil
+}
+
+// measure adds up runs.
+func measure(runs []*run) (total tally) {
+	for _, r := range runs {
+		total.add(r.tally)
+	}
+	return total
+}
+
+// filesOf returns the files of runs.
+func filesOf(runs ...*run) (files []*file) {
+	for _, r := range runs {
+		files = append(files, r.files...)
+	}
+	return files
+}
+
+// pushRun returns a copy of runs with r in front, unless r is empty.
+func pushRun(runs []*run, r *run) []*run {
+	if r.changes == 0 {
+		return runs
+	}
+	return append([]*run{r}, runs...)
+}
+
+// replaceRuns returns a copy of runs in which the consecutive runs old have
+// given way to merged, or to nothing if that is empty.
+func replaceRuns(runs, old []*run, merged *run) []*run {
+	if len(old) == 0 {
+		return runs
+	}
+	at := slices.Index(runs, old[0])
+	return slices.Concat(runs[:at], pushRun(runs[at+len(old):], merged))
+}
+
+// runBuilder packs ascending changes into a run in memory.
+type runBuilder struct {
+	segment segmentBuilder
+	run     run
+}
+
+func (b *runBuilder) put(c *record.Change) {
+	b.segment.put(c)
+	if b.segment.full() {
+		b.run.addSegment(b.segment.finish())
+	}
+}
+
+// finish returns the run and leaves the builder empty.
+func (b *runBuilder) finish() *run {
+	if !b.segment.empty() {
+		b.run.addSegment(b.segment.finish())
+	}
+	built := b.run
+	b.run = run{}
+	return &built
+}
+
+// deletionPolicy says what a merge does with deletions. They can be dropped
+// only if no older run is left for them to hide anything in.
+type deletionPolicy bool
+
+const (
+	keepDeletions deletionPolicy = true
+	dropDeletions deletionPolicy = false
+)
+
+// mergeInMemory merges runs, newest first, into one.
+func mergeInMemory(runs []*run, deletions deletionPolicy) (*run, error) {
+	var b runBuilder
+	m := sweep(runs, nil)
+	for c := m.next(); c != nil; c = m.next() {
+		if !c.Deleted || deletions == keepDeletions {
+			b.put(c)
+		}
+	}
+	return b.finish(), m.err
+}

@@ -1,0 +1,234 @@
+package bolt
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+	"sync/atomic"
+
+	"ledgerline/internal/record"
+)
+
+const (
+	blockBytes       = 768       // a lookup checks and walks one block
+	segmentBytes     = 512 << 10 // large enough that bbolt's padding to a page is noise
+	fenceBytes       = 8
+	filterBitsPerKey = 12 // about 1% false positives
+)
+
+// A segment is an immutable, non-empty, sorted sequence of changes, in memory
+// or in a file.
+type segment struct {
+	first, last []byte // its least and greatest key
+	tally
+
+	file   *file  // nil in memory
+	number uint32 // within the file
+	body   atomic.Pointer[segmentBody]
+}
+
+// tally measures a segment or a run.
+type tally struct{ bytes, changes, deletions int }
+
+func (t *tally) add(other tally) {
+	t.bytes += other.bytes
+	t.changes += other.changes
+	t.deletions += other.deletions
+}
+
+// load returns the segment's body. One in a file is looked up on first use, so
+// that opening a store reads almost nothing.
+func (s *segment) load() (*segmentBody, error) {
+	if body := s.body.Load(); body != nil {
+		return body, nil
+	}
+	body, err := s.file.readSegment(s.number)
+	if err == nil {
+		s.body.Store(body)
+	}
+	return body, err
+}
+
+// segmentBody is a segment's bytes: its blocks and their index.
+//
+// A block is a sequence of changes and a checksum. A change is three uints (the
+// length of the longest prefix shared with the key before it in the block, the
+// length of the rest of the key, and the value's length plus one, or 0 for a
+// deletion), the rest of the key, and the value.
+//
+// The index is the three parts below, the first two led by their length, and a
+// checksum.
+type segmentBody struct {
+	blocks, index []byte
+
+	// filter is a Bloom filter of the keys and of their prefixes.
+	filter []byte
+	// fences holds the offsets at which each block and its separator begin, as
+	// 32-bit little-endian numbers, and a last pair for where they end.
+	fences []byte
+	// separators holds for each block a short key that is at most its first,
+	// and above all keys of the block before. That of the first block is empty.
+	separators []byte
+}
+
+func parseSegment(blocks, index []byte) (*segmentBody, bool) {
+	parts, ok := checked(index)
+	if !ok || len(parts) == 0 {
+		return nil, false
+	}
+	d := decoder{data: parts}
+	b := &segmentBody{blocks: blocks, index: index, filter: d.bytes(), fences: d.bytes(), separators: d.rest()}
+	end, _ := b.fence(b.blockCount())
+	return b, int(end) == len(blocks)
+}
+
+func (b *segmentBody) blockCount() int { return len(b.fences)/fenceBytes - 1 }
+
+func (b *segmentBody) fence(i int) (block, separator uint32) {
+	pair := binary.LittleEndian.Uint64(b.fences[i*fenceBytes:])
+	return uint32(pair), uint32(pair >> 32)
+}
+
+// mayHold reports whether the segment may have a key or prefix with this hash.
+func (b *segmentBody) mayHold(hash uint64) bool {
+	word, mask := filterBits(hash, len(b.filter)/8)
+	return binary.LittleEndian.Uint64(b.filter[word*8:])&mask == mask
+}
+
+// findBlock returns the only block that can hold key.
+func (b *segmentBody) findBlock(key []byte) int {
+	low, high := 0, b.blockCount()
+	for high-low > 1 {
+		middle := (low + high) / 2
+		_, from := b.fence(middle)
+		_, to := b.fence(middle + 1)
+		if bytes.Compare(b.separators[from:to], key) <= 0 {
+			low = middle
+		} else {
+			high = middle
+		}
+	}
+	return low
+}
+
+// block returns the changes of block i, having checked them.
+func (b *segmentBody) block(i int) (decoder, error) {
+	from, _ := b.fence(i)
+	to, _ := b.fence(i + 1)
+	data, ok := checked(b.blocks[from:to])
+	if !ok || len(data) == 0 {
+		return decoder{}, corrupt("a block fails its checksum")
+	}
+	return decoder{data: data}, nil
+}
+
+// presence is what one layer of the state knows about a key.
+type presence uint8
+
+const (
+	unknown presence = iota // ask the next layer
+	absent
+	present
+)
+
+// get looks a key up. It rebuilds no keys, but tracks how much of the wanted
+// key the one before matched.
+func (b *segmentBody) get(key []byte) ([]byte, presence, error) {
+	d, err := b.block(b.findBlock(key))
+	for matched := 0; d.more(); {
+		shared, suffixLen, valueTag := int(d.uint()), int(d.uint()), int(d.uint())
+		suffix, value := d.take(suffixLen), d.take(max(valueTag-1, 0))
+		if shared > matched {
+			continue
+		}
+		if shared < matched {
+			break
+		}
+		n := commonPrefix(suffix, key[matched:])
+		matched += n
+		switch {
+		case n == suffixLen && matched == len(key) && valueTag == 0:
+			return nil, absent, nil
+		case n == suffixLen && matched == len(key):
+			return value, present, nil
+		case n < suffixLen && (matched == len(key) || suffix[n] > key[matched]):
+			return nil, unknown, nil
+		}
+	}
+	return nil, unknown, err
+}
+
+// segmentBuilder packs ascending changes into one segment after another.
+type segmentBuilder struct {
+	tally
+	first, last                []byte
+	blocks, fences, separators []byte
+	blockStart                 int
+	hashes                     []uint64
+}
+
+func (b *segmentBuilder) empty() bool { return b.changes == 0 }
+
+func (b *segmentBuilder) full() bool { return len(b.blocks) >= segmentBytes }
+
+func (b *segmentBuilder) put(c *record.Change) {
+	shared := commonPrefix(b.last, c.Key)
+	b.hashes = append(b.hashes, hashKey(c.Key))
+	if shared < prefixBytes && len(c.Key) > prefixBytes {
+		b.hashes = append(b.hashes, hashKey(c.Key[:prefixBytes]))
+	}
+	b.last = append(b.last[:shared], c.Key[shared:]...)
+
+	if b.empty() {
+		b.first, shared = slices.Clone(c.Key), 0
+		b.addFence()
+	} else if len(b.blocks)-b.blockStart >= blockBytes {
+		b.endBlock()
+		b.separators = append(b.separators, c.Key[:shared+1]...)
+		shared = 0
+	}
+	b.changes++
+	value, valueTag := c.Value, len(c.Value)+1
+	if c.Deleted {
+		value, valueTag = nil, 0
+		b.deletions++
+	}
+	b.blocks = appendUints(b.blocks, uint64(shared), uint64(len(c.Key)-shared), uint64(valueTag))
+	b.blocks = append(append(b.blocks, c.Key[shared:]...), value...)
+}
+
+func (b *segmentBuilder) addFence() {
+	b.blockStart = len(b.blocks)
+	b.fences = binary.LittleEndian.AppendUint64(b.fences, uint64(len(b.blocks))|uint64(len(b.separators))<<32)
+}
+
+func (b *segmentBuilder) endBlock() {
+	b.blocks = binary.LittleEndian.AppendUint32(b.blocks, checksum(b.blocks[b.blockStart:]))
+	b.addFence()
+}
+
+// finish returns the segment, in memory, and leaves the builder empty.
+func (b *segmentBuilder) finish() *segment {
+	b.endBlock()
+	filter := b.buildFilter()
+	index := make([]byte, 0, len(filter)+len(b.fences)+len(b.separators)+3*binary.MaxVarintLen32)
+	index = withChecksum(append(appendBytes(appendBytes(index, filter), b.fences), b.separators...))
+	body, _ := parseSegment(slices.Clone(b.blocks), index)
+
+	s := &segment{first: b.first, last: b.last, tally: b.tally}
+	s.bytes = len(b.blocks) + len(index)
+	s.body.Store(body)
+	*b = segmentBuilder{blocks: b.blocks[:0], fences: b.fences[:0], separators: b.separators[:0], hashes: b.hashes[:0]}
+	return s
+}
+
+func (b *segmentBuilder) buildFilter() []byte {
+	words := len(b.hashes)*filterBitsPerKey/64 + 1
+	filter := make([]byte, words*8)
+	for _, hash := range b.hashes {
+		word, mask := filterBits(hash, words)
+		at := filter[word*8:]
+		binary.LittleEndian.PutUint64(at, binary.LittleEndian.Uint64(at)|mask)
+	}
+	return filter
+}

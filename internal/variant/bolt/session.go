@@ -1,0 +1,146 @@
+package bolt
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+	"strings"
+
+	"github.com/tidwall/btree"
+
+	"ledgerline/internal/variant"
+	"ledgerline/meta"
+)
+
+// A session is its record, together with all that ends with it.
+type session struct {
+	number  uint64
+	caller  string
+	floor   uint64
+	retries []retry  // ascending by slot
+	leases  []uint64 // ascending
+	handles btree.Map[uint64, handle]
+
+	ttlMillis, deadline uint64
+	timer               timerID
+}
+
+type retry struct {
+	id, leaseTime uint64
+	reply         []byte
+}
+
+func (r *retry) slot() uint16 { return uint16(r.id % meta.RetrySlots) }
+
+func (m *machine) sessionOf(call *meta.Call) (*session, meta.Code) {
+	s, ok := m.sessions.Get(call.Session)
+	switch {
+	case !ok:
+		return nil, meta.SessionEnded
+	case s.caller != call.Caller.Name:
+		return nil, meta.AccessDenied
+	}
+	return s, meta.OK
+}
+
+func (m *machine) deadlineFor(ttlMillis uint64) uint64 {
+	return m.round.LeaseTime + ttlMillis + meta.GraceMillis
+}
+
+func (m *machine) putSession(s *session) {
+	m.value = appendUints(appendBytes(m.value[:0], s.caller), s.ttlMillis, s.deadline, s.floor)
+	m.results.Changes.Put(m.liveKey(tableSession, s.number), m.value)
+}
+
+func (m *machine) openSession() meta.Code {
+	if m.sessions.Len() >= meta.MaxSessions {
+		return meta.NoSpace
+	}
+	s := &session{number: m.draw(), caller: strings.Clone(m.call.Caller.Name), ttlMillis: uint64(m.call.TTL)}
+	s.deadline = m.deadlineFor(s.ttlMillis)
+	s.timer = m.timers.arm(variant.Timer{ID: s.number, Deadline: s.deadline})
+	m.sessions.Load(s.number, s)
+	m.putSession(s)
+	m.out.numbers(tagSession, s.number)
+	return meta.OK
+}
+
+func (m *machine) keepAlive() {
+	s := m.session
+	s.deadline = m.deadlineFor(s.ttlMillis)
+	m.timers.move(s.timer, s.deadline)
+	m.putSession(s)
+}
+
+// endSession ends a session whose own timer has been dealt with.
+func (m *machine) endSession(s *session) {
+	for _, number := range s.leases {
+		l, _ := m.leases.Get(number)
+		m.timers.cancel(l.timer)
+		m.deleteLease(number, &l)
+	}
+	for i := range s.retries {
+		m.deleteRetry(s, &s.retries[i])
+	}
+	s.handles.Scan(func(number uint64, h handle) bool {
+		m.closeHandle(s, number, h)
+		return true
+	})
+	m.sessions.Delete(s.number)
+	m.results.Changes.Delete(m.liveKey(tableSession, s.number))
+}
+
+// decide applies a timer decision, and reports whether it took effect.
+func (m *machine) decide(decision variant.Timer) bool {
+	if l, ok := m.leases.Get(decision.ID); ok && l.deadline == decision.Deadline {
+		m.timers.decided(l.timer)
+		s, _ := m.sessions.Get(l.session)
+		m.endLease(s, decision.ID, &l)
+		return true
+	}
+	if s, ok := m.sessions.Get(decision.ID); ok && s.deadline == decision.Deadline {
+		m.timers.decided(s.timer)
+		m.endSession(s)
+		return true
+	}
+	return false
+}
+
+// executeOnce runs the call unless its retry record or the floor says that it
+// may have run before.
+func (m *machine) executeOnce() {
+	s, fresh := m.session, retry{id: m.call.ID}
+	at, used := slices.BinarySearchFunc(s.retries, fresh.slot(), func(r retry, slot uint16) int {
+		return cmp.Compare(r.slot(), slot)
+	})
+	switch {
+	case used && s.retries[at].id == fresh.id:
+		m.out.buffer = append(m.out.buffer[:m.out.start], s.retries[at].reply...)
+		return
+	case used && s.retries[at].id > fresh.id, fresh.id <= s.floor:
+		m.out.end(meta.StaleRequest)
+		return
+	case !used && m.retryCount >= meta.MaxRetries:
+		m.out.end(meta.Overloaded)
+		return
+	case !used:
+		s.retries = slices.Insert(s.retries, at, fresh)
+		m.retryCount++
+	}
+	m.out.end(m.execute())
+	r := &s.retries[at]
+	r.id, r.leaseTime, r.reply = fresh.id, m.round.LeaseTime, append(r.reply[:0], m.out.bytes()...)
+	m.value = append(appendUints(m.value[:0], r.id, r.leaseTime), r.reply...)
+	m.results.Changes.Put(m.retryKey(s, r), m.value)
+}
+
+func (m *machine) retryKey(s *session, r *retry) []byte {
+	m.key = binary.BigEndian.AppendUint16(m.liveKey(tableRetry, s.number), r.slot())
+	return m.key
+}
+
+// deleteRetry deletes a retry record, which the caller takes out of s.
+func (m *machine) deleteRetry(s *session, r *retry) {
+	m.retryCount--
+	m.results.Changes.Delete(m.retryKey(s, r))
+}

@@ -1,0 +1,179 @@
+package bolt
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"ledgerline/internal/variant"
+	"ledgerline/meta"
+)
+
+func (s *store) Start(leaseTime uint64, now time.Duration) (variant.Machine, error) {
+	m := &machine{store: s, lastPurge: now}
+	m.reader.m = m
+	m.timers.init(leaseTime, now)
+	var err error
+	if m.entropy, err = newGenerator(); err != nil {
+		return nil, err
+	}
+	l := loader{m: m, runs: s.view.Load().live}
+	if err := l.load(); err != nil {
+		return nil, err
+	}
+	if m.cache, err = newCache(s.memoryBytes / cacheShare); err != nil {
+		return nil, err
+	}
+	return m, nil
+}
+
+// newGenerator returns AES-CTR under a fresh key.
+func newGenerator() (cipher.Stream, error) {
+	var key [32]byte
+	rand.Read(key[:])
+	block, err := aes.NewCipher(key[:])
+	if err != nil {
+		return nil, err
+	}
+	return cipher.NewCTR(block, make([]byte, aes.BlockSize)), nil
+}
+
+// loader builds a machine's trees from the live tables. A promotion waits for
+// it, so steps that touch different fields run side by side.
+type loader struct {
+	m        *machine
+	runs     []*run
+	sessions map[uint64]*session // faster than the tree for a few hundred thousand lookups
+	leases   []numberedLease     // ascending
+}
+
+type numberedLease struct {
+	number uint64
+	lease
+}
+
+func (l *loader) load() error {
+	if err := inParallel(l.readGlobals, l.readLeases, l.readSessionsAndTheirRecords); err != nil {
+		return err
+	}
+	return inParallel(l.armLeases, l.countLeases, l.assignLeases)
+}
+
+func inParallel(steps ...func() error) error {
+	var group errgroup.Group
+	for _, step := range steps {
+		group.Go(step)
+	}
+	return group.Wait()
+}
+
+// read calls visit for each record of a table.
+func (l *loader) read(table byte, visit func(key []byte, value decoder)) error {
+	return guarded(func() error {
+		return scanRuns(l.runs, []byte{table}, []byte{table + 1}, func(key, value []byte) bool {
+			visit(key, decoder{data: value})
+			return true
+		})
+	})
+}
+
+// readOwned calls visit for each record of a table whose keys begin with a session.
+func (l *loader) readOwned(table byte, visit func(s *session, key []byte, value decoder)) error {
+	var orphaned error
+	err := l.read(table, func(key []byte, value decoder) {
+		if s := l.sessions[keyNumber(key)]; s != nil {
+			visit(s, key, value)
+		} else {
+			orphaned = corrupt("record %q has no session", key)
+		}
+	})
+	return errors.Join(err, orphaned)
+}
+
+func (l *loader) readGlobals() error {
+	return l.read(tableGlobals, func(_ []byte, d decoder) {
+		l.m.globals = globals{counter: d.uint(), purgeCursor: d.uint(), watches: d.uint(), firstEvent: d.uint(), nextEvent: d.uint()}
+	})
+}
+
+func (l *loader) readSessionsAndTheirRecords() error {
+	l.sessions = make(map[uint64]*session)
+	err := l.read(tableSession, func(key []byte, d decoder) {
+		s := &session{number: keyNumber(key), caller: string(d.bytes()), ttlMillis: d.uint(), deadline: d.uint(), floor: d.uint()}
+		s.timer = l.m.timers.arm(variant.Timer{ID: s.number, Deadline: s.deadline})
+		l.m.sessions.Load(s.number, s)
+		l.sessions[s.number] = s
+	})
+	if err != nil {
+		return err
+	}
+	return inParallel(l.readRetries, l.readHandles)
+}
+
+func (l *loader) readRetries() error {
+	return l.readOwned(tableRetry, func(s *session, _ []byte, d decoder) {
+		s.retries = append(s.retries, retry{id: d.uint(), leaseTime: d.uint(), reply: slices.Clone(d.rest())})
+		l.m.retryCount++
+	})
+}
+
+func (l *loader) readHandles() error {
+	return l.readOwned(tableHandle, func(s *session, key []byte, d decoder) {
+		l.m.addHandle(s, binary.BigEndian.Uint64(key[prefixBytes:]), handle{inode: d.uint(), access: meta.Access(d.byte())})
+	})
+}
+
+func (l *loader) readLeases() error {
+	total := measure(l.runs)
+	l.leases = make([]numberedLease, 0, min(total.changes-total.deletions, meta.MaxLeases))
+	return l.read(tableLease, func(key []byte, d decoder) {
+		l.leases = append(l.leases, numberedLease{keyNumber(key),
+			lease{inode: d.uint(), session: d.uint(), mode: meta.LeaseMode(d.byte()), deadline: d.uint()}})
+	})
+}
+
+func (l *loader) armLeases() error {
+	for _, n := range l.leases {
+		n.timer = l.m.timers.arm(variant.Timer{ID: n.number, Deadline: n.deadline})
+		l.m.leases.Load(n.number, n.lease)
+	}
+	return nil
+}
+
+// countLeases fills machine.leased in order, which is faster than at random.
+func (l *loader) countLeases() error {
+	var inodes []uint64 // doubled, plus one if the lease is exclusive
+	for _, n := range l.leases {
+		inodes = append(inodes, n.inode<<1|uint64(n.mode-meta.Shared))
+	}
+	slices.Sort(inodes)
+	count := int32(0)
+	for i, inode := range inodes {
+		if count++; i+1 < len(inodes) && inodes[i+1] == inode {
+			continue
+		}
+		if inode&1 != 0 {
+			count = exclusivelyLeased
+		}
+		l.m.leased.Load(inode>>1, count)
+		count = 0
+	}
+	return nil
+}
+
+func (l *loader) assignLeases() error {
+	for _, n := range l.leases {
+		s := l.sessions[n.session]
+		if s == nil {
+			return corrupt("lease %d has no session", n.number)
+		}
+		s.leases = append(s.leases, n.number)
+	}
+	return nil
+}
