@@ -1,0 +1,9 @@
+package bolt
+
+import (
+	"testing"
+
+	"ledgerline/internal/variant/varianttest"
+)
+
+func TestConformance(t *testing.T) { varianttest.Run(t, Open) }
