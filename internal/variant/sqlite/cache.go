@@ -1,0 +1,264 @@
+package sqlite
+
+import (
+	"bytes"
+	"encoding/binary"
+	"hash/maphash"
+	"sync"
+	"sync/atomic"
+)
+
+const (
+	cacheShards = 256
+	// An item's address is its sheet's slot and its offset there. An item longer
+	// than sheetBytes gets a sheet of its own.
+	sheetBits  = 14
+	sheetBytes = 1 << sheetBits
+	// sweepsPerSheet bounds the work of one insertion. Pinned items can
+	// therefore push a shard past its budget, until they are stored.
+	sweepsPerSheet = 3
+)
+
+// cache maps keys to values, or to the fact that they have none. It is safe for
+// concurrent use, and has no pointer for each item.
+//
+// It is also where the machine keeps its changes: an item that a round wrote is
+// pinned until that round is stored. So whatever the cache has is the latest,
+// and whatever it lacks the store has right.
+type cache struct {
+	seed maphash.Seed
+	// stored is the highest pin that no longer holds.
+	stored atomic.Uint64
+	shards [cacheShards]shard
+}
+
+// shard appends items to sheets, and frees the oldest sheet when it has too many.
+// The items on that sheet that are pinned, or were used again, are appended anew.
+type shard struct {
+	sync.Mutex
+	// index is open-addressed and under three quarters full. Each cell is 32 bits
+	// of hash and then an address, or 0.
+	index []uint64
+	items int
+
+	sheets      slab[[]byte]
+	byAge       []slot // oldest first; the last is being filled
+	spare       []byte
+	heldBytes   int
+	budgetBytes int
+	_           [64]byte // keeps the locks of neighbours on different cache lines
+}
+
+// item is a header, the key, and room for the value.
+type item []byte
+
+const (
+	itemPin    = 0  // 8 bytes
+	itemHash   = 8  // 4 bytes
+	itemSize   = 12 // 3 bytes: the whole item's
+	itemSlack  = 15 // 1 byte: room that the value does not use
+	itemKeyLen = 16 // 2 bytes
+	itemFlags  = 18
+	itemKey    = 19
+
+	flagExists   = 1
+	flagUsed     = 2
+	flagReplaced = 4
+)
+
+func (it item) pin() uint64  { return binary.LittleEndian.Uint64(it[itemPin:]) }
+func (it item) hash() uint32 { return binary.LittleEndian.Uint32(it[itemHash:]) }
+func (it item) size() int    { return int(binary.LittleEndian.Uint32(it[itemSize:]) & 0xffffff) }
+func (it item) keyEnd() int  { return itemKey + int(binary.LittleEndian.Uint16(it[itemKeyLen:])) }
+func (it item) value() []byte {
+	return it[it.keyEnd() : it.size()-int(it[itemSlack])]
+}
+
+// set replaces the item's value if the new one fits.
+func (it item) set(value []byte, exists bool, pin uint64) bool {
+	slack := it.size() - it.keyEnd() - len(value)
+	if slack < 0 || slack > 0xff {
+		return false
+	}
+	binary.LittleEndian.PutUint64(it[itemPin:], pin)
+	it[itemSlack] = byte(slack)
+	if it[itemFlags] &^= flagExists; exists {
+		it[itemFlags] |= flagExists
+	}
+	copy(it[it.keyEnd():], value)
+	return true
+}
+
+func newCache(budgetBytes int) *cache {
+	c := &cache{seed: maphash.MakeSeed()}
+	for i := range c.shards {
+		c.shards[i].index = make([]uint64, 16)
+		c.shards[i].budgetBytes = budgetBytes / cacheShards
+	}
+	return c
+}
+
+// lock returns the shard of key, locked.
+func (c *cache) lock(key []byte) (*shard, uint32) {
+	h := maphash.Bytes(c.seed, key)
+	s := &c.shards[h>>32%cacheShards]
+	s.Lock()
+	return s, uint32(h)
+}
+
+// get appends the value of key to dst. If the key is not known, dst is unchanged.
+func (c *cache) get(key, dst []byte) (_ []byte, exists, known bool) {
+	s, hash := c.lock(key)
+	if it, _ := s.find(hash, key); it != nil {
+		if it[itemFlags]&flagUsed == 0 {
+			it[itemFlags] |= flagUsed
+		}
+		dst, exists, known = append(dst, it.value()...), it[itemFlags]&flagExists != 0, true
+	}
+	s.Unlock()
+	return dst, exists, known
+}
+
+// put sets what is known of key, and keeps it for as long as pin is above stored.
+func (c *cache) put(key, value []byte, exists bool, pin uint64) {
+	s, hash := c.lock(key)
+	it, cell := s.find(hash, key)
+	if it == nil || !it.set(value, exists, pin) {
+		if it != nil {
+			it[itemFlags] |= flagReplaced
+			s.unindex(cell)
+		}
+		s.insert(hash, key, len(value), c.stored.Load()).set(value, exists, pin)
+	}
+	s.Unlock()
+}
+
+// fill adds what the store said of key after a miss. The caller read stored
+// before that miss. If it has not moved, any write since is still pinned here;
+// if it has, such a write may have come and gone, and the value cannot be trusted.
+func (c *cache) fill(key, value []byte, exists bool, stored uint64) {
+	s, hash := c.lock(key)
+	if it, _ := s.find(hash, key); it == nil && c.stored.Load() == stored {
+		s.insert(hash, key, len(value), stored).set(value, exists, 0)
+	}
+	s.Unlock()
+}
+
+func (s *shard) item(address uint32) item {
+	return (*s.sheets.at(slot(address >> sheetBits)))[address%sheetBytes:]
+}
+
+// find returns the item of key and its cell in the index, or nil.
+func (s *shard) find(hash uint32, key []byte) (item, uint32) {
+	mask := uint32(len(s.index) - 1)
+	for i := hash & mask; s.index[i] != 0; i = (i + 1) & mask {
+		if uint32(s.index[i]>>32) != hash {
+			continue
+		}
+		if it := s.item(uint32(s.index[i])); bytes.Equal(it[itemKey:it.keyEnd()], key) {
+			return it, i
+		}
+	}
+	return nil, 0
+}
+
+// probe returns the first cell for hash that holds content.
+func (s *shard) probe(hash uint32, content uint64) uint32 {
+	mask := uint32(len(s.index) - 1)
+	i := hash & mask
+	for s.index[i] != content {
+		i = (i + 1) & mask
+	}
+	return i
+}
+
+// unindex empties a cell, and closes the gap so that no search stops short.
+func (s *shard) unindex(gap uint32) {
+	mask := uint32(len(s.index) - 1)
+	for i := (gap + 1) & mask; s.index[i] != 0; i = (i + 1) & mask {
+		if home := uint32(s.index[i] >> 32); (i-home)&mask >= (i-gap)&mask {
+			s.index[gap], gap = s.index[i], i
+		}
+	}
+	s.index[gap] = 0
+	s.items--
+}
+
+func (s *shard) growIndex() {
+	old := s.index
+	s.index = make([]uint64, 2*len(old))
+	for _, content := range old {
+		if content != 0 {
+			s.index[s.probe(uint32(content>>32), 0)] = content
+		}
+	}
+}
+
+// insert adds an item for a key that has none. Its value is yet to be set.
+func (s *shard) insert(hash uint32, key []byte, valueBytes int, stored uint64) item {
+	// Rounding up lets most values grow a little in place.
+	size := (itemKey + len(key) + valueBytes + 7) &^ 7
+	if !s.hasRoom(size) {
+		for n := 0; n < sweepsPerSheet && len(s.byAge) > 1 && s.heldBytes+8*len(s.index)+size > s.budgetBytes; n++ {
+			s.sweep(stored)
+		}
+	}
+	if s.items++; 4*s.items > 3*len(s.index) {
+		s.growIndex()
+	}
+	it, address := s.allocate(size)
+	binary.LittleEndian.PutUint32(it[itemHash:], hash)
+	binary.LittleEndian.PutUint32(it[itemSize:], uint32(size))
+	binary.LittleEndian.PutUint16(it[itemKeyLen:], uint16(len(key)))
+	it[itemFlags] = 0
+	copy(it[itemKey:], key)
+	s.index[s.probe(hash, 0)] = uint64(hash)<<32 | uint64(address)
+	return it
+}
+
+func (s *shard) hasRoom(size int) bool {
+	return len(s.byAge) > 0 && len(*s.sheets.at(s.byAge[len(s.byAge)-1]))+size <= sheetBytes
+}
+
+func (s *shard) allocate(size int) (item, uint32) {
+	if !s.hasRoom(size) {
+		sheet := s.spare
+		if s.spare = nil; cap(sheet) < size {
+			sheet = make([]byte, 0, max(size, sheetBytes))
+		}
+		s.byAge = append(s.byAge, s.sheets.add(sheet))
+		s.heldBytes += cap(sheet)
+	}
+	newest := s.byAge[len(s.byAge)-1]
+	sheet := s.sheets.at(newest)
+	offset := len(*sheet)
+	*sheet = (*sheet)[:offset+size]
+	return (*sheet)[offset:], uint32(newest)<<sheetBits | uint32(offset)
+}
+
+// sweep frees the oldest sheet.
+func (s *shard) sweep(stored uint64) {
+	oldest := s.byAge[0]
+	s.byAge = s.byAge[1:]
+	sheet := *s.sheets.at(oldest)
+	for offset := 0; offset < len(sheet); offset += item(sheet[offset:]).size() {
+		it := item(sheet[offset:])
+		if it[itemFlags]&flagReplaced != 0 {
+			continue
+		}
+		tag := uint64(it.hash()) << 32
+		cell := s.probe(it.hash(), tag|uint64(oldest)<<sheetBits|uint64(offset))
+		if it[itemFlags]&flagUsed == 0 && it.pin() <= stored {
+			s.unindex(cell)
+			continue
+		}
+		it[itemFlags] &^= flagUsed
+		moved, address := s.allocate(it.size())
+		copy(moved, it)
+		s.index[cell] = tag | uint64(address)
+	}
+	s.sheets.remove(oldest)
+	if s.heldBytes -= cap(sheet); cap(sheet) == sheetBytes {
+		s.spare = sheet[:0]
+	}
+}

@@ -1,0 +1,19 @@
+// Package sqlite is the variant that keeps its records in SQLite, its working
+// set in slabs and radix trees, and its timers in a deadline index.
+//
+// # The store
+//
+// SQLite is slow to change rows in place and quick to append them, so no row is
+// ever changed. The key space is divided into shelves, and a shelf is a short
+// stack of runs. A run is a SQLite database that is written once, and whose rows
+// are page-sized blocks of sorted records. Checkpoints wait in memory as drafts.
+// Every few seconds a flush gives each shelf that they touch a new run, and one
+// transaction on the catalog then names the runs in force and their checkpoint.
+// The short-lived tables stay resident in memory, and a flush saves them whole.
+//
+// # The machine
+//
+// Sessions, handles, leases and retry records live wholly in memory. Inodes,
+// entries, xattrs and events pass through one cache, which pins what the store
+// does not yet have. Radix trees keep the unstored names in order, for listings.
+package sqlite

@@ -1,0 +1,105 @@
+package sqlite
+
+import (
+	"encoding/binary"
+
+	"ledgerline/internal/record"
+	"ledgerline/meta"
+)
+
+type handle struct {
+	inode  uint64
+	access meta.Access
+}
+
+func (m *machine) addHandle(s *session, id uint64, h handle) {
+	if s.handles == nil {
+		s.handles = map[uint64]handle{}
+	}
+	s.handles[id] = h
+	m.openHandles[h.inode]++
+	m.sessions.handles++
+}
+
+func (m *machine) restoreHandles(table record.Batch) {
+	for c := range table.All() {
+		d := decoder(c.Value)
+		id := binary.BigEndian.Uint64(c.Key[groupBytes:])
+		m.addHandle(m.sessions.owner(keyNumber(c.Key)), id, handle{d.uint(), meta.Access(d.byte())})
+	}
+}
+
+func (w *writer) open() meta.Code {
+	var in inode
+	if _, code := w.guardedSubject(&in); code != meta.OK {
+		return code
+	}
+	if code := w.checkOpen(&in); code != meta.OK {
+		return code
+	}
+	id := w.newHandleID()
+	w.addHandle(w.session, id, handle{in.number, w.call.Access})
+	w.value = w.value[:0].uint(in.number).byte(byte(w.call.Access))
+	w.out.Changes.Put(w.keyOf(tableHandle, w.session.number).be64(id), w.value)
+	w.replyAttr(&in.node)
+	w.reply = w.reply.byte(tagHandle).be64(id)
+	if w.call.LeaseMode != 0 {
+		w.grant(in.number)
+	}
+	return meta.OK
+}
+
+func (w *writer) checkOpen(in *inode) meta.Code {
+	reading, writing := w.call.Access&meta.Read != 0, w.call.Access&meta.Write != 0
+	justMade := w.call.Flags&meta.Created != 0 && in.ownedBy(w.caller)
+	switch {
+	case !justMade && (reading && !in.allow(w.caller, mayRead) || writing && !in.allow(w.caller, mayWrite)):
+		return meta.AccessDenied
+	case writing && in.isDirectory():
+		return meta.IsDirectory
+	case writing && w.locked(in):
+		return meta.Retained
+	case len(w.session.handles) >= meta.MaxPerSession || w.sessions.handles >= meta.MaxHandles:
+		return meta.NoSpace
+	case w.call.LeaseMode != 0:
+		return w.checkGrantable(&in.node)
+	}
+	return meta.OK
+}
+
+func (w *writer) newHandleID() uint64 {
+	for k := uint32(0); ; k++ {
+		random := w.random(k)
+		id := binary.BigEndian.Uint64(random[:])
+		if _, taken := w.session.handles[id]; id != 0 && !taken {
+			return id
+		}
+	}
+}
+
+func (w *writer) close() meta.Code {
+	if _, ok := w.session.handles[w.call.Handle]; !ok {
+		return meta.BadHandle
+	}
+	w.closeHandle(w.session, w.call.Handle)
+	if at := w.ownLease(); at != 0 {
+		w.cancelLease(at)
+	}
+	return meta.OK
+}
+
+func (w *writer) closeHandle(s *session, id uint64) {
+	number := s.handles[id].inode
+	delete(s.handles, id)
+	w.sessions.handles--
+	w.out.Changes.Delete(w.keyOf(tableHandle, s.number).be64(id))
+	if others := w.openHandles[number] - 1; others > 0 {
+		w.openHandles[number] = others
+		return
+	}
+	delete(w.openHandles, number)
+	n := w.load(number)
+	if in := n.decode(); in.nlink == 0 {
+		w.destroy(&in)
+	}
+}

@@ -1,0 +1,172 @@
+package sqlite
+
+import (
+	"fmt"
+
+	"ledgerline/meta"
+)
+
+// arenaBytes is enough for most calls. A longer one starts further arenas.
+const arenaBytes = 16 << 10
+
+// reader serves one call at a time, on one goroutine. What it returns is valid
+// until it begins the next call.
+type reader struct {
+	*machine
+	call   *meta.Call
+	caller *meta.Caller
+	reply  encoder
+
+	// Scratch memory.
+	arena    []byte
+	key      encoder
+	block    []byte
+	page     encoder
+	merger   merger
+	unstored radixCursor
+}
+
+func newReader(m *machine) *reader {
+	return &reader{machine: m, arena: make([]byte, 0, arenaBytes), block: make([]byte, 0, pageBytes)}
+}
+
+func (r *reader) begin(call *meta.Call) {
+	r.call, r.caller, r.arena = call, &call.Caller, r.arena[:0]
+}
+
+// storeFailure is the panic that carries an error out of the logic of a call. The
+// error is fatal, so there is nothing for that logic to undo.
+type storeFailure struct{ error }
+
+// catchFailure, deferred, turns a storeFailure back into an error.
+func catchFailure(err *error) {
+	switch p := recover().(type) {
+	case nil:
+	case storeFailure:
+		*err = p.error
+	default:
+		panic(p)
+	}
+}
+
+// appendValue appends the latest value of a record that is not resident.
+func (r *reader) appendValue(dst []byte, table byte, number uint64, name string) (_ []byte, exists bool) {
+	r.key = r.key[:0].key(table, number, name)
+	stored := r.cache.stored.Load()
+	dst, exists, known := r.cache.get(r.key, dst)
+	if known {
+		return dst, exists
+	}
+	v := r.store.acquire()
+	value, exists, err := v.get(r.key, r.block)
+	v.release()
+	if err != nil {
+		panic(storeFailure{err})
+	}
+	if !exists {
+		value = nil
+	}
+	r.cache.fill(r.key, value, exists, stored)
+	return append(dst, value...), exists
+}
+
+// room returns the unused end of the arena. Whoever appends to it calls keep.
+func (r *reader) room() []byte {
+	if cap(r.arena)-len(r.arena) < arenaBytes/16 {
+		r.arena = make([]byte, 0, arenaBytes)
+	}
+	return r.arena[len(r.arena):]
+}
+
+func (r *reader) keep(b []byte) []byte {
+	if len(r.arena)+len(b) <= cap(r.arena) { // otherwise append has moved b elsewhere
+		r.arena = r.arena[:len(r.arena)+len(b)]
+	}
+	return b
+}
+
+func (r *reader) get(table byte, number uint64, name string) (value []byte, exists bool) {
+	value, exists = r.appendValue(r.room(), table, number, name)
+	return r.keep(value), exists
+}
+
+// find returns an inode that may not exist.
+func (r *reader) find(number uint64) node {
+	if value, exists := r.get(tableInode, number, ""); exists {
+		return decodeNode(number, value)
+	}
+	return node{}
+}
+
+// load returns an inode that an entry or a handle refers to.
+func (r *reader) load(number uint64) node {
+	n := r.find(number)
+	if !n.exists() {
+		panic(missing(tableInode, number))
+	}
+	return n
+}
+
+func missing(table byte, number uint64) storeFailure {
+	return storeFailure{damaged(fmt.Sprintf("record %c %d", table, number), "it is referred to but missing")}
+}
+
+// lookup returns the inode of an entry, if there is one.
+func (r *reader) lookup(directory uint64, name string) node {
+	value, exists := r.get(tableEntry, directory, name)
+	if !exists {
+		return node{}
+	}
+	d := decoder(value)
+	return r.load(d.uint())
+}
+
+// scanStored yields the names of a group that are greater than after, as the
+// store has them.
+func (r *reader) scanStored(g group, after string, yield func(name, value []byte) bool) {
+	start := r.keep(encoder(r.room()).key(g.table, g.number, after).byte(0))
+	end := r.keep(encoder(r.room()).key(g.table, g.number+1, ""))
+	hash := hashKey(start[:groupBytes])
+	v := r.store.acquire()
+	defer v.release()
+	_, err := v.scan(&r.merger, span{start, end},
+		func(f filter) bool { return f.admits(hash) },
+		func(key, value []byte) bool { return yield(key[groupBytes:], value) })
+	if err != nil {
+		panic(storeFailure{err})
+	}
+}
+
+// names returns a page of the first limit names of a group that are greater than
+// after: each name as bytes, then an entry's inode, or 0, as a uint. The page is
+// valid until the next.
+func (r *reader) names(g group, after string, limit int) decoder {
+	r.page = r.page[:0]
+	r.unstored.seek(&r.unstoredNames, g, after)
+	leaf := r.unstored.next()
+	takeLeaf := func() {
+		if !leaf.deleted {
+			r.page = r.page.string(leaf.name).uint(leaf.inode)
+			limit--
+		}
+		leaf = r.unstored.next()
+	}
+	r.scanStored(g, after, func(name []byte, value []byte) bool {
+		for limit > 0 && leaf != nil && leaf.name < string(name) {
+			takeLeaf()
+		}
+		if limit > 0 && (leaf == nil || leaf.name != string(name)) {
+			var inode uint64
+			if d := decoder(value); g.table == tableEntry {
+				inode = d.uint()
+			}
+			r.page = r.page.bytes(name).uint(inode)
+			limit--
+		}
+		return limit > 0
+	})
+	for limit > 0 && leaf != nil {
+		takeLeaf()
+	}
+	return decoder(r.page)
+}

@@ -1,0 +1,175 @@
+package sqlite
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sort"
+
+	"ledgerline/internal/record"
+)
+
+const (
+	runSuffix = ".run"
+	// summaryRow describes the run. The blocks are the rows before it, from 0.
+	summaryRow = 1 << 30
+	// blocksPerReader sets how many goroutines can read a run at once.
+	blocksPerReader = 4096
+	// blocksPerCachedPage gives SQLite room for about the interior pages. The
+	// leaves are left to the kernel's cache.
+	blocksPerCachedPage = 256
+)
+
+// run is an immutable database of sorted changes. It is safe for concurrent use.
+type run struct {
+	id   uint64
+	path string
+	summary
+	// readers holds the connections not in use. A nil one is yet to be opened.
+	readers chan *conn
+}
+
+// summary is the part of a run that stays in memory.
+type summary struct {
+	weight          int // the bytes of all the blocks
+	puts, deletions int
+	// Fence i is fences[starts[i]:starts[i+1]]: above every key of the blocks
+	// before i, and at or below every key of block i.
+	fences []byte
+	starts []uint32
+	filter filter
+}
+
+func (s *summary) blocks() int { return len(s.starts) - 1 }
+
+func (s *summary) fence(i int) []byte { return s.fences[s.starts[i]:s.starts[i+1]] }
+
+// blockFor returns the one block that can hold key, or -1.
+func (s *summary) blockFor(key []byte) int {
+	return sort.Search(s.blocks(), func(i int) bool { return bytes.Compare(s.fence(i), key) > 0 }) - 1
+}
+
+func (s *summary) encode() []byte {
+	e := encoder{}.uint(uint64(s.weight)).uint(uint64(s.puts)).uint(uint64(s.deletions))
+	e = e.bytes(s.filter).bytes(s.fences).uint(uint64(s.blocks()))
+	for i := range s.blocks() {
+		e = e.uint(uint64(len(s.fence(i))))
+	}
+	return e
+}
+
+func decodeSummary(d decoder) summary {
+	s := summary{weight: int(d.uint()), puts: int(d.uint()), deletions: int(d.uint()), filter: d.bytes(), fences: d.bytes()}
+	s.starts = make([]uint32, d.uint()+1)
+	for i := range s.blocks() {
+		s.starts[i+1] = s.starts[i] + uint32(d.uint())
+	}
+	return s
+}
+
+func runPath(dir string, id uint64) string {
+	return filepath.Join(dir, fmt.Sprintf("%010d%s", id, runSuffix))
+}
+
+func newRun(dir string, id uint64, s summary) *run {
+	r := &run{id: id, path: runPath(dir, id), summary: s, readers: make(chan *conn, 1+s.blocks()/blocksPerReader)}
+	for range cap(r.readers) {
+		r.readers <- nil
+	}
+	return r
+}
+
+func openRun(dir string, id uint64) (*run, error) {
+	if _, err := os.Stat(runPath(dir, id)); os.IsNotExist(err) {
+		return nil, damaged(runPath(dir, id), "the file is missing")
+	}
+	bare := newRun(dir, id, summary{})
+	defer bare.close()
+	data, err := bare.read(summaryRow, nil)
+	if err != nil {
+		return nil, err
+	}
+	return newRun(dir, id, decodeSummary(data)), nil
+}
+
+// close must come after the last read.
+func (r *run) close() {
+	for range cap(r.readers) {
+		if c := <-r.readers; c != nil {
+			c.close()
+		}
+	}
+}
+
+// read returns a row, checked, in the memory of buffer if it fits.
+func (r *run) read(row int64, buffer []byte) (data []byte, err error) {
+	c := <-r.readers
+	defer func() { r.readers <- c }()
+	if c == nil {
+		setup := fmt.Sprintf("PRAGMA cache_size = %d; PRAGMA cell_size_check = ON", 8+r.blocks()/blocksPerCachedPage)
+		if c, err = connect(r.path, forReading, setup); err != nil {
+			return nil, err
+		}
+	}
+	if data, err = c.readBlock(row, buffer[:0]); err != nil {
+		return nil, err
+	}
+	data, whole := stripChecksum(r.id, row, data)
+	if !whole {
+		return nil, damaged(r.path, fmt.Sprintf("row %d fails its checksum", row))
+	}
+	return data, nil
+}
+
+// find returns the run's change to key, which points into buffer if it fits.
+func (r *run) find(key, buffer []byte) (c record.Change, found bool, err error) {
+	i := r.blockFor(key)
+	if i < 0 {
+		return c, false, nil
+	}
+	block, err := r.read(int64(i), buffer)
+	if err != nil {
+		return c, false, err
+	}
+	c, found = findInBlock(block, key)
+	return c, found, nil
+}
+
+// runCursor reads a run from some key on.
+type runCursor struct {
+	run    *run
+	row    int    // the next block to read
+	block  []byte // what is left of the last one read
+	key    []byte // the last key given, and at first the key to start from
+	sought bool
+	buffer []byte
+}
+
+// seek points c into r, and keeps its memory.
+func (c *runCursor) seek(r *run, start []byte) {
+	*c = runCursor{run: r, row: max(r.blockFor(start), 0), key: append(c.key[:0], start...), buffer: c.buffer}
+}
+
+func (c *runCursor) next(change *record.Change) (ok bool, err error) {
+	for len(c.block) == 0 {
+		if c.row == c.run.blocks() {
+			return false, nil
+		}
+		if c.buffer, err = c.run.read(int64(c.row), c.buffer); err != nil {
+			return false, err
+		}
+		c.block = c.buffer
+		if !c.sought {
+			c.block, c.sought = seekBlock(c.block, c.key), true
+		}
+		c.row++
+	}
+	shared, unshared, size, n := blockHeader(c.block)
+	value := n + unshared
+	end := value + max(size-1, 0)
+	c.key = append(c.key[:shared], c.block[n:value]...)
+	change.Key, change.Value, change.Deleted = c.key, c.block[value:end], size == 0
+	c.block = c.block[end:]
+	return true, nil
+}
