@@ -100,13 +100,14 @@ func (e events) Flush() {
 type skew struct {
 	since time.Duration // the true monotonic reading at that change
 	rate  float64
-	drift time.Duration // gained before that change; both clocks keep it
-	jumps time.Duration // the monotonic clock's steps, which it cannot take back
-	step  time.Duration // the time of day's present step
+	step  time.Duration
+	// kept is what the monotonic clock gained before that change. It cannot
+	// give that back, as the time of day does.
+	kept time.Duration
 }
 
 func (s *skew) driftAt(now time.Duration) time.Duration {
-	return s.drift + time.Duration(float64(now-s.since)*(s.rate-1))
+	return time.Duration(float64(now-s.since) * (s.rate - 1))
 }
 
 // Now implements node.Env.
@@ -115,7 +116,7 @@ func (n *Node) Now() time.Duration {
 	if s == nil {
 		return now
 	}
-	return now + s.driftAt(now) + s.jumps
+	return now + s.driftAt(now) + s.kept
 }
 
 // Wall implements node.Env.
@@ -143,9 +144,9 @@ func (n *Node) adjustClock() {
 		return
 	}
 	next.since = n.Env.Now()
-	next.drift, next.jumps = old.driftAt(next.since), old.jumps
+	next.kept = old.kept + old.driftAt(next.since)
 	if next.step != old.step {
-		next.jumps += max(next.step, 0)
+		next.kept += max(next.step, 0)
 	}
 	changed := next
 	n.skew.Store(&changed)

@@ -14,6 +14,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"ledgerline/internal/fault"
@@ -23,17 +24,20 @@ import (
 // Variable is the environment variable that names the folder.
 const Variable = "LEDGERLINE_FAULTS"
 
+// StayDown keeps a node from starting, which the warden would otherwise have it
+// do as soon as it dies.
+const StayDown fault.Kind = "stay_down"
+
 const pollEvery = 10 * time.Millisecond
 
 // Order is a setting for the nodes that match all of its other fields. A zero
-// field matches any, so an order may end with a process, end with a key, or
-// reach every copy of a variant for good.
+// field matches any, so an order may end with a process, stay with a node
+// through its restarts, or reach every copy of a variant.
 type Order struct {
 	fault.Setting
-	Node        string `json:",omitempty"`
-	Variant     string `json:",omitempty"`
-	PID         int    `json:",omitempty"`
-	Incarnation uint64 `json:",omitempty"`
+	Node    string `json:",omitempty"`
+	Variant string `json:",omitempty"`
+	PID     int    `json:",omitempty"`
 }
 
 // Effect says that an order first had effect on one life of a node.
@@ -82,16 +86,20 @@ func (b *Board) Obey(self *node.Peer) *fault.Injector {
 			panic(err)
 		}
 	}
+	var settings []fault.Setting
 	poll := func() {
 		posts, err := readNew[[]Order](&b.orders)
 		if err != nil {
 			panic(err)
 		}
 		if len(posts) > 0 {
-			in.Set(settingsFor(self, posts[len(posts)-1])...)
+			settings = settingsFor(self, posts[len(posts)-1])
+			in.Set(settings...)
 		}
 	}
-	poll()
+	for poll(); slices.ContainsFunc(settings, func(s fault.Setting) bool { return s.Kind == StayDown }); poll() {
+		time.Sleep(pollEvery)
+	}
 	go func() {
 		for range time.Tick(pollEvery) {
 			poll()
@@ -102,8 +110,7 @@ func (b *Board) Obey(self *node.Peer) *fault.Injector {
 
 func settingsFor(self *node.Peer, orders []Order) (settings []fault.Setting) {
 	for _, o := range orders {
-		if matches(o.Node, self.ID) && matches(o.Variant, self.Variant) &&
-			matches(o.PID, os.Getpid()) && matches(o.Incarnation, self.Incarnation) {
+		if matches(o.Node, self.ID) && matches(o.Variant, self.Variant) && matches(o.PID, os.Getpid()) {
 			settings = append(settings, o.Setting)
 		}
 	}

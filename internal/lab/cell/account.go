@@ -1,0 +1,268 @@
+package cell
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"ledgerline/internal/fault"
+)
+
+const (
+	// RestoreLimit is the time that P5 allows.
+	RestoreLimit = 5 * time.Second
+	// Never is a time that did not end: 1e9 ms, as reports write infinity.
+	Never = 1e9 * time.Millisecond
+
+	harmlessPause = 300 * time.Millisecond
+	// aftermath is how long after its end a fault still explains an ejection.
+	aftermath = 5 * time.Second
+)
+
+// Incident is a fault that was done. Its ID is its place in Account.Incidents.
+type Incident struct {
+	Fault
+	// Victim is the node as it was then, unless the fault had many.
+	Victim Node
+	// Effect is zero until the fault has had one, and Ended while it lasts.
+	Began, Effect, Ended time.Time
+	// Restore is the time from its first effect to three-way voting, or 0 if it
+	// did not disturb the voting.
+	Restore time.Duration
+}
+
+// Ejection is one that the cell's status listed.
+type Ejection struct {
+	Node   string    `json:"node"`
+	Reason string    `json:"reason"`
+	Detail string    `json:"detail"`
+	At     time.Time `json:"at"`
+
+	// Seen is when the status first listed it, and Restored when the status
+	// next showed three seats voting.
+	Seen, Restored time.Time `json:"-"`
+	// Seated says that the node was active.
+	Seated bool `json:"-"`
+	// False says that the node had no fault, or only a pause of up to 300 ms.
+	False bool `json:"-"`
+
+	variant string
+}
+
+// Account is what was done to a cell, and what the cell did about it.
+type Account struct {
+	Incidents []Incident
+	// Skipped are the faults that found no victim.
+	Skipped        []Fault
+	Ejections      []Ejection
+	FalseEjections int
+	// Restore is the worst of the incidents'; it may be Never.
+	Restore time.Duration
+	// Violations are false ejections, honest nodes judged to have lied, and
+	// seats shared by one variant.
+	Violations []string
+	// SlowRestores are the ejections after which P5 was missed. They are broken
+	// promises if a standby was there to take the seat.
+	SlowRestores []string
+}
+
+// Account returns the account so far.
+func (c *Cell) Account() Account {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.book.account(time.Now())
+}
+
+// book records faults and statuses as they come. It does no I/O.
+type book struct {
+	faultsUnknown bool
+	incidents     []*Incident
+	skipped       []Fault
+
+	started    bool
+	inherited  []Ejection // listed before the watching began
+	ejections  []Ejection
+	outages    []outage
+	seated     map[string]time.Time // when each node was last seen active
+	violations []string
+}
+
+// outage is a time with fewer than three seats voting. Its end is zero while it lasts.
+type outage struct{ from, to time.Time }
+
+func (b *book) begin(now time.Time, f Fault, victim Node) *Incident {
+	f.ID = len(b.incidents)
+	in := &Incident{Fault: f, Victim: victim, Began: now}
+	b.incidents = append(b.incidents, in)
+	return in
+}
+
+func (b *book) tookEffect(incident int, node string, at time.Time) {
+	if in := b.incidents[incident]; in.Effect.IsZero() && (in.Node == "" || in.Node == node) {
+		in.Effect = at
+	}
+}
+
+func (b *book) afflicted(n Node) bool {
+	return slices.ContainsFunc(b.incidents, func(in *Incident) bool { return in.Node == n.ID && in.Ended.IsZero() })
+}
+
+// observe takes in a status, and returns the ejections that are new in it.
+func (b *book) observe(now time.Time, s Status) []Ejection {
+	if !b.started {
+		b.started, b.inherited, b.seated = true, s.Ejections, map[string]time.Time{}
+	}
+	known := len(b.ejections)
+	for _, e := range s.Ejections {
+		same := func(old Ejection) bool { return old.Node == e.Node && old.Reason == e.Reason && old.At.Equal(e.At) }
+		if !slices.ContainsFunc(b.ejections, same) && !slices.ContainsFunc(b.inherited, same) {
+			e.Seen, e.variant = now, s.Node(e.Node).Variant
+			e.Seated = e.Seated || !b.seated[e.Node].IsZero()
+			delete(b.seated, e.Node)
+			b.ejections = append(b.ejections, e)
+		}
+	}
+	b.observeSeats(now, s)
+	b.observeVoting(now, s.Voting == 3)
+	return b.ejections[known:]
+}
+
+func (b *book) observeSeats(now time.Time, s Status) {
+	holder := map[string]string{}
+	for _, n := range s.With("standby") {
+		delete(b.seated, n.ID)
+	}
+	for _, n := range s.With("active") {
+		b.seated[n.ID] = now
+		if other, taken := holder[n.Variant]; taken {
+			text := fmt.Sprintf("%s and %s, both of variant %s, held seats at once", other, n.ID, n.Variant)
+			if !slices.Contains(b.violations, text) {
+				b.violations = append(b.violations, text)
+			}
+		}
+		holder[n.Variant] = n.ID
+	}
+}
+
+func (b *book) observeVoting(now time.Time, threeWay bool) {
+	last := len(b.outages) - 1
+	switch inOutage := last >= 0 && b.outages[last].to.IsZero(); {
+	case !threeWay && !inOutage:
+		b.outages = append(b.outages, outage{from: now})
+	case threeWay && inOutage:
+		b.outages[last].to = now
+	}
+	for i := range b.ejections {
+		if e := &b.ejections[i]; threeWay && e.Restored.IsZero() {
+			e.Restored = now
+		}
+	}
+}
+
+// explains reports whether in was done to e's node, not long before.
+func (in *Incident) explains(e *Ejection) bool {
+	victim := in.Node == e.Node || in.Node == "" && (in.Target == Machine || in.Variant == e.variant)
+	// An altered record outlasts the process, and waits for the audit.
+	recent := in.Ended.IsZero() || e.Seen.Sub(in.Ended) <= aftermath || in.Kind == fault.CorruptState && e.Reason == "wrong"
+	return victim && recent && in.Began.Before(e.Seen) && !in.harmless()
+}
+
+func (b *book) account(now time.Time) Account {
+	a := Account{Skipped: slices.Clone(b.skipped), Ejections: slices.Clone(b.ejections), Violations: slices.Clone(b.violations)}
+	for _, in := range b.incidents {
+		a.Incidents = append(a.Incidents, *in)
+	}
+	for i := range a.Ejections {
+		e := &a.Ejections[i]
+		if !b.faultsUnknown && e.Reason != "operator" {
+			a.judge(e)
+		}
+		if took := span(e.Seen, e.Restored, now); e.Seated {
+			a.Restore = max(a.Restore, took)
+			if took > RestoreLimit {
+				a.SlowRestores = append(a.SlowRestores, fmt.Sprintf("P5: three-way voting was missing for %s after the ejection of %s", describe(took), e.Node))
+			}
+		}
+	}
+	for _, o := range b.outages {
+		if in := a.lastBefore(o.from, func(in *Incident) bool { return in.Ended.IsZero() || o.from.Sub(in.Ended) <= aftermath }); in != nil && in.Restore == 0 {
+			in.Restore = span(in.onset(o.from), o.to, now)
+		}
+	}
+	for i := range a.Incidents {
+		in := &a.Incidents[i]
+		if in.mustEject() && in.Victim.Role == "active" && in.Ended.IsZero() && !in.Effect.IsZero() && in.Restore == 0 {
+			in.Restore = span(in.Effect, time.Time{}, now)
+		}
+		a.Restore = max(a.Restore, in.Restore)
+	}
+	for i := range a.Ejections {
+		a.charge(&a.Ejections[i], now)
+	}
+	return a
+}
+
+// judge decides whether an ejection was deserved.
+func (a *Account) judge(e *Ejection) {
+	explained := slices.ContainsFunc(a.Incidents, func(in Incident) bool { return in.explains(e) })
+	lied := slices.ContainsFunc(a.Incidents, func(in Incident) bool { return in.explains(e) && in.dishonest() })
+	what := fmt.Sprintf("%s was ejected as %s at %s (%s)", e.Node, e.Reason, e.Seen.Format("15:04:05.000"), e.Detail)
+	switch {
+	case !explained:
+		e.False = true
+		a.FalseEjections++
+		a.Violations = append(a.Violations, "false ejection: "+what)
+	case !lied && (e.Reason == "wrong" || e.Reason == "early"):
+		a.Violations = append(a.Violations, "an honest executor was blamed: "+what)
+	}
+}
+
+// charge adds the time that a seat was empty to the fault that emptied it. A
+// fault to every copy of a variant has no one start to count from.
+func (a *Account) charge(e *Ejection, now time.Time) {
+	in := a.lastBefore(e.Seen, func(in *Incident) bool { return in.Node == e.Node && in.explains(e) })
+	if in != nil && e.Seated {
+		in.Restore = max(in.Restore, span(in.onset(e.Seen), e.Restored, now))
+		a.Restore = max(a.Restore, in.Restore)
+	}
+}
+
+// onset is when a fault began to disturb the voting, which was noticed at some
+// time. An altered record disturbs nothing until it is read or audited, nor
+// does a fault on a standby until that is seated.
+func (in *Incident) onset(noticed time.Time) time.Time {
+	if in.Kind == fault.CorruptState || !in.mustEject() && noticed.Sub(in.Effect) > aftermath {
+		return noticed
+	}
+	return in.Effect
+}
+
+// lastBefore returns the fitting incident that last took effect before a time.
+func (a *Account) lastBefore(t time.Time, fits func(*Incident) bool) (last *Incident) {
+	for i := range a.Incidents {
+		in := &a.Incidents[i]
+		if !in.Effect.IsZero() && in.Effect.Before(t) && fits(in) && (last == nil || in.Effect.After(last.Effect)) {
+			last = in
+		}
+	}
+	return last
+}
+
+// span is the length of a time that may not have ended. One that has outlasted
+// its limit is taken never to.
+func span(from, to, now time.Time) time.Duration {
+	switch {
+	case !to.IsZero():
+		return to.Sub(from)
+	case now.Sub(from) > RestoreLimit:
+		return Never
+	}
+	return now.Sub(from)
+}
+
+func describe(d time.Duration) string {
+	if d == Never {
+		return "good"
+	}
+	return d.Round(time.Millisecond).String()
+}

@@ -1,0 +1,165 @@
+// Package cell runs a cell for the lab and the tests. It starts one with
+// "ledgerline up", watches its status, does faults to its processes, and
+// accounts for the ejections that follow.
+//
+// It knows the service only from outside, as INTERFACE.md describes it, and
+// through the orders that the programs built with the tag "faults" obey.
+package cell
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"ledgerline/internal/fault/control"
+)
+
+// Options describe a local cell.
+type Options struct {
+	// Dir is an empty folder, which the caller removes after Stop.
+	Dir string
+	// Programs is the folder of the "faults" builds. If empty, FindPrograms says.
+	Programs string
+	// Args go to "ledgerline up", such as "--standbys", "0".
+	Args []string
+	// Seed picks the targets of faults.
+	Seed int64
+	// Volumes gives every node a file system of its own, which PowerLoss needs.
+	// Where the machine does not allow that, Start fails with ErrNoVolumes.
+	Volumes bool
+	// Progress, unless nil, is told of each fault and ejection in a line.
+	Progress io.Writer
+}
+
+// Cell is a running cell. Its methods may be called at the same time, except
+// that nothing may follow Stop.
+type Cell struct {
+	options Options
+	config  string
+	board   *control.Board // nil if the cell is somebody else's
+	volumes []*volume      // that of the whole folder first
+
+	ctx        context.Context // ends with Stop
+	cancel     context.CancelFunc
+	background sync.WaitGroup
+
+	mu     sync.Mutex
+	up     *launcher
+	random *rand.Rand
+	status Status
+	heard  time.Time // when status was asked for
+	book   book
+	orders []control.Order
+	failed error // what went wrong in the background
+}
+
+func newCell(options Options, config string) *Cell {
+	c := &Cell{options: options, config: config, random: rand.New(rand.NewPCG(uint64(options.Seed), 0))}
+	c.ctx, c.cancel = context.WithCancel(context.Background())
+	return c
+}
+
+// Start starts a cell and returns once it is ready.
+func Start(ctx context.Context, options Options) (_ *Cell, err error) {
+	if options.Programs == "" {
+		if options.Programs, err = FindPrograms(); err != nil {
+			return nil, err
+		}
+	}
+	c := newCell(options, filepath.Join(options.Dir, "cell", "client.toml"))
+	if err := c.start(ctx); err != nil {
+		return nil, errors.Join(err, c.Stop())
+	}
+	return c, nil
+}
+
+func (c *Cell) start(ctx context.Context) (err error) {
+	if c.board, err = control.Open(c.options.Dir); err != nil {
+		return err
+	}
+	if c.options.Volumes {
+		if err := c.addVolume(filepath.Dir(c.config)); err != nil {
+			return err
+		}
+	}
+	if err := c.launch(ctx); err != nil {
+		return err
+	}
+	if err := c.watch(ctx); err != nil || !c.options.Volumes {
+		return err
+	}
+	return c.moveToVolumes(ctx)
+}
+
+// Observe watches a cell that somebody else runs. It can do no faults to it,
+// and so cannot tell which of its ejections are false.
+func Observe(ctx context.Context, config string, progress io.Writer) (*Cell, error) {
+	c := newCell(Options{Progress: progress}, config)
+	c.book.faultsUnknown = true
+	if err := c.watch(ctx); err != nil {
+		return nil, errors.Join(err, c.Stop())
+	}
+	return c, nil
+}
+
+// Config is the path of the clients' configuration.
+func (c *Cell) Config() string { return c.config }
+
+// Stop ends the watching and, if Start made the cell, every process of it.
+func (c *Cell) Stop() error {
+	c.cancel()
+	c.background.Wait()
+	errs := []error{c.failed}
+	if c.up != nil {
+		errs = append(errs, c.up.stop())
+	}
+	errs = append(errs, c.unmountVolumes())
+	if c.board != nil {
+		errs = append(errs, c.board.Close())
+	}
+	return errors.Join(errs...)
+}
+
+// FindPrograms returns the folder of the "faults" builds: that which "make
+// build" puts beside the running program.
+func FindPrograms() (string, error) {
+	self, err := os.Executable()
+	if err != nil {
+		return "", err
+	}
+	dir := filepath.Dir(self)
+	if filepath.Base(dir) != "faults" {
+		dir = filepath.Join(dir, "faults")
+	}
+	if _, err := os.Stat(filepath.Join(dir, "ledgerline")); err != nil {
+		return "", fmt.Errorf("the programs with faults are missing (run make build): %w", err)
+	}
+	return dir, nil
+}
+
+func (c *Cell) say(format string, args ...any) {
+	fmt.Fprintf(cmp.Or(c.options.Progress, io.Discard), time.Now().Format("15:04:05.000 ")+format+"\n", args...)
+}
+
+func (c *Cell) fail(err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.failed = cmp.Or(c.failed, err)
+}
+
+// sleep reports whether the whole time passed.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}

@@ -1,0 +1,131 @@
+package cell
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"ledgerline/internal/fault"
+	"ledgerline/internal/lab/workload"
+)
+
+// Faults done from outside a process, or made of several settings. Every kind
+// of package fault may be used as well.
+const (
+	// Kill with a duration keeps the node down that long. Without, the warden
+	// restarts it.
+	Kill      = fault.Kind(workload.Kill)
+	Pause     = fault.Kind(workload.Pause)
+	Partition = fault.Kind(workload.Partition)
+	WipeDisk  = fault.Kind(workload.WipeDisk)
+	// Lie is every lie at once.
+	Lie = fault.Kind(workload.Lie)
+	// RollBack copies the node's folder, and when its duration is over restarts
+	// the node on the copy.
+	RollBack fault.Kind = "roll_back"
+	// PowerLoss kills a node and drops all that it has not synced.
+	PowerLoss fault.Kind = "power_loss"
+)
+
+// Machine is the target that stands for every process at once, the warden's
+// too. It can suffer Kill, Pause and PowerLoss.
+const Machine workload.Target = "machine"
+
+// Fault is one thing to do to a cell.
+type Fault struct {
+	// At counts from the start of a Play.
+	At time.Duration
+	// Setting has the kind, and its arguments if it takes any.
+	fault.Setting
+	// For is how long it lasts; 0 is for good.
+	For time.Duration
+
+	// The victim is Node; or else one that the seed draws from those that fit
+	// Target and, if it is given, Variant; or else every copy of Variant.
+	Node    string
+	Target  workload.Target
+	Variant string
+}
+
+// Of returns a fault of some kind, for good, to a target.
+func Of(kind fault.Kind, target workload.Target) Fault {
+	return Fault{Setting: fault.Setting{Kind: kind}, Target: target}
+}
+
+// On returns a fault of some kind, for good, to a named node.
+func On(kind fault.Kind, node string) Fault {
+	return Fault{Setting: fault.Setting{Kind: kind}, Node: node}
+}
+
+// Lasting returns f with a duration.
+func (f Fault) Lasting(d time.Duration) Fault {
+	f.For = d
+	return f
+}
+
+// By returns f with a span: a delay, or a clock's step.
+func (f Fault) By(span time.Duration) Fault {
+	f.Span = span
+	return f
+}
+
+// Schedule converts a workload's faults.
+func Schedule(faults []workload.Fault) []Fault {
+	schedule := make([]Fault, len(faults))
+	for i, f := range faults {
+		schedule[i] = Of(fault.Kind(f.Kind), f.Target).Lasting(f.For())
+		schedule[i].At = f.At.Duration()
+	}
+	return schedule
+}
+
+func (f Fault) String() string {
+	text := fmt.Sprintf("%s on %s", f.Kind, cmp.Or(f.Node, string(f.Target), "every copy of "+f.Variant))
+	if f.Span != 0 {
+		text += fmt.Sprintf(" by %v", f.Span)
+	}
+	if f.Rate != 0 {
+		text += fmt.Sprintf(" at %g times", f.Rate)
+	}
+	if f.For != 0 {
+		text += fmt.Sprintf(" for %v", f.For)
+	}
+	return text
+}
+
+// outlivesProcess reports whether f lies in the node's machine or network, and
+// so is still there after a restart.
+func (f Fault) outlivesProcess() bool {
+	switch f.Kind {
+	case Partition, fault.Mute, fault.Deaf, fault.ClockStep, fault.ClockRate,
+		fault.FullDisk, fault.FailSyncs, fault.SlowSyncs, RollBack:
+		return true
+	}
+	return f.Node == "" || f.Kind == Kill && f.For > 0
+}
+
+// dishonest reports whether f can make an executor say something untrue.
+func (f Fault) dishonest() bool {
+	switch f.Kind {
+	case Lie, fault.LieWrites, fault.LieReads, fault.LieChanges, fault.CorruptState, fault.EarlyTimers,
+		fault.ServeDamaged, fault.ServeForged,
+		fault.OwnLeaseTimers, fault.OwnSessionTimers, fault.OwnPurges, fault.OwnEntropy:
+		return true
+	}
+	return false
+}
+
+// mustEject reports whether f, once it has effect on an active, has to cost it its seat.
+func (f Fault) mustEject() bool {
+	switch f.Kind {
+	case Lie, fault.LieWrites, fault.LieReads, fault.LieChanges, fault.EarlyTimers, fault.SilentTimers,
+		fault.Hang, Pause, Partition:
+		return f.For == 0 && f.Target != Machine
+	}
+	return false
+}
+
+// harmless reports whether an ejection for f alone would be a false one.
+func (f Fault) harmless() bool {
+	return f.Kind == Pause && (f.For > 0 && f.For <= harmlessPause || f.Target == Machine)
+}

@@ -1,0 +1,240 @@
+package cell
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"syscall"
+	"time"
+
+	"ledgerline/internal/fault"
+	"ledgerline/internal/fault/control"
+	"ledgerline/internal/lab/workload"
+)
+
+// targetLimit is how long a fault waits for a victim, as during an election.
+const targetLimit = 5 * time.Second
+
+// ErrNoTarget says that no running node fitted a fault's target.
+var ErrNoTarget = errors.New("no node fits the target")
+
+var roles = map[workload.Target]string{
+	workload.Active: "active", workload.Standby: "standby", workload.Gateway: "serving",
+	workload.MonitorLeader: "leader", workload.MonitorFollower: "follower",
+}
+
+// Play does each fault at its time after start, and returns when the last has
+// begun or ctx ends. One that finds no victim is left out, and listed in the account.
+func (c *Cell) Play(ctx context.Context, start time.Time, schedule []Fault) error {
+	for _, f := range schedule {
+		if !sleep(ctx, time.Until(start.Add(f.At))) {
+			return nil
+		}
+		_, err := c.Inject(ctx, f)
+		if errors.Is(err, ErrNoTarget) {
+			c.say("left out: %v", err)
+			c.mu.Lock()
+			c.book.skipped = append(c.book.skipped, f)
+			c.mu.Unlock()
+		} else if err != nil && ctx.Err() == nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Inject begins a fault, and returns its number in Account.Incidents. A fault
+// to the whole machine is over, and the cell ready again, when it returns.
+func (c *Cell) Inject(ctx context.Context, f Fault) (int, error) {
+	if c.board == nil {
+		return 0, errors.New("the faults of a cell that somebody else runs must come from outside")
+	}
+	victim, err := c.choose(ctx, f)
+	if err != nil {
+		return 0, err
+	}
+	f.Node = victim.ID
+	c.say("%v", f)
+	c.mu.Lock()
+	f.Seed = c.random.Uint64()
+	incident := c.book.begin(time.Now(), f, victim)
+	c.mu.Unlock()
+	if f.Target == Machine {
+		err = c.strikeMachine(ctx, incident)
+	} else {
+		err = c.strike(incident)
+	}
+	if err != nil {
+		return 0, fmt.Errorf("%v: %w", f, err)
+	}
+	if f.For > 0 && f.Target != Machine {
+		c.background.Go(func() {
+			if sleep(c.ctx, f.For) {
+				c.fail(c.Heal(incident.ID))
+			}
+		})
+	}
+	return incident.ID, nil
+}
+
+// choose returns a fault's victim, or the zero Node if it has many.
+func (c *Cell) choose(ctx context.Context, f Fault) (victim Node, err error) {
+	if f.Node == "" && (f.Target == "" || f.Target == Machine) {
+		return victim, nil
+	}
+	draw := func(s Status) bool {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		fit := slices.DeleteFunc(slices.Clone(s.Nodes), func(n Node) bool {
+			fits := n.ID == f.Node || f.Node == "" && n.Role == roles[f.Target] && (f.Variant == "" || n.Variant == f.Variant)
+			return !fits || !c.up.owns(n.PID)
+		})
+		if well := slices.DeleteFunc(slices.Clone(fit), c.book.afflicted); len(well) > 0 {
+			fit = well
+		}
+		if len(fit) > 0 {
+			victim = fit[c.random.IntN(len(fit))]
+		}
+		return len(fit) > 0
+	}
+	if draw(c.Status()) {
+		return victim, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, targetLimit)
+	defer cancel()
+	if _, err := c.Await(ctx, draw); err != nil {
+		return victim, fmt.Errorf("%v: %w", f, ErrNoTarget)
+	}
+	return victim, nil
+}
+
+func (c *Cell) strike(in *Incident) error {
+	switch in.Kind {
+	case Kill:
+		if in.For > 0 {
+			if err := c.order(in, control.StayDown); err != nil {
+				return err
+			}
+		}
+		c.tookEffect(in)
+		signal(syscall.SIGKILL, in.Victim.PID)
+		return nil
+	case Pause:
+		c.tookEffect(in)
+		signal(syscall.SIGSTOP, in.Victim.PID)
+		return nil
+	case WipeDisk:
+		return c.restartAfter(in, in.Victim.PID, func() error { return empty(in.Victim.Dir) })
+	case PowerLoss:
+		return c.restartAfter(in, in.Victim.PID, func() error { return c.cutPower(in.Victim.Dir) })
+	case RollBack:
+		return c.snapshot(in)
+	case Partition:
+		return c.order(in, fault.Mute, fault.Deaf)
+	case Lie:
+		return c.order(in, fault.LieWrites, fault.LieReads, fault.LieChanges)
+	}
+	return c.order(in, in.Kind)
+}
+
+// restartAfter changes a node's disk while its process is frozen, and then
+// kills it. The other way round would race the warden's restart.
+func (c *Cell) restartAfter(in *Incident, pid int, change func() error) error {
+	c.tookEffect(in)
+	signal(syscall.SIGSTOP, pid)
+	defer signal(syscall.SIGKILL, pid)
+	return change()
+}
+
+func (c *Cell) strikeMachine(ctx context.Context, in *Incident) error {
+	c.mu.Lock()
+	up := c.up
+	c.mu.Unlock()
+	defer c.Heal(in.ID)
+	c.tookEffect(in)
+	family := up.freeze()
+	if in.Kind == Pause {
+		sleep(ctx, in.For)
+		signal(syscall.SIGCONT, family...)
+		return nil
+	}
+	var err error
+	if in.Kind == PowerLoss {
+		err = c.cutAllPower()
+	}
+	up.kill()
+	if err != nil {
+		return err
+	}
+	sleep(ctx, in.For)
+	return c.launch(ctx)
+}
+
+func (c *Cell) tookEffect(in *Incident) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.book.tookEffect(in.ID, in.Node, time.Now())
+}
+
+// order tells the victim's process to misbehave.
+func (c *Cell) order(in *Incident, kinds ...fault.Kind) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, kind := range kinds {
+		o := control.Order{Setting: in.Setting, Node: in.Node, Variant: in.Variant}
+		if o.Kind = kind; !in.outlivesProcess() {
+			o.PID = in.Victim.PID
+		}
+		c.orders = append(c.orders, o)
+		if in.Kind == Partition {
+			// The peers are told too, so that their ends of the links time out.
+			c.orders = append(c.orders, control.Order{Setting: fault.Setting{ID: in.ID, Kind: kind, Peers: []string{in.Node}}})
+		}
+	}
+	return c.board.Post(c.orders)
+}
+
+// Heal ends a fault, if it has not ended.
+func (c *Cell) Heal(incident int) error {
+	c.mu.Lock()
+	in := c.book.incidents[incident]
+	if !in.Ended.IsZero() {
+		c.mu.Unlock()
+		return nil
+	}
+	if in.Kind == Pause && c.up.owns(in.Victim.PID) {
+		signal(syscall.SIGCONT, in.Victim.PID)
+	}
+	err := c.end(in)
+	c.mu.Unlock()
+	if err == nil && in.Kind == RollBack {
+		err = c.rollBack(in)
+	}
+	return err
+}
+
+func (c *Cell) end(in *Incident) error {
+	in.Ended = time.Now()
+	before := len(c.orders)
+	c.orders = slices.DeleteFunc(c.orders, func(o control.Order) bool { return o.ID == in.ID })
+	if len(c.orders) == before {
+		return nil
+	}
+	return c.board.Post(c.orders)
+}
+
+// followOrders learns which orders have had effect, and ends the faults that
+// died with their process.
+func (c *Cell) followOrders() error {
+	effects, err := c.board.Effects()
+	for _, e := range effects {
+		c.book.tookEffect(e.Order, e.Node, e.At)
+	}
+	for _, in := range c.book.incidents {
+		if in.Ended.IsZero() && !in.outlivesProcess() && !alive(in.Victim.PID) {
+			err = errors.Join(err, c.end(in))
+		}
+	}
+	return err
+}

@@ -1,0 +1,164 @@
+package cell
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+
+	"ledgerline/internal/fault/control"
+)
+
+const stopLimit = 30 * time.Second
+
+var readyLine = regexp.MustCompile(`\bready\b`)
+
+// launcher is one run of "ledgerline up".
+type launcher struct {
+	process *os.Process
+	exited  chan struct{}
+}
+
+// Log is the path of the file with all that "ledgerline up" has printed.
+func (c *Cell) Log() string { return filepath.Join(c.options.Dir, "up.log") }
+
+func (c *Cell) launch(ctx context.Context) error {
+	log, err := os.OpenFile(c.Log(), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return err
+	}
+	args := []string{"up", "--dir", filepath.Dir(c.config), "--programs", c.options.Programs}
+	cmd := exec.Command(filepath.Join(c.options.Programs, "ledgerline"), append(args, c.options.Args...)...)
+	cmd.Env = append(os.Environ(), control.Variable+"="+c.options.Dir)
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGTERM}
+	cmd.Stderr = log
+	stdout, err := cmd.StdoutPipe()
+	if err == nil {
+		err = cmd.Start()
+	}
+	if err != nil {
+		return errors.Join(err, log.Close())
+	}
+	up, ready := &launcher{process: cmd.Process, exited: make(chan struct{})}, make(chan struct{}, 1)
+	c.mu.Lock()
+	c.up = up
+	c.mu.Unlock()
+	go func() {
+		defer close(up.exited)
+		defer log.Close()
+		for lines := bufio.NewScanner(stdout); lines.Scan(); {
+			fmt.Fprintln(log, lines.Text())
+			if readyLine.MatchString(lines.Text()) && len(ready) == 0 {
+				ready <- struct{}{}
+			}
+		}
+		fmt.Fprintln(log, "ledgerline up ended:", cmd.Wait())
+	}()
+	select {
+	case <-ready:
+		return nil
+	case <-up.exited:
+		err = errors.New("it ended")
+	case <-ctx.Done():
+		err = ctx.Err()
+	}
+	printed, _ := os.ReadFile(c.Log())
+	return fmt.Errorf("ledgerline up was not ready: %w\n%s", err, printed[max(0, len(printed)-2000):])
+}
+
+// family returns the launcher's process and all that descend from it, parents first.
+func (l *launcher) family() []int {
+	select {
+	case <-l.exited:
+		return nil
+	default:
+	}
+	children := map[int][]int{}
+	entries, _ := os.ReadDir("/proc")
+	for _, entry := range entries {
+		if pid, err := strconv.Atoi(entry.Name()); err == nil {
+			if parent, ok := parentOf(pid); ok {
+				children[parent] = append(children[parent], pid)
+			}
+		}
+	}
+	family := []int{l.process.Pid}
+	for i := 0; i < len(family); i++ {
+		family = append(family, children[family[i]]...)
+	}
+	return family
+}
+
+// owns guards against a stale status, whose process number may since have gone
+// to a stranger.
+func (l *launcher) owns(pid int) bool {
+	for alive := true; alive && pid > 1; pid, alive = parentOf(pid) {
+		if pid == l.process.Pid {
+			return true
+		}
+	}
+	return false
+}
+
+// parentOf returns a process's parent, and whether the process is still alive.
+func parentOf(pid int) (parent int, alive bool) {
+	stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
+	fields := strings.Fields(string(stat[strings.LastIndexByte(string(stat), ')')+1:]))
+	if len(fields) < 2 || fields[0] == "Z" {
+		return 0, false
+	}
+	parent, err := strconv.Atoi(fields[1])
+	return parent, err == nil
+}
+
+func alive(pid int) bool {
+	_, alive := parentOf(pid)
+	return alive
+}
+
+// signal ignores errors: a process that has just ended needs no signal.
+func signal(sig syscall.Signal, pids ...int) {
+	for _, pid := range pids {
+		_ = syscall.Kill(pid, sig)
+	}
+}
+
+// freeze stops the whole family, and returns it. It looks twice, because a
+// warden may start a node during the first look.
+func (l *launcher) freeze() []int {
+	signal(syscall.SIGSTOP, l.family()...)
+	family := l.family()
+	signal(syscall.SIGSTOP, family...)
+	return family
+}
+
+// kill ends the family without giving any of it a chance to act on the others' end.
+func (l *launcher) kill() {
+	family := l.freeze()
+	signal(syscall.SIGKILL, family...)
+	<-l.exited
+	for slices.ContainsFunc(family, func(pid int) bool { return syscall.Kill(pid, 0) == nil && alive(pid) }) {
+		time.Sleep(pollEvery)
+	}
+}
+
+func (l *launcher) stop() error {
+	signal(syscall.SIGCONT, l.family()...)
+	_ = l.process.Signal(syscall.SIGTERM)
+	select {
+	case <-l.exited:
+		return nil
+	case <-time.After(stopLimit):
+		l.kill()
+		return fmt.Errorf("ledgerline up outlived SIGTERM by %v", stopLimit)
+	}
+}
