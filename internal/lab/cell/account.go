@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"ledgerline/client"
 	"ledgerline/internal/fault"
 )
 
@@ -33,20 +34,12 @@ type Incident struct {
 
 // Ejection is one that the cell's status listed.
 type Ejection struct {
-	Node   string    `json:"node"`
-	Reason string    `json:"reason"`
-	Detail string    `json:"detail"`
-	At     time.Time `json:"at"`
-
+	client.Ejection
 	// Seen is when the status first listed it, and Restored when the status
 	// next showed three seats voting.
-	Seen, Restored time.Time `json:"-"`
-	// Seated says that the node was active.
-	Seated bool `json:"-"`
+	Seen, Restored time.Time
 	// False says that the node had no fault, or only a pause of up to 300 ms.
-	False bool `json:"-"`
-
-	variant string
+	False bool
 }
 
 // Account is what was done to a cell, and what the cell did about it.
@@ -80,10 +73,9 @@ type book struct {
 	skipped       []Fault
 
 	started    bool
-	inherited  []Ejection // listed before the watching began
+	serial     uint64 // of the latest ejection seen
 	ejections  []Ejection
 	outages    []outage
-	seated     map[string]time.Time // when each node was last seen active
 	violations []string
 }
 
@@ -109,31 +101,23 @@ func (b *book) afflicted(n Node) bool {
 
 // observe takes in a status, and returns the ejections that are new in it.
 func (b *book) observe(now time.Time, s Status) []Ejection {
-	if !b.started {
-		b.started, b.inherited, b.seated = true, s.Ejections, map[string]time.Time{}
-	}
 	known := len(b.ejections)
 	for _, e := range s.Ejections {
-		same := func(old Ejection) bool { return old.Node == e.Node && old.Reason == e.Reason && old.At.Equal(e.At) }
-		if !slices.ContainsFunc(b.ejections, same) && !slices.ContainsFunc(b.inherited, same) {
-			e.Seen, e.variant = now, s.Node(e.Node).Variant
-			e.Seated = e.Seated || !b.seated[e.Node].IsZero()
-			delete(b.seated, e.Node)
-			b.ejections = append(b.ejections, e)
+		// Those in the first status are from before the watching began.
+		if e.Serial > b.serial && b.started {
+			b.ejections = append(b.ejections, Ejection{Ejection: e, Seen: now})
 		}
+		b.serial = max(b.serial, e.Serial)
 	}
-	b.observeSeats(now, s)
+	b.started = true
+	b.observeSeats(s)
 	b.observeVoting(now, s.Voting == 3)
 	return b.ejections[known:]
 }
 
-func (b *book) observeSeats(now time.Time, s Status) {
+func (b *book) observeSeats(s Status) {
 	holder := map[string]string{}
-	for _, n := range s.With("standby") {
-		delete(b.seated, n.ID)
-	}
 	for _, n := range s.With("active") {
-		b.seated[n.ID] = now
 		if other, taken := holder[n.Variant]; taken {
 			text := fmt.Sprintf("%s and %s, both of variant %s, held seats at once", other, n.ID, n.Variant)
 			if !slices.Contains(b.violations, text) {
@@ -161,7 +145,7 @@ func (b *book) observeVoting(now time.Time, threeWay bool) {
 
 // explains reports whether in was done to e's node, not long before.
 func (in *Incident) explains(e *Ejection) bool {
-	victim := in.Node == e.Node || in.Node == "" && (in.Target == Machine || in.Variant == e.variant)
+	victim := in.Node == e.Node || in.Node == "" && (in.Target == Machine || in.Variant == e.Variant)
 	// An altered record outlasts the process, and waits for the audit.
 	recent := in.Ended.IsZero() || e.Seen.Sub(in.Ended) <= aftermath || in.Kind == fault.CorruptState && e.Reason == "wrong"
 	return victim && recent && in.Began.Before(e.Seen) && !in.harmless()
@@ -177,7 +161,7 @@ func (b *book) account(now time.Time) Account {
 		if !b.faultsUnknown && e.Reason != "operator" {
 			a.judge(e)
 		}
-		if took := span(e.Seen, e.Restored, now); e.Seated {
+		if took := span(e.Seen, e.Restored, now); e.WasSeated {
 			a.Restore = max(a.Restore, took)
 			if took > RestoreLimit {
 				a.SlowRestores = append(a.SlowRestores, fmt.Sprintf("P5: three-way voting was missing for %s after the ejection of %s", describe(took), e.Node))
@@ -221,7 +205,7 @@ func (a *Account) judge(e *Ejection) {
 // fault to every copy of a variant has no one start to count from.
 func (a *Account) charge(e *Ejection, now time.Time) {
 	in := a.lastBefore(e.Seen, func(in *Incident) bool { return in.Node == e.Node && in.explains(e) })
-	if in != nil && e.Seated {
+	if in != nil && e.WasSeated {
 		in.Restore = max(in.Restore, span(in.onset(e.Seen), e.Restored, now))
 		a.Restore = max(a.Restore, in.Restore)
 	}

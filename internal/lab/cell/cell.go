@@ -18,6 +18,7 @@ import (
 	"sync"
 	"time"
 
+	"ledgerline/client"
 	"ledgerline/internal/fault/control"
 )
 
@@ -41,10 +42,11 @@ type Options struct {
 // Cell is a running cell. Its methods may be called at the same time, except
 // that nothing may follow Stop.
 type Cell struct {
-	options Options
-	config  string
-	board   *control.Board // nil if the cell is somebody else's
-	volumes []*volume      // that of the whole folder first
+	options  Options
+	config   string
+	board    *control.Board   // nil if the cell is somebody else's
+	watchers []*client.Client // one for each gateway
+	volumes  []*volume        // that of the whole folder first
 
 	ctx        context.Context // ends with Stop
 	cancel     context.CancelFunc
@@ -116,6 +118,9 @@ func (c *Cell) Config() string { return c.config }
 func (c *Cell) Stop() error {
 	c.cancel()
 	c.background.Wait()
+	for _, watcher := range c.watchers {
+		watcher.Close()
+	}
 	errs := []error{c.failed}
 	if c.up != nil {
 		errs = append(errs, c.up.stop())

@@ -1,38 +1,22 @@
 package cell
 
 import (
+	"cmp"
 	"context"
-	"encoding/json"
-	"errors"
 	"fmt"
-	"os/exec"
-	"path/filepath"
 	"slices"
 	"time"
+
+	"ledgerline/client"
 )
 
-const (
-	pollEvery   = 25 * time.Millisecond
-	statusLimit = time.Second
-)
+const pollEvery = 25 * time.Millisecond
 
-// Status is a cell as "ledgerline status --json" shows it.
-type Status struct {
-	Epoch     uint64     `json:"epoch"`
-	Voting    int        `json:"voting"`
-	Nodes     []Node     `json:"nodes"`
-	Ejections []Ejection `json:"ejections"`
-}
+// Status is a cell as "ledgerline status" shows it.
+type Status client.CellStatus
 
 // Node is one process of a cell.
-type Node struct {
-	ID      string `json:"id"`
-	Kind    string `json:"kind"`
-	Role    string `json:"role"`
-	Variant string `json:"variant"`
-	PID     int    `json:"pid"`
-	Dir     string `json:"dir"`
-}
+type Node = client.Node
 
 // With returns the nodes that have a role.
 func (s Status) With(role string) []Node {
@@ -52,6 +36,14 @@ func (s Status) Whole() bool {
 	return s.Voting == 3 && len(s.With("down"))+len(s.With("rebuilding")) == 0
 }
 
+func (s Status) String() string {
+	text := fmt.Sprintf("round %d, %d voting, alarms %q;", s.Round, s.Voting, s.Alarms)
+	for _, n := range s.Nodes {
+		text += fmt.Sprintf(" %s=%s", n.ID, n.Role)
+	}
+	return text
+}
+
 // Status returns the latest status that was heard.
 func (c *Cell) Status() Status {
 	c.mu.Lock()
@@ -69,46 +61,59 @@ func (c *Cell) Await(ctx context.Context, condition func(Status) bool) (Status, 
 			return status, nil
 		}
 		if !sleep(ctx, pollEvery/2) {
-			return status, fmt.Errorf("%w; the last status was %+v", ctx.Err(), status)
+			return status, fmt.Errorf("%w; the last status was: %v", ctx.Err(), status)
 		}
 	}
 }
 
 // watch polls the status until Stop, and returns once it has heard one.
 func (c *Cell) watch(ctx context.Context) error {
+	config, err := client.LoadConfig(c.config)
+	if err != nil {
+		return err
+	}
+	for i := range config.Cells[0].Gateways {
+		watcher, err := client.Dial(ctx, config, client.Options{Gateway: i})
+		if err != nil {
+			return err
+		}
+		c.watchers = append(c.watchers, watcher)
+	}
 	c.background.Go(func() {
 		for sleep(c.ctx, pollEvery) {
-			asked := time.Now()
-			status, err := c.fetch()
-			c.note(asked, status, err == nil)
+			c.poll()
 		}
 	})
-	_, err := c.Await(ctx, func(Status) bool { return true })
+	_, err = c.Await(ctx, func(Status) bool { return true })
 	return err
 }
 
-func (c *Cell) fetch() (Status, error) {
-	ctx, cancel := context.WithTimeout(c.ctx, statusLimit)
-	defer cancel()
-	printed, err := exec.CommandContext(ctx, filepath.Join(c.options.Programs, "ledgerline"), "status", "--json", "--config", c.config).Output()
-	var all struct{ Cells []Status }
-	if err := errors.Join(err, json.Unmarshal(printed, &all)); err != nil || len(all.Cells) == 0 {
-		return Status{}, errors.Join(err, errors.New("no status"))
-	}
-	return all.Cells[0], nil
+// watcher returns a client of a gateway that has no fault, if there is one: a
+// paused gateway would blur every time in the account.
+func (c *Cell) watcher() *client.Client {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	gateways := slices.DeleteFunc(slices.Clone(c.status.Nodes), func(n Node) bool { return n.Kind != "gateway" })
+	well := slices.IndexFunc(gateways, func(n Node) bool { return !c.book.afflicted(n) })
+	return c.watchers[max(well, 0)%len(c.watchers)]
 }
 
-func (c *Cell) note(asked time.Time, status Status, heard bool) {
+func (c *Cell) poll() {
+	asked := time.Now()
+	all, err := c.watcher().Status(c.ctx)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.board != nil {
-		c.failed = errors.Join(c.failed, c.followOrders())
+		c.failed = cmp.Or(c.failed, c.followOrders())
 	}
-	if !heard {
+	if err != nil || all.Cells[0].Error != "" {
+		if c.ctx.Err() == nil {
+			c.book.observeVoting(time.Now(), false)
+		}
 		return
 	}
-	c.status, c.heard = status, asked
-	for _, e := range c.book.observe(time.Now(), status) {
+	c.status, c.heard = Status(all.Cells[0]), asked
+	for _, e := range c.book.observe(time.Now(), c.status) {
 		c.say("%s was ejected as %s: %s", e.Node, e.Reason, e.Detail)
 	}
 }
