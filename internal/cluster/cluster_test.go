@@ -1,0 +1,66 @@
+package cluster
+
+import (
+	"net"
+	"os"
+	"path/filepath"
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+)
+
+func twoCells(t *testing.T) *Layout {
+	l, err := Local(Shape{Cells: 2, Gateways: 3, Standbys: 6, Variants: []string{"pebble", "bolt", "sqlite"}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for i := range l.Cells {
+		l.Cells[i].RatedLoad, l.Cells[i].ExecutorMemory, l.Cells[i].RotateEvery = 8000, 2<<30, time.Hour
+	}
+	if err := l.ChoosePorts(); err != nil {
+		t.Fatal(err)
+	}
+	return l
+}
+
+func TestALayoutSurvivesItsFile(t *testing.T) {
+	path, written := filepath.Join(t.TempDir(), "cluster.toml"), twoCells(t)
+	if err := written.Write(path); err != nil {
+		t.Fatal(err)
+	}
+	if read, err := Read(path); err != nil || !reflect.DeepEqual(read, written) {
+		t.Fatalf("read %+v, %v", read, err)
+	}
+	text, _ := os.ReadFile(path)
+	for _, c := range []struct{ old, new, want string }{
+		{"version = 1", "version = 2", "version 2"},
+		{"rated_load", "rated_lode", "unknown field"},
+		{`"e2"`, `"e1"`, "used twice"},
+		{`"e2"`, `"w1"`, "used twice"},
+		{`"e2"`, `"../e2"`, "not a name"},
+		{`"sqlite"`, `"bolt"`, "3 different variants"},
+		{`machine = "local"`, `machine = "far"`, "unknown machine"},
+		{`metrics = "127.0.0.1`, `metrics = "0.0.0.0`, "loopback"},
+		{"2048 MiB", "2 MiB", "at least 64 MiB"},
+	} {
+		os.WriteFile(path, []byte(strings.ReplaceAll(string(text), c.old, c.new)), 0o600)
+		if _, err := Read(path); err == nil || !strings.Contains(err.Error(), c.want) {
+			t.Errorf("with %s: expected %q, but got %v", c.new, c.want, err)
+		}
+	}
+}
+
+func TestOnlyTakenPortsMove(t *testing.T) {
+	l := twoCells(t)
+	gateway := &l.Cells[1].Nodes[monitorCount]
+	before := *gateway
+	squatter, err := net.Listen("tcp", gateway.Links)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer squatter.Close()
+	if err := l.ChoosePorts(); err != nil || gateway.Links == before.Links || gateway.Clients != before.Clients {
+		t.Errorf("%+v became %+v, %v", before, gateway, err)
+	}
+}
