@@ -23,3 +23,5 @@ func reopening() variant.Open {
 // The cases and the timer rules check the model itself. The comparisons check
 // that a machine started from a store carries on like one that never stopped.
 func TestConformance(t *testing.T) { varianttest.Run(t, reopening()) }
+
+func BenchmarkModel(b *testing.B) { varianttest.Benchmark(b, model.Open) }

@@ -36,10 +36,10 @@ func testLimits(t *testing.T, v Variant) {
 // repeat makes n writes as root, in large rounds, all of which must get the code.
 func (r *rig) repeat(code meta.Code, n int, request func(i int) meta.Request) {
 	r.t.Helper()
-	const roundCalls, checkpointRounds = 2000, 8
+	const perRound, storeEvery = 2000, 8
 	for i := 0; i < n; {
 		var calls []meta.Call
-		for ; i < n && len(calls) < roundCalls; i++ {
+		for ; i < n && len(calls) < perRound; i++ {
 			calls = append(calls, meta.Call{Caller: root, Request: request(i)})
 		}
 		s := r.round(calls...)
@@ -49,7 +49,7 @@ func (r *rig) repeat(code meta.Code, n int, request func(i int) meta.Request) {
 			}
 		}
 		for _, h := range r.hosts {
-			if s.round.Number%checkpointRounds == 0 {
+			if s.round.Number%storeEvery == 0 {
 				h.storeAll()
 			}
 		}
