@@ -1,7 +1,9 @@
 package warden
 
 import (
+	"errors"
 	"os"
+	"path"
 	"path/filepath"
 	"strconv"
 
@@ -13,12 +15,14 @@ import (
 // is not synced.
 type folder string
 
-func (f folder) lifeFile() string { return filepath.Join(string(f), "life") }
+const lifeName = "life"
+
+func (f folder) lifeFile() string { return filepath.Join(string(f), lifeName) }
 
 // prepare creates the folder if it is gone, and marks it as the given life's.
 func (f folder) prepare(life uint64) error {
 	// Going through disk makes the folder itself durable.
-	file, err := f.parent().Open(f.name() + "/life")
+	file, err := disk.Dir(f).Open(lifeName)
 	if err != nil {
 		return err
 	}
@@ -39,20 +43,32 @@ func (f folder) lastLife() uint64 {
 // lifeBits holds the milliseconds of a few centuries. A larger number is junk.
 const lifeBits = 43
 
-func (f folder) wipe() error { return f.parent().Remove(f.name()) }
+// wipe leaves the folder itself, as does setAside: it may be a disk's mount point.
+func (f folder) wipe() error {
+	names, err := disk.Dir(f).List(".")
+	for _, name := range names {
+		err = errors.Join(err, disk.Dir(f).Remove(name))
+	}
+	return err
+}
+
+const asideDir = "damaged"
 
 // setAside moves the data out of the node's sight. Of repeated attempts, the
 // first is kept, which an operator may need, and the latest.
 func (f folder) setAside() error {
-	aside := f.name() + ".damaged"
-	if _, err := os.Stat(string(f) + ".damaged"); err == nil {
-		aside += "-again"
+	data, aside := disk.Dir(f), path.Join(asideDir, "first")
+	if _, err := os.Stat(filepath.Join(string(f), aside)); err == nil {
+		aside = path.Join(asideDir, "latest")
 	}
-	if err := f.parent().Remove(aside); err != nil {
+	if err := errors.Join(data.Remove(aside), os.MkdirAll(filepath.Join(string(f), aside), 0o700)); err != nil {
 		return err
 	}
-	return f.parent().Rename(f.name(), aside)
+	names, err := data.List(".")
+	for _, name := range names {
+		if name != asideDir {
+			err = errors.Join(err, data.Rename(name, path.Join(aside, name)))
+		}
+	}
+	return err
 }
-
-func (f folder) parent() disk.Dir { return disk.Dir(filepath.Dir(string(f))) }
-func (f folder) name() string     { return filepath.Base(string(f)) }

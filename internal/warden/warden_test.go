@@ -167,7 +167,7 @@ func TestADamagedMonitorStartsEmpty(t *testing.T) {
 	old, kept := m.leave("m2", "damage")
 	m.kill(old)
 	m.await("m2", func(p *wire.Process) bool { return p.Exited > old.Life && p.Pid != 0 })
-	if _, err := os.Stat(filepath.Join(old.Dir+".damaged", "damage")); err != nil || kept() {
+	if _, err := os.Stat(filepath.Join(old.Dir, asideDir, "first", "damage")); err != nil || kept() {
 		t.Fatalf("still in its folder: %v; set aside: %v", kept(), err)
 	}
 }
