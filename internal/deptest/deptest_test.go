@@ -1,0 +1,130 @@
+// Package deptest has the tests of the import graph. They prove that the
+// variants share no logic, so that one bug cannot win a vote. They find variants
+// and programs by their folders: a new one is covered without being named here.
+package deptest
+
+import (
+	"bytes"
+	"encoding/json"
+	"maps"
+	"os/exec"
+	"path"
+	"slices"
+	"strings"
+	"testing"
+)
+
+const (
+	variantsPrefix = "ledgerline/internal/variant/"
+	executorPrefix = "ledgerline/cmd/ledgerline-executor-"
+	model          = variantsPrefix + "model"
+	kit            = variantsPrefix + "varianttest"
+)
+
+// shared is all that a variant may import from this repository. None of it
+// holds namespace, session, lease or timer logic.
+var shared = []string{"ledgerline/meta", "ledgerline/internal/record", "ledgerline/internal/variant"}
+
+// engines has the import path of each variant's storage engine.
+var engines = map[string]string{
+	"badger": "github.com/dgraph-io/badger",
+	"bolt":   "go.etcd.io/bbolt",
+	"pebble": "github.com/cockroachdb/pebble",
+	"sqlite": "modernc.org/sqlite",
+}
+
+// pkg is a package of this repository, without its tests.
+type pkg struct {
+	ImportPath, Name string
+	Deps             []string // direct and indirect
+}
+
+func list(t *testing.T) (packages []pkg) {
+	out, err := exec.Command("go", "list", "-json=ImportPath,Name,Deps", "ledgerline/...").Output()
+	if err != nil {
+		t.Fatal("go list: ", err)
+	}
+	for decoder := json.NewDecoder(bytes.NewReader(out)); decoder.More(); {
+		var p pkg
+		if err := decoder.Decode(&p); err != nil {
+			t.Fatal(err)
+		}
+		packages = append(packages, p)
+	}
+	return packages
+}
+
+func within(importPath, root string) bool {
+	return importPath == root || strings.HasPrefix(importPath, root+"/")
+}
+
+func (p pkg) links(root string) bool {
+	return slices.ContainsFunc(p.Deps, func(dep string) bool { return within(dep, root) })
+}
+
+// variant returns the name of the variant that p is part of, if any.
+func (p pkg) variant() (name string, ok bool) {
+	rest, ok := strings.CutPrefix(p.ImportPath, variantsPrefix)
+	name, _, _ = strings.Cut(rest, "/")
+	return name, ok && !within(p.ImportPath, model) && !within(p.ImportPath, kit)
+}
+
+func TestImportGraph(t *testing.T) {
+	packages := list(t)
+	variants := map[string]bool{}
+	for _, p := range packages {
+		if name, ok := p.variant(); ok {
+			variants[name] = true
+		}
+	}
+	if len(variants) == 0 {
+		t.Fatal("found no variants")
+	}
+	for _, p := range packages {
+		name, isVariant := p.variant()
+		switch {
+		case isVariant:
+			checkBlind(t, p, variantsPrefix+name)
+			checkEngine(t, p, name)
+		case within(p.ImportPath, model):
+			checkBlind(t, p, model)
+		case p.Name == "main" && within(p.ImportPath, "ledgerline/cmd"):
+			checkProgram(t, p, slices.Sorted(maps.Keys(variants)))
+		}
+	}
+}
+
+func checkBlind(t *testing.T, p pkg, own string) {
+	for _, dep := range p.Deps {
+		if within(dep, "ledgerline") && !within(dep, own) && !slices.Contains(shared, dep) {
+			t.Errorf("%s imports %s: a bug in shared logic would make every variant wrong alike", p.ImportPath, dep)
+		}
+	}
+}
+
+func checkEngine(t *testing.T, p pkg, name string) {
+	if p.ImportPath == variantsPrefix+name && (engines[name] == "" || !p.links(engines[name])) {
+		t.Errorf("%s does not link the engine listed for it here, so the rules on engines do not cover it", p.ImportPath)
+	}
+	for other, engine := range engines {
+		if other != name && p.links(engine) {
+			t.Errorf("%s links %s: a bug in that engine would reach two seats", p.ImportPath, engine)
+		}
+	}
+}
+
+func checkProgram(t *testing.T, p pkg, variants []string) {
+	if p.links(model) {
+		t.Errorf("%s links the model, which must never answer a client", p.ImportPath)
+	}
+	own, isExecutor := strings.CutPrefix(p.ImportPath, executorPrefix)
+	if isExecutor && !p.links(variantsPrefix+own) {
+		t.Errorf("%s does not link the variant that it is named for", p.ImportPath)
+	}
+	for _, name := range variants {
+		if name != own && (p.links(variantsPrefix+name) || p.links(engines[name])) {
+			t.Errorf("%s links the %s variant or its engine: a flaw in either must stay within %s",
+				p.ImportPath, name, path.Base(executorPrefix+name))
+		}
+	}
+}

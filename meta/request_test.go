@@ -1,0 +1,74 @@
+package meta
+
+import (
+	"errors"
+	"strings"
+	"testing"
+)
+
+func TestCheck(t *testing.T) {
+	long := func(n int) string { return strings.Repeat("x", n) }
+	for want, requests := range map[error][]Request{
+		nil: {
+			{Op: OpStat, Path: long(MaxPath), Name: long(MaxName), Limit: MaxList, Session: 1},
+			{Op: OpCreate, Mode: 0o7777, Size: 1<<63 - 1, Value: long(MaxLocator)},
+			{Op: OpSymlink, Value: long(MaxPath)},
+			{Op: OpSetXattr, Name: "n", Value: long(MaxXattrValue)},
+			{Op: OpHold, Name: long(MaxHoldName)},
+			{Op: OpRetain},
+			{Op: OpRetain, Flags: Default, RetainMode: Compliance, Period: MaxPeriodSeconds},
+			{Op: OpOpenSession, TTL: MinTTLMillis},
+			{Op: OpKeepAlive, Session: 1},
+			{Op: OpOpen, Session: 1, ID: 1},
+			{Op: OpRenew, Session: 1, ID: 1, TTL: MaxTTLMillis},
+		},
+		NameTooLong: {
+			{Op: OpStat, Path: long(MaxPath + 1)},
+			{Op: OpRename, ToPath: long(MaxPath + 1)},
+			{Op: OpList, Name: long(MaxName + 1)},
+			{Op: OpSymlink, Value: long(MaxPath + 1)},
+		},
+		Invalid: {
+			{},
+			{Op: LastOp + 1},
+			{Op: OpStat, Flags: allFlags + 1},
+			{Op: OpStat, Set: allSet + 1},
+			{Op: OpStat, Path: "a\x00"},
+			{Op: OpStat, Handle: 1},
+			{Op: OpStat, As: &User{Groups: make([]uint32, MaxGroups+1)}},
+			{Op: OpList, Limit: MaxList + 1},
+			{Op: OpCreate, Mode: 0o10000},
+			{Op: OpCreate, Size: 1 << 63},
+			{Op: OpCreate, Value: long(MaxLocator + 1)},
+			{Op: OpCreate, Session: 1},
+			{Op: OpMknod, Type: TypeFile},
+			{Op: OpSymlink},
+			{Op: OpRename, Flags: NoReplace | Exchange},
+			{Op: OpSetXattr},
+			{Op: OpSetXattr, Name: "n", Value: long(MaxXattrValue + 1)},
+			{Op: OpHold, Name: long(MaxHoldName + 1)},
+			{Op: OpRetain, Until: 1},
+			{Op: OpRetain, RetainMode: Governance, Until: -1},
+			{Op: OpRetain, Flags: Default, RetainMode: Governance, Until: 1},
+			{Op: OpRetain, Flags: Default, RetainMode: Governance, Period: MaxPeriodSeconds + 1},
+			{Op: OpOpenSession, TTL: MinTTLMillis - 1},
+			{Op: OpKeepAlive},
+			{Op: OpOpen, Session: 1, ID: 1, Access: 4},
+			{Op: OpOpen, Session: 1, ID: 1, LeaseMode: Shared},
+			{Op: OpAcquire, Session: 1, ID: 1, TTL: 100},
+			{Op: OpRenew, Session: 1, ID: 1, TTL: MaxTTLMillis + 1},
+		},
+	} {
+		for i, request := range requests {
+			if err := request.Check(); !errors.Is(err, want) {
+				t.Errorf("%v, number %d of those that want %v: got %v", request.Op, i, want, err)
+			}
+		}
+	}
+}
+
+func TestNamesKeepUpWithConstants(t *testing.T) {
+	if len(opNames) != int(LastOp)+1 || len(codeNames) != int(LastCode)+1 {
+		t.Errorf("%d names for operations up to %d, and %d for codes up to %d", len(opNames), LastOp, len(codeNames), LastCode)
+	}
+}
