@@ -50,6 +50,9 @@ func (c *Cell) Inject(ctx context.Context, f Fault) (int, error) {
 	if c.board == nil {
 		return 0, errors.New("the faults of a cell that somebody else runs must come from outside")
 	}
+	if f.Kind == PowerLoss && len(c.volumes) == 0 {
+		return 0, ErrNoVolumes
+	}
 	victim, err := c.choose(ctx, f)
 	if err != nil {
 		return 0, err
@@ -88,7 +91,7 @@ func (c *Cell) choose(ctx context.Context, f Fault) (victim Node, err error) {
 		defer c.mu.Unlock()
 		fit := slices.DeleteFunc(slices.Clone(s.Nodes), func(n Node) bool {
 			fits := n.ID == f.Node || f.Node == "" && n.Role == roles[f.Target] && (f.Variant == "" || n.Variant == f.Variant)
-			return !fits || !c.up.owns(n.PID)
+			return !fits || !c.up.owns(n.PID) || f.Kind == PowerLoss && c.volumeOf(n) == nil
 		})
 		if well := slices.DeleteFunc(slices.Clone(fit), c.book.afflicted); len(well) > 0 {
 			fit = well
@@ -127,7 +130,7 @@ func (c *Cell) strike(in *Incident) error {
 	case WipeDisk:
 		return c.restartAfter(in, in.Victim.PID, func() error { return empty(in.Victim.Dir) })
 	case PowerLoss:
-		return c.restartAfter(in, in.Victim.PID, func() error { return c.cutPower(in.Victim.Dir) })
+		return c.restartAfter(in, in.Victim.PID, func() error { return cutPower(c.volumeOf(in.Victim)) })
 	case RollBack:
 		return c.snapshot(in)
 	case Partition:
@@ -161,7 +164,7 @@ func (c *Cell) strikeMachine(ctx context.Context, in *Incident) error {
 	}
 	var err error
 	if in.Kind == PowerLoss {
-		err = c.cutAllPower()
+		err = cutPower(c.volumes...)
 	}
 	up.kill()
 	if err != nil {

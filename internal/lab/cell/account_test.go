@@ -1,0 +1,111 @@
+package cell
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"ledgerline/client"
+	"ledgerline/internal/fault"
+)
+
+// script feeds a book faults and statuses at times in milliseconds.
+type script struct {
+	book
+	status Status
+}
+
+func at(millis int) time.Time { return time.Unix(1e9, 0).Add(time.Duration(millis) * time.Millisecond) }
+
+func newScript() *script {
+	s := &script{status: Status{
+		Nodes:     []Node{{ID: "e1", Role: "active", Variant: "a"}, {ID: "e2", Role: "active", Variant: "b"}},
+		Ejections: []client.Ejection{{Serial: 1, Node: "e9", Reason: "dead"}},
+	}}
+	s.voting(0, 3)
+	return s
+}
+
+func (s *script) voting(millis, seats int) {
+	s.status.Voting = seats
+	s.observe(at(millis), s.status)
+}
+
+func (s *script) fault(millis int, f Fault) {
+	in := s.begin(at(millis), f, s.status.Node(f.Node))
+	s.tookEffect(in.ID, f.Node, at(millis))
+	if f.For > 0 {
+		in.Ended = at(millis).Add(f.For)
+	}
+}
+
+func (s *script) eject(millis int, node, reason string) {
+	s.status.Ejections = append(s.status.Ejections, client.Ejection{
+		Serial: uint64(len(s.status.Ejections) + 1), Node: node, Variant: s.status.Node(node).Variant, Reason: reason, WasSeated: true,
+	})
+	s.voting(millis, 2)
+}
+
+func TestAccount(t *testing.T) {
+	everyCopy := Fault{Setting: fault.Setting{Kind: Lie}, Variant: "a"}
+	for _, c := range []struct {
+		name           string
+		play           func(*script)
+		falseEjections int
+		restore        time.Duration
+		violation      string
+	}{
+		{"nothing happens", func(*script) {}, 0, 0, ""},
+		{"a liar is replaced", func(s *script) { s.fault(100, On(Lie, "e1")); s.eject(200, "e1", "wrong"); s.voting(700, 3) }, 0, 600 * time.Millisecond, ""},
+		{"a liar is never noticed", func(s *script) { s.fault(100, On(Lie, "e1")) }, 0, Never, ""},
+		{"a seat stays empty", func(s *script) { s.fault(100, On(Kill, "e1")); s.eject(200, "e1", "dead") }, 0, Never, "P5"},
+		{"the wrong node is ejected", func(s *script) {
+			s.fault(100, On(Lie, "e1").Lasting(time.Second))
+			s.eject(200, "e2", "wrong")
+			s.voting(300, 3)
+		}, 1, 200 * time.Millisecond, "false ejection: e2"},
+		{"a short pause is no cause", func(s *script) {
+			s.fault(100, On(Pause, "e1").Lasting(harmlessPause))
+			s.eject(300, "e1", "late")
+			s.voting(400, 3)
+		}, 1, 300 * time.Millisecond, "false ejection"},
+		{"a long pause is", func(s *script) {
+			s.fault(100, On(Pause, "e1").Lasting(3*time.Second))
+			s.eject(2200, "e1", "late")
+			s.voting(2400, 3)
+		}, 0, 2300 * time.Millisecond, ""},
+		{"but not long after", func(s *script) {
+			s.fault(100, On(Pause, "e1").Lasting(time.Second))
+			s.eject(9000, "e1", "late")
+			s.voting(9100, 3)
+		}, 1, 100 * time.Millisecond, "false ejection"},
+		{"nor to call it a liar", func(s *script) {
+			s.fault(100, On(Pause, "e1").Lasting(time.Second))
+			s.eject(500, "e1", "wrong")
+			s.voting(600, 3)
+		}, 0, 500 * time.Millisecond, "honest"},
+		{"an altered record counts from its discovery", func(s *script) {
+			s.fault(100, On(fault.CorruptState, "e1"))
+			s.eject(9000, "e1", "wrong")
+			s.voting(9100, 3)
+		}, 0, 100 * time.Millisecond, ""},
+		{"a backdoor explains only its variant", func(s *script) {
+			s.fault(100, everyCopy.Lasting(time.Second))
+			s.eject(200, "e1", "wrong")
+			s.eject(200, "e2", "wrong")
+			s.voting(300, 3)
+		}, 1, 200 * time.Millisecond, "false ejection: e2"},
+		{"one variant holds two seats", func(s *script) { s.status.Nodes[1].Variant = "a"; s.voting(100, 3) }, 0, 0, "held seats at once"},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			s := newScript()
+			c.play(s)
+			a := s.account(at(20_000))
+			violations := strings.Join(append(a.Violations, a.SlowRestores...), "\n")
+			if a.FalseEjections != c.falseEjections || a.Restore != c.restore ||
+				!strings.Contains(violations, c.violation) || c.violation == "" && violations != "" {
+				t.Errorf("%d false, restored in %v, violations %q; want %d, %v, %q", a.FalseEjections, a.Restore, violations, c.falseEjections, c.restore, c.violation)
+			}
+		})
+	}
+}

@@ -1,0 +1,112 @@
+package cell
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"ledgerline/internal/fault"
+	"ledgerline/internal/lab/workload"
+)
+
+const (
+	// meanGap is shorter than most faults last, so that they overlap.
+	meanGap = 2 * time.Second
+	// diskGap lets a node that lost its disk recover before the next does.
+	diskGap = 15 * time.Second
+)
+
+var (
+	executors = []workload.Target{workload.Active, workload.Active, workload.Standby}
+	withDisk  = append([]workload.Target{workload.MonitorLeader, workload.MonitorFollower}, executors...)
+	anyNode   = append([]workload.Target{workload.Gateway}, withDisk...)
+)
+
+// limit is what keeps a kind of fault within those that the design covers.
+type limit int
+
+const (
+	unlimited  limit = iota
+	oneVariant       // only one variant may be compromised
+	oneClock         // only one clock may be wrong at a time
+	oneDisk          // only one disk may be lost at a time
+)
+
+// repertoire lists each kind once for each time that it should be drawn.
+var repertoire = []struct {
+	kinds   []fault.Kind
+	targets []workload.Target
+	limit   limit
+}{
+	{[]fault.Kind{Kill, Kill, Kill, Pause, Pause, Pause, Partition, Partition, fault.Mute, fault.Deaf, fault.Hang, fault.Dawdle}, anyNode, unlimited},
+	{[]fault.Kind{fault.FullDisk, fault.FailSyncs, fault.SlowSyncs, PowerLoss, PowerLoss}, withDisk, unlimited},
+	{[]fault.Kind{Kill, Pause, PowerLoss}, []workload.Target{Machine}, unlimited},
+	{[]fault.Kind{fault.ClockStep, fault.ClockStep, fault.ClockRate}, withDisk, oneClock},
+	{[]fault.Kind{WipeDisk, WipeDisk, RollBack, RollBack}, withDisk, oneDisk},
+	{[]fault.Kind{
+		Lie, fault.LieWrites, fault.LieReads, fault.LieChanges, fault.CorruptState, fault.SilentTimers, fault.EarlyTimers,
+		fault.WithholdReports, fault.FloodReports, fault.WithholdDigests, fault.WithholdReplies, fault.ServeDamaged, fault.ServeForged,
+	}, executors, oneVariant},
+}
+
+// RandomFaults draws overlapping faults for the cell, all of which end within a
+// duration. The seed of its options fixes them.
+func (c *Cell) RandomFaults(duration time.Duration) []Fault {
+	var variants []string
+	for _, n := range c.Status().Nodes {
+		if n.Variant != "" && !slices.Contains(variants, n.Variant) {
+			variants = append(variants, n.Variant)
+		}
+	}
+	return drawFaults(c.options.Seed, duration, variants, c.options.Volumes)
+}
+
+func drawFaults(seed int64, duration time.Duration, variants []string, powerLoss bool) (schedule []Fault) {
+	random := rand.New(rand.NewPCG(uint64(seed), 1))
+	compromised := pick(random, variants)
+	freeAt := map[limit]time.Duration{}
+	for at := meanGap; at < duration; at += time.Duration(random.ExpFloat64() * float64(meanGap)) {
+		f, limit := drawFault(random)
+		if f.At = at.Round(time.Millisecond); f.At < freeAt[limit] || f.At+f.For > duration || f.Kind == PowerLoss && !powerLoss {
+			continue
+		}
+		switch limit {
+		case oneVariant:
+			f.Variant = compromised
+		case oneClock:
+			freeAt[limit] = f.At + f.For + time.Second
+		case oneDisk:
+			freeAt[limit] = f.At + f.For + diskGap
+		}
+		schedule = append(schedule, f)
+	}
+	return schedule
+}
+
+func drawFault(random *rand.Rand) (Fault, limit) {
+	var all []Fault
+	var limits []limit
+	for _, group := range repertoire {
+		for _, kind := range group.kinds {
+			all, limits = append(all, Of(kind, pick(random, group.targets))), append(limits, group.limit)
+		}
+	}
+	i := random.IntN(len(all))
+	f := all[i].Lasting(pick(random, []time.Duration{harmlessPause, time.Second, 3 * time.Second, 6 * time.Second}))
+	switch f.Kind {
+	case WipeDisk, PowerLoss, fault.CorruptState:
+		f.For = 0
+	case fault.Dawdle, fault.SlowSyncs:
+		f.Span = pick(random, []time.Duration{20 * time.Millisecond, 200 * time.Millisecond, time.Second})
+	case fault.ClockStep:
+		f.Span = pick(random, []time.Duration{-time.Hour, -2 * time.Second, 2 * time.Second, time.Hour})
+	case fault.ClockRate:
+		f.Rate = pick(random, []float64{0.1, 0.5, 2, 10})
+	}
+	if f.Target == Machine {
+		f.For = min(f.For, 3*time.Second)
+	}
+	return f, limits[i]
+}
+
+func pick[T any](random *rand.Rand, from []T) T { return from[random.IntN(len(from))] }
