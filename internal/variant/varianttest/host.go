@@ -128,7 +128,7 @@ func (s *step) checkResults(got *variant.Results) error {
 
 // describe prints the round as far as a write.
 func (s *step) describe(before int) string {
-	const shown = 40
+	const shown = 20
 	var b strings.Builder
 	fmt.Fprintf(&b, "the round had purge %t, decisions %v", s.round.Purge, s.round.Decisions[:min(shown, len(s.round.Decisions))])
 	for i := max(before-shown, 0); i < before; i++ {

@@ -21,12 +21,13 @@ func testLimits(t *testing.T, v Variant) {
 	run("page", testPageLimits)
 	run("feed", testFeedLimits)
 	run("purge", testPurgeLimits)
+	run("collision", testHandleCollision)
 	if !raceDetector {
 		run("links", testMaxLinks)
 		run("session", testMaxPerSession)
+		run("sessions", testMaxSessions)
 	}
 	if *millions {
-		run("sessions", testMaxSessions)
 		run("retries", testMaxRetries)
 		run("grants", testMaxGrants)
 		run("events", testMaxEvents)
@@ -172,11 +173,25 @@ func testPurgeLimits(r *rig) {
 	r.finish()
 }
 
+// testHandleCollision repeats a seed, so that each Open first draws the handles
+// of those before it. Only the session's own count as taken.
+func testHandleCollision(r *rig) {
+	first := r.openSessions(2)
+	r.next.Seed = [32]byte{1}
+	for id := range uint64(6) {
+		r.expect(meta.OK, root, meta.Request{Op: meta.OpOpen, Session: first + id%2, ID: id + 1})
+		if id == 3 {
+			r.restart()
+		}
+	}
+}
+
 func testMaxLinks(r *rig) {
 	r.expect(meta.OK, root, meta.Request{Op: meta.OpCreate, Path: "f"})
 	r.repeat(meta.OK, meta.MaxLinks-1, func(i int) meta.Request {
 		return meta.Request{Op: meta.OpLink, Path: "f", ToPath: fmt.Sprint(i)}
 	})
+	r.expect(meta.OK, root, meta.Request{Op: meta.OpHold, Path: "f", Name: "checked later"})
 	r.refuse(meta.TooManyLinks, meta.Request{Op: meta.OpLink, Path: "f", ToPath: "g"})
 	r.finish()
 }
@@ -189,6 +204,9 @@ func testMaxPerSession(r *rig) {
 	r.repeat(meta.OK, meta.MaxPerSession, open)
 	r.refuse(meta.NoSpace, meta.Request{Op: meta.OpOpen, Session: session, ID: 100_000})
 	r.expect(meta.NoSpace, root, meta.Request{Op: meta.OpAcquire, Session: session, ID: 100_002, LeaseMode: meta.Shared, TTL: 1000})
+	r.expect(meta.Conflict, root, meta.Request{Op: meta.OpAcquire, Session: session, ID: 100_003, LeaseMode: meta.Exclusive, TTL: 1000})
+	r.expect(meta.NoSpace, root, meta.Request{Op: meta.OpOpen, Session: session, ID: 100_004, LeaseMode: meta.Exclusive, TTL: 1000})
+	r.expect(meta.IsDirectory, root, meta.Request{Op: meta.OpOpen, Session: session, ID: 100_005, Access: meta.Write})
 	r.expect(meta.OK, root, meta.Request{Op: meta.OpCloseSession, Session: session})
 	r.finish()
 }

@@ -1,6 +1,7 @@
 package varianttest
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
@@ -28,7 +29,8 @@ type rig struct {
 	t     testing.TB
 	model variant.Machine
 	hosts []*host
-	// next is the coming round. A test sets its times, decisions and purge.
+	// next is the coming round. A test sets its times, decisions and purge, and
+	// may fix its seed.
 	next variant.Round
 }
 
@@ -55,7 +57,7 @@ func (r *rig) wait(d time.Duration) {
 func (r *rig) round(calls ...meta.Call) *step {
 	r.t.Helper()
 	s := &step{round: r.next}
-	s.round.Seed = sha256.Sum256(binary.BigEndian.AppendUint64(nil, s.round.Number))
+	s.round.Seed = cmp.Or(s.round.Seed, sha256.Sum256(binary.BigEndian.AppendUint64(nil, s.round.Number)))
 	r.next.Number, r.next.Decisions, r.next.Purge = r.next.Number+1, nil, false
 	for _, call := range calls {
 		if err := call.Check(); err != nil {
