@@ -74,6 +74,7 @@ func (d *database) stage(name string, fill func(*sstable.Writer) error) (path st
 	}
 	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: writebackBytes})
 	options := d.options.MakeWriterOptions(bottomLevel, d.db.TableFormat())
+	options.WritingToLowestLevel = false // or readers would skip the file's deletions
 	w := sstable.NewWriter(objstorageprovider.NewFileWritable(file), options)
 	return path, errors.Join(fill(w), w.Close())
 }

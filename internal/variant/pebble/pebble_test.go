@@ -1,0 +1,11 @@
+package pebble
+
+import (
+	"testing"
+
+	"ledgerline/internal/variant/varianttest"
+)
+
+func TestConformance(t *testing.T) { varianttest.Run(t, Open) }
+
+func BenchmarkVariant(b *testing.B) { varianttest.Benchmark(b, Open) }
