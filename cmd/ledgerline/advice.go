@@ -1,0 +1,73 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+
+	"ledgerline/client"
+	"ledgerline/meta"
+)
+
+// advice says what an error means, and what to do next.
+var advice = map[meta.Code]string{
+	meta.NotFound:        "it does not exist; `ledgerline ls` shows what does",
+	meta.Exists:          "the name is taken; choose another, or remove it first",
+	meta.NotDirectory:    "a part of the path is not a directory; check it with `ledgerline stat`",
+	meta.IsDirectory:     "it is a directory; `ledgerline rm -r` removes those",
+	meta.NotEmpty:        "the directory has entries; `ledgerline rm -r` removes them too",
+	meta.AccessDenied:    "its permissions, or a parent's, forbid this; `ledgerline stat` shows them",
+	meta.NotPermitted:    "this needs the owner's or an administrator's certificate, or is never allowed",
+	meta.Invalid:         "see the command's --help",
+	meta.NameTooLong:     "use a shorter name",
+	meta.Loop:            "symlinks go round in a circle, or the path is too deep; check it with `ledgerline ls -l`",
+	meta.TooManyLinks:    "the file has as many names as it can; remove one first",
+	meta.NoAttribute:     "`ledgerline xattr list` shows the attributes that it has",
+	meta.NoSpace:         "a limit of the specification is reached; remove or release something first",
+	meta.VersionMismatch: "it changed meanwhile; look again and retry",
+	meta.Conflict:        "another lease is in the way; retry once that ends",
+	meta.LeaseLost:       "stop relying on the lease, and acquire a new one",
+	meta.Retained:        "retention or a legal hold locks it; `ledgerline stat` shows which, and until when",
+	meta.CursorExpired:   "those changes are no longer kept; list the directory afresh, and watch without --cursor",
+	meta.CrossVolume:     "the two paths lie in different volumes; copy instead",
+	meta.SessionEnded:    "the command was cut off for too long, and this request changed nothing; run it again",
+	meta.StaleRequest:    "this request changed nothing; run the command again",
+	meta.Overloaded:      "the cell is too busy, and this request changed nothing; retry in a moment",
+	meta.NoMajority:      "the cell cannot vote now, and this request changed nothing; see `ledgerline status`",
+	meta.OutcomeUnknown:  "see `ledgerline status`, and check the result before you retry",
+}
+
+// advise adds the advice for an error's code, on the same line.
+func advise(err error) error {
+	var code meta.Code
+	switch {
+	case errors.Is(err, client.ErrUnreachable):
+		return fmt.Errorf("%w; check that the cell is up, and that the configuration is its own", err)
+	case errors.As(err, &code) && advice[code] != "":
+		return fmt.Errorf("%w; %s", err, advice[code])
+	}
+	return err
+}
+
+// isOutage reports whether an error is about the cell, and not about the request.
+func isOutage(err error) bool {
+	var code meta.Code
+	return errors.As(err, &code) && (code.Refused() || code == meta.OutcomeUnknown)
+}
+
+// pathError names the path that an error is about.
+type pathError struct {
+	path string
+	error
+}
+
+func (e pathError) Error() string { return printable(e.path) + ": " + e.error.Error() }
+
+func (e pathError) Unwrap() error { return e.error }
+
+// about names a path in an error, unless that names one already.
+func about(path string, err error) error {
+	if err == nil || errors.As(err, new(pathError)) {
+		return err
+	}
+	return pathError{path, err}
+}

@@ -1,0 +1,94 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"ledgerline/client"
+	"ledgerline/meta"
+)
+
+var leaseModeNames = map[meta.LeaseMode]string{meta.Shared: "shared", meta.Exclusive: "exclusive"}
+
+func init() {
+	hold := &cobra.Command{
+		Use:   "hold PATH [-- COMMAND...]",
+		Short: "Hold a lease until interrupted, or while a command runs",
+		Long: `Hold a lease until interrupted, or while a command runs, and then release it.
+
+The command finds the fencing token in LEDGERLINE_LEASE. It is killed as soon as
+the lease is lost or can no longer be vouched for.`,
+		Example: "  ledgerline lease hold /ingest/batch-7 -- ./ingest.sh",
+		Args:    cobra.MinimumNArgs(1),
+	}
+	shared := hold.Flags().Bool("shared", false, "tolerate other shared leases")
+	ttl := hold.Flags().Duration("ttl", 10*time.Second, "how long the lease outlasts its last renewal")
+	cmd := &cobra.Command{Use: "lease", Short: "Hold a lease, or look one up", GroupID: archiveGroup}
+	cmd.AddCommand(
+		writing(hold, func(in *invocation) error {
+			mode := meta.Exclusive
+			if *shared {
+				mode = meta.Shared
+			}
+			lease, err := in.session.Acquire(in.ctx, in.args[0], mode, *ttl)
+			if err == nil {
+				err = holdLease(in, lease) // closing the session releases it
+			}
+			return about(in.args[0], err)
+		}),
+		reading(&cobra.Command{
+			Use: "show TOKEN", Short: "Check that a fencing token is still held",
+			Args: cobra.ExactArgs(1), ValidArgsFunction: cobra.NoFileCompletions,
+		}, showLease),
+	)
+	root.AddCommand(family(cmd))
+}
+
+func holdLease(in *invocation, lease *client.Lease) error {
+	ctx, cancel := context.WithCancel(in.ctx)
+	defer cancel()
+	go func() {
+		<-lease.Lost()
+		cancel()
+	}()
+	var err error
+	if command := in.args[1:]; len(command) > 0 {
+		child := exec.CommandContext(ctx, command[0], command[1:]...)
+		child.Stdin, child.Stdout, child.Stderr = os.Stdin, os.Stdout, os.Stderr
+		child.Env = append(os.Environ(), fmt.Sprintf("LEDGERLINE_LEASE=%d", lease.ID))
+		err = child.Run()
+	} else if err = printLease(in, lease.Lease, in.session.ID()); err == nil {
+		<-ctx.Done()
+	}
+	if lost := lease.Err(); lost != nil {
+		return lost
+	}
+	return err
+}
+
+func showLease(in *invocation) error {
+	token, err := strconv.ParseUint(in.args[0], 10, 64)
+	if err != nil {
+		return fmt.Errorf("%w: a token is a number", meta.Invalid)
+	}
+	reply, err := in.Do(in.ctx, &meta.Request{Op: meta.OpGetLease, Lease: token})
+	if err != nil {
+		return err
+	}
+	return printLease(in, reply.Lease, reply.Session)
+}
+
+func printLease(in *invocation, lease meta.Lease, session uint64) error {
+	mode := leaseModeNames[lease.Mode]
+	record := map[string]any{"lease": lease.ID, "mode": mode, "inode": lease.Inode, "session": session}
+	if err := in.out.record(record, fmt.Sprintf("lease %d: %s, on inode %d, held by session %d", lease.ID, mode, lease.Inode, session)); err != nil {
+		return err
+	}
+	return in.out.Flush()
+}

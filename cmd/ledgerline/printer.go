@@ -1,0 +1,141 @@
+package main
+
+import (
+	"bufio"
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"strconv"
+	"strings"
+	"time"
+	"unicode"
+	"unicode/utf8"
+
+	"golang.org/x/term"
+
+	"ledgerline/meta"
+)
+
+// printer is a command's standard output. Flush reports any error in writing to it.
+type printer struct {
+	*bufio.Writer
+	json bool
+	// width is that of the terminal, and 0 for a pipe or a file.
+	width int
+}
+
+func newPrinter(w io.Writer, asJSON bool) *printer {
+	p := &printer{Writer: bufio.NewWriter(w), json: asJSON}
+	if file, ok := w.(*os.File); ok {
+		p.width, _, _ = term.GetSize(int(file.Fd()))
+	}
+	return p
+}
+
+// record prints a value as JSON if that was asked for, and otherwise its text, if it has any.
+func (p *printer) record(value any, text string) (err error) {
+	if p.json {
+		return json.NewEncoder(p).Encode(value)
+	}
+	if text != "" {
+		_, err = fmt.Fprintln(p, text)
+	}
+	return err
+}
+
+// name gives scripts a name's exact bytes, and keeps it from steering a terminal.
+func (p *printer) name(name string) string {
+	if p.width == 0 {
+		return name
+	}
+	return printable(name)
+}
+
+// printable quotes a string that is empty or would not show as itself on one line.
+func printable(s string) string {
+	if s == "" || !utf8.ValidString(s) || strings.ContainsFunc(s, func(r rune) bool { return !unicode.IsPrint(r) }) {
+		return strconv.Quote(s)
+	}
+	return s
+}
+
+var (
+	typeNames = map[meta.Type]string{
+		meta.TypeFile: "file", meta.TypeDirectory: "directory", meta.TypeSymlink: "symlink", meta.TypeFIFO: "fifo",
+		meta.TypeSocket: "socket", meta.TypeCharDevice: "character device", meta.TypeBlockDevice: "block device",
+	}
+	retainModeNames = map[meta.RetainMode]string{meta.Governance: "governance", meta.Compliance: "compliance"}
+)
+
+// fileRecord is an inode as --json shows it.
+type fileRecord struct {
+	Path           string    `json:"path"`
+	Inode          uint64    `json:"inode"`
+	Type           string    `json:"type"`
+	Mode           string    `json:"mode"`
+	UID            uint32    `json:"uid"`
+	GID            uint32    `json:"gid"`
+	Nlink          uint64    `json:"nlink"`
+	Size           uint64    `json:"size"`
+	Version        uint64    `json:"version"`
+	Atime          time.Time `json:"atime"`
+	Mtime          time.Time `json:"mtime"`
+	Ctime          time.Time `json:"ctime"`
+	Digest         string    `json:"digest,omitempty"`
+	Locator        string    `json:"locator,omitempty"`
+	Target         string    `json:"target,omitempty"`
+	Device         uint64    `json:"device,omitempty"`
+	Xattrs         uint32    `json:"xattrs,omitempty"`
+	RetainMode     string    `json:"retain_mode,omitempty"`
+	RetainUntil    time.Time `json:"retain_until,omitzero"`
+	DefaultMode    string    `json:"default_mode,omitempty"`
+	DefaultPeriodS uint64    `json:"default_period_s,omitempty"`
+	Holds          []string  `json:"holds,omitempty"`
+	Watched        bool      `json:"watched,omitempty"`
+}
+
+func utc(nanos int64) time.Time { return time.Unix(0, nanos).UTC() }
+
+func fileOf(path string, a *meta.Attr) fileRecord {
+	f := fileRecord{
+		Path: path, Inode: a.Inode, Type: typeNames[a.Type], Mode: fmt.Sprintf("%04o", a.Mode), UID: a.UID, GID: a.GID,
+		Nlink: a.Nlink, Size: a.Size, Version: a.Version, Atime: utc(a.Atime), Mtime: utc(a.Mtime), Ctime: utc(a.Ctime),
+		Locator: a.Locator, Device: a.Device, Xattrs: a.Xattrs, RetainMode: retainModeNames[a.RetainMode],
+		DefaultMode: retainModeNames[a.DefaultMode], DefaultPeriodS: a.DefaultPeriod, Holds: a.Holds, Watched: a.Watched,
+	}
+	if a.Digest != (meta.Digest{}) {
+		f.Digest = hex.EncodeToString(a.Digest[:])
+	}
+	if a.Type == meta.TypeSymlink {
+		f.Target = a.Text
+	}
+	if a.RetainUntil != 0 {
+		f.RetainUntil = utc(a.RetainUntil)
+	}
+	return f
+}
+
+// permissions writes a type and mode as ls does.
+func permissions(a *meta.Attr) string {
+	const typeLetters = "?-dlpscb"
+	letters := []byte("?rwxrwxrwx")
+	if int(a.Type) < len(typeLetters) {
+		letters[0] = typeLetters[a.Type]
+	}
+	for i := range 9 {
+		if a.Mode&(0o400>>i) == 0 {
+			letters[1+i] = '-'
+		}
+	}
+	for i, special := range []byte("sst") {
+		if execute := &letters[3+3*i]; a.Mode&(0o4000>>i) != 0 {
+			if *execute == '-' {
+				special = byte(unicode.ToUpper(rune(special)))
+			}
+			*execute = special
+		}
+	}
+	return string(letters)
+}

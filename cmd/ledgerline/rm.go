@@ -1,0 +1,106 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"path"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"ledgerline/meta"
+)
+
+// unlinksAtOnce is how many files of one directory are being removed at a time.
+const unlinksAtOnce = 128
+
+// remover is one run of rm.
+type remover struct {
+	*invocation
+	flags meta.Flags
+}
+
+func init() {
+	cmd := &cobra.Command{Use: "rm PATH...", Short: "Remove files, or whole trees", GroupID: namespaceGroup, Args: cobra.MinimumNArgs(1)}
+	recursive := cmd.Flags().BoolP("recursive", "r", false, "remove directories and all that they hold")
+	force := cmd.Flags().BoolP("force", "f", false, "accept a path that does not exist")
+	override := overrideFlag(cmd)
+	root.AddCommand(writing(cmd, func(in *invocation) error {
+		r := remover{in, override()}
+		return in.eachPath(in.args, func(path string) error {
+			err := r.remove(meta.OpUnlink, meta.Root, path)
+			if *recursive && errors.Is(err, meta.IsDirectory) {
+				err = r.removeTree(meta.Root, path, path)
+			}
+			switch {
+			case *force && errors.Is(err, meta.NotFound):
+				return nil
+			case errors.Is(err, meta.Invalid):
+				return fmt.Errorf("%w: the root, . and .. cannot be removed", meta.Invalid)
+			case err != nil:
+				return err
+			}
+			return in.out.record(map[string]string{"removed": path}, "")
+		})
+	}))
+}
+
+func (r remover) remove(op meta.Op, dir uint64, name string) error {
+	_, err := r.session.Do(r.ctx, &meta.Request{Op: op, At: dir, Path: name, Flags: r.flags})
+	return err
+}
+
+// removeTree works from inode numbers, so that a symlink put in a directory's
+// place meanwhile cannot lead it elsewhere. Like rm, it removes all that it can.
+func (r remover) removeTree(parent uint64, name, shown string) error {
+	found, err := r.Do(r.ctx, &meta.Request{Op: meta.OpStat, At: parent, Path: name})
+	if err != nil {
+		return about(shown, err)
+	}
+	var first error
+	for list := (meta.Request{Op: meta.OpList, At: found.Attr.Inode}); ; {
+		reply, err := r.Do(r.ctx, &list)
+		if err != nil {
+			return about(shown, err)
+		}
+		if err = r.removePage(list.At, reply.Page, shown); isOutage(err) {
+			return err
+		}
+		if first, list.Name = cmp.Or(first, err), reply.Page.Last; !reply.More {
+			break
+		}
+	}
+	if first != nil {
+		return first
+	}
+	return about(shown, r.remove(meta.OpRmdir, parent, name))
+}
+
+func (r remover) removePage(dir uint64, page meta.Page, shown string) error {
+	unlinks, outage := errgroup.WithContext(r.ctx)
+	unlinks.SetLimit(unlinksAtOnce)
+	failures := make(chan error, page.Len)
+	note := func(name string, err error) error {
+		if err = about(path.Join(shown, name), err); isOutage(err) {
+			return err
+		}
+		if err != nil && !errors.Is(err, meta.NotFound) {
+			failures <- err
+		}
+		return nil
+	}
+	for name, attr := range page.All() {
+		if outage.Err() != nil {
+			break
+		}
+		if attr.Type != meta.TypeDirectory {
+			unlinks.Go(func() error { return note(name, r.remove(meta.OpUnlink, dir, name)) })
+		} else if err := note(name, r.removeTree(dir, name, path.Join(shown, name))); err != nil {
+			return cmp.Or(unlinks.Wait(), err)
+		}
+	}
+	err := unlinks.Wait()
+	close(failures)
+	return cmp.Or(err, <-failures, r.ctx.Err())
+}

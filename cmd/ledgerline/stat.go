@@ -1,0 +1,64 @@
+package main
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"ledgerline/meta"
+)
+
+func init() {
+	cmd := &cobra.Command{
+		Use: "stat PATH...", Short: "Show a file's attributes, retention and holds",
+		GroupID: namespaceGroup, Args: cobra.MinimumNArgs(1),
+	}
+	follow := cmd.Flags().BoolP("dereference", "L", false, "follow a final symlink")
+	root.AddCommand(reading(cmd, func(in *invocation) error {
+		stat := in.Lstat
+		if *follow {
+			stat = in.Stat
+		}
+		return in.eachPath(in.args, func(path string) error {
+			attr, err := stat(in.ctx, path)
+			if err != nil {
+				return err
+			}
+			return in.out.record(fileOf(path, attr), describeFile(path, attr))
+		})
+	}))
+}
+
+func describeFile(path string, a *meta.Attr) string {
+	f := fileOf(path, a)
+	lines := []string{printable(path)}
+	add := func(present bool, label, format string, args ...any) {
+		if present {
+			lines = append(lines, fmt.Sprintf("  %-10s", label)+fmt.Sprintf(format, args...))
+		}
+	}
+	add(true, "type", "%s", f.Type)
+	add(f.Target != "", "target", "%s", printable(f.Target))
+	add(true, "inode", "%d, version %d", f.Inode, f.Version)
+	add(true, "mode", "%s (%s)", f.Mode, permissions(a))
+	add(true, "owner", "%d:%d", f.UID, f.GID)
+	add(true, "links", "%d", f.Nlink)
+	add(a.Type == meta.TypeDirectory, "entries", "%d", f.Size)
+	add(a.Type != meta.TypeDirectory, "size", "%d", f.Size)
+	add(f.Digest != "", "sha256", "%s", f.Digest)
+	add(f.Locator != "", "locator", "%s", printable(f.Locator))
+	add(f.Device != 0, "device", "%#x", f.Device)
+	add(true, "accessed", "%s", f.Atime.Format(time.RFC3339Nano))
+	add(true, "modified", "%s", f.Mtime.Format(time.RFC3339Nano))
+	add(true, "changed", "%s", f.Ctime.Format(time.RFC3339Nano))
+	add(f.Xattrs != 0, "xattrs", "%d", f.Xattrs)
+	add(f.RetainMode != "", "retained", "until %s (%s)", f.RetainUntil.Format(time.RFC3339), f.RetainMode)
+	add(f.DefaultMode != "", "default", "retention for %s (%s)", time.Duration(f.DefaultPeriodS)*time.Second, f.DefaultMode)
+	for _, hold := range f.Holds {
+		add(true, "hold", "%s", printable(hold))
+	}
+	add(f.Watched, "watched", "yes")
+	return strings.Join(lines, "\n")
+}

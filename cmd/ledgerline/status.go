@@ -1,0 +1,149 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"ledgerline/client"
+)
+
+// shownEjections is how many of the latest fit in a glance. --json has them all.
+const shownEjections = 5
+
+func init() {
+	root.AddCommand(reading(&cobra.Command{
+		Use:               "status",
+		Short:             "Show who is voting, the pool, alarms and ejections",
+		Long:              "Show who is voting, the pool, alarms and the latest ejections.\n--json adds each node's folder and each ejection's evidence.",
+		GroupID:           operatorGroup,
+		Args:              cobra.NoArgs,
+		ValidArgsFunction: cobra.NoFileCompletions,
+	}, func(in *invocation) error {
+		status, err := in.Status(in.ctx)
+		if err != nil {
+			return err
+		}
+		var cells []string
+		for _, cell := range status.Cells {
+			cells = append(cells, describeCell(cell))
+		}
+		return in.out.record(status, strings.Join(cells, "\n\n"))
+	}))
+}
+
+func describeCell(cell client.CellStatus) string {
+	if cell.Error != "" {
+		return cell.Name + ": UNREACHABLE: " + cell.Error
+	}
+	var text strings.Builder
+	fmt.Fprintf(&text, "%s: %s\n", cell.Name, verdictOn(cell))
+	for _, alarm := range alarmsOf(cell) {
+		fmt.Fprintf(&text, "  ! %s\n", alarm)
+	}
+	counters := cell.Counters
+	fmt.Fprintf(&text, "  epoch %d, round %s, checkpoint %s; %s reads, %s writes, %s expiries\n\n",
+		cell.Epoch, commas(cell.Round), commas(cell.Checkpoint),
+		commas(counters.Reads), commas(counters.Writes), commas(counters.Decisions-counters.Voided))
+	describeNodes(&text, cell)
+	describeEjections(&text, cell.Ejections[max(len(cell.Ejections)-shownEjections, 0):])
+	var lines []string
+	for line := range strings.Lines(text.String()) {
+		lines = append(lines, strings.TrimRight(line, " \n"))
+	}
+	return strings.Join(lines, "\n")
+}
+
+func commas(n uint64) string { return humanize.Comma(int64(n)) }
+
+func verdictOn(cell client.CellStatus) string {
+	roles := map[string]int{}
+	for _, n := range cell.Nodes {
+		roles[n.Role]++
+	}
+	verdict := "healthy"
+	switch {
+	case cell.Voting < 2:
+		verdict = "NO MAJORITY"
+	case cell.Voting < 3 || len(cell.Alarms) > 0 || roles["down"]+roles["rebuilding"] > 0:
+		verdict = "DEGRADED"
+	}
+	return fmt.Sprintf("%s, %d of 3 seats voting, %d standing by", verdict, cell.Voting, roles["standby"])
+}
+
+func alarmsOf(cell client.CellStatus) []string {
+	alarms := slices.Clone(cell.Alarms)
+	if cell.Quarantined != "" {
+		alarms = append(alarms, cell.Quarantined+" is in quarantine; `ledgerline pardon` clears it")
+	}
+	if cell.Trusted != "" {
+		alarms = append(alarms, "the copy of "+cell.Trusted+" is trusted on its own")
+	}
+	var missing []string
+	for _, n := range cell.Nodes {
+		missing = append(missing, n.Unconfined...)
+	}
+	if slices.Sort(missing); len(missing) > 0 {
+		alarms = append(alarms, "confinement that could not be applied: "+strings.Join(slices.Compact(missing), ", "))
+	}
+	return alarms
+}
+
+func describeNodes(w io.Writer, cell client.CellStatus) {
+	kinds := []string{"executor", "monitor", "gateway"}
+	roles := []string{"active", "standby", "rebuilding", "leader", "follower", "serving", "down"}
+	nodes := slices.SortedStableFunc(slices.Values(cell.Nodes), func(a, b client.Node) int {
+		return cmp.Or(slices.Index(kinds, a.Kind)-slices.Index(kinds, b.Kind), slices.Index(roles, a.Role)-slices.Index(roles, b.Role))
+	})
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	defer table.Flush()
+	fmt.Fprintln(table, "  NODE\tKIND\tROLE\tVARIANT\tPID\t")
+	for _, n := range nodes {
+		pid := ""
+		if n.PID != 0 {
+			pid = fmt.Sprint(n.PID)
+		}
+		fmt.Fprintf(table, "  %s\t%s\t%s\t%s\t%s\t%s\n", n.ID, n.Kind, n.Role, n.Variant, pid, progressOf(n, cell.Checkpoint))
+	}
+}
+
+func progressOf(n client.Node, certified uint64) string {
+	switch r := n.Resync; {
+	case r != nil:
+		return fmt.Sprintf("%.0f%% (%s), %s left", 100*r.Share, humanize.Bytes(r.Bytes), time.Duration(r.SecondsLeft)*time.Second)
+	case n.Role == "active":
+		return fmt.Sprintf("lag %d ms", n.LagMS)
+	case n.Role == "standby" && n.Checkpoint+1 < certified:
+		return fmt.Sprintf("%d checkpoints behind", certified-n.Checkpoint)
+	}
+	return ""
+}
+
+func describeEjections(w io.Writer, ejections []client.Ejection) {
+	if len(ejections) == 0 {
+		return
+	}
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	defer table.Flush()
+	fmt.Fprintln(table, "\n  EJECTED\tNODE\tVARIANT\tREASON\tRESTORED\t")
+	for _, e := range ejections {
+		restored := ""
+		if e.RestoredMS != nil {
+			restored = fmt.Sprintf("in %d ms", *e.RestoredMS)
+		} else if e.WasSeated {
+			restored = "not yet"
+		}
+		detail := e.Detail
+		if len(e.Evidence) > 0 {
+			detail += fmt.Sprintf(" (evidence: %d statements)", len(e.Evidence))
+		}
+		fmt.Fprintf(table, "  %s\t%s\t%s\t%s\t%s\t%s\n", e.At.Format(time.RFC3339), e.Node, e.Variant, e.Reason, restored, detail)
+	}
+}
