@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"ledgerline/internal/node"
 	"ledgerline/internal/wire"
 	"ledgerline/meta"
 )
@@ -37,8 +38,8 @@ type box struct {
 	cost      uint32
 	waiting   []waiter
 
-	openedAt int64
-	deadline int64
+	openedAt node.Ticks
+	deadline node.Ticks
 	// sentTo is the monitor that may have proposed the bundle, if any.
 	sentTo   string
 	ballots  []ballot
@@ -51,7 +52,7 @@ type waiter struct {
 	tag uint64
 }
 
-func newBox(gateway string, id uint64, c class, now int64) *box {
+func newBox(gateway string, id uint64, c class, now node.Ticks) *box {
 	return &box{gateway: gateway, id: id, class: c, openedAt: now, deadline: now + leaderTicks}
 }
 

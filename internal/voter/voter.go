@@ -7,10 +7,8 @@
 package voter
 
 import (
-	"encoding/binary"
 	"errors"
 	"slices"
-	"time"
 
 	"ledgerline/internal/node"
 	"ledgerline/internal/wire"
@@ -20,13 +18,13 @@ import (
 // Time is counted in ticks, so that a stall of the gateway expires nothing.
 const (
 	// boxTicks is how long a bundle waits for its majority, and then for the third ballot.
-	boxTicks = int64(2 * time.Second / node.Tick)
+	boxTicks = 2 * node.Second
 	// leaderTicks is how long a bundle waits for there to be a leader.
-	leaderTicks = int64(time.Second / node.Tick)
+	leaderTicks = node.Second
 	// doubtTicks is how long it waits after its leader is gone or its ballots differ.
-	doubtTicks = int64(100 * time.Millisecond / node.Tick)
+	doubtTicks = node.Tenth
 	// probeTicks is the least time between probes for one missing ballot.
-	probeTicks = int64(100 * time.Millisecond / node.Tick)
+	probeTicks = node.Tenth
 
 	// maxPendingCalls and maxPendingBytes bound the requests that await an answer.
 	maxPendingCalls = 200_000
@@ -52,10 +50,10 @@ type Recipient interface {
 // Voter is a gateway's actor. All its methods are events of that actor.
 type Voter struct {
 	env     node.Env
-	ticks   int64
+	ticks   node.Ticks
 	view    *wire.View
 	history *wire.History
-	viewAt  int64
+	viewAt  node.Ticks
 	// leader is where bundles go; empty while the view's leader cannot be reached.
 	leader string
 
@@ -69,25 +67,23 @@ type Voter struct {
 	pendingBytes int
 
 	// Bundles are probes until probeAllUntil, and once more if probeOnce is set.
-	probeAllUntil int64
+	probeAllUntil node.Ticks
 	probeOnce     bool
-	probedAt      int64
+	probedAt      node.Ticks
 
 	commands []command
 }
 
 type command struct {
 	id       uint64
-	deadline int64
+	deadline node.Ticks
 	done     func(error)
 }
 
 // New returns a voter that knows no leader yet.
 func New(env node.Env) *Voter {
 	// Bundle IDs start at random, so that no reply meant for an earlier life fits.
-	var start [8]byte
-	env.Random(start[:])
-	return &Voter{env: env, nextID: binary.BigEndian.Uint64(start[:]) >> 1, boxes: map[uint64]*box{}}
+	return &Voter{env: env, nextID: node.Draw(env) >> 1, boxes: map[uint64]*box{}}
 }
 
 // Submit adds a request to the bundle of its class.

@@ -2878,7 +2878,8 @@ type Status struct {
 	// A crash would not lose that checkpoint.
 	Secured bool `protobuf:"varint,3,opt,name=secured,proto3" json:"secured,omitempty"`
 	// It can serve the checkpoints after this one.
-	KeptAfter         uint64 `protobuf:"varint,4,opt,name=kept_after,json=keptAfter,proto3" json:"kept_after,omitempty"`
+	KeptAfter uint64 `protobuf:"varint,4,opt,name=kept_after,json=keptAfter,proto3" json:"kept_after,omitempty"`
+	// The size of those that the monitor has not yet said to forget.
 	KeptBytes         uint64 `protobuf:"varint,5,opt,name=kept_bytes,json=keptBytes,proto3" json:"kept_bytes,omitempty"`
 	WantedCertificate uint64 `protobuf:"varint,6,opt,name=wanted_certificate,json=wantedCertificate,proto3" json:"wanted_certificate,omitempty"`
 	// The leader sends rounds from wanted_round on whenever the subscription changes.
@@ -3404,9 +3405,7 @@ type Reading struct {
 	Monotonic int64                  `protobuf:"varint,2,opt,name=monotonic,proto3" json:"monotonic,omitempty"`
 	WallTime  int64                  `protobuf:"varint,3,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
 	// The executors that this monitor has heard lately.
-	Hears []string `protobuf:"bytes,4,rep,name=hears,proto3" json:"hears,omitempty"`
-	// It has compared its log since it started, and follows the leader.
-	Following     bool `protobuf:"varint,5,opt,name=following,proto3" json:"following,omitempty"`
+	Hears         []string `protobuf:"bytes,4,rep,name=hears,proto3" json:"hears,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3469,18 +3468,12 @@ func (x *Reading) GetHears() []string {
 	return nil
 }
 
-func (x *Reading) GetFollowing() bool {
-	if x != nil {
-		return x.Following
-	}
-	return false
-}
-
 // Survey is a starting monitor's question to its peers, whose Standing answers it.
 type Survey struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Nonce         uint64                 `protobuf:"varint,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	Last          *Position              `protobuf:"bytes,2,opt,name=last,proto3" json:"last,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Nonce uint64                 `protobuf:"varint,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// The asker has lost entries that it acknowledged to the leader of this term.
+	RegressedIn   uint64 `protobuf:"varint,2,opt,name=regressed_in,json=regressedIn,proto3" json:"regressed_in,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3522,11 +3515,11 @@ func (x *Survey) GetNonce() uint64 {
 	return 0
 }
 
-func (x *Survey) GetLast() *Position {
+func (x *Survey) GetRegressedIn() uint64 {
 	if x != nil {
-		return x.Last
+		return x.RegressedIn
 	}
-	return nil
+	return 0
 }
 
 type Standing struct {
@@ -4210,6 +4203,93 @@ func (x *Outcome) GetError() string {
 	return ""
 }
 
+// JournalEntry is what an active makes durable before it answers a round.
+type JournalEntry struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Number   uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Position *Position              `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
+	Hash     []byte                 `protobuf:"bytes,3,opt,name=hash,proto3" json:"hash,omitempty"`
+	// The head of the vote chain after the round.
+	Chain []byte `protobuf:"bytes,4,opt,name=chain,proto3" json:"chain,omitempty"`
+	Round []byte `protobuf:"bytes,5,opt,name=round,proto3" json:"round,omitempty"`
+	// The replies to the round's writes, each led by its length.
+	Replies       []byte `protobuf:"bytes,6,opt,name=replies,proto3" json:"replies,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *JournalEntry) Reset() {
+	*x = JournalEntry{}
+	mi := &file_internal_wire_wire_proto_msgTypes[45]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JournalEntry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JournalEntry) ProtoMessage() {}
+
+func (x *JournalEntry) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_wire_proto_msgTypes[45]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JournalEntry.ProtoReflect.Descriptor instead.
+func (*JournalEntry) Descriptor() ([]byte, []int) {
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{45}
+}
+
+func (x *JournalEntry) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *JournalEntry) GetPosition() *Position {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
+func (x *JournalEntry) GetHash() []byte {
+	if x != nil {
+		return x.Hash
+	}
+	return nil
+}
+
+func (x *JournalEntry) GetChain() []byte {
+	if x != nil {
+		return x.Chain
+	}
+	return nil
+}
+
+func (x *JournalEntry) GetRound() []byte {
+	if x != nil {
+		return x.Round
+	}
+	return nil
+}
+
+func (x *JournalEntry) GetReplies() []byte {
+	if x != nil {
+		return x.Replies
+	}
+	return nil
+}
+
 var File_internal_wire_wire_proto protoreflect.FileDescriptor
 
 const file_internal_wire_wire_proto_rawDesc = "" +
@@ -4496,16 +4576,15 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\x04next\x18\x03 \x01(\fR\x04next\x128\n" +
 	"\tstatement\x18\x04 \x01(\v2\x1a.ledgerline.wire.StatementR\tstatement\"\x1f\n" +
 	"\x05Probe\x12\x16\n" +
-	"\x06serial\x18\x01 \x01(\x04R\x06serial\"\x90\x01\n" +
+	"\x06serial\x18\x01 \x01(\x04R\x06serial\"r\n" +
 	"\aReading\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x1c\n" +
 	"\tmonotonic\x18\x02 \x01(\x03R\tmonotonic\x12\x1b\n" +
 	"\twall_time\x18\x03 \x01(\x03R\bwallTime\x12\x14\n" +
-	"\x05hears\x18\x04 \x03(\tR\x05hears\x12\x1c\n" +
-	"\tfollowing\x18\x05 \x01(\bR\tfollowing\"M\n" +
+	"\x05hears\x18\x04 \x03(\tR\x05hears\"A\n" +
 	"\x06Survey\x12\x14\n" +
-	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12-\n" +
-	"\x04last\x18\x02 \x01(\v2\x19.ledgerline.wire.PositionR\x04last\"\xc6\x01\n" +
+	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12!\n" +
+	"\fregressed_in\x18\x02 \x01(\x04R\vregressedIn\"\xc6\x01\n" +
 	"\bStanding\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12-\n" +
@@ -4583,7 +4662,14 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\x06ROTATE\x10\x04\"/\n" +
 	"\aOutcome\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
-	"\x05error\x18\x02 \x01(\tR\x05errorB\x1aZ\x18ledgerline/internal/wireb\x06proto3"
+	"\x05error\x18\x02 \x01(\tR\x05error\"\xb7\x01\n" +
+	"\fJournalEntry\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x125\n" +
+	"\bposition\x18\x02 \x01(\v2\x19.ledgerline.wire.PositionR\bposition\x12\x12\n" +
+	"\x04hash\x18\x03 \x01(\fR\x04hash\x12\x14\n" +
+	"\x05chain\x18\x04 \x01(\fR\x05chain\x12\x14\n" +
+	"\x05round\x18\x05 \x01(\fR\x05round\x12\x18\n" +
+	"\areplies\x18\x06 \x01(\fR\arepliesB\x1aZ\x18ledgerline/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_wire_proto_rawDescOnce sync.Once
@@ -4598,7 +4684,7 @@ func file_internal_wire_wire_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_wire_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_internal_wire_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
+var file_internal_wire_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
 var file_internal_wire_wire_proto_goTypes = []any{
 	(Refusal_Reason)(0),       // 0: ledgerline.wire.Refusal.Reason
 	(Ejection_Reason)(0),      // 1: ledgerline.wire.Ejection.Reason
@@ -4651,6 +4737,7 @@ var file_internal_wire_wire_proto_goTypes = []any{
 	(*History)(nil),           // 48: ledgerline.wire.History
 	(*Command)(nil),           // 49: ledgerline.wire.Command
 	(*Outcome)(nil),           // 50: ledgerline.wire.Outcome
+	(*JournalEntry)(nil),      // 51: ledgerline.wire.JournalEntry
 }
 var file_internal_wire_wire_proto_depIdxs = []int32{
 	40, // 0: ledgerline.wire.Message.probe:type_name -> ledgerline.wire.Probe
@@ -4713,18 +4800,18 @@ var file_internal_wire_wire_proto_depIdxs = []int32{
 	30, // 57: ledgerline.wire.CheckpointPart.statement:type_name -> ledgerline.wire.Statement
 	38, // 58: ledgerline.wire.Range.request:type_name -> ledgerline.wire.RangeRequest
 	30, // 59: ledgerline.wire.Range.statement:type_name -> ledgerline.wire.Statement
-	25, // 60: ledgerline.wire.Survey.last:type_name -> ledgerline.wire.Position
-	25, // 61: ledgerline.wire.Standing.last:type_name -> ledgerline.wire.Position
-	25, // 62: ledgerline.wire.Standing.matched:type_name -> ledgerline.wire.Position
-	45, // 63: ledgerline.wire.Processes.processes:type_name -> ledgerline.wire.Process
-	13, // 64: ledgerline.wire.View.seats:type_name -> ledgerline.wire.Seat
-	47, // 65: ledgerline.wire.View.members:type_name -> ledgerline.wire.Member
-	22, // 66: ledgerline.wire.View.counters:type_name -> ledgerline.wire.Counters
-	4,  // 67: ledgerline.wire.Member.role:type_name -> ledgerline.wire.Member.Role
-	45, // 68: ledgerline.wire.Member.process:type_name -> ledgerline.wire.Process
-	34, // 69: ledgerline.wire.Member.status:type_name -> ledgerline.wire.Status
-	17, // 70: ledgerline.wire.History.ejections:type_name -> ledgerline.wire.Ejection
-	5,  // 71: ledgerline.wire.Command.kind:type_name -> ledgerline.wire.Command.Kind
+	25, // 60: ledgerline.wire.Standing.last:type_name -> ledgerline.wire.Position
+	25, // 61: ledgerline.wire.Standing.matched:type_name -> ledgerline.wire.Position
+	45, // 62: ledgerline.wire.Processes.processes:type_name -> ledgerline.wire.Process
+	13, // 63: ledgerline.wire.View.seats:type_name -> ledgerline.wire.Seat
+	47, // 64: ledgerline.wire.View.members:type_name -> ledgerline.wire.Member
+	22, // 65: ledgerline.wire.View.counters:type_name -> ledgerline.wire.Counters
+	4,  // 66: ledgerline.wire.Member.role:type_name -> ledgerline.wire.Member.Role
+	45, // 67: ledgerline.wire.Member.process:type_name -> ledgerline.wire.Process
+	34, // 68: ledgerline.wire.Member.status:type_name -> ledgerline.wire.Status
+	17, // 69: ledgerline.wire.History.ejections:type_name -> ledgerline.wire.Ejection
+	5,  // 70: ledgerline.wire.Command.kind:type_name -> ledgerline.wire.Command.Kind
+	25, // 71: ledgerline.wire.JournalEntry.position:type_name -> ledgerline.wire.Position
 	72, // [72:72] is the sub-list for method output_type
 	72, // [72:72] is the sub-list for method input_type
 	72, // [72:72] is the sub-list for extension type_name
@@ -4773,7 +4860,7 @@ func file_internal_wire_wire_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_wire_proto_rawDesc), len(file_internal_wire_wire_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   45,
+			NumMessages:   46,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,168 @@
+package checkpoint
+
+import (
+	"crypto/sha256"
+	"slices"
+
+	"ledgerline/internal/node"
+	"ledgerline/internal/record"
+	"ledgerline/internal/wire"
+)
+
+// These keep a hostile peer from working this executor into lateness.
+const (
+	// A peer may be sent bytesPerTick, and save up maxCredit.
+	bytesPerTick = 1 << 20
+	maxCredit    = 48 << 20
+	// requestBytes is what any request costs.
+	requestBytes = 16 << 10
+	// maxShelfReads bounds the reads that can delay this executor's own checkpoints.
+	maxShelfReads = fetchAhead
+	// Ranges are served at checkpoints up to rangeHorizon ahead, and only by a
+	// store less than rangeLag behind. An active serves fewer at each.
+	rangeHorizon    = 16
+	rangeLag        = 8
+	rangesOnStandby = 6
+	rangesOnActive  = 2
+)
+
+// server answers peers' requests for checkpoints and ranges.
+type server struct {
+	spent      map[string]int
+	shelfReads int
+	// ranges wait for their checkpoint.
+	ranges []rangeOrder
+	// scanning counts those handed to the store.
+	scanning int
+}
+
+type rangeOrder struct {
+	peer string
+	*wire.RangeRequest
+}
+
+func newServer() server { return server{spent: map[string]int{}} }
+
+func (s *server) tick() {
+	for peer, spent := range s.spent {
+		s.spent[peer] = max(spent-bytesPerTick, 0)
+	}
+}
+
+func (s *server) charge(peer string, bytes int) bool {
+	if s.spent[peer] > maxCredit {
+		return false
+	}
+	s.spent[peer] += requestBytes + bytes
+	return true
+}
+
+func (k *Keeper) serveCheckpoint(peer string, request *wire.CheckpointRequest) {
+	h, s := k.held[request.Number], &k.server
+	if h != nil && h.statement == nil && request.Number <= k.shelved {
+		c := k.certificates[request.Number]
+		h.statement = node.State(k.env, wire.Statement_CHECKPOINT, c.Number, nil, slices.Concat(c.Chain, c.Digest))
+	}
+	switch {
+	case h == nil || h.statement == nil || request.Offset > uint64(h.size):
+		if s.charge(peer, 0) {
+			k.sendPart(peer, request, nil, nil)
+		}
+	case len(h.changes) == h.size:
+		if s.charge(peer, min(h.size, partBytes)) {
+			k.sendPart(peer, request, h.changes, h.statement)
+		}
+	case s.shelfReads < maxShelfReads && s.charge(peer, h.size):
+		k.serveFromShelf(peer, request, h)
+	default:
+		k.sendPart(peer, request, nil, nil)
+	}
+}
+
+// serveFromShelf checks the changes first: a damaged disk must not look like a lie.
+func (k *Keeper) serveFromShelf(peer string, request *wire.CheckpointRequest, h *held) {
+	var changes record.Batch
+	statement := h.statement
+	k.server.shelfReads++
+	k.shelving.Do(func() error {
+		if changes, _ = k.shelf.get(request.Number); sha256.Sum256(changes) != h.digest {
+			statement = nil
+		}
+		return nil
+	}, func() {
+		k.server.shelfReads--
+		k.sendPart(peer, request, changes, statement)
+	})
+}
+
+func (k *Keeper) sendPart(peer string, request *wire.CheckpointRequest, changes record.Batch, statement *wire.Statement) {
+	part := &wire.CheckpointPart{Number: request.Number, Offset: request.Offset, Statement: statement}
+	if statement != nil {
+		part.Size = uint64(len(changes))
+		part.Data = changes[request.Offset:min(request.Offset+partBytes, part.Size)]
+	}
+	k.env.Send(peer, &wire.Message{Body: &wire.Message_CheckpointPart{CheckpointPart: part}})
+}
+
+// acceptRange books a range for its checkpoint, so that no snapshot is ever held.
+func (k *Keeper) acceptRange(peer string, request *wire.RangeRequest) {
+	s := &k.server
+	booked, most := 0, rangesOnStandby
+	if k.executing {
+		most = rangesOnActive
+	}
+	for _, order := range s.ranges {
+		if order.Checkpoint == request.Checkpoint {
+			booked++
+		}
+	}
+	if !s.charge(peer, 0) {
+		return
+	}
+	if !k.whole() || request.Checkpoint < k.queued || request.Checkpoint > k.queued+rangeHorizon ||
+		k.applied+rangeLag < k.certified || booked >= most || s.scanning >= 2*most ||
+		request.LimitBytes > rangeBytes || len(request.Start)+len(request.End) > 2*maxKeyBytes {
+		k.env.Send(peer, &wire.Message{Body: &wire.Message_Range{Range: &wire.Range{Request: request}}})
+		return
+	}
+	s.ranges = append(s.ranges, rangeOrder{peer, request})
+	k.serveRanges()
+}
+
+// serveRanges scans the ranges booked for the checkpoint last queued for the store.
+func (k *Keeper) serveRanges() {
+	s := &k.server
+	s.ranges = slices.DeleteFunc(s.ranges, func(order rangeOrder) bool {
+		if order.Checkpoint != k.queued {
+			return order.Checkpoint < k.queued
+		}
+		answer := &wire.Range{Request: order.RangeRequest}
+		s.scanning++
+		k.onStore(func() error { return k.scanRange(answer) }, func() {
+			s.scanning--
+			k.env.Send(order.peer, &wire.Message{Body: &wire.Message_Range{Range: answer}})
+		})
+		return true
+	})
+}
+
+func (k *Keeper) scanRange(answer *wire.Range) (err error) {
+	request := answer.Request
+	answer.Records, answer.Next, err = scan(k.store, span{request.Start, request.End}, int(request.LimitBytes))
+	answer.Statement = node.State(k.env, wire.Statement_RANGE, request.Checkpoint, rangeSubject(request), rangeDigest(answer))
+	if request.DigestOnly {
+		answer.Records = nil
+	}
+	return err
+}
+
+func rangeSubject(r *wire.RangeRequest) []byte {
+	sum := wire.Hash(r.Start, r.End, wire.Number(uint64(r.LimitBytes)))
+	return sum[:]
+}
+
+// rangeDigest covers where the range ends, so that no source can skip records.
+func rangeDigest(r *wire.Range) []byte {
+	sum := wire.Hash(r.Records, r.Next)
+	return sum[:]
+}

@@ -1,0 +1,219 @@
+package executor
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+	"unsafe"
+
+	"google.golang.org/protobuf/proto"
+
+	"ledgerline/internal/variant"
+	"ledgerline/internal/wire"
+	"ledgerline/meta"
+)
+
+const (
+	// Calls are prefetched in chunks, on many goroutines since they may wait for the disk.
+	prefetchChunk   = 48
+	prefetchThreads = 16
+	// A round's reads get another goroutine for every readsPerThread.
+	readsPerThread = 40
+	readThreads    = 4
+)
+
+// step is one round on its way through a seat.
+type step struct {
+	delivery *wire.Delivery
+	size     int
+	cuts     uint64
+
+	// calls holds the writes and then the reads, until they are executed.
+	calls *[]meta.Call
+	// bundles holds the write bundles and then, from firstRead, the reads that came with the round.
+	bundles   []bundle
+	firstRead int
+	round     variant.Round
+
+	results variant.Results
+	void    []uint64
+	entry   *wire.JournalEntry
+}
+
+type bundle struct {
+	*wire.Bundle
+	// Its calls are those of the step from first up to end.
+	first, end int
+	replies    []byte
+}
+
+var (
+	callBuffers  = sync.Pool{New: func() any { return new([]meta.Call) }}
+	replyBuffers = sync.Pool{New: func() any { return new([]byte) }}
+)
+
+func newStep(d *wire.Delivery) *step {
+	s := &step{delivery: d, size: len(d.Round), cuts: d.Cuts}
+	for _, calls := range d.Reads {
+		s.size += len(calls)
+	}
+	return s
+}
+
+// decode checks that the round extends this executor's chain, both the one it
+// has just followed and the one in its journal, and returns the round's hash.
+func (s *step) decode(previous []byte, head *wire.JournalEntry) (hash []byte, err error) {
+	d := s.delivery
+	hash = wire.RoundHash(previous, d.Number, d.Round)
+	if !bytes.Equal(d.PreviousHash, previous) || d.Number == head.Number && !bytes.Equal(hash, head.Hash) {
+		return nil, fmt.Errorf("round %d does not extend this executor's chain", d.Number)
+	}
+	round := new(wire.Round)
+	if err := proto.Unmarshal(d.Round, round); err != nil {
+		return nil, fmt.Errorf("round %d: %w", d.Number, err)
+	}
+	s.entry = &wire.JournalEntry{Number: d.Number, Position: d.Position, Hash: hash, Round: d.Round}
+	s.calls = callBuffers.Get().(*[]meta.Call)
+	for _, b := range round.Writes {
+		s.addBundle(b, b.Calls)
+	}
+	s.firstRead = len(s.bundles)
+	writes := len(*s.calls)
+	for i, calls := range d.Reads[:min(len(d.Reads), len(round.Reads))] {
+		if digest := wire.Hash(calls); bytes.Equal(digest[:], round.Reads[i].Digest) {
+			s.addBundle(round.Reads[i], calls)
+		}
+	}
+	s.round = variant.Round{
+		Number: d.Number, WallTime: round.WallTime, LeaseTime: round.LeaseTime, Purge: round.Purge, Writes: (*s.calls)[:writes:writes],
+	}
+	copy(s.round.Seed[:], round.Seed)
+	for i := 1; i < len(round.Decisions); i += 2 {
+		s.round.Decisions = append(s.round.Decisions, variant.Timer{ID: round.Decisions[i-1], Deadline: round.Decisions[i]})
+	}
+	s.delivery = nil
+	return hash, nil
+}
+
+func (s *step) addBundle(b *wire.Bundle, packed []byte) {
+	calls := *s.calls
+	first := len(calls)
+	for item := range wire.Items(packed) {
+		calls = append(calls, meta.Call{})
+		call := &calls[len(calls)-1]
+		// A received message is never changed, so the call's strings can point into it.
+		if call.Decode(unsafe.String(unsafe.SliceData(item), len(item))) != nil || call.Op.IsRead() != b.Reads {
+			*call = invalidCall(b.Reads)
+		}
+	}
+	*s.calls = calls
+	s.bundles = append(s.bundles, bundle{Bundle: b, first: first, end: len(calls)})
+}
+
+// invalidCall stands in for a call that a gateway should have refused. An
+// ordered round is never dropped, and every variant answers these INVALID.
+func invalidCall(read bool) meta.Call {
+	if read {
+		return meta.Call{Request: meta.Request{Op: meta.OpReadlink}}
+	}
+	return meta.Call{Request: meta.Request{Op: meta.OpRmdir}}
+}
+
+func prefetch(machine variant.Machine, batch []*step) {
+	var chunks [][]meta.Call
+	calls := 0
+	for _, s := range batch {
+		chunks = slices.AppendSeq(chunks, slices.Chunk(*s.calls, prefetchChunk))
+		calls += len(*s.calls)
+	}
+	inParallel(len(chunks), min(1+calls/prefetchChunk, prefetchThreads), func(i int) { machine.Prefetch(chunks[i]) })
+}
+
+// execute applies the round, and answers its reads from the state that leaves.
+func (s *step) execute(machine variant.Machine, now time.Duration) error {
+	s.round.Now = now
+	writes := len(s.round.Writes)
+	s.results = variant.Results{
+		Replies: make([]byte, 0, 48*writes), Ends: make([]int, 0, writes),
+		Changes: make([]byte, 0, 160*writes+12*len(s.round.Decisions)),
+	}
+	if err := machine.Apply(&s.round, &s.results); err != nil {
+		return err
+	}
+	if len(s.results.Ends) != writes {
+		return fmt.Errorf("the variant answered %d of round %d's %d writes", len(s.results.Ends), s.round.Number, writes)
+	}
+	reads := s.bundles[s.firstRead:]
+	var failure atomic.Pointer[error]
+	inParallel(len(reads), min(1+(len(*s.calls)-writes)/readsPerThread, readThreads), func(i int) {
+		if err := reads[i].read(machine, *s.calls); err != nil {
+			failure.Store(&err)
+		}
+	})
+	if err := failure.Load(); err != nil {
+		return *err
+	}
+	clear(*s.calls)
+	*s.calls = (*s.calls)[:0]
+	callBuffers.Put(s.calls)
+	s.calls = nil
+	return nil
+}
+
+func (b *bundle) read(machine variant.Machine, calls []meta.Call) (err error) {
+	buffer := replyBuffers.Get().(*[]byte)
+	defer replyBuffers.Put(buffer)
+	packed := (*buffer)[:0]
+	for i := b.first; i < b.end; i++ {
+		// The length is not known yet, so it gets three bytes whatever it needs.
+		start := len(packed)
+		if packed, err = machine.Read(&calls[i], append(packed, 0, 0, 0)); err != nil {
+			return err
+		}
+		size := len(packed) - start - 3
+		packed[start], packed[start+1], packed[start+2] = byte(size)|0x80, byte(size>>7)|0x80, byte(size>>14)
+	}
+	*buffer, b.replies = packed, bytes.Clone(packed)
+	return nil
+}
+
+// seal puts the round's results in canonical form, and returns the vote chain
+// extended over them.
+func (s *step) seal(chain []byte) []byte {
+	replies := make([]byte, 0, len(s.results.Replies)+3*len(s.results.Ends))
+	for i := range s.bundles[:s.firstRead] {
+		b, start := &s.bundles[i], len(replies)
+		for call := b.first; call < b.end; call++ {
+			replies = wire.AppendItem(replies, s.results.Reply(call))
+		}
+		b.replies = replies[start:len(replies):len(replies)]
+	}
+	var void []byte
+	for _, i := range s.results.Void {
+		void = append(void, wire.Number(uint64(i))...)
+		s.void = append(s.void, s.round.Decisions[i].ID, s.round.Decisions[i].Deadline)
+	}
+	s.results.Changes = s.results.Changes.Sorted()
+	head := wire.Hash(chain, s.entry.Hash, replies, s.results.Changes, void)
+	s.entry.Chain, s.entry.Replies = head[:], replies
+	return head[:]
+}
+
+// inParallel calls do for each index below n, on this goroutine and threads-1 others.
+func inParallel(n, threads int, do func(i int)) {
+	var next atomic.Int64
+	work := func() {
+		for i := int(next.Add(1)) - 1; i < n; i = int(next.Add(1)) - 1 {
+			do(i)
+		}
+	}
+	var others sync.WaitGroup
+	for range min(threads, n) - 1 {
+		others.Go(work)
+	}
+	work()
+	others.Wait()
+}

@@ -1,0 +1,112 @@
+package judge
+
+import (
+	"fmt"
+	"slices"
+
+	"ledgerline/internal/node"
+	"ledgerline/internal/wire"
+)
+
+const (
+	// auditTicks is the least time between audits.
+	auditTicks = node.Second / 2
+	// maxAudits bounds those kept open for executors that lag.
+	maxAudits = 256
+)
+
+// audits sweep the whole state of every executor, a range at a time, to find
+// damage in records that no client reads.
+type audits struct {
+	cursor   []byte
+	openedAt node.Ticks
+	open     []*audit
+}
+
+type audit struct {
+	poll
+	checkpoint uint64
+	decided    bool
+	// owing are the executors that were whole when it was cut, and have not answered.
+	owing []auditor
+}
+
+type auditor struct {
+	executor string
+	life     uint64
+	// passedAt is when it said that it had applied the checkpoint.
+	passedAt node.Ticks
+}
+
+// nextAudit returns the audit for the checkpoint being cut, if one is due. The
+// sweep goes on from where the last was agreed to end.
+func (j *Judge) nextAudit() *wire.Audit {
+	a := &j.audits
+	wait := auditTicks
+	if n := len(a.open); n > 0 && !a.open[n-1].decided {
+		wait *= 20
+	}
+	if j.now-a.openedAt < wait {
+		return nil
+	}
+	return &wire.Audit{Start: a.cursor, Seed: j.draw()}
+}
+
+func (j *Judge) openAudit(order *wire.Audit) {
+	if order == nil {
+		return
+	}
+	opened := &audit{checkpoint: j.state.LastCut()}
+	for _, member := range j.cell.Executors {
+		if status := j.census.Of(member.ID).Status; j.present(member.ID) && status.Phase == wire.Status_WHOLE {
+			opened.owing = append(opened.owing, auditor{executor: member.ID, life: status.Life})
+		}
+	}
+	a := &j.audits
+	a.open, a.openedAt = append(a.open[max(len(a.open)+1-maxAudits, 0):], opened), j.now
+}
+
+func (j *Judge) audited(from *node.Peer, s *wire.Statement) {
+	i := slices.IndexFunc(j.audits.open, func(a *audit) bool { return a.checkpoint == s.Number })
+	if i < 0 {
+		return
+	}
+	a := j.audits.open[i]
+	a.add(from.Variant, s)
+	a.excuse(from.ID)
+	if agreed, _, found := a.majority(); found && !a.decided {
+		a.decided, j.audits.cursor = true, agreed.Subject
+	}
+	j.condemnDissent(&a.poll, "audit digest")
+}
+
+func (a *audit) excuse(executor string) {
+	a.owing = slices.DeleteFunc(a.owing, func(o auditor) bool { return o.executor == executor })
+}
+
+func (a *audits) excuse(executor string) {
+	for _, open := range a.open {
+		open.excuse(executor)
+	}
+}
+
+// findSilentAuditors catches executors that pass a checkpoint without its audit.
+// Silence is never a pass: their data is in doubt, so they are rebuilt.
+func (j *Judge) findSilentAuditors() {
+	for _, a := range j.audits.open {
+		for i := range a.owing {
+			o := &a.owing[i]
+			e := j.census.Of(o.executor)
+			switch {
+			case !a.decided || e.Status.GetLife() != o.life || e.Status.Phase != wire.Status_WHOLE || e.Status.Applied < a.checkpoint:
+				o.passedAt = 0
+			case o.passedAt == 0:
+				o.passedAt = j.now
+			case j.now-o.passedAt >= lateTicks && j.present(o.executor) && j.canSpare(o.executor):
+				late := j.ejection(o.executor, wire.Ejection_LATE, fmt.Sprintf("withheld its audit digest at checkpoint %d", a.checkpoint))
+				late.Rebuild = true
+				j.find(finding{Ejection: late, mild: true})
+			}
+		}
+	}
+}

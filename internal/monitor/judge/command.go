@@ -1,0 +1,94 @@
+package judge
+
+import (
+	"errors"
+	"fmt"
+
+	"ledgerline/internal/wire"
+)
+
+// Command carries out an administrator's order, or says why not.
+func (j *Judge) Command(c *wire.Command) error {
+	if c.Kind == wire.Command_CLEAR_QUARANTINE {
+		if j.state.Quarantined == "" {
+			return errors.New("no variant is quarantined")
+		}
+		j.orders.Quarantined = new("")
+		return nil
+	}
+	if j.variantOf(c.Executor) == "" && (c.Kind != wire.Command_ROTATE || c.Executor != "") {
+		return fmt.Errorf("the cell has no executor %q", c.Executor)
+	}
+	switch c.Kind {
+	case wire.Command_EJECT:
+		return j.ejectOnOrder(c.Executor)
+	case wire.Command_REBUILD:
+		return j.rebuildOnOrder(c.Executor)
+	case wire.Command_TRUST:
+		return j.trustOnOrder(c.Executor)
+	case wire.Command_ROTATE:
+		return j.rotateOnOrder(c.Executor)
+	}
+	return fmt.Errorf("unknown command %v", c.Kind)
+}
+
+func (j *Judge) ejectOnOrder(executor string) error {
+	if j.state.SeatOf(executor) < 0 {
+		return fmt.Errorf("%s holds no seat", executor)
+	}
+	if err := j.checkReplaceable(executor); err != nil {
+		return err
+	}
+	j.find(finding{Ejection: j.ejection(executor, wire.Ejection_OPERATOR, "ejected by an administrator")})
+	return nil
+}
+
+func (j *Judge) rebuildOnOrder(executor string) error {
+	process := j.census.Of(executor).Process
+	switch {
+	case process == nil:
+		return fmt.Errorf("the warden of %s has not been heard from", executor)
+	case !j.canSpare(executor):
+		return fmt.Errorf("without %s, fewer than two variants hold the state to rebuild it from", executor)
+	}
+	if err := j.checkReplaceable(executor); err != nil {
+		return err
+	}
+	j.condemn(executor, process.Incarnation, wire.Ejection_OPERATOR, "rebuilt by an administrator")
+	return nil
+}
+
+func (j *Judge) checkReplaceable(executor string) error {
+	i := j.state.SeatOf(executor)
+	if i < 0 || i == wire.Understudy || j.othersVote(j.state.Seats, i) || j.successor(nil, j.state.Seats, i, "") != nil {
+		return nil
+	}
+	return fmt.Errorf("no standby can replace %s, and the cell has no majority without it", executor)
+}
+
+func (j *Judge) trustOnOrder(executor string) error {
+	switch {
+	case len(j.attestingVariants("")) >= 2:
+		return errors.New("two variants hold the state, so none needs to be trusted alone")
+	case !j.current(executor):
+		return fmt.Errorf("%s does not hold the current state", executor)
+	}
+	j.orders.Trusted = new(executor)
+	return nil
+}
+
+func (j *Judge) rotateOnOrder(executor string) error {
+	switch {
+	case j.voting() < wire.SeatCount || j.tenures[wire.Understudy] != nil:
+		return errors.New("a rotation needs three seats voting, and no other under way")
+	case executor != "" && j.state.SeatOf(executor) < 0:
+		return fmt.Errorf("%s holds no seat", executor)
+	}
+	j.rotation.leaving = executor
+	if j.spareSuccessor(nil, j.seatToRotate()) == nil {
+		j.rotation.leaving = ""
+		return errors.New("a rotation would take a variant's last ready standby")
+	}
+	j.rotation.dueAt = max(j.now, 1)
+	return nil
+}

@@ -1,0 +1,253 @@
+// Package judge is the part of the monitor's leader that counts votes, finds
+// executors wrong, dead, late or early, fills their seats, and cuts, certifies
+// and forgets checkpoints.
+//
+// It is a state machine without I/O, clock or randomness of its own. Messages,
+// committed rounds and ticks go in; Decide gives the control entry for the next
+// round. Nothing takes effect until that is committed, and the judge decides
+// nothing more until then. All that it holds is soft, and starts afresh with a
+// new leader.
+package judge
+
+import (
+	"fmt"
+	"slices"
+
+	"ledgerline/internal/monitor/state"
+	"ledgerline/internal/monitor/timers"
+	"ledgerline/internal/node"
+	"ledgerline/internal/wire"
+)
+
+const (
+	// lateTicks is how long a seat may owe what both its peers have delivered.
+	lateTicks = 2 * node.Second
+	// tieBreakTicks is how long a successor waits for its checkpoint's certificate.
+	tieBreakTicks = node.Second
+	// cutTicks is the time between checkpoints.
+	cutTicks = node.Second / 4
+)
+
+// Judge judges one cell for one leader.
+type Judge struct {
+	cell   *node.Cell
+	state  *state.State
+	census *Census
+	timers *timers.Tally
+	draw   func() uint64
+	now    node.Ticks
+
+	// tenures[i] belongs to state.Seats[i], and is nil while that is empty.
+	tenures [wire.SeatCount + 1]*tenure
+	votes   votes
+	// attested holds the seats' statements on recent checkpoints.
+	attested map[uint64]*poll
+	audits   audits
+	cutAt    node.Ticks
+
+	// findings wait for the next control entry, at most one for each executor.
+	findings []finding
+	orders   *wire.Control
+	deciding bool
+
+	slowReplacedAt map[string]node.Ticks
+	rotation       rotation
+	alarms         alarms
+}
+
+// finding is an ejection that has not been ordered yet.
+type finding struct {
+	*wire.Ejection
+	// Only Wrong and Dead may empty a second seat. A mild finding is dropped
+	// unless the cell can afford it, and made again at the next tick.
+	mild bool
+	slow bool
+}
+
+// New returns a judge for the state as it is now. The state stays the
+// monitor's, which calls Committed after each round that it applies.
+func New(cell *node.Cell, s *state.State, census *Census, tally *timers.Tally, draw func() uint64) *Judge {
+	j := &Judge{
+		cell: cell, state: s, census: census, timers: tally, draw: draw,
+		votes:          votes{first: s.Round + 1, settled: s.Round},
+		attested:       map[uint64]*poll{},
+		audits:         audits{cursor: s.AuditCursor},
+		orders:         new(wire.Control),
+		slowReplacedAt: map[string]node.Ticks{},
+	}
+	j.followSeats()
+	return j
+}
+
+// Committed tells the judge of the round that the state has just applied.
+func (j *Judge) Committed(round *wire.Round) {
+	j.votes.open(round, j.now)
+	j.expectProbes(round)
+	if c := round.Control; c != nil {
+		j.deciding = false
+		j.followSeats()
+		if c.Cut {
+			j.cutAt = j.now
+			j.openAudit(c.Audit)
+		}
+	}
+}
+
+// Tick advances the judge's time. The leader withholds it while its own log is
+// stalled, since the executors then probably are too.
+func (j *Judge) Tick() {
+	j.now++
+	j.votes.prune(j.slowestVote())
+	j.findLate()
+	j.findSilentAuditors()
+}
+
+// Decide returns the control entry for the next round, or nil.
+func (j *Judge) Decide() *wire.Control {
+	if j.deciding {
+		return nil
+	}
+	j.findDead()
+	c := j.orders
+	c.Certify = j.certificate()
+	j.reseat(c)
+	j.rotate(c)
+	j.noteRestored(c)
+	if c.Cut || j.now-j.cutAt >= cutTicks && j.state.LastCut()-j.state.Certified < maxUncertified {
+		c.Cut, c.Audit = true, j.nextAudit()
+		j.trim(c)
+	}
+	if !c.Cut && c.Certify == nil && len(c.Ejections)+len(c.Seatings)+len(c.Restorations) == 0 &&
+		c.Trusted == nil && c.Quarantined == nil && c.Retire == "" {
+		return nil
+	}
+	j.orders, j.deciding = new(wire.Control), true
+	return c
+}
+
+// Fenced reports whether nothing from this executor counts any more.
+func (j *Judge) Fenced(peer *node.Peer) bool {
+	return peer.Incarnation <= j.state.Standby(peer.ID).GetCondemned()
+}
+
+// SeatOf returns the index of the seat that a peer holds, or -1.
+func (j *Judge) SeatOf(peer *node.Peer) int {
+	i := j.state.SeatOf(peer.ID)
+	if i < 0 || j.state.Seats[i].Incarnation != peer.Incarnation {
+		return -1
+	}
+	return i
+}
+
+// Reports counts a seat's fired timers.
+func (j *Judge) Reports(from *node.Peer, pairs []uint64, leaseTime uint64) {
+	seat := j.SeatOf(from)
+	if seat < 0 || seat == wire.Understudy {
+		return
+	}
+	if early := j.timers.Report(seat, pairs, leaseTime); early != 0 {
+		j.condemn(from.ID, from.Incarnation, wire.Ejection_EARLY,
+			fmt.Sprintf("reported a timer with deadline %d at lease time %d", early, leaseTime))
+	}
+}
+
+// Excuse forgives what may have been lost with an executor's link, or skipped
+// when it started from a checkpoint. Its votes name the void decisions, which
+// cancel its peers' debts, so those are forgiven too.
+func (j *Judge) Excuse(executor string, leaseTime uint64) {
+	j.audits.excuse(executor)
+	i := j.state.SeatOf(executor)
+	if i < 0 {
+		return
+	}
+	j.tenures[i].probes = nil
+	for seat := range wire.SeatCount {
+		j.timers.Excuse(seat, leaseTime)
+	}
+}
+
+// condemn orders an executor ejected, wiped and re-keyed.
+func (j *Judge) condemn(executor string, incarnation uint64, reason wire.Ejection_Reason, detail string, evidence ...*wire.Statement) {
+	if incarnation <= j.state.Standby(executor).GetCondemned() {
+		return
+	}
+	e := j.ejection(executor, reason, detail)
+	e.Incarnation, e.Rebuild = incarnation, true
+	for _, statement := range evidence {
+		item := &wire.Evidence{Statement: statement}
+		if peer := j.census.Of(statement.Executor).Peer; peer != nil && peer.Incarnation == statement.Incarnation {
+			item.Certificate = peer.Certificate
+		}
+		e.Evidence = append(e.Evidence, item)
+	}
+	j.find(finding{Ejection: e})
+}
+
+func (j *Judge) ejection(executor string, reason wire.Ejection_Reason, detail string) *wire.Ejection {
+	process := j.census.Of(executor).Process
+	e := &wire.Ejection{
+		Executor: executor, Variant: j.variantOf(executor), Reason: reason, Detail: detail,
+		Incarnation: process.GetIncarnation(), Life: process.GetLife(),
+	}
+	if i := j.state.SeatOf(executor); i >= 0 {
+		e.Incarnation, e.Life = j.state.Seats[i].Incarnation, max(e.Life, j.state.Seats[i].Life)
+	}
+	return e
+}
+
+// find keeps the gravest finding against each executor.
+func (j *Judge) find(f finding) {
+	i := slices.IndexFunc(j.findings, func(old finding) bool { return old.Executor == f.Executor })
+	switch {
+	case i < 0:
+		j.findings = append(j.findings, f)
+	case f.Rebuild && !j.findings[i].Rebuild, j.findings[i].mild && !f.mild:
+		j.findings[i] = f
+	}
+}
+
+func (j *Judge) variantOf(executor string) string {
+	for _, member := range j.cell.Executors {
+		if member.ID == executor {
+			return member.Variant
+		}
+	}
+	return ""
+}
+
+// findDead takes the wardens' word on processes that exited or cannot start.
+func (j *Judge) findDead() {
+	for _, member := range j.cell.Executors {
+		process := j.census.Of(member.ID).Process
+		if i := j.state.SeatOf(member.ID); i >= 0 {
+			switch seat := j.state.Seats[i]; {
+			case process.GetExited() >= seat.Life:
+				e := j.ejection(member.ID, wire.Ejection_DEAD, "its warden saw it exit")
+				e.Life = process.Exited
+				j.find(finding{Ejection: e})
+			case process.GetIncarnation() > seat.Incarnation:
+				e := j.ejection(member.ID, wire.Ejection_DEAD, "its warden has replaced it")
+				e.Life = seat.Life
+				j.find(finding{Ejection: e})
+			}
+		}
+		if process.GetDamaged() && j.canSpare(member.ID) {
+			j.condemn(member.ID, process.Incarnation, wire.Ejection_DAMAGED, "it cannot start on its data")
+		}
+	}
+}
+
+// canSpare reports whether an executor could be rebuilt from the others.
+func (j *Judge) canSpare(executor string) bool {
+	return len(j.attestingVariants(executor)) >= 2 || j.state.Trusted != "" && j.state.Trusted != executor
+}
+
+// attestingVariants lists the variants with a current copy, one executor aside.
+func (j *Judge) attestingVariants(without string) (variants []string) {
+	for _, member := range j.cell.Executors {
+		if member.ID != without && j.current(member.ID) && !slices.Contains(variants, member.Variant) {
+			variants = append(variants, member.Variant)
+		}
+	}
+	return variants
+}

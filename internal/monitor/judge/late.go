@@ -1,0 +1,204 @@
+package judge
+
+import (
+	"fmt"
+	"iter"
+	"slices"
+
+	"ledgerline/internal/node"
+	"ledgerline/internal/wire"
+)
+
+const (
+	// storeLateTicks is how long a seat's store may stay behind its peers'. It is
+	// generous, because every engine stalls; but the audit waits for the store.
+	storeLateTicks = 60 * node.Second
+	// slowTicks is the least time between replacements of a variant that is slow but advancing.
+	slowTicks = 60 * node.Second
+	// coldTicks is how long a seat may recover when the whole cell has restarted.
+	coldTicks = 60 * node.Second
+	maxProbes = 10_000
+)
+
+// tenure is what this leader has seen of a seat's present holder.
+type tenure struct {
+	*wire.Seat
+	seatedAt node.Ticks
+	// advancedAt is when it last voted, or could not be expected to.
+	advancedAt node.Ticks
+	voted      uint64
+	matched    uint64
+	attested   uint64
+	caughtUp   bool
+	// probes are the bundles that it must answer through the monitor.
+	probes []probe
+
+	owesVote, owesDigest, owesReport, owesReply, owesStore debt
+}
+
+type probe struct{ round, bundle uint64 }
+
+// debt times how long a seat takes to reach a point that its peers have passed.
+type debt struct {
+	target uint64
+	since  node.Ticks
+}
+
+// age returns for how long progress has been short of the target, which is set
+// to due whenever nothing is owed.
+func (d *debt) age(progress, due uint64, now node.Ticks) node.Ticks {
+	if progress >= d.target || progress >= due {
+		*d = debt{target: due, since: now}
+	}
+	return now - d.since
+}
+
+// seated yields the index and tenure of each occupied seat whose votes count.
+func (j *Judge) seated() iter.Seq2[int, *tenure] {
+	return func(yield func(int, *tenure) bool) {
+		for i, t := range j.tenures[:wire.SeatCount] {
+			if t != nil && !yield(i, t) {
+				return
+			}
+		}
+	}
+}
+
+// followSeats makes the tenures match the committed seats.
+func (j *Judge) followSeats() {
+	old := j.tenures
+	for i, seat := range j.state.Seats {
+		was := slices.IndexFunc(old[:], func(t *tenure) bool { return t != nil && t.Seat == seat })
+		switch {
+		case seat.Empty():
+			j.tenures[i] = nil
+		case was >= 0:
+			j.tenures[i] = old[was]
+		default:
+			j.tenures[i] = &tenure{Seat: seat, seatedAt: j.now, advancedAt: j.now, voted: seat.AfterRound, attested: seat.Base}
+		}
+	}
+	if j.tenures != old {
+		for seat := range wire.SeatCount {
+			j.timers.Excuse(seat, j.state.LeaseTime)
+		}
+	}
+}
+
+func (j *Judge) expectProbes(round *wire.Round) {
+	for _, bundles := range [][]*wire.Bundle{round.Reads, round.Writes} {
+		for _, bundle := range bundles {
+			for _, t := range j.seated() {
+				if bundle.Probe && t.caughtUp && len(t.probes) < maxProbes {
+					t.probes = append(t.probes, probe{j.state.Round, bundle.Id})
+				}
+			}
+		}
+	}
+}
+
+// Probed notes a seat's replies, and returns those that answer a probe.
+func (j *Judge) Probed(seat int, replies []*wire.Reply) (asked []*wire.Reply) {
+	t := j.tenures[seat]
+	for _, reply := range replies {
+		if i := slices.Index(t.probes, probe{reply.Round, reply.Bundle}); i >= 0 {
+			t.probes, asked = slices.Delete(t.probes, i, i+1), append(asked, reply)
+		}
+	}
+	return asked
+}
+
+// findLate looks for seats that owe something that their peers have delivered,
+// and, when no round finds a majority, for those that are silent.
+func (j *Judge) findLate() {
+	for seat, t := range j.seated() {
+		if t.Base > j.state.Certified || j.coldStarting(t) {
+			t.advancedAt, t.owesVote, t.owesDigest = j.now, debt{}, debt{}
+			continue
+		}
+		if t.voted == j.state.Round {
+			t.advancedAt = j.now
+		}
+		silent := j.now-t.advancedAt >= lateTicks/2
+		if owed := j.owed(seat, t); owed != "" {
+			detail := fmt.Sprintf("owed %s for %v after its peers delivered theirs", owed, lateTicks.Duration())
+			slow := owed == "a vote" && !silent
+			j.find(finding{Ejection: j.ejection(t.Executor, wire.Ejection_LATE, detail), mild: true, slow: slow})
+		} else if j.Stalled() >= lateTicks && j.now-t.advancedAt >= lateTicks {
+			detail := fmt.Sprintf("was silent for %v while no round had a majority", lateTicks.Duration())
+			j.find(finding{Ejection: j.ejection(t.Executor, wire.Ejection_LATE, detail), mild: true})
+		}
+	}
+}
+
+// owed names what a seat is late with, if anything. One peer cannot start a
+// clock while the other has yet to deliver, so a liar can frame nobody.
+func (j *Judge) owed(seat int, t *tenure) (what string) {
+	voted, attested, applied, peers := j.state.Round, j.state.LastCut(), j.state.Certified, 0
+	for _, peer := range j.seated() {
+		if peer != t {
+			voted, attested = min(voted, peer.voted), min(attested, peer.attested)
+			applied = min(applied, j.census.Of(peer.Executor).Status.GetApplied())
+			peers++
+		}
+	}
+	if peers == 0 {
+		return ""
+	}
+	// The rest is owed only for rounds that the seat has voted on: being slow is one offence, not four.
+	for attested > j.state.Forgotten() && j.state.Checkpoint(attested).Round > t.voted {
+		attested--
+	}
+	everyone := min(voted, t.voted)
+	reported, replied := everyone, everyone
+	if round := j.timers.OldestDebt(seat); round != 0 {
+		reported = round - 1
+	}
+	if len(t.probes) > 0 {
+		replied = t.probes[0].round - 1
+	}
+	if t.owesStore.age(j.census.Of(t.Executor).Status.GetApplied(), applied, j.now) >= storeLateTicks {
+		what = "an audit digest"
+	}
+	if t.owesReply.age(replied, min(everyone, replied+1), j.now) >= lateTicks {
+		what = "a reply"
+	}
+	if t.owesReport.age(reported, min(everyone, reported+1), j.now) >= lateTicks {
+		what = "a timer report"
+	}
+	if t.owesDigest.age(t.attested, attested, j.now) >= lateTicks {
+		what = "a checkpoint digest"
+	}
+	if t.owesVote.age(t.voted, voted, j.now) >= lateTicks {
+		what = "a vote"
+	}
+	return what
+}
+
+// coldStarting reports whether a seat is still opening its store after the
+// whole cell restarted. Its standbys are doing the same, and would do no better.
+func (j *Judge) coldStarting(t *tenure) bool {
+	for _, peer := range j.seated() {
+		if process := j.census.Of(peer.Executor).Process; process != nil && process.Life <= peer.Life {
+			return false
+		}
+	}
+	e := j.census.Of(t.Executor)
+	return t.matched == 0 && e.Status.GetPhase() == wire.Status_RECOVERING && j.census.ticks-e.bornAt < coldTicks
+}
+
+// CutOff reports whether this leader, rather than the seats, may be the reason
+// that rounds find no majority: it hears fewer than two of them, and another
+// monitor, which hears these executors, does better.
+func (j *Judge) CutOff(otherHears []string) bool {
+	ours, theirs := 0, 0
+	for _, t := range j.seated() {
+		if j.census.Hears(t.Executor) {
+			ours++
+		}
+		if slices.Contains(otherHears, t.Executor) {
+			theirs++
+		}
+	}
+	return j.Stalled() >= lateTicks*3/4 && ours < 2 && theirs >= 2
+}
