@@ -1,0 +1,9 @@
+// Command ledgerline-executor-pebble is the executor whose store is Pebble. A warden starts it.
+package main
+
+import (
+	"ledgerline/internal/process"
+	"ledgerline/internal/variant/pebble"
+)
+
+func main() { process.MainExecutor(pebble.Open) }

@@ -1,0 +1,64 @@
+package main
+
+import (
+	"bufio"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+)
+
+// TestUpResumesAfterBeingKilled runs the real programs. The second start can
+// take the folder's lock only if every node died with the first warden.
+func TestUpResumesAfterBeingKilled(t *testing.T) {
+	bin, dir := t.TempDir(), t.TempDir()
+	if printed, err := exec.Command("go", "build", "-o", bin, ".", "ledgerline/cmd/ledgerline-executor-...").CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, printed)
+	}
+	program := filepath.Join(bin, "ledgerline")
+	ledgerline := func(args ...string) (string, error) {
+		printed, err := exec.Command(program, append(args, "--config", filepath.Join(dir, clientConfigName))...).CombinedOutput()
+		return string(printed), err
+	}
+
+	first := startUp(t, program, "--dir", dir, "--gateways", "1", "--standbys", "1")
+	if printed, err := ledgerline("mkdir", "/kept"); err != nil {
+		t.Fatalf("%v: %s", err, printed)
+	}
+	first.Process.Kill()
+	first.Wait()
+
+	printed, err := exec.Command(program, "up", "--dir", dir, "--standbys", "2").CombinedOutput()
+	if err == nil || !strings.Contains(string(printed), "another --standbys") {
+		t.Fatalf("resuming with other nodes: %v: %s", err, printed)
+	}
+	second := startUp(t, program, "--dir", dir)
+	if printed, err := ledgerline("ls", "/"); printed != "kept\n" {
+		t.Fatalf("after resuming, ls says %q, %v", printed, err)
+	}
+	second.Process.Signal(syscall.SIGTERM)
+	if err := second.Wait(); err != nil {
+		t.Fatalf("after SIGTERM: %v", err)
+	}
+}
+
+// startUp returns once the cluster is ready.
+func startUp(t *testing.T, program string, args ...string) *exec.Cmd {
+	up := exec.CommandContext(t.Context(), program, append([]string{"up"}, args...)...)
+	up.Stderr = t.Output()
+	stdout, err := up.StdoutPipe()
+	if err == nil {
+		err = up.Start()
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { up.Wait() })
+	defer time.AfterFunc(2*time.Minute, func() { up.Process.Kill() }).Stop()
+	if line, err := bufio.NewReader(stdout).ReadString('\n'); !strings.HasPrefix(line, "ready") {
+		t.Fatalf("up printed %q, %v", line, err)
+	}
+	return up
+}

@@ -1,0 +1,36 @@
+package process
+
+import (
+	"os"
+	"path/filepath"
+
+	"ledgerline/internal/executor"
+	"ledgerline/internal/node"
+	"ledgerline/internal/variant"
+)
+
+// MainExecutor runs an executor around a variant, and never returns.
+func MainExecutor(open variant.Open) { exit(run(&Host{Open: open}, buildExecutor)) }
+
+func buildExecutor(host *Host) (node.Actor, error) {
+	options := variant.Options{Dir: filepath.Join(host.Config.Dir, "store"), MemoryBytes: host.Config.MemoryBytes}
+	return executor.New(host.Env, &host.Config.Cell, func() (variant.Store, error) {
+		if err := makeDurableDir(options.Dir); err != nil {
+			return nil, err
+		}
+		return host.Open(options)
+	})
+}
+
+// makeDurableDir syncs the parent, which a variant knows nothing of.
+func makeDurableDir(dir string) error {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	parent, err := os.Open(filepath.Dir(dir))
+	if err != nil {
+		return err
+	}
+	defer parent.Close()
+	return parent.Sync()
+}
