@@ -16,7 +16,7 @@ var advice = map[meta.Code]string{
 	meta.IsDirectory:     "it is a directory; `ledgerline rm -r` removes those",
 	meta.NotEmpty:        "the directory has entries; `ledgerline rm -r` removes them too",
 	meta.AccessDenied:    "its permissions, or a parent's, forbid this; `ledgerline stat` shows them",
-	meta.NotPermitted:    "this needs the owner's or an administrator's certificate, or is never allowed",
+	meta.NotPermitted:    "use the owner's or an administrator's certificate",
 	meta.Invalid:         "see the command's --help",
 	meta.NameTooLong:     "use a shorter name",
 	meta.Loop:            "symlinks go round in a circle, or the path is too deep; check it with `ledgerline ls -l`",

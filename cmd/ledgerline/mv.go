@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"fmt"
 	"path"
 
 	"github.com/spf13/cobra"
@@ -28,7 +29,9 @@ func init() {
 			flags |= meta.Exchange
 		}
 		return in.eachSource(*exact || *exchange, func(from, to string) error {
-			if err := in.session.Rename(in.ctx, from, to, flags); err != nil {
+			if err := in.session.Rename(in.ctx, from, to, flags); errors.Is(err, meta.Invalid) {
+				return fmt.Errorf("%w: a directory cannot move into itself, and the root, . and .. cannot move", err)
+			} else if err != nil {
 				return err
 			}
 			return in.out.record(map[string]string{"from": from, "to": to}, "")

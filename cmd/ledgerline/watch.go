@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"path"
 	"time"
@@ -64,6 +65,8 @@ func watchChanges(in *invocation, dir string, cursor uint64) error {
 			return nil
 		case isOutage(err):
 			return fmt.Errorf("%w (resume with --cursor %d)", err, watcher.Cursor())
+		case errors.Is(err, meta.Invalid):
+			return fmt.Errorf("%w: its changes are not being recorded, or the cursor lies ahead of them", err)
 		case err != nil:
 			return err
 		}

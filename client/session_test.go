@@ -1,0 +1,123 @@
+package client_test
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"ledgerline/client"
+	"ledgerline/internal/gateway/gatewaytest"
+	"ledgerline/meta"
+)
+
+// brief is a TTL that a test can wait out, and that a busy machine can still renew.
+const brief = 2 * time.Second
+
+func TestWritesInTurnShareOneSlot(t *testing.T) {
+	ctx, cell := t.Context(), gatewaytest.Start(t, 1)
+	s := must(dial(t, cell, ample).OpenSession(ctx, time.Hour))
+	var ids []uint64
+	cell.Decide(func(_ int, calls []meta.Call) gatewaytest.Fate {
+		if calls[0].Op == meta.OpNonce {
+			ids = append(ids, calls[0].ID)
+		}
+		return gatewaytest.Answered
+	})
+	for range 3 {
+		must(s.Nonce(ctx))
+	}
+	cell.Decide(nil)
+	if ids = slices.Compact(ids); !slices.Equal(ids, []uint64{1024, 2048, 3072}) {
+		t.Errorf("the IDs were %v", ids)
+	}
+}
+
+func TestSessionsAndLeasesLastUntilAbandoned(t *testing.T) {
+	t.Parallel()
+	ctx, cell := t.Context(), gatewaytest.Start(t, 1)
+	c := dial(t, cell, ample)
+	holder, rival := must(c.OpenSession(ctx, brief)), must(c.OpenSession(ctx, ample))
+	lease := must(holder.Acquire(ctx, "/", meta.Exclusive, brief))
+	time.Sleep(2 * brief)
+	expect(t, lease.Err(), meta.OK)
+	expect(t, errorOf(rival.Acquire(ctx, "/", meta.Shared, ample)), meta.Conflict)
+
+	holder.Abandon()
+	var next *client.Lease
+	gatewaytest.Eventually(t, "the rival has it", func() bool {
+		next, _ = rival.Acquire(ctx, "/", meta.Exclusive, ample)
+		return next != nil
+	})
+	expect(t, lease.Err(), meta.LeaseLost)
+	expect(t, next.Release(ctx), meta.OK)
+	<-next.Lost()
+	expect(t, rival.Close(ctx), meta.OK)
+	<-rival.Lost()
+}
+
+func TestACutOffHolderGivesUpBeforeAnotherIsGranted(t *testing.T) {
+	for name, ttl := range map[string]struct{ session, lease time.Duration }{"lease": {ample, brief}, "session": {brief, time.Hour}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			ctx, cell := t.Context(), gatewaytest.Start(t, 1)
+			holder := must(dial(t, cell, ample).OpenSession(ctx, ttl.session))
+			rival := must(dial(t, cell, ample).OpenSession(ctx, time.Hour))
+			lease := must(holder.Acquire(ctx, "/", meta.Exclusive, ttl.lease))
+			cell.Decide(func(_ int, calls []meta.Call) gatewaytest.Fate {
+				if calls[0].Op == meta.OpRenew || calls[0].Op == meta.OpKeepAlive {
+					return gatewaytest.NoMajority
+				}
+				return gatewaytest.Answered
+			})
+			gatewaytest.Eventually(t, "the rival has it", func() bool { return errorOf(rival.Acquire(ctx, "/", meta.Exclusive, ample)) == nil })
+			if err := lease.Err(); !errors.Is(err, client.ErrUnvouched) {
+				t.Errorf("the holder believes %v", err)
+			}
+		})
+	}
+}
+
+func TestListAndWatchCrossPagesAndRenames(t *testing.T) {
+	const files = meta.MaxList + 200
+	ctx, cell := t.Context(), gatewaytest.Start(t, 1)
+	c := dial(t, cell, ample)
+	s := must(c.OpenSession(ctx, ample))
+	must(s.MkdirAll(ctx, "/a/b/", 0o755))
+	watcher := must(c.Watch(ctx, "/a/b", 0))
+	var made, listed, watched []string
+	for i := range files {
+		made = append(made, fmt.Sprintf("%04d\xff", i))
+		must(s.Create(ctx, "/a/b/"+made[i], 0o644, client.Content{}))
+	}
+	for entry, err := range c.List(ctx, "/a/b") {
+		expect(t, err, meta.OK)
+		if listed = append(listed, entry.Name); len(listed) == 1 {
+			expect(t, s.Rename(ctx, "/a", "/z", 0), meta.OK)
+		}
+	}
+	for i := range files {
+		if i == 10 {
+			watcher = must(c.Watch(ctx, "/z/b", watcher.Cursor()))
+		}
+		watched = append(watched, must(watcher.Next(ctx)).Path)
+	}
+	if !slices.Equal(listed, made) || !slices.Equal(watched, made) {
+		t.Errorf("made %d, listed %d and watched %d, or in another order", len(made), len(listed), len(watched))
+	}
+}
+
+func TestStatusCoversEveryCell(t *testing.T) {
+	ctx, cell := t.Context(), gatewaytest.Start(t, 2)
+	config := must(client.LoadConfig(cell.Config(gatewaytest.Admin)))
+	config.Cells = append(config.Cells, client.CellConfig{Name: "cell-1", Gateways: config.Cells[0].Gateways})
+	c := must(client.Dial(ctx, config, client.Options{Patience: ample}))
+	defer c.Close()
+	// The second cell's gateways have the first one's certificates, and are not believed.
+	if cells := must(c.Status(ctx)).Cells; len(cells) != 2 || cells[0].Voting != 3 || cells[1].Error == "" {
+		t.Errorf("the cells are %+v", cells)
+	}
+	expect(t, errorOf(c.Admin("")), meta.Invalid)
+	expect(t, must(c.Admin("cell-0")).Eject(ctx, "e99"), meta.Invalid)
+}

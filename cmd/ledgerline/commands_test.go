@@ -1,0 +1,60 @@
+package main
+
+import (
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/datadriven"
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"ledgerline/internal/gateway/gatewaytest"
+	"ledgerline/meta"
+)
+
+// varying matches the times, rounds and random numbers in the output.
+var varying = regexp.MustCompile(`\d{4}-\d\d-\d\d(T\d\d:\d\d:\d\d(\.\d+)?Z| \d\d:\d\d)|round("?:| )[\d,]*\d|[0-9a-f]{64}`)
+
+// TestCommands runs each transcript against a fresh cell. "run" takes command
+// lines, as an administrator unless it says "user"; "outage" ends the majority.
+func TestCommands(t *testing.T) {
+	datadriven.Walk(t, "testdata/commands", func(t *testing.T, path string) {
+		cell := gatewaytest.Start(t, 1)
+		admin, user := cell.Config(gatewaytest.Admin), cell.Config(gatewaytest.User)
+		datadriven.RunTest(t, path, func(t *testing.T, d *datadriven.TestData) string {
+			if d.Cmd == "outage" {
+				cell.Decide(func(int, []meta.Call) gatewaytest.Fate { return gatewaytest.NoMajority })
+				return ""
+			}
+			if t.Setenv(configVariable, admin); d.HasArg("user") {
+				t.Setenv(configVariable, user)
+			}
+			var output strings.Builder
+			root.SetOut(&output)
+			root.SetErr(new(strings.Builder))
+			for line := range strings.Lines(d.Input) {
+				resetFlags(root)
+				root.SetArgs(strings.Fields(line))
+				if err := root.ExecuteContext(t.Context()); err != nil {
+					output.WriteString("ledgerline: " + err.Error() + "\n")
+				}
+			}
+			return varying.ReplaceAllString(output.String(), "…")
+		})
+	})
+}
+
+// resetFlags undoes what one command line leaves behind for the next in the same process.
+func resetFlags(cmd *cobra.Command) {
+	//lint:ignore SA1012 cobra gives a command the new context only if it has none
+	cmd.SetContext(nil)
+	cmd.Flags().VisitAll(func(f *pflag.Flag) {
+		if f.Changed {
+			_, f.Changed = f.Value.Set(f.DefValue), false
+		}
+	})
+	for _, child := range cmd.Commands() {
+		resetFlags(child)
+	}
+}
