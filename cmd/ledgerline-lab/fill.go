@@ -1,0 +1,64 @@
+package main
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"ledgerline/client"
+	"ledgerline/internal/lab/load"
+)
+
+// connectionsPerGateway is few enough for requests to share packets, and enough
+// for replies to be checked on several cores.
+const connectionsPerGateway = 2
+
+func init() {
+	var s scope
+	var config, state string
+	command := &cobra.Command{
+		Use:   "fill WORKLOAD.json --config FILE --state FILE",
+		Short: "Fill a running cluster once, for any number of runs with the same --state",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, args []string) error {
+			w, err := s.load(args[0])
+			if err != nil {
+				return err
+			}
+			service, err := client.LoadConfig(config)
+			if err != nil {
+				return err
+			}
+			ns := load.NewNamespace(planOf(w))
+			if _, err := fill(command.Context(), ns, service); err != nil {
+				return err
+			}
+			return ns.Save(state)
+		},
+	}
+	s.addFlags(command.Flags())
+	command.Flags().StringVar(&config, "config", "", "the cluster's client configuration `file`")
+	command.Flags().StringVar(&state, "state", "", "the `file` in which to keep what is known of the namespace")
+	command.MarkFlagRequired("config")
+	command.MarkFlagRequired("state")
+	root.AddCommand(command)
+}
+
+// fill creates a namespace, and returns how many entries it made a second.
+func fill(ctx context.Context, ns *load.Namespace, config *client.Config) (float64, error) {
+	conns, hangUp, err := load.Dial(ctx, config, fewConnections(config))
+	if err != nil {
+		return 0, err
+	}
+	defer hangUp()
+	rate, err := withProgress("filling", ns.Size(), func(progress load.Progress) error { return ns.Fill(ctx, conns, progress) })
+	if err != nil {
+		return 0, fmt.Errorf("filling the namespace: %w", err)
+	}
+	return rate, nil
+}
+
+func fewConnections(config *client.Config) int {
+	return connectionsPerGateway * len(config.Cells[0].Gateways)
+}

@@ -1,0 +1,102 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"runtime/debug"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"ledgerline/internal/lab/workload"
+)
+
+// gcPercent trades memory for fewer collections, which would add to the waits.
+const gcPercent = 400
+
+type runOptions struct {
+	scope
+	site
+	output
+
+	noFaults, noVerify, perSecond bool
+	connections                   int
+	rate, warmup, duration        float64
+	startAt                       time.Time
+	state                         string
+}
+
+func init() {
+	o := new(runOptions)
+	command := &cobra.Command{
+		Use:   "run WORKLOAD.json",
+		Short: "Run a workload, and report how the cell did",
+		Long: `Start a fresh cell, fill its namespace, apply the workload's load and faults, check the
+answers, print a report and clean up. The exit status is not 0 if a promise was broken.`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, args []string) error { return o.run(command.Context(), args[0]) },
+	}
+	flags := command.Flags()
+	o.scope.addFlags(flags)
+	o.site.addFlags(flags)
+	o.output.addFlags(flags)
+	flags.BoolVar(&o.noFaults, "no-faults", false, "drop the workload's faults")
+	flags.BoolVar(&o.noVerify, "no-verify", false, "do not read the whole namespace back at the end")
+	flags.BoolVar(&o.perSecond, "per-second", false, "print each second's figures on standard error")
+	flags.IntVar(&o.connections, "connections", 0, "the connections that the sessions share, at most one each (default two a gateway)")
+	flags.Float64Var(&o.rate, "rate", 0, "replace the rate's steps by so many operations a second, whatever the scale")
+	flags.Float64Var(&o.warmup, "warmup", 0, "replace warmup_s")
+	flags.Float64Var(&o.duration, "duration", 0, "replace duration_s")
+	flags.TimeVar(&o.startAt, "start-at", time.Time{}, []string{time.RFC3339}, "begin the load at this RFC 3339 time")
+	flags.StringVar(&o.state, "state", "", "use the namespace that \"fill\" described in this `file`, and update the file")
+	root.AddCommand(command)
+}
+
+func (o *runOptions) run(ctx context.Context, path string) error {
+	w, err := o.workload(path)
+	if err != nil {
+		return err
+	}
+	if o.isFresh() && (o.state != "" || o.part.count > 1) {
+		return errors.New("--state and --part need --config")
+	}
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(gcPercent)
+	}
+	t := newTrial(o, w)
+	err = o.with(ctx, w.Seed, func(s *service) error { return t.run(ctx, s) })
+	if t.report.Series == nil {
+		return err
+	}
+	if !o.scope.flags.Changed("part") {
+		t.report.Timeline = nil
+	}
+	return errors.Join(o.write(t.report), err)
+}
+
+// workload reads a workload and applies the flags to it.
+func (o *runOptions) workload(path string) (*workload.Workload, error) {
+	w, err := o.load(path)
+	if err != nil {
+		return nil, err
+	}
+	changed := o.scope.flags.Changed
+	if changed("rate") {
+		w.Rate = []workload.RateStep{{OpsPerS: o.rate / float64(o.part.count)}}
+	}
+	if changed("warmup") {
+		w.Warmup = workload.Seconds(o.warmup)
+	}
+	if changed("duration") {
+		w.Duration = workload.Seconds(o.duration)
+	}
+	if o.noFaults || !o.isFresh() {
+		w.Faults = nil
+	}
+	if err := w.Check(); err != nil {
+		return nil, fmt.Errorf("%s, with these flags: %w", path, err)
+	}
+	return w, nil
+}

@@ -1,0 +1,75 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"os"
+	"strings"
+
+	"github.com/spf13/pflag"
+
+	"ledgerline/client"
+	"ledgerline/internal/lab/cell"
+)
+
+// site is the flags that say which service a command works on.
+type site struct {
+	config string
+	dir    string
+	upArgs string
+}
+
+// service is a running service, whoever started it.
+type service struct {
+	*cell.Cell
+	config *client.Config
+}
+
+func (s *site) addFlags(flags *pflag.FlagSet) {
+	flags.StringVar(&s.config, "config", "", "use the running cluster of this client configuration `file`, not a fresh cell")
+	flags.StringVar(&s.dir, "dir", "", "start the fresh cell in this new `folder`, and keep it with its logs")
+	flags.StringVar(&s.upArgs, "up", "", "`flags` for the fresh cell's \"ledgerline up\", such as \"--gateways 4\"")
+}
+
+func (s *site) isFresh() bool { return s.config == "" }
+
+// with does some work on the service, and then cleans up.
+func (s *site) with(ctx context.Context, seed int64, work func(*service) error) error {
+	if s.isFresh() {
+		return s.withFresh(ctx, seed, work)
+	}
+	if s.dir != "" || s.upArgs != "" {
+		return errors.New("--dir and --up are for a fresh cell, not for --config")
+	}
+	c, err := cell.Observe(ctx, s.config, os.Stderr)
+	if err != nil {
+		return err
+	}
+	return serve(c, work)
+}
+
+func (s *site) withFresh(ctx context.Context, seed int64, work func(*service) error) (err error) {
+	dir := s.dir
+	if dir != "" {
+		err = os.Mkdir(dir, 0o755)
+	} else if dir, err = os.MkdirTemp("", "ledgerline-lab-"); err == nil {
+		defer func() { err = errors.Join(err, os.RemoveAll(dir)) }()
+	}
+	if err != nil {
+		return err
+	}
+	say("starting a cell in %s", dir)
+	c, err := cell.Start(ctx, cell.Options{Dir: dir, Args: strings.Fields(s.upArgs), Seed: seed, Progress: os.Stderr})
+	if err != nil {
+		return err
+	}
+	return serve(c, work)
+}
+
+func serve(c *cell.Cell, work func(*service) error) error {
+	config, err := client.LoadConfig(c.Config())
+	if err == nil {
+		err = work(&service{c, config})
+	}
+	return errors.Join(err, c.Stop())
+}

@@ -1,0 +1,89 @@
+package load
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"ledgerline/internal/lab/workload"
+)
+
+func TestZipfHasTheRightWeights(t *testing.T) {
+	const ranks, draws = 50, 200_000
+	for _, exponent := range []float64{0, 0.7, 1, 1.8} {
+		z, random := newZipf(exponent, ranks), rand.New(rand.NewPCG(1, 2))
+		var counts, weights [ranks]float64
+		total := 0.0
+		for rank := range weights {
+			weights[rank] = math.Pow(float64(rank+1), -exponent)
+			total += weights[rank]
+		}
+		for range draws {
+			counts[z.rank(random)]++
+		}
+		for rank, count := range counts {
+			if want := draws * weights[rank] / total; math.Abs(count-want) > 4*math.Sqrt(want) {
+				t.Errorf("exponent %v: rank %d was drawn %v times, not about %.0f", exponent, rank, count, want)
+			}
+		}
+	}
+}
+
+func TestRanksCoverEverySpotAndShift(t *testing.T) {
+	w := everything()
+	k := newSkew(NewNamespace(Plan{w.Namespace, 1, "lab"}), w.Skew, 1)
+	seen := map[uint32]bool{}
+	for rank := range k.spots {
+		seen[k.spotOf(rank, 0)] = true
+	}
+	if len(seen) != w.Namespace.Files {
+		t.Errorf("the ranks reach %d spots", len(seen))
+	}
+	if period := w.Skew.ShiftEvery.Duration(); k.spotOf(0, 0) != k.spotOf(0, period-1) || k.spotOf(0, 0) == k.spotOf(0, period) {
+		t.Error("the hottest spot does not change once a period")
+	}
+}
+
+func TestArrivalsFollowTheSteps(t *testing.T) {
+	w := &workload.Workload{Warmup: 1, Duration: 3, Rate: []workload.RateStep{{At: 1, OpsPerS: 20_000}, {At: 2}, {At: 3, OpsPerS: 80_000}, {At: 9, OpsPerS: 1}}}
+	var counts [4]float64
+	for at := range arrivals(w, 0.5, rand.New(rand.NewPCG(1, 2))) {
+		counts[at/time.Second]++
+	}
+	for second, want := range []float64{0, 10_000, 0, 40_000} {
+		if math.Abs(counts[second]-want) > 4*math.Sqrt(want) {
+			t.Errorf("second %d has %v arrivals, not about %v", second, counts[second], want)
+		}
+	}
+}
+
+func TestTheLayoutHasTheAskedShape(t *testing.T) {
+	n := workload.Namespace{
+		Files: 300_000, Depth: workload.Range{3, 8}, NameLen: workload.Range{10, 40},
+		FilesPerDir: workload.FilesPerDir{Median: 20, Max: 6000},
+	}
+	ns := NewNamespace(Plan{n, 1, "lab"})
+	homes := ns.largest(len(ns.homes))
+	if median := homes[len(homes)/2].count; ns.Files() != n.Files || homes[0].count != 6000 || median < 18 || median > 22 {
+		t.Errorf("%d files, at most %d in a directory and %d in the median one", ns.Files(), homes[0].count, median)
+	}
+	var depths, lengths []int
+	for _, h := range homes {
+		depths = append(depths, int(ns.dir(h.dir).depth))
+		if ns.homeOf(h.first) != h.dir || ns.homeOf(h.first+h.count-1) != h.dir {
+			t.Fatalf("the spots of %+v are not at home", h)
+		}
+		own := makeName(fileName, h.first, uint16(h.count))
+		lengths = append(lengths, len(ns.spell(own)))
+		if parsed, ok := ns.parseName(ns.spell(own)); !ok || parsed != own {
+			t.Fatalf("%q reads back as %x, not %x", ns.spell(own), parsed, own)
+		}
+	}
+	for want, got := range map[workload.Range][]int{n.Depth: depths, n.NameLen: lengths} {
+		if span := (workload.Range{slices.Min(got), slices.Max(got)}); span != want {
+			t.Errorf("got the range %v, not %v", span, want)
+		}
+	}
+}

@@ -1,0 +1,148 @@
+package load
+
+import (
+	"encoding/binary"
+	"strings"
+
+	"ledgerline/internal/lab/workload"
+	"ledgerline/meta"
+)
+
+// A name is a directory entry's name before it is spelled: whose it is, and how
+// often that owner has been renamed.
+type name uint64
+
+// nameKind says what a name's owner is.
+type nameKind uint8
+
+const (
+	fileName nameKind = iota
+	dirName
+	linkName    // a further name of a file
+	missingName // never created
+)
+
+const (
+	turnBits = 13
+	maxTurn  = 1<<turnBits - 1
+	nameBits = 2 + 32 + turnBits
+	nameMask = 1<<nameBits - 1
+
+	alphabet = "abcdefghijklmnopqrstuvwxyz0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZ"
+	base     = uint64(len(alphabet))
+	// stemLen letters hold nameBits, so no name is shorter.
+	stemLen = 8
+	// tailAlphabet spells the rest of a name, five bits a letter.
+	tailAlphabet = "abcdefghijklmnopqrstuvwxyz_-.012"
+
+	// The two multiply to 1, so that scrambling can be undone.
+	scrambler   = 0x9e3779b97f4a7c15
+	unscrambler = 0xf1de83e19937733d
+)
+
+func makeName(kind nameKind, owner uint32, turn uint16) name {
+	return name(kind)<<(32+turnBits) | name(owner)<<turnBits | name(turn&maxTurn)
+}
+
+func (n name) kind() nameKind { return nameKind(n >> (32 + turnBits)) }
+func (n name) owner() uint32  { return uint32(n >> turnBits) }
+func (n name) turn() uint16   { return uint16(n & maxTurn) }
+
+// next is the name that the owner takes when it is renamed.
+func (n name) next() name { return makeName(n.kind(), n.owner(), n.turn()+1) }
+
+// A speller derives names, contents and attribute values from a key.
+type speller struct {
+	key     uint64
+	nameLen workload.Range
+}
+
+// appendName spells n. Its stem is a permutation of n, so names are distinct
+// and can be read back, yet neighbours in a directory share no prefix.
+func (s speller) appendName(dst []byte, n name) []byte {
+	stem := (uint64(n) ^ s.key) * scrambler & nameMask
+	stem ^= stem >> 24
+	noise := hash(stem)
+	length := s.nameLen.Min() + int(noise%uint64(s.nameLen.Max()-s.nameLen.Min()+1))
+	for range stemLen {
+		dst = append(dst, alphabet[stem%base])
+		stem /= base
+	}
+	var bits uint64
+	for i := range length - stemLen {
+		if i%12 == 0 {
+			noise = hash(noise)
+			bits = noise
+		}
+		dst = append(dst, tailAlphabet[bits&31])
+		bits >>= 5
+	}
+	return dst
+}
+
+func (s speller) spell(n name) string {
+	var buffer [meta.MaxName]byte
+	return string(s.appendName(buffer[:0], n))
+}
+
+// parseName undoes appendName. It fails for anything that s did not spell.
+func (s speller) parseName(text string) (name, bool) {
+	if len(text) < stemLen {
+		return 0, false
+	}
+	var stem uint64
+	for i := stemLen - 1; i >= 0; i-- {
+		stem = stem*base + uint64(strings.IndexByte(alphabet, text[i]))
+	}
+	stem ^= stem >> 24
+	n := name((stem*unscrambler ^ s.key) & nameMask)
+	var buffer [meta.MaxName]byte
+	return n, string(s.appendName(buffer[:0], n)) == text
+}
+
+// content returns the size and digest that a file's nth write gives it. The
+// digest looks random, but names that write to whoever knows the key.
+func (s speller) content(id fileID, write uint32) (size uint64, digest meta.Digest) {
+	word := s.salt(id) ^ uint64(write)
+	for i := 0; i < len(digest); i += 8 {
+		binary.LittleEndian.PutUint64(digest[i:], word)
+		word = hash(word)
+	}
+	// Sizes spread evenly over the powers of two from a kilobyte to 32 GB.
+	return word >> (29 + hash(word)%26), digest
+}
+
+// contentWrite returns the write that gave a file these contents, if any did.
+func (s speller) contentWrite(id fileID, attr *meta.Attr) (uint32, bool) {
+	write := uint32(binary.LittleEndian.Uint64(attr.Digest[:]) ^ s.salt(id))
+	size, digest := s.content(id, write)
+	return write, size == attr.Size && digest == attr.Digest
+}
+
+// xattrName is the one extended attribute that the generator uses.
+const xattrName = "user.provenance"
+
+// xattr returns the value of a file's nth SetXattr.
+func (s speller) xattr(id fileID, write uint32) string {
+	_, digest := s.content(^id, write)
+	return string(digest[:])
+}
+
+// xattrWrite returns the write that gave a file this value, if any did.
+func (s speller) xattrWrite(id fileID, value string) (uint32, bool) {
+	if len(value) != len(meta.Digest{}) {
+		return 0, false
+	}
+	write := uint32(binary.LittleEndian.Uint64([]byte(value)) ^ s.salt(^id))
+	return write, value == s.xattr(id, write)
+}
+
+func (s speller) salt(id fileID) uint64 { return hash(s.key + uint64(id)) }
+
+// hash is one step of SplitMix64.
+func hash(x uint64) uint64 {
+	x += 0x9e3779b97f4a7c15
+	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
+	x = (x ^ x>>27) * 0x94d049bb133111eb
+	return x ^ x>>31
+}

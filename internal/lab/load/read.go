@@ -1,0 +1,113 @@
+package load
+
+import (
+	"errors"
+	"fmt"
+
+	"ledgerline/meta"
+)
+
+const (
+	pageLimit = 100
+	// One lookup in freshEvery goes to the latest name that was made or left:
+	// that is where a stale read would show.
+	freshEvery = 50
+)
+
+func (p *pacer) stat(c *call) bool {
+	s, ok := subject{}, false
+	if id := p.lastMade.Load(); id != 0 && p.random.IntN(freshEvery) == 0 {
+		s, ok = p.ns.claim(fileID(id), c.sent, anyFile)
+	}
+	if !ok {
+		if s, ok = p.drawFile(c, anyFile); !ok {
+			return false
+		}
+	}
+	c.about(meta.OpStat, s)
+	c.check = func(reply *meta.Reply) error { return p.ns.checkAttr(s, &reply.Attr) }
+	return true
+}
+
+func (p *pacer) statMissing(c *call) bool {
+	at := place{p.drawDir(c), makeName(missingName, p.random.Uint32(), 0)}
+	if p.random.IntN(freshEvery) == 0 {
+		if left := p.lastLeft.Swap(nil); left != nil {
+			at = *left
+		}
+	}
+	c.request = meta.Request{Op: meta.OpStat, Path: p.ns.path(at)}
+	c.expected = meta.NotFound
+	c.check = func(*meta.Reply) error { return errors.New("found a name that was removed, or never created") }
+	c.excuse = func(code meta.Code) error {
+		if code != meta.NotFound {
+			return unexpected(code)
+		}
+		return nil
+	}
+	return true
+}
+
+// list reads a page of a drawn file's directory: the first, or the one that
+// begins about at that file.
+func (p *pacer) list(c *call) bool {
+	s, ok := p.drawFile(c, anyFile)
+	if !ok {
+		return false
+	}
+	text := p.ns.spell(s.name)
+	c.within(meta.OpList, p.ns.dirPath(s.dir), s.dir)
+	c.request.Limit = pageLimit
+	if p.ns.dir(s.dir).entries.Load() > pageLimit && p.random.IntN(2) == 0 {
+		c.request.Name = text[:len(text)-1]
+	}
+	c.check = func(reply *meta.Reply) error {
+		if err := p.ns.checkPage(s.dir, &c.request, reply, c.sent); err != nil {
+			return err
+		}
+		if reply.More && reply.Page.Len < pageLimit {
+			return fmt.Errorf("stops after %d entries", reply.Page.Len)
+		}
+		if c.request.Name == "" {
+			if err := p.ns.checkCount(s.dir, reply.Page.Len, reply.More, c.sent); err != nil {
+				return err
+			}
+		}
+		if skips(reply, text) && p.ns.checkFailure(s, meta.NotFound) != nil {
+			return fmt.Errorf("skips %q", text)
+		}
+		return nil
+	}
+	return true
+}
+
+// skips reports whether a page passes over the place of a name without listing it.
+func skips(reply *meta.Reply, name string) bool {
+	if reply.More && reply.Page.Last < name {
+		return false
+	}
+	for listed := range reply.Page.All() {
+		if listed >= name {
+			return listed != name
+		}
+	}
+	return true
+}
+
+// getXattr reads the attribute of the drawn file, or else of its nearest
+// neighbour that was given one by the fill.
+func (p *pacer) getXattr(c *call) bool {
+	for spot, hot := range p.candidates(c, true) {
+		s, ok := p.claimSpot(c, spot, hot, p.ns.hasXattr)
+		if !ok {
+			s, ok = p.claimSpot(c, spot-spot%xattrEvery, hot, p.ns.hasXattr)
+		}
+		if ok {
+			c.about(meta.OpGetXattr, s)
+			c.request.Name = xattrName
+			c.check = func(reply *meta.Reply) error { return p.ns.checkXattr(s, reply.Value) }
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,198 @@
+package load
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"ledgerline/internal/lab/workload"
+)
+
+const (
+	// sessionTTL lets the sessions that churn drops expire within a run.
+	sessionTTL = 20 * time.Second
+	// sessionsAtOnce bounds the sessions being opened or closed.
+	sessionsAtOnce = 1024
+	tendEvery      = 50 * time.Millisecond
+)
+
+// A session is one of the workload's clients, from its opening to its end.
+type session struct {
+	Session
+	number  uint32 // from 1, in the order of opening
+	pending atomic.Int32
+	dropped atomic.Bool
+}
+
+// gone reports whether the session's handles and leases may have ended with it.
+func (s *session) gone() bool {
+	select {
+	case <-s.Lost():
+		return true
+	default:
+		return s.dropped.Load()
+	}
+}
+
+// A crowd keeps the workload's sessions open, apart from those that churn drops.
+type crowd struct {
+	conns []Conn
+	// live is those that the load may use. A lost session stays in it, and
+	// costs refusals, until it has been replaced.
+	live atomic.Pointer[[]*session]
+
+	mu     sync.Mutex
+	places []*session // nil while a dropped client is away
+	all    []*session // by number - 1
+	stale  bool       // live is behind places
+}
+
+func openCrowd(ctx context.Context, conns []Conn, count int) (*crowd, error) {
+	c := &crowd{conns: conns, places: make([]*session, count)}
+	ctx, cancel := context.WithTimeout(ctx, giveUpAfter)
+	defer cancel()
+	err := c.openAll(ctx, rand.Perm(count))
+	c.publish()
+	return c, err
+}
+
+func (c *crowd) openAll(ctx context.Context, places []int) error {
+	var group errgroup.Group
+	group.SetLimit(sessionsAtOnce)
+	for _, place := range places {
+		group.Go(func() error { return c.open(ctx, place) })
+	}
+	return group.Wait()
+}
+
+// open puts a new session in a place, and keeps trying until ctx ends.
+func (c *crowd) open(ctx context.Context, place int) error {
+	for pause := firstPause; ; pause = min(2*pause, longestPause) {
+		opened, err := c.conns[place%len(c.conns)].OpenSession(ctx, sessionTTL)
+		if err == nil {
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			s := &session{Session: opened, number: uint32(len(c.all) + 1)}
+			c.all, c.places[place], c.stale = append(c.all, s), s, true
+			return nil
+		}
+		if !sleep(ctx, pause) {
+			return fmt.Errorf("opening a session: %w", err)
+		}
+	}
+}
+
+func (c *crowd) publish() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.stale || c.live.Load() == nil {
+		live := slices.DeleteFunc(slices.Clone(c.places), func(s *session) bool { return s == nil })
+		c.live.Store(&live)
+		c.stale = false
+	}
+}
+
+// draw returns a session, or nil if churn has dropped them all.
+func (c *crowd) draw(random *rand.Rand) *session {
+	live := *c.live.Load()
+	if len(live) == 0 {
+		return nil
+	}
+	return live[random.IntN(len(live))]
+}
+
+func (c *crowd) byNumber(number uint32) *session {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.all[number-1]
+}
+
+// tend applies the churn and replaces lost sessions, until ctx ends.
+func (c *crowd) tend(ctx context.Context, start time.Time, churns []workload.Churn, random *rand.Rand) {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	for turn := 0; sleep(ctx, tendEvery); turn++ {
+		for len(churns) > 0 && time.Since(start) >= churns[0].At.Duration() {
+			back := start.Add((churns[0].At + churns[0].ReconnectAfter).Duration())
+			places, dropped := c.drop(churns[0].DropShare, random)
+			tasks.Go(func() { abandon(ctx, dropped) })
+			tasks.Go(func() {
+				if sleep(ctx, time.Until(back)) {
+					_ = c.openAll(ctx, places) // fails only when the load has ended
+				}
+			})
+			churns = churns[1:]
+		}
+		if turn%int(time.Second/tendEvery) == 0 {
+			places := c.dropLost()
+			tasks.Go(func() { _ = c.openAll(ctx, places) })
+		}
+		c.publish()
+	}
+}
+
+// drop takes a share of all sessions out of use, and returns them and their places.
+func (c *crowd) drop(share float64, random *rand.Rand) (places []int, dropped []*session) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	wanted := int(math.Round(share * float64(len(c.places))))
+	for _, place := range random.Perm(len(c.places)) {
+		if s := c.places[place]; len(places) < wanted && s != nil && !s.dropped.Swap(true) {
+			places, dropped = append(places, place), append(dropped, s)
+			c.places[place], c.stale = nil, true
+		}
+	}
+	return places, dropped
+}
+
+// dropLost returns the places of the sessions that have been lost since it was last called.
+func (c *crowd) dropLost() (places []int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for place, s := range c.places {
+		if s != nil && s.gone() && !s.dropped.Swap(true) {
+			places = append(places, place)
+		}
+	}
+	return places
+}
+
+// abandon lets sessions vanish once their requests are answered: failing those
+// would charge the service for the workload's own doing.
+func abandon(ctx context.Context, sessions []*session) {
+	sleep(ctx, tendEvery)
+	for _, s := range sessions {
+		for s.pending.Load() > 0 && sleep(ctx, tendEvery) {
+		}
+		s.Abandon()
+	}
+}
+
+// close ends the sessions. One that cannot be closed will expire.
+func (c *crowd) close(ctx context.Context) {
+	var group errgroup.Group
+	group.SetLimit(sessionsAtOnce)
+	for _, s := range c.places {
+		if s != nil {
+			group.Go(func() error { return s.Close(ctx) })
+		}
+	}
+	_ = group.Wait()
+}
+
+// sleep reports whether d passed before ctx ended.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

@@ -1,0 +1,111 @@
+// Package meter measures what a load does inside the service: the expiries that
+// its status counts, and the processor time, memory and disk of its processes.
+// It sees only the processes on this machine.
+package meter
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"ledgerline/client"
+	"ledgerline/internal/lab/report"
+)
+
+const sampleEvery = time.Second
+
+// Meter holds the measurements of one span of time.
+type Meter struct {
+	// first and last are the earliest and latest statuses that every cell gave.
+	first, last counters
+	nodes       []client.Node
+
+	began, ended time.Time
+	processes    map[int]*process
+	// peakRSS is the sample whose total was highest.
+	peakRSS report.Usage
+}
+
+// Measure samples a service from now until ctx ends.
+func Measure(ctx context.Context, service *client.Client) *Meter {
+	m := &Meter{began: time.Now(), processes: map[int]*process{}}
+	ticker := time.NewTicker(sampleEvery)
+	defer ticker.Stop()
+	for m.sample(service); ctx.Err() == nil; m.sample(service) {
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+		}
+	}
+	return m
+}
+
+func (m *Meter) sample(service *client.Client) {
+	ctx, cancel := context.WithTimeout(context.Background(), sampleEvery/2)
+	defer cancel()
+	if status, err := service.Status(ctx); err == nil {
+		m.takeStatus(time.Now(), status)
+	}
+	m.sampleProcesses()
+	m.ended = time.Now()
+}
+
+// counters are the sums over all cells at one time.
+type counters struct {
+	at       time.Time
+	expiries uint64
+	lateness map[uint64]uint64 // by the bucket's bound in milliseconds
+}
+
+func (m *Meter) takeStatus(at time.Time, status *client.Status) {
+	sum := counters{at: at, lateness: map[uint64]uint64{}}
+	var nodes []client.Node
+	for _, cell := range status.Cells {
+		if cell.Error != "" || cell.Stale {
+			return
+		}
+		nodes = append(nodes, cell.Nodes...)
+		sum.expiries += cell.Counters.Decisions - cell.Counters.Voided
+		for _, bucket := range cell.Counters.Lateness {
+			sum.lateness[bucket.UpToMS] += bucket.Count
+		}
+	}
+	if m.first.at.IsZero() {
+		m.first = sum
+	}
+	m.last, m.nodes = sum, nodes
+}
+
+// Report puts the measurements into r, whose Files must be set. It reads the
+// sizes of the nodes' folders as they are now.
+func (m *Meter) Report(r *report.Report) {
+	if span := m.last.at.Sub(m.first.at).Seconds(); span > 0 {
+		r.ExpiriesPerS = max(0, float64(m.last.expiries)-float64(m.first.expiries)) / span
+		r.ExpiryLateP99 = m.latenessP99()
+	} else {
+		r.Warnings = append(r.Warnings, "the status could not be read twice, so the expiries are unknown")
+	}
+	for _, p := range m.processes {
+		r.Cores.Add(p.kind, p.variant, p.busy.Seconds()/m.ended.Sub(m.began).Seconds())
+	}
+	r.RSSMegabytes = m.peakRSS
+	r.BytesPerFile = bytesPerFile(m.nodes, r.Files)
+	if len(m.processes) == 1 {
+		r.Warnings = append(r.Warnings, "no node runs on this machine, so cores, memory and disk are the generator's alone")
+	}
+}
+
+// latenessP99 is the upper bound of the bucket that holds the 99th percentile.
+func (m *Meter) latenessP99() float64 {
+	var total, below uint64
+	for bound, count := range m.last.lateness {
+		total += count - m.first.lateness[bound]
+	}
+	for _, bound := range slices.Sorted(maps.Keys(m.last.lateness)) {
+		if below += m.last.lateness[bound] - m.first.lateness[bound]; below > 0 && 100*below >= 99*total {
+			return min(float64(bound), report.Infinite)
+		}
+	}
+	return 0
+}
