@@ -94,6 +94,8 @@ func testDepth(r *rig) {
 	r.expect(meta.OK, root, meta.Request{Op: meta.OpRename, Path: "e", ToAt: meta.MaxDepth, ToPath: "e"})
 	r.expect(meta.Invalid, root, meta.Request{Op: meta.OpRename, Path: "d", ToAt: meta.MaxDepth + 1, ToPath: "e"})
 	r.expect(meta.Loop, root, meta.Request{Op: meta.OpRename, Path: "d", ToAt: meta.MaxDepth + 2, ToPath: "e"})
+	r.expect(meta.OK, root, meta.Request{Op: meta.OpMkdir, At: meta.MaxDepth + 2, Path: "e"})
+	r.expect(meta.Loop, root, meta.Request{Op: meta.OpRename, At: meta.MaxDepth + 2, Path: "e", ToAt: meta.MaxDepth + 1, ToPath: "d"})
 
 	r.expect(meta.OK, root, meta.Request{Op: meta.OpWatch})
 	r.expect(meta.OK, root, meta.Request{Op: meta.OpCreate, At: meta.FeedDepth, Path: "seen"})
@@ -157,13 +159,15 @@ func testFeedLimits(r *rig) {
 	r.finish()
 }
 
-// testPurgeLimits has purges that stop for the records that they delete, for
-// the sessions that they visit, and exactly at the last session.
+// testPurgeLimits has purges that stop for the records that they delete (just
+// enough, and more), for the sessions that they visit, and at the last session.
 func testPurgeLimits(r *rig) {
 	first := r.openSessions(2 * meta.PurgeSessions)
-	r.repeat(meta.OK, 5000, func(i int) meta.Request {
-		return meta.Request{Op: meta.OpNonce, Session: first + uint64(i%5*3), ID: uint64(1 + i/5)}
-	})
+	for n, records := range []int{meta.PurgeRecords / 2, meta.PurgeRecords / 2, 1000, 1000, 1000, 1000} {
+		r.repeat(meta.OK, records, func(i int) meta.Request {
+			return meta.Request{Op: meta.OpNonce, Session: first + uint64(3*n), ID: uint64(1 + i)}
+		})
+	}
 	r.wait(meta.RetryKeepMillis * time.Millisecond)
 	for i := range 8 {
 		if r.purge(); i%3 == 0 {
