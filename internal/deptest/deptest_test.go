@@ -6,9 +6,11 @@ package deptest
 import (
 	"bytes"
 	"encoding/json"
+	"io/fs"
 	"maps"
 	"os/exec"
 	"path"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -39,7 +41,18 @@ type pkg struct {
 	Deps             []string // direct and indirect
 }
 
+// visitSources tells the test cache, which cannot see what go list reads, that
+// the result depends on every source folder.
+func visitSources(t *testing.T) {
+	for _, root := range []string{"../../cmd", "../../internal", "../../meta"} {
+		if err := filepath.WalkDir(root, func(_ string, _ fs.DirEntry, err error) error { return err }); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
 func list(t *testing.T) (packages []pkg) {
+	visitSources(t)
 	out, err := exec.Command("go", "list", "-json=ImportPath,Name,Deps", "ledgerline/...").Output()
 	if err != nil {
 		t.Fatal("go list: ", err)
