@@ -20,6 +20,9 @@ func (m *machine) beginEdit() (e edit, code meta.Code) {
 func (m *machine) finishEdit(e *edit) meta.Code {
 	m.draw()
 	m.stamp(&e.inode)
+	if e.permissions != e.found.permissions {
+		m.routes.invalidate(&e.node)
+	}
 	switch {
 	case e.isDirectory():
 		m.announce(meta.EventChanged, e.number, "", e.number)

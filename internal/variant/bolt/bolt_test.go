@@ -7,3 +7,5 @@ import (
 )
 
 func TestConformance(t *testing.T) { varianttest.Run(t, Open) }
+
+func BenchmarkVariant(b *testing.B) { varianttest.Benchmark(b, Open) }

@@ -1,182 +1,140 @@
 package bolt
 
 import (
-	"bytes"
 	"encoding/binary"
-	"sync"
-
-	"golang.org/x/sys/unix"
+	"runtime"
+	"sync/atomic"
+	"unsafe"
 )
 
 const (
-	cacheShards       = 1024
-	minShardBytes     = 4 << 10
-	bucketBytes       = 64 // eight slots: one line of the processor's cache
-	indexShare        = 8  // an eighth of a shard is buckets
+	lineWords         = 8 // of the processor's cache
+	recordSetWords    = 4 * lineWords
+	routeSetWords     = 8 * lineWords
 	itemHeaderBytes   = 4
-	maxItemBytes      = 2 << 10
-	positionBits      = 48
-	positionMask      = 1<<positionBits - 1
-	noSlot            = -1
 	absentValueLength = 0xffff
 )
 
-// cache holds the present value, or the absence, of recently used records of
-// the namespace. It is never stale: the machine writes through it, and a fill
-// that raced with a write is dropped. Its memory is mapped outside the Go heap,
-// where it costs the collector nothing and needs no clearing.
+// A cache maps keys to values, or to their absence. It is never stale: a change
+// is written through it, and a fill that raced with a change is dropped.
+//
+// A key's item lies in the one set that its hash picks, so a lookup waits for
+// memory once. A set is a version, which is odd while the set is being written,
+// and then items, newest first. An item is its key's and value's lengths in 16
+// bits each, the key and the value; zero lengths end the list. Readers take no
+// lock and write nothing: they copy the set, and check its version afterwards.
 type cache struct {
-	memory []byte
-	shards [cacheShards]cacheShard
+	words    []atomic.Uint64
+	setWords int
+	sets     uint64
 }
 
-// cacheShard appends items to a ring, overwriting the oldest. An item is its
-// key's and value's lengths in 16 bits each, the key and the value. A slot of a
-// bucket is 16 bits of a key's hash and the position of its item; no key has
-// more than one slot.
-type cacheShard struct {
-	mu      sync.Mutex
-	writes  uint32 // counts put, to detect races with fill
-	head    uint64 // bytes ever appended, plus two laps so that zeroed slots have expired
-	offset  int    // of head in the ring
-	buckets []byte
-	ring    []byte
-	_       [48]byte // keeps neighbours off each other's lines
+// setCopy is room for the items of one set.
+type setCopy [routeSetWords - 1]uint64
+
+func newCache(words []atomic.Uint64, setWords int) cache {
+	return cache{words: words, setWords: setWords, sets: uint64(len(words) / setWords)}
 }
 
-func newCache(totalBytes int) (*cache, error) {
-	shardBytes := max(totalBytes/cacheShards/minShardBytes, 1) * minShardBytes
-	memory, err := unix.Mmap(-1, 0, shardBytes*cacheShards, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
-	if err != nil {
-		return nil, err
+func asBytes[W any](words []W) []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(&words[0])), len(words)*8)
+}
+
+func (c *cache) set(hash uint64) []atomic.Uint64 {
+	return c.words[int(hash>>32*c.sets>>32)*c.setWords:][:c.setWords]
+}
+
+// touch starts to bring a key's set into the processor's cache. Touching many
+// before reading any makes their waits overlap.
+func (c *cache) touch(hash uint64) {
+	set := c.set(hash)
+	for i := 0; i < len(set); i += lineWords {
+		set[i].Load()
 	}
-	c := &cache{memory: memory}
-	indexBytes := shardBytes / indexShare
-	ringBytes := shardBytes - indexBytes
-	indexes, rings := memory[:indexBytes*cacheShards], memory[indexBytes*cacheShards:]
-	for i := range c.shards {
-		s := &c.shards[i]
-		s.buckets, s.ring = indexes[i*indexBytes:][:indexBytes], rings[i*ringBytes:][:ringBytes]
-		s.head = 2 * uint64(ringBytes)
+}
+
+// get appends the key's value to dst. The ticket is for fill.
+func (c *cache) get(dst, key []byte, hash uint64) (_ []byte, found presence, ticket uint64) {
+	set := c.set(hash)
+	ticket = set[0].Load()
+	var room setCopy
+	words := set[1:]
+	copied := room[:len(words)]
+	for i := range words {
+		copied[i] = words[i].Load()
 	}
-	return c, nil
-}
-
-func (c *cache) release() {
-	_ = unix.Munmap(c.memory) // fails only if it was released before
-}
-
-func (c *cache) shard(hash uint64) *cacheShard { return &c.shards[hash>>16%cacheShards] }
-
-// get appends the key's value to dst. If it is unknown, ticket is for fill.
-func (c *cache) get(dst, key []byte, hash uint64) (_ []byte, found presence, ticket uint32) {
-	s := c.shard(hash)
-	s.mu.Lock()
-	bucket := s.bucket(hash)
-	slot, item, age := s.find(bucket, key, hash)
-	if slot != noSlot {
-		start := len(dst)
-		found = absent
-		if length := int(binary.LittleEndian.Uint16(item[2:])); length != absentValueLength {
-			dst, found = append(dst, item[itemHeaderBytes+len(key):][:length]...), present
+	if ticket%2 != 0 || set[0].Load() != ticket {
+		return dst, unknown, ticket
+	}
+	for items := asBytes(copied); ; {
+		keyLen, size, found := firstItem(items)
+		if found == unknown {
+			return dst, unknown, ticket
 		}
-		if age > len(s.ring)/4*3 { // in use, so save it from being overwritten
-			s.append(bucket[slot:], key, hash, dst[start:], found)
+		if string(items[itemHeaderBytes:][:keyLen]) == string(key) {
+			return append(dst, items[itemHeaderBytes+keyLen:size]...), found, ticket
 		}
+		items = items[size:]
 	}
-	ticket = s.writes
-	s.mu.Unlock()
-	return dst, found, ticket
 }
 
-// fill remembers what was found for a key after get had missed it.
-func (c *cache) fill(key []byte, hash uint64, value []byte, found presence, ticket uint32) {
-	s := c.shard(hash)
-	s.mu.Lock()
-	if s.writes == ticket {
-		s.set(key, hash, value, found)
+// firstItem measures the first of items. If there is none, found is unknown.
+func firstItem(items []byte) (keyLen, size int, found presence) {
+	if len(items) < itemHeaderBytes {
+		return 0, 0, unknown
 	}
-	s.mu.Unlock()
+	header := binary.LittleEndian.Uint32(items)
+	keyLen, valueLen := int(uint16(header)), int(header>>16)
+	switch {
+	case keyLen == 0:
+		return 0, 0, unknown
+	case valueLen == absentValueLength:
+		return keyLen, itemHeaderBytes + keyLen, absent
+	}
+	return keyLen, itemHeaderBytes + keyLen + valueLen, present
+}
+
+// fill remembers what was found for a key, unless its set has been written to
+// since get gave out the ticket.
+func (c *cache) fill(key []byte, hash uint64, value []byte, found presence, ticket uint64) bool {
+	set := c.set(hash)
+	if ticket%2 != 0 || !set[0].CompareAndSwap(ticket, ticket+1) {
+		return false
+	}
+	insertItem(asBytes(set[1:]), key, value, found)
+	set[0].Store(ticket + 2)
+	return true
 }
 
 // put records a change.
 func (c *cache) put(key []byte, hash uint64, value []byte, found presence) {
-	s := c.shard(hash)
-	s.mu.Lock()
-	s.writes++
-	s.set(key, hash, value, found)
-	s.mu.Unlock()
-}
-
-func (s *cacheShard) bucket(hash uint64) []byte {
-	i := hash >> 32 * uint64(len(s.buckets)/bucketBytes) >> 32
-	return s.buckets[i*bucketBytes:][:bucketBytes]
-}
-
-// age returns how many bytes were appended since a slot's item began.
-func (s *cacheShard) age(slot uint64) int { return int((s.head - slot) & positionMask) }
-
-// find returns the offset of the key's slot in its bucket, and the ring from
-// its item on.
-func (s *cacheShard) find(bucket, key []byte, hash uint64) (slot int, item []byte, age int) {
-	for slot := 0; slot < bucketBytes; slot += 8 {
-		word := binary.LittleEndian.Uint64(bucket[slot:])
-		if uint16(word>>positionBits) != uint16(hash) || s.age(word) > len(s.ring) {
-			continue
-		}
-		at := s.offset - s.age(word)
-		if at < 0 {
-			at += len(s.ring)
-		}
-		item := s.ring[at:]
-		if bytes.Equal(item[itemHeaderBytes:][:binary.LittleEndian.Uint16(item)], key) {
-			return slot, item, s.age(word)
-		}
-	}
-	return noSlot, nil, 0
-}
-
-func (s *cacheShard) set(key []byte, hash uint64, value []byte, found presence) {
-	bucket := s.bucket(hash)
-	slot, item, _ := s.find(bucket, key, hash)
-	switch {
-	case itemHeaderBytes+len(key)+len(value) > maxItemBytes:
-		if slot != noSlot {
-			clear(bucket[slot:][:8])
-		}
-	case slot == noSlot:
-		s.append(bucket[s.oldestSlot(bucket):], key, hash, value, found)
-	case found == present && int(binary.LittleEndian.Uint16(item[2:])) == len(value):
-		copy(item[itemHeaderBytes+len(key):], value)
-	default:
-		s.append(bucket[slot:], key, hash, value, found)
+	for !c.fill(key, hash, value, found, c.set(hash)[0].Load()) {
+		runtime.Gosched()
 	}
 }
 
-func (s *cacheShard) oldestSlot(bucket []byte) (oldest int) {
-	greatest := 0
-	for slot := 0; slot < bucketBytes; slot += 8 {
-		if age := s.age(binary.LittleEndian.Uint64(bucket[slot:])); age > greatest {
-			oldest, greatest = slot, age
+// insertItem puts an item first, if it fits at all, and after it the items of
+// other keys for which room remains.
+func insertItem(items, key, value []byte, found presence) {
+	var room setCopy
+	kept := asBytes(room[:])[:0:len(items)]
+	if itemHeaderBytes+len(key)+len(value) <= len(items) {
+		valueLen := len(value)
+		if found == absent {
+			valueLen = absentValueLength
 		}
+		kept = binary.LittleEndian.AppendUint32(kept, uint32(len(key))|uint32(valueLen)<<16)
+		kept = append(append(kept, key...), value...)
 	}
-	return oldest
-}
-
-// append adds an item to the ring, and points slot at it.
-func (s *cacheShard) append(slot, key []byte, hash uint64, value []byte, found presence) {
-	size := itemHeaderBytes + len(key) + len(value)
-	if left := len(s.ring) - s.offset; size > left {
-		s.head, s.offset = s.head+uint64(left), 0
+	for old := items; ; {
+		keyLen, size, found := firstItem(old)
+		if found == unknown {
+			break
+		}
+		if size <= cap(kept)-len(kept) && string(old[itemHeaderBytes:][:keyLen]) != string(key) {
+			kept = append(kept, old[:size]...)
+		}
+		old = old[size:]
 	}
-	length := len(value)
-	if found == absent {
-		length = absentValueLength
-	}
-	item := s.ring[s.offset:]
-	binary.LittleEndian.PutUint32(item, uint32(len(key))|uint32(length)<<16)
-	copy(item[itemHeaderBytes:], key)
-	copy(item[itemHeaderBytes+len(key):], value)
-	binary.LittleEndian.PutUint64(slot, hash<<positionBits|s.head&positionMask)
-	s.head, s.offset = s.head+uint64(size), s.offset+size
+	copy(items, kept[:cap(kept)])
 }

@@ -4,21 +4,17 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"strings"
+	"sync/atomic"
 	"testing"
 )
 
-func smallCache(t *testing.T) *cache {
-	c, err := newCache(0)
-	must(t, err)
-	t.Cleanup(c.release)
-	return c
-}
+func smallCache() cache { return newCache(make([]atomic.Uint64, 100*recordSetWords), recordSetWords) }
 
-func TestCacheIsNeverStaleAsItsRingsWrap(t *testing.T) {
-	c, rng, state := smallCache(t), rand.New(rand.NewPCG(5, 6)), make(map[string]string)
+func TestCacheIsNeverStaleAsItEvicts(t *testing.T) {
+	c, rng, state := smallCache(), rand.New(rand.NewPCG(5, 6)), make(map[string]string)
 	hits := 0
-	for i := range 400_000 {
-		key := fmt.Append(nil, rng.IntN(30_000))
+	for i := range 40_000 {
+		key := fmt.Append(nil, rng.IntN(500))
 		hash := hashKey(key)
 		want, exists := state[string(key)]
 		if got, found, _ := c.get(nil, key, hash); found != unknown {
@@ -31,17 +27,17 @@ func TestCacheIsNeverStaleAsItsRingsWrap(t *testing.T) {
 			delete(state, string(key))
 			c.put(key, hash, nil, absent)
 		case 1, 2:
-			state[string(key)] = strings.Repeat(fmt.Sprint(i), rng.IntN(1<<rng.IntN(10)))
+			state[string(key)] = strings.Repeat(fmt.Sprint(i), rng.IntN(1<<rng.IntN(8)))
 			c.put(key, hash, []byte(state[string(key)]), present)
 		}
 	}
-	if hits < 100_000 {
+	if hits < 10_000 {
 		t.Fatalf("only %d hits", hits)
 	}
 }
 
 func TestCacheDropsAFillThatRacedWithAWrite(t *testing.T) {
-	c, key := smallCache(t), []byte("key")
+	c, key := smallCache(), []byte("key")
 	_, _, ticket := c.get(nil, key, hashKey(key))
 	c.put(key, hashKey(key), []byte("new"), present)
 	c.fill(key, hashKey(key), []byte("old"), present, ticket)

@@ -145,6 +145,7 @@ func (m *machine) remove() meta.Code {
 	m.dropLink(&child)
 	l.dir.countEntry(&l.child, -1)
 	m.stampDirectory(&l.dir)
+	m.routes.invalidate(&l.child)
 	m.announce(meta.EventRemoved, l.dir.number, l.name, child.number)
 	return meta.OK
 }
@@ -171,7 +172,7 @@ func (m *machine) dropLink(in *inode) {
 		in.watched = false
 		m.globals.watches--
 	}
-	if _, open := m.opened.Get(in.number); open || in.nlink > 0 {
+	if _, open := m.opened[in.number]; open || in.nlink > 0 {
 		m.stamp(in)
 	} else {
 		m.destroy(in)

@@ -3,8 +3,6 @@ package bolt
 import (
 	"encoding/binary"
 
-	"github.com/tidwall/btree"
-
 	"ledgerline/meta"
 )
 
@@ -75,7 +73,7 @@ func (m *machine) freeHandle() uint64 {
 func (m *machine) addHandle(s *session, number uint64, h handle) {
 	s.handles.Set(number, h)
 	m.handleCount++
-	countUp(&m.opened, h.inode)
+	m.opened[h.inode]++
 }
 
 func (m *machine) close() meta.Code {
@@ -94,7 +92,7 @@ func (m *machine) close() meta.Code {
 func (m *machine) closeHandle(s *session, number uint64, h handle) {
 	m.handleCount--
 	m.results.Changes.Delete(m.handleKey(s, number))
-	if countDown(&m.opened, h.inode) {
+	if countDown(m.opened, h.inode) {
 		return
 	}
 	m.begin(m.call) // a session may have thousands
@@ -105,19 +103,12 @@ func (m *machine) closeHandle(s *session, number uint64, h handle) {
 	}
 }
 
-// countUp adds one to an inode's count. Most counts are 0 or 1, and then this
-// and countDown descend the tree only once.
-func countUp(counts *btree.Map[uint64, int32], inode uint64) {
-	if old, had := counts.Set(inode, 1); had {
-		counts.Set(inode, old+1)
-	}
-}
-
 // countDown takes one from an inode's count, and reports whether any remain.
-func countDown(counts *btree.Map[uint64, int32], inode uint64) bool {
-	old, _ := counts.Delete(inode)
-	if old > 1 {
-		counts.Set(inode, old-1)
+func countDown(counts map[uint64]int32, inode uint64) bool {
+	if counts[inode] > 1 {
+		counts[inode]--
+		return true
 	}
-	return old > 1
+	delete(counts, inode)
+	return false
 }

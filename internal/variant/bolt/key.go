@@ -39,6 +39,20 @@ func isLive(key []byte) bool {
 	return false
 }
 
+// A head is the first 16 bytes of a key, padded with zeros. Kept beside a
+// pointer to the key, it settles most comparisons without following that.
+type head struct{ high, low uint64 }
+
+func headOf(key []byte) head {
+	var padded [16]byte
+	copy(padded[:], key)
+	return head{binary.BigEndian.Uint64(padded[:]), binary.BigEndian.Uint64(padded[8:])}
+}
+
+func (h head) less(other head) bool {
+	return h.high < other.high || h.high == other.high && h.low < other.low
+}
+
 // commonPrefix returns the number of leading bytes that a and b share.
 func commonPrefix(a, b []byte) int {
 	n, limit := 0, min(len(a), len(b))

@@ -48,7 +48,7 @@ func (m *machine) checkGrantable(n *node) meta.Code {
 	if exclusive && !m.may(mayWrite, n.permissions) || !exclusive && !m.may(mayRead, n.permissions) {
 		return meta.AccessDenied
 	}
-	if count, leased := m.leased.Get(n.number); leased && (exclusive || count == exclusivelyLeased) {
+	if count, leased := m.leased[n.number]; leased && (exclusive || count == exclusivelyLeased) {
 		return meta.Conflict
 	}
 	if len(m.session.leases) >= meta.MaxPerSession || m.leases.Len() >= meta.MaxLeases {
@@ -64,12 +64,16 @@ func (m *machine) grant(inode uint64) {
 	l.timer = m.timers.arm(variant.Timer{ID: number, Deadline: l.deadline})
 	m.leases.Load(number, l)
 	m.session.leases = append(m.session.leases, number)
-	if l.mode == meta.Exclusive {
-		m.leased.Set(inode, exclusivelyLeased)
-	} else {
-		countUp(&m.leased, inode)
-	}
+	m.countLease(&l)
 	m.putLease(number, &l)
+}
+
+func (m *machine) countLease(l *lease) {
+	if l.mode == meta.Exclusive {
+		m.leased[l.inode] = exclusivelyLeased
+	} else {
+		m.leased[l.inode]++
+	}
 }
 
 // putLease puts a lease's record, and adds it to the reply.
@@ -111,6 +115,6 @@ func (m *machine) endLease(s *session, number uint64, l *lease) {
 // deleteLease deletes a lease, which the caller takes out of its session.
 func (m *machine) deleteLease(number uint64, l *lease) {
 	m.leases.Delete(number)
-	countDown(&m.leased, l.inode)
+	countDown(m.leased, l.inode)
 	m.results.Changes.Delete(m.liveKey(tableLease, number))
 }

@@ -22,19 +22,22 @@ type globals struct {
 type machine struct {
 	// Prefetch may use these at any time.
 	store   *store
-	cache   *cache
+	arena   *arena
+	cache   cache // of the namespace's records
+	routes  routes
 	overlay overlay
 	readers sync.Pool
 	_       [64]byte // keeps what Apply writes off the lines that Prefetch reads
 
 	// The live tables, whole.
-	globals     globals
-	sessions    btree.Map[uint64, *session]
-	leases      btree.Map[uint64, lease]
-	leased      btree.Map[uint64, int32] // by inode: its shared leases, or exclusivelyLeased
-	opened      btree.Map[uint64, int32] // by inode: its handles
-	handleCount int
-	retryCount  int
+	globals      globals
+	sessions     btree.Map[uint64, *session]
+	leases       btree.Map[uint64, lease]
+	sessionIndex map[uint64]*session // the same sessions, for the lookup that every write makes
+	leased       map[uint64]int32    // by inode: its shared leases, or exclusivelyLeased
+	opened       map[uint64]int32    // by inode: its handles
+	handleCount  int
+	retryCount   int
 
 	timers    timers
 	lastPurge time.Duration
@@ -47,7 +50,8 @@ type machine struct {
 	position int
 	session  *session // nil if the write has none
 	out      reply
-	value    []byte // scratch space for a record
+	value    []byte     // scratch space for a record
+	near     []*session // scratch space for touchSessions
 }
 
 func (m *machine) Apply(round *variant.Round, results *variant.Results) error {
@@ -67,6 +71,9 @@ func (m *machine) Apply(round *variant.Round, results *variant.Results) error {
 		m.purge()
 	}
 	for i := range round.Writes {
+		if i%prefetchCalls == 0 {
+			m.touchSessions(round.Writes[i:min(i+prefetchCalls, len(round.Writes))])
+		}
 		m.begin(&round.Writes[i])
 		m.position, m.out = i, beginReply(results.Replies)
 		m.write()
@@ -209,4 +216,7 @@ func (m *machine) Entropy(p []byte) {
 	m.entropy.XORKeyStream(p, p)
 }
 
-func (m *machine) Stop() { m.cache.release() }
+func (m *machine) Stop() {
+	m.arena.release()
+	m.store.prepareArena()
+}

@@ -35,14 +35,20 @@ type generation struct {
 }
 
 type overlayItem struct {
+	head    head
 	data    []byte // the key, then the value
 	keyLen  uint16
 	deleted bool
 }
 
-func searchItem(key []byte) overlayItem { return overlayItem{data: key, keyLen: uint16(len(key))} }
+func searchItem(key []byte) overlayItem {
+	return overlayItem{head: headOf(key), data: key, keyLen: uint16(len(key))}
+}
 
 func (a overlayItem) less(b overlayItem) bool {
+	if a.head != b.head {
+		return a.head.less(b.head)
+	}
 	return bytes.Compare(a.data[:a.keyLen], b.data[:b.keyLen]) < 0
 }
 
@@ -55,7 +61,7 @@ func (o *overlay) list() []*generation {
 
 func (o *overlay) put(round uint64, key []byte, hash uint64, value []byte, found presence) {
 	if o.open == nil || o.open.tree.Len() >= generationChanges {
-		o.open = &generation{tree: btree.NewBTreeGOptions(overlayItem.less, btree.Options{Degree: 16, NoLocks: true})}
+		o.open = &generation{tree: btree.NewBTreeGOptions(overlayItem.less, btree.Options{Degree: 8, NoLocks: true})}
 		list := append([]*generation{o.open}, o.list()...)
 		o.generations.Store(&list)
 	}
@@ -70,7 +76,7 @@ func (o *overlay) put(round uint64, key []byte, hash uint64, value []byte, found
 	}
 	data := append(append(g.chunk, key...), value...)
 	g.chunk = data[len(data):]
-	g.tree.Set(overlayItem{data: data, keyLen: uint16(len(key)), deleted: found == absent})
+	g.tree.Set(overlayItem{head: headOf(key), data: data, keyLen: uint16(len(key)), deleted: found == absent})
 }
 
 func (o *overlay) get(key []byte, hash uint64) ([]byte, presence) {

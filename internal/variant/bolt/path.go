@@ -52,30 +52,40 @@ func (r *reader) guardedSubject() (subject, meta.Code) {
 }
 
 func (r *reader) resolve(at uint64, path string) (s subject, code meta.Code) {
-	if s.node, code = r.startAt(at); code == meta.OK {
-		code = r.walk(&s, path, r.hasFlag(meta.Follow))
+	if code = r.checkStart(at); code != meta.OK {
+		return s, code
 	}
-	return s, code
+	follow := r.hasFlag(meta.Follow)
+	if dirPath, name := splitPath(path); isPlainName(name) {
+		if dir, ok := r.shortcut(at, dirPath); ok {
+			if s.node, ok = r.child(dir, name); !ok {
+				return s, meta.NotFound
+			}
+			if s.dir, s.name = dir, name; s.kind != meta.TypeSymlink || !follow {
+				return s, meta.OK
+			}
+		}
+	}
+	return r.walk(at, path, follow)
 }
 
 func (r *reader) locate(at uint64, path string) (l location, code meta.Code) {
-	var s subject
-	if s.node, code = r.startAt(at); code != meta.OK {
+	if code = r.checkStart(at); code != meta.OK {
 		return l, code
 	}
-	path = strings.TrimRight(path, "/")
-	if path == "" {
+	if path, l.name = splitPath(path); l.name == "" {
 		return l, meta.Invalid
 	}
-	split := strings.LastIndexByte(path, '/') + 1
-	l.name = path[split:]
-	if code = r.walk(&s, path[:split], true); code != meta.OK {
+	var s subject
+	if dir, ok := r.shortcut(at, path); ok {
+		s.node, _ = r.linkedNode(dir)
+	} else if s, code = r.walk(at, path, true); code != meta.OK {
 		return l, code
 	}
 	if code = r.checkStep(&s.node, l.name); code != meta.OK {
 		return l, code
 	}
-	if l.name == "." || l.name == ".." {
+	if !isPlainName(l.name) {
 		return l, meta.Invalid
 	}
 	if l.dir = s.decode(); l.dir.nlink == 0 {
@@ -85,29 +95,32 @@ func (r *reader) locate(at uint64, path string) (l location, code meta.Code) {
 	return l, meta.OK
 }
 
-// startAt returns the inode at which a path starts, if the caller could have
-// walked to it.
-func (r *reader) startAt(at uint64) (node, meta.Code) {
-	start, ok := r.node(cmp.Or(at, meta.Root))
+// checkStart checks that a path's starting inode exists, and that the caller
+// could have walked to it.
+func (r *reader) checkStart(at uint64) meta.Code {
+	if at == 0 || at == meta.Root {
+		return meta.OK
+	}
+	start, ok := r.node(at)
 	if !ok {
-		return start, meta.NotFound
+		return meta.NotFound
 	}
 	if r.call.Caller.Admin || r.isSuperuser() {
-		return start, meta.OK
+		return meta.OK
 	}
 	for n, visit := start, 1; n.number != meta.Root; visit++ {
 		if visit > meta.MaxDepth {
-			return start, meta.Loop
+			return meta.Loop
 		}
 		n, ok = r.node(n.decode().parent)
 		if !ok && r.owns(&start) {
 			break
 		}
 		if !ok || !r.may(maySearch, n.permissions) {
-			return start, meta.AccessDenied
+			return meta.AccessDenied
 		}
 	}
-	return start, meta.OK
+	return meta.OK
 }
 
 func (r *reader) checkStep(dir *node, name string) meta.Code {
@@ -122,8 +135,12 @@ func (r *reader) checkStep(dir *node, name string) meta.Code {
 	return meta.OK
 }
 
-// walk moves s through the components of path.
-func (r *reader) walk(s *subject, path string, followLast bool) meta.Code {
+// walk steps through the components of a path, one by one.
+func (r *reader) walk(at uint64, path string, followLast bool) (s subject, code meta.Code) {
+	var ok bool
+	if s.node, ok = r.node(cmp.Or(at, meta.Root)); !ok {
+		return s, meta.NotFound
+	}
 	followed := 0
 	for path = trimSlashes(path); path != ""; path = trimSlashes(path) {
 		name := path
@@ -133,20 +150,20 @@ func (r *reader) walk(s *subject, path string, followLast bool) meta.Code {
 		path = trimSlashes(path[len(name):])
 		next, code := r.step(&s.node, name)
 		if code != meta.OK {
-			return code
+			return s, code
 		}
 		if next.kind != meta.TypeSymlink || path == "" && !followLast {
 			s.dir, s.name, s.node = s.number, name, next
 			continue
 		}
 		if followed++; followed > meta.MaxSymlinks {
-			return meta.Loop
+			return s, meta.Loop
 		}
 		if path = string(next.decode().text) + "/" + path; path[0] == '/' {
 			s.node, _ = r.linkedNode(meta.Root)
 		}
 	}
-	return meta.OK
+	return s, meta.OK
 }
 
 func trimSlashes(path string) string {

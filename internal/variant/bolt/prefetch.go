@@ -1,6 +1,30 @@
 package bolt
 
-import "ledgerline/meta"
+import (
+	"slices"
+
+	"ledgerline/meta"
+)
+
+// prefetchCalls is how many calls go through the stages together: enough to
+// overlap their waits, and few enough that what they touch stays close.
+const prefetchCalls = 64
+
+// A target is a place that a call will resolve or locate.
+type target struct {
+	call          *meta.Call
+	at            uint64
+	path          string
+	dirPath, name string
+	locates       bool // the directory's own record is needed too
+	routeHash     uint64
+
+	lookup int    // its index in the batch of the present stage, or noLookup
+	value  []byte // what the last stage found: its entry, then its inode record
+	inode  uint64
+}
+
+const noLookup = -1
 
 // Prefetch looks up what each call will need. It leaves sessions, handles and
 // leases alone, for they belong to Apply; and it ignores errors, which Apply or
@@ -8,61 +32,108 @@ import "ledgerline/meta"
 func (m *machine) Prefetch(calls []meta.Call) {
 	r := m.borrowReader(true)
 	defer m.readers.Put(r)
-	for i := range calls {
-		r.begin(&calls[i])
-		r.prefetch()
+	for some := range slices.Chunk(calls, prefetchCalls) {
+		r.prefetch(some)
 	}
 }
 
-func (r *reader) prefetch() {
-	c := r.call
+func (r *reader) prefetch(calls []meta.Call) {
+	r.begin(nil)
+	r.targets = r.targets[:0]
+	for i := range calls {
+		r.addTargets(&calls[i])
+	}
+	for i := range r.targets {
+		r.m.routes.cache.touch(r.targets[i].routeHash)
+	}
+	for i := range r.targets {
+		r.wantEntry(&r.targets[i])
+	}
+	r.collectTargets()
+	for i := range r.targets {
+		if t := &r.targets[i]; t.value != nil {
+			t.inode = entryInode(t.value)
+			t.lookup = r.want(tableInode, t.inode, "")
+		}
+	}
+	r.collectTargets()
+	for i := range r.targets {
+		if t := &r.targets[i]; t.value != nil {
+			r.prefetchBeneath(t)
+		}
+	}
+}
+
+func (r *reader) addTargets(c *meta.Call) {
 	switch c.Op {
 	case meta.OpGetLease, meta.OpOpenSession, meta.OpKeepAlive, meta.OpCloseSession,
 		meta.OpClose, meta.OpNonce, meta.OpRenew, meta.OpRelease:
-	case meta.OpCreate, meta.OpMkdir, meta.OpMknod, meta.OpSymlink:
-		r.locate(c.At, c.Path)
-	case meta.OpUnlink, meta.OpRmdir:
-		r.prefetchRemoval(c.At, c.Path)
-	case meta.OpRename:
-		r.locate(c.At, c.Path)
-		r.prefetchRemoval(c.ToAt, c.ToPath)
-	case meta.OpLink:
-		r.prefetchSubject()
-		r.locate(c.ToAt, c.ToPath)
+	case meta.OpCreate, meta.OpMkdir, meta.OpMknod, meta.OpSymlink, meta.OpUnlink, meta.OpRmdir, meta.OpRename:
+		r.addTarget(target{call: c, at: c.At, path: c.Path, locates: true})
 	default:
-		r.prefetchSubject()
-	}
-}
-
-// prefetchRemoval also touches the xattrs that would go with the entry's inode.
-func (r *reader) prefetchRemoval(at uint64, path string) {
-	if l, _ := r.locate(at, path); l.child.exists() {
-		for range r.names(tableXattr, l.child.number, "", l.child.decode().xattrs) {
+		if c.Handle == 0 {
+			r.addTarget(target{call: c, at: c.At, path: c.Path})
 		}
 	}
+	if c.Op == meta.OpLink || c.Op == meta.OpRename {
+		r.addTarget(target{call: c, at: c.ToAt, path: c.ToPath, locates: true})
+	}
 }
 
-func (r *reader) prefetchSubject() {
-	if r.call.Handle != 0 {
+func (r *reader) addTarget(t target) {
+	t.dirPath, t.name = splitPath(t.path)
+	t.routeHash, t.lookup = r.routeKey(t.at, t.dirPath), noLookup
+	r.targets = append(r.targets, t)
+}
+
+// wantEntry adds a target's entry to the batch. A path that has no shortcut is
+// walked at once instead.
+func (r *reader) wantEntry(t *target) {
+	r.call, r.outdated = t.call, false
+	if r.checkStart(t.at) != meta.OK {
 		return
 	}
-	s, code := r.resolve(r.call.At, r.call.Path)
-	if code != meta.OK {
+	dir, ok := r.shortcut(t.at, t.dirPath)
+	if !ok || !isPlainName(t.name) {
+		kept := len(r.values)
+		r.resolve(t.at, t.path)
+		r.values = r.values[:kept]
 		return
 	}
-	switch r.call.Op {
+	t.lookup = r.want(tableEntry, dir, t.name)
+	if t.locates {
+		r.want(tableInode, dir, "")
+	}
+}
+
+// collectTargets runs the batch, and gives each target what was found for it.
+func (r *reader) collectTargets() {
+	lookups := r.getWanted()
+	for i := range r.targets {
+		t := &r.targets[i]
+		if t.value = nil; t.lookup != noLookup && lookups[t.lookup].found == present {
+			t.value = lookups[t.lookup].value
+		}
+		t.lookup = noLookup
+	}
+}
+
+// prefetchBeneath fetches the entries or xattrs that a call needs of its inode.
+func (r *reader) prefetchBeneath(t *target) {
+	var n node
+	n.parse(t.inode, t.value)
+	kept := len(r.values)
+	switch r.call = t.call; r.call.Op {
 	case meta.OpGetXattr, meta.OpSetXattr, meta.OpRemoveXattr:
-		r.xattr(&s.node)
+		r.xattr(&n)
+	case meta.OpUnlink:
+		for range r.names(tableXattr, n.number, "", n.decode().xattrs) {
+			// Reading them has brought their pages in.
+		}
 	case meta.OpList:
-		if s.isDirectory() {
-			r.prefetchPage(&s.node)
+		if n.isDirectory() {
+			r.readPage(&n)
 		}
 	}
-}
-
-func (r *reader) prefetchPage(dir *node) {
-	count := min(dir.decode().size, uint64(pageLimit(r.call.Limit)))
-	for _, entry := range r.names(tableEntry, dir.number, r.call.Name, count) {
-		r.get(tableInode, entryInode(entry), "")
-	}
+	r.values = r.values[:kept]
 }

@@ -15,6 +15,8 @@ type reader struct {
 	// prefetching is set if rounds may be applied meanwhile. The reader then
 	// stays out of the overlay's trees, and what it sees may be out of date.
 	prefetching bool
+	// outdated is set once that may have happened during this call.
+	outdated bool
 	// err is the first failure of the store. Records read after it seem absent,
 	// and whatever is computed from them must be discarded.
 	err error
@@ -22,13 +24,17 @@ type reader struct {
 	key    []byte
 	values []byte // every value returned during this call
 
+	batch   batch
+	targets []target    // of a prefetch
+	page    []pageEntry // of a List
+
 	start   []byte // the rest is for names
 	merger  merger
 	cursors []runCursor
 }
 
 // begin turns to a new call, and forgets the values of the last.
-func (r *reader) begin(call *meta.Call) { r.call, r.values = call, r.values[:0] }
+func (r *reader) begin(call *meta.Call) { r.call, r.values, r.outdated = call, r.values[:0], false }
 
 func (r *reader) fail(err error) { r.err = cmp.Or(r.err, err) }
 
@@ -37,7 +43,7 @@ func (r *reader) get(table byte, number uint64, name string) ([]byte, bool) {
 	r.key = appendKey(r.key[:0], table, number, name)
 	hash, start := hashKey(r.key), len(r.values)
 	var found presence
-	var ticket uint32
+	var ticket uint64
 	if r.values, found, ticket = r.m.cache.get(r.values, r.key, hash); found == unknown {
 		var current bool
 		if found, current = r.fetch(hash); current {
@@ -47,17 +53,27 @@ func (r *reader) get(table byte, number uint64, name string) ([]byte, bool) {
 	return r.values[start:len(r.values):len(r.values)], found == present
 }
 
-// fetch appends the value of r.key to r.values, from beneath the cache.
+// getRecent looks for a key in the overlay. If it stays unknown, current says
+// whether the store is sure to have the present value.
 //
-// The overlay must be consulted before the store is pinned: a change that has
-// left the one is then sure to be in the other.
+// This must come before the store is pinned: a change that has left the one is
+// then sure to be in the other.
+func (r *reader) getRecent(key []byte, hash uint64) (value []byte, found presence, current bool) {
+	if !r.prefetching {
+		value, found = r.m.overlay.get(key, hash)
+		return value, found, true
+	}
+	current = !r.m.overlay.mayHold(hash)
+	r.outdated = r.outdated || !current
+	return nil, unknown, current
+}
+
+// fetch appends the value of r.key to r.values, from beneath the cache.
 func (r *reader) fetch(hash uint64) (found presence, current bool) {
-	current = true
-	if r.prefetching {
-		current = !r.m.overlay.mayHold(hash)
-	} else if value, found := r.m.overlay.get(r.key, hash); found != unknown {
+	value, found, current := r.getRecent(r.key, hash)
+	if found != unknown {
 		r.values = append(r.values, value...)
-		return found, true
+		return found, current
 	}
 	v := r.m.store.pin()
 	value, found, err := v.get(r.key, hash)

@@ -41,6 +41,8 @@ func (m *machine) rename() (code meta.Code) {
 		return code
 	}
 	m.applyMove(&v)
+	m.routes.invalidate(&v.from.child)
+	m.routes.invalidate(&v.to.child)
 	m.announceMove(&v)
 	return meta.OK
 }

@@ -62,9 +62,9 @@ func (r *reply) attr(n *node) {
 	r.buffer = appendBytes(r.buffer, n.record)
 }
 
-func (r *reply) entry(name []byte, n *node) {
+func (r *reply) entry(name []byte, inode uint64, record []byte) {
 	r.text(tagEntry, name)
-	r.buffer = appendBytes(appendUints(r.buffer, n.number), n.record)
+	r.buffer = appendBytes(appendUints(r.buffer, inode), record)
 }
 
 func (r *reply) lease(number uint64, l *lease) {

@@ -11,12 +11,13 @@ import (
 // them are in memory or all are in files. It may be empty.
 type run struct {
 	segments []*segment
+	ends     []head // of each segment's last key
 	files    []*file
 	tally
 }
 
 func (r *run) addSegment(s *segment) {
-	r.segments = append(r.segments, s)
+	r.segments, r.ends = append(r.segments, s), append(r.ends, headOf(s.last))
 	r.add(s.tally)
 }
 
@@ -29,9 +30,10 @@ func (r *run) addFile(f *file) {
 
 // findSegment returns the index of the first segment that reaches key.
 func (r *run) findSegment(key []byte) int {
-	low, high := 0, len(r.segments)
+	low, high, wanted := 0, len(r.segments), headOf(key)
 	for low < high {
-		if middle := (low + high) / 2; bytes.Compare(r.segments[middle].last, key) < 0 {
+		middle := (low + high) >> 1
+		if end := r.ends[middle]; end.less(wanted) || end == wanted && bytes.Compare(r.segments[middle].last, key) < 0 {
 			low = middle + 1
 		} else {
 			high = middle

@@ -95,20 +95,33 @@ func (b *segmentBody) mayHold(hash uint64) bool {
 	return binary.LittleEndian.Uint64(b.filter[word*8:])&mask == mask
 }
 
+// blockRange is the blocks from low up to but not including high.
+type blockRange struct{ low, high int }
+
+func (r blockRange) wide() bool { return r.high-r.low > 1 }
+
+func (r blockRange) middle() int { return (r.low + r.high) >> 1 }
+
+func (b *segmentBody) allBlocks() blockRange { return blockRange{0, b.blockCount()} }
+
+// halve returns the half of a wide range that can hold key.
+func (b *segmentBody) halve(r blockRange, key []byte) blockRange {
+	middle := r.middle()
+	_, from := b.fence(middle)
+	_, to := b.fence(middle + 1)
+	if bytes.Compare(b.separators[from:to], key) <= 0 {
+		return blockRange{middle, r.high}
+	}
+	return blockRange{r.low, middle}
+}
+
 // findBlock returns the only block that can hold key.
 func (b *segmentBody) findBlock(key []byte) int {
-	low, high := 0, b.blockCount()
-	for high-low > 1 {
-		middle := (low + high) / 2
-		_, from := b.fence(middle)
-		_, to := b.fence(middle + 1)
-		if bytes.Compare(b.separators[from:to], key) <= 0 {
-			low = middle
-		} else {
-			high = middle
-		}
+	r := b.allBlocks()
+	for r.wide() {
+		r = b.halve(r, key)
 	}
-	return low
+	return r.low
 }
 
 // block returns the changes of block i, having checked them.
@@ -131,10 +144,10 @@ const (
 	present
 )
 
-// get looks a key up. It rebuilds no keys, but tracks how much of the wanted
-// key the one before matched.
-func (b *segmentBody) get(key []byte) ([]byte, presence, error) {
-	d, err := b.block(b.findBlock(key))
+// getIn looks a key up in a block. It rebuilds no keys, but tracks how much of
+// the wanted key the one before matched.
+func (b *segmentBody) getIn(block int, key []byte) ([]byte, presence, error) {
+	d, err := b.block(block)
 	for matched := 0; d.more(); {
 		shared, suffixLen, valueTag := int(d.uint()), int(d.uint()), int(d.uint())
 		suffix, value := d.take(suffixLen), d.take(max(valueTag-1, 0))

@@ -33,7 +33,7 @@ type retry struct {
 func (r *retry) slot() uint16 { return uint16(r.id % meta.RetrySlots) }
 
 func (m *machine) sessionOf(call *meta.Call) (*session, meta.Code) {
-	s, ok := m.sessions.Get(call.Session)
+	s, ok := m.sessionIndex[call.Session]
 	switch {
 	case !ok:
 		return nil, meta.SessionEnded
@@ -58,11 +58,36 @@ func (m *machine) openSession() meta.Code {
 	}
 	s := &session{number: m.draw(), caller: strings.Clone(m.call.Caller.Name), ttlMillis: uint64(m.call.TTL)}
 	s.deadline = m.deadlineFor(s.ttlMillis)
-	s.timer = m.timers.arm(variant.Timer{ID: s.number, Deadline: s.deadline})
-	m.sessions.Load(s.number, s)
+	m.addSession(s)
 	m.putSession(s)
 	m.out.numbers(tagSession, s.number)
 	return meta.OK
+}
+
+// addSession adds the session with the highest number yet, and arms its timer.
+func (m *machine) addSession(s *session) {
+	s.timer = m.timers.arm(variant.Timer{ID: s.number, Deadline: s.deadline})
+	m.sessions.Load(s.number, s)
+	m.sessionIndex[s.number] = s
+}
+
+// touchSessions brings what the calls need of their sessions near the
+// processor, in stages as a batch of lookups does.
+func (m *machine) touchSessions(calls []meta.Call) {
+	m.near = m.near[:0]
+	for i := range calls {
+		if s := m.sessionIndex[calls[i].Session]; s != nil {
+			m.near = append(m.near, s)
+		}
+	}
+	for _, s := range m.near {
+		m.batch.touched += byte(s.number + s.deadline)
+	}
+	for _, s := range m.near {
+		if len(s.retries) > 0 && s.caller != "" {
+			m.batch.touched += byte(s.retries[len(s.retries)/2].id) + s.caller[0]
+		}
+	}
 }
 
 func (m *machine) keepAlive() {
@@ -87,6 +112,7 @@ func (m *machine) endSession(s *session) {
 		return true
 	})
 	m.sessions.Delete(s.number)
+	delete(m.sessionIndex, s.number)
 	m.results.Changes.Delete(m.liveKey(tableSession, s.number))
 }
 
@@ -94,11 +120,11 @@ func (m *machine) endSession(s *session) {
 func (m *machine) decide(decision variant.Timer) bool {
 	if l, ok := m.leases.Get(decision.ID); ok && l.deadline == decision.Deadline {
 		m.timers.decided(l.timer)
-		s, _ := m.sessions.Get(l.session)
+		s := m.sessionIndex[l.session]
 		m.endLease(s, decision.ID, &l)
 		return true
 	}
-	if s, ok := m.sessions.Get(decision.ID); ok && s.deadline == decision.Deadline {
+	if s, ok := m.sessionIndex[decision.ID]; ok && s.deadline == decision.Deadline {
 		m.timers.decided(s.timer)
 		m.endSession(s)
 		return true

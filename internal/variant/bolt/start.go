@@ -15,8 +15,11 @@ import (
 	"ledgerline/meta"
 )
 
+// routeShare is the part of the arena that holds routes, as a divisor.
+const routeShare = 4
+
 func (s *store) Start(leaseTime uint64, now time.Duration) (variant.Machine, error) {
-	m := &machine{store: s, lastPurge: now}
+	m := &machine{store: s, lastPurge: now, sessionIndex: make(map[uint64]*session), opened: make(map[uint64]int32)}
 	m.reader.m = m
 	m.timers.init(leaseTime, now)
 	var err error
@@ -27,9 +30,11 @@ func (s *store) Start(leaseTime uint64, now time.Duration) (variant.Machine, err
 	if err := l.load(); err != nil {
 		return nil, err
 	}
-	if m.cache, err = newCache(s.memoryBytes / cacheShare); err != nil {
+	if m.arena, err = s.takeArena(); err != nil {
 		return nil, err
 	}
+	split := len(m.arena.words) / routeShare
+	m.routes.cache, m.cache = newCache(m.arena.words[:split], routeSetWords), newCache(m.arena.words[split:], recordSetWords)
 	return m, nil
 }
 
@@ -47,10 +52,9 @@ func newGenerator() (cipher.Stream, error) {
 // loader builds a machine's trees from the live tables. A promotion waits for
 // it, so steps that touch different fields run side by side.
 type loader struct {
-	m        *machine
-	runs     []*run
-	sessions map[uint64]*session // faster than the tree for a few hundred thousand lookups
-	leases   []numberedLease     // ascending
+	m      *machine
+	runs   []*run
+	leases []numberedLease // ascending
 }
 
 type numberedLease struct {
@@ -87,7 +91,7 @@ func (l *loader) read(table byte, visit func(key []byte, value decoder)) error {
 func (l *loader) readOwned(table byte, visit func(s *session, key []byte, value decoder)) error {
 	var orphaned error
 	err := l.read(table, func(key []byte, value decoder) {
-		if s := l.sessions[keyNumber(key)]; s != nil {
+		if s := l.m.sessionIndex[keyNumber(key)]; s != nil {
 			visit(s, key, value)
 		} else {
 			orphaned = corrupt("record %q has no session", key)
@@ -103,12 +107,9 @@ func (l *loader) readGlobals() error {
 }
 
 func (l *loader) readSessionsAndTheirRecords() error {
-	l.sessions = make(map[uint64]*session)
 	err := l.read(tableSession, func(key []byte, d decoder) {
 		s := &session{number: keyNumber(key), caller: string(d.bytes()), ttlMillis: d.uint(), deadline: d.uint(), floor: d.uint()}
-		s.timer = l.m.timers.arm(variant.Timer{ID: s.number, Deadline: s.deadline})
-		l.m.sessions.Load(s.number, s)
-		l.sessions[s.number] = s
+		l.m.addSession(s)
 	})
 	if err != nil {
 		return err
@@ -146,30 +147,17 @@ func (l *loader) armLeases() error {
 	return nil
 }
 
-// countLeases fills machine.leased in order, which is faster than at random.
 func (l *loader) countLeases() error {
-	var inodes []uint64 // doubled, plus one if the lease is exclusive
-	for _, n := range l.leases {
-		inodes = append(inodes, n.inode<<1|uint64(n.mode-meta.Shared))
-	}
-	slices.Sort(inodes)
-	count := int32(0)
-	for i, inode := range inodes {
-		if count++; i+1 < len(inodes) && inodes[i+1] == inode {
-			continue
-		}
-		if inode&1 != 0 {
-			count = exclusivelyLeased
-		}
-		l.m.leased.Load(inode>>1, count)
-		count = 0
+	l.m.leased = make(map[uint64]int32, len(l.leases))
+	for i := range l.leases {
+		l.m.countLease(&l.leases[i].lease)
 	}
 	return nil
 }
 
 func (l *loader) assignLeases() error {
 	for _, n := range l.leases {
-		s := l.sessions[n.session]
+		s := l.m.sessionIndex[n.session]
 		if s == nil {
 			return corrupt("lease %d has no session", n.number)
 		}

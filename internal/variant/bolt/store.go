@@ -16,7 +16,7 @@ import (
 
 // Shares of Options.MemoryBytes, as divisors.
 const (
-	cacheShare   = 4  // the machine's cache
+	cacheShare   = 4  // the machine's caches
 	backlogShare = 10 // unflushed changes at which Apply blocks
 	flushShare   = 32 // unflushed changes that start a flush
 )
@@ -28,7 +28,8 @@ type store struct {
 	dir         string
 	memoryBytes int
 	view        atomic.Pointer[view]
-	lastFile    atomic.Uint64 // the highest file number in use
+	spare       atomic.Pointer[arena] // for the next machine
+	lastFile    atomic.Uint64         // the highest file number in use
 
 	// Apply and Load keep their builders, for the buffers.
 	liveBuilder, recentBuilder runBuilder
@@ -72,6 +73,7 @@ func Open(options variant.Options) (variant.Store, error) {
 	s.view.Store(new(view))
 	s.update(func(v *view) { v.layout, v.checkpoint = runs, m.mark })
 
+	s.prepareArena()
 	s.workers.Go(s.scheduleFlushes)
 	s.workers.Go(func() { s.work(s.nextMemoryJob) })
 	for range compactors {
@@ -229,5 +231,8 @@ func (s *store) Close() error {
 	s.workers.Wait()
 	s.update(func(v *view) { v.layout = layout{} })
 	s.closing.Wait()
+	if a := s.spare.Swap(nil); a != nil {
+		a.release()
+	}
 	return s.manifestDB.Close()
 }

@@ -30,7 +30,7 @@ func (v *view) get(key []byte, hash uint64) ([]byte, presence, error) {
 		if body == nil {
 			continue
 		}
-		if value, found, err := body.get(key); found != unknown || err != nil {
+		if value, found, err := body.getIn(body.findBlock(key), key); found != unknown || err != nil {
 			return value, found, err
 		}
 	}

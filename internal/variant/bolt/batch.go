@@ -1,0 +1,161 @@
+package bolt
+
+// Finding a record is mostly waiting for memory, one load after another. The
+// code here looks up many records in lockstep: each stage first touches, for all
+// of them, what the next will read, so that the processor overlaps the waits.
+
+// A lookup is one record of a batch.
+type lookup struct {
+	key   []byte
+	value []byte
+	found presence
+
+	hash, ticket uint64
+	current      bool         // whether the store's answer may be cached
+	body         *segmentBody // being searched
+	blocks       blockRange   // of body, that may hold the key
+}
+
+// A batch is a reader's lookups, and scratch space for them.
+type batch struct {
+	lookups                     []lookup
+	missed, pending, candidates []*lookup
+	touched                     byte // keeps the compiler from dropping the touches
+}
+
+// want adds a record to the batch, and returns its index.
+func (r *reader) want(table byte, number uint64, name string) int {
+	start := len(r.values)
+	r.values = appendKey(r.values, table, number, name)
+	key := r.values[start:]
+	r.batch.lookups = append(r.batch.lookups, lookup{key: key, hash: hashKey(key)})
+	return len(r.batch.lookups) - 1
+}
+
+// getWanted finds the records of the batch, and starts a new batch. The result
+// lasts until the next want, and its values until the next call.
+func (r *reader) getWanted() []lookup {
+	b, cache := &r.batch, &r.m.cache
+	lookups := b.lookups
+	b.lookups, b.missed = b.lookups[:0], b.missed[:0]
+	for i := range lookups {
+		cache.touch(lookups[i].hash)
+	}
+	for i := range lookups {
+		l, start := &lookups[i], len(r.values)
+		if r.values, l.found, l.ticket = cache.get(r.values, l.key, l.hash); l.found != unknown {
+			l.value = r.values[start:]
+		} else if l.value, l.found, l.current = r.getRecent(l.key, l.hash); l.found == unknown {
+			b.missed = append(b.missed, l)
+		}
+	}
+	if len(b.missed) > 0 {
+		r.getMissed()
+	}
+	return lookups
+}
+
+func (r *reader) getMissed() {
+	b, v := &r.batch, r.m.store.pin()
+	defer r.m.store.unpin(v)
+	b.pending = append(b.pending[:0], b.missed...)
+	for _, run := range v.namespace {
+		if err := b.search(run); err != nil {
+			r.fail(err)
+			break
+		}
+	}
+	for _, l := range b.missed {
+		start := len(r.values)
+		r.values = append(r.values, l.value...)
+		l.value, l.found, l.body = r.values[start:], max(l.found, absent), nil
+		if l.current && r.err == nil {
+			r.m.cache.fill(l.key, l.hash, l.value, l.found, l.ticket)
+		}
+	}
+}
+
+// search looks for the pending records in a run, and leaves pending those that
+// it says nothing about.
+func (b *batch) search(r *run) (err error) {
+	if err := b.findCandidates(r); err != nil || len(b.candidates) == 0 {
+		return err
+	}
+	b.findBlocks()
+	for _, l := range b.candidates {
+		b.touched += l.body.touchBlock(l.blocks.low)
+	}
+	for _, l := range b.candidates {
+		if l.value, l.found, err = l.body.getIn(l.blocks.low, l.key); err != nil {
+			return err
+		}
+	}
+	kept := b.pending[:0]
+	for _, l := range b.pending {
+		if l.found == unknown {
+			kept = append(kept, l)
+		}
+	}
+	b.pending = kept
+	return nil
+}
+
+// findCandidates lists the pending lookups that pass the run's filters.
+func (b *batch) findCandidates(r *run) (err error) {
+	b.candidates = b.candidates[:0]
+	for _, l := range b.pending {
+		if i := r.findSegment(l.key); i < len(r.segments) {
+			if l.body, err = r.segments[i].load(); err != nil {
+				return err
+			}
+			b.candidates = append(b.candidates, l)
+		}
+	}
+	for _, l := range b.candidates {
+		b.touched += l.body.touchFilter(l.hash)
+	}
+	kept := b.candidates[:0]
+	for _, l := range b.candidates {
+		if l.body.mayHold(l.hash) {
+			l.blocks, kept = l.body.allBlocks(), append(kept, l)
+		}
+	}
+	b.candidates = kept
+	return nil
+}
+
+// findBlocks narrows each candidate's range to one block.
+func (b *batch) findBlocks() {
+	for searching := true; searching; {
+		searching = false
+		for _, l := range b.candidates {
+			b.touched += l.body.touchSeparator(l.blocks.middle())
+		}
+		for _, l := range b.candidates {
+			if l.blocks.wide() {
+				l.blocks, searching = l.body.halve(l.blocks, l.key), true
+			}
+		}
+	}
+}
+
+func (b *segmentBody) touchFilter(hash uint64) byte {
+	word, _ := filterBits(hash, len(b.filter)/8)
+	return b.filter[word*8]
+}
+
+func (b *segmentBody) touchSeparator(block int) byte {
+	if _, at := b.fence(block); int(at) < len(b.separators) {
+		return b.separators[at]
+	}
+	return 0
+}
+
+func (b *segmentBody) touchBlock(block int) (sum byte) {
+	from, _ := b.fence(block)
+	to, _ := b.fence(block + 1)
+	for at := from; at < min(to, from+2*blockBytes); at += lineWords * 8 {
+		sum += b.blocks[at]
+	}
+	return sum
+}
