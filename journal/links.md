@@ -33,3 +33,10 @@ The guess was that a system call for each 16 KiB TLS record would dominate. It d
 saves about an eighth of the system time, which is close to the noise, and nothing measurable in throughput.
 The collector mattered more. At an executor's 100 MB/s the default would collect about 28 times a second.
 Ballast was preferred to a high `GOGC`, which multiplies a large heap as much as a small one.
+
+## An idle cell is not cheap
+
+With no clients, the 15 processes of a cell took 2.4 to 2.5 cores of that machine, a virtual one, and 1.2 when
+confined to two. `GOMAXPROCS=4` changed nothing. About half of a profile is in futex and socket calls: the cost
+is in waking up, for ticks every 5 ms and for views, statuses and heartbeats, rather than in any one function.
+This is not solved.
