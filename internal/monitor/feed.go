@@ -22,8 +22,8 @@ const (
 type feed struct {
 	subscription uint64
 	from, next   uint64
-	// certificatesAt is when it was last sent certificates that it asked for.
-	certificatesAt node.Ticks
+	// An executor is obliged only so often, so that asking cannot become an attack.
+	subscribedAt, certificatesAt node.Ticks
 }
 
 // subscribe restarts an executor's feed if it asks, and sends it the
@@ -31,10 +31,11 @@ type feed struct {
 func (l *leader) subscribe(from *node.Peer, status *wire.Status) {
 	f := l.feeds[from.ID]
 	if f == nil {
-		f = &feed{certificatesAt: -node.Second}
+		f = &feed{subscribedAt: -node.Second, certificatesAt: -node.Second}
 		l.feeds[from.ID] = f
 	}
-	if f.subscription != status.Subscription {
+	if f.subscription != status.Subscription && l.ticks-f.subscribedAt >= idleTicks {
+		f.subscribedAt = l.ticks
 		f.subscription, f.from, f.next = status.Subscription, status.WantedRound, status.WantedRound
 		l.judge.Excuse(from.ID, l.clock.LeaseTime())
 	}

@@ -27,7 +27,7 @@ type audit struct {
 	poll
 	checkpoint uint64
 	decided    bool
-	// owing are the executors that were whole when it was cut, and have not answered.
+	// owing are the executors that were current when it was cut, and have not answered.
 	owing []auditor
 }
 
@@ -58,7 +58,7 @@ func (j *Judge) openAudit(order *wire.Audit) {
 	}
 	opened := &audit{checkpoint: j.state.LastCut()}
 	for _, member := range j.cell.Executors {
-		if status := j.census.Of(member.ID).Status; j.present(member.ID) && status.Phase == wire.Status_WHOLE {
+		if status := j.census.Of(member.ID).Status; j.current(member.ID) {
 			opened.owing = append(opened.owing, auditor{executor: member.ID, life: status.Life})
 		}
 	}
@@ -94,12 +94,15 @@ func (a *audits) excuse(executor string) {
 // Silence is never a pass: their data is in doubt, so they are rebuilt.
 func (j *Judge) findSilentAuditors() {
 	for _, a := range j.audits.open {
+		// One that has restarted or begun a resync may never stop at that checkpoint.
+		a.owing = slices.DeleteFunc(a.owing, func(o auditor) bool {
+			status := j.census.Of(o.executor).Status
+			return status.GetLife() != o.life || status.Phase != wire.Status_WHOLE
+		})
 		for i := range a.owing {
 			o := &a.owing[i]
-			e := j.census.Of(o.executor)
 			switch {
-			case !a.decided || e.Status.GetLife() != o.life || e.Status.Phase != wire.Status_WHOLE || e.Status.Applied < a.checkpoint:
-				o.passedAt = 0
+			case !a.decided || j.census.Of(o.executor).Status.Applied < a.checkpoint:
 			case o.passedAt == 0:
 				o.passedAt = j.now
 			case j.now-o.passedAt >= lateTicks && j.present(o.executor) && j.canSpare(o.executor):
