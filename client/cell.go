@@ -28,7 +28,6 @@ type cell struct {
 	patience time.Duration
 	ctx      context.Context // ends at close
 	cancel   context.CancelFunc
-	wake     chan struct{} // there is something to send
 
 	// reporting is held, before mu, by whoever runs callbacks.
 	reporting sync.Mutex
@@ -88,17 +87,19 @@ func now() time.Duration { return time.Since(clockStart) }
 
 func dialCell(ctx context.Context, to gateways, patience time.Duration) (*cell, error) {
 	c := &cell{
-		gateways: to, patience: patience, wake: make(chan struct{}, 1), credit: maxCredit,
+		gateways: to, patience: patience, credit: maxCredit,
 		calls: map[uint64]*call{}, sessions: map[*Session]struct{}{},
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	first := c.connect(ctx, 0)
+	first := c.connect(ctx, 0, false)
 	if first == nil {
+		c.mu.Lock()
+		defer c.mu.Unlock()
 		return nil, c.unreachable()
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
-	c.link = first
+	c.adopt(first)
 	go c.run(first)
 	return c, nil
 }
@@ -151,15 +152,8 @@ func (c *cell) add(session *Session, r *meta.Request, done func(*meta.Reply, err
 
 // send queues an attempt. What gathers while the link is busy goes in one frame.
 func (c *cell) send(k *call) {
-	if c.unsent = append(c.unsent, k.tag); len(c.unsent) == 1 {
-		c.wakeSender()
-	}
-}
-
-func (c *cell) wakeSender() {
-	select {
-	case c.wake <- struct{}{}:
-	default:
+	if c.unsent = append(c.unsent, k.tag); len(c.unsent) == 1 && c.link != nil {
+		c.link.wakeSender()
 	}
 }
 

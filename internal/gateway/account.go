@@ -3,8 +3,6 @@ package gateway
 import (
 	"context"
 	"fmt"
-	"net"
-	"sync"
 	"sync/atomic"
 	"unsafe"
 
@@ -13,7 +11,6 @@ import (
 	"google.golang.org/grpc/tap"
 
 	"ledgerline/api"
-	"ledgerline/internal/pki"
 	"ledgerline/meta"
 )
 
@@ -83,71 +80,6 @@ func check(call []byte) (meta.Op, error) {
 	var decoded meta.Call // it shares the call's memory, but does not outlive this function
 	err := decoded.Decode(unsafe.String(unsafe.SliceData(call), len(call)))
 	return decoded.Op, err
-}
-
-// door shakes hands with clients, and keeps their accounts.
-type door struct {
-	credentials.TransportCredentials
-	mu       sync.Mutex
-	accounts map[string]*account
-}
-
-// ServerHandshake implements credentials.TransportCredentials.
-func (d *door) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	conn, info, err := d.TransportCredentials.ServerHandshake(raw)
-	if err != nil {
-		return nil, nil, err
-	}
-	secured := info.(credentials.TLSInfo)
-	caller, err := pki.CallerOf(secured.State.PeerCertificates[0])
-	if err != nil {
-		return nil, nil, err
-	}
-	a := d.enter(caller)
-	if a == nil {
-		return nil, nil, fmt.Errorf("%s has too many connections", caller.Name)
-	}
-	who := &identity{TLSInfo: secured, admin: caller.Admin, encoded: caller.Append(nil), account: a}
-	return &countedConn{conn, sync.OnceFunc(func() { d.leave(a) })}, who, nil
-}
-
-func (d *door) enter(caller meta.Caller) *account {
-	name, allowed := "user "+caller.Name, userQuota
-	if caller.Admin {
-		name, allowed = "administrator "+caller.Name, adminQuota
-	}
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	a := d.accounts[name]
-	if a == nil {
-		a = &account{name: name, quota: allowed}
-		d.accounts[name] = a
-	}
-	if a.connections >= a.quota.connections {
-		return nil
-	}
-	a.connections++
-	return a
-}
-
-// leave keeps an account that still has calls, or hanging up would clear a
-// caller's debts. At worst there is one account for each certificate issued.
-func (d *door) leave(a *account) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if a.connections--; a.connections == 0 && a.calls.Load() == 0 {
-		delete(d.accounts, a.name)
-	}
-}
-
-type countedConn struct {
-	net.Conn
-	leave func()
-}
-
-func (c *countedConn) Close() error {
-	c.leave()
-	return c.Conn.Close()
 }
 
 // admitStream counts every gRPC call, before any of its bytes are held.

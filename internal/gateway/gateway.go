@@ -71,7 +71,7 @@ func New(env node.Env, post func(func()), listener net.Listener, config *tls.Con
 	g.showHealth()
 	server := grpc.NewServer(
 		grpc.Creds(&door{TransportCredentials: credentials.NewTLS(config), accounts: map[string]*account{}}),
-		grpc.InTapHandle(admitStream),
+		grpc.InTapHandle(admitStream), grpc.ForceServerCodecV2(api.Codec),
 		grpc.StaticStreamWindowSize(streamWindowBytes), grpc.StaticConnWindowSize(connectionWindowBytes),
 		grpc.ReadBufferSize(0), // TLS has a buffer already
 		grpc.MaxRecvMsgSize(maxMessageBytes), grpc.MaxHeaderListSize(maxHeaderBytes),
@@ -82,7 +82,7 @@ func New(env node.Env, post func(func()), listener net.Listener, config *tls.Con
 	grpc_health_v1.RegisterHealthServer(server, g.health)
 	reflection.Register(server)
 	go func() {
-		err := server.Serve(listener)
+		err := server.Serve(pace(listener))
 		server.Stop()
 		if !errors.Is(err, net.ErrClosed) {
 			post(func() { env.Fail(fmt.Errorf("serving clients: %w", err)) })

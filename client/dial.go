@@ -1,0 +1,157 @@
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/status"
+
+	"ledgerline/api"
+)
+
+const (
+	// windowBytes is fixed, because gRPC's own estimate costs a ping for each burst.
+	windowBytes = 4 << 20
+
+	// A handshake that has taken headStart is joined by one with the next gateway.
+	// It is not given up before handshakeTime: a crowd of clients that gave up
+	// sooner would keep a gateway busy with handshakes that nobody waits for.
+	headStart     = 250 * time.Millisecond
+	handshakeTime = 10 * time.Second
+	// The pause between tours of the gateways doubles, from firstPause to longestPause.
+	firstPause   = 50 * time.Millisecond
+	longestPause = 1600 * time.Millisecond
+	// maxHandshakes is how many a process has under way with one gateway, however many clients it has.
+	maxHandshakes = 32
+)
+
+// handshakes holds a semaphore for each address.
+var handshakes sync.Map
+
+// gateways is the way to one cell. The first address is the preferred one.
+type gateways struct {
+	cell      string
+	addresses []string
+	tls       *tls.Config
+}
+
+// open returns a connection, which is made at its first use.
+func (g gateways) open(index int) (*grpc.ClientConn, error) {
+	return grpc.NewClient("passthrough:///"+g.addresses[index],
+		grpc.WithTransportCredentials(credentials.NewTLS(g.tls)),
+		grpc.WithStaticStreamWindowSize(windowBytes), grpc.WithStaticConnWindowSize(windowBytes),
+		grpc.WithReadBufferSize(0), // TLS has a buffer already
+		grpc.WithDisableRetry(), grpc.WithDisableServiceConfig(), grpc.WithIdleTimeout(0))
+}
+
+// dial opens a link, and waits until the gateway has answered a ping. A choosy
+// dialer has a link already, and wants none to a gateway that is cut off.
+func (g gateways) dial(ctx context.Context, index int, choosy bool) (*link, error) {
+	entry, _ := handshakes.LoadOrStore(g.addresses[index], make(chan struct{}, maxHandshakes))
+	turns := entry.(chan struct{})
+	select {
+	case turns <- struct{}{}:
+		defer func() { <-turns }()
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	conn, err := g.open(index)
+	if err != nil {
+		return nil, err
+	}
+	l := newLink(index, conn)
+	ctx, cancel := context.WithTimeout(ctx, handshakeTime)
+	defer cancel()
+	stop := context.AfterFunc(ctx, l.cancel)
+	var pong *api.Frame
+	if l.stream, err = api.NewMetadataClient(conn).Pipeline(l.ctx, grpc.ForceCodecV2(api.Codec)); err == nil {
+		_ = l.stream.Send(new(api.Frame)) // Recv has the better error
+		pong, err = l.stream.Recv()
+	}
+	if !stop() {
+		err = errors.New("no answer")
+	} else if choosy && pong.GetCutOff() {
+		err = errors.New("it cannot hear the monitor")
+	}
+	if err != nil {
+		l.cancel()
+		return nil, fmt.Errorf("%s: %s", g.addresses[index], status.Convert(err).Message())
+	}
+	return l, nil
+}
+
+// connect tours the gateways, from the given one, until one answers. It returns
+// nil if ctx ends first.
+func (c *cell) connect(ctx context.Context, first int, choosy bool) *link {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	count := len(c.gateways.addresses)
+	linked, failed := make(chan *link), make(chan int, count)
+	dialling := make([]bool, count)
+	due := time.NewTimer(0)
+	defer due.Stop()
+	for turn, pause := 0, firstPause; ; {
+		select {
+		case l := <-linked:
+			return l
+		case <-ctx.Done():
+			return nil
+		case index := <-failed:
+			if dialling[index] = false; turn%count == 0 {
+				continue // the pause after a tour stands
+			}
+		case <-due.C:
+		}
+		if index := (first + turn) % count; !dialling[index] {
+			dialling[index] = true
+			go func() {
+				if !c.offer(ctx, index, choosy, linked) {
+					failed <- index
+				}
+			}()
+		}
+		if turn++; turn%count != 0 {
+			due.Reset(headStart)
+		} else {
+			due.Reset(pause + rand.N(pause))
+			pause = min(2*pause, longestPause)
+		}
+	}
+}
+
+// offer dials one gateway, and reports whether the link was taken.
+func (c *cell) offer(ctx context.Context, index int, choosy bool, to chan<- *link) bool {
+	l, err := c.gateways.dial(ctx, index, choosy)
+	if err != nil {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if ctx.Err() == nil {
+			c.dialError = err
+		}
+		return false
+	}
+	select {
+	case to <- l:
+		return true
+	case <-ctx.Done():
+		l.cancel()
+		return false
+	}
+}
+
+// sleep reports whether the time passed before ctx ended.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
