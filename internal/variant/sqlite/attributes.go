@@ -38,8 +38,11 @@ func (w *writer) setAttr(in *inode, access meta.Access) meta.Code {
 	if code := w.checkSetAttr(in, access); code != meta.OK {
 		return code
 	}
+	before := in.permissions
 	w.setData(in)
-	w.setPermissions(in)
+	if w.setPermissions(in); in.permissions != before {
+		w.disturb(in)
+	}
 	w.setTimes(in)
 	if w.sets(meta.SetContent) {
 		w.seal(in)

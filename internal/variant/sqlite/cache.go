@@ -10,10 +10,17 @@ import (
 
 const (
 	cacheShards = 256
-	// An item's address is its sheet's slot and its offset there. An item longer
-	// than sheetBytes gets a sheet of its own.
-	sheetBits  = 14
-	sheetBytes = 1 << sheetBits
+	// An item's address is its sheet's number and its offset there, in units of
+	// itemAlign. An item longer than sheetBytes gets a sheet of its own.
+	sheetBytes        = 32 << 10
+	itemAlign         = 8
+	addressesPerSheet = sheetBytes / itemAlign
+	// Sheets from this number on are on the heap, and the others in the region.
+	firstHeapSheet = 1 << 19
+	// bytesPerCell sets the size of the index.
+	bytesPerCell = 64
+	// absentValueRoom lets an entry that is created take the item of its absence.
+	absentValueRoom = 6
 	// sweepsPerSheet bounds the work of one insertion. Pinned items can
 	// therefore push a shard past its budget, until they are stored.
 	sweepsPerSheet = 3
@@ -41,12 +48,19 @@ type shard struct {
 	index []uint64
 	items int
 
-	sheets      slab[[]byte]
-	byAge       []slot // oldest first; the last is being filled
-	spare       []byte
+	region *region
+
+	sheets      []sheet      // oldest first; the last is being filled
+	spares      []uint32     // free sheets in the region
+	onHeap      slab[[]byte] // long sheets, and those that the region had no room for
 	heldBytes   int
 	budgetBytes int
-	_           [64]byte // keeps the locks of neighbours on different cache lines
+	_           [40]byte // keeps the locks of neighbours on different cache lines
+}
+
+type sheet struct {
+	number    uint32
+	usedBytes int
 }
 
 // item is a header, the key, and room for the value.
@@ -89,11 +103,14 @@ func (it item) set(value []byte, exists bool, pin uint64) bool {
 	return true
 }
 
-func newCache(budgetBytes int) *cache {
+// newCache takes what is left of a region, whose use so far is whole sheets.
+func newCache(r *region) *cache {
 	c := &cache{seed: maphash.MakeSeed()}
+	cells := max(powerOfTwoBelow(len(r.bytes)/bytesPerCell/cacheShards), sheetBytes/8/cacheShards)
+	index := takeWords[uint64](r, cells*cacheShards)
+	budgetBytes := (len(r.bytes) - int(r.taken.Load())) / cacheShards
 	for i := range c.shards {
-		c.shards[i].index = make([]uint64, 16)
-		c.shards[i].budgetBytes = budgetBytes / cacheShards
+		c.shards[i] = shard{index: index[i*cells:][:cells], region: r, budgetBytes: budgetBytes}
 	}
 	return c
 }
@@ -139,13 +156,16 @@ func (c *cache) put(key, value []byte, exists bool, pin uint64) {
 func (c *cache) fill(key, value []byte, exists bool, stored uint64) {
 	s, hash := c.lock(key)
 	if it, _ := s.find(hash, key); it == nil && c.stored.Load() == stored {
-		s.insert(hash, key, len(value), stored).set(value, exists, 0)
+		s.insert(hash, key, max(len(value), absentValueRoom), stored).set(value, exists, 0)
 	}
 	s.Unlock()
 }
 
 func (s *shard) item(address uint32) item {
-	return (*s.sheets.at(slot(address >> sheetBits)))[address%sheetBytes:]
+	if number := address / addressesPerSheet; number >= firstHeapSheet {
+		return (*s.onHeap.at(slot(number - firstHeapSheet)))[address%addressesPerSheet*itemAlign:]
+	}
+	return s.region.bytes[int(address)*itemAlign:]
 }
 
 // find returns the item of key and its cell in the index, or nil.
@@ -197,9 +217,9 @@ func (s *shard) growIndex() {
 // insert adds an item for a key that has none. Its value is yet to be set.
 func (s *shard) insert(hash uint32, key []byte, valueBytes int, stored uint64) item {
 	// Rounding up lets most values grow a little in place.
-	size := (itemKey + len(key) + valueBytes + 7) &^ 7
+	size := (itemKey + len(key) + valueBytes + itemAlign - 1) &^ (itemAlign - 1)
 	if !s.hasRoom(size) {
-		for n := 0; n < sweepsPerSheet && len(s.byAge) > 1 && s.heldBytes+8*len(s.index)+size > s.budgetBytes; n++ {
+		for n := 0; n < sweepsPerSheet && len(s.sheets) > 1 && s.isFull(); n++ {
 			s.sweep(stored)
 		}
 	}
@@ -216,49 +236,68 @@ func (s *shard) insert(hash uint32, key []byte, valueBytes int, stored uint64) i
 	return it
 }
 
+func (s *shard) isFull() bool {
+	return s.heldBytes+2*sheetBytes > s.budgetBytes || 10*s.items > 7*len(s.index)
+}
+
 func (s *shard) hasRoom(size int) bool {
-	return len(s.byAge) > 0 && len(*s.sheets.at(s.byAge[len(s.byAge)-1]))+size <= sheetBytes
+	return len(s.sheets) > 0 && s.sheets[len(s.sheets)-1].usedBytes+size <= sheetBytes
 }
 
 func (s *shard) allocate(size int) (item, uint32) {
 	if !s.hasRoom(size) {
-		sheet := s.spare
-		if s.spare = nil; cap(sheet) < size {
-			sheet = make([]byte, 0, max(size, sheetBytes))
-		}
-		s.byAge = append(s.byAge, s.sheets.add(sheet))
-		s.heldBytes += cap(sheet)
+		size := max(size, sheetBytes)
+		s.sheets = append(s.sheets, sheet{number: s.newSheet(size)})
+		s.heldBytes += size
 	}
-	newest := s.byAge[len(s.byAge)-1]
-	sheet := s.sheets.at(newest)
-	offset := len(*sheet)
-	*sheet = (*sheet)[:offset+size]
-	return (*sheet)[offset:], uint32(newest)<<sheetBits | uint32(offset)
+	newest := &s.sheets[len(s.sheets)-1]
+	address := newest.number*addressesPerSheet + uint32(newest.usedBytes/itemAlign)
+	newest.usedBytes += size
+	return s.item(address)[:size], address
+}
+
+func (s *shard) newSheet(size int) (number uint32) {
+	if size == sheetBytes {
+		if n := len(s.spares); n > 0 {
+			number, s.spares = s.spares[n-1], s.spares[:n-1]
+			return number
+		}
+		if offset, ok := s.region.take(sheetBytes); ok && offset/sheetBytes < firstHeapSheet {
+			return uint32(offset / sheetBytes)
+		}
+	}
+	return firstHeapSheet + uint32(s.onHeap.add(make([]byte, size)))
 }
 
 // sweep frees the oldest sheet.
 func (s *shard) sweep(stored uint64) {
-	oldest := s.byAge[0]
-	s.byAge = s.byAge[1:]
-	sheet := *s.sheets.at(oldest)
-	for offset := 0; offset < len(sheet); offset += item(sheet[offset:]).size() {
-		it := item(sheet[offset:])
-		if it[itemFlags]&flagReplaced != 0 {
-			continue
+	oldest := s.sheets[0]
+	s.sheets = s.sheets[1:]
+	first := oldest.number * addressesPerSheet
+	for address := first; address < first+uint32(oldest.usedBytes/itemAlign); {
+		it := s.item(first)[(address-first)*itemAlign:]
+		if it[itemFlags]&flagReplaced == 0 {
+			s.keepOrEvict(it, address, stored)
 		}
-		tag := uint64(it.hash()) << 32
-		cell := s.probe(it.hash(), tag|uint64(oldest)<<sheetBits|uint64(offset))
-		if it[itemFlags]&flagUsed == 0 && it.pin() <= stored {
-			s.unindex(cell)
-			continue
-		}
-		it[itemFlags] &^= flagUsed
-		moved, address := s.allocate(it.size())
-		copy(moved, it)
-		s.index[cell] = tag | uint64(address)
+		address += uint32(it.size() / itemAlign)
 	}
-	s.sheets.remove(oldest)
-	if s.heldBytes -= cap(sheet); cap(sheet) == sheetBytes {
-		s.spare = sheet[:0]
+	s.heldBytes -= max(oldest.usedBytes, sheetBytes)
+	if oldest.number < firstHeapSheet {
+		s.spares = append(s.spares, oldest.number)
+	} else {
+		s.onHeap.remove(slot(oldest.number - firstHeapSheet))
 	}
+}
+
+func (s *shard) keepOrEvict(it item, address uint32, stored uint64) {
+	tag := uint64(it.hash()) << 32
+	cell := s.probe(it.hash(), tag|uint64(address))
+	if it[itemFlags]&flagUsed == 0 && it.pin() <= stored {
+		s.unindex(cell)
+		return
+	}
+	it[itemFlags] &^= flagUsed
+	moved, address := s.allocate(it.size())
+	copy(moved, it)
+	s.index[cell] = tag | uint64(address)
 }

@@ -6,13 +6,20 @@ import (
 	"testing"
 )
 
+func testCache(t *testing.T) *cache {
+	r, err := mapRegion(hugePageBytes)
+	must(t, err)
+	t.Cleanup(r.unmap)
+	return newCache(r)
+}
+
 func TestCacheEvictsOnlyWhatIsStored(t *testing.T) {
 	type write struct {
 		value []byte
 		pin   uint64
 	}
 	const keys, unstored = 100_000, 20_000
-	c, rng, latest := newCache(0), rand.New(rand.NewPCG(3, 3)), map[uint64]write{}
+	c, rng, latest := testCache(t), rand.New(rand.NewPCG(3, 3)), map[uint64]write{}
 	for pin := uint64(1); pin <= 3*keys; pin++ {
 		number, value := rng.Uint64N(keys), bytes.Repeat([]byte{byte(pin)}, rng.IntN(400))
 		if pin%1000 == 0 {
@@ -39,7 +46,7 @@ func TestCacheEvictsOnlyWhatIsStored(t *testing.T) {
 }
 
 func TestCacheRefusesStaleFills(t *testing.T) {
-	c, written, absent := newCache(1<<20), []byte("written"), []byte("absent")
+	c, written, absent := testCache(t), []byte("written"), []byte("absent")
 	c.put(written, []byte("new"), true, 1)
 	c.fill(written, []byte("old"), true, 0)
 	if got, _, _ := c.get(written, nil); string(got) != "new" {

@@ -1,6 +1,8 @@
 package sqlite
 
 import (
+	"iter"
+
 	"ledgerline/internal/record"
 	"ledgerline/meta"
 )
@@ -22,30 +24,71 @@ type leases struct {
 
 const heldExclusively = -1
 
-func (m *machine) addLease(s *session, l lease, deadline uint64) *lease {
-	l.timer, l.next = m.timers.arm(l.number, deadline), s.firstLease
-	at := m.leases.all.add(l)
+// add puts a lease at the head of its session's list.
+func (ls *leases) add(s *session, l lease) slot {
+	l.next = s.firstLease
+	at := ls.all.add(l)
 	if l.next != 0 {
-		m.leases.all.at(l.next).previous = at
+		ls.all.at(l.next).previous = at
 	}
 	s.firstLease = at
 	s.leaseCount++
-	m.leases.byNumber[l.number] = at
-	if l.mode == meta.Exclusive {
-		m.leases.byInode[l.inode] = heldExclusively
-	} else {
-		m.leases.byInode[l.inode]++
-	}
-	return m.leases.all.at(at)
+	return at
 }
 
+func (ls *leases) hold(inode uint64, mode meta.LeaseMode) {
+	if mode == meta.Exclusive {
+		ls.byInode[inode] = heldExclusively
+	} else {
+		ls.byInode[inode]++
+	}
+}
+
+// storedLeases yields a table's leases with their deadlines.
+func storedLeases(table record.Batch) iter.Seq2[lease, uint64] {
+	return func(yield func(lease, uint64) bool) {
+		for c := range table.All() {
+			d := decoder(c.Value)
+			l := lease{number: keyNumber(c.Key), inode: d.uint(), session: d.uint(), mode: meta.LeaseMode(d.byte())}
+			if !yield(l, d.uint()) {
+				return
+			}
+		}
+	}
+}
+
+// The four parts of restoring the leases run side by side. They can, because a
+// new slab gives out its slots in order: the leases' from 1, and their timers'
+// after those of the sessions.
+
 func (m *machine) restoreLeases(table record.Batch) {
-	n := countRecords(table)
-	m.leases.byNumber, m.leases.byInode = make(map[uint64]slot, n), make(map[uint64]int32, n)
-	for c := range table.All() {
-		d := decoder(c.Value)
-		l := lease{number: keyNumber(c.Key), inode: d.uint(), session: d.uint(), mode: meta.LeaseMode(d.byte())}
-		m.addLease(m.sessions.owner(l.session), l, d.uint())
+	timer := slot(len(m.sessions.byNumber))
+	for l := range storedLeases(table) {
+		timer++
+		l.timer = timer
+		m.leases.add(m.sessions.owner(l.session), l)
+	}
+}
+
+func (m *machine) restoreLeaseTimers(table record.Batch) {
+	for l, deadline := range storedLeases(table) {
+		m.timers.arm(l.number, deadline)
+	}
+}
+
+func (m *machine) restoreLeasesByNumber(table record.Batch) {
+	m.leases.byNumber = make(map[uint64]slot, countRecords(table))
+	var at slot
+	for l := range storedLeases(table) {
+		at++
+		m.leases.byNumber[l.number] = at
+	}
+}
+
+func (m *machine) restoreLeasesByInode(table record.Batch) {
+	m.leases.byInode = make(map[uint64]int32, countRecords(table))
+	for l := range storedLeases(table) {
+		m.leases.hold(l.inode, l.mode)
 	}
 }
 
@@ -104,7 +147,10 @@ func (w *writer) checkGrantable(n *node) meta.Code {
 
 func (w *writer) grant(inode uint64) {
 	l := lease{number: w.draw(), inode: inode, session: w.session.number, mode: w.call.LeaseMode}
-	w.putLease(w.addLease(w.session, l, w.deadline(uint64(w.call.TTL))))
+	l.timer = w.timers.arm(l.number, w.deadline(uint64(w.call.TTL)))
+	w.leases.byNumber[l.number] = w.leases.add(w.session, l)
+	w.leases.hold(inode, l.mode)
+	w.putLease(&l)
 }
 
 // putLease puts a lease, and adds it to the reply.

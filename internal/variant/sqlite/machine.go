@@ -2,11 +2,21 @@ package sqlite
 
 import (
 	"crypto/rand"
+	"math/bits"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"ledgerline/internal/record"
 	"ledgerline/internal/variant"
 	"ledgerline/meta"
+)
+
+const (
+	cacheBytesPerTouch = 512
+	disturbanceCells   = 1 << 15
 )
 
 // machine implements variant.Machine.
@@ -15,6 +25,13 @@ type machine struct {
 	store   *store
 	cache   *cache
 	readers sync.Pool
+	// applied is the pin of the last round that is wholly applied.
+	applied atomic.Uint64
+	// touches has every change to an inode, and disturbances those that end
+	// shortcuts. The second is small, because every path is checked against it.
+	touches, disturbances changeLog
+
+	region *region
 
 	writer        writer
 	unstoredNames unstoredNames
@@ -35,9 +52,17 @@ type globals struct {
 
 // Start decodes the resident tables. It reads nothing from disk.
 func (s *store) Start(leaseTime uint64, now time.Duration) (variant.Machine, error) {
+	cacheBytes := s.memoryBytes / cacheShare
+	region, err := mapRegion(cacheBytes + hugePageBytes)
+	if err != nil {
+		return nil, err
+	}
 	m := &machine{
+		region:        region,
+		touches:       takeWords[atomic.Uint64](region, max(powerOfTwoBelow(cacheBytes/cacheBytesPerTouch), disturbanceCells)),
+		disturbances:  takeWords[atomic.Uint64](region, disturbanceCells),
 		store:         s,
-		cache:         newCache(s.memoryBytes / cacheShare),
+		cache:         newCache(region),
 		unstoredNames: unstoredNames{roots: map[group]slot{}},
 		timers:        timers{index: map[uint64]slot{}, sweep: leaseTime, leaseTime: leaseTime, roundAt: now},
 		openHandles:   map[uint64]int{},
@@ -45,26 +70,46 @@ func (s *store) Start(leaseTime uint64, now time.Duration) (variant.Machine, err
 	}
 	m.readers.New = func() any { return newReader(m) }
 	m.writer.reader = newReader(m)
-	return m, m.restore(&s.residents)
+	if err := m.restore(&s.residents); err != nil {
+		m.Stop()
+		return nil, err
+	}
+	return m, nil
 }
 
-func (m *machine) restore(from *residents) (err error) {
-	defer catchFailure(&err)
+func (m *machine) restore(from *residents) error {
 	for c := range from.table(tableGlobals).All() {
 		d := decoder(c.Value)
 		m.globals = globals{d.uint(), d.uint(), d.uint(), d.uint(), d.uint()}
 	}
 	m.restoreSessions(from.table(tableSession))
-	m.restoreRetries(from.table(tableRetry))
-	m.restoreHandles(from.table(tableHandle))
-	m.restoreLeases(from.table(tableLease))
-	return nil
+	// These fill separate tables, and separate fields of the sessions.
+	var restoring errgroup.Group
+	for _, part := range []struct {
+		table   byte
+		restore func(record.Batch)
+	}{
+		{tableLease, m.restoreLeases},
+		{tableLease, m.restoreLeaseTimers},
+		{tableLease, m.restoreLeasesByNumber},
+		{tableLease, m.restoreLeasesByInode},
+		{tableRetry, m.restoreRetries},
+		{tableHandle, m.restoreHandles},
+	} {
+		restoring.Go(func() (err error) {
+			defer catchFailure(&err)
+			part.restore(from.table(part.table))
+			return nil
+		})
+	}
+	return restoring.Wait()
 }
 
 func (m *machine) Apply(round *variant.Round, out *variant.Results) (err error) {
 	defer catchFailure(&err)
 	m.timers.leaseTime, m.timers.roundAt = round.LeaseTime, round.Now
 	m.writer.apply(round, out)
+	m.applied.Store(pinOf(round.Number))
 	// Forgetting a whole checkpoint's names at once would be a pause, so each
 	// round forgets somewhat more than it can have added.
 	m.unstoredNames.forget(m.cache.stored.Load(), 64+2*len(round.Writes))
@@ -91,5 +136,7 @@ func (m *machine) Fired(now time.Duration, limit int, dst []variant.Timer) []var
 // Entropy reads the kernel's generator, which cannot fail.
 func (m *machine) Entropy(p []byte) { rand.Read(p) }
 
-// Stop has nothing to release: the machine holds a view only during a call.
-func (m *machine) Stop() {}
+func (m *machine) Stop() { m.region.unmap() }
+
+// powerOfTwoBelow returns the greatest power of two that is at most n, or 1.
+func powerOfTwoBelow(n int) int { return 1 << (bits.Len(uint(n|1)) - 1) }

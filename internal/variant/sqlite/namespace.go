@@ -195,6 +195,7 @@ func checkReplaceable(in *inode, wantDirectory bool) meta.Code {
 }
 
 func (w *writer) dropLink(in *inode) {
+	w.disturb(in)
 	if in.nlink--; in.isDirectory() {
 		in.nlink = 0
 	}
@@ -213,5 +214,6 @@ func (w *writer) destroy(in *inode) {
 	for _, name := range w.xattrNames(in) {
 		w.deleteName(group{tableXattr, in.number}, name)
 	}
+	w.touches.note(in.number, pinOf(w.round.Number))
 	w.delete(tableInode, in.number, "")
 }

@@ -38,66 +38,97 @@ func (r *reader) subject() (subject, meta.Code) {
 	return subject{node: r.load(h.inode), access: h.access}, meta.OK
 }
 
+// splitPath returns a path's last component, and what comes before it.
+func splitPath(path string) (before, last string) {
+	path = strings.TrimRight(path, "/")
+	split := strings.LastIndexByte(path, '/') + 1
+	return path[:split], path[split:]
+}
+
+func isPlainName(s string) bool { return s != "" && s != "." && s != ".." && len(s) <= meta.MaxName }
+
 func (r *reader) resolve() (subject, meta.Code) {
-	from, code := r.start(r.call.At)
-	if code != meta.OK {
+	at, follow := max(r.call.At, meta.Root), r.call.Flags&meta.Follow != 0
+	if code := r.checkStart(at); code != meta.OK {
 		return subject{}, code
 	}
-	return r.walk(from, r.call.Path, r.call.Flags&meta.Follow != 0)
+	if before, name := splitPath(r.call.Path); isPlainName(name) {
+		if directory, ok := r.takeShortcut(at, before); ok {
+			n := r.lookup(directory, name)
+			if !n.exists() {
+				return subject{}, meta.NotFound
+			}
+			if !follow || n.kind != meta.TypeSymlink {
+				return subject{node: n, directory: directory, name: name}, meta.OK
+			}
+		}
+	}
+	return r.walk(at, r.call.Path, follow)
 }
 
 func (r *reader) locate(at uint64, path string, into *site) meta.Code {
-	from, code := r.start(at)
-	if code != meta.OK {
+	at = max(at, meta.Root)
+	if code := r.checkStart(at); code != meta.OK {
 		return code
 	}
-	path = strings.TrimRight(path, "/")
-	if path == "" {
+	before, name := splitPath(path)
+	holder, code := r.reach(at, before)
+	switch {
+	case code != meta.OK:
+		return code
+	case name == "":
 		return meta.Invalid
 	}
-	split := strings.LastIndexByte(path, '/') + 1
-	holder, code := r.walk(from, path[:split], true)
-	if code != meta.OK {
+	if code := r.checkStep(&holder, name); code != meta.OK {
 		return code
 	}
-	into.name = path[split:]
-	if code := r.checkStep(&holder.node, into.name); code != meta.OK {
-		return code
-	}
-	if into.name == "." || into.name == ".." {
+	if !isPlainName(name) {
 		return meta.Invalid
 	}
-	if into.directory = holder.decode(); into.directory.nlink == 0 {
+	*into = site{directory: holder.decode(), name: name}
+	if into.directory.nlink == 0 {
 		return meta.NotFound
 	}
-	if into.entry = (node{}); into.directory.size > 0 {
-		into.entry = r.lookup(holder.number, into.name)
+	if into.directory.size > 0 {
+		into.entry = r.lookup(holder.number, name)
 	}
 	return meta.OK
 }
 
-// start returns the inode that a place starts at, if the caller can reach it.
-func (r *reader) start(at uint64) (node, meta.Code) {
-	n := r.find(max(at, meta.Root))
+// reach steps through the components that come before a place's last.
+func (r *reader) reach(from uint64, path string) (node, meta.Code) {
+	if directory, ok := r.takeShortcut(from, path); ok {
+		return r.load(directory), meta.OK
+	}
+	s, code := r.walk(from, path, true)
+	return s.node, code
+}
+
+// checkStart checks that the caller can reach the inode that a place starts at.
+func (r *reader) checkStart(at uint64) meta.Code {
+	if at == meta.Root {
+		return meta.OK
+	}
+	n := r.find(at)
 	if !n.exists() {
-		return n, meta.NotFound
+		return meta.NotFound
 	}
 	if r.caller.Admin || isSuperuser(r.caller) {
-		return n, meta.OK
+		return meta.OK
 	}
 	for above, visits := n, 0; above.number != meta.Root; visits++ {
 		if visits == meta.MaxDepth {
-			return n, meta.Loop
+			return meta.Loop
 		}
 		above = r.find(above.decode().parent)
 		if !above.exists() && n.ownedBy(r.caller) {
 			break
 		}
 		if !above.exists() || !above.allow(r.caller, maySearch) {
-			return n, meta.AccessDenied
+			return meta.AccessDenied
 		}
 	}
-	return n, meta.OK
+	return meta.OK
 }
 
 func (r *reader) checkStep(from *node, component string) meta.Code {
@@ -113,11 +144,14 @@ func (r *reader) checkStep(from *node, component string) meta.Code {
 }
 
 // walk steps through every component of path.
-func (r *reader) walk(from node, path string, followLast bool) (subject, meta.Code) {
-	at, links := subject{node: from}, 0
+func (r *reader) walk(from uint64, path string, followLast bool) (subject, meta.Code) {
+	at, links := subject{node: r.find(from)}, 0
+	if !at.exists() { // the root, before genesis
+		return at, meta.NotFound
+	}
 	for path = skipSlashes(path); path != ""; path = skipSlashes(path) {
 		var component string
-		component, path, _ = strings.Cut(path, "/")
+		component, path = cutComponent(path)
 		if code := r.checkStep(&at.node, component); code != meta.OK {
 			return at, code
 		}
@@ -147,6 +181,11 @@ func (r *reader) step(from *node, component string) node {
 		return r.find(from.decode().parent)
 	}
 	return r.lookup(from.number, component)
+}
+
+func cutComponent(path string) (component, rest string) {
+	component, rest, _ = strings.Cut(path, "/")
+	return component, rest
 }
 
 func skipSlashes(path string) string {

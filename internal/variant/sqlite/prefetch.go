@@ -48,25 +48,12 @@ func (r *reader) prefetchSubject() {
 		in := s.decode()
 		r.xattr(&in)
 	case meta.OpList:
-		r.prefetchList(&s.node)
+		if s.isDirectory() {
+			r.prefetchList(s.number)
+		}
 	case meta.OpChanges:
 		r.prefetchEvents(&s.node)
 	}
-}
-
-// prefetchList fetches the inodes of a page. Those of a cached page were read
-// when it was last used, and those of unstored names are in the cache already.
-func (r *reader) prefetchList(directory *node) {
-	if _, ok := r.cachedPage(r.pageKey(directory), directory.decode().version); ok || !directory.isDirectory() {
-		return
-	}
-	left := r.limit()
-	r.scanStored(group{tableEntry, directory.number}, r.call.Name, func(_, value []byte) bool {
-		d := decoder(value)
-		r.appendValue(r.room(), tableInode, d.uint(), "")
-		left--
-		return left > 0
-	})
 }
 
 func (r *reader) prefetchEvents(directory *node) {

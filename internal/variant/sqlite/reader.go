@@ -18,16 +18,17 @@ type reader struct {
 	reply  encoder
 
 	// Scratch memory.
-	arena    []byte
-	key      encoder
-	block    []byte
-	page     encoder
-	merger   merger
-	unstored radixCursor
+	arena                       []byte
+	key                         encoder
+	block                       lastBlock
+	nameList, shortcut, newPage encoder
+	oldPage                     []byte
+	merger                      merger
+	unstored                    radixCursor
 }
 
 func newReader(m *machine) *reader {
-	return &reader{machine: m, arena: make([]byte, 0, arenaBytes), block: make([]byte, 0, pageBytes)}
+	return &reader{machine: m, arena: make([]byte, 0, arenaBytes)}
 }
 
 func (r *reader) begin(call *meta.Call) {
@@ -58,7 +59,7 @@ func (r *reader) appendValue(dst []byte, table byte, number uint64, name string)
 		return dst, exists
 	}
 	v := r.store.acquire()
-	value, exists, err := v.get(r.key, r.block)
+	value, exists, err := v.get(r.key, &r.block)
 	v.release()
 	if err != nil {
 		panic(storeFailure{err})
@@ -137,16 +138,15 @@ func (r *reader) scanStored(g group, after string, yield func(name, value []byte
 	}
 }
 
-// names returns a page of the first limit names of a group that are greater than
-// after: each name as bytes, then an entry's inode, or 0, as a uint. The page is
-// valid until the next.
+// names returns the first limit names of a group that are greater than after,
+// from the store and the cursor r.unstored. Each is the name as bytes, then an
+// entry's inode, or 0, as a uint. The list is valid until the next.
 func (r *reader) names(g group, after string, limit int) decoder {
-	r.page = r.page[:0]
-	r.unstored.seek(&r.unstoredNames, g, after)
+	r.nameList = r.nameList[:0]
 	leaf := r.unstored.next()
 	takeLeaf := func() {
 		if !leaf.deleted {
-			r.page = r.page.string(leaf.name).uint(leaf.inode)
+			r.nameList = r.nameList.string(leaf.name).uint(leaf.inode)
 			limit--
 		}
 		leaf = r.unstored.next()
@@ -160,7 +160,7 @@ func (r *reader) names(g group, after string, limit int) decoder {
 			if d := decoder(value); g.table == tableEntry {
 				inode = d.uint()
 			}
-			r.page = r.page.bytes(name).uint(inode)
+			r.nameList = r.nameList.bytes(name).uint(inode)
 			limit--
 		}
 		return limit > 0
@@ -168,5 +168,5 @@ func (r *reader) names(g group, after string, limit int) decoder {
 	for limit > 0 && leaf != nil {
 		takeLeaf()
 	}
-	return decoder(r.page)
+	return decoder(r.nameList)
 }

@@ -110,6 +110,7 @@ func (w *writer) makeMove(m *move) {
 }
 
 func (w *writer) arrive(in, directory *inode, name string) {
+	w.disturb(in)
 	w.putEntry(directory, name, &in.node)
 	if in.parent = directory.number; in.isDirectory() {
 		in.text = w.copyOf(name)

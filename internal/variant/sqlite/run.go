@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"sort"
+	"sync"
 
 	"ledgerline/internal/record"
 )
@@ -15,7 +16,7 @@ const (
 	// summaryRow describes the run. The blocks are the rows before it, from 0.
 	summaryRow = 1 << 30
 	// blocksPerReader sets how many goroutines can read a run at once.
-	blocksPerReader = 4096
+	blocksPerReader = 2048
 	// blocksPerCachedPage gives SQLite room for about the interior pages. The
 	// leaves are left to the kernel's cache.
 	blocksPerCachedPage = 256
@@ -26,8 +27,13 @@ type run struct {
 	id   uint64
 	path string
 	summary
-	// readers holds the connections not in use. A nil one is yet to be opened.
-	readers chan *conn
+	readers []runReader
+}
+
+// runReader is a connection that is opened when it is first needed.
+type runReader struct {
+	sync.Mutex
+	conn *conn
 }
 
 // summary is the part of a run that stays in memory.
@@ -73,11 +79,7 @@ func runPath(dir string, id uint64) string {
 }
 
 func newRun(dir string, id uint64, s summary) *run {
-	r := &run{id: id, path: runPath(dir, id), summary: s, readers: make(chan *conn, 1+s.blocks()/blocksPerReader)}
-	for range cap(r.readers) {
-		r.readers <- nil
-	}
-	return r
+	return &run{id, runPath(dir, id), s, make([]runReader, 1+s.blocks()/blocksPerReader)}
 }
 
 func openRun(dir string, id uint64) (*run, error) {
@@ -95,24 +97,36 @@ func openRun(dir string, id uint64) (*run, error) {
 
 // close must come after the last read.
 func (r *run) close() {
-	for range cap(r.readers) {
-		if c := <-r.readers; c != nil {
+	for i := range r.readers {
+		if c := r.readers[i].conn; c != nil {
 			c.close()
 		}
 	}
 }
 
+// lockReader prefers the first connections, whose caches are the warmest.
+func (r *run) lockReader(row int64) *runReader {
+	for i := range r.readers {
+		if r.readers[i].TryLock() {
+			return &r.readers[i]
+		}
+	}
+	busy := &r.readers[row%int64(len(r.readers))]
+	busy.Lock()
+	return busy
+}
+
 // read returns a row, checked, in the memory of buffer if it fits.
 func (r *run) read(row int64, buffer []byte) (data []byte, err error) {
-	c := <-r.readers
-	defer func() { r.readers <- c }()
-	if c == nil {
-		setup := fmt.Sprintf("PRAGMA cache_size = %d; PRAGMA cell_size_check = ON", 8+r.blocks()/blocksPerCachedPage)
-		if c, err = connect(r.path, forReading, setup); err != nil {
+	reader := r.lockReader(row)
+	defer reader.Unlock()
+	if reader.conn == nil {
+		setup := fmt.Sprintf("PRAGMA cache_size = %d", 8+r.blocks()/blocksPerCachedPage)
+		if reader.conn, err = connect(r.path, forReading, setup); err != nil {
 			return nil, err
 		}
 	}
-	if data, err = c.readBlock(row, buffer[:0]); err != nil {
+	if data, err = reader.conn.readBlock(row, buffer[:0]); err != nil {
 		return nil, err
 	}
 	data, whole := stripChecksum(r.id, row, data)
@@ -122,17 +136,28 @@ func (r *run) read(row int64, buffer []byte) (data []byte, err error) {
 	return data, nil
 }
 
-// find returns the run's change to key, which points into buffer if it fits.
-func (r *run) find(key, buffer []byte) (c record.Change, found bool, err error) {
-	i := r.blockFor(key)
-	if i < 0 {
+// lastBlock is the block that a goroutine read last. The inodes of one listing
+// were often made together, and so share a block.
+type lastBlock struct {
+	run  uint64
+	row  int
+	data []byte
+}
+
+// find returns the run's change to key, which points into last.
+func (r *run) find(key []byte, last *lastBlock) (c record.Change, found bool, err error) {
+	row := r.blockFor(key)
+	if row < 0 {
 		return c, false, nil
 	}
-	block, err := r.read(int64(i), buffer)
-	if err != nil {
-		return c, false, err
+	if last.run != r.id || last.row != row {
+		last.run = 0
+		if last.data, err = r.read(int64(row), last.data); err != nil {
+			return c, false, err
+		}
+		last.run, last.row = r.id, row
 	}
-	c, found = findInBlock(block, key)
+	c, found = findInBlock(last.data, key)
 	return c, found, nil
 }
 

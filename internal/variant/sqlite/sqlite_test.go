@@ -7,4 +7,6 @@ import (
 	"ledgerline/internal/variant/varianttest"
 )
 
+func BenchmarkVariant(b *testing.B) { varianttest.Benchmark(b, sqlite.Open) }
+
 func TestConformance(t *testing.T) { varianttest.Run(t, sqlite.Open) }

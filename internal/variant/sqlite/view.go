@@ -76,8 +76,8 @@ type view struct {
 
 func (v view) release() { v.users.Done() }
 
-// get returns the value of key, which may point into buffer.
-func (v view) get(key, buffer []byte) (value []byte, exists bool, err error) {
+// get returns the value of key, which may point into last.
+func (v view) get(key []byte, last *lastBlock) (value []byte, exists bool, err error) {
 	h := hashKey(key)
 	for _, d := range v.drafts {
 		if !d.filter.admits(h) {
@@ -91,7 +91,7 @@ func (v view) get(key, buffer []byte) (value []byte, exists bool, err error) {
 		if !r.filter.admits(h) {
 			continue
 		}
-		if c, found, err := r.find(key, buffer); found || err != nil {
+		if c, found, err := r.find(key, last); found || err != nil {
 			return c.Value, found && !c.Deleted, err
 		}
 	}

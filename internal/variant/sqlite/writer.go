@@ -185,6 +185,7 @@ func (w *writer) deleteName(g group, name string) {
 
 func (w *writer) putInode(in *inode) {
 	in.record = w.keep(encoder(w.room()).inode(in))
+	w.touches.note(in.number, pinOf(w.round.Number))
 	w.put(tableInode, in.number, "", in.record)
 }
 
