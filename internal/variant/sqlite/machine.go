@@ -22,16 +22,18 @@ const (
 // machine implements variant.Machine.
 type machine struct {
 	// Prefetch uses only these.
-	store   *store
-	cache   *cache
-	readers sync.Pool
+	store    *store
+	cache    *cache
+	findings *cache
+	readers  sync.Pool
 	// applied is the pin of the last round that is wholly applied.
 	applied atomic.Uint64
 	// touches has every change to an inode, and disturbances those that end
 	// shortcuts. The second is small, because every path is checked against it.
 	touches, disturbances changeLog
 
-	region *region
+	regions []*region
+	warmer  warmer
 
 	writer        writer
 	unstoredNames unstoredNames
@@ -53,16 +55,22 @@ type globals struct {
 // Start decodes the resident tables. It reads nothing from disk.
 func (s *store) Start(leaseTime uint64, now time.Duration) (variant.Machine, error) {
 	cacheBytes := s.memoryBytes / cacheShare
-	region, err := mapRegion(cacheBytes + hugePageBytes)
+	large, err := mapRegion(cacheBytes + hugePageBytes)
 	if err != nil {
 		return nil, err
 	}
+	small, err := mapRegion(s.memoryBytes/findingShare + hugePageBytes)
+	if err != nil {
+		large.unmap()
+		return nil, err
+	}
 	m := &machine{
-		region:        region,
-		touches:       takeWords[atomic.Uint64](region, max(powerOfTwoBelow(cacheBytes/cacheBytesPerTouch), disturbanceCells)),
-		disturbances:  takeWords[atomic.Uint64](region, disturbanceCells),
 		store:         s,
-		cache:         newCache(region),
+		regions:       []*region{large, small},
+		touches:       takeWords[atomic.Uint64](large, max(powerOfTwoBelow(cacheBytes/cacheBytesPerTouch), disturbanceCells)),
+		disturbances:  takeWords[atomic.Uint64](large, disturbanceCells),
+		cache:         newCache(large),
+		findings:      newCache(small),
 		unstoredNames: unstoredNames{roots: map[group]slot{}},
 		timers:        timers{index: map[uint64]slot{}, sweep: leaseTime, leaseTime: leaseTime, roundAt: now},
 		openHandles:   map[uint64]int{},
@@ -108,6 +116,7 @@ func (m *machine) restore(from *residents) error {
 func (m *machine) Apply(round *variant.Round, out *variant.Results) (err error) {
 	defer catchFailure(&err)
 	m.timers.leaseTime, m.timers.roundAt = round.LeaseTime, round.Now
+	m.warmer.warm(m, round)
 	m.writer.apply(round, out)
 	m.applied.Store(pinOf(round.Number))
 	// Forgetting a whole checkpoint's names at once would be a pause, so each
@@ -136,7 +145,11 @@ func (m *machine) Fired(now time.Duration, limit int, dst []variant.Timer) []var
 // Entropy reads the kernel's generator, which cannot fail.
 func (m *machine) Entropy(p []byte) { rand.Read(p) }
 
-func (m *machine) Stop() { m.region.unmap() }
+func (m *machine) Stop() {
+	for _, r := range m.regions {
+		r.unmap()
+	}
+}
 
 // powerOfTwoBelow returns the greatest power of two that is at most n, or 1.
 func powerOfTwoBelow(n int) int { return 1 << (bits.Len(uint(n|1)) - 1) }

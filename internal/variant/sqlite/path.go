@@ -52,16 +52,11 @@ func (r *reader) resolve() (subject, meta.Code) {
 	if code := r.checkStart(at); code != meta.OK {
 		return subject{}, code
 	}
-	if before, name := splitPath(r.call.Path); isPlainName(name) {
-		if directory, ok := r.takeShortcut(at, before); ok {
-			n := r.lookup(directory, name)
-			if !n.exists() {
-				return subject{}, meta.NotFound
-			}
-			if !follow || n.kind != meta.TypeSymlink {
-				return subject{node: n, directory: directory, name: name}, meta.OK
-			}
-		}
+	switch s, ok := r.resolveQuickly(at); {
+	case ok && !s.exists():
+		return s, meta.NotFound
+	case ok && (!follow || s.kind != meta.TypeSymlink):
+		return s, meta.OK
 	}
 	return r.walk(at, r.call.Path, follow)
 }

@@ -6,12 +6,14 @@ import "ledgerline/meta"
 // cache and the store, since the rest of the machine belongs to Apply.
 func (m *machine) Prefetch(calls []meta.Call) {
 	r := m.readers.Get().(*reader)
-	defer m.readers.Put(r)
+	r.prefetching = true
 	for i := range calls {
 		// A walk that races a write can meet half of it. A real failure will
 		// come again when the call is served.
 		_ = r.prefetch(&calls[i])
 	}
+	r.prefetching = false
+	m.readers.Put(r)
 }
 
 func (r *reader) prefetch(call *meta.Call) (err error) {

@@ -13,9 +13,10 @@ const arenaBytes = 16 << 10
 // until it begins the next call.
 type reader struct {
 	*machine
-	call   *meta.Call
-	caller *meta.Caller
-	reply  encoder
+	call        *meta.Call
+	caller      *meta.Caller
+	reply       encoder
+	prefetching bool
 
 	// Scratch memory.
 	arena                       []byte
