@@ -49,13 +49,15 @@ func BenchmarkStore(b *testing.B) {
 		b.ReportMetric(float64(b.N)*perBatch/b.Elapsed().Seconds(), "records/s")
 	})
 	b.Run("get", func(b *testing.B) {
-		var last lastBlock
-		for b.Loop() {
-			v := s.acquire()
-			_, exists, err := v.get(key.key(tableInode, rng.Uint64N(records), ""), &last)
-			if v.release(); !exists {
-				b.Fatal("a record is missing: ", err)
+		b.RunParallel(func(turns *testing.PB) {
+			var last lastBlock
+			for key := make(encoder, 0, groupBytes); turns.Next(); {
+				v := s.acquire()
+				_, exists, err := v.get(key.key(tableInode, rand.Uint64N(records), ""), &last)
+				if v.release(); !exists {
+					b.Error("a record is missing: ", err)
+				}
 			}
-		}
+		})
 	})
 }

@@ -16,9 +16,8 @@ const (
 	itemAlign         = 8
 	addressesPerSheet = sheetBytes / itemAlign
 	// Sheets from this number on are on the heap, and the others in the region.
-	firstHeapSheet = 1 << 19
-	// bytesPerCell sets the size of the index.
-	bytesPerCell = 64
+	firstHeapSheet     = 1 << 19
+	smallestCacheBytes = 2 << 20
 	// absentValueRoom lets an entry that is created take the item of its absence.
 	absentValueRoom = 6
 	// sweepsPerSheet bounds the work of one insertion. Pinned items can
@@ -103,12 +102,13 @@ func (it item) set(value []byte, exists bool, pin uint64) bool {
 	return true
 }
 
-// newCache takes what is left of a region, whose use so far is whole sheets.
-func newCache(r *region) *cache {
+// newCache makes a cache that will take about bytes of a region. All that is taken
+// from that region must be multiples of sheetBytes.
+func newCache(r *region, bytes, bytesPerCell int) *cache {
 	c := &cache{seed: maphash.MakeSeed()}
-	cells := max(powerOfTwoBelow(len(r.bytes)/bytesPerCell/cacheShards), sheetBytes/8/cacheShards)
+	cells := powerOfTwoBelow(bytes / bytesPerCell / cacheShards)
 	index := takeWords[uint64](r, cells*cacheShards)
-	budgetBytes := (len(r.bytes) - int(r.taken.Load())) / cacheShards
+	budgetBytes := bytes/cacheShards - 8*cells
 	for i := range c.shards {
 		c.shards[i] = shard{index: index[i*cells:][:cells], region: r, budgetBytes: budgetBytes}
 	}

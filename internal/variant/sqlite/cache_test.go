@@ -7,10 +7,10 @@ import (
 )
 
 func testCache(t *testing.T) *cache {
-	r, err := mapRegion(hugePageBytes)
+	r, err := mapRegion(smallestCacheBytes)
 	must(t, err)
 	t.Cleanup(r.unmap)
-	return newCache(r)
+	return newCache(r, smallestCacheBytes, bytesPerRecordCell)
 }
 
 func TestCacheEvictsOnlyWhatIsStored(t *testing.T) {

@@ -14,7 +14,7 @@ const (
 	catalogVersion = 1
 	// The catalog's one row is the mark and the list of runs, so that the two
 	// change together and one checksum covers both.
-	catalogSetup = `PRAGMA journal_mode = DELETE; PRAGMA synchronous = EXTRA; PRAGMA cache_size = 16;
+	catalogSetup = `PRAGMA journal_mode = DELETE; PRAGMA synchronous = EXTRA;
 		CREATE TABLE IF NOT EXISTS layout (version INTEGER PRIMARY KEY, data BLOB NOT NULL)`
 	openingGoroutines = 4
 )

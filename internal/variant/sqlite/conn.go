@@ -34,6 +34,7 @@ const (
 const pointerBytes = 8
 
 func connect(path, purpose, setup string) (*conn, error) {
+	installPageCache()
 	c := &conn{path: path, tls: libc.NewTLS()}
 	uri := url.URL{Scheme: "file", Path: path, RawQuery: purpose}
 	out, name := c.stage(uri.String())

@@ -6,8 +6,8 @@ import (
 	"ledgerline/meta"
 )
 
-// page is the sections of a List's reply, as they were at a pin. The cache keeps
-// pages, and the machine's log of touches tells which of their parts still hold.
+// page is the sections of a List's reply, as they were at a pin. The machine
+// caches pages, and its log of touches tells which of their parts still hold.
 // A change to any entry touches the directory.
 type page struct {
 	trueAt   uint64
@@ -63,7 +63,7 @@ func (r *reader) prefetchList(directory uint64) {
 }
 
 func (r *reader) pageKey(directory uint64) []byte {
-	r.key = r.key[:0].key(tablePage, directory, r.call.Name).be16(uint16(r.limit()))
+	r.key = r.key[:0].key(tableEntry, directory, r.call.Name).be16(uint16(r.limit()))
 	return r.key
 }
 
@@ -71,7 +71,7 @@ func (r *reader) pageKey(directory uint64) []byte {
 // have the names that the call lists.
 func (r *reader) cachedPage(directory uint64) (p page, hasNames bool) {
 	var known bool
-	if r.oldPage, _, known = r.cache.get(r.pageKey(directory), r.oldPage[:0]); !known {
+	if r.oldPage, _, known = r.pages.get(r.pageKey(directory), r.oldPage[:0]); !known {
 		return p, false
 	}
 	p.sections = r.oldPage
@@ -128,7 +128,7 @@ func (r *reader) makePage(directory, trueAt uint64, names decoder, old page) pag
 		made = made.byte(tagEntry).bytes(name).uint(inode).bytes(record)
 	}
 	r.newPage = made
-	r.cache.put(r.pageKey(directory), made, true, 0)
+	r.pages.put(r.pageKey(directory), made, true, 0)
 	return page{trueAt, decoder(made[header:])}
 }
 

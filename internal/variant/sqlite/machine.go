@@ -15,25 +15,30 @@ import (
 )
 
 const (
-	cacheBytesPerTouch = 512
-	disturbanceCells   = 1 << 15
+	// A cache's index has a cell for about two thirds of a typical item.
+	bytesPerRecordCell  = 48
+	bytesPerDerivedCell = 128
+
+	disturbanceCells = 1 << 15
 )
 
 // machine implements variant.Machine.
 type machine struct {
-	// Prefetch uses only these.
-	store    *store
-	cache    *cache
-	findings *cache
-	readers  sync.Pool
+	// Prefetch uses only the fields of this paragraph.
+	store *store
+	cache *cache // records and shortcuts
+	// Pages and findings have caches of their own, or they would soon push the
+	// records out.
+	pages, findings *cache
+	readers         sync.Pool
 	// applied is the pin of the last round that is wholly applied.
 	applied atomic.Uint64
 	// touches has every change to an inode, and disturbances those that end
 	// shortcuts. The second is small, because every path is checked against it.
 	touches, disturbances changeLog
 
-	regions []*region
-	warmer  warmer
+	region *region
+	warmer warmer
 
 	writer        writer
 	unstoredNames unstoredNames
@@ -54,23 +59,20 @@ type globals struct {
 
 // Start decodes the resident tables. It reads nothing from disk.
 func (s *store) Start(leaseTime uint64, now time.Duration) (variant.Machine, error) {
-	cacheBytes := s.memoryBytes / cacheShare
-	large, err := mapRegion(cacheBytes + hugePageBytes)
+	share := func(divisor int) int { return max(s.memoryBytes/divisor, smallestCacheBytes) }
+	touchCells := max(powerOfTwoBelow(s.memoryBytes/8/touchShare), disturbanceCells)
+	r, err := mapRegion(8*(touchCells+disturbanceCells) + share(cacheShare) + share(pageShare) + share(findingShare))
 	if err != nil {
-		return nil, err
-	}
-	small, err := mapRegion(s.memoryBytes/findingShare + hugePageBytes)
-	if err != nil {
-		large.unmap()
 		return nil, err
 	}
 	m := &machine{
 		store:         s,
-		regions:       []*region{large, small},
-		touches:       takeWords[atomic.Uint64](large, max(powerOfTwoBelow(cacheBytes/cacheBytesPerTouch), disturbanceCells)),
-		disturbances:  takeWords[atomic.Uint64](large, disturbanceCells),
-		cache:         newCache(large),
-		findings:      newCache(small),
+		region:        r,
+		touches:       takeWords[atomic.Uint64](r, touchCells),
+		disturbances:  takeWords[atomic.Uint64](r, disturbanceCells),
+		findings:      newCache(r, share(findingShare), bytesPerDerivedCell),
+		cache:         newCache(r, share(cacheShare), bytesPerRecordCell),
+		pages:         newCache(r, share(pageShare), bytesPerDerivedCell),
 		unstoredNames: unstoredNames{roots: map[group]slot{}},
 		timers:        timers{index: map[uint64]slot{}, sweep: leaseTime, leaseTime: leaseTime, roundAt: now},
 		openHandles:   map[uint64]int{},
@@ -145,11 +147,7 @@ func (m *machine) Fired(now time.Duration, limit int, dst []variant.Timer) []var
 // Entropy reads the kernel's generator, which cannot fail.
 func (m *machine) Entropy(p []byte) { rand.Read(p) }
 
-func (m *machine) Stop() {
-	for _, r := range m.regions {
-		r.unmap()
-	}
-}
+func (m *machine) Stop() { m.region.unmap() }
 
 // powerOfTwoBelow returns the greatest power of two that is at most n, or 1.
 func powerOfTwoBelow(n int) int { return 1 << (bits.Len(uint(n|1)) - 1) }

@@ -17,9 +17,6 @@ const (
 	summaryRow = 1 << 30
 	// blocksPerReader sets how many goroutines can read a run at once.
 	blocksPerReader = 2048
-	// blocksPerCachedPage gives SQLite room for about the interior pages. The
-	// leaves are left to the kernel's cache.
-	blocksPerCachedPage = 256
 )
 
 // run is an immutable database of sorted changes. It is safe for concurrent use.
@@ -121,8 +118,7 @@ func (r *run) read(row int64, buffer []byte) (data []byte, err error) {
 	reader := r.lockReader(row)
 	defer reader.Unlock()
 	if reader.conn == nil {
-		setup := fmt.Sprintf("PRAGMA cache_size = %d", 8+r.blocks()/blocksPerCachedPage)
-		if reader.conn, err = connect(r.path, forReading, setup); err != nil {
+		if reader.conn, err = connect(r.path, forReading, ""); err != nil {
 			return nil, err
 		}
 	}

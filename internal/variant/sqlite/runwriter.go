@@ -5,7 +5,7 @@ import "ledgerline/internal/record"
 const (
 	// A run needs no journal, because nothing names it until it is whole.
 	runSetup = `PRAGMA page_size = 4096; PRAGMA journal_mode = OFF; PRAGMA synchronous = FULL;
-		PRAGMA locking_mode = EXCLUSIVE; PRAGMA cache_size = 32;
+		PRAGMA locking_mode = EXCLUSIVE; PRAGMA cache_size = 48;
 		BEGIN; CREATE TABLE blocks (id INTEGER PRIMARY KEY, data BLOB NOT NULL)`
 	// blocksPerSync keeps dirty pages few, since the journals' syncs share the
 	// disk and would wait behind them.

@@ -6,12 +6,8 @@ import (
 	"ledgerline/meta"
 )
 
-// Besides records, the cache holds two things that are derived from them, under
-// letters that are no table of the state.
-const (
-	tableShortcut = 'w'
-	tablePage     = 'p'
-)
+// tableShortcut leads the cache's keys for shortcuts. It is no table of the state.
+const tableShortcut = 'w'
 
 // changeLog remembers when inodes last changed, as pins, so that what is derived
 // from them can be checked when it is used rather than hunted down when they

@@ -16,9 +16,11 @@ import (
 // The shares of Options.MemoryBytes, as divisors. What is left of the variant's
 // half goes to sessions and leases, and to the summaries of the runs.
 const (
-	cacheShare   = 4
+	cacheShare   = 5
+	pageShare    = 20
 	draftShare   = 12
 	findingShare = 64
+	touchShare   = 256
 )
 
 // store implements variant.Store. One transaction moves all its files to the
