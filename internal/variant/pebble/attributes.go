@@ -25,6 +25,9 @@ func (m *machine) modify(c *meta.Call) meta.Code {
 	}
 	m.draw()
 	m.stampAndReply(&in)
+	if in.ownership != s.ownership {
+		m.tree.disturb(&in.node)
+	}
 	switch {
 	case in.isDirectory():
 		m.announce(c, meta.EventChanged, in.number, "", in.number)

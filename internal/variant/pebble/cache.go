@@ -39,9 +39,13 @@ func newCache(budgetBytes int) *cache {
 	return c
 }
 
-func (c *cache) locate(k key) (*shard, tag) {
+func (c *cache) hash(k key) uint64 {
 	seed := bits.RotateLeft64((k.number^c.seed)*0x9e3779b97f4a7c15, 29) + uint64(k.table)
-	h := xxh3.HashStringSeed(k.name, seed)
+	return xxh3.HashStringSeed(k.name, seed)
+}
+
+func (c *cache) locate(k key) (*shard, tag) {
+	h := c.hash(k)
 	return &c.shards[h%cacheShards], tagOf(h)
 }
 

@@ -49,7 +49,8 @@ func openDurable(dir string, memoryBytes int64, h *health) (*durableTier, error)
 	}
 	o.Experimental.ReadSamplingMultiplier = -1 // reads must not cause writes
 	for level := range o.Levels {
-		o.TargetFileSizes[level] = 8 << 20
+		o.TargetFileSizes[level] = 16 << 20
+		o.Levels[level].IndexBlockSize = 1 << 20 // one index block a file spares each search a step
 		o.Levels[level].Compression = func() *sstable.CompressionProfile { return sstable.SnappyCompression }
 		o.Levels[level].FilterPolicy = bloom.FilterPolicy(10)
 	}

@@ -108,7 +108,7 @@ func (t *tree) gather(l *listing, page string, limit int) (more bool) {
 // prefetchList fetches the inodes of a listing as the store has it. The inodes of
 // a page that is still cached most likely are, too.
 func (t *tree) prefetchList(c *meta.Call, directory *inode) {
-	if directory.size == 0 || directory.number > t.storedCounter.Load() {
+	if directory.size == 0 {
 		return
 	}
 	if _, ok := t.cache.get(key{tablePage, directory.number, c.Name}); ok {

@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"ledgerline/internal/variant"
@@ -21,8 +20,6 @@ type globals struct {
 type machine struct {
 	tree tree
 	globals
-	// unstored has the counter after each round that moved it and is not stored.
-	unstored []roundCounter
 
 	sessions     map[uint64]*session
 	sessionOrder []uint64 // ascending; fewer than half have ended
@@ -45,13 +42,12 @@ type machine struct {
 	key, value, inodeRecord []byte
 }
 
-type roundCounter struct{ round, counter uint64 }
-
-func newMachine(store *durableTier, cacheBytes int, leaseTime uint64, now time.Duration) *machine {
+func newMachine(store *durableTier, memoryBytes int64, leaseTime uint64, now time.Duration) *machine {
 	var seed [32]byte
 	cryptorand.Read(seed[:])
 	m := &machine{lastPurge: now, entropy: rand.NewChaCha8(seed)}
-	m.tree.store, m.tree.cache = store, newCache(cacheBytes)
+	m.tree.store, m.tree.cache = store, newCache(int(memoryBytes/cacheShare))
+	m.tree.newNames = make(nameFilter, memoryBytes/filterShare/8+1)
 	m.tree.pending.forget(0)
 	m.timers.init(leaseTime, now)
 	return m
@@ -81,7 +77,6 @@ func (m *machine) Apply(round *variant.Round, out *variant.Results) (err error) 
 	if m.globals != before {
 		m.value = appendUints(m.value[:0], m.counter, m.purgeCursor, m.watches, m.firstEvent, m.nextEvent)
 		out.Changes.Put([]byte{tableGlobals}, m.value)
-		m.unstored = append(m.unstored, roundCounter{round.Number, m.counter})
 	}
 	m.round, m.out = nil, nil
 	return nil
@@ -213,11 +208,6 @@ func (m *machine) delete(k key) {
 }
 
 func (m *machine) Stored(round uint64) {
-	n := 0
-	for ; n < len(m.unstored) && m.unstored[n].round <= round; n++ {
-		m.tree.storedCounter.Store(m.unstored[n].counter)
-	}
-	m.unstored = slices.Delete(m.unstored, 0, n)
 	m.tree.pending.forget(round)
 	m.tree.cache.released.Store(round + 1)
 }

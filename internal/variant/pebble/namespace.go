@@ -209,6 +209,7 @@ func (m *machine) dropLink(in *inode) {
 	} else {
 		m.stamp(in)
 	}
+	m.tree.disturb(&in.node)
 }
 
 func (m *machine) destroy(in *inode) {

@@ -119,6 +119,15 @@ func (w *walk) follow(target string) meta.Code {
 
 // resolve finds the inode at a call's own place.
 func (t *tree) resolve(c *meta.Call) (subject, meta.Code) {
+	if r, name, ok := t.shortcutFrom(c.At, c.Path, &c.Caller); ok {
+		n, ok := t.child(r.directory(), name)
+		if !ok {
+			return subject{}, meta.NotFound
+		}
+		if n.kind != meta.TypeSymlink || c.Flags&meta.Follow == 0 {
+			return subject{node: n, directory: r.directory(), name: name}, meta.OK
+		}
+	}
 	w := walk{tree: t, caller: &c.Caller}
 	code := w.start(c.At, c.Path)
 	for code == meta.OK && w.rest != "" {
@@ -131,6 +140,10 @@ func (t *tree) resolve(c *meta.Call) (subject, meta.Code) {
 }
 
 func (t *tree) locate(caller *meta.Caller, at uint64, path string) (place, meta.Code) {
+	if r, name, ok := t.shortcutFrom(at, path, caller); ok {
+		directory := t.linkedNode(r.directory())
+		return t.placeIn(&directory, name)
+	}
 	w := walk{tree: t, caller: caller}
 	code := w.start(at, path)
 	if code == meta.OK && w.rest == "" {

@@ -109,6 +109,10 @@ func (m *machine) applyMove(v *move) {
 			m.dropLink(&v.target)
 		}
 	}
+	m.tree.disturb(&v.source.node)
+	if v.exchange {
+		m.tree.disturb(&v.target.node)
+	}
 	m.stampForEntry(from)
 	if to != from {
 		m.stampForEntry(to)

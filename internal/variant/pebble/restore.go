@@ -54,7 +54,7 @@ func (m *machine) restoreGlobals(r run) {
 		_, v := decoders(key, value)
 		m.globals = globals{v.uint(), v.uint(), v.uint(), v.uint(), v.uint()}
 	}
-	m.tree.storedCounter.Store(m.counter)
+	m.tree.startCounter = m.counter
 }
 
 func (m *machine) restoreSessions(r run) {

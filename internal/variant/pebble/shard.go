@@ -27,7 +27,7 @@ type shard struct {
 }
 
 // segment is a stretch of a shard's log. An item is the key's number (8 bytes),
-// table (1) and name's length (1), the value's length plus one or 0 for no
+// table (1) and name's length (2), the value's length plus one or 0 for no
 // record (4), the name and the value.
 type segment struct {
 	id   uint64
@@ -38,17 +38,17 @@ type segment struct {
 }
 
 const (
-	itemHeaderBytes = 14
-	maxSegmentBytes = 32 << 10
+	itemHeaderBytes = 15
+	maxSegmentBytes = 64 << 10
 )
 
 func itemBytes(k key, e entry) int { return itemHeaderBytes + len(k.name) + len(e.value) }
 
 func (g *segment) item(offset int) (k key, e entry) {
 	b := g.data[offset:]
-	nameEnd := itemHeaderBytes + int(b[9])
+	nameEnd := itemHeaderBytes + int(binary.LittleEndian.Uint16(b[9:]))
 	k = key{b[8], binary.LittleEndian.Uint64(b), borrow(b[itemHeaderBytes:nameEnd])}
-	if n := int(binary.LittleEndian.Uint32(b[10:])); n > 0 {
+	if n := int(binary.LittleEndian.Uint32(b[11:])); n > 0 {
 		e = entry{borrow(b[nameEnd : nameEnd+n-1]), true}
 	}
 	return k, e
@@ -59,9 +59,10 @@ func (g *segment) add(k key, e entry) (offset int) {
 	g.usedBytes += itemBytes(k, e)
 	b := g.data[offset:]
 	binary.LittleEndian.PutUint64(b, k.number)
-	b[8], b[9] = k.table, byte(len(k.name))
+	b[8] = k.table
+	binary.LittleEndian.PutUint16(b[9:], uint16(len(k.name)))
 	if e.exists {
-		binary.LittleEndian.PutUint32(b[10:], uint32(len(e.value)+1))
+		binary.LittleEndian.PutUint32(b[11:], uint32(len(e.value)+1))
 	}
 	copy(b[itemHeaderBytes:], k.name)
 	copy(b[itemHeaderBytes+len(k.name):], e.value)

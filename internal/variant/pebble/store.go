@@ -19,7 +19,8 @@ const savePeriod = 10 * time.Second
 // third to the cache, and the live tables take what they need.
 const (
 	cacheShare      = 5
-	blockCacheShare = 8
+	filterShare     = 128
+	blockCacheShare = 12
 	memtableShare   = 64 // each; they count against the block cache
 )
 
@@ -192,7 +193,7 @@ func (s *store) Start(leaseTime uint64, now time.Duration) (variant.Machine, err
 	if err := s.health.err(); err != nil {
 		return nil, err
 	}
-	m := newMachine(s.durable, int(s.memoryBytes/cacheShare), leaseTime, now)
+	m := newMachine(s.durable, s.memoryBytes, leaseTime, now)
 	if err := m.restore(s.live.runs); err != nil {
 		return nil, err
 	}

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync/atomic"
 
 	"ledgerline/meta"
 )
@@ -16,14 +15,18 @@ type tree struct {
 	store   *durableTier
 	cache   *cache
 	pending pendingNames
-	// storedCounter is the counter after the last stored round. Whatever belongs
-	// to a greater inode is pinned in the cache, or does not exist.
-	storedCounter atomic.Uint64
+
+	startCounter uint64 // greater inodes are this machine's making
+	newNames     nameFilter
+	disturbances disturbances
 }
+
+// filtered reports whether newNames knows if k was ever put.
+func (t *tree) filtered(k key) bool { return k.name != "" && k.number > t.startCounter }
 
 func (t *tree) get(k key) entry {
 	e, ok := t.cache.get(k)
-	if ok || k.table != tableChange && k.number > t.storedCounter.Load() {
+	if ok || t.filtered(k) && !t.newNames.mayHave(t.cache.hash(k)) {
 		return e
 	}
 	return t.fetch(k)
@@ -47,6 +50,9 @@ func (t *tree) fetchAll(table byte, numbers []uint64) {
 }
 
 func (t *tree) change(k key, e entry, round uint64) {
+	if e.exists && t.filtered(k) {
+		t.newNames.add(t.cache.hash(k))
+	}
 	if k.name = t.cache.change(k, e, round); k.name != "" {
 		t.pending.add(k, round)
 	}
@@ -77,7 +83,7 @@ func (t *tree) scan(after key, yield func(name, value string) bool) {
 		e := t.get(key{after.table, after.number, name})
 		return !e.exists || yield(name, e.value)
 	}
-	more := after.number > t.storedCounter.Load() || t.scanStored(after, func(name, value string) bool {
+	more := t.scanStored(after, func(name, value string) bool {
 		for pending != "" && pending < name {
 			if !yieldPending() {
 				return false
