@@ -98,3 +98,44 @@ func (c *cache) fill(k key, e entry, released uint64) entry {
 	_, e = s.put(k, t, e, 0)
 	return e
 }
+
+// peek is get for a caller that can do with a false miss.
+func (c *cache) peek(k key) entry {
+	s, t := c.locate(k)
+	return s.index.Load().find(k, t).entry
+}
+
+// touch reads the slots of at most touchBatch keys, and then their items (see warm.go).
+func (c *cache) touch(keys []key) {
+	type target struct {
+		index *index
+		tag   tag
+	}
+	targets := make([]target, 0, touchBatch)
+	for _, k := range keys {
+		s, t := c.locate(k)
+		targets = append(targets, target{s.index.Load(), t})
+	}
+	for _, t := range targets {
+		t.index.slots[int(t.tag)&(len(t.index.slots)-1)].Load()
+	}
+	items := make([][]byte, 0, touchBatch)
+	for _, t := range targets {
+		if item := t.index.guess(t.tag); item != nil {
+			items = append(items, item)
+		}
+	}
+	var sum byte
+	for _, item := range items {
+		sum += item[0]
+	}
+	for _, item := range items {
+		sum += item[storedItemBytes(item)-1]
+	}
+	consume(sum)
+}
+
+// consume keeps the compiler from dropping the reads that made its argument.
+//
+//go:noinline
+func consume(byte) {}

@@ -4,8 +4,10 @@
 // tier (durable.go) holds entries, inodes, xattrs and events, record by record.
 // The live tier (live.go) holds the globals, sessions, leases, handles and retry
 // records in memory, and writes a snapshot of them every few seconds.
+// Point reads mostly go straight to Pebble's files (view.go).
 //
 // The machine keeps the live tables in hash maps, and their timers in a
 // hierarchical wheel (wheel.go). It reaches the durable tables through one
-// hashed cache (cache.go), which also holds its changes until they are stored.
+// hashed cache (cache.go), which also holds its changes until they are stored,
+// and whole routes to directories (route.go).
 package pebble

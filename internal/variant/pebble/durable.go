@@ -3,29 +3,25 @@ package pebble
 import (
 	"bytes"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"ledgerline/internal/record"
 )
 
 const (
-	bottomLevel = 6
+	bottomLevel  = 6
+	viewAttempts = 3
 
 	// loadFileBytes is the most of a Load that goes into one file. The files of a
 	// Load are written side by side, at most loadWriters at a time.
-	loadFileBytes = 1500 << 10
+	loadFileBytes = 2300 << 10
 	loadWriters   = 4
-
-	// nearGap is the distance between numbers up to which stepping through the
-	// table beats a fresh search.
-	nearGap = 32
 )
 
 // durableTier holds the long-lived tables under their own keys. Every batch
@@ -33,7 +29,13 @@ const (
 // always holds exactly one checkpoint.
 type durableTier struct {
 	database
-	checkpoint uint64
+	checkpoint  uint64
+	filterBytes int64
+
+	writing sync.Mutex           // held to change the database or the fields below
+	view    atomic.Pointer[view] // nil from a Load until the next flush
+	// upcoming is the filter of the view that a running flush is going to open.
+	upcoming keyFilter
 }
 
 func openDurable(dir string, memoryBytes int64, h *health) (*durableTier, error) {
@@ -44,7 +46,7 @@ func openDurable(dir string, memoryBytes int64, h *health) (*durableTier, error)
 		L0CompactionThreshold:       6,
 		L0StopWritesThreshold:       40,
 		LBaseMaxBytes:               128 << 20,
-		MaxOpenFiles:                8000,
+		MaxOpenFiles:                4000,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 2 },
 	}
 	o.Experimental.ReadSamplingMultiplier = -1 // reads must not cause writes
@@ -52,12 +54,43 @@ func openDurable(dir string, memoryBytes int64, h *health) (*durableTier, error)
 		o.TargetFileSizes[level] = 16 << 20
 		o.Levels[level].IndexBlockSize = 1 << 20 // one index block a file spares each search a step
 		o.Levels[level].Compression = func() *sstable.CompressionProfile { return sstable.SnappyCompression }
-		o.Levels[level].FilterPolicy = bloom.FilterPolicy(10)
+		o.Levels[level].FilterPolicy = filterPolicy
 	}
 	// Most searches that come this far find their key.
 	o.Levels[bottomLevel].FilterPolicy = pebble.NoFilterPolicy
 	d, mark, err := openDatabase(dir, o, h)
-	return &durableTier{d, mark}, err
+	if err != nil {
+		return nil, err
+	}
+	t := &durableTier{database: d, checkpoint: mark, filterBytes: memoryBytes / changedShare}
+	t.upcoming = newKeyFilter(t.filterBytes) // the memtable is empty, as after a flush
+	t.renewView()
+	return t, nil
+}
+
+// renewView opens a view with the upcoming filter. That can fail, as when a
+// compaction has just removed a file, and then the old view serves on.
+func (t *durableTier) renewView() {
+	t.writing.Lock()
+	old := t.view.Load()
+	renewed := old
+	for range viewAttempts {
+		if v, err := openView(&t.database, t.upcoming, old); err == nil {
+			renewed = v
+			break
+		}
+	}
+	t.view.Store(renewed)
+	t.upcoming = nil
+	t.writing.Unlock()
+	old.closeExcept(renewed) // this frees what compactions removed, which takes a while
+}
+
+func (t *durableTier) dropView() { t.view.Swap(nil).closeExcept(nil) }
+
+func (t *durableTier) close() error {
+	t.dropView()
+	return t.db.Close()
 }
 
 // writer is a Pebble batch or table file, as far as changes need it.
@@ -95,6 +128,16 @@ func (t *durableTier) apply(checkpoint uint64, parts []record.Batch) error {
 	if err != nil {
 		return err
 	}
+	t.writing.Lock()
+	defer t.writing.Unlock()
+	for _, part := range parts {
+		if v := t.view.Load(); v != nil {
+			v.changed.note(part)
+		}
+		if t.upcoming != nil {
+			t.upcoming.note(part)
+		}
+	}
 	return classify(batch.Commit(pebble.NoSync))
 }
 
@@ -123,6 +166,9 @@ func (t *durableTier) load(parts []record.Batch) error {
 	if err := errors.Join(errs...); err != nil {
 		return err
 	}
+	t.writing.Lock()
+	defer t.writing.Unlock()
+	t.dropView()
 	return classify(t.db.Ingest(context.Background(), paths))
 }
 
@@ -140,12 +186,16 @@ func appendPieces(pieces []record.Batch, b record.Batch, maxBytes int) []record.
 }
 
 func (t *durableTier) flush(h *health) error {
+	t.writing.Lock()
+	t.upcoming = newKeyFilter(t.filterBytes)
+	t.writing.Unlock()
 	flushed, err := t.db.AsyncFlush()
 	if err != nil {
 		return err
 	}
 	select {
 	case <-flushed:
+		t.renewView()
 		return nil
 	case <-h.failed:
 		return h.cause
@@ -175,7 +225,11 @@ func (t *durableTier) scan(start, end []byte, yield func(key, value []byte) bool
 
 // get calls use with the record of k, which is valid only during the call.
 func (t *durableTier) get(k key, use func(entry)) error {
-	value, closer, err := t.db.Get(k.append(make([]byte, 0, keyPrefixBytes+len(k.name))))
+	encoded := k.append(make([]byte, 0, keyPrefixBytes+len(k.name)))
+	if t.view.Load().get(encoded, use) {
+		return nil
+	}
+	value, closer, err := t.db.Get(encoded)
 	if errors.Is(err, pebble.ErrNotFound) {
 		use(entry{})
 		return nil
@@ -185,32 +239,4 @@ func (t *durableTier) get(k key, use func(entry)) error {
 	}
 	use(entry{borrow(value), true})
 	return closer.Close()
-}
-
-// getAscending is get for many records of a table whose keys are bare numbers.
-// It skips those that do not exist.
-func (t *durableTier) getAscending(table byte, numbers []uint64, use func(key, entry)) error {
-	it, err := t.db.NewIter(nil)
-	if err != nil {
-		return err
-	}
-	want := key{table: table}.append(nil)
-	for i, number := range numbers {
-		binary.BigEndian.PutUint64(want[1:], number)
-		var found bool
-		if i > 0 && number-numbers[i-1] <= nearGap || i+1 < len(numbers) && numbers[i+1]-number <= nearGap {
-			found = it.SeekGE(want) && bytes.Equal(it.Key(), want)
-		} else {
-			found = it.SeekPrefixGE(want) // this consults the filters
-		}
-		if found {
-			if value, err := it.ValueAndErr(); err == nil {
-				use(key{table: table, number: number}, entry{borrow(value), true})
-			}
-		}
-		if it.Error() != nil {
-			break
-		}
-	}
-	return it.Close()
 }

@@ -9,9 +9,6 @@ import (
 	"ledgerline/meta"
 )
 
-// eventReadahead is how many events one visit to the store fetches.
-const eventReadahead = 128
-
 // event is a change record (§9), with its chain still encoded.
 type event struct {
 	kind       byte
@@ -95,19 +92,8 @@ func (m *machine) watchedChain(b []byte, directory uint64) (chain []byte, length
 	return chain, length
 }
 
-// event returns an event of the feed. Events are read in order, so a visit to
-// the store fetches the next ones too.
 func (m *machine) event(sequence uint64) event {
-	k := key{table: tableChange, number: sequence}
-	e, cached := m.tree.cache.get(k)
-	if !cached {
-		ahead := make([]uint64, min(m.nextEvent-sequence, eventReadahead))
-		for i := range ahead {
-			ahead[i] = sequence + uint64(i)
-		}
-		m.tree.fetchAll(tableChange, ahead)
-		e = m.tree.get(k)
-	}
+	e := m.tree.get(key{table: tableChange, number: sequence})
 	if !e.exists {
 		throw(fmt.Errorf("event %d is missing", sequence))
 	}

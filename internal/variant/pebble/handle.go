@@ -33,7 +33,7 @@ func (m *machine) open(s *session, c *meta.Call) meta.Code {
 	}
 	id, i := m.drawHandle(s)
 	s.handles = slices.Insert(s.handles, i, handle{id, in.number, c.Access})
-	m.handlesOn[in.number]++
+	*m.handlesOn.at(in.number)++
 	m.handleCount++
 	m.value = append(appendUints(m.value[:0], in.number), byte(c.Access))
 	m.out.Changes.Put(m.handleKey(s, id), m.value)
@@ -88,7 +88,7 @@ func (m *machine) close(s *session, c *meta.Call) meta.Code {
 func (m *machine) closeHandle(s *session, h handle) {
 	m.out.Changes.Delete(m.handleKey(s, h.id))
 	m.handleCount--
-	if !countDown(m.handlesOn, h.inode) {
+	if !countDown(&m.handlesOn, h.inode) {
 		return
 	}
 	n := m.tree.linkedNode(h.inode)
@@ -98,11 +98,11 @@ func (m *machine) closeHandle(s *session, h handle) {
 }
 
 // countDown lowers an inode's count, and reports whether that was the last.
-func countDown(counts map[uint64]int32, inode uint64) bool {
-	if n := counts[inode]; n > 1 {
-		counts[inode] = n - 1
+func countDown(counts *numberMap[int32], inode uint64) bool {
+	if n := counts.at(inode); *n > 1 {
+		*n--
 		return false
 	}
-	delete(counts, inode)
+	counts.delete(inode)
 	return true
 }

@@ -51,12 +51,36 @@ func (x *index) find(k key, t tag) hit {
 		if s.tag() != t {
 			continue
 		}
-		if g := x.segment(s.segmentID()).Load(); g != nil && g.id&segmentIDMask == s.segmentID() {
+		if g := x.segmentOf(s); g != nil {
 			if found, e := g.item(s.offset()); found == k {
 				return hit{e, g, i}
 			}
 		}
 	}
+}
+
+// guess returns a segment's bytes from the first item with a tag, or nil.
+func (x *index) guess(t tag) []byte {
+	mask := len(x.slots) - 1
+	for i := int(t) & mask; ; i = (i + 1) & mask {
+		s := slot(x.slots[i].Load())
+		if s == 0 {
+			return nil
+		}
+		if s.tag() == t {
+			if g := x.segmentOf(s); g != nil {
+				return g.data[s.offset():]
+			}
+		}
+	}
+}
+
+// segmentOf returns nil if the segment was evicted after s was read.
+func (x *index) segmentOf(s slot) *segment {
+	if g := x.segment(s.segmentID()).Load(); g != nil && g.id&segmentIDMask == s.segmentID() {
+		return g
+	}
+	return nil
 }
 
 // remove empties the slot that holds s, if any does, and closes the gap.

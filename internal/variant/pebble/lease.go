@@ -15,10 +15,12 @@ type lease struct {
 	mode                     meta.LeaseMode
 }
 
+func (l lease) exists() bool { return l.mode != 0 }
+
 // heldLease returns the lease that a call names, if its session holds that.
 func (m *machine) heldLease(c *meta.Call) (lease, bool) {
-	l, ok := m.leases[c.Lease]
-	return l, ok && l.session == c.Session
+	l := m.leases.get(c.Lease)
+	return l, l.exists() && l.session == c.Session
 }
 
 func (m *machine) checkGrantable(s *session, c *meta.Call, n *node) meta.Code {
@@ -26,12 +28,12 @@ func (m *machine) checkGrantable(s *session, c *meta.Call, n *node) meta.Code {
 	if exclusive {
 		need = mayWrite
 	}
-	switch others := m.leasesOn[n.number]; {
+	switch others := m.leasesOn.get(n.number); {
 	case !n.allows(&c.Caller, need):
 		return meta.AccessDenied
 	case others == exclusiveLease || others != 0 && exclusive:
 		return meta.Conflict
-	case len(s.leases) >= meta.MaxPerSession || len(m.leases) >= meta.MaxLeases:
+	case len(s.leases) >= meta.MaxPerSession || m.leases.count >= meta.MaxLeases:
 		return meta.NoSpace
 	}
 	return meta.OK
@@ -49,15 +51,15 @@ func (m *machine) grant(s *session, c *meta.Call, inode uint64) {
 
 func (m *machine) countLease(l lease) {
 	if l.mode == meta.Exclusive {
-		m.leasesOn[l.inode] = exclusiveLease
+		*m.leasesOn.at(l.inode) = exclusiveLease
 	} else {
-		m.leasesOn[l.inode]++
+		*m.leasesOn.at(l.inode)++
 	}
 }
 
 // putLease puts a lease, and appends its section to the reply.
 func (m *machine) putLease(id uint64, l lease) {
-	m.leases[id] = l
+	*m.leases.at(id) = l
 	m.value = appendUints(append(appendUints(m.value[:0], l.inode, l.session), byte(l.mode)), l.deadline)
 	m.out.Changes.Put(m.keyOf(tableLease, id), m.value)
 	m.out.Replies = appendLease(m.out.Replies, id, l)
@@ -70,8 +72,8 @@ func appendLease(b []byte, id uint64, l lease) []byte {
 
 // deleteLease leaves the timer and the session's list to the caller.
 func (m *machine) deleteLease(id uint64, l lease) {
-	delete(m.leases, id)
-	countDown(m.leasesOn, l.inode)
+	m.leases.delete(id)
+	countDown(&m.leasesOn, l.inode)
 	m.out.Changes.Delete(m.keyOf(tableLease, id))
 }
 
@@ -114,8 +116,8 @@ func (m *machine) release(s *session, c *meta.Call) meta.Code {
 }
 
 func (m *machine) getLease(c *meta.Call, reply []byte) ([]byte, meta.Code) {
-	l, ok := m.leases[c.Lease]
-	if !ok {
+	l := m.leases.get(c.Lease)
+	if !l.exists() {
 		return reply, meta.LeaseLost
 	}
 	return appendLease(appendUints(append(reply, tagSession), l.session), c.Lease, l), meta.OK

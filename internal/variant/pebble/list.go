@@ -1,6 +1,7 @@
 package pebble
 
 import (
+	"slices"
 	"sync"
 
 	"ledgerline/meta"
@@ -16,6 +17,7 @@ const tablePage = 'p'
 type listing struct {
 	page    []byte
 	entries []listedEntry
+	inodes  []key
 	missing []uint64
 }
 
@@ -91,17 +93,25 @@ func (l *listing) collector(c *meta.Call, directory *inode) func(name, value str
 // gather decodes a page into l.entries, and fetches the inodes that the cache
 // lacks. It reports whether the page goes beyond the limit.
 func (t *tree) gather(l *listing, page string, limit int) (more bool) {
-	l.entries, l.missing = l.entries[:0], l.missing[:0]
+	l.entries, l.inodes, l.missing = l.entries[:0], l.inodes[:0], l.missing[:0]
 	d := decoder{page}
 	for d.rest != "" && len(l.entries) < limit {
-		name, inode := d.bytes(), d.uint()
-		e, ok := t.cache.get(key{table: tableInode, number: inode})
-		if !ok {
-			l.missing = append(l.missing, inode)
-		}
-		l.entries = append(l.entries, listedEntry{name, inode, e.value})
+		l.entries = append(l.entries, listedEntry{name: d.bytes(), inode: d.uint()})
+		l.inodes = append(l.inodes, key{table: tableInode, number: l.entries[len(l.entries)-1].inode})
 	}
-	t.fetchAll(tableInode, l.missing)
+	for i, k := range l.inodes {
+		if i%touchBatch == 0 {
+			t.cache.touch(l.inodes[i:min(i+touchBatch, len(l.inodes))])
+		}
+		e, ok := t.cache.get(k)
+		if l.entries[i].record = e.value; !ok {
+			l.missing = append(l.missing, k.number)
+		}
+	}
+	slices.Sort(l.missing) // neighbours share a block
+	for _, number := range l.missing {
+		t.fetch(key{table: tableInode, number: number})
+	}
 	return d.rest != ""
 }
 

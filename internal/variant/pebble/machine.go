@@ -21,11 +21,11 @@ type machine struct {
 	tree tree
 	globals
 
-	sessions     map[uint64]*session
+	sessions     numberMap[*session]
 	sessionOrder []uint64 // ascending; fewer than half have ended
-	leases       map[uint64]lease
-	leasesOn     map[uint64]int32 // by inode: the number of shared leases, or exclusiveLease
-	handlesOn    map[uint64]int32 // by inode
+	leases       numberMap[lease]
+	leasesOn     numberMap[int32] // by inode: the number of shared leases, or exclusiveLease
+	handlesOn    numberMap[int32] // by inode
 	handleCount  int
 	retryCount   int
 
@@ -40,6 +40,8 @@ type machine struct {
 
 	// Scratch space for encoding one change, and the inode that was put last.
 	key, value, inodeRecord []byte
+	// warmth sums what warming reads, or the compiler would drop the reads.
+	warmth uint64
 }
 
 func newMachine(store *durableTier, memoryBytes int64, leaseTime uint64, now time.Duration) *machine {
@@ -47,7 +49,7 @@ func newMachine(store *durableTier, memoryBytes int64, leaseTime uint64, now tim
 	cryptorand.Read(seed[:])
 	m := &machine{lastPurge: now, entropy: rand.NewChaCha8(seed)}
 	m.tree.store, m.tree.cache = store, newCache(int(memoryBytes/cacheShare))
-	m.tree.newNames = make(nameFilter, memoryBytes/filterShare/8+1)
+	m.tree.newNames = newKeyFilter(memoryBytes / namesShare)
 	m.tree.pending.forget(0)
 	m.timers.init(leaseTime, now)
 	return m
@@ -61,25 +63,39 @@ func (m *machine) Apply(round *variant.Round, out *variant.Results) (err error) 
 	if m.counter == 0 {
 		m.genesis()
 	}
-	for i, decision := range round.Decisions {
-		if !m.decide(decision) {
-			out.Void = append(out.Void, i)
-		}
-	}
+	m.applyDecisions(round.Decisions)
 	if round.Purge {
 		m.purge()
 	}
-	for i := range round.Writes {
-		m.position = i
-		m.write(&round.Writes[i])
-		out.Ends = append(out.Ends, len(out.Replies))
-	}
+	m.applyWrites(round.Writes)
 	if m.globals != before {
 		m.value = appendUints(m.value[:0], m.counter, m.purgeCursor, m.watches, m.firstEvent, m.nextEvent)
 		out.Changes.Put([]byte{tableGlobals}, m.value)
 	}
 	m.round, m.out = nil, nil
 	return nil
+}
+
+func (m *machine) applyDecisions(decisions []variant.Timer) {
+	for i, decision := range decisions {
+		if i%warmBatch == 0 {
+			m.warmDecisions(decisions[i:min(i+warmBatch, len(decisions))])
+		}
+		if !m.decide(decision) {
+			m.out.Void = append(m.out.Void, i)
+		}
+	}
+}
+
+func (m *machine) applyWrites(writes []meta.Call) {
+	for i := range writes {
+		if i%warmBatch == 0 {
+			m.warmWrites(writes[i:min(i+warmBatch, len(writes))])
+		}
+		m.position = i
+		m.write(&writes[i])
+		m.out.Ends = append(m.out.Ends, len(m.out.Replies))
+	}
 }
 
 func (m *machine) genesis() {

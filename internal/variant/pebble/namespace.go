@@ -204,7 +204,7 @@ func (m *machine) dropLink(in *inode) {
 		in.watched = false
 		m.watches--
 	}
-	if in.nlink == 0 && m.handlesOn[in.number] == 0 {
+	if in.nlink == 0 && m.handlesOn.get(in.number) == 0 {
 		m.destroy(in)
 	} else {
 		m.stamp(in)

@@ -1,12 +1,19 @@
 package pebble
 
-import "ledgerline/meta"
+import (
+	"slices"
+
+	"ledgerline/meta"
+)
 
 func (m *machine) Prefetch(calls []meta.Call) {
-	for i := range calls {
-		// A prefetch may trip over half a write. A true fault will recur when the
-		// call is executed.
-		_ = m.tree.prefetch(&calls[i])
+	for batch := range slices.Chunk(calls, warmBatch) {
+		m.tree.warmPaths(batch, make([]uint64, 0, 2*warmBatch))
+		for i := range batch {
+			// A prefetch may trip over half a write. A true fault will recur when the
+			// call is executed.
+			_ = m.tree.prefetch(&batch[i])
+		}
 	}
 }
 

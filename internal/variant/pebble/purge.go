@@ -30,7 +30,7 @@ func (m *machine) purgeRetries() uint64 {
 	next, _ := slices.BinarySearch(m.sessionOrder, m.purgeCursor+1)
 	visited, deleted := 0, 0
 	for _, id := range m.sessionOrder[next:] {
-		s := m.sessions[id]
+		s := m.sessions.get(id)
 		if s == nil {
 			continue
 		}

@@ -4,31 +4,44 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 
 	"ledgerline/meta"
 )
 
-// leaseRecordBytes is about the least that a lease takes in a run. Dividing by it
-// sizes the maps without a pass to count.
-const leaseRecordBytes = 21
+// holderBuilders is how many goroutines share the sessions' lists of leases.
+const holderBuilders = 3
+
+type numberedLease struct {
+	id uint64
+	lease
+}
 
 // restore builds the machine's tables from the store's. A promotion waits for
 // it, so the parts that share no memory are built side by side.
 func (m *machine) restore(runs liveRuns) error {
-	leases := runs.of(tableLease)
-	if err := inParallel(func() { m.restoreGlobals(runs.of(tableGlobals)) },
-		func() { m.restoreSessions(runs.of(tableSession)) }); err != nil {
+	var leases []numberedLease
+	err := inParallel(
+		func() { m.restoreGlobals(runs.of(tableGlobals)) },
+		func() { m.restoreSessions(runs.of(tableSession)) },
+		func() { leases = m.armLeases(runs.of(tableLease)) },
+	)
+	if err != nil {
 		return err
 	}
-	return inParallel(
+	tasks := []func(){
+		m.armSessions,
 		func() { m.restoreLeases(leases) },
 		func() { m.restoreLeasesOn(leases) },
-		func() { m.restoreLeaseHolders(leases) },
 		func() { m.restoreHandles(runs.of(tableHandle)) },
 		func() { m.restoreRetries(runs.of(tableRetry)) },
-	)
+	}
+	for part := range uint64(holderBuilders) {
+		tasks = append(tasks, func() { m.restoreHolders(leases, part) })
+	}
+	return inParallel(tasks...)
 }
 
 func inParallel(tasks ...func()) error {
@@ -58,7 +71,7 @@ func (m *machine) restoreGlobals(r run) {
 }
 
 func (m *machine) restoreSessions(r run) {
-	m.sessions = map[uint64]*session{}
+	m.sessions.reserve(r.count())
 	for key, value := range r.all() {
 		k, v := decoders(key, value)
 		m.addSession(&session{
@@ -68,53 +81,72 @@ func (m *machine) restoreSessions(r run) {
 }
 
 func (m *machine) restoredSession(id uint64) *session {
-	s := m.sessions[id]
+	s := m.sessions.get(id)
 	if s == nil {
 		throw(fmt.Errorf("session %d is referred to, but missing", id))
 	}
 	return s
 }
 
-func decodeLease(key, value []byte) (uint64, lease) {
-	k, v := decoders(key, value)
-	return k.be64(), lease{inode: v.uint(), session: v.uint(), mode: meta.LeaseMode(v.byte()), deadline: v.uint()}
+func (m *machine) armSessions() {
+	for _, id := range m.sessionOrder {
+		s := m.sessions.get(id)
+		s.timer = m.timers.arm(id, s.deadline)
+	}
 }
 
-func (m *machine) restoreLeases(r run) {
-	m.leases = make(map[uint64]lease, r.sizeBytes()/leaseRecordBytes)
+func (m *machine) armLeases(r run) []numberedLease {
+	leases := make([]numberedLease, 0, r.count())
 	for key, value := range r.all() {
-		id, l := decodeLease(key, value)
+		k, v := decoders(key, value)
+		id, l := k.be64(), lease{inode: v.uint(), session: v.uint(), mode: meta.LeaseMode(v.byte()), deadline: v.uint()}
 		l.timer = m.timers.arm(id, l.deadline)
-		m.leases[id] = l
+		leases = append(leases, numberedLease{id, l})
+	}
+	return leases
+}
+
+func (m *machine) restoreLeases(leases []numberedLease) {
+	m.leases.reserve(len(leases))
+	for batch := range slices.Chunk(leases, warmBatch) {
+		var warmth uint64
+		for i := range batch {
+			warmth += m.leases.touch(batch[i].id)
+		}
+		consume(byte(warmth))
+		for _, l := range batch {
+			*m.leases.at(l.id) = l.lease
+		}
 	}
 }
 
-func (m *machine) restoreLeasesOn(r run) {
-	m.leasesOn = make(map[uint64]int32, r.sizeBytes()/leaseRecordBytes)
-	for key, value := range r.all() {
-		_, l := decodeLease(key, value)
-		m.countLease(l)
+func (m *machine) restoreLeasesOn(leases []numberedLease) {
+	m.leasesOn.reserve(len(leases))
+	for _, l := range leases {
+		m.countLease(l.lease)
 	}
 }
 
-func (m *machine) restoreLeaseHolders(r run) {
-	for key, value := range r.all() {
-		id, l := decodeLease(key, value)
+func (m *machine) restoreHolders(leases []numberedLease, part uint64) {
+	for _, l := range leases {
+		if l.session%holderBuilders != part {
+			continue
+		}
 		s := m.restoredSession(l.session)
 		if s.leases == nil {
 			s.leases = make([]uint64, 0, 8)
 		}
-		s.leases = append(s.leases, id)
+		s.leases = append(s.leases, l.id)
 	}
 }
 
 func (m *machine) restoreHandles(r run) {
-	m.handlesOn = map[uint64]int32{}
+	m.handlesOn.reserve(r.count())
 	for key, value := range r.all() {
 		k, v := decoders(key, value)
 		s, h := m.restoredSession(k.be64()), handle{k.be64(), v.uint(), meta.Access(v.byte())}
 		s.handles = append(s.handles, h)
-		m.handlesOn[h.inode]++
+		*m.handlesOn.at(h.inode)++
 		m.handleCount++
 	}
 }

@@ -115,11 +115,15 @@ func (t *tree) shortcutFrom(at uint64, path string, c *meta.Caller) (r route, na
 
 // shortcut splits a path from the root into a passable route and a plain name.
 func (t *tree) shortcut(path string, c *meta.Caller) (r route, name string, ok bool) {
-	slash := strings.LastIndexByte(path, '/')
-	name = path[slash+1:]
-	if slash > maxRouteBytes || name == "" || name == "." || name == ".." || len(name) > meta.MaxName {
+	directory, name := splitPath(path)
+	if len(directory) > maxRouteBytes || name == "" || name == "." || name == ".." || len(name) > meta.MaxName {
 		return "", "", false
 	}
-	r, ok = t.routeTo(path[:max(slash, 0)], c)
+	r, ok = t.routeTo(directory, c)
 	return r, name, ok
+}
+
+func splitPath(path string) (directory, name string) {
+	slash := strings.LastIndexByte(path, '/')
+	return path[:max(slash, 0)], path[slash+1:]
 }

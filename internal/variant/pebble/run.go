@@ -112,9 +112,9 @@ func (r run) all() iter.Seq2[[]byte, []byte] {
 	}
 }
 
-func (r run) sizeBytes() (n int) {
-	for _, page := range r {
-		n += len(page)
+func (r run) count() (n int) {
+	for range r.all() {
+		n++
 	}
 	return n
 }

@@ -32,7 +32,7 @@ type retry struct {
 }
 
 func (m *machine) sessionOf(c *meta.Call) (*session, meta.Code) {
-	s := m.sessions[c.Session]
+	s := m.sessions.get(c.Session)
 	switch {
 	case s == nil:
 		return nil, meta.SessionEnded
@@ -47,10 +47,11 @@ func (m *machine) deadlineFor(ttlMillis uint32) uint64 {
 }
 
 func (m *machine) openSession(c *meta.Call) meta.Code {
-	if len(m.sessions) >= meta.MaxSessions {
+	if m.sessions.count >= meta.MaxSessions {
 		return meta.NoSpace
 	}
 	s := &session{id: m.draw(), name: strings.Clone(c.Caller.Name), ttlMillis: c.TTL, deadline: m.deadlineFor(c.TTL)}
+	s.timer = m.timers.arm(s.id, s.deadline)
 	m.addSession(s)
 	m.putSession(s)
 	m.out.Replies = appendUints(append(m.out.Replies, tagSession), s.id)
@@ -58,8 +59,7 @@ func (m *machine) openSession(c *meta.Call) meta.Code {
 }
 
 func (m *machine) addSession(s *session) {
-	s.timer = m.timers.arm(s.id, s.deadline)
-	m.sessions[s.id] = s
+	*m.sessions.at(s.id) = s
 	m.sessionOrder = append(m.sessionOrder, s.id)
 }
 
@@ -77,7 +77,7 @@ func (m *machine) keepAlive(s *session) {
 // endSession leaves the session's own timer to the caller.
 func (m *machine) endSession(s *session) {
 	for _, id := range s.leases {
-		l := m.leases[id]
+		l := m.leases.get(id)
 		m.timers.cancel(l.timer)
 		m.deleteLease(id, l)
 	}
@@ -88,21 +88,21 @@ func (m *machine) endSession(s *session) {
 		m.closeHandle(s, h)
 	}
 	m.out.Changes.Delete(m.keyOf(tableSession, s.id))
-	delete(m.sessions, s.id)
-	if len(m.sessionOrder) > 2*len(m.sessions) {
-		m.sessionOrder = slices.DeleteFunc(m.sessionOrder, func(id uint64) bool { return m.sessions[id] == nil })
+	m.sessions.delete(s.id)
+	if len(m.sessionOrder) > 2*m.sessions.count {
+		m.sessionOrder = slices.DeleteFunc(m.sessionOrder, func(id uint64) bool { return m.sessions.get(id) == nil })
 	}
 }
 
 // decide applies a timer's decision, and reports false if it is void.
 func (m *machine) decide(t variant.Timer) bool {
-	if l, ok := m.leases[t.ID]; ok && l.deadline == t.Deadline {
+	if l := m.leases.get(t.ID); l.exists() && l.deadline == t.Deadline {
 		m.timers.decide(l.timer)
-		m.sessions[l.session].dropLease(t.ID)
+		m.sessions.get(l.session).dropLease(t.ID)
 		m.deleteLease(t.ID, l)
 		return true
 	}
-	if s := m.sessions[t.ID]; s != nil && s.deadline == t.Deadline {
+	if s := m.sessions.get(t.ID); s != nil && s.deadline == t.Deadline {
 		m.timers.decide(s.timer)
 		m.endSession(s)
 		return true

@@ -44,6 +44,10 @@ const (
 
 func itemBytes(k key, e entry) int { return itemHeaderBytes + len(k.name) + len(e.value) }
 
+func storedItemBytes(item []byte) int {
+	return itemHeaderBytes + int(binary.LittleEndian.Uint16(item[9:])) + max(int(binary.LittleEndian.Uint32(item[11:]))-1, 0)
+}
+
 func (g *segment) item(offset int) (k key, e entry) {
 	b := g.data[offset:]
 	nameEnd := itemHeaderBytes + int(binary.LittleEndian.Uint16(b[9:]))

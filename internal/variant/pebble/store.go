@@ -19,7 +19,8 @@ const savePeriod = 10 * time.Second
 // third to the cache, and the live tables take what they need.
 const (
 	cacheShare      = 5
-	filterShare     = 128
+	changedShare    = 512 // each of two filters
+	namesShare      = 128
 	blockCacheShare = 12
 	memtableShare   = 64 // each; they count against the block cache
 )
@@ -53,7 +54,7 @@ func Open(o variant.Options) (variant.Store, error) {
 	live, err := openLive(filepath.Join(o.Dir, "live"), h)
 	if err != nil {
 		h.close()
-		return nil, errors.Join(err, durable.db.Close())
+		return nil, errors.Join(err, durable.close())
 	}
 	s := &store{memoryBytes: o.MemoryBytes, health: h, durable: durable, live: live, closing: make(chan struct{})}
 	s.setMarks(durable.checkpoint, live.checkpoint)
@@ -204,5 +205,5 @@ func (s *store) Close() error {
 	close(s.closing)
 	s.saver.Wait()
 	defer s.health.close()
-	return errors.Join(s.durable.db.Close(), s.live.db.Close())
+	return errors.Join(s.durable.close(), s.live.db.Close())
 }

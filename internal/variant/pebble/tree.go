@@ -2,7 +2,6 @@ package pebble
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 
 	"ledgerline/meta"
@@ -17,7 +16,10 @@ type tree struct {
 	pending pendingNames
 
 	startCounter uint64 // greater inodes are this machine's making
-	newNames     nameFilter
+	// newNames has every entry and xattr that was put under such an inode. It shows
+	// most new names to be free without a visit to the store, which is what filling
+	// a tree would otherwise spend its time on.
+	newNames     keyFilter
 	disturbances disturbances
 }
 
@@ -36,17 +38,6 @@ func (t *tree) fetch(k key) (e entry) {
 	released := t.cache.released.Load()
 	throw(t.store.get(k, func(stored entry) { e = t.cache.fill(k, stored, released) }))
 	return e
-}
-
-// fetchAll brings inodes or events into the cache, in one pass over the store.
-// It reorders numbers.
-func (t *tree) fetchAll(table byte, numbers []uint64) {
-	if len(numbers) == 0 {
-		return
-	}
-	slices.Sort(numbers)
-	released := t.cache.released.Load()
-	throw(t.store.getAscending(table, numbers, func(k key, e entry) { t.cache.fill(k, e, released) }))
 }
 
 func (t *tree) change(k key, e entry, round uint64) {
