@@ -49,7 +49,7 @@ func withProgress(what string, size int, work func(load.Progress) error) (float6
 }
 
 // printSeconds prints the figures of each second, once most of its answers are in.
-func printSeconds(ctx context.Context, recorder *report.Recorder, start time.Time, total time.Duration) {
+func printSeconds(ctx context.Context, recorder report.Recorder, start time.Time, total time.Duration) {
 	const delay = 1500 * time.Millisecond
 	for at := time.Duration(0); at < total; at += time.Second {
 		sleepUntil(ctx, start.Add(at+delay))

@@ -81,7 +81,7 @@ func (t *trial) prepareNamespace(ctx context.Context) (err error) {
 // load opens the sessions and offers the load, with the checker beside it.
 func (t *trial) load(ctx context.Context) (drained bool, err error) {
 	w, config := t.workload, t.service.config
-	count := min(cmp.Or(max(t.options.connections, 0), fewConnections(config)), w.Sessions)
+	count := t.connections()
 	say("opening %d sessions on %d connections", w.Sessions, count)
 	conns, hangUp, err := load.Dial(ctx, config, count)
 	if err != nil {
@@ -113,6 +113,13 @@ func (t *trial) load(ctx context.Context) (drained bool, err error) {
 		}
 	}
 	return t.offer(ctx, generator, observer)
+}
+
+// connections is by default few, but the same for each gateway and at least one a pacer.
+func (t *trial) connections() int {
+	gateways := len(t.service.config.Cells[0].Gateways)
+	each := max(connectionsPerGateway, (load.Pacers(t.workload)+gateways-1)/gateways)
+	return min(int(cmp.Or(t.options.connections, uint(each*gateways))), t.workload.Sessions)
 }
 
 // offer runs the load, the faults and the meter by one clock.

@@ -10,7 +10,7 @@ import (
 
 // A call is one operation of the load, from its arrival to its answer.
 type call struct {
-	g        *Generator
+	pacer    *pacer
 	intended time.Duration
 	// sent is read before anything else that the call relies on.
 	sent     tick
@@ -33,19 +33,19 @@ type call struct {
 
 var calls sync.Pool
 
-func (g *Generator) newCall(intended time.Duration, s *session) *call {
+func (p *pacer) newCall(intended time.Duration, s *session) *call {
 	c, reused := calls.Get().(*call)
 	if !reused {
 		c = new(call)
 		c.callback = c.done
 	}
-	c.g, c.intended, c.sent, c.session = g, intended, g.ns.now(), s
+	c.pacer, c.intended, c.sent, c.session = p, intended, p.ns.now(), s
 	return c
 }
 
 // about makes c a request for a file, by its full path.
 func (c *call) about(op meta.Op, s subject) {
-	ns := c.g.ns
+	ns := c.pacer.ns
 	c.request = meta.Request{Op: op, Path: ns.path(s.place)}
 	c.excuse = func(code meta.Code) error { return ns.checkFailure(s, code) }
 }
@@ -53,35 +53,33 @@ func (c *call) about(op meta.Op, s subject) {
 // within makes c a request that only the rename of a directory could foil.
 func (c *call) within(op meta.Op, path string, dirs ...dirID) {
 	c.request = meta.Request{Op: op, Path: path}
-	c.excuse = func(code meta.Code) error { return c.g.ns.checkPathFailure(code, c.sent, dirs...) }
+	c.excuse = func(code meta.Code) error { return c.pacer.ns.checkPathFailure(code, c.sent, dirs...) }
 }
 
 func (c *call) send(label string) {
-	g := c.g
-	g.inFlight.Add(1)
-	c.session.pending.Add(1)
-	g.recorder.Sent(label, c.standsIn, c.request.Op.IsRead(), c.intended, time.Since(g.start))
+	p := c.pacer
+	p.inFlight.Add(1)
+	p.track.Sent(label, c.standsIn, c.request.Op.IsRead(), c.intended, time.Since(p.start))
 	c.session.Go(&c.request, c.callback)
 }
 
 func (c *call) done(reply *meta.Reply, err error) {
-	g, code := c.g, codeOf(err)
-	g.recorder.Ended(c.outcome(code), c.request.Op.IsRead(), c.intended, time.Since(g.start))
+	p, code := c.pacer, codeOf(err)
+	p.track.Ended(c.outcome(code), c.request.Op.IsRead(), c.intended, time.Since(p.start))
 	switch {
 	case code == meta.OK && c.check != nil:
-		g.ns.judge(&c.request, c.check(reply))
+		p.ns.judge(&c.request, c.check(reply))
 	case code == meta.OK:
-		g.ns.judge(&c.request, nil)
+		p.ns.judge(&c.request, nil)
 	case voted(code):
-		g.ns.judge(&c.request, c.excuse(code))
+		p.ns.judge(&c.request, c.excuse(code))
 	}
 	if c.settle != nil {
 		c.settle(code, reply)
 	}
-	c.session.pending.Add(-1)
 	*c = call{callback: c.callback}
 	calls.Put(c)
-	g.inFlight.Add(-1)
+	p.inFlight.Add(-1)
 }
 
 func (c *call) outcome(code meta.Code) report.Outcome {

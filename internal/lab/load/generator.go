@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,20 +15,21 @@ import (
 
 const (
 	// opsPerPacer is a rate that keeps one pacer about a third busy.
-	opsPerPacer = 65_000
-	// maxInFlight bounds the generator's memory while the service is silent.
-	// Operations beyond it count as refused.
-	maxInFlight = 1_000_000
-	// maxPooled bounds each pool of things that later operations use. As a limit
-	// on open handles it is well below meta.MaxHandles.
-	maxPooled = 200_000
+	opsPerPacer = 42_000
+	// maxPooled bounds each pool of things that later operations may use.
+	maxPooled = 100_000
 )
+
+// Pacers is the number of goroutines that send a workload. With fewer
+// connections than that, they contend.
+func Pacers(w *workload.Workload) int { return int(math.Ceil(w.PeakRate() / opsPerPacer)) }
 
 // Generator offers a workload's load to a filled namespace, once.
 type Generator struct {
 	ns       *Namespace
 	workload *workload.Workload
-	recorder *report.Recorder
+	recorder report.Recorder
+	pacers   []*pacer
 	skew     *skew
 	crowd    *crowd
 	// cumulative holds the share of each operation and all before it.
@@ -36,13 +38,9 @@ type Generator struct {
 	key   uint64
 	start time.Time
 
-	inFlight atomic.Int64
-
 	vacancies queue[uint32] // spots whose file has been unlinked
 	links     queue[hardLink]
 	emptyDirs queue[dirID]
-	handles   queue[handle]
-	renewable queue[*lease]
 	// openHandles holds each handle as a key until its close is sent.
 	openHandles sync.Map
 
@@ -54,15 +52,16 @@ type Generator struct {
 // NewGenerator opens the workload's sessions, spread over the connections.
 func NewGenerator(ctx context.Context, ns *Namespace, w *workload.Workload, conns []Conn) (*Generator, error) {
 	g := &Generator{
-		ns: ns, workload: w, recorder: report.NewRecorder(w.Total()),
+		ns: ns, workload: w, recorder: report.NewRecorder(Pacers(w), w.Total()),
 		key:       hash(uint64(w.Seed) + uint64(ns.details.len())<<32 + uint64(ns.files.len())),
 		vacancies: queue[uint32]{limit: int(ns.spots.len())},
 		links:     queue[hardLink]{limit: maxPooled},
 		emptyDirs: queue[dirID]{limit: maxPooled},
-		handles:   queue[handle]{limit: maxPooled + maxInFlight},
-		renewable: queue[*lease]{limit: maxPooled},
 	}
 	g.skew = newSkew(ns, w.Skew, g.key)
+	for i := range g.recorder {
+		g.pacers = append(g.pacers, g.newPacer(i))
+	}
 	sum := 0.0
 	for op := range workload.OpCount {
 		sum += w.Mix.Share(op)
@@ -92,7 +91,7 @@ func (g *Generator) adoptEarlierRuns() {
 }
 
 // Recorder holds the waits measured so far.
-func (g *Generator) Recorder() *report.Recorder { return g.recorder }
+func (g *Generator) Recorder() report.Recorder { return g.recorder }
 
 // Run offers the load from start until the workload or ctx ends, and waits for
 // the answers. It reports whether they all came, as answers or as errors.
@@ -101,18 +100,20 @@ func (g *Generator) Run(ctx context.Context, start time.Time) (drained bool) {
 	tending, stopTending := context.WithCancel(ctx)
 	var tender, pacers sync.WaitGroup
 	tender.Go(func() { g.crowd.tend(tending, start, g.workload.SessionChurn, g.newRandom(0)) })
-	count := math.Ceil(g.workload.PeakRate() / opsPerPacer)
-	for i := range uint64(count) {
-		p := &pacer{Generator: g, random: g.newRandom(1 + i), share: 1 / count}
+	for _, p := range g.pacers {
 		pacers.Go(func() { p.run(ctx) })
 	}
 	pacers.Wait()
-	for deadline := time.Now().Add(3 * report.Timeout); g.inFlight.Load() > 0 && time.Now().Before(deadline); {
+	for deadline := time.Now().Add(3 * report.Timeout); !g.drained() && time.Now().Before(deadline); {
 		time.Sleep(tendEvery)
 	}
 	stopTending()
 	tender.Wait()
-	return g.inFlight.Load() == 0
+	return g.drained()
+}
+
+func (g *Generator) drained() bool {
+	return !slices.ContainsFunc(g.pacers, func(p *pacer) bool { return p.inFlight.Load() > 0 })
 }
 
 func (g *Generator) newRandom(stream uint64) *rand.Rand { return rand.New(rand.NewPCG(g.key, stream)) }

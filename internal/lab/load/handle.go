@@ -50,12 +50,12 @@ func (p *pacer) openWrite(c *call) bool {
 }
 
 // opened keeps a handle for a later close, and judges the answer that brought it.
-func (g *Generator) opened(s subject, h handle, reply *meta.Reply) error {
-	if _, taken := g.openHandles.LoadOrStore(h.id, nil); taken || h.id == 0 {
+func (p *pacer) opened(s subject, h handle, reply *meta.Reply) error {
+	if _, taken := p.openHandles.LoadOrStore(h.id, nil); taken || h.id == 0 {
 		return fmt.Errorf("gives handle %x, which is 0 or in use", h.id)
 	}
-	g.handles.push(h)
-	return g.ns.checkAttr(s, &reply.Attr)
+	p.handles.push(h)
+	return p.ns.checkAttr(s, &reply.Attr)
 }
 
 // close closes the handle that has been open longest.

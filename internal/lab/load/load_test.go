@@ -75,6 +75,9 @@ func TestAnHonestServicePasses(t *testing.T) {
 		"flat, short names": func(w *workload.Workload) {
 			w.Namespace.Depth, w.Namespace.NameLen = workload.Range{0, 1}, workload.Range{1, 3}
 		},
+		"several pacers": func(w *workload.Workload) {
+			w.Rate = append(w.Rate, workload.RateStep{At: 0.95, OpsPerS: 3 * opsPerPacer})
+		},
 		"aligned deadlines": func(w *workload.Workload) { w.Leases.AlignMillis = 250 },
 		"churn": func(w *workload.Workload) {
 			w.SessionChurn = []workload.Churn{{At: 0.2, DropShare: 0.5, ReconnectAfter: 0.1}, {At: 0.5, DropShare: 1, ReconnectAfter: 0.2}}

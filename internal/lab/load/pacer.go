@@ -4,10 +4,12 @@ import (
 	"context"
 	"iter"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"ledgerline/internal/lab/report"
 	"ledgerline/internal/lab/workload"
 )
 
@@ -16,18 +18,39 @@ import (
 // delay counts against the service, as all of the wait does.
 const wakeEvery = 400 * time.Microsecond
 
-// A pacer sends a share of the rate. Poisson processes add up to one, so pacers
-// need not agree on anything.
+const (
+	// maxInFlight bounds a pacer's memory while the service is silent. Operations
+	// beyond it count as refused.
+	maxInFlight = 300_000
+	// maxHandles bounds the open handles of all pacers, well below meta.MaxHandles.
+	maxHandles = 200_000
+)
+
+// A pacer sends an equal share of the rate, in sessions of its own. Poisson
+// processes add up to one, so pacers share nothing but the namespace.
 type pacer struct {
 	*Generator
+	index    int
 	random   *rand.Rand
-	share    float64
-	releases releases
+	track    *report.Track
+	inFlight atomic.Int64
+
+	handles   queue[handle]
+	renewable queue[*lease]
+	releases  releases
+}
+
+func (g *Generator) newPacer(index int) *pacer {
+	return &pacer{
+		Generator: g, index: index, random: g.newRandom(1 + uint64(index)), track: g.recorder[index],
+		handles:   queue[handle]{limit: maxHandles + maxInFlight},
+		renewable: queue[*lease]{limit: maxPooled},
+	}
 }
 
 func (p *pacer) run(ctx context.Context) {
 	var woke time.Duration
-	for intended := range arrivals(p.workload, p.share, p.random) {
+	for intended := range arrivals(p.workload, 1/float64(len(p.pacers)), p.random) {
 		if intended > woke {
 			if !p.sleepUntil(ctx, max(intended, woke+wakeEvery)) {
 				return
@@ -107,13 +130,13 @@ var operations = [workload.OpCount]operation{
 // offer turns one arrival into a request: a release that is due, or else an
 // operation of the mix.
 func (p *pacer) offer(intended time.Duration) {
-	s := p.crowd.draw(p.random)
+	s := p.crowd.draw(p.random, p.index, len(p.pacers))
 	if s == nil {
 		return
 	}
 	op := p.drawOp()
 	if p.inFlight.Load() >= maxInFlight {
-		p.recorder.Shed(op.IsRead(), intended)
+		p.track.Shed(op.IsRead(), intended)
 		return
 	}
 	c := p.newCall(intended, s)
@@ -133,7 +156,7 @@ func (p *pacer) drawOp() workload.Op {
 	for op < workload.OpCount-1 && u >= p.cumulative[op] {
 		op++
 	}
-	if (op == workload.OpenRead || op == workload.OpenWrite) && p.handles.len() >= maxPooled {
+	if (op == workload.OpenRead || op == workload.OpenWrite) && p.handles.len() >= maxHandles/len(p.pacers) {
 		return workload.Close
 	}
 	return op

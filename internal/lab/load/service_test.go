@@ -198,6 +198,8 @@ func (s *modelSession) Close(context.Context) error {
 }
 
 // Abandon ends the session at once, which is the earliest that it could expire.
-func (s *modelSession) Abandon() { _ = s.Close(context.Background()) }
+func (s *modelSession) Abandon() {
+	s.Go(&meta.Request{Op: meta.OpCloseSession}, func(*meta.Reply, error) {})
+}
 
 func (s *modelSession) Lost() <-chan struct{} { return nil }

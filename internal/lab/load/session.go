@@ -27,7 +27,6 @@ const (
 type session struct {
 	Session
 	number  uint32 // from 1, in the order of opening
-	pending atomic.Int32
 	dropped atomic.Bool
 }
 
@@ -44,8 +43,8 @@ func (s *session) gone() bool {
 // A crowd keeps the workload's sessions open, apart from those that churn drops.
 type crowd struct {
 	conns []Conn
-	// live is those that the load may use. A lost session stays in it, and
-	// costs refusals, until it has been replaced.
+	// live is those that the load may use, in the order of their connections. A
+	// lost session stays in it, and costs refusals, until it has been replaced.
 	live atomic.Pointer[[]*session]
 
 	mu     sync.Mutex
@@ -75,7 +74,7 @@ func (c *crowd) openAll(ctx context.Context, places []int) error {
 // open puts a new session in a place, and keeps trying until ctx ends.
 func (c *crowd) open(ctx context.Context, place int) error {
 	for pause := firstPause; ; pause = min(2*pause, longestPause) {
-		opened, err := c.conns[place%len(c.conns)].OpenSession(ctx, sessionTTL)
+		opened, err := c.conns[place*len(c.conns)/len(c.places)].OpenSession(ctx, sessionTTL)
 		if err == nil {
 			c.mu.Lock()
 			defer c.mu.Unlock()
@@ -99,13 +98,15 @@ func (c *crowd) publish() {
 	}
 }
 
-// draw returns a session, or nil if churn has dropped them all.
-func (c *crowd) draw(random *rand.Rand) *session {
+// draw returns a session from one of several equal slices of the crowd, or nil if
+// churn has dropped them all. A slice spans few connections, so its requests
+// share packets.
+func (c *crowd) draw(random *rand.Rand, slice, slices int) *session {
 	live := *c.live.Load()
 	if len(live) == 0 {
 		return nil
 	}
-	return live[random.IntN(len(live))]
+	return live[(slice*len(live)+random.IntN(len(live)))/slices]
 }
 
 func (c *crowd) byNumber(number uint32) *session {
@@ -121,8 +122,7 @@ func (c *crowd) tend(ctx context.Context, start time.Time, churns []workload.Chu
 	for turn := 0; sleep(ctx, tendEvery); turn++ {
 		for len(churns) > 0 && time.Since(start) >= churns[0].At.Duration() {
 			back := start.Add((churns[0].At + churns[0].ReconnectAfter).Duration())
-			places, dropped := c.drop(churns[0].DropShare, random)
-			tasks.Go(func() { abandon(ctx, dropped) })
+			places := c.drop(churns[0].DropShare, random)
 			tasks.Go(func() {
 				if sleep(ctx, time.Until(back)) {
 					_ = c.openAll(ctx, places) // fails only when the load has ended
@@ -138,18 +138,19 @@ func (c *crowd) tend(ctx context.Context, start time.Time, churns []workload.Chu
 	}
 }
 
-// drop takes a share of all sessions out of use, and returns them and their places.
-func (c *crowd) drop(share float64, random *rand.Rand) (places []int, dropped []*session) {
+// drop abandons a share of all sessions, and returns their places.
+func (c *crowd) drop(share float64, random *rand.Rand) (places []int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	wanted := int(math.Round(share * float64(len(c.places))))
 	for _, place := range random.Perm(len(c.places)) {
 		if s := c.places[place]; len(places) < wanted && s != nil && !s.dropped.Swap(true) {
-			places, dropped = append(places, place), append(dropped, s)
+			s.Abandon()
+			places = append(places, place)
 			c.places[place], c.stale = nil, true
 		}
 	}
-	return places, dropped
+	return places
 }
 
 // dropLost returns the places of the sessions that have been lost since it was last called.
@@ -162,17 +163,6 @@ func (c *crowd) dropLost() (places []int) {
 		}
 	}
 	return places
-}
-
-// abandon lets sessions vanish once their requests are answered: failing those
-// would charge the service for the workload's own doing.
-func abandon(ctx context.Context, sessions []*session) {
-	sleep(ctx, tendEvery)
-	for _, s := range sessions {
-		for s.pending.Load() > 0 && sleep(ctx, tendEvery) {
-		}
-		s.Abandon()
-	}
 }
 
 // close ends the sessions. One that cannot be closed will expire.

@@ -37,14 +37,10 @@ func Merge(parts []*Report) (*Report, error) {
 }
 
 func (r *Report) add(part *Report) {
-	r.Timeline.add(part.Timeline)
+	r.addLoad(part.Timeline, part.Sent, part.StandIns)
 	r.Files += part.Files
 	r.Sessions += part.Sessions
 	r.FillPerS += part.FillPerS
-	r.StandIns += part.StandIns
-	for op, count := range part.Sent {
-		r.Sent[op] += count
-	}
 	for kind, count := range part.CheckedBy {
 		r.AddChecks(kind, count, nil)
 	}

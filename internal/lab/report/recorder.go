@@ -1,7 +1,6 @@
 package report
 
 import (
-	"maps"
 	"sync"
 	"time"
 )
@@ -20,62 +19,61 @@ const (
 	Unknown
 )
 
-// Recorder measures a load second by second. Its times count from the start of
+// Recorder measures a load second by second. It has a track for each sender, so
+// that they do not contend for one lock.
+type Recorder []*Track
+
+// Track records one sender's requests. Its times count from the start of
 // warm-up. It is safe for concurrent use.
-type Recorder struct {
+type Track struct {
 	mu       sync.Mutex
 	timeline Timeline
 	total    time.Duration
 	sent     map[string]int64
 	standIns int64
-
-	lastAnswer time.Duration
-	// waitingSince is the first arrival after lastAnswer, if waiting.
-	waitingSince time.Duration
-	waiting      bool
 }
 
 // NewRecorder returns a recorder for a load of a given length.
-func NewRecorder(total time.Duration) *Recorder {
-	return &Recorder{timeline: make(Timeline, wholeSeconds(total)), total: total, sent: map[string]int64{}}
+func NewRecorder(tracks int, total time.Duration) Recorder {
+	r := make(Recorder, tracks)
+	for i := range r {
+		r[i] = &Track{timeline: make(Timeline, wholeSeconds(total)), total: total, sent: map[string]int64{}}
+	}
+	return r
 }
 
 func wholeSeconds(d time.Duration) int { return int((d + time.Second - 1) / time.Second) }
 
-func (r *Recorder) second(at time.Duration) *Second {
-	return &r.timeline[min(int(at/time.Second), len(r.timeline)-1)]
-}
+func (t *Track) second(at time.Duration) *Second { return &t.timeline[at/time.Second] }
 
-// Sent records a request. Its wait is infinite unless Ended says otherwise.
-func (r *Recorder) Sent(op string, standsIn, read bool, intended, now time.Duration) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	s := r.second(intended)
+// Sent records a request that was meant to be sent before the load's end. Its
+// wait is infinite unless Ended says otherwise.
+func (t *Track) Sent(op string, standsIn, read bool, intended, now time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	s := t.second(intended)
 	s.waits(read).Count++
-	s.Lag.Count++
-	s.Lag.record(min(now-intended, Timeout))
-	r.sent[op]++
+	s.Lag.Add(min(now-intended, Timeout))
+	s.Arrivals.mark(intended)
+	t.sent[op]++
 	if standsIn {
-		r.standIns++
-	}
-	if !r.waiting {
-		r.waitingSince, r.waiting = intended, true
+		t.standIns++
 	}
 }
 
 // Shed records a request that the generator had no room for.
-func (r *Recorder) Shed(read bool, intended time.Duration) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.second(intended).waits(read).Count++
-	r.second(intended).Refused++
+func (t *Track) Shed(read bool, intended time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.second(intended).waits(read).Count++
+	t.second(intended).Refused++
 }
 
 // Ended records the outcome of a request that was sent.
-func (r *Recorder) Ended(outcome Outcome, read bool, intended, now time.Duration) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	s := r.second(intended)
+func (t *Track) Ended(outcome Outcome, read bool, intended, now time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	s := t.second(intended)
 	switch {
 	case outcome == Refused:
 		s.Refused++
@@ -88,40 +86,42 @@ func (r *Recorder) Ended(outcome Outcome, read bool, intended, now time.Duration
 			s.Errors++
 		}
 	}
-	if now < r.total {
-		r.second(now).Answered++
+	if now < t.total {
+		t.second(now).Answered++
+		t.second(now).Answers.mark(now)
 	}
-	r.endGap(intended, now)
-}
-
-// endGap notes how long no answer came although one was owed.
-func (r *Recorder) endGap(owedSince, now time.Duration) {
-	if r.waiting {
-		owedSince = min(owedSince, r.waitingSince)
-	}
-	s := r.second(now)
-	s.Gap = max(s.Gap, now-max(owedSince, r.lastAnswer))
-	r.lastAnswer, r.waiting = max(r.lastAnswer, now), false
 }
 
 // Point returns the figures of one second so far.
-func (r *Recorder) Point(second int) Point {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.timeline[second].point(second)
+func (r Recorder) Point(second int) Point {
+	var sum Second
+	for _, t := range r {
+		t.mu.Lock()
+		sum.add(&t.timeline[second])
+		t.mu.Unlock()
+	}
+	return sum.point(second)
 }
 
 // Finish puts the measurements of a load that ran for some time into a report.
-func (r *Recorder) Finish(report *Report, ran time.Duration) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	ran = min(ran, r.total)
-	if r.waiting {
-		r.endGap(r.waitingSince, ran)
-	}
-	report.Sent, report.StandIns = maps.Clone(r.sent), r.standIns
+func (r Recorder) Finish(report *Report, ran time.Duration) {
+	ran = min(ran, r[0].total)
 	report.Seconds = ran.Seconds()
-	report.Timeline = make(Timeline, wholeSeconds(ran))
-	report.Timeline.add(r.timeline[:len(report.Timeline)])
+	report.Timeline, report.Sent = make(Timeline, wholeSeconds(ran)), map[string]int64{}
+	for _, t := range r {
+		t.mu.Lock()
+		report.addLoad(t.timeline[:len(report.Timeline)], t.sent, t.standIns)
+		t.mu.Unlock()
+	}
 	report.summarize()
+}
+
+func (r *Report) addLoad(timeline Timeline, sent map[string]int64, standIns int64) {
+	for i := range timeline {
+		r.Timeline[i].add(&timeline[i])
+	}
+	for op, count := range sent {
+		r.Sent[op] += count
+	}
+	r.StandIns += standIns
 }

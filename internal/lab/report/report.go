@@ -147,7 +147,7 @@ func (r *Report) summarize() {
 	r.Read, r.Write, r.SendLag = all.Reads.Percentiles(), all.Writes.Percentiles(), all.Lag.Percentiles()
 	r.Refused, r.Unknown = all.Refused, all.unknown()
 	r.ErrorAnswerShare = float64(all.Errors) / float64(max(1, offered-r.Refused-r.Unknown))
-	r.LongestGapMillis = Millis(all.Gap)
+	r.LongestGapMillis = float64(r.Timeline[first:].longestGapMillis(int(1000 * seconds)))
 
 	r.WorstRead, r.WorstWrite, r.WorstLag = Window{}, Window{}, Window{}
 	for from := first; from == first || from+windowSeconds <= len(r.Timeline); from++ {

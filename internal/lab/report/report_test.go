@@ -15,13 +15,13 @@ const ms = time.Millisecond
 // Reads take 1 ms, and writes end as the function says.
 func run(write func(at time.Duration) (Outcome, time.Duration)) *Report {
 	const total = 20 * time.Second
-	recorder := NewRecorder(total)
+	recorder := NewRecorder(2, total)
 	for at := time.Duration(0); at < total; at += 5 * ms {
-		recorder.Sent("stat", false, true, at, at)
-		recorder.Sent("create", false, false, at, at)
-		recorder.Ended(Answered, true, at, at+ms)
+		recorder[0].Sent("stat", false, true, at, at)
+		recorder[1].Sent("create", false, false, at, at)
+		recorder[0].Ended(Answered, true, at, at+ms)
 		outcome, wait := write(at)
-		recorder.Ended(outcome, false, at, at+wait)
+		recorder[1].Ended(outcome, false, at, at+wait)
 	}
 	r := &Report{WarmupSeconds: 2}
 	recorder.Finish(r, total)
@@ -72,10 +72,10 @@ func TestCounts(t *testing.T) {
 }
 
 func TestAGapIsSilenceWhileAnAnswerIsOwed(t *testing.T) {
-	recorder := NewRecorder(10 * time.Second)
+	recorder := NewRecorder(1, 10*time.Second)
 	exchange := func(outcome Outcome, at time.Duration) {
-		recorder.Sent("stat", false, true, at, at+20*ms)
-		recorder.Ended(outcome, true, at, at+30*ms)
+		recorder[0].Sent("stat", false, true, at, at+20*ms)
+		recorder[0].Ended(outcome, true, at, at+30*ms)
 	}
 	exchange(Answered, 0)
 	exchange(Refused, 5000*ms) // the idle time before does not count

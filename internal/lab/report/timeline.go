@@ -16,16 +16,17 @@ const Infinite = 1e9
 type Timeline []Second
 
 // Second holds the requests that were meant to be sent in one second. Only
-// Answered and Gap go by the time of the answer instead.
+// Answered and Answers go by the time of the answer instead.
 type Second struct {
 	Reads  Waits `json:"reads"`
 	Writes Waits `json:"writes"`
 	// Lag is how late the generator sent them.
-	Lag      Waits         `json:"lag"`
-	Errors   int64         `json:"errors"`
-	Refused  int64         `json:"refused"`
-	Answered int64         `json:"answered"`
-	Gap      time.Duration `json:"gap_ns"`
+	Lag      Waits   `json:"lag"`
+	Errors   int64   `json:"errors"`
+	Refused  int64   `json:"refused"`
+	Answered int64   `json:"answered"`
+	Arrivals Moments `json:"arrivals"`
+	Answers  Moments `json:"answers"`
 }
 
 func (s *Second) waits(read bool) *Waits {
@@ -45,13 +46,8 @@ func (s *Second) add(other *Second) {
 	s.Errors += other.Errors
 	s.Refused += other.Refused
 	s.Answered += other.Answered
-	s.Gap = max(s.Gap, other.Gap)
-}
-
-func (t Timeline) add(other Timeline) {
-	for i := range other {
-		t[i].add(&other[i])
-	}
+	s.Arrivals.add(&other.Arrivals)
+	s.Answers.add(&other.Answers)
 }
 
 func (t Timeline) sum() *Second {
