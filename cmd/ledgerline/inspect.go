@@ -129,4 +129,6 @@ func printChanges(w io.Writer, changes record.Batch) {
 	}
 }
 
-func stamp(wallTime int64) string { return time.Unix(0, wallTime).UTC().Format("2006-01-02T15:04:05.000Z") }
+func stamp(wallTime int64) string {
+	return time.Unix(0, wallTime).UTC().Format("2006-01-02T15:04:05.000Z")
+}

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -13,22 +12,14 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/BurntSushi/toml"
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"ledgerline/client"
 	"ledgerline/internal/cluster"
-	"ledgerline/internal/disk"
-	"ledgerline/internal/node"
-	"ledgerline/internal/pki"
+	"ledgerline/internal/deploy"
 	"ledgerline/internal/warden"
 	"ledgerline/internal/wire"
-	"ledgerline/meta"
 )
-
-// ratedLoadPerCore is in operations a second.
-const ratedLoadPerCore = 4000
 
 type upOptions struct {
 	dir, programs  string
@@ -78,11 +69,11 @@ func (o *upOptions) run(command *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	if err := writeClientConfig(o.dir, layout, w.Authority); err != nil {
+	if err := deploy.WriteClientConfig(o.dir, layout, w.Authority); err != nil {
 		return err
 	}
 	fmt.Fprintf(command.ErrOrStderr(), "starting %d nodes; their logs are in the folder logs\n", len(layout.Cells)*len(layout.Cells[0].Nodes))
-	announcer := &announcer{to: command.OutOrStdout(), config: filepath.Join(o.dir, clientConfigName), cells: len(layout.Cells), whole: map[string]bool{}}
+	announcer := &announcer{to: command.OutOrStdout(), line: "ready: export LEDGERLINE_CONFIG=" + filepath.Join(o.dir, deploy.ClientConfigName), cells: len(layout.Cells), whole: map[string]bool{}}
 	programs := warden.Programs{Ledgerline: self, ExecutorDir: cmp.Or(o.programs, filepath.Dir(self))}
 	return w.Run(command.Context(), layout, layout.Machines[0], programs, announcer.observe)
 }
@@ -105,7 +96,7 @@ func (o *upOptions) layOut(path string) (*cluster.Layout, error) {
 			cell.ExecutorMemory = o.executorMemory
 		}
 		if fresh || o.flags.Changed("rated-load") {
-			cell.RatedLoad = cmp.Or(o.ratedLoad, ratedLoadPerCore*runtime.GOMAXPROCS(0)/len(layout.Cells))
+			cell.RatedLoad = cmp.Or(o.ratedLoad, cluster.RatedLoadPerCore*runtime.GOMAXPROCS(0)/len(layout.Cells))
 		}
 	}
 	if err := layout.ChoosePorts(); err != nil {
@@ -137,43 +128,11 @@ func (o *upOptions) checkShape(layout *cluster.Layout) error {
 	return nil
 }
 
-const clientConfigName = "client.toml"
-
-// writeClientConfig keeps the administrator's certificate if there is one,
-// since running clients may be reading it.
-func writeClientConfig(dir string, layout *cluster.Layout, authority *pki.Authority) error {
-	config := client.Config{Authority: "admin/authority.pem", Certificate: "admin/certificate.pem", Key: "admin/key.pem"}
-	files := []string{filepath.Join(dir, config.Authority), filepath.Join(dir, config.Certificate), filepath.Join(dir, config.Key)}
-	if _, err := pki.ReadCredentials(files...); err != nil {
-		admin, err := authority.IssueClient(meta.Caller{Name: "admin", Admin: true})
-		if err != nil {
-			return err
-		}
-		if err := admin.WriteApart(files[0], files[1], files[2]); err != nil {
-			return err
-		}
-	}
-	for _, cell := range layout.Cells {
-		listed := client.CellConfig{Name: cell.Name}
-		for _, n := range cell.Nodes {
-			if n.Kind == node.Gateway {
-				listed.Gateways = append(listed.Gateways, n.Clients)
-			}
-		}
-		config.Cells = append(config.Cells, listed)
-	}
-	var text bytes.Buffer
-	if err := toml.NewEncoder(&text).Encode(config); err != nil {
-		return err
-	}
-	return disk.Replace(disk.Dir(dir), clientConfigName, text.Bytes())
-}
-
 // announcer says once that the cluster is ready, when every cell is whole.
 type announcer struct {
-	to     io.Writer
-	config string
-	cells  int
+	to    io.Writer
+	line  string
+	cells int
 
 	mu    sync.Mutex
 	whole map[string]bool
@@ -187,7 +146,7 @@ func (a *announcer) observe(cell *cluster.Cell, view *wire.View) {
 		delete(a.whole, cell.Name)
 	}
 	if len(a.whole) == a.cells {
-		a.once.Do(func() { fmt.Fprintf(a.to, "ready: export LEDGERLINE_CONFIG=%s\n", a.config) })
+		a.once.Do(func() { fmt.Fprintln(a.to, a.line) })
 	}
 }
 

@@ -19,7 +19,7 @@ func TestUpResumesAfterBeingKilled(t *testing.T) {
 	}
 	program := filepath.Join(bin, "ledgerline")
 	ledgerline := func(args ...string) (string, error) {
-		printed, err := exec.Command(program, append(args, "--config", filepath.Join(dir, clientConfigName))...).CombinedOutput()
+		printed, err := exec.Command(program, append(args, "--config", filepath.Join(dir, "client.toml"))...).CombinedOutput()
 		return string(printed), err
 	}
 

@@ -14,6 +14,7 @@ import (
 	"ledgerline/internal/disk"
 	"ledgerline/internal/link"
 	"ledgerline/internal/node"
+	"ledgerline/internal/pki"
 )
 
 // Version is that of the layout's file.
@@ -29,6 +30,7 @@ type Layout struct {
 // Machine is where one warden runs.
 type Machine struct {
 	Name string `toml:"name"`
+	Site string `toml:"site,omitempty"`
 	// Warden is its warden's ID in every cell.
 	Warden string `toml:"warden"`
 }
@@ -48,6 +50,8 @@ type Node struct {
 	Kind    node.Kind `toml:"kind"`
 	Variant string    `toml:"variant,omitempty"`
 	Machine string    `toml:"machine"`
+	// Moves is how often the node has changed machines.
+	Moves uint64 `toml:"moves,omitzero"`
 	// Links is for other nodes, and Clients, which only gateways have, for clients.
 	Links   string `toml:"links"`
 	Clients string `toml:"clients,omitempty"`
@@ -111,6 +115,39 @@ func (l *Layout) Addresses(c *Cell) (addresses []link.Address) {
 		addresses = append(addresses, link.Address{ID: m.Warden, Kind: node.Warden})
 	}
 	return addresses
+}
+
+// Machine finds a machine by its name.
+func (l *Layout) Machine(name string) (Machine, bool) {
+	for _, m := range l.Machines {
+		if m.Name == name {
+			return m, true
+		}
+	}
+	return Machine{}, false
+}
+
+// Identity is the node's first incarnation on its present machine.
+func (n *Node) Identity(cell string) pki.Node {
+	return pki.Node{Cell: cell, ID: n.ID, Kind: string(n.Kind), Variant: n.Variant, Incarnation: n.Moves*pki.Generation + 1}
+}
+
+// Identity is that of the machine's warden in a cell.
+func (m Machine) Identity(cell string) pki.Node {
+	return pki.Node{Cell: cell, ID: m.Warden, Kind: string(node.Warden), Incarnation: 1}
+}
+
+// Identities returns all for whom a machine makes keys.
+func (l *Layout) Identities(m Machine) (identities []pki.Node) {
+	for _, c := range l.Cells {
+		identities = append(identities, m.Identity(c.Name))
+		for _, n := range c.Nodes {
+			if n.Machine == m.Name {
+				identities = append(identities, n.Identity(c.Name))
+			}
+		}
+	}
+	return identities
 }
 
 // Bytes is a size, written like "2 GiB" in a file or a flag.

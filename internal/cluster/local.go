@@ -10,11 +10,13 @@ import (
 	"ledgerline/internal/wire"
 )
 
-// Shape is the nodes of a cluster on one machine. The counts are for each cell.
+// Shape is the nodes of a cluster. The counts are for each cell.
 type Shape struct {
-	Cells, Gateways, Standbys int
+	Cells    int `toml:"cells"`
+	Gateways int `toml:"gateways"`
+	Standbys int `toml:"standbys"`
 	// Variants are dealt to the executors in turn.
-	Variants []string
+	Variants []string `toml:"variants"`
 }
 
 // Local lays a cluster out on one machine. It still needs its cells' settings,

@@ -30,7 +30,7 @@ type Authority struct {
 func NewAuthority() (*Authority, error) {
 	template := &x509.Certificate{
 		Subject: pkix.Name{CommonName: "Ledgerline authority"},
-		IsCA:    true, BasicConstraintsValid: true, MaxPathLenZero: true,
+		IsCA:    true, BasicConstraintsValid: true, MaxPathLen: 1,
 		KeyUsage: x509.KeyUsageCertSign,
 	}
 	own, err := certify(template, nil)
@@ -101,7 +101,14 @@ func certify(template *x509.Certificate, issuer *Credentials) (*Credentials, err
 	if err != nil {
 		return nil, err
 	}
-	c.Certificate, err = x509.ParseCertificate(der)
-	c.Authority = issuer.Certificate
-	return c, err
+	if c.Certificate, err = x509.ParseCertificate(der); err != nil {
+		return nil, err
+	}
+	if issuer == c {
+		c.Authority = c.Certificate
+	}
+	if c.Authority = issuer.Authority; issuer.isDeputy() {
+		c.Deputy = issuer.Certificate
+	}
+	return c, nil
 }

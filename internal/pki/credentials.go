@@ -16,12 +16,18 @@ type Credentials struct {
 	Authority   *x509.Certificate
 	Certificate *x509.Certificate
 	Key         ed25519.PrivateKey
+	// Deputy signed the certificate. It is nil if the authority did.
+	Deputy *x509.Certificate
 }
 
-// MarshalText encodes the authority, the certificate and the key as PEM, in that order.
+// MarshalText encodes the authority, the certificate, the key and any deputy as PEM, in that order.
 func (c *Credentials) MarshalText() ([]byte, error) {
 	blocks, err := c.blocks()
-	return slices.Concat(blocks[:]...), err
+	text := slices.Concat(blocks[:]...)
+	if c.Deputy != nil {
+		text = append(text, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: c.Deputy.Raw})...)
+	}
+	return text, err
 }
 
 func (c *Credentials) blocks() ([3][]byte, error) {
@@ -46,6 +52,11 @@ func (c *Credentials) UnmarshalText(text []byte) (err error) {
 	}
 	if c.Certificate, err = x509.ParseCertificate(blocks[1].Bytes); err != nil {
 		return fmt.Errorf("the certificate: %w", err)
+	}
+	if deputy, _ := pem.Decode(text); deputy != nil {
+		if c.Deputy, err = x509.ParseCertificate(deputy.Bytes); err != nil {
+			return fmt.Errorf("the deputy: %w", err)
+		}
 	}
 	key, err := x509.ParsePKCS8PrivateKey(blocks[2].Bytes)
 	if err != nil {

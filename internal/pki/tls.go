@@ -41,24 +41,40 @@ func (c *Credentials) NodeConfig(cell string, accept func(peer Node) error) *tls
 }
 
 func (c *Credentials) config(checkRole func(peer *x509.Certificate) error) *tls.Config {
-	chain := x509.VerifyOptions{Roots: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageAny}}
-	chain.Roots.AddCert(c.Authority)
+	own := tls.Certificate{Certificate: [][]byte{c.Certificate.Raw}, PrivateKey: c.Key, Leaf: c.Certificate}
+	if c.Deputy != nil {
+		own.Certificate = append(own.Certificate, c.Deputy.Raw)
+	}
 	return &tls.Config{
 		MinVersion:   tls.VersionTLS13,
-		Certificates: []tls.Certificate{{Certificate: [][]byte{c.Certificate.Raw}, PrivateKey: c.Key, Leaf: c.Certificate}},
+		Certificates: []tls.Certificate{own},
 		// The standard check demands a host name. VerifyConnection replaces it at
 		// both ends, so the peer is PeerCertificates[0] and VerifiedChains is empty.
 		InsecureSkipVerify:     true,
 		ClientAuth:             tls.RequireAnyClientCert,
 		SessionTicketsDisabled: true,
 		VerifyConnection: func(state tls.ConnectionState) error {
-			if len(state.PeerCertificates) == 0 {
-				return errors.New("the peer showed no certificate")
-			}
-			if _, err := state.PeerCertificates[0].Verify(chain); err != nil {
+			if err := c.verify(state.PeerCertificates); err != nil {
 				return err
 			}
 			return checkRole(state.PeerCertificates[0])
 		},
 	}
+}
+
+// verify checks a peer's certificate, which its deputy's may follow.
+func (c *Credentials) verify(shown []*x509.Certificate) error {
+	if len(shown) == 0 || len(shown) > 2 {
+		return errors.New("a peer shows its certificate, and at most a deputy's")
+	}
+	options := x509.VerifyOptions{Roots: x509.NewCertPool(), Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageAny}}
+	options.Roots.AddCert(c.Authority)
+	for _, deputy := range shown[1:] {
+		options.Intermediates.AddCert(deputy)
+	}
+	chains, err := shown[0].Verify(options)
+	if err != nil {
+		return err
+	}
+	return checkChain(chains[0])
 }

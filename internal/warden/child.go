@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"time"
 
+	"ledgerline/internal/cluster"
 	"ledgerline/internal/node"
 	"ledgerline/internal/process"
 )
@@ -53,7 +54,7 @@ func (k *keeper) spawn(life uint64, output io.Writer) (*child, error) {
 }
 
 func listen(address string) (*os.File, error) {
-	listener, err := net.Listen("tcp", address)
+	listener, err := net.Listen("tcp", cluster.Binding(address))
 	if err != nil {
 		return nil, err
 	}

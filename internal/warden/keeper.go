@@ -68,7 +68,7 @@ func newKeeper(w *Warden, d *ward, n cluster.Node, programs Programs) (k *keeper
 		hosts = []string{host, "localhost"}
 	}
 	k.state.life = k.folder.lastLife()
-	k.credentials, k.state.incarnation, err = w.keyOf(k.identity(0), hosts...)
+	k.credentials, k.state.incarnation, err = w.keyOf(n.Identity(d.cell.Name), hosts...)
 	return k, err
 }
 

@@ -8,16 +8,18 @@ import (
 	"ledgerline/internal/pki"
 )
 
-// keyOf returns a node's present key, or else makes its first. It ignores the
+// keyOf returns a node's present key, or else makes its first, of the
 // incarnation that it is given.
 func (w *Warden) keyOf(n pki.Node, hosts ...string) (_ *pki.Credentials, incarnation uint64, err error) {
 	credentials, err := pki.ReadCredentials(w.keyPath(n))
 	if errors.Is(err, fs.ErrNotExist) {
-		n.Incarnation = 1
 		credentials, err = w.rekey(n, hosts...)
 	}
 	if err != nil {
 		return nil, 0, err
+	}
+	if !w.Authority.SameCluster(credentials) {
+		return nil, 0, fmt.Errorf("%s belongs to another cluster: give this one a data folder of its own", w.keyPath(n))
 	}
 	stated, err := pki.NodeOf(credentials.Certificate)
 	if n.Incarnation = stated.Incarnation; err == nil && stated != n {

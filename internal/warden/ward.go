@@ -30,7 +30,7 @@ type ward struct {
 }
 
 func (w *Warden) newWard(layout *cluster.Layout, cell *cluster.Cell, machine cluster.Machine, programs Programs, observe func(*cluster.Cell, *wire.View)) (*ward, error) {
-	credentials, _, err := w.keyOf(pki.Node{Cell: cell.Name, ID: machine.Warden, Kind: string(node.Warden)})
+	credentials, _, err := w.keyOf(machine.Identity(cell.Name))
 	if err != nil {
 		return nil, err
 	}

@@ -5,7 +5,7 @@
 // A warden's folder holds:
 //
 //	lock                 held while the warden or any of its nodes lives
-//	keys/authority.pem   the authority, which signs each new incarnation
+//	keys/authority.pem   the authority, if this machine is the whole cluster
 //	keys/CELL/NODE.pem   a node's key and certificate
 //	data/CELL/NODE/      a node's data, which may be lost or rolled back
 //	logs/CELL/NODE.log   what a node wrote to standard error
@@ -43,21 +43,30 @@ type Warden struct {
 	logFile io.Closer
 }
 
-// Open takes charge of a folder, and creates it if need be.
+// Open takes charge of a folder that holds a whole cluster, authority and all.
 func Open(dir string) (*Warden, error) {
+	w, err := OpenWith(dir, nil)
+	if err != nil {
+		return nil, err
+	}
+	if w.Authority, err = pki.OpenAuthority(w.path("keys", "authority.pem")); err != nil {
+		return nil, errors.Join(err, w.Close())
+	}
+	return w, nil
+}
+
+// OpenWith takes charge of one machine's folder, and creates it if need be.
+func OpenWith(dir string, deputy *pki.Authority) (*Warden, error) {
 	dir, err := filepath.Abs(dir)
 	if err != nil {
 		return nil, err
 	}
-	w := &Warden{dir: dir}
+	w := &Warden{Authority: deputy, dir: dir}
 	if w.lock, err = lock(dir); err != nil {
 		return nil, err
 	}
 	logFile := w.openLog("warden")
 	w.log, w.logFile = slog.New(slog.NewTextHandler(logFile, nil)), logFile
-	if w.Authority, err = pki.OpenAuthority(w.path("keys", "authority.pem")); err != nil {
-		return nil, errors.Join(err, w.Close())
-	}
 	return w, nil
 }
 

@@ -1,0 +1,51 @@
+package main
+
+import (
+	"cmp"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"ledgerline/internal/deploy"
+	"ledgerline/internal/warden"
+)
+
+type wardenOptions struct{ machine, data, programs string }
+
+func init() {
+	o := new(wardenOptions)
+	command := &cobra.Command{
+		Use:   "warden --machine DIR --data DIR",
+		Short: "Run this machine's part of a cluster",
+		Long: `Run this machine's nodes, in the foreground, until SIGINT or SIGTERM.
+It prints "ready" once every cell of the cluster is whole.`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return o.run(command) },
+	}
+	command.Flags().StringVar(&o.machine, "machine", "", `this machine's folder, which "deploy" wrote`)
+	command.Flags().StringVar(&o.data, "data", "", "the folder for keys, data and logs")
+	command.Flags().StringVar(&o.programs, "programs", "", "the folder of the executors' programs (default this program's)")
+	command.MarkFlagRequired("machine")
+	command.MarkFlagRequired("data")
+	root.AddCommand(command)
+}
+
+func (o *wardenOptions) run(command *cobra.Command) error {
+	self, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	orders, err := deploy.ReadOrders(o.machine)
+	if err != nil {
+		return err
+	}
+	w, err := warden.OpenWith(o.data, orders.Deputy)
+	if err != nil {
+		return err
+	}
+	defer w.Close()
+	announcer := &announcer{to: command.OutOrStdout(), line: "ready", cells: len(orders.Layout.Cells), whole: map[string]bool{}}
+	programs := warden.Programs{Ledgerline: self, ExecutorDir: cmp.Or(o.programs, filepath.Dir(self))}
+	return w.Run(command.Context(), orders.Layout, orders.Machine, programs, announcer.observe)
+}

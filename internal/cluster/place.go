@@ -1,0 +1,179 @@
+package cluster
+
+import (
+	"cmp"
+	"fmt"
+	"net"
+	"net/netip"
+	"slices"
+	"strconv"
+
+	"ledgerline/internal/node"
+)
+
+// weights are the shares of a machine that nodes take, as Place reckons them.
+var weights = map[node.Kind]int{node.Monitor: 2, node.Gateway: 3, node.Executor: 2}
+
+// placer chooses machines and ports for a layout's nodes.
+type placer struct {
+	*Plan
+	layout *Layout
+	sites  []string
+}
+
+// Place lays the plan out.
+func (p *Plan) Place() (*Layout, error) {
+	layout, err := Local(p.Shape)
+	if err != nil {
+		return nil, err
+	}
+	pl := &placer{Plan: p, layout: layout}
+	layout.Machines = nil
+	cores := 0
+	for i, h := range p.Hosts {
+		layout.Machines = append(layout.Machines, Machine{Name: h.Name, Site: h.Site, Warden: fmt.Sprintf("w%d", i+1)})
+		if cores += h.Cores; !slices.Contains(pl.sites, h.Site) {
+			pl.sites = append(pl.sites, h.Site)
+		}
+	}
+	for i := range layout.Cells {
+		c := &layout.Cells[i]
+		c.ExecutorMemory, c.RotateEvery, c.RatedLoad = p.ExecutorMemory, p.RotateEvery, cmp.Or(p.RatedLoad, RatedLoadPerCore*cores/p.Cells)
+		for j := range c.Nodes {
+			c.Nodes[j].Machine = ""
+		}
+	}
+	for i := range layout.Cells {
+		c := &layout.Cells[i]
+		for j := range c.Nodes {
+			n := &c.Nodes[j]
+			h := pl.best(c, n)
+			if h == nil {
+				return nil, fmt.Errorf("no machine may run %s of %s", n.ID, c.Name)
+			}
+			pl.settle(n, h)
+		}
+	}
+	return layout, layout.Check()
+}
+
+// best returns the machine that suits a node most, or nil if none may run it.
+func (p *placer) best(c *Cell, n *Node) (best *Host) {
+	var least []int
+	for i := range p.Hosts {
+		if h := &p.Hosts[i]; h.takes(c.Name, n) {
+			if cost := slices.Concat(p.risk(c, n, h), p.burden(c, n, h)); best == nil || slices.Compare(cost, least) < 0 {
+				best, least = h, cost
+			}
+		}
+	}
+	return best
+}
+
+// risk is what the cell would stand to lose with n on h, the gravest first.
+// A node's twins are the others of its kind and variant.
+func (p *placer) risk(c *Cell, n *Node, h *Host) []int {
+	var twinsHere, twinsElsewhere, twinsInSite, rivalsHere int
+	for _, other := range c.Nodes {
+		twin := other.Variant == n.Variant
+		switch here := other.Machine == h.Name; {
+		case other.ID == n.ID || other.Kind != n.Kind || other.Machine == "":
+			continue
+		case twin && here:
+			twinsHere++
+		case twin:
+			twinsElsewhere++
+		case here:
+			rivalsHere++
+		}
+		if twin && p.layout.siteOf(other.Machine) == h.Site {
+			twinsInSite++
+		}
+	}
+	// All of a variant's copies on one machine are worse than two variants on
+	// one, since the judge keeps seats apart but cannot conjure a standby.
+	allHere := twinsHere > 0 && twinsElsewhere == 0
+	return []int{count(allHere), min(rivalsHere, 1), twinsHere, twinsInSite}
+}
+
+// burden decides among machines of equal risk.
+func (p *placer) burden(c *Cell, n *Node, h *Host) []int {
+	// Each variant walks the sites in turn from a site of its own, or else the
+	// last variant might find room in one site only.
+	turn := max(slices.Index(p.Variants, n.Variant), 0)
+	for _, other := range c.Nodes {
+		turn += count(other.Kind == n.Kind && other.Variant == n.Variant && other.Machine != "")
+	}
+	load := weights[n.Kind]
+	for _, other := range p.layout.nodesOn(h.Name) {
+		load += weights[other.Kind]
+	}
+	return []int{count(h.Site != p.sites[turn%len(p.sites)]), 1000 * load / h.Cores}
+}
+
+func count(is bool) int {
+	if is {
+		return 1
+	}
+	return 0
+}
+
+// portsPerNode is one each for links, metrics and clients.
+const portsPerNode = 3
+
+// settle puts a node on a machine, at the lowest ports that are free there.
+func (p *placer) settle(n *Node, h *Host) {
+	port := p.FirstPort
+	for slices.ContainsFunc(p.layout.nodesOn(h.Name), func(other *Node) bool { return other != n && portOf(other.Links) == port }) {
+		port += portsPerNode
+	}
+	n.Machine = h.Name
+	n.listenAt(h.Address, port)
+}
+
+func (n *Node) listenAt(host string, port int) {
+	at := func(host string, offset int) string { return net.JoinHostPort(host, strconv.Itoa(port+offset)) }
+	if n.Links, n.Metrics = at(host, 0), at("127.0.0.1", 1); isLoopback(host) {
+		n.Metrics = at(host, 1)
+	}
+	if n.Kind == node.Gateway {
+		n.Clients = at(host, 2)
+	}
+}
+
+// Binding returns where to listen in order to be reached at an address. A
+// machine may not know the name that others call it by, so that is every
+// interface, unless the address is on loopback.
+func Binding(address string) string {
+	if host, port, err := net.SplitHostPort(address); err == nil && !isLoopback(host) {
+		return ":" + port
+	}
+	return address
+}
+
+func isLoopback(host string) bool {
+	ip, err := netip.ParseAddr(host)
+	return err == nil && ip.IsLoopback()
+}
+
+func portOf(address string) int {
+	_, text, _ := net.SplitHostPort(address)
+	port, _ := strconv.Atoi(text)
+	return port
+}
+
+func (l *Layout) nodesOn(machine string) (nodes []*Node) {
+	for _, c := range l.Cells {
+		for i := range c.Nodes {
+			if c.Nodes[i].Machine == machine {
+				nodes = append(nodes, &c.Nodes[i])
+			}
+		}
+	}
+	return nodes
+}
+
+func (l *Layout) siteOf(machine string) string {
+	m, _ := l.Machine(machine)
+	return m.Site
+}

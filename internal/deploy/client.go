@@ -1,0 +1,48 @@
+package deploy
+
+import (
+	"bytes"
+	"path/filepath"
+
+	"github.com/BurntSushi/toml"
+
+	"ledgerline/client"
+	"ledgerline/internal/cluster"
+	"ledgerline/internal/disk"
+	"ledgerline/internal/node"
+	"ledgerline/internal/pki"
+	"ledgerline/meta"
+)
+
+// ClientConfigName is the file that WriteClientConfig writes.
+const ClientConfigName = "client.toml"
+
+// WriteClientConfig writes an administrator's configuration. It keeps the
+// certificate if there is one, since running clients may be reading it.
+func WriteClientConfig(dir string, layout *cluster.Layout, authority *pki.Authority) error {
+	config := client.Config{Authority: "admin/authority.pem", Certificate: "admin/certificate.pem", Key: "admin/key.pem"}
+	files := []string{filepath.Join(dir, config.Authority), filepath.Join(dir, config.Certificate), filepath.Join(dir, config.Key)}
+	if _, err := pki.ReadCredentials(files...); err != nil {
+		admin, err := authority.IssueClient(meta.Caller{Name: "admin", Admin: true})
+		if err != nil {
+			return err
+		}
+		if err := admin.WriteApart(files[0], files[1], files[2]); err != nil {
+			return err
+		}
+	}
+	for _, cell := range layout.Cells {
+		listed := client.CellConfig{Name: cell.Name}
+		for _, n := range cell.Nodes {
+			if n.Kind == node.Gateway {
+				listed.Gateways = append(listed.Gateways, n.Clients)
+			}
+		}
+		config.Cells = append(config.Cells, listed)
+	}
+	var text bytes.Buffer
+	if err := toml.NewEncoder(&text).Encode(config); err != nil {
+		return err
+	}
+	return disk.Replace(disk.Dir(dir), ClientConfigName, text.Bytes())
+}
