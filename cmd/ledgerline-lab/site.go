@@ -17,6 +17,8 @@ type site struct {
 	config string
 	dir    string
 	upArgs string
+	// volumes readies a fresh cell for power loss.
+	volumes bool
 }
 
 // service is a running service, whoever started it.
@@ -59,7 +61,7 @@ func (s *site) withFresh(ctx context.Context, seed int64, work func(*service) er
 		return err
 	}
 	say("starting a cell in %s", dir)
-	c, err := cell.Start(ctx, cell.Options{Dir: dir, Args: strings.Fields(s.upArgs), Seed: seed, Progress: os.Stderr})
+	c, err := cell.Start(ctx, cell.Options{Dir: dir, Args: strings.Fields(s.upArgs), Seed: seed, Volumes: s.volumes, Progress: os.Stderr})
 	if err != nil {
 		return err
 	}

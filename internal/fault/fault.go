@@ -44,10 +44,10 @@ const (
 	FloodReports    Kind = "flood_reports"
 	WithholdDigests Kind = "withhold_digests" // of checkpoints and audits
 	WithholdReplies Kind = "withhold_replies"
-	// ServeDamaged alters the checkpoints and ranges that it serves, under the
-	// signature for the true ones. ServeForged signs what it altered.
-	ServeDamaged Kind = "serve_damaged"
-	ServeForged  Kind = "serve_forged"
+	// These alter what it serves to other executors. It signs what it altered
+	// if Forged is set, and otherwise sends the signature for the truth.
+	CorruptCheckpoints Kind = "corrupt_checkpoints"
+	CorruptRanges      Kind = "corrupt_ranges"
 )
 
 // Faults of any node.
@@ -77,12 +77,13 @@ type Setting struct {
 	ID   int
 	Kind Kind
 
-	Span  time.Duration `json:",omitempty"`
-	Rate  float64       `json:",omitempty"`
-	Peers []string      `json:",omitempty"` // none: all
-	Path  string        `json:",omitempty"`
-	Inode uint64        `json:",omitempty"`
-	Seed  uint64        `json:",omitempty"`
+	Span   time.Duration `json:",omitempty"`
+	Rate   float64       `json:",omitempty"`
+	Peers  []string      `json:",omitempty"` // none: all
+	Path   string        `json:",omitempty"`
+	Inode  uint64        `json:",omitempty"`
+	Forged bool          `json:",omitempty"`
+	Seed   uint64        `json:",omitempty"`
 }
 
 // Injector holds the faults of one life of one node, which may overlap. With

@@ -29,36 +29,35 @@ func (n *Node) tamper(m *wire.Message) *wire.Message {
 			return nil
 		}
 	case *wire.Message_CheckpointPart:
-		if part := body.CheckpointPart; len(part.Data) > 0 && n.servesCorrupt() {
-			return &wire.Message{Body: &wire.Message_CheckpointPart{CheckpointPart: n.corruptPart(part)}}
+		if s := n.in.find(CorruptCheckpoints); len(body.CheckpointPart.Data) > 0 && n.in.strike(s) {
+			return &wire.Message{Body: &wire.Message_CheckpointPart{CheckpointPart: n.corruptPart(body.CheckpointPart, s.Forged)}}
 		}
 	case *wire.Message_Range:
-		if r := body.Range; len(r.Records) > 0 && n.servesCorrupt() {
-			return &wire.Message{Body: &wire.Message_Range{Range: n.corruptRange(r)}}
+		if s := n.in.find(CorruptRanges); len(body.Range.Records) > 0 && n.in.strike(s) {
+			return &wire.Message{Body: &wire.Message_Range{Range: n.corruptRange(body.Range, s.Forged)}}
 		}
 	}
 	return m
 }
 
-func (n *Node) servesCorrupt() bool { return n.in.strikes(ServeForged) || n.in.strikes(ServeDamaged) }
-
-func (n *Node) corruptPart(part *wire.CheckpointPart) *wire.CheckpointPart {
-	return &wire.CheckpointPart{
-		Number: part.Number, Offset: part.Offset, Size: part.Size,
-		Data: flipLastBit(part.Data), Statement: n.forge(part.Statement),
+// corruptPart forges a digest that only has to differ from the certificate's:
+// a part is too little to compute the right wrong one from.
+func (n *Node) corruptPart(part *wire.CheckpointPart, forged bool) *wire.CheckpointPart {
+	s := part.Statement
+	if forged {
+		s = node.State(n, s.Kind, s.Number, s.Subject, flipLastBit(s.Digests))
 	}
+	return &wire.CheckpointPart{Number: part.Number, Offset: part.Offset, Size: part.Size, Data: flipLastBit(part.Data), Statement: s}
 }
 
-func (n *Node) corruptRange(r *wire.Range) *wire.Range {
-	return &wire.Range{Request: r.Request, Records: flipLastBit(r.Records), Next: r.Next, Statement: n.forge(r.Statement)}
-}
-
-// forge signs another digest than s does, if the node is to.
-func (n *Node) forge(s *wire.Statement) *wire.Statement {
-	if s == nil || n.in.find(ServeForged) == nil {
-		return s
+// corruptRange forges a range that only another variant's digest can expose.
+func (n *Node) corruptRange(r *wire.Range, forged bool) *wire.Range {
+	records, s := flipLastBit(r.Records), r.Statement
+	if forged {
+		digest := wire.Hash(records, r.Next)
+		s = node.State(n, s.Kind, s.Number, s.Subject, digest[:])
 	}
-	return node.State(n, s.Kind, s.Number, s.Subject, flipLastBit(s.Digests))
+	return &wire.Range{Request: r.Request, Records: records, Next: r.Next, Statement: s}
 }
 
 // flipLastBit alters a batch where it is least likely to become malformed.

@@ -47,7 +47,7 @@ func (s *script) eject(millis int, node, reason string) {
 }
 
 func TestAccount(t *testing.T) {
-	everyCopy := Fault{Setting: fault.Setting{Kind: Lie}, Variant: "a"}
+	everyCopy := InEveryCopy(Lie, "a")
 	for _, c := range []struct {
 		name           string
 		play           func(*script)

@@ -57,6 +57,11 @@ func On(kind fault.Kind, node string) Fault {
 	return Fault{Setting: fault.Setting{Kind: kind}, Node: node}
 }
 
+// InEveryCopy returns a fault of some kind, for good, to every executor of a variant.
+func InEveryCopy(kind fault.Kind, variant string) Fault {
+	return Fault{Setting: fault.Setting{Kind: kind}, Variant: variant}
+}
+
 // Lasting returns f with a duration.
 func (f Fault) Lasting(d time.Duration) Fault {
 	f.For = d
@@ -97,7 +102,7 @@ func (f Fault) String() string {
 // so is still there after a restart.
 func (f Fault) outlivesProcess() bool {
 	switch f.Kind {
-	case Partition, fault.Mute, fault.Deaf, fault.ClockStep, fault.ClockRate,
+	case Partition, fault.Mute, fault.Deaf, fault.Dawdle, fault.ClockStep, fault.ClockRate,
 		fault.FullDisk, fault.FailSyncs, fault.SlowSyncs, RollBack:
 		return true
 	}
@@ -108,7 +113,7 @@ func (f Fault) outlivesProcess() bool {
 func (f Fault) dishonest() bool {
 	switch f.Kind {
 	case Lie, fault.LieWrites, fault.LieReads, fault.LieChanges, fault.CorruptState, fault.EarlyTimers,
-		fault.ServeDamaged, fault.ServeForged,
+		fault.CorruptCheckpoints, fault.CorruptRanges,
 		fault.OwnLeaseTimers, fault.OwnSessionTimers, fault.OwnPurges, fault.OwnEntropy:
 		return true
 	}

@@ -2,7 +2,6 @@ package cell
 
 import (
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"ledgerline/internal/fault"
@@ -45,20 +44,14 @@ var repertoire = []struct {
 	{[]fault.Kind{WipeDisk, WipeDisk, RollBack, RollBack}, withDisk, oneDisk},
 	{[]fault.Kind{
 		Lie, fault.LieWrites, fault.LieReads, fault.LieChanges, fault.CorruptState, fault.SilentTimers, fault.EarlyTimers,
-		fault.WithholdReports, fault.FloodReports, fault.WithholdDigests, fault.WithholdReplies, fault.ServeDamaged, fault.ServeForged,
+		fault.WithholdReports, fault.FloodReports, fault.WithholdDigests, fault.WithholdReplies, fault.CorruptCheckpoints, fault.CorruptRanges,
 	}, executors, oneVariant},
 }
 
 // RandomFaults draws overlapping faults for the cell, all of which end within a
 // duration. The seed of its options fixes them.
 func (c *Cell) RandomFaults(duration time.Duration) []Fault {
-	var variants []string
-	for _, n := range c.Status().Nodes {
-		if n.Variant != "" && !slices.Contains(variants, n.Variant) {
-			variants = append(variants, n.Variant)
-		}
-	}
-	return drawFaults(c.options.Seed, duration, variants, c.options.Volumes)
+	return drawFaults(c.options.Seed, duration, c.Status().Variants(), c.options.Volumes)
 }
 
 func drawFaults(seed int64, duration time.Duration, variants []string, powerLoss bool) (schedule []Fault) {
@@ -100,6 +93,8 @@ func drawFault(random *rand.Rand) (Fault, limit) {
 		f.Span = pick(random, []time.Duration{20 * time.Millisecond, 200 * time.Millisecond, time.Second})
 	case fault.ClockStep:
 		f.Span = pick(random, []time.Duration{-time.Hour, -2 * time.Second, 2 * time.Second, time.Hour})
+	case fault.CorruptCheckpoints, fault.CorruptRanges:
+		f.Forged = random.IntN(2) == 0
 	case fault.ClockRate:
 		f.Rate = pick(random, []float64{0.1, 0.5, 2, 10})
 	}

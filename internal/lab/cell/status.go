@@ -31,6 +31,16 @@ func (s Status) Node(id string) Node {
 	return Node{}
 }
 
+// Variants lists those of the executors, each once.
+func (s Status) Variants() (variants []string) {
+	for _, n := range s.Nodes {
+		if n.Variant != "" && !slices.Contains(variants, n.Variant) {
+			variants = append(variants, n.Variant)
+		}
+	}
+	return variants
+}
+
 // Whole reports whether three seats vote and every node is up and current.
 func (s Status) Whole() bool {
 	return s.Voting == 3 && len(s.With("down"))+len(s.With("rebuilding")) == 0

@@ -25,9 +25,8 @@ const (
 	ext4NoLogFlush = 2          // write neither data nor the journal
 )
 
-// addVolume moves a folder's contents to a new volume, and leaves a symlink in
-// its place, which a warden can remove as it could not a mount point. A node
-// that it has rebuilt so lives on the volume of the whole cell.
+// addVolume moves a folder's contents to a new volume. It leaves a symlink in
+// the folder's place, so that no volume is mounted on another.
 func (c *Cell) addVolume(dir string) error {
 	mountPoint := filepath.Join(c.options.Dir, fmt.Sprintf("volume-%d", len(c.volumes)))
 	v := &volume{image: mountPoint + ".ext4", dir: mountPoint}

@@ -1,0 +1,113 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"ledgerline/internal/lab/cell"
+	"ledgerline/internal/lab/drill"
+	"ledgerline/internal/lab/report"
+)
+
+// recoveryPatience is how long a cell has to become whole after its last fault.
+const recoveryPatience = 2 * time.Minute
+
+type faultsOptions struct {
+	site
+	load     drill.Load
+	duration time.Duration
+	json     bool
+}
+
+// verdict is the report of the command "faults".
+type verdict struct {
+	Seed int64 `json:"seed"`
+	drill.Result
+	Faults         int     `json:"faults"`
+	Ejections      int     `json:"ejections"`
+	FalseEjections int     `json:"false_ejections"`
+	RestoreMillis  float64 `json:"restore_ms"`
+}
+
+func init() {
+	o := new(faultsOptions)
+	command := &cobra.Command{
+		Use:   "faults",
+		Short: "Do random, overlapping faults to a loaded cell, and check every promise",
+		Long: `Start a fresh cell, load it, and do random faults of every kind to it, several at a time.
+The seed fixes the faults. Afterwards the cell must become whole with no operator, and the
+checker must have seen no promise broken; otherwise the exit status is not 0.
+
+With --config the load and the checks are the same, and the faults must come from outside.
+Overlapping faults may leave no standby for a seat, so restore times are shown but not judged.`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return o.with(command.Context(), o.load.Seed, func(s *service) error { return o.run(command.Context(), s) })
+		},
+	}
+	flags := command.Flags()
+	o.site.addFlags(flags)
+	flags.BoolVar(&o.volumes, "power-loss", false, "cut the power too, which needs root and loop devices")
+	flags.Int64Var(&o.load.Seed, "seed", 1, "the seed of the faults and the load")
+	flags.DurationVar(&o.duration, "duration", time.Minute, "how long the faults go on")
+	flags.Float64Var(&o.load.OpsPerS, "rate", 2000, "the load's operations a second")
+	flags.IntVar(&o.load.Files, "files", 20_000, "the files that the load works on")
+	flags.IntVar(&o.load.Sessions, "sessions", 200, "the load's sessions")
+	flags.BoolVar(&o.json, "json", false, "print the verdict as JSON")
+	root.AddCommand(command)
+}
+
+func (o *faultsOptions) run(ctx context.Context, s *service) error {
+	if o.duration > drill.Longest-2*recoveryPatience {
+		return fmt.Errorf("--duration is at most %v", drill.Longest-2*recoveryPatience)
+	}
+	d, err := drill.Start(ctx, s.Cell, o.load)
+	if err != nil {
+		return err
+	}
+	say("the load is running; faults may come for %v", o.duration)
+	began := time.Now()
+	if o.isFresh() {
+		err = s.Play(ctx, began, s.RandomFaults(o.duration))
+	}
+	sleepUntil(ctx, began.Add(o.duration))
+
+	recovering, cancel := context.WithTimeout(ctx, recoveryPatience)
+	defer cancel()
+	_, unwell := s.Await(recovering, cell.Status.Whole)
+	checking, cancel := context.WithTimeout(ctx, recoveryPatience)
+	defer cancel()
+	result := d.Finish(checking)
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	if unwell != nil {
+		result.Violations = append(result.Violations, fmt.Sprintf("the cell did not become whole: %v", unwell))
+	}
+	return errors.Join(err, o.print(result))
+}
+
+func (o *faultsOptions) print(result drill.Result) (err error) {
+	a := result.Account
+	v := verdict{o.load.Seed, result, len(a.Incidents), len(a.Ejections), a.FalseEjections, report.Millis(a.Restore)}
+	if o.json {
+		err = json.NewEncoder(os.Stdout).Encode(v)
+	} else {
+		fmt.Printf("seed %d: %d faults; %d ejections, %d of them false; three-way voting missed for %.0f ms at most\n",
+			v.Seed, v.Faults, v.Ejections, v.FalseEjections, v.RestoreMillis)
+		fmt.Printf("requests: %d answers checked, %d refused, %d unknown\nchecker:  %v\n", v.Checked, v.Refused, v.Unknown, v.Checker)
+		for _, violation := range v.Violations {
+			fmt.Println("violation:", violation)
+		}
+	}
+	if len(v.Violations) > 0 {
+		return errors.Join(err, fmt.Errorf("a promise was broken: %s", v.Violations[0]))
+	}
+	return err
+}

@@ -1,0 +1,127 @@
+package test
+
+import (
+	"strconv"
+	"testing"
+	"time"
+
+	"ledgerline/internal/fault"
+	"ledgerline/internal/lab/cell"
+	"ledgerline/internal/lab/workload"
+	"ledgerline/meta"
+)
+
+func TestMonitorLeaderKilled(t *testing.T) {
+	r := start(t, setup{})
+	r.do(meta.Request{Op: meta.OpCreate, Path: "held"})
+	session, err := r.client.OpenSession(r.patiently(), 5*time.Second)
+	r.must(err)
+	held, err := session.Do(r.patiently(), &meta.Request{Op: meta.OpAcquire, Path: "held", LeaseMode: meta.Exclusive, TTL: meta.MaxTTLMillis})
+	r.must(err)
+	for range form(2, 20) {
+		r.awaitRestart(r.inject(cell.Of(cell.Kill, workload.MonitorLeader)))
+		r.serve()
+	}
+	if now := r.do(meta.Request{Op: meta.OpGetLease, Lease: held.Lease.ID}); now.Lease != held.Lease || now.Session != session.ID() {
+		t.Errorf("the lease %+v has become %+v", held.Lease, now.Lease)
+	}
+	r.within(time.Second, r.expectNoErrors().Checker.LongestGap, "the longest gap in replies")
+}
+
+// The rig checks at the end that every acknowledged write is there.
+func TestEveryProcessKilled(t *testing.T) {
+	r := start(t, setup{})
+	for range form(2, 10) {
+		r.inject(cell.Of(cell.Kill, cell.Machine))
+		r.serve()
+	}
+}
+
+func TestPowerLossOnEveryNode(t *testing.T) {
+	r := start(t, setup{volumes: true})
+	for range form(2, 10) {
+		r.inject(cell.Of(cell.PowerLoss, cell.Machine))
+		r.serve()
+		time.Sleep(form(0, lateness))
+	}
+}
+
+var (
+	withDisk = []workload.Target{workload.Active, workload.Standby, workload.MonitorLeader, workload.MonitorFollower}
+	anyNode  = append([]workload.Target{workload.Gateway}, withDisk...)
+)
+
+// Each fault in turn befalls each kind of node, which must come back with no
+// operator, and with no harm to the others.
+func TestAnyNodeComesBack(t *testing.T) {
+	t.Parallel()
+	of := func(kind fault.Kind) cell.Fault { return cell.Of(kind, "") }
+	fast := of(fault.ClockRate).Lasting(2 * time.Second)
+	fast.Rate = 10
+	for name, c := range map[string]struct {
+		faults  []cell.Fault
+		targets []workload.Target
+	}{
+		"lost disk":  {[]cell.Fault{of(cell.WipeDisk), of(cell.RollBack).Lasting(time.Second)}, withDisk},
+		"power loss": {[]cell.Fault{of(cell.PowerLoss)}, withDisk},
+		"bad disk":   {[]cell.Fault{of(fault.FullDisk).Lasting(time.Second), of(fault.FailSyncs).Lasting(time.Second), of(fault.SlowSyncs).By(shortPause).Lasting(time.Second)}, withDisk},
+		"partition":  {[]cell.Fault{of(cell.Partition).Lasting(lateness)}, anyNode},
+		"one way":    {[]cell.Fault{of(fault.Mute).Lasting(lateness), of(fault.Deaf).Lasting(lateness)}, anyNode},
+		"clock":      {[]cell.Fault{of(fault.ClockStep).By(time.Hour).Lasting(time.Second), of(fault.ClockStep).By(-time.Hour).Lasting(time.Second), fast}, withDisk},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := start(t, setup{volumes: c.faults[0].Kind == cell.PowerLoss})
+			for range form(1, 3) {
+				for i, target := range c.targets {
+					// The short form gives each target one of the faults.
+					for _, f := range form(c.faults[i%len(c.faults):][:1], c.faults) {
+						f.Target = target
+						r.suffer(f)
+					}
+				}
+			}
+		})
+	}
+}
+
+// suffer does a fault, and waits until the cell is over it.
+func (r *rig) suffer(f cell.Fault) {
+	r.Helper()
+	incident := r.inject(f)
+	r.await("the fault to end", func(cell.Status) bool { return !r.incident(incident).Ended.IsZero() })
+	if f.Kind == cell.WipeDisk || f.Kind == cell.RollBack || f.Kind == cell.PowerLoss {
+		r.awaitRestart(incident)
+	}
+	r.serve()
+	r.awaitWhole()
+}
+
+// With one bad clock the time of day must not run ahead, or it would end a retention.
+func TestOneClockCannotPushWallTime(t *testing.T) {
+	r := start(t, setup{})
+	for i, target := range []workload.Target{workload.MonitorLeader, workload.MonitorFollower, workload.Active} {
+		for j, step := range []time.Duration{time.Hour, -time.Hour} {
+			wrong := r.inject(cell.Of(fault.ClockStep, target).By(step))
+			r.awaitEffect(wrong)
+			r.serve()
+			before := time.Now()
+			first := r.do(meta.Request{Op: meta.OpCreate, Path: strconv.Itoa(2*i + j)}).Attr
+			r.serve()
+			second := r.do(meta.Request{Op: meta.OpSetAttr, At: first.Inode}).Attr
+			if stamped := time.Unix(0, first.Ctime); stamped.Sub(before).Abs() > time.Minute || second.Ctime <= first.Ctime {
+				t.Errorf("with the clock of a %s off by %v, the stamps at %v were %v and %v", target, step, before, stamped, time.Unix(0, second.Ctime))
+			}
+			r.heal(wrong)
+			r.serve()
+		}
+	}
+	r.expectNoErrors()
+}
+
+func TestRandomFaults(t *testing.T) {
+	r := start(t, setup{volumes: *soak})
+	duration, began := form(20*time.Second, 5*time.Minute), time.Now()
+	r.must(r.Play(t.Context(), began, r.RandomFaults(duration)))
+	time.Sleep(time.Until(began.Add(duration)))
+	r.serve()
+}

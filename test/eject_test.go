@@ -1,0 +1,174 @@
+package test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"ledgerline/internal/fault"
+	"ledgerline/internal/lab/cell"
+	"ledgerline/internal/lab/drill"
+	"ledgerline/internal/lab/workload"
+)
+
+const shortPause = 300 * time.Millisecond
+
+// reasons are those for which each fault costs an active its seat.
+var reasons = map[fault.Kind][]string{
+	cell.Lie: {"wrong"}, cell.Kill: {"dead"}, cell.WipeDisk: {"dead"}, fault.EarlyTimers: {"early"},
+	fault.Hang: {"late"}, cell.Pause: {"late"}, fault.SilentTimers: {"late"},
+	fault.WithholdReports: {"late"}, fault.WithholdDigests: {"late"}, fault.WithholdReplies: {"late"},
+}
+
+func TestActiveIsReplaced(t *testing.T) {
+	t.Parallel()
+	for kind, tries := range map[fault.Kind]int{
+		cell.Lie: form(2, 20), cell.Kill: form(2, 20),
+		fault.Hang: form(1, 5), fault.SilentTimers: form(1, 5), fault.EarlyTimers: form(1, 5), fault.WithholdReplies: form(1, 5),
+	} {
+		t.Run(string(kind), func(t *testing.T) {
+			r := start(t, setup{})
+			for range tries {
+				r.replace(cell.Of(kind, workload.Active), reasons[kind]...)
+				r.awaitRestart(len(r.Account().Incidents) - 1)
+				r.serve()
+			}
+			r.within(time.Second, r.expectNoErrors().Checker.LatestExpiry, "the latest expiry")
+		})
+	}
+}
+
+func TestPausesEjectNobody(t *testing.T) {
+	r := start(t, setup{})
+	for range form(3, 30) {
+		for _, active := range r.actives() {
+			r.inject(cell.On(cell.Pause, active.ID).Lasting(shortPause))
+			time.Sleep(shortPause + 100*time.Millisecond)
+		}
+	}
+	// The same one again and again, with little time to catch up.
+	for range form(8, 60) {
+		r.inject(cell.On(cell.Pause, r.Status().With("active")[0].ID).Lasting(shortPause))
+		time.Sleep(shortPause + 200*time.Millisecond)
+	}
+	time.Sleep(lateness)
+	r.expectNoErrors()
+	r.expectEjectedOnly()
+}
+
+func TestStallsEjectNobody(t *testing.T) {
+	const stall = 3 * time.Second
+	r := start(t, setup{})
+	for range form(1, 5) {
+		r.inject(cell.Of(cell.Pause, cell.Machine).Lasting(stall))
+		r.serve()
+		r.inject(cell.Of(cell.Pause, workload.MonitorLeader).Lasting(stall))
+		time.Sleep(stall)
+		for _, n := range r.awaitWhole().Nodes {
+			if n.Kind == "monitor" {
+				r.inject(cell.On(cell.Pause, n.ID).Lasting(stall))
+			}
+		}
+		time.Sleep(stall + lateness)
+		r.serve()
+	}
+	r.finish()
+	r.expectEjectedOnly()
+}
+
+func TestSaboteurFramesNobody(t *testing.T) {
+	t.Parallel()
+	for _, sabotage := range []fault.Kind{fault.WithholdReports, fault.FloodReports, fault.WithholdDigests} {
+		t.Run(string(sabotage), func(t *testing.T) {
+			r := start(t, setup{})
+			for range form(1, 5) {
+				for _, mishap := range []cell.Fault{cell.On(cell.Pause, "").Lasting(shortPause), cell.On(cell.Kill, "")} {
+					actives := r.actives()
+					saboteur := r.inject(cell.On(sabotage, actives[0].ID))
+					r.awaitEffect(saboteur)
+					mishap.Node = actives[1].ID
+					for range 4 {
+						if r.inject(mishap); mishap.Kind == cell.Kill {
+							break
+						}
+						time.Sleep(2 * shortPause)
+					}
+					// A flood gets backpressure, never ejection.
+					if reasons := reasons[sabotage]; reasons != nil {
+						r.awaitEjection(saboteur, reasons...)
+					}
+					r.serve()
+					r.awaitWhole()
+					r.heal(saboteur)
+				}
+			}
+		})
+	}
+}
+
+func TestPoolRefillsAfterEachFault(t *testing.T) {
+	r := start(t, setup{})
+	kinds := []fault.Kind{cell.Lie, cell.WipeDisk, cell.Pause, cell.Kill, fault.EarlyTimers, fault.SilentTimers}
+	for i := range form(3, 12) {
+		kind := kinds[i%len(kinds)]
+		r.replace(cell.Of(kind, workload.Active), reasons[kind]...)
+		// The account checks the seats' variants in every status.
+		if s := r.awaitRestart(i); len(s.With("active")) != 3 || len(s.With("standby")) != 6 {
+			t.Errorf("after fault %d: %v", i+1, s)
+		}
+	}
+	r.expectNoErrors()
+}
+
+func TestSecondFaultDuringARebuild(t *testing.T) {
+	r := start(t, setup{})
+	for range form(1, 5) {
+		actives := r.actives()
+		r.age()
+		r.replace(cell.On(cell.Lie, actives[0].ID), "wrong")
+		// A slow network draws the rebuild out.
+		slow := r.inject(cell.On(fault.Dawdle, actives[0].ID).By(shortPause))
+		r.await("the rebuild", func(s cell.Status) bool { return s.Node(actives[0].ID).Resync != nil })
+		r.replace(cell.On(cell.Kill, actives[1].ID), "dead")
+		r.heal(slow)
+	}
+	r.expectNoErrors()
+}
+
+func TestStandbysTakeOverSeveralSeats(t *testing.T) {
+	t.Parallel()
+	for _, kind := range []fault.Kind{fault.Hang, cell.Kill} {
+		for _, seats := range []int{2, 3} {
+			t.Run(fmt.Sprintf("%s/%d", kind, seats), func(t *testing.T) {
+				r := start(t, setup{})
+				for range form(1, 5) {
+					var incidents []int
+					for _, active := range r.actives()[:seats] {
+						// They stay away, so that only standbys can carry on.
+						incidents = append(incidents, r.inject(cell.On(kind, active.ID).Lasting(untilHealed)))
+					}
+					r.probe()
+					for _, incident := range incidents {
+						r.awaitEjection(incident, reasons[kind]...)
+					}
+					t.Logf("three-way voting returned within %v", r.Account().Restore)
+					r.serve()
+					r.heal(incidents...)
+				}
+			})
+		}
+	}
+}
+
+func TestWipedStandbyCatchesUpWithWrites(t *testing.T) {
+	writes := workload.Mix{workload.Create: 5, workload.SetXattr: 2, workload.SetAttr: 1, workload.RenameCrossDir: 1, workload.Unlink: 1}
+	r := start(t, setup{load: drill.Load{Mix: writes, Files: form(20_000, 1_000_000), OpsPerS: form(2000, 4**soakRate)}})
+	for _, variant := range r.Status().Variants() {
+		r.age()
+		began := time.Now()
+		r.resync(r.one("standby", variant).ID)
+		t.Logf("a wiped copy of %s was current after %v", variant, time.Since(began))
+	}
+	r.finish()
+	r.expectEjectedOnly()
+}

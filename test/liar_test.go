@@ -1,0 +1,220 @@
+package test
+
+import (
+	"testing"
+	"time"
+
+	"ledgerline/internal/fault"
+	"ledgerline/internal/lab/cell"
+	"ledgerline/internal/lab/workload"
+	"ledgerline/meta"
+)
+
+// By its end every active has been replaced, so the checker's oldest handles
+// are tried on executors that never opened them.
+func TestEachVariantLiesFirst(t *testing.T) {
+	r := start(t, setup{})
+	var liars []string
+	for _, variant := range r.Status().Variants() {
+		liar := r.one("active", variant)
+		var delays []int
+		for _, honest := range r.actives() {
+			if honest.ID != liar.ID {
+				delays = append(delays, r.inject(cell.On(fault.Dawdle, honest.ID).By(30*time.Millisecond)))
+				r.awaitEffect(delays[len(delays)-1])
+			}
+		}
+		liars = append(liars, liar.ID)
+		r.replace(cell.On(cell.Lie, liar.ID), "wrong")
+		r.heal(delays...)
+	}
+	r.expectNoErrors()
+	r.expectEjectedOnly(liars...)
+}
+
+func TestEachKindOfLieIsFound(t *testing.T) {
+	r := start(t, setup{})
+	for _, kind := range []fault.Kind{fault.LieWrites, fault.LieReads, fault.LieChanges} {
+		lie := r.inject(cell.Of(kind, workload.Active))
+		if e := r.awaitEjection(lie, "wrong"); !e.Rebuilt || len(e.Evidence) == 0 {
+			t.Errorf("%s: rebuilt is %v, with %d pieces of evidence", kind, e.Rebuilt, len(e.Evidence))
+		}
+		r.within(cell.RestoreLimit, r.incident(lie).Restore, "from the lie to three-way voting")
+		victim := r.incident(lie).Victim
+		if now := r.awaitRestart(lie).Node(victim.ID); now.Incarnation <= victim.Incarnation {
+			t.Errorf("%s kept its key", victim.ID)
+		}
+	}
+	r.expectNoErrors()
+}
+
+func TestStandbyBreaksATie(t *testing.T) {
+	t.Parallel()
+	for _, kind := range []fault.Kind{fault.Hang, cell.Pause} {
+		t.Run(string(kind), func(t *testing.T) {
+			r := start(t, setup{})
+			actives := r.actives()
+			r.awaitEffect(r.inject(cell.On(kind, actives[0].ID)))
+			r.awaitEjection(r.inject(cell.On(cell.Lie, actives[1].ID)), "wrong")
+			r.serve()
+			r.finish()
+			r.expectEjectedOnly(actives[0].ID, actives[1].ID)
+		})
+	}
+}
+
+func TestTieWaitsForAStandby(t *testing.T) {
+	r := start(t, noStandbys)
+	actives := r.actives()
+	absence := r.inject(cell.On(cell.Kill, actives[0].ID).Lasting(untilHealed))
+	r.await("two-way voting", func(s cell.Status) bool { return s.Voting == 2 })
+	lie := r.inject(cell.On(cell.Lie, actives[1].ID))
+	r.awaitEffect(lie)
+	for end := time.Now().Add(lateness); time.Now().Before(end); time.Sleep(lateness / 4) {
+		r.expectRefusals()
+	}
+	r.expectEjectedOnly(actives[0].ID) // when two differ, neither is blamed
+	r.heal(absence)
+	r.awaitEjection(lie, "wrong")
+	r.serve()
+	r.finish()
+	r.expectEjectedOnly(actives[0].ID, actives[1].ID)
+}
+
+func TestEveryCopyOfAVariantLies(t *testing.T) {
+	r := start(t, setup{})
+	variants := r.Status().Variants()
+	liars, honest := variants[int(*seed)%len(variants)], variants[int(*seed+1)%len(variants)]
+	wiped := r.one("standby", honest)
+	r.age()
+	var backdoor []int
+	for _, kind := range []fault.Kind{cell.Lie, fault.CorruptCheckpoints, fault.CorruptRanges} {
+		f := cell.InEveryCopy(kind, liars)
+		f.Forged = true
+		backdoor = append(backdoor, r.inject(f))
+	}
+	r.awaitEffect(backdoor[0])
+	r.resync(wiped.ID)
+	r.await("a liar to be ejected for each copy", func(cell.Status) bool { return len(r.Account().Ejections) >= len(r.copiesOf(liars)) })
+	time.Sleep(form(lateness, time.Minute))
+	r.heal(backdoor...)
+	r.expectEjectedOnly(r.copiesOf(liars)...)
+
+	// If the resync was poisoned, the final reading of every file outvotes it.
+	r.awaitWhole()
+	r.seat(wiped)
+	r.expectNoErrors()
+	if r.Status().Node(wiped.ID).Role != "active" {
+		t.Errorf("%s did not keep its seat", wiped.ID)
+	}
+}
+
+// seat makes a standby active, by killing the other copies of its variant.
+func (r *rig) seat(standby cell.Node) {
+	r.Helper()
+	var absences []int
+	active := r.one("active", standby.Variant)
+	for _, id := range r.copiesOf(standby.Variant) {
+		if id != standby.ID && id != active.ID {
+			absences = append(absences, r.inject(cell.On(cell.Kill, id).Lasting(untilHealed)))
+			r.await(id+" to be down", func(s cell.Status) bool { return s.Node(id).Role != "standby" })
+		}
+	}
+	absences = append(absences, r.inject(cell.On(cell.Kill, active.ID).Lasting(untilHealed)))
+	r.await(standby.ID+" to vote", func(s cell.Status) bool { return s.Voting == 3 && s.Node(standby.ID).Role == "active" })
+	r.heal(absences...)
+}
+
+func TestRequestCrashesOneProcess(t *testing.T) {
+	r := start(t, setup{})
+	for i, request := range []meta.Request{{Op: meta.OpCreate, Path: "poison"}, {Op: meta.OpStat, Path: "poison"}} {
+		before := r.awaitWhole()
+		victim := before.With("active")[i]
+		f := cell.InEveryCopy(fault.CrashOnRequest, victim.Variant)
+		f.Path = request.Path
+		bug := r.inject(f)
+		time.Sleep(time.Second) // for every copy to read the order
+		r.do(request)
+		r.await("the victim to return", func(s cell.Status) bool { return s.Whole() && s.Node(victim.ID).PID != victim.PID })
+		r.serve()
+		for _, n := range before.Nodes {
+			if n.ID != victim.ID && r.Status().Node(n.ID).PID != n.PID {
+				t.Errorf("%v cost %s its process too", request.Op, n.ID)
+			}
+		}
+		if ejections := len(r.Account().Ejections); ejections != i+1 {
+			t.Errorf("%d such requests have cost %d ejections", i+1, ejections)
+		}
+		r.heal(bug)
+	}
+	r.expectNoErrors()
+}
+
+// Only a forger must be judged: bytes that it did not sign are no evidence that
+// the monitor could tell from a liar's slander.
+func TestCorruptServingIsRejected(t *testing.T) {
+	t.Parallel()
+	for _, kind := range []fault.Kind{fault.CorruptCheckpoints, fault.CorruptRanges} {
+		for name, forged := range map[string]bool{"damaged": false, "forged": true} {
+			t.Run(string(kind)+"/"+name, func(t *testing.T) {
+				r := start(t, setup{})
+				variant := r.Status().Variants()[0]
+				f := cell.InEveryCopy(kind, variant)
+				f.Forged = forged
+				serving := r.inject(f)
+				if kind == fault.CorruptRanges {
+					r.resyncUntilStruck(serving, variant)
+				}
+				r.awaitEffect(serving)
+				if forged {
+					r.await("the sender to be judged", func(cell.Status) bool { return len(r.Account().Ejections) > 0 })
+				}
+				r.heal(serving)
+				r.serve()
+				r.expectNoErrors()
+				r.expectEjectedOnly(r.copiesOf(variant)...)
+			})
+		}
+	}
+}
+
+// resyncUntilStruck wipes other variants' standbys, each of which must become
+// current, until one has been served by a faulty copy.
+func (r *rig) resyncUntilStruck(incident int, variant string) {
+	r.Helper()
+	for range 5 {
+		for _, standby := range r.Status().With("standby") {
+			if standby.Variant == variant {
+				continue
+			}
+			if !r.incident(incident).Effect.IsZero() {
+				return
+			}
+			r.resync(standby.ID)
+		}
+	}
+	r.Fatalf("no copy of %s was ever asked to serve", variant)
+}
+
+func TestAuditFindsAnAlteredRecord(t *testing.T) {
+	t.Parallel()
+	for _, target := range []workload.Target{workload.Active, workload.Standby} {
+		t.Run(string(target), func(t *testing.T) {
+			r := start(t, setup{})
+			r.do(meta.Request{Op: meta.OpMkdir, Path: "vault", Mode: 0o700})
+			f := cell.Of(fault.CorruptState, target)
+			f.Inode = r.do(meta.Request{Op: meta.OpCreate, Path: "vault/unread", Mode: 0o600}).Attr.Inode
+			damage := r.inject(f)
+			e := r.awaitEjection(damage, "wrong")
+			t.Logf("found after %v", e.Seen.Sub(r.incident(damage).Effect))
+			if !e.Rebuilt {
+				t.Errorf("%s was not rebuilt", e.Node)
+			}
+			r.awaitRestart(damage)
+			if mode := r.do(meta.Request{Op: meta.OpStat, At: f.Inode}).Attr.Mode; mode != 0o600 {
+				t.Errorf("the mode has become %o", mode)
+			}
+			r.expectNoErrors()
+		})
+	}
+}

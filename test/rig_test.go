@@ -1,0 +1,294 @@
+package test
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"ledgerline/client"
+	"ledgerline/internal/lab/cell"
+	"ledgerline/internal/lab/drill"
+	"ledgerline/meta"
+)
+
+const (
+	// patience is how long a test waits for what must happen. It is no limit of
+	// the service's, only the point at which slow has become never.
+	patience = 90 * time.Second
+	// untilHealed is the duration of a fault that the test ends itself.
+	untilHealed = time.Hour
+	// lateness is longer than the monitor lets an executor owe anything.
+	lateness = 3 * time.Second
+	// keptCheckpoints is a few more than a healthy cell keeps.
+	keptCheckpoints = 45
+)
+
+// rig is a cell in a drill. When its test ends, the cell must become whole
+// again, and the load, the checker and the account must hold no violation.
+type rig struct {
+	*testing.T
+	*cell.Cell
+	drill  *drill.Drill
+	config *client.Config
+	client *client.Client
+	result *drill.Result
+}
+
+// setup is how a test's cell and load differ from the usual.
+type setup struct {
+	up      []string
+	volumes bool
+	load    drill.Load
+}
+
+var noStandbys = setup{up: []string{"--standbys", "0"}}
+
+func start(t *testing.T, s setup) *rig {
+	t.Parallel()
+	turns <- struct{}{}
+	t.Cleanup(func() { <-turns })
+	if err := build(); err != nil {
+		t.Fatal(err)
+	}
+	r, dir := &rig{T: t}, t.TempDir()
+	t.Cleanup(func() { r.stop(dir) })
+	var err error
+	r.Cell, err = cell.Start(r.patiently(), cell.Options{
+		Dir: dir, Programs: programs, Args: s.up, Seed: *seed, Volumes: s.volumes, Progress: t.Output(),
+	})
+	if errors.Is(err, cell.ErrNoVolumes) {
+		t.Skip(err)
+	}
+	r.must(err)
+	r.config, err = client.LoadConfig(r.Config())
+	r.must(err)
+	r.client, err = client.Dial(r.patiently(), r.config, client.Options{})
+	r.must(err)
+	t.Cleanup(r.client.Close)
+	r.drill, err = drill.Start(r.patiently(), r.Cell, drill.Load{
+		Files: cmp.Or(s.load.Files, form(2000, 100_000)), Sessions: cmp.Or(s.load.Sessions, form(20, 2000)),
+		OpsPerS: cmp.Or(s.load.OpsPerS, form(500, *soakRate)), Mix: s.load.Mix, Seed: *seed,
+	})
+	r.must(err)
+	t.Cleanup(func() { r.finish() })
+	r.serve()
+	return r
+}
+
+func (r *rig) must(err error) {
+	r.Helper()
+	if err != nil {
+		r.Fatal(err)
+	}
+}
+
+func (r *rig) patiently() context.Context {
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	r.Cleanup(cancel)
+	return ctx
+}
+
+// finish ends the drill, once, and reports its violations.
+func (r *rig) finish() drill.Result {
+	if r.result != nil {
+		return *r.result
+	}
+	ctx := r.patiently()
+	if r.Failed() {
+		ctx, _ = deadline(5 * time.Second)
+	} else if _, err := r.Await(ctx, cell.Status.Whole); err != nil {
+		r.Errorf("the cell did not become whole: %v", err)
+	}
+	r.result = new(r.drill.Finish(ctx))
+	r.Logf("%d answers checked, %d refused, %d unknown; the checker's share: %v", r.result.Checked, r.result.Refused, r.result.Unknown, r.result.Checker)
+	for _, violation := range r.result.Violations {
+		r.Error(violation)
+	}
+	return *r.result
+}
+
+func deadline(d time.Duration) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(context.Background(), d)
+}
+
+// abandon ends a drill that was meant to break the cell, with no verdict.
+func (r *rig) abandon() {
+	ended, cancel := deadline(0)
+	defer cancel()
+	r.result = new(r.drill.Finish(ended))
+}
+
+// stop ends the cell, and keeps its logs if the test failed.
+func (r *rig) stop(dir string) {
+	if r.Failed() {
+		kept := filepath.Join(*logs, strings.ReplaceAll(r.Name(), "/", "-")+time.Now().Format("-150405"))
+		up, _ := os.ReadFile(filepath.Join(dir, "up.log"))
+		err := errors.Join(os.CopyFS(kept, os.DirFS(filepath.Join(dir, "cell", "logs"))), os.WriteFile(filepath.Join(kept, "up.log"), up, 0o600))
+		r.Logf("the logs are in %s (%v)", kept, cmp.Or(err, errors.New("complete")))
+	}
+	if r.Cell != nil {
+		r.must(r.Stop())
+	}
+}
+
+func (r *rig) inject(f cell.Fault) (incident int) {
+	r.Helper()
+	incident, err := r.Inject(r.patiently(), f)
+	r.must(err)
+	return incident
+}
+
+func (r *rig) heal(incidents ...int) {
+	r.Helper()
+	for _, incident := range incidents {
+		r.must(r.Heal(incident))
+	}
+}
+
+func (r *rig) incident(incident int) cell.Incident { return r.Account().Incidents[incident] }
+
+func (r *rig) await(what string, condition func(cell.Status) bool) cell.Status {
+	r.Helper()
+	status, err := r.Await(r.patiently(), condition)
+	if err != nil {
+		r.Fatalf("waiting for %s: %v", what, err)
+	}
+	return status
+}
+
+func (r *rig) awaitWhole() cell.Status {
+	r.Helper()
+	return r.await("the cell to be whole", cell.Status.Whole)
+}
+
+func (r *rig) awaitEffect(incident int) {
+	r.Helper()
+	r.await("the fault to have an effect", func(cell.Status) bool { return !r.incident(incident).Effect.IsZero() })
+}
+
+// awaitEjection waits until a fault's victim has been ejected for one of some
+// reasons, and three seats vote again.
+func (r *rig) awaitEjection(incident int, reasons ...string) (ejection cell.Ejection) {
+	r.Helper()
+	in := r.incident(incident)
+	r.await("the ejection of "+in.Node+" and three-way voting", func(cell.Status) bool {
+		ejections := r.Account().Ejections
+		i := slices.IndexFunc(ejections, func(e cell.Ejection) bool { return e.Node == in.Node && e.Seen.After(in.Began) })
+		if i >= 0 {
+			ejection = ejections[i]
+		}
+		return !ejection.Restored.IsZero()
+	})
+	if !slices.Contains(reasons, ejection.Reason) {
+		r.Errorf("%s was ejected as %s; want %v", in.Node, ejection.Reason, reasons)
+	}
+	return ejection
+}
+
+// replace does a fault to an active, and holds the cell to P5.
+func (r *rig) replace(f cell.Fault, reasons ...string) {
+	r.Helper()
+	incident := r.inject(f)
+	r.awaitEjection(incident, reasons...)
+	r.within(cell.RestoreLimit, r.incident(incident).Restore, "from the fault to three-way voting")
+}
+
+// awaitRestart waits until a fault's victim is current again in a new process.
+func (r *rig) awaitRestart(incident int) cell.Status {
+	r.Helper()
+	victim := r.incident(incident).Victim
+	return r.await(victim.ID+" to return", func(s cell.Status) bool { return s.Whole() && s.Node(victim.ID).PID != victim.PID })
+}
+
+// age waits until the cell has forgotten its first checkpoints. Until then an
+// empty executor needs no resync: it just applies them all.
+func (r *rig) age() {
+	r.Helper()
+	r.await("the cell to age", func(s cell.Status) bool { return s.Checkpoint > keptCheckpoints })
+}
+
+// resync wipes an executor, which must become current by copying ranges.
+func (r *rig) resync(id string) {
+	r.Helper()
+	r.age()
+	old := r.incident(r.inject(cell.On(cell.WipeDisk, id))).Victim
+	r.await(id+" to copy ranges", func(s cell.Status) bool { return s.Node(id).PID != old.PID && s.Node(id).Resync != nil })
+	r.await(id+" to become current", func(s cell.Status) bool { return s.Node(id).Role == "standby" || s.Node(id).Role == "active" })
+}
+
+// serve waits until the cell has given the checker some more answers, and
+// expired some more of its leases.
+func (r *rig) serve() {
+	r.Helper()
+	before := r.drill.Progress()
+	r.await("the cell to serve", func(cell.Status) bool {
+		now := r.drill.Progress()
+		return now.Linearized > before.Linearized+200 && now.Expiries > before.Expiries+1
+	})
+}
+
+// within enforces a limit on time in the long form.
+func (r *rig) within(limit, took time.Duration, what string) {
+	r.Helper()
+	report := r.Logf
+	if took > limit && *soak {
+		report = r.Errorf
+	}
+	report("%s: %v (the limit is %v)", what, took.Round(time.Millisecond), limit)
+}
+
+// expectNoErrors ends the drill, in which every request must have been answered.
+func (r *rig) expectNoErrors() drill.Result {
+	r.Helper()
+	result := r.finish()
+	if result.Refused+result.Unknown > 0 {
+		r.Errorf("clients saw %d refusals and %d unknown outcomes", result.Refused, result.Unknown)
+	}
+	return result
+}
+
+// expectEjectedOnly fails the test for the ejection of any other node.
+func (r *rig) expectEjectedOnly(nodes ...string) {
+	r.Helper()
+	for _, e := range r.Account().Ejections {
+		if !slices.Contains(nodes, e.Node) {
+			r.Errorf("%s was ejected as %s: %s", e.Node, e.Reason, e.Detail)
+		}
+	}
+}
+
+func (r *rig) do(request meta.Request) *meta.Reply {
+	r.Helper()
+	reply, err := r.client.Do(r.patiently(), &request)
+	r.must(err)
+	return reply
+}
+
+func (r *rig) actives() []cell.Node { return r.awaitWhole().With("active") }
+
+// copiesOf returns the IDs of a variant's executors.
+func (r *rig) copiesOf(variant string) (ids []string) {
+	for _, n := range r.Status().Nodes {
+		if n.Variant == variant {
+			ids = append(ids, n.ID)
+		}
+	}
+	return ids
+}
+
+// one returns an executor with a role and a variant.
+func (r *rig) one(role, variant string) cell.Node {
+	r.Helper()
+	nodes := r.awaitWhole().With(role)
+	i := slices.IndexFunc(nodes, func(n cell.Node) bool { return n.Variant == variant })
+	if i < 0 {
+		r.Fatalf("no %s is of variant %s", role, variant)
+	}
+	return nodes[i]
+}
