@@ -99,13 +99,12 @@ func (r *rig) finish() drill.Result {
 	if r.result != nil {
 		return *r.result
 	}
-	ctx := r.patiently()
-	if r.Failed() {
-		ctx, _ = deadline(5 * time.Second)
-	} else if _, err := r.Await(ctx, cell.Status.Whole); err != nil {
-		r.Errorf("the cell did not become whole: %v", err)
+	if !r.Failed() {
+		if _, err := r.Await(r.patiently(), cell.Status.Whole); err != nil {
+			r.Errorf("the cell did not become whole: %v", err)
+		}
 	}
-	r.result = new(r.drill.Finish(ctx))
+	r.result = new(r.drill.Finish(r.patiently()))
 	r.Logf("%d answers checked, %d refused, %d unknown; the checker's share: %v", r.result.Checked, r.result.Refused, r.result.Unknown, r.result.Checker)
 	for _, violation := range r.result.Violations {
 		r.Error(violation)
@@ -113,14 +112,10 @@ func (r *rig) finish() drill.Result {
 	return *r.result
 }
 
-func deadline(d time.Duration) (context.Context, context.CancelFunc) {
-	return context.WithTimeout(context.Background(), d)
-}
-
 // abandon ends a drill that was meant to break the cell, with no verdict.
 func (r *rig) abandon() {
-	ended, cancel := deadline(0)
-	defer cancel()
+	ended, cancel := context.WithCancel(context.Background())
+	cancel()
 	r.result = new(r.drill.Finish(ended))
 }
 

@@ -126,9 +126,9 @@ func (n *Node) tend(l *link) {
 		return
 	}
 	if (l.out.lost && !mute || l.in.lost && !deaf) && !l.breaking {
-		// The peer closes a link that carries a message which node.Admit refuses.
+		// node.Admit refuses a vote with no statement, so the peer closes the link.
 		l.breaking = true
-		n.Env.Send(l.id, &wire.Message{})
+		n.Env.Send(l.id, &wire.Message{Body: &wire.Message_Vote{Vote: new(wire.Vote)}})
 	}
 	if !mute {
 		due := now
