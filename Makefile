@@ -12,7 +12,7 @@ DIR ?= cell
 
 export CGO_ENABLED = 0
 
-.PHONY: build run test race lint generate
+.PHONY: build run test soak race lint generate
 
 build:
 	go build -o bin/ ./cmd/...
@@ -22,7 +22,15 @@ run: build
 	bin/ledgerline up --dir $(DIR)
 
 test:
-	go test -tags faults ./...
+	go test -tags faults -timeout 30m ./...
+
+# The long forms of the tests on real processes, which enforce the limits on time and so
+# want an idle machine. TESTS is a pattern, and RATE the operations a second.
+TESTS ?= .
+RATE ?= 10000
+SEED ?= 1
+soak:
+	go test ./test -v -count 1 -timeout 4h -run '$(TESTS)' -soak -rate $(RATE) -seed $(SEED)
 
 # The race detector needs cgo, although no program does.
 race:

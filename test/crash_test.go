@@ -28,6 +28,42 @@ func TestMonitorLeaderKilled(t *testing.T) {
 	r.within(time.Second, r.expectNoErrors().Checker.LongestGap, "the longest gap in replies")
 }
 
+func TestGatewayKilled(t *testing.T) {
+	r := start(t, setup{})
+	for _, gateway := range r.awaitWhole().With("serving") {
+		r.awaitRestart(r.inject(cell.On(cell.Kill, gateway.ID)))
+		r.serve()
+	}
+	r.finish()
+	r.expectEjectedOnly()
+}
+
+// A monitor that has lost what it acknowledged must not help to elect a peer
+// that never had it, while the only other copy is away.
+func TestForgetfulMonitorElectsNoStaleLog(t *testing.T) {
+	r := start(t, setup{})
+	for _, loss := range []cell.Fault{cell.On(cell.WipeDisk, ""), cell.On(cell.RollBack, "").Lasting(untilHealed)} {
+		status := r.awaitWhole()
+		leader, followers := status.With("leader")[0], status.With("follower")
+		loss.Node = followers[0].ID
+		var rollBack []int
+		if loss.Kind == cell.RollBack {
+			rollBack = append(rollBack, r.inject(loss))
+		}
+		stale := r.inject(cell.On(cell.Pause, followers[1].ID).Lasting(untilHealed))
+		r.serve()
+		r.serve()
+		absence := r.inject(cell.On(cell.Kill, leader.ID).Lasting(untilHealed))
+		if r.heal(rollBack...); loss.Kind == cell.WipeDisk {
+			r.inject(loss)
+		}
+		r.heal(stale)
+		time.Sleep(lateness)
+		r.heal(absence)
+		r.serve()
+	}
+}
+
 // The rig checks at the end that every acknowledged write is there.
 func TestEveryProcessKilled(t *testing.T) {
 	r := start(t, setup{})
@@ -62,12 +98,13 @@ func TestAnyNodeComesBack(t *testing.T) {
 		faults  []cell.Fault
 		targets []workload.Target
 	}{
-		"lost disk":  {[]cell.Fault{of(cell.WipeDisk), of(cell.RollBack).Lasting(time.Second)}, withDisk},
-		"power loss": {[]cell.Fault{of(cell.PowerLoss)}, withDisk},
-		"bad disk":   {[]cell.Fault{of(fault.FullDisk).Lasting(time.Second), of(fault.FailSyncs).Lasting(time.Second), of(fault.SlowSyncs).By(shortPause).Lasting(time.Second)}, withDisk},
-		"partition":  {[]cell.Fault{of(cell.Partition).Lasting(lateness)}, anyNode},
-		"one way":    {[]cell.Fault{of(fault.Mute).Lasting(lateness), of(fault.Deaf).Lasting(lateness)}, anyNode},
-		"clock":      {[]cell.Fault{of(fault.ClockStep).By(time.Hour).Lasting(time.Second), of(fault.ClockStep).By(-time.Hour).Lasting(time.Second), fast}, withDisk},
+		"lost disk":    {[]cell.Fault{of(cell.WipeDisk), of(cell.RollBack).Lasting(time.Second)}, withDisk},
+		"corrupt disk": {[]cell.Fault{of(cell.Scribble)}, withDisk},
+		"power loss":   {[]cell.Fault{of(cell.PowerLoss)}, withDisk},
+		"bad disk":     {[]cell.Fault{of(fault.FullDisk).Lasting(time.Second), of(fault.FailSyncs).Lasting(time.Second), of(fault.SlowSyncs).By(shortPause).Lasting(time.Second)}, withDisk},
+		"partition":    {[]cell.Fault{of(cell.Partition).Lasting(lateness)}, anyNode},
+		"one way":      {[]cell.Fault{of(fault.Mute).Lasting(lateness), of(fault.Deaf).Lasting(lateness)}, anyNode},
+		"clock":        {[]cell.Fault{of(fault.ClockStep).By(time.Hour).Lasting(time.Second), of(fault.ClockStep).By(-time.Hour).Lasting(time.Second), fast}, withDisk},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := start(t, setup{volumes: c.faults[0].Kind == cell.PowerLoss})
@@ -89,7 +126,7 @@ func (r *rig) suffer(f cell.Fault) {
 	r.Helper()
 	incident := r.inject(f)
 	r.await("the fault to end", func(cell.Status) bool { return !r.incident(incident).Ended.IsZero() })
-	if f.Kind == cell.WipeDisk || f.Kind == cell.RollBack || f.Kind == cell.PowerLoss {
+	if f.For == 0 || f.Kind == cell.RollBack {
 		r.awaitRestart(incident)
 	}
 	r.serve()

@@ -146,8 +146,9 @@ func (b *book) observeVoting(now time.Time, threeWay bool) {
 // explains reports whether in was done to e's node, not long before.
 func (in *Incident) explains(e *Ejection) bool {
 	victim := in.Node == e.Node || in.Node == "" && (in.Target == Machine || in.Variant == e.Variant)
-	// An altered record outlasts the process, and waits for the audit.
-	recent := in.Ended.IsZero() || e.Seen.Sub(in.Ended) <= aftermath || in.Kind == fault.CorruptState && e.Reason == "wrong"
+	// Damage to the data outlasts the process, and may wait for the audit.
+	damaged := (in.Kind == fault.CorruptState || in.Kind == Scribble) && e.Rebuilt
+	recent := in.Ended.IsZero() || e.Seen.Sub(in.Ended) <= aftermath || damaged
 	return victim && recent && in.Began.Before(e.Seen) && !in.harmless()
 }
 

@@ -41,7 +41,8 @@ func (s *script) fault(millis int, f Fault) {
 
 func (s *script) eject(millis int, node, reason string) {
 	s.status.Ejections = append(s.status.Ejections, client.Ejection{
-		Serial: uint64(len(s.status.Ejections) + 1), Node: node, Variant: s.status.Node(node).Variant, Reason: reason, WasSeated: true,
+		Serial: uint64(len(s.status.Ejections) + 1), Node: node, Variant: s.status.Node(node).Variant, Reason: reason,
+		WasSeated: true, Rebuilt: reason == "wrong",
 	})
 	s.voting(millis, 2)
 }

@@ -1,8 +1,12 @@
 package cell
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
+	"io/fs"
+	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -19,6 +23,27 @@ func empty(dir string) error {
 		return nil
 	}
 	return err
+}
+
+// scribble damages each file early on, where even one that was sized in
+// advance holds data.
+func scribble(dir string, seed uint64) error {
+	const reachBytes = 64 << 10
+	random := rand.New(rand.NewPCG(seed, 0))
+	return fs.WalkDir(os.DirFS(dir), ".", func(name string, entry fs.DirEntry, err error) error {
+		if err != nil || !entry.Type().IsRegular() {
+			return err
+		}
+		f, err := os.OpenFile(filepath.Join(dir, name), os.O_WRONLY, 0)
+		if err != nil {
+			return err
+		}
+		size, err := f.Seek(0, io.SeekEnd)
+		if size > 0 {
+			_, err = f.WriteAt(binary.BigEndian.AppendUint64(nil, random.Uint64()), random.Int64N(min(size, reachBytes)))
+		}
+		return errors.Join(err, f.Close())
+	})
 }
 
 func run(program string, args ...string) error {

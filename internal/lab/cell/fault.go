@@ -23,6 +23,9 @@ const (
 	// RollBack copies the node's folder, and when its duration is over restarts
 	// the node on the copy.
 	RollBack fault.Kind = "roll_back"
+	// Scribble kills a node and overwrites a little of each of its files, as a
+	// failing disk would. No checksum is mended.
+	Scribble fault.Kind = "scribble"
 	// PowerLoss kills a node and drops all that it has not synced.
 	PowerLoss fault.Kind = "power_loss"
 )
@@ -112,7 +115,7 @@ func (f Fault) outlivesProcess() bool {
 // dishonest reports whether f can make an executor say something untrue.
 func (f Fault) dishonest() bool {
 	switch f.Kind {
-	case Lie, fault.LieWrites, fault.LieReads, fault.LieChanges, fault.CorruptState, fault.EarlyTimers,
+	case Scribble, Lie, fault.LieWrites, fault.LieReads, fault.LieChanges, fault.CorruptState, fault.EarlyTimers,
 		fault.CorruptCheckpoints, fault.CorruptRanges,
 		fault.OwnLeaseTimers, fault.OwnSessionTimers, fault.OwnPurges, fault.OwnEntropy:
 		return true

@@ -129,6 +129,8 @@ func (c *Cell) strike(in *Incident) error {
 		return nil
 	case WipeDisk:
 		return c.restartAfter(in, in.Victim.PID, func() error { return empty(in.Victim.Dir) })
+	case Scribble:
+		return c.restartAfter(in, in.Victim.PID, func() error { return scribble(in.Victim.Dir, in.Seed) })
 	case PowerLoss:
 		return c.restartAfter(in, in.Victim.PID, func() error { return cutPower(c.volumeOf(in.Victim)) })
 	case RollBack:
