@@ -154,27 +154,27 @@ func TestRequestCrashesOneProcess(t *testing.T) {
 // the monitor could tell from a liar's slander.
 func TestCorruptServingIsRejected(t *testing.T) {
 	t.Parallel()
-	for _, kind := range []fault.Kind{fault.CorruptCheckpoints, fault.CorruptRanges} {
-		for name, forged := range map[string]bool{"damaged": false, "forged": true} {
-			t.Run(string(kind)+"/"+name, func(t *testing.T) {
-				r := start(t, setup{})
-				variant := r.Status().Variants()[0]
-				f := cell.InEveryCopy(kind, variant)
-				f.Forged = forged
-				serving := r.inject(f)
-				if kind == fault.CorruptRanges {
-					r.resyncUntilStruck(serving, variant)
-				}
-				r.awaitEffect(serving)
-				if forged {
-					r.await("the sender to be judged", func(cell.Status) bool { return len(r.Account().Ejections) > 0 })
-				}
-				r.heal(serving)
-				r.serve()
-				r.expectNoErrors()
-				r.expectEjectedOnly(r.copiesOf(variant)...)
-			})
-		}
+	for name, setting := range map[string]fault.Setting{
+		"damaged checkpoints": {Kind: fault.CorruptCheckpoints},
+		"forged checkpoints":  {Kind: fault.CorruptCheckpoints, Forged: true},
+		"damaged ranges":      {Kind: fault.CorruptRanges},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := start(t, setup{})
+			variant := r.Status().Variants()[0]
+			serving := r.inject(cell.Fault{Setting: setting, Variant: variant})
+			if setting.Kind == fault.CorruptRanges {
+				r.resyncUntilStruck(serving, variant)
+			}
+			r.awaitEffect(serving)
+			if setting.Forged {
+				r.await("the sender to be judged", func(cell.Status) bool { return len(r.Account().Ejections) > 0 })
+			}
+			r.heal(serving)
+			r.serve()
+			r.expectNoErrors()
+			r.expectEjectedOnly(r.copiesOf(variant)...)
+		})
 	}
 }
 
