@@ -137,13 +137,20 @@ func (c *cell) offer(ctx context.Context, index int, choosy bool, to chan<- *lin
 		}
 		return false
 	}
-	select {
-	case to <- l:
-		return true
-	case <-ctx.Done():
-		l.cancel()
-		return false
+	return handOver(ctx, l, to)
+}
+
+// handOver reports whether a link was taken before ctx ended, and ends it if not.
+func handOver(ctx context.Context, l *link, to chan<- *link) bool {
+	if ctx.Err() == nil {
+		select {
+		case to <- l:
+			return true
+		case <-ctx.Done():
+		}
 	}
+	l.cancel()
+	return false
 }
 
 // sleep reports whether the time passed before ctx ended.

@@ -108,13 +108,14 @@ func (c *cell) doubt(l *link) {
 	ctx, stop := context.WithCancel(l.ctx)
 	l.stopSearch = stop
 	go func() {
-		if rival := c.connect(ctx, l.gateway+1, true); rival != nil {
-			select {
-			case l.rivals <- rival:
-			case <-ctx.Done():
-				rival.cancel()
-			}
+		rival := c.connect(ctx, l.gateway+1, true)
+		if rival == nil {
+			return
 		}
+		if rival.gateway == l.gateway {
+			sleep(ctx, doubtAfter) // it has woken, so the old link will speak unless that is broken
+		}
+		handOver(ctx, rival, l.rivals)
 	}()
 }
 

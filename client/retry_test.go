@@ -152,6 +152,17 @@ func TestLeavingAGateway(t *testing.T) {
 	}
 }
 
+// A write without a session cannot be sent again, so it succeeds only if its link is kept.
+func TestSlowGatewaysAreNotLeftForEachOther(t *testing.T) {
+	t.Parallel()
+	cell := gatewaytest.Start(t, 2)
+	c := dial(t, cell, ample)
+	cell.Gateways[0].Hung.Store(true)
+	cell.Gateways[1].Hung.Store(true)
+	time.AfterFunc(2*time.Second, func() { cell.Gateways[0].Hung.Store(false) })
+	expect(t, errorOf(c.Do(t.Context(), &meta.Request{Op: meta.OpMkdir, Path: "d"})), meta.OK)
+}
+
 func TestReturningToThePreferredGateway(t *testing.T) {
 	t.Parallel()
 	cell := gatewaytest.Start(t, 2)

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"slices"
 )
 
 // ErrMalformed is the error for bytes that are not a valid encoding.
@@ -13,8 +14,7 @@ var ErrMalformed = fmt.Errorf("%w: malformed encoding", Invalid)
 // field that is not zero, and those fields. Numbers are uints (times as their
 // two's complement), and strings and the digest are bytes.
 func (r *Request) Append(dst []byte) []byte {
-	var scratch [256]byte
-	w := fieldWriter{body: scratch[:0]}
+	w := fieldWriter{body: append(dst, byte(r.Op))}
 	w.str(r.Path)
 	w.uint(r.Session)
 	w.uint(r.ID)
@@ -50,8 +50,8 @@ func (r *Request) Append(dst []byte) []byte {
 	if r.As != nil {
 		present |= 1 << w.next
 	}
-	dst = binary.AppendUvarint(append(dst, byte(r.Op)), present)
-	dst = append(dst, w.body...)
+	var bits [binary.MaxVarintLen64]byte
+	dst = slices.Insert(w.body, len(dst)+1, binary.AppendUvarint(bits[:0], present)...)
 	if r.As != nil {
 		dst = r.As.append(dst)
 	}
