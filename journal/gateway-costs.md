@@ -1,0 +1,35 @@
+# What a client may cost a gateway
+
+## Memory
+
+A listing of a few bytes can have a reply of 112 KiB, so a count of requests bounds nothing useful.
+Reserving the worst case for each request was rejected on paper: one second of a gateway's share of the
+load, if a third of it were listings, would reserve 1.4 GB.
+
+So a caller has a quota of connections, streams, requests and request bytes, and one of reply bytes that
+it has *really* left unread. A stream that is not read is not read from. If requests that it has sent
+already would overdraw the quota, a large reply gives way to a code that is still true: `OVERLOADED` for
+a read, which changed nothing, and `OUTCOME_UNKNOWN` for a write, whose retry record holds the answer.
+
+## Time
+
+One gateway in front of canned replies, a tenth of them 8 KB and the rest 100 bytes. The figures are the
+CPU time of whole processes, so the gateway's includes making the canned replies. The machine was shared
+and very busy (load averages of 100 to 260 on 32 cores): use them for proportions. One run each.
+
+| Connections | Requests a second | Codec | Gateway, µs each | Client, µs each |
+|---|---|---|---|---|
+| 4 | 170,000 | gRPC's | 6.5 to 8.0 | 10.2 |
+| 4 | 105,000 to 195,000 | `api.Codec` | 3.5 to 5.3 | 6.1 to 7.1 |
+| 4 | 40,000 | `api.Codec` | 21 to 23 | 20 |
+| 14,000 | 14,000 to 21,000 | gRPC's | 100 to 166 | 237 |
+
+- The guess was that the standard codec would do, since a frame is one field of bytes. The profile showed
+  24% of the gateway's time in `memclr`: gRPC's pool has no size between 32 KiB and 1 MiB, and clears the
+  whole buffer each time. `api.Codec` writes the same bytes without it, and `memclr` fell to 5 to 7%.
+- The cost is in frames, not in requests. At 40,000 a second a frame held only a few, and system calls
+  and waking goroutines led the profile. Nothing waits on a timer to fill a frame, so frames grow only
+  when there is a queue.
+- With 14,000 connections the gateway held 65 to 85 KB and five goroutines for each.
+- Five processes offered 500,000 requests a second, of which one gateway answered 110,000 to 260,000
+  with the 0.75 to 1.6 cores that it got. That rate has yet to be shown on a quiet machine.
