@@ -14,6 +14,14 @@ type handle struct {
 	access meta.Access
 }
 
+// openInode is what the machine knows of an inode that has handles.
+type openInode struct {
+	handles int32
+	// linked says that nlink is known to be above 0, so the last Close need not
+	// read the inode, which Prefetch cannot fetch for it.
+	linked bool
+}
+
 func (s *session) findHandle(id uint64) (int, bool) {
 	return slices.BinarySearchFunc(s.handles, id, func(h handle, id uint64) int { return cmp.Compare(h.id, id) })
 }
@@ -33,7 +41,8 @@ func (m *machine) open(s *session, c *meta.Call) meta.Code {
 	}
 	id, i := m.drawHandle(s)
 	s.handles = slices.Insert(s.handles, i, handle{id, in.number, c.Access})
-	*m.handlesOn.at(in.number)++
+	opened := m.handlesOn.at(in.number)
+	*opened = openInode{opened.handles + 1, in.nlink > 0}
 	m.handleCount++
 	m.value = append(appendUints(m.value[:0], in.number), byte(c.Access))
 	m.out.Changes.Put(m.handleKey(s, id), m.value)
@@ -88,21 +97,16 @@ func (m *machine) close(s *session, c *meta.Call) meta.Code {
 func (m *machine) closeHandle(s *session, h handle) {
 	m.out.Changes.Delete(m.handleKey(s, h.id))
 	m.handleCount--
-	if !countDown(&m.handlesOn, h.inode) {
+	opened := m.handlesOn.at(h.inode)
+	if opened.handles--; opened.handles > 0 {
+		return
+	}
+	linked := opened.linked
+	if m.handlesOn.delete(h.inode); linked {
 		return
 	}
 	n := m.tree.linkedNode(h.inode)
 	if in := n.decode(); in.nlink == 0 {
 		m.destroy(&in)
 	}
-}
-
-// countDown lowers an inode's count, and reports whether that was the last.
-func countDown(counts *numberMap[int32], inode uint64) bool {
-	if n := counts.at(inode); *n > 1 {
-		*n--
-		return false
-	}
-	counts.delete(inode)
-	return true
 }

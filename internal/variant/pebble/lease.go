@@ -73,7 +73,11 @@ func appendLease(b []byte, id uint64, l lease) []byte {
 // deleteLease leaves the timer and the session's list to the caller.
 func (m *machine) deleteLease(id uint64, l lease) {
 	m.leases.delete(id)
-	countDown(&m.leasesOn, l.inode)
+	if count := m.leasesOn.at(l.inode); *count > 1 {
+		*count--
+	} else {
+		m.leasesOn.delete(l.inode)
+	}
 	m.out.Changes.Delete(m.keyOf(tableLease, id))
 }
 

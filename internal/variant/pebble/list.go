@@ -45,7 +45,8 @@ func (t *tree) list(c *meta.Call, n *node, reply []byte) ([]byte, meta.Code) {
 	defer listings.Put(l)
 	page, ok := t.cachedPage(c, &directory)
 	if !ok {
-		page = t.buildPage(c, &directory, l)
+		page = l.buildPage(c, &directory, t.scan)
+		t.rememberPage(c, &directory, l)
 	}
 	more, full := t.gather(l, page, pageLimit(c)), fullLength(reply)
 	for _, e := range l.entries {
@@ -71,23 +72,21 @@ func (t *tree) cachedPage(c *meta.Call, directory *inode) (page string, ok bool)
 	return d.rest, ok
 }
 
-// buildPage reads a page, with one entry beyond the limit if there is one, and
-// keeps it in the cache.
-func (t *tree) buildPage(c *meta.Call, directory *inode, l *listing) string {
+// buildPage reads a page into l, with one entry beyond the limit if there is one.
+// It returns the page without its header.
+func (l *listing) buildPage(c *meta.Call, directory *inode, scan scanFunc) string {
 	l.page = appendUints(l.page[:0], directory.version, uint64(c.Limit))
-	header := len(l.page)
-	t.scan(key{tableEntry, directory.number, c.Name}, l.collector(c, directory))
-	return t.cache.remember(key{tablePage, directory.number, c.Name}, entry{borrow(l.page), true}).value[header:]
-}
-
-// collector returns a function that adds entries to l.page until it is complete.
-func (l *listing) collector(c *meta.Call, directory *inode) func(name, value string) bool {
-	room := min(pageLimit(c)+1, int(directory.size))
-	return func(name, value string) bool {
+	header, room := len(l.page), min(pageLimit(c)+1, int(directory.size))
+	scan(key{tableEntry, directory.number, c.Name}, func(name, value string) bool {
 		l.page = append(appendBytes(l.page, name), value[:len(value)-1]...) // all but the type
 		room--
 		return room > 0
-	}
+	})
+	return borrow(l.page[header:])
+}
+
+func (t *tree) rememberPage(c *meta.Call, directory *inode, l *listing) {
+	t.cache.remember(key{tablePage, directory.number, c.Name}, entry{borrow(l.page), true})
 }
 
 // gather decodes a page into l.entries, and fetches the inodes that the cache
@@ -126,7 +125,11 @@ func (t *tree) prefetchList(c *meta.Call, directory *inode) {
 	}
 	l := listings.Get().(*listing)
 	defer listings.Put(l)
-	l.page = l.page[:0]
-	t.scanStored(key{tableEntry, directory.number, c.Name}, l.collector(c, directory))
-	t.gather(l, borrow(l.page), pageLimit(c))
+	// If this version is stored, the store has exactly its entries, or else those of
+	// a later version, and then no List will ask for this one.
+	isStored := directory.version <= t.storedCounter.Load()
+	t.gather(l, l.buildPage(c, directory, t.scanStored), pageLimit(c))
+	if isStored {
+		t.rememberPage(c, directory, l)
+	}
 }

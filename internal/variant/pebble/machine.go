@@ -20,12 +20,13 @@ type globals struct {
 type machine struct {
 	tree tree
 	globals
+	unstored []roundCounter // of the rounds that changed the globals, until they are stored
 
 	sessions     numberMap[*session]
 	sessionOrder []uint64 // ascending; fewer than half have ended
 	leases       numberMap[lease]
-	leasesOn     numberMap[int32] // by inode: the number of shared leases, or exclusiveLease
-	handlesOn    numberMap[int32] // by inode
+	leasesOn     numberMap[int32]     // by inode: the number of shared leases, or exclusiveLease
+	handlesOn    numberMap[openInode] // by inode
 	handleCount  int
 	retryCount   int
 
@@ -43,6 +44,8 @@ type machine struct {
 	// warmth sums what warming reads, or the compiler would drop the reads.
 	warmth uint64
 }
+
+type roundCounter struct{ round, counter uint64 }
 
 func newMachine(store *durableTier, memoryBytes int64, leaseTime uint64, now time.Duration) *machine {
 	var seed [32]byte
@@ -71,6 +74,7 @@ func (m *machine) Apply(round *variant.Round, out *variant.Results) (err error) 
 	if m.globals != before {
 		m.value = appendUints(m.value[:0], m.counter, m.purgeCursor, m.watches, m.firstEvent, m.nextEvent)
 		out.Changes.Put([]byte{tableGlobals}, m.value)
+		m.unstored = append(m.unstored, roundCounter{round.Number, m.counter})
 	}
 	m.round, m.out = nil, nil
 	return nil
@@ -224,6 +228,9 @@ func (m *machine) delete(k key) {
 }
 
 func (m *machine) Stored(round uint64) {
+	for ; len(m.unstored) > 0 && m.unstored[0].round <= round; m.unstored = m.unstored[1:] {
+		m.tree.storedCounter.Store(m.unstored[0].counter)
+	}
 	m.tree.pending.forget(round)
 	m.tree.cache.released.Store(round + 1)
 }

@@ -204,10 +204,14 @@ func (m *machine) dropLink(in *inode) {
 		in.watched = false
 		m.watches--
 	}
-	if in.nlink == 0 && m.handlesOn.get(in.number) == 0 {
-		m.destroy(in)
-	} else {
+	switch {
+	case in.nlink > 0:
 		m.stamp(in)
+	case m.handlesOn.get(in.number).handles > 0:
+		m.handlesOn.at(in.number).linked = false
+		m.stamp(in)
+	default:
+		m.destroy(in)
 	}
 	m.tree.disturb(&in.node)
 }

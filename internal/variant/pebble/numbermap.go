@@ -57,10 +57,12 @@ func (s *mapShard[V]) resize(slots int) {
 	}
 }
 
-// reserve makes room in an empty map for about n keys.
+// reserve makes room in an empty map for about n keys. It writes the slots in
+// order, so that their pages are not faulted in one by one as keys arrive.
 func (m *numberMap[V]) reserve(n int) {
 	for i := range m.shards {
 		m.shards[i].resize(max(1<<bits.Len(uint(n*3/2>>mapShardBits)), minMapSlots))
+		clear(m.shards[i].slots)
 	}
 }
 

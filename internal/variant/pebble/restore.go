@@ -23,10 +23,13 @@ type numberedLease struct {
 // it, so the parts that share no memory are built side by side.
 func (m *machine) restore(runs liveRuns) error {
 	var leases []numberedLease
+	leaseCount := runs.of(tableLease).count()
 	err := inParallel(
 		func() { m.restoreGlobals(runs.of(tableGlobals)) },
 		func() { m.restoreSessions(runs.of(tableSession)) },
-		func() { leases = m.armLeases(runs.of(tableLease)) },
+		func() { leases = m.armLeases(runs.of(tableLease), leaseCount) },
+		func() { m.leases.reserve(leaseCount) },
+		func() { m.leasesOn.reserve(leaseCount) },
 	)
 	if err != nil {
 		return err
@@ -68,6 +71,7 @@ func (m *machine) restoreGlobals(r run) {
 		m.globals = globals{v.uint(), v.uint(), v.uint(), v.uint(), v.uint()}
 	}
 	m.tree.startCounter = m.counter
+	m.tree.storedCounter.Store(m.counter)
 }
 
 func (m *machine) restoreSessions(r run) {
@@ -95,8 +99,8 @@ func (m *machine) armSessions() {
 	}
 }
 
-func (m *machine) armLeases(r run) []numberedLease {
-	leases := make([]numberedLease, 0, r.count())
+func (m *machine) armLeases(r run, count int) []numberedLease {
+	leases := make([]numberedLease, 0, count)
 	for key, value := range r.all() {
 		k, v := decoders(key, value)
 		id, l := k.be64(), lease{inode: v.uint(), session: v.uint(), mode: meta.LeaseMode(v.byte()), deadline: v.uint()}
@@ -107,7 +111,6 @@ func (m *machine) armLeases(r run) []numberedLease {
 }
 
 func (m *machine) restoreLeases(leases []numberedLease) {
-	m.leases.reserve(len(leases))
 	for batch := range slices.Chunk(leases, warmBatch) {
 		var warmth uint64
 		for i := range batch {
@@ -121,7 +124,6 @@ func (m *machine) restoreLeases(leases []numberedLease) {
 }
 
 func (m *machine) restoreLeasesOn(leases []numberedLease) {
-	m.leasesOn.reserve(len(leases))
 	for _, l := range leases {
 		m.countLease(l.lease)
 	}
@@ -146,7 +148,7 @@ func (m *machine) restoreHandles(r run) {
 		k, v := decoders(key, value)
 		s, h := m.restoredSession(k.be64()), handle{k.be64(), v.uint(), meta.Access(v.byte())}
 		s.handles = append(s.handles, h)
-		*m.handlesOn.at(h.inode)++
+		m.handlesOn.at(h.inode).handles++
 		m.handleCount++
 	}
 }

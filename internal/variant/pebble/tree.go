@@ -3,6 +3,7 @@ package pebble
 import (
 	"fmt"
 	"strings"
+	"sync/atomic"
 
 	"ledgerline/meta"
 )
@@ -15,7 +16,8 @@ type tree struct {
 	cache   *cache
 	pending pendingNames
 
-	startCounter uint64 // greater inodes are this machine's making
+	storedCounter atomic.Uint64 // the counter after the last stored round
+	startCounter  uint64        // greater inodes are this machine's making
 	// newNames has every entry and xattr that was put under such an inode. It shows
 	// most new names to be free without a visit to the store, which is what filling
 	// a tree would otherwise spend its time on.
@@ -49,18 +51,19 @@ func (t *tree) change(k key, e entry, round uint64) {
 	}
 }
 
-// scanStored yields the store's entries or xattrs of after's owner whose names
-// are greater than after's, and reports whether yield wants more. The arguments
-// of yield are valid only during the call.
-func (t *tree) scanStored(after key, yield func(name, value string) bool) bool {
+// A scanFunc yields the entries or xattrs of after's owner whose names are greater
+// than after's, ascending. The arguments of yield are valid only during the call.
+type scanFunc func(after key, yield func(name, value string) bool)
+
+// scanStored is the scanFunc of the store alone.
+func (t *tree) scanStored(after key, yield func(name, value string) bool) {
 	bounds := make([]byte, 0, 2*keyPrefixBytes+len(after.name)+1)
 	start := append(after.append(bounds), 0)
 	end := key{table: after.table, number: after.number + 1}.append(start[len(start):])
-	more, err := t.store.scan(start, end, func(k, value []byte) bool {
+	_, err := t.store.scan(start, end, func(k, value []byte) bool {
 		return yield(borrow(k[keyPrefixBytes:]), borrow(value))
 	})
 	throw(err)
-	return more
 }
 
 // scan is scanStored with the pending changes merged in. It must not run during
@@ -74,16 +77,17 @@ func (t *tree) scan(after key, yield func(name, value string) bool) {
 		e := t.get(key{after.table, after.number, name})
 		return !e.exists || yield(name, e.value)
 	}
-	more := t.scanStored(after, func(name, value string) bool {
-		for pending != "" && pending < name {
-			if !yieldPending() {
-				return false
-			}
+	more := true
+	t.scanStored(after, func(name, value string) bool {
+		for more && pending != "" && pending < name {
+			more = yieldPending()
 		}
 		if pending == name {
-			return yieldPending()
+			more = more && yieldPending()
+		} else {
+			more = more && yield(name, value)
 		}
-		return yield(name, value)
+		return more
 	})
 	for more && pending != "" {
 		more = yieldPending()
