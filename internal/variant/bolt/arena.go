@@ -2,6 +2,7 @@ package bolt
 
 import (
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"unsafe"
@@ -9,14 +10,23 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const hugePageBytes = 2 << 20
+const (
+	hugePageBytes = 2 << 20
+	touchers      = 4
+	// routeShare is the part of the arena that holds routes, as a divisor.
+	routeShare = 4
+	// versionsPerMachine is more than any one machine can use up in one set.
+	versionsPerMachine = 1 << 44
+)
 
-// An arena is zeroed memory for one machine's caches. It lies outside the Go
-// heap, where it costs the collector nothing. The store prepares one ahead of
-// time, so that a promoted machine does not begin with a storm of page faults.
+// An arena is the memory of the machine's caches. It lies outside the Go heap,
+// where it costs the collector nothing. The store owns it and touches it ahead
+// of time, so that a promoted machine does not begin with a storm of page faults.
 type arena struct {
-	mapped   []byte
-	words    []atomic.Uint64
+	mapped []byte
+	words  []atomic.Uint64
+	floor  uint64 // of the latest caches
+
 	released atomic.Bool
 	touching sync.WaitGroup
 }
@@ -29,35 +39,29 @@ func newArena(bytes int) (*arena, error) {
 	}
 	adviseHugePages(mapped)
 	a := &arena{mapped: mapped, words: unsafe.Slice((*atomic.Uint64)(unsafe.Pointer(&mapped[0])), bytes/8)}
-	a.touching.Go(func() {
-		// Each page begins with a set's version, to which adding 0 is always safe.
-		for i := 0; i < len(a.words) && !a.released.Load(); i += os.Getpagesize() / 8 {
-			a.words[i].Add(0)
-		}
-	})
+	for part := range slices.Chunk(a.words, len(a.words)/touchers) {
+		a.touching.Go(func() { a.touch(part) })
+	}
 	return a, nil
 }
 
-// release unmaps the arena, unless that has been done.
-func (a *arena) release() {
-	if !a.released.Swap(true) {
-		a.touching.Wait()
-		_ = unix.Munmap(a.mapped) // cannot fail for what Mmap returned
+// touch has the kernel provide pages. Each begins with a set's version, to which
+// adding 0 is safe even while a machine runs.
+func (a *arena) touch(words []atomic.Uint64) {
+	for i := 0; i < len(words) && !a.released.Load(); i += os.Getpagesize() / 8 {
+		words[i].Add(0)
 	}
 }
 
-// takeArena hands the prepared arena to a new machine.
-func (s *store) takeArena() (a *arena, err error) {
-	if a = s.spare.Swap(nil); a == nil {
-		a, err = newArena(s.memoryBytes / cacheShare)
-	}
-	return a, err
+// emptyCaches returns new caches, which take the place of any earlier ones.
+func (a *arena) emptyCaches() (routes, records cache) {
+	a.floor += versionsPerMachine
+	split := len(a.words) / routeShare
+	return newCache(a.words[:split], routeSetWords, a.floor), newCache(a.words[split:], recordSetWords, a.floor)
 }
 
-// prepareArena makes an arena ready for the next machine. If it cannot,
-// takeArena will try again and report why.
-func (s *store) prepareArena() {
-	if a, err := newArena(s.memoryBytes / cacheShare); err == nil && !s.spare.CompareAndSwap(nil, a) {
-		a.release()
-	}
+func (a *arena) release() error {
+	a.released.Store(true)
+	a.touching.Wait()
+	return unix.Munmap(a.mapped)
 }

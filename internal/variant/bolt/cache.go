@@ -27,13 +27,14 @@ type cache struct {
 	words    []atomic.Uint64
 	setWords int
 	sets     uint64
+	floor    uint64 // a set whose version is lower counts as empty, so none needs clearing
 }
 
 // setCopy is room for the items of one set.
 type setCopy [routeSetWords - 1]uint64
 
-func newCache(words []atomic.Uint64, setWords int) cache {
-	return cache{words: words, setWords: setWords, sets: uint64(len(words) / setWords)}
+func newCache(words []atomic.Uint64, setWords int, floor uint64) cache {
+	return cache{words: words, setWords: setWords, sets: uint64(len(words) / setWords), floor: floor}
 }
 
 func asBytes[W any](words []W) []byte {
@@ -63,7 +64,7 @@ func (c *cache) get(dst, key []byte, hash uint64) (_ []byte, found presence, tic
 	for i := range words {
 		copied[i] = words[i].Load()
 	}
-	if ticket%2 != 0 || set[0].Load() != ticket {
+	if ticket%2 != 0 || ticket < c.floor || set[0].Load() != ticket {
 		return dst, unknown, ticket
 	}
 	for items := asBytes(copied); ; {
@@ -101,8 +102,12 @@ func (c *cache) fill(key []byte, hash uint64, value []byte, found presence, tick
 	if ticket%2 != 0 || !set[0].CompareAndSwap(ticket, ticket+1) {
 		return false
 	}
-	insertItem(asBytes(set[1:]), key, value, found)
-	set[0].Store(ticket + 2)
+	items := asBytes(set[1:])
+	if ticket < c.floor {
+		clear(items)
+	}
+	insertItem(items, key, value, found)
+	set[0].Store(max(ticket, c.floor) + 2)
 	return true
 }
 

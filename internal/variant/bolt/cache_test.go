@@ -8,7 +8,9 @@ import (
 	"testing"
 )
 
-func smallCache() cache { return newCache(make([]atomic.Uint64, 100*recordSetWords), recordSetWords) }
+func smallCache() cache {
+	return newCache(make([]atomic.Uint64, 100*recordSetWords), recordSetWords, 0)
+}
 
 func TestCacheIsNeverStaleAsItEvicts(t *testing.T) {
 	c, rng, state := smallCache(), rand.New(rand.NewPCG(5, 6)), make(map[string]string)
@@ -33,6 +35,21 @@ func TestCacheIsNeverStaleAsItEvicts(t *testing.T) {
 	}
 	if hits < 10_000 {
 		t.Fatalf("only %d hits", hits)
+	}
+}
+
+func TestNewCachesForgetTheOld(t *testing.T) {
+	a, err := newArena(0)
+	must(t, err)
+	defer func() { must(t, a.release()) }()
+	_, old := a.emptyCaches()
+	old.put([]byte("unstored"), 7, nil, present)
+	_, c := a.emptyCaches()
+	for range 2 { // before and after the set is written again
+		if _, found, _ := c.get(nil, []byte("unstored"), 7); found != unknown {
+			t.Fatal("a change outlived its machine")
+		}
+		c.put([]byte("neighbour"), 7, nil, present)
 	}
 }
 

@@ -15,7 +15,8 @@
 // namespace through a cache, then an overlay of its own changes, then the store.
 //
 //	machine.go, start.go              rounds, and taking a seat
-//	reader.go, cache.go, overlay.go   finding a record
+//	reader.go, cache.go, overlay.go   finding a record; route.go, a directory
+//	batch.go, prefetch.go, touch.go   overlapping the waits for memory
 //	path.go, inode.go, reads.go       spec/SPEC.md §5 and the reads of §6
 //	entries.go, attributes.go         the writes of §6
 //	session.go, lease.go, timer.go    §7

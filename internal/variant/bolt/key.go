@@ -43,10 +43,16 @@ func isLive(key []byte) bool {
 // pointer to the key, it settles most comparisons without following that.
 type head struct{ high, low uint64 }
 
-func headOf(key []byte) head {
-	var padded [16]byte
-	copy(padded[:], key)
-	return head{binary.BigEndian.Uint64(padded[:]), binary.BigEndian.Uint64(padded[8:])}
+func headOf(key []byte) head { return head{leadingWord(key), leadingWord(key[min(8, len(key)):])} }
+
+func leadingWord(b []byte) (word uint64) {
+	if len(b) >= 8 {
+		return binary.BigEndian.Uint64(b)
+	}
+	for i, c := range b {
+		word |= uint64(c) << (56 - 8*i)
+	}
+	return word
 }
 
 func (h head) less(other head) bool {

@@ -4,6 +4,7 @@ import (
 	"crypto/cipher"
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 	"sync"
 	"time"
 
@@ -22,7 +23,6 @@ type globals struct {
 type machine struct {
 	// Prefetch may use these at any time.
 	store   *store
-	arena   *arena
 	cache   cache // of the namespace's records
 	routes  routes
 	overlay overlay
@@ -50,19 +50,21 @@ type machine struct {
 	position int
 	session  *session // nil if the write has none
 	out      reply
-	value    []byte     // scratch space for a record
-	near     []*session // scratch space for touchSessions
+	value    []byte // scratch space for a record
+	nearby   nearby
 }
 
 func (m *machine) Apply(round *variant.Round, results *variant.Results) error {
 	m.round, m.results = round, results
 	m.timers.observe(round.LeaseTime, round.Now)
 	m.begin(nil)
+	reserve(results, round)
 	before := m.globals
 	if m.globals.counter == 0 {
 		m.genesis()
 	}
 	for i, decision := range round.Decisions {
+		m.touchDecisions(upcoming(round.Decisions, i))
 		if !m.decide(decision) {
 			results.Void = append(results.Void, i)
 		}
@@ -71,9 +73,7 @@ func (m *machine) Apply(round *variant.Round, results *variant.Results) error {
 		m.purge()
 	}
 	for i := range round.Writes {
-		if i%prefetchCalls == 0 {
-			m.touchSessions(round.Writes[i:min(i+prefetchCalls, len(round.Writes))])
-		}
+		m.touchWrites(upcoming(round.Writes, i))
 		m.begin(&round.Writes[i])
 		m.position, m.out = i, beginReply(results.Replies)
 		m.write()
@@ -85,6 +85,15 @@ func (m *machine) Apply(round *variant.Round, results *variant.Results) error {
 		results.Changes.Put([]byte{tableGlobals}, m.value)
 	}
 	return m.err
+}
+
+// reserve makes room for a typical round's results, which is cheaper than
+// letting them grow.
+func reserve(results *variant.Results, round *variant.Round) {
+	const replyBytes, writeBytes, decisionBytes = 72, 224, 12
+	writes := len(round.Writes)
+	results.Replies, results.Ends = slices.Grow(results.Replies, writes*replyBytes), slices.Grow(results.Ends, writes)
+	results.Changes = slices.Grow(results.Changes, writes*writeBytes+len(round.Decisions)*decisionBytes)
 }
 
 func (m *machine) genesis() {
@@ -195,6 +204,7 @@ func (m *machine) delete(table byte, number uint64, name string) {
 // that takes its ticket after the cache's turn must find the key in the filter.
 func (m *machine) remember(value []byte, found presence) {
 	hash := hashKey(m.key)
+	m.cache.touch(hash)
 	m.overlay.put(m.round.Number, m.key, hash, value, found)
 	m.cache.put(m.key, hash, value, found)
 }
@@ -216,7 +226,5 @@ func (m *machine) Entropy(p []byte) {
 	m.entropy.XORKeyStream(p, p)
 }
 
-func (m *machine) Stop() {
-	m.arena.release()
-	m.store.prepareArena()
-}
+// Stop has nothing to release: the caches' memory is the store's.
+func (m *machine) Stop() {}

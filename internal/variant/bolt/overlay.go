@@ -23,13 +23,15 @@ const (
 type overlay struct {
 	// generations is newest first. Only the first is written to.
 	generations atomic.Pointer[[]*generation]
-	open        *generation // nil if the next change starts a new one
+	open        *generation       // nil if the next change starts a new one
+	spare       map[uint64][]byte // a forgotten generation's inodes, already grown
 }
 
 // A generation holds the last change to each key during some consecutive rounds.
 type generation struct {
-	tree      *btree.BTreeG[overlayItem]
-	chunk     []byte // where the next items' bytes go
+	inodes    map[uint64][]byte          // most of the changes, which need no order; nil if deleted
+	tree      *btree.BTreeG[overlayItem] // all others
+	chunk     []byte                     // where the next items' bytes go
 	lastRound uint64
 	filter    [generationFilterWords]atomic.Uint64 // of the keys and their prefixes
 }
@@ -60,10 +62,8 @@ func (o *overlay) list() []*generation {
 }
 
 func (o *overlay) put(round uint64, key []byte, hash uint64, value []byte, found presence) {
-	if o.open == nil || o.open.tree.Len() >= generationChanges {
-		o.open = &generation{tree: btree.NewBTreeGOptions(overlayItem.less, btree.Options{Degree: 8, NoLocks: true})}
-		list := append([]*generation{o.open}, o.list()...)
-		o.generations.Store(&list)
+	if o.open == nil || o.open.tree.Len()+len(o.open.inodes) >= generationChanges {
+		o.beginGeneration()
 	}
 	g := o.open
 	g.lastRound = round
@@ -76,7 +76,24 @@ func (o *overlay) put(round uint64, key []byte, hash uint64, value []byte, found
 	}
 	data := append(append(g.chunk, key...), value...)
 	g.chunk = data[len(data):]
-	g.tree.Set(overlayItem{head: headOf(key), data: data, keyLen: uint16(len(key)), deleted: found == absent})
+	switch {
+	case key[0] != tableInode:
+		g.tree.Set(overlayItem{head: headOf(key), data: data, keyLen: uint16(len(key)), deleted: found == absent})
+	case found == present:
+		g.inodes[keyNumber(key)] = data[len(key):]
+	default:
+		g.inodes[keyNumber(key)] = nil
+	}
+}
+
+func (o *overlay) beginGeneration() {
+	o.open = &generation{inodes: o.spare, tree: btree.NewBTreeGOptions(overlayItem.less, btree.Options{Degree: 12, NoLocks: true})}
+	if o.spare = nil; o.open.inodes == nil {
+		o.open.inodes = make(map[uint64][]byte)
+	}
+	clear(o.open.inodes)
+	list := append([]*generation{o.open}, o.list()...)
+	o.generations.Store(&list)
 }
 
 func (o *overlay) get(key []byte, hash uint64) ([]byte, presence) {
@@ -84,13 +101,22 @@ func (o *overlay) get(key []byte, hash uint64) ([]byte, presence) {
 		if !g.mayHold(hash) {
 			continue
 		}
-		if item, ok := g.tree.Get(searchItem(key)); ok && item.deleted {
+		if value, deleted, ok := g.get(key); deleted {
 			return nil, absent
 		} else if ok {
-			return item.data[item.keyLen:], present
+			return value, present
 		}
 	}
 	return nil, unknown
+}
+
+func (g *generation) get(key []byte) (value []byte, deleted, ok bool) {
+	if key[0] == tableInode {
+		value, ok = g.inodes[keyNumber(key)]
+		return value, ok && value == nil, ok
+	}
+	item, ok := g.tree.Get(searchItem(key))
+	return item.data[item.keyLen:], item.deleted, ok
 }
 
 func (o *overlay) mayHold(hash uint64) bool {
@@ -100,7 +126,14 @@ func (o *overlay) mayHold(hash uint64) bool {
 // forget drops the generations that hold nothing after round, and closes the
 // open one so that a later call can drop it.
 func (o *overlay) forget(round uint64) {
-	list := slices.DeleteFunc(slices.Clone(o.list()), func(g *generation) bool { return g.lastRound <= round })
+	var list []*generation
+	for _, g := range o.list() {
+		if g.lastRound > round {
+			list = append(list, g)
+		} else {
+			o.spare = g.inodes
+		}
+	}
 	o.generations.Store(&list)
 	o.open = nil
 }

@@ -32,6 +32,13 @@ type retry struct {
 
 func (r *retry) slot() uint16 { return uint16(r.id % meta.RetrySlots) }
 
+// findRetry returns where the record for a request ID's slot is, or belongs.
+func (s *session) findRetry(id uint64) (at int, used bool) {
+	return slices.BinarySearchFunc(s.retries, uint16(id%meta.RetrySlots), func(r retry, slot uint16) int {
+		return cmp.Compare(r.slot(), slot)
+	})
+}
+
 func (m *machine) sessionOf(call *meta.Call) (*session, meta.Code) {
 	s, ok := m.sessionIndex[call.Session]
 	switch {
@@ -69,25 +76,6 @@ func (m *machine) addSession(s *session) {
 	s.timer = m.timers.arm(variant.Timer{ID: s.number, Deadline: s.deadline})
 	m.sessions.Load(s.number, s)
 	m.sessionIndex[s.number] = s
-}
-
-// touchSessions brings what the calls need of their sessions near the
-// processor, in stages as a batch of lookups does.
-func (m *machine) touchSessions(calls []meta.Call) {
-	m.near = m.near[:0]
-	for i := range calls {
-		if s := m.sessionIndex[calls[i].Session]; s != nil {
-			m.near = append(m.near, s)
-		}
-	}
-	for _, s := range m.near {
-		m.batch.touched += byte(s.number + s.deadline)
-	}
-	for _, s := range m.near {
-		if len(s.retries) > 0 && s.caller != "" {
-			m.batch.touched += byte(s.retries[len(s.retries)/2].id) + s.caller[0]
-		}
-	}
 }
 
 func (m *machine) keepAlive() {
@@ -136,9 +124,7 @@ func (m *machine) decide(decision variant.Timer) bool {
 // may have run before.
 func (m *machine) executeOnce() {
 	s, fresh := m.session, retry{id: m.call.ID}
-	at, used := slices.BinarySearchFunc(s.retries, fresh.slot(), func(r retry, slot uint16) int {
-		return cmp.Compare(r.slot(), slot)
-	})
+	at, used := s.findRetry(fresh.id)
 	switch {
 	case used && s.retries[at].id == fresh.id:
 		m.out.buffer = append(m.out.buffer[:m.out.start], s.retries[at].reply...)

@@ -15,9 +15,6 @@ import (
 	"ledgerline/meta"
 )
 
-// routeShare is the part of the arena that holds routes, as a divisor.
-const routeShare = 4
-
 func (s *store) Start(leaseTime uint64, now time.Duration) (variant.Machine, error) {
 	m := &machine{store: s, lastPurge: now, sessionIndex: make(map[uint64]*session), opened: make(map[uint64]int32)}
 	m.reader.m = m
@@ -30,11 +27,7 @@ func (s *store) Start(leaseTime uint64, now time.Duration) (variant.Machine, err
 	if err := l.load(); err != nil {
 		return nil, err
 	}
-	if m.arena, err = s.takeArena(); err != nil {
-		return nil, err
-	}
-	split := len(m.arena.words) / routeShare
-	m.routes.cache, m.cache = newCache(m.arena.words[:split], routeSetWords), newCache(m.arena.words[split:], recordSetWords)
+	m.routes.cache, m.cache = s.arena.emptyCaches()
 	return m, nil
 }
 
@@ -66,7 +59,11 @@ func (l *loader) load() error {
 	if err := inParallel(l.readGlobals, l.readLeases, l.readSessionsAndTheirRecords); err != nil {
 		return err
 	}
-	return inParallel(l.armLeases, l.countLeases, l.assignLeases)
+	steps := []func() error{l.armLeases, l.indexLeases, l.countLeases}
+	for part := range uint64(sessionParts) {
+		steps = append(steps, func() error { return l.assignLeases(part) })
+	}
+	return inParallel(steps...)
 }
 
 func inParallel(steps ...func() error) error {
@@ -139,9 +136,19 @@ func (l *loader) readLeases() error {
 	})
 }
 
+// armLeases arms the timers that follow those of the sessions, in order.
 func (l *loader) armLeases() error {
 	for _, n := range l.leases {
-		n.timer = l.m.timers.arm(variant.Timer{ID: n.number, Deadline: n.deadline})
+		l.m.timers.arm(variant.Timer{ID: n.number, Deadline: n.deadline})
+	}
+	return nil
+}
+
+// indexLeases can tell each lease's timer, because fresh timers are numbered in
+// the order of arming.
+func (l *loader) indexLeases() error {
+	for i, n := range l.leases {
+		n.timer = timerID(l.m.sessions.Len() + i)
 		l.m.leases.Load(n.number, n.lease)
 	}
 	return nil
@@ -155,11 +162,20 @@ func (l *loader) countLeases() error {
 	return nil
 }
 
-func (l *loader) assignLeases() error {
+// sessionParts is how many goroutines share the slowest step, assignLeases.
+const sessionParts = 5
+
+func (l *loader) assignLeases(part uint64) error {
 	for _, n := range l.leases {
+		if n.session%sessionParts != part {
+			continue
+		}
 		s := l.m.sessionIndex[n.session]
 		if s == nil {
 			return corrupt("lease %d has no session", n.number)
+		}
+		if s.leases == nil {
+			s.leases = make([]uint64, 0, len(l.leases)/len(l.m.sessionIndex)*3/2+1)
 		}
 		s.leases = append(s.leases, n.number)
 	}

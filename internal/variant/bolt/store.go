@@ -28,8 +28,8 @@ type store struct {
 	dir         string
 	memoryBytes int
 	view        atomic.Pointer[view]
-	spare       atomic.Pointer[arena] // for the next machine
-	lastFile    atomic.Uint64         // the highest file number in use
+	arena       *arena
+	lastFile    atomic.Uint64 // the highest file number in use
 
 	// Apply and Load keep their builders, for the buffers.
 	liveBuilder, recentBuilder runBuilder
@@ -63,8 +63,13 @@ func Open(options variant.Options) (variant.Store, error) {
 	if err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
+	arena, err := newArena(int(options.MemoryBytes / cacheShare))
+	if err != nil {
+		closeFiles(filesOf(runs.disk...))
+		return nil, errors.Join(err, db.Close())
+	}
 	s := &store{
-		dir: options.Dir, memoryBytes: int(options.MemoryBytes),
+		dir: options.Dir, memoryBytes: int(options.MemoryBytes), arena: arena,
 		manifestDB: db, manifest: m, mark: m.mark,
 		merging: make(map[*run]bool), stopping: make(chan struct{}),
 	}
@@ -73,7 +78,6 @@ func Open(options variant.Options) (variant.Store, error) {
 	s.view.Store(new(view))
 	s.update(func(v *view) { v.layout, v.checkpoint = runs, m.mark })
 
-	s.prepareArena()
 	s.workers.Go(s.scheduleFlushes)
 	s.workers.Go(func() { s.work(s.nextMemoryJob) })
 	for range compactors {
@@ -231,8 +235,5 @@ func (s *store) Close() error {
 	s.workers.Wait()
 	s.update(func(v *view) { v.layout = layout{} })
 	s.closing.Wait()
-	if a := s.spare.Swap(nil); a != nil {
-		a.release()
-	}
-	return s.manifestDB.Close()
+	return errors.Join(s.arena.release(), s.manifestDB.Close())
 }
