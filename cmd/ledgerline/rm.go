@@ -77,30 +77,33 @@ func (r remover) removeTree(parent uint64, name, shown string) error {
 	return about(shown, r.remove(meta.OpRmdir, parent, name))
 }
 
+// removePage returns the failure of the first name that has one, or an outage at once.
 func (r remover) removePage(dir uint64, page meta.Page, shown string) error {
 	unlinks, outage := errgroup.WithContext(r.ctx)
 	unlinks.SetLimit(unlinksAtOnce)
-	failures := make(chan error, page.Len)
-	note := func(name string, err error) error {
-		if err = about(path.Join(shown, name), err); isOutage(err) {
-			return err
-		}
-		if err != nil && !errors.Is(err, meta.NotFound) {
-			failures <- err
-		}
-		return nil
-	}
+	failures, next := make([]error, page.Len), 0
 	for name, attr := range page.All() {
+		failure, shown := &failures[next], path.Join(shown, name)
+		next++
+		note := func(err error) error {
+			if err = about(shown, err); isOutage(err) {
+				return err
+			}
+			if !errors.Is(err, meta.NotFound) {
+				*failure = err
+			}
+			return nil
+		}
 		if outage.Err() != nil {
 			break
-		}
-		if attr.Type != meta.TypeDirectory {
-			unlinks.Go(func() error { return note(name, r.remove(meta.OpUnlink, dir, name)) })
-		} else if err := note(name, r.removeTree(dir, name, path.Join(shown, name))); err != nil {
+		} else if attr.Type != meta.TypeDirectory {
+			unlinks.Go(func() error { return note(r.remove(meta.OpUnlink, dir, name)) })
+		} else if err := note(r.removeTree(dir, name, shown)); err != nil {
 			return cmp.Or(unlinks.Wait(), err)
 		}
 	}
-	err := unlinks.Wait()
-	close(failures)
-	return cmp.Or(err, <-failures, r.ctx.Err())
+	if err := unlinks.Wait(); err != nil {
+		return err
+	}
+	return cmp.Or(cmp.Or(failures...), r.ctx.Err())
 }
