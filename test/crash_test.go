@@ -82,6 +82,24 @@ func TestPowerLossOnEveryNode(t *testing.T) {
 	}
 }
 
+// Nodes that cannot write look damaged, but wiping them all would lose the state.
+func TestEveryDiskFailsAtOnce(t *testing.T) {
+	r := start(t, setup{})
+	r.age()
+	for _, kind := range []fault.Kind{fault.FullDisk, fault.FailSyncs} {
+		var incidents []int
+		for _, n := range r.awaitWhole().Nodes {
+			// Monitors are spared once, so that they are there to condemn.
+			if n.Kind == "executor" || n.Kind == "monitor" && kind == fault.FullDisk {
+				incidents = append(incidents, r.inject(cell.On(kind, n.ID)))
+			}
+		}
+		time.Sleep(lateness)
+		r.heal(incidents...)
+		r.serve()
+	}
+}
+
 var (
 	withDisk = []workload.Target{workload.Active, workload.Standby, workload.MonitorLeader, workload.MonitorFollower}
 	anyNode  = append([]workload.Target{workload.Gateway}, withDisk...)

@@ -7,7 +7,6 @@ import (
 
 	"ledgerline/internal/fault"
 	"ledgerline/internal/lab/cell"
-	"ledgerline/internal/lab/drill"
 	"ledgerline/internal/lab/workload"
 )
 
@@ -158,17 +157,4 @@ func TestStandbysTakeOverSeveralSeats(t *testing.T) {
 			})
 		}
 	}
-}
-
-func TestWipedStandbyCatchesUpWithWrites(t *testing.T) {
-	writes := workload.Mix{workload.Create: 5, workload.SetXattr: 2, workload.SetAttr: 1, workload.RenameCrossDir: 1, workload.Unlink: 1}
-	r := start(t, setup{load: drill.Load{Mix: writes, Files: form(20_000, 1_000_000), OpsPerS: form(2000, 4**soakRate)}})
-	for _, variant := range r.Status().Variants() {
-		r.age()
-		began := time.Now()
-		r.resync(r.one("standby", variant).ID)
-		t.Logf("a wiped copy of %s was current after %v", variant, time.Since(began))
-	}
-	r.finish()
-	r.expectEjectedOnly()
 }

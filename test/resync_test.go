@@ -1,0 +1,134 @@
+package test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"ledgerline/internal/fault"
+	"ledgerline/internal/lab/cell"
+	"ledgerline/internal/lab/drill"
+	"ledgerline/internal/lab/workload"
+	"ledgerline/meta"
+)
+
+func TestWipedStandbyCatchesUpWithWrites(t *testing.T) {
+	writes := workload.Mix{workload.Create: 5, workload.SetXattr: 2, workload.SetAttr: 1, workload.RenameCrossDir: 1, workload.Unlink: 1}
+	r := start(t, setup{load: drill.Load{Mix: writes, Files: form(20_000, 1_000_000), OpsPerS: form(2000, 4**soakRate)}})
+	for _, variant := range r.Status().Variants() {
+		r.age()
+		began := time.Now()
+		r.resync(r.one("standby", variant).ID)
+		t.Logf("a wiped copy of %s was current after %v", variant, time.Since(began))
+	}
+	r.finish()
+	r.expectEjectedOnly()
+}
+
+// The standby then takes a seat, where the final reading of every file would outvote it.
+func TestResyncSurvivesACrash(t *testing.T) {
+	r := start(t, setup{load: drill.Load{Files: form(20_000, 1_000_000)}})
+	r.age()
+	for _, variant := range form(r.Status().Variants()[:1], r.Status().Variants()) {
+		standby := r.one("standby", variant)
+		r.inject(cell.On(cell.WipeDisk, standby.ID))
+		r.await("the resync", func(s cell.Status) bool {
+			now := s.Node(standby.ID)
+			return now.PID != standby.PID && now.Resync != nil && now.Resync.Records >= form[uint64](0, 100_000)
+		})
+		r.awaitRestart(r.inject(cell.On(cell.Kill, standby.ID)))
+		r.seat(standby)
+	}
+	r.finish()
+}
+
+func TestLastVariantIsNotBelievedAlone(t *testing.T) {
+	r := start(t, setup{})
+	r.age()
+	survivor := r.actives()[0]
+	lost := slices.DeleteFunc(slices.Clone(r.Status().Nodes), func(n cell.Node) bool { return n.Variant == "" || n.Variant == survivor.Variant })
+	for _, kind := range []fault.Kind{cell.Pause, cell.WipeDisk} {
+		for _, n := range lost {
+			r.inject(cell.On(kind, n.ID))
+		}
+	}
+	r.await("an alarm", func(s cell.Status) bool {
+		return slices.ContainsFunc(s.Alarms, func(alarm string) bool { return strings.Contains(alarm, "trust") })
+	})
+	time.Sleep(lateness)
+	r.expectRefusals()
+	admin, err := r.client.Admin("")
+	r.must(err)
+	r.must(admin.Trust(r.patiently(), survivor.ID))
+	r.serve()
+}
+
+// Only a forger must be judged: bytes that it did not sign are no evidence that
+// the monitor could tell from a liar's slander.
+func TestCorruptServingIsRejected(t *testing.T) {
+	t.Parallel()
+	for name, setting := range map[string]fault.Setting{
+		"damaged checkpoints": {Kind: fault.CorruptCheckpoints},
+		"forged checkpoints":  {Kind: fault.CorruptCheckpoints, Forged: true},
+		"damaged ranges":      {Kind: fault.CorruptRanges},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := start(t, setup{})
+			variant := r.Status().Variants()[0]
+			serving := r.inject(cell.Fault{Setting: setting, Variant: variant})
+			if setting.Kind == fault.CorruptRanges {
+				r.resyncUntilStruck(serving, variant)
+			}
+			r.awaitEffect(serving)
+			if setting.Forged {
+				r.await("the sender to be judged", func(cell.Status) bool { return len(r.Account().Ejections) > 0 })
+			}
+			r.heal(serving)
+			r.serve()
+			r.expectNoErrors()
+			r.expectEjectedOnly(r.copiesOf(variant)...)
+		})
+	}
+}
+
+// resyncUntilStruck wipes other variants' standbys, each of which must become
+// current, until one has been served by a faulty copy.
+func (r *rig) resyncUntilStruck(incident int, variant string) {
+	r.Helper()
+	for range 5 {
+		for _, standby := range r.Status().With("standby") {
+			if standby.Variant == variant {
+				continue
+			}
+			if !r.incident(incident).Effect.IsZero() {
+				return
+			}
+			r.resync(standby.ID)
+		}
+	}
+	r.Fatalf("no copy of %s was ever asked to serve", variant)
+}
+
+func TestAuditFindsAnAlteredRecord(t *testing.T) {
+	t.Parallel()
+	for _, target := range []workload.Target{workload.Active, workload.Standby} {
+		t.Run(string(target), func(t *testing.T) {
+			r := start(t, setup{})
+			r.do(meta.Request{Op: meta.OpMkdir, Path: "vault", Mode: 0o700})
+			f := cell.Of(fault.CorruptState, target)
+			f.Inode = r.do(meta.Request{Op: meta.OpCreate, Path: "vault/unread", Mode: 0o600}).Attr.Inode
+			damage := r.inject(f)
+			e := r.awaitEjection(damage, "wrong")
+			t.Logf("found after %v", e.Seen.Sub(r.incident(damage).Effect))
+			if !e.Rebuilt {
+				t.Errorf("%s was not rebuilt", e.Node)
+			}
+			r.awaitRestart(damage)
+			if mode := r.do(meta.Request{Op: meta.OpStat, At: f.Inode}).Attr.Mode; mode != 0o600 {
+				t.Errorf("the mode has become %o", mode)
+			}
+			r.expectNoErrors()
+		})
+	}
+}
