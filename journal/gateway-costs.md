@@ -31,5 +31,7 @@ and very busy (load averages of 100 to 260 on 32 cores): use them for proportion
   and waking goroutines led the profile. Nothing waits on a timer to fill a frame, so frames grow only
   when there is a queue.
 - With 14,000 connections the gateway held 65 to 85 KB and five goroutines for each.
-- Five processes offered 500,000 requests a second, of which one gateway answered 110,000 to 260,000
-  with the 0.75 to 1.6 cores that it got. That rate has yet to be shown on a quiet machine.
+- Five processes with one administrator's certificate offered one gateway 500,000 requests a second. With
+  only 100-byte replies it answered them all, at 2.2 to 2.9 µs each. With a tenth of 8 KB, which is
+  450 MB a second, it answered 110,000 to 275,000 in two runs, and more than half failed. What limited it was
+  not found; the actor, which also made the canned replies, is the suspect.
