@@ -16,4 +16,6 @@
 // Sessions, handles, leases and retry records live wholly in memory. Inodes,
 // entries, xattrs and events pass through one cache, which pins what the store
 // does not yet have. Radix trees keep the unstored names in order, for listings.
+// Resolved paths and pages of listings are cached too, and checked on each use
+// against a log of when inodes last changed.
 package sqlite

@@ -24,16 +24,13 @@ type leases struct {
 
 const heldExclusively = -1
 
-// add puts a lease at the head of its session's list.
-func (ls *leases) add(s *session, l lease) slot {
-	l.next = s.firstLease
-	at := ls.all.add(l)
-	if l.next != 0 {
-		ls.all.at(l.next).previous = at
+// link puts a lease at the head of its session's list.
+func (ls *leases) link(s *session, at slot) {
+	if ls.all.at(at).next = s.firstLease; s.firstLease != 0 {
+		ls.all.at(s.firstLease).previous = at
 	}
 	s.firstLease = at
 	s.leaseCount++
-	return at
 }
 
 func (ls *leases) hold(inode uint64, mode meta.LeaseMode) {
@@ -62,11 +59,19 @@ func storedLeases(table record.Batch) iter.Seq2[lease, uint64] {
 // after those of the sessions.
 
 func (m *machine) restoreLeases(table record.Batch) {
-	timer := slot(len(m.sessions.byNumber))
+	all, timer := &m.leases.all, slot(len(m.sessions.byNumber))
 	for l := range storedLeases(table) {
 		timer++
 		l.timer = timer
-		m.leases.add(m.sessions.owner(l.session), l)
+		all.add(l)
+	}
+	// Short loops let the processor overlap their cache misses.
+	owners := make([]*session, all.last)
+	for i := range owners {
+		owners[i] = m.sessions.owner(all.at(slot(i + 1)).session)
+	}
+	for i, s := range owners {
+		m.leases.link(s, slot(i+1))
 	}
 }
 
@@ -148,7 +153,9 @@ func (w *writer) checkGrantable(n *node) meta.Code {
 func (w *writer) grant(inode uint64) {
 	l := lease{number: w.draw(), inode: inode, session: w.session.number, mode: w.call.LeaseMode}
 	l.timer = w.timers.arm(l.number, w.deadline(uint64(w.call.TTL)))
-	w.leases.byNumber[l.number] = w.leases.add(w.session, l)
+	at := w.leases.all.add(l)
+	w.leases.byNumber[l.number] = at
+	w.leases.link(w.session, at)
 	w.leases.hold(inode, l.mode)
 	w.putLease(&l)
 }

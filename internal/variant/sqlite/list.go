@@ -55,7 +55,7 @@ func (r *reader) prefetchList(directory uint64) {
 	p, hasNames := r.cachedPage(directory)
 	switch {
 	case !hasNames && (p.sections == nil || p.trueAt < stored):
-		r.unstored = radixCursor{}
+		r.unstored = unstoredCursor{}
 		r.makePage(directory, stored, r.names(group{tableEntry, directory}, r.call.Name, r.limit()+1), p)
 	case hasNames && !r.hasRecords(p):
 		r.makePage(directory, now, r.namesOf(p), p)

@@ -73,7 +73,7 @@ func (s *store) Start(leaseTime uint64, now time.Duration) (variant.Machine, err
 		findings:      newCache(r, share(findingShare), bytesPerDerivedCell),
 		cache:         newCache(r, share(cacheShare), bytesPerRecordCell),
 		pages:         newCache(r, share(pageShare), bytesPerDerivedCell),
-		unstoredNames: unstoredNames{roots: map[group]slot{}},
+		unstoredNames: newUnstoredNames(),
 		timers:        timers{index: map[uint64]slot{}, sweep: leaseTime, leaseTime: leaseTime, roundAt: now},
 		openHandles:   map[uint64]int{},
 		purgedAt:      now,
@@ -121,9 +121,6 @@ func (m *machine) Apply(round *variant.Round, out *variant.Results) (err error) 
 	m.warmer.warm(m, round)
 	m.writer.apply(round, out)
 	m.applied.Store(pinOf(round.Number))
-	// Forgetting a whole checkpoint's names at once would be a pause, so each
-	// round forgets somewhat more than it can have added.
-	m.unstoredNames.forget(m.cache.stored.Load(), 64+2*len(round.Writes))
 	return nil
 }
 
@@ -138,7 +135,10 @@ func (m *machine) Read(call *meta.Call, dst []byte) (reply []byte, err error) {
 // pinOf returns the pin of a round's changes. Pin 0 never holds.
 func pinOf(round uint64) uint64 { return round + 1 }
 
-func (m *machine) Stored(round uint64) { m.cache.stored.Store(pinOf(round)) }
+func (m *machine) Stored(round uint64) {
+	m.cache.stored.Store(pinOf(round))
+	m.unstoredNames.forget(pinOf(round), m.applied.Load())
+}
 
 func (m *machine) Fired(now time.Duration, limit int, dst []variant.Timer) []variant.Timer {
 	return m.timers.fire(now, limit, dst)

@@ -6,43 +6,38 @@ import (
 	"strings"
 )
 
-// group names a directory's entries or an inode's xattrs.
-type group struct {
-	table  byte
-	number uint64
+// forest keeps names in order, in one binary radix tree for each group. It only
+// grows, until it is cleared. Names have no NUL, so a name can be read as if NULs
+// followed it without end.
+type forest struct {
+	roots  map[group]branch
+	forks  slab[fork]
+	leaves slab[leaf]
+	text   strings.Builder // the memory of the latest names
 }
 
-// unstoredNames keeps in order the names whose changes the store may still lack,
-// in one binary radix tree for each group. Names have no NUL, so a name can be
-// read as if NULs followed it without end.
-type unstoredNames struct {
-	roots map[group]slot
-	nodes slab[radixNode]
-	// history lists the changes, oldest first, until they are stored.
-	history queue[nameChange]
+// branch is the slot of a fork, or that of a leaf plus isLeaf. 0 is no branch.
+type branch slot
+
+const (
+	isLeaf branch = 1 << 31
+
+	textBytes = 64 << 10
+	sameName  = math.MaxInt32
+)
+
+// fork divides names that agree before bit by their value of that bit.
+type fork struct {
+	children [2]branch
+	bit      int32
 }
 
-// radixNode is a leaf if it has no children. Otherwise the names beneath it
-// agree before bit, and that bit says which child has them.
-type radixNode struct {
-	children [2]slot
-	bit      int
-
+// leaf is the last change to a name.
+type leaf struct {
 	name    string
 	inode   uint64 // of an entry
-	pin     uint64 // of the last change
 	deleted bool
 }
-
-type nameChange struct {
-	group group
-	name  string
-	pin   uint64
-}
-
-const sameName = math.MaxInt
-
-func (n *radixNode) isLeaf() bool { return n.children[0] == 0 }
 
 func byteAt(name string, i int) byte {
 	if i < len(name) {
@@ -51,118 +46,110 @@ func byteAt(name string, i int) byte {
 	return 0
 }
 
-func bitAt(name string, bit int) int { return int(byteAt(name, bit/8) >> (7 - bit%8) & 1) }
+func bitAt(name string, bit int32) byte { return byteAt(name, int(bit>>3)) >> (7 - bit&7) & 1 }
 
 // firstDifference returns the first bit in which two names differ, or sameName.
-func firstDifference(a, b string) int {
+func firstDifference(a, b string) int32 {
 	for i := range max(len(a), len(b)) {
 		if x := byteAt(a, i) ^ byteAt(b, i); x != 0 {
-			return 8*i + bits.LeadingZeros8(x)
+			return int32(8*i + bits.LeadingZeros8(x))
 		}
 	}
 	return sameName
 }
 
+// forkBefore returns the fork that b is, if it is one and its bit is before limit.
+func (f *forest) forkBefore(b branch, limit int32) *fork {
+	if b < isLeaf && f.forks.at(slot(b)).bit < limit {
+		return f.forks.at(slot(b))
+	}
+	return nil
+}
+
 // nearest returns the leaf that shares the longest prefix with name.
-func (u *unstoredNames) nearest(root slot, name string) *radixNode {
-	n := u.nodes.at(root)
-	for !n.isLeaf() {
-		n = u.nodes.at(n.children[bitAt(name, n.bit)])
+func (f *forest) nearest(b branch, name string) *leaf {
+	for b < isLeaf {
+		n := f.forks.at(slot(b))
+		b = n.children[bitAt(name, n.bit)]
 	}
-	return n
+	return f.leaves.at(slot(b - isLeaf))
 }
 
-// note records a change to a name.
-func (u *unstoredNames) note(g group, name string, inode uint64, deleted bool, pin uint64) {
-	leaf := radixNode{name: strings.Clone(name), inode: inode, pin: pin, deleted: deleted}
-	u.history.push(nameChange{g, leaf.name, pin})
-	root := u.roots[g]
+// put adds a leaf, or replaces the one of that name.
+func (f *forest) put(g group, l leaf) {
+	root := f.roots[g]
 	if root == 0 {
-		u.roots[g] = u.nodes.add(leaf)
+		f.roots[g] = f.newLeaf(l)
 		return
 	}
-	near := u.nearest(root, name)
-	bit := firstDifference(name, near.name)
+	near := f.nearest(root, l.name)
+	bit := firstDifference(l.name, near.name)
 	if bit == sameName {
-		*near = leaf
+		near.inode, near.deleted = l.inode, l.deleted
 		return
 	}
-	n := u.nodes.at(root)
-	for !n.isLeaf() && n.bit < bit {
-		n = u.nodes.at(n.children[bitAt(name, n.bit)])
+	link := &root
+	for n := f.forkBefore(root, bit); n != nil; n = f.forkBefore(*link, bit) {
+		link = &n.children[bitAt(l.name, n.bit)]
 	}
-	fork, side := radixNode{bit: bit}, bitAt(name, bit)
-	fork.children[side], fork.children[1-side] = u.nodes.add(leaf), u.nodes.add(*n)
-	*n = fork
-}
-
-// forget drops up to limit changes that are stored.
-func (u *unstoredNames) forget(stored uint64, limit int) {
-	for ; limit > 0 && u.history.peek() != nil && u.history.peek().pin <= stored; limit-- {
-		u.remove(u.history.pop())
+	split, side := fork{bit: bit}, bitAt(l.name, bit)
+	split.children[side], split.children[1-side] = f.newLeaf(l), *link
+	if *link = branch(f.forks.add(split)); link == &root {
+		f.roots[g] = root
 	}
 }
 
-// remove takes out the leaf of c, unless a later change has replaced it.
-func (u *unstoredNames) remove(c nameChange) {
-	at := u.roots[c.group]
-	if at == 0 {
-		return
+func (f *forest) newLeaf(l leaf) branch {
+	if f.text.Len()+len(l.name) > f.text.Cap() {
+		f.text.Reset()
+		f.text.Grow(textBytes)
 	}
-	var parent *radixNode
-	n := u.nodes.at(at)
-	for !n.isLeaf() {
-		parent, at = n, n.children[bitAt(c.name, n.bit)]
-		n = u.nodes.at(at)
-	}
-	if n.pin != c.pin || n.name != c.name {
-		return
-	}
-	u.nodes.remove(at)
-	if parent == nil {
-		delete(u.roots, c.group)
-		return
-	}
-	sibling := parent.children[1-bitAt(c.name, parent.bit)]
-	*parent = *u.nodes.at(sibling)
-	u.nodes.remove(sibling)
+	f.text.WriteString(l.name)
+	l.name = f.text.String()[f.text.Len()-len(l.name):]
+	return isLeaf + branch(f.leaves.add(l))
 }
 
-// radixCursor gives the leaves of one tree in order.
-type radixCursor struct {
-	nodes *slab[radixNode]
-	ahead []slot // the subtrees still to visit, the next one last
+func (f *forest) clear() {
+	f.roots = make(map[group]branch, len(f.roots))
+	f.forks.clear()
+	f.leaves.clear()
 }
 
-// seek points c at the names of g that are greater than after.
-func (c *radixCursor) seek(u *unstoredNames, g group, after string) {
-	c.nodes, c.ahead = &u.nodes, c.ahead[:0]
-	at := u.roots[g]
-	if at == 0 {
-		return
-	}
-	bit := firstDifference(after, u.nearest(at, after).name)
-	for n := u.nodes.at(at); !n.isLeaf() && n.bit < bit; n = u.nodes.at(at) {
-		side := bitAt(after, n.bit)
-		if side == 0 {
-			c.ahead = append(c.ahead, n.children[1])
+// treeCursor stands on a leaf of one tree, and moves through them in order.
+type treeCursor struct {
+	forest *forest
+	leaf   *leaf    // nil at the end
+	ahead  []branch // still to visit, the next one last
+}
+
+// seek moves c to the first name of g that is greater than after.
+func (c *treeCursor) seek(f *forest, g group, after string) {
+	c.forest, c.ahead = f, c.ahead[:0]
+	if b := f.roots[g]; b != 0 {
+		bit := firstDifference(after, f.nearest(b, after).name)
+		for n := f.forkBefore(b, bit); n != nil; n = f.forkBefore(b, bit) {
+			side := bitAt(after, n.bit)
+			if b = n.children[side]; side == 0 {
+				c.ahead = append(c.ahead, n.children[1])
+			}
 		}
-		at = n.children[side]
+		if bit != sameName && bitAt(after, bit) == 0 {
+			c.ahead = append(c.ahead, b)
+		}
 	}
-	if bit != sameName && bitAt(after, bit) == 0 {
-		c.ahead = append(c.ahead, at)
-	}
+	c.advance()
 }
 
-// next returns the next leaf, or nil.
-func (c *radixCursor) next() *radixNode {
+func (c *treeCursor) advance() {
 	last := len(c.ahead) - 1
 	if last < 0 {
-		return nil
+		c.leaf = nil
+		return
 	}
-	n := c.nodes.at(c.ahead[last])
-	for c.ahead = c.ahead[:last]; !n.isLeaf(); n = c.nodes.at(n.children[0]) {
-		c.ahead = append(c.ahead, n.children[1])
+	b := c.ahead[last]
+	for c.ahead = c.ahead[:last]; b < isLeaf; {
+		n := c.forest.forks.at(slot(b))
+		b, c.ahead = n.children[0], append(c.ahead, n.children[1])
 	}
-	return n
+	c.leaf = c.forest.leaves.at(slot(b - isLeaf))
 }

@@ -25,7 +25,7 @@ type reader struct {
 	nameList, shortcut, newPage encoder
 	oldPage                     []byte
 	merger                      merger
-	unstored                    radixCursor
+	unstored                    unstoredCursor
 }
 
 func newReader(m *machine) *reader {

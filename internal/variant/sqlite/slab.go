@@ -35,6 +35,13 @@ func (s *slab[T]) remove(i slot) {
 	s.free = append(s.free, i)
 }
 
+// clear removes every value. It keeps only as much memory as they needed.
+func (s *slab[T]) clear() {
+	used := min(int(s.last/slotsPerChunk)+1, len(s.chunks))
+	clear(s.chunks[used:])
+	*s = slab[T]{chunks: s.chunks[:used]}
+}
+
 // queue is a first-in, first-out queue that grows without copying.
 type queue[T any] struct {
 	cells       slab[queueCell[T]]

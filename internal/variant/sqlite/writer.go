@@ -175,12 +175,12 @@ func (w *writer) delete(table byte, number uint64, name string) {
 // putName puts an entry, which leads to inode, or an xattr.
 func (w *writer) putName(g group, name string, inode uint64, value []byte) {
 	w.put(g.table, g.number, name, value)
-	w.unstoredNames.note(g, name, inode, false, pinOf(w.round.Number))
+	w.unstoredNames.newer.put(g, leaf{name: name, inode: inode})
 }
 
 func (w *writer) deleteName(g group, name string) {
 	w.delete(g.table, g.number, name)
-	w.unstoredNames.note(g, name, 0, true, pinOf(w.round.Number))
+	w.unstoredNames.newer.put(g, leaf{name: name, deleted: true})
 }
 
 func (w *writer) putInode(in *inode) {
