@@ -57,9 +57,13 @@ var installPageCache = sync.OnceFunc(func() {
 	arguments := tls.Alloc(bytes)
 	defer tls.Free(bytes)
 	methods := arguments + pointerBytes
-	*recast[*lib.Tsqlite3_pcache_methods2](methods) = lib.Tsqlite3_pcache_methods2{
+	if lib.Xsqlite3_config(tls, lib.SQLITE_CONFIG_GETPCACHE2, libc.VaList(arguments, methods)) != lib.SQLITE_OK {
+		return
+	}
+	table := recast[*lib.Tsqlite3_pcache_methods2](methods)
+	*table = lib.Tsqlite3_pcache_methods2{
 		FiVersion:   1,
-		FxInit:      recast[uintptr](func(*libc.TLS, uintptr) int32 { return lib.SQLITE_OK }),
+		FxInit:      table.FxInit, // makes a lock that SQLite's scratch pages need too
 		FxCreate:    recast[uintptr](createPageCache),
 		FxCachesize: recast[uintptr](func(_ *libc.TLS, c uintptr, n int32) { cacheAt(c).softLimit = int(n) }),
 		FxPagecount: recast[uintptr](func(_ *libc.TLS, c uintptr) int32 { return int32(len(cacheAt(c).frames)) }),
