@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 )
 
 // Merge joins the reports of generators that ran side by side on one service.
@@ -45,7 +46,11 @@ func (r *Report) add(part *Report) {
 		r.AddChecks(kind, count, nil)
 	}
 	r.Violations = append(r.Violations, part.Violations...)
-	r.Warnings = append(r.Warnings, part.Warnings...)
+	for _, warning := range part.Warnings {
+		if warning != part.lagWarning() && !slices.Contains(r.Warnings, warning) {
+			r.Warnings = append(r.Warnings, warning)
+		}
+	}
 	r.ExpiriesPerS = max(r.ExpiriesPerS, part.ExpiriesPerS)
 	r.ExpiryLateP99 = max(r.ExpiryLateP99, part.ExpiryLateP99)
 	r.Ejections = max(r.Ejections, part.Ejections)

@@ -158,10 +158,13 @@ func (r *Report) summarize() {
 	}
 	r.WorstWindowP99 = max(r.WorstRead.P99, r.WorstWrite.P99)
 	if r.GeneratorBound = r.WorstLag.P99 > lagLimitMillis; r.GeneratorBound {
-		r.Warnings = append(r.Warnings, fmt.Sprintf(
-			"the generator fell behind, for want of processor time: its p99 send lag was %.1f ms in the window from %d s, and the waits include that",
-			r.WorstLag.P99, r.WorstLag.From))
+		r.Warnings = append(r.Warnings, r.lagWarning())
 	}
+}
+
+func (r *Report) lagWarning() string {
+	return fmt.Sprintf("the generator or its machine was a bottleneck: the waits from %d s include a p99 send lag of %s",
+		r.WorstLag.From, millis(r.WorstLag.P99))
 }
 
 func (w *Window) consider(waits *Waits, from int) {
