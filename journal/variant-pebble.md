@@ -64,6 +64,8 @@ process's, with the driver and the collector.
 - A record that is not cached costs an estimated 20 µs of processor time: a third of it the `pread`, the rest
   Snappy, the index, the filters and the cache. A cold `Stat` needs two. At 10 million files the first
   600,000 calls after a start cost 50 to 70 µs each, which at the rated load is 6 to 8 cores.
+- After 4 million calls, with the cache full, `leases` still cost 43 µs a call, the driver included: about
+  5 cores at the rated load, against a goal of 3. The live heap was then about 850 MiB.
 - With everything cached, a write takes 4 to 9 µs in Apply, against a goal of 3.
 - 100 million files, and a state larger than the page cache, were not measured.
 
