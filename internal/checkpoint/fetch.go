@@ -12,8 +12,8 @@ import (
 const (
 	// fetchAhead is how many checkpoints may be asked for at once.
 	fetchAhead = 8
-	// partBytes is the size of the pieces in which they travel.
-	partBytes = 2 << 20
+	// They travel in parts, of which so many are the size of a range.
+	partsPerRange = 3
 	// maxCheckpointBytes bounds what a peer can make this executor gather.
 	maxCheckpointBytes = 1 << 30
 
@@ -161,7 +161,7 @@ func (k *Keeper) judgePart(d *download, part *wire.CheckpointPart) verdict {
 		return lacking
 	}
 	if !bytes.Equal(part.Statement.Digests, slices.Concat(c.Chain, c.Digest)) ||
-		part.Size > maxCheckpointBytes || part.Offset > part.Size || uint64(len(part.Data)) != min(part.Size-part.Offset, partBytes) {
+		part.Size > maxCheckpointBytes || part.Offset > part.Size || uint64(len(part.Data)) != min(part.Size-part.Offset, uint64(k.partBytes)) {
 		return cheating
 	}
 	if d.data == nil {

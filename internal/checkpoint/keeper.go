@@ -10,6 +10,7 @@ package checkpoint
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -38,6 +39,9 @@ type Keeper struct {
 	view  *wire.View
 	// Applied is called each time the store reaches a checkpoint.
 	Applied func(*wire.Certificate)
+
+	// Ranges and checkpoints travel in pieces of these sizes.
+	rangeBytes, partBytes int
 
 	// open and store belong to the storing worker, and shelf to the shelving one.
 	open     func() (variant.Store, error)
@@ -82,12 +86,14 @@ type held struct {
 }
 
 // New returns a keeper that is opening its store in the background.
-func New(env node.Env, open func() (variant.Store, error)) *Keeper {
+func New(env node.Env, cell *node.Cell, open func() (variant.Store, error)) *Keeper {
 	k := &Keeper{
 		env: env, open: open, storing: env.NewWorker("store"), shelving: env.NewWorker("shelf"),
 		certificates: map[uint64]*wire.Certificate{}, held: map[uint64]*held{},
 		fetcher: newFetcher(), server: newServer(),
 	}
+	k.rangeBytes = cmp.Or(cell.RangeBytes, usualRangeBytes)
+	k.partBytes = k.rangeBytes / partsPerRange
 	k.recover()
 	return k
 }

@@ -12,9 +12,9 @@ import (
 )
 
 const (
-	// rangeBytes and rangesPerCheckpoint throttle a resync; maxLanes is enough to
+	// A range's size and rangesPerCheckpoint throttle a resync; maxLanes is enough to
 	// keep that many under way.
-	rangeBytes          = 6 << 20
+	usualRangeBytes     = 6 << 20
 	rangesPerCheckpoint = 6
 	maxLanes            = 24
 	// leadCheckpoints is how far ahead a range is named, for its sources to hear in time.
@@ -199,7 +199,7 @@ func (k *Keeper) askForRange(l *lane, checkpoint uint64) {
 	}
 	l.deadline = k.ticks + rangeTicks
 	for i, s := range l.sources {
-		request := &wire.RangeRequest{Checkpoint: checkpoint, Start: l.start, End: l.end, LimitBytes: rangeBytes, DigestOnly: i > 0}
+		request := &wire.RangeRequest{Checkpoint: checkpoint, Start: l.start, End: l.end, LimitBytes: uint32(k.rangeBytes), DigestOnly: i > 0}
 		k.env.Send(s.id, &wire.Message{Body: &wire.Message_RangeRequest{RangeRequest: request}})
 		l.request = request
 	}

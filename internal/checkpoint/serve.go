@@ -69,7 +69,7 @@ func (k *Keeper) serveCheckpoint(peer string, request *wire.CheckpointRequest) {
 			k.sendPart(peer, request, nil, nil)
 		}
 	case len(h.changes) == h.size:
-		if s.charge(peer, min(h.size, partBytes)) {
+		if s.charge(peer, min(h.size, k.partBytes)) {
 			k.sendPart(peer, request, h.changes, h.statement)
 		}
 	case s.shelfReads < maxShelfReads && s.charge(peer, h.size):
@@ -99,7 +99,7 @@ func (k *Keeper) sendPart(peer string, request *wire.CheckpointRequest, changes 
 	part := &wire.CheckpointPart{Number: request.Number, Offset: request.Offset, Statement: statement}
 	if statement != nil {
 		part.Size = uint64(len(changes))
-		part.Data = changes[request.Offset:min(request.Offset+partBytes, part.Size)]
+		part.Data = changes[request.Offset:min(request.Offset+uint64(k.partBytes), part.Size)]
 	}
 	k.env.Send(peer, &wire.Message{Body: &wire.Message_CheckpointPart{CheckpointPart: part}})
 }
@@ -121,7 +121,7 @@ func (k *Keeper) acceptRange(peer string, request *wire.RangeRequest) {
 	}
 	if !k.whole() || request.Checkpoint < k.queued || request.Checkpoint > k.queued+rangeHorizon ||
 		k.applied+rangeLag < k.certified || booked >= most || s.scanning >= 2*most ||
-		request.LimitBytes > rangeBytes || len(request.Start)+len(request.End) > 2*maxKeyBytes {
+		int(request.LimitBytes) > k.rangeBytes || len(request.Start)+len(request.End) > 2*maxKeyBytes {
 		k.env.Send(peer, &wire.Message{Body: &wire.Message_Range{Range: &wire.Range{Request: request}}})
 		return
 	}

@@ -19,6 +19,8 @@ type FS interface {
 	Rename(from, to string) error
 	// Remove removes a file, or a folder with all in it, if it exists.
 	Remove(name string) error
+	// SegmentBytes is how much of a log is best kept in one file.
+	SegmentBytes() int64
 }
 
 // File is an open file.

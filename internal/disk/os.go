@@ -87,6 +87,9 @@ func (d Dir) Remove(name string) error {
 	return syncParent(path)
 }
 
+// SegmentBytes implements FS.
+func (Dir) SegmentBytes() int64 { return 16 << 20 }
+
 func syncParent(path string) error {
 	parent, err := os.Open(filepath.Dir(path))
 	if err != nil {

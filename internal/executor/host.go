@@ -39,7 +39,7 @@ type Host struct {
 // New returns a host that is opening its store and journal in the background.
 func New(env node.Env, cell *node.Cell, open func() (variant.Store, error)) (node.Actor, error) {
 	h := &Host{
-		env: env, cell: cell, keeper: checkpoint.New(env, open),
+		env: env, cell: cell, keeper: checkpoint.New(env, cell, open),
 		preparing: env.NewWorker("prepare"), executing: env.NewWorker("execute"), journaling: env.NewWorker("journal"),
 	}
 	h.keeper.Applied = h.applied

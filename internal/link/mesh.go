@@ -107,7 +107,7 @@ func identify(certificate *x509.Certificate) (_ *node.Peer, cell string, err err
 	}
 	return &node.Peer{
 		ID: n.ID, Kind: node.Kind(n.Kind), Variant: n.Variant, Incarnation: n.Incarnation,
-		Key: key, Certificate: certificate.Raw,
+		Key: node.Ed25519(key), Certificate: certificate.Raw,
 	}, n.Cell, nil
 }
 

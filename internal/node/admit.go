@@ -1,7 +1,6 @@
 package node
 
 import (
-	"crypto/ed25519"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -64,7 +63,7 @@ func (p *Peer) Signed(s *wire.Statement) bool {
 	return s.Executor == p.ID && s.Incarnation == p.Incarnation &&
 		len(s.Digests) > 0 && len(s.Digests)%sha256.Size == 0 && len(s.Digests) <= maxDigests*sha256.Size &&
 		len(s.Subject) <= maxSubjectBytes &&
-		len(p.Key) == ed25519.PublicKeySize && ed25519.Verify(p.Key, s.Signed(), s.Signature)
+		p.Key != nil && p.Key.Verify(s.Signed(), s.Signature)
 }
 
 // Statements are kept as evidence, so they must stay small.

@@ -5,7 +5,6 @@
 package node
 
 import (
-	"crypto/ed25519"
 	"errors"
 	"log/slog"
 	"time"
@@ -35,7 +34,7 @@ type Peer struct {
 	Variant string // executors only
 	// Incarnation rises, from 1, each time the node is given a new key.
 	Incarnation uint64
-	Key         ed25519.PublicKey
+	Key         Key
 	Certificate []byte // DER
 }
 
@@ -49,6 +48,9 @@ type Cell struct {
 	RatedLoad int
 	// RotateEvery is the mean time between rotations; 0 turns them off.
 	RotateEvery time.Duration
+	// RangeBytes is the size of a resync's ranges, and 0 for the usual one. The
+	// simulator makes it tiny, so that a small state travels in many pieces.
+	RangeBytes int
 }
 
 // Member is an executor's place in the cell, which outlasts its incarnations.

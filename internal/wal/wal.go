@@ -20,10 +20,7 @@ import (
 	"ledgerline/internal/disk"
 )
 
-const (
-	segmentBytes = 16 << 20
-	maxSpares    = 8
-)
+const maxSpares = 8
 
 // Location is where a record lies.
 type Location struct {
@@ -73,7 +70,7 @@ func Read(fs disk.FS, dir string, visit func(Location, []byte) error) error {
 
 // Append adds a record made of the parts. It is durable after Sync.
 func (l *Log) Append(parts ...[]byte) (Location, error) {
-	if l.last().size >= segmentBytes {
+	if l.last().size >= l.fs.SegmentBytes() {
 		if err := l.startSegment(); err != nil {
 			return Location{}, err
 		}
