@@ -14,6 +14,7 @@ func testCache(t *testing.T) *cache {
 }
 
 func TestCacheEvictsOnlyWhatIsStored(t *testing.T) {
+	t.Parallel()
 	type write struct {
 		value []byte
 		pin   uint64

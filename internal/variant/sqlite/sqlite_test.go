@@ -9,4 +9,7 @@ import (
 
 func BenchmarkVariant(b *testing.B) { varianttest.Benchmark(b, sqlite.Open) }
 
-func TestConformance(t *testing.T) { varianttest.Run(t, sqlite.Open) }
+func TestConformance(t *testing.T) {
+	t.Parallel()
+	varianttest.Run(t, sqlite.Open)
+}

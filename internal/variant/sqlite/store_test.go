@@ -91,6 +91,7 @@ func checkGets(t *testing.T, s *store, rng *rand.Rand, want map[string]string) {
 }
 
 func TestShelvesSplitMergeAndVanish(t *testing.T) {
+	t.Parallel()
 	dir, rng, want := t.TempDir(), rand.New(rand.NewPCG(1, 1)), map[string]string{}
 	s := openSmall(t, dir)
 	defer func() { s.Close() }()
