@@ -1,11 +1,6 @@
 package sqlite
 
-import (
-	"iter"
-
-	"ledgerline/internal/record"
-	"ledgerline/meta"
-)
+import "ledgerline/meta"
 
 // lease is a lease's record, and a link in the list of its session's leases.
 type lease struct {
@@ -17,12 +12,23 @@ type lease struct {
 
 type leases struct {
 	all      slab[lease]
-	byNumber map[uint64]slot
+	count    int
+	byNumber partedMap[slot]
 	// byInode has the number of shared leases on an inode, or heldExclusively.
-	byInode map[uint64]int32
+	byInode partedMap[int32]
 }
 
-const heldExclusively = -1
+const (
+	heldExclusively = -1
+	mapParts        = 3
+)
+
+// partedMap is a map in parts that can be filled at the same time.
+type partedMap[V any] [mapParts]map[uint64]V
+
+func (m *partedMap[V]) get(key uint64) V        { return m[key%mapParts][key] }
+func (m *partedMap[V]) set(key uint64, value V) { m[key%mapParts][key] = value }
+func (m *partedMap[V]) delete(key uint64)       { delete(m[key%mapParts], key) }
 
 // link puts a lease at the head of its session's list.
 func (ls *leases) link(s *session, at slot) {
@@ -35,65 +41,9 @@ func (ls *leases) link(s *session, at slot) {
 
 func (ls *leases) hold(inode uint64, mode meta.LeaseMode) {
 	if mode == meta.Exclusive {
-		ls.byInode[inode] = heldExclusively
+		ls.byInode.set(inode, heldExclusively)
 	} else {
-		ls.byInode[inode]++
-	}
-}
-
-// storedLeases yields a table's leases with their deadlines.
-func storedLeases(table record.Batch) iter.Seq2[lease, uint64] {
-	return func(yield func(lease, uint64) bool) {
-		for c := range table.All() {
-			d := decoder(c.Value)
-			l := lease{number: keyNumber(c.Key), inode: d.uint(), session: d.uint(), mode: meta.LeaseMode(d.byte())}
-			if !yield(l, d.uint()) {
-				return
-			}
-		}
-	}
-}
-
-// The four parts of restoring the leases run side by side. They can, because a
-// new slab gives out its slots in order: the leases' from 1, and their timers'
-// after those of the sessions.
-
-func (m *machine) restoreLeases(table record.Batch) {
-	all, timer := &m.leases.all, slot(len(m.sessions.byNumber))
-	for l := range storedLeases(table) {
-		timer++
-		l.timer = timer
-		all.add(l)
-	}
-	// Short loops let the processor overlap their cache misses.
-	owners := make([]*session, all.last)
-	for i := range owners {
-		owners[i] = m.sessions.owner(all.at(slot(i + 1)).session)
-	}
-	for i, s := range owners {
-		m.leases.link(s, slot(i+1))
-	}
-}
-
-func (m *machine) restoreLeaseTimers(table record.Batch) {
-	for l, deadline := range storedLeases(table) {
-		m.timers.arm(l.number, deadline)
-	}
-}
-
-func (m *machine) restoreLeasesByNumber(table record.Batch) {
-	m.leases.byNumber = make(map[uint64]slot, countRecords(table))
-	var at slot
-	for l := range storedLeases(table) {
-		at++
-		m.leases.byNumber[l.number] = at
-	}
-}
-
-func (m *machine) restoreLeasesByInode(table record.Batch) {
-	m.leases.byInode = make(map[uint64]int32, countRecords(table))
-	for l := range storedLeases(table) {
-		m.leases.hold(l.inode, l.mode)
+		ls.byInode[inode%mapParts][inode]++
 	}
 }
 
@@ -116,19 +66,20 @@ func (w *writer) deleteLease(at slot) {
 	if l.next != 0 {
 		all.at(l.next).previous = l.previous
 	}
-	if sharers := w.leases.byInode[l.inode]; sharers > 1 {
-		w.leases.byInode[l.inode] = sharers - 1
+	if sharers := w.leases.byInode.get(l.inode); sharers > 1 {
+		w.leases.byInode.set(l.inode, sharers-1)
 	} else {
-		delete(w.leases.byInode, l.inode)
+		w.leases.byInode.delete(l.inode)
 	}
-	delete(w.leases.byNumber, l.number)
+	w.leases.byNumber.delete(l.number)
+	w.leases.count--
 	w.out.Changes.Delete(w.keyOf(tableLease, l.number))
 	all.remove(at)
 }
 
 // ownLease returns the lease that the call names, if it is its session's.
 func (w *writer) ownLease() slot {
-	if at := w.leases.byNumber[w.call.Lease]; at != 0 && w.leases.all.at(at).session == w.call.Session {
+	if at := w.leases.byNumber.get(w.call.Lease); at != 0 && w.leases.all.at(at).session == w.call.Session {
 		return at
 	}
 	return 0
@@ -139,12 +90,12 @@ func (w *writer) checkGrantable(n *node) meta.Code {
 	if exclusive {
 		needed = mayWrite
 	}
-	switch held := w.leases.byInode[n.number]; {
+	switch held := w.leases.byInode.get(n.number); {
 	case !n.allow(w.caller, needed):
 		return meta.AccessDenied
 	case held == heldExclusively || held > 0 && exclusive:
 		return meta.Conflict
-	case w.session.leaseCount >= meta.MaxPerSession || len(w.leases.byNumber) >= meta.MaxLeases:
+	case w.session.leaseCount >= meta.MaxPerSession || w.leases.count >= meta.MaxLeases:
 		return meta.NoSpace
 	}
 	return meta.OK
@@ -154,7 +105,8 @@ func (w *writer) grant(inode uint64) {
 	l := lease{number: w.draw(), inode: inode, session: w.session.number, mode: w.call.LeaseMode}
 	l.timer = w.timers.arm(l.number, w.deadline(uint64(w.call.TTL)))
 	at := w.leases.all.add(l)
-	w.leases.byNumber[l.number] = at
+	w.leases.byNumber.set(l.number, at)
+	w.leases.count++
 	w.leases.link(w.session, at)
 	w.leases.hold(inode, l.mode)
 	w.putLease(&l)
@@ -204,7 +156,7 @@ func (w *writer) release() meta.Code {
 }
 
 func (r *reader) getLease() meta.Code {
-	at := r.leases.byNumber[r.call.Lease]
+	at := r.leases.byNumber.get(r.call.Lease)
 	if at == 0 {
 		return meta.LeaseLost
 	}

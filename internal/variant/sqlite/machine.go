@@ -7,9 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
-	"ledgerline/internal/record"
 	"ledgerline/internal/variant"
 	"ledgerline/meta"
 )
@@ -85,34 +82,6 @@ func (s *store) Start(leaseTime uint64, now time.Duration) (variant.Machine, err
 		return nil, err
 	}
 	return m, nil
-}
-
-func (m *machine) restore(from *residents) error {
-	for c := range from.table(tableGlobals).All() {
-		d := decoder(c.Value)
-		m.globals = globals{d.uint(), d.uint(), d.uint(), d.uint(), d.uint()}
-	}
-	m.restoreSessions(from.table(tableSession))
-	// These fill separate tables, and separate fields of the sessions.
-	var restoring errgroup.Group
-	for _, part := range []struct {
-		table   byte
-		restore func(record.Batch)
-	}{
-		{tableLease, m.restoreLeases},
-		{tableLease, m.restoreLeaseTimers},
-		{tableLease, m.restoreLeasesByNumber},
-		{tableLease, m.restoreLeasesByInode},
-		{tableRetry, m.restoreRetries},
-		{tableHandle, m.restoreHandles},
-	} {
-		restoring.Go(func() (err error) {
-			defer catchFailure(&err)
-			part.restore(from.table(part.table))
-			return nil
-		})
-	}
-	return restoring.Wait()
 }
 
 func (m *machine) Apply(round *variant.Round, out *variant.Results) (err error) {

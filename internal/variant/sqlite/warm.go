@@ -20,7 +20,7 @@ func (w *warmer) warm(m *machine, round *variant.Round) {
 		}
 	}
 	for _, decision := range round.Decisions {
-		if at := m.leases.byNumber[decision.ID]; at != 0 {
+		if at := m.leases.byNumber.get(decision.ID); at != 0 {
 			w.leases = append(w.leases, at)
 		}
 	}
@@ -58,7 +58,7 @@ func (w *warmer) warmLeases(m *machine) (sum uint64) {
 		sum += m.timers.deadline(l.timer) + all.at(l.previous).number + all.at(l.next).number
 	}
 	for _, at := range w.leases {
-		sum += uint64(m.leases.byInode[all.at(at).inode])
+		sum += uint64(m.leases.byInode.get(all.at(at).inode))
 	}
 	for _, at := range w.leases {
 		sum += uint64(m.sessions.byNumber[all.at(at).session].leaseCount)

@@ -58,7 +58,7 @@ func (w *writer) genesis() {
 
 // decide ends the lease or session of a timer, and reports whether there was one.
 func (w *writer) decide(t variant.Timer) bool {
-	if at := w.leases.byNumber[t.ID]; at != 0 {
+	if at := w.leases.byNumber.get(t.ID); at != 0 {
 		timer := w.leases.all.at(at).timer
 		if w.timers.deadline(timer) != t.Deadline {
 			return false

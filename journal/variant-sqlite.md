@@ -1,0 +1,92 @@
+# The SQLite variant
+
+Every figure here is from a shared 32-core virtual machine whose load average was between 10 and 190.
+The load is given where it matters. Use the figures for proportions: none is from a quiet machine.
+
+## The store: rows that never change
+
+BACKGROUND.md gives SQLite 23,000 scattered writes a second at 7,700 bytes each, and loads of under
+300,000 rows a second. `ingest` needs 100,000 writes, and a resync two million records.
+
+Two layouts were rejected on paper and never built. Packed blocks updated in place still rewrite a page
+for each scattered change. Appended blocks in one database in WAL mode are written twice, and each read
+takes a lock. So each run of packed blocks is a database of its own, written once with no journal, opened
+as immutable, and read through a blob handle. One row of a catalog names the runs and their checkpoint.
+Runs are merged by shelf, a range of at most 32 MiB, so that no merge is long.
+
+| Measure | Result |
+|---|---|
+| Disk, 10 million files in 400,000 directories | 1,017 MB in 45 files: 102 bytes a file |
+| Open of that store | 12 to 35 ms |
+| Scan and Load, 1 million files, load 85 | 3.4 and 1.1 million files a second |
+| Scattered changes through `Apply`, 10 million records, a burst of 4 s, load 11 | 1.5 million a second |
+| Written to disk by an `ingest`-like mix, 3 million calls on 10 million files | 260 MB |
+
+That last run was too short to include the merges of a steady state.
+
+The first rule for merging counted a deletion as 48 bytes. A test that deleted everything left 15 runs
+behind, because its records were larger. Runs now count their puts and deletions.
+
+## SQLite's page cache was a lock shared by all reads
+
+A profile showed a third of all time in the descent of SQLite's tree, and only a third of that in the
+read itself. This build keeps every connection's pages under one mutex. The driver's hook for replacing
+the cache takes a shared lock too, so `pagecache.go` is installed directly. Random gets of 10 million
+inodes, load 105, two runs of each:
+
+| CPU time a get | SQLite's cache | Ours |
+|---|---|---|
+| One goroutine | 8.5 to 9.9 µs | 5.9 to 7.2 µs |
+| Four goroutines | 23 to 24 µs | 11 µs |
+
+The first version also replaced the cache's initializer. The race detector then found two writers on a
+statistics counter, which that initializer's lock guards. Memory mapping was not tried: BACKGROUND.md
+suspects it of 860 uncached gets a second.
+
+## The machine: the cost is misses in memory
+
+The guess was 100 ns for a lookup in the cache, and so under 2 µs for a path. With 10 million files, at
+load 11, a write took 16 µs and so did a read. Over a third of all time was in the cache's `get`, waiting for
+its lock's line, its index and its item, a dozen times for each path. What was done, in order:
+
+1. The cache moved to one mapping in huge pages, with addresses that need no table of sheets.
+2. Shortcuts replace the walk to a directory by one lookup. They and the cached pages of listings are
+   checked on use against a log of when inodes changed. One epoch for all of them was rejected: `browse`
+   renames 24 directories a second.
+3. Prefetch leaves whole resolutions (findings), and `Apply` first touches a round's sessions and leases
+   in short loops, whose misses overlap.
+4. Unstored names are dropped a generation at a time. Removing them one by one was 12% of `Apply`, and
+   adding them, with an allocation each, 17%.
+
+The load rose tenfold meanwhile, so the steps could not be measured apart. Before and after, on 10 million
+files with Prefetch on other cores, by a throwaway driver. A write includes its share of the decisions.
+
+| | Before, load 11 | After, load 85 to 100 |
+|---|---|---|
+| `leases`: write, read | 16 µs, 15 µs | 11 µs, 5.7 µs |
+| `ingest`: write, read | 16 µs, 15 µs | 9.2 µs, 4.3 µs |
+| `browse`: read | 16 µs | 4.9 µs |
+| Calls a second, of 120,000 offered | 60,000 to 62,000 | 103,000 to 119,000, on 3.4 to 5.1 cores |
+
+`BenchmarkVariant`, on 1 million files at load 85, gives 4.2 to 6.0 µs a write, 2.6 to 3.8 µs a read and
+3.6 to 8.2 µs to prefetch a call. The aim of 3 µs a write is not met.
+
+## Start
+
+In one goroutine, 293,000 leases took 445 ms. With one goroutine for each table to be filled, 400,000
+records took 260 to 380 ms, most of it in two maps. Decoding once and filling each map in three parts
+took 153 ms, beside 376 ms for the version before, at load 75.
+
+## Disagreements
+
+None. The cases, the contract tests and the comparison with the model passed at the first run.
+
+## Known limits
+
+- A listing steps over deletions that are not yet merged away, so emptying a very large directory from
+  its head makes listings of it slow until then.
+- Each run keeps about 14 bytes a block in memory, and a file descriptor or a few. By that arithmetic
+  100 million files fit and 2 billion do not. Nothing above 10 million was run, nor any store larger than
+  the kernel's cache.
+- The caches are outside the Go heap (about 27% of `MemoryBytes`), where the collector's limit does not
+  see them. They use `madvise` as Linux has it.
