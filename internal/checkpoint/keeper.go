@@ -198,7 +198,7 @@ func (k *Keeper) Link(peer *node.Peer, up bool) {
 func (k *Keeper) Tick() {
 	k.ticks++
 	k.server.tick()
-	if k.ready && k.ticks%node.Tenth == 0 {
+	if k.ready && k.view != nil && k.ticks%node.Tenth == 0 {
 		k.forget()
 		k.considerResync()
 	}

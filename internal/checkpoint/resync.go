@@ -107,7 +107,7 @@ func (r *resync) abandon(peer string) {
 // but only while there are peers to rebuild it from.
 func (k *Keeper) considerResync() {
 	stranded := k.shelved < k.view.GetForgotten() || k.ticks-k.fetcher.sourcedAt > strandedTicks && k.holderOf(k.shelved+1) == ""
-	if k.view == nil || !stranded || k.executing || k.applied != k.shelved || k.certified <= k.applied ||
+	if !stranded || k.executing || k.applied != k.shelved || k.certified <= k.applied ||
 		k.resync != nil && k.resync.loading > 0 || k.pickSources(2) == nil {
 		return
 	}
