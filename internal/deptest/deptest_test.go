@@ -21,6 +21,8 @@ const (
 	executorPrefix = "ledgerline/cmd/ledgerline-executor-"
 	model          = variantsPrefix + "model"
 	kit            = variantsPrefix + "varianttest"
+	// lab runs the model in its simulator, and serves nobody.
+	lab = "ledgerline/cmd/ledgerline-lab"
 )
 
 // shared is all that a variant may import from this repository. None of it
@@ -127,7 +129,7 @@ func checkEngine(t *testing.T, p pkg, name string) {
 }
 
 func checkProgram(t *testing.T, p pkg, variants []string) {
-	if p.links(model) {
+	if p.links(model) && p.ImportPath != lab {
 		t.Errorf("%s links the model, which must never answer a client", p.ImportPath)
 	}
 	own, isExecutor := strings.CutPrefix(p.ImportPath, executorPrefix)

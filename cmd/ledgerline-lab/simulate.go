@@ -1,0 +1,63 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"os"
+	"runtime/debug"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"ledgerline/internal/lab/sim"
+)
+
+func init() {
+	var seed, seeds uint64
+	command := &cobra.Command{
+		Use:   "simulate",
+		Short: "Run a whole cell through a seed's faults in simulated time, and check every promise",
+		Long: "With one seed, simulate prints a trace of the faults and of the nodes' logs.\n" +
+			"With several, it runs them on every core and prints only those that fail.",
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if seeds > 1 {
+				return simulateMany(command.Context(), seed, seeds)
+			}
+			result, err := sim.Run(seed, os.Stdout)
+			printSimulated(result)
+			return err
+		},
+	}
+	command.Flags().Uint64Var(&seed, "seed", 1, "the first seed")
+	command.Flags().Uint64Var(&seeds, "seeds", 1, "how many seeds to run")
+	root.AddCommand(command)
+}
+
+func simulateMany(ctx context.Context, first, count uint64) error {
+	debug.SetGCPercent(800) // a run keeps little and discards much
+	var total sim.Result
+	ran, failed := 0, 0
+	sim.Sweep(ctx, first, count, func(result sim.Result, err error) {
+		total.Add(result)
+		if ran++; err != nil {
+			failed++
+			fmt.Println(err)
+		}
+	})
+	printSimulated(total)
+	if failed > 0 {
+		return fmt.Errorf("%d of %d seeds failed; --seed alone prints a seed's trace", failed, ran)
+	}
+	fmt.Printf("all %d seeds passed\n", ran)
+	return nil
+}
+
+func printSimulated(result sim.Result) {
+	fmt.Printf("\n%v simulated\n", result.Simulated.Round(time.Second))
+	for _, what := range slices.Sorted(maps.Keys(result.Counts)) {
+		fmt.Printf("%10d %s\n", result.Counts[what], what)
+	}
+}

@@ -1,0 +1,92 @@
+package sim
+
+import (
+	"fmt"
+	"time"
+
+	"ledgerline/internal/node"
+	"ledgerline/internal/wire"
+)
+
+const (
+	// recoveryLimit is how long the cell has after the storm, and steadyFor how
+	// long it must then stay healthy.
+	recoveryLimit = 45 * time.Second
+	steadyFor     = time.Second
+	lookEvery     = 100 * time.Millisecond
+
+	// In a healthy cell the log reaches back no more than maxUntrimmed checkpoints,
+	// maxKept are kept, and no log fills more than maxLogBytes of a disk.
+	maxUntrimmed = 24
+	maxKept      = 48
+	maxLogBytes  = 40 * segmentBytes
+	// maxOverdue is how long after its term a lease may linger, once time runs again.
+	maxOverdue = 2 * time.Second
+)
+
+// awaitCalm runs on until the cell is healthy.
+func (w *world) awaitCalm() {
+	w.note("", "the storm is over")
+	for ailingAt := w.now; w.broken == nil && w.now-ailingAt < steadyFor; {
+		w.runUntil(w.now + lookEvery)
+		if ailment := w.ailment(); ailment != "" {
+			if ailingAt = w.now; w.now > w.storm.ends+recoveryLimit {
+				w.violate(Recovers, "%s\nThe last view: %v", ailment, w.oracle.view)
+			}
+		}
+	}
+}
+
+// ailment names the first thing that keeps the cell from full health.
+func (w *world) ailment() string {
+	view := w.oracle.view
+	switch {
+	case view == nil || w.now-w.oracle.viewAt > lookEvery:
+		return "no monitor leads"
+	case view.Voting < wire.SeatCount:
+		return fmt.Sprintf("%d seats vote", view.Voting)
+	case view.Certified > view.Trimmed+maxUntrimmed || view.Certified > view.Forgotten+maxKept:
+		return "old rounds or checkpoints are not let go"
+	}
+	for _, member := range view.Members {
+		if ailment := w.ailmentOf(member); ailment != "" {
+			return member.Id + " " + ailment
+		}
+	}
+	for _, c := range w.clients {
+		if c.servedAt < w.storm.ends {
+			return c.caller.Name + " has had no write answered"
+		}
+	}
+	return w.oracle.overdue()
+}
+
+func (w *world) ailmentOf(member *wire.Member) string {
+	s := w.byID[member.Id]
+	if s.running == nil || member.Role == wire.Member_DOWN || member.Role == wire.Member_REBUILDING {
+		return "is " + member.Role.String()
+	}
+	for _, log := range []string{"raft", "journal", "checkpoints"} {
+		if size := s.disk.Bytes(log); size > maxLogBytes {
+			return fmt.Sprintf("keeps %d bytes in %s", size, log)
+		}
+	}
+	if store := s.running.store; s.Kind == node.Executor && (store == nil || !w.oracle.holds(store, store.checkpoint)) {
+		return "has a store that is wrong"
+	}
+	return ""
+}
+
+// overdue looks for a lease that has outlived its deadline.
+func (o *oracle) overdue() string {
+	leaseTime := o.last.GetLeaseTime()
+	for _, deadline := range o.deadlines {
+		if deadline+uint64(maxOverdue.Milliseconds()) < leaseTime {
+			return "a lease is overdue"
+		}
+	}
+	if o.leaseTimeRoseAt < o.w.now-lookEvery {
+		return "lease time stands still"
+	}
+	return ""
+}

@@ -1,0 +1,119 @@
+package sim
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"time"
+
+	"ledgerline/internal/fault"
+	"ledgerline/internal/lab/simdisk"
+	"ledgerline/internal/node"
+	"ledgerline/internal/wire"
+)
+
+const (
+	monitorCount  = 3
+	gatewayCount  = 2
+	executorCount = 9
+)
+
+// pace is how long things usually take in one run.
+type pace struct{ message, job, sync time.Duration }
+
+// machine is the nodes that share a warden, a power supply and a stall.
+type machine struct {
+	warden *site
+	nodes  []*site
+}
+
+// site is a node's place in the cell, which outlasts its lives.
+type site struct {
+	*node.Peer
+	index   int
+	machine *machine
+	disk    *simdisk.Disk
+	life    uint64
+	running *process
+	// faults hold for every life, until the storm lifts them.
+	faults []fault.Setting
+	ward
+	plight
+}
+
+// build lays out a cell of the seed's choosing, and boots its machines.
+func (w *world) build() {
+	w.pace = pace{
+		message: pick(w, 100*time.Microsecond, 500*time.Microsecond, 3*time.Millisecond),
+		job:     pick(w, 100*time.Microsecond, time.Millisecond),
+		sync:    pick(w, 300*time.Microsecond, 2*time.Millisecond, 6*time.Millisecond),
+	}
+	w.cell = node.Cell{
+		Name: "simulated", RatedLoad: 10_000, RangeBytes: pick(w, 600, 3000, 60_000),
+		RotateEvery: pick(w, 0, 0, 4*time.Second, 10*time.Second),
+	}
+	for i := range pick(w, 1, 3, 3) {
+		m := new(machine)
+		w.machines = append(w.machines, m)
+		m.warden = w.addSite(node.Warden, i, "", m)
+	}
+	place := func(i int) *machine { return w.machines[i%len(w.machines)] }
+	for i := range monitorCount {
+		w.cell.Monitors = append(w.cell.Monitors, w.addSite(node.Monitor, i, "", place(i)).ID)
+	}
+	for i := range gatewayCount {
+		w.cell.Gateways = append(w.cell.Gateways, w.addSite(node.Gateway, i, "", place(i)).ID)
+	}
+	variants := []string{"A", "B", "C", "D"}[:wire.SeatCount+w.random.IntN(2)]
+	for i := range executorCount {
+		s := w.addSite(node.Executor, i, variants[i%len(variants)], place(i+i/len(variants)))
+		w.cell.Executors = append(w.cell.Executors, node.Member{ID: s.ID, Variant: s.Variant})
+	}
+	w.note("", "%d machines, executors %v, rotation every %v, ranges of %d bytes, pace %v %v %v", len(w.machines),
+		w.cell.Executors, w.cell.RotateEvery, w.cell.RangeBytes, w.pace.message, w.pace.job, w.pace.sync)
+	w.startNetwork()
+	for _, m := range w.machines {
+		w.boot(m)
+	}
+}
+
+func (w *world) addSite(kind node.Kind, i int, variant string, m *machine) *site {
+	s := &site{
+		Peer:  &node.Peer{ID: fmt.Sprintf("%c%d", kind[0], i+1), Kind: kind, Variant: variant},
+		index: len(w.sites), machine: m, disk: newDisk(),
+	}
+	s.rekey(1)
+	w.sites, w.byID[s.ID] = append(w.sites, s), s
+	if kind != node.Warden {
+		m.nodes = append(m.nodes, s)
+	}
+	return s
+}
+
+// segmentBytes is small, so that every run reuses its logs' files many times.
+const segmentBytes = 8 << 10
+
+func newDisk() *simdisk.Disk { return simdisk.New(segmentBytes) }
+
+func (w *world) sitesOf(kind node.Kind) []*site {
+	return slices.DeleteFunc(slices.Clone(w.sites), func(s *site) bool { return s.Kind != kind })
+}
+
+func (s *site) rekey(incarnation uint64) {
+	s.Peer = &node.Peer{
+		ID: s.ID, Kind: s.Kind, Variant: s.Variant, Incarnation: incarnation,
+		Key: key(fmt.Sprintf("%s/%d:", s.ID, incarnation)),
+	}
+}
+
+// key signs by putting its name before the message. That is enough, since no
+// simulated liar tries to forge, and Ed25519 would take half of a run's time.
+type key []byte
+
+func (k key) sign(message []byte) []byte { return slices.Concat(k, message) }
+
+// Verify implements node.Key.
+func (k key) Verify(message, signature []byte) bool {
+	rest, ok := bytes.CutPrefix(signature, k)
+	return ok && bytes.Equal(rest, message)
+}

@@ -1,0 +1,269 @@
+package sim
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"ledgerline/internal/variant"
+	"ledgerline/internal/variant/model"
+	"ledgerline/internal/wire"
+	"ledgerline/meta"
+)
+
+const (
+	// wallSlack is how far ahead of true time the stamps of a burst of rounds may be.
+	wallSlack = 10 * time.Millisecond
+	// leaseTable begins the key of a lease's record (spec/SPEC.md §2).
+	leaseTable = 'l'
+)
+
+// oracle knows what is true. It executes each round on a model of its own the
+// moment that any monitor hands it out, and shares no code with the host.
+type oracle struct {
+	w       *world
+	machine variant.Machine
+	// hashes has every round's, from round 1, and last is the latest round.
+	hashes      [][]byte
+	last        *wire.Round
+	contents    contents
+	checkpoints map[uint64]checkpoint
+
+	attempts []*attempt
+	bundles  map[bundleID]*bundle
+	// confirmed is the last round with a write that a client has been answered.
+	confirmed uint64
+	// terms has the true time before which each live session or lease may not end.
+	terms       map[uint64]time.Duration
+	sessionTTLs map[uint64]uint32
+	// deadlines has those of the live leases, in lease time.
+	deadlines       map[uint64]uint64
+	leaseTimeRoseAt time.Duration
+
+	// view is the newest that any leader has announced.
+	view   *wire.View
+	viewAt time.Duration
+}
+
+type checkpoint struct{ round, sum uint64 }
+
+type bundleID struct {
+	gateway string
+	id      uint64
+}
+
+// bundle is what a gateway submitted, and what executors have answered.
+type bundle struct {
+	calls   []meta.Call
+	round   uint64
+	ballots []ballot
+}
+
+type ballot struct {
+	variant string
+	replies [][]byte
+}
+
+// verdict is what the oracle knows of an attempt.
+type verdict struct {
+	bundle   *bundle
+	position int
+	// expected is its reply, once it has been ordered.
+	expected []byte
+	answered bool
+	refused  bool
+}
+
+func newOracle(w *world) *oracle {
+	machine, _ := model.New().Start(0, 0) // the model never fails
+	return &oracle{
+		w: w, machine: machine, checkpoints: map[uint64]checkpoint{}, bundles: map[bundleID]*bundle{},
+		terms: map[uint64]time.Duration{}, sessionTTLs: map[uint64]uint32{}, deadlines: map[uint64]uint64{},
+	}
+}
+
+func (o *oracle) sent(r *request) *attempt {
+	a := &attempt{request: r, serial: uint64(len(o.attempts)), sentAt: o.w.now, confirmed: o.confirmed}
+	o.attempts = append(o.attempts, a)
+	return a
+}
+
+func (o *oracle) submitted(submitted *wire.Bundle) {
+	id := bundleID{submitted.Gateway, submitted.Id}
+	b := o.bundles[id]
+	if b == nil {
+		b = new(bundle)
+		o.bundles[id] = b
+	}
+	b.calls = nil
+	for item := range wire.Items(submitted.Calls) {
+		var call meta.Call
+		if err := call.Decode(string(item)); err != nil {
+			o.w.violate(WellMannered, "%s submitted a malformed call", submitted.Gateway)
+		}
+		a := o.attempts[call.Cursor]
+		a.bundle, a.position = b, len(b.calls)
+		b.calls = append(b.calls, call)
+	}
+}
+
+// delivered follows the log. Whatever a monitor hands out is committed for good.
+func (o *oracle) delivered(by string, d *wire.Delivery) {
+	hash := wire.RoundHash(d.PreviousHash, d.Number, d.Round)
+	switch known := uint64(len(o.hashes)); {
+	case d.Number <= known && bytes.Equal(hash, o.hashes[d.Number-1]):
+		return
+	case d.Number != known+1 || known > 0 && !bytes.Equal(d.PreviousHash, o.hashes[known-1]):
+		o.w.violate(Durable, "%s delivered a round %d that is not on the chain of the %d delivered before", by, d.Number, known)
+		return
+	}
+	o.hashes = append(o.hashes, hash)
+	o.w.mix(binary.BigEndian.Uint64(hash))
+	round := new(wire.Round)
+	if err := proto.Unmarshal(d.Round, round); err != nil {
+		o.w.violate(WellMannered, "round %d is malformed", d.Number)
+	}
+	if round.WallTime <= o.last.GetWallTime() || round.LeaseTime < o.last.GetLeaseTime() || stampOf(round) > o.w.now+wallSlack {
+		o.w.violate(Timely, "round %d is stamped %v and %d, backward or ahead of true time", d.Number, stampOf(round), round.LeaseTime)
+	}
+	if round.LeaseTime > o.last.GetLeaseTime() {
+		o.leaseTimeRoseAt = o.w.now
+	}
+	o.last = round
+	o.execute(d.Number, round)
+	if d.Cuts != 0 {
+		o.checkpoints[d.Cuts] = checkpoint{d.Number, o.contents.sum}
+	}
+	for _, e := range round.GetControl().GetEjections() {
+		o.ejected(e, stampOf(round))
+	}
+}
+
+func stampOf(round *wire.Round) time.Duration { return time.Unix(0, round.WallTime).Sub(epoch) }
+
+func (o *oracle) execute(number uint64, round *wire.Round) {
+	step := variant.Round{
+		Number: number, WallTime: round.WallTime, LeaseTime: round.LeaseTime, Purge: round.Purge, Writes: o.order(number, round.Writes),
+	}
+	copy(step.Seed[:], round.Seed)
+	for pair := range slices.Chunk(round.Decisions, 2) {
+		step.Decisions = append(step.Decisions, variant.Timer{ID: pair[0], Deadline: pair[1]})
+	}
+	var results variant.Results
+	_ = o.machine.Apply(&step, &results) // the model never fails
+	o.contents.apply(results.Changes)
+	for i, decision := range step.Decisions {
+		if !slices.Contains(results.Void, i) {
+			o.expired(decision.ID, number)
+		}
+	}
+	for i, call := range step.Writes {
+		o.wrote(o.attempts[call.Cursor], results.Reply(i))
+	}
+	for c := range results.Changes.All() {
+		if c.Deleted && c.Key[0] == leaseTable {
+			delete(o.deadlines, binary.BigEndian.Uint64(c.Key[1:]))
+		}
+	}
+	for _, call := range o.order(number, round.Reads) {
+		o.attempts[call.Cursor].expected, _ = o.machine.Read(&call, nil)
+	}
+}
+
+// order notes the round that bundles landed in, and returns their calls.
+func (o *oracle) order(number uint64, bundles []*wire.Bundle) (calls []meta.Call) {
+	for _, ordered := range bundles {
+		b := o.bundles[bundleID{ordered.Gateway, ordered.Id}]
+		if b.round != 0 {
+			o.w.violate(Once, "a bundle of %s is in rounds %d and %d", ordered.Gateway, b.round, number)
+		}
+		b.round, calls = number, append(calls, b.calls...)
+	}
+	return calls
+}
+
+func (o *oracle) expired(timer, round uint64) {
+	if term := o.terms[timer]; o.w.now < term {
+		o.w.violate(Timely, "round %d ends session or lease %d, %v before its holder's time is up", round, timer, term-o.w.now)
+	}
+	delete(o.terms, timer)
+	o.w.count("expiries")
+}
+
+// wrote takes the reply that a write was given in its round.
+func (o *oracle) wrote(a *attempt, encoded []byte) {
+	a.expected = encoded
+	var reply meta.Reply
+	_ = reply.Decode(string(encoded)) // the model's replies are well formed
+	switch {
+	case a.refused:
+		o.w.violate(Truthful, "%v was refused, and then ordered in round %d", a, a.bundle.round)
+	case reply.Code.Refused():
+	case a.outcome == nil || !a.Op.NeedsID():
+		a.outcome = encoded
+		o.granted(a, &reply)
+	case !bytes.Equal(a.outcome, encoded):
+		o.w.violate(Once, "%v ran again: it gave %x, and now %x", a, a.outcome, encoded)
+	default:
+		o.w.count("retries answered from their record")
+	}
+}
+
+// granted starts or extends a term from the moment that the holder sent its request.
+func (o *oracle) granted(a *attempt, reply *meta.Reply) {
+	timer, ttlMillis := reply.Lease.ID, a.TTL
+	switch a.Op {
+	case meta.OpOpenSession:
+		timer, o.sessionTTLs[reply.Session] = reply.Session, a.TTL
+	case meta.OpKeepAlive:
+		timer, ttlMillis = a.Session, o.sessionTTLs[a.Session]
+	}
+	if reply.Lease.ID != 0 {
+		o.deadlines[reply.Lease.ID] = reply.Lease.Deadline
+	}
+	if reply.Code == meta.OK && timer != 0 {
+		o.terms[timer] = max(o.terms[timer], a.sentAt+time.Duration(ttlMillis)*time.Millisecond)
+	}
+}
+
+// answered judges the reply that a gateway has just released.
+func (o *oracle) answered(serial uint64, reply []byte) *attempt {
+	w, a, code := o.w, o.attempts[serial], meta.Code(reply[0])
+	if a.answered {
+		w.violate(WellMannered, "%v was answered twice", a)
+	}
+	a.answered = true
+	switch {
+	case fromGateway(code):
+		w.count("errors: " + code.String())
+		if a.refused = code != meta.OutcomeUnknown && !a.Op.IsRead(); a.refused && a.expected != nil {
+			w.violate(Truthful, "%v was refused with %v, but is in round %d", a, code, a.bundle.round)
+		}
+	case a.Op.IsRead() && a.expected != nil && (a.bundle.round < a.confirmed || a.backers(reply) >= 2 && !bytes.Equal(reply, a.expected)):
+		w.violate(Fresh, "%v got %x, not the %x of round %d; round %d had been confirmed", a, reply, a.expected, a.bundle.round, a.confirmed)
+	case !bytes.Equal(reply, a.expected):
+		w.violate(Voted, "%v got %x, not %x", a, reply, a.expected)
+	case a.backers(reply) < 2:
+		w.violate(Voted, "%v got a reply that fewer than two variants had sent", a)
+	case a.Op.IsRead():
+		w.count("reads")
+	default:
+		w.count("writes")
+		o.confirmed = max(o.confirmed, a.bundle.round)
+	}
+	return a
+}
+
+// backers counts the variants that have sent this reply to the attempt.
+func (a *attempt) backers(reply []byte) int {
+	var variants []string
+	for _, b := range a.bundle.ballots {
+		if a.position < len(b.replies) && bytes.Equal(b.replies[a.position], reply) && !slices.Contains(variants, b.variant) {
+			variants = append(variants, b.variant)
+		}
+	}
+	return len(variants)
+}

@@ -1,0 +1,188 @@
+package sim
+
+import (
+	"log/slog"
+	"time"
+
+	"ledgerline/internal/disk"
+	"ledgerline/internal/executor"
+	"ledgerline/internal/fault"
+	"ledgerline/internal/monitor"
+	"ledgerline/internal/node"
+	"ledgerline/internal/variant"
+	"ledgerline/internal/voter"
+	"ledgerline/internal/wire"
+)
+
+// process is one life of a node, and its node.Env.
+type process struct {
+	w      *world
+	site   *site
+	self   *node.Peer
+	life   uint64
+	bornAt time.Duration
+	log    *slog.Logger
+
+	actor    node.Actor
+	injector *fault.Injector
+	workers  []*worker
+	// ends holds the newest connection to each site, by its index.
+	ends []*end
+	// voter is a gateway's, and store an executor's once it is open.
+	voter *voter.Voter
+	store *store
+
+	dead bool
+	// While any pause holds, events are parked.
+	pauses   int
+	parked   []func()
+	flushing bool
+}
+
+// spawn starts a life at a site.
+func (w *world) spawn(s *site) {
+	p := &process{w: w, site: s, self: s.Peer, life: s.life, bornAt: w.now, log: w.logger(s.ID), ends: make([]*end, len(w.sites))}
+	p.injector = &fault.Injector{Sleep: w.sleep}
+	p.injector.Set(s.faults...)
+	s.running, s.disk.Before = p, w.awaitDisk
+	env := p.injector.Node(p)
+	actor, err := p.build(env)
+	if err != nil {
+		p.Fail(err)
+		return
+	}
+	p.actor = env.Wrap(actor)
+	if s.Kind == node.Warden {
+		p.tickEvery(reportEvery)
+	} else {
+		p.tickEvery(node.Tick)
+	}
+}
+
+func (p *process) build(env node.Env) (node.Actor, error) {
+	switch p.self.Kind {
+	case node.Monitor:
+		return monitor.New(env, &p.w.cell)
+	case node.Executor:
+		open := p.injector.Variant(p.openStore)
+		return executor.New(env, &p.w.cell, func() (variant.Store, error) { return open(variant.Options{}) })
+	case node.Gateway:
+		p.voter = voter.New(env)
+		return p.voter, nil
+	}
+	return newWarden(p), nil
+}
+
+// tickEvery drops the ticks that fall in a pause, as a real ticker does.
+func (p *process) tickEvery(period time.Duration) {
+	var tick func()
+	handle := p.actor.Tick
+	tick = func() {
+		if p.pauses == 0 {
+			p.handle(handle)
+		}
+		if !p.dead {
+			p.w.after(period, tick)
+		}
+	}
+	p.w.after(p.w.between(0, period), tick)
+}
+
+func (p *process) after(delay time.Duration, run func()) { p.w.push(delay, p, run) }
+
+// handle runs one event. Mostly it is a burst of its own, and sometimes the
+// flush waits for others to join it.
+func (p *process) handle(run func()) {
+	switch {
+	case p.dead:
+		return
+	case p.pauses > 0:
+		p.parked = append(p.parked, run)
+		return
+	}
+	run()
+	switch {
+	case p.dead || p.flushing:
+	case p.w.oneIn(16):
+		p.flushing = true
+		p.after(p.w.about(p.w.pace.job), func() { p.flushing = false })
+	default:
+		p.actor.Flush()
+	}
+}
+
+// pause freezes the process, with its workers and its connections.
+func (p *process) pause(span time.Duration) {
+	p.pauses++
+	p.w.after(span, func() {
+		p.pauses--
+		parked := p.parked
+		p.parked = nil
+		p.handle(func() {
+			for _, run := range parked {
+				if !p.dead {
+					run()
+				}
+			}
+		})
+	})
+}
+
+// halt ends the process and its jobs where they stand, and tells nobody.
+func (p *process) halt() {
+	p.dead, p.site.running = true, nil
+	for _, worker := range p.workers {
+		worker.stop()
+	}
+}
+
+// kill is halt on a machine that stays up: its connections close, and its
+// warden sees it exit, with the error of a process that failed by itself.
+func (p *process) kill(err error) {
+	p.halt()
+	for _, e := range p.ends {
+		if e != nil {
+			e.hangUp()
+		}
+	}
+	p.w.mourn(p, err)
+}
+
+// Fail implements node.Env.
+func (p *process) Fail(err error) {
+	if !p.dead {
+		p.w.note(p.self.ID, "failed: %v", err)
+		p.w.oracle.failed(p.site, err)
+		p.kill(err)
+	}
+}
+
+// Send implements node.Env.
+func (p *process) Send(to string, m *wire.Message) {
+	far := p.w.byID[to]
+	if p.dead || far == nil {
+		return
+	}
+	if p.site.garbling > 0 {
+		m = p.garble(m)
+	}
+	p.w.oracle.watch(p, far, m)
+	if e := p.ends[far.index]; e != nil && e.announced {
+		e.send(m)
+	}
+}
+
+// Random implements node.Env.
+func (p *process) Random(b []byte) {
+	for i := range b {
+		b[i] = byte(p.w.random.Uint32())
+	}
+}
+
+func (p *process) Self() *node.Peer           { return p.self }
+func (p *process) Life() uint64               { return p.life }
+func (p *process) Now() time.Duration         { return p.w.now - p.bornAt }
+func (p *process) Wall() time.Time            { return epoch.Add(p.w.now) }
+func (p *process) Sign(message []byte) []byte { return p.self.Key.(key).sign(message) }
+func (p *process) Disk() disk.FS              { return p.site.disk }
+func (p *process) Log() *slog.Logger          { return p.log }

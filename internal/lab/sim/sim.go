@@ -1,0 +1,157 @@
+// Package sim runs a whole cell inside one goroutine's time: the real monitors,
+// voters and executor hosts, on a simulated network, clocks, workers and disks.
+// A seed chooses the cell's shape, its clients' requests and its faults, and
+// replays them exactly.
+//
+// A run has two parts. In the storm, faults strike (storm.go) while the oracle
+// holds every message and reply to the promises (oracle.go, watch.go). Then the
+// faults stop, and the cell must return to full health by itself (calm.go).
+package sim
+
+import (
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"runtime/debug"
+	"time"
+
+	"ledgerline/internal/node"
+)
+
+// Rule names something that must always hold.
+type Rule string
+
+// The rules. P1 to P4 are the promises of docs/PROMISES.md.
+const (
+	Durable      Rule = "P1: a confirmed write is logged twice and never undone"
+	Voted        Rule = "P2: a reply is what two variants agreed on, and right"
+	Fresh        Rule = "P3: a read reflects every write confirmed before it"
+	Identical    Rule = "P4: honest executors hold the same state"
+	Truthful     Rule = "an error tells the truth"
+	Once         Rule = "a request takes effect once"
+	Timely       Rule = "no lease ends early, and no clock pushes time ahead"
+	Diverse      Rule = "the seats hold different variants"
+	Fair         Rule = "no healthy executor is ejected"
+	Steady       Rule = "no node fails without a cause"
+	WellMannered Rule = "nodes keep to the interfaces of links and variants"
+	Recovers     Rule = "once faults stop, the cell returns to full health"
+)
+
+// Violation is a rule that a run broke.
+type Violation struct {
+	Seed   uint64
+	At     time.Duration
+	Rule   Rule
+	Detail string
+}
+
+func (v *Violation) Error() string {
+	return fmt.Sprintf("seed %d at %.3fs broke %q: %s", v.Seed, v.At.Seconds(), v.Rule, v.Detail)
+}
+
+// Result says what a run did.
+type Result struct {
+	Simulated time.Duration
+	// Fingerprint covers the time of every event and the hash of every round.
+	Fingerprint uint64
+	// Counts has the faults by name, the ejections by reason, and the replies checked.
+	Counts map[string]int
+}
+
+// world is one run.
+type world struct {
+	schedule
+	seed   uint64
+	random *rand.Rand
+	trace  io.Writer
+	result Result
+	broken *Violation
+
+	cell     node.Cell
+	pace     pace
+	machines []*machine
+	sites    []*site
+	byID     map[string]*site
+	network  network
+	// working is the worker whose job is running, if any.
+	working *worker
+
+	clients []*client
+	oracle  *oracle
+	storm   *storm
+}
+
+// Run simulates one seed, and writes what happens to trace unless that is nil.
+// Its error is a *Violation.
+func Run(seed uint64, trace io.Writer) (Result, error) {
+	w := &world{seed: seed, random: rand.New(rand.NewPCG(seed, 0)), trace: trace, byID: map[string]*site{}}
+	w.result.Counts = map[string]int{}
+	w.run()
+	for _, s := range w.sites {
+		if s.running != nil {
+			s.running.halt()
+		}
+	}
+	w.result.Simulated = w.now
+	if w.broken != nil {
+		return w.result, w.broken
+	}
+	return w.result, nil
+}
+
+func (w *world) run() {
+	defer w.blamePanic()
+	w.oracle = newOracle(w)
+	w.build()
+	w.storm = newStorm(w)
+	w.startClients()
+	w.runUntil(w.storm.ends)
+	w.awaitCalm()
+}
+
+func (w *world) runUntil(end time.Duration) {
+	for w.broken == nil && w.events[0].at <= end {
+		e := w.pop()
+		w.mix(uint64(e.at))
+		if e.process == nil {
+			e.run()
+		} else {
+			e.process.handle(e.run)
+		}
+	}
+}
+
+func (w *world) blamePanic() {
+	if cause := recover(); cause != nil && cause != errHalted {
+		w.violate(Steady, "panic: %v\n%s", cause, debug.Stack())
+	}
+}
+
+// violate ends the run at its first broken rule.
+func (w *world) violate(rule Rule, format string, args ...any) {
+	if w.broken == nil {
+		w.broken = &Violation{Seed: w.seed, At: w.now, Rule: rule, Detail: fmt.Sprintf(format, args...)}
+	}
+}
+
+func (w *world) mix(n uint64) {
+	w.result.Fingerprint = (w.result.Fingerprint ^ n) * 0x100000001b3
+}
+
+func (w *world) count(what string) { w.result.Counts[what]++ }
+
+func (w *world) oneIn(n int) bool { return w.random.IntN(n) == 0 }
+
+func (w *world) between(least, most time.Duration) time.Duration {
+	return least + time.Duration(w.random.Int64N(int64(most-least)+1))
+}
+
+// about draws a time up to usual, and once in a while one far longer.
+func (w *world) about(usual time.Duration) time.Duration {
+	if w.oneIn(200) {
+		return w.between(usual, 20*usual)
+	}
+	return w.between(usual/10, usual)
+}
+
+func pick[T any](w *world, choices ...T) T { return choices[w.random.IntN(len(choices))] }

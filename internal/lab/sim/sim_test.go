@@ -1,0 +1,55 @@
+package sim
+
+import (
+	"bytes"
+	"context"
+	"flag"
+	"runtime"
+	"runtime/debug"
+	"testing"
+)
+
+var (
+	seeds     = flag.Uint64("seeds", 0, "how many seeds TestSeeds runs; 0 for as many as suit the machine")
+	firstOnly = flag.Bool("first", false, "stop TestSeeds at the first seed that fails")
+)
+
+func TestSeeds(t *testing.T) {
+	defer debug.SetGCPercent(debug.SetGCPercent(400))
+	count := *seeds
+	if count == 0 {
+		count = uint64(seedsPerCore * runtime.GOMAXPROCS(0))
+	}
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	var total Result
+	Sweep(ctx, 1, count, func(result Result, err error) {
+		if total.Add(result); err != nil {
+			t.Error(err)
+			if *firstOnly {
+				stop()
+			}
+		}
+	})
+	t.Logf("%d seeds, %v simulated: %v", count, total.Simulated, total.Counts)
+	if total.Counts["reads"] == 0 || total.Counts["writes"] == 0 || total.Counts["expiries"] == 0 {
+		t.Error("the oracle had nothing to check")
+	}
+}
+
+func TestASeedReplaysExactly(t *testing.T) {
+	for seed := range uint64(min(seedsPerCore/2, runtime.GOMAXPROCS(0)) + 1) {
+		t.Run("", func(t *testing.T) {
+			t.Parallel()
+			var first, second bytes.Buffer
+			traced, _ := Run(seed, &first)
+			Run(seed, &second)
+			if first.Len() == 0 || !bytes.Equal(first.Bytes(), second.Bytes()) {
+				t.Errorf("seed %d left two different traces", seed)
+			}
+			if silent, _ := Run(seed, nil); silent.Fingerprint != traced.Fingerprint {
+				t.Errorf("seed %d ran differently without a trace", seed)
+			}
+		})
+	}
+}

@@ -1,0 +1,292 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"ledgerline/internal/fault"
+	"ledgerline/internal/node"
+	"ledgerline/internal/wire"
+)
+
+// harmlessPause is the longest pause that must eject nobody.
+const harmlessPause = 300 * time.Millisecond
+
+var strikes = []strike{
+	{"kill", (*storm).kill},
+	{"kill", (*storm).kill},
+	{"outage", (*storm).outage},
+	{"pause", (*storm).pause},
+	{"short pause", (*storm).shortPause},
+	{"machine stall", (*storm).stallMachine},
+	{"power cut", (*storm).cutPower},
+	{"link reset", (*storm).resetLinks},
+	{"isolation", (*storm).isolate},
+	{"cut", (*storm).cutPair},
+	{"split", (*storm).split},
+	{"lag", (*storm).lag},
+	{"clock", (*storm).skewClock},
+	{"disk trouble", (*storm).troubleDisk},
+	{"store stall", (*storm).stallStore},
+	{"disk loss", (*storm).loseDisk},
+	{"disk loss", (*storm).loseDisk},
+	{"lie", (*storm).lie},
+	{"lie", (*storm).lie},
+	{"lie", (*storm).lie},
+	{"garble", (*storm).garbleMessages},
+	{"command", (*storm).command},
+}
+
+func (s *storm) stop(target *site) {
+	if p := target.running; p != nil {
+		target.stopped = append(target.stopped, p.life)
+		p.kill(nil)
+	}
+}
+
+func (s *storm) kill() {
+	for range pick(s.world, 1, 1, 1, 2, 3) {
+		target := s.victim()
+		s.announce(0, "kill %v", target)
+		s.stop(target)
+	}
+}
+
+// outage keeps a node down.
+func (s *storm) outage() {
+	target, span := s.victim(), s.span()
+	s.announce(span, "outage of %v", target)
+	s.stop(target)
+	s.trouble(span, target)
+	target.outages++
+	s.after(span, func() { target.outages-- })
+}
+
+func (s *storm) freeze(span time.Duration, sites ...*site) {
+	s.announce(span, "pause %v", sites)
+	for _, target := range sites {
+		if target.running != nil {
+			target.running.pause(span)
+		}
+	}
+}
+
+func (s *storm) pause() {
+	target, span := s.victim(), s.span()
+	s.trouble(span, target)
+	if s.oneIn(3) {
+		s.set(fault.Setting{Kind: fault.Hang}, span, target)
+	} else {
+		s.freeze(span, target)
+	}
+}
+
+func (s *storm) shortPause() {
+	if target := s.victim(); target.awake() {
+		s.freeze(harmlessPause, target)
+	}
+}
+
+// stallMachine excuses executors only if other machines run on.
+func (s *storm) stallMachine() {
+	m, span := pick(s.world, s.machines...), s.span()
+	if len(s.machines) > 1 {
+		s.trouble(span, m.nodes...)
+	}
+	s.freeze(span, append(slices.Clone(m.nodes), m.warden)...)
+}
+
+func (s *storm) cutPower() {
+	machines := s.machines
+	if !s.oneIn(3) {
+		machines = []*machine{pick(s.world, machines...)}
+	}
+	for _, m := range machines {
+		span := s.span()
+		s.announce(span, "power cut of %v", m.nodes)
+		s.trouble(span, m.nodes...)
+		for _, target := range append(slices.Clone(m.nodes), m.warden) {
+			if target.running != nil {
+				target.running.halt()
+			}
+			target.disk.CutPower(s.random)
+		}
+		s.after(span, func() { s.boot(m) })
+	}
+}
+
+func (s *storm) resetLinks() {
+	target := s.victim()
+	s.announce(0, "reset links of %v", target)
+	if p := target.running; p != nil {
+		for _, e := range p.ends {
+			if e != nil && s.oneIn(2) {
+				p.after(0, e.close)
+			}
+		}
+	}
+}
+
+// cut separates two groups, in one direction or in both.
+func (s *storm) cut(span time.Duration, these, those []*site) {
+	outward, inward := true, true
+	if s.oneIn(2) {
+		outward = s.oneIn(2)
+		inward = !outward
+	}
+	s.announce(span, "cut %v from %v (outward %v, inward %v)", these, those, outward, inward)
+	sever := func(from, to *site) {
+		path := s.network.path(from, to)
+		path.cuts++
+		s.after(span, func() { path.cuts-- })
+	}
+	for _, this := range these {
+		for _, that := range those {
+			if outward {
+				sever(this, that)
+			}
+			if inward {
+				sever(that, this)
+			}
+		}
+	}
+}
+
+// isolate cuts one node from all others, or from all of one kind. A monitor's or
+// a gateway's isolation is its own trouble, and excuses no executor.
+func (s *storm) isolate() {
+	target, span := s.victim(), s.span()
+	s.trouble(span, target)
+	s.cut(span, []*site{target}, pick(s.world, s.sites, s.sites, s.sitesOf(node.Monitor), s.sitesOf(node.Executor)))
+}
+
+func (s *storm) cutPair() {
+	this, that, span := s.victim(), s.victim(), s.span()
+	if this.Kind != node.Gateway && that.Kind != node.Gateway {
+		s.trouble(span, this, that)
+	}
+	s.cut(span, []*site{this}, []*site{that})
+}
+
+// split parts one machine from the rest, or else all the nodes at random.
+func (s *storm) split() {
+	m, span, byMachine := pick(s.world, s.machines...), s.span(), len(s.machines) > 1 && s.oneIn(2)
+	var these, those []*site
+	for _, target := range s.sites {
+		if byMachine && target.machine == m || !byMachine && s.oneIn(2) {
+			these = append(these, target)
+		} else {
+			those = append(those, target)
+		}
+	}
+	if s.trouble(span, these...); !byMachine {
+		s.trouble(span, those...)
+	}
+	s.cut(span, these, those)
+}
+
+// lag delays all that one node sends.
+func (s *storm) lag() {
+	target, span, lag := s.victim(), s.span(), s.between(5*time.Millisecond, pick(s.world, 50*time.Millisecond, time.Second))
+	s.announce(span, "lag of %v from %v", lag, target)
+	s.trouble(span+lag, target)
+	for _, to := range s.sites {
+		path := s.network.path(target, to)
+		path.lag += lag
+		s.after(span, func() { path.lag -= lag })
+	}
+}
+
+func (s *storm) skewClock() {
+	span := s.span()
+	s.trouble(span, s.badClock)
+	s.set(pick(s.world,
+		fault.Setting{Kind: fault.ClockStep, Span: pick(s.world, time.Second, time.Hour) * pick[time.Duration](s.world, -1, 1)},
+		fault.Setting{Kind: fault.ClockRate, Rate: pick(s.world, 0, 0.5, 1.1, 2, 50)},
+	), span, s.badClock)
+}
+
+func (s *storm) troubleDisk() {
+	target, span := s.victim(), s.span()
+	slow := fault.Setting{Kind: fault.SlowSyncs, Span: min(s.between(0, pick(s.world, 100*time.Millisecond, 3*time.Second)), span)}
+	s.trouble(span+slow.Span, target)
+	s.set(pick(s.world, slow, slow, fault.Setting{Kind: fault.FailSyncs}, fault.Setting{Kind: fault.FullDisk}), span, target)
+}
+
+func (s *storm) stallStore() {
+	target, span := s.seated(), s.span()
+	s.announce(span, "store stall on %v", target)
+	s.trouble(span, target)
+	target.storeStallsUntil = s.now + span
+}
+
+// loseDisk wipes a disk, corrupts it, or puts back what it held when last struck.
+func (s *storm) loseDisk() {
+	target := pick(s.world, s.badDisks...)
+	backup := s.backups[target]
+	s.backups[target] = target.disk.Backup()
+	target.diskHarmed = true
+	s.trouble(0, target)
+	switch {
+	case s.oneIn(3):
+		s.announce(0, "corruption of %q on %v", target.disk.Corrupt(s.random), target)
+		if s.oneIn(2) {
+			s.stop(target)
+		}
+	case backup != nil && !s.oneIn(3):
+		s.announce(0, "rollback of %v", target)
+		s.stop(target)
+		target.disk = backup
+	default:
+		s.announce(0, "wipe of %v", target)
+		s.stop(target)
+		target.disk = newDisk()
+	}
+}
+
+// conspirators are all the copies of the lying variant, or one of them.
+func (s *storm) conspirators() []*site {
+	sites := s.liars
+	if s.oneIn(3) {
+		sites = []*site{pick(s.world, sites...)}
+	}
+	for _, liar := range sites {
+		liar.lied = true
+	}
+	return sites
+}
+
+func (s *storm) lie() {
+	setting, span := fault.Setting{Seed: s.random.Uint64(), Path: "/f0", Forged: s.oneIn(2)}, s.span()
+	setting.Kind = pick(s.world,
+		fault.LieWrites, fault.LieReads, fault.LieChanges, fault.CorruptState, fault.CrashOnRequest,
+		fault.SilentTimers, fault.EarlyTimers, fault.OwnLeaseTimers, fault.OwnSessionTimers, fault.OwnPurges, fault.OwnEntropy,
+		fault.WithholdReports, fault.FloodReports, fault.WithholdDigests, fault.WithholdReplies,
+		fault.CorruptCheckpoints, fault.CorruptRanges, fault.Dawdle,
+	)
+	switch setting.Kind {
+	case fault.Dawdle:
+		setting.Span = s.between(0, 3*time.Second)
+	case fault.FloodReports:
+		span = min(span, 300*time.Millisecond) // a flood costs more real time than all the rest
+	}
+	s.set(setting, span, s.conspirators()...)
+}
+
+func (s *storm) garbleMessages() {
+	sites, span := s.conspirators(), s.span()
+	s.announce(span, "garbling by %v", sites)
+	for _, liar := range sites {
+		liar.garbling++
+		s.after(span, func() { liar.garbling-- })
+	}
+}
+
+func (s *storm) command() {
+	target, gateway := s.seated(), pick(s.world, s.sitesOf(node.Gateway)...).running
+	kind := pick(s.world, wire.Command_EJECT, wire.Command_REBUILD, wire.Command_ROTATE, wire.Command_CLEAR_QUARANTINE)
+	s.announce(0, "command %v %v", kind, target)
+	if target.ordered = true; gateway != nil {
+		gateway.after(0, func() { gateway.voter.Command(kind, target.ID, func(error) {}) })
+	}
+}

@@ -1,0 +1,124 @@
+package sim
+
+import (
+	"errors"
+	"time"
+
+	"ledgerline/internal/node"
+	"ledgerline/internal/wire"
+)
+
+// As in package warden, whose rules this file follows.
+const (
+	reportEvery      = 100 * time.Millisecond
+	infancy          = 5 * time.Second
+	crashesForDamage = 3
+	firstBackoff     = 50 * time.Millisecond
+	lastBackoff      = 2 * time.Second
+)
+
+// ward is what a warden knows of a node. It is lost with the machine's power.
+type ward struct {
+	exited, condemned, dismissed uint64
+	damaged                      bool
+	crashes                      int
+}
+
+// warden is the actor that keeps one machine's nodes running.
+type warden struct {
+	*process
+	nodes []*site
+}
+
+func (w *world) boot(m *machine) {
+	if m.warden.running == nil {
+		w.spawn(m.warden)
+	}
+}
+
+func newWarden(p *process) *warden {
+	d := &warden{p, p.site.machine.nodes}
+	for _, s := range d.nodes {
+		s.ward = ward{}
+		d.startSoon(s, 0)
+	}
+	return d
+}
+
+func (d *warden) startSoon(s *site, backoff time.Duration) {
+	d.after(backoff+d.w.between(time.Millisecond, 80*time.Millisecond), func() { d.start(s) })
+}
+
+func (d *warden) start(s *site) {
+	if s.outages > 0 {
+		d.startSoon(s, 0)
+		return
+	}
+	if s.condemned >= s.Incarnation {
+		s.rekey(s.condemned + 1)
+		s.disk, s.damaged, s.crashes = newDisk(), false, 0
+	}
+	s.life = max(s.life+1, s.dismissed+1, uint64(d.w.now.Milliseconds()))
+	d.w.note(s.ID, "starts life %d of incarnation %d", s.life, s.Incarnation)
+	d.w.spawn(s)
+	p := s.running
+	d.after(infancy, func() {
+		if p != nil && !p.dead {
+			s.damaged, s.crashes = false, 0
+		}
+	})
+	d.report()
+}
+
+// mourn has a process's warden see it exit, and start the next.
+func (w *world) mourn(p *process, err error) {
+	s := p.site
+	d := &warden{s.machine.warden.running, s.machine.nodes}
+	d.after(w.about(time.Millisecond), func() {
+		var backoff time.Duration
+		if err != nil {
+			s.crashes++
+		}
+		if s.crashes > 1 {
+			backoff = min(firstBackoff<<min(s.crashes-2, 16), lastBackoff)
+		}
+		damaged := errors.Is(err, node.ErrDamaged)
+		s.exited = p.life
+		s.damaged = s.damaged || s.Kind == node.Executor && (damaged || s.crashes >= crashesForDamage)
+		if damaged && s.Kind == node.Monitor {
+			s.disk = newDisk()
+		}
+		d.report()
+		d.startSoon(s, backoff)
+	})
+}
+
+func (d *warden) report() {
+	processes := new(wire.Processes)
+	for _, s := range d.nodes {
+		processes.Processes = append(processes.Processes, &wire.Process{
+			Id: s.ID, Life: s.life, Exited: s.exited, Incarnation: s.Incarnation, Damaged: s.damaged,
+		})
+	}
+	for _, monitor := range d.w.cell.Monitors {
+		d.Send(monitor, &wire.Message{Body: &wire.Message_Processes{Processes: processes}})
+	}
+}
+
+// Receive carries out the sentences in a view.
+func (d *warden) Receive(_ *node.Peer, m *wire.Message) {
+	for _, member := range m.GetView().GetMembers() {
+		s := d.w.byID[member.Id]
+		if s.machine != d.site.machine {
+			continue
+		}
+		s.condemned, s.dismissed = max(s.condemned, member.Condemned), max(s.dismissed, member.Dismissed)
+		if s.running != nil && (s.condemned >= s.Incarnation || s.dismissed >= s.life) {
+			s.running.kill(nil)
+		}
+	}
+}
+
+func (d *warden) Link(*node.Peer, bool) { d.report() }
+func (d *warden) Tick()                 { d.report() }
+func (d *warden) Flush()                {}

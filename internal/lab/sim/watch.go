@@ -1,0 +1,133 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+	"syscall"
+	"time"
+
+	"ledgerline/internal/node"
+	"ledgerline/internal/wire"
+)
+
+// excuseLasts is how long after its trouble an executor may still be found late:
+// a link may take 3 s to break, and a debt runs for 2 s.
+const excuseLasts = 5 * time.Second
+
+// plight is what the storm has done to a site, and so what the cell may do to it.
+type plight struct {
+	// lied is set for good at a variant's first lie, and diskHarmed at a disk's first loss.
+	lied, diskHarmed bool
+	// troubles are the times in which it could not be expected to keep up.
+	troubles []interval
+	// stopped lists the lives that were killed or failed, and ordered says that an
+	// administrator has turned on it.
+	stopped []uint64
+	ordered bool
+
+	outages, garbling int
+	storeStallsUntil  time.Duration
+}
+
+type interval struct{ from, to time.Duration }
+
+// watch shows the oracle a message as it is sent.
+func (o *oracle) watch(from *process, to *site, m *wire.Message) {
+	switch body := m.Body.(type) {
+	case *wire.Message_Submission:
+		for _, b := range body.Submission.Bundles {
+			o.submitted(b)
+		}
+	case *wire.Message_Deliveries:
+		for _, d := range body.Deliveries.Deliveries {
+			o.delivered(from.self.ID, d)
+		}
+	case *wire.Message_Replies:
+		o.replied(from, to, body.Replies)
+	case *wire.Message_View:
+		o.viewed(body.View)
+	case *wire.Message_Status:
+		if body.Status.Phase == wire.Status_WHOLE && !from.site.lied && !o.holds(from.store, body.Status.Applied) {
+			o.w.violate(Identical, "the store of %s is wrong at checkpoint %d", from.self.ID, body.Status.Applied)
+		}
+	}
+}
+
+// holds reports whether a store was right at a checkpoint. One that was filled in
+// a cell at rest has been told no number.
+func (o *oracle) holds(s *store, checkpoint uint64) bool {
+	sum, ok := s.sums[checkpoint]
+	if !ok {
+		sum = s.sums[0]
+	}
+	return sum == o.checkpoints[checkpoint].sum
+}
+
+func (o *oracle) replied(from *process, to *site, replies *wire.Replies) {
+	gateway := replies.Gateway
+	if to.Kind == node.Gateway {
+		gateway = to.ID
+	}
+	for _, reply := range replies.Replies {
+		b := o.bundles[bundleID{gateway, reply.Bundle}]
+		if b == nil {
+			continue
+		}
+		b.ballots = append(b.ballots, ballot{from.self.Variant, slices.Collect(wire.Items(reply.Replies))})
+		if !from.site.lied && !b.calls[0].Op.IsRead() && !from.site.disk.Holds("journal", reply.RoundHash) {
+			o.w.violate(Durable, "%s answered a write before round %d was synced to its journal", from.self.ID, reply.Round)
+		}
+	}
+}
+
+func (o *oracle) viewed(view *wire.View) {
+	if view == o.view {
+		return
+	}
+	for i, seat := range view.Seats[:wire.SeatCount] {
+		for _, other := range view.Seats[:i] {
+			if !seat.Empty() && !other.Empty() && o.w.byID[seat.Executor].Variant == o.w.byID[other.Executor].Variant {
+				o.w.violate(Diverse, "%s and %s are both seated in epoch %d", seat.Executor, other.Executor, view.Epoch)
+			}
+		}
+	}
+	if view.Supersedes(o.view) {
+		if view.Voting != o.view.GetVoting() {
+			o.w.note(view.Leader, "%d seats vote at round %d, checkpoint %d", view.Voting, view.Round, view.Certified)
+		}
+		o.view, o.viewAt = view, o.w.now
+	}
+}
+
+// ejected demands a cause for an ejection that was ordered at the given time.
+func (o *oracle) ejected(e *wire.Ejection, at time.Duration) {
+	o.w.count("ejections: " + e.Reason.String())
+	s := o.w.byID[e.Executor]
+	deserved := s.lied
+	switch e.Reason {
+	case wire.Ejection_DEAD:
+		deserved = deserved || slices.ContainsFunc(s.stopped, func(life uint64) bool { return life >= e.Life }) || s.troubled(at, o.w.now)
+	case wire.Ejection_LATE:
+		deserved = deserved || s.troubled(at, o.w.now)
+	case wire.Ejection_DAMAGED:
+		deserved = deserved || s.diskHarmed || len(s.stopped) >= crashesForDamage
+	case wire.Ejection_OPERATOR:
+		deserved = s.ordered
+	}
+	if !deserved {
+		o.w.violate(Fair, "%s was ejected at %.3fs as %v: %s", e.Executor, at.Seconds(), e.Reason, e.Detail)
+	}
+}
+
+func (s *site) troubled(from, to time.Duration) bool {
+	return slices.ContainsFunc(s.troubles, func(t interval) bool { return t.from <= to && from <= t.to+excuseLasts })
+}
+
+// failed demands a cause for a node's ending itself.
+func (o *oracle) failed(s *site, err error) {
+	s.stopped = append(s.stopped, s.life)
+	provoked := errors.Is(err, syscall.EIO) || errors.Is(err, syscall.ENOSPC) || s.lied || s.diskHarmed && errors.Is(err, node.ErrDamaged)
+	if !provoked {
+		o.w.violate(Steady, "%s failed: %v", s.ID, err)
+	}
+}
