@@ -188,17 +188,23 @@ func (j *Judge) coldStarting(t *tenure) bool {
 }
 
 // CutOff reports whether this leader, rather than the seats, may be the reason
-// that rounds find no majority: it hears fewer than two of them, and another
-// monitor, which hears these executors, does better.
+// that rounds find no majority: it is out of touch with two of them that another
+// monitor hears. One is not enough, or a liar could unseat every leader in turn
+// before any had replaced a seat that is truly silent.
 func (j *Judge) CutOff(otherHears []string) bool {
-	ours, theirs := 0, 0
+	lost := 0
 	for _, t := range j.seated() {
-		if j.census.Hears(t.Executor) {
-			ours++
-		}
-		if slices.Contains(otherHears, t.Executor) {
-			theirs++
+		if slices.Contains(otherHears, t.Executor) && !j.inTouch(t) {
+			lost++
 		}
 	}
-	return j.Stalled() >= lateTicks*3/4 && ours < 2 && theirs >= 2
+	return j.Stalled() >= lateTicks*3/4 && lost >= 2
+}
+
+// inTouch reports whether a seat is heard, and is not still asking for the first
+// round that it owes a vote on, which has been sent.
+func (j *Judge) inTouch(t *tenure) bool {
+	wanted := j.census.Of(t.Executor).Status.GetWantedRound()
+	unreached := wanted > j.state.Checkpoint(j.state.Trimmed).Round && wanted <= min(max(t.voted, j.votes.settled)+1, j.state.Round)
+	return j.census.Hears(t.Executor) && !unreached
 }
