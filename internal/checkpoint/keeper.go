@@ -69,9 +69,11 @@ type Keeper struct {
 	// executing is set while a machine runs on the store. It is then the only
 	// source of changes, so that the store never gets ahead of it.
 	executing bool
-	fetcher   fetcher
-	server    server
-	resync    *resync
+	// made is the last checkpoint that it has passed. An earlier machine may have left later ones.
+	made    uint64
+	fetcher fetcher
+	server  server
+	resync  *resync
 }
 
 // held is one checkpoint's changes.
@@ -220,7 +222,7 @@ func (k *Keeper) shelveNext() bool {
 	number := k.shelved + 1
 	c, h := k.certificates[number], k.held[number]
 	if c == nil || h == nil || number > k.applied+maxPipeline || k.resync.holdsAt(k.shelved) ||
-		k.executing && h.statement == nil {
+		k.executing && (number > k.made || h.statement == nil) {
 		return false
 	}
 	if !bytes.Equal(h.digest[:], c.Digest) || h.statement != nil && !bytes.HasPrefix(h.statement.Digests, c.Chain) {

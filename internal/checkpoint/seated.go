@@ -19,7 +19,7 @@ func (k *Keeper) Start(base uint64, started func(variant.Machine, *wire.Certific
 		from.Number < max(base, k.view.Trimmed) || from.Number > max(k.certified, k.view.Certified) {
 		return false
 	}
-	k.executing = true
+	k.executing, k.made = true, from.Number
 	k.fetcher.abandon("")
 	var machine variant.Machine
 	k.onStore(func() (err error) {
@@ -36,6 +36,7 @@ func (k *Keeper) Stopped() { k.executing = false }
 // the next, syncs it, and attests it. The chain is the head of the vote chain.
 func (k *Keeper) Make(number uint64, rounds []record.Batch, chain []byte) {
 	h := &held{onShelf: true}
+	k.made = number
 	k.shelving.Do(func() error {
 		h.changes = record.Merge(rounds...)
 		h.digest, h.size = sha256.Sum256(h.changes), len(h.changes)
