@@ -1,6 +1,8 @@
 package checkpoint
 
 import (
+	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"slices"
 
@@ -107,26 +109,39 @@ func (k *Keeper) sendPart(peer string, request *wire.CheckpointRequest, changes 
 // acceptRange books a range for its checkpoint, so that no snapshot is ever held.
 func (k *Keeper) acceptRange(peer string, request *wire.RangeRequest) {
 	s := &k.server
-	booked, most := 0, rangesOnStandby
+	most := rangesOnStandby
 	if k.executing {
 		most = rangesOnActive
-	}
-	for _, order := range s.ranges {
-		if order.Checkpoint == request.Checkpoint {
-			booked++
-		}
 	}
 	if !s.charge(peer, 0) {
 		return
 	}
 	if !k.whole() || request.Checkpoint < k.queued || request.Checkpoint > k.queued+rangeHorizon ||
-		k.applied+rangeLag < k.certified || booked >= most || s.scanning >= 2*most ||
+		k.applied+rangeLag < k.certified || s.scanning >= 2*most ||
 		int(request.LimitBytes) > k.rangeBytes || len(request.Start)+len(request.End) > 2*maxKeyBytes {
-		k.env.Send(peer, &wire.Message{Body: &wire.Message_Range{Range: &wire.Range{Request: request}}})
+		k.refuseRange(rangeOrder{peer, request})
 		return
 	}
 	s.ranges = append(s.ranges, rangeOrder{peer, request})
+	booked := slices.DeleteFunc(slices.Clone(s.ranges), func(order rangeOrder) bool { return order.Checkpoint != request.Checkpoint })
+	if len(booked) > most {
+		loser := slices.MaxFunc(booked, byLot)
+		s.ranges = slices.DeleteFunc(s.ranges, func(order rangeOrder) bool { return order == loser })
+		k.refuseRange(loser)
+	}
 	k.serveRanges()
+}
+
+// byLot ranks the orders for one checkpoint. A range is of no use unless both its
+// sources serve it, so they draw the same lots; and they draw afresh for each
+// checkpoint, so that no peer can keep the others out.
+func byLot(a, b rangeOrder) int {
+	x, y := wire.Hash(wire.Number(a.Checkpoint), []byte(a.peer)), wire.Hash(wire.Number(b.Checkpoint), []byte(b.peer))
+	return cmp.Or(bytes.Compare(x[:], y[:]), bytes.Compare(a.Start, b.Start))
+}
+
+func (k *Keeper) refuseRange(order rangeOrder) {
+	k.env.Send(order.peer, &wire.Message{Body: &wire.Message_Range{Range: &wire.Range{Request: order.RangeRequest}}})
 }
 
 // serveRanges scans the ranges booked for the checkpoint last queued for the store.
