@@ -8,8 +8,8 @@ import (
 
 const (
 	// costPerOperation turns the rated load into bundle cost. It allows for a mix
-	// in which half the operations write to the tree, with keepalives on top.
-	costPerOperation = 1.6
+	// in which half the operations write to the tree and some list it, with keepalives on top.
+	costPerOperation = 2.5
 
 	// Within the rated load, work is admitted until the second-fastest seat is
 	// ratedLag behind, which rides out a pause. Above it, only while every seat

@@ -14,6 +14,10 @@ const (
 	// maxDeliveryBytes bounds one message of rounds.
 	maxDeliveryBytes = 4 << 20
 	maxCertificates  = 256
+	// A seat that is shedTicks behind is sent only settled rounds, without their
+	// reads, unless the others have settled nothing for needTicks.
+	shedTicks = 4 * node.Tenth / 10
+	needTicks = 2
 	// maxReadRounds bounds the rounds whose reads are held.
 	maxReadRounds = 16384
 )
@@ -62,16 +66,20 @@ func (l *leader) deliver() {
 		}
 		everyone = min(everyone, l.judge.Voted(i))
 		if f := l.feeds[seat.Executor]; f != nil && f.next != 0 {
-			for l.deliverSome(seat.Executor, f, max(l.judge.Voted(i)+1, f.from)) {
+			last := l.state.Round
+			if l.judge.Behind(i) > shedTicks && l.judge.Stalled() < needTicks {
+				last = l.judge.Settled()
+			}
+			for l.deliverSome(seat.Executor, f, max(l.judge.Voted(i)+1, f.from), last) {
 			}
 		}
 	}
 	l.reads.drop(everyone)
 }
 
-func (l *leader) deliverSome(executor string, f *feed, unvoted uint64) (more bool) {
+func (l *leader) deliverSome(executor string, f *feed, unvoted, last uint64) (more bool) {
 	var deliveries []*wire.Delivery
-	for size := 0; !more; f.next++ {
+	for size := 0; !more && f.next <= last; f.next++ {
 		round, oldest := l.history.round(f.next), l.history.round(min(unvoted, f.next))
 		if round == nil || oldest == nil || round.Number-oldest.Number >= windowRounds ||
 			round.bytesBefore-oldest.bytesBefore >= windowBytes {

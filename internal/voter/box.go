@@ -65,11 +65,20 @@ func (b *box) add(r Request) {
 	b.callBytes += len(r.Call)
 	b.waiting = append(b.waiting, waiter{r.To, r.Tag})
 	b.count++
-	// A write to the tree must reach nine disks, and a large one more so.
-	b.cost += 1 + uint32(len(r.Call)>>10)
-	if r.Op.ChangesTree() {
-		b.cost++
+	b.cost += costOf(r)
+}
+
+// costOf weighs a request against the rated load. A write to the tree must
+// reach nine disks, a page is many records, and large requests cost more.
+func costOf(r Request) uint32 {
+	cost := 1 + uint32(len(r.Call)>>10)
+	switch {
+	case r.Op.ChangesTree():
+		cost += 2
+	case r.Op == meta.OpList || r.Op == meta.OpChanges:
+		cost += 9
 	}
+	return cost
 }
 
 func (b *box) send(leader string, probe bool) *wire.Bundle {

@@ -148,6 +148,11 @@ func (j *Judge) Settled() uint64 { return j.votes.settled }
 // Voted is the last round on which a seat has voted.
 func (j *Judge) Voted(seat int) uint64 { return j.tenures[seat].voted }
 
+// Behind is how much older a seat's backlog is than that of the two fastest.
+func (j *Judge) Behind(seat int) node.Ticks {
+	return j.votes.backlogAfter(j.tenures[seat].voted, j.now).Age - j.Unsettled().Age
+}
+
 // Unsettled is the backlog of the second-fastest seat that tells the truth.
 func (j *Judge) Unsettled() Backlog { return j.votes.backlogAfter(j.votes.settled, j.now) }
 
