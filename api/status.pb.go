@@ -42,12 +42,14 @@ type CellStatus struct {
 	Quarantined string  `protobuf:"bytes,10,opt,name=quarantined,proto3" json:"quarantined,omitempty"`
 	Nodes       []*Node `protobuf:"bytes,11,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// The latest, oldest first.
-	Ejections     []*Ejection            `protobuf:"bytes,12,rep,name=ejections,proto3" json:"ejections,omitempty"`
-	Counters      *Counters              `protobuf:"bytes,13,opt,name=counters,proto3" json:"counters,omitempty"`
-	WallTime      *timestamppb.Timestamp `protobuf:"bytes,14,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
-	LeaseTimeMs   uint64                 `protobuf:"varint,15,opt,name=lease_time_ms,json=leaseTimeMs,proto3" json:"lease_time_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Ejections   []*Ejection            `protobuf:"bytes,12,rep,name=ejections,proto3" json:"ejections,omitempty"`
+	Counters    *Counters              `protobuf:"bytes,13,opt,name=counters,proto3" json:"counters,omitempty"`
+	WallTime    *timestamppb.Timestamp `protobuf:"bytes,14,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
+	LeaseTimeMs uint64                 `protobuf:"varint,15,opt,name=lease_time_ms,json=leaseTimeMs,proto3" json:"lease_time_ms,omitempty"`
+	// How many of the cluster's cells every serving gateway tells its clients of.
+	CellsAnnounced uint32 `protobuf:"varint,16,opt,name=cells_announced,json=cellsAnnounced,proto3" json:"cells_announced,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CellStatus) Reset() {
@@ -185,6 +187,13 @@ func (x *CellStatus) GetLeaseTimeMs() uint64 {
 	return 0
 }
 
+func (x *CellStatus) GetCellsAnnounced() uint32 {
+	if x != nil {
+		return x.CellsAnnounced
+	}
+	return 0
+}
+
 type Node struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -204,8 +213,10 @@ type Node struct {
 	// For an active: the age of the oldest round that it has not voted on.
 	LagMs uint32 `protobuf:"varint,11,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
 	// For an executor: the last checkpoint that it applied.
-	Checkpoint    uint64  `protobuf:"varint,12,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
-	Resync        *Resync `protobuf:"bytes,13,opt,name=resync,proto3" json:"resync,omitempty"`
+	Checkpoint uint64  `protobuf:"varint,12,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	Resync     *Resync `protobuf:"bytes,13,opt,name=resync,proto3" json:"resync,omitempty"`
+	// It awaits its turn to restart with a new program or new settings.
+	Outdated      bool `protobuf:"varint,14,opt,name=outdated,proto3" json:"outdated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -329,6 +340,13 @@ func (x *Node) GetResync() *Resync {
 		return x.Resync
 	}
 	return nil
+}
+
+func (x *Node) GetOutdated() bool {
+	if x != nil {
+		return x.Outdated
+	}
+	return false
 }
 
 type Resync struct {
@@ -765,7 +783,7 @@ var File_api_status_proto protoreflect.FileDescriptor
 
 const file_api_status_proto_rawDesc = "" +
 	"\n" +
-	"\x10api/status.proto\x12\rledgerline.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x80\x04\n" +
+	"\x10api/status.proto\x12\rledgerline.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xa9\x04\n" +
 	"\n" +
 	"CellStatus\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x14\n" +
@@ -785,7 +803,8 @@ const file_api_status_proto_rawDesc = "" +
 	"\tejections\x18\f \x03(\v2\x17.ledgerline.v1.EjectionR\tejections\x123\n" +
 	"\bcounters\x18\r \x01(\v2\x17.ledgerline.v1.CountersR\bcounters\x127\n" +
 	"\twall_time\x18\x0e \x01(\v2\x1a.google.protobuf.TimestampR\bwallTime\x12\"\n" +
-	"\rlease_time_ms\x18\x0f \x01(\x04R\vleaseTimeMs\"\xe7\x02\n" +
+	"\rlease_time_ms\x18\x0f \x01(\x04R\vleaseTimeMs\x12'\n" +
+	"\x0fcells_announced\x18\x10 \x01(\rR\x0ecellsAnnounced\"\x83\x03\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x12\n" +
@@ -804,7 +823,8 @@ const file_api_status_proto_rawDesc = "" +
 	"\n" +
 	"checkpoint\x18\f \x01(\x04R\n" +
 	"checkpoint\x12-\n" +
-	"\x06resync\x18\r \x01(\v2\x15.ledgerline.v1.ResyncR\x06resync\"q\n" +
+	"\x06resync\x18\r \x01(\v2\x15.ledgerline.v1.ResyncR\x06resync\x12\x1a\n" +
+	"\boutdated\x18\x0e \x01(\bR\boutdated\"q\n" +
 	"\x06Resync\x12\x14\n" +
 	"\x05share\x18\x01 \x01(\x01R\x05share\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x18\n" +

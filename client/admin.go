@@ -20,17 +20,18 @@ const statusTime = time.Second
 // Status asks every cell how it is. It fails only if none can be reached; a cell
 // that cannot has its Error set.
 func (c *Client) Status(ctx context.Context) (*Status, error) {
-	all := &Status{Cells: make([]CellStatus, len(c.cells))}
-	errs := make([]error, len(c.cells))
+	cells := c.cells()
+	all := &Status{Cells: make([]CellStatus, len(cells))}
+	errs := make([]error, len(cells))
 	var asked sync.WaitGroup
-	for i, g := range c.cells {
+	for i, cell := range cells {
 		asked.Go(func() {
 			var s *api.CellStatus
-			if s, _, errs[i] = c.survey(ctx, i); errs[i] == nil {
-				all.Cells[i] = cellStatusOf(g.cell, s)
+			if s, _, errs[i] = cell.survey(ctx); errs[i] == nil {
+				all.Cells[i] = cellStatusOf(cell.gateways.cell, s)
 				return
 			}
-			all.Cells[i] = cellStatusOf(g.cell, new(api.CellStatus))
+			all.Cells[i] = cellStatusOf(cell.gateways.cell, new(api.CellStatus))
 			all.Cells[i].Error = errs[i].Error()
 		})
 	}
@@ -43,15 +44,15 @@ func (c *Client) Status(ctx context.Context) (*Status, error) {
 
 // survey asks a cell's gateways in turn until one hears the monitor's leader.
 // It returns the newest status, and the gateway that gave it.
-func (c *Client) survey(ctx context.Context, cell int) (best *api.CellStatus, gateway int, err error) {
-	g, first := c.cells[cell], 0
-	if l := c.linkTo(cell); l != nil {
+func (c *cell) survey(ctx context.Context) (best *api.CellStatus, gateway int, err error) {
+	g, first := c.gateways, 0
+	if l := c.presentLink(); l != nil {
 		first = l.gateway
 	}
 	for i := range g.addresses {
 		index := (first + i) % len(g.addresses)
 		var s *api.CellStatus
-		err = c.ask(cell, index, func(to api.CellClient) (err error) {
+		err = c.ask(index, func(to api.CellClient) (err error) {
 			ctx, cancel := context.WithTimeout(ctx, statusTime)
 			defer cancel()
 			s, err = to.Status(ctx, new(emptypb.Empty))
@@ -70,22 +71,18 @@ func (c *Client) survey(ctx context.Context, cell int) (best *api.CellStatus, ga
 	return best, gateway, nil
 }
 
-// linkTo returns the client's link to a cell, if it has one.
-func (c *Client) linkTo(cell int) *link {
-	if cell != 0 {
-		return nil
-	}
-	c.home.mu.Lock()
-	defer c.home.mu.Unlock()
-	return c.home.link
+func (c *cell) presentLink() *link {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.link
 }
 
 // ask calls one gateway, on a connection of its own unless the client has one.
-func (c *Client) ask(cell, gateway int, call func(api.CellClient) error) error {
-	if l := c.linkTo(cell); l != nil && l.gateway == gateway {
+func (c *cell) ask(gateway int, call func(api.CellClient) error) error {
+	if l := c.presentLink(); l != nil && l.gateway == gateway {
 		return call(api.NewCellClient(l.conn))
 	}
-	conn, err := c.cells[cell].open(gateway)
+	conn, err := c.gateways.open(gateway)
 	if err != nil {
 		return err
 	}
@@ -96,20 +93,20 @@ func (c *Client) ask(cell, gateway int, call func(api.CellClient) error) error {
 // Admin gives an administrator's orders to one cell. Each is sent once, and
 // succeeds when the monitor has accepted it.
 type Admin struct {
-	client *Client
-	cell   int
+	cell *cell
 }
 
 // Admin returns the way to steer the named cell. The name may be empty if there is only one.
 func (c *Client) Admin(cell string) (Admin, error) {
-	if cell == "" && len(c.cells) > 1 {
-		return Admin{}, fmt.Errorf("%w: there are %d cells, so one must be named", meta.Invalid, len(c.cells))
+	switch cells := c.cells(); {
+	case cell != "":
+		named, err := c.cellNamed(cell)
+		return Admin{named}, err
+	case len(cells) > 1:
+		return Admin{}, fmt.Errorf("%w: there are %d cells, so one must be named", meta.Invalid, len(cells))
+	default:
+		return Admin{cells[0]}, nil
 	}
-	index := slices.IndexFunc(c.cells, func(g gateways) bool { return cell == "" || g.cell == cell })
-	if index < 0 {
-		return Admin{}, fmt.Errorf("%w: there is no cell %q", meta.Invalid, cell)
-	}
-	return Admin{c, index}, nil
 }
 
 // Eject restarts an executor, which rejoins the pool with its data.
@@ -148,13 +145,13 @@ func (a Admin) ClearQuarantine(ctx context.Context) error {
 }
 
 func (a Admin) order(ctx context.Context, call func(context.Context, api.CellClient) (any, error)) error {
-	_, gateway, err := a.client.survey(ctx, a.cell)
+	_, gateway, err := a.cell.survey(ctx)
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, a.client.home.patience)
+	ctx, cancel := context.WithTimeout(ctx, a.cell.patience)
 	defer cancel()
-	err = a.client.ask(a.cell, gateway, func(to api.CellClient) error {
+	err = a.cell.ask(gateway, func(to api.CellClient) error {
 		_, err := call(ctx, to)
 		return err
 	})

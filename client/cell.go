@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"ledgerline/meta"
@@ -24,15 +25,18 @@ var errBacklog = fmt.Errorf("%w: this client has too many requests outstanding",
 // Tags rise with each call, and so do deadlines. A call has at most one attempt
 // in flight, on the link that it names.
 type cell struct {
+	client   *Client
+	index    int
 	gateways gateways
 	patience time.Duration
 	ctx      context.Context // ends at close
 	cancel   context.CancelFunc
+	// announced is how many cells all of its gateways are known to tell their clients of.
+	announced atomic.Uint32
 
-	// reporting is held, before mu, by whoever runs callbacks.
-	reporting sync.Mutex
-	reply     meta.Reply
-	ended     []ending
+	// These belong to whoever holds the client's lock for reporting.
+	reply meta.Reply
+	ended []ending
 
 	mu        sync.Mutex
 	closed    bool
@@ -48,7 +52,7 @@ type cell struct {
 	credit   int
 	sweeper  *time.Timer
 	sweeping bool
-	sessions map[*Session]struct{}
+	stays    map[*stay]struct{}
 }
 
 // call is one request, through all its attempts.
@@ -58,7 +62,7 @@ type call struct {
 	request []byte
 	done    func(*meta.Reply, error)
 	// session, if not nil, lent the call its slot, unless that is noSlot.
-	session *Session
+	session *stay
 	slot    int
 	// repeatable says that running the request twice is as good as running it once.
 	repeatable bool
@@ -85,30 +89,23 @@ var clockStart = time.Now()
 // now is the monotonic clock.
 func now() time.Duration { return time.Since(clockStart) }
 
-func dialCell(ctx context.Context, to gateways, patience time.Duration) (*cell, error) {
+func newCell(client *Client, index int, to gateways) *cell {
 	c := &cell{
-		gateways: to, patience: patience, credit: maxCredit,
-		calls: map[uint64]*call{}, sessions: map[*Session]struct{}{},
-	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	first := c.connect(ctx, 0, false)
-	if first == nil {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		return nil, c.unreachable()
+		client: client, index: index, gateways: to, patience: client.patience, credit: maxCredit,
+		calls: map[uint64]*call{}, stays: map[*stay]struct{}{},
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
-	c.adopt(first)
-	go c.run(first)
-	return c, nil
+	return c
 }
 
 // start begins a call, in the given session if that is not nil, and returns its tag.
-func (c *cell) start(session *Session, request *meta.Request, done func(*meta.Reply, error)) uint64 {
+func (c *cell) start(session *stay, request *meta.Request, done func(*meta.Reply, error)) uint64 {
 	r := *request
 	if session != nil {
 		r.Session, r.ID = session.id, 1 // the real ID comes with a slot
+	}
+	if c.index > 0 {
+		r.Localize()
 	}
 	err := r.Check()
 	c.mu.Lock()
@@ -126,7 +123,7 @@ func (c *cell) start(session *Session, request *meta.Request, done func(*meta.Re
 	return 0
 }
 
-func (c *cell) add(session *Session, r *meta.Request, done func(*meta.Reply, error)) uint64 {
+func (c *cell) add(session *stay, r *meta.Request, done func(*meta.Reply, error)) uint64 {
 	c.newest++
 	k := spareCalls.Get().(*call)
 	*k = call{
@@ -174,8 +171,8 @@ func (c *cell) end(k *call, reply string, err error) {
 
 // report runs change under the lock, and then the callbacks that it made due.
 func (c *cell) report(change func()) {
-	c.reporting.Lock()
-	defer c.reporting.Unlock()
+	c.client.reporting.Lock()
+	defer c.client.reporting.Unlock()
 	c.mu.Lock()
 	change()
 	c.mu.Unlock()
@@ -185,6 +182,9 @@ func (c *cell) report(change func()) {
 		} else if err := c.reply.Decode(e.reply); err != nil {
 			e.done(nil, fmt.Errorf("%w: the reply cannot be read: %v", meta.OutcomeUnknown, err))
 		} else {
+			if c.index > 0 {
+				c.reply.Globalize(c.index)
+			}
 			e.done(&c.reply, nil)
 		}
 	}
@@ -193,7 +193,7 @@ func (c *cell) report(change func()) {
 }
 
 // do is start with a wait.
-func (c *cell) do(ctx context.Context, session *Session, request *meta.Request) (reply *meta.Reply, err error) {
+func (c *cell) do(ctx context.Context, session *stay, request *meta.Request) (reply *meta.Reply, err error) {
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
@@ -224,7 +224,7 @@ func (c *cell) close() {
 		for _, k := range c.calls {
 			c.fail(k, ErrClosed)
 		}
-		for session := range c.sessions {
+		for session := range c.stays {
 			session.lose()
 		}
 	})

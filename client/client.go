@@ -5,6 +5,13 @@
 // Session, which numbers them so that each takes effect once, however often it
 // has to be sent.
 //
+// # Cells
+//
+// A cluster of several cells is one tree. Each top-level directory lives in one
+// cell, and the client finds it (docs/DEPLOYMENT.md). The numbers of inodes and
+// leases are unique in the cluster. A rename or link from one cell to another
+// fails with meta.CrossVolume.
+//
 // # Errors
 //
 // Errors match a meta.Code with errors.Is, and tell the truth about a write:
@@ -17,8 +24,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
+	"sync/atomic"
 	"time"
 
+	"ledgerline/internal/pki"
 	"ledgerline/meta"
 )
 
@@ -41,29 +51,60 @@ type Options struct {
 
 // Client is a connection to the service. Any number of goroutines may use it.
 type Client struct {
-	cells []gateways
-	// home is the first cell, where every request goes.
-	home *cell
+	identity  *pki.Credentials
+	uid       uint32
+	preferred int
+	patience  time.Duration
+	// linked holds a value once any cell has had a link.
+	linked chan struct{}
+	// reporting is held, before a cell's lock, by whoever runs callbacks.
+	reporting sync.Mutex
+
+	// mu is held to change known, whose slices are never changed.
+	mu     sync.Mutex
+	closed bool
+	known  atomic.Pointer[[]*cell]
+
+	// These are used only among several cells.
+	homes  homes
+	trips  atomic.Int64
+	making chan struct{} // holds a value while a volume is being made
 }
 
-// Dial connects to a gateway, and gives up when ctx or the patience ends.
-// The client outlives ctx.
+// Dial connects to a gateway of any cell, and gives up when ctx or the patience
+// ends. The client outlives ctx, and keeps trying the other cells.
 func Dial(ctx context.Context, config *Config, options Options) (*Client, error) {
-	cells, err := config.gateways(options.Gateway)
+	identity, err := config.credentials()
 	if err != nil {
 		return nil, err
 	}
-	home, err := dialCell(ctx, cells[0], cmp.Or(options.Patience, defaultPatience))
-	if err != nil {
-		return nil, err
+	caller, _ := pki.CallerOf(identity.Certificate) // a gateway has the better error
+	c := &Client{
+		identity: identity, uid: caller.UID, preferred: options.Gateway, patience: cmp.Or(options.Patience, defaultPatience),
+		linked: make(chan struct{}, 1), making: make(chan struct{}, 1),
 	}
-	return &Client{cells: cells, home: home}, nil
+	c.known.Store(new([]*cell))
+	c.learn(config.Cells)
+	select {
+	case <-c.linked:
+		return c, nil
+	case <-ctx.Done():
+	case <-time.After(c.patience):
+	}
+	defer c.Close()
+	first := c.cells()[0]
+	first.mu.Lock()
+	defer first.mu.Unlock()
+	return nil, first.unreachable()
 }
 
 // Do sends a request and waits for its reply, which is nil if there is an error.
 // A write without a session is never sent again once it may have been ordered.
 func (c *Client) Do(ctx context.Context, request *meta.Request) (*meta.Reply, error) {
-	return c.home.do(ctx, nil, request)
+	if cells := c.cells(); len(cells) == 1 {
+		return cells[0].do(ctx, nil, request)
+	}
+	return newTrip(c, nil, request).run(ctx)
 }
 
 // Go is Do without the wait. It encodes the request before it returns, and
@@ -72,9 +113,20 @@ func (c *Client) Do(ctx context.Context, request *meta.Request) (*meta.Reply, er
 // done is called exactly once. A client's callbacks run one at a time, and may
 // call Go but must not wait for the client. The Reply is valid only during the call.
 func (c *Client) Go(request *meta.Request, done func(*meta.Reply, error)) {
-	c.home.start(nil, request, done)
+	if cells := c.cells(); len(cells) == 1 {
+		cells[0].start(nil, request, done)
+		return
+	}
+	c.route(nil, request, done)
 }
 
 // Close fails the outstanding requests and drops the connection. Sessions that
 // are still open are left to expire.
-func (c *Client) Close() { c.home.close() }
+func (c *Client) Close() {
+	c.mu.Lock()
+	c.closed = true
+	c.mu.Unlock()
+	for _, cell := range c.cells() {
+		cell.close()
+	}
+}

@@ -15,10 +15,12 @@ import (
 // that `ledgerline up` writes.
 type Config struct {
 	// Authority, Certificate and Key are the paths of PEM files.
-	Authority   string       `toml:"authority"`
-	Certificate string       `toml:"certificate"`
-	Key         string       `toml:"key"`
-	Cells       []CellConfig `toml:"cells"`
+	Authority   string `toml:"authority"`
+	Certificate string `toml:"certificate"`
+	Key         string `toml:"key"`
+	// Cells begins with the first cell, and keeps the cluster's order. Gateways
+	// tell a client of those that follow.
+	Cells []CellConfig `toml:"cells"`
 }
 
 // CellConfig lists the addresses of one cell's gateways.
@@ -44,23 +46,25 @@ func LoadConfig(path string) (*Config, error) {
 	return config, nil
 }
 
-// gateways returns the way to each cell, beginning with its preferred gateway.
-func (c *Config) gateways(preferred int) ([]gateways, error) {
+// credentials checks the configuration, and reads who the client is.
+func (c *Config) credentials() (*pki.Credentials, error) {
 	if len(c.Cells) == 0 {
 		return nil, errors.New("the configuration names no cell")
+	}
+	for _, cell := range c.Cells {
+		if len(cell.Gateways) == 0 {
+			return nil, fmt.Errorf("the configuration names no gateway for %s", cell.Name)
+		}
 	}
 	identity, err := pki.ReadCredentials(c.Authority, c.Certificate, c.Key)
 	if err != nil {
 		return nil, fmt.Errorf("the client's credentials: %w", err)
 	}
-	var cells []gateways
-	for _, cell := range c.Cells {
-		if len(cell.Gateways) == 0 {
-			return nil, fmt.Errorf("the configuration names no gateway for %s", cell.Name)
-		}
-		first := uint(preferred) % uint(len(cell.Gateways))
-		addresses := slices.Concat(cell.Gateways[first:], cell.Gateways[:first])
-		cells = append(cells, gateways{cell: cell.Name, addresses: addresses, tls: identity.ClientConfig(cell.Name)})
-	}
-	return cells, nil
+	return identity, nil
+}
+
+// gateways returns the way to the cell, beginning with the preferred gateway.
+func (c CellConfig) gateways(identity *pki.Credentials, preferred int) gateways {
+	first := uint(preferred) % uint(len(c.Gateways))
+	return gateways{cell: c.Name, addresses: slices.Concat(c.Gateways[first:], c.Gateways[:first]), tls: identity.ClientConfig(c.Name)}
 }

@@ -26,6 +26,7 @@ var (
 type Lease struct {
 	meta.Lease
 	session *Session
+	stay    *stay
 	ttl     time.Duration
 	held    context.Context
 	end     context.CancelCauseFunc
@@ -40,7 +41,7 @@ func (s *Session) Acquire(ctx context.Context, path string, mode meta.LeaseMode,
 	if err != nil {
 		return nil, err
 	}
-	l := &Lease{Lease: reply.Lease, session: s, ttl: ttl}
+	l := &Lease{Lease: reply.Lease, session: s, stay: s.stayIn(s.client.cells()[meta.CellOf(reply.Lease.ID)]), ttl: ttl}
 	l.held, l.end = context.WithCancelCause(context.Background())
 	l.renewedAt.Store(int64(sentAt))
 	go l.keep()
@@ -68,7 +69,7 @@ func (l *Lease) Release(ctx context.Context) error {
 }
 
 func (l *Lease) remaining() time.Duration {
-	s := l.session
+	s := l.stay
 	s.cell.mu.Lock()
 	defer s.cell.mu.Unlock()
 	return min(time.Duration(l.renewedAt.Load())+l.ttl, s.vouchedUntil) - now()

@@ -54,15 +54,20 @@ func newLink(gateway int, conn *grpc.ClientConn) *link {
 	return l
 }
 
-func (l *link) wakeSender() {
+func (l *link) wakeSender() { signal(l.wake) }
+
+func signal(c chan<- struct{}) {
 	select {
-	case l.wake <- struct{}{}:
+	case c <- struct{}{}:
 	default:
 	}
 }
 
 // run keeps the cell linked until it is closed.
-func (c *cell) run(l *link) {
+func (c *cell) run() {
+	l := c.connect(c.ctx, 0, false)
+	c.adopt(l)
+	signal(c.client.linked)
 	for l != nil {
 		home := make(chan *link)
 		if l.gateway != 0 {
@@ -85,6 +90,10 @@ func (c *cell) run(l *link) {
 
 // adopt makes l, which may be nil, the link that takes new attempts.
 func (c *cell) adopt(l *link) {
+	if l != nil {
+		header, _ := l.stream.Header() // it came before the answer to the first ping
+		c.client.learn(cellsIn(header.Get(api.CellsHeader)))
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.link, c.dialError = l, nil; l != nil {

@@ -15,10 +15,7 @@ import (
 // Do reaches the rest: starting inodes, conditions, fences and overrides.
 
 // Entry is a name in a directory.
-type Entry struct {
-	Name string
-	Attr meta.Attr
-}
+type Entry = meta.Entry
 
 // Content is what the service knows of a file's contents, which it does not store.
 type Content struct {
@@ -70,7 +67,7 @@ func (c *Client) List(ctx context.Context, path string) iter.Seq2[Entry, error] 
 				break
 			}
 			for name, attr := range reply.Page.All() {
-				if !yield(Entry{name, *attr}, nil) {
+				if !yield(Entry{Name: name, Attr: *attr}, nil) {
 					return
 				}
 			}

@@ -3,9 +3,8 @@ package client
 import (
 	"context"
 	"errors"
-	"math"
-	"math/bits"
-	"math/rand/v2"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"ledgerline/meta"
@@ -14,56 +13,134 @@ import (
 // Session makes each of its writes take effect once, and owns handles and
 // leases. It keeps itself alive until it is closed or abandoned. Any number of
 // goroutines may use it.
+//
+// Among several cells, it is opened in each as it first needs it, and is lost
+// as a whole if it ends in any.
 type Session struct {
-	cell *cell
-	id   uint64
-	ttl  time.Duration
-	lost chan struct{}
+	client *Client
+	ttl    time.Duration
+	lost   chan struct{}
+	losing sync.Once
+	// first is the stay that was opened first. With one cell it is the only one.
+	first     atomic.Pointer[stay]
+	abandoned atomic.Bool
 
-	// The cell's lock guards the rest.
-	slots slots
-	// keeper sends the keepalives, and is nil once they have stopped.
-	keeper *time.Timer
-	// vouchedUntil is the TTL after the last keepalive that succeeded was sent.
-	vouchedUntil time.Duration
+	mu sync.Mutex
+	// stays and opening are by cell. A channel of opening is closed when an attempt ends.
+	stays   map[*cell]*stay
+	opening map[*cell]chan struct{}
+	// handles has the cell of each open handle, unless that is the first cell.
+	// Handles are random throughout, so they have no bits to spare for it.
+	handles map[uint64]int
 }
 
-// OpenSession opens a session that the cell ends once it has not heard from it for ttl.
+// OpenSession opens a session that a cell ends once it has not heard from it for ttl.
 func (c *Client) OpenSession(ctx context.Context, ttl time.Duration) (*Session, error) {
-	sentAt := now()
-	reply, err := c.Do(ctx, &meta.Request{Op: meta.OpOpenSession, TTL: millis(ttl)})
+	s := &Session{client: c, ttl: ttl, lost: make(chan struct{}), stays: map[*cell]*stay{}}
+	err := (&meta.Request{Op: meta.OpOpenSession, TTL: millis(ttl)}).Check()
+	if cells := c.cells(); len(cells) == 1 {
+		_, err = s.enter(ctx, cells[0])
+	}
 	if err != nil {
 		return nil, err
 	}
-	s := &Session{cell: c.home, id: reply.Session, ttl: ttl, lost: make(chan struct{}), vouchedUntil: sentAt + ttl}
-	s.cell.mu.Lock()
-	defer s.cell.mu.Unlock()
-	s.cell.sessions[s] = struct{}{}
-	// The first wait is random, so that sessions opened together do not stay in step.
-	s.keeper = time.AfterFunc(rand.N(ttl/3), s.keepAlive)
 	return s, nil
 }
 
-// millis rounds a TTL up, so that the cell never counts less than its holder.
-func millis(ttl time.Duration) uint32 {
-	return uint32(min(max((ttl+time.Millisecond-1).Milliseconds(), 0), math.MaxUint32))
+// stayIn returns the session's stay in a cell, or nil. The session may be nil.
+func (s *Session) stayIn(c *cell) *stay {
+	if s == nil {
+		return nil
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.stays[c]
 }
 
-// ID returns the session's number.
-func (s *Session) ID() uint64 { return s.id }
+// enter is stayIn, but opens the stay if need be.
+func (s *Session) enter(ctx context.Context, c *cell) (*stay, error) {
+	if s == nil {
+		return nil, nil
+	}
+	s.mu.Lock()
+	stay, awaited := s.stays[c], s.opening[c]
+	if stay == nil && awaited == nil {
+		return s.open(ctx, c)
+	}
+	s.mu.Unlock()
+	if stay != nil {
+		return stay, nil
+	}
+	select {
+	case <-awaited:
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	if stay = s.stayIn(c); stay == nil {
+		return nil, errSilence
+	}
+	return stay, nil
+}
+
+// open is called with the lock, and releases it.
+func (s *Session) open(ctx context.Context, c *cell) (*stay, error) {
+	if s.isLost() {
+		s.mu.Unlock()
+		return nil, meta.SessionEnded
+	}
+	ended := make(chan struct{})
+	defer close(ended)
+	if s.opening == nil {
+		s.opening = map[*cell]chan struct{}{}
+	}
+	s.opening[c] = ended
+	s.mu.Unlock()
+
+	stay, err := c.openStay(ctx, s)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if delete(s.opening, c); err == nil {
+		s.stays[c] = stay
+		s.first.CompareAndSwap(nil, stay)
+	}
+	return stay, err
+}
+
+// ID returns the session's number in the first cell that it used, or 0 if it has used none.
+func (s *Session) ID() uint64 {
+	if first := s.first.Load(); first != nil {
+		return first.id
+	}
+	return 0
+}
 
 // Do is Client.Do with the session and a request ID filled in. A write waits
 // its turn while meta.RetrySlots others are outstanding.
 func (s *Session) Do(ctx context.Context, request *meta.Request) (*meta.Reply, error) {
-	return s.cell.do(ctx, s, request)
+	if cells := s.client.cells(); len(cells) == 1 {
+		return cells[0].do(ctx, s.first.Load(), request)
+	}
+	return newTrip(s.client, s.unlessNeedless(request), request).run(ctx)
 }
 
 // Go is Client.Go with the session and a request ID filled in.
 func (s *Session) Go(request *meta.Request, done func(*meta.Reply, error)) {
-	s.cell.start(s, request, done)
+	if cells := s.client.cells(); len(cells) == 1 {
+		cells[0].start(s.first.Load(), request, done)
+		return
+	}
+	s.client.route(s.unlessNeedless(request), request, done)
 }
 
-// Lost is closed once the cell has said that the session has ended, or it or its
+// unlessNeedless spares a cell a stay that only reads would use.
+func (s *Session) unlessNeedless(r *meta.Request) *Session {
+	if r.Op.IsRead() && r.Handle == 0 && r.Session == 0 {
+		return nil
+	}
+	return s
+}
+
+// Lost is closed once a cell has said that the session has ended, or it or its
 // client was closed. A cell that cannot be reached says nothing, so a holder of
 // a lease must watch Lease.Lost instead.
 func (s *Session) Lost() <-chan struct{} { return s.lost }
@@ -71,31 +148,38 @@ func (s *Session) Lost() <-chan struct{} { return s.lost }
 // Close ends the session, which releases all that it holds. If that fails, the
 // session expires.
 func (s *Session) Close(ctx context.Context) error {
+	defer s.lose()
 	s.Abandon()
-	_, err := s.Do(ctx, &meta.Request{Op: meta.OpCloseSession})
-	s.cell.mu.Lock()
-	defer s.cell.mu.Unlock()
-	if s.isLost() {
-		return nil // by an earlier attempt, or before it
+	stays := s.allStays()
+	errs := make([]error, len(stays))
+	var closing sync.WaitGroup
+	for i, stay := range stays {
+		closing.Go(func() { errs[i] = stay.close(ctx) })
 	}
-	s.lose()
-	return err
+	closing.Wait()
+	return errors.Join(errs...)
 }
 
 // Abandon stops the keepalives, and leaves the session to expire.
 func (s *Session) Abandon() {
-	s.cell.mu.Lock()
-	defer s.cell.mu.Unlock()
-	s.stopKeeping()
+	s.abandoned.Store(true)
+	for _, stay := range s.allStays() {
+		stay.cell.mu.Lock()
+		stay.stopKeeping()
+		stay.cell.mu.Unlock()
+	}
 }
 
-func (s *Session) stopKeeping() {
-	if s.keeper != nil {
-		s.keeper.Stop()
-		s.keeper = nil
+func (s *Session) allStays() (stays []*stay) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, stay := range s.stays {
+		stays = append(stays, stay)
 	}
-	delete(s.cell.sessions, s)
+	return stays
 }
+
+func (s *Session) lose() { s.losing.Do(func() { close(s.lost) }) }
 
 func (s *Session) isLost() bool {
 	select {
@@ -106,82 +190,26 @@ func (s *Session) isLost() bool {
 	}
 }
 
-func (s *Session) lose() {
-	s.stopKeeping()
-	if !s.isLost() {
-		close(s.lost)
-	}
-}
-
-// keepAlive sends a keepalive. The next is due whether or not this one is answered.
-func (s *Session) keepAlive() {
-	sentAt := now()
-	s.cell.mu.Lock()
-	s.keepAliveIn(s.ttl / 3)
-	s.cell.mu.Unlock()
-	s.Go(&meta.Request{Op: meta.OpKeepAlive}, func(_ *meta.Reply, err error) {
-		s.cell.mu.Lock()
-		defer s.cell.mu.Unlock()
-		switch {
-		case err == nil:
-			s.vouchedUntil = max(s.vouchedUntil, sentAt+s.ttl)
-		case errors.Is(err, ErrClosed):
-			s.lose()
-		case s.ttl/3 > now()-sentAt+longestRest:
-			s.keepAliveIn(longestRest)
-		}
-	})
-}
-
-// keepAliveIn sets the keeper to a coarse grid, so that many sessions share a frame.
-func (s *Session) keepAliveIn(wait time.Duration) {
-	if s.keeper != nil {
-		at := now()
-		s.keeper.Reset((at + wait).Round(min(sweepEvery, wait/8)) - at)
-	}
-}
-
-// passOn gives a slot to the call that has waited longest, or frees it.
-func (s *Session) passOn(slot int) {
-	s.slots.used[slot/64] &^= 1 << (slot % 64)
-	for len(s.slots.waiting) > 0 {
-		k := s.cell.calls[s.slots.waiting[0]]
-		s.slots.waiting = s.slots.waiting[1:]
-		if k == nil {
-			continue
-		}
-		var r meta.Request
-		_ = r.Decode(string(k.request)) // start checked it
-		r.ID, _ = s.slots.take(k)
-		s.cell.callBytes -= len(k.request)
-		k.request = r.Append(k.request[:0])
-		s.cell.callBytes += len(k.request)
-		s.cell.send(k)
+// noteHandle learns from an answer which cell a handle is in. The session may be nil.
+func (s *Session) noteHandle(r *meta.Request, in *cell, reply *meta.Reply, err error) {
+	if s == nil || in.index == 0 || r.Op != meta.OpOpen && r.Op != meta.OpClose {
 		return
 	}
-}
-
-const noSlot = -1
-
-// slots deals out a session's request IDs (spec/SPEC.md §4). They rise, and each
-// falls in the lowest free slot, so that the cell keeps few retry records.
-type slots struct {
-	count   uint64
-	used    [meta.RetrySlots / 64]uint64
-	waiting []uint64 // tags; there are none unless every slot is used
-}
-
-// take gives a call a slot and returns its ID. If none is free the call joins
-// the queue, and the ID is only a stand-in.
-func (s *slots) take(k *call) (id uint64, ok bool) {
-	for i, word := range s.used {
-		if bit := bits.TrailingZeros64(^word); bit < 64 {
-			s.used[i] |= 1 << bit
-			s.count++
-			k.slot = 64*i + bit
-			return s.count*meta.RetrySlots + uint64(k.slot), true
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch {
+	case r.Op == meta.OpOpen && err == nil:
+		if s.handles == nil {
+			s.handles = map[uint64]int{}
 		}
+		s.handles[reply.Handle] = in.index
+	case r.Op == meta.OpClose && (err == nil || err == meta.BadHandle):
+		delete(s.handles, r.Handle)
 	}
-	s.waiting = append(s.waiting, k.tag)
-	return 1, false
+}
+
+func (s *Session) cellOfHandle(handle uint64) int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.handles[handle]
 }

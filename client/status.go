@@ -54,6 +54,8 @@ type Node struct {
 	MetricsAddress string `json:"metrics_address,omitempty"`
 	// Unconfined lists the measures of confinement that could not be applied.
 	Unconfined []string `json:"unconfined,omitempty"`
+	// Outdated says that it awaits its turn to restart with a new program or new settings.
+	Outdated bool `json:"outdated,omitempty"`
 	// LagMS is the age of the oldest round that an active has not voted on.
 	LagMS uint32 `json:"lag_ms,omitempty"`
 	// Checkpoint is the last that an executor applied.
@@ -142,7 +144,7 @@ func nodeOf(n *api.Node) Node {
 	node := Node{
 		ID: n.Id, Kind: n.Kind, Role: n.Role, Variant: n.Variant, Machine: n.Machine, PID: int(n.Pid), Dir: n.Dir,
 		Incarnation: n.Incarnation, MetricsAddress: n.MetricsAddress, Unconfined: n.Unconfined,
-		LagMS: n.LagMs, Checkpoint: n.Checkpoint,
+		Outdated: n.Outdated, LagMS: n.LagMs, Checkpoint: n.Checkpoint,
 	}
 	if r := n.Resync; r != nil {
 		node.Resync = &Resync{Share: r.Share, Bytes: r.Bytes, Records: r.Records, SecondsLeft: r.SecondsLeft}

@@ -71,6 +71,9 @@ type Reply struct {
 // because listings are most of the bytes that a client receives.
 type Page struct {
 	sections string
+	// cell is the index of the cell that sent the sections. merged, unless nil, replaces them.
+	cell   int
+	merged *[]Entry
 	// Len is the number of entries, and Last the name of the last one.
 	Len  int
 	Last string
@@ -79,10 +82,20 @@ type Page struct {
 // All yields each name with its attributes, which are valid until the next.
 func (p Page) All() iter.Seq2[string, *Attr] {
 	return func(yield func(string, *Attr) bool) {
+		if p.merged != nil {
+			for _, entry := range *p.merged {
+				if !yield(entry.Name, &entry.Attr) {
+					return
+				}
+			}
+		}
 		var attr Attr
 		for r := (reader{rest: p.sections}); r.byte() == tagEntry; {
 			name := r.str()
-			if attr.Decode(r.u64(), r.str()) != nil || !yield(name, &attr) {
+			if attr.Decode(r.u64(), r.str()) != nil {
+				return
+			}
+			if attr.globalize(p.cell); !yield(name, &attr) {
 				return
 			}
 		}

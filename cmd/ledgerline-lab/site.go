@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"strconv"
 	"strings"
 
 	"github.com/spf13/pflag"
@@ -17,6 +18,7 @@ type site struct {
 	config string
 	dir    string
 	upArgs string
+	cells  int
 	// volumes readies a fresh cell for power loss.
 	volumes bool
 }
@@ -30,6 +32,7 @@ type service struct {
 func (s *site) addFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&s.config, "config", "", "use the running cluster of this client configuration `file`, not a fresh cell")
 	flags.StringVar(&s.dir, "dir", "", "start the fresh cell in this new `folder`, and keep it with its logs")
+	flags.IntVar(&s.cells, "cells", 1, "spread the namespace over so many fresh cells; faults are done to the first")
 	flags.StringVar(&s.upArgs, "up", "", "`flags` for the fresh cell's \"ledgerline up\", such as \"--gateways 4\"")
 }
 
@@ -40,8 +43,8 @@ func (s *site) with(ctx context.Context, seed int64, work func(*service) error) 
 	if s.isFresh() {
 		return s.withFresh(ctx, seed, work)
 	}
-	if s.dir != "" || s.upArgs != "" {
-		return errors.New("--dir and --up are for a fresh cell, not for --config")
+	if s.dir != "" || s.upArgs != "" || s.cells != 1 {
+		return errors.New("--dir, --cells and --up are for a fresh cell, not for --config")
 	}
 	c, err := cell.Observe(ctx, s.config, os.Stderr)
 	if err != nil {
@@ -61,7 +64,8 @@ func (s *site) withFresh(ctx context.Context, seed int64, work func(*service) er
 		return err
 	}
 	say("starting a cell in %s", dir)
-	c, err := cell.Start(ctx, cell.Options{Dir: dir, Args: strings.Fields(s.upArgs), Seed: seed, Volumes: s.volumes, Progress: os.Stderr})
+	args := append([]string{"--cells", strconv.Itoa(s.cells)}, strings.Fields(s.upArgs)...)
+	c, err := cell.Start(ctx, cell.Options{Dir: dir, Args: args, Seed: seed, Volumes: s.volumes, Progress: os.Stderr})
 	if err != nil {
 		return err
 	}

@@ -28,7 +28,7 @@ var advice = map[meta.Code]string{
 	meta.LeaseLost:       "stop relying on the lease, and acquire a new one",
 	meta.Retained:        "retention or a legal hold locks it; `ledgerline stat` shows which, and until when",
 	meta.CursorExpired:   "those changes are no longer kept; list the directory afresh, and watch without --cursor",
-	meta.CrossVolume:     "the two paths lie in different volumes; copy instead",
+	meta.CrossVolume:     "it would span two cells, which `ledgerline volumes` shows; copy instead",
 	meta.SessionEnded:    "the command was cut off for too long, and this request changed nothing; run it again",
 	meta.StaleRequest:    "this request changed nothing; run the command again",
 	meta.Overloaded:      "the cell is too busy, and this request changed nothing; retry in a moment",

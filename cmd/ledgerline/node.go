@@ -15,7 +15,7 @@ func init() {
 			return monitor.New(host.Env, &host.Config.Cell)
 		},
 		node.Gateway: func(host *process.Host) (node.Actor, error) {
-			return gateway.New(host.Env, host.Post, host.Clients, host.ClientTLS)
+			return gateway.New(host.Env, host.Post, host.Clients, host.ClientTLS, host.Config.Cells)
 		},
 	}
 	root.AddCommand(&cobra.Command{

@@ -9,6 +9,7 @@ import (
 
 	"ledgerline/internal/node"
 	"ledgerline/internal/wire"
+	"ledgerline/meta"
 )
 
 const (
@@ -41,8 +42,8 @@ func (l *Layout) Check() error {
 			return err
 		}
 	}
-	if len(l.Cells) == 0 {
-		return errors.New("a cluster needs a cell")
+	if len(l.Cells) == 0 || len(l.Cells) > meta.MaxCells {
+		return fmt.Errorf("a cluster has from 1 to %d cells", meta.MaxCells)
 	}
 	for _, c := range l.Cells {
 		if err := cells.add(c.Name); err != nil {

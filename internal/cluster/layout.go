@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"fmt"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/BurntSushi/toml"
@@ -115,6 +116,24 @@ func (l *Layout) Addresses(c *Cell) (addresses []link.Address) {
 		addresses = append(addresses, link.Address{ID: m.Warden, Kind: node.Warden})
 	}
 	return addresses
+}
+
+// Gateways returns the addresses at which the cell serves clients.
+func (c *Cell) Gateways() (addresses []string) {
+	for _, n := range c.Nodes {
+		if n.Kind == node.Gateway {
+			addresses = append(addresses, n.Clients)
+		}
+	}
+	return addresses
+}
+
+// Directory returns what gateways tell their clients of the cells (api.CellsHeader).
+func (l *Layout) Directory() (cells []string) {
+	for _, c := range l.Cells {
+		cells = append(cells, c.Name+" "+strings.Join(c.Gateways(), " "))
+	}
+	return cells
 }
 
 // Machine finds a machine by its name.

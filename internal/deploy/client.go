@@ -9,7 +9,6 @@ import (
 	"ledgerline/client"
 	"ledgerline/internal/cluster"
 	"ledgerline/internal/disk"
-	"ledgerline/internal/node"
 	"ledgerline/internal/pki"
 	"ledgerline/meta"
 )
@@ -32,13 +31,7 @@ func WriteClientConfig(dir string, layout *cluster.Layout, authority *pki.Author
 		}
 	}
 	for _, cell := range layout.Cells {
-		listed := client.CellConfig{Name: cell.Name}
-		for _, n := range cell.Nodes {
-			if n.Kind == node.Gateway {
-				listed.Gateways = append(listed.Gateways, n.Clients)
-			}
-		}
-		config.Cells = append(config.Cells, listed)
+		config.Cells = append(config.Cells, client.CellConfig{Name: cell.Name, Gateways: cell.Gateways()})
 	}
 	var text bytes.Buffer
 	if err := toml.NewEncoder(&text).Encode(config); err != nil {

@@ -65,7 +65,7 @@ func (s cellService) Status(ctx context.Context, _ *emptypb.Empty) (*api.CellSta
 	if err != nil {
 		return nil, err
 	}
-	status := &api.CellStatus{Gateway: s.id, Stale: !heard.fresh}
+	status := &api.CellStatus{Gateway: s.id, Stale: !heard.fresh, CellsAnnounced: uint32(len(s.cells))}
 	if heard.view != nil {
 		heard.describe(status, identityOf(ctx).admin)
 	}
@@ -83,6 +83,9 @@ func (p picture) describe(s *api.CellStatus, admin bool) {
 	s.WallTime, s.LeaseTimeMs, s.Counters = timestamp(v.WallTime), v.LeaseTime, countersOf(v.Counters)
 	for _, member := range v.Members {
 		s.Nodes = append(s.Nodes, nodeOf(member, admin))
+		if member.Role == wire.Member_SERVING {
+			s.CellsAnnounced = min(s.CellsAnnounced, member.Process.GetCells())
+		}
 	}
 	for _, ejection := range p.history.GetEjections() {
 		s.Ejections = append(s.Ejections, ejectionOf(ejection, admin))
@@ -105,7 +108,7 @@ func kindOf(m *wire.Member) node.Kind {
 func nodeOf(m *wire.Member, admin bool) *api.Node {
 	n := &api.Node{
 		Id: m.Id, Kind: string(kindOf(m)), Role: lower(m.Role), Variant: m.Variant,
-		Incarnation: m.Process.GetIncarnation(), LagMs: m.LagMs, Checkpoint: m.Status.GetApplied(),
+		Incarnation: m.Process.GetIncarnation(), Outdated: m.Process.GetOutdated(), LagMs: m.LagMs, Checkpoint: m.Status.GetApplied(),
 	}
 	if p := m.Process; p != nil && admin {
 		n.Machine, n.Pid, n.Dir, n.MetricsAddress, n.Unconfined = p.Machine, p.Pid, p.Dir, p.MetricsAddress, p.Unconfined

@@ -46,10 +46,11 @@ const (
 	cutOffTicks = int(time.Second / node.Tick)
 )
 
-// gateway is the actor. Other goroutines use only post, cutOff and the constant id.
+// gateway is the actor. Other goroutines use only post, cutOff and the constant id and cells.
 type gateway struct {
 	*voter.Voter
 	id     string
+	cells  []string
 	post   func(func())
 	health *health.Server
 	cutOff atomic.Bool
@@ -62,12 +63,12 @@ type gateway struct {
 
 // New returns a gateway's actor, and serves clients until the listener is closed.
 // post must run a function as one of the actor's events, and config must verify
-// the clients' certificates.
-func New(env node.Env, post func(func()), listener net.Listener, config *tls.Config) (node.Actor, error) {
+// the clients' certificates. cells are the values of api.CellsHeader.
+func New(env node.Env, post func(func()), listener net.Listener, config *tls.Config, cells []string) (node.Actor, error) {
 	if config.ClientAuth != tls.RequireAndVerifyClientCert && config.VerifyConnection == nil {
 		return nil, errors.New("the gateway's TLS configuration does not verify clients")
 	}
-	g := &gateway{Voter: voter.New(env), id: env.Self().ID, post: post, health: health.NewServer()}
+	g := &gateway{Voter: voter.New(env), id: env.Self().ID, cells: cells, post: post, health: health.NewServer()}
 	g.showHealth()
 	server := grpc.NewServer(
 		grpc.Creds(&door{TransportCredentials: credentials.NewTLS(config), accounts: map[string]*account{}}),

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sync"
 
+	"google.golang.org/grpc/metadata"
+
 	"ledgerline/api"
 	"ledgerline/internal/voter"
 	"ledgerline/meta"
@@ -23,6 +25,11 @@ type pipeline struct {
 
 // Pipeline implements api.MetadataServer.
 func (s metadataService) Pipeline(stream api.Metadata_PipelineServer) error {
+	if len(s.cells) > 1 {
+		if err := stream.SetHeader(metadata.MD{api.CellsHeader: s.cells}); err != nil {
+			return err
+		}
+	}
 	p := newPipeline(s.gateway, identityOf(stream.Context()))
 	defer p.outbox.close()
 	go func() { p.outbox.finish(p.receive(stream)) }()

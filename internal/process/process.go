@@ -36,6 +36,8 @@ type Config struct {
 	Dir         string
 	// MemoryBytes bounds an executor's process. It is 0 for other nodes.
 	MemoryBytes int64
+	// Cells is what a gateway tells its clients of the cluster (api.CellsHeader).
+	Cells []string
 }
 
 // The descriptors that a node inherits.

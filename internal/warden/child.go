@@ -34,6 +34,7 @@ func (k *keeper) spawn(life uint64, output io.Writer) (*child, error) {
 		config.MemoryBytes = int64(k.ward.cell.ExecutorMemory)
 	case node.Gateway:
 		addresses = append(addresses, k.node.Clients)
+		config.Cells = k.ward.directory
 	}
 	input, err := json.Marshal(config)
 	if err != nil {

@@ -95,6 +95,7 @@ func (k *keeper) describe() *wire.Process {
 	return &wire.Process{
 		Id: k.node.ID, Machine: k.node.Machine, Dir: string(k.folder), MetricsAddress: k.node.Metrics,
 		Pid: uint32(s.pid), Life: s.life, Exited: s.exited, Incarnation: s.incarnation, Damaged: s.damaged,
+		Cells: uint32(len(k.ward.directory)),
 	}
 }
 

@@ -20,6 +20,7 @@ type ward struct {
 	cell        *cluster.Cell
 	described   node.Cell
 	addresses   []link.Address
+	directory   []string
 	credentials *pki.Credentials
 	log         *slog.Logger
 	keepers     []*keeper
@@ -35,7 +36,7 @@ func (w *Warden) newWard(layout *cluster.Layout, cell *cluster.Cell, machine clu
 		return nil, err
 	}
 	d := &ward{
-		cell: cell, described: cell.Describe(), addresses: layout.Addresses(cell), credentials: credentials,
+		cell: cell, described: cell.Describe(), addresses: layout.Addresses(cell), directory: layout.Directory(), credentials: credentials,
 		log: w.log.With("cell", cell.Name), observe: observe, changed: make(chan struct{}, 1),
 	}
 	for _, n := range cell.Nodes {

@@ -3670,8 +3670,12 @@ type Process struct {
 	// The measures of confinement that could not be applied.
 	Unconfined     []string `protobuf:"bytes,9,rep,name=unconfined,proto3" json:"unconfined,omitempty"`
 	MetricsAddress string   `protobuf:"bytes,10,opt,name=metrics_address,json=metricsAddress,proto3" json:"metrics_address,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Its program or its settings have changed since it started, so it awaits its turn to restart.
+	Outdated bool `protobuf:"varint,14,opt,name=outdated,proto3" json:"outdated,omitempty"`
+	// How many of the cluster's cells a gateway tells its clients of.
+	Cells         uint32 `protobuf:"varint,15,opt,name=cells,proto3" json:"cells,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Process) Reset() {
@@ -3772,6 +3776,20 @@ func (x *Process) GetMetricsAddress() string {
 		return x.MetricsAddress
 	}
 	return ""
+}
+
+func (x *Process) GetOutdated() bool {
+	if x != nil {
+		return x.Outdated
+	}
+	return false
+}
+
+func (x *Process) GetCells() uint32 {
+	if x != nil {
+		return x.Cells
+	}
+	return 0
 }
 
 // View is the leader's picture of the cell. Its seats are committed state.
@@ -4593,7 +4611,7 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\x05round\x18\x05 \x01(\x04R\x05round\x12\x16\n" +
 	"\x06seated\x18\x06 \x03(\tR\x06seated\"C\n" +
 	"\tProcesses\x126\n" +
-	"\tprocesses\x18\x01 \x03(\v2\x18.ledgerline.wire.ProcessR\tprocesses\"\x88\x02\n" +
+	"\tprocesses\x18\x01 \x03(\v2\x18.ledgerline.wire.ProcessR\tprocesses\"\xba\x02\n" +
 	"\aProcess\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\amachine\x18\x02 \x01(\tR\amachine\x12\x10\n" +
@@ -4607,7 +4625,9 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"unconfined\x18\t \x03(\tR\n" +
 	"unconfined\x12'\n" +
 	"\x0fmetrics_address\x18\n" +
-	" \x01(\tR\x0emetricsAddress\"\xf3\x03\n" +
+	" \x01(\tR\x0emetricsAddress\x12\x1a\n" +
+	"\boutdated\x18\x0e \x01(\bR\boutdated\x12\x14\n" +
+	"\x05cells\x18\x0f \x01(\rR\x05cells\"\xf3\x03\n" +
 	"\x04View\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x14\n" +

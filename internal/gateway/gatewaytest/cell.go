@@ -45,8 +45,11 @@ const (
 
 // Cell is the pretend cell. Its test stops it.
 type Cell struct {
-	Gateways  []*Gateway
-	t         testing.TB
+	Gateways []*Gateway
+	t        testing.TB
+	name     string
+	// directory is what its gateways say of the cluster.
+	directory []string
 	authority *pki.Authority
 	began     time.Time
 
@@ -60,7 +63,31 @@ type Cell struct {
 
 // Start starts a cell with so many gateways.
 func Start(t testing.TB, gateways int) *Cell {
-	c := &Cell{t: t, authority: Must(pki.NewAuthority()), began: time.Now(), machine: Must(model.New().Start(0, 0))}
+	return start(t, Name, Must(pki.NewAuthority()), gateways)
+}
+
+// Grow adds cells to a cell's cluster, and restarts every gateway to announce them.
+func (c *Cell) Grow(more int) []*Cell {
+	cells := []*Cell{c}
+	for i := range more {
+		cells = append(cells, start(c.t, fmt.Sprint("cell-", i+1), c.authority, 1))
+	}
+	var directory []string
+	for _, cell := range cells {
+		directory = append(directory, cell.name+" "+cell.Gateways[0].Address)
+	}
+	for _, cell := range cells {
+		cell.directory = directory
+		for _, g := range cell.Gateways {
+			g.Kill()
+			g.Start()
+		}
+	}
+	return cells
+}
+
+func start(t testing.TB, name string, authority *pki.Authority, gateways int) *Cell {
+	c := &Cell{t: t, name: name, authority: authority, began: time.Now(), machine: Must(model.New().Start(0, 0))}
 	for index := range gateways {
 		g := &Gateway{cell: c, index: index, Address: "127.0.0.1:0"}
 		g.Start()
@@ -102,6 +129,10 @@ func (c *Cell) Config(caller meta.Caller) string {
 		addresses = append(addresses, `"`+g.Address+`"`)
 	}
 	text := fmt.Sprintf("authority = 'a'\ncertificate = 'c'\nkey = 'k'\n[[cells]]\nname = %q\ngateways = [%s]\n", Name, strings.Join(addresses, ","))
+	for _, line := range c.directory[min(1, len(c.directory)):] {
+		name, address, _ := strings.Cut(line, " ")
+		text += fmt.Sprintf("[[cells]]\nname = %q\ngateways = [%q]\n", name, address)
+	}
 	if err := c.Credentials(caller).WriteApart(in("a"), in("c"), in("k")); err != nil {
 		c.t.Fatal(err)
 	}

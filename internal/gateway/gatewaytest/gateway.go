@@ -32,8 +32,8 @@ func (g *Gateway) Start() {
 	g.Address = listener.Addr().String()
 	ctx, cancel := context.WithCancel(context.Background())
 	l := &life{Gateway: g, ctx: ctx, posts: make(chan func(), 4096)}
-	identity := Must(g.cell.authority.IssueNode(pki.Node{Cell: Name, ID: l.Self().ID, Kind: string(node.Gateway), Incarnation: 1}, "127.0.0.1"))
-	l.actor = Must(gateway.New(l, l.post, listener, identity.GatewayConfig()))
+	identity := Must(g.cell.authority.IssueNode(pki.Node{Cell: g.cell.name, ID: l.Self().ID, Kind: string(node.Gateway), Incarnation: 1}, "127.0.0.1"))
+	l.actor = Must(gateway.New(l, l.post, listener, identity.GatewayConfig(), g.cell.directory))
 	l.hearMonitor()
 	var running sync.WaitGroup
 	running.Go(l.run)

@@ -1,0 +1,209 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"ledgerline/meta"
+)
+
+// atTop routes a request for the root or one of its entries. Such a request
+// would act on a forward, and not fail on it, so none is sent on a guess.
+func (t *trip) atTop(ctx context.Context, p place) (*meta.Reply, error) {
+	name, _ := p.top()
+	switch {
+	case name == "":
+		return t.atRoot(ctx)
+	case t.Op == meta.OpMkdir:
+		return t.makeVolume(ctx, name)
+	case creates(t.Op):
+		return t.createAtTop(ctx, name)
+	case t.Op == meta.OpStat:
+		h, err := t.find(ctx, name)
+		if err != nil || h.entry == nil {
+			return nil, cmp.Or[error](err, errNoEntry)
+		}
+		if !p.follow || h.entry.Type != meta.TypeSymlink {
+			return &meta.Reply{Attr: *h.entry}, nil
+		}
+	}
+	r := t.Request
+	cell, err := t.aim(ctx, &r, name)
+	if err != nil {
+		return nil, err
+	}
+	return t.sendGuarded(ctx, cell, r)
+}
+
+// errNoEntry is the meta.NotFound that needs no explaining.
+var errNoEntry = fmt.Errorf("%w", meta.NotFound)
+
+// aim returns the cell of a top-level entry, and makes r miss whatever takes its place.
+func (t *trip) aim(ctx context.Context, r *meta.Request, name string) (*cell, error) {
+	h, err := t.find(ctx, name)
+	switch {
+	case err != nil:
+		return nil, err
+	case h.entry == nil:
+		return nil, errNoEntry
+	case locates(r.Op):
+		r.IfInode = cmp.Or(r.IfInode, h.entry.Inode)
+	case r.Flags&meta.Follow == 0:
+		r.At, r.Path = h.entry.Inode, ""
+	}
+	return h.cell, nil
+}
+
+// sendGuarded is send for a request to which aim may have added a guard.
+func (t *trip) sendGuarded(ctx context.Context, to *cell, r meta.Request) (*meta.Reply, error) {
+	reply, err := t.send(ctx, to, r)
+	if err == meta.VersionMismatch && r.IfInode != t.IfInode && t.IfVersion == 0 {
+		err = errAgain
+	}
+	return reply, err
+}
+
+// createAtTop makes anything but a directory, in the home that its name has.
+func (t *trip) createAtTop(ctx context.Context, name string) (*meta.Reply, error) {
+	if _, ok := parseForward(t.Value); ok && t.Op == meta.OpSymlink {
+		return nil, fmt.Errorf("%w: such a target is reserved", meta.Invalid)
+	}
+	cell, err := t.vacancy(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	reply, err := t.send(ctx, cell, t.Request)
+	if err == meta.Exists {
+		err = errAgain // it may have met a forward
+	}
+	return reply, err
+}
+
+// connectAtTop routes a Link or Rename to a top-level name. A free one is first
+// moved to the source's cell.
+func (t *trip) connectAtTop(ctx context.Context, from *cell, r meta.Request) (*meta.Reply, error) {
+	name, _ := place{at: &r.ToAt, path: &r.ToPath}.top()
+	if name == "" {
+		return nil, meta.Invalid
+	}
+	h, err := t.find(ctx, name)
+	switch {
+	case err != nil:
+		return nil, err
+	case h.entry != nil:
+		return t.replaceAtTop(ctx, from, h, r)
+	case r.Op == meta.OpRename && r.Flags&meta.Exchange != 0:
+		return nil, errNoEntry
+	}
+	if err = t.clear(ctx, h, name); err == nil {
+		err = t.move(ctx, name, h.cell, from)
+	}
+	if err == errKept || err == errUnannounced {
+		return nil, meta.CrossVolume
+	} else if err != nil {
+		return nil, err
+	}
+	r.Flags |= meta.NoReplace
+	reply, err := t.sendGuarded(ctx, from, r)
+	if err == meta.Exists {
+		err = errAgain
+	}
+	return reply, err
+}
+
+// replaceAtTop renames over a top-level entry. A Rename cannot guard its target,
+// which may be a forward by the time that it runs. Only a directory is sure to
+// fail on one, so nothing else may replace a top-level entry.
+func (t *trip) replaceAtTop(ctx context.Context, from *cell, h home, r meta.Request) (*meta.Reply, error) {
+	if r.Op == meta.OpLink || r.Flags&meta.NoReplace != 0 {
+		return nil, meta.Exists
+	}
+	source, err := t.lstat(ctx, from, r.At, r.Path)
+	switch {
+	case err != nil:
+		return nil, err
+	case source.Inode == h.entry.Inode:
+		return new(meta.Reply), nil
+	case h.cell != from || source.Type != meta.TypeDirectory || r.Flags&meta.Exchange != 0:
+		return nil, meta.CrossVolume
+	case h.entry.Type != meta.TypeDirectory:
+		return nil, meta.NotDirectory
+	}
+	r.IfInode = cmp.Or(r.IfInode, source.Inode)
+	reply, err := t.sendGuarded(ctx, from, r)
+	if err == meta.NotDirectory {
+		err = errAgain
+	}
+	return reply, err
+}
+
+// atRoot routes a request for the root itself, of which every cell has one.
+func (t *trip) atRoot(ctx context.Context) (*meta.Reply, error) {
+	cells := t.client.cells()
+	switch t.Op {
+	case meta.OpList:
+		return t.listRoot(ctx)
+	case meta.OpStat:
+		read := &meta.Request{Op: meta.OpStat, As: t.As}
+		a := t.client.hedge(ctx, func(ctx context.Context) (a answer) {
+			a.reply, a.err = cells[0].do(ctx, nil, read)
+			return a
+		}, read, func(answer) bool { return true })
+		return a.reply, a.err
+	case meta.OpWatch, meta.OpChanges:
+		return nil, fmt.Errorf("%w: each cell has its own feed, so watch the volumes", meta.CrossVolume)
+	}
+	reply, err := t.send(ctx, cells[0], t.Request)
+	if err != nil || t.Op != meta.OpSetAttr && t.Op != meta.OpRetain {
+		return reply, err
+	}
+	// What new volumes inherit, and who may make them, must be alike everywhere.
+	r := t.Request
+	r.Session, r.IfVersion, r.Lease = 0, 0, 0
+	for _, cell := range cells[1:] {
+		if _, err := t.send(ctx, cell, r); err != nil {
+			return nil, fmt.Errorf("%w: the root has changed in some cells, but %s said: %v", meta.OutcomeUnknown, cell.gateways.cell, err)
+		}
+	}
+	return reply, nil
+}
+
+// listRoot merges a page of every cell's root, and leaves out the forwards.
+func (t *trip) listRoot(ctx context.Context) (*meta.Reply, error) {
+	read := meta.Request{Op: meta.OpList, Name: t.Name, As: t.As}
+	limit := int(cmp.Or(t.Limit, meta.MaxList))
+	for {
+		entries, end, err := t.client.mergeRoots(ctx, read)
+		if err != nil {
+			return nil, err
+		}
+		if len(entries) > 0 || end == "" {
+			return &meta.Reply{Page: meta.PageOf(entries[:min(limit, len(entries))]), More: end != "" || len(entries) > limit}, nil
+		}
+		read.Name = end
+	}
+}
+
+// mergeRoots returns the entries up to end, as far as which every cell's page
+// reaches. That is empty if all were listed.
+func (c *Client) mergeRoots(ctx context.Context, read meta.Request) (entries []meta.Entry, end string, err error) {
+	for a := range c.askAll(ctx, &read) {
+		if a.err != nil {
+			return nil, "", a.err
+		}
+		if last := a.reply.Page.Last; a.reply.More && (end == "" || last < end) {
+			end = last
+		}
+		for name, attr := range a.reply.Page.All() {
+			if _, ok := forwardIn(attr); !ok {
+				entries = append(entries, meta.Entry{Name: name, Attr: *attr})
+			}
+		}
+	}
+	entries = slices.DeleteFunc(entries, func(e meta.Entry) bool { return end != "" && e.Name > end })
+	slices.SortFunc(entries, func(a, b meta.Entry) int { return cmp.Compare(a.Name, b.Name) })
+	// A name that moves between two of the answers is in both.
+	return slices.CompactFunc(entries, func(a, b meta.Entry) bool { return a.Name == b.Name }), end, nil
+}

@@ -1,0 +1,307 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"ledgerline/meta"
+)
+
+// errAgain says that a request did not take effect, and that its way is now better known.
+var errAgain = errors.New("the request must be routed again")
+
+// trip is one request on its way through a tree that spans several cells. It is
+// rewritten as its symlinks are followed, and sent again only after an answer
+// that says that it took no effect.
+type trip struct {
+	meta.Request
+	client  *Client
+	session *Session // or nil
+	// wanted is the cell that was named for a new volume, or nil.
+	wanted *cell
+	// races counts its tries to make a volume.
+	races int
+	// detours counts down the symlinks and forwards that it may yet follow.
+	detours *int
+}
+
+func newTrip(c *Client, s *Session, request *meta.Request) *trip {
+	t := &trip{Request: *request, client: c, session: s}
+	if t.As != nil {
+		t.As = &meta.User{UID: t.As.UID, GID: t.As.GID, Groups: slices.Clone(t.As.Groups)}
+	}
+	return t
+}
+
+func (t *trip) run(ctx context.Context) (*meta.Reply, error) {
+	checked := t.Request
+	if t.session != nil {
+		checked.Session, checked.ID = 1, 1
+	}
+	if err := checked.Check(); err != nil {
+		return nil, err
+	}
+	for deadline := time.Now().Add(t.client.patience); ; {
+		reply, err := t.attempt(ctx)
+		if mayBeAstray(err) {
+			err = t.explain(ctx, err)
+		}
+		if err == errNoEntry {
+			return nil, meta.NotFound
+		} else if err != errAgain {
+			return reply, err
+		}
+		if time.Now().After(deadline) {
+			return nil, fmt.Errorf("%w: the top of the tree keeps changing", meta.Overloaded)
+		}
+	}
+}
+
+func (t *trip) attempt(ctx context.Context) (*meta.Reply, error) {
+	if cell := t.client.guess(t.session, &t.Request); cell != nil {
+		return t.send(ctx, cell, t.Request)
+	}
+	places, count := placesOf(&t.Request)
+	for _, p := range places[:count] {
+		if err := t.climb(ctx, p); err != nil {
+			return nil, err
+		}
+	}
+	switch {
+	case t.Op == meta.OpLink || t.Op == meta.OpRename:
+		return t.connect(ctx)
+	case count == 0:
+		cell, err := t.client.cell(t.client.cellByNumber(t.session, &t.Request))
+		if err != nil {
+			return nil, err
+		}
+		return t.send(ctx, cell, t.Request)
+	case places[0].topLevel():
+		return t.atTop(ctx, places[0])
+	}
+	cell, err := t.cellOf(ctx, places[0])
+	if err != nil {
+		return nil, err
+	}
+	return t.send(ctx, cell, t.Request)
+}
+
+// cellOf returns the cell in which a place starts, as far as the client knows.
+func (t *trip) cellOf(ctx context.Context, p place) (*cell, error) {
+	if !p.startsAtRoot() {
+		return t.client.cell(meta.CellOf(*p.at))
+	}
+	name, _ := p.top()
+	if index := t.client.homes.of(name); index >= 0 {
+		return t.client.cell(index)
+	}
+	h, err := t.find(ctx, name)
+	return h.cell, err
+}
+
+// send sends the request, or a form of it, to one cell.
+func (t *trip) send(ctx context.Context, to *cell, r meta.Request) (*meta.Reply, error) {
+	if err := belongsIn(to.index, t.session, &r); err != nil {
+		return nil, err
+	}
+	stay, err := t.session.enter(ctx, to)
+	if err != nil {
+		return nil, preliminary(err)
+	}
+	reply, err := to.do(ctx, stay, &r)
+	t.session.noteHandle(&r, to, reply, err)
+	return reply, err
+}
+
+// lstat reads a place in one cell, for the same user as the request.
+func (t *trip) lstat(ctx context.Context, in *cell, at uint64, path string) (*meta.Attr, error) {
+	return attrOf(in.do(ctx, nil, &meta.Request{Op: meta.OpStat, At: at, Path: path, As: t.As}))
+}
+
+// directory finds the directory that some components lead to, in whichever cell.
+func (t *trip) directory(ctx context.Context, at uint64, components []string) (uint64, error) {
+	if len(components) == 0 {
+		return at, nil
+	}
+	path := strings.Join(components, "/") + "/."
+	side := &trip{Request: meta.Request{Op: meta.OpStat, At: at, Path: path, As: t.As}, client: t.client, detours: t.budget()}
+	attr, err := attrOf(side.run(ctx))
+	if err != nil {
+		return 0, err
+	}
+	return attr.Inode, nil
+}
+
+func (t *trip) budget() *int {
+	if t.detours == nil {
+		t.detours = new(meta.MaxSymlinks)
+	}
+	return t.detours
+}
+
+// climb rids a place of its ".." components, since each may lead to another cell.
+func (t *trip) climb(ctx context.Context, p place) error {
+	for components := p.components(); slices.Contains(components, ".."); {
+		i := slices.Index(components, "..")
+		at, err := t.directory(ctx, *p.at, components[:i])
+		if err == nil && at > meta.Root {
+			at, err = t.parentOf(ctx, at)
+		}
+		if err != nil {
+			return err
+		}
+		components = components[i+1:]
+		*p.at, *p.path = at, strings.Join(components, "/")
+	}
+	return nil
+}
+
+func (t *trip) parentOf(ctx context.Context, dir uint64) (uint64, error) {
+	cell, err := t.client.cell(meta.CellOf(dir))
+	if err != nil {
+		return 0, err
+	}
+	parent, err := t.lstat(ctx, cell, dir, "..")
+	if err != nil {
+		return 0, err
+	}
+	return parent.Inode, nil
+}
+
+// explain looks for the symlink or forward at which a cell lost the request's
+// way, and follows it. It returns errAgain if there was one, and else the error
+// for the caller.
+func (t *trip) explain(ctx context.Context, failure error) error {
+	places, count := placesOf(&t.Request)
+	verdict := failure
+	if failure == meta.Loop {
+		verdict = errAgain // the forward may have gone since
+	}
+	for _, p := range places[:count] {
+		if err := t.mend(ctx, p); err != nil {
+			verdict = err
+			break
+		}
+	}
+	if verdict == errAgain {
+		if *t.budget()--; *t.detours < 0 {
+			return meta.Loop
+		}
+	}
+	return verdict
+}
+
+// mend finds the longest part of a place that its cell can resolve. If that ends
+// in a symlink, it rewrites the place and returns errAgain.
+func (t *trip) mend(ctx context.Context, p place) error {
+	components := p.components()
+	followed := len(components)
+	if !p.follow {
+		followed--
+	}
+	if followed <= 0 || slices.Contains(components, "..") {
+		return nil // climb itself failed, if there is a ".."
+	}
+	cell, err := t.cellOf(ctx, p)
+	if err != nil {
+		return err
+	}
+	for n := followed; n > 0; n-- {
+		attr, err := t.lstat(ctx, cell, *p.at, strings.Join(components[:n], "/"))
+		switch {
+		case mayBeAstray(err):
+			continue
+		case isVoted(err), err == nil && attr.Type != meta.TypeSymlink:
+			return nil
+		case err != nil:
+			return err
+		}
+		if _, ok := forwardIn(attr); ok {
+			return t.obey(ctx, p, cell, components[:n])
+		}
+		rest := strings.Join(slices.Concat([]string{attr.Text}, components[n:]), "/")
+		if strings.HasPrefix(rest, "/") {
+			*p.at, *p.path = meta.Root, rest
+		} else {
+			*p.path = strings.Join(append(components[:n-1], rest), "/")
+		}
+		return errAgain
+	}
+	return nil
+}
+
+// obey follows the forward at the end of some of a place's components.
+func (t *trip) obey(ctx context.Context, p place, from *cell, components []string) error {
+	*p.at, *p.path = meta.Root, strings.Join(p.components()[len(components)-1:], "/")
+	h, err := t.find(ctx, components[len(components)-1])
+	switch {
+	case err != nil:
+		return err
+	case h.entry == nil && h.cell == from:
+		return meta.NotFound // the forward is obsolete, but still in the way
+	}
+	return errAgain
+}
+
+// isVoted reports whether err is the executors' answer.
+func isVoted(err error) bool {
+	code, ok := err.(meta.Code)
+	return ok && code < meta.SessionEnded
+}
+
+// connect routes a Link or a Rename, whose two ends must be in one cell.
+func (t *trip) connect(ctx context.Context) (*meta.Reply, error) {
+	r := t.Request
+	from, err := t.source(ctx, &r)
+	if err != nil {
+		return nil, err
+	}
+	to := place{at: &r.ToAt, path: &r.ToPath}
+	if err := t.pin(ctx, to); err != nil {
+		return nil, err
+	}
+	if to.startsAtRoot() {
+		return t.connectAtTop(ctx, from, r)
+	}
+	if meta.CellOf(r.ToAt) != from.index {
+		return nil, meta.CrossVolume
+	}
+	return t.sendGuarded(ctx, from, r)
+}
+
+// source returns the cell of a Link's or Rename's subject, and makes r exact about it.
+func (t *trip) source(ctx context.Context, r *meta.Request) (*cell, error) {
+	if usesHandle(r) {
+		return t.client.cell(t.client.cellByNumber(t.session, r))
+	}
+	if r.Op == meta.OpLink && r.Flags&meta.Follow != 0 {
+		side := &trip{Request: meta.Request{Op: meta.OpStat, At: r.At, Path: r.Path, Flags: meta.Follow, As: r.As}, client: t.client}
+		attr, err := attrOf(side.run(ctx))
+		if err != nil {
+			return nil, err
+		}
+		r.At, r.Path, r.Flags = attr.Inode, "", r.Flags&^meta.Follow
+	}
+	p := place{at: &r.At, path: &r.Path}
+	if err := t.pin(ctx, p); err != nil {
+		return nil, err
+	}
+	if name, _ := p.top(); p.startsAtRoot() && name != "" {
+		return t.aim(ctx, r, name)
+	}
+	return t.client.cell(meta.CellOf(r.At))
+}
+
+// pin reduces a place to a directory and one name, so that its cell is certain.
+func (t *trip) pin(ctx context.Context, p place) (err error) {
+	if components := p.components(); len(components) > 1 {
+		last := len(components) - 1
+		*p.at, err = t.directory(ctx, *p.at, components[:last])
+		*p.path = components[last]
+	}
+	return err
+}

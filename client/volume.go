@@ -1,0 +1,306 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"strings"
+	"sync"
+
+	"ledgerline/meta"
+)
+
+// Every top-level name has a home: the one cell in whose root it may be made.
+// That is at first the first cell. A name that is free moves on when its home
+// gets a forward in its place, which is one voted write. So:
+//
+//   - Every cell that was once a name's home, and is no longer, holds a forward.
+//   - Forwards lead from any such cell to the home.
+//   - A cell that holds anything else under the name is its home.
+//
+// A forward is a symlink that leads through itself, so a request that a stale
+// client sends to a former home fails with meta.Loop, and takes no effect.
+type forward struct {
+	cell int
+	// obsoletes is the inode of the forward that this cell held from an earlier
+	// stay, or 0. That one no longer counts, and anybody may remove it.
+	obsoletes uint64
+}
+
+const forwardFormat = "moved-to-cell-%d/in-place-of-%d"
+
+func (f forward) target(name string) string {
+	return name + "/" + fmt.Sprintf(forwardFormat, f.cell, f.obsoletes)
+}
+
+func parseForward(target string) (f forward, ok bool) {
+	_, text, _ := strings.Cut(target, "/")
+	_, err := fmt.Sscanf(text, forwardFormat, &f.cell, &f.obsoletes)
+	return f, err == nil && f.cell >= 0
+}
+
+func forwardIn(attr *meta.Attr) (forward, bool) {
+	if attr.Type != meta.TypeSymlink || attr.Parent != meta.Root {
+		return forward{}, false
+	}
+	return parseForward(attr.Text)
+}
+
+// maxHomes bounds the names that a client remembers.
+const maxHomes = 1 << 16
+
+// homes remembers, for top-level names, a cell that is or was their home.
+type homes struct {
+	mu    sync.RWMutex
+	cells map[string]int
+}
+
+// of returns the cell's index, or -1.
+func (h *homes) of(name string) int {
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	if index, ok := h.cells[name]; ok {
+		return index
+	}
+	return -1
+}
+
+func (h *homes) note(name string, index int) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.cells == nil || len(h.cells) >= maxHomes {
+		h.cells = map[string]int{}
+	}
+	h.cells[strings.Clone(name)] = index
+}
+
+// home is a name's home at some moment during a call of find.
+type home struct {
+	cell *cell
+	// entry is what bears the name, or nil.
+	entry *meta.Attr
+	// obsolete is the inode of a forward that has yet to be removed, or 0.
+	obsolete uint64
+}
+
+// find follows a name's forwards. If a cell on the way is down, an entry in any
+// other shows the home just as well.
+func (t *trip) find(ctx context.Context, name string) (home, error) {
+	c, read := t.client, &meta.Request{Op: meta.OpStat, Path: name, As: t.As}
+	found := c.hedge(ctx, func(ctx context.Context) answer { return c.followForwards(ctx, read) }, read, func(a answer) bool {
+		_, isForward := forwardIn(&a.reply.Attr)
+		return !isForward
+	})
+	if found.err != nil && found.err != meta.NotFound {
+		return home{}, found.err
+	}
+	c.homes.note(name, found.cell.index)
+	h := home{cell: found.cell}
+	if found.err == nil {
+		if _, isForward := forwardIn(&found.reply.Attr); isForward {
+			h.obsolete = found.reply.Attr.Inode
+		} else {
+			h.entry = &found.reply.Attr
+		}
+	}
+	return h, nil
+}
+
+// followForwards returns the first answer that is not a forward which counts.
+func (c *Client) followForwards(ctx context.Context, read *meta.Request) (a answer) {
+	next := forward{cell: max(c.homes.of(read.Path), 0)}
+	// Only a name that keeps moving, or a forgery, leads through a cell twice.
+	for range meta.MaxSymlinks + len(c.cells()) {
+		if a.cell, a.err = c.cell(next.cell); a.err == nil {
+			a.reply, a.err = a.cell.do(ctx, nil, read)
+		}
+		if a.err != nil || a.reply.Attr.Inode == next.obsoletes {
+			return a
+		}
+		var ok bool
+		if next, ok = forwardIn(&a.reply.Attr); !ok {
+			return a
+		}
+	}
+	return answer{err: fmt.Errorf("%w: the forwards of /%s lead nowhere", meta.Loop, read.Path)}
+}
+
+// vacancy returns the home of a name that is free, ready for it to be made there.
+func (t *trip) vacancy(ctx context.Context, name string) (*cell, error) {
+	h, err := t.find(ctx, name)
+	switch {
+	case err != nil:
+		return nil, err
+	case h.entry != nil:
+		return nil, meta.Exists
+	}
+	return h.cell, t.clear(ctx, h, name)
+}
+
+// clear removes an obsolete forward, which finishes a move.
+func (t *trip) clear(ctx context.Context, h home, name string) error {
+	if h.obsolete == 0 {
+		return nil
+	}
+	_, err := h.cell.do(ctx, nil, &meta.Request{Op: meta.OpUnlink, Path: name, IfInode: h.obsolete, As: t.As})
+	switch err {
+	case meta.NotFound, meta.VersionMismatch:
+		return nil // somebody else did
+	case meta.NotPermitted:
+		return fmt.Errorf("%w: the name is kept in %s for the user who last had it there", err, h.cell.gateways.cell)
+	}
+	return preliminary(err)
+}
+
+// move makes another cell the home of a name that is free. A client that dies
+// on the way leaves the name free, in one home or the other.
+func (t *trip) move(ctx context.Context, name string, from, to *cell) error {
+	if from == to {
+		return nil
+	}
+	if err := from.checkAnnounced(ctx, to); err != nil {
+		return err
+	}
+	// If this root keeps its version until the forward is made, the name has been
+	// at home here all along, so what is read of the other cell is still true.
+	root, err := t.lstat(ctx, from, meta.Root, "")
+	if err != nil {
+		return err
+	}
+	next := home{cell: to}
+	if old, err := t.lstat(ctx, to, meta.Root, name); err == nil {
+		if _, ok := forwardIn(old); !ok {
+			return errAgain
+		}
+		if next.obsolete = old.Inode; !t.owns(old) {
+			return errKept
+		}
+	} else if err != meta.NotFound {
+		return err
+	}
+	target := forward{cell: to.index, obsoletes: next.obsolete}.target(name)
+	_, err = from.do(ctx, nil, &meta.Request{Op: meta.OpSymlink, Path: name, Value: target, IfVersion: root.Version, As: t.As})
+	if err == meta.Exists || err == meta.VersionMismatch || errors.Is(err, meta.OutcomeUnknown) && ctx.Err() == nil {
+		return errAgain
+	} else if err != nil {
+		return preliminary(err)
+	}
+	t.client.homes.note(name, to.index)
+	return t.clear(ctx, next, name)
+}
+
+var (
+	errKept        = fmt.Errorf("%w: the name is kept in that cell for the user who last had it there", meta.NotPermitted)
+	errUnannounced = fmt.Errorf("%w: some gateways have yet to tell their clients of that cell", meta.NoMajority)
+)
+
+// checkAnnounced refuses a forward that some of this cell's clients could not
+// follow. One that knows of a single cell would not even recognize it.
+func (c *cell) checkAnnounced(ctx context.Context, to *cell) error {
+	if int(c.announced.Load()) > to.index {
+		return nil
+	}
+	status, _, err := c.survey(ctx)
+	if err != nil {
+		return err
+	}
+	if status.Stale || int(status.CellsAnnounced) <= to.index {
+		return errUnannounced
+	}
+	c.announced.Store(status.CellsAnnounced)
+	return nil
+}
+
+// owns reports whether the sticky root would let the request's user remove an entry.
+func (t *trip) owns(entry *meta.Attr) bool {
+	uid := t.client.uid
+	if t.As != nil {
+		uid = t.As.UID
+	}
+	return uid == 0 || uid == entry.UID
+}
+
+// maxRaces is how often other clients' volumes may foil a new one's, before it
+// is made in the home that its name has.
+const maxRaces = 8
+
+// makeVolume makes a top-level directory, in the cell that is wanted or else the emptiest.
+func (t *trip) makeVolume(ctx context.Context, name string) (*meta.Reply, error) {
+	if t.IfVersion != 0 {
+		return nil, fmt.Errorf("%w: the root has a version in each cell", meta.CrossVolume)
+	}
+	// A client's own volumes take turns, so as not to foil each other's guards.
+	select {
+	case t.client.making <- struct{}{}:
+		defer func() { <-t.client.making }()
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	from, err := t.vacancy(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	r, to := t.Request, t.wanted
+	switch {
+	case to != nil:
+	case r.Lease != 0 || t.session == nil && r.Session != 0:
+		to, err = t.client.cell(t.client.cellByNumber(nil, &r))
+	case t.races == maxRaces:
+		to = from
+	default:
+		t.races++
+		to, r.IfVersion = t.emptiest(ctx, from)
+	}
+	if err == nil {
+		err = t.move(ctx, name, from, to)
+	}
+	if (err == errKept || err == errUnannounced) && t.wanted == nil {
+		to, r.IfVersion, err = from, 0, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	reply, err := t.send(ctx, to, r)
+	if err == meta.Exists || err == meta.VersionMismatch && r.IfInode <= meta.Root {
+		err = errAgain // it may have met a forward, or the cell is no longer the emptiest
+	}
+	return reply, err
+}
+
+// emptiest returns the cell with the fewest volumes, among those that answer
+// promptly, and the version of its root. A tie goes to the name's present home.
+func (t *trip) emptiest(ctx context.Context, present *cell) (best *cell, version uint64) {
+	ctx, cancel := context.WithTimeout(ctx, 2*hedgeAfter)
+	defer cancel()
+	best, fewest := present, uint64(math.MaxUint64)
+	for a := range t.client.askAll(ctx, &meta.Request{Op: meta.OpStat, As: t.As}) {
+		if a.err != nil {
+			continue
+		}
+		if root := &a.reply.Attr; root.Nlink < fewest || root.Nlink == fewest && a.cell == present {
+			best, fewest, version = a.cell, root.Nlink, root.Version
+		}
+	}
+	return best, version
+}
+
+// MakeVolume makes a top-level directory in the named cell. Mkdir chooses the emptiest.
+func (s *Session) MakeVolume(ctx context.Context, path string, mode uint32, cell string) (_ *meta.Attr, err error) {
+	t := newTrip(s.client, s, &meta.Request{Op: meta.OpMkdir, Path: path, Mode: mode})
+	if !(place{at: &t.At, path: &t.Path}).topLevel() {
+		return nil, fmt.Errorf("%w: only a top-level directory can be given a cell", meta.Invalid)
+	}
+	if t.wanted, err = s.client.cellNamed(cell); err != nil {
+		return nil, err
+	}
+	return attrOf(t.run(ctx))
+}
+
+// CellOf returns the name of the cell that an inode or a lease is in, or "".
+func (c *Client) CellOf(number uint64) string {
+	if cell, err := c.cell(meta.CellOf(number)); err == nil {
+		return cell.gateways.cell
+	}
+	return ""
+}
