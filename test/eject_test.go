@@ -8,6 +8,7 @@ import (
 	"ledgerline/internal/fault"
 	"ledgerline/internal/lab/cell"
 	"ledgerline/internal/lab/workload"
+	"ledgerline/meta"
 )
 
 const shortPause = 300 * time.Millisecond
@@ -146,7 +147,8 @@ func TestStandbysTakeOverSeveralSeats(t *testing.T) {
 						// They stay away, so that only standbys can carry on.
 						incidents = append(incidents, r.inject(cell.On(kind, active.ID).Lasting(untilHealed)))
 					}
-					r.probe()
+					// The takeover may come first, and then the backlog of the outage may be in the way.
+					r.probe(meta.NoMajority, meta.OutcomeUnknown, meta.OK, meta.Overloaded)
 					for _, incident := range incidents {
 						r.awaitEjection(incident, reasons[kind]...)
 					}

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -40,9 +41,9 @@ func (r *rig) gateway(transport credentials.TransportCredentials) api.MetadataCl
 	return api.NewMetadataClient(conn)
 }
 
-// probe sends a read and a write, each of which must get an answer or an
-// explicit error in time. It returns how many got an answer.
-func (r *rig) probe() (answered int) {
+// probe sends a write and a read, each of which must end in time, with one of
+// some codes.
+func (r *rig) probe(allowed ...meta.Code) {
 	r.Helper()
 	gateway := r.gateway(credentials.NewTLS(r.identity()))
 	for _, write := range []bool{true, false} {
@@ -54,22 +55,17 @@ func (r *rig) probe() (answered int) {
 			_, err = gateway.Stat(r.patiently(), &api.PathRequest{Path: "/"})
 		}
 		r.within(errorLimit, time.Since(began), fmt.Sprintf("a request ended in %v after", err))
-		switch code := api.CodeError(err); {
-		case err == nil:
-			answered++
-		case !errors.Is(code, meta.NoMajority) && !errors.Is(code, meta.OutcomeUnknown):
-			r.Errorf("a request ended in %v; want an answer, NO_MAJORITY or OUTCOME_UNKNOWN", err)
+		code := meta.OK
+		if err != nil && !errors.As(api.CodeError(err), &code) || !slices.Contains(allowed, code) {
+			r.Errorf("a request ended in %v; want one of %v", err, allowed)
 		}
 	}
-	return answered
 }
 
 // expectRefusals holds a cell that has no majority to P2.
 func (r *rig) expectRefusals() {
 	r.Helper()
-	if r.probe() > 0 {
-		r.Error("P2: a reply was released without a majority")
-	}
+	r.probe(meta.NoMajority, meta.OutcomeUnknown)
 }
 
 func TestHostileInputChangesNothing(t *testing.T) {
