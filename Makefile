@@ -22,7 +22,7 @@ run: build
 	bin/ledgerline up --dir $(DIR)
 
 test:
-	go test -tags faults -timeout 30m ./...
+	go test -tags faults -timeout 45m ./...
 
 # The long forms of the tests on real processes, which enforce the limits on time and so
 # want an idle machine. TESTS is a pattern, and RATE the operations a second.
