@@ -12,7 +12,7 @@ DIR ?= cell
 
 export CGO_ENABLED = 0
 
-.PHONY: build run test soak race lint generate
+.PHONY: build run test soak race lint generate simulate mutants
 
 build:
 	go build -o bin/ ./cmd/...
@@ -35,6 +35,15 @@ soak:
 # The race detector needs cgo, although no program does.
 race:
 	CGO_ENABLED=1 go test -tags faults -race -timeout 30m ./...
+
+# `ledgerline-lab simulate --seed N` prints the trace of a seed that fails.
+SEEDS ?= 20000
+simulate:
+	go run ./cmd/ledgerline-lab simulate --seeds $(SEEDS)
+
+# Plants each bug of internal/lab/sim/testdata/mutants, and demands that the simulator catch it.
+mutants:
+	go test -count 1 -timeout 60m -v -run TestMutants ./internal/lab/sim -mutants
 
 lint:
 	@unformatted="$$(gofmt -l .)"; test -z "$$unformatted" || { echo "gofmt would change: $$unformatted"; exit 1; }
