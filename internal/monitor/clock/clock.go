@@ -22,7 +22,8 @@ import (
 
 const (
 	maxStep = 20 * time.Millisecond
-	maxLead = meta.GraceMillis*time.Millisecond - 2*maxStep
+	// One millisecond of the grace is for rounding.
+	maxLead = (meta.GraceMillis-1)*time.Millisecond - 2*maxStep
 
 	monitors    = 3
 	firstSerial = 1
@@ -102,11 +103,14 @@ func (c *Clock) Tick(running bool, witnesses []int64) (serial uint64) {
 	return c.serial
 }
 
+// advance takes one step. A clock that fell behind or missed a probe is brought
+// up to lease time before the step, never after it: its reading may be older
+// than the time that the step measures, which it would then count a second time.
 func (c *Clock) advance() {
 	var tallies []time.Duration
 	for i := range c.sources {
 		if s := &c.sources[i]; s.serial == c.serial && s.measured {
-			s.lead += s.elapsed
+			s.lead = max(s.lead+s.elapsed, -maxLead)
 			tallies = append(tallies, s.lead)
 		} else {
 			s.lead = 0
@@ -118,9 +122,7 @@ func (c *Clock) advance() {
 	}
 	c.lease += step
 	for i := range c.sources {
-		if s := &c.sources[i]; s.serial == c.serial && s.measured {
-			s.lead = min(max(s.lead-step, -maxLead), maxLead)
-		}
+		c.sources[i].lead = min(c.sources[i].lead-step, maxLead)
 	}
 }
 

@@ -1,0 +1,147 @@
+package clock
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"ledgerline/meta"
+)
+
+const (
+	tick  = 5 * time.Millisecond
+	grace = meta.GraceMillis * time.Millisecond
+)
+
+// A fault turns true time into what a bad clock shows.
+type fault func(now time.Duration, random *rand.Rand) time.Duration
+
+func sound(now time.Duration, _ *rand.Rand) time.Duration { return now }
+
+var faults = map[string]fault{
+	"sound":    sound,
+	"frozen":   func(time.Duration, *rand.Rand) time.Duration { return time.Hour },
+	"racing":   func(now time.Duration, _ *rand.Rand) time.Duration { return 1000 * now },
+	"fast":     func(now time.Duration, _ *rand.Rand) time.Duration { return now * 3 / 2 },
+	"backward": func(now time.Duration, _ *rand.Rand) time.Duration { return -now },
+	"jumping":  func(now time.Duration, _ *rand.Rand) time.Duration { return now + now/time.Second*time.Hour },
+	"wild":     func(_ time.Duration, r *rand.Rand) time.Duration { return time.Duration(r.Int64N(int64(time.Second))) },
+}
+
+// beat is one interval between the leader's ticks.
+type beat struct {
+	length time.Duration
+	// readAt is how far into it each follower reads its clock, or negative if its answer is lost.
+	readAt  [monitors]time.Duration
+	stopped bool
+}
+
+// world runs a Clock against true time.
+type world struct {
+	clock  *Clock
+	now    time.Duration
+	serial uint64
+	bad    int
+	fault  fault
+	random *rand.Rand
+}
+
+func newWorld(bad int, f fault, seed uint64) *world {
+	return &world{clock: New(0, 0), serial: firstSerial, bad: bad, fault: f, random: rand.New(rand.NewPCG(seed, 0))}
+}
+
+func (w *world) lease() time.Duration { return time.Duration(w.clock.LeaseTime()) * time.Millisecond }
+
+func (w *world) pass(b beat) {
+	for monitor, at := range b.readAt {
+		shown := w.now + at
+		if monitor == w.bad {
+			shown = w.fault(shown, w.random)
+		}
+		if at >= 0 {
+			w.clock.Read(monitor, w.serial, shown, int64(shown))
+		}
+	}
+	w.now += b.length
+	w.serial = w.clock.Tick(!b.stopped, []int64{int64(w.now), int64(w.now), int64(w.now)})
+}
+
+// rhythm draws a few beats, to be repeated: a gain that chance would average
+// out then adds up. Answers come at the extremes, where they mislead most.
+func (w *world) rhythm() []beat {
+	beats := make([]beat, 1+w.random.IntN(6))
+	for i := range beats {
+		length := []time.Duration{tick / 7, tick, tick, 2 * tick, maxStep, time.Second}[w.random.IntN(6)]
+		beats[i] = beat{length: length, stopped: w.random.IntN(20) == 0}
+		for follower := 1; follower < monitors; follower++ {
+			beats[i].readAt[follower] = []time.Duration{-1, 0, length}[w.random.IntN(3)]
+		}
+	}
+	return beats
+}
+
+// A lease dated at one moment ends at another only if lease time has gained its
+// TTL and the grace between them. So lease time must never gain more than the
+// grace on true time, between any two moments.
+func TestNoLeaseEndsEarlyWhateverOneClockDoes(t *testing.T) {
+	for name, f := range faults {
+		for seed := range uint64(6000) {
+			w := newWorld(int(seed%monitors), f, seed)
+			var greatestLag time.Duration
+			for range 3 {
+				beats := w.rhythm()
+				for i := range 100 {
+					before := w.lease()
+					w.pass(beats[i%len(beats)])
+					greatestLag = max(greatestLag, w.now-before)
+					if gain := greatestLag - (w.now - w.lease()); gain > grace || w.lease() < before {
+						t.Fatalf("clock %d %s, seed %d: lease time gained %v on true time, in the rhythm %v", w.bad, name, seed, gain, beats)
+					}
+					if w.clock.wall > int64(w.now) {
+						t.Fatalf("clock %d %s, seed %d: wall time is ahead", w.bad, name, seed)
+					}
+				}
+			}
+		}
+	}
+}
+
+func TestTimeKeepsPaceWithTwoGoodClocks(t *testing.T) {
+	for name, f := range faults {
+		for bad := range monitors {
+			w := newWorld(bad, f, 1)
+			w.expectPace(t, name, func() time.Duration { return time.Duration(w.random.Int64N(int64(tick))) })
+		}
+	}
+}
+
+func TestTimeKeepsPaceWithAMonitorDown(t *testing.T) {
+	w := newWorld(0, sound, 1)
+	w.expectPace(t, "sound", func() time.Duration { return -1 })
+}
+
+func TestTimeKeepsPaceWhenAFollowerLosesAnswers(t *testing.T) {
+	w := newWorld(0, sound, 1)
+	w.expectPace(t, "sound", func() time.Duration { return time.Duration(w.random.Int64N(int64(tick))) - tick/10 })
+}
+
+// expectPace runs for a minute in which the last follower reads its clock when told.
+func (w *world) expectPace(t *testing.T, name string, lastReadAt func() time.Duration) {
+	t.Helper()
+	for w.now < time.Minute {
+		w.pass(beat{length: tick, readAt: [monitors]time.Duration{0, time.Duration(w.random.Int64N(int64(tick))), lastReadAt()}})
+	}
+	if lag, wallLag := w.now-w.lease(), w.now-time.Duration(w.clock.wall); lag > w.now/100 || wallLag > 2*tick {
+		t.Errorf("clock %d %s: in a minute lease time fell %v behind, and wall time %v", w.bad, name, lag, wallLag)
+	}
+}
+
+func TestLeaseTimeStandsStillWhileNobodyCanRenew(t *testing.T) {
+	w := newWorld(0, sound, 1)
+	for range 1000 {
+		w.pass(beat{length: tick, stopped: true})
+	}
+	if w.pass(beat{length: tick}); w.lease() > tick {
+		t.Errorf("lease time moved by %v", w.lease())
+	}
+}
