@@ -84,9 +84,9 @@ func (j *Judge) rotateOnOrder(executor string) error {
 	case executor != "" && j.state.SeatOf(executor) < 0:
 		return fmt.Errorf("%s holds no seat", executor)
 	}
-	j.rotation.leaving = executor
+	j.rotation.asked = executor
 	if j.spareSuccessor(nil, j.seatToRotate()) == nil {
-		j.rotation.leaving = ""
+		j.rotation.asked = ""
 		return errors.New("a rotation would take a variant's last ready standby")
 	}
 	j.rotation.dueAt = max(j.now, 1)

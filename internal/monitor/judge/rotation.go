@@ -15,7 +15,9 @@ const understudyTicks = 20 * node.Second
 // understudy, and takes over only once it votes with the others.
 type rotation struct {
 	dueAt node.Ticks
-	// leaving is the executor to retire next; empty for the longest seated.
+	// asked is the executor that an operator wants retired next; empty for the longest seated.
+	asked string
+	// leaving is the executor for whose seat the understudy's variant was chosen.
 	leaving string
 }
 
@@ -52,7 +54,7 @@ func (j *Judge) finishRotation(c *wire.Control, understudy *tenure, calm bool) {
 
 func (j *Judge) seatToRotate() (seat int) {
 	for i, t := range j.seated() {
-		if t.Executor == j.rotation.leaving {
+		if t.Executor == j.rotation.asked {
 			return i
 		}
 		if t.Epoch < j.tenures[seat].Epoch {
