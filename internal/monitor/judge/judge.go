@@ -48,7 +48,8 @@ type Judge struct {
 	// findings wait for the next control entry, at most one for each executor.
 	findings []finding
 	orders   *wire.Control
-	deciding bool
+	// proposed is the control entry that awaits its commit, if any.
+	proposed *wire.Control
 
 	slowReplacedAt map[string]node.Ticks
 	rotation       rotation
@@ -84,7 +85,7 @@ func (j *Judge) Committed(round *wire.Round) {
 	j.votes.open(round, j.now)
 	j.expectProbes(round)
 	if c := round.Control; c != nil {
-		j.deciding = false
+		j.proposed = nil
 		j.followSeats()
 		if c.Cut {
 			j.cutAt = j.now
@@ -104,7 +105,7 @@ func (j *Judge) Tick() {
 
 // Decide returns the control entry for the next round, or nil.
 func (j *Judge) Decide() *wire.Control {
-	if j.deciding {
+	if j.proposed != nil {
 		return nil
 	}
 	j.findDead()
@@ -121,7 +122,7 @@ func (j *Judge) Decide() *wire.Control {
 		c.Trusted == nil && c.Quarantined == nil && c.Retire == "" {
 		return nil
 	}
-	j.orders, j.deciding = new(wire.Control), true
+	j.orders, j.proposed = new(wire.Control), c
 	return c
 }
 
@@ -231,7 +232,8 @@ func (j *Judge) findDead() {
 				j.find(finding{Ejection: e})
 			}
 		}
-		if process.GetDamaged() && j.canSpare(member.ID) {
+		// The warden's flag outlasts the trouble, so a node that has since started keeps its data.
+		if process.GetDamaged() && !j.current(member.ID) && j.canSpare(member.ID) {
 			j.condemn(member.ID, process.Incarnation, wire.Ejection_DAMAGED, "it cannot start on its data")
 		}
 	}
@@ -242,10 +244,17 @@ func (j *Judge) canSpare(executor string) bool {
 	return len(j.attestingVariants(executor)) >= 2 || j.state.Trusted != "" && j.state.Trusted != executor
 }
 
-// attestingVariants lists the variants with a current copy, one executor aside.
+// doomed reports whether an executor is about to be wiped.
+func (j *Judge) doomed(executor string) bool {
+	wipes := func(e *wire.Ejection) bool { return e.Executor == executor && e.Rebuild }
+	return j.proposed.GetRetire() == executor || slices.ContainsFunc(j.proposed.GetEjections(), wipes) ||
+		slices.ContainsFunc(j.findings, func(f finding) bool { return wipes(f.Ejection) })
+}
+
+// attestingVariants lists the variants with a current copy that is staying, one executor aside.
 func (j *Judge) attestingVariants(without string) (variants []string) {
 	for _, member := range j.cell.Executors {
-		if member.ID != without && j.current(member.ID) && !slices.Contains(variants, member.Variant) {
+		if member.ID != without && j.current(member.ID) && !j.doomed(member.ID) && !slices.Contains(variants, member.Variant) {
 			variants = append(variants, member.Variant)
 		}
 	}
