@@ -3,6 +3,7 @@ package judge
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"ledgerline/internal/wire"
 )
@@ -60,10 +61,22 @@ func (j *Judge) rebuildOnOrder(executor string) error {
 
 func (j *Judge) checkReplaceable(executor string) error {
 	i := j.state.SeatOf(executor)
-	if i < 0 || i == wire.Understudy || j.othersVote(j.state.Seats, i) || j.successor(nil, j.state.Seats, i, "") != nil {
+	switch {
+	case i < 0 || i == wire.Understudy:
+		return nil
+	case j.seatsChanging():
+		return errors.New("another seat is changing hands; try again")
+	case j.othersVote(j.state.Seats, i) || j.successor(nil, j.state.Seats, i, "") != nil:
 		return nil
 	}
 	return fmt.Errorf("no standby can replace %s, and the cell has no majority without it", executor)
+}
+
+// seatsChanging reports whether the committed seats are about to be out of date.
+func (j *Judge) seatsChanging() bool {
+	seated := func(e *wire.Ejection) bool { return j.state.SeatOf(e.Executor) >= 0 }
+	return slices.ContainsFunc(j.proposed.GetEjections(), seated) ||
+		slices.ContainsFunc(j.findings, func(f finding) bool { return !f.mild && seated(f.Ejection) })
 }
 
 func (j *Judge) trustOnOrder(executor string) error {
