@@ -48,8 +48,12 @@ const (
 	clientsFD            // listens for clients; gateways only
 )
 
-// ExitDamaged is the status of a node that ended with node.ErrDamaged.
-const ExitDamaged = 65
+const (
+	// ExitDamaged is the status of a node that ended with node.ErrDamaged.
+	ExitDamaged = 65
+	// ExitDiskFailed is that of a node whose disk was full or failing, which says nothing of its data.
+	ExitDiskFailed = 74
+)
 
 // Host is what an actor is made from.
 type Host struct {
@@ -83,6 +87,9 @@ func exit(err error) {
 	slog.Error("the node ends", "error", err)
 	if errors.Is(err, node.ErrDamaged) {
 		os.Exit(ExitDamaged)
+	}
+	if errors.Is(err, syscall.EIO) || errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+		os.Exit(ExitDiskFailed)
 	}
 	os.Exit(1)
 }

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"syscall"
 	"testing"
 
 	"ledgerline/internal/node"
@@ -35,6 +36,9 @@ func newPuppet(host *process.Host) (node.Actor, error) {
 	}
 	if _, err := os.Stat(filepath.Join(host.Config.Dir, "crash")); err == nil {
 		panic("as told")
+	}
+	if _, err := os.Stat(filepath.Join(host.Config.Dir, "full")); err == nil {
+		return nil, os.NewSyscallError("write", syscall.ENOSPC)
 	}
 	p := &puppet{env: host.Env, sentences: map[string]*wire.Member{}}
 	host.Mux.HandleFunc("/hang", func(http.ResponseWriter, *http.Request) { host.Post(func() { select {} }) })

@@ -21,6 +21,9 @@ const (
 	infancy = 5 * time.Second
 	// An executor that crashes in infancy so many times in a row is reported as damaged.
 	crashesForDamage = 3
+	// A full or failing disk often heals, and fails all its nodes at once. It counts
+	// only after so many failures in a row, which take about a minute.
+	diskFailuresForDamage = 35
 	// The first failure costs no wait. From the second on, the wait doubles.
 	firstBackoff = 50 * time.Millisecond
 	lastBackoff  = 2 * time.Second
@@ -200,7 +203,9 @@ func (k *keeper) supervise(ctx context.Context, c *child, life uint64) error {
 func (k *keeper) mourn(c *child, life uint64) error {
 	if !c.wasKilled() {
 		k.failures++
-		k.crashes++
+		if c.status.ExitCode() != process.ExitDiskFailed || k.failures >= diskFailuresForDamage {
+			k.crashes++
+		}
 	}
 	damaged := c.status.ExitCode() == process.ExitDamaged
 	k.update(func(s *state) {

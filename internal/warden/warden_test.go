@@ -162,6 +162,17 @@ func TestADamagedExecutorIsWipedOnlyWhenCondemned(t *testing.T) {
 	}
 }
 
+func TestAFullDiskIsNotDamage(t *testing.T) {
+	m := newMachine(t)
+	last, _ := m.leave("e1", "full")
+	m.kill(last)
+	for range crashesForDamage + 2 {
+		if last = m.await("e1", func(p *wire.Process) bool { return p.Exited > last.Exited }); last.Damaged {
+			t.Fatalf("it became %v", last)
+		}
+	}
+}
+
 func TestADamagedMonitorStartsEmpty(t *testing.T) {
 	m := newMachine(t)
 	old, kept := m.leave("m2", "damage")
