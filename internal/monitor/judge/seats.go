@@ -47,8 +47,13 @@ func (j *Judge) eject(c *wire.Control, seats []*wire.Seat, f finding) {
 	if i >= 0 && f.Incarnation < seats[i].Incarnation {
 		return // against a key that is no longer in use
 	}
+	// An operator's order was checked when it was given, but a standby may have gone since.
+	optional := f.mild || f.Reason == wire.Ejection_OPERATOR
+	if optional && f.Rebuild && !j.canSpare(f.Executor) {
+		return
+	}
 	var successor *wire.Seat
-	if f.mild && i >= 0 && i < wire.SeatCount {
+	if optional && i >= 0 && i < wire.SeatCount {
 		only := ""
 		if f.slow {
 			j.alarms.slow, j.alarms.slowUntil = f.Executor, j.now+slowTicks
