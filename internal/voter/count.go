@@ -20,13 +20,19 @@ func (b ballot) matches(other ballot) bool {
 	return b.Round == other.Round && bytes.Equal(b.RoundHash, other.RoundHash) && bytes.Equal(b.Replies, other.Replies)
 }
 
-// cast puts an executor's replies in their boxes. Only its first for a bundle counts.
+// cast puts an executor's replies in their boxes. Only its first for a bundle
+// counts, unless that one is for no seat: it must not shield a later lie.
 func (v *Voter) cast(executor string, incarnation uint64, replies []*wire.Reply) {
 	for _, reply := range replies {
 		b := v.boxes[reply.Bundle]
-		if b == nil || b.sentTo == "" && !b.answered || len(reply.Replies) > b.count*(meta.MaxReplyBytes+4) ||
-			slices.ContainsFunc(b.ballots, func(old ballot) bool { return old.executor == executor }) {
+		if b == nil || b.sentTo == "" && !b.answered || len(reply.Replies) > b.count*(meta.MaxReplyBytes+4) {
 			continue
+		}
+		if i := slices.IndexFunc(b.ballots, func(old ballot) bool { return old.executor == executor }); i >= 0 {
+			if v.seatOf(b.ballots[i]) != nil {
+				continue
+			}
+			b.ballots = slices.Delete(b.ballots, i, i+1)
 		}
 		b.ballots = append(b.ballots, ballot{executor, incarnation, reply})
 		v.count(b)
@@ -69,7 +75,7 @@ func (v *Voter) count(b *box) {
 			v.dispute(b, cast, seated[first], seated[second])
 		}
 	}
-	if len(seated) >= v.seatsFor(seated[first:]) {
+	if len(seated) >= v.seatsFor(seated[first:first+1]) {
 		v.close(b)
 	}
 }
@@ -86,10 +92,11 @@ func (v *Voter) majority(seated []ballot) (first, second int, found bool) {
 	return 0, 0, false
 }
 
-// seatsFor counts the seats that owe a ballot for the round of the first of these.
+// seatsFor counts the seats that owe a ballot for the round of any of these. A
+// liar picks its own round, and must not be able to write a seat off.
 func (v *Voter) seatsFor(ballots []ballot) (n int) {
 	for i, seat := range v.view.GetSeats() {
-		if i < wire.SeatCount && !seat.Empty() && len(ballots) > 0 && ballots[0].Round > seat.AfterRound {
+		if i < wire.SeatCount && !seat.Empty() && slices.ContainsFunc(ballots, func(b ballot) bool { return b.Round > seat.AfterRound }) {
 			n++
 		}
 	}
