@@ -12,7 +12,7 @@ DIR ?= cell
 
 export CGO_ENABLED = 0
 
-.PHONY: build run test soak race lint generate simulate mutants
+.PHONY: build run test model-check soak race lint generate simulate mutants
 
 build:
 	go build -o bin/ ./cmd/...
@@ -23,6 +23,12 @@ run: build
 
 test:
 	go test -tags faults -timeout 45m ./...
+
+# The judge's model check, DEEPER moves beyond the one in `make test`, and the proof that
+# it finds the error when a rule is weakened.
+DEEPER ?= 2
+model-check:
+	go test ./internal/monitor/judge -v -count 1 -timeout 4h -run Model -deeper $(DEEPER) -weakened
 
 # The long forms of the tests on real processes, which enforce the limits on time and so
 # want an idle machine. TESTS is a pattern, and RATE the operations a second.
