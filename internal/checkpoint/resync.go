@@ -36,6 +36,8 @@ type resync struct {
 	lanes []*lane
 	// resumed says that an earlier life may have left records in the lanes.
 	resumed bool
+	// doubted is set once sources have disagreed. Every range then has three.
+	doubted bool
 	// askedFor is the last checkpoint for which ranges were named.
 	askedFor uint64
 	askedAt  node.Ticks
@@ -53,8 +55,9 @@ type lane struct {
 	deadline node.Ticks
 	// sources[0] sends the records, and the others only digests.
 	sources []*source
-	// doubted is set after sources have disagreed: a third then shows which lied.
-	doubted bool
+	// suspect sent records that another variant contradicted. It is asked once
+	// more, beside two others, which shows who lied.
+	suspect string
 }
 
 type source struct {
@@ -108,7 +111,7 @@ func (r *resync) abandon(peer string) {
 func (k *Keeper) considerResync() {
 	stranded := k.shelved < k.view.GetForgotten() || k.ticks-k.fetcher.sourcedAt > strandedTicks && k.holderOf(k.shelved+1) == ""
 	if !stranded || k.executing || k.applied != k.shelved || k.certified <= k.applied ||
-		k.resync != nil && k.resync.loading > 0 || k.pickSources(2) == nil {
+		k.resync != nil && k.resync.loading > 0 || k.pickSources(2, "") == nil {
 		return
 	}
 	k.env.Log().Warn("rebuilding the store", "had", k.applied, "from", k.certified)
@@ -159,7 +162,7 @@ func (k *Keeper) stepResync() {
 					k.shun(s.id, cheatTicks)
 				}
 			}
-			l.request, l.sources = nil, nil
+			l.request, l.sources, l.suspect = nil, nil, ""
 		}
 	}
 	k.askForRanges()
@@ -191,10 +194,10 @@ func (k *Keeper) askForRanges() {
 
 func (k *Keeper) askForRange(l *lane, checkpoint uint64) {
 	variants := 2
-	if l.doubted {
+	if k.resync.doubted {
 		variants = 3
 	}
-	if l.sources = k.pickSources(variants); l.sources == nil {
+	if l.sources = k.pickSources(variants, l.suspect); l.sources == nil {
 		return
 	}
 	l.deadline = k.ticks + rangeTicks
@@ -207,12 +210,15 @@ func (k *Keeper) askForRange(l *lane, checkpoint uint64) {
 
 // pickSources returns peers of up to that many variants and at least two,
 // standbys before actives; or the one copy that an operator has named; or nil.
-func (k *Keeper) pickSources(variants int) (sources []*source) {
+func (k *Keeper) pickSources(variants int, first string) (sources []*source) {
 	peers := slices.DeleteFunc(k.peers(), func(m *wire.Member) bool {
 		return m.Status.Phase != wire.Status_WHOLE || m.Status.Applied+rangeLag < k.view.Certified
 	})
 	burden := func(m *wire.Member) int {
-		if m.Role == wire.Member_ACTIVE {
+		switch {
+		case m.Id == first:
+			return -1
+		case m.Role == wire.Member_ACTIVE:
 			return int(k.shunned(m.Id) + node.Second)
 		}
 		return int(k.shunned(m.Id))
@@ -251,7 +257,7 @@ func (k *Keeper) receiveRange(from *node.Peer, answer *wire.Range) {
 			l.sources[i].answer = answer
 			return
 		}
-		l.request, l.sources = nil, nil
+		l.request, l.sources, l.suspect = nil, nil, ""
 		return
 	}
 }
@@ -259,7 +265,8 @@ func (k *Keeper) receiveRange(from *node.Peer, answer *wire.Range) {
 // attested reports whether the records of a lane's range bear the digests of
 // two variants, and has the monitor judge any source that dissents.
 func (k *Keeper) attested(l *lane) bool {
-	sender := l.sources[0]
+	sender, retried := l.sources[0], l.suspect
+	l.suspect = ""
 	digest := rangeDigest(sender.answer)
 	if !bytes.Equal(digest, sender.answer.Statement.Digests) {
 		k.shun(sender.id, cheatTicks)
@@ -272,11 +279,15 @@ func (k *Keeper) attested(l *lane) bool {
 			agreeing++
 		}
 	}
-	if l.doubted = agreeing < len(l.sources); l.doubted {
+	if agreeing < len(l.sources) {
+		k.resync.doubted = true
 		k.env.Log().Warn("sources disagree on a range", "checkpoint", l.request.Checkpoint, "sender", sender.id)
 		k.complain(statements...)
 	}
 	if agreeing < min(2, len(l.sources)) {
+		if len(l.sources) == 2 && retried == "" {
+			l.suspect = sender.id
+		}
 		k.shun(sender.id, shunTicks)
 		return false
 	}
