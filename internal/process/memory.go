@@ -1,6 +1,9 @@
 package process
 
-import "runtime/debug"
+import (
+	"runtime"
+	"runtime/debug"
+)
 
 // maxHeadroomBytes is the garbage that a node may make between collections, on
 // top of as much as is live. A node with a few megabytes live passes a hundred
@@ -21,3 +24,9 @@ func tuneCollector(memoryBytes int64) {
 	// A tenth is left for the program's text and what an engine maps for itself.
 	debug.SetMemoryLimit(memoryBytes/10*9 + int64(len(ballast)))
 }
+
+// maxThreads bounds the processors that one node uses. None has work for more,
+// but its collector would take every idle one, and with them its neighbours' time.
+const maxThreads = 8
+
+func limitThreads() { runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), maxThreads)) }

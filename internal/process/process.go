@@ -108,6 +108,7 @@ func run(host *Host, build Build) error {
 	if err := json.NewDecoder(os.Stdin).Decode(config); err != nil {
 		return fmt.Errorf("reading the warden's configuration: %w", err)
 	}
+	limitThreads()
 	tuneCollector(config.MemoryBytes)
 
 	mesh, err := link.Start(context.Background(), config.Credentials, links, config.Nodes, slog.Default())
