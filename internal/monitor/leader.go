@@ -17,6 +17,10 @@ const (
 	// maxInFlight is how many rounds may await their commit. Requests that arrive
 	// meanwhile gather, so rounds grow with the load and a lone request never waits.
 	maxInFlight = 2
+	// While the seats have busyCost of work in hand, rounds are at least paceGap
+	// apart: each costs six syncs and three signatures, however little it holds.
+	busyCost = 128
+	paceGap  = time.Millisecond
 	// These bound one round, so that neither a burst nor a cliff of expiries makes a long one.
 	maxRoundCalls     = 2048
 	maxRoundBytes     = 2 << 20
@@ -42,6 +46,8 @@ type leader struct {
 	waiting    []*wire.Bundle
 	inFlight   []proposal
 	proposedAt node.Ticks
+	// closedAt is the same moment on the monotonic clock.
+	closedAt time.Duration
 
 	entropy    [wire.SeatCount][]byte
 	wantsPurge [wire.SeatCount]bool
@@ -183,7 +189,7 @@ func (l *leader) acceptsRenewals() bool {
 // flush closes rounds while there is work and room, and feeds the seats.
 func (l *leader) flush() {
 	l.deliver()
-	for len(l.inFlight) < maxInFlight && l.clock.Ready() && l.replica.raft.BasicStatus().LeadTransferee == 0 {
+	for len(l.inFlight) < maxInFlight && l.clock.Ready() && !l.pacing() && l.replica.raft.BasicStatus().LeadTransferee == 0 {
 		round := &wire.Round{LeaseTime: l.clock.LeaseTime(), Control: l.judge.Decide(), Purge: l.purgeAgreed()}
 		if round.Control == nil && !round.Purge && len(l.waiting) == 0 && !l.timers.Due(round.LeaseTime) && l.ticks-l.proposedAt < idleTicks {
 			return
@@ -193,6 +199,11 @@ func (l *leader) flush() {
 			return
 		}
 	}
+}
+
+func (l *leader) pacing() bool {
+	gap := l.env.Now() - l.closedAt
+	return l.ticks == l.proposedAt && gap < paceGap && l.judge.Unsettled().Cost >= busyCost
 }
 
 func (l *leader) purgeAgreed() bool {
@@ -222,7 +233,7 @@ func (l *leader) propose(round *wire.Round) error {
 	if err != nil {
 		return err
 	}
-	l.inFlight, l.proposedAt = append(l.inFlight, proposed), l.ticks
+	l.inFlight, l.proposedAt, l.closedAt = append(l.inFlight, proposed), l.ticks, l.env.Now()
 	return l.replica.raft.Propose(data)
 }
 

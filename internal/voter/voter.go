@@ -9,6 +9,7 @@ package voter
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"ledgerline/internal/node"
 	"ledgerline/internal/wire"
@@ -25,6 +26,11 @@ const (
 	doubtTicks = node.Tenth
 	// probeTicks is the least time between probes for one missing ballot.
 	probeTicks = node.Tenth
+
+	// While busyCalls are awaiting answers, submissions are at least paceGap apart.
+	// Those answers keep the actor awake, so no timer is needed to end the wait.
+	busyCalls = 64
+	paceGap   = 500 * time.Microsecond
 
 	// maxPendingCalls and maxPendingBytes bound the requests that await an answer.
 	maxPendingCalls = 200_000
@@ -65,6 +71,7 @@ type Voter struct {
 	byAge        []*box
 	pendingCalls int
 	pendingBytes int
+	sentAt       time.Duration
 
 	// Bundles are probes until probeAllUntil, and once more if probeOnce is set.
 	probeAllUntil node.Ticks
@@ -121,7 +128,11 @@ func (v *Voter) Flush() {
 	if v.leader == "" || len(v.unsent) == 0 {
 		return
 	}
-	v.filling = [classes]*box{}
+	now := v.env.Now()
+	if gap := now - v.sentAt; v.pendingCalls-v.unsentCalls() >= busyCalls && gap > 0 && gap < paceGap {
+		return
+	}
+	v.filling, v.sentAt = [classes]*box{}, now
 	for boxes := range slices.Chunk(v.unsent, wire.MaxMessageBytes/wire.MaxBundleBytes/2) {
 		submission := new(wire.Submission)
 		for _, b := range boxes {
@@ -132,6 +143,13 @@ func (v *Voter) Flush() {
 		v.env.Send(v.leader, &wire.Message{Body: &wire.Message_Submission{Submission: submission}})
 	}
 	v.unsent = nil
+}
+
+func (v *Voter) unsentCalls() (n int) {
+	for _, b := range v.unsent {
+		n += len(b.waiting)
+	}
+	return n
 }
 
 func (v *Voter) wantsProbe() bool {
