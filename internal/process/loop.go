@@ -24,10 +24,11 @@ type loop struct {
 	posts chan func()
 	// running is set once the actor has been built.
 	running atomic.Bool
+	stalls  stalls
 }
 
 func newLoop(mesh *link.Mesh) *loop {
-	l := &loop{mesh: mesh, posts: make(chan func(), maxPosts)}
+	l := &loop{mesh: mesh, posts: make(chan func(), maxPosts), stalls: stalls{stage: "loop"}}
 	l.ctx, l.fail = context.WithCancelCause(context.Background())
 	return l
 }
@@ -74,7 +75,9 @@ func (l *loop) burst(taken func()) {
 		l.do(<-l.posts)
 	}
 	l.do(l.actor.Flush)
-	burstSeconds.Observe(time.Since(began).Seconds())
+	took := time.Since(began)
+	burstSeconds.Observe(took.Seconds())
+	l.stalls.observe(took)
 }
 
 func (l *loop) alive() bool { return l.ctx.Err() == nil }
@@ -125,7 +128,7 @@ func (w *worker) Do(run func() error, done func()) {
 }
 
 func (w *worker) work() error {
-	seconds := jobSeconds.WithLabelValues(w.name)
+	seconds, stalls := jobSeconds.WithLabelValues(w.name), stalls{stage: w.name}
 	for {
 		select {
 		case <-w.queued:
@@ -137,7 +140,9 @@ func (w *worker) work() error {
 			if err := next.run(); err != nil {
 				return err
 			}
-			seconds.Observe(time.Since(began).Seconds())
+			took := time.Since(began)
+			seconds.Observe(took.Seconds())
+			stalls.observe(took)
 			if next.done != nil {
 				w.loop.post(next.done)
 			}
