@@ -1,50 +1,115 @@
 package main
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
+	"slices"
 	"strings"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
 
+	"ledgerline/client"
 	"ledgerline/internal/cluster"
 	"ledgerline/internal/deploy"
 )
 
+type deployOptions struct {
+	dir    string
+	dryRun bool
+}
+
 func init() {
-	var dir string
+	o := new(deployOptions)
 	command := &cobra.Command{
 		Use:   "deploy CLUSTER.toml --dir DIR",
 		Short: "Place a cluster's nodes, and write each machine's folder",
 		Long: `Check a cluster file, place the nodes, and write DIR/machines/NAME for each machine
 and DIR/client.toml for an administrator. Copy each machine its folder, and run
-"ledgerline warden" there. DIR holds the cluster's authority: keep it safe.`,
+"ledgerline warden" there. DIR holds the cluster's authority: keep it safe.
+
+The same DIR again changes a running cluster, by as many moves as its cells can
+afford at once. Copy the folders again, and repeat until no node moves.`,
 		Args: cobra.ExactArgs(1),
-		RunE: func(command *cobra.Command, args []string) error {
-			plan, err := cluster.ReadPlan(args[0])
-			if err != nil {
-				return err
-			}
-			layout, err := plan.Place()
-			if err != nil {
-				return err
-			}
-			printLayout(command.OutOrStdout(), layout)
-			for _, warning := range layout.Warnings() {
-				fmt.Fprintln(command.ErrOrStderr(), "warning:", warning)
-			}
-			return deploy.Folder(dir).Write(layout)
-		},
+		RunE: func(command *cobra.Command, args []string) error { return o.run(command, args[0]) },
 	}
-	command.Flags().StringVar(&dir, "dir", "", "the deployment's folder")
+	command.Flags().StringVar(&o.dir, "dir", "", "the deployment's folder")
+	command.Flags().BoolVarP(&o.dryRun, "dry-run", "n", false, "check and print, but write nothing")
 	command.MarkFlagRequired("dir")
 	root.AddCommand(command)
 }
 
-func printLayout(to io.Writer, layout *cluster.Layout) {
+func (o *deployOptions) run(command *cobra.Command, path string) error {
+	plan, err := cluster.ReadPlan(path)
+	if err != nil {
+		return err
+	}
+	folder := deploy.Folder(o.dir)
+	running, err := folder.Layout()
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	layout, moves, err := plan.Place(running)
+	if err != nil {
+		return err
+	}
+	printLayout(command.OutOrStdout(), layout, moves)
+	for _, warning := range layout.Warnings() {
+		fmt.Fprintln(command.ErrOrStderr(), "warning:", warning)
+	}
+	if o.dryRun {
+		return nil
+	}
+	if len(moves) > 0 {
+		if err := checkAffordable(command.Context(), folder, running, moves); err != nil {
+			return err
+		}
+	}
+	return folder.Write(layout)
+}
+
+// checkAffordable refuses to move a cell's nodes while it lacks any of the others.
+func checkAffordable(ctx context.Context, folder deploy.Folder, running *cluster.Layout, moves []cluster.Move) error {
+	status, err := statusOf(ctx, folder.ClientConfig())
+	if err != nil {
+		return fmt.Errorf("nodes move only in a running cluster (to start afresh, use a new --dir): %w", err)
+	}
+	for i, cell := range status.Cells[:min(len(status.Cells), len(running.Cells))] {
+		if !slices.ContainsFunc(moves, func(m cluster.Move) bool { return m.Cell == cell.Name }) {
+			continue
+		}
+		for _, n := range running.Cells[i].Nodes {
+			moving := slices.ContainsFunc(moves, func(m cluster.Move) bool { return m.Cell == cell.Name && m.Node == n.ID })
+			// The incarnation shows that the node's last move has happened.
+			ready := slices.ContainsFunc(cell.Nodes, func(seen client.Node) bool {
+				return seen.ID == n.ID && seen.Role != "down" && seen.Role != "rebuilding" && seen.Incarnation >= n.Identity(cell.Name).Incarnation
+			})
+			if cell.Stale || !moving && !ready {
+				return fmt.Errorf("nothing was written, since %s of %s is not ready on %s: try again when it is", n.ID, cell.Name, n.Machine)
+			}
+		}
+	}
+	return nil
+}
+
+func statusOf(ctx context.Context, path string) (*client.Status, error) {
+	config, err := client.LoadConfig(path)
+	if err != nil {
+		return nil, err
+	}
+	c, err := client.Dial(ctx, config, client.Options{})
+	if err != nil {
+		return nil, err
+	}
+	defer c.Close()
+	return c.Status(ctx)
+}
+
+func printLayout(to io.Writer, layout *cluster.Layout, moves []cluster.Move) {
 	table := tabwriter.NewWriter(to, 0, 0, 2, ' ', 0)
-	defer table.Flush()
 	fmt.Fprintln(table, "MACHINE\tSITE\tCELL\tNODES")
 	for _, m := range layout.Machines {
 		for _, c := range layout.Cells {
@@ -58,5 +123,9 @@ func printLayout(to io.Writer, layout *cluster.Layout) {
 				fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", m.Name, m.Site, c.Name, strings.Join(nodes, " "))
 			}
 		}
+	}
+	table.Flush()
+	for _, m := range moves {
+		fmt.Fprintf(to, "%s of %s moves from %s to %s\n", m.Node, m.Cell, m.From, m.To)
 	}
 }

@@ -9,7 +9,6 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
-	"slices"
 	"sync"
 
 	"github.com/spf13/cobra"
@@ -38,7 +37,8 @@ func init() {
 
 Every node is its own process on free loopback ports, and is restarted if it dies.
 DIR/client.toml is an administrator's configuration, and DIR/logs holds the logs.
-The same DIR again resumes the cluster, with the nodes and settings in DIR/cluster.toml.`,
+The same DIR again resumes the cluster, with the nodes and settings in DIR/cluster.toml;
+a higher --cells adds cells to it.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return o.run(command) },
 	}
@@ -69,7 +69,7 @@ func (o *upOptions) run(command *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	if err := deploy.WriteClientConfig(o.dir, layout, w.Authority); err != nil {
+	if err := deploy.WriteClientConfig(o.dir, layout, w.Authority()); err != nil {
 		return err
 	}
 	fmt.Fprintf(command.ErrOrStderr(), "starting %d nodes; their logs are in the folder logs\n", len(layout.Cells)*len(layout.Cells[0].Nodes))
@@ -86,6 +86,9 @@ func (o *upOptions) layOut(path string) (*cluster.Layout, error) {
 		layout, err = cluster.Local(o.shape)
 	} else if err == nil {
 		err = o.checkShape(layout)
+	}
+	if err == nil && !fresh {
+		layout.Grow(o.shape.Cells)
 	}
 	if err != nil {
 		return nil, err
@@ -116,7 +119,7 @@ func (o *upOptions) checkShape(layout *cluster.Layout) error {
 		sameVariants = sameVariants && executor.Variant == o.shape.Variants[i%len(o.shape.Variants)]
 	}
 	for flag, same := range map[string]bool{
-		"cells":    o.shape.Cells == len(layout.Cells),
+		"cells":    o.shape.Cells >= len(layout.Cells),
 		"gateways": o.shape.Gateways == len(cell.Gateways),
 		"standbys": o.shape.Standbys == len(cell.Executors)-wire.SeatCount,
 		"variants": sameVariants,
@@ -142,17 +145,10 @@ type announcer struct {
 func (a *announcer) observe(cell *cluster.Cell, view *wire.View) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.whole[cell.Name] = true; !isWhole(cell, view) {
+	if a.whole[cell.Name] = true; !view.Whole() {
 		delete(a.whole, cell.Name)
 	}
-	if len(a.whole) == a.cells {
+	if len(a.whole) >= a.cells {
 		a.once.Do(func() { fmt.Fprintln(a.to, a.line) })
 	}
-}
-
-func isWhole(cell *cluster.Cell, view *wire.View) bool {
-	return view.Voting == wire.SeatCount && len(view.Members) == len(cell.Nodes) &&
-		!slices.ContainsFunc(view.Members, func(m *wire.Member) bool {
-			return m.Role == wire.Member_DOWN || m.Role == wire.Member_REBUILDING || m.Process.GetPid() == 0
-		})
 }

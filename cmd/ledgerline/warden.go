@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"fmt"
 	"os"
 	"path/filepath"
 
@@ -19,7 +20,10 @@ func init() {
 		Use:   "warden --machine DIR --data DIR",
 		Short: "Run this machine's part of a cluster",
 		Long: `Run this machine's nodes, in the foreground, until SIGINT or SIGTERM.
-It prints "ready" once every cell of the cluster is whole.`,
+It prints "ready" once every cell of the cluster is whole.
+
+It follows changes to the machine's folder, and when a program is replaced it
+restarts the nodes, one of a cell at a time.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return o.run(command) },
 	}
@@ -47,5 +51,12 @@ func (o *wardenOptions) run(command *cobra.Command) error {
 	defer w.Close()
 	announcer := &announcer{to: command.OutOrStdout(), line: "ready", cells: len(orders.Layout.Cells), whole: map[string]bool{}}
 	programs := warden.Programs{Ledgerline: self, ExecutorDir: cmp.Or(o.programs, filepath.Dir(self))}
+	go orders.Watch(command.Context(), o.machine, func(next *deploy.Orders, err error) {
+		if err != nil {
+			fmt.Fprintln(command.ErrOrStderr(), "keeping the present layout:", err)
+			return
+		}
+		w.Follow(command.Context(), next.Layout, next.Machine, next.Deputy)
+	})
 	return w.Run(command.Context(), orders.Layout, orders.Machine, programs, announcer.observe)
 }

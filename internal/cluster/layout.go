@@ -23,7 +23,9 @@ const Version = 1
 
 // Layout is a whole cluster.
 type Layout struct {
-	Version  int       `toml:"version"`
+	Version int `toml:"version"`
+	// Serial rises with each layout of a cluster.
+	Serial   uint64    `toml:"serial,omitzero"`
 	Machines []Machine `toml:"machines"`
 	Cells    []Cell    `toml:"cells"`
 }
@@ -110,7 +112,7 @@ func (c *Cell) Describe() node.Cell {
 // Addresses returns all who may hold a link in a cell: its nodes, and the wardens.
 func (l *Layout) Addresses(c *Cell) (addresses []link.Address) {
 	for _, n := range c.Nodes {
-		addresses = append(addresses, link.Address{ID: n.ID, Kind: n.Kind, HostPort: n.Links})
+		addresses = append(addresses, link.Address{ID: n.ID, Kind: n.Kind, HostPort: n.Links, Incarnation: n.Identity(c.Name).Incarnation})
 	}
 	for _, m := range l.Machines {
 		addresses = append(addresses, link.Address{ID: m.Warden, Kind: node.Warden})

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"slices"
 
 	"ledgerline/internal/node"
 	"ledgerline/internal/wire"
@@ -28,7 +29,7 @@ func Local(shape Shape) (*Layout, error) {
 	machine := Machine{Name: "local", Warden: "w1"}
 	l := &Layout{Version: Version, Machines: []Machine{machine}}
 	for i := range shape.Cells {
-		c := Cell{Name: fmt.Sprintf("cell-%d", i)}
+		c := Cell{Name: cellName(i)}
 		add := func(kind node.Kind, index int, variant string) {
 			c.Nodes = append(c.Nodes, Node{ID: fmt.Sprintf("%c%d", kind[0], index+1), Kind: kind, Variant: variant, Machine: machine.Name})
 		}
@@ -44,6 +45,21 @@ func Local(shape Shape) (*Layout, error) {
 		l.Cells = append(l.Cells, c)
 	}
 	return l, nil
+}
+
+func cellName(index int) string { return fmt.Sprint("cell-", index) }
+
+// Grow adds cells like the first to a local layout, until it has so many. It
+// then needs ChoosePorts.
+func (l *Layout) Grow(cells int) {
+	for len(l.Cells) < cells {
+		c := l.Cells[0]
+		c.Name, c.Nodes = cellName(len(l.Cells)), slices.Clone(c.Nodes)
+		for i := range c.Nodes {
+			c.Nodes[i].Links, c.Nodes[i].Clients, c.Nodes[i].Metrics = "", "", ""
+		}
+		l.Cells = append(l.Cells, c)
+	}
 }
 
 // Ports are drawn from below the range that Linux gives to outgoing

@@ -19,10 +19,36 @@ type placer struct {
 	*Plan
 	layout *Layout
 	sites  []string
+	moves  []Move
 }
 
-// Place lays the plan out.
-func (p *Plan) Place() (*Layout, error) {
+// Place lays the plan out. If a layout is running, it returns the next one on
+// the way from there, and the moves that this takes: none once it has arrived.
+func (p *Plan) Place(running *Layout) (*Layout, []Move, error) {
+	pl, err := p.newPlacer()
+	if err == nil && running != nil {
+		err = pl.inherit(running)
+	}
+	for i := 0; err == nil && i < p.Cells; i++ {
+		if c := &pl.layout.Cells[i]; running != nil && i < len(running.Cells) {
+			err = pl.step(c)
+		} else {
+			err = pl.deal(c)
+		}
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	if running != nil {
+		pl.polish(pl.layout.Cells[len(running.Cells):])
+	} else {
+		pl.polish(pl.layout.Cells)
+	}
+	return pl.layout, pl.moves, pl.layout.Check()
+}
+
+// newPlacer begins a layout whose nodes have no machines.
+func (p *Plan) newPlacer() (*placer, error) {
 	layout, err := Local(p.Shape)
 	if err != nil {
 		return nil, err
@@ -31,8 +57,8 @@ func (p *Plan) Place() (*Layout, error) {
 	layout.Machines = nil
 	cores := 0
 	for i, h := range p.Hosts {
-		layout.Machines = append(layout.Machines, Machine{Name: h.Name, Site: h.Site, Warden: fmt.Sprintf("w%d", i+1)})
-		if cores += h.Cores; !slices.Contains(pl.sites, h.Site) {
+		layout.Machines = append(layout.Machines, Machine{Name: h.Name, Site: h.Site, Warden: fmt.Sprint("w", i+1)})
+		if cores += h.Cores * count(!h.Drain); !slices.Contains(pl.sites, h.Site) {
 			pl.sites = append(pl.sites, h.Site)
 		}
 	}
@@ -43,19 +69,43 @@ func (p *Plan) Place() (*Layout, error) {
 			c.Nodes[j].Machine = ""
 		}
 	}
-	for i := range layout.Cells {
-		c := &layout.Cells[i]
-		for j := range c.Nodes {
-			n := &c.Nodes[j]
-			h := pl.best(c, n)
-			if h == nil {
-				return nil, fmt.Errorf("no machine may run %s of %s", n.ID, c.Name)
-			}
-			pl.settle(n, h)
+	return pl, nil
+}
+
+// deal places a new cell's nodes, each where it is best given those before it.
+func (p *placer) deal(c *Cell) error {
+	for i := range c.Nodes {
+		n := &c.Nodes[i]
+		h := p.best(c, n)
+		if h == nil {
+			return fmt.Errorf("no machine may run %s of %s", n.ID, c.Name)
+		}
+		p.settle(n, h)
+	}
+	return nil
+}
+
+// polish makes at once the moves that later steps would, in cells that have yet to start.
+func (p *placer) polish(cells []Cell) {
+	moves := p.moves
+	for range maxPolishes {
+		p.moves = nil
+		for i := range cells {
+			p.improveEachKind(&cells[i])
+		}
+		if p.moves == nil {
+			break
 		}
 	}
-	return layout, layout.Check()
+	p.moves = moves
+	for _, c := range cells {
+		for i := range c.Nodes {
+			c.Nodes[i].Moves = 0
+		}
+	}
 }
+
+const maxPolishes = 100
 
 // best returns the machine that suits a node most, or nil if none may run it.
 func (p *placer) best(c *Cell, n *Node) (best *Host) {
@@ -104,11 +154,18 @@ func (p *placer) burden(c *Cell, n *Node, h *Host) []int {
 	for _, other := range c.Nodes {
 		turn += count(other.Kind == n.Kind && other.Variant == n.Variant && other.Machine != "")
 	}
+	// A node that has a machine already looks only for room.
+	outOfTurn := n.Machine == "" && h.Site != p.sites[turn%len(p.sites)]
+	return []int{count(outOfTurn), p.load(n, h)}
+}
+
+// load is the weight on a thousand of a machine's cores, with n among its nodes.
+func (p *placer) load(n *Node, h *Host) int {
 	load := weights[n.Kind]
 	for _, other := range p.layout.nodesOn(h.Name) {
-		load += weights[other.Kind]
+		load += weights[other.Kind] * count(other != n)
 	}
-	return []int{count(h.Site != p.sites[turn%len(p.sites)]), 1000 * load / h.Cores}
+	return 1000 * load / h.Cores
 }
 
 func count(is bool) int {

@@ -41,6 +41,9 @@ func (f Folder) path(names ...string) string {
 // Machine returns the path of one machine's folder.
 func (f Folder) Machine(name string) string { return f.path("machines", name) }
 
+// ClientConfig returns the path of the administrator's configuration.
+func (f Folder) ClientConfig() string { return f.path(ClientConfigName) }
+
 // Layout reads the layout that was last written.
 func (f Folder) Layout() (*cluster.Layout, error) { return cluster.Read(f.path(layoutName)) }
 

@@ -58,7 +58,7 @@ func rootCause(err error) error {
 
 func (m *Mesh) dial(ctx context.Context, p *peer) (*conn, error) {
 	dialer := net.Dialer{Timeout: dialTimeout}
-	raw, err := dialer.DialContext(ctx, "tcp", p.HostPort)
+	raw, err := dialer.DialContext(ctx, "tcp", p.at().HostPort)
 	if err != nil {
 		return nil, err
 	}
@@ -85,7 +85,7 @@ func (m *Mesh) keepAccepting(ctx context.Context, listener net.Listener) {
 		greeting, abandon := context.WithCancel(ctx)
 		greetings[slot] = abandon
 		m.running.Go(func() {
-			c, err := m.greet(ctx, greeting, raw, tls.Server, func(p *peer) bool { return dials(p.Address, here) })
+			c, err := m.greet(ctx, greeting, raw, tls.Server, func(p *peer) bool { return dials(p.at(), here) })
 			abandon()
 			if err == nil {
 				m.serve(c)
@@ -109,7 +109,7 @@ func (m *Mesh) greet(ctx, greeting context.Context, raw net.Conn, side func(net.
 	}()
 
 	config := m.credentials.NodeConfig(m.cell, func(n pki.Node) error {
-		if p := m.peers[n.ID]; p == nil || p.Kind != node.Kind(n.Kind) || !expected(p) {
+		if p := m.peer(n.ID); p == nil || p.at().Kind != node.Kind(n.Kind) || !expected(p) {
 			return fmt.Errorf("%s %s is not expected here", n.Kind, n.ID)
 		}
 		return nil
@@ -124,7 +124,7 @@ func (m *Mesh) greet(ctx, greeting context.Context, raw net.Conn, side func(net.
 	if err != nil {
 		return nil, err
 	}
-	p := m.peers[identity.ID]
+	p := m.peer(identity.ID)
 	c = newConn(ctx, m, identity, p.meters, socket, secure)
 	if err := p.adopt(c); err != nil {
 		c.close(err)

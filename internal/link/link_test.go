@@ -39,7 +39,7 @@ type cell struct {
 func newCell(t testing.TB) *cell {
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
 	c := &cell{t: t, authority: must(pki.NewAuthority()), nodes: []Address{
-		{"m1", node.Monitor, listener.Addr().String()}, {ID: "e1", Kind: node.Executor}, {ID: "e2", Kind: node.Executor},
+		{ID: "m1", Kind: node.Monitor, HostPort: listener.Addr().String()}, {ID: "e1", Kind: node.Executor}, {ID: "e2", Kind: node.Executor},
 	}}
 	c.monitor = c.start(c.issue("m1", node.Monitor, 1), listener, c.nodes)
 	return c

@@ -25,6 +25,8 @@ type Address struct {
 	ID       string
 	Kind     node.Kind
 	HostPort string
+	// Incarnation is the least that the node can have there. A lower one is a copy that was left behind.
+	Incarnation uint64
 }
 
 // Receiver is the part of node.Actor that a mesh feeds.
@@ -40,23 +42,27 @@ type Mesh struct {
 	cell        string
 	credentials *pki.Credentials
 	log         *slog.Logger
-	peers       map[string]*peer
 	ready       chan struct{}
 	running     sync.WaitGroup
+
+	// Only the loop changes peers, and it holds mu to do so.
+	mu    sync.Mutex
+	peers map[string]*peer
 }
 
 // peer is another node and at most two connections to it: the newest, and an
 // older one whose end the loop has yet to hear of.
 type peer struct {
-	Address
+	ID     string
 	meters meters
 
 	// announced is the connection that the receiver believes to be up, and the
 	// only one that it sends on. It belongs to the loop.
 	announced *conn
 
-	mu     sync.Mutex
-	newest *conn // kept once closed, to remember the highest incarnation
+	mu      sync.Mutex
+	address Address
+	newest  *conn // kept once closed, to remember the highest incarnation
 }
 
 // Start links a node to those among nodes that it talks to, until ctx ends.
@@ -70,11 +76,11 @@ func Start(ctx context.Context, credentials *pki.Credentials, listener net.Liste
 	here := Address{ID: self.ID, Kind: self.Kind}
 	for _, there := range nodes {
 		if dials(here, there) || dials(there, here) {
-			m.peers[there.ID] = &peer{Address: there, meters: metersFor(there.ID)}
+			m.peers[there.ID] = newPeer(there)
 		}
 	}
 	for _, p := range m.peers {
-		if dials(here, p.Address) {
+		if dials(here, p.address) {
 			m.running.Go(func() { m.keepDialing(ctx, p) })
 		}
 	}
@@ -190,6 +196,9 @@ func (p *peer) takeTurn(to Receiver) (more bool) {
 func (p *peer) adopt(c *conn) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if c.peer.Incarnation < p.address.Incarnation {
+		return fmt.Errorf("%s has moved to %s", p.ID, p.address.HostPort)
+	}
 	if old := p.newest; old != nil {
 		if c.peer.Incarnation < old.peer.Incarnation {
 			return fmt.Errorf("incarnation %d of %s has been superseded by %d", c.peer.Incarnation, p.ID, old.peer.Incarnation)

@@ -139,13 +139,25 @@ func (l *leader) relay(from *node.Peer, replies *wire.Replies) {
 }
 
 // read takes a follower's clock, and hands over to it if it hears the seats and
-// this monitor does not.
+// this monitor does not, or if this one must restart and it need not.
 func (l *leader) read(follower string, reading *wire.Reading) {
 	l.heardAt[follower] = l.ticks
 	l.clock.Read(1+slices.Index(l.peers(), follower), reading.Serial, time.Duration(reading.Monotonic), reading.WallTime)
-	if l.judge.CutOff(reading.Hears) {
+	if l.judge.CutOff(reading.Hears) || l.relievedBy(follower) {
 		l.replica.raft.TransferLeader(l.raftID(follower))
 	}
+}
+
+func (l *leader) relievedBy(follower string) bool {
+	if !l.census.Of(l.env.Self().ID).Process.GetOutdated() {
+		return false
+	}
+	for _, m := range l.monitors() {
+		if m.Role != wire.Member_LEADER && (m.Role != wire.Member_FOLLOWER || m.Process.GetOutdated()) {
+			return false
+		}
+	}
+	return follower == l.peers()[0]
 }
 
 func (l *leader) tick() {

@@ -43,6 +43,9 @@ func (a *Authority) Machine() string { return a.own.Certificate.Subject.CommonNa
 // Covers reports whether peers would accept the authority's word for a node.
 func (a *Authority) Covers(n Node) bool { return !a.own.isDeputy() || covers(a.own.Certificate, n) }
 
+// Credentials are the authority's own.
+func (a *Authority) Credentials() *Credentials { return a.own }
+
 // SameCluster reports whether the credentials belong to the authority's cluster.
 func (a *Authority) SameCluster(c *Credentials) bool { return a.own.Authority.Equal(c.Authority) }
 

@@ -27,8 +27,10 @@ import (
 
 // Config is what a warden writes, as JSON, to a node's standard input. With
 // the sockets that it inherits and its standard error, which the warden keeps
-// as its log, a node needs to open nothing outside its data folder.
+// as its log, a node needs to open nothing outside its data folder. A new value
+// of Nodes follows it whenever the layout changes.
 type Config struct {
+	Version     int
 	Cell        node.Cell
 	Nodes       []link.Address
 	Credentials *pki.Credentials
@@ -39,6 +41,9 @@ type Config struct {
 	// Cells is what a gateway tells its clients of the cluster (api.CellsHeader).
 	Cells []string
 }
+
+// Version is that of Config, and of the descriptors below.
+const Version = 1
 
 // The descriptors that a node inherits.
 const (
@@ -104,9 +109,12 @@ func run(host *Host, build Build) error {
 	if errors.Join(linksErr, metricsErr) != nil {
 		return errors.New("a node must be started by a warden: see `ledgerline up`")
 	}
-	config := new(Config)
-	if err := json.NewDecoder(os.Stdin).Decode(config); err != nil {
+	config, orders := new(Config), json.NewDecoder(os.Stdin)
+	if err := orders.Decode(config); err != nil {
 		return fmt.Errorf("reading the warden's configuration: %w", err)
+	}
+	if config.Version != Version {
+		return fmt.Errorf("the warden speaks version %d, and this program version %d: restart the warden", config.Version, Version)
 	}
 	limitThreads()
 	tuneCollector(config.MemoryBytes)
@@ -127,12 +135,23 @@ func run(host *Host, build Build) error {
 	host.Config, host.Post, host.Mux = config, loop.post, newMux(loop)
 	host.Env = newEnv(loop, config.Life, config.Credentials.Key, disk.Dir(config.Dir))
 	go func() { loop.fail(serveHTTP(metrics, host.Mux)) }()
+	go followLayout(orders, func(nodes []link.Address) { loop.post(func() { mesh.Update(nodes) }) })
 
 	actor, err := assemble(host, build)
 	if err != nil {
 		return err
 	}
 	return loop.run(actor)
+}
+
+func followLayout(orders *json.Decoder, update func([]link.Address)) {
+	for {
+		var nodes []link.Address
+		if orders.Decode(&nodes) != nil {
+			return
+		}
+		update(nodes)
+	}
 }
 
 func inherit(fd uintptr) (net.Listener, error) {

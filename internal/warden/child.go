@@ -1,7 +1,6 @@
 package warden
 
 import (
-	"bytes"
 	"encoding/json"
 	"io"
 	"net"
@@ -26,22 +25,20 @@ type child struct {
 
 // spawn binds the node's sockets for it, so that a port that is taken is the
 // warden's failure and not a crash of the node.
-func (k *keeper) spawn(life uint64, output io.Writer) (*child, error) {
-	config := process.Config{Cell: k.ward.described, Nodes: k.ward.addresses, Credentials: k.credentials, Life: life, Dir: string(k.folder)}
+func (k *keeper) spawn(t *terms, life uint64, output io.Writer) (*child, error) {
+	config := process.Config{
+		Version: process.Version, Cell: t.described, Nodes: t.addresses, Credentials: k.credentials, Life: life, Dir: string(k.folder),
+	}
 	addresses := []string{k.node.Links, k.node.Metrics} // in the order that package process expects
 	switch k.node.Kind {
 	case node.Executor:
-		config.MemoryBytes = int64(k.ward.cell.ExecutorMemory)
+		config.MemoryBytes = int64(t.cell.ExecutorMemory)
 	case node.Gateway:
 		addresses = append(addresses, k.node.Clients)
-		config.Cells = k.ward.directory
-	}
-	input, err := json.Marshal(config)
-	if err != nil {
-		return nil, err
+		config.Cells = t.directory
 	}
 	command := exec.Command(k.program, k.args...)
-	command.Stdin, command.Stdout, command.Stderr = bytes.NewReader(input), output, output
+	command.Stdout, command.Stderr = output, output
 	command.ExtraFiles = []*os.File{k.warden.lock}
 	for _, address := range addresses {
 		socket, err := listen(address)
@@ -51,7 +48,29 @@ func (k *keeper) spawn(life uint64, output io.Writer) (*child, error) {
 		defer socket.Close()
 		command.ExtraFiles = append(command.ExtraFiles, socket)
 	}
-	return start(command)
+	input, err := command.StdinPipe()
+	if err != nil {
+		return nil, err
+	}
+	c, err := start(command)
+	if err == nil {
+		go k.instruct(c, input, config, t)
+	}
+	return c, err
+}
+
+// instruct gives a node its configuration, and then the addresses of each later
+// layout. A node that does not read them holds up nothing else.
+func (k *keeper) instruct(c *child, input io.Writer, config process.Config, t *terms) {
+	orders := json.NewEncoder(input)
+	for err := orders.Encode(config); err == nil; err = orders.Encode(t.addresses) {
+		select {
+		case <-t.superseded:
+			t = k.ward.terms.Load()
+		case <-c.dead:
+			return
+		}
+	}
 }
 
 func listen(address string) (*os.File, error) {

@@ -38,8 +38,12 @@ type keeper struct {
 	args    []string
 	folder  folder
 	log     *slog.Logger
-	// sentenced holds a value when condemned or dismissed has risen.
+	// sentenced holds a value when condemned, dismissed or renewed has risen.
 	sentenced chan struct{}
+
+	// end returns once run has. It and waited, which counts the ticks of its turn, belong to the ward.
+	end    func()
+	waited int
 
 	// These belong to run.
 	credentials *pki.Credentials
@@ -56,11 +60,17 @@ type state struct {
 	life, exited, incarnation uint64
 	damaged                   bool
 	condemned, dismissed      uint64
+
+	// edition and cells are what the life began with. renewed is the last life whose turn came.
+	edition  edition
+	cells    int
+	outdated bool
+	renewed  uint64
 }
 
 func newKeeper(w *Warden, d *ward, n cluster.Node, programs Programs) (k *keeper, err error) {
 	k = &keeper{
-		warden: w, ward: d, node: n, folder: folder(w.path("data", d.cell.Name, n.ID)),
+		warden: w, ward: d, node: n, folder: folder(w.path("data", d.name, n.ID)),
 		log: d.log.With("node", n.ID), sentenced: make(chan struct{}, 1),
 	}
 	if k.program, k.args, err = programs.command(n); err != nil {
@@ -71,12 +81,12 @@ func newKeeper(w *Warden, d *ward, n cluster.Node, programs Programs) (k *keeper
 		hosts = []string{host, "localhost"}
 	}
 	k.state.life = k.folder.lastLife()
-	k.credentials, k.state.incarnation, err = w.keyOf(n.Identity(d.cell.Name), hosts...)
+	k.credentials, k.state.incarnation, err = w.keyOf(n.Identity(d.name), hosts...)
 	return k, err
 }
 
 func (k *keeper) identity(incarnation uint64) pki.Node {
-	return pki.Node{Cell: k.ward.cell.Name, ID: k.node.ID, Kind: string(k.node.Kind), Variant: k.node.Variant, Incarnation: incarnation}
+	return pki.Node{Cell: k.ward.name, ID: k.node.ID, Kind: string(k.node.Kind), Variant: k.node.Variant, Incarnation: incarnation}
 }
 
 func (k *keeper) read() state {
@@ -98,7 +108,7 @@ func (k *keeper) describe() *wire.Process {
 	return &wire.Process{
 		Id: k.node.ID, Machine: k.node.Machine, Dir: string(k.folder), MetricsAddress: k.node.Metrics,
 		Pid: uint32(s.pid), Life: s.life, Exited: s.exited, Incarnation: s.incarnation, Damaged: s.damaged,
-		Cells: uint32(len(k.ward.directory)),
+		Site: k.ward.terms.Load().machine.Site, Cells: uint32(s.cells), Outdated: s.outdated,
 	}
 }
 
@@ -111,8 +121,18 @@ func (k *keeper) sentence(condemned, dismissed uint64) {
 	}
 }
 
+func (k *keeper) begin(ctx context.Context) {
+	ctx, cancel := context.WithCancel(ctx)
+	var running sync.WaitGroup
+	running.Go(func() { k.run(ctx) })
+	k.end = func() {
+		cancel()
+		running.Wait()
+	}
+}
+
 func (k *keeper) run(ctx context.Context) {
-	output := k.warden.openLog(k.ward.cell.Name, k.node.ID)
+	output := k.warden.openLog(k.ward.name, k.node.ID)
 	defer output.Close()
 	for ctx.Err() == nil {
 		if err := k.live(ctx, output); err != nil {
@@ -142,12 +162,19 @@ func (k *keeper) live(ctx context.Context, output io.Writer) error {
 	if err := k.folder.prepare(life); err != nil {
 		return err
 	}
-	c, err := k.spawn(life, output)
+	terms := k.ward.terms.Load()
+	edition, err := k.edition(terms)
+	if err != nil {
+		return err
+	}
+	c, err := k.spawn(terms, life, output)
 	if err != nil {
 		return err
 	}
 	k.log.Info("started", "pid", c.process.Pid, "life", life, "incarnation", s.incarnation)
-	k.update(func(s *state) { s.pid, s.life = c.process.Pid, life })
+	k.update(func(s *state) {
+		s.pid, s.life, s.edition, s.cells, s.outdated = c.process.Pid, life, edition, len(terms.directory), false
+	})
 
 	reason := k.supervise(ctx, c, life)
 	c.kill()
@@ -185,6 +212,8 @@ func (k *keeper) supervise(ctx context.Context, c *child, life uint64) error {
 			return errors.New("the monitor condemned this incarnation")
 		} else if s.dismissed >= life {
 			return errors.New("the monitor dismissed this life")
+		} else if s.renewed >= life {
+			return errOutdated
 		}
 		select {
 		case <-k.sentenced:

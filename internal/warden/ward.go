@@ -2,8 +2,10 @@ package warden
 
 import (
 	"context"
+	"errors"
 	"log/slog"
-	"sync"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"ledgerline/internal/cluster"
@@ -15,53 +17,72 @@ import (
 
 const reportEvery = 100 * time.Millisecond
 
-// ward is the nodes of one cell on this machine, and the links to its monitors.
-type ward struct {
-	cell        *cluster.Cell
-	described   node.Cell
-	addresses   []link.Address
-	directory   []string
-	credentials *pki.Credentials
-	log         *slog.Logger
-	keepers     []*keeper
-	observe     func(*cluster.Cell, *wire.View)
-	// changed holds a value when the monitors should hear of a process at once.
-	changed chan struct{}
-	view    *wire.View
+// terms are what a layout says of one cell and one machine. They never change.
+type terms struct {
+	cell      *cluster.Cell
+	machine   cluster.Machine
+	described node.Cell
+	addresses []link.Address
+	directory []string
+	// superseded is closed once the ward has newer terms.
+	superseded chan struct{}
 }
 
-func (w *Warden) newWard(layout *cluster.Layout, cell *cluster.Cell, machine cluster.Machine, programs Programs, observe func(*cluster.Cell, *wire.View)) (*ward, error) {
-	credentials, _, err := w.keyOf(machine.Identity(cell.Name))
+func termsOf(layout *cluster.Layout, cell *cluster.Cell, machine cluster.Machine) *terms {
+	return &terms{
+		cell: cell, machine: machine, described: cell.Describe(), addresses: layout.Addresses(cell),
+		directory: layout.Directory(), superseded: make(chan struct{}),
+	}
+}
+
+// ward is the nodes of one cell on this machine, and the links to its monitors.
+type ward struct {
+	warden      *Warden
+	name        string
+	programs    Programs
+	credentials *pki.Credentials
+	log         *slog.Logger
+	observe     func(*cluster.Cell, *wire.View)
+	terms       atomic.Pointer[terms]
+	// offers takes newer terms.
+	offers chan *terms
+	// changed holds a value when the monitors should hear of a process at once.
+	changed chan struct{}
+
+	// These belong to run.
+	keepers []*keeper
+	view    *wire.View
+	// silence counts the ticks since a view came.
+	silence int
+}
+
+func (w *Warden) newWard(t *terms, programs Programs, observe func(*cluster.Cell, *wire.View)) (*ward, error) {
+	credentials, _, err := w.keyOf(t.machine.Identity(t.cell.Name))
 	if err != nil {
 		return nil, err
 	}
 	d := &ward{
-		cell: cell, described: cell.Describe(), addresses: layout.Addresses(cell), directory: layout.Directory(), credentials: credentials,
-		log: w.log.With("cell", cell.Name), observe: observe, changed: make(chan struct{}, 1),
+		warden: w, name: t.cell.Name, programs: programs, credentials: credentials, log: w.log.With("cell", t.cell.Name),
+		observe: observe, offers: make(chan *terms), changed: make(chan struct{}, 1),
 	}
-	for _, n := range cell.Nodes {
-		if n.Machine != machine.Name {
-			continue
-		}
-		k, err := newKeeper(w, d, n, programs)
-		if err != nil {
-			return nil, err
-		}
-		d.keepers = append(d.keepers, k)
-	}
+	d.terms.Store(t)
 	return d, nil
 }
 
 func (d *ward) run(ctx context.Context) error {
-	mesh, err := link.Start(ctx, d.credentials, nil, d.addresses, d.log)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	mesh, err := link.Start(ctx, d.credentials, nil, d.terms.Load().addresses, d.log)
 	if err != nil {
 		return err
 	}
-	defer mesh.Wait()
-	var keeping sync.WaitGroup
-	defer keeping.Wait()
-	for _, k := range d.keepers {
-		keeping.Go(func() { k.run(ctx) })
+	defer func() {
+		cancel()
+		d.release(func(*keeper) bool { return true })
+		mesh.Wait()
+	}()
+	if err := d.staff(ctx); err != nil {
+		return err
 	}
 	ticker := time.NewTicker(reportEvery)
 	defer ticker.Stop()
@@ -70,12 +91,58 @@ func (d *ward) run(ctx context.Context) error {
 		case <-mesh.Ready():
 			mesh.Deliver(d)
 		case <-ticker.C:
+			d.review()
 			d.report(mesh)
 		case <-d.changed:
 			d.report(mesh)
+		case t := <-d.offers:
+			close(d.terms.Swap(t).superseded)
+			mesh.Update(t.addresses)
+			if err := d.staff(ctx); err != nil {
+				d.log.Error("cannot take a node on", "error", err) // no reason to stop the others
+			}
 		case <-ctx.Done():
 			return nil
 		}
+	}
+}
+
+// staff stops the nodes that have left the machine, and starts those that have
+// come. It leaves the data of the former for the operator to remove.
+func (d *ward) staff(ctx context.Context) (err error) {
+	t := d.terms.Load()
+	d.release(func(k *keeper) bool { return !slices.Contains(t.cell.Nodes, k.node) })
+	for _, n := range t.cell.Nodes {
+		if n.Machine != t.machine.Name || slices.ContainsFunc(d.keepers, func(k *keeper) bool { return k.node == n }) {
+			continue
+		}
+		k, failure := newKeeper(d.warden, d, n, d.programs)
+		if err = errors.Join(err, failure); failure == nil {
+			k.begin(ctx)
+			d.keepers = append(d.keepers, k)
+		}
+	}
+	return err
+}
+
+// release ends the keepers that are not wanted, and their nodes.
+func (d *ward) release(unwanted func(*keeper) bool) {
+	d.keepers = slices.DeleteFunc(d.keepers, func(k *keeper) bool {
+		if unwanted(k) {
+			k.end()
+		}
+		return unwanted(k)
+	})
+}
+
+// review goes by the view only while that is fresh.
+func (d *ward) review() {
+	view := d.view
+	if d.silence++; d.silence >= turnTicks/2 {
+		view = nil
+	}
+	for _, k := range d.keepers {
+		k.review(view)
 	}
 }
 
@@ -84,7 +151,7 @@ func (d *ward) report(mesh *link.Mesh) {
 	for _, k := range d.keepers {
 		processes.Processes = append(processes.Processes, k.describe())
 	}
-	for _, monitor := range d.described.Monitors {
+	for _, monitor := range d.terms.Load().described.Monitors {
 		mesh.Send(monitor, &wire.Message{Body: &wire.Message_Processes{Processes: processes}})
 	}
 }
@@ -108,8 +175,8 @@ func (d *ward) Receive(_ *node.Peer, m *wire.Message) {
 		}
 	}
 	if view != nil && view.Supersedes(d.view) {
-		d.view = view
-		d.observe(d.cell, view)
+		d.view, d.silence = view, 0
+		d.observe(d.terms.Load().cell, view)
 	}
 }
 

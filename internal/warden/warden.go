@@ -21,6 +21,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -35,12 +36,12 @@ import (
 
 // Warden has sole charge of a folder from Open to Close.
 type Warden struct {
-	Authority *pki.Authority
-
-	dir     string
-	lock    *os.File
-	log     *slog.Logger
-	logFile io.Closer
+	authority atomic.Pointer[pki.Authority]
+	orders    chan orders
+	dir       string
+	lock      *os.File
+	log       *slog.Logger
+	logFile   io.Closer
 }
 
 // Open takes charge of a folder that holds a whole cluster, authority and all.
@@ -49,9 +50,11 @@ func Open(dir string) (*Warden, error) {
 	if err != nil {
 		return nil, err
 	}
-	if w.Authority, err = pki.OpenAuthority(w.path("keys", "authority.pem")); err != nil {
+	authority, err := pki.OpenAuthority(w.path("keys", "authority.pem"))
+	if err != nil {
 		return nil, errors.Join(err, w.Close())
 	}
+	w.authority.Store(authority)
 	return w, nil
 }
 
@@ -61,7 +64,8 @@ func OpenWith(dir string, deputy *pki.Authority) (*Warden, error) {
 	if err != nil {
 		return nil, err
 	}
-	w := &Warden{Authority: deputy, dir: dir}
+	w := &Warden{dir: dir, orders: make(chan orders)}
+	w.authority.Store(deputy)
 	if w.lock, err = lock(dir); err != nil {
 		return nil, err
 	}
@@ -69,6 +73,9 @@ func OpenWith(dir string, deputy *pki.Authority) (*Warden, error) {
 	w.log, w.logFile = slog.New(slog.NewTextHandler(logFile, nil)), logFile
 	return w, nil
 }
+
+// Authority signs the keys of the machine's nodes.
+func (w *Warden) Authority() *pki.Authority { return w.authority.Load() }
 
 // Close gives the folder up.
 func (w *Warden) Close() error { return errors.Join(w.logFile.Close(), w.lock.Close()) }
@@ -124,17 +131,49 @@ func (p Programs) command(n cluster.Node) (path string, args []string, err error
 // are dead. It shows each cell's views to observe, which must not block, on a
 // goroutine for each cell.
 func (w *Warden) Run(ctx context.Context, layout *cluster.Layout, machine cluster.Machine, programs Programs, observe func(*cluster.Cell, *wire.View)) error {
-	var wards []*ward
-	for i := range layout.Cells {
-		ward, err := w.newWard(layout, &layout.Cells[i], machine, programs, observe)
-		if err != nil {
-			return err
-		}
-		wards = append(wards, ward)
-	}
 	group, ctx := errgroup.WithContext(ctx)
-	for _, ward := range wards {
-		group.Go(func() error { return ward.run(ctx) })
-	}
+	group.Go(func() error {
+		wards := map[string]*ward{}
+		for next := (orders{layout, machine}); ; {
+			for i := range next.layout.Cells {
+				t := termsOf(next.layout, &next.layout.Cells[i], next.machine)
+				if d := wards[t.cell.Name]; d != nil {
+					send(ctx, d.offers, t)
+					continue
+				}
+				d, err := w.newWard(t, programs, observe)
+				if err != nil {
+					return err
+				}
+				wards[d.name] = d
+				group.Go(func() error { return d.run(ctx) })
+			}
+			select {
+			case next = <-w.orders:
+			case <-ctx.Done():
+				return nil
+			}
+		}
+	})
 	return group.Wait()
+}
+
+type orders struct {
+	layout  *cluster.Layout
+	machine cluster.Machine
+}
+
+// Follow gives Run a later layout, with the deputy that goes with it. Nodes that
+// stay on the machine keep running, and learn where the others now are.
+func (w *Warden) Follow(ctx context.Context, layout *cluster.Layout, machine cluster.Machine, deputy *pki.Authority) {
+	w.log.Info("following a new layout")
+	w.authority.Store(deputy)
+	send(ctx, w.orders, orders{layout, machine})
+}
+
+func send[T any](ctx context.Context, to chan<- T, value T) {
+	select {
+	case to <- value:
+	case <-ctx.Done():
+	}
 }

@@ -115,3 +115,13 @@ func LatenessBound(bucket int) uint64 {
 	shift := max(bucket/4-1, 0)
 	return uint64(bucket-4*shift+1)<<shift - 1
 }
+
+// Whole reports whether three seats vote, and every node is up and current.
+func (v *View) Whole() bool {
+	for _, m := range v.Members {
+		if m.Role == Member_DOWN || m.Role == Member_REBUILDING || m.Process.GetPid() == 0 {
+			return false
+		}
+	}
+	return v.Voting == SeatCount
+}

@@ -1167,7 +1167,9 @@ type Control struct {
 	Trusted     *string `protobuf:"bytes,9,opt,name=trusted,proto3,oneof" json:"trusted,omitempty"`
 	Quarantined *string `protobuf:"bytes,10,opt,name=quarantined,proto3,oneof" json:"quarantined,omitempty"`
 	// Seats the understudy in place of this healthy executor, which is then rebuilt.
-	Retire        string `protobuf:"bytes,11,opt,name=retire,proto3" json:"retire,omitempty"`
+	Retire string `protobuf:"bytes,11,opt,name=retire,proto3" json:"retire,omitempty"`
+	// The one that retires is only restarted, and keeps its data.
+	Relief        bool `protobuf:"varint,12,opt,name=relief,proto3" json:"relief,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1277,6 +1279,13 @@ func (x *Control) GetRetire() string {
 		return x.Retire
 	}
 	return ""
+}
+
+func (x *Control) GetRelief() bool {
+	if x != nil {
+		return x.Relief
+	}
+	return false
 }
 
 type Seating struct {
@@ -3671,7 +3680,8 @@ type Process struct {
 	Unconfined     []string `protobuf:"bytes,9,rep,name=unconfined,proto3" json:"unconfined,omitempty"`
 	MetricsAddress string   `protobuf:"bytes,10,opt,name=metrics_address,json=metricsAddress,proto3" json:"metrics_address,omitempty"`
 	// Its program or its settings have changed since it started, so it awaits its turn to restart.
-	Outdated bool `protobuf:"varint,14,opt,name=outdated,proto3" json:"outdated,omitempty"`
+	Outdated bool   `protobuf:"varint,14,opt,name=outdated,proto3" json:"outdated,omitempty"`
+	Site     string `protobuf:"bytes,13,opt,name=site,proto3" json:"site,omitempty"`
 	// How many of the cluster's cells a gateway tells its clients of.
 	Cells         uint32 `protobuf:"varint,15,opt,name=cells,proto3" json:"cells,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3783,6 +3793,13 @@ func (x *Process) GetOutdated() bool {
 		return x.Outdated
 	}
 	return false
+}
+
+func (x *Process) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
 }
 
 func (x *Process) GetCells() uint32 {
@@ -4378,7 +4395,7 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\x06writes\x18\x06 \x03(\v2\x17.ledgerline.wire.BundleR\x06writes\x12-\n" +
 	"\x05reads\x18\a \x03(\v2\x17.ledgerline.wire.BundleR\x05reads\x122\n" +
 	"\acontrol\x18\b \x01(\v2\x18.ledgerline.wire.ControlR\acontrol\x12\x16\n" +
-	"\x06voided\x18\t \x01(\x04R\x06voided\"\xd8\x03\n" +
+	"\x06voided\x18\t \x01(\x04R\x06voided\"\xf0\x03\n" +
 	"\aControl\x126\n" +
 	"\acertify\x18\x01 \x01(\v2\x1c.ledgerline.wire.CertificateR\acertify\x127\n" +
 	"\tejections\x18\x02 \x03(\v2\x19.ledgerline.wire.EjectionR\tejections\x12\x10\n" +
@@ -4391,7 +4408,8 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\atrusted\x18\t \x01(\tH\x00R\atrusted\x88\x01\x01\x12%\n" +
 	"\vquarantined\x18\n" +
 	" \x01(\tH\x01R\vquarantined\x88\x01\x01\x12\x16\n" +
-	"\x06retire\x18\v \x01(\tR\x06retireB\n" +
+	"\x06retire\x18\v \x01(\tR\x06retire\x12\x16\n" +
+	"\x06relief\x18\f \x01(\bR\x06reliefB\n" +
 	"\n" +
 	"\b_trustedB\x0e\n" +
 	"\f_quarantined\"J\n" +
@@ -4611,7 +4629,7 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\x05round\x18\x05 \x01(\x04R\x05round\x12\x16\n" +
 	"\x06seated\x18\x06 \x03(\tR\x06seated\"C\n" +
 	"\tProcesses\x126\n" +
-	"\tprocesses\x18\x01 \x03(\v2\x18.ledgerline.wire.ProcessR\tprocesses\"\xba\x02\n" +
+	"\tprocesses\x18\x01 \x03(\v2\x18.ledgerline.wire.ProcessR\tprocesses\"\xce\x02\n" +
 	"\aProcess\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\amachine\x18\x02 \x01(\tR\amachine\x12\x10\n" +
@@ -4626,7 +4644,8 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"unconfined\x12'\n" +
 	"\x0fmetrics_address\x18\n" +
 	" \x01(\tR\x0emetricsAddress\x12\x1a\n" +
-	"\boutdated\x18\x0e \x01(\bR\boutdated\x12\x14\n" +
+	"\boutdated\x18\x0e \x01(\bR\boutdated\x12\x12\n" +
+	"\x04site\x18\r \x01(\tR\x04site\x12\x14\n" +
 	"\x05cells\x18\x0f \x01(\rR\x05cells\"\xf3\x03\n" +
 	"\x04View\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +

@@ -2,6 +2,7 @@ package judge
 
 import (
 	"ledgerline/internal/node"
+	"ledgerline/internal/pki"
 	"ledgerline/internal/wire"
 )
 
@@ -61,6 +62,9 @@ func (c *Census) Hear(from *node.Peer, status *wire.Status) {
 func (c *Census) Watch(processes *wire.Processes) {
 	for _, process := range processes.Processes {
 		e := c.Of(process.Id)
+		if process.Incarnation/pki.Generation < e.Process.GetIncarnation()/pki.Generation {
+			continue // from a machine that the node has left
+		}
 		if process.Life != e.Process.GetLife() {
 			e.bornAt = c.ticks
 		}

@@ -53,6 +53,7 @@ type Judge struct {
 
 	slowReplacedAt map[string]node.Ticks
 	rotation       rotation
+	reliefAt       node.Ticks
 	alarms         alarms
 }
 

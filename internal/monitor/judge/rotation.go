@@ -19,6 +19,7 @@ type rotation struct {
 	asked string
 	// leaving is the executor for whose seat the understudy's variant was chosen.
 	leaving string
+	relief  bool
 }
 
 func (j *Judge) rotate(c *wire.Control) {
@@ -30,15 +31,23 @@ func (j *Judge) rotate(c *wire.Control) {
 	if every := node.Ticks(j.cell.RotateEvery / node.Tick); j.rotation.dueAt == 0 && every > 0 {
 		j.rotation.dueAt = j.now + every/2 + node.Ticks(j.draw()%uint64(every))
 	}
-	if j.rotation.dueAt == 0 || j.now < j.rotation.dueAt || !calm || j.voting() < wire.SeatCount {
+	if !calm || j.voting() < wire.SeatCount {
+		return
+	}
+	if j.rotation.dueAt == 0 || j.now < j.rotation.dueAt {
+		j.relieve(c)
 		return
 	}
 	i := j.seatToRotate()
 	if successor := j.spareSuccessor(c, i); successor != nil {
-		j.rotation = rotation{leaving: j.state.Seats[i].Executor}
-		c.Cut, successor.Base = true, j.state.LastCut()+1
-		c.Seatings = append(c.Seatings, &wire.Seating{Index: wire.Understudy, Seat: successor})
+		j.beginRotation(c, i, successor)
 	}
+}
+
+func (j *Judge) beginRotation(c *wire.Control, i int, successor *wire.Seat) {
+	j.rotation = rotation{leaving: j.state.Seats[i].Executor}
+	c.Cut, successor.Base = true, j.state.LastCut()+1
+	c.Seatings = append(c.Seatings, &wire.Seating{Index: wire.Understudy, Seat: successor})
 }
 
 func (j *Judge) finishRotation(c *wire.Control, understudy *tenure, calm bool) {
@@ -48,7 +57,7 @@ func (j *Judge) finishRotation(c *wire.Control, understudy *tenure, calm bool) {
 		c.Seatings = append(c.Seatings, &wire.Seating{Index: wire.Understudy})
 		j.rotation.leaving = ""
 	case understudy.caughtUp && j.voting() == wire.SeatCount && j.votes.backlogAfter(understudy.matched, j.now).Age <= 1:
-		c.Retire, j.rotation.leaving = j.rotation.leaving, ""
+		c.Retire, c.Relief, j.rotation.leaving = j.rotation.leaving, j.rotation.relief, ""
 	}
 }
 

@@ -118,7 +118,8 @@ func (j *Judge) breakTie(c *wire.Control, seats []*wire.Seat, i int) {
 
 // successor picks the best standby for seat i, or nil. The seats always hold
 // three different variants. Among those allowed it prefers the variant that has
-// gone longest without an ejection, and then the most current copy.
+// gone longest without an ejection, then a machine and a site that hold no other
+// seat, and then the most current copy.
 func (j *Judge) successor(c *wire.Control, seats []*wire.Seat, i int, onlyVariant string) (best *wire.Seat) {
 	for _, member := range j.cell.Executors {
 		taken := slices.IndexFunc(seats[:wire.SeatCount], func(s *wire.Seat) bool { return s.Variant == member.Variant })
@@ -130,6 +131,7 @@ func (j *Judge) successor(c *wire.Control, seats []*wire.Seat, i int, onlyVarian
 		candidate := j.candidate(member.ID)
 		if candidate != nil && (best == nil || cmp.Or(
 			cmp.Compare(j.lastEjected(best.Variant), j.lastEjected(candidate.Variant)),
+			cmp.Compare(j.exposure(best.Executor, seats, i), j.exposure(candidate.Executor, seats, i)),
 			cmp.Compare(candidate.Base, best.Base)) > 0) {
 			best = candidate
 		}

@@ -119,7 +119,7 @@ func (s *State) control(c *wire.Control) {
 		s.Quarantined, s.Pardoned = *c.Quarantined, s.lastSerial()
 	}
 	if c.Retire != "" {
-		s.retire(c.Retire)
+		s.retire(c.Retire, c.Relief)
 	}
 }
 
@@ -181,9 +181,13 @@ func (s *State) restore(r *wire.Restoration) {
 	}
 }
 
-func (s *State) retire(executor string) {
+func (s *State) retire(executor string, relief bool) {
 	i := s.SeatOf(executor)
-	s.remember(executor).Condemned = s.Seats[i].Incarnation
+	if standby := s.remember(executor); relief {
+		standby.Dismissed = max(standby.Dismissed, s.Seats[i].Life)
+	} else {
+		standby.Condemned = s.Seats[i].Incarnation
+	}
 	s.Seats[i], s.Seats[wire.Understudy] = s.Seats[wire.Understudy], new(wire.Seat)
 	s.Counters.Rotations++
 }

@@ -1,0 +1,52 @@
+package link
+
+import "errors"
+
+var errMoved = errors.New("the layout has changed")
+
+// Update takes a new list of addresses, in which nodes may have moved, and
+// wardens have come or gone. It belongs to the node's loop.
+func (m *Mesh) Update(nodes []Address) {
+	here := Address{ID: m.self.ID, Kind: m.self.Kind}
+	listed := map[string]Address{}
+	for _, there := range nodes {
+		listed[there.ID] = there
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for id, there := range listed {
+		if m.peers[id] == nil && dials(there, here) {
+			m.peers[id] = newPeer(there)
+		}
+	}
+	for id, p := range m.peers {
+		p.relocate(listed[id])
+	}
+}
+
+func newPeer(at Address) *peer {
+	return &peer{ID: at.ID, address: at, meters: metersFor(at.ID)}
+}
+
+// relocate takes the peer's address, which is zero if it is no longer listed.
+func (p *peer) relocate(to Address) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if to != p.address && p.newest != nil {
+		p.newest.close(errMoved)
+	}
+	p.address = to
+}
+
+func (p *peer) at() Address {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.address
+}
+
+// peer looks a peer up for any goroutine but the loop's, which needs no lock.
+func (m *Mesh) peer(id string) *peer {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.peers[id]
+}

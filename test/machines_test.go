@@ -1,0 +1,255 @@
+package test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"ledgerline/client"
+	"ledgerline/internal/cluster"
+	"ledgerline/internal/deploy"
+	"ledgerline/internal/lab/cell"
+	"ledgerline/internal/lab/drill"
+	"ledgerline/meta"
+)
+
+// fleet is a rig whose cluster was deployed, to machines that are loopback addresses.
+type fleet struct {
+	*rig
+	dir     string
+	network string
+	// settings and machines are the cluster file.
+	settings string
+	machines map[string]string
+	wardens  map[string]*exec.Cmd
+}
+
+// startFleet starts a machine for each name.
+func startFleet(t *testing.T, settings string, names ...string) *fleet {
+	t.Parallel()
+	turns <- struct{}{}
+	t.Cleanup(func() { <-turns })
+	f := &fleet{
+		rig: &rig{T: t}, dir: t.TempDir(), network: fmt.Sprintf("127.%d.%d.", 1+rand.N(250), rand.N(250)),
+		settings: settings, machines: map[string]string{}, wardens: map[string]*exec.Cmd{},
+	}
+	f.must(build())
+	f.install()
+	for _, name := range names {
+		f.list(name, "")
+	}
+	f.deploy()
+	t.Cleanup(f.stop)
+	for _, name := range names {
+		f.boot(name)
+	}
+	var err error
+	f.config, err = client.LoadConfig(f.path("deployment", "client.toml"))
+	f.must(err)
+	f.client, err = client.Dial(f.patiently(), f.config, client.Options{Patience: patience})
+	f.must(err)
+	t.Cleanup(f.client.Close)
+	f.Cell, err = cell.Observe(f.patiently(), f.path("deployment", "client.toml"), t.Output())
+	f.must(err)
+	f.awaitSeatsApart()
+	return f
+}
+
+func (f *fleet) path(names ...string) string { return filepath.Join(f.dir, filepath.Join(names...)) }
+
+func (f *fleet) load() {
+	var err error
+	f.drill, err = drill.Start(f.patiently(), f.Cell, drill.Load{
+		Files: form(2000, 100_000), Sessions: form(20, 2000), OpsPerS: form(500, *soakRate), Seed: *seed,
+	})
+	f.must(err)
+	f.Cleanup(func() { f.finish() })
+	f.serve()
+}
+
+// install puts new copies of the programs in place of the old, as a package manager would.
+func (f *fleet) install() {
+	f.must(os.MkdirAll(f.path("bin"), 0o755))
+	built, err := filepath.Glob(filepath.Join(programs, "ledgerline*"))
+	f.must(err)
+	for _, program := range built {
+		// Another process copies, so that no fork of this one holds the file open for writing.
+		f.must(exec.Command("cp", program, f.path("bin", "new")).Run())
+		f.must(os.Rename(f.path("bin", "new"), f.path("bin", filepath.Base(program))))
+	}
+}
+
+// list puts a machine in the cluster file. Its name is one letter, which gives its address.
+func (f *fleet) list(name, more string) {
+	f.machines[name] = fmt.Sprintf("[[machines]]\nname = %q\nhost = \"%s%d\"\ncores = 8\n%s\n", name, f.network, name[0], more)
+}
+
+// deploy reports whether any node moves. The wardens read their folders where they are written.
+func (f *fleet) deploy() (moves bool) {
+	f.Helper()
+	text := f.settings + "\n"
+	for name := 'a'; name <= 'z'; name++ {
+		text += f.machines[string(name)]
+	}
+	f.must(os.WriteFile(f.path("cluster.toml"), []byte(text), 0o600))
+	for {
+		printed, err := exec.Command(f.path("bin", "ledgerline"), "deploy", f.path("cluster.toml"), "--dir", f.path("deployment")).CombinedOutput()
+		if err == nil {
+			f.Logf("deploy:\n%s", printed)
+			return strings.Contains(string(printed), " moves ")
+		}
+		_, id, _ := strings.Cut(string(printed), "nothing was written, since ")
+		if id, _, _ = strings.Cut(id, " "); id == "" {
+			f.Fatalf("%v: %s", err, printed)
+		}
+		f.await(id+" to be ready", func(s cell.Status) bool {
+			return f.placed(id) == s.Node(id).Machine && s.Node(id).Role != "down" && s.Node(id).Role != "rebuilding"
+		})
+	}
+}
+
+func (f *fleet) boot(name string) {
+	warden := exec.Command(f.path("bin", "ledgerline"), "warden", "--machine", f.path("deployment", "machines", name), "--data", f.path("data", name))
+	warden.Stderr, warden.SysProcAttr = f.Output(), &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	f.must(warden.Start())
+	f.wardens[name] = warden
+}
+
+// lose kills a machine's warden, and with it the nodes.
+func (f *fleet) lose(name string) {
+	f.must(f.wardens[name].Process.Kill())
+	_ = f.wardens[name].Wait() // it was killed
+	delete(f.wardens, name)
+}
+
+func (f *fleet) stop() {
+	if f.Cell != nil {
+		f.must(f.Stop())
+	}
+	for name, warden := range f.wardens {
+		f.must(warden.Process.Signal(syscall.SIGTERM))
+		f.must(warden.Wait())
+		if f.Failed() {
+			kept := filepath.Join(*logs, fmt.Sprint(f.Name(), "-", os.Getpid()), name)
+			f.Logf("logs are in %s (%v)", kept, os.CopyFS(kept, os.DirFS(f.path("data", name, "logs"))))
+		}
+	}
+}
+
+// placed returns the machine that the layout gives a node of the first cell.
+func (f *fleet) placed(id string) string {
+	layout, err := deploy.Folder(f.path("deployment")).Layout()
+	f.must(err)
+	nodes := layout.Cells[0].Nodes
+	return nodes[slices.IndexFunc(nodes, func(n cluster.Node) bool { return n.ID == id })].Machine
+}
+
+func machinesOf(nodes []cell.Node) (machines []string) {
+	for _, n := range nodes {
+		machines = append(machines, n.Machine)
+	}
+	slices.Sort(machines)
+	return slices.Compact(machines)
+}
+
+func (f *fleet) awaitSeatsApart() cell.Status {
+	f.Helper()
+	return f.await("a whole cell with its seats on three machines", func(s cell.Status) bool {
+		return s.Whole() && len(machinesOf(s.With("active"))) == 3 &&
+			!slices.ContainsFunc(s.Nodes, func(n cell.Node) bool { return n.Machine != f.placed(n.ID) || n.Outdated })
+	})
+}
+
+func TestALostMachineIsReplaced(t *testing.T) {
+	f := startFleet(t, "", "a", "b", "c")
+	f.load()
+	before := f.awaitSeatsApart()
+	lost := before.With("leader")[0].Machine
+	f.lose(lost)
+	f.await("three seats to vote without the machine", func(s cell.Status) bool {
+		return s.Voting == 3 && !slices.Contains(machinesOf(s.With("active")), lost)
+	})
+	f.serve()
+
+	delete(f.machines, lost)
+	f.list("d", "")
+	f.deploy()
+	f.boot("d")
+	for _, n := range f.awaitSeatsApart().Nodes {
+		if old := before.Node(n.ID); old.Machine != lost && n.Kind == "monitor" && n.PID != old.PID {
+			t.Errorf("%s restarted to learn an address", n.ID)
+		}
+	}
+	f.serve()
+}
+
+func TestAMachineIsAddedAndAnotherDrained(t *testing.T) {
+	f := startFleet(t, "", "a", "b", "c")
+	f.load()
+	f.list("d", "")
+	f.list("a", "drain = true")
+	f.deploy()
+	f.boot("d")
+	for f.deploy() {
+	}
+	if machines := machinesOf(f.awaitSeatsApart().Nodes); !slices.Equal(machines, []string{"b", "c", "d"}) {
+		t.Errorf("the nodes are on %v", machines)
+	}
+	f.lose("a")
+	f.serve()
+	f.expectNoErrors()
+}
+
+func TestProgramsAreUpgradedOneNodeAtATime(t *testing.T) {
+	f := startFleet(t, "", "a", "b", "c")
+	f.load()
+	before := f.awaitSeatsApart()
+	f.install()
+	for _, old := range before.Nodes {
+		f.await(old.ID+" to restart", func(s cell.Status) bool { return s.Node(old.ID).PID != old.PID })
+	}
+	for _, n := range f.awaitSeatsApart().Nodes {
+		if n.Incarnation != before.Node(n.ID).Incarnation {
+			t.Errorf("%s lost its data", n.ID)
+		}
+	}
+	f.serve()
+	f.expectNoErrors()
+	f.expectEjectedOnly()
+}
+
+func TestACellIsAddedAndOutlivesTheFirst(t *testing.T) {
+	const settings = "gateways = 1\nstandbys = 0\n"
+	f := startFleet(t, settings, "a", "b", "c")
+	f.do(meta.Request{Op: meta.OpMkdir, Path: "/old", Mode: 0o755})
+	f.settings = settings + "cells = 2"
+	for name := range f.machines {
+		f.list(name, `cells = ["cell-0"]`)
+	}
+	f.list("d", `cells = ["cell-1"]`)
+	f.deploy()
+	f.boot("d")
+
+	// This client has known of one cell only.
+	session, err := f.client.OpenSession(f.patiently(), patience)
+	f.must(err)
+	f.await("a volume in the new cell", func(cell.Status) bool {
+		_, err := session.MakeVolume(f.patiently(), "/new", 0o755, "cell-1")
+		return err == nil
+	})
+	f.do(meta.Request{Op: meta.OpStat, Path: "/new/../old"})
+	for _, name := range []string{"a", "b", "c"} {
+		f.lose(name)
+	}
+	ledgerline := exec.Command(f.path("bin", "ledgerline"), "--config", f.path("deployment", "client.toml"), "mkdir", "-p", "/new/x/y")
+	if printed, err := ledgerline.CombinedOutput(); err != nil {
+		t.Fatalf("without the first cell: %v: %s", err, printed)
+	}
+	f.do(meta.Request{Op: meta.OpStat, Path: "/new/x/y"})
+}
