@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"ledgerline/internal/variant/badger"
 	"ledgerline/internal/variant/bolt"
 	"ledgerline/internal/variant/pebble"
 	"ledgerline/internal/variant/sqlite"
@@ -13,6 +14,7 @@ import (
 )
 
 var variants = []varianttest.Variant{
+	{Name: "badger", Open: badger.Open},
 	{Name: "bolt", Open: bolt.Open},
 	{Name: "pebble", Open: pebble.Open},
 	{Name: "sqlite", Open: sqlite.Open},

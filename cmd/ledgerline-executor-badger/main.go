@@ -1,0 +1,9 @@
+// Command ledgerline-executor-badger is the executor whose store is Badger. A warden starts it.
+package main
+
+import (
+	"ledgerline/internal/process"
+	"ledgerline/internal/variant/badger"
+)
+
+func main() { process.MainExecutor(badger.Open) }

@@ -1,0 +1,200 @@
+package badger
+
+import (
+	"bytes"
+	"math/bits"
+	"sync"
+	"sync/atomic"
+
+	"ledgerline/internal/record"
+)
+
+const (
+	cacheShards  = 16
+	segmentBytes = 128 << 10 // more than any record
+	bucketSlots  = 8         // one line of the processor's cache
+	// A slot is the top bits of a key's hash and the record's position in its shard.
+	positionBits = 50
+	positionMask = 1<<positionBits - 1
+	// cacheBytesPerBucket gives a slot to every 64 bytes of records.
+	cacheBytesPerBucket = 64 * bucketSlots
+)
+
+// cache holds entries, inodes, xattrs and events of the store, and the absence
+// of some. Each shard is a log of segments, of which the oldest is dropped for
+// a new one. Bytes in the log never change, so readers take no lock and copy
+// nothing, and the collector has a few thousand pointers to follow.
+//
+// A bucket has at most one slot for each tag, and belongs to one shard.
+type cache struct {
+	hasher
+	buckets []bucket
+	shards  [cacheShards]shard
+	// generation rises whenever the store has moved. What was read from the store
+	// in one generation must not be added in the next.
+	generation atomic.Uint64
+}
+
+type bucket [bucketSlots]atomic.Uint64
+
+type shard struct {
+	segments []atomic.Pointer[segment] // by number, modulo their count
+	newest   atomic.Uint64             // a segment's number
+
+	_    [64]byte // keeps writers off the line that readers need
+	mu   sync.Mutex
+	head uint64 // the next position
+	_    [64]byte
+}
+
+type segment struct {
+	number uint64
+	bytes  *[segmentBytes]byte
+}
+
+func newCache(capacityBytes int64) *cache {
+	c := &cache{hasher: newHasher(), buckets: make([]bucket, floorToPowerOfTwo(max(capacityBytes/cacheBytesPerBucket, cacheShards)))}
+	for i := range c.shards {
+		c.shards[i].segments = make([]atomic.Pointer[segment], floorToPowerOfTwo(max(capacityBytes/cacheShards/segmentBytes, 2)))
+		c.shards[i].head = segmentBytes // so that an empty slot points at no segment
+	}
+	return c
+}
+
+func floorToPowerOfTwo(n int64) int { return 1 << (bits.Len64(uint64(n)) - 1) }
+
+func (c *cache) bucket(hash uint64) *bucket { return &c.buckets[hash&uint64(len(c.buckets)-1)] }
+
+func (s *shard) segment(number uint64) *atomic.Pointer[segment] {
+	return &s.segments[number&uint64(len(s.segments)-1)]
+}
+
+// find returns the slot with the hash's tag and the log from its record on, or nil.
+func (c *cache) find(hash uint64) (slot uint64, log record.Batch) {
+	b := c.bucket(hash)
+	for i := range b {
+		if slot = b[i].Load(); (slot^hash)>>positionBits == 0 {
+			number := slot & positionMask / segmentBytes
+			if g := c.shards[hash%cacheShards].segment(number).Load(); g != nil && g.number == number {
+				return slot, g.bytes[slot%segmentBytes:]
+			}
+			break
+		}
+	}
+	return 0, nil
+}
+
+// get returns what the cache knows of a key. A record that is read in the last
+// quarter of its life moves to the head of the log.
+func (c *cache) get(hash uint64, key []byte) (value []byte, found, known bool) {
+	slot, log := c.find(hash)
+	cached, _, ok := log.Next()
+	if !ok || !bytes.Equal(cached.Key, key) {
+		return nil, false, false
+	}
+	s := &c.shards[hash%cacheShards]
+	if age := s.newest.Load() - slot&positionMask/segmentBytes; age >= uint64(len(s.segments))*3/4 && s.mu.TryLock() {
+		if present, _ := c.find(hash); present == slot {
+			c.put(hash, cached)
+		}
+		s.mu.Unlock()
+	}
+	return cached.Value, !cached.Deleted, true
+}
+
+// fill adds what was read from the store in a generation, and returns a lasting
+// copy of the value.
+func (c *cache) fill(hash uint64, read record.Change, generation uint64) []byte {
+	s := &c.shards[hash%cacheShards]
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if c.generation.Load() != generation {
+		return bytes.Clone(read.Value)
+	}
+	return c.put(hash, read)
+}
+
+// follow takes in changes that the store already shows. A fill that read an
+// older value is either refused or overwritten.
+func (c *cache) follow(changes record.Batch) {
+	c.generation.Add(1)
+	for change := range changes.All() {
+		switch change.Key[0] {
+		case entryTable, inodeTable, xattrTable, eventTable:
+			hash := c.hash(change.Key)
+			s := &c.shards[hash%cacheShards]
+			s.mu.Lock()
+			c.put(hash, change)
+			s.mu.Unlock()
+		}
+	}
+}
+
+// empty forgets everything.
+func (c *cache) empty() {
+	c.generation.Add(1)
+	for i := range c.shards {
+		s := &c.shards[i]
+		s.mu.Lock()
+		for j := range s.segments {
+			s.segments[j].Store(nil)
+		}
+		s.head = roundUpToSegment(s.head)
+		s.mu.Unlock()
+	}
+}
+
+func roundUpToSegment(position uint64) uint64 {
+	return (position + segmentBytes - 1) / segmentBytes * segmentBytes
+}
+
+// put needs the shard's lock. It takes the slot with the same tag, or else the oldest.
+func (c *cache) put(hash uint64, change record.Change) (value []byte) {
+	position, value := c.shards[hash%cacheShards].append(change)
+	b := c.bucket(hash)
+	victim := &b[0]
+	for i := range b {
+		slot := b[i].Load()
+		if (slot^hash)>>positionBits == 0 {
+			victim = &b[i]
+			break
+		}
+		if slot&positionMask < victim.Load()&positionMask {
+			victim = &b[i]
+		}
+	}
+	victim.Store(hash&^positionMask | position)
+	return value
+}
+
+func (s *shard) append(change record.Change) (position uint64, value []byte) {
+	const maxHeaderBytes = 6
+	if s.head%segmentBytes+uint64(maxHeaderBytes+len(change.Key)+len(change.Value)) > segmentBytes {
+		s.head = roundUpToSegment(s.head)
+	}
+	position = s.head
+	number := position / segmentBytes
+	if position%segmentBytes == 0 {
+		s.segment(number).Store(&segment{number, new([segmentBytes]byte)})
+		s.newest.Store(number)
+	}
+	log := record.Batch(s.segment(number).Load().bytes[position%segmentBytes:][:0])
+	log.Add(change)
+	s.head += uint64(len(log))
+	return position, log[len(log)-len(change.Value) : len(log) : len(log)]
+}
+
+// touch brings the records with these hashes near the processor. The loads of
+// each loop do not depend on one another, so their misses overlap. The result
+// only keeps the compiler from dropping them.
+func (c *cache) touch(hashes []uint64) (sum byte) {
+	for _, hash := range hashes {
+		sum += byte(c.bucket(hash)[0].Load())
+	}
+	for _, hash := range hashes {
+		if _, log := c.find(hash); log != nil {
+			sum += log[0]
+		}
+	}
+	return sum
+}

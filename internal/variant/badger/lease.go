@@ -1,0 +1,117 @@
+package badger
+
+import (
+	"slices"
+
+	"ledgerline/meta"
+)
+
+type lease struct {
+	inode, session uint64
+	alarm
+	mode meta.LeaseMode
+}
+
+// leaseCount is the leases on one inode, which all have the same mode.
+type leaseCount struct {
+	leases uint32
+	mode   meta.LeaseMode
+}
+
+func (t *sessions) countLease(l lease) {
+	t.leased[l.inode] = leaseCount{t.leased[l.inode].leases + 1, l.mode}
+}
+
+// leaseOf returns the call's lease, if it is one of the call's session.
+func (t *sessions) leaseOf(c *meta.Call) (l lease, held bool) {
+	l, found := t.leases[c.Lease]
+	return l, found && l.session == c.Session
+}
+
+func (t *sessions) checkGrantable(c *meta.Call, s *session, n *inode) meta.Code {
+	needed := uint32(mayRead)
+	if c.LeaseMode == meta.Exclusive {
+		needed = mayWrite
+	}
+	switch others, leased := t.leased[n.number]; {
+	case !n.allow(&c.Caller, needed):
+		return meta.AccessDenied
+	case leased && (others.mode == meta.Exclusive || c.LeaseMode == meta.Exclusive):
+		return meta.Conflict
+	}
+	return unless(len(s.leases) < meta.MaxPerSession && len(t.leases) < meta.MaxLeases, meta.NoSpace)
+}
+
+func (m *machine) acquire(c *meta.Call, s *session) meta.Code {
+	var file subject
+	code := m.findGuarded(&file, c)
+	if code == meta.OK {
+		code = m.sessions.checkGrantable(c, s, &file.inode)
+	}
+	if code == meta.OK {
+		m.grant(c, s, file.number)
+	}
+	return code
+}
+
+func (m *machine) grant(c *meta.Call, s *session, inode uint64) {
+	number, l := m.draw(), lease{inode, s.number, alarm{deadline: m.deadline(c.TTL)}, c.LeaseMode}
+	s.leases = append(s.leases, number)
+	m.sessions.countLease(l)
+	m.timers.calendar.add(number, l.deadline)
+	m.putLease(number, l)
+	m.replyLease(number, l)
+}
+
+func (m *machine) putLease(number uint64, l lease) {
+	m.sessions.leases[number] = l
+	m.value = m.value[:0].uint(l.inode).uint(l.session).byte(byte(l.mode)).uint(l.deadline)
+	m.out.Changes.Put(m.keyOf(leaseTable, number, ""), m.value)
+}
+
+func (v *view) replyLease(number uint64, l lease) {
+	v.reply = v.reply.byte(leaseTag).uint(number).uint(l.inode).byte(byte(l.mode)).uint(l.deadline)
+}
+
+func (v *view) getLease(c *meta.Call) meta.Code {
+	l, found := v.sessions.leases[c.Lease]
+	v.reply = v.reply.byte(sessionTag).uint(l.session)
+	v.replyLease(c.Lease, l)
+	return unless(found, meta.LeaseLost)
+}
+
+func (m *machine) renew(c *meta.Call) meta.Code {
+	l, held := m.sessions.leaseOf(c)
+	if !held {
+		return meta.LeaseLost
+	}
+	m.timers.move(c.Lease, &l.alarm, max(l.deadline, m.deadline(c.TTL)))
+	m.putLease(c.Lease, l)
+	m.replyLease(c.Lease, l)
+	return meta.OK
+}
+
+func (m *machine) release(c *meta.Call, s *session) meta.Code {
+	l, held := m.sessions.leaseOf(c)
+	if held {
+		s.forgetLease(c.Lease)
+		m.deleteLease(c.Lease, l)
+	}
+	return unless(held, meta.LeaseLost)
+}
+
+func (s *session) forgetLease(number uint64) {
+	i, _ := slices.BinarySearch(s.leases, number)
+	s.leases = slices.Delete(s.leases, i, i+1)
+}
+
+// deleteLease leaves the lease in its session's list.
+func (m *machine) deleteLease(number uint64, l lease) {
+	delete(m.sessions.leases, number)
+	if count := m.sessions.leased[l.inode]; count.leases > 1 {
+		m.sessions.leased[l.inode] = leaseCount{count.leases - 1, count.mode}
+	} else {
+		delete(m.sessions.leased, l.inode)
+	}
+	m.out.Changes.Delete(m.keyOf(leaseTable, number, ""))
+}

@@ -1,0 +1,133 @@
+package badger
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+
+	"golang.org/x/sync/errgroup"
+
+	"ledgerline/internal/variant"
+	"ledgerline/meta"
+)
+
+// restore reads the tables that the machine holds whole. A promotion waits for
+// it, so each structure is filled by a goroutine of its own.
+func (m *machine) restore() error {
+	var leases []numberedLease
+	var first errgroup.Group
+	first.Go(m.restoreSessions)
+	first.Go(func() (err error) {
+		leases, err = m.readLeases()
+		return err
+	})
+	first.Go(func() error {
+		return m.scanTable(globalsTable, func(_ []byte, d decoder) error {
+			m.globals = decodeGlobals(d)
+			return nil
+		})
+	})
+	if err := first.Wait(); err != nil {
+		return err
+	}
+	var second errgroup.Group
+	second.Go(m.restoreRetries)
+	second.Go(m.restoreHandles)
+	m.restoreLeases(&second, leases)
+	return second.Wait()
+}
+
+func (m *machine) scanTable(table byte, visit func(key []byte, d decoder) error) error {
+	var visitErr error
+	err := m.store.Scan([]byte{table}, []byte{table + 1}, func(key, value []byte) bool {
+		visitErr = visit(key, value)
+		return visitErr == nil
+	})
+	if err != nil {
+		return err
+	}
+	return visitErr
+}
+
+// holder returns a session that a stored record names.
+func (t *sessions) holder(number uint64) (*session, error) {
+	if s := t.byNumber[number]; s != nil {
+		return s, nil
+	}
+	return nil, fmt.Errorf("%w: session %d is missing", variant.ErrCorrupt, number)
+}
+
+func (m *machine) restoreSessions() error {
+	m.sessions.byNumber = map[uint64]*session{}
+	return m.scanTable(sessionTable, func(key []byte, d decoder) error {
+		s := &session{number: keyNumber(key)}
+		s.name, s.ttl, s.deadline, s.floor = string(d.bytes()), uint32(d.uint()), d.uint(), d.uint()
+		m.sessions.add(s)
+		m.timers.calendar.add(s.number, s.deadline)
+		return nil
+	})
+}
+
+func (m *machine) restoreRetries() error {
+	return m.scanTable(retryTable, func(key []byte, d decoder) error {
+		s, err := m.sessions.holder(keyNumber(key))
+		if err == nil {
+			id, leaseTime := d.uint(), d.uint()
+			s.retries = append(s.retries, retry{id, leaseTime, bytes.Clone(d)})
+			m.sessions.retries++
+		}
+		return err
+	})
+}
+
+func (m *machine) restoreHandles() error {
+	m.sessions.opened = map[uint64]handleCount{}
+	return m.scanTable(handleTable, func(key []byte, d decoder) error {
+		s, err := m.sessions.holder(keyNumber(key))
+		if err == nil {
+			m.sessions.addHandle(s, binary.BigEndian.Uint64(key[numberKeyBytes:]), handle{d.uint(), meta.Access(d.byte())}, false)
+		}
+		return err
+	})
+}
+
+type numberedLease struct {
+	number uint64
+	lease
+}
+
+func (m *machine) readLeases() (leases []numberedLease, err error) {
+	err = m.scanTable(leaseTable, func(key []byte, d decoder) error {
+		l := numberedLease{number: keyNumber(key)}
+		l.inode, l.session, l.mode, l.deadline = d.uint(), d.uint(), meta.LeaseMode(d.byte()), d.uint()
+		leases = append(leases, l)
+		return nil
+	})
+	return leases, err
+}
+
+func (m *machine) restoreLeases(group *errgroup.Group, leases []numberedLease) {
+	t := m.sessions
+	t.leases, t.leased = make(map[uint64]lease, len(leases)), make(map[uint64]leaseCount, len(leases))
+	forEach := func(visit func(l *numberedLease)) {
+		group.Go(func() error {
+			for i := range leases {
+				visit(&leases[i])
+			}
+			return nil
+		})
+	}
+	forEach(func(l *numberedLease) { t.leases[l.number] = l.lease })
+	forEach(func(l *numberedLease) { t.countLease(l.lease) })
+	forEach(func(l *numberedLease) { m.timers.calendar.add(l.number, l.deadline) })
+	group.Go(func() error {
+		for i := range leases {
+			s, err := t.holder(leases[i].session)
+			if err != nil {
+				return err
+			}
+			s.leases = append(s.leases, leases[i].number)
+		}
+		return nil
+	})
+}
