@@ -16,17 +16,17 @@ const (
 	lookEvery     = 100 * time.Millisecond
 
 	// In a healthy cell the log reaches back no more than maxUntrimmed checkpoints,
-	// maxKept are kept, and no log fills more than maxLogBytes of a disk.
+	// maxKept are kept, and no log has more than maxLogFiles segments on a disk.
 	maxUntrimmed = 24
 	maxKept      = 48
-	maxLogBytes  = 40 * segmentBytes
+	maxLogFiles  = 40
 	// maxOverdue is how long after its term a lease may linger, once time runs again.
 	maxOverdue = 2 * time.Second
 )
 
 // awaitCalm runs on until the cell is healthy.
 func (w *world) awaitCalm() {
-	w.note("", "the storm is over")
+	w.note("", "the faults are over")
 	for ailingAt := w.now; w.broken == nil && w.now-ailingAt < steadyFor; {
 		w.runUntil(w.now + lookEvery)
 		if ailment := w.ailment(); ailment != "" {
@@ -67,8 +67,8 @@ func (w *world) ailmentOf(member *wire.Member) string {
 		return "is " + member.Role.String()
 	}
 	for _, log := range []string{"raft", "journal", "checkpoints"} {
-		if size := s.disk.Bytes(log); size > maxLogBytes {
-			return fmt.Sprintf("keeps %d bytes in %s", size, log)
+		if files, _ := s.disk.List(log); len(files) > maxLogFiles {
+			return fmt.Sprintf("keeps %d files in %s", len(files), log)
 		}
 	}
 	if store := s.running.store; s.Kind == node.Executor && (store == nil || !w.oracle.holds(store, store.checkpoint)) {

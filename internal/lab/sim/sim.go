@@ -3,9 +3,10 @@
 // A seed chooses the cell's shape, its clients' requests and its faults, and
 // replays them exactly.
 //
-// A run has two parts. In the storm, faults strike (storm.go) while the oracle
+// In the storm, faults strike (storm.go) while the oracle
 // holds every message and reply to the promises (oracle.go, watch.go). Then the
 // faults stop, and the cell must return to full health by itself (calm.go).
+// Some runs then go on to faults that do not pass (siege.go).
 package sim
 
 import (
@@ -21,12 +22,14 @@ import (
 // Rule names something that must always hold.
 type Rule string
 
-// The rules. P1 to P4 are the promises of docs/PROMISES.md.
+// The rules. P1 to P5 are the promises of docs/PROMISES.md.
 const (
 	Durable      Rule = "P1: a confirmed write is logged twice and never undone"
 	Voted        Rule = "P2: a reply is what two variants agreed on, and right"
 	Fresh        Rule = "P3: a read reflects every write confirmed before it"
 	Identical    Rule = "P4: honest executors hold the same state"
+	Restored     Rule = "P5: three-way voting returns within 5 s"
+	Serves       Rule = "the cell serves on through one liar and one lost node"
 	Truthful     Rule = "an error tells the truth"
 	Once         Rule = "a request takes effect once"
 	Timely       Rule = "no lease ends early, and no clock pushes time ahead"
@@ -107,6 +110,10 @@ func (w *world) run() {
 	w.startClients()
 	w.runUntil(w.storm.ends)
 	w.awaitCalm()
+	if w.broken == nil && w.oneIn(3) {
+		w.storm.besiege()
+		w.awaitCalm()
+	}
 }
 
 func (w *world) runUntil(end time.Duration) {
@@ -119,6 +126,7 @@ func (w *world) runUntil(end time.Duration) {
 			e.process.handle(e.run)
 		}
 	}
+	w.now = max(w.now, end)
 }
 
 func (w *world) blamePanic() {

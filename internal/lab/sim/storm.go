@@ -55,14 +55,13 @@ func newStorm(w *world) *storm {
 }
 
 func (s *storm) strike() {
-	if s.now >= s.ends {
-		return
-	}
 	kind := pick(s.world, s.kinds...)
 	s.count("faults: " + kind.name)
 	kind.do(s)
 	// Some faults come on the heels of the last, in the middle of its repair.
-	s.after(s.between(0, pick(s.world, 50*time.Millisecond, 2*s.meanGap, 2*s.meanGap, 2*s.meanGap)), s.strike)
+	if gap := s.between(0, pick(s.world, 50*time.Millisecond, 2*s.meanGap, 2*s.meanGap, 2*s.meanGap)); s.now+gap < s.ends {
+		s.after(gap, s.strike)
+	}
 }
 
 // span draws how long a fault lasts. None outlasts the storm.
@@ -71,7 +70,7 @@ func (s *storm) span() time.Duration {
 	if s.oneIn(20) {
 		most = s.ends
 	}
-	return min(s.between(most/10, most), s.ends-s.now)
+	return min(s.between(most/10, most), max(s.ends-s.now, 0))
 }
 
 func (s *storm) announce(span time.Duration, format string, args ...any) {

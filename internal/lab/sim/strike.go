@@ -30,6 +30,8 @@ var strikes = []strike{
 	{"store stall", (*storm).stallStore},
 	{"disk loss", (*storm).loseDisk},
 	{"disk loss", (*storm).loseDisk},
+	{"forgetful monitor", (*storm).forget},
+	{"poisoned resync", (*storm).poison},
 	{"lie", (*storm).lie},
 	{"lie", (*storm).lie},
 	{"lie", (*storm).lie},
@@ -52,9 +54,9 @@ func (s *storm) kill() {
 	}
 }
 
-// outage keeps a node down.
-func (s *storm) outage() {
-	target, span := s.victim(), s.span()
+func (s *storm) outage() { s.keepDown(s.span(), s.victim()) }
+
+func (s *storm) keepDown(span time.Duration, target *site) {
 	s.announce(span, "outage of %v", target)
 	s.stop(target)
 	s.trouble(span, target)
@@ -221,8 +223,26 @@ func (s *storm) stallStore() {
 }
 
 // loseDisk wipes a disk, corrupts it, or puts back what it held when last struck.
-func (s *storm) loseDisk() {
-	target := pick(s.world, s.badDisks...)
+func (s *storm) loseDisk() { s.harmDisk(pick(s.world, s.badDisks...)) }
+
+// forget is the worst time for a monitor to lose its disk: one peer has fallen
+// behind, and the only other that holds the latest rounds then goes away.
+func (s *storm) forget() {
+	forgetful, span := s.badDisks[0], s.span()
+	peers := slices.DeleteFunc(s.sitesOf(node.Monitor), func(m *site) bool { return m == forgetful })
+	i := s.random.IntN(len(peers))
+	s.cut(span, []*site{peers[i]}, s.sitesOf(node.Monitor))
+	s.after(span, func() {
+		s.harmDisk(forgetful)
+		if s.oneIn(2) {
+			s.keepDown(s.span(), peers[1-i])
+		} else {
+			s.cut(s.span(), []*site{peers[1-i]}, s.sitesOf(node.Monitor))
+		}
+	})
+}
+
+func (s *storm) harmDisk(target *site) {
 	backup := s.backups[target]
 	s.backups[target] = target.disk.Backup()
 	target.diskHarmed = true
@@ -256,8 +276,10 @@ func (s *storm) conspirators() []*site {
 	return sites
 }
 
-func (s *storm) lie() {
-	setting, span := fault.Setting{Seed: s.random.Uint64(), Path: "/f0", Forged: s.oneIn(2)}, s.span()
+func (s *storm) lie() { s.tell(s.span(), s.conspirators()) }
+
+func (s *storm) tell(span time.Duration, liars []*site) {
+	setting := fault.Setting{Seed: s.random.Uint64(), Path: "/f0", Forged: s.oneIn(2)}
 	setting.Kind = pick(s.world,
 		fault.LieWrites, fault.LieReads, fault.LieChanges, fault.CorruptState, fault.CrashOnRequest,
 		fault.SilentTimers, fault.EarlyTimers, fault.OwnLeaseTimers, fault.OwnSessionTimers, fault.OwnPurges, fault.OwnEntropy,
@@ -270,11 +292,19 @@ func (s *storm) lie() {
 	case fault.FloodReports:
 		span = min(span, 300*time.Millisecond) // a flood costs more real time than all the rest
 	}
-	s.set(setting, span, s.conspirators()...)
+	s.set(setting, span, liars...)
 }
 
-func (s *storm) garbleMessages() {
-	sites, span := s.conspirators(), s.span()
+// poison has an executor rebuilt while liars serve it false records.
+func (s *storm) poison() {
+	kind := pick(s.world, fault.CorruptRanges, fault.CorruptCheckpoints, fault.CorruptState)
+	s.set(fault.Setting{Kind: kind, Seed: s.random.Uint64(), Forged: !s.oneIn(4)}, s.span(), s.conspirators()...)
+	s.harmDisk(pick(s.world, s.badDisks[1:]...))
+}
+
+func (s *storm) garbleMessages() { s.garbleFor(s.span(), s.conspirators()) }
+
+func (s *storm) garbleFor(span time.Duration, sites []*site) {
 	s.announce(span, "garbling by %v", sites)
 	for _, liar := range sites {
 		liar.garbling++

@@ -17,7 +17,7 @@ func TestAPowerCutTearsOnlyWhatWasNotSynced(t *testing.T) {
 		f.WriteAt(synced, 0)
 		f.Sync()
 		f.WriteAt(unsynced, int64(len(synced)))
-		if !d.Holds("a", synced) || d.Holds("a", []byte("u")) || d.Backup().Bytes("a") != len(synced) {
+		if !d.Holds("a", synced) || d.Holds("a", []byte("u")) || d.Backup().Holds("a", []byte("u")) {
 			t.Fatal("the disk does not tell what is synced from what is not")
 		}
 		d.CutPower(rand.New(rand.NewPCG(seed, 0)))
@@ -41,7 +41,7 @@ func TestRemoveTakesAFolderAndNotItsNamesakes(t *testing.T) {
 	if names, _ := d.List("store"); len(names) != 2 || names[1] != "sub" {
 		t.Errorf("listed %q", names)
 	}
-	if d.Remove("store"); d.Bytes("store") != 0 || d.Bytes("stores") != 1 {
+	if d.Remove("store"); d.Holds("store", []byte("x")) || !d.Holds("stores", []byte("x")) {
 		t.Error("the wrong files were removed")
 	}
 }
