@@ -201,10 +201,10 @@ func (j *Judge) CutOff(otherHears []string) bool {
 	return j.Stalled() >= lateTicks*3/4 && lost >= 2
 }
 
-// inTouch reports whether a seat is heard, and is not still asking for the first
-// round that it owes a vote on, which has been sent.
+// inTouch reports whether a seat is heard, and has not long been asking for the
+// first round that it owes a vote on, which has been sent.
 func (j *Judge) inTouch(t *tenure) bool {
 	wanted := j.census.Of(t.Executor).Status.GetWantedRound()
 	unreached := wanted > j.state.Checkpoint(j.state.Trimmed).Round && wanted <= min(max(t.voted, j.votes.settled)+1, j.state.Round)
-	return j.census.Hears(t.Executor) && !unreached
+	return j.census.Hears(t.Executor) && (!unreached || j.now-t.advancedAt < lateTicks/2)
 }
