@@ -156,9 +156,10 @@ func (j *Judge) lastEjected(variant string) (serial uint64) {
 }
 
 // candidate returns the seat that an executor could take from the checkpoint
-// that it holds, or nil if it is not current.
+// that it holds, or nil if it is not current. When too few are, the later
+// checkpoints may be lost, and any copy will do that the log can bring forward.
 func (j *Judge) candidate(executor string) *wire.Seat {
-	if !j.current(executor) {
+	if !j.replayable(executor) || !j.current(executor) && len(j.attestingVariants("")) >= 2 {
 		return nil
 	}
 	e := j.census.Of(executor)
@@ -178,9 +179,13 @@ func (j *Judge) present(executor string) bool {
 
 // current reports whether an executor holds the whole state, nearly up to date.
 func (j *Judge) current(executor string) bool {
+	return j.replayable(executor) && j.census.Of(executor).Status.Applied+currentCheckpoints >= j.state.Certified
+}
+
+// replayable reports whether an executor holds the whole state, as of a checkpoint that the log reaches.
+func (j *Judge) replayable(executor string) bool {
 	status := j.census.Of(executor).Status
-	return j.present(executor) && status.Phase == wire.Status_WHOLE &&
-		status.Applied >= j.state.Trimmed && status.Applied+currentCheckpoints >= j.state.Certified
+	return j.present(executor) && status.Phase == wire.Status_WHOLE && status.Applied >= j.state.Trimmed
 }
 
 // considerQuarantine bars a variant that is wrong in a seat for the second
