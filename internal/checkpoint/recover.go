@@ -49,21 +49,22 @@ func (k *Keeper) recover() {
 
 func (k *Keeper) reapply(found *recovered) error {
 	found.held = map[uint64]*held{}
-	for found.applied = found.oldest; ; found.applied++ {
-		number := found.applied + 1
+	found.applied = found.oldest
+	for number := found.oldest + 1; ; number++ {
 		changes, ok := k.shelf.get(number)
 		if !ok {
 			break
 		}
 		h := &held{digest: sha256.Sum256(changes), size: len(changes), onShelf: true}
 		found.held[number] = h
-		if !bytes.Equal(h.digest[:], found.certificates[number].GetDigest()) {
-			h.changes = changes // its certificate may yet come
-			break
+		if number > found.applied+1 || !bytes.Equal(h.digest[:], found.certificates[number].GetDigest()) {
+			h.changes = changes // its certificate may yet come, and few others may hold it
+			continue
 		}
 		if err := k.store.Apply(number, without(changes, found.missing)); err != nil {
 			return err
 		}
+		found.applied = number
 	}
 	// Older checkpoints are checked against their certificates when they are served.
 	for found.keptAfter = found.oldest; found.keptAfter > 0; found.keptAfter-- {
