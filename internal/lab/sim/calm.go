@@ -14,6 +14,9 @@ const (
 	recoveryLimit = 45 * time.Second
 	steadyFor     = time.Second
 	lookEvery     = 100 * time.Millisecond
+	// Rotation stops after rotatesFor, since one that is quicker than a rebuild
+	// rightly leaves the pool short at all times.
+	rotatesFor = 15 * time.Second
 
 	// In a healthy cell the log reaches back no more than maxUntrimmed checkpoints,
 	// maxKept are kept, and no log has more than maxLogFiles segments on a disk.
@@ -29,6 +32,9 @@ func (w *world) awaitCalm() {
 	w.note("", "the faults are over")
 	for ailingAt := w.now; w.broken == nil && w.now-ailingAt < steadyFor; {
 		w.runUntil(w.now + lookEvery)
+		if w.now > w.storm.ends+rotatesFor {
+			w.cell.RotateEvery = 0
+		}
 		if ailment := w.ailment(); ailment != "" {
 			if ailingAt = w.now; w.now > w.storm.ends+recoveryLimit {
 				w.violate(Recovers, "%s\nThe last view: %v", ailment, w.oracle.view)
