@@ -123,8 +123,9 @@ func (w *world) note(format string, args ...any) {
 	fmt.Fprintf(&w.out, "%s => %s\n", strings.TrimSpace(w.command), fmt.Sprintf(format, args...))
 }
 
-func (w *world) Self() *node.Peer { return &node.Peer{ID: "g1"} }
-func (w *world) Random([]byte)    {}
+func (w *world) Self() *node.Peer   { return &node.Peer{ID: "g1"} }
+func (w *world) Random([]byte)      {}
+func (w *world) Now() time.Duration { return w.voter.ticks.Duration() }
 
 func (w *world) Send(to string, m *wire.Message) {
 	for _, bundle := range m.GetSubmission().GetBundles() {
