@@ -106,7 +106,8 @@ func (s *Session) open(ctx context.Context, c *cell) (*stay, error) {
 	return stay, err
 }
 
-// ID returns the session's number in the first cell that it used, or 0 if it has used none.
+// ID returns the session's number in the first cell that it used. Among several
+// cells, that is 0 until its first write.
 func (s *Session) ID() uint64 {
 	if first := s.first.Load(); first != nil {
 		return first.id

@@ -118,7 +118,8 @@ func Start(ctx context.Context, config *client.Config, seed int64) (*Checker, er
 }
 
 // prepare opens two sessions for each client. The second is for deposits, whose
-// request IDs the checker chooses itself.
+// request IDs the checker chooses itself. All that it does is in the first cell,
+// since numbers rise only within one.
 func (c *Checker) prepare(ctx context.Context, config *client.Config) error {
 	for i := range clients {
 		connection, err := client.Dial(ctx, config, client.Options{Gateway: i})
@@ -133,9 +134,16 @@ func (c *Checker) prepare(ctx context.Context, config *client.Config) error {
 			return err
 		}
 		c.sessions = append(c.sessions, session)
+		// Among several cells, a session has no ID until it is used.
+		if _, err := session.Nonce(ctx); err != nil {
+			return err
+		}
+	}
+	if _, err := c.sessions[0].MakeVolume(ctx, c.root, dirMode, config.Cells[0].Name); err != nil {
+		return err
 	}
 	var requests []meta.Request
-	for _, dir := range []string{"", "/arenas", "/ledger", "/leased", "/opened"} {
+	for _, dir := range []string{"/arenas", "/ledger", "/leased", "/opened"} {
 		requests = append(requests, meta.Request{Op: meta.OpMkdir, Path: c.root + dir, Mode: dirMode})
 	}
 	for i := range leasedFiles {
