@@ -1,0 +1,117 @@
+package blob
+
+import (
+	"context"
+	"errors"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"ledgerline/client"
+	"ledgerline/meta"
+)
+
+const (
+	// maxCondemned bounds the locators held in memory, and so one run's work.
+	maxCondemned = 4_000_000
+	// collectWidth is how many blobs are examined or removed at a time.
+	collectWidth = 64
+)
+
+// Collection is the outcome of Collect.
+type Collection struct {
+	Examined int `json:"examined"`
+	// Unreferenced blobs were removed, except in a dry run.
+	Unreferenced int `json:"unreferenced"`
+	// More says that the run stopped at its bound, and another will find more.
+	More bool `json:"more,omitempty"`
+}
+
+// Collect removes the blobs that no file points at or ever can. It is safe
+// beside any other use of the store, depends on no clock, and needs a client
+// that may read every directory.
+func (s *Store) Collect(ctx context.Context, c *client.Client, dryRun bool) (Collection, error) {
+	condemned, result, err := s.condemn(ctx, c)
+	if err == nil && len(condemned) > 0 {
+		err = reprieve(ctx, c, condemned)
+	}
+	if result.Unreferenced = len(condemned); err != nil || dryRun {
+		return result, err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(collectWidth)
+	for locator := range condemned {
+		group.Go(func() error { return s.remove(ctx, locator) })
+	}
+	return result, group.Wait()
+}
+
+// condemn finds the dead blobs. Files that are not blobs are left alone.
+func (s *Store) condemn(ctx context.Context, c *client.Client) (condemned map[string]bool, result Collection, err error) {
+	condemned = map[string]bool{}
+	var mu sync.Mutex
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(collectWidth)
+	for locator, err := range s.list(ctx, s.cluster) {
+		mu.Lock()
+		result.More = len(condemned) >= maxCondemned
+		mu.Unlock()
+		if err == nil {
+			err = ctx.Err()
+		}
+		if err != nil || result.More {
+			group.Go(func() error { return err })
+			break
+		}
+		if o, ok := parseLocator(locator); ok {
+			result.Examined++
+			group.Go(func() error {
+				dead, err := isDead(ctx, c, locator, o)
+				if dead {
+					mu.Lock()
+					defer mu.Unlock()
+					condemned[locator] = true
+				}
+				return err
+			})
+		}
+	}
+	return condemned, result, group.Wait()
+}
+
+// isDead asks about the blob's inode by number, which finds it whatever its
+// names are, and also while it is open with none. A blob that is dead stays so:
+// inode numbers are never used again, and versions only rise.
+func isDead(ctx context.Context, c *client.Client, locator string, o origin) (bool, error) {
+	reply, err := c.Do(ctx, &meta.Request{Op: meta.OpStat, At: o.inode})
+	if errors.Is(err, meta.NotFound) {
+		return true, nil
+	}
+	return err == nil && reply.Attr.Locator != locator && reply.Attr.Version > o.version, err
+}
+
+// reprieve spares every blob that a file in the tree points at. It finds none
+// unless locators were moved between inodes, as by a restore under the same
+// authority; but then it stands between a mistake and the loss of the archive.
+func reprieve(ctx context.Context, c *client.Client, condemned map[string]bool) error {
+	for lists := []meta.Request{{Op: meta.OpList, At: meta.Root}}; len(lists) > 0; {
+		list := lists[len(lists)-1]
+		lists = lists[:len(lists)-1]
+		reply, err := c.Do(ctx, &list)
+		if errors.Is(err, meta.NotFound) {
+			continue
+		} else if err != nil {
+			return err
+		}
+		if list.Name = reply.Page.Last; reply.More {
+			lists = append(lists, list)
+		}
+		for _, attr := range reply.Page.All() {
+			delete(condemned, attr.Locator)
+			if attr.Type == meta.TypeDirectory {
+				lists = append(lists, meta.Request{Op: meta.OpList, At: attr.Inode})
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,123 @@
+// Package blob keeps the contents of files, which the metadata service does not.
+//
+// A blob is one version of one file, and never changes. It is stored durably
+// before the metadata points at it, and checked against the voted digest before
+// any of it is read, so the store need not be trusted. docs/MOUNT.md has the
+// layout, and the argument that collection is safe.
+package blob
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"os"
+	"strings"
+
+	"ledgerline/client"
+	"ledgerline/meta"
+)
+
+// ErrCorrupt says that a blob is not what the cell voted for.
+var ErrCorrupt = errors.New("the stored contents do not match the voted size and digest")
+
+// backend is a place for blobs, by locator.
+type backend interface {
+	// put returns once the blob is durable. A failure may leave part of it.
+	put(ctx context.Context, locator string, data *io.SectionReader) error
+	get(ctx context.Context, locator string) (io.ReadCloser, error)
+	// remove succeeds if there is no such blob.
+	remove(ctx context.Context, locator string) error
+	// list yields the locators beneath a folder, and ends after an error.
+	list(ctx context.Context, folder string) iter.Seq2[string, error]
+	space() (totalBytes, freeBytes uint64, err error)
+}
+
+// Store is one cluster's share of a folder or a bucket. Any number of
+// goroutines and machines may use it.
+type Store struct {
+	backend
+	// cluster begins the locators that this store makes and may collect.
+	cluster string
+}
+
+// Open opens a folder, or an S3 bucket named as https://HOST/BUCKET[/PREFIX],
+// for the cluster that config names.
+func Open(ctx context.Context, where string, config *client.Config) (*Store, error) {
+	authority, err := os.ReadFile(config.Authority)
+	if err != nil {
+		return nil, err
+	}
+	fingerprint := sha256.Sum256(authority)
+	s := &Store{cluster: hex.EncodeToString(fingerprint[:8])}
+	if strings.Contains(where, "://") {
+		s.backend, err = openBucket(ctx, where)
+	} else {
+		s.backend, err = openFolder(where)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("opening the store of contents: %w", err)
+	}
+	return s, nil
+}
+
+// Put stores new contents for a file durably. The caller must point the file at
+// them with IfVersion set to file.Version, and Put them again if that fails with
+// meta.VersionMismatch: once the version has moved on, they may be collected.
+func (s *Store) Put(ctx context.Context, file *meta.Attr, data io.ReaderAt, size int64) (client.Content, error) {
+	hash := sha256.New()
+	if _, err := io.CopyN(hash, io.NewSectionReader(data, 0, size), size); err != nil {
+		return client.Content{}, err
+	}
+	content := client.Content{Size: uint64(size), Digest: meta.Digest(hash.Sum(nil)), Locator: newLocator(s.cluster, file)}
+	if err := s.put(ctx, content.Locator, io.NewSectionReader(data, 0, size)); err != nil {
+		return client.Content{}, fmt.Errorf("storing %s: %w", content.Locator, err)
+	}
+	return content, nil
+}
+
+// Fetch returns a private, nameless copy of a file's contents, all of which has
+// been checked against its digest. A file with no digest holds only zeros.
+// Contents that the file has left behind since may be gone.
+func (s *Store) Fetch(ctx context.Context, file *meta.Attr) (*os.File, error) {
+	scratch, err := os.CreateTemp("", "ledgerline-")
+	if err != nil {
+		return nil, err
+	}
+	if err = os.Remove(scratch.Name()); err == nil && file.Digest != (meta.Digest{}) {
+		err = s.copyChecked(ctx, scratch, file)
+	}
+	if err == nil {
+		err = scratch.Truncate(int64(file.Size))
+	}
+	if err != nil {
+		scratch.Close()
+		return nil, fmt.Errorf("the contents of inode %d, at %q: %w", file.Inode, file.Locator, err)
+	}
+	return scratch, nil
+}
+
+func (s *Store) copyChecked(ctx context.Context, to *os.File, file *meta.Attr) error {
+	// Whoever may stat a file learns its locator, and must not read it by giving
+	// that to a file of their own. A restored file has another cluster's.
+	if o, ok := parseLocator(file.Locator); !ok || o.cluster == s.cluster && o.inode != file.Inode {
+		return errors.New("the locator was not made for this file")
+	}
+	stored, err := s.get(ctx, file.Locator)
+	if err != nil {
+		return err
+	}
+	defer stored.Close()
+	hash := sha256.New()
+	size, err := copySparse(to, io.TeeReader(io.LimitReader(stored, int64(file.Size)+1), hash))
+	if err == nil && (uint64(size) != file.Size || meta.Digest(hash.Sum(nil)) != file.Digest) {
+		return ErrCorrupt
+	}
+	return err
+}
+
+// Space returns the size of the store and how much of it is free.
+func (s *Store) Space() (totalBytes, freeBytes uint64, err error) { return s.space() }

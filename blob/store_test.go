@@ -1,0 +1,183 @@
+package blob_test
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"io"
+	"io/fs"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"testing/fstest"
+	"time"
+
+	"github.com/johannesboyne/gofakes3"
+	"github.com/johannesboyne/gofakes3/backend/s3mem"
+
+	"ledgerline/blob"
+	"ledgerline/client"
+	"ledgerline/internal/gateway/gatewaytest"
+	"ledgerline/meta"
+)
+
+func must[T any](value T, err error) T { return gatewaytest.Must(value, err) }
+
+// archive is a pretend cell and its store.
+type archive struct {
+	*testing.T
+	*blob.Store
+	cell    *gatewaytest.Cell
+	client  *client.Client
+	session *client.Session
+}
+
+func newArchive(t *testing.T, where string) *archive {
+	a := &archive{T: t, cell: gatewaytest.Start(t, 1)}
+	a.Store = must(blob.Open(t.Context(), where, must(client.LoadConfig(a.cell.Config(gatewaytest.Admin)))))
+	a.client = a.dial(gatewaytest.Admin)
+	a.session = must(a.client.OpenSession(t.Context(), time.Minute))
+	return a
+}
+
+func (a *archive) dial(caller meta.Caller) *client.Client {
+	c := must(client.Dial(a.Context(), must(client.LoadConfig(a.cell.Config(caller))), client.Options{Patience: time.Minute}))
+	a.Cleanup(c.Close)
+	return c
+}
+
+// eachBackend runs a test on a folder and on a bucket.
+func eachBackend(t *testing.T, test func(t *testing.T, where string)) {
+	t.Run("folder", func(t *testing.T) { test(t, t.TempDir()) })
+	t.Run("bucket", func(t *testing.T) {
+		objects := s3mem.New()
+		must(0, objects.CreateBucket("archive"))
+		server := httptest.NewServer(gofakes3.New(objects).Server())
+		defer server.Close()
+		t.Setenv("AWS_ACCESS_KEY_ID", "key")
+		t.Setenv("AWS_SECRET_ACCESS_KEY", "secret")
+		test(t, server.URL+"/archive/some/prefix")
+	})
+}
+
+// put stores contents for a file, which it makes if need be, and returns the
+// step that points the file at them.
+func (a *archive) put(path, text string) (commit func() error) {
+	file, err := a.client.Stat(a.Context(), path)
+	if err != nil {
+		file = must(a.session.Create(a.Context(), path, 0o644, client.Content{}))
+	}
+	content := must(a.Put(a.Context(), file, strings.NewReader(text), int64(len(text))))
+	return func() error {
+		_, err := a.session.Do(a.Context(), &meta.Request{
+			Op: meta.OpSetAttr, At: file.Inode, IfVersion: file.Version, Set: meta.SetContent,
+			Size: content.Size, Digest: content.Digest, Value: content.Locator,
+		})
+		return err
+	}
+}
+
+func (a *archive) write(path, text string) *meta.Attr {
+	must(0, a.put(path, text)())
+	return must(a.client.Stat(a.Context(), path))
+}
+
+func (a *archive) holds(file *meta.Attr, want string) {
+	a.Helper()
+	scratch := must(a.Fetch(a.Context(), file))
+	defer scratch.Close()
+	if got := must(io.ReadAll(scratch)); string(got) != want {
+		a.Errorf("inode %d holds %.20q, want %.20q", file.Inode, got, want)
+	}
+}
+
+func (a *archive) collects(want int, why string) {
+	a.Helper()
+	dry := must(a.Collect(a.Context(), a.client, true))
+	if got := must(a.Collect(a.Context(), a.client, false)); got != dry || got.Unreferenced != want {
+		a.Fatalf("%s: collected %+v after a dry run's %+v, want %d", why, got, dry, want)
+	}
+}
+
+func TestFetchChecksWhatItReturns(t *testing.T) {
+	eachBackend(t, func(t *testing.T, where string) {
+		a := newArchive(t, where)
+		// It has holes, and is large enough for a bucket to take it in parts.
+		text := strings.Repeat("text"+strings.Repeat("\x00", 1<<20), 17)
+		file := a.write("f", text)
+		a.holds(file, text)
+		a.holds(&meta.Attr{Size: 3}, "\x00\x00\x00")
+		if file.Digest != sha256.Sum256([]byte(text)) {
+			t.Error("the digest is not the SHA-256 of the contents")
+		}
+		file = a.write("f", "short")
+		for what, change := range map[string]func(*meta.Attr){
+			"digest":   func(f *meta.Attr) { f.Digest[0]++ },
+			"shrunk":   func(f *meta.Attr) { f.Size-- },
+			"grown":    func(f *meta.Attr) { f.Size++ },
+			"borrowed": func(f *meta.Attr) { f.Inode++ },
+			"climbing": func(f *meta.Attr) { f.Locator = f.Locator[:16] + "/../" + f.Locator },
+		} {
+			wrong := *file
+			change(&wrong)
+			if _, err := a.Fetch(t.Context(), &wrong); err == nil {
+				t.Errorf("%s: the contents were returned", what)
+			}
+		}
+	})
+}
+
+func TestCollect(t *testing.T) {
+	eachBackend(t, func(t *testing.T, where string) {
+		a, ctx := newArchive(t, where), t.Context()
+		a.collects(0, "an empty store")
+		a.write("f", "first")
+		a.write("f", "second")
+		newArchive(t, where).collects(0, "another cluster's blobs")
+		a.collects(1, "replaced contents")
+
+		winner, loser := a.put("f", "third"), a.put("f", "fourth")
+		a.collects(0, "blobs on their way")
+		must(0, winner())
+		a.collects(2, "the replaced blob and the loser's")
+		if err := loser(); !errors.Is(err, meta.VersionMismatch) {
+			t.Fatalf("pointing at a collected blob: %v", err)
+		}
+
+		handle := must(a.session.Open(ctx, "f", meta.Read))
+		must(0, a.session.Unlink(ctx, "f"))
+		a.collects(0, "an open file with no name")
+		a.holds(must(handle.Stat(ctx)), "third")
+		must(0, handle.Close(ctx))
+		a.collects(1, "a destroyed file")
+
+		original := a.write("g", "moved")
+		must(a.session.Mkdir(ctx, "d", 0o755))
+		must(a.session.Create(ctx, "d/g", 0o644, client.Content{Size: original.Size, Digest: original.Digest, Locator: original.Locator}))
+		must(0, a.session.Unlink(ctx, "g"))
+		a.collects(0, "a locator that was moved to another inode")
+	})
+}
+
+func TestTheClientsView(t *testing.T) {
+	a, ctx := newArchive(t, t.TempDir()), t.Context()
+	must(a.session.MkdirAll(ctx, "deeds/1871/empty", 0o755))
+	a.write("deeds/1871/mill.tiff", strings.Repeat("scan ", 5000))
+	a.write("deeds/index", "mill")
+	must(a.session.Create(ctx, "blank", 0o600, client.Content{}))
+	must(a.session.Link(ctx, "deeds/index", "index"))
+	must(a.session.Symlink(ctx, "deeds/index", "latest"))
+	view := a.client.FS(ctx, a.Store)
+	if err := fstest.TestFS(view, "deeds/1871/mill.tiff", "deeds/1871/empty", "blank", "index", "latest"); err != nil {
+		t.Error(err)
+	}
+	if text := must(fs.ReadFile(view, "latest")); !bytes.Equal(text, []byte("mill")) {
+		t.Errorf("read %q", text)
+	}
+	if _, err := view.Open("missing"); !errors.Is(err, fs.ErrNotExist) {
+		t.Errorf("opening a missing file: %v", err)
+	}
+	if _, err := a.dial(gatewaytest.User).FS(ctx, a.Store).Open("blank"); !errors.Is(err, fs.ErrPermission) {
+		t.Errorf("opening another user's file: %v", err)
+	}
+}
