@@ -54,13 +54,18 @@ type invocation struct {
 	session *client.Session
 }
 
-// connect dials the service that --config or the environment names.
-func connect(ctx context.Context) (*client.Client, error) {
-	path := cmp.Or(clientConfigPath, os.Getenv(configVariable))
-	if path == "" {
-		return nil, errors.New("no cell is named; pass --config or set " + configVariable + " to the client.toml that `ledgerline up` wrote")
+// loadConfig reads the configuration that --config or the environment names.
+func loadConfig() (config *client.Config, path string, err error) {
+	if path = cmp.Or(clientConfigPath, os.Getenv(configVariable)); path == "" {
+		return nil, "", errors.New("no cell is named; pass --config or set " + configVariable + " to the client.toml that `ledgerline up` wrote")
 	}
-	config, err := client.LoadConfig(path)
+	config, err = client.LoadConfig(path)
+	return config, path, err
+}
+
+// connect dials the configured service.
+func connect(ctx context.Context) (*client.Client, error) {
+	config, _, err := loadConfig()
 	if err != nil {
 		return nil, err
 	}

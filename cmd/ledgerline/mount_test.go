@@ -1,0 +1,79 @@
+package main
+
+import (
+	"bufio"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"ledgerline/internal/mount/mounttest"
+)
+
+// TestAnArchiveOnARealCell runs each script in testdata/archive against the real
+// programs. A script finds the namespace mounted twice, on $HERE and $THERE, and
+// starts in an empty local folder.
+func TestAnArchiveOnARealCell(t *testing.T) {
+	bin, dir := t.TempDir(), t.TempDir()
+	if printed, err := exec.Command("go", "build", "-o", bin, ".", "ledgerline/cmd/ledgerline-executor-...").CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, printed)
+	}
+	t.Setenv("PATH", bin+":"+os.Getenv("PATH"))
+	t.Setenv(configVariable, filepath.Join(dir, "client.toml"))
+	t.Setenv(storeVariable, "")
+	startUp(t, "ledgerline", "--dir", dir, "--gateways", "1", "--standbys", "0", "--executor-memory", "256MiB")
+
+	t.Run("commands", func(t *testing.T) { runScript(t, "commands") })
+	t.Run("mounted", func(t *testing.T) {
+		t.Setenv("HERE", startMount(t))
+		t.Setenv("THERE", startMount(t))
+		for _, name := range []string{"copy", "rsync", "git", "vault", "collect"} {
+			t.Run(name, func(t *testing.T) { runScript(t, name) })
+		}
+	})
+}
+
+// scriptSkipped is the exit status of a script that lacks a tool.
+const scriptSkipped = 77
+
+func runScript(t *testing.T, name string) {
+	scripts, err := filepath.Abs("testdata/archive")
+	if err != nil {
+		t.Fatal(err)
+	}
+	script := exec.Command("bash", "-c", `. "$0/prelude.sh"; . "$0/$1.sh"`, scripts, name)
+	script.Dir = t.TempDir()
+	printed, err := script.CombinedOutput()
+	if script.ProcessState.ExitCode() == scriptSkipped {
+		t.Skipf("%s", printed)
+	} else if err != nil {
+		t.Fatalf("%v:\n%s", err, printed)
+	}
+}
+
+// startMount mounts the namespace until the test ends, and returns where.
+func startMount(t *testing.T) string {
+	dir := mounttest.Dir(t)
+	mount := exec.Command("ledgerline", "mount", dir)
+	mount.Stderr = t.Output()
+	stdout, err := mount.StdoutPipe()
+	if err == nil {
+		err = mount.Start()
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		mount.Process.Signal(syscall.SIGTERM)
+		err := mount.Wait()
+		if left, listErr := os.ReadDir(dir); err != nil || listErr != nil || len(left) > 0 {
+			t.Errorf("after SIGTERM: %v; the directory holds %v, %v", err, left, listErr)
+		}
+	})
+	if line, err := bufio.NewReader(stdout).ReadString('\n'); !strings.HasPrefix(line, "ready") {
+		t.Fatalf("mount printed %q, %v", line, err)
+	}
+	return dir
+}

@@ -1,0 +1,182 @@
+package mount
+
+import (
+	"context"
+	"errors"
+	"math"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"ledgerline/client"
+	"ledgerline/meta"
+)
+
+const (
+	privilegeBits = syscall.S_ISUID | syscall.S_ISGID
+	// ownersOnly are the attributes that nobody but the owner or the superuser can set.
+	ownersOnly = meta.SetMode | meta.SetUID | meta.SetGID | meta.SetAtime | meta.SetMtime
+	// preferredBytes is the size of transfer that stat suggests to programs.
+	preferredBytes = 128 << 10
+)
+
+var typeBits = map[meta.Type]uint32{
+	meta.TypeFile: syscall.S_IFREG, meta.TypeDirectory: syscall.S_IFDIR, meta.TypeSymlink: syscall.S_IFLNK,
+	meta.TypeFIFO: syscall.S_IFIFO, meta.TypeSocket: syscall.S_IFSOCK,
+	meta.TypeCharDevice: syscall.S_IFCHR, meta.TypeBlockDevice: syscall.S_IFBLK,
+}
+
+func kernelAttr(attr meta.Attr) fuse.Attr {
+	out := fuse.Attr{
+		Ino: attr.Inode, Mode: typeBits[attr.Type] | attr.Mode, Nlink: uint32(attr.Nlink), Rdev: uint32(attr.Device),
+		Owner: fuse.Owner{Uid: attr.UID, Gid: attr.GID}, Size: attr.Size, Blocks: (attr.Size + 511) / 512, Blksize: preferredBytes,
+	}
+	atime, mtime, ctime := time.Unix(0, attr.Atime), time.Unix(0, attr.Mtime), time.Unix(0, attr.Ctime)
+	out.SetTimes(&atime, &mtime, &ctime)
+	return out
+}
+
+// cellTime clamps a time to the range that the cell can hold, as other file systems do.
+func cellTime(seconds uint64, nanos uint32) int64 {
+	const limitSeconds = math.MaxInt64/int64(time.Second) - 1
+	return min(max(int64(seconds), -limitSeconds), limitSeconds)*int64(time.Second) + int64(nanos)
+}
+
+// refresh asks the cell for a node's attributes.
+func (fs *filesystem) refresh(n *node) error {
+	reply, err := fs.cell.do(&meta.Request{Op: meta.OpStat, At: n.inode})
+	if err == nil {
+		n.observe(&reply.Attr)
+	} else if errors.Is(err, meta.NotFound) {
+		n.observeGone()
+	}
+	return staleIfGone(err)
+}
+
+// GetAttr shows a destroyed inode as it last was, with no links: it may be an
+// open FIFO or a working directory, for which the cell holds no handle.
+func (fs *filesystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
+	n := fs.nodes.get(in.NodeId)
+	if err := fs.refresh(n); err != nil && err != syscall.ESTALE {
+		return fs.status(err)
+	}
+	out.Attr = kernelAttr(n.visible())
+	out.SetTimeout(fs.Cache)
+	return fuse.OK
+}
+
+func (fs *filesystem) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
+	n := fs.nodes.get(in.NodeId)
+	request := setAttrRequest(in)
+	size, resize := in.GetSize()
+	var err error
+	if resize {
+		request.Set &^= meta.SetMtimeNow // the new contents bring their own
+	}
+	if request.Set != 0 || !resize {
+		err = fs.setAttr(n, &in.InHeader, request)
+	}
+	if resize && err == nil {
+		if number, isOpen := in.GetFh(); isOpen {
+			err = fs.resize(fs.handles.get(number), int64(size))
+		} else {
+			err = fs.truncate(n, in.Caller, int64(size))
+		}
+	}
+	out.Attr = kernelAttr(n.visible())
+	out.SetTimeout(fs.Cache)
+	return fs.status(err)
+}
+
+var setBits = map[uint32]meta.Set{
+	fuse.FATTR_MODE: meta.SetMode, fuse.FATTR_UID: meta.SetUID, fuse.FATTR_GID: meta.SetGID,
+	fuse.FATTR_ATIME: meta.SetAtime, fuse.FATTR_ATIME_NOW: meta.SetAtimeNow,
+	fuse.FATTR_MTIME: meta.SetMtime, fuse.FATTR_MTIME_NOW: meta.SetMtimeNow,
+}
+
+// setAttrRequest covers everything but the size.
+func setAttrRequest(in *fuse.SetAttrIn) meta.Request {
+	request := meta.Request{
+		Op: meta.OpSetAttr, Mode: in.Mode & permissionBits, UID: in.Owner.Uid, GID: in.Owner.Gid,
+		Atime: cellTime(in.Atime, in.Atimensec), Mtime: cellTime(in.Mtime, in.Mtimensec),
+	}
+	for bit, set := range setBits {
+		if in.Valid&bit != 0 {
+			request.Set |= set
+		}
+	}
+	// The kernel gives both for "now", which takes less permission than a chosen time.
+	if request.Set&meta.SetAtimeNow != 0 {
+		request.Set &^= meta.SetAtime
+	}
+	if request.Set&meta.SetMtimeNow != 0 {
+		request.Set &^= meta.SetMtime
+	}
+	return request
+}
+
+// setAttr does not store a draft first. That could seal the file, and programs
+// that copy set its owner, mode and times between the last write and the close.
+func (fs *filesystem) setAttr(n *node, header *fuse.InHeader, request meta.Request) error {
+	n.work.Lock()
+	defer n.work.Unlock()
+	request.At, request.As = n.inode, fs.as(header.Caller)
+	reply, err := fs.cell.do(&request)
+	if errors.Is(err, meta.NotPermitted) && fs.shared && onlyDropsPrivilege(request, n.stored()) {
+		request.As, request.IfVersion = superuser, n.stored().Version
+		reply, err = fs.cell.do(&request)
+	}
+	if err != nil {
+		return staleIfGone(err)
+	}
+	n.observe(&reply.Attr)
+	if n.draft != nil {
+		d := *n.draft
+		if request.Set&ownersOnly != 0 {
+			d.author, d.keep = request.As, d.keep|request.Set&(meta.SetMode|meta.SetMtime)
+		}
+		if request.Set&(meta.SetMtime|meta.SetMtimeNow) != 0 {
+			d.mtime = reply.Attr.Mtime
+		}
+		n.setDraft(&d)
+	}
+	return nil
+}
+
+// onlyDropsPrivilege recognises the kernel clearing setuid and setgid before a
+// write, which it does in the name of a writer who need not be the owner.
+func onlyDropsPrivilege(request meta.Request, attr meta.Attr) bool {
+	return request.Set == meta.SetMode && request.Mode&^attr.Mode == 0 && (request.Mode^attr.Mode)&^privilegeBits == 0
+}
+
+// Access is called only when the mount is not shared. It opens the inode to
+// learn what the certificate's user may do.
+func (fs *filesystem) Access(_ <-chan struct{}, in *fuse.AccessIn) fuse.Status {
+	request := meta.Request{Op: meta.OpOpen, At: in.NodeId}
+	if in.Mask&unix.R_OK != 0 {
+		request.Access |= meta.Read
+	}
+	if in.Mask&unix.W_OK != 0 {
+		request.Access |= meta.Write
+	}
+	if in.Mask&unix.X_OK != 0 {
+		if attr := fs.nodes.get(in.NodeId).stored(); attr.Type == meta.TypeDirectory {
+			request.Path = "."
+		} else if attr.Mode&0o111 == 0 {
+			return fuse.EACCES
+		}
+	}
+	_, err := fs.cell.inSession(func(session *client.Session) (*meta.Reply, error) {
+		reply, err := session.Do(context.Background(), &request)
+		if err == nil {
+			closeHandle(session, in.NodeId, reply.Handle)
+		}
+		return reply, err
+	})
+	if errors.Is(err, meta.IsDirectory) {
+		return fuse.OK // the permissions are checked before the type
+	}
+	return fs.status(staleIfGone(err))
+}

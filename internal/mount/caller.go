@@ -1,0 +1,58 @@
+package mount
+
+import (
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"ledgerline/meta"
+)
+
+var superuser = &meta.User{}
+
+// as returns the user to act for, which is nil for the certificate's own.
+func (fs *filesystem) as(caller fuse.Caller) *meta.User {
+	if !fs.shared {
+		return nil
+	}
+	user := &meta.User{UID: caller.Uid, GID: caller.Gid}
+	if user.UID != 0 {
+		groups := threadStatus(caller.Pid, "Groups")
+		user.Groups = groups[:min(len(groups), meta.MaxGroups)]
+	}
+	return user
+}
+
+// vetted returns the user for a request that the kernel has permitted by a rule
+// which the cell cannot apply, such as the mode that a directory had when opened.
+func (fs *filesystem) vetted() *meta.User {
+	if !fs.shared {
+		return nil
+	}
+	return superuser
+}
+
+// processOf returns the process that a caller's thread belongs to, or 0.
+func processOf(caller fuse.Caller) uint32 {
+	if ids := threadStatus(caller.Pid, "Tgid"); len(ids) == 1 {
+		return ids[0]
+	}
+	return 0
+}
+
+// threadStatus returns the numbers in one field of a thread's status, which FUSE
+// does not carry. It finds none for a thread outside the mount's PID namespace.
+func threadStatus(thread uint32, field string) (numbers []uint32) {
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", thread))
+	_, rest, _ := strings.Cut(string(status), "\n"+field+":")
+	line, _, _ := strings.Cut(rest, "\n")
+	for word := range strings.FieldsSeq(line) {
+		if number, err := strconv.ParseUint(word, 10, 32); err == nil {
+			numbers = append(numbers, uint32(number))
+		}
+	}
+	return numbers
+}

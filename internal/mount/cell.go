@@ -1,0 +1,110 @@
+package mount
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"ledgerline/client"
+	"ledgerline/meta"
+)
+
+const (
+	// sessionTTL is how long the cell keeps the open files of a mount that is cut off.
+	sessionTTL = time.Minute
+	// longestRest bounds the wait before a refused request is sent again.
+	longestRest = 200 * time.Millisecond
+	// farewellTime is how long an unmount waits to close its session.
+	farewellTime = 2 * time.Second
+)
+
+// cell is the mount's way to the service. It opens a session when a write needs
+// one, and another when that is lost.
+type cell struct {
+	client *client.Client
+	log    *slog.Logger
+
+	mu      sync.Mutex
+	session *client.Session
+}
+
+// do sends a request that names no handle.
+func (c *cell) do(request *meta.Request) (*meta.Reply, error) {
+	if request.Op.IsRead() {
+		return persist(func() (*meta.Reply, error) { return c.client.Do(context.Background(), request) })
+	}
+	return c.inSession(func(session *client.Session) (*meta.Reply, error) {
+		return session.Do(context.Background(), request)
+	})
+}
+
+// inSession calls attempt with a live session until it is not refused.
+func (c *cell) inSession(attempt func(*client.Session) (*meta.Reply, error)) (*meta.Reply, error) {
+	return persist(func() (*meta.Reply, error) {
+		session, err := c.liveSession()
+		if err != nil {
+			return nil, meta.NoMajority // whatever became of the session, the request was never sent
+		}
+		return attempt(session)
+	})
+}
+
+// persist repeats an attempt for as long as it is known to have had no effect,
+// up to Patience.
+func persist(attempt func() (*meta.Reply, error)) (*meta.Reply, error) {
+	for deadline := time.Now().Add(Patience); ; time.Sleep(rand.N(longestRest)) {
+		reply, err := attempt()
+		if !isRefusal(err) || time.Now().After(deadline) {
+			return reply, err
+		}
+	}
+}
+
+func isRefusal(err error) bool {
+	var code meta.Code
+	return errors.As(err, &code) && code.Refused()
+}
+
+// liveSession does not hold the lock while it waits, so that in an outage calls
+// fail side by side and not one after another.
+func (c *cell) liveSession() (*client.Session, error) {
+	if session := c.adopt(nil); session != nil {
+		return session, nil
+	}
+	fresh, err := c.client.OpenSession(context.Background(), sessionTTL)
+	if err != nil {
+		return nil, err
+	}
+	session := c.adopt(fresh)
+	if session != fresh {
+		fresh.Abandon()
+	}
+	return session, nil
+}
+
+// adopt returns the mount's session, which is fresh unless it has a live one.
+func (c *cell) adopt(fresh *client.Session) *client.Session {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.session != nil {
+		select {
+		case <-c.session.Lost():
+			c.log.Warn("the session was lost; open files that have no name are gone")
+		default:
+			return c.session
+		}
+	}
+	c.session = fresh
+	return fresh
+}
+
+func (c *cell) close() {
+	if session := c.adopt(nil); session != nil {
+		ctx, cancel := context.WithTimeout(context.Background(), farewellTime)
+		defer cancel()
+		_ = session.Close(ctx) // it expires otherwise
+	}
+}

@@ -1,0 +1,166 @@
+// Package mount serves the namespace to the kernel through FUSE.
+//
+// The kernel's node IDs are the cell's inode numbers, so nearly every call is
+// one request and the mount keeps no tree. What it does keep is the contents of
+// open files: a scratch copy each, stored as a whole when the file is closed or
+// synced. docs/MOUNT.md says what users may rely on.
+package mount
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"ledgerline/blob"
+	"ledgerline/client"
+	"ledgerline/meta"
+)
+
+const (
+	// Patience is how long a call waits for the cell before it fails. Programs
+	// do not retry system calls, so it must outlast an election or a restart.
+	Patience = 30 * time.Second
+	// lingerTime is how long a mount that is busy is still served once detached.
+	lingerTime = 3 * time.Second
+
+	blockBytes       = 4096
+	maxTransferBytes = 1 << 20
+	// nominalInodes stands for the number of files, to which no limit is set.
+	nominalInodes = 1 << 40
+)
+
+// Options say how to mount.
+type Options struct {
+	// Cache is how long the kernel may reuse names and attributes. Only 0 keeps P3.
+	Cache time.Duration
+	Log   *slog.Logger
+}
+
+// Mount is a mounted namespace.
+type Mount struct {
+	dir    string
+	fs     *filesystem
+	server *fuse.Server
+}
+
+// filesystem answers the kernel. It ignores interrupts, because a write that was
+// abandoned could not say whether it took effect; Patience bounds the wait.
+type filesystem struct {
+	fuse.RawFileSystem // refuses what is not implemented
+	Options
+	cell  *cell
+	store *blob.Store
+	// shared says that every user of the machine may use the mount, each as
+	// themselves. Otherwise only its owner may, as the certificate's user.
+	shared bool
+
+	nodes    nodes
+	handles  table[handle]
+	listings table[listing]
+}
+
+// Start mounts the namespace at dir. It is shared if root mounts it with an
+// administrator's certificate.
+func Start(ctx context.Context, dir string, c *client.Client, store *blob.Store, options Options) (*Mount, error) {
+	fs := &filesystem{RawFileSystem: fuse.NewDefaultRawFileSystem(), Options: options, cell: &cell{client: c, log: options.Log}, store: store}
+	root, err := c.Stat(ctx, "/")
+	if err != nil {
+		return nil, err
+	}
+	fs.nodes.remember(root.Inode).observe(root)
+	_, err = c.Do(ctx, &meta.Request{Op: meta.OpStat, As: superuser})
+	if err != nil && !errors.Is(err, meta.NotPermitted) {
+		return nil, err
+	}
+	fs.shared = err == nil && os.Geteuid() == 0
+
+	if _, err := os.Stat(dir); errors.Is(err, syscall.ENOTCONN) {
+		_ = syscall.Unmount(dir, syscall.MNT_DETACH) // a mount that was killed left it; a failure shows below
+	}
+	if info, err := os.Stat(dir); err != nil || !info.IsDir() {
+		return nil, fmt.Errorf("%s is not a directory to mount on", dir)
+	}
+	server, err := fuse.NewServer(fs, dir, fs.mountOptions())
+	if err != nil {
+		return nil, fmt.Errorf("mounting needs /dev/fuse, and either root or fusermount3: %w", err)
+	}
+	go server.Serve()
+	if err := server.WaitMount(); err != nil {
+		return nil, errors.Join(err, server.Unmount())
+	}
+	return &Mount{dir: dir, fs: fs, server: server}, nil
+}
+
+func (fs *filesystem) mountOptions() *fuse.MountOptions {
+	options := &fuse.MountOptions{
+		FsName: "ledgerline", Name: "ledgerline",
+		DirectMount: true, DirectMountStrict: os.Geteuid() == 0,
+		MaxWrite: maxTransferBytes,
+		// Releases travel in the background, and each waits for a round.
+		MaxBackground: 256,
+		// Without a cache the kernel would ask again for all that a listing told it.
+		DisableReadDirPlus: fs.Cache == 0,
+		// Opening with O_TRUNC need not store an empty version first.
+		ExtraCapabilities: fuse.CAP_ATOMIC_O_TRUNC,
+		// Close-to-open needs no request for each read.
+		DisabledCapabilities: fuse.CAP_AUTO_INVAL_DATA,
+	}
+	if fs.shared {
+		// The cell never hears of a FIFO being opened, so the kernel must check too.
+		options.AllowOther, options.Options = true, []string{"default_permissions"}
+	}
+	return options
+}
+
+// Run serves until ctx ends or somebody unmounts the directory.
+func (m *Mount) Run(ctx context.Context) error {
+	defer m.fs.cell.close()
+	unmounted := make(chan struct{})
+	go func() {
+		m.server.Wait()
+		close(unmounted)
+	}()
+	select {
+	case <-unmounted:
+	case <-ctx.Done():
+		if err := m.unmount(unmounted); err != nil {
+			return err
+		}
+	}
+	// The kernel drops the releases that it had not yet sent.
+	var err error
+	for _, h := range m.fs.handles.drain() {
+		err = errors.Join(err, m.fs.release(h))
+	}
+	return err
+}
+
+func (m *Mount) unmount(unmounted <-chan struct{}) error {
+	err := m.server.Unmount()
+	if err == nil || syscall.Unmount(m.dir, syscall.MNT_DETACH) != nil {
+		return err
+	}
+	select {
+	case <-unmounted:
+		return nil
+	case <-time.After(lingerTime):
+		return fmt.Errorf("%s was unmounted while in use; what was written and neither closed nor synced is lost", m.dir)
+	}
+}
+
+func (fs *filesystem) String() string { return "ledgerline" }
+
+func (fs *filesystem) StatFs(_ <-chan struct{}, _ *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
+	total, free, err := fs.store.Space()
+	*out = fuse.StatfsOut{
+		Bsize: blockBytes, Frsize: blockBytes, NameLen: meta.MaxName, Files: nominalInodes, Ffree: nominalInodes,
+		Blocks: total / blockBytes, Bfree: free / blockBytes, Bavail: free / blockBytes,
+	}
+	return fs.status(err)
+}

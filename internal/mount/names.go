@@ -1,0 +1,95 @@
+package mount
+
+import (
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"ledgerline/meta"
+)
+
+// permissionBits are those of a mode that are not its type.
+const permissionBits = 0o7777
+
+// ask sends a request about the call's node, as its caller.
+func (fs *filesystem) ask(header *fuse.InHeader, request meta.Request) (*meta.Reply, error) {
+	request.As = fs.as(header.Caller)
+	if request.At == 0 {
+		request.At = header.NodeId
+	}
+	return fs.cell.do(&request)
+}
+
+// askForEntry sends a request whose reply gives the kernel a node.
+func (fs *filesystem) askForEntry(header *fuse.InHeader, request meta.Request, out *fuse.EntryOut) fuse.Status {
+	reply, err := fs.ask(header, request)
+	if err == nil {
+		fs.enter(&reply.Attr, out)
+	}
+	return fs.status(err)
+}
+
+func (fs *filesystem) enter(attr *meta.Attr, out *fuse.EntryOut) *node {
+	n := fs.nodes.remember(attr.Inode)
+	n.observe(attr)
+	out.NodeId, out.Attr = n.inode, kernelAttr(n.visible())
+	out.SetEntryTimeout(fs.Cache)
+	out.SetAttrTimeout(fs.Cache)
+	return n
+}
+
+func (fs *filesystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	return fs.askForEntry(header, meta.Request{Op: meta.OpStat, Path: name}, out)
+}
+
+func (fs *filesystem) Mkdir(_ <-chan struct{}, in *fuse.MkdirIn, name string, out *fuse.EntryOut) fuse.Status {
+	return fs.askForEntry(&in.InHeader, meta.Request{Op: meta.OpMkdir, Path: name, Mode: in.Mode & permissionBits}, out)
+}
+
+func (fs *filesystem) Mknod(_ <-chan struct{}, in *fuse.MknodIn, name string, out *fuse.EntryOut) fuse.Status {
+	request := meta.Request{Op: meta.OpMknod, Path: name, Mode: in.Mode & permissionBits, Device: uint64(in.Rdev)}
+	for kind, bits := range typeBits {
+		if bits == in.Mode&syscall.S_IFMT {
+			request.Type = kind
+		}
+	}
+	if request.Type == meta.TypeFile {
+		request.Op = meta.OpCreate
+	}
+	return fs.askForEntry(&in.InHeader, request, out)
+}
+
+func (fs *filesystem) Symlink(_ <-chan struct{}, header *fuse.InHeader, target, name string, out *fuse.EntryOut) fuse.Status {
+	return fs.askForEntry(header, meta.Request{Op: meta.OpSymlink, Path: name, Value: target}, out)
+}
+
+func (fs *filesystem) Link(_ <-chan struct{}, in *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {
+	return fs.askForEntry(&in.InHeader, meta.Request{Op: meta.OpLink, At: in.Oldnodeid, ToAt: in.NodeId, ToPath: name}, out)
+}
+
+// Readlink needs no request, because a symlink's target never changes.
+func (fs *filesystem) Readlink(_ <-chan struct{}, header *fuse.InHeader) ([]byte, fuse.Status) {
+	return []byte(fs.nodes.get(header.NodeId).stored().Text), fuse.OK
+}
+
+func (fs *filesystem) Unlink(_ <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
+	_, err := fs.ask(header, meta.Request{Op: meta.OpUnlink, Path: name})
+	return fs.status(err)
+}
+
+func (fs *filesystem) Rmdir(_ <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
+	_, err := fs.ask(header, meta.Request{Op: meta.OpRmdir, Path: name})
+	return fs.status(err)
+}
+
+var renameFlags = map[uint32]meta.Flags{0: 0, unix.RENAME_NOREPLACE: meta.NoReplace, unix.RENAME_EXCHANGE: meta.Exchange}
+
+func (fs *filesystem) Rename(_ <-chan struct{}, in *fuse.RenameIn, from, to string) fuse.Status {
+	flags, known := renameFlags[in.Flags]
+	if !known {
+		return fuse.EINVAL
+	}
+	_, err := fs.ask(&in.InHeader, meta.Request{Op: meta.OpRename, Path: from, ToAt: in.Newdir, ToPath: to, Flags: flags})
+	return fs.status(err)
+}

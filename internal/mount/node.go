@@ -1,0 +1,147 @@
+package mount
+
+import (
+	"os"
+	"strings"
+	"sync"
+	"time"
+
+	"ledgerline/client"
+	"ledgerline/meta"
+)
+
+// node is an inode that the kernel knows. It is no cache: its attributes order
+// replies that overtake each other, and outlive an inode that is still in use.
+type node struct {
+	inode uint64
+	// lookups is guarded by the lock of nodes.
+	lookups uint64
+
+	// work is held, before mu, for all that touches the contents, which may be slow.
+	work sync.Mutex
+	// handles are the open ones. There is a scratch copy only while there are any.
+	handles []*handle
+	// scratch holds the draft if there is one, and otherwise the contents named by fetched.
+	scratch *os.File
+	fetched client.Content
+
+	mu sync.Mutex
+	// attr has the highest version that the cell has shown.
+	attr meta.Attr
+	// draft is changed under both locks, and so may be read under either.
+	draft *draft
+}
+
+// draft describes changes to the contents that the cell has not yet been told of.
+type draft struct {
+	size         int64
+	mtime, ctime int64
+	// blank says that the contents are all zeros, and so need no blob.
+	blank bool
+	// handle is the one to store it through, and author the user to store it as.
+	// The handle is nil once no writer is left, as only a nameless file can be.
+	handle *handle
+	author *meta.User
+	// keep says which of the mtime and the mode were set after the last write,
+	// and must survive storing it.
+	keep meta.Set
+}
+
+func contentOf(attr *meta.Attr) client.Content {
+	return client.Content{Size: attr.Size, Digest: attr.Digest, Locator: attr.Locator}
+}
+
+// observe takes note of a reply, and keeps none of its memory.
+func (n *node) observe(attr *meta.Attr) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if attr.Version >= n.attr.Version {
+		n.attr = *attr
+		n.attr.Locator, n.attr.Text, n.attr.Holds = strings.Clone(attr.Locator), strings.Clone(attr.Text), make([]string, len(attr.Holds))
+	}
+}
+
+// observeGone takes note that the cell has destroyed the inode.
+func (n *node) observeGone() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.attr.Nlink = 0
+}
+
+// stored returns the attributes as the cell last showed them.
+func (n *node) stored() meta.Attr {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.attr
+}
+
+// visible returns the attributes as this machine sees them, with its draft.
+func (n *node) visible() meta.Attr {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	attr := n.attr
+	if d := n.draft; d != nil {
+		attr.Size, attr.Mtime, attr.Ctime = uint64(d.size), d.mtime, max(attr.Ctime, d.ctime)
+	}
+	return attr
+}
+
+// looksLocked guesses, by this machine's clock, whether the cell would refuse a change.
+func (n *node) looksLocked() bool {
+	attr := n.stored()
+	return len(attr.Holds) > 0 || attr.RetainMode != 0 && attr.RetainUntil > time.Now().UnixNano()
+}
+
+func (n *node) setDraft(d *draft) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.draft = d
+}
+
+// discard forgets the scratch copy and any draft in it.
+func (n *node) discard() {
+	n.setDraft(nil)
+	if n.scratch != nil {
+		n.scratch.Close()
+		n.scratch = nil
+	}
+}
+
+// nodes holds each node for as long as the kernel does, which bounds their number.
+type nodes struct {
+	mu      sync.Mutex
+	byInode map[uint64]*node
+}
+
+// remember counts one more lookup, which the kernel will forget.
+func (t *nodes) remember(inode uint64) *node {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.byInode == nil {
+		t.byInode = map[uint64]*node{}
+	}
+	n := t.byInode[inode]
+	if n == nil {
+		n = &node{inode: inode}
+		t.byInode[inode] = n
+	}
+	n.lookups++
+	return n
+}
+
+func (t *nodes) get(inode uint64) *node {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.byInode[inode]
+}
+
+func (fs *filesystem) Forget(inode, lookups uint64) {
+	t := &fs.nodes
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if n := t.byInode[inode]; n != nil && inode != meta.Root {
+		if n.lookups -= lookups; n.lookups == 0 {
+			delete(t.byInode, inode)
+		}
+	}
+}

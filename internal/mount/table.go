@@ -1,0 +1,43 @@
+package mount
+
+import "sync"
+
+// table numbers what the kernel has open.
+type table[T any] struct {
+	mu      sync.Mutex
+	last    uint64
+	entries map[uint64]*T
+}
+
+func (t *table[T]) add(entry *T) uint64 {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.entries == nil {
+		t.entries = map[uint64]*T{}
+	}
+	t.last++
+	t.entries[t.last] = entry
+	return t.last
+}
+
+func (t *table[T]) get(number uint64) *T {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.entries[number]
+}
+
+// take removes an entry and returns it, or nil if it was drained.
+func (t *table[T]) take(number uint64) *T {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	defer delete(t.entries, number)
+	return t.entries[number]
+}
+
+func (t *table[T]) drain() map[uint64]*T {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	entries := t.entries
+	t.entries = nil
+	return entries
+}

@@ -1,0 +1,72 @@
+package mount
+
+import (
+	"strings"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"ledgerline/meta"
+)
+
+// isSupported leaves out the attributes that would promise access control that
+// nothing enforces. The kernel also asks for the capabilities before every write.
+func isSupported(name string) bool {
+	return !strings.HasPrefix(name, "system.") && name != "security.capability"
+}
+
+// fit copies a value into the caller's buffer, or says how large that must be.
+func fit(buffer []byte, value string) (uint32, fuse.Status) {
+	if copy(buffer, value) < len(value) {
+		return uint32(len(value)), fuse.ERANGE
+	}
+	return uint32(len(value)), fuse.OK
+}
+
+func (fs *filesystem) GetXAttr(_ <-chan struct{}, header *fuse.InHeader, name string, buffer []byte) (uint32, fuse.Status) {
+	if !isSupported(name) {
+		return 0, fuse.ENOTSUP
+	}
+	reply, err := fs.ask(header, meta.Request{Op: meta.OpGetXattr, Name: name})
+	if err != nil {
+		return 0, fs.status(staleIfGone(err))
+	}
+	return fit(buffer, reply.Value)
+}
+
+func (fs *filesystem) ListXAttr(_ <-chan struct{}, header *fuse.InHeader, buffer []byte) (uint32, fuse.Status) {
+	reply, err := fs.ask(header, meta.Request{Op: meta.OpListXattr})
+	if err != nil {
+		return 0, fs.status(staleIfGone(err))
+	}
+	var names strings.Builder
+	for _, name := range reply.Names {
+		if isSupported(name) && (header.Uid == 0 || !strings.HasPrefix(name, "trusted.")) {
+			names.WriteString(name + "\x00")
+		}
+	}
+	return fit(buffer, names.String())
+}
+
+func (fs *filesystem) SetXAttr(_ <-chan struct{}, in *fuse.SetXAttrIn, name string, value []byte) fuse.Status {
+	request := meta.Request{Op: meta.OpSetXattr, Name: name, Value: string(value)}
+	if in.Flags&unix.XATTR_CREATE != 0 {
+		request.Flags |= meta.NoReplace
+	}
+	if in.Flags&unix.XATTR_REPLACE != 0 {
+		request.Flags |= meta.MustExist
+	}
+	return fs.changeXattr(&in.InHeader, request)
+}
+
+func (fs *filesystem) RemoveXAttr(_ <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
+	return fs.changeXattr(header, meta.Request{Op: meta.OpRemoveXattr, Name: name})
+}
+
+func (fs *filesystem) changeXattr(header *fuse.InHeader, request meta.Request) fuse.Status {
+	if !isSupported(request.Name) {
+		return fuse.ENOTSUP
+	}
+	_, err := fs.ask(header, request)
+	return fs.status(staleIfGone(err))
+}
