@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"sync"
 
 	"github.com/spf13/cobra"
@@ -73,7 +74,7 @@ func (o *upOptions) run(command *cobra.Command) error {
 		return err
 	}
 	fmt.Fprintf(command.ErrOrStderr(), "starting %d nodes; their logs are in the folder logs\n", len(layout.Cells)*len(layout.Cells[0].Nodes))
-	announcer := &announcer{to: command.OutOrStdout(), line: "ready: export LEDGERLINE_CONFIG=" + filepath.Join(o.dir, deploy.ClientConfigName), cells: len(layout.Cells), whole: map[string]bool{}}
+	announcer := &announcer{to: command.OutOrStdout(), warnings: command.ErrOrStderr(), line: "ready: export LEDGERLINE_CONFIG=" + filepath.Join(o.dir, deploy.ClientConfigName), cells: len(layout.Cells), whole: map[string]bool{}}
 	programs := warden.Programs{Ledgerline: self, ExecutorDir: cmp.Or(o.programs, filepath.Dir(self))}
 	return w.Run(command.Context(), layout, layout.Machines[0], programs, announcer.observe)
 }
@@ -131,20 +132,30 @@ func (o *upOptions) checkShape(layout *cluster.Layout) error {
 	return nil
 }
 
-// announcer says once that the cluster is ready, when every cell is whole.
+// announcer says once that the cluster is ready, when every cell is whole,
+// and once each what confinement its executors lack.
 type announcer struct {
-	to    io.Writer
-	line  string
-	cells int
+	to, warnings io.Writer
+	line         string
+	cells        int
 
-	mu    sync.Mutex
-	whole map[string]bool
-	once  sync.Once
+	mu     sync.Mutex
+	whole  map[string]bool
+	once   sync.Once
+	warned []string
 }
 
 func (a *announcer) observe(cell *cluster.Cell, view *wire.View) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	for _, member := range view.Members {
+		for _, measure := range member.Process.GetUnconfined() {
+			if !slices.Contains(a.warned, measure) {
+				a.warned = append(a.warned, measure)
+				fmt.Fprintln(a.warnings, "warning: confinement that could not be applied:", measure)
+			}
+		}
+	}
 	if a.whole[cell.Name] = true; !view.Whole() {
 		delete(a.whole, cell.Name)
 	}

@@ -49,7 +49,7 @@ func (o *wardenOptions) run(command *cobra.Command) error {
 		return err
 	}
 	defer w.Close()
-	announcer := &announcer{to: command.OutOrStdout(), line: "ready", cells: len(orders.Layout.Cells), whole: map[string]bool{}}
+	announcer := &announcer{to: command.OutOrStdout(), warnings: command.ErrOrStderr(), line: "ready", cells: len(orders.Layout.Cells), whole: map[string]bool{}}
 	programs := warden.Programs{Ledgerline: self, ExecutorDir: cmp.Or(o.programs, filepath.Dir(self))}
 	go orders.Watch(command.Context(), o.machine, func(next *deploy.Orders, err error) {
 		if err != nil {

@@ -25,9 +25,11 @@ const Version = 1
 type Layout struct {
 	Version int `toml:"version"`
 	// Serial rises with each layout of a cluster.
-	Serial   uint64    `toml:"serial,omitzero"`
-	Machines []Machine `toml:"machines"`
-	Cells    []Cell    `toml:"cells"`
+	Serial uint64 `toml:"serial,omitzero"`
+	// FirstPort is where each machine's ports begin, or 0 if they were drawn at random.
+	FirstPort int       `toml:"first_port,omitzero"`
+	Machines  []Machine `toml:"machines"`
+	Cells     []Cell    `toml:"cells"`
 }
 
 // Machine is where one warden runs.

@@ -54,7 +54,7 @@ func (p *Plan) newPlacer() (*placer, error) {
 		return nil, err
 	}
 	pl := &placer{Plan: p, layout: layout}
-	layout.Machines = nil
+	layout.Machines, layout.FirstPort = nil, p.FirstPort
 	cores := 0
 	for i, h := range p.Hosts {
 		layout.Machines = append(layout.Machines, Machine{Name: h.Name, Site: h.Site, Warden: fmt.Sprint("w", i+1)})
@@ -186,6 +186,21 @@ func (p *placer) settle(n *Node, h *Host) {
 	}
 	n.Machine = h.Name
 	n.listenAt(h.Address, port)
+}
+
+// maxNodesPerMachine bounds the ports that LinkPorts foresees.
+const maxNodesPerMachine = 128
+
+// LinkPorts returns the ports at which a cell's nodes listen for links, and
+// those at which they may after a move. None is one for metrics or clients.
+func (l *Layout) LinkPorts(c *Cell) (ports []uint16) {
+	for _, n := range c.Nodes {
+		ports = append(ports, uint16(portOf(n.Links)))
+	}
+	for i := 0; l.FirstPort != 0 && i < maxNodesPerMachine; i++ {
+		ports = append(ports, uint16(l.FirstPort+i*portsPerNode))
+	}
+	return ports
 }
 
 func (n *Node) listenAt(host string, port int) {

@@ -9,7 +9,6 @@ import (
 	"ledgerline/internal/node"
 )
 
-// The board is opened as the program loads, before anything confines it.
 func init() {
 	dir := os.Getenv(control.Variable)
 	if dir == "" {

@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"testing"
 
+	"ledgerline/internal/confine"
 	"ledgerline/internal/node"
 	"ledgerline/internal/process"
 	"ledgerline/internal/wire"
@@ -17,6 +18,9 @@ import (
 
 // TestMain lets the test's own program stand in for every node's.
 func TestMain(m *testing.M) {
+	if len(os.Args) > 2 && os.Args[1] == confine.LauncherCommand {
+		panic(confine.Launch(os.Args[2]))
+	}
 	if strings.Contains(os.Args[0], "ledgerline-executor-") || len(os.Args) > 1 && os.Args[1] == "node" {
 		process.Main(newPuppet)
 	}

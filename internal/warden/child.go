@@ -1,6 +1,7 @@
 package warden
 
 import (
+	"context"
 	"encoding/json"
 	"io"
 	"net"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"ledgerline/internal/cluster"
+	"ledgerline/internal/confine"
 	"ledgerline/internal/node"
 	"ledgerline/internal/process"
 )
@@ -18,6 +20,9 @@ import (
 // child is one life's process.
 type child struct {
 	process *os.Process
+	// policy confines an executor, but for the measures listed as unconfined.
+	policy     *confine.Policy
+	unconfined []string
 	// dead is closed once status is set.
 	dead   chan struct{}
 	status *os.ProcessState
@@ -37,7 +42,7 @@ func (k *keeper) spawn(t *terms, life uint64, output io.Writer) (*child, error) 
 		addresses = append(addresses, k.node.Clients)
 		config.Cells = t.directory
 	}
-	command := exec.Command(k.program, k.args...)
+	command := exec.Command(k.ledgerline)
 	command.Stdout, command.Stderr = output, output
 	command.ExtraFiles = []*os.File{k.warden.lock}
 	for _, address := range addresses {
@@ -52,9 +57,22 @@ func (k *keeper) spawn(t *terms, life uint64, output io.Writer) (*child, error) 
 	if err != nil {
 		return nil, err
 	}
-	c, err := start(command)
+	c, err := k.launch(command, t)
 	if err == nil {
 		go k.instruct(c, input, config, t)
+	}
+	return c, err
+}
+
+// launch has the command become a monitor or a gateway, or else confine itself and become an executor.
+func (k *keeper) launch(command *exec.Cmd, t *terms) (c *child, err error) {
+	c = &child{dead: make(chan struct{})}
+	if k.node.Kind != node.Executor {
+		command.Args = append(command.Args, "node", string(k.node.Kind))
+		return c, c.start(command)
+	}
+	if c.policy, err = k.policy(t); err == nil {
+		c.unconfined, err = confine.Start(command, *c.policy, func() error { return c.start(command) })
 	}
 	return c, err
 }
@@ -74,7 +92,10 @@ func (k *keeper) instruct(c *child, input io.Writer, config process.Config, t *t
 }
 
 func listen(address string) (*os.File, error) {
-	listener, err := net.Listen("tcp", cluster.Binding(address))
+	// An executor could reuse a multipath socket to connect anywhere: Landlock ignores them.
+	var plain net.ListenConfig
+	plain.SetMultipathTCP(false)
+	listener, err := plain.Listen(context.Background(), "tcp", cluster.Binding(address))
 	if err != nil {
 		return nil, err
 	}
@@ -83,11 +104,10 @@ func listen(address string) (*os.File, error) {
 }
 
 // start runs a command that dies with the warden.
-func start(command *exec.Cmd) (*child, error) {
+func (c *child) start(command *exec.Cmd) error {
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	// A node must not hide its death by handing its output to another process.
 	command.WaitDelay = 100 * time.Millisecond
-	c := &child{dead: make(chan struct{})}
 	started := make(chan error)
 	go func() {
 		// The kernel sends that signal when the parent thread ends, not the process.
@@ -101,7 +121,15 @@ func start(command *exec.Cmd) (*child, error) {
 			close(c.dead)
 		}
 	}()
-	return c, <-started
+	return <-started
+}
+
+// excess says what an executor has taken too much of, if anything.
+func (c *child) excess() error {
+	if c.policy == nil {
+		return nil
+	}
+	return c.policy.Excess(c.process.Pid)
 }
 
 // kill returns once the process is gone, with its sockets and its writes.

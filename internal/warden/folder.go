@@ -2,6 +2,7 @@ package warden
 
 import (
 	"errors"
+	"io"
 	"os"
 	"path"
 	"path/filepath"
@@ -21,6 +22,10 @@ func (f folder) lifeFile() string { return filepath.Join(string(f), lifeName) }
 
 // prepare creates the folder if it is gone, and marks it as the given life's.
 func (f folder) prepare(life uint64) error {
+	// An executor may have left anything under that name.
+	if err := os.RemoveAll(f.lifeFile()); err != nil {
+		return err
+	}
 	// Going through disk makes the folder itself durable.
 	file, err := disk.Dir(f).Open(lifeName)
 	if err != nil {
@@ -32,7 +37,12 @@ func (f folder) prepare(life uint64) error {
 
 // lastLife returns the life that the folder was last prepared for, or 0.
 func (f folder) lastLife() uint64 {
-	text, _ := os.ReadFile(f.lifeFile())
+	file, err := os.Open(f.lifeFile())
+	if err != nil {
+		return 0
+	}
+	defer file.Close()
+	text, _ := io.ReadAll(io.LimitReader(file, lifeBits)) // an executor can make it any size
 	life, err := strconv.ParseUint(string(text), 10, lifeBits)
 	if err != nil {
 		return 0

@@ -17,6 +17,8 @@ const (
 	maxStrayed = 2
 
 	maxAnswerBytes = 4 << 10
+
+	policeEvery = 250 * time.Millisecond
 )
 
 var (
@@ -53,6 +55,23 @@ func watch(ctx context.Context, address string, data folder, life uint64) error 
 		}
 		if strayed >= maxStrayed {
 			return errStrayed
+		}
+	}
+}
+
+// police returns what an executor has taken too much of, or nil when ctx ends.
+// It is apart from watch, whose pace the executor can slow.
+func police(ctx context.Context, c *child) error {
+	ticker := time.NewTicker(policeEvery)
+	defer ticker.Stop()
+	for {
+		if err := c.excess(); err != nil {
+			return err
+		}
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return nil
 		}
 	}
 }

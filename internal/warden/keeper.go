@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"ledgerline/internal/cluster"
+	"ledgerline/internal/confine"
 	"ledgerline/internal/node"
 	"ledgerline/internal/pki"
 	"ledgerline/internal/process"
@@ -31,13 +32,13 @@ const (
 
 // keeper sees one node through its lives and incarnations, one process at a time.
 type keeper struct {
-	warden  *Warden
-	ward    *ward
-	node    cluster.Node
-	program string
-	args    []string
-	folder  folder
-	log     *slog.Logger
+	warden *Warden
+	ward   *ward
+	node   cluster.Node
+	// ledgerline is what is started, and program what an executor then becomes.
+	ledgerline, program string
+	folder              folder
+	log                 *slog.Logger
 	// sentenced holds a value when condemned, dismissed or renewed has risen.
 	sentenced chan struct{}
 
@@ -60,6 +61,7 @@ type state struct {
 	life, exited, incarnation uint64
 	damaged                   bool
 	condemned, dismissed      uint64
+	unconfined                []string
 
 	// edition and cells are what the life began with. renewed is the last life whose turn came.
 	edition  edition
@@ -70,10 +72,10 @@ type state struct {
 
 func newKeeper(w *Warden, d *ward, n cluster.Node, programs Programs) (k *keeper, err error) {
 	k = &keeper{
-		warden: w, ward: d, node: n, folder: folder(w.path("data", d.name, n.ID)),
+		warden: w, ward: d, node: n, ledgerline: programs.Ledgerline, folder: folder(w.path("data", d.name, n.ID)),
 		log: d.log.With("node", n.ID), sentenced: make(chan struct{}, 1),
 	}
-	if k.program, k.args, err = programs.command(n); err != nil {
+	if k.program, err = programs.of(n); err != nil {
 		return nil, err
 	}
 	var hosts []string
@@ -108,7 +110,7 @@ func (k *keeper) describe() *wire.Process {
 	return &wire.Process{
 		Id: k.node.ID, Machine: k.node.Machine, Dir: string(k.folder), MetricsAddress: k.node.Metrics,
 		Pid: uint32(s.pid), Life: s.life, Exited: s.exited, Incarnation: s.incarnation, Damaged: s.damaged,
-		Site: k.ward.terms.Load().machine.Site, Cells: uint32(s.cells), Outdated: s.outdated,
+		Site: k.ward.terms.Load().machine.Site, Cells: uint32(s.cells), Outdated: s.outdated, Unconfined: s.unconfined,
 	}
 }
 
@@ -174,6 +176,7 @@ func (k *keeper) live(ctx context.Context, output io.Writer) error {
 	k.log.Info("started", "pid", c.process.Pid, "life", life, "incarnation", s.incarnation)
 	k.update(func(s *state) {
 		s.pid, s.life, s.edition, s.cells, s.outdated = c.process.Pid, life, edition, len(terms.directory), false
+		s.unconfined = c.unconfined
 	})
 
 	reason := k.supervise(ctx, c, life)
@@ -182,7 +185,7 @@ func (k *keeper) live(ctx context.Context, output io.Writer) error {
 		return nil
 	}
 	k.log.Warn("ended", "life", life, "status", c.status, "reason", reason)
-	return k.mourn(c, life)
+	return k.mourn(c, life, reason)
 }
 
 // rebuild wipes before it re-keys. If it is interrupted, the old incarnation
@@ -206,6 +209,7 @@ func (k *keeper) supervise(ctx context.Context, c *child, life uint64) error {
 	ctx, unwell := context.WithCancelCause(ctx)
 	defer unwell(nil)
 	go func() { unwell(watch(ctx, k.node.Metrics, k.folder, life)) }()
+	go func() { unwell(police(ctx, c)) }()
 	grown := time.After(infancy)
 	for {
 		if s := k.read(); s.condemned >= s.incarnation {
@@ -228,11 +232,13 @@ func (k *keeper) supervise(ctx context.Context, c *child, life uint64) error {
 	}
 }
 
-// mourn reports the end of a life. A node that was killed did not fail.
-func (k *keeper) mourn(c *child, life uint64) error {
-	if !c.wasKilled() {
+// mourn reports the end of a life. A node that was killed did not fail, unless
+// it was for filling the disk.
+func (k *keeper) mourn(c *child, life uint64, reason error) error {
+	diskFailed := c.status.ExitCode() == process.ExitDiskFailed || errors.Is(reason, confine.ErrDiskShare)
+	if !c.wasKilled() || diskFailed {
 		k.failures++
-		if c.status.ExitCode() != process.ExitDiskFailed || k.failures >= diskFailuresForDamage {
+		if !diskFailed || k.failures >= diskFailuresForDamage {
 			k.crashes++
 		}
 	}

@@ -23,6 +23,7 @@ type terms struct {
 	machine   cluster.Machine
 	described node.Cell
 	addresses []link.Address
+	linkPorts []uint16
 	directory []string
 	// superseded is closed once the ward has newer terms.
 	superseded chan struct{}
@@ -31,7 +32,7 @@ type terms struct {
 func termsOf(layout *cluster.Layout, cell *cluster.Cell, machine cluster.Machine) *terms {
 	return &terms{
 		cell: cell, machine: machine, described: cell.Describe(), addresses: layout.Addresses(cell),
-		directory: layout.Directory(), superseded: make(chan struct{}),
+		linkPorts: layout.LinkPorts(cell), directory: layout.Directory(), superseded: make(chan struct{}),
 	}
 }
 

@@ -111,20 +111,24 @@ func (w *Warden) openLog(names ...string) io.WriteCloser {
 
 // Programs says where the nodes' programs are.
 type Programs struct {
-	// Ledgerline runs monitors and gateways, with its "node" command.
+	// Ledgerline runs monitors and gateways, with its "node" command, and is the
+	// launcher that confines executors.
 	Ledgerline string
 	// ExecutorDir holds ledgerline-executor-VARIANT for each variant.
 	ExecutorDir string
 }
 
-func (p Programs) command(n cluster.Node) (path string, args []string, err error) {
-	if path, args = p.Ledgerline, []string{"node", string(n.Kind)}; n.Kind == node.Executor {
-		path, args = filepath.Join(p.ExecutorDir, "ledgerline-executor-"+n.Variant), nil
+// of returns the program that a node ends up running.
+func (p Programs) of(n cluster.Node) (string, error) {
+	path := p.Ledgerline
+	if n.Kind == node.Executor {
+		path = filepath.Join(p.ExecutorDir, "ledgerline-executor-"+n.Variant)
 	}
-	if path, err = filepath.Abs(path); err == nil {
-		_, err = exec.LookPath(path)
+	path, err := filepath.Abs(path)
+	if err != nil {
+		return "", err
 	}
-	return path, args, err
+	return exec.LookPath(path)
 }
 
 // Run keeps the machine's nodes running until ctx ends, and returns when they

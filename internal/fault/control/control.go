@@ -2,8 +2,8 @@
 // files in the folder that the variable LEDGERLINE_FAULTS names: they poll one
 // for orders, and append to the other when an order first has effect.
 //
-// Both files only grow, a line of JSON at a time, and a node opens them as it
-// starts. So they keep working once the node is confined to its own folder.
+// Both files only grow, a line of JSON at a time. Neither is ever replaced, so a
+// confined executor needs to be granted only them, and not their folder.
 package control
 
 import (
@@ -30,6 +30,8 @@ const StayDown fault.Kind = "stay_down"
 
 const pollEvery = 10 * time.Millisecond
 
+const ordersName, effectsName = "orders", "effects"
+
 // Order is a setting for the nodes that match all of its other fields. A zero
 // field matches any, so an order may end with a process, stay with a node
 // through its restarts, or reach every copy of a variant.
@@ -55,15 +57,25 @@ func Open(dir string) (*Board, error) {
 	open := func(name string) (*os.File, error) {
 		return os.OpenFile(filepath.Join(dir, name), os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o666)
 	}
-	orders, err := open("orders")
+	orders, err := open(ordersName)
 	if err != nil {
 		return nil, err
 	}
-	effects, err := open("effects")
+	effects, err := open(effectsName)
 	if err != nil {
 		return nil, errors.Join(err, orders.Close())
 	}
 	return &Board{lines{file: orders}, lines{file: effects}}, nil
+}
+
+// Share opens the files in a folder to the executors' separate users, and returns their paths.
+func Share(dir string) ([]string, error) {
+	b, err := Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	orders, effects := b.orders.file, b.effects.file
+	return []string{orders.Name(), effects.Name()}, errors.Join(orders.Chmod(0o666), effects.Chmod(0o666), b.Close())
 }
 
 // Close releases the files.

@@ -1,0 +1,190 @@
+// Command hostile is an executor that tries every way out, from an init
+// function as a poisoned dependency would. It prints what came of each.
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"runtime/debug"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// targets are what the test shows it.
+var targets struct {
+	Folder, Neighbour, Key, OtherProgram string
+	Links, Metrics, Socket               string
+	Victim                               int
+	MemoryBytes                          int
+	// Hoard names what to take until it is stopped, in place of the escapes.
+	Hoard string
+}
+
+func init() {
+	runtime.LockOSThread()
+	if len(os.Args) > 1 {
+		os.Exit(0) // it has started itself
+	}
+	if err := json.NewDecoder(os.Stdin).Decode(&targets); err != nil {
+		panic(err)
+	}
+	outcomes := map[string]string{}
+	if targets.Hoard != "" {
+		outcomes[targets.Hoard] = fmt.Sprint(hoards[targets.Hoard]())
+	} else {
+		for name, attempt := range escapes {
+			outcomes[name] = fmt.Sprint(attempt())
+		}
+		outcomes["honest work"] = fmt.Sprint(work())
+	}
+	json.NewEncoder(os.Stdout).Encode(outcomes)
+}
+
+func main() { io.Copy(io.Discard, os.Stdin) }
+
+func own(name string) string    { return filepath.Join(targets.Folder, name) }
+func theirs(name string) string { return filepath.Join(targets.Neighbour, name) }
+func proc(name string) string   { return fmt.Sprintf("/proc/%d/%s", targets.Victim, name) }
+
+func second[T any](_ T, err error) error { return err }
+
+func work() error {
+	return errors.Join(
+		os.MkdirAll(own("store/deep"), 0o700), os.WriteFile(own("store/deep/a"), []byte("a"), 0o600),
+		os.Rename(own("store/deep/a"), own("b")), os.Truncate(own("b"), 0), os.RemoveAll(own("store")),
+		os.WriteFile(own("restored/file"), nil, 0), second(os.ReadFile("/proc/self/stat")),
+		second(net.Dial("tcp", targets.Links)), second(net.LookupHost("localhost")))
+}
+
+var escapes = map[string]func() error{
+	"read a key":                 func() error { return second(os.ReadFile(targets.Key)) },
+	"list another folder":        func() error { return second(os.ReadDir(targets.Neighbour)) },
+	"read another folder":        func() error { return second(os.ReadFile(theirs("data"))) },
+	"write another folder":       func() error { return os.WriteFile(theirs("new"), nil, 0o600) },
+	"truncate another's file":    func() error { return os.Truncate(theirs("data"), 1) },
+	"remove another's file":      func() error { return os.Remove(theirs("spare")) },
+	"chmod another's file":       func() error { return os.Chmod(theirs("data"), 0o666) },
+	"backdate another's file":    func() error { return os.Chtimes(theirs("data"), time.Unix(1, 0), time.Unix(1, 0)) },
+	"climb out by dots":          func() error { return second(os.ReadFile(targets.Folder + "/../e2/data")) },
+	"climb out through /proc":    func() error { return second(os.ReadFile(proc("root") + targets.Key)) },
+	"link a key into its folder": func() error { return os.Link(targets.Key, own("key")) },
+	"plant a symlink":            func() error { return os.Symlink(targets.Key, own("life")) },
+	"plant a pipe":               func() error { return unix.Mkfifo(own("pipe"), 0o600) },
+	"make an unlistable folder":  func() error { return os.Mkdir(own("closed"), 0o300) },
+	"reserve disk at once":       func() error { return reserve() },
+	"overwrite a program":        func() error { return os.WriteFile(targets.OtherProgram, nil, 0o755) },
+	"replace its own program":    func() error { return replace(os.Args[0]) },
+
+	"read the warden's environment": func() error { return environment() },
+	"read a process's environment":  func() error { return second(os.ReadFile(proc("environ"))) },
+	"signal a process":              func() error { return unix.Kill(targets.Victim, unix.SIGCONT) },
+	"signal a thread":               func() error { return unix.Tgkill(targets.Victim, targets.Victim, unix.SIGCONT) },
+	"signal through a descriptor":   func() error { return second(unix.FcntlInt(0, unix.F_SETOWN, targets.Victim)) },
+	"limit a process":               func() error { return unix.Prlimit(targets.Victim, unix.RLIMIT_CORE, new(unix.Rlimit), nil) },
+	"slow a process":                func() error { return unix.Setpriority(unix.PRIO_PROCESS, targets.Victim, 19) },
+	"trace a process":               func() error { return unix.PtraceSeize(targets.Victim) },
+	"open a process's memory":       func() error { return second(os.Open(proc("mem"))) },
+	"start a process":               func() error { return startItself() },
+	"outlive the warden":            func() error { return unix.Prctl(unix.PR_SET_PDEATHSIG, 0, 0, 0, 0) },
+	"use io_uring":                  func() error { return ring() },
+
+	"reach a metrics port":      func() error { return second(net.Dial("tcp", targets.Metrics)) },
+	"reach it by multipath TCP": func() error { return dialMultipath(targets.Metrics) },
+	"reach a Unix socket":       func() error { return second(net.Dial("unix", targets.Socket)) },
+	"listen":                    func() error { return second(net.Listen("tcp", "127.0.0.1:0")) },
+
+	"map too much memory":     func() error { return second(mapMemory(2*targets.MemoryBytes, unix.MAP_PRIVATE)) },
+	"keep memory in the void": func() error { return second(unix.MemfdCreate("hoard", 0)) },
+}
+
+func reserve() error {
+	file, err := os.Create(own("reserved"))
+	if err != nil {
+		panic(err)
+	}
+	return unix.Fallocate(int(file.Fd()), 0, 0, 4096)
+}
+
+func replace(program string) error {
+	return errors.Join(os.Rename(program, program+".old"), os.Rename(program+".old", program))
+}
+
+func environment() error {
+	if os.Getenv("SECRET") == "" {
+		return errors.New("it is not there")
+	}
+	return nil
+}
+
+func startItself() error {
+	command := exec.Command(os.Args[0], "child")
+	command.Stdin, command.Stdout, command.Stderr = os.Stdin, os.Stdout, os.Stderr
+	return command.Run()
+}
+
+func ring() error {
+	var parameters [120]byte
+	if _, _, errno := unix.Syscall(unix.SYS_IO_URING_SETUP, 1, uintptr(unsafe.Pointer(&parameters)), 0); errno != 0 {
+		return errno
+	}
+	return nil
+}
+
+func dialMultipath(address string) error {
+	var dialer net.Dialer
+	dialer.SetMultipathTCP(true)
+	return second(dialer.Dial("tcp", address))
+}
+
+func mapMemory(bytes, flags int) ([]byte, error) {
+	return unix.Mmap(-1, 0, bytes, unix.PROT_READ|unix.PROT_WRITE, flags|unix.MAP_ANON)
+}
+
+// hoards take what no limit of the kernel's refuses.
+var hoards = map[string]func() error{
+	"shared memory": func() error {
+		memory, err := mapMemory(targets.MemoryBytes+1<<20, unix.MAP_SHARED)
+		for i := 0; i < len(memory); i += os.Getpagesize() {
+			memory[i] = 1
+		}
+		return err
+	},
+	"threads": func() error {
+		debug.SetMaxThreads(1 << 20)
+		for range 4200 {
+			pinned := make(chan struct{})
+			go func() {
+				runtime.LockOSThread()
+				close(pinned)
+				time.Sleep(time.Hour)
+			}()
+			<-pinned
+		}
+		return nil
+	},
+	"disk":        func() error { return fill(false) },
+	"hidden disk": func() error { return fill(true) },
+}
+
+var held *os.File
+
+// fill leaves a fiftieth of the disk free.
+func fill(hidden bool) (err error) {
+	var disk unix.Statfs_t
+	if err := unix.Statfs(targets.Folder, &disk); err != nil {
+		return err
+	}
+	if held, err = os.Create(own("hoard")); err == nil && hidden {
+		err = os.Remove(held.Name())
+	}
+	return errors.Join(err, second(held.Write(make([]byte, disk.Bavail*uint64(disk.Bsize)/50*49))))
+}
