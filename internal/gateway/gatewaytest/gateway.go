@@ -63,6 +63,8 @@ func (l *life) Self() *node.Peer {
 	return &node.Peer{ID: fmt.Sprint("g", l.index+1), Kind: node.Gateway}
 }
 
+func (l *life) Now() time.Duration { return time.Since(l.cell.began) }
+
 func (l *life) Random(p []byte) { _, _ = rand.Read(p) }
 
 func (l *life) Send(_ string, m *wire.Message) { l.sent = append(l.sent, m) }
