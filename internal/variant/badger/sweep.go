@@ -78,6 +78,10 @@ func separator(lower, upper []byte) []byte {
 func (s *store) fold(keys []string) error {
 	s.folding.Lock()
 	defer s.folding.Unlock()
+	return s.foldLocked(keys)
+}
+
+func (s *store) foldLocked(keys []string) error {
 	var p page
 	var builder runBuilder
 	for len(keys) > 0 {
@@ -114,9 +118,9 @@ func (s *store) commit(folds []fold, swept uint64) error {
 func (s *store) sweep(pause func(progress float64) error) error {
 	checkpoint := s.applied.Load()
 	for next := []byte{}; next != nil; {
-		fences, rest, progress := s.index.patched(next, sweepStepPages)
-		err := s.fold(fences)
-		if next = rest; err == nil && next != nil {
+		var progress float64
+		var err error
+		if next, progress, err = s.sweepStep(next); err == nil && next != nil {
 			err = pause(progress)
 		}
 		if err != nil {
@@ -129,6 +133,15 @@ func (s *store) sweep(pause func(progress float64) error) error {
 		return nil
 	}
 	return s.commit(nil, checkpoint)
+}
+
+// sweepStep holds folding from the choice of pages on. Otherwise a fold of an
+// older patch could split a chosen page, and carry newer changes out of it.
+func (s *store) sweepStep(start []byte) (next []byte, progress float64, err error) {
+	s.folding.Lock()
+	defer s.folding.Unlock()
+	fences, next, progress := s.index.patched(start, sweepStepPages)
+	return next, progress, s.foldLocked(fences)
 }
 
 func (s *store) sweepForever() error {

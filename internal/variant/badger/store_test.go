@@ -1,0 +1,100 @@
+package badger
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"ledgerline/internal/record"
+	"ledgerline/internal/variant"
+)
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func openIn(t *testing.T, dir string) variant.Store {
+	t.Helper()
+	s, err := Open(variant.Options{Dir: dir, MemoryBytes: 64 << 20})
+	check(t, err)
+	return s
+}
+
+// xattrs returns a record with the value for every stride-th inode in a range.
+func xattrs(from, to, stride uint64, value string) (b record.Batch) {
+	for number := from; number < to; number += stride {
+		b.Put(encoder{xattrTable}.be64(number).byte('a'), []byte(value))
+	}
+	return b
+}
+
+func scanAll(s variant.Store) (b record.Batch, err error) {
+	err = s.Scan(nil, nil, func(key, value []byte) bool {
+		b.Put(key, value)
+		return true
+	})
+	return b, err
+}
+
+// A large checkpoint sets off a fold that splits its page. A small one follows
+// while that is under way, and Flush must find it in all the pieces.
+func TestFlushDuringSplit(t *testing.T) {
+	const records = 20_000
+	s := openIn(t, t.TempDir())
+	defer s.Close()
+	for i := range uint64(20) {
+		check(t, s.Apply(2*i+1, xattrs(i*records, (i+1)*records, 1, "old")))
+		check(t, s.Apply(2*i+2, xattrs(i*records, (i+1)*records, 1000, "new")))
+		check(t, s.Flush())
+		if left := s.(*store).index.patchBytes.Load(); left != 0 {
+			t.Fatalf("%d bytes of patches are only in memory after Flush", left)
+		}
+	}
+}
+
+func TestRemovedPagesStayRemoved(t *testing.T) {
+	dir := t.TempDir()
+	s := openIn(t, dir)
+	var deletions record.Batch
+	for c := range xattrs(100, 50_000, 1, "").All() {
+		deletions.Delete(c.Key)
+	}
+	check(t, errors.Join(s.Apply(1, xattrs(0, 50_000, 1, "v")), s.Flush(), s.Apply(2, deletions), s.Flush(), s.Close()))
+	s = openIn(t, dir)
+	defer s.Close()
+	got, err := scanAll(s)
+	check(t, err)
+	if leaves := len(s.(*store).index.leaves); leaves != 1 || !bytes.Equal(got, xattrs(0, 100, 1, "v")) {
+		t.Fatalf("%d leaves and %d bytes of records remain", leaves, len(got))
+	}
+}
+
+func TestOpenAfterCrashInCreatingLog(t *testing.T) {
+	dir := t.TempDir()
+	check(t, openIn(t, dir).Close())
+	for _, name := range []string{"00007.mem", "000007.vlog"} {
+		check(t, os.WriteFile(filepath.Join(dir, name), nil, 0o600))
+	}
+	check(t, openIn(t, dir).Close())
+}
+
+func TestDamagedPage(t *testing.T) {
+	dir := t.TempDir()
+	s := openIn(t, dir)
+	check(t, errors.Join(s.Apply(1, xattrs(0, 5000, 1, "precious")), s.Flush(), s.Close()))
+	path := filepath.Join(dir, "000001.vlog")
+	log, err := os.ReadFile(path)
+	check(t, err)
+	log[bytes.Index(log, []byte("precious"))] ^= 1
+	check(t, os.WriteFile(path, log, 0o600))
+	s = openIn(t, dir)
+	defer s.Close()
+	if _, err := scanAll(s); !errors.Is(err, variant.ErrCorrupt) {
+		t.Fatalf("Scan returned %v", err)
+	}
+}
