@@ -92,10 +92,10 @@ func (k *Keeper) askForPart(d *download) {
 }
 
 // holderOf picks a peer that should have a checkpoint: one that has applied it,
-// or an active that is keeping up, and so has just made it.
+// or an active that is keeping up, and so has made it, however far its store lags.
 func (k *Keeper) holderOf(number uint64) (best string) {
 	for _, m := range k.peers() {
-		made := m.Role == wire.Member_ACTIVE && m.LagMs < 200 && m.Status.WantedRound != 0 && m.Status.Applied+cachedCheckpoints >= number
+		made := m.Role == wire.Member_ACTIVE && m.LagMs < 200 && m.Status.WantedRound != 0
 		if m.Status.KeptAfter < number && (m.Status.Applied >= number || made) && (best == "" || k.shunned(m.Id) < k.shunned(best)) {
 			best = m.Id
 		}
