@@ -26,6 +26,7 @@ const (
 type feed struct {
 	subscription uint64
 	from, next   uint64
+	epoch        uint64
 	// An executor is obliged only so often, so that asking cannot become an attack.
 	subscribedAt, certificatesAt node.Ticks
 }
@@ -41,7 +42,11 @@ func (l *leader) subscribe(from *node.Peer, status *wire.Status) {
 	if f.subscription != status.Subscription && l.ticks-f.subscribedAt >= idleTicks {
 		f.subscribedAt = l.ticks
 		f.subscription, f.from, f.next = status.Subscription, status.WantedRound, status.WantedRound
-		l.judge.Excuse(from.ID, l.clock.LeaseTime())
+		// A machine starts once in a tenure, so only that start excuses anything.
+		if seat := l.judge.SeatOf(from); seat >= 0 && f.next != 0 && f.epoch != l.state.Seats[seat].Epoch {
+			f.epoch = l.state.Seats[seat].Epoch
+			l.judge.Excuse(from.ID, l.clock.LeaseTime())
+		}
 	}
 	if l.ticks-f.certificatesAt >= idleTicks && status.WantedCertificate <= l.state.Certified {
 		f.certificatesAt = l.ticks
