@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"sync"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"ledgerline/api"
+	"ledgerline/internal/tcp"
 )
 
 const (
@@ -46,6 +48,10 @@ type gateways struct {
 func (g gateways) open(index int) (*grpc.ClientConn, error) {
 	return grpc.NewClient("passthrough:///"+g.addresses[index],
 		grpc.WithTransportCredentials(credentials.NewTLS(g.tls)),
+		grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
+			conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+			return tcp.Hasten(conn), err
+		}),
 		grpc.WithStaticStreamWindowSize(windowBytes), grpc.WithStaticConnWindowSize(windowBytes),
 		grpc.WithReadBufferSize(0), // TLS has a buffer already
 		grpc.WithDisableRetry(), grpc.WithDisableServiceConfig(), grpc.WithIdleTimeout(0))

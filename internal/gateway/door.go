@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/credentials"
 
 	"ledgerline/internal/pki"
+	"ledgerline/internal/tcp"
 	"ledgerline/meta"
 )
 
@@ -33,7 +34,8 @@ func pace(listener net.Listener) net.Listener {
 
 func (l pacedListener) Accept() (net.Conn, error) {
 	time.Sleep(l.turns.Reserve().Delay())
-	return l.Listener.Accept()
+	conn, err := l.Listener.Accept()
+	return tcp.Hasten(conn), err
 }
 
 // door shakes hands with clients, and keeps their accounts.

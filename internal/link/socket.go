@@ -5,6 +5,8 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+
+	"ledgerline/internal/tcp"
 )
 
 const readBytes = 64 << 10
@@ -24,7 +26,7 @@ type socket struct {
 }
 
 func newSocket(raw net.Conn) *socket {
-	return &socket{Conn: raw, in: bufio.NewReaderSize(raw, readBytes), out: bufio.NewWriterSize(raw, writeBytes)}
+	return &socket{Conn: tcp.Hasten(raw), in: bufio.NewReaderSize(raw, readBytes), out: bufio.NewWriterSize(raw, writeBytes)}
 }
 
 func (s *socket) Read(p []byte) (int, error) {
