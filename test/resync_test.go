@@ -72,6 +72,7 @@ func TestCorruptServingIsRejected(t *testing.T) {
 		"damaged checkpoints": {Kind: fault.CorruptCheckpoints},
 		"forged checkpoints":  {Kind: fault.CorruptCheckpoints, Forged: true},
 		"damaged ranges":      {Kind: fault.CorruptRanges},
+		"forged ranges":       {Kind: fault.CorruptRanges, Forged: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := start(t, setup{})
