@@ -267,7 +267,7 @@ func (x Event_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Event_Kind.Descriptor instead.
 func (Event_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{26, 0}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{27, 0}
 }
 
 // Frame is one message of a Pipeline. A gateway answers an empty frame with
@@ -371,6 +371,51 @@ func (x *ExecutorRequest) GetExecutor() string {
 	return ""
 }
 
+type RevokeRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The certificate's serial number, in hexadecimal.
+	Serial        string `protobuf:"bytes,1,opt,name=serial,proto3" json:"serial,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevokeRequest) Reset() {
+	*x = RevokeRequest{}
+	mi := &file_api_ledgerline_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevokeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevokeRequest) ProtoMessage() {}
+
+func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_ledgerline_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevokeRequest.ProtoReflect.Descriptor instead.
+func (*RevokeRequest) Descriptor() ([]byte, []int) {
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *RevokeRequest) GetSerial() string {
+	if x != nil {
+		return x.Serial
+	}
+	return ""
+}
+
 type User struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Uid           uint32                 `protobuf:"varint,1,opt,name=uid,proto3" json:"uid,omitempty"`
@@ -382,7 +427,7 @@ type User struct {
 
 func (x *User) Reset() {
 	*x = User{}
-	mi := &file_api_ledgerline_proto_msgTypes[2]
+	mi := &file_api_ledgerline_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -394,7 +439,7 @@ func (x *User) String() string {
 func (*User) ProtoMessage() {}
 
 func (x *User) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[2]
+	mi := &file_api_ledgerline_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -407,7 +452,7 @@ func (x *User) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use User.ProtoReflect.Descriptor instead.
 func (*User) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{2}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *User) GetUid() uint32 {
@@ -465,7 +510,7 @@ type Attr struct {
 
 func (x *Attr) Reset() {
 	*x = Attr{}
-	mi := &file_api_ledgerline_proto_msgTypes[3]
+	mi := &file_api_ledgerline_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -477,7 +522,7 @@ func (x *Attr) String() string {
 func (*Attr) ProtoMessage() {}
 
 func (x *Attr) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[3]
+	mi := &file_api_ledgerline_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -490,7 +535,7 @@ func (x *Attr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attr.ProtoReflect.Descriptor instead.
 func (*Attr) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{3}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Attr) GetInode() uint64 {
@@ -668,7 +713,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_api_ledgerline_proto_msgTypes[4]
+	mi := &file_api_ledgerline_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -680,7 +725,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[4]
+	mi := &file_api_ledgerline_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -693,7 +738,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{4}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Lease) GetLease() uint64 {
@@ -738,7 +783,7 @@ type PathRequest struct {
 
 func (x *PathRequest) Reset() {
 	*x = PathRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[5]
+	mi := &file_api_ledgerline_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -750,7 +795,7 @@ func (x *PathRequest) String() string {
 func (*PathRequest) ProtoMessage() {}
 
 func (x *PathRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[5]
+	mi := &file_api_ledgerline_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -763,7 +808,7 @@ func (x *PathRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathRequest.ProtoReflect.Descriptor instead.
 func (*PathRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{5}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PathRequest) GetPath() string {
@@ -817,7 +862,7 @@ type ReadlinkReply struct {
 
 func (x *ReadlinkReply) Reset() {
 	*x = ReadlinkReply{}
-	mi := &file_api_ledgerline_proto_msgTypes[6]
+	mi := &file_api_ledgerline_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -829,7 +874,7 @@ func (x *ReadlinkReply) String() string {
 func (*ReadlinkReply) ProtoMessage() {}
 
 func (x *ReadlinkReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[6]
+	mi := &file_api_ledgerline_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -842,7 +887,7 @@ func (x *ReadlinkReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadlinkReply.ProtoReflect.Descriptor instead.
 func (*ReadlinkReply) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{6}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReadlinkReply) GetTarget() string {
@@ -870,7 +915,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[7]
+	mi := &file_api_ledgerline_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -882,7 +927,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[7]
+	mi := &file_api_ledgerline_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -895,7 +940,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{7}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ListRequest) GetPath() string {
@@ -965,7 +1010,7 @@ type ListReply struct {
 
 func (x *ListReply) Reset() {
 	*x = ListReply{}
-	mi := &file_api_ledgerline_proto_msgTypes[8]
+	mi := &file_api_ledgerline_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -977,7 +1022,7 @@ func (x *ListReply) String() string {
 func (*ListReply) ProtoMessage() {}
 
 func (x *ListReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[8]
+	mi := &file_api_ledgerline_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -990,7 +1035,7 @@ func (x *ListReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReply.ProtoReflect.Descriptor instead.
 func (*ListReply) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{8}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListReply) GetEntries() []*Entry {
@@ -1017,7 +1062,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_api_ledgerline_proto_msgTypes[9]
+	mi := &file_api_ledgerline_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1029,7 +1074,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[9]
+	mi := &file_api_ledgerline_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1042,7 +1087,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{9}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Entry) GetName() string {
@@ -1074,7 +1119,7 @@ type GetXattrRequest struct {
 
 func (x *GetXattrRequest) Reset() {
 	*x = GetXattrRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[10]
+	mi := &file_api_ledgerline_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1086,7 +1131,7 @@ func (x *GetXattrRequest) String() string {
 func (*GetXattrRequest) ProtoMessage() {}
 
 func (x *GetXattrRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[10]
+	mi := &file_api_ledgerline_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1099,7 +1144,7 @@ func (x *GetXattrRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetXattrRequest.ProtoReflect.Descriptor instead.
 func (*GetXattrRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{10}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetXattrRequest) GetPath() string {
@@ -1160,7 +1205,7 @@ type ValueReply struct {
 
 func (x *ValueReply) Reset() {
 	*x = ValueReply{}
-	mi := &file_api_ledgerline_proto_msgTypes[11]
+	mi := &file_api_ledgerline_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1172,7 +1217,7 @@ func (x *ValueReply) String() string {
 func (*ValueReply) ProtoMessage() {}
 
 func (x *ValueReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[11]
+	mi := &file_api_ledgerline_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1185,7 +1230,7 @@ func (x *ValueReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValueReply.ProtoReflect.Descriptor instead.
 func (*ValueReply) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{11}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ValueReply) GetValue() []byte {
@@ -1204,7 +1249,7 @@ type ListXattrReply struct {
 
 func (x *ListXattrReply) Reset() {
 	*x = ListXattrReply{}
-	mi := &file_api_ledgerline_proto_msgTypes[12]
+	mi := &file_api_ledgerline_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1216,7 +1261,7 @@ func (x *ListXattrReply) String() string {
 func (*ListXattrReply) ProtoMessage() {}
 
 func (x *ListXattrReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[12]
+	mi := &file_api_ledgerline_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1229,7 +1274,7 @@ func (x *ListXattrReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListXattrReply.ProtoReflect.Descriptor instead.
 func (*ListXattrReply) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{12}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListXattrReply) GetNames() []string {
@@ -1261,7 +1306,7 @@ type CreateRequest struct {
 
 func (x *CreateRequest) Reset() {
 	*x = CreateRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[13]
+	mi := &file_api_ledgerline_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1273,7 +1318,7 @@ func (x *CreateRequest) String() string {
 func (*CreateRequest) ProtoMessage() {}
 
 func (x *CreateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[13]
+	mi := &file_api_ledgerline_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1286,7 +1331,7 @@ func (x *CreateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateRequest.ProtoReflect.Descriptor instead.
 func (*CreateRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{13}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CreateRequest) GetPath() string {
@@ -1391,7 +1436,7 @@ type MkdirRequest struct {
 
 func (x *MkdirRequest) Reset() {
 	*x = MkdirRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[14]
+	mi := &file_api_ledgerline_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1403,7 +1448,7 @@ func (x *MkdirRequest) String() string {
 func (*MkdirRequest) ProtoMessage() {}
 
 func (x *MkdirRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[14]
+	mi := &file_api_ledgerline_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1416,7 +1461,7 @@ func (x *MkdirRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MkdirRequest.ProtoReflect.Descriptor instead.
 func (*MkdirRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{14}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *MkdirRequest) GetPath() string {
@@ -1502,7 +1547,7 @@ type MknodRequest struct {
 
 func (x *MknodRequest) Reset() {
 	*x = MknodRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[15]
+	mi := &file_api_ledgerline_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1514,7 +1559,7 @@ func (x *MknodRequest) String() string {
 func (*MknodRequest) ProtoMessage() {}
 
 func (x *MknodRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[15]
+	mi := &file_api_ledgerline_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1527,7 +1572,7 @@ func (x *MknodRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MknodRequest.ProtoReflect.Descriptor instead.
 func (*MknodRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{15}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *MknodRequest) GetPath() string {
@@ -1624,7 +1669,7 @@ type SymlinkRequest struct {
 
 func (x *SymlinkRequest) Reset() {
 	*x = SymlinkRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[16]
+	mi := &file_api_ledgerline_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1636,7 +1681,7 @@ func (x *SymlinkRequest) String() string {
 func (*SymlinkRequest) ProtoMessage() {}
 
 func (x *SymlinkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[16]
+	mi := &file_api_ledgerline_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1649,7 +1694,7 @@ func (x *SymlinkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SymlinkRequest.ProtoReflect.Descriptor instead.
 func (*SymlinkRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{16}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SymlinkRequest) GetPath() string {
@@ -1736,7 +1781,7 @@ type LinkRequest struct {
 
 func (x *LinkRequest) Reset() {
 	*x = LinkRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[17]
+	mi := &file_api_ledgerline_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1748,7 +1793,7 @@ func (x *LinkRequest) String() string {
 func (*LinkRequest) ProtoMessage() {}
 
 func (x *LinkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[17]
+	mi := &file_api_ledgerline_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1761,7 +1806,7 @@ func (x *LinkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkRequest.ProtoReflect.Descriptor instead.
 func (*LinkRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{17}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LinkRequest) GetPath() string {
@@ -1872,7 +1917,7 @@ type RemoveRequest struct {
 
 func (x *RemoveRequest) Reset() {
 	*x = RemoveRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[18]
+	mi := &file_api_ledgerline_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1884,7 +1929,7 @@ func (x *RemoveRequest) String() string {
 func (*RemoveRequest) ProtoMessage() {}
 
 func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[18]
+	mi := &file_api_ledgerline_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1897,7 +1942,7 @@ func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveRequest.ProtoReflect.Descriptor instead.
 func (*RemoveRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{18}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RemoveRequest) GetPath() string {
@@ -1984,7 +2029,7 @@ type RenameRequest struct {
 
 func (x *RenameRequest) Reset() {
 	*x = RenameRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[19]
+	mi := &file_api_ledgerline_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1996,7 +2041,7 @@ func (x *RenameRequest) String() string {
 func (*RenameRequest) ProtoMessage() {}
 
 func (x *RenameRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[19]
+	mi := &file_api_ledgerline_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2009,7 +2054,7 @@ func (x *RenameRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenameRequest.ProtoReflect.Descriptor instead.
 func (*RenameRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{19}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RenameRequest) GetPath() string {
@@ -2134,7 +2179,7 @@ type SetAttrRequest struct {
 
 func (x *SetAttrRequest) Reset() {
 	*x = SetAttrRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[20]
+	mi := &file_api_ledgerline_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2146,7 +2191,7 @@ func (x *SetAttrRequest) String() string {
 func (*SetAttrRequest) ProtoMessage() {}
 
 func (x *SetAttrRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[20]
+	mi := &file_api_ledgerline_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2159,7 +2204,7 @@ func (x *SetAttrRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAttrRequest.ProtoReflect.Descriptor instead.
 func (*SetAttrRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{20}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SetAttrRequest) GetPath() string {
@@ -2332,7 +2377,7 @@ type SetXattrRequest struct {
 
 func (x *SetXattrRequest) Reset() {
 	*x = SetXattrRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[21]
+	mi := &file_api_ledgerline_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2344,7 +2389,7 @@ func (x *SetXattrRequest) String() string {
 func (*SetXattrRequest) ProtoMessage() {}
 
 func (x *SetXattrRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[21]
+	mi := &file_api_ledgerline_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2357,7 +2402,7 @@ func (x *SetXattrRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetXattrRequest.ProtoReflect.Descriptor instead.
 func (*SetXattrRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{21}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SetXattrRequest) GetPath() string {
@@ -2486,7 +2531,7 @@ type NameRequest struct {
 
 func (x *NameRequest) Reset() {
 	*x = NameRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[22]
+	mi := &file_api_ledgerline_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2498,7 +2543,7 @@ func (x *NameRequest) String() string {
 func (*NameRequest) ProtoMessage() {}
 
 func (x *NameRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[22]
+	mi := &file_api_ledgerline_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2511,7 +2556,7 @@ func (x *NameRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NameRequest.ProtoReflect.Descriptor instead.
 func (*NameRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{22}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *NameRequest) GetPath() string {
@@ -2622,7 +2667,7 @@ type RetainRequest struct {
 
 func (x *RetainRequest) Reset() {
 	*x = RetainRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[23]
+	mi := &file_api_ledgerline_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2634,7 +2679,7 @@ func (x *RetainRequest) String() string {
 func (*RetainRequest) ProtoMessage() {}
 
 func (x *RetainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[23]
+	mi := &file_api_ledgerline_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2647,7 +2692,7 @@ func (x *RetainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainRequest.ProtoReflect.Descriptor instead.
 func (*RetainRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{23}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RetainRequest) GetPath() string {
@@ -2771,7 +2816,7 @@ type ChangesRequest struct {
 
 func (x *ChangesRequest) Reset() {
 	*x = ChangesRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[24]
+	mi := &file_api_ledgerline_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2783,7 +2828,7 @@ func (x *ChangesRequest) String() string {
 func (*ChangesRequest) ProtoMessage() {}
 
 func (x *ChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[24]
+	mi := &file_api_ledgerline_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2796,7 +2841,7 @@ func (x *ChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangesRequest.ProtoReflect.Descriptor instead.
 func (*ChangesRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{24}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ChangesRequest) GetPath() string {
@@ -2867,7 +2912,7 @@ type ChangesReply struct {
 
 func (x *ChangesReply) Reset() {
 	*x = ChangesReply{}
-	mi := &file_api_ledgerline_proto_msgTypes[25]
+	mi := &file_api_ledgerline_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2879,7 +2924,7 @@ func (x *ChangesReply) String() string {
 func (*ChangesReply) ProtoMessage() {}
 
 func (x *ChangesReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[25]
+	mi := &file_api_ledgerline_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2892,7 +2937,7 @@ func (x *ChangesReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangesReply.ProtoReflect.Descriptor instead.
 func (*ChangesReply) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{25}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ChangesReply) GetEvents() []*Event {
@@ -2932,7 +2977,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_api_ledgerline_proto_msgTypes[26]
+	mi := &file_api_ledgerline_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2944,7 +2989,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[26]
+	mi := &file_api_ledgerline_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2957,7 +3002,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{26}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Event) GetSequence() uint64 {
@@ -3018,7 +3063,7 @@ type OpenSessionRequest struct {
 
 func (x *OpenSessionRequest) Reset() {
 	*x = OpenSessionRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[27]
+	mi := &file_api_ledgerline_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3030,7 +3075,7 @@ func (x *OpenSessionRequest) String() string {
 func (*OpenSessionRequest) ProtoMessage() {}
 
 func (x *OpenSessionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[27]
+	mi := &file_api_ledgerline_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3043,7 +3088,7 @@ func (x *OpenSessionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSessionRequest.ProtoReflect.Descriptor instead.
 func (*OpenSessionRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{27}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *OpenSessionRequest) GetTtlMs() uint32 {
@@ -3062,7 +3107,7 @@ type OpenSessionReply struct {
 
 func (x *OpenSessionReply) Reset() {
 	*x = OpenSessionReply{}
-	mi := &file_api_ledgerline_proto_msgTypes[28]
+	mi := &file_api_ledgerline_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3074,7 +3119,7 @@ func (x *OpenSessionReply) String() string {
 func (*OpenSessionReply) ProtoMessage() {}
 
 func (x *OpenSessionReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[28]
+	mi := &file_api_ledgerline_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3087,7 +3132,7 @@ func (x *OpenSessionReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSessionReply.ProtoReflect.Descriptor instead.
 func (*OpenSessionReply) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{28}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *OpenSessionReply) GetSession() uint64 {
@@ -3106,7 +3151,7 @@ type SessionRequest struct {
 
 func (x *SessionRequest) Reset() {
 	*x = SessionRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[29]
+	mi := &file_api_ledgerline_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3118,7 +3163,7 @@ func (x *SessionRequest) String() string {
 func (*SessionRequest) ProtoMessage() {}
 
 func (x *SessionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[29]
+	mi := &file_api_ledgerline_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3131,7 +3176,7 @@ func (x *SessionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionRequest.ProtoReflect.Descriptor instead.
 func (*SessionRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{29}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SessionRequest) GetSession() uint64 {
@@ -3165,7 +3210,7 @@ type OpenRequest struct {
 
 func (x *OpenRequest) Reset() {
 	*x = OpenRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[30]
+	mi := &file_api_ledgerline_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3177,7 +3222,7 @@ func (x *OpenRequest) String() string {
 func (*OpenRequest) ProtoMessage() {}
 
 func (x *OpenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[30]
+	mi := &file_api_ledgerline_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3190,7 +3235,7 @@ func (x *OpenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenRequest.ProtoReflect.Descriptor instead.
 func (*OpenRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{30}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *OpenRequest) GetPath() string {
@@ -3309,7 +3354,7 @@ type OpenReply struct {
 
 func (x *OpenReply) Reset() {
 	*x = OpenReply{}
-	mi := &file_api_ledgerline_proto_msgTypes[31]
+	mi := &file_api_ledgerline_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3321,7 +3366,7 @@ func (x *OpenReply) String() string {
 func (*OpenReply) ProtoMessage() {}
 
 func (x *OpenReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[31]
+	mi := &file_api_ledgerline_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3334,7 +3379,7 @@ func (x *OpenReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenReply.ProtoReflect.Descriptor instead.
 func (*OpenReply) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{31}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *OpenReply) GetAttr() *Attr {
@@ -3371,7 +3416,7 @@ type CloseRequest struct {
 
 func (x *CloseRequest) Reset() {
 	*x = CloseRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[32]
+	mi := &file_api_ledgerline_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3383,7 +3428,7 @@ func (x *CloseRequest) String() string {
 func (*CloseRequest) ProtoMessage() {}
 
 func (x *CloseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[32]
+	mi := &file_api_ledgerline_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3396,7 +3441,7 @@ func (x *CloseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseRequest.ProtoReflect.Descriptor instead.
 func (*CloseRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{32}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *CloseRequest) GetHandle() uint64 {
@@ -3437,7 +3482,7 @@ type NonceRequest struct {
 
 func (x *NonceRequest) Reset() {
 	*x = NonceRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[33]
+	mi := &file_api_ledgerline_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3449,7 +3494,7 @@ func (x *NonceRequest) String() string {
 func (*NonceRequest) ProtoMessage() {}
 
 func (x *NonceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[33]
+	mi := &file_api_ledgerline_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3462,7 +3507,7 @@ func (x *NonceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NonceRequest.ProtoReflect.Descriptor instead.
 func (*NonceRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{33}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *NonceRequest) GetSession() uint64 {
@@ -3498,7 +3543,7 @@ type AcquireRequest struct {
 
 func (x *AcquireRequest) Reset() {
 	*x = AcquireRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[34]
+	mi := &file_api_ledgerline_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3510,7 +3555,7 @@ func (x *AcquireRequest) String() string {
 func (*AcquireRequest) ProtoMessage() {}
 
 func (x *AcquireRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[34]
+	mi := &file_api_ledgerline_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3523,7 +3568,7 @@ func (x *AcquireRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireRequest.ProtoReflect.Descriptor instead.
 func (*AcquireRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{34}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *AcquireRequest) GetPath() string {
@@ -3615,7 +3660,7 @@ type RenewRequest struct {
 
 func (x *RenewRequest) Reset() {
 	*x = RenewRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[35]
+	mi := &file_api_ledgerline_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3627,7 +3672,7 @@ func (x *RenewRequest) String() string {
 func (*RenewRequest) ProtoMessage() {}
 
 func (x *RenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[35]
+	mi := &file_api_ledgerline_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3640,7 +3685,7 @@ func (x *RenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
 func (*RenewRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{35}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *RenewRequest) GetLease() uint64 {
@@ -3682,7 +3727,7 @@ type ReleaseRequest struct {
 
 func (x *ReleaseRequest) Reset() {
 	*x = ReleaseRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[36]
+	mi := &file_api_ledgerline_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3694,7 +3739,7 @@ func (x *ReleaseRequest) String() string {
 func (*ReleaseRequest) ProtoMessage() {}
 
 func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[36]
+	mi := &file_api_ledgerline_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3707,7 +3752,7 @@ func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{36}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ReleaseRequest) GetLease() uint64 {
@@ -3740,7 +3785,7 @@ type GetLeaseRequest struct {
 
 func (x *GetLeaseRequest) Reset() {
 	*x = GetLeaseRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[37]
+	mi := &file_api_ledgerline_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3752,7 +3797,7 @@ func (x *GetLeaseRequest) String() string {
 func (*GetLeaseRequest) ProtoMessage() {}
 
 func (x *GetLeaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[37]
+	mi := &file_api_ledgerline_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3765,7 +3810,7 @@ func (x *GetLeaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLeaseRequest.ProtoReflect.Descriptor instead.
 func (*GetLeaseRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{37}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetLeaseRequest) GetLease() uint64 {
@@ -3785,7 +3830,7 @@ type GetLeaseReply struct {
 
 func (x *GetLeaseReply) Reset() {
 	*x = GetLeaseReply{}
-	mi := &file_api_ledgerline_proto_msgTypes[38]
+	mi := &file_api_ledgerline_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3797,7 +3842,7 @@ func (x *GetLeaseReply) String() string {
 func (*GetLeaseReply) ProtoMessage() {}
 
 func (x *GetLeaseReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[38]
+	mi := &file_api_ledgerline_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3810,7 +3855,7 @@ func (x *GetLeaseReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLeaseReply.ProtoReflect.Descriptor instead.
 func (*GetLeaseReply) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{38}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *GetLeaseReply) GetLease() *Lease {
@@ -3836,7 +3881,9 @@ const file_api_ledgerline_proto_rawDesc = "" +
 	"\x05items\x18\x01 \x01(\fR\x05items\x12\x17\n" +
 	"\acut_off\x18\x02 \x01(\bR\x06cutOff\"-\n" +
 	"\x0fExecutorRequest\x12\x1a\n" +
-	"\bexecutor\x18\x01 \x01(\tR\bexecutor\"B\n" +
+	"\bexecutor\x18\x01 \x01(\tR\bexecutor\"'\n" +
+	"\rRevokeRequest\x12\x16\n" +
+	"\x06serial\x18\x01 \x01(\tR\x06serial\"B\n" +
 	"\x04User\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\rR\x03uid\x12\x10\n" +
 	"\x03gid\x18\x02 \x01(\rR\x03gid\x12\x16\n" +
@@ -4261,14 +4308,15 @@ const file_api_ledgerline_proto_rawDesc = "" +
 	"\x05Renew\x12\x1b.ledgerline.v1.RenewRequest\x1a\x14.ledgerline.v1.Lease\x12@\n" +
 	"\aRelease\x12\x1d.ledgerline.v1.ReleaseRequest\x1a\x16.google.protobuf.Empty\x12H\n" +
 	"\bGetLease\x12\x1e.ledgerline.v1.GetLeaseRequest\x1a\x1c.ledgerline.v1.GetLeaseReply\x12:\n" +
-	"\bPipeline\x12\x14.ledgerline.v1.Frame\x1a\x14.ledgerline.v1.Frame(\x010\x012\x8d\x03\n" +
+	"\bPipeline\x12\x14.ledgerline.v1.Frame\x1a\x14.ledgerline.v1.Frame(\x010\x012\xcd\x03\n" +
 	"\x04Cell\x12;\n" +
 	"\x06Status\x12\x16.google.protobuf.Empty\x1a\x19.ledgerline.v1.CellStatus\x12?\n" +
 	"\x05Eject\x12\x1e.ledgerline.v1.ExecutorRequest\x1a\x16.google.protobuf.Empty\x12A\n" +
 	"\aRebuild\x12\x1e.ledgerline.v1.ExecutorRequest\x1a\x16.google.protobuf.Empty\x12?\n" +
 	"\x05Trust\x12\x1e.ledgerline.v1.ExecutorRequest\x1a\x16.google.protobuf.Empty\x12@\n" +
 	"\x06Rotate\x12\x1e.ledgerline.v1.ExecutorRequest\x1a\x16.google.protobuf.Empty\x12A\n" +
-	"\x0fClearQuarantine\x12\x16.google.protobuf.Empty\x1a\x16.google.protobuf.EmptyB\x10Z\x0eledgerline/apib\x06proto3"
+	"\x0fClearQuarantine\x12\x16.google.protobuf.Empty\x1a\x16.google.protobuf.Empty\x12>\n" +
+	"\x06Revoke\x12\x1c.ledgerline.v1.RevokeRequest\x1a\x16.google.protobuf.EmptyB\x10Z\x0eledgerline/apib\x06proto3"
 
 var (
 	file_api_ledgerline_proto_rawDescOnce sync.Once
@@ -4283,7 +4331,7 @@ func file_api_ledgerline_proto_rawDescGZIP() []byte {
 }
 
 var file_api_ledgerline_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_api_ledgerline_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_api_ledgerline_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_api_ledgerline_proto_goTypes = []any{
 	(Type)(0),                     // 0: ledgerline.v1.Type
 	(LeaseMode)(0),                // 1: ledgerline.v1.LeaseMode
@@ -4291,168 +4339,171 @@ var file_api_ledgerline_proto_goTypes = []any{
 	(Event_Kind)(0),               // 3: ledgerline.v1.Event.Kind
 	(*Frame)(nil),                 // 4: ledgerline.v1.Frame
 	(*ExecutorRequest)(nil),       // 5: ledgerline.v1.ExecutorRequest
-	(*User)(nil),                  // 6: ledgerline.v1.User
-	(*Attr)(nil),                  // 7: ledgerline.v1.Attr
-	(*Lease)(nil),                 // 8: ledgerline.v1.Lease
-	(*PathRequest)(nil),           // 9: ledgerline.v1.PathRequest
-	(*ReadlinkReply)(nil),         // 10: ledgerline.v1.ReadlinkReply
-	(*ListRequest)(nil),           // 11: ledgerline.v1.ListRequest
-	(*ListReply)(nil),             // 12: ledgerline.v1.ListReply
-	(*Entry)(nil),                 // 13: ledgerline.v1.Entry
-	(*GetXattrRequest)(nil),       // 14: ledgerline.v1.GetXattrRequest
-	(*ValueReply)(nil),            // 15: ledgerline.v1.ValueReply
-	(*ListXattrReply)(nil),        // 16: ledgerline.v1.ListXattrReply
-	(*CreateRequest)(nil),         // 17: ledgerline.v1.CreateRequest
-	(*MkdirRequest)(nil),          // 18: ledgerline.v1.MkdirRequest
-	(*MknodRequest)(nil),          // 19: ledgerline.v1.MknodRequest
-	(*SymlinkRequest)(nil),        // 20: ledgerline.v1.SymlinkRequest
-	(*LinkRequest)(nil),           // 21: ledgerline.v1.LinkRequest
-	(*RemoveRequest)(nil),         // 22: ledgerline.v1.RemoveRequest
-	(*RenameRequest)(nil),         // 23: ledgerline.v1.RenameRequest
-	(*SetAttrRequest)(nil),        // 24: ledgerline.v1.SetAttrRequest
-	(*SetXattrRequest)(nil),       // 25: ledgerline.v1.SetXattrRequest
-	(*NameRequest)(nil),           // 26: ledgerline.v1.NameRequest
-	(*RetainRequest)(nil),         // 27: ledgerline.v1.RetainRequest
-	(*ChangesRequest)(nil),        // 28: ledgerline.v1.ChangesRequest
-	(*ChangesReply)(nil),          // 29: ledgerline.v1.ChangesReply
-	(*Event)(nil),                 // 30: ledgerline.v1.Event
-	(*OpenSessionRequest)(nil),    // 31: ledgerline.v1.OpenSessionRequest
-	(*OpenSessionReply)(nil),      // 32: ledgerline.v1.OpenSessionReply
-	(*SessionRequest)(nil),        // 33: ledgerline.v1.SessionRequest
-	(*OpenRequest)(nil),           // 34: ledgerline.v1.OpenRequest
-	(*OpenReply)(nil),             // 35: ledgerline.v1.OpenReply
-	(*CloseRequest)(nil),          // 36: ledgerline.v1.CloseRequest
-	(*NonceRequest)(nil),          // 37: ledgerline.v1.NonceRequest
-	(*AcquireRequest)(nil),        // 38: ledgerline.v1.AcquireRequest
-	(*RenewRequest)(nil),          // 39: ledgerline.v1.RenewRequest
-	(*ReleaseRequest)(nil),        // 40: ledgerline.v1.ReleaseRequest
-	(*GetLeaseRequest)(nil),       // 41: ledgerline.v1.GetLeaseRequest
-	(*GetLeaseReply)(nil),         // 42: ledgerline.v1.GetLeaseReply
-	(*timestamppb.Timestamp)(nil), // 43: google.protobuf.Timestamp
-	(*emptypb.Empty)(nil),         // 44: google.protobuf.Empty
-	(*CellStatus)(nil),            // 45: ledgerline.v1.CellStatus
+	(*RevokeRequest)(nil),         // 6: ledgerline.v1.RevokeRequest
+	(*User)(nil),                  // 7: ledgerline.v1.User
+	(*Attr)(nil),                  // 8: ledgerline.v1.Attr
+	(*Lease)(nil),                 // 9: ledgerline.v1.Lease
+	(*PathRequest)(nil),           // 10: ledgerline.v1.PathRequest
+	(*ReadlinkReply)(nil),         // 11: ledgerline.v1.ReadlinkReply
+	(*ListRequest)(nil),           // 12: ledgerline.v1.ListRequest
+	(*ListReply)(nil),             // 13: ledgerline.v1.ListReply
+	(*Entry)(nil),                 // 14: ledgerline.v1.Entry
+	(*GetXattrRequest)(nil),       // 15: ledgerline.v1.GetXattrRequest
+	(*ValueReply)(nil),            // 16: ledgerline.v1.ValueReply
+	(*ListXattrReply)(nil),        // 17: ledgerline.v1.ListXattrReply
+	(*CreateRequest)(nil),         // 18: ledgerline.v1.CreateRequest
+	(*MkdirRequest)(nil),          // 19: ledgerline.v1.MkdirRequest
+	(*MknodRequest)(nil),          // 20: ledgerline.v1.MknodRequest
+	(*SymlinkRequest)(nil),        // 21: ledgerline.v1.SymlinkRequest
+	(*LinkRequest)(nil),           // 22: ledgerline.v1.LinkRequest
+	(*RemoveRequest)(nil),         // 23: ledgerline.v1.RemoveRequest
+	(*RenameRequest)(nil),         // 24: ledgerline.v1.RenameRequest
+	(*SetAttrRequest)(nil),        // 25: ledgerline.v1.SetAttrRequest
+	(*SetXattrRequest)(nil),       // 26: ledgerline.v1.SetXattrRequest
+	(*NameRequest)(nil),           // 27: ledgerline.v1.NameRequest
+	(*RetainRequest)(nil),         // 28: ledgerline.v1.RetainRequest
+	(*ChangesRequest)(nil),        // 29: ledgerline.v1.ChangesRequest
+	(*ChangesReply)(nil),          // 30: ledgerline.v1.ChangesReply
+	(*Event)(nil),                 // 31: ledgerline.v1.Event
+	(*OpenSessionRequest)(nil),    // 32: ledgerline.v1.OpenSessionRequest
+	(*OpenSessionReply)(nil),      // 33: ledgerline.v1.OpenSessionReply
+	(*SessionRequest)(nil),        // 34: ledgerline.v1.SessionRequest
+	(*OpenRequest)(nil),           // 35: ledgerline.v1.OpenRequest
+	(*OpenReply)(nil),             // 36: ledgerline.v1.OpenReply
+	(*CloseRequest)(nil),          // 37: ledgerline.v1.CloseRequest
+	(*NonceRequest)(nil),          // 38: ledgerline.v1.NonceRequest
+	(*AcquireRequest)(nil),        // 39: ledgerline.v1.AcquireRequest
+	(*RenewRequest)(nil),          // 40: ledgerline.v1.RenewRequest
+	(*ReleaseRequest)(nil),        // 41: ledgerline.v1.ReleaseRequest
+	(*GetLeaseRequest)(nil),       // 42: ledgerline.v1.GetLeaseRequest
+	(*GetLeaseReply)(nil),         // 43: ledgerline.v1.GetLeaseReply
+	(*timestamppb.Timestamp)(nil), // 44: google.protobuf.Timestamp
+	(*emptypb.Empty)(nil),         // 45: google.protobuf.Empty
+	(*CellStatus)(nil),            // 46: ledgerline.v1.CellStatus
 }
 var file_api_ledgerline_proto_depIdxs = []int32{
 	0,  // 0: ledgerline.v1.Attr.type:type_name -> ledgerline.v1.Type
-	43, // 1: ledgerline.v1.Attr.atime:type_name -> google.protobuf.Timestamp
-	43, // 2: ledgerline.v1.Attr.mtime:type_name -> google.protobuf.Timestamp
-	43, // 3: ledgerline.v1.Attr.ctime:type_name -> google.protobuf.Timestamp
+	44, // 1: ledgerline.v1.Attr.atime:type_name -> google.protobuf.Timestamp
+	44, // 2: ledgerline.v1.Attr.mtime:type_name -> google.protobuf.Timestamp
+	44, // 3: ledgerline.v1.Attr.ctime:type_name -> google.protobuf.Timestamp
 	2,  // 4: ledgerline.v1.Attr.retain_mode:type_name -> ledgerline.v1.RetainMode
-	43, // 5: ledgerline.v1.Attr.retain_until:type_name -> google.protobuf.Timestamp
+	44, // 5: ledgerline.v1.Attr.retain_until:type_name -> google.protobuf.Timestamp
 	2,  // 6: ledgerline.v1.Attr.default_mode:type_name -> ledgerline.v1.RetainMode
 	1,  // 7: ledgerline.v1.Lease.mode:type_name -> ledgerline.v1.LeaseMode
-	6,  // 8: ledgerline.v1.PathRequest.as:type_name -> ledgerline.v1.User
-	6,  // 9: ledgerline.v1.ListRequest.as:type_name -> ledgerline.v1.User
-	13, // 10: ledgerline.v1.ListReply.entries:type_name -> ledgerline.v1.Entry
-	7,  // 11: ledgerline.v1.Entry.attr:type_name -> ledgerline.v1.Attr
-	6,  // 12: ledgerline.v1.GetXattrRequest.as:type_name -> ledgerline.v1.User
-	6,  // 13: ledgerline.v1.CreateRequest.as:type_name -> ledgerline.v1.User
-	6,  // 14: ledgerline.v1.MkdirRequest.as:type_name -> ledgerline.v1.User
+	7,  // 8: ledgerline.v1.PathRequest.as:type_name -> ledgerline.v1.User
+	7,  // 9: ledgerline.v1.ListRequest.as:type_name -> ledgerline.v1.User
+	14, // 10: ledgerline.v1.ListReply.entries:type_name -> ledgerline.v1.Entry
+	8,  // 11: ledgerline.v1.Entry.attr:type_name -> ledgerline.v1.Attr
+	7,  // 12: ledgerline.v1.GetXattrRequest.as:type_name -> ledgerline.v1.User
+	7,  // 13: ledgerline.v1.CreateRequest.as:type_name -> ledgerline.v1.User
+	7,  // 14: ledgerline.v1.MkdirRequest.as:type_name -> ledgerline.v1.User
 	0,  // 15: ledgerline.v1.MknodRequest.type:type_name -> ledgerline.v1.Type
-	6,  // 16: ledgerline.v1.MknodRequest.as:type_name -> ledgerline.v1.User
-	6,  // 17: ledgerline.v1.SymlinkRequest.as:type_name -> ledgerline.v1.User
-	6,  // 18: ledgerline.v1.LinkRequest.as:type_name -> ledgerline.v1.User
-	6,  // 19: ledgerline.v1.RemoveRequest.as:type_name -> ledgerline.v1.User
-	6,  // 20: ledgerline.v1.RenameRequest.as:type_name -> ledgerline.v1.User
-	43, // 21: ledgerline.v1.SetAttrRequest.atime:type_name -> google.protobuf.Timestamp
-	43, // 22: ledgerline.v1.SetAttrRequest.mtime:type_name -> google.protobuf.Timestamp
-	6,  // 23: ledgerline.v1.SetAttrRequest.as:type_name -> ledgerline.v1.User
-	6,  // 24: ledgerline.v1.SetXattrRequest.as:type_name -> ledgerline.v1.User
-	6,  // 25: ledgerline.v1.NameRequest.as:type_name -> ledgerline.v1.User
+	7,  // 16: ledgerline.v1.MknodRequest.as:type_name -> ledgerline.v1.User
+	7,  // 17: ledgerline.v1.SymlinkRequest.as:type_name -> ledgerline.v1.User
+	7,  // 18: ledgerline.v1.LinkRequest.as:type_name -> ledgerline.v1.User
+	7,  // 19: ledgerline.v1.RemoveRequest.as:type_name -> ledgerline.v1.User
+	7,  // 20: ledgerline.v1.RenameRequest.as:type_name -> ledgerline.v1.User
+	44, // 21: ledgerline.v1.SetAttrRequest.atime:type_name -> google.protobuf.Timestamp
+	44, // 22: ledgerline.v1.SetAttrRequest.mtime:type_name -> google.protobuf.Timestamp
+	7,  // 23: ledgerline.v1.SetAttrRequest.as:type_name -> ledgerline.v1.User
+	7,  // 24: ledgerline.v1.SetXattrRequest.as:type_name -> ledgerline.v1.User
+	7,  // 25: ledgerline.v1.NameRequest.as:type_name -> ledgerline.v1.User
 	2,  // 26: ledgerline.v1.RetainRequest.retain_mode:type_name -> ledgerline.v1.RetainMode
-	43, // 27: ledgerline.v1.RetainRequest.until:type_name -> google.protobuf.Timestamp
-	6,  // 28: ledgerline.v1.RetainRequest.as:type_name -> ledgerline.v1.User
-	6,  // 29: ledgerline.v1.ChangesRequest.as:type_name -> ledgerline.v1.User
-	30, // 30: ledgerline.v1.ChangesReply.events:type_name -> ledgerline.v1.Event
+	44, // 27: ledgerline.v1.RetainRequest.until:type_name -> google.protobuf.Timestamp
+	7,  // 28: ledgerline.v1.RetainRequest.as:type_name -> ledgerline.v1.User
+	7,  // 29: ledgerline.v1.ChangesRequest.as:type_name -> ledgerline.v1.User
+	31, // 30: ledgerline.v1.ChangesReply.events:type_name -> ledgerline.v1.Event
 	3,  // 31: ledgerline.v1.Event.kind:type_name -> ledgerline.v1.Event.Kind
-	43, // 32: ledgerline.v1.Event.time:type_name -> google.protobuf.Timestamp
+	44, // 32: ledgerline.v1.Event.time:type_name -> google.protobuf.Timestamp
 	1,  // 33: ledgerline.v1.OpenRequest.lease_mode:type_name -> ledgerline.v1.LeaseMode
-	6,  // 34: ledgerline.v1.OpenRequest.as:type_name -> ledgerline.v1.User
-	7,  // 35: ledgerline.v1.OpenReply.attr:type_name -> ledgerline.v1.Attr
-	8,  // 36: ledgerline.v1.OpenReply.lease:type_name -> ledgerline.v1.Lease
+	7,  // 34: ledgerline.v1.OpenRequest.as:type_name -> ledgerline.v1.User
+	8,  // 35: ledgerline.v1.OpenReply.attr:type_name -> ledgerline.v1.Attr
+	9,  // 36: ledgerline.v1.OpenReply.lease:type_name -> ledgerline.v1.Lease
 	1,  // 37: ledgerline.v1.AcquireRequest.lease_mode:type_name -> ledgerline.v1.LeaseMode
-	6,  // 38: ledgerline.v1.AcquireRequest.as:type_name -> ledgerline.v1.User
-	8,  // 39: ledgerline.v1.GetLeaseReply.lease:type_name -> ledgerline.v1.Lease
-	9,  // 40: ledgerline.v1.Metadata.Stat:input_type -> ledgerline.v1.PathRequest
-	9,  // 41: ledgerline.v1.Metadata.Readlink:input_type -> ledgerline.v1.PathRequest
-	11, // 42: ledgerline.v1.Metadata.List:input_type -> ledgerline.v1.ListRequest
-	14, // 43: ledgerline.v1.Metadata.GetXattr:input_type -> ledgerline.v1.GetXattrRequest
-	9,  // 44: ledgerline.v1.Metadata.ListXattr:input_type -> ledgerline.v1.PathRequest
-	17, // 45: ledgerline.v1.Metadata.Create:input_type -> ledgerline.v1.CreateRequest
-	18, // 46: ledgerline.v1.Metadata.Mkdir:input_type -> ledgerline.v1.MkdirRequest
-	19, // 47: ledgerline.v1.Metadata.Mknod:input_type -> ledgerline.v1.MknodRequest
-	20, // 48: ledgerline.v1.Metadata.Symlink:input_type -> ledgerline.v1.SymlinkRequest
-	21, // 49: ledgerline.v1.Metadata.Link:input_type -> ledgerline.v1.LinkRequest
-	22, // 50: ledgerline.v1.Metadata.Unlink:input_type -> ledgerline.v1.RemoveRequest
-	22, // 51: ledgerline.v1.Metadata.Rmdir:input_type -> ledgerline.v1.RemoveRequest
-	23, // 52: ledgerline.v1.Metadata.Rename:input_type -> ledgerline.v1.RenameRequest
-	24, // 53: ledgerline.v1.Metadata.SetAttr:input_type -> ledgerline.v1.SetAttrRequest
-	25, // 54: ledgerline.v1.Metadata.SetXattr:input_type -> ledgerline.v1.SetXattrRequest
-	26, // 55: ledgerline.v1.Metadata.RemoveXattr:input_type -> ledgerline.v1.NameRequest
-	27, // 56: ledgerline.v1.Metadata.Retain:input_type -> ledgerline.v1.RetainRequest
-	26, // 57: ledgerline.v1.Metadata.Hold:input_type -> ledgerline.v1.NameRequest
-	26, // 58: ledgerline.v1.Metadata.Unhold:input_type -> ledgerline.v1.NameRequest
-	28, // 59: ledgerline.v1.Metadata.Watch:input_type -> ledgerline.v1.ChangesRequest
-	28, // 60: ledgerline.v1.Metadata.Changes:input_type -> ledgerline.v1.ChangesRequest
-	9,  // 61: ledgerline.v1.Metadata.Unwatch:input_type -> ledgerline.v1.PathRequest
-	31, // 62: ledgerline.v1.Metadata.OpenSession:input_type -> ledgerline.v1.OpenSessionRequest
-	33, // 63: ledgerline.v1.Metadata.KeepAlive:input_type -> ledgerline.v1.SessionRequest
-	33, // 64: ledgerline.v1.Metadata.CloseSession:input_type -> ledgerline.v1.SessionRequest
-	34, // 65: ledgerline.v1.Metadata.Open:input_type -> ledgerline.v1.OpenRequest
-	36, // 66: ledgerline.v1.Metadata.Close:input_type -> ledgerline.v1.CloseRequest
-	37, // 67: ledgerline.v1.Metadata.Nonce:input_type -> ledgerline.v1.NonceRequest
-	38, // 68: ledgerline.v1.Metadata.Acquire:input_type -> ledgerline.v1.AcquireRequest
-	39, // 69: ledgerline.v1.Metadata.Renew:input_type -> ledgerline.v1.RenewRequest
-	40, // 70: ledgerline.v1.Metadata.Release:input_type -> ledgerline.v1.ReleaseRequest
-	41, // 71: ledgerline.v1.Metadata.GetLease:input_type -> ledgerline.v1.GetLeaseRequest
+	7,  // 38: ledgerline.v1.AcquireRequest.as:type_name -> ledgerline.v1.User
+	9,  // 39: ledgerline.v1.GetLeaseReply.lease:type_name -> ledgerline.v1.Lease
+	10, // 40: ledgerline.v1.Metadata.Stat:input_type -> ledgerline.v1.PathRequest
+	10, // 41: ledgerline.v1.Metadata.Readlink:input_type -> ledgerline.v1.PathRequest
+	12, // 42: ledgerline.v1.Metadata.List:input_type -> ledgerline.v1.ListRequest
+	15, // 43: ledgerline.v1.Metadata.GetXattr:input_type -> ledgerline.v1.GetXattrRequest
+	10, // 44: ledgerline.v1.Metadata.ListXattr:input_type -> ledgerline.v1.PathRequest
+	18, // 45: ledgerline.v1.Metadata.Create:input_type -> ledgerline.v1.CreateRequest
+	19, // 46: ledgerline.v1.Metadata.Mkdir:input_type -> ledgerline.v1.MkdirRequest
+	20, // 47: ledgerline.v1.Metadata.Mknod:input_type -> ledgerline.v1.MknodRequest
+	21, // 48: ledgerline.v1.Metadata.Symlink:input_type -> ledgerline.v1.SymlinkRequest
+	22, // 49: ledgerline.v1.Metadata.Link:input_type -> ledgerline.v1.LinkRequest
+	23, // 50: ledgerline.v1.Metadata.Unlink:input_type -> ledgerline.v1.RemoveRequest
+	23, // 51: ledgerline.v1.Metadata.Rmdir:input_type -> ledgerline.v1.RemoveRequest
+	24, // 52: ledgerline.v1.Metadata.Rename:input_type -> ledgerline.v1.RenameRequest
+	25, // 53: ledgerline.v1.Metadata.SetAttr:input_type -> ledgerline.v1.SetAttrRequest
+	26, // 54: ledgerline.v1.Metadata.SetXattr:input_type -> ledgerline.v1.SetXattrRequest
+	27, // 55: ledgerline.v1.Metadata.RemoveXattr:input_type -> ledgerline.v1.NameRequest
+	28, // 56: ledgerline.v1.Metadata.Retain:input_type -> ledgerline.v1.RetainRequest
+	27, // 57: ledgerline.v1.Metadata.Hold:input_type -> ledgerline.v1.NameRequest
+	27, // 58: ledgerline.v1.Metadata.Unhold:input_type -> ledgerline.v1.NameRequest
+	29, // 59: ledgerline.v1.Metadata.Watch:input_type -> ledgerline.v1.ChangesRequest
+	29, // 60: ledgerline.v1.Metadata.Changes:input_type -> ledgerline.v1.ChangesRequest
+	10, // 61: ledgerline.v1.Metadata.Unwatch:input_type -> ledgerline.v1.PathRequest
+	32, // 62: ledgerline.v1.Metadata.OpenSession:input_type -> ledgerline.v1.OpenSessionRequest
+	34, // 63: ledgerline.v1.Metadata.KeepAlive:input_type -> ledgerline.v1.SessionRequest
+	34, // 64: ledgerline.v1.Metadata.CloseSession:input_type -> ledgerline.v1.SessionRequest
+	35, // 65: ledgerline.v1.Metadata.Open:input_type -> ledgerline.v1.OpenRequest
+	37, // 66: ledgerline.v1.Metadata.Close:input_type -> ledgerline.v1.CloseRequest
+	38, // 67: ledgerline.v1.Metadata.Nonce:input_type -> ledgerline.v1.NonceRequest
+	39, // 68: ledgerline.v1.Metadata.Acquire:input_type -> ledgerline.v1.AcquireRequest
+	40, // 69: ledgerline.v1.Metadata.Renew:input_type -> ledgerline.v1.RenewRequest
+	41, // 70: ledgerline.v1.Metadata.Release:input_type -> ledgerline.v1.ReleaseRequest
+	42, // 71: ledgerline.v1.Metadata.GetLease:input_type -> ledgerline.v1.GetLeaseRequest
 	4,  // 72: ledgerline.v1.Metadata.Pipeline:input_type -> ledgerline.v1.Frame
-	44, // 73: ledgerline.v1.Cell.Status:input_type -> google.protobuf.Empty
+	45, // 73: ledgerline.v1.Cell.Status:input_type -> google.protobuf.Empty
 	5,  // 74: ledgerline.v1.Cell.Eject:input_type -> ledgerline.v1.ExecutorRequest
 	5,  // 75: ledgerline.v1.Cell.Rebuild:input_type -> ledgerline.v1.ExecutorRequest
 	5,  // 76: ledgerline.v1.Cell.Trust:input_type -> ledgerline.v1.ExecutorRequest
 	5,  // 77: ledgerline.v1.Cell.Rotate:input_type -> ledgerline.v1.ExecutorRequest
-	44, // 78: ledgerline.v1.Cell.ClearQuarantine:input_type -> google.protobuf.Empty
-	7,  // 79: ledgerline.v1.Metadata.Stat:output_type -> ledgerline.v1.Attr
-	10, // 80: ledgerline.v1.Metadata.Readlink:output_type -> ledgerline.v1.ReadlinkReply
-	12, // 81: ledgerline.v1.Metadata.List:output_type -> ledgerline.v1.ListReply
-	15, // 82: ledgerline.v1.Metadata.GetXattr:output_type -> ledgerline.v1.ValueReply
-	16, // 83: ledgerline.v1.Metadata.ListXattr:output_type -> ledgerline.v1.ListXattrReply
-	7,  // 84: ledgerline.v1.Metadata.Create:output_type -> ledgerline.v1.Attr
-	7,  // 85: ledgerline.v1.Metadata.Mkdir:output_type -> ledgerline.v1.Attr
-	7,  // 86: ledgerline.v1.Metadata.Mknod:output_type -> ledgerline.v1.Attr
-	7,  // 87: ledgerline.v1.Metadata.Symlink:output_type -> ledgerline.v1.Attr
-	7,  // 88: ledgerline.v1.Metadata.Link:output_type -> ledgerline.v1.Attr
-	44, // 89: ledgerline.v1.Metadata.Unlink:output_type -> google.protobuf.Empty
-	44, // 90: ledgerline.v1.Metadata.Rmdir:output_type -> google.protobuf.Empty
-	44, // 91: ledgerline.v1.Metadata.Rename:output_type -> google.protobuf.Empty
-	7,  // 92: ledgerline.v1.Metadata.SetAttr:output_type -> ledgerline.v1.Attr
-	7,  // 93: ledgerline.v1.Metadata.SetXattr:output_type -> ledgerline.v1.Attr
-	7,  // 94: ledgerline.v1.Metadata.RemoveXattr:output_type -> ledgerline.v1.Attr
-	7,  // 95: ledgerline.v1.Metadata.Retain:output_type -> ledgerline.v1.Attr
-	7,  // 96: ledgerline.v1.Metadata.Hold:output_type -> ledgerline.v1.Attr
-	7,  // 97: ledgerline.v1.Metadata.Unhold:output_type -> ledgerline.v1.Attr
-	29, // 98: ledgerline.v1.Metadata.Watch:output_type -> ledgerline.v1.ChangesReply
-	29, // 99: ledgerline.v1.Metadata.Changes:output_type -> ledgerline.v1.ChangesReply
-	44, // 100: ledgerline.v1.Metadata.Unwatch:output_type -> google.protobuf.Empty
-	32, // 101: ledgerline.v1.Metadata.OpenSession:output_type -> ledgerline.v1.OpenSessionReply
-	44, // 102: ledgerline.v1.Metadata.KeepAlive:output_type -> google.protobuf.Empty
-	44, // 103: ledgerline.v1.Metadata.CloseSession:output_type -> google.protobuf.Empty
-	35, // 104: ledgerline.v1.Metadata.Open:output_type -> ledgerline.v1.OpenReply
-	44, // 105: ledgerline.v1.Metadata.Close:output_type -> google.protobuf.Empty
-	15, // 106: ledgerline.v1.Metadata.Nonce:output_type -> ledgerline.v1.ValueReply
-	8,  // 107: ledgerline.v1.Metadata.Acquire:output_type -> ledgerline.v1.Lease
-	8,  // 108: ledgerline.v1.Metadata.Renew:output_type -> ledgerline.v1.Lease
-	44, // 109: ledgerline.v1.Metadata.Release:output_type -> google.protobuf.Empty
-	42, // 110: ledgerline.v1.Metadata.GetLease:output_type -> ledgerline.v1.GetLeaseReply
-	4,  // 111: ledgerline.v1.Metadata.Pipeline:output_type -> ledgerline.v1.Frame
-	45, // 112: ledgerline.v1.Cell.Status:output_type -> ledgerline.v1.CellStatus
-	44, // 113: ledgerline.v1.Cell.Eject:output_type -> google.protobuf.Empty
-	44, // 114: ledgerline.v1.Cell.Rebuild:output_type -> google.protobuf.Empty
-	44, // 115: ledgerline.v1.Cell.Trust:output_type -> google.protobuf.Empty
-	44, // 116: ledgerline.v1.Cell.Rotate:output_type -> google.protobuf.Empty
-	44, // 117: ledgerline.v1.Cell.ClearQuarantine:output_type -> google.protobuf.Empty
-	79, // [79:118] is the sub-list for method output_type
-	40, // [40:79] is the sub-list for method input_type
+	45, // 78: ledgerline.v1.Cell.ClearQuarantine:input_type -> google.protobuf.Empty
+	6,  // 79: ledgerline.v1.Cell.Revoke:input_type -> ledgerline.v1.RevokeRequest
+	8,  // 80: ledgerline.v1.Metadata.Stat:output_type -> ledgerline.v1.Attr
+	11, // 81: ledgerline.v1.Metadata.Readlink:output_type -> ledgerline.v1.ReadlinkReply
+	13, // 82: ledgerline.v1.Metadata.List:output_type -> ledgerline.v1.ListReply
+	16, // 83: ledgerline.v1.Metadata.GetXattr:output_type -> ledgerline.v1.ValueReply
+	17, // 84: ledgerline.v1.Metadata.ListXattr:output_type -> ledgerline.v1.ListXattrReply
+	8,  // 85: ledgerline.v1.Metadata.Create:output_type -> ledgerline.v1.Attr
+	8,  // 86: ledgerline.v1.Metadata.Mkdir:output_type -> ledgerline.v1.Attr
+	8,  // 87: ledgerline.v1.Metadata.Mknod:output_type -> ledgerline.v1.Attr
+	8,  // 88: ledgerline.v1.Metadata.Symlink:output_type -> ledgerline.v1.Attr
+	8,  // 89: ledgerline.v1.Metadata.Link:output_type -> ledgerline.v1.Attr
+	45, // 90: ledgerline.v1.Metadata.Unlink:output_type -> google.protobuf.Empty
+	45, // 91: ledgerline.v1.Metadata.Rmdir:output_type -> google.protobuf.Empty
+	45, // 92: ledgerline.v1.Metadata.Rename:output_type -> google.protobuf.Empty
+	8,  // 93: ledgerline.v1.Metadata.SetAttr:output_type -> ledgerline.v1.Attr
+	8,  // 94: ledgerline.v1.Metadata.SetXattr:output_type -> ledgerline.v1.Attr
+	8,  // 95: ledgerline.v1.Metadata.RemoveXattr:output_type -> ledgerline.v1.Attr
+	8,  // 96: ledgerline.v1.Metadata.Retain:output_type -> ledgerline.v1.Attr
+	8,  // 97: ledgerline.v1.Metadata.Hold:output_type -> ledgerline.v1.Attr
+	8,  // 98: ledgerline.v1.Metadata.Unhold:output_type -> ledgerline.v1.Attr
+	30, // 99: ledgerline.v1.Metadata.Watch:output_type -> ledgerline.v1.ChangesReply
+	30, // 100: ledgerline.v1.Metadata.Changes:output_type -> ledgerline.v1.ChangesReply
+	45, // 101: ledgerline.v1.Metadata.Unwatch:output_type -> google.protobuf.Empty
+	33, // 102: ledgerline.v1.Metadata.OpenSession:output_type -> ledgerline.v1.OpenSessionReply
+	45, // 103: ledgerline.v1.Metadata.KeepAlive:output_type -> google.protobuf.Empty
+	45, // 104: ledgerline.v1.Metadata.CloseSession:output_type -> google.protobuf.Empty
+	36, // 105: ledgerline.v1.Metadata.Open:output_type -> ledgerline.v1.OpenReply
+	45, // 106: ledgerline.v1.Metadata.Close:output_type -> google.protobuf.Empty
+	16, // 107: ledgerline.v1.Metadata.Nonce:output_type -> ledgerline.v1.ValueReply
+	9,  // 108: ledgerline.v1.Metadata.Acquire:output_type -> ledgerline.v1.Lease
+	9,  // 109: ledgerline.v1.Metadata.Renew:output_type -> ledgerline.v1.Lease
+	45, // 110: ledgerline.v1.Metadata.Release:output_type -> google.protobuf.Empty
+	43, // 111: ledgerline.v1.Metadata.GetLease:output_type -> ledgerline.v1.GetLeaseReply
+	4,  // 112: ledgerline.v1.Metadata.Pipeline:output_type -> ledgerline.v1.Frame
+	46, // 113: ledgerline.v1.Cell.Status:output_type -> ledgerline.v1.CellStatus
+	45, // 114: ledgerline.v1.Cell.Eject:output_type -> google.protobuf.Empty
+	45, // 115: ledgerline.v1.Cell.Rebuild:output_type -> google.protobuf.Empty
+	45, // 116: ledgerline.v1.Cell.Trust:output_type -> google.protobuf.Empty
+	45, // 117: ledgerline.v1.Cell.Rotate:output_type -> google.protobuf.Empty
+	45, // 118: ledgerline.v1.Cell.ClearQuarantine:output_type -> google.protobuf.Empty
+	45, // 119: ledgerline.v1.Cell.Revoke:output_type -> google.protobuf.Empty
+	80, // [80:120] is the sub-list for method output_type
+	40, // [40:80] is the sub-list for method input_type
 	40, // [40:40] is the sub-list for extension type_name
 	40, // [40:40] is the sub-list for extension extendee
 	0,  // [0:40] is the sub-list for field type_name
@@ -4464,17 +4515,17 @@ func file_api_ledgerline_proto_init() {
 		return
 	}
 	file_api_status_proto_init()
-	file_api_ledgerline_proto_msgTypes[13].OneofWrappers = []any{}
 	file_api_ledgerline_proto_msgTypes[14].OneofWrappers = []any{}
 	file_api_ledgerline_proto_msgTypes[15].OneofWrappers = []any{}
-	file_api_ledgerline_proto_msgTypes[20].OneofWrappers = []any{}
+	file_api_ledgerline_proto_msgTypes[16].OneofWrappers = []any{}
+	file_api_ledgerline_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_ledgerline_proto_rawDesc), len(file_api_ledgerline_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   39,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -1385,6 +1385,7 @@ const (
 	Cell_Trust_FullMethodName           = "/ledgerline.v1.Cell/Trust"
 	Cell_Rotate_FullMethodName          = "/ledgerline.v1.Cell/Rotate"
 	Cell_ClearQuarantine_FullMethodName = "/ledgerline.v1.Cell/ClearQuarantine"
+	Cell_Revoke_FullMethodName          = "/ledgerline.v1.Cell/Revoke"
 )
 
 // CellClient is the client API for Cell service.
@@ -1404,6 +1405,8 @@ type CellClient interface {
 	Rotate(ctx context.Context, in *ExecutorRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
 	// ClearQuarantine lets the quarantined variant be seated again.
 	ClearQuarantine(ctx context.Context, in *emptypb.Empty, opts ...grpc.CallOption) (*emptypb.Empty, error)
+	// Revoke bars a client's certificate from the cell for good, and closes its connections.
+	Revoke(ctx context.Context, in *RevokeRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
 }
 
 type cellClient struct {
@@ -1474,6 +1477,16 @@ func (c *cellClient) ClearQuarantine(ctx context.Context, in *emptypb.Empty, opt
 	return out, nil
 }
 
+func (c *cellClient) Revoke(ctx context.Context, in *RevokeRequest, opts ...grpc.CallOption) (*emptypb.Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(emptypb.Empty)
+	err := c.cc.Invoke(ctx, Cell_Revoke_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // CellServer is the server API for Cell service.
 // All implementations must embed UnimplementedCellServer
 // for forward compatibility.
@@ -1491,6 +1504,8 @@ type CellServer interface {
 	Rotate(context.Context, *ExecutorRequest) (*emptypb.Empty, error)
 	// ClearQuarantine lets the quarantined variant be seated again.
 	ClearQuarantine(context.Context, *emptypb.Empty) (*emptypb.Empty, error)
+	// Revoke bars a client's certificate from the cell for good, and closes its connections.
+	Revoke(context.Context, *RevokeRequest) (*emptypb.Empty, error)
 	mustEmbedUnimplementedCellServer()
 }
 
@@ -1518,6 +1533,9 @@ func (UnimplementedCellServer) Rotate(context.Context, *ExecutorRequest) (*empty
 }
 func (UnimplementedCellServer) ClearQuarantine(context.Context, *emptypb.Empty) (*emptypb.Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method ClearQuarantine not implemented")
+}
+func (UnimplementedCellServer) Revoke(context.Context, *RevokeRequest) (*emptypb.Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method Revoke not implemented")
 }
 func (UnimplementedCellServer) mustEmbedUnimplementedCellServer() {}
 func (UnimplementedCellServer) testEmbeddedByValue()              {}
@@ -1648,6 +1666,24 @@ func _Cell_ClearQuarantine_Handler(srv interface{}, ctx context.Context, dec fun
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Cell_Revoke_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RevokeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CellServer).Revoke(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Cell_Revoke_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CellServer).Revoke(ctx, req.(*RevokeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Cell_ServiceDesc is the grpc.ServiceDesc for Cell service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -1678,6 +1714,10 @@ var Cell_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ClearQuarantine",
 			Handler:    _Cell_ClearQuarantine_Handler,
+		},
+		{
+			MethodName: "Revoke",
+			Handler:    _Cell_Revoke_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -144,6 +144,20 @@ func (a Admin) ClearQuarantine(ctx context.Context) error {
 	})
 }
 
+// Revoke bars the certificate with a serial number from every cell, and closes
+// its connections. It needs an administrator, and is safe to repeat after an error.
+func (c *Client) Revoke(ctx context.Context, serial string) (first error) {
+	for _, cell := range c.cells() {
+		err := Admin{cell}.order(ctx, func(ctx context.Context, to api.CellClient) (any, error) {
+			return to.Revoke(ctx, &api.RevokeRequest{Serial: serial})
+		})
+		if err != nil && first == nil {
+			first = fmt.Errorf("%s: %w", cell.gateways.cell, err)
+		}
+	}
+	return first
+}
+
 func (a Admin) order(ctx context.Context, call func(context.Context, api.CellClient) (any, error)) error {
 	_, gateway, err := a.cell.survey(ctx)
 	if err != nil {

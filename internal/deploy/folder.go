@@ -85,7 +85,7 @@ func ReadOrders(dir string) (*Orders, error) {
 	if err != nil {
 		return nil, err
 	}
-	deputy, err := pki.ReadDeputy(filepath.Join(dir, deputyName))
+	deputy, err := pki.ReadAuthority(filepath.Join(dir, deputyName))
 	if err != nil {
 		return nil, err
 	}

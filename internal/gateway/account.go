@@ -67,6 +67,8 @@ type identity struct {
 	// encoded is the meta.Caller, which leads each of its calls.
 	encoded []byte
 	account *account
+	// barred is set once the certificate is revoked or has expired.
+	barred atomic.Bool
 }
 
 // identityOf works for every stream, because only the door lets connections in.

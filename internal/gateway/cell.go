@@ -4,11 +4,13 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"time"
 
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"ledgerline/api"
 	"ledgerline/internal/node"
+	"ledgerline/internal/pki"
 	"ledgerline/internal/wire"
 	"ledgerline/meta"
 )
@@ -20,30 +22,49 @@ type cellService struct {
 }
 
 func (s cellService) Eject(ctx context.Context, in *api.ExecutorRequest) (*emptypb.Empty, error) {
-	return s.order(ctx, wire.Command_EJECT, in.Executor)
+	return s.order(ctx, &wire.Command{Kind: wire.Command_EJECT, Executor: in.Executor})
 }
 
 func (s cellService) Rebuild(ctx context.Context, in *api.ExecutorRequest) (*emptypb.Empty, error) {
-	return s.order(ctx, wire.Command_REBUILD, in.Executor)
+	return s.order(ctx, &wire.Command{Kind: wire.Command_REBUILD, Executor: in.Executor})
 }
 
 func (s cellService) Trust(ctx context.Context, in *api.ExecutorRequest) (*emptypb.Empty, error) {
-	return s.order(ctx, wire.Command_TRUST, in.Executor)
+	return s.order(ctx, &wire.Command{Kind: wire.Command_TRUST, Executor: in.Executor})
 }
 
 func (s cellService) Rotate(ctx context.Context, in *api.ExecutorRequest) (*emptypb.Empty, error) {
-	return s.order(ctx, wire.Command_ROTATE, in.Executor)
+	return s.order(ctx, &wire.Command{Kind: wire.Command_ROTATE, Executor: in.Executor})
 }
 
 func (s cellService) ClearQuarantine(ctx context.Context, _ *emptypb.Empty) (*emptypb.Empty, error) {
-	return s.order(ctx, wire.Command_CLEAR_QUARANTINE, "")
+	return s.order(ctx, &wire.Command{Kind: wire.Command_CLEAR_QUARANTINE})
 }
 
-func (s cellService) order(ctx context.Context, kind wire.Command_Kind, executor string) (*emptypb.Empty, error) {
-	if !identityOf(ctx).admin {
+// Revoke returns only once the revocation is committed, which this gateway learns as the others do.
+func (s cellService) Revoke(ctx context.Context, in *api.RevokeRequest) (*emptypb.Empty, error) {
+	serial, err := pki.ParseSerial(in.Serial)
+	if err != nil {
+		return nil, api.StatusError(err)
+	}
+	if _, err := s.order(ctx, &wire.Command{Kind: wire.Command_REVOKE, Serial: serial}); err != nil {
+		return nil, err
+	}
+	for !s.guests.isRevoked(serial) {
+		select {
+		case <-time.After(node.Tick):
+		case <-ctx.Done():
+			return nil, api.StatusError(meta.OutcomeUnknown)
+		}
+	}
+	return new(emptypb.Empty), nil
+}
+
+func (s cellService) order(ctx context.Context, command *wire.Command) (*emptypb.Empty, error) {
+	if who := identityOf(ctx); !who.admin || who.barred.Load() {
 		return nil, api.StatusError(fmt.Errorf("%w: only an administrator can steer the cell", meta.NotPermitted))
 	}
-	outcome, err := await(ctx, s.gateway, func(answer func(error)) { s.Command(kind, executor, answer) })
+	outcome, err := await(ctx, s.gateway, func(answer func(error)) { s.Command(command, answer) })
 	if outcome != nil {
 		err = api.StatusError(outcome)
 	}

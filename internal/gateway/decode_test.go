@@ -72,7 +72,8 @@ func FuzzPipeline(f *testing.F) {
 	monitor := &node.Peer{ID: "m1"}
 	f.Fuzz(func(t *testing.T, items []byte) {
 		env, a := new(recorder), &account{quota: quota{calls: 8, callBytes: 1 << 10, replyBytes: 1 << 20}}
-		g := &gateway{Voter: voter.New(env), post: func(event func()) { event() }}
+		g := &gateway{Voter: voter.New(env), guests: newGuests(), post: func(event func()) { event() }}
+		g.Receive(monitor, &wire.Message{Body: &wire.Message_History{History: new(wire.History)}})
 		g.Receive(monitor, &wire.Message{Body: &wire.Message_View{View: &wire.View{Leader: monitor.ID}}})
 		p := newPipeline(g, &identity{encoded: caller.Append(nil), account: a})
 		asked, answered := map[uint64]int{}, map[uint64]int{}

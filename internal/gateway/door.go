@@ -41,6 +41,7 @@ func (l pacedListener) Accept() (net.Conn, error) {
 // door shakes hands with clients, and keeps their accounts.
 type door struct {
 	credentials.TransportCredentials
+	guests   *guests
 	mu       sync.Mutex
 	accounts map[string]*account
 }
@@ -61,7 +62,11 @@ func (d *door) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, er
 		return nil, nil, fmt.Errorf("%s has too many connections", caller.Name)
 	}
 	who := &identity{TLSInfo: secured, admin: caller.Admin, encoded: caller.Append(nil), account: a}
-	return &countedConn{conn, sync.OnceFunc(func() { d.leave(a) })}, who, nil
+	if err := d.guests.admit(who, raw); err != nil {
+		d.leave(a)
+		return nil, nil, err
+	}
+	return &countedConn{conn, sync.OnceFunc(func() { d.leave(a); d.guests.forget(who) })}, who, nil
 }
 
 func (d *door) enter(caller meta.Caller) *account {

@@ -28,6 +28,7 @@ import (
 	"ledgerline/internal/node"
 	"ledgerline/internal/voter"
 	"ledgerline/internal/wire"
+	"ledgerline/meta"
 )
 
 const (
@@ -46,7 +47,7 @@ const (
 	cutOffTicks = int(time.Second / node.Tick)
 )
 
-// gateway is the actor. Other goroutines use only post, cutOff and the constant id and cells.
+// gateway is the actor. Other goroutines use only post, cutOff, guests and the constant id and cells.
 type gateway struct {
 	*voter.Voter
 	id     string
@@ -54,6 +55,7 @@ type gateway struct {
 	post   func(func())
 	health *health.Server
 	cutOff atomic.Bool
+	guests *guests
 
 	ticksSinceView int
 	serving        bool
@@ -68,10 +70,10 @@ func New(env node.Env, post func(func()), listener net.Listener, config *tls.Con
 	if config.ClientAuth != tls.RequireAndVerifyClientCert && config.VerifyConnection == nil {
 		return nil, errors.New("the gateway's TLS configuration does not verify clients")
 	}
-	g := &gateway{Voter: voter.New(env), id: env.Self().ID, cells: cells, post: post, health: health.NewServer()}
+	g := &gateway{Voter: voter.New(env), id: env.Self().ID, cells: cells, post: post, health: health.NewServer(), guests: newGuests()}
 	g.showHealth()
 	server := grpc.NewServer(
-		grpc.Creds(&door{TransportCredentials: credentials.NewTLS(config), accounts: map[string]*account{}}),
+		grpc.Creds(&door{TransportCredentials: credentials.NewTLS(g.guests.guard(config)), guests: g.guests, accounts: map[string]*account{}}),
 		grpc.InTapHandle(admitStream), grpc.ForceServerCodecV2(api.Codec),
 		grpc.StaticStreamWindowSize(streamWindowBytes), grpc.StaticConnWindowSize(connectionWindowBytes),
 		grpc.ReadBufferSize(0), // TLS has a buffer already
@@ -97,7 +99,19 @@ func (g *gateway) Receive(from *node.Peer, m *wire.Message) {
 	g.Voter.Receive(from, m)
 	if view, _, _ := g.View(); view != nil && view == m.GetView() {
 		g.ticksSinceView = 0
+		g.guests.expire(time.Unix(0, view.WallTime))
 	}
+	g.guests.revoke(m.GetHistory().GetRevoked())
+}
+
+// submit refuses a request until the gateway knows who is barred. The voter
+// would hold it, and send it on at the very moment that the gateway found out.
+func (g *gateway) submit(who *identity, r voter.Request) {
+	if view, history, _ := g.View(); view == nil || history == nil || who.barred.Load() {
+		r.To.Deliver(r.Tag, []byte{byte(meta.NoMajority)})
+		return
+	}
+	g.Submit(r)
 }
 
 // Tick implements node.Actor.

@@ -173,12 +173,12 @@ func (b *batch) add(tag uint64, request []byte) meta.Code {
 
 func (b *batch) submit() {
 	// The last Submit may be answered at once, and so recycle the batch.
-	g, calls := b.pipeline.gateway, b.calls
+	g, who, calls := b.pipeline.gateway, b.pipeline.who, b.calls
 	if cap(calls) > maxSpareBytes {
 		b.calls = nil
 	}
 	for i, r := range b.requests {
-		g.Submit(voter.Request{Op: r.op, Call: calls[r.start:r.end], To: b, Tag: uint64(i)})
+		g.submit(who, voter.Request{Op: r.op, Call: calls[r.start:r.end], To: b, Tag: uint64(i)})
 	}
 }
 

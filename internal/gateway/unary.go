@@ -47,7 +47,7 @@ func (s metadataService) do(ctx context.Context, request *meta.Request) (*meta.R
 		return nil, api.StatusError(fmt.Errorf("%w: %s has too many requests outstanding", meta.Overloaded, who.account.name))
 	}
 	voted, err := await(ctx, s.gateway, func(answer func([]byte)) {
-		s.Submit(voter.Request{Op: request.Op, Call: call, To: recipient(func(reply []byte) {
+		s.submit(who, voter.Request{Op: request.Op, Call: call, To: recipient(func(reply []byte) {
 			who.account.settle(1, len(call))
 			answer(reply)
 		})})

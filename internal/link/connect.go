@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"syscall"
 	"time"
 
@@ -120,9 +121,13 @@ func (m *Mesh) greet(ctx, greeting context.Context, raw net.Conn, side func(net.
 	if err := exchangeVersions(secure); err != nil {
 		return nil, err
 	}
-	identity, _, err := identify(secure.ConnectionState().PeerCertificates[0])
+	chain := secure.ConnectionState().PeerCertificates
+	identity, _, err := identify(chain[0])
 	if err != nil {
 		return nil, err
+	}
+	for _, deputy := range chain[1:] {
+		identity.Certificate = slices.Concat(identity.Certificate, deputy.Raw)
 	}
 	p := m.peer(identity.ID)
 	c = newConn(ctx, m, identity, p.meters, socket, secure)

@@ -2,6 +2,7 @@ package link
 
 import (
 	"context"
+	"crypto/ed25519"
 	"crypto/tls"
 	"encoding/binary"
 	"io"
@@ -285,5 +286,69 @@ func benchmark(b *testing.B, size, inFlight int) {
 		}
 		c.monitor.until(func() bool { return len(c.monitor.got["e1"]) == inFlight })
 		clear(c.monitor.got)
+	}
+}
+
+func condemning(id string, incarnation uint64) *wire.Message {
+	return &wire.Message{Body: &wire.Message_View{View: &wire.View{Members: []*wire.Member{{Id: id, Condemned: incarnation}}}}}
+}
+
+// The key is dead before any successor has shown itself, both to the monitor
+// that sends the view and to a node that receives it.
+func TestACondemnedKeyIsDeadAtOnce(t *testing.T) {
+	c := newCell(t)
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	c.nodes[1].HostPort = listener.Addr().String()
+	e1 := c.start(c.issue("e1", node.Executor, 1), listener, c.nodes)
+	e2 := c.start(c.issue("e2", node.Executor, 1), nil, c.nodes)
+	e1.until(func() bool { return e1.up["m1"] != nil && e1.up["e2"] != nil })
+	c.monitor.until(func() bool { return len(c.monitor.up) == 2 })
+
+	c.monitor.Send("e1", condemning("e2", 1))
+	for _, judge := range []*end{c.monitor, e1} {
+		if why := judge.whyDown(); why != errCondemned {
+			t.Errorf("%s lost a link because %v", judge.Self().ID, why)
+		}
+	}
+	for _, target := range c.nodes[:2] {
+		again := must(tls.Dial("tcp", target.HostPort, e2.credentials.NodeConfig("cell-0", func(pki.Node) error { return nil })))
+		defer again.Close()
+		again.SetDeadline(time.Now().Add(patience))
+		binary.Write(again, binary.BigEndian, uint32(wire.Version))
+		if pings, _ := io.Copy(io.Discard, again); pings > headerBytes {
+			t.Errorf("%s gave the key a new link", target.ID)
+		}
+	}
+	c.rogue("e2", 2)
+}
+
+func TestAnExecutorSpeaksOnlyAsItself(t *testing.T) {
+	c := newCell(t)
+	own := c.issue("e1", node.Executor, 1)
+	vote := func(name string) *wire.Message {
+		s := &wire.Statement{Executor: name, Incarnation: 1, Digests: make([]byte, 32)}
+		s.Signature = ed25519.Sign(own.Key, s.Signed())
+		return &wire.Message{Body: &wire.Message_Vote{Vote: &wire.Vote{Statement: s}}}
+	}
+	for role, m := range map[string]*wire.Message{
+		"itself":               vote("e1"),
+		"another executor":     vote("e2"),
+		"a monitor":            {Body: &wire.Message_Raft{Raft: []byte{1}}},
+		"the monitor's leader": condemning("e2", 1),
+		"a gateway":            {Body: &wire.Message_Dispute{Dispute: new(wire.Dispute)}},
+		"a client's gateway":   {Body: &wire.Message_Submission{Submission: new(wire.Submission)}},
+		"an administrator":     {Body: &wire.Message_Command{Command: new(wire.Command)}},
+		"a warden":             {Body: &wire.Message_Processes{Processes: new(wire.Processes)}},
+	} {
+		clear(c.monitor.got)
+		raw := c.dial(own, wire.Version)
+		c.monitor.until(func() bool { return c.monitor.up["e1"] != nil })
+		raw.Write(must(appendFrame(nil, m)))
+		c.monitor.until(func() bool { return c.monitor.up["e1"] == nil || len(c.monitor.got) > 0 })
+		if heard := len(c.monitor.got) > 0; heard != (role == "itself") {
+			t.Errorf("speaking as %s, it was heard: %v", role, heard)
+		}
+		raw.Close()
+		c.monitor.until(func() bool { return c.monitor.up["e1"] == nil })
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -63,6 +64,8 @@ type peer struct {
 	mu      sync.Mutex
 	address Address
 	newest  *conn // kept once closed, to remember the highest incarnation
+	// condemned is the highest incarnation that a view has called so.
+	condemned uint64
 }
 
 // Start links a node to those among nodes that it talks to, until ctx ends.
@@ -125,6 +128,7 @@ func (m *Mesh) Wait() { m.running.Wait() }
 
 // Send is node.Env's.
 func (m *Mesh) Send(to string, message *wire.Message) {
+	m.heed(message.GetView())
 	if p := m.peers[to]; p != nil && p.announced != nil {
 		p.announced.send(message)
 	}
@@ -182,6 +186,7 @@ func (p *peer) takeTurn(to Receiver) (more bool) {
 		next := <-c.inbox
 		bytes += next.bytes
 		c.room.Release(next.bytes)
+		c.mesh.heed(next.message.GetView())
 		to.Receive(c.peer, next.message)
 	}
 	if closed {
@@ -192,12 +197,36 @@ func (p *peer) takeTurn(to Receiver) (more bool) {
 	return closed
 }
 
-// adopt makes c the peer's connection, unless a later key has been seen.
+// heed bars the keys that a view, sent or received, says are condemned. Until
+// the rebuilt executor links with its new key, nothing else would.
+func (m *Mesh) heed(view *wire.View) {
+	for _, member := range view.GetMembers() {
+		if p := m.peers[member.Id]; p != nil && member.Condemned > 0 {
+			p.condemn(member.Condemned)
+		}
+	}
+}
+
+var errCondemned = errors.New("its key is condemned")
+
+func (p *peer) condemn(incarnation uint64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.condemned = max(p.condemned, incarnation)
+	if c := p.newest; c != nil && c.peer.Incarnation <= p.condemned && c.ctx.Err() == nil {
+		c.close(errCondemned)
+	}
+}
+
+// adopt makes c the peer's connection, unless its key is condemned or a later one has been seen.
 func (p *peer) adopt(c *conn) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if c.peer.Incarnation < p.address.Incarnation {
 		return fmt.Errorf("%s has moved to %s", p.ID, p.address.HostPort)
+	}
+	if c.peer.Incarnation <= p.condemned {
+		return fmt.Errorf("%s: %w", p.ID, errCondemned)
 	}
 	if old := p.newest; old != nil {
 		if c.peer.Incarnation < old.peer.Incarnation {

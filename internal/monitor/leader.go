@@ -288,7 +288,7 @@ func (l *leader) committed(round *wire.Round, delivery *wire.Delivery) {
 	l.gate.committed(round)
 	l.judge.Committed(round)
 	c := round.Control
-	if changed := len(c.GetEjections())+len(c.GetRestorations()) > 0; changed || len(c.GetSeatings()) > 0 || c.GetRetire() != "" {
+	if changed := len(c.GetEjections())+len(c.GetRestorations())+len(c.GetRevoke()) > 0; changed || len(c.GetSeatings()) > 0 || c.GetRetire() != "" {
 		l.announce(changed)
 	}
 	if certificate := c.GetCertify(); certificate != nil {
@@ -307,7 +307,9 @@ func (l *leader) announce(withHistory bool) {
 		view.Alarms = append(view.Alarms, "too few executors hold a checkpoint for the log to be trimmed: requests are refused")
 	}
 	viewed := &wire.Message{Body: &wire.Message_View{View: view}}
-	history := &wire.Message{Body: &wire.Message_History{History: &wire.History{Ejections: slices.Clone(l.state.Ejections)}}}
+	history := &wire.Message{Body: &wire.Message_History{History: &wire.History{
+		Ejections: slices.Clone(l.state.Ejections), Revoked: slices.Clip(l.state.Revoked),
+	}}}
 	for _, gateway := range l.cell.Gateways {
 		if withHistory {
 			l.env.Send(gateway, history)
@@ -317,8 +319,9 @@ func (l *leader) announce(withHistory bool) {
 	for _, executor := range l.cell.Executors {
 		l.env.Send(executor.ID, viewed)
 	}
-	for _, warden := range l.wardens {
-		l.env.Send(warden, viewed)
+	// The followers' links need it, to refuse the keys that are condemned.
+	for _, other := range slices.Concat(l.wardens, l.peers()) {
+		l.env.Send(other, viewed)
 	}
 }
 

@@ -35,7 +35,7 @@ type Peer struct {
 	// Incarnation rises, from 1, each time the node is given a new key.
 	Incarnation uint64
 	Key         Key
-	Certificate []byte // DER
+	Certificate []byte // DER, followed by its deputy's if it has one
 }
 
 // Cell is what every node knows of its cell from the start.

@@ -1,6 +1,7 @@
 package pki
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/x509"
@@ -14,8 +15,9 @@ import (
 	"ledgerline/meta"
 )
 
-// Certificates are valid at any time: any one clock may be wrong, and must not
-// cut its node off. A node's key is retired by a higher incarnation instead.
+// A node's certificate is valid at any time: any one clock may be wrong, and must
+// not cut its node off. Its key is retired by a higher incarnation instead. A
+// client's may expire, which gateways judge by the cell's agreed time.
 var (
 	validFrom  = time.Unix(0, 0)
 	validUntil = time.Date(9999, time.December, 31, 23, 59, 59, 0, time.UTC)
@@ -70,12 +72,19 @@ func (a *Authority) IssueNode(n Node, hosts ...string) (*Credentials, error) {
 	return certify(template, a.own)
 }
 
-// IssueClient makes a key and a certificate for a client.
+// IssueClient makes a key for a client, and a certificate that never expires.
 func (a *Authority) IssueClient(c meta.Caller) (*Credentials, error) {
+	return a.IssueClientUntil(c, validUntil)
+}
+
+// IssueClientUntil makes a key for a client, and a certificate that expires.
+func (a *Authority) IssueClientUntil(c meta.Caller, expiry time.Time) (*Credentials, error) {
 	if err := checkCaller(c); err != nil {
 		return nil, err
 	}
-	return certify(leaf(c.Name, callerURI(c), x509.ExtKeyUsageClientAuth), a.own)
+	template := leaf(c.Name, callerURI(c), x509.ExtKeyUsageClientAuth)
+	template.NotAfter = expiry
+	return certify(template, a.own)
 }
 
 func leaf(name string, identity *url.URL, uses ...x509.ExtKeyUsage) *x509.Certificate {
@@ -92,7 +101,7 @@ func certify(template *x509.Certificate, issuer *Credentials) (*Credentials, err
 	if err != nil {
 		return nil, err
 	}
-	template.NotBefore, template.NotAfter = validFrom, validUntil
+	template.NotBefore, template.NotAfter = validFrom, cmp.Or(template.NotAfter, validUntil)
 	c := &Credentials{Certificate: template, Key: key}
 	if issuer == nil {
 		issuer = c

@@ -18,6 +18,9 @@ type Credentials struct {
 	Key         ed25519.PrivateKey
 	// Deputy signed the certificate. It is nil if the authority did.
 	Deputy *x509.Certificate
+
+	// files are those that the credentials were read from, if any.
+	files []string
 }
 
 // MarshalText encodes the authority, the certificate, the key and any deputy as PEM, in that order.
@@ -80,11 +83,37 @@ func ReadCredentials(paths ...string) (*Credentials, error) {
 		}
 		text = append(append(text, part...), '\n')
 	}
-	c := new(Credentials)
+	c := &Credentials{files: paths}
 	if err := c.UnmarshalText(text); err != nil {
 		return nil, fmt.Errorf("reading %q: %w", paths, err)
 	}
 	return c, nil
+}
+
+// ReadCertificate reads the first certificate in a file. In one that Write made, that is the authority's.
+func ReadCertificate(path string) (*x509.Certificate, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	block, _ := pem.Decode(text)
+	if block == nil {
+		return nil, fmt.Errorf("%s holds no certificate in PEM", path)
+	}
+	return x509.ParseCertificate(block.Bytes)
+}
+
+// WriteCertificate keeps the certificate alone.
+func (c *Credentials) WriteCertificate(path string) error {
+	return writePrivate(path, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: c.Certificate.Raw}))
+}
+
+// renewed returns what the files hold now, or c while they are being replaced.
+func (c *Credentials) renewed() *Credentials {
+	if latest, err := ReadCredentials(c.files...); err == nil {
+		return latest
+	}
+	return c
 }
 
 // Write keeps the credentials in one file, all or nothing, durably.

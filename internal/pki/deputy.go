@@ -28,8 +28,8 @@ func (a *Authority) IssueDeputy(machine string, nodes []Node) (*Credentials, err
 	return certify(template, a.own)
 }
 
-// ReadDeputy reads what IssueDeputy made.
-func ReadDeputy(path string) (*Authority, error) {
+// ReadAuthority reads the file of a cluster's authority, or of a deputy.
+func ReadAuthority(path string) (*Authority, error) {
 	own, err := ReadCredentials(path)
 	if err != nil {
 		return nil, err

@@ -39,7 +39,7 @@ func TestADeputyVouchesOnlyForItsOwnNodes(t *testing.T) {
 		if c.Deputy != nil {
 			shown = append(shown, c.Deputy)
 		}
-		return root.own.verify(shown)
+		return Verify(root.own.Authority, shown)
 	}
 	if err := verify(with(func(n *Node) { n.Incarnation += 7 })); err != nil {
 		t.Error("a later incarnation of its own node:", err)

@@ -12,8 +12,10 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"math/big"
 	"net/url"
 	"strconv"
+	"strings"
 
 	"ledgerline/meta"
 )
@@ -88,6 +90,21 @@ func CallerOf(certificate *x509.Certificate) (meta.Caller, error) {
 	caller.UID, caller.GID = ids[0], ids[1]
 	caller.Groups = append(caller.Groups, ids[2:]...)
 	return caller, checkCaller(caller)
+}
+
+// Serial is the name by which a certificate is revoked.
+func Serial(certificate *x509.Certificate) string { return certificate.SerialNumber.Text(16) }
+
+// maxSerialBits is the bound of RFC 5280.
+const maxSerialBits = 160
+
+// ParseSerial takes a serial number as any tool prints it in hexadecimal, and returns it as Serial does.
+func ParseSerial(text string) (string, error) {
+	n, ok := new(big.Int).SetString(strings.ReplaceAll(text, ":", ""), 16)
+	if !ok || n.Sign() <= 0 || n.BitLen() > maxSerialBits {
+		return "", fmt.Errorf("%w: %.64q is not a certificate's serial number", meta.Invalid, text)
+	}
+	return n.Text(16), nil
 }
 
 func checkCaller(c meta.Caller) error {

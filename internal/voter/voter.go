@@ -308,14 +308,14 @@ func (v *Voter) View() (view *wire.View, history *wire.History, fresh bool) {
 }
 
 // Command passes an administrator's order to the leader, and calls done once.
-func (v *Voter) Command(kind wire.Command_Kind, executor string, done func(error)) {
+func (v *Voter) Command(order *wire.Command, done func(error)) {
 	if v.leader == "" {
 		done(meta.NoMajority)
 		return
 	}
 	v.nextID++
 	v.commands = append(v.commands, command{id: v.nextID, deadline: v.ticks + boxTicks, done: done})
-	order := &wire.Command{Id: v.nextID, Kind: kind, Executor: executor}
+	order.Id = v.nextID
 	v.env.Send(v.leader, &wire.Message{Body: &wire.Message_Command{Command: order}})
 }
 

@@ -310,6 +310,7 @@ const (
 	Command_TRUST            Command_Kind = 2
 	Command_CLEAR_QUARANTINE Command_Kind = 3
 	Command_ROTATE           Command_Kind = 4
+	Command_REVOKE           Command_Kind = 5
 )
 
 // Enum value maps for Command_Kind.
@@ -320,6 +321,7 @@ var (
 		2: "TRUST",
 		3: "CLEAR_QUARANTINE",
 		4: "ROTATE",
+		5: "REVOKE",
 	}
 	Command_Kind_value = map[string]int32{
 		"EJECT":            0,
@@ -327,6 +329,7 @@ var (
 		"TRUST":            2,
 		"CLEAR_QUARANTINE": 3,
 		"ROTATE":           4,
+		"REVOKE":           5,
 	}
 )
 
@@ -1169,7 +1172,9 @@ type Control struct {
 	// Seats the understudy in place of this healthy executor, which is then rebuilt.
 	Retire string `protobuf:"bytes,11,opt,name=retire,proto3" json:"retire,omitempty"`
 	// The one that retires is only restarted, and keeps its data.
-	Relief        bool `protobuf:"varint,12,opt,name=relief,proto3" json:"relief,omitempty"`
+	Relief bool `protobuf:"varint,12,opt,name=relief,proto3" json:"relief,omitempty"`
+	// The serial numbers of clients' certificates to revoke.
+	Revoke        []string `protobuf:"bytes,13,rep,name=revoke,proto3" json:"revoke,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1286,6 +1291,13 @@ func (x *Control) GetRelief() bool {
 		return x.Relief
 	}
 	return false
+}
+
+func (x *Control) GetRevoke() []string {
+	if x != nil {
+		return x.Revoke
+	}
+	return nil
 }
 
 type Seating struct {
@@ -1773,9 +1785,10 @@ func (x *Ejection) GetRestoredMs() uint32 {
 
 // Evidence is a statement with the certificate of the key that signed it.
 type Evidence struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Statement     *Statement             `protobuf:"bytes,1,opt,name=statement,proto3" json:"statement,omitempty"`
-	Certificate   []byte                 `protobuf:"bytes,2,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Statement *Statement             `protobuf:"bytes,1,opt,name=statement,proto3" json:"statement,omitempty"`
+	// In DER, followed by that of the deputy that issued it, if one did.
+	Certificate   []byte `protobuf:"bytes,2,opt,name=certificate,proto3" json:"certificate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1898,7 +1911,9 @@ type State struct {
 	Quarantined string      `protobuf:"bytes,14,opt,name=quarantined,proto3" json:"quarantined,omitempty"`
 	Counters    *Counters   `protobuf:"bytes,15,opt,name=counters,proto3" json:"counters,omitempty"`
 	// Ejections up to this serial no longer count towards a quarantine.
-	Pardoned      uint64 `protobuf:"varint,16,opt,name=pardoned,proto3" json:"pardoned,omitempty"`
+	Pardoned uint64 `protobuf:"varint,16,opt,name=pardoned,proto3" json:"pardoned,omitempty"`
+	// The serial numbers of the clients' certificates that are revoked. It only grows.
+	Revoked       []string `protobuf:"bytes,17,rep,name=revoked,proto3" json:"revoked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2043,6 +2058,13 @@ func (x *State) GetPardoned() uint64 {
 		return x.Pardoned
 	}
 	return 0
+}
+
+func (x *State) GetRevoked() []string {
+	if x != nil {
+		return x.Revoked
+	}
+	return nil
 }
 
 // Standby is what the monitors remember of any executor, seated or not.
@@ -4079,10 +4101,12 @@ func (x *Member) GetLagMs() uint32 {
 	return 0
 }
 
-// History is the latest ejections, oldest first.
+// History is the latest ejections, oldest first, and every revocation.
 type History struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Ejections     []*Ejection            `protobuf:"bytes,1,rep,name=ejections,proto3" json:"ejections,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Ejections []*Ejection            `protobuf:"bytes,1,rep,name=ejections,proto3" json:"ejections,omitempty"`
+	// As in State. It precedes a gateway's first view.
+	Revoked       []string `protobuf:"bytes,2,rep,name=revoked,proto3" json:"revoked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4124,12 +4148,21 @@ func (x *History) GetEjections() []*Ejection {
 	return nil
 }
 
+func (x *History) GetRevoked() []string {
+	if x != nil {
+		return x.Revoked
+	}
+	return nil
+}
+
 // Command is an administrator's order, which a gateway passes on.
 type Command struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Kind          Command_Kind           `protobuf:"varint,2,opt,name=kind,proto3,enum=ledgerline.wire.Command_Kind" json:"kind,omitempty"`
-	Executor      string                 `protobuf:"bytes,3,opt,name=executor,proto3" json:"executor,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Id       uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Kind     Command_Kind           `protobuf:"varint,2,opt,name=kind,proto3,enum=ledgerline.wire.Command_Kind" json:"kind,omitempty"`
+	Executor string                 `protobuf:"bytes,3,opt,name=executor,proto3" json:"executor,omitempty"`
+	// The certificate to revoke.
+	Serial        string `protobuf:"bytes,4,opt,name=serial,proto3" json:"serial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4181,6 +4214,13 @@ func (x *Command) GetKind() Command_Kind {
 func (x *Command) GetExecutor() string {
 	if x != nil {
 		return x.Executor
+	}
+	return ""
+}
+
+func (x *Command) GetSerial() string {
+	if x != nil {
+		return x.Serial
 	}
 	return ""
 }
@@ -4395,7 +4435,7 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\x06writes\x18\x06 \x03(\v2\x17.ledgerline.wire.BundleR\x06writes\x12-\n" +
 	"\x05reads\x18\a \x03(\v2\x17.ledgerline.wire.BundleR\x05reads\x122\n" +
 	"\acontrol\x18\b \x01(\v2\x18.ledgerline.wire.ControlR\acontrol\x12\x16\n" +
-	"\x06voided\x18\t \x01(\x04R\x06voided\"\xf0\x03\n" +
+	"\x06voided\x18\t \x01(\x04R\x06voided\"\x88\x04\n" +
 	"\aControl\x126\n" +
 	"\acertify\x18\x01 \x01(\v2\x1c.ledgerline.wire.CertificateR\acertify\x127\n" +
 	"\tejections\x18\x02 \x03(\v2\x19.ledgerline.wire.EjectionR\tejections\x12\x10\n" +
@@ -4409,7 +4449,8 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\vquarantined\x18\n" +
 	" \x01(\tH\x01R\vquarantined\x88\x01\x01\x12\x16\n" +
 	"\x06retire\x18\v \x01(\tR\x06retire\x12\x16\n" +
-	"\x06relief\x18\f \x01(\bR\x06reliefB\n" +
+	"\x06relief\x18\f \x01(\bR\x06relief\x12\x16\n" +
+	"\x06revoke\x18\r \x03(\tR\x06revokeB\n" +
 	"\n" +
 	"\b_trustedB\x0e\n" +
 	"\f_quarantined\"J\n" +
@@ -4470,7 +4511,7 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\vRestoration\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x1f\n" +
 	"\vrestored_ms\x18\x02 \x01(\rR\n" +
-	"restoredMs\"\xcb\x04\n" +
+	"restoredMs\"\xe5\x04\n" +
 	"\x05State\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x1b\n" +
@@ -4489,7 +4530,8 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\atrusted\x18\r \x01(\tR\atrusted\x12 \n" +
 	"\vquarantined\x18\x0e \x01(\tR\vquarantined\x125\n" +
 	"\bcounters\x18\x0f \x01(\v2\x19.ledgerline.wire.CountersR\bcounters\x12\x1a\n" +
-	"\bpardoned\x18\x10 \x01(\x04R\bpardoned\"U\n" +
+	"\bpardoned\x18\x10 \x01(\x04R\bpardoned\x12\x18\n" +
+	"\arevoked\x18\x11 \x03(\tR\arevoked\"U\n" +
 	"\aStandby\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1c\n" +
 	"\tcondemned\x18\x02 \x01(\x04R\tcondemned\x12\x1c\n" +
@@ -4685,20 +4727,24 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\x06ACTIVE\x10\x04\x12\v\n" +
 	"\aSTANDBY\x10\x05\x12\x0e\n" +
 	"\n" +
-	"REBUILDING\x10\x06\"B\n" +
+	"REBUILDING\x10\x06\"\\\n" +
 	"\aHistory\x127\n" +
-	"\tejections\x18\x01 \x03(\v2\x19.ledgerline.wire.EjectionR\tejections\"\xb5\x01\n" +
+	"\tejections\x18\x01 \x03(\v2\x19.ledgerline.wire.EjectionR\tejections\x12\x18\n" +
+	"\arevoked\x18\x02 \x03(\tR\arevoked\"\xd9\x01\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x121\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1d.ledgerline.wire.Command.KindR\x04kind\x12\x1a\n" +
-	"\bexecutor\x18\x03 \x01(\tR\bexecutor\"K\n" +
+	"\bexecutor\x18\x03 \x01(\tR\bexecutor\x12\x16\n" +
+	"\x06serial\x18\x04 \x01(\tR\x06serial\"W\n" +
 	"\x04Kind\x12\t\n" +
 	"\x05EJECT\x10\x00\x12\v\n" +
 	"\aREBUILD\x10\x01\x12\t\n" +
 	"\x05TRUST\x10\x02\x12\x14\n" +
 	"\x10CLEAR_QUARANTINE\x10\x03\x12\n" +
 	"\n" +
-	"\x06ROTATE\x10\x04\"/\n" +
+	"\x06ROTATE\x10\x04\x12\n" +
+	"\n" +
+	"\x06REVOKE\x10\x05\"/\n" +
 	"\aOutcome\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\"\xb7\x01\n" +

@@ -317,6 +317,6 @@ func (s *storm) command() {
 	kind := pick(s.world, wire.Command_EJECT, wire.Command_REBUILD, wire.Command_ROTATE, wire.Command_CLEAR_QUARANTINE)
 	s.announce(0, "command %v %v", kind, target)
 	if target.ordered = true; gateway != nil {
-		gateway.after(0, func() { gateway.voter.Command(kind, target.ID, func(error) {}) })
+		gateway.after(0, func() { gateway.voter.Command(&wire.Command{Kind: kind, Executor: target.ID}, func(error) {}) })
 	}
 }

@@ -10,6 +10,9 @@ import (
 
 // Command carries out an administrator's order, or says why not.
 func (j *Judge) Command(c *wire.Command) error {
+	if c.Kind == wire.Command_REVOKE {
+		return j.revoke(c.Serial)
+	}
 	if c.Kind == wire.Command_CLEAR_QUARANTINE {
 		if j.state.Quarantined == "" {
 			return errors.New("no variant is quarantined")
@@ -31,6 +34,20 @@ func (j *Judge) Command(c *wire.Command) error {
 		return j.rotateOnOrder(c.Executor)
 	}
 	return fmt.Errorf("unknown command %v", c.Kind)
+}
+
+// maxRevoked bounds a list that is part of every snapshot.
+const maxRevoked = 10_000
+
+func (j *Judge) revoke(serial string) error {
+	switch {
+	case slices.Contains(j.state.Revoked, serial) || slices.Contains(j.orders.Revoke, serial):
+	case len(j.state.Revoked)+len(j.orders.Revoke) >= maxRevoked:
+		return fmt.Errorf("the cell has revoked %d certificates, which is the most it can", maxRevoked)
+	default:
+		j.orders.Revoke = append(j.orders.Revoke, serial)
+	}
+	return nil
 }
 
 func (j *Judge) ejectOnOrder(executor string) error {

@@ -119,7 +119,7 @@ func (j *Judge) Decide() *wire.Control {
 		c.Cut, c.Audit = true, j.nextAudit()
 		j.trim(c)
 	}
-	if !c.Cut && c.Certify == nil && len(c.Ejections)+len(c.Seatings)+len(c.Restorations) == 0 &&
+	if !c.Cut && c.Certify == nil && len(c.Ejections)+len(c.Seatings)+len(c.Restorations)+len(c.Revoke) == 0 &&
 		c.Trusted == nil && c.Quarantined == nil && c.Retire == "" {
 		return nil
 	}

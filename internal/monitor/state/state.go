@@ -118,6 +118,7 @@ func (s *State) control(c *wire.Control) {
 	if c.Quarantined != nil {
 		s.Quarantined, s.Pardoned = *c.Quarantined, s.lastSerial()
 	}
+	s.Revoked = append(s.Revoked, c.Revoke...)
 	if c.Retire != "" {
 		s.retire(c.Retire, c.Relief)
 	}

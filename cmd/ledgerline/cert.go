@@ -1,0 +1,129 @@
+package main
+
+import (
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"path/filepath"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"ledgerline/internal/deploy"
+	"ledgerline/internal/pki"
+	"ledgerline/meta"
+)
+
+func init() {
+	cert := family(&cobra.Command{Use: "cert", Short: "Issue, list and revoke clients' certificates", GroupID: operatorGroup})
+	cert.AddCommand(issueCommand(), listIssuedCommand(), revokeCommand())
+	root.AddCommand(cert)
+}
+
+func authorityFlag(cmd *cobra.Command) *string {
+	dir := cmd.Flags().String("dir", "", `the folder that "up" or "deploy" wrote, which holds the authority`)
+	cmd.MarkFlagRequired("dir")
+	return dir
+}
+
+func issueCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "issue NAME --dir DIR --out DIR --uid N --gid N",
+		Short: "Make a client's key, certificate and client.toml",
+		Long: `Make a client's key, certificate and client.toml. It needs no running cell.
+
+Sessions belong to the name, so give each client its own. To renew, issue the same
+name to the same --out: a running client takes it up, and keeps its sessions.`,
+		Args: cobra.ExactArgs(1),
+	}
+	var caller meta.Caller
+	dir, flags := authorityFlag(cmd), cmd.Flags()
+	out := flags.String("out", "", "the client's folder")
+	groups := flags.UintSlice("groups", nil, "further groups")
+	validFor := flags.Duration("valid-for", 90*24*time.Hour, "the time until it expires")
+	flags.Uint32Var(&caller.UID, "uid", 0, "the user")
+	flags.Uint32Var(&caller.GID, "gid", 0, "the group")
+	flags.BoolVar(&caller.Admin, "admin", false, "make an administrator, who may act as any user and steer the cell")
+	cmd.MarkFlagRequired("out")
+	cmd.MarkFlagsRequiredTogether("uid", "gid")
+	cmd.MarkFlagsOneRequired("uid", "admin")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		caller.Name = args[0]
+		for _, group := range *groups {
+			if group > math.MaxUint32 {
+				return fmt.Errorf("%d is too large for a group", group)
+			}
+			caller.Groups = append(caller.Groups, uint32(group))
+		}
+		if *validFor <= 0 {
+			return errors.New("--valid-for must be positive")
+		}
+		certificate, err := deploy.Folder(*dir).Issue(caller, time.Now().Add(*validFor), *out)
+		if err != nil {
+			return err
+		}
+		fmt.Fprintf(cmd.OutOrStdout(), "%s expires %s: export %s=%s\n",
+			pki.Serial(certificate), expiryOf(certificate), configVariable, filepath.Join(*out, deploy.ClientConfigName))
+		return nil
+	}
+	return cmd
+}
+
+func expiryOf(certificate *x509.Certificate) string { return certificate.NotAfter.Format(time.RFC3339) }
+
+func listIssuedCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "list --dir DIR", Short: "List the certificates issued, revoked or not", Args: cobra.NoArgs}
+	dir := authorityFlag(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		issued, err := deploy.Folder(*dir).Issued()
+		if err != nil {
+			return err
+		}
+		table := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
+		fmt.Fprintln(table, "SERIAL\tNAME\tUID\tGID\tADMIN\tEXPIRES")
+		for _, certificate := range issued {
+			caller, err := pki.CallerOf(certificate)
+			if err != nil {
+				return err
+			}
+			fmt.Fprintf(table, "%s\t%s\t%d\t%d\t%v\t%s\n", pki.Serial(certificate), caller.Name, caller.UID, caller.GID, caller.Admin, expiryOf(certificate))
+		}
+		return table.Flush()
+	}
+	return cmd
+}
+
+func revokeCommand() *cobra.Command {
+	return reading(&cobra.Command{
+		Use:               "revoke SERIAL|CERTIFICATE.pem",
+		Short:             "Bar a certificate from every cell for good, and close its connections",
+		Args:              cobra.ExactArgs(1),
+		ValidArgsFunction: cobra.FixedCompletions(nil, cobra.ShellCompDirectiveDefault),
+	}, func(in *invocation) error {
+		serial, err := serialOf(in.args[0])
+		if err == nil {
+			err = in.Revoke(in.ctx, serial)
+		}
+		if err != nil {
+			return err
+		}
+		return in.out.record(map[string]string{"revoked": serial}, "revoked "+serial)
+	})
+}
+
+func serialOf(argument string) (string, error) {
+	certificate, err := pki.ReadCertificate(argument)
+	if errors.Is(err, fs.ErrNotExist) {
+		return pki.ParseSerial(argument)
+	}
+	if err == nil {
+		_, err = pki.CallerOf(certificate)
+	}
+	if err != nil {
+		return "", err
+	}
+	return pki.Serial(certificate), nil
+}
