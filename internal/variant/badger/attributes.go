@@ -24,6 +24,9 @@ func (m *machine) alter(c *meta.Call) meta.Code {
 	if code != meta.OK {
 		return code
 	}
+	if c.Set&meta.SetMode != 0 {
+		m.disturb(&s.inode)
+	}
 	m.draw()
 	m.stamp(&s.inode)
 	m.replyAttr(&s.inode)

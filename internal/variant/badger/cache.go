@@ -21,7 +21,7 @@ const (
 )
 
 // cache holds entries, inodes, xattrs and events of the store, and the absence
-// of some. Each shard is a log of segments, of which the oldest is dropped for
+// of some, and the machine's shortcuts. Each shard is a log of segments, of which the oldest is dropped for
 // a new one. Bytes in the log never change, so readers take no lock and copy
 // nothing, and the collector has a few thousand pointers to follow.
 //
@@ -187,14 +187,18 @@ func (s *shard) append(change record.Change) (position uint64, value []byte) {
 // touch brings the records with these hashes near the processor. The loads of
 // each loop do not depend on one another, so their misses overlap. The result
 // only keeps the compiler from dropping them.
-func (c *cache) touch(hashes []uint64) (sum byte) {
+func (c *cache) touch(hashes []uint64) (sum uint64) {
 	for _, hash := range hashes {
-		sum += byte(c.bucket(hash)[0].Load())
+		sum += c.bucket(hash)[0].Load()
 	}
+	logs := make([]record.Batch, 0, 128)
 	for _, hash := range hashes {
 		if _, log := c.find(hash); log != nil {
-			sum += log[0]
+			logs = append(logs, log)
 		}
+	}
+	for _, log := range logs {
+		sum += uint64(log[0])
 	}
 	return sum
 }

@@ -10,10 +10,6 @@ import (
 	"ledgerline/meta"
 )
 
-// forgetPerRound is how many stored changes a round forgets beyond as many as
-// its writes are likely to make.
-const forgetPerRound = 64
-
 // machine executes rounds. Its own view is the one that Apply uses.
 type machine struct {
 	*view
@@ -24,8 +20,7 @@ type machine struct {
 	readers     sync.Pool // of views
 	prefetchers sync.Pool // of views without the overlay
 
-	storedRound uint64
-	counters    queue[roundCounter] // of the rounds not yet stored
+	counters queue[roundCounter] // of the rounds not yet stored
 
 	// These are set during Apply.
 	round    *variant.Round
@@ -38,14 +33,16 @@ type roundCounter struct{ round, counter uint64 }
 
 func (s *store) Start(leaseTime uint64, now time.Duration) (variant.Machine, error) {
 	changes, held := &overlay{names: map[owner]*skipList[string, *change]{}}, new(sessions)
+	s.machines++
+	ways := &shortcuts{serial: s.machines}
 	fullView := func() *view {
-		v := newView(s)
+		v := newView(s, ways)
 		v.overlay, v.sessions = changes, held
 		return v
 	}
 	m := &machine{view: fullView(), generator: newGenerator(), purges: purgeSchedule{last: now}}
 	m.readers.New = func() any { return fullView() }
-	m.prefetchers.New = func() any { return newView(s) }
+	m.prefetchers.New = func() any { return newView(s, ways) }
 	m.timers = timers{leaseTime: leaseTime, leaseTimeAt: now, owed: map[uint64]uint64{}}
 	m.timers.calendar.day = leaseTime
 	if err := m.restore(); err != nil {
@@ -63,6 +60,9 @@ func (m *machine) Apply(round *variant.Round, out *variant.Results) error {
 		m.genesis()
 	}
 	for i, timer := range round.Decisions {
+		if i%warmBatch == 0 {
+			m.warmDecisions(round.Decisions[i:min(i+warmBatch, len(round.Decisions))])
+		}
 		if !m.decide(timer) {
 			out.Void = append(out.Void, i)
 		}
@@ -70,16 +70,19 @@ func (m *machine) Apply(round *variant.Round, out *variant.Results) error {
 	if round.Purge {
 		m.purge()
 	}
-	for m.position = range round.Writes {
+	for i := range round.Writes {
+		if m.position = i; i%warmBatch == 0 {
+			m.warmWrites(round.Writes[i:min(i+warmBatch, len(round.Writes))])
+		}
 		start := m.beginReply(out.Replies)
-		m.write(&round.Writes[m.position], start)
+		m.write(&round.Writes[i], start)
 		out.Ends = append(out.Ends, len(out.Replies))
 	}
 	if m.globals != before {
 		out.Changes.Put([]byte{globalsTable}, m.globals.encode(m.value[:0]))
 		m.counters.push(roundCounter{round.Number, m.globals.counter})
 	}
-	m.overlay.forget(m.storedRound, forgetPerRound+3*len(round.Writes))
+	m.overlay.forget(m.shortcuts.storedRound.Load())
 	m.round, m.out = nil, nil
 	return m.err
 }
@@ -191,7 +194,7 @@ func (m *machine) stamp(n *inode) {
 }
 
 func (m *machine) Stored(round uint64) {
-	m.storedRound = round
+	m.shortcuts.storedRound.Store(round)
 	for c := m.counters.front(); c != nil && c.round <= round; c = m.counters.front() {
 		m.highestStored = c.counter
 		m.counters.pop()
@@ -200,6 +203,6 @@ func (m *machine) Stored(round uint64) {
 
 func (m *machine) Entropy(p []byte) { m.generator.fill(p) }
 
-// Stop has nothing to release: the machine is all on the heap, and has put
-// nothing of its own in the store's cache.
+// Stop has nothing to release: the machine is all on the heap, and its
+// shortcuts will age out of the store's cache.
 func (m *machine) Stop() {}

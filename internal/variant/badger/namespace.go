@@ -163,6 +163,7 @@ func (m *machine) remove(c *meta.Call) meta.Code {
 }
 
 func (m *machine) dropLink(n *inode) {
+	m.disturb(n)
 	if n.nlink--; n.isDirectory() {
 		n.nlink = 0
 	}

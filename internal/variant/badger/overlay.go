@@ -5,6 +5,9 @@ import "bytes"
 // overlayBuckets keeps chains short for several seconds of changes.
 const overlayBuckets = 1 << 18
 
+// idleForgetting is how many changes a round that makes none may forget.
+const idleForgetting = 64
+
 // overlay holds the machine's changes to entries, inodes, xattrs and events until
 // the store has them, which bounds it. A change that stays longer does no harm,
 // so forgetting is spread over rounds.
@@ -13,6 +16,7 @@ type overlay struct {
 	// names orders the changed entries of each directory and xattrs of each inode.
 	names map[owner]*skipList[string, *change]
 	aging queue[agingChange] // by round
+	made  int                // how many have joined aging since the last forget
 }
 
 type change struct {
@@ -54,6 +58,7 @@ func (o *overlay) set(hash uint64, key, value []byte, deleted bool, round uint64
 			c = o.add(hash, string(key))
 		}
 		o.aging.push(agingChange{c, round})
+		o.made++
 	}
 	c.value, c.deleted, c.round = bytes.Clone(value), deleted, round
 }
@@ -82,9 +87,11 @@ func (o *overlay) firstName(key []byte) *skipNode[string, *change] {
 	return nil
 }
 
-// forget drops at most limit changes that were last made in a stored round.
-func (o *overlay) forget(storedRound uint64, limit int) {
-	for ; limit > 0; limit-- {
+// forget drops changes that were last made in a stored round. It goes through
+// half as many again as were made since it last ran, and so always catches up.
+func (o *overlay) forget(storedRound uint64) {
+	limit := idleForgetting + o.made*3/2
+	for o.made = 0; limit > 0; limit-- {
 		oldest := o.aging.front()
 		if oldest == nil || oldest.madeIn > storedRound {
 			return

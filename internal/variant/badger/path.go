@@ -101,7 +101,12 @@ func (v *view) step(w *walk, name string, follow bool) meta.Code {
 	case "..":
 		return v.moveTo(w.at, w.at.parent)
 	}
-	dir, number := w.at.number, v.entry(w.at, name)
+	return v.descend(w, w.at.number, name, follow)
+}
+
+// descend goes to the inode of an entry, and on to where a symlink's target starts.
+func (v *view) descend(w *walk, dir uint64, name string, follow bool) meta.Code {
+	number := v.entry(dir, name)
 	if number == 0 {
 		return meta.NotFound
 	}
@@ -124,12 +129,19 @@ func (v *view) step(w *walk, name string, follow bool) meta.Code {
 }
 
 func (v *view) resolve(s *subject, c *meta.Call) meta.Code {
-	w := walk{caller: &c.Caller, at: &s.inode, rest: trimSlashes(c.Path)}
-	code := v.start(&w, c.At)
+	w, follow := walk{caller: &c.Caller, at: &s.inode}, c.Flags&meta.Follow != 0
+	var code meta.Code
+	if dir, name := v.shortcut(c.At, c.Path); dir != 0 {
+		s.dir, s.name = dir, name
+		code = v.descend(&w, dir, name, follow)
+	} else {
+		w.rest = trimSlashes(c.Path)
+		code = v.start(&w, c.At)
+	}
 	for code == meta.OK && w.rest != "" {
 		s.dir = w.at.number
 		if s.name, code = w.next(); code == meta.OK {
-			code = v.step(&w, s.name, c.Flags&meta.Follow != 0)
+			code = v.step(&w, s.name, follow)
 		}
 	}
 	if code == meta.OK {
@@ -140,7 +152,12 @@ func (v *view) resolve(s *subject, c *meta.Call) meta.Code {
 
 func (v *view) locate(p *place, caller *meta.Caller, at uint64, path string) meta.Code {
 	w := walk{caller: caller, at: &p.dir, rest: trimSlashes(path)}
-	code := v.start(&w, at)
+	var code meta.Code
+	if dir, name := v.shortcut(at, path); dir != 0 {
+		w.rest, code = name, v.moveTo(w.at, dir)
+	} else {
+		code = v.start(&w, at)
+	}
 	for code == meta.OK && w.rest != "" {
 		if p.name, code = w.next(); code == meta.OK && w.rest != "" {
 			code = v.step(&w, p.name, false)
@@ -155,7 +172,7 @@ func (v *view) locate(p *place, caller *meta.Caller, at uint64, path string) met
 		return meta.NotFound
 	}
 	p.dir.decode(p.dir.number, p.dir.record)
-	number := v.entry(&p.dir, p.name)
+	number := v.entry(p.dir.number, p.name)
 	return unless(number == 0 || v.loadRequired(&p.occupant, number), meta.NotFound)
 }
 

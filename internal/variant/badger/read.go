@@ -78,7 +78,6 @@ type listing struct {
 	inodes   []uint64
 	hashes   []uint64 // of the inodes' keys
 	more     bool
-	touched  byte
 }
 
 func pageLimit(c *meta.Call) int { return cmp.Or(int(c.Limit), meta.MaxList) }
@@ -105,7 +104,7 @@ func (v *view) gather(c *meta.Call, dir *inode) (*listing, meta.Code) {
 	for _, number := range l.inodes {
 		l.hashes = append(l.hashes, v.store.cache.hash(v.keyOf(inodeTable, number, "")))
 	}
-	l.touched = v.store.cache.touch(l.hashes)
+	v.touch(l.hashes)
 	return l, meta.OK
 }
 
@@ -135,8 +134,11 @@ func (v *view) list(c *meta.Call, dir *inode) meta.Code {
 func (m *machine) Prefetch(calls []meta.Call) {
 	v := m.prefetchers.Get().(*view)
 	defer m.prefetchers.Put(v)
-	for i := range calls {
-		v.prefetch(&calls[i])
+	for batch := range slices.Chunk(calls, warmBatch) {
+		v.warmPaths(batch)
+		for i := range batch {
+			v.prefetch(&batch[i])
+		}
 	}
 }
 

@@ -85,6 +85,7 @@ func (m *machine) move(from, to *place, exchange bool) {
 
 // settle gives an inode that moved its new place.
 func (m *machine) settle(dir *inode, name string, n *inode) {
+	m.disturb(n)
 	m.attach(dir, name, n)
 	if n.parent = dir.number; n.isDirectory() {
 		n.text = []byte(name)

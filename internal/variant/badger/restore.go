@@ -14,7 +14,7 @@ import (
 // restore reads the tables that the machine holds whole. A promotion waits for
 // it, so each structure is filled by a goroutine of its own.
 func (m *machine) restore() error {
-	var leases []numberedLease
+	var leases [][]numberedLease
 	var first errgroup.Group
 	first.Go(m.restoreSessions)
 	first.Go(func() (err error) {
@@ -96,38 +96,64 @@ type numberedLease struct {
 	lease
 }
 
-func (m *machine) readLeases() (leases []numberedLease, err error) {
+// leaseBlock is how many leases are read into one slice. Growing a single one
+// would touch five times the memory.
+const leaseBlock = 4096
+
+func (m *machine) readLeases() (blocks [][]numberedLease, err error) {
 	err = m.scanTable(leaseTable, func(key []byte, d decoder) error {
-		l := numberedLease{number: keyNumber(key)}
+		if len(blocks) == 0 || len(blocks[len(blocks)-1]) == leaseBlock {
+			blocks = append(blocks, make([]numberedLease, 0, leaseBlock))
+		}
+		l, last := numberedLease{number: keyNumber(key)}, &blocks[len(blocks)-1]
 		l.inode, l.session, l.mode, l.deadline = d.uint(), d.uint(), meta.LeaseMode(d.byte()), d.uint()
-		leases = append(leases, l)
+		*last = append(*last, l)
 		return nil
 	})
-	return leases, err
+	return blocks, err
 }
 
-func (m *machine) restoreLeases(group *errgroup.Group, leases []numberedLease) {
-	t := m.sessions
-	t.leases, t.leased = make(map[uint64]lease, len(leases)), make(map[uint64]leaseCount, len(leases))
-	forEach := func(visit func(l *numberedLease)) {
-		group.Go(func() error {
-			for i := range leases {
-				visit(&leases[i])
-			}
-			return nil
-		})
-	}
-	forEach(func(l *numberedLease) { t.leases[l.number] = l.lease })
-	forEach(func(l *numberedLease) { t.countLease(l.lease) })
-	forEach(func(l *numberedLease) { m.timers.calendar.add(l.number, l.deadline) })
+func (m *machine) restoreLeases(group *errgroup.Group, blocks [][]numberedLease) {
+	t, count := m.sessions, len(blocks)*leaseBlock
+	group.Go(func() error { return t.listLeases(blocks) })
 	group.Go(func() error {
-		for i := range leases {
-			s, err := t.holder(leases[i].session)
-			if err != nil {
-				return err
-			}
-			s.leases = append(s.leases, leases[i].number)
-		}
+		t.leases = make(map[uint64]lease, count)
+		eachLease(blocks, func(l *numberedLease) { t.leases[l.number] = l.lease })
 		return nil
 	})
+	group.Go(func() error {
+		t.leased = make(map[uint64]leaseCount, count)
+		eachLease(blocks, func(l *numberedLease) { t.countLease(l.lease) })
+		return nil
+	})
+	eachLease(blocks, func(l *numberedLease) { m.timers.calendar.add(l.number, l.deadline) })
+}
+
+func eachLease(blocks [][]numberedLease, visit func(*numberedLease)) {
+	for _, block := range blocks {
+		for i := range block {
+			visit(&block[i])
+		}
+	}
+}
+
+// listLeases gives each session its leases. It finds a block's sessions first,
+// so that the misses overlap.
+func (t *sessions) listLeases(blocks [][]numberedLease) (err error) {
+	const usualLeases = 16
+	holders := make([]*session, leaseBlock)
+	for _, block := range blocks {
+		for i := range block {
+			if holders[i], err = t.holder(block[i].session); err != nil {
+				return err
+			}
+		}
+		for i, s := range holders[:len(block)] {
+			if s.leases == nil {
+				s.leases = make([]uint64, 0, usualLeases)
+			}
+			s.leases = append(s.leases, block[i].number)
+		}
+	}
+	return nil
 }

@@ -7,8 +7,9 @@
 // pace, and then raises the oldest mark.
 //
 // The machine looks for a record in its overlay (changes not yet stored), then
-// in the store's cache, then in the patch and the page. Sessions, handles,
-// leases and retry records it holds whole, with their timers in a calendar queue.
+// in the store's cache, then in the patch and the page. Shortcuts spare it
+// most of a path. Sessions, handles, leases and retry records it holds whole,
+// with their timers in a calendar queue.
 package badger
 
 import (
@@ -38,6 +39,7 @@ type store struct {
 	// applied the highest of which all are, unless they have been folded.
 	begun, applied atomic.Uint64
 	maxPatchBytes  int64
+	machines       uint64 // how many have been started
 
 	folding sync.Mutex    // held from reading pages until the index has their successors
 	heavy   chan []string // fences of pages whose patches should not wait for the sweep

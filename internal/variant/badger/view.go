@@ -14,7 +14,8 @@ import (
 // fails, records seem absent and err says why, so that the rules need not ask
 // after every step.
 type view struct {
-	store *store
+	store     *store
+	shortcuts *shortcuts
 	// overlay and sessions are nil for prefetching, which races with Apply.
 	overlay  *overlay
 	sessions *sessions
@@ -26,6 +27,7 @@ type view struct {
 	key, reply encoder
 	scanned    page
 	listing    listing
+	touched    uint64 // see warmBatch
 
 	// recent is the page of the last miss, since the next is often its neighbour.
 	recent           page
@@ -33,8 +35,8 @@ type view struct {
 	hasRecent        bool
 }
 
-func newView(s *store) *view {
-	return &view{store: s, highestStored: math.MaxUint64, key: make(encoder, 0, numberKeyBytes+meta.MaxName+1)}
+func newView(s *store, shortcuts *shortcuts) *view {
+	return &view{store: s, shortcuts: shortcuts, highestStored: math.MaxUint64, key: make(encoder, 0, numberKeyBytes+meta.MaxName+1)}
 }
 
 // keyOf returns a key that is valid until the next is made.
@@ -110,11 +112,8 @@ func (v *view) loadRequired(n *inode, number uint64) bool {
 }
 
 // entry returns the inode that a directory has under a name, or 0.
-func (v *view) entry(dir *inode, name string) uint64 {
-	if dir.size == 0 {
-		return 0
-	}
-	value, found := v.get(v.keyOf(entryTable, dir.number, name))
+func (v *view) entry(dir uint64, name string) uint64 {
+	value, found := v.get(v.keyOf(entryTable, dir, name))
 	if !found {
 		return 0
 	}

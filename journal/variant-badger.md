@@ -1,0 +1,81 @@
+# The Badger variant
+
+All numbers are from single short runs of `varianttest.Benchmark` with `GOMAXPROCS=4`, on a shared
+32-core machine whose load average was between 90 and 210. Use them for proportions only.
+
+## Pages, not records
+
+BACKGROUND.md has Badger at 65,000 gets and 350,000 loaded records a second with a key for each
+record. That carries neither the reads nor a resync, so I did not build it. A key holds a page of about
+2 KiB, which goes to the value log, and the tree holds only the pages' fences.
+
+Rewriting a page for each scattered change would cost 2 KiB a change. So checkpoints are merged into
+patches in memory, one for each page, and a sweep folds them in over 12 seconds. The host's kept
+checkpoints serve as the log. A patch above 16 KiB, as at the growing end of a table, is folded at once.
+The short-lived tables go the same way, with no code of their own in the store.
+
+Considered and not built, so not measured:
+
+- Finding a page with an iterator, which would need no index in memory. An iterator opens every level.
+- A log of checkpoints inside Badger. It would free the sweep from the 30 seconds that the oldest mark
+  is allowed, and is the next thing to try if the disk is too busy.
+- Prefix compression in pages. Without it, a page and a patch are one format, searched by bisection.
+
+Three precautions come from reading or remembering Badger's source, not from a failure here. A removed
+page is an expiring empty value, since collecting the value log may revive a deleted key. Logs of
+length zero are removed before opening. An empty value is taken for damage, since Badger reports a bad
+checksum that way; `TestDamagedPage` flips a bit and gets `ErrCorrupt`.
+
+## Misses of the processor's caches
+
+The first profile (300,000 files, `leases`) had 39% of all samples under `view.get`, nearly all of it
+waiting for memory; reading pages from Badger was 4.5%. Two changes followed, measured together:
+
+- **Shortcuts.** Prefetch leaves in the cache the directory that a path's way leads to, so a `Stat`
+  makes three lookups whatever its depth. Dropping all shortcuts on any rename of a directory would
+  do so 24 times a second in `browse`, so each is checked against the directories on its own way.
+  Only ways that everyone may search get one.
+- **Warming.** Apply and Prefetch follow the chains of 32 calls one link at a time, so that misses overlap.
+
+With a million files, in µs, before and after:
+
+| | Prefetch a call | Apply a write | Read |
+|---|---|---|---|
+| fill | 5.6, 6.6 | 12.9, 10.8 | |
+| browse | 10.8, 6.8 | 9.9, 7.0 | 10.4, 7.1 |
+| ingest | 16.3, 10.3 | 17.7, 9.9 | 16.3, 8.9 |
+| leases | 12.3, 5.3 | 16.6, 7.3 | 15.0, 8.0 |
+
+BLAKE3 is the generator, and supplies the secrets of the multiplying hash that the cache uses. It does
+not hash keys itself, because a request hashes up to a dozen.
+
+## Where it stands
+
+| | Measured | Aim |
+|---|---|---|
+| Apply a write | 7 to 11 µs | 3 µs |
+| Worst round | 11 to 18 ms | a few |
+| Fill, on one goroutine with the load's making | 49,000 files/s | 150,000 |
+| Store.Apply | 33 to 116 ms | |
+| Scan | 2.2 million files/s | 1 million |
+| Load | 770,000 files/s | 1 million |
+| Start with 400,000 live records | 290 ms | 150 ms |
+| Disk after the fill | 140 bytes a file | 100 to 300 |
+
+Under the mixes the folder was 200 to 280 MB, with uncollected garbage, and the process wrote about
+25 MB a second. It ran slower than real time, so the rated load will write more. Ten million files, a
+state larger than memory and a real power cut were not tried. Pages that shrink are not merged until
+they are empty.
+
+## What went wrong
+
+The sweep at first chose its pages under the lock that folds hold. I talked myself out of that, since
+any fold writes a page's whole patch. But a fold that began before a checkpoint can split the chosen
+page and hand the newer changes to its pieces, and then the mark passes changes that are only in memory.
+The shared suite lost records that way under `-race`. `TestFlushDuringSplit` showed it at once, and the
+lock is back.
+
+The overlay at first forgot three changes for each write of a round. A watched `Create` makes four, so
+it would have grown without bound. It now goes by the changes that the round made.
+
+There was no disagreement with the cases or the model.
