@@ -5,6 +5,7 @@ import (
 	"reflect"
 	"strings"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/reflect/protoregistry"
@@ -50,6 +51,8 @@ type recorder struct {
 	node.Env
 	bundles []*wire.Bundle
 }
+
+func (r *recorder) Now() time.Duration { return 0 }
 
 func (r *recorder) Self() *node.Peer { return &node.Peer{ID: "g1"} }
 
