@@ -27,6 +27,9 @@ type Host struct {
 	// journal belongs to the journaling worker. head is its last round, and nil until it is open.
 	journal *journal
 	head    *wire.JournalEntry
+	// reached is the furthest round that it has journaled or been sent. One that is
+	// still on its way to the journal may be answered at any moment.
+	reached *wire.Position
 
 	preparing, executing, journaling node.Worker
 
@@ -47,7 +50,7 @@ func New(env node.Env, cell *node.Cell, open func() (variant.Store, error)) (nod
 	h.journaling.Do(func() (err error) {
 		h.journal, head, err = openJournal(env.Disk(), env.Life())
 		return err
-	}, func() { h.head = head })
+	}, func() { h.head, h.reached = head, head.Position })
 	return h, nil
 }
 
@@ -155,7 +158,7 @@ func (h *Host) applied(c *wire.Certificate) {
 
 func (h *Host) sendStatus() {
 	status := &wire.Status{
-		Life: h.env.Life(), Head: h.head.Position, WallTime: h.env.Wall().UnixNano(), Subscription: h.subscription,
+		Life: h.env.Life(), Head: h.reached, WallTime: h.env.Wall().UnixNano(), Subscription: h.subscription,
 	}
 	if h.seat != nil {
 		status.WantedRound = h.seat.next

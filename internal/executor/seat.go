@@ -99,6 +99,9 @@ func (s *seat) accept(deliveries []*wire.Delivery) {
 		if d.Number == s.next {
 			s.toPrepare.waiting = append(s.toPrepare.waiting, newStep(d))
 			s.next++
+			if s.reached.Before(d.Position) {
+				s.reached = d.Position
+			}
 		}
 	}
 }

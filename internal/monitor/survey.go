@@ -126,7 +126,7 @@ func (s *survey) fitToLead(last *wire.Position) bool {
 	return heard && !last.Before(head)
 }
 
-// seatsHead returns the furthest round in any executor's journal, provided that
+// seatsHead returns the furthest round that any executor has reached, provided that
 // a peer and every seat have been heard.
 func (s *survey) seatsHead() (head *wire.Position, heard bool) {
 	if len(s.answers) == 0 || s.ticks < onePeerTicks {

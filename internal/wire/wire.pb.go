@@ -2916,7 +2916,7 @@ type Status struct {
 	// The leader sends rounds from wanted_round on whenever the subscription changes.
 	Subscription uint64 `protobuf:"varint,7,opt,name=subscription,proto3" json:"subscription,omitempty"`
 	WantedRound  uint64 `protobuf:"varint,8,opt,name=wanted_round,json=wantedRound,proto3" json:"wanted_round,omitempty"`
-	// The last round that it journaled.
+	// The furthest round that it has journaled or been sent.
 	Head          *Position `protobuf:"bytes,9,opt,name=head,proto3" json:"head,omitempty"`
 	WallTime      int64     `protobuf:"varint,10,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
 	Progress      *Progress `protobuf:"bytes,11,opt,name=progress,proto3" json:"progress,omitempty"`

@@ -232,6 +232,11 @@ func (s *storm) forget() {
 	peers := slices.DeleteFunc(s.sitesOf(node.Monitor), func(m *site) bool { return m == forgetful })
 	i := s.random.IntN(len(peers))
 	s.cut(span, []*site{peers[i]}, s.sitesOf(node.Monitor))
+	if executors := s.sitesOf(node.Executor); s.oneIn(3) { // and no journal has them yet
+		slow := fault.Setting{Kind: fault.SlowSyncs, Span: s.span()}
+		s.trouble(span+slow.Span, executors...)
+		s.set(slow, span, executors...)
+	}
 	s.after(span, func() {
 		s.harmDisk(forgetful)
 		if s.oneIn(2) {
