@@ -69,10 +69,13 @@ func (fs *filesystem) Read(_ <-chan struct{}, in *fuse.ReadIn, buffer []byte) (f
 }
 
 func (fs *filesystem) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
-	end := in.Offset + uint64(len(data))
-	return uint32(len(data)), fs.status(fs.edit(fs.handles.get(in.Fh), end, func(n *node, d *draft) error {
-		d.size, d.blank = max(d.size, int64(end)), false
-		_, err := n.scratch.WriteAt(data, int64(in.Offset))
+	return uint32(len(data)), fs.status(fs.edit(fs.handles.get(in.Fh), in.Offset+uint64(len(data)), func(n *node, d *draft) error {
+		offset := int64(in.Offset)
+		if in.Flags&syscall.O_APPEND != 0 {
+			offset = d.size // the kernel's idea of the end may be older than the open
+		}
+		d.size, d.blank = max(d.size, offset+int64(len(data))), false
+		_, err := n.scratch.WriteAt(data, offset)
 		return err
 	}))
 }

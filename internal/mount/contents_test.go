@@ -40,6 +40,17 @@ func TestAnotherMountSeesEachChangeAtOnce(t *testing.T) {
 	r.shell(there, 0, "test ! -e f && stat -c %a g", "600")
 }
 
+func TestACacheKeepsContentsCloseToOpen(t *testing.T) {
+	r := newRig(t)
+	here, cached := r.mount(), r.mountAs(gatewaytest.Admin, time.Hour)
+	r.ok(here.write("f", "one"))
+	r.holds(cached.path("f"), "one")
+	r.ok(here.write("f", "one two"))
+	r.shell(cached, 0, "cat f", "one two")
+	r.ok(here.write("f", "one two three"))
+	r.shell(cached, 0, "echo ' four' >> f; cat f", "one two three four")
+}
+
 // TestRandomEdits compares a file with a model in memory, here after each edit
 // and on another mount and in the cell after each sync.
 func TestRandomEdits(t *testing.T) {

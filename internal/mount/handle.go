@@ -71,6 +71,9 @@ func (fs *filesystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut
 	if err != nil {
 		return fs.status(err)
 	}
+	if fs.Cache > 0 {
+		fs.server.InodeNotify(in.NodeId, -1, 0) // a cached size would cut the new contents short
+	}
 	if in.Flags&syscall.O_TRUNC != 0 {
 		if err := fs.resize(h, 0); err != nil {
 			return fs.status(errors.Join(err, fs.release(h)))

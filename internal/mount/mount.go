@@ -44,9 +44,8 @@ type Options struct {
 
 // Mount is a mounted namespace.
 type Mount struct {
-	dir    string
-	fs     *filesystem
-	server *fuse.Server
+	dir string
+	fs  *filesystem
 }
 
 // filesystem answers the kernel. It ignores interrupts, because a write that was
@@ -54,8 +53,9 @@ type Mount struct {
 type filesystem struct {
 	fuse.RawFileSystem // refuses what is not implemented
 	Options
-	cell  *cell
-	store *blob.Store
+	server *fuse.Server
+	cell   *cell
+	store  *blob.Store
 	// shared says that every user of the machine may use the mount, each as
 	// themselves. Otherwise only its owner may, as the certificate's user.
 	shared bool
@@ -94,7 +94,7 @@ func Start(ctx context.Context, dir string, c *client.Client, store *blob.Store,
 	if err := server.WaitMount(); err != nil {
 		return nil, errors.Join(err, server.Unmount())
 	}
-	return &Mount{dir: dir, fs: fs, server: server}, nil
+	return &Mount{dir: dir, fs: fs}, nil
 }
 
 func (fs *filesystem) mountOptions() *fuse.MountOptions {
@@ -123,7 +123,7 @@ func (m *Mount) Run(ctx context.Context) error {
 	defer m.fs.cell.close()
 	unmounted := make(chan struct{})
 	go func() {
-		m.server.Wait()
+		m.fs.server.Wait()
 		close(unmounted)
 	}()
 	select {
@@ -142,7 +142,7 @@ func (m *Mount) Run(ctx context.Context) error {
 }
 
 func (m *Mount) unmount(unmounted <-chan struct{}) error {
-	err := m.server.Unmount()
+	err := m.fs.server.Unmount()
 	if err == nil || syscall.Unmount(m.dir, syscall.MNT_DETACH) != nil {
 		return err
 	}
@@ -153,6 +153,8 @@ func (m *Mount) unmount(unmounted <-chan struct{}) error {
 		return fmt.Errorf("%s was unmounted while in use; what was written and neither closed nor synced is lost", m.dir)
 	}
 }
+
+func (fs *filesystem) Init(server *fuse.Server) { fs.server = server }
 
 func (fs *filesystem) String() string { return "ledgerline" }
 
