@@ -11,6 +11,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"ledgerline/internal/hugepage"
 )
 
 var root = &cobra.Command{
@@ -20,7 +22,11 @@ var root = &cobra.Command{
 	SilenceErrors: true,
 }
 
+// heapBytes is about what the generator needs for ten million files.
+const heapBytes = 2 << 30
+
 func main() {
+	hugepage.Reserve(heapBytes)
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // a second signal ends the program at once
 	if err := root.ExecuteContext(ctx); err != nil {

@@ -3,6 +3,8 @@ package process
 import (
 	"runtime"
 	"runtime/debug"
+
+	"ledgerline/internal/hugepage"
 )
 
 // maxHeadroomBytes is the garbage that a node may make between collections, on
@@ -21,6 +23,7 @@ func tuneCollector(memoryBytes int64) {
 		return
 	}
 	ballast = make([]byte, min(maxHeadroomBytes, memoryBytes/8))
+	hugepage.Reserve(memoryBytes / 4 * 3)
 	// A tenth is left for the program's text and what an engine maps for itself.
 	debug.SetMemoryLimit(memoryBytes/10*9 + int64(len(ballast)))
 }
