@@ -21,6 +21,11 @@ const (
 	homeEvery = 5 * time.Second
 	// drainTime is how long a link that was left for that one may take over its last replies.
 	drainTime = 3 * time.Second
+
+	// While busyCalls await their replies, frames are paceGap apart: a frame costs
+	// both ends more than the requests in it. A lone request never waits.
+	busyCalls = 48
+	paceGap   = time.Millisecond
 )
 
 // link is one Pipeline to one gateway, with a goroutine for each direction.
@@ -150,6 +155,9 @@ func (c *cell) transmit(l *link) {
 			if l.stream.Send(&frame) != nil {
 				return
 			}
+			if c.busy(l) {
+				time.Sleep(paceGap)
+			}
 		}
 		select {
 		case <-l.wake:
@@ -157,6 +165,14 @@ func (c *cell) transmit(l *link) {
 			return
 		}
 	}
+}
+
+// busy reports whether requests are coming fast enough to be worth gathering,
+// and not so fast that a frame's worth is waiting.
+func (c *cell) busy(l *link) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return l.inFlight >= busyCalls && len(c.unsent) < busyCalls
 }
 
 // fill moves unsent calls into a frame, and reports whether it should be sent.

@@ -20,7 +20,7 @@ const (
 	// While the seats have busyCost of work in hand, rounds are at least paceGap
 	// apart: each costs six syncs and three signatures, however little it holds.
 	busyCost = 128
-	paceGap  = time.Millisecond
+	paceGap  = 1400 * time.Microsecond
 	// These bound one round, so that neither a burst nor a cliff of expiries makes a long one.
 	maxRoundCalls     = 2048
 	maxRoundBytes     = 2 << 20
@@ -215,7 +215,7 @@ func (l *leader) flush() {
 
 func (l *leader) pacing() bool {
 	gap := l.env.Now() - l.closedAt
-	return l.ticks == l.proposedAt && gap < paceGap && l.judge.Unsettled().Cost >= busyCost
+	return gap > 0 && gap < paceGap && l.judge.Unsettled().Cost >= busyCost
 }
 
 func (l *leader) purgeAgreed() bool {

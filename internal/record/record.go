@@ -45,15 +45,12 @@ func (b Batch) header(key, value int) []byte {
 // Next returns the first change and the batch after it. The change points into
 // b. If b is empty or malformed, ok is false.
 func (b Batch) Next() (c Change, rest Batch, ok bool) {
-	keyLen, n := binary.Uvarint(b)
-	if n <= 0 {
+	var keyLen, valueLen uint64
+	if len(b) >= 2 && b[0]|b[1] < 0x80 { // nearly always
+		keyLen, valueLen, b = uint64(b[0]), uint64(b[1]), b[2:]
+	} else if keyLen, valueLen, b, ok = b.longHeader(); !ok {
 		return c, nil, false
 	}
-	valueLen, m := binary.Uvarint(b[n:])
-	if m <= 0 {
-		return c, nil, false
-	}
-	b = b[n+m:]
 	if c.Deleted = valueLen == 0; !c.Deleted {
 		valueLen--
 	}
@@ -63,6 +60,15 @@ func (b Batch) Next() (c Change, rest Batch, ok bool) {
 	end := keyLen + valueLen
 	c.Key, c.Value = b[:keyLen:keyLen], b[keyLen:end:end]
 	return c, b[end:], true
+}
+
+func (b Batch) longHeader() (keyLen, valueLen uint64, rest Batch, ok bool) {
+	keyLen, n := binary.Uvarint(b)
+	if n <= 0 {
+		return 0, 0, nil, false
+	}
+	valueLen, m := binary.Uvarint(b[n:])
+	return keyLen, valueLen, b[n+max(m, 0):], m > 0
 }
 
 // All yields the changes in order. They point into b.

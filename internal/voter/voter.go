@@ -30,7 +30,7 @@ const (
 	// While busyCalls are awaiting answers, submissions are at least paceGap apart.
 	// Those answers keep the actor awake, so no timer is needed to end the wait.
 	busyCalls = 64
-	paceGap   = 500 * time.Microsecond
+	paceGap   = 400 * time.Microsecond
 
 	// maxPendingCalls and maxPendingBytes bound the requests that await an answer.
 	maxPendingCalls = 200_000

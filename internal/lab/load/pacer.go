@@ -16,7 +16,7 @@ import (
 // wakeEvery is the least time between a pacer's bursts. Sending each arrival on
 // its own would cost a system call an operation, here and in the gateway. The
 // delay counts against the service, as all of the wait does.
-const wakeEvery = 400 * time.Microsecond
+const wakeEvery = 500 * time.Microsecond
 
 const (
 	// maxInFlight bounds a pacer's memory while the service is silent. Operations
