@@ -15,8 +15,8 @@ const (
 	// A range's size and rangesPerCheckpoint throttle a resync; maxLanes is enough to
 	// keep that many under way.
 	usualRangeBytes     = 6 << 20
-	rangesPerCheckpoint = 6
-	maxLanes            = 24
+	rangesPerCheckpoint = 8
+	maxLanes            = 32
 	// leadCheckpoints is how far ahead a range is named, for its sources to hear in time.
 	leadCheckpoints = 2
 	rangeTicks      = 5 * node.Second
