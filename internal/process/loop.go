@@ -2,6 +2,7 @@ package process
 
 import (
 	"context"
+	"log/slog"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,8 +24,9 @@ type loop struct {
 	actor node.Actor
 	posts chan func()
 	// running is set once the actor has been built.
-	running atomic.Bool
-	stalls  stalls
+	running  atomic.Bool
+	stalls   stalls
+	tickedAt time.Time
 }
 
 func newLoop(mesh *link.Mesh) *loop {
@@ -35,7 +37,7 @@ func newLoop(mesh *link.Mesh) *loop {
 
 // run returns the error that ended the node.
 func (l *loop) run(actor node.Actor) error {
-	l.actor = actor
+	l.actor, l.tickedAt = actor, time.Now()
 	l.running.Store(true)
 	ticker := time.NewTicker(node.Tick)
 	defer ticker.Stop()
@@ -50,17 +52,27 @@ func (l *loop) run(actor node.Actor) error {
 func (l *loop) await(ticks <-chan time.Time) func() {
 	select {
 	case <-ticks:
-		return l.actor.Tick
+		return l.tick
 	default:
 	}
 	select {
 	case <-ticks:
-		return l.actor.Tick
+		return l.tick
 	case event := <-l.posts:
 		return event
 	case <-l.mesh.Ready():
 		return nil
 	}
+}
+
+// tick also logs the times that the whole process, or its machine, stood still.
+func (l *loop) tick() {
+	now := time.Now()
+	if gap := now.Sub(l.tickedAt); gap > 10*node.Tick {
+		slog.Warn("stall", "stage", "process", "took", gap.Round(time.Millisecond))
+	}
+	l.tickedAt = now
+	l.actor.Tick()
 }
 
 // burst delivers messages before a tick, so that after a stall the actor hears
