@@ -12,6 +12,7 @@ package judge
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"ledgerline/internal/monitor/state"
 	"ledgerline/internal/monitor/timers"
@@ -24,6 +25,8 @@ const (
 	lateTicks = 2 * node.Second
 	// tieBreakTicks is how long a successor waits for its checkpoint's certificate.
 	tieBreakTicks = node.Second
+	// rewipeAfter is the least time between two wipes of an executor that cannot start.
+	rewipeAfter = 10 * time.Second
 	// cutTicks is the time between checkpoints.
 	cutTicks = node.Second / 4
 )
@@ -234,10 +237,18 @@ func (j *Judge) findDead() {
 			}
 		}
 		// The warden's flag outlasts the trouble, so a node that has since started keeps its data.
-		if process.GetDamaged() && !j.current(member.ID) && j.canSpare(member.ID) {
+		if process.GetDamaged() && !j.current(member.ID) && j.canSpare(member.ID) && !j.justWiped(member.ID) {
 			j.condemn(member.ID, process.Incarnation, wire.Ejection_DAMAGED, "it cannot start on its data")
 		}
 	}
+}
+
+// justWiped reports whether an executor was wiped as damaged a moment ago. If it
+// still cannot start, its data is not the reason, and wiping it again can wait.
+func (j *Judge) justWiped(executor string) bool {
+	return slices.ContainsFunc(j.state.Ejections, func(e *wire.Ejection) bool {
+		return e.Executor == executor && e.Reason == wire.Ejection_DAMAGED && j.state.WallTime-e.WallTime < int64(rewipeAfter)
+	})
 }
 
 // canSpare reports whether an executor could be rebuilt from the others.
