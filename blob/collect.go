@@ -46,8 +46,13 @@ func (s *Store) Collect(ctx context.Context, c *client.Client, dryRun bool) (Col
 	return result, group.Wait()
 }
 
-// condemn finds the dead blobs. Files that are not blobs are left alone.
+// condemn finds the dead blobs. It passes over files that are not blobs, and the
+// blobs of a cell that the client has not heard of, whose inodes would all seem gone.
 func (s *Store) condemn(ctx context.Context, c *client.Client) (condemned map[string]bool, result Collection, err error) {
+	status, err := c.Status(ctx)
+	if err != nil {
+		return nil, result, err
+	}
 	condemned = map[string]bool{}
 	var mu sync.Mutex
 	group, ctx := errgroup.WithContext(ctx)
@@ -63,7 +68,7 @@ func (s *Store) condemn(ctx context.Context, c *client.Client) (condemned map[st
 			group.Go(func() error { return err })
 			break
 		}
-		if o, ok := parseLocator(locator); ok {
+		if o, ok := parseLocator(locator); ok && meta.CellOf(o.inode) < len(status.Cells) {
 			result.Examined++
 			group.Go(func() error {
 				dead, err := isDead(ctx, c, locator, o)

@@ -135,6 +135,8 @@ func TestCollect(t *testing.T) {
 		a.write("f", "second")
 		newArchive(t, where).collects(0, "another cluster's blobs")
 		a.collects(1, "replaced contents")
+		must(a.Put(ctx, &meta.Attr{Inode: 1 << 48}, strings.NewReader("x"), 1))
+		a.collects(0, "a blob of a cell that was added since the client connected")
 
 		winner, loser := a.put("f", "third"), a.put("f", "fourth")
 		a.collects(0, "blobs on their way")
