@@ -11,9 +11,9 @@ const (
 	MaxFrameBytes = 256 << 10
 )
 
-// CellsHeader is in the header of a Pipeline if the cluster has several cells.
-// It has a value for each, in order: its name and its gateways' addresses, with
-// spaces between them.
+// CellsHeader is in the header of a Pipeline. It has a value for each of the
+// cluster's cells, in order: its name and its gateways' addresses, with spaces
+// between them.
 const CellsHeader = "ledgerline-cells"
 
 // AppendItem appends a tagged request or reply to the items of a frame.

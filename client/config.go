@@ -4,7 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
-	"slices"
+	"sync/atomic"
 
 	"github.com/BurntSushi/toml"
 
@@ -65,6 +65,9 @@ func (c *Config) credentials() (*pki.Credentials, error) {
 
 // gateways returns the way to the cell, beginning with the preferred gateway.
 func (c CellConfig) gateways(identity *pki.Credentials, preferred int) gateways {
-	first := uint(preferred) % uint(len(c.Gateways))
-	return gateways{cell: c.Name, addresses: slices.Concat(c.Gateways[first:], c.Gateways[:first]), tls: identity.ClientConfig(c.Name)}
+	g := gateways{cell: c.Name, addresses: make([]atomic.Pointer[string], len(c.Gateways)), tls: identity.ClientConfig(c.Name)}
+	for i := range g.addresses {
+		g.addresses[i].Store(new(c.Gateways[(uint(preferred)%uint(len(c.Gateways))+uint(i))%uint(len(c.Gateways))]))
+	}
+	return g
 }

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -40,13 +41,15 @@ var handshakes sync.Map
 // gateways is the way to one cell. The first address is the preferred one.
 type gateways struct {
 	cell      string
-	addresses []string
+	addresses []atomic.Pointer[string]
 	tls       *tls.Config
 }
 
+func (g gateways) address(index int) string { return *g.addresses[index].Load() }
+
 // open returns a connection, which is made at its first use.
 func (g gateways) open(index int) (*grpc.ClientConn, error) {
-	return grpc.NewClient("passthrough:///"+g.addresses[index],
+	return grpc.NewClient("passthrough:///"+g.address(index),
 		grpc.WithTransportCredentials(credentials.NewTLS(g.tls)),
 		grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
 			conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
@@ -60,7 +63,7 @@ func (g gateways) open(index int) (*grpc.ClientConn, error) {
 // dial opens a link, and waits until the gateway has answered a ping. A choosy
 // dialer has a link already, and wants none to a gateway that is cut off.
 func (g gateways) dial(ctx context.Context, index int, choosy bool) (*link, error) {
-	entry, _ := handshakes.LoadOrStore(g.addresses[index], make(chan struct{}, maxHandshakes))
+	entry, _ := handshakes.LoadOrStore(g.address(index), make(chan struct{}, maxHandshakes))
 	turns := entry.(chan struct{})
 	select {
 	case turns <- struct{}{}:
@@ -88,7 +91,7 @@ func (g gateways) dial(ctx context.Context, index int, choosy bool) (*link, erro
 	}
 	if err != nil {
 		l.cancel()
-		return nil, fmt.Errorf("%s: %s", g.addresses[index], status.Convert(err).Message())
+		return nil, fmt.Errorf("%s: %s", g.address(index), status.Convert(err).Message())
 	}
 	return l, nil
 }

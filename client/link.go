@@ -97,7 +97,9 @@ func (c *cell) run() {
 func (c *cell) adopt(l *link) {
 	if l != nil {
 		header, _ := l.stream.Header() // it came before the answer to the first ping
-		c.client.learn(cellsIn(header.Get(api.CellsHeader)))
+		listed := cellsIn(header.Get(api.CellsHeader))
+		c.client.learn(listed)
+		c.client.followMoves(listed)
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -21,6 +21,8 @@ type Session struct {
 	ttl    time.Duration
 	lost   chan struct{}
 	losing sync.Once
+	// forget undoes the watch on the client's closing, which a session with no stay needs.
+	forget func() bool
 	// first is the stay that was opened first. With one cell it is the only one.
 	first     atomic.Pointer[stay]
 	abandoned atomic.Bool
@@ -44,6 +46,7 @@ func (c *Client) OpenSession(ctx context.Context, ttl time.Duration) (*Session, 
 	if err != nil {
 		return nil, err
 	}
+	s.forget = context.AfterFunc(c.cells()[0].ctx, s.lose)
 	return s, nil
 }
 
@@ -164,6 +167,7 @@ func (s *Session) Close(ctx context.Context) error {
 // Abandon stops the keepalives, and leaves the session to expire.
 func (s *Session) Abandon() {
 	s.abandoned.Store(true)
+	s.forget()
 	for _, stay := range s.allStays() {
 		stay.cell.mu.Lock()
 		stay.stopKeeping()

@@ -206,6 +206,23 @@ func TestAMachineIsAddedAndAnotherDrained(t *testing.T) {
 	f.expectNoErrors()
 }
 
+func TestClientsFollowTheirGateways(t *testing.T) {
+	f := startFleet(t, "gateways = 2\nstandbys = 3", "a", "b", "c")
+	for i, name := range []string{"a", "b"} {
+		spare := string(rune('d' + i))
+		f.list(spare, `roles = ["gateway"]`)
+		f.list(name, `roles = ["monitor", "executor"]`)
+		f.list("c", `roles = ["monitor", "executor"]`)
+		f.deploy()
+		f.boot(spare)
+		f.awaitSeatsApart()
+		f.do(meta.Request{Op: meta.OpStat})
+	}
+	if machines := machinesOf(f.Status().With("serving")); !slices.Equal(machines, []string{"d", "e"}) {
+		t.Errorf("the gateways are on %v", machines)
+	}
+}
+
 func TestProgramsAreUpgradedOneNodeAtATime(t *testing.T) {
 	f := startFleet(t, "", "a", "b", "c")
 	f.load()

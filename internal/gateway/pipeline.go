@@ -25,10 +25,8 @@ type pipeline struct {
 
 // Pipeline implements api.MetadataServer.
 func (s metadataService) Pipeline(stream api.Metadata_PipelineServer) error {
-	if len(s.cells) > 1 {
-		if err := stream.SetHeader(metadata.MD{api.CellsHeader: s.cells}); err != nil {
-			return err
-		}
+	if err := stream.SetHeader(metadata.MD{api.CellsHeader: s.cells}); err != nil {
+		return err
 	}
 	p := newPipeline(s.gateway, identityOf(stream.Context()))
 	defer p.outbox.close()

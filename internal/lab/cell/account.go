@@ -72,8 +72,10 @@ type book struct {
 	incidents     []*Incident
 	skipped       []Fault
 
-	started    bool
-	serial     uint64 // of the latest ejection seen
+	started bool
+	serial  uint64 // of the latest ejection seen
+	// serials are those of the latest ejections seen in the other cells.
+	serials    map[string]uint64
 	ejections  []Ejection
 	outages    []outage
 	violations []string
@@ -113,6 +115,22 @@ func (b *book) observe(now time.Time, s Status) []Ejection {
 	b.observeSeats(s)
 	b.observeVoting(now, s.Voting == 3)
 	return b.ejections[known:]
+}
+
+// observeOther takes in the ejections of a cell to which no faults are done.
+func (b *book) observeOther(now time.Time, s Status) {
+	if b.serials == nil {
+		b.serials = map[string]uint64{}
+	}
+	serial, started := b.serials[s.Name]
+	for _, e := range s.Ejections {
+		if e.Serial > serial && started {
+			e.Node = s.Name + "/" + e.Node
+			b.ejections = append(b.ejections, Ejection{Ejection: e, Seen: now})
+		}
+		serial = max(serial, e.Serial)
+	}
+	b.serials[s.Name] = serial
 }
 
 func (b *book) observeSeats(s Status) {

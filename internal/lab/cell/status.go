@@ -123,6 +123,11 @@ func (c *Cell) poll() {
 		return
 	}
 	c.status, c.heard = Status(all.Cells[0]), asked
+	for _, other := range all.Cells[1:] {
+		if other.Error == "" {
+			c.book.observeOther(time.Now(), Status(other))
+		}
+	}
 	for _, e := range c.book.observe(time.Now(), c.status) {
 		c.say("%s was ejected as %s: %s", e.Node, e.Reason, e.Detail)
 	}
