@@ -106,6 +106,16 @@ func (c *Client) askAll(ctx context.Context, request *meta.Request) <-chan answe
 // hedgeAfter is how long a cell has to answer before the others are asked too.
 const hedgeAfter = 250 * time.Millisecond
 
+// headStart is hedgeAfter, or next to nothing for a cell that is known to be in trouble.
+func (c *cell) headStart() time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.link == nil && c.dialError != nil || c.link != nil && c.link.stopSearch != nil {
+		return time.Millisecond
+	}
+	return hedgeAfter
+}
+
 // hedge returns the answer of first. But if that is slow or refused, it settles
 // for the first answer to a read, from any cell, that suffices.
 func (c *Client) hedge(ctx context.Context, first func(context.Context) answer, read *meta.Request, suffices func(answer) bool) answer {
@@ -119,7 +129,7 @@ func (c *Client) hedge(ctx context.Context, first func(context.Context) answer, 
 		if awaited = nil; !isRefusal(best.err) {
 			return best
 		}
-	case <-time.After(hedgeAfter):
+	case <-time.After(c.cells()[0].headStart()):
 	}
 	for others := c.askAll(ctx, read); others != nil || awaited != nil; {
 		select {

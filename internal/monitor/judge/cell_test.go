@@ -43,6 +43,8 @@ type puppet struct {
 	id, variant       string
 	incarnation, life uint64
 	down, damaged     bool
+	machine           string
+	outdated          bool
 	// habit is how it behaves while the cell runs: see work.
 	habit string
 	// holds is the checkpoint on its disk, and claims the one that it says is.
@@ -86,6 +88,7 @@ func (p *puppet) peer() *node.Peer {
 // announce tells the census what a puppet and its warden have to say.
 func (c *cell) announce(p *puppet) {
 	process := &wire.Process{Id: p.id, Life: p.life, Exited: p.life - 1, Incarnation: p.incarnation, Damaged: p.damaged}
+	process.Machine, process.Site, process.Outdated = p.machine, strings.TrimRight(p.machine, "0123456789"), p.outdated
 	if p.down {
 		process.Exited = p.life
 	}
@@ -106,7 +109,7 @@ func (c *cell) restart(p *puppet) {
 	if standby.GetCondemned() >= p.incarnation {
 		p.incarnation, p.damaged, p.holds, p.claims = p.incarnation+1, false, c.state.Certified, c.state.Certified
 	}
-	p.life, p.down, p.habit = p.life+1, false, "honest"
+	p.life, p.down, p.outdated, p.habit = p.life+1, false, false, "honest"
 	c.announce(p)
 }
 

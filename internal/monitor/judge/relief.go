@@ -24,15 +24,58 @@ func (j *Judge) relieve(c *wire.Control) {
 			return
 		}
 	}
-	seats := j.state.Seats
-	for i, seat := range seats[:wire.SeatCount] {
-		successor := j.successor(c, seats, i, seat.Variant)
-		if successor != nil && (j.outdated(seat.Executor) || j.exposure(successor.Executor, seats, i) < j.exposure(seat.Executor, seats, i)) {
-			j.beginRotation(c, i, successor)
-			j.rotation.relief = true
-			return
+	if i, successor := j.nextRelief(c); successor != nil {
+		j.beginRotation(c, i, successor)
+		j.rotation.relief = true
+	}
+}
+
+func (j *Judge) nextRelief(c *wire.Control) (int, *wire.Seat) {
+	seats := j.state.Seats[:wire.SeatCount]
+	for i, seat := range seats {
+		if successor := j.successor(c, seats, i, seat.Variant); successor != nil && j.outdated(seat.Executor) {
+			return i, successor
 		}
 	}
+	for i, seat := range j.safestSeating(slices.Clone(seats), 0) {
+		if seat != seats[i] {
+			return i, seat
+		}
+	}
+	return 0, nil
+}
+
+// safestSeating tries every current copy in each seat from the i-th on, since
+// the way to a safer seating may begin with a change that gains nothing. Of the
+// safest, it returns one with the fewest changes.
+func (j *Judge) safestSeating(seats []*wire.Seat, i int) []*wire.Seat {
+	if i == len(seats) {
+		return seats
+	}
+	best := j.safestSeating(seats, i+1)
+	for _, member := range j.cell.Executors {
+		if member.Variant != seats[i].Variant || j.state.SeatOf(member.ID) >= 0 || j.accused(member.ID) {
+			continue
+		}
+		other := slices.Clone(seats)
+		if other[i] = j.candidate(member.ID); other[i] == nil {
+			continue
+		}
+		if other = j.safestSeating(other, i+1); slices.Compare(j.cost(other), j.cost(best)) < 0 {
+			best = other
+		}
+	}
+	return best
+}
+
+func (j *Judge) cost(seats []*wire.Seat) []int {
+	exposure, changes := 0, 0
+	for i, seat := range seats {
+		if exposure += j.exposure(seat.Executor, seats, i); seat != j.state.Seats[i] {
+			changes++
+		}
+	}
+	return []int{exposure, changes}
 }
 
 func (j *Judge) outdated(executor string) bool { return j.census.Of(executor).Process.GetOutdated() }
