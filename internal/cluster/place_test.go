@@ -66,7 +66,7 @@ func TestNoMachineOrSiteIsNeeded(t *testing.T) {
 					if harms := harms(layout); steps != 1 || len(harms) > 0 {
 						t.Errorf("after %d steps: %q", steps, harms)
 					}
-					if warnings := layout.Warnings(); machines >= 9 && len(warnings) > 0 {
+					if warnings := layout.Warnings(); (machines >= 9 || machines >= 6 && sites == 0) && len(warnings) > 0 {
 						t.Error(warnings)
 					}
 					grown, _ := arrive(t, planOf(machines+3, sites, cells), layout)
