@@ -20,7 +20,9 @@ type lookup struct {
 type batch struct {
 	lookups                     []lookup
 	missed, pending, candidates []*lookup
-	touched                     byte // keeps the compiler from dropping the touches
+	window                      window
+	found                       []byte // the values from the store
+	touched                     byte   // keeps the compiler from dropping the touches
 }
 
 // want adds a record to the batch, and returns its index.
@@ -58,7 +60,7 @@ func (r *reader) getWanted() []lookup {
 func (r *reader) getMissed() {
 	b, v := &r.batch, r.m.store.pin()
 	defer r.m.store.unpin(v)
-	b.pending = append(b.pending[:0], b.missed...)
+	b.pending, b.found = append(b.pending[:0], b.missed...), b.found[:0]
 	for _, run := range v.namespace {
 		if err := b.search(run); err != nil {
 			r.fail(err)
@@ -82,13 +84,8 @@ func (b *batch) search(r *run) (err error) {
 		return err
 	}
 	b.findBlocks()
-	for _, l := range b.candidates {
-		b.touched += l.body.touchBlock(l.blocks.low)
-	}
-	for _, l := range b.candidates {
-		if l.value, l.found, err = l.body.getIn(l.blocks.low, l.key); err != nil {
-			return err
-		}
+	if err := b.searchBlocks(); err != nil {
+		return err
 	}
 	kept := b.pending[:0]
 	for _, l := range b.pending {
@@ -100,12 +97,39 @@ func (b *batch) search(r *run) (err error) {
 	return nil
 }
 
+// searchBlocks looks in each candidate's block. Those that need the disk go
+// last, so that it works on all of them at once.
+func (b *batch) searchBlocks() error {
+	waiting := b.candidates[:0]
+	for _, l := range b.candidates {
+		if !b.window.isAtHand(l.body, l.blocks.low) {
+			waiting = append(waiting, l)
+		} else if err := b.searchBlock(l); err != nil {
+			return err
+		}
+	}
+	for _, l := range waiting {
+		if err := b.searchBlock(l); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (b *batch) searchBlock(l *lookup) error {
+	block, err := b.window.block(l.body, l.blocks.low, 1)
+	l.value, l.found = findInBlock(block, l.key)
+	b.found = append(b.found, l.value...)
+	l.value = b.found[len(b.found)-len(l.value):]
+	return err
+}
+
 // findCandidates lists the pending lookups that pass the run's filters.
 func (b *batch) findCandidates(r *run) (err error) {
 	b.candidates = b.candidates[:0]
 	for _, l := range b.pending {
-		if i := r.findSegment(l.key); i < len(r.segments) {
-			if l.body, err = r.segments[i].load(); err != nil {
+		if s := r.spanning(l.key); s != nil {
+			if l.body, err = s.load(); err != nil {
 				return err
 			}
 			b.candidates = append(b.candidates, l)
@@ -149,13 +173,4 @@ func (b *segmentBody) touchSeparator(block int) byte {
 		return b.separators[at]
 	}
 	return 0
-}
-
-func (b *segmentBody) touchBlock(block int) (sum byte) {
-	from, _ := b.fence(block)
-	to, _ := b.fence(block + 1)
-	for at := from; at < min(to, from+2*blockBytes); at += lineWords * 8 {
-		sum += b.blocks[at]
-	}
-	return sum
 }

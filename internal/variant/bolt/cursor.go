@@ -12,6 +12,12 @@ type cursor interface {
 	next() (*record.Change, error)
 }
 
+// A cursor reads more blocks at a time the further it goes.
+const (
+	minReadAhead = 2
+	maxReadAhead = 128
+)
+
 // runCursor is a cursor on a run.
 type runCursor struct {
 	following []*segment // those after body
@@ -19,13 +25,17 @@ type runCursor struct {
 	nextBlock int
 	block     decoder
 	start     []byte // keys below it are skipped; nil once it is reached
-	readAhead bool
+	window    window
+	readAhead int // how many blocks the next read of a file takes
 	change    record.Change
 }
 
 // seek puts the cursor before the first key of r that is at least start.
 func (c *runCursor) seek(r *run, start []byte) {
-	*c = runCursor{following: r.segments[r.findSegment(start):], start: start, change: record.Change{Key: c.change.Key[:0]}}
+	*c = runCursor{
+		following: r.segments[r.findSegment(start):], start: start, readAhead: minReadAhead,
+		window: window{data: c.window.data}, change: record.Change{Key: c.change.Key[:0]},
+	}
 }
 
 func (c *runCursor) next() (*record.Change, error) {
@@ -59,12 +69,12 @@ func (c *runCursor) enterBlock() (err error) {
 		if c.body, err = s.load(); err != nil {
 			return err
 		}
-		if c.readAhead && s.file != nil {
-			readAhead(c.body.blocks)
-		}
 		c.following, c.nextBlock = c.following[1:], c.body.findBlock(c.start)
 	}
-	c.block, err = c.body.block(c.nextBlock)
+	reads := !c.window.holds(c.body, c.nextBlock)
+	if c.block, err = c.window.block(c.body, c.nextBlock, c.readAhead); reads {
+		c.readAhead = min(2*c.readAhead, maxReadAhead)
+	}
 	c.nextBlock++
 	return err
 }
@@ -91,7 +101,7 @@ func sweep(runs []*run, start []byte) *merger {
 	for _, r := range runs {
 		c := new(runCursor)
 		c.seek(r, start)
-		c.readAhead = true
+		c.readAhead = maxReadAhead / 4
 		m.add(c)
 	}
 	return m

@@ -9,6 +9,7 @@
 //	store.go, view.go     the store, and the set of runs that a reader sees
 //	segment.go, run.go    packed records; cursor.go reads many runs as one
 //	file.go, manifest.go  what bbolt holds
+//	residence.go          what of that is in memory; window.go reads the rest
 //	flush.go, compact.go  the background work
 //
 // The machine keeps sessions, leases and handles in ordered trees. It reads the

@@ -12,11 +12,9 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
-	"unsafe"
 
 	"go.etcd.io/bbolt"
 	bolterrors "go.etcd.io/bbolt/errors"
-	"golang.org/x/sys/unix"
 )
 
 const (
@@ -40,11 +38,13 @@ func segmentBucket(number uint32) []byte { return binary.BigEndian.AppendUint32(
 
 // A file is a finished bbolt database of consecutive segments of one run.
 // Nothing writes to it again, so one read transaction can stay open for its
-// whole life, and values can be used where bbolt has mapped them.
+// whole life, and values stay where bbolt has put them.
 type file struct {
 	number   uint64
 	db       *bbolt.DB
 	tx       *bbolt.Tx
+	handle   *os.File
+	fd       int // of handle
 	segments []*segment
 	views    atomic.Int32 // the views that hold it; the last closes it
 }
@@ -59,10 +59,15 @@ func openFile(dir string, number uint64) (*file, error) {
 		return nil, err
 	}
 	f := &file{number: number, db: db}
-	if err := guarded(f.readContents); err != nil {
+	if f.handle, err = os.Open(db.Path()); err == nil {
+		err = guarded(f.readContents)
+	}
+	if err != nil {
 		f.close()
 		return nil, err
 	}
+	f.fd = int(f.handle.Fd())
+	adviseRandomReads(f.fd)
 	return f, nil
 }
 
@@ -90,26 +95,12 @@ func (f *file) readContents() (err error) {
 	return nil
 }
 
-func (f *file) readSegment(number uint32) (body *segmentBody, err error) {
-	err = guarded(func() error {
-		bucket := f.tx.Bucket(segmentBucket(number))
-		index := bucket.Get(indexKey)
-		readAhead(index)
-		var ok bool
-		if body, ok = parseSegment(bucket.Get(blocksKey), index); !ok {
-			return corrupt("segment %d of file %d is damaged", number, f.number)
-		}
-		return nil
-	})
-	return body, err
-}
-
 // close unmaps the file. It was only read, so an error would change nothing.
 func (f *file) close() {
 	if f.tx != nil {
 		_ = f.tx.Rollback()
 	}
-	_ = f.db.Close()
+	_, _ = f.db.Close(), f.handle.Close()
 }
 
 func closeFiles(files []*file) {
@@ -214,13 +205,4 @@ func syncPath(path string) error {
 		return err
 	}
 	return errors.Join(f.Sync(), f.Close())
-}
-
-// readAhead asks the kernel for mapped bytes in one piece. bbolt advises random
-// access, which would fetch them a page at a time.
-func readAhead(mapped []byte) {
-	toPage := int(-uintptr(unsafe.Pointer(unsafe.SliceData(mapped))) % uintptr(os.Getpagesize()))
-	if toPage < len(mapped) {
-		_ = unix.Madvise(mapped[toPage:], unix.MADV_WILLNEED) // only a hint
-	}
 }

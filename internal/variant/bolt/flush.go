@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// flushInterval leaves most of the 30 seconds that a mark may lag for the
-	// flush itself.
+	// flushInterval is an average. The longest leaves half of the 30 seconds
+	// that a mark may lag for the flush itself.
 	flushInterval = 10 * time.Second
 	// maxLiveRuns bounds what Start has to merge.
 	maxLiveRuns = 4
@@ -104,7 +104,7 @@ func (s *store) commit(written *run, plan func(*manifest, []*run) []*run, edit f
 	for _, r := range disk {
 		next.runs = append(next.runs, fileNumbers(r))
 	}
-	err := syncPath(s.dir)
+	err := errors.Join(s.keepIndexes(disk), syncPath(s.dir))
 	if err == nil {
 		err = next.write(s.manifestDB)
 	}

@@ -22,12 +22,13 @@ type globals struct {
 // machine implements variant.Machine.
 type machine struct {
 	// Prefetch may use these at any time.
-	store   *store
-	cache   cache // of the namespace's records
-	routes  routes
-	overlay overlay
-	readers sync.Pool
-	_       [64]byte // keeps what Apply writes off the lines that Prefetch reads
+	store    *store
+	cache    cache // of the namespace's records
+	routes   routes
+	overlay  overlay
+	readers  sync.Pool
+	resizing sync.RWMutex // keeps Prefetch out while the caches are replaced
+	_        [64]byte     // keeps what Apply writes off the lines that Prefetch reads
 
 	// The live tables, whole.
 	globals      globals
@@ -215,7 +216,14 @@ func (m *machine) liveKey(table byte, number uint64) []byte {
 	return m.key
 }
 
-func (m *machine) Stored(round uint64) { m.overlay.forget(round) }
+func (m *machine) Stored(round uint64) {
+	m.overlay.forget(round)
+	if cachedBytes := 8 * (len(m.cache.words) + len(m.routes.cache.words)); cachedBytes < m.store.arena.ready() {
+		m.resizing.Lock()
+		defer m.resizing.Unlock()
+		m.routes.cache, m.cache = m.store.arena.emptyCaches()
+	}
+}
 
 func (m *machine) Fired(now time.Duration, limit int, dst []variant.Timer) []variant.Timer {
 	return m.timers.fire(now, limit, dst)

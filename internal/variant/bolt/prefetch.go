@@ -30,6 +30,8 @@ const noLookup = -1
 // leases alone, for they belong to Apply; and it ignores errors, which Apply or
 // Read will meet again.
 func (m *machine) Prefetch(calls []meta.Call) {
+	m.resizing.RLock()
+	defer m.resizing.RUnlock()
 	r := m.borrowReader(true)
 	defer m.readers.Put(r)
 	for some := range slices.Chunk(calls, prefetchCalls) {

@@ -76,7 +76,7 @@ func (r *reader) fetch(hash uint64) (found presence, current bool) {
 		return found, current
 	}
 	v := r.m.store.pin()
-	value, found, err := v.get(r.key, hash)
+	value, found, err := v.get(r.key, hash, &r.batch.window)
 	r.values = append(r.values, value...)
 	r.m.store.unpin(v)
 	if err != nil {

@@ -10,14 +10,15 @@ import (
 // A run is an immutable sequence of segments whose keys ascend. Either all of
 // them are in memory or all are in files. It may be empty.
 type run struct {
-	segments []*segment
-	ends     []head // of each segment's last key
-	files    []*file
+	segments     []*segment
+	starts, ends []head // of each segment's first and last key
+	files        []*file
 	tally
 }
 
 func (r *run) addSegment(s *segment) {
-	r.segments, r.ends = append(r.segments, s), append(r.ends, headOf(s.last))
+	r.segments = append(r.segments, s)
+	r.starts, r.ends = append(r.starts, headOf(s.first)), append(r.ends, headOf(s.last))
 	r.add(s.tally)
 }
 
@@ -42,6 +43,22 @@ func (r *run) findSegment(key []byte) int {
 	return low
 }
 
+// spanning returns the only segment that can hold key, or nil.
+func (r *run) spanning(key []byte) *segment {
+	if i := r.findSegment(key); i < len(r.segments) && !headOf(key).less(r.starts[i]) {
+		return r.segments[i]
+	}
+	return nil
+}
+
+// holder returns the segment that may hold key, or nil.
+func (r *run) holder(key []byte, hash uint64) (*segmentBody, error) {
+	if s := r.spanning(key); s != nil {
+		return s.loadIfMayHold(hash)
+	}
+	return nil, nil
+}
+
 // candidate returns the first segment that reaches key, or nil if its filter
 // rules out hash.
 func (r *run) candidate(key []byte, hash uint64) (*segmentBody, error) {
@@ -49,7 +66,11 @@ func (r *run) candidate(key []byte, hash uint64) (*segmentBody, error) {
 	if i == len(r.segments) {
 		return nil, nil
 	}
-	body, err := r.segments[i].load()
+	return r.segments[i].loadIfMayHold(hash)
+}
+
+func (s *segment) loadIfMayHold(hash uint64) (*segmentBody, error) {
+	body, err := s.load()
 	if err != nil || !body.mayHold(hash) {
 		return nil, err
 	}

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	blockBytes       = 768       // a lookup checks and walks one block
+	blockBytes       = 1280      // a lookup checks and walks one block
 	segmentBytes     = 512 << 10 // large enough that bbolt's padding to a page is noise
 	fenceBytes       = 8
 	filterBitsPerKey = 12 // about 1% false positives
@@ -22,9 +22,10 @@ type segment struct {
 	first, last []byte // its least and greatest key
 	tally
 
-	file   *file  // nil in memory
-	number uint32 // within the file
-	body   atomic.Pointer[segmentBody]
+	file   *file                       // nil in memory
+	number uint32                      // within the file
+	extent atomic.Pointer[extent]      // nil until it is first loaded from the file
+	body   atomic.Pointer[segmentBody] // nil unless it is resident
 }
 
 // tally measures a segment or a run.
@@ -34,19 +35,6 @@ func (t *tally) add(other tally) {
 	t.bytes += other.bytes
 	t.changes += other.changes
 	t.deletions += other.deletions
-}
-
-// load returns the segment's body. One in a file is looked up on first use, so
-// that opening a store reads almost nothing.
-func (s *segment) load() (*segmentBody, error) {
-	if body := s.body.Load(); body != nil {
-		return body, nil
-	}
-	body, err := s.file.readSegment(s.number)
-	if err == nil {
-		s.body.Store(body)
-	}
-	return body, err
 }
 
 // segmentBody is a segment's bytes: its blocks and their index.
@@ -59,7 +47,11 @@ func (s *segment) load() (*segmentBody, error) {
 // The index is the three parts below, the first two led by their length, and a
 // checksum.
 type segmentBody struct {
-	blocks, index []byte
+	index []byte
+	// The blocks are in memory, or else in a file from an offset on.
+	blocks []byte
+	file   *file
+	offset int64
 
 	// filter is a Bloom filter of the keys and of their prefixes.
 	filter []byte
@@ -71,15 +63,16 @@ type segmentBody struct {
 	separators []byte
 }
 
-func parseSegment(blocks, index []byte) (*segmentBody, bool) {
+// parseIndex returns a body that lacks only its blocks.
+func parseIndex(blocksLen int, index []byte) (*segmentBody, bool) {
 	parts, ok := checked(index)
 	if !ok || len(parts) == 0 {
 		return nil, false
 	}
 	d := decoder{data: parts}
-	b := &segmentBody{blocks: blocks, index: index, filter: d.bytes(), fences: d.bytes(), separators: d.rest()}
+	b := &segmentBody{index: index, filter: d.bytes(), fences: d.bytes(), separators: d.rest()}
 	end, _ := b.fence(b.blockCount())
-	return b, int(end) == len(blocks)
+	return b, int(end) == blocksLen
 }
 
 func (b *segmentBody) blockCount() int { return len(b.fences)/fenceBytes - 1 }
@@ -124,15 +117,10 @@ func (b *segmentBody) findBlock(key []byte) int {
 	return r.low
 }
 
-// block returns the changes of block i, having checked them.
-func (b *segmentBody) block(i int) (decoder, error) {
-	from, _ := b.fence(i)
-	to, _ := b.fence(i + 1)
-	data, ok := checked(b.blocks[from:to])
-	if !ok || len(data) == 0 {
-		return decoder{}, corrupt("a block fails its checksum")
-	}
-	return decoder{data: data}, nil
+// blockStart returns the offset of block i among the blocks.
+func (b *segmentBody) blockStart(i int) int {
+	start, _ := b.fence(i)
+	return int(start)
 }
 
 // presence is what one layer of the state knows about a key.
@@ -144,10 +132,9 @@ const (
 	present
 )
 
-// getIn looks a key up in a block. It rebuilds no keys, but tracks how much of
+// findInBlock looks a key up in a block. It rebuilds no keys, but tracks how much of
 // the wanted key the one before matched.
-func (b *segmentBody) getIn(block int, key []byte) ([]byte, presence, error) {
-	d, err := b.block(block)
+func findInBlock(d decoder, key []byte) ([]byte, presence) {
 	for matched := 0; d.more(); {
 		shared, suffixLen, valueTag := int(d.uint()), int(d.uint()), int(d.uint())
 		suffix, value := d.take(suffixLen), d.take(max(valueTag-1, 0))
@@ -161,14 +148,14 @@ func (b *segmentBody) getIn(block int, key []byte) ([]byte, presence, error) {
 		matched += n
 		switch {
 		case n == suffixLen && matched == len(key) && valueTag == 0:
-			return nil, absent, nil
+			return nil, absent
 		case n == suffixLen && matched == len(key):
-			return value, present, nil
+			return value, present
 		case n < suffixLen && (matched == len(key) || suffix[n] > key[matched]):
-			return nil, unknown, nil
+			return nil, unknown
 		}
 	}
-	return nil, unknown, err
+	return nil, unknown
 }
 
 // segmentBuilder packs ascending changes into one segment after another.
@@ -226,7 +213,8 @@ func (b *segmentBuilder) finish() *segment {
 	filter := b.buildFilter()
 	index := make([]byte, 0, len(filter)+len(b.fences)+len(b.separators)+3*binary.MaxVarintLen32)
 	index = withChecksum(append(appendBytes(appendBytes(index, filter), b.fences), b.separators...))
-	body, _ := parseSegment(slices.Clone(b.blocks), index)
+	body, _ := parseIndex(len(b.blocks), index)
+	body.blocks = slices.Clone(b.blocks)
 
 	s := &segment{first: b.first, last: b.last, tally: b.tally}
 	s.bytes = len(b.blocks) + len(index)
@@ -235,7 +223,17 @@ func (b *segmentBuilder) finish() *segment {
 	return s
 }
 
+// isDense reports whether the segment is inodes with so few gaps in their
+// numbers that a filter would rule out next to nothing.
+func (b *segmentBuilder) isDense() bool {
+	isInode := func(key []byte) bool { return key[0] == tableInode && len(key) == prefixBytes }
+	return isInode(b.first) && isInode(b.last) && keyNumber(b.last)-keyNumber(b.first) < uint64(b.changes+b.changes/4)
+}
+
 func (b *segmentBuilder) buildFilter() []byte {
+	if b.isDense() {
+		return bytes.Repeat([]byte{0xff}, 8)
+	}
 	words := len(b.hashes)*filterBitsPerKey/64 + 1
 	filter := make([]byte, words*8)
 	for _, hash := range b.hashes {

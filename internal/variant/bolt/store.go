@@ -3,6 +3,7 @@ package bolt
 import (
 	"bytes"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -17,6 +18,7 @@ import (
 // Shares of Options.MemoryBytes, as divisors.
 const (
 	cacheShare   = 4  // the machine's caches
+	indexShare   = 6  // the resident indexes of segments in files
 	backlogShare = 10 // unflushed changes at which Apply blocks
 	flushShare   = 32 // unflushed changes that start a flush
 )
@@ -78,7 +80,9 @@ func Open(options variant.Options) (variant.Store, error) {
 	s.view.Store(new(view))
 	s.update(func(v *view) { v.layout, v.checkpoint = runs, m.mark })
 
+	s.workers.Go(s.loadIndexes)
 	s.workers.Go(s.scheduleFlushes)
+	s.workers.Go(func() { s.work(s.nextGrowth) })
 	s.workers.Go(func() { s.work(s.nextMemoryJob) })
 	for range compactors {
 		s.workers.Go(func() { s.work(s.nextCompaction) })
@@ -213,10 +217,11 @@ func (s *store) requestFlush() {
 }
 
 // scheduleFlushes keeps the mark moving when too little changes to fill memory.
+// The intervals vary, so that executors that share a disk do not flush together.
 func (s *store) scheduleFlushes() {
 	for {
 		select {
-		case <-time.After(flushInterval):
+		case <-time.After(flushInterval/2 + rand.N(flushInterval)):
 			s.requestFlush()
 		case <-s.stopping:
 			return
@@ -224,11 +229,18 @@ func (s *store) scheduleFlushes() {
 	}
 }
 
-func (s *store) Close() error {
+func (s *store) isStopping() bool {
 	select {
 	case <-s.stopping:
-		return nil
+		return true
 	default:
+		return false
+	}
+}
+
+func (s *store) Close() error {
+	if s.isStopping() {
+		return nil
 	}
 	s.fail(errClosed)
 	close(s.stopping)

@@ -75,7 +75,7 @@ func checkLookups(t *testing.T, s *store, rng *rand.Rand, state map[string]strin
 		if isLive(key) {
 			continue
 		}
-		value, found, err := v.get(key, hashKey(key))
+		value, found, err := v.get(key, hashKey(key), new(window))
 		must(t, err)
 		if want, exists := state[string(key)]; string(value) != want || exists != (found == present) {
 			t.Fatalf("get(%q) = %q, %v; want %q, %v", key, value, found == present, want, exists)

@@ -20,17 +20,19 @@ type view struct {
 	pins       atomic.Int32 // counts the store while this is its current view; 0 is final
 }
 
-// get looks up a key of the namespace. The value lasts until the view is unpinned.
-func (v *view) get(key []byte, hash uint64) ([]byte, presence, error) {
+// get looks up a key of the namespace. The value lasts until the view is
+// unpinned or the window is used again.
+func (v *view) get(key []byte, hash uint64, w *window) ([]byte, presence, error) {
 	for _, r := range v.namespace {
-		body, err := r.candidate(key, hash)
+		body, err := r.holder(key, hash)
 		if err != nil {
 			return nil, unknown, err
 		}
 		if body == nil {
 			continue
 		}
-		if value, found, err := body.getIn(body.findBlock(key), key); found != unknown || err != nil {
+		block, err := w.block(body, body.findBlock(key), 1)
+		if value, found := findInBlock(block, key); found != unknown || err != nil {
 			return value, found, err
 		}
 	}

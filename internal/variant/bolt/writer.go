@@ -55,15 +55,12 @@ func (w *runWriter) add(s *segment) {
 // rest gives up if the store is closing. A paced writer also sleeps as long as
 // it has worked, unless runs are piling up.
 func (w *runWriter) rest() {
-	select {
-	case <-w.store.stopping:
+	if w.store.isStopping() {
 		w.err = cmp.Or(w.err, errClosed)
-	default:
-		if w.paced && len(w.store.view.Load().disk) <= relaxedRuns {
-			time.Sleep(min(time.Since(w.awake), maxRest))
-		}
-		w.awake = time.Now()
+	} else if w.paced && len(w.store.view.Load().disk) <= relaxedRuns {
+		time.Sleep(min(time.Since(w.awake), maxRest))
 	}
+	w.awake = time.Now()
 }
 
 // maxRest keeps a stalled sync from being followed by an equal stall.
