@@ -39,7 +39,8 @@ func (c *Checker) depositor(i int) func(*rand.Rand) {
 	var mine []*deposit
 	here, elsewhere := c.clients[i], c.clients[(i+1)%clients]
 	return func(random *rand.Rand) {
-		id := uint64(len(mine) + 1)
+		// The session's first request, which the library numbered, had the ID RetrySlots.
+		id := uint64(meta.RetrySlots + len(mine) + 1)
 		d := &deposit{request: meta.Request{
 			Op: meta.OpCreate, Session: c.sessions[clients+i].ID(), ID: id,
 			Path: fmt.Sprintf("%s/ledger/%016x", c.root, random.Uint64()), Mode: fileMode, Size: id,
