@@ -225,11 +225,14 @@ func (t *durableTier) scan(start, end []byte, yield func(key, value []byte) bool
 
 // get calls use with the record of k, which is valid only during the call.
 func (t *durableTier) get(k key, use func(entry)) error {
-	encoded := k.append(make([]byte, 0, keyPrefixBytes+len(k.name)))
-	if t.view.Load().get(encoded, use) {
+	p := probes.Get().(*probe)
+	defer probes.Put(p)
+	p.aim(k)
+	if e, ok := t.view.Load().get(p); ok {
+		use(e)
 		return nil
 	}
-	value, closer, err := t.db.Get(encoded)
+	value, closer, err := t.db.Get(p.key)
 	if errors.Is(err, pebble.ErrNotFound) {
 		use(entry{})
 		return nil

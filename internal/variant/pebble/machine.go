@@ -4,7 +4,9 @@ import (
 	cryptorand "crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
+	"math/bits"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"ledgerline/internal/variant"
@@ -20,7 +22,8 @@ type globals struct {
 type machine struct {
 	tree tree
 	globals
-	unstored []roundCounter // of the rounds that changed the globals, until they are stored
+	unstored    []roundCounter // of the rounds that changed the globals, until they are stored
+	storedRound uint64
 
 	sessions     numberMap[*session]
 	sessionOrder []uint64 // ascending; fewer than half have ended
@@ -52,6 +55,8 @@ func newMachine(store *durableTier, memoryBytes int64, leaseTime uint64, now tim
 	cryptorand.Read(seed[:])
 	m := &machine{lastPurge: now, entropy: rand.NewChaCha8(seed)}
 	m.tree.store, m.tree.cache = store, newCache(int(memoryBytes/cacheShare))
+	m.tree.pages = newCache(int(memoryBytes / pagesShare))
+	m.tree.revisions.last = make([]atomic.Uint64, 1<<bits.Len64(uint64(memoryBytes/revisionsShare/16)))
 	m.tree.newNames = newKeyFilter(memoryBytes / namesShare)
 	m.tree.pending.forget(0)
 	m.timers.init(leaseTime, now)
@@ -76,6 +81,7 @@ func (m *machine) Apply(round *variant.Round, out *variant.Results) (err error) 
 		out.Changes.Put([]byte{tableGlobals}, m.value)
 		m.unstored = append(m.unstored, roundCounter{round.Number, m.counter})
 	}
+	m.tree.revisions.clock.Add(1)
 	m.round, m.out = nil, nil
 	return nil
 }
@@ -228,10 +234,11 @@ func (m *machine) delete(k key) {
 }
 
 func (m *machine) Stored(round uint64) {
+	m.tree.pending.forget(m.storedRound)
+	m.storedRound, m.tree.forgottenCounter = round, m.tree.storedCounter.Load()
 	for ; len(m.unstored) > 0 && m.unstored[0].round <= round; m.unstored = m.unstored[1:] {
 		m.tree.storedCounter.Store(m.unstored[0].counter)
 	}
-	m.tree.pending.forget(round)
 	m.tree.cache.released.Store(round + 1)
 }
 

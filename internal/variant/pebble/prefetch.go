@@ -48,7 +48,7 @@ func (t *tree) prefetchSubject(c *meta.Call) {
 	switch c.Op {
 	case meta.OpList:
 		if in := s.decode(); in.isDirectory() && in.allows(&c.Caller, mayRead|maySearch) {
-			t.prefetchList(c, &in)
+			t.prefetchPage(c, &in)
 		}
 	case meta.OpGetXattr, meta.OpSetXattr, meta.OpRemoveXattr:
 		in := s.decode()

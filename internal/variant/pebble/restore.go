@@ -70,7 +70,7 @@ func (m *machine) restoreGlobals(r run) {
 		_, v := decoders(key, value)
 		m.globals = globals{v.uint(), v.uint(), v.uint(), v.uint(), v.uint()}
 	}
-	m.tree.startCounter = m.counter
+	m.tree.startCounter, m.tree.forgottenCounter = m.counter, m.counter
 	m.tree.storedCounter.Store(m.counter)
 }
 

@@ -3,6 +3,7 @@ package pebble
 import (
 	"bytes"
 	"errors"
+	"math/rand/v2"
 	"path/filepath"
 	"sync"
 	"time"
@@ -12,13 +13,16 @@ import (
 )
 
 // savePeriod weighs the checkpoints that a crash must replay against the number
-// of snapshots and small flushes written.
+// of snapshots and small flushes written. It is a mean: the copies of a store
+// should not all flush and compact at the same moment.
 const savePeriod = 10 * time.Second
 
 // Shares of Options.MemoryBytes, as divisors. The cache's index adds up to a
 // third to the cache, and the live tables take what they need.
 const (
 	cacheShare      = 5
+	pagesShare      = 20
+	revisionsShare  = 1024
 	changedShare    = 512 // each of two filters
 	namesShare      = 128
 	blockCacheShare = 12
@@ -176,13 +180,11 @@ func (s *store) Flush() error {
 }
 
 func (s *store) saveRegularly() {
-	ticker := time.NewTicker(savePeriod)
-	defer ticker.Stop()
 	for {
 		select {
 		case <-s.closing:
 			return
-		case <-ticker.C:
+		case <-time.After(savePeriod*3/4 + rand.N(savePeriod/2)):
 			if s.Flush() != nil {
 				return // the next Apply reports it
 			}

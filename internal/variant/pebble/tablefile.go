@@ -6,13 +6,12 @@ import (
 	"fmt"
 	"path/filepath"
 	"sync"
-	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/sstable/block"
-	"github.com/cockroachdb/pebble/v2/sstable/block/blockkind"
+	"github.com/cockroachdb/pebble/v2/sstable/colblk"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -26,129 +25,113 @@ const (
 	undecided
 )
 
-// lockAttempts is about as long as another search of the same file takes, unless
-// that waits for the disk or has lost its processor.
-const lockAttempts = 10_000
-
-// tableFile is one of Pebble's files, read with Pebble's own reader, but through
-// one lasting iterator and no block cache. It stays readable after a compaction
-// has removed its name.
+// tableFile is one of Pebble's files, searched without a lock, an iterator or a
+// block cache. It stays readable after a compaction has removed its name. Once it
+// is closed, searches that need to read are undecided.
 type tableFile struct {
+	smallest, largest bound
 	number            pebble.TableNum
-	smallest, largest []byte
-	filter            atomic.Pointer[[]byte] // nil until the first search, or if the file has none
+	file              vfs.File
+	options           *pebble.Options
 
-	options *pebble.Options
+	// The first search sets the rest, so a standby never reads it.
+	preparing sync.Once
+	prepared  bool
+	checksum  block.ChecksumType
+	filter    []byte // nil if the file has none
+	index     blockIndex
+}
 
-	mu      sync.Mutex
-	file    vfs.File         // nil once closed
-	reader  *sstable.Reader  // nil until the first search
-	iter    sstable.Iterator // likewise; it holds the index
-	buffers block.BufferPool
+// bound is a key with its rank.
+type bound struct {
+	rank uint64
+	key  []byte
+}
+
+func boundOf(key []byte) bound { return bound{rankOf(key), bytes.Clone(key)} }
+
+func (a bound) below(b bound) bool {
+	return a.rank < b.rank || a.rank == b.rank && bytes.Compare(a.key, b.key) < 0
 }
 
 func openTableFile(d *database, info pebble.SSTableInfo) (*tableFile, error) {
 	file, err := vfs.Default.Open(filepath.Join(d.dir, fmt.Sprint(info.BackingSSTNum, ".sst")), vfs.RandomReadsOption)
 	return &tableFile{
 		number:   info.FileNum,
-		smallest: bytes.Clone(info.Smallest.UserKey),
-		largest:  bytes.Clone(info.Largest.UserKey),
+		smallest: boundOf(info.Smallest.UserKey),
+		largest:  boundOf(info.Largest.UserKey),
 		options:  d.options,
 		file:     file,
 	}, err
 }
 
-// search calls use if the file has a record or a deletion for key.
-func (f *tableFile) search(key []byte, use func(entry)) searchOutcome {
-	if filter := f.filter.Load(); filter != nil && !filterPolicy.MayContain(pebble.TableFilter, *filter, key) {
-		return notInFile
+// search answers if the file has a record or a deletion for the probe's key.
+func (f *tableFile) search(p *probe) (entry, searchOutcome) {
+	f.preparing.Do(func() { f.prepared = f.prepare() == nil })
+	if !f.prepared {
+		return entry{}, undecided
 	}
-	for attempts := 0; !f.mu.TryLock(); attempts++ {
-		if attempts == lockAttempts {
-			return undecided
+	if f.filter != nil && !filterPolicy.MayContain(pebble.TableFilter, f.filter, p.key) {
+		return entry{}, notInFile
+	}
+	h, ok := f.index.find(p.key, p.rank)
+	if !ok {
+		return entry{}, notInFile
+	}
+	return p.search(f, h)
+}
+
+// borrowedFile lends a file to a reader that would close it.
+type borrowedFile struct{ vfs.File }
+
+func (borrowedFile) Close() error { return nil }
+
+// prepare reads the filter and the index.
+func (f *tableFile) prepare() error {
+	readable, err := sstable.NewSimpleReadable(borrowedFile{f.file})
+	if err != nil {
+		return err
+	}
+	reader, err := sstable.NewReader(context.Background(), readable, f.options.MakeReaderOptions())
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	layout, err := reader.Layout()
+	if err != nil {
+		return err
+	}
+	f.checksum, f.index = reader.BlockReader().ChecksumType(), newBlockIndex(len(layout.Data))
+	for _, h := range layout.Index {
+		if err := f.readIndex(h); err != nil {
+			return err
 		}
 	}
-	defer f.mu.Unlock()
-	if f.file == nil || f.iter == nil && f.prepare() != nil {
-		return undecided
-	}
-	found := f.iter.SeekGE(key, 0) // the newest version comes first
-	switch {
-	case f.iter.Error() != nil:
-		return undecided
-	case found == nil || !bytes.Equal(found.K.UserKey, key):
-		return notInFile
-	case found.Kind() == pebble.InternalKeyKindDelete:
-		use(entry{})
-		return answered
-	}
-	value, _, err := found.Value(nil)
-	if err != nil {
-		return undecided
-	}
-	use(entry{borrow(value), true})
-	return answered
-}
-
-func (f *tableFile) prepare() error {
-	if err := f.openReader(); err != nil {
-		return err
-	}
-	if err := f.readFilter(); err != nil {
-		return err
-	}
-	f.buffers.Init(4)
-	iter, err := f.reader.NewPointIter(context.Background(), sstable.IterOptions{
-		FilterBlockSizeLimit: sstable.NeverUseFilterBlock,
-		Env:                  sstable.ReadEnv{Block: block.ReadEnv{BufferPool: &f.buffers}},
-		ReaderProvider:       sstable.MakeTrivialReaderProvider(f.reader),
-	})
-	if err == nil {
-		f.iter = iter
+	if len(layout.Filter) > 0 {
+		f.filter, err = new(probe).read(f, layout.Filter[0].Handle)
 	}
 	return err
 }
 
-func (f *tableFile) openReader() error {
-	if f.reader != nil {
-		return nil
-	}
-	readable, err := sstable.NewSimpleReadable(f.file)
-	if err == nil {
-		f.reader, err = sstable.NewReader(context.Background(), readable, f.options.MakeReaderOptions())
-	}
-	return err
-}
-
-func (f *tableFile) readFilter() error {
-	layout, err := f.reader.Layout()
-	if err != nil || len(layout.Filter) == 0 {
-		return err
-	}
-	buffer, err := f.reader.BlockReader().Read(context.Background(), block.NoReadEnv, nil,
-		layout.Filter[0].Handle, blockkind.Filter, func(*block.Metadata, []byte) error { return nil })
+func (f *tableFile) readIndex(h block.Handle) error {
+	data, err := new(probe).read(f, h)
 	if err != nil {
 		return err
 	}
-	defer buffer.Release()
-	filter := bytes.Clone(buffer.BlockData())
-	f.filter.Store(&filter)
+	var it colblk.IndexIter
+	if err := it.Init(f.options.Comparer, data, sstable.NoTransforms); err != nil {
+		return err
+	}
+	for valid := it.First(); valid; valid = it.Next() {
+		h, err := it.BlockHandleWithProperties()
+		if err != nil {
+			return err
+		}
+		f.index.add(it.Separator(), h.Handle)
+	}
 	return nil
 }
 
 // close has no error to report: nothing was written, and DB.Get meets any failure
 // to read for itself.
-func (f *tableFile) close() {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if f.iter != nil {
-		f.iter.Close()
-		f.buffers.Release()
-	}
-	if f.reader != nil {
-		f.reader.Close() // and the file with it
-	} else {
-		f.file.Close()
-	}
-	f.file, f.reader, f.iter = nil, nil, nil
-}
+func (f *tableFile) close() { f.file.Close() }

@@ -12,9 +12,16 @@ import (
 // rounds that it has not been given yet. Point reads are safe at any time, though
 // they may see half a write during Apply. All reads throw if the engine fails.
 type tree struct {
-	store   *durableTier
-	cache   *cache
-	pending pendingNames
+	store     *durableTier
+	cache     *cache
+	pages     *cache // of listings, by directory and cursor
+	revisions revisions
+
+	// pending outlasts the storing of its names by one checkpoint, so that a page
+	// which was prefetched just before is still of use. It lacks no entry that a
+	// write after forgottenCounter changed.
+	pending          pendingNames
+	forgottenCounter uint64
 
 	storedCounter atomic.Uint64 // the counter after the last stored round
 	startCounter  uint64        // greater inodes are this machine's making
@@ -43,6 +50,9 @@ func (t *tree) fetch(k key) (e entry) {
 }
 
 func (t *tree) change(k key, e entry, round uint64) {
+	if k.table == tableInode {
+		t.revisions.note(k.number)
+	}
 	if e.exists && t.filtered(k) {
 		t.newNames.add(t.cache.hash(k))
 	}
@@ -51,11 +61,8 @@ func (t *tree) change(k key, e entry, round uint64) {
 	}
 }
 
-// A scanFunc yields the entries or xattrs of after's owner whose names are greater
-// than after's, ascending. The arguments of yield are valid only during the call.
-type scanFunc func(after key, yield func(name, value string) bool)
-
-// scanStored is the scanFunc of the store alone.
+// scanStored yields the store's entries or xattrs of after's owner whose names are
+// greater than after's, ascending. The arguments are valid only during the call.
 func (t *tree) scanStored(after key, yield func(name, value string) bool) {
 	bounds := make([]byte, 0, 2*keyPrefixBytes+len(after.name)+1)
 	start := append(after.append(bounds), 0)

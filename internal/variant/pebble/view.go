@@ -1,7 +1,6 @@
 package pebble
 
 import (
-	"bytes"
 	"slices"
 	"sort"
 
@@ -17,7 +16,7 @@ import (
 // time on that cache and on setting up iterators.
 //
 // A view only ever spares work. For a key that may have changed since its moment,
-// a file that is busy, or any error, it gives no answer, and DB.Get is asked.
+// or after any error, it gives no answer, and DB.Get is asked.
 type view struct {
 	// layers are searched in order, newest first. Within one, files are disjoint
 	// and descend.
@@ -61,7 +60,7 @@ func openView(d *database, changed keyFilter, previous *view) (*view, error) {
 func (v *view) add(f *tableFile) {
 	if n := len(v.layers); n > 0 {
 		layer := v.layers[n-1]
-		if bytes.Compare(f.largest, layer[len(layer)-1].smallest) < 0 {
+		if f.largest.below(layer[len(layer)-1].smallest) {
 			v.layers[n-1] = append(layer, f)
 			return
 		}
@@ -90,20 +89,20 @@ func (v *view) closeExcept(other *view) {
 	}
 }
 
-// get reports whether it could answer, which it does by calling use.
-func (v *view) get(key []byte, use func(entry)) bool {
-	if v == nil || v.changed.mayHave(xxh3.Hash(key)) {
-		return false
+// get reports whether it could answer. The entry lies in the probe's block.
+func (v *view) get(p *probe) (entry, bool) {
+	if v == nil || v.changed.mayHave(xxh3.Hash(p.key)) {
+		return entry{}, false
 	}
+	key := bound{p.rank, p.key}
 	for _, layer := range v.layers {
-		i := sort.Search(len(layer), func(i int) bool { return bytes.Compare(layer[i].smallest, key) <= 0 })
-		if i == len(layer) || bytes.Compare(key, layer[i].largest) > 0 {
+		i := sort.Search(len(layer), func(i int) bool { return !key.below(layer[i].smallest) })
+		if i == len(layer) || layer[i].largest.below(key) {
 			continue
 		}
-		if outcome := layer[i].search(key, use); outcome != notInFile {
-			return outcome == answered
+		if e, outcome := layer[i].search(p); outcome != notInFile {
+			return e, outcome == answered
 		}
 	}
-	use(entry{})
-	return true
+	return entry{}, true
 }

@@ -23,6 +23,7 @@ func TestPointReadsFollowChanges(t *testing.T) {
 	random := rand.New(rand.NewPCG(7, 8))
 	want, answeredByView := make([]entry, keys), 0
 	keyOf := func(i int) key { return key{table: tableInode, number: uint64(i)} }
+	var p probe
 	for step := range 60 {
 		var changes record.Batch
 		for i, end := random.IntN(keys), random.IntN(2*keys); i < min(end, keys); i += 1 + random.IntN(5) {
@@ -49,7 +50,9 @@ func TestPointReadsFollowChanges(t *testing.T) {
 				}
 			}
 			check(t, tier.get(keyOf(i), compare))
-			if tier.view.Load().get(keyOf(i).append(nil), compare) {
+			p.aim(keyOf(i))
+			if got, ok := tier.view.Load().get(&p); ok {
+				compare(got)
 				answeredByView++
 			}
 		}
