@@ -50,10 +50,10 @@ func BenchmarkStore(b *testing.B) {
 	})
 	b.Run("get", func(b *testing.B) {
 		b.RunParallel(func(turns *testing.PB) {
-			var last lastBlock
+			var scratch search
 			for key := make(encoder, 0, groupBytes); turns.Next(); {
 				v := s.acquire()
-				_, exists, err := v.get(key.key(tableInode, rand.Uint64N(records), ""), &last)
+				_, exists, err := v.get(key.key(tableInode, rand.Uint64N(records), ""), &scratch)
 				if v.release(); !exists {
 					b.Error("a record is missing: ", err)
 				}

@@ -4,14 +4,20 @@ import (
 	"bytes"
 	"encoding/binary"
 	"hash/crc32"
+	"sort"
 
 	"ledgerline/internal/record"
 )
 
-// A block is a sequence of sorted changes. Each is: how many bytes its key shares
-// with the key before, how many follow, the value's length plus one (0 for a
-// deletion), the rest of the key, and the value.
+// A block is a table of restarts and then a sequence of sorted changes. Each is: how
+// many bytes its key shares with the key before, how many follow, the value's length
+// plus one (0 for a deletion), the rest of the key, and the value. A restart is the
+// offset, as be16, of a change that shares nothing; those not in use are 0.
 const (
+	restarts          = 8
+	restartTableBytes = 2 * restarts
+	restartSpacing    = blockBytes / (restarts + 1)
+
 	pageBytes = 4096
 	// blockBytes leaves room for the checksum and for SQLite's headers, so that
 	// a block is one page and one read. Only a block of one change is longer.
@@ -70,9 +76,29 @@ func blockHeader(block []byte) (shared, unshared, size, n int) {
 	return shared, unshared, size, len(block) - len(d)
 }
 
+// fromRestart returns a block's changes from its last restart at or before key.
+func fromRestart(block, key []byte) []byte {
+	// Reading all the restarts first lets the processor wait for them at once.
+	var keys [restarts][]byte
+	n := 0
+	for ; n < restarts && restartOffset(block, n) != 0; n++ {
+		change := block[restartOffset(block, n):]
+		_, length, _, skip := blockHeader(change)
+		keys[n] = change[skip : skip+length]
+	}
+	n = sort.Search(n, func(i int) bool { return bytes.Compare(keys[i], key) > 0 })
+	if n == 0 {
+		return block[restartTableBytes:]
+	}
+	return block[restartOffset(block, n-1):]
+}
+
+func restartOffset(block []byte, i int) uint16 { return binary.BigEndian.Uint16(block[2*i:]) }
+
 // seekBlock returns block from its first change at or after key. What that
 // change's key shares with the one before, it also shares with key.
 func seekBlock(block, key []byte) []byte {
+	block = fromRestart(block, key)
 	matched := 0 // how much of key the previous change's key has
 	for len(block) > 0 {
 		shared, unshared, size, n := blockHeader(block)

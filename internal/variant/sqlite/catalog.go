@@ -11,7 +11,7 @@ import (
 
 const (
 	catalogName    = "catalog.db"
-	catalogVersion = 1
+	catalogVersion = 2
 	// The catalog's one row is the mark and the list of runs, so that the two
 	// change together and one checksum covers both.
 	catalogSetup = `PRAGMA journal_mode = DELETE; PRAGMA synchronous = EXTRA;
@@ -22,17 +22,18 @@ const (
 // catalog is the one database that changes. Committing it is what makes a flush
 // happen: a run that it does not name is debris.
 type catalog struct {
-	dir string
+	dir   string
+	cache *blockCache // for its runs
 	*conn
 }
 
 // openCatalog returns the catalog and its layout, and removes any debris.
-func openCatalog(dir string) (catalog, *layout, error) {
+func openCatalog(dir string, cache *blockCache) (catalog, *layout, error) {
 	db, err := connect(filepath.Join(dir, catalogName), forWriting, catalogSetup)
 	if err != nil {
 		return catalog{}, nil, err
 	}
-	c := catalog{dir, db}
+	c := catalog{dir, cache, db}
 	l, err := c.recover()
 	if err != nil {
 		c.close()
@@ -88,7 +89,7 @@ func (c catalog) openLayout(d decoder) (*layout, error) {
 	opening.SetLimit(openingGoroutines)
 	open := func(id uint64, into **run) {
 		opening.Go(func() (err error) {
-			*into, err = openRun(c.dir, id)
+			*into, err = openRun(c.dir, id, c.cache)
 			return err
 		})
 	}

@@ -213,6 +213,6 @@ func (s *store) beginRun(filtered bool) (*runWriter, error) {
 	case <-s.closing:
 		return nil, errClosed
 	default:
-		return createRun(s.catalog.dir, s.lastRun.Add(1), filtered)
+		return createRun(s.catalog.dir, s.lastRun.Add(1), filtered, s.catalog.cache)
 	}
 }

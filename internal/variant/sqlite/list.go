@@ -135,7 +135,7 @@ func (r *reader) makePage(directory, trueAt uint64, names decoder, old page) pag
 // listedRecord returns the record of an inode that had a name at a pin. If it
 // has been destroyed since, the page will never be used as it is.
 func (r *reader) listedRecord(inode, namedAt uint64) []byte {
-	record, exists := r.appendValue(r.room(), tableInode, inode, "")
+	record, exists := r.appendValue(r.room(), tableInode, inode, "", once)
 	if !exists && !r.touches.changedSince(inode, namedAt) {
 		panic(missing(tableInode, inode))
 	}

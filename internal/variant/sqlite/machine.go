@@ -86,6 +86,7 @@ func (s *store) Start(leaseTime uint64, now time.Duration) (variant.Machine, err
 
 func (m *machine) Apply(round *variant.Round, out *variant.Results) (err error) {
 	defer catchFailure(&err)
+	defer m.writer.rest()
 	m.timers.leaseTime, m.timers.roundAt = round.LeaseTime, round.Now
 	m.warmer.warm(m, round)
 	m.writer.apply(round, out)
@@ -97,6 +98,7 @@ func (m *machine) Read(call *meta.Call, dst []byte) (reply []byte, err error) {
 	defer catchFailure(&err)
 	r := m.readers.Get().(*reader)
 	defer m.readers.Put(r)
+	defer r.rest()
 	r.begin(call)
 	return r.answer(dst, func() meta.Code { return r.read(len(dst)) }), nil
 }

@@ -28,6 +28,8 @@ type merger struct {
 	// cheaper than a heap.
 	order   []int
 	started bool
+	// cached lets the merger read runs through the block cache.
+	cached bool
 
 	// The cursors themselves are kept from one merge to the next.
 	batches reusable[batchCursor]
@@ -72,7 +74,7 @@ func (m *merger) addBatch(b record.Batch) {
 
 func (m *merger) addRun(r *run, start []byte) {
 	c := m.runs.take()
-	c.seek(r, start)
+	c.seek(r, start, m.cached)
 	m.sources = append(m.sources, source{cursor: c})
 }
 

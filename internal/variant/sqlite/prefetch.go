@@ -13,6 +13,7 @@ func (m *machine) Prefetch(calls []meta.Call) {
 		_ = r.prefetch(&calls[i])
 	}
 	r.prefetching = false
+	r.rest()
 	m.readers.Put(r)
 }
 
@@ -63,7 +64,7 @@ func (r *reader) prefetchEvents(directory *node) {
 		return
 	}
 	for i := range uint64(r.limit()) {
-		if _, exists := r.appendValue(r.room(), tableChange, r.call.Cursor+i, ""); !exists {
+		if _, exists := r.appendValue(r.room(), tableChange, r.call.Cursor+i, "", again); !exists {
 			return
 		}
 	}

@@ -17,11 +17,13 @@ type reader struct {
 	caller      *meta.Caller
 	reply       encoder
 	prefetching bool
+	view        view
+	viewedAt    uint64 // the pin that was stored when the view was taken
 
 	// Scratch memory.
 	arena                       []byte
 	key                         encoder
-	block                       lastBlock
+	search                      search
 	nameList, shortcut, newPage encoder
 	oldPage                     []byte
 	merger                      merger
@@ -29,7 +31,7 @@ type reader struct {
 }
 
 func newReader(m *machine) *reader {
-	return &reader{machine: m, arena: make([]byte, 0, arenaBytes)}
+	return &reader{machine: m, arena: make([]byte, 0, arenaBytes), merger: merger{cached: true}}
 }
 
 func (r *reader) begin(call *meta.Call) {
@@ -51,24 +53,47 @@ func catchFailure(err *error) {
 	}
 }
 
+// storeView returns a view that has all that the cache may have evicted by now.
+// The reader keeps it until rest, since taking one needs a shared lock.
+func (r *reader) storeView() view {
+	if stored := r.cache.stored.Load(); r.view.layout == nil || r.viewedAt != stored {
+		r.rest()
+		r.view, r.viewedAt = r.store.acquire(), stored
+	}
+	return r.view
+}
+
+// rest must follow the last of a series of calls.
+func (r *reader) rest() {
+	if r.view.layout != nil {
+		r.view.release()
+		r.view = view{}
+	}
+}
+
+// reuse says whether a record that is read will soon be wanted again.
+type reuse bool
+
+const once, again reuse = false, true
+
 // appendValue appends the latest value of a record that is not resident.
-func (r *reader) appendValue(dst []byte, table byte, number uint64, name string) (_ []byte, exists bool) {
+func (r *reader) appendValue(dst []byte, table byte, number uint64, name string, wanted reuse) (_ []byte, exists bool) {
 	r.key = r.key[:0].key(table, number, name)
 	stored := r.cache.stored.Load()
 	dst, exists, known := r.cache.get(r.key, dst)
 	if known {
 		return dst, exists
 	}
-	v := r.store.acquire()
-	value, exists, err := v.get(r.key, &r.block)
-	v.release()
+	value, exists, err := r.storeView().get(r.key, &r.search)
 	if err != nil {
 		panic(storeFailure{err})
 	}
 	if !exists {
 		value = nil
 	}
-	r.cache.fill(r.key, value, exists, stored)
+	if wanted == again || r.search.fetched {
+		r.cache.fill(r.key, value, exists, stored)
+	}
 	return append(dst, value...), exists
 }
 
@@ -88,7 +113,7 @@ func (r *reader) keep(b []byte) []byte {
 }
 
 func (r *reader) get(table byte, number uint64, name string) (value []byte, exists bool) {
-	value, exists = r.appendValue(r.room(), table, number, name)
+	value, exists = r.appendValue(r.room(), table, number, name, again)
 	return r.keep(value), exists
 }
 
@@ -129,9 +154,7 @@ func (r *reader) scanStored(g group, after string, yield func(name, value []byte
 	start := r.keep(encoder(r.room()).key(g.table, g.number, after).byte(0))
 	end := r.keep(encoder(r.room()).key(g.table, g.number+1, ""))
 	hash := hashKey(start[:groupBytes])
-	v := r.store.acquire()
-	defer v.release()
-	_, err := v.scan(&r.merger, span{start, end},
+	_, err := r.storeView().scan(&r.merger, span{start, end},
 		func(f filter) bool { return f.admits(hash) },
 		func(key, value []byte) bool { return yield(key[groupBytes:], value) })
 	if err != nil {

@@ -1,12 +1,11 @@
 package sqlite
 
 import (
-	"bytes"
 	"fmt"
 	"os"
 	"path/filepath"
-	"sort"
 	"sync"
+	"sync/atomic"
 
 	"ledgerline/internal/record"
 )
@@ -25,6 +24,8 @@ type run struct {
 	path string
 	summary
 	readers []runReader
+	cache   *blockCache
+	frames  []atomic.Uint32 // where in the cache each block was last put, or 0
 }
 
 // runReader is a connection that is opened when it is first needed.
@@ -37,25 +38,13 @@ type runReader struct {
 type summary struct {
 	weight          int // the bytes of all the blocks
 	puts, deletions int
-	// Fence i is fences[starts[i]:starts[i+1]]: above every key of the blocks
-	// before i, and at or below every key of block i.
-	fences []byte
-	starts []uint32
+	fences
 	filter filter
-}
-
-func (s *summary) blocks() int { return len(s.starts) - 1 }
-
-func (s *summary) fence(i int) []byte { return s.fences[s.starts[i]:s.starts[i+1]] }
-
-// blockFor returns the one block that can hold key, or -1.
-func (s *summary) blockFor(key []byte) int {
-	return sort.Search(s.blocks(), func(i int) bool { return bytes.Compare(s.fence(i), key) > 0 }) - 1
 }
 
 func (s *summary) encode() []byte {
 	e := encoder{}.uint(uint64(s.weight)).uint(uint64(s.puts)).uint(uint64(s.deletions))
-	e = e.bytes(s.filter).bytes(s.fences).uint(uint64(s.blocks()))
+	e = e.bytes(s.filter).bytes(s.text).uint(uint64(s.blocks()))
 	for i := range s.blocks() {
 		e = e.uint(uint64(len(s.fence(i))))
 	}
@@ -63,11 +52,13 @@ func (s *summary) encode() []byte {
 }
 
 func decodeSummary(d decoder) summary {
-	s := summary{weight: int(d.uint()), puts: int(d.uint()), deletions: int(d.uint()), filter: d.bytes(), fences: d.bytes()}
+	s := summary{weight: int(d.uint()), puts: int(d.uint()), deletions: int(d.uint()), filter: d.bytes()}
+	s.text = d.bytes()
 	s.starts = make([]uint32, d.uint()+1)
 	for i := range s.blocks() {
 		s.starts[i+1] = s.starts[i] + uint32(d.uint())
 	}
+	s.index()
 	return s
 }
 
@@ -75,21 +66,22 @@ func runPath(dir string, id uint64) string {
 	return filepath.Join(dir, fmt.Sprintf("%010d%s", id, runSuffix))
 }
 
-func newRun(dir string, id uint64, s summary) *run {
-	return &run{id, runPath(dir, id), s, make([]runReader, 1+s.blocks()/blocksPerReader)}
+func newRun(dir string, id uint64, s summary, cache *blockCache) *run {
+	readers := make([]runReader, 1+s.blocks()/blocksPerReader)
+	return &run{id, runPath(dir, id), s, readers, cache, make([]atomic.Uint32, max(s.blocks(), 0))}
 }
 
-func openRun(dir string, id uint64) (*run, error) {
+func openRun(dir string, id uint64, cache *blockCache) (*run, error) {
 	if _, err := os.Stat(runPath(dir, id)); os.IsNotExist(err) {
 		return nil, damaged(runPath(dir, id), "the file is missing")
 	}
-	bare := newRun(dir, id, summary{})
+	bare := newRun(dir, id, summary{}, cache)
 	defer bare.close()
 	data, err := bare.read(summaryRow, nil)
 	if err != nil {
 		return nil, err
 	}
-	return newRun(dir, id, decodeSummary(data)), nil
+	return newRun(dir, id, decodeSummary(data), cache), nil
 }
 
 // close must come after the last read.
@@ -98,6 +90,9 @@ func (r *run) close() {
 		if c := r.readers[i].conn; c != nil {
 			c.close()
 		}
+	}
+	for row := range r.frames {
+		r.cache.release(r.frames[row].Load(), r.id)
 	}
 }
 
@@ -132,28 +127,39 @@ func (r *run) read(row int64, buffer []byte) (data []byte, err error) {
 	return data, nil
 }
 
-// lastBlock is the block that a goroutine read last. The inodes of one listing
-// were often made together, and so share a block.
-type lastBlock struct {
-	run  uint64
-	row  int
-	data []byte
+// cached returns a block's frame locked for reading, or nil.
+func (r *run) cached(row int) *blockFrame { return r.cache.get(r.frames[row].Load(), r.id, row) }
+
+// fetch reads a block, and offers it to the cache.
+func (r *run) fetch(row int, buffer []byte) ([]byte, error) {
+	block, err := r.read(int64(row), buffer)
+	if err == nil {
+		r.frames[row].Store(r.cache.put(r.cache.victim(), r.id, row, block))
+	}
+	return block, err
 }
 
-// find returns the run's change to key, which points into last.
-func (r *run) find(key []byte, last *lastBlock) (c record.Change, found bool, err error) {
+// search is one goroutine's memory for looking up keys.
+type search struct {
+	buffer  []byte
+	fetched bool // whether the last lookup had to ask SQLite
+}
+
+// find returns the run's change to key, which points into s.
+func (r *run) find(key []byte, s *search) (c record.Change, found bool, err error) {
 	row := r.blockFor(key)
-	if row < 0 {
-		return c, false, nil
+	if f := r.cached(row); f != nil {
+		c, found = findInBlock(f.block(), key)
+		s.buffer = append(s.buffer[:0], c.Value...)
+		f.RUnlock()
+		c.Value = s.buffer
+		return c, found, nil
 	}
-	if last.run != r.id || last.row != row {
-		last.run = 0
-		if last.data, err = r.read(int64(row), last.data); err != nil {
-			return c, false, err
-		}
-		last.run, last.row = r.id, row
+	s.fetched = true
+	if s.buffer, err = r.fetch(row, s.buffer); err != nil {
+		return c, false, err
 	}
-	c, found = findInBlock(last.data, key)
+	c, found = findInBlock(s.buffer, key)
 	return c, found, nil
 }
 
@@ -164,12 +170,25 @@ type runCursor struct {
 	block  []byte // what is left of the last one read
 	key    []byte // the last key given, and at first the key to start from
 	sought bool
+	cached bool // whether it may use the block cache
 	buffer []byte
 }
 
 // seek points c into r, and keeps its memory.
-func (c *runCursor) seek(r *run, start []byte) {
-	*c = runCursor{run: r, row: max(r.blockFor(start), 0), key: append(c.key[:0], start...), buffer: c.buffer}
+func (c *runCursor) seek(r *run, start []byte, cached bool) {
+	*c = runCursor{run: r, row: r.blockFor(start), cached: cached, key: append(c.key[:0], start...), buffer: c.buffer}
+}
+
+func (c *runCursor) readBlock() ([]byte, error) {
+	if !c.cached {
+		return c.run.read(int64(c.row), c.buffer)
+	}
+	f := c.run.cached(c.row)
+	if f == nil {
+		return c.run.fetch(c.row, c.buffer)
+	}
+	defer f.RUnlock()
+	return append(c.buffer[:0], f.block()...), nil
 }
 
 func (c *runCursor) next(change *record.Change) (ok bool, err error) {
@@ -177,12 +196,12 @@ func (c *runCursor) next(change *record.Change) (ok bool, err error) {
 		if c.row == c.run.blocks() {
 			return false, nil
 		}
-		if c.buffer, err = c.run.read(int64(c.row), c.buffer); err != nil {
+		if c.buffer, err = c.readBlock(); err != nil {
 			return false, err
 		}
-		c.block = c.buffer
+		c.block = c.buffer[restartTableBytes:]
 		if !c.sought {
-			c.block, c.sought = seekBlock(c.block, c.key), true
+			c.block, c.sought = seekBlock(c.buffer, c.key), true
 		}
 		c.row++
 	}

@@ -1,6 +1,10 @@
 package sqlite
 
-import "ledgerline/internal/record"
+import (
+	"encoding/binary"
+
+	"ledgerline/internal/record"
+)
 
 const (
 	// A run needs no journal, because nothing names it until it is whole.
@@ -18,17 +22,22 @@ type runWriter struct {
 	id     uint64
 	insert statement
 	summary
-	keys  *filterBuilder // nil for a run with no filter
-	block encoder
-	last  []byte // the last key added
+	keys     *filterBuilder // nil for a run with no filter
+	block    encoder
+	restarts int    // in the block
+	last     []byte // the last key added
+
+	cache  *blockCache
+	frames []uint32 // where the cache has each block, or 0
 }
 
-func createRun(dir string, id uint64, filtered bool) (*runWriter, error) {
+func createRun(dir string, id uint64, filtered bool, cache *blockCache) (*runWriter, error) {
 	c, err := connect(runPath(dir, id), forWriting, runSetup)
 	if err != nil {
 		return nil, err
 	}
-	w := &runWriter{dir: dir, id: id, summary: summary{starts: []uint32{0}}}
+	w := &runWriter{dir: dir, id: id, cache: cache}
+	w.starts = []uint32{0}
 	if filtered {
 		w.keys = new(filterBuilder)
 	}
@@ -42,15 +51,18 @@ func createRun(dir string, id uint64, filtered bool) (*runWriter, error) {
 func (w *runWriter) add(c *record.Change) error {
 	const longestHeader = 7
 	shared := sharedPrefix(w.last, c.Key)
-	if len(w.block) > 0 && len(w.block)+longestHeader+len(c.Key)-shared+len(c.Value) > blockBytes {
+	if len(w.block) > 0 && len(w.block)+longestHeader+len(c.Key)+len(c.Value) > blockBytes {
 		if err := w.endBlock(); err != nil {
 			return err
 		}
 	}
 	if len(w.block) == 0 {
-		w.fences = append(w.fences, c.Key[:min(shared+1, len(c.Key))]...)
-		w.starts = append(w.starts, uint32(len(w.fences)))
-		shared = 0
+		w.text = append(w.text, c.Key[:min(shared+1, len(c.Key))]...)
+		w.starts = append(w.starts, uint32(len(w.text)))
+		w.block, w.restarts, shared = append(w.block, make([]byte, restartTableBytes)...), 0, 0
+	} else if w.restarts < restarts && len(w.block) >= (w.restarts+1)*restartSpacing {
+		binary.BigEndian.PutUint16(w.block[2*w.restarts:], uint16(len(w.block)))
+		w.restarts, shared = w.restarts+1, 0
 	}
 	w.block = appendToBlock(w.block, shared, c)
 	w.last = append(w.last[:shared], c.Key[shared:]...)
@@ -68,6 +80,9 @@ func (w *runWriter) add(c *record.Change) error {
 func (w *runWriter) endBlock() error {
 	row := int64(w.blocks() - 1)
 	w.weight += len(w.block)
+	if residentIndex(w.last[0]) < 0 { // nobody looks up a saved resident
+		w.frames = append(w.frames, w.cache.put(w.cache.spare(), w.id, int(row), w.block))
+	}
 	w.block = appendChecksum(w.id, row, w.block)
 	err := w.insert.insert(row, w.block)
 	w.block = w.block[:0]
@@ -89,7 +104,11 @@ func (w *runWriter) finish() (*run, error) {
 	if err := w.insert.insert(summaryRow, encoded); err != nil {
 		return nil, err
 	}
-	return newRun(w.dir, w.id, decodeSummary(encoded)), w.insert.exec("COMMIT")
+	r := newRun(w.dir, w.id, decodeSummary(encoded), w.cache)
+	for row, frame := range w.frames {
+		r.frames[row].Store(frame)
+	}
+	return r, w.insert.exec("COMMIT")
 }
 
 // close must be called whether or not the run was finished.

@@ -16,8 +16,9 @@ import (
 // The shares of Options.MemoryBytes, as divisors. What is left of the variant's
 // half goes to sessions and leases, and to the summaries of the runs.
 const (
-	cacheShare   = 5
-	pageShare    = 20
+	blockShare   = 3
+	cacheShare   = 14
+	pageShare    = 32
 	draftShare   = 12
 	findingShare = 64
 	touchShare   = 256
@@ -48,7 +49,7 @@ type store struct {
 
 	flushWanted chan struct{}
 	closing     chan struct{}
-	flusher     sync.WaitGroup
+	background  sync.WaitGroup
 }
 
 // Open opens or creates a store.
@@ -59,8 +60,13 @@ func open(options variant.Options, shelfBytes int) (variant.Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	catalog, l, err := openCatalog(dir)
+	cache, err := newBlockCache(int(options.MemoryBytes / blockShare))
 	if err != nil {
+		return nil, err
+	}
+	catalog, l, err := openCatalog(dir, cache)
+	if err != nil {
+		cache.region.unmap()
 		return nil, err
 	}
 	s := &store{
@@ -80,7 +86,8 @@ func open(options variant.Options, shelfBytes int) (variant.Store, error) {
 		s.closeFiles()
 		return nil, err
 	}
-	s.flusher.Go(s.flushInBackground)
+	s.background.Go(s.flushInBackground)
+	s.background.Go(s.preload)
 	return s, nil
 }
 
@@ -193,7 +200,7 @@ func (s *store) Flush() error {
 
 func (s *store) Close() error {
 	close(s.closing)
-	s.flusher.Wait()
+	s.background.Wait()
 	s.closeFiles()
 	return nil
 }
@@ -204,6 +211,7 @@ func (s *store) closeFiles() {
 		r.close()
 	}
 	s.catalog.close()
+	s.catalog.cache.region.unmap()
 }
 
 func randomDuration(below time.Duration) time.Duration {

@@ -76,8 +76,9 @@ type view struct {
 
 func (v view) release() { v.users.Done() }
 
-// get returns the value of key, which may point into last.
-func (v view) get(key []byte, last *lastBlock) (value []byte, exists bool, err error) {
+// get returns the value of key, which may point into s.
+func (v view) get(key []byte, s *search) (value []byte, exists bool, err error) {
+	s.fetched = false
 	h := hashKey(key)
 	for _, d := range v.drafts {
 		if !d.filter.admits(h) {
@@ -91,7 +92,7 @@ func (v view) get(key []byte, last *lastBlock) (value []byte, exists bool, err e
 		if !r.filter.admits(h) {
 			continue
 		}
-		if c, found, err := r.find(key, last); found || err != nil {
+		if c, found, err := r.find(key, s); found || err != nil {
 			return c.Value, found && !c.Deleted, err
 		}
 	}
