@@ -106,7 +106,8 @@ func (s *survey) safeTerm() (term uint64, ok bool) {
 	if _, heard := s.seatsHead(); !heard {
 		return 0, false
 	}
-	return max(term, s.m.replica.term()) + termLeap, true
+	// It may have leapt before and forgotten that too, but the time of day has moved further since.
+	return max(max(term, s.m.replica.term())+termLeap, uint64(max(s.m.env.Wall().UnixMicro(), 0))), true
 }
 
 // fitToLead reports whether a log that ends at last holds all that this monitor
@@ -123,7 +124,7 @@ func (s *survey) fitToLead(last *wire.Position) bool {
 		return true
 	}
 	head, heard := s.seatsHead()
-	return heard && !last.Before(head)
+	return heard && !last.Before(head) && last.Index >= head.GetIndex()
 }
 
 // seatsHead returns the furthest round that any executor has reached, provided that

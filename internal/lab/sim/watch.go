@@ -92,6 +92,9 @@ func (o *oracle) viewed(view *wire.View) {
 		}
 	}
 	if view.Supersedes(o.view) {
+		if view.Round < uint64(len(o.hashes)) {
+			o.w.violate(Durable, "%s leads from round %d, although %d have been delivered", view.Leader, view.Round, len(o.hashes))
+		}
 		if view.Voting != o.view.GetVoting() {
 			o.w.note(view.Leader, "%d seats vote at round %d, checkpoint %d", view.Voting, view.Round, view.Certified)
 		}
