@@ -155,12 +155,13 @@ func TestEveryCrashPoint(t *testing.T) {
 func TestEveryStepSurvivesARestartInBoundedSpace(t *testing.T) {
 	for seed := range uint64(10) {
 		random, d := rand.New(rand.NewPCG(seed, 1)), simdisk.New(segmentBytes)
-		l, storage := open(t, d, 0)
+		l, _ := open(t, d, 0)
 		for i, s := range history(random, 400) {
 			if err := s.do(l); err != nil {
 				t.Fatal(err)
 			}
 			d.CutPower(random)
+			var storage *raft.MemoryStorage
 			l, storage = open(t, d, uint64(i+1))
 			if found := look(t, storage, s.after); !found.between(s.after, s.after) {
 				t.Fatalf("seed %d, step %d: found\n%+v, want\n%+v", seed, i, found, s.after)

@@ -1,0 +1,94 @@
+# The simulator, and the bugs that it found
+
+`internal/lab/sim` runs the real monitors, voters and executor hosts in simulated time. Figures are from
+a shared, busy machine: a seed covers about 25 simulated seconds and costs about 0.75 s of one core. Five
+hundred seeds reached 95% of the statements of the core.
+
+    ledgerline-lab simulate --seed N     one seed's trace
+    make simulate                        20,000 seeds
+    make mutants                         plant each bug, and demand that it is caught
+
+## Choices
+
+- **A job is a coroutine**, so a sync takes simulated time, and a crash can fall between a write and its
+  sync.
+- **An oracle, not a history checker.** The simulator sees every message, so it executes each round on a
+  model of its own as the round is handed out. Each reply is compared with that as it is released, and each
+  store with it at every checkpoint. A violation is reported at its cause, not at the end of the run.
+- **Every ejection and every exit needs a cause** among the faults done to that node. A monitor's
+  isolation, a 300 ms pause and a stall of the only machine excuse nobody.
+- **Each run draws a few kinds of fault** and repeats them. A third of the runs go on to a *siege*: one node is
+  lost for good while a variant lies throughout, and the cell must serve on. That found bug 5.
+- **Three seams in the core**, none a switch: a peer's key is an interface, the disk says how large a
+  segment is, and the cell how large a range is. The core needed no change to replay exactly.
+
+## Bugs
+
+A seed names a run only at the commit before its fix: any change to the core shifts what follows.
+
+| | Seed | Symptom | Cause | Fix |
+|---|---|---|---|---|
+| 1 | 18 | An executor panicked. | After 10 s without a leader, the keeper looked for peers in a view that it did not have. | Wait for a view. |
+| 2 | 25 | Three healthy seats were ejected at once. | The leader heard them and they did not hear it. It only asked whether it heard them. | A seat that keeps asking for a round already sent is out of touch, and with two such the leader steps down. |
+| 3 | 114 | A store overtook its machine. | Seated twice in one life, an executor took its first tenure's checkpoints for the new machine's. | The keeper notes how far this machine has come. |
+| 4 | 330 | Seven rebuilds from two actives had not ended after 45 s. | Each source served whoever asked first, and a range needs both. | Sources draw the same lots. |
+| 5 | 87 | No write for 7 s, with one liar and one seat paused. | The fix for 2 took two seats that voted, but differed, for out of touch. The lead changed hands before any leader had waited 2 s. | A seat that votes is in touch. |
+| 6 | 428 | All seats stayed empty for good. | The actives' stores stalled and they died. Nobody was within 12 checkpoints, though the log reached every copy. | With too few current copies, seat any that the log can bring forward. |
+| 7 | 428 | The same. | On starting, an executor dropped all the checkpoints that it had made after the first without a certificate. | Keep them all. |
+| 8 | 1897 | A healthy successor was found late. | Nobody fetched from an active whose store was six checkpoints behind, although it held the later ones. | Ask it. |
+| 9 | 8* | Rounds that seats had received were replaced. | A monitor that had lost its disk went by the seats' journals, which slow syncs held back. | Seats report the furthest round received. |
+| 10 | 80* | **Confirmed writes were undone.** | A monitor leapt 65,536 terms twice, and was rolled back. Its next leap fell short of the forgotten one, so a peer with a higher term and a shorter log later won. | Leap to the time of day in microseconds, and elect no log shorter than the seats'. |
+
+\* With every fault a forgetful monitor; for 10, the departing monitor was also cut off from the executors.
+The oracle saw 10 only as a cell that never recovered, and now checks the round that each new leader starts
+from. Its fix leans on the time of day: if that monitor's clock is wrong as well, only the second half helps.
+The fix for 6 alone cures seed 428. That for 7 shifts the run before it goes wrong, so no replay shows it.
+
+## Still open
+
+A round can be committed by two monitors and reach no seat, because the leader is cut off from the seats
+and from the third monitor. If the second monitor then loses its disk and the leader goes away, the other two
+go on without that round, as the rule of "one peer and all three seats" allows. No client has been answered
+from it, but an ordered round is dropped, and the oracle calls that a violation: it did in 11 of 200 seeds
+with that fault forced. What follows was not explored. The old leader's log contradicts the new one's, and a
+delivery that a cut held back could still reach two seats just before the new leader's view does. Closing
+this needs either both peers' answers, or seats that promise to refuse the old leader before they report.
+The storm has no strike aimed at this, and its other faults have not yet combined into it.
+
+Not simulated: overload, the operator's `trust`, the real variants, the real warden and links (the
+simulator follows their rules), and anything that takes a minute, such as a straggler's checkpoints being
+forgotten.
+
+## Where the simulator itself was wrong
+
+- With ranges of 600 bytes, retry records grew faster than a resync could copy them. Clients now reuse their
+  retry slots, which keeps the state in proportion.
+- It bounded a log's bytes, but one snapshot with a hundred ejections is larger than four of its tiny
+  segments. It bounds the number of segments instead.
+- It demanded a full pool of a cell that rotated faster than it could rebuild. Rotation now stops 15 s after
+  the faults.
+- The storm's last fault could fall in the siege, which promises only one.
+
+## Planted bugs
+
+Each file in `internal/lab/sim/testdata/mutants` is one, applied through the compiler's overlay. `make test`
+runs two, and checks that the rest still apply. The seeds are those that first caught each.
+
+| Bug | Seed | Rule that it broke |
+|---|---|---|
+| Release on one reply | 3 | P2 |
+| Reply before the sync | 2 | P1 |
+| A read from an older round | 21 | P3 |
+| A variant acting on its own timer | 2 | P2 |
+| One variant counted twice, in a digest's majority | 1 | No healthy executor is ejected |
+| One variant seated twice | 1 | The seats hold different variants |
+| A lost retry record | 3 | A request takes effect once |
+| An unverified checkpoint | 20 | P4 |
+| An unverified range | 118 | P4 |
+| A refusal in place of an unknown outcome | 7 | An error tells the truth |
+| Lease time from the fastest clock | 12 | No lease ends early |
+| No survey | 32 | P1 |
+| A journal that is never trimmed | 6 | The cell returns to full health |
+
+The unverified range survived the first 200 seeds, since a liar seldom served a resync. A strike that
+arranges just that was added.
