@@ -9,7 +9,12 @@ import (
 	"github.com/zeebo/xxh3"
 )
 
-const cacheShards = 256
+const (
+	cacheShards = 256
+
+	lineBytes    = 64            // of the processor's cache
+	touchedBytes = 6 * lineBytes // at most, of one item
+)
 
 // entry is what is known of a key: its value, or that it has no record.
 type entry struct {
@@ -53,15 +58,15 @@ func (c *cache) locate(k key) (*shard, tag) {
 func (c *cache) get(k key) (entry, bool) {
 	s, t := c.locate(k)
 	hit := s.index.Load().find(k, t)
-	if hit.segment == nil {
+	if hit.segmentID == 0 {
 		// The search may have raced an eviction that was moving slots.
 		s.mu.Lock()
 		hit = s.index.Load().find(k, t)
 		s.mu.Unlock()
-	} else if hit.segment.id < s.agingBelow.Load() {
+	} else if hit.segmentID < s.agingBelow.Load() {
 		s.refresh(k, t)
 	}
-	return hit.entry, hit.segment != nil
+	return hit.entry, hit.segmentID != 0
 }
 
 // change records what a round did to k, and returns a lasting copy of k's name.
@@ -89,7 +94,7 @@ func (c *cache) fill(k key, e entry, released uint64) entry {
 	s, t := c.locate(k)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if hit := s.index.Load().find(k, t); hit.segment != nil {
+	if hit := s.index.Load().find(k, t); hit.segmentID != 0 {
 		return hit.entry
 	}
 	if c.released.Load() != released {
@@ -117,20 +122,23 @@ func (c *cache) touch(keys []key) {
 		targets = append(targets, target{s.index.Load(), t})
 	}
 	for _, t := range targets {
-		t.index.slots[int(t.tag)&(len(t.index.slots)-1)].Load()
+		t.index.touch(t.tag)
 	}
-	items := make([][]byte, 0, touchBatch)
+	items := make([]*item, 0, touchBatch)
 	for _, t := range targets {
-		if item := t.index.guess(t.tag); item != nil {
-			items = append(items, item)
+		if it := t.index.guess(t.tag); it != nil {
+			items = append(items, it)
 		}
 	}
 	var sum byte
-	for _, item := range items {
-		sum += item[0]
+	for _, it := range items {
+		sum += it[0]
 	}
-	for _, item := range items {
-		sum += item[storedItemBytes(item)-1]
+	for _, it := range items {
+		whole := it.whole()
+		for i := min(len(whole), touchedBytes) - 1; i > 0; i -= lineBytes {
+			sum += whole[i]
+		}
 	}
 	consume(sum)
 }

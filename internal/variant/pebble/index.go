@@ -1,6 +1,9 @@
 package pebble
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+	"unsafe"
+)
 
 // tag is 24 bits of a key's hash, never 0. It also gives the key's home slot.
 type tag uint32
@@ -26,18 +29,31 @@ func (s slot) offset() int       { return int(uint16(s)) }
 // without the shard's lock may miss a key, but never finds a wrong item.
 type index struct {
 	slots    []atomic.Uint64
-	segments []atomic.Pointer[segment]
+	segments []segmentCell
 }
 
-// hit is the outcome of a search. If the key was not found, segment is nil and
+// segmentCell is all that a search needs of a segment, and spares it a read of the
+// segment itself. The data changes only while the id is 0, which no segment has.
+type segmentCell struct {
+	id   atomic.Uint64
+	data atomic.Pointer[byte]
+}
+
+func (c *segmentCell) set(id uint64, data *byte) {
+	c.id.Store(0)
+	c.data.Store(data)
+	c.id.Store(id)
+}
+
+// hit is the outcome of a search. If the key was not found, segmentID is 0 and
 // position is the empty slot that the key would take.
 type hit struct {
-	entry    entry
-	segment  *segment
-	position int
+	entry     entry
+	segmentID uint64
+	position  int
 }
 
-func (x *index) segment(id uint64) *atomic.Pointer[segment] {
+func (x *index) segment(id uint64) *segmentCell {
 	return &x.segments[id&uint64(len(x.segments)-1)]
 }
 
@@ -51,16 +67,19 @@ func (x *index) find(k key, t tag) hit {
 		if s.tag() != t {
 			continue
 		}
-		if g := x.segmentOf(s); g != nil {
-			if found, e := g.item(s.offset()); found == k {
-				return hit{e, g, i}
+		if it, id := x.itemOf(s); it != nil {
+			if found, e := it.decode(); found == k {
+				return hit{e, id, i}
 			}
 		}
 	}
 }
 
-// guess returns a segment's bytes from the first item with a tag, or nil.
-func (x *index) guess(t tag) []byte {
+// touch reads the slot where a search for a tag would begin.
+func (x *index) touch(t tag) { x.slots[int(t)&(len(x.slots)-1)].Load() }
+
+// guess returns the first item with a tag, or nil.
+func (x *index) guess(t tag) *item {
 	mask := len(x.slots) - 1
 	for i := int(t) & mask; ; i = (i + 1) & mask {
 		s := slot(x.slots[i].Load())
@@ -68,19 +87,20 @@ func (x *index) guess(t tag) []byte {
 			return nil
 		}
 		if s.tag() == t {
-			if g := x.segmentOf(s); g != nil {
-				return g.data[s.offset():]
-			}
+			it, _ := x.itemOf(s)
+			return it
 		}
 	}
 }
 
-// segmentOf returns nil if the segment was evicted after s was read.
-func (x *index) segmentOf(s slot) *segment {
-	if g := x.segment(s.segmentID()).Load(); g != nil && g.id&segmentIDMask == s.segmentID() {
-		return g
+// itemOf returns nil if the segment was evicted after s was read.
+func (x *index) itemOf(s slot) (it *item, segmentID uint64) {
+	cell := x.segment(s.segmentID())
+	data, id := cell.data.Load(), cell.id.Load() // in this order
+	if id == 0 || id&segmentIDMask != s.segmentID() {
+		return nil, 0
 	}
-	return nil
+	return (*item)(unsafe.Add(unsafe.Pointer(data), s.offset())), id
 }
 
 // remove empties the slot that holds s, if any does, and closes the gap.
@@ -121,10 +141,10 @@ func (x *index) withMoreSlots() *index {
 }
 
 func (x *index) withMoreSegments() *index {
-	grown := &index{slots: x.slots, segments: make([]atomic.Pointer[segment], 2*len(x.segments))}
+	grown := &index{slots: x.slots, segments: make([]segmentCell, 2*len(x.segments))}
 	for i := range x.segments {
-		if g := x.segments[i].Load(); g != nil {
-			grown.segment(g.id).Store(g)
+		if id := x.segments[i].id.Load(); id != 0 {
+			grown.segment(id).set(id, x.segments[i].data.Load())
 		}
 	}
 	return grown

@@ -56,6 +56,7 @@ func newMachine(store *durableTier, memoryBytes int64, leaseTime uint64, now tim
 	m := &machine{lastPurge: now, entropy: rand.NewChaCha8(seed)}
 	m.tree.store, m.tree.cache = store, newCache(int(memoryBytes/cacheShare))
 	m.tree.pages = newCache(int(memoryBytes / pagesShare))
+	m.tree.resolutions = newCache(int(memoryBytes / resolutionsShare))
 	m.tree.revisions.last = make([]atomic.Uint64, 1<<bits.Len64(uint64(memoryBytes/revisionsShare/16)))
 	m.tree.newNames = newKeyFilter(memoryBytes / namesShare)
 	m.tree.pending.forget(0)

@@ -117,15 +117,15 @@ func (b *pageBuilder) gather(t *tree) {
 		if i%touchBatch == 0 {
 			t.cache.touch(b.inodes[i:min(i+touchBatch, len(b.inodes))])
 		}
-		e := t.cache.peek(k)
-		if b.entries[i].record = e.value; !e.exists {
+		e, ok := t.cache.get(k)
+		if b.entries[i].record = e.value; !ok {
 			b.missing = append(b.missing, i)
 		}
 	}
 	// Neighbours share a block.
 	slices.SortFunc(b.missing, func(i, j int) int { return int(b.inodes[i].number - b.inodes[j].number) })
 	for _, i := range b.missing {
-		b.entries[i].record = t.get(b.inodes[i]).value
+		b.entries[i].record = t.fetch(b.inodes[i]).value
 	}
 }
 

@@ -9,9 +9,12 @@ import (
 // subject is the inode that a request is about, and how it was found.
 type subject struct {
 	node
-	// directory and name are the entry that the last step took, if it took one.
+	// directory and name are the entry that the last step took, if it took one. Only
+	// the writes that change the tree may count on them.
 	directory uint64
 	name      string
+	// route leads to that directory, if a shortcut was taken.
+	route route
 	// access is the handle's, if it was found through one.
 	access meta.Access
 }
@@ -119,13 +122,20 @@ func (w *walk) follow(target string) meta.Code {
 
 // resolve finds the inode at a call's own place.
 func (t *tree) resolve(c *meta.Call) (subject, meta.Code) {
+	if n, ok := t.recall(c); ok {
+		return subject{node: n}, meta.OK
+	}
+	return t.resolveAnew(c)
+}
+
+func (t *tree) resolveAnew(c *meta.Call) (subject, meta.Code) {
 	if r, name, ok := t.shortcutFrom(c.At, c.Path, &c.Caller); ok {
 		n, ok := t.child(r.directory(), name)
 		if !ok {
 			return subject{}, meta.NotFound
 		}
 		if n.kind != meta.TypeSymlink || c.Flags&meta.Follow == 0 {
-			return subject{node: n, directory: r.directory(), name: name}, meta.OK
+			return subject{node: n, directory: r.directory(), name: name, route: r}, meta.OK
 		}
 	}
 	w := walk{tree: t, caller: &c.Caller}

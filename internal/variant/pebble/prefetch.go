@@ -41,8 +41,8 @@ func (t *tree) prefetchSubject(c *meta.Call) {
 	if c.Handle != 0 {
 		return // handles belong to Apply, and Open has fetched the inode
 	}
-	s, code := t.resolve(c)
-	if code != meta.OK {
+	s, ok := t.resolveAhead(c)
+	if !ok {
 		return
 	}
 	switch c.Op {

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"sync"
 	"sync/atomic"
+	"unsafe"
 )
 
 // A shard of the cache is a log of items, cut into segments, and an index into
@@ -21,14 +22,12 @@ type shard struct {
 	segmentBytes int
 	sizeBytes    int
 	keys         int
-	oldest       uint64
-	newest       *segment
+	older        []segment // than the newest; their ids are consecutive
+	newest       segment
 	_            [64]byte
 }
 
-// segment is a stretch of a shard's log. An item is the key's number (8 bytes),
-// table (1) and name's length (2), the value's length plus one or 0 for no
-// record (4), the name and the value.
+// segment is a stretch of a shard's log.
 type segment struct {
 	id   uint64
 	data []byte
@@ -42,21 +41,26 @@ const (
 	maxSegmentBytes = 64 << 10
 )
 
+// item is the header of an item in a segment: the key's number (8 bytes), table (1)
+// and name's length (2), and the value's length plus one or 0 for no record (4).
+// The name and the value follow it.
+type item [itemHeaderBytes]byte
+
 func itemBytes(k key, e entry) int { return itemHeaderBytes + len(k.name) + len(e.value) }
 
-func storedItemBytes(item []byte) int {
-	return itemHeaderBytes + int(binary.LittleEndian.Uint16(item[9:])) + max(int(binary.LittleEndian.Uint32(item[11:]))-1, 0)
+// whole returns the header with what follows it.
+func (it *item) whole() string {
+	valueBytes := max(int(binary.LittleEndian.Uint32(it[11:]))-1, 0)
+	return unsafe.String(&it[0], itemHeaderBytes+int(binary.LittleEndian.Uint16(it[9:]))+valueBytes)
 }
 
-func (g *segment) item(offset int) (k key, e entry) {
-	b := g.data[offset:]
-	nameEnd := itemHeaderBytes + int(binary.LittleEndian.Uint16(b[9:]))
-	k = key{b[8], binary.LittleEndian.Uint64(b), borrow(b[itemHeaderBytes:nameEnd])}
-	if n := int(binary.LittleEndian.Uint32(b[11:])); n > 0 {
-		e = entry{borrow(b[nameEnd : nameEnd+n-1]), true}
-	}
-	return k, e
+func (it *item) decode() (k key, e entry) {
+	whole, nameEnd := it.whole(), itemHeaderBytes+int(binary.LittleEndian.Uint16(it[9:]))
+	k = key{it[8], binary.LittleEndian.Uint64(it[:]), whole[itemHeaderBytes:nameEnd]}
+	return k, entry{whole[nameEnd:], binary.LittleEndian.Uint32(it[11:]) > 0}
 }
+
+func (g *segment) item(offset int) (key, entry) { return (*item)(g.data[offset:]).decode() }
 
 func (g *segment) add(k key, e entry) (offset int) {
 	offset = g.usedBytes
@@ -76,10 +80,8 @@ func (g *segment) add(k key, e entry) (offset int) {
 func (s *shard) init(c *cache, budgetBytes int) {
 	s.cache, s.budgetBytes = c, budgetBytes
 	s.segmentBytes = min(max(budgetBytes/16, 256), maxSegmentBytes)
-	s.newest = &segment{}
-	x := &index{slots: make([]atomic.Uint64, 256), segments: make([]atomic.Pointer[segment], 64)}
-	x.segment(0).Store(s.newest)
-	s.index.Store(x)
+	s.newest.id = 1
+	s.index.Store(&index{slots: make([]atomic.Uint64, 256), segments: make([]segmentCell, 32)})
 }
 
 // put appends an item, and returns it as the log holds it.
@@ -92,11 +94,11 @@ func (s *shard) put(k key, t tag, e entry, pin uint64) (key, entry) {
 		x = x.withMoreSlots()
 		s.index.Store(x)
 	}
-	g := s.newest
+	g := &s.newest
 	g.pin = max(g.pin, pin)
 	offset := g.add(k, e)
 	hit := x.find(k, t)
-	if hit.segment == nil {
+	if hit.segmentID == 0 {
 		s.keys++
 	}
 	x.slots[hit.position].Store(uint64(slotOf(t, g.id, offset)))
@@ -109,44 +111,53 @@ func (s *shard) refresh(k key, t tag) {
 		return
 	}
 	defer s.mu.Unlock()
-	if hit := s.index.Load().find(k, t); hit.segment != nil {
-		s.put(k, t, hit.entry, hit.segment.pin)
+	if hit := s.index.Load().find(k, t); hit.segmentID != 0 && hit.segmentID < s.newest.id {
+		s.put(k, t, hit.entry, s.older[hit.segmentID-s.older[0].id].pin)
 	}
 }
 
 func (s *shard) openSegment(sizeBytes int) {
 	s.sizeBytes += sizeBytes
 	// A few evictions at a time win back an excess without a long pause.
-	for freed := 0; s.sizeBytes > s.budgetBytes && freed < 2*sizeBytes && s.oldest < s.newest.id; {
-		g := s.index.Load().segment(s.oldest).Load()
-		if g.pin > s.cache.released.Load() {
+	for freed := 0; s.sizeBytes > s.budgetBytes && freed < 2*sizeBytes && len(s.older) > 0; {
+		if s.older[0].pin > s.cache.released.Load() {
 			break
 		}
-		s.evict(g)
-		freed += len(g.data)
+		freed += len(s.older[0].data)
+		s.evict(&s.older[0])
+		s.older[0], s.older = segment{}, s.older[1:]
 	}
-	s.newest = &segment{id: s.newest.id + 1, data: make([]byte, sizeBytes)}
+	s.older = append(s.older, s.newest)
+	s.newest = segment{id: s.newest.id + 1, data: make([]byte, sizeBytes)}
 	x := s.index.Load()
-	if s.newest.id-s.oldest >= uint64(len(x.segments)) {
+	if len(s.older) >= len(x.segments) {
 		x = x.withMoreSegments()
 		s.index.Store(x)
 	}
-	x.segment(s.newest.id).Store(s.newest)
+	x.segment(s.newest.id).set(s.newest.id, &s.newest.data[0])
 	if s.sizeBytes > s.budgetBytes*3/4 {
-		s.agingBelow.Store(s.oldest + (s.newest.id-s.oldest)/3)
+		s.agingBelow.Store(s.older[len(s.older)/3].id)
 	}
 }
 
 func (s *shard) evict(g *segment) {
 	x := s.index.Load()
-	for offset := 0; offset < g.usedBytes; {
-		k, e := g.item(offset)
-		if _, t := s.cache.locate(k); x.remove(slotOf(t, g.id, offset)) {
-			s.keys--
+	leaving := make([]slot, 0, touchBatch)
+	for offset := 0; offset < g.usedBytes; leaving = leaving[:0] {
+		for offset < g.usedBytes && len(leaving) < cap(leaving) {
+			k, e := g.item(offset)
+			leaving = append(leaving, slotOf(tagOf(s.cache.hash(k)), g.id, offset))
+			offset += itemBytes(k, e)
 		}
-		offset += itemBytes(k, e)
+		for _, l := range leaving {
+			x.touch(l.tag())
+		}
+		for _, l := range leaving {
+			if x.remove(l) {
+				s.keys--
+			}
+		}
 	}
-	x.segment(g.id).Store(nil)
+	x.segment(g.id).set(0, nil)
 	s.sizeBytes -= len(g.data)
-	s.oldest++
 }

@@ -20,13 +20,14 @@ const savePeriod = 10 * time.Second
 // Shares of Options.MemoryBytes, as divisors. The cache's index adds up to a
 // third to the cache, and the live tables take what they need.
 const (
-	cacheShare      = 5
-	pagesShare      = 20
-	revisionsShare  = 1024
-	changedShare    = 512 // each of two filters
-	namesShare      = 128
-	blockCacheShare = 12
-	memtableShare   = 64 // each; they count against the block cache
+	cacheShare       = 5
+	pagesShare       = 20
+	resolutionsShare = 64
+	revisionsShare   = 1024
+	changedShare     = 512 // each of two filters
+	namesShare       = 128
+	blockCacheShare  = 12
+	memtableShare    = 64 // each; they count against the block cache
 )
 
 // store joins the two tiers. Each tier is always at exactly one checkpoint, in

@@ -12,10 +12,11 @@ import (
 // rounds that it has not been given yet. Point reads are safe at any time, though
 // they may see half a write during Apply. All reads throw if the engine fails.
 type tree struct {
-	store     *durableTier
-	cache     *cache
-	pages     *cache // of listings, by directory and cursor
-	revisions revisions
+	store       *durableTier
+	cache       *cache
+	pages       *cache // of listings, by directory and cursor
+	resolutions *cache // by path
+	revisions   revisions
 
 	// pending outlasts the storing of its names by one checkpoint, so that a page
 	// which was prefetched just before is still of use. It lacks no entry that a

@@ -19,17 +19,44 @@ const (
 	touchBatch = 4 * warmBatch // keys of the cache
 )
 
-// warmPaths warms the routes, entries and inodes of at most warmBatch calls, as
-// far as the cache has them. It appends the inodes' numbers to found.
+// warmPaths warms what leads to the inodes of at most warmBatch calls, as far as
+// the caches have it. It appends the inodes' numbers to found.
 func (t *tree) warmPaths(calls []meta.Call, found []uint64) []uint64 {
+	keys := make([]key, 0, warmBatch)
+	for i := range calls {
+		if c := &calls[i]; usesResolution(c) {
+			keys = append(keys, resolutionKey(c))
+		}
+	}
+	t.resolutions.touch(keys)
+
+	unresolved := make([]*meta.Call, 0, warmBatch)
+	for i := range calls {
+		var e entry
+		if c := &calls[i]; usesResolution(c) {
+			e = t.resolutions.peek(resolutionKey(c))
+		}
+		if e.exists {
+			found = append(found, decodeResolution(e.value).inode)
+		} else {
+			unresolved = append(unresolved, &calls[i])
+		}
+	}
+	for _, inode := range found {
+		t.revisions.slot(inode).Load()
+	}
+	return t.warmWalks(unresolved, found)
+}
+
+// warmWalks warms routes, then entries, then inodes.
+func (t *tree) warmWalks(calls []*meta.Call, found []uint64) []uint64 {
 	type split struct {
 		directory, name string
 		changesEntry    bool
 	}
 	paths := make([]split, 0, 2*warmBatch)
 	keys := make([]key, 0, touchBatch)
-	for i := range calls {
-		c := &calls[i]
+	for _, c := range calls {
 		for _, path := range [...]string{c.Path, c.ToPath} {
 			if path = strings.Trim(path, "/"); path != "" {
 				directory, name := splitPath(path)

@@ -1,0 +1,64 @@
+package pebble
+
+import (
+	"encoding/binary"
+
+	"ledgerline/meta"
+)
+
+// maxResolvedBytes bounds the path and record that get a resolution.
+const maxResolvedBytes = 1024
+
+// A resolution is what Prefetch found at a path, kept so that Apply and Read, and
+// later calls for the same path, make one search where there would be three. It
+// holds while the route is passable and the inode is unchanged, since a write that
+// takes an entry from an inode also stamps or destroys it.
+type resolution struct {
+	copiedAt uint64 // by the clock of revisions
+	inode    uint64
+	route    route
+	record   string // never a symlink's, so Follow makes no difference
+}
+
+func decodeResolution(encoded string) resolution {
+	d := decoder{encoded}
+	return resolution{d.be64(), d.be64(), route(d.bytes()), d.rest}
+}
+
+// usesResolution leaves out the writes that would outdate their resolution.
+func usesResolution(c *meta.Call) bool {
+	return c.At <= meta.Root && c.Path != "" && !c.Op.ChangesTree()
+}
+
+func resolutionKey(c *meta.Call) key { return key{name: c.Path} }
+
+// recall returns the inode at a call's place, if it has a resolution that holds.
+func (t *tree) recall(c *meta.Call) (node, bool) {
+	if !usesResolution(c) {
+		return node{}, false
+	}
+	e := t.resolutions.peek(resolutionKey(c))
+	if !e.exists {
+		return node{}, false
+	}
+	r := decodeResolution(e.value)
+	if t.revisions.changedSince(r.inode, r.copiedAt) || !t.passable(r.route, &c.Caller) {
+		return node{}, false
+	}
+	return nodeOf(r.inode, r.record), true
+}
+
+// resolveAhead is resolve for Prefetch, which leaves a resolution if it can.
+func (t *tree) resolveAhead(c *meta.Call) (node, bool) {
+	if n, ok := t.recall(c); ok {
+		return n, true
+	}
+	copiedAt := t.revisions.clock.Load()
+	s, code := t.resolveAnew(c)
+	if s.route != "" && s.kind != meta.TypeSymlink && usesResolution(c) && len(c.Path)+len(s.record) <= maxResolvedBytes {
+		b := binary.BigEndian.AppendUint64(make([]byte, 0, 256), copiedAt)
+		b = append(appendBytes(binary.BigEndian.AppendUint64(b, s.number), string(s.route)), s.record...)
+		t.resolutions.remember(resolutionKey(c), entry{borrow(b), true})
+	}
+	return s.node, code == meta.OK
+}
