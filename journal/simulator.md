@@ -38,6 +38,7 @@ A seed names a run only at the commit before its fix: any change to the core shi
 | 8 | 1897 | A healthy successor was found late. | Nobody fetched from an active whose store was six checkpoints behind, although it held the later ones. | Ask it. |
 | 9 | 8* | Rounds that seats had received were replaced. | A monitor that had lost its disk went by the seats' journals, which slow syncs held back. | Seats report the furthest round received. |
 | 10 | 80* | **Confirmed writes were undone.** | A monitor leapt 65,536 terms twice, and was rolled back. Its next leap fell short of the forgotten one, so a peer with a higher term and a shorter log later won. | Leap to the time of day in microseconds, and elect no log shorter than the seats'. |
+| 11 | 93 | Two healthy seats were ejected. | As in 2, but no other monitor could do better, so the leader stayed and found them silent. | A seat that is asking for the round is not silent. |
 
 \* With every fault a forgetful monitor; for 10, the departing monitor was also cut off from the executors.
 The oracle saw 10 only as a cell that never recovered, and now checks the round that each new leader starts

@@ -124,7 +124,7 @@ func (j *Judge) findLate() {
 			detail := fmt.Sprintf("owed %s for %v after its peers delivered theirs", owed, lateTicks.Duration())
 			slow := owed == "a vote" && !silent
 			j.find(finding{Ejection: j.ejection(t.Executor, wire.Ejection_LATE, detail), mild: true, slow: slow})
-		} else if j.Stalled() >= lateTicks && j.now-t.advancedAt >= lateTicks {
+		} else if j.Stalled() >= lateTicks && j.now-t.advancedAt >= lateTicks && !j.unreached(t) {
 			detail := fmt.Sprintf("was silent for %v while no round had a majority", lateTicks.Duration())
 			j.find(finding{Ejection: j.ejection(t.Executor, wire.Ejection_LATE, detail), mild: true})
 		}
@@ -194,17 +194,18 @@ func (j *Judge) coldStarting(t *tenure) bool {
 func (j *Judge) CutOff(otherHears []string) bool {
 	lost := 0
 	for _, t := range j.seated() {
-		if slices.Contains(otherHears, t.Executor) && !j.inTouch(t) {
+		if slices.Contains(otherHears, t.Executor) && (!j.census.Hears(t.Executor) || j.unreached(t)) {
 			lost++
 		}
 	}
 	return j.Stalled() >= lateTicks*3/4 && lost >= 2
 }
 
-// inTouch reports whether a seat is heard, and has not long been asking for the
-// first round that it owes a vote on, which has been sent.
-func (j *Judge) inTouch(t *tenure) bool {
-	wanted := j.census.Of(t.Executor).Status.GetWantedRound()
-	unreached := wanted > j.state.Checkpoint(j.state.Trimmed).Round && wanted <= min(max(t.voted, j.votes.settled)+1, j.state.Round)
-	return j.census.Hears(t.Executor) && (!unreached || j.now-t.advancedAt < lateTicks/2)
+// unreached reports whether a seat has lately said that it lacks a round which it
+// has long owed a vote on. The fault may be this leader's, so that is no silence.
+func (j *Judge) unreached(t *tenure) bool {
+	e := j.census.Of(t.Executor)
+	wanted := e.Status.GetWantedRound()
+	return j.census.ticks-e.heardAt < heardTicks && j.now-t.advancedAt >= lateTicks/2 &&
+		wanted > j.state.Checkpoint(j.state.Trimmed).Round && wanted <= min(max(t.voted, j.votes.settled)+1, j.state.Round)
 }
