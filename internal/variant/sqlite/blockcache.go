@@ -61,6 +61,9 @@ func (c *blockCache) get(number uint32, run uint64, row int) *blockFrame {
 	return f
 }
 
+// expect fetches the line of a frame that has its lock and its restarts.
+func (c *blockCache) expect(number uint32) { expect(&c.frames[number].run) }
+
 // put copies a block into a frame, and returns its number. It returns 0 if the
 // number is 0, the frame is busy or the block is too long.
 func (c *blockCache) put(number uint32, run uint64, row int, block []byte) uint32 {

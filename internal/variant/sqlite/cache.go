@@ -33,8 +33,11 @@ const (
 // and whatever it lacks the store has right.
 type cache struct {
 	seed maphash.Seed
+	// firstIndex has every shard's index, but for the few that have outgrown it.
+	firstIndex []uint64
 	// stored is the highest pin that no longer holds.
 	stored atomic.Uint64
+	_      [24]byte // begins each shard on a cache line of its own
 	shards [cacheShards]shard
 }
 
@@ -107,10 +110,10 @@ func (it item) set(value []byte, exists bool, pin uint64) bool {
 func newCache(r *region, bytes, bytesPerCell int) *cache {
 	c := &cache{seed: maphash.MakeSeed()}
 	cells := powerOfTwoBelow(bytes / bytesPerCell / cacheShards)
-	index := takeWords[uint64](r, cells*cacheShards)
+	c.firstIndex = takeValues[uint64](r, cells*cacheShards)
 	budgetBytes := bytes/cacheShards - 8*cells
 	for i := range c.shards {
-		c.shards[i] = shard{index: index[i*cells:][:cells], region: r, budgetBytes: budgetBytes}
+		c.shards[i] = shard{index: c.firstIndex[i*cells:][:cells], region: r, budgetBytes: budgetBytes}
 	}
 	return c
 }
@@ -134,6 +137,24 @@ func (c *cache) get(key, dst []byte) (_ []byte, exists, known bool) {
 	}
 	s.Unlock()
 	return dst, exists, known
+}
+
+// visit shows the value of key, if it is known, to a function that may alter it.
+func (c *cache) visit(key []byte, show func(value []byte)) {
+	s, hash := c.lock(key)
+	defer s.Unlock()
+	if it, _ := s.find(hash, key); it != nil {
+		it[itemFlags] |= flagUsed
+		show(it.value())
+	}
+}
+
+// expect fetches the lock and the cell of key.
+func (c *cache) expect(key []byte) {
+	h := maphash.Bytes(c.seed, key)
+	shard, cells := h>>32%cacheShards, uint64(len(c.firstIndex)/cacheShards)
+	expect(&c.shards[shard].Mutex)
+	expect(&c.firstIndex[shard*cells+h&(cells-1)])
 }
 
 // put sets what is known of key, and keeps it for as long as pin is above stored.

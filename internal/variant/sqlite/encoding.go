@@ -64,7 +64,6 @@ func (d *decoder) take(n int) []byte {
 }
 
 func (d *decoder) byte() byte    { return d.take(1)[0] }
-func (d *decoder) be64() uint64  { return binary.BigEndian.Uint64(d.take(8)) }
 func (d *decoder) bytes() []byte { return d.take(int(d.uint())) }
 
 func (d *decoder) uint() (n uint64) {

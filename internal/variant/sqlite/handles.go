@@ -17,11 +17,12 @@ func (m *machine) addHandle(s *session, id uint64, h handle) {
 		s.handles = map[uint64]handle{}
 	}
 	s.handles[id] = h
-	m.openHandles[h.inode]++
+	*m.openHandles.at(h.inode)++
 	m.sessions.handles++
 }
 
 func (m *machine) restoreHandles(table record.Batch) {
+	m.openHandles.reserve(countRecords(table))
 	for c := range table.All() {
 		d := decoder(c.Value)
 		id := binary.BigEndian.Uint64(c.Key[groupBytes:])
@@ -93,11 +94,11 @@ func (w *writer) closeHandle(s *session, id uint64) {
 	delete(s.handles, id)
 	w.sessions.handles--
 	w.out.Changes.Delete(w.keyOf(tableHandle, s.number).be64(id))
-	if others := w.openHandles[number] - 1; others > 0 {
-		w.openHandles[number] = others
+	if handles := w.openHandles.at(number); *handles > 1 {
+		*handles--
 		return
 	}
-	delete(w.openHandles, number)
+	w.openHandles.delete(number)
 	n := w.load(number)
 	if in := n.decode(); in.nlink == 0 {
 		w.destroy(&in)

@@ -12,23 +12,12 @@ type lease struct {
 
 type leases struct {
 	all      slab[lease]
-	count    int
-	byNumber partedMap[slot]
+	byNumber numberMap[slot]
 	// byInode has the number of shared leases on an inode, or heldExclusively.
-	byInode partedMap[int32]
+	byInode numberMap[int32]
 }
 
-const (
-	heldExclusively = -1
-	mapParts        = 3
-)
-
-// partedMap is a map in parts that can be filled at the same time.
-type partedMap[V any] [mapParts]map[uint64]V
-
-func (m *partedMap[V]) get(key uint64) V        { return m[key%mapParts][key] }
-func (m *partedMap[V]) set(key uint64, value V) { m[key%mapParts][key] = value }
-func (m *partedMap[V]) delete(key uint64)       { delete(m[key%mapParts], key) }
+const heldExclusively = -1
 
 // link puts a lease at the head of its session's list.
 func (ls *leases) link(s *session, at slot) {
@@ -41,9 +30,9 @@ func (ls *leases) link(s *session, at slot) {
 
 func (ls *leases) hold(inode uint64, mode meta.LeaseMode) {
 	if mode == meta.Exclusive {
-		ls.byInode.set(inode, heldExclusively)
+		*ls.byInode.at(inode) = heldExclusively
 	} else {
-		ls.byInode[inode%mapParts][inode]++
+		*ls.byInode.at(inode)++
 	}
 }
 
@@ -57,7 +46,7 @@ func (w *writer) cancelLease(at slot) {
 func (w *writer) deleteLease(at slot) {
 	all := &w.leases.all
 	l := all.at(at)
-	s := w.sessions.byNumber[l.session]
+	s := w.sessions.byNumber.get(l.session)
 	if s.leaseCount--; l.previous == 0 {
 		s.firstLease = l.next
 	} else {
@@ -66,13 +55,12 @@ func (w *writer) deleteLease(at slot) {
 	if l.next != 0 {
 		all.at(l.next).previous = l.previous
 	}
-	if sharers := w.leases.byInode.get(l.inode); sharers > 1 {
-		w.leases.byInode.set(l.inode, sharers-1)
+	if sharers := w.leases.byInode.at(l.inode); *sharers > 1 {
+		*sharers--
 	} else {
 		w.leases.byInode.delete(l.inode)
 	}
 	w.leases.byNumber.delete(l.number)
-	w.leases.count--
 	w.out.Changes.Delete(w.keyOf(tableLease, l.number))
 	all.remove(at)
 }
@@ -95,7 +83,7 @@ func (w *writer) checkGrantable(n *node) meta.Code {
 		return meta.AccessDenied
 	case held == heldExclusively || held > 0 && exclusive:
 		return meta.Conflict
-	case w.session.leaseCount >= meta.MaxPerSession || w.leases.count >= meta.MaxLeases:
+	case w.session.leaseCount >= meta.MaxPerSession || w.leases.byNumber.count >= meta.MaxLeases:
 		return meta.NoSpace
 	}
 	return meta.OK
@@ -105,8 +93,7 @@ func (w *writer) grant(inode uint64) {
 	l := lease{number: w.draw(), inode: inode, session: w.session.number, mode: w.call.LeaseMode}
 	l.timer = w.timers.arm(l.number, w.deadline(uint64(w.call.TTL)))
 	at := w.leases.all.add(l)
-	w.leases.byNumber.set(l.number, at)
-	w.leases.count++
+	*w.leases.byNumber.at(l.number) = at
 	w.leases.link(w.session, at)
 	w.leases.hold(inode, l.mode)
 	w.putLease(&l)

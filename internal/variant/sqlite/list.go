@@ -2,32 +2,10 @@ package sqlite
 
 import (
 	"bytes"
+	"encoding/binary"
 
 	"ledgerline/meta"
 )
-
-// page is the sections of a List's reply, as they were at a pin. The machine
-// caches pages, and its log of touches tells which of their parts still hold.
-// A change to any entry touches the directory.
-type page struct {
-	trueAt   uint64
-	sections decoder
-}
-
-// pageEntry is an entry section.
-type pageEntry struct {
-	name   []byte
-	inode  uint64
-	record []byte
-}
-
-func (p *page) hasEntry() bool { return len(p.sections) > 0 && p.sections[0] == tagEntry }
-
-func (p *page) takeEntry() pageEntry {
-	d := &p.sections
-	d.byte()
-	return pageEntry{d.bytes(), d.uint(), d.bytes()}
-}
 
 func (r *reader) list(directory *node) meta.Code {
 	if !directory.isDirectory() {
@@ -36,29 +14,73 @@ func (r *reader) list(directory *node) meta.Code {
 	if !directory.allow(r.caller, mayRead|maySearch) {
 		return meta.AccessDenied
 	}
-	now := r.applied.Load()
-	p, hasNames := r.cachedPage(directory.number)
-	switch {
-	case !hasNames:
-		r.unstored.seek(&r.unstoredNames, group{tableEntry, directory.number}, r.call.Name)
-		p = r.makePage(directory.number, now, r.names(group{tableEntry, directory.number}, r.call.Name, r.limit()+1), p)
-	case !r.hasRecords(p):
-		p = r.makePage(directory.number, now, r.namesOf(p), p)
+	now, entries := r.applied.Load(), group{tableEntry, directory.number}
+	old, holds := r.checkPage(directory.number, func(p *page) bool {
+		if !r.hasNames(p, entries) || !p.hasRecords(&r.touches) {
+			return false
+		}
+		p.confirmNames(now)
+		p.confirmRecords(now)
+		r.reply = append(r.reply, p.sections...)
+		return true
+	})
+	if !holds {
+		r.reply = append(r.reply, r.makePage(directory.number, now, now, r.latestNames(entries, old), old)...)
 	}
-	r.reply = append(r.reply, p.sections...)
 	return meta.OK
+}
+
+// hasNames reports whether a page's names still hold. A busy directory is touched
+// all the time, but seldom within any one page.
+func (r *reader) hasNames(p *page, entries group) bool {
+	if !r.touches.changedSince(entries.number, p.namesAt()) {
+		return true
+	}
+	if p.namesAt() < r.unstoredNames.forgottenPin {
+		return false
+	}
+	r.unstored.seek(&r.unstoredNames, entries, r.call.Name)
+	for change := r.unstored.next(); change != nil && p.covers(change.name); change = r.unstored.next() {
+		if change.pin > p.namesAt() {
+			return false
+		}
+	}
+	return true
+}
+
+// latestNames returns the names for the call's page: an older page's if they can be
+// brought up to date, and otherwise the store's.
+func (r *reader) latestNames(entries group, old page) *nameList {
+	if old.exists() && (old.namesAt() >= r.unstoredNames.forgottenPin || !r.touches.changedSince(entries.number, old.namesAt())) {
+		r.unstored.seek(&r.unstoredNames, entries, r.call.Name)
+		if names := r.names(old.eachName, old.complete, r.limit()+spareNames); names.complete || names.count > r.limit() {
+			return names
+		}
+	}
+	r.unstored.seek(&r.unstoredNames, entries, r.call.Name)
+	return r.names(r.storedNames(entries, r.call.Name), true, r.limit()+spareNames)
 }
 
 // prefetchList does as much of list as it can without the unstored names.
 func (r *reader) prefetchList(directory uint64) {
 	now, stored := r.applied.Load(), r.cache.stored.Load()
-	p, hasNames := r.cachedPage(directory)
-	switch {
-	case !hasNames && (p.sections == nil || p.trueAt < stored):
-		r.unstored = unstoredCursor{}
-		r.makePage(directory, stored, r.names(group{tableEntry, directory}, r.call.Name, r.limit()+1), p)
-	case hasNames && !r.hasRecords(p):
-		r.makePage(directory, now, r.namesOf(p), p)
+	old, holds := r.checkPage(directory, func(p *page) bool {
+		if !r.touches.changedSince(directory, p.namesAt()) {
+			p.confirmNames(now)
+		}
+		if p.namesAt() < stored || !p.hasRecords(&r.touches) {
+			return false
+		}
+		p.confirmRecords(now)
+		return true
+	})
+	r.unstored.exhaust()
+	switch limit := r.limit() + spareNames; {
+	case holds:
+	case old.exists() && old.namesAt() >= stored:
+		r.makePage(directory, old.namesAt(), now, r.names(old.eachName, old.complete, limit), old)
+	default:
+		r.makePage(directory, stored, now, r.names(r.storedNames(group{tableEntry, directory}, r.call.Name), true, limit), old)
 	}
 }
 
@@ -67,69 +89,66 @@ func (r *reader) pageKey(directory uint64) []byte {
 	return r.key
 }
 
-// cachedPage returns the call's page, if there is one, and whether it is sure to
-// have the names that the call lists.
-func (r *reader) cachedPage(directory uint64) (p page, hasNames bool) {
-	var known bool
-	if r.oldPage, _, known = r.pages.get(r.pageKey(directory), r.oldPage[:0]); !known {
-		return p, false
-	}
-	p.sections = r.oldPage
-	p.trueAt = p.sections.be64()
-	// A page that was cut by its length might hold more, with shorter records.
-	return p, !r.touches.changedSince(directory, p.trueAt) && (!isFull(p.sections) || r.hasRecords(p))
-}
-
-// isFull reports whether a reply with these sections is PageBytes long.
-func isFull(sections []byte) bool { return 1+len(sections) >= meta.PageBytes }
-
-// hasRecords reports whether the inode records of a page still hold.
-func (r *reader) hasRecords(p page) bool {
-	for p.hasEntry() {
-		if r.touches.changedSince(p.takeEntry().inode, p.trueAt) {
-			return false
+// checkPage shows the call's page to check, where it lies in the cache. Unless
+// check says that it holds, it returns a copy of the page, if there is one.
+func (r *reader) checkPage(directory uint64, check func(*page) bool) (old page, holds bool) {
+	r.pages.visit(r.pageKey(directory), func(value []byte) {
+		r.shownPage = decodePage(value)
+		if holds = check(&r.shownPage); !holds {
+			r.oldPage = append(r.oldPage[:0], value...)
+			old = decodePage(r.oldPage)
 		}
-	}
-	return true
+	})
+	return old, holds
 }
 
-// namesOf returns a page's names in the form that names gives.
-func (r *reader) namesOf(p page) decoder {
-	r.nameList = r.nameList[:0]
-	for p.hasEntry() {
-		e := p.takeEntry()
-		r.nameList = r.nameList.bytes(e.name).uint(e.inode)
+// makePage caches the page of some names, and returns its sections. It takes the
+// records that still hold from an older page.
+func (r *reader) makePage(directory, namesAt, recordsAt uint64, names *nameList, old page) []byte {
+	p := page{complete: names.complete, inodes: r.pageInodes[:0], later: decoder(names.encoder)}
+	if !old.exists() {
+		r.expectInodes(p.later)
 	}
-	if len(p.sections) > 0 { // a name past the limit, which is never looked at
-		r.nameList = r.nameList.bytes(nil).uint(0)
-	}
-	return decoder(r.nameList)
-}
-
-// makePage makes and caches the page of some names. It takes the records that
-// still hold from an older page.
-func (r *reader) makePage(directory, trueAt uint64, names decoder, old page) page {
-	const header = 8
-	made := r.newPage[:0].be64(trueAt)
+	sections := r.sections[:0]
 	var kept pageEntry
-	for added := 0; len(names) > 0; added++ {
-		if added == r.limit() || isFull(made[header:]) {
-			made = made.byte(tagMore)
+	for added := 0; len(p.later) > 0; added++ {
+		if added == r.limit() || isFull(sections) {
+			sections = sections.byte(tagMore)
 			break
 		}
-		name, inode := names.bytes(), names.uint()
+		name, inode := p.later.bytes(), p.later.uint()
 		for old.hasEntry() && bytes.Compare(kept.name, name) < 0 {
 			kept = old.takeEntry()
 		}
 		record := kept.record
-		if kept.inode != inode || r.touches.changedSince(inode, old.trueAt) {
-			record = r.listedRecord(inode, trueAt)
+		if kept.inode != inode || r.touches.changedSince(inode, old.recordsAt()) {
+			record = r.listedRecord(inode, namesAt)
 		}
-		made = made.byte(tagEntry).bytes(name).uint(inode).bytes(record)
+		sections = sections.byte(tagEntry).bytes(name).uint(inode).bytes(record)
+		p.inodes = binary.LittleEndian.AppendUint32(p.inodes, uint32(inode))
 	}
-	r.newPage = made
-	r.pages.put(r.pageKey(directory), made, true, 0)
-	return page{trueAt, decoder(made[header:])}
+	r.sections, r.pageInodes, p.sections = sections, p.inodes, decoder(sections)
+	r.newPage = r.newPage[:0].page(namesAt, recordsAt, &p)
+	r.pages.put(r.pageKey(directory), r.newPage, true, 0)
+	return sections
+}
+
+// expectInodes overlaps the first misses of looking up the inodes of some names.
+func (r *reader) expectInodes(names decoder) {
+	v := r.storeView()
+	r.expected = r.expected[:0]
+	for len(names) > 0 {
+		names.bytes()
+		r.key = r.key[:0].key(tableInode, names.uint(), "")
+		r.cache.expect(r.key)
+		if runs := v.shelves[v.shelfFor(r.key)].runs; len(runs) > 0 {
+			base := runs[len(runs)-1]
+			r.expected = append(r.expected, &base.frames[base.blockFor(r.key)])
+		}
+	}
+	for _, frame := range r.expected {
+		r.store.catalog.cache.expect(frame.Load())
+	}
 }
 
 // listedRecord returns the record of an inode that had a name at a pin. If it

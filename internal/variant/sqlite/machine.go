@@ -13,10 +13,15 @@ import (
 
 const (
 	// A cache's index has a cell for about two thirds of a typical item.
-	bytesPerRecordCell  = 48
-	bytesPerDerivedCell = 128
+	bytesPerRecordCell = 48
+	bytesPerPageCell   = 512
 
+	// disturbanceCells must not exceed what the 16 bits of a way can tell apart.
 	disturbanceCells = 1 << 15
+	// fewestFindings makes them fill whole sheets of the region.
+	fewestFindings = 1 << 10
+	// readsAhead is how far ahead Read expects findings.
+	readsAhead = 2
 )
 
 // machine implements variant.Machine.
@@ -24,14 +29,14 @@ type machine struct {
 	// Prefetch uses only the fields of this paragraph.
 	store *store
 	cache *cache // records and shortcuts
-	// Pages and findings have caches of their own, or they would soon push the
-	// records out.
-	pages, findings *cache
-	readers         sync.Pool
+	// Pages have a cache of their own, or they would soon push the records out.
+	pages    *cache
+	findings findings
+	readers  sync.Pool
 	// applied is the pin of the last round that is wholly applied.
 	applied atomic.Uint64
 	// touches has every change to an inode, and disturbances those that end
-	// shortcuts. The second is small, because every path is checked against it.
+	// shortcuts.
 	touches, disturbances changeLog
 
 	region *region
@@ -44,7 +49,7 @@ type machine struct {
 	leases        leases
 	timers        timers
 	// openHandles counts the handles on each inode that has any.
-	openHandles map[uint64]int
+	openHandles numberMap[int32]
 	purgedAt    time.Duration
 	purgeWanted bool
 }
@@ -58,23 +63,25 @@ type globals struct {
 func (s *store) Start(leaseTime uint64, now time.Duration) (variant.Machine, error) {
 	share := func(divisor int) int { return max(s.memoryBytes/divisor, smallestCacheBytes) }
 	touchCells := max(powerOfTwoBelow(s.memoryBytes/8/touchShare), disturbanceCells)
-	r, err := mapRegion(8*(touchCells+disturbanceCells) + share(cacheShare) + share(pageShare) + share(findingShare))
+	findingCells := max(powerOfTwoBelow(s.memoryBytes/findingShare/findingBytes), fewestFindings)
+	logBytes := 8 * (touchCells + disturbanceCells + 2*coarseCells)
+	r, err := mapRegion(logBytes + findingCells*findingBytes + share(cacheShare) + share(pageShare))
 	if err != nil {
 		return nil, err
 	}
 	m := &machine{
 		store:         s,
 		region:        r,
-		touches:       takeWords[atomic.Uint64](r, touchCells),
-		disturbances:  takeWords[atomic.Uint64](r, disturbanceCells),
-		findings:      newCache(r, share(findingShare), bytesPerDerivedCell),
+		findings:      takeFindings(r, findingCells),
 		cache:         newCache(r, share(cacheShare), bytesPerRecordCell),
-		pages:         newCache(r, share(pageShare), bytesPerDerivedCell),
+		pages:         newCache(r, share(pageShare), bytesPerPageCell),
 		unstoredNames: newUnstoredNames(),
 		timers:        timers{index: map[uint64]slot{}, sweep: leaseTime, leaseTime: leaseTime, roundAt: now},
-		openHandles:   map[uint64]int{},
 		purgedAt:      now,
 	}
+	m.touches.take(r, touchCells)
+	m.disturbances.take(r, disturbanceCells)
+	m.warmer.machine = m
 	m.readers.New = func() any { return newReader(m) }
 	m.writer.reader = newReader(m)
 	if err := m.restore(&s.residents); err != nil {
@@ -88,7 +95,6 @@ func (m *machine) Apply(round *variant.Round, out *variant.Results) (err error) 
 	defer catchFailure(&err)
 	defer m.writer.rest()
 	m.timers.leaseTime, m.timers.roundAt = round.LeaseTime, round.Now
-	m.warmer.warm(m, round)
 	m.writer.apply(round, out)
 	m.applied.Store(pinOf(round.Number))
 	return nil
@@ -99,6 +105,7 @@ func (m *machine) Read(call *meta.Call, dst []byte) (reply []byte, err error) {
 	r := m.readers.Get().(*reader)
 	defer m.readers.Put(r)
 	defer r.rest()
+	expect(m.findings.after(call, readsAhead))
 	r.begin(call)
 	return r.answer(dst, func() meta.Code { return r.read(len(dst)) }), nil
 }

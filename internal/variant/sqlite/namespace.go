@@ -203,7 +203,7 @@ func (w *writer) dropLink(in *inode) {
 		in.watched = false
 		w.globals.watches--
 	}
-	if in.nlink == 0 && w.openHandles[in.number] == 0 {
+	if in.nlink == 0 && w.openHandles.get(in.number) == 0 {
 		w.destroy(in)
 	} else {
 		w.stamp(in)

@@ -52,7 +52,7 @@ func (r *reader) resolve() (subject, meta.Code) {
 	if code := r.checkStart(at); code != meta.OK {
 		return subject{}, code
 	}
-	switch s, ok := r.resolveQuickly(at); {
+	switch s, ok := r.resolveQuickly(at, r.call.Path); {
 	case ok && !s.exists():
 		return s, meta.NotFound
 	case ok && (!follow || s.kind != meta.TypeSymlink):
@@ -66,37 +66,35 @@ func (r *reader) locate(at uint64, path string, into *site) meta.Code {
 	if code := r.checkStart(at); code != meta.OK {
 		return code
 	}
+	if s, ok := r.resolveQuickly(at, path); ok {
+		holder := r.load(s.directory)
+		*into = site{holder.decode(), s.name, s.node}
+	} else if code := r.walkToSite(at, path, into); code != meta.OK {
+		return code
+	}
+	if into.directory.nlink == 0 {
+		return meta.NotFound
+	}
+	return meta.OK
+}
+
+func (r *reader) walkToSite(from uint64, path string, into *site) meta.Code {
 	before, name := splitPath(path)
-	holder, code := r.reach(at, before)
+	holder, code := r.walk(from, before, true)
 	switch {
 	case code != meta.OK:
 		return code
 	case name == "":
 		return meta.Invalid
 	}
-	if code := r.checkStep(&holder, name); code != meta.OK {
+	if code := r.checkStep(&holder.node, name); code != meta.OK {
 		return code
 	}
 	if !isPlainName(name) {
 		return meta.Invalid
 	}
-	*into = site{directory: holder.decode(), name: name}
-	if into.directory.nlink == 0 {
-		return meta.NotFound
-	}
-	if into.directory.size > 0 {
-		into.entry = r.lookup(holder.number, name)
-	}
+	*into = site{holder.decode(), name, r.lookup(holder.number, name)}
 	return meta.OK
-}
-
-// reach steps through the components that come before a place's last.
-func (r *reader) reach(from uint64, path string) (node, meta.Code) {
-	if directory, ok := r.takeShortcut(from, path); ok {
-		return r.load(directory), meta.OK
-	}
-	s, code := r.walk(from, path, true)
-	return s.node, code
 }
 
 // checkStart checks that the caller can reach the inode that a place starts at.

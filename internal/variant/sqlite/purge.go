@@ -26,7 +26,7 @@ func (m *machine) purgeInterval() time.Duration {
 	if m.globals.nextEvent-m.globals.firstEvent > meta.FeedEvents {
 		return overfullFeedPurge
 	}
-	purges := 1 + max(len(m.sessions.byNumber)/meta.PurgeSessions, m.sessions.retries/meta.PurgeRecords)
+	purges := 1 + max(m.sessions.byNumber.count/meta.PurgeSessions, m.sessions.retries/meta.PurgeRecords)
 	return min(max(purgeCycle/time.Duration(purges), quickestPurge), slowestPurge)
 }
 

@@ -36,6 +36,7 @@ type fork struct {
 type leaf struct {
 	name    string
 	inode   uint64 // of an entry
+	pin     uint64
 	deleted bool
 }
 
@@ -85,7 +86,7 @@ func (f *forest) put(g group, l leaf) {
 	near := f.nearest(root, l.name)
 	bit := firstDifference(l.name, near.name)
 	if bit == sameName {
-		near.inode, near.deleted = l.inode, l.deleted
+		near.inode, near.pin, near.deleted = l.inode, l.pin, l.deleted
 		return
 	}
 	link := &root

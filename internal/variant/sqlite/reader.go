@@ -2,6 +2,7 @@ package sqlite
 
 import (
 	"fmt"
+	"sync/atomic"
 
 	"ledgerline/meta"
 )
@@ -21,13 +22,19 @@ type reader struct {
 	viewedAt    uint64 // the pin that was stored when the view was taken
 
 	// Scratch memory.
-	arena                       []byte
-	key                         encoder
-	search                      search
-	nameList, shortcut, newPage encoder
-	oldPage                     []byte
-	merger                      merger
-	unstored                    unstoredCursor
+	arena         []byte
+	key, shortcut encoder
+	way           []uint16 // the low bits of the directories of the last shortcut
+	search        search
+
+	// Scratch memory for listings.
+	merger              merger
+	unstored            unstoredCursor
+	nameList            nameList
+	shownPage           page
+	oldPage, pageInodes []byte
+	newPage, sections   encoder
+	expected            []*atomic.Uint32
 }
 
 func newReader(m *machine) *reader {
@@ -146,51 +153,4 @@ func (r *reader) lookup(directory uint64, name string) node {
 	}
 	d := decoder(value)
 	return r.load(d.uint())
-}
-
-// scanStored yields the names of a group that are greater than after, as the
-// store has them.
-func (r *reader) scanStored(g group, after string, yield func(name, value []byte) bool) {
-	start := r.keep(encoder(r.room()).key(g.table, g.number, after).byte(0))
-	end := r.keep(encoder(r.room()).key(g.table, g.number+1, ""))
-	hash := hashKey(start[:groupBytes])
-	_, err := r.storeView().scan(&r.merger, span{start, end},
-		func(f filter) bool { return f.admits(hash) },
-		func(key, value []byte) bool { return yield(key[groupBytes:], value) })
-	if err != nil {
-		panic(storeFailure{err})
-	}
-}
-
-// names returns the first limit names of a group that are greater than after,
-// from the store and the cursor r.unstored. Each is the name as bytes, then an
-// entry's inode, or 0, as a uint. The list is valid until the next.
-func (r *reader) names(g group, after string, limit int) decoder {
-	r.nameList = r.nameList[:0]
-	leaf := r.unstored.next()
-	takeLeaf := func() {
-		if !leaf.deleted {
-			r.nameList = r.nameList.string(leaf.name).uint(leaf.inode)
-			limit--
-		}
-		leaf = r.unstored.next()
-	}
-	r.scanStored(g, after, func(name []byte, value []byte) bool {
-		for limit > 0 && leaf != nil && leaf.name < string(name) {
-			takeLeaf()
-		}
-		if limit > 0 && (leaf == nil || leaf.name != string(name)) {
-			var inode uint64
-			if d := decoder(value); g.table == tableEntry {
-				inode = d.uint()
-			}
-			r.nameList = r.nameList.bytes(name).uint(inode)
-			limit--
-		}
-		return limit > 0
-	})
-	for limit > 0 && leaf != nil {
-		takeLeaf()
-	}
-	return decoder(r.nameList)
 }

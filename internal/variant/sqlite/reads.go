@@ -84,7 +84,7 @@ func (r *reader) xattrNames(in *inode) (names []string) {
 	}
 	g := group{tableXattr, in.number}
 	r.unstored.seek(&r.unstoredNames, g, "")
-	for list := r.names(g, "", int(in.xattrs)); len(list) > 0; list.uint() {
+	for list := decoder(r.names(r.storedNames(g, ""), true, int(in.xattrs)).encoder); len(list) > 0; list.uint() {
 		names = append(names, string(list.bytes()))
 	}
 	return names

@@ -48,10 +48,12 @@ func (r *region) take(n int) (offset int, ok bool) {
 	return offset, end <= len(r.bytes)
 }
 
-// takeWords takes n values of eight bytes, for which the region must have room.
-func takeWords[T uint64 | atomic.Uint64](r *region, n int) []T {
-	offset, _ := r.take(8 * n)
-	return unsafe.Slice((*T)(unsafe.Pointer(&r.bytes[offset:][:8*n][0])), n)
+// takeValues takes n values that hold no pointers. The region must have room.
+func takeValues[T any](r *region, n int) []T {
+	var value T
+	size := n * int(unsafe.Sizeof(value))
+	offset, _ := r.take(size)
+	return unsafe.Slice((*T)(unsafe.Pointer(&r.bytes[offset:][:size][0])), n)
 }
 
 func (r *region) unmap() {

@@ -21,16 +21,13 @@ func (m *machine) restore(from *residents) error {
 	if err != nil {
 		return err
 	}
-	parts := []func(){
+	return sideBySide(
 		func() { m.restoreRetries(from.table(tableRetry)) },
 		func() { m.restoreHandles(from.table(tableHandle)) },
 		func() { m.armLeases(deadlines) },
-		m.linkLeases,
-	}
-	for part := range uint64(mapParts) {
-		parts = append(parts, func() { m.leases.indexByNumber(part) }, func() { m.leases.indexByInode(part) })
-	}
-	return sideBySide(parts...)
+		func() { m.linkLeases(len(deadlines)) },
+		func() { m.leases.indexByNumber(len(deadlines)) },
+		func() { m.leases.indexByInode(len(deadlines)) })
 }
 
 func sideBySide(parts ...func()) error {
@@ -54,7 +51,6 @@ func (ls *leases) decode(table record.Batch) (deadlines []uint64) {
 		ls.all.add(lease{number: keyNumber(c.Key), inode: d.uint(), session: d.uint(), mode: meta.LeaseMode(d.byte())})
 		deadlines = append(deadlines, d.uint())
 	}
-	ls.count = len(deadlines)
 	return deadlines
 }
 
@@ -66,8 +62,8 @@ func (m *machine) armLeases(deadlines []uint64) {
 }
 
 // linkLeases has two short loops so that the processor overlaps their misses.
-func (m *machine) linkLeases() {
-	owners := make([]*session, m.leases.count)
+func (m *machine) linkLeases(count int) {
+	owners := make([]*session, count)
 	for i := range owners {
 		owners[i] = m.sessions.owner(m.leases.all.at(slot(i + 1)).session)
 	}
@@ -76,20 +72,17 @@ func (m *machine) linkLeases() {
 	}
 }
 
-func (ls *leases) indexByNumber(part uint64) {
-	ls.byNumber[part] = make(map[uint64]slot, ls.count/mapParts)
-	for at := slot(1); int(at) <= ls.count; at++ {
-		if number := ls.all.at(at).number; number%mapParts == part {
-			ls.byNumber.set(number, at)
-		}
+func (ls *leases) indexByNumber(count int) {
+	ls.byNumber.reserve(count)
+	for at := slot(1); int(at) <= count; at++ {
+		*ls.byNumber.at(ls.all.at(at).number) = at
 	}
 }
 
-func (ls *leases) indexByInode(part uint64) {
-	ls.byInode[part] = make(map[uint64]int32, ls.count/mapParts)
-	for at := slot(1); int(at) <= ls.count; at++ {
-		if l := ls.all.at(at); l.inode%mapParts == part {
-			ls.hold(l.inode, l.mode)
-		}
+func (ls *leases) indexByInode(count int) {
+	ls.byInode.reserve(count)
+	for at := slot(1); int(at) <= count; at++ {
+		l := ls.all.at(at)
+		ls.hold(l.inode, l.mode)
 	}
 }

@@ -25,7 +25,7 @@ type session struct {
 }
 
 type sessions struct {
-	byNumber map[uint64]*session
+	byNumber numberMap[*session]
 	// inOrder ascends by number. Up to half of it may have ended.
 	inOrder []*session
 	// The totals over all sessions.
@@ -34,14 +34,14 @@ type sessions struct {
 
 // add takes a session whose number is the highest yet.
 func (all *sessions) add(s *session) {
-	all.byNumber[s.number] = s
+	*all.byNumber.at(s.number) = s
 	all.inOrder = append(all.inOrder, s)
 }
 
 func (all *sessions) remove(s *session) {
-	delete(all.byNumber, s.number)
+	all.byNumber.delete(s.number)
 	*s = session{number: s.number, ended: true}
-	if len(all.inOrder) > 2*len(all.byNumber) {
+	if len(all.inOrder) > 2*all.byNumber.count {
 		all.inOrder = slices.DeleteFunc(all.inOrder, func(s *session) bool { return s.ended })
 	}
 }
@@ -53,7 +53,7 @@ func (all *sessions) after(number uint64) []*session {
 
 // owner returns the session that a stored record belongs to.
 func (all *sessions) owner(number uint64) *session {
-	s := all.byNumber[number]
+	s := all.byNumber.get(number)
 	if s == nil {
 		panic(missing(tableSession, number))
 	}
@@ -68,7 +68,7 @@ func countRecords(table record.Batch) (n int) {
 }
 
 func (m *machine) restoreSessions(table record.Batch) {
-	m.sessions.byNumber = make(map[uint64]*session, countRecords(table))
+	m.sessions.byNumber.reserve(countRecords(table))
 	for c := range table.All() {
 		d := decoder(c.Value)
 		s := &session{number: keyNumber(c.Key), callerName: string(d.bytes()), ttlMillis: d.uint()}
@@ -80,7 +80,7 @@ func (m *machine) restoreSessions(table record.Batch) {
 
 // sessionOf returns a call's session, if it is the caller's.
 func (m *machine) sessionOf(call *meta.Call) (*session, meta.Code) {
-	s := m.sessions.byNumber[call.Session]
+	s := m.sessions.byNumber.get(call.Session)
 	switch {
 	case s == nil:
 		return nil, meta.SessionEnded
@@ -100,7 +100,7 @@ func (w *writer) putSession(s *session) {
 }
 
 func (w *writer) openSession() meta.Code {
-	if len(w.sessions.byNumber) >= meta.MaxSessions {
+	if w.sessions.byNumber.count >= meta.MaxSessions {
 		return meta.NoSpace
 	}
 	s := &session{number: w.draw(), callerName: strings.Clone(w.caller.Name), ttlMillis: uint64(w.call.TTL)}

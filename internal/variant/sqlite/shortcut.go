@@ -1,24 +1,9 @@
 package sqlite
 
-import (
-	"sync/atomic"
-
-	"ledgerline/meta"
-)
+import "ledgerline/meta"
 
 // tableShortcut leads the cache's keys for shortcuts. It is no table of the state.
 const tableShortcut = 'w'
-
-// changeLog remembers when inodes last changed, as pins, so that what is derived
-// from them can be checked when it is used rather than hunted down when they
-// change. Inodes share cells, so it errs towards saying that one has changed.
-type changeLog []atomic.Uint64 // its length is a power of two
-
-func (l changeLog) cell(inode uint64) *atomic.Uint64 { return &l[inode&uint64(len(l)-1)] }
-
-func (l changeLog) note(inode, pin uint64) { l.cell(inode).Store(pin) }
-
-func (l changeLog) changedSince(inode, pin uint64) bool { return l.cell(inode).Load() > pin }
 
 // A shortcut says where a path of plain directories leads, and replaces two
 // lookups for each of its components by one in all. It is a pin that it was true
@@ -29,17 +14,17 @@ func (l changeLog) changedSince(inode, pin uint64) bool { return l.cell(inode).L
 // checkShortcut returns the directory that a shortcut leads to, if it still does
 // and the caller may search all the way into it.
 func (r *reader) checkShortcut(d decoder) (directory uint64, ok bool) {
-	for trueAt := d.uint(); len(d) > 0; {
-		directory = d.uint()
-		if r.disturbances.changedSince(directory, trueAt) || !d.permissions().allow(r.caller, maySearch) {
+	trueAt := d.uint()
+	for r.way = r.way[:0]; len(d) > 0; r.way = append(r.way, uint16(directory)) {
+		if directory = d.uint(); !d.permissions().allow(r.caller, maySearch) {
 			return 0, false
 		}
 	}
-	return directory, true
+	return directory, !r.wasDisturbed(r.way, trueAt)
 }
 
 // takeShortcut returns the directory that path leads to, and leaves the way there
-// in r.shortcut. It gives up on anything unusual, which is left to walk.
+// in r.way. It gives up on anything unusual, which is left to walk.
 func (r *reader) takeShortcut(from uint64, path string) (directory uint64, ok bool) {
 	r.key = r.key[:0].key(tableShortcut, from, path)
 	if r.shortcut, _, ok = r.cache.get(r.key, r.shortcut[:0]); ok {
@@ -52,12 +37,13 @@ func (r *reader) takeShortcut(from uint64, path string) (directory uint64, ok bo
 }
 
 func (r *reader) makeShortcut(from uint64, path string) (directory uint64, ok bool) {
-	r.shortcut = r.shortcut[:0].uint(r.applied.Load())
+	r.shortcut, r.way = r.shortcut[:0].uint(r.applied.Load()), r.way[:0]
 	at := r.find(from)
 	for rest := skipSlashes(path); ; rest = skipSlashes(rest) {
 		if !at.isDirectory() || !at.allow(r.caller, maySearch) {
 			return 0, false
 		}
+		r.way = append(r.way, uint16(at.number))
 		if r.shortcut = r.shortcut.uint(at.number).permissions(at.permissions); rest == "" {
 			break
 		}
@@ -72,55 +58,17 @@ func (r *reader) makeShortcut(from uint64, path string) (directory uint64, ok bo
 	return at.number, true
 }
 
-// A finding is the whole result of resolving a place: a pin that it was true at,
-// the inode's number and record, and the shortcut to its directory. Prefetch
-// leaves findings in a small cache of their own, so that Apply and Read make one
-// lookup where they would make three. The entry needs no check, because an inode
-// cannot lose a name without being touched.
-
-// recall returns the subject of the call's place, if a finding of it still holds.
-func (r *reader) recall(from uint64, name string) (s subject, ok bool) {
-	r.key = r.key[:0].key(tableShortcut, from, r.call.Path)
-	finding, _, known := r.findings.get(r.key, r.room())
-	if !known {
-		return s, false
+// wasDisturbed reports whether any directory on a way may have been, since a pin.
+func (r *reader) wasDisturbed(way []uint16, pin uint64) bool {
+	if r.disturbances.quietSince(pin) {
+		return false
 	}
-	d := decoder(r.keep(finding))
-	trueAt, inode, record := d.uint(), d.uint(), d.bytes()
-	if r.touches.changedSince(inode, trueAt) {
-		return s, false
+	for _, directory := range way {
+		if r.disturbances.changedSince(uint64(directory), pin) {
+			return true
+		}
 	}
-	directory, ok := r.checkShortcut(d)
-	return subject{node: decodeNode(inode, record), directory: directory, name: name}, ok
-}
-
-// remember makes a finding of an inode in the directory of r.shortcut.
-func (r *reader) remember(from, trueAt uint64, n *node) {
-	r.key = r.key[:0].key(tableShortcut, from, r.call.Path)
-	finding := encoder(r.room()).uint(trueAt).uint(n.number).bytes(n.record)
-	r.findings.put(r.key, append(finding, r.shortcut...), true, 0)
-}
-
-// resolveQuickly finds the call's subject without following it, or that there is
-// none, unless its path is unusual.
-func (r *reader) resolveQuickly(from uint64) (s subject, ok bool) {
-	before, name := splitPath(r.call.Path)
-	if !isPlainName(name) {
-		return s, false
-	}
-	if s, ok = r.recall(from, name); ok {
-		return s, true
-	}
-	now := r.applied.Load()
-	directory, ok := r.takeShortcut(from, before)
-	if !ok {
-		return s, false
-	}
-	s = subject{node: r.lookup(directory, name), directory: directory, name: name}
-	if r.prefetching && s.exists() {
-		r.remember(from, now, &s.node)
-	}
-	return s, true
+	return false
 }
 
 // disturb ends the shortcuts that lead through an inode.

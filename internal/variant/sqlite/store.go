@@ -20,7 +20,7 @@ const (
 	cacheShare   = 14
 	pageShare    = 32
 	draftShare   = 12
-	findingShare = 64
+	findingShare = 128
 	touchShare   = 256
 )
 

@@ -13,6 +13,7 @@ type group struct {
 type unstoredNames struct {
 	newer, older *forest
 	olderPin     uint64 // of the last change that older can hold
+	forgottenPin uint64 // every change after it is still here
 }
 
 func newUnstoredNames() unstoredNames {
@@ -23,17 +24,23 @@ func newUnstoredNames() unstoredNames {
 func (u *unstoredNames) forget(stored, applied uint64) {
 	if u.olderPin <= stored {
 		u.older.clear()
+		u.forgottenPin = u.olderPin
 		u.newer, u.older, u.olderPin = u.older, u.newer, applied
 	}
 }
 
-// unstoredCursor gives the changes to a group in order. Its zero value has none.
+// unstoredCursor gives the changes to a group in order.
 type unstoredCursor struct{ newer, older treeCursor }
 
 // seek points c at the names that are greater than after.
 func (c *unstoredCursor) seek(u *unstoredNames, g group, after string) {
 	c.newer.seek(u.newer, g, after)
 	c.older.seek(u.older, g, after)
+}
+
+// exhaust leaves c with no changes to give.
+func (c *unstoredCursor) exhaust() {
+	c.newer, c.older = treeCursor{ahead: c.newer.ahead[:0]}, treeCursor{ahead: c.older.ahead[:0]}
 }
 
 // next returns the next change, or nil.

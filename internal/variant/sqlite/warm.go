@@ -1,67 +1,111 @@
 package sqlite
 
-import "ledgerline/internal/variant"
+import (
+	"ledgerline/internal/variant"
+	"ledgerline/meta"
+)
 
-// warmer reads the sessions and leases that a round is about to use. Applying a
-// call follows a chain of pointers into cold memory, and waits for each in turn.
-// Taking one link for all the calls, and then the next, lets the processor wait
-// for many at once. It changes nothing.
+// warmStride is how many writes or decisions are warmed at a time. All that they
+// need must fit in the processor's cache.
+const warmStride = 64
+
+// warmer fetches what a round is about to use. Applying a call follows chains of
+// pointers into cold memory, and waits for each link in turn. Expecting one link
+// for all the calls, and then the next, lets the processor wait for many at once.
+// It changes nothing.
 type warmer struct {
-	sessions []*session
-	leases   []slot
-	sum      uint64 // keeps the reads from being optimized away
+	*machine
+	owners []*session
+	ending []*lease
+	key    encoder
 }
 
-func (w *warmer) warm(m *machine, round *variant.Round) {
-	w.sessions, w.leases = w.sessions[:0], w.leases[:0]
-	for i := range round.Writes {
-		if s := m.sessions.byNumber[round.Writes[i].Session]; s != nil {
-			w.sessions = append(w.sessions, s)
+func (w *warmer) warmWrites(writes []meta.Call) {
+	for i := range writes {
+		expect(&writes[i])
+		expect(w.findings.after(&writes[i], 0))
+	}
+	for i := range writes {
+		w.sessions.byNumber.expect(writes[i].Session)
+		expectString(writes[i].Path)
+		w.expectSubject(&writes[i], w.globals.counter+uint64(i)+1)
+	}
+	w.owners = w.owners[:0]
+	for i := range writes {
+		if s := w.sessions.byNumber.get(writes[i].Session); s != nil {
+			expect(s)
+			w.owners = append(w.owners, s)
 		}
 	}
-	for _, decision := range round.Decisions {
-		if at := m.leases.byNumber.get(decision.ID); at != 0 {
-			w.leases = append(w.leases, at)
-		}
-	}
-	w.sum = w.warmSessions(m) + w.warmLeases(m)
+	w.warmOwners()
 }
 
-func (w *warmer) warmSessions(m *machine) (sum uint64) {
-	for _, s := range w.sessions {
-		sum += s.number + uint64(s.leaseCount)
+// expectSubject is given a number that the call, or one near it, may draw.
+func (w *warmer) expectSubject(call *meta.Call, drawn uint64) {
+	f := w.findings.after(call, 0)
+	w.leases.byNumber.expect(drawn)
+	switch call.Op {
+	case meta.OpAcquire:
+		w.leases.byInode.expect(f.inode.Load())
+	case meta.OpOpen:
+		w.openHandles.expect(f.inode.Load())
+	case meta.OpRenew, meta.OpRelease:
+		w.leases.byNumber.expect(call.Lease)
+	case meta.OpCreate, meta.OpMkdir:
+		w.expectChange(f.directory.Load())
+		w.expectChange(drawn)
+	case meta.OpUnlink, meta.OpRename:
+		w.expectChange(f.directory.Load())
+		w.expectChange(f.inode.Load())
+	case meta.OpSetAttr, meta.OpSetXattr:
+		w.expectChange(f.inode.Load())
 	}
-	for _, s := range w.sessions {
-		sum += uint64(byteAt(s.callerName, 0))
+}
+
+func (w *warmer) expectChange(inode uint64) {
+	w.key = w.key[:0].key(tableInode, inode, "")
+	w.cache.expect(w.key)
+	expect(w.touches.fineCell(inode))
+}
+
+func (w *warmer) warmOwners() {
+	for _, s := range w.owners {
+		expectString(s.callerName)
+		expect(w.timers.all.at(s.timer))
 		if len(s.retries) > 0 {
-			sum += s.retries[len(s.retries)/2].id
+			expect(&s.retries[len(s.retries)/2])
 		}
 		if s.firstLease != 0 {
-			sum += m.leases.all.at(s.firstLease).number
+			expect(w.leases.all.at(s.firstLease))
 		}
 	}
-	for _, s := range w.sessions {
+	for _, s := range w.owners {
 		if len(s.retries) > 0 {
-			sum += uint64(s.retries[len(s.retries)/2].reply[0])
+			expectSlice(s.retries[len(s.retries)/2].reply)
 		}
 	}
-	return sum
 }
 
-func (w *warmer) warmLeases(m *machine) (sum uint64) {
-	all := &m.leases.all
-	for _, at := range w.leases {
-		sum += all.at(at).number
+func (w *warmer) warmDecisions(decisions []variant.Timer) {
+	all := &w.leases.all
+	for _, decision := range decisions {
+		w.leases.byNumber.expect(decision.ID)
 	}
-	for _, at := range w.leases {
-		l := all.at(at)
-		sum += m.timers.deadline(l.timer) + all.at(l.previous).number + all.at(l.next).number
+	w.ending = w.ending[:0]
+	for _, decision := range decisions {
+		if at := w.leases.byNumber.get(decision.ID); at != 0 {
+			expect(all.at(at))
+			w.ending = append(w.ending, all.at(at))
+		}
 	}
-	for _, at := range w.leases {
-		sum += uint64(m.leases.byInode.get(all.at(at).inode))
+	for _, l := range w.ending {
+		expect(w.timers.all.at(l.timer))
+		expect(all.at(l.previous))
+		expect(all.at(l.next))
+		w.leases.byInode.expect(l.inode)
+		w.sessions.byNumber.expect(l.session)
 	}
-	for _, at := range w.leases {
-		sum += uint64(m.sessions.byNumber[all.at(at).session].leaseCount)
+	for _, l := range w.ending {
+		expect(&w.sessions.byNumber.get(l.session).leaseCount)
 	}
-	return sum
 }

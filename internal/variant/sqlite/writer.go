@@ -30,6 +30,9 @@ func (w *writer) apply(round *variant.Round, out *variant.Results) {
 		w.genesis()
 	}
 	for i, decision := range round.Decisions {
+		if i%warmStride == 0 {
+			w.warmer.warmDecisions(round.Decisions[i:min(i+warmStride, len(round.Decisions))])
+		}
 		if !w.decide(decision) {
 			out.Void = append(out.Void, i)
 		}
@@ -38,6 +41,9 @@ func (w *writer) apply(round *variant.Round, out *variant.Results) {
 		w.purge()
 	}
 	for w.position = range round.Writes {
+		if w.position%warmStride == 0 {
+			w.warmer.warmWrites(round.Writes[w.position:min(w.position+warmStride, len(round.Writes))])
+		}
 		w.begin(&round.Writes[w.position])
 		out.Replies = w.write(out.Replies)
 		out.Ends = append(out.Ends, len(out.Replies))
@@ -67,7 +73,7 @@ func (w *writer) decide(t variant.Timer) bool {
 		w.deleteLease(at)
 		return true
 	}
-	s := w.sessions.byNumber[t.ID]
+	s := w.sessions.byNumber.get(t.ID)
 	if s == nil || w.timers.deadline(s.timer) != t.Deadline {
 		return false
 	}
@@ -175,12 +181,12 @@ func (w *writer) delete(table byte, number uint64, name string) {
 // putName puts an entry, which leads to inode, or an xattr.
 func (w *writer) putName(g group, name string, inode uint64, value []byte) {
 	w.put(g.table, g.number, name, value)
-	w.unstoredNames.newer.put(g, leaf{name: name, inode: inode})
+	w.unstoredNames.newer.put(g, leaf{name: name, inode: inode, pin: pinOf(w.round.Number)})
 }
 
 func (w *writer) deleteName(g group, name string) {
 	w.delete(g.table, g.number, name)
-	w.unstoredNames.newer.put(g, leaf{name: name, deleted: true})
+	w.unstoredNames.newer.put(g, leaf{name: name, pin: pinOf(w.round.Number), deleted: true})
 }
 
 func (w *writer) putInode(in *inode) {

@@ -1,0 +1,12 @@
+package sqlite
+
+import "unsafe"
+
+// expect has the processor fetch a value that will soon be used, and does not wait
+// for it. The machine's tables are far larger than the processor's caches, so most
+// of its time would otherwise go to waiting for one line after another.
+func expect[T any](value *T) { expectBytes(unsafe.Pointer(value), int(unsafe.Sizeof(*value))) }
+
+func expectString(s string) { expectBytes(unsafe.Pointer(unsafe.StringData(s)), len(s)) }
+
+func expectSlice(b []byte) { expectBytes(unsafe.Pointer(unsafe.SliceData(b)), len(b)) }

@@ -1,0 +1,6 @@
+package sqlite
+
+import "unsafe"
+
+//go:noescape
+func expectBytes(first unsafe.Pointer, n int)

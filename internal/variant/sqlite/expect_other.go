@@ -1,0 +1,7 @@
+//go:build !amd64
+
+package sqlite
+
+import "unsafe"
+
+func expectBytes(unsafe.Pointer, int) {}
