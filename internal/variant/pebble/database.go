@@ -30,7 +30,7 @@ func openDatabase(dir string, o *pebble.Options, h *health) (database, uint64, e
 	o.DisableWAL = true
 	o.Experimental.DisableIngestAsFlushable = func() bool { return true } // it relies on the log
 	o.FormatMajorVersion = pebble.FormatTableFormatV6
-	o.FS = vfs.Default
+	o.FS = bufferingFS{vfs.Default}
 	o.BytesPerSync = writebackBytes
 	o.MaxManifestFileSize = 4 << 20
 	o.Logger = quietLogger{}
@@ -72,7 +72,7 @@ func (d *database) stage(name string, fill func(*sstable.Writer) error) (path st
 	if err != nil {
 		return "", err
 	}
-	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: writebackBytes})
+	file = vfs.NewSyncingFile(buffered(file), vfs.SyncingFileOptions{BytesPerSync: writebackBytes})
 	options := d.options.MakeWriterOptions(bottomLevel, d.db.TableFormat())
 	options.WritingToLowestLevel = false // or readers would skip the file's deletions
 	w := sstable.NewWriter(objstorageprovider.NewFileWritable(file), options)

@@ -9,5 +9,7 @@
 // The machine keeps the live tables in hash maps, and their timers in a
 // hierarchical wheel (wheel.go). It reaches the durable tables through one
 // hashed cache (cache.go), which also holds its changes until they are stored,
-// and whole routes to directories (route.go).
+// and whole routes to directories (route.go). Prefetch leaves Apply and Read what
+// it found at each path (resolution.go) and ready pages of listings (page.go),
+// which they check against a table of recent changes (revisions.go).
 package pebble

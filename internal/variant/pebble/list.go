@@ -35,7 +35,7 @@ func (t *tree) list(c *meta.Call, n *node, reply []byte) ([]byte, meta.Code) {
 	for after, last := c.Name, false; !last && !l.more; {
 		p, ok := t.cachedPage(&directory, after, t.forgottenCounter)
 		if !ok {
-			p = t.readPage(n.number, after, pageLimit(c))
+			p = t.readPage(&directory, after, pageLimit(c))
 		}
 		after, last = l.addPage(p), p.last
 	}

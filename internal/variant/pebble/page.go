@@ -14,6 +14,10 @@ const (
 	spareEntries = 3
 	// maxOutdated is how many outdated records are patched before a page is read again.
 	maxOutdated = 12
+	// The inodes of a directory with fewer entries mostly lie in a few blocks, and
+	// those are read whenever one inode is missing. Caching them would only push out
+	// records that save a read each.
+	minScatteredEntries = 2048
 )
 
 // A page is a stretch of a directory as the store had it, with the inodes' records,
@@ -66,10 +70,10 @@ func decodePage(encoded string) page {
 
 // pageBuilder is scratch space for reading one page.
 type pageBuilder struct {
-	names, encoded []byte
-	entries        []listedEntry
-	inodes         []key
-	missing        []int // positions among the entries
+	names, records, encoded []byte
+	entries                 []listedEntry
+	inodes                  []key
+	missing                 []int // positions among the entries
 }
 
 type listedEntry struct {
@@ -80,14 +84,14 @@ type listedEntry struct {
 var pageBuilders = sync.Pool{New: func() any { return new(pageBuilder) }}
 
 // readPage reads the page after a name from the store, and caches it.
-func (t *tree) readPage(directory uint64, after string, limit int) page {
+func (t *tree) readPage(directory *inode, after string, limit int) page {
 	b := pageBuilders.Get().(*pageBuilder)
 	defer pageBuilders.Put(b)
 	b.encoded = binary.BigEndian.AppendUint64(b.encoded[:0], t.storedCounter.Load())
 	b.encoded = binary.BigEndian.AppendUint64(b.encoded, t.revisions.clock.Load())
-	k := key{tableEntry, directory, after}
+	k := key{tableEntry, directory.number, after}
 	last := b.scan(t, k, limit+spareEntries)
-	b.gather(t)
+	b.gather(t, directory.size >= minScatteredEntries)
 	if b.encode() && last {
 		b.encoded = append(b.encoded, 1)
 	} else {
@@ -110,9 +114,9 @@ func (b *pageBuilder) scan(t *tree, after key, limit int) bool {
 	return len(b.entries) < limit
 }
 
-// gather finds the entries' records.
-func (b *pageBuilder) gather(t *tree) {
-	b.missing = b.missing[:0]
+// gather finds the entries' records, and may keep those that it reads in the cache.
+func (b *pageBuilder) gather(t *tree, keep bool) {
+	b.missing, b.records = b.missing[:0], b.records[:0]
 	for i, k := range b.inodes {
 		if i%touchBatch == 0 {
 			t.cache.touch(b.inodes[i:min(i+touchBatch, len(b.inodes))])
@@ -125,7 +129,14 @@ func (b *pageBuilder) gather(t *tree) {
 	// Neighbours share a block.
 	slices.SortFunc(b.missing, func(i, j int) int { return int(b.inodes[i].number - b.inodes[j].number) })
 	for _, i := range b.missing {
-		b.entries[i].record = t.fetch(b.inodes[i]).value
+		if keep {
+			b.entries[i].record = t.fetch(b.inodes[i]).value
+			continue
+		}
+		throw(t.store.get(b.inodes[i], func(stored entry) {
+			b.records = append(b.records, stored.value...)
+			b.entries[i].record = borrow(b.records[len(b.records)-len(stored.value):])
+		}))
 	}
 }
 
@@ -148,7 +159,7 @@ func (t *tree) prefetchPage(c *meta.Call, directory *inode) {
 		return
 	}
 	if p, ok := t.cachedPage(directory, c.Name, t.storedCounter.Load()); !ok || !t.prefetchPatches(p) {
-		t.readPage(directory.number, c.Name, pageLimit(c))
+		t.readPage(directory, c.Name, pageLimit(c))
 	}
 }
 

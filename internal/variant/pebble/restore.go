@@ -1,11 +1,9 @@
 package pebble
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"sync"
 
 	"ledgerline/meta"
@@ -78,9 +76,9 @@ func (m *machine) restoreSessions(r run) {
 	m.sessions.reserve(r.count())
 	for key, value := range r.all() {
 		k, v := decoders(key, value)
-		m.addSession(&session{
-			id: k.be64(), name: strings.Clone(v.bytes()), ttlMillis: v.uint32(), deadline: v.uint(), floor: v.uint(),
-		})
+		s := newSession(k.be64(), v.bytes(), v.uint32(), v.uint())
+		s.floor = v.uint()
+		m.addSession(s)
 	}
 }
 
@@ -135,9 +133,6 @@ func (m *machine) restoreHolders(leases []numberedLease, part uint64) {
 			continue
 		}
 		s := m.restoredSession(l.session)
-		if s.leases == nil {
-			s.leases = make([]uint64, 0, 8)
-		}
 		s.leases = append(s.leases, l.id)
 	}
 }
@@ -157,9 +152,9 @@ func (m *machine) restoreRetries(r run) {
 	for key, value := range r.all() {
 		k, v := decoders(key, value)
 		s := m.restoredSession(k.be64())
-		kept := retry{slot: k.be16(), id: v.uint(), leaseTime: v.uint()}
-		kept.reply = bytes.Clone(value[len(value)-len(v.rest):])
-		s.retries = append(s.retries, kept)
+		kept := s.addRetry(len(s.retries), k.be16())
+		kept.id, kept.leaseTime = v.uint(), v.uint()
+		kept.reply = append(kept.reply, v.rest...)
 		m.retryCount++
 	}
 }

@@ -3,7 +3,7 @@ package pebble
 import (
 	"encoding/binary"
 	"slices"
-	"strings"
+	"unique"
 
 	"ledgerline/internal/variant"
 	"ledgerline/meta"
@@ -12,7 +12,7 @@ import (
 // session is a session's record with all that ends with it. Its lists ascend.
 type session struct {
 	id        uint64
-	name      string
+	name      unique.Handle[string] // most sessions share theirs with many
 	ttlMillis uint32
 	timer     timerRef
 	deadline  uint64
@@ -21,6 +21,27 @@ type session struct {
 	retries []retry
 	leases  []uint64
 	handles []handle
+
+	// The lists begin here, so that a usual session is one stretch of memory.
+	firstRetry  [1]retry
+	firstReply  [80]byte
+	firstLeases [12]uint64
+}
+
+func newSession(id uint64, name string, ttlMillis uint32, deadline uint64) *session {
+	s := &session{id: id, name: unique.Make(name), ttlMillis: ttlMillis, deadline: deadline}
+	s.retries, s.leases = s.firstRetry[:0], s.firstLeases[:0]
+	return s
+}
+
+// addRetry inserts an empty retry record.
+func (s *session) addRetry(position int, slot uint16) *retry {
+	r := retry{slot: slot}
+	if len(s.retries) == 0 {
+		r.reply = s.firstReply[:0]
+	}
+	s.retries = slices.Insert(s.retries, position, r)
+	return &s.retries[position]
 }
 
 // retry is a retry record.
@@ -36,7 +57,7 @@ func (m *machine) sessionOf(c *meta.Call) (*session, meta.Code) {
 	switch {
 	case s == nil:
 		return nil, meta.SessionEnded
-	case s.name != c.Caller.Name:
+	case s.name.Value() != c.Caller.Name:
 		return nil, meta.AccessDenied
 	}
 	return s, meta.OK
@@ -50,7 +71,7 @@ func (m *machine) openSession(c *meta.Call) meta.Code {
 	if m.sessions.count >= meta.MaxSessions {
 		return meta.NoSpace
 	}
-	s := &session{id: m.draw(), name: strings.Clone(c.Caller.Name), ttlMillis: c.TTL, deadline: m.deadlineFor(c.TTL)}
+	s := newSession(m.draw(), c.Caller.Name, c.TTL, m.deadlineFor(c.TTL))
 	s.timer = m.timers.arm(s.id, s.deadline)
 	m.addSession(s)
 	m.putSession(s)
@@ -64,7 +85,7 @@ func (m *machine) addSession(s *session) {
 }
 
 func (m *machine) putSession(s *session) {
-	m.value = appendUints(appendBytes(m.value[:0], s.name), uint64(s.ttlMillis), s.deadline, s.floor)
+	m.value = appendUints(appendBytes(m.value[:0], s.name.Value()), uint64(s.ttlMillis), s.deadline, s.floor)
 	m.out.Changes.Put(m.keyOf(tableSession, s.id), m.value)
 }
 
@@ -125,7 +146,7 @@ func (m *machine) runOnce(s *session, c *meta.Call) {
 		m.out.Replies = append(m.out.Replies, byte(meta.Overloaded))
 		return
 	case !kept:
-		s.retries = slices.Insert(s.retries, i, retry{slot: slot})
+		s.addRetry(i, slot)
 		m.retryCount++
 	}
 	start := len(m.out.Replies)

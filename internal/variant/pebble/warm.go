@@ -133,24 +133,16 @@ func (m *machine) warmSessions(ids []uint64) {
 		}
 	}
 	for _, s := range sessions {
-		m.warmth += s.id + uint64(len(s.handles))
+		m.warmth += s.id + uint64(len(s.handles)) + s.firstRetry[0].id + uint64(s.firstReply[16]) + s.firstLeases[0]
 	}
 	for _, s := range sessions {
 		m.warmth += s.touchLists()
 	}
-	for _, s := range sessions {
-		if len(s.retries) > 0 {
-			m.warmth += uint64(s.retries[0].reply[0])
-		}
-	}
 }
 
 func (s *session) touchLists() (sum uint64) {
-	if s.name != "" {
-		sum += uint64(s.name[0])
-	}
 	if len(s.retries) > 0 {
-		sum += s.retries[0].id
+		sum += uint64(s.retries[0].reply[0])
 	}
 	if len(s.leases) > 0 {
 		sum += s.leases[len(s.leases)-1]
