@@ -61,8 +61,12 @@ func (c *blockCache) get(number uint32, run uint64, row int) *blockFrame {
 	return f
 }
 
-// expect fetches the line of a frame that has its lock and its restarts.
-func (c *blockCache) expect(number uint32) { expect(&c.frames[number].run) }
+// expect fetches the line of a frame that has its lock and its restarts, and
+// reports whether there is such a frame.
+func (c *blockCache) expect(number uint32) bool {
+	expect(&c.frames[number].run)
+	return number != 0
+}
 
 // put copies a block into a frame, and returns its number. It returns 0 if the
 // number is 0, the frame is busy or the block is too long.

@@ -6,6 +6,7 @@ import (
 	"hash/maphash"
 	"sync"
 	"sync/atomic"
+	"unsafe"
 )
 
 const (
@@ -35,9 +36,9 @@ type cache struct {
 	seed maphash.Seed
 	// firstIndex has every shard's index, but for the few that have outgrown it.
 	firstIndex []uint64
+	memory     []byte // the region's
 	// stored is the highest pin that no longer holds.
 	stored atomic.Uint64
-	_      [24]byte // begins each shard on a cache line of its own
 	shards [cacheShards]shard
 }
 
@@ -108,7 +109,7 @@ func (it item) set(value []byte, exists bool, pin uint64) bool {
 // newCache makes a cache that will take about bytes of a region. All that is taken
 // from that region must be multiples of sheetBytes.
 func newCache(r *region, bytes, bytesPerCell int) *cache {
-	c := &cache{seed: maphash.MakeSeed()}
+	c := &cache{seed: maphash.MakeSeed(), memory: r.bytes}
 	cells := powerOfTwoBelow(bytes / bytesPerCell / cacheShards)
 	c.firstIndex = takeValues[uint64](r, cells*cacheShards)
 	budgetBytes := bytes/cacheShards - 8*cells
@@ -149,12 +150,36 @@ func (c *cache) visit(key []byte, show func(value []byte)) {
 	}
 }
 
-// expect fetches the lock and the cell of key.
-func (c *cache) expect(key []byte) {
+// expect fetches the lock and the cell of key, and returns its hash.
+func (c *cache) expect(key []byte) uint64 {
 	h := maphash.Bytes(c.seed, key)
-	shard, cells := h>>32%cacheShards, uint64(len(c.firstIndex)/cacheShards)
-	expect(&c.shards[shard].Mutex)
-	expect(&c.firstIndex[shard*cells+h&(cells-1)])
+	expect(&c.shards[h>>32%cacheShards].Mutex)
+	expect(&c.firstIndexOf(h)[h&c.firstMask()])
+	return h
+}
+
+func (c *cache) firstMask() uint64 { return uint64(len(c.firstIndex)/cacheShards - 1) }
+
+func (c *cache) firstIndexOf(h uint64) []uint64 {
+	return c.firstIndex[h>>32%cacheShards*(c.firstMask()+1):]
+}
+
+// expectItem fetches the item of a hash, and reports whether there seems to be one.
+// It takes no lock, so it may see the index in any state.
+func (c *cache) expectItem(h uint64, keyBytes int) bool {
+	const usualValueBytes, longestProbe = 64, 8
+	index := c.firstIndexOf(h)
+	for i := range uint64(longestProbe) {
+		content := atomic.LoadUint64(&index[(h+i)&c.firstMask()])
+		if content == 0 {
+			break
+		}
+		if offset := int(uint32(content)) * itemAlign; uint32(content>>32) == uint32(h) && offset < len(c.memory) {
+			expectBytes(unsafe.Pointer(&c.memory[offset]), itemKey+keyBytes+usualValueBytes)
+			return true
+		}
+	}
+	return false
 }
 
 // put sets what is known of key, and keeps it for as long as pin is above stored.

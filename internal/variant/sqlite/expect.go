@@ -9,4 +9,7 @@ func expect[T any](value *T) { expectBytes(unsafe.Pointer(value), int(unsafe.Siz
 
 func expectString(s string) { expectBytes(unsafe.Pointer(unsafe.StringData(s)), len(s)) }
 
-func expectSlice(b []byte) { expectBytes(unsafe.Pointer(unsafe.SliceData(b)), len(b)) }
+func expectSlice[T any](values []T) {
+	var value T
+	expectBytes(unsafe.Pointer(unsafe.SliceData(values)), len(values)*int(unsafe.Sizeof(value)))
+}

@@ -3,6 +3,7 @@ package sqlite
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
 	"sort"
 )
 
@@ -47,16 +48,18 @@ func (f *fences) index() {
 	}
 }
 
-// headsBelow counts the heads that are less than h.
-func (f *fences) headsBelow(h uint64) int {
-	sample := sort.Search(len(f.samples), func(i int) bool { return f.samples[i] >= h })
-	n := max(sample-1, 0) * headsPerSample
-	for _, other := range f.heads[n:min(n+headsPerSample, len(f.heads))] {
-		if other < h {
-			n++
-		}
+// headsNear returns the heads among which h falls, and how many come before them.
+func (f *fences) headsNear(h uint64) (before int, near []uint64) {
+	sample, _ := slices.BinarySearch(f.samples, h)
+	before = max(sample-1, 0) * headsPerSample
+	return before, f.heads[before:min(before+headsPerSample, len(f.heads))]
+}
+
+func (f *fences) expectHeads(key []byte) {
+	if rest, ok := bytes.CutPrefix(key, f.prefix); ok {
+		_, near := f.headsNear(head(rest))
+		expectSlice(near)
 	}
-	return n
 }
 
 // blockFor returns the one block that can hold key.
@@ -69,7 +72,12 @@ func (f *fences) blockFor(key []byte) int {
 		return len(f.heads)
 	}
 	h := head(rest)
-	first := f.headsBelow(h)
+	first, near := f.headsNear(h)
+	for _, other := range near {
+		if other < h {
+			first++
+		}
+	}
 	if first == len(f.heads) || f.heads[first] != h {
 		return first
 	}

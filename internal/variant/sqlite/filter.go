@@ -23,6 +23,13 @@ func (f filter) locate(h keyHash) (word []byte, bits uint64) {
 	return f[index*8:], 1<<(mixed>>8&63) | 1<<(mixed>>14&63) | 1<<(mixed>>20&63) | 1<<(mixed>>26&63)
 }
 
+func (f filter) expect(h keyHash) {
+	if len(f) > 0 {
+		word, _ := f.locate(h)
+		expect(&word[0])
+	}
+}
+
 func (f filter) admits(h keyHash) bool {
 	if len(f) == 0 {
 		return true

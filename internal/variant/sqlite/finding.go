@@ -19,11 +19,10 @@ type finding struct {
 	// The place is an entry of directory. Its inode is 0 if there is no such entry.
 	// They are atomic only so that the warmer can peek at them.
 	directory, inode atomic.Uint64
-	// way has the low bits of the directories that lead there.
-	way                    [11]uint16
-	wayLength, recordBytes uint8
+	way              way
+	recordBytes      uint8
 	// record is the inode's, unless that is too long and recordBytes is 0.
-	record [128]byte
+	record [119]byte
 }
 
 // findings has a place for a call by the call's address, so the findings of a
@@ -59,20 +58,16 @@ func (r *reader) findingFor(from uint64, path string) (f *finding, question uint
 	return f, question
 }
 
-// remember makes a finding of an entry in the directory that r.way leads to.
-func (r *reader) remember(from uint64, path string, trueAt uint64, s *subject) {
-	f, question := r.findingFor(from, path)
-	if len(r.way) > len(f.way) {
-		return
-	}
+// remember makes a finding of a place.
+func (r *reader) remember(at *place, trueAt uint64) {
+	f, question := r.findingFor(at.from, at.path)
 	f.Lock()
 	defer f.Unlock()
-	f.question, f.trueAt = question, trueAt
-	f.directory.Store(s.directory)
-	f.inode.Store(s.number)
-	f.wayLength, f.recordBytes = uint8(copy(f.way[:], r.way)), 0
-	if len(s.record) <= len(f.record) {
-		f.recordBytes = uint8(copy(f.record[:], s.record))
+	f.question, f.trueAt, f.way, f.recordBytes = question, trueAt, at.way, 0
+	f.directory.Store(at.directory)
+	f.inode.Store(at.number)
+	if len(at.record) <= len(f.record) {
+		f.recordBytes = uint8(copy(f.record[:], at.record))
 	}
 }
 
@@ -82,7 +77,7 @@ func (r *reader) recall(from uint64, path string, s *subject) (hasDirectory, has
 	f, question := r.findingFor(from, path)
 	f.Lock()
 	defer f.Unlock()
-	if f.question != question || r.wasDisturbed(f.way[:f.wayLength], f.trueAt) {
+	if f.question != question || f.way.wasDisturbed(&r.disturbances, f.trueAt) {
 		return false, false
 	}
 	s.directory = f.directory.Load()
@@ -103,14 +98,6 @@ func (r *reader) resolveQuickly(from uint64, path string) (s subject, ok bool) {
 	var before string
 	if before, s.name = splitPath(path); !isPlainName(s.name) {
 		return s, false
-	}
-	if r.prefetching {
-		now := r.applied.Load()
-		if s.directory, ok = r.takeShortcut(from, before); ok {
-			s.node = r.lookup(s.directory, s.name)
-			r.remember(from, path, now, &s)
-		}
-		return s, ok
 	}
 	ok, hasInode := r.recall(from, path, &s)
 	if !ok {

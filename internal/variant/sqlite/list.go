@@ -107,7 +107,7 @@ func (r *reader) checkPage(directory uint64, check func(*page) bool) (old page, 
 func (r *reader) makePage(directory, namesAt, recordsAt uint64, names *nameList, old page) []byte {
 	p := page{complete: names.complete, inodes: r.pageInodes[:0], later: decoder(names.encoder)}
 	if !old.exists() {
-		r.expectInodes(p.later)
+		r.scoutInodes(p.later)
 	}
 	sections := r.sections[:0]
 	var kept pageEntry
@@ -133,22 +133,14 @@ func (r *reader) makePage(directory, namesAt, recordsAt uint64, names *nameList,
 	return sections
 }
 
-// expectInodes overlaps the first misses of looking up the inodes of some names.
-func (r *reader) expectInodes(names decoder) {
-	v := r.storeView()
-	r.expected = r.expected[:0]
-	for len(names) > 0 {
+// scoutInodes prepares for looking up the inodes of the first names of a list.
+func (r *reader) scoutInodes(names decoder) {
+	r.scout.reset()
+	for n := r.limit(); n > 0 && len(names) > 0; n-- {
 		names.bytes()
-		r.key = r.key[:0].key(tableInode, names.uint(), "")
-		r.cache.expect(r.key)
-		if runs := v.shelves[v.shelfFor(r.key)].runs; len(runs) > 0 {
-			base := runs[len(runs)-1]
-			r.expected = append(r.expected, &base.frames[base.blockFor(r.key)])
-		}
+		r.scout.add(tableInode, names.uint(), "")
 	}
-	for _, frame := range r.expected {
-		r.store.catalog.cache.expect(frame.Load())
-	}
+	r.sendScout()
 }
 
 // listedRecord returns the record of an inode that had a name at a pin. If it

@@ -30,9 +30,9 @@ type machine struct {
 	store *store
 	cache *cache // records and shortcuts
 	// Pages have a cache of their own, or they would soon push the records out.
-	pages    *cache
-	findings findings
-	readers  sync.Pool
+	pages                *cache
+	findings             findings
+	readers, prefetchers sync.Pool
 	// applied is the pin of the last round that is wholly applied.
 	applied atomic.Uint64
 	// touches has every change to an inode, and disturbances those that end
@@ -76,13 +76,15 @@ func (s *store) Start(leaseTime uint64, now time.Duration) (variant.Machine, err
 		cache:         newCache(r, share(cacheShare), bytesPerRecordCell),
 		pages:         newCache(r, share(pageShare), bytesPerPageCell),
 		unstoredNames: newUnstoredNames(),
-		timers:        timers{index: map[uint64]slot{}, sweep: leaseTime, leaseTime: leaseTime, roundAt: now},
+		timers:        timers{sweep: leaseTime, leaseTime: leaseTime, roundAt: now},
 		purgedAt:      now,
 	}
 	m.touches.take(r, touchCells)
 	m.disturbances.take(r, disturbanceCells)
+	m.timers.index.reserve(0)
 	m.warmer.machine = m
 	m.readers.New = func() any { return newReader(m) }
+	m.prefetchers.New = func() any { return &prefetcher{reader: newReader(m)} }
 	m.writer.reader = newReader(m)
 	if err := m.restore(&s.residents); err != nil {
 		m.Stop()

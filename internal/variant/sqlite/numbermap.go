@@ -1,6 +1,9 @@
 package sqlite
 
-import "math/bits"
+import (
+	"math"
+	"math/bits"
+)
 
 const (
 	mapPartBits    = 6
@@ -76,6 +79,19 @@ func (m *numberMap[V]) at(number uint64) *V {
 		m.count++
 	}
 	return &cell.value
+}
+
+// lowest returns the lowest number, or the greatest there can be if there is none.
+func (m *numberMap[V]) lowest() uint64 {
+	lowest := uint64(math.MaxUint64)
+	for i := range m.parts {
+		for _, cell := range m.parts[i].cells {
+			if cell.number != 0 {
+				lowest = min(lowest, cell.number)
+			}
+		}
+	}
+	return lowest
 }
 
 func (p *mapPart[V]) grow() {

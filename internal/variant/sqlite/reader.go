@@ -2,7 +2,6 @@ package sqlite
 
 import (
 	"fmt"
-	"sync/atomic"
 
 	"ledgerline/meta"
 )
@@ -14,17 +13,17 @@ const arenaBytes = 16 << 10
 // until it begins the next call.
 type reader struct {
 	*machine
-	call        *meta.Call
-	caller      *meta.Caller
-	reply       encoder
-	prefetching bool
-	view        view
-	viewedAt    uint64 // the pin that was stored when the view was taken
+	call     *meta.Call
+	caller   *meta.Caller
+	reply    encoder
+	view     view
+	viewedAt uint64 // the pin that was stored when the view was taken
 
 	// Scratch memory.
 	arena         []byte
 	key, shortcut encoder
-	way           []uint16 // the low bits of the directories of the last shortcut
+	way           way
+	scout         scout
 	search        search
 
 	// Scratch memory for listings.
@@ -34,7 +33,6 @@ type reader struct {
 	shownPage           page
 	oldPage, pageInodes []byte
 	newPage, sections   encoder
-	expected            []*atomic.Uint32
 }
 
 func newReader(m *machine) *reader {
@@ -76,6 +74,12 @@ func (r *reader) rest() {
 		r.view.release()
 		r.view = view{}
 	}
+}
+
+// sendScout prepares for looking up the keys that the scout has been given.
+func (r *reader) sendScout() {
+	r.scout.searchCache(r.cache)
+	r.scout.searchStore(r.storeView())
 }
 
 // reuse says whether a record that is read will soon be wanted again.

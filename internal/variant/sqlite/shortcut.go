@@ -1,9 +1,18 @@
 package sqlite
 
-import "ledgerline/meta"
+import (
+	"encoding/binary"
+	"strings"
 
-// tableShortcut leads the cache's keys for shortcuts. It is no table of the state.
-const tableShortcut = 'w'
+	"ledgerline/meta"
+)
+
+const (
+	// tableShortcut leads the cache's keys for shortcuts. It is no table of the state.
+	tableShortcut = 'w'
+	// longestWay is how many directories a shortcut can pass. Deeper paths are walked.
+	longestWay = 15
+)
 
 // A shortcut says where a path of plain directories leads, and replaces two
 // lookups for each of its components by one in all. It is a pin that it was true
@@ -11,24 +20,48 @@ const tableShortcut = 'w'
 // its number and its permissions. It holds until one of them is disturbed: moved,
 // removed, or given other permissions.
 
-// checkShortcut returns the directory that a shortcut leads to, if it still does
+// way is the low bits of the numbers of a shortcut's directories.
+type way struct {
+	directories [longestWay]uint16
+	length      uint8
+}
+
+func (w *way) add(directory uint64) {
+	w.directories[w.length] = uint16(directory)
+	w.length++
+}
+
+// wasDisturbed reports whether any directory on the way may have been, since a pin.
+func (w *way) wasDisturbed(disturbances *changeLog, pin uint64) bool {
+	if disturbances.quietSince(pin) {
+		return false
+	}
+	for _, directory := range w.directories[:w.length] {
+		if disturbances.changedSince(uint64(directory), pin) {
+			return true
+		}
+	}
+	return false
+}
+
+// checkShortcut returns the directory that r.shortcut leads to, if it still does
 // and the caller may search all the way into it.
-func (r *reader) checkShortcut(d decoder) (directory uint64, ok bool) {
-	trueAt := d.uint()
-	for r.way = r.way[:0]; len(d) > 0; r.way = append(r.way, uint16(directory)) {
+func (r *reader) checkShortcut() (directory uint64, ok bool) {
+	trueAt, d := binary.BigEndian.Uint64(r.shortcut), decoder(r.shortcut[8:])
+	for r.way.length = 0; len(d) > 0; r.way.add(directory) {
 		if directory = d.uint(); !d.permissions().allow(r.caller, maySearch) {
 			return 0, false
 		}
 	}
-	return directory, !r.wasDisturbed(r.way, trueAt)
+	return directory, !r.way.wasDisturbed(&r.disturbances, trueAt)
 }
 
-// takeShortcut returns the directory that path leads to, and leaves the way there
-// in r.way. It gives up on anything unusual, which is left to walk.
+// takeShortcut returns the directory that path leads to, and leaves the shortcut in
+// r.shortcut and r.way. It gives up on anything unusual, which is left to walk.
 func (r *reader) takeShortcut(from uint64, path string) (directory uint64, ok bool) {
 	r.key = r.key[:0].key(tableShortcut, from, path)
 	if r.shortcut, _, ok = r.cache.get(r.key, r.shortcut[:0]); ok {
-		directory, ok = r.checkShortcut(decoder(r.shortcut))
+		directory, ok = r.checkShortcut()
 	}
 	if ok {
 		return directory, true
@@ -36,39 +69,29 @@ func (r *reader) takeShortcut(from uint64, path string) (directory uint64, ok bo
 	return r.makeShortcut(from, path)
 }
 
+// makeShortcut extends the shortcut to the directory above. Path is empty or ends
+// with a slash.
 func (r *reader) makeShortcut(from uint64, path string) (directory uint64, ok bool) {
-	r.shortcut, r.way = r.shortcut[:0].uint(r.applied.Load()), r.way[:0]
-	at := r.find(from)
-	for rest := skipSlashes(path); ; rest = skipSlashes(rest) {
-		if !at.isDirectory() || !at.allow(r.caller, maySearch) {
-			return 0, false
+	now := r.applied.Load()
+	var at node
+	switch before, name := splitPath(path); {
+	case name == "":
+		r.shortcut, r.way.length = r.shortcut[:0].be64(now), 0
+		at = r.find(from)
+	case len(name) <= meta.MaxName && strings.Count(path, "/") < longestWay:
+		if above, ok := r.takeShortcut(from, before); ok {
+			at = r.lookup(above, name) // "." and ".." have no entries
 		}
-		r.way = append(r.way, uint16(at.number))
-		if r.shortcut = r.shortcut.uint(at.number).permissions(at.permissions); rest == "" {
-			break
-		}
-		var component string
-		if component, rest = cutComponent(rest); len(component) > meta.MaxName {
-			return 0, false
-		}
-		at = r.lookup(at.number, component) // "." and ".." have no entries
 	}
+	if !at.isDirectory() || !at.allow(r.caller, maySearch) {
+		return 0, false
+	}
+	binary.BigEndian.PutUint64(r.shortcut, now)
+	r.shortcut = r.shortcut.uint(at.number).permissions(at.permissions)
+	r.way.add(at.number)
 	r.key = r.key[:0].key(tableShortcut, from, path)
 	r.cache.put(r.key, r.shortcut, true, 0)
 	return at.number, true
-}
-
-// wasDisturbed reports whether any directory on a way may have been, since a pin.
-func (r *reader) wasDisturbed(way []uint16, pin uint64) bool {
-	if r.disturbances.quietSince(pin) {
-		return false
-	}
-	for _, directory := range way {
-		if r.disturbances.changedSince(uint64(directory), pin) {
-			return true
-		}
-	}
-	return false
 }
 
 // disturb ends the shortcuts that lead through an inode.

@@ -1,7 +1,6 @@
 package sqlite
 
 import (
-	"math"
 	"time"
 
 	"ledgerline/internal/variant"
@@ -11,14 +10,16 @@ const (
 	// maxLeadMillis is how far the clock may run ahead of lease time.
 	maxLeadMillis  = 1000
 	repeatInterval = 500 * time.Millisecond
+	// timersAhead is how far ahead the sweep expects timers.
+	timersAhead = 8
 )
 
 // timers is an index of timers by deadline, and a sweep over it (spec §7). A
 // timer is in the index until it first fires, and in repeats from then on.
 type timers struct {
 	all slab[timer]
-	// index has the first of the list of timers for each millisecond.
-	index map[uint64]slot
+	// index has the timers of each millisecond, in no order.
+	index numberMap[[]slot]
 	// sweep is at or below every deadline in the index.
 	sweep   uint64
 	repeats queue[repeat]
@@ -30,9 +31,9 @@ type timers struct {
 
 type timer struct {
 	variant.Timer
-	previous, next slot
-	fired          bool
-	decided        bool // its session or lease is gone, and it is owed one firing
+	position int32 // among those of its millisecond
+	fired    bool
+	decided  bool // its session or lease is gone, and it is owed one firing
 }
 
 // repeat is stale if its slot no longer holds its timer.
@@ -45,12 +46,9 @@ type repeat struct {
 func (t *timers) deadline(s slot) uint64 { return t.all.at(s).Deadline }
 
 func (t *timers) arm(id, deadline uint64) slot {
-	first := t.index[deadline]
-	s := t.all.add(timer{Timer: variant.Timer{ID: id, Deadline: deadline}, next: first})
-	if first != 0 {
-		t.all.at(first).previous = s
-	}
-	t.index[deadline] = s
+	peers := t.index.at(deadline)
+	s := t.all.add(timer{Timer: variant.Timer{ID: id, Deadline: deadline}, position: int32(len(*peers))})
+	*peers = append(*peers, s)
 	t.sweep = min(t.sweep, deadline)
 	return s
 }
@@ -67,7 +65,7 @@ func (t *timers) move(s slot, deadline uint64) slot {
 
 func (t *timers) cancel(s slot) {
 	if x := t.all.at(s); !x.fired {
-		t.unlink(x)
+		t.unindex(x)
 	}
 	t.all.remove(s)
 }
@@ -81,18 +79,17 @@ func (t *timers) decide(s slot) {
 	}
 }
 
-func (t *timers) unlink(x *timer) {
-	if x.next != 0 {
-		t.all.at(x.next).previous = x.previous
+// unindex gives a timer's position to the last of its millisecond.
+func (t *timers) unindex(x *timer) {
+	peers := t.index.at(x.Deadline)
+	last := len(*peers) - 1
+	if last == 0 {
+		t.index.delete(x.Deadline)
+		return
 	}
-	switch {
-	case x.previous != 0:
-		t.all.at(x.previous).next = x.next
-	case x.next != 0:
-		t.index[x.Deadline] = x.next
-	default:
-		delete(t.index, x.Deadline)
-	}
+	moved := (*peers)[last]
+	(*peers)[x.position], t.all.at(moved).position = moved, x.position
+	*peers = (*peers)[:last]
 }
 
 // fire appends at most limit timers that are due.
@@ -104,7 +101,7 @@ func (t *timers) fire(now time.Duration, limit int, dst []variant.Timer) []varia
 			break
 		}
 		x := t.all.at(s)
-		t.unlink(x)
+		t.unindex(x)
 		dst = append(dst, x.Timer)
 		if x.fired = true; x.decided {
 			t.all.remove(s)
@@ -125,14 +122,12 @@ func (t *timers) fire(now time.Duration, limit int, dst []variant.Timer) []varia
 // sweepTo returns a timer with the earliest deadline, if that is within horizon.
 func (t *timers) sweepTo(horizon uint64) slot {
 	for empty := 0; t.sweep <= horizon; empty++ {
-		if s := t.index[t.sweep]; s != 0 {
-			return s
+		if due := t.index.get(t.sweep); len(due) > 0 {
+			expect(t.all.at(due[max(len(due)-timersAhead, 0)]))
+			return due[len(due)-1]
 		}
-		if t.sweep++; empty > len(t.index) { // a long gap: searching is cheaper than stepping
-			t.sweep = math.MaxUint64
-			for deadline := range t.index {
-				t.sweep = min(t.sweep, deadline)
-			}
+		if t.sweep++; empty > t.index.count { // a long gap: searching is cheaper than stepping
+			t.sweep = t.index.lowest()
 		}
 	}
 	return 0

@@ -22,7 +22,7 @@ type warmer struct {
 
 func (w *warmer) warmWrites(writes []meta.Call) {
 	for i := range writes {
-		expect(&writes[i])
+		expect(&writes[i].Path)
 		expect(w.findings.after(&writes[i], 0))
 	}
 	for i := range writes {
@@ -47,6 +47,7 @@ func (w *warmer) expectSubject(call *meta.Call, drawn uint64) {
 	switch call.Op {
 	case meta.OpAcquire:
 		w.leases.byInode.expect(f.inode.Load())
+		w.timers.index.expect(w.writer.deadline(uint64(call.TTL)))
 	case meta.OpOpen:
 		w.openHandles.expect(f.inode.Load())
 	case meta.OpRenew, meta.OpRelease:
