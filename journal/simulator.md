@@ -69,6 +69,8 @@ forgotten.
 - It demanded a full pool of a cell that rotated faster than it could rebuild. Rotation now stops 15 s after
   the faults.
 - The storm's last fault could fall in the siege, which promises only one.
+- Its last look at a siege came after the end, and took for a breach of P5 the 10 ms in which the lead
+  changed hands for a monitor that had just returned (seed 1268).
 
 ## Planted bugs
 

@@ -31,7 +31,7 @@ func (s *storm) besiege() {
 	s.loseNode()
 	lostAt, threeAt, servedAt, confirmed := s.now, s.now, s.now, s.oracle.confirmed
 	for s.broken == nil && s.now < s.ends {
-		s.runUntil(s.now + lookEvery)
+		s.runUntil(min(s.now+lookEvery, s.ends))
 		if s.oracle.confirmed > confirmed {
 			servedAt, confirmed = s.now, s.oracle.confirmed
 		}
