@@ -38,7 +38,8 @@ type seat struct {
 	next uint64
 
 	toPrepare, toExecute, toJournal stage
-	// hash belongs to the preparing worker, and chain to the journaling one.
+	// prefetcher and hash belong to the preparing worker, and chain to the journaling one.
+	prefetcher  prefetcher
 	hash, chain []byte
 	// changes are those of each round since the last checkpoint.
 	changes  []record.Batch
@@ -129,7 +130,7 @@ func (s *seat) startPreparing() {
 				return err
 			}
 		}
-		prefetch(s.machine, batch)
+		s.prefetcher.run(s.machine, batch, s.env.Now)
 		return nil
 	}, func() {
 		s.toPrepare.busy = false

@@ -3,7 +3,6 @@ package executor
 import (
 	"bytes"
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,9 +16,6 @@ import (
 )
 
 const (
-	// Calls are prefetched in chunks, on many goroutines since they may wait for the disk.
-	prefetchChunk   = 48
-	prefetchThreads = 16
 	// A round's reads get another goroutine for every readsPerThread.
 	readsPerThread = 40
 	readThreads    = 4
@@ -122,16 +118,6 @@ func invalidCall(read bool) meta.Call {
 	return meta.Call{Request: meta.Request{Op: meta.OpRmdir}}
 }
 
-func prefetch(machine variant.Machine, batch []*step) {
-	var chunks [][]meta.Call
-	calls := 0
-	for _, s := range batch {
-		chunks = slices.AppendSeq(chunks, slices.Chunk(*s.calls, prefetchChunk))
-		calls += len(*s.calls)
-	}
-	inParallel(len(chunks), min(1+calls/prefetchChunk, prefetchThreads), func(i int) { machine.Prefetch(chunks[i]) })
-}
-
 // execute applies the round, and answers its reads from the state that leaves.
 func (s *step) execute(machine variant.Machine, now time.Duration) error {
 	s.round.Now = now
@@ -200,20 +186,4 @@ func (s *step) seal(chain []byte) []byte {
 	head := wire.Hash(chain, s.entry.Hash, replies, s.results.Changes, void)
 	s.entry.Chain, s.entry.Replies = head[:], replies
 	return head[:]
-}
-
-// inParallel calls do for each index below n, on this goroutine and threads-1 others.
-func inParallel(n, threads int, do func(i int)) {
-	var next atomic.Int64
-	work := func() {
-		for i := int(next.Add(1)) - 1; i < n; i = int(next.Add(1)) - 1 {
-			do(i)
-		}
-	}
-	var others sync.WaitGroup
-	for range min(threads, n) - 1 {
-		others.Go(work)
-	}
-	work()
-	others.Wait()
 }

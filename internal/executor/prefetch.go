@@ -1,0 +1,61 @@
+package executor
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"ledgerline/internal/variant"
+	"ledgerline/meta"
+)
+
+const (
+	// A chunk of calls is sized to take about chunkTime. From memory that is many
+	// calls on few goroutines; from the disk, few calls on many, to fill its queue.
+	chunkTime          = time.Millisecond
+	minChunk, maxChunk = 4, 64
+	maxPrefetchThreads = 128
+)
+
+// prefetcher has the machine fetch a batch's records before they are needed.
+type prefetcher struct {
+	// perCall is what a call has lately taken on one goroutine.
+	perCall time.Duration
+}
+
+func (p *prefetcher) run(machine variant.Machine, batch []*step, now func() time.Duration) {
+	size := min(max(int(chunkTime/(p.perCall+1)), minChunk), maxChunk)
+	var chunks [][]meta.Call
+	calls := 0
+	for _, s := range batch {
+		chunks = slices.AppendSeq(chunks, slices.Chunk(*s.calls, size))
+		calls += len(*s.calls)
+	}
+	if calls == 0 {
+		return
+	}
+	var took atomic.Int64
+	inParallel(len(chunks), min(1+calls/size, maxPrefetchThreads), func(i int) {
+		began := now()
+		machine.Prefetch(chunks[i])
+		took.Add(int64(max(now()-began, 0)))
+	})
+	p.perCall += (time.Duration(took.Load())/time.Duration(calls) - p.perCall) / 16
+}
+
+// inParallel calls do for each index below n, on this goroutine and threads-1 others.
+func inParallel(n, threads int, do func(i int)) {
+	var next atomic.Int64
+	work := func() {
+		for i := int(next.Add(1)) - 1; i < n; i = int(next.Add(1)) - 1 {
+			do(i)
+		}
+	}
+	var others sync.WaitGroup
+	for range min(threads, n) - 1 {
+		others.Go(work)
+	}
+	work()
+	others.Wait()
+}
