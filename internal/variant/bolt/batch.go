@@ -11,7 +11,7 @@ type lookup struct {
 	found presence
 
 	hash, ticket uint64
-	current      bool         // whether the store's answer may be cached
+	current      bool         // whether the value is sure to be up to date
 	body         *segmentBody // being searched
 	blocks       blockRange   // of body, that may hold the key
 }
@@ -46,7 +46,7 @@ func (r *reader) getWanted() []lookup {
 	for i := range lookups {
 		l, start := &lookups[i], len(r.values)
 		if r.values, l.found, l.ticket = cache.get(r.values, l.key, l.hash); l.found != unknown {
-			l.value = r.values[start:]
+			l.value, l.current = r.values[start:], true
 		} else if l.value, l.found, l.current = r.getRecent(l.key, l.hash); l.found == unknown {
 			b.missed = append(b.missed, l)
 		}

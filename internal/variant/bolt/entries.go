@@ -172,7 +172,7 @@ func (m *machine) dropLink(in *inode) {
 		in.watched = false
 		m.globals.watches--
 	}
-	if _, open := m.opened[in.number]; open || in.nlink > 0 {
+	if m.opened.get(in.number) > 0 || in.nlink > 0 {
 		m.stamp(in)
 	} else {
 		m.destroy(in)

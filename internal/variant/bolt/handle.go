@@ -73,7 +73,7 @@ func (m *machine) freeHandle() uint64 {
 func (m *machine) addHandle(s *session, number uint64, h handle) {
 	s.handles.Set(number, h)
 	m.handleCount++
-	m.opened[h.inode]++
+	m.opened.add(h.inode, 1)
 }
 
 func (m *machine) close() meta.Code {
@@ -92,7 +92,7 @@ func (m *machine) close() meta.Code {
 func (m *machine) closeHandle(s *session, number uint64, h handle) {
 	m.handleCount--
 	m.results.Changes.Delete(m.handleKey(s, number))
-	if countDown(m.opened, h.inode) {
+	if m.opened.add(h.inode, -1) > 0 {
 		return
 	}
 	m.begin(m.call) // a session may have thousands
@@ -101,14 +101,4 @@ func (m *machine) closeHandle(s *session, number uint64, h handle) {
 			m.destroy(&in)
 		}
 	}
-}
-
-// countDown takes one from an inode's count, and reports whether any remain.
-func countDown(counts map[uint64]int32, inode uint64) bool {
-	if counts[inode] > 1 {
-		counts[inode]--
-		return true
-	}
-	delete(counts, inode)
-	return false
 }

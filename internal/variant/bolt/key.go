@@ -73,12 +73,14 @@ func commonPrefix(a, b []byte) int {
 	return n
 }
 
+// golden is an odd multiplier that mixes well.
+const golden = 0x9e3779b97f4a7c15
+
 // hashKey is FNV-1a taken eight bytes at a time, with folds so that high bits
 // reach low ones. Filters on disk depend on it. It needs no secret, because a
 // collision costs only a false positive in a filter or a miss in the cache.
 func hashKey(key []byte) uint64 {
 	const offset, prime = 14695981039346656037, 1099511628211
-	const golden = 0x9e3779b97f4a7c15
 	h := offset ^ uint64(len(key))
 	for ; len(key) >= 8; key = key[8:] {
 		h = (h ^ binary.BigEndian.Uint64(key)) * prime

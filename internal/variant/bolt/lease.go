@@ -7,28 +7,36 @@ import (
 	"ledgerline/meta"
 )
 
-// exclusivelyLeased stands in machine.leased for one exclusive lease.
-const exclusivelyLeased = -1
-
+// A lease is what its record has beyond its timer's number and deadline.
 type lease struct {
-	inode, session, deadline uint64
-	timer                    timerID
-	mode                     meta.LeaseMode
+	inode, session uint64
+	mode           meta.LeaseMode
+}
+
+// weight is what the lease adds to machine.leased.
+func (l *lease) weight() int64 {
+	if l.mode == meta.Exclusive {
+		return -1
+	}
+	return 1
 }
 
 // ownLease returns the lease that the call names, if its session holds it.
-func (m *machine) ownLease() (lease, bool) {
-	l, ok := m.leases.Get(m.call.Lease)
-	return l, ok && l.session == m.call.Session
+func (m *machine) ownLease() timerID {
+	if id := m.leases.get(m.call.Lease); m.timers.slot(id).session == m.call.Session {
+		return id
+	}
+	return noTimer
 }
 
 func (m *machine) getLease(number uint64, out *reply) meta.Code {
-	l, ok := m.leases.Get(number)
-	if !ok {
+	id := m.leases.get(number)
+	if id == noTimer {
 		return meta.LeaseLost
 	}
+	l := m.timers.slot(id)
 	out.numbers(tagSession, l.session)
-	out.lease(number, &l)
+	out.lease(l)
 	return meta.OK
 }
 
@@ -48,10 +56,10 @@ func (m *machine) checkGrantable(n *node) meta.Code {
 	if exclusive && !m.may(mayWrite, n.permissions) || !exclusive && !m.may(mayRead, n.permissions) {
 		return meta.AccessDenied
 	}
-	if count, leased := m.leased[n.number]; leased && (exclusive || count == exclusivelyLeased) {
+	if count := m.leased.get(n.number); count < 0 || count > 0 && exclusive {
 		return meta.Conflict
 	}
-	if len(m.session.leases) >= meta.MaxPerSession || m.leases.Len() >= meta.MaxLeases {
+	if len(m.session.leases) >= meta.MaxPerSession || m.leases.length >= meta.MaxLeases {
 		return meta.NoSpace
 	}
 	return meta.OK
@@ -60,61 +68,52 @@ func (m *machine) checkGrantable(n *node) meta.Code {
 // grant grants the lease that the call asks for, and adds it to the reply.
 func (m *machine) grant(inode uint64) {
 	number := m.draw()
-	l := lease{inode: inode, session: m.session.number, mode: m.call.LeaseMode, deadline: m.deadlineFor(uint64(m.call.TTL))}
-	l.timer = m.timers.arm(variant.Timer{ID: number, Deadline: l.deadline})
-	m.leases.Load(number, l)
+	l := lease{inode: inode, session: m.session.number, mode: m.call.LeaseMode}
+	id := m.timers.arm(variant.Timer{ID: number, Deadline: m.deadlineFor(uint64(m.call.TTL))}, l)
+	m.leases.add(number, id)
 	m.session.leases = append(m.session.leases, number)
-	m.countLease(&l)
-	m.putLease(number, &l)
-}
-
-func (m *machine) countLease(l *lease) {
-	if l.mode == meta.Exclusive {
-		m.leased[l.inode] = exclusivelyLeased
-	} else {
-		m.leased[l.inode]++
-	}
+	m.leased.add(inode, l.weight())
+	m.putLease(m.timers.slot(id))
 }
 
 // putLease puts a lease's record, and adds it to the reply.
-func (m *machine) putLease(number uint64, l *lease) {
-	m.value = appendUints(append(appendUints(m.value[:0], l.inode, l.session), byte(l.mode)), l.deadline)
-	m.results.Changes.Put(m.liveKey(tableLease, number), m.value)
-	m.out.lease(number, l)
+func (m *machine) putLease(l *timerSlot) {
+	m.value = appendUints(append(appendUints(m.value[:0], l.inode, l.session), byte(l.mode)), l.Deadline)
+	m.results.Changes.Put(m.liveKey(tableLease, l.ID), m.value)
+	m.out.lease(l)
 }
 
 func (m *machine) renew() meta.Code {
-	l, held := m.ownLease()
-	if !held {
+	id := m.ownLease()
+	if id == noTimer {
 		return meta.LeaseLost
 	}
-	l.deadline = max(l.deadline, m.deadlineFor(uint64(m.call.TTL)))
-	m.timers.move(l.timer, l.deadline)
-	m.leases.Set(m.call.Lease, l)
-	m.putLease(m.call.Lease, &l)
+	l := m.timers.slot(id)
+	m.timers.move(id, max(l.Deadline, m.deadlineFor(uint64(m.call.TTL))))
+	m.putLease(l)
 	return meta.OK
 }
 
 func (m *machine) release() meta.Code {
-	l, held := m.ownLease()
-	if !held {
+	id := m.ownLease()
+	if id == noTimer {
 		return meta.LeaseLost
 	}
-	m.timers.cancel(l.timer)
-	m.endLease(m.session, m.call.Lease, &l)
+	m.endLease(m.session, m.timers.slot(id))
+	m.timers.cancel(id)
 	return meta.OK
 }
 
-// endLease deletes one lease of s, whose timer has been dealt with.
-func (m *machine) endLease(s *session, number uint64, l *lease) {
-	at, _ := slices.BinarySearch(s.leases, number)
+// endLease deletes one lease of s. The caller deals with its timer.
+func (m *machine) endLease(s *session, l *timerSlot) {
+	at, _ := slices.BinarySearch(s.leases, l.ID)
 	s.leases = slices.Delete(s.leases, at, at+1)
-	m.deleteLease(number, l)
+	m.deleteLease(l)
 }
 
 // deleteLease deletes a lease, which the caller takes out of its session.
-func (m *machine) deleteLease(number uint64, l *lease) {
-	m.leases.Delete(number)
-	countDown(m.leased, l.inode)
-	m.results.Changes.Delete(m.liveKey(tableLease, number))
+func (m *machine) deleteLease(l *timerSlot) {
+	m.leases.remove(l.ID)
+	m.leased.add(l.inode, -l.weight())
+	m.results.Changes.Delete(m.liveKey(tableLease, l.ID))
 }

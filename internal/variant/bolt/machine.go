@@ -8,8 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tidwall/btree"
-
 	"ledgerline/internal/variant"
 	"ledgerline/meta"
 )
@@ -26,19 +24,21 @@ type machine struct {
 	cache    cache // of the namespace's records
 	routes   routes
 	overlay  overlay
+	pages    pages
+	hints    *hints
+	stamps   *stamps
 	readers  sync.Pool
 	resizing sync.RWMutex // keeps Prefetch out while the caches are replaced
 	_        [64]byte     // keeps what Apply writes off the lines that Prefetch reads
 
 	// The live tables, whole.
-	globals      globals
-	sessions     btree.Map[uint64, *session]
-	leases       btree.Map[uint64, lease]
-	sessionIndex map[uint64]*session // the same sessions, for the lookup that every write makes
-	leased       map[uint64]int32    // by inode: its shared leases, or exclusivelyLeased
-	opened       map[uint64]int32    // by inode: its handles
-	handleCount  int
-	retryCount   int
+	globals     globals
+	sessions    numberTree[*session]
+	leases      numberTree[timerID] // each is in its timer's slot
+	leased      counts              // by inode: its shared leases, or -1 for an exclusive one
+	opened      counts              // by inode: its handles
+	handleCount int
+	retryCount  int
 
 	timers    timers
 	lastPurge time.Duration
@@ -85,13 +85,14 @@ func (m *machine) Apply(round *variant.Round, results *variant.Results) error {
 		m.value = appendUints(m.value[:0], g.counter, g.purgeCursor, g.watches, g.firstEvent, g.nextEvent)
 		results.Changes.Put([]byte{tableGlobals}, m.value)
 	}
+	m.stamps.finishRound()
 	return m.err
 }
 
 // reserve makes room for a typical round's results, which is cheaper than
 // letting them grow.
 func reserve(results *variant.Results, round *variant.Round) {
-	const replyBytes, writeBytes, decisionBytes = 72, 224, 12
+	const replyBytes, writeBytes, decisionBytes = 48, 160, 12
 	writes := len(round.Writes)
 	results.Replies, results.Ends = slices.Grow(results.Replies, writes*replyBytes), slices.Grow(results.Ends, writes)
 	results.Changes = slices.Grow(results.Changes, writes*writeBytes+len(round.Decisions)*decisionBytes)
@@ -113,8 +114,8 @@ func (m *machine) write() {
 		m.out.end(m.execute())
 		return
 	}
-	var code meta.Code
-	switch m.session, code = m.sessionOf(m.call); {
+	m.session = m.touchedSession()
+	switch code := m.session.admit(m.call); {
 	case code != meta.OK:
 		m.out.end(code)
 	case m.call.Op == meta.OpKeepAlive:
@@ -157,7 +158,7 @@ var operations = [meta.LastOp + 1]func(*machine) meta.Code{
 func (m *machine) execute() meta.Code {
 	op := m.call.Op
 	if fenced := op >= meta.OpCreate && op <= meta.OpUnhold; fenced && m.call.Lease != 0 {
-		if _, held := m.ownLease(); !held {
+		if m.ownLease() == noTimer {
 			return meta.LeaseLost
 		}
 	}
@@ -206,7 +207,8 @@ func (m *machine) delete(table byte, number uint64, name string) {
 func (m *machine) remember(value []byte, found presence) {
 	hash := hashKey(m.key)
 	m.cache.touch(hash)
-	m.overlay.put(m.round.Number, m.key, hash, value, found)
+	m.stamps.note(m.key, hash)
+	m.overlay.put(m.round.Number, m.stamps.next(), m.key, hash, value, found)
 	m.cache.put(m.key, hash, value, found)
 }
 

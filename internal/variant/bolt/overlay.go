@@ -19,10 +19,11 @@ const (
 // overlay holds the machine's changes to the namespace that the store may not
 // have yet. They are kept in generations, so that forgetting costs nothing.
 //
-// Prefetch runs during Apply, and so may use only mayHold.
+// Prefetch runs during Apply, and so may use only mayHold and forgotten.
 type overlay struct {
 	// generations is newest first. Only the first is written to.
 	generations atomic.Pointer[[]*generation]
+	lastDropped atomic.Uint64     // a tick
 	open        *generation       // nil if the next change starts a new one
 	spare       map[uint64][]byte // a forgotten generation's inodes, already grown
 }
@@ -33,6 +34,7 @@ type generation struct {
 	tree      *btree.BTreeG[overlayItem] // all others
 	chunk     []byte                     // where the next items' bytes go
 	lastRound uint64
+	lastTick  tick
 	filter    [generationFilterWords]atomic.Uint64 // of the keys and their prefixes
 }
 
@@ -61,12 +63,12 @@ func (o *overlay) list() []*generation {
 	return nil
 }
 
-func (o *overlay) put(round uint64, key []byte, hash uint64, value []byte, found presence) {
+func (o *overlay) put(round uint64, now tick, key []byte, hash uint64, value []byte, found presence) {
 	if o.open == nil || o.open.tree.Len()+len(o.open.inodes) >= generationChanges {
 		o.beginGeneration()
 	}
 	g := o.open
-	g.lastRound = round
+	g.lastRound, g.lastTick = round, now
 	g.note(hash)
 	if len(key) > prefixBytes {
 		g.note(hashKey(key[:prefixBytes]))
@@ -123,6 +125,28 @@ func (o *overlay) mayHold(hash uint64) bool {
 	return slices.ContainsFunc(o.list(), func(g *generation) bool { return g.mayHold(hash) })
 }
 
+// holdsNames reports whether there is a change to a key from start on that has
+// the same prefix, and a name up to last unless that is nil.
+func (o *overlay) holdsNames(start, last []byte) (holds bool) {
+	prefix := start[:prefixBytes]
+	hash := hashKey(prefix)
+	for _, g := range o.list() {
+		if holds || !g.mayHold(hash) {
+			continue
+		}
+		g.tree.Ascend(searchItem(start), func(item overlayItem) bool {
+			name, beneath := bytes.CutPrefix(item.data[:item.keyLen], prefix)
+			holds = beneath && (last == nil || bytes.Compare(name, last) <= 0)
+			return false
+		})
+	}
+	return holds
+}
+
+// forgotten returns a tick up to which the store has all changes, and after which
+// the overlay does.
+func (o *overlay) forgotten() tick { return tick(o.lastDropped.Load()) }
+
 // forget drops the generations that hold nothing after round, and closes the
 // open one so that a later call can drop it.
 func (o *overlay) forget(round uint64) {
@@ -132,6 +156,7 @@ func (o *overlay) forget(round uint64) {
 			list = append(list, g)
 		} else {
 			o.spare = g.inodes
+			o.lastDropped.Store(uint64(max(o.forgotten(), g.lastTick)))
 		}
 	}
 	o.generations.Store(&list)

@@ -27,8 +27,8 @@ func (r *reader) subject() (subject, meta.Code) {
 	if r.call.Handle == 0 {
 		return r.resolve(r.call.At, r.call.Path)
 	}
-	s, code := r.m.sessionOf(r.call)
-	if code != meta.OK {
+	s := r.m.sessions.get(r.call.Session)
+	if code := s.admit(r.call); code != meta.OK {
 		return subject{}, code
 	}
 	h, ok := s.handles.Get(r.call.Handle)
@@ -56,30 +56,48 @@ func (r *reader) resolve(at uint64, path string) (s subject, code meta.Code) {
 		return s, code
 	}
 	follow := r.hasFlag(meta.Follow)
-	if dirPath, name := splitPath(path); isPlainName(name) {
-		if dir, ok := r.shortcut(at, dirPath); ok {
-			if s.node, ok = r.child(dir, name); !ok {
-				return s, meta.NotFound
-			}
-			if s.dir, s.name = dir, name; s.kind != meta.TypeSymlink || !follow {
-				return s, meta.OK
-			}
-		}
+	switch s, ok := r.plainEntry(at, path); {
+	case ok && !s.exists():
+		return s, meta.NotFound
+	case ok && (s.kind != meta.TypeSymlink || !follow):
+		return s, meta.OK
 	}
 	return r.walk(at, path, follow)
+}
+
+// plainEntry returns the entry at the end of a path, if that needs no walk. The
+// subject's node does not exist if the directory has no such entry.
+func (r *reader) plainEntry(at uint64, path string) (s subject, ok bool) {
+	if s, ok = r.takeHint(at, path); ok {
+		return s, true
+	}
+	if path, s.name = splitPath(path); isPlainName(s.name) {
+		if s.dir, ok = r.shortcut(at, path); ok {
+			s.node, _ = r.child(s.dir, s.name)
+		}
+	}
+	return s, ok
 }
 
 func (r *reader) locate(at uint64, path string) (l location, code meta.Code) {
 	if code = r.checkStart(at); code != meta.OK {
 		return l, code
 	}
+	if entry, ok := r.plainEntry(at, path); ok {
+		dir, ok := r.linkedNode(entry.dir)
+		if !ok {
+			return l, meta.NotFound
+		}
+		if l = (location{dir: dir.decode(), name: entry.name, child: entry.node}); l.dir.nlink == 0 {
+			return l, meta.NotFound
+		}
+		return l, meta.OK
+	}
 	if path, l.name = splitPath(path); l.name == "" {
 		return l, meta.Invalid
 	}
-	var s subject
-	if dir, ok := r.shortcut(at, path); ok {
-		s.node, _ = r.linkedNode(dir)
-	} else if s, code = r.walk(at, path, true); code != meta.OK {
+	s, code := r.walk(at, path, true)
+	if code != meta.OK {
 		return l, code
 	}
 	if code = r.checkStep(&s.node, l.name); code != meta.OK {

@@ -18,15 +18,18 @@ type target struct {
 	dirPath, name string
 	locates       bool // the directory's own record is needed too
 	routeHash     uint64
+	second        bool // it is the call's ToPath, which gets no hint
 
-	lookup int    // its index in the batch of the present stage, or noLookup
-	value  []byte // what the last stage found: its entry, then its inode record
-	inode  uint64
+	lookup               int    // its index in the batch of the present stage, or noLookup
+	value                []byte // what the last stage found: its entry, then its inode record
+	dir, inode           uint64
+	entryHash, inodeHash uint64
+	sure                 bool // that all this was true at the reader's tick or later
 }
 
 const noLookup = -1
 
-// Prefetch looks up what each call will need. It leaves sessions, handles and
+// Prefetch looks up what each call will need, and leaves it a hint. It leaves sessions, handles and
 // leases alone, for they belong to Apply; and it ignores errors, which Apply or
 // Read will meet again.
 func (m *machine) Prefetch(calls []meta.Call) {
@@ -56,12 +59,18 @@ func (r *reader) prefetch(calls []meta.Call) {
 		if t := &r.targets[i]; t.value != nil {
 			t.inode = entryInode(t.value)
 			t.lookup = r.want(tableInode, t.inode, "")
+			t.inodeHash = r.batch.lookups[t.lookup].hash
 		}
 	}
 	r.collectTargets()
 	for i := range r.targets {
-		if t := &r.targets[i]; t.value != nil {
-			r.prefetchBeneath(t)
+		t := &r.targets[i]
+		var p *page
+		if t.value != nil {
+			p = r.prefetchBeneath(t)
+		}
+		if t.sure && !t.second && t.at <= meta.Root && r.err == nil {
+			r.leaveHint(t, p)
 		}
 	}
 }
@@ -78,7 +87,7 @@ func (r *reader) addTargets(c *meta.Call) {
 		}
 	}
 	if c.Op == meta.OpLink || c.Op == meta.OpRename {
-		r.addTarget(target{call: c, at: c.ToAt, path: c.ToPath, locates: true})
+		r.addTarget(target{call: c, at: c.ToAt, path: c.ToPath, locates: true, second: true})
 	}
 }
 
@@ -102,7 +111,8 @@ func (r *reader) wantEntry(t *target) {
 		r.values = r.values[:kept]
 		return
 	}
-	t.lookup = r.want(tableEntry, dir, t.name)
+	t.lookup, t.dir, t.sure = r.want(tableEntry, dir, t.name), dir, !r.outdated
+	t.entryHash = r.batch.lookups[t.lookup].hash
 	if t.locates {
 		r.want(tableInode, dir, "")
 	}
@@ -113,15 +123,19 @@ func (r *reader) collectTargets() {
 	lookups := r.getWanted()
 	for i := range r.targets {
 		t := &r.targets[i]
-		if t.value = nil; t.lookup != noLookup && lookups[t.lookup].found == present {
-			t.value = lookups[t.lookup].value
+		if t.value = nil; t.lookup == noLookup {
+			continue
 		}
-		t.lookup = noLookup
+		l := &lookups[t.lookup]
+		if t.lookup, t.sure = noLookup, t.sure && l.current; l.found == present {
+			t.value = l.value
+		}
 	}
 }
 
 // prefetchBeneath fetches the entries or xattrs that a call needs of its inode.
-func (r *reader) prefetchBeneath(t *target) {
+// For a List it returns the page, if it can.
+func (r *reader) prefetchBeneath(t *target) (p *page) {
 	var n node
 	n.parse(t.inode, t.value)
 	kept := len(r.values)
@@ -133,9 +147,10 @@ func (r *reader) prefetchBeneath(t *target) {
 			// Reading them has brought their pages in.
 		}
 	case meta.OpList:
-		if n.isDirectory() {
-			r.readPage(&n)
+		if n.isDirectory() && t.sure {
+			p = r.findPage(&n)
 		}
 	}
 	r.values = r.values[:kept]
+	return p
 }

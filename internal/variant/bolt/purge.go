@@ -19,7 +19,7 @@ const (
 func (m *machine) WantsPurge(now time.Duration) bool {
 	interval := overflowingPurge
 	if !m.feedOverflows() {
-		steps := m.sessions.Len()/meta.PurgeSessions + 1
+		steps := m.sessions.length/meta.PurgeSessions + 1
 		interval = min(max(purgeLap/time.Duration(steps), fastestPurge), slowestPurge)
 	}
 	return now-m.lastPurge >= interval
@@ -38,15 +38,14 @@ func (m *machine) purge() {
 func (m *machine) purgeSessions() {
 	from, visited, deleted := m.globals.purgeCursor+1, 0, 0
 	m.globals.purgeCursor = 0
-	m.sessions.Ascend(from, func(number uint64, s *session) bool {
+	for s := range m.sessions.from(from) {
 		visited++
 		deleted += m.purgeRetries(s)
-		if visited < meta.PurgeSessions && deleted < meta.PurgeRecords {
-			return true
+		if visited >= meta.PurgeSessions || deleted >= meta.PurgeRecords {
+			m.globals.purgeCursor = s.number
+			break
 		}
-		m.globals.purgeCursor = number
-		return false
-	})
+	}
 }
 
 // purgeRetries deletes a session's old retry records, and returns their number.

@@ -21,12 +21,18 @@ type reader struct {
 	// and whatever is computed from them must be discarded.
 	err error
 
+	// These are noted when the call begins, before anything is read.
+	asOf         tick
+	routeChanges uint64
+
 	key    []byte
 	values []byte // every value returned during this call
 
-	batch   batch
-	targets []target    // of a prefetch
-	page    []pageEntry // of a List
+	batch      batch
+	targets    []target // of a prefetch
+	hintedPage *page
+	listed     []listedEntry // of a List
+	draft      []byte        // of a page
 
 	start   []byte // the rest is for names
 	merger  merger
@@ -34,7 +40,10 @@ type reader struct {
 }
 
 // begin turns to a new call, and forgets the values of the last.
-func (r *reader) begin(call *meta.Call) { r.call, r.values, r.outdated = call, r.values[:0], false }
+func (r *reader) begin(call *meta.Call) {
+	r.call, r.values, r.outdated, r.hintedPage = call, r.values[:0], false, nil
+	r.asOf, r.routeChanges = r.m.stamps.now(), r.m.routes.changes.Load()
+}
 
 func (r *reader) fail(err error) { r.err = cmp.Or(r.err, err) }
 

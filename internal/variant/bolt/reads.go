@@ -61,38 +61,10 @@ func (r *reader) list(dir *node, out *reply) meta.Code {
 	if !r.may(mayList, dir.permissions) {
 		return meta.AccessDenied
 	}
-	inodes := r.readPage(dir)
-	for i, entry := range r.page {
-		if out.full(i, r.call.Limit) {
-			out.numbers(tagMore)
-			break
-		}
-		if inodes[i].found != present {
-			r.fail(corrupt("inode %d is listed, but missing", entry.inode))
-		}
-		out.entry(entry.name, entry.inode, inodes[i].value)
+	if p := r.findPage(dir); p != nil {
+		out.buffer = append(out.buffer, p.sections...)
 	}
 	return meta.OK
-}
-
-type pageEntry struct {
-	name  []byte
-	inode uint64
-}
-
-// readPage reads into r.page the entries that a List may return, and one more if
-// there is one. It returns the inodes of the former.
-func (r *reader) readPage(dir *node) []lookup {
-	r.page = r.page[:0]
-	for name, entry := range r.names(tableEntry, dir.number, r.call.Name, dir.decode().size) {
-		r.values = append(r.values, name...)
-		r.page = append(r.page, pageEntry{name: r.values[len(r.values)-len(name):], inode: entryInode(entry)})
-		if len(r.page) > pageLimit(r.call.Limit) {
-			break
-		}
-		r.want(tableInode, entryInode(entry), "")
-	}
-	return r.getWanted()
 }
 
 func (r *reader) getXattr(n *node, out *reply) meta.Code {

@@ -37,6 +37,8 @@ func (r *reply) end(code meta.Code) []byte {
 // bytes returns the reply so far.
 func (r *reply) bytes() []byte { return r.buffer[r.start:] }
 
+func (r *reply) sections() []byte { return r.buffer[r.start+1:] }
+
 // full reports whether a page that has so many items takes no more.
 func (r *reply) full(items int, limit uint32) bool {
 	return items == pageLimit(limit) || len(r.bytes()) >= meta.PageBytes
@@ -67,7 +69,7 @@ func (r *reply) entry(name []byte, inode uint64, record []byte) {
 	r.buffer = appendBytes(appendUints(r.buffer, inode), record)
 }
 
-func (r *reply) lease(number uint64, l *lease) {
-	r.numbers(tagLease, number, l.inode)
-	r.buffer = appendUints(append(r.buffer, byte(l.mode)), l.deadline)
+func (r *reply) lease(l *timerSlot) {
+	r.numbers(tagLease, l.ID, l.inode)
+	r.buffer = appendUints(append(r.buffer, byte(l.mode)), l.Deadline)
 }

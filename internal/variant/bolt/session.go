@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"slices"
-	"strings"
+	"unique"
 
 	"github.com/tidwall/btree"
 
@@ -15,14 +15,15 @@ import (
 // A session is its record, together with all that ends with it.
 type session struct {
 	number  uint64
-	caller  string
+	caller  unique.Handle[string] // shared, and so usually in the processor's cache
+	retries []retry               // ascending by slot
+	leases  []uint64              // ascending
 	floor   uint64
-	retries []retry  // ascending by slot
-	leases  []uint64 // ascending
 	handles btree.Map[uint64, handle]
 
 	ttlMillis, deadline uint64
 	timer               timerID
+	ended               bool
 }
 
 type retry struct {
@@ -39,15 +40,15 @@ func (s *session) findRetry(id uint64) (at int, used bool) {
 	})
 }
 
-func (m *machine) sessionOf(call *meta.Call) (*session, meta.Code) {
-	s, ok := m.sessionIndex[call.Session]
+// admit checks that a session, which may be nil, is the caller's.
+func (s *session) admit(call *meta.Call) meta.Code {
 	switch {
-	case !ok:
-		return nil, meta.SessionEnded
-	case s.caller != call.Caller.Name:
-		return nil, meta.AccessDenied
+	case s == nil:
+		return meta.SessionEnded
+	case s.caller.Value() != call.Caller.Name:
+		return meta.AccessDenied
 	}
-	return s, meta.OK
+	return meta.OK
 }
 
 func (m *machine) deadlineFor(ttlMillis uint64) uint64 {
@@ -55,15 +56,15 @@ func (m *machine) deadlineFor(ttlMillis uint64) uint64 {
 }
 
 func (m *machine) putSession(s *session) {
-	m.value = appendUints(appendBytes(m.value[:0], s.caller), s.ttlMillis, s.deadline, s.floor)
+	m.value = appendUints(appendBytes(m.value[:0], s.caller.Value()), s.ttlMillis, s.deadline, s.floor)
 	m.results.Changes.Put(m.liveKey(tableSession, s.number), m.value)
 }
 
 func (m *machine) openSession() meta.Code {
-	if m.sessions.Len() >= meta.MaxSessions {
+	if m.sessions.length >= meta.MaxSessions {
 		return meta.NoSpace
 	}
-	s := &session{number: m.draw(), caller: strings.Clone(m.call.Caller.Name), ttlMillis: uint64(m.call.TTL)}
+	s := &session{number: m.draw(), caller: unique.Make(m.call.Caller.Name), ttlMillis: uint64(m.call.TTL)}
 	s.deadline = m.deadlineFor(s.ttlMillis)
 	m.addSession(s)
 	m.putSession(s)
@@ -73,9 +74,8 @@ func (m *machine) openSession() meta.Code {
 
 // addSession adds the session with the highest number yet, and arms its timer.
 func (m *machine) addSession(s *session) {
-	s.timer = m.timers.arm(variant.Timer{ID: s.number, Deadline: s.deadline})
-	m.sessions.Load(s.number, s)
-	m.sessionIndex[s.number] = s
+	s.timer = m.timers.arm(variant.Timer{ID: s.number, Deadline: s.deadline}, lease{})
+	m.sessions.add(s.number, s)
 }
 
 func (m *machine) keepAlive() {
@@ -88,9 +88,9 @@ func (m *machine) keepAlive() {
 // endSession ends a session whose own timer has been dealt with.
 func (m *machine) endSession(s *session) {
 	for _, number := range s.leases {
-		l, _ := m.leases.Get(number)
-		m.timers.cancel(l.timer)
-		m.deleteLease(number, &l)
+		id := m.leases.get(number)
+		m.deleteLease(m.timers.slot(id))
+		m.timers.cancel(id)
 	}
 	for i := range s.retries {
 		m.deleteRetry(s, &s.retries[i])
@@ -99,20 +99,20 @@ func (m *machine) endSession(s *session) {
 		m.closeHandle(s, number, h)
 		return true
 	})
-	m.sessions.Delete(s.number)
-	delete(m.sessionIndex, s.number)
+	m.sessions.remove(s.number)
+	s.ended = true
 	m.results.Changes.Delete(m.liveKey(tableSession, s.number))
 }
 
 // decide applies a timer decision, and reports whether it took effect.
 func (m *machine) decide(decision variant.Timer) bool {
-	if l, ok := m.leases.Get(decision.ID); ok && l.deadline == decision.Deadline {
-		m.timers.decided(l.timer)
-		s := m.sessionIndex[l.session]
-		m.endLease(s, decision.ID, &l)
+	if id := m.leases.get(decision.ID); id != noTimer && m.timers.slot(id).Deadline == decision.Deadline {
+		l := m.timers.slot(id)
+		m.endLease(m.sessions.get(l.session), l)
+		m.timers.decided(id)
 		return true
 	}
-	if s, ok := m.sessionIndex[decision.ID]; ok && s.deadline == decision.Deadline {
+	if s := m.sessions.get(decision.ID); s != nil && s.deadline == decision.Deadline {
 		m.timers.decided(s.timer)
 		m.endSession(s)
 		return true

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"slices"
 	"time"
+	"unique"
 
 	"golang.org/x/sync/errgroup"
 
@@ -16,7 +17,8 @@ import (
 )
 
 func (s *store) Start(leaseTime uint64, now time.Duration) (variant.Machine, error) {
-	m := &machine{store: s, lastPurge: now, sessionIndex: make(map[uint64]*session), opened: make(map[uint64]int32)}
+	m := &machine{store: s, lastPurge: now, pages: newPages(s.memoryBytes), hints: new(hints), stamps: new(stamps)}
+	m.opened.reserve(0)
 	m.reader.m = m
 	m.timers.init(leaseTime, now)
 	var err error
@@ -51,8 +53,8 @@ type loader struct {
 }
 
 type numberedLease struct {
-	number uint64
 	lease
+	number, deadline uint64
 }
 
 func (l *loader) load() error {
@@ -88,7 +90,7 @@ func (l *loader) read(table byte, visit func(key []byte, value decoder)) error {
 func (l *loader) readOwned(table byte, visit func(s *session, key []byte, value decoder)) error {
 	var orphaned error
 	err := l.read(table, func(key []byte, value decoder) {
-		if s := l.m.sessionIndex[keyNumber(key)]; s != nil {
+		if s := l.m.sessions.get(keyNumber(key)); s != nil {
 			visit(s, key, value)
 		} else {
 			orphaned = corrupt("record %q has no session", key)
@@ -105,7 +107,7 @@ func (l *loader) readGlobals() error {
 
 func (l *loader) readSessionsAndTheirRecords() error {
 	err := l.read(tableSession, func(key []byte, d decoder) {
-		s := &session{number: keyNumber(key), caller: string(d.bytes()), ttlMillis: d.uint(), deadline: d.uint(), floor: d.uint()}
+		s := &session{number: keyNumber(key), caller: unique.Make(string(d.bytes())), ttlMillis: d.uint(), deadline: d.uint(), floor: d.uint()}
 		l.m.addSession(s)
 	})
 	if err != nil {
@@ -131,15 +133,17 @@ func (l *loader) readLeases() error {
 	total := measure(l.runs)
 	l.leases = make([]numberedLease, 0, min(total.changes-total.deletions, meta.MaxLeases))
 	return l.read(tableLease, func(key []byte, d decoder) {
-		l.leases = append(l.leases, numberedLease{keyNumber(key),
-			lease{inode: d.uint(), session: d.uint(), mode: meta.LeaseMode(d.byte()), deadline: d.uint()}})
+		l.leases = append(l.leases, numberedLease{
+			lease:  lease{inode: d.uint(), session: d.uint(), mode: meta.LeaseMode(d.byte())},
+			number: keyNumber(key), deadline: d.uint(),
+		})
 	})
 }
 
 // armLeases arms the timers that follow those of the sessions, in order.
 func (l *loader) armLeases() error {
 	for _, n := range l.leases {
-		l.m.timers.arm(variant.Timer{ID: n.number, Deadline: n.deadline})
+		l.m.timers.arm(variant.Timer{ID: n.number, Deadline: n.deadline}, n.lease)
 	}
 	return nil
 }
@@ -148,16 +152,15 @@ func (l *loader) armLeases() error {
 // the order of arming.
 func (l *loader) indexLeases() error {
 	for i, n := range l.leases {
-		n.timer = timerID(l.m.sessions.Len() + i)
-		l.m.leases.Load(n.number, n.lease)
+		l.m.leases.add(n.number, noTimer+1+timerID(l.m.sessions.length+i))
 	}
 	return nil
 }
 
 func (l *loader) countLeases() error {
-	l.m.leased = make(map[uint64]int32, len(l.leases))
-	for i := range l.leases {
-		l.m.countLease(&l.leases[i].lease)
+	l.m.leased.reserve(len(l.leases))
+	for _, n := range l.leases {
+		l.m.leased.add(n.inode, n.weight())
 	}
 	return nil
 }
@@ -170,12 +173,12 @@ func (l *loader) assignLeases(part uint64) error {
 		if n.session%sessionParts != part {
 			continue
 		}
-		s := l.m.sessionIndex[n.session]
+		s := l.m.sessions.get(n.session)
 		if s == nil {
 			return corrupt("lease %d has no session", n.number)
 		}
 		if s.leases == nil {
-			s.leases = make([]uint64, 0, len(l.leases)/len(l.m.sessionIndex)*3/2+1)
+			s.leases = make([]uint64, 0, len(l.leases)/l.m.sessions.length*3/2+1)
 		}
 		s.leases = append(s.leases, n.number)
 	}

@@ -14,6 +14,9 @@ const (
 // timerID is a timer's index in timers.slots.
 type timerID uint32
 
+// noTimer is a slot that is never used.
+const noTimer timerID = 0
+
 type timerState uint8
 
 const (
@@ -22,8 +25,11 @@ const (
 	repeating                   // it has fired
 )
 
+// A timerSlot is a timer. That of a lease has the rest of the lease too, so that
+// one wait for memory brings both.
 type timerSlot struct {
 	variant.Timer
+	lease
 	position uint32 // in its heap
 	state    timerState
 }
@@ -43,6 +49,7 @@ type timers struct {
 
 func (t *timers) init(leaseTime uint64, now time.Duration) {
 	t.unfired.slots, t.fired.slots = &t.slots, &t.slots
+	t.slots.grow()
 	t.observe(leaseTime, now)
 }
 
@@ -52,13 +59,13 @@ func (t *timers) observe(leaseTime uint64, now time.Duration) {
 
 func (t *timers) slot(id timerID) *timerSlot { return t.slots.at(int(id)) }
 
-func (t *timers) arm(timer variant.Timer) (id timerID) {
+func (t *timers) arm(timer variant.Timer, l lease) (id timerID) {
 	if n := len(t.free); n > 0 {
 		id, t.free = t.free[n-1], t.free[:n-1]
 	} else {
 		id = timerID(t.slots.grow())
 	}
-	*t.slot(id) = timerSlot{Timer: timer}
+	*t.slot(id) = timerSlot{Timer: timer, lease: l}
 	t.unfired.push(heapItem{due: timer.Deadline, id: id})
 	return id
 }
