@@ -93,25 +93,17 @@ func (c *blockCache) spare() (number uint32) {
 	return number
 }
 
-// victim returns a spare frame or one that has not been used lately, or 0 if a
-// short search finds neither.
+// victim returns a spare frame, or the next in turn if it was not used since its
+// last turn, or else 0. A cache that mostly hits therefore copies few blocks in.
 func (c *blockCache) victim() uint32 {
-	const longestSearch = 2
 	if number := c.spare(); number != 0 {
 		return number
 	}
-	for range longestSearch {
-		if number := c.advanceHand(); !c.frames[number].used.Swap(false) {
-			return number
-		}
-	}
-	return 0
-}
-
-func (c *blockCache) advanceHand() uint32 {
 	c.lock.Lock()
 	defer c.lock.Unlock()
-	c.hand = c.hand%c.taken + 1
+	if c.hand = c.hand%c.taken + 1; c.frames[c.hand].used.Swap(false) {
+		return 0
+	}
 	return c.hand
 }
 

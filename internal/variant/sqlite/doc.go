@@ -10,6 +10,7 @@
 // Every few seconds a flush gives each shelf that they touch a new run, and one
 // transaction on the catalog then names the runs in force and their checkpoint.
 // The short-lived tables stay resident in memory, and a flush saves them whole.
+// Lookups and listings go through a cache of blocks, which a standby keeps warm too.
 //
 // # The machine
 //
@@ -18,4 +19,8 @@
 // does not yet have. Radix trees keep the unstored names in order, for listings.
 // Resolved paths and pages of listings are cached too, and checked on each use
 // against a log of when inodes last changed.
+//
+// Most of the machine's time would go to waiting for memory. So Prefetch resolves
+// many paths a step at a time, and leaves each call a finding that Apply or Read
+// need only check.
 package sqlite

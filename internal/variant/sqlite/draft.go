@@ -30,9 +30,9 @@ func newDraft(changes record.Batch) *draft {
 		if i%draftStride == 0 {
 			d.offsets = append(d.offsets, uint32(len(changes)-len(rest)))
 		}
-		var c record.Change
-		c, rest, _ = rest.Next()
-		keys.add(c.Key)
+		var key []byte
+		key, rest = firstKey(rest)
+		keys.add(key)
 	}
 	d.filter = keys.build()
 	return d
@@ -41,8 +41,8 @@ func newDraft(changes record.Batch) *draft {
 // from returns the changes at and after key.
 func (d *draft) from(key []byte) record.Batch {
 	i := sort.Search(len(d.offsets), func(i int) bool {
-		c, _, _ := d.changes[d.offsets[i]:].Next()
-		return bytes.Compare(c.Key, key) > 0
+		first, _ := firstKey(d.changes[d.offsets[i]:])
+		return precedes(key, first)
 	})
 	return skipTo(d.changes[d.offsets[max(i-1, 0)]:], key)
 }
@@ -56,15 +56,35 @@ func (d *draft) within(s span) record.Batch {
 	return b
 }
 
+// firstKey returns the key of a batch's first change, which must exist, and the
+// changes after it. It is Next without the checks, for loops that skip.
+func firstKey(b record.Batch) (key []byte, rest record.Batch) {
+	if b[0]|b[1] >= 0x80 {
+		c, rest, _ := b.Next()
+		return c.Key, rest
+	}
+	end := 2 + int(b[0])
+	return b[2:end], b[end+max(int(b[1])-1, 0):]
+}
+
 // skipTo returns a sorted batch from its first change at or after key.
 func skipTo(b record.Batch, key []byte) record.Batch {
-	for {
-		c, rest, ok := b.Next()
-		if !ok || bytes.Compare(c.Key, key) >= 0 {
-			return b
+	for len(b) > 0 {
+		first, rest := firstKey(b)
+		if !precedes(first, key) {
+			break
 		}
 		b = rest
 	}
+	return b
+}
+
+// precedes reports whether a is less than b. Most keys differ within their group.
+func precedes(a, b []byte) bool {
+	if len(a) >= groupBytes && len(b) >= groupBytes && a[0] == b[0] && keyNumber(a) != keyNumber(b) {
+		return keyNumber(a) < keyNumber(b)
+	}
+	return bytes.Compare(a, b) < 0
 }
 
 // stackDraft returns a new stack, newest first, with changes on top. It keeps

@@ -38,6 +38,7 @@ func scatter(number uint64) uint64 {
 func (m *numberMap[V]) reserve(n int) {
 	for i := range m.parts {
 		m.parts[i].cells = make([]mapCell[V], max(powerOfTwoBelow(4*n/len(m.parts)), fewestMapCells))
+		clear(m.parts[i].cells) // a fresh page that is read before it is written faults twice
 	}
 }
 

@@ -102,7 +102,7 @@ func (r *reader) appendValue(dst []byte, table byte, number uint64, name string,
 	if !exists {
 		value = nil
 	}
-	if wanted == again || r.search.fetched {
+	if wanted == again || r.search.uncached {
 		r.cache.fill(r.key, value, exists, stored)
 	}
 	return append(dst, value...), exists

@@ -44,15 +44,15 @@ func (r *residents) absorb(changes record.Batch) record.Batch {
 
 // cutTable splits a sorted batch after the changes to its first table.
 func cutTable(b record.Batch) (table byte, part, rest record.Batch) {
-	first, _, _ := b.Next()
-	table = first.Key[0]
-	for rest = b; ; {
-		c, after, ok := rest.Next()
-		if !ok || c.Key[0] != table {
-			return table, b[:len(b)-len(rest)], rest
+	first, _ := firstKey(b)
+	for rest = b; len(rest) > 0; {
+		key, after := firstKey(rest)
+		if key[0] != first[0] {
+			break
 		}
 		rest = after
 	}
+	return first[0], b[:len(b)-len(rest)], rest
 }
 
 // overlay appends to dst the records of table as changes leaves them.
@@ -64,8 +64,10 @@ func overlay(dst, table, changes record.Batch) record.Batch {
 		rest := skipTo(table, c.Key)
 		dst = append(dst, table[:len(table)-len(rest)]...)
 		table = rest
-		if old, after, ok := table.Next(); ok && bytes.Equal(old.Key, c.Key) {
-			table = after
+		if len(table) > 0 {
+			if old, after := firstKey(table); bytes.Equal(old, c.Key) {
+				table = after
+			}
 		}
 		if !c.Deleted {
 			dst.Put(c.Key, c.Value)

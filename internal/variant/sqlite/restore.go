@@ -72,17 +72,28 @@ func (m *machine) linkLeases(count int) {
 	}
 }
 
+// inTurn visits the leases in the first count slots, and shows each to ahead a
+// little earlier.
+func (ls *leases) inTurn(count int, ahead func(*lease), visit func(slot, *lease)) {
+	const lead = 16
+	for at := slot(1); int(at) <= count; at++ {
+		if int(at)+lead <= count {
+			ahead(ls.all.at(at + lead))
+		}
+		visit(at, ls.all.at(at))
+	}
+}
+
 func (ls *leases) indexByNumber(count int) {
 	ls.byNumber.reserve(count)
-	for at := slot(1); int(at) <= count; at++ {
-		*ls.byNumber.at(ls.all.at(at).number) = at
-	}
+	ls.inTurn(count,
+		func(l *lease) { ls.byNumber.expect(l.number) },
+		func(at slot, l *lease) { *ls.byNumber.at(l.number) = at })
 }
 
 func (ls *leases) indexByInode(count int) {
 	ls.byInode.reserve(count)
-	for at := slot(1); int(at) <= count; at++ {
-		l := ls.all.at(at)
-		ls.hold(l.inode, l.mode)
-	}
+	ls.inTurn(count,
+		func(l *lease) { ls.byInode.expect(l.inode) },
+		func(_ slot, l *lease) { ls.hold(l.inode, l.mode) })
 }

@@ -141,8 +141,14 @@ func (r *run) fetch(row int, buffer []byte) ([]byte, error) {
 
 // search is one goroutine's memory for looking up keys.
 type search struct {
-	buffer  []byte
-	fetched bool // whether the last lookup had to ask SQLite
+	value    []byte
+	uncached bool // whether the block cache failed the last lookup
+
+	// The block last fetched. The inodes of one listing were often made together,
+	// and so share a block.
+	run   uint64
+	row   int
+	block []byte
 }
 
 // find returns the run's change to key, which points into s.
@@ -150,16 +156,19 @@ func (r *run) find(key []byte, s *search) (c record.Change, found bool, err erro
 	row := r.blockFor(key)
 	if f := r.cached(row); f != nil {
 		c, found = findInBlock(f.block(), key)
-		s.buffer = append(s.buffer[:0], c.Value...)
+		s.value = append(s.value[:0], c.Value...)
 		f.RUnlock()
-		c.Value = s.buffer
+		c.Value = s.value
 		return c, found, nil
 	}
-	s.fetched = true
-	if s.buffer, err = r.fetch(row, s.buffer); err != nil {
-		return c, false, err
+	if s.uncached = true; s.run != r.id || s.row != row {
+		s.run = 0
+		if s.block, err = r.fetch(row, s.block); err != nil {
+			return c, false, err
+		}
+		s.run, s.row = r.id, row
 	}
-	c, found = findInBlock(s.buffer, key)
+	c, found = findInBlock(s.block, key)
 	return c, found, nil
 }
 

@@ -61,8 +61,8 @@ func (all *sessions) owner(number uint64) *session {
 }
 
 func countRecords(table record.Batch) (n int) {
-	for range table.All() {
-		n++
+	for ; len(table) > 0; n++ {
+		_, table = firstKey(table)
 	}
 	return n
 }

@@ -78,7 +78,7 @@ func (v view) release() { v.users.Done() }
 
 // get returns the value of key, which may point into s.
 func (v view) get(key []byte, s *search) (value []byte, exists bool, err error) {
-	s.fetched = false
+	s.uncached = false
 	h := hashKey(key)
 	for _, d := range v.drafts {
 		if !d.filter.admits(h) {
