@@ -267,7 +267,7 @@ func (x Event_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Event_Kind.Descriptor instead.
 func (Event_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{27, 0}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{31, 0}
 }
 
 // Frame is one message of a Pipeline. A gateway answers an empty frame with
@@ -416,6 +416,236 @@ func (x *RevokeRequest) GetSerial() string {
 	return ""
 }
 
+// CopyRangeRequest asks for the first 2 MiB or so of the records from start, before end.
+type CopyRangeRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Start []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	End   []byte                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	// Ask every variant, and not just two. That outvotes one that lies or is silent.
+	EveryVariant  bool `protobuf:"varint,3,opt,name=every_variant,json=everyVariant,proto3" json:"every_variant,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CopyRangeRequest) Reset() {
+	*x = CopyRangeRequest{}
+	mi := &file_api_ledgerline_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CopyRangeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CopyRangeRequest) ProtoMessage() {}
+
+func (x *CopyRangeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_ledgerline_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CopyRangeRequest.ProtoReflect.Descriptor instead.
+func (*CopyRangeRequest) Descriptor() ([]byte, []int) {
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *CopyRangeRequest) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *CopyRangeRequest) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *CopyRangeRequest) GetEveryVariant() bool {
+	if x != nil {
+		return x.EveryVariant
+	}
+	return false
+}
+
+type CopyRangeReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The records are as of this checkpoint, which the gateway chose.
+	Checkpoint uint64 `protobuf:"varint,1,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	Records    []byte `protobuf:"bytes,2,opt,name=records,proto3" json:"records,omitempty"`
+	// The first key that did not fit; empty if the range reached its end.
+	Next          []byte `protobuf:"bytes,3,opt,name=next,proto3" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CopyRangeReply) Reset() {
+	*x = CopyRangeReply{}
+	mi := &file_api_ledgerline_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CopyRangeReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CopyRangeReply) ProtoMessage() {}
+
+func (x *CopyRangeReply) ProtoReflect() protoreflect.Message {
+	mi := &file_api_ledgerline_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CopyRangeReply.ProtoReflect.Descriptor instead.
+func (*CopyRangeReply) Descriptor() ([]byte, []int) {
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *CopyRangeReply) GetCheckpoint() uint64 {
+	if x != nil {
+		return x.Checkpoint
+	}
+	return 0
+}
+
+func (x *CopyRangeReply) GetRecords() []byte {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
+func (x *CopyRangeReply) GetNext() []byte {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
+// CopyChangesRequest asks for a piece of one checkpoint's changes, and waits a little for it to be certified.
+type CopyChangesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Checkpoint    uint64                 `protobuf:"varint,1,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	Offset        uint64                 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CopyChangesRequest) Reset() {
+	*x = CopyChangesRequest{}
+	mi := &file_api_ledgerline_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CopyChangesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CopyChangesRequest) ProtoMessage() {}
+
+func (x *CopyChangesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_ledgerline_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CopyChangesRequest.ProtoReflect.Descriptor instead.
+func (*CopyChangesRequest) Descriptor() ([]byte, []int) {
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *CopyChangesRequest) GetCheckpoint() uint64 {
+	if x != nil {
+		return x.Checkpoint
+	}
+	return 0
+}
+
+func (x *CopyChangesRequest) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+type CopyChangesReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Piece []byte                 `protobuf:"bytes,1,opt,name=piece,proto3" json:"piece,omitempty"`
+	// The size of all the checkpoint's changes.
+	Size          uint64 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CopyChangesReply) Reset() {
+	*x = CopyChangesReply{}
+	mi := &file_api_ledgerline_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CopyChangesReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CopyChangesReply) ProtoMessage() {}
+
+func (x *CopyChangesReply) ProtoReflect() protoreflect.Message {
+	mi := &file_api_ledgerline_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CopyChangesReply.ProtoReflect.Descriptor instead.
+func (*CopyChangesReply) Descriptor() ([]byte, []int) {
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *CopyChangesReply) GetPiece() []byte {
+	if x != nil {
+		return x.Piece
+	}
+	return nil
+}
+
+func (x *CopyChangesReply) GetSize() uint64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
 type User struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Uid           uint32                 `protobuf:"varint,1,opt,name=uid,proto3" json:"uid,omitempty"`
@@ -427,7 +657,7 @@ type User struct {
 
 func (x *User) Reset() {
 	*x = User{}
-	mi := &file_api_ledgerline_proto_msgTypes[3]
+	mi := &file_api_ledgerline_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -439,7 +669,7 @@ func (x *User) String() string {
 func (*User) ProtoMessage() {}
 
 func (x *User) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[3]
+	mi := &file_api_ledgerline_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -452,7 +682,7 @@ func (x *User) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use User.ProtoReflect.Descriptor instead.
 func (*User) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{3}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *User) GetUid() uint32 {
@@ -510,7 +740,7 @@ type Attr struct {
 
 func (x *Attr) Reset() {
 	*x = Attr{}
-	mi := &file_api_ledgerline_proto_msgTypes[4]
+	mi := &file_api_ledgerline_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -522,7 +752,7 @@ func (x *Attr) String() string {
 func (*Attr) ProtoMessage() {}
 
 func (x *Attr) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[4]
+	mi := &file_api_ledgerline_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -535,7 +765,7 @@ func (x *Attr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attr.ProtoReflect.Descriptor instead.
 func (*Attr) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{4}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Attr) GetInode() uint64 {
@@ -713,7 +943,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_api_ledgerline_proto_msgTypes[5]
+	mi := &file_api_ledgerline_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -725,7 +955,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[5]
+	mi := &file_api_ledgerline_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -738,7 +968,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{5}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Lease) GetLease() uint64 {
@@ -783,7 +1013,7 @@ type PathRequest struct {
 
 func (x *PathRequest) Reset() {
 	*x = PathRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[6]
+	mi := &file_api_ledgerline_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -795,7 +1025,7 @@ func (x *PathRequest) String() string {
 func (*PathRequest) ProtoMessage() {}
 
 func (x *PathRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[6]
+	mi := &file_api_ledgerline_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -808,7 +1038,7 @@ func (x *PathRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathRequest.ProtoReflect.Descriptor instead.
 func (*PathRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{6}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PathRequest) GetPath() string {
@@ -862,7 +1092,7 @@ type ReadlinkReply struct {
 
 func (x *ReadlinkReply) Reset() {
 	*x = ReadlinkReply{}
-	mi := &file_api_ledgerline_proto_msgTypes[7]
+	mi := &file_api_ledgerline_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -874,7 +1104,7 @@ func (x *ReadlinkReply) String() string {
 func (*ReadlinkReply) ProtoMessage() {}
 
 func (x *ReadlinkReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[7]
+	mi := &file_api_ledgerline_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -887,7 +1117,7 @@ func (x *ReadlinkReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadlinkReply.ProtoReflect.Descriptor instead.
 func (*ReadlinkReply) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{7}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReadlinkReply) GetTarget() string {
@@ -915,7 +1145,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[8]
+	mi := &file_api_ledgerline_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -927,7 +1157,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[8]
+	mi := &file_api_ledgerline_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -940,7 +1170,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{8}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListRequest) GetPath() string {
@@ -1010,7 +1240,7 @@ type ListReply struct {
 
 func (x *ListReply) Reset() {
 	*x = ListReply{}
-	mi := &file_api_ledgerline_proto_msgTypes[9]
+	mi := &file_api_ledgerline_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1022,7 +1252,7 @@ func (x *ListReply) String() string {
 func (*ListReply) ProtoMessage() {}
 
 func (x *ListReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[9]
+	mi := &file_api_ledgerline_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1035,7 +1265,7 @@ func (x *ListReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReply.ProtoReflect.Descriptor instead.
 func (*ListReply) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{9}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListReply) GetEntries() []*Entry {
@@ -1062,7 +1292,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_api_ledgerline_proto_msgTypes[10]
+	mi := &file_api_ledgerline_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1074,7 +1304,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[10]
+	mi := &file_api_ledgerline_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1087,7 +1317,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{10}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Entry) GetName() string {
@@ -1119,7 +1349,7 @@ type GetXattrRequest struct {
 
 func (x *GetXattrRequest) Reset() {
 	*x = GetXattrRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[11]
+	mi := &file_api_ledgerline_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1131,7 +1361,7 @@ func (x *GetXattrRequest) String() string {
 func (*GetXattrRequest) ProtoMessage() {}
 
 func (x *GetXattrRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[11]
+	mi := &file_api_ledgerline_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1144,7 +1374,7 @@ func (x *GetXattrRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetXattrRequest.ProtoReflect.Descriptor instead.
 func (*GetXattrRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{11}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetXattrRequest) GetPath() string {
@@ -1205,7 +1435,7 @@ type ValueReply struct {
 
 func (x *ValueReply) Reset() {
 	*x = ValueReply{}
-	mi := &file_api_ledgerline_proto_msgTypes[12]
+	mi := &file_api_ledgerline_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1217,7 +1447,7 @@ func (x *ValueReply) String() string {
 func (*ValueReply) ProtoMessage() {}
 
 func (x *ValueReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[12]
+	mi := &file_api_ledgerline_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1230,7 +1460,7 @@ func (x *ValueReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValueReply.ProtoReflect.Descriptor instead.
 func (*ValueReply) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{12}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ValueReply) GetValue() []byte {
@@ -1249,7 +1479,7 @@ type ListXattrReply struct {
 
 func (x *ListXattrReply) Reset() {
 	*x = ListXattrReply{}
-	mi := &file_api_ledgerline_proto_msgTypes[13]
+	mi := &file_api_ledgerline_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1261,7 +1491,7 @@ func (x *ListXattrReply) String() string {
 func (*ListXattrReply) ProtoMessage() {}
 
 func (x *ListXattrReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[13]
+	mi := &file_api_ledgerline_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1274,7 +1504,7 @@ func (x *ListXattrReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListXattrReply.ProtoReflect.Descriptor instead.
 func (*ListXattrReply) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{13}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListXattrReply) GetNames() []string {
@@ -1306,7 +1536,7 @@ type CreateRequest struct {
 
 func (x *CreateRequest) Reset() {
 	*x = CreateRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[14]
+	mi := &file_api_ledgerline_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1318,7 +1548,7 @@ func (x *CreateRequest) String() string {
 func (*CreateRequest) ProtoMessage() {}
 
 func (x *CreateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[14]
+	mi := &file_api_ledgerline_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1331,7 +1561,7 @@ func (x *CreateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateRequest.ProtoReflect.Descriptor instead.
 func (*CreateRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{14}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CreateRequest) GetPath() string {
@@ -1436,7 +1666,7 @@ type MkdirRequest struct {
 
 func (x *MkdirRequest) Reset() {
 	*x = MkdirRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[15]
+	mi := &file_api_ledgerline_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1448,7 +1678,7 @@ func (x *MkdirRequest) String() string {
 func (*MkdirRequest) ProtoMessage() {}
 
 func (x *MkdirRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[15]
+	mi := &file_api_ledgerline_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1461,7 +1691,7 @@ func (x *MkdirRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MkdirRequest.ProtoReflect.Descriptor instead.
 func (*MkdirRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{15}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *MkdirRequest) GetPath() string {
@@ -1547,7 +1777,7 @@ type MknodRequest struct {
 
 func (x *MknodRequest) Reset() {
 	*x = MknodRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[16]
+	mi := &file_api_ledgerline_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1559,7 +1789,7 @@ func (x *MknodRequest) String() string {
 func (*MknodRequest) ProtoMessage() {}
 
 func (x *MknodRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[16]
+	mi := &file_api_ledgerline_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1572,7 +1802,7 @@ func (x *MknodRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MknodRequest.ProtoReflect.Descriptor instead.
 func (*MknodRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{16}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *MknodRequest) GetPath() string {
@@ -1669,7 +1899,7 @@ type SymlinkRequest struct {
 
 func (x *SymlinkRequest) Reset() {
 	*x = SymlinkRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[17]
+	mi := &file_api_ledgerline_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1681,7 +1911,7 @@ func (x *SymlinkRequest) String() string {
 func (*SymlinkRequest) ProtoMessage() {}
 
 func (x *SymlinkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[17]
+	mi := &file_api_ledgerline_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1694,7 +1924,7 @@ func (x *SymlinkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SymlinkRequest.ProtoReflect.Descriptor instead.
 func (*SymlinkRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{17}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SymlinkRequest) GetPath() string {
@@ -1781,7 +2011,7 @@ type LinkRequest struct {
 
 func (x *LinkRequest) Reset() {
 	*x = LinkRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[18]
+	mi := &file_api_ledgerline_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1793,7 +2023,7 @@ func (x *LinkRequest) String() string {
 func (*LinkRequest) ProtoMessage() {}
 
 func (x *LinkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[18]
+	mi := &file_api_ledgerline_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1806,7 +2036,7 @@ func (x *LinkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkRequest.ProtoReflect.Descriptor instead.
 func (*LinkRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{18}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *LinkRequest) GetPath() string {
@@ -1917,7 +2147,7 @@ type RemoveRequest struct {
 
 func (x *RemoveRequest) Reset() {
 	*x = RemoveRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[19]
+	mi := &file_api_ledgerline_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1929,7 +2159,7 @@ func (x *RemoveRequest) String() string {
 func (*RemoveRequest) ProtoMessage() {}
 
 func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[19]
+	mi := &file_api_ledgerline_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1942,7 +2172,7 @@ func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveRequest.ProtoReflect.Descriptor instead.
 func (*RemoveRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{19}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RemoveRequest) GetPath() string {
@@ -2029,7 +2259,7 @@ type RenameRequest struct {
 
 func (x *RenameRequest) Reset() {
 	*x = RenameRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[20]
+	mi := &file_api_ledgerline_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2041,7 +2271,7 @@ func (x *RenameRequest) String() string {
 func (*RenameRequest) ProtoMessage() {}
 
 func (x *RenameRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[20]
+	mi := &file_api_ledgerline_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2054,7 +2284,7 @@ func (x *RenameRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenameRequest.ProtoReflect.Descriptor instead.
 func (*RenameRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{20}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RenameRequest) GetPath() string {
@@ -2179,7 +2409,7 @@ type SetAttrRequest struct {
 
 func (x *SetAttrRequest) Reset() {
 	*x = SetAttrRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[21]
+	mi := &file_api_ledgerline_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2191,7 +2421,7 @@ func (x *SetAttrRequest) String() string {
 func (*SetAttrRequest) ProtoMessage() {}
 
 func (x *SetAttrRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[21]
+	mi := &file_api_ledgerline_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2204,7 +2434,7 @@ func (x *SetAttrRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAttrRequest.ProtoReflect.Descriptor instead.
 func (*SetAttrRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{21}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SetAttrRequest) GetPath() string {
@@ -2377,7 +2607,7 @@ type SetXattrRequest struct {
 
 func (x *SetXattrRequest) Reset() {
 	*x = SetXattrRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[22]
+	mi := &file_api_ledgerline_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2389,7 +2619,7 @@ func (x *SetXattrRequest) String() string {
 func (*SetXattrRequest) ProtoMessage() {}
 
 func (x *SetXattrRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[22]
+	mi := &file_api_ledgerline_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2402,7 +2632,7 @@ func (x *SetXattrRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetXattrRequest.ProtoReflect.Descriptor instead.
 func (*SetXattrRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{22}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SetXattrRequest) GetPath() string {
@@ -2531,7 +2761,7 @@ type NameRequest struct {
 
 func (x *NameRequest) Reset() {
 	*x = NameRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[23]
+	mi := &file_api_ledgerline_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2543,7 +2773,7 @@ func (x *NameRequest) String() string {
 func (*NameRequest) ProtoMessage() {}
 
 func (x *NameRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[23]
+	mi := &file_api_ledgerline_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2556,7 +2786,7 @@ func (x *NameRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NameRequest.ProtoReflect.Descriptor instead.
 func (*NameRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{23}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *NameRequest) GetPath() string {
@@ -2667,7 +2897,7 @@ type RetainRequest struct {
 
 func (x *RetainRequest) Reset() {
 	*x = RetainRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[24]
+	mi := &file_api_ledgerline_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2679,7 +2909,7 @@ func (x *RetainRequest) String() string {
 func (*RetainRequest) ProtoMessage() {}
 
 func (x *RetainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[24]
+	mi := &file_api_ledgerline_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2692,7 +2922,7 @@ func (x *RetainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainRequest.ProtoReflect.Descriptor instead.
 func (*RetainRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{24}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RetainRequest) GetPath() string {
@@ -2816,7 +3046,7 @@ type ChangesRequest struct {
 
 func (x *ChangesRequest) Reset() {
 	*x = ChangesRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[25]
+	mi := &file_api_ledgerline_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2828,7 +3058,7 @@ func (x *ChangesRequest) String() string {
 func (*ChangesRequest) ProtoMessage() {}
 
 func (x *ChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[25]
+	mi := &file_api_ledgerline_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2841,7 +3071,7 @@ func (x *ChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangesRequest.ProtoReflect.Descriptor instead.
 func (*ChangesRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{25}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ChangesRequest) GetPath() string {
@@ -2912,7 +3142,7 @@ type ChangesReply struct {
 
 func (x *ChangesReply) Reset() {
 	*x = ChangesReply{}
-	mi := &file_api_ledgerline_proto_msgTypes[26]
+	mi := &file_api_ledgerline_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2924,7 +3154,7 @@ func (x *ChangesReply) String() string {
 func (*ChangesReply) ProtoMessage() {}
 
 func (x *ChangesReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[26]
+	mi := &file_api_ledgerline_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2937,7 +3167,7 @@ func (x *ChangesReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangesReply.ProtoReflect.Descriptor instead.
 func (*ChangesReply) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{26}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ChangesReply) GetEvents() []*Event {
@@ -2977,7 +3207,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_api_ledgerline_proto_msgTypes[27]
+	mi := &file_api_ledgerline_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2989,7 +3219,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[27]
+	mi := &file_api_ledgerline_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3002,7 +3232,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{27}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Event) GetSequence() uint64 {
@@ -3063,7 +3293,7 @@ type OpenSessionRequest struct {
 
 func (x *OpenSessionRequest) Reset() {
 	*x = OpenSessionRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[28]
+	mi := &file_api_ledgerline_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3075,7 +3305,7 @@ func (x *OpenSessionRequest) String() string {
 func (*OpenSessionRequest) ProtoMessage() {}
 
 func (x *OpenSessionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[28]
+	mi := &file_api_ledgerline_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3088,7 +3318,7 @@ func (x *OpenSessionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSessionRequest.ProtoReflect.Descriptor instead.
 func (*OpenSessionRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{28}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *OpenSessionRequest) GetTtlMs() uint32 {
@@ -3107,7 +3337,7 @@ type OpenSessionReply struct {
 
 func (x *OpenSessionReply) Reset() {
 	*x = OpenSessionReply{}
-	mi := &file_api_ledgerline_proto_msgTypes[29]
+	mi := &file_api_ledgerline_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3119,7 +3349,7 @@ func (x *OpenSessionReply) String() string {
 func (*OpenSessionReply) ProtoMessage() {}
 
 func (x *OpenSessionReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[29]
+	mi := &file_api_ledgerline_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3132,7 +3362,7 @@ func (x *OpenSessionReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSessionReply.ProtoReflect.Descriptor instead.
 func (*OpenSessionReply) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{29}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *OpenSessionReply) GetSession() uint64 {
@@ -3151,7 +3381,7 @@ type SessionRequest struct {
 
 func (x *SessionRequest) Reset() {
 	*x = SessionRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[30]
+	mi := &file_api_ledgerline_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3163,7 +3393,7 @@ func (x *SessionRequest) String() string {
 func (*SessionRequest) ProtoMessage() {}
 
 func (x *SessionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[30]
+	mi := &file_api_ledgerline_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3176,7 +3406,7 @@ func (x *SessionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionRequest.ProtoReflect.Descriptor instead.
 func (*SessionRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{30}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *SessionRequest) GetSession() uint64 {
@@ -3210,7 +3440,7 @@ type OpenRequest struct {
 
 func (x *OpenRequest) Reset() {
 	*x = OpenRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[31]
+	mi := &file_api_ledgerline_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3222,7 +3452,7 @@ func (x *OpenRequest) String() string {
 func (*OpenRequest) ProtoMessage() {}
 
 func (x *OpenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[31]
+	mi := &file_api_ledgerline_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3235,7 +3465,7 @@ func (x *OpenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenRequest.ProtoReflect.Descriptor instead.
 func (*OpenRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{31}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *OpenRequest) GetPath() string {
@@ -3354,7 +3584,7 @@ type OpenReply struct {
 
 func (x *OpenReply) Reset() {
 	*x = OpenReply{}
-	mi := &file_api_ledgerline_proto_msgTypes[32]
+	mi := &file_api_ledgerline_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3366,7 +3596,7 @@ func (x *OpenReply) String() string {
 func (*OpenReply) ProtoMessage() {}
 
 func (x *OpenReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[32]
+	mi := &file_api_ledgerline_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3379,7 +3609,7 @@ func (x *OpenReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenReply.ProtoReflect.Descriptor instead.
 func (*OpenReply) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{32}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *OpenReply) GetAttr() *Attr {
@@ -3416,7 +3646,7 @@ type CloseRequest struct {
 
 func (x *CloseRequest) Reset() {
 	*x = CloseRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[33]
+	mi := &file_api_ledgerline_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3428,7 +3658,7 @@ func (x *CloseRequest) String() string {
 func (*CloseRequest) ProtoMessage() {}
 
 func (x *CloseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[33]
+	mi := &file_api_ledgerline_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3441,7 +3671,7 @@ func (x *CloseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseRequest.ProtoReflect.Descriptor instead.
 func (*CloseRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{33}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *CloseRequest) GetHandle() uint64 {
@@ -3482,7 +3712,7 @@ type NonceRequest struct {
 
 func (x *NonceRequest) Reset() {
 	*x = NonceRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[34]
+	mi := &file_api_ledgerline_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3494,7 +3724,7 @@ func (x *NonceRequest) String() string {
 func (*NonceRequest) ProtoMessage() {}
 
 func (x *NonceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[34]
+	mi := &file_api_ledgerline_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3507,7 +3737,7 @@ func (x *NonceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NonceRequest.ProtoReflect.Descriptor instead.
 func (*NonceRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{34}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *NonceRequest) GetSession() uint64 {
@@ -3543,7 +3773,7 @@ type AcquireRequest struct {
 
 func (x *AcquireRequest) Reset() {
 	*x = AcquireRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[35]
+	mi := &file_api_ledgerline_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3555,7 +3785,7 @@ func (x *AcquireRequest) String() string {
 func (*AcquireRequest) ProtoMessage() {}
 
 func (x *AcquireRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[35]
+	mi := &file_api_ledgerline_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3568,7 +3798,7 @@ func (x *AcquireRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireRequest.ProtoReflect.Descriptor instead.
 func (*AcquireRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{35}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *AcquireRequest) GetPath() string {
@@ -3660,7 +3890,7 @@ type RenewRequest struct {
 
 func (x *RenewRequest) Reset() {
 	*x = RenewRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[36]
+	mi := &file_api_ledgerline_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3672,7 +3902,7 @@ func (x *RenewRequest) String() string {
 func (*RenewRequest) ProtoMessage() {}
 
 func (x *RenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[36]
+	mi := &file_api_ledgerline_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3685,7 +3915,7 @@ func (x *RenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
 func (*RenewRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{36}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *RenewRequest) GetLease() uint64 {
@@ -3727,7 +3957,7 @@ type ReleaseRequest struct {
 
 func (x *ReleaseRequest) Reset() {
 	*x = ReleaseRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[37]
+	mi := &file_api_ledgerline_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3739,7 +3969,7 @@ func (x *ReleaseRequest) String() string {
 func (*ReleaseRequest) ProtoMessage() {}
 
 func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[37]
+	mi := &file_api_ledgerline_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3752,7 +3982,7 @@ func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{37}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ReleaseRequest) GetLease() uint64 {
@@ -3785,7 +4015,7 @@ type GetLeaseRequest struct {
 
 func (x *GetLeaseRequest) Reset() {
 	*x = GetLeaseRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[38]
+	mi := &file_api_ledgerline_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3797,7 +4027,7 @@ func (x *GetLeaseRequest) String() string {
 func (*GetLeaseRequest) ProtoMessage() {}
 
 func (x *GetLeaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[38]
+	mi := &file_api_ledgerline_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3810,7 +4040,7 @@ func (x *GetLeaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLeaseRequest.ProtoReflect.Descriptor instead.
 func (*GetLeaseRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{38}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *GetLeaseRequest) GetLease() uint64 {
@@ -3830,7 +4060,7 @@ type GetLeaseReply struct {
 
 func (x *GetLeaseReply) Reset() {
 	*x = GetLeaseReply{}
-	mi := &file_api_ledgerline_proto_msgTypes[39]
+	mi := &file_api_ledgerline_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3842,7 +4072,7 @@ func (x *GetLeaseReply) String() string {
 func (*GetLeaseReply) ProtoMessage() {}
 
 func (x *GetLeaseReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[39]
+	mi := &file_api_ledgerline_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3855,7 +4085,7 @@ func (x *GetLeaseReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLeaseReply.ProtoReflect.Descriptor instead.
 func (*GetLeaseReply) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{39}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *GetLeaseReply) GetLease() *Lease {
@@ -3883,7 +4113,25 @@ const file_api_ledgerline_proto_rawDesc = "" +
 	"\x0fExecutorRequest\x12\x1a\n" +
 	"\bexecutor\x18\x01 \x01(\tR\bexecutor\"'\n" +
 	"\rRevokeRequest\x12\x16\n" +
-	"\x06serial\x18\x01 \x01(\tR\x06serial\"B\n" +
+	"\x06serial\x18\x01 \x01(\tR\x06serial\"_\n" +
+	"\x10CopyRangeRequest\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\x12#\n" +
+	"\revery_variant\x18\x03 \x01(\bR\feveryVariant\"^\n" +
+	"\x0eCopyRangeReply\x12\x1e\n" +
+	"\n" +
+	"checkpoint\x18\x01 \x01(\x04R\n" +
+	"checkpoint\x12\x18\n" +
+	"\arecords\x18\x02 \x01(\fR\arecords\x12\x12\n" +
+	"\x04next\x18\x03 \x01(\fR\x04next\"L\n" +
+	"\x12CopyChangesRequest\x12\x1e\n" +
+	"\n" +
+	"checkpoint\x18\x01 \x01(\x04R\n" +
+	"checkpoint\x12\x16\n" +
+	"\x06offset\x18\x02 \x01(\x04R\x06offset\"<\n" +
+	"\x10CopyChangesReply\x12\x14\n" +
+	"\x05piece\x18\x01 \x01(\fR\x05piece\x12\x12\n" +
+	"\x04size\x18\x02 \x01(\x04R\x04size\"B\n" +
 	"\x04User\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\rR\x03uid\x12\x10\n" +
 	"\x03gid\x18\x02 \x01(\rR\x03gid\x12\x16\n" +
@@ -4308,7 +4556,7 @@ const file_api_ledgerline_proto_rawDesc = "" +
 	"\x05Renew\x12\x1b.ledgerline.v1.RenewRequest\x1a\x14.ledgerline.v1.Lease\x12@\n" +
 	"\aRelease\x12\x1d.ledgerline.v1.ReleaseRequest\x1a\x16.google.protobuf.Empty\x12H\n" +
 	"\bGetLease\x12\x1e.ledgerline.v1.GetLeaseRequest\x1a\x1c.ledgerline.v1.GetLeaseReply\x12:\n" +
-	"\bPipeline\x12\x14.ledgerline.v1.Frame\x1a\x14.ledgerline.v1.Frame(\x010\x012\xcd\x03\n" +
+	"\bPipeline\x12\x14.ledgerline.v1.Frame\x1a\x14.ledgerline.v1.Frame(\x010\x012\xed\x04\n" +
 	"\x04Cell\x12;\n" +
 	"\x06Status\x12\x16.google.protobuf.Empty\x1a\x19.ledgerline.v1.CellStatus\x12?\n" +
 	"\x05Eject\x12\x1e.ledgerline.v1.ExecutorRequest\x1a\x16.google.protobuf.Empty\x12A\n" +
@@ -4316,7 +4564,9 @@ const file_api_ledgerline_proto_rawDesc = "" +
 	"\x05Trust\x12\x1e.ledgerline.v1.ExecutorRequest\x1a\x16.google.protobuf.Empty\x12@\n" +
 	"\x06Rotate\x12\x1e.ledgerline.v1.ExecutorRequest\x1a\x16.google.protobuf.Empty\x12A\n" +
 	"\x0fClearQuarantine\x12\x16.google.protobuf.Empty\x1a\x16.google.protobuf.Empty\x12>\n" +
-	"\x06Revoke\x12\x1c.ledgerline.v1.RevokeRequest\x1a\x16.google.protobuf.EmptyB\x10Z\x0eledgerline/apib\x06proto3"
+	"\x06Revoke\x12\x1c.ledgerline.v1.RevokeRequest\x1a\x16.google.protobuf.Empty\x12K\n" +
+	"\tCopyRange\x12\x1f.ledgerline.v1.CopyRangeRequest\x1a\x1d.ledgerline.v1.CopyRangeReply\x12Q\n" +
+	"\vCopyChanges\x12!.ledgerline.v1.CopyChangesRequest\x1a\x1f.ledgerline.v1.CopyChangesReplyB\x10Z\x0eledgerline/apib\x06proto3"
 
 var (
 	file_api_ledgerline_proto_rawDescOnce sync.Once
@@ -4331,7 +4581,7 @@ func file_api_ledgerline_proto_rawDescGZIP() []byte {
 }
 
 var file_api_ledgerline_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_api_ledgerline_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_api_ledgerline_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_api_ledgerline_proto_goTypes = []any{
 	(Type)(0),                     // 0: ledgerline.v1.Type
 	(LeaseMode)(0),                // 1: ledgerline.v1.LeaseMode
@@ -4340,170 +4590,178 @@ var file_api_ledgerline_proto_goTypes = []any{
 	(*Frame)(nil),                 // 4: ledgerline.v1.Frame
 	(*ExecutorRequest)(nil),       // 5: ledgerline.v1.ExecutorRequest
 	(*RevokeRequest)(nil),         // 6: ledgerline.v1.RevokeRequest
-	(*User)(nil),                  // 7: ledgerline.v1.User
-	(*Attr)(nil),                  // 8: ledgerline.v1.Attr
-	(*Lease)(nil),                 // 9: ledgerline.v1.Lease
-	(*PathRequest)(nil),           // 10: ledgerline.v1.PathRequest
-	(*ReadlinkReply)(nil),         // 11: ledgerline.v1.ReadlinkReply
-	(*ListRequest)(nil),           // 12: ledgerline.v1.ListRequest
-	(*ListReply)(nil),             // 13: ledgerline.v1.ListReply
-	(*Entry)(nil),                 // 14: ledgerline.v1.Entry
-	(*GetXattrRequest)(nil),       // 15: ledgerline.v1.GetXattrRequest
-	(*ValueReply)(nil),            // 16: ledgerline.v1.ValueReply
-	(*ListXattrReply)(nil),        // 17: ledgerline.v1.ListXattrReply
-	(*CreateRequest)(nil),         // 18: ledgerline.v1.CreateRequest
-	(*MkdirRequest)(nil),          // 19: ledgerline.v1.MkdirRequest
-	(*MknodRequest)(nil),          // 20: ledgerline.v1.MknodRequest
-	(*SymlinkRequest)(nil),        // 21: ledgerline.v1.SymlinkRequest
-	(*LinkRequest)(nil),           // 22: ledgerline.v1.LinkRequest
-	(*RemoveRequest)(nil),         // 23: ledgerline.v1.RemoveRequest
-	(*RenameRequest)(nil),         // 24: ledgerline.v1.RenameRequest
-	(*SetAttrRequest)(nil),        // 25: ledgerline.v1.SetAttrRequest
-	(*SetXattrRequest)(nil),       // 26: ledgerline.v1.SetXattrRequest
-	(*NameRequest)(nil),           // 27: ledgerline.v1.NameRequest
-	(*RetainRequest)(nil),         // 28: ledgerline.v1.RetainRequest
-	(*ChangesRequest)(nil),        // 29: ledgerline.v1.ChangesRequest
-	(*ChangesReply)(nil),          // 30: ledgerline.v1.ChangesReply
-	(*Event)(nil),                 // 31: ledgerline.v1.Event
-	(*OpenSessionRequest)(nil),    // 32: ledgerline.v1.OpenSessionRequest
-	(*OpenSessionReply)(nil),      // 33: ledgerline.v1.OpenSessionReply
-	(*SessionRequest)(nil),        // 34: ledgerline.v1.SessionRequest
-	(*OpenRequest)(nil),           // 35: ledgerline.v1.OpenRequest
-	(*OpenReply)(nil),             // 36: ledgerline.v1.OpenReply
-	(*CloseRequest)(nil),          // 37: ledgerline.v1.CloseRequest
-	(*NonceRequest)(nil),          // 38: ledgerline.v1.NonceRequest
-	(*AcquireRequest)(nil),        // 39: ledgerline.v1.AcquireRequest
-	(*RenewRequest)(nil),          // 40: ledgerline.v1.RenewRequest
-	(*ReleaseRequest)(nil),        // 41: ledgerline.v1.ReleaseRequest
-	(*GetLeaseRequest)(nil),       // 42: ledgerline.v1.GetLeaseRequest
-	(*GetLeaseReply)(nil),         // 43: ledgerline.v1.GetLeaseReply
-	(*timestamppb.Timestamp)(nil), // 44: google.protobuf.Timestamp
-	(*emptypb.Empty)(nil),         // 45: google.protobuf.Empty
-	(*CellStatus)(nil),            // 46: ledgerline.v1.CellStatus
+	(*CopyRangeRequest)(nil),      // 7: ledgerline.v1.CopyRangeRequest
+	(*CopyRangeReply)(nil),        // 8: ledgerline.v1.CopyRangeReply
+	(*CopyChangesRequest)(nil),    // 9: ledgerline.v1.CopyChangesRequest
+	(*CopyChangesReply)(nil),      // 10: ledgerline.v1.CopyChangesReply
+	(*User)(nil),                  // 11: ledgerline.v1.User
+	(*Attr)(nil),                  // 12: ledgerline.v1.Attr
+	(*Lease)(nil),                 // 13: ledgerline.v1.Lease
+	(*PathRequest)(nil),           // 14: ledgerline.v1.PathRequest
+	(*ReadlinkReply)(nil),         // 15: ledgerline.v1.ReadlinkReply
+	(*ListRequest)(nil),           // 16: ledgerline.v1.ListRequest
+	(*ListReply)(nil),             // 17: ledgerline.v1.ListReply
+	(*Entry)(nil),                 // 18: ledgerline.v1.Entry
+	(*GetXattrRequest)(nil),       // 19: ledgerline.v1.GetXattrRequest
+	(*ValueReply)(nil),            // 20: ledgerline.v1.ValueReply
+	(*ListXattrReply)(nil),        // 21: ledgerline.v1.ListXattrReply
+	(*CreateRequest)(nil),         // 22: ledgerline.v1.CreateRequest
+	(*MkdirRequest)(nil),          // 23: ledgerline.v1.MkdirRequest
+	(*MknodRequest)(nil),          // 24: ledgerline.v1.MknodRequest
+	(*SymlinkRequest)(nil),        // 25: ledgerline.v1.SymlinkRequest
+	(*LinkRequest)(nil),           // 26: ledgerline.v1.LinkRequest
+	(*RemoveRequest)(nil),         // 27: ledgerline.v1.RemoveRequest
+	(*RenameRequest)(nil),         // 28: ledgerline.v1.RenameRequest
+	(*SetAttrRequest)(nil),        // 29: ledgerline.v1.SetAttrRequest
+	(*SetXattrRequest)(nil),       // 30: ledgerline.v1.SetXattrRequest
+	(*NameRequest)(nil),           // 31: ledgerline.v1.NameRequest
+	(*RetainRequest)(nil),         // 32: ledgerline.v1.RetainRequest
+	(*ChangesRequest)(nil),        // 33: ledgerline.v1.ChangesRequest
+	(*ChangesReply)(nil),          // 34: ledgerline.v1.ChangesReply
+	(*Event)(nil),                 // 35: ledgerline.v1.Event
+	(*OpenSessionRequest)(nil),    // 36: ledgerline.v1.OpenSessionRequest
+	(*OpenSessionReply)(nil),      // 37: ledgerline.v1.OpenSessionReply
+	(*SessionRequest)(nil),        // 38: ledgerline.v1.SessionRequest
+	(*OpenRequest)(nil),           // 39: ledgerline.v1.OpenRequest
+	(*OpenReply)(nil),             // 40: ledgerline.v1.OpenReply
+	(*CloseRequest)(nil),          // 41: ledgerline.v1.CloseRequest
+	(*NonceRequest)(nil),          // 42: ledgerline.v1.NonceRequest
+	(*AcquireRequest)(nil),        // 43: ledgerline.v1.AcquireRequest
+	(*RenewRequest)(nil),          // 44: ledgerline.v1.RenewRequest
+	(*ReleaseRequest)(nil),        // 45: ledgerline.v1.ReleaseRequest
+	(*GetLeaseRequest)(nil),       // 46: ledgerline.v1.GetLeaseRequest
+	(*GetLeaseReply)(nil),         // 47: ledgerline.v1.GetLeaseReply
+	(*timestamppb.Timestamp)(nil), // 48: google.protobuf.Timestamp
+	(*emptypb.Empty)(nil),         // 49: google.protobuf.Empty
+	(*CellStatus)(nil),            // 50: ledgerline.v1.CellStatus
 }
 var file_api_ledgerline_proto_depIdxs = []int32{
 	0,  // 0: ledgerline.v1.Attr.type:type_name -> ledgerline.v1.Type
-	44, // 1: ledgerline.v1.Attr.atime:type_name -> google.protobuf.Timestamp
-	44, // 2: ledgerline.v1.Attr.mtime:type_name -> google.protobuf.Timestamp
-	44, // 3: ledgerline.v1.Attr.ctime:type_name -> google.protobuf.Timestamp
+	48, // 1: ledgerline.v1.Attr.atime:type_name -> google.protobuf.Timestamp
+	48, // 2: ledgerline.v1.Attr.mtime:type_name -> google.protobuf.Timestamp
+	48, // 3: ledgerline.v1.Attr.ctime:type_name -> google.protobuf.Timestamp
 	2,  // 4: ledgerline.v1.Attr.retain_mode:type_name -> ledgerline.v1.RetainMode
-	44, // 5: ledgerline.v1.Attr.retain_until:type_name -> google.protobuf.Timestamp
+	48, // 5: ledgerline.v1.Attr.retain_until:type_name -> google.protobuf.Timestamp
 	2,  // 6: ledgerline.v1.Attr.default_mode:type_name -> ledgerline.v1.RetainMode
 	1,  // 7: ledgerline.v1.Lease.mode:type_name -> ledgerline.v1.LeaseMode
-	7,  // 8: ledgerline.v1.PathRequest.as:type_name -> ledgerline.v1.User
-	7,  // 9: ledgerline.v1.ListRequest.as:type_name -> ledgerline.v1.User
-	14, // 10: ledgerline.v1.ListReply.entries:type_name -> ledgerline.v1.Entry
-	8,  // 11: ledgerline.v1.Entry.attr:type_name -> ledgerline.v1.Attr
-	7,  // 12: ledgerline.v1.GetXattrRequest.as:type_name -> ledgerline.v1.User
-	7,  // 13: ledgerline.v1.CreateRequest.as:type_name -> ledgerline.v1.User
-	7,  // 14: ledgerline.v1.MkdirRequest.as:type_name -> ledgerline.v1.User
+	11, // 8: ledgerline.v1.PathRequest.as:type_name -> ledgerline.v1.User
+	11, // 9: ledgerline.v1.ListRequest.as:type_name -> ledgerline.v1.User
+	18, // 10: ledgerline.v1.ListReply.entries:type_name -> ledgerline.v1.Entry
+	12, // 11: ledgerline.v1.Entry.attr:type_name -> ledgerline.v1.Attr
+	11, // 12: ledgerline.v1.GetXattrRequest.as:type_name -> ledgerline.v1.User
+	11, // 13: ledgerline.v1.CreateRequest.as:type_name -> ledgerline.v1.User
+	11, // 14: ledgerline.v1.MkdirRequest.as:type_name -> ledgerline.v1.User
 	0,  // 15: ledgerline.v1.MknodRequest.type:type_name -> ledgerline.v1.Type
-	7,  // 16: ledgerline.v1.MknodRequest.as:type_name -> ledgerline.v1.User
-	7,  // 17: ledgerline.v1.SymlinkRequest.as:type_name -> ledgerline.v1.User
-	7,  // 18: ledgerline.v1.LinkRequest.as:type_name -> ledgerline.v1.User
-	7,  // 19: ledgerline.v1.RemoveRequest.as:type_name -> ledgerline.v1.User
-	7,  // 20: ledgerline.v1.RenameRequest.as:type_name -> ledgerline.v1.User
-	44, // 21: ledgerline.v1.SetAttrRequest.atime:type_name -> google.protobuf.Timestamp
-	44, // 22: ledgerline.v1.SetAttrRequest.mtime:type_name -> google.protobuf.Timestamp
-	7,  // 23: ledgerline.v1.SetAttrRequest.as:type_name -> ledgerline.v1.User
-	7,  // 24: ledgerline.v1.SetXattrRequest.as:type_name -> ledgerline.v1.User
-	7,  // 25: ledgerline.v1.NameRequest.as:type_name -> ledgerline.v1.User
+	11, // 16: ledgerline.v1.MknodRequest.as:type_name -> ledgerline.v1.User
+	11, // 17: ledgerline.v1.SymlinkRequest.as:type_name -> ledgerline.v1.User
+	11, // 18: ledgerline.v1.LinkRequest.as:type_name -> ledgerline.v1.User
+	11, // 19: ledgerline.v1.RemoveRequest.as:type_name -> ledgerline.v1.User
+	11, // 20: ledgerline.v1.RenameRequest.as:type_name -> ledgerline.v1.User
+	48, // 21: ledgerline.v1.SetAttrRequest.atime:type_name -> google.protobuf.Timestamp
+	48, // 22: ledgerline.v1.SetAttrRequest.mtime:type_name -> google.protobuf.Timestamp
+	11, // 23: ledgerline.v1.SetAttrRequest.as:type_name -> ledgerline.v1.User
+	11, // 24: ledgerline.v1.SetXattrRequest.as:type_name -> ledgerline.v1.User
+	11, // 25: ledgerline.v1.NameRequest.as:type_name -> ledgerline.v1.User
 	2,  // 26: ledgerline.v1.RetainRequest.retain_mode:type_name -> ledgerline.v1.RetainMode
-	44, // 27: ledgerline.v1.RetainRequest.until:type_name -> google.protobuf.Timestamp
-	7,  // 28: ledgerline.v1.RetainRequest.as:type_name -> ledgerline.v1.User
-	7,  // 29: ledgerline.v1.ChangesRequest.as:type_name -> ledgerline.v1.User
-	31, // 30: ledgerline.v1.ChangesReply.events:type_name -> ledgerline.v1.Event
+	48, // 27: ledgerline.v1.RetainRequest.until:type_name -> google.protobuf.Timestamp
+	11, // 28: ledgerline.v1.RetainRequest.as:type_name -> ledgerline.v1.User
+	11, // 29: ledgerline.v1.ChangesRequest.as:type_name -> ledgerline.v1.User
+	35, // 30: ledgerline.v1.ChangesReply.events:type_name -> ledgerline.v1.Event
 	3,  // 31: ledgerline.v1.Event.kind:type_name -> ledgerline.v1.Event.Kind
-	44, // 32: ledgerline.v1.Event.time:type_name -> google.protobuf.Timestamp
+	48, // 32: ledgerline.v1.Event.time:type_name -> google.protobuf.Timestamp
 	1,  // 33: ledgerline.v1.OpenRequest.lease_mode:type_name -> ledgerline.v1.LeaseMode
-	7,  // 34: ledgerline.v1.OpenRequest.as:type_name -> ledgerline.v1.User
-	8,  // 35: ledgerline.v1.OpenReply.attr:type_name -> ledgerline.v1.Attr
-	9,  // 36: ledgerline.v1.OpenReply.lease:type_name -> ledgerline.v1.Lease
+	11, // 34: ledgerline.v1.OpenRequest.as:type_name -> ledgerline.v1.User
+	12, // 35: ledgerline.v1.OpenReply.attr:type_name -> ledgerline.v1.Attr
+	13, // 36: ledgerline.v1.OpenReply.lease:type_name -> ledgerline.v1.Lease
 	1,  // 37: ledgerline.v1.AcquireRequest.lease_mode:type_name -> ledgerline.v1.LeaseMode
-	7,  // 38: ledgerline.v1.AcquireRequest.as:type_name -> ledgerline.v1.User
-	9,  // 39: ledgerline.v1.GetLeaseReply.lease:type_name -> ledgerline.v1.Lease
-	10, // 40: ledgerline.v1.Metadata.Stat:input_type -> ledgerline.v1.PathRequest
-	10, // 41: ledgerline.v1.Metadata.Readlink:input_type -> ledgerline.v1.PathRequest
-	12, // 42: ledgerline.v1.Metadata.List:input_type -> ledgerline.v1.ListRequest
-	15, // 43: ledgerline.v1.Metadata.GetXattr:input_type -> ledgerline.v1.GetXattrRequest
-	10, // 44: ledgerline.v1.Metadata.ListXattr:input_type -> ledgerline.v1.PathRequest
-	18, // 45: ledgerline.v1.Metadata.Create:input_type -> ledgerline.v1.CreateRequest
-	19, // 46: ledgerline.v1.Metadata.Mkdir:input_type -> ledgerline.v1.MkdirRequest
-	20, // 47: ledgerline.v1.Metadata.Mknod:input_type -> ledgerline.v1.MknodRequest
-	21, // 48: ledgerline.v1.Metadata.Symlink:input_type -> ledgerline.v1.SymlinkRequest
-	22, // 49: ledgerline.v1.Metadata.Link:input_type -> ledgerline.v1.LinkRequest
-	23, // 50: ledgerline.v1.Metadata.Unlink:input_type -> ledgerline.v1.RemoveRequest
-	23, // 51: ledgerline.v1.Metadata.Rmdir:input_type -> ledgerline.v1.RemoveRequest
-	24, // 52: ledgerline.v1.Metadata.Rename:input_type -> ledgerline.v1.RenameRequest
-	25, // 53: ledgerline.v1.Metadata.SetAttr:input_type -> ledgerline.v1.SetAttrRequest
-	26, // 54: ledgerline.v1.Metadata.SetXattr:input_type -> ledgerline.v1.SetXattrRequest
-	27, // 55: ledgerline.v1.Metadata.RemoveXattr:input_type -> ledgerline.v1.NameRequest
-	28, // 56: ledgerline.v1.Metadata.Retain:input_type -> ledgerline.v1.RetainRequest
-	27, // 57: ledgerline.v1.Metadata.Hold:input_type -> ledgerline.v1.NameRequest
-	27, // 58: ledgerline.v1.Metadata.Unhold:input_type -> ledgerline.v1.NameRequest
-	29, // 59: ledgerline.v1.Metadata.Watch:input_type -> ledgerline.v1.ChangesRequest
-	29, // 60: ledgerline.v1.Metadata.Changes:input_type -> ledgerline.v1.ChangesRequest
-	10, // 61: ledgerline.v1.Metadata.Unwatch:input_type -> ledgerline.v1.PathRequest
-	32, // 62: ledgerline.v1.Metadata.OpenSession:input_type -> ledgerline.v1.OpenSessionRequest
-	34, // 63: ledgerline.v1.Metadata.KeepAlive:input_type -> ledgerline.v1.SessionRequest
-	34, // 64: ledgerline.v1.Metadata.CloseSession:input_type -> ledgerline.v1.SessionRequest
-	35, // 65: ledgerline.v1.Metadata.Open:input_type -> ledgerline.v1.OpenRequest
-	37, // 66: ledgerline.v1.Metadata.Close:input_type -> ledgerline.v1.CloseRequest
-	38, // 67: ledgerline.v1.Metadata.Nonce:input_type -> ledgerline.v1.NonceRequest
-	39, // 68: ledgerline.v1.Metadata.Acquire:input_type -> ledgerline.v1.AcquireRequest
-	40, // 69: ledgerline.v1.Metadata.Renew:input_type -> ledgerline.v1.RenewRequest
-	41, // 70: ledgerline.v1.Metadata.Release:input_type -> ledgerline.v1.ReleaseRequest
-	42, // 71: ledgerline.v1.Metadata.GetLease:input_type -> ledgerline.v1.GetLeaseRequest
+	11, // 38: ledgerline.v1.AcquireRequest.as:type_name -> ledgerline.v1.User
+	13, // 39: ledgerline.v1.GetLeaseReply.lease:type_name -> ledgerline.v1.Lease
+	14, // 40: ledgerline.v1.Metadata.Stat:input_type -> ledgerline.v1.PathRequest
+	14, // 41: ledgerline.v1.Metadata.Readlink:input_type -> ledgerline.v1.PathRequest
+	16, // 42: ledgerline.v1.Metadata.List:input_type -> ledgerline.v1.ListRequest
+	19, // 43: ledgerline.v1.Metadata.GetXattr:input_type -> ledgerline.v1.GetXattrRequest
+	14, // 44: ledgerline.v1.Metadata.ListXattr:input_type -> ledgerline.v1.PathRequest
+	22, // 45: ledgerline.v1.Metadata.Create:input_type -> ledgerline.v1.CreateRequest
+	23, // 46: ledgerline.v1.Metadata.Mkdir:input_type -> ledgerline.v1.MkdirRequest
+	24, // 47: ledgerline.v1.Metadata.Mknod:input_type -> ledgerline.v1.MknodRequest
+	25, // 48: ledgerline.v1.Metadata.Symlink:input_type -> ledgerline.v1.SymlinkRequest
+	26, // 49: ledgerline.v1.Metadata.Link:input_type -> ledgerline.v1.LinkRequest
+	27, // 50: ledgerline.v1.Metadata.Unlink:input_type -> ledgerline.v1.RemoveRequest
+	27, // 51: ledgerline.v1.Metadata.Rmdir:input_type -> ledgerline.v1.RemoveRequest
+	28, // 52: ledgerline.v1.Metadata.Rename:input_type -> ledgerline.v1.RenameRequest
+	29, // 53: ledgerline.v1.Metadata.SetAttr:input_type -> ledgerline.v1.SetAttrRequest
+	30, // 54: ledgerline.v1.Metadata.SetXattr:input_type -> ledgerline.v1.SetXattrRequest
+	31, // 55: ledgerline.v1.Metadata.RemoveXattr:input_type -> ledgerline.v1.NameRequest
+	32, // 56: ledgerline.v1.Metadata.Retain:input_type -> ledgerline.v1.RetainRequest
+	31, // 57: ledgerline.v1.Metadata.Hold:input_type -> ledgerline.v1.NameRequest
+	31, // 58: ledgerline.v1.Metadata.Unhold:input_type -> ledgerline.v1.NameRequest
+	33, // 59: ledgerline.v1.Metadata.Watch:input_type -> ledgerline.v1.ChangesRequest
+	33, // 60: ledgerline.v1.Metadata.Changes:input_type -> ledgerline.v1.ChangesRequest
+	14, // 61: ledgerline.v1.Metadata.Unwatch:input_type -> ledgerline.v1.PathRequest
+	36, // 62: ledgerline.v1.Metadata.OpenSession:input_type -> ledgerline.v1.OpenSessionRequest
+	38, // 63: ledgerline.v1.Metadata.KeepAlive:input_type -> ledgerline.v1.SessionRequest
+	38, // 64: ledgerline.v1.Metadata.CloseSession:input_type -> ledgerline.v1.SessionRequest
+	39, // 65: ledgerline.v1.Metadata.Open:input_type -> ledgerline.v1.OpenRequest
+	41, // 66: ledgerline.v1.Metadata.Close:input_type -> ledgerline.v1.CloseRequest
+	42, // 67: ledgerline.v1.Metadata.Nonce:input_type -> ledgerline.v1.NonceRequest
+	43, // 68: ledgerline.v1.Metadata.Acquire:input_type -> ledgerline.v1.AcquireRequest
+	44, // 69: ledgerline.v1.Metadata.Renew:input_type -> ledgerline.v1.RenewRequest
+	45, // 70: ledgerline.v1.Metadata.Release:input_type -> ledgerline.v1.ReleaseRequest
+	46, // 71: ledgerline.v1.Metadata.GetLease:input_type -> ledgerline.v1.GetLeaseRequest
 	4,  // 72: ledgerline.v1.Metadata.Pipeline:input_type -> ledgerline.v1.Frame
-	45, // 73: ledgerline.v1.Cell.Status:input_type -> google.protobuf.Empty
+	49, // 73: ledgerline.v1.Cell.Status:input_type -> google.protobuf.Empty
 	5,  // 74: ledgerline.v1.Cell.Eject:input_type -> ledgerline.v1.ExecutorRequest
 	5,  // 75: ledgerline.v1.Cell.Rebuild:input_type -> ledgerline.v1.ExecutorRequest
 	5,  // 76: ledgerline.v1.Cell.Trust:input_type -> ledgerline.v1.ExecutorRequest
 	5,  // 77: ledgerline.v1.Cell.Rotate:input_type -> ledgerline.v1.ExecutorRequest
-	45, // 78: ledgerline.v1.Cell.ClearQuarantine:input_type -> google.protobuf.Empty
+	49, // 78: ledgerline.v1.Cell.ClearQuarantine:input_type -> google.protobuf.Empty
 	6,  // 79: ledgerline.v1.Cell.Revoke:input_type -> ledgerline.v1.RevokeRequest
-	8,  // 80: ledgerline.v1.Metadata.Stat:output_type -> ledgerline.v1.Attr
-	11, // 81: ledgerline.v1.Metadata.Readlink:output_type -> ledgerline.v1.ReadlinkReply
-	13, // 82: ledgerline.v1.Metadata.List:output_type -> ledgerline.v1.ListReply
-	16, // 83: ledgerline.v1.Metadata.GetXattr:output_type -> ledgerline.v1.ValueReply
-	17, // 84: ledgerline.v1.Metadata.ListXattr:output_type -> ledgerline.v1.ListXattrReply
-	8,  // 85: ledgerline.v1.Metadata.Create:output_type -> ledgerline.v1.Attr
-	8,  // 86: ledgerline.v1.Metadata.Mkdir:output_type -> ledgerline.v1.Attr
-	8,  // 87: ledgerline.v1.Metadata.Mknod:output_type -> ledgerline.v1.Attr
-	8,  // 88: ledgerline.v1.Metadata.Symlink:output_type -> ledgerline.v1.Attr
-	8,  // 89: ledgerline.v1.Metadata.Link:output_type -> ledgerline.v1.Attr
-	45, // 90: ledgerline.v1.Metadata.Unlink:output_type -> google.protobuf.Empty
-	45, // 91: ledgerline.v1.Metadata.Rmdir:output_type -> google.protobuf.Empty
-	45, // 92: ledgerline.v1.Metadata.Rename:output_type -> google.protobuf.Empty
-	8,  // 93: ledgerline.v1.Metadata.SetAttr:output_type -> ledgerline.v1.Attr
-	8,  // 94: ledgerline.v1.Metadata.SetXattr:output_type -> ledgerline.v1.Attr
-	8,  // 95: ledgerline.v1.Metadata.RemoveXattr:output_type -> ledgerline.v1.Attr
-	8,  // 96: ledgerline.v1.Metadata.Retain:output_type -> ledgerline.v1.Attr
-	8,  // 97: ledgerline.v1.Metadata.Hold:output_type -> ledgerline.v1.Attr
-	8,  // 98: ledgerline.v1.Metadata.Unhold:output_type -> ledgerline.v1.Attr
-	30, // 99: ledgerline.v1.Metadata.Watch:output_type -> ledgerline.v1.ChangesReply
-	30, // 100: ledgerline.v1.Metadata.Changes:output_type -> ledgerline.v1.ChangesReply
-	45, // 101: ledgerline.v1.Metadata.Unwatch:output_type -> google.protobuf.Empty
-	33, // 102: ledgerline.v1.Metadata.OpenSession:output_type -> ledgerline.v1.OpenSessionReply
-	45, // 103: ledgerline.v1.Metadata.KeepAlive:output_type -> google.protobuf.Empty
-	45, // 104: ledgerline.v1.Metadata.CloseSession:output_type -> google.protobuf.Empty
-	36, // 105: ledgerline.v1.Metadata.Open:output_type -> ledgerline.v1.OpenReply
-	45, // 106: ledgerline.v1.Metadata.Close:output_type -> google.protobuf.Empty
-	16, // 107: ledgerline.v1.Metadata.Nonce:output_type -> ledgerline.v1.ValueReply
-	9,  // 108: ledgerline.v1.Metadata.Acquire:output_type -> ledgerline.v1.Lease
-	9,  // 109: ledgerline.v1.Metadata.Renew:output_type -> ledgerline.v1.Lease
-	45, // 110: ledgerline.v1.Metadata.Release:output_type -> google.protobuf.Empty
-	43, // 111: ledgerline.v1.Metadata.GetLease:output_type -> ledgerline.v1.GetLeaseReply
-	4,  // 112: ledgerline.v1.Metadata.Pipeline:output_type -> ledgerline.v1.Frame
-	46, // 113: ledgerline.v1.Cell.Status:output_type -> ledgerline.v1.CellStatus
-	45, // 114: ledgerline.v1.Cell.Eject:output_type -> google.protobuf.Empty
-	45, // 115: ledgerline.v1.Cell.Rebuild:output_type -> google.protobuf.Empty
-	45, // 116: ledgerline.v1.Cell.Trust:output_type -> google.protobuf.Empty
-	45, // 117: ledgerline.v1.Cell.Rotate:output_type -> google.protobuf.Empty
-	45, // 118: ledgerline.v1.Cell.ClearQuarantine:output_type -> google.protobuf.Empty
-	45, // 119: ledgerline.v1.Cell.Revoke:output_type -> google.protobuf.Empty
-	80, // [80:120] is the sub-list for method output_type
-	40, // [40:80] is the sub-list for method input_type
+	7,  // 80: ledgerline.v1.Cell.CopyRange:input_type -> ledgerline.v1.CopyRangeRequest
+	9,  // 81: ledgerline.v1.Cell.CopyChanges:input_type -> ledgerline.v1.CopyChangesRequest
+	12, // 82: ledgerline.v1.Metadata.Stat:output_type -> ledgerline.v1.Attr
+	15, // 83: ledgerline.v1.Metadata.Readlink:output_type -> ledgerline.v1.ReadlinkReply
+	17, // 84: ledgerline.v1.Metadata.List:output_type -> ledgerline.v1.ListReply
+	20, // 85: ledgerline.v1.Metadata.GetXattr:output_type -> ledgerline.v1.ValueReply
+	21, // 86: ledgerline.v1.Metadata.ListXattr:output_type -> ledgerline.v1.ListXattrReply
+	12, // 87: ledgerline.v1.Metadata.Create:output_type -> ledgerline.v1.Attr
+	12, // 88: ledgerline.v1.Metadata.Mkdir:output_type -> ledgerline.v1.Attr
+	12, // 89: ledgerline.v1.Metadata.Mknod:output_type -> ledgerline.v1.Attr
+	12, // 90: ledgerline.v1.Metadata.Symlink:output_type -> ledgerline.v1.Attr
+	12, // 91: ledgerline.v1.Metadata.Link:output_type -> ledgerline.v1.Attr
+	49, // 92: ledgerline.v1.Metadata.Unlink:output_type -> google.protobuf.Empty
+	49, // 93: ledgerline.v1.Metadata.Rmdir:output_type -> google.protobuf.Empty
+	49, // 94: ledgerline.v1.Metadata.Rename:output_type -> google.protobuf.Empty
+	12, // 95: ledgerline.v1.Metadata.SetAttr:output_type -> ledgerline.v1.Attr
+	12, // 96: ledgerline.v1.Metadata.SetXattr:output_type -> ledgerline.v1.Attr
+	12, // 97: ledgerline.v1.Metadata.RemoveXattr:output_type -> ledgerline.v1.Attr
+	12, // 98: ledgerline.v1.Metadata.Retain:output_type -> ledgerline.v1.Attr
+	12, // 99: ledgerline.v1.Metadata.Hold:output_type -> ledgerline.v1.Attr
+	12, // 100: ledgerline.v1.Metadata.Unhold:output_type -> ledgerline.v1.Attr
+	34, // 101: ledgerline.v1.Metadata.Watch:output_type -> ledgerline.v1.ChangesReply
+	34, // 102: ledgerline.v1.Metadata.Changes:output_type -> ledgerline.v1.ChangesReply
+	49, // 103: ledgerline.v1.Metadata.Unwatch:output_type -> google.protobuf.Empty
+	37, // 104: ledgerline.v1.Metadata.OpenSession:output_type -> ledgerline.v1.OpenSessionReply
+	49, // 105: ledgerline.v1.Metadata.KeepAlive:output_type -> google.protobuf.Empty
+	49, // 106: ledgerline.v1.Metadata.CloseSession:output_type -> google.protobuf.Empty
+	40, // 107: ledgerline.v1.Metadata.Open:output_type -> ledgerline.v1.OpenReply
+	49, // 108: ledgerline.v1.Metadata.Close:output_type -> google.protobuf.Empty
+	20, // 109: ledgerline.v1.Metadata.Nonce:output_type -> ledgerline.v1.ValueReply
+	13, // 110: ledgerline.v1.Metadata.Acquire:output_type -> ledgerline.v1.Lease
+	13, // 111: ledgerline.v1.Metadata.Renew:output_type -> ledgerline.v1.Lease
+	49, // 112: ledgerline.v1.Metadata.Release:output_type -> google.protobuf.Empty
+	47, // 113: ledgerline.v1.Metadata.GetLease:output_type -> ledgerline.v1.GetLeaseReply
+	4,  // 114: ledgerline.v1.Metadata.Pipeline:output_type -> ledgerline.v1.Frame
+	50, // 115: ledgerline.v1.Cell.Status:output_type -> ledgerline.v1.CellStatus
+	49, // 116: ledgerline.v1.Cell.Eject:output_type -> google.protobuf.Empty
+	49, // 117: ledgerline.v1.Cell.Rebuild:output_type -> google.protobuf.Empty
+	49, // 118: ledgerline.v1.Cell.Trust:output_type -> google.protobuf.Empty
+	49, // 119: ledgerline.v1.Cell.Rotate:output_type -> google.protobuf.Empty
+	49, // 120: ledgerline.v1.Cell.ClearQuarantine:output_type -> google.protobuf.Empty
+	49, // 121: ledgerline.v1.Cell.Revoke:output_type -> google.protobuf.Empty
+	8,  // 122: ledgerline.v1.Cell.CopyRange:output_type -> ledgerline.v1.CopyRangeReply
+	10, // 123: ledgerline.v1.Cell.CopyChanges:output_type -> ledgerline.v1.CopyChangesReply
+	82, // [82:124] is the sub-list for method output_type
+	40, // [40:82] is the sub-list for method input_type
 	40, // [40:40] is the sub-list for extension type_name
 	40, // [40:40] is the sub-list for extension extendee
 	0,  // [0:40] is the sub-list for field type_name
@@ -4515,17 +4773,17 @@ func file_api_ledgerline_proto_init() {
 		return
 	}
 	file_api_status_proto_init()
-	file_api_ledgerline_proto_msgTypes[14].OneofWrappers = []any{}
-	file_api_ledgerline_proto_msgTypes[15].OneofWrappers = []any{}
-	file_api_ledgerline_proto_msgTypes[16].OneofWrappers = []any{}
-	file_api_ledgerline_proto_msgTypes[21].OneofWrappers = []any{}
+	file_api_ledgerline_proto_msgTypes[18].OneofWrappers = []any{}
+	file_api_ledgerline_proto_msgTypes[19].OneofWrappers = []any{}
+	file_api_ledgerline_proto_msgTypes[20].OneofWrappers = []any{}
+	file_api_ledgerline_proto_msgTypes[25].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_ledgerline_proto_rawDesc), len(file_api_ledgerline_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   40,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -1386,6 +1386,8 @@ const (
 	Cell_Rotate_FullMethodName          = "/ledgerline.v1.Cell/Rotate"
 	Cell_ClearQuarantine_FullMethodName = "/ledgerline.v1.Cell/ClearQuarantine"
 	Cell_Revoke_FullMethodName          = "/ledgerline.v1.Cell/Revoke"
+	Cell_CopyRange_FullMethodName       = "/ledgerline.v1.Cell/CopyRange"
+	Cell_CopyChanges_FullMethodName     = "/ledgerline.v1.Cell/CopyChanges"
 )
 
 // CellClient is the client API for Cell service.
@@ -1407,6 +1409,10 @@ type CellClient interface {
 	ClearQuarantine(ctx context.Context, in *emptypb.Empty, opts ...grpc.CallOption) (*emptypb.Empty, error)
 	// Revoke bars a client's certificate from the cell for good, and closes its connections.
 	Revoke(ctx context.Context, in *RevokeRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
+	// CopyRange and CopyChanges give the raw records that a backup is made of
+	// (docs/BACKUP.md). Executors of two variants have vouched for each reply.
+	CopyRange(ctx context.Context, in *CopyRangeRequest, opts ...grpc.CallOption) (*CopyRangeReply, error)
+	CopyChanges(ctx context.Context, in *CopyChangesRequest, opts ...grpc.CallOption) (*CopyChangesReply, error)
 }
 
 type cellClient struct {
@@ -1487,6 +1493,26 @@ func (c *cellClient) Revoke(ctx context.Context, in *RevokeRequest, opts ...grpc
 	return out, nil
 }
 
+func (c *cellClient) CopyRange(ctx context.Context, in *CopyRangeRequest, opts ...grpc.CallOption) (*CopyRangeReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CopyRangeReply)
+	err := c.cc.Invoke(ctx, Cell_CopyRange_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *cellClient) CopyChanges(ctx context.Context, in *CopyChangesRequest, opts ...grpc.CallOption) (*CopyChangesReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CopyChangesReply)
+	err := c.cc.Invoke(ctx, Cell_CopyChanges_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // CellServer is the server API for Cell service.
 // All implementations must embed UnimplementedCellServer
 // for forward compatibility.
@@ -1506,6 +1532,10 @@ type CellServer interface {
 	ClearQuarantine(context.Context, *emptypb.Empty) (*emptypb.Empty, error)
 	// Revoke bars a client's certificate from the cell for good, and closes its connections.
 	Revoke(context.Context, *RevokeRequest) (*emptypb.Empty, error)
+	// CopyRange and CopyChanges give the raw records that a backup is made of
+	// (docs/BACKUP.md). Executors of two variants have vouched for each reply.
+	CopyRange(context.Context, *CopyRangeRequest) (*CopyRangeReply, error)
+	CopyChanges(context.Context, *CopyChangesRequest) (*CopyChangesReply, error)
 	mustEmbedUnimplementedCellServer()
 }
 
@@ -1536,6 +1566,12 @@ func (UnimplementedCellServer) ClearQuarantine(context.Context, *emptypb.Empty) 
 }
 func (UnimplementedCellServer) Revoke(context.Context, *RevokeRequest) (*emptypb.Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method Revoke not implemented")
+}
+func (UnimplementedCellServer) CopyRange(context.Context, *CopyRangeRequest) (*CopyRangeReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method CopyRange not implemented")
+}
+func (UnimplementedCellServer) CopyChanges(context.Context, *CopyChangesRequest) (*CopyChangesReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method CopyChanges not implemented")
 }
 func (UnimplementedCellServer) mustEmbedUnimplementedCellServer() {}
 func (UnimplementedCellServer) testEmbeddedByValue()              {}
@@ -1684,6 +1720,42 @@ func _Cell_Revoke_Handler(srv interface{}, ctx context.Context, dec func(interfa
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Cell_CopyRange_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CopyRangeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CellServer).CopyRange(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Cell_CopyRange_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CellServer).CopyRange(ctx, req.(*CopyRangeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Cell_CopyChanges_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CopyChangesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CellServer).CopyChanges(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Cell_CopyChanges_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CellServer).CopyChanges(ctx, req.(*CopyChangesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Cell_ServiceDesc is the grpc.ServiceDesc for Cell service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -1718,6 +1790,14 @@ var Cell_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Revoke",
 			Handler:    _Cell_Revoke_Handler,
+		},
+		{
+			MethodName: "CopyRange",
+			Handler:    _Cell_CopyRange_Handler,
+		},
+		{
+			MethodName: "CopyChanges",
+			Handler:    _Cell_CopyChanges_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

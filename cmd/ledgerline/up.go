@@ -30,7 +30,7 @@ type upOptions struct {
 }
 
 func init() {
-	o := &upOptions{executorMemory: 2 << 30}
+	o := new(upOptions)
 	command := &cobra.Command{
 		Use:   "up --dir DIR",
 		Short: "Run a whole cluster on this machine",
@@ -43,17 +43,23 @@ a higher --cells adds cells to it.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return o.run(command) },
 	}
+	o.addFlags(command)
+	o.flags.IntVar(&o.shape.Cells, "cells", 1, "the number of cells")
+	o.flags.StringVar(&o.programs, "programs", "", "the folder of the executors' programs (default this program's)")
+	root.AddCommand(command)
+}
+
+// addFlags adds those that import has too.
+func (o *upOptions) addFlags(command *cobra.Command) {
+	o.executorMemory = 2 << 30
 	o.flags = command.Flags()
 	o.flags.StringVar(&o.dir, "dir", "", "the folder for keys, data and logs")
-	o.flags.IntVar(&o.shape.Cells, "cells", 1, "the number of cells")
 	o.flags.IntVar(&o.shape.Gateways, "gateways", 3, "the gateways of each cell")
 	o.flags.IntVar(&o.shape.Standbys, "standbys", 6, "the standbys of each cell")
 	o.flags.StringSliceVar(&o.shape.Variants, "variants", []string{"pebble", "bolt", "sqlite"}, "the variants, dealt to the executors in turn")
 	o.flags.Var(&o.executorMemory, "executor-memory", "the memory of each executor")
 	o.flags.IntVar(&o.ratedLoad, "rated-load", 0, "each cell's rated operations a second (default 4,000 a core, shared among the cells)")
-	o.flags.StringVar(&o.programs, "programs", "", "the folder of the executors' programs (default this program's)")
 	command.MarkFlagRequired("dir")
-	root.AddCommand(command)
 }
 
 func (o *upOptions) run(command *cobra.Command) error {

@@ -96,7 +96,7 @@ func New(env node.Env, cell *node.Cell, open func() (variant.Store, error)) *Kee
 	}
 	k.rangeBytes = cmp.Or(cell.RangeBytes, usualRangeBytes)
 	k.partBytes = k.rangeBytes / partsPerRange
-	k.recover()
+	k.recover(cell.Imported)
 	return k
 }
 

@@ -22,8 +22,11 @@ type recovered struct {
 // recover opens the store and mends it. Its files may each be at a different
 // checkpoint, so every kept one since the oldest is applied again. If the shelf
 // runs out too soon, the rest is fetched like any other.
-func (k *Keeper) recover() {
+func (k *Keeper) recover(imported bool) {
 	var found recovered
+	if imported {
+		k.onStore(k.plantSeed, nil)
+	}
 	k.onStore(func() (err error) {
 		if k.shelf, found.certificates, err = openShelf(k.env.Disk(), k.env.Life()); err != nil {
 			return err

@@ -267,7 +267,7 @@ func (k *Keeper) receiveRange(from *node.Peer, answer *wire.Range) {
 func (k *Keeper) attested(l *lane) bool {
 	sender, retried := l.sources[0], l.suspect
 	l.suspect = ""
-	digest := rangeDigest(sender.answer)
+	digest := sender.answer.Digest()
 	if !bytes.Equal(digest, sender.answer.Statement.Digests) {
 		k.shun(sender.id, cheatTicks)
 		return false

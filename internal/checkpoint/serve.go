@@ -164,7 +164,7 @@ func (k *Keeper) serveRanges() {
 func (k *Keeper) scanRange(answer *wire.Range) (err error) {
 	request := answer.Request
 	answer.Records, answer.Next, err = scan(k.store, span{request.Start, request.End}, int(request.LimitBytes))
-	answer.Statement = node.State(k.env, wire.Statement_RANGE, request.Checkpoint, rangeSubject(request), rangeDigest(answer))
+	answer.Statement = node.State(k.env, wire.Statement_RANGE, request.Checkpoint, rangeSubject(request), answer.Digest())
 	if request.DigestOnly {
 		answer.Records = nil
 	}
@@ -173,11 +173,5 @@ func (k *Keeper) scanRange(answer *wire.Range) (err error) {
 
 func rangeSubject(r *wire.RangeRequest) []byte {
 	sum := wire.Hash(r.Start, r.End, wire.Number(uint64(r.LimitBytes)))
-	return sum[:]
-}
-
-// rangeDigest covers where the range ends, so that no source can skip records.
-func rangeDigest(r *wire.Range) []byte {
-	sum := wire.Hash(r.Records, r.Next)
 	return sum[:]
 }

@@ -46,7 +46,9 @@ type Cell struct {
 	RatedLoad      int           `toml:"rated_load"`
 	ExecutorMemory Bytes         `toml:"executor_memory"`
 	RotateEvery    time.Duration `toml:"rotate_every"`
-	Nodes          []Node        `toml:"nodes"`
+	// Imported says that the cell began from a backup. It never changes.
+	Imported bool   `toml:"imported,omitempty"`
+	Nodes    []Node `toml:"nodes"`
 }
 
 // Node is a monitor, gateway or executor. Its addresses are "host:port".
@@ -97,7 +99,7 @@ func (l *Layout) Write(path string) error {
 
 // Describe returns what the cell's nodes are told of it.
 func (c *Cell) Describe() node.Cell {
-	described := node.Cell{Name: c.Name, RatedLoad: c.RatedLoad, RotateEvery: c.RotateEvery}
+	described := node.Cell{Name: c.Name, RatedLoad: c.RatedLoad, RotateEvery: c.RotateEvery, Imported: c.Imported}
 	for _, n := range c.Nodes {
 		switch n.Kind {
 		case node.Monitor:

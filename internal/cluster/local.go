@@ -54,7 +54,7 @@ func cellName(index int) string { return fmt.Sprint("cell-", index) }
 func (l *Layout) Grow(cells int) {
 	for len(l.Cells) < cells {
 		c := l.Cells[0]
-		c.Name, c.Nodes = cellName(len(l.Cells)), slices.Clone(c.Nodes)
+		c.Name, c.Nodes, c.Imported = cellName(len(l.Cells)), slices.Clone(c.Nodes), false
 		for i := range c.Nodes {
 			c.Nodes[i].Links, c.Nodes[i].Clients, c.Nodes[i].Metrics = "", "", ""
 		}

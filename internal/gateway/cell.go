@@ -61,14 +61,21 @@ func (s cellService) Revoke(ctx context.Context, in *api.RevokeRequest) (*emptyp
 }
 
 func (s cellService) order(ctx context.Context, command *wire.Command) (*emptypb.Empty, error) {
-	if who := identityOf(ctx); !who.admin || who.barred.Load() {
-		return nil, api.StatusError(fmt.Errorf("%w: only an administrator can steer the cell", meta.NotPermitted))
+	if err := needAdmin(ctx, "steer the cell"); err != nil {
+		return nil, err
 	}
 	outcome, err := await(ctx, s.gateway, func(answer func(error)) { s.Command(command, answer) })
 	if outcome != nil {
 		err = api.StatusError(outcome)
 	}
 	return new(emptypb.Empty), err
+}
+
+func needAdmin(ctx context.Context, to string) error {
+	if who := identityOf(ctx); !who.admin || who.barred.Load() {
+		return api.StatusError(fmt.Errorf("%w: only an administrator can %s", meta.NotPermitted, to))
+	}
+	return nil
 }
 
 // picture is what the voter last heard. None of it changes afterwards.

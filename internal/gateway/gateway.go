@@ -61,6 +61,7 @@ type gateway struct {
 	serving        bool
 	// stirred are the pipelines that have been given something since the last flush.
 	stirred []*pipeline
+	copier
 }
 
 // New returns a gateway's actor, and serves clients until the listener is closed.
@@ -71,6 +72,7 @@ func New(env node.Env, post func(func()), listener net.Listener, config *tls.Con
 		return nil, errors.New("the gateway's TLS configuration does not verify clients")
 	}
 	g := &gateway{Voter: voter.New(env), id: env.Self().ID, cells: cells, post: post, health: health.NewServer(), guests: newGuests()}
+	g.copier = copier{send: env.Send}
 	g.showHealth()
 	server := grpc.NewServer(
 		grpc.Creds(&door{TransportCredentials: credentials.NewTLS(g.guests.guard(config)), guests: g.guests, accounts: map[string]*account{}}),
@@ -97,6 +99,7 @@ func New(env node.Env, post func(func()), listener net.Listener, config *tls.Con
 // Receive implements node.Actor.
 func (g *gateway) Receive(from *node.Peer, m *wire.Message) {
 	g.Voter.Receive(from, m)
+	g.copier.hear(from, m)
 	if view, _, _ := g.View(); view != nil && view == m.GetView() {
 		g.ticksSinceView = 0
 		g.guests.expire(time.Unix(0, view.WallTime))

@@ -43,7 +43,11 @@ type Monitor struct {
 // New opens a monitor's log. The monitor takes no part in Raft until it has
 // compared that log with its peers'.
 func New(env node.Env, cell *node.Cell) (node.Actor, error) {
-	genesis, err := proto.Marshal(state.Genesis().State)
+	first := state.Genesis()
+	if cell.Imported {
+		first = state.Imported()
+	}
+	genesis, err := proto.Marshal(first.State)
 	if err != nil {
 		return nil, err
 	}

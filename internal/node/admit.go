@@ -50,8 +50,10 @@ func allowed(from, to Kind, m *wire.Message) bool {
 		return from == Executor && to == Monitor
 	case *wire.Message_Replies:
 		return from == Executor && (to == Gateway || to == Monitor)
-	case *wire.Message_CheckpointRequest, *wire.Message_CheckpointPart, *wire.Message_RangeRequest, *wire.Message_Range:
-		return from == Executor && to == Executor
+	case *wire.Message_CheckpointRequest, *wire.Message_RangeRequest:
+		return (from == Executor || from == Gateway) && to == Executor
+	case *wire.Message_CheckpointPart, *wire.Message_Range:
+		return from == Executor && (to == Executor || to == Gateway)
 	case *wire.Message_Processes:
 		return from == Warden && to == Monitor
 	}

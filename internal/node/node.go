@@ -51,7 +51,13 @@ type Cell struct {
 	// RangeBytes is the size of a resync's ranges, and 0 for the usual one. The
 	// simulator makes it tiny, so that a small state travels in many pieces.
 	RangeBytes int
+	// Imported says that the cell began from a backup, at ImportedCheckpoint.
+	Imported bool
 }
+
+// ImportedCheckpoint is the first of a cell that began from a backup. An empty
+// store is at checkpoint 0, and so far behind that it can only resync.
+const ImportedCheckpoint = 1_000_000
 
 // Member is an executor's place in the cell, which outlasts its incarnations.
 type Member struct {

@@ -72,7 +72,7 @@ type state struct {
 
 func newKeeper(w *Warden, d *ward, n cluster.Node, programs Programs) (k *keeper, err error) {
 	k = &keeper{
-		warden: w, ward: d, node: n, ledgerline: programs.Ledgerline, folder: folder(w.path("data", d.name, n.ID)),
+		warden: w, ward: d, node: n, ledgerline: programs.Ledgerline, folder: folder(DataDir(w.dir, d.name, n.ID)),
 		log: d.log.With("node", n.ID), sentenced: make(chan struct{}, 1),
 	}
 	if k.program, err = programs.of(n); err != nil {

@@ -82,6 +82,9 @@ func (w *Warden) Close() error { return errors.Join(w.logFile.Close(), w.lock.Cl
 
 func (w *Warden) path(names ...string) string { return filepath.Join(w.dir, filepath.Join(names...)) }
 
+// DataDir is a node's own folder within its warden's.
+func DataDir(dir, cell, node string) string { return filepath.Join(dir, "data", cell, node) }
+
 // lockPatience gives the nodes of a warden that was just killed time to die.
 const lockPatience = 3 * time.Second
 

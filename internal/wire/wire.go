@@ -82,6 +82,12 @@ func (s *Statement) Signed() []byte {
 	return sum[:]
 }
 
+// Digest covers where the range ends, so that no source can skip records.
+func (r *Range) Digest() []byte {
+	sum := Hash(r.Records, r.Next)
+	return sum[:]
+}
+
 // Empty reports whether nobody holds the seat.
 func (s *Seat) Empty() bool { return s.GetExecutor() == "" }
 

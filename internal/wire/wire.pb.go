@@ -760,7 +760,7 @@ type Message_Replies struct {
 }
 
 type Message_CheckpointRequest struct {
-	// Between executors.
+	// Between executors; and a gateway may ask too, for a backup.
 	CheckpointRequest *CheckpointRequest `protobuf:"bytes,40,opt,name=checkpoint_request,json=checkpointRequest,proto3,oneof"`
 }
 

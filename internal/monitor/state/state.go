@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"ledgerline/internal/node"
 	"ledgerline/internal/wire"
 )
 
@@ -32,6 +33,13 @@ func Genesis() *State {
 		s.Seats = append(s.Seats, new(wire.Seat))
 	}
 	return &State{s}
+}
+
+// Imported is the state before round 1 of a cell whose executors start on a backup.
+func Imported() *State {
+	s := Genesis()
+	s.Checkpoints[0].Number, s.Certified, s.Trimmed = node.ImportedCheckpoint, node.ImportedCheckpoint, node.ImportedCheckpoint
+	return s
 }
 
 // Forgotten is the oldest checkpoint that an executor can still catch up from.

@@ -1,0 +1,93 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/status"
+
+	"ledgerline/api"
+	"ledgerline/meta"
+)
+
+// sourceTime is a little more than a gateway allows itself for one piece.
+const sourceTime = 4 * time.Second
+
+// Source gives an administrator one cell's raw records, from which a backup is
+// made (docs/BACKUP.md). Each call is one attempt at one gateway, and after a
+// failure the next goes to another. Calls may be made at the same time.
+type Source struct {
+	cell *cell
+	// gateways are connections of its own, so that no request queues behind a range.
+	gateways []*grpc.ClientConn
+	turn     atomic.Uint64
+}
+
+// Cells returns the names of the cluster's cells, in order.
+func (c *Client) Cells() (names []string) {
+	for _, cell := range c.cells() {
+		names = append(names, cell.gateways.cell)
+	}
+	return names
+}
+
+// Source returns the way to copy the cell. It must be closed.
+func (a Admin) Source() (*Source, error) {
+	s := &Source{cell: a.cell}
+	for i := range a.cell.gateways.addresses {
+		conn, err := a.cell.gateways.open(i)
+		if err != nil {
+			s.Close()
+			return nil, err
+		}
+		s.gateways = append(s.gateways, conn)
+	}
+	return s, nil
+}
+
+// Close ends the source's connections.
+func (s *Source) Close() {
+	for _, conn := range s.gateways {
+		conn.Close()
+	}
+}
+
+// Draw makes the cell draw a number. A state whose counter has reached it holds
+// every write that was acknowledged before the call.
+func (s *Source) Draw(ctx context.Context) (uint64, error) {
+	reply, err := s.cell.do(ctx, nil, &meta.Request{Op: meta.OpOpenSession, TTL: meta.MinTTLMillis})
+	if err != nil {
+		return 0, err
+	}
+	opened := meta.Request{Session: reply.Session}
+	opened.Localize()
+	return opened.Session, nil
+}
+
+// Range returns the first records of a span of keys, as of a checkpoint that the gateway chooses.
+func (s *Source) Range(ctx context.Context, request *api.CopyRangeRequest) (*api.CopyRangeReply, error) {
+	return attempt(ctx, s, api.CellClient.CopyRange, request)
+}
+
+// Changes returns a piece of one checkpoint's changes.
+func (s *Source) Changes(ctx context.Context, request *api.CopyChangesRequest) (*api.CopyChangesReply, error) {
+	return attempt(ctx, s, api.CellClient.CopyChanges, request)
+}
+
+func attempt[In, Out any](ctx context.Context, s *Source, call func(api.CellClient, context.Context, In, ...grpc.CallOption) (Out, error), in In) (Out, error) {
+	ctx, cancel := context.WithTimeout(ctx, sourceTime)
+	defer cancel()
+	turn := s.turn.Load()
+	out, err := call(api.NewCellClient(s.gateways[turn%uint64(len(s.gateways))]), ctx, in)
+	if err == nil {
+		return out, nil
+	}
+	s.turn.CompareAndSwap(turn, turn+1)
+	if coded := api.CodeError(err); coded != nil {
+		return out, coded
+	}
+	return out, fmt.Errorf("%w in %s (%s)", ErrUnreachable, s.cell.gateways.cell, status.Convert(err).Message())
+}

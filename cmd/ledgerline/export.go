@@ -1,0 +1,56 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"ledgerline/internal/backup"
+)
+
+func init() {
+	o := new(backupOptions)
+	cmd := &cobra.Command{
+		Use:   "export FILE",
+		Short: "Write a backup of the running cluster",
+		Long: `Write a backup of the running cluster, as an administrator. Each cell's copy is a state
+that existed, holds every write acknowledged before the command began, and is attested
+by two variants. FILE appears, or is replaced, only once it is complete.
+
+The contents of files are not in it: copy the blob store too. See docs/BACKUP.md.`,
+		Args: cobra.ExactArgs(1),
+	}
+	o.addScratch(cmd, "FILE's")
+	o.addRate(cmd)
+	root.AddCommand(reading(cmd, func(in *invocation) error {
+		return o.withCells(in, func(cells []backup.Live) error {
+			return export(in, o.job(cmd, filepath.Dir(in.args[0])), cells, in.args[0])
+		})
+	}))
+}
+
+func export(in *invocation, job backup.Job, cells []backup.Live, path string) error {
+	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
+		return about(path, errors.New("it is not a regular file; name one"))
+	}
+	draft, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".partial-")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(draft.Name())
+	parts, digest, err := job.Export(in.ctx, cells, draft)
+	if err := errors.Join(err, draft.Sync(), draft.Close()); err != nil {
+		return err
+	}
+	if err := errors.Join(os.Rename(draft.Name(), path), syncFolder(filepath.Dir(path))); err != nil {
+		return err
+	}
+	text := ""
+	for _, part := range parts {
+		text += fmt.Sprintf("%s: %d inodes in %d records, as of checkpoint %d\n", part.Name, part.Inodes, part.Records, part.Checkpoint)
+	}
+	return in.out.record(map[string]any{"file": path, "sha256": digest, "cells": parts}, text+"sha256 "+digest)
+}

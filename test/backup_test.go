@@ -1,0 +1,213 @@
+package test
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"ledgerline/client"
+	"ledgerline/internal/fault"
+	"ledgerline/internal/lab/cell"
+	"ledgerline/meta"
+)
+
+const (
+	// The entries of so many long names fill several ranges, and lie between
+	// those of the two directories that the tokens move between.
+	ballastFiles = 16_000
+	tokens       = 16
+)
+
+// archive is what a test has put in a cell, to look for after a restore.
+type archive struct {
+	*rig
+	session *client.Session
+	// kept is a file with everything that must survive, and unlinked one that must not.
+	kept, unlinked *meta.Attr
+}
+
+func (r *rig) fillArchive() *archive {
+	ctx := r.patiently()
+	session, err := r.client.OpenSession(ctx, time.Hour)
+	r.must(err)
+	a := &archive{rig: r, session: session}
+	check := func(attr *meta.Attr, err error) *meta.Attr { r.Helper(); r.must(err); return attr }
+	for _, dir := range []string{"left", "ballast", "right"} {
+		check(session.Mkdir(ctx, dir, 0o755))
+	}
+	var filling errgroup.Group
+	filling.SetLimit(64)
+	for i := range ballastFiles + tokens {
+		path := fmt.Sprintf("ballast/%0255d", i)
+		if i < tokens {
+			path = fmt.Sprint("left/", i)
+		}
+		filling.Go(func() error { _, err := session.Create(ctx, path, 0o644, client.Content{}); return err })
+	}
+	r.must(filling.Wait())
+
+	check(session.Create(ctx, "unlinked", 0o644, client.Content{}))
+	a.unlinked = check(session.SetXattr(ctx, "unlinked", "user.note", "gone"))
+	_, err = session.Open(ctx, "unlinked", meta.Read)
+	r.must(err)
+	r.must(session.Unlink(ctx, "unlinked"))
+
+	check(session.Create(ctx, "kept", 0o644, client.Content{}))
+	_, err = session.Acquire(ctx, "kept", meta.Exclusive, time.Hour)
+	r.must(err)
+	check(session.SetXattr(ctx, "kept", "user.note", "here"))
+	check(session.Retain(ctx, "kept", meta.Compliance, time.Now().Add(time.Hour)))
+	a.kept = check(session.Hold(ctx, "kept", "inquiry"))
+	return a
+}
+
+// shuttle moves the tokens to and fro until it is stopped.
+func (a *archive) shuttle() (stop func()) {
+	var moving errgroup.Group
+	var stopped atomic.Bool
+	for i := range tokens {
+		moving.Go(func() (err error) {
+			for from, to := fmt.Sprint("left/", i), fmt.Sprint("right/", i); err == nil && !stopped.Load(); from, to = to, from {
+				err = a.session.Rename(context.Background(), from, to, 0)
+				time.Sleep(20 * time.Millisecond)
+			}
+			return err
+		})
+	}
+	return func() { stopped.Store(true); a.must(moving.Wait()) }
+}
+
+func (r *rig) command(args ...string) (string, error) {
+	command := exec.CommandContext(r.patiently(), filepath.Join(programs, "ledgerline"), args...)
+	command.Env = append(os.Environ(), "LEDGERLINE_CONFIG="+r.Config())
+	began := time.Now()
+	printed, err := command.CombinedOutput()
+	r.Logf("ledgerline %s took %v:\n%s", args[0], time.Since(began).Round(time.Millisecond), printed)
+	return string(printed), err
+}
+
+func (r *rig) mustCommand(args ...string) {
+	r.Helper()
+	_, err := r.command(args...)
+	r.must(err)
+}
+
+// restore ends the drill and its cell, and puts one made from a backup in its place.
+func (a *archive) restore(file string) {
+	a.finish()
+	dir := a.TempDir()
+	a.mustCommand("import", file, "--dir", filepath.Join(dir, "cell"))
+	a.client.Close()
+	err := a.Stop()
+	a.Cell = nil
+	a.must(err)
+	restored, err := cell.Start(a.patiently(), cell.Options{Dir: dir, Programs: programs, Seed: *seed, Progress: a.Output()})
+	a.must(err)
+	a.Cell = restored
+	a.Cleanup(func() { a.stop(dir); a.Cell = nil })
+	a.config, err = client.LoadConfig(a.Config())
+	a.must(err)
+	a.client, err = client.Dial(a.patiently(), a.config, client.Options{})
+	a.must(err)
+	a.Cleanup(a.client.Close)
+}
+
+func (a *archive) expectRestored() {
+	ctx := a.patiently()
+	names := map[string]int{}
+	for _, dir := range []string{"left", "ballast", "right"} {
+		for entry, err := range a.client.List(ctx, dir) {
+			a.must(err)
+			if names[entry.Name]++; names[entry.Name] > 1 || entry.Attr.Mode != 0o644 {
+				a.Errorf("%s/%s is there twice, or altered: %+v", dir, entry.Name, entry.Attr)
+			}
+		}
+	}
+	if len(names) != ballastFiles+tokens {
+		a.Errorf("%d files were restored, of %d", len(names), ballastFiles+tokens)
+	}
+	kept, err := a.client.Stat(ctx, "kept")
+	a.must(err)
+	note, err := a.client.GetXattr(ctx, "kept", "user.note")
+	if fmt.Sprint(kept) != fmt.Sprint(a.kept) || note != "here" {
+		a.Errorf("restored %+v with the note %q (%v); want %+v", kept, note, err, a.kept)
+	}
+	if _, err := a.client.Do(ctx, &meta.Request{Op: meta.OpStat, At: a.unlinked.Inode}); err != meta.NotFound {
+		a.Errorf("the file that was open but unlinked: %v", err)
+	}
+	session, err := a.client.OpenSession(ctx, time.Minute)
+	a.must(err)
+	if lease, err := session.Acquire(ctx, "kept", meta.Exclusive, time.Minute); err != nil || lease.ID <= a.kept.Version {
+		a.Errorf("a new lease, which must be free and have a new number: %+v, %v", lease, err)
+	}
+	if err := session.Unlink(ctx, "kept"); err != meta.Retained {
+		a.Errorf("removing a retained file: %v", err)
+	}
+}
+
+// expectRefused tries to import a damaged copy of a backup.
+func (r *rig) expectRefused(data []byte) {
+	dir := r.TempDir()
+	file := filepath.Join(dir, "damaged")
+	r.must(os.WriteFile(file, data, 0o600))
+	printed, err := r.command("import", file, "--dir", filepath.Join(dir, "cell"))
+	if left, _ := os.ReadDir(dir); err == nil || len(left) != 1 || !strings.Contains(printed, "not a sound backup") {
+		r.Errorf("importing a damaged backup gave %v, and left %v", err, left)
+	}
+}
+
+func TestBackupUnderLoadRestores(t *testing.T) {
+	a := start(t, setup{}).fillArchive()
+	file := filepath.Join(t.TempDir(), "backup")
+	stop := a.shuttle()
+	a.mustCommand("export", file)
+	a.mustCommand("fsck")
+	stop()
+	a.expectEjectedOnly()
+	a.mustCommand("fsck", file, "--json")
+	data, err := os.ReadFile(file)
+	a.must(err)
+	a.expectRefused(data[:len(data)-1])
+	a.expectRefused(bytes.Replace(data, []byte("inquiry"), []byte("inquest"), 1))
+
+	a.restore(file)
+	// An empty store must not pass for the cell's beginning.
+	standby := a.one("standby", "bolt")
+	a.awaitRestart(a.inject(cell.On(cell.WipeDisk, standby.ID)))
+	a.expectRestored()
+	a.mustCommand("fsck")
+	a.expectEjectedOnly(standby.ID)
+}
+
+// Every copy of one variant signs false ranges and checkpoints, and the gateway
+// that the export began with dies.
+func TestLiarCannotPoisonBackup(t *testing.T) {
+	a := start(t, setup{}).fillArchive()
+	file := filepath.Join(t.TempDir(), "backup")
+	var lies []int
+	for _, kind := range []fault.Kind{fault.CorruptRanges, fault.CorruptCheckpoints} {
+		lie := cell.InEveryCopy(kind, "pebble")
+		lie.Forged = true
+		lies = append(lies, a.inject(lie))
+	}
+	stop := a.shuttle()
+	var exporting errgroup.Group
+	exporting.Go(func() error { _, err := a.command("export", file, "--rate", "1MiB"); return err })
+	began := a.Status().Checkpoint
+	a.await("the export to be under way", func(s cell.Status) bool { return s.Checkpoint > began+6 })
+	a.inject(cell.On(cell.Kill, "g1"))
+	a.must(exporting.Wait())
+	stop()
+	a.heal(lies...)
+	a.restore(file)
+	a.expectRestored()
+}
