@@ -11,8 +11,10 @@ type lookup struct {
 	found presence
 
 	hash, ticket uint64
-	current      bool         // whether the value is sure to be up to date
-	body         *segmentBody // being searched
+	current      bool // whether the value is sure to be up to date
+	head         head
+	segment      *segment     // being searched
+	body         *segmentBody // of segment
 	blocks       blockRange   // of body, that may hold the key
 }
 
@@ -48,7 +50,7 @@ func (r *reader) getWanted() []lookup {
 		if r.values, l.found, l.ticket = cache.get(r.values, l.key, l.hash); l.found != unknown {
 			l.value, l.current = r.values[start:], true
 		} else if l.value, l.found, l.current = r.getRecent(l.key, l.hash); l.found == unknown {
-			b.missed = append(b.missed, l)
+			l.head, b.missed = headOf(l.key), append(b.missed, l)
 		}
 	}
 	if len(b.missed) > 0 {
@@ -70,7 +72,7 @@ func (r *reader) getMissed() {
 	for _, l := range b.missed {
 		start := len(r.values)
 		r.values = append(r.values, l.value...)
-		l.value, l.found, l.body = r.values[start:], max(l.found, absent), nil
+		l.value, l.found, l.segment, l.body = r.values[start:], max(l.found, absent), nil, nil
 		if l.current && r.err == nil {
 			r.m.cache.fill(l.key, l.hash, l.value, l.found, l.ticket)
 		}
@@ -128,11 +130,13 @@ func (b *batch) searchBlock(l *lookup) error {
 func (b *batch) findCandidates(r *run) (err error) {
 	b.candidates = b.candidates[:0]
 	for _, l := range b.pending {
-		if s := r.spanning(l.key); s != nil {
-			if l.body, err = s.load(); err != nil {
-				return err
-			}
+		if l.segment = r.spanning(l.key, l.head); l.segment != nil {
 			b.candidates = append(b.candidates, l)
+		}
+	}
+	for _, l := range b.candidates {
+		if l.body, err = l.segment.load(); err != nil {
+			return err
 		}
 	}
 	for _, l := range b.candidates {
@@ -141,7 +145,7 @@ func (b *batch) findCandidates(r *run) (err error) {
 	kept := b.candidates[:0]
 	for _, l := range b.candidates {
 		if l.body.mayHold(l.hash) {
-			l.blocks, kept = l.body.allBlocks(), append(kept, l)
+			kept = append(kept, l)
 		}
 	}
 	b.candidates = kept
@@ -150,16 +154,22 @@ func (b *batch) findCandidates(r *run) (err error) {
 
 // findBlocks narrows each candidate's range to one block.
 func (b *batch) findBlocks() {
-	for searching := true; searching; {
-		searching = false
-		for _, l := range b.candidates {
-			b.touched += l.body.touchSeparator(l.blocks.middle())
-		}
-		for _, l := range b.candidates {
-			if l.blocks.wide() {
-				l.blocks, searching = l.body.halve(l.blocks, l.key), true
-			}
-		}
+	for _, l := range b.candidates {
+		b.touched += touchLines(asBytes(l.body.signposts))
+	}
+	for _, l := range b.candidates {
+		l.blocks = l.body.blocksNear(l.head)
+	}
+	for _, l := range b.candidates {
+		b.touched += touchLines(l.body.fences[l.blocks.low*fenceBytes : (l.blocks.high+1)*fenceBytes])
+	}
+	for _, l := range b.candidates {
+		_, from := l.body.fence(l.blocks.low)
+		_, to := l.body.fence(l.blocks.high)
+		b.touched += touchLines(l.body.separators[from:to])
+	}
+	for _, l := range b.candidates {
+		l.blocks.low = l.body.findBlockIn(l.blocks, l.key)
 	}
 }
 
@@ -168,9 +178,9 @@ func (b *segmentBody) touchFilter(hash uint64) byte {
 	return b.filter[word*8]
 }
 
-func (b *segmentBody) touchSeparator(block int) byte {
-	if _, at := b.fence(block); int(at) < len(b.separators) {
-		return b.separators[at]
+func touchLines(data []byte) (sum byte) {
+	for at := 0; at < len(data); at += lineWords * 8 {
+		sum += data[at]
 	}
-	return 0
+	return sum
 }

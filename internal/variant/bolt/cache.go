@@ -38,7 +38,7 @@ func newCache(words []atomic.Uint64, setWords int, floor uint64) cache {
 }
 
 func asBytes[W any](words []W) []byte {
-	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(words))), len(words)*8)
+	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(words))), len(words)*int(unsafe.Sizeof(words[0])))
 }
 
 func (c *cache) set(hash uint64) []atomic.Uint64 {

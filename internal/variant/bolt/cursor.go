@@ -33,7 +33,7 @@ type runCursor struct {
 // seek puts the cursor before the first key of r that is at least start.
 func (c *runCursor) seek(r *run, start []byte) {
 	*c = runCursor{
-		following: r.segments[r.findSegment(start):], start: start, readAhead: minReadAhead,
+		following: r.segments[r.findSegment(start, headOf(start)):], start: start, readAhead: minReadAhead,
 		window: window{data: c.window.data}, change: record.Change{Key: c.change.Key[:0]},
 	}
 }

@@ -18,6 +18,7 @@
 //	machine.go, start.go              rounds, and taking a seat
 //	reader.go, cache.go, overlay.go   finding a record; route.go, a directory
 //	batch.go, prefetch.go, touch.go   overlapping the waits for memory
+//	descent.go                        the same, for routes that are not cached
 //	hint.go, page.go, stamps.go       answers found earlier, and whether they still hold
 //	path.go, inode.go, reads.go       spec/SPEC.md §5 and the reads of §6
 //	entries.go, attributes.go         the writes of §6

@@ -1,7 +1,11 @@
 package bolt
 
-// heapArity puts the children of an item in about one line of the processor's cache.
-const heapArity = 4
+// The children of an item are two lines of the processor's cache. The root is at
+// heapRoot, so that they begin at a multiple of heapArity, and lie in one page.
+const (
+	heapArity = 8
+	heapRoot  = heapArity - 1
+)
 
 type heapItem struct {
 	due uint64
@@ -14,15 +18,23 @@ type timerHeap struct {
 	slots *paged[timerSlot]
 }
 
+func newTimerHeap(slots *paged[timerSlot]) timerHeap {
+	h := timerHeap{slots: slots}
+	for range heapRoot {
+		h.items.grow()
+	}
+	return h
+}
+
 func (h *timerHeap) push(item heapItem) { h.siftUp(h.items.grow(), item) }
 
 // popDue removes the earliest item, if it is due by limit.
 func (h *timerHeap) popDue(limit uint64) (timerID, bool) {
-	if h.items.length == 0 || h.items.at(0).due > limit {
+	if h.items.length == heapRoot || h.items.at(heapRoot).due > limit {
 		return 0, false
 	}
-	id := h.items.at(0).id
-	h.remove(0)
+	id := h.items.at(heapRoot).id
+	h.remove(heapRoot)
 	return id, true
 }
 
@@ -36,25 +48,29 @@ func (h *timerHeap) remove(i int) {
 // siftDown moves a hole down past all items before due, and returns where it ends.
 func (h *timerHeap) siftDown(hole int, due uint64) int {
 	for {
-		least, leastDue := hole, due
-		first := hole*heapArity + 1
-		for child := first; child < min(first+heapArity, h.items.length); child++ {
-			if childDue := h.items.at(child).due; childDue < leastDue {
-				least, leastDue = child, childDue
-			}
-		}
-		if least == hole {
+		first := (hole - heapRoot + 1) * heapArity
+		if first >= h.items.length {
 			return hole
 		}
-		h.set(hole, *h.items.at(least))
-		hole = least
+		children := h.items.pages[first/pageItems][first%pageItems:][:min(heapArity, h.items.length-first)]
+		least, leastDue := 0, children[0].due
+		for i, child := range children {
+			if child.due < leastDue {
+				least, leastDue = i, child.due
+			}
+		}
+		if leastDue >= due {
+			return hole
+		}
+		h.set(hole, children[least])
+		hole = first + least
 	}
 }
 
 // siftUp moves a hole up to where item belongs, and puts it there.
 func (h *timerHeap) siftUp(hole int, item heapItem) {
-	for hole > 0 {
-		parent := (hole - 1) / heapArity
+	for hole > heapRoot {
+		parent := hole/heapArity + heapRoot - 1
 		if h.items.at(parent).due <= item.due {
 			break
 		}

@@ -52,6 +52,10 @@ func (r *reader) prefetch(calls []meta.Call) {
 		r.m.routes.cache.touch(r.targets[i].routeHash)
 	}
 	for i := range r.targets {
+		r.findRoute(&r.targets[i])
+	}
+	r.descend()
+	for i := range r.targets {
 		r.wantEntry(&r.targets[i])
 	}
 	r.collectTargets()
@@ -104,7 +108,10 @@ func (r *reader) wantEntry(t *target) {
 	if r.checkStart(t.at) != meta.OK {
 		return
 	}
-	dir, ok := r.shortcut(t.at, t.dirPath)
+	dir, ok := t.dir, t.dir != 0
+	if !ok {
+		dir, ok = r.shortcut(t.at, t.dirPath)
+	}
 	if !ok || !isPlainName(t.name) {
 		kept := len(r.values)
 		r.resolve(t.at, t.path)

@@ -29,7 +29,8 @@ type reader struct {
 	values []byte // every value returned during this call
 
 	batch      batch
-	targets    []target // of a prefetch
+	targets    []target  // of a prefetch
+	descents   []descent // of a prefetch
 	hintedPage *page
 	listed     []listedEntry // of a List
 	draft      []byte        // of a page

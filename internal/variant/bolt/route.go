@@ -73,23 +73,33 @@ func (r *reader) shortcut(at uint64, path string) (dir uint64, ok bool) {
 	return found.dir, ok
 }
 
-func (r *reader) route(at uint64, path string) (route, bool) {
-	routes, start := &r.m.routes, len(r.values)
-	birth, hash := routes.changes.Load(), r.routeKey(at, path)
+// cachedRoute returns a route that is cached and still good. Otherwise its dir
+// is 0, and the ticket is for a fill.
+func (r *reader) cachedRoute(at uint64, path string) (_ route, permitted bool, ticket uint64) {
+	start, hash := len(r.values), r.routeKey(at, path)
 	var found presence
-	var ticket uint64
-	if r.values, found, ticket = routes.cache.get(r.values, r.key, hash); found == present {
+	if r.values, found, ticket = r.m.routes.cache.get(r.values, r.key, hash); found == present {
 		d := decoder{data: r.values[start:]}
 		cached := route{dir: d.uint(), birth: d.uint(), chain: d.rest()}
 		if good, permitted := r.checkRoute(cached); good {
-			return cached, permitted
+			return cached, permitted, ticket
 		}
+	}
+	return route{}, false, ticket
+}
+
+func (r *reader) route(at uint64, path string) (route, bool) {
+	routes := &r.m.routes
+	birth := routes.changes.Load()
+	cached, permitted, ticket := r.cachedRoute(at, path)
+	if cached.dir != 0 {
+		return cached, permitted
 	}
 	parent, dir := r.lastStep(at, path)
 	if !dir.isDirectory() {
 		return route{}, false
 	}
-	start = len(r.values)
+	start := len(r.values)
 	r.values = appendUints(r.values, dir.number, birth)
 	chainStart := len(r.values)
 	r.values = appendUints(append(r.values, parent.chain...), dir.number%changeSlots, uint64(dir.mode))
@@ -97,7 +107,7 @@ func (r *reader) route(at uint64, path string) (route, bool) {
 		r.values = appendUints(r.values, uint64(dir.uid), uint64(dir.gid))
 	}
 	if !r.outdated && r.err == nil {
-		r.routeKey(at, path)
+		hash := r.routeKey(at, path)
 		routes.cache.fill(r.key, hash, r.values[start:], present, ticket)
 	}
 	return route{dir: dir.number, birth: birth, chain: r.values[chainStart:]}, r.may(maySearch, dir.permissions)

@@ -30,8 +30,8 @@ func (r *run) addFile(f *file) {
 }
 
 // findSegment returns the index of the first segment that reaches key.
-func (r *run) findSegment(key []byte) int {
-	low, high, wanted := 0, len(r.segments), headOf(key)
+func (r *run) findSegment(key []byte, wanted head) int {
+	low, high := 0, len(r.segments)
 	for low < high {
 		middle := (low + high) >> 1
 		if end := r.ends[middle]; end.less(wanted) || end == wanted && bytes.Compare(r.segments[middle].last, key) < 0 {
@@ -44,8 +44,8 @@ func (r *run) findSegment(key []byte) int {
 }
 
 // spanning returns the only segment that can hold key, or nil.
-func (r *run) spanning(key []byte) *segment {
-	if i := r.findSegment(key); i < len(r.segments) && !headOf(key).less(r.starts[i]) {
+func (r *run) spanning(key []byte, wanted head) *segment {
+	if i := r.findSegment(key, wanted); i < len(r.segments) && !wanted.less(r.starts[i]) {
 		return r.segments[i]
 	}
 	return nil
@@ -53,7 +53,7 @@ func (r *run) spanning(key []byte) *segment {
 
 // holder returns the segment that may hold key, or nil.
 func (r *run) holder(key []byte, hash uint64) (*segmentBody, error) {
-	if s := r.spanning(key); s != nil {
+	if s := r.spanning(key, headOf(key)); s != nil {
 		return s.loadIfMayHold(hash)
 	}
 	return nil, nil
@@ -62,7 +62,7 @@ func (r *run) holder(key []byte, hash uint64) (*segmentBody, error) {
 // candidate returns the first segment that reaches key, or nil if its filter
 // rules out hash.
 func (r *run) candidate(key []byte, hash uint64) (*segmentBody, error) {
-	i := r.findSegment(key)
+	i := r.findSegment(key, headOf(key))
 	if i == len(r.segments) {
 		return nil, nil
 	}

@@ -12,6 +12,7 @@ import (
 const (
 	blockBytes       = 1280      // a lookup checks and walks one block
 	segmentBytes     = 512 << 10 // large enough that bbolt's padding to a page is noise
+	signpostBlocks   = 16
 	fenceBytes       = 8
 	filterBitsPerKey = 12 // about 1% false positives
 )
@@ -61,6 +62,9 @@ type segmentBody struct {
 	// separators holds for each block a short key that is at most its first,
 	// and above all keys of the block before. That of the first block is empty.
 	separators []byte
+	// signposts is not stored. It holds the head of the separator that follows
+	// each signpostBlocks blocks, so that a search waits for memory less often.
+	signposts []head
 }
 
 // parseIndex returns a body that lacks only its blocks.
@@ -71,8 +75,11 @@ func parseIndex(blocksLen int, index []byte) (*segmentBody, bool) {
 	}
 	d := decoder{data: parts}
 	b := &segmentBody{index: index, filter: d.bytes(), fences: d.bytes(), separators: d.rest()}
-	end, _ := b.fence(b.blockCount())
-	return b, int(end) == blocksLen
+	b.signposts = make([]head, (b.blockCount()-1)/signpostBlocks)
+	for i := range b.signposts {
+		b.signposts[i] = headOf(b.separator((i + 1) * signpostBlocks))
+	}
+	return b, b.blockStart(b.blockCount()) == blocksLen
 }
 
 func (b *segmentBody) blockCount() int { return len(b.fences)/fenceBytes - 1 }
@@ -91,31 +98,38 @@ func (b *segmentBody) mayHold(hash uint64) bool {
 // blockRange is the blocks from low up to but not including high.
 type blockRange struct{ low, high int }
 
-func (r blockRange) wide() bool { return r.high-r.low > 1 }
-
-func (r blockRange) middle() int { return (r.low + r.high) >> 1 }
-
-func (b *segmentBody) allBlocks() blockRange { return blockRange{0, b.blockCount()} }
-
-// halve returns the half of a wide range that can hold key.
-func (b *segmentBody) halve(r blockRange, key []byte) blockRange {
-	middle := r.middle()
-	_, from := b.fence(middle)
-	_, to := b.fence(middle + 1)
-	if bytes.Compare(b.separators[from:to], key) <= 0 {
-		return blockRange{middle, r.high}
-	}
-	return blockRange{r.low, middle}
+func (b *segmentBody) separator(block int) []byte {
+	_, from := b.fence(block)
+	_, to := b.fence(block + 1)
+	return b.separators[from:to]
 }
 
-// findBlock returns the only block that can hold key.
-func (b *segmentBody) findBlock(key []byte) int {
-	r := b.allBlocks()
-	for r.wide() {
-		r = b.halve(r, key)
+// blocksNear returns a few blocks, among which is the one for any key with this head.
+func (b *segmentBody) blocksNear(wanted head) blockRange {
+	low := 0
+	for low < len(b.signposts) && b.signposts[low].less(wanted) {
+		low++
+	}
+	high := low
+	for high < len(b.signposts) && b.signposts[high] == wanted {
+		high++
+	}
+	return blockRange{low * signpostBlocks, min((high+1)*signpostBlocks, b.blockCount())}
+}
+
+// findBlockIn returns the only block that can hold key, which is within r.
+func (b *segmentBody) findBlockIn(r blockRange, key []byte) int {
+	for r.high-r.low > 1 {
+		if middle := (r.low + r.high) >> 1; bytes.Compare(b.separator(middle), key) <= 0 {
+			r.low = middle
+		} else {
+			r.high = middle
+		}
 	}
 	return r.low
 }
+
+func (b *segmentBody) findBlock(key []byte) int { return b.findBlockIn(b.blocksNear(headOf(key)), key) }
 
 // blockStart returns the offset of block i among the blocks.
 func (b *segmentBody) blockStart(i int) int {

@@ -48,7 +48,7 @@ type timers struct {
 }
 
 func (t *timers) init(leaseTime uint64, now time.Duration) {
-	t.unfired.slots, t.fired.slots = &t.slots, &t.slots
+	t.unfired, t.fired = newTimerHeap(&t.slots), newTimerHeap(&t.slots)
 	t.slots.grow()
 	t.observe(leaseTime, now)
 }

@@ -6,23 +6,40 @@ import (
 	"github.com/tidwall/btree"
 )
 
-const leafNumbers = 32
+const (
+	leafNumbers = 32
+	fingers     = 32 << 10
+)
 
 // A numberTree is an ordered map for numbers that are drawn close together. Each
 // leaf has a place for every number in its span, so the B-tree above the leaves
 // is small enough to stay in the processor's cache. The zero V means no value.
 type numberTree[V comparable] struct {
-	leaves btree.Map[uint64, *[leafNumbers]V] // by number / leafNumbers; none is empty
+	leaves btree.Map[uint64, *[leafNumbers]V] // by span, which is number / leafNumbers; none is empty
 	length int
 
-	last     *[leafNumbers]V // the leaf that add used last, if it is still in the tree
-	lastSpan uint64
-	nowhere  V // always zero
+	// fingers spare nearly all searches. Each is the newest leaf among those whose
+	// spans pick it, if that leaf is still in the tree.
+	fingers [fingers]finger[V]
+	nowhere V // always zero
+}
+
+type finger[V any] struct {
+	span uint64
+	leaf *[leafNumbers]V
+}
+
+func (t *numberTree[V]) leaf(span uint64) *[leafNumbers]V {
+	if f := &t.fingers[span%fingers]; f.span == span {
+		return f.leaf
+	}
+	leaf, _ := t.leaves.Get(span)
+	return leaf
 }
 
 // place returns where a number's value is, without waiting to read it.
 func (t *numberTree[V]) place(number uint64) *V {
-	if leaf, ok := t.leaves.Get(number / leafNumbers); ok {
+	if leaf := t.leaf(number / leafNumbers); leaf != nil {
 		return &leaf[number%leafNumbers]
 	}
 	return &t.nowhere
@@ -32,24 +49,28 @@ func (t *numberTree[V]) get(number uint64) V { return *t.place(number) }
 
 // add adds a number that is higher than all others.
 func (t *numberTree[V]) add(number uint64, value V) {
-	if span := number / leafNumbers; t.last == nil || t.lastSpan != span {
-		t.last, t.lastSpan = new([leafNumbers]V), span
-		t.leaves.Load(span, t.last)
+	span := number / leafNumbers
+	f := &t.fingers[span%fingers]
+	if f.span != span || f.leaf == nil {
+		*f = finger[V]{span, new([leafNumbers]V)}
+		t.leaves.Load(span, f.leaf)
 	}
-	t.last[number%leafNumbers] = value
+	f.leaf[number%leafNumbers] = value
 	t.length++
 }
 
 // remove removes a number that is in the tree.
 func (t *numberTree[V]) remove(number uint64) {
-	leaf, _ := t.leaves.Get(number / leafNumbers)
+	span := number / leafNumbers
+	leaf := t.leaf(span)
 	leaf[number%leafNumbers] = t.nowhere
 	t.length--
 	if *leaf != [leafNumbers]V{} {
 		return
 	}
-	if t.leaves.Delete(number / leafNumbers); leaf == t.last {
-		t.last = nil
+	t.leaves.Delete(span)
+	if f := &t.fingers[span%fingers]; f.span == span {
+		f.leaf = nil
 	}
 }
 
