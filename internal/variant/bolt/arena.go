@@ -1,7 +1,9 @@
 package bolt
 
 import (
+	"math"
 	"os"
+	"runtime/debug"
 	"sync/atomic"
 	"time"
 	"unsafe"
@@ -85,8 +87,17 @@ func (a *arena) grow(bytes int, stopping <-chan struct{}) error {
 			return errClosed
 		}
 	}
+	takeFromHeap(bytes - a.ready())
 	a.readyBytes.Store(int64(bytes))
 	return nil
+}
+
+// takeFromHeap lowers the collector's limit, if the process has one, by memory
+// that the collector cannot see.
+func takeFromHeap(bytes int) {
+	if limit := debug.SetMemoryLimit(-1); limit != math.MaxInt64 {
+		debug.SetMemoryLimit(limit - int64(bytes))
+	}
 }
 
 // emptyCaches returns new caches, which take the place of any earlier ones.
@@ -96,4 +107,7 @@ func (a *arena) emptyCaches() (routes, records cache) {
 	return newCache(parts[0], routeSetWords, a.floor), newCache(parts[1], recordSetWords, a.floor)
 }
 
-func (a *arena) release() error { return unix.Munmap(a.mapped) }
+func (a *arena) release() error {
+	takeFromHeap(arenaStepBytes - a.ready())
+	return unix.Munmap(a.mapped)
+}

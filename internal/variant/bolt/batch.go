@@ -20,11 +20,11 @@ type lookup struct {
 
 // A batch is a reader's lookups, and scratch space for them.
 type batch struct {
-	lookups                     []lookup
-	missed, pending, candidates []*lookup
-	window                      window
-	found                       []byte // the values from the store
-	touched                     byte   // keeps the compiler from dropping the touches
+	lookups                               []lookup
+	uncached, missed, pending, candidates []*lookup
+	window                                window
+	found                                 []byte // the values from the store
+	touched                               byte   // keeps the compiler from dropping the touches
 }
 
 // want adds a record to the batch, and returns its index.
@@ -41,7 +41,7 @@ func (r *reader) want(table byte, number uint64, name string) int {
 func (r *reader) getWanted() []lookup {
 	b, cache := &r.batch, &r.m.cache
 	lookups := b.lookups
-	b.lookups, b.missed = b.lookups[:0], b.missed[:0]
+	b.lookups, b.uncached, b.missed = b.lookups[:0], b.uncached[:0], b.missed[:0]
 	for i := range lookups {
 		cache.touch(lookups[i].hash)
 	}
@@ -49,7 +49,17 @@ func (r *reader) getWanted() []lookup {
 		l, start := &lookups[i], len(r.values)
 		if r.values, l.found, l.ticket = cache.get(r.values, l.key, l.hash); l.found != unknown {
 			l.value, l.current = r.values[start:], true
-		} else if l.value, l.found, l.current = r.getRecent(l.key, l.hash); l.found == unknown {
+		} else {
+			b.uncached = append(b.uncached, l)
+		}
+	}
+	for _, g := range r.m.overlay.list() {
+		for _, l := range b.uncached {
+			g.touch(l.hash)
+		}
+	}
+	for _, l := range b.uncached {
+		if l.value, l.found, l.current = r.getRecent(l.key, l.hash); l.found == unknown {
 			l.head, b.missed = headOf(l.key), append(b.missed, l)
 		}
 	}

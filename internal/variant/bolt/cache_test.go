@@ -6,6 +6,10 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
+
+	"ledgerline/internal/record"
+	"ledgerline/internal/variant"
 )
 
 func smallCache() cache {
@@ -60,5 +64,30 @@ func TestCacheDropsAFillThatRacedWithAWrite(t *testing.T) {
 	c.fill(key, hashKey(key), []byte("old"), present, ticket)
 	if got, _, _ := c.get(nil, key, hashKey(key)); string(got) != "new" {
 		t.Fatalf("got %q", got)
+	}
+}
+
+func TestArenaGrowsWithTheNamespace(t *testing.T) {
+	opened, err := Open(variant.Options{Dir: t.TempDir(), MemoryBytes: 2 << 30})
+	must(t, err)
+	defer func() { must(t, opened.Close()) }()
+	s := opened.(*store)
+	m, err := s.Start(0, 0)
+	must(t, err)
+	defer m.Stop()
+	if s.nextGrowth() != nil || s.arena.ready() != arenaStepBytes {
+		t.Fatal("an empty store wants more than the first step")
+	}
+	var batch record.Batch
+	for i := range uint64(3 << 10) {
+		batch.Put(appendKey(nil, tableXattr, i, "name"), make([]byte, 1<<10))
+	}
+	must(t, s.Load(batch))
+	for s.nextGrowth() != nil {
+		time.Sleep(time.Millisecond)
+	}
+	m.Stored(0)
+	if got := m.(*machine).cachedBytes(); got != 8<<20 {
+		t.Fatalf("3 MiB of records have %d bytes of caches", got)
 	}
 }

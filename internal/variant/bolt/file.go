@@ -68,6 +68,7 @@ func openFile(dir string, number uint64) (*file, error) {
 	}
 	f.fd = int(f.handle.Fd())
 	adviseRandomReads(f.fd)
+	f.dropPages()
 	return f, nil
 }
 

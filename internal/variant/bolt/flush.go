@@ -2,6 +2,7 @@ package bolt
 
 import (
 	"errors"
+	"math/rand/v2"
 	"os"
 	"slices"
 	"time"
@@ -19,11 +20,15 @@ const (
 	maxDiskRuns   = 48
 )
 
+// jitter returns half to one and a half times a mean. Executors get the same
+// checkpoints, and those that share a disk would otherwise flush together.
+func jitter[N int | time.Duration](mean N) N { return mean/2 + rand.N(mean+1) }
+
 // nextMemoryJob chooses what to do with the runs in memory. Only one goroutine
 // does these jobs, so the runs that it picks stay in the view meanwhile.
 func (s *store) nextMemoryJob() func() error {
 	v, added := s.view.Load(), s.added
-	due := s.wanted > s.flushed || measure(v.recent).bytes > s.memoryBytes/flushShare
+	due := s.wanted > s.flushed || measure(v.recent).bytes > s.flushBytes
 	if due && len(v.disk) < maxDiskRuns {
 		return func() error { return s.flush(v, added) }
 	}
@@ -71,7 +76,7 @@ func (s *store) flush(from *view, added uint64) error {
 		return pushRun(disk, flushed)
 	}, func(v *view) {
 		v.recent = replaceRuns(v.recent, from.recent, new(run))
-		s.mark, s.flushed = from.checkpoint, added
+		s.mark, s.flushed, s.flushBytes = from.checkpoint, added, jitter(s.memoryBytes/flushShare)
 	})
 }
 

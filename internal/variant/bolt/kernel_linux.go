@@ -5,6 +5,12 @@ import "golang.org/x/sys/unix"
 // adviseHugePages spares most lookups a walk of the page tables. It is only a hint.
 func adviseHugePages(mapped []byte) { _ = unix.Madvise(mapped, unix.MADV_HUGEPAGE) }
 
+// adviseUnneeded takes the pages of a mapped file out of the process's memory.
+// They come back if they are touched again.
+func adviseUnneeded(address uintptr, bytes int64) {
+	_, _, _ = unix.Syscall(unix.SYS_MADVISE, address, uintptr(bytes), unix.MADV_DONTNEED)
+}
+
 // adviseRandomReads keeps the kernel from reading more of a file than is asked
 // for, which would push useful pages out of its cache. It is only a hint.
 func adviseRandomReads(fd int) { _ = unix.Fadvise(fd, 0, 0, unix.FADV_RANDOM) }

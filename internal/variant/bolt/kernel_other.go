@@ -4,6 +4,8 @@ package bolt
 
 func adviseHugePages([]byte) {}
 
+func adviseUnneeded(uintptr, int64) {}
+
 func adviseRandomReads(int) {}
 
 func readIfCached(int, []byte, int64) bool { return false }

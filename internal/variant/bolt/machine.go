@@ -218,14 +218,17 @@ func (m *machine) liveKey(table byte, number uint64) []byte {
 	return m.key
 }
 
+// Stored also moves to larger caches if the arena has grown, which is rare.
 func (m *machine) Stored(round uint64) {
 	m.overlay.forget(round)
-	if cachedBytes := 8 * (len(m.cache.words) + len(m.routes.cache.words)); cachedBytes < m.store.arena.ready() {
+	if m.cachedBytes() < m.store.arena.ready() {
 		m.resizing.Lock()
 		defer m.resizing.Unlock()
 		m.routes.cache, m.cache = m.store.arena.emptyCaches()
 	}
 }
+
+func (m *machine) cachedBytes() int { return 8 * (len(m.cache.words) + len(m.routes.cache.words)) }
 
 func (m *machine) Fired(now time.Duration, limit int, dst []variant.Timer) []variant.Timer {
 	return m.timers.fire(now, limit, dst)

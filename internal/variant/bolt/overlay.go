@@ -19,7 +19,7 @@ const (
 // overlay holds the machine's changes to the namespace that the store may not
 // have yet. They are kept in generations, so that forgetting costs nothing.
 //
-// Prefetch runs during Apply, and so may use only mayHold and forgotten.
+// Prefetch runs during Apply, and so may use only the filters and forgotten.
 type overlay struct {
 	// generations is newest first. Only the first is written to.
 	generations atomic.Pointer[[]*generation]
@@ -168,6 +168,11 @@ func (g *generation) note(hash uint64) {
 	if g.filter[word].Load()&mask != mask {
 		g.filter[word].Or(mask)
 	}
+}
+
+func (g *generation) touch(hash uint64) {
+	word, _ := filterBits(hash, generationFilterWords)
+	g.filter[word].Load()
 }
 
 func (g *generation) mayHold(hash uint64) bool {

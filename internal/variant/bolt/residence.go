@@ -6,8 +6,6 @@ import (
 	"os"
 	"slices"
 	"unsafe"
-
-	"golang.org/x/sys/unix"
 )
 
 // Every page of a mapping that a process has touched counts as its memory, and
@@ -17,8 +15,8 @@ import (
 
 // An extent is where bbolt has put a segment's two values.
 type extent struct {
-	blocksAt, indexAt     int64
-	blocksLen, indexBytes int
+	blocksAt, indexAt   int64
+	blocksLen, indexLen int
 }
 
 // load returns the segment's body, from its file unless it is resident.
@@ -30,7 +28,7 @@ func (s *segment) load() (*segmentBody, error) {
 	if e == nil {
 		return s.locate()
 	}
-	index := make([]byte, e.indexBytes)
+	index := make([]byte, e.indexLen)
 	if err := s.file.readAt(index, e.indexAt); err != nil {
 		return nil, err
 	}
@@ -45,6 +43,7 @@ func (s *segment) load() (*segmentBody, error) {
 // parent bucket, with no place of its own, and is used as bbolt returns it.
 func (s *segment) locate() (body *segmentBody, err error) {
 	f := s.file
+	defer f.dropPages()
 	err = guarded(func() (err error) {
 		bucket := f.tx.Bucket(segmentBucket(s.number))
 		blocks, index := bucket.Get(blocksKey), bucket.Get(indexKey)
@@ -54,8 +53,7 @@ func (s *segment) locate() (body *segmentBody, err error) {
 			}
 			return err
 		}
-		s.extent.Store(&extent{blocksAt: f.offsetOf(blocks), blocksLen: len(blocks), indexAt: f.offsetOf(index), indexBytes: len(index)})
-		f.dropPages(blocks)
+		s.extent.Store(&extent{blocksAt: f.offsetOf(blocks), blocksLen: len(blocks), indexAt: f.offsetOf(index), indexLen: len(index)})
 		body, err = s.load()
 		return err
 	})
@@ -74,11 +72,8 @@ func (f *file) offsetOf(value []byte) int64 {
 	return int64(uintptr(unsafe.Pointer(unsafe.SliceData(value))) - f.db.Info().Data)
 }
 
-// dropPages gives back the pages of the mapping that holds value.
-func (f *file) dropPages(value []byte) {
-	start := unsafe.Add(unsafe.Pointer(unsafe.SliceData(value)), -f.offsetOf(value))
-	_ = unix.Madvise(unsafe.Slice((*byte)(start), f.tx.Size()), unix.MADV_DONTNEED) // nothing else depends on it
-}
+// dropPages gives back the pages of bbolt's mapping that have been touched.
+func (f *file) dropPages() { adviseUnneeded(f.db.Info().Data, f.tx.Size()) }
 
 func (f *file) readAt(dst []byte, offset int64) error {
 	_, err := f.handle.ReadAt(dst, offset)
@@ -103,7 +98,7 @@ func (s *store) keepIndexes(runs []*run) error {
 				return err
 			}
 			segment.body.Store(body)
-			room -= len(body.index)
+			room -= len(body.index) + len(asBytes(body.signposts))
 		}
 	}
 	return nil

@@ -3,7 +3,6 @@ package bolt
 import (
 	"bytes"
 	"errors"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -20,7 +19,7 @@ const (
 	cacheShare   = 4  // the machine's caches
 	indexShare   = 6  // the resident indexes of segments in files
 	backlogShare = 10 // unflushed changes at which Apply blocks
-	flushShare   = 32 // unflushed changes that start a flush
+	flushShare   = 32 // unflushed changes that start a flush, on average
 )
 
 var errClosed = errors.New("bolt: the store is closed")
@@ -42,15 +41,16 @@ type store struct {
 	manifestDB *bbolt.DB
 	manifest   manifest
 
-	mu       sync.Mutex // never held during I/O
-	changed  sync.Cond  // the view or a field below has changed
-	mark     uint64
-	added    uint64        // batches given to Apply and Load
-	flushed  uint64        // those of them that are on disk
-	wanted   uint64        // those of them that should be flushed at once
-	merging  map[*run]bool // the disk runs that a compaction has claimed
-	failure  error         // ends the background work; errClosed after Close
-	stopping chan struct{} // closed by Close
+	mu         sync.Mutex // never held during I/O
+	changed    sync.Cond  // the view or a field below has changed
+	mark       uint64
+	added      uint64        // batches given to Apply and Load
+	flushed    uint64        // those of them that are on disk
+	wanted     uint64        // those of them that should be flushed at once
+	flushBytes int           // the unflushed changes that start the next flush
+	merging    map[*run]bool // the disk runs that a compaction has claimed
+	failure    error         // ends the background work; errClosed after Close
+	stopping   chan struct{} // closed by Close
 
 	workers, closing sync.WaitGroup
 }
@@ -75,7 +75,7 @@ func Open(options variant.Options) (variant.Store, error) {
 		manifestDB: db, manifest: m, mark: m.mark,
 		merging: make(map[*run]bool), stopping: make(chan struct{}),
 	}
-	s.changed.L = &s.mu
+	s.changed.L, s.flushBytes = &s.mu, jitter(s.memoryBytes/flushShare)
 	s.lastFile.Store(slices.Max(append(m.files(), 0)))
 	s.view.Store(new(view))
 	s.update(func(v *view) { v.layout, v.checkpoint = runs, m.mark })
@@ -217,11 +217,10 @@ func (s *store) requestFlush() {
 }
 
 // scheduleFlushes keeps the mark moving when too little changes to fill memory.
-// The intervals vary, so that executors that share a disk do not flush together.
 func (s *store) scheduleFlushes() {
 	for {
 		select {
-		case <-time.After(flushInterval/2 + rand.N(flushInterval)):
+		case <-time.After(jitter(flushInterval)):
 			s.requestFlush()
 		case <-s.stopping:
 			return

@@ -142,3 +142,40 @@ func reopenAndRead(dir string) (map[string]string, error) {
 	state, err := contents(s)
 	return state, errors.Join(err, s.Close())
 }
+
+func TestIndexesStayWithinTheirShare(t *testing.T) {
+	const records = 60_000
+	s := openSmall(t, t.TempDir())
+	// Names that differ only at their ends, and a block for every few, make large indexes.
+	key := func(i int) []byte { return appendKey(nil, tableEntry, 1, fmt.Sprintf("%0200d", i)) }
+	value := make([]byte, 250)
+	for first := 0; first < records; first += records / 20 {
+		var batch record.Batch
+		for i := range records / 20 {
+			batch.Put(key(first+i), value)
+		}
+		must(t, s.Load(batch))
+	}
+	must(t, s.Flush())
+
+	v := s.pin()
+	defer s.unpin(v)
+	resident, total := 0, 0
+	for _, r := range v.disk {
+		for _, segment := range r.segments {
+			body, err := segment.load()
+			must(t, err)
+			if total += len(body.index); segment.body.Load() != nil {
+				resident += len(body.index)
+			}
+		}
+	}
+	if most := s.memoryBytes/indexShare + segmentBytes/4; resident > most || total < most {
+		t.Fatalf("%d of %d bytes of indexes are resident, where %d may be", resident, total, most)
+	}
+	for i := 0; i < records; i += 499 {
+		if _, found, err := v.get(key(i), hashKey(key(i)), new(window)); found != present {
+			t.Fatalf("record %d is missing: %v", i, err)
+		}
+	}
+}
