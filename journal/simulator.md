@@ -51,10 +51,11 @@ A round can be committed by two monitors and reach no seat, because the leader i
 and from the third monitor. If the second monitor then loses its disk and the leader goes away, the other two
 go on without that round, as the rule of "one peer and all three seats" allows. No client has been answered
 from it, but an ordered round is dropped, and the oracle calls that a violation: it did in 11 of 200 seeds
-with that fault forced. What follows was not explored. The old leader's log contradicts the new one's, and a
-delivery that a cut held back could still reach two seats just before the new leader's view does. Closing
-this needs either both peers' answers, or seats that promise to refuse the old leader before they report.
-The storm has no strike aimed at this, and its other faults have not yet combined into it.
+with that fault forced. The danger was that a delivery which a cut had held back might still reach two seats,
+and be answered, after they had reported their heads. That is now fenced: a seat counts for the survey only once
+it has lost its leader and taken a new subscription, and a leader sends nothing under a subscription until it
+has committed a round proposed after it. What remains is that the round is dropped, unanswered; only waiting for
+both peers would keep it. The storm has no strike aimed at this.
 
 Not simulated: overload, the operator's `trust`, the real variants, the real warden and links (the
 simulator follows their rules), and anything that takes a minute, such as a straggler's checkpoints being

@@ -13,8 +13,13 @@ import (
 	"ledgerline/internal/wire"
 )
 
-// statusTicks is the longest time between two statuses.
-const statusTicks = node.Tenth / 2
+const (
+	// statusTicks is the longest time between two statuses.
+	statusTicks = node.Tenth / 2
+	// leaderlessTicks is how long a leader may be silent before the rounds that it
+	// has sent, but that have not arrived, are refused.
+	leaderlessTicks = 8 * node.Tenth
+)
 
 // Host is an executor's actor.
 type Host struct {
@@ -22,6 +27,8 @@ type Host struct {
 	cell  *node.Cell
 	ticks node.Ticks
 	view  *wire.View
+	// sinceView is how long the leader has been silent.
+	sinceView node.Ticks
 
 	keeper *checkpoint.Keeper
 	// journal belongs to the journaling worker. head is its last round, and nil until it is open.
@@ -60,7 +67,7 @@ func (h *Host) Receive(from *node.Peer, m *wire.Message) {
 	case *wire.Message_View:
 		h.see(body.View)
 	case *wire.Message_Deliveries:
-		if h.seat != nil {
+		if h.seat != nil && body.Deliveries.Subscription == h.subscription {
 			h.seat.accept(body.Deliveries.Deliveries)
 		}
 	default:
@@ -73,7 +80,7 @@ func (h *Host) see(view *wire.View) {
 	if !view.Supersedes(old) {
 		return
 	}
-	h.view = view
+	h.view, h.sinceView = view, 0
 	h.keeper.See(view)
 	if view.Term != old.GetTerm() {
 		h.greetLeader()
@@ -108,12 +115,18 @@ func (h *Host) Link(peer *node.Peer, up bool) {
 // Tick implements node.Actor.
 func (h *Host) Tick() {
 	h.ticks++
+	if h.sinceView++; h.sinceView == leaderlessTicks {
+		h.resubscribe()
+	}
 	h.keeper.Tick()
 	h.statusDue = h.statusDue || h.ticks%statusTicks == 0
 	if h.seat != nil {
 		h.seat.pollDue = true
 	}
 }
+
+// resubscribe asks for rounds afresh, and refuses those already on their way.
+func (h *Host) resubscribe() { h.subscription, h.statusDue = node.Draw(h.env)|1, true }
 
 // Flush implements node.Actor.
 func (h *Host) Flush() {
@@ -159,6 +172,7 @@ func (h *Host) applied(c *wire.Certificate) {
 func (h *Host) sendStatus() {
 	status := &wire.Status{
 		Life: h.env.Life(), Head: h.reached, WallTime: h.env.Wall().UnixNano(), Subscription: h.subscription,
+		Leaderless: h.view == nil || h.sinceView >= leaderlessTicks,
 	}
 	if h.seat != nil {
 		status.WantedRound = h.seat.next

@@ -75,7 +75,7 @@ func (s *stage) take() (batch []*step) {
 func (s *seat) started(machine variant.Machine, from *wire.Certificate) {
 	s.env.Log().Info("executing", "epoch", s.epoch, "checkpoint", from.Number, "round", from.Round)
 	s.machine, s.next, s.hash, s.chain = machine, from.Round+1, from.Hash, from.Chain
-	s.subscription, s.statusDue = node.Draw(s.env)|1, true
+	s.resubscribe()
 }
 
 // stop drops the machine once no worker uses it. Rounds under way go unanswered.

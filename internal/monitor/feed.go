@@ -27,6 +27,9 @@ type feed struct {
 	subscription uint64
 	from, next   uint64
 	epoch        uint64
+	// proof is a round proposed after the subscription. Nothing is sent until it is
+	// committed, so a leader that has been replaced cannot hand out its last rounds late.
+	proof uint64
 	// An executor is obliged only so often, so that asking cannot become an attack.
 	subscribedAt, certificatesAt node.Ticks
 }
@@ -42,6 +45,7 @@ func (l *leader) subscribe(from *node.Peer, status *wire.Status) {
 	if f.subscription != status.Subscription && l.ticks-f.subscribedAt >= idleTicks {
 		f.subscribedAt = l.ticks
 		f.subscription, f.from, f.next = status.Subscription, status.WantedRound, status.WantedRound
+		f.proof, l.roundDue = l.state.Round+uint64(len(l.inFlight))+1, true
 		// A machine starts once in a tenure, so only that start excuses anything.
 		if seat := l.judge.SeatOf(from); seat >= 0 && f.next != 0 && f.epoch != l.state.Seats[seat].Epoch {
 			f.epoch = l.state.Seats[seat].Epoch
@@ -70,7 +74,7 @@ func (l *leader) deliver() {
 			continue
 		}
 		everyone = min(everyone, l.judge.Voted(i))
-		if f := l.feeds[seat.Executor]; f != nil && f.next != 0 {
+		if f := l.feeds[seat.Executor]; f != nil && f.next != 0 && f.proof <= l.state.Round {
 			last := l.state.Round
 			if l.judge.Behind(i) > shedTicks && l.judge.Stalled() < needTicks {
 				last = l.judge.Settled()
@@ -96,7 +100,7 @@ func (l *leader) deliverSome(executor string, f *feed, unvoted, last uint64) (mo
 		more = size >= maxDeliveryBytes
 	}
 	if deliveries != nil {
-		l.env.Send(executor, &wire.Message{Body: &wire.Message_Deliveries{Deliveries: &wire.Deliveries{Deliveries: deliveries}}})
+		l.env.Send(executor, &wire.Message{Body: &wire.Message_Deliveries{Deliveries: &wire.Deliveries{Deliveries: deliveries, Subscription: f.subscription}}})
 	}
 	return more
 }

@@ -48,6 +48,8 @@ type leader struct {
 	proposedAt node.Ticks
 	// closedAt is the same moment on the monotonic clock.
 	closedAt time.Duration
+	// roundDue asks for a round, even an empty one.
+	roundDue bool
 
 	entropy    [wire.SeatCount][]byte
 	wantsPurge [wire.SeatCount]bool
@@ -165,6 +167,7 @@ func (l *leader) tick() {
 	if !l.stalled() {
 		l.judge.Tick()
 	}
+	l.roundDue = l.roundDue || l.ticks-l.proposedAt >= idleTicks
 	l.timers.Tick()
 	l.gate.tick(l.judge)
 	l.probeClocks()
@@ -203,9 +206,10 @@ func (l *leader) flush() {
 	l.deliver()
 	for len(l.inFlight) < maxInFlight && l.clock.Ready() && !l.pacing() && l.replica.raft.BasicStatus().LeadTransferee == 0 {
 		round := &wire.Round{LeaseTime: l.clock.LeaseTime(), Control: l.judge.Decide(), Purge: l.purgeAgreed()}
-		if round.Control == nil && !round.Purge && len(l.waiting) == 0 && !l.timers.Due(round.LeaseTime) && l.ticks-l.proposedAt < idleTicks {
+		if round.Control == nil && !round.Purge && len(l.waiting) == 0 && !l.timers.Due(round.LeaseTime) && !l.roundDue {
 			return
 		}
+		l.roundDue = false
 		if err := l.propose(round); err != nil {
 			l.env.Fail(err)
 			return

@@ -128,7 +128,7 @@ func (s *survey) fitToLead(last *wire.Position) bool {
 }
 
 // seatsHead returns the furthest round that any executor has reached, provided that
-// a peer and every seat have been heard.
+// a peer and every seat have been heard, and no seat still listens to an old leader.
 func (s *survey) seatsHead() (head *wire.Position, heard bool) {
 	if len(s.answers) == 0 || s.ticks < onePeerTicks {
 		return nil, false
@@ -145,7 +145,7 @@ func (s *survey) seatsHead() (head *wire.Position, heard bool) {
 		}
 	}
 	for _, executor := range seated {
-		if !s.m.census.Hears(executor) {
+		if !s.m.census.Hears(executor) || !s.m.census.Of(executor).Status.Leaderless {
 			return nil, false
 		}
 	}

@@ -2306,8 +2306,10 @@ func (x *Delivery) GetCuts() uint64 {
 }
 
 type Deliveries struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Deliveries    []*Delivery            `protobuf:"bytes,1,rep,name=deliveries,proto3" json:"deliveries,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Deliveries []*Delivery            `protobuf:"bytes,1,rep,name=deliveries,proto3" json:"deliveries,omitempty"`
+	// The executor drops rounds sent under an earlier subscription.
+	Subscription  uint64 `protobuf:"varint,2,opt,name=subscription,proto3" json:"subscription,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2347,6 +2349,13 @@ func (x *Deliveries) GetDeliveries() []*Delivery {
 		return x.Deliveries
 	}
 	return nil
+}
+
+func (x *Deliveries) GetSubscription() uint64 {
+	if x != nil {
+		return x.Subscription
+	}
+	return 0
 }
 
 // Position is a place in the Raft log.
@@ -2917,10 +2926,12 @@ type Status struct {
 	Subscription uint64 `protobuf:"varint,7,opt,name=subscription,proto3" json:"subscription,omitempty"`
 	WantedRound  uint64 `protobuf:"varint,8,opt,name=wanted_round,json=wantedRound,proto3" json:"wanted_round,omitempty"`
 	// The furthest round that it has journaled or been sent.
-	Head          *Position `protobuf:"bytes,9,opt,name=head,proto3" json:"head,omitempty"`
-	WallTime      int64     `protobuf:"varint,10,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
-	Progress      *Progress `protobuf:"bytes,11,opt,name=progress,proto3" json:"progress,omitempty"`
-	Life          uint64    `protobuf:"varint,12,opt,name=life,proto3" json:"life,omitempty"`
+	Head     *Position `protobuf:"bytes,9,opt,name=head,proto3" json:"head,omitempty"`
+	WallTime int64     `protobuf:"varint,10,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
+	Progress *Progress `protobuf:"bytes,11,opt,name=progress,proto3" json:"progress,omitempty"`
+	Life     uint64    `protobuf:"varint,12,opt,name=life,proto3" json:"life,omitempty"`
+	// It has lost its leader, and takes no round until one has committed anew. So its head stands still.
+	Leaderless    bool `protobuf:"varint,13,opt,name=leaderless,proto3" json:"leaderless,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3037,6 +3048,13 @@ func (x *Status) GetLife() uint64 {
 		return x.Life
 	}
 	return 0
+}
+
+func (x *Status) GetLeaderless() bool {
+	if x != nil {
+		return x.Leaderless
+	}
+	return false
 }
 
 // Progress is how far a resync has come.
@@ -4549,12 +4567,13 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\x05round\x18\x03 \x01(\fR\x05round\x12\x14\n" +
 	"\x05reads\x18\x04 \x03(\fR\x05reads\x125\n" +
 	"\bposition\x18\x05 \x01(\v2\x19.ledgerline.wire.PositionR\bposition\x12\x12\n" +
-	"\x04cuts\x18\x06 \x01(\x04R\x04cuts\"G\n" +
+	"\x04cuts\x18\x06 \x01(\x04R\x04cuts\"k\n" +
 	"\n" +
 	"Deliveries\x129\n" +
 	"\n" +
 	"deliveries\x18\x01 \x03(\v2\x19.ledgerline.wire.DeliveryR\n" +
-	"deliveries\"4\n" +
+	"deliveries\x12\"\n" +
+	"\fsubscription\x18\x02 \x01(\x04R\fsubscription\"4\n" +
 	"\bPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"n\n" +
@@ -4601,7 +4620,7 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\tComplaint\x12:\n" +
 	"\n" +
 	"statements\x18\x01 \x03(\v2\x1a.ledgerline.wire.StatementR\n" +
-	"statements\"\xf0\x03\n" +
+	"statements\"\x90\x04\n" +
 	"\x06Status\x123\n" +
 	"\x05phase\x18\x01 \x01(\x0e2\x1d.ledgerline.wire.Status.PhaseR\x05phase\x12\x18\n" +
 	"\aapplied\x18\x02 \x01(\x04R\aapplied\x12\x18\n" +
@@ -4617,7 +4636,10 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\twall_time\x18\n" +
 	" \x01(\x03R\bwallTime\x125\n" +
 	"\bprogress\x18\v \x01(\v2\x19.ledgerline.wire.ProgressR\bprogress\x12\x12\n" +
-	"\x04life\x18\f \x01(\x04R\x04life\"2\n" +
+	"\x04life\x18\f \x01(\x04R\x04life\x12\x1e\n" +
+	"\n" +
+	"leaderless\x18\r \x01(\bR\n" +
+	"leaderless\"2\n" +
 	"\x05Phase\x12\x0e\n" +
 	"\n" +
 	"RECOVERING\x10\x00\x12\x0e\n" +
