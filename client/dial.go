@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,7 +15,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"ledgerline/api"
-	"ledgerline/internal/tcp"
 )
 
 const (
@@ -51,10 +49,6 @@ func (g gateways) address(index int) string { return *g.addresses[index].Load() 
 func (g gateways) open(index int) (*grpc.ClientConn, error) {
 	return grpc.NewClient("passthrough:///"+g.address(index),
 		grpc.WithTransportCredentials(credentials.NewTLS(g.tls)),
-		grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
-			conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
-			return tcp.Hasten(conn), err
-		}),
 		grpc.WithStaticStreamWindowSize(windowBytes), grpc.WithStaticConnWindowSize(windowBytes),
 		grpc.WithReadBufferSize(0), // TLS has a buffer already
 		grpc.WithDisableRetry(), grpc.WithDisableServiceConfig(), grpc.WithIdleTimeout(0))

@@ -11,7 +11,6 @@ import (
 	"google.golang.org/grpc/credentials"
 
 	"ledgerline/internal/pki"
-	"ledgerline/internal/tcp"
 	"ledgerline/meta"
 )
 
@@ -34,8 +33,7 @@ func pace(listener net.Listener) net.Listener {
 
 func (l pacedListener) Accept() (net.Conn, error) {
 	time.Sleep(l.turns.Reserve().Delay())
-	conn, err := l.Listener.Accept()
-	return tcp.Hasten(conn), err
+	return l.Listener.Accept()
 }
 
 // door shakes hands with clients, and keeps their accounts.

@@ -5,8 +5,6 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
-
-	"ledgerline/internal/tcp"
 )
 
 const readBytes = 64 << 10
@@ -26,7 +24,8 @@ type socket struct {
 }
 
 func newSocket(raw net.Conn) *socket {
-	return &socket{Conn: tcp.Hasten(raw), in: bufio.NewReaderSize(raw, readBytes), out: bufio.NewWriterSize(raw, writeBytes)}
+	hasten(raw)
+	return &socket{Conn: raw, in: bufio.NewReaderSize(raw, readBytes), out: bufio.NewWriterSize(raw, writeBytes)}
 }
 
 func (s *socket) Read(p []byte) (int, error) {

@@ -1,5 +1,0 @@
-//go:build !linux
-
-package tcp
-
-func hasten(uintptr) {}
