@@ -6,7 +6,11 @@ import (
 	"ledgerline/internal/variant"
 )
 
-const timerChunk = 4096
+const (
+	timerChunk = 4096
+	// timersAhead is how far a walk along a list reads ahead (see warm.go).
+	timersAhead = 6
+)
 
 // timerRef names a timer, or a list by its head.
 type timerRef uint32
@@ -15,6 +19,7 @@ type timer struct {
 	variant.Timer
 	repeatAt   time.Duration
 	prev, next timerRef
+	ahead      timerRef // a hint: what was pushed on its list timersAhead later
 	hasFired   bool
 	decided    bool // its session or lease is gone, and it ends when it fires
 }
@@ -25,10 +30,19 @@ type timerLists struct {
 	chunks []*[timerChunk]timer
 	used   timerRef
 	vacant timerRef // a chain through next; 0, which is a list's head, ends it
+	trails []trail  // by list
+	warmth timerRef // sums what is read ahead, or the compiler would drop the reads
+}
+
+// trail is a ring of the last timers that were pushed on a list.
+type trail struct {
+	timers [timersAhead]timerRef
+	oldest uint32
 }
 
 // init makes the empty lists 0 to count-1.
 func (l *timerLists) init(count timerRef) {
+	l.trails = make([]trail, count)
 	for range count {
 		head := l.allocate()
 		*l.at(head) = timer{prev: head, next: head}
@@ -53,6 +67,7 @@ func (l *timerLists) free(r timerRef) { l.at(r).next, l.vacant = l.vacant, r }
 
 func (l *timerLists) first(list timerRef) (timerRef, bool) {
 	r := l.at(list).next
+	l.warmth += l.at(l.at(r).ahead).next
 	return r, r != list
 }
 
@@ -61,6 +76,9 @@ func (l *timerLists) join(a, b timerRef) { l.at(a).next, l.at(b).prev = b, a }
 func (l *timerLists) push(list, r timerRef) {
 	l.join(l.at(list).prev, r)
 	l.join(r, list)
+	t := &l.trails[list]
+	l.at(t.timers[t.oldest]).ahead = r
+	t.timers[t.oldest], t.oldest = r, (t.oldest+1)%timersAhead
 }
 
 func (l *timerLists) unlink(r timerRef) { l.join(l.at(r).prev, l.at(r).next) }

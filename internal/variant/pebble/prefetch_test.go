@@ -1,0 +1,85 @@
+package pebble
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"testing"
+
+	"ledgerline/internal/record"
+	"ledgerline/internal/variant"
+	"ledgerline/meta"
+)
+
+// anyCall reads or changes a tiny tree, so that the same calls recur.
+func anyCall(random *rand.Rand, ops ...meta.Op) meta.Call {
+	directory := func() string { return fmt.Sprint("d", random.IntN(3)) }
+	file := func() string { return fmt.Sprint(directory(), "/", random.IntN(30)) }
+	r := meta.Request{Op: ops[random.IntN(len(ops))], Path: file(), ToPath: file(), Set: meta.SetMode, Mode: 0o777}
+	switch {
+	case r.Op == meta.OpList:
+		r.Path, r.Name, r.Limit = directory(), []string{"", "2"}[random.IntN(2)], 1+random.Uint32N(20)
+	case r.Op == meta.OpMkdir || random.IntN(50) == 0:
+		r.Path, r.ToPath, r.Flags = directory(), directory(), meta.Exchange
+		r.Mode = []uint32{0o777, 0o700}[random.IntN(2)]
+	}
+	var caller meta.Caller
+	caller.UID = random.Uint32N(2)
+	return meta.Call{Caller: caller, Request: r}
+}
+
+// Pages and resolutions outlive rounds and checkpoints, and are made while rounds
+// run. A read must still get what a machine with empty caches would answer.
+func TestPrefetchedReadsAreCurrent(t *testing.T) {
+	start := func(s variant.Store) variant.Machine {
+		m, err := s.Start(0, 0)
+		check(t, err)
+		return m
+	}
+	lagging, err := openStore(t.TempDir())
+	check(t, err)
+	defer lagging.Close()
+	current, err := openStore(t.TempDir())
+	check(t, err)
+	defer current.Close()
+
+	random, m := rand.New(rand.NewPCG(5, 6)), start(lagging)
+	var unstored []record.Batch
+	for number := uint64(1); number <= 600; number++ {
+		round, reads := variant.Round{Number: number, WallTime: int64(number)}, make([]meta.Call, 40)
+		for range random.IntN(12) {
+			round.Writes = append(round.Writes, anyCall(random,
+				meta.OpMkdir, meta.OpCreate, meta.OpCreate, meta.OpLink, meta.OpUnlink, meta.OpRename, meta.OpSetAttr))
+		}
+		for i := range reads {
+			reads[i] = anyCall(random, meta.OpStat, meta.OpList)
+		}
+		var prefetching sync.WaitGroup
+		prefetching.Go(func() { m.Prefetch(reads[:len(reads)/2]) })
+		var out variant.Results
+		check(t, m.Apply(&round, &out))
+		check(t, current.Apply(number, out.Changes.Sorted()))
+		if unstored = append(unstored, out.Changes.Sorted()); len(unstored) > 3 && random.IntN(4) == 0 {
+			check(t, lagging.Apply(number-2, record.Merge(unstored[:len(unstored)-2]...)))
+			m.Stored(number - 2)
+			unstored = unstored[len(unstored)-2:]
+		}
+		fresh := start(current)
+		compareReads(t, m, fresh, reads)
+		fresh.Stop()
+		prefetching.Wait()
+	}
+}
+
+func compareReads(t *testing.T, m, fresh variant.Machine, reads []meta.Call) {
+	for i := range reads {
+		got, err := m.Read(&reads[i], nil)
+		check(t, err)
+		want, err := fresh.Read(&reads[i], nil)
+		check(t, err)
+		if !bytes.Equal(got, want) {
+			t.Fatalf("%v of %s: got %x, want %x", reads[i].Op, reads[i].Path, got, want)
+		}
+	}
+}
