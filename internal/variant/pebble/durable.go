@@ -54,7 +54,7 @@ func openDurable(dir string, memoryBytes int64, h *health) (*durableTier, error)
 		o.TargetFileSizes[level] = 16 << 20
 		o.Levels[level].IndexBlockSize = 1 << 20 // one index block a file spares each search a step
 		o.Levels[level].Compression = func() *sstable.CompressionProfile { return sstable.SnappyCompression }
-		o.Levels[level].FilterPolicy = filterPolicy
+		o.Levels[level].FilterPolicy = filterPolicy{}
 	}
 	// Most searches that come this far find their key.
 	o.Levels[bottomLevel].FilterPolicy = pebble.NoFilterPolicy

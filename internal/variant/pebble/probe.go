@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/sstable/colblk"
+	"github.com/zeebo/xxh3"
 )
 
 // The layout of a data block, in the table format that openDatabase pins.
@@ -26,8 +27,8 @@ const readAheadBytes = 10 << 10
 // A probe is one point read's key, and its room for a data block. It keeps the
 // block from one read to the next, since a listing's inodes are often neighbours.
 type probe struct {
-	key  []byte
-	rank uint64
+	key        []byte
+	rank, hash uint64
 
 	// window holds the bytes of a file from an offset. Without a file, nothing below is valid.
 	file   *tableFile
@@ -48,7 +49,7 @@ var probes = sync.Pool{New: func() any { return new(probe) }}
 
 func (p *probe) aim(k key) {
 	p.key = k.append(p.key[:0])
-	p.rank = rankOf(p.key)
+	p.rank, p.hash = rankOf(p.key), xxh3.Hash(p.key)
 }
 
 // search looks for the key in one block. The entry is valid until the next search.

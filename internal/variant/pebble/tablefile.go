@@ -5,17 +5,15 @@ import (
 	"context"
 	"fmt"
 	"path/filepath"
+	"strings"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/sstable/colblk"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
-
-const filterPolicy = bloom.FilterPolicy(10)
 
 type searchOutcome int
 
@@ -34,11 +32,11 @@ type tableFile struct {
 	file              vfs.File
 	options           *pebble.Options
 
-	// The first search sets the rest, so a standby never reads it.
+	// The first call of ready sets the rest, so a standby never reads it.
 	preparing sync.Once
 	prepared  bool
 	checksum  block.ChecksumType
-	filter    []byte // nil if the file has none
+	filter    fileFilter // nil if the file has none
 	index     blockIndex
 }
 
@@ -65,13 +63,15 @@ func openTableFile(d *database, info pebble.SSTableInfo) (*tableFile, error) {
 	}, err
 }
 
-// search answers if the file has a record or a deletion for the probe's key.
-func (f *tableFile) search(p *probe) (entry, searchOutcome) {
+// ready reports whether the file can be searched.
+func (f *tableFile) ready() bool {
 	f.preparing.Do(func() { f.prepared = f.prepare() == nil })
-	if !f.prepared {
-		return entry{}, undecided
-	}
-	if f.filter != nil && !filterPolicy.MayContain(pebble.TableFilter, f.filter, p.key) {
+	return f.prepared
+}
+
+// search answers if a ready file has a record or a deletion for the probe's key.
+func (f *tableFile) search(p *probe) (entry, searchOutcome) {
+	if f.filter != nil && !f.filter.mayHave(p.hash) {
 		return entry{}, notInFile
 	}
 	h, ok := f.index.find(p.key, p.rank)
@@ -107,7 +107,7 @@ func (f *tableFile) prepare() error {
 			return err
 		}
 	}
-	if len(layout.Filter) > 0 {
+	if len(layout.Filter) > 0 && strings.HasSuffix(layout.Filter[0].Name, filterPolicy{}.Name()) {
 		f.filter, err = new(probe).read(f, layout.Filter[0].Handle)
 	}
 	return err

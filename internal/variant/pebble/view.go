@@ -10,6 +10,9 @@ import (
 	"ledgerline/internal/record"
 )
 
+// usualLayers is more than a view has unless compactions fall behind.
+const usualLayers = 16
+
 // A view answers point reads straight from the table files that the durable tier
 // had at some moment. The machine's cache has taken the popular records, so what
 // is left nearly always misses Pebble's block cache, and DB.Get spends most of its
@@ -91,18 +94,42 @@ func (v *view) closeExcept(other *view) {
 
 // get reports whether it could answer. The entry lies in the probe's block.
 func (v *view) get(p *probe) (entry, bool) {
-	if v == nil || v.changed.mayHave(xxh3.Hash(p.key)) {
+	if v == nil {
 		return entry{}, false
 	}
-	key := bound{p.rank, p.key}
+	files, ok := v.filesAround(bound{p.rank, p.key}, make([]*tableFile, 0, usualLayers))
+	if !ok {
+		return entry{}, false
+	}
+	warmth := byte(v.changed.word(p.hash).Load()) // see warm.go
+	for _, f := range files {
+		if f.filter != nil {
+			warmth += f.filter.word(p.hash)[0]
+		}
+	}
+	consume(warmth)
+	if v.changed.mayHave(p.hash) {
+		return entry{}, false
+	}
+	for _, f := range files {
+		if e, outcome := f.search(p); outcome != notInFile {
+			return e, outcome == answered
+		}
+	}
+	return entry{}, true
+}
+
+// filesAround appends the files that span a key, newest first, if all are ready.
+func (v *view) filesAround(key bound, files []*tableFile) ([]*tableFile, bool) {
 	for _, layer := range v.layers {
 		i := sort.Search(len(layer), func(i int) bool { return !key.below(layer[i].smallest) })
 		if i == len(layer) || layer[i].largest.below(key) {
 			continue
 		}
-		if e, outcome := layer[i].search(p); outcome != notInFile {
-			return e, outcome == answered
+		if !layer[i].ready() {
+			return nil, false
 		}
+		files = append(files, layer[i])
 	}
-	return entry{}, true
+	return files, true
 }

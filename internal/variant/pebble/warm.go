@@ -85,6 +85,7 @@ func (t *tree) warmChildren(keys []key, found []uint64) []uint64 {
 	inodes := keys[:0]
 	for _, k := range keys {
 		if k.table != tableEntry {
+			t.revisions.slot(k.number).Load()
 			continue
 		}
 		if e := t.cache.peek(k); e.exists {
@@ -92,6 +93,9 @@ func (t *tree) warmChildren(keys []key, found []uint64) []uint64 {
 			inode := d.uint()
 			inodes, found = append(inodes, key{table: tableInode, number: inode}), append(found, inode)
 		}
+	}
+	for _, k := range inodes {
+		t.revisions.slot(k.number).Load()
 	}
 	t.cache.touch(inodes)
 	return found
