@@ -77,6 +77,60 @@ In one goroutine, 293,000 leases took 445 ms. With one goroutine for each table 
 records took 260 to 380 ms, most of it in two maps. Decoding once and filling each map in three parts
 took 153 ms, beside 376 ms for the version before, at load 75.
 
+## A second pass: a cell on one machine
+
+With the whole cell on one machine the serial path was saturated, and a promoted standby caught up far too
+slowly. In profiles of an active at 120,000 calls a second (these are from a quiet machine), 36 to 39% of all
+time went to lookups in the store, 13 to 17% to the cache's `get`, and 11% in `browse` to `Read`. In order:
+
+1. **A cache of blocks in the store**, a third of `MemoryBytes`, paid for by the caches of records and pages.
+   Blocks enter it as they are written and after `Open`, so a standby is warm. Blocks gained restarts, and
+   fences are searched as numbers.
+2. **Findings by the call's address** replace their cache. A small log in front of the log of touches answers
+   for the last few rounds. Pages are checked where they lie, and patched from the unstored names instead of
+   being scanned again. Sessions and leases moved to maps whose cells can be prefetched.
+3. **Prefetch resolves 48 paths a step at a time**, with the processor's prefetch instruction ahead of each
+   step. A shortcut extends its parent's, and the timers of a millisecond are an array, not a list.
+
+`BenchmarkVariant` on 3 million files, one run each, in µs. The load fell from 120 to 12 meanwhile, which
+flatters the later columns.
+
+| | Before | Step 1 | Step 2 | Step 3 |
+|---|---|---|---|---|
+| `leases`: prefetch, write, read | 9.1, 6.1, 3.2 | 8.6, 7.3, 3.6 | 6.9, 4.1, 0.6 | 3.7, 2.8, 0.4 |
+| `browse`: prefetch, write, read | 12.6, 5.6, 3.4 | 10.0, 5.5, 2.8 | 7.3, 3.2, 0.4 | 4.7, 2.9, 0.3 |
+| Catching up on half a second, ms | 2,230 | 1,120 | 810 | 550 |
+
+The guess was that step 1 would halve the cost of prefetching. It saved a fifth at best: without SQLite, a
+lookup was still a chain of about ten misses in memory. Only step 3 made them overlap.
+
+On 10 million files, the two versions running side by side at load 20 to 30. Prefetch and catching up are on
+one goroutine here. A later run of the new version alone was up to 40% slower, so the noise is that large.
+
+| | Before | After |
+|---|---|---|
+| `leases`: prefetch, write, read, µs | 22.0, 8.2, 4.7 | 12.2, 3.9, 0.65 |
+| `browse` | 23.3, 5.4, 2.9 | 11.1, 3.8, 0.47 |
+| `ingest` | 27.5, 6.7, 4.1 | 14.2, 4.3, 0.70 |
+| `Store.Apply` under `leases`, ms | 16.6 | 9.9 |
+| Start, and catching up on half a second, ms | 109, 3,480 | 87, 1,230 |
+| Fill, files a second | 99,000 | 130,000 |
+| Scan and Load, millions of files a second | 5.0, 2.5 | 4.5, 1.8 |
+| Disk, bytes a file | 102 | 104 |
+
+That later run peaked at 1.57 GiB resident, of 2 GiB, with the benchmark's own data. Its longest rounds were
+1 to 7 ms in the mixes and 64 ms in the fill; the cause of the long ones was not looked for. The new maps at
+first made Start slower, 198 ms against 130. Writing their pages before reading them, and prefetching cells
+while filling them, mended that.
+
+The cache holds about two thirds of the blocks of 10 million files, and fetching the rest is still over a third
+of prefetching. Three remedies were rejected on paper. Mapped files count as resident, once for each
+connection. Reading pages behind SQLite's back would leave little of the engine. Coding each value against
+its block's first would, by arithmetic, remove only a third of the misses.
+
+The suite applies a copy of the calls that it prefetched, so it never uses a write's finding. `finding_test.go`
+does. Of eight faults planted in findings and pages, seven were caught, and `list_test.go` was added for the last.
+
 ## Disagreements
 
 None. The cases, the contract tests and the comparison with the model passed at the first run.
@@ -85,8 +139,8 @@ None. The cases, the contract tests and the comparison with the model passed at 
 
 - A listing steps over deletions that are not yet merged away, so emptying a very large directory from
   its head makes listings of it slow until then.
-- Each run keeps about 14 bytes a block in memory, and a file descriptor or a few. By that arithmetic
+- Each run keeps about 26 bytes a block in memory, and a file descriptor or a few. By that arithmetic
   100 million files fit and 2 billion do not. Nothing above 10 million was run, nor any store larger than
   the kernel's cache.
-- The caches are outside the Go heap (about 27% of `MemoryBytes`), where the collector's limit does not
+- The caches are outside the Go heap (about 45% of `MemoryBytes`), where the collector's limit does not
   see them. They use `madvise` as Linux has it.
