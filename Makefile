@@ -12,7 +12,7 @@ DIR ?= cell
 
 export CGO_ENABLED = 0
 
-.PHONY: build run test model-check soak race lint generate simulate mutants
+.PHONY: build run test compare model-check soak race lint generate simulate mutants
 
 build:
 	go build -o bin/ ./cmd/...
@@ -23,6 +23,7 @@ run: build
 
 test:
 	go test -tags faults -timeout 45m ./...
+	go -C peers/etcd test ./...
 
 # The judge's model check, DEEPER moves beyond the one in `make test`, and the proof that
 # it finds the error when a rule is weakened.
@@ -37,6 +38,11 @@ RATE ?= 10000
 SEED ?= 1
 soak:
 	go test ./test -v -count 1 -timeout 4h -run '$(TESTS)' -soak -rate $(RATE) -seed $(SEED)
+
+# One workload on etcd and then on Ledgerline, at rising rates. peers/etcd/README.md lists the FLAGS.
+compare: build
+	go -C peers/etcd build -o ../../bin/ledgerline-compare .
+	bin/ledgerline-compare $(FLAGS)
 
 # The race detector needs cgo, although no program does.
 race:
@@ -57,6 +63,7 @@ lint:
 	go vet -tags faults ./...
 	$(STATICCHECK) ./...
 	$(STATICCHECK) -tags faults ./...
+	cd peers/etcd && go vet ./... && $(STATICCHECK) ./...
 
 generate:
 	for tool in $(GENERATORS); do GOBIN="$(CURDIR)/bin/tools" go install $$tool || exit 1; done
