@@ -38,7 +38,8 @@ type Host struct {
 	// still on its way to the journal may be answered at any moment.
 	reached *wire.Position
 
-	preparing, executing, journaling node.Worker
+	preparers             [prepareLanes]node.Worker
+	executing, journaling node.Worker
 
 	// seat is nil unless a machine runs, or is starting or stopping.
 	seat         *seat
@@ -50,7 +51,10 @@ type Host struct {
 func New(env node.Env, cell *node.Cell, open func() (variant.Store, error)) (node.Actor, error) {
 	h := &Host{
 		env: env, cell: cell, keeper: checkpoint.New(env, cell, open),
-		preparing: env.NewWorker("prepare"), executing: env.NewWorker("execute"), journaling: env.NewWorker("journal"),
+		executing: env.NewWorker("execute"), journaling: env.NewWorker("journal"),
+	}
+	for i := range h.preparers {
+		h.preparers[i] = env.NewWorker("prepare")
 	}
 	h.keeper.Applied = h.applied
 	var head *wire.JournalEntry

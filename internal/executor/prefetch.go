@@ -15,17 +15,20 @@ const (
 	// calls on few goroutines; from the disk, few calls on many, to fill its queue.
 	chunkTime          = time.Millisecond
 	minChunk, maxChunk = 4, 64
-	maxPrefetchThreads = 128
+	maxPrefetchThreads = 48
+	// prepareLanes is how many batches may be prepared at once.
+	prepareLanes = 3
 )
 
-// prefetcher has the machine fetch a batch's records before they are needed.
-type prefetcher struct {
+// lane has the machine fetch a batch's records before they are needed.
+type lane struct {
+	busy bool
 	// perCall is what a call has lately taken on one goroutine.
 	perCall time.Duration
 }
 
-func (p *prefetcher) run(machine variant.Machine, batch []*step, now func() time.Duration) {
-	size := min(max(int(chunkTime/(p.perCall+1)), minChunk), maxChunk)
+func (l *lane) prefetch(machine variant.Machine, batch []*step, now func() time.Duration) {
+	size := min(max(int(chunkTime/(l.perCall+1)), minChunk), maxChunk)
 	var chunks [][]meta.Call
 	calls := 0
 	for _, s := range batch {
@@ -41,7 +44,7 @@ func (p *prefetcher) run(machine variant.Machine, batch []*step, now func() time
 		machine.Prefetch(chunks[i])
 		took.Add(int64(max(now()-began, 0)))
 	})
-	p.perCall += (time.Duration(took.Load())/time.Duration(calls) - p.perCall) / 16
+	l.perCall += (time.Duration(took.Load())/time.Duration(calls) - l.perCall) / 16
 }
 
 // inParallel calls do for each index below n, on this goroutine and threads-1 others.

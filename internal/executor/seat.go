@@ -1,6 +1,7 @@
 package executor
 
 import (
+	"bytes"
 	"slices"
 
 	"ledgerline/internal/checkpoint"
@@ -13,7 +14,7 @@ import (
 const (
 	// A stage takes rounds until they hold batchBytes, so that replies keep
 	// flowing while it catches up, and at most batchRounds, which fit one vote.
-	batchBytes  = 96 << 10
+	batchBytes  = 48 << 10
 	batchRounds = 128
 	// maxPrepared bounds the rounds that are decoded and not yet journaled.
 	maxPrepared = 512
@@ -26,8 +27,8 @@ const (
 	maxRepliesBytes = 2 << 20
 )
 
-// seat is one tenure's pipeline. Each round passes three stages, each on its
-// own worker: it is decoded and its records fetched; it is executed; and it is
+// seat is one tenure's pipeline. Each round passes three stages, each with its
+// own workers: it is decoded and its records fetched; it is executed; and it is
 // journaled. Only then are its replies and the vote sent.
 type seat struct {
 	*Host
@@ -37,9 +38,10 @@ type seat struct {
 	// next is the round that it needs, or 0 while no machine runs.
 	next uint64
 
-	toPrepare, toExecute, toJournal stage
-	// prefetcher and hash belong to the preparing worker, and chain to the journaling one.
-	prefetcher  prefetcher
+	toPrepare, preparing []*step
+	lanes                [prepareLanes]lane
+	toExecute, toJournal stage
+	// hash is that of the last round prepared. chain belongs to the journaling worker.
 	hash, chain []byte
 	// changes are those of each round since the last checkpoint.
 	changes  []record.Batch
@@ -59,16 +61,21 @@ type stage struct {
 }
 
 // take returns the next batch, if the worker is free.
-func (s *stage) take() (batch []*step) {
-	if s.busy {
+func (s *stage) take() []*step {
+	if s.busy || len(s.waiting) == 0 {
 		return nil
 	}
+	s.busy = true
+	return takeBatch(&s.waiting)
+}
+
+func takeBatch(waiting *[]*step) []*step {
 	n := 0
-	for size := 0; n < min(len(s.waiting), batchRounds) && size < batchBytes; n++ {
-		size += s.waiting[n].size
+	for size := 0; n < min(len(*waiting), batchRounds) && size < batchBytes; n++ {
+		size += (*waiting)[n].size
 	}
-	batch = slices.Clone(s.waiting[:n])
-	s.waiting, s.busy = slices.Delete(s.waiting, 0, n), n > 0
+	batch := slices.Clone((*waiting)[:n])
+	*waiting = slices.Delete(*waiting, 0, n)
 	return batch
 }
 
@@ -80,7 +87,7 @@ func (s *seat) started(machine variant.Machine, from *wire.Certificate) {
 
 // stop drops the machine once no worker uses it. Rounds under way go unanswered.
 func (s *seat) stop() {
-	if s.stopping || s.machine == nil || s.toPrepare.busy || s.toJournal.busy {
+	if s.stopping || s.machine == nil || len(s.preparing) > 0 || s.toJournal.busy {
 		s.next = 0
 		return
 	}
@@ -98,7 +105,7 @@ func (s *seat) stop() {
 func (s *seat) accept(deliveries []*wire.Delivery) {
 	for _, d := range deliveries {
 		if d.Number == s.next {
-			s.toPrepare.waiting = append(s.toPrepare.waiting, newStep(d))
+			s.toPrepare = append(s.toPrepare, newStep(d))
 			s.next++
 			if s.reached.Before(d.Position) {
 				s.reached = d.Position
@@ -116,26 +123,45 @@ func (s *seat) flush() {
 	s.startPreparing()
 }
 
+// startPreparing gives a batch to every free lane, so that one slow fetch does
+// not hold up the fetching of the rounds behind it.
 func (s *seat) startPreparing() {
-	if len(s.toExecute.waiting)+len(s.toJournal.waiting) >= maxPrepared {
-		return
-	}
-	batch, head := s.toPrepare.take(), s.head
-	if len(batch) == 0 {
-		return
-	}
-	s.preparing.Do(func() (err error) {
-		for _, step := range batch {
-			if s.hash, err = step.decode(s.hash, head); err != nil {
-				return err
-			}
+	for i := range s.lanes {
+		lane, head := &s.lanes[i], s.head
+		if lane.busy || len(s.toPrepare) == 0 || len(s.preparing)+len(s.toExecute.waiting)+len(s.toJournal.waiting) >= maxPrepared {
+			continue
 		}
-		s.prefetcher.run(s.machine, batch, s.env.Now)
-		return nil
-	}, func() {
-		s.toPrepare.busy = false
-		s.toExecute.waiting = append(s.toExecute.waiting, batch...)
-	})
+		batch := takeBatch(&s.toPrepare)
+		lane.busy, s.preparing = true, append(s.preparing, batch...)
+		s.preparers[i].Do(func() error {
+			for _, step := range batch {
+				if err := step.decode(head); err != nil {
+					return err
+				}
+			}
+			lane.prefetch(s.machine, batch, s.env.Now)
+			return nil
+		}, func() {
+			lane.busy = false
+			s.prepared(batch)
+		})
+	}
+}
+
+// prepared passes on the rounds that are ready, in order, if they extend the chain.
+func (s *seat) prepared(batch []*step) {
+	for _, step := range batch {
+		step.prepared = true
+	}
+	for len(s.preparing) > 0 && s.preparing[0].prepared {
+		step := s.preparing[0]
+		if !bytes.Equal(step.previousHash, s.hash) {
+			s.env.Fail(offChain(step.entry.Number))
+			return
+		}
+		s.preparing[0], s.preparing = nil, s.preparing[1:]
+		s.hash, s.toExecute.waiting = step.entry.Hash, append(s.toExecute.waiting, step)
+	}
 }
 
 func (s *seat) startExecuting() {

@@ -23,9 +23,11 @@ const (
 
 // step is one round on its way through a seat.
 type step struct {
-	delivery *wire.Delivery
-	size     int
-	cuts     uint64
+	delivery     *wire.Delivery
+	size         int
+	cuts         uint64
+	previousHash []byte
+	prepared     bool
 
 	// calls holds the writes and then the reads, until they are executed.
 	calls *[]meta.Call
@@ -52,24 +54,27 @@ var (
 )
 
 func newStep(d *wire.Delivery) *step {
-	s := &step{delivery: d, size: len(d.Round), cuts: d.Cuts}
+	s := &step{delivery: d, size: len(d.Round), cuts: d.Cuts, previousHash: d.PreviousHash}
 	for _, calls := range d.Reads {
 		s.size += len(calls)
 	}
 	return s
 }
 
-// decode checks that the round extends this executor's chain, both the one it
-// has just followed and the one in its journal, and returns the round's hash.
-func (s *step) decode(previous []byte, head *wire.JournalEntry) (hash []byte, err error) {
+func offChain(round uint64) error {
+	return fmt.Errorf("round %d does not extend this executor's chain", round)
+}
+
+// decode unpacks the round, unless the journal's head knows it by another hash.
+func (s *step) decode(head *wire.JournalEntry) error {
 	d := s.delivery
-	hash = wire.RoundHash(previous, d.Number, d.Round)
-	if !bytes.Equal(d.PreviousHash, previous) || d.Number == head.Number && !bytes.Equal(hash, head.Hash) {
-		return nil, fmt.Errorf("round %d does not extend this executor's chain", d.Number)
+	hash := wire.RoundHash(d.PreviousHash, d.Number, d.Round)
+	if d.Number == head.Number && !bytes.Equal(hash, head.Hash) {
+		return offChain(d.Number)
 	}
 	round := new(wire.Round)
 	if err := proto.Unmarshal(d.Round, round); err != nil {
-		return nil, fmt.Errorf("round %d: %w", d.Number, err)
+		return fmt.Errorf("round %d: %w", d.Number, err)
 	}
 	s.entry = &wire.JournalEntry{Number: d.Number, Position: d.Position, Hash: hash, Round: d.Round}
 	s.calls = callBuffers.Get().(*[]meta.Call)
@@ -91,7 +96,7 @@ func (s *step) decode(previous []byte, head *wire.JournalEntry) (hash []byte, er
 		s.round.Decisions = append(s.round.Decisions, variant.Timer{ID: round.Decisions[i-1], Deadline: round.Decisions[i]})
 	}
 	s.delivery = nil
-	return hash, nil
+	return nil
 }
 
 func (s *step) addBundle(b *wire.Bundle, packed []byte) {
