@@ -14,7 +14,7 @@ Instead, sorted records are packed into segments of 512 KiB, each with a Bloom f
 checksums. A segment is a bucket in a bbolt file of 32 MiB, which is committed 2 MiB at a time and
 never written again. Runs of similar size merge four at a time. A manifest, also in bbolt, names the
 runs and holds the store's one mark. The short-lived tables stay in memory and are written whole at
-each flush: every 10 seconds, or after 64 MiB of other changes.
+each flush: about every 10 seconds, or after about 64 MiB of other changes.
 
 The first sketch gave the short-lived tables a mark of their own. It was dropped on paper: a second
 crash during recovery could leave old values above new ones, under a mark that said otherwise.
@@ -56,17 +56,68 @@ These were made together, so their shares are not known. A throwaway driver, wit
 The shared benchmark, with 2 million files (load 32 to 120), gave 4.5 to 7.7 µs a write, 2.1 to
 3.6 µs a read, 2.1 to 3.0 µs a prefetch, and `Start` in 121 ms. The aim of 3 µs a write is not met.
 
-Huge pages are slow to get: touching 512 MiB took 1.3 s, against 0.27 s for small pages. So the
-store maps the caches when it opens and touches them in the background, and a new machine empties
-them by raising a version floor. A machine started in the first second after `Open` still meets
-those faults: the benchmark's worst round in the fill is 0.4 s, most likely its first.
+## Memory: in step with the state, and bounded
+
+Huge pages are slow to get: touching 512 MiB took 1.3 s, against 0.27 s for small pages. At first
+the store touched all its caches when it opened. A machine started meanwhile met those faults (the
+fill's worst round was 0.2 to 0.4 s), and on small machines healthy executors were ejected as late.
+Now the caches start at 2 MiB. The store touches more as the namespace grows, and the machine moves
+to the larger caches only once they are ready, by raising a version floor. An idle store's test
+process has 5.5 MB, and the fill's worst round is 23 to 66 ms.
+
+With 100 million files, a process showed 12 GB: every touched page of bbolt's mappings counts.
+Giving pages back on a timer was dropped on paper, because the kernel maps 64 KiB at each fault.
+Now the mapping tells where a segment lies, and its blocks are read with `pread`, with read-ahead
+off. A batch first tries each block without waiting, so the disk works on all its misses at once.
+Indexes are copied to the heap, up to a sixth of `MemoryBytes`. Larger blocks, and no filter for
+inodes without gaps, bring them to 2.9 bytes a file.
+
+20 million files (2.0 GB) under a `MemoryBytes` of 429 MB, which is the ratio of 100 million to
+2 GiB, peaked at 389 MB, of which 5 MB were files. Four threads made 528,000 random lookups a second,
+and 37,000 once the files were dropped from the kernel's cache, reading 6.4 KB of disk for each.
+
+The price was higher than guessed: the system call became a third of `Prefetch`, and `ingest` took
+up to a tenth more processor time in all. So a store no larger than `MemoryBytes` still looks up its
+newest inodes in the mapping, up to a fifth of `MemoryBytes`. In a run side by side, that took 9%,
+7% and 20% off `Prefetch` for `browse`, `ingest` and `leases`. The caches and this share are both
+taken off the collector's limit.
+
+## Shortening the serial path
+
+In a profile of an active under `leases`, `Apply` took 3.0 s of 8: 0.8 s in the tree of leases,
+0.5 s in maps, and 0.5 s resolving paths that `Prefetch` had just resolved. Under `browse`, each
+page was built twice, which was 40% of the process.
+
+- `Prefetch` leaves each call a hint. Two stamps and a counter tell whether it still holds.
+- Pages are cached whole. A change to a large directory spoils only the pages whose range it is in.
+- Leases and sessions are in trees whose leaves have a place for each number, and a lease lies in
+  its timer's slot. Counts by inode are in a table that can be touched ahead.
+- Cold routes are found in lockstep, a search in a segment starts from signposts, and the heap has
+  eight children to an item. These three were not measured apart, and `Fired` hardly moved.
+
+The shared benchmark with 10 million files, eight seconds of each mix, three cores each, in µs.
+"Before" and "after" ran side by side (load 30 to 60). The last column is a later run (load 45),
+beside which the code of "after" ran up to a quarter faster than it does here.
+
+| A write, a read, a prefetch | Before | After | With mapped inodes |
+|---|---|---|---|
+| `leases` | 7.8, 4.0, 6.2 | 3.4, 0.75, 7.0 | 2.9, 0.65, 5.5 |
+| `browse` | 5.7, 3.4, 8.2 | 4.9, 0.77, 9.3 | 3.8, 0.57, 6.8 |
+| `ingest` | 6.5, 3.3, 7.2 | 6.3, 1.4, 9.1 | 5.9, 1.3, 8.1 |
+| `Start` | 169 ms | 126 ms | 122 ms |
+| Peak resident memory, with the benchmark's own | 2.50 GB | 1.54 GB | 2.00 GB |
+
+So the serial time of `leases` and `browse` fell by more than half, but the total by a third at
+most. What remains is `Prefetch` missing the cache, which a run this short does a great deal.
 
 ## Known limits
 
 - A merge removes its inputs only when it ends, so it needs room for a second copy of them.
 - Deletions are merged away only once they are a fifth of all changes on disk. Until then, a `List`
   steps over those in its directory.
-- 100 million files, state larger than memory, and real power cuts were not tried.
+- Beyond about 120 million files at 2 GiB, the oldest indexes do not stay in memory, and each lookup
+  in their segments reads the index again.
+- 100 million files were tried only to scale, as above. Real power cuts were not tried.
 
 ## Disagreements
 

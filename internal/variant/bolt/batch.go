@@ -112,6 +112,11 @@ func (b *batch) search(r *run) (err error) {
 // searchBlocks looks in each candidate's block. Those that need the disk go
 // last, so that it works on all of them at once.
 func (b *batch) searchBlocks() error {
+	for _, l := range b.candidates {
+		if from := l.body.blockStart(l.blocks.low); l.body.isInPlace() {
+			b.touched += touchLines(l.body.blocks[from:min(l.body.blockStart(l.blocks.low+1), from+2*blockBytes)])
+		}
+	}
 	waiting := b.candidates[:0]
 	for _, l := range b.candidates {
 		if !b.window.isAtHand(l.body, l.blocks.low) {

@@ -9,14 +9,16 @@ import (
 )
 
 // Every page of a mapping that a process has touched counts as its memory, and
-// the kernel maps many at each touch. So bbolt's mapping serves only to find
+// the kernel maps many at each touch. So bbolt's mapping mostly serves to find
 // where in the file a segment lies. Its blocks are then read from there, and
-// its index is copied into memory for as long as there is room.
+// its index is copied into memory for as long as there is room. Only a bounded
+// set of segments is looked up in the mapping itself, which is quicker.
 
 // An extent is where bbolt has put a segment's two values.
 type extent struct {
-	blocksAt, indexAt   int64
-	blocksLen, indexLen int
+	blocksAt, indexAt int64
+	blocks            []byte
+	indexLen          int
 }
 
 // load returns the segment's body, from its file unless it is resident.
@@ -32,9 +34,9 @@ func (s *segment) load() (*segmentBody, error) {
 	if err := s.file.readAt(index, e.indexAt); err != nil {
 		return nil, err
 	}
-	body, err := s.parse(e.blocksLen, index)
+	body, err := s.parse(len(e.blocks), index)
 	if err == nil {
-		body.file, body.offset = s.file, e.blocksAt
+		body.blocks, body.file, body.offset = e.blocks, s.file, e.blocksAt
 	}
 	return body, err
 }
@@ -53,7 +55,7 @@ func (s *segment) locate() (body *segmentBody, err error) {
 			}
 			return err
 		}
-		s.extent.Store(&extent{blocksAt: f.offsetOf(blocks), blocksLen: len(blocks), indexAt: f.offsetOf(index), indexLen: len(index)})
+		s.extent.Store(&extent{blocksAt: f.offsetOf(blocks), blocks: blocks, indexAt: f.offsetOf(index), indexLen: len(index)})
 		body, err = s.load()
 		return err
 	})
@@ -90,7 +92,9 @@ func (s *store) keepIndexes(runs []*run) error {
 	for _, r := range runs {
 		for _, segment := range r.segments {
 			if room <= 0 || s.isStopping() {
-				segment.body.Store(nil)
+				if body := segment.body.Swap(nil); body != nil && body.mapped.Swap(false) {
+					body.file.dropPages()
+				}
 				continue
 			}
 			body, err := segment.load()
@@ -101,7 +105,40 @@ func (s *store) keepIndexes(runs []*run) error {
 			room -= len(body.index) + len(asBytes(body.signposts))
 		}
 	}
+	s.chooseMapped(runs)
 	return nil
+}
+
+// chooseMapped picks the segments that lookups use in place: the newest of
+// inodes, of which a List needs many. It picks none in a store so large that the
+// kernel may not have them, because a page fault that waits for the disk holds
+// up its thread and the collector. s.commitMu must be held.
+func (s *store) chooseMapped(runs []*run) {
+	most, total := s.memoryBytes/mappedShare, 0
+	if measure(runs).bytes > s.memoryBytes {
+		most = 0
+	}
+	for _, r := range runs {
+		for _, segment := range r.segments {
+			body := segment.body.Load()
+			if body == nil || body.file == nil || segment.last[0] != tableInode {
+				continue
+			}
+			chosen := total+segment.bytes <= most
+			if chosen {
+				total += segment.bytes
+			}
+			if body.mapped.Swap(chosen) && !chosen {
+				body.file.dropPages()
+			}
+		}
+	}
+	s.reserveMapped(total)
+}
+
+func (s *store) reserveMapped(bytes int) {
+	takeFromHeap(bytes - s.mappedBytes)
+	s.mappedBytes = bytes
 }
 
 // loadIndexes follows Open, which so reads almost nothing itself.

@@ -49,10 +49,12 @@ func (t *tally) add(other tally) {
 // checksum.
 type segmentBody struct {
 	index []byte
-	// The blocks are in memory, or else in a file from an offset on.
+	// The blocks of a segment in a file lie there from an offset on. They are
+	// also in bbolt's mapping, which may be touched only while mapped is set.
 	blocks []byte
-	file   *file
+	file   *file // nil in memory
 	offset int64
+	mapped atomic.Bool
 
 	// filter is a Bloom filter of the keys and of their prefixes.
 	filter []byte

@@ -18,6 +18,7 @@ import (
 const (
 	cacheShare   = 4  // the machine's caches
 	indexShare   = 6  // the resident indexes of segments in files
+	mappedShare  = 5  // the segments that are used in bbolt's mapping
 	backlogShare = 10 // unflushed changes at which Apply blocks
 	flushShare   = 32 // unflushed changes that start a flush, on average
 )
@@ -37,9 +38,10 @@ type store struct {
 
 	// commitMu orders changes to the manifest, and so to the view's disk runs.
 	// It is taken before mu.
-	commitMu   sync.Mutex
-	manifestDB *bbolt.DB
-	manifest   manifest
+	commitMu    sync.Mutex
+	manifestDB  *bbolt.DB
+	manifest    manifest
+	mappedBytes int
 
 	mu         sync.Mutex // never held during I/O
 	changed    sync.Cond  // the view or a field below has changed
@@ -246,5 +248,6 @@ func (s *store) Close() error {
 	s.workers.Wait()
 	s.update(func(v *view) { v.layout = layout{} })
 	s.closing.Wait()
+	s.reserveMapped(0)
 	return errors.Join(s.arena.release(), s.manifestDB.Close())
 }

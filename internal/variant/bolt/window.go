@@ -20,9 +20,12 @@ func (w *window) frame(b *segmentBody, blocks blockRange) (offset int64) {
 	return b.offset + int64(from)
 }
 
+// isInPlace reports whether a lookup needs no window.
+func (b *segmentBody) isInPlace() bool { return b.file == nil || b.mapped.Load() }
+
 // isAtHand reports whether block can now be had without waiting for the disk.
 func (w *window) isAtHand(b *segmentBody, block int) bool {
-	if b.file == nil || w.holds(b, block) {
+	if b.isInPlace() || w.holds(b, block) {
 		return true
 	}
 	if offset := w.frame(b, blockRange{block, block + 1}); !readIfCached(b.file.fd, w.data, offset) {
@@ -35,7 +38,7 @@ func (w *window) isAtHand(b *segmentBody, block int) bool {
 // window's next use. If it has to read, it reads up to count blocks.
 func (w *window) block(b *segmentBody, i, count int) (decoder, error) {
 	data, base := b.blocks, 0
-	if b.file != nil {
+	if !b.isInPlace() || b.file != nil && count > 1 {
 		if !w.holds(b, i) {
 			offset := w.frame(b, blockRange{i, min(i+count, b.blockCount())})
 			if err := b.file.readAt(w.data, offset); err != nil {
