@@ -10,7 +10,7 @@ three workloads from cold caches, with four goroutines prefetching.
 ## Two tiers, and no write-ahead log
 
 The host keeps every checkpoint after the oldest mark, so a log in the engine would only write
-everything twice. Each batch carries its mark, and the store flushes every 10 seconds.
+everything twice. Each batch carries its mark, and the store flushes about every 10 seconds.
 
 Sessions, leases, handles and retry records never enter the LSM tree. They are immutable sorted pages in
 memory, and every 10 seconds one table file with all pages replaces the last, in a database of its own.
@@ -59,14 +59,62 @@ process's, with the driver and the collector.
 - **Warming** (`warm.go`). Apply goes over 32 writes once for each step, reading what the step will need.
   Go's maps do not say where a key would lie, hence `numberMap`.
 
+## Second pass: the serial path and the cold read
+
+With the whole cell on one machine the active's serial path was saturated. Profiles of an active at
+120,000 calls a second showed where its time went. Of 18.5 s under `leases`, 7.2 s were reads from the
+store, 2.0 s Apply and 1.8 s Read, and 1.3 s of Read were `List`. Under `browse`, `List` was 3.7 s of
+Read's 4.5 s, mostly because a directory that had changed was scanned again on the serial path.
+
+Each step was measured with `varianttest.Benchmark`, before and after side by side, three processors
+each, at load averages from 17 to over 100. The same binary varied by a quarter from run to run. "Small" is 2 million files with
+a fifth of the memory, running `browse` and `leases`.
+
+- **Pages** (`page.go`). Prefetch reads a page from the store and keeps it encoded, records included.
+  `List` copies it, and patches in pending names and records that `revisions.go` says have changed.
+- **Searching blocks directly** (`probe.go`, `blockindex.go`). The lasting iterator needed a lock for each
+  file, and its index search read much memory. The price is a dependence on the columns of Pebble's blocks.
+  These two steps together gave no clear gain in the one run that they had alone, at a load near 100.
+- **Resolutions** (`resolution.go`). Prefetch leaves the route and the record under the whole path. Keying
+  by the call's address was considered, but a path also serves later calls, and is compared exactly.
+  With the two steps above, and one pointer less in each search of the cache (small): Read 4.6 s to 2.0 s,
+  Apply 5.5 s to 4.4 s, Prefetch 29.8 s to 28.7 s.
+- **Fewer system calls, and a session in one piece.** A `pread` from the page cache cost 2.2 µs for 64
+  bytes, 3.6 to 3.9 µs for a block and 8 to 9 µs for four. So a block that follows the last is read with
+  its successors. Listed inodes of small directories no longer enter the cache, and table files are written
+  128 KiB at a time. Small: time in `pread` 6.4 s to 4.5 s, Prefetch 22.0 s to 19.2 s, Apply 3.6 s to
+  2.9 s. I expected the larger writes to speed up compactions, but those went only from 12.4 s to 12.1 s.
+- **Reading ahead along lists of timers.** `Fired` and the rest of the upkeep under `leases` fell from
+  380 to 500 ns a call to 220 to 280.
+- **A filter of our own in table files** (`filter.go`). One hash gives the word in each file's filter, so
+  those reads overlap. A cold read's time outside its block fell from about 9 s to 6 s, in separate runs.
+- **Five flushes to a compaction, not three.** Compactions took 49 s in place of 65 s, and a fill wrote
+  3.6 GB in place of 4.6. Prefetch rose from 47 s to 48 s. Flushes also come at random intervals now, so
+  that copies do not work at the same moment; the effect of that was not measured.
+
+| 10 million files, three mixes, heap on huge pages | Before | After all but the last two steps |
+|---|---|---|
+| Apply, processor time | 8.4 s | 7.4 s |
+| Read | 6.3 s | 3.5 s |
+| Prefetch | 60 s | 46 s |
+| Catching up on half a second from cold, on one goroutine | 2.3 s | 2.0 s |
+| Live heap, with the benchmark's | 767 MiB | 923 MiB |
+
+`Start` took 4% more processor time over 15 starts. The disk held 94 to 95 bytes a file once compactions
+had finished, and 100 to 107 at the instant that a fill ended (100 to 103 before).
+
+Not tried: mapping the files, since mapped pages count as the process's memory, and blocks that are
+smaller or uncompressed, which by my estimate would pass 100 bytes a file.
+
 ## What is still slow
 
-- A record that is not cached costs an estimated 20 µs of processor time: a third of it the `pread`, the rest
-  Snappy, the index, the filters and the cache. A cold `Stat` needs two. At 10 million files the first
-  600,000 calls after a start cost 50 to 70 µs each, which at the rated load is 6 to 8 cores.
-- After 4 million calls, with the cache full, `leases` still cost 43 µs a call, the driver included: about
-  5 cores at the rated load, against a goal of 3. The live heap was then about 850 MiB.
-- With everything cached, a write takes 4 to 9 µs in Apply, against a goal of 3.
+- The aim of the second pass was to halve both the serial time and the total. Each fell by about a quarter.
+- A cold `Stat` still reads two blocks, and `pread` is a quarter of Prefetch. Scanning a directory still
+  goes through Pebble's iterators, and is an eighth.
+- A write takes 3 to 6 µs in Apply, against a goal of 3.
+- The benchmark's worst round was 2 to 12 ms in the mixes, before and after, and 62 ms once after. In a
+  fill it was 13 to 22 ms before. After, it was 21 ms on small pages, and 25 to 84 ms in four runs with the
+  heap on huge pages. The cause was not found; faults on huge pages and the busy machine are suspects.
 - 100 million files, and a state larger than the page cache, were not measured.
 
 ## Disagreements

@@ -43,7 +43,7 @@ func openDurable(dir string, memoryBytes int64, h *health) (*durableTier, error)
 		CacheSize:                   max(memoryBytes/blockCacheShare, 8<<20),
 		MemTableSize:                uint64(min(max(memoryBytes/memtableShare, 1<<20), 64<<20)),
 		MemTableStopWritesThreshold: 4,
-		L0CompactionThreshold:       6,
+		L0CompactionThreshold:       10, // twice the flushes that a compaction waits for
 		L0StopWritesThreshold:       40,
 		LBaseMaxBytes:               128 << 20,
 		MaxOpenFiles:                4000,
