@@ -1,6 +1,8 @@
 package monitor
 
 import (
+	"slices"
+
 	"google.golang.org/protobuf/proto"
 
 	"ledgerline/internal/monitor/state"
@@ -9,6 +11,9 @@ import (
 
 // snapshotEvery is the number of checkpoints between places where the log can be trimmed.
 const snapshotEvery = 8
+
+// maxCuts bounds those places.
+const maxCuts = 16
 
 // history is the committed rounds that a seat may still ask for.
 type history struct {
@@ -36,8 +41,8 @@ func (h *history) add(d *wire.Delivery, s *state.State) error {
 		return nil
 	}
 	encoded, err := proto.Marshal(s.State)
-	if len(h.cuts) == 2*snapshotEvery {
-		h.cuts = h.cuts[:len(h.cuts)-1] // trimming is stuck, and the latest will do when it resumes
+	if len(h.cuts) == maxCuts { // trimming is stuck, and will resume at the oldest or near the newest
+		h.cuts = slices.Delete(h.cuts, maxCuts/2, maxCuts/2+1)
 	}
 	h.cuts = append(h.cuts, cut{d.Cuts, d.Number, d.Position.Index, encoded})
 	return err
