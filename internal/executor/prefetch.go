@@ -47,18 +47,22 @@ func (l *lane) prefetch(machine variant.Machine, batch []*step, now func() time.
 	l.perCall += (time.Duration(took.Load())/time.Duration(calls) - l.perCall) / 16
 }
 
-// inParallel calls do for each index below n, on this goroutine and threads-1 others.
+// inParallel calls do for each index below n, on this goroutine and up to
+// threads-1 others. It waits for the calls and not for the goroutines, since one
+// that has yet to be scheduled has nothing left to do.
 func inParallel(n, threads int, do func(i int)) {
 	var next atomic.Int64
+	var calls sync.WaitGroup
+	calls.Add(n)
 	work := func() {
 		for i := int(next.Add(1)) - 1; i < n; i = int(next.Add(1)) - 1 {
 			do(i)
+			calls.Done()
 		}
 	}
-	var others sync.WaitGroup
 	for range min(threads, n) - 1 {
-		others.Go(work)
+		go work()
 	}
 	work()
-	others.Wait()
+	calls.Wait()
 }

@@ -16,8 +16,11 @@ const (
 	// flowing while it catches up, and at most batchRounds, which fit one vote.
 	batchBytes  = 48 << 10
 	batchRounds = 128
-	// maxPrepared bounds the rounds that are decoded and not yet journaled.
-	maxPrepared = 512
+	// aheadBytes bounds the rounds that are prefetched and not yet executed: what is
+	// fetched much earlier has left the processor's caches by the time it is needed.
+	aheadBytes = 256 << 10
+	// maxUnjournaled stops execution while the journal is that many rounds behind.
+	maxUnjournaled = 512
 	// maxBacklogBytes stops execution while the store is that far behind.
 	maxBacklogBytes = 256 << 20
 
@@ -67,6 +70,13 @@ func (s *stage) take() []*step {
 	}
 	s.busy = true
 	return takeBatch(&s.waiting)
+}
+
+func sizeOf(steps []*step) (bytes int) {
+	for _, step := range steps {
+		bytes += step.size
+	}
+	return bytes
 }
 
 func takeBatch(waiting *[]*step) []*step {
@@ -128,7 +138,7 @@ func (s *seat) flush() {
 func (s *seat) startPreparing() {
 	for i := range s.lanes {
 		lane, head := &s.lanes[i], s.head
-		if lane.busy || len(s.toPrepare) == 0 || len(s.preparing)+len(s.toExecute.waiting)+len(s.toJournal.waiting) >= maxPrepared {
+		if lane.busy || len(s.toPrepare) == 0 || sizeOf(s.preparing)+sizeOf(s.toExecute.waiting) >= aheadBytes {
 			continue
 		}
 		batch := takeBatch(&s.toPrepare)
@@ -165,12 +175,15 @@ func (s *seat) prepared(batch []*step) {
 }
 
 func (s *seat) startExecuting() {
-	if s.toExecute.busy || len(s.toExecute.waiting) == 0 && !s.pollDue {
+	if s.toExecute.busy {
 		return
 	}
 	var batch []*step
-	if s.keeper.Backlog() < maxBacklogBytes {
+	if len(s.toExecute.waiting) > 0 && s.keeper.Backlog() < maxBacklogBytes && len(s.toJournal.waiting) < maxUnjournaled {
 		batch = s.toExecute.take()
+	}
+	if len(batch) == 0 && !s.pollDue {
+		return
 	}
 	stored, poll := s.stored, s.pollDue
 	s.stored, s.pollDue, s.toExecute.busy = 0, false, true

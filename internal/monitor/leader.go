@@ -22,7 +22,7 @@ const (
 	busyCost = 128
 	paceGap  = 1400 * time.Microsecond
 	// These bound one round, so that neither a burst nor a cliff of expiries makes a long one.
-	maxRoundCalls     = 2048
+	maxRoundCalls     = 1024
 	maxRoundBytes     = 2 << 20
 	maxRoundDecisions = 512
 
