@@ -110,7 +110,7 @@ func (k *Keeper) sendPart(peer string, request *wire.CheckpointRequest, changes 
 func (k *Keeper) acceptRange(peer string, request *wire.RangeRequest) {
 	s := &k.server
 	most := rangesOnStandby
-	if k.executing {
+	if k.executing && k.view.Voting == wire.SeatCount { // an empty seat matters more than an active's ease
 		most = rangesOnActive
 	}
 	if !s.charge(peer, 0) {
