@@ -133,7 +133,12 @@ func (t *Tally) Report(seat int, pairs []uint64, leaseTime uint64) (early uint64
 			delete(a.owed, fired)
 			continue
 		}
-		before := t.take(fired)
+		before := t.young.reported[fired]
+		if before == 0 {
+			before = t.old.take(fired)
+		} else if before.count() == 1 {
+			t.young.lone[before.first()]--
+		}
 		if before == 0 && t.young.lone[seat] >= maxLone {
 			a.excused = max(a.excused, fired.deadline)
 			continue
