@@ -211,3 +211,22 @@ func TestLiarCannotPoisonBackup(t *testing.T) {
 	a.restore(file)
 	a.expectRestored()
 }
+
+// With no resync under way, only a gateway ever sees the false ranges, so the
+// liars stay in the cell and nothing but the export's own vote stops them.
+func TestUncaughtLiarCannotPoisonBackup(t *testing.T) {
+	a := start(t, setup{}).fillArchive()
+	file := filepath.Join(t.TempDir(), "backup")
+	lie := cell.InEveryCopy(fault.CorruptRanges, "bolt")
+	lie.Forged = true
+	incident, stop := a.inject(lie), a.shuttle()
+	a.await("an export to be sent a false range", func(cell.Status) bool {
+		a.mustCommand("export", file)
+		a.mustCommand("fsck", file)
+		return !a.incident(incident).Effect.IsZero()
+	})
+	stop()
+	a.heal(incident)
+	a.restore(file)
+	a.expectRestored()
+}

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -20,9 +21,8 @@ import (
 const (
 	// lanes is how many ranges are under way at once. Each waits about two checkpoints.
 	lanes = 8
-	// A table is cut into a span for every numbersPerSpan that the cell has drawn, up to maxSpans.
-	numbersPerSpan = 100_000
-	maxSpans       = 256
+	// rangesPerSpan is about how much of a long span is handed to an idle lane.
+	rangesPerSpan = 4
 	// maxRangeBytes is more than any range, and so the most that the throttle saves up.
 	maxRangeBytes = 4 << 20
 
@@ -60,12 +60,16 @@ type snapshot struct {
 	mu     sync.Mutex
 	ranges *spill.Sorter
 	// last is the latest checkpoint of any range, and at the end the snapshot's own.
-	last             uint64
-	records          uint64
-	spans, spansLeft int
+	last uint64
+	// spans are those being copied, one a lane.
+	spans int
+	tally
 }
 
+// span is the keys of one table from start, before end.
 type span struct{ start, end []byte }
+
+func wholeTable(table byte) span { return span{[]byte{table}, []byte{table + 1}} }
 
 // snapshot copies a cell. The result must be closed, unless there is an error.
 func (j Job) snapshot(ctx context.Context, cell Live) (*snapshot, error) {
@@ -100,68 +104,77 @@ func (s *snapshot) each(ctx context.Context, stage string, visit func(key, value
 }
 
 func (s *snapshot) take(ctx context.Context) error {
-	counter, err := s.begin(ctx)
-	if err != nil {
+	if err := s.begin(ctx); err != nil {
 		return err
 	}
-	spans := spansOf(counter)
-	s.spans, s.spansLeft = len(spans), len(spans)
+	tables := []byte{changeTable, entryTable, handleTable, inodeTable, xattrTable}
+	s.spans = len(tables)
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(1 + lanes)
 	group.Go(func() error { return s.follow(ctx) })
-	for _, next := range spans {
-		group.Go(func() error { return s.copySpan(ctx, next) })
+	for _, table := range tables {
+		group.Go(func() error { return s.copySpan(ctx, group, wholeTable(table)) })
 	}
 	return group.Wait()
 }
 
 // begin copies the globals, at a checkpoint that holds every write acknowledged so far.
-func (s *snapshot) begin(ctx context.Context) (counter uint64, err error) {
+func (s *snapshot) begin(ctx context.Context) error {
 	drawn, err := s.Draw(ctx)
-	if err != nil {
-		return 0, err
-	}
-	var globals *api.CopyRangeReply
-	for counter < drawn {
-		if globals, err = s.fetchRange(ctx, span{[]byte{globalsTable}, []byte{globalsTable + 1}}); err != nil {
-			return 0, err
+	for err == nil {
+		var globals *api.CopyRangeReply
+		if globals, err = s.fetchRange(ctx, wholeTable(globalsTable)); err != nil {
+			break
 		}
 		only, _, _ := record.Batch(globals.Records).Next()
-		counter, _ = binary.Uvarint(only.Value)
-	}
-	s.first = globals.Checkpoint
-	return counter, s.keepRange(globals, false)
-}
-
-func spansOf(counter uint64) []span {
-	spans := []span{{[]byte{changeTable}, []byte{changeTable + 1}}, {[]byte{handleTable}, []byte{handleTable + 1}}}
-	pieces := min(1+counter/numbersPerSpan, maxSpans)
-	for _, table := range []byte{inodeTable, entryTable, xattrTable} {
-		start := []byte{table}
-		for i := uint64(1); i < pieces; i++ {
-			end := numberedKey(table, counter/pieces*i)
-			spans, start = append(spans, span{start, end}), end
+		if s.counter, _ = binary.Uvarint(only.Value); s.counter >= drawn {
+			s.first = globals.Checkpoint
+			return s.keepRange(wholeTable(globalsTable), globals)
 		}
-		spans = append(spans, span{start, []byte{table + 1}})
 	}
-	return spans
+	return err
 }
 
-func (s *snapshot) copySpan(ctx context.Context, rest span) error {
-	for len(rest.start) > 0 {
+// copySpan is one lane. Whenever others are idle, it hands them the far part of its span.
+func (s *snapshot) copySpan(ctx context.Context, group *errgroup.Group, rest span) error {
+	for {
 		reply, err := s.fetchRange(ctx, rest)
+		if err == nil {
+			err = s.keepRange(rest, reply)
+		}
+		if err == nil {
+			err = s.throttle.WaitN(ctx, min(len(reply.Records), maxRangeBytes))
+		}
 		if err != nil {
 			return err
 		}
-		rest.start = reply.Next
-		if err := s.keepRange(reply, len(reply.Next) == 0); err != nil {
-			return err
+		var parts []span
+		if len(reply.Next) > 0 {
+			parts = []span{{reply.Next, rest.end}}
 		}
-		if err := s.throttle.WaitN(ctx, min(len(reply.Records), maxRangeBytes)); err != nil {
-			return err
+		if parts = s.divide(parts, 1+rangesPerSpan*(keyNumber(reply.Next)-keyNumber(rest.start))); parts == nil {
+			return nil
 		}
+		for _, far := range parts[1:] {
+			group.Go(func() error { return s.copySpan(ctx, group, far) })
+		}
+		rest = parts[0]
 	}
-	return nil
+}
+
+// divide replaces a lane's span by what is left of it, if anything, and cuts
+// that at every stride of numbers for as long as there are idle lanes.
+func (s *snapshot) divide(left []span, stride uint64) []span {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for s.spans += len(left) - 1; len(left) > 0 && s.spans < lanes; s.spans++ {
+		far := left[len(left)-1]
+		cut := numberedKey(far.start[0], keyNumber(far.start)+stride)
+		if bytes.Compare(cut, far.start) <= 0 || bytes.Compare(cut, far.end) >= 0 {
+			break
+		}
+		left = append(left[:len(left)-1], span{far.start, cut}, span{cut, far.end})
+	}
+	return left
 }
 
 func (s *snapshot) fetchRange(ctx context.Context, keys span) (reply *api.CopyRangeReply, err error) {
@@ -175,7 +188,7 @@ func (s *snapshot) fetchRange(ctx context.Context, keys span) (reply *api.CopyRa
 	return reply, err
 }
 
-func (s *snapshot) keepRange(reply *api.CopyRangeReply, endsSpan bool) error {
+func (s *snapshot) keepRange(asked span, reply *api.CopyRangeReply) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.last = max(s.last, reply.Checkpoint)
@@ -183,13 +196,9 @@ func (s *snapshot) keepRange(reply *api.CopyRangeReply, endsSpan bool) error {
 		if err := s.ranges.Add(c); err != nil {
 			return err
 		}
-		s.records++
 	}
-	if endsSpan {
-		s.spansLeft--
-	}
-	share := float64(s.spans-s.spansLeft) / float64(max(s.spans, 1))
-	s.job.Progress(Progress{Cell: s.Name, Stage: "copying", Records: s.records, Share: share})
+	s.count(asked, reply)
+	s.job.Progress(Progress{Cell: s.Name, Stage: "copying", Records: s.records, Share: s.share()})
 	return nil
 }
 
@@ -217,7 +226,7 @@ func (s *snapshot) follow(ctx context.Context) error {
 func (s *snapshot) endsAt(checkpoint uint64) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.spansLeft > 0 || checkpoint < s.last {
+	if s.spans > 0 || checkpoint < s.last {
 		return false
 	}
 	s.last = checkpoint
