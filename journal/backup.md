@@ -31,8 +31,8 @@ for reads, with a million files or more:
 
 | Load | Without an export | During one |
 |---|---|---|
-| `ingest`, 20,000 a second | 33 ms before | 26 ms |
-| `browse`, 30,000 a second | 20, 29 and 34 ms, each just before | 14, 43 and 113 ms |
+| `ingest`, 20,000 a second | 32 ms before | 27 ms |
+| `browse`, 30,000 a second | 20, 26 and 34 ms, each just before | 14, 43 and 112 ms |
 
 Through the second run the machine's load average rose to 56, from other work. No request was refused in
 either. It should be measured again on a quiet machine.
@@ -67,3 +67,4 @@ pointer doubling, at one sort of the directories for each doubling of the depth.
 The first test of a liar had every copy of a variant sign false ranges and checkpoints. It passed, but the
 standbys caught those executors within half a second, and the export may never have asked one. A second test
 falsifies only ranges, which nobody else asks for, and exports until a false one has been sent.
+It fails if the gateway is made to believe one variant, as the test under load does if the changes are left out.
