@@ -174,6 +174,9 @@ func (c *cell) work(p *puppet, habit string) {
 	c.announce(p)
 	switch habit {
 	case "mute":
+	case "strained": // keeps pace, a second behind
+		c.vote(p, uint64(max(int(c.state.Round)-int(node.Second/roundTicks)-int(p.voted), 0)), false)
+		c.attest(p, false)
 	case "slow":
 		if c.now%(5*roundTicks) == 0 {
 			c.vote(p, 1, false)

@@ -55,6 +55,7 @@ type Judge struct {
 	proposed *wire.Control
 
 	slowReplacedAt map[string]node.Ticks
+	strainedUntil  node.Ticks
 	rotation       rotation
 	reliefAt       node.Ticks
 	alarms         alarms

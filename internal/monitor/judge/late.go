@@ -15,6 +15,9 @@ const (
 	storeLateTicks = 60 * node.Second
 	// slowTicks is the least time between replacements of a variant that is slow but advancing.
 	slowTicks = 60 * node.Second
+	// The cell is overloaded while its two fastest seats advance, but strainTicks
+	// behind. To be slower still is then no offence.
+	strainTicks = 5 * node.Tenth
 	// coldTicks is how long a seat may recover when the whole cell has restarted.
 	coldTicks = 60 * node.Second
 	maxProbes = 10_000
@@ -111,6 +114,9 @@ func (j *Judge) Probed(seat int, replies []*wire.Reply) (asked []*wire.Reply) {
 // findLate looks for seats that owe something that their peers have delivered,
 // and, when no round finds a majority, for those that are silent.
 func (j *Judge) findLate() {
+	if j.Unsettled().Age >= strainTicks && j.Stalled() < strainTicks {
+		j.strainedUntil = j.now + slowTicks/6
+	}
 	for seat, t := range j.seated() {
 		if t.Base > j.state.Certified || j.coldStarting(t) {
 			t.advancedAt, t.owesVote, t.owesDigest = j.now, debt{}, debt{}
@@ -121,7 +127,11 @@ func (j *Judge) findLate() {
 		}
 		silent := j.now-t.advancedAt >= lateTicks/2
 		if owed := j.owed(seat, t); owed != "" {
-			detail := fmt.Sprintf("owed %s for %v after its peers delivered theirs", owed, lateTicks.Duration())
+			limit := lateTicks
+			if owed == "an audit digest" {
+				limit = storeLateTicks
+			}
+			detail := fmt.Sprintf("owed %s for %v after its peers delivered theirs", owed, limit.Duration())
 			slow := owed == "a vote" && !silent
 			j.find(finding{Ejection: j.ejection(t.Executor, wire.Ejection_LATE, detail), mild: true, slow: slow})
 		} else if j.Stalled() >= lateTicks && j.now-t.advancedAt >= lateTicks && !j.unreached(t) {
