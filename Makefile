@@ -12,7 +12,7 @@ DIR ?= cell
 
 export CGO_ENABLED = 0
 
-.PHONY: build run test compare model-check soak race lint generate simulate mutants
+.PHONY: build run test compare fuzz model-check soak race lint generate simulate mutants
 
 build:
 	go build -o bin/ ./cmd/...
@@ -43,6 +43,15 @@ soak:
 compare: build
 	go -C peers/etcd build -o ../../bin/ledgerline-compare .
 	bin/ledgerline-compare $(FLAGS)
+
+# Runs every fuzz target in turn. What one finds lands in its package's testdata/fuzz,
+# where it stays as a case for `make test`.
+FUZZTIME ?= 1m
+fuzz:
+	grep -r -o --include '*_test.go' '^func Fuzz[A-Za-z]*' . | sort | sed 's|/[^/]*:func||' | while read package target; do \
+		echo "$$package $$target"; \
+		go test -tags faults -run '^$$' -fuzz "^$$target$$" -fuzztime $(FUZZTIME) -fuzzminimizetime 20x $$package || exit 1; \
+	done
 
 # The race detector needs cgo, although no program does.
 race:

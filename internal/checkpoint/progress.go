@@ -35,13 +35,21 @@ func readMissing(fs disk.FS) (spans []span, err error) {
 	}
 	list := data[min(len(wire.Digest{}), len(data)):]
 	keys := slices.Collect(wire.Items(list))
-	if digest := wire.Hash(list); !bytes.HasPrefix(data, digest[:]) || len(keys)%2 != 0 {
+	if digest := wire.Hash(list); !bytes.HasPrefix(data, digest[:]) || len(keys)%2 != 0 || !ascend(keys) {
 		return nil, fmt.Errorf("%w: the progress of its resync is unreadable", node.ErrDamaged)
 	}
 	for pair := range slices.Chunk(keys, 2) {
 		spans = append(spans, span{pair[0], pair[1]})
 	}
 	return spans, nil
+}
+
+// ascend reports whether the bounds of spans are in order. Only the last may be no end.
+func ascend(bounds [][]byte) bool {
+	if n := len(bounds); n > 0 && len(bounds[n-1]) == 0 {
+		bounds = bounds[:n-1]
+	}
+	return slices.IsSortedFunc(bounds, bytes.Compare)
 }
 
 // tally counts what has been copied.
@@ -90,7 +98,7 @@ func (r *resync) progress(now node.Ticks) *wire.Progress {
 	for _, l := range r.lanes {
 		if len(l.start) > 0 && l.start[0] == inodeTable {
 			end := m.counter
-			if l.end[0] == inodeTable {
+			if len(l.end) > 0 && l.end[0] == inodeTable {
 				end = min(end, keyNumber(l.end))
 			}
 			left += end - min(keyNumber(l.start), end)

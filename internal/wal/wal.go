@@ -161,6 +161,9 @@ func (l *Log) startSegment() error {
 		}
 		next.number, next.previousSize = l.last().number+1, l.last().size
 	}
+	if next.number == 0 {
+		return errors.New("the segments' numbers have run out")
+	}
 	s, err := l.takeFile()
 	if err != nil {
 		return err

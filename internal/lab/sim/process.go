@@ -166,6 +166,9 @@ func (p *process) Send(to string, m *wire.Message) {
 	if p.site.garbling > 0 {
 		m = p.garble(m)
 	}
+	if p.w.intercept != nil {
+		m = p.w.intercept(p, m)
+	}
 	p.w.oracle.watch(p, far, m)
 	if e := p.ends[far.index]; e != nil && e.announced {
 		e.send(m)

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"ledgerline/internal/node"
+	"ledgerline/internal/wire"
 )
 
 // Rule names something that must always hold.
@@ -82,14 +83,21 @@ type world struct {
 	clients []*client
 	oracle  *oracle
 	storm   *storm
+	// intercept, unless nil, sees each message as it is sent, and may put another in its place.
+	intercept func(from *process, m *wire.Message) *wire.Message
 }
 
 // Run simulates one seed, and writes what happens to trace unless that is nil.
 // Its error is a *Violation.
 func Run(seed uint64, trace io.Writer) (Result, error) {
+	return simulate(seed, trace, (*world).weather)
+}
+
+// simulate boots a seed's cell and its clients, and lets a plot unfold there.
+func simulate(seed uint64, trace io.Writer, plot func(*world)) (Result, error) {
 	w := &world{seed: seed, random: rand.New(rand.NewPCG(seed, 0)), trace: trace, byID: map[string]*site{}}
 	w.result.Counts = map[string]int{}
-	w.run()
+	w.run(plot)
 	for _, s := range w.sites {
 		if s.running != nil {
 			s.running.halt()
@@ -102,12 +110,17 @@ func Run(seed uint64, trace io.Writer) (Result, error) {
 	return w.result, nil
 }
 
-func (w *world) run() {
+func (w *world) run(plot func(*world)) {
 	defer w.blamePanic()
 	w.oracle = newOracle(w)
 	w.build()
 	w.storm = newStorm(w)
 	w.startClients()
+	plot(w)
+}
+
+// weather is the usual plot: the storm, the calm, and perhaps a siege.
+func (w *world) weather() {
 	w.runUntil(w.storm.ends)
 	w.awaitCalm()
 	if w.broken == nil && w.oneIn(3) {
