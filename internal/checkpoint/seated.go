@@ -29,6 +29,10 @@ func (k *Keeper) Start(base uint64, started func(variant.Machine, *wire.Certific
 	return true
 }
 
+// Outrun reports whether the monitor's log was trimmed past the checkpoints that
+// the machine has made correctly, because it is slow or wrong.
+func (k *Keeper) Outrun() bool { return k.shelved < k.view.GetTrimmed() }
+
 // Stopped says that the machine is gone, so changes must be fetched again.
 func (k *Keeper) Stopped() { k.executing = false }
 

@@ -130,7 +130,8 @@ func (h *Host) Flush() {
 	}
 }
 
-// followSeat starts and stops the machine as the view gives and takes a seat.
+// followSeat keeps a machine running whenever the store is current. A standby
+// that is given a seat carries on with the machine that it has.
 func (h *Host) followSeat() {
 	var given *wire.Seat
 	for _, s := range h.view.GetSeats() {
@@ -139,13 +140,24 @@ func (h *Host) followSeat() {
 		}
 	}
 	switch {
-	case h.seat != nil && h.seat.epoch != given.GetEpoch():
-		h.seat.stop()
-	case h.seat == nil && given != nil:
-		s := &seat{Host: h, epoch: given.Epoch}
-		if h.keeper.Start(given.Base, s.started) {
+	case h.seat == nil && h.view != nil:
+		s, base := &seat{Host: h, epoch: given.GetEpoch()}, given.GetBase()
+		if given == nil {
+			base = max(h.view.Certified, 1) - 1
+		}
+		if h.keeper.Start(base, s.started) {
 			h.seat = s
 		}
+	case h.seat == nil:
+	case h.seat.shadows() && (h.seat.dropped || h.keeper.Outrun()):
+		h.seat.dropped = true
+		h.seat.stop()
+	case h.seat.shadows() && given != nil:
+		h.env.Log().Info("promoted while executing", "epoch", given.Epoch)
+		h.seat.epoch = given.Epoch
+		h.keeper.Reattest()
+	case h.seat.epoch != given.GetEpoch():
+		h.seat.stop()
 	}
 }
 
@@ -162,6 +174,10 @@ func (h *Host) sendStatus() {
 	}
 	if h.seat != nil {
 		status.WantedRound = h.seat.next
+		if h.seat.shadows() {
+			// A standby casts no votes, so this is what opens the leader's window.
+			status.WantedRound = min(h.seat.next, h.seat.sealed+1)
+		}
 	}
 	h.keeper.Describe(status)
 	message := &wire.Message{Body: &wire.Message_Status{Status: status}}

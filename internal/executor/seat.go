@@ -31,9 +31,14 @@ const (
 // journaled. Only then are its replies and the vote sent.
 type seat struct {
 	*Host
+	// epoch is 0 on a standby, which executes every round but answers none.
 	epoch    uint64
 	machine  variant.Machine
 	stopping bool
+	// dropped is set once a standby has fallen behind the log, and must fetch checkpoints.
+	dropped bool
+	// sealed is the last round that has passed all three stages.
+	sealed uint64
 	// next is the round that it needs, or 0 while no machine runs.
 	next uint64
 
@@ -71,10 +76,12 @@ func (s *stage) take() (batch []*step) {
 	return batch
 }
 
+func (s *seat) shadows() bool { return s.epoch == 0 }
+
 func (s *seat) started(machine variant.Machine, from *wire.Certificate) {
 	s.env.Log().Info("executing", "epoch", s.epoch, "checkpoint", from.Number, "round", from.Round)
 	s.machine, s.next, s.hash, s.chain = machine, from.Round+1, from.Hash, from.Chain
-	s.subscription, s.statusDue = node.Draw(s.env)|1, true
+	s.sealed, s.subscription, s.statusDue = from.Round, node.Draw(s.env)|1, true
 }
 
 // stop drops the machine once no worker uses it. Rounds under way go unanswered.
@@ -164,7 +171,7 @@ func (s *seat) startExecuting() {
 	}, func() {
 		s.toExecute.busy = false
 		s.toJournal.waiting = append(s.toJournal.waiting, batch...)
-		if reports != nil {
+		if reports != nil && !s.shadows() {
 			s.report(reports)
 		}
 	})
@@ -193,6 +200,10 @@ func (s *seat) startJournaling() {
 	if len(batch) == 0 {
 		return
 	}
+	if s.shadows() {
+		s.startSealing(batch)
+		return
+	}
 	vote := new(wire.Vote)
 	s.journaling.Do(func() error { return s.record(batch, vote) }, func() {
 		s.toJournal.busy = false
@@ -201,6 +212,21 @@ func (s *seat) startJournaling() {
 		}
 		if s.next != 0 {
 			s.release(batch, vote)
+		}
+	})
+}
+
+// startSealing is a standby's last stage. It answers nobody, so it needs no journal.
+func (s *seat) startSealing(batch []*step) {
+	s.journaling.Do(func() error {
+		for _, step := range batch {
+			s.chain = step.seal(s.chain)
+		}
+		return nil
+	}, func() {
+		s.toJournal.busy = false
+		if s.next != 0 {
+			s.gather(batch)
 		}
 	})
 }
@@ -231,7 +257,13 @@ func (s *seat) release(batch []*step, vote *wire.Vote) {
 	}
 	s.lastVote = &wire.Message{Body: &wire.Message_Vote{Vote: vote}}
 	s.tellLeader(s.lastVote)
+	s.gather(batch)
+}
+
+// gather keeps a batch's changes for the next checkpoint.
+func (s *seat) gather(batch []*step) {
 	for _, step := range batch {
+		s.sealed = step.entry.Number
 		s.changes = append(s.changes, step.results.Changes)
 		if step.cuts != 0 {
 			s.keeper.Make(step.cuts, s.changes, step.entry.Chain)

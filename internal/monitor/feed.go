@@ -26,7 +26,9 @@ const (
 type feed struct {
 	subscription uint64
 	from, next   uint64
-	epoch        uint64
+	// unexecuted is the first round that a standby has yet to execute.
+	unexecuted uint64
+	epoch      uint64
 	// An executor is obliged only so often, so that asking cannot become an attack.
 	subscribedAt, certificatesAt node.Ticks
 }
@@ -39,6 +41,7 @@ func (l *leader) subscribe(from *node.Peer, status *wire.Status) {
 		f = &feed{subscribedAt: -node.Second, certificatesAt: -node.Second}
 		l.feeds[from.ID] = f
 	}
+	f.unexecuted = status.WantedRound
 	if f.subscription != status.Subscription && l.ticks-f.subscribedAt >= idleTicks {
 		f.subscribedAt = l.ticks
 		f.subscription, f.from, f.next = status.Subscription, status.WantedRound, status.WantedRound
@@ -62,7 +65,7 @@ func (l *leader) sendCertificates(executor string, first uint64) {
 	l.env.Send(executor, &wire.Message{Body: &wire.Message_Certificates{Certificates: certificates}})
 }
 
-// deliver sends every seat the committed rounds that it has room for.
+// deliver sends every executor the committed rounds that it has room for.
 func (l *leader) deliver() {
 	everyone := l.state.Round
 	for i, seat := range l.state.Seats {
@@ -80,6 +83,12 @@ func (l *leader) deliver() {
 		}
 	}
 	l.reads.drop(everyone)
+	for _, member := range l.cell.Executors {
+		if f := l.feeds[member.ID]; f != nil && f.next != 0 && f.unexecuted != 0 && l.state.SeatOf(member.ID) < 0 {
+			for l.deliverSome(member.ID, f, f.unexecuted, l.state.Round) {
+			}
+		}
+	}
 }
 
 func (l *leader) deliverSome(executor string, f *feed, unvoted, last uint64) (more bool) {
@@ -90,7 +99,10 @@ func (l *leader) deliverSome(executor string, f *feed, unvoted, last uint64) (mo
 			round.bytesBefore-oldest.bytesBefore >= windowBytes {
 			break
 		}
-		delivery, readBytes := l.reads.attach(round.Delivery, l.judge.Settled())
+		delivery, readBytes := round.Delivery, 0
+		if l.state.SeatOf(executor) >= 0 {
+			delivery, readBytes = l.reads.attach(delivery, l.judge.Settled())
+		}
 		deliveries = append(deliveries, delivery)
 		size += len(delivery.Round) + readBytes
 		more = size >= maxDeliveryBytes
