@@ -33,6 +33,7 @@ type seat struct {
 	*Host
 	epoch    uint64
 	machine  variant.Machine
+	fired    *fired
 	stopping bool
 	// next is the round that it needs, or 0 while no machine runs.
 	next uint64
@@ -49,6 +50,7 @@ type seat struct {
 	pollDue    bool
 	reportedAt node.Ticks
 	wantsPurge bool
+	watermark  uint64
 }
 
 // stage holds the rounds that wait for a worker.
@@ -74,6 +76,7 @@ func (s *stage) take() (batch []*step) {
 func (s *seat) started(machine variant.Machine, from *wire.Certificate) {
 	s.env.Log().Info("executing", "epoch", s.epoch, "checkpoint", from.Number, "round", from.Round)
 	s.machine, s.next, s.hash, s.chain = machine, from.Round+1, from.Hash, from.Chain
+	s.fired = newFired(machine, from.LeaseTime, s.env.Now())
 	s.subscription, s.statusDue = node.Draw(s.env)|1, true
 }
 
@@ -153,7 +156,7 @@ func (s *seat) startExecuting() {
 			s.machine.Stored(stored)
 		}
 		for _, step := range batch {
-			if err := step.execute(s.machine, s.env.Now()); err != nil {
+			if err := step.execute(s.machine, s.fired, s.env.Now()); err != nil {
 				return checkpoint.Blame(err)
 			}
 		}
@@ -173,17 +176,16 @@ func (s *seat) startExecuting() {
 // poll collects what the machine's own mechanisms have to say.
 func (s *seat) poll() *wire.Reports {
 	now := s.env.Now()
-	reports := &wire.Reports{WantsPurge: s.machine.WantsPurge(now), Entropy: make([]byte, 16)}
+	reports := &wire.Reports{WantsPurge: s.machine.WantsPurge(s.fired.clock(now)), Entropy: make([]byte, 16)}
 	s.machine.Entropy(reports.Entropy)
-	for _, timer := range s.machine.Fired(now, maxReport, nil) {
-		reports.Timers = append(reports.Timers, timer.ID, timer.Deadline)
-	}
+	s.fired.collect(now)
+	reports.Watermark, reports.Timers, s.fired.early = s.fired.watermark, s.fired.early, nil
 	return reports
 }
 
 func (s *seat) report(reports *wire.Reports) {
-	if len(reports.Timers) > 0 || reports.WantsPurge != s.wantsPurge || s.ticks-s.reportedAt >= statusTicks {
-		s.wantsPurge, s.reportedAt = reports.WantsPurge, s.ticks
+	if len(reports.Timers) > 0 || reports.Watermark != s.watermark || reports.WantsPurge != s.wantsPurge || s.ticks-s.reportedAt >= statusTicks {
+		s.wantsPurge, s.watermark, s.reportedAt = reports.WantsPurge, reports.Watermark, s.ticks
 		s.tellLeader(&wire.Message{Body: &wire.Message_Reports{Reports: reports}})
 	}
 }
@@ -212,7 +214,7 @@ func (s *seat) record(batch []*step, vote *wire.Vote) error {
 	for _, step := range batch {
 		s.chain = step.seal(s.chain)
 		digests = append(digests, s.chain...)
-		vote.Void = append(vote.Void, step.void...)
+		vote.Expired += uint64(len(step.round.Decisions) - len(step.results.Void))
 		answersWrites = answersWrites || len(step.round.Writes) > 0 || len(step.results.Changes) > 0
 		if err := s.journal.append(step.entry); err != nil {
 			return err

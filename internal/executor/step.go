@@ -2,6 +2,7 @@ package executor
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"sync"
@@ -39,8 +40,9 @@ type step struct {
 	round     variant.Round
 
 	results variant.Results
-	void    []uint64
-	entry   *wire.JournalEntry
+	// expireThrough is the round's watermark.
+	expireThrough uint64
+	entry         *wire.JournalEntry
 }
 
 type bundle struct {
@@ -91,9 +93,7 @@ func (s *step) decode(previous []byte, head *wire.JournalEntry) (hash []byte, er
 		Number: d.Number, WallTime: round.WallTime, LeaseTime: round.LeaseTime, Purge: round.Purge, Writes: (*s.calls)[:writes:writes],
 	}
 	copy(s.round.Seed[:], round.Seed)
-	for i := 1; i < len(round.Decisions); i += 2 {
-		s.round.Decisions = append(s.round.Decisions, variant.Timer{ID: round.Decisions[i-1], Deadline: round.Decisions[i]})
-	}
+	s.expireThrough = round.ExpireThrough
 	s.delivery = nil
 	return hash, nil
 }
@@ -133,8 +133,10 @@ func prefetch(machine variant.Machine, batch []*step) {
 }
 
 // execute applies the round, and answers its reads from the state that leaves.
-func (s *step) execute(machine variant.Machine, now time.Duration) error {
-	s.round.Now = now
+func (s *step) execute(machine variant.Machine, timers *fired, now time.Duration) error {
+	s.round.Decisions = timers.decide(s.expireThrough, now)
+	s.round.Now = timers.clock(now)
+	timers.applied(s.round.LeaseTime, now)
 	writes := len(s.round.Writes)
 	s.results = variant.Results{
 		Replies: make([]byte, 0, 48*writes), Ends: make([]int, 0, writes),
@@ -191,13 +193,17 @@ func (s *step) seal(chain []byte) []byte {
 		}
 		b.replies = replies[start:len(replies):len(replies)]
 	}
-	var void []byte
-	for _, i := range s.results.Void {
-		void = append(void, wire.Number(uint64(i))...)
-		s.void = append(s.void, s.round.Decisions[i].ID, s.round.Decisions[i].Deadline)
+	// Which void timers have fired differs from seat to seat, so they stay out of the digest.
+	ended, void := make([]byte, 0, 8*len(s.round.Decisions)), s.results.Void
+	for i, timer := range s.round.Decisions {
+		if len(void) > 0 && void[0] == i {
+			void = void[1:]
+			continue
+		}
+		ended = binary.BigEndian.AppendUint64(ended, timer.ID)
 	}
 	s.results.Changes = s.results.Changes.Sorted()
-	head := wire.Hash(chain, s.entry.Hash, replies, s.results.Changes, void)
+	head := wire.Hash(chain, s.entry.Hash, replies, s.results.Changes, ended)
 	s.entry.Chain, s.entry.Replies = head[:], replies
 	return head[:]
 }

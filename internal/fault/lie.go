@@ -48,8 +48,8 @@ func falsifyChanges(changes record.Batch) (altered bool) {
 	return altered
 }
 
-// timerIn returns the timer of a lease or session record that c puts.
-func timerIn(c record.Change) (timer variant.Timer, ok bool) {
+// TimerIn returns the timer of a lease or session record that c puts.
+func TimerIn(c record.Change) (timer variant.Timer, ok bool) {
 	rest := c.Value
 	next := func() uint64 {
 		v, n := binary.Uvarint(rest)

@@ -84,7 +84,7 @@ func (m *machine) desynchronize(round variant.Round) *variant.Round {
 func (m *machine) noteTimers(changes record.Batch) {
 	early := m.in.find(EarlyTimers) != nil
 	for c := range changes.All() {
-		timer, sets := timerIn(c)
+		timer, sets := TimerIn(c)
 		if sets && early && len(m.early) < maxEarly {
 			m.early = append(m.early, timer)
 		}

@@ -21,10 +21,9 @@ const (
 	// apart: each costs six syncs and three signatures, however little it holds.
 	busyCost = 128
 	paceGap  = 1400 * time.Microsecond
-	// These bound one round, so that neither a burst nor a cliff of expiries makes a long one.
-	maxRoundCalls     = 2048
-	maxRoundBytes     = 2 << 20
-	maxRoundDecisions = 512
+	// These bound one round, so that a burst makes no long one.
+	maxRoundCalls = 2048
+	maxRoundBytes = 2 << 20
 
 	// idleTicks is the longest time between rounds, and between views.
 	idleTicks = node.Tenth / 2
@@ -52,8 +51,11 @@ type leader struct {
 	entropy    [wire.SeatCount][]byte
 	wantsPurge [wire.SeatCount]bool
 	purgedAt   node.Ticks
-	// voids sums the void decisions that every seat has listed.
-	voids uint64
+	// watermarks are the seats' own, and expiredThrough the last that a round carried.
+	watermarks     [wire.SeatCount]uint64
+	expiredThrough uint64
+	// expiries sums the timers that every seat says it has ended.
+	expiries uint64
 
 	feeds   map[string]*feed
 	reads   reads
@@ -89,7 +91,7 @@ func (l *leader) receive(from *node.Peer, message *wire.Message) {
 	case *wire.Message_Vote:
 		l.judge.Vote(from, body.Vote)
 		if seat := l.judge.SeatOf(from); seat >= 0 && seat < wire.SeatCount {
-			l.voids += uint64(len(body.Vote.Void) / 2)
+			l.expiries += body.Vote.Expired
 		}
 	case *wire.Message_Reports:
 		l.reported(from, body.Reports)
@@ -123,7 +125,7 @@ func (l *leader) link(peer *node.Peer, up bool) {
 func (l *leader) reported(from *node.Peer, reports *wire.Reports) {
 	l.judge.Reports(from, reports.Timers, l.clock.LeaseTime())
 	if seat := l.judge.SeatOf(from); seat >= 0 && seat < wire.SeatCount {
-		l.wantsPurge[seat] = reports.WantsPurge
+		l.wantsPurge[seat], l.watermarks[seat] = reports.WantsPurge, reports.Watermark
 		l.entropy[seat] = reports.Entropy[:min(len(reports.Entropy), 32)]
 	}
 }
@@ -203,7 +205,7 @@ func (l *leader) flush() {
 	l.deliver()
 	for len(l.inFlight) < maxInFlight && l.clock.Ready() && !l.pacing() && l.replica.raft.BasicStatus().LeadTransferee == 0 {
 		round := &wire.Round{LeaseTime: l.clock.LeaseTime(), Control: l.judge.Decide(), Purge: l.purgeAgreed()}
-		if round.Control == nil && !round.Purge && len(l.waiting) == 0 && !l.timers.Due(round.LeaseTime) && l.ticks-l.proposedAt < idleTicks {
+		if round.Control == nil && !round.Purge && len(l.waiting) == 0 && l.ticks-l.proposedAt < idleTicks {
 			return
 		}
 		if err := l.propose(round); err != nil {
@@ -234,11 +236,11 @@ func (l *leader) purgeAgreed() bool {
 }
 
 func (l *leader) propose(round *wire.Round) error {
-	number := l.state.Round + uint64(len(l.inFlight)) + 1
 	round.WallTime, round.Seed = l.clock.Stamp(), l.seed()
-	round.Decisions = l.timers.Decide(number, round.LeaseTime, maxRoundDecisions)
+	round.ExpireThrough, round.LateMs = l.watermark(), round.LeaseTime-l.expiredThrough
+	l.expiredThrough = max(l.expiredThrough, round.ExpireThrough)
 	if seats := uint64(l.judge.Seated()); seats > 0 {
-		round.Voided, l.voids = l.voids/seats, l.voids%seats
+		round.Expired, l.expiries = l.expiries/seats, l.expiries%seats
 	}
 	proposed := proposal{at: l.ticks, reads: l.fill(round)}
 	data, err := proto.Marshal(round)
@@ -247,6 +249,13 @@ func (l *leader) propose(round *wire.Round) error {
 	}
 	l.inFlight, l.proposedAt, l.closedAt = append(l.inFlight, proposed), l.ticks, l.env.Now()
 	return l.replica.raft.Propose(data)
+}
+
+// watermark is the highest that two seats have reported and lease time has passed.
+func (l *leader) watermark() uint64 {
+	marks := l.watermarks
+	slices.Sort(marks[:])
+	return min(marks[wire.SeatCount-2], l.state.LeaseTime)
 }
 
 // fill moves waiting bundles into a round, and returns the calls of the reads.

@@ -1056,7 +1056,12 @@ type Round struct {
 	Reads     []*Bundle `protobuf:"bytes,7,rep,name=reads,proto3" json:"reads,omitempty"`
 	Control   *Control  `protobuf:"bytes,8,opt,name=control,proto3" json:"control,omitempty"`
 	// How many earlier decisions have since proved void. For statistics only.
-	Voided        uint64 `protobuf:"varint,9,opt,name=voided,proto3" json:"voided,omitempty"`
+	Voided uint64 `protobuf:"varint,9,opt,name=voided,proto3" json:"voided,omitempty"`
+	// Every timer with a deadline up to this one is decided. It is no later than the lease time of the round before.
+	ExpireThrough uint64 `protobuf:"varint,20,opt,name=expire_through,json=expireThrough,proto3" json:"expire_through,omitempty"`
+	// How many timers earlier rounds have since ended, and how late this round's oldest can be. For statistics only.
+	Expired       uint64 `protobuf:"varint,21,opt,name=expired,proto3" json:"expired,omitempty"`
+	LateMs        uint64 `protobuf:"varint,22,opt,name=late_ms,json=lateMs,proto3" json:"late_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1150,6 +1155,27 @@ func (x *Round) GetControl() *Control {
 func (x *Round) GetVoided() uint64 {
 	if x != nil {
 		return x.Voided
+	}
+	return 0
+}
+
+func (x *Round) GetExpireThrough() uint64 {
+	if x != nil {
+		return x.ExpireThrough
+	}
+	return 0
+}
+
+func (x *Round) GetExpired() uint64 {
+	if x != nil {
+		return x.Expired
+	}
+	return 0
+}
+
+func (x *Round) GetLateMs() uint64 {
+	if x != nil {
+		return x.LateMs
 	}
 	return 0
 }
@@ -2745,7 +2771,9 @@ type Vote struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Statement *Statement             `protobuf:"bytes,1,opt,name=statement,proto3" json:"statement,omitempty"`
 	// The void decisions of those rounds, as pairs of number and deadline.
-	Void          []uint64 `protobuf:"varint,2,rep,packed,name=void,proto3" json:"void,omitempty"`
+	Void []uint64 `protobuf:"varint,2,rep,packed,name=void,proto3" json:"void,omitempty"`
+	// How many timers those rounds ended.
+	Expired       uint64 `protobuf:"varint,20,opt,name=expired,proto3" json:"expired,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2794,13 +2822,22 @@ func (x *Vote) GetVoid() []uint64 {
 	return nil
 }
 
+func (x *Vote) GetExpired() uint64 {
+	if x != nil {
+		return x.Expired
+	}
+	return 0
+}
+
 // Reports are the events of an executor's own mechanisms, on which it does not act.
 type Reports struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Fired timers as pairs of number and deadline.
-	Timers        []uint64 `protobuf:"varint,1,rep,packed,name=timers,proto3" json:"timers,omitempty"`
-	WantsPurge    bool     `protobuf:"varint,2,opt,name=wants_purge,json=wantsPurge,proto3" json:"wants_purge,omitempty"`
-	Entropy       []byte   `protobuf:"bytes,3,opt,name=entropy,proto3" json:"entropy,omitempty"`
+	Timers     []uint64 `protobuf:"varint,1,rep,packed,name=timers,proto3" json:"timers,omitempty"`
+	WantsPurge bool     `protobuf:"varint,2,opt,name=wants_purge,json=wantsPurge,proto3" json:"wants_purge,omitempty"`
+	Entropy    []byte   `protobuf:"bytes,3,opt,name=entropy,proto3" json:"entropy,omitempty"`
+	// Every timer with a deadline up to this one has fired. Only those that fired too early are listed.
+	Watermark     uint64 `protobuf:"varint,20,opt,name=watermark,proto3" json:"watermark,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2854,6 +2891,13 @@ func (x *Reports) GetEntropy() []byte {
 		return x.Entropy
 	}
 	return nil
+}
+
+func (x *Reports) GetWatermark() uint64 {
+	if x != nil {
+		return x.Watermark
+	}
+	return 0
 }
 
 // Complaint carries other executors' statements that contradict a certificate or each other.
@@ -4424,7 +4468,7 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"NOT_LEADER\x10\x00\x12\x0e\n" +
 	"\n" +
 	"OVERLOADED\x10\x01\x12\x0f\n" +
-	"\vNO_MAJORITY\x10\x02\"\xb7\x02\n" +
+	"\vNO_MAJORITY\x10\x02\"\x91\x03\n" +
 	"\x05Round\x12\x1b\n" +
 	"\twall_time\x18\x01 \x01(\x03R\bwallTime\x12\x1d\n" +
 	"\n" +
@@ -4435,7 +4479,10 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\x06writes\x18\x06 \x03(\v2\x17.ledgerline.wire.BundleR\x06writes\x12-\n" +
 	"\x05reads\x18\a \x03(\v2\x17.ledgerline.wire.BundleR\x05reads\x122\n" +
 	"\acontrol\x18\b \x01(\v2\x18.ledgerline.wire.ControlR\acontrol\x12\x16\n" +
-	"\x06voided\x18\t \x01(\x04R\x06voided\"\x88\x04\n" +
+	"\x06voided\x18\t \x01(\x04R\x06voided\x12%\n" +
+	"\x0eexpire_through\x18\x14 \x01(\x04R\rexpireThrough\x12\x18\n" +
+	"\aexpired\x18\x15 \x01(\x04R\aexpired\x12\x17\n" +
+	"\alate_ms\x18\x16 \x01(\x04R\x06lateMs\"\x88\x04\n" +
 	"\aControl\x126\n" +
 	"\acertify\x18\x01 \x01(\v2\x1c.ledgerline.wire.CertificateR\acertify\x127\n" +
 	"\tejections\x18\x02 \x03(\v2\x19.ledgerline.wire.EjectionR\tejections\x12\x10\n" +
@@ -4589,15 +4636,17 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"CHECKPOINT\x10\x01\x12\t\n" +
 	"\x05AUDIT\x10\x02\x12\t\n" +
 	"\x05RANGE\x10\x03\x12\t\n" +
-	"\x05REPLY\x10\x04\"T\n" +
+	"\x05REPLY\x10\x04\"n\n" +
 	"\x04Vote\x128\n" +
 	"\tstatement\x18\x01 \x01(\v2\x1a.ledgerline.wire.StatementR\tstatement\x12\x12\n" +
-	"\x04void\x18\x02 \x03(\x04R\x04void\"\\\n" +
+	"\x04void\x18\x02 \x03(\x04R\x04void\x12\x18\n" +
+	"\aexpired\x18\x14 \x01(\x04R\aexpired\"z\n" +
 	"\aReports\x12\x16\n" +
 	"\x06timers\x18\x01 \x03(\x04R\x06timers\x12\x1f\n" +
 	"\vwants_purge\x18\x02 \x01(\bR\n" +
 	"wantsPurge\x12\x18\n" +
-	"\aentropy\x18\x03 \x01(\fR\aentropy\"G\n" +
+	"\aentropy\x18\x03 \x01(\fR\aentropy\x12\x1c\n" +
+	"\twatermark\x18\x14 \x01(\x04R\twatermark\"G\n" +
 	"\tComplaint\x12:\n" +
 	"\n" +
 	"statements\x18\x01 \x03(\v2\x1a.ledgerline.wire.StatementR\n" +

@@ -2,12 +2,14 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"ledgerline/internal/fault"
 	"ledgerline/internal/variant"
 	"ledgerline/internal/variant/model"
 	"ledgerline/internal/wire"
@@ -26,6 +28,7 @@ const (
 type oracle struct {
 	w       *world
 	machine variant.Machine
+	timers  []variant.Timer
 	// hashes has every round's, from round 1, and last is the latest round.
 	hashes      [][]byte
 	last        *wire.Round
@@ -149,9 +152,16 @@ func (o *oracle) execute(number uint64, round *wire.Round) {
 		Number: number, WallTime: round.WallTime, LeaseTime: round.LeaseTime, Purge: round.Purge, Writes: o.order(number, round.Writes),
 	}
 	copy(step.Seed[:], round.Seed)
-	for pair := range slices.Chunk(round.Decisions, 2) {
-		step.Decisions = append(step.Decisions, variant.Timer{ID: pair[0], Deadline: pair[1]})
-	}
+	// A round decides every timer that was ever set up to its watermark. The stale ones are void.
+	o.timers = slices.DeleteFunc(o.timers, func(t variant.Timer) bool {
+		if t.Deadline <= round.ExpireThrough {
+			step.Decisions = append(step.Decisions, t)
+		}
+		return t.Deadline <= round.ExpireThrough
+	})
+	slices.SortFunc(step.Decisions, func(a, b variant.Timer) int {
+		return cmp.Or(cmp.Compare(a.Deadline, b.Deadline), cmp.Compare(a.ID, b.ID))
+	})
 	var results variant.Results
 	_ = o.machine.Apply(&step, &results) // the model never fails
 	o.contents.apply(results.Changes)
@@ -164,6 +174,9 @@ func (o *oracle) execute(number uint64, round *wire.Round) {
 		o.wrote(o.attempts[call.Cursor], results.Reply(i))
 	}
 	for c := range results.Changes.All() {
+		if timer, sets := fault.TimerIn(c); sets {
+			o.timers = append(o.timers, timer)
+		}
 		if c.Deleted && c.Key[0] == leaseTable {
 			delete(o.deadlines, binary.BigEndian.Uint64(c.Key[1:]))
 		}

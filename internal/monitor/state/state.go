@@ -86,6 +86,8 @@ func (s *State) count(round *wire.Round) {
 		s.Counters.Lateness[wire.LatenessBucket(round.LeaseTime-round.Decisions[i])]++
 	}
 	s.Counters.Voided += round.Voided
+	s.Counters.Decisions += round.Expired
+	s.Counters.Lateness[wire.LatenessBucket(round.LateMs)] += round.Expired
 }
 
 func (s *State) control(c *wire.Control) {
