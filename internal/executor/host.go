@@ -139,7 +139,7 @@ func (h *Host) followSeat() {
 		}
 	}
 	switch {
-	case h.seat != nil && h.seat.epoch != given.GetEpoch():
+	case h.seat != nil && (h.seat.epoch != given.GetEpoch() || h.seat.overruled):
 		h.seat.stop()
 	case h.seat == nil && given != nil:
 		s := &seat{Host: h, epoch: given.Epoch}
@@ -161,7 +161,7 @@ func (h *Host) sendStatus() {
 		Life: h.env.Life(), Head: h.reached, WallTime: h.env.Wall().UnixNano(), Subscription: h.subscription,
 	}
 	if h.seat != nil {
-		status.WantedRound = h.seat.next
+		status.WantedRound = min(h.seat.next, h.seat.confirmed+1)
 	}
 	h.keeper.Describe(status)
 	message := &wire.Message{Body: &wire.Message_Status{Status: status}}

@@ -26,7 +26,7 @@ type journal struct {
 
 type journalSegment struct{ number, lastRound uint64 }
 
-// openJournal also returns the entry with the highest round, without its contents.
+// openJournal also returns the entry furthest along the log, without its contents.
 func openJournal(fs disk.FS, salt uint64) (j *journal, head *wire.JournalEntry, err error) {
 	j, head = new(journal), new(wire.JournalEntry)
 	j.log, err = wal.Open(fs, journalDir, salt, func(at wal.Location, record []byte) error {
@@ -35,8 +35,8 @@ func openJournal(fs disk.FS, salt uint64) (j *journal, head *wire.JournalEntry, 
 			return err
 		}
 		j.note(at, entry.Number)
-		if entry.Number >= head.Number {
-			head = &wire.JournalEntry{Number: entry.Number, Hash: entry.Hash, Position: entry.Position}
+		if !entry.Position.Before(head.Position) {
+			head = &wire.JournalEntry{Number: entry.Number, Hash: entry.Hash, Position: entry.Position, Tentative: entry.Tentative}
 		}
 		return nil
 	})

@@ -36,6 +36,7 @@ type seat struct {
 	stopping bool
 	// next is the round that it needs, or 0 while no machine runs.
 	next uint64
+	tentative
 
 	toPrepare, toExecute, toJournal stage
 	// hash belongs to the preparing worker, and chain to the journaling one.
@@ -74,6 +75,7 @@ func (s *stage) take() (batch []*step) {
 func (s *seat) started(machine variant.Machine, from *wire.Certificate) {
 	s.env.Log().Info("executing", "epoch", s.epoch, "checkpoint", from.Number, "round", from.Round)
 	s.machine, s.next, s.hash, s.chain = machine, from.Round+1, from.Hash, from.Chain
+	s.confirmed, s.tip = from.Round, from.Hash
 	s.subscription, s.statusDue = node.Draw(s.env)|1, true
 }
 
@@ -93,23 +95,11 @@ func (s *seat) stop() {
 	})
 }
 
-// accept queues the rounds that come next. The leader bounds how many it sends.
-func (s *seat) accept(deliveries []*wire.Delivery) {
-	for _, d := range deliveries {
-		if d.Number == s.next {
-			s.toPrepare.waiting = append(s.toPrepare.waiting, newStep(d))
-			s.next++
-			if s.reached.Before(d.Position) {
-				s.reached = d.Position
-			}
-		}
-	}
-}
-
 func (s *seat) flush() {
 	if s.next == 0 {
 		return
 	}
+	s.releaseConfirmed()
 	s.startJournaling()
 	s.startExecuting()
 	s.startPreparing()
@@ -164,7 +154,7 @@ func (s *seat) startExecuting() {
 	}, func() {
 		s.toExecute.busy = false
 		s.toJournal.waiting = append(s.toJournal.waiting, batch...)
-		if reports != nil {
+		if reports != nil && !s.inDoubt() {
 			s.report(reports)
 		}
 	})
@@ -196,12 +186,10 @@ func (s *seat) startJournaling() {
 	vote := new(wire.Vote)
 	s.journaling.Do(func() error { return s.record(batch, vote) }, func() {
 		s.toJournal.busy = false
-		if last := batch[len(batch)-1].entry; last.Number >= s.head.Number {
-			s.head = &wire.JournalEntry{Number: last.Number, Hash: last.Hash, Position: last.Position}
+		if last := batch[len(batch)-1].entry; !last.Position.Before(s.head.Position) {
+			s.head = &wire.JournalEntry{Number: last.Number, Hash: last.Hash, Position: last.Position, Tentative: last.Tentative}
 		}
-		if s.next != 0 {
-			s.release(batch, vote)
-		}
+		s.durable = append(s.durable, durableBatch{batch, vote})
 	})
 }
 
@@ -229,8 +217,10 @@ func (s *seat) release(batch []*step, vote *wire.Vote) {
 		s.sendReplies(gateway, gateway, batch, false)
 		s.sendReplies(s.view.Leader, gateway, batch, true)
 	}
-	s.lastVote = &wire.Message{Body: &wire.Message_Vote{Vote: vote}}
-	s.tellLeader(s.lastVote)
+	if vote != nil {
+		s.lastVote = &wire.Message{Body: &wire.Message_Vote{Vote: vote}}
+		s.tellLeader(s.lastVote)
+	}
 	for _, step := range batch {
 		s.changes = append(s.changes, step.results.Changes)
 		if step.cuts != 0 {

@@ -68,14 +68,15 @@ func newStep(d *wire.Delivery) *step {
 func (s *step) decode(previous []byte, head *wire.JournalEntry) (hash []byte, err error) {
 	d := s.delivery
 	hash = wire.RoundHash(previous, d.Number, d.Round)
-	if !bytes.Equal(d.PreviousHash, previous) || d.Number == head.Number && !bytes.Equal(hash, head.Hash) {
+	binding := !d.Tentative && (!head.Tentative || head.Position.Term == d.Position.Term)
+	if !bytes.Equal(d.PreviousHash, previous) || binding && d.Number == head.Number && !bytes.Equal(hash, head.Hash) {
 		return nil, fmt.Errorf("round %d does not extend this executor's chain", d.Number)
 	}
 	round := new(wire.Round)
 	if err := proto.Unmarshal(d.Round, round); err != nil {
 		return nil, fmt.Errorf("round %d: %w", d.Number, err)
 	}
-	s.entry = &wire.JournalEntry{Number: d.Number, Position: d.Position, Hash: hash, Round: d.Round}
+	s.entry = &wire.JournalEntry{Number: d.Number, Position: d.Position, Hash: hash, Round: d.Round, Tentative: d.Tentative}
 	s.calls = callBuffers.Get().(*[]meta.Call)
 	for _, b := range round.Writes {
 		s.addBundle(b, b.Calls)

@@ -26,7 +26,9 @@ const (
 type feed struct {
 	subscription uint64
 	from, next   uint64
-	epoch        uint64
+	// The rounds from next through ahead were sent before their commit.
+	ahead uint64
+	epoch uint64
 	// An executor is obliged only so often, so that asking cannot become an attack.
 	subscribedAt, certificatesAt node.Ticks
 }
@@ -40,7 +42,7 @@ func (l *leader) subscribe(from *node.Peer, status *wire.Status) {
 		l.feeds[from.ID] = f
 	}
 	if f.subscription != status.Subscription && l.ticks-f.subscribedAt >= idleTicks {
-		f.subscribedAt = l.ticks
+		f.subscribedAt, f.ahead = l.ticks, 0
 		f.subscription, f.from, f.next = status.Subscription, status.WantedRound, status.WantedRound
 		// A machine starts once in a tenure, so only that start excuses anything.
 		if seat := l.judge.SeatOf(from); seat >= 0 && f.next != 0 && f.epoch != l.state.Seats[seat].Epoch {
@@ -86,6 +88,10 @@ func (l *leader) deliverSome(executor string, f *feed, unvoted, last uint64) (mo
 	var deliveries []*wire.Delivery
 	for size := 0; !more && f.next <= last; f.next++ {
 		round, oldest := l.history.round(f.next), l.history.round(min(unvoted, f.next))
+		if round != nil && f.next <= f.ahead {
+			deliveries = append(deliveries, &wire.Delivery{Number: round.Number, Hash: round.Hash})
+			continue
+		}
 		if round == nil || oldest == nil || round.Number-oldest.Number >= windowRounds ||
 			round.bytesBefore-oldest.bytesBefore >= windowBytes {
 			break
@@ -99,6 +105,42 @@ func (l *leader) deliverSome(executor string, f *feed, unvoted, last uint64) (mo
 		l.env.Send(executor, &wire.Message{Body: &wire.Message_Deliveries{Deliveries: &wire.Deliveries{Deliveries: deliveries}}})
 	}
 	return more
+}
+
+// foresee returns the delivery that the round being proposed will have if it is committed.
+func (l *leader) foresee(round *wire.Round, data []byte, reads [][]byte) *wire.Delivery {
+	ahead := uint64(len(l.inFlight)) + 1
+	d := &wire.Delivery{
+		Number: l.state.Round + ahead, PreviousHash: l.state.Hash, Round: data, Reads: reads, Tentative: true,
+		Position: &wire.Position{Term: l.term, Index: l.applied.Index + ahead},
+	}
+	if n := len(l.inFlight); n > 0 {
+		d.PreviousHash = l.inFlight[n-1].tentative.Hash
+	}
+	if round.GetControl().GetCut() {
+		d.Cuts = l.state.LastCut() + 1 // at most one control entry is in flight
+	}
+	d.Hash = wire.RoundHash(d.PreviousHash, d.Number, data)
+	return d
+}
+
+// deliverAhead sends the proposed rounds to each seat that has all the committed ones.
+func (l *leader) deliverAhead() {
+	for _, seat := range l.state.Seats {
+		f := l.feeds[seat.Executor]
+		if f == nil || f.next != l.state.Round+1 {
+			continue
+		}
+		var deliveries []*wire.Delivery
+		for _, p := range l.inFlight {
+			if p.tentative.Number > f.ahead {
+				deliveries, f.ahead = append(deliveries, p.tentative), p.tentative.Number
+			}
+		}
+		if deliveries != nil {
+			l.env.Send(seat.Executor, &wire.Message{Body: &wire.Message_Deliveries{Deliveries: &wire.Deliveries{Deliveries: deliveries}}})
+		}
+	}
 }
 
 // reads holds the calls of the read bundles of this leader's latest rounds. If
@@ -116,7 +158,7 @@ type roundReads struct {
 func (r *reads) add(d *wire.Delivery, round *wire.Round, calls [][]byte) {
 	held := roundReads{
 		delivery: &wire.Delivery{
-			Number: d.Number, PreviousHash: d.PreviousHash, Round: d.Round, Position: d.Position, Cuts: d.Cuts, Reads: calls,
+			Number: d.Number, PreviousHash: d.PreviousHash, Round: d.Round, Position: d.Position, Cuts: d.Cuts, Reads: calls, Hash: d.Hash,
 		},
 		probed: slices.ContainsFunc(round.Reads, (*wire.Bundle).GetProbe),
 	}

@@ -64,6 +64,8 @@ type proposal struct {
 	at node.Ticks
 	// reads are the calls of the round's read bundles, which the log does not hold.
 	reads [][]byte
+	// tentative is what the seats are sent ahead of the commit.
+	tentative *wire.Delivery
 }
 
 func newLeader(m *Monitor) *leader {
@@ -201,6 +203,7 @@ func (l *leader) acceptsRenewals() bool {
 // flush closes rounds while there is work and room, and feeds the seats.
 func (l *leader) flush() {
 	l.deliver()
+	defer l.deliverAhead()
 	for len(l.inFlight) < maxInFlight && l.clock.Ready() && !l.pacing() && l.replica.raft.BasicStatus().LeadTransferee == 0 {
 		round := &wire.Round{LeaseTime: l.clock.LeaseTime(), Control: l.judge.Decide(), Purge: l.purgeAgreed()}
 		if round.Control == nil && !round.Purge && len(l.waiting) == 0 && !l.timers.Due(round.LeaseTime) && l.ticks-l.proposedAt < idleTicks {
@@ -245,6 +248,7 @@ func (l *leader) propose(round *wire.Round) error {
 	if err != nil {
 		return err
 	}
+	proposed.tentative = l.foresee(round, data, proposed.reads)
 	l.inFlight, l.proposedAt, l.closedAt = append(l.inFlight, proposed), l.ticks, l.env.Now()
 	return l.replica.raft.Propose(data)
 }

@@ -2228,7 +2228,11 @@ type Delivery struct {
 	Reads    [][]byte  `protobuf:"bytes,4,rep,name=reads,proto3" json:"reads,omitempty"`
 	Position *Position `protobuf:"bytes,5,opt,name=position,proto3" json:"position,omitempty"`
 	// The checkpoint that this round cuts, if any.
-	Cuts          uint64 `protobuf:"varint,6,opt,name=cuts,proto3" json:"cuts,omitempty"`
+	Cuts uint64 `protobuf:"varint,6,opt,name=cuts,proto3" json:"cuts,omitempty"`
+	// A committed round that was sent tentatively comes again with only its number and hash.
+	Hash []byte `protobuf:"bytes,20,opt,name=hash,proto3" json:"hash,omitempty"`
+	// It is proposed, and may never be committed.
+	Tentative     bool `protobuf:"varint,21,opt,name=tentative,proto3" json:"tentative,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2303,6 +2307,20 @@ func (x *Delivery) GetCuts() uint64 {
 		return x.Cuts
 	}
 	return 0
+}
+
+func (x *Delivery) GetHash() []byte {
+	if x != nil {
+		return x.Hash
+	}
+	return nil
+}
+
+func (x *Delivery) GetTentative() bool {
+	if x != nil {
+		return x.Tentative
+	}
+	return false
 }
 
 type Deliveries struct {
@@ -4288,7 +4306,9 @@ type JournalEntry struct {
 	Chain []byte `protobuf:"bytes,4,opt,name=chain,proto3" json:"chain,omitempty"`
 	Round []byte `protobuf:"bytes,5,opt,name=round,proto3" json:"round,omitempty"`
 	// The replies to the round's writes, each led by its length.
-	Replies       []byte `protobuf:"bytes,6,opt,name=replies,proto3" json:"replies,omitempty"`
+	Replies []byte `protobuf:"bytes,6,opt,name=replies,proto3" json:"replies,omitempty"`
+	// It was not known to be committed when it arrived.
+	Tentative     bool `protobuf:"varint,20,opt,name=tentative,proto3" json:"tentative,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4363,6 +4383,13 @@ func (x *JournalEntry) GetReplies() []byte {
 		return x.Replies
 	}
 	return nil
+}
+
+func (x *JournalEntry) GetTentative() bool {
+	if x != nil {
+		return x.Tentative
+	}
+	return false
 }
 
 var File_internal_wire_wire_proto protoreflect.FileDescriptor
@@ -4542,14 +4569,16 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\tdecisions\x18\x03 \x01(\x04R\tdecisions\x12\x16\n" +
 	"\x06voided\x18\x04 \x01(\x04R\x06voided\x12\x1a\n" +
 	"\blateness\x18\x05 \x03(\x04R\blateness\x12\x1c\n" +
-	"\trotations\x18\x06 \x01(\x04R\trotations\"\xbe\x01\n" +
+	"\trotations\x18\x06 \x01(\x04R\trotations\"\xf0\x01\n" +
 	"\bDelivery\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12#\n" +
 	"\rprevious_hash\x18\x02 \x01(\fR\fpreviousHash\x12\x14\n" +
 	"\x05round\x18\x03 \x01(\fR\x05round\x12\x14\n" +
 	"\x05reads\x18\x04 \x03(\fR\x05reads\x125\n" +
 	"\bposition\x18\x05 \x01(\v2\x19.ledgerline.wire.PositionR\bposition\x12\x12\n" +
-	"\x04cuts\x18\x06 \x01(\x04R\x04cuts\"G\n" +
+	"\x04cuts\x18\x06 \x01(\x04R\x04cuts\x12\x12\n" +
+	"\x04hash\x18\x14 \x01(\fR\x04hash\x12\x1c\n" +
+	"\ttentative\x18\x15 \x01(\bR\ttentative\"G\n" +
 	"\n" +
 	"Deliveries\x129\n" +
 	"\n" +
@@ -4747,14 +4776,15 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\x06REVOKE\x10\x05\"/\n" +
 	"\aOutcome\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
-	"\x05error\x18\x02 \x01(\tR\x05error\"\xb7\x01\n" +
+	"\x05error\x18\x02 \x01(\tR\x05error\"\xd5\x01\n" +
 	"\fJournalEntry\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x125\n" +
 	"\bposition\x18\x02 \x01(\v2\x19.ledgerline.wire.PositionR\bposition\x12\x12\n" +
 	"\x04hash\x18\x03 \x01(\fR\x04hash\x12\x14\n" +
 	"\x05chain\x18\x04 \x01(\fR\x05chain\x12\x14\n" +
 	"\x05round\x18\x05 \x01(\fR\x05round\x12\x18\n" +
-	"\areplies\x18\x06 \x01(\fR\arepliesB\x1aZ\x18ledgerline/internal/wireb\x06proto3"
+	"\areplies\x18\x06 \x01(\fR\areplies\x12\x1c\n" +
+	"\ttentative\x18\x14 \x01(\bR\ttentativeB\x1aZ\x18ledgerline/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_wire_proto_rawDescOnce sync.Once

@@ -26,6 +26,8 @@ const (
 type oracle struct {
 	w       *world
 	machine variant.Machine
+	// proposed are the latest rounds sent tentatively.
+	proposed []*wire.Delivery
 	// hashes has every round's, from round 1, and last is the latest round.
 	hashes      [][]byte
 	last        *wire.Round
@@ -110,8 +112,22 @@ func (o *oracle) submitted(submitted *wire.Bundle) {
 	}
 }
 
-// delivered follows the log. Whatever a monitor hands out is committed for good.
+const maxProposed = 256
+
+// delivered follows the log. Whatever a monitor hands out, unless tentatively, is committed for good.
 func (o *oracle) delivered(by string, d *wire.Delivery) {
+	if d.Tentative {
+		o.proposed = append(o.proposed[max(len(o.proposed)-maxProposed, 0):], d)
+		return
+	}
+	if d.Round == nil {
+		i := slices.IndexFunc(o.proposed, func(p *wire.Delivery) bool { return bytes.Equal(p.Hash, d.Hash) })
+		if i < 0 {
+			o.w.violate(Durable, "%s confirmed a round %d that it had not sent", by, d.Number)
+			return
+		}
+		d = o.proposed[i]
+	}
 	hash := wire.RoundHash(d.PreviousHash, d.Number, d.Round)
 	switch known := uint64(len(o.hashes)); {
 	case d.Number <= known && bytes.Equal(hash, o.hashes[d.Number-1]):
