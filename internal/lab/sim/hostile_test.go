@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"io"
+	"slices"
 	"testing"
 	"time"
 
@@ -15,8 +16,10 @@ import (
 
 const (
 	// The attack is short, because Go's fuzzer gives an input only ten seconds.
-	attackFrom, attackUntil = 1500 * time.Millisecond, 4 * time.Second
-	maxMoves                = 32
+	bootLasts, attackLasts = 1500 * time.Millisecond, 2500 * time.Millisecond
+	// After ageingLasts the first checkpoints are forgotten, so that an empty executor must resync.
+	ageingLasts = 12 * time.Second
+	maxMoves    = 32
 	// A volley is so many forgeries at once. Each kind keeps so many samples to forge from.
 	volleySize, samplesKept = 24, 16
 )
@@ -85,9 +88,15 @@ const (
 	volley action = iota
 	// tamper forges half of the liars' own messages of a kind from then on, and so their answers too.
 	tamper
-	// upset wipes an honest executor, which then asks the liars for ranges, or kills the leader.
+	// upset strikes an honest node, once a script: the leader is killed, or an executor wiped.
 	upset
 )
+
+// wipes reports whether the first upset is a wipe. It is if its route leads to executors.
+func wipes(moves []move) bool {
+	i := slices.IndexFunc(moves, func(m move) bool { return m.action == upset })
+	return i >= 0 && moves[i].to == node.Executor
+}
 
 // parseMoves reads three bytes and a patch, led by its length, for each move.
 func parseMoves(script []byte) (moves []move) {
@@ -114,15 +123,19 @@ type attacker struct {
 // attack plays the moves in place of a storm, and then demands the usual recovery.
 func attack(w *world, moves []move) {
 	a := &attacker{storm: w.storm, samples: map[protoreflect.FieldDescriptor][]*wire.Message{}, tampering: map[protoreflect.FieldDescriptor]move{}}
-	a.kinds, a.ends, w.intercept = []strike{{"none", func(*storm) {}}}, attackUntil, a.intercept
+	from := bootLasts
+	if wipes(moves) {
+		from = ageingLasts
+	}
+	a.kinds, a.ends, w.intercept = []strike{{"none", func(*storm) {}}}, from+attackLasts, a.intercept
 	for _, liar := range a.liars {
 		liar.lied = true
 	}
 	for i, m := range moves {
-		w.runUntil(attackFrom + (attackUntil-attackFrom)*time.Duration(i)/time.Duration(len(moves)))
+		w.runUntil(from + attackLasts*time.Duration(i)/time.Duration(len(moves)))
 		a.play(m)
 	}
-	w.runUntil(attackUntil)
+	w.runUntil(a.ends)
 	w.intercept = nil
 	w.awaitCalm()
 }
@@ -132,11 +145,14 @@ func (a *attacker) play(m move) {
 	case m.action == tamper:
 		a.tampering[m.body] = m
 	case m.action == upset && !a.upsetOnce:
-		if a.upsetOnce = true; m.to == node.Monitor {
+		if a.upsetOnce = true; m.to != node.Executor {
 			a.stop(a.leader())
 			return
 		}
-		victim := pick(a.world, a.badDisks[1:]...)
+		victim := a.badDisks[1]
+		if victim.lied {
+			victim = a.badDisks[2]
+		}
 		a.stop(victim)
 		a.trouble(0, victim)
 		victim.disk, victim.diskHarmed = newDisk(), true
@@ -217,7 +233,12 @@ func (a *attacker) forge(sample *wire.Message, m move, liar *node.Peer) *wire.Me
 // node may panic or fail, no promise may break, and the cell must come back to health.
 func FuzzHostileExecutor(f *testing.F) {
 	for i := range byte(len(forgeable)) {
-		f.Add(uint64(i), []byte{i, byte(upset), 0, 0, i, byte(tamper), 1, 0, i, byte(volley), 1, 0, i, byte(volley), 3, 2, 1 << 3, 0x7f})
+		f.Add(uint64(i), []byte{i, byte(upset), 0, 0, i, byte(tamper), 1, 0, i, byte(volley), 0, 0, i, byte(volley), 1, 0, i, byte(volley), 3, 2, 1 << 3, 0x7f})
+	}
+	for seed := range uint64(3) {
+		const otherRecords = "\x12\x04\x01\x02iX"
+		i := byte(slices.Index(forgeable, route{bodies.ByName("range"), node.Executor}))
+		f.Add(seed, append([]byte{i, byte(tamper), 0, byte(len(otherRecords))}, otherRecords+string([]byte{i, byte(upset), 0, 0, 0, 0, 0, 0})...))
 	}
 	var everything []byte
 	for i := range byte(maxMoves) {
