@@ -60,8 +60,8 @@ It is not in use, because its price in faults is not known:
 - A leader that falls with a round sent and never committed makes all three seats replay at once. That should
   cost at least a promotion's time with nobody serving, against a limit of 1 s. It was not measured under load.
 - A journal's head may be a round that was never committed. A monitor with an old disk relies on those heads, and
-  79c510c has since tightened that very rule to close a hole in P1. The two have not been tested together.
+  79c510c has since tightened that very rule to close a hole in P1. A port past it passed 600
+  simulator seeds and the same lab run at 5% of the rate. The fault tests in `test/` were not run on it.
 - After a restart, an executor cannot hold a later leader to the tentative round at the head of its journal.
 
-It is the first thing to take up if 2 ms are needed: port it past 79c510c, and measure a leader's fall at full
-load.
+It is the first thing to take up if 2 ms are needed. Measure a leader's fall at full load first.
