@@ -12,7 +12,7 @@ DIR ?= cell
 
 export CGO_ENABLED = 0
 
-.PHONY: build run test compare fuzz model-check soak race lint generate simulate mutants
+.PHONY: build run demo test compare fuzz model-check soak race lint generate simulate mutants
 
 build:
 	go build -o bin/ ./cmd/...
@@ -20,6 +20,10 @@ build:
 
 run: build
 	bin/ledgerline up --dir $(DIR)
+
+# A minute: load runs, an executor is compromised, and the cell deals with it.
+demo: build
+	@bin/ledgerline-lab demo
 
 test:
 	go test -tags faults -timeout 45m ./...

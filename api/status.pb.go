@@ -48,8 +48,10 @@ type CellStatus struct {
 	LeaseTimeMs uint64                 `protobuf:"varint,15,opt,name=lease_time_ms,json=leaseTimeMs,proto3" json:"lease_time_ms,omitempty"`
 	// How many of the cluster's cells every serving gateway tells its clients of.
 	CellsAnnounced uint32 `protobuf:"varint,16,opt,name=cells_announced,json=cellsAnnounced,proto3" json:"cells_announced,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// This gateway's own, and so never stale.
+	Traffic       *Traffic `protobuf:"bytes,17,opt,name=traffic,proto3" json:"traffic,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CellStatus) Reset() {
@@ -194,6 +196,146 @@ func (x *CellStatus) GetCellsAnnounced() uint32 {
 	return 0
 }
 
+func (x *CellStatus) GetTraffic() *Traffic {
+	if x != nil {
+		return x.Traffic
+	}
+	return nil
+}
+
+// Traffic counts the requests that one gateway has answered since it started.
+type Traffic struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Voted requests by their bundle's wait, from its first request to its majority.
+	// Empty buckets are left out.
+	ReadWaits  []*Wait `protobuf:"bytes,1,rep,name=read_waits,json=readWaits,proto3" json:"read_waits,omitempty"`
+	WriteWaits []*Wait `protobuf:"bytes,2,rep,name=write_waits,json=writeWaits,proto3" json:"write_waits,omitempty"`
+	// The requests that ended without a voted reply, by their error.
+	NoMajority     uint64 `protobuf:"varint,3,opt,name=no_majority,json=noMajority,proto3" json:"no_majority,omitempty"`
+	Overloaded     uint64 `protobuf:"varint,4,opt,name=overloaded,proto3" json:"overloaded,omitempty"`
+	OutcomeUnknown uint64 `protobuf:"varint,5,opt,name=outcome_unknown,json=outcomeUnknown,proto3" json:"outcome_unknown,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Traffic) Reset() {
+	*x = Traffic{}
+	mi := &file_api_status_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Traffic) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Traffic) ProtoMessage() {}
+
+func (x *Traffic) ProtoReflect() protoreflect.Message {
+	mi := &file_api_status_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
+func (*Traffic) Descriptor() ([]byte, []int) {
+	return file_api_status_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Traffic) GetReadWaits() []*Wait {
+	if x != nil {
+		return x.ReadWaits
+	}
+	return nil
+}
+
+func (x *Traffic) GetWriteWaits() []*Wait {
+	if x != nil {
+		return x.WriteWaits
+	}
+	return nil
+}
+
+func (x *Traffic) GetNoMajority() uint64 {
+	if x != nil {
+		return x.NoMajority
+	}
+	return 0
+}
+
+func (x *Traffic) GetOverloaded() uint64 {
+	if x != nil {
+		return x.Overloaded
+	}
+	return 0
+}
+
+func (x *Traffic) GetOutcomeUnknown() uint64 {
+	if x != nil {
+		return x.OutcomeUnknown
+	}
+	return 0
+}
+
+// Wait counts the requests in one bucket, which is up to a quarter of its bound wide.
+type Wait struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	UpToUs        uint64                 `protobuf:"varint,1,opt,name=up_to_us,json=upToUs,proto3" json:"up_to_us,omitempty"`
+	Count         uint64                 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Wait) Reset() {
+	*x = Wait{}
+	mi := &file_api_status_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Wait) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Wait) ProtoMessage() {}
+
+func (x *Wait) ProtoReflect() protoreflect.Message {
+	mi := &file_api_status_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Wait.ProtoReflect.Descriptor instead.
+func (*Wait) Descriptor() ([]byte, []int) {
+	return file_api_status_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Wait) GetUpToUs() uint64 {
+	if x != nil {
+		return x.UpToUs
+	}
+	return 0
+}
+
+func (x *Wait) GetCount() uint64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
 type Node struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -223,7 +365,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_api_status_proto_msgTypes[1]
+	mi := &file_api_status_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -235,7 +377,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_api_status_proto_msgTypes[1]
+	mi := &file_api_status_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -248,7 +390,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_api_status_proto_rawDescGZIP(), []int{1}
+	return file_api_status_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Node) GetId() string {
@@ -362,7 +504,7 @@ type Resync struct {
 
 func (x *Resync) Reset() {
 	*x = Resync{}
-	mi := &file_api_status_proto_msgTypes[2]
+	mi := &file_api_status_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -374,7 +516,7 @@ func (x *Resync) String() string {
 func (*Resync) ProtoMessage() {}
 
 func (x *Resync) ProtoReflect() protoreflect.Message {
-	mi := &file_api_status_proto_msgTypes[2]
+	mi := &file_api_status_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -387,7 +529,7 @@ func (x *Resync) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resync.ProtoReflect.Descriptor instead.
 func (*Resync) Descriptor() ([]byte, []int) {
-	return file_api_status_proto_rawDescGZIP(), []int{2}
+	return file_api_status_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Resync) GetShare() float64 {
@@ -439,7 +581,7 @@ type Ejection struct {
 
 func (x *Ejection) Reset() {
 	*x = Ejection{}
-	mi := &file_api_status_proto_msgTypes[3]
+	mi := &file_api_status_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -451,7 +593,7 @@ func (x *Ejection) String() string {
 func (*Ejection) ProtoMessage() {}
 
 func (x *Ejection) ProtoReflect() protoreflect.Message {
-	mi := &file_api_status_proto_msgTypes[3]
+	mi := &file_api_status_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -464,7 +606,7 @@ func (x *Ejection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ejection.ProtoReflect.Descriptor instead.
 func (*Ejection) Descriptor() ([]byte, []int) {
-	return file_api_status_proto_rawDescGZIP(), []int{3}
+	return file_api_status_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Ejection) GetSerial() uint64 {
@@ -556,7 +698,7 @@ type Evidence struct {
 
 func (x *Evidence) Reset() {
 	*x = Evidence{}
-	mi := &file_api_status_proto_msgTypes[4]
+	mi := &file_api_status_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -568,7 +710,7 @@ func (x *Evidence) String() string {
 func (*Evidence) ProtoMessage() {}
 
 func (x *Evidence) ProtoReflect() protoreflect.Message {
-	mi := &file_api_status_proto_msgTypes[4]
+	mi := &file_api_status_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -581,7 +723,7 @@ func (x *Evidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evidence.ProtoReflect.Descriptor instead.
 func (*Evidence) Descriptor() ([]byte, []int) {
-	return file_api_status_proto_rawDescGZIP(), []int{4}
+	return file_api_status_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Evidence) GetKind() string {
@@ -657,7 +799,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_api_status_proto_msgTypes[5]
+	mi := &file_api_status_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -669,7 +811,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_api_status_proto_msgTypes[5]
+	mi := &file_api_status_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -682,7 +824,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_api_status_proto_rawDescGZIP(), []int{5}
+	return file_api_status_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Counters) GetReads() uint64 {
@@ -737,7 +879,7 @@ type Bucket struct {
 
 func (x *Bucket) Reset() {
 	*x = Bucket{}
-	mi := &file_api_status_proto_msgTypes[6]
+	mi := &file_api_status_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -749,7 +891,7 @@ func (x *Bucket) String() string {
 func (*Bucket) ProtoMessage() {}
 
 func (x *Bucket) ProtoReflect() protoreflect.Message {
-	mi := &file_api_status_proto_msgTypes[6]
+	mi := &file_api_status_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -762,7 +904,7 @@ func (x *Bucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bucket.ProtoReflect.Descriptor instead.
 func (*Bucket) Descriptor() ([]byte, []int) {
-	return file_api_status_proto_rawDescGZIP(), []int{6}
+	return file_api_status_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Bucket) GetUpToMs() uint64 {
@@ -783,7 +925,7 @@ var File_api_status_proto protoreflect.FileDescriptor
 
 const file_api_status_proto_rawDesc = "" +
 	"\n" +
-	"\x10api/status.proto\x12\rledgerline.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xa9\x04\n" +
+	"\x10api/status.proto\x12\rledgerline.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xdb\x04\n" +
 	"\n" +
 	"CellStatus\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x14\n" +
@@ -804,7 +946,22 @@ const file_api_status_proto_rawDesc = "" +
 	"\bcounters\x18\r \x01(\v2\x17.ledgerline.v1.CountersR\bcounters\x127\n" +
 	"\twall_time\x18\x0e \x01(\v2\x1a.google.protobuf.TimestampR\bwallTime\x12\"\n" +
 	"\rlease_time_ms\x18\x0f \x01(\x04R\vleaseTimeMs\x12'\n" +
-	"\x0fcells_announced\x18\x10 \x01(\rR\x0ecellsAnnounced\"\x83\x03\n" +
+	"\x0fcells_announced\x18\x10 \x01(\rR\x0ecellsAnnounced\x120\n" +
+	"\atraffic\x18\x11 \x01(\v2\x16.ledgerline.v1.TrafficR\atraffic\"\xdd\x01\n" +
+	"\aTraffic\x122\n" +
+	"\n" +
+	"read_waits\x18\x01 \x03(\v2\x13.ledgerline.v1.WaitR\treadWaits\x124\n" +
+	"\vwrite_waits\x18\x02 \x03(\v2\x13.ledgerline.v1.WaitR\n" +
+	"writeWaits\x12\x1f\n" +
+	"\vno_majority\x18\x03 \x01(\x04R\n" +
+	"noMajority\x12\x1e\n" +
+	"\n" +
+	"overloaded\x18\x04 \x01(\x04R\n" +
+	"overloaded\x12'\n" +
+	"\x0foutcome_unknown\x18\x05 \x01(\x04R\x0eoutcomeUnknown\"6\n" +
+	"\x04Wait\x12\x18\n" +
+	"\bup_to_us\x18\x01 \x01(\x04R\x06upToUs\x12\x14\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\"\x83\x03\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x12\n" +
@@ -877,31 +1034,36 @@ func file_api_status_proto_rawDescGZIP() []byte {
 	return file_api_status_proto_rawDescData
 }
 
-var file_api_status_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_api_status_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_api_status_proto_goTypes = []any{
 	(*CellStatus)(nil),            // 0: ledgerline.v1.CellStatus
-	(*Node)(nil),                  // 1: ledgerline.v1.Node
-	(*Resync)(nil),                // 2: ledgerline.v1.Resync
-	(*Ejection)(nil),              // 3: ledgerline.v1.Ejection
-	(*Evidence)(nil),              // 4: ledgerline.v1.Evidence
-	(*Counters)(nil),              // 5: ledgerline.v1.Counters
-	(*Bucket)(nil),                // 6: ledgerline.v1.Bucket
-	(*timestamppb.Timestamp)(nil), // 7: google.protobuf.Timestamp
+	(*Traffic)(nil),               // 1: ledgerline.v1.Traffic
+	(*Wait)(nil),                  // 2: ledgerline.v1.Wait
+	(*Node)(nil),                  // 3: ledgerline.v1.Node
+	(*Resync)(nil),                // 4: ledgerline.v1.Resync
+	(*Ejection)(nil),              // 5: ledgerline.v1.Ejection
+	(*Evidence)(nil),              // 6: ledgerline.v1.Evidence
+	(*Counters)(nil),              // 7: ledgerline.v1.Counters
+	(*Bucket)(nil),                // 8: ledgerline.v1.Bucket
+	(*timestamppb.Timestamp)(nil), // 9: google.protobuf.Timestamp
 }
 var file_api_status_proto_depIdxs = []int32{
-	1, // 0: ledgerline.v1.CellStatus.nodes:type_name -> ledgerline.v1.Node
-	3, // 1: ledgerline.v1.CellStatus.ejections:type_name -> ledgerline.v1.Ejection
-	5, // 2: ledgerline.v1.CellStatus.counters:type_name -> ledgerline.v1.Counters
-	7, // 3: ledgerline.v1.CellStatus.wall_time:type_name -> google.protobuf.Timestamp
-	2, // 4: ledgerline.v1.Node.resync:type_name -> ledgerline.v1.Resync
-	7, // 5: ledgerline.v1.Ejection.at:type_name -> google.protobuf.Timestamp
-	4, // 6: ledgerline.v1.Ejection.evidence:type_name -> ledgerline.v1.Evidence
-	6, // 7: ledgerline.v1.Counters.lateness:type_name -> ledgerline.v1.Bucket
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	3,  // 0: ledgerline.v1.CellStatus.nodes:type_name -> ledgerline.v1.Node
+	5,  // 1: ledgerline.v1.CellStatus.ejections:type_name -> ledgerline.v1.Ejection
+	7,  // 2: ledgerline.v1.CellStatus.counters:type_name -> ledgerline.v1.Counters
+	9,  // 3: ledgerline.v1.CellStatus.wall_time:type_name -> google.protobuf.Timestamp
+	1,  // 4: ledgerline.v1.CellStatus.traffic:type_name -> ledgerline.v1.Traffic
+	2,  // 5: ledgerline.v1.Traffic.read_waits:type_name -> ledgerline.v1.Wait
+	2,  // 6: ledgerline.v1.Traffic.write_waits:type_name -> ledgerline.v1.Wait
+	4,  // 7: ledgerline.v1.Node.resync:type_name -> ledgerline.v1.Resync
+	9,  // 8: ledgerline.v1.Ejection.at:type_name -> google.protobuf.Timestamp
+	6,  // 9: ledgerline.v1.Ejection.evidence:type_name -> ledgerline.v1.Evidence
+	8,  // 10: ledgerline.v1.Counters.lateness:type_name -> ledgerline.v1.Bucket
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_api_status_proto_init() }
@@ -909,14 +1071,14 @@ func file_api_status_proto_init() {
 	if File_api_status_proto != nil {
 		return
 	}
-	file_api_status_proto_msgTypes[3].OneofWrappers = []any{}
+	file_api_status_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_status_proto_rawDesc), len(file_api_status_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

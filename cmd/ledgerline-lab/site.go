@@ -21,6 +21,8 @@ type site struct {
 	cells  int
 	// volumes readies a fresh cell for power loss.
 	volumes bool
+	// quiet leaves the telling of a fresh cell's faults and ejections to the command.
+	quiet bool
 }
 
 // service is a running service, whoever started it.
@@ -65,7 +67,11 @@ func (s *site) withFresh(ctx context.Context, seed int64, work func(*service) er
 	}
 	say("starting a cell in %s", dir)
 	args := append([]string{"--cells", strconv.Itoa(s.cells)}, strings.Fields(s.upArgs)...)
-	c, err := cell.Start(ctx, cell.Options{Dir: dir, Args: args, Seed: seed, Volumes: s.volumes, Progress: os.Stderr})
+	options := cell.Options{Dir: dir, Args: args, Seed: seed, Volumes: s.volumes}
+	if !s.quiet {
+		options.Progress = os.Stderr
+	}
+	c, err := cell.Start(ctx, options)
 	if err != nil {
 		return err
 	}

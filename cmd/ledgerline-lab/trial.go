@@ -26,6 +26,8 @@ type trial struct {
 	options  *runOptions
 	workload *workload.Workload
 	report   *report.Report
+	// narrate, unless nil, runs beside the load.
+	narrate func(ctx context.Context, recorder report.Recorder, start time.Time)
 
 	service *service
 	ns      *load.Namespace
@@ -145,6 +147,9 @@ func (t *trial) offer(ctx context.Context, generator *load.Generator, observer *
 	})
 	if t.options.perSecond {
 		beside.Go(func() { printSeconds(printing, generator.Recorder(), start, w.Total()) })
+	}
+	if t.narrate != nil {
+		beside.Go(func() { t.narrate(printing, generator.Recorder(), start) })
 	}
 	drained = generator.Run(ctx, start)
 	stopPrinting()

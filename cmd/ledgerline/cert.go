@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"crypto/x509"
 	"errors"
 	"fmt"
@@ -26,6 +27,7 @@ func init() {
 func authorityFlag(cmd *cobra.Command) *string {
 	dir := cmd.Flags().String("dir", "", `the folder that "up" or "deploy" wrote, which holds the authority`)
 	cmd.MarkFlagRequired("dir")
+	cmd.MarkFlagDirname("dir")
 	return dir
 }
 
@@ -47,7 +49,9 @@ name to the same --out: a running client takes it up, and keeps its sessions.`,
 	flags.Uint32Var(&caller.UID, "uid", 0, "the user")
 	flags.Uint32Var(&caller.GID, "gid", 0, "the group")
 	flags.BoolVar(&caller.Admin, "admin", false, "make an administrator, who may act as any user and steer the cell")
+	asJSON := jsonFlag(cmd)
 	cmd.MarkFlagRequired("out")
+	cmd.MarkFlagDirname("out")
 	cmd.MarkFlagsRequiredTogether("uid", "gid")
 	cmd.MarkFlagsOneRequired("uid", "admin")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -65,33 +69,45 @@ name to the same --out: a running client takes it up, and keeps its sessions.`,
 		if err != nil {
 			return err
 		}
-		fmt.Fprintf(cmd.OutOrStdout(), "%s expires %s: export %s=%s\n",
-			pki.Serial(certificate), expiryOf(certificate), configVariable, filepath.Join(*out, deploy.ClientConfigName))
-		return nil
+		printer := newPrinter(cmd.OutOrStdout(), *asJSON)
+		err = printer.record(issuedOf(certificate, caller), fmt.Sprintf("%s expires %s: export %s=%s",
+			pki.Serial(certificate), expiryOf(certificate), configVariable, filepath.Join(*out, deploy.ClientConfigName)))
+		return cmp.Or(err, printer.Flush())
 	}
 	return cmd
 }
 
 func expiryOf(certificate *x509.Certificate) string { return certificate.NotAfter.Format(time.RFC3339) }
 
+// issuedOf is a certificate as --json shows it.
+func issuedOf(certificate *x509.Certificate, c meta.Caller) map[string]any {
+	return map[string]any{"serial": pki.Serial(certificate), "name": c.Name, "uid": c.UID, "gid": c.GID, "admin": c.Admin, "expires": expiryOf(certificate)}
+}
+
 func listIssuedCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "list --dir DIR", Short: "List the certificates issued, revoked or not", Args: cobra.NoArgs}
-	dir := authorityFlag(cmd)
+	dir, asJSON := authorityFlag(cmd), jsonFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		issued, err := deploy.Folder(*dir).Issued()
 		if err != nil {
 			return err
 		}
 		table := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
-		fmt.Fprintln(table, "SERIAL\tNAME\tUID\tGID\tADMIN\tEXPIRES")
+		out := newPrinter(table, *asJSON)
+		if !*asJSON {
+			fmt.Fprintln(out, "SERIAL\tNAME\tUID\tGID\tADMIN\tEXPIRES")
+		}
 		for _, certificate := range issued {
 			caller, err := pki.CallerOf(certificate)
 			if err != nil {
 				return err
 			}
-			fmt.Fprintf(table, "%s\t%s\t%d\t%d\t%v\t%s\n", pki.Serial(certificate), caller.Name, caller.UID, caller.GID, caller.Admin, expiryOf(certificate))
+			row := fmt.Sprintf("%s\t%s\t%d\t%d\t%v\t%s", pki.Serial(certificate), caller.Name, caller.UID, caller.GID, caller.Admin, expiryOf(certificate))
+			if err := out.record(issuedOf(certificate, caller), row); err != nil {
+				return err
+			}
 		}
-		return table.Flush()
+		return cmp.Or(out.Flush(), table.Flush())
 	}
 	return cmd
 }

@@ -72,9 +72,13 @@ func connect(ctx context.Context) (*client.Client, error) {
 	return client.Dial(ctx, config, client.Options{Gateway: rand.Int()})
 }
 
+func jsonFlag(cmd *cobra.Command) *bool {
+	return cmd.Flags().Bool("json", false, "print JSON, one object a line")
+}
+
 // reading makes cmd a client command, with --json, that completes paths.
 func reading(cmd *cobra.Command, run func(*invocation) error) *cobra.Command {
-	asJSON := cmd.Flags().Bool("json", false, "print JSON, one object a line")
+	asJSON := jsonFlag(cmd)
 	if cmd.ValidArgsFunction == nil {
 		cmd.ValidArgsFunction = completePath
 	}

@@ -1,11 +1,11 @@
 package main
 
 import (
+	"cmp"
 	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 
 	"github.com/spf13/cobra"
@@ -25,6 +25,7 @@ Each is proven, not provable (it rests on a trusted node's word), or FALSE, whic
 		Args:    cobra.ExactArgs(1),
 	}
 	authorityPath := cmd.Flags().String("authority", "", "the authority's certificate, as in a client's folder")
+	asJSON := jsonFlag(cmd)
 	cmd.MarkFlagRequired("authority")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		authority, err := pki.ReadCertificate(*authorityPath)
@@ -39,26 +40,28 @@ Each is proven, not provable (it rests on a trusted node's word), or FALSE, whic
 		if err := json.Unmarshal(text, &status); err != nil || len(status.Cells) == 0 {
 			return fmt.Errorf("%s is not what `ledgerline status --json` prints", args[0])
 		}
-		return checkEvidence(cmd.OutOrStdout(), authority, status.Cells)
+		out := newPrinter(cmd.OutOrStdout(), *asJSON)
+		return cmp.Or(checkEvidence(out, authority, status.Cells), out.Flush())
 	}
 	root.AddCommand(cmd)
 }
 
-func checkEvidence(out io.Writer, authority *x509.Certificate, cells []client.CellStatus) (failure error) {
+func checkEvidence(out *printer, authority *x509.Certificate, cells []client.CellStatus) (failure error) {
 	for _, cell := range cells {
-		if len(cell.Ejections) == 0 {
+		if len(cell.Ejections) == 0 && !out.json {
 			fmt.Fprintf(out, "%s: no ejections\n", cell.Name)
 		}
 		for _, e := range cell.Ejections {
-			fmt.Fprintf(out, "%s, ejection %d, %s %s: ", cell.Name, e.Serial, e.Node, e.Reason)
-			switch proof, err := evidence.Check(authority, cell.Name, e); {
-			case err == nil:
-				fmt.Fprintln(out, "proven:", proof)
-			case errors.Is(err, evidence.ErrUnproven):
-				fmt.Fprintln(out, err)
-			default:
-				fmt.Fprintln(out, "FALSE:", err)
-				failure = errors.New("some of the evidence is false")
+			proof, err := evidence.Check(authority, cell.Name, e)
+			verdict, text := "proven", "proven: "+proof
+			if errors.Is(err, evidence.ErrUnproven) {
+				verdict, text = "not provable", err.Error()
+			} else if err != nil {
+				verdict, text, failure = "false", "FALSE: "+err.Error(), errors.New("some of the evidence is false")
+			}
+			record := map[string]any{"cell": cell.Name, "serial": e.Serial, "node": e.Node, "reason": e.Reason, "verdict": verdict, "detail": text}
+			if err := out.record(record, fmt.Sprintf("%s, ejection %d, %s %s: %s", cell.Name, e.Serial, e.Node, e.Reason, text)); err != nil {
+				return err
 			}
 		}
 	}

@@ -38,7 +38,7 @@ the lease is lost or can no longer be vouched for.`,
 			}
 			lease, err := in.session.Acquire(in.ctx, in.args[0], mode, *ttl)
 			if err == nil {
-				err = holdLease(in, lease) // closing the session releases it
+				err = holdLease(in, lease)
 			}
 			return about(in.args[0], err)
 		}),
@@ -69,6 +69,9 @@ func holdLease(in *invocation, lease *client.Lease) error {
 	if lost := lease.Err(); lost != nil {
 		return lost
 	}
+	farewell, cancelFarewell := context.WithTimeout(context.WithoutCancel(in.ctx), farewellTime)
+	defer cancelFarewell()
+	_ = lease.Release(farewell) // it ends with the session otherwise
 	return err
 }
 

@@ -29,6 +29,7 @@ that long from when they first have contents. --mode none clears either.`,
 		Args:    cobra.MinimumNArgs(1),
 	}
 	mode := cmd.Flags().String("mode", "governance", "governance, compliance or none")
+	cmd.RegisterFlagCompletionFunc("mode", cobra.FixedCompletions([]string{"governance", "compliance", "none"}, cobra.ShellCompDirectiveNoFileComp))
 	until := cmd.Flags().String("until", "", "the end of the retention, as an `RFC3339` time")
 	period := cmd.Flags().String("default", "", "the `PERIOD` that a directory's new files inherit, such as 30d or 12h")
 	cmd.MarkFlagsMutuallyExclusive("until", "default")

@@ -15,7 +15,9 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"ledgerline/client"
 	"ledgerline/internal/cluster"
+	"ledgerline/internal/console"
 	"ledgerline/internal/deploy"
 	"ledgerline/internal/warden"
 	"ledgerline/internal/wire"
@@ -23,6 +25,7 @@ import (
 
 type upOptions struct {
 	dir, programs  string
+	console        string
 	shape          cluster.Shape
 	executorMemory cluster.Bytes
 	ratedLoad      int
@@ -37,6 +40,7 @@ func init() {
 		Long: `Run a whole cluster on this machine, in the foreground, until SIGINT or SIGTERM.
 
 Every node is its own process on free loopback ports, and is restarted if it dies.
+It serves the console on loopback, and prints its address.
 DIR/client.toml is an administrator's configuration, and DIR/logs holds the logs.
 The same DIR again resumes the cluster, with the nodes and settings in DIR/cluster.toml;
 a higher --cells adds cells to it.`,
@@ -46,6 +50,7 @@ a higher --cells adds cells to it.`,
 	o.addFlags(command)
 	o.flags.IntVar(&o.shape.Cells, "cells", 1, "the number of cells")
 	o.flags.StringVar(&o.programs, "programs", "", "the folder of the executors' programs (default this program's)")
+	o.flags.StringVar(&o.console, "console", "127.0.0.1:0", "the loopback `ADDRESS` of the console; port 0 is any that is free")
 	root.AddCommand(command)
 }
 
@@ -80,9 +85,31 @@ func (o *upOptions) run(command *cobra.Command) error {
 		return err
 	}
 	fmt.Fprintf(command.ErrOrStderr(), "starting %d nodes; their logs are in the folder logs\n", len(layout.Cells)*len(layout.Cells[0].Nodes))
+	if err := o.serveConsole(command); err != nil {
+		return err
+	}
 	announcer := &announcer{to: command.OutOrStdout(), warnings: command.ErrOrStderr(), line: "ready: export LEDGERLINE_CONFIG=" + filepath.Join(o.dir, deploy.ClientConfigName), cells: len(layout.Cells), whole: map[string]bool{}}
 	programs := warden.Programs{Ledgerline: self, ExecutorDir: cmp.Or(o.programs, filepath.Dir(self))}
 	return w.Run(command.Context(), layout, layout.Machines[0], programs, announcer.observe)
+}
+
+// serveConsole serves in the background. The cluster matters more, and outlives its failure.
+func (o *upOptions) serveConsole(command *cobra.Command) error {
+	config, err := client.LoadConfig(filepath.Join(o.dir, deploy.ClientConfigName))
+	if err != nil {
+		return err
+	}
+	door, err := console.Listen(o.console, nil)
+	if err != nil {
+		return fmt.Errorf("--console: %w", err)
+	}
+	fmt.Fprintln(command.ErrOrStderr(), "console:", door.URL())
+	go func() {
+		if err := console.Run(command.Context(), door, config); err != nil {
+			fmt.Fprintln(command.ErrOrStderr(), "the console has stopped:", err)
+		}
+	}()
+	return nil
 }
 
 // layOut makes or resumes the layout, and keeps it at path.

@@ -11,6 +11,7 @@ import (
 	"ledgerline/api"
 	"ledgerline/internal/node"
 	"ledgerline/internal/pki"
+	"ledgerline/internal/voter"
 	"ledgerline/internal/wire"
 	"ledgerline/meta"
 )
@@ -83,17 +84,25 @@ type picture struct {
 	view    *wire.View
 	history *wire.History
 	fresh   bool
+	traffic voter.Traffic
+}
+
+func (g *gateway) picture(ctx context.Context) (picture, error) {
+	return await(ctx, g, func(answer func(picture)) {
+		view, history, fresh := g.View()
+		traffic := g.Traffic()
+		traffic.NoMajority += g.turnedAway
+		traffic.Overloaded += g.overQuota.Load()
+		answer(picture{view, history, fresh, traffic})
+	})
 }
 
 func (s cellService) Status(ctx context.Context, _ *emptypb.Empty) (*api.CellStatus, error) {
-	heard, err := await(ctx, s.gateway, func(answer func(picture)) {
-		view, history, fresh := s.View()
-		answer(picture{view, history, fresh})
-	})
+	heard, err := s.picture(ctx)
 	if err != nil {
 		return nil, err
 	}
-	status := &api.CellStatus{Gateway: s.id, Stale: !heard.fresh, CellsAnnounced: uint32(len(s.cells))}
+	status := &api.CellStatus{Gateway: s.id, Stale: !heard.fresh, CellsAnnounced: uint32(len(s.cells)), Traffic: trafficOf(&heard.traffic)}
 	if heard.view != nil {
 		heard.describe(status, identityOf(ctx).admin)
 	}
@@ -179,4 +188,20 @@ func countersOf(c *wire.Counters) *api.Counters {
 		counters.Lateness = append(counters.Lateness, &api.Bucket{UpToMs: wire.LatenessBound(bucket), Count: count})
 	}
 	return counters
+}
+
+func trafficOf(t *voter.Traffic) *api.Traffic {
+	return &api.Traffic{
+		ReadWaits: waitsOf(&t.Reads), WriteWaits: waitsOf(&t.Writes),
+		NoMajority: t.NoMajority, Overloaded: t.Overloaded, OutcomeUnknown: t.OutcomeUnknown,
+	}
+}
+
+func waitsOf(w *voter.Waits) (waits []*api.Wait) {
+	for bucket, count := range w.Counts {
+		if count > 0 {
+			waits = append(waits, &api.Wait{UpToUs: uint64(voter.WaitBound(bucket).Microseconds()), Count: count})
+		}
+	}
+	return waits
 }

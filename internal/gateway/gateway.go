@@ -47,7 +47,7 @@ const (
 	cutOffTicks = int(time.Second / node.Tick)
 )
 
-// gateway is the actor. Other goroutines use only post, cutOff, guests and the constant id and cells.
+// gateway is the actor. Other goroutines use only post, cutOff, overQuota, guests and the constant id and cells.
 type gateway struct {
 	*voter.Voter
 	id     string
@@ -56,6 +56,9 @@ type gateway struct {
 	health *health.Server
 	cutOff atomic.Bool
 	guests *guests
+	// overQuota and turnedAway count the requests that never reached the voter.
+	overQuota  atomic.Uint64
+	turnedAway uint64
 
 	ticksSinceView int
 	serving        bool
@@ -111,6 +114,7 @@ func (g *gateway) Receive(from *node.Peer, m *wire.Message) {
 // would hold it, and send it on at the very moment that the gateway found out.
 func (g *gateway) submit(who *identity, r voter.Request) {
 	if view, history, _ := g.View(); view == nil || history == nil || who.barred.Load() {
+		g.turnedAway++
 		r.To.Deliver(r.Tag, []byte{byte(meta.NoMajority)})
 		return
 	}

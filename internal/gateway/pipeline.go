@@ -162,6 +162,7 @@ func (b *batch) add(tag uint64, request []byte) meta.Code {
 		return code
 	}
 	if !who.account.admit(op, len(calls)-start) {
+		b.pipeline.gateway.overQuota.Add(1)
 		return meta.Overloaded
 	}
 	b.calls = calls

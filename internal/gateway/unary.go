@@ -44,6 +44,7 @@ func (s metadataService) do(ctx context.Context, request *meta.Request) (*meta.R
 		return nil, api.StatusError(err)
 	}
 	if !who.account.admit(request.Op, len(call)) {
+		s.overQuota.Add(1)
 		return nil, api.StatusError(fmt.Errorf("%w: %s has too many requests outstanding", meta.Overloaded, who.account.name))
 	}
 	voted, err := await(ctx, s.gateway, func(answer func([]byte)) {

@@ -33,7 +33,7 @@ func (e *env) Now() time.Duration              { return time.Since(e.born) }
 func (e *env) Wall() time.Time                 { return time.Now().Round(0) }
 func (e *env) Random(p []byte)                 { rand.Read(p) }
 func (e *env) Sign(message []byte) []byte      { return ed25519.Sign(e.key, message) }
-func (e *env) Send(to string, m *wire.Message) { e.loop.do(func() { e.loop.mesh.Send(to, m) }) }
+func (e *env) Send(to string, m *wire.Message) { e.loop.send(to, m) }
 func (e *env) Disk() disk.FS                   { return e.folder }
 func (e *env) Fail(err error)                  { e.loop.fail(err) }
 func (e *env) Log() *slog.Logger               { return slog.Default() }

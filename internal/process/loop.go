@@ -24,13 +24,14 @@ type loop struct {
 	actor node.Actor
 	posts chan func()
 	// running is set once the actor has been built.
-	running  atomic.Bool
-	stalls   stalls
-	tickedAt time.Time
+	running   atomic.Bool
+	stalls    stalls
+	tickedAt  time.Time
+	overheard *overheard
 }
 
 func newLoop(mesh *link.Mesh) *loop {
-	l := &loop{mesh: mesh, posts: make(chan func(), maxPosts), stalls: stalls{stage: "loop"}}
+	l := &loop{mesh: mesh, posts: make(chan func(), maxPosts), stalls: stalls{stage: "loop"}, overheard: new(overheard)}
 	l.ctx, l.fail = context.WithCancelCause(context.Background())
 	return l
 }
@@ -101,7 +102,15 @@ func (l *loop) do(event func()) {
 }
 
 // Receive implements link.Receiver.
-func (l *loop) Receive(from *node.Peer, m *wire.Message) { l.do(func() { l.actor.Receive(from, m) }) }
+func (l *loop) Receive(from *node.Peer, m *wire.Message) {
+	l.overheard.received(m)
+	l.do(func() { l.actor.Receive(from, m) })
+}
+
+func (l *loop) send(to string, m *wire.Message) {
+	l.overheard.sent(m)
+	l.do(func() { l.mesh.Send(to, m) })
+}
 
 // Link implements link.Receiver.
 func (l *loop) Link(peer *node.Peer, up bool) { l.do(func() { l.actor.Link(peer, up) }) }

@@ -137,7 +137,7 @@ func run(host *Host, build Build) error {
 	go func() { loop.fail(serveHTTP(metrics, host.Mux)) }()
 	go followLayout(orders, func(nodes []link.Address) { loop.post(func() { mesh.Update(nodes) }) })
 
-	actor, err := assemble(host, build)
+	actor, err := assemble(host, metered(build, loop.overheard))
 	if err != nil {
 		return err
 	}

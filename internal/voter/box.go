@@ -1,6 +1,8 @@
 package voter
 
 import (
+	"time"
+
 	"ledgerline/internal/node"
 	"ledgerline/internal/wire"
 	"ledgerline/meta"
@@ -37,6 +39,9 @@ type box struct {
 	count     int
 	cost      uint32
 	waiting   []waiter
+
+	// arrivedAt is for the traffic alone. Every deadline is in ticks.
+	arrivedAt time.Duration
 
 	openedAt node.Ticks
 	deadline node.Ticks

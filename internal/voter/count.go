@@ -109,10 +109,12 @@ func (v *Voter) release(b *box, packed []byte) {
 		v.giveUp(b) // two variants are broken alike, which is beyond the promises
 		return
 	}
+	v.traffic.voted(b, v.env.Now())
 	v.answer(b, replies)
 }
 
 func (v *Voter) dispute(b *box, ballots ...ballot) {
+	v.traffic.Disputes++
 	dispute := &wire.Dispute{Round: ballots[1].Round, Bundle: b.id}
 	for _, cast := range ballots {
 		digest := wire.Hash(cast.RoundHash, wire.Number(b.id), cast.Replies)

@@ -79,6 +79,7 @@ type Voter struct {
 	probedAt      node.Ticks
 
 	commands []command
+	traffic  Traffic
 }
 
 type command struct {
@@ -97,6 +98,7 @@ func New(env node.Env) *Voter {
 func (v *Voter) Submit(r Request) {
 	class := classOf(r.Op)
 	if v.full(class) {
+		v.traffic.Overloaded++
 		r.To.Deliver(r.Tag, codeReply(meta.Overloaded))
 		return
 	}
@@ -104,6 +106,7 @@ func (v *Voter) Submit(r Request) {
 	if b == nil || !b.fits(r) {
 		v.nextID++
 		b = newBox(v.env.Self().ID, v.nextID, class, v.ticks)
+		b.arrivedAt = v.env.Now()
 		v.filling[class] = b
 		v.boxes[v.nextID] = b
 		v.byAge = append(v.byAge, b)
@@ -274,6 +277,7 @@ func (v *Voter) giveUp(b *box) {
 }
 
 func (v *Voter) fail(b *box, code meta.Code) {
+	v.traffic.failed(code, len(b.waiting))
 	reply := codeReply(code)
 	v.answer(b, slices.Repeat([][]byte{reply}, len(b.waiting)))
 	// Ballots that differ stay, so that a third can still show which was wrong.

@@ -1,0 +1,112 @@
+// Package console is the read-only web page of a cluster. It is a client like
+// any other: it asks for the status once a second, and keeps a few minutes of
+// rates, so that a page that has just been opened has something to plot.
+package console
+
+import (
+	"context"
+	"embed"
+	"encoding/json"
+	"io/fs"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"ledgerline/client"
+)
+
+const pollEvery = time.Second
+
+//go:embed page
+var embedded embed.FS
+
+// state is all that the page shows. It never changes once it is published.
+type state struct {
+	At time.Time `json:"at"`
+	// Error says why no cell could be asked. The cells are then as last heard.
+	Error string `json:"error,omitempty"`
+	Cells []cell `json:"cells"`
+}
+
+type cell struct {
+	client.CellStatus
+	Samples []sample `json:"samples"`
+}
+
+// console publishes the states that one goroutine observes.
+type console struct {
+	state     atomic.Pointer[state]
+	histories map[string]*history
+}
+
+func newConsole() *console {
+	c := &console{histories: map[string]*history{}}
+	c.state.Store(&state{At: time.Now(), Error: "connecting", Cells: []cell{}})
+	return c
+}
+
+// Run serves the console of the configured cluster until ctx ends. The cluster need not be up.
+func Run(ctx context.Context, door *Door, config *client.Config) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	c := newConsole()
+	go c.follow(ctx, config)
+	return door.serve(ctx, c.handler())
+}
+
+func (c *console) follow(ctx context.Context, config *client.Config) {
+	ticker := time.NewTicker(pollEvery)
+	defer ticker.Stop()
+	var cluster *client.Client
+	for {
+		var err error
+		if cluster == nil {
+			cluster, err = client.Dial(ctx, config, client.Options{})
+		}
+		if err == nil {
+			err = c.poll(ctx, cluster)
+		}
+		if err != nil {
+			c.state.Store(&state{At: time.Now(), Error: err.Error(), Cells: c.state.Load().Cells})
+		}
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			if cluster != nil {
+				cluster.Close()
+			}
+			return
+		}
+	}
+}
+
+func (c *console) poll(ctx context.Context, cluster *client.Client) error {
+	status, err := cluster.Status(ctx)
+	if err == nil {
+		now := time.Now()
+		c.observe(now, status, cluster.Traffic(ctx))
+	}
+	return err
+}
+
+func (c *console) observe(now time.Time, status *client.Status, traffic []client.Traffic) {
+	next := &state{At: now}
+	for _, s := range status.Cells {
+		if c.histories[s.Name] == nil {
+			c.histories[s.Name] = newHistory()
+		}
+		next.Cells = append(next.Cells, cell{s, c.histories[s.Name].add(now, s, traffic)})
+	}
+	c.state.Store(next)
+}
+
+func (c *console) handler() http.Handler {
+	page, _ := fs.Sub(embedded, "page")
+	mux := http.NewServeMux()
+	mux.Handle("GET /", http.FileServerFS(page))
+	mux.HandleFunc("GET /state.json", func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Type", "application/json")
+		_ = json.NewEncoder(w).Encode(c.state.Load()) // fails only if the browser has gone
+	})
+	return mux
+}

@@ -1,0 +1,93 @@
+# docs/OPERATIONS.md has a section for each alert, under its name.
+#
+# Every gateway that hears the leader reports the whole cell, so the rules take one
+# value a cell. None rests on an executor's own metrics, which a liar could forge.
+groups:
+  - name: ledgerline
+    rules:
+      - alert: NoLeader
+        expr: count by (cell) (up{job="ledgerline"}) unless on (cell) ledgerline_gateway_hears_leader == 1
+        for: 15s
+        labels: {severity: page}
+        annotations: {summary: "No gateway of {{ $labels.cell }} hears a leader"}
+
+      - alert: NoMajority
+        expr: max by (cell) (ledgerline_cell_voting_seats) < 2
+        for: 10s
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.cell }} refuses requests: fewer than two seats vote"}
+
+      - alert: TwoWayVoting
+        expr: max by (cell) (ledgerline_cell_voting_seats) == 2
+        for: 15s
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.cell }} votes two ways: one more fault stops it"}
+
+      - alert: ExecutorLied
+        expr: time() - max by (cell) (ledgerline_cell_last_ejection_timestamp_seconds{reason=~"wrong|early"}) < 3600
+        labels: {severity: page}
+        annotations: {summary: "An executor of {{ $labels.cell }} was outvoted within the hour"}
+
+      - alert: AuditFailed
+        expr: time() - max by (cell) (ledgerline_cell_last_failed_audit_timestamp_seconds) < 3600
+        labels: {severity: page}
+        annotations: {summary: "An executor of {{ $labels.cell }} failed an audit within the hour"}
+
+      - alert: TrustingOneCopy
+        expr: max by (cell) (ledgerline_cell_trusting_one_copy) == 1
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.cell }} believes one copy without a vote"}
+
+      - alert: MonitorAlarm
+        expr: max by (cell) (ledgerline_cell_alarms - ledgerline_cell_quarantine) > 0
+        for: 30s
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.cell }} has raised an alarm: see ledgerline status"}
+
+      - alert: RequestsRefused
+        expr: |
+          sum by (cell) (rate(ledgerline_gateway_unvoted_requests_total[1m]))
+            > 0.01 * sum by (cell) (rate(ledgerline_gateway_wait_seconds_count[1m]))
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: "Over 1% of the requests to {{ $labels.cell }} get no voted reply"}
+
+      - alert: PoolLow
+        expr: max by (cell, variant) (ledgerline_cell_standbys) < 1
+        for: 1m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.cell }} has no {{ $labels.variant }} standby ready"}
+
+      - alert: VariantQuarantined
+        expr: max by (cell) (ledgerline_cell_quarantine) == 1
+        labels: {severity: ticket}
+        annotations: {summary: "A variant of {{ $labels.cell }} is quarantined"}
+
+      - alert: NodeDown
+        expr: min by (cell, member) (ledgerline_cell_member_down) == 1
+        for: 2m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.member }} of {{ $labels.cell }} is down"}
+
+      - alert: RebuildSlow
+        expr: min by (cell, member) (ledgerline_cell_member_rebuilding) == 1
+        for: 2h
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.member }} of {{ $labels.cell }} has been rebuilding for two hours"}
+
+      - alert: FrequentEjections
+        expr: max by (cell) (increase(ledgerline_cell_ejections_total[15m])) > 5
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.cell }} keeps ejecting executors"}
+
+      - alert: SlowReplies
+        expr: histogram_quantile(0.99, sum by (cell, class, le) (rate(ledgerline_gateway_wait_seconds_bucket[1m]))) > 0.1
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "The p99 of a {{ $labels.class }} in {{ $labels.cell }} is over 100 ms"}
+
+      - alert: ExpiriesLate
+        expr: histogram_quantile(0.99, sum by (cell, le) (rate(ledgerline_cell_expiry_lateness_seconds_bucket[1m]))) > 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "Leases in {{ $labels.cell }} end over a second late"}

@@ -1,0 +1,51 @@
+# promtool test rules monitoring/alerts_test.yml
+rule_files: [alerts.yml]
+evaluation_interval: 5s
+
+tests:
+  - name: a short ejection pages nobody, and lasting two-way voting does
+    interval: 5s
+    input_series:
+      - {series: 'ledgerline_cell_voting_seats{cell="c",node="g1"}', values: "3 2 3 3 2x10"}
+      - {series: 'ledgerline_cell_voting_seats{cell="c",node="g2"}', values: "3 2 3 3 2x10"}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertstate="firing"}', eval_time: 25s, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 40s
+        exp_samples: [{labels: '{alertname="TwoWayVoting"}', value: 1}]
+
+  - name: the pool is low when any variant lacks a standby
+    interval: 1m
+    input_series:
+      - {series: 'ledgerline_cell_standbys{cell="c",variant="bolt"}', values: "2 0 0 0"}
+      - {series: 'ledgerline_cell_standbys{cell="c",variant="pebble"}', values: "2 1 1 1"}
+    alert_rule_test:
+      - alertname: PoolLow
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {cell: c, variant: bolt, severity: ticket}
+            exp_annotations: {summary: c has no bolt standby ready}
+
+  - name: a failed audit shows for an hour
+    interval: 1m
+    input_series:
+      - {series: 'ledgerline_cell_last_failed_audit_timestamp_seconds{cell="c"}', values: "0x69 4200x70"}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 65m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 71m
+        exp_samples: [{labels: '{alertname="AuditFailed"}', value: 1}]
+      - {expr: ALERTS, eval_time: 131m, exp_samples: []}
+
+  - name: a cell is silent when its gateways are cut off or down, but not when one is
+    interval: 5s
+    input_series:
+      - {series: 'up{job="ledgerline",cell="cut",node="g1"}', values: "1x10"}
+      - {series: 'ledgerline_gateway_hears_leader{cell="cut",node="g1"}', values: "0x10"}
+      - {series: 'up{job="ledgerline",cell="down",node="g1"}', values: "0x10"}
+      - {series: 'up{job="ledgerline",cell="well",node="g1"}', values: "0x10"}
+      - {series: 'ledgerline_gateway_hears_leader{cell="well",node="g2"}', values: "1x10"}
+    promql_expr_test:
+      - expr: count by (cell) (ALERTS{alertname="NoLeader",alertstate="firing"})
+        eval_time: 30s
+        exp_samples: [{labels: '{cell="cut"}', value: 1}, {labels: '{cell="down"}', value: 1}]
