@@ -82,17 +82,15 @@ func (l *life) run() {
 	ticks := time.NewTicker(node.Tick)
 	defer ticks.Stop()
 	for l.ctx.Err() == nil {
-		if l.Hung.Load() {
-			<-ticks.C
-			continue
-		}
+		event := func() { l.actor.Tick(); l.hearMonitor() }
 		select {
 		case <-ticks.C:
-			l.actor.Tick()
-			l.hearMonitor()
-		case event := <-l.posts:
-			event()
+		case event = <-l.posts:
 		}
+		for l.Hung.Load() && l.ctx.Err() == nil { // after the wait, so that nothing posted once it is hung slips through
+			<-ticks.C
+		}
+		event()
 		for range len(l.posts) {
 			(<-l.posts)()
 		}
