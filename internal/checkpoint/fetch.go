@@ -14,8 +14,6 @@ const (
 	fetchAhead = 8
 	// They travel in parts, of which so many are the size of a range.
 	partsPerRange = 3
-	// maxCheckpointBytes bounds what a peer can make this executor gather.
-	maxCheckpointBytes = 1 << 30
 
 	// fetchTicks is how long a peer has for each part, before another is asked.
 	fetchTicks = 4 * node.Tenth
@@ -25,7 +23,7 @@ const (
 )
 
 // fetcher gets certified checkpoints from peers. It need not trust them, since
-// the certificate gives the digest.
+// the certificate gives the digest and the size.
 type fetcher struct {
 	pending []*download
 	linked  map[string]bool
@@ -160,8 +158,9 @@ func (k *Keeper) judgePart(d *download, part *wire.CheckpointPart) verdict {
 	if part.Statement == nil || c == nil || d.number <= k.shelved {
 		return lacking
 	}
+	// A single part is checked against the digest at once. More are gathered only up to the certified size.
 	if !bytes.Equal(part.Statement.Digests, slices.Concat(c.Chain, c.Digest)) ||
-		part.Size > maxCheckpointBytes || part.Offset > part.Size || uint64(len(part.Data)) != min(part.Size-part.Offset, uint64(k.partBytes)) {
+		part.Size > max(c.Size, uint64(k.partBytes)) || part.Offset > part.Size || uint64(len(part.Data)) != min(part.Size-part.Offset, uint64(k.partBytes)) {
 		return cheating
 	}
 	if d.data == nil {

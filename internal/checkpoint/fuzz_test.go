@@ -29,7 +29,7 @@ var genuine = func() (b record.Batch) {
 
 func certify(changes record.Batch) *wire.Certificate {
 	digest := sha256.Sum256(changes)
-	return &wire.Certificate{Number: 1, Chain: make([]byte, sha256.Size), Digest: digest[:]}
+	return &wire.Certificate{Number: 1, Chain: make([]byte, sha256.Size), Digest: digest[:], Size: uint64(len(changes))}
 }
 
 func encode(m proto.Message) []byte {

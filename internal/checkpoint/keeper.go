@@ -192,7 +192,7 @@ func (k *Keeper) Link(peer *node.Peer, up bool) {
 	k.fetcher.linked[peer.ID] = up
 	if !up {
 		k.fetcher.abandon(peer.ID)
-		k.resync.abandon(peer.ID)
+		k.abandonRanges(peer.ID)
 	}
 }
 

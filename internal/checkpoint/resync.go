@@ -36,7 +36,7 @@ type resync struct {
 	lanes []*lane
 	// resumed says that an earlier life may have left records in the lanes.
 	resumed bool
-	// doubted is set once sources have disagreed. Every range then has three.
+	// doubted is set once sources have disagreed. Every range then has three, if it can.
 	doubted bool
 	// askedFor is the last checkpoint for which ranges were named.
 	askedFor uint64
@@ -58,11 +58,6 @@ type lane struct {
 	// suspect sent records that another variant contradicted. It is asked once
 	// more, beside two others, which shows who lied.
 	suspect string
-}
-
-type source struct {
-	id, variant string
-	answer      *wire.Range
 }
 
 // watermark is what was still missing at a checkpoint. It is written down once
@@ -93,17 +88,6 @@ func (r *resync) missing() (spans []span) {
 // holdsAt reports whether the store must stay at a checkpoint for a range to be loaded.
 func (r *resync) holdsAt(checkpoint uint64) bool {
 	return r != nil && slices.ContainsFunc(r.lanes, func(l *lane) bool { return l.request != nil && l.request.Checkpoint == checkpoint })
-}
-
-// abandon gives up the ranges that still wait for a peer.
-func (r *resync) abandon(peer string) {
-	if r != nil {
-		for _, l := range r.lanes {
-			if slices.ContainsFunc(l.sources, func(s *source) bool { return s.id == peer && s.answer == nil }) {
-				l.request, l.sources = nil, nil
-			}
-		}
-	}
 }
 
 // considerResync discards a store that can no longer catch up by checkpoints,
@@ -157,12 +141,7 @@ func (k *Keeper) stepResync() {
 				k.load(l)
 			}
 		case k.ticks > l.deadline:
-			for _, s := range l.sources {
-				if s.answer == nil && l.request.Checkpoint <= k.certified {
-					k.shun(s.id, cheatTicks)
-				}
-			}
-			l.request, l.sources, l.suspect = nil, nil, ""
+			k.giveUpOnSilent(l)
 		}
 	}
 	k.askForRanges()
@@ -206,92 +185,6 @@ func (k *Keeper) askForRange(l *lane, checkpoint uint64) {
 		k.env.Send(s.id, &wire.Message{Body: &wire.Message_RangeRequest{RangeRequest: request}})
 		l.request = request
 	}
-}
-
-// pickSources returns peers of up to that many variants and at least two,
-// standbys before actives; or the one copy that an operator has named; or nil.
-func (k *Keeper) pickSources(variants int, first string) (sources []*source) {
-	peers := slices.DeleteFunc(k.peers(), func(m *wire.Member) bool {
-		return m.Status.Phase != wire.Status_WHOLE || m.Status.Applied+rangeLag < k.view.Certified
-	})
-	burden := func(m *wire.Member) int {
-		switch {
-		case m.Id == first:
-			return -1
-		case m.Role == wire.Member_ACTIVE:
-			return int(k.shunned(m.Id) + node.Second)
-		}
-		return int(k.shunned(m.Id))
-	}
-	slices.SortStableFunc(peers, func(a, b *wire.Member) int { return burden(a) - burden(b) })
-	for _, m := range peers {
-		if len(sources) < variants && !slices.ContainsFunc(sources, func(s *source) bool { return s.variant == m.Variant }) {
-			sources = append(sources, &source{id: m.Id, variant: m.Variant})
-		}
-	}
-	if len(sources) >= 2 {
-		return sources
-	}
-	if slices.ContainsFunc(peers, func(m *wire.Member) bool { return m.Id == k.view.Trusted }) {
-		return []*source{{id: k.view.Trusted}}
-	}
-	return nil
-}
-
-func (k *Keeper) receiveRange(from *node.Peer, answer *wire.Range) {
-	if k.resync == nil {
-		return
-	}
-	for _, l := range k.resync.lanes {
-		i := slices.IndexFunc(l.sources, func(s *source) bool { return s.id == from.ID && s.answer == nil })
-		if i < 0 || answer.Request.GetCheckpoint() != l.request.Checkpoint || !bytes.Equal(answer.Request.GetStart(), l.start) {
-			continue
-		}
-		s := answer.Statement
-		switch {
-		case s == nil:
-			k.shun(from.ID, node.Second/2)
-		case s.Kind != wire.Statement_RANGE || s.Number != l.request.Checkpoint || !bytes.Equal(s.Subject, rangeSubject(l.request)):
-			k.shun(from.ID, cheatTicks)
-		default:
-			l.sources[i].answer = answer
-			return
-		}
-		l.request, l.sources, l.suspect = nil, nil, ""
-		return
-	}
-}
-
-// attested reports whether the records of a lane's range bear the digests of
-// two variants, and has the monitor judge any source that dissents.
-func (k *Keeper) attested(l *lane) bool {
-	sender, retried := l.sources[0], l.suspect
-	l.suspect = ""
-	digest := sender.answer.Digest()
-	if !bytes.Equal(digest, sender.answer.Statement.Digests) {
-		k.shun(sender.id, cheatTicks)
-		return false
-	}
-	agreeing, statements := 0, []*wire.Statement(nil)
-	for _, s := range l.sources {
-		statements = append(statements, s.answer.Statement)
-		if bytes.Equal(s.answer.Statement.Digests, digest) {
-			agreeing++
-		}
-	}
-	if agreeing < len(l.sources) {
-		k.resync.doubted = true
-		k.env.Log().Warn("sources disagree on a range", "checkpoint", l.request.Checkpoint, "sender", sender.id)
-		k.complain(statements...)
-	}
-	if agreeing < min(2, len(l.sources)) {
-		if len(l.sources) == 2 && retried == "" {
-			l.suspect = sender.id
-		}
-		k.shun(sender.id, shunTicks)
-		return false
-	}
-	return true
 }
 
 // load puts a lane's range in the store, which is at the range's checkpoint.

@@ -40,7 +40,7 @@ func (k *Keeper) Make(number uint64, rounds []record.Batch, chain []byte) {
 	k.shelving.Do(func() error {
 		h.changes = record.Merge(rounds...)
 		h.digest, h.size = sha256.Sum256(h.changes), len(h.changes)
-		h.statement = node.State(k.env, wire.Statement_CHECKPOINT, number, nil, slices.Concat(chain, h.digest[:]))
+		h.statement = node.State(k.env, wire.Statement_CHECKPOINT, number, wire.Number(uint64(h.size)), slices.Concat(chain, h.digest[:]))
 		if err := k.shelf.putChanges(number, h.changes); err != nil {
 			return err
 		}

@@ -63,7 +63,7 @@ func (k *Keeper) serveCheckpoint(peer string, request *wire.CheckpointRequest) {
 	h, s := k.held[request.Number], &k.server
 	if h != nil && h.statement == nil && request.Number <= k.shelved {
 		c := k.certificates[request.Number]
-		h.statement = node.State(k.env, wire.Statement_CHECKPOINT, c.Number, nil, slices.Concat(c.Chain, c.Digest))
+		h.statement = node.State(k.env, wire.Statement_CHECKPOINT, c.Number, wire.Number(uint64(h.size)), slices.Concat(c.Chain, c.Digest))
 	}
 	switch {
 	case h == nil || h.statement == nil || request.Offset > uint64(h.size):

@@ -136,7 +136,7 @@ type Statement_Kind int32
 const (
 	// The head of the vote chain after each round from number on.
 	Statement_VOTE Statement_Kind = 0
-	// The head of the vote chain at checkpoint number, and the digest of its changes.
+	// The head of the vote chain at checkpoint number, and the digest of its changes. The subject is their length.
 	Statement_CHECKPOINT Statement_Kind = 1
 	// The digest of the audit at checkpoint number. The subject is where the sweep goes on.
 	Statement_AUDIT Statement_Kind = 2
@@ -1450,17 +1450,19 @@ func (x *Seat) GetEpoch() uint64 {
 }
 
 // Certificate describes a checkpoint: all that a joiner needs to carry on from it.
-// Until two variants have attested it, it lacks the chain and the digest.
+// Until two variants have attested it, it lacks the chain, the digest and the size.
 type Certificate struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
-	Round         uint64                 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
-	Hash          []byte                 `protobuf:"bytes,3,opt,name=hash,proto3" json:"hash,omitempty"`
-	Chain         []byte                 `protobuf:"bytes,4,opt,name=chain,proto3" json:"chain,omitempty"`
-	Digest        []byte                 `protobuf:"bytes,5,opt,name=digest,proto3" json:"digest,omitempty"`
-	WallTime      int64                  `protobuf:"varint,6,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
-	LeaseTime     uint64                 `protobuf:"varint,7,opt,name=lease_time,json=leaseTime,proto3" json:"lease_time,omitempty"`
-	Audit         *Audit                 `protobuf:"bytes,8,opt,name=audit,proto3" json:"audit,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Number    uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Round     uint64                 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
+	Hash      []byte                 `protobuf:"bytes,3,opt,name=hash,proto3" json:"hash,omitempty"`
+	Chain     []byte                 `protobuf:"bytes,4,opt,name=chain,proto3" json:"chain,omitempty"`
+	Digest    []byte                 `protobuf:"bytes,5,opt,name=digest,proto3" json:"digest,omitempty"`
+	WallTime  int64                  `protobuf:"varint,6,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
+	LeaseTime uint64                 `protobuf:"varint,7,opt,name=lease_time,json=leaseTime,proto3" json:"lease_time,omitempty"`
+	Audit     *Audit                 `protobuf:"bytes,8,opt,name=audit,proto3" json:"audit,omitempty"`
+	// The length of its changes, so that no source can make a download endless.
+	Size          uint64 `protobuf:"varint,9,opt,name=size,proto3" json:"size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1549,6 +1551,13 @@ func (x *Certificate) GetAudit() *Audit {
 		return x.Audit
 	}
 	return nil
+}
+
+func (x *Certificate) GetSize() uint64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
 }
 
 type Certificates struct {
@@ -4483,7 +4492,7 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\x04base\x18\x05 \x01(\x04R\x04base\x12\x1f\n" +
 	"\vafter_round\x18\x06 \x01(\x04R\n" +
 	"afterRound\x12\x14\n" +
-	"\x05epoch\x18\a \x01(\x04R\x05epoch\"\xe7\x01\n" +
+	"\x05epoch\x18\a \x01(\x04R\x05epoch\"\xfb\x01\n" +
 	"\vCertificate\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x12\n" +
@@ -4493,7 +4502,8 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\twall_time\x18\x06 \x01(\x03R\bwallTime\x12\x1d\n" +
 	"\n" +
 	"lease_time\x18\a \x01(\x04R\tleaseTime\x12,\n" +
-	"\x05audit\x18\b \x01(\v2\x16.ledgerline.wire.AuditR\x05audit\"P\n" +
+	"\x05audit\x18\b \x01(\v2\x16.ledgerline.wire.AuditR\x05audit\x12\x12\n" +
+	"\x04size\x18\t \x01(\x04R\x04size\"P\n" +
 	"\fCertificates\x12@\n" +
 	"\fcertificates\x18\x01 \x03(\v2\x1c.ledgerline.wire.CertificateR\fcertificates\"1\n" +
 	"\x05Audit\x12\x14\n" +

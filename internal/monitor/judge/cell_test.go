@@ -238,7 +238,11 @@ func (c *cell) attest(p *puppet, wrong bool) {
 }
 
 func (p *puppet) says(kind wire.Statement_Kind, number uint64, digests []byte) *wire.Statement {
-	return &wire.Statement{Kind: kind, Executor: p.id, Incarnation: p.incarnation, Number: number, Digests: digests}
+	s := &wire.Statement{Kind: kind, Executor: p.id, Incarnation: p.incarnation, Number: number, Digests: digests}
+	if kind == wire.Statement_CHECKPOINT {
+		s.Subject = wire.Number(0) // its size
+	}
+	return s
 }
 
 // digest is the true digest of something, or the false one that all liars share.

@@ -3,6 +3,7 @@ package judge
 import (
 	"bytes"
 	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 	"maps"
 	"slices"
@@ -85,7 +86,7 @@ func (j *Judge) Statement(from *node.Peer, s *wire.Statement) {
 
 func (j *Judge) attest(from *node.Peer, s *wire.Statement) {
 	seat := j.SeatOf(from)
-	if seat < 0 || j.state.Checkpoint(s.Number) == nil || len(s.Digests) != 2*sha256.Size {
+	if seat < 0 || j.state.Checkpoint(s.Number) == nil || len(s.Digests) != 2*sha256.Size || len(s.Subject) != len(wire.Number(0)) {
 		return
 	}
 	j.tenures[seat].attested = max(j.tenures[seat].attested, s.Number)
@@ -128,6 +129,7 @@ func (j *Judge) certificate() *wire.Certificate {
 	maps.DeleteFunc(j.attested, func(number uint64, _ *poll) bool { return number+minKept < j.state.Certified })
 	certificate := proto.CloneOf(j.state.Checkpoint(agreed.Number))
 	certificate.Chain, certificate.Digest = agreed.Digests[:sha256.Size], agreed.Digests[sha256.Size:]
+	certificate.Size = binary.BigEndian.Uint64(agreed.Subject)
 	return certificate
 }
 
