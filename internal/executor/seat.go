@@ -291,7 +291,7 @@ func (s *seat) sendReplies(to, gateway string, batch []*step, onlyProbes bool) {
 		for i := range step.bundles {
 			if b := &step.bundles[i]; b.Gateway == gateway && (b.Probe || !onlyProbes) {
 				replies = append(replies, &wire.Reply{Bundle: b.Id, Round: step.entry.Number, RoundHash: step.entry.Hash, Replies: b.replies})
-				if size += len(b.replies); size >= maxRepliesBytes {
+				if size += len(b.replies); size >= maxRepliesBytes || len(replies) == wire.MaxReplies {
 					send()
 				}
 			}

@@ -68,6 +68,7 @@ func (l *leader) sendCertificates(executor string, first uint64) {
 
 // deliver sends every seat the committed rounds that it has room for.
 func (l *leader) deliver() {
+	l.reads.settle(l.judge.Settled())
 	everyone := l.state.Round
 	for i, seat := range l.state.Seats {
 		if seat.Empty() {
@@ -94,7 +95,7 @@ func (l *leader) deliverSome(executor string, f *feed, unvoted, last uint64) (mo
 			round.bytesBefore-oldest.bytesBefore >= windowBytes {
 			break
 		}
-		delivery, readBytes := l.reads.attach(round.Delivery, l.judge.Settled())
+		delivery, readBytes := l.reads.attach(round.Delivery)
 		deliveries = append(deliveries, delivery)
 		size += len(delivery.Round) + readBytes
 		more = size >= maxDeliveryBytes
@@ -109,6 +110,8 @@ func (l *leader) deliverSome(executor string, f *feed, unvoted, last uint64) (mo
 // the leader falls they are lost, and their clients ask again.
 type reads struct {
 	rounds []roundReads
+	// Of the rounds through settled, only those with probes still have their calls.
+	settled uint64
 }
 
 type roundReads struct {
@@ -118,28 +121,39 @@ type roundReads struct {
 }
 
 func (r *reads) add(d *wire.Delivery, round *wire.Round, calls [][]byte) {
-	held := roundReads{
-		delivery: &wire.Delivery{
-			Number: d.Number, PreviousHash: d.PreviousHash, Round: d.Round, Position: d.Position, Cuts: d.Cuts, Reads: calls,
-		},
-		probed: slices.ContainsFunc(round.Reads, (*wire.Bundle).GetProbe),
-	}
+	held := roundReads{delivery: withReads(d, calls), probed: slices.ContainsFunc(round.Reads, (*wire.Bundle).GetProbe)}
 	for _, bundle := range calls {
 		held.bytes += len(bundle)
 	}
 	r.rounds = append(r.rounds, held)
 }
 
-// attach returns a round with its reads, unless two seats have answered them
-// already: a seat that is behind catches up sooner without.
-func (r *reads) attach(d *wire.Delivery, settled uint64) (*wire.Delivery, int) {
+// settle lets go of the reads that two seats have answered. A seat that is behind
+// catches up sooner without them, and one that dawdles cannot make the leader hoard them.
+func (r *reads) settle(through uint64) {
+	if len(r.rounds) == 0 {
+		return
+	}
+	first := r.rounds[0].delivery.Number
+	for number := max(r.settled+1, first); number <= through; number++ {
+		if held := &r.rounds[number-first]; !held.probed {
+			held.delivery, held.bytes = withReads(held.delivery, nil), 0
+		}
+	}
+	r.settled = through
+}
+
+// withReads makes a copy, since a message that has been sent must not change.
+func withReads(d *wire.Delivery, calls [][]byte) *wire.Delivery {
+	return &wire.Delivery{Number: d.Number, PreviousHash: d.PreviousHash, Round: d.Round, Position: d.Position, Cuts: d.Cuts, Reads: calls}
+}
+
+// attach returns a round with the reads that are still held, and their size.
+func (r *reads) attach(d *wire.Delivery) (*wire.Delivery, int) {
 	if len(r.rounds) == 0 || d.Number < r.rounds[0].delivery.Number {
 		return d, 0
 	}
 	held := r.rounds[d.Number-r.rounds[0].delivery.Number]
-	if d.Number <= settled && !held.probed {
-		return d, 0
-	}
 	return held.delivery, held.bytes
 }
 

@@ -106,7 +106,7 @@ func (l *leader) receive(from *node.Peer, message *wire.Message) {
 	case *wire.Message_Dispute:
 		l.judge.Dispute(from.ID, body.Dispute)
 	case *wire.Message_Complaint:
-		l.judge.Complaint(body.Complaint)
+		l.judge.Complaint(from.ID, body.Complaint)
 	case *wire.Message_Command:
 		l.conclude(from.ID, body.Command, l.judge.Command(body.Command))
 	}
@@ -132,8 +132,8 @@ func (l *leader) reported(from *node.Peer, reports *wire.Reports) {
 
 // relay passes a seat's replies to probes on to their gateway.
 func (l *leader) relay(from *node.Peer, replies *wire.Replies) {
-	if seat := l.judge.SeatOf(from); seat >= 0 && slices.Contains(l.cell.Gateways, replies.Gateway) {
-		if asked := l.judge.Probed(seat, replies.Replies); len(asked) > 0 {
+	if seat := l.judge.SeatOf(from); seat >= 0 {
+		if asked := l.judge.Probed(seat, replies); len(asked) > 0 {
 			relay := &wire.Relay{Executor: from.ID, Incarnation: from.Incarnation, Replies: asked}
 			l.env.Send(replies.Gateway, &wire.Message{Body: &wire.Message_Relay{Relay: relay}})
 		}

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"ledgerline/internal/wire"
-	"ledgerline/meta"
 )
 
 // ballot is one executor's reply to a bundle. Who sent it comes from the
@@ -25,7 +24,7 @@ func (b ballot) matches(other ballot) bool {
 func (v *Voter) cast(executor string, incarnation uint64, replies []*wire.Reply) {
 	for _, reply := range replies {
 		b := v.boxes[reply.Bundle]
-		if b == nil || b.sentTo == "" && !b.answered || len(reply.Replies) > b.count*(meta.MaxReplyBytes+4) {
+		if b == nil || b.sentTo == "" && !b.answered || !reply.Fits(b.count) {
 			continue
 		}
 		if i := slices.IndexFunc(b.ballots, func(old ballot) bool { return old.executor == executor }); i >= 0 {

@@ -8,6 +8,8 @@ import (
 	"iter"
 	"math"
 	"math/bits"
+
+	"ledgerline/meta"
 )
 
 // Version is that of the messages. Links refuse a peer with another.
@@ -23,6 +25,8 @@ const (
 	// MaxBundleCalls and MaxBundleBytes bound a bundle, and so its reply.
 	MaxBundleCalls = 256
 	MaxBundleBytes = 512 << 10
+	// MaxReplies bounds the replies in one message, and so the work that it can cause.
+	MaxReplies = 4096
 	// MaxMessageBytes bounds every frame.
 	MaxMessageBytes = 32 << 20
 )
@@ -86,6 +90,11 @@ func (s *Statement) Signed() []byte {
 func (r *Range) Digest() []byte {
 	sum := Hash(r.Records, r.Next)
 	return sum[:]
+}
+
+// Fits reports whether r is small enough to be the reply to so many calls.
+func (r *Reply) Fits(calls int) bool {
+	return len(r.RoundHash) <= sha256.Size && len(r.Replies) <= calls*(meta.MaxReplyBytes+4)
 }
 
 // Empty reports whether nobody holds the seat.

@@ -34,6 +34,8 @@ type cell struct {
 	// renewed are the timers whose decisions will be void, and probeNext puts a probe in the next round.
 	renewed   []uint64
 	probeNext bool
+	// writes are in every round.
+	writes []*wire.Bundle
 	// onCommit sees each control entry once it has been applied, with the seats before it.
 	onCommit func(c *wire.Control, before []*wire.Seat)
 }
@@ -117,10 +119,10 @@ func (c *cell) propose() {
 	if c.inFlight != nil {
 		return
 	}
-	r := &wire.Round{LeaseTime: c.leaseTime(), WallTime: int64(c.now.Duration()), Control: c.judge.Decide()}
+	r := &wire.Round{LeaseTime: c.leaseTime(), WallTime: int64(c.now.Duration()), Control: c.judge.Decide(), Writes: c.writes}
 	r.Decisions = c.tally.Decide(c.state.Round+1, r.LeaseTime, 512)
 	if c.probeNext {
-		r.Reads, c.probeNext = []*wire.Bundle{{Id: 1, Probe: true}}, false
+		r.Reads, c.probeNext = []*wire.Bundle{{Id: 1, Count: 1, Probe: true}}, false
 	}
 	c.inFlight = r
 }
@@ -188,10 +190,24 @@ func (c *cell) work(p *puppet, habit string) {
 			c.attest(p, habit == "lying" || habit == "wrong-digests")
 		}
 		if seat := c.judge.SeatOf(p.peer()); seat >= 0 && habit != "no-replies" {
-			c.judge.Probed(seat, p.probes)
+			c.judge.Probed(seat, p.replies(habit))
 		}
 	}
 	p.probes = nil
+}
+
+// replies answers a puppet's probes, perhaps so that no gateway would weigh the answers.
+func (p *puppet) replies(habit string) *wire.Replies {
+	replies := &wire.Replies{Replies: p.probes}
+	if habit == "misdirected-replies" {
+		replies.Gateway = "another"
+	}
+	for _, reply := range p.probes {
+		if habit == "huge-replies" {
+			reply.Replies = make([]byte, 1<<20)
+		}
+	}
+	return replies
 }
 
 // store applies the certified checkpoints, and answers their audits.

@@ -17,13 +17,20 @@ import (
 const (
 	// maxUncertified stops the cutting of checkpoints that nobody certifies.
 	maxUncertified = 4
-	// maxSeatLag is how many checkpoints of log are kept for a seat that lags.
-	maxSeatLag = 240
+	// The log is kept for a seat that lags, up to so many checkpoints and bytes.
+	// A full log stops the cell, and a dawdler must not be able to fill it.
+	maxSeatLag      = 240
+	maxSeatLagBytes = 512 << 20
 	// Checkpoints are kept for a straggler up to both bounds, and for anyone at
 	// least minKept.
 	minKept      = 40
 	maxKept      = 2400
 	maxKeptBytes = 512 << 20
+
+	// Checking signatures takes the time of the loop that closes rounds. So an executor
+	// is heard once every complaintTicks, and can save up for maxComplaints.
+	complaintTicks = node.Tenth / 4
+	maxComplaints  = 16
 )
 
 // poll gathers statements on one question, the first from each executor.
@@ -135,10 +142,12 @@ func (j *Judge) certificate() *wire.Certificate {
 
 // Complaint weighs the statements that one executor was given by others. The
 // complainer may be the liar, so only signatures count.
-func (j *Judge) Complaint(complaint *wire.Complaint) {
-	if len(complaint.Statements) > len(j.cell.Executors) {
+func (j *Judge) Complaint(from string, complaint *wire.Complaint) {
+	heardUntil := max(j.complainedUntil[from], j.now) + complaintTicks
+	if len(complaint.Statements) > len(j.cell.Executors) || heardUntil > j.now+maxComplaints*complaintTicks {
 		return
 	}
+	j.complainedUntil[from] = heardUntil
 	ranges := new(poll)
 	var question *wire.Statement
 	for _, s := range complaint.Statements {
@@ -167,7 +176,10 @@ func (j *Judge) trim(c *wire.Control) {
 	behind := func(n uint64) uint64 { return j.state.Certified - min(n, j.state.Certified) }
 	trim := min(j.survivingCheckpoint(), behind(currentCheckpoints))
 	for _, t := range j.tenures {
-		for t != nil && trim > max(j.state.Trimmed, behind(maxSeatLag)) && j.state.Checkpoint(trim).Round > t.voted {
+		if t == nil || j.votes.backlogAfter(t.voted, j.now).WriteBytes > maxSeatLagBytes {
+			continue
+		}
+		for trim > max(j.state.Trimmed, behind(maxSeatLag)) && j.state.Checkpoint(trim).Round > t.voted {
 			trim--
 		}
 	}

@@ -47,6 +47,8 @@ type Judge struct {
 	attested map[uint64]*poll
 	audits   audits
 	cutAt    node.Ticks
+	// complainedUntil is how far into the future each executor has spent its right to complain.
+	complainedUntil map[string]node.Ticks
 
 	// findings wait for the next control entry, at most one for each executor.
 	findings []finding
@@ -75,11 +77,12 @@ type finding struct {
 func New(cell *node.Cell, s *state.State, census *Census, tally *timers.Tally, draw func() uint64) *Judge {
 	j := &Judge{
 		cell: cell, state: s, census: census, timers: tally, draw: draw,
-		votes:          votes{first: s.Round + 1, settled: s.Round},
-		attested:       map[uint64]*poll{},
-		audits:         audits{cursor: s.AuditCursor},
-		orders:         new(wire.Control),
-		slowReplacedAt: map[string]node.Ticks{},
+		votes:           votes{first: s.Round + 1, settled: s.Round},
+		attested:        map[uint64]*poll{},
+		audits:          audits{cursor: s.AuditCursor},
+		orders:          new(wire.Control),
+		slowReplacedAt:  map[string]node.Ticks{},
+		complainedUntil: map[string]node.Ticks{},
 	}
 	j.followSeats()
 	return j

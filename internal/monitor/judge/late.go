@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"cmp"
 	"fmt"
 	"iter"
 	"slices"
@@ -33,13 +34,17 @@ type tenure struct {
 	matched    uint64
 	attested   uint64
 	caughtUp   bool
-	// probes are the bundles that it must answer through the monitor.
+	// probes are the bundles that it must answer through the monitor, by round.
 	probes []probe
 
 	owesVote, owesDigest, owesReport, owesReply, owesStore debt
 }
 
-type probe struct{ round, bundle uint64 }
+type probe struct {
+	round, bundle uint64
+	gateway       string
+	calls         int
+}
 
 // debt times how long a seat takes to reach a point that its peers have passed.
 type debt struct {
@@ -93,19 +98,24 @@ func (j *Judge) expectProbes(round *wire.Round) {
 		for _, bundle := range bundles {
 			for _, t := range j.seated() {
 				if bundle.Probe && t.caughtUp && len(t.probes) < maxProbes {
-					t.probes = append(t.probes, probe{j.state.Round, bundle.Id})
+					t.probes = append(t.probes, probe{j.state.Round, bundle.Id, bundle.Gateway, int(bundle.Count)})
 				}
 			}
 		}
 	}
 }
 
-// Probed notes a seat's replies, and returns those that answer a probe.
-func (j *Judge) Probed(seat int, replies []*wire.Reply) (asked []*wire.Reply) {
+// Probed notes a seat's replies, and returns those that answer a probe. One that
+// its gateway would never weigh, being misdirected or too large, answers nothing.
+func (j *Judge) Probed(seat int, replies *wire.Replies) (asked []*wire.Reply) {
 	t := j.tenures[seat]
-	for _, reply := range replies {
-		if i := slices.Index(t.probes, probe{reply.Round, reply.Bundle}); i >= 0 {
-			t.probes, asked = slices.Delete(t.probes, i, i+1), append(asked, reply)
+	for _, reply := range replies.Replies {
+		i, _ := slices.BinarySearchFunc(t.probes, reply.Round, func(p probe, round uint64) int { return cmp.Compare(p.round, round) })
+		for ; i < len(t.probes) && t.probes[i].round == reply.Round; i++ {
+			if p := t.probes[i]; p.bundle == reply.Bundle && p.gateway == replies.Gateway && reply.Fits(p.calls) {
+				t.probes, asked = slices.Delete(t.probes, i, i+1), append(asked, reply)
+				break
+			}
 		}
 	}
 	return asked

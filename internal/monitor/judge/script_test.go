@@ -73,6 +73,8 @@ func (c *cell) do(command string) (err error) {
 		c.elect()
 	case "probe":
 		c.probeNext = true
+	case "write": // so many MiB a round
+		c.writes = []*wire.Bundle{{Calls: make([]byte, number(words[1])<<20)}}
 	case "renew":
 		c.renewed = append(c.renewed, number(words[1]))
 	case "clear-quarantine":
@@ -157,7 +159,7 @@ func (c *cell) complain(by *puppet, kind string, statements []string) {
 		s.Signature = testKey(signer.id).sign(s.Signed())
 		complaint.Statements = append(complaint.Statements, s)
 	}
-	c.judge.Complaint(complaint)
+	c.judge.Complaint(by.id, complaint)
 }
 
 // testKey signs by prefixing its name.

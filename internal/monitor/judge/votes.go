@@ -26,13 +26,14 @@ type votes struct {
 	// settled is the last round on which two variants agreed.
 	settled   uint64
 	settledAt node.Ticks
-	// cost is that of all rounds so far.
-	cost uint64
+	// cost and writeBytes are those of all rounds so far.
+	cost, writeBytes uint64
 }
 
 type round struct {
 	committedAt node.Ticks
 	costBefore  uint64
+	bytesBefore uint64
 	ballots     [wire.SeatCount + 1]ballot
 }
 
@@ -43,10 +44,11 @@ type ballot struct {
 }
 
 func (v *votes) open(r *wire.Round, now node.Ticks) {
-	v.rounds = append(v.rounds, round{committedAt: now, costBefore: v.cost})
+	v.rounds = append(v.rounds, round{committedAt: now, costBefore: v.cost, bytesBefore: v.writeBytes})
 	for _, bundles := range [][]*wire.Bundle{r.Reads, r.Writes} {
 		for _, bundle := range bundles {
 			v.cost += uint64(bundle.Cost)
+			v.writeBytes += uint64(len(bundle.Calls)) // a round holds no read's calls
 		}
 	}
 }
@@ -60,8 +62,9 @@ func (v *votes) prune(slowest uint64) {
 
 // Backlog is the committed work that has yet to be done.
 type Backlog struct {
-	Age  node.Ticks
-	Cost uint64
+	Age        node.Ticks
+	Cost       uint64
+	WriteBytes uint64
 }
 
 func (v *votes) backlogAfter(number uint64, now node.Ticks) Backlog {
@@ -69,7 +72,8 @@ func (v *votes) backlogAfter(number uint64, now node.Ticks) Backlog {
 	if i >= uint64(len(v.rounds)) {
 		return Backlog{}
 	}
-	return Backlog{Age: now - v.rounds[i].committedAt, Cost: v.cost - v.rounds[i].costBefore}
+	r := &v.rounds[i]
+	return Backlog{Age: now - r.committedAt, Cost: v.cost - r.costBefore, WriteBytes: v.writeBytes - r.bytesBefore}
 }
 
 // Vote counts a seat's vote on one or more rounds.
