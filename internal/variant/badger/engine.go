@@ -15,40 +15,46 @@ import (
 	badgerdb "github.com/dgraph-io/badger/v4"
 	badgeroptions "github.com/dgraph-io/badger/v4/options"
 
+	"ledgerline/internal/record"
 	"ledgerline/internal/variant"
 )
 
-// Badger holds two kinds of key: pagePrefix and a fence, whose value is a run,
-// and marksKey, whose value is the format's version and the two marks.
+// Badger holds three kinds of key: pagePrefix and a fence, whose value is a run;
+// spills; and marksKey, whose value is the format's version and the marks.
 const (
 	pagePrefix    = 'p'
 	marksKey      = "m"
-	formatVersion = 1
-	marksBytes    = 1 + 8 + 8
+	formatVersion = 2
+	marksBytes    = 1 + 4*8
 )
 
 const (
 	// keptVersions is how many commits a reader may fall behind without a retry.
 	keptVersions = 16
 
-	// A page is removed by an empty value that expires, not by a deletion.
+	// A key is removed by an empty value that expires, not by a deletion.
 	// Collecting the value log can copy an old version of a key into the
 	// memtable, and it would come back to life if a compaction dropped the
 	// deletion before the two met.
-	removedPage = 1
+	removedKey  = 1
 	removalLife = 10 * time.Minute
 
 	// collectRatio is the share of garbage at which a value-log file is rewritten.
 	collectRatio = 0.5
 )
 
-type marks struct{ oldest, newest uint64 }
+type marks struct {
+	oldest, newest uint64
+	spilled        versions // of the sweep that raised oldest
+}
 
 // engine is the pages in Badger. Every commit is atomic, synced, and has the
 // next version. Commits are made one at a time.
 type engine struct {
 	db        *badgerdb.DB
+	log       valueLog
 	version   uint64
+	spills    []uint64      // the versions of those that exist, ascending
 	discarded atomic.Uint64 // versions below this may be unreadable
 	marks     atomic.Pointer[marks]
 }
@@ -70,7 +76,7 @@ func openEngine(options variant.Options) (*engine, error) {
 	if err != nil {
 		return nil, asCorrupt(err)
 	}
-	e := &engine{db: db, version: db.MaxVersion()}
+	e := &engine{db: db, log: valueLog{dir: options.Dir}, version: db.MaxVersion()}
 	if err := e.readMarks(); err != nil {
 		return nil, errors.Join(asCorrupt(err), db.Close())
 	}
@@ -119,21 +125,26 @@ func (e *engine) readMarks() error {
 	if len(value) != marksBytes || value[0] != formatVersion {
 		return fmt.Errorf("the marks %x are not of format %d", value, formatVersion)
 	}
-	e.marks.Store(&marks{binary.BigEndian.Uint64(value[1:]), binary.BigEndian.Uint64(value[9:])})
+	word := func(i int) uint64 { return binary.BigEndian.Uint64(value[1+8*i:]) }
+	e.marks.Store(&marks{word(0), word(1), versions{word(2), word(3)}})
 	return nil
 }
 
-// fences yields the fence of every page, ascending.
-func (e *engine) fences(yield func(fence []byte)) {
+// each yields the keys with a prefix that have not been removed, ascending.
+func (e *engine) each(prefix byte, yield func(*badgerdb.Item)) {
 	txn := e.db.NewTransactionAt(math.MaxUint64, false)
 	defer txn.Discard()
-	pages := txn.NewIterator(badgerdb.IteratorOptions{Prefix: []byte{pagePrefix}})
-	defer pages.Close()
-	for pages.Rewind(); pages.Valid(); pages.Next() {
-		if item := pages.Item(); item.UserMeta() != removedPage {
-			yield(item.Key()[1:])
+	keys := txn.NewIterator(badgerdb.IteratorOptions{Prefix: []byte{prefix}})
+	defer keys.Close()
+	for keys.Rewind(); keys.Valid(); keys.Next() {
+		if item := keys.Item(); item.UserMeta() != removedKey {
+			yield(item)
 		}
 	}
+}
+
+func (e *engine) pages(yield func(fence []byte, a address)) {
+	e.each(pagePrefix, func(item *badgerdb.Item) { yield(item.Key()[1:], addressOf(item)) })
 }
 
 func (e *engine) get(dst, key []byte, version uint64) ([]byte, error) {
@@ -143,39 +154,48 @@ func (e *engine) get(dst, key []byte, version uint64) ([]byte, error) {
 	if err != nil {
 		return dst, err
 	}
-	return item.ValueCopy(dst)
-}
-
-// read copies a page, as it was at a version, into dst.
-func (e *engine) read(dst run, fence []byte, version uint64) (run, error) {
-	records, err := e.get(dst, append([]byte{pagePrefix}, fence...), version)
-	switch {
-	case errors.Is(err, badgerdb.ErrKeyNotFound) && isPermanent(fence):
-		return dst, nil
-	case err == nil && len(records) == 0: // Badger's answer to a bad checksum
+	if dst, err = item.ValueCopy(dst); err == nil && len(dst) == 0 { // Badger's answer to a bad checksum
 		err = errors.New("the value is unreadable")
 	}
+	return dst, err
+}
+
+// addressAt asks Badger where a page was at a version.
+func (e *engine) addressAt(fence []byte, version uint64) address {
+	txn := e.db.NewTransactionAt(version, false)
+	defer txn.Discard()
+	item, err := txn.Get(pageKey(fence))
 	if err != nil {
-		return dst, asCorrupt(fmt.Errorf("page %q: %w", fence, err))
+		return 0
 	}
-	return records, nil
+	return addressOf(item)
+}
+
+// read has Badger fill in the records of p, as they were at a version.
+func (e *engine) read(p *page, version uint64) (err error) {
+	p.buffer, err = e.get(p.buffer[:0], pageKey(p.fence), version)
+	if p.records = p.buffer; err == nil || errors.Is(err, badgerdb.ErrKeyNotFound) && isPermanent(p.fence) {
+		return nil
+	}
+	return asCorrupt(fmt.Errorf("page %q: %w", p.fence, err))
 }
 
 // keeps reports whether a read at version that has just ended can be trusted.
 func (e *engine) keeps(version uint64) bool { return version >= e.discarded.Load() }
 
-// commit writes folds together with the marks.
-func (e *engine) commit(folds []fold, m marks) error {
+// commit writes folds and a spill together with the marks, and gives the folds'
+// pieces their addresses.
+func (e *engine) commit(folds []fold, spill record.Batch, m marks) error {
 	txn := e.db.NewTransactionAt(e.version, true)
 	defer txn.Discard()
-	value := binary.BigEndian.AppendUint64([]byte{formatVersion}, m.oldest)
-	err := txn.Set([]byte(marksKey), binary.BigEndian.AppendUint64(value, m.newest))
+	value := encoder{formatVersion}.be64(m.oldest).be64(m.newest).be64(m.spilled.first).be64(m.spilled.end)
+	err := errors.Join(txn.Set([]byte(marksKey), value), e.updateSpills(txn, spill, m.spilled.first))
 	for _, f := range folds {
 		if len(f.pieces) == 0 {
-			err = errors.Join(err, txn.SetEntry(pageEntry(f.fence, nil).WithMeta(removedPage).WithTTL(removalLife)))
+			err = errors.Join(err, txn.SetEntry(removal(pageKey(f.fence))))
 		}
 		for _, p := range f.pieces {
-			err = errors.Join(err, txn.SetEntry(pageEntry(p.fence, p.records)))
+			err = errors.Join(err, txn.Set(pageKey(p.fence), p.records))
 		}
 	}
 	if err == nil {
@@ -189,11 +209,23 @@ func (e *engine) commit(folds []fold, m marks) error {
 		e.discarded.Store(e.version - keptVersions)
 		e.db.SetDiscardTs(e.version - keptVersions)
 	}
+	for _, f := range folds {
+		for i := range f.pieces {
+			f.pieces[i].address = e.addressAt(f.pieces[i].fence, e.version)
+		}
+	}
 	return nil
 }
 
-func pageEntry(fence []byte, records run) *badgerdb.Entry {
-	return badgerdb.NewEntry(append([]byte{pagePrefix}, fence...), records)
+func pageKey(fence []byte) []byte { return append([]byte{pagePrefix}, fence...) }
+
+func removal(key []byte) *badgerdb.Entry {
+	return badgerdb.NewEntry(key, nil).WithMeta(removedKey).WithTTL(removalLife)
+}
+
+func (e *engine) close() error {
+	e.log.closeIf(func(*os.File) bool { return true })
+	return e.db.Close()
 }
 
 // collect reclaims one file of the value log, if any is worth it.
@@ -201,5 +233,6 @@ func (e *engine) collect() error {
 	if err := e.db.RunValueLogGC(collectRatio); err != nil && !errors.Is(err, badgerdb.ErrNoRewrite) {
 		return fmt.Errorf("collecting the value log: %w", err)
 	}
+	e.log.closeIf(isRemoved)
 	return nil
 }

@@ -22,26 +22,28 @@ type index struct {
 	builder runBuilder
 
 	mu      sync.RWMutex
-	leaves  []leaf // ascending, none empty
-	version uint64 // the engine's commit that the fences describe
+	leaves  []leaf   // ascending, none empty
+	heads   []uint64 // the abbreviation of each leaf's first fence
+	version uint64   // the engine's commit that the fences describe
 
 	patchBytes atomic.Int64
 }
 
 // leaf is neighbouring pages. Its fences are packed, since there are millions.
 type leaf struct {
-	fences  []byte
-	ends    []uint16 // of each fence in fences
-	patches []run
+	fences    []byte
+	ends      []uint16 // of each fence in fences
+	patches   []run
+	addresses []address // atomic, since readers correct them
 }
 
 func isPermanent(fence []byte) bool { return len(fence) <= 1 }
 
 func newIndex(version uint64) *index {
-	x := &index{version: version, leaves: make([]leaf, 1)}
-	x.leaves[0].insert(0, nil, nil)
+	x := &index{version: version, leaves: make([]leaf, 1), heads: make([]uint64, 1)}
+	x.leaves[0].insert(0, nil)
 	for _, table := range []byte{eventTable, entryTable, globalsTable, handleTable, inodeTable, leaseTable, retryTable, sessionTable, xattrTable} {
-		x.addFence([]byte{table})
+		x.addFence([]byte{table}, 0)
 	}
 	return x
 }
@@ -55,11 +57,12 @@ func (l *leaf) start(i int) int {
 
 func (l *leaf) fence(i int) []byte { return l.fences[l.start(i):l.ends[i]] }
 
-func (l *leaf) insert(i int, fence []byte, patch run) {
+func (l *leaf) insert(i int, fence []byte) {
 	start := l.start(i)
 	l.fences = slices.Insert(l.fences, start, fence...)
 	l.ends = slices.Insert(l.ends, i, uint16(start))
-	l.patches = slices.Insert(l.patches, i, patch)
+	l.patches = slices.Insert(l.patches, i, nil)
+	l.addresses = slices.Insert(l.addresses, i, 0)
 	for ; i < len(l.ends); i++ {
 		l.ends[i] += uint16(len(fence))
 	}
@@ -70,6 +73,7 @@ func (l *leaf) remove(i int) {
 	l.fences = slices.Delete(l.fences, l.start(i), int(l.ends[i]))
 	l.ends = slices.Delete(l.ends, i, i+1)
 	l.patches = slices.Delete(l.patches, i, i+1)
+	l.addresses = slices.Delete(l.addresses, i, i+1)
 	for ; i < len(l.ends); i++ {
 		l.ends[i] -= uint16(length)
 	}
@@ -77,16 +81,27 @@ func (l *leaf) remove(i int) {
 
 // cut returns a copy of the pages from i up to j.
 func (l *leaf) cut(i, j int) leaf {
-	part := leaf{slices.Clone(l.fences[l.start(i):l.start(j)]), slices.Clone(l.ends[i:j]), slices.Clone(l.patches[i:j])}
+	part := leaf{slices.Clone(l.fences[l.start(i):l.start(j)]), slices.Clone(l.ends[i:j]), slices.Clone(l.patches[i:j]), slices.Clone(l.addresses[i:j])}
 	for k := range part.ends {
 		part.ends[k] -= uint16(l.start(i))
 	}
 	return part
 }
 
+// abbreviate returns a word that never falls as keys rise, and tells most apart:
+// the table, and the number less its first byte, which is nearly always 0.
+func abbreviate(key []byte) uint64 {
+	var head [numberKeyBytes]byte
+	copy(head[:], key)
+	return uint64(head[0])<<56 | min(keyNumber(head[:]), 1<<56-1)
+}
+
 // locate returns the leaf and the place in it of the page that spans key.
 func (x *index) locate(key []byte) (at, i int) {
-	at = sort.Search(len(x.leaves), func(at int) bool { return bytes.Compare(x.leaves[at].fence(0), key) > 0 }) - 1
+	head := abbreviate(key)
+	at = sort.Search(len(x.heads), func(at int) bool {
+		return x.heads[at] > head || x.heads[at] == head && bytes.Compare(x.leaves[at].fence(0), key) > 0
+	}) - 1
 	l := &x.leaves[at]
 	return at, sort.Search(len(l.ends), func(i int) bool { return bytes.Compare(l.fence(i), key) > 0 }) - 1
 }
@@ -102,18 +117,28 @@ func (x *index) end(at, i int) []byte {
 	return nil
 }
 
-// addFence starts a page within one that has no patch.
-func (x *index) addFence(fence []byte) {
+// addFence starts a page within one that has no patch, or gives one a new address.
+func (x *index) addFence(fence []byte, a address) {
 	at, i := x.locate(fence)
 	l := &x.leaves[at]
-	if bytes.Equal(l.fence(i), fence) {
-		return
+	if !bytes.Equal(l.fence(i), fence) {
+		i++
+		l.insert(i, fence)
 	}
-	l.insert(i+1, fence, nil)
+	l.addresses[i] = a
 	if n := len(l.ends); n > maxLeafPages {
 		upper := l.cut(n/2, n)
 		*l = l.cut(0, n/2)
 		x.leaves = slices.Insert(x.leaves, at+1, upper)
+		x.heads = slices.Insert(x.heads, at+1, abbreviate(upper.fence(0)))
+	}
+}
+
+func (x *index) removePage(at, i int) {
+	if x.leaves[at].remove(i); len(x.leaves[at].ends) > 0 {
+		x.heads[at] = abbreviate(x.leaves[at].fence(0))
+	} else {
+		x.leaves, x.heads = slices.Delete(x.leaves, at, at+1), slices.Delete(x.heads, at, at+1)
 	}
 }
 
@@ -122,7 +147,7 @@ func (x *index) setPatch(at, i int, patch run) {
 	x.leaves[at].patches[i] = patch
 }
 
-// find sets the span and patch of p to those of the page that spans key, and
+// find sets the span, patch and address of p to those of the page that spans key, and
 // returns the version at which to read its records.
 func (x *index) find(p *page, key []byte) (version uint64) {
 	x.mu.RLock()
@@ -131,7 +156,17 @@ func (x *index) find(p *page, key []byte) (version uint64) {
 	p.fence = append(p.fence[:0], x.leaves[at].fence(i)...)
 	p.end = append(p.end[:0], x.end(at, i)...)
 	p.patch = x.leaves[at].patches[i]
+	p.address = address(atomic.LoadUint64((*uint64)(&x.leaves[at].addresses[i])))
 	return x.version
+}
+
+// correct notes the address that a page had at a version, if that is still the index's.
+func (x *index) correct(fence []byte, a address, version uint64) {
+	x.mu.RLock()
+	defer x.mu.RUnlock()
+	if at, i := x.locate(fence); x.version == version {
+		atomic.StoreUint64((*uint64)(&x.leaves[at].addresses[i]), uint64(a))
+	}
 }
 
 // patch adds sorted changes to the patches. It returns the fences of the pages
@@ -177,12 +212,11 @@ func (x *index) install(folds []fold, version uint64) {
 		at, i := x.locate(f.fence)
 		patch := x.leaves[at].patches[i]
 		x.setPatch(at, i, nil)
-		if len(f.pieces) > 0 {
-			for _, p := range f.pieces[1:] {
-				x.addFence(p.fence)
-			}
-		} else if x.leaves[at].remove(i); len(x.leaves[at].ends) == 0 {
-			x.leaves = slices.Delete(x.leaves, at, at+1)
+		for _, p := range f.pieces {
+			x.addFence(p.fence, p.address)
+		}
+		if len(f.pieces) == 0 {
+			x.removePage(at, i)
 		}
 		// A patch that grew meanwhile stays whole: folding a change twice is harmless.
 		if !patch.is(f.patch) {
@@ -191,22 +225,23 @@ func (x *index) install(folds []fold, version uint64) {
 	}
 }
 
-// patched returns the fences of about limit patched pages, from the one that
-// spans start. It also returns where to go on, nil at the end, and the share of
-// the index that lies before that.
-func (x *index) patched(start []byte, limit int) (fences []string, next []byte, progress float64) {
+// patched calls visit for about limit patched pages, from the one that spans
+// start. It returns where to go on, nil at the end, and the share of the index
+// that lies before that.
+func (x *index) patched(start []byte, limit int, visit func(fence []byte, patch run)) (next []byte, progress float64) {
 	x.editing.Lock()
 	defer x.editing.Unlock()
 	for at, i := x.locate(start); at < len(x.leaves); at, i = at+1, 0 {
 		l := &x.leaves[at]
-		if len(fences) >= limit {
-			return fences, bytes.Clone(l.fence(0)), float64(at) / float64(len(x.leaves))
+		if limit <= 0 {
+			return bytes.Clone(l.fence(0)), float64(at) / float64(len(x.leaves))
 		}
 		for ; i < len(l.patches); i++ {
 			if l.patches[i] != nil {
-				fences = append(fences, string(l.fence(i)))
+				visit(l.fence(i), l.patches[i])
+				limit--
 			}
 		}
 	}
-	return fences, nil, 1
+	return nil, 1
 }

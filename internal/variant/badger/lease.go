@@ -19,13 +19,16 @@ type leaseCount struct {
 }
 
 func (t *sessions) countLease(l lease) {
-	t.leased[l.inode] = leaseCount{t.leased[l.inode].leases + 1, l.mode}
+	count := t.leased.add(l.inode)
+	*count = leaseCount{count.leases + 1, l.mode}
 }
 
 // leaseOf returns the call's lease, if it is one of the call's session.
 func (t *sessions) leaseOf(c *meta.Call) (l lease, held bool) {
-	l, found := t.leases[c.Lease]
-	return l, found && l.session == c.Session
+	if found := t.leases.find(c.Lease); found != nil {
+		return *found, found.session == c.Session
+	}
+	return l, false
 }
 
 func (t *sessions) checkGrantable(c *meta.Call, s *session, n *inode) meta.Code {
@@ -33,13 +36,13 @@ func (t *sessions) checkGrantable(c *meta.Call, s *session, n *inode) meta.Code 
 	if c.LeaseMode == meta.Exclusive {
 		needed = mayWrite
 	}
-	switch others, leased := t.leased[n.number]; {
+	switch others := t.leased.get(n.number); {
 	case !n.allow(&c.Caller, needed):
 		return meta.AccessDenied
-	case leased && (others.mode == meta.Exclusive || c.LeaseMode == meta.Exclusive):
+	case others.leases > 0 && (others.mode == meta.Exclusive || c.LeaseMode == meta.Exclusive):
 		return meta.Conflict
 	}
-	return unless(len(s.leases) < meta.MaxPerSession && len(t.leases) < meta.MaxLeases, meta.NoSpace)
+	return unless(len(s.leases) < meta.MaxPerSession && t.leases.count < meta.MaxLeases, meta.NoSpace)
 }
 
 func (m *machine) acquire(c *meta.Call, s *session) meta.Code {
@@ -64,7 +67,7 @@ func (m *machine) grant(c *meta.Call, s *session, inode uint64) {
 }
 
 func (m *machine) putLease(number uint64, l lease) {
-	m.sessions.leases[number] = l
+	*m.sessions.leases.add(number) = l
 	m.value = m.value[:0].uint(l.inode).uint(l.session).byte(byte(l.mode)).uint(l.deadline)
 	m.out.Changes.Put(m.keyOf(leaseTable, number, ""), m.value)
 }
@@ -74,10 +77,10 @@ func (v *view) replyLease(number uint64, l lease) {
 }
 
 func (v *view) getLease(c *meta.Call) meta.Code {
-	l, found := v.sessions.leases[c.Lease]
+	l := v.sessions.leases.get(c.Lease)
 	v.reply = v.reply.byte(sessionTag).uint(l.session)
 	v.replyLease(c.Lease, l)
-	return unless(found, meta.LeaseLost)
+	return unless(l.session != 0, meta.LeaseLost)
 }
 
 func (m *machine) renew(c *meta.Call) meta.Code {
@@ -92,10 +95,10 @@ func (m *machine) renew(c *meta.Call) meta.Code {
 }
 
 func (m *machine) release(c *meta.Call, s *session) meta.Code {
-	l, held := m.sessions.leaseOf(c)
+	_, held := m.sessions.leaseOf(c)
 	if held {
 		s.forgetLease(c.Lease)
-		m.deleteLease(c.Lease, l)
+		m.deleteLease(c.Lease)
 	}
 	return unless(held, meta.LeaseLost)
 }
@@ -106,12 +109,14 @@ func (s *session) forgetLease(number uint64) {
 }
 
 // deleteLease leaves the lease in its session's list.
-func (m *machine) deleteLease(number uint64, l lease) {
-	delete(m.sessions.leases, number)
-	if count := m.sessions.leased[l.inode]; count.leases > 1 {
-		m.sessions.leased[l.inode] = leaseCount{count.leases - 1, count.mode}
+func (m *machine) deleteLease(number uint64) {
+	t := m.sessions
+	inode := t.leases.find(number).inode
+	t.leases.remove(number)
+	if count := t.leased.find(inode); count.leases > 1 {
+		count.leases--
 	} else {
-		delete(m.sessions.leased, l.inode)
+		t.leased.remove(inode)
 	}
 	m.out.Changes.Delete(m.keyOf(leaseTable, number, ""))
 }

@@ -18,9 +18,13 @@ type machine struct {
 	purges      purgeSchedule
 	generator   generator
 	readers     sync.Pool // of views
-	prefetchers sync.Pool // of views without the overlay
+	prefetchers sync.Pool
+	hints       *hints
 
 	counters queue[roundCounter] // of the rounds not yet stored
+	// The overlay may forget through round forgettable. That follows the stored
+	// round after a while, so that the listings made just before stay of use.
+	forgettable, roundsSinceStored uint64
 
 	// These are set during Apply.
 	round    *variant.Round
@@ -28,6 +32,9 @@ type machine struct {
 	position int // of the write among the round's
 	value    encoder
 }
+
+// hintLifeRounds is more than Prefetch usually runs ahead.
+const hintLifeRounds = 32
 
 type roundCounter struct{ round, counter uint64 }
 
@@ -40,10 +47,10 @@ func (s *store) Start(leaseTime uint64, now time.Duration) (variant.Machine, err
 		v.overlay, v.sessions = changes, held
 		return v
 	}
-	m := &machine{view: fullView(), generator: newGenerator(), purges: purgeSchedule{last: now}}
+	m := &machine{view: fullView(), hints: new(hints), generator: newGenerator(), purges: purgeSchedule{last: now}}
 	m.readers.New = func() any { return fullView() }
-	m.prefetchers.New = func() any { return newView(s, ways) }
-	m.timers = timers{leaseTime: leaseTime, leaseTimeAt: now, owed: map[uint64]uint64{}}
+	m.prefetchers.New = func() any { return &prefetcher{view: newView(s, ways)} }
+	m.timers = timers{leaseTime: leaseTime, leaseTimeAt: now}
 	m.timers.calendar.day = leaseTime
 	if err := m.restore(); err != nil {
 		return nil, err
@@ -74,6 +81,7 @@ func (m *machine) Apply(round *variant.Round, out *variant.Results) error {
 		if m.position = i; i%warmBatch == 0 {
 			m.warmWrites(round.Writes[i:min(i+warmBatch, len(round.Writes))])
 		}
+		m.hint = m.hints.of(&round.Writes[i])
 		start := m.beginReply(out.Replies)
 		m.write(&round.Writes[i], start)
 		out.Ends = append(out.Ends, len(out.Replies))
@@ -82,7 +90,10 @@ func (m *machine) Apply(round *variant.Round, out *variant.Results) error {
 		out.Changes.Put([]byte{globalsTable}, m.globals.encode(m.value[:0]))
 		m.counters.push(roundCounter{round.Number, m.globals.counter})
 	}
-	m.overlay.forget(m.shortcuts.storedRound.Load())
+	if m.roundsSinceStored++; m.roundsSinceStored > hintLifeRounds {
+		m.forgettable = m.shortcuts.storedRound.Load()
+	}
+	m.overlay.forget(m.forgettable)
 	m.round, m.out = nil, nil
 	return m.err
 }
@@ -194,7 +205,7 @@ func (m *machine) stamp(n *inode) {
 }
 
 func (m *machine) Stored(round uint64) {
-	m.shortcuts.storedRound.Store(round)
+	m.forgettable, m.roundsSinceStored = m.shortcuts.storedRound.Swap(round), 0
 	for c := m.counters.front(); c != nil && c.round <= round; c = m.counters.front() {
 		m.highestStored = c.counter
 		m.counters.pop()

@@ -17,6 +17,10 @@ type overlay struct {
 	names map[owner]*skipList[string, *change]
 	aging queue[agingChange] // by round
 	made  int                // how many have joined aging since the last forget
+
+	written written
+	// forgotten is the latest round of which any change has been dropped.
+	forgotten uint64
 }
 
 type change struct {
@@ -52,6 +56,9 @@ func (o *overlay) get(hash uint64, key []byte) *change {
 }
 
 func (o *overlay) set(hash uint64, key, value []byte, deleted bool, round uint64) {
+	if key[0] == inodeTable {
+		*o.written.of(keyNumber(key)) = round
+	}
 	c := o.get(hash, key)
 	if c == nil || c.round != round {
 		if c == nil {
@@ -98,6 +105,7 @@ func (o *overlay) forget(storedRound uint64) {
 		}
 		if oldest.round == oldest.madeIn {
 			o.remove(oldest.change)
+			o.forgotten = oldest.madeIn
 		}
 		o.aging.pop()
 	}

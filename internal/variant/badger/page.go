@@ -98,11 +98,13 @@ func overlaid(older, newer record.Batch) iter.Seq2[*record.Change, []byte] {
 }
 
 // page is a reader's copy of the records from fence up to end. An empty end
-// means that there is no later page. All but the patch are buffers for reuse.
+// means that there is no later page. Its memory is reused, except the patch's.
 type page struct {
 	fence, end []byte
 	records    run
 	patch      run
+	address    address // of the records
+	buffer     []byte  // holds the records
 }
 
 func (p *page) spans(key []byte) bool {

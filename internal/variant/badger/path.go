@@ -58,7 +58,7 @@ func (w *walk) next() (name string, code meta.Code) {
 
 // moveTo puts n on an inode that need not exist, decoding only its head.
 func (v *view) moveTo(n *inode, number uint64) meta.Code {
-	record, found := v.get(v.keyOf(inodeTable, number, ""))
+	record, found := v.record(number)
 	if !found {
 		return meta.NotFound
 	}
@@ -110,7 +110,7 @@ func (v *view) descend(w *walk, dir uint64, name string, follow bool) meta.Code 
 	if number == 0 {
 		return meta.NotFound
 	}
-	record, found := v.require(inodeTable, number)
+	record, found := v.requireRecord(number)
 	if !found {
 		return meta.NotFound
 	}

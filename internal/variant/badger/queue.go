@@ -40,3 +40,15 @@ func (q *queue[T]) pop() {
 		q.first, q.taken = q.first.next, 0
 	}
 }
+
+// next returns some of the oldest items, at most limit.
+func (q *queue[T]) next(limit int) []T {
+	if q.first == nil {
+		return nil
+	}
+	end := queueBlockItems
+	if q.first == q.last {
+		end = q.put
+	}
+	return q.first.items[q.taken:min(end, q.taken+limit)]
+}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"unique"
 
 	"golang.org/x/sync/errgroup"
 
@@ -51,17 +52,16 @@ func (m *machine) scanTable(table byte, visit func(key []byte, d decoder) error)
 
 // holder returns a session that a stored record names.
 func (t *sessions) holder(number uint64) (*session, error) {
-	if s := t.byNumber[number]; s != nil {
+	if s := t.byNumber.get(number); s != nil {
 		return s, nil
 	}
 	return nil, fmt.Errorf("%w: session %d is missing", variant.ErrCorrupt, number)
 }
 
 func (m *machine) restoreSessions() error {
-	m.sessions.byNumber = map[uint64]*session{}
 	return m.scanTable(sessionTable, func(key []byte, d decoder) error {
 		s := &session{number: keyNumber(key)}
-		s.name, s.ttl, s.deadline, s.floor = string(d.bytes()), uint32(d.uint()), d.uint(), d.uint()
+		s.name, s.ttl, s.deadline, s.floor = unique.Make(string(d.bytes())), uint32(d.uint()), d.uint(), d.uint()
 		m.sessions.add(s)
 		m.timers.calendar.add(s.number, s.deadline)
 		return nil
@@ -81,7 +81,6 @@ func (m *machine) restoreRetries() error {
 }
 
 func (m *machine) restoreHandles() error {
-	m.sessions.opened = map[uint64]handleCount{}
 	return m.scanTable(handleTable, func(key []byte, d decoder) error {
 		s, err := m.sessions.holder(keyNumber(key))
 		if err == nil {
@@ -117,12 +116,12 @@ func (m *machine) restoreLeases(group *errgroup.Group, blocks [][]numberedLease)
 	t, count := m.sessions, len(blocks)*leaseBlock
 	group.Go(func() error { return t.listLeases(blocks) })
 	group.Go(func() error {
-		t.leases = make(map[uint64]lease, count)
-		eachLease(blocks, func(l *numberedLease) { t.leases[l.number] = l.lease })
+		t.leases.reserve(count)
+		eachLease(blocks, func(l *numberedLease) { *t.leases.add(l.number) = l.lease })
 		return nil
 	})
 	group.Go(func() error {
-		t.leased = make(map[uint64]leaseCount, count)
+		t.leased.reserve(count)
 		eachLease(blocks, func(l *numberedLease) { t.countLease(l.lease) })
 		return nil
 	})

@@ -4,26 +4,26 @@ import (
 	"cmp"
 	"encoding/binary"
 	"slices"
-	"strings"
+	"unique"
 
 	"ledgerline/meta"
 )
 
 // sessions is the whole of the session, retry, handle and lease tables.
 type sessions struct {
-	byNumber map[uint64]*session
+	byNumber table[*session]
 	ordered  skipList[uint64, *session] // for the purge
-	leases   map[uint64]lease
+	leases   table[lease]
 	// leased and opened have an element for just the inodes with a lease or a handle.
-	leased map[uint64]leaseCount
-	opened map[uint64]handleCount
+	leased table[leaseCount]
+	opened table[handleCount]
 
 	retries, handles int
 }
 
 type session struct {
 	number  uint64
-	name    string
+	name    unique.Handle[string] // shared, so that it is near the processor
 	floor   uint64
 	retries []retry  // by slot, ascending
 	leases  []uint64 // ascending
@@ -46,15 +46,15 @@ func (s *session) findRetry(id uint64) (i int, found bool) {
 
 // of returns the call's session, if it is the caller's.
 func (t *sessions) of(c *meta.Call) (*session, meta.Code) {
-	s := t.byNumber[c.Session]
+	s := t.byNumber.get(c.Session)
 	if s == nil {
 		return nil, meta.SessionEnded
 	}
-	return s, unless(s.name == c.Caller.Name, meta.AccessDenied)
+	return s, unless(s.name.Value() == c.Caller.Name, meta.AccessDenied)
 }
 
 func (t *sessions) add(s *session) {
-	t.byNumber[s.number] = s
+	*t.byNumber.add(s.number) = s
 	t.ordered.insert(s.number, s)
 }
 
@@ -91,15 +91,15 @@ func (m *machine) deadline(ttlMillis uint32) uint64 {
 }
 
 func (m *machine) putSession(s *session) {
-	m.value = m.value[:0].string(s.name).uint(uint64(s.ttl)).uint(s.deadline).uint(s.floor)
+	m.value = m.value[:0].string(s.name.Value()).uint(uint64(s.ttl)).uint(s.deadline).uint(s.floor)
 	m.out.Changes.Put(m.keyOf(sessionTable, s.number, ""), m.value)
 }
 
 func (m *machine) openSession(c *meta.Call) meta.Code {
-	if len(m.sessions.byNumber) >= meta.MaxSessions {
+	if m.sessions.byNumber.count >= meta.MaxSessions {
 		return meta.NoSpace
 	}
-	s := &session{number: m.draw(), name: strings.Clone(c.Caller.Name), ttl: c.TTL, alarm: alarm{deadline: m.deadline(c.TTL)}}
+	s := &session{number: m.draw(), name: unique.Make(c.Caller.Name), ttl: c.TTL, alarm: alarm{deadline: m.deadline(c.TTL)}}
 	m.sessions.add(s)
 	m.timers.calendar.add(s.number, s.deadline)
 	m.putSession(s)
@@ -114,7 +114,7 @@ func (m *machine) keepAlive(s *session) {
 
 func (m *machine) endSession(s *session) {
 	for _, number := range s.leases {
-		m.deleteLease(number, m.sessions.leases[number])
+		m.deleteLease(number)
 	}
 	for i := range s.retries {
 		m.out.Changes.Delete(m.retryKey(s, &s.retries[i]))
@@ -123,7 +123,7 @@ func (m *machine) endSession(s *session) {
 	for number := range s.handles {
 		m.closeHandle(s, number)
 	}
-	delete(m.sessions.byNumber, s.number)
+	m.sessions.byNumber.remove(s.number)
 	m.sessions.ordered.remove(s.number)
 	m.out.Changes.Delete(m.keyOf(sessionTable, s.number, ""))
 }
@@ -145,17 +145,18 @@ func (t *sessions) addHandle(s *session, number uint64, h handle, linked bool) {
 		s.handles = map[uint64]handle{}
 	}
 	s.handles[number] = h
-	t.opened[h.inode] = handleCount{t.opened[h.inode].handles + 1, linked}
+	count := t.opened.add(h.inode)
+	*count = handleCount{count.handles + 1, linked}
 	t.handles++
 }
 
 // keepOrphan reports whether a handle keeps an inode that has lost its last name.
 func (t *sessions) keepOrphan(inode uint64) bool {
-	count, open := t.opened[inode]
-	if open {
-		t.opened[inode] = handleCount{handles: count.handles}
+	count := t.opened.find(inode)
+	if count != nil {
+		count.linked = false
 	}
-	return open
+	return count != nil
 }
 
 func (m *machine) checkOpen(c *meta.Call, s *session, n *inode) meta.Code {
@@ -220,14 +221,14 @@ func (m *machine) closeHandle(s *session, number uint64) {
 	delete(s.handles, number)
 	m.sessions.handles--
 	m.out.Changes.Delete(m.keyOf(handleTable, s.number, "").be64(number))
-	count := m.sessions.opened[file]
+	count := m.sessions.opened.find(file)
 	if count.handles--; count.handles > 0 {
-		m.sessions.opened[file] = count
 		return
 	}
-	delete(m.sessions.opened, file)
+	linked := count.linked
+	m.sessions.opened.remove(file)
 	var n inode
-	if !count.linked && m.loadRequired(&n, file) && n.nlink == 0 {
+	if !linked && m.loadRequired(&n, file) && n.nlink == 0 {
 		m.destroy(&n)
 	}
 }

@@ -62,45 +62,59 @@ func isPlainName(name string) bool {
 
 func (v *view) shortcutKey(way string) []byte { return v.keyOf(shortcutTable, v.shortcuts.serial, way) }
 
-// cachedShortcut returns the directory that a way leads to, or 0.
-func (v *view) cachedShortcut(hash uint64, way string) uint64 {
-	if shortcut, found, _ := v.store.cache.get(hash, v.shortcutKey(way)); found {
-		return v.shortcuts.follow(shortcut)
-	}
-	return 0
-}
-
 // shortcut returns the directory of a place and the name in it, if anyone may
 // go there and search it. Otherwise dir is 0.
 func (v *view) shortcut(at uint64, path string) (dir uint64, name string) {
-	way, name := splitLast(at, path)
-	if way == "" {
-		return 0, ""
+	if dir, name = v.hintedDir(at, path); dir != 0 {
+		return dir, name
 	}
-	hash := v.store.cache.hash(v.shortcutKey(way))
-	if dir = v.cachedShortcut(hash, way); dir == 0 && v.overlay == nil {
-		dir = v.findShortcut(hash, way)
+	way, name := splitLast(at, path)
+	if way != "" {
+		_, dir = v.findShortcut(way)
 	}
 	return dir, name
 }
 
-func (v *view) findShortcut(hash uint64, way string) uint64 {
-	shortcut := make(encoder, 0, 64).uint(v.shortcuts.storedRound.Load())
-	var dir inode
-	enter := func(number uint64) bool {
-		shortcut = shortcut.uint(number)
-		return number != 0 && v.moveTo(&dir, number) == meta.OK && dir.isDirectory() && dir.mode&searchableByAll == searchableByAll
-	}
-	if strings.Count(way, "/") > maxShortcutDepth || !enter(meta.Root) {
-		return 0
-	}
-	for name := range strings.SplitSeq(way, "/") {
-		if name != "" && (!isPlainName(name) || !enter(v.entry(dir.number, name))) {
-			return 0
+// findShortcut returns a way's shortcut and the directory that it leads to, or 0.
+// Only a view without the overlay makes one that the cache lacks.
+func (v *view) findShortcut(way string) (shortcut []byte, dir uint64) {
+	cache, key := v.store.cache, v.shortcutKey(way)
+	hash := cache.hash(key)
+	if shortcut, found, _ := cache.get(hash, key); found {
+		if dir = v.shortcuts.follow(shortcut); dir != 0 {
+			return shortcut, dir
 		}
 	}
-	if cache := v.store.cache; v.shortcuts.follow(decoder(shortcut)) != 0 {
+	if v.overlay != nil || strings.Count(way, "/") > maxShortcutDepth {
+		return nil, 0
+	}
+	if shortcut = v.makeShortcut(way); shortcut != nil {
+		dir = v.shortcuts.follow(shortcut)
+	}
+	if dir != 0 {
 		cache.fill(hash, record.Change{Key: v.shortcutKey(way), Value: shortcut}, cache.generation.Load())
 	}
-	return dir.number
+	return shortcut, dir
+}
+
+// makeShortcut extends the shortcut of all but a way's last name, or returns nil.
+// That one is seen to hold after the round is read, so it may take the round on.
+func (v *view) makeShortcut(way string) []byte {
+	shortcut, number := make(encoder, 0, 64).uint(v.shortcuts.storedRound.Load()), uint64(meta.Root)
+	if way != "" {
+		slash := strings.LastIndexByte(way, '/')
+		above, parent := v.findShortcut(way[:max(slash, 0)])
+		name := way[slash+1:]
+		if parent == 0 || !isPlainName(name) {
+			return nil
+		}
+		dirs := decoder(above)
+		dirs.uint()
+		shortcut, number = append(shortcut, dirs...), v.entry(parent, name)
+	}
+	var dir inode
+	if number == 0 || v.moveTo(&dir, number) != meta.OK || !dir.isDirectory() || dir.mode&searchableByAll != searchableByAll {
+		return nil
+	}
+	return shortcut.uint(number)
 }

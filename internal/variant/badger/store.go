@@ -3,12 +3,13 @@
 // Badger is slow for each key, so a key holds a page: a few dozen neighbouring
 // records, which Badger keeps in its value log. An index in memory finds a
 // record's page, and holds each page's patch, the changes that checkpoints have
-// made since the page was written. A sweep folds patches into pages at an even
-// pace, and then raises the oldest mark.
+// made since the page was written. A sweep goes over them at an even pace, folds
+// some into their pages, spills the rest, and then raises the oldest mark.
 //
 // The machine looks for a record in its overlay (changes not yet stored), then
 // in the store's cache, then in the patch and the page. Shortcuts spare it
-// most of a path. Sessions, handles, leases and retry records it holds whole,
+// most of a path, and the hints that Prefetch leaves usually spare it the rest.
+// Sessions, handles, leases and retry records it holds whole,
 // with their timers in a calendar queue.
 package badger
 
@@ -62,7 +63,10 @@ func Open(options variant.Options) (variant.Store, error) {
 		heavy:         make(chan []string, 4),
 		closing:       make(chan struct{}),
 	}
-	engine.fences(s.index.addFence)
+	engine.pages(s.index.addFence)
+	if err := engine.readSpills(func(spill record.Batch) { s.index.patch(spill, heavyPatchBytes) }); err != nil {
+		return nil, errors.Join(err, engine.close())
+	}
 	oldest, newest := s.Marks()
 	s.applied.Store(oldest)
 	s.begun.Store(newest)
@@ -129,7 +133,14 @@ func (s *store) read(p *page, key []byte) (err error) {
 	const attempts = 4
 	for failures := 0; failures < attempts; {
 		version := s.index.find(p, key)
-		p.records, err = s.engine.read(p.records[:0], p.fence, version)
+		if s.engine.log.read(p) {
+			return nil
+		}
+		if p.address = s.engine.addressAt(p.fence, version); s.engine.log.read(p) && s.engine.keeps(version) {
+			s.index.correct(p.fence, p.address, version)
+			return nil
+		}
+		err = s.engine.read(p, version)
 		switch {
 		case !s.engine.keeps(version):
 		case err == nil:
@@ -145,13 +156,13 @@ func (s *store) Flush() error {
 	if err := s.failed(); err != nil {
 		return err
 	}
-	return s.sweep(func(float64) error { return nil })
+	return s.sweep(func(run) bool { return true }, func(float64) error { return nil })
 }
 
 func (s *store) Close() error {
 	close(s.closing)
 	s.workers.Wait()
-	return errors.Join(s.failed(), s.engine.db.Close())
+	return errors.Join(s.failed(), s.engine.close())
 }
 
 var errClosing = errors.New("the store is closing")

@@ -2,15 +2,22 @@ package badger
 
 import (
 	"bytes"
+	"math/rand/v2"
 	"time"
+
+	"ledgerline/internal/record"
 )
 
 const (
 	// sweepPeriod is the time that a sweep is spread over. The oldest mark lags
 	// by at most two of them.
 	sweepPeriod = 12 * time.Second
-	// sweepStepPages is about how many pages a sweep writes at a time.
-	sweepStepPages = 256
+	// sweepStepPages is about how many patches a sweep takes at a time.
+	sweepStepPages = 1024
+	// A sweep folds a patch of ripePatchBytes, and one in foldOdds of the others,
+	// so that none is spilled for ever.
+	ripePatchBytes = 512
+	foldOdds       = 16
 	// heavyPatchBytes is the size at which a patch is folded out of turn.
 	heavyPatchBytes = 16 << 10
 
@@ -35,6 +42,7 @@ type fold struct {
 type piece struct {
 	fence   []byte
 	records run
+	address address // once committed
 }
 
 func foldPage(p *page, b *runBuilder) fold {
@@ -55,13 +63,13 @@ func foldPage(p *page, b *runBuilder) fold {
 			continue
 		}
 		if len(b.changes) > liveBytes/pieces {
-			f.pieces = append(f.pieces, piece{fence, b.finish()})
+			f.pieces = append(f.pieces, piece{fence: fence, records: b.finish()})
 			fence = separator(last, c.Key)
 		}
 		b.add(encoded)
 		last = c.Key
 	}
-	f.pieces = append(f.pieces, piece{fence, b.finish()})
+	f.pieces = append(f.pieces, piece{fence: fence, records: b.finish()})
 	return f
 }
 
@@ -78,13 +86,14 @@ func separator(lower, upper []byte) []byte {
 func (s *store) fold(keys []string) error {
 	s.folding.Lock()
 	defer s.folding.Unlock()
-	return s.foldLocked(keys)
+	return s.foldLocked(keys, nil)
 }
 
-func (s *store) foldLocked(keys []string) error {
+// foldLocked also writes a spill, unless that is empty.
+func (s *store) foldLocked(keys []string, spill record.Batch) error {
 	var p page
 	var builder runBuilder
-	for len(keys) > 0 {
+	for ; len(keys) > 0 || len(spill) > 0; spill = nil {
 		var folds []fold
 		for pages := 0; len(keys) > 0 && pages < commitPages; keys = keys[1:] {
 			if pages > 0 && p.spans([]byte(keys[0])) {
@@ -96,31 +105,33 @@ func (s *store) foldLocked(keys []string) error {
 			f := foldPage(&p, &builder)
 			folds, pages = append(folds, f), pages+max(len(f.pieces), 1)
 		}
-		if err := s.commit(folds, 0); err != nil {
+		if err := s.commit(folds, spill, *s.engine.marks.Load()); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// commit makes folds durable, and raises the oldest mark to swept.
-func (s *store) commit(folds []fold, swept uint64) error {
-	oldest, _ := s.Marks()
-	if err := s.engine.commit(folds, marks{max(oldest, swept), s.begun.Load()}); err != nil {
+// commit makes folds and a spill durable, with the newest mark brought up to date.
+func (s *store) commit(folds []fold, spill record.Batch, m marks) error {
+	m.newest = s.begun.Load()
+	if err := s.engine.commit(folds, spill, m); err != nil {
 		return err
 	}
 	s.index.install(folds, s.engine.version)
 	return nil
 }
 
-// sweep folds every change that has been applied so far, and then says so in
-// the oldest mark. It calls pause between steps, with the share that is done.
-func (s *store) sweep(pause func(progress float64) error) error {
-	checkpoint := s.applied.Load()
+// sweep folds or spills every change that has been applied so far, and then says
+// so in the oldest mark. It calls pause between steps, with the share that is done.
+func (s *store) sweep(folds func(patch run) bool, pause func(progress float64) error) error {
+	s.folding.Lock()
+	checkpoint, first := s.applied.Load(), s.engine.version+1
+	s.folding.Unlock()
 	for next := []byte{}; next != nil; {
 		var progress float64
 		var err error
-		if next, progress, err = s.sweepStep(next); err == nil && next != nil {
+		if next, progress, err = s.sweepStep(next, folds); err == nil && next != nil {
 			err = pause(progress)
 		}
 		if err != nil {
@@ -132,16 +143,29 @@ func (s *store) sweep(pause func(progress float64) error) error {
 	if oldest, _ := s.Marks(); oldest >= checkpoint {
 		return nil
 	}
-	return s.commit(nil, checkpoint)
+	return s.commit(nil, nil, marks{oldest: checkpoint, spilled: versions{first, s.engine.version + 1}})
 }
 
 // sweepStep holds folding from the choice of pages on. Otherwise a fold of an
 // older patch could split a chosen page, and carry newer changes out of it.
-func (s *store) sweepStep(start []byte) (next []byte, progress float64, err error) {
+func (s *store) sweepStep(start []byte, folds func(run) bool) (next []byte, progress float64, err error) {
 	s.folding.Lock()
 	defer s.folding.Unlock()
-	fences, next, progress := s.index.patched(start, sweepStepPages)
-	return next, progress, s.foldLocked(fences)
+	var fences []string
+	var spill record.Batch
+	next, progress = s.index.patched(start, sweepStepPages, func(fence []byte, patch run) {
+		if folds(patch) {
+			fences = append(fences, string(fence))
+		} else {
+			spill = append(spill, patch.tail(0)...)
+		}
+	})
+	return next, progress, s.foldLocked(fences, spill)
+}
+
+// isRipe reports whether a patch is worth its page's rewriting, or its memory is needed.
+func (s *store) isRipe(patch run) bool {
+	return len(patch) >= ripePatchBytes || rand.N(foldOdds) == 0 || s.index.patchBytes.Load() > s.maxPatchBytes*5/8
 }
 
 func (s *store) sweepForever() error {
@@ -150,7 +174,7 @@ func (s *store) sweepForever() error {
 		pause := func(progress float64) error {
 			return s.rest(began.Add(time.Duration(progress * float64(sweepPeriod))))
 		}
-		if err := s.sweep(pause); err != nil {
+		if err := s.sweep(s.isRipe, pause); err != nil {
 			return err
 		}
 		if err := pause(1); err != nil {
@@ -200,5 +224,8 @@ func (s *store) collectForever() error {
 		if err := s.engine.collect(); err != nil {
 			return err
 		}
+		s.folding.Lock()
+		s.engine.releaseMappings()
+		s.folding.Unlock()
 	}
 }

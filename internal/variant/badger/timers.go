@@ -56,7 +56,7 @@ type timers struct {
 	calendar calendar
 	repeats  queue[repeat]
 	// owed has the deadlines of timers that were decided before they had fired.
-	owed map[uint64]uint64
+	owed table[uint64]
 
 	leaseTime   uint64
 	leaseTimeAt time.Duration
@@ -78,39 +78,41 @@ func (t *timers) move(number uint64, a *alarm, deadline uint64) {
 	*a = alarm{deadline: deadline}
 }
 
-func (t *sessions) alarm(number uint64) (a alarm, live bool) {
-	if l, found := t.leases[number]; found {
-		return l.alarm, true
+// alarm returns that of a session or lease, or nil.
+func (t *sessions) alarm(number uint64) *alarm {
+	if l := t.leases.find(number); l != nil {
+		return &l.alarm
 	}
-	if s := t.byNumber[number]; s != nil {
-		return s.alarm, true
+	if s := t.byNumber.get(number); s != nil {
+		return &s.alarm
 	}
-	return a, false
-}
-
-func (t *sessions) markFired(number uint64) {
-	if l, found := t.leases[number]; found {
-		l.fired = true
-		t.leases[number] = l
-	} else {
-		t.byNumber[number].fired = true
-	}
+	return nil
 }
 
 func (m *machine) Fired(now time.Duration, limit int, dst []variant.Timer) []variant.Timer {
 	t, had := &m.timers, len(dst)
 	reached := t.leaseTime + uint64(min(max(now-t.leaseTimeAt, 0), horizon).Milliseconds())
-	for len(dst)-had < limit {
+	for taken := 0; len(dst)-had < limit; taken++ {
 		number, ok := t.calendar.take(reached)
 		if !ok {
 			break
+		}
+		if taken%warmBatch == 0 {
+			m.warmTimers()
 		}
 		if timer, fires := m.ring(number, reached, now); fires {
 			dst = append(dst, timer)
 		}
 	}
-	for r := t.repeats.front(); r != nil && r.at <= now && len(dst)-had < limit; r = t.repeats.front() {
-		if a, live := m.sessions.alarm(r.ID); live && a.deadline == r.Deadline {
+	for taken := 0; len(dst)-had < limit; taken++ {
+		r := t.repeats.front()
+		if r == nil || r.at > now {
+			break
+		}
+		if taken%warmBatch == 0 {
+			m.warmRepeats()
+		}
+		if a := m.sessions.alarm(r.ID); a != nil && a.deadline == r.Deadline {
 			dst = append(dst, r.Timer)
 			t.repeats.push(repeat{r.Timer, now + refireAfter})
 		}
@@ -121,22 +123,26 @@ func (m *machine) Fired(now time.Duration, limit int, dst []variant.Timer) []var
 
 // ring fires a timer that the calendar gave back, or puts it in again, or drops it.
 func (m *machine) ring(number, reached uint64, now time.Duration) (timer variant.Timer, fires bool) {
-	t, owed := &m.timers, false
-	a, live := m.sessions.alarm(number)
-	if !live {
-		a.deadline, owed = t.owed[number]
+	t, a := &m.timers, m.sessions.alarm(number)
+	owed := a == nil
+	if owed {
+		deadline := t.owed.find(number)
+		if deadline == nil {
+			return timer, false
+		}
+		a = &alarm{deadline: *deadline}
 	}
 	timer = variant.Timer{ID: number, Deadline: a.deadline}
 	switch {
-	case !live && !owed || a.fired:
+	case a.fired:
 		return timer, false
 	case a.deadline > reached:
 		t.calendar.add(number, a.deadline)
 		return timer, false
 	case owed:
-		delete(t.owed, number)
+		t.owed.remove(number)
 	default:
-		m.sessions.markFired(number)
+		a.fired = true
 		t.repeats.push(repeat{timer, now + refireAfter})
 	}
 	return timer, true
@@ -145,18 +151,18 @@ func (m *machine) ring(number, reached uint64, now time.Duration) (timer variant
 // decide applies a decision, and reports whether it was not void.
 func (m *machine) decide(timer variant.Timer) bool {
 	var ended alarm
-	if l, found := m.sessions.leases[timer.ID]; found && l.deadline == timer.Deadline {
+	if l := m.sessions.leases.find(timer.ID); l != nil && l.deadline == timer.Deadline {
 		ended = l.alarm
-		m.sessions.byNumber[l.session].forgetLease(timer.ID)
-		m.deleteLease(timer.ID, l)
-	} else if s := m.sessions.byNumber[timer.ID]; s != nil && s.deadline == timer.Deadline {
+		m.sessions.byNumber.get(l.session).forgetLease(timer.ID)
+		m.deleteLease(timer.ID)
+	} else if s := m.sessions.byNumber.get(timer.ID); s != nil && s.deadline == timer.Deadline {
 		ended = s.alarm
 		m.endSession(s)
 	} else {
 		return false
 	}
 	if !ended.fired {
-		m.timers.owed[timer.ID] = timer.Deadline
+		*m.timers.owed.add(timer.ID) = timer.Deadline
 	}
 	return true
 }

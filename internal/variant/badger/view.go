@@ -22,11 +22,11 @@ type view struct {
 	// highestStored is a number above which the store has nothing that the
 	// overlay lacks. It spares new directories the search for absent names.
 	highestStored uint64
+	hint          *hint // for the call in hand
 	err           error
 
 	key, reply encoder
 	scanned    page
-	listing    listing
 	touched    uint64 // see warmBatch
 
 	// recent is the page of the last miss, since the next is often its neighbour.
@@ -36,7 +36,7 @@ type view struct {
 }
 
 func newView(s *store, shortcuts *shortcuts) *view {
-	return &view{store: s, shortcuts: shortcuts, highestStored: math.MaxUint64, key: make(encoder, 0, numberKeyBytes+meta.MaxName+1)}
+	return &view{store: s, shortcuts: shortcuts, hint: noHint, highestStored: math.MaxUint64, key: make(encoder, 0, numberKeyBytes+meta.MaxName+1)}
 }
 
 // keyOf returns a key that is valid until the next is made.
@@ -93,9 +93,25 @@ func (v *view) require(table byte, number uint64) (value []byte, found bool) {
 	return value, found
 }
 
+// record returns the record of an inode that need not exist.
+func (v *view) record(inode uint64) (record []byte, found bool) {
+	if record = v.hintedRecord(inode); record != nil {
+		return record, true
+	}
+	return v.get(v.keyOf(inodeTable, inode, ""))
+}
+
+// requireRecord returns the record of an inode that another record refers to.
+func (v *view) requireRecord(inode uint64) (record []byte, found bool) {
+	if record = v.hintedRecord(inode); record != nil {
+		return record, true
+	}
+	return v.require(inodeTable, inode)
+}
+
 // load reads an inode that need not exist.
 func (v *view) load(n *inode, number uint64) bool {
-	record, found := v.get(v.keyOf(inodeTable, number, ""))
+	record, found := v.record(number)
 	if found {
 		n.decode(number, record)
 	}
@@ -104,7 +120,7 @@ func (v *view) load(n *inode, number uint64) bool {
 
 // loadRequired reads an inode that an entry or a handle refers to.
 func (v *view) loadRequired(n *inode, number uint64) bool {
-	record, found := v.require(inodeTable, number)
+	record, found := v.requireRecord(number)
 	if found {
 		n.decode(number, record)
 	}
@@ -113,6 +129,9 @@ func (v *view) loadRequired(n *inode, number uint64) bool {
 
 // entry returns the inode that a directory has under a name, or 0.
 func (v *view) entry(dir uint64, name string) uint64 {
+	if inode, known := v.hintedEntry(dir, name); known {
+		return inode
+	}
 	value, found := v.get(v.keyOf(entryTable, dir, name))
 	if !found {
 		return 0

@@ -1,0 +1,82 @@
+package badger
+
+import (
+	"sync/atomic"
+	"unsafe"
+
+	"ledgerline/meta"
+)
+
+const (
+	// hintSlots is more than the calls that the host prefetches ahead.
+	hintSlots    = 1 << 14
+	writtenSlots = 1 << 18
+)
+
+// hint is what Prefetch found in the store for a path that has a shortcut, so that
+// Apply or Read need not look again. It is true of any call with that path, and
+// never changes. Each part holds until a later round writes its inode: an entry
+// cannot change without both its directory and its inode being written.
+type hint struct {
+	round    uint64 // one that was stored before the search began
+	path     []byte
+	name     []byte // the end of path
+	shortcut []byte
+
+	dir, inode        uint64 // inode is 0 if the name has no entry
+	dirRecord, record []byte // nil unless the call will need them
+	listing           *listing
+}
+
+// hints are found by the address of their call, so neighbours are neighbours here too.
+type hints [hintSlots]atomic.Pointer[hint]
+
+func (t *hints) slot(c *meta.Call) *atomic.Pointer[hint] {
+	return &t[uintptr(unsafe.Pointer(c))/unsafe.Sizeof(*c)%hintSlots]
+}
+
+// noHint is about no inode and no place.
+var noHint = new(hint)
+
+func (t *hints) of(c *meta.Call) *hint {
+	if h := t.slot(c).Load(); h != nil {
+		return h
+	}
+	return noHint
+}
+
+// written is the latest round to write any inode with a slot's remainder.
+type written [writtenSlots]uint64
+
+func (w *written) of(inode uint64) *uint64 { return &w[inode%writtenSlots] }
+
+// isAsHinted reports whether an inode is as the view's hint found it.
+func (v *view) isAsHinted(inode uint64) bool {
+	return inode != 0 && *v.overlay.written.of(inode) <= v.hint.round
+}
+
+// hintedDir returns the directory of a place and the name in it, or 0.
+func (v *view) hintedDir(at uint64, path string) (dir uint64, name string) {
+	if h := v.hint; h.dir != 0 && at <= meta.Root && path == string(h.path) {
+		return v.shortcuts.follow(h.shortcut), path[len(path)-len(h.name):]
+	}
+	return 0, ""
+}
+
+func (v *view) hintedEntry(dir uint64, name string) (inode uint64, known bool) {
+	h := v.hint
+	return h.inode, dir == h.dir && name == string(h.name) && (v.isAsHinted(h.inode) || v.isAsHinted(dir))
+}
+
+// hintedRecord returns an inode's record, or nil.
+func (v *view) hintedRecord(inode uint64) []byte {
+	switch h := v.hint; {
+	case inode == h.inode && v.isAsHinted(inode):
+		return h.record
+	case inode == h.dir && v.isAsHinted(inode):
+		return h.dirRecord
+	}
+	return nil
+}
+
+func (h *hint) isEmpty() bool { return h.dir == 0 && h.listing == nil }

@@ -1,0 +1,186 @@
+package badger
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"strings"
+
+	"ledgerline/meta"
+)
+
+// spareEntries are listed beyond a page, in case some have been removed since.
+const spareEntries = 3
+
+// listing is the first entries that the store had in a directory above a name,
+// as the sections of a reply.
+type listing struct {
+	dir      uint64
+	after    string
+	sections []byte
+	entries  []listed
+	complete bool // the directory had no more
+}
+
+// listed is an entry's inode, and where its bytes end.
+type listed struct {
+	inode uint64
+	end   int
+}
+
+// listingDraft is the buffers in which listings are made.
+type listingDraft struct {
+	names    []byte // back to back
+	entries  []listed
+	missing  []uint64
+	sections encoder
+}
+
+func pageLimit(c *meta.Call) int { return cmp.Or(int(c.Limit), meta.MaxList) }
+
+func checkListable(c *meta.Call, dir *inode) meta.Code {
+	return cmp.Or(unless(dir.isDirectory(), meta.NotDirectory), unless(dir.allow(&c.Caller, mayRead|maySearch), meta.AccessDenied))
+}
+
+func entrySection(e encoder, name []byte, inode uint64, record []byte) encoder {
+	return e.byte(entryTag).bytes(name).uint(inode).bytes(record)
+}
+
+// list gathers the names first, so that their inodes can be fetched together.
+func (p *prefetcher) list(c *meta.Call, dir uint64) *listing {
+	l, d := &listing{dir: dir, after: strings.Clone(c.Name), complete: true}, &p.listing
+	d.names, d.entries, d.sections = d.names[:0], d.entries[:0], d.sections[:0]
+	p.names(entryTable, dir, c.Name, func(name, value []byte) bool {
+		if l.complete = len(d.entries) < pageLimit(c)+spareEntries; l.complete {
+			d.names = append(d.names, name...)
+			entry := decoder(value)
+			d.entries = append(d.entries, listed{entry.uint(), len(d.names)})
+		}
+		return l.complete
+	})
+	p.fetchListed(d)
+	l.entries = make([]listed, 0, len(d.entries))
+	nameStart := 0
+	for _, e := range d.entries {
+		record, found := p.record(e.inode)
+		if !found || len(d.sections) > meta.PageBytes {
+			l.complete = false
+			break
+		}
+		d.sections, nameStart = entrySection(d.sections, d.names[nameStart:e.end], e.inode, record), e.end
+		l.entries = append(l.entries, listed{e.inode, len(d.sections)})
+	}
+	l.sections = bytes.Clone(d.sections)
+	return l
+}
+
+// fetchListed fetches the missing inodes in order, since many share a page.
+func (p *prefetcher) fetchListed(d *listingDraft) {
+	for _, e := range d.entries {
+		p.expect(p.keyOf(inodeTable, e.inode, ""))
+	}
+	hashes := p.hashes
+	p.touchExpected()
+	d.missing = d.missing[:0]
+	for i, hash := range hashes {
+		if _, log := p.store.cache.find(hash); log == nil {
+			d.missing = append(d.missing, d.entries[i].inode)
+		}
+	}
+	slices.Sort(d.missing)
+	for _, inode := range d.missing {
+		p.record(inode)
+	}
+}
+
+// pager writes the reply to a List.
+type pager struct {
+	*view
+	entriesLeft int
+	full        int // the length of reply at which to stop
+}
+
+// admit reports whether another entry fits, and otherwise ends the reply.
+func (p *pager) admit() bool {
+	if p.entriesLeft--; p.entriesLeft < 0 || len(p.reply) >= p.full {
+		p.reply = p.reply.byte(moreTag)
+		return false
+	}
+	return true
+}
+
+func (p *pager) add(name []byte, inode uint64) (admitted bool) {
+	if admitted = p.admit(); admitted {
+		record, _ := p.requireRecord(inode)
+		p.reply = entrySection(p.reply, name, inode, record)
+	}
+	return admitted
+}
+
+func (p *pager) addEntry(name, value []byte) bool {
+	entry := decoder(value)
+	return p.add(name, entry.uint())
+}
+
+func (v *view) list(c *meta.Call, dir *inode) meta.Code {
+	if code := checkListable(c, dir); code != meta.OK {
+		return code
+	}
+	p, after := pager{v, pageLimit(c), len(v.reply) - 1 + meta.PageBytes}, c.Name
+	// The overlay must still have every name that has changed since the listing.
+	if l := v.hint.listing; l != nil && l.dir == dir.number && l.after == after &&
+		(v.hint.round >= v.overlay.forgotten || v.isAsHinted(l.dir)) {
+		last, done := p.addListing(l)
+		if done {
+			return meta.OK
+		}
+		after = max(after, string(last))
+	}
+	v.names(entryTable, dir.number, after, p.addEntry)
+	return meta.OK
+}
+
+// addListing adds a listing's entries as they now are. Unless that ends the
+// reply, it returns the last name that the listing covers.
+func (p *pager) addListing(l *listing) (last []byte, done bool) {
+	var changed *skipNode[string, *change]
+	if !p.isAsHinted(l.dir) {
+		changed = p.overlay.firstName(p.keyOf(entryTable, l.dir, l.after).byte(0))
+	}
+	for _, e := range l.entries {
+		p.touched += *p.overlay.written.of(e.inode)
+	}
+	start := 0
+	for _, e := range l.entries {
+		section := l.sections[start:e.end]
+		fields := decoder(section[1:])
+		start, last = e.end, fields.bytes()
+		shadowed := false
+		for ; changed != nil && changed.key <= string(last); changed = changed.next() {
+			if shadowed = changed.key == string(last); !p.addChanged(changed) {
+				return nil, true
+			}
+		}
+		if !shadowed && !p.addListed(last, e.inode, section) {
+			return nil, true
+		}
+	}
+	for l.complete && changed != nil && p.addChanged(changed) {
+		changed = changed.next()
+	}
+	return last, l.complete
+}
+
+func (p *pager) addChanged(node *skipNode[string, *change]) bool {
+	return node.value.deleted || p.addEntry([]byte(node.key), node.value.value)
+}
+
+func (p *pager) addListed(name []byte, inode uint64, section []byte) (admitted bool) {
+	if !p.isAsHinted(inode) {
+		return p.add(name, inode)
+	}
+	if admitted = p.admit(); admitted {
+		p.reply = append(p.reply, section...)
+	}
+	return admitted
+}
