@@ -104,6 +104,11 @@ func (r *rig) finish() drill.Result {
 			r.Errorf("the cell did not become whole: %v", err)
 		}
 	}
+	return r.conclude()
+}
+
+// conclude is finish for a cell that need not be whole.
+func (r *rig) conclude() drill.Result {
 	r.result = new(r.drill.Finish(r.patiently()))
 	r.Logf("%d answers checked, %d refused, %d unknown; the checker's share: %v", r.result.Checked, r.result.Refused, r.result.Unknown, r.result.Checker)
 	for _, violation := range r.result.Violations {

@@ -11,6 +11,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -29,6 +30,7 @@ type upOptions struct {
 	shape          cluster.Shape
 	executorMemory cluster.Bytes
 	ratedLoad      int
+	rotateEvery    time.Duration
 	flags          *pflag.FlagSet
 }
 
@@ -64,6 +66,7 @@ func (o *upOptions) addFlags(command *cobra.Command) {
 	o.flags.StringSliceVar(&o.shape.Variants, "variants", []string{"pebble", "bolt", "sqlite"}, "the variants, dealt to the executors in turn")
 	o.flags.Var(&o.executorMemory, "executor-memory", "the memory of each executor")
 	o.flags.IntVar(&o.ratedLoad, "rated-load", 0, "each cell's rated operations a second (default 4,000 a core, shared among the cells)")
+	o.flags.DurationVar(&o.rotateEvery, "rotate-every", 0, "the mean time between rotations of a healthy active (default never)")
 	command.MarkFlagRequired("dir")
 }
 
@@ -131,6 +134,9 @@ func (o *upOptions) layOut(path string) (*cluster.Layout, error) {
 		cell := &layout.Cells[i]
 		if fresh || o.flags.Changed("executor-memory") {
 			cell.ExecutorMemory = o.executorMemory
+		}
+		if o.flags.Changed("rotate-every") {
+			cell.RotateEvery = o.rotateEvery
 		}
 		if fresh || o.flags.Changed("rated-load") {
 			cell.RatedLoad = cmp.Or(o.ratedLoad, cluster.RatedLoadPerCore*runtime.GOMAXPROCS(0)/len(layout.Cells))

@@ -1,0 +1,104 @@
+package test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"ledgerline/internal/fault"
+	"ledgerline/internal/lab/cell"
+	"ledgerline/meta"
+)
+
+var fourVariants = setup{up: []string{"--variants", "pebble,bolt,sqlite,badger"}}
+
+func hasVariant(nodes []cell.Node, variant string) bool {
+	return slices.ContainsFunc(nodes, func(n cell.Node) bool { return n.Variant == variant })
+}
+
+// unseated returns the one of four variants that has no seat, once the cell is whole.
+func (r *rig) unseated() string {
+	r.Helper()
+	s := r.awaitWhole()
+	left := slices.DeleteFunc(s.Variants(), func(variant string) bool { return hasVariant(s.With("active"), variant) })
+	if len(left) != 1 || len(s.With("standby")) != 6 {
+		r.Fatalf("want one variant without a seat, and a pool of six: %v", s)
+	}
+	return left[0]
+}
+
+// unseat does a fault to a variant's active, and checks which variant is then left out.
+func (r *rig) unseat(kind fault.Kind, variant, wantUnseated, wantQuarantined string) {
+	r.Helper()
+	r.replace(cell.On(kind, r.one("active", variant).ID), reasons[kind]...)
+	s := r.awaitRestart(len(r.Account().Incidents) - 1)
+	if unseated := r.unseated(); unseated != wantUnseated || s.Quarantined != wantQuarantined {
+		r.Fatalf("after %s on %s, %s has no seat and %q is in quarantine; want %s and %q",
+			kind, variant, unseated, s.Quarantined, wantUnseated, wantQuarantined)
+	}
+}
+
+func TestALiarsSeatGoesToTheUnseatedVariant(t *testing.T) {
+	r := start(t, fourVariants)
+	liars := r.Status().Variants()
+	if liars[0] == r.unseated() {
+		slices.Reverse(liars)
+	}
+	for _, liar := range liars {
+		r.unseat(cell.Lie, liar, liar, "")
+		r.serve()
+	}
+	r.expectNoErrors()
+}
+
+func TestWrongTwiceIsQuarantinedUntilPardoned(t *testing.T) {
+	r := start(t, fourVariants)
+	liar, spare := r.actives()[0].Variant, r.unseated()
+	r.unseat(cell.Lie, liar, liar, "")
+	r.unseat(cell.Kill, spare, spare, "")
+	r.unseat(cell.Lie, liar, liar, liar)
+	// The seat now stays with the spare, whatever that does: one variant at most is barred.
+	for _, kind := range []fault.Kind{cell.Kill, cell.Lie, cell.Lie} {
+		r.unseat(kind, spare, liar, liar)
+	}
+	r.inject(cell.On(cell.Kill, r.awaitWhole().Leader))
+	r.serve()
+	r.unseat(cell.Kill, spare, liar, liar)
+
+	r.ledgerline("pardon")
+	r.await("the quarantine to end", func(s cell.Status) bool { return s.Quarantined == "" })
+	r.unseat(cell.Kill, spare, spare, "")
+	r.unseat(cell.Lie, liar, liar, "") // The pardon cleared its record, too.
+}
+
+// With three variants each such request costs a process, and enough of them
+// would use up the variant. With four, only the first does.
+func TestRepeatedPoisonLeavesThreeWayVoting(t *testing.T) {
+	t.Parallel()
+	for _, op := range []meta.Op{meta.OpSetAttr, meta.OpStat} {
+		t.Run(op.String(), func(t *testing.T) {
+			r := start(t, fourVariants)
+			r.do(meta.Request{Op: meta.OpCreate, Path: "poison"})
+			victim := r.actives()[0]
+			bug := cell.InEveryCopy(fault.CrashOnRequest, victim.Variant)
+			bug.Path = "poison"
+			incident := r.inject(bug)
+			time.Sleep(time.Second) // for every copy to read the order
+			poison := func() { r.do(meta.Request{Op: op, Path: bug.Path}) }
+			r.await("the victim to return", func(s cell.Status) bool {
+				poison()
+				return s.Whole() && s.Node(victim.ID).PID != victim.PID
+			})
+			r.within(cell.RestoreLimit, r.Account().Restore, "from the ejection to three-way voting")
+			for range form(200, 5000) {
+				poison()
+				time.Sleep(lateness / 200)
+			}
+			if unseated, ejections := r.unseated(), r.Account().Ejections; unseated != victim.Variant || len(ejections) != 1 {
+				t.Errorf("%s has no seat, after %d ejections; want %s, after one", unseated, len(ejections), victim.Variant)
+			}
+			r.heal(incident)
+			r.expectNoErrors()
+		})
+	}
+}
