@@ -62,6 +62,7 @@ type Voter struct {
 	viewAt  node.Ticks
 	// leader is where bundles go; empty while the view's leader cannot be reached.
 	leader string
+	linked map[string]bool
 
 	nextID  uint64
 	filling [classes]*box
@@ -91,7 +92,7 @@ type command struct {
 // New returns a voter that knows no leader yet.
 func New(env node.Env) *Voter {
 	// Bundle IDs start at random, so that no reply meant for an earlier life fits.
-	return &Voter{env: env, nextID: node.Draw(env) >> 1, boxes: map[uint64]*box{}}
+	return &Voter{env: env, nextID: node.Draw(env) >> 1, boxes: map[uint64]*box{}, linked: map[string]bool{}}
 }
 
 // Submit adds a request to the bundle of its class.
@@ -160,7 +161,20 @@ func (v *Voter) wantsProbe() bool {
 		v.probeOnce, v.probedAt = false, v.ticks
 		return true
 	}
-	return v.ticks < v.probeAllUntil
+	return v.ticks < v.probeAllUntil || v.outOfEarshot()
+}
+
+// outOfEarshot reports whether the seats that this gateway has no link to leave it
+// short of a majority, as just after a start or a partition. Replies must then
+// come through the monitor.
+func (v *Voter) outOfEarshot() bool {
+	heard := 0
+	for i, seat := range v.view.Seats {
+		if i < wire.SeatCount && v.linked[seat.Executor] {
+			heard++
+		}
+	}
+	return heard < 2
 }
 
 // Receive implements node.Actor.
@@ -202,6 +216,7 @@ func (v *Voter) see(view *wire.View) {
 
 // Link implements node.Actor.
 func (v *Voter) Link(peer *node.Peer, up bool) {
+	v.linked[peer.ID] = up
 	if !up && peer.ID == v.view.GetLeader() {
 		v.leader = ""
 		v.doubtSent()

@@ -89,6 +89,7 @@ func (w *world) announce(epoch uint64, seats []string) {
 		if id, after, _ := strings.Cut(name, "@"); id != "-" {
 			seat = &wire.Seat{Executor: id, Variant: id[:1], Incarnation: 1}
 			seat.AfterRound, _ = strconv.ParseUint(after, 10, 64)
+			w.voter.Link(&node.Peer{ID: id}, true)
 		}
 		w.view.Seats = append(w.view.Seats, seat)
 	}
