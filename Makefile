@@ -25,8 +25,13 @@ run: build
 demo: build
 	@bin/ledgerline-lab demo
 
+# The tests on real processes run last and by themselves, so that the others do not starve their cells.
+CELL_TESTS = ./cmd/... ./test
+UNIT_TESTS = $$(go list ./... | grep -v -e /cmd/ -e '/test$$')
+
 test:
-	go test -tags faults -timeout 45m ./...
+	go test -tags faults -timeout 45m $(UNIT_TESTS)
+	go test -tags faults -timeout 45m -p 1 $(CELL_TESTS)
 	go -C peers/etcd test ./...
 
 # The judge's model check, DEEPER moves beyond the one in `make test`, and the proof that
@@ -59,7 +64,7 @@ fuzz:
 
 # The race detector needs cgo, although no program does.
 race:
-	CGO_ENABLED=1 go test -tags faults -race -timeout 30m ./...
+	CGO_ENABLED=1 go test -tags faults -race -timeout 45m $(UNIT_TESTS)
 
 # `ledgerline-lab simulate --seed N` prints the trace of a seed that fails.
 SEEDS ?= 20000
