@@ -118,15 +118,33 @@ func (c *cache) fill(hash uint64, read record.Change, generation uint64) []byte 
 // older value is either refused or overwritten.
 func (c *cache) follow(changes record.Batch) {
 	c.generation.Add(1)
+	batch := make([]record.Change, 0, warmBatch)
 	for change := range changes.All() {
 		switch change.Key[0] {
 		case entryTable, inodeTable, xattrTable, eventTable:
-			hash := c.hash(change.Key)
-			s := &c.shards[hash%cacheShards]
-			s.mu.Lock()
-			c.put(hash, change)
-			s.mu.Unlock()
+			if batch = append(batch, change); len(batch) == warmBatch {
+				c.putAll(batch)
+				batch = batch[:0]
+			}
 		}
+	}
+	c.putAll(batch)
+}
+
+// putAll takes at most warmBatch changes, and touches their buckets first.
+func (c *cache) putAll(changes []record.Change) {
+	var hashes [warmBatch]uint64
+	for i := range changes {
+		hashes[i] = c.hash(changes[i].Key)
+	}
+	for _, hash := range hashes[:len(changes)] {
+		c.bucket(hash)[0].Load()
+	}
+	for i, hash := range hashes[:len(changes)] {
+		s := &c.shards[hash%cacheShards]
+		s.mu.Lock()
+		c.put(hash, changes[i])
+		s.mu.Unlock()
 	}
 }
 

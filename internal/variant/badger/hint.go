@@ -9,30 +9,49 @@ import (
 
 const (
 	// hintSlots is more than the calls that the host prefetches ahead.
-	hintSlots    = 1 << 14
+	hintSlots = 1 << 14
+	// These two bound the memory of hints: the size of a path or record in one,
+	// and how many have a listing.
+	maxHintedBytes = 512
+	maxListings    = 1 << 10
+
 	writtenSlots = 1 << 18
 )
 
 // hint is what Prefetch found in the store for a path that has a shortcut, so that
 // Apply or Read need not look again. It is true of any call with that path, and
-// never changes. Each part holds until a later round writes its inode: an entry
+// changes only by losing its listing. Each part holds until a later round writes its inode: an entry
 // cannot change without both its directory and its inode being written.
 type hint struct {
-	round    uint64 // one that was stored before the search began
-	path     []byte
-	name     []byte // the end of path
-	shortcut []byte
+	round              uint64 // one that was stored before the search began
+	path               []byte
+	nameStart, nameEnd int // in path
+	shortcut           []byte
 
 	dir, inode        uint64 // inode is 0 if the name has no entry
 	dirRecord, record []byte // nil unless the call will need them
-	listing           *listing
+	listing           atomic.Pointer[listing]
 }
 
 // hints are found by the address of their call, so neighbours are neighbours here too.
-type hints [hintSlots]atomic.Pointer[hint]
+type hints struct {
+	slots [hintSlots]atomic.Pointer[hint]
+	// listed is the latest to get a listing, by the count of those.
+	listed   [maxListings]atomic.Pointer[hint]
+	listings atomic.Uint64
+}
+
+func (t *hints) add(c *meta.Call, h *hint) {
+	if h.listing.Load() != nil {
+		if oldest := t.listed[t.listings.Add(1)%maxListings].Swap(h); oldest != nil {
+			oldest.listing.Store(nil)
+		}
+	}
+	t.slot(c).Store(h)
+}
 
 func (t *hints) slot(c *meta.Call) *atomic.Pointer[hint] {
-	return &t[uintptr(unsafe.Pointer(c))/unsafe.Sizeof(*c)%hintSlots]
+	return &t.slots[uintptr(unsafe.Pointer(c))/unsafe.Sizeof(*c)%hintSlots]
 }
 
 // noHint is about no inode and no place.
@@ -58,14 +77,14 @@ func (v *view) isAsHinted(inode uint64) bool {
 // hintedDir returns the directory of a place and the name in it, or 0.
 func (v *view) hintedDir(at uint64, path string) (dir uint64, name string) {
 	if h := v.hint; h.dir != 0 && at <= meta.Root && path == string(h.path) {
-		return v.shortcuts.follow(h.shortcut), path[len(path)-len(h.name):]
+		return v.shortcuts.follow(h.shortcut), path[h.nameStart:h.nameEnd]
 	}
 	return 0, ""
 }
 
 func (v *view) hintedEntry(dir uint64, name string) (inode uint64, known bool) {
 	h := v.hint
-	return h.inode, dir == h.dir && name == string(h.name) && (v.isAsHinted(h.inode) || v.isAsHinted(dir))
+	return h.inode, dir == h.dir && name == string(h.name()) && (v.isAsHinted(h.inode) || v.isAsHinted(dir))
 }
 
 // hintedRecord returns an inode's record, or nil.
@@ -79,4 +98,6 @@ func (v *view) hintedRecord(inode uint64) []byte {
 	return nil
 }
 
-func (h *hint) isEmpty() bool { return h.dir == 0 && h.listing == nil }
+func (h *hint) name() []byte { return h.path[h.nameStart:h.nameEnd] }
+
+func (h *hint) isEmpty() bool { return h.dir == 0 && h.listing.Load() == nil }

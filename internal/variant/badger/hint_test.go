@@ -49,7 +49,7 @@ func TestHintsChangeNoReply(t *testing.T) {
 			}
 		}
 	}
-	if m.hints.of(&reads[64]).isEmpty() || m.hints.of(&reads[65]).listing == nil {
+	if m.hints.of(&reads[64]).isEmpty() || m.hints.of(&reads[65]).listing.Load() == nil {
 		t.Error("Prefetch left no hints")
 	}
 }

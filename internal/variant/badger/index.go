@@ -2,6 +2,7 @@ package badger
 
 import (
 	"bytes"
+	"math/bits"
 	"slices"
 	"sort"
 	"sync"
@@ -32,6 +33,7 @@ type index struct {
 // leaf is neighbouring pages. Its fences are packed, since there are millions.
 type leaf struct {
 	fences    []byte
+	heads     []uint64 // their abbreviations
 	ends      []uint16 // of each fence in fences
 	patches   []run
 	addresses []address // atomic, since readers correct them
@@ -61,6 +63,7 @@ func (l *leaf) insert(i int, fence []byte) {
 	start := l.start(i)
 	l.fences = slices.Insert(l.fences, start, fence...)
 	l.ends = slices.Insert(l.ends, i, uint16(start))
+	l.heads = slices.Insert(l.heads, i, abbreviate(fence))
 	l.patches = slices.Insert(l.patches, i, nil)
 	l.addresses = slices.Insert(l.addresses, i, 0)
 	for ; i < len(l.ends); i++ {
@@ -72,6 +75,7 @@ func (l *leaf) remove(i int) {
 	length := len(l.fence(i))
 	l.fences = slices.Delete(l.fences, l.start(i), int(l.ends[i]))
 	l.ends = slices.Delete(l.ends, i, i+1)
+	l.heads = slices.Delete(l.heads, i, i+1)
 	l.patches = slices.Delete(l.patches, i, i+1)
 	l.addresses = slices.Delete(l.addresses, i, i+1)
 	for ; i < len(l.ends); i++ {
@@ -81,7 +85,7 @@ func (l *leaf) remove(i int) {
 
 // cut returns a copy of the pages from i up to j.
 func (l *leaf) cut(i, j int) leaf {
-	part := leaf{slices.Clone(l.fences[l.start(i):l.start(j)]), slices.Clone(l.ends[i:j]), slices.Clone(l.patches[i:j]), slices.Clone(l.addresses[i:j])}
+	part := leaf{slices.Clone(l.fences[l.start(i):l.start(j)]), slices.Clone(l.heads[i:j]), slices.Clone(l.ends[i:j]), slices.Clone(l.patches[i:j]), slices.Clone(l.addresses[i:j])}
 	for k := range part.ends {
 		part.ends[k] -= uint16(l.start(i))
 	}
@@ -102,8 +106,20 @@ func (x *index) locate(key []byte) (at, i int) {
 	at = sort.Search(len(x.heads), func(at int) bool {
 		return x.heads[at] > head || x.heads[at] == head && bytes.Compare(x.leaves[at].fence(0), key) > 0
 	}) - 1
-	l := &x.leaves[at]
-	return at, sort.Search(len(l.ends), func(i int) bool { return bytes.Compare(l.fence(i), key) > 0 }) - 1
+	return at, x.leaves[at].locate(key, head)
+}
+
+// locate counts the lower heads instead of bisecting them, so that the misses of
+// the processor's caches overlap.
+func (l *leaf) locate(key []byte, head uint64) int {
+	below := 0
+	for _, h := range l.heads {
+		_, borrow := bits.Sub64(h, head, 0)
+		below += int(borrow)
+	}
+	return below - 1 + sort.Search(len(l.heads)-below, func(i int) bool {
+		return l.heads[below+i] > head || bytes.Compare(l.fence(below+i), key) > 0
+	})
 }
 
 // end returns the fence after a page's, or nil.
@@ -130,13 +146,13 @@ func (x *index) addFence(fence []byte, a address) {
 		upper := l.cut(n/2, n)
 		*l = l.cut(0, n/2)
 		x.leaves = slices.Insert(x.leaves, at+1, upper)
-		x.heads = slices.Insert(x.heads, at+1, abbreviate(upper.fence(0)))
+		x.heads = slices.Insert(x.heads, at+1, upper.heads[0])
 	}
 }
 
 func (x *index) removePage(at, i int) {
 	if x.leaves[at].remove(i); len(x.leaves[at].ends) > 0 {
-		x.heads[at] = abbreviate(x.leaves[at].fence(0))
+		x.heads[at] = x.leaves[at].heads[0]
 	} else {
 		x.leaves, x.heads = slices.Delete(x.leaves, at, at+1), slices.Delete(x.heads, at, at+1)
 	}
@@ -153,10 +169,10 @@ func (x *index) find(p *page, key []byte) (version uint64) {
 	x.mu.RLock()
 	defer x.mu.RUnlock()
 	at, i := x.locate(key)
-	p.fence = append(p.fence[:0], x.leaves[at].fence(i)...)
+	l := &x.leaves[at]
+	p.patch, p.address = l.patches[i], address(atomic.LoadUint64((*uint64)(&l.addresses[i])))
+	p.fence = append(p.fence[:0], l.fence(i)...)
 	p.end = append(p.end[:0], x.end(at, i)...)
-	p.patch = x.leaves[at].patches[i]
-	p.address = address(atomic.LoadUint64((*uint64)(&x.leaves[at].addresses[i])))
 	return x.version
 }
 

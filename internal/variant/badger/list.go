@@ -128,7 +128,7 @@ func (v *view) list(c *meta.Call, dir *inode) meta.Code {
 	}
 	p, after := pager{v, pageLimit(c), len(v.reply) - 1 + meta.PageBytes}, c.Name
 	// The overlay must still have every name that has changed since the listing.
-	if l := v.hint.listing; l != nil && l.dir == dir.number && l.after == after &&
+	if l := v.hint.listing.Load(); l != nil && l.dir == dir.number && l.after == after &&
 		(v.hint.round >= v.overlay.forgotten || v.isAsHinted(l.dir)) {
 		last, done := p.addListing(l)
 		if done {
@@ -136,9 +136,11 @@ func (v *view) list(c *meta.Call, dir *inode) meta.Code {
 		}
 		after = max(after, string(last))
 	}
-	v.names(entryTable, dir.number, after, p.addEntry)
+	p.addRest(dir.number, after)
 	return meta.OK
 }
+
+func (p pager) addRest(dir uint64, after string) { p.names(entryTable, dir, after, p.addEntry) }
 
 // addListing adds a listing's entries as they now are. Unless that ends the
 // reply, it returns the last name that the listing covers.

@@ -3,6 +3,7 @@ package badger
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 	"sync"
 	"time"
 
@@ -39,7 +40,7 @@ const hintLifeRounds = 32
 type roundCounter struct{ round, counter uint64 }
 
 func (s *store) Start(leaseTime uint64, now time.Duration) (variant.Machine, error) {
-	changes, held := &overlay{names: map[owner]*skipList[string, *change]{}}, new(sessions)
+	changes, held := new(overlay), new(sessions)
 	s.machines++
 	ways := &shortcuts{serial: s.machines}
 	fullView := func() *view {
@@ -62,6 +63,7 @@ func (s *store) Start(leaseTime uint64, now time.Duration) (variant.Machine, err
 func (m *machine) Apply(round *variant.Round, out *variant.Results) error {
 	m.round, m.out = round, out
 	m.timers.leaseTime, m.timers.leaseTimeAt = round.LeaseTime, round.Now
+	reserve(out, round)
 	before := m.globals
 	if m.globals.counter == 0 {
 		m.genesis()
@@ -96,6 +98,15 @@ func (m *machine) Apply(round *variant.Round, out *variant.Results) error {
 	m.overlay.forget(m.forgettable)
 	m.round, m.out = nil, nil
 	return m.err
+}
+
+// reserve makes room for the results of a usual round, which saves copying them as they grow.
+func reserve(out *variant.Results, round *variant.Round) {
+	const replyBytes, changeBytes, decisionBytes = 48, 160, 12
+	writes := len(round.Writes)
+	out.Ends = slices.Grow(out.Ends, writes)
+	out.Replies = slices.Grow(out.Replies, writes*replyBytes)
+	out.Changes = slices.Grow(out.Changes, writes*changeBytes+len(round.Decisions)*decisionBytes)
 }
 
 func (m *machine) genesis() {

@@ -14,13 +14,14 @@ const idleForgetting = 64
 type overlay struct {
 	buckets [overlayBuckets]*change
 	// names orders the changed entries of each directory and xattrs of each inode.
-	names map[owner]*skipList[string, *change]
-	aging queue[agingChange] // by round
-	made  int                // how many have joined aging since the last forget
+	names table[skipList[string, *change]] // by owner
+	aging queue[agingChange]               // by round
+	made  int                              // how many have joined aging since the last forget
 
 	written written
 	// forgotten is the latest round of which any change has been dropped.
 	forgotten uint64
+	touched   uint64 // see warmBatch
 }
 
 type change struct {
@@ -37,15 +38,16 @@ type agingChange struct {
 	madeIn uint64
 }
 
-// owner is the table and the inode that a key begins with.
-type owner [numberKeyBytes]byte
+// ownerOf joins the table and the inode that a key with a name begins with.
+func ownerOf[Key string | []byte](key Key) uint64 {
+	owner := keyNumber([]byte(key[:numberKeyBytes])) << 1
+	if key[0] == xattrTable {
+		owner++
+	}
+	return owner
+}
 
 func hasNames(table byte) bool { return table == entryTable || table == xattrTable }
-
-func ownerOf[Key string | []byte](key Key) (o owner) {
-	copy(o[:], key)
-	return o
-}
 
 func (o *overlay) get(hash uint64, key []byte) *change {
 	c := o.buckets[hash%overlayBuckets]
@@ -75,20 +77,39 @@ func (o *overlay) add(hash uint64, key string) *change {
 	c := &change{hash: hash, next: *bucket, key: key}
 	*bucket = c
 	if hasNames(key[0]) {
-		names := o.names[ownerOf(key)]
-		if names == nil {
-			names = new(skipList[string, *change])
-			o.names[ownerOf(key)] = names
-		}
-		names.insert(key[numberKeyBytes:], c)
+		o.names.add(ownerOf(key)).insert(key[numberKeyBytes:], c)
 	}
 	return c
+}
+
+// touch brings the buckets of some hashes near the processor, and their first changes.
+func (o *overlay) touch(hashes []uint64) (sum uint64) {
+	firsts := make([]*change, 0, 3*warmBatch)
+	for _, hash := range hashes {
+		firsts = append(firsts, o.buckets[hash%overlayBuckets])
+	}
+	for _, c := range firsts {
+		if c != nil {
+			sum += c.hash
+		}
+	}
+	return sum
+}
+
+// warmOldest touches what the next changes to be forgotten will need.
+func (o *overlay) warmOldest() {
+	hashes := make([]uint64, 0, warmBatch)
+	for _, oldest := range o.aging.next(warmBatch) {
+		hashes = append(hashes, oldest.hash)
+		o.touched += uint64(oldest.key[0])
+	}
+	o.touched += o.touch(hashes)
 }
 
 // firstName returns the first changed name that is not below the one in key and
 // has the same owner, or nil.
 func (o *overlay) firstName(key []byte) *skipNode[string, *change] {
-	if names := o.names[ownerOf(key)]; names != nil {
+	if names := o.names.find(ownerOf(key)); names != nil {
 		return names.seek(string(key[numberKeyBytes:]))
 	}
 	return nil
@@ -98,10 +119,14 @@ func (o *overlay) firstName(key []byte) *skipNode[string, *change] {
 // half as many again as were made since it last ran, and so always catches up.
 func (o *overlay) forget(storedRound uint64) {
 	limit := idleForgetting + o.made*3/2
-	for o.made = 0; limit > 0; limit-- {
+	o.made = 0
+	for i := range limit {
 		oldest := o.aging.front()
 		if oldest == nil || oldest.madeIn > storedRound {
 			return
+		}
+		if i%warmBatch == 0 {
+			o.warmOldest()
 		}
 		if oldest.round == oldest.madeIn {
 			o.remove(oldest.change)
@@ -118,9 +143,9 @@ func (o *overlay) remove(c *change) {
 	}
 	*link = c.next
 	if hasNames(c.key[0]) {
-		names := o.names[ownerOf(c.key)]
+		names := o.names.find(ownerOf(c.key))
 		if names.remove(c.key[numberKeyBytes:]); names.isEmpty() {
-			delete(o.names, ownerOf(c.key))
+			o.names.remove(ownerOf(c.key))
 		}
 	}
 }

@@ -29,7 +29,7 @@ func (p *place) isTaken() bool { return p.occupant.number != 0 }
 // walk is the progress along a path (§5). Only the head of its inode is decoded.
 type walk struct {
 	caller *meta.Caller
-	at     *inode
+	at     inode
 	rest   string // has no leading slash
 	links  int
 }
@@ -68,7 +68,7 @@ func (v *view) moveTo(n *inode, number uint64) meta.Code {
 
 func (v *view) start(w *walk, at uint64) meta.Code {
 	at = max(at, meta.Root)
-	if code := v.moveTo(w.at, at); code != meta.OK || at == meta.Root || w.caller.Admin || isSuperuser(w.caller) {
+	if code := v.moveTo(&w.at, at); code != meta.OK || at == meta.Root || w.caller.Admin || isSuperuser(w.caller) {
 		return code
 	}
 	above := inode{parent: w.at.parent}
@@ -99,7 +99,7 @@ func (v *view) step(w *walk, name string, follow bool) meta.Code {
 	case ".":
 		return meta.OK
 	case "..":
-		return v.moveTo(w.at, w.at.parent)
+		return v.moveTo(&w.at, w.at.parent)
 	}
 	return v.descend(w, w.at.number, name, follow)
 }
@@ -125,11 +125,11 @@ func (v *view) descend(w *walk, dir uint64, name string, follow bool) meta.Code 
 		dir = meta.Root
 	}
 	w.rest = trimSlashes(string(w.at.text) + "/" + w.rest)
-	return v.moveTo(w.at, dir)
+	return v.moveTo(&w.at, dir)
 }
 
 func (v *view) resolve(s *subject, c *meta.Call) meta.Code {
-	w, follow := walk{caller: &c.Caller, at: &s.inode}, c.Flags&meta.Follow != 0
+	w, follow := walk{caller: &c.Caller}, c.Flags&meta.Follow != 0
 	var code meta.Code
 	if dir, name := v.shortcut(c.At, c.Path); dir != 0 {
 		s.dir, s.name = dir, name
@@ -145,16 +145,16 @@ func (v *view) resolve(s *subject, c *meta.Call) meta.Code {
 		}
 	}
 	if code == meta.OK {
-		s.decode(s.number, s.record)
+		s.decode(w.at.number, w.at.record)
 	}
 	return code
 }
 
 func (v *view) locate(p *place, caller *meta.Caller, at uint64, path string) meta.Code {
-	w := walk{caller: caller, at: &p.dir, rest: trimSlashes(path)}
+	w := walk{caller: caller, rest: trimSlashes(path)}
 	var code meta.Code
 	if dir, name := v.shortcut(at, path); dir != 0 {
-		w.rest, code = name, v.moveTo(w.at, dir)
+		w.rest, code = name, v.moveTo(&w.at, dir)
 	} else {
 		code = v.start(&w, at)
 	}
@@ -168,10 +168,10 @@ func (v *view) locate(p *place, caller *meta.Caller, at uint64, path string) met
 		return code
 	case p.name == "" || p.name == "." || p.name == "..":
 		return meta.Invalid
-	case p.dir.nlink == 0:
+	case w.at.nlink == 0:
 		return meta.NotFound
 	}
-	p.dir.decode(p.dir.number, p.dir.record)
+	p.dir.decode(w.at.number, w.at.record)
 	number := v.entry(p.dir.number, p.name)
 	return unless(number == 0 || v.loadRequired(&p.occupant, number), meta.NotFound)
 }

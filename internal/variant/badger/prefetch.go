@@ -2,6 +2,7 @@ package badger
 
 import (
 	"slices"
+	"strings"
 
 	"ledgerline/meta"
 )
@@ -27,7 +28,7 @@ func (m *machine) Prefetch(calls []meta.Call) {
 		for i := range batch {
 			p.err = nil
 			if p.prefetchRest(&batch[i], &hints[i]); !hints[i].isEmpty() && p.err == nil {
-				m.hints.slot(&batch[i]).Store(&hints[i])
+				m.hints.add(&batch[i], &hints[i])
 			}
 		}
 	}
@@ -39,7 +40,7 @@ func (p *prefetcher) keep(b []byte) []byte {
 }
 
 func (p *prefetcher) keepRecord(inode uint64) []byte {
-	if record, found := p.record(inode); found {
+	if record, found := p.record(inode); found && len(record) <= maxHintedBytes {
 		return p.keep(record)
 	}
 	return nil
@@ -60,19 +61,19 @@ func (p *prefetcher) findHints(calls []meta.Call) []hint {
 	p.kept, p.err = make([]byte, 0, len(calls)*usualHintBytes), nil
 	var ways, names [warmBatch]string
 	for i := range calls {
-		if ways[i], names[i] = splitLast(calls[i].At, calls[i].Path); ways[i] != "" {
+		if ways[i], names[i] = splitLast(calls[i].At, calls[i].Path); names[i] != "" {
 			p.expect(p.shortcutKey(ways[i]))
 		}
 	}
 	p.touchExpected()
 	for i := range calls {
-		if ways[i] == "" {
+		if names[i] == "" || len(calls[i].Path) > maxHintedBytes {
 			continue
 		}
 		if shortcut, dir := p.findShortcut(ways[i]); dir != 0 {
 			p.key = append(p.key[:0], calls[i].Path...)
-			path := p.keep(p.key)
-			hints[i] = hint{round: round, path: path, name: path[len(ways[i])+1:], shortcut: p.keep(shortcut), dir: dir}
+			end := len(strings.TrimRight(calls[i].Path, "/"))
+			hints[i] = hint{round: round, path: p.keep(p.key), nameStart: end - len(names[i]), nameEnd: end, shortcut: p.keep(shortcut), dir: dir}
 			p.expect(p.keyOf(entryTable, dir, names[i]))
 		}
 	}
@@ -131,6 +132,6 @@ func (p *prefetcher) prefetchSubject(c *meta.Call, h *hint) {
 		if h.dir == 0 { // The hint is then for its listing alone.
 			h.round = p.shortcuts.storedRound.Load()
 		}
-		h.listing = p.list(c, s.number)
+		h.listing.Store(p.list(c, s.number))
 	}
 }

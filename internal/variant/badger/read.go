@@ -6,6 +6,7 @@ func (m *machine) Read(c *meta.Call, dst []byte) ([]byte, error) {
 	v := m.readers.Get().(*view)
 	defer m.readers.Put(v)
 	v.highestStored, v.hint = m.highestStored, m.hints.of(c)
+	v.warmHint(v.hint)
 	start := v.beginReply(dst)
 	code := v.read(c, &m.globals)
 	return v.endReply(start, code), v.err

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"unique"
 
 	"golang.org/x/sync/errgroup"
@@ -117,21 +118,36 @@ func (m *machine) restoreLeases(group *errgroup.Group, blocks [][]numberedLease)
 	group.Go(func() error { return t.listLeases(blocks) })
 	group.Go(func() error {
 		t.leases.reserve(count)
-		eachLease(blocks, func(l *numberedLease) { *t.leases.add(l.number) = l.lease })
+		eachLease(blocks, func(l *numberedLease) uint64 { return t.leases.touch(l.number) },
+			func(l *numberedLease) { *t.leases.add(l.number) = l.lease })
 		return nil
 	})
 	group.Go(func() error {
 		t.leased.reserve(count)
-		eachLease(blocks, func(l *numberedLease) { t.countLease(l.lease) })
+		eachLease(blocks, func(l *numberedLease) uint64 { return t.leased.touch(l.inode) },
+			func(l *numberedLease) { t.countLease(l.lease) })
 		return nil
 	})
-	eachLease(blocks, func(l *numberedLease) { m.timers.calendar.add(l.number, l.deadline) })
-}
-
-func eachLease(blocks [][]numberedLease, visit func(*numberedLease)) {
 	for _, block := range blocks {
 		for i := range block {
-			visit(&block[i])
+			m.timers.calendar.add(block[i].number, block[i].deadline)
+		}
+	}
+}
+
+// eachLease touches the leases of a batch before it visits them. See warmBatch.
+// Inlined, it would lose the touches.
+//
+//go:noinline
+func eachLease(blocks [][]numberedLease, touch func(*numberedLease) uint64, visit func(*numberedLease)) {
+	for _, block := range blocks {
+		for batch := range slices.Chunk(block, warmBatch) {
+			for i := range batch {
+				touch(&batch[i])
+			}
+			for i := range batch {
+				visit(&batch[i])
+			}
 		}
 	}
 }

@@ -46,14 +46,15 @@ func (s *shortcuts) follow(shortcut decoder) (dir uint64) {
 	return dir
 }
 
-// splitLast cuts a path before its last name. The way is empty if no shortcut
+// splitLast cuts a path before its last name. The name is empty if no shortcut
 // could serve the place.
 func splitLast(at uint64, path string) (way, name string) {
+	path = strings.TrimRight(path, "/")
 	i := strings.LastIndexByte(path, '/')
-	if name = path[i+1:]; at > meta.Root || i <= 0 || !isPlainName(name) {
-		return "", path
+	if name = path[i+1:]; at > meta.Root || !isPlainName(name) {
+		return "", ""
 	}
-	return path[:i], name
+	return path[:max(i, 0)], name
 }
 
 func isPlainName(name string) bool {
@@ -69,7 +70,7 @@ func (v *view) shortcut(at uint64, path string) (dir uint64, name string) {
 		return dir, name
 	}
 	way, name := splitLast(at, path)
-	if way != "" {
+	if name != "" {
 		_, dir = v.findShortcut(way)
 	}
 	return dir, name

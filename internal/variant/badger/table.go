@@ -15,7 +15,7 @@ type table[V any] struct {
 	count  int
 }
 
-// tableShard has no slots, or a power of two of which at most 5/8 are taken.
+// tableShard has at most 5/8 of its slots taken.
 type tableShard[V any] struct {
 	slots []tableSlot[V]
 	count int
@@ -39,23 +39,39 @@ func (t *table[V]) shard(number uint64) *tableShard[V] {
 	return &t.shards[scatter(number)>>(64-tableShardBits)]
 }
 
-func (s *tableShard[V]) home(number uint64) int { return int(scatter(number)>>24) & (len(s.slots) - 1) }
+func (s *tableShard[V]) home(number uint64) int {
+	home, _ := bits.Mul64(scatter(number)<<tableShardBits, uint64(len(s.slots)))
+	return int(home)
+}
+
+func (s *tableShard[V]) after(i int) int {
+	if i++; i == len(s.slots) {
+		return 0
+	}
+	return i
+}
+
+// distance is the number of steps from one slot on to another.
+func (s *tableShard[V]) distance(from, to int) int {
+	if to < from {
+		to += len(s.slots)
+	}
+	return to - from
+}
 
 // probe returns the slot that has a number, or else the empty one where it belongs.
 func (s *tableShard[V]) probe(number uint64) int {
 	i := s.home(number)
 	for s.slots[i].number != number && s.slots[i].number != 0 {
-		i = (i + 1) & (len(s.slots) - 1)
+		i = s.after(i)
 	}
 	return i
 }
 
-func (s *tableShard[V]) reserve(count int) {
-	if count*8 <= len(s.slots)*5 {
-		return
-	}
+func (s *tableShard[V]) resize(slots int) {
 	old := s.slots
-	s.slots = make([]tableSlot[V], max(minShardSlots, 1<<bits.Len(uint(count*8/5))))
+	s.slots = make([]tableSlot[V], max(minShardSlots, slots))
+	clear(s.slots) // Fresh memory that is read before it is written faults twice.
 	for _, slot := range old {
 		if slot.number != 0 {
 			s.slots[s.probe(slot.number)] = slot
@@ -63,10 +79,10 @@ func (s *tableShard[V]) reserve(count int) {
 	}
 }
 
-// reserve makes room for about count numbers.
+// reserve makes room in an empty table for about count numbers.
 func (t *table[V]) reserve(count int) {
 	for i := range t.shards {
-		t.shards[i].reserve(count / len(t.shards) * 9 / 8)
+		t.shards[i].resize(count / len(t.shards) * 7 / 4)
 	}
 }
 
@@ -91,7 +107,9 @@ func (t *table[V]) get(number uint64) (value V) {
 // add is find, but gives a missing number the zero value.
 func (t *table[V]) add(number uint64) *V {
 	s := t.shard(number)
-	s.reserve(s.count + 1)
+	if (s.count+1)*8 > len(s.slots)*5 {
+		s.resize(2 * len(s.slots))
+	}
 	slot := &s.slots[s.probe(number)]
 	if slot.number == 0 {
 		slot.number, s.count, t.count = number, s.count+1, t.count+1
@@ -102,9 +120,9 @@ func (t *table[V]) add(number uint64) *V {
 // remove takes out a number that the table has, and closes the gap.
 func (t *table[V]) remove(number uint64) {
 	s := t.shard(number)
-	gap, mask := s.probe(number), len(s.slots)-1
-	for i := (gap + 1) & mask; s.slots[i].number != 0; i = (i + 1) & mask {
-		if (i-s.home(s.slots[i].number))&mask >= (i-gap)&mask {
+	gap := s.probe(number)
+	for i := s.after(gap); s.slots[i].number != 0; i = s.after(i) {
+		if s.distance(s.home(s.slots[i].number), i) >= s.distance(gap, i) {
 			s.slots[gap], gap = s.slots[i], i
 		}
 	}
@@ -113,7 +131,7 @@ func (t *table[V]) remove(number uint64) {
 
 // touch loads the slot at which the search for a number begins. See warmBatch.
 func (t *table[V]) touch(number uint64) uint64 {
-	if s := t.shard(number); s.count > 0 {
+	if s := t.shard(number); len(s.slots) > 0 {
 		return s.slots[s.home(number)].number
 	}
 	return 0

@@ -12,7 +12,8 @@ const (
 
 	// yearDays is the size of the calendar, whose day is a millisecond of lease
 	// time. Its year is longer than the usual TTL.
-	yearDays = 1 << 14
+	yearDays       = 1 << 14
+	usualDayTimers = 64
 )
 
 // calendar is a calendar queue of timers' numbers. It gives a number back on its
@@ -24,6 +25,9 @@ type calendar struct {
 }
 
 func (c *calendar) add(number, day uint64) {
+	if c.days[day%yearDays] == nil {
+		c.days[day%yearDays] = make([]uint64, 0, usualDayTimers)
+	}
 	c.days[day%yearDays] = append(c.days[day%yearDays], number)
 	c.day = min(c.day, day)
 }

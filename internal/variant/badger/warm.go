@@ -14,11 +14,12 @@ import (
 const warmBatch = 32
 
 func (m *machine) warmWrites(writes []meta.Call) {
-	t, sum := m.sessions, uint64(0)
+	t, sum, hashes := m.sessions, uint64(0), make([]uint64, 0, 3*warmBatch)
 	for i := range writes {
 		c := &writes[i]
 		h := m.hints.of(c)
-		sum += t.byNumber.touch(c.Session) + *m.overlay.written.of(h.inode) + firstByte(h.path) + firstByte(h.record)
+		sum += t.byNumber.touch(c.Session)
+		m.warmHint(h)
 		switch c.Op {
 		case meta.OpAcquire:
 			sum += t.leased.touch(h.inode)
@@ -26,8 +27,11 @@ func (m *machine) warmWrites(writes []meta.Call) {
 			sum += t.opened.touch(h.inode)
 		case meta.OpRenew, meta.OpRelease:
 			sum += t.leases.touch(c.Lease)
+		case meta.OpCreate, meta.OpMkdir, meta.OpUnlink, meta.OpRename, meta.OpSetAttr, meta.OpSetXattr:
+			hashes = m.appendChangedHashes(hashes, h)
 		}
 	}
+	sum += m.overlay.touch(hashes)
 	var holders [warmBatch]*session
 	for i := range writes {
 		holders[i] = t.byNumber.get(writes[i].Session)
@@ -43,6 +47,23 @@ func (m *machine) warmWrites(writes []meta.Call) {
 		}
 	}
 	m.touched += sum
+}
+
+func (v *view) warmHint(h *hint) {
+	v.touched += *v.overlay.written.of(h.inode) + *v.overlay.written.of(h.dir) + firstByte(h.path) + firstByte(h.shortcut) + firstByte(h.record)
+}
+
+// appendChangedHashes appends those of the keys that a write to a hint's place will change.
+func (m *machine) appendChangedHashes(hashes []uint64, h *hint) []uint64 {
+	cache := m.store.cache
+	if h.inode != 0 {
+		hashes = append(hashes, cache.hash(m.keyOf(inodeTable, h.inode, "")))
+	}
+	if h.dirRecord != nil {
+		hashes = append(hashes, cache.hash(m.keyOf(inodeTable, h.dir, "")))
+		hashes = append(hashes, cache.hash(append(m.keyOf(entryTable, h.dir, ""), h.name()...)))
+	}
+	return hashes
 }
 
 func firstByte(b []byte) uint64 {
