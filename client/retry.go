@@ -43,6 +43,8 @@ func (c *cell) answered(k *call, reply string) {
 		if code == meta.SessionEnded && k.session != nil {
 			k.session.lose()
 		}
+		// Whatever an earlier keepalive did, nothing of it is left to be in doubt about.
+		k.unresolved = k.unresolved && k.op != meta.OpKeepAlive
 		c.fail(k, code)
 	case meta.OK:
 		c.credit = min(c.credit+1, maxCredit)

@@ -105,6 +105,13 @@ func TestASessionThatEndsAfterALostAttemptLeavesItUnknown(t *testing.T) {
 	expect(t, errorOf(s.Mkdir(ctx, "e", 0o755)), meta.SessionEnded)
 }
 
+func TestAKeepaliveThatFindsItsSessionEndedSaysSo(t *testing.T) {
+	ctx, cell := t.Context(), gatewaytest.Start(t, 1)
+	script(cell, meta.OpKeepAlive, gatewaytest.Doubted, gatewaytest.Answered)
+	_, err := dial(t, cell, ample).Do(ctx, &meta.Request{Op: meta.OpKeepAlive, Session: 99})
+	expect(t, err, meta.SessionEnded)
+}
+
 func TestGivingUpOnAWriteInFlightIsUnknown(t *testing.T) {
 	for _, cause := range []error{context.Canceled, client.ErrClosed} {
 		cell := gatewaytest.Start(t, 1)
