@@ -18,7 +18,7 @@ Considered and not built, so not measured:
 
 - Finding a page with an iterator, which would need no index in memory. An iterator opens every level.
 - A log of checkpoints inside Badger. It would free the sweep from the 30 seconds that the oldest mark
-  is allowed, and is the next thing to try if the disk is too busy.
+  is allowed. Spills, below, have since done that.
 - Prefix compression in pages. Without it, a page and a patch are one format, searched by bisection.
 
 Three precautions come from reading or remembering Badger's source, not from a failure here. A removed
@@ -49,7 +49,7 @@ With a million files, in µs, before and after:
 BLAKE3 is the generator, and supplies the secrets of the multiplying hash that the cache uses. It does
 not hash keys itself, because a request hashes up to a dozen.
 
-## Where it stands
+## Where the first version stood
 
 | | Measured | Aim |
 |---|---|---|
@@ -66,6 +66,52 @@ Under the mixes the folder was 200 to 280 MB, with uncollected garbage, and the 
 25 MB a second. It ran slower than real time, so the rated load will write more. Ten million files, a
 state larger than memory and a real power cut were not tried. Pages that shrink are not merged until
 they are empty.
+
+## Ten million files
+
+At that size the first version needed 23 to 32 µs of prefetch a call and 8.8 µs a read. The changes
+below were made in batches, and only the batches were measured.
+
+- **Hints.** Prefetch leaves the directory, the entry and the inode's record in a slot chosen by the
+  call's address. A table of the last round to write each inode says whether they still hold. For a
+  `List` it leaves the encoded entries, and Read merges in what has changed since.
+- **Pages by address.** Badger reads a value through its tree and a mapping of the log, and 1.6 GB of
+  mapped log would count as the process's memory. The index now keeps the place where Badger put each
+  page, and a page is one `pread`, checked by Badger's checksum. Mappings are released four times a
+  second, and resident file pages stayed under 90 MB. The price is that `valuelog.go` knows Badger's
+  log format and reads three unexported fields by reflection; two tests guard that. I considered
+  keeping Badger's `Item` for each page, which spares the tree but not the mapping.
+- **Spills.** A sweep folds a page only if its patch has 512 bytes, or one time in sixteen. The other
+  patches are written together as they are, and Open reads them back. I chose this over a log of
+  checkpoints because what Open reads is then bounded by the patches' memory.
+- **Tables** with linear probing replace Go's maps for sessions and leases, so that their misses can be
+  taken early. The index compares abbreviated keys.
+
+The profile showed three things that I had not guessed. A path that ends in a slash, as every `List`
+of the benchmark does, had no shortcut. Every request's subject escaped to the heap through the walk.
+And slicing a pointer to a segment's array read its first byte to check for nil: a tenth of Prefetch's
+samples fell on that line. The run after that last fix was no faster, but was not on huge pages.
+
+Single runs with 10 million files, at load averages between 20 and 240, so a difference of a third
+means little. Times are µs. "Huge pages" has the heap on them, as an executor does.
+
+| | Before | After | After, huge pages |
+|---|---|---|---|
+| `leases`: write, read, prefetch | 8.6, 8.8, 23 | 6.6, 2.0, 16 | 4.0, 1.0, 11 |
+| `browse`: write, read, prefetch | 7.6, 8.7, 32 | 6.2, 1.5, 16 | 5.7, 1.3, 16 |
+| `ingest`: write, read, prefetch | not run | 9.3, 2.4, 21 | 7.9, 1.8, 20 |
+| `ingest`: Store.Apply, ms | not run | 218 | 156 |
+| Start, ms | 217 | 167 | 125 |
+| Catching up half a second, on one goroutine, ms | 2,485 | 1,594 | 1,190 |
+| Fill, files a second | 55,000 | 79,000 | 76,000 |
+
+The process's peak was 1.87 GiB, with the load's own memory and `GOMEMLIMIT=1850MiB`. It wrote 6 MB a
+second under `browse` and 30 to 45 under the others, while running at about a third of real time.
+With a million files, Scan gave 4.1 million a second and Load took 950,000.
+
+What is left: `pread` is over a quarter of Prefetch, and the overlay with its skip lists as much of Apply.
+Store.Apply under `ingest` is too near its 250 ms. The disk traffic is still high, and I did not
+find out how much of it is the collection of the value log. Open with many spills was not timed.
 
 ## What went wrong
 

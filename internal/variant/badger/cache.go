@@ -49,7 +49,7 @@ type shard struct {
 
 type segment struct {
 	number uint64
-	bytes  *[segmentBytes]byte
+	bytes  []byte // not an array's pointer, whose check for nil would read its first byte
 }
 
 func newCache(capacityBytes int64) *cache {
@@ -193,7 +193,7 @@ func (s *shard) append(change record.Change) (position uint64, value []byte) {
 	position = s.head
 	number := position / segmentBytes
 	if position%segmentBytes == 0 {
-		s.segment(number).Store(&segment{number, new([segmentBytes]byte)})
+		s.segment(number).Store(&segment{number, make([]byte, segmentBytes)})
 		s.newest.Store(number)
 	}
 	log := record.Batch(s.segment(number).Load().bytes[position%segmentBytes:][:0])

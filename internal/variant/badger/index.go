@@ -109,13 +109,17 @@ func (x *index) locate(key []byte) (at, i int) {
 	return at, x.leaves[at].locate(key, head)
 }
 
-// locate counts the lower heads instead of bisecting them, so that the misses of
-// the processor's caches overlap.
+// locate counts the lower heads instead of bisecting them, first one in each line
+// of the processor's cache, so that the misses overlap.
 func (l *leaf) locate(key []byte, head uint64) int {
+	const lineHeads = 8
 	below := 0
-	for _, h := range l.heads {
-		_, borrow := bits.Sub64(h, head, 0)
-		below += int(borrow)
+	for i := lineHeads - 1; i < len(l.heads); i += lineHeads {
+		_, borrow := bits.Sub64(l.heads[i], head, 0)
+		below += int(borrow) * lineHeads
+	}
+	for below < len(l.heads) && l.heads[below] < head {
+		below++
 	}
 	return below - 1 + sort.Search(len(l.heads)-below, func(i int) bool {
 		return l.heads[below+i] > head || bytes.Compare(l.fence(below+i), key) > 0
