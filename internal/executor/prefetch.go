@@ -16,6 +16,9 @@ const (
 	chunkTime          = time.Millisecond
 	minChunk, maxChunk = 4, 64
 	maxPrefetchThreads = 48
+	// maxFetchedXattrs bounds the reads of xattrs that are fetched ahead for one round.
+	// Their values can be large, and most of a flood of those is refused unread.
+	maxFetchedXattrs = 96
 	// prepareLanes is how many batches may be prepared at once.
 	prepareLanes = 3
 )
@@ -32,8 +35,9 @@ func (l *lane) prefetch(machine variant.Machine, batch []*step, now func() time.
 	var chunks [][]meta.Call
 	calls := 0
 	for _, s := range batch {
-		chunks = slices.AppendSeq(chunks, slices.Chunk(*s.calls, size))
-		calls += len(*s.calls)
+		wanted := worthFetching(*s.calls)
+		chunks = slices.AppendSeq(chunks, slices.Chunk(wanted, size))
+		calls += len(wanted)
 	}
 	if calls == 0 {
 		return
@@ -45,6 +49,20 @@ func (l *lane) prefetch(machine variant.Machine, batch []*step, now func() time.
 		took.Add(int64(max(now()-began, 0)))
 	})
 	l.perCall += (time.Duration(took.Load())/time.Duration(calls) - l.perCall) / 16
+}
+
+// worthFetching returns a round's calls up to its last read of xattrs that is
+// within the bound. The writes come first, so it holds them all.
+func worthFetching(calls []meta.Call) []meta.Call {
+	xattrs := 0
+	for i := range calls {
+		if op := calls[i].Op; op == meta.OpGetXattr || op == meta.OpListXattr {
+			if xattrs++; xattrs > maxFetchedXattrs {
+				return calls[:i]
+			}
+		}
+	}
+	return calls
 }
 
 // inParallel calls do for each index below n, on this goroutine and up to

@@ -91,6 +91,12 @@ func (h *host) execute(s *step) error {
 	}
 	round := s.round
 	round.Now, round.Writes, round.Decisions = h.now, slices.Clone(round.Writes), slices.Clone(round.Decisions)
+	if s.round.Number%8 == 0 {
+		own := *s
+		own.reads, s = slices.Clone(s.reads), &own
+		prefetchOthers(machine, round.Writes)
+		prefetchOthers(machine, own.reads)
+	}
 	var got variant.Results
 	if err := machine.Apply(&round, &got); err != nil {
 		return err
@@ -105,6 +111,14 @@ func (h *host) execute(s *step) error {
 		return err
 	}
 	return s.checkReads(machine)
+}
+
+// prefetchOthers fetches for other calls in the same places, as when a host reuses
+// a buffer whose calls it refused, and does not fetch for the new ones.
+func prefetchOthers(machine variant.Machine, calls []meta.Call) {
+	slices.Reverse(calls)
+	machine.Prefetch(calls)
+	slices.Reverse(calls)
 }
 
 func (s *step) checkResults(got *variant.Results) error {
