@@ -46,6 +46,7 @@ TESTS ?= .
 RATE ?= 10000
 SEED ?= 1
 soak:
+	go test ./client -count 1 -run SeveralCellsAnswerAsOneDoes -seeds 4 -steps 1500
 	go test ./test -v -count 1 -timeout 4h -run '$(TESTS)' -soak -rate $(RATE) -seed $(SEED)
 
 # One workload on etcd and then on Ledgerline, at rising rates. peers/etcd/README.md lists the FLAGS.

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"errors"
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -77,16 +78,21 @@ func randomRequest(random *rand.Rand) meta.Request {
 	return r
 }
 
+var (
+	volumeSeeds = flag.Uint64("seeds", 3, "how many sequences of requests TestSeveralCellsAnswerAsOneDoes makes")
+	volumeSteps = flag.Int("steps", 600, "how many requests are in each")
+)
+
 // Three clients take turns, so each one's idea of where names live keeps going stale.
 func TestSeveralCellsAnswerAsOneDoes(t *testing.T) {
-	for seed := range uint64(3) {
+	for seed := range *volumeSeeds {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			cells, admin := threeCells(t)
 			users := []user{admin, join(t, cells[0], gatewaytest.Admin, ample), join(t, cells[0], gatewaytest.Admin, ample)}
 			one := join(t, gatewaytest.Start(t, 1), gatewaytest.Admin, ample)
 			random, used := rand.New(rand.NewPCG(seed, 0)), map[string]bool{}
-			for step := range 600 {
+			for step := range *volumeSteps {
 				r := randomRequest(random)
 				got := users[random.IntN(len(users))].outcome(r)
 				if got == meta.CrossVolume.String() && (r.Op == meta.OpRename || r.Op == meta.OpLink) {

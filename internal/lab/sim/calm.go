@@ -23,6 +23,9 @@ const (
 	maxUntrimmed = 24
 	maxKept      = 48
 	maxLogFiles  = 40
+	// An executor's logs are bounded in bytes too. A monitor's is not, since one
+	// snapshot can be larger than several of these tiny segments.
+	maxLogBytes = maxLogFiles * segmentBytes
 	// maxOverdue is how long after its term a lease may linger, once time runs again.
 	maxOverdue = 2 * time.Second
 )
@@ -73,8 +76,9 @@ func (w *world) ailmentOf(member *wire.Member) string {
 		return "is " + member.Role.String()
 	}
 	for _, log := range []string{"raft", "journal", "checkpoints"} {
-		if files, _ := s.disk.List(log); len(files) > maxLogFiles {
-			return fmt.Sprintf("keeps %d files in %s", len(files), log)
+		files, _ := s.disk.List(log)
+		if size := s.disk.Bytes(log); len(files) > maxLogFiles || s.Kind == node.Executor && size > maxLogBytes {
+			return fmt.Sprintf("keeps %d bytes in %d files in %s", size, len(files), log)
 		}
 	}
 	if store := s.running.store; s.Kind == node.Executor && (store == nil || !w.oracle.holds(store, store.checkpoint)) {

@@ -152,6 +152,16 @@ func (d *Disk) Corrupt(random *rand.Rand) (name string) {
 	return f.name
 }
 
+// Bytes is the size of all the files in a folder.
+func (d *Disk) Bytes(dir string) (size int) {
+	for path, f := range d.files {
+		if within(path, dir) {
+			size += len(f.cached)
+		}
+	}
+	return size
+}
+
 // Holds reports whether these bytes have been synced to some file in a folder.
 func (d *Disk) Holds(dir string, data []byte) bool {
 	for path, f := range d.files {
