@@ -1,0 +1,23 @@
+# Keeping the variants independent
+
+**The problem.** Voting protects against one variant only if the variants do not share their faults.
+
+**How.** The specification came first. Each variant was written by a different author, from the specification, the
+interface, the conformance cases and its row of the design's table, without opening another variant or the reference
+model, whose author opened no variant. Each was later tuned by a further author under the same rule.
+`internal/deptest` proves from the import graph that a variant imports only `meta`, `record` and the interface, and
+that no other program links its engine. Variants write their own encodings of records and replies.
+
+**Disagreements.** The differential test found none between the variants and the model: 36 seeds of 2,000 rounds when
+the first three had landed, and every run since. The shared suite found one bug, in the contract of the store (Pebble's
+`Load` lost deletions). Ten vague sentences were settled by the model's author before any variant met them
+([specification](specification.md)). So few disagreements is a reason for care as well as for comfort: authors could
+run the suite against the model while they worked, and so converged on its reading.
+
+**Where independence is thinner than it looks.**
+
+- All authors were given the same hints about speed, and three of four answered the engines' slow scattered writes in
+  the same way, with packed blocks. All four now carry a path's resolution from `Prefetch` to `Apply`. The code
+  differs; a wrong *idea* about when such a hint is stale could be shared.
+- The Pebble variant's author once saw the titles of two other variants' commits, after the store was written.
+- The host, the request decoder, the Go runtime and the specification are common ([SECURITY](../docs/SECURITY.md)).
