@@ -19,5 +19,6 @@ run the suite against the model while they worked, and so converged on its readi
 - All authors were given the same hints about speed, and three of four answered the engines' slow scattered writes in
   the same way, with packed blocks. All four now carry a path's resolution from `Prefetch` to `Apply`. The code
   differs; a wrong *idea* about when such a hint is stale could be shared.
-- The Pebble variant's author once saw the titles of two other variants' commits, after the store was written.
+- By accident, the Pebble variant's author saw the titles of two other variants' commits, after the store was written,
+  and the Badger variant's second author saw two lines of the bbolt variant in a search.
 - The host, the request decoder, the Go runtime and the specification are common ([SECURITY](../docs/SECURITY.md)).
