@@ -16,7 +16,7 @@ const connectionsPerGateway = 2
 
 func init() {
 	var s scope
-	var config, state string
+	var config, state, cell string
 	command := &cobra.Command{
 		Use:   "fill WORKLOAD.json --config FILE --state FILE",
 		Short: "Fill a running cluster once, for any number of runs with the same --state",
@@ -31,7 +31,7 @@ func init() {
 				return err
 			}
 			ns := load.NewNamespace(planOf(w))
-			if _, err := fill(command.Context(), ns, service); err != nil {
+			if _, err := fill(command.Context(), ns, service, cell); err != nil {
 				return err
 			}
 			return ns.Save(state)
@@ -40,18 +40,24 @@ func init() {
 	s.addFlags(command.Flags())
 	command.Flags().StringVar(&config, "config", "", "the cluster's client configuration `file`")
 	command.Flags().StringVar(&state, "state", "", "the `file` in which to keep what is known of the namespace")
+	command.Flags().StringVar(&cell, "cell", "", "put the whole namespace in the cell of this `name` (default: each volume in the emptiest)")
 	command.MarkFlagRequired("config")
 	command.MarkFlagRequired("state")
 	root.AddCommand(command)
 }
 
-// fill creates a namespace, and returns how many entries it made a second.
-func fill(ctx context.Context, ns *load.Namespace, config *client.Config) (float64, error) {
+// fill creates a namespace, in one cell if that is named, and returns how many entries it made a second.
+func fill(ctx context.Context, ns *load.Namespace, config *client.Config, cell string) (float64, error) {
 	conns, hangUp, err := load.Dial(ctx, config, fewConnections(config))
 	if err != nil {
 		return 0, err
 	}
 	defer hangUp()
+	if cell != "" {
+		if conns, err = load.MakingVolumesIn(ctx, cell, conns); err != nil {
+			return 0, err
+		}
+	}
 	rate, err := withProgress("filling", ns.Size(), func(progress load.Progress) error { return ns.Fill(ctx, conns, progress) })
 	if err != nil {
 		return 0, fmt.Errorf("filling the namespace: %w", err)

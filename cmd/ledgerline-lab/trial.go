@@ -68,7 +68,7 @@ func (t *trial) run(ctx context.Context, s *service) error {
 func (t *trial) prepareNamespace(ctx context.Context) (err error) {
 	if t.options.state == "" {
 		t.ns = load.NewNamespace(planOf(t.workload))
-		t.report.FillPerS, err = fill(ctx, t.ns, t.service.config)
+		t.report.FillPerS, err = fill(ctx, t.ns, t.service.config, "")
 		return err
 	}
 	if t.ns, err = load.Restore(t.options.state); err != nil {

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"ledgerline/client"
+	"ledgerline/meta"
 )
 
 // dialsAtOnce bounds the TLS handshakes in progress.
@@ -49,4 +50,40 @@ func (c clientConn) OpenSession(ctx context.Context, ttl time.Duration) (Session
 		return nil, err
 	}
 	return s, nil
+}
+
+// MakingVolumesIn changes connections from Dial so that a fill through them puts
+// all of its volumes in the named cell.
+func MakingVolumesIn(ctx context.Context, cell string, conns []Conn) ([]Conn, error) {
+	maker, err := conns[0].(clientConn).Client.OpenSession(ctx, time.Minute)
+	if err != nil {
+		return nil, err
+	}
+	pinned := make([]Conn, len(conns))
+	for i, conn := range conns {
+		pinned[i] = pinnedConn{conn, func(r *meta.Request) (*meta.Attr, error) {
+			return maker.MakeVolume(ctx, r.Path, r.Mode, cell)
+		}}
+	}
+	return pinned, nil
+}
+
+// pinnedConn makes top-level directories in a way of its own.
+type pinnedConn struct {
+	Conn
+	makeVolume func(*meta.Request) (*meta.Attr, error)
+}
+
+func (c pinnedConn) Go(request *meta.Request, done func(*meta.Reply, error)) {
+	if request.Op != meta.OpMkdir || request.At != 0 {
+		c.Conn.Go(request, done)
+		return
+	}
+	go func() {
+		if attr, err := c.makeVolume(request); err != nil {
+			done(nil, err)
+		} else {
+			done(&meta.Reply{Attr: *attr}, nil)
+		}
+	}()
 }
