@@ -3,6 +3,7 @@ package cluster
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/BurntSushi/toml"
@@ -32,6 +33,7 @@ func write(t testing.TB, path, text string) string {
 // FuzzPlan demands that a cluster file be refused, or give a layout that the wardens will accept.
 func FuzzPlan(f *testing.F) {
 	f.Add(samplePlan)
+	f.Add(strings.Replace(samplePlan, "standbys = 0", "standbys = 60000", 1))
 	f.Add(samplePlan + "[[machines]]\nhost = \"::1\"\nname = \"two\"\ncores = 2\nsite = \"west\"\ndrain = true\n")
 	path := filepath.Join(f.TempDir(), "cluster.toml")
 

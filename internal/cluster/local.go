@@ -9,6 +9,7 @@ import (
 
 	"ledgerline/internal/node"
 	"ledgerline/internal/wire"
+	"ledgerline/meta"
 )
 
 // Shape is the nodes of a cluster. The counts are for each cell.
@@ -20,11 +21,17 @@ type Shape struct {
 	Variants []string `toml:"variants"`
 }
 
+// maxOfAKind makes a mistyped count an error, before it exhausts the memory.
+const maxOfAKind = 256
+
 // Local lays a cluster out on one machine. It still needs its cells' settings,
 // and ChoosePorts.
 func Local(shape Shape) (*Layout, error) {
 	if len(shape.Variants) == 0 {
 		return nil, errors.New("a cell needs variants")
+	}
+	if shape.Cells > meta.MaxCells || max(shape.Gateways, shape.Standbys) > maxOfAKind {
+		return nil, fmt.Errorf("a cluster has at most %d cells, each with at most %d gateways and as many standbys", meta.MaxCells, maxOfAKind)
 	}
 	machine := Machine{Name: "local", Warden: "w1"}
 	l := &Layout{Version: Version, Machines: []Machine{machine}}
