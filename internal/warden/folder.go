@@ -55,6 +55,8 @@ const lifeBits = 43
 
 // wipe leaves the folder itself, as does setAside: it may be a disk's mount point.
 func (f folder) wipe() error {
+	held := holdLargeFiles(string(f))
+	defer func() { go release(held) }()
 	names, err := disk.Dir(f).List(".")
 	for _, name := range names {
 		err = errors.Join(err, disk.Dir(f).Remove(name))

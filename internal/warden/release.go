@@ -1,0 +1,63 @@
+package warden
+
+import (
+	"io/fs"
+	"os"
+	"syscall"
+	"time"
+)
+
+// A disk that is told of a gigabyte of freed blocks at once can stall every sync
+// on it, the monitor's and the seats' included. So a wipe takes the names away at
+// once, and gives the blocks back a step at a time, faster than a resync refills them.
+const (
+	releaseStepBytes = 8 << 20
+	releasePause     = 30 * time.Millisecond
+
+	leastHeldBytes = 1 << 20
+	maxHeldFiles   = 2048
+)
+
+// holdLargeFiles opens the large files under dir, so that their blocks outlive
+// their names. The folder was a compromised executor's: nothing in it is followed
+// out of it, and whatever cannot be held is simply freed at once.
+func holdLargeFiles(dir string) (held []*os.File) {
+	root, err := os.OpenRoot(dir)
+	if err != nil {
+		return nil
+	}
+	defer root.Close()
+	_ = fs.WalkDir(root.FS(), ".", func(name string, entry fs.DirEntry, err error) error {
+		if len(held) == maxHeldFiles {
+			return fs.SkipAll
+		}
+		if err != nil || !entry.Type().IsRegular() {
+			return nil
+		}
+		if info, err := entry.Info(); err == nil && info.Size() >= leastHeldBytes {
+			if file, err := root.OpenFile(name, os.O_WRONLY|syscall.O_NOFOLLOW|syscall.O_NONBLOCK, 0); err == nil {
+				held = append(held, file)
+			}
+		}
+		return nil
+	})
+	return held
+}
+
+// release shrinks and closes held files. One that still has a name, as a hard
+// link from elsewhere gives it, is not ours to shrink.
+func release(held []*os.File) {
+	for _, file := range held {
+		var stat syscall.Stat_t
+		if syscall.Fstat(int(file.Fd()), &stat) == nil && stat.Nlink == 0 {
+			// A sparse file is cut to what it occupies first, or it could take for ever.
+			for size := min(stat.Size, stat.Blocks*512); size > 0; time.Sleep(releasePause) {
+				size = max(size-releaseStepBytes, 0)
+				if file.Truncate(size) != nil || file.Sync() != nil {
+					break
+				}
+			}
+		}
+		_ = file.Close()
+	}
+}
