@@ -16,7 +16,8 @@
 //
 // Errors match a meta.Code with errors.Is, and tell the truth about a write:
 // meta.OutcomeUnknown means that it may have taken effect, and any other error
-// that it has not and never will.
+// that it has not and never will. The exception is a keepalive that is answered
+// meta.SessionEnded: an earlier attempt may have put that end off.
 package client
 
 import (
