@@ -63,9 +63,12 @@ fuzz:
 		go test -tags faults -run '^$$' -fuzz "^$$target$$" -fuzztime $(FUZZTIME) -fuzzminimizetime 20x $$package || exit 1; \
 	done
 
-# The race detector needs cgo, although no program does.
+# The race detector needs cgo, although no program does. It cannot see into a cell's
+# processes, but it does see the client library and the checker while those fail. One test
+# is left to `make test`, since a client that it has slowed cannot overload a cell.
 race:
 	CGO_ENABLED=1 go test -tags faults -race -timeout 45m $(UNIT_TESTS)
+	CGO_ENABLED=1 go test -tags faults -race -timeout 45m -p 1 -skip TestOverloadIsRefusedAndEjectsNobody $(CELL_TESTS)
 
 # `ledgerline-lab simulate --seed N` prints the trace of a seed that fails.
 SEEDS ?= 20000
