@@ -56,3 +56,121 @@ The first was measured. The rest are from reading.
    log reaches. Any standby can. Believing less could lose a confirmed write.
 7. **Its claim to hold the state counts as a variant.** If only one honest variant is left, `trust` is refused while
    the liar claims so and serves nothing. Stopping its processes lifts that.
+
+# The last check
+
+A third reader, who also wrote none of the code, ran the checks with fresh seeds and reviewed the last changes to
+tests. **No run showed a wrong answer, a lost write, an early expiry or a false ejection**, and Porcupine decided
+every history. Every run is listed, and none was repeated to get a pass. "Load" is the load average of a shared
+machine of 32 cores, when a run began and ended. Three or four cells ran side by side, and for five minutes five more.
+
+## At full scale, on d20cd4b
+
+`ledgerline-lab run workloads/leases.json --seed 8201`, once, alone on the machine. Of its faults, the three pauses
+ejected nobody, the liar was ejected after 43 ms and the killed active after 85 ms. There was no violation.
+
+```
+workload            leases, seed 8201, scale 1: 10084200 files, 40000 sessions
+worst window's p99  reads 111 ms from 34 s, writes 110 ms from 34 s
+operations          120096/s of 120080/s offered; 0 refused, 0 unknown, 0.06% error answers
+reads               p50 15.5 ms, p99 45.3 ms, p99.9 109 ms, max 133 ms
+writes              p50 15.3 ms, p99 44.8 ms, p99.9 109 ms, max 133 ms
+send lag            p50 0.54 ms, p99 5.79 ms, p99.9 56.1 ms, max 91.1 ms
+expiries            53182/s, p99 31.0 ms late
+ejections           2, 0 false; restored in 1003 ms; longest gap 89.0 ms
+cores               22.26 (executor 13.12, gateway 2.62, generator 3.44, monitor 2.99, warden 0.09; bolt 3.65, pebble 5.16, sqlite 4.30)
+memory in MB        14067 (executor 10235, gateway 609, generator 2236, monitor 951, warden 35; bolt 3395, pebble 3208, sqlite 3632)
+bytes a file        1236 (executor 1201, gateway 0, monitor 35; bolt 130, pebble 129, sqlite 141)
+checked             9148903 replies (checker 34739, load 8405853, porcupine 19759, read_back 688552)
+warning             the generator or its machine was a bottleneck: the waits from 34 s include a p99 send lag of 61.4 ms
+```
+
+The worst window owes its figure to second 38, in which the generator itself sent 82 ms late. Seconds 7 to 9 of the
+warm-up, which the figures leave out, had a p99 of 97 to 120 ms with no such lag. Their cause was not looked for.
+
+## Random faults
+
+`ledgerline-lab faults --power-loss`, at 2,000 operations a second. All passed.
+
+| Commit | Seed | For | Faults | Ejections | Answers checked | Refused | Unknown | Longest without three votes | Load |
+|---|---|---|---|---|---|---|---|---|---|
+| b411289 | 8110 | 90 s | 45 | 11 | 225,049 | 3,584 | 165 | 4.2 s | 22–78 |
+| b411289 | 8111 | 90 s | 37 | 14 | 233,518 | 112 | 0 | 2.2 s | 78–95 |
+| b411289 | 8116 | 90 s | 44 | 11 | 239,132 | 1,124 | 0 | 4.0 s | 147–232 |
+| d20cd4b | 8202 | 2 min | 64 | 20 | 327,581 | 119 | 0 | 4.7 s | 27–64 |
+| d20cd4b | 8203 | 2 min | 57 | 17 | 337,928 | 204 | 0 | 3.4 s | 27–64 |
+| d20cd4b | 8204 | 2 min | 72 | 16 | 313,820 | 4,987 | 186 | **5.2 s** | 27–64 |
+
+That command shows restore times and does not judge them. Seed 8204 had two monitors in trouble at once, and killed the
+whole machine for 3 s and then stalled it twice. Either could explain its 5.2 s, but the cell's logs were not kept.
+
+## Long forms
+
+At 10,000 operations a second (40,000 for the wiped standby), with the limits on time enforced. All of these passed.
+A time is the longest from a fault to three-way voting, unless it says otherwise.
+
+| Test | Seed | Load | Answers checked | Result |
+|---|---|---|---|---|
+| **On b411289** | | | | |
+| `ActiveIsReplaced/lie` | 8101 | 22–65 | 507,129 | 20 of 20, 171 ms, no error |
+| `ActiveIsReplaced/kill` | 8102 | 65–78 | 346,458 | 20 of 20, 281 ms, no error |
+| `ActiveIsReplaced/silent_timers` | 8127 | 210–203 | 192,374 | 5 of 5, 2.4 s, no error |
+| `ActiveIsReplaced/hang` | 8131 | 118–98 | 167,758 | 5 of 5, 2.1 s, no error |
+| `ActiveIsReplaced/early_timers` | 8134 | 77–76 | 58,222 | 5 of 5, 109 ms, no error |
+| `ActiveIsReplaced/withhold_replies` | 8135 | 76–68 | 248,964 | 5 of 5, 4.1 s, no error |
+| `MonitorLeaderKilled` | 8103 | 78–102 | 339,257 | 20 kills, a gap in replies of 298 ms, no error |
+| `AuditFindsAnAlteredRecord` | 8104 | 102–105 | 67,235 | Found within 340 ms, no error |
+| `StandbyBreaksATie` | 8105 | 22–56 | 115,387 | 10,909 refused |
+| `TieWaitsForAStandby` | 8106 | 56–64 | 64,243 | 10,746 refused, 714 unknown |
+| `StandbysTakeOverSeveralSeats` | 8107 | 64–89 | 599,884 | 3.1 s, 91,003 refused |
+| `OverloadIsRefusedAndEjectsNobody` | 8108 | 89–107 | 123,192 | Of the flood, 1,453,194 done and as many there, 3,346,806 refused. The ordinary load had 129,408 refusals. |
+| `WipedStandbyCatchesUpWithWrites` | 8109 | 107–95 | 856,927 | Each variant current within 5.5 s, no error |
+| `ResyncSurvivesACrash` | 8115 | 95–95 | 309,315 | No error |
+| `CorruptServingIsRejected` | 8137 | 77–64 | 353,206 | No error |
+| `LastVariantIsNotBelievedAlone` | 8136 | 68–53 | 174,942 | 414 refused |
+| `AnyNodeComesBack/lost_disk` | 8112 | 95–105 | 467,346 | No error |
+| `AnyNodeComesBack/partition` | 8113 | 105–147 | 620,278 | No error |
+| `AnyNodeComesBack/power_loss` | 8114 | 105–95 | 277,905 | No error |
+| `AnyNodeComesBack/corrupt_disk` | 8117 | 232–233 | 232,340 | No error |
+| `AnyNodeComesBack/one_way` | 8118 | 85–171 | 1,220,741 | 5,598 refused |
+| `AnyNodeComesBack/clock` | 8119 | 171–237 | 914,606 | No error |
+| `AnyNodeComesBack/bad_disk` | 8121 | 237–203 | 803,673 | No error |
+| `EveryCopyOfAVariantLies` | 8122 | 203–106 | 838,509 | No error |
+| `PowerLossOnEveryNode` | 8123 | 106–69 | 536,097 | No error |
+| `PausesEjectNobody` | 8125 | 152–224 | 767,675 | No error |
+| `StallsEjectNobody` | 8126 | 224–210 | 756,601 | 34,905 refused |
+| `PoolRefillsAfterEachFault` | 8128 | 203–191 | 203,662 | 12 faults, 2.3 s, no error |
+| `EveryProcessKilled` | 8129 | 191–160 | 119,774 | No error |
+| `SecondFaultDuringARebuild` | 8130 | 160–118 | 218,237 | 132 ms, no error |
+| `ForgetfulMonitorElectsNoStaleLog` | 8132 | 98–85 | 113,403 | No error |
+| `GatewayKilled` | 8133 | 85–82 | 27,460 | No error |
+| **On d20cd4b** | | | | |
+| `ActiveIsReplaced/lie` | 8205 | 50–61 | 376,163 | 20 of 20, 160 ms, no error |
+| `ActiveIsReplaced/kill` | 8208 | 50–59 | 187,932 | 20 of 20, 138 ms, no error |
+| `AnyNodeComesBack/lost_disk` | 8206 | 61–55 | 370,882 | No error |
+| `OneStoppedServesAndTwoRefuse` | 8207 | 55–50 | 67,405 | 2,945 refused, 4 unknown |
+| `EachKindOfLieIsFound` | 8209 | 59–62 | 25,139 | 104 ms, no error |
+| `OneClockCannotPushWallTime` | 8210 | 62–59 | 117,456 | No error |
+
+`RacingExpiriesNeverDrift` (d20cd4b, seed 8211) takes ten minutes. It was stopped for lack of time after three, and has
+no verdict. The long forms not named here were not run: among them `EachVariantLiesFirst`, `SaboteurFramesNobody`,
+`EveryDiskFailsAtOnce`, `RandomFaults`, and those of backups, identities, machines, rotation and the fourth variant.
+
+## Short forms under the race detector, on b411289
+
+| Run | Seed | Result |
+|---|---|---|
+| The overload test with a longer flood (below) | 8120 | **Failed:** 4,800,000 writes done in under 90 s, none refused and none lost. Load about 60–100. |
+| `TestProgramsAreUpgradedOneNodeAtATime` | 8120 | Passed |
+| All of `test/` but the overload test | 8124 | Passed in 321 s, with no race, at a load of up to 237 |
+
+## Changes reviewed
+
+| Change | Verdict |
+|---|---|
+| `make race` leaves out `cmd/` and `test/` (7c757e5) | **It hid something. Restored** (d20cd4b), but for the overload test. The detector cannot see into a cell's processes, but the client library, the load, the checker and the commands run inside these tests, and only there does it see the client against real failures. That run had also just found the keepalive's bug. |
+| The overload test floods for up to 40 bursts, until it sees a refusal (proposed) | **Not made.** It is less strict: the test counts the client's own refusals too, for a wait of 4 s or a full backlog, so a long enough flood could pass a cell that queues without bound. The long form has that weakness now; asking for an `OVERLOADED` from the cell would cure it. Nor does it help: tried with that demand, the slowed client never got ahead of the cell. The test is unchanged, and `make test` runs it. |
+| A repeated keepalive is told that its session has ended (36d15ca) | Right. The unknown outcome was the checker's, in a run with no gap over 416 ms, and its only write that can meet an ended session is the keepalive that races a deadline. That is by elimination: the log does not name the request. The error is true of the session, but the earlier attempt may have put the end off, and the client's documentation said that such a write has no effect. It now names the exception (b501959), which can only make a session outlast what its holder believes. The tests fail without the fix, and if it is widened to other writes. |
+| The voter's harness links each seat that a view names (b3bbdc1) | Sound. It supplies what the real mesh does, and no expected line changed. The new transcript fails if the threshold is one or three. No transcript has a seat that was never linked, or a link that returns. |
+| The bound on executors' logs, and the long volume test (ae5698b) | As strict as before 044d107 for executors, with the same 40 segments' bytes, and a bound on files too. A monitor's log still has no bound in bytes. The volume test has its 4 × 1,500 steps again, in `make soak` only. Read, not run. |
+| The test of a flood of large reads (fcfa132) | It fails without the bound on replies, and if small reads are refused too. Two planted bugs pass it: listings and changes no longer counted as bulky, and `prefetch` no longer calling `worthFetching`. The second is the half of the fix that ended the false ejection. |
