@@ -69,3 +69,9 @@ price of a change to every variant.
 The first run of the lab over three cells reported that fencing tokens fell. The checker compared the numbers of
 leases in one cell with those of sessions in another, and read a session's ID before it had one. It now stays in
 the first cell, with its rules unchanged.
+
+## A single volume's ceiling
+
+A volume lives in one cell, so it has that cell's ceiling: about 130,000 operations a second at a p99 of 20 ms, and about 255,000
+at saturation, with its state in the page cache. Its size is bounded by one executor's disk; 120 million files is the most that has
+been run in one. See [the benchmarks](../docs/BENCHMARKS.md).
