@@ -27,6 +27,11 @@ where the round trip was already the pace.
 the kernel counted retransmission timeouts. Links now resend after 20 ms. Doing the same for clients was a mistake: with 40,000
 connections a saturated tunnel collapsed. Seconds of 100 to 250 ms still occur there about once a minute, and were not explained.
 
+**The second of a wipe.** With the rest in hand, the worst window was always the lie's, and never the kill's. The two differ in that a liar's
+store is deleted, and the stall log showed the monitors' and the seats' syncs stopping together. A small test of deleting a gigabyte beside a syncing
+file showed nothing on a busy machine, and nearly ended the idea. Freeing the blocks 8 MiB at a time took that second from 53–83 ms to 26–29. The
+engines delete their merged files all at once too, which may be the stall that is left.
+
 **Wrong guesses.**
 
 - That the serial `Apply` would be the limit. The first stage to saturate was the prefetch, as a barrier.
