@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -212,18 +213,34 @@ func TestAnExecutorsKeyIsNoClientsAndDiesWithIt(t *testing.T) {
 		config := stolen.NodeConfig(name, func(pki.Node) error { return nil })
 		return r.knock(n.Links, config, binary.BigEndian.AppendUint32(nil, wire.Version)) != nil
 	}
-	// The true holder takes its link back at once, so this may need several tries.
-	for ctx := r.patiently(); !linksTo(layout.Cells[0].Nodes[0]); {
-		r.must(ctx.Err())
-	}
+	nodes := layout.Cells[0].Nodes
+	own := slices.IndexFunc(nodes, func(n cluster.Node) bool { return n.ID == victim })
+	peers := slices.Concat(nodes[:own], nodes[own+1:])
 
+	// The true holder is paused for each tour. It would take its link back before the
+	// first ping, and then a key that was accepted would look like one that was refused.
+	paused := r.inject(cell.On(cell.Pause, victim).Lasting(untilHealed))
+	for _, n := range peers {
+		// A greeting that the holder had begun may still displace the thief's.
+		if !linksTo(n) && !linksTo(n) {
+			t.Fatalf("%s refuses the key while it is good", n.ID)
+		}
+	}
+	r.heal(paused)
+
+	r.awaitWhole()
 	r.ledgerline("rebuild", victim)
 	r.await(victim+" to be rebuilt", func(s cell.Status) bool { return s.Whole() && s.Node(victim).Incarnation > 1 })
-	for _, n := range layout.Cells[0].Nodes {
+	if linksTo(nodes[own]) {
+		t.Errorf("%s accepts its own old key", victim)
+	}
+	paused = r.inject(cell.On(cell.Pause, victim).Lasting(untilHealed))
+	for _, n := range peers {
 		if linksTo(n) {
 			t.Errorf("%s accepts the old key", n.ID)
 		}
 	}
+	r.heal(paused)
 	r.expectNoErrors()
 }
 
