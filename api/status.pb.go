@@ -358,7 +358,10 @@ type Node struct {
 	Checkpoint uint64  `protobuf:"varint,12,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	Resync     *Resync `protobuf:"bytes,13,opt,name=resync,proto3" json:"resync,omitempty"`
 	// It awaits its turn to restart with a new program or new settings.
-	Outdated      bool `protobuf:"varint,14,opt,name=outdated,proto3" json:"outdated,omitempty"`
+	Outdated bool `protobuf:"varint,14,opt,name=outdated,proto3" json:"outdated,omitempty"`
+	// The series of its key, and the oldest that it accepts of its peers.
+	KeySeries     uint64 `protobuf:"varint,20,opt,name=key_series,json=keySeries,proto3" json:"key_series,omitempty"`
+	OldestSeries  uint64 `protobuf:"varint,21,opt,name=oldest_series,json=oldestSeries,proto3" json:"oldest_series,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -489,6 +492,20 @@ func (x *Node) GetOutdated() bool {
 		return x.Outdated
 	}
 	return false
+}
+
+func (x *Node) GetKeySeries() uint64 {
+	if x != nil {
+		return x.KeySeries
+	}
+	return 0
+}
+
+func (x *Node) GetOldestSeries() uint64 {
+	if x != nil {
+		return x.OldestSeries
+	}
+	return 0
 }
 
 type Resync struct {
@@ -961,7 +978,7 @@ const file_api_status_proto_rawDesc = "" +
 	"\x0foutcome_unknown\x18\x05 \x01(\x04R\x0eoutcomeUnknown\"6\n" +
 	"\x04Wait\x12\x18\n" +
 	"\bup_to_us\x18\x01 \x01(\x04R\x06upToUs\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x04R\x05count\"\x83\x03\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\"\xc7\x03\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x12\n" +
@@ -981,7 +998,10 @@ const file_api_status_proto_rawDesc = "" +
 	"checkpoint\x18\f \x01(\x04R\n" +
 	"checkpoint\x12-\n" +
 	"\x06resync\x18\r \x01(\v2\x15.ledgerline.v1.ResyncR\x06resync\x12\x1a\n" +
-	"\boutdated\x18\x0e \x01(\bR\boutdated\"q\n" +
+	"\boutdated\x18\x0e \x01(\bR\boutdated\x12\x1d\n" +
+	"\n" +
+	"key_series\x18\x14 \x01(\x04R\tkeySeries\x12#\n" +
+	"\roldest_series\x18\x15 \x01(\x04R\foldestSeries\"q\n" +
 	"\x06Resync\x12\x14\n" +
 	"\x05share\x18\x01 \x01(\x01R\x05share\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x18\n" +

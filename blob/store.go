@@ -18,6 +18,7 @@ import (
 	"strings"
 
 	"ledgerline/client"
+	"ledgerline/internal/pki"
 	"ledgerline/meta"
 )
 
@@ -47,11 +48,11 @@ type Store struct {
 // Open opens a folder, or an S3 bucket named as https://HOST/BUCKET[/PREFIX],
 // for the cluster that config names.
 func Open(ctx context.Context, where string, config *client.Config) (*Store, error) {
-	authority, err := os.ReadFile(config.Authority)
+	trust, err := pki.ReadTrust(config.Authority)
 	if err != nil {
 		return nil, err
 	}
-	fingerprint := sha256.Sum256(authority)
+	fingerprint := trust.Fingerprint()
 	s := &Store{cluster: hex.EncodeToString(fingerprint[:8])}
 	if strings.Contains(where, "://") {
 		s.backend, err = openBucket(ctx, where)

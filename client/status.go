@@ -54,8 +54,11 @@ type Node struct {
 	MetricsAddress string `json:"metrics_address,omitempty"`
 	// Unconfined lists the measures of confinement that could not be applied.
 	Unconfined []string `json:"unconfined,omitempty"`
-	// Outdated says that it awaits its turn to restart with a new program or new settings.
+	// Outdated says that it awaits its turn to restart with a new program, new settings or new keys.
 	Outdated bool `json:"outdated,omitempty"`
+	// KeySeries is the rotation that its key is from, and OldestSeries the earliest that it accepts.
+	KeySeries    uint64 `json:"key_series,omitempty"`
+	OldestSeries uint64 `json:"oldest_series,omitempty"`
 	// LagMS is the age of the oldest round that an active has not voted on.
 	LagMS uint32 `json:"lag_ms,omitempty"`
 	// Checkpoint is the last that an executor applied.
@@ -145,6 +148,7 @@ func nodeOf(n *api.Node) Node {
 		ID: n.Id, Kind: n.Kind, Role: n.Role, Variant: n.Variant, Machine: n.Machine, PID: int(n.Pid), Dir: n.Dir,
 		Incarnation: n.Incarnation, MetricsAddress: n.MetricsAddress, Unconfined: n.Unconfined,
 		Outdated: n.Outdated, LagMS: n.LagMs, Checkpoint: n.Checkpoint,
+		KeySeries: n.KeySeries, OldestSeries: n.OldestSeries,
 	}
 	if r := n.Resync; r != nil {
 		node.Resync = &Resync{Share: r.Share, Bytes: r.Bytes, Records: r.Records, SecondsLeft: r.SecondsLeft}

@@ -19,8 +19,8 @@ import (
 )
 
 func init() {
-	cert := family(&cobra.Command{Use: "cert", Short: "Issue, list and revoke clients' certificates", GroupID: operatorGroup})
-	cert.AddCommand(issueCommand(), listIssuedCommand(), revokeCommand())
+	cert := family(&cobra.Command{Use: "cert", Short: "Issue, list and revoke clients' certificates, and rotate the cluster's own", GroupID: operatorGroup})
+	cert.AddCommand(issueCommand(), listIssuedCommand(), revokeCommand(), rotateKeysCommand(), progressCommand(), retireCommand())
 	root.AddCommand(cert)
 }
 

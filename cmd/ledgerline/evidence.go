@@ -2,7 +2,6 @@ package main
 
 import (
 	"cmp"
-	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -28,7 +27,7 @@ Each is proven, not provable (it rests on a trusted node's word), or FALSE, whic
 	asJSON := jsonFlag(cmd)
 	cmd.MarkFlagRequired("authority")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		authority, err := pki.ReadCertificate(*authorityPath)
+		trust, err := pki.ReadTrust(*authorityPath)
 		if err != nil {
 			return err
 		}
@@ -41,18 +40,18 @@ Each is proven, not provable (it rests on a trusted node's word), or FALSE, whic
 			return fmt.Errorf("%s is not what `ledgerline status --json` prints", args[0])
 		}
 		out := newPrinter(cmd.OutOrStdout(), *asJSON)
-		return cmp.Or(checkEvidence(out, authority, status.Cells), out.Flush())
+		return cmp.Or(checkEvidence(out, trust, status.Cells), out.Flush())
 	}
 	root.AddCommand(cmd)
 }
 
-func checkEvidence(out *printer, authority *x509.Certificate, cells []client.CellStatus) (failure error) {
+func checkEvidence(out *printer, trust pki.Trust, cells []client.CellStatus) (failure error) {
 	for _, cell := range cells {
 		if len(cell.Ejections) == 0 && !out.json {
 			fmt.Fprintf(out, "%s: no ejections\n", cell.Name)
 		}
 		for _, e := range cell.Ejections {
-			proof, err := evidence.Check(authority, cell.Name, e)
+			proof, err := evidence.Check(trust, cell.Name, e)
 			verdict, text := "proven", "proven: "+proof
 			if errors.Is(err, evidence.ErrUnproven) {
 				verdict, text = "not provable", err.Error()

@@ -93,7 +93,7 @@ func (o *upOptions) run(command *cobra.Command) error {
 	}
 	announcer := &announcer{to: command.OutOrStdout(), warnings: command.ErrOrStderr(), line: "ready: export LEDGERLINE_CONFIG=" + filepath.Join(o.dir, deploy.ClientConfigName), cells: len(layout.Cells), whole: map[string]bool{}}
 	programs := warden.Programs{Ledgerline: self, ExecutorDir: cmp.Or(o.programs, filepath.Dir(self))}
-	return w.Run(command.Context(), layout, layout.Machines[0], programs, announcer.observe)
+	return obey(command, w, deploy.Folder(o.dir).LocalOrders(layout, w.Authority()), programs, announcer)
 }
 
 // serveConsole serves in the background. The cluster matters more, and outlives its failure.

@@ -51,9 +51,14 @@ func (o *wardenOptions) run(command *cobra.Command) error {
 	defer w.Close()
 	announcer := &announcer{to: command.OutOrStdout(), warnings: command.ErrOrStderr(), line: "ready", cells: len(orders.Layout.Cells), whole: map[string]bool{}}
 	programs := warden.Programs{Ledgerline: self, ExecutorDir: cmp.Or(o.programs, filepath.Dir(self))}
-	go orders.Watch(command.Context(), o.machine, func(next *deploy.Orders, err error) {
+	return obey(command, w, orders, programs, announcer)
+}
+
+// obey runs a warden, and has it follow the folder that its orders are from.
+func obey(command *cobra.Command, w *warden.Warden, orders *deploy.Orders, programs warden.Programs, announcer *announcer) error {
+	go orders.Watch(command.Context(), func(next *deploy.Orders, err error) {
 		if err != nil {
-			fmt.Fprintln(command.ErrOrStderr(), "keeping the present layout:", err)
+			fmt.Fprintln(command.ErrOrStderr(), "keeping the present layout and keys:", err)
 			return
 		}
 		w.Follow(command.Context(), next.Layout, next.Machine, next.Deputy)

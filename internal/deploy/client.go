@@ -16,12 +16,16 @@ import (
 // ClientConfigName is the file that WriteClientConfig writes.
 const ClientConfigName = "client.toml"
 
-// WriteClientConfig writes an administrator's configuration. It keeps the
-// certificate if there is one, since running clients may be reading it.
+// WriteClientConfig writes an administrator's configuration. It keeps a
+// certificate that the authority signed, since running clients may be reading it.
 func WriteClientConfig(dir string, layout *cluster.Layout, authority *pki.Authority) error {
 	config := client.Config{Authority: "admin/authority.pem", Certificate: "admin/certificate.pem", Key: "admin/key.pem"}
 	files := []string{filepath.Join(dir, config.Authority), filepath.Join(dir, config.Certificate), filepath.Join(dir, config.Key)}
-	if _, err := pki.ReadCredentials(files...); err != nil {
+	if kept, err := pki.ReadCredentials(files...); err == nil && authority.Signed(kept.Certificate) {
+		if err := authority.Trust().Write(files[0]); err != nil {
+			return err
+		}
+	} else {
 		admin, err := authority.IssueClient(meta.Caller{Name: "admin", Admin: true})
 		if err != nil {
 			return err

@@ -23,9 +23,10 @@ import (
 )
 
 const (
-	layoutName = "layout.toml"
-	deputyName = "deputy.pem"
-	unitName   = "ledgerline.service"
+	layoutName    = "layout.toml"
+	authorityName = "authority.pem"
+	deputyName    = "deputy.pem"
+	unitName      = "ledgerline.service"
 )
 
 //go:embed ledgerline.service
@@ -50,7 +51,7 @@ func (f Folder) Layout() (*cluster.Layout, error) { return cluster.Read(f.path(l
 // Write writes every file for a layout. It keeps the authority and the
 // administrator's key if they are there.
 func (f Folder) Write(layout *cluster.Layout) error {
-	authority, err := pki.OpenAuthority(f.path("authority.pem"))
+	authority, err := pki.OpenAuthority(f.path(authorityName))
 	if err != nil {
 		return err
 	}
@@ -76,7 +77,11 @@ func (f Folder) Write(layout *cluster.Layout) error {
 type Orders struct {
 	Layout  *cluster.Layout
 	Machine cluster.Machine
-	Deputy  *pki.Authority
+	// Deputy is the authority itself, if the machine is the whole cluster.
+	Deputy *pki.Authority
+
+	// reread returns what the folder says now.
+	reread func() (*Orders, error)
 }
 
 // ReadOrders reads a machine's folder, and checks that its files belong together.
@@ -98,5 +103,13 @@ func ReadOrders(dir string) (*Orders, error) {
 			return nil, fmt.Errorf("%s and %s in %s were not written together: %s of %s is in only one", layoutName, deputyName, dir, n.ID, n.Cell)
 		}
 	}
-	return &Orders{Layout: layout, Machine: machine, Deputy: deputy}, nil
+	return &Orders{Layout: layout, Machine: machine, Deputy: deputy, reread: func() (*Orders, error) { return ReadOrders(dir) }}, nil
+}
+
+// LocalOrders are those of `up`, in whose folder only the authority may change.
+func (f Folder) LocalOrders(layout *cluster.Layout, authority *pki.Authority) *Orders {
+	return &Orders{Layout: layout, Machine: layout.Machines[0], Deputy: authority, reread: func() (*Orders, error) {
+		latest, err := f.authority()
+		return f.LocalOrders(layout, latest), err
+	}}
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -20,12 +21,18 @@ import (
 
 const issuedDir = "issued"
 
-// authority finds the authority in a deployment's folder, or in that of `up`.
+// authorityPath is where a deployment's folder, or that of `up`, has its authority.
+func (f Folder) authorityPath() string {
+	if _, err := os.Stat(f.path("keys", authorityName)); !errors.Is(err, fs.ErrNotExist) {
+		return f.path("keys", authorityName)
+	}
+	return f.path(authorityName)
+}
+
 func (f Folder) authority() (*pki.Authority, error) {
-	for _, path := range []string{f.path("authority.pem"), f.path("keys", "authority.pem")} {
-		if authority, err := pki.ReadAuthority(path); err == nil || errors.Is(err, fs.ErrPermission) {
-			return authority, err
-		}
+	authority, err := pki.ReadAuthority(f.authorityPath())
+	if err == nil || errors.Is(err, fs.ErrPermission) {
+		return authority, err
 	}
 	return nil, fmt.Errorf("%s holds no authority: name the folder that `up` or `deploy` wrote", f)
 }

@@ -5,13 +5,15 @@ import (
 	"errors"
 	"reflect"
 	"time"
+
+	"ledgerline/internal/pki"
 )
 
 const watchEvery = 500 * time.Millisecond
 
-// Watch reports each change to the machine's folder that o was read from, until
+// Watch reports each change to the folder that o was read from, until
 // ctx ends. It reports an error once, and only if that outlasts a copy in progress.
-func (o *Orders) Watch(ctx context.Context, dir string, report func(*Orders, error)) {
+func (o *Orders) Watch(ctx context.Context, report func(*Orders, error)) {
 	ticker := time.NewTicker(watchEvery)
 	defer ticker.Stop()
 	for failures := 0; ; {
@@ -20,7 +22,7 @@ func (o *Orders) Watch(ctx context.Context, dir string, report func(*Orders, err
 		case <-ctx.Done():
 			return
 		}
-		next, err := ReadOrders(dir)
+		next, err := o.reread()
 		if err == nil {
 			err = next.checkFollows(o)
 		}
@@ -30,20 +32,22 @@ func (o *Orders) Watch(ctx context.Context, dir string, report func(*Orders, err
 			}
 			continue
 		}
-		if failures = 0; !reflect.DeepEqual(next.Layout, o.Layout) {
+		if failures = 0; !reflect.DeepEqual(next.Layout, o.Layout) || next.series() != o.series() {
 			o = next
 			report(o, nil)
 		}
 	}
 }
 
+func (o *Orders) series() pki.Series { return o.Deputy.Trust().Series }
+
 func (o *Orders) checkFollows(present *Orders) error {
 	switch {
-	case !o.Deputy.SameCluster(present.Deputy.Credentials()):
+	case !o.Deputy.Trust().SameCluster(present.Deputy.Trust()):
 		return errors.New("the folder is another cluster's")
 	case o.Machine.Name != present.Machine.Name:
 		return errors.New("the folder is another machine's")
-	case o.Layout.Serial < present.Layout.Serial:
+	case o.Layout.Serial < present.Layout.Serial, o.series().Newest < present.series().Newest, o.series().Oldest < present.series().Oldest:
 		return errors.New("the folder is older than the one in use")
 	}
 	return nil

@@ -29,8 +29,9 @@ type testimony struct {
 }
 
 // Check says what an ejection's evidence proves: that the ejected executor
-// signed one answer, and executors of two different variants another.
-func Check(authority *x509.Certificate, cell string, e client.Ejection) (proof string, err error) {
+// signed one answer, and executors of two different variants another. Keys that
+// have since been retired still count.
+func Check(trust pki.Trust, cell string, e client.Ejection) (proof string, err error) {
 	switch {
 	case len(e.Evidence) == 0:
 		return "", fmt.Errorf("%w: it rests on the monitor's word", ErrUnproven)
@@ -41,7 +42,7 @@ func Check(authority *x509.Certificate, cell string, e client.Ejection) (proof s
 	}
 	var heard []testimony
 	for _, item := range e.Evidence {
-		t, err := hear(authority, cell, item)
+		t, err := hear(trust.Ever(), cell, item)
 		if err != nil {
 			return "", fmt.Errorf("the statement of %s: %w", item.Executor, err)
 		}
@@ -56,12 +57,12 @@ func Check(authority *x509.Certificate, cell string, e client.Ejection) (proof s
 	return weigh(heard[0], heard[1], heard[2])
 }
 
-func hear(authority *x509.Certificate, cell string, item client.Evidence) (t testimony, err error) {
+func hear(trust pki.Trust, cell string, item client.Evidence) (t testimony, err error) {
 	chain, err := x509.ParseCertificates(item.Certificate)
 	if err != nil {
 		return t, err
 	}
-	if err := pki.Verify(authority, chain); err != nil {
+	if err := trust.Verify(chain); err != nil {
 		return t, err
 	}
 	if t.signer, err = pki.NodeOf(chain[0]); err != nil {

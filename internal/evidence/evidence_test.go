@@ -34,8 +34,8 @@ func state(c *pki.Credentials, kind wire.Statement_Kind, number uint64, subject,
 		s.Digests = append(s.Digests, bytes.Repeat([]byte{letter}, 32)...)
 	}
 	chain := c.Certificate.Raw
-	if c.Deputy != nil {
-		chain = slices.Concat(chain, c.Deputy.Raw)
+	for _, deputy := range c.Chain {
+		chain = slices.Concat(chain, deputy.Raw)
 	}
 	return client.Evidence{
 		Kind: strings.ToLower(kind.String()), Executor: n.ID, Incarnation: n.Incarnation, Number: number,
@@ -79,7 +79,7 @@ func TestOnlyASignedContradictionIsProof(t *testing.T) {
 		{items{{Kind: "reply", Executor: "e1"}}, ErrUnproven.Error()},
 		{nil, ErrUnproven.Error()},
 	} {
-		proof, err := Check(e1.Authority, "cell-0", client.Ejection{Node: "e1", Variant: "a", Evidence: c.evidence})
+		proof, err := Check(e1.Trust, "cell-0", client.Ejection{Node: "e1", Variant: "a", Evidence: c.evidence})
 		if got := fmt.Sprint(proof, err); !strings.Contains(got, c.want) || errors.Is(err, ErrUnproven) != (c.want == ErrUnproven.Error()) {
 			t.Errorf("got %q, want %q", got, c.want)
 		}

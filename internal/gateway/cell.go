@@ -146,6 +146,7 @@ func nodeOf(m *wire.Member, admin bool) *api.Node {
 	n := &api.Node{
 		Id: m.Id, Kind: string(kindOf(m)), Role: lower(m.Role), Variant: m.Variant,
 		Incarnation: m.Process.GetIncarnation(), Outdated: m.Process.GetOutdated(), LagMs: m.LagMs, Checkpoint: m.Status.GetApplied(),
+		KeySeries: m.Process.GetKeySeries(), OldestSeries: m.Process.GetOldestSeries(),
 	}
 	if p := m.Process; p != nil && admin {
 		n.Machine, n.Pid, n.Dir, n.MetricsAddress, n.Unconfined = p.Machine, p.Pid, p.Dir, p.MetricsAddress, p.Unconfined

@@ -137,7 +137,7 @@ func TestBadInputIsRefusedAndNeverSubmitted(t *testing.T) {
 	}
 
 	anonymous, forged := cell.Credentials(gatewaytest.Admin), gatewaytest.Start(t, 0).Credentials(gatewaytest.Admin)
-	forged.Authority = anonymous.Authority
+	forged.Trust = anonymous.Trust
 	bare := anonymous.ClientConfig(gatewaytest.Name)
 	bare.Certificates = nil
 	for _, config := range []*tls.Config{bare, forged.ClientConfig(gatewaytest.Name)} {

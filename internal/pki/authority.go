@@ -16,8 +16,8 @@ import (
 )
 
 // A node's certificate is valid at any time: any one clock may be wrong, and must
-// not cut its node off. Its key is retired by a higher incarnation instead. A
-// client's may expire, which gateways judge by the cell's agreed time.
+// not cut its node off. Its key is retired by a higher incarnation or series
+// instead. A client's may expire, which gateways judge by the cell's agreed time.
 var (
 	validFrom  = time.Unix(0, 0)
 	validUntil = time.Date(9999, time.December, 31, 23, 59, 59, 0, time.UTC)
@@ -30,16 +30,25 @@ type Authority struct {
 
 // NewAuthority makes the authority of a new cluster.
 func NewAuthority() (*Authority, error) {
-	template := &x509.Certificate{
-		Subject: pkix.Name{CommonName: "Ledgerline authority"},
-		IsCA:    true, BasicConstraintsValid: true, MaxPathLen: 1,
-		KeyUsage: x509.KeyUsageCertSign,
-	}
-	own, err := certify(template, nil)
+	own, err := certify(authorityTemplate(0), nil)
 	if err != nil {
 		return nil, err
 	}
 	return &Authority{own}, nil
+}
+
+// authorityTemplate leaves room below for a successor and its deputy.
+func authorityTemplate(series uint64) *x509.Certificate {
+	return &x509.Certificate{
+		Subject: pkix.Name{CommonName: "Ledgerline authority", SerialNumber: decimal(series)},
+		IsCA:    true, BasicConstraintsValid: true, MaxPathLen: 2,
+		KeyUsage: x509.KeyUsageCertSign,
+	}
+}
+
+// isAuthority tells an authority's certificate, or an endorsement, from a deputy's and a peer's.
+func isAuthority(certificate *x509.Certificate) bool {
+	return certificate.IsCA && certificate.MaxPathLen > 0
 }
 
 // OpenAuthority reads the authority kept in a file, or makes one and keeps it there.
@@ -97,27 +106,29 @@ func leaf(name string, identity *url.URL, uses ...x509.ExtKeyUsage) *x509.Certif
 // certify makes a key, and a certificate for it that the issuer signs, or the
 // key itself if there is no issuer.
 func certify(template *x509.Certificate, issuer *Credentials) (*Credentials, error) {
-	public, key, err := ed25519.GenerateKey(rand.Reader)
+	_, key, err := ed25519.GenerateKey(rand.Reader)
 	if err != nil {
 		return nil, err
 	}
-	template.NotBefore, template.NotAfter = validFrom, cmp.Or(template.NotAfter, validUntil)
 	c := &Credentials{Certificate: template, Key: key}
 	if issuer == nil {
-		issuer = c
+		c.Certificate, err = sign(template, key, c)
+		c.Trust.Authorities = []*x509.Certificate{c.Certificate}
+		return c, err
 	}
-	der, err := x509.CreateCertificate(rand.Reader, template, issuer.Certificate, public, issuer.Key)
+	if c.Trust, c.Chain = issuer.Trust, issuer.Chain; issuer.isDeputy() {
+		c.Chain = append([]*x509.Certificate{issuer.Certificate}, issuer.Chain...)
+	}
+	template.Subject.SerialNumber = decimal(c.Trust.Series.Newest)
+	c.Certificate, err = sign(template, key, issuer)
+	return c, err
+}
+
+func sign(template *x509.Certificate, key ed25519.PrivateKey, issuer *Credentials) (*x509.Certificate, error) {
+	template.NotBefore, template.NotAfter = validFrom, cmp.Or(template.NotAfter, validUntil)
+	der, err := x509.CreateCertificate(rand.Reader, template, issuer.Certificate, key.Public(), issuer.Key)
 	if err != nil {
 		return nil, err
 	}
-	if c.Certificate, err = x509.ParseCertificate(der); err != nil {
-		return nil, err
-	}
-	if issuer == c {
-		c.Authority = c.Certificate
-	}
-	if c.Authority = issuer.Authority; issuer.isDeputy() {
-		c.Deputy = issuer.Certificate
-	}
-	return c, nil
+	return x509.ParseCertificate(der)
 }

@@ -11,65 +11,61 @@ import (
 	"slices"
 )
 
-// Credentials are a key, its certificate, and the authority that its holder trusts.
+// Credentials are a key, its certificate, and whom its holder trusts.
 type Credentials struct {
-	Authority   *x509.Certificate
+	Trust       Trust
 	Certificate *x509.Certificate
 	Key         ed25519.PrivateKey
-	// Deputy signed the certificate. It is nil if the authority did.
-	Deputy *x509.Certificate
+	// Chain is shown after the certificate: that of the deputy who signed it, if
+	// one did, and then the authority's endorsement, if it had a predecessor.
+	Chain []*x509.Certificate
 
 	// files are those that the credentials were read from, if any.
 	files []string
 }
 
-// MarshalText encodes the authority, the certificate, the key and any deputy as PEM, in that order.
+// MarshalText encodes the trust, the certificate, the key and the chain as PEM, in that order.
 func (c *Credentials) MarshalText() ([]byte, error) {
-	blocks, err := c.blocks()
-	text := slices.Concat(blocks[:]...)
-	if c.Deputy != nil {
-		text = append(text, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: c.Deputy.Raw})...)
-	}
-	return text, err
+	key, err := c.keyText()
+	return slices.Concat(c.Trust.text(), armour(certificateBlock, c.Certificate), key, armour(certificateBlock, c.Chain...)), err
 }
 
-func (c *Credentials) blocks() ([3][]byte, error) {
+func (c *Credentials) keyText() ([]byte, error) {
 	key, err := x509.MarshalPKCS8PrivateKey(c.Key)
-	return [3][]byte{
-		pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: c.Authority.Raw}),
-		pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: c.Certificate.Raw}),
-		pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}),
-	}, err
+	return pem.EncodeToMemory(&pem.Block{Type: keyBlock, Bytes: key}), err
 }
 
-// UnmarshalText is the inverse of MarshalText.
-func (c *Credentials) UnmarshalText(text []byte) (err error) {
-	var blocks [3]*pem.Block
-	for i := range blocks {
-		if blocks[i], text = pem.Decode(text); blocks[i] == nil {
-			return errors.New("expected an authority, a certificate and a key, in PEM")
-		}
+// UnmarshalText is the inverse of MarshalText. The chain may also precede the key.
+func (c *Credentials) UnmarshalText(text []byte) error {
+	blocks := blocksOf(text)
+	keyAt := slices.IndexFunc(blocks, func(b *pem.Block) bool { return b.Type == keyBlock })
+	if keyAt < 0 {
+		return errors.New("expected an authority, a certificate and a key, in PEM")
 	}
-	if c.Authority, err = x509.ParseCertificate(blocks[0].Bytes); err != nil {
-		return fmt.Errorf("the authority: %w", err)
-	}
-	if c.Certificate, err = x509.ParseCertificate(blocks[1].Bytes); err != nil {
-		return fmt.Errorf("the certificate: %w", err)
-	}
-	if deputy, _ := pem.Decode(text); deputy != nil {
-		if c.Deputy, err = x509.ParseCertificate(deputy.Bytes); err != nil {
-			return fmt.Errorf("the deputy: %w", err)
-		}
-	}
-	key, err := x509.ParsePKCS8PrivateKey(blocks[2].Bytes)
+	parsed, err := x509.ParsePKCS8PrivateKey(blocks[keyAt].Bytes)
 	if err != nil {
 		return fmt.Errorf("the key: %w", err)
 	}
-	var ok bool
-	if c.Key, ok = key.(ed25519.PrivateKey); !ok || !c.Key.Public().(ed25519.PublicKey).Equal(c.Certificate.PublicKey) {
-		return errors.New("the key is not the certificate's Ed25519 key")
+	key, ok := parsed.(ed25519.PrivateKey)
+	for i := keyAt - 1; ok && i >= 0; i-- {
+		certificate, err := x509.ParseCertificate(blocks[i].Bytes)
+		if err == nil && key.Public().(ed25519.PublicKey).Equal(certificate.PublicKey) {
+			c.Certificate, c.Key = certificate, key
+			return c.surround(blocks[:i], slices.Concat(blocks[i+1:keyAt], blocks[keyAt+1:]))
+		}
 	}
-	return nil
+	return errors.New("the key is not the certificate's Ed25519 key")
+}
+
+func (c *Credentials) surround(trust, chain []*pem.Block) (err error) {
+	c.Chain = make([]*x509.Certificate, len(chain))
+	for i, block := range chain {
+		if c.Chain[i], err = x509.ParseCertificate(block.Bytes); err != nil {
+			return fmt.Errorf("the chain: %w", err)
+		}
+	}
+	c.Trust, err = parseTrust(trust)
+	return err
 }
 
 // ReadCredentials reads the one file of Write, or the three of WriteApart in
@@ -90,7 +86,7 @@ func ReadCredentials(paths ...string) (*Credentials, error) {
 	return c, nil
 }
 
-// ReadCertificate reads the first certificate in a file. In one that Write made, that is the authority's.
+// ReadCertificate reads the first certificate in a file.
 func ReadCertificate(path string) (*x509.Certificate, error) {
 	text, err := os.ReadFile(path)
 	if err != nil {
@@ -105,7 +101,7 @@ func ReadCertificate(path string) (*x509.Certificate, error) {
 
 // WriteCertificate keeps the certificate alone.
 func (c *Credentials) WriteCertificate(path string) error {
-	return writePrivate(path, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: c.Certificate.Raw}))
+	return writePrivate(path, armour(certificateBlock, c.Certificate))
 }
 
 // renewed returns what the files hold now, or c while they are being replaced.
@@ -127,11 +123,12 @@ func (c *Credentials) Write(path string) error {
 
 // WriteApart keeps the credentials in three files, as other tools expect them.
 func (c *Credentials) WriteApart(authority, certificate, key string) error {
-	blocks, err := c.blocks()
+	secret, err := c.keyText()
 	if err != nil {
 		return err
 	}
-	return errors.Join(writePrivate(authority, blocks[0]), writePrivate(certificate, blocks[1]), writePrivate(key, blocks[2]))
+	shown := append(armour(certificateBlock, c.Certificate), armour(certificateBlock, c.Chain...)...)
+	return errors.Join(c.Trust.Write(authority), writePrivate(certificate, shown), writePrivate(key, secret))
 }
 
 // writePrivate replaces a file with one that only its owner may read.

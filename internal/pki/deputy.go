@@ -43,13 +43,10 @@ func (a *Authority) Machine() string { return a.own.Certificate.Subject.CommonNa
 // Covers reports whether peers would accept the authority's word for a node.
 func (a *Authority) Covers(n Node) bool { return !a.own.isDeputy() || covers(a.own.Certificate, n) }
 
-// Credentials are the authority's own.
-func (a *Authority) Credentials() *Credentials { return a.own }
+// Write keeps the authority in a file, key and all.
+func (a *Authority) Write(path string) error { return a.own.Write(path) }
 
-// SameCluster reports whether the credentials belong to the authority's cluster.
-func (a *Authority) SameCluster(c *Credentials) bool { return a.own.Authority.Equal(c.Authority) }
-
-func (c *Credentials) isDeputy() bool { return !c.Certificate.Equal(c.Authority) }
+func (c *Credentials) isDeputy() bool { return !isAuthority(c.Certificate) }
 
 // mandate is how a deputy's certificate names a node.
 func (n Node) mandate() *url.URL {

@@ -1,7 +1,6 @@
 package pki
 
 import (
-	"crypto/x509"
 	"path/filepath"
 	"testing"
 
@@ -34,13 +33,7 @@ func TestADeputyVouchesOnlyForItsOwnNodes(t *testing.T) {
 		change(&n)
 		return issued(deputy.IssueNode(n))
 	}
-	verify := func(c *Credentials) error {
-		shown := []*x509.Certificate{c.Certificate}
-		if c.Deputy != nil {
-			shown = append(shown, c.Deputy)
-		}
-		return Verify(root.own.Authority, shown)
-	}
+	verify := func(c *Credentials) error { return root.Trust().Verify(shownBy(c)) }
 	if err := verify(with(func(n *Node) { n.Incarnation += 7 })); err != nil {
 		t.Error("a later incarnation of its own node:", err)
 	}

@@ -45,12 +45,15 @@ func FuzzIdentity(f *testing.F) {
 func FuzzCredentials(f *testing.F) {
 	issued := must(must(NewAuthority()).IssueNode(sampleNode))
 	key := must(x509.MarshalPKCS8PrivateKey(issued.Key))
+	authority := issued.Trust.Authorities[0].Raw
 	f.Add(issued.Certificate.Raw, key, []byte(nil))
-	f.Add(issued.Authority.Raw, key, must(issued.MarshalText()))
-	armour := func(der []byte) string { return string(pem.EncodeToMemory(&pem.Block{Type: "ANY", Bytes: der})) }
+	f.Add(authority, key, must(issued.MarshalText()))
+	block := func(kind string, der []byte) string {
+		return string(pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: der}))
+	}
 
 	f.Fuzz(func(t *testing.T, certificate, key, rest []byte) {
-		for _, text := range []string{string(rest), armour(issued.Authority.Raw) + armour(certificate) + armour(key) + string(rest)} {
+		for _, text := range []string{string(rest), block(certificateBlock, authority) + block(certificateBlock, certificate) + block(keyBlock, key) + string(rest)} {
 			var c Credentials
 			if c.UnmarshalText([]byte(text)) != nil {
 				continue
@@ -59,7 +62,7 @@ func FuzzCredentials(f *testing.F) {
 				t.Errorf("read what cannot be written: %v", err)
 			}
 			n, err := NodeOf(c.Certificate)
-			if Verify(issued.Authority, []*x509.Certificate{c.Certificate}) == nil && (err != nil || n != sampleNode) {
+			if issued.Trust.Verify(shownBy(&c)) == nil && (err != nil || n != sampleNode) {
 				t.Errorf("verified %+v: %v", n, err)
 			}
 		}

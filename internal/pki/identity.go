@@ -1,5 +1,5 @@
 // Package pki gives every node and client of a cluster an identity: an Ed25519
-// certificate from the cluster's one authority. Its TLS configurations judge a
+// certificate from the cluster's authority. Its TLS configurations judge a
 // peer by the role in its certificate, never by its address.
 //
 // The identity is the certificate's only URI, so that openssl can show it:

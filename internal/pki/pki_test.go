@@ -36,7 +36,7 @@ func TestIdentitiesSurviveTheirFiles(t *testing.T) {
 	if got := must(NodeOf(node.Certificate)); got != executor {
 		t.Errorf("the node became %+v", got)
 	}
-	if !client.Authority.Equal(node.Authority) {
+	if !client.Trust.SameCluster(node.Trust) {
 		t.Error("opening the authority again made a new one")
 	}
 	if _, err := ReadCredentials(in("a"), in("a"), in("k")); err == nil {
@@ -48,13 +48,13 @@ func TestRolesDecideWhoMayConnect(t *testing.T) {
 	ours, theirs := must(NewAuthority()), must(NewAuthority())
 	issue := func(a *Authority, cell, kind string) *Credentials {
 		c := must(a.IssueNode(Node{Cell: cell, ID: "n1", Kind: kind, Incarnation: 1}, "127.0.0.1"))
-		c.Authority = ours.own.Certificate
+		c.Trust = ours.Trust()
 		return c
 	}
 	anyNode := func(c *Credentials) *tls.Config { return c.NodeConfig("cell-0", func(Node) error { return nil }) }
 	gateway, executor := issue(ours, "cell-0", "gateway"), issue(ours, "cell-0", "executor")
 	client, forged := must(ours.IssueClient(meta.Caller{Name: "ada"})), must(theirs.IssueClient(meta.Caller{Name: "ada"}))
-	forged.Authority = client.Authority
+	forged.Trust = client.Trust
 	anonymous := client.ClientConfig("cell-0")
 	anonymous.Certificates = nil
 	for _, c := range []struct {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"log/slog"
-	"net"
 	"sync"
 	"time"
 
@@ -78,12 +77,8 @@ func newKeeper(w *Warden, d *ward, n cluster.Node, programs Programs) (k *keeper
 	if k.program, err = programs.of(n); err != nil {
 		return nil, err
 	}
-	var hosts []string
-	if host, _, err := net.SplitHostPort(n.Clients); err == nil {
-		hosts = []string{host, "localhost"}
-	}
 	k.state.life = k.folder.lastLife()
-	k.credentials, k.state.incarnation, err = w.keyOf(n.Identity(d.name), hosts...)
+	k.credentials, k.state.incarnation, err = w.keyOf(n.Identity(d.name), k.hosts()...)
 	return k, err
 }
 
@@ -111,6 +106,7 @@ func (k *keeper) describe() *wire.Process {
 		Id: k.node.ID, Machine: k.node.Machine, Dir: string(k.folder), MetricsAddress: k.node.Metrics,
 		Pid: uint32(s.pid), Life: s.life, Exited: s.exited, Incarnation: s.incarnation, Damaged: s.damaged,
 		Site: k.ward.terms.Load().machine.Site, Cells: uint32(s.cells), Outdated: s.outdated, Unconfined: s.unconfined,
+		KeySeries: s.edition.series.Newest, OldestSeries: s.edition.series.Oldest,
 	}
 }
 
@@ -165,6 +161,9 @@ func (k *keeper) live(ctx context.Context, output io.Writer) error {
 		return err
 	}
 	terms := k.ward.terms.Load()
+	if err := k.followRotation(terms.authority, s.incarnation); err != nil {
+		return err
+	}
 	edition, err := k.edition(terms)
 	if err != nil {
 		return err
@@ -195,7 +194,7 @@ func (k *keeper) rebuild(incarnation uint64) error {
 	if err := k.folder.wipe(); err != nil {
 		return err
 	}
-	credentials, err := k.warden.rekey(k.identity(incarnation))
+	credentials, err := k.warden.rekey(k.warden.Authority(), k.identity(incarnation))
 	if err != nil {
 		return err
 	}

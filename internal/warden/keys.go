@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net"
 
 	"ledgerline/internal/pki"
 )
@@ -13,12 +14,12 @@ import (
 func (w *Warden) keyOf(n pki.Node, hosts ...string) (_ *pki.Credentials, incarnation uint64, err error) {
 	credentials, err := pki.ReadCredentials(w.keyPath(n))
 	if errors.Is(err, fs.ErrNotExist) || err == nil && predates(credentials, n) {
-		credentials, err = w.rekey(n, hosts...)
+		credentials, err = w.rekey(w.Authority(), n, hosts...)
 	}
 	if err != nil {
 		return nil, 0, err
 	}
-	if !w.Authority().SameCluster(credentials) {
+	if !w.Authority().Trust().SameCluster(credentials.Trust) {
 		return nil, 0, fmt.Errorf("%s belongs to another cluster: give this one a data folder of its own", w.keyPath(n))
 	}
 	stated, err := pki.NodeOf(credentials.Certificate)
@@ -34,13 +35,36 @@ func predates(key *pki.Credentials, n pki.Node) bool {
 	return err == nil && stated.Incarnation < n.Incarnation
 }
 
-// rekey replaces a node's key, durably, so that no incarnation ever has two.
-func (w *Warden) rekey(n pki.Node, hosts ...string) (*pki.Credentials, error) {
-	credentials, err := w.Authority().IssueNode(n, hosts...)
+// rekey replaces a node's key, durably, so that no incarnation has two in one series.
+func (w *Warden) rekey(authority *pki.Authority, n pki.Node, hosts ...string) (*pki.Credentials, error) {
+	credentials, err := authority.IssueNode(n, hosts...)
 	if err != nil {
 		return nil, err
 	}
 	return credentials, credentials.Write(w.keyPath(n))
+}
+
+// followRotation readies the credentials of the node's next life. A key of a new
+// series keeps the incarnation: a higher one would escape a sentence that is on its way.
+func (k *keeper) followRotation(authority *pki.Authority, incarnation uint64) error {
+	next := new(*k.credentials)
+	if authority.Supersedes(next) {
+		k.log.Info("re-keying", "series", authority.Trust().Series.Newest)
+		var err error
+		if next, err = k.warden.rekey(authority, k.identity(incarnation), k.hosts()...); err != nil {
+			return err
+		}
+	}
+	next.Trust, k.credentials = authority.Trust(), next
+	return nil
+}
+
+// hosts are the names by which clients reach a gateway.
+func (k *keeper) hosts() []string {
+	if host, _, err := net.SplitHostPort(k.node.Clients); err == nil {
+		return []string{host, "localhost"}
+	}
+	return nil
 }
 
 func (w *Warden) keyPath(n pki.Node) string { return w.path("keys", n.Cell, n.ID+".pem") }

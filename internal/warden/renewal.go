@@ -9,12 +9,13 @@ import (
 	"time"
 
 	"ledgerline/internal/node"
+	"ledgerline/internal/pki"
 	"ledgerline/internal/wire"
 )
 
-// A node whose program or settings have changed is outdated, and says so to the
-// monitors. The wardens of a cell then take turns without talking to each other:
-// all see the same view, and only the first outdated node in it restarts.
+// A node whose program, settings or series of keys have changed is outdated, and
+// says so to the monitors. The wardens of a cell then take turns without talking to
+// each other: all see the same view, and only the first outdated node in it restarts.
 const (
 	// turnTicks is how long a node must have been first. By then a warden that
 	// acted on an earlier view has been seen to.
@@ -24,12 +25,13 @@ const (
 	reliefTicks = 30 * turnTicks
 )
 
-var errOutdated = errors.New("it is its turn to restart with a new program or new settings")
+var errOutdated = errors.New("it is its turn to restart with a new program, new settings or new keys")
 
 // edition is what a life starts with, and cannot change.
 type edition struct {
 	inode       uint64
 	modified    int64
+	series      pki.Series
 	ratedLoad   int
 	rotateEvery time.Duration
 	memoryBytes int64
@@ -42,6 +44,7 @@ func (k *keeper) edition(t *terms) (e edition, err error) {
 		return e, err
 	}
 	e.inode, e.modified = info.Sys().(*syscall.Stat_t).Ino, info.ModTime().UnixNano()
+	e.series = t.authority.Trust().Series
 	switch k.node.Kind {
 	case node.Monitor:
 		e.ratedLoad, e.rotateEvery = t.cell.RatedLoad, t.cell.RotateEvery

@@ -21,6 +21,7 @@ const reportEvery = 100 * time.Millisecond
 type terms struct {
 	cell      *cluster.Cell
 	machine   cluster.Machine
+	authority *pki.Authority
 	described node.Cell
 	addresses []link.Address
 	linkPorts []uint16
@@ -29,22 +30,21 @@ type terms struct {
 	superseded chan struct{}
 }
 
-func termsOf(layout *cluster.Layout, cell *cluster.Cell, machine cluster.Machine) *terms {
+func (o orders) termsOf(cell *cluster.Cell) *terms {
 	return &terms{
-		cell: cell, machine: machine, described: cell.Describe(), addresses: layout.Addresses(cell),
-		linkPorts: layout.LinkPorts(cell), directory: layout.Directory(), superseded: make(chan struct{}),
+		cell: cell, machine: o.machine, authority: o.authority, described: cell.Describe(), addresses: o.layout.Addresses(cell),
+		linkPorts: o.layout.LinkPorts(cell), directory: o.layout.Directory(), superseded: make(chan struct{}),
 	}
 }
 
 // ward is the nodes of one cell on this machine, and the links to its monitors.
 type ward struct {
-	warden      *Warden
-	name        string
-	programs    Programs
-	credentials *pki.Credentials
-	log         *slog.Logger
-	observe     func(*cluster.Cell, *wire.View)
-	terms       atomic.Pointer[terms]
+	warden   *Warden
+	name     string
+	programs Programs
+	log      *slog.Logger
+	observe  func(*cluster.Cell, *wire.View)
+	terms    atomic.Pointer[terms]
 	// offers takes newer terms.
 	offers chan *terms
 	// changed holds a value when the monitors should hear of a process at once.
@@ -57,34 +57,42 @@ type ward struct {
 	silence int
 }
 
-func (w *Warden) newWard(t *terms, programs Programs, observe func(*cluster.Cell, *wire.View)) (*ward, error) {
-	credentials, _, err := w.keyOf(t.machine.Identity(t.cell.Name))
-	if err != nil {
-		return nil, err
-	}
+func (w *Warden) newWard(t *terms, programs Programs, observe func(*cluster.Cell, *wire.View)) *ward {
 	d := &ward{
-		warden: w, name: t.cell.Name, programs: programs, credentials: credentials, log: w.log.With("cell", t.cell.Name),
+		warden: w, name: t.cell.Name, programs: programs, log: w.log.With("cell", t.cell.Name),
 		observe: observe, offers: make(chan *terms), changed: make(chan struct{}, 1),
 	}
 	d.terms.Store(t)
-	return d, nil
+	return d
 }
 
 func (d *ward) run(ctx context.Context) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	mesh, err := link.Start(ctx, d.credentials, nil, d.terms.Load().addresses, d.log)
+	defer d.release(func(*keeper) bool { return true })
+	err := d.staff(ctx)
+	for err == nil && ctx.Err() == nil {
+		err = d.attend(ctx)
+	}
+	return err
+}
+
+// attend keeps links to the monitors until ctx ends or a rotation takes a step.
+// Their key is on no disk, since a warden has no incarnation to remember.
+func (d *ward) attend(ctx context.Context) error {
+	first := d.terms.Load()
+	credentials, err := first.authority.IssueNode(first.machine.Identity(d.name))
+	if err != nil {
+		return err
+	}
+	linked, unlink := context.WithCancel(ctx)
+	defer unlink()
+	mesh, err := link.Start(linked, credentials, nil, first.addresses, d.log)
 	if err != nil {
 		return err
 	}
 	defer func() {
-		cancel()
-		d.release(func(*keeper) bool { return true })
+		unlink()
 		mesh.Wait()
 	}()
-	if err := d.staff(ctx); err != nil {
-		return err
-	}
 	ticker := time.NewTicker(reportEvery)
 	defer ticker.Stop()
 	for {
@@ -101,6 +109,9 @@ func (d *ward) run(ctx context.Context) error {
 			mesh.Update(t.addresses)
 			if err := d.staff(ctx); err != nil {
 				d.log.Error("cannot take a node on", "error", err) // no reason to stop the others
+			}
+			if t.authority.Trust().Series != credentials.Trust.Series {
+				return nil
 			}
 		case <-ctx.Done():
 			return nil

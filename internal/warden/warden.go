@@ -141,17 +141,14 @@ func (w *Warden) Run(ctx context.Context, layout *cluster.Layout, machine cluste
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
 		wards := map[string]*ward{}
-		for next := (orders{layout, machine}); ; {
+		for next := (orders{layout, machine, w.Authority()}); ; {
 			for i := range next.layout.Cells {
-				t := termsOf(next.layout, &next.layout.Cells[i], next.machine)
+				t := next.termsOf(&next.layout.Cells[i])
 				if d := wards[t.cell.Name]; d != nil {
 					send(ctx, d.offers, t)
 					continue
 				}
-				d, err := w.newWard(t, programs, observe)
-				if err != nil {
-					return err
-				}
+				d := w.newWard(t, programs, observe)
 				wards[d.name] = d
 				group.Go(func() error { return d.run(ctx) })
 			}
@@ -166,16 +163,17 @@ func (w *Warden) Run(ctx context.Context, layout *cluster.Layout, machine cluste
 }
 
 type orders struct {
-	layout  *cluster.Layout
-	machine cluster.Machine
+	layout    *cluster.Layout
+	machine   cluster.Machine
+	authority *pki.Authority
 }
 
-// Follow gives Run a later layout, with the deputy that goes with it. Nodes that
-// stay on the machine keep running, and learn where the others now are.
-func (w *Warden) Follow(ctx context.Context, layout *cluster.Layout, machine cluster.Machine, deputy *pki.Authority) {
-	w.log.Info("following a new layout")
-	w.authority.Store(deputy)
-	send(ctx, w.orders, orders{layout, machine})
+// Follow gives Run a later layout or authority. Nodes that stay on the machine
+// learn where the others now are, and restart in turn only for a rotation.
+func (w *Warden) Follow(ctx context.Context, layout *cluster.Layout, machine cluster.Machine, authority *pki.Authority) {
+	w.log.Info("following new orders")
+	w.authority.Store(authority)
+	send(ctx, w.orders, orders{layout, machine, authority})
 }
 
 func send[T any](ctx context.Context, to chan<- T, value T) {

@@ -3732,7 +3732,10 @@ type Process struct {
 	Outdated bool   `protobuf:"varint,14,opt,name=outdated,proto3" json:"outdated,omitempty"`
 	Site     string `protobuf:"bytes,13,opt,name=site,proto3" json:"site,omitempty"`
 	// How many of the cluster's cells a gateway tells its clients of.
-	Cells         uint32 `protobuf:"varint,15,opt,name=cells,proto3" json:"cells,omitempty"`
+	Cells uint32 `protobuf:"varint,15,opt,name=cells,proto3" json:"cells,omitempty"`
+	// The series of its key, and the oldest that it accepts of its peers.
+	KeySeries     uint64 `protobuf:"varint,20,opt,name=key_series,json=keySeries,proto3" json:"key_series,omitempty"`
+	OldestSeries  uint64 `protobuf:"varint,21,opt,name=oldest_series,json=oldestSeries,proto3" json:"oldest_series,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3854,6 +3857,20 @@ func (x *Process) GetSite() string {
 func (x *Process) GetCells() uint32 {
 	if x != nil {
 		return x.Cells
+	}
+	return 0
+}
+
+func (x *Process) GetKeySeries() uint64 {
+	if x != nil {
+		return x.KeySeries
+	}
+	return 0
+}
+
+func (x *Process) GetOldestSeries() uint64 {
+	if x != nil {
+		return x.OldestSeries
 	}
 	return 0
 }
@@ -4703,7 +4720,7 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\x05round\x18\x05 \x01(\x04R\x05round\x12\x16\n" +
 	"\x06seated\x18\x06 \x03(\tR\x06seated\"C\n" +
 	"\tProcesses\x126\n" +
-	"\tprocesses\x18\x01 \x03(\v2\x18.ledgerline.wire.ProcessR\tprocesses\"\xce\x02\n" +
+	"\tprocesses\x18\x01 \x03(\v2\x18.ledgerline.wire.ProcessR\tprocesses\"\x92\x03\n" +
 	"\aProcess\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\amachine\x18\x02 \x01(\tR\amachine\x12\x10\n" +
@@ -4720,7 +4737,10 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	" \x01(\tR\x0emetricsAddress\x12\x1a\n" +
 	"\boutdated\x18\x0e \x01(\bR\boutdated\x12\x12\n" +
 	"\x04site\x18\r \x01(\tR\x04site\x12\x14\n" +
-	"\x05cells\x18\x0f \x01(\rR\x05cells\"\xf3\x03\n" +
+	"\x05cells\x18\x0f \x01(\rR\x05cells\x12\x1d\n" +
+	"\n" +
+	"key_series\x18\x14 \x01(\x04R\tkeySeries\x12#\n" +
+	"\roldest_series\x18\x15 \x01(\x04R\foldestSeries\"\xf3\x03\n" +
 	"\x04View\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x14\n" +

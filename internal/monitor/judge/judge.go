@@ -184,7 +184,8 @@ func (j *Judge) condemn(executor string, incarnation uint64, reason wire.Ejectio
 	e.Incarnation, e.Rebuild = incarnation, true
 	for _, statement := range evidence {
 		item := &wire.Evidence{Statement: statement}
-		if peer := j.census.Of(statement.Executor).Peer; peer != nil && peer.Incarnation == statement.Incarnation {
+		// After a rotation of keys, the incarnation alone does not say which of them signed.
+		if peer := j.census.Of(statement.Executor).Peer; peer != nil && peer.Signed(statement) {
 			item.Certificate = peer.Certificate
 		}
 		e.Evidence = append(e.Evidence, item)

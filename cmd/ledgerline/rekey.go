@@ -1,0 +1,108 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"ledgerline/internal/deploy"
+)
+
+const copyFolders = "if the cluster was deployed, copy every machine its folder again"
+
+func rotateKeysCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "rotate --dir DIR",
+		Short: "Give every node, warden and machine a new key",
+		Long: `Give every node, warden and machine a new key. The nodes restart one at a time, as in
+an upgrade, and keep their data. The old keys work until "cert retire".
+
+With --authority the authority is replaced too. Issue every client a new certificate
+before "cert retire"; the administrator's in DIR is renewed at once.`,
+		Args: cobra.NoArgs,
+	}
+	dir, newAuthority := authorityFlag(cmd), cmd.Flags().Bool("authority", false, "replace the authority too")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if err := deploy.Folder(*dir).Rotate(*newAuthority); err != nil {
+			return err
+		}
+		_, err := fmt.Fprintf(cmd.OutOrStdout(), "the rotation has begun: %s, and follow it with \"cert progress\"\n", copyFolders)
+		return err
+	}
+	return cmd
+}
+
+func retireCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "retire --dir DIR",
+		Short: "End a rotation: have every node refuse the old keys",
+		Long: `End a rotation: have every node refuse the old keys, and any old authority. The nodes
+restart one at a time again. It does nothing while a node or a client would be cut off.`,
+		Args: cobra.NoArgs,
+	}
+	dir, abandon := authorityFlag(cmd), cmd.Flags().Bool("abandon-clients", false, "cut off the clients that have no certificate of the new authority")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		p, err := rotationOf(cmd.Context(), deploy.Folder(*dir))
+		if err != nil {
+			return err
+		}
+		if len(p.OldKeys) > 0 || len(p.OldClients) > 0 && !*abandon {
+			return fmt.Errorf("nothing was retired: %s", describeProgress(p))
+		}
+		if err := deploy.Folder(*dir).Retire(); err != nil {
+			return err
+		}
+		_, err = fmt.Fprintf(cmd.OutOrStdout(), "the old keys are being retired: %s, and follow it with \"cert progress\"\n", copyFolders)
+		return err
+	}
+	return cmd
+}
+
+func progressCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "progress --dir DIR", Short: "Say what a rotation of keys is waiting for", Args: cobra.NoArgs}
+	dir, asJSON := authorityFlag(cmd), jsonFlag(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		p, err := rotationOf(cmd.Context(), deploy.Folder(*dir))
+		if err != nil {
+			return err
+		}
+		out := newPrinter(cmd.OutOrStdout(), *asJSON)
+		return cmp.Or(out.record(p, describeProgress(p)), out.Flush())
+	}
+	return cmd
+}
+
+func rotationOf(ctx context.Context, folder deploy.Folder) (*deploy.Progress, error) {
+	status, err := statusOf(ctx, folder.ClientConfig())
+	if err != nil {
+		return nil, err
+	}
+	return folder.Progress(status, time.Now())
+}
+
+func describeProgress(p *deploy.Progress) string {
+	switch {
+	case len(p.OldKeys) > 0:
+		return "these nodes still have old keys: " + some(p.OldKeys)
+	case len(p.OldClients) > 0:
+		return `these clients need "cert issue" again: ` + some(p.OldClients)
+	case !p.Retired:
+		return `every key is new, and the old ones work until "cert retire"`
+	case len(p.Lenient) > 0:
+		return "these nodes still accept old keys: " + some(p.Lenient)
+	}
+	return fmt.Sprintf("no rotation is under way: every node accepts only keys of series %d", p.Series)
+}
+
+// some keeps a list to a line or two. --json has all of it.
+func some(names []string) string {
+	const most = 15
+	if len(names) > most {
+		return fmt.Sprintf("%s and %d more", strings.Join(names[:most], ", "), len(names)-most)
+	}
+	return strings.Join(names, ", ")
+}
