@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -126,6 +127,7 @@ func (o *upOptions) layOut(path string) (*cluster.Layout, error) {
 	}
 	if err == nil && !fresh {
 		layout.Grow(o.shape.Cells)
+		layout.Secret = cmp.Or(layout.Secret, rand.Text())
 	}
 	if err != nil {
 		return nil, err

@@ -64,3 +64,27 @@ func TestOnlyTakenPortsMove(t *testing.T) {
 		t.Errorf("%+v became %+v, %v", before, gateway, err)
 	}
 }
+
+func TestOnlyTheTwoEndsOfALinkKnowItsPass(t *testing.T) {
+	holders := map[string]int{}
+	for range 2 {
+		l, err := Local(Shape{Cells: 2, Gateways: 1, Variants: []string{"a", "b", "c"}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, c := range l.Cells {
+			for _, self := range l.Addresses(&c, "") {
+				for _, peer := range l.Addresses(&c, self.ID) {
+					if peer.ID != self.ID {
+						holders[peer.Pass]++
+					}
+				}
+			}
+		}
+	}
+	for pass, count := range holders {
+		if count != 2 {
+			t.Errorf("%d nodes know %q", count, pass)
+		}
+	}
+}

@@ -4,6 +4,9 @@ package cluster
 
 import (
 	"bytes"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/hex"
 	"fmt"
 	"path/filepath"
 	"strings"
@@ -27,9 +30,11 @@ type Layout struct {
 	// Serial rises with each layout of a cluster.
 	Serial uint64 `toml:"serial,omitzero"`
 	// FirstPort is where each machine's ports begin, or 0 if they were drawn at random.
-	FirstPort int       `toml:"first_port,omitzero"`
-	Machines  []Machine `toml:"machines"`
-	Cells     []Cell    `toml:"cells"`
+	FirstPort int `toml:"first_port,omitzero"`
+	// Secret is what the passes between nodes are derived from. No node is told it.
+	Secret   string    `toml:"secret,omitempty"`
+	Machines []Machine `toml:"machines"`
+	Cells    []Cell    `toml:"cells"`
 }
 
 // Machine is where one warden runs.
@@ -113,15 +118,28 @@ func (c *Cell) Describe() node.Cell {
 	return described
 }
 
-// Addresses returns all who may hold a link in a cell: its nodes, and the wardens.
-func (l *Layout) Addresses(c *Cell) (addresses []link.Address) {
+// Addresses returns all who may hold a link in a cell, its nodes and the wardens, as one of them is told.
+func (l *Layout) Addresses(c *Cell, self string) (addresses []link.Address) {
 	for _, n := range c.Nodes {
 		addresses = append(addresses, link.Address{ID: n.ID, Kind: n.Kind, HostPort: n.Links, Incarnation: n.Identity(c.Name).Incarnation})
 	}
 	for _, m := range l.Machines {
 		addresses = append(addresses, link.Address{ID: m.Warden, Kind: node.Warden})
 	}
+	for i := range addresses {
+		addresses[i].Pass = l.pass(c.Name, self, addresses[i].ID)
+	}
 	return addresses
+}
+
+// passBytes fit, in hexadecimal, one label of a host's name.
+const passBytes = 16
+
+// pass is the same at both ends of a link.
+func (l *Layout) pass(cell, a, b string) string {
+	mac := hmac.New(sha256.New, []byte(l.Secret))
+	fmt.Fprintln(mac, cell, min(a, b), max(a, b))
+	return hex.EncodeToString(mac.Sum(nil)[:passBytes])
 }
 
 // Gateways returns the addresses at which the cell serves clients.

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -20,7 +21,7 @@ func (p *placer) inherit(running *Layout) error {
 	if len(running.Cells) > len(p.layout.Cells) {
 		return errors.New("a cell cannot be removed, since its volumes cannot move")
 	}
-	p.layout.Serial = running.Serial + 1
+	p.layout.Serial, p.layout.Secret = running.Serial+1, cmp.Or(running.Secret, p.layout.Secret)
 	for i, old := range running.Cells {
 		if !slices.EqualFunc(old.Nodes, p.layout.Cells[i].Nodes, func(a, b Node) bool { return a.ID == b.ID && a.Variant == b.Variant }) {
 			return errors.New("the gateways, standbys and variants of a running cluster cannot change")

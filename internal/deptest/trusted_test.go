@@ -13,11 +13,11 @@ import (
 const (
 	// everyNode is what the executors' host links, and so what all variants share.
 	everyNode = `
-		google.golang.org/protobuf golang.org/x/sys golang.org/x/sync
+		google.golang.org/protobuf golang.org/x/sys golang.org/x/sync golang.org/x/time
 		github.com/prometheus/client_golang github.com/prometheus/client_model github.com/prometheus/common
 		github.com/prometheus/procfs github.com/beorn7/perks github.com/cespare/xxhash/v2 github.com/munnerz/goautoneg`
 	monitorOnly = ` go.etcd.io/raft/v3`
-	gatewayOnly = ` google.golang.org/grpc google.golang.org/genproto/googleapis/rpc golang.org/x/net golang.org/x/text golang.org/x/time`
+	gatewayOnly = ` google.golang.org/grpc google.golang.org/genproto/googleapis/rpc golang.org/x/net golang.org/x/text`
 	wardenOnly  = `
 		github.com/BurntSushi/toml github.com/dustin/go-humanize gopkg.in/natefinch/lumberjack.v2
 		github.com/landlock-lsm/go-landlock kernel.org/pub/linux/libs/security/libcap/psx

@@ -6,10 +6,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"slices"
-	"syscall"
 	"time"
 
 	"ledgerline/internal/node"
@@ -24,8 +22,6 @@ const (
 	// SYN, and a fresh attempt finds a healed network sooner.
 	dialTimeout     = time.Second
 	greetingTimeout = 3 * time.Second
-	// maxGreetings bounds the connections that have not yet proved who they are.
-	maxGreetings = 256
 )
 
 func (m *Mesh) keepDialing(ctx context.Context, p *peer) {
@@ -57,58 +53,30 @@ func rootCause(err error) error {
 	return err
 }
 
-func (m *Mesh) dial(ctx context.Context, p *peer) (*conn, error) {
+func (m *Mesh) dial(ctx context.Context, p *peer) (c *conn, err error) {
 	dialer := net.Dialer{Timeout: dialTimeout}
 	raw, err := dialer.DialContext(ctx, "tcp", p.at().HostPort)
 	if err != nil {
 		return nil, err
 	}
-	return m.greet(ctx, ctx, raw, tls.Client, func(found *peer) bool { return found == p })
-}
-
-func (m *Mesh) keepAccepting(ctx context.Context, listener net.Listener) {
-	m.running.Go(func() {
-		<-ctx.Done()
-		listener.Close()
-	})
-	here := Address{ID: m.self.ID, Kind: m.self.Kind}
-	// A new greeting pushes out the oldest, so that idle sockets cannot lock a peer out.
-	var greetings [maxGreetings]context.CancelFunc
-	for slot := 0; ctx.Err() == nil; slot = (slot + 1) % maxGreetings {
-		raw, err := listener.Accept()
-		if err != nil {
-			time.Sleep(firstRedial) // out of descriptors, or stopping
-			continue
-		}
-		if greetings[slot] != nil {
-			greetings[slot]()
-		}
-		greeting, abandon := context.WithCancel(ctx)
-		greetings[slot] = abandon
-		m.running.Go(func() {
-			c, err := m.greet(ctx, greeting, raw, tls.Server, func(p *peer) bool { return dials(p.at(), here) })
-			abandon()
-			if err == nil {
-				m.serve(c)
-			} else if !errors.Is(err, io.EOF) && !errors.Is(err, syscall.ECONNRESET) {
-				m.log.Warn("refused a link", "from", raw.RemoteAddr(), "error", err)
-			}
-		})
-	}
-}
-
-// greet turns a socket into its peer's connection, which lasts until ctx ends,
-// or closes it. It gives up when greeting ends.
-func (m *Mesh) greet(ctx, greeting context.Context, raw net.Conn, side func(net.Conn, *tls.Config) *tls.Conn, expected func(*peer) bool) (c *conn, err error) {
-	greeting, cancel := context.WithTimeout(greeting, greetingTimeout)
+	greeting, cancel := context.WithTimeout(ctx, greetingTimeout)
 	defer cancel()
 	defer context.AfterFunc(greeting, func() { raw.Close() })()
-	defer func() {
-		if err != nil {
-			raw.Close()
-		}
-	}()
+	config := m.configFor(func(found *peer) bool { return found == p })
+	config.ServerName = m.self.ID + "." + p.at().Pass
+	socket := newSocket(raw)
+	secure := tls.Client(socket, config)
+	if err = exchangeVersions(secure); err == nil {
+		c, err = m.establish(ctx, socket, secure)
+	}
+	if err != nil {
+		raw.Close()
+	}
+	return c, err
+}
 
+// configFor accepts only the peers that are expected.
+func (m *Mesh) configFor(expected func(*peer) bool) *tls.Config {
 	config := m.credentials.NodeConfig(m.cell, func(n pki.Node) error {
 		if p := m.peer(n.ID); p == nil || p.at().Kind != node.Kind(n.Kind) || !expected(p) {
 			return fmt.Errorf("%s %s is not expected here", n.Kind, n.ID)
@@ -116,21 +84,21 @@ func (m *Mesh) greet(ctx, greeting context.Context, raw net.Conn, side func(net.
 		return nil
 	})
 	config.DynamicRecordSizingDisabled = true
-	socket := newSocket(raw)
-	secure := side(socket, config)
-	if err := exchangeVersions(secure); err != nil {
-		return nil, err
-	}
+	return config
+}
+
+// establish makes a secured socket its peer's connection, which lasts until ctx ends.
+func (m *Mesh) establish(ctx context.Context, socket *socket, secure *tls.Conn) (*conn, error) {
 	chain := secure.ConnectionState().PeerCertificates
 	identity, _, err := identify(chain[0])
 	if err != nil {
 		return nil, err
 	}
-	for _, deputy := range chain[1:] {
-		identity.Certificate = slices.Concat(identity.Certificate, deputy.Raw)
+	for _, issuer := range chain[1:] {
+		identity.Certificate = slices.Concat(identity.Certificate, issuer.Raw)
 	}
 	p := m.peer(identity.ID)
-	c = newConn(ctx, m, identity, p.meters, socket, secure)
+	c := newConn(ctx, m, identity, p.meters, socket, secure)
 	if err := p.adopt(c); err != nil {
 		c.close(err)
 		return nil, err

@@ -16,6 +16,8 @@ import (
 	"net"
 	"sync"
 
+	"golang.org/x/time/rate"
+
 	"ledgerline/internal/node"
 	"ledgerline/internal/pki"
 	"ledgerline/internal/wire"
@@ -28,6 +30,8 @@ type Address struct {
 	HostPort string
 	// Incarnation is the least that the node can have there. A lower one is a copy that was left behind.
 	Incarnation uint64
+	// Pass is known to that node and this one, and to no other executor.
+	Pass string
 }
 
 // Receiver is the part of node.Actor that a mesh feeds.
@@ -45,6 +49,8 @@ type Mesh struct {
 	log         *slog.Logger
 	ready       chan struct{}
 	running     sync.WaitGroup
+	// strangers is the ration of handshakes for callers without a pass.
+	strangers *rate.Limiter
 
 	// Only the loop changes peers, and it holds mu to do so.
 	mu    sync.Mutex
@@ -56,6 +62,7 @@ type Mesh struct {
 type peer struct {
 	ID     string
 	meters meters
+	ration *rate.Limiter // of handshakes
 
 	// announced is the connection that the receiver believes to be up, and the
 	// only one that it sends on. It belongs to the loop.
@@ -75,7 +82,7 @@ func Start(ctx context.Context, credentials *pki.Credentials, listener net.Liste
 	if err != nil {
 		return nil, err
 	}
-	m := &Mesh{self: self, cell: cell, credentials: credentials, log: log, peers: map[string]*peer{}, ready: make(chan struct{}, 1)}
+	m := &Mesh{self: self, cell: cell, credentials: credentials, log: log, peers: map[string]*peer{}, ready: make(chan struct{}, 1), strangers: newRation()}
 	here := Address{ID: self.ID, Kind: self.Kind}
 	for _, there := range nodes {
 		if dials(here, there) || dials(there, here) {

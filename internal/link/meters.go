@@ -12,6 +12,12 @@ var (
 	linkBytes = promauto.NewCounterVec(prometheus.CounterOpts{
 		Name: "ledgerline_link_bytes_total", Help: "Bytes of frames exchanged with a peer.",
 	}, []string{"peer", "direction"})
+	handshakesAnswered = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "ledgerline_link_handshakes_total", Help: "Handshakes that callers of the link port were granted.",
+	})
+	callersTurnedAway = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "ledgerline_link_turned_away_total", Help: "Callers of the link port that were granted no handshake.",
+	})
 )
 
 // meters are one peer's metrics.

@@ -25,7 +25,7 @@ func (m *Mesh) Update(nodes []Address) {
 }
 
 func newPeer(at Address) *peer {
-	return &peer{ID: at.ID, address: at, meters: metersFor(at.ID)}
+	return &peer{ID: at.ID, address: at, meters: metersFor(at.ID), ration: newRation()}
 }
 
 // relocate takes the peer's address, which is zero if it is no longer listed.

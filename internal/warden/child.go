@@ -32,7 +32,7 @@ type child struct {
 // warden's failure and not a crash of the node.
 func (k *keeper) spawn(t *terms, life uint64, output io.Writer) (*child, error) {
 	config := process.Config{
-		Version: process.Version, Cell: t.described, Nodes: t.addresses, Credentials: k.credentials, Life: life, Dir: string(k.folder),
+		Version: process.Version, Cell: t.described, Nodes: t.addressesFor(k.node.ID), Credentials: k.credentials, Life: life, Dir: string(k.folder),
 	}
 	addresses := []string{k.node.Links, k.node.Metrics} // in the order that package process expects
 	switch k.node.Kind {
@@ -81,7 +81,7 @@ func (k *keeper) launch(command *exec.Cmd, t *terms) (c *child, err error) {
 // layout. A node that does not read them holds up nothing else.
 func (k *keeper) instruct(c *child, input io.Writer, config process.Config, t *terms) {
 	orders := json.NewEncoder(input)
-	for err := orders.Encode(config); err == nil; err = orders.Encode(t.addresses) {
+	for err := orders.Encode(config); err == nil; err = orders.Encode(t.addressesFor(k.node.ID)) {
 		select {
 		case <-t.superseded:
 			t = k.ward.terms.Load()

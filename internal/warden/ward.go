@@ -19,11 +19,11 @@ const reportEvery = 100 * time.Millisecond
 
 // terms are what a layout says of one cell and one machine. They never change.
 type terms struct {
+	layout    *cluster.Layout
 	cell      *cluster.Cell
 	machine   cluster.Machine
 	authority *pki.Authority
 	described node.Cell
-	addresses []link.Address
 	linkPorts []uint16
 	directory []string
 	// superseded is closed once the ward has newer terms.
@@ -32,10 +32,12 @@ type terms struct {
 
 func (o orders) termsOf(cell *cluster.Cell) *terms {
 	return &terms{
-		cell: cell, machine: o.machine, authority: o.authority, described: cell.Describe(), addresses: o.layout.Addresses(cell),
+		layout: o.layout, cell: cell, machine: o.machine, authority: o.authority, described: cell.Describe(),
 		linkPorts: o.layout.LinkPorts(cell), directory: o.layout.Directory(), superseded: make(chan struct{}),
 	}
 }
+
+func (t *terms) addressesFor(id string) []link.Address { return t.layout.Addresses(t.cell, id) }
 
 // ward is the nodes of one cell on this machine, and the links to its monitors.
 type ward struct {
@@ -85,7 +87,7 @@ func (d *ward) attend(ctx context.Context) error {
 	}
 	linked, unlink := context.WithCancel(ctx)
 	defer unlink()
-	mesh, err := link.Start(linked, credentials, nil, first.addresses, d.log)
+	mesh, err := link.Start(linked, credentials, nil, first.addressesFor(first.machine.Warden), d.log)
 	if err != nil {
 		return err
 	}
@@ -106,7 +108,7 @@ func (d *ward) attend(ctx context.Context) error {
 			d.report(mesh)
 		case t := <-d.offers:
 			close(d.terms.Swap(t).superseded)
-			mesh.Update(t.addresses)
+			mesh.Update(t.addressesFor(t.machine.Warden))
 			if err := d.staff(ctx); err != nil {
 				d.log.Error("cannot take a node on", "error", err) // no reason to stop the others
 			}

@@ -27,6 +27,11 @@ var targets struct {
 	MemoryBytes                          int
 	// Hoard names what to take until it is stopped, in place of the escapes.
 	Hoard string
+	// Floods are what it sends, on ever new connections, when it hoards handshakes.
+	Floods []struct {
+		Address string
+		Hello   []byte
+	}
 }
 
 func init() {
@@ -171,8 +176,27 @@ var hoards = map[string]func() error{
 		}
 		return nil
 	},
+	"handshakes": func() error {
+		for _, f := range targets.Floods {
+			go flood(f.Address, f.Hello)
+		}
+		return nil
+	},
 	"disk":        func() error { return fill(false) },
 	"hidden disk": func() error { return fill(true) },
+}
+
+// flood keeps more connections open than a peer lets wait.
+func flood(address string, hello []byte) {
+	var open [1500]net.Conn
+	for i := 0; ; i = (i + 1) % len(open) {
+		if open[i] != nil {
+			open[i].Close()
+		}
+		if open[i], _ = net.DialTimeout("tcp", address, time.Second); open[i] != nil {
+			open[i].Write(hello)
+		}
+	}
 }
 
 var held *os.File
