@@ -12,7 +12,12 @@ import (
 	"ledgerline/internal/deploy"
 )
 
-const copyFolders = "if the cluster was deployed, copy every machine its folder again"
+// announceStep tells the operator what to do after a step of a rotation.
+func announceStep(cmd *cobra.Command, asJSON bool, step string) error {
+	out := newPrinter(cmd.OutOrStdout(), asJSON)
+	text := step + `: if the cluster was deployed, copy every machine its folder again; "cert progress" follows it`
+	return cmp.Or(out.record(map[string]string{"step": step}, text), out.Flush())
+}
 
 func rotateKeysCommand() *cobra.Command {
 	cmd := &cobra.Command{
@@ -26,12 +31,12 @@ before "cert retire"; the administrator's in DIR is renewed at once.`,
 		Args: cobra.NoArgs,
 	}
 	dir, newAuthority := authorityFlag(cmd), cmd.Flags().Bool("authority", false, "replace the authority too")
+	asJSON := jsonFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if err := deploy.Folder(*dir).Rotate(*newAuthority); err != nil {
 			return err
 		}
-		_, err := fmt.Fprintf(cmd.OutOrStdout(), "the rotation has begun: %s, and follow it with \"cert progress\"\n", copyFolders)
-		return err
+		return announceStep(cmd, *asJSON, "rotating")
 	}
 	return cmd
 }
@@ -45,6 +50,7 @@ restart one at a time again. It does nothing while a node or a client would be c
 		Args: cobra.NoArgs,
 	}
 	dir, abandon := authorityFlag(cmd), cmd.Flags().Bool("abandon-clients", false, "cut off the clients that have no certificate of the new authority")
+	asJSON := jsonFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		p, err := rotationOf(cmd.Context(), deploy.Folder(*dir))
 		if err != nil {
@@ -56,8 +62,7 @@ restart one at a time again. It does nothing while a node or a client would be c
 		if err := deploy.Folder(*dir).Retire(); err != nil {
 			return err
 		}
-		_, err = fmt.Fprintf(cmd.OutOrStdout(), "the old keys are being retired: %s, and follow it with \"cert progress\"\n", copyFolders)
-		return err
+		return announceStep(cmd, *asJSON, "retiring")
 	}
 	return cmd
 }
