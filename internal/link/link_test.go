@@ -352,3 +352,26 @@ func TestAnExecutorSpeaksOnlyAsItself(t *testing.T) {
 		c.monitor.until(func() bool { return c.monitor.up["e1"] == nil })
 	}
 }
+
+// laborious is a receiver that takes a whole turn's time over each message.
+type laborious struct{ *end }
+
+func (l laborious) Receive(from *node.Peer, m *wire.Message) {
+	time.Sleep(turnTime)
+	l.end.Receive(from, m)
+}
+
+func TestATurnEndsWhenItsTimeIsUp(t *testing.T) {
+	c := newCell(t)
+	e := c.executor("e1")
+	for serial := range turnMessages {
+		e.Send("m1", replies(serial, 1))
+	}
+	for len(c.monitor.conns["e1"].inbox) < turnMessages {
+		time.Sleep(time.Millisecond)
+	}
+	if c.monitor.Deliver(laborious{c.monitor}); len(c.monitor.got["e1"]) != 1 {
+		t.Errorf("one peer had %d costly messages handled before the others had a turn", len(c.monitor.got["e1"]))
+	}
+	c.monitor.until(func() bool { return len(c.monitor.got["e1"]) == turnMessages })
+}

@@ -15,6 +15,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"time"
 
 	"golang.org/x/time/rate"
 
@@ -157,6 +158,7 @@ func signal(c chan<- struct{}) {
 const (
 	turnMessages = 32
 	turnBytes    = 1 << 20
+	turnTime     = 500 * time.Microsecond
 )
 
 // Deliver gives every peer one turn. It never blocks.
@@ -186,8 +188,11 @@ func (p *peer) announce(to Receiver) {
 func (p *peer) takeTurn(to Receiver) (more bool) {
 	c := p.announced
 	closed := c.ctx.Err() != nil // before the inbox, so that the peer's last words are heard
+	var began time.Time
 	for messages, bytes := 0, int64(0); len(c.inbox) > 0; messages++ {
-		if messages == turnMessages || bytes >= turnBytes {
+		if messages == 0 {
+			began = time.Now()
+		} else if messages == turnMessages || bytes >= turnBytes || time.Since(began) >= turnTime {
 			return true
 		}
 		next := <-c.inbox

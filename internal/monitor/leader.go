@@ -58,6 +58,7 @@ type leader struct {
 	voids uint64
 
 	feeds   map[string]*feed
+	repeats map[string]*repeats
 	reads   reads
 	heardAt map[string]node.Ticks
 }
@@ -73,7 +74,10 @@ func newLeader(m *Monitor) *leader {
 		Monitor: m, term: m.applied.Term,
 		clock:  clock.New(m.state.LeaseTime, m.state.WallTime),
 		timers: timers.New(m.state.LeaseTime),
-		feeds:  map[string]*feed{}, heardAt: map[string]node.Ticks{},
+		feeds:  map[string]*feed{}, repeats: map[string]*repeats{}, heardAt: map[string]node.Ticks{},
+	}
+	for _, executor := range m.cell.Executors {
+		l.repeats[executor.ID] = new(repeats)
 	}
 	l.judge = judge.New(m.cell, m.state, m.census, l.timers, func() uint64 { return node.Draw(m.env) })
 	l.gate = newGate(m.cell.RatedLoad)
