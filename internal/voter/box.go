@@ -45,6 +45,7 @@ type box struct {
 
 	openedAt node.Ticks
 	deadline node.Ticks
+	closesAt node.Ticks
 	// sentTo is the monitor that may have proposed the bundle, if any.
 	sentTo   string
 	ballots  []ballot
@@ -58,7 +59,7 @@ type waiter struct {
 }
 
 func newBox(gateway string, id uint64, c class, now node.Ticks) *box {
-	return &box{gateway: gateway, id: id, class: c, openedAt: now, deadline: now + leaderTicks}
+	return &box{gateway: gateway, id: id, class: c, openedAt: now, deadline: now + leaderTicks, closesAt: now + boxTicks}
 }
 
 func (b *box) fits(r Request) bool {

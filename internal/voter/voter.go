@@ -26,6 +26,9 @@ const (
 	doubtTicks = node.Tenth
 	// probeTicks is the least time between probes for one missing ballot.
 	probeTicks = node.Tenth
+	// lingerTicks is how long such a probe waits for that ballot. The monitor lets a seat
+	// trail by up to twice its limit on lateness with a vote, and as much again with the reply.
+	lingerTicks = 10 * node.Second
 
 	// While busyCalls are awaiting answers, submissions are at least paceGap apart.
 	// Those answers keep the actor awake, so no timer is needed to end the wait.
@@ -141,7 +144,7 @@ func (v *Voter) Flush() {
 		submission := new(wire.Submission)
 		for _, b := range boxes {
 			if !b.answered {
-				submission.Bundles = append(submission.Bundles, b.send(v.leader, v.wantsProbe()))
+				submission.Bundles = append(submission.Bundles, b.send(v.leader, v.makesProbe(b)))
 			}
 		}
 		v.env.Send(v.leader, &wire.Message{Body: &wire.Message_Submission{Submission: submission}})
@@ -156,9 +159,10 @@ func (v *Voter) unsentCalls() (n int) {
 	return n
 }
 
-func (v *Voter) wantsProbe() bool {
+// makesProbe reports whether a bundle's replies should also come through the monitor.
+func (v *Voter) makesProbe(b *box) bool {
 	if v.probeOnce && v.ticks-v.probedAt >= probeTicks {
-		v.probeOnce, v.probedAt = false, v.ticks
+		v.probeOnce, v.probedAt, b.closesAt = false, v.ticks, v.ticks+lingerTicks
 		return true
 	}
 	return v.ticks < v.probeAllUntil || v.outOfEarshot()
@@ -262,7 +266,7 @@ func (v *Voter) Tick() {
 		if !b.answered && v.ticks >= b.deadline {
 			v.giveUp(b)
 		}
-		if !b.closed && b.answered && v.ticks >= b.openedAt+boxTicks {
+		if !b.closed && b.answered && v.ticks >= b.closesAt {
 			v.probeOnce = true // a seat was silent, which proves nothing
 			v.close(b)
 		}
