@@ -2876,8 +2876,10 @@ func (x *Reports) GetEntropy() []byte {
 
 // Complaint carries other executors' statements that contradict a certificate or each other.
 type Complaint struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Statements    []*Statement           `protobuf:"bytes,1,rep,name=statements,proto3" json:"statements,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Statements []*Statement           `protobuf:"bytes,1,rep,name=statements,proto3" json:"statements,omitempty"`
+	// A statement that its signer sent with bytes that do not have its digest.
+	Belied        *Statement `protobuf:"bytes,2,opt,name=belied,proto3" json:"belied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2915,6 +2917,13 @@ func (*Complaint) Descriptor() ([]byte, []int) {
 func (x *Complaint) GetStatements() []*Statement {
 	if x != nil {
 		return x.Statements
+	}
+	return nil
+}
+
+func (x *Complaint) GetBelied() *Statement {
+	if x != nil {
+		return x.Belied
 	}
 	return nil
 }
@@ -4643,11 +4652,12 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\x06timers\x18\x01 \x03(\x04R\x06timers\x12\x1f\n" +
 	"\vwants_purge\x18\x02 \x01(\bR\n" +
 	"wantsPurge\x12\x18\n" +
-	"\aentropy\x18\x03 \x01(\fR\aentropy\"G\n" +
+	"\aentropy\x18\x03 \x01(\fR\aentropy\"{\n" +
 	"\tComplaint\x12:\n" +
 	"\n" +
 	"statements\x18\x01 \x03(\v2\x1a.ledgerline.wire.StatementR\n" +
-	"statements\"\x90\x04\n" +
+	"statements\x122\n" +
+	"\x06belied\x18\x02 \x01(\v2\x1a.ledgerline.wire.StatementR\x06belied\"\x90\x04\n" +
 	"\x06Status\x123\n" +
 	"\x05phase\x18\x01 \x01(\x0e2\x1d.ledgerline.wire.Status.PhaseR\x05phase\x12\x18\n" +
 	"\aapplied\x18\x02 \x01(\x04R\aapplied\x12\x18\n" +
@@ -4931,29 +4941,30 @@ var file_internal_wire_wire_proto_depIdxs = []int32{
 	2,  // 51: ledgerline.wire.Statement.kind:type_name -> ledgerline.wire.Statement.Kind
 	30, // 52: ledgerline.wire.Vote.statement:type_name -> ledgerline.wire.Statement
 	30, // 53: ledgerline.wire.Complaint.statements:type_name -> ledgerline.wire.Statement
-	3,  // 54: ledgerline.wire.Status.phase:type_name -> ledgerline.wire.Status.Phase
-	25, // 55: ledgerline.wire.Status.head:type_name -> ledgerline.wire.Position
-	35, // 56: ledgerline.wire.Status.progress:type_name -> ledgerline.wire.Progress
-	30, // 57: ledgerline.wire.CheckpointPart.statement:type_name -> ledgerline.wire.Statement
-	38, // 58: ledgerline.wire.Range.request:type_name -> ledgerline.wire.RangeRequest
-	30, // 59: ledgerline.wire.Range.statement:type_name -> ledgerline.wire.Statement
-	25, // 60: ledgerline.wire.Standing.last:type_name -> ledgerline.wire.Position
-	25, // 61: ledgerline.wire.Standing.matched:type_name -> ledgerline.wire.Position
-	45, // 62: ledgerline.wire.Processes.processes:type_name -> ledgerline.wire.Process
-	13, // 63: ledgerline.wire.View.seats:type_name -> ledgerline.wire.Seat
-	47, // 64: ledgerline.wire.View.members:type_name -> ledgerline.wire.Member
-	22, // 65: ledgerline.wire.View.counters:type_name -> ledgerline.wire.Counters
-	4,  // 66: ledgerline.wire.Member.role:type_name -> ledgerline.wire.Member.Role
-	45, // 67: ledgerline.wire.Member.process:type_name -> ledgerline.wire.Process
-	34, // 68: ledgerline.wire.Member.status:type_name -> ledgerline.wire.Status
-	17, // 69: ledgerline.wire.History.ejections:type_name -> ledgerline.wire.Ejection
-	5,  // 70: ledgerline.wire.Command.kind:type_name -> ledgerline.wire.Command.Kind
-	25, // 71: ledgerline.wire.JournalEntry.position:type_name -> ledgerline.wire.Position
-	72, // [72:72] is the sub-list for method output_type
-	72, // [72:72] is the sub-list for method input_type
-	72, // [72:72] is the sub-list for extension type_name
-	72, // [72:72] is the sub-list for extension extendee
-	0,  // [0:72] is the sub-list for field type_name
+	30, // 54: ledgerline.wire.Complaint.belied:type_name -> ledgerline.wire.Statement
+	3,  // 55: ledgerline.wire.Status.phase:type_name -> ledgerline.wire.Status.Phase
+	25, // 56: ledgerline.wire.Status.head:type_name -> ledgerline.wire.Position
+	35, // 57: ledgerline.wire.Status.progress:type_name -> ledgerline.wire.Progress
+	30, // 58: ledgerline.wire.CheckpointPart.statement:type_name -> ledgerline.wire.Statement
+	38, // 59: ledgerline.wire.Range.request:type_name -> ledgerline.wire.RangeRequest
+	30, // 60: ledgerline.wire.Range.statement:type_name -> ledgerline.wire.Statement
+	25, // 61: ledgerline.wire.Standing.last:type_name -> ledgerline.wire.Position
+	25, // 62: ledgerline.wire.Standing.matched:type_name -> ledgerline.wire.Position
+	45, // 63: ledgerline.wire.Processes.processes:type_name -> ledgerline.wire.Process
+	13, // 64: ledgerline.wire.View.seats:type_name -> ledgerline.wire.Seat
+	47, // 65: ledgerline.wire.View.members:type_name -> ledgerline.wire.Member
+	22, // 66: ledgerline.wire.View.counters:type_name -> ledgerline.wire.Counters
+	4,  // 67: ledgerline.wire.Member.role:type_name -> ledgerline.wire.Member.Role
+	45, // 68: ledgerline.wire.Member.process:type_name -> ledgerline.wire.Process
+	34, // 69: ledgerline.wire.Member.status:type_name -> ledgerline.wire.Status
+	17, // 70: ledgerline.wire.History.ejections:type_name -> ledgerline.wire.Ejection
+	5,  // 71: ledgerline.wire.Command.kind:type_name -> ledgerline.wire.Command.Kind
+	25, // 72: ledgerline.wire.JournalEntry.position:type_name -> ledgerline.wire.Position
+	73, // [73:73] is the sub-list for method output_type
+	73, // [73:73] is the sub-list for method input_type
+	73, // [73:73] is the sub-list for extension type_name
+	73, // [73:73] is the sub-list for extension extendee
+	0,  // [0:73] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_wire_proto_init() }

@@ -21,6 +21,20 @@ type audits struct {
 	cursor   []byte
 	openedAt node.Ticks
 	open     []*audit
+	records  map[string]*auditRecord
+}
+
+// auditRecord is the streak of one incarnation.
+type auditRecord struct {
+	incarnation uint64
+	streak
+}
+
+func (a *audits) recordOf(executor *node.Peer) *streak {
+	if r := a.records[executor.ID]; r == nil || r.incarnation != executor.Incarnation {
+		a.records[executor.ID] = &auditRecord{incarnation: executor.Incarnation}
+	}
+	return &a.records[executor.ID].streak
 }
 
 type audit struct {
@@ -61,9 +75,23 @@ func (j *Judge) openAudit(order *wire.Audit) {
 		if status := j.census.Of(member.ID).Status; j.current(member.ID) {
 			opened.owing = append(opened.owing, auditor{executor: member.ID, life: status.Life})
 		}
+		j.watchAuditor(member.ID, opened.checkpoint)
 	}
 	a := &j.audits
 	a.open, a.openedAt = append(a.open[max(len(a.open)+1-maxAudits, 0):], opened), j.now
+}
+
+// watchAuditor catches an executor that is excused from every audit. A seat that
+// votes has a whole store, whatever its status says.
+func (j *Judge) watchAuditor(executor string, checkpoint uint64) {
+	e, seat := j.census.Of(executor), j.state.SeatOf(executor)
+	if e.Status == nil || !j.current(executor) && (seat < 0 || !j.tenures[seat].caughtUp) {
+		return
+	}
+	record := j.audits.recordOf(e.Peer)
+	if record.ask(checkpoint, e.Status.Applied); record.tooLong() {
+		j.doubtData(executor, fmt.Sprintf("passed %d audits in a row without a digest", maxMissed))
+	}
 }
 
 func (j *Judge) audited(from *node.Peer, s *wire.Statement) {
@@ -72,6 +100,9 @@ func (j *Judge) audited(from *node.Peer, s *wire.Statement) {
 		return
 	}
 	a := j.audits.open[i]
+	if !a.has(from.ID) {
+		*j.audits.recordOf(from) = streak{}
+	}
 	a.add(from.Variant, s)
 	a.excuse(from.ID)
 	if agreed, _, found := a.majority(); found && !a.decided {
@@ -90,8 +121,8 @@ func (a *audits) excuse(executor string) {
 	}
 }
 
-// findSilentAuditors catches executors that pass a checkpoint without its audit.
-// Silence is never a pass: their data is in doubt, so they are rebuilt.
+// findSilentAuditors catches executors that pass a checkpoint without its audit
+// and without an excuse. Their data is in doubt.
 func (j *Judge) findSilentAuditors() {
 	for _, a := range j.audits.open {
 		// One that has restarted or begun a resync may never stop at that checkpoint.
@@ -106,10 +137,15 @@ func (j *Judge) findSilentAuditors() {
 			case o.passedAt == 0:
 				o.passedAt = j.now
 			case j.now-o.passedAt >= lateTicks && j.present(o.executor) && j.canSpare(o.executor):
-				late := j.ejection(o.executor, wire.Ejection_LATE, fmt.Sprintf("withheld its audit digest at checkpoint %d", a.checkpoint))
-				late.Rebuild = true
-				j.find(finding{Ejection: late, mild: true})
+				j.doubtData(o.executor, fmt.Sprintf("withheld its audit digest at checkpoint %d", a.checkpoint))
 			}
 		}
 	}
+}
+
+// doubtData has an executor rebuilt, if the cell can afford that.
+func (j *Judge) doubtData(executor, detail string) {
+	late := j.ejection(executor, wire.Ejection_LATE, detail)
+	late.Rebuild = true
+	j.find(finding{Ejection: late, mild: true})
 }

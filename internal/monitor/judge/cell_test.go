@@ -34,6 +34,8 @@ type cell struct {
 	// renewed are the timers whose decisions will be void, and probeNext puts a probe in the next round.
 	renewed   []uint64
 	probeNext bool
+	// probing puts one in every round.
+	probing bool
 	// writes are in every round.
 	writes []*wire.Bundle
 	// onCommit sees each control entry once it has been applied, with the seats before it.
@@ -49,6 +51,8 @@ type puppet struct {
 	outdated          bool
 	// habit is how it behaves while the cell runs: see work.
 	habit string
+	// A puppet that flaps breaks its link after every round. One that feigns says that it is rebuilding.
+	flaps, feigns bool
 	// holds is the checkpoint on its disk, and claims the one that it says is.
 	holds, claims uint64
 
@@ -98,7 +102,11 @@ func (c *cell) announce(p *puppet) {
 	peer := p.peer()
 	c.census.Link(peer, !p.down)
 	if !p.down && p.habit != "hung" {
-		c.census.Hear(peer, &wire.Status{Phase: wire.Status_WHOLE, Secured: true, Applied: p.claims, Life: p.life})
+		status := &wire.Status{Phase: wire.Status_WHOLE, Secured: true, Applied: p.claims, Life: p.life}
+		if p.feigns {
+			status.Phase = wire.Status_REBUILDING
+		}
+		c.census.Hear(peer, status)
 	}
 }
 
@@ -121,7 +129,7 @@ func (c *cell) propose() {
 	}
 	r := &wire.Round{LeaseTime: c.leaseTime(), WallTime: int64(c.now.Duration()), Control: c.judge.Decide(), Writes: c.writes}
 	r.Decisions = c.tally.Decide(c.state.Round+1, r.LeaseTime, 512)
-	if c.probeNext {
+	if c.probeNext || c.probing {
 		r.Reads, c.probeNext = []*wire.Bundle{{Id: 1, Count: 1, Probe: true}}, false
 	}
 	c.inFlight = r
@@ -169,6 +177,9 @@ func (c *cell) run(ticks node.Ticks) {
 func (c *cell) work(p *puppet, habit string) {
 	if p.down || habit == "hung" {
 		return
+	}
+	if p.flaps {
+		c.judge.Excuse(p.id, c.leaseTime())
 	}
 	if habit != "stuck-store" {
 		c.store(p, habit)

@@ -148,6 +148,7 @@ func (j *Judge) Complaint(from string, complaint *wire.Complaint) {
 		return
 	}
 	j.complainedUntil[from] = heardUntil
+	j.weighAccusation(from, complaint.Belied)
 	ranges := new(poll)
 	var question *wire.Statement
 	for _, s := range complaint.Statements {
@@ -169,6 +170,29 @@ func (j *Judge) Complaint(from string, complaint *wire.Complaint) {
 		}
 	}
 	j.condemnDissent(ranges, "range")
+}
+
+// accusation is one executor's word that another sent it corrupt bytes.
+type accusation struct {
+	incarnation uint64
+	by          string
+}
+
+// weighAccusation judges a sender of bytes that it did not sign. Nothing can prove
+// that it sent them, but of two variants that say so, one is honest.
+func (j *Judge) weighAccusation(by string, s *wire.Statement) {
+	if s == nil || j.variantOf(s.Executor) == "" {
+		return
+	}
+	if signer := j.census.Of(s.Executor).Peer; signer == nil || !signer.Signed(s) {
+		return
+	}
+	switch first, accused := j.accusations[s.Executor]; {
+	case !accused || first.incarnation != s.Incarnation:
+		j.accusations[s.Executor] = accusation{s.Incarnation, by}
+	case j.variantOf(first.by) != j.variantOf(by):
+		j.condemn(s.Executor, s.Incarnation, wire.Ejection_WRONG, fmt.Sprintf("it sent both %s and %s other bytes than it signed", first.by, by))
+	}
 }
 
 // trim lets the log and the kept checkpoints go as far as is safe.

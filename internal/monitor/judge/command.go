@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"ledgerline/internal/node"
 	"ledgerline/internal/wire"
 )
 
@@ -96,9 +97,13 @@ func (j *Judge) seatsChanging() bool {
 		slices.ContainsFunc(j.findings, func(f finding) bool { return !f.mild && seated(f.Ejection) })
 }
 
+// trustTicks is how long two variants have to rebuild a third. After that the operator
+// may decide that one of them is a liar, which claims the state and serves nothing.
+const trustTicks = 60 * node.Second
+
 func (j *Judge) trustOnOrder(executor string) error {
-	switch {
-	case len(j.attestingVariants("")) >= 2:
+	switch claiming := len(j.attestingVariants("")); {
+	case claiming > 2 || claiming == 2 && j.now-j.threeHeldAt < trustTicks:
 		return errors.New("two variants hold the state, so none needs to be trusted alone")
 	case !j.current(executor):
 		return fmt.Errorf("%s does not hold the current state", executor)

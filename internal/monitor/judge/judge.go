@@ -49,6 +49,10 @@ type Judge struct {
 	cutAt    node.Ticks
 	// complainedUntil is how far into the future each executor has spent its right to complain.
 	complainedUntil map[string]node.Ticks
+	// accusations holds the first against each executor, until another variant seconds it.
+	accusations map[string]accusation
+	// threeHeldAt is when three variants last claimed the current state.
+	threeHeldAt node.Ticks
 
 	// findings wait for the next control entry, at most one for each executor.
 	findings []finding
@@ -79,10 +83,11 @@ func New(cell *node.Cell, s *state.State, census *Census, tally *timers.Tally, d
 		cell: cell, state: s, census: census, timers: tally, draw: draw,
 		votes:           votes{first: s.Round + 1, settled: s.Round},
 		attested:        map[uint64]*poll{},
-		audits:          audits{cursor: s.AuditCursor},
+		audits:          audits{cursor: s.AuditCursor, records: map[string]*auditRecord{}},
 		orders:          new(wire.Control),
 		slowReplacedAt:  map[string]node.Ticks{},
 		complainedUntil: map[string]node.Ticks{},
+		accusations:     map[string]accusation{},
 	}
 	j.followSeats()
 	return j
@@ -109,6 +114,9 @@ func (j *Judge) Tick() {
 	j.votes.prune(j.slowestVote())
 	j.findLate()
 	j.findSilentAuditors()
+	if j.now%node.Tenth == 0 && len(j.attestingVariants("")) >= wire.SeatCount {
+		j.threeHeldAt = j.now
+	}
 }
 
 // Decide returns the control entry for the next round, or nil.
@@ -162,14 +170,14 @@ func (j *Judge) Reports(from *node.Peer, pairs []uint64, leaseTime uint64) {
 
 // Excuse forgives what may have been lost with an executor's link, or skipped
 // when it started from a checkpoint. Its votes name the void decisions, which
-// cancel its peers' debts, so those are forgiven too.
+// cancel its peers' debts, so those are forgiven too. No streak is.
 func (j *Judge) Excuse(executor string, leaseTime uint64) {
 	j.audits.excuse(executor)
 	i := j.state.SeatOf(executor)
 	if i < 0 {
 		return
 	}
-	j.tenures[i].probes = nil
+	j.tenures[i].excused = j.state.Round
 	for seat := range wire.SeatCount {
 		j.timers.Excuse(seat, leaseTime)
 	}

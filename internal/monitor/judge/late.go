@@ -34,8 +34,11 @@ type tenure struct {
 	matched    uint64
 	attested   uint64
 	caughtUp   bool
-	// probes are the bundles that it must answer through the monitor, by round.
-	probes []probe
+	// probes are the bundles that it must answer through the monitor, by round. Those
+	// through the round excused are not owed, but an answer still counts until it has voted.
+	probes  []probe
+	excused uint64
+	evasion streak
 
 	owesVote, owesDigest, owesReport, owesReply, owesStore debt
 }
@@ -99,6 +102,7 @@ func (j *Judge) expectProbes(round *wire.Round) {
 			for _, t := range j.seated() {
 				if bundle.Probe && t.caughtUp && len(t.probes) < maxProbes {
 					t.probes = append(t.probes, probe{j.state.Round, bundle.Id, bundle.Gateway, int(bundle.Count)})
+					t.evasion.ask(j.state.Round, t.voted)
 				}
 			}
 		}
@@ -114,6 +118,7 @@ func (j *Judge) Probed(seat int, replies *wire.Replies) (asked []*wire.Reply) {
 		for ; i < len(t.probes) && t.probes[i].round == reply.Round; i++ {
 			if p := t.probes[i]; p.bundle == reply.Bundle && p.gateway == replies.Gateway && reply.Fits(p.calls) {
 				t.probes, asked = slices.Delete(t.probes, i, i+1), append(asked, reply)
+				t.evasion = streak{}
 				break
 			}
 		}
@@ -128,6 +133,9 @@ func (j *Judge) findLate() {
 		j.strainedUntil = j.now + slowTicks/6
 	}
 	for seat, t := range j.seated() {
+		for len(t.probes) > 0 && t.probes[0].round <= min(t.excused, t.voted) {
+			t.probes = t.probes[1:]
+		}
 		if t.Base > j.state.Certified || j.coldStarting(t) {
 			t.advancedAt, t.owesVote, t.owesDigest = j.now, debt{}, debt{}
 			continue
@@ -144,6 +152,9 @@ func (j *Judge) findLate() {
 			detail := fmt.Sprintf("owed %s for %v after its peers delivered theirs", owed, limit.Duration())
 			slow := owed == "a vote" && !silent
 			j.find(finding{Ejection: j.ejection(t.Executor, wire.Ejection_LATE, detail), mild: true, slow: slow})
+		} else if t.evasion.tooLong() {
+			detail := fmt.Sprintf("passed %d probes in a row without a reply", maxMissed)
+			j.find(finding{Ejection: j.ejection(t.Executor, wire.Ejection_LATE, detail), mild: true})
 		} else if j.Stalled() >= lateTicks && j.now-t.advancedAt >= lateTicks && !j.unreached(t) {
 			detail := fmt.Sprintf("was silent for %v while no round had a majority", lateTicks.Duration())
 			j.find(finding{Ejection: j.ejection(t.Executor, wire.Ejection_LATE, detail), mild: true})

@@ -73,6 +73,8 @@ func (c *cell) do(command string) (err error) {
 		c.elect()
 	case "probe":
 		c.probeNext = true
+	case "probe-always":
+		c.probing = true
 	case "write": // so many MiB a round
 		c.writes = []*wire.Bundle{{Calls: make([]byte, number(words[1])<<20)}}
 	case "renew":
@@ -101,6 +103,12 @@ func (c *cell) act(p *puppet, words []string) error {
 		p.habit = words[1]
 	case "work": // once, with this habit
 		c.work(p, words[1])
+	case "flap":
+		p.flaps = true
+	case "feign": // a resync, for so long
+		p.feigns = true
+		c.run(ticks(words[1]))
+		p.feigns = false
 	case "crash":
 		p.down = true
 		c.announce(p)
@@ -128,6 +136,11 @@ func (c *cell) act(p *puppet, words []string) error {
 			dispute.Ballots = append(dispute.Ballots, voter.says(wire.Statement_REPLY, c.state.Round, nil))
 		}
 		c.judge.Dispute("g1", dispute)
+	case "accuse": // an executor of sending other bytes than it signed, in the incarnation given
+		s := c.named(words[1:2])[0].says(wire.Statement_RANGE, c.state.Certified, digest(0, false))
+		s.Incarnation = number(words[2])
+		s.Signature = testKey(s.Executor).sign(s.Signed())
+		c.judge.Complaint(p.id, &wire.Complaint{Belied: s})
 	case "complain":
 		c.complain(p, words[1], words[2:])
 	default:

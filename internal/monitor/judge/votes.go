@@ -28,6 +28,8 @@ type votes struct {
 	settledAt node.Ticks
 	// cost and writeBytes are those of all rounds so far.
 	cost, writeBytes uint64
+	// longestDecisions is the length of the longest list of decisions in any of them.
+	longestDecisions int
 }
 
 type round struct {
@@ -45,6 +47,7 @@ type ballot struct {
 
 func (v *votes) open(r *wire.Round, now node.Ticks) {
 	v.rounds = append(v.rounds, round{committedAt: now, costBefore: v.cost, bytesBefore: v.writeBytes})
+	v.longestDecisions = max(v.longestDecisions, len(r.Decisions))
 	for _, bundles := range [][]*wire.Bundle{r.Reads, r.Writes} {
 		for _, bundle := range bundles {
 			v.cost += uint64(bundle.Cost)
@@ -84,13 +87,13 @@ func (j *Judge) Vote(from *node.Peer, vote *wire.Vote) {
 	if seat < 0 || statement.Number > j.state.Round || count > j.state.Round-statement.Number+1 {
 		return
 	}
-	t := j.tenures[seat]
+	t, fresh := j.tenures[seat], 0
 	for i := range count {
 		number := statement.Number + i
 		if number <= t.voted {
 			continue
 		}
-		t.voted, t.advancedAt = number, j.now
+		t.voted, t.advancedAt, fresh = number, j.now, fresh+1
 		if number >= j.votes.first {
 			r := &j.votes.rounds[number-j.votes.first]
 			r.ballots[seat] = ballot{t, statement.Digests[i*sha256.Size:][:sha256.Size], statement}
@@ -98,7 +101,8 @@ func (j *Judge) Vote(from *node.Peer, vote *wire.Vote) {
 		}
 	}
 	if seat != wire.Understudy {
-		j.timers.Void(seat, vote.Void)
+		// The list is in the order of the rounds, and only those that this leader closed have debts.
+		j.timers.Void(seat, vote.Void[max(len(vote.Void)-fresh*j.votes.longestDecisions, 0):])
 	}
 }
 
