@@ -82,7 +82,8 @@ func TestCorruptServingIsRejected(t *testing.T) {
 				r.resyncUntilStruck(serving, variant)
 			}
 			r.awaitEffect(serving)
-			if setting.Forged {
+			// Bytes that it did not sign take the word of two variants, and one resync is only one's.
+			if setting.Forged || setting.Kind == fault.CorruptCheckpoints {
 				r.await("the sender to be judged", func(cell.Status) bool { return len(r.Account().Ejections) > 0 })
 			}
 			r.heal(serving)

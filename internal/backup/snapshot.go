@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -29,6 +30,9 @@ const (
 	// One piece is tried every retryGap, for patience.
 	retryGap = 100 * time.Millisecond
 	patience = time.Minute
+	// After a range that took slowRange, every variant is asked for waryFor, so that two can do without the third.
+	slowRange = 1500 * time.Millisecond
+	waryFor   = 30 * time.Second
 )
 
 // Source is a live cell, as client.Source gives it.
@@ -56,6 +60,8 @@ type snapshot struct {
 	throttle *rate.Limiter
 	first    uint64
 	changes  *spill.Sorter
+	// waryUntil is in Unix nanoseconds.
+	waryUntil atomic.Int64
 
 	mu     sync.Mutex
 	ranges *spill.Sorter
@@ -179,7 +185,12 @@ func (s *snapshot) divide(left []span, stride uint64) []span {
 
 func (s *snapshot) fetchRange(ctx context.Context, keys span) (reply *api.CopyRangeReply, err error) {
 	err = persist(ctx, func(again bool) error {
-		reply, err = s.Range(ctx, &api.CopyRangeRequest{Start: keys.start, End: keys.end, EveryVariant: again})
+		began := time.Now()
+		everyVariant := again || began.UnixNano() < s.waryUntil.Load()
+		reply, err = s.Range(ctx, &api.CopyRangeRequest{Start: keys.start, End: keys.end, EveryVariant: everyVariant})
+		if !everyVariant && time.Since(began) >= slowRange {
+			s.waryUntil.Store(time.Now().Add(waryFor).UnixNano())
+		}
 		if err == nil && reply.Checkpoint < s.first {
 			return errors.New("a gateway is behind the cell")
 		}

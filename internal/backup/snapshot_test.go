@@ -9,6 +9,8 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"ledgerline/api"
 	"ledgerline/internal/record"
@@ -104,4 +106,29 @@ func TestSnapshotFailsRatherThanSkipChanges(t *testing.T) {
 	if _, err := testJob(t).snapshot(t.Context(), Live{"cell-0", cell}); err == nil || !strings.Contains(err.Error(), "fell behind") {
 		t.Error(err)
 	}
+}
+
+// dawdlingCell takes nearly all the time that a gateway allows over a range,
+// unless every variant is asked, when two can answer without the third.
+type dawdlingCell struct{ Source }
+
+func (dawdlingCell) Range(_ context.Context, in *api.CopyRangeRequest) (*api.CopyRangeReply, error) {
+	if !in.EveryVariant {
+		time.Sleep(2900 * time.Millisecond)
+	}
+	return new(api.CopyRangeReply), nil
+}
+
+func TestADawdlerCannotHoldUpACopy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, began := &snapshot{Live: Live{Source: dawdlingCell{}}}, time.Now()
+		for range 100 {
+			if _, err := s.fetchRange(t.Context(), wholeTable(inodeTable)); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if lost := time.Since(began); lost > 3*time.Second {
+			t.Errorf("100 ranges waited %v of simulated time for one variant", lost)
+		}
+	})
 }

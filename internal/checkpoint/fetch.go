@@ -137,6 +137,9 @@ func (k *Keeper) receivePart(from string, part *wire.CheckpointPart) {
 		k.env.Log().Warn("rejected a checkpoint", "number", d.number, "from", from)
 		k.shun(from, cheatTicks)
 		k.complain(part.Statement)
+	case corrupt:
+		k.env.Log().Warn("rejected a checkpoint", "number", d.number, "from", from)
+		k.accuse(from, part.Statement)
 	case complete:
 		f.sourcedAt = k.ticks
 		k.held[d.number] = &held{digest: wire.Digest(k.certificates[d.number].Digest), size: len(d.data), changes: d.data}
@@ -151,6 +154,8 @@ const (
 	complete
 	lacking
 	cheating
+	// corrupt bytes came under the true digest.
+	corrupt
 )
 
 func (k *Keeper) judgePart(d *download, part *wire.CheckpointPart) verdict {
@@ -172,7 +177,7 @@ func (k *Keeper) judgePart(d *download, part *wire.CheckpointPart) verdict {
 		return partial
 	}
 	if digest := sha256.Sum256(d.data); !bytes.Equal(digest[:], c.Digest) {
-		return cheating
+		return corrupt
 	}
 	return complete
 }
@@ -180,4 +185,11 @@ func (k *Keeper) judgePart(d *download, part *wire.CheckpointPart) verdict {
 // complain shows the monitor what peers have signed. It decides who was wrong.
 func (k *Keeper) complain(statements ...*wire.Statement) {
 	k.tellLeader(&wire.Message{Body: &wire.Message_Complaint{Complaint: &wire.Complaint{Statements: statements}}})
+}
+
+// accuse tells the monitor that a peer sent other bytes than it signed. A liar may
+// second this, so it must never be said of an answer that was merely stale or late.
+func (k *Keeper) accuse(peer string, belied *wire.Statement) {
+	k.shun(peer, cheatTicks)
+	k.tellLeader(&wire.Message{Body: &wire.Message_Complaint{Complaint: &wire.Complaint{Belied: belied}}})
 }

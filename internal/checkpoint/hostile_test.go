@@ -46,7 +46,7 @@ func (b *bench) Do(_ func() error, done func())  { done() }
 
 // passCheckpoint has each source answer the ranges asked of it: truly, unless
 // it is of variant c, when lie says what becomes of the answer.
-func (b *bench) passCheckpoint(lie func(*wire.Range) *wire.Range) {
+func (b *bench) passCheckpoint(lie func(*node.Peer, *wire.Range) *wire.Range) {
 	k := b.keeper
 	k.ticks += node.Second / 4
 	k.certified++
@@ -64,7 +64,7 @@ func (b *bench) passCheckpoint(lie func(*wire.Range) *wire.Range) {
 			answer := &wire.Range{Request: request}
 			answer.Statement = &wire.Statement{Kind: wire.Statement_RANGE, Number: request.Checkpoint, Subject: rangeSubject(request), Digests: answer.Digest()}
 			if l.to[0] == 'c' {
-				answer = lie(answer)
+				answer = lie(&node.Peer{ID: l.to}, answer)
 			}
 			if answer != nil {
 				k.receiveRange(&node.Peer{ID: l.to}, answer)
@@ -76,10 +76,10 @@ func (b *bench) passCheckpoint(lie func(*wire.Range) *wire.Range) {
 
 // After one disagreement every range has three sources, and so one of the liar's.
 func TestALiarCannotStopADoubtedResync(t *testing.T) {
-	for name, lie := range map[string]func(*wire.Range) *wire.Range{
-		"refusing": func(r *wire.Range) *wire.Range { return &wire.Range{Request: r.Request} },
-		"silent":   func(*wire.Range) *wire.Range { return nil },
-		"garbling": func(r *wire.Range) *wire.Range { r.Statement.Number++; return r },
+	for name, lie := range map[string]func(*node.Peer, *wire.Range) *wire.Range{
+		"refusing": func(_ *node.Peer, r *wire.Range) *wire.Range { return &wire.Range{Request: r.Request} },
+		"silent":   func(*node.Peer, *wire.Range) *wire.Range { return nil },
+		"garbling": func(_ *node.Peer, r *wire.Range) *wire.Range { r.Statement.Number++; return r },
 	} {
 		t.Run(name, func(t *testing.T) {
 			b := newBench("a1", "a2", "b1", "b2", "b3", "c1", "c2", "c3")
@@ -112,6 +112,42 @@ func TestASourceCannotDrawOutACheckpoint(t *testing.T) {
 		}
 		if held := k.held[1] != nil; parts != wantParts || held != (claimed == 250) {
 			t.Errorf("of 250 bytes said to be %d, it took %d parts, want %d; held: %v", claimed, parts, wantParts, held)
+		}
+	}
+}
+
+func (b *bench) accused() bool {
+	return slices.ContainsFunc(b.sent, func(l letter) bool { return l.GetComplaint().GetBelied() != nil })
+}
+
+func TestASenderOfOtherChangesThanItSignedIsAccused(t *testing.T) {
+	digest := sha256.Sum256([]byte("true"))
+	for sent, want := range map[string]bool{"true": false, "fake": true} {
+		b := newBench("c1")
+		b.keeper.certify([]*wire.Certificate{{Number: 1, Digest: digest[:], Size: 4}})
+		b.keeper.fetch()
+		b.keeper.receivePart("c1", &wire.CheckpointPart{Number: 1, Size: 4, Data: []byte(sent), Statement: &wire.Statement{Digests: digest[:]}})
+		if b.accused() != want {
+			t.Errorf("it sent %q, and was accused: %v", sent, !want)
+		}
+	}
+}
+
+// A cell that has stopped is asked for the same range again, of sources that may have changed places.
+func TestASenderOfNoRecordsIsAccusedUnlessItWasOnceAskedForNone(t *testing.T) {
+	for _, digestOnly := range []bool{false, true} {
+		b := newBench("a1", "b1")
+		k := b.keeper
+		k.resync, k.ticks = newResync([]span{{}}, 0, false), 2*node.Second
+		k.stepResync()
+		for _, l := range b.sent {
+			request := l.GetRangeRequest()
+			answer := &wire.Range{Request: &wire.RangeRequest{DigestOnly: digestOnly || request.DigestOnly}}
+			answer.Statement = &wire.Statement{Kind: wire.Statement_RANGE, Subject: rangeSubject(request), Digests: (&wire.Range{Records: []byte("true")}).Digest()}
+			k.receiveRange(&node.Peer{ID: l.to}, answer)
+		}
+		if k.stepResync(); b.accused() == digestOnly {
+			t.Errorf("its answer was to a request for a digest only: %v; it was accused: %v", digestOnly, b.accused())
 		}
 	}
 }

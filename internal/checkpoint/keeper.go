@@ -157,7 +157,7 @@ func (k *Keeper) Receive(from *node.Peer, m *wire.Message) {
 	case *wire.Message_CheckpointPart:
 		k.receivePart(from.ID, body.CheckpointPart)
 	case *wire.Message_RangeRequest:
-		k.acceptRange(from.ID, body.RangeRequest)
+		k.acceptRange(from, body.RangeRequest)
 	case *wire.Message_Range:
 		k.receiveRange(from, body.Range)
 	}

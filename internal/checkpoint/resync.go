@@ -91,11 +91,12 @@ func (r *resync) holdsAt(checkpoint uint64) bool {
 }
 
 // considerResync discards a store that can no longer catch up by checkpoints,
-// but only while there are peers to rebuild it from.
+// but only while there are peers to rebuild it from that are ahead of it. Any
+// others have yet to get the checkpoint that it lacks, and will then serve that.
 func (k *Keeper) considerResync() {
 	stranded := k.shelved < k.view.GetForgotten() || k.ticks-k.fetcher.sourcedAt > strandedTicks && k.holderOf(k.shelved+1) == ""
 	if !stranded || k.executing || k.applied != k.shelved || k.certified <= k.applied ||
-		k.resync != nil && k.resync.loading > 0 || k.pickSources(2, "") == nil {
+		k.resync != nil && k.resync.loading > 0 || k.pickSources(k.wholePeers(k.shelved+1), 2, "") == nil {
 		return
 	}
 	k.env.Log().Warn("rebuilding the store", "had", k.applied, "from", k.certified)
@@ -176,7 +177,7 @@ func (k *Keeper) askForRange(l *lane, checkpoint uint64) {
 	if k.resync.doubted {
 		variants = 3
 	}
-	if l.sources = k.pickSources(variants, l.suspect); l.sources == nil {
+	if l.sources = k.pickSources(k.wholePeers(0), variants, l.suspect); l.sources == nil {
 		return
 	}
 	l.deadline = k.ticks + rangeTicks

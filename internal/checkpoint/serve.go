@@ -34,16 +34,16 @@ type server struct {
 	shelfReads int
 	// ranges wait for their checkpoint.
 	ranges []rangeOrder
-	// scanning counts those handed to the store.
-	scanning int
+	// scanning counts those handed to the store, by the variant that asked.
+	scanning map[string]int
 }
 
 type rangeOrder struct {
-	peer string
+	peer *node.Peer
 	*wire.RangeRequest
 }
 
-func newServer() server { return server{spent: map[string]int{}} }
+func newServer() server { return server{spent: map[string]int{}, scanning: map[string]int{}} }
 
 func (s *server) tick() {
 	for peer, spent := range s.spent {
@@ -107,17 +107,17 @@ func (k *Keeper) sendPart(peer string, request *wire.CheckpointRequest, changes 
 }
 
 // acceptRange books a range for its checkpoint, so that no snapshot is ever held.
-func (k *Keeper) acceptRange(peer string, request *wire.RangeRequest) {
+func (k *Keeper) acceptRange(peer *node.Peer, request *wire.RangeRequest) {
 	s := &k.server
 	most := rangesOnStandby
 	if k.executing && k.view.Voting == wire.SeatCount { // an empty seat matters more than an active's ease
 		most = rangesOnActive
 	}
-	if !s.charge(peer, 0) {
+	if !s.charge(peer.ID, 0) {
 		return
 	}
 	if !k.whole() || request.Checkpoint < k.queued || request.Checkpoint > k.queued+rangeHorizon ||
-		k.applied+rangeLag < k.certified || s.scanning >= 2*most ||
+		k.applied+rangeLag < k.certified || s.scanning[peer.Variant] >= 2*most ||
 		int(request.LimitBytes) > k.rangeBytes || len(request.Start)+len(request.End) > 2*maxKeyBytes {
 		k.refuseRange(rangeOrder{peer, request})
 		return
@@ -125,23 +125,35 @@ func (k *Keeper) acceptRange(peer string, request *wire.RangeRequest) {
 	s.ranges = append(s.ranges, rangeOrder{peer, request})
 	booked := slices.DeleteFunc(slices.Clone(s.ranges), func(order rangeOrder) bool { return order.Checkpoint != request.Checkpoint })
 	if len(booked) > most {
-		loser := slices.MaxFunc(booked, byLot)
+		loser := loserOf(booked)
 		s.ranges = slices.DeleteFunc(s.ranges, func(order rangeOrder) bool { return order == loser })
 		k.refuseRange(loser)
 	}
 	k.serveRanges()
 }
 
+// loserOf picks the last by lot from the variant that has booked most, so that
+// each variant has its share. The order in which requests came makes no difference.
+func loserOf(booked []rangeOrder) rangeOrder {
+	share := map[string]int{}
+	for _, order := range booked {
+		share[order.peer.Variant]++
+	}
+	return slices.MaxFunc(booked, func(a, b rangeOrder) int {
+		return cmp.Or(cmp.Compare(share[a.peer.Variant], share[b.peer.Variant]), byLot(a, b))
+	})
+}
+
 // byLot ranks the orders for one checkpoint. A range is of no use unless both its
 // sources serve it, so they draw the same lots; and they draw afresh for each
 // checkpoint, so that no peer can keep the others out.
 func byLot(a, b rangeOrder) int {
-	x, y := wire.Hash(wire.Number(a.Checkpoint), []byte(a.peer)), wire.Hash(wire.Number(b.Checkpoint), []byte(b.peer))
+	x, y := wire.Hash(wire.Number(a.Checkpoint), []byte(a.peer.ID)), wire.Hash(wire.Number(b.Checkpoint), []byte(b.peer.ID))
 	return cmp.Or(bytes.Compare(x[:], y[:]), bytes.Compare(a.Start, b.Start))
 }
 
 func (k *Keeper) refuseRange(order rangeOrder) {
-	k.env.Send(order.peer, &wire.Message{Body: &wire.Message_Range{Range: &wire.Range{Request: order.RangeRequest}}})
+	k.env.Send(order.peer.ID, &wire.Message{Body: &wire.Message_Range{Range: &wire.Range{Request: order.RangeRequest}}})
 }
 
 // serveRanges scans the ranges booked for the checkpoint last queued for the store.
@@ -152,10 +164,10 @@ func (k *Keeper) serveRanges() {
 			return order.Checkpoint < k.queued
 		}
 		answer := &wire.Range{Request: order.RangeRequest}
-		s.scanning++
+		s.scanning[order.peer.Variant]++
 		k.onStore(func() error { return k.scanRange(answer) }, func() {
-			s.scanning--
-			k.env.Send(order.peer, &wire.Message{Body: &wire.Message_Range{Range: answer}})
+			s.scanning[order.peer.Variant]--
+			k.env.Send(order.peer.ID, &wire.Message{Body: &wire.Message_Range{Range: answer}})
 		})
 		return true
 	})

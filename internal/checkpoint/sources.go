@@ -8,18 +8,43 @@ import (
 	"ledgerline/internal/wire"
 )
 
+// A source may take dawdleTicks longer than another over a range. For each tick
+// beyond that it is asked last for dawdlePenalty, since the whole store waits for it.
+const (
+	dawdleTicks   = node.Second
+	dawdlePenalty = 16
+)
+
 // source is a peer that has been asked for a lane's range.
 type source struct {
 	id, variant string
 	answer      *wire.Range
+	answeredAt  node.Ticks
 }
 
-// pickSources returns peers of up to that many variants and at least two,
-// standbys before actives; or the one copy that an operator has named; or nil.
-func (k *Keeper) pickSources(variants int, first string) (sources []*source) {
-	peers := slices.DeleteFunc(k.peers(), func(m *wire.Member) bool {
-		return m.Status.Phase != wire.Status_WHOLE || m.Status.Applied+rangeLag < k.view.Certified
+// wholePeers lists those that can serve ranges, and have reached a checkpoint.
+func (k *Keeper) wholePeers(reached uint64) []*wire.Member {
+	return slices.DeleteFunc(k.peers(), func(m *wire.Member) bool {
+		return m.Status.Phase != wire.Status_WHOLE || m.Status.Applied+rangeLag < k.view.Certified || m.Status.Applied < reached
 	})
+}
+
+// trusts reports whether the copy that an operator has named is to serve alone. It
+// is until three variants could, since the second may be a liar that serves nothing.
+func (k *Keeper) trusts(peers []*wire.Member) bool {
+	variants, present := map[string]bool{}, false
+	for _, m := range peers {
+		variants[m.Variant], present = true, present || m.Id == k.view.Trusted
+	}
+	return present && len(variants) < wire.SeatCount
+}
+
+// pickSources returns some of the peers: of up to that many variants and at least
+// two, standbys before actives; or the one copy that is trusted; or nil.
+func (k *Keeper) pickSources(peers []*wire.Member, variants int, first string) (sources []*source) {
+	if k.trusts(peers) {
+		return []*source{{id: k.view.Trusted}}
+	}
 	burden := func(m *wire.Member) int {
 		switch {
 		case m.Id == first:
@@ -31,20 +56,17 @@ func (k *Keeper) pickSources(variants int, first string) (sources []*source) {
 	}
 	slices.SortStableFunc(peers, func(a, b *wire.Member) int { return burden(a) - burden(b) })
 	for _, m := range peers {
-		if len(sources) >= 2 && k.shunned(m.Id) > shunTicks {
-			break // a third source is not worth waiting for one that has cheated
+		if len(sources) >= 2 && k.shunned(m.Id) > shunTicks && first == "" {
+			break // only to clear a suspect is a third source worth a long wait
 		}
 		if len(sources) < variants && !slices.ContainsFunc(sources, func(s *source) bool { return s.variant == m.Variant }) {
 			sources = append(sources, &source{id: m.Id, variant: m.Variant})
 		}
 	}
-	if len(sources) >= 2 {
-		return sources
+	if len(sources) < 2 {
+		return nil
 	}
-	if slices.ContainsFunc(peers, func(m *wire.Member) bool { return m.Id == k.view.Trusted }) {
-		return []*source{{id: k.view.Trusted}}
-	}
-	return nil
+	return sources
 }
 
 func (k *Keeper) receiveRange(from *node.Peer, answer *wire.Range) {
@@ -53,9 +75,11 @@ func (k *Keeper) receiveRange(from *node.Peer, answer *wire.Range) {
 	}
 	for _, l := range k.resync.lanes {
 		i := l.awaited(from.ID)
-		if i < 0 || answer.Request.GetCheckpoint() != l.request.Checkpoint || !bytes.Equal(answer.Request.GetStart(), l.start) {
+		if i < 0 || answer.Request.GetCheckpoint() != l.request.Checkpoint || !bytes.Equal(answer.Request.GetStart(), l.start) ||
+			i == 0 && answer.Request.GetDigestOnly() { // of an earlier attempt, in a cell that has stopped
 			continue
 		}
+		k.shunIfDawdling(l, from.ID)
 		s := answer.Statement
 		switch {
 		case s == nil:
@@ -63,11 +87,21 @@ func (k *Keeper) receiveRange(from *node.Peer, answer *wire.Range) {
 		case s.Kind != wire.Statement_RANGE || s.Number != l.request.Checkpoint || !bytes.Equal(s.Subject, rangeSubject(l.request)):
 			k.shun(from.ID, cheatTicks)
 		default:
-			l.sources[i].answer = answer
+			l.sources[i].answer, l.sources[i].answeredAt = answer, k.ticks
 			return
 		}
 		l.doWithout(from.ID)
 		return
+	}
+}
+
+// shunIfDawdling is called when a peer ends the lane's wait for it, in whatever way.
+// It is measured against the other sources, so a stall of the cell shuns nobody.
+func (k *Keeper) shunIfDawdling(l *lane, peer string) {
+	for _, other := range l.sources {
+		if other.answer != nil {
+			k.shun(peer, min(dawdlePenalty*(k.ticks-other.answeredAt-dawdleTicks), cheatTicks))
+		}
 	}
 }
 
@@ -78,7 +112,7 @@ func (k *Keeper) attested(l *lane) bool {
 	l.suspect = ""
 	digest := sender.answer.Digest()
 	if !bytes.Equal(digest, sender.answer.Statement.Digests) {
-		k.shun(sender.id, cheatTicks)
+		k.accuse(sender.id, sender.answer.Statement)
 		return false
 	}
 	agreeing, statements := 0, []*wire.Statement(nil)
@@ -138,6 +172,7 @@ func (k *Keeper) abandonRanges(peer string) {
 	for _, l := range k.resync.lanes {
 		if l.awaited(peer) >= 0 {
 			k.shun(peer, shunTicks)
+			k.shunIfDawdling(l, peer)
 			l.doWithout(peer)
 		}
 	}
