@@ -39,7 +39,7 @@ Reading found no way to a wrong answer, a lost confirmed write, an early expiry 
 
 ## Still open
 
-The first was measured. The rest are from reading.
+The first was measured. The rest are from reading, and [a-liars-leeway.md](a-liars-leeway.md) says what became of them.
 
 1. **Large replies are bounded by the bundle, not by the caller or the link.** Another client's listing that shares
    a bundle with a flood is refused, so the run above still fails a demand for no errors at all. Many small
@@ -103,6 +103,7 @@ warm-up, which the figures leave out, had a p99 of 97 to 120 ms with no such lag
 
 That command shows restore times and does not judge them. Seed 8204 had two monitors in trouble at once, and killed the
 whole machine for 3 s and then stalled it twice. Either could explain its 5.2 s, but the cell's logs were not kept.
+[A second run](a-liars-leeway.md) points to the monitors.
 
 ## Long forms
 

@@ -51,8 +51,8 @@ the other two variants went on. Had the request been an exploit, it would have o
 
 The alternative passed a lab run at 3% of the rate on a shared, busy machine, with a pause, a lie, a killed
 active, and the monitor's leader killed and then cut off (197,176 answers checked). It passed 399 of 400
-simulator seeds, and the base all 400. In seed 152 the cell never returned to health. That is not fixed, and
-we do not know whether the alternative causes it or only exposes it.
+simulator seeds, and the base all 400. In seed 152 the cell never returned to health. The alternative causes that
+([a-liars-leeway.md](a-liars-leeway.md)).
 
 ## Choice
 

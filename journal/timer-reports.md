@@ -52,8 +52,8 @@ The alternative passed a lab run at 3% of the rate on a shared, busy machine, wi
 active, and the monitor's leader killed and then cut off (198,863 answers checked). The same run on the
 earlier base reported three creations with empty answers. That fits a bug of the checker, which 43a89f9 fixed
 between the two bases. The simulator's oracle reads decisions from the log, so the commit teaches it to derive
-them. It then passed 399 of 400 seeds, and the base all 400. Seed 375 ejects a healthy executor as late. That
-is not fixed, and we do not know whether the alternative causes it or only exposes it.
+them. It then passed 399 of 400 seeds, and the base all 400. Seed 375 ejects a healthy executor as late. The
+alternative only exposed that bug, which has since been fixed ([a-liars-leeway.md](a-liars-leeway.md)).
 
 ## Choice
 
