@@ -88,7 +88,7 @@ func (m *machine) setContent(in *inode) {
 	}
 	in.size, in.mtime = m.call.Size, m.round.WallTime
 	if m.sets(meta.SetContent) {
-		in.digest, in.locator = m.call.Digest, m.hold(m.call.Value)
+		in.digest, in.locator = m.call.Digest, bytesOf(m.call.Value)
 	} else if in.size == 0 {
 		in.digest, in.locator = meta.Digest{}, nil
 	}
@@ -155,7 +155,7 @@ func (m *machine) changeXattr() meta.Code {
 		if !exists {
 			e.xattrs++
 		}
-		m.put(tableXattr, e.number, m.call.Name, m.hold(m.call.Value))
+		m.put(tableXattr, e.number, m.call.Name, bytesOf(m.call.Value))
 	}
 	return m.finishEdit(&e)
 }

@@ -2,78 +2,99 @@ package bolt
 
 import (
 	"encoding/binary"
-	"runtime"
+	"math"
+	"math/bits"
+	"os"
+	"runtime/debug"
+	"sync"
 	"sync/atomic"
+	"time"
 	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
 const (
-	lineWords         = 8 // of the processor's cache
-	recordSetWords    = 4 * lineWords
-	routeSetWords     = 8 * lineWords
+	setWords          = 32
 	itemHeaderBytes   = 4
 	absentValueLength = 0xffff
+	hugePageBytes     = 2 << 20
+	// The cache of routes has a byte for so many of the namespace.
+	bytesPerRouteByte = 8
 )
 
-// A cache maps keys to values, or to their absence. It is never stale: a change
-// is written through it, and a fill that raced with a change is dropped.
+// A cache maps keys to values, or to their absence. It may return any value that
+// was ever put for a key, so what it holds must either never change, or show by
+// itself whether it is still true.
 //
-// A key's item lies in the one set that its hash picks, so a lookup waits for
-// memory once. A set is a version, which is odd while the set is being written,
-// and then items, newest first. An item is its key's and value's lengths in 16
-// bits each, the key and the value; zero lengths end the list. Readers take no
-// lock and write nothing: they copy the set, and check its version afterwards.
+// It lies outside the Go heap, where it costs the collector nothing. Only its ready
+// part is used, which the store touches ahead of time and in step with the
+// namespace. So no round waits for a huge page, and a small store stays small.
 type cache struct {
-	words    []atomic.Uint64
-	setWords int
-	sets     uint64
-	floor    uint64 // a set whose version is lower counts as empty, so none needs clearing
+	mapped      []byte
+	sets        []cacheSet
+	readyBytes  atomic.Int64
+	wantedBytes atomic.Int64
+}
+
+// A key's item lies in the one set that its hash picks, so a lookup waits for
+// memory once. An item is its key's and value's lengths in 16 bits each, the key
+// and the value; zero lengths end the list. Readers take no lock and write
+// nothing: they copy the items, and check the version afterwards.
+type cacheSet struct {
+	version atomic.Uint64               // odd while the set is being written
+	items   [setWords - 1]atomic.Uint64 // newest first
 }
 
 // setCopy is room for the items of one set.
-type setCopy [routeSetWords - 1]uint64
+type setCopy [setWords - 1]uint64
 
-func newCache(words []atomic.Uint64, setWords int, floor uint64) cache {
-	return cache{words: words, setWords: setWords, sets: uint64(len(words) / setWords), floor: floor}
+func newCache(bytes int) (*cache, error) {
+	bytes = max(bytes/hugePageBytes, 1) * hugePageBytes
+	mapped, err := unix.Mmap(-1, 0, bytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
+	if err != nil {
+		return nil, err
+	}
+	c := &cache{mapped: mapped, sets: unsafe.Slice((*cacheSet)(unsafe.Pointer(&mapped[0])), bytes/8/setWords)}
+	// The first step is on small pages, which are quick to get when first used.
+	c.readyBytes.Store(hugePageBytes)
+	adviseHugePages(mapped[hugePageBytes:])
+	return c, nil
+}
+
+func (c *cache) release() error {
+	takeFromHeap(hugePageBytes - int(c.readyBytes.Load()))
+	return unix.Munmap(c.mapped)
 }
 
 func asBytes[W any](words []W) []byte {
 	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(words))), len(words)*int(unsafe.Sizeof(words[0])))
 }
 
-func (c *cache) set(hash uint64) []atomic.Uint64 {
-	return c.words[int(hash>>32*c.sets>>32)*c.setWords:][:c.setWords]
+func (c *cache) set(hash uint64) *cacheSet {
+	return &c.sets[hash>>32*uint64(c.readyBytes.Load()/8/setWords)>>32]
 }
 
-// touch starts to bring a key's set into the processor's cache. Touching many
-// before reading any makes their waits overlap.
-func (c *cache) touch(hash uint64) {
-	set := c.set(hash)
-	for i := 0; i < len(set); i += lineWords {
-		set[i].Load()
-	}
-}
+func (c *cache) warm(hash uint64) { warm(c.set(hash)) }
 
-// get appends the key's value to dst. The ticket is for fill.
-func (c *cache) get(dst, key []byte, hash uint64) (_ []byte, found presence, ticket uint64) {
+// get appends the key's value to dst.
+func (c *cache) get(dst, key []byte, hash uint64) ([]byte, presence) {
 	set := c.set(hash)
-	ticket = set[0].Load()
-	var room setCopy
-	words := set[1:]
-	copied := room[:len(words)]
-	for i := range words {
-		copied[i] = words[i].Load()
+	version := set.version.Load()
+	var copied setCopy
+	for i := range copied {
+		copied[i] = set.items[i].Load()
 	}
-	if ticket%2 != 0 || ticket < c.floor || set[0].Load() != ticket {
-		return dst, unknown, ticket
+	if version%2 != 0 || set.version.Load() != version {
+		return dst, unknown
 	}
-	for items := asBytes(copied); ; {
+	for items := asBytes(copied[:]); ; {
 		keyLen, size, found := firstItem(items)
 		if found == unknown {
-			return dst, unknown, ticket
+			return dst, unknown
 		}
 		if string(items[itemHeaderBytes:][:keyLen]) == string(key) {
-			return append(dst, items[itemHeaderBytes+keyLen:size]...), found, ticket
+			return append(dst, items[itemHeaderBytes+keyLen:size]...), found
 		}
 		items = items[size:]
 	}
@@ -95,42 +116,26 @@ func firstItem(items []byte) (keyLen, size int, found presence) {
 	return keyLen, itemHeaderBytes + keyLen + valueLen, present
 }
 
-// fill remembers what was found for a key, unless its set has been written to
-// since get gave out the ticket.
-func (c *cache) fill(key []byte, hash uint64, value []byte, found presence, ticket uint64) bool {
-	set := c.set(hash)
-	if ticket%2 != 0 || !set[0].CompareAndSwap(ticket, ticket+1) {
-		return false
-	}
-	items := asBytes(set[1:])
-	if ticket < c.floor {
-		clear(items)
-	}
-	insertItem(items, key, value, found)
-	set[0].Store(max(ticket, c.floor) + 2)
-	return true
-}
-
-// put records a change.
+// put remembers a value, unless it is too large or somebody else is writing its set.
 func (c *cache) put(key []byte, hash uint64, value []byte, found presence) {
-	for !c.fill(key, hash, value, found, c.set(hash)[0].Load()) {
-		runtime.Gosched()
+	set := c.set(hash)
+	items, version := asBytes(set.items[:]), set.version.Load()
+	if itemHeaderBytes+len(key)+len(value) <= len(items) && version%2 == 0 && set.version.CompareAndSwap(version, version+1) {
+		insertItem(items, key, value, found)
+		set.version.Store(version + 2)
 	}
 }
 
-// insertItem puts an item first, if it fits at all, and after it the items of
-// other keys for which room remains.
+// insertItem puts an item first, and after it the items of other keys for which
+// room remains.
 func insertItem(items, key, value []byte, found presence) {
-	var room setCopy
-	kept := asBytes(room[:])[:0:len(items)]
-	if itemHeaderBytes+len(key)+len(value) <= len(items) {
-		valueLen := len(value)
-		if found == absent {
-			valueLen = absentValueLength
-		}
-		kept = binary.LittleEndian.AppendUint32(kept, uint32(len(key))|uint32(valueLen)<<16)
-		kept = append(append(kept, key...), value...)
+	valueLen := len(value)
+	if found == absent {
+		valueLen = absentValueLength
 	}
+	var room setCopy
+	kept := binary.LittleEndian.AppendUint32(asBytes(room[:])[:0], uint32(len(key))|uint32(valueLen)<<16)
+	kept = append(append(kept, key...), value...)
 	for old := items; ; {
 		keyLen, size, found := firstItem(old)
 		if found == unknown {
@@ -143,3 +148,53 @@ func insertItem(items, key, value []byte, found presence) {
 	}
 	copy(items, kept[:cap(kept)])
 }
+
+// want asks for a size, and returns the one that the cache will have. Growing loses
+// the items, so it goes by doubling. A cache never shrinks.
+func (c *cache) want(bytes int) int {
+	bytes = min(hugePageBytes<<bits.Len(uint(max(bytes, 0)/hugePageBytes)), len(c.mapped))
+	c.wantedBytes.Store(max(c.wantedBytes.Load(), int64(bytes)))
+	return int(c.wantedBytes.Load())
+}
+
+// nextGrowth chooses the job of making more of a cache ready, if that is due.
+func (s *store) nextGrowth() func() error {
+	s.routes.want(measure(s.view.Load().namespace).bytes / bytesPerRouteByte)
+	for _, c := range []*cache{s.routes, s.records} {
+		if wanted := c.wantedBytes.Load(); wanted > c.readyBytes.Load() {
+			return func() error { return c.grow(int(wanted), s.stopping) }
+		}
+	}
+	return nil
+}
+
+// grow has the kernel provide pages, using half a core at most.
+func (c *cache) grow(bytes int, stopping <-chan struct{}) error {
+	ready := int(c.readyBytes.Load())
+	for from := ready; from < bytes; from += hugePageBytes {
+		began := time.Now()
+		for at := from; at < from+hugePageBytes; at += os.Getpagesize() {
+			c.mapped[at] = 0
+		}
+		select {
+		case <-time.After(min(time.Since(began), maxRest)):
+		case <-stopping:
+			return errClosed
+		}
+	}
+	takeFromHeap(bytes - ready)
+	c.readyBytes.Store(int64(bytes))
+	return nil
+}
+
+// takeFromHeap lowers the collector's limit, if the process has one, by memory
+// that the collector cannot see.
+func takeFromHeap(bytes int) {
+	limitMu.Lock()
+	defer limitMu.Unlock()
+	if limit := debug.SetMemoryLimit(-1); limit != math.MaxInt64 {
+		debug.SetMemoryLimit(limit - int64(bytes))
+	}
+}
+
+var limitMu sync.Mutex

@@ -1,10 +1,10 @@
 package bolt
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
-	"strings"
-	"sync/atomic"
+	"sync"
 	"testing"
 	"time"
 
@@ -12,82 +12,62 @@ import (
 	"ledgerline/internal/variant"
 )
 
-func smallCache() cache {
-	return newCache(make([]atomic.Uint64, 100*recordSetWords), recordSetWords, 0)
-}
-
-func TestCacheIsNeverStaleAsItEvicts(t *testing.T) {
-	c, rng, state := smallCache(), rand.New(rand.NewPCG(5, 6)), make(map[string]string)
-	hits := 0
-	for i := range 40_000 {
-		key := fmt.Append(nil, rng.IntN(500))
-		hash := hashKey(key)
-		want, exists := state[string(key)]
-		if got, found, _ := c.get(nil, key, hash); found != unknown {
-			if hits++; string(got) != want || exists != (found == present) {
-				t.Fatalf("step %d: key %s is stale", i, key)
-			}
-		}
-		switch rng.IntN(4) {
-		case 0:
-			delete(state, string(key))
-			c.put(key, hash, nil, absent)
-		case 1, 2:
-			state[string(key)] = strings.Repeat(fmt.Sprint(i), rng.IntN(1<<rng.IntN(8)))
-			c.put(key, hash, []byte(state[string(key)]), present)
-		}
-	}
-	if hits < 10_000 {
-		t.Fatalf("only %d hits", hits)
-	}
-}
-
-func TestNewCachesForgetTheOld(t *testing.T) {
-	a, err := newArena(0)
+// Few sets, many keys and several writers make for evictions and torn copies.
+func TestCacheReturnsOnlyWhatWasPutForTheKey(t *testing.T) {
+	c, err := newCache(0)
 	must(t, err)
-	defer func() { must(t, a.release()) }()
-	_, old := a.emptyCaches()
-	old.put([]byte("unstored"), 7, nil, present)
-	_, c := a.emptyCaches()
-	for range 2 { // before and after the set is written again
-		if _, found, _ := c.get(nil, []byte("unstored"), 7); found != unknown {
-			t.Fatal("a change outlived its machine")
-		}
-		c.put([]byte("neighbour"), 7, nil, present)
+	defer func() { must(t, c.release()) }()
+	var users sync.WaitGroup
+	for user := range uint64(3) {
+		users.Go(func() {
+			rng, hits := rand.New(rand.NewPCG(5, user)), 0
+			for range 40_000 {
+				n := rng.IntN(60)
+				key, hash, found := fmt.Append(nil, n), scatter(uint64(n%8)), present
+				value := bytes.Repeat(key, n%7*n/3)
+				if n%14 == 0 {
+					found = absent
+				}
+				switch got, gotFound := c.get(nil, key, hash); {
+				case gotFound == unknown:
+					c.put(key, hash, value, found)
+				case gotFound == found && bytes.Equal(got, value):
+					hits++
+				default:
+					t.Errorf("key %s has %q", key, got)
+					return
+				}
+			}
+			if hits < 4000 {
+				t.Errorf("only %d hits", hits)
+			}
+		})
 	}
+	users.Wait()
 }
 
-func TestCacheDropsAFillThatRacedWithAWrite(t *testing.T) {
-	c, key := smallCache(), []byte("key")
-	_, _, ticket := c.get(nil, key, hashKey(key))
-	c.put(key, hashKey(key), []byte("new"), present)
-	c.fill(key, hashKey(key), []byte("old"), present, ticket)
-	if got, _, _ := c.get(nil, key, hashKey(key)); string(got) != "new" {
-		t.Fatalf("got %q", got)
-	}
-}
-
-func TestArenaGrowsWithTheNamespace(t *testing.T) {
+func TestCachesGrowWithTheNamespace(t *testing.T) {
 	opened, err := Open(variant.Options{Dir: t.TempDir(), MemoryBytes: 2 << 30})
 	must(t, err)
 	defer func() { must(t, opened.Close()) }()
 	s := opened.(*store)
-	m, err := s.Start(0, 0)
-	must(t, err)
-	defer m.Stop()
-	if s.nextGrowth() != nil || s.arena.ready() != arenaStepBytes {
+	isGrowing := func() bool {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		return s.nextGrowth() != nil
+	}
+	if isGrowing() {
 		t.Fatal("an empty store wants more than the first step")
 	}
 	var batch record.Batch
-	for i := range uint64(3 << 10) {
+	for i := range uint64(20 << 10) {
 		batch.Put(appendKey(nil, tableXattr, i, "name"), make([]byte, 1<<10))
 	}
 	must(t, s.Load(batch))
-	for s.nextGrowth() != nil {
+	for isGrowing() {
 		time.Sleep(time.Millisecond)
 	}
-	m.Stored(0)
-	if got := m.(*machine).cachedBytes(); got != 8<<20 {
-		t.Fatalf("3 MiB of records have %d bytes of caches", got)
+	if routes, records := s.routes.readyBytes.Load(), s.records.readyBytes.Load(); routes != 4<<20 || records != hugePageBytes {
+		t.Fatalf("20 MiB of records have caches of %d and %d bytes", routes, records)
 	}
 }

@@ -6,7 +6,7 @@ const (
 )
 
 // counts holds a number for each of some inodes, and 0 for all others. Unlike a
-// Go map it can be touched ahead of use. It is split into parts, so that growing
+// Go map it can be warmed ahead of use. It is split into parts, so that growing
 // one is no pause. It is ready for use after reserve.
 type counts struct {
 	parts [1 << countPartBits]countPart
@@ -23,13 +23,6 @@ type countCell struct {
 	count int64
 }
 
-// scatter gives each inode a hash of its own, and none 0.
-func scatter(inode uint64) uint64 {
-	h := inode * golden
-	h = (h ^ h>>32) * golden
-	return h ^ h>>32
-}
-
 func (c *counts) part(hash uint64) *countPart { return &c.parts[hash>>(64-countPartBits)] }
 
 // reserve makes room in empty counts for about so many inodes.
@@ -43,10 +36,10 @@ func (c *counts) reserve(inodes int) {
 	}
 }
 
-func (c *counts) touch(inode uint64) uint64 {
+func (c *counts) warm(inode uint64) {
 	hash := scatter(inode)
 	cells := c.part(hash).cells
-	return cells[hash&uint64(len(cells)-1)].hash
+	warm(&cells[hash&uint64(len(cells)-1)])
 }
 
 func (c *counts) get(inode uint64) int64 {

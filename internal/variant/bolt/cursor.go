@@ -12,10 +12,11 @@ type cursor interface {
 	next() (*record.Change, error)
 }
 
-// A cursor reads more blocks at a time the further it goes.
+// A cursor reads more at a time the further it goes.
 const (
-	minReadAhead = 2
-	maxReadAhead = 128
+	minReadAheadBytes = 4 << 10
+	maxReadAheadBytes = 128 << 10
+	warmAheadBytes    = 2 * nameBlockBytes
 )
 
 // runCursor is a cursor on a run.
@@ -26,14 +27,17 @@ type runCursor struct {
 	block     decoder
 	start     []byte // keys below it are skipped; nil once it is reached
 	window    window
-	readAhead int // how many blocks the next read of a file takes
 	change    record.Change
+
+	inode          uint64 // of change, in a segment of inodes
+	readAheadBytes int
+	sweeping       bool // it stays out of the mapping, which so costs a standby no memory
 }
 
 // seek puts the cursor before the first key of r that is at least start.
 func (c *runCursor) seek(r *run, start []byte) {
 	*c = runCursor{
-		following: r.segments[r.findSegment(start, headOf(start)):], start: start, readAhead: minReadAhead,
+		following: r.segments[r.findSegment(start, headOf(start)):], start: start, readAheadBytes: minReadAheadBytes,
 		window: window{data: c.window.data}, change: record.Change{Key: c.change.Key[:0]},
 	}
 }
@@ -45,10 +49,7 @@ func (c *runCursor) next() (*record.Change, error) {
 				return nil, err
 			}
 		}
-		d := &c.block
-		shared, suffixLen, valueTag := int(d.uint()), int(d.uint()), int(d.uint())
-		c.change.Key = append(c.change.Key[:shared], d.take(suffixLen)...)
-		c.change.Value, c.change.Deleted = d.take(max(valueTag-1, 0)), valueTag == 0
+		c.decode()
 		if c.start == nil {
 			return &c.change, nil
 		}
@@ -57,6 +58,19 @@ func (c *runCursor) next() (*record.Change, error) {
 			return &c.change, nil
 		}
 	}
+}
+
+func (c *runCursor) decode() {
+	d := &c.block
+	if c.body.ofInodes {
+		c.inode += d.uint()
+		c.change.Key = appendKey(c.change.Key[:0], tableInode, c.inode, "")
+	} else {
+		shared := d.uint()
+		c.change.Key = append(c.change.Key[:shared], d.bytes()...)
+	}
+	value, found := d.value()
+	c.change.Value, c.change.Deleted = value, found == absent
 }
 
 // enterBlock moves to the next block, if there is one.
@@ -71,11 +85,21 @@ func (c *runCursor) enterBlock() (err error) {
 		}
 		c.following, c.nextBlock = c.following[1:], c.body.findBlock(c.start)
 	}
-	reads := !c.window.holds(c.body, c.nextBlock)
-	if c.block, err = c.window.block(c.body, c.nextBlock, c.readAhead); reads {
-		c.readAhead = min(2*c.readAhead, maxReadAhead)
+	b, i := c.body, c.nextBlock
+	c.nextBlock, c.inode = i+1, b.blockInode(i)
+	if b.file == nil || !c.sweeping && b.isInPlace() {
+		warmAll(b.blocks[b.blockStart(i):min(b.blockStart(i)+warmAheadBytes, len(b.blocks))])
+		c.block, err = b.blockInPlace(i)
+		return err
 	}
-	c.nextBlock++
+	if !c.window.holds(b, i) {
+		count := c.readAheadBytes*b.blockCount()/len(b.blocks) + 1
+		c.readAheadBytes = min(2*c.readAheadBytes, maxReadAheadBytes)
+		if err := c.window.read(b, blockRange{i, min(i+count, b.blockCount())}); err != nil {
+			return err
+		}
+	}
+	c.block, err = c.window.block(i)
 	return err
 }
 
@@ -101,7 +125,7 @@ func sweep(runs []*run, start []byte) *merger {
 	for _, r := range runs {
 		c := new(runCursor)
 		c.seek(r, start)
-		c.readAhead = maxReadAhead / 4
+		c.sweeping, c.readAheadBytes = true, maxReadAheadBytes/4
 		m.add(c)
 	}
 	return m

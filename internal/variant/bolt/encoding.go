@@ -60,6 +60,23 @@ func (d *decoder) take(n int) []byte {
 
 func (d *decoder) bytes() []byte { return d.take(int(d.uint())) }
 
+// appendValue appends a change's value, led by its length plus one, or else 0 for
+// a deletion.
+func appendValue(dst, value []byte, deleted bool) []byte {
+	if deleted {
+		return append(dst, 0)
+	}
+	return append(binary.AppendUvarint(dst, uint64(len(value)+1)), value...)
+}
+
+// value undoes appendValue.
+func (d *decoder) value() ([]byte, presence) {
+	if tag := int(d.uint()); tag > 0 {
+		return d.take(tag - 1), present
+	}
+	return nil, absent
+}
+
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // checksum guards what is stored: bbolt itself checks only its meta pages.

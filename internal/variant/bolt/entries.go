@@ -82,14 +82,14 @@ func (m *machine) newInode(l *location) inode {
 	switch c.Op {
 	case meta.OpCreate:
 		in.kind, in.retention = meta.TypeFile, inherited
-		in.size, in.digest, in.locator = c.Size, c.Digest, m.hold(c.Value)
+		in.size, in.digest, in.locator = c.Size, c.Digest, bytesOf(c.Value)
 		in.seal(now)
 	case meta.OpMkdir:
 		in.kind, in.retention = meta.TypeDirectory, inherited
-		in.mode, in.nlink, in.text = c.Mode|l.dir.mode&modeSetgid, 2, m.hold(l.name)
+		in.mode, in.nlink, in.text = c.Mode|l.dir.mode&modeSetgid, 2, bytesOf(l.name)
 	case meta.OpSymlink:
 		in.kind, in.mode = meta.TypeSymlink, 0o777
-		in.size, in.text = uint64(len(c.Value)), m.hold(c.Value)
+		in.size, in.text = uint64(len(c.Value)), bytesOf(c.Value)
 	case meta.OpMknod:
 		if in.kind = c.Type; isDevice(c.Type) {
 			in.device = c.Device
@@ -172,9 +172,13 @@ func (m *machine) dropLink(in *inode) {
 		in.watched = false
 		m.globals.watches--
 	}
-	if m.opened.get(in.number) > 0 || in.nlink > 0 {
+	switch {
+	case in.nlink > 0:
 		m.stamp(in)
-	} else {
+	case m.opened.get(in.number) > 0:
+		m.orphans[in.number] = true
+		m.stamp(in)
+	default:
 		m.destroy(in)
 	}
 }

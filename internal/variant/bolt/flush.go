@@ -109,7 +109,7 @@ func (s *store) commit(written *run, plan func(*manifest, []*run) []*run, edit f
 	for _, r := range disk {
 		next.runs = append(next.runs, fileNumbers(r))
 	}
-	err := errors.Join(s.keepIndexes(disk), syncPath(s.dir))
+	err := errors.Join(s.settle(disk), syncPath(s.dir))
 	if err == nil {
 		err = next.write(s.manifestDB)
 	}

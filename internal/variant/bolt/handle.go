@@ -9,6 +9,9 @@ import (
 type handle struct {
 	inode  uint64
 	access meta.Access
+	// inherited is set if an earlier machine opened it, and so its inode may be an
+	// orphan that this one does not know of.
+	inherited bool
 }
 
 func (m *machine) handleKey(s *session, number uint64) []byte {
@@ -26,6 +29,9 @@ func (m *machine) open() meta.Code {
 	}
 	number, h := m.freeHandle(), handle{inode: s.number, access: m.call.Access}
 	m.addHandle(m.session, number, h)
+	if s.links() == 0 {
+		m.orphans[s.number] = true
+	}
 	m.value = append(appendUints(m.value[:0], h.inode), byte(h.access))
 	m.results.Changes.Put(m.handleKey(m.session, number), m.value)
 
@@ -92,10 +98,11 @@ func (m *machine) close() meta.Code {
 func (m *machine) closeHandle(s *session, number uint64, h handle) {
 	m.handleCount--
 	m.results.Changes.Delete(m.handleKey(s, number))
-	if m.opened.add(h.inode, -1) > 0 {
+	if m.opened.add(h.inode, -1) > 0 || !h.inherited && !m.orphans[h.inode] {
 		return
 	}
-	m.begin(m.call) // a session may have thousands
+	delete(m.orphans, h.inode)
+	m.begin(m.call, nil) // a session may have thousands
 	if n, ok := m.linkedNode(h.inode); ok {
 		if in := n.decode(); in.nlink == 0 {
 			m.destroy(&in)

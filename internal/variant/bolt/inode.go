@@ -45,6 +45,12 @@ func (n *node) exists() bool { return n.number != 0 }
 
 func (n *node) isDirectory() bool { return n.kind == meta.TypeDirectory }
 
+func (n *node) links() uint64 {
+	d := decoder{data: n.record, at: 1}
+	_, _, _ = d.uint(), d.uint(), d.uint() // the permissions
+	return d.uint()
+}
+
 // An inode is a record decoded in full. Its node's record is as it was read or
 // last put, and its slices point into that.
 type inode struct {

@@ -1,6 +1,10 @@
 package bolt
 
-import "golang.org/x/sys/unix"
+import (
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
 
 // adviseHugePages spares most lookups a walk of the page tables. It is only a hint.
 func adviseHugePages(mapped []byte) { _ = unix.Madvise(mapped, unix.MADV_HUGEPAGE) }
@@ -15,12 +19,23 @@ func adviseUnneeded(address uintptr, bytes int64) {
 // for, which would push useful pages out of its cache. It is only a hint.
 func adviseRandomReads(fd int) { _ = unix.Fadvise(fd, 0, 0, unix.FADV_RANDOM) }
 
+// adviseNeeded sets the disk to work on a part of a file, unless the kernel has
+// it. It is only a hint.
+func adviseNeeded(fd int, offset int64, bytes int) {
+	_ = unix.Fadvise(fd, offset, int64(bytes), unix.FADV_WILLNEED)
+}
+
 // readIfCached fills dst unless that means waiting for the disk. In that case it
-// sets the disk to work, and returns false.
+// sets the disk to work, and returns false. It never blocks, so the scheduler need
+// not know of it.
 func readIfCached(fd int, dst []byte, offset int64) bool {
-	n, err := unix.Preadv2(fd, [][]byte{dst}, offset, unix.RWF_NOWAIT)
-	if n != len(dst) && err != unix.EOPNOTSUPP {
-		_ = unix.Fadvise(fd, offset, int64(len(dst)), unix.FADV_WILLNEED) // only a hint
+	vector := unix.Iovec{Base: &dst[0]}
+	vector.SetLen(len(dst))
+	n, _, errno := unix.RawSyscall6(unix.SYS_PREADV2, uintptr(fd), uintptr(unsafe.Pointer(&vector)), 1,
+		uintptr(offset), uintptr(offset>>32), unix.RWF_NOWAIT)
+	filled := errno == 0 && int(n) == len(dst)
+	if !filled && errno != unix.EOPNOTSUPP {
+		adviseNeeded(fd, offset, len(dst))
 	}
-	return n == len(dst)
+	return filled
 }

@@ -3,6 +3,10 @@ package bolt
 import (
 	"encoding/binary"
 	"math/bits"
+	"math/rand/v2"
+	"unsafe"
+
+	"github.com/dchest/siphash"
 )
 
 // The first byte of a key names its table.
@@ -29,6 +33,36 @@ func appendKey(dst []byte, table byte, number uint64, name string) []byte {
 
 // keyNumber returns the number that follows a key's table.
 func keyNumber(key []byte) uint64 { return binary.BigEndian.Uint64(key[1:]) }
+
+func isInodeKey(key []byte) bool { return len(key) == prefixBytes && key[0] == tableInode }
+
+// A recordKey is a key of the namespace, in its parts.
+type recordKey struct {
+	table  byte
+	number uint64
+	name   string
+}
+
+func (k recordKey) append(dst []byte) []byte { return appendKey(dst, k.table, k.number, k.name) }
+
+func (k recordKey) is(key []byte) bool {
+	return keyNumber(key) == k.number && key[0] == k.table && string(key[prefixBytes:]) == k.name
+}
+
+// secret keeps clients from choosing keys that collide in the machine's tables.
+var secret = [2]uint64{rand.Uint64(), rand.Uint64()}
+
+// secretHash is the hash for the machine's tables. The low half of an inode's is
+// its number, so that neighbours have their stamps side by side.
+func (k recordKey) secretHash() uint64 {
+	if k.table == tableInode {
+		return scatter(k.number^secret[0])<<32 | k.number&(1<<32-1)
+	}
+	return siphash.Hash(secret[0]^k.number, secret[1]^uint64(k.table), bytesOf(k.name))
+}
+
+// bytesOf returns the bytes of s, which must not be changed.
+func bytesOf(s string) []byte { return unsafe.Slice(unsafe.StringData(s), len(s)) }
 
 // isLive reports whether a key belongs to one of the small, short-lived tables.
 func isLive(key []byte) bool {
@@ -75,6 +109,13 @@ func commonPrefix(a, b []byte) int {
 
 // golden is an odd multiplier that mixes well.
 const golden = 0x9e3779b97f4a7c15
+
+// scatter gives each number a hash of its own, and none but 0 the hash 0.
+func scatter(number uint64) uint64 {
+	h := number * golden
+	h = (h ^ h>>32) * golden
+	return h ^ h>>32
+}
 
 // hashKey is FNV-1a taken eight bytes at a time, with folds so that high bits
 // reach low ones. Filters on disk depend on it. It needs no secret, because a

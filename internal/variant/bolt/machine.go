@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"ledgerline/internal/record"
 	"ledgerline/internal/variant"
 	"ledgerline/meta"
 )
@@ -20,16 +21,14 @@ type globals struct {
 // machine implements variant.Machine.
 type machine struct {
 	// Prefetch may use these at any time.
-	store    *store
-	cache    cache // of the namespace's records
-	routes   routes
-	overlay  overlay
-	pages    pages
-	hints    *hints
-	stamps   *stamps
-	readers  sync.Pool
-	resizing sync.RWMutex // keeps Prefetch out while the caches are replaced
-	_        [64]byte     // keeps what Apply writes off the lines that Prefetch reads
+	store   *store
+	routes  routes
+	overlay overlay
+	pages   pages
+	hints   *hints
+	stamps  *stamps
+	readers sync.Pool
+	_       [64]byte // keeps what Apply writes off the lines that Prefetch reads
 
 	// The live tables, whole.
 	globals     globals
@@ -37,6 +36,7 @@ type machine struct {
 	leases      numberTree[timerID] // each is in its timer's slot
 	leased      counts              // by inode: its shared leases, or -1 for an exclusive one
 	opened      counts              // by inode: its handles
+	orphans     map[uint64]bool     // open inodes without links, unless only inherited handles are on them
 	handleCount int
 	retryCount  int
 
@@ -58,14 +58,14 @@ type machine struct {
 func (m *machine) Apply(round *variant.Round, results *variant.Results) error {
 	m.round, m.results = round, results
 	m.timers.observe(round.LeaseTime, round.Now)
-	m.begin(nil)
+	m.begin(nil, nil)
 	reserve(results, round)
 	before := m.globals
 	if m.globals.counter == 0 {
 		m.genesis()
 	}
 	for i, decision := range round.Decisions {
-		m.touchDecisions(upcoming(round.Decisions, i))
+		m.warmDecisions(upcoming(round.Decisions, i))
 		if !m.decide(decision) {
 			results.Void = append(results.Void, i)
 		}
@@ -74,8 +74,8 @@ func (m *machine) Apply(round *variant.Round, results *variant.Results) error {
 		m.purge()
 	}
 	for i := range round.Writes {
-		m.touchWrites(upcoming(round.Writes, i))
-		m.begin(&round.Writes[i])
+		m.warmWrites(upcoming(round.Writes, i))
+		m.begin(&round.Writes[i], m.nearby.hints[i%prefetchCalls])
 		m.position, m.out = i, beginReply(results.Replies)
 		m.write()
 		results.Replies = m.out.buffer
@@ -114,7 +114,7 @@ func (m *machine) write() {
 		m.out.end(m.execute())
 		return
 	}
-	m.session = m.touchedSession()
+	m.session = m.warmedSession()
 	switch code := m.session.admit(m.call); {
 	case code != meta.OK:
 		m.out.end(code)
@@ -190,26 +190,21 @@ func (m *machine) nonce() meta.Code {
 
 // put puts a record of the namespace.
 func (m *machine) put(table byte, number uint64, name string, value []byte) {
-	m.key = appendKey(m.key[:0], table, number, name)
-	m.results.Changes.Put(m.key, value)
-	m.remember(value, present)
+	m.change(recordKey{table, number, name}, value, false)
 }
 
 // delete deletes a record of the namespace.
 func (m *machine) delete(table byte, number uint64, name string) {
-	m.key = appendKey(m.key[:0], table, number, name)
-	m.results.Changes.Delete(m.key)
-	m.remember(nil, absent)
+	m.change(recordKey{table, number, name}, nil, true)
 }
 
-// remember makes a change to m.key visible. The overlay comes first: a prefetch
-// that takes its ticket after the cache's turn must find the key in the filter.
-func (m *machine) remember(value []byte, found presence) {
-	hash := hashKey(m.key)
-	m.cache.touch(hash)
-	m.stamps.note(m.key, hash)
-	m.overlay.put(m.round.Number, m.stamps.next(), m.key, hash, value, found)
-	m.cache.put(m.key, hash, value, found)
+func (m *machine) change(k recordKey, value []byte, deleted bool) {
+	hash := k.secretHash()
+	m.key = k.append(m.key[:0])
+	c := record.Change{Key: m.key, Value: value, Deleted: deleted}
+	m.results.Changes.Add(c)
+	m.overlay.put(m.round.Number, m.stamps.next(), k, hash, &c)
+	m.stamps.note(hash)
 }
 
 // liveKey returns the key, or the start of the key, of a record in a live table.
@@ -218,17 +213,7 @@ func (m *machine) liveKey(table byte, number uint64) []byte {
 	return m.key
 }
 
-// Stored also moves to larger caches if the arena has grown, which is rare.
-func (m *machine) Stored(round uint64) {
-	m.overlay.forget(round)
-	if m.cachedBytes() < m.store.arena.ready() {
-		m.resizing.Lock()
-		defer m.resizing.Unlock()
-		m.routes.cache, m.cache = m.store.arena.emptyCaches()
-	}
-}
-
-func (m *machine) cachedBytes() int { return 8 * (len(m.cache.words) + len(m.routes.cache.words)) }
+func (m *machine) Stored(round uint64) { m.overlay.forget(round) }
 
 func (m *machine) Fired(now time.Duration, limit int, dst []variant.Timer) []variant.Timer {
 	return m.timers.fire(now, limit, dst)

@@ -12,7 +12,7 @@ import (
 
 const (
 	manifestName  = "manifest.db"
-	formatVersion = 1
+	formatVersion = 2
 )
 
 var (

@@ -5,200 +5,105 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"github.com/tidwall/btree"
-
 	"ledgerline/internal/record"
 )
 
-const (
-	generationChanges     = 64 << 10
-	generationFilterWords = 16 << 10
-	chunkBytes            = 128 << 10
-)
+// maxReviewed bounds the changes that are examined to save rebuilding a page.
+const maxReviewed = 256
 
 // overlay holds the machine's changes to the namespace that the store may not
 // have yet. They are kept in generations, so that forgetting costs nothing.
 //
-// Prefetch runs during Apply, and so may use only the filters and forgotten.
+// Anybody may read it while Apply writes, but before pinning the store: a change
+// that has left the one is then sure to be in the other.
 type overlay struct {
-	// generations is newest first. Only the first is written to.
-	generations atomic.Pointer[[]*generation]
-	lastDropped atomic.Uint64     // a tick
-	open        *generation       // nil if the next change starts a new one
-	spare       map[uint64][]byte // a forgotten generation's inodes, already grown
+	layers atomic.Pointer[layers]
+	_      [64]byte
+
+	open     *generation // nil if the next change starts a new one
+	expected int         // the changes that the next generation should have room for
 }
 
-// A generation holds the last change to each key during some consecutive rounds.
-type generation struct {
-	inodes    map[uint64][]byte          // most of the changes, which need no order; nil if deleted
-	tree      *btree.BTreeG[overlayItem] // all others
-	chunk     []byte                     // where the next items' bytes go
-	lastRound uint64
-	lastTick  tick
-	filter    [generationFilterWords]atomic.Uint64 // of the keys and their prefixes
+// layers are never modified.
+type layers struct {
+	generations []*generation // newest first; only the first is written to
+	forgotten   tick          // the store has all changes up to this, and the generations the rest
 }
 
-type overlayItem struct {
-	head    head
-	data    []byte // the key, then the value
-	keyLen  uint16
-	deleted bool
-}
-
-func searchItem(key []byte) overlayItem {
-	return overlayItem{head: headOf(key), data: key, keyLen: uint16(len(key))}
-}
-
-func (a overlayItem) less(b overlayItem) bool {
-	if a.head != b.head {
-		return a.head.less(b.head)
+func (o *overlay) put(round uint64, now tick, k recordKey, hash uint64, c *record.Change) {
+	if o.open != nil && !o.open.hasRoom(c) {
+		o.open, o.expected = nil, 4*len(o.open.items)
 	}
-	return bytes.Compare(a.data[:a.keyLen], b.data[:b.keyLen]) < 0
+	if o.open == nil {
+		o.open = newGeneration(now, o.expected, c)
+		old := o.layers.Load()
+		o.layers.Store(&layers{append([]*generation{o.open}, old.generations...), old.forgotten})
+	}
+	o.open.lastRound, o.open.lastTick = round, now
+	o.open.put(now, k, hash, c)
 }
 
-func (o *overlay) list() []*generation {
-	if list := o.generations.Load(); list != nil {
-		return *list
+// warm warms what put will need for a key.
+func (o *overlay) warm(l *lookup) {
+	if g := o.open; g != nil {
+		if warm(g.items.home(l.hash)); l.name != "" {
+			warm(g.families.home(familyHash(l.recordKey)))
+		}
+	}
+}
+
+// forget drops the generations that hold nothing after round, and closes the
+// open one so that a later call can drop it.
+func (o *overlay) forget(round uint64) {
+	old := o.layers.Load()
+	kept := &layers{forgotten: old.forgotten}
+	for _, g := range old.generations {
+		if g.lastRound > round {
+			kept.generations = append(kept.generations, g)
+		} else {
+			kept.forgotten = max(kept.forgotten, g.lastTick)
+		}
+	}
+	o.layers.Store(kept)
+	if o.open != nil {
+		o.open, o.expected = nil, max(o.open.count, o.expected/4)
+	}
+}
+
+// through returns the generations that may hold a record which has not changed
+// since a tick.
+func (l *layers) through(changed tick) []*generation {
+	if changed > l.forgotten {
+		for i, g := range l.generations {
+			if g.firstTick <= changed {
+				return l.generations[i:]
+			}
+		}
 	}
 	return nil
 }
 
-func (o *overlay) put(round uint64, now tick, key []byte, hash uint64, value []byte, found presence) {
-	if o.open == nil || o.open.tree.Len()+len(o.open.inodes) >= generationChanges {
-		o.beginGeneration()
-	}
-	g := o.open
-	g.lastRound, g.lastTick = round, now
-	g.note(hash)
-	if len(key) > prefixBytes {
-		g.note(hashKey(key[:prefixBytes]))
-	}
-	if size := len(key) + len(value); size > cap(g.chunk) {
-		g.chunk = make([]byte, 0, max(size, chunkBytes))
-	}
-	data := append(append(g.chunk, key...), value...)
-	g.chunk = data[len(data):]
-	switch {
-	case key[0] != tableInode:
-		g.tree.Set(overlayItem{head: headOf(key), data: data, keyLen: uint16(len(key)), deleted: found == absent})
-	case found == present:
-		g.inodes[keyNumber(key)] = data[len(key):]
-	default:
-		g.inodes[keyNumber(key)] = nil
-	}
-}
-
-func (o *overlay) beginGeneration() {
-	o.open = &generation{inodes: o.spare, tree: btree.NewBTreeGOptions(overlayItem.less, btree.Options{Degree: 12, NoLocks: true})}
-	if o.spare = nil; o.open.inodes == nil {
-		o.open.inodes = make(map[uint64][]byte)
-	}
-	clear(o.open.inodes)
-	list := append([]*generation{o.open}, o.list()...)
-	o.generations.Store(&list)
-}
-
-func (o *overlay) get(key []byte, hash uint64) ([]byte, presence) {
-	for _, g := range o.list() {
-		if !g.mayHold(hash) {
-			continue
-		}
-		if value, deleted, ok := g.get(key); deleted {
-			return nil, absent
-		} else if ok {
-			return value, present
+// get looks for a record that has not changed since a tick. Its value never changes.
+func (l *layers) get(k recordKey, hash uint64, changed tick) ([]byte, presence) {
+	for _, g := range l.through(changed) {
+		if _, ref := g.findItem(k, hash); ref != noItem {
+			return g.value(ref)
 		}
 	}
 	return nil, unknown
 }
 
-func (g *generation) get(key []byte) (value []byte, deleted, ok bool) {
-	if key[0] == tableInode {
-		value, ok = g.inodes[keyNumber(key)]
-		return value, ok && value == nil, ok
-	}
-	item, ok := g.tree.Get(searchItem(key))
-	return item.data[item.keyLen:], item.deleted, ok
-}
-
-func (o *overlay) mayHold(hash uint64) bool {
-	return slices.ContainsFunc(o.list(), func(g *generation) bool { return g.mayHold(hash) })
-}
-
-// holdsNames reports whether there is a change to a key from start on that has
-// the same prefix, and a name up to last unless that is nil.
-func (o *overlay) holdsNames(start, last []byte) (holds bool) {
-	prefix := start[:prefixBytes]
-	hash := hashKey(prefix)
-	for _, g := range o.list() {
-		if holds || !g.mayHold(hash) {
-			continue
+// mayHaveChanged reports whether, since a tick, a record may have changed that has
+// the prefix of after and a greater name, up to last unless that is nil.
+func (o *overlay) mayHaveChanged(after recordKey, last []byte, since tick) bool {
+	l, reviewed := o.layers.Load(), 0
+	return since < l.forgotten || slices.ContainsFunc(l.generations, func(g *generation) bool {
+		for _, ref := g.findFamily(after); ref != noItem && g.tick(ref) > since; ref = g.sibling(ref) {
+			name := g.key(ref)[prefixBytes:]
+			if reviewed++; reviewed > maxReviewed || string(name) > after.name && (last == nil || bytes.Compare(name, last) <= 0) {
+				return true
+			}
 		}
-		g.tree.Ascend(searchItem(start), func(item overlayItem) bool {
-			name, beneath := bytes.CutPrefix(item.data[:item.keyLen], prefix)
-			holds = beneath && (last == nil || bytes.Compare(name, last) <= 0)
-			return false
-		})
-	}
-	return holds
-}
-
-// forgotten returns a tick up to which the store has all changes, and after which
-// the overlay does.
-func (o *overlay) forgotten() tick { return tick(o.lastDropped.Load()) }
-
-// forget drops the generations that hold nothing after round, and closes the
-// open one so that a later call can drop it.
-func (o *overlay) forget(round uint64) {
-	var list []*generation
-	for _, g := range o.list() {
-		if g.lastRound > round {
-			list = append(list, g)
-		} else {
-			o.spare = g.inodes
-			o.lastDropped.Store(uint64(max(o.forgotten(), g.lastTick)))
-		}
-	}
-	o.generations.Store(&list)
-	o.open = nil
-}
-
-func (g *generation) note(hash uint64) {
-	word, mask := filterBits(hash, generationFilterWords)
-	if g.filter[word].Load()&mask != mask {
-		g.filter[word].Or(mask)
-	}
-}
-
-func (g *generation) touch(hash uint64) {
-	word, _ := filterBits(hash, generationFilterWords)
-	g.filter[word].Load()
-}
-
-func (g *generation) mayHold(hash uint64) bool {
-	word, mask := filterBits(hash, generationFilterWords)
-	return g.filter[word].Load()&mask == mask
-}
-
-// generationCursor is a cursor on a generation.
-type generationCursor struct {
-	iter   btree.IterG[overlayItem]
-	valid  bool // whether iter is at an item not yet returned
-	change record.Change
-}
-
-func (g *generation) seek(start []byte) *generationCursor {
-	c := &generationCursor{iter: g.tree.Iter()}
-	c.valid = c.iter.Seek(searchItem(start))
-	return c
-}
-
-func (c *generationCursor) next() (*record.Change, error) {
-	if !c.valid {
-		return nil, nil
-	}
-	item := c.iter.Item()
-	c.change = record.Change{Key: item.data[:item.keyLen], Value: item.data[item.keyLen:], Deleted: item.deleted}
-	c.valid = c.iter.Next()
-	return &c.change, nil
+		return false
+	})
 }

@@ -54,13 +54,13 @@ func (r *reader) pagePlace(dir uint64) *atomic.Pointer[page] {
 // findPage returns the page that the call asks for. It is nil after an error, or
 // if a prefetch cannot be sure of it.
 func (r *reader) findPage(dir *node) *page {
-	if p := r.hintedPage; p.answers(dir.number, r.call) && r.isFresh(p) {
-		return p
+	if r.hint != nil && r.hint.page.answers(dir.number, r.call) && r.isFresh(r.hint.page) {
+		return r.hint.page
 	}
 	place := r.pagePlace(dir.number)
 	cached := place.Load()
 	same := cached.answers(dir.number, r.call)
-	if same && cached != r.hintedPage && r.isFresh(cached) {
+	if same && r.isFresh(cached) {
 		if !cached.used.Load() {
 			cached.used.Store(true)
 		}
@@ -78,20 +78,11 @@ func (r *reader) isFresh(p *page) bool { return r.hasFreshNames(p) && r.hasFresh
 
 // hasFreshNames relies on every change of an entry stamping its directory. A large
 // directory changes often, but seldom within the page, and the overlay can tell
-// where it did. A prefetch may not look there, and hopes for the best.
+// where it did.
 func (r *reader) hasFreshNames(p *page) bool {
 	asOf := tick(p.namesAsOf.Load())
-	if r.m.stamps.inodeChanged(p.dir, asOf) {
-		if asOf < r.m.overlay.forgotten() {
-			return false
-		}
-		if r.prefetching {
-			return true
-		}
-		r.start = append(appendKey(r.start[:0], tableEntry, p.dir, p.after), 0)
-		if r.m.overlay.holdsNames(r.start, p.next) {
-			return false
-		}
+	if r.m.stamps.ofInode(p.dir) > asOf && r.m.overlay.mayHaveChanged(recordKey{tableEntry, p.dir, p.after}, p.next, asOf) {
+		return false
 	}
 	p.namesAsOf.Store(uint64(r.asOf))
 	return true
@@ -101,15 +92,20 @@ func (r *reader) hasFreshNames(p *page) bool {
 // changed themselves.
 func (r *reader) hasFreshInodes(p *page) bool {
 	asOf := tick(p.inodesAsOf.Load())
-	r.listed = r.listed[:0]
+	warmAll(p.entries)
 	for _, entry := range p.entries {
-		if r.m.stamps.inodeChanged(entry.inode, asOf) {
-			r.listed = append(r.listed, listedEntry{entry.inode, p.sections[entry.from:entry.to]})
-			r.want(tableInode, entry.inode, "")
+		r.m.stamps.warm(entry.inode)
+	}
+	r.listed, r.inodes = r.listed[:0], r.inodes[:0]
+	for _, entry := range p.entries {
+		if r.m.stamps.ofInode(entry.inode) > asOf {
+			r.listed = append(r.listed, p.sections[entry.from:entry.to])
+			r.inodes = r.want(r.inodes, recordKey{table: tableInode, number: entry.inode})
 		}
 	}
-	for i, l := range r.getWanted() {
-		if !l.current || !bytes.Equal(l.value, r.listed[i].text) {
+	r.fetch(r.inodes)
+	for i := range r.inodes {
+		if !bytes.Equal(r.inodes[i].value, r.listed[i]) {
 			return false
 		}
 	}
@@ -117,34 +113,27 @@ func (r *reader) hasFreshInodes(p *page) bool {
 	return r.err == nil
 }
 
-// A listedEntry is an inode together with its name, or with its record.
-type listedEntry struct {
-	inode uint64
-	text  []byte
-}
-
 func (r *reader) buildPage(dir *node) *page {
 	p := &page{dir: dir.number, after: strings.Clone(r.call.Name), limit: pageLimit(r.call.Limit)}
-	p.namesAsOf.Store(uint64(r.namesAsOf(dir.number)))
+	p.namesAsOf.Store(uint64(r.asOf))
 	p.inodesAsOf.Store(uint64(r.asOf))
-	inodes := r.readEntries(dir, p.limit)
-	p.entries = make([]pageEntry, 0, len(inodes))
+	r.readEntries(dir, p.limit)
+	p.entries = make([]pageEntry, 0, len(r.inodes))
 	out := beginReply(r.draft[:0])
-	for i, entry := range r.listed {
+	for i, name := range r.listed {
 		if out.full(i, r.call.Limit) {
 			out.numbers(tagMore)
-			p.next = slices.Clone(entry.text)
+			p.next = slices.Clone(name)
 			break
 		}
-		if inodes[i].found != present && !r.prefetching {
-			r.fail(corrupt("inode %d is listed, but missing", entry.inode))
-		}
-		if inodes[i].found != present || !inodes[i].current || r.err != nil {
+		inode := &r.inodes[i]
+		if inode.found != present {
+			r.missLinked(inode.number)
 			return nil
 		}
-		out.entry(entry.text, entry.inode, inodes[i].value)
+		out.entry(name, inode.number, inode.value)
 		end := len(out.sections())
-		p.entries = append(p.entries, pageEntry{inode: entry.inode, from: uint32(end - len(inodes[i].value)), to: uint32(end)})
+		p.entries = append(p.entries, pageEntry{inode: inode.number, from: uint32(end - len(inode.value)), to: uint32(end)})
 	}
 	if r.draft, p.sections = out.buffer, slices.Clone(out.sections()); r.err != nil {
 		return nil
@@ -152,27 +141,15 @@ func (r *reader) buildPage(dir *node) *page {
 	return p
 }
 
-// namesAsOf returns the tick from which on the names that r is about to read will
-// be right. A prefetch sees none of those in the overlay.
-func (r *reader) namesAsOf(dir uint64) tick {
-	r.key = appendKey(r.key[:0], tableEntry, dir, "")
-	if r.prefetching && r.m.overlay.mayHold(hashKey(r.key)) {
-		return min(r.asOf, r.m.overlay.forgotten())
-	}
-	return r.asOf
-}
-
-// readEntries reads into r.listed up to limit entries, and one more if there is
-// one. It returns the inodes of the former.
-func (r *reader) readEntries(dir *node, limit int) []lookup {
-	r.listed = r.listed[:0]
+// readEntries reads into r.listed up to limit names, and one more if there is one,
+// and into r.inodes the inodes of the former.
+func (r *reader) readEntries(dir *node, limit int) {
+	r.listed, r.inodes = r.listed[:0], r.inodes[:0]
 	for name, entry := range r.names(tableEntry, dir.number, r.call.Name, dir.decode().size) {
-		r.values = append(r.values, name...)
-		r.listed = append(r.listed, listedEntry{entryInode(entry), r.values[len(r.values)-len(name):]})
-		if len(r.listed) > limit {
+		if r.listed = append(r.listed, r.keep(name)); len(r.listed) > limit {
 			break
 		}
-		r.want(tableInode, entryInode(entry), "")
+		r.inodes = r.want(r.inodes, recordKey{table: tableInode, number: entryInode(entry)})
 	}
-	return r.getWanted()
+	r.fetch(r.inodes)
 }

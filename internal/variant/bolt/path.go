@@ -68,15 +68,13 @@ func (r *reader) resolve(at uint64, path string) (s subject, code meta.Code) {
 // plainEntry returns the entry at the end of a path, if that needs no walk. The
 // subject's node does not exist if the directory has no such entry.
 func (r *reader) plainEntry(at uint64, path string) (s subject, ok bool) {
-	if s, ok = r.takeHint(at, path); ok {
-		return s, true
+	p := r.findPlace(at, path)
+	if p == nil || !r.maySearchAll(&p.route) {
+		return s, false
 	}
-	if path, s.name = splitPath(path); isPlainName(s.name) {
-		if s.dir, ok = r.shortcut(at, path); ok {
-			s.node, _ = r.child(s.dir, s.name)
-		}
-	}
-	return s, ok
+	s.dir, s.name = p.route.dir, p.name
+	s.node, _ = r.child(s.dir, s.name)
+	return s, true
 }
 
 func (r *reader) locate(at uint64, path string) (l location, code meta.Code) {

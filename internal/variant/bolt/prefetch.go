@@ -10,154 +10,190 @@ import (
 // overlap their waits, and few enough that what they touch stays close.
 const prefetchCalls = 64
 
-// A target is a place that a call will resolve or locate.
-type target struct {
-	call          *meta.Call
-	at            uint64
-	path          string
-	dirPath, name string
-	locates       bool // the directory's own record is needed too
-	routeHash     uint64
-	second        bool // it is the call's ToPath, which gets no hint
+// lookahead is a reader's scratch space for a prefetch.
+type lookahead struct {
+	targets []target // one for each place
+	places  []place
+	lookups []lookup // those of each stage in turn
+	draft   hint
 
-	lookup               int    // its index in the batch of the present stage, or noLookup
-	value                []byte // what the last stage found: its entry, then its inode record
-	dir, inode           uint64
-	entryHash, inodeHash uint64
-	sure                 bool // that all this was true at the reader's tick or later
+	calls   []*meta.Call // one for each hint
+	hints   []hint
+	records []lookup // of those
 }
 
-const noLookup = -1
+// A target is what a call needs of one of its places.
+type target struct {
+	call    *meta.Call
+	locates bool // the directory's own record is needed too
 
-// Prefetch looks up what each call will need, and leaves it a hint. It leaves sessions, handles and
-// leases alone, for they belong to Apply; and it ignores errors, which Apply or
-// Read will meet again.
+	// These are indices in lookups, or 0 for a record that was not looked up.
+	entry, dir, inode, xattr int
+}
+
+// Prefetch looks up what each call will need, and leaves it a hint. It leaves
+// sessions, handles and leases alone, for they belong to Apply; and it ignores
+// errors, which Apply or Read will meet again.
 func (m *machine) Prefetch(calls []meta.Call) {
-	m.resizing.RLock()
-	defer m.resizing.RUnlock()
 	r := m.borrowReader(true)
 	defer m.readers.Put(r)
 	for some := range slices.Chunk(calls, prefetchCalls) {
-		r.prefetch(some)
+		r.begin(nil, nil)
+		r.ahead.aim(some)
+		r.findRoutes(r.ahead.places)
+		r.fetchTargets()
+		r.draftHints()
+		if r.err == nil {
+			r.leaveHints()
+		}
 	}
 }
 
-func (r *reader) prefetch(calls []meta.Call) {
-	r.begin(nil)
-	r.targets = r.targets[:0]
+// aim lists the places of calls.
+func (a *lookahead) aim(calls []meta.Call) {
+	a.targets, a.places = a.targets[:0], a.places[:0]
+	add := func(c *meta.Call, at uint64, path string, locates bool) {
+		warmAll(bytesOf(path))
+		a.targets, a.places = append(a.targets, target{call: c, locates: locates}), append(a.places, place{at: at, path: path})
+	}
 	for i := range calls {
-		r.addTargets(&calls[i])
-	}
-	for i := range r.targets {
-		r.m.routes.cache.touch(r.targets[i].routeHash)
-	}
-	for i := range r.targets {
-		r.findRoute(&r.targets[i])
-	}
-	r.descend()
-	for i := range r.targets {
-		r.wantEntry(&r.targets[i])
-	}
-	r.collectTargets()
-	for i := range r.targets {
-		if t := &r.targets[i]; t.value != nil {
-			t.inode = entryInode(t.value)
-			t.lookup = r.want(tableInode, t.inode, "")
-			t.inodeHash = r.batch.lookups[t.lookup].hash
+		c := &calls[i]
+		switch c.Op {
+		case meta.OpGetLease, meta.OpOpenSession, meta.OpKeepAlive, meta.OpCloseSession,
+			meta.OpClose, meta.OpNonce, meta.OpRenew, meta.OpRelease:
+		case meta.OpCreate, meta.OpMkdir, meta.OpMknod, meta.OpSymlink, meta.OpUnlink, meta.OpRmdir, meta.OpRename:
+			add(c, c.At, c.Path, true)
+		default:
+			if c.Handle == 0 {
+				add(c, c.At, c.Path, false)
+			}
 		}
-	}
-	r.collectTargets()
-	for i := range r.targets {
-		t := &r.targets[i]
-		var p *page
-		if t.value != nil {
-			p = r.prefetchBeneath(t)
-		}
-		if t.sure && !t.second && t.at <= meta.Root && r.err == nil {
-			r.leaveHint(t, p)
+		if c.Op == meta.OpLink || c.Op == meta.OpRename {
+			add(c, c.ToAt, c.ToPath, true)
 		}
 	}
 }
 
-func (r *reader) addTargets(c *meta.Call) {
-	switch c.Op {
-	case meta.OpGetLease, meta.OpOpenSession, meta.OpKeepAlive, meta.OpCloseSession,
-		meta.OpClose, meta.OpNonce, meta.OpRenew, meta.OpRelease:
-	case meta.OpCreate, meta.OpMkdir, meta.OpMknod, meta.OpSymlink, meta.OpUnlink, meta.OpRmdir, meta.OpRename:
-		r.addTarget(target{call: c, at: c.At, path: c.Path, locates: true})
+// fetchTargets looks up all entries together, then their inodes, then their xattrs.
+func (r *reader) fetchTargets() {
+	a := &r.ahead
+	a.lookups = append(a.lookups[:0], lookup{})
+	r.fetchStage(func(t *target, p *place) {
+		if p.route.dir != 0 {
+			t.entry = r.wantAhead(recordKey{tableEntry, p.route.dir, p.name})
+		}
+	})
+	r.fetchStage(func(t *target, p *place) {
+		if entry := &a.lookups[t.entry]; entry.found == present {
+			t.inode = r.wantAhead(recordKey{table: tableInode, number: entryInode(entry.value)})
+		}
+		if t.locates && p.route.dir != 0 {
+			t.dir = r.wantAhead(recordKey{table: tableInode, number: p.route.dir})
+		}
+	})
+	r.fetchStage(func(t *target, _ *place) {
+		if op := t.call.Op; op == meta.OpGetXattr || op == meta.OpSetXattr || op == meta.OpRemoveXattr {
+			if n := a.node(t); n.exists() && n.decode().xattrs > 0 {
+				t.xattr = r.wantAhead(recordKey{tableXattr, n.number, t.call.Name})
+			}
+		}
+	})
+}
+
+func (r *reader) fetchStage(want func(*target, *place)) {
+	a := &r.ahead
+	fetched := len(a.lookups)
+	for i := range a.targets {
+		want(&a.targets[i], &a.places[i])
+	}
+	r.fetch(a.lookups[fetched:])
+}
+
+func (r *reader) wantAhead(k recordKey) int {
+	r.ahead.lookups = r.want(r.ahead.lookups, k)
+	return len(r.ahead.lookups) - 1
+}
+
+// node returns a target's inode, if it was found.
+func (a *lookahead) node(t *target) (n node) {
+	if l := &a.lookups[t.inode]; l.found == present {
+		n.parse(l.number, l.value)
+	}
+	return n
+}
+
+// draftHints gathers each call's places and records.
+func (r *reader) draftHints() {
+	a := &r.ahead
+	a.calls, a.hints, a.records = a.calls[:0], a.hints[:0], a.records[:0]
+	for from, to := 0, 0; from < len(a.targets); from = to {
+		r.call, r.hint = a.targets[from].call, &a.draft
+		for to < len(a.targets) && a.targets[to].call == r.call {
+			to++
+		}
+		a.draft = hint{asOf: r.asOf, places: a.places[from:to], records: a.draft.records[:0]}
+		for i := from; i < to; i++ {
+			r.draftTarget(&a.targets[i], &a.places[i])
+		}
+		a.records = append(a.records, a.draft.records...)
+		a.calls, a.hints = append(a.calls, r.call), append(a.hints, a.draft)
+	}
+}
+
+// draftTarget adds to the hint what the stages found, and whatever else the call
+// will read, which get adds by itself.
+func (r *reader) draftTarget(t *target, p *place) {
+	for _, i := range [...]int{t.entry, t.inode, t.dir, t.xattr} {
+		r.hint.learn(&r.ahead.lookups[i])
+	}
+	n := r.ahead.node(t)
+	switch usual := p.at <= meta.Root && p.route.dir != 0 && n.kind != meta.TypeSymlink; {
+	case usual:
+	case t.locates:
+		r.locate(p.at, p.path)
 	default:
-		if c.Handle == 0 {
-			r.addTarget(target{call: c, at: c.At, path: c.Path})
-		}
+		s, _ := r.resolve(p.at, p.path)
+		n = s.node
 	}
-	if c.Op == meta.OpLink || c.Op == meta.OpRename {
-		r.addTarget(target{call: c, at: c.ToAt, path: c.ToPath, locates: true, second: true})
-	}
-}
-
-func (r *reader) addTarget(t target) {
-	t.dirPath, t.name = splitPath(t.path)
-	t.routeHash, t.lookup = r.routeKey(t.at, t.dirPath), noLookup
-	r.targets = append(r.targets, t)
-}
-
-// wantEntry adds a target's entry to the batch. A path that has no shortcut is
-// walked at once instead.
-func (r *reader) wantEntry(t *target) {
-	r.call, r.outdated = t.call, false
-	if r.checkStart(t.at) != meta.OK {
-		return
-	}
-	dir, ok := t.dir, t.dir != 0
-	if !ok {
-		dir, ok = r.shortcut(t.at, t.dirPath)
-	}
-	if !ok || !isPlainName(t.name) {
+	switch {
+	case r.call.Op == meta.OpList && n.isDirectory():
 		kept := len(r.values)
-		r.resolve(t.at, t.path)
+		r.hint.page = r.findPage(&n)
 		r.values = r.values[:kept]
-		return
-	}
-	t.lookup, t.dir, t.sure = r.want(tableEntry, dir, t.name), dir, !r.outdated
-	t.entryHash = r.batch.lookups[t.lookup].hash
-	if t.locates {
-		r.want(tableInode, dir, "")
-	}
-}
-
-// collectTargets runs the batch, and gives each target what was found for it.
-func (r *reader) collectTargets() {
-	lookups := r.getWanted()
-	for i := range r.targets {
-		t := &r.targets[i]
-		if t.value = nil; t.lookup == noLookup {
-			continue
-		}
-		l := &lookups[t.lookup]
-		if t.lookup, t.sure = noLookup, t.sure && l.current; l.found == present {
-			t.value = l.value
-		}
-	}
-}
-
-// prefetchBeneath fetches the entries or xattrs that a call needs of its inode.
-// For a List it returns the page, if it can.
-func (r *reader) prefetchBeneath(t *target) (p *page) {
-	var n node
-	n.parse(t.inode, t.value)
-	kept := len(r.values)
-	switch r.call = t.call; r.call.Op {
-	case meta.OpGetXattr, meta.OpSetXattr, meta.OpRemoveXattr:
-		r.xattr(&n)
-	case meta.OpUnlink:
+	case r.call.Op == meta.OpUnlink && n.exists():
 		for range r.names(tableXattr, n.number, "", n.decode().xattrs) {
 			// Reading them has brought their pages in.
 		}
-	case meta.OpList:
-		if n.isDirectory() && t.sure {
-			p = r.findPage(&n)
-		}
 	}
-	r.values = r.values[:kept]
-	return p
+}
+
+// leaveHints copies the drafts out of the scratch space, in the order of their use.
+func (r *reader) leaveHints() {
+	a := &r.ahead
+	hints, places, records := slices.Clone(a.hints), slices.Clone(a.places), slices.Clone(a.records)
+	size := 0
+	for i := range places {
+		size += len(places[i].route.slots) + len(places[i].route.guards)
+	}
+	for i := range records {
+		size += len(records[i].value)
+	}
+	room := make([]byte, 0, size)
+	move := func(b *[]byte) {
+		room = append(room, *b...)
+		*b, room = slices.Clip(room), room[len(room):]
+	}
+	for i := range hints {
+		h := &hints[i]
+		h.places, places = places[:len(h.places)], places[len(h.places):]
+		h.records, records = records[:len(h.records)], records[len(h.records):]
+		for j := range h.places {
+			move(&h.places[j].route.slots)
+			move(&h.places[j].route.guards)
+		}
+		for j := range h.records {
+			move(&h.records[j].value)
+		}
+		r.m.hints.leave(a.calls[i], h)
+	}
 }

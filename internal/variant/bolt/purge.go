@@ -69,7 +69,7 @@ func (m *machine) purgeEvents() {
 	g := &m.globals
 	for n := 0; n < meta.PurgeRecords && g.firstEvent < g.nextEvent; n++ {
 		if !m.feedOverflows() {
-			m.begin(nil)
+			m.begin(nil, nil)
 			if e, ok := m.event(g.firstEvent); !ok || e.time+meta.FeedKeepNanos > m.round.WallTime {
 				return
 			}

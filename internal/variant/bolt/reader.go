@@ -1,9 +1,8 @@
 package bolt
 
 import (
-	"bytes"
 	"cmp"
-	"iter"
+	"slices"
 
 	"ledgerline/meta"
 )
@@ -12,135 +11,70 @@ import (
 type reader struct {
 	m    *machine
 	call *meta.Call
-	// prefetching is set if rounds may be applied meanwhile. The reader then
-	// stays out of the overlay's trees, and what it sees may be out of date.
+	hint *hint // nil if there is none
+	asOf tick  // when the call began
+	// prefetching is set if rounds may be applied meanwhile. Each record is then as
+	// it was at asOf or some time since, so two of them need not agree.
 	prefetching bool
-	// outdated is set once that may have happened during this call.
-	outdated bool
 	// err is the first failure of the store. Records read after it seem absent,
 	// and whatever is computed from them must be discarded.
 	err error
 
-	// These are noted when the call begins, before anything is read.
-	asOf         tick
-	routeChanges uint64
-
 	key    []byte
-	values []byte // every value returned during this call
+	values []byte // what was returned during this call
 
-	batch      batch
-	targets    []target  // of a prefetch
-	descents   []descent // of a prefetch
-	hintedPage *page
-	listed     []listedEntry // of a List
-	draft      []byte        // of a page
+	search search
+	single [1]lookup
+	router router
+	lister lister
+	ahead  lookahead
 
-	start   []byte // the rest is for names
-	merger  merger
-	cursors []runCursor
+	listed [][]byte // the names of a List, or the records of a page
+	inodes []lookup // of those
+	draft  []byte   // of a page
 }
 
 // begin turns to a new call, and forgets the values of the last.
-func (r *reader) begin(call *meta.Call) {
-	r.call, r.values, r.outdated, r.hintedPage = call, r.values[:0], false, nil
-	r.asOf, r.routeChanges = r.m.stamps.now(), r.m.routes.changes.Load()
+func (r *reader) begin(call *meta.Call, h *hint) {
+	r.call, r.hint, r.asOf, r.values = call, h, r.m.stamps.now(), r.values[:0]
 }
 
 func (r *reader) fail(err error) { r.err = cmp.Or(r.err, err) }
 
 // get returns a record's value, which lasts until the next call.
 func (r *reader) get(table byte, number uint64, name string) ([]byte, bool) {
-	r.key = appendKey(r.key[:0], table, number, name)
-	hash, start := hashKey(r.key), len(r.values)
-	var found presence
-	var ticket uint64
-	if r.values, found, ticket = r.m.cache.get(r.values, r.key, hash); found == unknown {
-		var current bool
-		if found, current = r.fetch(hash); current {
-			r.m.cache.fill(r.key, hash, r.values[start:], found, ticket)
+	k := recordKey{table, number, name}
+	if value, found := r.recall(k); found != unknown {
+		return value, found == present
+	}
+	r.fetch(r.want(r.single[:0], k))
+	l := &r.single[0]
+	if r.prefetching && r.hint != nil {
+		r.hint.learn(l)
+	}
+	return l.value, l.found == present
+}
+
+// want appends a lookup for fetch.
+func (r *reader) want(lookups []lookup, k recordKey) []lookup {
+	hash := k.secretHash()
+	r.m.stamps.warm(hash)
+	return append(lookups, lookup{recordKey: k, hash: hash})
+}
+
+// fetch finds many records together. Their values last until the next call.
+func (r *reader) fetch(lookups []lookup) {
+	layers := r.m.overlay.layers.Load()
+	for i := range lookups {
+		l := &lookups[i]
+		if l.value, l.found = layers.get(l.recordKey, l.hash, r.m.stamps.of(l.hash)); l.found == unknown {
+			r.search.add(l, r.m.store.recency)
 		}
 	}
-	return r.values[start:len(r.values):len(r.values)], found == present
-}
-
-// getRecent looks for a key in the overlay. If it stays unknown, current says
-// whether the store is sure to have the present value.
-//
-// This must come before the store is pinned: a change that has left the one is
-// then sure to be in the other.
-func (r *reader) getRecent(key []byte, hash uint64) (value []byte, found presence, current bool) {
-	if !r.prefetching {
-		value, found = r.m.overlay.get(key, hash)
-		return value, found, true
-	}
-	current = !r.m.overlay.mayHold(hash)
-	r.outdated = r.outdated || !current
-	return nil, unknown, current
-}
-
-// fetch appends the value of r.key to r.values, from beneath the cache.
-func (r *reader) fetch(hash uint64) (found presence, current bool) {
-	value, found, current := r.getRecent(r.key, hash)
-	if found != unknown {
-		r.values = append(r.values, value...)
-		return found, current
-	}
-	v := r.m.store.pin()
-	value, found, err := v.get(r.key, hash, &r.batch.window)
-	r.values = append(r.values, value...)
-	r.m.store.unpin(v)
-	if err != nil {
+	if len(r.search.probes) > 0 {
+		var err error
+		r.values, err = r.search.run(r.m.store, r.values)
 		r.fail(err)
-		return absent, false
-	}
-	return found, current
-}
-
-// names yields, ascending, the names after the given one and their values among
-// a directory's entries or an inode's xattrs. Both last for one step only.
-//
-// count is how many the inode says it has. Once all are seen, there is no need
-// to wade through the deletions that may follow.
-func (r *reader) names(table byte, number uint64, after string, count uint64) iter.Seq2[[]byte, []byte] {
-	return func(yield func(name, value []byte) bool) {
-		if count == 0 {
-			return
-		}
-		v := r.m.store.pin()
-		defer r.m.store.unpin(v)
-		r.start = append(appendKey(r.start[:0], table, number, after), 0)
-		r.seek(v)
-		for c := r.merger.next(); c != nil && bytes.HasPrefix(c.Key, r.start[:prefixBytes]); c = r.merger.next() {
-			if c.Deleted {
-				continue
-			}
-			if count--; !yield(c.Key[prefixBytes:], c.Value) || count == 0 {
-				break
-			}
-		}
-		r.fail(r.merger.err)
-	}
-}
-
-// seek points the merger at r.start, in each layer that may hold its prefix.
-func (r *reader) seek(v *view) {
-	hash := hashKey(r.start[:prefixBytes])
-	r.merger.reset()
-	for _, g := range r.m.overlay.list() {
-		if !r.prefetching && g.mayHold(hash) {
-			r.merger.add(g.seek(r.start))
-		}
-	}
-	if len(r.cursors) < len(v.namespace) {
-		r.cursors = make([]runCursor, len(v.namespace))
-	}
-	for i, run := range v.namespace {
-		body, err := run.candidate(r.start, hash)
-		r.fail(err)
-		if body != nil {
-			r.cursors[i].seek(run, r.start)
-			r.merger.add(&r.cursors[i])
-		}
 	}
 }
 
@@ -156,10 +90,16 @@ func (r *reader) node(number uint64) (n node, ok bool) {
 // linkedNode returns an inode that an entry or a handle refers to.
 func (r *reader) linkedNode(number uint64) (node, bool) {
 	n, ok := r.node(number)
-	if !ok && !r.prefetching {
-		r.fail(corrupt("inode %d is referred to, but missing", number))
+	if !ok {
+		r.missLinked(number)
 	}
 	return n, ok
+}
+
+func (r *reader) missLinked(inode uint64) {
+	if !r.prefetching {
+		r.fail(corrupt("inode %d is referred to, but missing", inode))
+	}
 }
 
 // child returns the inode of a directory's entry.
@@ -176,8 +116,8 @@ func entryInode(entry []byte) uint64 {
 	return d.uint()
 }
 
-// hold returns a copy of s that lasts until the next call.
-func (r *reader) hold(s string) []byte {
-	r.values = append(r.values, s...)
-	return r.values[len(r.values)-len(s):]
+// keep returns a copy of b that lasts until the next call.
+func (r *reader) keep(b []byte) []byte {
+	r.values = append(r.values, b...)
+	return slices.Clip(r.values[len(r.values)-len(b):])
 }

@@ -5,7 +5,9 @@ import "ledgerline/meta"
 func (m *machine) Read(call *meta.Call, dst []byte) ([]byte, error) {
 	r := m.borrowReader(false)
 	defer m.readers.Put(r)
-	r.begin(call)
+	r.begin(call, m.hints.take(call))
+	r.hint.warmParts()
+	m.hints.warmFollowing(call)
 	out := beginReply(dst)
 	code := r.read(&out)
 	return out.end(code), r.err

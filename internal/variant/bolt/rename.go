@@ -115,7 +115,7 @@ func (m *machine) applyMove(v *move) {
 func (m *machine) place(in *inode, l *location) {
 	in.parent = l.dir.number
 	if in.isDirectory() {
-		in.text = m.hold(l.name)
+		in.text = bytesOf(l.name)
 	}
 	m.putEntry(l, &in.node)
 	m.stamp(in)

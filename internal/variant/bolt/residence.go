@@ -9,10 +9,18 @@ import (
 )
 
 // Every page of a mapping that a process has touched counts as its memory, and
-// the kernel maps many at each touch. So bbolt's mapping mostly serves to find
-// where in the file a segment lies. Its blocks are then read from there, and
-// its index is copied into memory for as long as there is room. Only a bounded
-// set of segments is looked up in the mapping itself, which is quicker.
+// the kernel maps many at each touch. So only a bounded set of segments is used
+// in bbolt's mapping. For the others it serves to find where in the file they lie,
+// and their blocks are read from there. Indexes are copied into memory for as long
+// as there is room.
+
+const (
+	// maxMappedStore is the size, as a multiple of Options.MemoryBytes, beyond which
+	// nothing is mapped.
+	maxMappedStore = 2
+	// The cache of records has a byte for so many that do not fit in memory.
+	bytesPerCachedByte = 16
+)
 
 // An extent is where bbolt has put a segment's two values.
 type extent struct {
@@ -63,7 +71,7 @@ func (s *segment) locate() (body *segmentBody, err error) {
 }
 
 func (s *segment) parse(blocksLen int, index []byte) (*segmentBody, error) {
-	body, ok := parseIndex(blocksLen, index)
+	body, ok := s.parseIndex(blocksLen, index)
 	if !ok {
 		return nil, corrupt("segment %d of file %d is damaged", s.number, s.file.number)
 	}
@@ -85,55 +93,71 @@ func (f *file) readAt(dst []byte, offset int64) error {
 	return err
 }
 
+// settle decides what of the disk runs is in memory. s.commitMu must be held.
+func (s *store) settle(runs []*run) error {
+	room, total := s.memoryBytes/100*residentPercent, measure(runs).bytes
+	room -= s.records.want((total - room) / bytesPerCachedByte)
+	room, err := s.keepIndexes(runs, room)
+	if err != nil {
+		return err
+	}
+	// The kernel may not have all of a large store, and a page fault that waits
+	// for the disk holds up its thread and the collector.
+	if total > maxMappedStore*s.memoryBytes {
+		room = 0
+	}
+	// Inodes come first, because a List needs many.
+	left := mapSegments(runs, false, mapSegments(runs, true, room))
+	s.reserveMapped(room - left)
+	return nil
+}
+
 // keepIndexes makes the indexes of runs resident, newest first, until they fill
-// their share of memory, and lets go of the rest. s.commitMu must be held.
-func (s *store) keepIndexes(runs []*run) error {
-	room := s.memoryBytes / indexShare
+// the room, and lets go of the rest. It returns the room that is left.
+func (s *store) keepIndexes(runs []*run, room int) (int, error) {
 	for _, r := range runs {
 		for _, segment := range r.segments {
 			if room <= 0 || s.isStopping() {
-				if body := segment.body.Swap(nil); body != nil && body.mapped.Swap(false) {
-					body.file.dropPages()
+				if body := segment.body.Swap(nil); body != nil {
+					body.setMapped(false)
 				}
 				continue
 			}
 			body, err := segment.load()
 			if err != nil {
-				return err
+				return 0, err
 			}
 			segment.body.Store(body)
 			room -= len(body.index) + len(asBytes(body.signposts))
 		}
 	}
-	s.chooseMapped(runs)
-	return nil
+	return room, nil
 }
 
-// chooseMapped picks the segments that lookups use in place: the newest of
-// inodes, of which a List needs many. It picks none in a store so large that the
-// kernel may not have them, because a page fault that waits for the disk holds
-// up its thread and the collector. s.commitMu must be held.
-func (s *store) chooseMapped(runs []*run) {
-	most, total := s.memoryBytes/mappedShare, 0
-	if measure(runs).bytes > s.memoryBytes {
-		most = 0
-	}
-	for _, r := range runs {
+// mapSegments has lookups use in place as many segments of one kind as fit in the
+// room, and returns what is left. The oldest come first: they change least often.
+func mapSegments(runs []*run, ofInodes bool, room int) int {
+	for _, r := range slices.Backward(runs) {
 		for _, segment := range r.segments {
-			body := segment.body.Load()
-			if body == nil || body.file == nil || segment.last[0] != tableInode {
-				continue
-			}
-			chosen := total+segment.bytes <= most
-			if chosen {
-				total += segment.bytes
-			}
-			if body.mapped.Swap(chosen) && !chosen {
-				body.file.dropPages()
+			if body := segment.body.Load(); body != nil && body.file != nil && body.ofInodes == ofInodes {
+				fits := len(body.blocks) <= room
+				if body.setMapped(fits); fits {
+					room -= len(body.blocks)
+				}
 			}
 		}
 	}
-	s.reserveMapped(total)
+	return room
+}
+
+func (b *segmentBody) setMapped(mapped bool) {
+	switch was := b.mapped.Swap(mapped); {
+	case mapped && !was:
+		adviseNeeded(b.file.fd, b.offset, len(b.blocks))
+	case was && !mapped:
+		start := b.offset &^ int64(os.Getpagesize()-1)
+		adviseUnneeded(b.file.db.Info().Data+uintptr(start), b.offset-start+int64(len(b.blocks)))
+	}
 }
 
 func (s *store) reserveMapped(bytes int) {
@@ -145,7 +169,7 @@ func (s *store) reserveMapped(bytes int) {
 func (s *store) loadIndexes() {
 	s.commitMu.Lock()
 	defer s.commitMu.Unlock()
-	if err := s.keepIndexes(s.view.Load().disk); err != nil {
+	if err := s.settle(s.view.Load().disk); err != nil {
 		s.fail(err)
 	}
 }

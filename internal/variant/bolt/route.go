@@ -3,15 +3,19 @@ package bolt
 import (
 	"cmp"
 	"encoding/binary"
+	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync/atomic"
+
+	"github.com/dchest/siphash"
 
 	"ledgerline/meta"
 )
 
 const (
-	maxRoutePath = 400 // a longer one would not fit in a set
-	changeSlots  = 16 << 10
+	maxRoutePath = 1024 // finding a route that is not cached hashes each start of its path
+	changeSlots  = 32 << 10
 	searchByAll  = 0o111
 )
 
@@ -22,18 +26,34 @@ const (
 // Instead the change is counted, and noted in the directory's slot. A route is
 // good while no directory on it has a note later than the route itself.
 type routes struct {
-	cache     cache
+	cache     *cache
+	secret    [2]uint64 // a machine's own, so that it finds no route of an earlier one
 	changes   atomic.Uint64
 	changedAt [changeSlots]atomic.Uint64
 }
 
-// A route is encoded as uints: its directory and its birth, and then for each
-// directory from the start to that one its slot and mode, followed by its uid
-// and gid unless everybody may search it.
+// A route leads from a starting inode to a directory.
 type route struct {
-	dir   uint64
-	birth uint64 // routes.changes before any of it was read
-	chain []byte
+	dir  uint64 // 0 if there is no route
+	asOf uint64 // a count of routes.changes at which it was good
+	// slots holds the slot of each directory on the way, in 16 bits. guards holds as
+	// uints the mode, uid and gid of those that not everybody may search.
+	slots, guards []byte
+}
+
+// A routeKey stands for a start and a path. It is their 128-bit SipHash, under a
+// key that clients do not know, so two never share one.
+type routeKey [16]byte
+
+func (k *routeKey) hash() uint64 { return binary.LittleEndian.Uint64(k[:]) }
+
+func (t *routes) init(c *cache) { t.cache, t.secret = c, [2]uint64{rand.Uint64(), rand.Uint64()} }
+
+func (t *routes) key(at uint64, path string) (k routeKey) {
+	low, high := siphash.Hash128(t.secret[0]^cmp.Or(at, meta.Root), t.secret[1], bytesOf(path))
+	binary.LittleEndian.PutUint64(k[:], low)
+	binary.LittleEndian.PutUint64(k[8:], high)
+	return k
 }
 
 // invalidate ends the routes through n. It must follow the changes to the records.
@@ -45,9 +65,68 @@ func (t *routes) invalidate(n *node) {
 	}
 }
 
+// renew reports whether a route is still good, and if so brings it up to date.
+func (t *routes) renew(way *route) bool {
+	changes := t.changes.Load()
+	for i := 0; i < len(way.slots) && changes != way.asOf; i += 2 {
+		if t.changedAt[binary.LittleEndian.Uint16(way.slots[i:])].Load() > way.asOf {
+			return false
+		}
+	}
+	way.asOf = changes
+	return true
+}
+
+func (r *reader) maySearchAll(way *route) bool {
+	for d := (decoder{data: way.guards}); d.more(); {
+		if !r.may(maySearch, permissions{mode: uint32(d.uint()), uid: uint32(d.uint()), gid: uint32(d.uint())}) {
+			return false
+		}
+	}
+	return true
+}
+
+// cachedRoute returns a route, if it is cached and still good.
+func (r *reader) cachedRoute(k *routeKey) (route, bool) {
+	start := len(r.values)
+	var found presence
+	if r.values, found = r.m.routes.cache.get(r.values, k[:], k.hash()); found != present {
+		return route{}, false
+	}
+	way := decodeRoute(r.values[start:])
+	return way, r.m.routes.renew(&way)
+}
+
+func decodeRoute(encoded []byte) route {
+	d := decoder{data: slices.Clip(encoded)}
+	return route{dir: d.uint(), asOf: d.uint(), slots: d.bytes(), guards: d.rest()}
+}
+
+// extendRoute caches and returns a route that goes one step further, to the inode
+// that was looked up. There is none unless that is a directory.
+func (r *reader) extendRoute(way route, k *routeKey, inode *lookup) route {
+	var dir node
+	if inode.found == present {
+		dir.parse(inode.number, inode.value)
+	}
+	if !dir.isDirectory() {
+		return route{}
+	}
+	encoded := append(appendUints(r.values, dir.number, way.asOf, uint64(len(way.slots)+2)), way.slots...)
+	encoded = append(binary.LittleEndian.AppendUint16(encoded, uint16(dir.number%changeSlots)), way.guards...)
+	if dir.mode&searchByAll != searchByAll {
+		encoded = appendUints(encoded, uint64(dir.mode), uint64(dir.uid), uint64(dir.gid))
+	}
+	r.values, encoded = encoded, encoded[len(r.values):]
+	r.m.routes.cache.put(k[:], k.hash(), encoded, present)
+	return decodeRoute(encoded)
+}
+
 // splitPath returns the last component of a path and what comes before it.
 func splitPath(path string) (dir, name string) {
-	path = strings.TrimRight(path, "/")
+	for path != "" && path[len(path)-1] == '/' {
+		path = path[:len(path)-1]
+	}
 	split := strings.LastIndexByte(path, '/') + 1
 	return path[:split], path[split:]
 }
@@ -55,87 +134,4 @@ func splitPath(path string) (dir, name string) {
 // isPlainName reports whether a component can be the name of an entry.
 func isPlainName(name string) bool {
 	return name != "" && name != "." && name != ".." && len(name) <= meta.MaxName
-}
-
-// routeKey builds in r.key the key of a route, and returns its hash.
-func (r *reader) routeKey(at uint64, path string) uint64 {
-	r.key = append(binary.AppendUvarint(r.key[:0], cmp.Or(at, meta.Root)), path...)
-	return hashKey(r.key)
-}
-
-// shortcut returns the directory at a path, if the way to it is plain and the
-// caller may search all of it. In any other case, a walk finds the answer.
-func (r *reader) shortcut(at uint64, path string) (dir uint64, ok bool) {
-	if len(path) > maxRoutePath {
-		return 0, false
-	}
-	found, ok := r.route(at, path)
-	return found.dir, ok
-}
-
-// cachedRoute returns a route that is cached and still good. Otherwise its dir
-// is 0, and the ticket is for a fill.
-func (r *reader) cachedRoute(at uint64, path string) (_ route, permitted bool, ticket uint64) {
-	start, hash := len(r.values), r.routeKey(at, path)
-	var found presence
-	if r.values, found, ticket = r.m.routes.cache.get(r.values, r.key, hash); found == present {
-		d := decoder{data: r.values[start:]}
-		cached := route{dir: d.uint(), birth: d.uint(), chain: d.rest()}
-		if good, permitted := r.checkRoute(cached); good {
-			return cached, permitted, ticket
-		}
-	}
-	return route{}, false, ticket
-}
-
-func (r *reader) route(at uint64, path string) (route, bool) {
-	routes := &r.m.routes
-	birth := routes.changes.Load()
-	cached, permitted, ticket := r.cachedRoute(at, path)
-	if cached.dir != 0 {
-		return cached, permitted
-	}
-	parent, dir := r.lastStep(at, path)
-	if !dir.isDirectory() {
-		return route{}, false
-	}
-	start := len(r.values)
-	r.values = appendUints(r.values, dir.number, birth)
-	chainStart := len(r.values)
-	r.values = appendUints(append(r.values, parent.chain...), dir.number%changeSlots, uint64(dir.mode))
-	if dir.mode&searchByAll != searchByAll {
-		r.values = appendUints(r.values, uint64(dir.uid), uint64(dir.gid))
-	}
-	if !r.outdated && r.err == nil {
-		hash := r.routeKey(at, path)
-		routes.cache.fill(r.key, hash, r.values[start:], present, ticket)
-	}
-	return route{dir: dir.number, birth: birth, chain: r.values[chainStart:]}, r.may(maySearch, dir.permissions)
-}
-
-// lastStep returns the inode at a plain path, if any, and the route before it.
-func (r *reader) lastStep(at uint64, path string) (parent route, n node) {
-	parentPath, name := splitPath(path)
-	if name == "" {
-		n, _ = r.node(cmp.Or(at, meta.Root))
-	} else if isPlainName(name) {
-		var ok bool
-		if parent, ok = r.route(at, parentPath); ok {
-			n, _ = r.child(parent.dir, name)
-		}
-	}
-	return parent, n
-}
-
-func (r *reader) checkRoute(cached route) (good, permitted bool) {
-	good, permitted = true, true
-	for d := (decoder{data: cached.chain}); d.more(); {
-		if r.m.routes.changedAt[d.uint()].Load() > cached.birth {
-			good = false
-		}
-		if mode := uint32(d.uint()); mode&searchByAll != searchByAll {
-			permitted = r.may(maySearch, permissions{mode: mode, uid: uint32(d.uint()), gid: uint32(d.uint())}) && permitted
-		}
-	}
-	return good, permitted
 }

@@ -2,6 +2,7 @@ package bolt
 
 import (
 	"bytes"
+	"math/bits"
 	"slices"
 
 	"ledgerline/internal/record"
@@ -14,12 +15,21 @@ type run struct {
 	starts, ends []head // of each segment's first and last key
 	files        []*file
 	tally
+	history
+
+	// The segments of inodes again, with the first and last number in each.
+	inodeSegments          []*segment
+	inodeStarts, inodeEnds []uint64
 }
 
 func (r *run) addSegment(s *segment) {
 	r.segments = append(r.segments, s)
 	r.starts, r.ends = append(r.starts, headOf(s.first)), append(r.ends, headOf(s.last))
 	r.add(s.tally)
+	if isInodeKey(s.first) {
+		r.inodeSegments = append(r.inodeSegments, s)
+		r.inodeStarts, r.inodeEnds = append(r.inodeStarts, keyNumber(s.first)), append(r.inodeEnds, keyNumber(s.last))
+	}
 }
 
 func (r *run) addFile(f *file) {
@@ -51,30 +61,32 @@ func (r *run) spanning(key []byte, wanted head) *segment {
 	return nil
 }
 
-// holder returns the segment that may hold key, or nil.
-func (r *run) holder(key []byte, hash uint64) (*segmentBody, error) {
-	if s := r.spanning(key, headOf(key)); s != nil {
-		return s.loadIfMayHold(hash)
+// spanningInode is spanning for an inode. Its search has no branch to mispredict.
+func (r *run) spanningInode(number uint64) *segment {
+	ends := r.inodeEnds
+	if len(ends) == 0 || number < r.inodeStarts[0] || number > ends[len(ends)-1] {
+		return nil
 	}
-	return nil, nil
+	at := 0
+	for left := len(ends); left > 1; left -= left / 2 {
+		_, below := bits.Sub64(ends[at+left/2-1], number, 0)
+		at += left / 2 & -int(below)
+	}
+	if number < r.inodeStarts[at] {
+		return nil
+	}
+	return r.inodeSegments[at]
 }
 
-// candidate returns the first segment that reaches key, or nil if its filter
-// rules out hash.
-func (r *run) candidate(key []byte, hash uint64) (*segmentBody, error) {
-	i := r.findSegment(key, headOf(key))
-	if i == len(r.segments) {
-		return nil, nil
+// mayHoldNames reports whether the run may have a key from start on with the same
+// prefix, whose hash is given.
+func (r *run) mayHoldNames(start []byte, hash uint64) (bool, error) {
+	i := r.findSegment(start, headOf(start))
+	if i == len(r.segments) || r.starts[i].high > leadingWord(start) {
+		return false, nil
 	}
-	return r.segments[i].loadIfMayHold(hash)
-}
-
-func (s *segment) loadIfMayHold(hash uint64) (*segmentBody, error) {
-	body, err := s.load()
-	if err != nil || !body.mayHold(hash) {
-		return nil, err
-	}
-	return body, nil
+	body, err := r.segments[i].load()
+	return err == nil && body.mayHold(hash), err
 }
 
 // measure adds up runs.
@@ -118,10 +130,10 @@ type runBuilder struct {
 }
 
 func (b *runBuilder) put(c *record.Change) {
-	b.segment.put(c)
-	if b.segment.full() {
+	if !b.segment.accepts(c.Key) {
 		b.run.addSegment(b.segment.finish())
 	}
+	b.segment.put(c)
 }
 
 // finish returns the run and leaves the builder empty.
@@ -152,5 +164,6 @@ func mergeInMemory(runs []*run, deletions deletionPolicy) (*run, error) {
 			b.put(c)
 		}
 	}
+	b.run.history = historyOf(runs)
 	return b.finish(), m.err
 }

@@ -6,18 +6,14 @@ import "sync/atomic"
 // t on stays true until a change is stamped with a later tick.
 type tick uint64
 
-const (
-	keyStamps   = 16 << 10  // for hints, which last milliseconds: few, so they stay near the processor
-	inodeStamps = 512 << 10 // for pages, which last many seconds
-)
+const stampCount = 512 << 10
 
 // stamps say when records last changed. Records share stamps, so a record may
 // seem to have changed when it has not, but never the reverse.
 type stamps struct {
 	finished atomic.Uint64
 	_        [64]byte
-	keys     [keyStamps]uint32 // by hash; Prefetch may not use these
-	inodes   [inodeStamps]atomic.Uint32
+	changed  [stampCount]atomic.Uint32 // by secretHash: the low half of a tick
 }
 
 func (s *stamps) now() tick { return tick(s.finished.Load()) }
@@ -27,23 +23,17 @@ func (s *stamps) next() tick { return s.now() + 1 }
 
 func (s *stamps) finishRound() { s.finished.Add(1) }
 
-func (s *stamps) note(key []byte, hash uint64) {
-	s.keys[hash%keyStamps] = uint32(s.next())
-	if key[0] == tableInode {
-		s.inodes[keyNumber(key)%inodeStamps].Store(uint32(s.next()))
-	}
+func (s *stamps) note(hash uint64) { s.changed[hash%stampCount].Store(uint32(s.next())) }
+
+func (s *stamps) warm(hash uint64) { warm(&s.changed[hash%stampCount]) }
+
+// of returns the latest tick that a record's stamp can stand for.
+func (s *stamps) of(hash uint64) tick {
+	stamp := s.changed[hash%stampCount].Load()
+	next := s.next()
+	return next - tick(uint32(next)-stamp)
 }
 
-func (s *stamps) keyChanged(hash uint32, since tick) bool {
-	return s.isLater(s.keys[hash%keyStamps], since)
-}
-
-func (s *stamps) inodeChanged(number uint64, since tick) bool {
-	return s.isLater(s.inodes[number%inodeStamps].Load(), since)
-}
-
-// isLater reports whether a stamp, which is the low half of a tick, can stand
-// for one after since.
-func (s *stamps) isLater(stamp uint32, since tick) bool {
-	return tick(stamp-uint32(since)-1) < s.next()-since
-}
+// ofInode also covers the inode's entries and xattrs, since a write that changes
+// one of those puts the inode too.
+func (s *stamps) ofInode(number uint64) tick { return s.of(number) }

@@ -19,6 +19,9 @@ import (
 func (s *store) Start(leaseTime uint64, now time.Duration) (variant.Machine, error) {
 	m := &machine{store: s, lastPurge: now, pages: newPages(s.memoryBytes), hints: new(hints), stamps: new(stamps)}
 	m.opened.reserve(0)
+	m.orphans = make(map[uint64]bool)
+	m.overlay.layers.Store(new(layers))
+	m.routes.init(s.routes)
 	m.reader.m = m
 	m.timers.init(leaseTime, now)
 	var err error
@@ -29,7 +32,6 @@ func (s *store) Start(leaseTime uint64, now time.Duration) (variant.Machine, err
 	if err := l.load(); err != nil {
 		return nil, err
 	}
-	m.routes.cache, m.cache = s.arena.emptyCaches()
 	return m, nil
 }
 
@@ -125,7 +127,7 @@ func (l *loader) readRetries() error {
 
 func (l *loader) readHandles() error {
 	return l.readOwned(tableHandle, func(s *session, key []byte, d decoder) {
-		l.m.addHandle(s, binary.BigEndian.Uint64(key[prefixBytes:]), handle{inode: d.uint(), access: meta.Access(d.byte())})
+		l.m.addHandle(s, binary.BigEndian.Uint64(key[prefixBytes:]), handle{inode: d.uint(), access: meta.Access(d.byte()), inherited: true})
 	})
 }
 

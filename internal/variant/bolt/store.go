@@ -16,22 +16,27 @@ import (
 
 // Shares of Options.MemoryBytes, as divisors.
 const (
-	cacheShare   = 4  // the machine's caches
-	indexShare   = 6  // the resident indexes of segments in files
-	mappedShare  = 5  // the segments that are used in bbolt's mapping
+	routeShare   = 32 // the cache of routes
+	recordShare  = 8  // the cache of records that are not mapped
+	recencyShare = 256
 	backlogShare = 10 // unflushed changes at which Apply blocks
 	flushShare   = 32 // unflushed changes that start a flush, on average
 )
+
+// residentPercent of Options.MemoryBytes is for the indexes of segments in files,
+// the cache of records, and the segments that are used in bbolt's mapping.
+const residentPercent = 55
 
 var errClosed = errors.New("bolt: the store is closed")
 
 // store implements variant.Store.
 type store struct {
-	dir         string
-	memoryBytes int
-	view        atomic.Pointer[view]
-	arena       *arena
-	lastFile    atomic.Uint64 // the highest file number in use
+	dir             string
+	memoryBytes     int
+	view            atomic.Pointer[view]
+	recency         recency
+	records, routes *cache        // the latter is lent to the machine
+	lastFile        atomic.Uint64 // the highest file number in use
 
 	// Apply and Load keep their builders, for the buffers.
 	liveBuilder, recentBuilder runBuilder
@@ -67,15 +72,14 @@ func Open(options variant.Options) (variant.Store, error) {
 	if err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
-	arena, err := newArena(int(options.MemoryBytes / cacheShare))
-	if err != nil {
-		closeFiles(filesOf(runs.disk...))
-		return nil, errors.Join(err, db.Close())
-	}
 	s := &store{
-		dir: options.Dir, memoryBytes: int(options.MemoryBytes), arena: arena,
+		dir: options.Dir, memoryBytes: int(options.MemoryBytes), recency: newRecency(int(options.MemoryBytes / recencyShare)),
 		manifestDB: db, manifest: m, mark: m.mark,
 		merging: make(map[*run]bool), stopping: make(chan struct{}),
+	}
+	if err := s.makeCaches(); err != nil {
+		closeFiles(filesOf(runs.disk...))
+		return nil, errors.Join(err, db.Close())
 	}
 	s.changed.L, s.flushBytes = &s.mu, jitter(s.memoryBytes/flushShare)
 	s.lastFile.Store(slices.Max(append(m.files(), 0)))
@@ -90,6 +94,16 @@ func Open(options variant.Options) (variant.Store, error) {
 		s.workers.Go(func() { s.work(s.nextCompaction) })
 	}
 	return s, nil
+}
+
+func (s *store) makeCaches() (err error) {
+	if s.records, err = newCache(s.memoryBytes / recordShare); err != nil {
+		return err
+	}
+	if s.routes, err = newCache(s.memoryBytes / routeShare); err != nil {
+		return errors.Join(err, s.records.release())
+	}
+	return nil
 }
 
 // openLayout opens the runs of the namespace, and reads the live tables into memory.
@@ -160,6 +174,17 @@ func (s *store) Marks() (oldest, newest uint64) {
 }
 
 func (s *store) Apply(checkpoint uint64, changes record.Batch) error {
+	number := batchNumber(s.added + 1)
+	s.recency.note(changes, number)
+	return s.add(checkpoint, changes, history{notedFrom: number, newest: number})
+}
+
+// Load leaves the checkpoint where it is. Its many keys are not worth noting.
+func (s *store) Load(records record.Batch) error {
+	return s.add(0, records, history{newest: batchNumber(s.added + 1)})
+}
+
+func (s *store) add(checkpoint uint64, changes record.Batch, h history) error {
 	if err := s.await(s.hasRoom); err != nil {
 		return err
 	}
@@ -171,6 +196,7 @@ func (s *store) Apply(checkpoint uint64, changes record.Batch) error {
 		}
 	}
 	live, recent := s.liveBuilder.finish(), s.recentBuilder.finish()
+	recent.history = h
 	s.update(func(v *view) {
 		v.live, v.recent = pushRun(v.live, live), pushRun(v.recent, recent)
 		v.checkpoint = max(v.checkpoint, checkpoint)
@@ -185,9 +211,6 @@ func (s *store) hasRoom() bool {
 	return measure(v.recent).bytes <= s.memoryBytes/backlogShare &&
 		len(v.recent) < maxMemoryRuns && len(v.live) < maxMemoryRuns
 }
-
-// Load is an Apply that leaves the checkpoint where it is.
-func (s *store) Load(records record.Batch) error { return s.Apply(0, records) }
 
 func (s *store) Scan(start, end []byte, yield func(key, value []byte) bool) error {
 	v := s.pin()
@@ -249,5 +272,5 @@ func (s *store) Close() error {
 	s.update(func(v *view) { v.layout = layout{} })
 	s.closing.Wait()
 	s.reserveMapped(0)
-	return errors.Join(s.arena.release(), s.manifestDB.Close())
+	return errors.Join(s.records.release(), s.routes.release(), s.manifestDB.Close())
 }

@@ -33,6 +33,9 @@ func openSmall(t testing.TB, dir string) *store {
 
 // randomKey draws from a small set in which many keys are prefixes of others.
 func randomKey(rng *rand.Rand) string {
+	if rng.IntN(3) == 0 { // inodes, in clumps that lie unevenly and far apart
+		return string(appendKey(nil, tableInode, rng.Uint64N(2000)+1<<(4*rng.IntN(11)), ""))
+	}
 	name := make([]byte, rng.IntN(7))
 	for i := range name {
 		name[i] = "\x00a\xff"[rng.IntN(3)]
@@ -66,19 +69,32 @@ func contents(s variant.Store) (map[string]string, error) {
 	})
 }
 
+// lookUp finds keys of the namespace in one search.
+func lookUp(t *testing.T, s *store, keys ...string) []lookup {
+	t.Helper()
+	var search search
+	lookups := make([]lookup, len(keys))
+	for i, key := range keys {
+		k := recordKey{key[0], keyNumber([]byte(key)), key[prefixBytes:]}
+		lookups[i] = lookup{recordKey: k, hash: k.secretHash()}
+		search.add(&lookups[i], s.recency)
+	}
+	_, err := search.run(s, nil)
+	must(t, err)
+	return lookups
+}
+
 func checkLookups(t *testing.T, s *store, rng *rand.Rand, state map[string]string) {
 	t.Helper()
-	v := s.pin()
-	defer s.unpin(v)
-	for range 500 {
-		key := []byte(randomKey(rng))
-		if isLive(key) {
-			continue
+	var keys []string
+	for len(keys) < 500 {
+		if key := randomKey(rng); !isLive([]byte(key)) {
+			keys = append(keys, key)
 		}
-		value, found, err := v.get(key, hashKey(key), new(window))
-		must(t, err)
-		if want, exists := state[string(key)]; string(value) != want || exists != (found == present) {
-			t.Fatalf("get(%q) = %q, %v; want %q, %v", key, value, found == present, want, exists)
+	}
+	for i, l := range lookUp(t, s, keys...) {
+		if want, exists := state[keys[i]]; string(l.value) != want || exists != (l.found == present) {
+			t.Fatalf("%q has %q, %v; want %q, %v", keys[i], l.value, l.found == present, want, exists)
 		}
 	}
 }
@@ -170,12 +186,12 @@ func TestIndexesStayWithinTheirShare(t *testing.T) {
 			}
 		}
 	}
-	if most := s.memoryBytes/indexShare + segmentBytes/4; resident > most || total < most {
+	if most := s.memoryBytes/100*residentPercent - hugePageBytes + segmentBytes/4; resident > most || total < most {
 		t.Fatalf("%d of %d bytes of indexes are resident, where %d may be", resident, total, most)
 	}
 	for i := 0; i < records; i += 499 {
-		if _, found, err := v.get(key(i), hashKey(key(i)), new(window)); found != present {
-			t.Fatalf("record %d is missing: %v", i, err)
+		if lookUp(t, s, string(key(i)))[0].found != present {
+			t.Fatalf("record %d is missing", i)
 		}
 	}
 }

@@ -16,27 +16,9 @@ type layout struct {
 type view struct {
 	layout
 	checkpoint uint64
-	namespace  []*run       // recent, then disk
-	pins       atomic.Int32 // counts the store while this is its current view; 0 is final
-}
-
-// get looks up a key of the namespace. The value lasts until the view is
-// unpinned or the window is used again.
-func (v *view) get(key []byte, hash uint64, w *window) ([]byte, presence, error) {
-	for _, r := range v.namespace {
-		body, err := r.holder(key, hash)
-		if err != nil {
-			return nil, unknown, err
-		}
-		if body == nil {
-			continue
-		}
-		block, err := w.block(body, body.findBlock(key), 1)
-		if value, found := findInBlock(block, key); found != unknown || err != nil {
-			return value, found, err
-		}
-	}
-	return nil, absent, nil
+	namespace  []*run        // recent, then disk
+	notedFrom  []batchNumber // of each of those
+	pins       atomic.Int32  // counts the store while this is its current view; 0 is final
 }
 
 // pin returns the current view. It takes no lock, so that no round ever waits
@@ -72,6 +54,9 @@ func (s *store) publish(edit func(*view)) {
 	v := &view{layout: old.layout, checkpoint: old.checkpoint}
 	edit(v)
 	v.namespace = slices.Concat(v.recent, v.disk)
+	for _, r := range v.namespace {
+		v.notedFrom = append(v.notedFrom, r.notedFrom)
+	}
 	v.pins.Store(1)
 	for _, f := range filesOf(v.disk...) {
 		f.views.Add(1)
@@ -79,4 +64,15 @@ func (s *store) publish(edit func(*view)) {
 	s.view.Store(v)
 	s.unpin(old)
 	s.changed.Broadcast()
+}
+
+// since returns the runs of the namespace that remain to be asked about a key
+// which has not changed since a batch.
+func (v *view) since(last batchNumber) []*run {
+	for i, notedFrom := range v.notedFrom {
+		if notedFrom <= last {
+			return v.namespace[i:]
+		}
+	}
+	return nil
 }

@@ -26,14 +26,15 @@ func (w *runWriter) merge(runs []*run, deletions deletionPolicy) (*run, error) {
 		if c.Deleted && deletions == dropDeletions {
 			continue
 		}
-		if b.put(c); b.full() {
+		if !b.accepts(c.Key) {
 			w.add(b.finish())
 		}
+		b.put(c)
 	}
 	if !b.empty() {
 		w.add(b.finish())
 	}
-	w.err = cmp.Or(w.err, m.err)
+	w.run.history, w.err = historyOf(runs), cmp.Or(w.err, m.err)
 	return w.finish()
 }
 

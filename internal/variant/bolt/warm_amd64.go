@@ -1,0 +1,6 @@
+package bolt
+
+import "unsafe"
+
+//go:noescape
+func warmBytes(from unsafe.Pointer, length uintptr)

@@ -1,0 +1,15 @@
+#include "textflag.h"
+
+// func warmBytes(from unsafe.Pointer, length uintptr)
+TEXT ·warmBytes(SB), NOSPLIT, $0-16
+	MOVQ from+0(FP), AX
+	MOVQ length+8(FP), BX
+	ADDQ AX, BX
+	ANDQ $-64, AX
+
+line:
+	PREFETCHT0 (AX)
+	ADDQ       $64, AX
+	CMPQ       AX, BX
+	JB         line
+	RET

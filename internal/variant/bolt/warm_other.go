@@ -1,0 +1,7 @@
+//go:build !amd64
+
+package bolt
+
+import "unsafe"
+
+func warmBytes(unsafe.Pointer, uintptr) {}
