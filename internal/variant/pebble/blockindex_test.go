@@ -18,7 +18,7 @@ func TestBlockIndexAgreesWithPlainSearch(t *testing.T) {
 		k := key{"dix"[random.IntN(3)], number, fmt.Sprint(random.IntN(50))}.append(nil)
 		return k[:min(1+random.IntN(30), len(k))]
 	}
-	for blocks := range 20 * blocksPerGroup {
+	for blocks := range 40 * blocksPerGroup {
 		separators := make([][]byte, blocks)
 		for i := range separators {
 			separators[i] = anyKey()
@@ -31,8 +31,8 @@ func TestBlockIndexAgreesWithPlainSearch(t *testing.T) {
 		for range 100 {
 			k := anyKey()
 			want, _ := slices.BinarySearchFunc(separators, k, bytes.Compare)
-			if h, ok := x.find(k, rankOf(k)); ok != (want < blocks) || ok && h.Offset != uint64(want) {
-				t.Fatalf("%x: got block %d (%v), want %d of %d", k, h.Offset, ok, want, blocks)
+			if got := x.find(boundOf(k)); got != want {
+				t.Fatalf("%x: got block %d, want %d of %d", k, got, want, blocks)
 			}
 		}
 	}

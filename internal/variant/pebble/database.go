@@ -10,28 +10,30 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// writebackBytes keeps writes to the shared disk small and steady.
-const writebackBytes = 512 << 10
+// formatVersion is stored with the mark. A store of any other counts as corrupt.
+const formatVersion = 2
 
 // markKey holds a database's checkpoint. It sorts before all other keys, which
 // begin at firstKey.
 var markKey, firstKey = []byte{0}, []byte{1}
 
 // database is what the two tiers have in common. It has no write-ahead log: the
-// host keeps every checkpoint after the mark, and that is log enough.
+// host keeps every checkpoint after the mark, and that is log enough. Nor does it use
+// Pebble's memtable: it changes by ingesting table files, several at once or none.
 type database struct {
 	db      *pebble.DB
 	dir     string
 	options *pebble.Options
+	fs      *pacedFS
 }
 
 // openDatabase completes the options, and returns the database and its mark.
-func openDatabase(dir string, o *pebble.Options, h *health) (database, uint64, error) {
+func openDatabase(dir string, o *pebble.Options, fs *pacedFS, h *health) (database, uint64, error) {
 	o.DisableWAL = true
 	o.Experimental.DisableIngestAsFlushable = func() bool { return true } // it relies on the log
 	o.FormatMajorVersion = pebble.FormatTableFormatV6
-	o.FS = bufferingFS{vfs.Default}
-	o.BytesPerSync = writebackBytes
+	o.FS = fs
+	o.CacheSize, o.MemTableSize = 1<<20, 256<<10
 	o.MaxManifestFileSize = 4 << 20
 	o.Logger = quietLogger{}
 	o.EventListener = h.listener()
@@ -44,7 +46,7 @@ func openDatabase(dir string, o *pebble.Options, h *health) (database, uint64, e
 	if err != nil {
 		return database{}, 0, errors.Join(classify(err), db.Close())
 	}
-	return database{db, dir, o}, mark, nil
+	return database{db, dir, o, fs}, mark, nil
 }
 
 func readMark(db *pebble.DB) (uint64, error) {
@@ -56,25 +58,31 @@ func readMark(db *pebble.DB) (uint64, error) {
 		return 0, err
 	}
 	defer closer.Close()
-	if len(value) != 8 {
-		return 0, errors.New("malformed mark")
+	if len(value) != 9 || value[0] != formatVersion {
+		return 0, errors.New("the mark is malformed, or of another format")
 	}
-	return binary.BigEndian.Uint64(value), nil
+	return binary.BigEndian.Uint64(value[1:]), nil
 }
 
-func encodeMark(checkpoint uint64) []byte { return binary.BigEndian.AppendUint64(nil, checkpoint) }
+func encodeMark(checkpoint uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte{formatVersion}, checkpoint)
+}
+
+func (d *database) close() error {
+	d.fs.hurry(true)
+	return d.db.Close()
+}
 
 // stage writes and syncs a table file for the database to ingest. What a crash
 // leaves behind is replaced the next time that the name is used.
-func (d *database) stage(name string, fill func(*sstable.Writer) error) (path string, err error) {
+func (d *database) stage(name string, level int, p *pace, fill func(*sstable.Writer) error) (path string, err error) {
 	path = d.dir + "." + name
 	file, err := vfs.Default.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return "", err
 	}
-	file = vfs.NewSyncingFile(buffered(file), vfs.SyncingFileOptions{BytesPerSync: writebackBytes})
-	options := d.options.MakeWriterOptions(bottomLevel, d.db.TableFormat())
+	options := d.options.MakeWriterOptions(level, d.db.TableFormat())
 	options.WritingToLowestLevel = false // or readers would skip the file's deletions
-	w := sstable.NewWriter(objstorageprovider.NewFileWritable(file), options)
+	w := sstable.NewWriter(objstorageprovider.NewFileWritable(newPacedFile(file, p)), options)
 	return path, errors.Join(fill(w), w.Close())
 }

@@ -1,10 +1,10 @@
 package pebble
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -15,8 +15,11 @@ import (
 )
 
 const (
-	bottomLevel  = 6
-	viewAttempts = 3
+	bottomLevel = 6
+
+	// A compaction begins once compactedFlushes overlap, and hurries at overdueFlushes.
+	compactedFlushes = 7
+	overdueFlushes   = 12
 
 	// loadFileBytes is the most of a Load that goes into one file. The files of a
 	// Load are written side by side, at most loadWriters at a time.
@@ -24,125 +27,175 @@ const (
 	loadWriters   = 4
 )
 
-// durableTier holds the long-lived tables under their own keys. Every batch
-// carries the mark, and Pebble flushes whole batches in order, so the disk
-// always holds exactly one checkpoint.
+// durableTier holds the long-lived tables under their own keys. Checkpoints gather
+// in a generation in memory, which Pebble ingests whole and with its mark, so the
+// disk always holds exactly one checkpoint. Pebble keeps and compacts the files;
+// reading them is the view's business.
 type durableTier struct {
 	database
 	checkpoint  uint64
-	filterBytes int64
+	memoryBytes int64
 
-	writing sync.Mutex           // held to change the database or the fields below
-	view    atomic.Pointer[view] // nil from a Load until the next flush
-	// upcoming is the filter of the view that a running flush is going to open.
-	upcoming keyFilter
+	view     atomic.Pointer[view]
+	changing sync.Mutex // held to replace the view
+
+	// renewing is held, before changing, to replace the view's files or map them. No
+	// file is removed meanwhile.
+	renewing sync.Mutex
+	serving  bool // from when the database is open until it begins to close
+	closing  chan struct{}
+	tender   sync.WaitGroup
 }
 
-func openDurable(dir string, memoryBytes int64, h *health) (*durableTier, error) {
+func durableOptions() *pebble.Options {
 	o := &pebble.Options{
-		CacheSize:                   max(memoryBytes/blockCacheShare, 8<<20),
-		MemTableSize:                uint64(min(max(memoryBytes/memtableShare, 1<<20), 64<<20)),
-		MemTableStopWritesThreshold: 4,
-		L0CompactionThreshold:       10, // twice the flushes that a compaction waits for
-		L0StopWritesThreshold:       40,
-		LBaseMaxBytes:               128 << 20,
-		MaxOpenFiles:                4000,
-		CompactionConcurrencyRange:  func() (int, int) { return 1, 2 },
+		L0CompactionThreshold:      2 * compactedFlushes,
+		L0StopWritesThreshold:      1000, // nothing is written but by ingesting, which it does not stop
+		LBaseMaxBytes:              256 << 20,
+		MaxOpenFiles:               200,
+		CompactionConcurrencyRange: func() (int, int) { return 1, 2 },
 	}
-	o.Experimental.ReadSamplingMultiplier = -1 // reads must not cause writes
 	for level := range o.Levels {
-		o.TargetFileSizes[level] = 16 << 20
-		o.Levels[level].IndexBlockSize = 1 << 20 // one index block a file spares each search a step
-		o.Levels[level].Compression = func() *sstable.CompressionProfile { return sstable.SnappyCompression }
+		o.TargetFileSizes[level] = tableFileBytes
+		o.Levels[level].IndexBlockSize = tableFileBytes
+		o.Levels[level].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression } // see packing.go
 		o.Levels[level].FilterPolicy = filterPolicy{}
 	}
 	// Most searches that come this far find their key.
 	o.Levels[bottomLevel].FilterPolicy = pebble.NoFilterPolicy
-	d, mark, err := openDatabase(dir, o, h)
-	if err != nil {
+	return o
+}
+
+func openDurable(dir string, memoryBytes int64, h *health) (*durableTier, error) {
+	t := &durableTier{memoryBytes: memoryBytes, closing: make(chan struct{})}
+	t.view.Store(&view{files: &fileSet{}, gaps: &gaps{}})
+	release := func(path string) {
+		if err := t.release(path); err != nil {
+			h.fail(err)
+		}
+	}
+	var err error
+	if t.database, t.checkpoint, err = openDatabase(dir, durableOptions(), newPacedFS(release), h); err != nil {
 		return nil, err
 	}
-	t := &durableTier{database: d, checkpoint: mark, filterBytes: memoryBytes / changedShare}
-	t.upcoming = newKeyFilter(t.filterBytes) // the memtable is empty, as after a flush
-	t.renewView()
+	t.renewing.Lock()
+	t.serving = true
+	err = t.renewFiles(func(*view) {})
+	t.renewing.Unlock()
+	if err != nil {
+		return nil, errors.Join(err, t.close())
+	}
+	t.tender.Go(t.tendFiles)
 	return t, nil
 }
 
-// renewView opens a view with the upcoming filter. That can fail, as when a
-// compaction has just removed a file, and then the old view serves on.
-func (t *durableTier) renewView() {
-	t.writing.Lock()
-	old := t.view.Load()
-	renewed := old
-	for range viewAttempts {
-		if v, err := openView(&t.database, t.upcoming, old); err == nil {
-			renewed = v
+func (t *durableTier) close() error {
+	close(t.closing)
+	t.tender.Wait()
+	t.renewing.Lock()
+	t.serving = false
+	t.replaceFiles(&fileSet{}, func(*view) {})
+	t.renewing.Unlock()
+	return t.database.close()
+}
+
+// changeView replaces the view with a changed copy, and returns the old one.
+func (t *durableTier) changeView(change func(*view)) *view {
+	t.changing.Lock()
+	defer t.changing.Unlock()
+	changed := *t.view.Load()
+	change(&changed)
+	return t.view.Swap(&changed)
+}
+
+// renewFiles gives the view Pebble's present files, in one step with another change.
+func (t *durableTier) renewFiles(change func(*view)) error {
+	files, err := openFileSet(&t.database, t.view.Load().files)
+	if err != nil {
+		return classify(err)
+	}
+	t.replaceFiles(files, change)
+	t.mapBusiestFiles()
+	t.fs.hurry(files.flushes >= overdueFlushes)
+	return nil
+}
+
+func (t *durableTier) replaceFiles(files *fileSet, change func(*view)) {
+	old := t.changeView(func(v *view) {
+		v.files = files
+		change(v)
+	})
+	old.files.closeExcept(files)
+}
+
+// release lets go of a file that a compaction has replaced.
+func (t *durableTier) release(path string) error {
+	t.renewing.Lock()
+	defer t.renewing.Unlock()
+	if !t.serving || t.view.Load().files.byPath[path] == nil {
+		return nil
+	}
+	return t.renewFiles(func(*view) {})
+}
+
+// ingest hands staged files to Pebble, and shows them to readers along with a change.
+func (t *durableTier) ingest(paths []string, change func(*view)) error {
+	if err := t.db.Ingest(context.Background(), paths); err != nil {
+		return classify(err)
+	}
+	t.renewing.Lock()
+	defer t.renewing.Unlock()
+	return t.renewFiles(change)
+}
+
+func (t *durableTier) apply(checkpoint uint64, parts []record.Batch) {
+	changes := newMemoryRun(slices.Concat(parts...))
+	t.changeView(func(v *view) {
+		v.open, v.gaps = v.open.with(checkpoint, changes, t.memoryBytes), v.gaps.without(changes)
+	})
+}
+
+// flush writes out the open generation. Only one flush may run at a time.
+func (t *durableTier) flush(p *pace) error {
+	g := t.changeView(func(v *view) { v.open, v.sealed = generation{}, v.open }).open
+	if g.checkpoint == 0 {
+		return nil
+	}
+	var paths []string
+	for m := g.merger(); len(paths) == 0 || m.least() != nil; {
+		path, err := t.stage(fmt.Sprint("flush", len(paths)), 0, p, func(file *sstable.Writer) error {
+			if len(paths) == 0 {
+				if err := file.Set(markKey, encodeMark(g.checkpoint)); err != nil {
+					return err
+				}
+			}
+			return fillFile(&packingWriter{file: file}, m)
+		})
+		if paths = append(paths, path); err != nil {
+			return err
+		}
+	}
+	return t.ingest(paths, func(v *view) { v.sealed = generation{} })
+}
+
+// fillFile moves changes to a file until it is full. A file that is not small also
+// ends with its table, so that new inodes can go straight to the bottom level.
+func fillFile(w *packingWriter, m *merger) error {
+	var table byte
+	for c := m.least(); c != nil && w.sizeBytes < tableFileBytes; c = m.advance() {
+		if c.Key[0] != table && w.sizeBytes > tableFileBytes/8 {
 			break
 		}
-	}
-	t.view.Store(renewed)
-	t.upcoming = nil
-	t.writing.Unlock()
-	old.closeExcept(renewed) // this frees what compactions removed, which takes a while
-}
-
-func (t *durableTier) dropView() { t.view.Swap(nil).closeExcept(nil) }
-
-func (t *durableTier) close() error {
-	t.dropView()
-	return t.db.Close()
-}
-
-// writer is a Pebble batch or table file, as far as changes need it.
-type writer struct {
-	put    func(key, value []byte) error
-	delete func(key []byte) error
-}
-
-func (w writer) add(changes record.Batch) (err error) {
-	for c, rest, ok := changes.Next(); ok && err == nil; c, rest, ok = rest.Next() {
-		if c.Deleted {
-			err = w.delete(c.Key)
-		} else {
-			err = w.put(c.Key, c.Value)
+		table = c.Key[0]
+		if err := w.add(c.Change); err != nil {
+			return err
 		}
 	}
-	return err
-}
-
-func (t *durableTier) apply(checkpoint uint64, parts []record.Batch) error {
-	size := 64
-	for _, part := range parts {
-		size += len(part) + len(part)/8
-	}
-	batch := t.db.NewBatchWithSize(size)
-	defer batch.Close()
-	w := writer{
-		put:    func(key, value []byte) error { return batch.Set(key, value, nil) },
-		delete: func(key []byte) error { return batch.Delete(key, nil) },
-	}
-	err := w.put(markKey, encodeMark(checkpoint))
-	for _, part := range parts {
-		err = errors.Join(err, w.add(part))
-	}
-	if err != nil {
-		return err
-	}
-	t.writing.Lock()
-	defer t.writing.Unlock()
-	for _, part := range parts {
-		if v := t.view.Load(); v != nil {
-			v.changed.note(part)
-		}
-		if t.upcoming != nil {
-			t.upcoming.note(part)
-		}
-	}
-	return classify(batch.Commit(pebble.NoSync))
+	return nil
 }
 
 // load writes table files and hands them to Pebble, which as a rule puts them
-// straight into the bottom level.
+// straight into the bottom level. No generation has a key within their span.
 func (t *durableTier) load(parts []record.Batch) error {
 	var pieces []record.Batch
 	for _, part := range parts {
@@ -156,8 +209,8 @@ func (t *durableTier) load(parts []record.Batch) error {
 	for w := range loadWriters {
 		writers.Go(func() {
 			for i := w; i < len(pieces) && errs[w] == nil; i += loadWriters {
-				paths[i], errs[w] = t.stage(fmt.Sprint("load", i), func(file *sstable.Writer) error {
-					return writer{file.Set, file.Delete}.add(pieces[i])
+				paths[i], errs[w] = t.stage(fmt.Sprint("load", i), bottomLevel, nil, func(file *sstable.Writer) error {
+					return (&packingWriter{file: file}).addAll(pieces[i])
 				})
 			}
 		})
@@ -166,10 +219,7 @@ func (t *durableTier) load(parts []record.Batch) error {
 	if err := errors.Join(errs...); err != nil {
 		return err
 	}
-	t.writing.Lock()
-	defer t.writing.Unlock()
-	t.dropView()
-	return classify(t.db.Ingest(context.Background(), paths))
+	return t.ingest(paths, func(v *view) { v.gaps = &gaps{} })
 }
 
 // appendPieces cuts b into pieces of equal size, about maxBytes or less.
@@ -183,63 +233,4 @@ func appendPieces(pieces []record.Batch, b record.Batch, maxBytes int) []record.
 		pieces, b = append(pieces, b[:len(b)-len(rest)]), rest
 	}
 	return pieces
-}
-
-func (t *durableTier) flush(h *health) error {
-	t.writing.Lock()
-	t.upcoming = newKeyFilter(t.filterBytes)
-	t.writing.Unlock()
-	flushed, err := t.db.AsyncFlush()
-	if err != nil {
-		return err
-	}
-	select {
-	case <-flushed:
-		t.renewView()
-		return nil
-	case <-h.failed:
-		return h.cause
-	}
-}
-
-// scan yields the records in [start, end), and reports whether yield wants more.
-func (t *durableTier) scan(start, end []byte, yield func(key, value []byte) bool) (more bool, err error) {
-	if bytes.Compare(start, firstKey) < 0 {
-		start = firstKey
-	}
-	if end != nil && bytes.Compare(start, end) >= 0 {
-		return true, nil
-	}
-	it, err := t.db.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
-	if err != nil {
-		return false, classify(err)
-	}
-	defer func() { err = classify(it.Close()) }()
-	for valid := it.First(); valid; valid = it.Next() {
-		if value, err := it.ValueAndErr(); err != nil || !yield(it.Key(), value) {
-			return false, nil // Close reports the error
-		}
-	}
-	return true, nil
-}
-
-// get calls use with the record of k, which is valid only during the call.
-func (t *durableTier) get(k key, use func(entry)) error {
-	p := probes.Get().(*probe)
-	defer probes.Put(p)
-	p.aim(k)
-	if e, ok := t.view.Load().get(p); ok {
-		use(e)
-		return nil
-	}
-	value, closer, err := t.db.Get(p.key)
-	if errors.Is(err, pebble.ErrNotFound) {
-		use(entry{})
-		return nil
-	}
-	if err != nil {
-		return err
-	}
-	use(entry{borrow(value), true})
-	return closer.Close()
 }

@@ -39,13 +39,13 @@ type liveTier struct {
 }
 
 func openLive(dir string, h *health) (*liveTier, error) {
-	d, mark, err := openDatabase(dir, &pebble.Options{CacheSize: 1 << 20, MemTableSize: 256 << 10}, h)
+	d, mark, err := openDatabase(dir, &pebble.Options{}, newPacedFS(nil), h)
 	if err != nil {
 		return nil, err
 	}
 	t := &liveTier{database: d, checkpoint: mark}
 	if err := t.read(); err != nil {
-		return nil, errors.Join(classify(err), d.db.Close())
+		return nil, errors.Join(classify(err), d.close())
 	}
 	return t, nil
 }
@@ -66,8 +66,8 @@ func (t *liveTier) read() error {
 }
 
 // save replaces the snapshot on disk, atomically.
-func (t *liveTier) save(checkpoint uint64, runs liveRuns) error {
-	path, err := t.stage("snapshot", func(file *sstable.Writer) error {
+func (t *liveTier) save(checkpoint uint64, runs liveRuns, p *pace) error {
+	path, err := t.stage("snapshot", bottomLevel, p, func(file *sstable.Writer) error {
 		if err := file.Set(markKey, encodeMark(checkpoint)); err != nil {
 			return err
 		}

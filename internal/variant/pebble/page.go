@@ -2,7 +2,6 @@ package pebble
 
 import (
 	"encoding/binary"
-	"slices"
 	"sync"
 
 	"ledgerline/meta"
@@ -14,10 +13,6 @@ const (
 	spareEntries = 3
 	// maxOutdated is how many outdated records are patched before a page is read again.
 	maxOutdated = 12
-	// The inodes of a directory with fewer entries mostly lie in a few blocks, and
-	// those are read whenever one inode is missing. Caching them would only push out
-	// records that save a read each.
-	minScatteredEntries = 2048
 )
 
 // A page is a stretch of a directory as the store had it, with the inodes' records,
@@ -70,15 +65,9 @@ func decodePage(encoded string) page {
 
 // pageBuilder is scratch space for reading one page.
 type pageBuilder struct {
-	names, records, encoded []byte
-	entries                 []listedEntry
-	inodes                  []key
-	missing                 []int // positions among the entries
-}
-
-type listedEntry struct {
-	nameEnd int
-	record  string
+	names, encoded []byte
+	nameEnds       []int
+	inodes         gathering
 }
 
 var pageBuilders = sync.Pool{New: func() any { return new(pageBuilder) }}
@@ -91,64 +80,38 @@ func (t *tree) readPage(directory *inode, after string, limit int) page {
 	b.encoded = binary.BigEndian.AppendUint64(b.encoded, t.revisions.clock.Load())
 	k := key{tableEntry, directory.number, after}
 	last := b.scan(t, k, limit+spareEntries)
-	b.gather(t, directory.size >= minScatteredEntries)
+	b.inodes.gather(t)
 	if b.encode() && last {
 		b.encoded = append(b.encoded, 1)
 	} else {
 		b.encoded = append(b.encoded, 0)
 	}
-	clear(b.entries) // or the pool would hold on to the cache's segments
+	b.inodes.reset()
 	return decodePage(t.pages.remember(k, entry{borrow(b.encoded), true}).value)
 }
 
 // scan reads at most limit entries, and reports whether those were all.
 func (b *pageBuilder) scan(t *tree, after key, limit int) bool {
-	b.names, b.entries, b.inodes = b.names[:0], b.entries[:0], b.inodes[:0]
-	t.scanStored(after, func(name, value string) bool {
-		d := decoder{value}
+	b.names, b.nameEnds = b.names[:0], b.nameEnds[:0]
+	b.inodes.reset()
+	t.store.scanOwner(after, func(name, value string) bool {
 		b.names = append(b.names, name...)
-		b.entries = append(b.entries, listedEntry{nameEnd: len(b.names)})
-		b.inodes = append(b.inodes, key{table: tableInode, number: d.uint()})
-		return len(b.entries) < limit
+		b.nameEnds = append(b.nameEnds, len(b.names))
+		b.inodes.want(inodeKeyOf(value), keepNothing)
+		return len(b.nameEnds) < limit
 	})
-	return len(b.entries) < limit
-}
-
-// gather finds the entries' records, and may keep those that it reads in the cache.
-func (b *pageBuilder) gather(t *tree, keep bool) {
-	b.missing, b.records = b.missing[:0], b.records[:0]
-	for i, k := range b.inodes {
-		if i%touchBatch == 0 {
-			t.cache.touch(b.inodes[i:min(i+touchBatch, len(b.inodes))])
-		}
-		e, ok := t.cache.get(k)
-		if b.entries[i].record = e.value; !ok {
-			b.missing = append(b.missing, i)
-		}
-	}
-	// Neighbours share a block.
-	slices.SortFunc(b.missing, func(i, j int) int { return int(b.inodes[i].number - b.inodes[j].number) })
-	for _, i := range b.missing {
-		if keep {
-			b.entries[i].record = t.fetch(b.inodes[i]).value
-			continue
-		}
-		throw(t.store.get(b.inodes[i], func(stored entry) {
-			b.records = append(b.records, stored.value...)
-			b.entries[i].record = borrow(b.records[len(b.records)-len(stored.value):])
-		}))
-	}
+	return len(b.nameEnds) < limit
 }
 
 // encode appends the sections that could fit in a reply, and reports whether all did.
 func (b *pageBuilder) encode() bool {
 	nameStart := 0
-	for i, e := range b.entries {
+	for i, nameEnd := range b.nameEnds {
 		if len(b.encoded) > 2*meta.PageBytes {
 			return false
 		}
-		b.encoded = appendSection(b.encoded, borrow(b.names[nameStart:e.nameEnd]), b.inodes[i].number, e.record)
-		nameStart = e.nameEnd
+		b.encoded = appendSection(b.encoded, borrow(b.names[nameStart:nameEnd]), b.inodes.keys[i].number, b.inodes.entries[i].value)
+		nameStart = nameEnd
 	}
 	return true
 }

@@ -13,8 +13,6 @@ type subject struct {
 	// the writes that change the tree may count on them.
 	directory uint64
 	name      string
-	// route leads to that directory, if a shortcut was taken.
-	route route
 	// access is the handle's, if it was found through one.
 	access meta.Access
 }
@@ -125,17 +123,13 @@ func (t *tree) resolve(c *meta.Call) (subject, meta.Code) {
 	if n, ok := t.recall(c); ok {
 		return subject{node: n}, meta.OK
 	}
-	return t.resolveAnew(c)
-}
-
-func (t *tree) resolveAnew(c *meta.Call) (subject, meta.Code) {
 	if r, name, ok := t.shortcutFrom(c.At, c.Path, &c.Caller); ok {
 		n, ok := t.child(r.directory(), name)
 		if !ok {
 			return subject{}, meta.NotFound
 		}
 		if n.kind != meta.TypeSymlink || c.Flags&meta.Follow == 0 {
-			return subject{node: n, directory: r.directory(), name: name, route: r}, meta.OK
+			return subject{node: n, directory: r.directory(), name: name}, meta.OK
 		}
 	}
 	w := walk{tree: t, caller: &c.Caller}

@@ -12,10 +12,10 @@ import (
 // Names are kept in generations, oldest first, so that forgetting them is no
 // work. Only the last generation takes new names.
 type pendingNames struct {
-	generations []*generation
+	generations []*pendingGeneration
 }
 
-type generation struct {
+type pendingGeneration struct {
 	lastRound uint64
 	sets      map[owner]*nameSet
 }
@@ -48,8 +48,8 @@ func (p *pendingNames) add(k key, round uint64) {
 
 // forget drops the generations that are stored, and begins a new one.
 func (p *pendingNames) forget(storedRound uint64) {
-	p.generations = slices.DeleteFunc(p.generations, func(g *generation) bool { return g.lastRound <= storedRound })
-	p.generations = append(p.generations, &generation{sets: map[owner]*nameSet{}})
+	p.generations = slices.DeleteFunc(p.generations, func(g *pendingGeneration) bool { return g.lastRound <= storedRound })
+	p.generations = append(p.generations, &pendingGeneration{sets: map[owner]*nameSet{}})
 }
 
 // after returns the pending names of k's owner that are greater than k's.

@@ -48,17 +48,13 @@ func (t *tree) recall(c *meta.Call) (node, bool) {
 	return nodeOf(r.inode, r.record), true
 }
 
-// resolveAhead is resolve for Prefetch, which leaves a resolution if it can.
-func (t *tree) resolveAhead(c *meta.Call) (node, bool) {
-	if n, ok := t.recall(c); ok {
-		return n, true
+// leaveResolution keeps what Prefetch found at a path, or reports that it cannot.
+func (t *tree) leaveResolution(c *meta.Call, r resolution) bool {
+	if meta.Type(r.record[0]) == meta.TypeSymlink || len(c.Path)+len(r.record) > maxResolvedBytes {
+		return false
 	}
-	copiedAt := t.revisions.clock.Load()
-	s, code := t.resolveAnew(c)
-	if s.route != "" && s.kind != meta.TypeSymlink && usesResolution(c) && len(c.Path)+len(s.record) <= maxResolvedBytes {
-		b := binary.BigEndian.AppendUint64(make([]byte, 0, 256), copiedAt)
-		b = append(appendBytes(binary.BigEndian.AppendUint64(b, s.number), string(s.route)), s.record...)
-		t.resolutions.remember(resolutionKey(c), entry{borrow(b), true})
-	}
-	return s.node, code == meta.OK
+	b := binary.BigEndian.AppendUint64(make([]byte, 0, 256), r.copiedAt)
+	b = append(appendBytes(binary.BigEndian.AppendUint64(b, r.inode), string(r.route)), r.record...)
+	t.resolutions.remember(resolutionKey(c), entry{borrow(b), true})
+	return true
 }

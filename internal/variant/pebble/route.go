@@ -116,11 +116,16 @@ func (t *tree) shortcutFrom(at uint64, path string, c *meta.Caller) (r route, na
 // shortcut splits a path from the root into a passable route and a plain name.
 func (t *tree) shortcut(path string, c *meta.Caller) (r route, name string, ok bool) {
 	directory, name := splitPath(path)
-	if len(directory) > maxRouteBytes || name == "" || name == "." || name == ".." || len(name) > meta.MaxName {
+	if len(directory) > maxRouteBytes || !isPlainName(name) {
 		return "", "", false
 	}
 	r, ok = t.routeTo(directory, c)
 	return r, name, ok
+}
+
+// isPlainName reports whether a path is one component, which could have an entry.
+func isPlainName(path string) bool {
+	return path != "" && path != "." && path != ".." && len(path) <= meta.MaxName && strings.IndexByte(path, '/') < 0
 }
 
 func splitPath(path string) (directory, name string) {

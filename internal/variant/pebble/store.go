@@ -17,17 +17,16 @@ import (
 // should not all flush and compact at the same moment.
 const savePeriod = 10 * time.Second
 
-// Shares of Options.MemoryBytes, as divisors. The cache's index adds up to a
-// third to the cache, and the live tables take what they need.
+// Shares of Options.MemoryBytes, as divisors. A cache's index adds up to a third to
+// the cache, and the live tables take what they need. The shares are small because
+// a byte of heap takes two of memory, which could instead be mapping files.
 const (
-	cacheShare       = 5
-	pagesShare       = 20
-	resolutionsShare = 64
+	cacheShare       = 24
+	pagesShare       = 48
+	resolutionsShare = 80
 	revisionsShare   = 1024
-	changedShare     = 512 // each of two filters
-	namesShare       = 128
-	blockCacheShare  = 12
-	memtableShare    = 64 // each; they count against the block cache
+	namesShare       = 256
+	generationShare  = 32 // when one is flushed; at twice that, Apply waits
 )
 
 // store joins the two tiers. Each tier is always at exactly one checkpoint, in
@@ -44,6 +43,8 @@ type store struct {
 	unsaved        bool
 	oldest, newest uint64
 
+	flushes pace
+	full    chan struct{} // asks for an early save
 	closing chan struct{}
 	saver   sync.WaitGroup
 }
@@ -61,7 +62,8 @@ func Open(o variant.Options) (variant.Store, error) {
 		h.close()
 		return nil, errors.Join(err, durable.close())
 	}
-	s := &store{memoryBytes: o.MemoryBytes, health: h, durable: durable, live: live, closing: make(chan struct{})}
+	s := &store{memoryBytes: o.MemoryBytes, health: h, durable: durable, live: live}
+	s.full, s.closing, s.flushes.bytesPerSecond = make(chan struct{}, 1), make(chan struct{}), flushBytesPerSecond
 	s.setMarks(durable.checkpoint, live.checkpoint)
 	s.saver.Go(s.saveRegularly)
 	return s, nil
@@ -86,15 +88,29 @@ func (s *store) Apply(checkpoint uint64, changes record.Batch) error {
 	live, durable := splitTiers(changes)
 	// After a crash one tier may be ahead. It waits for the replay to reach it.
 	if checkpoint > s.durable.checkpoint {
-		if err := s.durable.apply(checkpoint, durable); err != nil {
-			return err
-		}
+		s.durable.apply(checkpoint, durable)
 	}
 	runs := s.live.runs
 	if checkpoint > s.live.checkpoint {
 		runs = runs.merged(live)
 	}
 	s.advance(checkpoint, runs)
+	return s.boundMemory()
+}
+
+// boundMemory has a full generation saved, and waits if saving is far behind.
+func (s *store) boundMemory() error {
+	fullness := s.durable.view.Load().open.sizeBytes / int(s.memoryBytes/generationShare)
+	s.flushes.hurried.Store(fullness > 0)
+	if fullness > 1 {
+		return s.Flush()
+	}
+	if fullness > 0 {
+		select {
+		case s.full <- struct{}{}:
+		default:
+		}
+	}
 	return nil
 }
 
@@ -172,7 +188,7 @@ func (s *store) Flush() error {
 	if !unsaved {
 		return nil
 	}
-	if err := errors.Join(s.durable.flush(s.health), s.live.save(liveMark, runs)); err != nil {
+	if err := errors.Join(s.durable.flush(&s.flushes), s.live.save(liveMark, runs, &s.flushes)); err != nil {
 		s.health.fail(err)
 		return err
 	}
@@ -185,10 +201,14 @@ func (s *store) saveRegularly() {
 		select {
 		case <-s.closing:
 			return
-		case <-time.After(savePeriod*3/4 + rand.N(savePeriod/2)):
-			if s.Flush() != nil {
-				return // the next Apply reports it
+		case <-s.full:
+			if !s.flushes.hurried.Load() {
+				continue // the last save took that generation
 			}
+		case <-time.After(savePeriod*3/4 + rand.N(savePeriod/2)):
+		}
+		if s.Flush() != nil {
+			return // the next Apply reports it
 		}
 	}
 }
@@ -206,7 +226,8 @@ func (s *store) Start(leaseTime uint64, now time.Duration) (variant.Machine, err
 
 func (s *store) Close() error {
 	close(s.closing)
+	s.flushes.hurried.Store(true)
 	s.saver.Wait()
 	defer s.health.close()
-	return errors.Join(s.durable.close(), s.live.db.Close())
+	return errors.Join(s.durable.close(), s.live.close())
 }

@@ -3,10 +3,9 @@ package pebble
 import (
 	"bytes"
 	"context"
-	"fmt"
-	"path/filepath"
-	"strings"
+	"errors"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -15,70 +14,42 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-type searchOutcome int
-
-const (
-	answered searchOutcome = iota
-	notInFile
-	undecided
-)
-
-// tableFile is one of Pebble's files, searched without a lock, an iterator or a
-// block cache. It stays readable after a compaction has removed its name. Once it
-// is closed, searches that need to read are undecided.
+// tableFile is one of Pebble's files, read without a lock, an iterator or a block cache.
 type tableFile struct {
 	smallest, largest bound
-	number            pebble.TableNum
 	file              vfs.File
+	sizeBytes         int64
 	options           *pebble.Options
+	// A file that came to the bottom level without being rewritten has a filter, which
+	// is not worth its memory.
+	atBottom bool
 
-	// The first call of ready sets the rest, so a standby never reads it.
+	// The first call of ready sets these.
 	preparing sync.Once
-	prepared  bool
-	checksum  block.ChecksumType
-	filter    fileFilter // nil if the file has none
+	err       error
+	filter    fileFilter
 	index     blockIndex
+	checked   []atomic.Uint32 // a bit for each block whose checksum was right
+
+	mapping mapping
 }
 
-// bound is a key with its rank.
-type bound struct {
-	rank uint64
-	key  []byte
-}
-
-func boundOf(key []byte) bound { return bound{rankOf(key), bytes.Clone(key)} }
-
-func (a bound) below(b bound) bool {
-	return a.rank < b.rank || a.rank == b.rank && bytes.Compare(a.key, b.key) < 0
-}
-
-func openTableFile(d *database, info pebble.SSTableInfo) (*tableFile, error) {
-	file, err := vfs.Default.Open(filepath.Join(d.dir, fmt.Sprint(info.BackingSSTNum, ".sst")), vfs.RandomReadsOption)
+func openTableFile(path string, info pebble.SSTableInfo, level int, o *pebble.Options) (*tableFile, error) {
+	file, err := vfs.Default.Open(path, vfs.RandomReadsOption)
 	return &tableFile{
-		number:   info.FileNum,
-		smallest: boundOf(info.Smallest.UserKey),
-		largest:  boundOf(info.Largest.UserKey),
-		options:  d.options,
-		file:     file,
+		smallest:  boundOf(bytes.Clone(info.Smallest.UserKey)),
+		largest:   boundOf(bytes.Clone(info.Largest.UserKey)),
+		file:      file,
+		sizeBytes: int64(info.Size),
+		options:   o,
+		atBottom:  level == bottomLevel,
 	}, err
 }
 
-// ready reports whether the file can be searched.
-func (f *tableFile) ready() bool {
-	f.preparing.Do(func() { f.prepared = f.prepare() == nil })
-	return f.prepared
-}
-
-// search answers if a ready file has a record or a deletion for the probe's key.
-func (f *tableFile) search(p *probe) (entry, searchOutcome) {
-	if f.filter != nil && !f.filter.mayHave(p.hash) {
-		return entry{}, notInFile
-	}
-	h, ok := f.index.find(p.key, p.rank)
-	if !ok {
-		return entry{}, notInFile
-	}
-	return p.search(f, h)
+// ready reads the filter and the index, unless that is done.
+func (f *tableFile) ready() error {
+	f.preparing.Do(func() { f.err = f.prepare() })
+	return f.err
 }
 
 // borrowedFile lends a file to a reader that would close it.
@@ -86,7 +57,6 @@ type borrowedFile struct{ vfs.File }
 
 func (borrowedFile) Close() error { return nil }
 
-// prepare reads the filter and the index.
 func (f *tableFile) prepare() error {
 	readable, err := sstable.NewSimpleReadable(borrowedFile{f.file})
 	if err != nil {
@@ -101,20 +71,20 @@ func (f *tableFile) prepare() error {
 	if err != nil {
 		return err
 	}
-	f.checksum, f.index = reader.BlockReader().ChecksumType(), newBlockIndex(len(layout.Data))
+	f.index, f.checked = newBlockIndex(len(layout.Data)), make([]atomic.Uint32, len(layout.Data)/32+1)
 	for _, h := range layout.Index {
 		if err := f.readIndex(h); err != nil {
 			return err
 		}
 	}
-	if len(layout.Filter) > 0 && strings.HasSuffix(layout.Filter[0].Name, filterPolicy{}.Name()) {
-		f.filter, err = new(probe).read(f, layout.Filter[0].Handle)
+	if f.filter = passAll; len(layout.Filter) > 0 && !f.atBottom {
+		f.filter, err = f.readBlock(layout.Filter[0].Handle)
 	}
 	return err
 }
 
 func (f *tableFile) readIndex(h block.Handle) error {
-	data, err := new(probe).read(f, h)
+	data, err := f.readBlock(h)
 	if err != nil {
 		return err
 	}
@@ -132,6 +102,25 @@ func (f *tableFile) readIndex(h block.Handle) error {
 	return nil
 }
 
-// close has no error to report: nothing was written, and DB.Get meets any failure
-// to read for itself.
-func (f *tableFile) close() { f.file.Close() }
+func (f *tableFile) readBlock(h block.Handle) ([]byte, error) {
+	stored := make([]byte, h.Length+block.TrailerLen)
+	if _, err := f.file.ReadAt(stored, int64(h.Offset)); err != nil {
+		return nil, err
+	}
+	return stored[:h.Length], checkBlock(stored)
+}
+
+// checkBlock checks a block that ends with its trailer.
+func checkBlock(stored []byte) error {
+	h := block.Handle{Length: uint64(len(stored) - block.TrailerLen)}
+	if block.CompressionIndicator(stored[h.Length]) != block.NoCompressionIndicator {
+		return errors.New("a block claims to be compressed")
+	}
+	return block.ValidateChecksum(block.ChecksumTypeCRC32c, stored, h)
+}
+
+// close has no error to report, since nothing was written.
+func (f *tableFile) close() {
+	f.mapping.close()
+	f.file.Close()
+}

@@ -36,9 +36,14 @@ type tree struct {
 // filtered reports whether newNames knows if k was ever put.
 func (t *tree) filtered(k key) bool { return k.name != "" && k.number > t.startCounter }
 
-func (t *tree) get(k key) entry {
+// known returns k's entry if that takes no visit to the store.
+func (t *tree) known(k key) (entry, bool) {
 	e, ok := t.cache.get(k)
-	if ok || t.filtered(k) && !t.newNames.mayHave(t.cache.hash(k)) {
+	return e, ok || t.filtered(k) && !t.newNames.mayHave(t.cache.hash(k))
+}
+
+func (t *tree) get(k key) entry {
+	if e, ok := t.known(k); ok {
 		return e
 	}
 	return t.fetch(k)
@@ -46,7 +51,7 @@ func (t *tree) get(k key) entry {
 
 func (t *tree) fetch(k key) (e entry) {
 	released := t.cache.released.Load()
-	throw(t.store.get(k, func(stored entry) { e = t.cache.fill(k, stored, released) }))
+	t.store.getAll([]key{k}, func(_ int, stored entry) { e = t.cache.fill(k, stored, released) })
 	return e
 }
 
@@ -62,19 +67,7 @@ func (t *tree) change(k key, e entry, round uint64) {
 	}
 }
 
-// scanStored yields the store's entries or xattrs of after's owner whose names are
-// greater than after's, ascending. The arguments are valid only during the call.
-func (t *tree) scanStored(after key, yield func(name, value string) bool) {
-	bounds := make([]byte, 0, 2*keyPrefixBytes+len(after.name)+1)
-	start := append(after.append(bounds), 0)
-	end := key{table: after.table, number: after.number + 1}.append(start[len(start):])
-	_, err := t.store.scan(start, end, func(k, value []byte) bool {
-		return yield(borrow(k[keyPrefixBytes:]), borrow(value))
-	})
-	throw(err)
-}
-
-// scan is scanStored with the pending changes merged in. It must not run during
+// scan is scanOwner with the pending changes merged in. It must not run during
 // another goroutine's Apply.
 func (t *tree) scan(after key, yield func(name, value string) bool) {
 	queue := t.pending.after(after)
@@ -86,7 +79,7 @@ func (t *tree) scan(after key, yield func(name, value string) bool) {
 		return !e.exists || yield(name, e.value)
 	}
 	more := true
-	t.scanStored(after, func(name, value string) bool {
+	t.store.scanOwner(after, func(name, value string) bool {
 		for more && pending != "" && pending < name {
 			more = yieldPending()
 		}
@@ -126,8 +119,13 @@ func (t *tree) child(directory uint64, name string) (node, bool) {
 	if !e.exists {
 		return node{}, false
 	}
-	d := decoder{e.value}
-	return t.linkedNode(d.uint()), true
+	return t.linkedNode(inodeKeyOf(e.value).number), true
+}
+
+// inodeKeyOf returns the key of the inode that an entry's value refers to.
+func inodeKeyOf(value string) key {
+	d := decoder{value}
+	return key{table: tableInode, number: d.uint()}
 }
 
 // xattr returns an extended attribute. The inode's count often spares the search.

@@ -1,135 +1,131 @@
 package pebble
 
 import (
+	"fmt"
+	"path/filepath"
 	"slices"
-	"sort"
-
-	"github.com/cockroachdb/pebble/v2"
-	"github.com/zeebo/xxh3"
-
-	"ledgerline/internal/record"
+	"sync"
 )
 
-// usualLayers is more than a view has unless compactions fall behind.
-const usualLayers = 16
-
-// A view answers point reads straight from the table files that the durable tier
-// had at some moment. The machine's cache has taken the popular records, so what
-// is left nearly always misses Pebble's block cache, and DB.Get spends most of its
-// time on that cache and on setting up iterators.
+// A view is the durable tier at one checkpoint. It never changes. A key's record is
+// its change in the first of the view's parts that has any.
 //
-// A view only ever spares work. For a key that may have changed since its moment,
-// or after any error, it gives no answer, and DB.Get is asked.
+// All reading goes through views (lookup.go, scan.go) and none through Pebble's own
+// iterators, which spend most of a cold read on their setting up and on a block
+// cache that it misses.
 type view struct {
-	// layers are searched in order, newest first. Within one, files are disjoint
-	// and descend.
-	layers [][]*tableFile
-	// changed has every key whose latest change may be in none of the files.
-	changed keyFilter
+	open   generation
+	sealed generation // empty unless it is being flushed
+	files  *fileSet
+	gaps   *gaps
 }
 
-// note adds the keys of changes. A view's filter begins to be given them before
-// the flush that the view is opened after.
-func (f keyFilter) note(changes record.Batch) {
-	for c := range changes.All() {
-		f.add(xxh3.Hash(c.Key))
+func (v *view) generations() [2]*generation { return [...]*generation{&v.open, &v.sealed} }
+
+// acquire returns the present view. Its files stay open until it is released.
+func (t *durableTier) acquire() *view {
+	for {
+		if v := t.view.Load(); v.files.readers.TryRLock() {
+			return v
+		}
 	}
 }
 
-// openView opens the present files of a database. It takes over those that the
-// previous view, which may be nil, has open.
-func openView(d *database, changed keyFilter, previous *view) (*view, error) {
+func (v *view) release() { v.files.readers.RUnlock() }
+
+// A fileSet is the table files that Pebble had at some moment.
+type fileSet struct {
+	layers  []layer // newest first
+	flushes int     // the layers that level 0 takes up
+	byPath  map[string]*tableFile
+
+	_       [lineBytes]byte
+	readers sync.RWMutex // locked for good once another set has taken this one's place
+}
+
+// A layer is files that are disjoint and ascend.
+type layer struct {
+	files []*tableFile
+	ranks []uint64 // of each file's largest key
+}
+
+// reaching returns the position of the first file whose keys are not all below one.
+func (l *layer) reaching(b bound) int {
+	i := countBelow(l.ranks, b.rank)
+	for i < len(l.ranks) && l.ranks[i] == b.rank && l.files[i].largest.below(b) {
+		i++
+	}
+	return i
+}
+
+// spanning returns a file that spans some key from first to last, or nil.
+func (l *layer) spanning(first, last bound) *tableFile {
+	if i := l.reaching(first); i < len(l.files) && !last.below(l.files[i].smallest) {
+		return l.files[i]
+	}
+	return nil
+}
+
+// openFileSet opens a database's files, but for those that an earlier set has open.
+func openFileSet(d *database, earlier *fileSet) (*fileSet, error) {
 	levels, err := d.db.SSTables()
 	if err != nil {
 		return nil, err
 	}
-	v, open := &view{changed: changed}, previous.files()
-	for _, level := range levels {
-		for _, info := range slices.Backward(level) {
-			f := open[info.FileNum]
+	s := &fileSet{byPath: map[string]*tableFile{}}
+	for level, infos := range levels {
+		var files []*tableFile
+		for _, info := range infos {
+			path := filepath.Join(d.dir, fmt.Sprint(info.BackingSSTNum, ".sst"))
+			f := earlier.byPath[path]
 			if f == nil {
-				if f, err = openTableFile(d, info); err != nil {
-					v.closeExcept(previous)
+				if f, err = openTableFile(path, info, level, d.options); err != nil {
+					s.closeExcept(earlier)
 					return nil, err
 				}
 			}
-			v.add(f)
+			s.byPath[path], files = f, append(files, f)
+		}
+		if level == 0 {
+			s.addFlushed(files)
+		} else if len(files) > 0 {
+			s.layers = append(s.layers, layerOf(files))
 		}
 	}
-	return v, nil
+	return s, nil
 }
 
-// add puts a file behind all that the view has.
-func (v *view) add(f *tableFile) {
-	if n := len(v.layers); n > 0 {
-		layer := v.layers[n-1]
-		if f.largest.below(layer[len(layer)-1].smallest) {
-			v.layers[n-1] = append(layer, f)
-			return
+func layerOf(files []*tableFile) layer {
+	l := layer{files: files}
+	for _, f := range files {
+		l.ranks = append(l.ranks, f.largest.rank)
+	}
+	return l
+}
+
+// addFlushed takes the files of level 0, oldest first, and puts each just behind the
+// newer ones that it overlaps.
+func (s *fileSet) addFlushed(files []*tableFile) {
+	for _, f := range slices.Backward(files) {
+		depth := len(s.layers)
+		for depth > 0 && s.layers[depth-1].spanning(f.smallest, f.largest) == nil {
+			depth--
 		}
+		if depth == len(s.layers) {
+			s.layers = append(s.layers, layer{})
+		}
+		l := &s.layers[depth]
+		*l = layerOf(slices.Insert(l.files, l.reaching(f.smallest), f))
 	}
-	v.layers = append(v.layers, []*tableFile{f})
+	s.flushes = len(s.layers)
 }
 
-func (v *view) files() map[pebble.TableNum]*tableFile {
-	if v == nil {
-		return nil
-	}
-	files := map[pebble.TableNum]*tableFile{}
-	for _, f := range slices.Concat(v.layers...) {
-		files[f.number] = f
-	}
-	return files
-}
-
-// closeExcept closes the files that another view does not share. Either may be nil.
-func (v *view) closeExcept(other *view) {
-	shared := other.files()
-	for number, f := range v.files() {
-		if shared[number] == nil {
+// closeExcept waits for the set's readers, and closes what another set does not share.
+func (s *fileSet) closeExcept(other *fileSet) {
+	s.readers.Lock()
+	for path, f := range s.byPath {
+		if other.byPath[path] == nil {
 			f.close()
 		}
 	}
-}
-
-// get reports whether it could answer. The entry lies in the probe's block.
-func (v *view) get(p *probe) (entry, bool) {
-	if v == nil {
-		return entry{}, false
-	}
-	files, ok := v.filesAround(bound{p.rank, p.key}, make([]*tableFile, 0, usualLayers))
-	if !ok {
-		return entry{}, false
-	}
-	warmth := byte(v.changed.word(p.hash).Load()) // see warm.go
-	for _, f := range files {
-		if f.filter != nil {
-			warmth += f.filter.word(p.hash)[0]
-		}
-	}
-	consume(warmth)
-	if v.changed.mayHave(p.hash) {
-		return entry{}, false
-	}
-	for _, f := range files {
-		if e, outcome := f.search(p); outcome != notInFile {
-			return e, outcome == answered
-		}
-	}
-	return entry{}, true
-}
-
-// filesAround appends the files that span a key, newest first, if all are ready.
-func (v *view) filesAround(key bound, files []*tableFile) ([]*tableFile, bool) {
-	for _, layer := range v.layers {
-		i := sort.Search(len(layer), func(i int) bool { return !key.below(layer[i].smallest) })
-		if i == len(layer) || layer[i].largest.below(key) {
-			continue
-		}
-		if !layer[i].ready() {
-			return nil, false
-		}
-		files = append(files, layer[i])
-	}
-	return files, true
 }

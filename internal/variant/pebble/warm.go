@@ -19,9 +19,8 @@ const (
 	touchBatch = 4 * warmBatch // keys of the cache
 )
 
-// warmPaths warms what leads to the inodes of at most warmBatch calls, as far as
-// the caches have it. It appends the inodes' numbers to found.
-func (t *tree) warmPaths(calls []meta.Call, found []uint64) []uint64 {
+// warmResolutions warms the resolutions of at most warmBatch calls.
+func (t *tree) warmResolutions(calls []meta.Call) {
 	keys := make([]key, 0, warmBatch)
 	for i := range calls {
 		if c := &calls[i]; usesResolution(c) {
@@ -29,7 +28,12 @@ func (t *tree) warmPaths(calls []meta.Call, found []uint64) []uint64 {
 		}
 	}
 	t.resolutions.touch(keys)
+}
 
+// warmPaths warms what leads to the inodes of at most warmBatch calls, as far as
+// the caches have it. It appends the inodes' numbers to found.
+func (t *tree) warmPaths(calls []meta.Call, found []uint64) []uint64 {
+	t.warmResolutions(calls)
 	unresolved := make([]*meta.Call, 0, warmBatch)
 	for i := range calls {
 		var e entry
@@ -89,9 +93,8 @@ func (t *tree) warmChildren(keys []key, found []uint64) []uint64 {
 			continue
 		}
 		if e := t.cache.peek(k); e.exists {
-			d := decoder{e.value}
-			inode := d.uint()
-			inodes, found = append(inodes, key{table: tableInode, number: inode}), append(found, inode)
+			inode := inodeKeyOf(e.value)
+			inodes, found = append(inodes, inode), append(found, inode.number)
 		}
 	}
 	for _, k := range inodes {
