@@ -72,7 +72,7 @@ func (h *Host) Receive(from *node.Peer, m *wire.Message) {
 		h.see(body.View)
 	case *wire.Message_Deliveries:
 		if h.seat != nil && body.Deliveries.Subscription == h.subscription {
-			h.seat.accept(body.Deliveries.Deliveries)
+			h.seat.accept(body.Deliveries)
 		}
 	default:
 		h.keeper.Receive(from, m)
@@ -130,7 +130,12 @@ func (h *Host) Tick() {
 }
 
 // resubscribe asks for rounds afresh, and refuses those already on their way.
-func (h *Host) resubscribe() { h.subscription, h.statusDue = node.Draw(h.env)|1, true }
+func (h *Host) resubscribe() {
+	h.subscription, h.statusDue = node.Draw(h.env)|1, true
+	if h.seat != nil {
+		h.seat.dropPreviews()
+	}
+}
 
 // Flush implements node.Actor.
 func (h *Host) Flush() {

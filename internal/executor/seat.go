@@ -1,7 +1,6 @@
 package executor
 
 import (
-	"bytes"
 	"slices"
 
 	"ledgerline/internal/checkpoint"
@@ -41,10 +40,13 @@ type seat struct {
 	// next is the round that it needs, or 0 while no machine runs.
 	next uint64
 
+	// previews are the rounds from next on that have been sent before their commit.
+	// They are among those to prepare, or preparing, and go no further.
+	previews             []*step
 	toPrepare, preparing []*step
 	lanes                [prepareLanes]lane
 	toExecute, toJournal stage
-	// hash is that of the last round prepared. chain belongs to the journaling worker.
+	// hash is that of the round before next. chain belongs to the journaling worker.
 	hash, chain []byte
 	// changes are those of each round since the last checkpoint.
 	changes  []record.Batch
@@ -97,7 +99,7 @@ func (s *seat) started(machine variant.Machine, from *wire.Certificate) {
 
 // stop drops the machine once no worker uses it. Rounds under way go unanswered.
 func (s *seat) stop() {
-	if s.stopping || s.machine == nil || len(s.preparing) > 0 || s.toJournal.busy {
+	if s.stopping || s.machine == nil || s.fetching() || s.toJournal.busy {
 		s.next = 0
 		return
 	}
@@ -111,67 +113,14 @@ func (s *seat) stop() {
 	})
 }
 
-// accept queues the rounds that come next. The leader bounds how many it sends.
-func (s *seat) accept(deliveries []*wire.Delivery) {
-	for _, d := range deliveries {
-		if d.Number == s.next {
-			s.toPrepare = append(s.toPrepare, newStep(d))
-			s.next++
-			if s.reached.Before(d.Position) {
-				s.reached = d.Position
-			}
-		}
-	}
-}
-
 func (s *seat) flush() {
 	if s.next == 0 {
 		return
 	}
+	s.passPrepared()
 	s.startJournaling()
 	s.startExecuting()
 	s.startPreparing()
-}
-
-// startPreparing gives a batch to every free lane, so that one slow fetch does
-// not hold up the fetching of the rounds behind it.
-func (s *seat) startPreparing() {
-	for i := range s.lanes {
-		lane, head := &s.lanes[i], s.head
-		if lane.busy || len(s.toPrepare) == 0 || sizeOf(s.preparing)+sizeOf(s.toExecute.waiting) >= aheadBytes {
-			continue
-		}
-		batch := takeBatch(&s.toPrepare)
-		lane.busy, s.preparing = true, append(s.preparing, batch...)
-		s.preparers[i].Do(func() error {
-			for _, step := range batch {
-				if err := step.decode(head); err != nil {
-					return err
-				}
-			}
-			lane.prefetch(s.machine, batch, s.env.Now)
-			return nil
-		}, func() {
-			lane.busy = false
-			s.prepared(batch)
-		})
-	}
-}
-
-// prepared passes on the rounds that are ready, in order, if they extend the chain.
-func (s *seat) prepared(batch []*step) {
-	for _, step := range batch {
-		step.prepared = true
-	}
-	for len(s.preparing) > 0 && s.preparing[0].prepared {
-		step := s.preparing[0]
-		if !bytes.Equal(step.previousHash, s.hash) {
-			s.env.Fail(offChain(step.entry.Number))
-			return
-		}
-		s.preparing[0], s.preparing = nil, s.preparing[1:]
-		s.hash, s.toExecute.waiting = step.entry.Hash, append(s.toExecute.waiting, step)
-	}
 }
 
 func (s *seat) startExecuting() {

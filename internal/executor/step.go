@@ -27,11 +27,14 @@ const (
 
 // step is one round on its way through a seat.
 type step struct {
-	delivery     *wire.Delivery
-	size         int
-	cuts         uint64
-	previousHash []byte
-	prepared     bool
+	// encoded and reads are the round as it was sent, and size their bytes.
+	encoded  []byte
+	reads    [][]byte
+	size     int
+	prepared bool
+	// entry is nil until the round is known to be committed.
+	entry *wire.JournalEntry
+	cuts  uint64
 
 	// calls holds the writes and then the reads, until they are executed.
 	calls *[]meta.Call
@@ -42,7 +45,6 @@ type step struct {
 
 	results variant.Results
 	void    []uint64
-	entry   *wire.JournalEntry
 }
 
 type bundle struct {
@@ -57,49 +59,44 @@ var (
 	replyBuffers = sync.Pool{New: func() any { return new([]byte) }}
 )
 
-func newStep(d *wire.Delivery) *step {
-	s := &step{delivery: d, size: len(d.Round), cuts: d.Cuts, previousHash: d.PreviousHash}
-	for _, calls := range d.Reads {
+func newStep(number uint64, encoded []byte, reads [][]byte) *step {
+	s := &step{encoded: encoded, reads: reads, size: len(encoded), round: variant.Round{Number: number}}
+	for _, calls := range reads {
 		s.size += len(calls)
 	}
 	return s
 }
 
-func offChain(round uint64) error {
-	return fmt.Errorf("round %d does not extend this executor's chain", round)
+func (s *step) commit(d *wire.Delivery) {
+	s.entry, s.cuts = &wire.JournalEntry{Number: d.Number, Position: d.Position, Hash: d.Hash, Round: s.encoded}, d.Cuts
 }
 
-// decode unpacks the round, unless the journal's head knows it by another hash.
-func (s *step) decode(head *wire.JournalEntry) error {
-	d := s.delivery
-	hash := wire.RoundHash(d.PreviousHash, d.Number, d.Round)
-	if d.Number == head.Number && !bytes.Equal(hash, head.Hash) {
-		return offChain(d.Number)
-	}
+func (s *step) tentative() bool { return s.entry == nil }
+
+// decode unpacks the round, and those of its reads that it holds the digests of.
+func (s *step) decode() error {
 	round := new(wire.Round)
-	if err := proto.Unmarshal(d.Round, round); err != nil {
-		return fmt.Errorf("round %d: %w", d.Number, err)
+	if err := proto.Unmarshal(s.encoded, round); err != nil {
+		return fmt.Errorf("round %d: %w", s.round.Number, err)
 	}
-	s.entry = &wire.JournalEntry{Number: d.Number, Position: d.Position, Hash: hash, Round: d.Round}
 	s.calls = callBuffers.Get().(*[]meta.Call)
 	for _, b := range round.Writes {
 		s.addBundle(b, b.Calls)
 	}
 	s.firstRead = len(s.bundles)
 	writes := len(*s.calls)
-	for i, calls := range d.Reads[:min(len(d.Reads), len(round.Reads))] {
+	for i, calls := range s.reads[:min(len(s.reads), len(round.Reads))] {
 		if digest := wire.Hash(calls); bytes.Equal(digest[:], round.Reads[i].Digest) {
 			s.addBundle(round.Reads[i], calls)
 		}
 	}
 	s.round = variant.Round{
-		Number: d.Number, WallTime: round.WallTime, LeaseTime: round.LeaseTime, Purge: round.Purge, Writes: (*s.calls)[:writes:writes],
+		Number: s.round.Number, WallTime: round.WallTime, LeaseTime: round.LeaseTime, Purge: round.Purge, Writes: (*s.calls)[:writes:writes],
 	}
 	copy(s.round.Seed[:], round.Seed)
 	for i := 1; i < len(round.Decisions); i += 2 {
 		s.round.Decisions = append(s.round.Decisions, variant.Timer{ID: round.Decisions[i-1], Deadline: round.Decisions[i]})
 	}
-	s.delivery = nil
 	return nil
 }
 

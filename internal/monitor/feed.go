@@ -27,6 +27,8 @@ type feed struct {
 	subscription uint64
 	from, next   uint64
 	epoch        uint64
+	// The rounds from next through previewed were sent when they were proposed.
+	previewed uint64
 	// proof is a round proposed after the subscription. Nothing is sent until it is
 	// committed, so a leader that has been replaced cannot hand out its last rounds late.
 	proof uint64
@@ -44,7 +46,7 @@ func (l *leader) subscribe(from *node.Peer, status *wire.Status) {
 	}
 	if f.subscription != status.Subscription && l.ticks-f.subscribedAt >= idleTicks {
 		f.subscribedAt = l.ticks
-		f.subscription, f.from, f.next = status.Subscription, status.WantedRound, status.WantedRound
+		f.subscription, f.from, f.next, f.previewed = status.Subscription, status.WantedRound, status.WantedRound, 0
 		f.proof, l.roundDue = l.state.Round+uint64(len(l.inFlight))+1, true
 		// A machine starts once in a tenure, so only that start excuses anything.
 		if seat := l.judge.SeatOf(from); seat >= 0 && f.next != 0 && f.epoch != l.state.Seats[seat].Epoch {
@@ -96,14 +98,34 @@ func (l *leader) deliverSome(executor string, f *feed, unvoted, last uint64) (mo
 			break
 		}
 		delivery, readBytes := l.reads.attach(round.Delivery)
+		if f.next <= f.previewed {
+			delivery, readBytes = with(delivery, nil, nil), 0
+		}
 		deliveries = append(deliveries, delivery)
 		size += len(delivery.Round) + readBytes
 		more = size >= maxDeliveryBytes
 	}
 	if deliveries != nil {
-		l.env.Send(executor, &wire.Message{Body: &wire.Message_Deliveries{Deliveries: &wire.Deliveries{Deliveries: deliveries, Subscription: f.subscription}}})
+		l.feed(executor, &wire.Deliveries{Deliveries: deliveries, Subscription: f.subscription})
 	}
 	return more
+}
+
+// preview shows a round that has just been proposed to the seats that have been
+// sent all before it, so that they fetch its records while Raft commits it.
+func (l *leader) preview(p *wire.Preview) {
+	for i, seat := range l.state.Seats {
+		f := l.feeds[seat.Executor]
+		if f != nil && f.proof <= l.state.Round && f.next > l.state.Round && max(f.next, f.previewed+1) == p.Number &&
+			l.judge.Behind(i) <= shedTicks {
+			f.previewed = p.Number
+			l.feed(seat.Executor, &wire.Deliveries{Preview: p, Subscription: f.subscription})
+		}
+	}
+}
+
+func (l *leader) feed(executor string, d *wire.Deliveries) {
+	l.env.Send(executor, &wire.Message{Body: &wire.Message_Deliveries{Deliveries: d}})
 }
 
 // reads holds the calls of the read bundles of this leader's latest rounds. If
@@ -121,7 +143,7 @@ type roundReads struct {
 }
 
 func (r *reads) add(d *wire.Delivery, round *wire.Round, calls [][]byte) {
-	held := roundReads{delivery: withReads(d, calls), probed: slices.ContainsFunc(round.Reads, (*wire.Bundle).GetProbe)}
+	held := roundReads{delivery: with(d, d.Round, calls), probed: slices.ContainsFunc(round.Reads, (*wire.Bundle).GetProbe)}
 	for _, bundle := range calls {
 		held.bytes += len(bundle)
 	}
@@ -137,15 +159,18 @@ func (r *reads) settle(through uint64) {
 	first := r.rounds[0].delivery.Number
 	for number := max(r.settled+1, first); number <= through; number++ {
 		if held := &r.rounds[number-first]; !held.probed {
-			held.delivery, held.bytes = withReads(held.delivery, nil), 0
+			held.delivery, held.bytes = with(held.delivery, held.delivery.Round, nil), 0
 		}
 	}
 	r.settled = through
 }
 
-// withReads makes a copy, since a message that has been sent must not change.
-func withReads(d *wire.Delivery, calls [][]byte) *wire.Delivery {
-	return &wire.Delivery{Number: d.Number, PreviousHash: d.PreviousHash, Round: d.Round, Position: d.Position, Cuts: d.Cuts, Reads: calls}
+// with returns a copy that has other contents, since a message that has been sent must not change.
+func with(d *wire.Delivery, round []byte, reads [][]byte) *wire.Delivery {
+	return &wire.Delivery{
+		Number: d.Number, PreviousHash: d.PreviousHash, Hash: d.Hash, Position: d.Position, Cuts: d.Cuts,
+		Round: round, Reads: reads,
+	}
 }
 
 // attach returns a round with the reads that are still held, and their size.

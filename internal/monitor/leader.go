@@ -254,6 +254,7 @@ func (l *leader) propose(round *wire.Round) error {
 		return err
 	}
 	l.inFlight, l.proposedAt, l.closedAt = append(l.inFlight, proposed), l.ticks, l.env.Now()
+	l.preview(&wire.Preview{Number: number, Round: data, Reads: proposed.reads})
 	return l.replica.raft.Propose(data)
 }
 

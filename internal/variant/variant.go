@@ -91,7 +91,7 @@ type Machine interface {
 	// Prefetch warms the caches for calls that will soon be applied or read, so
 	// that Apply and Read seldom wait for the engine. It runs on several
 	// goroutines, at the same time as any method but Stop, and has no other
-	// effect.
+	// effect. A call may then never be executed, and its memory hold another.
 	Prefetch(calls []meta.Call)
 
 	// Apply executes a round and appends its results to out.

@@ -13,7 +13,7 @@ import (
 )
 
 // Version is that of the messages. Links refuse a peer with another.
-const Version = 1
+const Version = 2
 
 const (
 	// SeatCount is the number of seats whose votes count.

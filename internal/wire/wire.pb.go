@@ -188,7 +188,7 @@ func (x Statement_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Statement_Kind.Descriptor instead.
 func (Statement_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{24, 0}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{25, 0}
 }
 
 type Status_Phase int32
@@ -238,7 +238,7 @@ func (x Status_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Status_Phase.Descriptor instead.
 func (Status_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{28, 0}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{29, 0}
 }
 
 type Member_Role int32
@@ -299,7 +299,7 @@ func (x Member_Role) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Member_Role.Descriptor instead.
 func (Member_Role) EnumDescriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{41, 0}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{42, 0}
 }
 
 type Command_Kind int32
@@ -357,7 +357,7 @@ func (x Command_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Command_Kind.Descriptor instead.
 func (Command_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{43, 0}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{44, 0}
 }
 
 // Message is one frame on a link. node.Admit says who may send what to whom.
@@ -2231,13 +2231,14 @@ type Delivery struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Number       uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
 	PreviousHash []byte                 `protobuf:"bytes,2,opt,name=previous_hash,json=previousHash,proto3" json:"previous_hash,omitempty"`
-	// The encoded Round, exactly as it was hashed.
+	// The encoded Round, exactly as it was hashed; or nothing, if the seat was sent its preview.
 	Round []byte `protobuf:"bytes,3,opt,name=round,proto3" json:"round,omitempty"`
 	// The calls of each read bundle, or nothing if two other seats have answered them already.
 	Reads    [][]byte  `protobuf:"bytes,4,rep,name=reads,proto3" json:"reads,omitempty"`
 	Position *Position `protobuf:"bytes,5,opt,name=position,proto3" json:"position,omitempty"`
 	// The checkpoint that this round cuts, if any.
 	Cuts          uint64 `protobuf:"varint,6,opt,name=cuts,proto3" json:"cuts,omitempty"`
+	Hash          []byte `protobuf:"bytes,7,opt,name=hash,proto3" json:"hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2314,9 +2315,80 @@ func (x *Delivery) GetCuts() uint64 {
 	return 0
 }
 
+func (x *Delivery) GetHash() []byte {
+	if x != nil {
+		return x.Hash
+	}
+	return nil
+}
+
+// Preview is a round that has only been proposed. A seat may fetch what the round
+// will need, but executes nothing until a Delivery bears the round's hash.
+type Preview struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Round         []byte                 `protobuf:"bytes,2,opt,name=round,proto3" json:"round,omitempty"`
+	Reads         [][]byte               `protobuf:"bytes,3,rep,name=reads,proto3" json:"reads,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Preview) Reset() {
+	*x = Preview{}
+	mi := &file_internal_wire_wire_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Preview) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Preview) ProtoMessage() {}
+
+func (x *Preview) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_wire_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Preview.ProtoReflect.Descriptor instead.
+func (*Preview) Descriptor() ([]byte, []int) {
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *Preview) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Preview) GetRound() []byte {
+	if x != nil {
+		return x.Round
+	}
+	return nil
+}
+
+func (x *Preview) GetReads() [][]byte {
+	if x != nil {
+		return x.Reads
+	}
+	return nil
+}
+
 type Deliveries struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Deliveries []*Delivery            `protobuf:"bytes,1,rep,name=deliveries,proto3" json:"deliveries,omitempty"`
+	// The round after the last that was delivered or previewed.
+	Preview *Preview `protobuf:"bytes,3,opt,name=preview,proto3" json:"preview,omitempty"`
 	// The executor drops rounds sent under an earlier subscription.
 	Subscription  uint64 `protobuf:"varint,2,opt,name=subscription,proto3" json:"subscription,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2325,7 +2397,7 @@ type Deliveries struct {
 
 func (x *Deliveries) Reset() {
 	*x = Deliveries{}
-	mi := &file_internal_wire_wire_proto_msgTypes[18]
+	mi := &file_internal_wire_wire_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2337,7 +2409,7 @@ func (x *Deliveries) String() string {
 func (*Deliveries) ProtoMessage() {}
 
 func (x *Deliveries) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[18]
+	mi := &file_internal_wire_wire_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2350,12 +2422,19 @@ func (x *Deliveries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deliveries.ProtoReflect.Descriptor instead.
 func (*Deliveries) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{18}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Deliveries) GetDeliveries() []*Delivery {
 	if x != nil {
 		return x.Deliveries
+	}
+	return nil
+}
+
+func (x *Deliveries) GetPreview() *Preview {
+	if x != nil {
+		return x.Preview
 	}
 	return nil
 }
@@ -2378,7 +2457,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_internal_wire_wire_proto_msgTypes[19]
+	mi := &file_internal_wire_wire_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2390,7 +2469,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[19]
+	mi := &file_internal_wire_wire_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2403,7 +2482,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{19}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Position) GetTerm() uint64 {
@@ -2434,7 +2513,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_internal_wire_wire_proto_msgTypes[20]
+	mi := &file_internal_wire_wire_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2446,7 +2525,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[20]
+	mi := &file_internal_wire_wire_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2459,7 +2538,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{20}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Reply) GetBundle() uint64 {
@@ -2500,7 +2579,7 @@ type Replies struct {
 
 func (x *Replies) Reset() {
 	*x = Replies{}
-	mi := &file_internal_wire_wire_proto_msgTypes[21]
+	mi := &file_internal_wire_wire_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2512,7 +2591,7 @@ func (x *Replies) String() string {
 func (*Replies) ProtoMessage() {}
 
 func (x *Replies) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[21]
+	mi := &file_internal_wire_wire_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2525,7 +2604,7 @@ func (x *Replies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replies.ProtoReflect.Descriptor instead.
 func (*Replies) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{21}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Replies) GetGateway() string {
@@ -2554,7 +2633,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_internal_wire_wire_proto_msgTypes[22]
+	mi := &file_internal_wire_wire_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2566,7 +2645,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[22]
+	mi := &file_internal_wire_wire_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2579,7 +2658,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{22}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Relay) GetExecutor() string {
@@ -2616,7 +2695,7 @@ type Dispute struct {
 
 func (x *Dispute) Reset() {
 	*x = Dispute{}
-	mi := &file_internal_wire_wire_proto_msgTypes[23]
+	mi := &file_internal_wire_wire_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2628,7 +2707,7 @@ func (x *Dispute) String() string {
 func (*Dispute) ProtoMessage() {}
 
 func (x *Dispute) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[23]
+	mi := &file_internal_wire_wire_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2641,7 +2720,7 @@ func (x *Dispute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dispute.ProtoReflect.Descriptor instead.
 func (*Dispute) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{23}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Dispute) GetRound() uint64 {
@@ -2682,7 +2761,7 @@ type Statement struct {
 
 func (x *Statement) Reset() {
 	*x = Statement{}
-	mi := &file_internal_wire_wire_proto_msgTypes[24]
+	mi := &file_internal_wire_wire_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2694,7 +2773,7 @@ func (x *Statement) String() string {
 func (*Statement) ProtoMessage() {}
 
 func (x *Statement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[24]
+	mi := &file_internal_wire_wire_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2707,7 +2786,7 @@ func (x *Statement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Statement.ProtoReflect.Descriptor instead.
 func (*Statement) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{24}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Statement) GetKind() Statement_Kind {
@@ -2770,7 +2849,7 @@ type Vote struct {
 
 func (x *Vote) Reset() {
 	*x = Vote{}
-	mi := &file_internal_wire_wire_proto_msgTypes[25]
+	mi := &file_internal_wire_wire_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2782,7 +2861,7 @@ func (x *Vote) String() string {
 func (*Vote) ProtoMessage() {}
 
 func (x *Vote) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[25]
+	mi := &file_internal_wire_wire_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2795,7 +2874,7 @@ func (x *Vote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vote.ProtoReflect.Descriptor instead.
 func (*Vote) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{25}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Vote) GetStatement() *Statement {
@@ -2825,7 +2904,7 @@ type Reports struct {
 
 func (x *Reports) Reset() {
 	*x = Reports{}
-	mi := &file_internal_wire_wire_proto_msgTypes[26]
+	mi := &file_internal_wire_wire_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2837,7 +2916,7 @@ func (x *Reports) String() string {
 func (*Reports) ProtoMessage() {}
 
 func (x *Reports) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[26]
+	mi := &file_internal_wire_wire_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2850,7 +2929,7 @@ func (x *Reports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reports.ProtoReflect.Descriptor instead.
 func (*Reports) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{26}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Reports) GetTimers() []uint64 {
@@ -2886,7 +2965,7 @@ type Complaint struct {
 
 func (x *Complaint) Reset() {
 	*x = Complaint{}
-	mi := &file_internal_wire_wire_proto_msgTypes[27]
+	mi := &file_internal_wire_wire_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2898,7 +2977,7 @@ func (x *Complaint) String() string {
 func (*Complaint) ProtoMessage() {}
 
 func (x *Complaint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[27]
+	mi := &file_internal_wire_wire_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2911,7 +2990,7 @@ func (x *Complaint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Complaint.ProtoReflect.Descriptor instead.
 func (*Complaint) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{27}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Complaint) GetStatements() []*Statement {
@@ -2956,7 +3035,7 @@ type Status struct {
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_internal_wire_wire_proto_msgTypes[28]
+	mi := &file_internal_wire_wire_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2968,7 +3047,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[28]
+	mi := &file_internal_wire_wire_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2981,7 +3060,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{28}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Status) GetPhase() Status_Phase {
@@ -3088,7 +3167,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_wire_wire_proto_msgTypes[29]
+	mi := &file_internal_wire_wire_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3100,7 +3179,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[29]
+	mi := &file_internal_wire_wire_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3113,7 +3192,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{29}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Progress) GetShare() float64 {
@@ -3154,7 +3233,7 @@ type CheckpointRequest struct {
 
 func (x *CheckpointRequest) Reset() {
 	*x = CheckpointRequest{}
-	mi := &file_internal_wire_wire_proto_msgTypes[30]
+	mi := &file_internal_wire_wire_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3166,7 +3245,7 @@ func (x *CheckpointRequest) String() string {
 func (*CheckpointRequest) ProtoMessage() {}
 
 func (x *CheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[30]
+	mi := &file_internal_wire_wire_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3179,7 +3258,7 @@ func (x *CheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointRequest.ProtoReflect.Descriptor instead.
 func (*CheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{30}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *CheckpointRequest) GetNumber() uint64 {
@@ -3210,7 +3289,7 @@ type CheckpointPart struct {
 
 func (x *CheckpointPart) Reset() {
 	*x = CheckpointPart{}
-	mi := &file_internal_wire_wire_proto_msgTypes[31]
+	mi := &file_internal_wire_wire_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3222,7 +3301,7 @@ func (x *CheckpointPart) String() string {
 func (*CheckpointPart) ProtoMessage() {}
 
 func (x *CheckpointPart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[31]
+	mi := &file_internal_wire_wire_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3235,7 +3314,7 @@ func (x *CheckpointPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointPart.ProtoReflect.Descriptor instead.
 func (*CheckpointPart) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{31}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *CheckpointPart) GetNumber() uint64 {
@@ -3288,7 +3367,7 @@ type RangeRequest struct {
 
 func (x *RangeRequest) Reset() {
 	*x = RangeRequest{}
-	mi := &file_internal_wire_wire_proto_msgTypes[32]
+	mi := &file_internal_wire_wire_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3300,7 +3379,7 @@ func (x *RangeRequest) String() string {
 func (*RangeRequest) ProtoMessage() {}
 
 func (x *RangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[32]
+	mi := &file_internal_wire_wire_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3313,7 +3392,7 @@ func (x *RangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeRequest.ProtoReflect.Descriptor instead.
 func (*RangeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{32}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RangeRequest) GetCheckpoint() uint64 {
@@ -3365,7 +3444,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_internal_wire_wire_proto_msgTypes[33]
+	mi := &file_internal_wire_wire_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3377,7 +3456,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[33]
+	mi := &file_internal_wire_wire_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3390,7 +3469,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{33}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Range) GetRequest() *RangeRequest {
@@ -3431,7 +3510,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_internal_wire_wire_proto_msgTypes[34]
+	mi := &file_internal_wire_wire_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3443,7 +3522,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[34]
+	mi := &file_internal_wire_wire_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3456,7 +3535,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{34}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Probe) GetSerial() uint64 {
@@ -3479,7 +3558,7 @@ type Reading struct {
 
 func (x *Reading) Reset() {
 	*x = Reading{}
-	mi := &file_internal_wire_wire_proto_msgTypes[35]
+	mi := &file_internal_wire_wire_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3491,7 +3570,7 @@ func (x *Reading) String() string {
 func (*Reading) ProtoMessage() {}
 
 func (x *Reading) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[35]
+	mi := &file_internal_wire_wire_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3504,7 +3583,7 @@ func (x *Reading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reading.ProtoReflect.Descriptor instead.
 func (*Reading) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{35}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Reading) GetSerial() uint64 {
@@ -3547,7 +3626,7 @@ type Survey struct {
 
 func (x *Survey) Reset() {
 	*x = Survey{}
-	mi := &file_internal_wire_wire_proto_msgTypes[36]
+	mi := &file_internal_wire_wire_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3559,7 +3638,7 @@ func (x *Survey) String() string {
 func (*Survey) ProtoMessage() {}
 
 func (x *Survey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[36]
+	mi := &file_internal_wire_wire_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3572,7 +3651,7 @@ func (x *Survey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survey.ProtoReflect.Descriptor instead.
 func (*Survey) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{36}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Survey) GetNonce() uint64 {
@@ -3604,7 +3683,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_internal_wire_wire_proto_msgTypes[37]
+	mi := &file_internal_wire_wire_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3616,7 +3695,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[37]
+	mi := &file_internal_wire_wire_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3629,7 +3708,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{37}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Standing) GetNonce() uint64 {
@@ -3684,7 +3763,7 @@ type Processes struct {
 
 func (x *Processes) Reset() {
 	*x = Processes{}
-	mi := &file_internal_wire_wire_proto_msgTypes[38]
+	mi := &file_internal_wire_wire_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3696,7 +3775,7 @@ func (x *Processes) String() string {
 func (*Processes) ProtoMessage() {}
 
 func (x *Processes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[38]
+	mi := &file_internal_wire_wire_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3709,7 +3788,7 @@ func (x *Processes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Processes.ProtoReflect.Descriptor instead.
 func (*Processes) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{38}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Processes) GetProcesses() []*Process {
@@ -3751,7 +3830,7 @@ type Process struct {
 
 func (x *Process) Reset() {
 	*x = Process{}
-	mi := &file_internal_wire_wire_proto_msgTypes[39]
+	mi := &file_internal_wire_wire_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3763,7 +3842,7 @@ func (x *Process) String() string {
 func (*Process) ProtoMessage() {}
 
 func (x *Process) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[39]
+	mi := &file_internal_wire_wire_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3776,7 +3855,7 @@ func (x *Process) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Process.ProtoReflect.Descriptor instead.
 func (*Process) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{39}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Process) GetId() string {
@@ -3912,7 +3991,7 @@ type View struct {
 
 func (x *View) Reset() {
 	*x = View{}
-	mi := &file_internal_wire_wire_proto_msgTypes[40]
+	mi := &file_internal_wire_wire_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3924,7 +4003,7 @@ func (x *View) String() string {
 func (*View) ProtoMessage() {}
 
 func (x *View) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[40]
+	mi := &file_internal_wire_wire_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3937,7 +4016,7 @@ func (x *View) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use View.ProtoReflect.Descriptor instead.
 func (*View) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{40}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *View) GetTerm() uint64 {
@@ -4070,7 +4149,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_internal_wire_wire_proto_msgTypes[41]
+	mi := &file_internal_wire_wire_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4082,7 +4161,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[41]
+	mi := &file_internal_wire_wire_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4095,7 +4174,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{41}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Member) GetId() string {
@@ -4166,7 +4245,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_internal_wire_wire_proto_msgTypes[42]
+	mi := &file_internal_wire_wire_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4178,7 +4257,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[42]
+	mi := &file_internal_wire_wire_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4191,7 +4270,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{42}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *History) GetEjections() []*Ejection {
@@ -4222,7 +4301,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_wire_wire_proto_msgTypes[43]
+	mi := &file_internal_wire_wire_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4234,7 +4313,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[43]
+	mi := &file_internal_wire_wire_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4247,7 +4326,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{43}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Command) GetId() uint64 {
@@ -4289,7 +4368,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_wire_wire_proto_msgTypes[44]
+	mi := &file_internal_wire_wire_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4301,7 +4380,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[44]
+	mi := &file_internal_wire_wire_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4314,7 +4393,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{44}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Outcome) GetId() uint64 {
@@ -4348,7 +4427,7 @@ type JournalEntry struct {
 
 func (x *JournalEntry) Reset() {
 	*x = JournalEntry{}
-	mi := &file_internal_wire_wire_proto_msgTypes[45]
+	mi := &file_internal_wire_wire_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4360,7 +4439,7 @@ func (x *JournalEntry) String() string {
 func (*JournalEntry) ProtoMessage() {}
 
 func (x *JournalEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_wire_proto_msgTypes[45]
+	mi := &file_internal_wire_wire_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4373,7 +4452,7 @@ func (x *JournalEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JournalEntry.ProtoReflect.Descriptor instead.
 func (*JournalEntry) Descriptor() ([]byte, []int) {
-	return file_internal_wire_wire_proto_rawDescGZIP(), []int{45}
+	return file_internal_wire_wire_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *JournalEntry) GetNumber() uint64 {
@@ -4596,19 +4675,25 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\tdecisions\x18\x03 \x01(\x04R\tdecisions\x12\x16\n" +
 	"\x06voided\x18\x04 \x01(\x04R\x06voided\x12\x1a\n" +
 	"\blateness\x18\x05 \x03(\x04R\blateness\x12\x1c\n" +
-	"\trotations\x18\x06 \x01(\x04R\trotations\"\xbe\x01\n" +
+	"\trotations\x18\x06 \x01(\x04R\trotations\"\xd2\x01\n" +
 	"\bDelivery\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12#\n" +
 	"\rprevious_hash\x18\x02 \x01(\fR\fpreviousHash\x12\x14\n" +
 	"\x05round\x18\x03 \x01(\fR\x05round\x12\x14\n" +
 	"\x05reads\x18\x04 \x03(\fR\x05reads\x125\n" +
 	"\bposition\x18\x05 \x01(\v2\x19.ledgerline.wire.PositionR\bposition\x12\x12\n" +
-	"\x04cuts\x18\x06 \x01(\x04R\x04cuts\"k\n" +
+	"\x04cuts\x18\x06 \x01(\x04R\x04cuts\x12\x12\n" +
+	"\x04hash\x18\a \x01(\fR\x04hash\"M\n" +
+	"\aPreview\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
+	"\x05round\x18\x02 \x01(\fR\x05round\x12\x14\n" +
+	"\x05reads\x18\x03 \x03(\fR\x05reads\"\x9f\x01\n" +
 	"\n" +
 	"Deliveries\x129\n" +
 	"\n" +
 	"deliveries\x18\x01 \x03(\v2\x19.ledgerline.wire.DeliveryR\n" +
-	"deliveries\x12\"\n" +
+	"deliveries\x122\n" +
+	"\apreview\x18\x03 \x01(\v2\x18.ledgerline.wire.PreviewR\apreview\x12\"\n" +
 	"\fsubscription\x18\x02 \x01(\x04R\fsubscription\"4\n" +
 	"\bPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
@@ -4831,7 +4916,7 @@ func file_internal_wire_wire_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_wire_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_internal_wire_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
+var file_internal_wire_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_internal_wire_wire_proto_goTypes = []any{
 	(Refusal_Reason)(0),       // 0: ledgerline.wire.Refusal.Reason
 	(Ejection_Reason)(0),      // 1: ledgerline.wire.Ejection.Reason
@@ -4857,61 +4942,62 @@ var file_internal_wire_wire_proto_goTypes = []any{
 	(*Standby)(nil),           // 21: ledgerline.wire.Standby
 	(*Counters)(nil),          // 22: ledgerline.wire.Counters
 	(*Delivery)(nil),          // 23: ledgerline.wire.Delivery
-	(*Deliveries)(nil),        // 24: ledgerline.wire.Deliveries
-	(*Position)(nil),          // 25: ledgerline.wire.Position
-	(*Reply)(nil),             // 26: ledgerline.wire.Reply
-	(*Replies)(nil),           // 27: ledgerline.wire.Replies
-	(*Relay)(nil),             // 28: ledgerline.wire.Relay
-	(*Dispute)(nil),           // 29: ledgerline.wire.Dispute
-	(*Statement)(nil),         // 30: ledgerline.wire.Statement
-	(*Vote)(nil),              // 31: ledgerline.wire.Vote
-	(*Reports)(nil),           // 32: ledgerline.wire.Reports
-	(*Complaint)(nil),         // 33: ledgerline.wire.Complaint
-	(*Status)(nil),            // 34: ledgerline.wire.Status
-	(*Progress)(nil),          // 35: ledgerline.wire.Progress
-	(*CheckpointRequest)(nil), // 36: ledgerline.wire.CheckpointRequest
-	(*CheckpointPart)(nil),    // 37: ledgerline.wire.CheckpointPart
-	(*RangeRequest)(nil),      // 38: ledgerline.wire.RangeRequest
-	(*Range)(nil),             // 39: ledgerline.wire.Range
-	(*Probe)(nil),             // 40: ledgerline.wire.Probe
-	(*Reading)(nil),           // 41: ledgerline.wire.Reading
-	(*Survey)(nil),            // 42: ledgerline.wire.Survey
-	(*Standing)(nil),          // 43: ledgerline.wire.Standing
-	(*Processes)(nil),         // 44: ledgerline.wire.Processes
-	(*Process)(nil),           // 45: ledgerline.wire.Process
-	(*View)(nil),              // 46: ledgerline.wire.View
-	(*Member)(nil),            // 47: ledgerline.wire.Member
-	(*History)(nil),           // 48: ledgerline.wire.History
-	(*Command)(nil),           // 49: ledgerline.wire.Command
-	(*Outcome)(nil),           // 50: ledgerline.wire.Outcome
-	(*JournalEntry)(nil),      // 51: ledgerline.wire.JournalEntry
+	(*Preview)(nil),           // 24: ledgerline.wire.Preview
+	(*Deliveries)(nil),        // 25: ledgerline.wire.Deliveries
+	(*Position)(nil),          // 26: ledgerline.wire.Position
+	(*Reply)(nil),             // 27: ledgerline.wire.Reply
+	(*Replies)(nil),           // 28: ledgerline.wire.Replies
+	(*Relay)(nil),             // 29: ledgerline.wire.Relay
+	(*Dispute)(nil),           // 30: ledgerline.wire.Dispute
+	(*Statement)(nil),         // 31: ledgerline.wire.Statement
+	(*Vote)(nil),              // 32: ledgerline.wire.Vote
+	(*Reports)(nil),           // 33: ledgerline.wire.Reports
+	(*Complaint)(nil),         // 34: ledgerline.wire.Complaint
+	(*Status)(nil),            // 35: ledgerline.wire.Status
+	(*Progress)(nil),          // 36: ledgerline.wire.Progress
+	(*CheckpointRequest)(nil), // 37: ledgerline.wire.CheckpointRequest
+	(*CheckpointPart)(nil),    // 38: ledgerline.wire.CheckpointPart
+	(*RangeRequest)(nil),      // 39: ledgerline.wire.RangeRequest
+	(*Range)(nil),             // 40: ledgerline.wire.Range
+	(*Probe)(nil),             // 41: ledgerline.wire.Probe
+	(*Reading)(nil),           // 42: ledgerline.wire.Reading
+	(*Survey)(nil),            // 43: ledgerline.wire.Survey
+	(*Standing)(nil),          // 44: ledgerline.wire.Standing
+	(*Processes)(nil),         // 45: ledgerline.wire.Processes
+	(*Process)(nil),           // 46: ledgerline.wire.Process
+	(*View)(nil),              // 47: ledgerline.wire.View
+	(*Member)(nil),            // 48: ledgerline.wire.Member
+	(*History)(nil),           // 49: ledgerline.wire.History
+	(*Command)(nil),           // 50: ledgerline.wire.Command
+	(*Outcome)(nil),           // 51: ledgerline.wire.Outcome
+	(*JournalEntry)(nil),      // 52: ledgerline.wire.JournalEntry
 }
 var file_internal_wire_wire_proto_depIdxs = []int32{
-	40, // 0: ledgerline.wire.Message.probe:type_name -> ledgerline.wire.Probe
-	41, // 1: ledgerline.wire.Message.reading:type_name -> ledgerline.wire.Reading
-	42, // 2: ledgerline.wire.Message.survey:type_name -> ledgerline.wire.Survey
-	43, // 3: ledgerline.wire.Message.standing:type_name -> ledgerline.wire.Standing
+	41, // 0: ledgerline.wire.Message.probe:type_name -> ledgerline.wire.Probe
+	42, // 1: ledgerline.wire.Message.reading:type_name -> ledgerline.wire.Reading
+	43, // 2: ledgerline.wire.Message.survey:type_name -> ledgerline.wire.Survey
+	44, // 3: ledgerline.wire.Message.standing:type_name -> ledgerline.wire.Standing
 	8,  // 4: ledgerline.wire.Message.submission:type_name -> ledgerline.wire.Submission
-	29, // 5: ledgerline.wire.Message.dispute:type_name -> ledgerline.wire.Dispute
-	49, // 6: ledgerline.wire.Message.command:type_name -> ledgerline.wire.Command
-	46, // 7: ledgerline.wire.Message.view:type_name -> ledgerline.wire.View
-	48, // 8: ledgerline.wire.Message.history:type_name -> ledgerline.wire.History
+	30, // 5: ledgerline.wire.Message.dispute:type_name -> ledgerline.wire.Dispute
+	50, // 6: ledgerline.wire.Message.command:type_name -> ledgerline.wire.Command
+	47, // 7: ledgerline.wire.Message.view:type_name -> ledgerline.wire.View
+	49, // 8: ledgerline.wire.Message.history:type_name -> ledgerline.wire.History
 	9,  // 9: ledgerline.wire.Message.refusal:type_name -> ledgerline.wire.Refusal
-	28, // 10: ledgerline.wire.Message.relay:type_name -> ledgerline.wire.Relay
-	50, // 11: ledgerline.wire.Message.outcome:type_name -> ledgerline.wire.Outcome
-	24, // 12: ledgerline.wire.Message.deliveries:type_name -> ledgerline.wire.Deliveries
+	29, // 10: ledgerline.wire.Message.relay:type_name -> ledgerline.wire.Relay
+	51, // 11: ledgerline.wire.Message.outcome:type_name -> ledgerline.wire.Outcome
+	25, // 12: ledgerline.wire.Message.deliveries:type_name -> ledgerline.wire.Deliveries
 	15, // 13: ledgerline.wire.Message.certificates:type_name -> ledgerline.wire.Certificates
-	34, // 14: ledgerline.wire.Message.status:type_name -> ledgerline.wire.Status
-	31, // 15: ledgerline.wire.Message.vote:type_name -> ledgerline.wire.Vote
-	30, // 16: ledgerline.wire.Message.statement:type_name -> ledgerline.wire.Statement
-	32, // 17: ledgerline.wire.Message.reports:type_name -> ledgerline.wire.Reports
-	33, // 18: ledgerline.wire.Message.complaint:type_name -> ledgerline.wire.Complaint
-	27, // 19: ledgerline.wire.Message.replies:type_name -> ledgerline.wire.Replies
-	36, // 20: ledgerline.wire.Message.checkpoint_request:type_name -> ledgerline.wire.CheckpointRequest
-	37, // 21: ledgerline.wire.Message.checkpoint_part:type_name -> ledgerline.wire.CheckpointPart
-	38, // 22: ledgerline.wire.Message.range_request:type_name -> ledgerline.wire.RangeRequest
-	39, // 23: ledgerline.wire.Message.range:type_name -> ledgerline.wire.Range
-	44, // 24: ledgerline.wire.Message.processes:type_name -> ledgerline.wire.Processes
+	35, // 14: ledgerline.wire.Message.status:type_name -> ledgerline.wire.Status
+	32, // 15: ledgerline.wire.Message.vote:type_name -> ledgerline.wire.Vote
+	31, // 16: ledgerline.wire.Message.statement:type_name -> ledgerline.wire.Statement
+	33, // 17: ledgerline.wire.Message.reports:type_name -> ledgerline.wire.Reports
+	34, // 18: ledgerline.wire.Message.complaint:type_name -> ledgerline.wire.Complaint
+	28, // 19: ledgerline.wire.Message.replies:type_name -> ledgerline.wire.Replies
+	37, // 20: ledgerline.wire.Message.checkpoint_request:type_name -> ledgerline.wire.CheckpointRequest
+	38, // 21: ledgerline.wire.Message.checkpoint_part:type_name -> ledgerline.wire.CheckpointPart
+	39, // 22: ledgerline.wire.Message.range_request:type_name -> ledgerline.wire.RangeRequest
+	40, // 23: ledgerline.wire.Message.range:type_name -> ledgerline.wire.Range
+	45, // 24: ledgerline.wire.Message.processes:type_name -> ledgerline.wire.Processes
 	7,  // 25: ledgerline.wire.Submission.bundles:type_name -> ledgerline.wire.Bundle
 	0,  // 26: ledgerline.wire.Refusal.reason:type_name -> ledgerline.wire.Refusal.Reason
 	7,  // 27: ledgerline.wire.Round.writes:type_name -> ledgerline.wire.Bundle
@@ -4927,44 +5013,45 @@ var file_internal_wire_wire_proto_depIdxs = []int32{
 	14, // 37: ledgerline.wire.Certificates.certificates:type_name -> ledgerline.wire.Certificate
 	1,  // 38: ledgerline.wire.Ejection.reason:type_name -> ledgerline.wire.Ejection.Reason
 	18, // 39: ledgerline.wire.Ejection.evidence:type_name -> ledgerline.wire.Evidence
-	30, // 40: ledgerline.wire.Evidence.statement:type_name -> ledgerline.wire.Statement
+	31, // 40: ledgerline.wire.Evidence.statement:type_name -> ledgerline.wire.Statement
 	13, // 41: ledgerline.wire.State.seats:type_name -> ledgerline.wire.Seat
 	21, // 42: ledgerline.wire.State.executors:type_name -> ledgerline.wire.Standby
 	14, // 43: ledgerline.wire.State.checkpoints:type_name -> ledgerline.wire.Certificate
 	17, // 44: ledgerline.wire.State.ejections:type_name -> ledgerline.wire.Ejection
 	22, // 45: ledgerline.wire.State.counters:type_name -> ledgerline.wire.Counters
-	25, // 46: ledgerline.wire.Delivery.position:type_name -> ledgerline.wire.Position
+	26, // 46: ledgerline.wire.Delivery.position:type_name -> ledgerline.wire.Position
 	23, // 47: ledgerline.wire.Deliveries.deliveries:type_name -> ledgerline.wire.Delivery
-	26, // 48: ledgerline.wire.Replies.replies:type_name -> ledgerline.wire.Reply
-	26, // 49: ledgerline.wire.Relay.replies:type_name -> ledgerline.wire.Reply
-	30, // 50: ledgerline.wire.Dispute.ballots:type_name -> ledgerline.wire.Statement
-	2,  // 51: ledgerline.wire.Statement.kind:type_name -> ledgerline.wire.Statement.Kind
-	30, // 52: ledgerline.wire.Vote.statement:type_name -> ledgerline.wire.Statement
-	30, // 53: ledgerline.wire.Complaint.statements:type_name -> ledgerline.wire.Statement
-	30, // 54: ledgerline.wire.Complaint.belied:type_name -> ledgerline.wire.Statement
-	3,  // 55: ledgerline.wire.Status.phase:type_name -> ledgerline.wire.Status.Phase
-	25, // 56: ledgerline.wire.Status.head:type_name -> ledgerline.wire.Position
-	35, // 57: ledgerline.wire.Status.progress:type_name -> ledgerline.wire.Progress
-	30, // 58: ledgerline.wire.CheckpointPart.statement:type_name -> ledgerline.wire.Statement
-	38, // 59: ledgerline.wire.Range.request:type_name -> ledgerline.wire.RangeRequest
-	30, // 60: ledgerline.wire.Range.statement:type_name -> ledgerline.wire.Statement
-	25, // 61: ledgerline.wire.Standing.last:type_name -> ledgerline.wire.Position
-	25, // 62: ledgerline.wire.Standing.matched:type_name -> ledgerline.wire.Position
-	45, // 63: ledgerline.wire.Processes.processes:type_name -> ledgerline.wire.Process
-	13, // 64: ledgerline.wire.View.seats:type_name -> ledgerline.wire.Seat
-	47, // 65: ledgerline.wire.View.members:type_name -> ledgerline.wire.Member
-	22, // 66: ledgerline.wire.View.counters:type_name -> ledgerline.wire.Counters
-	4,  // 67: ledgerline.wire.Member.role:type_name -> ledgerline.wire.Member.Role
-	45, // 68: ledgerline.wire.Member.process:type_name -> ledgerline.wire.Process
-	34, // 69: ledgerline.wire.Member.status:type_name -> ledgerline.wire.Status
-	17, // 70: ledgerline.wire.History.ejections:type_name -> ledgerline.wire.Ejection
-	5,  // 71: ledgerline.wire.Command.kind:type_name -> ledgerline.wire.Command.Kind
-	25, // 72: ledgerline.wire.JournalEntry.position:type_name -> ledgerline.wire.Position
-	73, // [73:73] is the sub-list for method output_type
-	73, // [73:73] is the sub-list for method input_type
-	73, // [73:73] is the sub-list for extension type_name
-	73, // [73:73] is the sub-list for extension extendee
-	0,  // [0:73] is the sub-list for field type_name
+	24, // 48: ledgerline.wire.Deliveries.preview:type_name -> ledgerline.wire.Preview
+	27, // 49: ledgerline.wire.Replies.replies:type_name -> ledgerline.wire.Reply
+	27, // 50: ledgerline.wire.Relay.replies:type_name -> ledgerline.wire.Reply
+	31, // 51: ledgerline.wire.Dispute.ballots:type_name -> ledgerline.wire.Statement
+	2,  // 52: ledgerline.wire.Statement.kind:type_name -> ledgerline.wire.Statement.Kind
+	31, // 53: ledgerline.wire.Vote.statement:type_name -> ledgerline.wire.Statement
+	31, // 54: ledgerline.wire.Complaint.statements:type_name -> ledgerline.wire.Statement
+	31, // 55: ledgerline.wire.Complaint.belied:type_name -> ledgerline.wire.Statement
+	3,  // 56: ledgerline.wire.Status.phase:type_name -> ledgerline.wire.Status.Phase
+	26, // 57: ledgerline.wire.Status.head:type_name -> ledgerline.wire.Position
+	36, // 58: ledgerline.wire.Status.progress:type_name -> ledgerline.wire.Progress
+	31, // 59: ledgerline.wire.CheckpointPart.statement:type_name -> ledgerline.wire.Statement
+	39, // 60: ledgerline.wire.Range.request:type_name -> ledgerline.wire.RangeRequest
+	31, // 61: ledgerline.wire.Range.statement:type_name -> ledgerline.wire.Statement
+	26, // 62: ledgerline.wire.Standing.last:type_name -> ledgerline.wire.Position
+	26, // 63: ledgerline.wire.Standing.matched:type_name -> ledgerline.wire.Position
+	46, // 64: ledgerline.wire.Processes.processes:type_name -> ledgerline.wire.Process
+	13, // 65: ledgerline.wire.View.seats:type_name -> ledgerline.wire.Seat
+	48, // 66: ledgerline.wire.View.members:type_name -> ledgerline.wire.Member
+	22, // 67: ledgerline.wire.View.counters:type_name -> ledgerline.wire.Counters
+	4,  // 68: ledgerline.wire.Member.role:type_name -> ledgerline.wire.Member.Role
+	46, // 69: ledgerline.wire.Member.process:type_name -> ledgerline.wire.Process
+	35, // 70: ledgerline.wire.Member.status:type_name -> ledgerline.wire.Status
+	17, // 71: ledgerline.wire.History.ejections:type_name -> ledgerline.wire.Ejection
+	5,  // 72: ledgerline.wire.Command.kind:type_name -> ledgerline.wire.Command.Kind
+	26, // 73: ledgerline.wire.JournalEntry.position:type_name -> ledgerline.wire.Position
+	74, // [74:74] is the sub-list for method output_type
+	74, // [74:74] is the sub-list for method input_type
+	74, // [74:74] is the sub-list for extension type_name
+	74, // [74:74] is the sub-list for extension extendee
+	0,  // [0:74] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_wire_proto_init() }
@@ -5008,7 +5095,7 @@ func file_internal_wire_wire_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_wire_proto_rawDesc), len(file_internal_wire_wire_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   46,
+			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

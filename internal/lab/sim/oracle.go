@@ -29,6 +29,7 @@ type oracle struct {
 	// hashes has every round's, from round 1, and last is the latest round.
 	hashes      [][]byte
 	last        *wire.Round
+	previews    map[previewBy][]byte
 	contents    contents
 	checkpoints map[uint64]checkpoint
 
@@ -80,7 +81,7 @@ type verdict struct {
 func newOracle(w *world) *oracle {
 	machine, _ := model.New().Start(0, 0) // the model never fails
 	return &oracle{
-		w: w, machine: machine, checkpoints: map[uint64]checkpoint{}, bundles: map[bundleID]*bundle{},
+		w: w, machine: machine, checkpoints: map[uint64]checkpoint{}, bundles: map[bundleID]*bundle{}, previews: map[previewBy][]byte{},
 		terms: map[uint64]time.Duration{}, sessionTTLs: map[uint64]uint32{}, deadlines: map[uint64]uint64{},
 	}
 }
@@ -112,8 +113,15 @@ func (o *oracle) submitted(submitted *wire.Bundle) {
 
 // delivered follows the log. Whatever a monitor hands out is committed for good.
 func (o *oracle) delivered(by string, d *wire.Delivery) {
-	hash := wire.RoundHash(d.PreviousHash, d.Number, d.Round)
+	encoded := d.Round
+	if len(encoded) == 0 {
+		encoded = o.previews[previewBy{by, d.Number}]
+	}
+	hash := wire.RoundHash(d.PreviousHash, d.Number, encoded)
 	switch known := uint64(len(o.hashes)); {
+	case !bytes.Equal(hash, d.Hash):
+		o.w.violate(WellMannered, "%s delivered round %d under a hash that is not its own", by, d.Number)
+		return
 	case d.Number <= known && bytes.Equal(hash, o.hashes[d.Number-1]):
 		return
 	case d.Number != known+1 || known > 0 && !bytes.Equal(d.PreviousHash, o.hashes[known-1]):
@@ -123,7 +131,7 @@ func (o *oracle) delivered(by string, d *wire.Delivery) {
 	o.hashes = append(o.hashes, hash)
 	o.w.mix(binary.BigEndian.Uint64(hash))
 	round := new(wire.Round)
-	if err := proto.Unmarshal(d.Round, round); err != nil {
+	if err := proto.Unmarshal(encoded, round); err != nil {
 		o.w.violate(WellMannered, "round %d is malformed", d.Number)
 	}
 	if round.WallTime <= o.last.GetWallTime() || round.LeaseTime < o.last.GetLeaseTime() || stampOf(round) > o.w.now+wallSlack {

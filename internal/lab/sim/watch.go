@@ -29,6 +29,12 @@ type plight struct {
 	storeStallsUntil  time.Duration
 }
 
+// previewBy names a round that a monitor showed before its commit.
+type previewBy struct {
+	monitor string
+	round   uint64
+}
+
 type interval struct{ from, to time.Duration }
 
 // watch shows the oracle a message as it is sent.
@@ -41,6 +47,9 @@ func (o *oracle) watch(from *process, to *site, m *wire.Message) {
 	case *wire.Message_Deliveries:
 		for _, d := range body.Deliveries.Deliveries {
 			o.delivered(from.self.ID, d)
+		}
+		if p := body.Deliveries.Preview; p != nil {
+			o.previews[previewBy{from.self.ID, p.Number}] = p.Round
 		}
 	case *wire.Message_Replies:
 		o.replied(from, to, body.Replies)
