@@ -69,7 +69,7 @@ func (k *Keeper) fetch() {
 		f.sourcedAt = k.ticks
 	}
 	for number := k.shelved + 1; !k.executing && number <= k.shelved+fetchAhead && k.certificates[number] != nil; number++ {
-		if k.held[number] != nil || slices.ContainsFunc(f.pending, func(d *download) bool { return d.number == number }) {
+		if k.held[number] != nil || k.waitsForTurn(number) || slices.ContainsFunc(f.pending, func(d *download) bool { return d.number == number }) {
 			continue
 		}
 		source := k.holderOf(number)

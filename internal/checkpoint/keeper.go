@@ -53,7 +53,9 @@ type Keeper struct {
 	certificates map[uint64]*wire.Certificate
 	certified    uint64
 	certifiedAt  node.Ticks
-	held         map[uint64]*held
+	// turn is how long after its certificate this executor takes up a checkpoint.
+	turn node.Ticks
+	held map[uint64]*held
 	// The checkpoints after keptAfter, through shelved, are all held.
 	keptAfter                uint64
 	shelved, queued, applied uint64
@@ -92,7 +94,7 @@ func New(env node.Env, cell *node.Cell, open func() (variant.Store, error)) *Kee
 	k := &Keeper{
 		env: env, open: open, storing: env.NewWorker("store"), shelving: env.NewWorker("shelf"),
 		certificates: map[uint64]*wire.Certificate{}, held: map[uint64]*held{},
-		fetcher: newFetcher(), server: newServer(),
+		fetcher: newFetcher(), server: newServer(), turn: turnOf(env.Self().ID, cell),
 	}
 	k.rangeBytes = cmp.Or(cell.RangeBytes, usualRangeBytes)
 	k.partBytes = k.rangeBytes / partsPerRange
@@ -221,7 +223,7 @@ func (k *Keeper) Flush() {
 func (k *Keeper) shelveNext() bool {
 	number := k.shelved + 1
 	c, h := k.certificates[number], k.held[number]
-	if c == nil || h == nil || number > k.applied+maxPipeline || k.resync.holdsAt(k.shelved) ||
+	if c == nil || h == nil || number > k.applied+maxPipeline || k.waitsForTurn(number) || k.resync.holdsAt(k.shelved) ||
 		k.executing && (number > k.made || h.statement == nil) {
 		return false
 	}
