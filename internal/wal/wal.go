@@ -20,7 +20,12 @@ import (
 	"ledgerline/internal/disk"
 )
 
-const maxSpares = 8
+// Spare files beyond maxSpares are removed, but only one in so many trims: a disk
+// that is told of many freed blocks at once stalls every sync on it.
+const (
+	maxSpares       = 8
+	trimsPerRemoval = 8
+)
 
 // Location is where a record lies.
 type Location struct {
@@ -42,6 +47,7 @@ type Log struct {
 	spares   []*segment
 	// buffer holds the last segment's bytes that are not yet written.
 	buffer []byte
+	trims uint64
 }
 
 // Open reads the log in dir, calls visit for each record, and readies the log
@@ -135,12 +141,27 @@ func (l *Log) Trim(before uint64) error {
 		l.spares = append(l.spares, l.segments[0])
 		l.segments = l.segments[1:]
 	}
-	for ; len(l.spares) > maxSpares; l.spares = l.spares[1:] {
+	for range l.removals() {
 		if err := errors.Join(l.spares[0].file.Close(), l.fs.Remove(l.spares[0].name)); err != nil {
 			return err
 		}
+		l.spares = l.spares[1:]
 	}
 	return nil
+}
+
+// removals counts a trim, and returns how many spares it removes. The first takes
+// all the surplus, since each Open adds a file. The salt keeps logs that are trimmed
+// together from removing together.
+func (l *Log) removals() int {
+	surplus := len(l.spares) - maxSpares
+	switch l.trims++; {
+	case l.trims == 1:
+		return surplus
+	case (l.salt+l.trims)%trimsPerRemoval == 0:
+		return min(surplus, 1)
+	}
+	return 0
 }
 
 // Close releases the files, without syncing.

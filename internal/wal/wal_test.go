@@ -195,6 +195,24 @@ func TestSparesAreBounded(t *testing.T) {
 	must(t, u.open())
 }
 
+func TestABurstsFilesAreRemovedOneAtATime(t *testing.T) {
+	u := newUser(t)
+	must(t, u.open(), u.append(1), u.sync(), u.trim(1), u.append(200), u.sync())
+	files := func() int {
+		names, _ := u.disk.List(dir)
+		return len(names)
+	}
+	for range files() * trimsPerRemoval {
+		before := files()
+		if must(t, u.trim(1)); files() < before-1 {
+			t.Fatalf("one trim removed %d files", before-files())
+		}
+	}
+	if files() != maxSpares+1 {
+		t.Errorf("%d files are left, want the live one and %d spares", files(), maxSpares)
+	}
+}
+
 func TestRecordsAreReadBackUntilTrimmed(t *testing.T) {
 	u := newUser(t)
 	must(t, u.open(), u.append(20), u.sync(), u.trim(10))
