@@ -190,6 +190,18 @@ func (c *cell) work(p *puppet, habit string) {
 	case "strained": // keeps pace, a second behind
 		c.vote(p, uint64(max(int(c.state.Round)-int(node.Second/roundTicks)-int(p.voted), 0)), false)
 		c.attest(p, false)
+	case "cold": // three rounds in four
+		if c.now%(4*roundTicks) != 0 {
+			c.vote(p, 1, false)
+			c.attest(p, false)
+		}
+	case "warm": // five rounds in four
+		rounds := uint64(1)
+		if c.now%(4*roundTicks) == 0 {
+			rounds++
+		}
+		c.vote(p, rounds, false)
+		c.attest(p, false)
 	case "slow":
 		if c.now%(5*roundTicks) == 0 {
 			c.vote(p, 1, false)

@@ -14,11 +14,6 @@ const (
 	// storeLateTicks is how long a seat's store may stay behind its peers'. It is
 	// generous, because every engine stalls; but the audit waits for the store.
 	storeLateTicks = 60 * node.Second
-	// slowTicks is the least time between replacements of a variant that is slow but advancing.
-	slowTicks = 60 * node.Second
-	// The cell is overloaded while its two fastest seats advance, but strainTicks
-	// behind. To be slower still is then no offence.
-	strainTicks = 5 * node.Tenth
 	// coldTicks is how long a seat may recover when the whole cell has restarted.
 	coldTicks = 60 * node.Second
 	maxProbes = 10_000
@@ -34,6 +29,7 @@ type tenure struct {
 	matched    uint64
 	attested   uint64
 	caughtUp   bool
+	pace       pace
 	// probes are the bundles that it must answer through the monitor, by round. Those
 	// through the round excused are not owed, but an answer still counts until it has voted.
 	probes  []probe
@@ -130,7 +126,7 @@ func (j *Judge) Probed(seat int, replies *wire.Replies) (asked []*wire.Reply) {
 // and, when no round finds a majority, for those that are silent.
 func (j *Judge) findLate() {
 	if j.Unsettled().Age >= strainTicks && j.Stalled() < strainTicks {
-		j.strainedUntil = j.now + slowTicks/6
+		j.Strained()
 	}
 	for seat, t := range j.seated() {
 		for len(t.probes) > 0 && t.probes[0].round <= min(t.excused, t.voted) {
@@ -143,6 +139,7 @@ func (j *Judge) findLate() {
 		if t.voted == j.state.Round {
 			t.advancedAt = j.now
 		}
+		t.pace.follow(j.Behind(seat), j.now)
 		silent := j.now-t.advancedAt >= lateTicks/2
 		if owed := j.owed(seat, t); owed != "" {
 			limit := lateTicks

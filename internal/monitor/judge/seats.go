@@ -57,7 +57,7 @@ func (j *Judge) eject(c *wire.Control, seats []*wire.Seat, f finding) {
 		only := ""
 		if f.slow {
 			j.alarms.slow, j.alarms.slowUntil = f.Executor, j.now+slowTicks
-			if at, ok := j.slowReplacedAt[f.Variant]; ok && j.now-at < slowTicks || j.now < j.strainedUntil {
+			if j.bearsWith(j.tenures[i]) {
 				return
 			}
 			only = f.Variant
