@@ -18,7 +18,13 @@ const (
 	urgentLag  = 12 * node.Tenth
 	surplusLag = 15 * node.Tenth / 10
 
-	// The same for the stores, in checkpoints.
+	// Once work is being refused, a long queue spares nobody a refusal, and
+	// would outlast the overload. So until a whole calmTicks have passed without
+	// one, the queue holds only shedLag of the rated load.
+	shedLag   = node.Tenth
+	calmTicks = 2 * node.Tenth
+
+	// How many checkpoints the stores may be behind, within the rated load and above it.
 	ratedStoreLag   = 60
 	surplusStoreLag = 10
 
@@ -34,7 +40,9 @@ type gate struct {
 	// credit is the cost that the rated load still allows.
 	credit float64
 	// uncommitted is the cost admitted and not yet committed.
-	uncommitted               uint64
+	uncommitted uint64
+	// shedding counts down from the last refusal for the second-fastest seat's sake.
+	shedding                  node.Ticks
 	secondStore, slowestStore uint64
 }
 
@@ -52,6 +60,7 @@ func (g *gate) costOf(t node.Ticks) float64 {
 func (g *gate) tick(j *judge.Judge) {
 	g.credit = min(g.credit+g.costPerTick, g.costOf(ratedLag))
 	g.secondStore, g.slowestStore = j.StoreLags()
+	g.shedding = max(g.shedding-1, 0)
 }
 
 func (g *gate) committed(round *wire.Round) {
@@ -66,15 +75,26 @@ func (g *gate) exceeds(backlog judge.Backlog, lag node.Ticks) bool {
 	return backlog.Age > lag || float64(backlog.Cost+g.uncommitted) > g.costOf(lag)
 }
 
+// full reports whether the two fastest seats have all the work that they should.
+func (g *gate) full(unsettled judge.Backlog) bool {
+	return g.exceeds(unsettled, ratedLag) ||
+		g.shedding > 0 && float64(unsettled.Cost+g.uncommitted) > g.costOf(shedLag)
+}
+
 // admit queues each bundle for a round, or refuses it.
 func (l *leader) admit(bundles []*wire.Bundle) {
+	g := &l.gate
 	for i, bundle := range bundles {
 		if reason, refused := l.refusal(bundle); refused {
 			l.refuse(reason, bundles[i:i+1])
+			if reason == wire.Refusal_OVERLOADED && g.full(l.judge.Unsettled()) {
+				g.shedding = calmTicks
+				l.judge.Strained()
+			}
 			continue
 		}
-		l.gate.credit = max(l.gate.credit-float64(bundle.Cost), 0)
-		l.gate.uncommitted += uint64(bundle.Cost)
+		g.credit = max(g.credit-float64(bundle.Cost), 0)
+		g.uncommitted += uint64(bundle.Cost)
 		l.waiting = append(l.waiting, bundle)
 	}
 }
@@ -86,7 +106,7 @@ func (l *leader) refusal(bundle *wire.Bundle) (reason wire.Refusal_Reason, refus
 		return wire.Refusal_NO_MAJORITY, true
 	case bundle.Urgent:
 		refused = g.exceeds(l.judge.Unsettled(), urgentLag)
-	case g.exceeds(l.judge.Unsettled(), ratedLag), !bundle.Reads && g.secondStore > ratedStoreLag:
+	case g.full(l.judge.Unsettled()), !bundle.Reads && g.secondStore > ratedStoreLag:
 		refused = true
 	case g.credit < float64(bundle.Cost):
 		refused = g.exceeds(l.judge.Slowest(), surplusLag) || !bundle.Reads && g.slowestStore > surplusStoreLag
