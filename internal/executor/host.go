@@ -125,7 +125,7 @@ func (h *Host) Tick() {
 	h.keeper.Tick()
 	h.statusDue = h.statusDue || h.ticks%statusTicks == 0
 	if h.seat != nil {
-		h.seat.pollDue = true
+		h.seat.tick()
 	}
 }
 

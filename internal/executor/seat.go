@@ -12,7 +12,7 @@ import (
 
 const (
 	// A stage takes rounds until they hold batchBytes, so that replies keep
-	// flowing while it catches up, and at most batchRounds, which fit one vote.
+	// flowing while it catches up, and at most batchRounds. Twice that fit one vote.
 	batchBytes  = 48 << 10
 	batchRounds = 128
 	// aheadBytes bounds the rounds that are prefetched and not yet executed: what is
@@ -25,6 +25,8 @@ const (
 
 	// maxReport is the most timers reported in a tick: within the monitor's budget.
 	maxReport = 2000
+	// maxUnvotedBytes keeps the void decisions of one vote within a small message.
+	maxUnvotedBytes = 256 << 10
 	// maxRepliesBytes is where one message of replies ends.
 	maxRepliesBytes = 2 << 20
 )
@@ -49,7 +51,9 @@ type seat struct {
 	// hash is that of the round before next. chain belongs to the journaling worker.
 	hash, chain []byte
 	// changes are those of each round since the last checkpoint.
-	changes  []record.Batch
+	changes []record.Batch
+	// unvoted holds the rounds that have been answered since the last vote.
+	unvoted  []*step
 	lastVote *wire.Message
 
 	// stored is news for the machine: the last round that the store holds.
@@ -111,6 +115,11 @@ func (s *seat) stop() {
 		s.keeper.Stopped()
 		s.seat, s.subscription, s.statusDue = nil, 0, true
 	})
+}
+
+func (s *seat) tick() {
+	s.pollDue = true
+	s.vote()
 }
 
 func (s *seat) flush() {
@@ -182,44 +191,40 @@ func (s *seat) startJournaling() {
 	if len(batch) == 0 {
 		return
 	}
-	vote := new(wire.Vote)
-	s.journaling.Do(func() error { return s.record(batch, vote) }, func() {
+	s.journaling.Do(func() error { return s.record(batch) }, func() {
 		s.toJournal.busy = false
 		if last := batch[len(batch)-1].entry; last.Number >= s.head.Number {
 			s.head = &wire.JournalEntry{Number: last.Number, Hash: last.Hash, Position: last.Position}
 		}
 		if s.next != 0 {
-			s.release(batch, vote)
+			s.release(batch)
 		}
 	})
 }
 
-// record extends the vote chain over a batch, makes it durable, and signs the vote.
-func (s *seat) record(batch []*step, vote *wire.Vote) error {
-	var digests []byte
+// record extends the vote chain over a batch, and makes it durable.
+func (s *seat) record(batch []*step) error {
 	answersWrites := false
 	for _, step := range batch {
 		s.chain = step.seal(s.chain)
-		digests = append(digests, s.chain...)
-		vote.Void = append(vote.Void, step.void...)
 		answersWrites = answersWrites || len(step.round.Writes) > 0 || len(step.results.Changes) > 0
 		if err := s.journal.append(step.entry); err != nil {
 			return err
 		}
 	}
-	vote.Statement = node.State(s.env, wire.Statement_VOTE, batch[0].entry.Number, nil, digests)
 	return s.journal.commit(answersWrites)
 }
 
-// release sends the replies before the vote, so that the monitor can hold a
-// vote without its replies to probes against the seat.
-func (s *seat) release(batch []*step, vote *wire.Vote) {
+// release sends the replies. The vote follows them, so that the monitor can hold
+// a vote without its replies to probes against the seat.
+func (s *seat) release(batch []*step) {
 	for _, gateway := range s.cell.Gateways {
 		s.sendReplies(gateway, gateway, batch, false)
 		s.sendReplies(s.view.Leader, gateway, batch, true)
 	}
-	s.lastVote = &wire.Message{Body: &wire.Message_Vote{Vote: vote}}
-	s.tellLeader(s.lastVote)
+	if s.unvoted = append(s.unvoted, batch...); len(s.unvoted) >= batchRounds || sizeOf(s.unvoted) >= maxUnvotedBytes {
+		s.vote()
+	}
 	for _, step := range batch {
 		s.changes = append(s.changes, step.results.Changes)
 		if step.cuts != 0 {
@@ -227,6 +232,23 @@ func (s *seat) release(batch []*step, vote *wire.Vote) {
 			s.changes = nil
 		}
 	}
+}
+
+// vote signs for the rounds answered since the last vote. No client waits for it,
+// so once a tick will do, and spares the leader most of its signature checks.
+func (s *seat) vote() {
+	if len(s.unvoted) == 0 || s.next == 0 {
+		return
+	}
+	var digests []byte
+	vote := new(wire.Vote)
+	for _, step := range s.unvoted {
+		digests = append(digests, step.entry.Chain...)
+		vote.Void = append(vote.Void, step.void...)
+	}
+	vote.Statement = node.State(s.env, wire.Statement_VOTE, s.unvoted[0].entry.Number, nil, digests)
+	s.unvoted, s.lastVote = nil, &wire.Message{Body: &wire.Message_Vote{Vote: vote}}
+	s.tellLeader(s.lastVote)
 }
 
 func (s *seat) sendReplies(to, gateway string, batch []*step, onlyProbes bool) {

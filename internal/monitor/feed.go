@@ -17,7 +17,7 @@ const (
 	// A seat that is shedTicks behind is sent only settled rounds, without their
 	// reads, unless the others have settled nothing for needTicks.
 	shedTicks = 4 * node.Tenth / 10
-	needTicks = 2
+	needTicks = 3
 	// maxReadRounds bounds the rounds whose reads are held.
 	maxReadRounds = 16384
 )
