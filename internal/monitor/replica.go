@@ -42,10 +42,12 @@ type replica struct {
 	silence    node.Ticks
 	campaignAt node.Ticks
 	campaigns  int
+	// nudged has the followers that have been sent an append without entries since the last heartbeat.
+	nudged map[uint64]bool
 }
 
 func newReplica(m *Monitor, log *raftlog.Log, storage *raft.MemoryStorage) *replica {
-	return &replica{m: m, log: log, storage: storage, disk: m.env.NewWorker("log")}
+	return &replica{m: m, log: log, storage: storage, disk: m.env.NewWorker("log"), nudged: map[uint64]bool{}}
 }
 
 // start joins Raft with no vote left to give in any term through the given one.
@@ -215,6 +217,9 @@ func (r *replica) route(messages ...*raftpb.Message) {
 			r.step(message)
 			continue
 		}
+		if r.needless(message) {
+			continue
+		}
 		data, err := proto.Marshal(message)
 		if err != nil {
 			r.m.env.Fail(err)
@@ -226,6 +231,21 @@ func (r *replica) route(messages ...*raftpb.Message) {
 			r.raft.ReportSnapshot(message.GetTo(), raft.SnapshotFinish)
 		}
 	}
+}
+
+// needless picks out most of the appends that only announce a commit. They are half
+// of Raft's messages, and no follower is in a hurry to know. One after each heartbeat
+// goes out all the same, since that is how Raft finds entries that were lost.
+func (r *replica) needless(message *raftpb.Message) bool {
+	switch to := message.GetTo(); {
+	case message.GetType() == raftpb.MsgHeartbeat:
+		delete(r.nudged, to)
+	case message.GetType() == raftpb.MsgApp && len(message.Entries) == 0:
+		nudged := r.nudged[to]
+		r.nudged[to] = true
+		return nudged
+	}
+	return false
 }
 
 // save writes all that is waiting with one sync. A commit index alone is not
