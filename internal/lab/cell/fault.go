@@ -81,7 +81,7 @@ func (f Fault) By(span time.Duration) Fault {
 func Schedule(faults []workload.Fault) []Fault {
 	schedule := make([]Fault, len(faults))
 	for i, f := range faults {
-		schedule[i] = Of(fault.Kind(f.Kind), f.Target).Lasting(f.For())
+		schedule[i] = Of(fault.Kind(f.Kind), f.Target).Lasting(f.For()).By(f.By())
 		schedule[i].At = f.At.Duration()
 	}
 	return schedule

@@ -13,15 +13,37 @@ type Fault struct {
 	Target Target    `json:"target"`
 	// ForMillis is how long it lasts; 0 is for good.
 	ForMillis int `json:"for_ms"`
+	// ByMillis is how long a dawdler holds back all that it sends.
+	ByMillis int `json:"by_ms,omitempty"`
+	// Every, unless 0, repeats the fault until the load ends, on a node drawn afresh.
+	Every Seconds `json:"every_s,omitempty"`
 }
 
 // For is how long f lasts; 0 is for good.
 func (f Fault) For() time.Duration { return time.Duration(f.ForMillis) * time.Millisecond }
 
+// By is a dawdler's delay.
+func (f Fault) By() time.Duration { return time.Duration(f.ByMillis) * time.Millisecond }
+
+// minEvery bounds the number of a fault's repetitions.
+const minEvery Seconds = 1
+
+// EachFault lists the faults with their repetitions, in order of time.
+func (w *Workload) EachFault() (faults []Fault) {
+	for _, f := range w.Faults {
+		faults = append(faults, f)
+		for f.At += f.Every; f.Every > 0 && f.At < w.Warmup+w.Duration; f.At += f.Every {
+			faults = append(faults, f)
+		}
+	}
+	sortByTime(faults, func(f Fault) Seconds { return f.At })
+	return faults
+}
+
 // FaultKind says what is done.
 type FaultKind string
 
-// The kinds of fault. The last four befall only executors.
+// The kinds of fault. The last five befall only executors.
 const (
 	Kill         FaultKind = "kill"
 	Pause        FaultKind = "pause"
@@ -31,6 +53,7 @@ const (
 	CorruptState FaultKind = "corrupt_state"
 	SilentTimers FaultKind = "silent_timers"
 	EarlyTimers  FaultKind = "early_timers"
+	Dawdle       FaultKind = "dawdle"
 )
 
 // Target says to which node it is done. The seed picks one of those that fit.
@@ -47,7 +70,7 @@ const (
 
 var (
 	processFaults  = []FaultKind{Kill, Pause, Partition, WipeDisk}
-	executorFaults = []FaultKind{Lie, CorruptState, SilentTimers, EarlyTimers}
+	executorFaults = []FaultKind{Lie, CorruptState, SilentTimers, EarlyTimers, Dawdle}
 	targets        = []Target{Active, Standby, MonitorLeader, MonitorFollower, Gateway}
 )
 
@@ -62,6 +85,10 @@ func (f Fault) check() error {
 		return fmt.Errorf("faults: %s befalls only executors, not a %s", f.Kind, f.Target)
 	case f.At < 0 || f.ForMillis < 0:
 		return fmt.Errorf("faults: %s has a negative time", f.Kind)
+	case f.ByMillis < 0 || (f.Kind == Dawdle) != (f.ByMillis > 0):
+		return fmt.Errorf("faults: %s, and no other kind, needs a positive by_ms", Dawdle)
+	case f.Every != 0 && f.Every < minEvery:
+		return fmt.Errorf("faults: every_s must be 0, or at least %g", minEvery)
 	}
 	return nil
 }

@@ -147,6 +147,16 @@ func (w *Workload) PeakRate() float64 {
 	return peak
 }
 
+// RateAt is the rate at a time.
+func (w *Workload) RateAt(at time.Duration) (rate float64) {
+	for _, step := range w.Rate {
+		if step.At.Duration() <= at {
+			rate = step.OpsPerS
+		}
+	}
+	return rate
+}
+
 // Scaled returns a copy of w with its files, sessions and rates multiplied.
 // The largest directory keeps its share of the files.
 func (w *Workload) Scaled(factor float64) *Workload {

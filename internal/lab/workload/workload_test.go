@@ -38,6 +38,9 @@ func TestMistakesAreNamed(t *testing.T) {
 		{`"lie"`, `"fib"`, "fib"},
 		{`"lie", "target": "active"`, `"lie", "target": "gateway"`, "only executors"},
 		{`"kill", "target": "active"`, `"kill", "target": "leader"`, "leader"},
+		{`"lie"`, `"dawdle"`, "by_ms"},
+		{`"lie"`, `"lie", "by_ms": 5`, "by_ms"},
+		{`"lie"`, `"lie", "every_s": 0.001`, "every_s"},
 		{`[3, 8]`, `[3, 8, 9]`, "not a range"},
 		{`[3, 8]`, `[8, 3]`, "depth"},
 		{`0.96`, `96`, "abandon_share"},
@@ -47,6 +50,17 @@ func TestMistakesAreNamed(t *testing.T) {
 		if err == nil || !strings.Contains(err.Error(), c.want) {
 			t.Errorf("%s: got %v, want an error about %q", c.new, err, c.want)
 		}
+	}
+}
+
+func TestAFaultRepeatsUntilTheLoadEnds(t *testing.T) {
+	w := &Workload{Warmup: 5, Duration: 25, Faults: []Fault{{At: 0, Every: 10}, {At: 15}}}
+	var times []Seconds
+	for _, f := range w.EachFault() {
+		times = append(times, f.At)
+	}
+	if !reflect.DeepEqual(times, []Seconds{0, 10, 15, 20}) {
+		t.Errorf("the faults come at %v", times)
 	}
 }
 
