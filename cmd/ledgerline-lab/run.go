@@ -45,7 +45,7 @@ answers, print a report and clean up. The exit status is not 0 if a promise was 
 	flags.BoolVar(&o.noFaults, "no-faults", false, "drop the workload's faults")
 	flags.BoolVar(&o.noVerify, "no-verify", false, "do not read the whole namespace back at the end")
 	flags.BoolVar(&o.perSecond, "per-second", false, "print each second's figures on standard error")
-	flags.UintVar(&o.connections, "connections", 0, "the connections that the sessions share, at most one each (default a few a gateway)")
+	flags.UintVar(&o.connections, "connections", 0, "the connections that the sessions share, at most one each (default one or a few a gateway)")
 	flags.Float64Var(&o.rate, "rate", 0, "replace the rate's steps by so many operations a second, whatever the scale")
 	flags.Float64Var(&o.warmup, "warmup", 0, "replace warmup_s")
 	flags.Float64Var(&o.duration, "duration", 0, "replace duration_s")

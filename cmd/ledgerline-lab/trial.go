@@ -100,6 +100,7 @@ func (t *trial) load(ctx context.Context) (drained bool, err error) {
 		return false, err
 	}
 	defer generator.Close()
+	defer steady(w)()
 	if !t.options.startAt.IsZero() && time.Now().After(t.options.startAt) {
 		return false, fmt.Errorf("--start-at passed %s before the load could begin", time.Since(t.options.startAt).Round(time.Second))
 	}
@@ -117,10 +118,11 @@ func (t *trial) load(ctx context.Context) (drained bool, err error) {
 	return t.offer(ctx, generator, observer)
 }
 
-// connections is by default few, but the same for each gateway and at least one a pacer.
+// connections is by default the fewest that give each gateway the same, and each
+// pacer one. Every further one costs both ends a thousand more frames a second.
 func (t *trial) connections() int {
 	gateways := len(t.service.config.Cells[0].Gateways)
-	each := max(connectionsPerGateway, (load.Pacers(t.workload)+gateways-1)/gateways)
+	each := (load.Pacers(t.workload) + gateways - 1) / gateways
 	return min(int(cmp.Or(t.options.connections, uint(each*gateways))), t.workload.Sessions)
 }
 
@@ -141,7 +143,7 @@ func (t *trial) offer(ctx context.Context, generator *load.Generator, observer *
 		measured = meter.Measure(loading, observer)
 	})
 	beside.Go(func() {
-		if failure := t.service.Play(loading, start, cell.Schedule(w.Faults)); loading.Err() == nil {
+		if failure := t.service.Play(loading, start, cell.Schedule(w.EachFault())); loading.Err() == nil {
 			err = failure
 		}
 	})

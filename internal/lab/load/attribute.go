@@ -17,11 +17,11 @@ func (p *pacer) setAttr(c *call) bool {
 	}
 	c.request.Set = meta.SetContent
 	c.request.Size, c.request.Digest = p.ns.content(s.id, write)
-	c.check = func(reply *meta.Reply) error {
+	c.check = func(c *call, reply *meta.Reply) error {
 		if reply.Attr.Digest != c.request.Digest {
 			return errors.New("does not show its own write")
 		}
-		return p.ns.checkWritten(s, &reply.Attr)
+		return c.ns.checkWritten(c.subject, &reply.Attr)
 	}
 	return true
 }
@@ -32,7 +32,7 @@ func (p *pacer) setXattr(c *call) bool {
 		return false
 	}
 	c.request.Name, c.request.Value = xattrName, p.ns.xattr(s.id, write)
-	c.check = func(reply *meta.Reply) error { return p.ns.checkWritten(s, &reply.Attr) }
+	c.check = func(c *call, reply *meta.Reply) error { return c.ns.checkWritten(c.subject, &reply.Attr) }
 	return true
 }
 
@@ -52,8 +52,8 @@ func (p *pacer) writeRegister(c *call, op meta.Op, of func(*detail) *register) (
 		return s, 0, false
 	}
 	c.about(op, s)
-	c.settle = func(code meta.Code, reply *meta.Reply) {
-		p.ns.endWrite(s.id, code, func(d *detail) { of(d).acknowledge(write, reply.Attr.Version) })
+	c.settle = func(c *call, code meta.Code, reply *meta.Reply) {
+		c.ns.endWrite(c.subject.id, code, func(d *detail) { of(d).acknowledge(write, reply.Attr.Version) })
 	}
 	return s, write, true
 }

@@ -8,77 +8,124 @@ import (
 	"ledgerline/meta"
 )
 
-// A call is one operation of the load, from its arrival to its answer.
+// maxSpareCalls bounds the calls that a pacer keeps for reuse, so that those of
+// a backlog do not outlast it.
+const maxSpareCalls = 4096
+
+// A call is one operation of the load, from its arrival to its answer. Calls are
+// reused, so that the common operations allocate little: a pacer that allocates
+// is made to help the garbage collector, and sends late.
 type call struct {
-	pacer    *pacer
-	intended time.Duration
-	// sent is read before anything else that the call relies on.
-	sent     tick
-	session  *session
-	request  meta.Request
-	standsIn bool
-	// expected is the error that the request asks for, if any.
-	expected meta.Code
-
-	// check judges a successful answer, and excuse a voted error.
-	check  func(*meta.Reply) error
-	excuse func(meta.Code) error
-	// settle, if set, then takes any outcome into the namespace. It has a reply
-	// only for OK.
-	settle func(meta.Code, *meta.Reply)
-
+	errand
+	request meta.Request
 	// callback is done, bound once.
 	callback func(*meta.Reply, error)
 }
 
-var calls sync.Pool
+// An errand is all that the answer to a call is judged by.
+type errand struct {
+	*pacer
+	intended time.Duration
+	session  *session
+	// subject.sent is read before anything else that the call relies on. The rest
+	// of the subject, and the lease, are there if the request has such a thing.
+	subject subject
+	lease   *lease
 
-func (p *pacer) newCall(intended time.Duration, s *session) *call {
-	c, reused := calls.Get().(*call)
-	if !reused {
+	isRead, standsIn bool
+	// expected is the error that the request asks for, if any.
+	expected meta.Code
+
+	// check judges a successful answer, and excuse a voted error.
+	check  func(*call, *meta.Reply) error
+	excuse func(*call, meta.Code) error
+	// settle, if set, then takes any outcome into the namespace. It has a reply
+	// only for OK.
+	settle func(*call, meta.Code, *meta.Reply)
+}
+
+func (c *call) sent() tick { return c.subject.sent }
+
+// spareCalls passes ended calls back to their pacer, which takes all at once.
+type spareCalls struct {
+	taken []*call // the pacer's own
+
+	mu    sync.Mutex
+	ended []*call
+}
+
+func (s *spareCalls) put(c *call) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.ended) < maxSpareCalls {
+		s.ended = append(s.ended, c)
+	}
+}
+
+func (s *spareCalls) get() (c *call) {
+	if len(s.taken) == 0 {
+		s.mu.Lock()
+		s.taken, s.ended = s.ended, s.taken
+		s.mu.Unlock()
+	}
+	last := len(s.taken) - 1
+	if last < 0 {
 		c = new(call)
 		c.callback = c.done
+		return c
 	}
-	c.pacer, c.intended, c.sent, c.session = p, intended, p.ns.now(), s
+	prefetch(s.taken[max(last-2, 0)])
+	c, s.taken = s.taken[last], s.taken[:last]
+	return c
+}
+
+func (p *pacer) newCall(intended time.Duration, s *session) *call {
+	c := p.spare.get()
+	c.errand = errand{pacer: p, intended: intended, session: s, subject: subject{sent: p.ns.now()}}
 	return c
 }
 
 // about makes c a request for a file, by its full path.
 func (c *call) about(op meta.Op, s subject) {
-	ns := c.pacer.ns
-	c.request = meta.Request{Op: op, Path: ns.path(s.place)}
-	c.excuse = func(code meta.Code) error { return ns.checkFailure(s, code) }
+	c.subject, c.request = s, meta.Request{Op: op, Path: c.path(s.place)}
+	c.excuse = func(c *call, code meta.Code) error { return c.ns.checkFailure(c.subject, code) }
 }
 
-// within makes c a request that only the rename of a directory could foil.
-func (c *call) within(op meta.Op, path string, dirs ...dirID) {
-	c.request = meta.Request{Op: op, Path: path}
-	c.excuse = func(code meta.Code) error { return c.pacer.ns.checkPathFailure(code, c.sent, dirs...) }
+// within makes c a request that only the rename of a directory, or of one above it, could foil.
+func (c *call) within(op meta.Op, path string, dir dirID) {
+	c.subject.dir, c.request = dir, meta.Request{Op: op, Path: path}
+	c.excuse = func(c *call, code meta.Code) error { return c.ns.checkPathFailure(code, c.sent(), c.subject.dir) }
 }
 
 func (c *call) send(label string) {
-	p := c.pacer
-	p.inFlight.Add(1)
-	p.track.Sent(label, c.standsIn, c.request.Op.IsRead(), c.intended, time.Since(p.start))
+	c.isRead = c.request.Op.IsRead()
+	c.inFlight.Add(1)
+	c.track.Sent(label, c.standsIn, c.isRead, c.intended, time.Since(c.start))
 	c.session.Go(&c.request, c.callback)
 }
 
 func (c *call) done(reply *meta.Reply, err error) {
+	prefetch(&c.errand)
 	p, code := c.pacer, codeOf(err)
-	p.track.Ended(c.outcome(code), c.request.Op.IsRead(), c.intended, time.Since(p.start))
+	p.ns.prefetchFile(c.subject.id)
+	prefetch(p.ns.dir(c.subject.dir))
+	if c.lease != nil {
+		prefetch(c.lease)
+		prefetch(c.session)
+	}
+	p.track.Ended(c.outcome(code), c.isRead, c.intended, time.Since(p.start))
 	switch {
 	case code == meta.OK && c.check != nil:
-		p.ns.judge(&c.request, c.check(reply))
+		p.ns.judge(&c.request, c.check(c, reply))
 	case code == meta.OK:
 		p.ns.judge(&c.request, nil)
 	case voted(code):
-		p.ns.judge(&c.request, c.excuse(code))
+		p.ns.judge(&c.request, c.excuse(c, code))
 	}
 	if c.settle != nil {
-		c.settle(code, reply)
+		c.settle(c, code, reply)
 	}
-	*c = call{callback: c.callback}
-	calls.Put(c)
+	p.spare.put(c)
 	p.inFlight.Add(-1)
 }
 

@@ -1,8 +1,6 @@
 package load
 
 import (
-	"errors"
-	"fmt"
 	"sync/atomic"
 
 	"ledgerline/meta"
@@ -82,83 +80,4 @@ func (ns *Namespace) checkPathFailure(code meta.Code, sent tick, dirs ...dirID) 
 		}
 	}
 	return unexpected(code)
-}
-
-// checkPage judges one page of a listing: its order, its length, and that every
-// entry belongs there and has the right attributes.
-func (ns *Namespace) checkPage(id dirID, request *meta.Request, reply *meta.Reply, sent tick) error {
-	previous, count := request.Name, 0
-	for text, attr := range reply.Page.All() {
-		if text <= previous {
-			return fmt.Errorf("lists %q after %q", text, previous)
-		}
-		if err := ns.checkEntry(id, text, attr, sent); err != nil {
-			return fmt.Errorf("lists %q, which %w", text, err)
-		}
-		previous = text
-		count++
-	}
-	if count != reply.Page.Len || count > int(request.Limit) || reply.More && count == 0 {
-		return fmt.Errorf("has %d readable entries of %d, for a limit of %d", count, reply.Page.Len, request.Limit)
-	}
-	return nil
-}
-
-// checkCount judges a listing that found so many entries from its start, and
-// perhaps more. Each write that is in flight may have added or removed one.
-func (ns *Namespace) checkCount(id dirID, count int, more bool, sent tick) error {
-	d := ns.dir(id)
-	entries := int(d.entries.Load())
-	slack := int(d.changing.Load())
-	if tick(d.changed.Load()) >= sent {
-		return nil
-	}
-	if more {
-		count++
-	}
-	if count > entries+slack || !more && count < entries-slack {
-		return fmt.Errorf("lists %d entries, not %d", count, entries)
-	}
-	return nil
-}
-
-var (
-	errStranger  = errors.New("nobody created")
-	errMisplaced = errors.New("was refused, removed or renamed")
-)
-
-func (ns *Namespace) checkEntry(in dirID, text string, attr *meta.Attr, sent tick) error {
-	n, genuine := ns.parseName(text)
-	switch {
-	case genuine && n.kind() == dirName && n.owner() < ns.dirs.len():
-		return ns.checkDirEntry(place{in, n}, attr, sent)
-	case !genuine || n.kind() == dirName || n.kind() == missingName || n.owner() >= ns.files.len():
-		return errStranger
-	}
-	id := fileID(n.owner())
-	if n.kind() == fileName {
-		f := ns.lock(id)
-		misplaced := f.quietSince(sent) && (f.state == absent || f.place(id) != place{in, n})
-		ns.unlock(id)
-		if misplaced {
-			return errMisplaced
-		}
-	}
-	return ns.checkAttr(subject{id: id, sent: sent}, attr)
-}
-
-func (ns *Namespace) checkDirEntry(at place, attr *meta.Attr, sent tick) error {
-	id := dirID(at.name.owner())
-	inode, known := ns.dir(id).inode.Load(), ns.dirPlace(id)
-	switch {
-	case attr.Type != meta.TypeDirectory:
-		return errors.New("should be a directory")
-	case !ns.dir(id).quietSince(sent):
-		return nil
-	case inode == 0 || known != at:
-		return errMisplaced
-	case attr.Inode != inode:
-		return fmt.Errorf("has inode %d, not %d", attr.Inode, inode)
-	}
-	return nil
 }

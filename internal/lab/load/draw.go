@@ -32,11 +32,11 @@ func (p *pacer) candidates(c *call, popular bool) iter.Seq2[uint32, bool] {
 			var spot uint32
 			switch hot = hot && try < skewedTries; {
 			case hot:
-				spot = p.skew.inHotDir(p.random)
+				spot = p.hotSpots.next(struct{}{})
 			case popular && try < skewedTries:
-				spot = p.skew.popular(p.random, c.intended)
+				spot = p.popularSpots.next(p.skew.offset(c.intended))
 			default:
-				spot = p.skew.unpopular(p.random, c.intended)
+				spot = p.unpopularSpots.next(p.skew.offset(c.intended))
 			}
 			if !yield(spot, hot) {
 				return
@@ -46,8 +46,8 @@ func (p *pacer) candidates(c *call, popular bool) iter.Seq2[uint32, bool] {
 }
 
 func (p *pacer) claimSpot(c *call, spot uint32, hot bool, suits filter) (subject, bool) {
-	return p.ns.claim(fileID(p.ns.spots.at(spot).Load()), c.sent, func(id fileID, f *file) bool {
-		return (!hot || p.skew.isHot[f.dir]) && suits(id, f)
+	return p.ns.claim(fileID(p.ns.spots.at(spot).Load()), c.sent(), func(id fileID, f *file) bool {
+		return (!hot || p.skew.isHot(f.dir)) && suits(id, f)
 	})
 }
 
@@ -62,11 +62,12 @@ func (p *pacer) drawFile(c *call, suits filter) (subject, bool) {
 }
 
 // drawDir draws a hot directory, or the one that a drawn spot was filled in.
+// It uses no lookahead, because its caller may have locked a file.
 func (p *pacer) drawDir(c *call) dirID {
 	if p.skew.wantsHotDir(p.random) {
-		return p.ns.homeOf(p.skew.inHotDir(p.random))
+		return p.skew.hotDir(p.random).dir
 	}
-	return p.ns.homeOf(p.skew.popular(p.random, c.intended))
+	return p.ns.homeOf(p.skew.popular(p.random, p.skew.offset(c.intended)))
 }
 
 // drawNeighbour draws another directory of the same volume.

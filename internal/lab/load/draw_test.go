@@ -41,8 +41,53 @@ func TestRanksCoverEverySpotAndShift(t *testing.T) {
 	if len(seen) != w.Namespace.Files {
 		t.Errorf("the ranks reach %d spots", len(seen))
 	}
-	if period := w.Skew.ShiftEvery.Duration(); k.spotOf(0, 0) != k.spotOf(0, period-1) || k.spotOf(0, 0) == k.spotOf(0, period) {
+	if period := w.Skew.ShiftEvery.Duration(); k.offset(0) != k.offset(period-1) || k.spotOf(0, k.offset(0)) == k.spotOf(0, k.offset(period)) {
 		t.Error("the hottest spot does not change once a period")
+	}
+}
+
+func TestALookaheadUsesEachDrawOnceAndInItsOwnEra(t *testing.T) {
+	count, seen := 0, map[[2]int]bool{}
+	l := lookahead[[2]int, int]{
+		draw: func(era int) [2]int { count++; return [2]int{era, count} },
+		warm: func(*[lookaheadLen][2]int) {},
+	}
+	for i := range 1000 {
+		drawn := l.next(i / 100)
+		if drawn[0] != i/100 || seen[drawn] {
+			t.Fatalf("draw %d is %v", i, drawn)
+		}
+		seen[drawn] = true
+	}
+}
+
+func TestANameWithAnyLetterChangedIsNotTheSameName(t *testing.T) {
+	s := speller{key: 1, nameLen: workload.Range{10, 40}}
+	for owner := range uint32(20) {
+		n := makeName(fileName, owner, 0)
+		text := s.spell(n)
+		for change := range 256 * len(text) {
+			changed := []byte(text)
+			changed[change/256] = byte(change)
+			if parsed, ok := s.parseName(string(changed)); ok && s.spell(parsed) != string(changed) {
+				t.Fatalf("%q passes for %q", changed, s.spell(parsed))
+			}
+		}
+	}
+}
+
+func TestAQueueKeepsItsNewestInOrder(t *testing.T) {
+	q, random := queue[int]{limit: 20}, rand.New(rand.NewPCG(1, 2))
+	var want []int
+	for i := range 2000 {
+		q.push(i)
+		want = append(want[max(0, len(want)+1-q.limit):], i)
+		if random.IntN(10) > 0 {
+			if got, _ := q.pop(); got != want[0] {
+				t.Fatalf("got %d, not %d", got, want[0])
+			}
+			want = want[1:]
+		}
 	}
 }
 

@@ -17,15 +17,15 @@ func (p *pacer) create(c *call) bool {
 	id := fileID(ns.files.extend(1))
 	f := ns.lock(id)
 	*f = file{dir: in, state: unsure}
-	s := subject{id: id, place: f.place(id), sent: c.sent}
+	c.subject.id, c.subject.place = id, f.place(id)
 	ns.unlock(id)
 
 	ns.beginChange(in)
-	c.within(meta.OpCreate, ns.path(s.place), in)
+	c.within(meta.OpCreate, c.path(c.subject.place), in)
 	c.request.Mode = fileMode
 	c.request.Size, c.request.Digest = ns.content(id, 0)
-	c.check = func(reply *meta.Reply) error { return ns.checkAttr(s, &reply.Attr) }
-	c.settle = func(code meta.Code, reply *meta.Reply) {
+	c.check = func(c *call, reply *meta.Reply) error { return c.ns.checkAttr(c.subject, &reply.Attr) }
+	c.settle = func(c *call, code meta.Code, reply *meta.Reply) {
 		ns.endChange(in, code, +1)
 		ns.settleFile(id, code, absent, func(f *file) { f.state, f.inode = present, uint32(reply.Attr.Inode) })
 		switch {
@@ -88,8 +88,8 @@ func (p *pacer) unlink(c *call) bool {
 
 func (p *pacer) unlinkFile(c *call, s subject, spot uint32) {
 	p.ns.beginChange(s.dir)
-	c.within(meta.OpUnlink, p.ns.path(s.place), s.dir)
-	c.settle = func(code meta.Code, _ *meta.Reply) {
+	c.within(meta.OpUnlink, c.path(s.place), s.dir)
+	c.settle = func(c *call, code meta.Code, _ *meta.Reply) {
 		p.ns.endChange(s.dir, code, -1)
 		p.ns.settleFile(s.id, code, present, func(f *file) { f.state = absent })
 		if code == meta.OK {
@@ -125,15 +125,15 @@ func (p *pacer) link(c *call) bool {
 	}
 	l := hardLink{s.id, place{p.drawNeighbour(c, s.dir), makeName(linkName, uint32(s.id), turn)}}
 	ns.beginChange(l.dir)
-	c.request = meta.Request{Op: meta.OpLink, Path: ns.path(s.place), ToPath: ns.path(l.place)}
-	c.check = func(reply *meta.Reply) error { return ns.checkWritten(s, &reply.Attr) }
-	c.excuse = func(code meta.Code) error {
+	c.request = meta.Request{Op: meta.OpLink, Path: c.path(s.place), ToPath: c.path(l.place)}
+	c.check = func(c *call, reply *meta.Reply) error { return ns.checkWritten(s, &reply.Attr) }
+	c.excuse = func(c *call, code meta.Code) error {
 		if ns.checkFailure(s, code) == nil {
 			return nil
 		}
-		return ns.checkPathFailure(code, c.sent, l.dir)
+		return ns.checkPathFailure(code, c.sent(), l.dir)
 	}
-	c.settle = func(code meta.Code, _ *meta.Reply) {
+	c.settle = func(c *call, code meta.Code, _ *meta.Reply) {
 		ns.endChange(l.dir, code, +1)
 		ns.endWrite(s.id, code, func(d *detail) { d.links++ })
 		if code == meta.OK {
@@ -148,8 +148,8 @@ func (p *pacer) unlinkLink(c *call, l hardLink) {
 	ns.touch(ns.lock(l.file)).writing++
 	ns.unlock(l.file)
 	ns.beginChange(l.dir)
-	c.within(meta.OpUnlink, ns.path(l.place), l.dir)
-	c.settle = func(code meta.Code, _ *meta.Reply) {
+	c.within(meta.OpUnlink, c.path(l.place), l.dir)
+	c.settle = func(c *call, code meta.Code, _ *meta.Reply) {
 		ns.endChange(l.dir, code, -1)
 		ns.endWrite(l.file, code, func(d *detail) { d.links-- })
 	}
@@ -162,10 +162,12 @@ func (p *pacer) mkdir(c *call) bool {
 	id := ns.addDir(parent)
 	ns.dir(id).settled.Store(uint32(never))
 	ns.beginChange(parent)
-	c.within(meta.OpMkdir, ns.dirPath(id), parent)
+	c.within(meta.OpMkdir, c.dirPath(id), parent)
 	c.request.Mode = dirMode
-	c.check = func(reply *meta.Reply) error { return ns.checkDirEntry(ns.dirPlace(id), &reply.Attr, c.sent) }
-	c.settle = func(code meta.Code, reply *meta.Reply) {
+	c.check = func(c *call, reply *meta.Reply) error {
+		return ns.checkDirEntry(ns.dirPlace(id), &reply.Attr, c.sent())
+	}
+	c.settle = func(c *call, code meta.Code, reply *meta.Reply) {
 		ns.endChange(parent, code, +1)
 		if code == meta.OK {
 			ns.dir(id).inode.Store(reply.Attr.Inode)
@@ -185,8 +187,8 @@ func (p *pacer) rmdir(c *call) bool {
 	parent := ns.dirPlace(id).dir
 	ns.dir(id).settled.Store(uint32(never))
 	ns.beginChange(parent)
-	c.within(meta.OpRmdir, ns.dirPath(id), parent)
-	c.settle = func(code meta.Code, _ *meta.Reply) {
+	c.within(meta.OpRmdir, c.dirPath(id), parent)
+	c.settle = func(c *call, code meta.Code, _ *meta.Reply) {
 		ns.endChange(parent, code, -1)
 		if code == meta.OK {
 			ns.dir(id).inode.Store(0)

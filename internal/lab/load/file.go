@@ -3,6 +3,7 @@ package load
 import (
 	"errors"
 	"fmt"
+	"sync"
 
 	"ledgerline/meta"
 )
@@ -104,11 +105,13 @@ func (d *detail) floors() floors {
 
 // lock returns a file, locked.
 func (ns *Namespace) lock(id fileID) *file {
-	ns.locks[int(id)%len(ns.locks)].Lock()
+	ns.lockOf(id).Lock()
 	return ns.files.at(uint32(id))
 }
 
-func (ns *Namespace) unlock(id fileID) { ns.locks[int(id)%len(ns.locks)].Unlock() }
+func (ns *Namespace) unlock(id fileID) { ns.lockOf(id).Unlock() }
+
+func (ns *Namespace) lockOf(id fileID) *sync.Mutex { return &ns.locks[int(id)%len(ns.locks)].Mutex }
 
 // peek returns a locked file's detail, for reading only.
 func (ns *Namespace) peek(f *file) *detail { return ns.details.at(f.detail) }
@@ -151,6 +154,12 @@ func (ns *Namespace) checkFailure(s subject, code meta.Code) error {
 
 // checkAttr judges the attributes of a file in an answer.
 func (ns *Namespace) checkAttr(s subject, attr *meta.Attr) error {
+	f := ns.lock(s.id)
+	defer ns.unlock(s.id)
+	return ns.checkLockedAttr(&s, f, attr)
+}
+
+func (ns *Namespace) checkLockedAttr(s *subject, f *file, attr *meta.Attr) error {
 	write, genuine := ns.contentWrite(s.id, attr)
 	switch {
 	case attr.Type != meta.TypeFile || attr.Mode != fileMode:
@@ -159,10 +168,7 @@ func (ns *Namespace) checkAttr(s subject, attr *meta.Attr) error {
 		return errors.New("has a size or digest that nobody gave it")
 	case attr.Version < max(s.version, attr.Inode):
 		return fmt.Errorf("has version %d, after %d was acknowledged", attr.Version, s.version)
-	}
-	f := ns.lock(s.id)
-	defer ns.unlock(s.id)
-	if f.inode != 0 && f.inode != uint32(attr.Inode) {
+	case f.inode != 0 && f.inode != uint32(attr.Inode):
 		return fmt.Errorf("has inode %d, not %d", attr.Inode, f.inode)
 	}
 	d := ns.peek(f)

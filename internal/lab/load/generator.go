@@ -41,8 +41,8 @@ type Generator struct {
 	vacancies queue[uint32] // spots whose file has been unlinked
 	links     queue[hardLink]
 	emptyDirs queue[dirID]
-	// openHandles holds each handle as a key until its close is sent.
-	openHandles sync.Map
+	// openHandles holds each handle until its close is sent.
+	openHandles handleSet
 
 	// The latest file made and place left, which some reads look at.
 	lastMade atomic.Uint32
@@ -68,10 +68,17 @@ func NewGenerator(ctx context.Context, ns *Namespace, w *workload.Workload, conn
 		g.cumulative[op] = sum
 	}
 	g.adoptEarlierRuns()
+	ns.growAhead()
 	var err error
 	if g.crowd, err = openCrowd(ctx, conns, w.Sessions); err != nil {
 		g.Close()
 		return nil, err
+	}
+	for _, p := range g.pacers {
+		if p.alarm, err = newAlarm(); err != nil {
+			g.Close()
+			return nil, err
+		}
 	}
 	return g, nil
 }
@@ -100,6 +107,11 @@ func (g *Generator) Run(ctx context.Context, start time.Time) (drained bool) {
 	tending, stopTending := context.WithCancel(ctx)
 	var tender, pacers sync.WaitGroup
 	tender.Go(func() { g.crowd.tend(tending, start, g.workload.SessionChurn, g.newRandom(0)) })
+	tender.Go(func() {
+		for sleep(tending, tendEvery) {
+			g.ns.growAhead()
+		}
+	})
 	for _, p := range g.pacers {
 		pacers.Go(func() { p.run(ctx) })
 	}
@@ -123,4 +135,9 @@ func (g *Generator) Close() {
 	ctx, cancel := context.WithTimeout(context.Background(), report.Timeout)
 	defer cancel()
 	g.crowd.close(ctx)
+	for _, p := range g.pacers {
+		if p.alarm != nil {
+			p.alarm.close()
+		}
+	}
 }

@@ -3,6 +3,7 @@ package load
 import (
 	"errors"
 	"fmt"
+	"sync"
 
 	"ledgerline/meta"
 )
@@ -19,67 +20,91 @@ func (p *pacer) openRead(c *call) bool {
 	if !ok {
 		return false
 	}
-	c.request = meta.Request{Op: meta.OpOpen, Path: p.ns.path(s.place), Access: meta.Read}
-	c.check = func(reply *meta.Reply) error { return p.opened(s, handle{id: reply.Handle, session: c.session}, reply) }
-	c.excuse = func(code meta.Code) error {
+	c.about(meta.OpOpen, s)
+	c.request.Access = meta.Read
+	c.check = func(c *call, reply *meta.Reply) error { return c.opened(reply, nil) }
+	c.excuse = func(c *call, code meta.Code) error {
 		if code == meta.NoSpace {
 			return nil
 		}
-		return p.ns.checkFailure(s, code)
+		return c.ns.checkFailure(c.subject, code)
 	}
 	return true
 }
 
 func (p *pacer) openWrite(c *call) bool {
-	l := &lease{mode: meta.Exclusive, releaseAt: never}
-	s, ok := p.requestLease(c, meta.OpOpen, l, p.drawTTL())
-	if !ok {
+	if !p.requestLease(c, meta.OpOpen, &lease{mode: meta.Exclusive, releaseAt: never}, p.drawTTL()) {
 		return false
 	}
 	c.request.Access = meta.Write
-	h := handle{session: c.session}
-	if !p.drawAbandon() {
-		h.lease = l
-	}
-	checkLease := c.check
-	c.check = func(reply *meta.Reply) error {
-		h.id = reply.Handle
-		return errors.Join(checkLease(reply), p.opened(s, h, reply))
+	if p.drawAbandon() {
+		c.check = func(c *call, reply *meta.Reply) error { return errors.Join(c.checkGrant(reply), c.opened(reply, nil)) }
+	} else {
+		c.check = func(c *call, reply *meta.Reply) error {
+			return errors.Join(c.checkGrant(reply), c.opened(reply, c.lease))
+		}
 	}
 	return true
 }
 
-// opened keeps a handle for a later close, and judges the answer that brought it.
-func (p *pacer) opened(s subject, h handle, reply *meta.Reply) error {
-	if _, taken := p.openHandles.LoadOrStore(h.id, nil); taken || h.id == 0 {
-		return fmt.Errorf("gives handle %x, which is 0 or in use", h.id)
+// opened keeps a handle for a later close, which will release a lease unless that
+// is nil, and judges the answer that brought it.
+func (c *call) opened(reply *meta.Reply, l *lease) error {
+	if !c.openHandles.add(reply.Handle) || reply.Handle == 0 {
+		return fmt.Errorf("gives handle %x, which is 0 or in use", reply.Handle)
 	}
-	p.handles.push(h)
-	return p.ns.checkAttr(s, &reply.Attr)
+	c.handles.push(handle{reply.Handle, c.session, l})
+	return c.ns.checkAttr(c.subject, &reply.Attr)
+}
+
+// A handleSet is a set of handles that is safe for concurrent use.
+type handleSet [16]struct {
+	sync.Mutex
+	ids map[uint64]struct{}
+}
+
+// add reports whether a handle is new to the set.
+func (s *handleSet) add(id uint64) bool {
+	shard := &s[id%uint64(len(s))]
+	shard.Lock()
+	defer shard.Unlock()
+	if shard.ids == nil {
+		shard.ids = map[uint64]struct{}{}
+	}
+	before := len(shard.ids)
+	shard.ids[id] = struct{}{}
+	return len(shard.ids) > before
+}
+
+func (s *handleSet) remove(id uint64) {
+	shard := &s[id%uint64(len(s))]
+	shard.Lock()
+	defer shard.Unlock()
+	delete(shard.ids, id)
 }
 
 // close closes the handle that has been open longest.
 func (p *pacer) close(c *call) bool {
 	h, ok := p.handles.pop()
 	for ; ok; h, ok = p.handles.pop() {
-		if p.openHandles.Delete(h.id); !h.session.gone() {
+		if p.openHandles.remove(h.id); !h.session.gone() {
 			break
 		}
 	}
 	if !ok {
 		return false
 	}
-	c.session, c.request = h.session, meta.Request{Op: meta.OpClose, Handle: h.id}
-	c.excuse = unexpected
+	c.session, c.lease, c.request = h.session, h.lease, meta.Request{Op: meta.OpClose, Handle: h.id}
+	c.excuse = func(_ *call, code meta.Code) error { return unexpected(code) }
 	if h.lease != nil {
 		c.request.Lease = h.lease.id
 		p.giveUp(h.lease)
 	}
-	c.settle = func(code meta.Code, _ *meta.Reply) {
+	c.settle = func(c *call, code meta.Code, _ *meta.Reply) {
 		if code.Refused() {
-			p.handles.push(h)
-		} else if code == meta.OK && h.lease != nil {
-			p.vacate(h.lease)
+			c.handles.push(handle{c.request.Handle, c.session, c.lease})
+		} else if code == meta.OK && c.lease != nil {
+			c.vacate(c.lease)
 		}
 	}
 	return true

@@ -21,6 +21,8 @@ const (
 	fanOut = 8
 	// The largest directory lies this many deviations above the median.
 	tailSigmas = 4.5
+	// signpostEvery spots span a cache line or two of homes.
+	signpostEvery = 256
 )
 
 // Plan is all that determines a namespace.
@@ -39,6 +41,8 @@ type layout struct {
 	levels [volumeCount][][]dirID
 	// homes are the directories that hold files, in the order of their spots.
 	homes []home
+	// signposts has the index in homes of every signpostEvery-th spot.
+	signposts []uint32
 }
 
 // A home is a directory with the spots of the files that it was filled with.
@@ -100,6 +104,9 @@ func (ns *Namespace) addHome(id dirID, count uint32) {
 	for i := first; i < first+count; i++ {
 		*ns.files.at(i) = file{dir: id, state: present}
 		ns.spots.at(i).Store(i)
+		if i%signpostEvery == 0 {
+			ns.signposts = append(ns.signposts, uint32(len(ns.homes)))
+		}
 	}
 	ns.dir(id).entries.Add(int32(count))
 	ns.homes = append(ns.homes, home{id, first, count})
@@ -107,9 +114,10 @@ func (ns *Namespace) addHome(id dirID, count uint32) {
 
 // homeOf returns the directory that a spot was filled in.
 func (l *layout) homeOf(spot uint32) dirID {
-	i, _ := slices.BinarySearchFunc(l.homes, spot, func(h home, spot uint32) int {
-		return cmp.Compare(h.first+h.count-1, spot)
-	})
+	i := l.signposts[spot/signpostEvery]
+	for l.homes[i].first+l.homes[i].count <= spot {
+		i++
+	}
 	return l.homes[i].dir
 }
 

@@ -51,10 +51,12 @@ func (d *detail) rivals(mode meta.LeaseMode) [2]claim {
 
 // A lease is one that was asked for.
 type lease struct {
-	id      uint64 // 0 until granted
-	file    fileID
-	mode    meta.LeaseMode
-	session *session
+	id uint64 // 0 until granted
+	// outranks is the highest fencing token that was known when it was asked for.
+	outranks uint64
+	file     fileID
+	mode     meta.LeaseMode
+	session  *session
 	// releaseAt is when its holder means to release it, if ever.
 	releaseAt tick
 	// until is the tick at which its TTL runs out by its holder's clock.
@@ -71,15 +73,15 @@ func (p *pacer) acquire(c *call) bool {
 	ttl := p.drawTTL()
 	l := &lease{mode: meta.Shared, releaseAt: never}
 	if !p.drawAbandon() {
-		l.releaseAt = c.sent + tick(ttl/4+p.random.Uint32N(ttl/2))
+		l.releaseAt = c.sent() + tick(ttl/4+p.random.Uint32N(ttl/2))
 	}
-	if _, ok := p.requestLease(c, meta.OpAcquire, l, ttl); !ok {
+	if !p.requestLease(c, meta.OpAcquire, l, ttl) {
 		return false
 	}
-	c.settle = func(code meta.Code, _ *meta.Reply) {
+	c.settle = func(c *call, code meta.Code, _ *meta.Reply) {
 		if code == meta.OK {
-			p.renewable.push(l)
-			p.releases.add(l)
+			c.offerRenewal(c.lease)
+			c.releases.add(c.lease)
 		}
 	}
 	return true
@@ -98,39 +100,42 @@ func (p *pacer) drawTTL() uint32 {
 }
 
 // requestLease makes c ask for l, on a file where it can be granted if there is one.
-func (p *pacer) requestLease(c *call, op meta.Op, l *lease, ttl uint32) (subject, bool) {
+func (p *pacer) requestLease(c *call, op meta.Op, l *lease, ttl uint32) bool {
 	contend := p.random.IntN(contendEvery) == 0
 	suits := func(_ fileID, f *file) bool {
 		rivals := p.ns.peek(f).rivals(l.mode)
-		if max(rivals[0].likelyUntil, rivals[1].likelyUntil) > c.sent && !contend {
+		if max(rivals[0].likelyUntil, rivals[1].likelyUntil) > c.sent() && !contend {
 			return false
 		}
 		own := p.ns.touch(f).claim(l.mode)
-		own.likelyUntil = max(own.likelyUntil, c.sent+lingerMillis)
+		own.likelyUntil = max(own.likelyUntil, c.sent()+lingerMillis)
 		return true
 	}
 	s, ok := p.drawFile(c, suits)
 	if !ok {
 		contend = true
 		if s, ok = p.drawFile(c, suits); !ok {
-			return s, false
+			return false
 		}
 	}
 	l.file, l.session = s.id, c.session
-	l.until.Store(uint32(c.sent) + ttl)
-	c.request = meta.Request{Op: op, Path: p.ns.path(s.place), LeaseMode: l.mode, TTL: ttl}
-	token := &p.ns.tokens[p.ns.dir(s.dir).volume]
-	highest := token.Load()
-	c.check = func(reply *meta.Reply) error {
-		l.id = reply.Lease.ID
-		raise(token, l.id)
-		if l.id <= highest {
-			return fmt.Errorf("has fencing token %d, after %d was granted", l.id, highest)
-		}
-		return p.hold(l, reply.Lease)
+	l.until.Store(uint32(c.sent()) + ttl)
+	l.outranks = p.ns.tokenOf(s.dir).Load()
+	c.about(op, s)
+	c.lease, c.request.LeaseMode, c.request.TTL = l, l.mode, ttl
+	c.check = (*call).checkGrant
+	c.excuse = func(c *call, code meta.Code) error { return c.checkLeaseFailure(c.subject, c.lease.mode, code) }
+	return true
+}
+
+func (c *call) checkGrant(reply *meta.Reply) error {
+	l := c.lease
+	l.id = reply.Lease.ID
+	raise(c.ns.tokenOf(c.subject.dir), l.id)
+	if l.id <= l.outranks {
+		return fmt.Errorf("has fencing token %d, after %d was granted", l.id, l.outranks)
 	}
-	c.excuse = func(code meta.Code) error { return p.checkLeaseFailure(s, l.mode, code) }
-	return s, true
+	return c.hold(l, reply.Lease)
 }
 
 // hold notes a lease that was granted or renewed, and judges whether it should have been.
@@ -172,34 +177,44 @@ func (g *Generator) checkLeaseFailure(s subject, mode meta.LeaseMode, code meta.
 	return g.ns.checkFailure(s, code)
 }
 
+// A renewal is a lease that may be renewed before some time. With the time at
+// hand, a pacer passes quickly over a hundred thousand that ended together.
+type renewal struct {
+	lease  *lease
+	before tick
+}
+
+func (p *pacer) offerRenewal(l *lease) {
+	p.renewable.push(renewal{l, min(tick(l.until.Load()), l.releaseAt)})
+}
+
 // renew renews the oldest shared lease that has some life left, which is also
 // where an early expiry would show.
 func (p *pacer) renew(c *call) bool {
 	ahead := tick(min(renewAheadMillis, p.workload.Leases.TTLMillis.Min()/2))
-	l, ok := p.renewable.pop()
-	for ok && (!l.heldAt(c.sent+ahead) || c.sent+ahead >= l.releaseAt) {
-		l, ok = p.renewable.pop()
-	}
+	by := c.sent() + ahead
+	r, ok := p.renewable.popFirst(func(r renewal) bool { return by < r.before && r.lease.heldAt(by) })
 	if !ok {
 		return false
 	}
-	p.onLease(c, meta.OpRenew, l)
+	p.onLease(c, meta.OpRenew, r.lease)
 	c.request.TTL = p.drawTTL()
-	c.check = func(reply *meta.Reply) error {
-		l.until.Store(max(l.until.Load(), uint32(c.sent)+c.request.TTL))
-		if p.renewable.len() < fewRenewable {
-			defer p.renewable.push(l)
+	c.check = func(c *call, reply *meta.Reply) error {
+		l := c.lease
+		l.until.Store(max(l.until.Load(), uint32(c.sent())+c.request.TTL))
+		if c.renewable.len() < fewRenewable {
+			defer c.offerRenewal(l)
 		}
-		return p.hold(l, reply.Lease)
+		return c.hold(l, reply.Lease)
 	}
 	return true
 }
 
 // release makes c the release that is most overdue, if any is due.
 func (p *pacer) release(c *call) bool {
-	l := p.releases.due(c.sent)
-	for l != nil && !l.heldAt(c.sent) {
-		l = p.releases.due(c.sent)
+	l := p.releases.due(c.sent())
+	for l != nil && !l.heldAt(c.sent()) {
+		l = p.releases.due(c.sent())
 	}
 	if l == nil {
 		return false
@@ -212,9 +227,9 @@ func (p *pacer) release(c *call) bool {
 // onLease makes c a request of a lease's holder, which may find it lost only
 // once its time is up.
 func (p *pacer) onLease(c *call, op meta.Op, l *lease) {
-	c.session, c.request = l.session, meta.Request{Op: op, Lease: l.id}
+	c.session, c.lease, c.request = l.session, l, meta.Request{Op: op, Lease: l.id}
 	until := tick(l.until.Load())
-	c.excuse = func(code meta.Code) error {
+	c.excuse = func(c *call, code meta.Code) error {
 		if code != meta.LeaseLost {
 			return unexpected(code)
 		}

@@ -137,6 +137,26 @@ func TestRefusalsAndUnknownOutcomesAreInfiniteButNoViolation(t *testing.T) {
 	}
 }
 
+func TestABacklogDoesNotProlongAPeak(t *testing.T) {
+	w, s := everything(), startService(t)
+	w.Rate = []workload.RateStep{{OpsPerS: 4000}, {At: 0.5, OpsPerS: 1000}}
+	g, err := NewGenerator(t.Context(), filled(t, s, w), w, s.conns())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer g.Close()
+	g.Run(t.Context(), time.Now().Add(-2*time.Second))
+	r := new(report.Report)
+	g.Recorder().Finish(r, w.Total())
+	var sent int64
+	for _, count := range r.Sent {
+		sent += count
+	}
+	if r.Unsent < 1700 || sent < 400 || sent > 600 || r.Refused > 0 || r.WorstWindowP99 != report.Infinite {
+		t.Errorf("%d unsent, %d sent, %d refused, p99 %v", r.Unsent, sent, r.Refused, r.WorstWindowP99)
+	}
+}
+
 func TestASavedNamespaceServesAnotherRun(t *testing.T) {
 	w, s, path := everything(), startService(t), filepath.Join(t.TempDir(), "state")
 	ns := filled(t, s, w)

@@ -2,7 +2,6 @@ package load
 
 import (
 	"encoding/binary"
-	"strings"
 
 	"ledgerline/internal/lab/workload"
 	"ledgerline/meta"
@@ -62,22 +61,47 @@ type speller struct {
 func (s speller) appendName(dst []byte, n name) []byte {
 	stem := (uint64(n) ^ s.key) * scrambler & nameMask
 	stem ^= stem >> 24
+	const pair = base * base
+	low, high := stem%(pair*pair), stem/(pair*pair)
+	letters := uint64(stemPairs[low%pair]) | uint64(stemPairs[low/pair])<<16 |
+		uint64(stemPairs[high%pair])<<32 | uint64(stemPairs[high/pair])<<48
+	return s.appendTail(binary.LittleEndian.AppendUint64(dst, letters), stem)
+}
+
+// appendTail spells the letters after a stem, twelve from each hash.
+func (s speller) appendTail(dst []byte, stem uint64) []byte {
 	noise := hash(stem)
 	length := s.nameLen.Min() + int(noise%uint64(s.nameLen.Max()-s.nameLen.Min()+1))
-	for range stemLen {
-		dst = append(dst, alphabet[stem%base])
-		stem /= base
+	end := len(dst) + max(length-stemLen, 0)
+	for len(dst) < end {
+		noise = hash(noise)
+		pair := func(i int) uint64 { return uint64(tailPairs[noise>>(10*i)%1024]) }
+		dst = binary.LittleEndian.AppendUint64(dst, pair(0)|pair(1)<<16|pair(2)<<32|pair(3)<<48)
+		dst = binary.LittleEndian.AppendUint32(dst, uint32(pair(4)|pair(5)<<16))
 	}
-	var bits uint64
-	for i := range length - stemLen {
-		if i%12 == 0 {
-			noise = hash(noise)
-			bits = noise
+	return dst[:end]
+}
+
+// Names are spelled two letters at a time, and read back by the letters' values.
+var (
+	stemPairs = [base * base]uint16(pairsOf(alphabet))
+	tailPairs = [1024]uint16(pairsOf(tailAlphabet))
+	// digits holds 1 more than each letter's place in the alphabet, or 0.
+	digits = func() (d [256]uint8) {
+		for i := range len(alphabet) {
+			d[alphabet[i]] = uint8(i + 1)
 		}
-		dst = append(dst, tailAlphabet[bits&31])
-		bits >>= 5
+		return d
+	}()
+)
+
+func pairsOf(letters string) (pairs []uint16) {
+	for _, second := range letters {
+		for _, first := range letters {
+			pairs = append(pairs, uint16(second)<<8|uint16(first))
+		}
 	}
-	return dst
+	return pairs
 }
 
 func (s speller) spell(n name) string {
@@ -92,12 +116,15 @@ func (s speller) parseName(text string) (name, bool) {
 	}
 	var stem uint64
 	for i := stemLen - 1; i >= 0; i-- {
-		stem = stem*base + uint64(strings.IndexByte(alphabet, text[i]))
+		digit := digits[text[i]]
+		if digit == 0 {
+			return 0, false
+		}
+		stem = stem*base + uint64(digit-1)
 	}
-	stem ^= stem >> 24
-	n := name((stem*unscrambler ^ s.key) & nameMask)
-	var buffer [meta.MaxName]byte
-	return n, string(s.appendName(buffer[:0], n)) == text
+	var buffer [48]byte
+	genuine := stem <= nameMask && string(s.appendTail(buffer[:0], stem)) == text[stemLen:]
+	return name(((stem^stem>>24)*unscrambler ^ s.key) & nameMask), genuine
 }
 
 // content returns the size and digest that a file's nth write gives it. The

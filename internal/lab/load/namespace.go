@@ -10,9 +10,8 @@ import (
 // Namespace is what the generator knows of the tree that it made: 24 bytes a
 // file, and a detail for each that has been leased or had attributes written.
 type Namespace struct {
-	Findings
-
-	plan Plan
+	epoch time.Time
+	plan  Plan
 	speller
 	layout
 
@@ -29,9 +28,12 @@ type Namespace struct {
 		_ [56]byte // a cache line each
 	}
 	// tokens holds each volume's highest acknowledged fencing token.
-	tokens [volumeCount]atomic.Uint64
-
-	epoch time.Time
+	tokens [volumeCount]struct {
+		atomic.Uint64
+		_ [56]byte
+	}
+	// Every answer writes to the findings, so they lie apart from what is only read.
+	Findings
 }
 
 // A tick is a millisecond of the generator's clock. Events with equal ticks may
@@ -42,6 +44,15 @@ type tick uint32
 const never tick = math.MaxUint32
 
 func (ns *Namespace) now() tick { return tick(time.Since(ns.epoch).Milliseconds()) }
+
+func (ns *Namespace) tokenOf(id dirID) *atomic.Uint64 { return &ns.tokens[ns.dir(id).volume].Uint64 }
+
+// growAhead readies the memory that the tables will need next.
+func (ns *Namespace) growAhead() {
+	ns.files.growAhead()
+	ns.details.growAhead()
+	ns.dirs.growAhead()
+}
 
 // A place is one directory entry.
 type place struct {

@@ -4,10 +4,9 @@ import (
 	"context"
 	"iter"
 	"math/rand/v2"
+	"strings"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"ledgerline/internal/lab/report"
 	"ledgerline/internal/lab/workload"
@@ -19,38 +18,57 @@ import (
 const wakeEvery = 500 * time.Microsecond
 
 const (
-	// maxInFlight bounds a pacer's memory while the service is silent. Operations
-	// beyond it count as refused.
+	// maxInFlight bounds a pacer's memory while the service is silent. Arrivals
+	// beyond it are not sent.
 	maxInFlight = 300_000
+	// Nor are those that still wait for the pacer overdueAfter the end of a peak.
+	// They would prolong it, and the service would be blamed for a slow recovery.
+	overdueAfter = time.Second
 	// maxHandles bounds the open handles of all pacers, well below meta.MaxHandles.
 	maxHandles = 200_000
+
+	pathBlockBytes = 16 << 10
 )
 
 // A pacer sends an equal share of the rate, in sessions of its own. Poisson
 // processes add up to one, so pacers share nothing but the namespace.
 type pacer struct {
 	*Generator
-	index    int
 	random   *rand.Rand
 	track    *report.Track
 	inFlight atomic.Int64
 
 	handles   queue[handle]
-	renewable queue[*lease]
+	renewable queue[renewal]
 	releases  releases
+	spare     spareCalls
+	// paths is the block that the latest paths were cut from.
+	paths strings.Builder
+	alarm *alarm
+
+	sessions                     lookahead[*session, *roster]
+	hotSpots                     lookahead[uint32, struct{}]
+	popularSpots, unpopularSpots lookahead[uint32, offset]
 }
 
 func (g *Generator) newPacer(index int) *pacer {
-	return &pacer{
-		Generator: g, index: index, random: g.newRandom(1 + uint64(index)), track: g.recorder[index],
+	p := &pacer{
+		Generator: g, random: g.newRandom(1 + uint64(index)), track: g.recorder[index],
 		handles:   queue[handle]{limit: maxHandles + maxInFlight},
-		renewable: queue[*lease]{limit: maxPooled},
+		renewable: queue[renewal]{limit: maxPooled},
 	}
+	p.sessions.draw = func(r *roster) *session { return r.draw(p.random, index, len(g.pacers)) }
+	p.hotSpots.draw = func(struct{}) uint32 { return g.skew.inHotDir(p.random) }
+	p.popularSpots.draw = func(o offset) uint32 { return g.skew.popular(p.random, o) }
+	p.unpopularSpots.draw = func(o offset) uint32 { return g.skew.unpopular(p.random, o) }
+	p.sessions.warm = warmSessions
+	p.hotSpots.warm, p.popularSpots.warm, p.unpopularSpots.warm = g.ns.warmSpots, g.ns.warmSpots, g.ns.warmSpots
+	return p
 }
 
 func (p *pacer) run(ctx context.Context) {
 	var woke time.Duration
-	for intended := range arrivals(p.workload, 1/float64(len(p.pacers)), p.random) {
+	for intended := range arrivals(p.workload, 1/float64(len(p.pacers)), p.newRandom(p.random.Uint64())) {
 		if intended > woke {
 			if !p.sleepUntil(ctx, max(intended, woke+wakeEvery)) {
 				return
@@ -62,20 +80,14 @@ func (p *pacer) run(ctx context.Context) {
 	p.sleepUntil(ctx, p.workload.Total())
 }
 
-// sleepUntil sleeps in the kernel for the last stretch, because the runtime's
-// timers can be a millisecond late.
+// sleepUntil reports whether a time came before ctx ended.
 func (p *pacer) sleepUntil(ctx context.Context, at time.Duration) bool {
-	const stretch = 2 * time.Millisecond
 	for ctx.Err() == nil {
-		switch left := at - time.Since(p.start); {
-		case left <= 0:
+		left := at - time.Since(p.start)
+		if left <= 0 {
 			return true
-		case left > 2*stretch:
-			sleep(ctx, left-stretch)
-		default:
-			span := unix.NsecToTimespec(int64(left))
-			_ = unix.Nanosleep(&span, nil) // an interruption only means another turn
 		}
+		p.alarm.sleep(min(left, tendEvery))
 	}
 	return false
 }
@@ -130,16 +142,16 @@ var operations = [workload.OpCount]operation{
 // offer turns one arrival into a request: a release that is due, or else an
 // operation of the mix.
 func (p *pacer) offer(intended time.Duration) {
-	s := p.crowd.draw(p.random, p.index, len(p.pacers))
-	if s == nil {
+	live := p.crowd.live.Load()
+	if len(*live) == 0 {
 		return
 	}
 	op := p.drawOp()
-	if p.inFlight.Load() >= maxInFlight {
-		p.track.Shed(op.IsRead(), intended)
+	if now := time.Since(p.start); p.inFlight.Load() >= maxInFlight || p.overdue(intended, now) {
+		p.track.Unsent(op.IsRead(), intended, now)
 		return
 	}
-	c := p.newCall(intended, s)
+	c := p.newCall(intended, p.sessions.next(live))
 	if p.release(c) {
 		c.send("lease_release")
 		return
@@ -148,6 +160,33 @@ func (p *pacer) offer(intended time.Duration) {
 		op, c.standsIn = operations[op].standIn, true
 	}
 	c.send(op.String())
+}
+
+// overdue reports whether an arrival belongs to a higher rate than has held for a while.
+func (p *pacer) overdue(intended, now time.Duration) bool {
+	lately := now - overdueAfter
+	return intended < lately && p.workload.RateAt(intended) > p.workload.RateAt(lately)
+}
+
+// path spells the full path of a place.
+func (p *pacer) path(at place) string {
+	var buffer [512]byte
+	return p.keep(p.ns.appendName(append(p.ns.appendDirPath(buffer[:0], at.dir), '/'), at.name))
+}
+
+func (p *pacer) dirPath(id dirID) string {
+	var buffer [512]byte
+	return p.keep(p.ns.appendDirPath(buffer[:0], id))
+}
+
+// keep makes a string of a path, with one allocation for a hundred.
+func (p *pacer) keep(path []byte) string {
+	if p.paths.Cap()-p.paths.Len() < len(path) {
+		p.paths.Reset()
+		p.paths.Grow(pathBlockBytes)
+	}
+	p.paths.Write(path)
+	return p.paths.String()[p.paths.Len()-len(path):]
 }
 
 func (p *pacer) drawOp() workload.Op {

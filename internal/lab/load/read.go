@@ -17,7 +17,7 @@ const (
 func (p *pacer) stat(c *call) bool {
 	s, ok := subject{}, false
 	if id := p.lastMade.Load(); id != 0 && p.random.IntN(freshEvery) == 0 {
-		s, ok = p.ns.claim(fileID(id), c.sent, anyFile)
+		s, ok = p.ns.claim(fileID(id), c.sent(), anyFile)
 	}
 	if !ok {
 		if s, ok = p.drawFile(c, anyFile); !ok {
@@ -25,7 +25,7 @@ func (p *pacer) stat(c *call) bool {
 		}
 	}
 	c.about(meta.OpStat, s)
-	c.check = func(reply *meta.Reply) error { return p.ns.checkAttr(s, &reply.Attr) }
+	c.check = func(c *call, reply *meta.Reply) error { return c.ns.checkAttr(c.subject, &reply.Attr) }
 	return true
 }
 
@@ -36,10 +36,10 @@ func (p *pacer) statMissing(c *call) bool {
 			at = *left
 		}
 	}
-	c.request = meta.Request{Op: meta.OpStat, Path: p.ns.path(at)}
+	c.request = meta.Request{Op: meta.OpStat, Path: c.path(at)}
 	c.expected = meta.NotFound
-	c.check = func(*meta.Reply) error { return errors.New("found a name that was removed, or never created") }
-	c.excuse = func(code meta.Code) error {
+	c.check = func(*call, *meta.Reply) error { return errors.New("found a name that was removed, or never created") }
+	c.excuse = func(c *call, code meta.Code) error {
 		if code != meta.NotFound {
 			return unexpected(code)
 		}
@@ -55,43 +55,37 @@ func (p *pacer) list(c *call) bool {
 	if !ok {
 		return false
 	}
-	text := p.ns.spell(s.name)
-	c.within(meta.OpList, p.ns.dirPath(s.dir), s.dir)
+	c.subject = s
+	c.within(meta.OpList, c.dirPath(s.dir), s.dir)
 	c.request.Limit = pageLimit
 	if p.ns.dir(s.dir).entries.Load() > pageLimit && p.random.IntN(2) == 0 {
+		text := p.ns.spell(s.name)
 		c.request.Name = text[:len(text)-1]
 	}
-	c.check = func(reply *meta.Reply) error {
-		if err := p.ns.checkPage(s.dir, &c.request, reply, c.sent); err != nil {
-			return err
-		}
-		if reply.More && reply.Page.Len < pageLimit {
-			return fmt.Errorf("stops after %d entries", reply.Page.Len)
-		}
-		if c.request.Name == "" {
-			if err := p.ns.checkCount(s.dir, reply.Page.Len, reply.More, c.sent); err != nil {
-				return err
-			}
-		}
-		if skips(reply, text) && p.ns.checkFailure(s, meta.NotFound) != nil {
-			return fmt.Errorf("skips %q", text)
-		}
-		return nil
-	}
+	c.check = (*call).checkListing
 	return true
 }
 
-// skips reports whether a page passes over the place of a name without listing it.
-func skips(reply *meta.Reply, name string) bool {
-	if reply.More && reply.Page.Last < name {
-		return false
+func (c *call) checkListing(reply *meta.Reply) error {
+	s := c.subject
+	drawn := c.ns.spell(s.name)
+	found, err := c.ns.checkPage(s.dir, &c.request, reply, s.sent, drawn)
+	if err != nil {
+		return err
 	}
-	for listed := range reply.Page.All() {
-		if listed >= name {
-			return listed != name
+	if reply.More && reply.Page.Len < pageLimit {
+		return fmt.Errorf("stops after %d entries", reply.Page.Len)
+	}
+	if c.request.Name == "" {
+		if err := c.ns.checkCount(s.dir, reply.Page.Len, reply.More, s.sent); err != nil {
+			return err
 		}
 	}
-	return true
+	liesBeyond := found == "" && reply.More
+	if found != drawn && !liesBeyond && c.ns.checkFailure(s, meta.NotFound) != nil {
+		return fmt.Errorf("skips %q", drawn)
+	}
+	return nil
 }
 
 // getXattr reads the attribute of the drawn file, or else of its nearest
@@ -105,7 +99,7 @@ func (p *pacer) getXattr(c *call) bool {
 		if ok {
 			c.about(meta.OpGetXattr, s)
 			c.request.Name = xattrName
-			c.check = func(reply *meta.Reply) error { return p.ns.checkXattr(s, reply.Value) }
+			c.check = func(c *call, reply *meta.Reply) error { return c.ns.checkXattr(c.subject, reply.Value) }
 			return true
 		}
 	}

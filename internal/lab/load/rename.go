@@ -67,9 +67,9 @@ func (p *pacer) rename(c *call, from, to place, settle func(meta.Code)) {
 	ns := p.ns
 	ns.beginChange(from.dir)
 	ns.beginChange(to.dir)
-	c.within(meta.OpRename, ns.path(from), from.dir, to.dir)
-	c.request.ToPath = ns.path(to)
-	c.settle = func(code meta.Code, _ *meta.Reply) {
+	c.request = meta.Request{Op: meta.OpRename, Path: c.path(from), ToPath: c.path(to)}
+	c.excuse = func(c *call, code meta.Code) error { return ns.checkPathFailure(code, c.sent(), from.dir, to.dir) }
+	c.settle = func(c *call, code meta.Code, _ *meta.Reply) {
 		ns.endChange(from.dir, code, -1)
 		ns.endChange(to.dir, code, +1)
 		settle(code)

@@ -26,14 +26,15 @@ const (
 // A session is one of the workload's clients, from its opening to its end.
 type session struct {
 	Session
-	number  uint32 // from 1, in the order of opening
+	lost    <-chan struct{} // what Lost returns
+	number  uint32          // from 1, in the order of opening
 	dropped atomic.Bool
 }
 
 // gone reports whether the session's handles and leases may have ended with it.
 func (s *session) gone() bool {
 	select {
-	case <-s.Lost():
+	case <-s.lost:
 		return true
 	default:
 		return s.dropped.Load()
@@ -43,9 +44,9 @@ func (s *session) gone() bool {
 // A crowd keeps the workload's sessions open, apart from those that churn drops.
 type crowd struct {
 	conns []Conn
-	// live is those that the load may use, in the order of their connections. A
-	// lost session stays in it, and costs refusals, until it has been replaced.
-	live atomic.Pointer[[]*session]
+	// live is those that the load may use. A lost session stays in it, and costs
+	// refusals, until it has been replaced.
+	live atomic.Pointer[roster]
 
 	mu     sync.Mutex
 	places []*session // nil while a dropped client is away
@@ -78,7 +79,7 @@ func (c *crowd) open(ctx context.Context, place int) error {
 		if err == nil {
 			c.mu.Lock()
 			defer c.mu.Unlock()
-			s := &session{Session: opened, number: uint32(len(c.all) + 1)}
+			s := &session{Session: opened, lost: opened.Lost(), number: uint32(len(c.all) + 1)}
 			c.all, c.places[place], c.stale = append(c.all, s), s, true
 			return nil
 		}
@@ -92,21 +93,19 @@ func (c *crowd) publish() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.stale || c.live.Load() == nil {
-		live := slices.DeleteFunc(slices.Clone(c.places), func(s *session) bool { return s == nil })
+		live := slices.DeleteFunc(slices.Clone(roster(c.places)), func(s *session) bool { return s == nil })
 		c.live.Store(&live)
 		c.stale = false
 	}
 }
 
-// draw returns a session from one of several equal slices of the crowd, or nil if
-// churn has dropped them all. A slice spans few connections, so its requests
-// share packets.
-func (c *crowd) draw(random *rand.Rand, slice, slices int) *session {
-	live := *c.live.Load()
-	if len(live) == 0 {
-		return nil
-	}
-	return live[(slice*len(live)+random.IntN(len(live)))/slices]
+// A roster is some sessions, in the order of their connections. It never changes.
+type roster []*session
+
+// draw returns a session from one of several equal slices of the roster. A slice
+// spans few connections, so its requests share packets.
+func (r roster) draw(random *rand.Rand, slice, slices int) *session {
+	return r[(slice*len(r)+random.IntN(len(r)))/slices]
 }
 
 func (c *crowd) byNumber(number uint32) *session {

@@ -17,18 +17,18 @@ type skew struct {
 	stride uint64
 	key    uint64
 
-	hot   []home
-	isHot map[dirID]bool
+	hot  []home
+	heat []bool // by dirID
 }
 
 func newSkew(ns *Namespace, s workload.Skew, key uint64) *skew {
 	spots := uint64(ns.spots.len())
-	k := &skew{Skew: s, zipf: newZipf(s.Zipf, spots), spots: spots, key: key, isHot: map[dirID]bool{}}
+	k := &skew{Skew: s, zipf: newZipf(s.Zipf, spots), spots: spots, key: key, heat: make([]bool, ns.dirs.len())}
 	for k.stride = uint64(float64(spots) / math.Phi); gcd(k.stride, spots) != 1; k.stride++ {
 	}
 	k.hot = ns.largest(s.HotDirs)
 	for _, h := range k.hot {
-		k.isHot[h.dir] = true
+		k.heat[h.dir] = true
 	}
 	return k
 }
@@ -45,29 +45,40 @@ func (k *skew) wantsHotDir(random *rand.Rand) bool {
 	return len(k.hot) > 0 && random.Float64() < k.HotDirShare
 }
 
+func (k *skew) isHot(id dirID) bool { return int(id) < len(k.heat) && k.heat[id] }
+
+// hotDir draws a hot directory uniformly.
+func (k *skew) hotDir(random *rand.Rand) home { return k.hot[random.IntN(len(k.hot))] }
+
 // inHotDir draws a hot directory, and a spot of it, both uniformly.
 func (k *skew) inHotDir(random *rand.Rand) uint32 {
-	h := k.hot[random.IntN(len(k.hot))]
+	h := k.hotDir(random)
 	return h.first + random.Uint32N(h.count)
 }
 
-// popular draws a spot by the popularity that it has at a time.
-func (k *skew) popular(random *rand.Rand, at time.Duration) uint32 {
-	return k.spotOf(k.zipf.rank(random), at)
-}
+// An offset is the most popular spot, which fixes the ranking of all.
+type offset uint64
 
-// unpopular draws uniformly from all spots but the hottest hundredth.
-func (k *skew) unpopular(random *rand.Rand, at time.Duration) uint32 {
-	spared := k.spots / 100
-	return k.spotOf(spared+random.Uint64N(k.spots-spared), at)
-}
-
-func (k *skew) spotOf(rank uint64, at time.Duration) uint32 {
+// offset returns the ranking that holds at a time.
+func (k *skew) offset(at time.Duration) offset {
 	var shifts uint64
 	if period := k.ShiftEvery.Duration(); period > 0 {
 		shifts = uint64(at / period)
 	}
-	return uint32((rank*k.stride + hash(k.key+shifts)%k.spots) % k.spots)
+	return offset(hash(k.key+shifts) % k.spots)
+}
+
+// popular draws a spot by its popularity.
+func (k *skew) popular(random *rand.Rand, o offset) uint32 { return k.spotOf(k.zipf.rank(random), o) }
+
+// unpopular draws uniformly from all spots but the hottest hundredth.
+func (k *skew) unpopular(random *rand.Rand, o offset) uint32 {
+	spared := k.spots / 100
+	return k.spotOf(spared+random.Uint64N(k.spots-spared), o)
+}
+
+func (k *skew) spotOf(rank uint64, o offset) uint32 {
+	return uint32((rank*k.stride + uint64(o)) % k.spots)
 }
 
 // zipf draws ranks from 0 with weights 1/(rank+1)^exponent, by Hörmann and

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"encoding/binary"
 	"io"
 	"sync"
@@ -16,6 +17,7 @@ const chunkLen = 1 << 16
 type table[T any] struct {
 	growing sync.Mutex
 	length  atomic.Uint32
+	_       [64]byte // so that growth does not take the chunks from their readers' caches
 	chunks  [1 << 32 / chunkLen]*[chunkLen]T
 }
 
@@ -35,6 +37,22 @@ func (t *table[T]) extend(n uint32) uint32 {
 	}
 	t.length.Store(first + n)
 	return first
+}
+
+// growAhead allocates and touches the next chunk, which would hold up extend's
+// caller for milliseconds.
+func (t *table[T]) growAhead() {
+	t.growing.Lock()
+	next := &t.chunks[(t.len()+chunkLen-1)/chunkLen]
+	missing := *next == nil
+	t.growing.Unlock()
+	if missing {
+		chunk := new([chunkLen]T)
+		clear(chunk[:])
+		t.growing.Lock()
+		defer t.growing.Unlock()
+		*next = cmp.Or(*next, chunk)
+	}
 }
 
 func (t *table[T]) save(w io.Writer) error {

@@ -56,7 +56,7 @@ func (ns *Namespace) listing(id dirID, sent tick) *job {
 			return false
 		}
 		count += reply.Page.Len
-		problem := ns.checkPage(id, &j.request, reply, sent)
+		_, problem := ns.checkPage(id, &j.request, reply, sent, "")
 		if problem == nil {
 			problem = ns.checkCount(id, count, reply.More, sent)
 		}

@@ -61,12 +61,15 @@ func (t *Track) Sent(op string, standsIn, read bool, intended, now time.Duration
 	}
 }
 
-// Shed records a request that the generator had no room for.
-func (t *Track) Shed(read bool, intended time.Duration) {
+// Unsent records a request that the generator gave up. Its wait is infinite, and
+// it is no refusal: the service never saw it.
+func (t *Track) Unsent(read bool, intended, now time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.second(intended).waits(read).Count++
-	t.second(intended).Refused++
+	s := t.second(intended)
+	s.waits(read).Count++
+	s.Lag.Add(min(now-intended, Timeout))
+	s.Unsent++
 }
 
 // Ended records the outcome of a request that was sent.

@@ -42,6 +42,7 @@ type Report struct {
 	WorstWrite     Window      `json:"worst_write_window"`
 
 	Refused          int64   `json:"refused"`
+	Unsent           int64   `json:"unsent"`
 	Unknown          int64   `json:"unknown"`
 	ErrorAnswerShare float64 `json:"error_answer_share"`
 
@@ -145,8 +146,8 @@ func (r *Report) summarize() {
 	offered := all.Reads.Count + all.Writes.Count
 	r.OfferedPerS, r.OpsPerS = float64(offered)/seconds, float64(all.Answered)/seconds
 	r.Read, r.Write, r.SendLag = all.Reads.Percentiles(), all.Writes.Percentiles(), all.Lag.Percentiles()
-	r.Refused, r.Unknown = all.Refused, all.unknown()
-	r.ErrorAnswerShare = float64(all.Errors) / float64(max(1, offered-r.Refused-r.Unknown))
+	r.Refused, r.Unknown, r.Unsent = all.Refused, all.unknown(), all.Unsent
+	r.ErrorAnswerShare = float64(all.Errors) / float64(max(1, offered-r.Refused-r.Unknown-r.Unsent))
 	r.LongestGapMillis = float64(r.Timeline[first:].longestGapMillis(int(1000 * seconds)))
 
 	r.WorstRead, r.WorstWrite, r.WorstLag = Window{}, Window{}, Window{}

@@ -31,6 +31,9 @@ func (r *Report) Summary() []Row {
 		{"bytes a file", r.BytesPerFile.format("%.0f")},
 		{"checked", fmt.Sprintf("%d replies (%s)", r.Checked, list(r.CheckedBy, "%d"))},
 	}
+	if r.Unsent > 0 {
+		rows = append(rows, Row{"unsent", fmt.Sprintf("%d arrivals, which the generator gave up; their waits are infinite", r.Unsent)})
+	}
 	for _, warning := range r.Warnings {
 		rows = append(rows, Row{"warning", warning})
 	}

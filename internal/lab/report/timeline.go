@@ -24,6 +24,7 @@ type Second struct {
 	Lag      Waits   `json:"lag"`
 	Errors   int64   `json:"errors"`
 	Refused  int64   `json:"refused"`
+	Unsent   int64   `json:"unsent"`
 	Answered int64   `json:"answered"`
 	Arrivals Moments `json:"arrivals"`
 	Answers  Moments `json:"answers"`
@@ -36,8 +37,10 @@ func (s *Second) waits(read bool) *Waits {
 	return &s.Writes
 }
 
-// unknown counts the requests that were neither answered in time nor refused.
-func (s *Second) unknown() int64 { return s.Reads.infinite() + s.Writes.infinite() - s.Refused }
+// unknown counts the requests that were sent, and neither answered in time nor refused.
+func (s *Second) unknown() int64 {
+	return s.Reads.infinite() + s.Writes.infinite() - s.Refused - s.Unsent
+}
 
 func (s *Second) add(other *Second) {
 	s.Reads.add(&other.Reads)
@@ -45,6 +48,7 @@ func (s *Second) add(other *Second) {
 	s.Lag.add(&other.Lag)
 	s.Errors += other.Errors
 	s.Refused += other.Refused
+	s.Unsent += other.Unsent
 	s.Answered += other.Answered
 	s.Arrivals.add(&other.Arrivals)
 	s.Answers.add(&other.Answers)

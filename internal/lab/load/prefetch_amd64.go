@@ -1,0 +1,6 @@
+package load
+
+import "unsafe"
+
+//go:noescape
+func prefetchLines(at unsafe.Pointer, bytes uintptr)
