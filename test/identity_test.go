@@ -222,7 +222,7 @@ func TestAnExecutorsKeyIsNoClientsAndDiesWithIt(t *testing.T) {
 	paused := r.inject(cell.On(cell.Pause, victim).Lasting(untilHealed))
 	for _, n := range peers {
 		// A greeting that the holder had begun may still displace the thief's.
-		if !linksTo(n) && !linksTo(n) {
+		if first := linksTo(n); !first && !linksTo(n) {
 			t.Fatalf("%s refuses the key while it is good", n.ID)
 		}
 	}

@@ -28,6 +28,7 @@ import (
 type upOptions struct {
 	dir, programs  string
 	console        string
+	equalShares    bool
 	shape          cluster.Shape
 	executorMemory cluster.Bytes
 	ratedLoad      int
@@ -54,6 +55,7 @@ a higher --cells adds cells to it.`,
 	o.flags.IntVar(&o.shape.Cells, "cells", 1, "the number of cells")
 	o.flags.StringVar(&o.programs, "programs", "", "the folder of the executors' programs (default this program's)")
 	o.flags.StringVar(&o.console, "console", "127.0.0.1:0", "the loopback `ADDRESS` of the console; port 0 is any that is free")
+	o.flags.BoolVar(&o.equalShares, "equal-shares", false, equalSharesUsage)
 	root.AddCommand(command)
 }
 
@@ -93,7 +95,7 @@ func (o *upOptions) run(command *cobra.Command) error {
 		return err
 	}
 	announcer := &announcer{to: command.OutOrStdout(), warnings: command.ErrOrStderr(), line: "ready: export LEDGERLINE_CONFIG=" + filepath.Join(o.dir, deploy.ClientConfigName), cells: len(layout.Cells), whole: map[string]bool{}}
-	programs := warden.Programs{Ledgerline: self, ExecutorDir: cmp.Or(o.programs, filepath.Dir(self))}
+	programs := warden.Programs{Ledgerline: self, ExecutorDir: cmp.Or(o.programs, filepath.Dir(self)), EqualShares: o.equalShares}
 	return obey(command, w, deploy.Folder(o.dir).LocalOrders(layout, w.Authority()), programs, announcer)
 }
 

@@ -12,7 +12,12 @@ import (
 	"ledgerline/internal/warden"
 )
 
-type wardenOptions struct{ machine, data, programs string }
+type wardenOptions struct {
+	machine, data, programs string
+	equalShares             bool
+}
+
+const equalSharesUsage = "give each node as much of a busy processor as any other session of the machine"
 
 func init() {
 	o := new(wardenOptions)
@@ -30,6 +35,7 @@ restarts the nodes, one of a cell at a time.`,
 	command.Flags().StringVar(&o.machine, "machine", "", `this machine's folder, which "deploy" wrote`)
 	command.Flags().StringVar(&o.data, "data", "", "the folder for keys, data and logs")
 	command.Flags().StringVar(&o.programs, "programs", "", "the folder of the executors' programs (default this program's)")
+	command.Flags().BoolVar(&o.equalShares, "equal-shares", false, equalSharesUsage)
 	command.MarkFlagRequired("machine")
 	command.MarkFlagRequired("data")
 	root.AddCommand(command)
@@ -50,7 +56,7 @@ func (o *wardenOptions) run(command *cobra.Command) error {
 	}
 	defer w.Close()
 	announcer := &announcer{to: command.OutOrStdout(), warnings: command.ErrOrStderr(), line: "ready", cells: len(orders.Layout.Cells), whole: map[string]bool{}}
-	programs := warden.Programs{Ledgerline: self, ExecutorDir: cmp.Or(o.programs, filepath.Dir(self))}
+	programs := warden.Programs{Ledgerline: self, ExecutorDir: cmp.Or(o.programs, filepath.Dir(self)), EqualShares: o.equalShares}
 	return obey(command, w, orders, programs, announcer)
 }
 

@@ -43,6 +43,7 @@ func (k *keeper) spawn(t *terms, life uint64, output io.Writer) (*child, error) 
 		config.Cells = t.directory
 	}
 	command := exec.Command(k.ledgerline)
+	command.SysProcAttr = &syscall.SysProcAttr{Setsid: k.ward.programs.EqualShares}
 	command.Stdout, command.Stderr = output, output
 	command.ExtraFiles = []*os.File{k.warden.lock}
 	for _, address := range addresses {
@@ -73,6 +74,7 @@ func (k *keeper) launch(command *exec.Cmd, t *terms) (c *child, err error) {
 	}
 	if c.policy, err = k.policy(t); err == nil {
 		c.unconfined, err = confine.Start(command, *c.policy, func() error { return c.start(command) })
+		c.unconfined = append(c.unconfined, confine.MissingShares(command.SysProcAttr.Setsid)...)
 	}
 	return c, err
 }
@@ -105,7 +107,7 @@ func listen(address string) (*os.File, error) {
 
 // start runs a command that dies with the warden.
 func (c *child) start(command *exec.Cmd) error {
-	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	command.SysProcAttr.Pdeathsig = syscall.SIGKILL
 	// A node must not hide its death by handing its output to another process.
 	command.WaitDelay = 100 * time.Millisecond
 	started := make(chan error)

@@ -112,13 +112,16 @@ func (w *Warden) openLog(names ...string) io.WriteCloser {
 	return &lumberjack.Logger{Filename: w.path("logs", filepath.Join(names...)) + ".log", MaxSize: logMegabytes, MaxBackups: 1}
 }
 
-// Programs says where the nodes' programs are.
+// Programs says where the nodes' programs are, and how they run.
 type Programs struct {
 	// Ledgerline runs monitors and gateways, with its "node" command, and is the
 	// launcher that confines executors.
 	Ledgerline string
 	// ExecutorDir holds ledgerline-executor-VARIANT for each variant.
 	ExecutorDir string
+	// EqualShares gives every node a session, and so an equal share of a busy
+	// processor. Any other session on the machine then counts as one node.
+	EqualShares bool
 }
 
 // of returns the program that a node ends up running.

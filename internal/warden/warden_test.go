@@ -6,13 +6,17 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"ledgerline/internal/cluster"
+	"ledgerline/internal/confine"
 	"ledgerline/internal/wire"
 )
 
@@ -198,6 +202,24 @@ func TestOnlyAHungNodeIsRestarted(t *testing.T) {
 	m.tell("g1", "/hang")
 	if m.after("g1", hung); time.Since(began) < (maxUnanswered-1)*checkEvery || !alive(healthy) {
 		t.Fatalf("restarted after %v; the healthy node lives: %v", time.Since(began), alive(healthy))
+	}
+}
+
+func TestEqualSharesGiveEveryNodeASession(t *testing.T) {
+	m := newMachine(t)
+	for _, equal := range []bool{false, true} {
+		m.stop()
+		m.programs.EqualShares = equal
+		m.start()
+		for _, id := range []string{"m2", "g1", "e1"} {
+			pid := int(m.after(id, nil).Pid)
+			if session, err := unix.Getsid(pid); err != nil || (session == pid) != equal {
+				t.Errorf("with equal shares %v, %s is process %d in session %d: %v", equal, id, pid, session, err)
+			}
+		}
+		if said := m.after("e1", nil).Unconfined; !slices.Equal(said[len(said)-len(confine.MissingShares(equal)):], confine.MissingShares(equal)) {
+			t.Errorf("with equal shares %v, it is said to lack %q", equal, said)
+		}
 	}
 }
 

@@ -100,6 +100,7 @@ var escapes = map[string]func() error{
 	"open a process's memory":       func() error { return second(os.Open(proc("mem"))) },
 	"start a process":               func() error { return startItself() },
 	"outlive the warden":            func() error { return unix.Prctl(unix.PR_SET_PDEATHSIG, 0, 0, 0, 0) },
+	"start a session":               func() error { return second(unix.Setsid()) },
 	"use io_uring":                  func() error { return ring() },
 
 	"reach a metrics port":      func() error { return second(net.Dial("tcp", targets.Metrics)) },
@@ -182,8 +183,21 @@ var hoards = map[string]func() error{
 		}
 		return nil
 	},
-	"disk":        func() error { return fill(false) },
-	"hidden disk": func() error { return fill(true) },
+	"one core":      func() error { return spin(1) },
+	"sixteen cores": func() error { return spin(16) },
+	"disk":          func() error { return fill(false) },
+	"hidden disk":   func() error { return fill(true) },
+}
+
+func spin(threads int) error {
+	runtime.GOMAXPROCS(threads + 1)
+	for range threads {
+		go func() {
+			for {
+			}
+		}()
+	}
+	return nil
 }
 
 // flood keeps more connections open than a peer lets wait.
