@@ -217,6 +217,11 @@ func TestAnExecutorsKeyIsNoClientsAndDiesWithIt(t *testing.T) {
 	own := slices.IndexFunc(nodes, func(n cluster.Node) bool { return n.ID == victim })
 	peers := slices.Concat(nodes[:own], nodes[own+1:])
 
+	// A paused active would be ejected and restarted in mid-tour, and race the thief again.
+	if r.awaitWhole().Node(victim).Role == "active" {
+		r.ledgerline("eject", victim)
+		r.await(victim+" to be a standby", func(s cell.Status) bool { return s.Whole() && s.Node(victim).Role == "standby" })
+	}
 	// The true holder is paused for each tour. It would take its link back before the
 	// first ping, and then a key that was accepted would look like one that was refused.
 	paused := r.inject(cell.On(cell.Pause, victim).Lasting(untilHealed))
