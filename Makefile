@@ -12,7 +12,7 @@ DIR ?= cell
 
 export CGO_ENABLED = 0
 
-.PHONY: build run demo test compare fuzz model-check soak race lint generate simulate mutants
+.PHONY: build run demo test compare fuzz model-check soak race lint generate simulate mutants trusted-lines
 
 build:
 	go build -o bin/ ./cmd/...
@@ -78,6 +78,15 @@ simulate:
 # Plants each bug of internal/lab/sim/testdata/mutants, and demands that the simulator catch it.
 mutants:
 	go test -count 1 -timeout 60m -v -run TestMutants ./internal/lab/sim -mutants
+
+# The rows of the table in docs/SECURITY.md: the files of a release build, less the generated ones.
+TRUSTED = 'monitor/...' 'gateway voter' 'warden confine cluster deploy' 'executor checkpoint backup/format' \
+	'process node link pki wire wal disk record variant metric hugepage ../meta ../api'
+trusted-lines:
+	@cd internal && for row in $(TRUSTED); do \
+		files="$$(go list -f '{{range .GoFiles}}{{$$.Dir}}/{{.}} {{end}}' $$(printf './%s ' $$row))" && \
+		echo "$$(cat $$(grep -L '^// Code generated' $$files) | wc -l) $$row"; \
+	done | awk '{ print; total += $$1 } END { print total, "in all" }'
 
 lint:
 	@unformatted="$$(gofmt -l .)"; test -z "$$unformatted" || { echo "gofmt would change: $$unformatted"; exit 1; }

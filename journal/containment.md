@@ -45,6 +45,32 @@ A disk quota needs a number that nobody has. The rule that a folder leaves a twe
 none, and stops a hoarder before its neighbours notice. It first marked the executor damaged at once. That would
 have wiped honest copies when somebody else filled the disk, so it now counts as a failing disk does.
 
+## A flood of handshakes
+
+The hostile program replayed TLS hellos at the leader and an active, on three cores of a shared machine at 500
+operations a second. With the rations made infinite, the active was ejected as late (once, at a load of over 100).
+
+One ration for all callers would let the flood lock honest peers out, and so would pacing `accept`. Addresses do not
+tell executors apart on one machine. So each pair of nodes has a pass, sent as the hello's server name, which needed
+no new wire version. Having the warden pace each `connect` through seccomp would bound the flood at its source, but
+would make every link wait for a warden that may be stalled; it was not built.
+
+| One run, 5 s each | Handshakes a second | Turned away a second | Share of a core, flooded | Quiet |
+|---|---|---|---|---|
+| The leader | 21 | 3,700 | 57% | 39% |
+| An active | 20 | 3,900 | 49% | 22% |
+| The attacker | | | 54% | |
+
+So turning a caller away costs about what calling does. That is what is left.
+
+## Processor and disk bandwidth
+
+The test machine's cgroup v2 has no controller for either, so nothing that uses one could be tried, and none was
+written. A lower priority for executors would hurt the healthy ones, and counts for each thread. A session for each
+node needs no rights: on one core, sixteen spinning threads had 0.50 to 0.52 s while a neighbour's one had 0.50 to
+0.52 s (ten runs). In one session the neighbour had 0.03 to 0.04 s. By the same rule a load generator would count as
+one node, so it is an option. Its effect on a cell at full load was not measured.
+
 ## Wrong guesses
 
 - Files and ports began as two Landlock rule sets, to report each apart. A cell ran and passed a short load, but
@@ -60,3 +86,4 @@ have wiped honest copies when somebody else filled the disk, so it now counts as
 Revocations go in the monitor's log, since gateways keep nothing and a file would have to reach every machine.
 Only clients' certificates expire, and by the cell's time. Re-keying monitors and gateways at each start was
 dropped: a replaced machine would begin again at incarnation 1, and its peers would refuse it.
+[They are rotated another way](key-rotation.md).

@@ -175,3 +175,22 @@ no verdict. The long forms not named here were not run: among them `EachVariantL
 | The voter's harness links each seat that a view names (b3bbdc1) | Sound. It supplies what the real mesh does, and no expected line changed. The new transcript fails if the threshold is one or three. No transcript has a seat that was never linked, or a link that returns. |
 | The bound on executors' logs, and the long volume test (ae5698b) | As strict as before 044d107 for executors, with the same 40 segments' bytes, and a bound on files too. A monitor's log still has no bound in bytes. The volume test has its 4 × 1,500 steps again, in `make soak` only. Read, not run. |
 | The test of a flood of large reads (fcfa132) | It fails without the bound on replies, and if small reads are refused too. Two planted bugs pass it: listings and changes no longer counted as bulky, and `prefetch` no longer calling `worthFetching`. The second is the half of the fix that ended the false ejection. |
+
+# The test of a stolen key (2bf3686)
+
+Checked by somebody who did not write that change, on a shared, busy machine. The planted bug made a link ignore
+that a key is condemned, or superseded, or both.
+
+**The old test was wrong.** The key's true holder took its link back before the thief could see that it had one. With
+both checks removed, four runs of five saw the key accepted at one node of 14, the leader. The fifth, led by m2, never
+got in at m1 with the key that was still good, in the 15 s that it was given. A run led by m3 did, so the hang is likely
+and not certain when m1 follows.
+
+**The new test is stricter.** With both checks removed it names all 14 peers. Removed only from executors, or only from
+gateways, it names exactly those. With either check alone removed it passes, since the other still refuses the key;
+`link.TestACondemnedKeyIsDeadAtOnce` and `link.TestAnOlderIncarnationNeverReturns` then fail, one for each.
+
+**But it failed a sound cell whenever e9 held a seat**, and the first seats are not always e1 to e3. Paused, an active is
+ejected after 2 s and restarted, and races the thief again. With e9 seated first, three runs of three failed with
+"e4 refuses the key while it is good". The test now has e9 give up its seat before the pause. It then passed three of three,
+and still named all 14 peers for the planted bug. No limit or demand changed. That amendment is its checker's own.
