@@ -45,5 +45,49 @@ bits are joined at the end, across generator processes too.
 
 The profile of what remains is led by loads from the tables of files and directories. Against a real cell
 at 12,000 a second the whole process took 0.9 cores: a fifth in gRPC's writer, a tenth choosing requests,
-and an eighth checking answers, two thirds of that in listings. The whole process has not been measured at
-120,000 a second.
+and an eighth checking answers, two thirds of that in listings. 
+## The generator's own delay
+
+Beside a whole cell at 120,000 a second the generator took 3.3 to 3.8 cores, and its send lag had a p99 of
+6 to 10 ms. In `leases` it was about 7 ms for fourteen seconds and then 3 ms.
+
+To study it on three cores, a throwaway gateway on a fourth answered from the generator's own layout of 10
+million files, over TLS and through the client, with 40,000 sessions. It could not change the tree, so those
+writes became `stat`, and it ran no checker. The machine's load average was 20 to 35.
+
+The suspects were the collector and the locks. But there was only one collection in ten seconds, and the lag
+was there between collections too. A tenth of the time in `leases` went to the kernel clearing huge pages:
+until its first collection the heap grows into memory that nobody has touched, and whoever allocates next
+waits. A backlog makes that worse, since the heap then grows by five times its size. The rest of the profile
+was cache misses, at about 0.4 µs each.
+
+What was changed, all at once, so that no part has a figure of its own:
+
+- The heap is touched before the load, and the collector's percentage is corrected to stay within it. Tables
+  get their next chunk ahead of time. The runtime has three threads a pacer, not one a core.
+- Files and sessions are drawn 24 at a time and prefetched together, and so are the files of a listing.
+- The common operations make no closures and cut their paths from blocks: 0.4 to 1.5 allocations an operation, from 4.3.
+- Names are spelled two letters at a time, and an entry of a listing takes its lock once.
+- A pacer sleeps on a timerfd. Its sleep in the kernel had kept the runtime's monitor thread busy, for 5% of the time.
+- One connection a gateway, not two. This alone saved 0.15 and 0.32 cores, in one run of each mix.
+
+| Runs of 12 s, alternating | Cores before | After | Send lag p99 before | After |
+|---|---|---|---|---|
+| `leases` | 2.51, 2.35 | 1.83, 1.84 | 6.9, 9.3 ms | 0.9, 1.3 ms |
+| `browse` | 2.54, 2.64 | 1.86, 2.12 | 14, 91 ms | 1.1, 2.4 ms |
+
+That is a quarter less, where the aim was a half. Of what remains, about 40% is choosing requests and checking
+answers; the rest is the client, gRPC, the kernel and the scheduler. The second with a collection in it still had
+a lag p99 of 7 and 15 ms, with nine threads on three cores.
+
+Two things did not help. Bursts 0.8 ms apart gave 1.68 and 1.67 cores against 1.88 and 1.68, and 0.2 ms more
+lag. Asking the kernel for time slices of 0.3 ms, beside a busy loop, gave a p99 of 5.1 and 1.4 ms against 3.7 and 1.3.
+
+## A peak must end when the workload says
+
+A pacer that fell behind in a peak went on sending the peak's arrivals after its end, and the service was
+blamed for recovering slowly. Now it gives up those that it has not sent a second after the end. Their waits
+stay infinite, and they are counted as `unsent`. So are arrivals beyond the bound on requests in flight, which
+used to pass for the service's refusals. With a small cell and the generator on four cores, and 7 s at 160,000 a
+second, the generator was 3.5 s behind and gave up 330,000 arrivals. The last refusal came in the second
+second after the peak, and the third was as before it.

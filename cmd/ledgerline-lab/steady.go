@@ -18,18 +18,22 @@ const (
 	roomBytesPerOp = 8 << 10
 	minRoomBytes   = 64 << 20
 	maxRoomBytes   = 1 << 30
+	// It has more if a collection is dear, as with thousands of connections.
+	roomPerScannedByte = 4
 
 	// A pacer and the connections that it feeds keep fewer than threadsPerPacer
 	// threads busy. The collector would take all others that it was given.
 	threadsPerPacer = 3
 	minThreads      = 8
+	// Requests on very many connections share no packets, and so cost more.
+	connectionsPerThread = 1000
 )
 
 // steady readies this process to send a workload on time, until the function
 // that it returns is called.
-func steady(w *workload.Workload) (undo func()) {
+func steady(w *workload.Workload, connections int) (undo func()) {
 	threads := runtime.GOMAXPROCS(0)
-	runtime.GOMAXPROCS(min(threads, max(minThreads, threadsPerPacer*load.Pacers(w))))
+	runtime.GOMAXPROCS(min(threads, max(minThreads, threadsPerPacer*load.Pacers(w))+connections/connectionsPerThread))
 	ctx, stop := context.WithCancel(context.Background())
 	var holding sync.WaitGroup
 	if os.Getenv("GOGC") == "" {
@@ -44,7 +48,7 @@ func steady(w *workload.Workload) (undo func()) {
 }
 
 // A heap keeps the Go heap within pages that were touched before the load began.
-// In a virtual machine, the first touch of a huge page can take ten milliseconds.
+// In a virtual machine, the first touch of a huge page takes milliseconds.
 // Left to itself the heap would grow into new ones until the first collection,
 // and again by several times any backlog.
 type heap struct {
@@ -55,6 +59,7 @@ type heap struct {
 
 func newHeap(roomBytes int) *heap {
 	runtime.GC()
+	roomBytes = max(roomBytes, roomPerScannedByte*metric("/gc/scan/total:bytes"))
 	h := &heap{goalBytes: liveBytes() + roomBytes, roomBytes: roomBytes}
 	debug.SetGCPercent(-1)
 	// In pieces, to reach the gaps between what is live.
@@ -87,8 +92,10 @@ func (h *heap) aim() {
 	}
 }
 
-func liveBytes() int {
-	sample := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+func liveBytes() int { return metric("/gc/heap/live:bytes") }
+
+func metric(name string) int {
+	sample := []metrics.Sample{{Name: name}}
 	metrics.Read(sample)
 	return int(sample[0].Value.Uint64())
 }

@@ -100,7 +100,7 @@ func (t *trial) load(ctx context.Context) (drained bool, err error) {
 		return false, err
 	}
 	defer generator.Close()
-	defer steady(w)()
+	defer steady(w, count)()
 	if !t.options.startAt.IsZero() && time.Now().After(t.options.startAt) {
 		return false, fmt.Errorf("--start-at passed %s before the load could begin", time.Since(t.options.startAt).Round(time.Second))
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"ledgerline/internal/lab/workload"
+	"ledgerline/meta"
 )
 
 func TestZipfHasTheRightWeights(t *testing.T) {
@@ -72,6 +73,25 @@ func TestANameWithAnyLetterChangedIsNotTheSameName(t *testing.T) {
 			if parsed, ok := s.parseName(string(changed)); ok && s.spell(parsed) != string(changed) {
 				t.Fatalf("%q passes for %q", changed, s.spell(parsed))
 			}
+		}
+	}
+}
+
+func TestContentsWithAnyBitChangedAreNobodys(t *testing.T) {
+	s := speller{key: 1}
+	var attr meta.Attr
+	attr.Size, attr.Digest = s.content(5, 9)
+	if write, ok := s.contentWrite(5, &attr); !ok || write != 9 {
+		t.Fatalf("write 9 reads back as %d, %v", write, ok)
+	}
+	if _, ok := s.contentWrite(6, &attr); ok {
+		t.Error("they pass for another file's")
+	}
+	for bit := range 8 * len(attr.Digest) {
+		changed := attr
+		changed.Digest[bit/8] ^= 1 << (bit % 8)
+		if _, ok := s.contentWrite(5, &changed); ok {
+			t.Errorf("bit %d is not checked", bit)
 		}
 	}
 }

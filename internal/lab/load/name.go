@@ -135,15 +135,22 @@ func (s speller) content(id fileID, write uint32) (size uint64, digest meta.Dige
 		binary.LittleEndian.PutUint64(digest[i:], word)
 		word = hash(word)
 	}
-	// Sizes spread evenly over the powers of two from a kilobyte to 32 GB.
-	return word >> (29 + hash(word)%26), digest
+	return sizeFrom(word), digest
 }
+
+// sizeFrom spreads sizes evenly over the powers of two from a kilobyte to 32 GB.
+func sizeFrom(word uint64) uint64 { return word >> (29 + hash(word)%26) }
 
 // contentWrite returns the write that gave a file these contents, if any did.
 func (s speller) contentWrite(id fileID, attr *meta.Attr) (uint32, bool) {
-	write := uint32(binary.LittleEndian.Uint64(attr.Digest[:]) ^ s.salt(id))
-	size, digest := s.content(id, write)
-	return write, size == attr.Size && digest == attr.Digest
+	word := binary.LittleEndian.Uint64(attr.Digest[:])
+	write := word ^ s.salt(id)
+	wrong := write >> 32
+	for i := 8; i < len(attr.Digest); i += 8 {
+		word = hash(word)
+		wrong |= word ^ binary.LittleEndian.Uint64(attr.Digest[i:])
+	}
+	return uint32(write), wrong == 0 && attr.Size == sizeFrom(hash(word))
 }
 
 // xattrName is the one extended attribute that the generator uses.
