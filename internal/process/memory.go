@@ -1,7 +1,6 @@
 package process
 
 import (
-	"runtime"
 	"runtime/debug"
 
 	"ledgerline/internal/hugepage"
@@ -27,9 +26,3 @@ func tuneCollector(memoryBytes int64) {
 	// A tenth is left for the program's text and what an engine maps for itself.
 	debug.SetMemoryLimit(memoryBytes/10*9 + int64(len(ballast)))
 }
-
-// maxThreads bounds the processors that one node uses. None has work for more,
-// but its collector would take every idle one, and with them its neighbours' time.
-const maxThreads = 8
-
-func limitThreads() { runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), maxThreads)) }

@@ -141,6 +141,9 @@ func run(host *Host, build Build) error {
 	if err != nil {
 		return err
 	}
+	if self.Kind != node.Executor {
+		go fitThreads()
+	}
 	return loop.run(actor)
 }
 

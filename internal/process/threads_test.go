@@ -1,0 +1,23 @@
+package process
+
+import "testing"
+
+func TestThreadsFollowTheLoadUpAtOnceAndDownLater(t *testing.T) {
+	fit := threadFit{most: maxThreads}
+	threads := fit.next(0.6)
+	if threads != minThreads {
+		t.Errorf("a light load has %d threads", threads)
+	}
+	for range 3 { // every thread that it has is busy
+		threads = fit.next(float64(threads))
+	}
+	for range spareFor / fitEvery {
+		if threads != maxThreads {
+			t.Fatalf("a flood has %d threads", threads)
+		}
+		threads = fit.next(0.6)
+	}
+	if threads != minThreads {
+		t.Errorf("%d threads are left after the flood", threads)
+	}
+}
