@@ -15,7 +15,7 @@ import (
 // govern, such as chmod, chown, utimes and setxattr, and those that would hold
 // memory outside the process, such as memfd_create and shmget.
 const allowedCalls = `
-	read write readv writev pread64 pwrite64 preadv pwritev lseek close dup dup2 dup3 fcntl flock
+	read write readv writev pread64 pwrite64 preadv preadv2 pwritev lseek close dup dup2 dup3 fcntl flock
 	open openat stat lstat fstat newfstatat fstatat statx statfs fstatfs access faccessat faccessat2
 	getcwd getdents64 readlink readlinkat mkdir mkdirat rmdir unlink unlinkat
 	rename renameat renameat2 link linkat truncate ftruncate
