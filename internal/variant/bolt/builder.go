@@ -14,8 +14,9 @@ const (
 	nameBlockBytes  = 640
 	inodeBlockBytes = 100
 
-	segmentBytes     = 512 << 10 // large enough that bbolt's padding to a page is noise
-	filterBitsPerKey = 12        // about 1% false positives
+	segmentBytes       = 512 << 10 // large enough that bbolt's padding to a page is noise
+	minInodesBeforeGap = 256
+	filterBitsPerKey   = 12 // about 1% false positives
 )
 
 // segmentBuilder packs ascending changes into one segment after another.
@@ -36,8 +37,12 @@ func (b *segmentBuilder) accepts(key []byte) bool {
 		return true
 	case len(b.blocks) >= segmentBytes || isInodeKey(key) != isInodeKey(b.first):
 		return false
+	case !isInodeKey(key):
+		return true
 	}
-	return !isInodeKey(key) || keyNumber(key)-keyNumber(b.first) <= math.MaxUint32
+	// A segment that spanned a wide gap would be asked about every inode in it.
+	span, gap := keyNumber(b.last)-keyNumber(b.first), keyNumber(key)-keyNumber(b.last)
+	return span+gap <= math.MaxUint32 && (gap <= span || b.changes < minInodesBeforeGap)
 }
 
 func (b *segmentBuilder) put(c *record.Change) {

@@ -19,6 +19,7 @@ const (
 	itemHeaderBytes   = 4
 	absentValueLength = 0xffff
 	hugePageBytes     = 2 << 20
+	maxRest           = 50 * time.Millisecond
 	// The cache of routes has a byte for so many of the namespace.
 	bytesPerRouteByte = 8
 )
@@ -162,24 +163,22 @@ func (s *store) nextGrowth() func() error {
 	s.routes.want(measure(s.view.Load().namespace).bytes / bytesPerRouteByte)
 	for _, c := range []*cache{s.routes, s.records} {
 		if wanted := c.wantedBytes.Load(); wanted > c.readyBytes.Load() {
-			return func() error { return c.grow(int(wanted), s.stopping) }
+			return func() error { return c.grow(int(wanted), s.sleep) }
 		}
 	}
 	return nil
 }
 
 // grow has the kernel provide pages, using half a core at most.
-func (c *cache) grow(bytes int, stopping <-chan struct{}) error {
+func (c *cache) grow(bytes int, sleep func(time.Duration) error) error {
 	ready := int(c.readyBytes.Load())
 	for from := ready; from < bytes; from += hugePageBytes {
 		began := time.Now()
 		for at := from; at < from+hugePageBytes; at += os.Getpagesize() {
 			c.mapped[at] = 0
 		}
-		select {
-		case <-time.After(min(time.Since(began), maxRest)):
-		case <-stopping:
-			return errClosed
+		if err := sleep(min(time.Since(began), maxRest)); err != nil {
+			return err
 		}
 	}
 	takeFromHeap(bytes - ready)

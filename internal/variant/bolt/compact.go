@@ -1,6 +1,6 @@
 package bolt
 
-import "time"
+import "slices"
 
 const (
 	// compactors is the number of merges on disk that may run at once, so that
@@ -13,6 +13,8 @@ const (
 	relaxedRuns = 16
 	// minDeletions is the number of deletions below which they are left alone.
 	minDeletions = 10_000
+	// minRewrittenBytes is the same for old versions of inodes.
+	minRewrittenBytes = 1 << 20
 )
 
 // similarRuns returns at least fanIn consecutive runs, none of them busy or
@@ -31,17 +33,38 @@ func similarRuns(runs []*run, busy map[*run]bool) []*run {
 	return nil
 }
 
-// nextCompaction claims disk runs to merge. Deletions are small, so they would
-// not cause a merge by their size, yet they hold space and slow listings down.
-func (s *store) nextCompaction() func() error {
+// rewrittenBytes estimates the space that old versions of inodes take. Numbers only
+// rise, so an inode below the highest of an older run replaces one there.
+func rewrittenBytes(runs []*run) (bytes int) {
+	var highest uint64
+	for _, r := range slices.Backward(runs) {
+		for i, end := range r.inodeEnds {
+			if r.inodeStarts[i] <= highest {
+				bytes += r.inodeSegments[i].bytes
+			}
+			highest = max(highest, end)
+		}
+	}
+	return bytes
+}
+
+// dueRuns returns the disk runs that should be merged now, or nil. Deletions and new
+// versions may be too small to cause a merge by their size, yet what they hide holds
+// space and slows listings down.
+func (s *store) dueRuns() []*run {
 	disk := s.view.Load().disk
-	runs := similarRuns(disk, s.merging)
-	total := measure(disk)
-	littered := total.deletions > max(minDeletions, total.changes/5)
+	runs, total := similarRuns(disk, s.merging), measure(disk)
+	littered := total.deletions > max(minDeletions, total.changes/5) || rewrittenBytes(disk) > max(minRewrittenBytes, total.bytes/3)
 	stuck := runs == nil && len(disk) >= maxDiskRuns
 	if len(s.merging) == 0 && (littered || stuck) {
-		runs = disk
+		return disk
 	}
+	return runs
+}
+
+// nextCompaction claims the runs that are due.
+func (s *store) nextCompaction() func() error {
+	disk, runs := s.view.Load().disk, s.dueRuns()
 	if runs == nil {
 		return nil
 	}
@@ -54,12 +77,11 @@ func (s *store) nextCompaction() func() error {
 // compact merges claimed runs. They stay in the view, and so stay open, until
 // it commits.
 func (s *store) compact(runs []*run, deletions deletionPolicy) error {
-	w := runWriter{store: s, paced: true, awake: time.Now()}
-	merged, err := w.merge(runs, deletions)
+	merged, err := s.writeRun(runs, deletions, func() bool { return len(s.view.Load().disk) > relaxedRuns })
 	if err != nil {
 		return err
 	}
-	return s.commit(merged, func(_ *manifest, disk []*run) []*run {
+	return s.commit(merged, deletions, func(_ *manifest, disk []*run) []*run {
 		return replaceRuns(disk, runs, merged)
 	}, func(*view) {
 		for _, r := range runs {

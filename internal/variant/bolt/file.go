@@ -21,7 +21,7 @@ const (
 	fileSuffix = ".run"
 	fileBytes  = 32 << 20
 	// commitBytes keeps each sync short, for the journals that share the disk.
-	commitBytes = 2 << 20
+	commitBytes = 1 << 20
 	lockTimeout = time.Second
 )
 

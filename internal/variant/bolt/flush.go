@@ -3,8 +3,6 @@ package bolt
 import (
 	"errors"
 	"math/rand/v2"
-	"os"
-	"slices"
 	"time"
 )
 
@@ -24,31 +22,34 @@ const (
 // checkpoints, and those that share a disk would otherwise flush together.
 func jitter[N int | time.Duration](mean N) N { return mean/2 + rand.N(mean+1) }
 
-// nextMemoryJob chooses what to do with the runs in memory. Only one goroutine
-// does these jobs, so the runs that it picks stay in the view meanwhile.
-func (s *store) nextMemoryJob() func() error {
-	v, added := s.view.Load(), s.added
+// nextLiveMerge folds all runs of the live tables into one, if there are many. Most
+// of their records die within seconds, and so never reach the disk.
+func (s *store) nextLiveMerge() func() error {
+	runs := s.view.Load().live
+	if len(runs) < maxLiveRuns {
+		return nil
+	}
+	return func() error {
+		merged, err := mergeInMemory(runs, dropDeletions)
+		if err == nil {
+			s.update(func(v *view) { v.live = replaceRuns(v.live, runs, merged) })
+		}
+		return err
+	}
+}
+
+// nextRecentJob chooses what to do with the recent runs. Only one goroutine does
+// these jobs, so the runs that it picks stay in the view meanwhile.
+func (s *store) nextRecentJob() func() error {
+	v := s.view.Load()
 	due := s.wanted > s.flushed || measure(v.recent).bytes > s.flushBytes
 	if due && len(v.disk) < maxDiskRuns {
-		return func() error { return s.flush(v, added) }
-	}
-	if len(v.live) >= maxLiveRuns {
-		return func() error { _, err := s.mergeLive(v.live); return err }
+		return func() error { return s.flush(v) }
 	}
 	if runs := similarRuns(v.recent, nil); runs != nil {
 		return func() error { return s.mergeRecent(runs) }
 	}
 	return nil
-}
-
-// mergeLive folds all runs of the live tables into one. Most of their records
-// die within seconds, and so never reach the disk.
-func (s *store) mergeLive(runs []*run) (*run, error) {
-	merged, err := mergeInMemory(runs, dropDeletions)
-	if err == nil {
-		s.update(func(v *view) { v.live = replaceRuns(v.live, runs, merged) })
-	}
-	return merged, err
 }
 
 func (s *store) mergeRecent(runs []*run) error {
@@ -59,74 +60,61 @@ func (s *store) mergeRecent(runs []*run) error {
 	return err
 }
 
-// flush moves the mark to the checkpoint of from, a view that holds the first
-// added batches. Its recent runs become one run on disk.
-func (s *store) flush(from *view, added uint64) error {
-	liveFiles, err := s.saveLive(from.live)
+// flush moves the mark to the checkpoint of a view. It writes a whole copy of the
+// live tables, and the recent runs become one run on disk.
+func (s *store) flush(from *view) error {
+	live, err := s.writeRun(from.live, dropDeletions, s.isFlushUrgent)
 	if err != nil {
 		return err
 	}
-	w := runWriter{store: s}
-	flushed, err := w.merge(from.recent, len(from.disk) > 0)
+	closeFiles(live.files)
+	deletions := deletionPolicy(len(from.disk) > 0)
+	flushed, err := s.writeRun(from.recent, deletions, s.isFlushUrgent)
 	if err != nil {
 		return err
 	}
-	return s.commit(flushed, func(m *manifest, disk []*run) []*run {
-		m.mark, m.live = from.checkpoint, liveFiles
+	return s.commit(flushed, deletions, func(m *manifest, disk []*run) []*run {
+		m.mark, m.live = from.checkpoint, fileNumbers(live.files)
 		return pushRun(disk, flushed)
 	}, func(v *view) {
 		v.recent = replaceRuns(v.recent, from.recent, new(run))
-		s.mark, s.flushed, s.flushBytes = from.checkpoint, added, jitter(s.memoryBytes/flushShare)
+		s.mark, s.flushed, s.flushBytes = from.checkpoint, from.added, jitter(s.memoryBytes/flushShare)
 	})
 }
 
-// saveLive writes a whole copy of the live tables, and returns its files.
-func (s *store) saveLive(runs []*run) ([]uint64, error) {
-	merged, err := s.mergeLive(runs)
-	if err != nil {
-		return nil, err
-	}
-	w := runWriter{store: s}
-	for _, segment := range merged.segments {
-		w.add(segment)
-	}
-	saved, err := w.finish()
-	if err != nil {
-		return nil, err
-	}
-	closeFiles(saved.files)
-	return fileNumbers(saved), nil
+// isFlushUrgent reports whether Flush is waiting, or Apply may soon have to.
+func (s *store) isFlushUrgent() bool {
+	recent := s.view.Load().recent
+	return s.awaited.Load() || measure(recent).bytes > s.memoryBytes/backlogShare*2/3 || len(recent) > maxMemoryRuns/2
 }
 
 // commit puts the run written into the store. plan edits the manifest and
 // returns the new disk runs; once that is durable, they enter the view along
 // with what edit does, and the files that are no longer named are removed.
-func (s *store) commit(written *run, plan func(*manifest, []*run) []*run, edit func(*view)) error {
+func (s *store) commit(written *run, deletions deletionPolicy, plan func(*manifest, []*run) []*run, edit func(*view)) error {
 	s.commitMu.Lock()
+	defer s.commitMu.Unlock()
 	old := s.manifest
 	next := manifest{mark: old.mark, live: old.live}
 	disk := plan(&next, s.view.Load().disk)
 	for _, r := range disk {
-		next.runs = append(next.runs, fileNumbers(r))
+		next.runs = append(next.runs, fileNumbers(r.files))
 	}
 	err := errors.Join(s.settle(disk), syncPath(s.dir))
 	if err == nil {
 		err = next.write(s.manifestDB)
 	}
 	if err != nil {
-		s.commitMu.Unlock()
 		closeFiles(written.files)
 		return err
 	}
 	s.manifest = next
-	s.update(func(v *view) { v.disk = disk; edit(v) })
-	s.commitMu.Unlock()
-
-	kept := next.files()
-	for _, number := range old.files() {
-		if !slices.Contains(kept, number) {
-			err = errors.Join(err, os.Remove(filePath(s.dir, number)))
+	s.update(func(v *view) {
+		if v.disk = disk; deletions == dropDeletions {
+			v.purged = max(v.purged, written.newest)
 		}
-	}
-	return err
+		edit(v)
+	})
+	s.discard(next.unnamed(old.live))
+	return nil
 }

@@ -6,6 +6,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
+	"strings"
 
 	"go.etcd.io/bbolt"
 )
@@ -29,8 +31,8 @@ type manifest struct {
 	runs [][]uint64 // the files of each run of the namespace, newest first
 }
 
-func fileNumbers(r *run) (numbers []uint64) {
-	for _, f := range r.files {
+func fileNumbers(files []*file) (numbers []uint64) {
+	for _, f := range files {
 		numbers = append(numbers, f.number)
 	}
 	return numbers
@@ -71,15 +73,10 @@ func (m *manifest) read(tx *bbolt.Tx) error {
 	return nil
 }
 
-// openManifest reads the manifest in dir, which it creates if the store is new,
-// and removes the files that a crash left unnamed.
-func openManifest(dir string) (db *bbolt.DB, m manifest, err error) {
+// openManifest reads the manifest in dir, which it creates if the store is new.
+func openManifest(dir string, isNew bool) (db *bbolt.DB, m manifest, err error) {
 	path := filepath.Join(dir, manifestName)
-	found, err := listFiles(dir)
-	if err != nil {
-		return nil, m, err
-	}
-	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) && len(found) == 0 {
+	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) && isNew {
 		if err := createManifest(path); err != nil {
 			return nil, m, err
 		}
@@ -87,30 +84,28 @@ func openManifest(dir string) (db *bbolt.DB, m manifest, err error) {
 	if db, err = openDatabase(path, bbolt.Options{}); err != nil {
 		return nil, m, err
 	}
-	if err = guarded(func() error { return db.View(m.read) }); err == nil {
-		for _, number := range m.files() {
-			delete(found, filePath(dir, number))
-		}
-		for stray := range found {
-			err = errors.Join(err, os.Remove(stray))
-		}
-	}
-	if err != nil {
+	if err = guarded(func() error { return db.View(m.read) }); err != nil {
 		return nil, m, errors.Join(err, db.Close())
 	}
 	return db, m, nil
 }
 
-// listFiles returns the paths of the files of runs in dir.
-func listFiles(dir string) (map[string]bool, error) {
+// unnamed returns those of some files that are not part of the store.
+func (m *manifest) unnamed(numbers []uint64) []uint64 {
+	named := m.files()
+	return slices.DeleteFunc(slices.Clone(numbers), func(number uint64) bool { return slices.Contains(named, number) })
+}
+
+// listFiles returns the numbers of the files of runs in dir.
+func listFiles(dir string) (numbers []uint64, err error) {
 	entries, err := os.ReadDir(dir)
-	paths := make(map[string]bool)
 	for _, entry := range entries {
-		if filepath.Ext(entry.Name()) == fileSuffix {
-			paths[filepath.Join(dir, entry.Name())] = true
+		digits, isRun := strings.CutSuffix(entry.Name(), fileSuffix)
+		if number, err := strconv.ParseUint(digits, 10, 64); isRun && err == nil {
+			numbers = append(numbers, number)
 		}
 	}
-	return paths, err
+	return numbers, err
 }
 
 // createManifest makes an empty manifest appear whole or not at all.

@@ -2,13 +2,17 @@ package bolt
 
 import (
 	"bytes"
+	"errors"
 	"iter"
 	"slices"
+
+	"ledgerline/internal/record"
 )
 
 // lister is a reader's scratch space for names.
 type lister struct {
 	start       []byte
+	prefixHash  uint64 // of start
 	merger      merger
 	refs        []itemRef
 	itemCursors []itemCursor
@@ -27,22 +31,32 @@ func (r *reader) names(table byte, number uint64, after string, count uint64) it
 		}
 		l, k := &r.lister, recordKey{table, number, after}
 		l.start = append(k.append(l.start[:0]), 0)
+		l.prefixHash = hashKey(l.start[:prefixBytes])
 		l.merger.reset()
 		l.seekOverlay(k, r.m.overlay.layers.Load().through(r.m.stamps.ofInode(number)))
 		v := r.m.store.pin()
 		defer r.m.store.unpin(v)
-		hash := hashKey(l.start[:prefixBytes])
-		r.fail(l.seekRuns(v.since(r.m.store.recency.last(hash)), hash))
-		for c := l.merger.next(); c != nil && bytes.HasPrefix(c.Key, l.start[:prefixBytes]); c = l.merger.next() {
+		r.fail(l.seekStore(r.m.store, v))
+		deletions := 0
+		for c := l.next(); c != nil; c = l.next() {
 			if c.Deleted {
-				continue
-			}
-			if count--; !yield(c.Key[prefixBytes:], c.Value) || count == 0 {
+				deletions++
+			} else if count--; !yield(c.Key[prefixBytes:], c.Value) || count == 0 {
 				break
 			}
 		}
-		r.fail(l.merger.err)
+		if r.fail(l.merger.err); deletions >= minCleared {
+			r.fail(l.clear(r.m.store, v))
+		}
 	}
+}
+
+// next returns the next change that has the prefix of l.start, or nil.
+func (l *lister) next() *record.Change {
+	if c := l.merger.next(); c != nil && bytes.HasPrefix(c.Key, l.start[:prefixBytes]) {
+		return c
+	}
+	return nil
 }
 
 func (l *lister) seekOverlay(k recordKey, generations []*generation) {
@@ -57,17 +71,33 @@ func (l *lister) seekOverlay(k recordKey, generations []*generation) {
 	}
 }
 
-// seekRuns adds the runs that may hold the prefix with this hash.
-func (l *lister) seekRuns(runs []*run, hash uint64) error {
-	l.runCursors = slices.Grow(l.runCursors[:0], len(runs))[:len(runs)]
-	for i, r := range runs {
-		may, err := r.mayHoldNames(l.start, hash)
+// seekStore adds the store's runs, and a clearing if there is one.
+func (l *lister) seekStore(s *store, v *view) error {
+	runs := v.since(s.recency.last(l.prefixHash))
+	l.runCursors = slices.Grow(l.runCursors[:0], len(runs)+1)
+	c := s.clearings.find(v, l.start, l.prefixHash)
+	if c == nil {
+		return l.seekRuns(runs, l.start)
+	}
+	newer := 0
+	for newer < len(runs) && runs[newer].newest > c.asOf {
+		newer++
+	}
+	return errors.Join(l.seekRuns(runs[:newer], l.start), l.seekRuns([]*run{c.remains}, l.start), l.seekRuns(runs[newer:], c.end))
+}
+
+// seekRuns adds those of runs that may have the prefix from start on.
+func (l *lister) seekRuns(runs []*run, start []byte) error {
+	for _, r := range runs {
+		may, err := r.mayHoldNames(start, l.prefixHash)
 		if err != nil {
 			return err
 		}
 		if may {
-			l.runCursors[i].seek(r, l.start)
-			l.merger.add(&l.runCursors[i])
+			l.runCursors = l.runCursors[:len(l.runCursors)+1]
+			c := &l.runCursors[len(l.runCursors)-1]
+			c.seek(r, start)
+			l.merger.add(c)
 		}
 	}
 	return nil

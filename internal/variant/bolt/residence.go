@@ -135,9 +135,9 @@ func (s *store) keepIndexes(runs []*run, room int) (int, error) {
 }
 
 // mapSegments has lookups use in place as many segments of one kind as fit in the
-// room, and returns what is left. The oldest come first: they change least often.
+// room, and returns what is left. The newest come first, being small and much used.
 func mapSegments(runs []*run, ofInodes bool, room int) int {
-	for _, r := range slices.Backward(runs) {
+	for _, r := range runs {
 		for _, segment := range r.segments {
 			if body := segment.body.Load(); body != nil && body.file != nil && body.ofInodes == ofInodes {
 				fits := len(body.blocks) <= room

@@ -35,7 +35,9 @@ type store struct {
 	memoryBytes     int
 	view            atomic.Pointer[view]
 	recency         recency
-	records, routes *cache        // the latter is lent to the machine
+	records, routes *cache // the latter is lent to the machine
+	clearings       clearings
+	awaited         atomic.Bool   // Flush is waiting
 	lastFile        atomic.Uint64 // the highest file number in use
 
 	// Apply and Load keep their builders, for the buffers.
@@ -51,9 +53,9 @@ type store struct {
 	mu         sync.Mutex // never held during I/O
 	changed    sync.Cond  // the view or a field below has changed
 	mark       uint64
-	added      uint64        // batches given to Apply and Load
-	flushed    uint64        // those of them that are on disk
-	wanted     uint64        // those of them that should be flushed at once
+	flushed    batchNumber   // the latest batch that is on disk
+	wanted     batchNumber   // the latest that should be flushed now
+	garbage    []uint64      // the files to be removed
 	flushBytes int           // the unflushed changes that start the next flush
 	merging    map[*run]bool // the disk runs that a compaction has claimed
 	failure    error         // ends the background work; errClosed after Close
@@ -64,7 +66,11 @@ type store struct {
 
 // Open opens or creates the store in options.Dir.
 func Open(options variant.Options) (variant.Store, error) {
-	db, m, err := openManifest(options.Dir)
+	found, err := listFiles(options.Dir)
+	if err != nil {
+		return nil, err
+	}
+	db, m, err := openManifest(options.Dir, len(found) == 0)
 	if err != nil {
 		return nil, err
 	}
@@ -74,7 +80,7 @@ func Open(options variant.Options) (variant.Store, error) {
 	}
 	s := &store{
 		dir: options.Dir, memoryBytes: int(options.MemoryBytes), recency: newRecency(int(options.MemoryBytes / recencyShare)),
-		manifestDB: db, manifest: m, mark: m.mark,
+		manifestDB: db, manifest: m, mark: m.mark, garbage: m.unnamed(found),
 		merging: make(map[*run]bool), stopping: make(chan struct{}),
 	}
 	if err := s.makeCaches(); err != nil {
@@ -82,16 +88,18 @@ func Open(options variant.Options) (variant.Store, error) {
 		return nil, errors.Join(err, db.Close())
 	}
 	s.changed.L, s.flushBytes = &s.mu, jitter(s.memoryBytes/flushShare)
-	s.lastFile.Store(slices.Max(append(m.files(), 0)))
+	s.lastFile.Store(slices.Max(append(found, 0)))
 	s.view.Store(new(view))
 	s.update(func(v *view) { v.layout, v.checkpoint = runs, m.mark })
 
 	s.workers.Go(s.loadIndexes)
 	s.workers.Go(s.scheduleFlushes)
-	s.workers.Go(func() { s.work(s.nextGrowth) })
-	s.workers.Go(func() { s.work(s.nextMemoryJob) })
+	jobs := []func() func() error{s.nextGrowth, s.nextLiveMerge, s.nextRecentJob, s.nextRemoval}
 	for range compactors {
-		s.workers.Go(func() { s.work(s.nextCompaction) })
+		jobs = append(jobs, s.nextCompaction)
+	}
+	for _, next := range jobs {
+		s.workers.Go(func() { s.work(next) })
 	}
 	return s, nil
 }
@@ -174,14 +182,14 @@ func (s *store) Marks() (oldest, newest uint64) {
 }
 
 func (s *store) Apply(checkpoint uint64, changes record.Batch) error {
-	number := batchNumber(s.added + 1)
+	number := s.view.Load().added + 1
 	s.recency.note(changes, number)
 	return s.add(checkpoint, changes, history{notedFrom: number, newest: number})
 }
 
 // Load leaves the checkpoint where it is. Its many keys are not worth noting.
 func (s *store) Load(records record.Batch) error {
-	return s.add(0, records, history{newest: batchNumber(s.added + 1)})
+	return s.add(0, records, history{newest: s.view.Load().added + 1})
 }
 
 func (s *store) add(checkpoint uint64, changes record.Batch, h history) error {
@@ -200,7 +208,7 @@ func (s *store) add(checkpoint uint64, changes record.Batch, h history) error {
 	s.update(func(v *view) {
 		v.live, v.recent = pushRun(v.live, live), pushRun(v.recent, recent)
 		v.checkpoint = max(v.checkpoint, checkpoint)
-		s.added++
+		v.added = h.newest
 	})
 	return nil
 }
@@ -230,6 +238,8 @@ func scanRuns(runs []*run, start, end []byte, yield func(key, value []byte) bool
 }
 
 func (s *store) Flush() error {
+	s.awaited.Store(true)
+	defer s.awaited.Store(false)
 	s.requestFlush()
 	return s.await(func() bool { return s.flushed >= s.wanted })
 }
@@ -237,19 +247,24 @@ func (s *store) Flush() error {
 func (s *store) requestFlush() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.wanted = s.added
+	s.wanted = s.view.Load().added
 	s.changed.Broadcast()
 }
 
 // scheduleFlushes keeps the mark moving when too little changes to fill memory.
 func (s *store) scheduleFlushes() {
-	for {
-		select {
-		case <-time.After(jitter(flushInterval)):
-			s.requestFlush()
-		case <-s.stopping:
-			return
-		}
+	for s.sleep(jitter(flushInterval)) == nil {
+		s.requestFlush()
+	}
+}
+
+// sleep returns errClosed as soon as the store is closing.
+func (s *store) sleep(d time.Duration) error {
+	select {
+	case <-time.After(d):
+		return nil
+	case <-s.stopping:
+		return errClosed
 	}
 }
 

@@ -10,6 +10,9 @@ type layout struct {
 	live   []*run // the live tables, all in memory
 	recent []*run // changes to the namespace that are not yet on disk
 	disk   []*run // the namespace as of the mark
+
+	added  batchNumber // the latest batch
+	purged batchNumber // the latest whose deletions a merge may have dropped
 }
 
 // A view is a layout whose files stay open for as long as it is pinned.
@@ -43,8 +46,12 @@ func (s *store) unpin(v *view) {
 		}
 	}
 	if len(unused) > 0 {
-		// Unmapping is slow, and the caller may be executing a round.
-		s.closing.Go(func() { closeFiles(unused) })
+		// Unmapping is slow, and the caller may be executing a round. A file leaves
+		// the views after it has left the manifest, or once removals have ended.
+		s.closing.Go(func() {
+			closeFiles(unused)
+			s.discard(fileNumbers(unused))
+		})
 	}
 }
 

@@ -5,12 +5,16 @@ import (
 	"time"
 )
 
+// relaxedBytesPerSecond is how fast a run is written unless it is urgent. Journals
+// share the disk, and each of their syncs waits for whatever was just written.
+const relaxedBytesPerSecond = 32 << 20
+
 // runWriter writes a run to new files. After an error it does nothing more, and
 // what it wrote is removed by the next Open.
 type runWriter struct {
-	store *store
-	paced bool      // whether it yields the disk and the processor when it can
-	awake time.Time // when it last did so
+	store    *store
+	isUrgent func() bool
+	awake    time.Time // when it last rested
 
 	run    run
 	file   *fileWriter // nil between files
@@ -18,8 +22,9 @@ type runWriter struct {
 	err    error
 }
 
-// merge writes runs, newest first, as one.
-func (w *runWriter) merge(runs []*run, deletions deletionPolicy) (*run, error) {
+// writeRun writes runs, newest first, as one.
+func (s *store) writeRun(runs []*run, deletions deletionPolicy, isUrgent func() bool) (*run, error) {
+	w := runWriter{store: s, isUrgent: isUrgent, awake: time.Now()}
 	var b segmentBuilder
 	m := sweep(runs, nil)
 	for c := m.next(); c != nil && w.err == nil; c = m.next() {
@@ -50,22 +55,18 @@ func (w *runWriter) add(s *segment) {
 	if w.err == nil && w.file.bytes >= fileBytes {
 		w.endFile()
 	}
-	w.rest()
+	w.rest(s.bytes)
 }
 
-// rest gives up if the store is closing. A paced writer also sleeps as long as
-// it has worked, unless runs are piling up.
-func (w *runWriter) rest() {
+// rest keeps the pace after writing so many bytes, and gives up if the store is closing.
+func (w *runWriter) rest(bytes int) {
 	if w.store.isStopping() {
 		w.err = cmp.Or(w.err, errClosed)
-	} else if w.paced && len(w.store.view.Load().disk) <= relaxedRuns {
-		time.Sleep(min(time.Since(w.awake), maxRest))
+	} else if !w.isUrgent() {
+		w.err = cmp.Or(w.err, w.store.sleep(time.Duration(bytes)*time.Second/relaxedBytesPerSecond-time.Since(w.awake)))
 	}
 	w.awake = time.Now()
 }
-
-// maxRest keeps a stalled sync from being followed by an equal stall.
-const maxRest = 50 * time.Millisecond
 
 func (w *runWriter) endFile() {
 	w.err = cmp.Or(w.err, w.file.finish())
