@@ -2,11 +2,8 @@ package bolt
 
 import (
 	"encoding/binary"
-	"math"
 	"math/bits"
 	"os"
-	"runtime/debug"
-	"sync"
 	"sync/atomic"
 	"time"
 	"unsafe"
@@ -186,14 +183,3 @@ func (c *cache) grow(bytes int, sleep func(time.Duration) error) error {
 	return nil
 }
 
-// takeFromHeap lowers the collector's limit, if the process has one, by memory
-// that the collector cannot see.
-func takeFromHeap(bytes int) {
-	limitMu.Lock()
-	defer limitMu.Unlock()
-	if limit := debug.SetMemoryLimit(-1); limit != math.MaxInt64 {
-		debug.SetMemoryLimit(limit - int64(bytes))
-	}
-}
-
-var limitMu sync.Mutex

@@ -101,6 +101,7 @@ func (s *store) settle(runs []*run) error {
 	if err != nil {
 		return err
 	}
+	room = min(room, s.mappedBytes+heapCanSpare())
 	// The kernel may not have all of a large store, and a page fault that waits
 	// for the disk holds up its thread and the collector.
 	if total > maxMappedStore*s.memoryBytes {

@@ -47,10 +47,12 @@ func (s *store) unpin(v *view) {
 	}
 	if len(unused) > 0 {
 		// Unmapping is slow, and the caller may be executing a round. A file leaves
-		// the views after it has left the manifest, or once removals have ended.
+		// the views after it has left the manifest, or when the store closes.
 		s.closing.Go(func() {
 			closeFiles(unused)
-			s.discard(fileNumbers(unused))
+			if !s.isStopping() {
+				s.discard(fileNumbers(unused))
+			}
 		})
 	}
 }
