@@ -11,28 +11,23 @@ import (
 
 const (
 	cacheShards  = 16
-	segmentBytes = 128 << 10 // more than any record
-	bucketSlots  = 8         // one line of the processor's cache
+	segmentBytes = 32 << 10 // more than any way and its shortcut
+	bucketSlots  = 8        // one line of the processor's cache
 	// A slot is the top bits of a key's hash and the record's position in its shard.
 	positionBits = 50
 	positionMask = 1<<positionBits - 1
-	// cacheBytesPerBucket gives a slot to every 64 bytes of records.
-	cacheBytesPerBucket = 64 * bucketSlots
+	// cacheBytesPerBucket gives a slot to every 128 bytes of records.
+	cacheBytesPerBucket = 128 * bucketSlots
 )
 
-// cache holds entries, inodes, xattrs and events of the store, and the absence
-// of some, and the machine's shortcuts. Each shard is a log of segments, of which the oldest is dropped for
-// a new one. Bytes in the log never change, so readers take no lock and copy
-// nothing, and the collector has a few thousand pointers to follow.
+// cache holds shortcuts by their ways. Each shard is a log of segments, of which
+// the oldest is dropped for a new one. Bytes in the log never change, so readers
+// take no lock and copy nothing, and the collector has few pointers to follow.
 //
 // A bucket has at most one slot for each tag, and belongs to one shard.
 type cache struct {
-	hasher
 	buckets []bucket
 	shards  [cacheShards]shard
-	// generation rises whenever the store has moved. What was read from the store
-	// in one generation must not be added in the next.
-	generation atomic.Uint64
 }
 
 type bucket [bucketSlots]atomic.Uint64
@@ -53,7 +48,7 @@ type segment struct {
 }
 
 func newCache(capacityBytes int64) *cache {
-	c := &cache{hasher: newHasher(), buckets: make([]bucket, floorToPowerOfTwo(max(capacityBytes/cacheBytesPerBucket, cacheShards)))}
+	c := &cache{buckets: make([]bucket, floorToPowerOfTwo(max(capacityBytes/cacheBytesPerBucket, cacheShards)))}
 	for i := range c.shards {
 		c.shards[i].segments = make([]atomic.Pointer[segment], floorToPowerOfTwo(max(capacityBytes/cacheShards/segmentBytes, 2)))
 		c.shards[i].head = segmentBytes // so that an empty slot points at no segment
@@ -84,13 +79,13 @@ func (c *cache) find(hash uint64) (slot uint64, log record.Batch) {
 	return 0, nil
 }
 
-// get returns what the cache knows of a key. A record that is read in the last
+// get returns a key's value, or nil. A record that is read in the last
 // quarter of its life moves to the head of the log.
-func (c *cache) get(hash uint64, key []byte) (value []byte, found, known bool) {
+func (c *cache) get(hash uint64, key []byte) []byte {
 	slot, log := c.find(hash)
 	cached, _, ok := log.Next()
 	if !ok || !bytes.Equal(cached.Key, key) {
-		return nil, false, false
+		return nil
 	}
 	s := &c.shards[hash%cacheShards]
 	if age := s.newest.Load() - slot&positionMask/segmentBytes; age >= uint64(len(s.segments))*3/4 && s.mu.TryLock() {
@@ -99,67 +94,15 @@ func (c *cache) get(hash uint64, key []byte) (value []byte, found, known bool) {
 		}
 		s.mu.Unlock()
 	}
-	return cached.Value, !cached.Deleted, true
+	return cached.Value
 }
 
-// fill adds what was read from the store in a generation, and returns a lasting
-// copy of the value.
-func (c *cache) fill(hash uint64, read record.Change, generation uint64) []byte {
+// add returns a lasting copy of the value.
+func (c *cache) add(hash uint64, key, value []byte) []byte {
 	s := &c.shards[hash%cacheShards]
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if c.generation.Load() != generation {
-		return bytes.Clone(read.Value)
-	}
-	return c.put(hash, read)
-}
-
-// follow takes in changes that the store already shows. A fill that read an
-// older value is either refused or overwritten.
-func (c *cache) follow(changes record.Batch) {
-	c.generation.Add(1)
-	batch := make([]record.Change, 0, warmBatch)
-	for change := range changes.All() {
-		switch change.Key[0] {
-		case entryTable, inodeTable, xattrTable, eventTable:
-			if batch = append(batch, change); len(batch) == warmBatch {
-				c.putAll(batch)
-				batch = batch[:0]
-			}
-		}
-	}
-	c.putAll(batch)
-}
-
-// putAll takes at most warmBatch changes, and touches their buckets first.
-func (c *cache) putAll(changes []record.Change) {
-	var hashes [warmBatch]uint64
-	for i := range changes {
-		hashes[i] = c.hash(changes[i].Key)
-	}
-	for _, hash := range hashes[:len(changes)] {
-		c.bucket(hash)[0].Load()
-	}
-	for i, hash := range hashes[:len(changes)] {
-		s := &c.shards[hash%cacheShards]
-		s.mu.Lock()
-		c.put(hash, changes[i])
-		s.mu.Unlock()
-	}
-}
-
-// empty forgets everything.
-func (c *cache) empty() {
-	c.generation.Add(1)
-	for i := range c.shards {
-		s := &c.shards[i]
-		s.mu.Lock()
-		for j := range s.segments {
-			s.segments[j].Store(nil)
-		}
-		s.head = roundUpToSegment(s.head)
-		s.mu.Unlock()
-	}
+	return c.put(hash, record.Change{Key: key, Value: value})
 }
 
 func roundUpToSegment(position uint64) uint64 {
@@ -209,14 +152,14 @@ func (c *cache) touch(hashes []uint64) (sum uint64) {
 	for _, hash := range hashes {
 		sum += c.bucket(hash)[0].Load()
 	}
-	logs := make([]record.Batch, 0, 128)
+	logs := make([]record.Batch, 0, warmBatch)
 	for _, hash := range hashes {
 		if _, log := c.find(hash); log != nil {
 			logs = append(logs, log)
 		}
 	}
 	for _, log := range logs {
-		sum += uint64(log[0])
+		sum += uint64(log[0] + log[min(lineBytes, len(log)-1)] + log[min(2*lineBytes, len(log)-1)])
 	}
 	return sum
 }

@@ -57,6 +57,8 @@ func (d *decoder) take(n int) []byte {
 
 func (d *decoder) byte() byte { return d.take(1)[0] }
 
+func (d *decoder) be64() uint64 { return binary.BigEndian.Uint64(d.take(8)) }
+
 func (d *decoder) uint() (n uint64) {
 	for i, rest := 0, *d; ; i++ {
 		if n |= uint64(rest[i]&0x7f) << (7 * i & 63); rest[i] < 0x80 {

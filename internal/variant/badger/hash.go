@@ -26,9 +26,14 @@ func (g generator) word() uint64 {
 	return binary.LittleEndian.Uint64(word[:])
 }
 
+// oddMultiplier spreads a number over the high bits of a word.
+const oddMultiplier = 0x9e3779b97f4a7c15
+
 // hasher hashes keys for the cache and the overlay. A request hashes a dozen,
 // too many for BLAKE3 itself, which only supplies the secrets.
 type hasher struct{ start, left, right uint64 }
+
+var keyHasher = newHasher()
 
 func newHasher() hasher {
 	g := newGenerator()

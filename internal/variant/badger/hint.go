@@ -1,18 +1,21 @@
 package badger
 
 import (
+	"bytes"
 	"sync/atomic"
 	"unsafe"
 
+	"ledgerline/internal/record"
 	"ledgerline/meta"
 )
 
 const (
 	// hintSlots is more than the calls that the host prefetches ahead.
 	hintSlots = 1 << 14
-	// These two bound the memory of hints: the size of a path or record in one,
-	// and how many have a listing.
+	// These bound the memory of hints: the size of a path or record in one, the
+	// size of its notes, and how many have a listing.
 	maxHintedBytes = 512
+	maxNotesBytes  = 1 << 10
 	maxListings    = 1 << 10
 
 	writtenSlots = 1 << 18
@@ -31,6 +34,8 @@ type hint struct {
 	dir, inode        uint64 // inode is 0 if the name has no entry
 	dirRecord, record []byte // nil unless the call will need them
 	listing           atomic.Pointer[listing]
+	// notes are the other records that the call needed.
+	notes record.Batch
 }
 
 // hints are found by the address of their call, so neighbours are neighbours here too.
@@ -69,9 +74,18 @@ type written [writtenSlots]uint64
 
 func (w *written) of(inode uint64) *uint64 { return &w[inode%writtenSlots] }
 
-// isAsHinted reports whether an inode is as the view's hint found it.
+// isAsHinted reports whether an inode is known to be as the view's hint found it.
 func (v *view) isAsHinted(inode uint64) bool {
-	return inode != 0 && *v.overlay.written.of(inode) <= v.hint.round
+	return inode != 0 && (*v.overlay.written.of(inode) <= v.hint.round || v.isUnchanged(inodeTable, inode, nil))
+}
+
+// isHintRecent reports whether the overlay still has every change since the hint's round.
+func (v *view) isHintRecent() bool { return v.hint.round >= v.overlay.forgotten }
+
+// isUnchanged asks the overlay whether a record is as the hint found it.
+func (v *view) isUnchanged(table byte, number uint64, name []byte) bool {
+	key := append(make(encoder, 0, lineBytes).byte(table).be64(number), name...)
+	return v.isHintRecent() && v.overlay.get(keyHasher.hash(key), key) == nil
 }
 
 // hintedDir returns the directory of a place and the name in it, or 0.
@@ -84,7 +98,8 @@ func (v *view) hintedDir(at uint64, path string) (dir uint64, name string) {
 
 func (v *view) hintedEntry(dir uint64, name string) (inode uint64, known bool) {
 	h := v.hint
-	return h.inode, dir == h.dir && name == string(h.name()) && (v.isAsHinted(h.inode) || v.isAsHinted(dir))
+	return h.inode, dir == h.dir && name == string(h.name()) &&
+		(v.isAsHinted(h.inode) || *v.overlay.written.of(dir) <= h.round || v.isUnchanged(entryTable, dir, h.name()))
 }
 
 // hintedRecord returns an inode's record, or nil.
@@ -98,6 +113,18 @@ func (v *view) hintedRecord(inode uint64) []byte {
 	return nil
 }
 
+// noted returns the hint's note of a key that the overlay lacks.
+func (v *view) noted(key []byte) (note record.Change, known bool) {
+	if v.isHintRecent() {
+		for note := range v.hint.notes.All() {
+			if bytes.Equal(note.Key, key) {
+				return note, true
+			}
+		}
+	}
+	return note, false
+}
+
 func (h *hint) name() []byte { return h.path[h.nameStart:h.nameEnd] }
 
-func (h *hint) isEmpty() bool { return h.dir == 0 && h.listing.Load() == nil }
+func (h *hint) isEmpty() bool { return h.dir == 0 && len(h.notes) == 0 && h.listing.Load() == nil }

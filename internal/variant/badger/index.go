@@ -11,257 +11,144 @@ import (
 	"ledgerline/internal/record"
 )
 
-const maxLeafPages = 128
-
-// index lists the pages by their fences, and holds their patches. A page spans
-// the keys from its fence up to the next. The empty key and the first byte of
-// each table are permanent fences, so a page never mixes tables.
+// index finds a key's chapter, and accounts for the chapters' memory.
 type index struct {
-	// An editor holds editing throughout, and mu only to make a change, so that
-	// readers do not wait while patches are merged.
-	editing sync.Mutex
-	builder runBuilder
+	contents atomic.Pointer[contents]
 
-	mu      sync.RWMutex
-	leaves  []leaf   // ascending, none empty
-	heads   []uint64 // the abbreviation of each leaf's first fence
-	version uint64   // the engine's commit that the fences describe
+	editing sync.Mutex // held to replace chapters, and never while waiting for the disk
+	applied uint64     // the highest checkpoint whose changes are all in chapters
 
-	patchBytes atomic.Int64
+	patchBytes, residentBytes atomic.Int64
+	maxResidentBytes          int64
 }
 
-// leaf is neighbouring pages. Its fences are packed, since there are millions.
-type leaf struct {
-	fences    []byte
-	heads     []uint64 // their abbreviations
-	ends      []uint16 // of each fence in fences
-	patches   []run
-	addresses []address // atomic, since readers correct them
+// contents lists the chapters, ascending. It is replaced when a fence comes or goes.
+type contents struct {
+	heads    []uint64 // of the fences
+	chapters []atomic.Pointer[chapter]
 }
 
-func isPermanent(fence []byte) bool { return len(fence) <= 1 }
-
-func newIndex(version uint64) *index {
-	x := &index{version: version, leaves: make([]leaf, 1), heads: make([]uint64, 1)}
-	x.leaves[0].insert(0, nil)
-	for _, table := range []byte{eventTable, entryTable, globalsTable, handleTable, inodeTable, leaseTable, retryTable, sessionTable, xattrTable} {
-		x.addFence([]byte{table}, 0)
-	}
-	return x
-}
-
-func (l *leaf) start(i int) int {
-	if i == 0 {
-		return 0
-	}
-	return int(l.ends[i-1])
-}
-
-func (l *leaf) fence(i int) []byte { return l.fences[l.start(i):l.ends[i]] }
-
-func (l *leaf) insert(i int, fence []byte) {
-	start := l.start(i)
-	l.fences = slices.Insert(l.fences, start, fence...)
-	l.ends = slices.Insert(l.ends, i, uint16(start))
-	l.heads = slices.Insert(l.heads, i, abbreviate(fence))
-	l.patches = slices.Insert(l.patches, i, nil)
-	l.addresses = slices.Insert(l.addresses, i, 0)
-	for ; i < len(l.ends); i++ {
-		l.ends[i] += uint16(len(fence))
-	}
-}
-
-func (l *leaf) remove(i int) {
-	length := len(l.fence(i))
-	l.fences = slices.Delete(l.fences, l.start(i), int(l.ends[i]))
-	l.ends = slices.Delete(l.ends, i, i+1)
-	l.heads = slices.Delete(l.heads, i, i+1)
-	l.patches = slices.Delete(l.patches, i, i+1)
-	l.addresses = slices.Delete(l.addresses, i, i+1)
-	for ; i < len(l.ends); i++ {
-		l.ends[i] -= uint16(length)
-	}
-}
-
-// cut returns a copy of the pages from i up to j.
-func (l *leaf) cut(i, j int) leaf {
-	part := leaf{slices.Clone(l.fences[l.start(i):l.start(j)]), slices.Clone(l.heads[i:j]), slices.Clone(l.ends[i:j]), slices.Clone(l.patches[i:j]), slices.Clone(l.addresses[i:j])}
-	for k := range part.ends {
-		part.ends[k] -= uint16(l.start(i))
-	}
-	return part
-}
-
-// abbreviate returns a word that never falls as keys rise, and tells most apart:
+// headOf returns a word that never falls as keys rise, and tells most apart:
 // the table, and the number less its first byte, which is nearly always 0.
-func abbreviate(key []byte) uint64 {
-	var head [numberKeyBytes]byte
-	copy(head[:], key)
-	return uint64(head[0])<<56 | min(keyNumber(head[:]), 1<<56-1)
+func headOf(key []byte) uint64 {
+	return abbreviate(key, 0)&(0xff<<56) | min(abbreviate(key, 1), 1<<56-1)
 }
 
-// locate returns the leaf and the place in it of the page that spans key.
-func (x *index) locate(key []byte) (at, i int) {
-	head := abbreviate(key)
-	at = sort.Search(len(x.heads), func(at int) bool {
-		return x.heads[at] > head || x.heads[at] == head && bytes.Compare(x.leaves[at].fence(0), key) > 0
-	}) - 1
-	return at, x.leaves[at].locate(key, head)
-}
-
-// locate counts the lower heads instead of bisecting them, first one in each line
-// of the processor's cache, so that the misses overlap.
-func (l *leaf) locate(key []byte, head uint64) int {
-	const lineHeads = 8
-	below := 0
-	for i := lineHeads - 1; i < len(l.heads); i += lineHeads {
-		_, borrow := bits.Sub64(l.heads[i], head, 0)
-		below += int(borrow) * lineHeads
+// locate returns the place of the chapter that spans key.
+func (t *contents) locate(key []byte) int {
+	head, i := headOf(key), 0
+	for n := len(t.heads); n > 1; n -= n / 2 { // with no branch to mispredict
+		_, isAbove := bits.Sub64(head, t.heads[i+n/2], 0)
+		i += n / 2 & int(isAbove-1)
 	}
-	for below < len(l.heads) && l.heads[below] < head {
-		below++
+	if t.heads[i] != head {
+		return i
 	}
-	return below - 1 + sort.Search(len(l.heads)-below, func(i int) bool {
-		return l.heads[below+i] > head || bytes.Compare(l.fence(below+i), key) > 0
+	first, _ := slices.BinarySearch(t.heads[:i], head)
+	return first - 1 + sort.Search(i+1-first, func(k int) bool {
+		return bytes.Compare(t.chapters[first+k].Load().fence, key) > 0
 	})
 }
 
-// end returns the fence after a page's, or nil.
-func (x *index) end(at, i int) []byte {
-	switch {
-	case i+1 < len(x.leaves[at].ends):
-		return x.leaves[at].fence(i + 1)
-	case at+1 < len(x.leaves):
-		return x.leaves[at+1].fence(0)
+// splice returns the contents with chapters in place of those from one place up to another.
+func (t *contents) splice(from, to int, chapters []*chapter) *contents {
+	spliced := &contents{
+		slices.Concat(t.heads[:from], make([]uint64, len(chapters)), t.heads[to:]),
+		slices.Concat(t.chapters[:from], make([]atomic.Pointer[chapter], len(chapters)), t.chapters[to:]),
 	}
-	return nil
-}
-
-// addFence starts a page within one that has no patch, or gives one a new address.
-func (x *index) addFence(fence []byte, a address) {
-	at, i := x.locate(fence)
-	l := &x.leaves[at]
-	if !bytes.Equal(l.fence(i), fence) {
-		i++
-		l.insert(i, fence)
+	for i, c := range chapters {
+		spliced.heads[from+i] = headOf(c.fence)
+		spliced.chapters[from+i].Store(c)
 	}
-	l.addresses[i] = a
-	if n := len(l.ends); n > maxLeafPages {
-		upper := l.cut(n/2, n)
-		*l = l.cut(0, n/2)
-		x.leaves = slices.Insert(x.leaves, at+1, upper)
-		x.heads = slices.Insert(x.heads, at+1, upper.heads[0])
-	}
+	return spliced
 }
 
-func (x *index) removePage(at, i int) {
-	if x.leaves[at].remove(i); len(x.leaves[at].ends) > 0 {
-		x.heads[at] = x.leaves[at].heads[0]
-	} else {
-		x.leaves, x.heads = slices.Delete(x.leaves, at, at+1), slices.Delete(x.heads, at, at+1)
-	}
+func (x *index) find(key []byte) *chapter {
+	t := x.contents.Load()
+	return t.chapters[t.locate(key)].Load()
 }
 
-func (x *index) setPatch(at, i int, patch run) {
-	x.patchBytes.Add(int64(len(patch) - len(x.leaves[at].patches[i])))
-	x.leaves[at].patches[i] = patch
+func (x *index) account(c *chapter, sign int) {
+	x.patchBytes.Add(int64(sign * c.patchBytes()))
+	x.residentBytes.Add(int64(sign * c.residentBytes()))
 }
 
-// find sets the span, patch and address of p to those of the page that spans key, and
-// returns the version at which to read its records.
-func (x *index) find(p *page, key []byte) (version uint64) {
-	x.mu.RLock()
-	defer x.mu.RUnlock()
-	at, i := x.locate(key)
-	l := &x.leaves[at]
-	p.patch, p.address = l.patches[i], address(atomic.LoadUint64((*uint64)(&l.addresses[i])))
-	p.fence = append(p.fence[:0], l.fence(i)...)
-	p.end = append(p.end[:0], x.end(at, i)...)
-	return x.version
-}
-
-// correct notes the address that a page had at a version, if that is still the index's.
-func (x *index) correct(fence []byte, a address, version uint64) {
-	x.mu.RLock()
-	defer x.mu.RUnlock()
-	if at, i := x.locate(fence); x.version == version {
-		atomic.StoreUint64((*uint64)(&x.leaves[at].addresses[i]), uint64(a))
-	}
-}
-
-// patch adds sorted changes to the patches. It returns the fences of the pages
-// that it left with a patch of more than heavyBytes.
-func (x *index) patch(changes record.Batch, heavyBytes int) (heavy []string) {
+// edit replaces the chapter that spans key with a changed copy, and returns that.
+func (x *index) edit(key []byte, change func(*chapter)) *chapter {
 	x.editing.Lock()
 	defer x.editing.Unlock()
-	x.distribute(changes, func(at, i int, patch run) {
-		x.mu.Lock()
-		x.setPatch(at, i, patch)
-		x.mu.Unlock()
-		if len(patch) > heavyBytes {
-			heavy = append(heavy, string(x.leaves[at].fence(i)))
+	return x.editLocked(key, change)
+}
+
+func (x *index) editLocked(key []byte, change func(*chapter)) *chapter {
+	t := x.contents.Load()
+	slot := &t.chapters[t.locate(key)]
+	c := *slot.Load()
+	x.account(&c, -1)
+	change(&c)
+	x.admit(&c)
+	slot.Store(&c)
+	return &c
+}
+
+// patch adds sorted changes, which complete a checkpoint unless that is 0. It
+// returns the fences of the chapters that it left heavy.
+func (x *index) patch(checkpoint uint64, changes record.Batch) (heavy [][]byte) {
+	x.editing.Lock()
+	defer x.editing.Unlock()
+	for first, _, ok := changes.Next(); ok; first, _, ok = changes.Next() {
+		c := x.editLocked(first.Key, func(c *chapter) {
+			own, later, count := cutBelow(changes, c.end)
+			c.fresh, changes = c.fresh.with(own, count, c.skip, x.applied), later
+		})
+		if c.isHeavy() {
+			heavy = append(heavy, c.fence)
 		}
-	})
+	}
+	x.applied = max(x.applied, checkpoint)
 	return heavy
 }
 
-// distribute calls set with the new patch of every page that changes touch.
-func (x *index) distribute(changes record.Batch, set func(at, i int, patch run)) {
-	for c, rest, ok := changes.Next(); ok; {
-		at, i := x.locate(c.Key)
-		later := changes
-		for end := x.end(at, i); ok && (end == nil || bytes.Compare(c.Key, end) < 0); c, rest, ok = rest.Next() {
-			later = rest
+// replace puts new chapters in place of those that span the same keys, and hands
+// on the changes that have come since those were frozen.
+func (x *index) replace(chapters []*chapter) {
+	x.editing.Lock()
+	defer x.editing.Unlock()
+	t, end := x.contents.Load(), chapters[len(chapters)-1].end
+	from := t.locate(chapters[0].fence)
+	to, since := from, x.applied
+	var changes record.Batch
+	for ; to < len(t.chapters) && isBelow(t.chapters[to].Load().fence, end); to++ {
+		old := t.chapters[to].Load()
+		x.account(old, -1)
+		for _, mark := range old.fresh.order.list {
+			changes.Add(old.fresh.change(mark))
+			since = min(since, old.fresh.since)
 		}
-		for _, encoded := range overlaid(x.leaves[at].patches[i].tail(0), changes[:len(changes)-len(later)]) {
-			x.builder.add(encoded)
+	}
+	for _, c := range chapters {
+		if own, later, count := cutBelow(changes, c.end); count > 0 {
+			c.fresh, changes = c.fresh.with(own, count, c.skip, since), later
 		}
-		set(at, i, x.builder.finish())
-		changes = later
+		x.admit(c)
+	}
+	if to-from == 1 && len(chapters) == 1 {
+		t.chapters[from].Store(chapters[0])
+	} else {
+		x.contents.Store(t.splice(from, to, chapters))
 	}
 }
 
-// install replaces pages with what they were folded into, at version.
-func (x *index) install(folds []fold, version uint64) {
+// durable returns the highest checkpoint of which no change is only in memory.
+// No chapter may be frozen.
+func (x *index) durable() uint64 {
 	x.editing.Lock()
-	defer x.editing.Unlock()
-	x.mu.Lock()
-	defer x.mu.Unlock()
-	x.version = version
-	for _, f := range folds {
-		at, i := x.locate(f.fence)
-		patch := x.leaves[at].patches[i]
-		x.setPatch(at, i, nil)
-		for _, p := range f.pieces {
-			x.addFence(p.fence, p.address)
-		}
-		if len(f.pieces) == 0 {
-			x.removePage(at, i)
-		}
-		// A patch that grew meanwhile stays whole: folding a change twice is harmless.
-		if !patch.is(f.patch) {
-			x.distribute(patch.tail(0), x.setPatch)
+	checkpoint, t := x.applied, x.contents.Load()
+	x.editing.Unlock()
+	for i := range t.chapters {
+		if c := t.chapters[i].Load(); c.fresh.changes > 0 {
+			checkpoint = min(checkpoint, c.fresh.since)
 		}
 	}
-}
-
-// patched calls visit for about limit patched pages, from the one that spans
-// start. It returns where to go on, nil at the end, and the share of the index
-// that lies before that.
-func (x *index) patched(start []byte, limit int, visit func(fence []byte, patch run)) (next []byte, progress float64) {
-	x.editing.Lock()
-	defer x.editing.Unlock()
-	for at, i := x.locate(start); at < len(x.leaves); at, i = at+1, 0 {
-		l := &x.leaves[at]
-		if limit <= 0 {
-			return bytes.Clone(l.fence(0)), float64(at) / float64(len(x.leaves))
-		}
-		for ; i < len(l.patches); i++ {
-			if l.patches[i] != nil {
-				visit(l.fence(i), l.patches[i])
-				limit--
-			}
-		}
-	}
-	return nil, 1
+	return checkpoint
 }

@@ -14,7 +14,7 @@ import (
 const victimDirVariable = "LEDGERLINE_BADGER_VICTIM_DIR"
 
 // windowChanges moves a window of records on, so that every checkpoint splits
-// pages, rewrites some and removes others.
+// chapters, rewrites some and removes others.
 func windowChanges(checkpoint uint64) (b record.Batch) {
 	const step, width = 1000, 5000
 	start := checkpoint * step

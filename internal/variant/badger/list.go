@@ -3,7 +3,6 @@ package badger
 import (
 	"bytes"
 	"cmp"
-	"slices"
 	"strings"
 
 	"ledgerline/meta"
@@ -32,7 +31,6 @@ type listed struct {
 type listingDraft struct {
 	names    []byte // back to back
 	entries  []listed
-	missing  []uint64
 	sections encoder
 }
 
@@ -58,12 +56,15 @@ func (p *prefetcher) list(c *meta.Call, dir uint64) *listing {
 		}
 		return l.complete
 	})
-	p.fetchListed(d)
+	for _, e := range d.entries {
+		p.want(inodeTable, e.inode, nil)
+	}
+	records := p.lookUpWanted()
 	l.entries = make([]listed, 0, len(d.entries))
 	nameStart := 0
-	for _, e := range d.entries {
-		record, found := p.record(e.inode)
-		if !found || len(d.sections) > meta.PageBytes {
+	for i, e := range d.entries {
+		record := records[i].value
+		if record == nil || len(d.sections) > meta.PageBytes {
 			l.complete = false
 			break
 		}
@@ -72,25 +73,6 @@ func (p *prefetcher) list(c *meta.Call, dir uint64) *listing {
 	}
 	l.sections = bytes.Clone(d.sections)
 	return l
-}
-
-// fetchListed fetches the missing inodes in order, since many share a page.
-func (p *prefetcher) fetchListed(d *listingDraft) {
-	for _, e := range d.entries {
-		p.expect(p.keyOf(inodeTable, e.inode, ""))
-	}
-	hashes := p.hashes
-	p.touchExpected()
-	d.missing = d.missing[:0]
-	for i, hash := range hashes {
-		if _, log := p.store.cache.find(hash); log == nil {
-			d.missing = append(d.missing, d.entries[i].inode)
-		}
-	}
-	slices.Sort(d.missing)
-	for _, inode := range d.missing {
-		p.record(inode)
-	}
 }
 
 // pager writes the reply to a List.
@@ -129,7 +111,7 @@ func (v *view) list(c *meta.Call, dir *inode) meta.Code {
 	p, after := pager{v, pageLimit(c), len(v.reply) - 1 + meta.PageBytes}, c.Name
 	// The overlay must still have every name that has changed since the listing.
 	if l := v.hint.listing.Load(); l != nil && l.dir == dir.number && l.after == after &&
-		(v.hint.round >= v.overlay.forgotten || v.isAsHinted(l.dir)) {
+		(v.isHintRecent() || v.isAsHinted(l.dir)) {
 		last, done := p.addListing(l)
 		if done {
 			return meta.OK
@@ -145,7 +127,7 @@ func (p pager) addRest(dir uint64, after string) { p.names(entryTable, dir, afte
 // addListing adds a listing's entries as they now are. Unless that ends the
 // reply, it returns the last name that the listing covers.
 func (p *pager) addListing(l *listing) (last []byte, done bool) {
-	var changed *skipNode[string, *change]
+	var changed *changeNode
 	if !p.isAsHinted(l.dir) {
 		changed = p.overlay.firstName(p.keyOf(entryTable, l.dir, l.after).byte(0))
 	}
@@ -158,8 +140,8 @@ func (p *pager) addListing(l *listing) (last []byte, done bool) {
 		fields := decoder(section[1:])
 		start, last = e.end, fields.bytes()
 		shadowed := false
-		for ; changed != nil && changed.key <= string(last); changed = changed.next() {
-			if shadowed = changed.key == string(last); !p.addChanged(changed) {
+		for ; changed != nil && bytes.Compare(changed.name, last) <= 0; changed = changed.next() {
+			if shadowed = bytes.Equal(changed.name, last); !p.addChanged(changed) {
 				return nil, true
 			}
 		}
@@ -173,8 +155,8 @@ func (p *pager) addListing(l *listing) (last []byte, done bool) {
 	return last, l.complete
 }
 
-func (p *pager) addChanged(node *skipNode[string, *change]) bool {
-	return node.value.deleted || p.addEntry([]byte(node.key), node.value.value)
+func (p *pager) addChanged(node *changeNode) bool {
+	return node.value.deleted || p.addEntry(node.name, node.value.value)
 }
 
 func (p *pager) addListed(name []byte, inode uint64, section []byte) (admitted bool) {

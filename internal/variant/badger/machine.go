@@ -41,8 +41,7 @@ type roundCounter struct{ round, counter uint64 }
 
 func (s *store) Start(leaseTime uint64, now time.Duration) (variant.Machine, error) {
 	changes, held := new(overlay), new(sessions)
-	s.machines++
-	ways := &shortcuts{serial: s.machines}
+	ways := &shortcuts{cache: newCache(s.maxShortcutBytes)}
 	fullView := func() *view {
 		v := newView(s, ways)
 		v.overlay, v.sessions = changes, held
@@ -193,13 +192,13 @@ func (m *machine) random(k uint32) [sha256.Size]byte {
 
 // put changes an entry, inode, xattr or event.
 func (m *machine) put(key, value []byte) {
-	m.overlay.set(m.store.cache.hash(key), key, value, false, m.round.Number)
+	m.overlay.set(key, value, false, m.round.Number)
 	m.out.Changes.Put(key, value)
 }
 
 // delete removes an entry, inode, xattr or event.
 func (m *machine) delete(key []byte) {
-	m.overlay.set(m.store.cache.hash(key), key, nil, true, m.round.Number)
+	m.overlay.set(key, nil, true, m.round.Number)
 	m.out.Changes.Delete(key)
 }
 
@@ -225,6 +224,5 @@ func (m *machine) Stored(round uint64) {
 
 func (m *machine) Entropy(p []byte) { m.generator.fill(p) }
 
-// Stop has nothing to release: the machine is all on the heap, and its
-// shortcuts will age out of the store's cache.
+// Stop has nothing to release: the machine is all on the heap.
 func (m *machine) Stop() {}

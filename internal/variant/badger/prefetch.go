@@ -7,16 +7,12 @@ import (
 	"ledgerline/meta"
 )
 
-// usualHintBytes is enough for most hints' path, shortcut and record.
-const usualHintBytes = 288
-
 // prefetcher walks paths in the store alone. What it cannot reach that way is
 // new, and so mostly in the overlay. Apply and Read meet its errors again.
 type prefetcher struct {
 	*view
-	// kept is where the hints' bytes go, so that Apply finds them side by side.
-	kept    []byte
-	hashes  []uint64
+	lookups []lookup
+	keys    encoder // of the lookups
 	listing listingDraft
 }
 
@@ -24,93 +20,127 @@ func (m *machine) Prefetch(calls []meta.Call) {
 	p := m.prefetchers.Get().(*prefetcher)
 	defer m.prefetchers.Put(p)
 	for batch := range slices.Chunk(calls, warmBatch) {
-		hints := p.findHints(batch)
-		for i := range batch {
-			p.err = nil
-			if p.prefetchRest(&batch[i], &hints[i]); !hints[i].isEmpty() && p.err == nil {
+		// The calls go through each step together, so that their misses overlap.
+		hints := make([]hint, len(batch))
+		p.err = nil
+		p.findDirs(batch, hints)
+		p.findEntries(hints)
+		p.findRecords(batch, hints)
+		for i := 0; i < len(batch) && p.err == nil; i++ { // A failed read looks like an absent record.
+			if p.findRest(&batch[i], &hints[i]); !hints[i].isEmpty() && p.err == nil {
 				m.hints.add(&batch[i], &hints[i])
 			}
 		}
 	}
 }
 
-func (p *prefetcher) keep(b []byte) []byte {
-	p.kept = append(p.kept, b...)
-	return p.kept[len(p.kept)-len(b) : len(p.kept) : len(p.kept)]
+// want adds a key to those that are looked up together.
+func (p *prefetcher) want(table byte, number uint64, name []byte) {
+	start := len(p.keys)
+	p.keys = append(p.keys.byte(table).be64(number), name...)
+	p.lookups = append(p.lookups, lookup{key: p.keys[start:]})
 }
 
-func (p *prefetcher) keepRecord(inode uint64) []byte {
-	if record, found := p.record(inode); found && len(record) <= maxHintedBytes {
-		return p.keep(record)
+// lookUpWanted returns the wanted keys in their order, with their values,
+// which last until the store is next asked.
+func (p *prefetcher) lookUpWanted() []lookup {
+	lookups := p.lookups
+	p.reader.values = p.reader.values[:0]
+	for batch := range slices.Chunk(lookups, warmBatch) {
+		p.lookUp(batch)
 	}
-	return nil
+	p.lookups, p.keys = p.lookups[:0], p.keys[:0]
+	return lookups
 }
 
-func (p *prefetcher) expect(key []byte) { p.hashes = append(p.hashes, p.store.cache.hash(key)) }
-
-// touchExpected takes the misses of the processor's caches for the expected keys together.
-func (p *prefetcher) touchExpected() {
-	p.touched += p.store.cache.touch(p.hashes)
-	p.hashes = p.hashes[:0]
-}
-
-// findHints follows the calls' paths a link at a time: the way, then the entry.
-// It leaves the inodes to prefetchRest. A hint's dir is 0 if there is none.
-func (p *prefetcher) findHints(calls []meta.Call) []hint {
-	hints, round := make([]hint, len(calls)), p.shortcuts.storedRound.Load()
-	p.kept, p.err = make([]byte, 0, len(calls)*usualHintBytes), nil
+// findDirs begins the hints. It leaves dir 0 where a path has no shortcut.
+func (p *prefetcher) findDirs(calls []meta.Call, hints []hint) {
 	var ways, names [warmBatch]string
+	var hashes [warmBatch]uint64
+	round := p.shortcuts.storedRound.Load()
 	for i := range calls {
 		if ways[i], names[i] = splitLast(calls[i].At, calls[i].Path); names[i] != "" {
-			p.expect(p.shortcutKey(ways[i]))
+			hashes[i] = keyHasher.hash(p.wayKey(ways[i]))
 		}
 	}
-	p.touchExpected()
+	p.touched += p.shortcuts.cache.touch(hashes[:len(calls)])
 	for i := range calls {
-		if names[i] == "" || len(calls[i].Path) > maxHintedBytes {
+		h, path := &hints[i], calls[i].Path
+		if h.round = round; names[i] == "" || len(path) > maxHintedBytes {
 			continue
 		}
-		if shortcut, dir := p.findShortcut(ways[i]); dir != 0 {
-			p.key = append(p.key[:0], calls[i].Path...)
-			end := len(strings.TrimRight(calls[i].Path, "/"))
-			hints[i] = hint{round: round, path: p.keep(p.key), nameStart: end - len(names[i]), nameEnd: end, shortcut: p.keep(shortcut), dir: dir}
-			p.expect(p.keyOf(entryTable, dir, names[i]))
+		if shortcut, dir := p.findHashedShortcut(ways[i], hashes[i]); dir != 0 {
+			h.dir, h.path, h.shortcut = dir, p.keep(p.wayKey(path)), p.keep(shortcut)
+			h.nameEnd = len(strings.TrimRight(path, "/"))
+			h.nameStart = h.nameEnd - len(names[i])
 		}
 	}
-	p.touchExpected()
-	for i := range hints {
-		if h := &hints[i]; h.dir != 0 {
-			if h.inode = p.entry(h.dir, names[i]); h.inode != 0 {
-				p.expect(p.keyOf(inodeTable, h.inode, ""))
-			}
-		}
-	}
-	p.touchExpected()
-	if p.err != nil { // A failed read looks like an absent entry.
-		clear(hints)
-	}
-	return hints
 }
 
-// prefetchRest completes a call's hint, and brings all else that it needs into the cache.
-func (p *prefetcher) prefetchRest(c *meta.Call, h *hint) {
-	if h.inode != 0 {
-		h.record = p.keepRecord(h.inode)
+func (p *prefetcher) findEntries(hints []hint) {
+	for i := range hints {
+		if h := &hints[i]; h.dir != 0 {
+			p.want(entryTable, h.dir, h.name())
+		}
 	}
+	entries := p.lookUpWanted()
+	for i := range hints {
+		if h := &hints[i]; h.dir != 0 {
+			if entry := decoder(entries[0].value); entry != nil {
+				h.inode = entry.uint()
+			}
+			entries = entries[1:]
+		}
+	}
+}
+
+// changesDir reports whether an operation needs the directory of its place.
+func changesDir(op meta.Op) bool {
+	switch op {
+	case meta.OpCreate, meta.OpMkdir, meta.OpMknod, meta.OpSymlink, meta.OpUnlink, meta.OpRmdir, meta.OpRename:
+		return true
+	}
+	return false
+}
+
+func (p *prefetcher) findRecords(calls []meta.Call, hints []hint) {
+	records := make([]*[]byte, 0, 2*warmBatch)
+	for i := range hints {
+		h := &hints[i]
+		if h.inode != 0 {
+			p.want(inodeTable, h.inode, nil)
+			records = append(records, &h.record)
+		}
+		if h.dir != 0 && changesDir(calls[i].Op) {
+			p.want(inodeTable, h.dir, nil)
+			records = append(records, &h.dirRecord)
+		}
+	}
+	for i, l := range p.lookUpWanted() {
+		if l.value != nil && len(l.value) <= maxHintedBytes {
+			*records[i] = p.keep(l.value)
+		}
+	}
+}
+
+// findRest notes all else that a call needs.
+func (p *prefetcher) findRest(c *meta.Call, h *hint) {
 	switch c.Op {
 	case meta.OpGetLease, meta.OpOpenSession, meta.OpKeepAlive, meta.OpCloseSession,
 		meta.OpClose, meta.OpNonce, meta.OpRenew, meta.OpRelease:
-	case meta.OpCreate, meta.OpMkdir, meta.OpMknod, meta.OpSymlink, meta.OpUnlink, meta.OpRmdir, meta.OpRename:
-		if h.dir != 0 {
-			h.dirRecord = p.keepRecord(h.dir)
-		} else {
-			p.locate(&place{}, &c.Caller, c.At, c.Path)
-		}
-	default:
+		return
+	}
+	p.noting, p.notes = true, p.notes[:0]
+	if !changesDir(c.Op) {
 		p.prefetchSubject(c, h)
+	} else if h.dir == 0 {
+		p.locate(&place{}, &c.Caller, c.At, c.Path)
 	}
 	if c.Op == meta.OpLink || c.Op == meta.OpRename {
 		p.locate(&place{}, &c.Caller, c.ToAt, c.ToPath)
+	}
+	if p.noting = false; len(p.notes) > 0 {
+		h.notes = p.keep(p.notes)
 	}
 }
 
@@ -129,9 +159,6 @@ func (p *prefetcher) prefetchSubject(c *meta.Call, h *hint) {
 	if needsXattr {
 		p.xattr(&s.inode, c.Name)
 	} else if c.Op == meta.OpList && checkListable(c, &s.inode) == meta.OK {
-		if h.dir == 0 { // The hint is then for its listing alone.
-			h.round = p.shortcuts.storedRound.Load()
-		}
 		h.listing.Store(p.list(c, s.number))
 	}
 }

@@ -45,10 +45,10 @@ func (m *machine) purge() {
 
 func (m *machine) purgeSessions() (cursor uint64) {
 	visited, deleted := 0, 0
-	for node := m.sessions.ordered.seek(m.globals.purgeCursor + 1); node != nil; node = node.next() {
+	for node := m.sessions.ordered.seek(skipKey{number: m.globals.purgeCursor + 1}); node != nil; node = node.next() {
 		visited, deleted = visited+1, deleted+m.purgeRetries(node.value)
 		if visited == meta.PurgeSessions || deleted >= meta.PurgeRecords {
-			return node.key
+			return node.number
 		}
 	}
 	return 0

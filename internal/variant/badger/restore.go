@@ -41,7 +41,7 @@ func (m *machine) restore() error {
 
 func (m *machine) scanTable(table byte, visit func(key []byte, d decoder) error) error {
 	var visitErr error
-	err := m.store.Scan([]byte{table}, []byte{table + 1}, func(key, value []byte) bool {
+	err := m.store.scan(new(merger), []byte{table}, []byte{table + 1}, func(key, value []byte) bool {
 		visitErr = visit(key, value)
 		return visitErr == nil
 	})

@@ -12,7 +12,7 @@ import (
 // sessions is the whole of the session, retry, handle and lease tables.
 type sessions struct {
 	byNumber table[*session]
-	ordered  skipList[uint64, *session] // for the purge
+	ordered  skipList[*session] // for the purge
 	leases   table[lease]
 	// leased and opened have an element for just the inodes with a lease or a handle.
 	leased table[leaseCount]
@@ -55,7 +55,7 @@ func (t *sessions) of(c *meta.Call) (*session, meta.Code) {
 
 func (t *sessions) add(s *session) {
 	*t.byNumber.add(s.number) = s
-	t.ordered.insert(s.number, s)
+	t.ordered.insert(&skipNode[*session]{value: s, skipKey: skipKey{number: s.number}})
 }
 
 // writeOnce runs a write unless its slot forbids that, and keeps the reply (§4).
@@ -124,7 +124,7 @@ func (m *machine) endSession(s *session) {
 		m.closeHandle(s, number)
 	}
 	m.sessions.byNumber.remove(s.number)
-	m.sessions.ordered.remove(s.number)
+	m.sessions.ordered.remove(skipKey{number: s.number})
 	m.out.Changes.Delete(m.keyOf(sessionTable, s.number, ""))
 }
 

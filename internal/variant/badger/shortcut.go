@@ -4,13 +4,10 @@ import (
 	"strings"
 	"sync/atomic"
 
-	"ledgerline/internal/record"
 	"ledgerline/meta"
 )
 
 const (
-	// shortcutTable leads the keys of shortcuts in the cache. It is no table of §2.
-	shortcutTable    = '/'
 	maxShortcutDepth = 32
 	disturbanceSlots = 1 << 14
 	searchableByAll  = 0o111
@@ -24,7 +21,7 @@ const (
 // holds for as long as no later round has disturbed any of those directories,
 // that is, moved it, removed it or set its mode.
 type shortcuts struct {
-	serial      uint64 // tells this machine's shortcuts from an earlier one's
+	cache       *cache
 	storedRound atomic.Uint64
 	// disturbed is the latest round to disturb any directory with a slot's remainder.
 	disturbed [disturbanceSlots]atomic.Uint64
@@ -61,7 +58,10 @@ func isPlainName(name string) bool {
 	return name != "" && name != "." && name != ".." && len(name) <= meta.MaxName
 }
 
-func (v *view) shortcutKey(way string) []byte { return v.keyOf(shortcutTable, v.shortcuts.serial, way) }
+func (v *view) wayKey(way string) []byte {
+	v.key = append(v.key[:0], way...)
+	return v.key
+}
 
 // shortcut returns the directory of a place and the name in it, if anyone may
 // go there and search it. Otherwise dir is 0.
@@ -79,9 +79,11 @@ func (v *view) shortcut(at uint64, path string) (dir uint64, name string) {
 // findShortcut returns a way's shortcut and the directory that it leads to, or 0.
 // Only a view without the overlay makes one that the cache lacks.
 func (v *view) findShortcut(way string) (shortcut []byte, dir uint64) {
-	cache, key := v.store.cache, v.shortcutKey(way)
-	hash := cache.hash(key)
-	if shortcut, found, _ := cache.get(hash, key); found {
+	return v.findHashedShortcut(way, keyHasher.hash(v.wayKey(way)))
+}
+
+func (v *view) findHashedShortcut(way string, hash uint64) (shortcut []byte, dir uint64) {
+	if shortcut := v.shortcuts.cache.get(hash, v.wayKey(way)); shortcut != nil {
 		if dir = v.shortcuts.follow(shortcut); dir != 0 {
 			return shortcut, dir
 		}
@@ -93,7 +95,7 @@ func (v *view) findShortcut(way string) (shortcut []byte, dir uint64) {
 		dir = v.shortcuts.follow(shortcut)
 	}
 	if dir != 0 {
-		cache.fill(hash, record.Change{Key: v.shortcutKey(way), Value: shortcut}, cache.generation.Load())
+		shortcut = v.shortcuts.cache.add(hash, v.wayKey(way), shortcut)
 	}
 	return shortcut, dir
 }

@@ -1,179 +1,182 @@
 // Package badger is the variant that keeps its records in Badger.
 //
-// Badger is slow for each key, so a key holds a page: a few dozen neighbouring
-// records, which Badger keeps in its value log. An index in memory finds a
-// record's page, and holds each page's patch, the changes that checkpoints have
-// made since the page was written. A sweep goes over them at an even pace, folds
-// some into their pages, spills the rest, and then raises the oldest mark.
+// Badger is slow for each key, so a key holds a run: thousands of neighbouring
+// records in small blocks, which Badger keeps in its value log. The records are
+// divided into chapters, each a base, a delta of later changes, and a patch of
+// those that are still only in memory. A sweep goes round the chapters at an even
+// pace, writes their patches, and so raises the oldest mark. A lookup reads one
+// block, and as many runs as fit stay in memory.
 //
-// The machine looks for a record in its overlay (changes not yet stored), then
-// in the store's cache, then in the patch and the page. Shortcuts spare it
-// most of a path, and the hints that Prefetch leaves usually spare it the rest.
-// Sessions, handles, leases and retry records it holds whole,
-// with their timers in a calendar queue.
+// The machine looks for a record in its overlay (changes not yet stored), then in
+// the hint that Prefetch left for the call, then in the store. Shortcuts spare it
+// most of a path. Sessions, handles, leases and retry records it holds whole, with
+// their timers in a calendar queue.
 package badger
 
 import (
-	"bytes"
 	"errors"
+	"maps"
+	"math"
+	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"ledgerline/internal/record"
 	"ledgerline/internal/variant"
 )
 
-// The shares of Options.MemoryBytes, as divisors.
+// The shares of Options.MemoryBytes, in 32nds.
 const (
-	cacheShare = 4
-	patchShare = 8
+	residentShare = 15
+	patchShare    = 3
+	shortcutShare = 2
 )
 
-// store is the records as of the last checkpoint: the engine's pages with the
-// index's patches laid over them.
+// store is the records as of the last checkpoint.
 type store struct {
-	engine *engine
-	index  *index
-	cache  *cache
+	bases, deltas *engine
+	index         index
+	begun         atomic.Uint64 // the highest checkpoint of which any change may be in a chapter
 
-	// begun is the highest checkpoint of which any change may be in a patch, and
-	// applied the highest of which all are, unless they have been folded.
-	begun, applied atomic.Uint64
-	maxPatchBytes  int64
-	machines       uint64 // how many have been started
+	maxPatchBytes, maxShortcutBytes int64
 
-	folding sync.Mutex    // held from reading pages until the index has their successors
-	heavy   chan []string // fences of pages whose patches should not wait for the sweep
+	writing sync.Mutex // guards the writer and the engines
+	writer  writer
+	scanner merger
 	failure atomic.Pointer[error]
-	closing chan struct{}
-	workers sync.WaitGroup
+
+	heavy                  chan [][]byte // fences of chapters that should not wait for the sweep
+	urgent, closing, swept chan struct{}
 }
 
 // Open opens or creates the store in options.Dir.
 func Open(options variant.Options) (variant.Store, error) {
-	engine, err := openEngine(options)
-	if err != nil {
+	unit := options.MemoryBytes / 32
+	s := &store{
+		index:         index{maxResidentBytes: unit * residentShare},
+		maxPatchBytes: unit * patchShare, maxShortcutBytes: unit * shortcutShare,
+		scanner: merger{audits: true},
+		heavy:   make(chan [][]byte, 8),
+		urgent:  make(chan struct{}, 1), closing: make(chan struct{}), swept: make(chan struct{}),
+	}
+	s.writer.store = s
+	var err error
+	if s.bases, err = openEngine(filepath.Join(options.Dir, "bases")); err != nil {
 		return nil, err
 	}
-	s := &store{
-		engine:        engine,
-		index:         newIndex(engine.version),
-		cache:         newCache(options.MemoryBytes / cacheShare),
-		maxPatchBytes: options.MemoryBytes / patchShare,
-		heavy:         make(chan []string, 4),
-		closing:       make(chan struct{}),
-	}
-	engine.pages(s.index.addFence)
-	if err := engine.readSpills(func(spill record.Batch) { s.index.patch(spill, heavyPatchBytes) }); err != nil {
-		return nil, errors.Join(err, engine.close())
+	if s.deltas, err = openEngine(filepath.Join(options.Dir, "deltas")); err != nil {
+		return nil, errors.Join(err, s.bases.close())
 	}
 	oldest, newest := s.Marks()
-	s.applied.Store(oldest)
+	s.index.applied = oldest
 	s.begun.Store(newest)
-	s.work(s.sweepForever)
-	s.work(s.collectForever)
+	if err := s.readChapters(); err != nil {
+		return nil, errors.Join(err, s.bases.close(), s.deltas.close())
+	}
+	go s.sweepForever()
 	return s, nil
 }
 
+// readChapters fills the index, and removes the deltas whose bases are gone.
+func (s *store) readChapters() error {
+	bases, basesErr := s.bases.runs()
+	deltas, deltasErr := s.deltas.runs()
+	if err := errors.Join(basesErr, deltasErr); err != nil {
+		return err
+	}
+	fences := append(slices.Collect(maps.Keys(bases)), "")
+	for _, table := range []byte{eventTable, entryTable, globalsTable, handleTable, inodeTable, leaseTable, retryTable, sessionTable, xattrTable} {
+		fences = append(fences, string(table))
+	}
+	slices.Sort(fences)
+	fences = slices.Compact(fences)
+	chapters, end := make([]*chapter, len(fences)), []byte(nil)
+	for i, fence := range slices.Backward(fences) {
+		c := newChapter([]byte(fence), end, bases[fence])
+		if delta, found := deltas[fence]; found && delta.serial == c.base.serial {
+			c.delta = delta
+			delete(deltas, fence)
+		}
+		s.index.admit(c)
+		chapters[i], end = c, c.fence
+	}
+	s.index.contents.Store(new(contents).splice(0, 0, chapters))
+	for fence := range deltas {
+		s.writer.add(&s.writer.deltaWrites, write{fence: []byte(fence)})
+		if err := s.writer.commitIfFull(); err != nil {
+			return err
+		}
+	}
+	return s.writer.commit()
+}
+
 func (s *store) Marks() (oldest, newest uint64) {
-	m := s.engine.marks.Load()
-	return m.oldest, m.newest
+	a, b := s.bases.marks.Load(), s.deltas.marks.Load()
+	return max(a.oldest, b.oldest), max(a.newest, b.newest)
 }
 
 func (s *store) Apply(checkpoint uint64, changes record.Batch) error {
 	s.begun.Store(max(checkpoint, s.begun.Load()))
-	heavy := s.index.patch(changes, heavyPatchBytes)
-	s.cache.follow(changes)
-	s.applied.Store(max(checkpoint, s.applied.Load()))
-	if len(heavy) > 0 {
+	if heavy := s.index.patch(checkpoint, changes); len(heavy) > 0 {
 		select {
 		case s.heavy <- heavy:
-		default: // The next change to those pages names them again.
+		default: // The sweep will come to them.
 		}
 	}
-	for s.index.patchBytes.Load() > s.maxPatchBytes && s.failed() == nil {
-		s.awaitSweep()
+	return s.awaitMemory()
+}
+
+func (s *store) Load(records record.Batch) error {
+	heavy := s.index.patch(0, records)
+	if err := s.write(func() error { return s.writer.foldHeavy(heavy) }); err != nil {
+		return err
+	}
+	return s.awaitMemory()
+}
+
+func (s *store) awaitMemory() error {
+	for s.isShortOfMemory() && s.failed() == nil {
+		if s.hurry(); s.index.patchBytes.Load() <= s.maxPatchBytes {
+			break
+		}
+		time.Sleep(time.Millisecond)
 	}
 	return s.failed()
 }
 
-func (s *store) Load(records record.Batch) error {
-	fences := s.index.patch(records, 0)
-	s.cache.empty()
-	return s.fold(fences)
-}
-
 func (s *store) Scan(start, end []byte, yield func(key, value []byte) bool) error {
-	var p page
-	return s.scan(&p, start, end, yield)
+	return s.scan(&s.scanner, start, end, yield)
 }
 
-// scan is Scan with p for a buffer.
-func (s *store) scan(p *page, start, end []byte, yield func(key, value []byte) bool) error {
-	before := func(key []byte) bool { return end == nil || bytes.Compare(key, end) < 0 }
-	for from := start; before(from); from = bytes.Clone(p.end) {
-		if err := s.read(p, from); err != nil {
+func (s *store) Flush() error { return s.flush(isRipe) }
+
+func (s *store) flush(folds func(*chapter) bool) error {
+	return s.write(func() error {
+		if _, err := s.writer.sweep([]byte{}, math.MaxInt, folds); err != nil {
 			return err
 		}
-		for key, value := range p.from(from) {
-			if !before(key) || !yield(key, value) {
-				return nil
-			}
-		}
-		if len(p.end) == 0 {
-			break
-		}
-	}
-	return nil
-}
-
-// read fills p with the page that spans key.
-func (s *store) read(p *page, key []byte) (err error) {
-	// A read fails innocently if Badger moved or discarded the value meanwhile.
-	const attempts = 4
-	for failures := 0; failures < attempts; {
-		version := s.index.find(p, key)
-		if s.engine.log.read(p) {
-			return nil
-		}
-		if p.address = s.engine.addressAt(p.fence, version); s.engine.log.read(p) && s.engine.keeps(version) {
-			s.index.correct(p.fence, p.address, version)
-			return nil
-		}
-		err = s.engine.read(p, version)
-		switch {
-		case !s.engine.keeps(version):
-		case err == nil:
-			return nil
-		default:
-			failures++
-		}
-	}
-	return err
-}
-
-func (s *store) Flush() error {
-	if err := s.failed(); err != nil {
-		return err
-	}
-	return s.sweep(func(run) bool { return true }, func(float64) error { return nil })
+		return s.writer.raiseOldestMark()
+	})
 }
 
 func (s *store) Close() error {
 	close(s.closing)
-	s.workers.Wait()
-	return errors.Join(s.failed(), s.engine.close())
+	<-s.swept
+	return errors.Join(s.failed(), s.bases.close(), s.deltas.close())
 }
 
-var errClosing = errors.New("the store is closing")
-
-// work runs a task in the background. Its error is kept for the host's next call.
-func (s *store) work(task func() error) {
-	s.workers.Go(func() {
-		if err := task(); !errors.Is(err, errClosing) {
-			s.failure.CompareAndSwap(nil, &err)
+// write runs a task of the writer's. After one has failed, none runs again.
+func (s *store) write(task func() error) error {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	if s.failed() == nil {
+		if err := task(); err != nil {
+			s.failure.Store(&err)
 		}
-	})
+	}
+	return s.failed()
 }
 
 func (s *store) failed() error {

@@ -1,231 +1,120 @@
 package badger
 
 import (
-	"bytes"
 	"math/rand/v2"
 	"time"
-
-	"ledgerline/internal/record"
 )
 
 const (
-	// sweepPeriod is the time that a sweep is spread over. The oldest mark lags
-	// by at most two of them.
-	sweepPeriod = 12 * time.Second
-	// sweepStepPages is about how many patches a sweep takes at a time.
-	sweepStepPages = 1024
-	// A sweep folds a patch of ripePatchBytes, and one in foldOdds of the others,
-	// so that none is spilled for ever.
-	ripePatchBytes = 512
-	foldOdds       = 16
-	// heavyPatchBytes is the size at which a patch is folded out of turn.
-	heavyPatchBytes = 16 << 10
-
-	// pageBytes is the size to which pages are cut. They grow by half before that.
-	pageBytes = 2 << 10
-	// These two keep a commit within Badger's limit for a transaction. A fold
-	// that would make more pieces makes larger ones.
-	maxFoldPieces = 2048
-	commitPages   = 1024
-
-	collectEvery = 250 * time.Millisecond
+	// sweepPeriod is how long the sweep takes to come back to a chapter, and so
+	// about how far the oldest mark lags. Until then the host's checkpoints are the log.
+	sweepPeriod = 24 * time.Second
+	sweepStep   = 200 * time.Millisecond
+	markEvery   = time.Second
+	// hurriedChapters is the size of a step, which then follows the last at once,
+	// while patches fill most of their memory.
+	hurriedChapters = 64
 )
 
-// fold is a page's successors. There are none if it has become empty, and
-// otherwise the first keeps its fence.
-type fold struct {
-	fence  []byte
-	patch  run // the one that was folded
-	pieces []piece
+// isRipe chooses between folding a chapter and amending it. It folds with odds
+// of the delta's size to the base's, so that about as much is written either way,
+// which is when the sum is least, and so that chapters do not all ripen together.
+func isRipe(c *chapter) bool {
+	return rand.N(c.base.bytes+1) <= c.delta.bytes+c.fresh.bytes
 }
 
-type piece struct {
-	fence   []byte
-	records run
-	address address // once committed
-}
-
-func foldPage(p *page, b *runBuilder) fold {
-	f := fold{fence: bytes.Clone(p.fence), patch: p.patch}
-	liveBytes := 0
-	for c, encoded := range overlaid(p.records.tail(0), p.patch.tail(0)) {
-		if !c.Deleted {
-			liveBytes += len(encoded)
+// sweep writes the patches of up to limit chapters, from the one that spans
+// start. It returns where to go on, which is nil after the last chapter.
+func (w *writer) sweep(start []byte, limit int, folds func(*chapter) bool) (next []byte, err error) {
+	for next = start; limit > 0 && next != nil && err == nil; limit-- {
+		c := w.index.find(next)
+		switch patched := c.fresh.changes > 0; {
+		case c.isTooSmall(c.base.bytes) || patched && (c.base.changes == 0 || c.isHeavy() || folds(c)):
+			next, err = w.fold(c.fence)
+		case patched:
+			next, err = c.end, w.amend(c.fence)
+		default:
+			next = c.end
 		}
 	}
-	if liveBytes == 0 && !isPermanent(p.fence) {
-		return f
+	if err != nil {
+		return nil, err
 	}
-	pieces := min(max((liveBytes+pageBytes/2)/pageBytes, 1), maxFoldPieces)
-	fence, last := f.fence, []byte(nil)
-	for c, encoded := range overlaid(p.records.tail(0), p.patch.tail(0)) {
-		if c.Deleted {
-			continue
-		}
-		if len(b.changes) > liveBytes/pieces {
-			f.pieces = append(f.pieces, piece{fence: fence, records: b.finish()})
-			fence = separator(last, c.Key)
-		}
-		b.add(encoded)
-		last = c.Key
-	}
-	f.pieces = append(f.pieces, piece{fence: fence, records: b.finish()})
-	return f
+	return next, w.commit()
 }
 
-// separator returns the shortest prefix of upper that is above lower.
-func separator(lower, upper []byte) []byte {
-	n := 0
-	for n < len(lower) && lower[n] == upper[n] {
-		n++
-	}
-	return bytes.Clone(upper[:n+1])
-}
-
-// fold writes the patches of the pages that span the ascending keys to the engine.
-func (s *store) fold(keys []string) error {
-	s.folding.Lock()
-	defer s.folding.Unlock()
-	return s.foldLocked(keys, nil)
-}
-
-// foldLocked also writes a spill, unless that is empty.
-func (s *store) foldLocked(keys []string, spill record.Batch) error {
-	var p page
-	var builder runBuilder
-	for ; len(keys) > 0 || len(spill) > 0; spill = nil {
-		var folds []fold
-		for pages := 0; len(keys) > 0 && pages < commitPages; keys = keys[1:] {
-			if pages > 0 && p.spans([]byte(keys[0])) {
-				continue
-			}
-			if err := s.read(&p, []byte(keys[0])); err != nil {
+// foldHeavy folds the chapters that span the ascending keys, if they are still heavy.
+func (w *writer) foldHeavy(keys [][]byte) (err error) {
+	done := []byte{}
+	for _, key := range keys {
+		if c := w.index.find(key); !isBelow(key, done) && c.isHeavy() {
+			if done, err = w.fold(c.fence); err != nil {
 				return err
 			}
-			f := foldPage(&p, &builder)
-			folds, pages = append(folds, f), pages+max(len(f.pieces), 1)
-		}
-		if err := s.commit(folds, spill, *s.engine.marks.Load()); err != nil {
-			return err
 		}
 	}
-	return nil
+	return w.commit()
 }
 
-// commit makes folds and a spill durable, with the newest mark brought up to date.
-func (s *store) commit(folds []fold, spill record.Batch, m marks) error {
-	m.newest = s.begun.Load()
-	if err := s.engine.commit(folds, spill, m); err != nil {
-		return err
-	}
-	s.index.install(folds, s.engine.version)
-	return nil
+// sweeper is the background's progress round the chapters.
+type sweeper struct {
+	*writer
+	next              []byte
+	reviewed          int
+	owed              float64 // chapters
+	stepped, markedAt time.Time
 }
 
-// sweep folds or spills every change that has been applied so far, and then says
-// so in the oldest mark. It calls pause between steps, with the share that is done.
-func (s *store) sweep(folds func(patch run) bool, pause func(progress float64) error) error {
-	s.folding.Lock()
-	checkpoint, first := s.applied.Load(), s.engine.version+1
-	s.folding.Unlock()
-	for next := []byte{}; next != nil; {
-		var progress float64
-		var err error
-		if next, progress, err = s.sweepStep(next, folds); err == nil && next != nil {
-			err = pause(progress)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	s.folding.Lock()
-	defer s.folding.Unlock()
-	if oldest, _ := s.Marks(); oldest >= checkpoint {
-		return nil
-	}
-	return s.commit(nil, nil, marks{oldest: checkpoint, spilled: versions{first, s.engine.version + 1}})
-}
-
-// sweepStep holds folding from the choice of pages on. Otherwise a fold of an
-// older patch could split a chosen page, and carry newer changes out of it.
-func (s *store) sweepStep(start []byte, folds func(run) bool) (next []byte, progress float64, err error) {
-	s.folding.Lock()
-	defer s.folding.Unlock()
-	var fences []string
-	var spill record.Batch
-	next, progress = s.index.patched(start, sweepStepPages, func(fence []byte, patch run) {
-		if folds(patch) {
-			fences = append(fences, string(fence))
-		} else {
-			spill = append(spill, patch.tail(0)...)
-		}
-	})
-	return next, progress, s.foldLocked(fences, spill)
-}
-
-// isRipe reports whether a patch is worth its page's rewriting, or its memory is needed.
-func (s *store) isRipe(patch run) bool {
-	return len(patch) >= ripePatchBytes || rand.N(foldOdds) == 0 || s.index.patchBytes.Load() > s.maxPatchBytes*5/8
-}
-
-func (s *store) sweepForever() error {
-	for {
-		began := time.Now()
-		pause := func(progress float64) error {
-			return s.rest(began.Add(time.Duration(progress * float64(sweepPeriod))))
-		}
-		if err := s.sweep(s.isRipe, pause); err != nil {
-			return err
-		}
-		if err := pause(1); err != nil {
-			return err
-		}
-	}
-}
-
-// rest folds heavy patches until a time, or until patches fill most of their memory.
-func (s *store) rest(until time.Time) error {
-	for {
-		wait := time.Until(until)
-		if s.index.patchBytes.Load() > s.maxPatchBytes*3/4 {
-			wait = 0
-		}
+func (s *store) sweepForever() {
+	defer close(s.swept)
+	// Copies of a store get the same checkpoints, and should not all write at once.
+	timer := time.NewTimer(sweepStep + rand.N(sweepStep))
+	defer timer.Stop()
+	for w := (sweeper{writer: &s.writer, next: []byte{}, stepped: time.Now()}); s.failed() == nil; {
 		select {
 		case <-s.closing:
-			return errClosing
-		case fences := <-s.heavy:
-			if err := s.fold(fences); err != nil {
-				return err
-			}
-		case <-time.After(wait):
+			return
+		case <-s.urgent:
+		case <-timer.C:
+			timer.Reset(sweepStep)
 		}
-		if wait <= 0 {
-			return nil
+		if s.write(w.step) == nil && s.isShortOfMemory() {
+			s.hurry()
 		}
 	}
 }
 
-// awaitSweep wakes the sweep, which hurries when memory is short, and gives it a moment.
-func (s *store) awaitSweep() {
+func (s *store) isShortOfMemory() bool { return s.index.patchBytes.Load() > s.maxPatchBytes*3/4 }
+
+func (s *store) hurry() {
 	select {
-	case s.heavy <- nil:
+	case s.urgent <- struct{}{}:
 	default:
 	}
-	time.Sleep(time.Millisecond)
 }
 
-func (s *store) collectForever() error {
-	for {
-		select {
-		case <-s.closing:
-			return errClosing
-		case <-time.After(collectEvery):
-		}
-		if err := s.engine.collect(); err != nil {
+// step does what has become due since the last.
+func (w *sweeper) step() error {
+	now, chapters := time.Now(), len(w.index.contents.Load().chapters)
+	w.owed += float64(chapters) * min(now.Sub(w.stepped), 4*sweepStep).Seconds() / sweepPeriod.Seconds()
+	limit := int(w.owed)
+	if w.stepped, w.owed = now, w.owed-float64(limit); w.isShortOfMemory() {
+		limit = max(limit, hurriedChapters)
+	}
+	for len(w.heavy) > 0 {
+		if err := w.foldHeavy(<-w.heavy); err != nil {
 			return err
 		}
-		s.folding.Lock()
-		s.engine.releaseMappings()
-		s.folding.Unlock()
 	}
+	next, err := w.sweep(w.next, limit, isRipe)
+	if err == nil {
+		w.reviewed, err = w.review(w.reviewed)
+	}
+	if w.next = append([]byte{}, next...); err == nil && now.Sub(w.markedAt) >= markEvery {
+		w.markedAt, err = now, w.raiseOldestMark()
+	}
+	if err == nil {
+		_, err = w.collect()
+	}
+	return err
 }

@@ -30,9 +30,8 @@ type tableSlot[V any] struct {
 var tableSecret = newGenerator().word()
 
 func scatter(number uint64) uint64 {
-	const odd = 0x9e3779b97f4a7c15
-	high, low := bits.Mul64(number^tableSecret, odd)
-	return (high ^ low) * odd
+	high, low := bits.Mul64(number^tableSecret, oddMultiplier)
+	return (high ^ low) * oddMultiplier
 }
 
 func (t *table[V]) shard(number uint64) *tableShard[V] {

@@ -1,146 +1,117 @@
 package badger
 
 import (
-	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"os"
 	"path/filepath"
 	"reflect"
-	"slices"
-	"sync"
 	"syscall"
 
 	badgerdb "github.com/dgraph-io/badger/v4"
+
+	"ledgerline/internal/variant"
 )
 
-// This file holds all that depends on Badger's insides, and TestPagesAreReadDirectly
-// and TestWrittenLogsLeaveMemory guard it against a new release.
+// This file holds all that depends on Badger's insides. Every test of the store
+// would fail if a new release moved its values, and those of valuelog_test.go
+// guard the rest.
 //
-// Badger reads a value by searching its tree and then touching a mapping of the
-// log, which makes the whole log count as the process's memory. So the index
-// remembers where Badger put each page, and a page is read with one pread.
-// Whatever goes wrong with that, Badger is asked in the usual way.
+// Badger reads a whole value, by searching its tree and then touching a mapping of
+// the log, which makes the whole log count as the process's memory. So a run
+// remembers where Badger put it, and a block is read with one pread. Badger never
+// changes what it has written to its log.
 
-// address is where a value is in the log: the file's number, the offset, and the
-// length in units, rounded up. 0 is unknown.
-type address uint64
-
-const (
-	offsetBits      = 27
-	lengthBits      = 8
-	lengthUnitBytes = 128
-
-	// inValueLog is the bit of an item's meta that says that it holds a pointer.
-	inValueLog = 1 << 1
-	// versionBytes follow each key in the log.
-	versionBytes = 8
-)
-
-var (
-	itemMeta, _    = reflect.TypeFor[badgerdb.Item]().FieldByName("meta")
-	itemPointer, _ = reflect.TypeFor[badgerdb.Item]().FieldByName("vptr")
-	castagnoli     = crc32.MakeTable(crc32.Castagnoli)
-)
-
-func addressOf(item *badgerdb.Item) address {
-	fields := reflect.ValueOf(item).Elem()
-	if fields.FieldByIndex(itemMeta.Index).Uint()&inValueLog == 0 {
-		return 0
-	}
-	pointer := fields.FieldByIndex(itemPointer.Index).Bytes()
-	word := func(i int) address { return address(binary.NativeEndian.Uint32(pointer[4*i:])) }
-	file, units, offset := word(0), (word(1)+lengthUnitBytes-1)/lengthUnitBytes, word(2)
-	if file>>(64-offsetBits-lengthBits)|offset>>offsetBits|units>>lengthBits != 0 {
-		return 0
-	}
-	return (file<<offsetBits|offset)<<lengthBits | units
+// address is a place in a file of the log.
+type address struct {
+	file   *os.File
+	offset int64
 }
 
-func (a address) file() uint64  { return uint64(a >> (offsetBits + lengthBits)) }
-func (a address) offset() int64 { return int64(a >> lengthBits % (1 << offsetBits)) }
-func (a address) length() int   { return int(a%(1<<lengthBits)) * lengthUnitBytes }
+func (a address) String() string { return fmt.Sprintf("%s at %d", a.file.Name(), a.offset) }
 
-// valueLog reads Badger's log files. Badger never changes what it has written
-// there, nor uses a file's number again.
+func (a address) plus(bytes int) address { return address{a.file, a.offset + int64(bytes)} }
+
+func (a address) read(dst []byte, after int) error {
+	if _, err := a.file.ReadAt(dst, a.offset+int64(after)); err != nil {
+		return asCorrupt(fmt.Errorf("reading %v: %w", a, err))
+	}
+	return nil
+}
+
+// readSealedBefore reads the bytes that end at the address, and takes off their checksum.
+func (a address) readSealedBefore(bytes int) (decoder, error) {
+	sealed := make([]byte, bytes)
+	if err := a.read(sealed, -bytes); err != nil {
+		return nil, err
+	}
+	if !isIntact(sealed) {
+		return nil, fmt.Errorf("%w: a bad checksum before %v", variant.ErrCorrupt, a)
+	}
+	return sealed[:bytes-crc32.Size], nil
+}
+
+// valueLog has files of Badger's log open for reading.
 type valueLog struct {
 	dir   string
-	files sync.Map // *os.File by number
+	files map[uint32]*os.File
+	// released is the number of the newest file when mappings were last released.
+	released uint32
 }
 
-func (l *valueLog) open(number uint64) *os.File {
-	file, isOpen := l.files.Load(number)
-	if !isOpen {
-		opened, err := os.Open(filepath.Join(l.dir, fmt.Sprintf("%06d.vlog", number)))
+// endOf returns where an item's value ends. The item points to an entry of the
+// log by its file, length and offset, and an entry ends with the value and a checksum.
+func (l *valueLog) endOf(item *badgerdb.Item) (address, error) {
+	pointer := reflect.ValueOf(item).Elem().FieldByName("vptr").Bytes()
+	word := func(i int) uint32 { return binary.NativeEndian.Uint32(pointer[4*i:]) }
+	file, err := l.open(word(0))
+	return address{file, int64(word(2)) + int64(word(1)) - crc32.Size}, err
+}
+
+func (l *valueLog) open(number uint32) (*os.File, error) {
+	if l.files[number] == nil {
+		file, err := os.Open(filepath.Join(l.dir, fmt.Sprintf("%06d.vlog", number)))
 		if err != nil {
-			return nil
+			return nil, asCorrupt(err)
 		}
-		if file, isOpen = l.files.LoadOrStore(number, opened); isOpen {
-			opened.Close()
-		}
+		l.files[number] = file
 	}
-	return file.(*os.File)
+	return l.files[number], nil
 }
 
-// read fills in the records of p, and reports whether they were at the address, intact.
-func (l *valueLog) read(p *page) bool {
-	if p.address == 0 {
-		return false
-	}
-	file := l.open(p.address.file())
-	if file == nil {
-		return false
-	}
-	p.buffer = slices.Grow(p.buffer[:0], p.address.length())[:p.address.length()]
-	n, _ := file.ReadAt(p.buffer, p.address.offset()) // The checksum tells whether enough was read.
-	key, value, intact := parseLogEntry(p.buffer[:n])
-	p.records = value
-	return intact && len(key) > 0 && key[0] == pagePrefix && bytes.Equal(key[1:], p.fence)
+func logField(db *badgerdb.DB, name string) reflect.Value {
+	return reflect.ValueOf(db).Elem().FieldByName("vlog").FieldByName(name)
 }
 
-// parseLogEntry takes apart two bytes of flags, the key's length, the value's
-// length, the expiry, the key, the value and a checksum of all that.
-func parseLogEntry(log []byte) (key, value []byte, intact bool) {
-	var header [3]uint64
-	at := min(2, len(log))
-	for i := range header {
-		number, n := binary.Uvarint(log[at:])
-		if n <= 0 || number > uint64(len(log)) {
-			return nil, nil, false
-		}
-		header[i], at = number, at+n
-	}
-	keyEnd := at + int(header[0])
-	end := keyEnd + int(header[1])
-	if header[0] < versionBytes || end+crc32.Size > len(log) {
-		return nil, nil, false
-	}
-	return log[at : keyEnd-versionBytes], log[keyEnd:end], crc32.Checksum(log[:end], castagnoli) == binary.BigEndian.Uint32(log[end:])
-}
-
-// closeIf closes the files that meet a condition.
-func (l *valueLog) closeIf(condition func(*os.File) bool) {
-	for number, open := range l.files.Range {
-		if file := open.(*os.File); condition(file) {
-			l.files.Delete(number)
-			file.Close()
+// closeCondemned vacates and closes the files that Badger is waiting to delete.
+func (l *valueLog) closeCondemned(db *badgerdb.DB, vacate func(*os.File) error) (err error) {
+	for _, condemned := range logField(db, "filesToBeDeleted").Seq2() {
+		if number := uint32(condemned.Uint()); l.files[number] != nil {
+			err = errors.Join(err, vacate(l.files[number]), l.files[number].Close())
+			delete(l.files, number)
 		}
 	}
+	return err
 }
 
-func isRemoved(file *os.File) bool {
-	info, err := file.Stat()
-	return err != nil || info.Sys().(*syscall.Stat_t).Nlink == 0
-}
-
-// releaseMappings takes what Badger has touched of its log out of the process's
-// memory, and leaves it in the kernel's cache. No commit or collection may be
-// under way, since those map and unmap files.
-func (e *engine) releaseMappings() {
-	files := reflect.ValueOf(e.db).Elem().FieldByName("vlog").FieldByName("filesMap")
-	for _, file := range files.Seq2() {
-		mapping := file.Elem().FieldByName("MmapFile").Elem().FieldByName("Data").Bytes()
-		_ = syscall.Madvise(mapping, syscall.MADV_DONTNEED) // only advice
+// releaseMappings takes what Badger has lately written to its log out of the
+// process's memory, and leaves it in the kernel's cache.
+func (l *valueLog) releaseMappings(db *badgerdb.DB) {
+	newest := uint32(logField(db, "maxFid").Uint())
+	for number := l.released; number <= newest; number++ {
+		if file := logField(db, "filesMap").MapIndex(reflect.ValueOf(number)); file.IsValid() {
+			mapping := file.Elem().FieldByName("MmapFile").Elem().FieldByName("Data").Bytes()
+			_ = syscall.Madvise(mapping, syscall.MADV_DONTNEED) // only advice
+		}
 	}
+	l.released = newest
+}
+
+func (l *valueLog) close() (err error) {
+	for _, file := range l.files {
+		err = errors.Join(err, file.Close())
+	}
+	return err
 }

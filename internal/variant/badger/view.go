@@ -26,13 +26,14 @@ type view struct {
 	err           error
 
 	key, reply encoder
-	scanned    page
-	touched    uint64 // see warmBatch
+	reader     reader
+	merger     merger
+	keeper
+	touched uint64 // see warmBatch
 
-	// recent is the page of the last miss, since the next is often its neighbour.
-	recent           page
-	recentGeneration uint64
-	hasRecent        bool
+	// While noting is set, what is read from the store is added to notes.
+	noting bool
+	notes  record.Batch
 }
 
 func newView(s *store, shortcuts *shortcuts) *view {
@@ -51,32 +52,32 @@ func (v *view) mayBeStored(key []byte) bool {
 
 // get returns a value that stays valid and must not be written to.
 func (v *view) get(key []byte) (value []byte, found bool) {
-	hash := v.store.cache.hash(key)
 	if v.overlay != nil {
-		if c := v.overlay.get(hash, key); c != nil {
-			return c.value, !c.deleted
+		if c := v.overlay.get(keyHasher.hash(key), key); c != nil {
+			return c.value.value, !c.value.deleted
 		}
-	}
-	if !v.mayBeStored(key) {
-		return nil, false
-	}
-	if value, found, known := v.store.cache.get(hash, key); known {
-		return value, found
-	}
-	return v.fetch(hash, key)
-}
-
-func (v *view) fetch(hash uint64, key []byte) (value []byte, found bool) {
-	generation := v.store.cache.generation.Load()
-	if !v.hasRecent || v.recentGeneration != generation || !v.recent.spans(key) {
-		err := v.store.read(&v.recent, key)
-		if v.recentGeneration, v.hasRecent = generation, err == nil; err != nil {
-			v.fail(err)
+		if !v.mayBeStored(key) {
 			return nil, false
 		}
+		if c, known := v.noted(key); known {
+			return c.Value, !c.Deleted
+		}
 	}
-	value, found = v.recent.get(key)
-	return v.store.cache.fill(hash, record.Change{Key: key, Value: value, Deleted: !found}, generation), found
+	value, found = v.fetch(key)
+	if v.noting && len(v.notes)+len(value) < maxNotesBytes {
+		v.notes.Add(record.Change{Key: key, Value: value, Deleted: !found})
+	}
+	return value, found
+}
+
+// fetch is get from the store alone.
+func (v *view) fetch(key []byte) (value []byte, found bool) {
+	v.reader.values = v.reader.values[:0]
+	stored, found, err := v.store.get(&v.reader, v.store.index.find(key), key)
+	if v.fail(err); !found {
+		return nil, false
+	}
+	return v.keep(v.reader.unpack(&stored)), true
 }
 
 func (v *view) fail(err error) {
@@ -143,20 +144,20 @@ func (v *view) entry(dir uint64, name string) uint64 {
 // after, ascending. The arguments are valid only during the call.
 func (v *view) names(table byte, number uint64, after string, yield func(name, value []byte) bool) {
 	start := bytes.Clone(v.keyOf(table, number, after).byte(0))
-	var changed *skipNode[string, *change]
+	var changed *changeNode
 	if v.overlay != nil {
 		changed = v.overlay.firstName(start)
 	}
 	more := true
 	yieldChanged := func() {
-		more = changed.value.deleted || yield([]byte(changed.key), changed.value.value)
+		more = changed.value.deleted || yield(changed.name, changed.value.value)
 		changed = changed.next()
 	}
 	if v.mayBeStored(start) {
-		v.fail(v.store.scan(&v.scanned, start, encoder{table}.be64(number+1), func(key, value []byte) bool {
+		v.fail(v.store.scan(&v.merger, start, encoder{table}.be64(number+1), func(key, value []byte) bool {
 			name, shadowed := key[numberKeyBytes:], false
-			for more && changed != nil && changed.key <= string(name) {
-				shadowed = changed.key == string(name)
+			for more && changed != nil && bytes.Compare(changed.name, name) <= 0 {
+				shadowed = bytes.Equal(changed.name, name)
 				yieldChanged()
 			}
 			more = more && (shadowed || yield(name, value))

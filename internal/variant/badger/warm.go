@@ -13,8 +13,11 @@ import (
 // It changes nothing: what it loads is only summed, to keep the loads in the program.
 const warmBatch = 32
 
+// lineBytes is the size of a line of the processor's caches.
+const lineBytes = 64
+
 func (m *machine) warmWrites(writes []meta.Call) {
-	t, sum, hashes := m.sessions, uint64(0), make([]uint64, 0, 3*warmBatch)
+	t, sum, hashes := m.sessions, uint64(0), make([]uint64, 0, 4*warmBatch)
 	for i := range writes {
 		c := &writes[i]
 		h := m.hints.of(c)
@@ -29,7 +32,15 @@ func (m *machine) warmWrites(writes []meta.Call) {
 			sum += t.leases.touch(c.Lease)
 		case meta.OpCreate, meta.OpMkdir, meta.OpUnlink, meta.OpRename, meta.OpSetAttr, meta.OpSetXattr:
 			hashes = m.appendChangedHashes(hashes, h)
+			if h.dirRecord != nil {
+				sum += m.overlay.names.touch(entriesOf(h.dir))
+			} else if c.Op == meta.OpSetXattr {
+				sum += m.overlay.names.touch(xattrsOf(h.inode))
+			}
 		}
+	}
+	for i := range min(len(hashes)/2, warmBatch) { // the inodes that may be created
+		hashes = append(hashes, keyHasher.hash(m.keyOf(inodeTable, m.globals.counter+1+uint64(i), "")))
 	}
 	sum += m.overlay.touch(hashes)
 	var holders [warmBatch]*session
@@ -55,13 +66,12 @@ func (v *view) warmHint(h *hint) {
 
 // appendChangedHashes appends those of the keys that a write to a hint's place will change.
 func (m *machine) appendChangedHashes(hashes []uint64, h *hint) []uint64 {
-	cache := m.store.cache
 	if h.inode != 0 {
-		hashes = append(hashes, cache.hash(m.keyOf(inodeTable, h.inode, "")))
+		hashes = append(hashes, keyHasher.hash(m.keyOf(inodeTable, h.inode, "")))
 	}
 	if h.dirRecord != nil {
-		hashes = append(hashes, cache.hash(m.keyOf(inodeTable, h.dir, "")))
-		hashes = append(hashes, cache.hash(append(m.keyOf(entryTable, h.dir, ""), h.name()...)))
+		hashes = append(hashes, keyHasher.hash(m.keyOf(inodeTable, h.dir, "")))
+		hashes = append(hashes, keyHasher.hash(append(m.keyOf(entryTable, h.dir, ""), h.name()...)))
 	}
 	return hashes
 }
