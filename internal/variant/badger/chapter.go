@@ -42,13 +42,16 @@ func (c *chapter) patchBytes() int {
 
 func (c *chapter) residentBytes() int { return c.base.memoryBytes() + c.delta.memoryBytes() }
 
-// isRiddled reports whether deletions would make up much of a scan's work.
-func (c *chapter) isRiddled() bool {
-	return c.fresh.deletions+c.delta.deletions > max(c.base.changes/3, tolerableDeletions)
-}
+func (c *chapter) deletions() int { return c.fresh.deletions + c.delta.deletions }
+
+// isRiddled reports whether much of the base is dead, or much of a scan's work would be
+// deletions. A chapter with no base counts, so a delta always has one.
+func (c *chapter) isRiddled() bool { return c.deletions() >= c.base.changes/3 }
 
 // isHeavy reports whether the chapter should be folded without waiting for the sweep.
-func (c *chapter) isHeavy() bool { return c.fresh.bytes > heavyPatchBytes || c.isRiddled() }
+func (c *chapter) isHeavy() bool {
+	return c.fresh.bytes > heavyPatchBytes || c.isRiddled() && c.deletions() > tolerableDeletions
+}
 
 // isTooSmall reports whether the chapter should join the next, if it has so many bytes.
 func (c *chapter) isTooSmall(bytes int) bool { return bytes < chapterBytes/4 && !isPermanent(c.end) }

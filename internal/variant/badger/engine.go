@@ -36,9 +36,12 @@ const (
 
 	// logFileBytes is small, since freeing much at once stalls the whole disk.
 	logFileBytes = 8 << 20
-	// memtableBytes is tiny, since Badger learns of garbage only once a memtable
-	// is compacted. It limits a commit to about 19 KiB of keys, and 200 of them.
-	memtableBytes = 128 << 10
+	// memtableBytes limits a commit to about 38 KiB of keys, and 400 of them.
+	memtableBytes = 256 << 10
+	// Badger learns of garbage only when it compacts a memtable, which our few keys
+	// would fill once in half a gigabyte. So a long filler key is deleted now and then.
+	fillerBytes      = 8 << 10
+	fillerEveryBytes = 1 << 20
 	// collectRatio is the share of garbage at which a file of the log is rewritten.
 	collectRatio = 0.55
 )
@@ -48,10 +51,11 @@ type marks struct{ oldest, newest uint64 }
 // engine is one Badger database of runs, by their chapters' fences. Every commit
 // is atomic and synced. One goroutine at a time may use it, except for marks.
 type engine struct {
-	db      *badgerdb.DB
-	log     valueLog
-	version uint64
-	marks   atomic.Pointer[marks]
+	db       *badgerdb.DB
+	log      valueLog
+	version  uint64
+	unfilled int // the bytes of values since the last filler
+	marks    atomic.Pointer[marks]
 }
 
 func openEngine(dir string) (*engine, error) {
@@ -183,7 +187,10 @@ func (e *engine) commit(writes []write, m marks) error {
 		if w.value == nil {
 			entry.WithMeta(removedKey).WithTTL(removalLife)
 		}
-		err = errors.Join(err, txn.SetEntry(entry))
+		err, e.unfilled = errors.Join(err, txn.SetEntry(entry)), e.unfilled+len(w.value)
+	}
+	if e.unfilled >= fillerEveryBytes {
+		err, e.unfilled = errors.Join(err, txn.Delete(make([]byte, fillerBytes))), 0
 	}
 	if err == nil {
 		err = txn.CommitAt(e.version+1, nil)
@@ -212,17 +219,17 @@ func runKey(fence []byte) []byte { return append([]byte{runPrefix}, fence...) }
 // collect has Badger copy what is live out of one file of its log, if any is worth
 // it. The file is deleted only once vacate has turned the readers away from it,
 // since Badger waits for open iterators.
-func (e *engine) collect(vacate func(*os.File) error) (collected bool, err error) {
+func (e *engine) collect(vacate func(*os.File) error) error {
 	txn := e.latest()
 	defer txn.Discard()
 	defer txn.NewIterator(badgerdb.IteratorOptions{}).Close()
 	if err := e.db.RunValueLogGC(collectRatio); errors.Is(err, badgerdb.ErrNoRewrite) {
-		return false, nil
+		return nil
 	} else if err != nil {
-		return false, fmt.Errorf("collecting the value log: %w", err)
+		return fmt.Errorf("collecting the value log: %w", err)
 	}
 	e.log.releaseMappings(e.db)
-	return true, e.log.closeCondemned(e.db, vacate)
+	return e.log.closeCondemned(e.db, vacate)
 }
 
 func (e *engine) close() error { return errors.Join(e.log.close(), e.db.Close()) }

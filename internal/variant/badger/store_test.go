@@ -18,11 +18,20 @@ func check(t *testing.T, err error) {
 	}
 }
 
-func openIn(t *testing.T, dir string) variant.Store {
+func openIn(t *testing.T, dir string) *store { return openWith(t, dir, 64<<20) }
+
+func openWith(t *testing.T, dir string, memoryBytes int64) *store {
 	t.Helper()
-	s, err := Open(variant.Options{Dir: dir, MemoryBytes: 64 << 20})
+	s, err := Open(variant.Options{Dir: dir, MemoryBytes: memoryBytes})
 	check(t, err)
-	return s
+	return s.(*store)
+}
+
+func deletions(records record.Batch) (b record.Batch) {
+	for c := range records.All() {
+		b.Delete(c.Key)
+	}
+	return b
 }
 
 // xattrs returns a record with the value for every stride-th inode in a range.
@@ -51,7 +60,7 @@ func TestFlushDuringSplit(t *testing.T) {
 		check(t, s.Apply(2*i+1, xattrs(i*records, (i+1)*records, 1, "old")))
 		check(t, s.Apply(2*i+2, xattrs(i*records, (i+1)*records, 1000, "new")))
 		check(t, s.Flush())
-		if left := s.(*store).index.patchBytes.Load(); left != 0 {
+		if left := s.index.patchBytes.Load(); left != 0 {
 			t.Fatalf("%d bytes of patches are only in memory after Flush", left)
 		}
 	}
@@ -60,16 +69,12 @@ func TestFlushDuringSplit(t *testing.T) {
 func TestRemovedChaptersStayRemoved(t *testing.T) {
 	dir := t.TempDir()
 	s := openIn(t, dir)
-	var deletions record.Batch
-	for c := range xattrs(100, 50_000, 1, "").All() {
-		deletions.Delete(c.Key)
-	}
-	check(t, errors.Join(s.Apply(1, xattrs(0, 50_000, 1, "v")), s.Flush(), s.Apply(2, deletions), s.Flush(), s.Close()))
+	check(t, errors.Join(s.Apply(1, xattrs(0, 50_000, 1, "v")), s.Flush(), s.Apply(2, deletions(xattrs(100, 50_000, 1, ""))), s.Flush(), s.Close()))
 	s = openIn(t, dir)
 	defer s.Close()
 	got, err := scanAll(s)
 	check(t, err)
-	if chapters := len(s.(*store).index.contents.Load().chapters); chapters > 11 || !bytes.Equal(got, xattrs(0, 100, 1, "v")) {
+	if chapters := len(s.index.contents.Load().chapters); chapters > 11 || !bytes.Equal(got, xattrs(0, 100, 1, "v")) {
 		t.Fatalf("%d chapters and %d bytes of records remain", chapters, len(got))
 	}
 }

@@ -29,7 +29,7 @@ func (w *writer) sweep(start []byte, limit int, folds func(*chapter) bool) (next
 	for next = start; limit > 0 && next != nil && err == nil; limit-- {
 		c := w.index.find(next)
 		switch patched := c.fresh.changes > 0; {
-		case c.isTooSmall(c.base.bytes) || patched && (c.base.changes == 0 || c.isHeavy() || folds(c)):
+		case c.isTooSmall(c.base.bytes) || patched && (c.isRiddled() || c.isHeavy() || folds(c)):
 			next, err = w.fold(c.fence)
 		case patched:
 			next, err = c.end, w.amend(c.fence)
@@ -114,7 +114,7 @@ func (w *sweeper) step() error {
 		w.markedAt, err = now, w.raiseOldestMark()
 	}
 	if err == nil {
-		_, err = w.collect()
+		err = w.collect()
 	}
 	return err
 }

@@ -10,7 +10,7 @@ import (
 
 func TestWrittenLogsLeaveMemory(t *testing.T) {
 	dir := t.TempDir()
-	s := openIn(t, dir).(*store)
+	s := openIn(t, dir)
 	check(t, errors.Join(s.Apply(1, xattrs(0, 5000, 1, strings.Repeat("v", 500))), s.Flush()))
 	defer s.Close()
 	mappings, err := os.ReadFile("/proc/self/smaps")

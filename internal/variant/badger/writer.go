@@ -13,7 +13,7 @@ import (
 const (
 	maxFoldPieces   = 32
 	maxJoined       = 8
-	commitKeyBytes  = 5 << 10
+	commitKeyBytes  = 12 << 10
 	keyOverhead     = 40 // what a write adds to its fence, at least
 	commitBytes     = 2 << 20
 	keptBufferBytes = 16 << 20
@@ -171,15 +171,14 @@ func (w *writer) raiseOldestMark() error {
 }
 
 // collect reclaims up to one file of each engine's log. It follows a commit.
-func (w *writer) collect() (collected bool, err error) {
-	if collected, err = w.collectIn(w.bases, func(c *chapter) *run { return &c.base }); err != nil {
-		return false, err
+func (w *writer) collect() error {
+	if err := w.collectIn(w.bases, func(c *chapter) *run { return &c.base }); err != nil {
+		return err
 	}
-	also, err := w.collectIn(w.deltas, func(c *chapter) *run { return &c.delta })
-	return collected || also, err
+	return w.collectIn(w.deltas, func(c *chapter) *run { return &c.delta })
 }
 
-func (w *writer) collectIn(e *engine, runOf func(*chapter) *run) (bool, error) {
+func (w *writer) collectIn(e *engine, runOf func(*chapter) *run) error {
 	return e.collect(func(file *os.File) error {
 		chapters := w.index.contents.Load().chapters
 		for i := range chapters {
