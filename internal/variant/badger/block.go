@@ -3,6 +3,7 @@ package badger
 import (
 	"encoding/binary"
 	"hash/crc32"
+	"math/bits"
 
 	"ledgerline/internal/record"
 )
@@ -93,7 +94,13 @@ func (b block) search(key []byte) (value storedValue, f finding) {
 }
 
 func commonPrefix(a, b []byte) (n int) {
-	for limit := min(len(a), len(b)); n < limit && a[n] == b[n]; {
+	limit := min(len(a), len(b))
+	for ; n+8 <= limit; n += 8 {
+		if differing := binary.LittleEndian.Uint64(a[n:]) ^ binary.LittleEndian.Uint64(b[n:]); differing != 0 {
+			return n + bits.TrailingZeros64(differing)/8
+		}
+	}
+	for n < limit && a[n] == b[n] {
 		n++
 	}
 	return n

@@ -159,7 +159,12 @@ func (c *cache) touch(hashes []uint64) (sum uint64) {
 		}
 	}
 	for _, log := range logs {
-		sum += uint64(log[0] + log[min(lineBytes, len(log)-1)] + log[min(2*lineBytes, len(log)-1)])
+		sum += uint64(log[0])
+	}
+	var cached record.Change
+	for _, log := range logs {
+		takeChange(&cached, log)
+		sum += firstByte(cached.Key[len(cached.Key)/2:]) + firstByte(cached.Value)
 	}
 	return sum
 }

@@ -1,6 +1,10 @@
 package badger
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+
+	"ledgerline/internal/record"
+)
 
 // The tables of §2.
 const (
@@ -84,4 +88,17 @@ func (g globals) encode(e encoder) encoder {
 
 func decodeGlobals(d decoder) globals {
 	return globals{d.uint(), d.uint(), d.uint(), d.uint(), d.uint()}
+}
+
+// takeChange is Batch.Next for a batch that is not empty. It fills in c, since in
+// the store's loops the copying of a result would cost more than the decoding.
+func takeChange(c *record.Change, b record.Batch) (rest record.Batch) {
+	if b[0]|b[1] >= 0x80 {
+		*c, rest, _ = b.Next()
+		return rest
+	}
+	keyEnd := 2 + int(b[0])
+	end := keyEnd + max(int(b[1])-1, 0)
+	c.Key, c.Value, c.Deleted = b[2:keyEnd], b[keyEnd:end], b[1] == 0
+	return b[end:]
 }

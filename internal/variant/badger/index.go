@@ -19,7 +19,7 @@ type index struct {
 	applied uint64     // the highest checkpoint whose changes are all in chapters
 
 	patchBytes, residentBytes atomic.Int64
-	maxResidentBytes          int64
+	roomBytes                 atomic.Int64 // for residentBytes
 }
 
 // contents lists the chapters, ascending. It is replaced when a fence comes or goes.
@@ -91,8 +91,7 @@ func (x *index) editLocked(key []byte, change func(*chapter)) *chapter {
 	return &c
 }
 
-// patch adds sorted changes, which complete a checkpoint unless that is 0. It
-// returns the fences of the chapters that it left heavy.
+// patch adds a checkpoint's changes, and returns the fences of the chapters that it left heavy.
 func (x *index) patch(checkpoint uint64, changes record.Batch) (heavy [][]byte) {
 	x.editing.Lock()
 	defer x.editing.Unlock()
@@ -122,7 +121,9 @@ func (x *index) replace(chapters []*chapter) {
 		old := t.chapters[to].Load()
 		x.account(old, -1)
 		for _, mark := range old.fresh.order.list {
-			changes.Add(old.fresh.change(mark))
+			var change record.Change
+			old.fresh.read(&change, mark)
+			changes.Add(change)
 			since = min(since, old.fresh.since)
 		}
 	}

@@ -14,9 +14,11 @@ const (
 	maxReadBlocks   = 256
 )
 
-// cursor goes through one layer of a chapter: a patch, or else a run.
+// cursor goes through one layer of a chapter: a run, a patch, or else a batch.
 type cursor struct {
 	record.Change // the one that it is on
+
+	batch record.Batch // what remains
 
 	patch *patch
 	marks []landmark // those that remain
@@ -33,13 +35,21 @@ type cursor struct {
 
 // advance moves to the next change, and reports whether there is one.
 func (c *cursor) advance() (bool, error) {
-	if c.patch != nil {
-		if len(c.marks) == 0 {
-			return false, nil
-		}
-		c.Change, c.marks = c.patch.change(c.marks[0]), c.marks[1:]
-		return true, nil
+	switch {
+	case len(c.batch) > 0:
+		c.batch = takeChange(&c.Change, c.batch)
+	case len(c.marks) > 0:
+		c.patch.read(&c.Change, c.marks[0])
+		c.marks = c.marks[1:]
+	case c.run != nil:
+		return c.advanceInRun()
+	default:
+		return false, nil
 	}
+	return true, nil
+}
+
+func (c *cursor) advanceInRun() (bool, error) {
 	if len(c.block.keys) == 0 {
 		if ok, err := c.nextBlock(); !ok {
 			return false, err
@@ -92,19 +102,32 @@ func (m *merger) begin(start []byte) {
 	m.open, m.start, m.err, m.reader.values = m.open[:0], start, nil, m.reader.values[:0]
 }
 
+// vacant returns the cursor for the next layer, with nothing left but its buffers.
+func (m *merger) vacant() *cursor {
+	c := &m.cursors[len(m.open)]
+	*c = cursor{buffer: c.buffer, key: c.key, value: c.value}
+	return c
+}
+
+func (m *merger) addBatch(changes record.Batch) {
+	c := m.vacant()
+	c.batch = changes
+	m.add(c)
+}
+
 func (m *merger) addPatch(p *patch, skip int) {
 	if p != nil && p.changes > 0 {
-		c := &m.cursors[len(m.open)]
+		c := m.vacant()
 		i, _ := p.seek(m.start, skip)
-		c.patch, c.run, c.marks = p, nil, p.order.list[i:]
+		c.patch, c.marks = p, p.order.list[i:]
 		m.add(c)
 	}
 }
 
 func (m *merger) addRun(r *run) {
 	if r.changes > 0 && m.err == nil {
-		c := &m.cursors[len(m.open)]
-		c.patch, c.run, c.block, c.unread, c.readBlocks, c.audits = nil, r, block{}, nil, firstReadBlocks, m.audits
+		c := m.vacant()
+		c.run, c.readBlocks, c.audits = r, firstReadBlocks, m.audits
 		if c.next, m.err = r.seek(&m.reader, m.start); m.err == nil {
 			m.add(c)
 		}

@@ -21,16 +21,15 @@ func (p *patch) memoryBytes() int {
 	return cap(p.log) + cap(p.order.list)*landmarkBytes
 }
 
-func (p *patch) change(mark landmark) record.Change {
-	c, _, _ := p.log[mark.offset:].Next()
-	return c
-}
+func (p *patch) read(c *record.Change, mark landmark) { takeChange(c, p.log[mark.offset:]) }
 
 // seek returns the first change that is not below key, and the end of those with its head.
 func (p *patch) seek(key []byte, skip int) (i, end int) {
 	from, to := p.order.equal(abbreviate(key, skip))
 	return from + sort.Search(to-from, func(i int) bool {
-		return bytes.Compare(p.change(p.order.list[from+i]).Key, key) >= 0
+		var c record.Change
+		p.read(&c, p.order.list[from+i])
+		return bytes.Compare(c.Key, key) >= 0
 	}), to
 }
 
@@ -42,7 +41,8 @@ func (p *patch) search(key []byte, skip int) ([]byte, finding) {
 	if i == end {
 		return nil, unmentioned
 	}
-	switch c := p.change(p.order.list[i]); {
+	var c record.Change
+	switch p.read(&c, p.order.list[i]); {
 	case !bytes.Equal(c.Key, key):
 		return nil, unmentioned
 	case c.Deleted:
@@ -62,14 +62,17 @@ func (p patch) with(changes record.Batch, count, skip int, since uint64) patch {
 	}
 	old, merged := p.order.list, make([]landmark, 0, p.changes+count)
 	p.log = append(p.log, changes...)
-	for c, rest, ok := changes.Next(); ok; c, rest, ok = rest.Next() {
+	var c, earlier record.Change
+	for len(changes) > 0 {
+		offset := len(p.log) - len(changes)
+		changes = takeChange(&c, changes)
 		head, lower := abbreviate(c.Key, skip), 0
 		for lower < len(old) && old[lower].head() < head {
 			lower++
 		}
 		merged, old = append(merged, old[:lower]...), old[lower:]
 		for ; len(old) > 0 && old[0].head() == head; old = old[1:] {
-			earlier := p.change(old[0])
+			p.read(&earlier, old[0])
 			if order := bytes.Compare(earlier.Key, c.Key); order > 0 {
 				break
 			} else if order == 0 {
@@ -78,7 +81,7 @@ func (p patch) with(changes record.Batch, count, skip int, since uint64) patch {
 				merged = append(merged, old[0])
 			}
 		}
-		merged, changes = append(merged, newLandmark(head, len(p.log)-len(changes))), rest
+		merged = append(merged, newLandmark(head, offset))
 		p.count(&c, 1)
 	}
 	p.order = newLandmarks(append(merged, old...))
@@ -97,7 +100,7 @@ func (p *patch) makeRoom(moreBytes int) {
 	marks := slices.Clone(p.order.list)
 	for i, mark := range marks {
 		from := p.log[mark.offset:]
-		_, rest, _ := from.Next()
+		rest := takeChange(new(record.Change), from)
 		marks[i].offset, log = uint32(len(log)), append(log, from[:len(from)-len(rest)]...)
 	}
 	p.log, p.order.list = log, marks
@@ -105,9 +108,13 @@ func (p *patch) makeRoom(moreBytes int) {
 
 // cutBelow splits sorted changes at a key, and counts the lower. A nil key is above all.
 func cutBelow(changes record.Batch, key []byte) (lower, upper record.Batch, count int) {
-	upper = changes
-	for c, rest, ok := upper.Next(); ok && isBelow(c.Key, key); c, rest, ok = rest.Next() {
-		upper, count = rest, count+1
+	var c record.Change
+	for upper = changes; len(upper) > 0; count++ {
+		rest := takeChange(&c, upper)
+		if !isBelow(c.Key, key) {
+			break
+		}
+		upper = rest
 	}
 	return changes[:len(changes)-len(upper)], upper, count
 }

@@ -1,5 +1,7 @@
 package badger
 
+import "runtime/metrics"
+
 // A read from Badger's files costs several times a lookup in memory, even when
 // the kernel has the block. So as many runs as fit are resident: in memory, whole.
 // Inodes come first, since a List needs a hundred from anywhere while a
@@ -14,8 +16,22 @@ const (
 	roomToReadIn = 16 * chapterBytes
 )
 
+// heapWatch yields the room of resident runs to the rest of the process, as when
+// the tables of sessions are full, before the collector has to run without a pause.
+type heapWatch struct{ collections uint64 }
+
+func (h *heapWatch) adjust(x *index, maxBytes int64) {
+	samples := []metrics.Sample{{Name: "/gc/cycles/total:gc-cycles"}, {Name: "/gc/gomemlimit:bytes"}, {Name: "/gc/heap/live:bytes"}}
+	metrics.Read(samples)
+	if collections := samples[0].Value.Uint64(); collections != h.collections {
+		spare := int64(samples[1].Value.Uint64()/5*4) - int64(samples[2].Value.Uint64())
+		x.roomBytes.Store(min(x.residentBytes.Load()+spare, maxBytes))
+		h.collections = collections
+	}
+}
+
 func (x *index) hasRoom(c *chapter, bytes int) bool {
-	room := x.maxResidentBytes
+	room := x.roomBytes.Load()
 	if !c.holdsInodes() {
 		room -= room / 64
 	}

@@ -109,24 +109,25 @@ type runBuilder struct {
 	block  blockBuilder
 	blocks encoder
 	marks  []landmark
+	_      [lineBytes]byte // keeps builders that work at once off one another's lines
 }
 
 // build makes a resident run of sorted changes, and the value that holds it.
 func (b *runBuilder) build(changes record.Batch, serial uint64, filtered bool) (r run, value []byte) {
-	r.serial = serial
-	first, _, _ := changes.Next()
-	var last []byte
-	for c, rest, ok := changes.Next(); ok; c, rest, ok = rest.Next() {
-		r.count(&c, 1)
-		last = c.Key
+	var first, c record.Change
+	for rest := changes; len(rest) > 0; r.count(&c, 1) {
+		if rest = takeChange(&c, rest); r.changes == 0 {
+			first = c
+		}
 	}
-	r.skip = commonPrefix(first.Key, last)
-	r.prefix = bytes.Clone(last[:r.skip])
+	r.serial, r.skip = serial, commonPrefix(first.Key, c.Key)
+	r.prefix = bytes.Clone(c.Key[:r.skip])
 	if filtered {
 		r.filter = make(filter, r.changes/filterWordKeys+1)
 	}
 	b.blocks, b.marks = b.blocks[:0], b.marks[:0]
-	for c, rest, ok := changes.Next(); ok; c, rest, ok = rest.Next() {
+	for rest := changes; len(rest) > 0; {
+		rest = takeChange(&c, rest)
 		if b.block.add(&c); b.block.isFull() || len(rest) == 0 {
 			b.blocks = b.block.finish(b.blocks)
 			b.marks = append(b.marks, newLandmark(abbreviate(c.Key, r.skip), len(b.blocks)))

@@ -40,7 +40,7 @@ type store struct {
 	index         index
 	begun         atomic.Uint64 // the highest checkpoint of which any change may be in a chapter
 
-	maxPatchBytes, maxShortcutBytes int64
+	maxResidentBytes, maxPatchBytes, maxShortcutBytes int64
 
 	writing sync.Mutex // guards the writer and the engines
 	writer  writer
@@ -55,13 +55,13 @@ type store struct {
 func Open(options variant.Options) (variant.Store, error) {
 	unit := options.MemoryBytes / 32
 	s := &store{
-		index:         index{maxResidentBytes: unit * residentShare},
-		maxPatchBytes: unit * patchShare, maxShortcutBytes: unit * shortcutShare,
+		maxResidentBytes: unit * residentShare, maxPatchBytes: unit * patchShare, maxShortcutBytes: unit * shortcutShare,
 		scanner: merger{audits: true},
 		heavy:   make(chan [][]byte, 8),
 		urgent:  make(chan struct{}, 1), closing: make(chan struct{}), swept: make(chan struct{}),
 	}
 	s.writer.store = s
+	s.index.roomBytes.Store(s.maxResidentBytes)
 	var err error
 	if s.bases, err = openEngine(filepath.Join(options.Dir, "bases")); err != nil {
 		return nil, err
@@ -125,25 +125,17 @@ func (s *store) Apply(checkpoint uint64, changes record.Batch) error {
 		default: // The sweep will come to them.
 		}
 	}
-	return s.awaitMemory()
-}
-
-func (s *store) Load(records record.Batch) error {
-	heavy := s.index.patch(0, records)
-	if err := s.write(func() error { return s.writer.foldHeavy(heavy) }); err != nil {
-		return err
+	if s.isShortOfMemory() {
+		s.hurry()
 	}
-	return s.awaitMemory()
-}
-
-func (s *store) awaitMemory() error {
-	for s.isShortOfMemory() && s.failed() == nil {
-		if s.hurry(); s.index.patchBytes.Load() <= s.maxPatchBytes {
-			break
-		}
+	for s.index.patchBytes.Load() > s.maxPatchBytes && s.failed() == nil {
 		time.Sleep(time.Millisecond)
 	}
 	return s.failed()
+}
+
+func (s *store) Load(records record.Batch) error {
+	return s.write(func() error { return s.writer.load(records) })
 }
 
 func (s *store) Scan(start, end []byte, yield func(key, value []byte) bool) error {

@@ -61,6 +61,7 @@ type sweeper struct {
 	*writer
 	next              []byte
 	reviewed          int
+	heap              heapWatch
 	owed              float64 // chapters
 	stepped, markedAt time.Time
 }
@@ -101,6 +102,7 @@ func (w *sweeper) step() error {
 	if w.stepped, w.owed = now, w.owed-float64(limit); w.isShortOfMemory() {
 		limit = max(limit, hurriedChapters)
 	}
+	w.heap.adjust(&w.index, w.maxResidentBytes)
 	for len(w.heavy) > 0 {
 		if err := w.foldHeavy(<-w.heavy); err != nil {
 			return err

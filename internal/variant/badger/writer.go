@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math/rand/v2"
 	"os"
+	"sync"
 
 	"ledgerline/internal/record"
 )
@@ -11,12 +12,17 @@ import (
 // These keep a commit short, and within Badger's limits. A fold that would make
 // more pieces makes larger ones, which are cut at their next fold.
 const (
-	maxFoldPieces   = 32
-	maxJoined       = 8
-	commitKeyBytes  = 12 << 10
-	keyOverhead     = 40 // what a write adds to its fence, at least
-	commitBytes     = 2 << 20
-	keptBufferBytes = 16 << 20
+	maxFoldPieces  = 32
+	maxJoined      = 8
+	commitKeyBytes = 12 << 10
+	keyOverhead    = 40 // what a write adds to its fence, at least
+	commitBytes    = 2 << 20
+)
+
+const (
+	// A fold has another builder for every builderPieces, as in a resync.
+	builderPieces, maxBuilders = 8, 3
+	keptBufferBytes            = 16 << 20
 )
 
 // writer takes patches to the disk. A patch is either merged into its chapter's
@@ -27,9 +33,10 @@ const (
 // behind is told by its serial.
 type writer struct {
 	*store
-	merger  merger
-	builder runBuilder
-	merged  record.Batch
+	merger   merger
+	builders [maxBuilders]runBuilder
+	merged   record.Batch
+	loading  record.Batch // what folds have yet to take of a Load
 
 	// What follows is the next commit.
 	baseWrites, deltaWrites []write
@@ -47,14 +54,19 @@ func (w *writer) add(writes *[]write, one write) {
 func (w *writer) freeze(key []byte, withBase bool) (*chapter, error) {
 	c := w.index.edit(key, func(c *chapter) { c.frozen, c.fresh = new(c.fresh), patch{} })
 	w.merger.begin(c.fence)
+	var loaded record.Batch
+	loaded, w.loading, _ = cutBelow(w.loading, c.end)
+	w.merger.addBatch(loaded)
 	w.merger.addPatch(c.frozen, c.skip)
 	w.merger.addRun(&c.delta)
 	if withBase {
 		w.merger.addRun(&c.base)
 	}
 	_, err := w.merger.each(func(change *record.Change) bool {
-		if !withBase || !change.Deleted {
-			w.merged.Add(*change)
+		if !change.Deleted {
+			w.merged.Put(change.Key, change.Value)
+		} else if !withBase {
+			w.merged.Delete(change.Key)
 		}
 		return true
 	})
@@ -70,7 +82,7 @@ func (w *writer) amend(fence []byte) error {
 	}
 	c := newChapter(old.fence, old.end, old.base)
 	var value []byte
-	c.delta, value = w.builder.build(w.merged, c.base.serial, true)
+	c.delta, value = w.builders[0].build(w.merged, c.base.serial, true)
 	w.add(&w.deltaWrites, write{fence, value, &c.delta})
 	w.successors = append(w.successors, []*chapter{c})
 	return w.commitIfFull()
@@ -95,25 +107,52 @@ func (w *writer) fold(fence []byte) (end []byte, err error) {
 			break
 		}
 	}
-	w.cut(fence, end)
+	w.build(w.cut(fence, end))
 	return end, w.commitIfFull()
 }
 
-// cut makes chapters of about equal size from merged.
-func (w *writer) cut(fence, end []byte) {
-	var pieces []*chapter
-	records := w.merged
-	for left := min(max((len(records)+chapterBytes/2)/chapterBytes, 1), maxFoldPieces); len(pieces) == 0 || len(records) > 0; left-- {
-		rest, pieceEnd := record.Batch(nil), end
-		if left > 1 {
-			if later, between := cutAfter(records, len(records)/left); len(later) > 0 {
-				rest, pieceEnd = later, between
-			}
+// load folds sorted changes straight into their chapters.
+func (w *writer) load(records record.Batch) error {
+	for w.loading = records; len(w.loading) > 0; {
+		first, _, _ := w.loading.Next()
+		if _, err := w.fold(w.index.find(first.Key).fence); err != nil {
+			return err
 		}
-		base, value := w.builder.build(records[:len(records)-len(rest)], rand.Uint64(), false)
-		c := newChapter(fence, pieceEnd, base)
-		w.add(&w.baseWrites, write{fence, value, &c.base})
-		pieces, fence, records = append(pieces, c), pieceEnd, rest
+	}
+	w.loading = nil
+	return w.commit()
+}
+
+// cut divides merged into chapters of about equal size, which have no bases yet.
+func (w *writer) cut(fence, end []byte) (pieces []*chapter, parts []record.Batch) {
+	records := w.merged
+	for left := min((len(records)+chapterBytes/2)/chapterBytes, maxFoldPieces); left > 1; left-- {
+		rest, separator := cutAfter(records, len(records)/left)
+		if len(rest) == 0 {
+			break
+		}
+		pieces, parts = append(pieces, newChapter(fence, separator, run{})), append(parts, records[:len(records)-len(rest)])
+		fence, records = separator, rest
+	}
+	return append(pieces, newChapter(fence, end, run{})), append(parts, records)
+}
+
+// build gives the pieces of a fold their bases.
+func (w *writer) build(pieces []*chapter, parts []record.Batch) {
+	values, builders := make([][]byte, len(pieces)), min(1+len(pieces)/builderPieces, maxBuilders)
+	share := func(builder int) {
+		for i := builder; i < len(pieces); i += builders {
+			pieces[i].base, values[i] = w.builders[builder].build(parts[i], rand.Uint64(), false)
+		}
+	}
+	var others sync.WaitGroup
+	for builder := 1; builder < builders; builder++ {
+		others.Go(func() { share(builder) })
+	}
+	share(0)
+	others.Wait()
+	for i, c := range pieces {
+		w.add(&w.baseWrites, write{c.fence, values[i], &c.base})
 	}
 	w.successors = append(w.successors, pieces)
 }
@@ -121,9 +160,9 @@ func (w *writer) cut(fence, end []byte) {
 // cutAfter returns the records that begin after so many bytes, and the shortest
 // key that parts them from those before.
 func cutAfter(records record.Batch, size int) (rest record.Batch, separator []byte) {
-	last, rest, _ := records.Next()
-	for len(records)-len(rest) < size {
-		last, rest, _ = rest.Next()
+	var last record.Change
+	for rest = takeChange(&last, records); len(records)-len(rest) < size; {
+		rest = takeChange(&last, rest)
 	}
 	if next, _, ok := rest.Next(); ok {
 		separator = bytes.Clone(next.Key[:commonPrefix(last.Key, next.Key)+1])
@@ -156,7 +195,7 @@ func (w *writer) commit() (err error) {
 	}
 	w.baseWrites, w.deltaWrites, w.successors, w.keyBytes, w.valueBytes = nil, nil, nil, 0, 0
 	if cap(w.merged) > keptBufferBytes {
-		w.merged, w.builder = nil, runBuilder{}
+		w.merged, w.builders = nil, [maxBuilders]runBuilder{}
 	}
 	return nil
 }

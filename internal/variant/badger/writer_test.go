@@ -90,16 +90,17 @@ func diskBytes(dir string) (total int64) {
 }
 
 // Records come and go at a constant number, each checkpoint standing for a whole
-// sweep, until the store has written fifty times its size. Meanwhile another
+// sweep, until the store has written a hundred times its size. Meanwhile another
 // goroutine reads some that never change, and that are not resident, from files
 // that are being collected.
 func TestChurnLevelsOff(t *testing.T) {
-	const lasting, window, step, checkpoints = 200, 2000, 100, 300
+	const lasting, window, step, checkpoints = 200, 2000, 100, 400
 	dir, value := t.TempDir(), strings.Repeat("v", 1000)
 	s := openIn(t, dir)
 	defer s.Close()
 	s.writing.Lock()
-	s.index.maxResidentBytes = 0
+	s.maxResidentBytes = 0
+	s.index.roomBytes.Store(0)
 	s.writing.Unlock()
 	check(t, errors.Join(s.Apply(1, xattrs(0, lasting+window, 1, value)), s.Flush()))
 	firstPlace := s.index.find([]byte{xattrTable}).base.address
@@ -110,18 +111,15 @@ func TestChurnLevelsOff(t *testing.T) {
 		done.Store(true)
 		check(t, reading.Wait())
 	}()
-	largest := int64(0)
-	defer func() { t.Log(largest>>20, diskBytes(dir)>>20, s.bases.log.released, s.deltas.log.released) }()
 	for i := uint64(0); i < checkpoints; i++ {
 		start := lasting + i*step
 		changes := append(deletions(xattrs(start, start+step, 1, "")), xattrs(start+step, start+window, 20, value)...)
 		check(t, s.Apply(i+2, append(changes, xattrs(start+window, start+window+step, 1, value)...)))
 		check(t, s.flush(isRipe))
 		check(t, s.write(s.writer.collect))
-		largest = max(largest, diskBytes(dir))
 	}
 	// Badger compacts in the background, and only then knows what to collect.
-	const mostDiskBytes = 64 << 20
+	const mostDiskBytes = 128 << 20 // what two memtables may hide, and the files being written
 	for began := time.Now(); diskBytes(dir) > mostDiskBytes || s.index.find([]byte{xattrTable}).base.address == firstPlace; {
 		if time.Sleep(10 * time.Millisecond); time.Since(began) > time.Minute {
 			t.Fatalf("%d bytes remain on disk", diskBytes(dir))
@@ -134,7 +132,7 @@ func TestChurnLevelsOff(t *testing.T) {
 }
 
 func readUntil(done *atomic.Bool, s *store, records uint64, value string) error {
-	for ; !done.Load(); time.Sleep(100 * time.Microsecond) {
+	for ; !done.Load(); time.Sleep(time.Millisecond) {
 		v, key, scanned := newView(s, nil), encoder{xattrTable}.be64(rand.N(records)).byte('a'), uint64(0)
 		got, _ := v.get(key)
 		v.fail(s.scan(&v.merger, nil, encoder{xattrTable}.be64(records), func(key, _ []byte) bool {
