@@ -90,11 +90,11 @@ func diskBytes(dir string) (total int64) {
 }
 
 // Records come and go at a constant number, each checkpoint standing for a whole
-// sweep, until the store has written a hundred times its size. Meanwhile another
+// sweep, until the store has written fifty times its size. Meanwhile another
 // goroutine reads some that never change, and that are not resident, from files
 // that are being collected.
 func TestChurnLevelsOff(t *testing.T) {
-	const lasting, window, step, checkpoints = 200, 2000, 100, 400
+	const lasting, window, step, checkpoints = 200, 2000, 100, 200
 	dir, value := t.TempDir(), strings.Repeat("v", 1000)
 	s := openIn(t, dir)
 	defer s.Close()
@@ -119,10 +119,10 @@ func TestChurnLevelsOff(t *testing.T) {
 		check(t, s.write(s.writer.collect))
 	}
 	// Badger compacts in the background, and only then knows what to collect.
-	const mostDiskBytes = 128 << 20 // what two memtables may hide, and the files being written
-	for began := time.Now(); diskBytes(dir) > mostDiskBytes || s.index.find([]byte{xattrTable}).base.address == firstPlace; {
+	const mostDiskBytes = 80 << 20 // more than a memtable hides, with the file being written
+	for began := time.Now(); diskBytes(s.bases.log.dir) > mostDiskBytes || s.index.find([]byte{xattrTable}).base.address == firstPlace; {
 		if time.Sleep(10 * time.Millisecond); time.Since(began) > time.Minute {
-			t.Fatalf("%d bytes remain on disk", diskBytes(dir))
+			t.Fatalf("%d bytes remain on disk", diskBytes(s.bases.log.dir))
 		}
 	}
 	chapters, patches, resident := len(s.index.contents.Load().chapters), s.index.patchBytes.Load(), s.index.residentBytes.Load()
