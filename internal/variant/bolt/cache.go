@@ -182,4 +182,3 @@ func (c *cache) grow(bytes int, sleep func(time.Duration) error) error {
 	c.readyBytes.Store(int64(bytes))
 	return nil
 }
-
