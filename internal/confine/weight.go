@@ -12,7 +12,7 @@ import (
 const (
 	sharesNotAsked  = "equal shares of the processor (needs --equal-shares)"
 	sharesNotKnown  = "equal shares of the processor (needs Linux's autogroups, and the root of cgroup v1's cpu)"
-	sharesOfTheDisk = "equal shares of the disk's bandwidth (needs a disk for each executor)"
+	sharesOfTheDisk = "equal shares of the disk's bandwidth (not implemented)"
 )
 
 // MissingShares lists what one program can take from its neighbours, if each has
