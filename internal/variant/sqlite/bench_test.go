@@ -53,7 +53,7 @@ func BenchmarkStore(b *testing.B) {
 			var scratch search
 			for key := make(encoder, 0, groupBytes); turns.Next(); {
 				v := s.acquire()
-				_, exists, err := v.get(key.key(tableInode, rand.Uint64N(records), ""), &scratch)
+				_, exists, err := v.get(nil, key.key(tableInode, rand.Uint64N(records), ""), &scratch)
 				if v.release(); !exists {
 					b.Error("a record is missing: ", err)
 				}

@@ -6,24 +6,129 @@ import (
 	"hash/crc32"
 	"sort"
 
-	"ledgerline/internal/record"
+	"ledgerline/meta"
 )
 
-// A block is a table of restarts and then a sequence of sorted changes. Each is: how
-// many bytes its key shares with the key before, how many follow, the value's length
-// plus one (0 for a deletion), the rest of the key, and the value. A restart is the
-// offset, as be16, of a change that shares nothing; those not in use are 0.
-const (
-	restarts          = 8
-	restartTableBytes = 2 * restarts
-	restartSpacing    = blockBytes / (restarts + 1)
+// block is a row of a run: some sorted changes, and an index that leads to any one
+// of them without reading the others.
+//
+//	le16      the number of changes
+//	byte      the length of the prefix
+//	byte      the length of the pattern
+//	byte      for each change: the low 8 bits of its key's tag
+//	le16      for each change: its offset, below the high 4 bits of the tag
+//	          the prefix, with which every key begins
+//	          the pattern, a value that others resemble
+//
+// A change is then a uint, which is its form plus forms times the length of the rest
+// of its key; the rest of its key; and up to the next change its value in that form.
+type block []byte
 
+// The forms of a value.
+const (
+	formDeleted = iota
+	formPlain
+	// formPatched leaves out what a value shares with the pattern at its start, and
+	// just before its last digestBytes. It is those two lengths, a byte each, and the
+	// rest. Inodes that were made together differ in little but size and digest.
+	formPatched
+	forms
+)
+
+const (
 	pageBytes = 4096
 	// blockBytes leaves room for the checksum and for SQLite's headers, so that
 	// a block is one page and one read. Only a block of one change is longer.
 	blockBytes    = pageBytes - 48
 	checksumBytes = 4
+
+	blockHeaderBytes    = 4
+	indexBytesPerChange = 3
+	offsetBits          = 12
+	digestBytes         = len(meta.Digest{})
+	// usualIndexBytes reaches the end of the pattern in a block of inodes.
+	usualIndexBytes = 340
 )
+
+func (b block) count() int { return int(binary.LittleEndian.Uint16(b)) }
+
+func (b block) prefix() []byte {
+	return b[blockHeaderBytes+indexBytesPerChange*b.count():][:b[2]]
+}
+
+func (b block) pattern() []byte {
+	return b[blockHeaderBytes+indexBytesPerChange*b.count()+int(b[2]):][:b[3]]
+}
+
+func (b block) slot(i int) uint16 {
+	return binary.LittleEndian.Uint16(b[blockHeaderBytes+b.count()+2*i:])
+}
+
+// encoded returns the bytes of a change, which it does not read.
+func (b block) encoded(i int) []byte {
+	const mask = 1<<offsetBits - 1
+	if i+1 == b.count() {
+		return b[b.slot(i)&mask:]
+	}
+	return b[b.slot(i)&mask : b.slot(i+1)&mask]
+}
+
+func (b block) change(i int) (keyRest []byte, form int, value []byte) {
+	d := decoder(b.encoded(i))
+	header := int(d.uint())
+	return d[:header/forms], header % forms, d[header/forms:]
+}
+
+// appendValue appends a value of a form as it was put.
+func (b block) appendValue(dst []byte, form int, value []byte) []byte {
+	if form != formPatched {
+		return append(dst, value...)
+	}
+	pattern, start, middle, digest := b.pattern(), int(value[0]), int(value[1]), len(value)-digestBytes
+	dst = append(append(dst, pattern[:start]...), value[2:digest]...)
+	return append(append(dst, pattern[len(pattern)-digestBytes-middle:][:middle]...), value[digest:]...)
+}
+
+// candidate returns the first change from some index on whose tag is h's, or -1.
+func (b block) candidate(from int, h keyHash) int {
+	tags, tag := b[blockHeaderBytes:][:b.count()], h.tag()
+	for i := from; ; i++ {
+		skipped := bytes.IndexByte(tags[i:], byte(tag))
+		if skipped < 0 {
+			return -1
+		}
+		if i += skipped; b.slot(i)>>offsetBits == tag>>8 {
+			return i
+		}
+	}
+}
+
+// find appends the value of key, starting the search at its first candidate. Known
+// says that the block has a change to the key.
+func (b block) find(dst, key []byte, h keyHash, first int) (_ []byte, exists, known bool) {
+	rest, ok := bytes.CutPrefix(key, b.prefix())
+	for i := first; ok && i >= 0; i = b.candidate(i+1, h) {
+		if other, form, value := b.change(i); bytes.Equal(other, rest) {
+			return b.appendValue(dst, form, value), form != formDeleted, true
+		}
+	}
+	return dst, false, false
+}
+
+// seek returns the index of the first change at or after key.
+func (b block) seek(key []byte) int {
+	rest, ok := bytes.CutPrefix(key, b.prefix())
+	switch {
+	case ok:
+		return sort.Search(b.count(), func(i int) bool {
+			other, _, _ := b.change(i)
+			return bytes.Compare(other, rest) >= 0
+		})
+	case bytes.Compare(key, b.prefix()) < 0:
+		return 0
+	}
+	return b.count()
+}
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
@@ -44,86 +149,4 @@ func stripChecksum(run uint64, row int64, data []byte) ([]byte, bool) {
 		return nil, false
 	}
 	return data[:n], binary.BigEndian.Uint32(data[n:]) == checksum(run, row, data[:n])
-}
-
-func sharedPrefix(a, b []byte) int {
-	n := min(len(a), len(b))
-	for i := range n {
-		if a[i] != b[i] {
-			return i
-		}
-	}
-	return n
-}
-
-func appendToBlock(block encoder, shared int, c *record.Change) encoder {
-	size := uint64(len(c.Value) + 1)
-	if c.Deleted {
-		size = 0
-	}
-	block = block.uint(uint64(shared)).uint(uint64(len(c.Key) - shared)).uint(size)
-	return append(append(block, c.Key[shared:]...), c.Value...)
-}
-
-// blockHeader reads the three lengths of a block's first change, and says how
-// many bytes they took.
-func blockHeader(block []byte) (shared, unshared, size, n int) {
-	if block[0]|block[1]|block[2] < 0x80 {
-		return int(block[0]), int(block[1]), int(block[2]), 3
-	}
-	d := decoder(block)
-	shared, unshared, size = int(d.uint()), int(d.uint()), int(d.uint())
-	return shared, unshared, size, len(block) - len(d)
-}
-
-// fromRestart returns a block's changes from its last restart at or before key.
-func fromRestart(block, key []byte) []byte {
-	// Reading all the restarts first lets the processor wait for them at once.
-	var keys [restarts][]byte
-	n := 0
-	for ; n < restarts && restartOffset(block, n) != 0; n++ {
-		change := block[restartOffset(block, n):]
-		_, length, _, skip := blockHeader(change)
-		keys[n] = change[skip : skip+length]
-	}
-	n = sort.Search(n, func(i int) bool { return bytes.Compare(keys[i], key) > 0 })
-	if n == 0 {
-		return block[restartTableBytes:]
-	}
-	return block[restartOffset(block, n-1):]
-}
-
-func restartOffset(block []byte, i int) uint16 { return binary.BigEndian.Uint16(block[2*i:]) }
-
-// seekBlock returns block from its first change at or after key. What that
-// change's key shares with the one before, it also shares with key.
-func seekBlock(block, key []byte) []byte {
-	block = fromRestart(block, key)
-	matched := 0 // how much of key the previous change's key has
-	for len(block) > 0 {
-		shared, unshared, size, n := blockHeader(block)
-		if shared < matched {
-			break
-		}
-		if shared == matched {
-			suffix, wanted := block[n:n+unshared], key[matched:]
-			same := sharedPrefix(suffix, wanted)
-			if same == len(wanted) || same < len(suffix) && suffix[same] > wanted[same] {
-				break
-			}
-			matched += same
-		}
-		block = block[n+unshared+max(size-1, 0):]
-	}
-	return block
-}
-
-// findInBlock returns the change to key, if the block has one.
-func findInBlock(block, key []byte) (c record.Change, found bool) {
-	if block = seekBlock(block, key); len(block) == 0 {
-		return c, false
-	}
-	shared, unshared, size, n := blockHeader(block)
-	c = record.Change{Key: key, Value: block[n+unshared:][:max(size-1, 0)], Deleted: size == 0}
-	return c, bytes.Equal(block[n:n+unshared], key[shared:])
 }

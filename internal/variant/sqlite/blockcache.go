@@ -32,7 +32,7 @@ type blockFrame struct {
 	_      [64]byte // or all the locks would compete for a few sets of the processor's cache
 }
 
-func (f *blockFrame) block() []byte { return f.data[:f.length] }
+func (f *blockFrame) block() block { return f.data[:f.length] }
 
 func newBlockCache(bytes int) (*blockCache, error) {
 	const frameSize = int(unsafe.Sizeof(blockFrame{}))
@@ -61,10 +61,11 @@ func (c *blockCache) get(number uint32, run uint64, row int) *blockFrame {
 	return f
 }
 
-// expect fetches the line of a frame that has its lock and its restarts, and
-// reports whether there is such a frame.
+// expect fetches a frame's lock and its block's index, and reports whether there is
+// such a frame.
 func (c *blockCache) expect(number uint32) bool {
-	expect(&c.frames[number].run)
+	f := &c.frames[number]
+	expectBytes(unsafe.Pointer(f), int(unsafe.Offsetof(f.data))+usualIndexBytes)
 	return number != 0
 }
 
@@ -132,7 +133,7 @@ func (s *store) preload() {
 		default:
 		}
 		v := s.acquire()
-		i := v.shelfFor(from)
+		i := v.partFor(from)
 		from = v.span(i).end
 		more = from != nil
 		for _, r := range v.shelves[i].runs {
@@ -146,7 +147,7 @@ func (s *store) preload() {
 // whoever needs the block to meet.
 func (r *run) preload() bool {
 	var block []byte
-	for row := range r.blocks() {
+	for row := range r.parts() {
 		if r.frames[row].Load() != 0 {
 			continue
 		}

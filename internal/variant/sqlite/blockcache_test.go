@@ -39,7 +39,7 @@ func TestLookupsSurviveEvictionAndMerges(t *testing.T) {
 			var scratch search
 			for range 2 * records {
 				n, v := rand.Uint64N(records), s.acquire()
-				value, exists, err := v.get(keyOf(n), &scratch)
+				value, exists, err := v.get(nil, keyOf(n), &scratch)
 				if v.release(); err != nil || exists != (n%2 == 0) || exists && !bytes.Equal(value, valueOf(n)) {
 					t.Errorf("record %d: got %x, %t, %v", n, value, exists, err)
 					return

@@ -10,7 +10,6 @@ import (
 )
 
 const (
-	cacheShards = 256
 	// An item's address is its sheet's number and its offset there, in units of
 	// itemAlign. An item longer than sheetBytes gets a sheet of its own.
 	sheetBytes        = 32 << 10
@@ -38,8 +37,9 @@ type cache struct {
 	firstIndex []uint64
 	memory     []byte // the region's
 	// stored is the highest pin that no longer holds.
-	stored atomic.Uint64
-	shards [cacheShards]shard
+	stored     atomic.Uint64
+	shards     []shard // their number is a power of two
+	firstCells uint64  // in each shard's first index
 }
 
 // shard appends items to sheets, and frees the oldest sheet when it has too many.
@@ -108,28 +108,34 @@ func (it item) set(value []byte, exists bool, pin uint64) bool {
 
 // newCache makes a cache that will take about bytes of a region. All that is taken
 // from that region must be multiples of sheetBytes.
-func newCache(r *region, bytes, bytesPerCell int) *cache {
-	c := &cache{seed: maphash.MakeSeed(), memory: r.bytes}
-	cells := powerOfTwoBelow(bytes / bytesPerCell / cacheShards)
-	c.firstIndex = takeValues[uint64](r, cells*cacheShards)
-	budgetBytes := bytes/cacheShards - 8*cells
+func newCache(r *region, bytes, shards, bytesPerCell int) *cache {
+	cells := powerOfTwoBelow(bytes / bytesPerCell / shards)
+	c := &cache{seed: maphash.MakeSeed(), memory: r.bytes, shards: make([]shard, shards), firstCells: uint64(cells)}
+	c.firstIndex = takeValues[uint64](r, cells*shards)
 	for i := range c.shards {
-		c.shards[i] = shard{index: c.firstIndex[i*cells:][:cells], region: r, budgetBytes: budgetBytes}
+		c.shards[i] = shard{index: c.firstIndex[i*cells:][:cells], region: r, budgetBytes: bytes/shards - 8*cells}
 	}
 	return c
 }
 
-// lock returns the shard of key, locked.
-func (c *cache) lock(key []byte) (*shard, uint32) {
-	h := maphash.Bytes(c.seed, key)
-	s := &c.shards[h>>32%cacheShards]
+func (c *cache) hash(key []byte) uint64 { return maphash.Bytes(c.seed, key) }
+
+func (c *cache) shardOf(h uint64) uint64 { return h >> 32 & uint64(len(c.shards)-1) }
+
+// lock returns the shard of a hash, locked, and the part of the hash that it uses.
+func (c *cache) lock(h uint64) (*shard, uint32) {
+	s := &c.shards[c.shardOf(h)]
 	s.Lock()
 	return s, uint32(h)
 }
 
 // get appends the value of key to dst. If the key is not known, dst is unchanged.
 func (c *cache) get(key, dst []byte) (_ []byte, exists, known bool) {
-	s, hash := c.lock(key)
+	return c.getHashed(c.hash(key), key, dst)
+}
+
+func (c *cache) getHashed(h uint64, key, dst []byte) (_ []byte, exists, known bool) {
+	s, hash := c.lock(h)
 	if it, _ := s.find(hash, key); it != nil {
 		if it[itemFlags]&flagUsed == 0 {
 			it[itemFlags] |= flagUsed
@@ -141,50 +147,49 @@ func (c *cache) get(key, dst []byte) (_ []byte, exists, known bool) {
 }
 
 // visit shows the value of key, if it is known, to a function that may alter it.
-func (c *cache) visit(key []byte, show func(value []byte)) {
-	s, hash := c.lock(key)
+func (c *cache) visit(key []byte, wanted reuse, show func(value []byte)) {
+	s, hash := c.lock(c.hash(key))
 	defer s.Unlock()
 	if it, _ := s.find(hash, key); it != nil {
-		it[itemFlags] |= flagUsed
+		if wanted == again {
+			it[itemFlags] |= flagUsed
+		}
 		show(it.value())
 	}
 }
 
 // expect fetches the lock and the cell of key, and returns its hash.
 func (c *cache) expect(key []byte) uint64 {
-	h := maphash.Bytes(c.seed, key)
-	expect(&c.shards[h>>32%cacheShards].Mutex)
-	expect(&c.firstIndexOf(h)[h&c.firstMask()])
+	h := c.hash(key)
+	expect(&c.shards[c.shardOf(h)].Mutex)
+	expect(c.firstCell(h, 0))
 	return h
 }
 
-func (c *cache) firstMask() uint64 { return uint64(len(c.firstIndex)/cacheShards - 1) }
-
-func (c *cache) firstIndexOf(h uint64) []uint64 {
-	return c.firstIndex[h>>32%cacheShards*(c.firstMask()+1):]
+// firstCell returns the cell of the first index that a search reaches after some probes.
+func (c *cache) firstCell(h, probes uint64) *uint64 {
+	return &c.firstIndex[c.shardOf(h)*c.firstCells+(h+probes)&(c.firstCells-1)]
 }
 
-// expectItem fetches the item of a hash, and reports whether there seems to be one.
-// It takes no lock, so it may see the index in any state.
-func (c *cache) expectItem(h uint64, keyBytes int) bool {
+// expectItem fetches the item of a hash. It takes no lock, so it may see the index in
+// any state.
+func (c *cache) expectItem(h uint64, keyBytes int) {
 	const usualValueBytes, longestProbe = 64, 8
-	index := c.firstIndexOf(h)
-	for i := range uint64(longestProbe) {
-		content := atomic.LoadUint64(&index[(h+i)&c.firstMask()])
+	for probes := range uint64(longestProbe) {
+		content := atomic.LoadUint64(c.firstCell(h, probes))
 		if content == 0 {
-			break
+			return
 		}
 		if offset := int(uint32(content)) * itemAlign; uint32(content>>32) == uint32(h) && offset < len(c.memory) {
 			expectBytes(unsafe.Pointer(&c.memory[offset]), itemKey+keyBytes+usualValueBytes)
-			return true
+			return
 		}
 	}
-	return false
 }
 
 // put sets what is known of key, and keeps it for as long as pin is above stored.
 func (c *cache) put(key, value []byte, exists bool, pin uint64) {
-	s, hash := c.lock(key)
+	s, hash := c.lock(c.hash(key))
 	it, cell := s.find(hash, key)
 	if it == nil || !it.set(value, exists, pin) {
 		if it != nil {
@@ -200,7 +205,7 @@ func (c *cache) put(key, value []byte, exists bool, pin uint64) {
 // before that miss. If it has not moved, any write since is still pinned here;
 // if it has, such a write may have come and gone, and the value cannot be trusted.
 func (c *cache) fill(key, value []byte, exists bool, stored uint64) {
-	s, hash := c.lock(key)
+	s, hash := c.lock(c.hash(key))
 	if it, _ := s.find(hash, key); it == nil && c.stored.Load() == stored {
 		s.insert(hash, key, max(len(value), absentValueRoom), stored).set(value, exists, 0)
 	}

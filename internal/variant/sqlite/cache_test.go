@@ -10,7 +10,7 @@ func testCache(t *testing.T) *cache {
 	r, err := mapRegion(smallestCacheBytes)
 	must(t, err)
 	t.Cleanup(r.unmap)
-	return newCache(r, smallestCacheBytes, bytesPerRecordCell)
+	return newCache(r, smallestCacheBytes, recordShards, bytesPerRecordCell)
 }
 
 func TestCacheEvictsOnlyWhatIsStored(t *testing.T) {

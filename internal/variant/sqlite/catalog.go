@@ -11,7 +11,7 @@ import (
 
 const (
 	catalogName    = "catalog.db"
-	catalogVersion = 2
+	catalogVersion = 3
 	// The catalog's one row is the mark and the list of runs, so that the two
 	// change together and one checksum covers both.
 	catalogSetup = `PRAGMA journal_mode = DELETE; PRAGMA synchronous = EXTRA;
@@ -53,7 +53,8 @@ func (c catalog) recover() (*layout, error) {
 		return nil, err
 	}
 	if version == 0 && len(files) == 0 {
-		l := &layout{shelves: []shelf{{}}}
+		l := new(layout)
+		l.setShelves(nil)
 		return l, c.commit(l)
 	}
 	data, whole := stripChecksum(0, catalogVersion, data)
@@ -97,13 +98,15 @@ func (c catalog) openLayout(d decoder) (*layout, error) {
 	if id := d.uint(); id != 0 {
 		open(id, &l.residents)
 	}
+	var shelves []shelf
 	for len(d) > 0 {
 		s := shelf{start: d.bytes(), runs: make([]*run, d.uint())}
 		for i := range s.runs {
 			open(d.uint(), &s.runs[i])
 		}
-		l.shelves = append(l.shelves, s)
+		shelves = append(shelves, s)
 	}
+	l.setShelves(shelves)
 	return l, opening.Wait()
 }
 

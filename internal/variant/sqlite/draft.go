@@ -2,7 +2,6 @@ package sqlite
 
 import (
 	"bytes"
-	"sort"
 
 	"ledgerline/internal/record"
 )
@@ -12,39 +11,40 @@ const (
 	// size, unless it has reached settledDraftBytes.
 	draftFanout       = 4
 	settledDraftBytes = 3 << 20
-	// draftStride is how many changes lie between two of a draft's offsets.
+	// draftStride is how many changes lie between two of a draft's fences.
 	draftStride = 8
 )
 
 // draft is an immutable sorted batch that waits in memory for a flush.
 type draft struct {
-	changes record.Batch
-	offsets []uint32
 	filter  filter
+	changes record.Batch
+	fences
+	offsets []uint32 // of each fence's change
 }
 
-func newDraft(changes record.Batch) *draft {
+// newDraft returns the hashes of the draft's filter too.
+func newDraft(changes record.Batch) (*draft, []keyHash) {
 	d := &draft{changes: changes}
 	keys := filterBuilder{hashes: make([]keyHash, 0, len(changes)/32)}
+	var last []byte
 	for i, rest := 0, changes; len(rest) > 0; i++ {
+		key, after := firstKey(rest)
 		if i%draftStride == 0 {
+			d.addFence(key[:sharedPrefix(last, key)+1])
 			d.offsets = append(d.offsets, uint32(len(changes)-len(rest)))
 		}
-		var key []byte
-		key, rest = firstKey(rest)
-		keys.add(key)
+		keys.add(key, hashKey(key))
+		last, rest = key, after
 	}
+	d.index()
 	d.filter = keys.build()
-	return d
+	return d, keys.hashes
 }
 
 // from returns the changes at and after key.
 func (d *draft) from(key []byte) record.Batch {
-	i := sort.Search(len(d.offsets), func(i int) bool {
-		first, _ := firstKey(d.changes[d.offsets[i]:])
-		return precedes(key, first)
-	})
-	return skipTo(d.changes[d.offsets[max(i-1, 0)]:], key)
+	return skipTo(d.changes[d.offsets[d.partFor(key)]:], key)
 }
 
 // within returns the changes in a span.
@@ -87,9 +87,9 @@ func precedes(a, b []byte) bool {
 	return bytes.Compare(a, b) < 0
 }
 
-// stackDraft returns a new stack, newest first, with changes on top. It keeps
-// the stack short by merging small drafts.
-func stackDraft(stack []*draft, changes record.Batch) []*draft {
+// stackDraft returns a new stack, newest first, with changes on top, and adds their
+// keys to a sieve. It keeps the stack short by merging small drafts.
+func stackDraft(stack []*draft, changes record.Batch, sieve filter) []*draft {
 	depth, newerBytes := 0, len(changes)
 	for i, d := range stack {
 		if len(d.changes) >= settledDraftBytes {
@@ -103,7 +103,9 @@ func stackDraft(stack []*draft, changes record.Batch) []*draft {
 	if depth > 0 {
 		changes = mergeDrafts(changes, stack[:depth])
 	}
-	return append([]*draft{newDraft(changes)}, stack[depth:]...)
+	top, hashes := newDraft(changes)
+	sieve.add(hashes)
+	return append([]*draft{top}, stack[depth:]...)
 }
 
 func mergeDrafts(newest record.Batch, older []*draft) record.Batch {

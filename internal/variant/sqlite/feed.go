@@ -83,7 +83,7 @@ func (w *writer) chain(directory uint64) (chain []byte, length uint64) {
 
 // event returns a change record, which is valid until the next read.
 func (r *reader) event(sequence uint64) decoder {
-	value, exists := r.appendValue(r.room(), tableChange, sequence, "", again)
+	value, exists := r.glance(tableChange, sequence, "")
 	if !exists {
 		panic(missing(tableChange, sequence))
 	}

@@ -1,41 +1,45 @@
 package sqlite
 
 import (
-	"encoding/binary"
 	"hash/crc32"
+	"sync/atomic"
 )
 
 // filter is a Bloom filter that keeps the four bits of a key in one word, and is
 // wrong about once in a hundred times. It holds groups as well as keys, so that
-// a listing can pass over a run too. The empty filter admits everything.
-type filter []byte
+// a listing can pass over a run too. The empty filter admits everything. Keys may
+// be added while it is read.
+type filter []uint64
 
 const filterBitsPerKey = 12
 
-// keyHash is the same in every process, because filters are stored.
-type keyHash uint32
+func newFilter(keys int) filter { return make(filter, keys*filterBitsPerKey/64+1) }
 
-func hashKey(key []byte) keyHash { return keyHash(crc32.Checksum(key, castagnoli)) }
+// keyHash is the same in every process, because filters and tags are stored.
+type keyHash uint64
 
-func (f filter) locate(h keyHash) (word []byte, bits uint64) {
-	mixed := uint64(h) * 0x9e3779b97f4a7c15
-	index := (mixed >> 32) * uint64(len(f)/8) >> 32
-	return f[index*8:], 1<<(mixed>>8&63) | 1<<(mixed>>14&63) | 1<<(mixed>>20&63) | 1<<(mixed>>26&63)
+func hashKey(key []byte) keyHash {
+	return keyHash(crc32.Checksum(key, castagnoli)) * 0x9e3779b97f4a7c15
 }
 
-func (f filter) expect(h keyHash) {
-	if len(f) > 0 {
-		word, _ := f.locate(h)
-		expect(&word[0])
-	}
+// tag is twelve bits that tell a key from most others in its block.
+func (h keyHash) tag() uint16 { return uint16(h >> 52) }
+
+func (h keyHash) bits() uint64 {
+	return 1<<(h>>8&63) | 1<<(h>>14&63) | 1<<(h>>20&63) | 1<<(h>>26&63)
 }
+
+func (f filter) word(h keyHash) *uint64 { return &f[uint64(h>>32)*uint64(len(f))>>32] }
 
 func (f filter) admits(h keyHash) bool {
-	if len(f) == 0 {
-		return true
+	return len(f) == 0 || h.bits()&^atomic.LoadUint64(f.word(h)) == 0
+}
+
+func (f filter) add(hashes []keyHash) filter {
+	for _, h := range hashes {
+		atomic.OrUint64(f.word(h), h.bits())
 	}
-	word, bits := f.locate(h)
-	return binary.LittleEndian.Uint64(word)&bits == bits
+	return f
 }
 
 // filterBuilder collects keys, which must come in order.
@@ -44,19 +48,12 @@ type filterBuilder struct {
 	group  [groupBytes]byte
 }
 
-func (b *filterBuilder) add(key []byte) {
-	b.hashes = append(b.hashes, hashKey(key))
+func (b *filterBuilder) add(key []byte, h keyHash) {
+	b.hashes = append(b.hashes, h)
 	if len(key) > groupBytes && b.group != [groupBytes]byte(key) {
 		b.group = [groupBytes]byte(key)
 		b.hashes = append(b.hashes, hashKey(key[:groupBytes]))
 	}
 }
 
-func (b *filterBuilder) build() filter {
-	f := make(filter, (len(b.hashes)*filterBitsPerKey/64+1)*8)
-	for _, h := range b.hashes {
-		word, bits := f.locate(h)
-		binary.LittleEndian.PutUint64(word, binary.LittleEndian.Uint64(word)|bits)
-	}
-	return f
-}
+func (b *filterBuilder) build() filter { return newFilter(len(b.hashes)).add(b.hashes) }

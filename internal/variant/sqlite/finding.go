@@ -9,6 +9,8 @@ import (
 	"ledgerline/meta"
 )
 
+const findingRecordBytes = 119
+
 // finding is what Prefetch learned of one of a call's places, left so that Apply
 // or Read need not resolve it again. It fills three lines of the processor's cache.
 type finding struct {
@@ -22,7 +24,7 @@ type finding struct {
 	way              way
 	recordBytes      uint8
 	// record is the inode's, unless that is too long and recordBytes is 0.
-	record [119]byte
+	record [findingRecordBytes]byte
 }
 
 // findings has a place for a call by the call's address, so the findings of a

@@ -3,8 +3,8 @@ package sqlite
 import (
 	"bytes"
 	"errors"
+	"maps"
 	"math"
-	"os"
 	"slices"
 	"time"
 
@@ -16,7 +16,7 @@ import (
 const (
 	// flushInterval is how long a checkpoint waits for a flush to begin. The
 	// longer, the more changes to one record are written as one.
-	flushInterval   = 10 * time.Second
+	flushInterval   = 15 * time.Second
 	flushGoroutines = 2
 )
 
@@ -34,7 +34,7 @@ type snapshot struct {
 // flushInBackground runs until the store is closed or a flush fails.
 func (s *store) flushInBackground() {
 	// The first wait is random so that the stores on a disk do not flush together.
-	timer := time.NewTimer(flushInterval/2 + randomDuration(flushInterval/2))
+	timer := time.NewTimer(randomDuration(flushInterval))
 	defer timer.Stop()
 	var err error
 	for err == nil {
@@ -79,6 +79,7 @@ func (s *store) freeze() (snapshot, bool) {
 		snap.residents = s.residents.take()
 	}
 	s.frozenDrafts = len(snap.drafts)
+	s.publish(view{snap.drafts, []filter{s.newSieve(), snap.sieves[0]}, snap.layout})
 	return snap, true
 }
 
@@ -91,11 +92,12 @@ func (s *store) flush(snap snapshot) error {
 		return err
 	}
 	s.intake.Lock()
-	s.publish(view{slices.Clone(s.freshDrafts()), next})
+	s.publish(view{slices.Clone(s.freshDrafts()), []filter{s.current.sieves[0]}, next})
 	s.frozenDrafts = 0
+	s.flushEnded.Broadcast() // there is room for drafts again
 	s.intake.Unlock()
 
-	err = retire(snap.layout, next)
+	err = s.retire(snap.layout, next)
 	s.intake.Lock()
 	defer s.intake.Unlock()
 	s.flushedIntakes = snap.intakes
@@ -104,14 +106,16 @@ func (s *store) flush(snap snapshot) error {
 }
 
 // retire removes the runs that only the old layout has, once nobody reads them.
-func retire(old, next *layout) (err error) {
+func (s *store) retire(old, next *layout) (err error) {
 	old.users.Wait()
 	kept := next.runs()
-	for id, r := range old.runs() {
-		if kept[id] == nil {
-			r.close()
-			err = errors.Join(err, os.Remove(r.path))
-		}
+	gone := old.runs()
+	maps.DeleteFunc(gone, func(id uint64, _ *run) bool { return kept[id] != nil })
+	for _, r := range gone {
+		r.close()
+	}
+	for _, r := range gone {
+		err = errors.Join(err, s.remove(r))
 	}
 	return err
 }
@@ -119,6 +123,12 @@ func retire(old, next *layout) (err error) {
 // writeLayout writes the runs that a snapshot calls for.
 func (s *store) writeLayout(snap snapshot) (*layout, error) {
 	next := &layout{checkpoint: snap.applied, residents: snap.layout.residents}
+	jobs := planFlush(snap.view, s.shelfBytes)
+	steps := len(snap.residents) / stepBytes
+	for _, j := range jobs {
+		steps += j.steps()
+	}
+	s.stepRest = restBetween(steps)
 	var writing errgroup.Group
 	writing.SetLimit(flushGoroutines)
 	if snap.residentsChanged {
@@ -127,7 +137,6 @@ func (s *store) writeLayout(snap snapshot) (*layout, error) {
 			return err
 		})
 	}
-	jobs := planFlush(snap.view, s.shelfBytes)
 	outcomes := make([][]shelf, len(jobs))
 	for i, j := range jobs {
 		writing.Go(func() (err error) {
@@ -136,11 +145,7 @@ func (s *store) writeLayout(snap snapshot) (*layout, error) {
 		})
 	}
 	err := writing.Wait()
-	// The keys of a shelf that has vanished fall to a neighbour.
-	if next.shelves = slices.Concat(outcomes...); len(next.shelves) == 0 {
-		next.shelves = []shelf{{}}
-	}
-	next.shelves[0].start = nil
+	next.setShelves(slices.Concat(outcomes...))
 	return next, err
 }
 
@@ -157,7 +162,7 @@ func (s *store) writeResidents(all record.Batch) (*run, error) {
 // rewrite returns the shelves that take the place of the job's: none if it has
 // become empty, and several if it has grown too large.
 func (s *store) rewrite(j *job) ([]shelf, error) {
-	if j.incomingBytes == 0 && j.depth == 0 {
+	if j.steps() == 0 {
 		return []shelf{j.shelf}, nil
 	}
 	var m merger
@@ -168,7 +173,7 @@ func (s *store) rewrite(j *job) ([]shelf, error) {
 		m.addRun(r, nil)
 	}
 	limit := math.MaxInt
-	if total := j.incomingBytes + weigh(j.runs); j.rebases() && total > s.shelfBytes {
+	if total := j.bytes(); j.rebases() && total > s.shelfBytes {
 		limit = total / (total/s.shelfBytes + 1)
 	}
 	written, err := s.writeRuns(&m, j.rebases(), limit)
@@ -213,6 +218,6 @@ func (s *store) beginRun(filtered bool) (*runWriter, error) {
 	case <-s.closing:
 		return nil, errClosed
 	default:
-		return createRun(s.catalog.dir, s.lastRun.Add(1), filtered, s.catalog.cache)
+		return createRun(s.catalog.dir, s.lastRun.Add(1), filtered, s.catalog.cache, func() { s.rest(s.stepRest) })
 	}
 }

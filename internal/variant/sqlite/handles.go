@@ -12,21 +12,29 @@ type handle struct {
 	access meta.Access
 }
 
-func (m *machine) addHandle(s *session, id uint64, h handle) {
+type openInode struct {
+	handles int32
+	// named says that the inode is known to have a name, so that closing its last
+	// handle need not read it.
+	named bool
+}
+
+func (m *machine) addHandle(s *session, id uint64, h handle, named bool) {
 	if s.handles == nil {
 		s.handles = map[uint64]handle{}
 	}
 	s.handles[id] = h
-	*m.openHandles.at(h.inode)++
+	open := m.openInodes.at(h.inode)
+	*open = openInode{open.handles + 1, named}
 	m.sessions.handles++
 }
 
 func (m *machine) restoreHandles(table record.Batch) {
-	m.openHandles.reserve(countRecords(table))
+	m.openInodes.reserve(countRecords(table))
 	for c := range table.All() {
 		d := decoder(c.Value)
 		id := binary.BigEndian.Uint64(c.Key[groupBytes:])
-		m.addHandle(m.sessions.owner(keyNumber(c.Key)), id, handle{d.uint(), meta.Access(d.byte())})
+		m.addHandle(m.sessions.owner(keyNumber(c.Key)), id, handle{d.uint(), meta.Access(d.byte())}, false)
 	}
 }
 
@@ -39,7 +47,7 @@ func (w *writer) open() meta.Code {
 		return code
 	}
 	id := w.newHandleID()
-	w.addHandle(w.session, id, handle{in.number, w.call.Access})
+	w.addHandle(w.session, id, handle{in.number, w.call.Access}, in.nlink > 0)
 	w.value = w.value[:0].uint(in.number).byte(byte(w.call.Access))
 	w.out.Changes.Put(w.keyOf(tableHandle, w.session.number).be64(id), w.value)
 	w.replyAttr(&in.node)
@@ -94,11 +102,14 @@ func (w *writer) closeHandle(s *session, id uint64) {
 	delete(s.handles, id)
 	w.sessions.handles--
 	w.out.Changes.Delete(w.keyOf(tableHandle, s.number).be64(id))
-	if handles := w.openHandles.at(number); *handles > 1 {
-		*handles--
+	open := w.openInodes.at(number)
+	if open.handles--; open.handles > 0 {
 		return
 	}
-	w.openHandles.delete(number)
+	named := open.named
+	if w.openInodes.delete(number); named {
+		return
+	}
 	n := w.load(number)
 	if in := n.decode(); in.nlink == 0 {
 		w.destroy(&in)

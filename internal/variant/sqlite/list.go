@@ -1,11 +1,13 @@
 package sqlite
 
 import (
-	"bytes"
 	"encoding/binary"
 
 	"ledgerline/meta"
 )
+
+// listStride is how many inodes of a page are looked up together.
+const listStride = 50
 
 func (r *reader) list(directory *node) meta.Code {
 	if !directory.isDirectory() {
@@ -14,8 +16,11 @@ func (r *reader) list(directory *node) meta.Code {
 	if !directory.allow(r.caller, mayRead|maySearch) {
 		return meta.AccessDenied
 	}
+	if directory.decode().size == 0 { // however many entries it had
+		return meta.OK
+	}
 	now, entries := r.applied.Load(), group{tableEntry, directory.number}
-	old, holds := r.checkPage(directory.number, func(p *page) bool {
+	old, holds := r.checkPage(directory.number, once, func(p *page) bool {
 		if !r.hasNames(p, entries) || !p.hasRecords(&r.touches) {
 			return false
 		}
@@ -48,23 +53,31 @@ func (r *reader) hasNames(p *page, entries group) bool {
 	return true
 }
 
-// latestNames returns the names for the call's page: an older page's if they can be
-// brought up to date, and otherwise the store's.
+// latestNames returns the names for the call's page. It starts from an older page's if
+// they can be brought up to date, and asks the store only for those that follow. So a
+// directory that is emptied from its head never has its deletions read again.
 func (r *reader) latestNames(entries group, old page) *nameList {
-	if old.exists() && (old.namesAt() >= r.unstoredNames.forgottenPin || !r.touches.changedSince(entries.number, old.namesAt())) {
-		r.unstored.seek(&r.unstoredNames, entries, r.call.Name)
-		if names := r.names(old.eachName, old.complete, r.limit()+spareNames); names.complete || names.count > r.limit() {
-			return names
-		}
-	}
 	r.unstored.seek(&r.unstoredNames, entries, r.call.Name)
-	return r.names(r.storedNames(entries, r.call.Name), true, r.limit()+spareNames)
+	if !old.exists() || old.namesAt() < r.unstoredNames.forgottenPin && r.touches.changedSince(entries.number, old.namesAt()) {
+		return r.names(r.storedNames(entries, r.call.Name), true, r.limit()+spareNames)
+	}
+	return r.names(func(yield func([]byte, uint64) bool) {
+		var last []byte
+		for name, inode := range old.eachName {
+			if last = name; !yield(name, inode) {
+				return
+			}
+		}
+		if !old.complete {
+			r.storedNames(entries, string(last))(yield)
+		}
+	}, true, r.limit()+spareNames)
 }
 
 // prefetchList does as much of list as it can without the unstored names.
 func (r *reader) prefetchList(directory uint64) {
 	now, stored := r.applied.Load(), r.cache.stored.Load()
-	old, holds := r.checkPage(directory, func(p *page) bool {
+	old, holds := r.checkPage(directory, again, func(p *page) bool {
 		if !r.touches.changedSince(directory, p.namesAt()) {
 			p.confirmNames(now)
 		}
@@ -91,8 +104,8 @@ func (r *reader) pageKey(directory uint64) []byte {
 
 // checkPage shows the call's page to check, where it lies in the cache. Unless
 // check says that it holds, it returns a copy of the page, if there is one.
-func (r *reader) checkPage(directory uint64, check func(*page) bool) (old page, holds bool) {
-	r.pages.visit(r.pageKey(directory), func(value []byte) {
+func (r *reader) checkPage(directory uint64, wanted reuse, check func(*page) bool) (old page, holds bool) {
+	r.pages.visit(r.pageKey(directory), wanted, func(value []byte) {
 		r.shownPage = decodePage(value)
 		if holds = check(&r.shownPage); !holds {
 			r.oldPage = append(r.oldPage[:0], value...)
@@ -106,25 +119,21 @@ func (r *reader) checkPage(directory uint64, check func(*page) bool) (old page, 
 // records that still hold from an older page.
 func (r *reader) makePage(directory, namesAt, recordsAt uint64, names *nameList, old page) []byte {
 	p := page{complete: names.complete, inodes: r.pageInodes[:0], later: decoder(names.encoder)}
-	if !old.exists() {
-		r.scoutInodes(p.later)
-	}
 	sections := r.sections[:0]
-	var kept pageEntry
 	for added := 0; len(p.later) > 0; added++ {
 		if added == r.limit() || isFull(sections) {
 			sections = sections.byte(tagMore)
 			break
 		}
-		name, inode := p.later.bytes(), p.later.uint()
-		for old.hasEntry() && bytes.Compare(kept.name, name) < 0 {
-			kept = old.takeEntry()
+		if added%listStride == 0 {
+			r.findListed(p.later, min(listStride, r.limit()-added), &old)
 		}
-		record := kept.record
-		if kept.inode != inode || r.touches.changedSince(inode, old.recordsAt()) {
-			record = r.listedRecord(inode, namesAt)
+		name, inode, found := p.later.bytes(), p.later.uint(), &r.scout.trails[added%listStride]
+		// If it was destroyed since it had the name, the page will never be used as it is.
+		if !found.exists && !r.touches.changedSince(inode, namesAt) {
+			panic(missing(tableInode, inode))
 		}
-		sections = sections.byte(tagEntry).bytes(name).uint(inode).bytes(record)
+		sections = sections.byte(tagEntry).bytes(name).uint(inode).bytes(found.value)
 		p.inodes = binary.LittleEndian.AppendUint32(p.inodes, uint32(inode))
 	}
 	r.sections, r.pageInodes, p.sections = sections, p.inodes, decoder(sections)
@@ -133,22 +142,16 @@ func (r *reader) makePage(directory, namesAt, recordsAt uint64, names *nameList,
 	return sections
 }
 
-// scoutInodes prepares for looking up the inodes of the first names of a list.
-func (r *reader) scoutInodes(names decoder) {
+// findListed leaves the scout with a trail for the inode of each of the first n names.
+func (r *reader) findListed(names decoder, n int, old *page) {
 	r.scout.reset()
-	for n := r.limit(); n > 0 && len(names) > 0; n-- {
-		names.bytes()
-		r.scout.add(tableInode, names.uint(), "")
+	for ; n > 0 && len(names) > 0; n-- {
+		name, inode := names.bytes(), names.uint()
+		if kept := old.skipTo(name); kept.inode == inode && !r.touches.changedSince(inode, old.recordsAt()) {
+			r.scout.addAnswered(kept.record)
+		} else {
+			r.scout.add(tableInode, inode, "", once)
+		}
 	}
 	r.sendScout()
-}
-
-// listedRecord returns the record of an inode that had a name at a pin. If it
-// has been destroyed since, the page will never be used as it is.
-func (r *reader) listedRecord(inode, namedAt uint64) []byte {
-	record, exists := r.appendValue(r.room(), tableInode, inode, "", once)
-	if !exists && !r.touches.changedSince(inode, namedAt) {
-		panic(missing(tableInode, inode))
-	}
-	return record
 }

@@ -15,6 +15,9 @@ const (
 	// A cache's index has a cell for about two thirds of a typical item.
 	bytesPerRecordCell = 48
 	bytesPerPageCell   = 512
+	// A shard must hold many of the longest pages, or a page that was prefetched would
+	// often be gone before it was read.
+	recordShards, pageShards = 256, 16
 
 	// disturbanceCells must not exceed what the 16 bits of a way can tell apart.
 	disturbanceCells = 1 << 15
@@ -48,8 +51,8 @@ type machine struct {
 	sessions      sessions
 	leases        leases
 	timers        timers
-	// openHandles counts the handles on each inode that has any.
-	openHandles numberMap[int32]
+	// openInodes has each inode that has handles.
+	openInodes  numberMap[openInode]
 	purgedAt    time.Duration
 	purgeWanted bool
 }
@@ -73,8 +76,8 @@ func (s *store) Start(leaseTime uint64, now time.Duration) (variant.Machine, err
 		store:         s,
 		region:        r,
 		findings:      takeFindings(r, findingCells),
-		cache:         newCache(r, share(cacheShare), bytesPerRecordCell),
-		pages:         newCache(r, share(pageShare), bytesPerPageCell),
+		cache:         newCache(r, share(cacheShare), recordShards, bytesPerRecordCell),
+		pages:         newCache(r, share(pageShare), pageShards, bytesPerPageCell),
 		unstoredNames: newUnstoredNames(),
 		timers:        timers{sweep: leaseTime, leaseTime: leaseTime, roundAt: now},
 		purgedAt:      now,

@@ -203,10 +203,14 @@ func (w *writer) dropLink(in *inode) {
 		in.watched = false
 		w.globals.watches--
 	}
-	if in.nlink == 0 && w.openHandles.get(in.number) == 0 {
-		w.destroy(in)
-	} else {
+	switch {
+	case in.nlink > 0:
 		w.stamp(in)
+	case w.openInodes.get(in.number).handles > 0:
+		w.openInodes.at(in.number).named = false
+		w.stamp(in)
+	default:
+		w.destroy(in)
 	}
 }
 

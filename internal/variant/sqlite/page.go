@@ -1,6 +1,7 @@
 package sqlite
 
 import (
+	"bytes"
 	"encoding/binary"
 
 	"ledgerline/meta"
@@ -21,6 +22,7 @@ type page struct {
 	inodes   []byte  // the low four bytes of each entry's inode, to check them quickly
 	later    decoder // the names that follow, in the form that names gives
 	sections decoder
+	taken    pageEntry // by skipTo
 }
 
 func decodePage(d decoder) page {
@@ -81,6 +83,14 @@ func (p *page) takeEntry() pageEntry {
 	d := &p.sections
 	d.byte()
 	return pageEntry{d.bytes(), d.uint(), d.bytes()}
+}
+
+// skipTo takes the entries up to a name, and returns the last that it has taken.
+func (p *page) skipTo(name []byte) *pageEntry {
+	for p.hasEntry() && bytes.Compare(p.taken.name, name) < 0 {
+		p.taken = p.takeEntry()
+	}
+	return &p.taken
 }
 
 // eachName yields the page's names and their inodes.

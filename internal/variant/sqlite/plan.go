@@ -20,6 +20,12 @@ const (
 	// Evenly scattered writes make all shelves due at once, and this spreads
 	// their merges over many flushes.
 	rewriteFactor = 2
+	// A listing steps over deletions one by one, so a shelf that may have this many in
+	// a row is merged into its base.
+	longGap = 2048
+	// Neighbours become one shelf if together they are under this fraction of one.
+	// Otherwise churn would leave ever more shelves of a few old inodes each.
+	smallShelvesShare = 4
 )
 
 // job is what a flush does to one shelf: it merges the incoming changes with the
@@ -29,6 +35,7 @@ type job struct {
 	incoming      []record.Batch // newest first
 	incomingBytes int
 	depth         int
+	joined        bool // it is two shelves, whose runs must all be merged
 }
 
 func weigh(runs []*run) (weight int) {
@@ -36,6 +43,28 @@ func weigh(runs []*run) (weight int) {
 		weight += r.weight
 	}
 	return weight
+}
+
+func (j *job) bytes() int { return j.incomingBytes + weigh(j.runs) }
+
+// steps returns about how many times the job will sync.
+func (j *job) steps() int {
+	return (j.incomingBytes + weigh(j.runs[:j.depth]) + stepBytes - 1) / stepBytes
+}
+
+func (j *job) hasLongGap() bool {
+	gap := 0
+	for _, r := range j.runs {
+		gap += r.longestGap
+	}
+	return gap >= longGap
+}
+
+// join takes in the job of the next shelf. They share no key, so the order of their
+// runs does not matter.
+func (j *job) join(next *job) {
+	j.runs, j.incoming = slices.Concat(j.runs, next.runs), append(j.incoming, next.incoming...)
+	j.incomingBytes, j.depth, j.joined = j.incomingBytes+next.incomingBytes, len(j.runs), true
 }
 
 // rebases reports whether the job takes in all that the shelf holds.
@@ -51,7 +80,7 @@ func (j *job) dueDepth(budget, smallRunBytes int) (depth int) {
 			break
 		}
 		small := r.weight < smallRunBytes && j.incomingBytes > 0
-		staleBase := i == len(j.runs)-1 && (2*newer >= r.weight || 3*deletions >= r.puts)
+		staleBase := i == len(j.runs)-1 && (2*newer >= r.weight || 3*deletions >= r.puts || j.hasLongGap())
 		if small || staleBase || newer >= runFanout*r.weight {
 			depth = i + 1
 		}
@@ -62,12 +91,17 @@ func (j *job) dueDepth(budget, smallRunBytes int) (depth int) {
 
 // urgency ranks shelves by how much their reads and their size suffer.
 func (j *job) urgency(shelfBytes int) int {
-	return len(j.runs) + 4*(j.incomingBytes+weigh(j.runs))/shelfBytes
+	const gapUrgency = 16
+	urgency := len(j.runs) + 4*j.bytes()/shelfBytes
+	if j.hasLongGap() {
+		urgency += gapUrgency
+	}
+	return urgency
 }
 
-// planFlush returns a job for each shelf of the view, in order.
-func planFlush(v view, shelfBytes int) []*job {
-	jobs := make([]*job, len(v.shelves))
+// divideFlush returns jobs for all the shelves of a view, in order. It joins at most
+// one pair.
+func divideFlush(v view, shelfBytes int) (jobs []*job) {
 	for i, s := range v.shelves {
 		j := &job{shelf: s}
 		for _, d := range v.drafts {
@@ -76,9 +110,19 @@ func planFlush(v view, shelfBytes int) []*job {
 				j.incomingBytes += len(part)
 			}
 		}
-		jobs[i] = j
+		if i > 0 && len(jobs) == i && jobs[i-1].bytes()+j.bytes() < shelfBytes/smallShelvesShare {
+			jobs[i-1].join(j)
+		} else {
+			jobs = append(jobs, j)
+		}
 	}
-	byUrgency := slices.Clone(jobs)
+	return jobs
+}
+
+// planFlush returns the jobs of a flush, with their depths.
+func planFlush(v view, shelfBytes int) []*job {
+	jobs := divideFlush(v, shelfBytes)
+	byUrgency := slices.DeleteFunc(slices.Clone(jobs), func(j *job) bool { return j.joined })
 	slices.SortFunc(byUrgency, func(a, b *job) int { return cmp.Compare(b.urgency(shelfBytes), a.urgency(shelfBytes)) })
 	budget, smallRunBytes := shelfBytes+rewriteFactor*draftBytes(v.drafts), shelfBytes/smallRunShare
 	for i, j := range byUrgency {

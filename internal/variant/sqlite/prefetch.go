@@ -10,8 +10,8 @@ import (
 // fit in the processor's cache.
 const prefetchStride = 48
 
-// prefetcher resolves the places of many calls a step at a time, and sends the
-// scout ahead of each step. It touches only the caches, the findings and the
+// prefetcher resolves the places of many calls a step at a time, and has the
+// scout make each step's lookups together. It touches only the caches, the findings and the
 // store, since the rest of the machine belongs to Apply.
 type prefetcher struct {
 	*reader
@@ -26,8 +26,12 @@ type place struct {
 	// located says that the call needs the directory's record too.
 	located bool
 	// usual is false once the path has turned out to need a walk.
-	usual bool
-	way   way
+	usual        bool
+	way          way
+	shortcutHash uint64
+	hasXattrs    bool // and the call names one
+	// trail is the scout's for the present step.
+	trail int
 	subject
 }
 
@@ -52,6 +56,7 @@ func (p *prefetcher) prefetch(calls []meta.Call) (err error) {
 	p.findDirectories()
 	p.findEntries()
 	p.findInodes(now)
+	p.findXattrs()
 	for i := range p.places {
 		p.finish(&p.places[i])
 	}
@@ -69,7 +74,7 @@ func (p *prefetcher) addPlaces(call *meta.Call) {
 	case meta.OpCreate, meta.OpMkdir, meta.OpMknod, meta.OpSymlink, meta.OpUnlink, meta.OpRmdir, meta.OpRename:
 		add(call.At, call.Path, true)
 	default:
-		if call.Handle == 0 { // opening a handle has read its inode
+		if call.Handle == 0 { // only Apply knows where a handle leads
 			add(call.At, call.Path, false)
 		}
 	}
@@ -89,52 +94,74 @@ func (p *prefetcher) eachUsual(step func(*place)) {
 }
 
 func (p *prefetcher) findDirectories() {
-	p.scout.reset()
 	for i := range p.places {
 		at := &p.places[i]
 		at.before, at.name = splitPath(at.path)
 		if at.usual = isPlainName(at.name); at.usual {
-			p.scout.add(tableShortcut, at.from, at.before)
+			at.shortcutHash = p.cache.expect(p.shortcutKey(at.from, at.before))
 		}
 	}
-	p.scout.searchCache(p.cache)
-	p.scout.reset()
+	p.eachUsual(func(at *place) { p.cache.expectItem(at.shortcutHash, groupBytes+len(at.before)) })
 	p.eachUsual(func(at *place) {
-		if at.directory, at.usual = p.takeShortcut(at.from, at.before); at.usual {
-			at.way = p.way
-			p.scout.add(tableEntry, at.directory, at.name)
-		}
+		at.directory, at.usual = p.takeShortcut(at.from, at.before)
+		at.way = p.way
 	})
 }
 
 func (p *prefetcher) findEntries() {
+	p.scout.reset()
+	p.eachUsual(func(at *place) { at.trail = p.scout.add(tableEntry, at.directory, at.name, reuse(at.located)) })
 	p.sendScout()
 	p.eachUsual(func(at *place) {
-		expect(p.findings.after(at.call, 0))
-		if value, exists := p.get(tableEntry, at.directory, at.name); exists {
-			d := decoder(value)
+		if t := &p.scout.trails[at.trail]; t.exists {
+			d := decoder(t.value)
 			at.number = d.uint()
-			p.scout.add(tableInode, at.number, "")
-		}
-		if at.located {
-			p.scout.add(tableInode, at.directory, "")
 		}
 	})
 }
 
+// findInodes leaves in the cache the records that Apply will change, or that a handle
+// will lead to.
 func (p *prefetcher) findInodes(now uint64) {
-	p.sendScout()
+	p.scout.reset()
 	p.eachUsual(func(at *place) {
+		expect(p.findings.after(at.call, 0))
 		if at.located {
-			p.find(at.directory)
+			p.scout.add(tableInode, at.directory, "", again)
 		}
 		if at.exists() {
-			if at.node = p.find(at.number); !at.exists() { // a write has just destroyed it
+			at.trail = p.scout.add(tableInode, at.number, "", reuse(at.call.Op.ChangesTree() || at.call.Op == meta.OpOpen))
+		}
+	})
+	p.sendScout()
+	p.eachUsual(func(at *place) {
+		if at.exists() {
+			t := &p.scout.trails[at.trail]
+			if at.usual = t.exists; !t.exists { // a write has just destroyed it
 				return
 			}
+			if at.node = decodeNode(at.number, t.value); len(t.value) > findingRecordBytes {
+				p.find(at.number) // its finding will send the call to the cache
+				p.get(tableEntry, at.directory, at.name)
+			}
+			at.hasXattrs = namesXattr(at.call.Op) && at.decode().xattrs > 0
 		}
 		p.remember(at, now)
 	})
+}
+
+func namesXattr(op meta.Op) bool {
+	return op == meta.OpGetXattr || op == meta.OpSetXattr || op == meta.OpRemoveXattr
+}
+
+func (p *prefetcher) findXattrs() {
+	p.scout.reset()
+	p.eachUsual(func(at *place) {
+		if at.hasXattrs {
+			p.scout.add(tableXattr, at.number, at.call.Name, again)
+		}
+	})
+	p.sendScout()
 }
 
 // finish reads whatever else the call will, as Apply or Read would.
@@ -146,8 +173,7 @@ func (p *prefetcher) finish(at *place) {
 		var s site
 		p.locate(at.from, at.path, &s)
 	case at.located:
-	case !simple, op == meta.OpList, op == meta.OpChanges,
-		op == meta.OpGetXattr, op == meta.OpSetXattr, op == meta.OpRemoveXattr:
+	case !simple, op == meta.OpList, op == meta.OpChanges:
 		p.prefetchSubject()
 	}
 }
@@ -157,15 +183,13 @@ func (p *prefetcher) prefetchSubject() {
 	if code != meta.OK {
 		return
 	}
-	switch p.call.Op {
-	case meta.OpGetXattr, meta.OpSetXattr, meta.OpRemoveXattr:
+	switch op := p.call.Op; {
+	case namesXattr(op):
 		in := s.decode()
 		p.xattr(&in)
-	case meta.OpList:
-		if s.isDirectory() {
-			p.prefetchList(s.number)
-		}
-	case meta.OpChanges:
+	case op == meta.OpList && s.isDirectory() && s.decode().size > 0:
+		p.prefetchList(s.number)
+	case op == meta.OpChanges:
 		p.prefetchEvents(&s.node)
 	}
 }
@@ -175,7 +199,7 @@ func (p *prefetcher) prefetchEvents(directory *node) {
 		return
 	}
 	for i := range uint64(p.limit()) {
-		if _, exists := p.appendValue(p.room(), tableChange, p.call.Cursor+i, "", again); !exists {
+		if _, exists := p.glance(tableChange, p.call.Cursor+i, ""); !exists {
 			return
 		}
 	}

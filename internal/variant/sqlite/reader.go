@@ -76,36 +76,32 @@ func (r *reader) rest() {
 	}
 }
 
-// sendScout prepares for looking up the keys that the scout has been given.
-func (r *reader) sendScout() {
-	r.scout.searchCache(r.cache)
-	r.scout.searchStore(r.storeView())
-}
-
 // reuse says whether a record that is read will soon be wanted again.
 type reuse bool
 
 const once, again reuse = false, true
 
 // appendValue appends the latest value of a record that is not resident.
-func (r *reader) appendValue(dst []byte, table byte, number uint64, name string, wanted reuse) (_ []byte, exists bool) {
-	r.key = r.key[:0].key(table, number, name)
+func (r *reader) appendValue(dst, key []byte, wanted reuse) (_ []byte, exists bool) {
 	stored := r.cache.stored.Load()
-	dst, exists, known := r.cache.get(r.key, dst)
+	dst, exists, known := r.cache.get(key, dst)
 	if known {
 		return dst, exists
 	}
-	value, exists, err := r.storeView().get(r.key, &r.search)
+	longer, exists, err := r.storeView().get(dst, key, &r.search)
 	if err != nil {
 		panic(storeFailure{err})
 	}
-	if !exists {
-		value = nil
-	}
 	if wanted == again || r.search.uncached {
-		r.cache.fill(r.key, value, exists, stored)
+		r.cache.fill(key, longer[len(dst):], exists, stored)
 	}
-	return append(dst, value...), exists
+	return longer, exists
+}
+
+// glance returns a value that is valid only until the next read.
+func (r *reader) glance(table byte, number uint64, name string) (value []byte, exists bool) {
+	r.key = r.key[:0].key(table, number, name)
+	return r.appendValue(r.room(), r.key, again)
 }
 
 // room returns the unused end of the arena. Whoever appends to it calls keep.
@@ -124,7 +120,7 @@ func (r *reader) keep(b []byte) []byte {
 }
 
 func (r *reader) get(table byte, number uint64, name string) (value []byte, exists bool) {
-	value, exists = r.appendValue(r.room(), table, number, name, again)
+	value, exists = r.glance(table, number, name)
 	return r.keep(value), exists
 }
 

@@ -1,6 +1,7 @@
 package sqlite
 
 import (
+	"encoding/binary"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -20,12 +21,12 @@ const (
 
 // run is an immutable database of sorted changes. It is safe for concurrent use.
 type run struct {
-	id   uint64
-	path string
+	id     uint64
+	cache  *blockCache
+	frames []atomic.Uint32 // where in the cache each block was last put, or 0
 	summary
+	path    string
 	readers []runReader
-	cache   *blockCache
-	frames  []atomic.Uint32 // where in the cache each block was last put, or 0
 }
 
 // runReader is a connection that is opened when it is first needed.
@@ -36,27 +37,37 @@ type runReader struct {
 
 // summary is the part of a run that stays in memory.
 type summary struct {
+	filter filter
+	fences
 	weight          int // the bytes of all the blocks
 	puts, deletions int
-	fences
-	filter filter
+	// longestGap is the most entries of one directory that it deletes in a row.
+	longestGap int
 }
 
 func (s *summary) encode() []byte {
-	e := encoder{}.uint(uint64(s.weight)).uint(uint64(s.puts)).uint(uint64(s.deletions))
-	e = e.bytes(s.filter).bytes(s.text).uint(uint64(s.blocks()))
-	for i := range s.blocks() {
-		e = e.uint(uint64(len(s.fence(i))))
+	e := encoder{}.uint(uint64(s.weight)).uint(uint64(s.puts)).uint(uint64(s.deletions)).uint(uint64(s.longestGap))
+	e = e.uint(uint64(len(s.filter)))
+	for _, word := range s.filter {
+		e = e.be64(word)
+	}
+	e = e.uint(uint64(s.parts()))
+	for i := range s.parts() {
+		e = e.bytes(s.fence(i))
 	}
 	return e
 }
 
 func decodeSummary(d decoder) summary {
-	s := summary{weight: int(d.uint()), puts: int(d.uint()), deletions: int(d.uint()), filter: d.bytes()}
-	s.text = d.bytes()
-	s.starts = make([]uint32, d.uint()+1)
-	for i := range s.blocks() {
-		s.starts[i+1] = s.starts[i] + uint32(d.uint())
+	s := summary{weight: int(d.uint()), puts: int(d.uint()), deletions: int(d.uint()), longestGap: int(d.uint())}
+	s.filter = make(filter, d.uint())
+	for i := range s.filter {
+		s.filter[i] = binary.BigEndian.Uint64(d.take(8))
+	}
+	blocks := d.uint()
+	s.text, s.ends = make([]byte, 0, len(d)), make([]uint32, 0, blocks)
+	for range blocks {
+		s.addFence(d.bytes())
 	}
 	s.index()
 	return s
@@ -67,8 +78,8 @@ func runPath(dir string, id uint64) string {
 }
 
 func newRun(dir string, id uint64, s summary, cache *blockCache) *run {
-	readers := make([]runReader, 1+s.blocks()/blocksPerReader)
-	return &run{id, runPath(dir, id), s, readers, cache, make([]atomic.Uint32, max(s.blocks(), 0))}
+	readers := make([]runReader, 1+s.parts()/blocksPerReader)
+	return &run{id, cache, make([]atomic.Uint32, s.parts()), s, runPath(dir, id), readers}
 }
 
 func openRun(dir string, id uint64, cache *blockCache) (*run, error) {
@@ -131,94 +142,94 @@ func (r *run) read(row int64, buffer []byte) (data []byte, err error) {
 func (r *run) cached(row int) *blockFrame { return r.cache.get(r.frames[row].Load(), r.id, row) }
 
 // fetch reads a block, and offers it to the cache.
-func (r *run) fetch(row int, buffer []byte) ([]byte, error) {
-	block, err := r.read(int64(row), buffer)
+func (r *run) fetch(row int, buffer []byte) (block, error) {
+	b, err := r.read(int64(row), buffer)
 	if err == nil {
-		r.frames[row].Store(r.cache.put(r.cache.victim(), r.id, row, block))
+		r.frames[row].Store(r.cache.put(r.cache.victim(), r.id, row, b))
 	}
-	return block, err
+	return b, err
 }
 
 // search is one goroutine's memory for looking up keys.
 type search struct {
-	value    []byte
 	uncached bool // whether the block cache failed the last lookup
 
 	// The block last fetched. The inodes of one listing were often made together,
 	// and so share a block.
 	run   uint64
 	row   int
-	block []byte
+	block block
 }
 
-// find returns the run's change to key, which points into s.
-func (r *run) find(key []byte, s *search) (c record.Change, found bool, err error) {
-	row := r.blockFor(key)
+// find appends the value of key. Known says that the run has a change to it.
+func (r *run) find(dst, key []byte, h keyHash, s *search) (_ []byte, exists, known bool, err error) {
+	row := r.partFor(key)
 	if f := r.cached(row); f != nil {
-		c, found = findInBlock(f.block(), key)
-		s.value = append(s.value[:0], c.Value...)
-		f.RUnlock()
-		c.Value = s.value
-		return c, found, nil
+		defer f.RUnlock()
+		dst, exists, known = f.block().find(dst, key, h, f.block().candidate(0, h))
+		return dst, exists, known, nil
 	}
 	if s.uncached = true; s.run != r.id || s.row != row {
 		s.run = 0
 		if s.block, err = r.fetch(row, s.block); err != nil {
-			return c, false, err
+			return dst, false, false, err
 		}
 		s.run, s.row = r.id, row
 	}
-	c, found = findInBlock(s.block, key)
-	return c, found, nil
+	dst, exists, known = s.block.find(dst, key, h, s.block.candidate(0, h))
+	return dst, exists, known, nil
 }
 
 // runCursor reads a run from some key on.
 type runCursor struct {
 	run    *run
-	row    int    // the next block to read
-	block  []byte // what is left of the last one read
+	row    int // the next block to read
+	block  block
+	index  int    // of the block's next change
+	count  int    // of its changes
 	key    []byte // the last key given, and at first the key to start from
+	value  []byte
 	sought bool
 	cached bool // whether it may use the block cache
-	buffer []byte
 }
 
 // seek points c into r, and keeps its memory.
 func (c *runCursor) seek(r *run, start []byte, cached bool) {
-	*c = runCursor{run: r, row: r.blockFor(start), cached: cached, key: append(c.key[:0], start...), buffer: c.buffer}
+	*c = runCursor{run: r, row: r.partFor(start), cached: cached, key: append(c.key[:0], start...), block: c.block, value: c.value}
 }
 
-func (c *runCursor) readBlock() ([]byte, error) {
+func (c *runCursor) readBlock() (block, error) {
 	if !c.cached {
-		return c.run.read(int64(c.row), c.buffer)
+		return c.run.read(int64(c.row), c.block)
 	}
 	f := c.run.cached(c.row)
 	if f == nil {
-		return c.run.fetch(c.row, c.buffer)
+		return c.run.fetch(c.row, c.block)
 	}
 	defer f.RUnlock()
-	return append(c.buffer[:0], f.block()...), nil
+	return append(c.block[:0], f.block()...), nil
 }
 
 func (c *runCursor) next(change *record.Change) (ok bool, err error) {
-	for len(c.block) == 0 {
-		if c.row == c.run.blocks() {
+	for c.index == c.count {
+		if c.row == c.run.parts() {
 			return false, nil
 		}
-		if c.buffer, err = c.readBlock(); err != nil {
+		if c.block, err = c.readBlock(); err != nil {
 			return false, err
 		}
-		c.block = c.buffer[restartTableBytes:]
-		if !c.sought {
-			c.block, c.sought = seekBlock(c.buffer, c.key), true
+		if c.index, c.count = 0, c.block.count(); !c.sought {
+			c.index, c.sought = c.block.seek(c.key), true
 		}
+		c.key = append(c.key[:0], c.block.prefix()...)
 		c.row++
 	}
-	shared, unshared, size, n := blockHeader(c.block)
-	value := n + unshared
-	end := value + max(size-1, 0)
-	c.key = append(c.key[:shared], c.block[n:value]...)
-	change.Key, change.Value, change.Deleted = c.key, c.block[value:end], size == 0
-	c.block = c.block[end:]
+	keyRest, form, value := c.block.change(c.index)
+	if c.index++; form == formPatched {
+		c.value = c.block.appendValue(c.value[:0], form, value)
+		value = c.value
+	}
+	c.key = append(c.key[:len(c.block.prefix())], keyRest...)
+	change.Key, change.Value, change.Deleted = c.key, value, form == formDeleted
 	return true, nil
 }

@@ -1,19 +1,13 @@
 package sqlite
 
-import (
-	"encoding/binary"
-
-	"ledgerline/internal/record"
-)
+import "ledgerline/internal/record"
 
 const (
 	// A run needs no journal, because nothing names it until it is whole.
 	runSetup = `PRAGMA page_size = 4096; PRAGMA journal_mode = OFF; PRAGMA synchronous = FULL;
 		PRAGMA locking_mode = EXCLUSIVE; PRAGMA cache_size = 48;
 		BEGIN; CREATE TABLE blocks (id INTEGER PRIMARY KEY, data BLOB NOT NULL)`
-	// blocksPerSync keeps dirty pages few, since the journals' syncs share the
-	// disk and would wait behind them.
-	blocksPerSync = 512
+	blocksPerSync = stepBytes / pageBytes
 )
 
 // runWriter writes one run from changes in ascending order.
@@ -21,23 +15,24 @@ type runWriter struct {
 	dir    string
 	id     uint64
 	insert statement
+	rest   func() // follows each sync
 	summary
-	keys     *filterBuilder // nil for a run with no filter
-	block    encoder
-	restarts int    // in the block
-	last     []byte // the last key added
+	keys    *filterBuilder // nil for a run with no filter
+	builder blockBuilder
+	block   []byte
+	last    []byte // the last key added
+	gap     int    // the deletions of one directory's entries that end with it
 
 	cache  *blockCache
 	frames []uint32 // where the cache has each block, or 0
 }
 
-func createRun(dir string, id uint64, filtered bool, cache *blockCache) (*runWriter, error) {
+func createRun(dir string, id uint64, filtered bool, cache *blockCache, rest func()) (*runWriter, error) {
 	c, err := connect(runPath(dir, id), forWriting, runSetup)
 	if err != nil {
 		return nil, err
 	}
-	w := &runWriter{dir: dir, id: id, cache: cache}
-	w.starts = []uint32{0}
+	w := &runWriter{dir: dir, id: id, cache: cache, rest: rest}
 	if filtered {
 		w.keys = new(filterBuilder)
 	}
@@ -49,47 +44,49 @@ func createRun(dir string, id uint64, filtered bool, cache *blockCache) (*runWri
 }
 
 func (w *runWriter) add(c *record.Change) error {
-	const longestHeader = 7
-	shared := sharedPrefix(w.last, c.Key)
-	if len(w.block) > 0 && len(w.block)+longestHeader+len(c.Key)+len(c.Value) > blockBytes {
+	h := hashKey(c.Key)
+	if w.parts() == 0 || !w.builder.add(c, h) {
 		if err := w.endBlock(); err != nil {
 			return err
 		}
+		w.addFence(c.Key[:min(sharedPrefix(w.last, c.Key)+1, len(c.Key))])
+		w.builder.add(c, h)
 	}
-	if len(w.block) == 0 {
-		w.text = append(w.text, c.Key[:min(shared+1, len(c.Key))]...)
-		w.starts = append(w.starts, uint32(len(w.text)))
-		w.block, w.restarts, shared = append(w.block, make([]byte, restartTableBytes)...), 0, 0
-	} else if w.restarts < restarts && len(w.block) >= (w.restarts+1)*restartSpacing {
-		binary.BigEndian.PutUint16(w.block[2*w.restarts:], uint16(len(w.block)))
-		w.restarts, shared = w.restarts+1, 0
+	if w.count(c); w.keys != nil {
+		w.keys.add(c.Key, h)
 	}
-	w.block = appendToBlock(w.block, shared, c)
-	w.last = append(w.last[:shared], c.Key[shared:]...)
-	if c.Deleted {
-		w.deletions++
-	} else {
-		w.puts++
-	}
-	if w.keys != nil {
-		w.keys.add(c.Key)
-	}
+	w.last = append(w.last[:0], c.Key...)
 	return nil
 }
 
+func (w *runWriter) count(c *record.Change) {
+	if !c.Deleted {
+		w.puts, w.gap = w.puts+1, 0
+		return
+	}
+	if w.deletions++; c.Key[0] != tableEntry || sharedPrefix(w.last, c.Key) < groupBytes {
+		w.gap = 0
+	}
+	w.gap++
+	w.longestGap = max(w.longestGap, w.gap)
+}
+
 func (w *runWriter) endBlock() error {
-	row := int64(w.blocks() - 1)
+	if w.builder.isEmpty() {
+		return nil
+	}
+	row := w.parts() - 1
+	w.block = w.builder.build(w.block)
 	w.weight += len(w.block)
 	if residentIndex(w.last[0]) < 0 { // nobody looks up a saved resident
-		w.frames = append(w.frames, w.cache.put(w.cache.spare(), w.id, int(row), w.block))
+		w.frames = append(w.frames, w.cache.put(w.cache.spare(), w.id, row, w.block))
 	}
-	w.block = appendChecksum(w.id, row, w.block)
-	err := w.insert.insert(row, w.block)
-	w.block = w.block[:0]
-	if err == nil && w.blocks()%blocksPerSync == 0 {
-		err = w.insert.exec("COMMIT; BEGIN")
+	w.block = appendChecksum(w.id, int64(row), w.block)
+	if err := w.insert.insert(int64(row), w.block); err != nil || w.parts()%blocksPerSync != 0 {
+		return err
 	}
-	return err
+	defer w.rest()
+	return w.insert.exec("COMMIT; BEGIN")
 }
 
 // finish syncs the run, which must have at least one change.
@@ -108,6 +105,7 @@ func (w *runWriter) finish() (*run, error) {
 	for row, frame := range w.frames {
 		r.frames[row].Store(frame)
 	}
+	defer w.rest()
 	return r, w.insert.exec("COMMIT")
 }
 

@@ -44,6 +44,11 @@ func (w *way) wasDisturbed(disturbances *changeLog, pin uint64) bool {
 	return false
 }
 
+func (r *reader) shortcutKey(from uint64, path string) []byte {
+	r.key = r.key[:0].key(tableShortcut, from, path)
+	return r.key
+}
+
 // checkShortcut returns the directory that r.shortcut leads to, if it still does
 // and the caller may search all the way into it.
 func (r *reader) checkShortcut() (directory uint64, ok bool) {
@@ -59,8 +64,7 @@ func (r *reader) checkShortcut() (directory uint64, ok bool) {
 // takeShortcut returns the directory that path leads to, and leaves the shortcut in
 // r.shortcut and r.way. It gives up on anything unusual, which is left to walk.
 func (r *reader) takeShortcut(from uint64, path string) (directory uint64, ok bool) {
-	r.key = r.key[:0].key(tableShortcut, from, path)
-	if r.shortcut, _, ok = r.cache.get(r.key, r.shortcut[:0]); ok {
+	if r.shortcut, _, ok = r.cache.get(r.shortcutKey(from, path), r.shortcut[:0]); ok {
 		directory, ok = r.checkShortcut()
 	}
 	if ok {
@@ -89,8 +93,7 @@ func (r *reader) makeShortcut(from uint64, path string) (directory uint64, ok bo
 	binary.BigEndian.PutUint64(r.shortcut, now)
 	r.shortcut = r.shortcut.uint(at.number).permissions(at.permissions)
 	r.way.add(at.number)
-	r.key = r.key[:0].key(tableShortcut, from, path)
-	r.cache.put(r.key, r.shortcut, true, 0)
+	r.cache.put(r.shortcutKey(from, path), r.shortcut, true, 0)
 	return at.number, true
 }
 

@@ -13,16 +13,20 @@ import (
 	"ledgerline/internal/variant"
 )
 
-// The shares of Options.MemoryBytes, as divisors. What is left of the variant's
-// half goes to sessions and leases, and to the summaries of the runs.
+// The shares of Options.MemoryBytes, as divisors. Sessions, leases and the summaries
+// of the runs come on top. All but the drafts are outside the Go heap, where they
+// need no room for garbage.
 const (
-	blockShare   = 3
-	cacheShare   = 14
+	blockShare   = 2.4
+	cacheShare   = 24
 	pageShare    = 32
-	draftShare   = 12
+	draftShare   = 16
 	findingShare = 128
 	touchShare   = 256
 )
+
+// usualChangeBytes says how many keys to expect of drafts that fill their share.
+const usualChangeBytes = 48
 
 // store implements variant.Store. One transaction moves all its files to the
 // next mark, so its two marks are always equal.
@@ -46,7 +50,9 @@ type store struct {
 	frozenDrafts   int    // how many of the oldest drafts are being flushed
 	failure        error  // why flushing has stopped
 	flushEnded     sync.Cond
+	waiters        atomic.Int32 // for flushEnded
 
+	stepRest    time.Duration // of the flush under way
 	flushWanted chan struct{}
 	closing     chan struct{}
 	background  sync.WaitGroup
@@ -60,7 +66,7 @@ func open(options variant.Options, shelfBytes int) (variant.Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	cache, err := newBlockCache(int(options.MemoryBytes / blockShare))
+	cache, err := newBlockCache(int(float64(options.MemoryBytes) / blockShare))
 	if err != nil {
 		return nil, err
 	}
@@ -79,6 +85,7 @@ func open(options variant.Options, shelfBytes int) (variant.Store, error) {
 		closing:     make(chan struct{}),
 	}
 	s.flushEnded.L = &s.intake
+	s.current.sieves = []filter{s.newSieve()}
 	for id := range l.runs() {
 		s.lastRun.Store(max(id, s.lastRun.Load()))
 	}
@@ -103,6 +110,10 @@ func (s *store) publish(v view) {
 	s.viewLock.Lock()
 	defer s.viewLock.Unlock()
 	s.current = v
+}
+
+func (s *store) newSieve() filter {
+	return newFilter(s.memoryBytes / draftShare / 2 / usualChangeBytes)
 }
 
 // freshDrafts returns the drafts that no flush has taken.
@@ -140,8 +151,7 @@ func (s *store) Load(records record.Batch) error {
 // awaitRoom waits while the drafts fill their share of memory.
 func (s *store) awaitRoom() error {
 	for s.failure == nil && draftBytes(s.current.drafts) > s.memoryBytes/draftShare {
-		s.requestFlush()
-		s.flushEnded.Wait()
+		s.awaitFlush()
 	}
 	return s.failure
 }
@@ -154,8 +164,8 @@ func (s *store) takeIn(changes record.Batch) {
 	}
 	fresh := s.freshDrafts()
 	frozen := s.current.drafts[len(fresh):]
-	fresh = stackDraft(fresh, durable)
-	s.publish(view{append(fresh, frozen...), s.current.layout})
+	fresh = stackDraft(fresh, durable, s.current.sieves[0])
+	s.publish(view{append(fresh, frozen...), s.current.sieves, s.current.layout})
 	// Half the share is left for what arrives during the flush.
 	if draftBytes(fresh) > s.memoryBytes/draftShare/2 {
 		s.requestFlush()
@@ -192,8 +202,7 @@ func (s *store) Flush() error {
 	s.intake.Lock()
 	defer s.intake.Unlock()
 	for s.failure == nil && s.flushedIntakes < s.intakes {
-		s.requestFlush()
-		s.flushEnded.Wait()
+		s.awaitFlush()
 	}
 	return s.failure
 }

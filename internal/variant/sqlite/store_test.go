@@ -82,7 +82,7 @@ func checkGets(t *testing.T, s *store, rng *rand.Rand, want map[string]string) {
 	defer v.release()
 	for range 200 {
 		key := randomKey(rng)
-		value, exists, err := v.get([]byte(key), new(search))
+		value, exists, err := v.get(nil, []byte(key), new(search))
 		must(t, err)
 		if expected, ok := want[key]; residentIndex(key[0]) < 0 && (exists != ok || ok && string(value) != expected) {
 			t.Fatalf("get(%q) = %q, %v; want %q, %v", key, value, exists, expected, ok)

@@ -2,7 +2,7 @@ package sqlite
 
 import (
 	"bytes"
-	"sort"
+	"slices"
 	"sync"
 
 	"ledgerline/internal/record"
@@ -35,14 +35,23 @@ type shelf struct {
 type layout struct {
 	checkpoint uint64
 	shelves    []shelf
+	fences          // the starts of the shelves
 	residents  *run // the resident tables, or nil if they are empty
 
 	// users counts the views that may still read the runs.
 	users sync.WaitGroup
 }
 
-func (l *layout) shelfFor(key []byte) int {
-	return sort.Search(len(l.shelves), func(i int) bool { return bytes.Compare(l.shelves[i].start, key) > 0 }) - 1
+// setShelves lets the keys of a shelf that has vanished fall to a neighbour.
+func (l *layout) setShelves(shelves []shelf) {
+	if l.shelves = shelves; len(shelves) == 0 {
+		l.shelves = []shelf{{}}
+	}
+	l.shelves[0].start = nil
+	for _, s := range l.shelves {
+		l.addFence(s.start)
+	}
+	l.index()
 }
 
 func (l *layout) span(shelf int) span {
@@ -71,39 +80,54 @@ func (l *layout) runs() map[uint64]*run {
 // lock that a writer holds.
 type view struct {
 	drafts []*draft // newest first
+	// sieves have the keys of all the drafts between them, and so spare most lookups
+	// the drafts' own filters. The first is for the fresh drafts, and if a flush is
+	// under way a second is for the frozen.
+	sieves []filter
 	*layout
 }
 
 func (v view) release() { v.users.Done() }
 
-// get returns the value of key, which may point into s.
-func (v view) get(key []byte, s *search) (value []byte, exists bool, err error) {
-	s.uncached = false
-	h := hashKey(key)
+// drafted returns the newest change to key among the drafts.
+func (v *view) drafted(key []byte, h keyHash) (c record.Change, found bool) {
+	if !slices.ContainsFunc(v.sieves, func(f filter) bool { return f.admits(h) }) {
+		return c, false
+	}
 	for _, d := range v.drafts {
 		if !d.filter.admits(h) {
 			continue
 		}
 		if c, _, ok := d.from(key).Next(); ok && bytes.Equal(c.Key, key) {
-			return c.Value, !c.Deleted, nil
+			return c, true
 		}
 	}
-	for _, r := range v.shelves[v.shelfFor(key)].runs {
+	return c, false
+}
+
+// get appends the value of key to dst.
+func (v view) get(dst, key []byte, s *search) (_ []byte, exists bool, err error) {
+	s.uncached = false
+	h := hashKey(key)
+	if c, found := v.drafted(key, h); found {
+		return append(dst, c.Value...), !c.Deleted, nil
+	}
+	for _, r := range v.shelves[v.partFor(key)].runs {
 		if !r.filter.admits(h) {
 			continue
 		}
-		if c, found, err := r.find(key, s); found || err != nil {
-			return c.Value, found && !c.Deleted, err
+		if dst, exists, known, err := r.find(dst, key, h, s); known || err != nil {
+			return dst, exists, err
 		}
 	}
-	return nil, false, nil
+	return dst, false, nil
 }
 
 // scan yields the records in keys, and reports whether yield wanted them all. It
 // reads only the drafts and runs whose filters are of interest.
 func (v view) scan(m *merger, keys span, interests func(filter) bool, yield func(key, value []byte) bool) (bool, error) {
 	defer m.reset()
-	for i := v.shelfFor(keys.start); i < len(v.shelves) && keys.reaches(v.shelves[i].start); i++ {
+	for i := v.partFor(keys.start); i < len(v.shelves) && keys.reaches(v.shelves[i].start); i++ {
 		part := keys.intersect(v.span(i))
 		m.reset()
 		for _, d := range v.drafts {

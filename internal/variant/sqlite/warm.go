@@ -49,7 +49,7 @@ func (w *warmer) expectSubject(call *meta.Call, drawn uint64) {
 		w.leases.byInode.expect(f.inode.Load())
 		w.timers.index.expect(w.writer.deadline(uint64(call.TTL)))
 	case meta.OpOpen:
-		w.openHandles.expect(f.inode.Load())
+		w.openInodes.expect(f.inode.Load())
 	case meta.OpRenew, meta.OpRelease:
 		w.leases.byNumber.expect(call.Lease)
 	case meta.OpCreate, meta.OpMkdir:
