@@ -18,7 +18,7 @@ import (
 //	byte      for each change: the low 8 bits of its key's tag
 //	le16      for each change: its offset, below the high 4 bits of the tag
 //	          the prefix, with which every key begins
-//	          the pattern, a value that others resemble
+//	          the pattern, which is the first value less its last digestBytes
 //
 // A change is then a uint, which is its form plus forms times the length of the rest
 // of its key; the rest of its key; and up to the next change its value in that form.
@@ -28,9 +28,10 @@ type block []byte
 const (
 	formDeleted = iota
 	formPlain
-	// formPatched leaves out what a value shares with the pattern at its start, and
-	// just before its last digestBytes. It is those two lengths, a byte each, and the
-	// rest. Inodes that were made together differ in little but size and digest.
+	// formPatched leaves out the start of the pattern, where a value starts alike, and
+	// its end, where that comes before the value's last digestBytes. It is those two
+	// lengths, a byte each, and the rest.
+	// Inodes that were made together differ in little but size and digest.
 	formPatched
 	forms
 )
@@ -84,9 +85,9 @@ func (b block) appendValue(dst []byte, form int, value []byte) []byte {
 	if form != formPatched {
 		return append(dst, value...)
 	}
-	pattern, start, middle, digest := b.pattern(), int(value[0]), int(value[1]), len(value)-digestBytes
+	pattern, start, end, digest := b.pattern(), int(value[0]), int(value[1]), len(value)-digestBytes
 	dst = append(append(dst, pattern[:start]...), value[2:digest]...)
-	return append(append(dst, pattern[len(pattern)-digestBytes-middle:][:middle]...), value[digest:]...)
+	return append(append(dst, pattern[len(pattern)-end:]...), value[digest:]...)
 }
 
 // candidate returns the first change from some index on whose tag is h's, or -1.

@@ -47,8 +47,8 @@ func (b *blockBuilder) add(c *record.Change, h keyHash) bool {
 	before, prefixBytes := len(b.text), min(len(c.Key), math.MaxUint8)
 	if !b.isEmpty() {
 		prefixBytes = sharedPrefix(b.text[:b.prefixBytes], c.Key)
-	} else if len(c.Value) > digestBytes && len(c.Value) <= math.MaxUint8 {
-		b.pattern = append(b.pattern, c.Value...)
+	} else if digest := len(c.Value) - digestBytes; digest > 0 && digest <= math.MaxUint8 {
+		b.pattern = append(b.pattern, c.Value[:digest]...)
 	}
 	b.text = append(b.text, c.Key...)
 	form := b.addValue(c)
@@ -72,11 +72,10 @@ func (b *blockBuilder) addValue(c *record.Change) (form int) {
 	if c.Deleted {
 		return formDeleted
 	}
-	if digest := len(c.Value) - digestBytes; digest > 0 && len(b.pattern) > 0 {
-		fields, pattern := c.Value[:digest], b.pattern[:len(b.pattern)-digestBytes]
-		start := sharedPrefix(fields, pattern)
-		if middle := sharedSuffix(fields[start:], pattern); start+middle > 2 {
-			b.text = append(append(b.text, byte(start), byte(middle)), fields[start:digest-middle]...)
+	if digest := len(c.Value) - digestBytes; digest > 0 {
+		start := sharedPrefix(c.Value[:digest], b.pattern)
+		if end := sharedSuffix(c.Value[start:digest], b.pattern); start+end > 2 {
+			b.text = append(append(b.text, byte(start), byte(end)), c.Value[start:digest-end]...)
 			b.text = append(b.text, c.Value[digest:]...)
 			return formPatched
 		}

@@ -45,12 +45,15 @@ func (fs *findings) after(call *meta.Call, n int) *finding {
 	return &fs.cells[(int(uintptr(unsafe.Pointer(call))/unsafe.Sizeof(*call))+n)&(len(fs.cells)-1)]
 }
 
+// second returns the finding of a call's second place.
+func (fs *findings) second(call *meta.Call) *finding { return fs.after(call, len(fs.cells)/2) }
+
 // findingFor returns the finding for one of the call's places, and the question
 // that it must answer.
 func (r *reader) findingFor(from uint64, path string) (f *finding, question uint64) {
 	fs := &r.findings
 	if f = fs.after(r.call, 0); path != r.call.Path {
-		f = fs.after(r.call, len(fs.cells)/2)
+		f = fs.second(r.call)
 	}
 	who := uint64(r.caller.UID)<<32 | uint64(r.caller.GID)
 	question = maphash.Comparable(fs.seed, [3]uint64{maphash.String(fs.seed, path), from, who})

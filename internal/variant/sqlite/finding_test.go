@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"ledgerline/internal/record"
 	"ledgerline/internal/variant"
 	"ledgerline/meta"
 )
@@ -28,18 +29,20 @@ func crowdedCall(rng *rand.Rand, ops ...meta.Op) meta.Call {
 }
 
 // One machine prefetches each round some rounds early, in memory that is used again
-// and again, and sometimes for other callers. The other never does.
+// and again, and sometimes for other callers. Its store takes checkpoints and
+// flushes. The other machine does none of that.
 func TestFindingsChangeNoAnswer(t *testing.T) {
 	t.Parallel()
 	const ahead, writes, reads = 3, 4, 6
 	var machines [2]variant.Machine
+	var stores [2]*store
 	for i := range machines {
 		s := openSmall(t, t.TempDir())
 		defer s.Close()
 		m, err := s.Start(0, 0)
 		must(t, err)
 		defer m.Stop()
-		machines[i] = m
+		stores[i], machines[i] = s, m
 	}
 	rng := rand.New(rand.NewPCG(6, 6))
 	var queued [ahead][writes + reads]meta.Call
@@ -56,13 +59,16 @@ func TestFindingsChangeNoAnswer(t *testing.T) {
 	for i := range queued {
 		prepare(queued[i][:])
 	}
+	var uncut record.Batch
 	for number := uint64(1); number <= 20_000; number++ {
 		calls := queued[number%ahead][:]
 		var replies [2][]byte
 		for i, m := range machines {
 			var out variant.Results
 			err := m.Apply(&variant.Round{Number: number, Writes: calls[:writes]}, &out)
-			replies[i] = append(out.Replies, out.Changes...)
+			if replies[i] = append(out.Replies, out.Changes...); i == 0 {
+				uncut = append(uncut, out.Changes...)
+			}
 			for j := writes; j < len(calls) && err == nil; j++ {
 				replies[i], err = m.Read(&calls[j], replies[i])
 			}
@@ -71,6 +77,16 @@ func TestFindingsChangeNoAnswer(t *testing.T) {
 		if !bytes.Equal(replies[0], replies[1]) {
 			t.Fatalf("round %d differs when it is prefetched", number)
 		}
-		prepare(calls)
+		cuts := rng.IntN(4) == 0
+		if cuts {
+			must(t, stores[0].Apply(number, sortedChanges(uncut)))
+		}
+		if prepare(calls); cuts {
+			machines[0].Stored(number)
+			uncut = nil
+		}
+		if number%500 == 0 {
+			must(t, stores[0].Flush())
+		}
 	}
 }

@@ -18,6 +18,13 @@ type warmer struct {
 	owners []*session
 	ending []*lease
 	key    encoder
+	// changing has the records that the writes will put in the cache.
+	changing []hashedKey
+}
+
+type hashedKey struct {
+	hash  uint64
+	bytes int
 }
 
 func (w *warmer) warmWrites(writes []meta.Call) {
@@ -26,8 +33,11 @@ func (w *warmer) warmWrites(writes []meta.Call) {
 		expect(w.findings.after(&writes[i], 0))
 	}
 	for i := range writes {
-		w.sessions.byNumber.expect(writes[i].Session)
 		expectString(writes[i].Path)
+	}
+	w.changing = w.changing[:0]
+	for i := range writes {
+		w.sessions.byNumber.expect(writes[i].Session)
 		w.expectSubject(&writes[i], w.globals.counter+uint64(i)+1)
 	}
 	w.owners = w.owners[:0]
@@ -36,6 +46,9 @@ func (w *warmer) warmWrites(writes []meta.Call) {
 			expect(s)
 			w.owners = append(w.owners, s)
 		}
+	}
+	for _, k := range w.changing {
+		w.cache.expectItem(k.hash, k.bytes)
 	}
 	w.warmOwners()
 }
@@ -53,20 +66,36 @@ func (w *warmer) expectSubject(call *meta.Call, drawn uint64) {
 	case meta.OpRenew, meta.OpRelease:
 		w.leases.byNumber.expect(call.Lease)
 	case meta.OpCreate, meta.OpMkdir:
-		w.expectChange(f.directory.Load())
-		w.expectChange(drawn)
-	case meta.OpUnlink, meta.OpRename:
-		w.expectChange(f.directory.Load())
-		w.expectChange(f.inode.Load())
-	case meta.OpSetAttr, meta.OpSetXattr:
-		w.expectChange(f.inode.Load())
+		w.expectEntry(f, call.Path)
+		w.expectInode(drawn)
+	case meta.OpRename:
+		w.expectEntry(w.findings.second(call), call.ToPath)
+		fallthrough
+	case meta.OpUnlink:
+		w.expectEntry(f, call.Path)
+		w.expectInode(f.inode.Load())
+	case meta.OpSetXattr:
+		w.expectRecord(tableXattr, f.inode.Load(), call.Name)
+		fallthrough
+	case meta.OpSetAttr:
+		w.expectInode(f.inode.Load())
 	}
 }
 
-func (w *warmer) expectChange(inode uint64) {
-	w.key = w.key[:0].key(tableInode, inode, "")
-	w.cache.expect(w.key)
+func (w *warmer) expectEntry(f *finding, path string) {
+	_, name := splitPath(path)
+	w.expectRecord(tableEntry, f.directory.Load(), name)
+	w.expectInode(f.directory.Load())
+}
+
+func (w *warmer) expectInode(inode uint64) {
+	w.expectRecord(tableInode, inode, "")
 	expect(w.touches.fineCell(inode))
+}
+
+func (w *warmer) expectRecord(table byte, number uint64, name string) {
+	w.key = w.key[:0].key(table, number, name)
+	w.changing = append(w.changing, hashedKey{w.cache.expect(w.key), len(w.key)})
 }
 
 func (w *warmer) warmOwners() {
