@@ -7,8 +7,7 @@ import (
 
 // filter is a Bloom filter that keeps the four bits of a key in one word, and is
 // wrong about once in a hundred times. It holds groups as well as keys, so that
-// a listing can pass over a run too. The empty filter admits everything. Keys may
-// be added while it is read.
+// a listing can pass over a run too. The empty filter admits everything.
 type filter []uint64
 
 const filterBitsPerKey = 12
@@ -35,11 +34,15 @@ func (f filter) admits(h keyHash) bool {
 	return len(f) == 0 || h.bits()&^atomic.LoadUint64(f.word(h)) == 0
 }
 
-func (f filter) add(hashes []keyHash) filter {
-	for _, h := range hashes {
-		atomic.OrUint64(f.word(h), h.bits())
+// add may run while the filter is read.
+func (f filter) add(hashes []keyHash) {
+	const ahead = 8
+	for i, h := range hashes {
+		expect(f.word(hashes[min(i+ahead, len(hashes)-1)]))
+		if !f.admits(h) {
+			atomic.OrUint64(f.word(h), h.bits())
+		}
 	}
-	return f
 }
 
 // filterBuilder collects keys, which must come in order.
@@ -56,4 +59,10 @@ func (b *filterBuilder) add(key []byte, h keyHash) {
 	}
 }
 
-func (b *filterBuilder) build() filter { return newFilter(len(b.hashes)).add(b.hashes) }
+func (b *filterBuilder) build() filter {
+	f := newFilter(len(b.hashes))
+	for _, h := range b.hashes {
+		*f.word(h) |= h.bits()
+	}
+	return f
+}

@@ -68,7 +68,7 @@ func (r *reader) remember(at *place, trueAt uint64) {
 	f, question := r.findingFor(at.from, at.path)
 	f.Lock()
 	defer f.Unlock()
-	f.question, f.trueAt, f.way, f.recordBytes = question, trueAt, at.way, 0
+	f.question, f.trueAt, f.way, f.recordBytes = question, trueAt, at.approach.way, 0
 	f.directory.Store(at.directory)
 	f.inode.Store(at.number)
 	if len(at.record) <= len(f.record) {
@@ -106,7 +106,8 @@ func (r *reader) resolveQuickly(from uint64, path string) (s subject, ok bool) {
 	}
 	ok, hasInode := r.recall(from, path, &s)
 	if !ok {
-		s.directory, ok = r.takeShortcut(from, before)
+		ok = r.takeShortcut(&r.shortcut, from, before)
+		s.directory = r.shortcut.directory
 	}
 	if ok && !hasInode {
 		s.node = r.lookup(s.directory, s.name)

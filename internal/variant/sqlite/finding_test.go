@@ -19,7 +19,7 @@ func crowdedCall(rng *rand.Rand, ops ...meta.Op) meta.Call {
 		for range 1 + rng.IntN(3) {
 			names = append(names, string(rune('a'+rng.IntN(2))))
 		}
-		return strings.Join(names, "/")
+		return strings.Join(names, []string{"/", "/", "/", "//", "/./"}[rng.IntN(5)])
 	}
 	call := meta.Call{Request: meta.Request{Op: ops[rng.IntN(len(ops))], Path: path(), ToPath: path(), Set: meta.SetMode}}
 	call.Mode = []uint32{0o777, 0o777, 0o770, 0o700}[rng.IntN(4)]

@@ -2,6 +2,7 @@ package sqlite
 
 import (
 	"crypto/rand"
+	"hash/maphash"
 	"math/bits"
 	"sync"
 	"sync/atomic"
@@ -35,6 +36,7 @@ type machine struct {
 	// Pages have a cache of their own, or they would soon push the records out.
 	pages                *cache
 	findings             findings
+	pathSeeds            [2]maphash.Seed
 	readers, prefetchers sync.Pool
 	// applied is the pin of the last round that is wholly applied.
 	applied atomic.Uint64
@@ -78,6 +80,7 @@ func (s *store) Start(leaseTime uint64, now time.Duration) (variant.Machine, err
 		findings:      takeFindings(r, findingCells),
 		cache:         newCache(r, share(cacheShare), recordShards, bytesPerRecordCell),
 		pages:         newCache(r, share(pageShare), pageShards, bytesPerPageCell),
+		pathSeeds:     [2]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()},
 		unstoredNames: newUnstoredNames(),
 		timers:        timers{sweep: leaseTime, leaseTime: leaseTime, roundAt: now},
 		purgedAt:      now,

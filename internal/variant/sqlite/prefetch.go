@@ -16,6 +16,9 @@ const prefetchStride = 48
 type prefetcher struct {
 	*reader
 	places []place
+	moving []*place // those that are not yet in their directories
+	// approaches is memory for the places, of which a call has at most two.
+	approaches [2 * prefetchStride]shortcut
 }
 
 // place is one of a call's places, and what is known of it so far.
@@ -26,13 +29,17 @@ type place struct {
 	// located says that the call needs the directory's record too.
 	located bool
 	// usual is false once the path has turned out to need a walk.
-	usual        bool
-	way          way
-	shortcutHash uint64
-	hasXattrs    bool // and the call names one
-	// trail is the scout's for the present step.
-	trail int
+	usual bool
+	// approach is the shortcut of the first reached bytes of before.
+	approach *shortcut
+	reached  int
 	subject
+
+	// What one step leaves for the next.
+	cacheHash uint64
+	trail     int
+	below     uint64 // the inode of the next directory
+	hasXattrs bool   // and the call names one
 }
 
 func (m *machine) Prefetch(calls []meta.Call) {
@@ -53,7 +60,7 @@ func (p *prefetcher) prefetch(calls []meta.Call) (err error) {
 		p.addPlaces(&calls[i])
 	}
 	now := p.applied.Load()
-	p.findDirectories()
+	p.findDirectories(now)
 	p.findEntries()
 	p.findInodes(now)
 	p.findXattrs()
@@ -93,31 +100,14 @@ func (p *prefetcher) eachUsual(step func(*place)) {
 	}
 }
 
-func (p *prefetcher) findDirectories() {
-	for i := range p.places {
-		at := &p.places[i]
-		at.before, at.name = splitPath(at.path)
-		if at.usual = isPlainName(at.name); at.usual {
-			at.shortcutHash = p.cache.expect(p.shortcutKey(at.from, at.before))
-		}
-	}
-	p.eachUsual(func(at *place) { p.cache.expectItem(at.shortcutHash, groupBytes+len(at.before)) })
-	p.eachUsual(func(at *place) {
-		at.directory, at.usual = p.takeShortcut(at.from, at.before)
-		at.way = p.way
-	})
-}
-
 func (p *prefetcher) findEntries() {
 	p.scout.reset()
-	p.eachUsual(func(at *place) { at.trail = p.scout.add(tableEntry, at.directory, at.name, reuse(at.located)) })
-	p.sendScout()
 	p.eachUsual(func(at *place) {
-		if t := &p.scout.trails[at.trail]; t.exists {
-			d := decoder(t.value)
-			at.number = d.uint()
-		}
+		at.directory = at.approach.directory
+		at.trail = p.scout.add(tableEntry, at.directory, at.name, reuse(at.located))
 	})
+	p.sendScout()
+	p.eachUsual(func(at *place) { at.number = p.scout.trails[at.trail].inode() })
 }
 
 // findInodes leaves in the cache the records that Apply will change, or that a handle
@@ -136,11 +126,10 @@ func (p *prefetcher) findInodes(now uint64) {
 	p.sendScout()
 	p.eachUsual(func(at *place) {
 		if at.exists() {
-			t := &p.scout.trails[at.trail]
-			if at.usual = t.exists; !t.exists { // a write has just destroyed it
+			if at.node = p.scout.trails[at.trail].node(); !at.exists() { // a write has just destroyed it
 				return
 			}
-			if at.node = decodeNode(at.number, t.value); len(t.value) > findingRecordBytes {
+			if len(at.record) > findingRecordBytes {
 				p.find(at.number) // its finding will send the call to the cache
 				p.get(tableEntry, at.directory, at.name)
 			}

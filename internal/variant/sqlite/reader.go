@@ -20,11 +20,11 @@ type reader struct {
 	viewedAt uint64 // the pin that was stored when the view was taken
 
 	// Scratch memory.
-	arena         []byte
-	key, shortcut encoder
-	way           way
-	scout         scout
-	search        search
+	arena    []byte
+	key      encoder
+	shortcut shortcut
+	scout    scout
+	search   search
 
 	// Scratch memory for listings.
 	merger              merger

@@ -34,6 +34,22 @@ type trail struct {
 	change int
 }
 
+// inode returns where an entry's trail leads, or 0.
+func (t *trail) inode() uint64 {
+	if d := decoder(t.value); t.exists {
+		return d.uint()
+	}
+	return 0
+}
+
+// node returns what an inode's trail found.
+func (t *trail) node() node {
+	if !t.exists {
+		return node{}
+	}
+	return decodeNode(keyNumber(t.key), t.value)
+}
+
 func (s *scout) reset() { s.trails, s.keys, s.values = s.trails[:0], s.keys[:0], s.values[:0] }
 
 // add asks for an inode, an entry or an xattr, and returns the index of its trail. No
