@@ -15,14 +15,11 @@ import (
 // SQLite's C interface directly, because database/sql does not offer the blob
 // handles that fetch a row without running a statement.
 type conn struct {
-	path string
-	tls  *libc.TLS
-	db   uintptr
-	blob uintptr // a handle on some row of the table blocks, or 0
-
-	// buffer is C memory through which every argument and result passes.
-	buffer      uintptr
-	bufferBytes int
+	*workspace // nil while it is parked
+	db         uintptr
+	blob       uintptr   // a handle on some row of the table blocks, or 0
+	footprint  footprint // the handle's
+	path       string
 }
 
 // The ways to open a database, as the query of its URI.
@@ -35,7 +32,8 @@ const pointerBytes = 8
 
 func connect(path, purpose, setup string) (*conn, error) {
 	installPageCache()
-	c := &conn{path: path, tls: libc.NewTLS()}
+	c := &conn{path: path}
+	c.wake()
 	uri := url.URL{Scheme: "file", Path: path, RawQuery: purpose}
 	out, name := c.stage(uri.String())
 	const flags = lib.SQLITE_OPEN_READWRITE | lib.SQLITE_OPEN_CREATE | lib.SQLITE_OPEN_URI | lib.SQLITE_OPEN_NOMUTEX
@@ -56,8 +54,7 @@ func connect(path, purpose, setup string) (*conn, error) {
 func (c *conn) close() {
 	lib.Xsqlite3_blob_close(c.tls, c.blob)
 	lib.Xsqlite3_close_v2(c.tls, c.db)
-	libc.Xfree(c.tls, c.buffer)
-	c.tls.Close()
+	c.park()
 }
 
 // reserve returns the first n bytes of the buffer, whose contents are lost.
@@ -107,7 +104,7 @@ func (c *conn) exec(sql string) error {
 func (c *conn) readBlock(row int64, dst []byte) ([]byte, error) {
 	if err := c.check(c.seekBlock(row)); err != nil {
 		lib.Xsqlite3_blob_close(c.tls, c.blob) // a handle that has failed cannot be moved
-		c.blob = 0
+		c.blob, c.footprint = 0, footprint{}
 		return dst, err
 	}
 	n := lib.Xsqlite3_blob_bytes(c.tls, c.blob)
@@ -124,7 +121,9 @@ func (c *conn) seekBlock(row int64) int32 {
 	out, names := c.stage(schema + table + column)
 	code := lib.Xsqlite3_blob_open(c.tls, c.db,
 		names, names+uintptr(len(schema)), names+uintptr(len(schema+table)), row, 0, out)
-	c.blob = libc.AtomicLoadPUintptr(out)
+	if c.blob = libc.AtomicLoadPUintptr(out); c.blob != 0 {
+		c.footprint = footprintOf(c.blob)
+	}
 	return code
 }
 

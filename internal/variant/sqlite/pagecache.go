@@ -137,6 +137,17 @@ func truncatePages(tls *libc.TLS, handle uintptr, from uint32) {
 	}
 }
 
+// expect fetches what SQLite keeps about the first few pages, which in most runs are
+// all that it holds.
+func (c *pageCache) expect() {
+	const pages, pageHeaderBytes = 4, 64
+	expectSlice(c.numbers)
+	for _, memory := range c.frames[:min(len(c.frames), pages)] {
+		expectBytes(recast[unsafe.Pointer](memory), frameBytes+pageHeaderBytes)
+		expectBytes(recast[unsafe.Pointer](memory+uintptr(frameBytes+c.dataBytes)), c.extraBytes)
+	}
+}
+
 func (c *pageCache) drop(tls *libc.TLS, i int) {
 	if c.spare != 0 {
 		libc.Xfree(tls, c.spare)

@@ -99,6 +99,7 @@ func openRun(dir string, id uint64, cache *blockCache) (*run, error) {
 func (r *run) close() {
 	for i := range r.readers {
 		if c := r.readers[i].conn; c != nil {
+			c.wake()
 			c.close()
 		}
 	}
@@ -127,7 +128,10 @@ func (r *run) read(row int64, buffer []byte) (data []byte, err error) {
 		if reader.conn, err = connect(r.path, forReading, ""); err != nil {
 			return nil, err
 		}
+	} else {
+		reader.conn.wake()
 	}
+	defer reader.conn.park()
 	if data, err = reader.conn.readBlock(row, buffer[:0]); err != nil {
 		return nil, err
 	}
