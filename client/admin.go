@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/emptypb"
 
@@ -77,10 +78,28 @@ func (c *cell) presentLink() *link {
 	return c.link
 }
 
-// ask calls one gateway, on a connection of its own unless the client has one.
+// kept returns a gRPC connection that lasts as long as the present link, or nil
+// if that is not to the given gateway.
+func (c *cell) kept(gateway int) *grpc.ClientConn {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	l := c.link
+	if l == nil || l.gateway != gateway {
+		return nil
+	}
+	if l.typed == nil {
+		if conn, err := c.gateways.open(gateway); err == nil {
+			l.typed = conn
+			context.AfterFunc(l.ctx, func() { _ = conn.Close() })
+		}
+	}
+	return l.typed
+}
+
+// ask calls one gateway, on a connection of its own unless the client keeps one.
 func (c *cell) ask(gateway int, call func(api.CellClient) error) error {
-	if l := c.presentLink(); l != nil && l.gateway == gateway {
-		return call(api.NewCellClient(l.conn))
+	if conn := c.kept(gateway); conn != nil {
+		return call(api.NewCellClient(conn))
 	}
 	conn, err := c.gateways.open(gateway)
 	if err != nil {

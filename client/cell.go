@@ -150,7 +150,7 @@ func (c *cell) add(session *stay, r *meta.Request, done func(*meta.Reply, error)
 // send queues an attempt. What gathers while the link is busy goes in one frame.
 func (c *cell) send(k *call) {
 	if c.unsent = append(c.unsent, k.tag); len(c.unsent) == 1 && c.link != nil {
-		c.link.wakeSender()
+		c.wakeSender(c.link)
 	}
 }
 

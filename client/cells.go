@@ -68,10 +68,10 @@ func (c *Client) followMoves(listed []CellConfig) {
 	}
 }
 
-// cellsIn reads the list that a gateway sends with api.CellsHeader.
-func cellsIn(header []string) (cells []CellConfig) {
-	for _, line := range header {
-		name, addresses, _ := strings.Cut(line, " ")
+// cellsIn reads the list that a gateway sends as api.KindCells.
+func cellsIn(list string) (cells []CellConfig) {
+	for line := range strings.Lines(list) {
+		name, addresses, _ := strings.Cut(strings.TrimSuffix(line, "\n"), " ")
 		cells = append(cells, CellConfig{Name: name, Gateways: strings.Split(addresses, " ")})
 	}
 	return cells

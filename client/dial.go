@@ -6,13 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
-	"google.golang.org/grpc/status"
 
 	"ledgerline/api"
 )
@@ -45,7 +45,7 @@ type gateways struct {
 
 func (g gateways) address(index int) string { return *g.addresses[index].Load() }
 
-// open returns a connection, which is made at its first use.
+// open returns a gRPC connection, for the calls that are not pipelined. It is made at its first use.
 func (g gateways) open(index int) (*grpc.ClientConn, error) {
 	return grpc.NewClient("passthrough:///"+g.address(index),
 		grpc.WithTransportCredentials(credentials.NewTLS(g.tls)),
@@ -65,29 +65,55 @@ func (g gateways) dial(ctx context.Context, index int, choosy bool) (*link, erro
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-	conn, err := g.open(index)
+	ctx, cancel := context.WithTimeout(ctx, handshakeTime)
+	defer cancel()
+	l, err := g.link(ctx, index, choosy)
+	if err != nil {
+		if ctx.Err() != nil {
+			err = errors.New("no answer")
+		}
+		return nil, fmt.Errorf("%s: %w", g.address(index), err)
+	}
+	return l, nil
+}
+
+func (g gateways) link(ctx context.Context, index int, choosy bool) (*link, error) {
+	raw, err := new(net.Dialer).DialContext(ctx, "tcp", g.address(index))
 	if err != nil {
 		return nil, err
 	}
-	l := newLink(index, conn)
-	ctx, cancel := context.WithTimeout(ctx, handshakeTime)
-	defer cancel()
+	config := g.tls.Clone()
+	config.NextProtos, config.DynamicRecordSizingDisabled = []string{api.BareProtocol}, true
+	l := newLink(index, tls.Client(raw, config))
 	stop := context.AfterFunc(ctx, l.cancel)
-	var pong *api.Frame
-	if l.stream, err = api.NewMetadataClient(conn).Pipeline(l.ctx, grpc.ForceCodecV2(api.Codec)); err == nil {
-		_ = l.stream.Send(new(api.Frame)) // Recv has the better error
-		pong, err = l.stream.Recv()
-	}
+	cutOff, err := l.greet()
 	if !stop() {
-		err = errors.New("no answer")
-	} else if choosy && pong.GetCutOff() {
+		err = ctx.Err()
+	} else if choosy && cutOff {
 		err = errors.New("it cannot hear the monitor")
 	}
 	if err != nil {
 		l.cancel()
-		return nil, fmt.Errorf("%s: %s", g.address(index), status.Convert(err).Message())
+		return nil, err
 	}
 	return l, nil
+}
+
+// greet pings a new link, and reads what the gateway says of the cluster and of itself.
+func (l *link) greet() (cutOff bool, err error) {
+	if err := l.conn.Handshake(); err != nil {
+		return false, err
+	}
+	_, _ = l.conn.Write(api.AppendBare(nil, api.KindItems, nil)) // the read has the better error
+	kind, cells, err := l.frames.Next()
+	if err != nil {
+		return false, err
+	} else if kind != api.KindCells {
+		return false, fmt.Errorf("its first frame is of kind %d", kind)
+	}
+	l.listed = cellsIn(string(cells))
+	kind, _, err = l.frames.Next()
+	return kind == api.KindCutOff, err
 }
 
 // connect tours the gateways, from the given one, until one answers. It returns

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"crypto/tls"
 	"math/rand/v2"
 	"time"
 	"unsafe"
@@ -28,23 +29,30 @@ const (
 	paceGap   = time.Millisecond
 )
 
-// link is one Pipeline to one gateway, with a goroutine for each direction.
+// link is one bare pipeline to one gateway. It has a goroutine that receives, and
+// one that sends only while there is something to send.
 //
 // A link that is in doubt stays in use until another is ready, and is kept if it
 // recovers first. So a gateway that is merely slow loses no work to its clients'
 // impatience.
 type link struct {
 	gateway int
-	conn    *grpc.ClientConn
-	stream  api.Metadata_PipelineClient
-	ctx     context.Context
-	cancel  context.CancelFunc
-	wake    chan struct{} // there is something to send
+	conn    *tls.Conn
+	frames  api.BareReader
+	// listed is what the gateway said of the cluster.
+	listed []CellConfig
+	// frame belongs to the sender.
+	frame  []byte
+	ctx    context.Context
+	cancel context.CancelFunc
 	// rivals takes a link to a gateway that is doing better than this one.
 	rivals chan *link
 
 	// The cell's lock guards the rest.
 	inFlight int
+	sending  bool
+	// typed is a gRPC connection to the same gateway, once one has been needed.
+	typed *grpc.ClientConn
 	// silence is counted in sweeps, so that it skips the client's own stalls.
 	silence  time.Duration
 	wantPing bool
@@ -52,14 +60,20 @@ type link struct {
 	stopSearch context.CancelFunc
 }
 
-func newLink(gateway int, conn *grpc.ClientConn) *link {
-	l := &link{gateway: gateway, conn: conn, wake: make(chan struct{}, 1), rivals: make(chan *link)}
+func newLink(gateway int, conn *tls.Conn) *link {
+	l := &link{gateway: gateway, conn: conn, frames: api.BareReader{From: conn, MaxBodyBytes: api.MaxReplyFrameBytes}, rivals: make(chan *link)}
 	l.ctx, l.cancel = context.WithCancel(context.Background())
-	context.AfterFunc(l.ctx, func() { _ = conn.Close() })
+	context.AfterFunc(l.ctx, func() { _ = conn.NetConn().Close() }) // TLS's farewell could block
 	return l
 }
 
-func (l *link) wakeSender() { signal(l.wake) }
+// wakeSender is for use under the cell's lock.
+func (c *cell) wakeSender(l *link) {
+	if !l.sending {
+		l.sending = true
+		go c.transmit(l)
+	}
+}
 
 func signal(c chan<- struct{}) {
 	select {
@@ -96,15 +110,13 @@ func (c *cell) run() {
 // adopt makes l, which may be nil, the link that takes new attempts.
 func (c *cell) adopt(l *link) {
 	if l != nil {
-		header, _ := l.stream.Header() // it came before the answer to the first ping
-		listed := cellsIn(header.Get(api.CellsHeader))
-		c.client.learn(listed)
-		c.client.followMoves(listed)
+		c.client.learn(l.listed)
+		c.client.followMoves(l.listed)
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.link, c.dialError = l, nil; l != nil {
-		go c.transmit(l)
+		c.wakeSender(l)
 		go c.receive(l)
 	}
 }
@@ -143,28 +155,18 @@ func (c *cell) watchSilence(l *link) {
 	switch l.silence += sweepEvery; l.silence {
 	case pingAfter:
 		l.wantPing = true
-		l.wakeSender()
+		c.wakeSender(l)
 	case doubtAfter:
 		c.doubt(l)
 	}
 }
 
 func (c *cell) transmit(l *link) {
-	defer l.cancel()
-	var frame api.Frame
-	for {
-		for c.fill(l, &frame) {
-			if l.stream.Send(&frame) != nil {
-				return
-			}
-			if c.busy(l) {
-				time.Sleep(paceGap)
-			}
-		}
-		select {
-		case <-l.wake:
-		case <-l.ctx.Done():
-			return
+	for c.fill(l) {
+		if _, err := l.conn.Write(api.SealBare(l.frame, api.KindItems)); err != nil {
+			l.cancel()
+		} else if c.busy(l) {
+			time.Sleep(paceGap)
 		}
 	}
 }
@@ -177,52 +179,71 @@ func (c *cell) busy(l *link) bool {
 	return l.inFlight >= busyCalls && len(c.unsent) < busyCalls
 }
 
-// fill moves unsent calls into a frame, and reports whether it should be sent.
-func (c *cell) fill(l *link, frame *api.Frame) bool {
+// fill moves unsent calls into the link's frame, and reports whether it should be sent.
+// If not, the sender must end.
+func (c *cell) fill(l *link) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if l != c.link || l.ctx.Err() != nil {
-		return false
-	}
-	frame.Items = frame.Items[:0]
-	if l.wantPing {
+	l.frame = append(l.frame[:0], make([]byte, api.BareHeaderBytes)...)
+	l.sending = l == c.link && l.ctx.Err() == nil && (l.wantPing || len(c.unsent) > 0)
+	if !l.sending || l.wantPing {
 		l.wantPing = false
-		return true
+		return l.sending
 	}
 	at, taken := now(), 0
-	for ; taken < min(len(c.unsent), api.MaxFrameItems) && len(frame.Items) < api.MaxFrameBytes-meta.MaxRequestBytes; taken++ {
+	for ; taken < min(len(c.unsent), api.MaxFrameItems) && len(l.frame) < api.MaxFrameBytes-meta.MaxRequestBytes; taken++ {
 		if k := c.calls[c.unsent[taken]]; k != nil {
-			frame.Items = api.AppendItem(frame.Items, k.tag, k.request)
+			l.frame = api.AppendItem(l.frame, k.tag, k.request)
 			k.link, k.sentAt = l, at
 			k.attempts++
 			l.inFlight++
 		}
 	}
 	c.unsent = c.unsent[:copy(c.unsent, c.unsent[taken:])]
-	return taken > 0
+	return true
 }
 
 // receive takes a link's replies, and recalls its other attempts when it ends.
 func (c *cell) receive(l *link) {
 	defer context.AfterFunc(c.ctx, l.cancel)()
-	var frame api.Frame
-	take := func() { c.take(l, &frame) }
-	for l.stream.RecvMsg(&frame) == nil {
-		c.report(take)
+	for {
+		kind, body, err := l.frames.Next()
+		if err != nil {
+			break
+		}
+		c.report(func() { c.take(l, kind, body) })
 	}
 	l.cancel()
 	c.report(func() { c.recall(l) })
 }
 
-func (c *cell) take(l *link, frame *api.Frame) {
+func (c *cell) take(l *link, kind api.Kind, body []byte) {
+	switch kind {
+	case api.KindItems, api.KindCutOff:
+		c.heard(l, kind == api.KindCutOff)
+		c.takeReplies(l, body)
+		c.sweepIfIdle()
+	case api.KindProbe:
+		l.wantPing = true
+		c.wakeSender(l)
+	default:
+		l.cancel()
+	}
+}
+
+// heard takes a frame as a sign of life.
+func (c *cell) heard(l *link, cutOff bool) {
 	l.silence = 0
-	if frame.CutOff && l == c.link {
+	if cutOff && l == c.link {
 		c.doubt(l)
 	} else if l.stopSearch != nil {
 		l.stopSearch()
 		l.stopSearch = nil
 	}
-	for items := frame.Items; len(items) > 0; {
+}
+
+func (c *cell) takeReplies(l *link, items []byte) {
+	for len(items) > 0 {
 		tag, reply, rest, ok := api.CutItem(items)
 		if !ok || len(reply) == 0 {
 			l.cancel()

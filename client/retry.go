@@ -124,6 +124,13 @@ func (c *cell) keepSweeping() {
 	c.sweeping = true
 }
 
+// sweepIfIdle brings the last sweep forward, so that a lone request costs no timer's firing.
+func (c *cell) sweepIfIdle() {
+	if len(c.calls) == 0 && c.sweeping && c.sweeper.Stop() {
+		c.sweep()
+	}
+}
+
 // sweep ends the calls whose patience has run out, and sends those that have rested.
 func (c *cell) sweep() {
 	at := now()

@@ -78,7 +78,7 @@ func FuzzPipeline(f *testing.F) {
 		g := &gateway{Voter: voter.New(env), guests: newGuests(), post: func(event func()) { event() }}
 		g.Receive(monitor, &wire.Message{Body: &wire.Message_History{History: new(wire.History)}})
 		g.Receive(monitor, &wire.Message{Body: &wire.Message_View{View: &wire.View{Leader: monitor.ID}}})
-		p := newPipeline(g, &identity{encoded: caller.Append(nil), account: a})
+		p := newPipeline(g, &identity{encoded: caller.Append(nil), account: a}, func() {})
 		asked, answered := map[uint64]int{}, map[uint64]int{}
 		if p.accept(items) == nil {
 			countTags(items, asked)

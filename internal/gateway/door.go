@@ -10,6 +10,7 @@ import (
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc/credentials"
 
+	"ledgerline/api"
 	"ledgerline/internal/pki"
 	"ledgerline/meta"
 )
@@ -39,14 +40,18 @@ func (l pacedListener) Accept() (net.Conn, error) {
 // door shakes hands with clients, and keeps their accounts.
 type door struct {
 	credentials.TransportCredentials
-	guests   *guests
+	guests *guests
+	// serveBare takes the connections that did not ask for gRPC.
+	serveBare func(net.Conn, *socket, *identity)
+
 	mu       sync.Mutex
 	accounts map[string]*account
 }
 
 // ServerHandshake implements credentials.TransportCredentials.
 func (d *door) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	conn, info, err := d.TransportCredentials.ServerHandshake(raw)
+	under := &socket{Conn: raw}
+	conn, info, err := d.TransportCredentials.ServerHandshake(under)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -64,7 +69,12 @@ func (d *door) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, er
 		d.leave(a)
 		return nil, nil, err
 	}
-	return &countedConn{conn, sync.OnceFunc(func() { d.leave(a); d.guests.forget(who) })}, who, nil
+	conn = &countedConn{conn, sync.OnceFunc(func() { d.leave(a); d.guests.forget(who) })}
+	if secured.State.NegotiatedProtocol == api.BareProtocol {
+		d.serveBare(conn, under, who)
+		return nil, nil, credentials.ErrConnDispatched
+	}
+	return conn, who, nil
 }
 
 func (d *door) enter(caller meta.Caller) *account {

@@ -40,8 +40,10 @@ const (
 	maxMessageBytes = api.MaxFrameBytes + 16
 	maxHeaderBytes  = 8 << 10
 	handshakeTime   = 10 * time.Second
-	// quietTime is how long a connection may be silent before it is pinged.
+	// quietTime is how long a connection may be silent before it is probed, and
+	// probeTime how long it then has to answer.
 	quietTime = time.Minute
+	probeTime = 20 * time.Second
 
 	// cutOffTicks without a view is longer than an election takes.
 	cutOffTicks = int(time.Second / node.Tick)
@@ -77,13 +79,15 @@ func New(env node.Env, post func(func()), listener net.Listener, config *tls.Con
 	g := &gateway{Voter: voter.New(env), id: env.Self().ID, cells: cells, post: post, health: health.NewServer(), guests: newGuests()}
 	g.copier = copier{send: env.Send}
 	g.showHealth()
+	config = g.guests.guard(config)
+	config.NextProtos, config.DynamicRecordSizingDisabled = []string{api.BareProtocol}, true // gRPC adds its own
 	server := grpc.NewServer(
-		grpc.Creds(&door{TransportCredentials: credentials.NewTLS(g.guests.guard(config)), guests: g.guests, accounts: map[string]*account{}}),
+		grpc.Creds(&door{TransportCredentials: credentials.NewTLS(config), guests: g.guests, serveBare: g.serveBare, accounts: map[string]*account{}}),
 		grpc.InTapHandle(admitStream), grpc.ForceServerCodecV2(api.Codec),
 		grpc.StaticStreamWindowSize(streamWindowBytes), grpc.StaticConnWindowSize(connectionWindowBytes),
 		grpc.ReadBufferSize(0), // TLS has a buffer already
 		grpc.MaxRecvMsgSize(maxMessageBytes), grpc.MaxHeaderListSize(maxHeaderBytes),
-		grpc.ConnectionTimeout(handshakeTime), grpc.KeepaliveParams(keepalive.ServerParameters{Time: quietTime}),
+		grpc.ConnectionTimeout(handshakeTime), grpc.KeepaliveParams(keepalive.ServerParameters{Time: quietTime, Timeout: probeTime}),
 	)
 	api.RegisterMetadataServer(server, metadataService{gateway: g})
 	api.RegisterCellServer(server, cellService{gateway: g})
@@ -92,6 +96,7 @@ func New(env node.Env, post func(func()), listener net.Listener, config *tls.Con
 	go func() {
 		err := server.Serve(pace(listener))
 		server.Stop()
+		g.guests.dismiss()
 		if !errors.Is(err, net.ErrClosed) {
 			post(func() { env.Fail(fmt.Errorf("serving clients: %w", err)) })
 		}

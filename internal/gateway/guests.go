@@ -78,6 +78,15 @@ func (g *guests) forget(who *identity) {
 	delete(g.present, who)
 }
 
+// dismiss closes every connection. No handshake may be under way.
+func (g *guests) dismiss() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for _, conn := range g.present {
+		_ = conn.Close()
+	}
+}
+
 func (g *guests) isRevoked(serial string) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()

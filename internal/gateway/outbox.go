@@ -20,7 +20,8 @@ const (
 // large replies give way to a code that says so.
 type outbox struct {
 	account *account
-	filled  chan struct{}
+	// wake tells the sender to drain. It never blocks.
+	wake func()
 
 	mu     sync.Mutex
 	room   sync.Cond
@@ -39,8 +40,8 @@ type outbox struct {
 
 var spareFrames = sync.Pool{New: func() any { return new([]byte) }}
 
-func (o *outbox) init(a *account) {
-	o.account, o.filled, o.room.L = a, make(chan struct{}, 1), &o.mu
+func (o *outbox) init(a *account, wake func()) {
+	o.account, o.wake, o.room.L = a, wake, &o.mu
 }
 
 func (o *outbox) expect(answers int) {
@@ -87,14 +88,6 @@ func (o *outbox) count(bytes int) {
 }
 
 func (o *outbox) overdrawn() bool { return o.account.replyBytes.Load() > o.account.quota.replyBytes }
-
-// wake tells the sender to drain.
-func (o *outbox) wake() {
-	select {
-	case o.filled <- struct{}{}:
-	default:
-	}
-}
 
 // awaitRoom waits until the client has read enough, and reports whether the stream goes on.
 func (o *outbox) awaitRoom() bool {

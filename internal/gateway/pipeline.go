@@ -14,7 +14,7 @@ import (
 	"ledgerline/meta"
 )
 
-// pipeline is one Pipeline stream. It has a goroutine for each direction.
+// pipeline is one stream of frames, over gRPC or bare.
 type pipeline struct {
 	gateway *gateway
 	who     *identity
@@ -23,18 +23,24 @@ type pipeline struct {
 	stirred bool
 }
 
-// Pipeline implements api.MetadataServer.
+// Pipeline implements api.MetadataServer, with a goroutine for each direction.
 func (s metadataService) Pipeline(stream api.Metadata_PipelineServer) error {
 	if err := stream.SetHeader(metadata.MD{api.CellsHeader: s.cells}); err != nil {
 		return err
 	}
-	p := newPipeline(s.gateway, identityOf(stream.Context()))
+	filled := make(chan struct{}, 1)
+	p := newPipeline(s.gateway, identityOf(stream.Context()), func() {
+		select {
+		case filled <- struct{}{}:
+		default:
+		}
+	})
 	defer p.outbox.close()
 	go func() { p.outbox.finish(p.receive(stream)) }()
 	var frame api.Frame
 	for {
 		select {
-		case <-p.outbox.filled:
+		case <-filled:
 		case <-stream.Context().Done():
 			return stream.Context().Err()
 		}
@@ -49,9 +55,9 @@ func (s metadataService) Pipeline(stream api.Metadata_PipelineServer) error {
 	}
 }
 
-func newPipeline(g *gateway, who *identity) *pipeline {
+func newPipeline(g *gateway, who *identity, wake func()) *pipeline {
 	p := &pipeline{gateway: g, who: who}
-	p.outbox.init(who.account)
+	p.outbox.init(who.account, wake)
 	return p
 }
 
