@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
-	"slices"
 
 	"ledgerline/meta"
 )
@@ -60,8 +59,6 @@ func AppendBare(dst []byte, kind Kind, body []byte) []byte {
 type BareReader struct {
 	From         io.Reader
 	MaxBodyBytes int
-	// Buffer, if not nil, gives the memory in which a body is read, of any capacity.
-	Buffer func() []byte
 
 	header [BareHeaderBytes]byte
 	body   []byte
@@ -78,11 +75,8 @@ func (r *BareReader) Next() (kind Kind, body []byte, err error) {
 	if size > r.MaxBodyBytes {
 		return 0, nil, fmt.Errorf("%w: a frame holds at most %d bytes", meta.Invalid, r.MaxBodyBytes)
 	}
-	if r.body == nil && r.Buffer != nil {
-		r.body = r.Buffer()
-	}
-	if len(r.body) != size {
-		r.body = slices.Grow(r.body[:0], size)[:size]
+	if r.body == nil {
+		r.body = make([]byte, size)
 	}
 	if err := r.fill(r.body, BareHeaderBytes); err != nil {
 		return 0, nil, err

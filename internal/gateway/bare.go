@@ -5,67 +5,93 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"strings"
+	"os"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"ledgerline/api"
 	"ledgerline/meta"
 )
 
-// bare is a connection that speaks api.BareProtocol. It has a goroutine that
-// sends only while there is something to send.
+// bare is a connection that speaks api.BareProtocol. Its lane does its work, and
+// it has a goroutine of its own only while it waits for its client to read.
 type bare struct {
 	*pipeline
-	conn   net.Conn
+	lane   *lane
+	number uint64 // in the lane
+	secure net.Conn
 	socket *socket
 	frames api.BareReader
-	// wakes is above zero while a sender runs, and for good once one has ended the connection.
+	// wakes is above zero while it has a sender, and for good once that has ended it.
 	wakes atomic.Int64
-
 	// silences counts the calls of checkSilence since a frame came or replies were taken.
 	silences atomic.Int64
-	watch    *time.Timer
 }
 
 // serveBare takes over a connection that the door has let in.
-func (g *gateway) serveBare(conn net.Conn, socket *socket, who *identity) {
-	b := &bare{conn: conn, socket: socket}
-	b.frames = api.BareReader{From: conn, MaxBodyBytes: api.MaxFrameBytes, Buffer: func() []byte { return *spareFrames.Get().(*[]byte) }}
+func (g *gateway) serveBare(secure net.Conn, socket *socket, who *identity) {
+	b := &bare{secure: secure, socket: socket}
+	b.lane, b.number = g.lanes.next()
 	b.pipeline = newPipeline(g, who, b.wake)
-	b.watch = time.AfterFunc(probeTime, b.checkSilence)
-	var cells strings.Builder
+	b.frames = api.BareReader{From: secure, MaxBodyBytes: api.MaxFrameBytes}
+	socket.polled = true
+	_ = socket.control(func(fd int) error {
+		// As gRPC does, give up on a peer that acknowledges nothing.
+		return unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(probeTime.Milliseconds()))
+	})
+	var cells []byte
 	for _, cell := range g.cells {
-		cells.WriteString(cell + "\n")
+		cells = append(append(cells, cell...), '\n')
 	}
-	if b.write(api.KindCells, []byte(cells.String())) != nil {
-		b.hangUp()
+	b.write(api.KindCells, cells)
+	b.lane.join(b)
+	b.wake()
+	// TLS may have read frames with the handshake, and no poller would tell of those.
+	if b.receive() {
+		b.listen()
+	}
+}
+
+func (b *bare) listen() {
+	if err := b.lane.listen(b); err != nil {
+		b.stopReading(err)
+	}
+}
+
+// takeTurn reads some of what has come, unless the client has too many replies unread.
+func (b *bare) takeTurn() {
+	if b.outbox.hasRoom() {
+		b.socket.readable = turnBytes
+		b.receive()
 		return
 	}
-	go b.receive()
+	b.lane.ignore(b)
+	go func() {
+		if b.outbox.awaitRoom() {
+			b.listen()
+		}
+	}()
 }
 
-// receive takes frames until the client has no more, or sends a bad one.
-func (b *bare) receive() {
-	var err error
-	for err == nil && b.outbox.awaitRoom() {
-		err = b.take()
+// receive takes every whole frame that can be read now, and reports whether more may come.
+func (b *bare) receive() bool {
+	for {
+		kind, items, err := b.frames.Next()
+		if err == os.ErrDeadlineExceeded {
+			return true
+		} else if err == nil {
+			err = b.take(kind, items)
+		}
+		if err != nil {
+			b.stopReading(err)
+			return false
+		}
 	}
-	switch {
-	case err == io.EOF:
-		err = nil
-	case !errors.As(err, new(meta.Code)):
-		b.hangUp()
-	}
-	b.outbox.finish(err)
 }
 
-func (b *bare) take() error {
-	kind, items, err := b.frames.Next()
-	if err != nil {
-		return err
-	}
-	defer func() { spareFrames.Put(new(items[:0])) }()
+func (b *bare) take(kind api.Kind, items []byte) error {
 	b.silences.Store(0)
 	if kind != api.KindItems {
 		return fmt.Errorf("%w: a client sends no frame of kind %d", meta.Invalid, kind)
@@ -73,58 +99,91 @@ func (b *bare) take() error {
 	return b.accept(items)
 }
 
+// stopReading still gives a client that can hear them the replies that it is owed.
+func (b *bare) stopReading(err error) {
+	b.lane.ignore(b)
+	if err == io.EOF {
+		err = nil
+	} else if !errors.As(err, new(meta.Code)) {
+		b.hangUp()
+	}
+	b.outbox.finish(err)
+}
+
 func (b *bare) wake() {
 	if b.wakes.Add(1) == 1 {
+		b.lane.schedule(b)
+	}
+}
+
+// sendAtOnce is the usual case of send: one frame, for which the kernel has room.
+func (b *bare) sendAtOnce() {
+	wakes := b.wakes.Load()
+	if items := b.outbox.take(); items != nil {
+		b.writeReplies(*items)
+		b.outbox.sent(items)
+	}
+	if !b.socket.flushAtOnce() || !b.outbox.idle() || b.wakes.Add(-wakes) > 0 {
 		go b.send()
 	}
 }
 
 func (b *bare) send() {
 	for wakes := b.wakes.Load(); wakes > 0; wakes = b.wakes.Add(-wakes) {
-		finished, err := b.outbox.drain(b.writeReplies)
-		if !finished {
-			continue
+		finished, err := true, b.socket.flush()
+		if err == nil {
+			finished, err = b.outbox.drain(func(items []byte) error {
+				b.writeReplies(items)
+				return b.socket.flush()
+			})
 		}
-		if errors.As(err, new(meta.Code)) {
-			_ = b.write(api.KindFailure, []byte(err.Error()))
+		if finished {
+			b.end(err)
+			return
 		}
-		b.outbox.close()
-		b.hangUp()
-		return
 	}
 }
 
-func (b *bare) writeReplies(items []byte) error {
-	kind := api.KindItems
+func (b *bare) end(err error) {
+	if errors.As(err, new(meta.Code)) {
+		b.write(api.KindFailure, []byte(err.Error()))
+		_ = b.socket.flush()
+	}
+	b.outbox.close()
+	b.hangUp()
+}
+
+func (b *bare) writeReplies(items []byte) {
+	b.silences.Store(0)
 	if b.gateway.cutOff.Load() {
-		kind = api.KindCutOff
+		b.write(api.KindCutOff, items)
+	} else {
+		b.write(api.KindItems, items)
 	}
-	defer b.silences.Store(0)
-	return b.write(kind, items)
 }
 
-func (b *bare) write(kind api.Kind, body []byte) error {
+// write leaves a frame for the sender to flush. It fails only on a connection
+// that has ended, of which the reader hears too.
+func (b *bare) write(kind api.Kind, body []byte) {
 	frame := spareFrames.Get().(*[]byte)
-	defer spareFrames.Put(frame)
-	encoded := api.AppendBare(*frame, kind, body)
-	*frame = encoded[:0]
-	return b.socket.writeThrough(b.conn, encoded)
+	*frame = api.AppendBare(*frame, kind, body)
+	_, _ = b.secure.Write(*frame)
+	recycle(frame)
 }
 
-// checkSilence probes a client that has been silent for quietTime, and hangs up if that does not help.
+// checkSilence is called every probeTime. It probes a client that has been silent
+// for quietTime, and hangs up if that has not helped by the next call.
 func (b *bare) checkSilence() {
 	switch silence := time.Duration(b.silences.Add(1)-1) * probeTime; {
 	case silence > quietTime:
-		b.hangUp()
+		b.socket.sever()
 	case silence == quietTime:
-		b.watch.Reset(probeTime)
-		_ = b.write(api.KindProbe, nil)
-	default:
-		b.watch.Reset(probeTime)
+		b.write(api.KindProbe, nil)
+		b.wake()
 	}
 }
 
 func (b *bare) hangUp() {
-	b.watch.Stop()
-	_ = b.conn.Close()
+	b.lane.leave(b)
+	_ = b.secure.Close()
 }

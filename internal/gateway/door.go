@@ -50,7 +50,10 @@ type door struct {
 
 // ServerHandshake implements credentials.TransportCredentials.
 func (d *door) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	under := &socket{Conn: raw}
+	under, err := newSocket(raw)
+	if err != nil {
+		return nil, nil, err
+	}
 	conn, info, err := d.TransportCredentials.ServerHandshake(under)
 	if err != nil {
 		return nil, nil, err
@@ -65,7 +68,7 @@ func (d *door) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, er
 		return nil, nil, fmt.Errorf("%s has too many connections", caller.Name)
 	}
 	who := &identity{TLSInfo: secured, admin: caller.Admin, encoded: caller.Append(nil), account: a}
-	if err := d.guests.admit(who, raw); err != nil {
+	if err := d.guests.admit(who, under); err != nil {
 		d.leave(a)
 		return nil, nil, err
 	}

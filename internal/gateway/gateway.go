@@ -2,9 +2,9 @@
 // is from its certificate, checks every request, and bounds what each caller
 // can make it hold.
 //
-// Clients are served on goroutines of their own, which decode, check and encode.
-// The actor only submits checked calls and copies replies into outboxes, once a
-// frame and once a burst.
+// Other goroutines than the actor's decode, check and encode: gRPC's, and the
+// lanes that serve bare pipelines. The actor only submits checked calls and
+// copies replies into outboxes, once a frame and once a burst.
 package gateway
 
 import (
@@ -49,7 +49,7 @@ const (
 	cutOffTicks = int(time.Second / node.Tick)
 )
 
-// gateway is the actor. Other goroutines use only post, cutOff, overQuota, guests and the constant id and cells.
+// gateway is the actor. Other goroutines use only post, cutOff, overQuota, guests, lanes and the constant id and cells.
 type gateway struct {
 	*voter.Voter
 	id     string
@@ -58,6 +58,7 @@ type gateway struct {
 	health *health.Server
 	cutOff atomic.Bool
 	guests *guests
+	lanes  *lanes
 	// overQuota and turnedAway count the requests that never reached the voter.
 	overQuota  atomic.Uint64
 	turnedAway uint64
@@ -76,7 +77,11 @@ func New(env node.Env, post func(func()), listener net.Listener, config *tls.Con
 	if config.ClientAuth != tls.RequireAndVerifyClientCert && config.VerifyConnection == nil {
 		return nil, errors.New("the gateway's TLS configuration does not verify clients")
 	}
-	g := &gateway{Voter: voter.New(env), id: env.Self().ID, cells: cells, post: post, health: health.NewServer(), guests: newGuests()}
+	lanes, err := openLanes()
+	if err != nil {
+		return nil, err
+	}
+	g := &gateway{Voter: voter.New(env), id: env.Self().ID, cells: cells, post: post, health: health.NewServer(), guests: newGuests(), lanes: lanes}
 	g.copier = copier{send: env.Send}
 	g.showHealth()
 	config = g.guests.guard(config)
@@ -96,7 +101,7 @@ func New(env node.Env, post func(func()), listener net.Listener, config *tls.Con
 	go func() {
 		err := server.Serve(pace(listener))
 		server.Stop()
-		g.guests.dismiss()
+		g.lanes.close()
 		if !errors.Is(err, net.ErrClosed) {
 			post(func() { env.Fail(fmt.Errorf("serving clients: %w", err)) })
 		}

@@ -4,7 +4,6 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
-	"net"
 	"sync"
 	"time"
 
@@ -15,7 +14,7 @@ import (
 // by the cell's agreed time, has expired. The gateway's own clock has no say.
 type guests struct {
 	mu      sync.Mutex
-	present map[*identity]net.Conn
+	present map[*identity]*socket
 	// revoked only grows, and now only rises, so a deposed leader undoes nothing.
 	revoked map[string]bool
 	now     time.Time
@@ -24,7 +23,7 @@ type guests struct {
 }
 
 func newGuests() *guests {
-	return &guests{present: map[*identity]net.Conn{}, revoked: map[string]bool{}}
+	return &guests{present: map[*identity]*socket{}, revoked: map[string]bool{}}
 }
 
 func (g *guests) objection(certificate *x509.Certificate) error {
@@ -53,7 +52,7 @@ func (g *guests) guard(config *tls.Config) *tls.Config {
 }
 
 // admit looks again, since news may have come during the handshake.
-func (g *guests) admit(who *identity, conn net.Conn) error {
+func (g *guests) admit(who *identity, conn *socket) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	err := g.objection(who.certificate())
@@ -76,15 +75,6 @@ func (g *guests) forget(who *identity) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	delete(g.present, who)
-}
-
-// dismiss closes every connection. No handshake may be under way.
-func (g *guests) dismiss() {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	for _, conn := range g.present {
-		_ = conn.Close()
-	}
 }
 
 func (g *guests) isRevoked(serial string) bool {
@@ -128,6 +118,6 @@ func (g *guests) sweep() {
 		}
 		who.barred.Store(true)
 		delete(g.present, who)
-		go conn.Close() // which waits for the connection's reader and writer
+		conn.sever()
 	}
 }

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"slices"
 	"sync"
 
 	"ledgerline/api"
@@ -33,12 +34,14 @@ type outbox struct {
 	finished bool
 	failure  error
 	closed   bool
-
-	// sending belongs to drain.
-	sending []*[]byte
 }
 
 var spareFrames = sync.Pool{New: func() any { return new([]byte) }}
+
+func recycle(frame *[]byte) {
+	*frame = (*frame)[:0]
+	spareFrames.Put(frame)
+}
 
 func (o *outbox) init(a *account, wake func()) {
 	o.account, o.wake, o.room.L = a, wake, &o.mu
@@ -89,34 +92,62 @@ func (o *outbox) count(bytes int) {
 
 func (o *outbox) overdrawn() bool { return o.account.replyBytes.Load() > o.account.quota.replyBytes }
 
+func (o *outbox) full() bool { return o.bytes > pauseBytes || o.bytes > 0 && o.overdrawn() }
+
+func (o *outbox) hasRoom() bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return !o.full()
+}
+
 // awaitRoom waits until the client has read enough, and reports whether the stream goes on.
 func (o *outbox) awaitRoom() bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	for !o.closed && (o.bytes > pauseBytes || o.bytes > 0 && o.overdrawn()) {
+	for !o.closed && o.full() {
 		o.room.Wait()
 	}
 	return !o.closed
 }
 
+// take returns the oldest frame, if any. Its bytes are counted until sent.
+func (o *outbox) take() *[]byte {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if len(o.frames) == 0 {
+		return nil
+	}
+	items := o.frames[0]
+	o.frames = slices.Delete(o.frames, 0, 1)
+	return items
+}
+
+func (o *outbox) sent(items *[]byte) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.count(-len(*items))
+	o.room.Signal()
+	recycle(items)
+}
+
+// idle reports that drain would have nothing to do.
+func (o *outbox) idle() bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return len(o.frames) == 0 && !o.finished
+}
+
 // drain sends the frames. It reports whether the stream has finished, and its error.
 func (o *outbox) drain(send func(items []byte) error) (finished bool, err error) {
-	o.mu.Lock()
-	o.frames, o.sending = o.sending[:0], o.frames
-	finished, failure := o.finished && o.owed == 0, o.failure
-	o.mu.Unlock()
-	for i, items := range o.sending {
+	for items := o.take(); items != nil; items = o.take() {
 		if err := send(*items); err != nil {
 			return true, err
 		}
-		o.mu.Lock()
-		o.count(-len(*items))
-		o.room.Signal()
-		o.mu.Unlock()
-		*items, o.sending[i] = (*items)[:0], nil
-		spareFrames.Put(items)
+		o.sent(items)
 	}
-	return finished, failure
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.finished && o.owed == 0 && len(o.frames) == 0, o.failure
 }
 
 // finish ends the stream with err, once what it has asked has been answered.
@@ -127,11 +158,11 @@ func (o *outbox) finish(err error) {
 	o.wake()
 }
 
-// close drops the replies, and those still to come.
+// close drops the replies, and those still to come. It is for the sender.
 func (o *outbox) close() {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.closed, o.frames, o.sending = true, nil, nil
+	o.closed, o.frames = true, nil
 	o.count(-o.bytes)
 	o.room.Signal()
 }

@@ -29,12 +29,7 @@ func (s metadataService) Pipeline(stream api.Metadata_PipelineServer) error {
 		return err
 	}
 	filled := make(chan struct{}, 1)
-	p := newPipeline(s.gateway, identityOf(stream.Context()), func() {
-		select {
-		case filled <- struct{}{}:
-		default:
-		}
-	})
+	p := newPipeline(s.gateway, identityOf(stream.Context()), func() { signal(filled) })
 	defer p.outbox.close()
 	go func() { p.outbox.finish(p.receive(stream)) }()
 	var frame api.Frame

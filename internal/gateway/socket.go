@@ -1,54 +1,134 @@
 package gateway
 
 import (
+	"errors"
 	"io"
 	"net"
+	"os"
 	"sync"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"ledgerline/api"
 )
 
-// recordBytes is the most that TLS puts in one record.
-const recordBytes = 16 << 10
+const (
+	// turnBytes is how much one connection may read before the others of its lane have a turn.
+	turnBytes = 64 << 10
+	// maxHeldBytes is far above the one frame that a sender leaves. Only a client
+	// that asks TLS for new keys without end, and never reads, can reach it.
+	maxHeldBytes = 2 * api.MaxReplyFrameBytes
+)
 
-// socket lies under a client's TLS, which would otherwise make a system call for every record.
+// socket lies under a client's TLS. Once it is polled, TLS never blocks on it: a
+// read that would fails with os.ErrDeadlineExceeded, which TLS survives, and
+// writes are held for whoever flushes.
 type socket struct {
 	net.Conn
-	// writing keeps writeThrough to one caller at a time.
-	writing sync.Mutex
+	raw    syscall.RawConn
+	polled bool
+	// readable is what is left of this turn's bytes. It belongs to the reader.
+	readable int
 
-	mu sync.Mutex // TLS writes its alerts from any goroutine
-	// held, if not nil, gathers what is written.
+	mu sync.Mutex
+	// held is nil unless there is something to flush.
 	held *[]byte
 }
 
+func newSocket(conn net.Conn) (*socket, error) {
+	system, ok := conn.(syscall.Conn)
+	if !ok {
+		return nil, errors.New("the connection is not a socket")
+	}
+	raw, err := system.SyscallConn()
+	return &socket{Conn: conn, raw: raw}, err
+}
+
+// control calls the system with the descriptor, unless that has been closed.
+func (s *socket) control(call func(fd int) error) (err error) {
+	if closed := s.raw.Control(func(fd uintptr) { err = call(int(fd)) }); closed != nil {
+		return closed
+	}
+	return err
+}
+
+func (s *socket) Read(p []byte) (n int, err error) {
+	if !s.polled {
+		return s.Conn.Read(p)
+	} else if s.readable <= 0 {
+		return 0, os.ErrDeadlineExceeded
+	}
+	err = s.control(func(fd int) (err error) {
+		n, err = unix.Read(fd, p)
+		return err
+	})
+	if s.readable -= n; n < len(p) {
+		s.readable = 0 // asking again would only cost a system call
+	}
+	switch {
+	case err == unix.EAGAIN, err == unix.EINTR:
+		return 0, os.ErrDeadlineExceeded
+	case err != nil:
+		return 0, err
+	case n == 0:
+		return 0, io.EOF
+	}
+	return n, nil
+}
+
 func (s *socket) Write(p []byte) (int, error) {
+	if !s.polled {
+		return s.Conn.Write(p)
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.held == nil {
-		return s.Conn.Write(p)
+		s.held = spareFrames.Get().(*[]byte)
+	} else if len(*s.held) > maxHeldBytes {
+		s.sever()
+		return 0, errors.New("the client does not read")
 	}
 	*s.held = append(*s.held, p...)
 	return len(p), nil
 }
 
-// writeThrough writes to the TLS connection above the socket, with one system call.
-func (s *socket) writeThrough(secure io.Writer, p []byte) error {
-	s.writing.Lock()
-	defer s.writing.Unlock()
-	if len(p) <= recordBytes {
-		_, err := secure.Write(p)
-		return err
-	}
-	records := spareFrames.Get().(*[]byte)
-	s.mu.Lock()
-	s.held = records
-	s.mu.Unlock()
-	_, err := secure.Write(p)
+// flushAtOnce writes what the kernel takes without a wait, and reports whether that was all.
+func (s *socket) flushAtOnce() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if err == nil {
-		_, err = s.Conn.Write(*records)
+	if s.held == nil {
+		return true
 	}
-	s.held, *records = nil, (*records)[:0]
-	spareFrames.Put(records)
+	var n int
+	_ = s.control(func(fd int) (err error) { // flush will meet the error again
+		n, err = unix.Write(fd, *s.held)
+		return err
+	})
+	if rest := (*s.held)[max(n, 0):]; len(rest) > 0 {
+		*s.held = (*s.held)[:copy(*s.held, rest)]
+		return false
+	}
+	recycle(s.held)
+	s.held = nil
+	return true
+}
+
+// flush waits until the kernel has taken everything. Only one caller may be flushing, in either way.
+func (s *socket) flush() error {
+	s.mu.Lock()
+	held := s.held
+	s.held = nil
+	s.mu.Unlock()
+	if held == nil {
+		return nil
+	}
+	defer recycle(held)
+	_, err := s.Conn.Write(*held)
 	return err
+}
+
+// sever ends the connection, and leaves the closing to its reader, whom that wakes.
+func (s *socket) sever() {
+	_ = s.control(func(fd int) error { return unix.Shutdown(fd, unix.SHUT_RDWR) })
 }
