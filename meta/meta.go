@@ -66,6 +66,11 @@ func (o Op) String() string {
 // IsRead reports whether o leaves the state alone.
 func (o Op) IsRead() bool { return o <= OpChanges }
 
+// IsBulky reports whether o is a read whose reply can be far longer than a path.
+func (o Op) IsBulky() bool {
+	return o == OpGetXattr || o == OpListXattr || o == OpList || o == OpChanges
+}
+
 // ChangesTree reports whether o writes inodes or entries. These are the writes
 // that may be sent without a session.
 func (o Op) ChangesTree() bool { return o >= OpCreate && o <= OpUnwatch }

@@ -19,10 +19,6 @@ const (
 	// A round's reads get another goroutine for every readsPerThread.
 	readsPerThread = 40
 	readThreads    = 4
-	// Once a bundle's replies fill maxReadReplyBytes, its further bulky reads are
-	// refused, alike in every seat. Small requests could otherwise ask for more
-	// than the links can hold.
-	maxReadReplyBytes = 1 << 20
 )
 
 // step is one round on its way through a seat.
@@ -162,7 +158,7 @@ func (b *bundle) read(machine variant.Machine, calls []meta.Call) (err error) {
 	for i := b.first; i < b.end; i++ {
 		// The length is not known yet, so it gets three bytes whatever it needs.
 		start := len(packed)
-		if packed = append(packed, 0, 0, 0); start >= maxReadReplyBytes && bulky(calls[i].Op) {
+		if packed = append(packed, 0, 0, 0); start >= wire.MaxReadReplyBytes && calls[i].Op.IsBulky() {
 			packed = append(packed, byte(meta.Overloaded))
 		} else if packed, err = machine.Read(&calls[i], packed); err != nil {
 			return err
@@ -172,11 +168,6 @@ func (b *bundle) read(machine variant.Machine, calls []meta.Call) (err error) {
 	}
 	*buffer, b.replies = packed, bytes.Clone(packed)
 	return nil
-}
-
-// bulky reports whether a read's reply can be far longer than a path.
-func bulky(op meta.Op) bool {
-	return op == meta.OpGetXattr || op == meta.OpListXattr || op == meta.OpList || op == meta.OpChanges
 }
 
 // seal puts the round's results in canonical form, and returns the vote chain

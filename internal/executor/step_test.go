@@ -33,7 +33,7 @@ func TestAFloodOfLargeReadsIsNeitherFetchedNorAnsweredInFull(t *testing.T) {
 	for reply := range wire.Items(b.replies) {
 		codes = append(codes, meta.Code(reply[0]))
 	}
-	if len(codes) != len(calls) || len(b.replies) > maxReadReplyBytes+meta.MaxReplyBytes ||
+	if len(codes) != len(calls) || len(b.replies) > wire.MaxReadReplyBytes+meta.MaxReplyBytes ||
 		!slices.Equal(slices.Compact(codes), []meta.Code{meta.OK, meta.Overloaded, meta.OK}) {
 		t.Errorf("%d bytes, with the codes %v", len(b.replies), codes)
 	}

@@ -21,13 +21,15 @@ type quota struct {
 	calls, callBytes int64
 	// replyBytes are answered and not yet read by the client.
 	replyBytes int64
+	// bulky are the places in its window.
+	bulky int
 }
 
 var (
 	// A user gets about a tenth of the voter's room.
-	userQuota = quota{connections: 1024, streams: 2048, calls: 16384, callBytes: 4 << 20, replyBytes: 64 << 20}
+	userQuota = quota{connections: 1024, streams: 2048, calls: 16384, callBytes: 4 << 20, replyBytes: 64 << 20, bulky: gatewayBulky / 4}
 	// An administrator may stand for a whole site, and leaves users a fifth of that room.
-	adminQuota = quota{connections: 50_000, streams: 100_000, calls: 120_000, callBytes: 38 << 20, replyBytes: 512 << 20}
+	adminQuota = quota{connections: 50_000, streams: 100_000, calls: 120_000, callBytes: 38 << 20, replyBytes: 512 << 20, bulky: gatewayBulky * 7 / 8}
 )
 
 // account is what a caller holds now. It lasts while the caller has a connection
@@ -38,6 +40,11 @@ type account struct {
 
 	connections                           int64 // under the door's lock
 	streams, calls, callBytes, replyBytes atomic.Int64
+	window                                window
+}
+
+func newAccount(name string, allowed quota) *account {
+	return &account{name: name, quota: allowed, window: window{places: allowed.bulky}}
 }
 
 // admit counts a call, unless the caller has too many. A quarter more is allowed
@@ -69,6 +76,16 @@ type identity struct {
 	account *account
 	// barred is set once the certificate is revoked or has expired.
 	barred atomic.Bool
+
+	// These belong to the actor. bulkyBytes is the mean size of its latest bulky replies.
+	window     window
+	bulkyBytes int
+}
+
+func newIdentity(caller meta.Caller, secured credentials.TLSInfo, a *account) *identity {
+	who := &identity{TLSInfo: secured, admin: caller.Admin, encoded: caller.Append(nil), account: a}
+	who.expectReplies(meta.MaxReplyBytes)
+	return who
 }
 
 // identityOf works for every stream, because only the door lets connections in.

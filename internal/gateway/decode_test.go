@@ -7,13 +7,13 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/grpc/credentials"
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/reflect/protoregistry"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"ledgerline/api"
 	"ledgerline/internal/node"
-	"ledgerline/internal/voter"
 	"ledgerline/internal/wire"
 	"ledgerline/meta"
 )
@@ -72,13 +72,11 @@ func FuzzPipeline(f *testing.F) {
 	f.Add(stat[:len(stat)-1])
 	f.Add([]byte{0, 0})
 	caller := meta.Caller{Name: "ada", User: meta.User{UID: 7, Groups: []uint32{1}}}
-	monitor := &node.Peer{ID: "m1"}
 	f.Fuzz(func(t *testing.T, items []byte) {
-		env, a := new(recorder), &account{quota: quota{calls: 8, callBytes: 1 << 10, replyBytes: 1 << 20}}
-		g := &gateway{Voter: voter.New(env), guests: newGuests(), post: func(event func()) { event() }}
-		g.Receive(monitor, &wire.Message{Body: &wire.Message_History{History: new(wire.History)}})
-		g.Receive(monitor, &wire.Message{Body: &wire.Message_View{View: &wire.View{Leader: monitor.ID}}})
-		p := newPipeline(g, &identity{encoded: caller.Append(nil), account: a}, func() {})
+		cell, a := newStalled(), newAccount("ada", quota{calls: 8, callBytes: 1 << 10, replyBytes: 1 << 20, bulky: 8})
+		g, env := cell.gateway, cell.env
+		g.post = func(event func()) { event() }
+		p := newPipeline(g, newIdentity(caller, credentials.TLSInfo{}, a), func() {})
 		asked, answered := map[uint64]int{}, map[uint64]int{}
 		if p.accept(items) == nil {
 			countTags(items, asked)
@@ -92,7 +90,7 @@ func FuzzPipeline(f *testing.F) {
 				}
 			}
 			refusal := &wire.Refusal{Reason: wire.Refusal_NO_MAJORITY, Bundles: []uint64{bundle.Id}}
-			g.Receive(monitor, &wire.Message{Body: &wire.Message_Refusal{Refusal: refusal}})
+			g.Receive(leader, &wire.Message{Body: &wire.Message_Refusal{Refusal: refusal}})
 		}
 		p.outbox.finish(nil)
 		finished, _ := p.outbox.drain(func(items []byte) error {

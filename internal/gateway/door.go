@@ -67,7 +67,7 @@ func (d *door) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, er
 	if a == nil {
 		return nil, nil, fmt.Errorf("%s has too many connections", caller.Name)
 	}
-	who := &identity{TLSInfo: secured, admin: caller.Admin, encoded: caller.Append(nil), account: a}
+	who := newIdentity(caller, secured, a)
 	if err := d.guests.admit(who, under); err != nil {
 		d.leave(a)
 		return nil, nil, err
@@ -89,7 +89,7 @@ func (d *door) enter(caller meta.Caller) *account {
 	defer d.mu.Unlock()
 	a := d.accounts[name]
 	if a == nil {
-		a = &account{name: name, quota: allowed}
+		a = newAccount(name, allowed)
 		d.accounts[name] = a
 	}
 	if a.connections >= a.quota.connections {

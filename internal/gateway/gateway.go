@@ -63,10 +63,14 @@ type gateway struct {
 	overQuota  atomic.Uint64
 	turnedAway uint64
 
+	ticks          node.Ticks
 	ticksSinceView int
 	serving        bool
 	// stirred are the pipelines that have been given something since the last flush.
 	stirred []*pipeline
+	window  window
+	// eased are the windows in which a place has come free since then.
+	eased []*window
 	copier
 }
 
@@ -82,7 +86,7 @@ func New(env node.Env, post func(func()), listener net.Listener, config *tls.Con
 		return nil, err
 	}
 	g := &gateway{Voter: voter.New(env), id: env.Self().ID, cells: cells, post: post, health: health.NewServer(), guests: newGuests(), lanes: lanes}
-	g.copier = copier{send: env.Send}
+	g.copier, g.window.places = copier{send: env.Send}, gatewayBulky
 	g.showHealth()
 	config = g.guests.guard(config)
 	config.NextProtos, config.DynamicRecordSizingDisabled = []string{api.BareProtocol}, true // gRPC adds its own
@@ -120,9 +124,17 @@ func (g *gateway) Receive(from *node.Peer, m *wire.Message) {
 	g.guests.revoke(m.GetHistory().GetRevoked())
 }
 
-// submit refuses a request until the gateway knows who is barred. The voter
-// would hold it, and send it on at the very moment that the gateway found out.
 func (g *gateway) submit(who *identity, r voter.Request) {
+	if r.Op.IsBulky() {
+		g.submitBulky(who, r)
+	} else {
+		g.submitNow(who, r)
+	}
+}
+
+// submitNow refuses a request until the gateway knows who is barred. The voter
+// would hold it, and send it on at the very moment that the gateway found out.
+func (g *gateway) submitNow(who *identity, r voter.Request) {
 	if view, history, _ := g.View(); view == nil || history == nil || who.barred.Load() {
 		g.turnedAway++
 		r.To.Deliver(r.Tag, []byte{byte(meta.NoMajority)})
@@ -134,6 +146,7 @@ func (g *gateway) submit(who *identity, r voter.Request) {
 // Tick implements node.Actor.
 func (g *gateway) Tick() {
 	g.Voter.Tick()
+	g.ticks++
 	g.ticksSinceView++
 	g.cutOff.Store(g.ticksSinceView > cutOffTicks)
 	view, _, fresh := g.View()
@@ -155,6 +168,7 @@ func (g *gateway) showHealth() {
 // Flush implements node.Actor. Waking each pipeline only now puts all the
 // replies of a burst in one frame.
 func (g *gateway) Flush() {
+	g.admitWaiting()
 	g.Voter.Flush()
 	for _, p := range g.stirred {
 		p.stirred = false

@@ -36,9 +36,11 @@ type box struct {
 	class     class
 	calls     []byte
 	callBytes int
-	count     int
-	cost      uint32
-	waiting   []waiter
+	// replyBytes is the most that the replies can hold.
+	replyBytes int
+	count      int
+	cost       uint32
+	waiting    []waiter
 
 	// arrivedAt is for the traffic alone. Every deadline is in ticks.
 	arrivedAt time.Duration
@@ -62,7 +64,11 @@ func newBox(gateway string, id uint64, c class, now node.Ticks) *box {
 	return &box{gateway: gateway, id: id, class: c, openedAt: now, deadline: now + leaderTicks, closesAt: now + boxTicks}
 }
 
+// fits keeps a bulky read out of a bundle in which others' replies might leave no room for its own.
 func (b *box) fits(r Request) bool {
+	if r.Op.IsBulky() && b.replyBytes >= wire.MaxReadReplyBytes {
+		return false
+	}
 	return b.count < wire.MaxBundleCalls && len(b.calls)+len(r.Call) < wire.MaxBundleBytes
 }
 
@@ -70,8 +76,18 @@ func (b *box) add(r Request) {
 	b.calls = wire.AppendItem(b.calls, r.Call)
 	b.callBytes += len(r.Call)
 	b.waiting = append(b.waiting, waiter{r.To, r.Tag})
+	b.replyBytes += mostReplyBytes(r.Op)
 	b.count++
 	b.cost += costOf(r)
+}
+
+// mostReplyBytes bounds a reply with its length. One that is not bulky holds at
+// most an inode's attributes, with a symlink's target, a locator and holds.
+func mostReplyBytes(op meta.Op) int {
+	if op.IsBulky() {
+		return meta.MaxReplyBytes + 3
+	}
+	return 8 << 10
 }
 
 // costOf weighs a request against the rated load. A write to the tree must

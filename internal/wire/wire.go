@@ -25,6 +25,9 @@ const (
 	// MaxBundleCalls and MaxBundleBytes bound a bundle, and so its reply.
 	MaxBundleCalls = 256
 	MaxBundleBytes = 512 << 10
+	// Once a bundle's replies fill MaxReadReplyBytes, its further bulky reads are
+	// refused, alike in every seat. A voter packs bundles so that none ever is.
+	MaxReadReplyBytes = 1 << 20
 	// MaxReplies bounds the replies in one message, and so the work that it can cause.
 	MaxReplies = 4096
 	// MaxMessageBytes bounds every frame.

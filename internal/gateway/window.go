@@ -1,0 +1,111 @@
+package gateway
+
+import (
+	"slices"
+
+	"ledgerline/internal/node"
+	"ledgerline/internal/voter"
+	"ledgerline/meta"
+)
+
+const (
+	// gatewayBulky replies of the largest size still fit a seat's link.
+	gatewayBulky = 512
+	// connectionBulkyBytes is what one connection may have on its way, going by
+	// the size of its latest replies. It keeps a flood from delaying the rounds.
+	connectionBulkyBytes = 2 << 20
+	// bulkyTicks is how long a read waits for its turn before it is refused.
+	bulkyTicks = node.Second
+)
+
+// window bounds the bulky reads that are with the voter, since a few bytes of
+// request can ask for 112 KiB from each seat. It belongs to the actor.
+//
+// A read takes a place in its connection's window, then in its caller's, then in
+// the gateway's, and keeps them while it waits for the next. So in each queue
+// it finds at most one window's worth of anybody else's reads ahead of it.
+type window struct {
+	places, taken int
+	// waiting is oldest first. The callers' quotas of calls bound it.
+	waiting []*bulkyRead
+}
+
+// bulkyRead is a request on its way through the windows, and then the voter's recipient for it.
+type bulkyRead struct {
+	gateway *gateway
+	who     *identity
+	request voter.Request
+	since   node.Ticks
+	// passed counts the windows in which it has a place.
+	passed int
+}
+
+func (r *bulkyRead) windows() [3]*window {
+	return [...]*window{&r.who.window, &r.who.account.window, &r.gateway.window}
+}
+
+// submitBulky is submit for a read that may have to wait.
+func (g *gateway) submitBulky(who *identity, request voter.Request) {
+	r := &bulkyRead{gateway: g, who: who, request: request, since: g.ticks}
+	if !r.advance() {
+		r.request.Call = slices.Clone(request.Call) // or it would keep its whole frame in memory
+	}
+}
+
+// advance takes places until it must wait for one, and reports whether it got them all.
+func (r *bulkyRead) advance() bool {
+	for windows := r.windows(); r.passed < len(windows); r.passed++ {
+		w := windows[r.passed]
+		if w.taken >= w.places || len(w.waiting) > 0 {
+			w.waiting = append(w.waiting, r)
+			return false
+		}
+		w.taken++
+	}
+	request := r.request
+	request.To = r
+	r.gateway.submitNow(r.who, request)
+	return true
+}
+
+// Deliver implements voter.Recipient.
+func (r *bulkyRead) Deliver(tag uint64, reply []byte) {
+	if len(reply) > 0 && meta.Code(reply[0]) == meta.OK {
+		r.who.expectReplies(r.who.bulkyBytes + (len(reply)-r.who.bulkyBytes)/16)
+	}
+	windows := r.windows()
+	for _, w := range windows[:r.passed] {
+		if w.taken--; len(w.waiting) > 0 {
+			r.gateway.eased = append(r.gateway.eased, w)
+		}
+	}
+	r.request.To.Deliver(tag, reply)
+}
+
+// expectReplies sizes a connection's window for replies of so many bytes.
+func (who *identity) expectReplies(bytes int) {
+	who.bulkyBytes = bytes
+	who.window.places = min(connectionBulkyBytes/(bytes+1), gatewayBulky/2)
+}
+
+// admitWaiting fills the places that replies have freed. It is not done in
+// Deliver, because the voter cannot take requests while it answers.
+func (g *gateway) admitWaiting() {
+	for i := 0; i < len(g.eased); i++ {
+		w := g.eased[i]
+		for len(w.waiting) > 0 && w.taken < w.places {
+			r := w.waiting[0]
+			w.waiting[0], w.waiting = nil, w.waiting[1:]
+			if g.ticks-r.since > bulkyTicks {
+				g.overQuota.Add(1)
+				r.Deliver(r.request.Tag, []byte{byte(meta.Overloaded)})
+				continue
+			}
+			w.taken++
+			r.passed++
+			r.advance()
+		}
+	}
+	clear(g.eased)
+	g.eased = g.eased[:0]
+}
