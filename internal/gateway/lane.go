@@ -110,7 +110,12 @@ func (l *lane) everyone() []*bare {
 }
 
 // listen gives a member a turn whenever it has bytes to read, until ignore.
-func (l *lane) listen(b *bare) error { return l.change(b, unix.EPOLL_CTL_ADD) }
+// The lock hands the member's reading over to the lane's goroutine.
+func (l *lane) listen(b *bare) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.change(b, unix.EPOLL_CTL_ADD)
+}
 
 func (l *lane) ignore(b *bare) { _ = l.change(b, unix.EPOLL_CTL_DEL) }
 
@@ -153,9 +158,7 @@ func (l *lane) keepSending() {
 		case <-l.closed:
 			return
 		case <-checks.C:
-			for _, b := range l.everyone() {
-				b.checkSilence()
-			}
+			l.checkSilences()
 		case <-l.filled:
 		}
 		l.mu.Lock()
@@ -164,6 +167,12 @@ func (l *lane) keepSending() {
 		for _, b := range due {
 			b.sendAtOnce()
 		}
+	}
+}
+
+func (l *lane) checkSilences() {
+	for _, b := range l.everyone() {
+		b.checkSilence()
 	}
 }
 

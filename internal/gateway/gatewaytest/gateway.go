@@ -18,6 +18,8 @@ import (
 // Gateway is a real gateway that a test can harm.
 type Gateway struct {
 	Address string
+	// Actor is that of its latest life.
+	Actor node.Actor
 	// Hung stops its actor, and Deaf keeps the monitor's views from it.
 	Hung, Deaf atomic.Bool
 
@@ -34,6 +36,7 @@ func (g *Gateway) Start() {
 	l := &life{Gateway: g, ctx: ctx, posts: make(chan func(), 4096)}
 	identity := Must(g.cell.authority.IssueNode(pki.Node{Cell: g.cell.name, ID: l.Self().ID, Kind: string(node.Gateway), Incarnation: 1}, "127.0.0.1"))
 	l.actor = Must(gateway.New(l, l.post, listener, identity.GatewayConfig(), g.cell.directory))
+	g.Actor = l.actor
 	l.hearMonitor()
 	var running sync.WaitGroup
 	running.Go(l.run)
