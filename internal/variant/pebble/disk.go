@@ -3,6 +3,7 @@ package pebble
 import (
 	"bufio"
 	"errors"
+	"os"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -65,12 +66,22 @@ func (fs *pacedFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File
 }
 
 func (fs *pacedFS) Remove(path string) error {
-	if info, err := fs.Stat(path); err == nil && isTableFile(path) {
-		if fs.release != nil {
-			fs.release(path)
-		}
-		defer fs.removals.wait(time.Now(), info.Size())
+	info, err := fs.Stat(path)
+	if err != nil || !isTableFile(path) {
+		return fs.FS.Remove(path)
 	}
+	if fs.release != nil {
+		fs.release(path)
+	}
+	leftBytes := info.Size()
+	for ; leftBytes > 2*tableFileBytes; leftBytes -= tableFileBytes { // as for a large snapshot
+		began := time.Now()
+		if err := os.Truncate(path, leftBytes-tableFileBytes); err != nil {
+			return err
+		}
+		fs.removals.wait(began, tableFileBytes)
+	}
+	defer fs.removals.wait(time.Now(), leftBytes)
 	return fs.FS.Remove(path)
 }
 

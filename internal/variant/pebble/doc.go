@@ -4,7 +4,9 @@
 // tier (durable.go) holds entries, inodes, xattrs and events, record by record.
 // The live tier (live.go) holds the globals, sessions, leases, handles and retry
 // records in memory, and writes a snapshot of them every few seconds.
-// Point reads mostly go straight to Pebble's files (view.go).
+// The durable tier gathers checkpoints in memory (generation.go) and has Pebble ingest
+// and compact them, at a pace that spares the disk (disk.go). It reads Pebble's files
+// itself (view.go), many keys at a time (lookup.go), and maps the busiest (mapping.go).
 //
 // The machine keeps the live tables in hash maps, and their timers in a
 // hierarchical wheel (wheel.go). It reaches the durable tables through one

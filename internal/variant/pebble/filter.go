@@ -33,8 +33,17 @@ func (f keyFilter) add(hash uint64) { f.word(hash).Or(filterMask(hash)) }
 
 func (f keyFilter) addAll(changes record.Batch) {
 	var hasher keyHasher
-	for c := range changes.All() {
-		for _, hash := range hasher.append(make([]uint64, 0, 2), c.Key) {
+	for hashes := make([]uint64, 0, touchBatch+1); len(changes) > 0; hashes = hashes[:0] {
+		for len(changes) > 0 && len(hashes) < touchBatch {
+			c, rest, _ := changes.Next()
+			hashes, changes = hasher.append(hashes, c.Key), rest
+		}
+		var warmth uint64 // see warm.go
+		for _, hash := range hashes {
+			warmth += f.word(hash).Load()
+		}
+		consume(byte(warmth))
+		for _, hash := range hashes {
 			f.add(hash)
 		}
 	}

@@ -14,15 +14,16 @@ const (
 	maxGaps         = 1024
 )
 
-// A gap is a span of keys in which a view has many deletions and no record. Until a
-// compaction drops them, each listing of a directory that was emptied would have to
-// pass them all. With gaps, only the first does.
+// A gap is a span of keys with many deletions and no record. The machine remembers
+// deletions until they are stored, and the store until they are compacted. Meanwhile
+// each listing of an emptied directory would have to pass them all. With gaps, only
+// the first does.
 type gap struct {
 	from, to  []byte // they never change
 	deletions int    // an estimate
 }
 
-// gaps are the known gaps of one checkpoint. They are disjoint, and ascend.
+// gaps are the known gaps of a view, or of a machine. They are disjoint, and ascend.
 type gaps struct {
 	mu   sync.Mutex
 	list []gap
@@ -42,54 +43,56 @@ func (s *gaps) around(key []byte) (gap, bool) {
 	return gap{}, false
 }
 
-// add adds a gap that reaches as far as any can, and joins those that it overlaps.
+// add adds a gap that reaches up to a record, and joins those that it overlaps.
 func (s *gaps) add(g gap) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if len(s.list) >= maxGaps {
-		victim := rand.IntN(len(s.list))
-		s.list = slices.Delete(s.list, victim, victim+1)
-	}
 	first, end := s.endingAfter(g.from), s.endingAfter(g.to)
 	if first < end && bytes.Compare(s.list[first].from, g.from) < 0 {
 		g.from = s.list[first].from
 	}
-	s.list = slices.Replace(s.list, first, end, g)
+	s.replace(first, end, g)
+}
+
+// replace replaces some gaps by those of others that are worth keeping.
+func (s *gaps) replace(first, end int, others ...gap) {
+	others = slices.DeleteFunc(others, func(g gap) bool {
+		return g.deletions < minGapDeletions || bytes.Compare(g.from, g.to) >= 0
+	})
+	if s.list = slices.Replace(s.list, first, end, others...); len(s.list) > maxGaps {
+		victim := rand.IntN(len(s.list))
+		s.list = slices.Delete(s.list, victim, victim+1)
+	}
+}
+
+// split makes room for a record. Nobody else may be using the gaps.
+func (s *gaps) split(key []byte) {
+	i := s.endingAfter(key)
+	if i == len(s.list) || bytes.Compare(key, s.list[i].from) < 0 {
+		return
+	}
+	// The two estimates add up to more, since one side often has nearly all.
+	g, successor := s.list[i], append(bytes.Clone(key), 0)
+	deletions := g.deletions - g.deletions/4
+	s.replace(i, i+1, gap{g.from, successor[:len(key)], deletions}, gap{successor, g.to, deletions})
 }
 
 // without returns the gaps of the next checkpoint: what its records leave of these.
 func (s *gaps) without(next *memoryRun) *gaps {
 	s.mu.Lock()
-	list := slices.Clone(s.list)
+	before, left := slices.Clone(s.list), &gaps{list: slices.Clone(s.list)}
 	s.mu.Unlock()
-	left := &gaps{}
-	for _, g := range list {
-		left.list = append(left.list, g.splitBy(next)...)
+	for _, g := range before {
+		for c := range next.from(boundOf(g.from)).All() {
+			if bytes.Compare(c.Key, g.to) >= 0 {
+				break
+			}
+			if !c.Deleted {
+				left.split(c.Key)
+			}
+		}
 	}
-	left.list = left.list[:min(len(left.list), maxGaps)]
 	return left
-}
-
-// splitBy returns the pieces of g between a run's records, unless they get too small.
-func (g gap) splitBy(r *memoryRun) (pieces []gap) {
-	for c := range r.from(boundOf(g.from)).All() {
-		if bytes.Compare(c.Key, g.to) >= 0 {
-			break
-		}
-		if c.Deleted {
-			continue
-		}
-		if len(pieces) > g.deletions/minGapDeletions {
-			return nil
-		}
-		successor := append(bytes.Clone(c.Key), 0)
-		pieces, g.from = append(pieces, gap{from: g.from, to: successor[:len(c.Key)]}), successor
-	}
-	pieces = append(pieces, g)
-	for i := range pieces {
-		pieces[i].deletions = g.deletions / len(pieces)
-	}
-	return slices.DeleteFunc(pieces, func(p gap) bool { return bytes.Compare(p.from, p.to) >= 0 })
 }
 
 // A streak is the deletions that a scan has passed since its last record.

@@ -20,6 +20,7 @@ type gathering struct {
 
 	missing   []key
 	positions []int // of the missing among the keys
+	cacheable []int // positions of the keys that the cache is asked for
 	values    []byte
 }
 
@@ -38,17 +39,10 @@ func (g *gathering) want(k key, keep keeping) int {
 	return len(g.keys) - 1
 }
 
+// gather is as current as the clock of revisions was before the call.
 func (g *gathering) gather(t *tree) {
-	for batch := range slices.Chunk(g.keys, touchBatch) {
-		t.cache.touch(batch)
-		for _, k := range batch {
-			e, ok := t.known(k)
-			if !ok {
-				g.missing, g.positions = append(g.missing, k), append(g.positions, len(g.entries))
-			}
-			g.entries = append(g.entries, e)
-		}
-	}
+	g.entries = slices.Grow(g.entries, len(g.keys))[:len(g.keys)]
+	g.consultCache(t, g.passOverCache(t))
 	released := t.cache.released.Load()
 	t.store.getAll(g.missing, func(i int, stored entry) {
 		position := g.positions[i]
@@ -59,4 +53,47 @@ func (g *gathering) gather(t *tree) {
 		g.values = append(g.values, stored.value...)
 		g.entries[position] = entry{borrow(g.values[len(g.values)-len(stored.value):]), stored.exists}
 	})
+}
+
+func (g *gathering) miss(position int) {
+	g.missing, g.positions = append(g.missing, g.keys[position]), append(g.positions, position)
+}
+
+// passOverCache leaves to the store the inodes that are not kept, and whose changes
+// it has. Revisions tell that for less than a search, above all for neighbours. It
+// returns the other positions.
+func (g *gathering) passOverCache(t *tree) []int {
+	var warmth uint64
+	for _, k := range g.keys {
+		if k.table == tableInode {
+			warmth += t.revisions.slot(k.number).Load()
+		}
+	}
+	consume(byte(warmth))
+	released := t.cache.released.Load()
+	g.cacheable = g.cacheable[:0]
+	for i, k := range g.keys {
+		if k.table == tableInode && g.keeps[i] != keepAll && !t.revisions.changedSince(k.number, released) {
+			g.miss(i)
+		} else {
+			g.cacheable = append(g.cacheable, i)
+		}
+	}
+	return g.cacheable
+}
+
+func (g *gathering) consultCache(t *tree, positions []int) {
+	for batch := range slices.Chunk(positions, touchBatch) {
+		keys := make([]key, 0, touchBatch)
+		for _, i := range batch {
+			keys = append(keys, g.keys[i])
+		}
+		t.cache.touch(keys)
+		for _, i := range batch {
+			var ok bool
+			if g.entries[i], ok = t.known(g.keys[i]); !ok {
+				g.miss(i)
+			}
+		}
+	}
 }

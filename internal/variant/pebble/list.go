@@ -1,6 +1,10 @@
 package pebble
 
-import "ledgerline/meta"
+import (
+	"strings"
+
+	"ledgerline/meta"
+)
 
 // listing is the reply to a List in the making: pages, merged with pending names.
 type listing struct {
@@ -8,6 +12,10 @@ type listing struct {
 	directory uint64
 	queue     nameQueue
 	pending   string // the least pending name that is not dealt with, or ""
+
+	removed streak // of pending names whose entries are gone
+	key     []byte
+	beyond  []byte // if not nil, the end of a gap that the listing has come upon
 
 	reply       []byte
 	room        int // in entries
@@ -28,37 +36,59 @@ func (t *tree) list(c *meta.Call, n *node, reply []byte) ([]byte, meta.Code) {
 		return reply, meta.OK
 	}
 	l := listing{tree: t, directory: n.number, reply: reply, room: pageLimit(c), fullAtBytes: fullLength(reply)}
-	if directory.version > t.forgottenCounter {
-		l.queue = t.pending.after(key{tableEntry, n.number, c.Name})
-		l.pending = l.queue.pop()
-	}
-	for after, last := c.Name, false; !last && !l.more; {
-		p, ok := t.cachedPage(&directory, after, t.forgottenCounter)
-		if !ok {
-			p = t.readPage(&directory, after, pageLimit(c))
-		}
-		after, last = l.addPage(p), p.last
-	}
-	for l.pending != "" && !l.more {
-		l.addPending()
+	end := key{table: tableEntry, number: n.number + 1}.append(make([]byte, 0, keyPrefixBytes))
+	for l.addAfter(&directory, c.Name, pageLimit(c)); len(l.beyond) > keyPrefixBytes; {
+		l.addAfter(&directory, justBefore(string(l.beyond[keyPrefixBytes:])), pageLimit(c))
 	}
 	if l.more {
-		l.reply = append(l.reply, tagMore)
+		return append(l.reply, tagMore), meta.OK
 	}
+	l.removed.end(end, &t.removals)
 	return l.reply, meta.OK
 }
 
+// justBefore returns a cursor after which nothing comes before a name.
+func justBefore(name string) string {
+	stem, last := name[:len(name)-1], name[len(name)-1]
+	if last == 0 {
+		return stem
+	}
+	return stem + string([]byte{last - 1}) + strings.Repeat("\xff", meta.MaxName)
+}
+
+// addAfter adds the entries after a name, until the reply is full or it meets a gap.
+func (l *listing) addAfter(directory *inode, after string, limit int) {
+	t := l.tree
+	if l.beyond = nil; directory.version > t.forgottenCounter {
+		l.queue = t.pending.after(key{tableEntry, l.directory, after})
+		l.pending = l.queue.pop()
+	}
+	for last := false; !last && l.goesOn(); {
+		p, ok := t.cachedPage(directory, after, t.forgottenCounter)
+		if !ok {
+			p = t.readPage(directory, after, limit)
+		}
+		after, last = l.addPage(p), p.last
+	}
+	for l.pending != "" && l.goesOn() {
+		l.addPending()
+	}
+}
+
+func (l *listing) goesOn() bool { return !l.more && l.beyond == nil }
+
 // addPage adds a page and the pending names within it, and returns its last name.
 func (l *listing) addPage(p page) (lastName string) {
-	for d := (decoder{p.sections}); d.rest != "" && !l.more; {
+	for d := (decoder{p.sections}); d.rest != "" && l.goesOn(); {
 		s := d.section()
-		for l.pending != "" && l.pending < s.name && !l.more {
+		for l.pending != "" && l.pending < s.name && l.goesOn() {
 			l.addPending()
 		}
 		switch lastName = s.name; {
+		case !l.goesOn():
 		case l.pending == s.name:
 			l.addPending()
-		case !l.takeRoom():
+		case !l.takeRoom(s.name):
 		case l.tree.revisions.changedSince(s.inode, p.copiedAt):
 			l.reply = appendSection(l.reply, s.name, s.inode, l.tree.linkedNode(s.inode).record)
 		default:
@@ -70,14 +100,24 @@ func (l *listing) addPage(p page) (lastName string) {
 
 // addPending adds the least pending name, unless its entry is gone.
 func (l *listing) addPending() {
-	if n, ok := l.tree.child(l.directory, l.pending); ok && l.takeRoom() {
+	if n, ok := l.tree.child(l.directory, l.pending); !ok {
+		l.beyond = l.removed.extend(l.keyOf(l.pending), &l.tree.removals)
+	} else if l.takeRoom(l.pending) {
 		l.reply = appendSection(l.reply, l.pending, n.number, n.record)
 	}
 	l.pending = l.queue.pop()
 }
 
-// takeRoom reports whether another entry fits.
-func (l *listing) takeRoom() bool {
+func (l *listing) keyOf(name string) []byte {
+	l.key = key{tableEntry, l.directory, name}.append(l.key[:0])
+	return l.key
+}
+
+// takeRoom reports whether the next entry fits.
+func (l *listing) takeRoom(name string) bool {
+	if l.removed.deletions > 0 {
+		l.removed.end(l.keyOf(name), &l.tree.removals)
+	}
 	if l.more = l.room == 0 || len(l.reply) >= l.fullAtBytes; !l.more {
 		l.room--
 	}

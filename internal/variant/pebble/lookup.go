@@ -1,35 +1,41 @@
 package pebble
 
 import (
-	"cmp"
 	"slices"
 	"sync"
 
 	"github.com/zeebo/xxh3"
 )
 
-// blockHeadBytes hold all of a block of inodes but its values, and the offsets of a
-// block of entries.
-const blockHeadBytes = 7 * lineBytes
+const (
+	// inodeKeysBytes hold all of a block of inodes but its values.
+	inodeKeysBytes = 7 * lineBytes
+	// nearInodes is about as many as a block holds.
+	nearInodes = 64
+	// positionBits bound the keys of one getAll.
+	positionBits = 16
+)
 
 // A finder makes many point reads together. Each takes several reads of cold memory,
 // one after another, so it takes all keys through one step before the next, and the
 // processor overlaps them (as in warm.go).
 type finder struct {
-	use     func(position int, e entry)
 	encoded []byte
 	sought  []sought
 	open    []*sought // not yet found
 	likely  []*sought // in the layer being searched
+	leading []*sought // of the likely, those that are not near the one before
+	order   []uint64
+	heads   [][]byte
 	reader  blockReader
-	value   []byte
+	values  []byte
 }
 
 type sought struct {
 	bound
-	hash     uint64
-	position int
-	found    bool
+	hash  uint64
+	found bool
+	entry entry
 
 	// Where the search of one layer has got to.
 	file   *tableFile
@@ -40,8 +46,8 @@ type sought struct {
 
 var finders = sync.Pool{New: func() any { return new(finder) }}
 
-// getAll calls use once for each key, in any order, with its position and its record,
-// which is valid only during the call. It throws.
+// getAll calls use for each key, with its position and its record, which is
+// valid only during the call. It throws.
 func (t *durableTier) getAll(keys []key, use func(position int, e entry)) {
 	if len(keys) == 0 {
 		return
@@ -50,7 +56,7 @@ func (t *durableTier) getAll(keys []key, use func(position int, e entry)) {
 	defer finders.Put(f)
 	v := t.acquire()
 	defer v.release()
-	f.begin(keys, use)
+	f.begin(keys)
 	for _, g := range v.generations() {
 		f.searchGeneration(g)
 	}
@@ -61,27 +67,25 @@ func (t *durableTier) getAll(keys []key, use func(position int, e entry)) {
 			f.dropFound()
 		}
 	}
-	for _, s := range f.open {
-		use(s.position, entry{})
+	for i := range f.sought {
+		use(i, f.sought[i].entry)
 	}
-	f.use = nil
 }
 
-func (f *finder) begin(keys []key, use func(int, entry)) {
-	f.use, f.encoded, f.open = use, f.encoded[:0], f.open[:0]
+func (f *finder) begin(keys []key) {
+	f.encoded, f.values, f.open, f.order = f.encoded[:0], f.values[:0], f.open[:0], f.order[:0]
 	f.sought = slices.Grow(f.sought[:0], len(keys))[:len(keys)]
 	for i, k := range keys {
 		start := len(f.encoded)
 		f.encoded = k.append(f.encoded)
 		s := &f.sought[i]
-		s.bound, s.hash, s.position, s.found = boundOf(f.encoded[start:]), xxh3.Hash(f.encoded[start:]), i, false
-		f.open = append(f.open, s)
+		s.bound, s.hash, s.found, s.entry = boundOf(f.encoded[start:]), xxh3.Hash(f.encoded[start:]), false, entry{}
+		f.order = append(f.order, k.number<<positionBits|uint64(i))
 	}
-}
-
-func (f *finder) answer(s *sought, value []byte, deleted bool) {
-	s.found = true
-	f.use(s.position, entry{borrow(value), !deleted})
+	slices.Sort(f.order) // so that neighbours share a block
+	for _, o := range f.order {
+		f.open = append(f.open, &f.sought[o%(1<<positionBits)])
+	}
 }
 
 func (f *finder) dropFound() {
@@ -102,7 +106,8 @@ func (f *finder) searchGeneration(g *generation) {
 			continue
 		}
 		if c, ok := g.find(s.bound); ok {
-			f.answer(s, c.Value, c.Deleted)
+			f.values = append(f.values, c.Value...) // or the pool would keep the run
+			s.found, s.entry = true, entry{borrow(f.values[len(f.values)-len(c.Value):]), !c.Deleted}
 		}
 	}
 	f.dropFound()
@@ -129,41 +134,67 @@ func (f *finder) filter(l *layer) {
 	f.likely = slices.DeleteFunc(f.likely, func(s *sought) bool { return !passes(s.word, s.hash) })
 }
 
-// locateBlocks finds each likely key's block, and warms it if it is mapped. A file
-// that spans a key has a block for it.
+// locateBlocks finds each likely key's block. A file that spans a key has one for it.
 func (f *finder) locateBlocks() {
-	var warmth byte
-	for _, s := range f.likely {
-		s.block = s.file.index.groupStart(s.rank)
+	f.leading = f.leading[:0]
+	for i, s := range f.likely {
+		if i == 0 || !s.isNear(f.likely[i-1]) {
+			s.block, f.leading = s.file.index.groupStart(s.rank), append(f.leading, s)
+		}
 	}
-	for _, s := range f.likely {
+	var warmth uint64
+	for _, s := range f.leading {
 		blocks := s.file.index.blocks
-		warmth += byte(blocks[s.block].rank + blocks[min(s.block+blocksPerGroup, len(blocks))-1].rank)
+		warmth += blocks[s.block].rank + blocks[min(s.block+blocksPerGroup, len(blocks))-1].rank
 	}
-	allMapped := true
-	for _, s := range f.likely {
-		if s.block, s.packed = s.file.index.findFrom(s.block, s.bound), nil; s.file.mapping.inUse.Load() {
-			b := s.file.index.blocks[s.block]
-			s.packed = s.file.mapping.data[b.offset:][:min(b.length, blockHeadBytes)]
-		} else {
-			allMapped = false
+	consume(byte(warmth))
+	f.heads = f.heads[:0]
+	for i, s := range f.likely {
+		near := i > 0 && s.isNear(f.likely[i-1])
+		if near {
+			s.block = f.likely[i-1].block
+		}
+		from := s.block
+		if s.block = s.file.index.findFrom(from, s.bound); (!near || s.block != from) && s.file.mapping.inUse.Load() {
+			f.heads = append(f.heads, s.blockHead())
 		}
 	}
-	for offset := 0; offset < blockHeadBytes; offset += lineBytes {
-		for _, s := range f.likely {
-			if offset < len(s.packed) {
-				warmth += s.packed[offset]
-			}
+	warmAll(f.heads)
+}
+
+// isNear reports whether a key is likely to be in the block of the one before it.
+func (s *sought) isNear(before *sought) bool {
+	return s.file == before.file && s.key[0] == tableInode && s.rank-before.rank < nearInodes
+}
+
+// blockHead returns the part of a mapped block that a search will read.
+func (s *sought) blockHead() []byte {
+	b := s.file.index.blocks[s.block]
+	if s.key[0] == tableInode {
+		b.length = min(b.length, inodeKeysBytes)
+	}
+	return s.file.mapping.data[b.offset:][:b.length]
+}
+
+// warmAll reads every line of some stretches of memory, none of them empty. The first
+// lines come first, since finding their pages takes longest.
+func warmAll(stretches [][]byte) {
+	var warmth byte
+	for _, b := range stretches {
+		warmth += b[0]
+	}
+	for _, b := range stretches {
+		for i := lineBytes; i < len(b); i += lineBytes {
+			warmth += b[i]
 		}
+		warmth += b[len(b)-1]
 	}
 	consume(warmth)
-	if !allMapped { // then neighbours should share a system call
-		slices.SortFunc(f.likely, func(a, b *sought) int { return cmp.Compare(a.rank, b.rank) })
-	}
 }
 
 func (f *finder) searchBlocks() {
 	waiting := f.likely[:0] // their values lie in mapped files, and will be warmed together
+	f.heads = f.heads[:0]
 	for _, s := range f.likely {
 		f.reader.load(s.file, s.block)
 		row, ok := f.reader.keys.Search(s.key)
@@ -173,24 +204,21 @@ func (f *finder) searchBlocks() {
 		var deleted bool
 		switch s.packed, deleted = f.reader.value(row); {
 		case deleted:
-			f.answer(s, nil, true)
+			s.found = true
 		case f.reader.mapped && len(s.packed) > 0:
-			waiting = append(waiting, s)
+			waiting, f.heads = append(waiting, s), append(f.heads, s.packed)
 		default:
 			f.answerPacked(s)
 		}
 	}
-	var warmth byte
-	for _, s := range waiting {
-		warmth += s.packed[0] + s.packed[len(s.packed)-1]
-	}
-	consume(warmth)
+	warmAll(f.heads)
 	for _, s := range waiting {
 		f.answerPacked(s)
 	}
 }
 
 func (f *finder) answerPacked(s *sought) {
-	f.value = appendUnpacked(f.value[:0], s.key[0], s.packed)
-	f.answer(s, f.value, false)
+	start := len(f.values)
+	f.values = appendUnpacked(f.values, s.key[0], s.packed)
+	s.found, s.entry = true, entry{borrow(f.values[start:]), true}
 }

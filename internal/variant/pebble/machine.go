@@ -55,6 +55,7 @@ func newMachine(store *durableTier, memoryBytes int64, leaseTime uint64, now tim
 	cryptorand.Read(seed[:])
 	m := &machine{lastPurge: now, entropy: rand.NewChaCha8(seed)}
 	m.tree.store, m.tree.cache = store, newCache(int(memoryBytes/cacheShare))
+	m.tree.routes = newCache(int(memoryBytes / routesShare))
 	m.tree.pages = newCache(int(memoryBytes / pagesShare))
 	m.tree.resolutions = newCache(int(memoryBytes / resolutionsShare))
 	m.tree.revisions.last = make([]atomic.Uint64, 1<<bits.Len64(uint64(memoryBytes/revisionsShare/16)))
@@ -82,7 +83,7 @@ func (m *machine) Apply(round *variant.Round, out *variant.Results) (err error) 
 		out.Changes.Put([]byte{tableGlobals}, m.value)
 		m.unstored = append(m.unstored, roundCounter{round.Number, m.counter})
 	}
-	m.tree.revisions.clock.Add(1)
+	m.tree.revisions.clock.Store(round.Number + 1)
 	m.round, m.out = nil, nil
 	return nil
 }
@@ -225,6 +226,9 @@ func (m *machine) put(k key, value []byte) {
 	m.key = k.append(m.key[:0])
 	m.out.Changes.Put(m.key, value)
 	m.tree.change(k, entry{borrow(value), true}, m.round.Number)
+	if k.table == tableEntry {
+		m.tree.removals.split(m.key)
+	}
 }
 
 // delete removes a record of a durable table.

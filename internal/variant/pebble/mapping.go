@@ -20,9 +20,10 @@ const (
 	tendPeriod = time.Second
 
 	// Of Options.MemoryBytes, as divisors: what is left unused for the heap to grow
-	// into before the next look, and what may be mapped in any case.
+	// into before the next look, and the least and most that may be mapped.
 	marginShare      = 10
 	leastMappedShare = 20
+	mostMappedShare  = 2
 )
 
 // mapping is a table file's place in memory. Only inUse and reads are for readers;
@@ -85,7 +86,7 @@ func (t *durableTier) mapBusiestFiles() {
 	})
 	roomBytes := t.memoryBytes / leastMappedShare
 	if used, err := anonymousBytes(); err == nil {
-		roomBytes = max(roomBytes, t.memoryBytes-t.memoryBytes/marginShare-used)
+		roomBytes = max(roomBytes, min(t.memoryBytes-t.memoryBytes/marginShare-used, t.memoryBytes/mostMappedShare))
 	}
 	for _, f := range files {
 		roomBytes -= f.sizeBytes

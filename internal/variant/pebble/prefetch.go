@@ -117,11 +117,11 @@ func (p *prefetcher) unresolved(calls []meta.Call, dst []*meta.Call) []*meta.Cal
 		dst = append(dst, c)
 		for _, path := range [...]string{c.Path, c.ToPath} {
 			if directory, name := splitPath(strings.Trim(path, "/")); name != "" {
-				routes = append(routes, key{table: tableRoute, name: directory})
+				routes = append(routes, key{name: directory})
 			}
 		}
 	}
-	p.cache.touch(routes)
+	p.routes.touch(routes)
 	return dst
 }
 

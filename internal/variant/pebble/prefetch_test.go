@@ -29,9 +29,46 @@ func anyCall(random *rand.Rand, ops ...meta.Op) meta.Call {
 	return meta.Call{Caller: caller, Request: r}
 }
 
-// Pages and resolutions outlive rounds and checkpoints, and are made while rounds
-// run. A read must still get what a machine with empty caches would answer.
+// Pages and resolutions outlive rounds and checkpoints, and are made while rounds run.
 func TestPrefetchedReadsAreCurrent(t *testing.T) {
+	followRounds(t, 600, func(random *rand.Rand, _ *machine) (writes, reads []meta.Call) {
+		for range random.IntN(12) {
+			writes = append(writes, anyCall(random,
+				meta.OpMkdir, meta.OpCreate, meta.OpCreate, meta.OpLink, meta.OpUnlink, meta.OpRename, meta.OpSetAttr))
+		}
+		for range 40 {
+			reads = append(reads, anyCall(random, meta.OpStat, meta.OpList))
+		}
+		return writes, reads
+	})
+}
+
+// Stretches of a directory are emptied, and names come back into the gaps.
+func TestListingsCrossGaps(t *testing.T) {
+	const names = 1200
+	nameOf := func(i int) string { return fmt.Sprintf("%04d", i/2) + "\x01"[:i%2] }
+	gapsSeen := 0
+	followRounds(t, 200, func(random *rand.Rand, m *machine) (writes, reads []meta.Call) {
+		op := []meta.Op{meta.OpCreate, meta.OpUnlink}[random.IntN(2)]
+		stride := []int{1, 1, 1, 150}[random.IntN(4)]
+		for i, end := random.IntN(names), random.IntN(2*names); i < min(end, names); i += stride {
+			writes = append(writes, meta.Call{Request: meta.Request{Op: op, Path: nameOf(i)}})
+		}
+		for range 6 {
+			after := []string{"", nameOf(random.IntN(names))}[random.IntN(2)]
+			reads = append(reads, meta.Call{Request: meta.Request{Op: meta.OpList, Name: after, Limit: 1 + random.Uint32N(30)}})
+		}
+		gapsSeen += len(m.tree.removals.list)
+		return writes, reads
+	})
+	if gapsSeen == 0 {
+		t.Error("no List found a gap")
+	}
+}
+
+// followRounds runs a machine whose store lags. Each read must get what a machine with
+// empty caches would answer.
+func followRounds(t *testing.T, rounds uint64, next func(*rand.Rand, *machine) (writes, reads []meta.Call)) {
 	start := func(s variant.Store) variant.Machine {
 		m, err := s.Start(0, 0)
 		check(t, err)
@@ -46,15 +83,9 @@ func TestPrefetchedReadsAreCurrent(t *testing.T) {
 
 	random, m := rand.New(rand.NewPCG(5, 6)), start(lagging)
 	var unstored []record.Batch
-	for number := uint64(1); number <= 600; number++ {
-		round, reads := variant.Round{Number: number, WallTime: int64(number)}, make([]meta.Call, 40)
-		for range random.IntN(12) {
-			round.Writes = append(round.Writes, anyCall(random,
-				meta.OpMkdir, meta.OpCreate, meta.OpCreate, meta.OpLink, meta.OpUnlink, meta.OpRename, meta.OpSetAttr))
-		}
-		for i := range reads {
-			reads[i] = anyCall(random, meta.OpStat, meta.OpList)
-		}
+	for number := uint64(1); number <= rounds; number++ {
+		writes, reads := next(random, m.(*machine))
+		round := variant.Round{Number: number, WallTime: int64(number), Writes: writes}
 		var prefetching sync.WaitGroup
 		prefetching.Go(func() { m.Prefetch(reads[:len(reads)/2]) })
 		var out variant.Results

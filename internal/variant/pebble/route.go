@@ -9,9 +9,6 @@ import (
 )
 
 const (
-	// tableRoute is no table of the state. Under it the cache keeps routes, by path.
-	tableRoute = 'w'
-
 	// maxRouteBytes is the longest path that gets a route.
 	maxRouteBytes = 512
 
@@ -72,8 +69,8 @@ func (t *tree) passable(r route, c *meta.Caller) bool {
 // routeTo returns a passable route. If there is none, for whatever reason, the
 // caller takes the full walk of §5, which finds the right error.
 func (t *tree) routeTo(path string, c *meta.Caller) (route, bool) {
-	k := key{table: tableRoute, name: path}
-	if e, ok := t.cache.get(k); ok && t.passable(route(e.value), c) {
+	k := key{name: path}
+	if e, ok := t.routes.get(k); ok && t.passable(route(e.value), c) {
 		return route(e.value), true
 	}
 	walkedAt := t.disturbances.clock.Load()
@@ -88,7 +85,7 @@ func (t *tree) routeTo(path string, c *meta.Caller) (route, bool) {
 	} else {
 		b = n.ownership.append(binary.BigEndian.AppendUint16(b, disturbanceSlot(n.number)|hasOwnership))
 	}
-	return route(t.cache.remember(k, entry{borrow(b), true}).value), true
+	return route(t.routes.remember(k, entry{borrow(b), true}).value), true
 }
 
 // lastHop returns the inode at a path, and the encoded hops to its directory.
@@ -101,7 +98,7 @@ func (t *tree) lastHop(path string, c *meta.Caller) (hops string, n node, ok boo
 	if !ok {
 		return "", n, false
 	}
-	n, ok = t.child(above.directory(), name)
+	n, ok = t.glimpseChild(above.directory(), name)
 	return string(above[routeHeaderBytes:]), n, ok
 }
 
@@ -131,4 +128,14 @@ func isPlainName(path string) bool {
 func splitPath(path string) (directory, name string) {
 	slash := strings.LastIndexByte(path, '/')
 	return path[:max(slash, 0)], path[slash+1:]
+}
+
+// glimpseChild is child without the record, for a route. It leaves the cache alone.
+func (t *tree) glimpseChild(directory uint64, name string) (n node, ok bool) {
+	var inode key
+	if t.glimpse(key{tableEntry, directory, name}, func(value string) { inode = inodeKeyOf(value) }) {
+		ok = t.glimpse(inode, func(record string) { n = nodeOf(inode.number, record) })
+	}
+	n.record = ""
+	return n, ok
 }

@@ -21,7 +21,8 @@ const savePeriod = 10 * time.Second
 // the cache, and the live tables take what they need. The shares are small because
 // a byte of heap takes two of memory, which could instead be mapping files.
 const (
-	cacheShare       = 24
+	cacheShare       = 48
+	routesShare      = 24
 	pagesShare       = 48
 	resolutionsShare = 80
 	revisionsShare   = 1024

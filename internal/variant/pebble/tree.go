@@ -14,6 +14,7 @@ import (
 type tree struct {
 	store       *durableTier
 	cache       *cache
+	routes      *cache // by path
 	pages       *cache // of listings, by directory and cursor
 	resolutions *cache // by path
 	revisions   revisions
@@ -23,6 +24,8 @@ type tree struct {
 	// write after forgottenCounter changed.
 	pending          pendingNames
 	forgottenCounter uint64
+	// removals are where a List met many pending names whose entries were gone.
+	removals gaps
 
 	storedCounter atomic.Uint64 // the counter after the last stored round
 	startCounter  uint64        // greater inodes are this machine's making
@@ -55,9 +58,28 @@ func (t *tree) fetch(k key) (e entry) {
 	return e
 }
 
+// glimpse calls use with k's value if it has one, which is valid only during the call.
+// Only an absence enters the cache.
+func (t *tree) glimpse(k key, use func(value string)) bool {
+	e, ok := t.known(k)
+	if ok && e.exists {
+		use(e.value)
+	} else if !ok {
+		released := t.cache.released.Load()
+		t.store.getAll([]key{k}, func(_ int, stored entry) {
+			if e.exists = stored.exists; e.exists {
+				use(stored.value)
+			} else {
+				t.cache.fill(k, stored, released)
+			}
+		})
+	}
+	return e.exists
+}
+
 func (t *tree) change(k key, e entry, round uint64) {
 	if k.table == tableInode {
-		t.revisions.note(k.number)
+		t.revisions.note(k.number, round)
 	}
 	if e.exists && t.filtered(k) {
 		t.newNames.add(t.cache.hash(k))

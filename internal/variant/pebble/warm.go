@@ -65,15 +65,15 @@ func (t *tree) warmWalks(calls []*meta.Call, found []uint64) []uint64 {
 			if path = strings.Trim(path, "/"); path != "" {
 				directory, name := splitPath(path)
 				paths = append(paths, split{directory, name, c.Op >= meta.OpCreate && c.Op <= meta.OpRename})
-				keys = append(keys, key{table: tableRoute, name: directory})
+				keys = append(keys, key{name: directory})
 			}
 		}
 	}
-	t.cache.touch(keys)
+	t.routes.touch(keys)
 
 	keys = keys[:0]
 	for _, p := range paths {
-		if e := t.cache.peek(key{table: tableRoute, name: p.directory}); e.exists {
+		if e := t.routes.peek(key{name: p.directory}); e.exists {
 			directory := route(e.value).directory()
 			if keys = append(keys, key{tableEntry, directory, p.name}); p.changesEntry {
 				keys = append(keys, key{table: tableInode, number: directory})
