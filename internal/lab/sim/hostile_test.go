@@ -211,6 +211,7 @@ func (a *attacker) forge(sample *wire.Message, m move, liar *node.Peer) *wire.Me
 		for range wire.SeatCount {
 			complaint.Statements = append(complaint.Statements, proto.CloneOf(pick(a.world, a.statements...)))
 		}
+		complaint.Belied = proto.CloneOf(complaint.Statements[len(complaint.Statements)-1]) // slander
 	}
 	for range m.alterations {
 		a.alter(body)
