@@ -65,3 +65,13 @@ cores of a shared machine, to keep its logs, and gave 5,179 ms. A killed monitor
 For 3.0 s only one was left. The first then came back, waited 1.1 s for the peer that it could not reach, and the election
 took 0.7 s. The logs do not show the last 0.4 s. After the kill of the whole machine, the other suspect, all three seats were
 executing within 4.0 s. Nothing was changed.
+
+## Checks
+
+The model check still finds each weakened rule, and the simulator each planted bug. 2,600 seeds passed with these fixes.
+Of 2,000 more on a later commit, three failed by dropping rounds that nobody had been answered from, which is
+[still open](simulator.md#still-open).
+
+Random faults on a real cell (seed 9301, 90 s, three cores of a shared machine) broke no checked promise and ejected nobody
+falsely, in two runs. Both lacked three votes for 5.4 s. By the times of the faults, that was a seat that withheld its
+replies, which takes 4 s to find, and a second that was cut off just before it was found.

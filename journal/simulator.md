@@ -57,6 +57,16 @@ it has lost its leader and taken a new subscription, and a leader sends nothing 
 has committed a round proposed after it. What remains is that the round is dropped, unanswered; only waiting for
 both peers would keep it. The storm has no strike aimed at this.
 
+It does happen by chance, and **those seeds fail**. On fe93b9b three of seeds 2,601 to 4,600 did; on 2167347 none of the same
+2,000, and on 4b95436 none of 2,000 others. In each, one monitor had lost its disk and the other that held the rounds was away.
+Logging every seat's replies showed that no two had answered a dropped round, so no client was told of one.
+
+| Seed | Rounds dropped | Why no seat could say so |
+|---|---|---|
+| 2991 | 25 | Only one had executed them, and it was wiped. |
+| 3197 | 28 | None had received them. |
+| 4422 | 7 | Nothing in them was answered, and a power cut took them from the journals. |
+
 Not simulated: overload, the operator's `trust`, the real variants, the real warden and links (the
 simulator follows their rules), and anything that takes a minute, such as a straggler's checkpoints being
 forgotten.
