@@ -89,13 +89,19 @@ func (m *machine) Apply(round *variant.Round, results *variant.Results) error {
 	return m.err
 }
 
-// reserve makes room for a typical round's results, which is cheaper than
-// letting them grow.
+// reserve makes room for a round's results, which is cheaper than letting them grow.
 func reserve(results *variant.Results, round *variant.Round) {
-	const replyBytes, writeBytes, decisionBytes = 48, 160, 12
-	writes := len(round.Writes)
+	const replyBytes, liveWriteBytes, namespaceWriteBytes, decisionBytes = 72, 112, 352, 12
+	writes, changeBytes := len(round.Writes), len(round.Decisions)*decisionBytes
+	for i := range round.Writes {
+		if isFenced(round.Writes[i].Op) {
+			changeBytes += namespaceWriteBytes
+		} else {
+			changeBytes += liveWriteBytes
+		}
+	}
 	results.Replies, results.Ends = slices.Grow(results.Replies, writes*replyBytes), slices.Grow(results.Ends, writes)
-	results.Changes = slices.Grow(results.Changes, writes*writeBytes+len(round.Decisions)*decisionBytes)
+	results.Changes = slices.Grow(results.Changes, changeBytes)
 }
 
 func (m *machine) genesis() {
@@ -155,12 +161,13 @@ var operations = [meta.LastOp + 1]func(*machine) meta.Code{
 	meta.OpRelease:     (*machine).release,
 }
 
+// isFenced reports whether op is a write of spec/SPEC.md §6 or §10.
+func isFenced(op meta.Op) bool { return op >= meta.OpCreate && op <= meta.OpUnhold }
+
 func (m *machine) execute() meta.Code {
 	op := m.call.Op
-	if fenced := op >= meta.OpCreate && op <= meta.OpUnhold; fenced && m.call.Lease != 0 {
-		if m.ownLease() == noTimer {
-			return meta.LeaseLost
-		}
+	if isFenced(op) && m.call.Lease != 0 && m.ownLease() == noTimer {
+		return meta.LeaseLost
 	}
 	if operations[op] == nil {
 		return meta.Invalid
