@@ -112,7 +112,7 @@ func listStore(t *testing.T, s *store, after string, limit int) (names []string,
 }
 
 func TestClearingsSpareListingsAndStayTrue(t *testing.T) {
-	const span = 9000 // below minDeletions, so that only the test causes a merge to drop them
+	const span = 9000 // below minDeletions, so that they stay for a while
 	s, rng, exists := openSmall(t, t.TempDir()), rand.New(rand.NewPCG(15, 16)), make(map[string]bool)
 	name, checkpoint := func(i int) string { return fmt.Sprintf("%05d", i) }, uint64(0)
 	apply := func(edit func(i int) bool) {
@@ -138,6 +138,16 @@ func TestClearingsSpareListingsAndStayTrue(t *testing.T) {
 		}
 		return deletions
 	}
+	// A merge drops the deletions of names that a clearing has.
+	apply(func(int) bool { return true })
+	awaitQuiet(t, s)
+	apply(func(i int) bool { return i%100 == 0 })
+	check("", 100)
+	apply(func(i int) bool { return i%200 == 0 })
+	awaitQuiet(t, s)
+	must(t, s.compact(s.view.Load().disk, dropDeletions))
+	check("", 100)
+
 	for range 6 {
 		apply(func(int) bool { return true })
 		awaitQuiet(t, s)

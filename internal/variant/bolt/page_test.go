@@ -40,13 +40,15 @@ func (r *directoryRig) change() {
 	r.apply(write)
 }
 
-func (r *directoryRig) apply(write meta.Request) {
+func (r *directoryRig) apply(write meta.Request) (reply meta.Reply) {
 	r.round++
 	var results variant.Results
 	must(r, r.machine.Apply(&variant.Round{Number: r.round, Writes: []meta.Call{{Request: write}}}, &results))
 	for c, rest, ok := results.Changes.Next(); ok; c, rest, ok = rest.Next() {
 		r.uncut[string(c.Key)] = c
 	}
+	must(r, reply.Decode(string(results.Reply(0))))
+	return reply
 }
 
 func (r *directoryRig) checkpoint() {
