@@ -69,6 +69,7 @@ type Voter struct {
 
 	nextID  uint64
 	filling [classes]*box
+	sizes   [classes]size
 	unsent  []*box
 	boxes   map[uint64]*box
 	// byAge holds every box until it has been swept, oldest first.
@@ -111,6 +112,7 @@ func (v *Voter) Submit(r Request) {
 		v.nextID++
 		b = newBox(v.env.Self().ID, v.nextID, class, v.ticks)
 		b.arrivedAt = v.env.Now()
+		b.reserve(v.sizes[class])
 		v.filling[class] = b
 		v.boxes[v.nextID] = b
 		v.byAge = append(v.byAge, b)
@@ -144,6 +146,7 @@ func (v *Voter) Flush() {
 		submission := new(wire.Submission)
 		for _, b := range boxes {
 			if !b.answered {
+				v.sizes[b.class].observe(b)
 				submission.Bundles = append(submission.Bundles, b.send(v.leader, v.makesProbe(b)))
 			}
 		}
