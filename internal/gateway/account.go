@@ -21,15 +21,15 @@ type quota struct {
 	calls, callBytes int64
 	// replyBytes are answered and not yet read by the client.
 	replyBytes int64
-	// bulky are the places in its window.
+	// bulky are the places in its window. A user's can hold 14 MiB, whatever it has led us to expect.
 	bulky int
 }
 
 var (
 	// A user gets about a tenth of the voter's room.
-	userQuota = quota{connections: 1024, streams: 2048, calls: 16384, callBytes: 4 << 20, replyBytes: 64 << 20, bulky: gatewayBulky / 4}
+	userQuota = quota{connections: 1024, streams: 2048, calls: 16384, callBytes: 4 << 20, replyBytes: 64 << 20, bulky: 128}
 	// An administrator may stand for a whole site, and leaves users a fifth of that room.
-	adminQuota = quota{connections: 50_000, streams: 100_000, calls: 120_000, callBytes: 38 << 20, replyBytes: 512 << 20, bulky: gatewayBulky * 7 / 8}
+	adminQuota = quota{connections: 50_000, streams: 100_000, calls: 120_000, callBytes: 38 << 20, replyBytes: 512 << 20, bulky: gatewayBulky * 4 / 5}
 )
 
 // account is what a caller holds now. It lasts while the caller has a connection
@@ -84,7 +84,7 @@ type identity struct {
 
 func newIdentity(caller meta.Caller, secured credentials.TLSInfo, a *account) *identity {
 	who := &identity{TLSInfo: secured, admin: caller.Admin, encoded: caller.Append(nil), account: a}
-	who.expectReplies(meta.MaxReplyBytes)
+	who.sizeWindow()
 	return who
 }
 

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"slices"
 
 	"ledgerline/internal/node"
@@ -9,11 +10,15 @@ import (
 )
 
 const (
-	// gatewayBulky replies of the largest size still fit a seat's link.
-	gatewayBulky = 512
-	// connectionBulkyBytes is what one connection may have on its way, going by
-	// the size of its latest replies. It keeps a flood from delaying the rounds.
-	connectionBulkyBytes = 2 << 20
+	// A read takes a place in the gateway's window for each pageBytes that its
+	// connection's latest replies have held. Together they still fit a seat's link.
+	pageBytes    = 16 << 10
+	gatewayBulky = 3584
+	// A connection whose replies are no larger than that has room to ride out a
+	// slow moment of the cell. Any other may have only largeBytes on their way,
+	// so that a flood does not delay the rounds.
+	connectionBulky = 1024
+	largeBytes      = 2 << 20
 	// bulkyTicks is how long a read waits for its turn before it is refused.
 	bulkyTicks = node.Second
 )
@@ -38,15 +43,24 @@ type bulkyRead struct {
 	since   node.Ticks
 	// passed counts the windows in which it has a place.
 	passed int
+	// pages is what it takes of the gateway's, which is one place elsewhere.
+	pages int
 }
 
 func (r *bulkyRead) windows() [3]*window {
 	return [...]*window{&r.who.window, &r.who.account.window, &r.gateway.window}
 }
 
+func (r *bulkyRead) placesIn(w *window) int {
+	if w == &r.gateway.window {
+		return r.pages
+	}
+	return 1
+}
+
 // submitBulky is submit for a read that may have to wait.
 func (g *gateway) submitBulky(who *identity, request voter.Request) {
-	r := &bulkyRead{gateway: g, who: who, request: request, since: g.ticks}
+	r := &bulkyRead{gateway: g, who: who, request: request, since: g.ticks, pages: who.expectedBytes()/pageBytes + 1}
 	if !r.advance() {
 		r.request.Call = slices.Clone(request.Call) // or it would keep its whole frame in memory
 	}
@@ -60,7 +74,7 @@ func (r *bulkyRead) advance() bool {
 			w.waiting = append(w.waiting, r)
 			return false
 		}
-		w.taken++
+		w.taken += r.placesIn(w)
 	}
 	request := r.request
 	request.To = r
@@ -71,21 +85,30 @@ func (r *bulkyRead) advance() bool {
 // Deliver implements voter.Recipient.
 func (r *bulkyRead) Deliver(tag uint64, reply []byte) {
 	if len(reply) > 0 && meta.Code(reply[0]) == meta.OK {
-		r.who.expectReplies(r.who.bulkyBytes + (len(reply)-r.who.bulkyBytes)/16)
+		r.who.noteReply(len(reply))
 	}
 	windows := r.windows()
 	for _, w := range windows[:r.passed] {
-		if w.taken--; len(w.waiting) > 0 {
+		if w.taken -= r.placesIn(w); len(w.waiting) > 0 {
 			r.gateway.eased = append(r.gateway.eased, w)
 		}
 	}
 	r.request.To.Deliver(tag, reply)
 }
 
-// expectReplies sizes a connection's window for replies of so many bytes.
-func (who *identity) expectReplies(bytes int) {
-	who.bulkyBytes = bytes
-	who.window.places = min(connectionBulkyBytes/(bytes+1), gatewayBulky/2)
+// expectedBytes expects the worst of a connection that has had no bulky reply.
+func (who *identity) expectedBytes() int { return cmp.Or(who.bulkyBytes, meta.MaxReplyBytes) }
+
+func (who *identity) noteReply(bytes int) {
+	mean := cmp.Or(who.bulkyBytes, bytes)
+	who.bulkyBytes = mean + (bytes-mean)/16
+	who.sizeWindow()
+}
+
+func (who *identity) sizeWindow() {
+	if who.window.places = connectionBulky; who.expectedBytes() > pageBytes {
+		who.window.places = largeBytes / who.expectedBytes()
+	}
 }
 
 // admitWaiting fills the places that replies have freed. It is not done in
@@ -101,7 +124,7 @@ func (g *gateway) admitWaiting() {
 				r.Deliver(r.request.Tag, []byte{byte(meta.Overloaded)})
 				continue
 			}
-			w.taken++
+			w.taken += r.placesIn(w)
 			r.passed++
 			r.advance()
 		}

@@ -60,7 +60,7 @@ func (s *stalled) refuseAll() {
 func TestBulkyReadsAreBoundedByConnectionCallerAndGateway(t *testing.T) {
 	s, ada := newStalled(), newAccount("ada", userQuota)
 	first := s.flood(ada, 1, 1000)
-	if first != connectionBulkyBytes/meta.MaxReplyBytes {
+	if first != largeBytes/meta.MaxReplyBytes {
 		t.Errorf("one connection had %d on their way", first)
 	}
 	if all := first + s.flood(ada, 100, 10); all != userQuota.bulky {
@@ -73,7 +73,7 @@ func TestBulkyReadsAreBoundedByConnectionCallerAndGateway(t *testing.T) {
 	for i := range 10 {
 		all += s.flood(newAccount(fmt.Sprint(i), userQuota), 100, 2)
 	}
-	if all != gatewayBulky {
+	if all != gatewayBulky/(meta.MaxReplyBytes/pageBytes+1) {
 		t.Errorf("the gateway had %d on their way", all)
 	}
 	for len(s.env.bundles) > 0 {
@@ -86,6 +86,19 @@ func TestBulkyReadsAreBoundedByConnectionCallerAndGateway(t *testing.T) {
 	}
 	if s.replies[meta.NoMajority] != 4001 || s.window.taken|ada.window.taken != 0 {
 		t.Errorf("the replies were %v, and %d places are still taken", s.replies, s.window.taken)
+	}
+}
+
+func TestAConnectionsWindowFollowsTheSizeOfItsReplies(t *testing.T) {
+	who := newIdentity(meta.Caller{}, credentials.TLSInfo{}, nil)
+	if who.noteReply(8 << 10); who.window.places != connectionBulky {
+		t.Errorf("after an ordinary page it has %d places", who.window.places)
+	}
+	for range 100 {
+		who.noteReply(meta.MaxXattrValue)
+	}
+	if who.window.places != largeBytes/meta.MaxXattrValue {
+		t.Errorf("after large values it has %d places", who.window.places)
 	}
 }
 
