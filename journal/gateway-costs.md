@@ -11,7 +11,29 @@ it has *really* left unread. A stream that is not read is not read from. If requ
 already would overdraw the quota, a large reply gives way to a code that is still true: `OVERLOADED` for
 a read, which changed nothing, and `OUTCOME_UNKNOWN` for a write, whose retry record holds the answer.
 
+## Large replies
+
+That quota counts replies that have arrived. One client that asked 16,000 times at once for an xattr of
+64 KiB did its harm earlier: executors refuse a bundle's bulky reads once its replies pass 1 MiB, and
+other clients' listings were in those bundles. `TestLargeRepliesDisturbNobodyElse` showed 3 to 5 such refusals.
+
+- The voter now keeps a bulky read out of a bundle whose worst case has reached 1 MiB, so that refusal
+  no longer happens.
+- Bulky reads pass three windows: their connection's, their caller's and the gateway's. They wait there
+  for up to a second, and are then refused. A window by caller alone, which was the plan, would not have
+  done: in that test, as behind any mount or proxy, the flood and its victims have one certificate.
+- The first version reserved the worst case for every read, which allows 512 at a gateway, and gave a
+  connection at most 256. It passed the test 9 times of 9. It was dropped on paper: `browse` sends 5,600
+  bulky reads a second down one connection, so a few seconds of rounds slower than 45 ms, which
+  one machine does have, would have become refusals. Now only a user's window is for the worst case.
+  The others go by the size of the connection's latest replies. That passed 5 times of 5, on two busy cores.
+
+Replies that are not bulky have no window. A user's quota of calls bounds them, at about 100 MB if each
+names a symlink with the longest target. That flood has not been tried.
+
 ## Time
+
+These figures are of the gRPC pipeline, which the Go client [no longer uses](many-connections.md).
 
 One gateway in front of canned replies, a tenth of them 8 KB and the rest 100 bytes. The figures are the
 CPU time of whole processes, so the gateway's includes making the canned replies. The machine was shared

@@ -44,6 +44,7 @@ The first was measured. The rest are from reading, and [a-liars-leeway.md](a-lia
 1. **Large replies are bounded by the bundle, not by the caller or the link.** Another client's listing that shares
    a bundle with a flood is refused, so the run above still fails a demand for no errors at all. Many small
    bundles could still overflow a link. The cure is a window in the voter, by caller, on the reply bytes that may come.
+   It was built afterwards: [gateway-costs.md](gateway-costs.md#large-replies).
 2. **A liar can be excused for ever.** Breaking its link forgives its audits and probes, and all three seats' timer
    reports. Claiming to be rebuilding for a moment forgives an audit. So silence can be a pass.
 3. **It can answer a probe too late to be weighed.** The gateway's box closes after 2 s, and the debt's 2 s start
