@@ -60,7 +60,7 @@ func TestLayersAgreeWithAMap(t *testing.T) {
 
 func expectRecords(t *testing.T, s *store, want map[string][]byte, random *rand.Rand) {
 	t.Helper()
-	keys, v := make([]string, 0, len(want)), newView(s, nil)
+	keys, v := make([]string, 0, len(want)), newView(s, nil, nil)
 	for key := range want {
 		keys = append(keys, key)
 	}

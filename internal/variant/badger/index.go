@@ -17,6 +17,7 @@ type index struct {
 
 	editing sync.Mutex // held to replace chapters, and never while waiting for the disk
 	applied uint64     // the highest checkpoint whose changes are all in chapters
+	touched uint64     // see warmBatch
 
 	patchBytes, residentBytes atomic.Int64
 	roomBytes                 atomic.Int64 // for residentBytes
@@ -50,6 +51,17 @@ func (t *contents) locate(key []byte) int {
 	})
 }
 
+// locateNear is locate for a key that may well be in the chapter at a place, or the next.
+func (t *contents) locateNear(key []byte, place int) int {
+	head := headOf(key)
+	for i := place; i <= place+1 && i+1 < len(t.heads); i++ {
+		if t.heads[i] < head && head < t.heads[i+1] {
+			return i
+		}
+	}
+	return t.locate(key)
+}
+
 // splice returns the contents with chapters in place of those from one place up to another.
 func (t *contents) splice(from, to int, chapters []*chapter) *contents {
 	spliced := &contents{
@@ -68,6 +80,8 @@ func (x *index) find(key []byte) *chapter {
 	return t.chapters[t.locate(key)].Load()
 }
 
+func (x *index) count() int { return len(x.contents.Load().chapters) }
+
 func (x *index) account(c *chapter, sign int) {
 	x.patchBytes.Add(int64(sign * c.patchBytes()))
 	x.residentBytes.Add(int64(sign * c.residentBytes()))
@@ -77,12 +91,11 @@ func (x *index) account(c *chapter, sign int) {
 func (x *index) edit(key []byte, change func(*chapter)) *chapter {
 	x.editing.Lock()
 	defer x.editing.Unlock()
-	return x.editLocked(key, change)
+	t := x.contents.Load()
+	return x.editLocked(&t.chapters[t.locate(key)], change)
 }
 
-func (x *index) editLocked(key []byte, change func(*chapter)) *chapter {
-	t := x.contents.Load()
-	slot := &t.chapters[t.locate(key)]
+func (x *index) editLocked(slot *atomic.Pointer[chapter], change func(*chapter)) *chapter {
 	c := *slot.Load()
 	x.account(&c, -1)
 	change(&c)
@@ -91,17 +104,58 @@ func (x *index) editLocked(key []byte, change func(*chapter)) *chapter {
 	return &c
 }
 
+// share is a chapter's part of a checkpoint.
+type share struct {
+	slot    *atomic.Pointer[chapter]
+	changes record.Batch
+	count   int
+}
+
+// divide fills shares from the first changes, and returns the others.
+func (t *contents) divide(shares []share, changes record.Batch) ([]share, record.Batch) {
+	var c record.Change
+	for place, rest := 0, changes; len(changes) > 0; changes = rest {
+		rest = takeChange(&c, changes)
+		place = t.locateNear(c.Key, place)
+		if slot := &t.chapters[place]; len(shares) == 0 || shares[len(shares)-1].slot != slot {
+			if len(shares) == cap(shares) {
+				break
+			}
+			shares = append(shares, share{slot: slot, changes: changes[:0]})
+		}
+		s := &shares[len(shares)-1]
+		s.changes, s.count = s.changes[:len(s.changes)+len(changes)-len(rest)], s.count+1
+	}
+	return shares, changes
+}
+
+// touchPatches touches what patching will need. See warmBatch.
+func touchPatches(shares []share) (sum uint64) {
+	for _, s := range shares {
+		c := s.slot.Load()
+		sum += uint64(c.delta.skip + c.delta.changes + c.skip + c.fresh.changes + c.base.skip + c.base.changes + len(c.end))
+	}
+	for _, s := range shares {
+		if p := &s.slot.Load().fresh; p.changes > 0 {
+			sum += uint64(p.log[len(p.log)-1]) + uint64(p.order.list[0].low+p.order.list[min(lineBytes/landmarkBytes+1, p.changes-1)].low)
+		}
+	}
+	return sum
+}
+
 // patch adds a checkpoint's changes, and returns the fences of the chapters that it left heavy.
 func (x *index) patch(checkpoint uint64, changes record.Batch) (heavy [][]byte) {
 	x.editing.Lock()
 	defer x.editing.Unlock()
-	for first, _, ok := changes.Next(); ok; first, _, ok = changes.Next() {
-		c := x.editLocked(first.Key, func(c *chapter) {
-			own, later, count := cutBelow(changes, c.end)
-			c.fresh, changes = c.fresh.with(own, count, c.skip, x.applied), later
-		})
-		if c.isHeavy() {
-			heavy = append(heavy, c.fence)
+	shares := make([]share, 0, warmBatch)
+	for len(changes) > 0 {
+		shares, changes = x.contents.Load().divide(shares[:0], changes)
+		x.touched += touchPatches(shares)
+		for _, s := range shares {
+			c := x.editLocked(s.slot, func(c *chapter) { c.fresh = c.fresh.with(s.changes, s.count, c.skip, x.applied) })
+			if c.isHeavy() {
+				heavy = append(heavy, c.fence)
+			}
 		}
 	}
 	x.applied = max(x.applied, checkpoint)

@@ -48,7 +48,7 @@ func entrySection(e encoder, name []byte, inode uint64, record []byte) encoder {
 func (p *prefetcher) list(c *meta.Call, dir uint64) *listing {
 	l, d := &listing{dir: dir, after: strings.Clone(c.Name), complete: true}, &p.listing
 	d.names, d.entries, d.sections = d.names[:0], d.entries[:0], d.sections[:0]
-	p.names(entryTable, dir, c.Name, func(name, value []byte) bool {
+	p.names(entryTable, dir, successor(c.Name), func(name, value []byte) bool {
 		if l.complete = len(d.entries) < pageLimit(c)+spareEntries; l.complete {
 			d.names = append(d.names, name...)
 			entry := decoder(value)
@@ -109,6 +109,10 @@ func (v *view) list(c *meta.Call, dir *inode) meta.Code {
 		return code
 	}
 	p, after := pager{v, pageLimit(c), len(v.reply) - 1 + meta.PageBytes}, c.Name
+	if first, skipped := v.skipGap(dir.number, after); skipped {
+		p.addRest(dir.number, first)
+		return meta.OK
+	}
 	// The overlay must still have every name that has changed since the listing.
 	if l := v.hint.listing.Load(); l != nil && l.dir == dir.number && l.after == after &&
 		(v.isHintRecent() || v.isAsHinted(l.dir)) {
@@ -118,11 +122,11 @@ func (v *view) list(c *meta.Call, dir *inode) meta.Code {
 		}
 		after = max(after, string(last))
 	}
-	p.addRest(dir.number, after)
+	p.addRest(dir.number, successor(after))
 	return meta.OK
 }
 
-func (p pager) addRest(dir uint64, after string) { p.names(entryTable, dir, after, p.addEntry) }
+func (p pager) addRest(dir uint64, from string) { p.names(entryTable, dir, from, p.addEntry) }
 
 // addListing adds a listing's entries as they now are. Unless that ends the
 // reply, it returns the last name that the listing covers.

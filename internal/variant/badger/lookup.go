@@ -55,9 +55,10 @@ type lookup struct {
 // lookUp looks for several keys a step at a time, so that their misses of the
 // processor's caches overlap (see warmBatch). The values are the reader's.
 func (v *view) lookUp(lookups []lookup) {
-	sum := 0
+	contents, place, sum := v.store.index.contents.Load(), 0, 0
 	for i := range lookups {
-		lookups[i].chapter = v.store.index.find(lookups[i].key)
+		place = contents.locateNear(lookups[i].key, place)
+		lookups[i].chapter = contents.chapters[place].Load()
 	}
 	for i := range lookups {
 		c := lookups[i].chapter

@@ -40,16 +40,16 @@ const hintLifeRounds = 32
 type roundCounter struct{ round, counter uint64 }
 
 func (s *store) Start(leaseTime uint64, now time.Duration) (variant.Machine, error) {
-	changes, held := new(overlay), new(sessions)
+	changes, held, emptied := new(overlay), new(sessions), new(gaps)
 	ways := &shortcuts{cache: newCache(s.maxShortcutBytes)}
 	fullView := func() *view {
-		v := newView(s, ways)
+		v := newView(s, ways, emptied)
 		v.overlay, v.sessions = changes, held
 		return v
 	}
 	m := &machine{view: fullView(), hints: new(hints), generator: newGenerator(), purges: purgeSchedule{last: now}}
 	m.readers.New = func() any { return fullView() }
-	m.prefetchers.New = func() any { return &prefetcher{view: newView(s, ways)} }
+	m.prefetchers.New = func() any { return &prefetcher{view: newView(s, ways, emptied)} }
 	m.timers = timers{leaseTime: leaseTime, leaseTimeAt: now}
 	m.timers.calendar.day = leaseTime
 	if err := m.restore(); err != nil {

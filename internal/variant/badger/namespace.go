@@ -10,6 +10,7 @@ import (
 func (m *machine) attach(dir *inode, name string, n *inode) {
 	m.value = m.value[:0].uint(n.number).byte(byte(n.kind))
 	m.put(m.keyOf(entryTable, dir.number, name), m.value)
+	m.gaps.fill(dir.number, name)
 	if dir.size++; n.isDirectory() {
 		dir.nlink++
 	}

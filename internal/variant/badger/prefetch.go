@@ -158,7 +158,7 @@ func (p *prefetcher) prefetchSubject(c *meta.Call, h *hint) {
 	}
 	if needsXattr {
 		p.xattr(&s.inode, c.Name)
-	} else if c.Op == meta.OpList && checkListable(c, &s.inode) == meta.OK {
+	} else if c.Op == meta.OpList && checkListable(c, &s.inode) == meta.OK && !p.isInGap(s.number, c.Name) {
 		h.listing.Store(p.list(c, s.number))
 	}
 }

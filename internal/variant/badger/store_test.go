@@ -74,7 +74,7 @@ func TestRemovedChaptersStayRemoved(t *testing.T) {
 	defer s.Close()
 	got, err := scanAll(s)
 	check(t, err)
-	if chapters := len(s.index.contents.Load().chapters); chapters > 11 || !bytes.Equal(got, xattrs(0, 100, 1, "v")) {
+	if chapters := s.index.count(); chapters > 11 || !bytes.Equal(got, xattrs(0, 100, 1, "v")) {
 		t.Fatalf("%d chapters and %d bytes of records remain", chapters, len(got))
 	}
 }

@@ -10,6 +10,7 @@ const (
 	// about how far the oldest mark lags. Until then the host's checkpoints are the log.
 	sweepPeriod = 24 * time.Second
 	sweepStep   = 200 * time.Millisecond
+	longestStep = 5 * sweepStep // bounds the burst after a pause
 	markEvery   = time.Second
 	// hurriedChapters is the size of a step, which then follows the last at once,
 	// while patches fill most of their memory.
@@ -59,11 +60,13 @@ func (w *writer) foldHeavy(keys [][]byte) (err error) {
 // sweeper is the background's progress round the chapters.
 type sweeper struct {
 	*writer
-	next              []byte
-	reviewed          int
-	heap              heapWatch
-	owed              float64 // chapters
-	stepped, markedAt time.Time
+	next     []byte  // where the sweep goes on
+	owed     float64 // how many chapters it is behind
+	chapters int     // how many there were at the last step
+	reviewed int     // where the review goes on
+	heap     heapWatch
+
+	steppedAt, markedAt time.Time
 }
 
 func (s *store) sweepForever() {
@@ -71,7 +74,8 @@ func (s *store) sweepForever() {
 	// Copies of a store get the same checkpoints, and should not all write at once.
 	timer := time.NewTimer(sweepStep + rand.N(sweepStep))
 	defer timer.Stop()
-	for w := (sweeper{writer: &s.writer, next: []byte{}, stepped: time.Now()}); s.failed() == nil; {
+	w := sweeper{writer: &s.writer, next: []byte{}, chapters: s.index.count(), steppedAt: time.Now()}
+	for s.failed() == nil {
 		select {
 		case <-s.closing:
 			return
@@ -94,21 +98,29 @@ func (s *store) hurry() {
 	}
 }
 
+// dueChapters returns how many to sweep now. Those that have been added count
+// as well, or a table that grows fast could keep the sweep from ever passing its end.
+func (w *sweeper) dueChapters(now time.Time) int {
+	chapters, elapsed := w.index.count(), min(now.Sub(w.steppedAt), longestStep)
+	w.owed += float64(chapters)*elapsed.Seconds()/sweepPeriod.Seconds() + float64(max(chapters-w.chapters, 0))
+	due := int(w.owed)
+	w.owed, w.chapters, w.steppedAt = w.owed-float64(due), chapters, now
+	if w.isShortOfMemory() {
+		return max(due, hurriedChapters)
+	}
+	return due
+}
+
 // step does what has become due since the last.
 func (w *sweeper) step() error {
-	now, chapters := time.Now(), len(w.index.contents.Load().chapters)
-	w.owed += float64(chapters) * min(now.Sub(w.stepped), 4*sweepStep).Seconds() / sweepPeriod.Seconds()
-	limit := int(w.owed)
-	if w.stepped, w.owed = now, w.owed-float64(limit); w.isShortOfMemory() {
-		limit = max(limit, hurriedChapters)
-	}
+	now := time.Now()
 	w.heap.adjust(&w.index, w.maxResidentBytes)
 	for len(w.heavy) > 0 {
 		if err := w.foldHeavy(<-w.heavy); err != nil {
 			return err
 		}
 	}
-	next, err := w.sweep(w.next, limit, isRipe)
+	next, err := w.sweep(w.next, w.dueChapters(now), isRipe)
 	if err == nil {
 		w.reviewed, err = w.review(w.reviewed)
 	}

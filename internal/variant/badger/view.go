@@ -16,6 +16,7 @@ import (
 type view struct {
 	store     *store
 	shortcuts *shortcuts
+	gaps      *gaps
 	// overlay and sessions are nil for prefetching, which races with Apply.
 	overlay  *overlay
 	sessions *sessions
@@ -36,8 +37,8 @@ type view struct {
 	notes  record.Batch
 }
 
-func newView(s *store, shortcuts *shortcuts) *view {
-	return &view{store: s, shortcuts: shortcuts, hint: noHint, highestStored: math.MaxUint64, key: make(encoder, 0, numberKeyBytes+meta.MaxName+1)}
+func newView(s *store, shortcuts *shortcuts, gaps *gaps) *view {
+	return &view{store: s, shortcuts: shortcuts, gaps: gaps, hint: noHint, highestStored: math.MaxUint64, key: make(encoder, 0, numberKeyBytes+meta.MaxName+1)}
 }
 
 // keyOf returns a key that is valid until the next is made.
@@ -140,10 +141,10 @@ func (v *view) entry(dir uint64, name string) uint64 {
 	return (*decoder)(&value).uint()
 }
 
-// names yields a directory's entries or an inode's xattrs with names above
-// after, ascending. The arguments are valid only during the call.
-func (v *view) names(table byte, number uint64, after string, yield func(name, value []byte) bool) {
-	start := bytes.Clone(v.keyOf(table, number, after).byte(0))
+// names yields a directory's entries or an inode's xattrs from a name
+// on, ascending. The arguments are valid only during the call.
+func (v *view) names(table byte, number uint64, from string, yield func(name, value []byte) bool) {
+	start := bytes.Clone(v.keyOf(table, number, from))
 	var changed *changeNode
 	if v.overlay != nil {
 		changed = v.overlay.firstName(start)

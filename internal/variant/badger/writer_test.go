@@ -125,7 +125,7 @@ func TestChurnLevelsOff(t *testing.T) {
 			t.Fatalf("%d bytes remain on disk", diskBytes(s.bases.log.dir))
 		}
 	}
-	chapters, patches, resident := len(s.index.contents.Load().chapters), s.index.patchBytes.Load(), s.index.residentBytes.Load()
+	chapters, patches, resident := s.index.count(), s.index.patchBytes.Load(), s.index.residentBytes.Load()
 	if chapters > 40 || patches != 0 || resident > 64<<10 {
 		t.Errorf("%d chapters take %d and %d bytes of memory", chapters, patches, resident)
 	}
@@ -133,7 +133,7 @@ func TestChurnLevelsOff(t *testing.T) {
 
 func readUntil(done *atomic.Bool, s *store, records uint64, value string) error {
 	for ; !done.Load(); time.Sleep(time.Millisecond) {
-		v, key, scanned := newView(s, nil), encoder{xattrTable}.be64(rand.N(records)).byte('a'), uint64(0)
+		v, key, scanned := newView(s, nil, nil), encoder{xattrTable}.be64(rand.N(records)).byte('a'), uint64(0)
 		got, _ := v.get(key)
 		v.fail(s.scan(&v.merger, nil, encoder{xattrTable}.be64(records), func(key, _ []byte) bool {
 			scanned++
