@@ -3,6 +3,9 @@
 All numbers are from single short runs of `varianttest.Benchmark` with `GOMAXPROCS=4`, on a shared
 32-core machine whose load average was between 90 and 210. Use them for proportions only.
 
+The last section, [Chapters](#chapters), describes the store as it is. Those before it tell of the
+pages that it replaced.
+
 ## Pages, not records
 
 BACKGROUND.md has Badger at 65,000 gets and 350,000 loaded records a second with a key for each
@@ -125,3 +128,80 @@ The overlay at first forgot three changes for each write of a round. A watched `
 it would have grown without bound. It now goes by the changes that the round made.
 
 There was no disagreement with the cases or the model.
+
+## Chapters
+
+The aim was to have the variant on by default: Prefetch at 6 µs a call, and a standby under 0.4 cores.
+With pages it needed 12 to 20 µs, and Store.Apply alone took 179 of every 250 ms under `ingest`. Every
+touched page's patch was copied whole, every change was copied into the cache, and Badger had a key for
+each 2 KiB. I replaced the store rather than tune it.
+
+- **A key holds a run** of about 130 KiB, in blocks of at most 1 KiB with checksums of their own.
+- **A chapter has a base and a delta.** The sweep takes 24 seconds and rewrites only the delta, except
+  that it folds with odds of the delta's size to the base's. On paper that writes about
+  sqrt(2 × state × changes of a sweep), where folding every time writes the whole state. A log of
+  checkpoints inside Badger came out no better on paper, and was not built. Spills are gone.
+- **Two Badger databases**, so that deltas, which die within a sweep, do not share files with bases.
+- **Chapters never change**, so readers take no lock. A patch appends to a log and copies only its order.
+- **No cache of records.** Whole runs stay in memory while there is room, in a standby too, so a machine
+  is warm at Start except for its shortcuts. What Prefetch used to leave in the cache, it notes in the hint.
+- **The overlay** recycles its nodes, which are also the skip lists', and a hint that merely shares a slot
+  of the table of written inodes is no longer thrown away.
+
+### Wrong guesses
+
+I expected a `pread` of a cached kilobyte to cost little over a microsecond, and at first kept only inodes
+in memory. It costs nearly 3 µs here, and Prefetch stayed at 10.8 µs under both `browse` and `ingest`. So
+entries had to fit too. Packing each value against its block's first took the folder from 117 to 94 bytes
+a file, and the room went from 12 to 15 32nds of MemoryBytes. That is more than the interface advises:
+with the machine's tables, about 60% of MemoryBytes is live. The room therefore shrinks when the live
+heap passes four fifths of the collector's limit. I added that after a benchmark with two stores under one
+limit spent over half of its time collecting. Mapping the log was considered and not built: it counts
+as resident memory, garbage included.
+
+Load went through the patches at first, at 885,000 files a second. Folding it straight into its chapters,
+on three goroutines, gave 1.3 million. Touching the patches of 32 chapters ahead, in Store.Apply, made no
+difference that I could tell from the noise.
+
+`TestChurnLevelsOff` found two leaks on its first run. A chapter whose few large records were all deleted
+kept them for ever, since the deletions were too small a delta to fold and nothing touched it again: 210
+chapters for records that fill about 15. And Badger collected nothing in 118 MiB, since it learns of garbage when it
+compacts a memtable, which so few keys hardly ever fill. Hence the filler key. The race detector found
+that a touch of the shortcuts' cache read past its record.
+
+Badger cuts the newest file of its log at the first bad checksum when it opens. Open now reads every run's
+summary, and so reports that damage itself. `TestDamagedBlock` replaces `TestDamagedPage`, and asks for
+`ErrCorrupt` from Open for the newest file and from Scan for an older one.
+
+### Numbers
+
+Ten million files, single runs on the shared machine, at load averages between 10 and 50. Times are µs.
+
+| `varianttest.Benchmark` | Pages | Chapters |
+|---|---|---|
+| `browse`: write, read, prefetch | 4.0, 0.9, 12.2 | 4.1, 0.9, 6.4 |
+| `ingest`: write, read, prefetch | 8.3, 2.1, 19.6 | 4.5, 1.0, 5.1 |
+| `leases`: write, read, prefetch | 6.1, 1.9, 14.3 | 4.7, 1.3, 6.2 |
+| `ingest`: Store.Apply, ms | 179 | 19 |
+| Start, ms | 184 | 122 |
+| Catching up half a second, on one goroutine, ms | 1,521 | 854 |
+| Disk after the fill, bytes a file | 157 | 100 |
+| Scan and Load, million files a second | not run | 3.1, 1.2 |
+
+Other mixes ran in a copy of the benchmark, with the heap on huge pages and under an executor's limit:
+
+- Only SetAttr, SetXattr and Rename, of uniformly chosen files: 6.1 of prefetch and 5.2 a write, which at
+  100,000 a second is just over half a core of the serial thread.
+- The first second after Start, under `browse`: 7.1 of prefetch, against 6.3 afterwards. Under `leases`,
+  six Starts took 94 to 160 ms, and the next half second's rounds 140 to 265 ms of the serial thread.
+- With the limit at 1,000 MiB, so that much is not resident: prefetch 13 (`browse`), 10 (`ingest`), 7
+  (uniform Stat) and 13 (uniform changes). This stands in for 80 million files, which were not tried.
+- A store alone, given 70 seconds of `ingest` checkpoints (60,000 changes each) in real time: 0.27 to 0.36
+  cores, and 11 to 20 MB written a second once the sweep had come round. The folder grew from 0.9 to 1.45 GB,
+  with 2 million more files, and had not yet levelled off. A third of the time is the patches, and a fifth
+  Badger's writing through its mapping. The host's own work comes on top.
+- Peak resident memory was 1.74 GiB for that store, and 1.90 GiB with a machine and the load's own memory.
+
+A real cell of four variants, at a tenth of `ingest` with its faults, showed no violation. No cell was run
+at the rated load. The gaps, which spare a List the deletions of a directory that is being emptied, come
+from reading the code, and are tested for their answers but not timed.
