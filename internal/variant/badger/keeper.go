@@ -6,9 +6,9 @@ type keeper struct{ chunk []byte }
 
 // keep never returns nil.
 func (k *keeper) keep(b []byte) []byte {
-	const chunkBytes = 16 << 10
+	const minChunkBytes, maxChunkBytes = 512, 16 << 10
 	if len(k.chunk)+len(b) >= cap(k.chunk) {
-		k.chunk = make([]byte, 0, max(chunkBytes, len(b)))
+		k.chunk = make([]byte, 0, max(min(2*cap(k.chunk), maxChunkBytes), minChunkBytes, len(b)))
 	}
 	k.chunk = append(k.chunk, b...)
 	return k.chunk[len(k.chunk)-len(b) : len(k.chunk) : len(k.chunk)]
