@@ -1,6 +1,8 @@
 #include "textflag.h"
 
 // func warmBytes(from unsafe.Pointer, length uintptr)
+// It fetches into the second level of cache, which can wait for more lines at once
+// than the first.
 TEXT ·warmBytes(SB), NOSPLIT, $0-16
 	MOVQ from+0(FP), AX
 	MOVQ length+8(FP), BX
@@ -8,7 +10,7 @@ TEXT ·warmBytes(SB), NOSPLIT, $0-16
 	ANDQ $-64, AX
 
 line:
-	PREFETCHT0 (AX)
+	PREFETCHT1 (AX)
 	ADDQ       $64, AX
 	CMPQ       AX, BX
 	JB         line
