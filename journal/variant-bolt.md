@@ -2,6 +2,7 @@
 
 All numbers come from a shared, busy 32-core machine, one run each. The load average is given
 with them, because it moved from 7 to over 200 while they were taken. Use them for proportions.
+The sections are in the order of the work, and the later ones replace parts of the earlier.
 
 ## The store: runs in files that are written once
 
@@ -11,7 +12,7 @@ tried. Nor was a mutable tree of packed blocks: scattered writes still dirty a p
 lookup needs a read transaction, and a growing file remaps under its readers.
 
 Instead, sorted records are packed into segments of 512 KiB, each with a Bloom filter, an index and
-checksums. A segment is a bucket in a bbolt file of 32 MiB, which is committed 2 MiB at a time and
+checksums. A segment is a bucket in a bbolt file of 32 MiB, which is committed 1 MiB at a time and
 never written again. Runs of similar size merge four at a time. A manifest, also in bbolt, names the
 runs and holds the store's one mark. The short-lived tables stay in memory and are written whole at
 each flush: about every 10 seconds, or after about 64 MiB of other changes.
@@ -110,14 +111,89 @@ beside which the code of "after" ran up to a quarter faster than it does here.
 So the serial time of `leases` and `browse` fell by more than half, but the total by a third at
 most. What remains is `Prefetch` missing the cache, which a run this short does a great deal.
 
+## No cache on the serial path, and no system call for a cold file
+
+In a whole cell under `ingest`, the serial thread was saturated, and `Prefetch` took 11 to 17 µs a
+call. The profiles showed why:
+
+- Every change was written to a B-tree, a filter and the cache: a third of `Apply`.
+- `Prefetch` could not read the overlay, so whatever had just changed was found again in `Apply`, and
+  pages were built again in `Read`. Any `Rmdir` voided every hint on its way.
+- A third of `Prefetch` was system calls. Reading the sandbox's list showed that it refused `preadv2`,
+  so each read of a block was three calls. The benchmark, which is not confined, had hidden that.
+- Lists were 40 to 60% of `Prefetch`, and checked 1,280 bytes for each inode of 60.
+
+What replaced that:
+
+- The overlay is a log with a hash table, which anybody reads without a lock. A directory's changes are
+  chained, and sorted by whoever lists it. A hint holds every record and route that its call will read.
+- Up to 55% of `MemoryBytes` is the indexes and bbolt's mapping, which at 10 million files is nearly the
+  whole store. That share gives way if the heap grows. The cache holds only what a key has in a file that
+  is not mapped. That never changes, so `Apply` does not write to it.
+- Inodes have blocks of two, found by interpolation. Indexes take 8 bytes for each such block.
+- A table says which batch last changed each key, so a lookup skips the young runs.
+- A route's key is a 128-bit SipHash of its path, which halved its set.
+- Warming is a prefetch instruction, where it was a load.
+
+Keeping a copy of each inode beside its entry would make a `List` sequential. It was dropped on paper:
+a resync delivers all entries before any inode, and the disk would be near 170 bytes a file.
+
+The shared benchmark, 10 million files, side by side on two cores each (load 31 to 37), in µs:
+
+| A write, a read, a prefetch | Before | After |
+|---|---|---|
+| `browse` | 5.1, 0.80, 9.0 | 2.4, 0.43, 5.9 |
+| `ingest` | 8.1, 1.9, 10.4 | 2.6, 0.53, 6.1 |
+| `leases` | 4.1, 0.88, 7.6 | 1.8, 0.33, 4.0 |
+| fill: a write | 3.7 | 1.5 |
+| `Start`, and half a second of `leases` after it | 167 ms, 1,271 ms | 127 ms, 655 ms |
+
+The noise is as large as some of these gains: in that run the benchmark's own code was also a third
+faster on the right. Two pairs before the last step in the table below gave 2.9 and 3.1 µs a write
+under `ingest` against 7.1 and 6.5, but took only 12 to 22% off its `Prefetch`, and nothing off that of
+`browse`. The gain that the cell should see beyond this, from the refused call, was not measured.
+
+A throwaway driver, with the lab's shape of tree and its hot directories, gave 4.5 to 7.8 µs a prefetch
+under `browse` and `ingest`, and up to 9 in the first second after `Open`. Late in 45 seconds of
+`ingest`, with the store past its mapped share, it gave 9 to 10, and the process peaked at 1.88 GiB.
+Changes to uniformly drawn files took 5.5 µs and 1.9 in `Apply`. With an eighth of the memory, the ratio
+of 80 million files, they took 12 and 2.5: `pread` is then nearly half of `Prefetch`.
+The disk has 109 bytes a file once merges rest. `Scan` gives 4.5 million files a second, and `Load` takes 2.1.
+
+| Tried after that | Result | |
+|---|---|---|
+| Prefetching into the second level of cache, not the first | 14 to 21% off `Prefetch` and 17 to 27% off `Apply`, in four pairs | kept |
+| Collapsing the files into huge pages | 13% off `Prefetch` in one pair, for about 1 ms a MiB in every copy | dropped: it may have the kernel move others' pages |
+| Places of their own for first pages | 91,469 pages built, against 91,985 | dropped |
+| Warming less of a segment before its filter | nothing beyond the noise | dropped |
+
+## Quiet on the disk, and no stalls
+
+Flushes and merges write at 32 MiB/s, and faster only while somebody waits or runs pile up. A file
+that is no longer needed is cut down by 4 MiB about every 40 ms. The effect on others' syncs was not
+measured: the disk was never quiet enough.
+
+After 199,900 of a directory's 200,000 files were removed, a `List` took 37 ms, and would have done so
+until a full merge. Now the first leaves a clearing, and the next took 64 µs. 40,000 sessions with
+200,000 leases and as many inherited handles ended in 0.75 s, over ten rounds. Closing a handle that the
+machine opened itself no longer reads its inode.
+
+Old versions of inodes now cause a full merge once they are a third of the store. The first estimate
+counted only segments that lay wholly among older numbers, and the churn test reached 301 bytes a file.
+Counting those that straddle, ten laps of each of three kinds of churn stayed between 95 and 171.
+
+Five checks were broken on purpose. Two went unnoticed, and have tests now: a clearing that a merge
+overtakes, and an orphan that is opened again after `Start`.
+
 ## Known limits
 
-- A merge removes its inputs only when it ends, so it needs room for a second copy of them.
-- Deletions are merged away only once they are a fifth of all changes on disk. Until then, a `List`
-  steps over those in its directory.
-- Beyond about 120 million files at 2 GiB, the oldest indexes do not stay in memory, and each lookup
-  in their segments reads the index again.
-- 100 million files were tried only to scale, as above. Real power cuts were not tried.
+- A merge removes its inputs only when it ends, so it needs room for a second copy of them. Just after
+  a fill, the benchmark saw up to 160 bytes a file.
+- A `List` still steps over the deletions that are in the overlay, which is about half a second of them.
+- Beyond twice `MemoryBytes` nothing is mapped, and a cold lookup is a system call.
+- By calculation, the oldest indexes do not stay in memory beyond about 140 million files at 2 GiB, and
+  each lookup in their segments then reads the index again.
+- This layout was tried beyond 10 million files only to scale, as above. Real power cuts were not tried.
 
 ## Disagreements
 
