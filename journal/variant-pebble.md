@@ -7,6 +7,9 @@ Two drivers were used. `varianttest.Benchmark` has 1 million files, which fit th
 driver had 10 million files in 400,000 directories, up to seven names deep, and ran rough copies of the
 three workloads from cold caches, with four goroutines prefetching.
 
+The sections are in the order of the work. The third pass replaced the memtable, the compression and
+most of the view that the earlier ones describe.
+
 ## Two tiers, and no write-ahead log
 
 The host keeps every checkpoint after the oldest mark, so a log in the engine would only write
@@ -106,16 +109,97 @@ had finished, and 100 to 107 at the instant that a fill ended (100 to 103 before
 Not tried: mapping the files, since mapped pages count as the process's memory, and blocks that are
 smaller or uncompressed, which by my estimate would pass 100 bytes a file.
 
+The aim had been to halve both the serial time and the total. Each fell by about a quarter.
+
+## Third pass: doing without the work
+
+In a whole cell on one machine, Prefetch took 19 µs a call under `leases`. Half went to the 3% of calls that
+are listings. Of the rest most was `pread`, Snappy and the checksum of two blocks for each cold path. Each
+standby spent 0.8 of a core on compactions under `ingest`. And at 83 million files, writes to cold files had
+the seat ejected as late.
+
+- **No memtable** (`generation.go`). Checkpoints come sorted, so they are merged in memory and ingested as
+  table files, every 10 seconds or 64 MiB. The memtable was 32 MiB with its skip list, by my estimate under three
+  seconds of `ingest`. A compaction now waits for seven of the larger flushes.
+- **No iterators, no `Get`** (`lookup.go`, `scan.go`). With the memtable gone, the view has everything, so
+  all reads use it. Filters also hold each directory, so a listing passes over most layers.
+- **No compression** (`packing.go`). Pebble is the variant that has to stay under 100 bytes a file, and plain
+  blocks would by my estimate have taken 112. Leaving the usual fields out of each value wins most of that back.
+- **Mapped files** (`mapping.go`). The second pass rejected them since they count as memory. They do, so
+  the caches were cut from 560 MiB to 200, and the busiest files are mapped in what the heap leaves. The price:
+  a mapped block's checksum is checked once and not at every read. The audit's scans always read and check.
+- **Batches** (`prefetch.go`, `gathering.go`). Thirty-two calls, or a page's inodes, go through each step of a
+  search together, so that their cache misses overlap.
+- **A paced disk** (`disk.go`). Files are 8 MiB. They are written 256 KiB at a time, at 64 MiB/s for a flush and
+  32 MiB/s for a compaction, and removed at 200 MiB/s, unless that work is behind. The effect on other nodes'
+  syncs was not measured.
+
+The driver was `varianttest.Benchmark` with the executor's heap settings, two more mixes, times by the thread's
+own clock, and a tree like the load generator's: 10 million files of root in 71,000 directories, filled one
+after another. Each figure is the range of two runs, before and after in turn, at load averages of 15 to 50.
+
+| Prefetch, µs a call | Before | After |
+|---|---|---|
+| `Stat` alone, uniform | 14.0 to 14.1 | 6.1 to 6.4 |
+| `SetAttr`, `SetXattr` and `Rename`, uniform | 18.2 to 19.9 | 7.5 to 8.0 |
+| `browse` | 16.9 to 20.7 | 10.7 to 11.1 |
+| `ingest` | 22.0 to 22.6 | 7.5 to 9.5 |
+| `leases` | 13.8 to 15.6 | 7.7 to 8.3 |
+
+| | Before | After |
+|---|---|---|
+| Apply, µs a write, `ingest` | 5.4 to 5.7 | 3.3 to 4.4 |
+| Apply, µs a write, `leases` | 3.7 to 4.4 | 3.9 to 4.3 |
+| Half a second of load from cold, one thread | 1.8 to 2.3 s | 0.8 to 1.1 s |
+| Peak RSS, with the driver's | 2,030 to 2,050 MiB | 1,850 to 1,860 MiB |
+| Disk just after the fill, bytes a file | 88 | 93, and 89 after a resync |
+| The same for the benchmark's own tree and user | 95 | 122 |
+| 9 million calls of `ingest`: compactions, flushes and `Store.Apply`, one run | 61 s | 31 s |
+| Written in that run | 3.3 GB | 1.8 GB |
+
+The 122 was with compactions still due. At 4 million files the same tree took 102, and 95 after a resync.
+Scans delivered 3.1 million files a second, and loads took 6.6 million (1.4 and 1.6 before, on the benchmark's own tree).
+
+### At a larger size
+
+The disk allowed 34 million files, not 80. The fill ran at 200,000 files a second, wrote 6.7 GB and kept 92
+bytes a file. The driver's own heap left room to map only an eighth of that, which is about what 80 million
+would get. Prefetch then took 11.8 µs for a uniform `Stat` and 20.5 µs for a uniform write, and Apply 4.1 µs.
+Nearly a third of the 20.5 went to walking routes again, which the writes had pushed out of the cache that they
+shared. Routes now have their own; that run was not repeated.
+
+### Stalls
+
+A listing had to pass every removed name, first among the machine's pending names and then among the store's
+deletions. Both now remember such spans (`gaps.go`). With 300,000 names removed from the front of a directory:
+
+| | First `List` | Later ones |
+|---|---|---|
+| All still pending, which is more than a checkpoint holds | 330 ms | 0.03 to 0.1 ms |
+| Stored | 14 ms | 0.01 to 0.02 ms |
+
+Listing the first page and removing it, over and over, took 0.1 ms a page. Ending 40,000 sessions with
+400,000 leases and 80,000 handles in one round took 353 ms on a machine just started. `TestChurnLevelsOff` replaces all
+files twenty times over and bounds the disk. The bound is additive: up to seven flushes and 256 MiB may wait
+above the bottom level, which is much for a store of a million files.
+
+### Wrong guesses
+
+- That mapped reads were slow for their small pages. With the files written 2 MiB at a time, the kernel mapped
+  630 MiB of them as huge pages, and Prefetch went from 5.3 µs to 5.5 (uniform) and from 8.1 to 9.3 (`browse`).
+- That a mapped point read would take under 1 µs in a batch. It takes about 2.3: the profile is flat, and is
+  cache misses throughout. Warming whole blocks of entries gained 3%, which is within the noise.
+- That sparing a page's inodes the cache, and sorting them, would nearly halve a page's cost. `browse` went from 9.6 µs
+  to 8.5 in one pair of runs.
+
 ## What is still slow
 
-- The aim of the second pass was to halve both the serial time and the total. Each fell by about a quarter.
-- A cold `Stat` still reads two blocks, and `pread` is a quarter of Prefetch. Scanning a directory still
-  goes through Pebble's iterators, and is an eighth.
-- A write takes 3 to 6 µs in Apply, against a goal of 3.
-- The benchmark's worst round was 2 to 12 ms in the mixes, before and after, and 62 ms once after. In a
-  fill it was 13 to 22 ms before. After, it was 21 ms on small pages, and 25 to 84 ms in four runs with the
-  heap on huge pages. The cause was not found; faults on huge pages and the busy machine are suspects.
-- 100 million files, and a state larger than the page cache, were not measured.
+- The aim for Prefetch was 6 µs a call. It is 6 to 11 (11 in the long run of `ingest`), and a page that is not cached costs about 1 µs an entry.
+- A block that is not mapped costs a `pread` of 4 to 6 µs, so a store much larger than memory is twice as dear.
+- A write takes 3 to 4 µs in Apply, against a goal of 3.
+- The worst round was 1 to 10 ms in most mixes, but about 30 ms twice, and 37 to 47 ms in fills and at 34 million
+  files. The cause was not found; faults on huge pages and the busy machine are suspects.
+- A state larger than the page cache was not measured.
 
 ## Disagreements
 
