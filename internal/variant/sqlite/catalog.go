@@ -11,7 +11,7 @@ import (
 
 const (
 	catalogName    = "catalog.db"
-	catalogVersion = 3
+	catalogVersion = 4
 	// The catalog's one row is the mark and the list of runs, so that the two
 	// change together and one checksum covers both.
 	catalogSetup = `PRAGMA journal_mode = DELETE; PRAGMA synchronous = EXTRA;

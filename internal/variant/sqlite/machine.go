@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// A cache's index has a cell for about two thirds of a typical item.
-	bytesPerRecordCell = 48
+	// A cache's index has a cell for about half of a typical item.
+	bytesPerRecordCell = 40
 	bytesPerPageCell   = 512
 	// A shard must hold many of the longest pages, or a page that was prefetched would
 	// often be gone before it was read.

@@ -23,9 +23,12 @@ func restBetween(steps int) time.Duration {
 	return min(pacedTime*flushGoroutines/time.Duration(max(steps, 1)), longestRest)
 }
 
-// rest pauses a flush, unless somebody waits for it or the next one is due.
+// rest pauses a flush, unless somebody waits for it, the next one is due, or a resync
+// soon will make it so.
 func (s *store) rest(d time.Duration) {
-	if s.waiters.Load() == 0 && len(s.flushWanted) == 0 {
+	loadedAt := s.loadedAt.Load()
+	loading := loadedAt != nil && time.Since(*loadedAt) < time.Second
+	if s.waiters.Load() == 0 && len(s.flushWanted) == 0 && !loading {
 		select {
 		case <-s.closing:
 		case <-time.After(d):

@@ -1,6 +1,7 @@
 package sqlite
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 
@@ -99,21 +100,56 @@ func (j *job) urgency(shelfBytes int) int {
 	return urgency
 }
 
-// divideFlush returns jobs for all the shelves of a view, in order. It joins at most
-// one pair.
-func divideFlush(v view, shelfBytes int) (jobs []*job) {
-	for i, s := range v.shelves {
-		j := &job{shelf: s}
-		for _, d := range v.drafts {
-			if part := d.within(v.span(i)); len(part) > 0 {
-				j.incoming = append(j.incoming, part)
-				j.incomingBytes += len(part)
-			}
+func (v view) jobFor(keys span, runs []*run) *job {
+	j := &job{shelf: shelf{keys.start, runs}}
+	for _, d := range v.drafts {
+		if part := d.within(keys); len(part) > 0 {
+			j.incoming = append(j.incoming, part)
+			j.incomingBytes += len(part)
 		}
-		if i > 0 && len(jobs) == i && jobs[i-1].bytes()+j.bytes() < shelfBytes/smallShelvesShare {
-			jobs[i-1].join(j)
-		} else {
-			jobs = append(jobs, j)
+	}
+	return j
+}
+
+// draftStarts returns where each draft begins beyond all that a job's runs hold, in order.
+func (j *job) draftStarts() (starts [][]byte) {
+	for _, part := range j.incoming {
+		start, _ := firstKey(part)
+		if !slices.ContainsFunc(j.runs, func(r *run) bool { return !precedes(r.lastKey, start) }) {
+			starts = append(starts, bytes.Clone(start))
+		}
+	}
+	slices.SortFunc(starts, bytes.Compare)
+	return starts
+}
+
+// jobsFor returns a shelf's job, and one for each new shelf that the drafts fill beyond
+// its last key. So what a resync loads is written side by side, and only once.
+func (v view) jobsFor(shelf, shelfBytes int) (jobs []*job) {
+	keys := v.span(shelf)
+	rest := v.jobFor(keys, v.shelves[shelf].runs)
+	if rest.incomingBytes < shelfBytes/2 {
+		return []*job{rest}
+	}
+	for _, cut := range rest.draftStarts() {
+		before, after := v.jobFor(span{rest.start, cut}, rest.runs), v.jobFor(span{cut, keys.end}, nil)
+		full := weigh(before.runs) >= shelfBytes/2 || before.bytes() >= shelfBytes/4*3
+		if full && after.incomingBytes >= shelfBytes/2 {
+			jobs, rest = append(jobs, before), after
+		}
+	}
+	return append(jobs, rest)
+}
+
+// divideFlush returns jobs for all the keys, in order. It joins at most one pair.
+func divideFlush(v view, shelfBytes int) (jobs []*job) {
+	for i := range v.shelves {
+		jobs = append(jobs, v.jobsFor(i, shelfBytes)...)
+	}
+	for i := 1; i < len(jobs); i++ {
+		if jobs[i-1].bytes()+jobs[i].bytes() < shelfBytes/smallShelvesShare {
+			jobs[i-1].join(jobs[i])
+			return slices.Delete(jobs, i, i+1)
 		}
 	}
 	return jobs

@@ -66,3 +66,28 @@ func TestALongGapIsMergedAway(t *testing.T) {
 		t.Errorf("%d runs remain, and the newest has %d entries", len(runs), runs[0].puts)
 	}
 }
+
+// Each flush brings several batches beyond the last key, and changes to earlier ones.
+func TestBatchesBeyondTheLastKeyStartShelves(t *testing.T) {
+	t.Parallel()
+	const perBatch = 100
+	s, want := openSmall(t, t.TempDir()), map[string]string{}
+	defer s.Close()
+	put := func(from, to uint64, value string) {
+		var records record.Batch
+		for n := from; n < to; n++ {
+			key := encoder{}.key(tableInode, n, "")
+			want[string(key)] = fmt.Sprintf("%40d%s", n*n, value)
+			records.Put(key, []byte(want[string(key)]))
+		}
+		must(t, s.Apply(s.applied+1, records))
+	}
+	for batch := uint64(0); batch < 60; batch++ {
+		if put(batch*perBatch, (batch+1)*perBatch, "first"); batch%15 == 14 {
+			must(t, s.Flush())
+			checkSpan(t, s, span{}, want)
+			put((batch+1)*perBatch-1, (batch+3)*perBatch, "second")
+		}
+	}
+	checkSpan(t, s, span{}, want)
+}

@@ -1,6 +1,7 @@
 package sqlite
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"os"
@@ -43,11 +44,12 @@ type summary struct {
 	puts, deletions int
 	// longestGap is the most entries of one directory that it deletes in a row.
 	longestGap int
+	lastKey    []byte
 }
 
 func (s *summary) encode() []byte {
 	e := encoder{}.uint(uint64(s.weight)).uint(uint64(s.puts)).uint(uint64(s.deletions)).uint(uint64(s.longestGap))
-	e = e.uint(uint64(len(s.filter)))
+	e = e.bytes(s.lastKey).uint(uint64(len(s.filter)))
 	for _, word := range s.filter {
 		e = e.be64(word)
 	}
@@ -60,6 +62,7 @@ func (s *summary) encode() []byte {
 
 func decodeSummary(d decoder) summary {
 	s := summary{weight: int(d.uint()), puts: int(d.uint()), deletions: int(d.uint()), longestGap: int(d.uint())}
+	s.lastKey = bytes.Clone(d.bytes())
 	s.filter = make(filter, d.uint())
 	for i := range s.filter {
 		s.filter[i] = binary.BigEndian.Uint64(d.take(8))

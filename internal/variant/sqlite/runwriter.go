@@ -20,8 +20,7 @@ type runWriter struct {
 	keys    *filterBuilder // nil for a run with no filter
 	builder blockBuilder
 	block   []byte
-	last    []byte // the last key added
-	gap     int    // the deletions of one directory's entries that end with it
+	gap     int // the deletions of one directory's entries that end with the last key
 
 	cache  *blockCache
 	frames []uint32 // where the cache has each block, or 0
@@ -49,13 +48,13 @@ func (w *runWriter) add(c *record.Change) error {
 		if err := w.endBlock(); err != nil {
 			return err
 		}
-		w.addFence(c.Key[:min(sharedPrefix(w.last, c.Key)+1, len(c.Key))])
+		w.addFence(c.Key[:min(sharedPrefix(w.lastKey, c.Key)+1, len(c.Key))])
 		w.builder.add(c, h)
 	}
 	if w.count(c); w.keys != nil {
 		w.keys.add(c.Key, h)
 	}
-	w.last = append(w.last[:0], c.Key...)
+	w.lastKey = append(w.lastKey[:0], c.Key...)
 	return nil
 }
 
@@ -64,7 +63,7 @@ func (w *runWriter) count(c *record.Change) {
 		w.puts, w.gap = w.puts+1, 0
 		return
 	}
-	if w.deletions++; c.Key[0] != tableEntry || sharedPrefix(w.last, c.Key) < groupBytes {
+	if w.deletions++; c.Key[0] != tableEntry || sharedPrefix(w.lastKey, c.Key) < groupBytes {
 		w.gap = 0
 	}
 	w.gap++
@@ -78,7 +77,7 @@ func (w *runWriter) endBlock() error {
 	row := w.parts() - 1
 	w.block = w.builder.build(w.block)
 	w.weight += len(w.block)
-	if residentIndex(w.last[0]) < 0 { // nobody looks up a saved resident
+	if residentIndex(w.lastKey[0]) < 0 { // nobody looks up a saved resident
 		w.frames = append(w.frames, w.cache.put(w.cache.spare(), w.id, row, w.block))
 	}
 	w.block = appendChecksum(w.id, int64(row), w.block)

@@ -20,7 +20,7 @@ const (
 	blockShare   = 2.4
 	cacheShare   = 24
 	pageShare    = 32
-	draftShare   = 16
+	draftShare   = 20
 	findingShare = 128
 	touchShare   = 256
 )
@@ -52,7 +52,8 @@ type store struct {
 	flushEnded     sync.Cond
 	waiters        atomic.Int32 // for flushEnded
 
-	stepRest    time.Duration // of the flush under way
+	loadedAt    atomic.Pointer[time.Time] // when Load last took a batch, or nil
+	stepRest    time.Duration             // of the flush under way
 	flushWanted chan struct{}
 	closing     chan struct{}
 	background  sync.WaitGroup
@@ -145,6 +146,7 @@ func (s *store) Load(records record.Batch) error {
 		return err
 	}
 	s.takeIn(records)
+	s.loadedAt.Store(new(time.Now()))
 	return nil
 }
 
