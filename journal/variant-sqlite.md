@@ -131,16 +131,83 @@ its block's first would, by arithmetic, remove only a third of the misses.
 The suite applies a copy of the calls that it prefetched, so it never uses a write's finding. `finding_test.go`
 does. Of eight faults planted in findings and pages, seven were caught, and `list_test.go` was added for the last.
 
+## A third pass: make it fit, and look each record up once
+
+In profiles of an active, Prefetch cost 16 to 31 µs a call. A third to a half of it was the inodes of listings. A
+quarter to a third was blocks that the cache lacked. And every key was searched for twice, by the scout and then
+in earnest, and went through the record cache besides.
+
+1. **Blocks have an index and a pattern.** A tag for each key replaces the restarts, so a lookup reads about 8
+   lines of a block and not 16. Inodes leave out what they share with the block's first. The second pass had
+   rejected that, for removing only a third of the misses. It takes a file from 104 bytes to 89, and with memory
+   moved from the record cache and the drafts, ten million files just fit.
+2. **The scout answers.** A record whose inode is untouched since the last checkpoint passes the record cache by,
+   and is not copied into it. One sieve stands for the filters of all the drafts.
+3. **Missing shortcuts are made a level at a time**, and are keyed by a hash. With 500,000 directories, making
+   them one by one had become 46% of Prefetch. `BenchmarkVariant` showed that, and a tree like the lab's did not.
+4. **Connections share scratch memory, and their state is expected.** Only a third of a read through SQLite was
+   the system call. A cold get among 400 runs, side by side at load 55, medians of 15: 19.3 µs before, 17.5 with
+   shared scratch, 14.3 with both. Reading the pages without SQLite was rejected again.
+5. **A flush rests** after each megabyte that it syncs or frees, comes every 15 s and not 10, and starts at a
+   random time. The effect on the neighbours' syncs was not measured: the disk was too busy to tell.
+
+A throwaway driver made 10 million files in a tree like the lab's, and ran imitations of the workloads on one
+thread. These are that thread's CPU times in µs a call, the two versions side by side at load 35.
+
+| | Prefetch, before | After | Apply and Read, before | After |
+|---|---|---|---|---|
+| `leases` | 11.0 | 3.5 | 2.6 | 1.6 |
+| `browse` | 13.4 | 6.0 | 1.7 | 1.3 |
+| `ingest` | 11.9 | 5.3 | 3.4 | 2.3 |
+| SetAttr, SetXattr and Rename, uniformly | 17.4 | 7.4 | 4.4 | 3.5 |
+| The same with 256 MiB, as if of 80 million files (load 50) | 36.4 | 32.5 | 5.0 | 5.0 |
+
+The four runs at 2 GiB wrote 752 MB before and 513 MB after. `BenchmarkVariant` on 10 million files, at load 27,
+gives 5.2 to 5.9 µs to prefetch a call (9.6 to 13.2 before, on a quieter machine), Start in 98 ms, and Scan and Load
+at 3.4 and 3.0 million files a second.
+
+Load had first fallen from 1.9 to 0.9 million. A flush rested just when the next was filling, and it rewrote the
+last shelf on one goroutine each time. Now a resync takes no rests, and what lies beyond the last key starts shelves.
+
+### The ejection after an hour
+
+A seat was ejected as late while the lab read back the tree after an hour of `leases`, and the logs were lost. The
+driver made that hour's changes in about a quarter of an hour, with 360 flushes, and then listed 3 million entries
+of the largest directories, 256 pages at a time. These runs were not side by side.
+
+| | Before | After |
+|---|---|---|
+| Listing a fresh tree: Prefetch and Read, µs an entry | 1.2, 0.19 | 0.43, 0.02 |
+| The same after the hour | 8.9, 0.54 | 2.3, 0.02 |
+| The longest 256 Reads, ms | 132 | 5 |
+| `leases` after the hour: Prefetch, µs a call | 23.5 | 17.2 |
+| Disk after the hour, with 13.6 million files, MiB | 1,890 | 1,670 |
+| Closing 40,000 sessions, µs each | 10 | 7 |
+| Emptying a directory of 200,000 from its head: Read, µs a call | 128 | 6 |
+| Listing it afterwards, µs | 19,000 | 3 |
+
+So the end of the sessions was not the cause. Listing had become seven times slower, since churn scatters a
+directory's inodes over a store that has outgrown the cache. Also, a shard of the page cache held only two of the
+longest pages, so many that were prefetched were made again by Read. The read-back goes at the pace of the two
+faster seats, so a slower one falls behind for good, and its successor likewise. That fits what was seen, but **the
+ejection itself was not reproduced**: no cell was run.
+
+The last two rows are another stall, found on the way. A listing now continues from its older page and not from its
+cursor, an empty directory is not read at all, and 2,048 deletions in a row get their shelf merged. Small
+neighbouring shelves are joined, without which `TestChurnLevelsOff` fails. Of seven faults planted in the new code
+six were caught, and `scout_test.go` was added for the last.
+
 ## Disagreements
 
 None. The cases, the contract tests and the comparison with the model passed at the first run.
 
 ## Known limits
 
-- A listing steps over deletions that are not yet merged away, so emptying a very large directory from
-  its head makes listings of it slow until then.
-- Each run keeps about 26 bytes a block in memory, and a file descriptor or a few. By that arithmetic
-  100 million files fit and 2 billion do not. Nothing above 10 million was run, nor any store larger than
-  the kernel's cache.
-- The caches are outside the Go heap (about 45% of `MemoryBytes`), where the collector's limit does not
-  see them. They use `madvise` as Linux has it.
+- A listing steps over deletions that are not yet merged away. For up to half a minute after most of a very
+  large directory is removed, a page that is not cached and starts in the gap costs about 100 ns for each.
+- The block cache holds about 10 million files at 2 GiB, and fewer after long churn, when up to a third of the
+  store is dead. Each block that it lacks costs about 10 µs, so the aim of 6 µs a call is missed beyond that.
+- Each run keeps about 26 bytes a block in memory, and a connection or a few of about 100 KB each. By that
+  arithmetic 100 million files fit and 2 billion do not.
+- The caches are outside the Go heap (half of `MemoryBytes`), where the collector's limit does not see them. The
+  driver, with some 100 MB of its own, peaked at 1.99 GiB resident of 2. They use `madvise` as Linux has it.
