@@ -173,7 +173,7 @@ last shelf on one goroutine each time. Now a resync takes no rests, and what lie
 
 A seat was ejected as late while the lab read back the tree after an hour of `leases`, and the logs were lost. The
 driver made that hour's changes in about a quarter of an hour, with 360 flushes, and then listed 3 million entries
-of the largest directories, 256 pages at a time. These runs were not side by side.
+of the largest directories, 256 pages at a time. These runs were not side by side, and came before the change to Load.
 
 | | Before | After |
 |---|---|---|

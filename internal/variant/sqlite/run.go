@@ -202,7 +202,8 @@ type runCursor struct {
 
 // seek points c into r, and keeps its memory.
 func (c *runCursor) seek(r *run, start []byte, cached bool) {
-	*c = runCursor{run: r, row: r.partFor(start), cached: cached, key: append(c.key[:0], start...), block: c.block, value: c.value}
+	*c = runCursor{key: append(c.key[:0], start...), block: c.block, value: c.value}
+	c.run, c.row, c.cached = r, r.partFor(start), cached
 }
 
 func (c *runCursor) readBlock() (block, error) {
