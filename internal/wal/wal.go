@@ -47,7 +47,7 @@ type Log struct {
 	spares   []*segment
 	// buffer holds the last segment's bytes that are not yet written.
 	buffer []byte
-	trims uint64
+	trims  uint64
 }
 
 // Open reads the log in dir, calls visit for each record, and readies the log
