@@ -75,6 +75,10 @@ func Start(ctx context.Context, options Options) (_ *Cell, err error) {
 			return nil, err
 		}
 	}
+	// The nodes are told of the folder, and each runs in another.
+	if options.Dir, err = filepath.Abs(options.Dir); err != nil {
+		return nil, err
+	}
 	c := newCell(options, filepath.Join(options.Dir, "cell", "client.toml"))
 	if err := c.start(ctx); err != nil {
 		return nil, errors.Join(err, c.Stop())
