@@ -121,5 +121,5 @@ func writeEjections(page metric.Page, ejections []*wire.Ejection) {
 
 // failedAudit covers a wrong digest and a withheld one, which leaves no evidence.
 func failedAudit(e *wire.Ejection) bool {
-	return len(e.Evidence) > 0 && e.Evidence[0].Statement.GetKind() == wire.Statement_AUDIT || strings.Contains(e.Detail, "audit digest")
+	return len(e.Evidence) > 0 && e.Evidence[0].Statement.GetKind() == wire.Statement_AUDIT || strings.Contains(e.Detail, wire.AuditDigest)
 }

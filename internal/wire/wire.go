@@ -34,6 +34,9 @@ const (
 	MaxMessageBytes = 32 << 20
 )
 
+// AuditDigest is in the detail of every ejection that an audit caused. The metrics tell those by it.
+const AuditDigest = "audit digest"
+
 // Digest is a SHA-256 sum.
 type Digest = [sha256.Size]byte
 

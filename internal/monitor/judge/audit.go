@@ -108,7 +108,7 @@ func (j *Judge) audited(from *node.Peer, s *wire.Statement) {
 	if agreed, _, found := a.majority(); found && !a.decided {
 		a.decided, j.audits.cursor = true, agreed.Subject
 	}
-	j.condemnDissent(&a.poll, "audit digest")
+	j.condemnDissent(&a.poll, wire.AuditDigest)
 }
 
 func (a *audit) excuse(executor string) {
@@ -137,7 +137,7 @@ func (j *Judge) findSilentAuditors() {
 			case o.passedAt == 0:
 				o.passedAt = j.now
 			case j.now-o.passedAt >= lateTicks && j.present(o.executor) && j.canSpare(o.executor):
-				j.doubtData(o.executor, fmt.Sprintf("withheld its audit digest at checkpoint %d", a.checkpoint))
+				j.doubtData(o.executor, fmt.Sprintf("withheld its %s at checkpoint %d", wire.AuditDigest, a.checkpoint))
 			}
 		}
 	}

@@ -11,24 +11,11 @@ package judge
 
 import (
 	"fmt"
-	"slices"
-	"time"
 
 	"ledgerline/internal/monitor/state"
 	"ledgerline/internal/monitor/timers"
 	"ledgerline/internal/node"
 	"ledgerline/internal/wire"
-)
-
-const (
-	// lateTicks is how long a seat may owe what both its peers have delivered.
-	lateTicks = 2 * node.Second
-	// tieBreakTicks is how long a successor waits for its checkpoint's certificate.
-	tieBreakTicks = node.Second
-	// rewipeAfter is the least time between two wipes of an executor that cannot start.
-	rewipeAfter = 10 * time.Second
-	// cutTicks is the time between checkpoints.
-	cutTicks = node.Second / 4
 )
 
 // Judge judges one cell for one leader.
@@ -65,15 +52,6 @@ type Judge struct {
 	rotation       rotation
 	reliefAt       node.Ticks
 	alarms         alarms
-}
-
-// finding is an ejection that has not been ordered yet.
-type finding struct {
-	*wire.Ejection
-	// Only Wrong and Dead may empty a second seat. A mild finding is dropped
-	// unless the cell can afford it, and made again at the next tick.
-	mild bool
-	slow bool
 }
 
 // New returns a judge for the state as it is now. The state stays the
@@ -130,7 +108,7 @@ func (j *Judge) Decide() *wire.Control {
 	j.reseat(c)
 	j.rotate(c)
 	j.noteRestored(c)
-	if c.Cut || j.now-j.cutAt >= cutTicks && j.state.LastCut()-j.state.Certified < maxUncertified {
+	if c.Cut || j.cutDue() {
 		c.Cut, c.Audit = true, j.nextAudit()
 		j.trim(c)
 	}
@@ -183,47 +161,6 @@ func (j *Judge) Excuse(executor string, leaseTime uint64) {
 	}
 }
 
-// condemn orders an executor ejected, wiped and re-keyed.
-func (j *Judge) condemn(executor string, incarnation uint64, reason wire.Ejection_Reason, detail string, evidence ...*wire.Statement) {
-	if incarnation <= j.state.Standby(executor).GetCondemned() {
-		return
-	}
-	e := j.ejection(executor, reason, detail)
-	e.Incarnation, e.Rebuild = incarnation, true
-	for _, statement := range evidence {
-		item := &wire.Evidence{Statement: statement}
-		// After a rotation of keys, the incarnation alone does not say which of them signed.
-		if peer := j.census.Of(statement.Executor).Peer; peer != nil && peer.Signed(statement) {
-			item.Certificate = peer.Certificate
-		}
-		e.Evidence = append(e.Evidence, item)
-	}
-	j.find(finding{Ejection: e})
-}
-
-func (j *Judge) ejection(executor string, reason wire.Ejection_Reason, detail string) *wire.Ejection {
-	process := j.census.Of(executor).Process
-	e := &wire.Ejection{
-		Executor: executor, Variant: j.variantOf(executor), Reason: reason, Detail: detail,
-		Incarnation: process.GetIncarnation(), Life: process.GetLife(),
-	}
-	if i := j.state.SeatOf(executor); i >= 0 {
-		e.Incarnation, e.Life = j.state.Seats[i].Incarnation, max(e.Life, j.state.Seats[i].Life)
-	}
-	return e
-}
-
-// find keeps the gravest finding against each executor.
-func (j *Judge) find(f finding) {
-	i := slices.IndexFunc(j.findings, func(old finding) bool { return old.Executor == f.Executor })
-	switch {
-	case i < 0:
-		j.findings = append(j.findings, f)
-	case f.Rebuild && !j.findings[i].Rebuild, j.findings[i].mild && !f.mild:
-		j.findings[i] = f
-	}
-}
-
 func (j *Judge) variantOf(executor string) string {
 	for _, member := range j.cell.Executors {
 		if member.ID == executor {
@@ -231,57 +168,4 @@ func (j *Judge) variantOf(executor string) string {
 		}
 	}
 	return ""
-}
-
-// findDead takes the wardens' word on processes that exited or cannot start.
-func (j *Judge) findDead() {
-	for _, member := range j.cell.Executors {
-		process := j.census.Of(member.ID).Process
-		if i := j.state.SeatOf(member.ID); i >= 0 {
-			switch seat := j.state.Seats[i]; {
-			case process.GetExited() >= seat.Life:
-				e := j.ejection(member.ID, wire.Ejection_DEAD, "its warden saw it exit")
-				e.Life = process.Exited
-				j.find(finding{Ejection: e})
-			case process.GetIncarnation() > seat.Incarnation:
-				e := j.ejection(member.ID, wire.Ejection_DEAD, "its warden has replaced it")
-				e.Life = seat.Life
-				j.find(finding{Ejection: e})
-			}
-		}
-		// The warden's flag outlasts the trouble, so a node that has since started keeps its data.
-		if process.GetDamaged() && !j.current(member.ID) && j.canSpare(member.ID) && !j.justWiped(member.ID) {
-			j.condemn(member.ID, process.Incarnation, wire.Ejection_DAMAGED, "it cannot start on its data")
-		}
-	}
-}
-
-// justWiped reports whether an executor was wiped as damaged a moment ago. If it
-// still cannot start, its data is not the reason, and wiping it again can wait.
-func (j *Judge) justWiped(executor string) bool {
-	return slices.ContainsFunc(j.state.Ejections, func(e *wire.Ejection) bool {
-		return e.Executor == executor && e.Reason == wire.Ejection_DAMAGED && j.state.WallTime-e.WallTime < int64(rewipeAfter)
-	})
-}
-
-// canSpare reports whether an executor could be rebuilt from the others.
-func (j *Judge) canSpare(executor string) bool {
-	return len(j.attestingVariants(executor)) >= 2 || j.state.Trusted != "" && j.state.Trusted != executor
-}
-
-// doomed reports whether an executor is about to be wiped.
-func (j *Judge) doomed(executor string) bool {
-	wipes := func(e *wire.Ejection) bool { return e.Executor == executor && e.Rebuild }
-	return j.proposed.GetRetire() == executor || slices.ContainsFunc(j.proposed.GetEjections(), wipes) ||
-		slices.ContainsFunc(j.findings, func(f finding) bool { return wipes(f.Ejection) })
-}
-
-// attestingVariants lists the variants with a current copy that is staying, one executor aside.
-func (j *Judge) attestingVariants(without string) (variants []string) {
-	for _, member := range j.cell.Executors {
-		if member.ID != without && j.current(member.ID) && !j.doomed(member.ID) && !slices.Contains(variants, member.Variant) {
-			variants = append(variants, member.Variant)
-		}
-	}
-	return variants
 }

@@ -1,9 +1,7 @@
 package judge
 
 import (
-	"cmp"
 	"fmt"
-	"iter"
 	"slices"
 
 	"ledgerline/internal/node"
@@ -11,39 +9,25 @@ import (
 )
 
 const (
+	// lateTicks is how long a seat may owe what both its peers have delivered.
+	lateTicks = 2 * node.Second
 	// storeLateTicks is how long a seat's store may stay behind its peers'. It is
 	// generous, because every engine stalls; but the audit waits for the store.
 	storeLateTicks = 60 * node.Second
 	// coldTicks is how long a seat may recover when the whole cell has restarted.
 	coldTicks = 60 * node.Second
-	maxProbes = 10_000
 )
 
-// tenure is what this leader has seen of a seat's present holder.
-type tenure struct {
-	*wire.Seat
-	seatedAt node.Ticks
-	// advancedAt is when it last voted, or could not be expected to.
-	advancedAt node.Ticks
-	voted      uint64
-	matched    uint64
-	attested   uint64
-	caughtUp   bool
-	pace       pace
-	// probes are the bundles that it must answer through the monitor, by round. Those
-	// through the round excused are not owed, but an answer still counts until it has voted.
-	probes  []probe
-	excused uint64
-	evasion streak
+// duty is something that a seat can be late with, as an ejection's detail words it.
+type duty string
 
-	owesVote, owesDigest, owesReport, owesReply, owesStore debt
-}
-
-type probe struct {
-	round, bundle uint64
-	gateway       string
-	calls         int
-}
+const (
+	dutyVote   duty = "a vote"
+	dutyDigest duty = "a checkpoint digest"
+	dutyReport duty = "a timer report"
+	dutyReply  duty = "a reply"
+	dutyAudit  duty = "an " + wire.AuditDigest
+)
 
 // debt times how long a seat takes to reach a point that its peers have passed.
 type debt struct {
@@ -58,68 +42,6 @@ func (d *debt) age(progress, due uint64, now node.Ticks) node.Ticks {
 		*d = debt{target: due, since: now}
 	}
 	return now - d.since
-}
-
-// seated yields the index and tenure of each occupied seat whose votes count.
-func (j *Judge) seated() iter.Seq2[int, *tenure] {
-	return func(yield func(int, *tenure) bool) {
-		for i, t := range j.tenures[:wire.SeatCount] {
-			if t != nil && !yield(i, t) {
-				return
-			}
-		}
-	}
-}
-
-// followSeats makes the tenures match the committed seats.
-func (j *Judge) followSeats() {
-	old := j.tenures
-	for i, seat := range j.state.Seats {
-		was := slices.IndexFunc(old[:], func(t *tenure) bool { return t != nil && t.Seat == seat })
-		switch {
-		case seat.Empty():
-			j.tenures[i] = nil
-		case was >= 0:
-			j.tenures[i] = old[was]
-		default:
-			j.tenures[i] = &tenure{Seat: seat, seatedAt: j.now, advancedAt: j.now, voted: seat.AfterRound, attested: seat.Base}
-		}
-	}
-	if j.tenures != old {
-		for seat := range wire.SeatCount {
-			j.timers.Excuse(seat, j.state.LeaseTime)
-		}
-	}
-}
-
-func (j *Judge) expectProbes(round *wire.Round) {
-	for _, bundles := range [][]*wire.Bundle{round.Reads, round.Writes} {
-		for _, bundle := range bundles {
-			for _, t := range j.seated() {
-				if bundle.Probe && t.caughtUp && len(t.probes) < maxProbes {
-					t.probes = append(t.probes, probe{j.state.Round, bundle.Id, bundle.Gateway, int(bundle.Count)})
-					t.evasion.ask(j.state.Round, t.voted)
-				}
-			}
-		}
-	}
-}
-
-// Probed notes a seat's replies, and returns those that answer a probe. One that
-// its gateway would never weigh, being misdirected or too large, answers nothing.
-func (j *Judge) Probed(seat int, replies *wire.Replies) (asked []*wire.Reply) {
-	t := j.tenures[seat]
-	for _, reply := range replies.Replies {
-		i, _ := slices.BinarySearchFunc(t.probes, reply.Round, func(p probe, round uint64) int { return cmp.Compare(p.round, round) })
-		for ; i < len(t.probes) && t.probes[i].round == reply.Round; i++ {
-			if p := t.probes[i]; p.bundle == reply.Bundle && p.gateway == replies.Gateway && reply.Fits(p.calls) {
-				t.probes, asked = slices.Delete(t.probes, i, i+1), append(asked, reply)
-				t.evasion = streak{}
-				break
-			}
-		}
-	}
-	return asked
 }
 
 // findLate looks for seats that owe something that their peers have delivered,
@@ -140,28 +62,33 @@ func (j *Judge) findLate() {
 			t.advancedAt = j.now
 		}
 		t.pace.follow(j.Behind(seat), j.now)
-		silent := j.now-t.advancedAt >= lateTicks/2
-		if owed := j.owed(seat, t); owed != "" {
-			limit := lateTicks
-			if owed == "an audit digest" {
-				limit = storeLateTicks
-			}
-			detail := fmt.Sprintf("owed %s for %v after its peers delivered theirs", owed, limit.Duration())
-			slow := owed == "a vote" && !silent
+		if detail, slow := j.lateness(seat, t); detail != "" {
 			j.find(finding{Ejection: j.ejection(t.Executor, wire.Ejection_LATE, detail), mild: true, slow: slow})
-		} else if t.evasion.tooLong() {
-			detail := fmt.Sprintf("passed %d probes in a row without a reply", maxMissed)
-			j.find(finding{Ejection: j.ejection(t.Executor, wire.Ejection_LATE, detail), mild: true})
-		} else if j.Stalled() >= lateTicks && j.now-t.advancedAt >= lateTicks && !j.unreached(t) {
-			detail := fmt.Sprintf("was silent for %v while no round had a majority", lateTicks.Duration())
-			j.find(finding{Ejection: j.ejection(t.Executor, wire.Ejection_LATE, detail), mild: true})
 		}
 	}
 }
 
+// lateness says how a seat is late, if it is, and whether it is merely slow.
+func (j *Judge) lateness(seat int, t *tenure) (detail string, slow bool) {
+	silence := j.now - t.advancedAt
+	switch owed := j.owed(seat, t); {
+	case owed != "":
+		limit := lateTicks
+		if owed == dutyAudit {
+			limit = storeLateTicks
+		}
+		return fmt.Sprintf("owed %s for %v after its peers delivered theirs", owed, limit.Duration()), owed == dutyVote && silence < lateTicks/2
+	case t.evasion.tooLong():
+		return fmt.Sprintf("passed %d probes in a row without a reply", maxMissed), false
+	case j.Stalled() >= lateTicks && silence >= lateTicks && !j.unreached(t):
+		return fmt.Sprintf("was silent for %v while no round had a majority", lateTicks.Duration()), false
+	}
+	return "", false
+}
+
 // owed names what a seat is late with, if anything. One peer cannot start a
 // clock while the other has yet to deliver, so a liar can frame nobody.
-func (j *Judge) owed(seat int, t *tenure) (what string) {
+func (j *Judge) owed(seat int, t *tenure) (what duty) {
 	voted, attested, applied, peers := j.state.Round, j.state.LastCut(), j.state.Certified, 0
 	for _, peer := range j.seated() {
 		if peer != t {
@@ -186,19 +113,19 @@ func (j *Judge) owed(seat int, t *tenure) (what string) {
 		replied = t.probes[0].round - 1
 	}
 	if t.owesStore.age(j.census.Of(t.Executor).Status.GetApplied(), applied, j.now) >= storeLateTicks {
-		what = "an audit digest"
+		what = dutyAudit
 	}
 	if t.owesReply.age(replied, min(everyone, replied+1), j.now) >= lateTicks {
-		what = "a reply"
+		what = dutyReply
 	}
 	if t.owesReport.age(reported, min(everyone, reported+1), j.now) >= lateTicks {
-		what = "a timer report"
+		what = dutyReport
 	}
 	if t.owesDigest.age(t.attested, attested, j.now) >= lateTicks {
-		what = "a checkpoint digest"
+		what = dutyDigest
 	}
 	if t.owesVote.age(t.voted, voted, j.now) >= lateTicks {
-		what = "a vote"
+		what = dutyVote
 	}
 	return what
 }

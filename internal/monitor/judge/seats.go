@@ -9,8 +9,8 @@ import (
 	"ledgerline/internal/wire"
 )
 
-// currentCheckpoints is how far behind a standby may be and still be promoted.
-const currentCheckpoints = 12
+// tieBreakTicks is how long a successor waits for its checkpoint's certificate.
+const tieBreakTicks = node.Second
 
 // reseat turns the findings into ejections, and names a successor for every
 // seat that is then empty.
@@ -139,10 +139,6 @@ func (j *Judge) successor(c *wire.Control, seats []*wire.Seat, i int, onlyVarian
 	return best
 }
 
-func (j *Judge) accused(executor string) bool {
-	return slices.ContainsFunc(j.findings, func(f finding) bool { return f.Executor == executor })
-}
-
 func (j *Judge) lastEjected(variant string) (serial uint64) {
 	if slices.ContainsFunc(j.findings, func(f finding) bool { return f.Variant == variant }) {
 		return ^uint64(0)
@@ -167,25 +163,6 @@ func (j *Judge) candidate(executor string) *wire.Seat {
 		Executor: executor, Variant: e.Peer.Variant, Incarnation: e.Peer.Incarnation, Life: e.Process.Life,
 		Base: min(e.Status.Applied, j.state.Certified),
 	}
-}
-
-// present reports whether an executor is running, heard, and not fenced.
-func (j *Judge) present(executor string) bool {
-	e := j.census.Of(executor)
-	return j.census.Hears(executor) && !j.Fenced(e.Peer) && e.Peer.Variant == j.variantOf(executor) &&
-		e.Process != nil && e.Process.Life == e.Status.Life && e.Process.Incarnation == e.Peer.Incarnation &&
-		e.Process.Life > max(e.Process.Exited, j.state.Standby(executor).GetDismissed())
-}
-
-// current reports whether an executor holds the whole state, nearly up to date.
-func (j *Judge) current(executor string) bool {
-	return j.replayable(executor) && j.census.Of(executor).Status.Applied+currentCheckpoints >= j.state.Certified
-}
-
-// replayable reports whether an executor holds the whole state, as of a checkpoint that the log reaches.
-func (j *Judge) replayable(executor string) bool {
-	status := j.census.Of(executor).Status
-	return j.present(executor) && status.Phase == wire.Status_WHOLE && status.Applied >= j.state.Trimmed
 }
 
 // considerQuarantine bars a variant that is wrong in a seat for the second

@@ -63,22 +63,6 @@ func (v *votes) prune(slowest uint64) {
 	}
 }
 
-// Backlog is the committed work that has yet to be done.
-type Backlog struct {
-	Age        node.Ticks
-	Cost       uint64
-	WriteBytes uint64
-}
-
-func (v *votes) backlogAfter(number uint64, now node.Ticks) Backlog {
-	i := max(number+1, v.first) - v.first
-	if i >= uint64(len(v.rounds)) {
-		return Backlog{}
-	}
-	r := &v.rounds[i]
-	return Backlog{Age: now - r.committedAt, Cost: v.cost - r.costBefore, WriteBytes: v.writeBytes - r.bytesBefore}
-}
-
 // Vote counts a seat's vote on one or more rounds.
 func (j *Judge) Vote(from *node.Peer, vote *wire.Vote) {
 	seat := j.SeatOf(from)
@@ -155,36 +139,6 @@ func (j *Judge) Settled() uint64 { return j.votes.settled }
 
 // Voted is the last round on which a seat has voted.
 func (j *Judge) Voted(seat int) uint64 { return j.tenures[seat].voted }
-
-// Behind is how much older a seat's backlog is than that of the two fastest.
-func (j *Judge) Behind(seat int) node.Ticks {
-	return j.votes.backlogAfter(j.tenures[seat].voted, j.now).Age - j.Unsettled().Age
-}
-
-// Unsettled is the backlog of the second-fastest seat that tells the truth.
-func (j *Judge) Unsettled() Backlog { return j.votes.backlogAfter(j.votes.settled, j.now) }
-
-// Slowest is the backlog of the slowest seat.
-func (j *Judge) Slowest() Backlog { return j.votes.backlogAfter(j.slowestVote(), j.now) }
-
-// Stalled is how long rounds have waited with no two variants agreeing on any.
-func (j *Judge) Stalled() node.Ticks { return min(j.Unsettled().Age, j.now-j.votes.settledAt) }
-
-// Seated counts the seats that are not empty.
-func (j *Judge) Seated() (n int) {
-	for range j.seated() {
-		n++
-	}
-	return n
-}
-
-func (j *Judge) slowestVote() uint64 {
-	slowest := j.state.Round
-	for _, t := range j.seated() {
-		slowest = min(slowest, t.voted)
-	}
-	return slowest
-}
 
 // voting counts the seats whose votes on fresh rounds are arriving and matching.
 func (j *Judge) voting() (n uint32) {

@@ -20,7 +20,7 @@ var weakenings = []struct{ name, file, rule, weaker, violation string }{
 		"a.by.Variant != b.by.Variant && ", "", "settled by one variant|is found wrong",
 	},
 	{
-		"one variant attests twice", "checkpoints.go",
+		"one variant attests twice", "poll.go",
 		"a.variant != b.variant && ", "", "false checkpoint|is found wrong",
 	},
 	{
@@ -28,11 +28,11 @@ var weakenings = []struct{ name, file, rule, weaker, violation string }{
 		" && bytes.Equal(a.digest, b.digest) {", " {", "is found wrong",
 	},
 	{
-		"trim behind what one variant holds", "checkpoints.go",
+		"trim behind what one variant holds", "trim.go",
 		"member.Variant != liar.Variant && ", `liar.ID != "" && `, "log is trimmed",
 	},
 	{
-		"trim with no disk to spare", "checkpoints.go",
+		"trim with no disk to spare", "trim.go",
 		"held[len(held)-2]", "held[len(held)-1]", "log is trimmed",
 	},
 	{
@@ -48,7 +48,7 @@ var weakenings = []struct{ name, file, rule, weaker, violation string }{
 		"(f.slow || !j.othersVote(seats, i))", "f.slow", "second seat is emptied",
 	},
 	{
-		"wipe with one variant left to rebuild from", "judge.go",
+		"wipe with one variant left to rebuild from", "copies.go",
 		"len(j.attestingVariants(executor)) >= 2", "len(j.attestingVariants(executor)) >= 1", "no two variants left",
 	},
 }
