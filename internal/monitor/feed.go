@@ -1,8 +1,6 @@
 package monitor
 
 import (
-	"slices"
-
 	"ledgerline/internal/node"
 	"ledgerline/internal/wire"
 )
@@ -18,8 +16,6 @@ const (
 	// reads, unless the others have settled nothing for needTicks.
 	shedTicks = 4 * node.Tenth / 10
 	needTicks = 3
-	// maxReadRounds bounds the rounds whose reads are held.
-	maxReadRounds = 16384
 )
 
 // feed is the stream of rounds to one executor.
@@ -92,21 +88,21 @@ func (l *leader) deliver() {
 func (l *leader) deliverSome(executor string, f *feed, unvoted, last uint64) (more bool) {
 	var deliveries []*wire.Delivery
 	for size := 0; !more && f.next <= last; f.next++ {
-		round, oldest := l.history.round(f.next), l.history.round(min(unvoted, f.next))
+		round, oldest := l.past.round(f.next), l.past.round(min(unvoted, f.next))
 		if round == nil || oldest == nil || round.Number-oldest.Number >= windowRounds ||
 			round.bytesBefore-oldest.bytesBefore >= windowBytes || !l.repeats[executor].allow(round, unvoted-1, l.ticks) {
 			break
 		}
 		delivery, readBytes := l.reads.attach(round.Delivery)
 		if f.next <= f.previewed {
-			delivery, readBytes = with(delivery, nil, nil), 0
+			delivery, readBytes = withContents(delivery, nil, nil), 0
 		}
 		deliveries = append(deliveries, delivery)
 		size += len(delivery.Round) + readBytes
 		more = size >= maxDeliveryBytes
 	}
 	if deliveries != nil {
-		l.feed(executor, &wire.Deliveries{Deliveries: deliveries, Subscription: f.subscription})
+		l.sendRounds(executor, &wire.Deliveries{Deliveries: deliveries, Subscription: f.subscription})
 	}
 	return more
 }
@@ -119,72 +115,11 @@ func (l *leader) preview(p *wire.Preview) {
 		if f != nil && f.proof <= l.state.Round && f.next > l.state.Round && max(f.next, f.previewed+1) == p.Number &&
 			l.judge.Behind(i) <= shedTicks {
 			f.previewed = p.Number
-			l.feed(seat.Executor, &wire.Deliveries{Preview: p, Subscription: f.subscription})
+			l.sendRounds(seat.Executor, &wire.Deliveries{Preview: p, Subscription: f.subscription})
 		}
 	}
 }
 
-func (l *leader) feed(executor string, d *wire.Deliveries) {
+func (l *leader) sendRounds(executor string, d *wire.Deliveries) {
 	l.env.Send(executor, &wire.Message{Body: &wire.Message_Deliveries{Deliveries: d}})
-}
-
-// reads holds the calls of the read bundles of this leader's latest rounds. If
-// the leader falls they are lost, and their clients ask again.
-type reads struct {
-	rounds []roundReads
-	// Of the rounds through settled, only those with probes still have their calls.
-	settled uint64
-}
-
-type roundReads struct {
-	delivery *wire.Delivery
-	bytes    int
-	probed   bool
-}
-
-func (r *reads) add(d *wire.Delivery, round *wire.Round, calls [][]byte) {
-	held := roundReads{delivery: with(d, d.Round, calls), probed: slices.ContainsFunc(round.Reads, (*wire.Bundle).GetProbe)}
-	for _, bundle := range calls {
-		held.bytes += len(bundle)
-	}
-	r.rounds = append(r.rounds, held)
-}
-
-// settle lets go of the reads that two seats have answered. A seat that is behind
-// catches up sooner without them, and one that dawdles cannot make the leader hoard them.
-func (r *reads) settle(through uint64) {
-	if len(r.rounds) == 0 {
-		return
-	}
-	first := r.rounds[0].delivery.Number
-	for number := max(r.settled+1, first); number <= through; number++ {
-		if held := &r.rounds[number-first]; !held.probed {
-			held.delivery, held.bytes = with(held.delivery, held.delivery.Round, nil), 0
-		}
-	}
-	r.settled = through
-}
-
-// with returns a copy that has other contents, since a message that has been sent must not change.
-func with(d *wire.Delivery, round []byte, reads [][]byte) *wire.Delivery {
-	return &wire.Delivery{
-		Number: d.Number, PreviousHash: d.PreviousHash, Hash: d.Hash, Position: d.Position, Cuts: d.Cuts,
-		Round: round, Reads: reads,
-	}
-}
-
-// attach returns a round with the reads that are still held, and their size.
-func (r *reads) attach(d *wire.Delivery) (*wire.Delivery, int) {
-	if len(r.rounds) == 0 || d.Number < r.rounds[0].delivery.Number {
-		return d, 0
-	}
-	held := r.rounds[d.Number-r.rounds[0].delivery.Number]
-	return held.delivery, held.bytes
-}
-
-func (r *reads) drop(through uint64) {
-	for len(r.rounds) > 0 && (r.rounds[0].delivery.Number <= through || len(r.rounds) > maxReadRounds) {
-		r.rounds[0] = roundReads{}
-		r.rounds = r.rounds[1:]
-	}
 }

@@ -4,7 +4,8 @@
 // monitor ever interprets a request.
 //
 // This file is the actor, replica.go drives Raft, survey.go guards a monitor
-// that has just started, and leader.go closes the rounds.
+// that has just started, and leader.go is what only the leader does. A bundle
+// passes through admission.go, round.go and feed.go, in that order.
 package monitor
 
 import (
@@ -31,7 +32,7 @@ type Monitor struct {
 	wardens []string
 
 	state   *state.State
-	history history
+	past    past
 	applied *wire.Position
 
 	replica *replica
@@ -87,7 +88,7 @@ func (m *Monitor) replay(storage *raft.MemoryStorage) error {
 func (m *Monitor) install(snapshot *raftpb.Snapshot) error {
 	m.state = &state.State{State: new(wire.State)}
 	m.applied = &wire.Position{Term: snapshot.GetMetadata().GetTerm(), Index: snapshot.GetMetadata().GetIndex()}
-	m.history = history{}
+	m.past = past{}
 	return proto.Unmarshal(snapshot.Data, m.state.State)
 }
 
@@ -111,7 +112,7 @@ func (m *Monitor) apply(entries []*raftpb.Entry) error {
 		if round.GetControl().GetCut() {
 			delivery.Cuts = m.state.LastCut()
 		}
-		if err := m.history.add(delivery, m.state); err != nil {
+		if err := m.past.add(delivery, m.state); err != nil {
 			return err
 		}
 		m.logControl(round.Control)
@@ -229,7 +230,7 @@ func (m *Monitor) Flush() {
 		m.leader.flush()
 		m.replica.run()
 	}
-	if cut, ok := m.history.trim(m.state.Trimmed); ok {
+	if cut, ok := m.past.trim(m.state.Trimmed); ok {
 		m.replica.compact(cut.index, cut.state)
 	}
 }
