@@ -12,7 +12,7 @@ import (
 func (s *seat) accept(m *wire.Deliveries) {
 	for _, d := range m.Deliveries {
 		if d.Number == s.next {
-			s.commit(d)
+			s.extend(d)
 		}
 	}
 	if p := m.Preview; p != nil && p.Number == s.next+uint64(len(s.previews)) {
@@ -26,9 +26,9 @@ func (s *seat) queue(number uint64, round []byte, reads [][]byte) *step {
 	return step
 }
 
-// commit takes the next round, if it extends the chain. A preview may have come
+// extend takes the next round, if it extends the chain. A preview may have come
 // from a leader that then fell, so only its hash shows that it is that round.
-func (s *seat) commit(d *wire.Delivery) {
+func (s *seat) extend(d *wire.Delivery) {
 	if !bytes.Equal(d.PreviousHash, s.hash) || d.Number == s.head.Number && !bytes.Equal(d.Hash, s.head.Hash) {
 		s.env.Fail(fmt.Errorf("round %d does not extend this executor's chain", d.Number))
 		return

@@ -71,8 +71,8 @@ func (j *journal) append(entry *wire.JournalEntry) (err error) {
 	return err
 }
 
-// commit writes what was appended. Rounds that changed nothing need no sync.
-func (j *journal) commit(sync bool) error {
+// flush writes what was appended. Rounds that changed nothing need no sync.
+func (j *journal) flush(sync bool) error {
 	if sync {
 		return j.log.Sync()
 	}

@@ -36,7 +36,7 @@ func FuzzJournal(f *testing.F) {
 		if head.Number != highest {
 			t.Fatalf("the head is round %d, not %d", head.Number, highest)
 		}
-		if err := errors.Join(j.trim(trimmed), j.append(&wire.JournalEntry{Number: highest | 1}), j.commit(true)); err != nil {
+		if err := errors.Join(j.trim(trimmed), j.append(&wire.JournalEntry{Number: highest | 1}), j.flush(true)); err != nil {
 			t.Fatal(err)
 		}
 	})
