@@ -114,7 +114,7 @@ func (c *cell) start(session *stay, request *meta.Request, done func(*meta.Reply
 	case err != nil:
 	case c.closed:
 		err = ErrClosed
-	case (len(c.calls) >= maxCalls || c.callBytes >= maxCallBytes) && !isUrgent(r.Op):
+	case (len(c.calls) >= maxCalls || c.callBytes >= maxCallBytes) && !r.Op.IsUrgent():
 		err = errBacklog
 	default:
 		return c.add(session, &r, done)

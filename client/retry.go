@@ -26,8 +26,6 @@ const (
 
 var errSilence = fmt.Errorf("%w: no answer came in time", meta.NoMajority)
 
-func isUrgent(op meta.Op) bool { return op == meta.OpRenew || op == meta.OpKeepAlive }
-
 // answered handles the reply to a call's attempt.
 func (c *cell) answered(k *call, reply string) {
 	k.link.inFlight--
@@ -72,7 +70,7 @@ func (c *cell) retry(k *call, refusal meta.Code) {
 
 // mayAddLoad decides whether a call is worth sending to an overloaded cell again.
 func (c *cell) mayAddLoad(k *call) bool {
-	if isUrgent(k.op) || k.unresolved {
+	if k.op.IsUrgent() || k.unresolved {
 		return true
 	}
 	if k.retryAt > k.startedAt+overloadPatience || c.credit < retryCost {

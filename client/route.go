@@ -148,7 +148,7 @@ func (c *Client) route(s *Session, request *meta.Request, done func(*meta.Reply,
 // detach finishes a trip on a goroutine of its own.
 func (t *trip) detach(done func(*meta.Reply, error), finish func(context.Context) (*meta.Reply, error)) {
 	c := t.client
-	crowded := c.trips.Add(1) > maxTrips && !isUrgent(t.Op)
+	crowded := c.trips.Add(1) > maxTrips && !t.Op.IsUrgent()
 	go func() {
 		defer c.trips.Add(-1)
 		reply, err := (*meta.Reply)(nil), errBacklog

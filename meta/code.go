@@ -63,3 +63,6 @@ func (c Code) Error() string { return c.String() }
 
 // Refused reports whether c says only that this attempt did not run.
 func (c Code) Refused() bool { return c >= SessionEnded && c <= NoMajority }
+
+// Reply returns the encoded reply that holds nothing but c.
+func (c Code) Reply() []byte { return []byte{byte(c)} }

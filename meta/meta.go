@@ -66,6 +66,9 @@ func (o Op) String() string {
 // IsRead reports whether o leaves the state alone.
 func (o Op) IsRead() bool { return o <= OpChanges }
 
+// IsUrgent reports whether o keeps a lease or session alive, and so is shed last.
+func (o Op) IsUrgent() bool { return o == OpRenew || o == OpKeepAlive }
+
 // IsBulky reports whether o is a read whose reply can be far longer than a path.
 func (o Op) IsBulky() bool {
 	return o == OpGetXattr || o == OpListXattr || o == OpList || o == OpChanges

@@ -51,7 +51,7 @@ func newAccount(name string, allowed quota) *account {
 // for renewals and keepalives, which are shed last.
 func (a *account) admit(op meta.Op, bytes int) bool {
 	quarters := int64(4)
-	if op == meta.OpRenew || op == meta.OpKeepAlive {
+	if op.IsUrgent() {
 		quarters++
 	}
 	calls, callBytes := a.calls.Add(1), a.callBytes.Add(int64(bytes))

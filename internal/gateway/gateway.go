@@ -137,7 +137,7 @@ func (g *gateway) submit(who *identity, r voter.Request) {
 func (g *gateway) submitNow(who *identity, r voter.Request) {
 	if view, history, _ := g.View(); view == nil || history == nil || who.barred.Load() {
 		g.turnedAway++
-		r.To.Deliver(r.Tag, []byte{byte(meta.NoMajority)})
+		r.To.Deliver(r.Tag, meta.NoMajority.Reply())
 		return
 	}
 	g.Submit(r)

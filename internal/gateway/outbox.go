@@ -61,7 +61,7 @@ func (o *outbox) put(tag uint64, reply []byte, instead meta.Code) {
 		return
 	}
 	if len(reply) > smallReplyBytes && o.overdrawn() {
-		reply = []byte{byte(instead)}
+		reply = instead.Reply()
 	}
 	items := o.lastFrame()
 	before := len(*items)

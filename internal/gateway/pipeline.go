@@ -92,7 +92,7 @@ func (p *pipeline) accept(items []byte) error {
 	for len(items) > 0 {
 		tag, request, rest, _ := api.CutItem(items)
 		if code := b.add(tag, request); code != meta.OK {
-			p.outbox.put(tag, []byte{byte(code)}, code)
+			p.outbox.put(tag, code.Reply(), code)
 			p.outbox.wake()
 		}
 		items = rest

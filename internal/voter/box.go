@@ -22,7 +22,7 @@ func classOf(op meta.Op) class {
 	switch {
 	case op.IsRead():
 		return reads
-	case op == meta.OpRenew || op == meta.OpKeepAlive:
+	case op.IsUrgent():
 		return urgent
 	}
 	return writes

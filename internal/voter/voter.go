@@ -104,7 +104,7 @@ func (v *Voter) Submit(r Request) {
 	class := classOf(r.Op)
 	if v.full(class) {
 		v.traffic.Overloaded++
-		r.To.Deliver(r.Tag, codeReply(meta.Overloaded))
+		r.To.Deliver(r.Tag, meta.Overloaded.Reply())
 		return
 	}
 	b := v.filling[class]
@@ -300,8 +300,7 @@ func (v *Voter) giveUp(b *box) {
 
 func (v *Voter) fail(b *box, code meta.Code) {
 	v.traffic.failed(code, len(b.waiting))
-	reply := codeReply(code)
-	v.answer(b, slices.Repeat([][]byte{reply}, len(b.waiting)))
+	v.answer(b, slices.Repeat([][]byte{code.Reply()}, len(b.waiting)))
 	// Ballots that differ stay, so that a third can still show which was wrong.
 	if len(b.ballots) < 2 {
 		v.close(b)
@@ -324,8 +323,6 @@ func (v *Voter) close(b *box) {
 	b.closed, b.ballots = true, nil
 	delete(v.boxes, b.id)
 }
-
-func codeReply(code meta.Code) []byte { return []byte{byte(code)} }
 
 // View returns the leader's last picture of the cell, which is nil before the
 // first, and whether it is fresh. Neither it nor the history may be changed.
