@@ -4,10 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync/atomic"
-	"unsafe"
 
-	"google.golang.org/grpc/credentials"
-	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/tap"
 
 	"ledgerline/api"
@@ -65,40 +62,6 @@ func (a *account) admit(op meta.Op, bytes int) bool {
 func (a *account) settle(calls, bytes int) {
 	a.calls.Add(int64(-calls))
 	a.callBytes.Add(int64(-bytes))
-}
-
-// identity is who is at the other end of a connection.
-type identity struct {
-	credentials.TLSInfo
-	admin bool
-	// encoded is the meta.Caller, which leads each of its calls.
-	encoded []byte
-	account *account
-	// barred is set once the certificate is revoked or has expired.
-	barred atomic.Bool
-
-	// These belong to the actor. bulkyBytes is the mean size of its latest bulky replies.
-	window     window
-	bulkyBytes int
-}
-
-func newIdentity(caller meta.Caller, secured credentials.TLSInfo, a *account) *identity {
-	who := &identity{TLSInfo: secured, admin: caller.Admin, encoded: caller.Append(nil), account: a}
-	who.sizeWindow()
-	return who
-}
-
-// identityOf works for every stream, because only the door lets connections in.
-func identityOf(ctx context.Context) *identity {
-	p, _ := peer.FromContext(ctx)
-	return p.AuthInfo.(*identity)
-}
-
-// check decodes a call exactly as every executor will, and returns its operation.
-func check(call []byte) (meta.Op, error) {
-	var decoded meta.Call // it shares the call's memory, but does not outlive this function
-	err := decoded.Decode(unsafe.String(unsafe.SliceData(call), len(call)))
-	return decoded.Op, err
 }
 
 // admitStream counts every gRPC call, before any of its bytes are held.

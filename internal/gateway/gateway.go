@@ -5,6 +5,9 @@
 // Other goroutines than the actor's decode, check and encode: gRPC's, and the
 // lanes that serve bare pipelines. The actor only submits checked calls and
 // copies replies into outboxes, once a frame and once a burst.
+//
+// A connection comes in at door.go. Its requests are frames (pipeline.go) or typed
+// calls (unary.go), and both reach the voter through gateway.submit.
 package gateway
 
 import (
@@ -46,7 +49,7 @@ const (
 	probeTime = 20 * time.Second
 
 	// cutOffTicks without a view is longer than an election takes.
-	cutOffTicks = int(time.Second / node.Tick)
+	cutOffTicks = node.Second
 )
 
 // gateway is the actor. Other goroutines use only post, cutOff, overQuota, guests, lanes and the constant id and cells.
@@ -64,7 +67,7 @@ type gateway struct {
 	turnedAway uint64
 
 	ticks          node.Ticks
-	ticksSinceView int
+	ticksSinceView node.Ticks
 	serving        bool
 	// stirred are the pipelines that have been given something since the last flush.
 	stirred []*pipeline

@@ -63,8 +63,6 @@ func (g *guests) admit(who *identity, conn *socket) error {
 	return err
 }
 
-func (who *identity) certificate() *x509.Certificate { return who.State.PeerCertificates[0] }
-
 func (g *guests) expect(expiry time.Time) {
 	if g.nextExpiry.IsZero() || expiry.Before(g.nextExpiry) {
 		g.nextExpiry = expiry

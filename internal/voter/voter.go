@@ -7,7 +7,6 @@
 package voter
 
 import (
-	"errors"
 	"slices"
 	"time"
 
@@ -24,11 +23,6 @@ const (
 	leaderTicks = node.Second
 	// doubtTicks is how long it waits after its leader is gone or its ballots differ.
 	doubtTicks = node.Tenth
-	// probeTicks is the least time between probes for one missing ballot.
-	probeTicks = node.Tenth
-	// lingerTicks is how long such a probe waits for that ballot. The monitor lets a seat
-	// trail by up to twice its limit on lateness with a vote, and as much again with the reply.
-	lingerTicks = 10 * node.Second
 
 	// While busyCalls are awaiting answers, submissions are at least paceGap apart.
 	// Those answers keep the actor awake, so no timer is needed to end the wait.
@@ -85,12 +79,6 @@ type Voter struct {
 
 	commands []command
 	traffic  Traffic
-}
-
-type command struct {
-	id       uint64
-	deadline node.Ticks
-	done     func(error)
 }
 
 // New returns a voter that knows no leader yet.
@@ -160,28 +148,6 @@ func (v *Voter) unsentCalls() (n int) {
 		n += len(b.waiting)
 	}
 	return n
-}
-
-// makesProbe reports whether a bundle's replies should also come through the monitor.
-func (v *Voter) makesProbe(b *box) bool {
-	if v.probeOnce && v.ticks-v.probedAt >= probeTicks {
-		v.probeOnce, v.probedAt, b.closesAt = false, v.ticks, v.ticks+lingerTicks
-		return true
-	}
-	return v.ticks < v.probeAllUntil || v.outOfEarshot()
-}
-
-// outOfEarshot reports whether the seats that this gateway has no link to leave it
-// short of a majority, as just after a start or a partition. Replies must then
-// come through the monitor.
-func (v *Voter) outOfEarshot() bool {
-	heard := 0
-	for i, seat := range v.view.Seats {
-		if i < wire.SeatCount && v.linked[seat.Executor] {
-			heard++
-		}
-	}
-	return heard < 2
 }
 
 // Receive implements node.Actor.
@@ -276,13 +242,7 @@ func (v *Voter) Tick() {
 		return b.closed
 	})
 	v.unsent = slices.DeleteFunc(v.unsent, func(b *box) bool { return b.answered })
-	v.commands = slices.DeleteFunc(v.commands, func(c command) bool {
-		if v.ticks < c.deadline {
-			return false
-		}
-		c.done(meta.OutcomeUnknown)
-		return true
-	})
+	v.expireCommands()
 }
 
 // giveUp tells the truth about a bundle without a majority: only a write that
@@ -328,30 +288,4 @@ func (v *Voter) close(b *box) {
 // first, and whether it is fresh. Neither it nor the history may be changed.
 func (v *Voter) View() (view *wire.View, history *wire.History, fresh bool) {
 	return v.view, v.history, v.leader != "" && v.ticks-v.viewAt < leaderTicks
-}
-
-// Command passes an administrator's order to the leader, and calls done once.
-func (v *Voter) Command(order *wire.Command, done func(error)) {
-	if v.leader == "" {
-		done(meta.NoMajority)
-		return
-	}
-	v.nextID++
-	v.commands = append(v.commands, command{id: v.nextID, deadline: v.ticks + boxTicks, done: done})
-	order.Id = v.nextID
-	v.env.Send(v.leader, &wire.Message{Body: &wire.Message_Command{Command: order}})
-}
-
-func (v *Voter) concluded(outcome *wire.Outcome) {
-	i := slices.IndexFunc(v.commands, func(c command) bool { return c.id == outcome.Id })
-	if i < 0 {
-		return
-	}
-	done := v.commands[i].done
-	v.commands = slices.Delete(v.commands, i, i+1)
-	if outcome.Error != "" {
-		done(errors.New(outcome.Error))
-	} else {
-		done(nil)
-	}
 }

@@ -1,0 +1,50 @@
+package gateway
+
+import (
+	"context"
+	"crypto/x509"
+	"fmt"
+	"sync/atomic"
+
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/peer"
+
+	"ledgerline/api"
+	"ledgerline/meta"
+)
+
+// identity is who is at the other end of a connection.
+type identity struct {
+	credentials.TLSInfo
+	admin bool
+	// encoded is the meta.Caller, which leads each of its calls.
+	encoded []byte
+	account *account
+	// barred is set once the certificate is revoked or has expired.
+	barred atomic.Bool
+
+	// These belong to the actor. bulkyBytes is the mean size of its latest bulky replies.
+	window     window
+	bulkyBytes int
+}
+
+func newIdentity(caller meta.Caller, secured credentials.TLSInfo, a *account) *identity {
+	who := &identity{TLSInfo: secured, admin: caller.Admin, encoded: caller.Append(nil), account: a}
+	who.sizeWindow()
+	return who
+}
+
+// identityOf works for every stream, because only the door lets connections in.
+func identityOf(ctx context.Context) *identity {
+	p, _ := peer.FromContext(ctx)
+	return p.AuthInfo.(*identity)
+}
+
+func (who *identity) certificate() *x509.Certificate { return who.State.PeerCertificates[0] }
+
+func needAdmin(ctx context.Context, to string) error {
+	if who := identityOf(ctx); !who.admin || who.barred.Load() {
+		return api.StatusError(fmt.Errorf("%w: only an administrator can %s", meta.NotPermitted, to))
+	}
+	return nil
+}
