@@ -26,7 +26,7 @@ type rig struct {
 var peer = &node.Peer{ID: "m1", Kind: node.Monitor}
 
 func numbered(n uint64) *wire.Message {
-	return &wire.Message{Body: &wire.Message_Probe{Probe: &wire.Probe{Serial: n}}}
+	return &wire.Message{Body: &wire.Message_ClockProbe{ClockProbe: &wire.ClockProbe{Serial: n}}}
 }
 
 func newRig(t *testing.T) *rig {
@@ -47,12 +47,12 @@ func (r *rig) Send(_ string, m *wire.Message) {
 	if node.Admit(peer, node.Monitor, m) != nil {
 		r.seen = append(r.seen, "break")
 	} else {
-		r.seen = append(r.seen, fmt.Sprint("sent", m.GetProbe().Serial))
+		r.seen = append(r.seen, fmt.Sprint("sent", m.GetClockProbe().Serial))
 	}
 }
 
 func (r *rig) Receive(_ *node.Peer, m *wire.Message) {
-	r.seen = append(r.seen, fmt.Sprint("got", m.GetProbe().Serial))
+	r.seen = append(r.seen, fmt.Sprint("got", m.GetClockProbe().Serial))
 }
 
 func (r *rig) Link(_ *node.Peer, up bool) {

@@ -17,7 +17,7 @@ func (l *leader) probeClocks() {
 	}
 	serial := l.clock.Tick(l.acceptsRenewals(), witnesses)
 	l.clock.Read(0, serial, l.env.Now(), l.env.Wall().UnixNano())
-	probe := &wire.Message{Body: &wire.Message_Probe{Probe: &wire.Probe{Serial: serial}}}
+	probe := &wire.Message{Body: &wire.Message_ClockProbe{ClockProbe: &wire.ClockProbe{Serial: serial}}}
 	for _, peer := range l.peers() {
 		l.env.Send(peer, probe)
 	}

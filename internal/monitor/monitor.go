@@ -144,8 +144,8 @@ func (m *Monitor) Receive(from *node.Peer, message *wire.Message) {
 		m.survey.answer(from.ID, body.Survey)
 	case *wire.Message_Standing:
 		m.survey.hear(from.ID, body.Standing)
-	case *wire.Message_Probe:
-		m.env.Send(from.ID, &wire.Message{Body: &wire.Message_Reading{Reading: m.reading(body.Probe.Serial)}})
+	case *wire.Message_ClockProbe:
+		m.env.Send(from.ID, &wire.Message{Body: &wire.Message_Reading{Reading: m.reading(body.ClockProbe.Serial)}})
 	case *wire.Message_Processes:
 		m.census.Watch(body.Processes)
 	case *wire.Message_Status:

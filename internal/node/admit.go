@@ -36,7 +36,7 @@ func Admit(from *Peer, to Kind, m *wire.Message) error {
 
 func allowed(from, to Kind, m *wire.Message) bool {
 	switch m.Body.(type) {
-	case *wire.Message_Raft, *wire.Message_Probe, *wire.Message_Reading, *wire.Message_Survey, *wire.Message_Standing:
+	case *wire.Message_Raft, *wire.Message_ClockProbe, *wire.Message_Reading, *wire.Message_Survey, *wire.Message_Standing:
 		return from == Monitor && to == Monitor
 	case *wire.Message_Submission, *wire.Message_Dispute, *wire.Message_Command:
 		return from == Gateway && to == Monitor

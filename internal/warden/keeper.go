@@ -54,7 +54,7 @@ type keeper struct {
 	state state
 }
 
-// state is what a keeper and the monitors tell each other (see wire.Process and wire.Standby).
+// state is what a keeper and the monitors tell each other (see wire.Process and wire.Sentence).
 type state struct {
 	pid                       int
 	life, exited, incarnation uint64

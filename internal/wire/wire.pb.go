@@ -366,7 +366,7 @@ type Message struct {
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Message_Raft
-	//	*Message_Probe
+	//	*Message_ClockProbe
 	//	*Message_Reading
 	//	*Message_Survey
 	//	*Message_Standing
@@ -442,10 +442,10 @@ func (x *Message) GetRaft() []byte {
 	return nil
 }
 
-func (x *Message) GetProbe() *Probe {
+func (x *Message) GetClockProbe() *ClockProbe {
 	if x != nil {
-		if x, ok := x.Body.(*Message_Probe); ok {
-			return x.Probe
+		if x, ok := x.Body.(*Message_ClockProbe); ok {
+			return x.ClockProbe
 		}
 	}
 	return nil
@@ -676,8 +676,8 @@ type Message_Raft struct {
 	Raft []byte `protobuf:"bytes,1,opt,name=raft,proto3,oneof"`
 }
 
-type Message_Probe struct {
-	Probe *Probe `protobuf:"bytes,2,opt,name=probe,proto3,oneof"`
+type Message_ClockProbe struct {
+	ClockProbe *ClockProbe `protobuf:"bytes,2,opt,name=clock_probe,json=clockProbe,proto3,oneof"`
 }
 
 type Message_Reading struct {
@@ -783,7 +783,7 @@ type Message_Processes struct {
 
 func (*Message_Raft) isMessage_Body() {}
 
-func (*Message_Probe) isMessage_Body() {}
+func (*Message_ClockProbe) isMessage_Body() {}
 
 func (*Message_Reading) isMessage_Body() {}
 
@@ -1907,8 +1907,8 @@ type State struct {
 	LeaseTime uint64                 `protobuf:"varint,4,opt,name=lease_time,json=leaseTime,proto3" json:"lease_time,omitempty"`
 	Epoch     uint64                 `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Three seats and the understudy, which executes rounds but whose votes do not count.
-	Seats     []*Seat    `protobuf:"bytes,6,rep,name=seats,proto3" json:"seats,omitempty"`
-	Executors []*Standby `protobuf:"bytes,7,rep,name=executors,proto3" json:"executors,omitempty"`
+	Seats     []*Seat     `protobuf:"bytes,6,rep,name=seats,proto3" json:"seats,omitempty"`
+	Sentences []*Sentence `protobuf:"bytes,7,rep,name=sentences,proto3" json:"sentences,omitempty"`
 	// From the oldest checkpoint that is kept to the last that was cut.
 	Checkpoints []*Certificate `protobuf:"bytes,8,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"`
 	Certified   uint64         `protobuf:"varint,9,opt,name=certified,proto3" json:"certified,omitempty"`
@@ -1999,9 +1999,9 @@ func (x *State) GetSeats() []*Seat {
 	return nil
 }
 
-func (x *State) GetExecutors() []*Standby {
+func (x *State) GetSentences() []*Sentence {
 	if x != nil {
-		return x.Executors
+		return x.Sentences
 	}
 	return nil
 }
@@ -2076,8 +2076,8 @@ func (x *State) GetRevoked() []string {
 	return nil
 }
 
-// Standby is what the monitors remember of any executor, seated or not.
-type Standby struct {
+// Sentence is what the monitors have decided against an executor. It only ever rises.
+type Sentence struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	// Incarnations up to this one are fenced for good; the warden wipes and re-keys them.
@@ -2088,20 +2088,20 @@ type Standby struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Standby) Reset() {
-	*x = Standby{}
+func (x *Sentence) Reset() {
+	*x = Sentence{}
 	mi := &file_internal_wire_wire_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Standby) String() string {
+func (x *Sentence) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Standby) ProtoMessage() {}
+func (*Sentence) ProtoMessage() {}
 
-func (x *Standby) ProtoReflect() protoreflect.Message {
+func (x *Sentence) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_wire_wire_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -2113,26 +2113,26 @@ func (x *Standby) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Standby.ProtoReflect.Descriptor instead.
-func (*Standby) Descriptor() ([]byte, []int) {
+// Deprecated: Use Sentence.ProtoReflect.Descriptor instead.
+func (*Sentence) Descriptor() ([]byte, []int) {
 	return file_internal_wire_wire_proto_rawDescGZIP(), []int{15}
 }
 
-func (x *Standby) GetId() string {
+func (x *Sentence) GetId() string {
 	if x != nil {
 		return x.Id
 	}
 	return ""
 }
 
-func (x *Standby) GetCondemned() uint64 {
+func (x *Sentence) GetCondemned() uint64 {
 	if x != nil {
 		return x.Condemned
 	}
 	return 0
 }
 
-func (x *Standby) GetDismissed() uint64 {
+func (x *Sentence) GetDismissed() uint64 {
 	if x != nil {
 		return x.Dismissed
 	}
@@ -3500,28 +3500,28 @@ func (x *Range) GetStatement() *Statement {
 	return nil
 }
 
-// Probe asks the other monitors for their clocks.
-type Probe struct {
+// ClockProbe asks the other monitors for their clocks.
+type ClockProbe struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Serial        uint64                 `protobuf:"varint,1,opt,name=serial,proto3" json:"serial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Probe) Reset() {
-	*x = Probe{}
+func (x *ClockProbe) Reset() {
+	*x = ClockProbe{}
 	mi := &file_internal_wire_wire_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Probe) String() string {
+func (x *ClockProbe) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Probe) ProtoMessage() {}
+func (*ClockProbe) ProtoMessage() {}
 
-func (x *Probe) ProtoReflect() protoreflect.Message {
+func (x *ClockProbe) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_wire_wire_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -3533,12 +3533,12 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Probe.ProtoReflect.Descriptor instead.
-func (*Probe) Descriptor() ([]byte, []int) {
+// Deprecated: Use ClockProbe.ProtoReflect.Descriptor instead.
+func (*ClockProbe) Descriptor() ([]byte, []int) {
 	return file_internal_wire_wire_proto_rawDescGZIP(), []int{35}
 }
 
-func (x *Probe) GetSerial() uint64 {
+func (x *ClockProbe) GetSerial() uint64 {
 	if x != nil {
 		return x.Serial
 	}
@@ -4501,10 +4501,11 @@ var File_internal_wire_wire_proto protoreflect.FileDescriptor
 
 const file_internal_wire_wire_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/wire.proto\x12\x0fledgerline.wire\"\xbe\v\n" +
+	"\x18internal/wire/wire.proto\x12\x0fledgerline.wire\"\xce\v\n" +
 	"\aMessage\x12\x14\n" +
-	"\x04raft\x18\x01 \x01(\fH\x00R\x04raft\x12.\n" +
-	"\x05probe\x18\x02 \x01(\v2\x16.ledgerline.wire.ProbeH\x00R\x05probe\x124\n" +
+	"\x04raft\x18\x01 \x01(\fH\x00R\x04raft\x12>\n" +
+	"\vclock_probe\x18\x02 \x01(\v2\x1b.ledgerline.wire.ClockProbeH\x00R\n" +
+	"clockProbe\x124\n" +
 	"\areading\x18\x03 \x01(\v2\x18.ledgerline.wire.ReadingH\x00R\areading\x121\n" +
 	"\x06survey\x18\x04 \x01(\v2\x17.ledgerline.wire.SurveyH\x00R\x06survey\x127\n" +
 	"\bstanding\x18\x05 \x01(\v2\x19.ledgerline.wire.StandingH\x00R\bstanding\x12=\n" +
@@ -4644,7 +4645,7 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\vRestoration\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x1f\n" +
 	"\vrestored_ms\x18\x02 \x01(\rR\n" +
-	"restoredMs\"\xe5\x04\n" +
+	"restoredMs\"\xe6\x04\n" +
 	"\x05State\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x1b\n" +
@@ -4652,8 +4653,8 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\n" +
 	"lease_time\x18\x04 \x01(\x04R\tleaseTime\x12\x14\n" +
 	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\x12+\n" +
-	"\x05seats\x18\x06 \x03(\v2\x15.ledgerline.wire.SeatR\x05seats\x126\n" +
-	"\texecutors\x18\a \x03(\v2\x18.ledgerline.wire.StandbyR\texecutors\x12>\n" +
+	"\x05seats\x18\x06 \x03(\v2\x15.ledgerline.wire.SeatR\x05seats\x127\n" +
+	"\tsentences\x18\a \x03(\v2\x19.ledgerline.wire.SentenceR\tsentences\x12>\n" +
 	"\vcheckpoints\x18\b \x03(\v2\x1c.ledgerline.wire.CertificateR\vcheckpoints\x12\x1c\n" +
 	"\tcertified\x18\t \x01(\x04R\tcertified\x12\x18\n" +
 	"\atrimmed\x18\n" +
@@ -4664,8 +4665,8 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\vquarantined\x18\x0e \x01(\tR\vquarantined\x125\n" +
 	"\bcounters\x18\x0f \x01(\v2\x19.ledgerline.wire.CountersR\bcounters\x12\x1a\n" +
 	"\bpardoned\x18\x10 \x01(\x04R\bpardoned\x12\x18\n" +
-	"\arevoked\x18\x11 \x03(\tR\arevoked\"U\n" +
-	"\aStandby\x12\x0e\n" +
+	"\arevoked\x18\x11 \x03(\tR\arevoked\"V\n" +
+	"\bSentence\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1c\n" +
 	"\tcondemned\x18\x02 \x01(\x04R\tcondemned\x12\x1c\n" +
 	"\tdismissed\x18\x03 \x01(\x04R\tdismissed\"\xa8\x01\n" +
@@ -4796,8 +4797,9 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\arequest\x18\x01 \x01(\v2\x1d.ledgerline.wire.RangeRequestR\arequest\x12\x18\n" +
 	"\arecords\x18\x02 \x01(\fR\arecords\x12\x12\n" +
 	"\x04next\x18\x03 \x01(\fR\x04next\x128\n" +
-	"\tstatement\x18\x04 \x01(\v2\x1a.ledgerline.wire.StatementR\tstatement\"\x1f\n" +
-	"\x05Probe\x12\x16\n" +
+	"\tstatement\x18\x04 \x01(\v2\x1a.ledgerline.wire.StatementR\tstatement\"$\n" +
+	"\n" +
+	"ClockProbe\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\"r\n" +
 	"\aReading\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x1c\n" +
@@ -4939,7 +4941,7 @@ var file_internal_wire_wire_proto_goTypes = []any{
 	(*Evidence)(nil),          // 18: ledgerline.wire.Evidence
 	(*Restoration)(nil),       // 19: ledgerline.wire.Restoration
 	(*State)(nil),             // 20: ledgerline.wire.State
-	(*Standby)(nil),           // 21: ledgerline.wire.Standby
+	(*Sentence)(nil),          // 21: ledgerline.wire.Sentence
 	(*Counters)(nil),          // 22: ledgerline.wire.Counters
 	(*Delivery)(nil),          // 23: ledgerline.wire.Delivery
 	(*Preview)(nil),           // 24: ledgerline.wire.Preview
@@ -4959,7 +4961,7 @@ var file_internal_wire_wire_proto_goTypes = []any{
 	(*CheckpointPart)(nil),    // 38: ledgerline.wire.CheckpointPart
 	(*RangeRequest)(nil),      // 39: ledgerline.wire.RangeRequest
 	(*Range)(nil),             // 40: ledgerline.wire.Range
-	(*Probe)(nil),             // 41: ledgerline.wire.Probe
+	(*ClockProbe)(nil),        // 41: ledgerline.wire.ClockProbe
 	(*Reading)(nil),           // 42: ledgerline.wire.Reading
 	(*Survey)(nil),            // 43: ledgerline.wire.Survey
 	(*Standing)(nil),          // 44: ledgerline.wire.Standing
@@ -4973,7 +4975,7 @@ var file_internal_wire_wire_proto_goTypes = []any{
 	(*JournalEntry)(nil),      // 52: ledgerline.wire.JournalEntry
 }
 var file_internal_wire_wire_proto_depIdxs = []int32{
-	41, // 0: ledgerline.wire.Message.probe:type_name -> ledgerline.wire.Probe
+	41, // 0: ledgerline.wire.Message.clock_probe:type_name -> ledgerline.wire.ClockProbe
 	42, // 1: ledgerline.wire.Message.reading:type_name -> ledgerline.wire.Reading
 	43, // 2: ledgerline.wire.Message.survey:type_name -> ledgerline.wire.Survey
 	44, // 3: ledgerline.wire.Message.standing:type_name -> ledgerline.wire.Standing
@@ -5015,7 +5017,7 @@ var file_internal_wire_wire_proto_depIdxs = []int32{
 	18, // 39: ledgerline.wire.Ejection.evidence:type_name -> ledgerline.wire.Evidence
 	31, // 40: ledgerline.wire.Evidence.statement:type_name -> ledgerline.wire.Statement
 	13, // 41: ledgerline.wire.State.seats:type_name -> ledgerline.wire.Seat
-	21, // 42: ledgerline.wire.State.executors:type_name -> ledgerline.wire.Standby
+	21, // 42: ledgerline.wire.State.sentences:type_name -> ledgerline.wire.Sentence
 	14, // 43: ledgerline.wire.State.checkpoints:type_name -> ledgerline.wire.Certificate
 	17, // 44: ledgerline.wire.State.ejections:type_name -> ledgerline.wire.Ejection
 	22, // 45: ledgerline.wire.State.counters:type_name -> ledgerline.wire.Counters
@@ -5061,7 +5063,7 @@ func file_internal_wire_wire_proto_init() {
 	}
 	file_internal_wire_wire_proto_msgTypes[0].OneofWrappers = []any{
 		(*Message_Raft)(nil),
-		(*Message_Probe)(nil),
+		(*Message_ClockProbe)(nil),
 		(*Message_Reading)(nil),
 		(*Message_Survey)(nil),
 		(*Message_Standing)(nil),

@@ -112,11 +112,11 @@ func (c *cell) announce(p *puppet) {
 
 // restart is a warden's work. A condemned puppet comes back re-keyed and rebuilt.
 func (c *cell) restart(p *puppet) {
-	standby := c.state.Standby(p.id)
-	if !p.down && standby.GetDismissed() < p.life && standby.GetCondemned() < p.incarnation {
+	sentence := c.state.SentenceOf(p.id)
+	if !p.down && sentence.GetDismissed() < p.life && sentence.GetCondemned() < p.incarnation {
 		return
 	}
-	if standby.GetCondemned() >= p.incarnation {
+	if sentence.GetCondemned() >= p.incarnation {
 		p.incarnation, p.damaged, p.holds, p.claims = p.incarnation+1, false, c.state.Certified, c.state.Certified
 	}
 	p.life, p.down, p.outdated, p.habit = p.life+1, false, false, "honest"

@@ -14,7 +14,7 @@ func (j *Judge) present(executor string) bool {
 	e := j.census.Of(executor)
 	return j.census.Hears(executor) && !j.Fenced(e.Peer) && e.Peer.Variant == j.variantOf(executor) &&
 		e.Process != nil && e.Process.Life == e.Status.Life && e.Process.Incarnation == e.Peer.Incarnation &&
-		e.Process.Life > max(e.Process.Exited, j.state.Standby(executor).GetDismissed())
+		e.Process.Life > max(e.Process.Exited, j.state.SentenceOf(executor).GetDismissed())
 }
 
 // replayable reports whether an executor holds the whole state, as of a checkpoint that the log reaches.

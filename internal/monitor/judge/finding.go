@@ -18,7 +18,7 @@ type finding struct {
 
 // condemn orders an executor ejected, wiped and re-keyed.
 func (j *Judge) condemn(executor string, incarnation uint64, reason wire.Ejection_Reason, detail string, evidence ...*wire.Statement) {
-	if incarnation <= j.state.Standby(executor).GetCondemned() {
+	if incarnation <= j.state.SentenceOf(executor).GetCondemned() {
 		return
 	}
 	e := j.ejection(executor, reason, detail)

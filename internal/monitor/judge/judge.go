@@ -122,7 +122,7 @@ func (j *Judge) Decide() *wire.Control {
 
 // Fenced reports whether nothing from this executor counts any more.
 func (j *Judge) Fenced(peer *node.Peer) bool {
-	return peer.Incarnation <= j.state.Standby(peer.ID).GetCondemned()
+	return peer.Incarnation <= j.state.SentenceOf(peer.ID).GetCondemned()
 }
 
 // SeatOf returns the index of the seat that a peer holds, or -1.

@@ -170,7 +170,7 @@ func (r *referee) checkRecovery() {
 // copies lists, sorted, the variant of each chosen disk that is not condemned.
 func (r *referee) copies(chosen func(*puppet) bool) (variants []string) {
 	for _, p := range r.puppets {
-		if chosen(p) && p.incarnation > r.state.Standby(p.id).GetCondemned() {
+		if chosen(p) && p.incarnation > r.state.SentenceOf(p.id).GetCondemned() {
 			variants = append(variants, p.variant)
 		}
 	}

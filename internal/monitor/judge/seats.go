@@ -40,8 +40,8 @@ func (j *Judge) reseat(c *wire.Control) {
 
 func (j *Judge) eject(c *wire.Control, seats []*wire.Seat, f finding) {
 	i := j.state.SeatOf(f.Executor)
-	standby := j.state.Standby(f.Executor)
-	if f.Rebuild && f.Incarnation <= standby.GetCondemned() || !f.Rebuild && i < 0 {
+	sentence := j.state.SentenceOf(f.Executor)
+	if f.Rebuild && f.Incarnation <= sentence.GetCondemned() || !f.Rebuild && i < 0 {
 		return // dealt with while the finding waited
 	}
 	if i >= 0 && f.Incarnation < seats[i].Incarnation {

@@ -39,10 +39,10 @@ func (j *Judge) View() *wire.View {
 }
 
 func (j *Judge) member(executor node.Member) *wire.Member {
-	e, standby := j.census.Of(executor.ID), j.state.Standby(executor.ID)
+	e, sentence := j.census.Of(executor.ID), j.state.SentenceOf(executor.ID)
 	member := &wire.Member{
 		Id: executor.ID, Variant: executor.Variant, Process: e.Process,
-		Condemned: standby.GetCondemned(), Dismissed: standby.GetDismissed(),
+		Condemned: sentence.GetCondemned(), Dismissed: sentence.GetDismissed(),
 	}
 	present := j.present(executor.ID)
 	if present {

@@ -61,11 +61,11 @@ func (s *State) SeatOf(executor string) int {
 	return slices.IndexFunc(s.Seats, func(seat *wire.Seat) bool { return seat.Executor == executor })
 }
 
-// Standby returns what is remembered of an executor, which may be nil.
-func (s *State) Standby(executor string) *wire.Standby {
-	for _, standby := range s.Executors {
-		if standby.Id == executor {
-			return standby
+// SentenceOf returns what has been decided against an executor, or nil.
+func (s *State) SentenceOf(executor string) *wire.Sentence {
+	for _, sentence := range s.Sentences {
+		if sentence.Id == executor {
+			return sentence
 		}
 	}
 	return nil
@@ -145,21 +145,21 @@ func (s *State) eject(e *wire.Ejection) {
 	if i := s.SeatOf(e.Executor); i >= 0 {
 		s.Seats[i], e.WasSeated = new(wire.Seat), i < wire.SeatCount
 	}
-	standby := s.remember(e.Executor)
-	standby.Dismissed = max(standby.Dismissed, e.Life)
+	sentence := s.remember(e.Executor)
+	sentence.Dismissed = max(sentence.Dismissed, e.Life)
 	if e.Rebuild {
-		standby.Condemned = max(standby.Condemned, e.Incarnation)
+		sentence.Condemned = max(sentence.Condemned, e.Incarnation)
 	}
 	s.Ejections = append(s.Ejections[max(len(s.Ejections)+1-maxEjections, 0):], e)
 }
 
-func (s *State) remember(executor string) *wire.Standby {
-	standby := s.Standby(executor)
-	if standby == nil {
-		standby = &wire.Standby{Id: executor}
-		s.Executors = append(s.Executors, standby)
+func (s *State) remember(executor string) *wire.Sentence {
+	sentence := s.SentenceOf(executor)
+	if sentence == nil {
+		sentence = &wire.Sentence{Id: executor}
+		s.Sentences = append(s.Sentences, sentence)
 	}
-	return standby
+	return sentence
 }
 
 func (s *State) cut(audit *wire.Audit) {
@@ -192,10 +192,10 @@ func (s *State) restore(r *wire.Restoration) {
 
 func (s *State) retire(executor string, relief bool) {
 	i := s.SeatOf(executor)
-	if standby := s.remember(executor); relief {
-		standby.Dismissed = max(standby.Dismissed, s.Seats[i].Life)
+	if sentence := s.remember(executor); relief {
+		sentence.Dismissed = max(sentence.Dismissed, s.Seats[i].Life)
 	} else {
-		standby.Condemned = s.Seats[i].Incarnation
+		sentence.Condemned = s.Seats[i].Incarnation
 	}
 	s.Seats[i], s.Seats[wire.Understudy] = s.Seats[wire.Understudy], new(wire.Seat)
 	s.Counters.Rotations++
