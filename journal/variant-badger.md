@@ -8,7 +8,7 @@ pages that it replaced.
 
 ## Pages, not records
 
-BACKGROUND.md has Badger at 65,000 gets and 350,000 loaded records a second with a key for each
+Earlier measurements had Badger at 65,000 gets and 350,000 loaded records a second with a key for each
 record. That carries neither the reads nor a resync, so I did not build it. A key holds a page of about
 2 KiB, which goes to the value log, and the tree holds only the pages' fences.
 

@@ -5,7 +5,7 @@ The load is given where it matters. Use the figures for proportions: none is fro
 
 ## The store: rows that never change
 
-BACKGROUND.md gives SQLite 23,000 scattered writes a second at 7,700 bytes each, and loads of under
+Earlier measurements gave SQLite 23,000 scattered writes a second at 7,700 bytes each, and loads of under
 300,000 rows a second. `ingest` needs 100,000 writes, and a resync two million records.
 
 Two layouts were rejected on paper and never built. Packed blocks updated in place still rewrite a page
@@ -40,8 +40,8 @@ inodes, load 105, two runs of each:
 | Four goroutines | 23 to 24 µs | 11 µs |
 
 The first version also replaced the cache's initializer. The race detector then found two writers on a
-statistics counter, which that initializer's lock guards. Memory mapping was not tried: BACKGROUND.md
-suspects it of 860 uncached gets a second.
+statistics counter, which that initializer's lock guards. Memory mapping was not tried: an earlier measurement
+suspected it of 860 uncached gets a second.
 
 ## The machine: the cost is misses in memory
 

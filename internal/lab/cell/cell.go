@@ -2,7 +2,7 @@
 // "ledgerline up", watches its status, does faults to its processes, and
 // accounts for the ejections that follow.
 //
-// It knows the service only from outside, as INTERFACE.md describes it, and
+// It knows the service only from outside: by its commands and their JSON, and
 // through the orders that the programs built with the tag "faults" obey.
 package cell
 
