@@ -1,6 +1,6 @@
 // Package api is the public gRPC API of a gateway, generated from
-// ledgerline.proto and status.proto, with the packing of a Pipeline's frames.
-// Go programs will find package client easier.
+// ledgerline.proto and status.proto, with the packing of a Pipeline's frames and
+// their bare form without gRPC. Go programs will find package client easier.
 package api
 
 import "encoding/binary"

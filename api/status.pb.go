@@ -347,7 +347,7 @@ type Node struct {
 	Machine string `protobuf:"bytes,5,opt,name=machine,proto3" json:"machine,omitempty"`
 	Pid     uint32 `protobuf:"varint,6,opt,name=pid,proto3" json:"pid,omitempty"`
 	Dir     string `protobuf:"bytes,7,opt,name=dir,proto3" json:"dir,omitempty"`
-	// Rises with each new key.
+	// Rises each time the node is wiped or moved.
 	Incarnation    uint64 `protobuf:"varint,8,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	MetricsAddress string `protobuf:"bytes,9,opt,name=metrics_address,json=metricsAddress,proto3" json:"metrics_address,omitempty"`
 	// The measures of confinement that could not be applied.

@@ -3,7 +3,7 @@
 A write waits for two syncs in a row: the monitors' log, and then the executors' journals. P1 needs both, but
 not in that order.
 
-- **After the commit** (what runs today). A seat is sent only committed rounds.
+- **After the commit** (what runs today). A seat executes only committed rounds.
 - **Overlapped** (commit bdecbb9, on 626628a). The leader sends a round when it proposes it. A seat executes,
   journals and syncs it, but holds back its replies, vote and checkpoint until the leader confirms the round's
   hash. So a reply is still committed and durable before it leaves, and P1 holds. A machine cannot undo a round,

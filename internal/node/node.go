@@ -32,7 +32,7 @@ type Peer struct {
 	ID      string // such as "m1", "g2", "e7" or "w1"; unique in its cell
 	Kind    Kind
 	Variant string // executors only
-	// Incarnation rises, from 1, each time the node is given a new key.
+	// Incarnation rises, from 1, each time the node is wiped or moved. A rotation of keys keeps it.
 	Incarnation uint64
 	Key         Key
 	Certificate []byte // DER, followed by its deputy's if it has one

@@ -3809,7 +3809,7 @@ type Process struct {
 	Life uint64 `protobuf:"varint,5,opt,name=life,proto3" json:"life,omitempty"`
 	// The last life that this warden saw end without having been told to stop the cell.
 	Exited uint64 `protobuf:"varint,6,opt,name=exited,proto3" json:"exited,omitempty"`
-	// Every new key is a new incarnation, with a higher number, from 1.
+	// A node that is wiped or moved is a new incarnation, with a new key and a higher number, from 1.
 	Incarnation uint64 `protobuf:"varint,7,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// It keeps failing to start on its data. The monitor decides whether it can be spared.
 	Damaged bool `protobuf:"varint,8,opt,name=damaged,proto3" json:"damaged,omitempty"`
