@@ -69,8 +69,15 @@ func encodeMark(checkpoint uint64) []byte {
 }
 
 func (d *database) close() error {
-	d.fs.hurry(true)
+	d.fs.compactions.hurried.Store(true)
+	d.fs.removals.hurried.Store(true)
 	return d.db.Close()
+}
+
+// paceRemovals suits the pace of removals to the garbage that awaits them.
+func (d *database) paceRemovals() {
+	garbageBytes := int64(d.db.Metrics().Table.ObsoleteSize)
+	d.fs.removals.bytesPerSecond.Store(max(removalBytesPerSecond, garbageBytes/garbageSeconds))
 }
 
 // stage writes and syncs a table file for the database to ingest. What a crash

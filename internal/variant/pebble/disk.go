@@ -4,35 +4,41 @@ import (
 	"bufio"
 	"errors"
 	"os"
+	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // Other nodes sync their logs to the same disk, and each such sync waits for what
-// was just written or freed. So table files are small, and are written and removed
-// in small steps at a steady pace.
+// was just written or freed, about a millisecond for each MiB. So files are written
+// and freed in small steps at a steady pace.
 const (
-	tableFileBytes = 8 << 20
-	tableStepBytes = 256 << 10
+	tableFileBytes   = 8 << 20
+	tableStepBytes   = 256 << 10
+	removalStepBytes = 512 << 10
 
-	flushBytesPerSecond      = 64 << 20
+	flushBytesPerSecond      = 48 << 20
 	compactionBytesPerSecond = 32 << 20
-	removalBytesPerSecond    = 200 << 20
+	removalBytesPerSecond    = 24 << 20
+
+	// Removals go faster if the garbage would otherwise outlast this.
+	garbageSeconds = 20
 )
 
 // A pace spreads work over time, unless that work has fallen behind.
 type pace struct {
-	bytesPerSecond int64
+	bytesPerSecond atomic.Int64
 	hurried        atomic.Bool
 }
 
 // wait returns when a step that began at some time may end. A nil pace never waits.
 func (p *pace) wait(began time.Time, stepBytes int64) {
 	if p != nil && !p.hurried.Load() {
-		time.Sleep(time.Duration(stepBytes)*time.Second/time.Duration(p.bytesPerSecond) - time.Since(began))
+		time.Sleep(time.Duration(stepBytes)*time.Second/time.Duration(p.bytesPerSecond.Load()) - time.Since(began))
 	}
 }
 
@@ -41,18 +47,14 @@ type pacedFS struct {
 	vfs.FS
 	compactions, removals pace
 	// release, if not nil, closes a table file that is about to be removed.
-	release func(path string)
+	release func(path string) error
 }
 
-func newPacedFS(release func(path string)) *pacedFS {
+func newPacedFS(release func(path string) error) *pacedFS {
 	fs := &pacedFS{FS: vfs.Default, release: release}
-	fs.compactions.bytesPerSecond, fs.removals.bytesPerSecond = compactionBytesPerSecond, removalBytesPerSecond
+	fs.compactions.bytesPerSecond.Store(compactionBytesPerSecond)
+	fs.removals.bytesPerSecond.Store(removalBytesPerSecond)
 	return fs
-}
-
-func (fs *pacedFS) hurry(hurried bool) {
-	fs.compactions.hurried.Store(hurried)
-	fs.removals.hurried.Store(hurried)
 }
 
 func isTableFile(path string) bool { return strings.HasSuffix(path, ".sst") }
@@ -65,24 +67,28 @@ func (fs *pacedFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File
 	return newPacedFile(file, &fs.compactions), nil
 }
 
+// Remove shortens a file step by step, unless it has another name, as a staged file
+// has once it is ingested. Pebble removes only files that it has finished reading.
 func (fs *pacedFS) Remove(path string) error {
-	info, err := fs.Stat(path)
-	if err != nil || !isTableFile(path) {
-		return fs.FS.Remove(path)
-	}
-	if fs.release != nil {
-		fs.release(path)
-	}
-	leftBytes := info.Size()
-	for ; leftBytes > 2*tableFileBytes; leftBytes -= tableFileBytes { // as for a large snapshot
-		began := time.Now()
-		if err := os.Truncate(path, leftBytes-tableFileBytes); err != nil {
+	if fs.release != nil && isTableFile(path) {
+		if err := fs.release(path); err != nil {
 			return err
 		}
-		fs.removals.wait(began, tableFileBytes)
 	}
-	defer fs.removals.wait(time.Now(), leftBytes)
-	return fs.FS.Remove(path)
+	info, err := os.Lstat(path)
+	if err != nil || !info.Mode().IsRegular() || info.Sys().(*syscall.Stat_t).Nlink > 1 {
+		return fs.FS.Remove(path)
+	}
+	leftBytes := info.Size()
+	for ; leftBytes > removalStepBytes; leftBytes -= removalStepBytes {
+		if err := os.Truncate(path, leftBytes-removalStepBytes); err != nil {
+			return err
+		}
+		fs.removals.wait(time.Now(), removalStepBytes)
+	}
+	err = fs.FS.Remove(path)
+	fs.removals.wait(time.Now(), leftBytes)
+	return err
 }
 
 // pacedFile gathers the writes to a table file, which is only appended to, and is
@@ -112,9 +118,20 @@ type stepWriter struct {
 	writtenBytes int64
 }
 
-func (w *stepWriter) Write(p []byte) (int, error) {
+// Write may be given more than a step, such as a large filter.
+func (w *stepWriter) Write(p []byte) (n int, err error) {
+	for step := range slices.Chunk(p, tableStepBytes) {
+		written, err := w.writeStep(step)
+		if n += written; err != nil {
+			return n, err
+		}
+	}
+	return n, nil
+}
+
+func (w *stepWriter) writeStep(p []byte) (int, error) {
 	n, err := w.file.Write(p)
-	if w.writtenBytes += int64(n); err == nil && n >= tableStepBytes {
+	if w.writtenBytes += int64(n); err == nil && n == tableStepBytes {
 		_, err = w.file.SyncTo(w.writtenBytes)
 		w.pace.wait(w.lastStep, int64(n))
 		w.lastStep = time.Now()

@@ -69,10 +69,12 @@ func durableOptions() *pebble.Options {
 func openDurable(dir string, memoryBytes int64, h *health) (*durableTier, error) {
 	t := &durableTier{memoryBytes: memoryBytes, closing: make(chan struct{})}
 	t.view.Store(&view{files: &fileSet{}, gaps: &gaps{}})
-	release := func(path string) {
-		if err := t.release(path); err != nil {
+	release := func(path string) error {
+		err := t.release(path)
+		if err != nil {
 			h.fail(err)
 		}
+		return err
 	}
 	var err error
 	if t.database, t.checkpoint, err = openDatabase(dir, durableOptions(), newPacedFS(release), h); err != nil {
@@ -116,7 +118,8 @@ func (t *durableTier) renewFiles(change func(*view)) error {
 	}
 	t.replaceFiles(files, change)
 	t.mapBusiestFiles()
-	t.fs.hurry(files.flushes >= overdueFlushes)
+	t.fs.compactions.hurried.Store(files.flushes >= overdueFlushes)
+	t.paceRemovals()
 	return nil
 }
 

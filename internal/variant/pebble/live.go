@@ -86,5 +86,6 @@ func (t *liveTier) save(checkpoint uint64, runs liveRuns, p *pace) error {
 	}
 	everything := pebble.KeyRange{Start: markKey, End: []byte{0xff}}
 	_, err = t.db.IngestAndExcise(context.Background(), []string{path}, nil, nil, everything)
+	t.paceRemovals()
 	return classify(err)
 }

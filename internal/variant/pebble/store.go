@@ -64,7 +64,8 @@ func Open(o variant.Options) (variant.Store, error) {
 		return nil, errors.Join(err, durable.close())
 	}
 	s := &store{memoryBytes: o.MemoryBytes, health: h, durable: durable, live: live}
-	s.full, s.closing, s.flushes.bytesPerSecond = make(chan struct{}, 1), make(chan struct{}), flushBytesPerSecond
+	s.full, s.closing = make(chan struct{}, 1), make(chan struct{})
+	s.flushes.bytesPerSecond.Store(flushBytesPerSecond)
 	s.setMarks(durable.checkpoint, live.checkpoint)
 	s.saver.Go(s.saveRegularly)
 	return s, nil
@@ -99,14 +100,20 @@ func (s *store) Apply(checkpoint uint64, changes record.Batch) error {
 	return s.boundMemory()
 }
 
-// boundMemory has a full generation saved, and waits if saving is far behind.
+// fullness is 1 when the open generation is due to be flushed.
+func (s *store) fullness() float64 {
+	return float64(s.durable.view.Load().open.sizeBytes) / float64(s.memoryBytes/generationShare)
+}
+
+// boundMemory has a full generation saved. It hurries a save that is behind, and
+// waits for one that is far behind.
 func (s *store) boundMemory() error {
-	fullness := s.durable.view.Load().open.sizeBytes / int(s.memoryBytes/generationShare)
-	s.flushes.hurried.Store(fullness > 0)
-	if fullness > 1 {
+	fullness := s.fullness()
+	s.flushes.hurried.Store(fullness >= 1.5)
+	if fullness >= 2 {
 		return s.Flush()
 	}
-	if fullness > 0 {
+	if fullness >= 1 {
 		select {
 		case s.full <- struct{}{}:
 		default:
@@ -203,7 +210,7 @@ func (s *store) saveRegularly() {
 		case <-s.closing:
 			return
 		case <-s.full:
-			if !s.flushes.hurried.Load() {
+			if s.fullness() < 1 {
 				continue // the last save took that generation
 			}
 		case <-time.After(savePeriod*3/4 + rand.N(savePeriod/2)):
