@@ -78,27 +78,27 @@ func (c *cell) presentLink() *link {
 	return c.link
 }
 
-// kept returns a gRPC connection that lasts as long as the present link, or nil
+// adminConn returns a gRPC connection that lasts as long as the present link, or nil
 // if that is not to the given gateway.
-func (c *cell) kept(gateway int) *grpc.ClientConn {
+func (c *cell) adminConn(gateway int) *grpc.ClientConn {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	l := c.link
 	if l == nil || l.gateway != gateway {
 		return nil
 	}
-	if l.typed == nil {
+	if l.admin == nil {
 		if conn, err := c.gateways.open(gateway); err == nil {
-			l.typed = conn
+			l.admin = conn
 			context.AfterFunc(l.ctx, func() { _ = conn.Close() })
 		}
 	}
-	return l.typed
+	return l.admin
 }
 
 // ask calls one gateway, on a connection of its own unless the client keeps one.
 func (c *cell) ask(gateway int, call func(api.CellClient) error) error {
-	if conn := c.kept(gateway); conn != nil {
+	if conn := c.adminConn(gateway); conn != nil {
 		return call(api.NewCellClient(conn))
 	}
 	conn, err := c.gateways.open(gateway)

@@ -51,8 +51,8 @@ type link struct {
 	// The cell's lock guards the rest.
 	inFlight int
 	sending  bool
-	// typed is a gRPC connection to the same gateway, once one has been needed.
-	typed *grpc.ClientConn
+	// admin is a gRPC connection to the same gateway, once a status or an order has needed one.
+	admin *grpc.ClientConn
 	// silence is counted in sweeps, so that it skips the client's own stalls.
 	silence  time.Duration
 	wantPing bool

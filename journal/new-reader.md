@@ -10,13 +10,16 @@ A reader who had written none of the code followed one write, one lease expiry a
 | `state.Standby` was asked about actives, and held no standby: only what was decided against an executor. | It is `Sentence`, the warden's word for it. |
 | A probe was a bundle in the judge, and a question to a clock in the leader. Nothing said what the first was for. | The second is `ClockProbe`. The first has a `probe.go` in the voter and in the judge. |
 | `announce(withHistory)` read `l.history`, which was not that history but the kept rounds. | Those are the `past`. |
+| `process.Host` was not the executors' host, but what any actor is made from. | It is `Kit`. |
 | In a seat, `commit` took a round, marked a step and synced the journal. | `extend`, `commit` and `flush`. |
 | The judge's `checkpoints.go` also held polls, complaints and trimming, and `late.go` the tenures and probes. Who is `present`, `current` or can be spared lay in two files. | A file for each. Likewise in the leader, the seat, the voter and the gateway. |
 | `findLate` compared sentences of English to choose a deadline, and a metric searched for one that the judge words. | Named constants. |
 | Which requests are urgent was written out three times, and a reply that is only a code five times. | `Op.IsUrgent` and `Code.Reply`. |
 
-`deadcode` found nothing that neither a program nor a test calls. Outside the variants and the generated code, a
-search for repeated runs of six lines found mostly imports and declarations of the same shape.
+Ten seeds of the simulator print the same traces before and after the changes to the
+monitor, the voter and the seat. `deadcode` found nothing that neither a program nor a test calls. Outside the
+variants and the generated code, a search for repeated runs of six lines found mostly imports and declarations of the
+same shape.
 
 **Left as it was**
 - A `sleep` that a context can end, and a `signal` that never blocks, are each written in four packages. They are a

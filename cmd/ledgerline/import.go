@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"ledgerline/internal/backup"
+	"ledgerline/internal/deploy"
 	"ledgerline/internal/warden"
 )
 
@@ -82,7 +83,7 @@ func (o *importOptions) build(ctx context.Context, job backup.Job, file *io.Sect
 		return err
 	}
 	defer os.RemoveAll(draft)
-	layoutPath := filepath.Join(draft, "cluster.toml")
+	layoutPath := filepath.Join(draft, deploy.LocalLayoutName)
 	layout, err := o.layOut(layoutPath)
 	if err != nil {
 		return err

@@ -11,11 +11,11 @@ import (
 
 func init() {
 	builds := map[node.Kind]process.Build{
-		node.Monitor: func(host *process.Host) (node.Actor, error) {
-			return monitor.New(host.Env, &host.Config.Cell)
+		node.Monitor: func(kit *process.Kit) (node.Actor, error) {
+			return monitor.New(kit.Env, &kit.Config.Cell)
 		},
-		node.Gateway: func(host *process.Host) (node.Actor, error) {
-			return gateway.New(host.Env, host.Post, host.Clients, host.ClientTLS, host.Config.Cells)
+		node.Gateway: func(kit *process.Kit) (node.Actor, error) {
+			return gateway.New(kit.Env, kit.Post, kit.Clients, kit.ClientTLS, kit.Config.Cells)
 		},
 	}
 	root.AddCommand(&cobra.Command{

@@ -83,7 +83,7 @@ func (o *upOptions) run(command *cobra.Command) error {
 		return err
 	}
 	defer w.Close()
-	layout, err := o.layOut(filepath.Join(o.dir, "cluster.toml"))
+	layout, err := o.layOut(filepath.Join(o.dir, deploy.LocalLayoutName))
 	if err != nil {
 		return err
 	}

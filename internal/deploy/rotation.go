@@ -11,8 +11,8 @@ import (
 	"ledgerline/internal/pki"
 )
 
-// localLayoutName is the layout in the folder of `up`.
-const localLayoutName = "cluster.toml"
+// LocalLayoutName is the layout in the folder of `up`.
+const LocalLayoutName = "cluster.toml"
 
 // Rotate begins a new series of keys for every node, warden and deputy, and
 // perhaps a new authority. It cuts nobody off, whoever hears of it first.
@@ -56,7 +56,7 @@ func (f Folder) publish(authority *pki.Authority) error {
 
 func (f Folder) anyLayout() (layout *cluster.Layout, local bool, err error) {
 	if local = f.authorityPath() != f.path(authorityName); local {
-		layout, err = cluster.Read(f.path(localLayoutName))
+		layout, err = cluster.Read(f.path(LocalLayoutName))
 	} else {
 		layout, err = f.Layout()
 	}

@@ -10,15 +10,15 @@ import (
 )
 
 // MainExecutor runs an executor around a variant, and never returns.
-func MainExecutor(open variant.Open) { exit(run(&Host{Open: open}, buildExecutor)) }
+func MainExecutor(open variant.Open) { exit(run(&Kit{Open: open}, buildExecutor)) }
 
-func buildExecutor(host *Host) (node.Actor, error) {
-	options := variant.Options{Dir: filepath.Join(host.Config.Dir, "store"), MemoryBytes: host.Config.MemoryBytes}
-	return executor.New(host.Env, &host.Config.Cell, func() (variant.Store, error) {
+func buildExecutor(kit *Kit) (node.Actor, error) {
+	options := variant.Options{Dir: filepath.Join(kit.Config.Dir, "store"), MemoryBytes: kit.Config.MemoryBytes}
+	return executor.New(kit.Env, &kit.Config.Cell, func() (variant.Store, error) {
 		if err := makeDurableDir(options.Dir); err != nil {
 			return nil, err
 		}
-		return host.Open(options)
+		return kit.Open(options)
 	})
 }
 

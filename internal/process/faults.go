@@ -15,16 +15,16 @@ func init() {
 		return
 	}
 	board, err := control.Open(dir)
-	assemble = func(host *Host, build Build) (node.Actor, error) {
+	assemble = func(kit *Kit, build Build) (node.Actor, error) {
 		if err != nil {
 			return nil, err
 		}
-		injector := board.Obey(host.Env.Self())
-		faulty := injector.Node(host.Env)
-		if host.Env = faulty; host.Open != nil {
-			host.Open = injector.Variant(host.Open)
+		injector := board.Obey(kit.Env.Self())
+		faulty := injector.Node(kit.Env)
+		if kit.Env = faulty; kit.Open != nil {
+			kit.Open = injector.Variant(kit.Open)
 		}
-		actor, err := build(host)
+		actor, err := build(kit)
 		return faulty.Wrap(actor), err
 	}
 }

@@ -23,9 +23,9 @@ type overheard struct {
 
 // metered serves the actor's own metrics if it has any, and else those overheard.
 func metered(build Build, o *overheard) Build {
-	return func(host *Host) (node.Actor, error) {
-		actor, err := build(host)
-		o.self = host.Env.Self()
+	return func(kit *Kit) (node.Actor, error) {
+		actor, err := build(kit)
+		o.self = kit.Env.Self()
 		if own, ok := actor.(metric.Source); ok {
 			metric.Register(own)
 		} else {

@@ -60,8 +60,8 @@ const (
 	ExitDiskFailed = 74
 )
 
-// Host is what an actor is made from.
-type Host struct {
+// Kit is what an actor is made from.
+type Kit struct {
 	Config *Config
 	Env    node.Env
 	// Post makes a function one of the actor's events. Any goroutine but the
@@ -78,15 +78,15 @@ type Host struct {
 }
 
 // Build makes a node's actor.
-type Build func(*Host) (node.Actor, error)
+type Build func(*Kit) (node.Actor, error)
 
 // assemble is the one seam for test builds. A file with the tag "faults"
-// replaces it with a function that wraps the host's Env and Open, calls build,
+// replaces it with a function that wraps the kit's Env and Open, calls build,
 // and wraps the actor.
-var assemble = func(host *Host, build Build) (node.Actor, error) { return build(host) }
+var assemble = func(kit *Kit, build Build) (node.Actor, error) { return build(kit) }
 
 // Main runs a monitor or a gateway, and never returns.
-func Main(build Build) { exit(run(new(Host), build)) }
+func Main(build Build) { exit(run(new(Kit), build)) }
 
 func exit(err error) {
 	slog.Error("the node ends", "error", err)
@@ -99,7 +99,7 @@ func exit(err error) {
 	os.Exit(1)
 }
 
-func run(host *Host, build Build) error {
+func run(kit *Kit, build Build) error {
 	signal.Ignore(os.Interrupt) // a terminal sends it to every node, but it is meant for the warden
 	signal.Reset(syscall.SIGTERM)
 	slog.SetDefault(slog.New(slog.NewTextHandler(os.Stderr, nil)))
@@ -126,18 +126,18 @@ func run(host *Host, build Build) error {
 	self := mesh.Self()
 	slog.Info("the node starts", "id", self.ID, "incarnation", self.Incarnation, "life", config.Life, "pid", os.Getpid())
 	if self.Kind == node.Gateway {
-		if host.Clients, err = inherit(clientsFD); err != nil {
+		if kit.Clients, err = inherit(clientsFD); err != nil {
 			return err
 		}
-		host.ClientTLS = config.Credentials.GatewayConfig()
+		kit.ClientTLS = config.Credentials.GatewayConfig()
 	}
 	loop := newLoop(mesh)
-	host.Config, host.Post, host.Mux = config, loop.post, newMux(loop)
-	host.Env = newEnv(loop, config.Life, config.Credentials.Key, disk.Dir(config.Dir))
-	go func() { loop.fail(serveHTTP(metrics, host.Mux)) }()
+	kit.Config, kit.Post, kit.Mux = config, loop.post, newMux(loop)
+	kit.Env = newEnv(loop, config.Life, config.Credentials.Key, disk.Dir(config.Dir))
+	go func() { loop.fail(serveHTTP(metrics, kit.Mux)) }()
 	go followLayout(orders, func(nodes []link.Address) { loop.post(func() { mesh.Update(nodes) }) })
 
-	actor, err := assemble(host, metered(build, loop.overheard))
+	actor, err := assemble(kit, metered(build, loop.overheard))
 	if err != nil {
 		return err
 	}

@@ -34,23 +34,23 @@ type puppet struct {
 	sentences map[string]*wire.Member
 }
 
-func newPuppet(host *process.Host) (node.Actor, error) {
-	if _, err := os.Stat(filepath.Join(host.Config.Dir, "damage")); err == nil {
+func newPuppet(kit *process.Kit) (node.Actor, error) {
+	if _, err := os.Stat(filepath.Join(kit.Config.Dir, "damage")); err == nil {
 		return nil, fmt.Errorf("as told: %w", node.ErrDamaged)
 	}
-	if _, err := os.Stat(filepath.Join(host.Config.Dir, "crash")); err == nil {
+	if _, err := os.Stat(filepath.Join(kit.Config.Dir, "crash")); err == nil {
 		panic("as told")
 	}
-	if _, err := os.Stat(filepath.Join(host.Config.Dir, "full")); err == nil {
+	if _, err := os.Stat(filepath.Join(kit.Config.Dir, "full")); err == nil {
 		return nil, os.NewSyscallError("write", syscall.ENOSPC)
 	}
-	p := &puppet{env: host.Env, sentences: map[string]*wire.Member{}}
-	host.Mux.HandleFunc("/hang", func(http.ResponseWriter, *http.Request) { host.Post(func() { select {} }) })
-	host.Mux.HandleFunc("/sentence/{id}/{condemned}/{dismissed}", func(_ http.ResponseWriter, r *http.Request) {
+	p := &puppet{env: kit.Env, sentences: map[string]*wire.Member{}}
+	kit.Mux.HandleFunc("/hang", func(http.ResponseWriter, *http.Request) { kit.Post(func() { select {} }) })
+	kit.Mux.HandleFunc("/sentence/{id}/{condemned}/{dismissed}", func(_ http.ResponseWriter, r *http.Request) {
 		id, sentence := r.PathValue("id"), new(wire.Member)
 		sentence.Condemned, _ = strconv.ParseUint(r.PathValue("condemned"), 10, 64)
 		sentence.Dismissed, _ = strconv.ParseUint(r.PathValue("dismissed"), 10, 64)
-		host.Post(func() { p.sentences[id] = sentence })
+		kit.Post(func() { p.sentences[id] = sentence })
 	})
 	return p, nil
 }
