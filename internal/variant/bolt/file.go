@@ -20,8 +20,11 @@ import (
 const (
 	fileSuffix = ".run"
 	fileBytes  = 32 << 20
-	// commitBytes keeps each sync short, for the journals that share the disk.
-	commitBytes = 1 << 20
+	// stepBytes is the most that is written or freed at once. Journals share the
+	// disk, and their syncs wait for each step.
+	stepBytes = 1 << 20
+	// commitBytes leaves room in a step for bbolt's own pages.
+	commitBytes = stepBytes - 64<<10
 	lockTimeout = time.Second
 )
 
@@ -122,24 +125,28 @@ type fileWriter struct {
 
 func createFile(dir string, number uint64) (*fileWriter, error) {
 	// With NoGrowSync the file grows by what is written, not in steps of 16 MiB.
-	// finish syncs its length before anything relies on it.
+	// NoSync spares a commit the two syncs that order its pages: nothing relies on
+	// the file until finish has synced all of it.
 	db, err := bbolt.Open(filePath(dir, number), 0o600,
-		&bbolt.Options{Timeout: lockTimeout, NoGrowSync: true, InitialMmapSize: 2 * fileBytes, NoStatistics: true})
+		&bbolt.Options{Timeout: lockTimeout, NoSync: true, NoGrowSync: true, InitialMmapSize: 2 * fileBytes, NoStatistics: true})
 	if err != nil {
 		return nil, err
 	}
 	return &fileWriter{db: db, contents: appendUints(nil, number)}, nil
 }
 
+// add first hands the pending segments to the disk, if s would overfill their step.
 func (w *fileWriter) add(s *segment) error {
+	if w.pendingBytes+s.bytes > commitBytes {
+		if err := errors.Join(w.db.Update(w.putPending), w.db.Sync()); err != nil {
+			return err
+		}
+	}
 	w.contents = appendBytes(appendBytes(w.contents, s.first), s.last)
 	w.contents = appendUints(w.contents, uint64(s.bytes), uint64(s.changes), uint64(s.deletions))
 	w.pending = append(w.pending, s)
-	w.bytes += s.bytes
-	if w.pendingBytes += s.bytes; w.pendingBytes < commitBytes {
-		return nil
-	}
-	return w.db.Update(w.putPending)
+	w.bytes, w.pendingBytes = w.bytes+s.bytes, w.pendingBytes+s.bytes
+	return nil
 }
 
 func (w *fileWriter) putPending(tx *bbolt.Tx) error {

@@ -9,10 +9,10 @@ import (
 // A file system that discards what is freed holds up everybody's syncs meanwhile.
 // So a file is not removed at once, but cut down in small steps.
 const (
-	removalStepBytes = 4 << 20
-	removalPause     = 40 * time.Millisecond
-	// relaxedRemovals is the number of waiting files up to which there are pauses.
-	relaxedRemovals = 128
+	// removalPause follows each full step, on average.
+	removalPause = 20 * time.Millisecond
+	// relaxedRemovals is the number of waiting files beyond which the pauses shrink in proportion.
+	relaxedRemovals = 48
 )
 
 // discard has files removed which the manifest does not name, and nobody has open.
@@ -28,10 +28,9 @@ func (s *store) nextRemoval() func() error {
 	if len(s.garbage) == 0 {
 		return nil
 	}
-	path, pause := filePath(s.dir, s.garbage[0]), removalPause
-	if s.garbage = s.garbage[1:]; len(s.garbage) > relaxedRemovals {
-		pause = 0
-	}
+	path := filePath(s.dir, s.garbage[0])
+	pause := removalPause * relaxedRemovals / time.Duration(max(len(s.garbage), relaxedRemovals))
+	s.garbage = s.garbage[1:]
 	return func() error { return s.remove(path, pause) }
 }
 
@@ -45,9 +44,11 @@ func (s *store) remove(path string, pause time.Duration) (err error) {
 	if err != nil {
 		return err
 	}
-	for size := info.Size() - removalStepBytes; size > 0; size -= removalStepBytes {
+	for size := info.Size(); size > 0; size -= stepBytes {
+		freed := min(size, stepBytes)
+		rest := pause * time.Duration(freed) / stepBytes
 		// Without the sync, many steps would take effect together.
-		if err := errors.Join(f.Truncate(size), f.Sync(), s.sleep(jitter(pause))); err != nil {
+		if err := errors.Join(f.Truncate(size-freed), f.Sync(), s.sleep(jitter(rest))); err != nil {
 			return err
 		}
 	}

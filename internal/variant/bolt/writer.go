@@ -5,9 +5,12 @@ import (
 	"time"
 )
 
-// relaxedBytesPerSecond is how fast a run is written unless it is urgent. Journals
-// share the disk, and each of their syncs waits for whatever was just written.
-const relaxedBytesPerSecond = 32 << 20
+// How fast a run is written. Journals share the disk, and each of their syncs waits
+// for whatever was just written, so even an urgent run leaves gaps between its steps.
+const (
+	relaxedBytesPerSecond = 32 << 20
+	urgentBytesPerSecond  = 256 << 20
+)
 
 // runWriter writes a run to new files. After an error it does nothing more, and
 // what it wrote is removed by the next Open.
@@ -60,10 +63,14 @@ func (w *runWriter) add(s *segment) {
 
 // rest keeps the pace after writing so many bytes, and gives up if the store is closing.
 func (w *runWriter) rest(bytes int) {
+	due := time.Duration(bytes) * time.Second / relaxedBytesPerSecond
+	if w.isUrgent() {
+		due = time.Duration(bytes) * time.Second / urgentBytesPerSecond
+	}
 	if w.store.isStopping() {
 		w.err = cmp.Or(w.err, errClosed)
-	} else if !w.isUrgent() {
-		w.err = cmp.Or(w.err, w.store.sleep(time.Duration(bytes)*time.Second/relaxedBytesPerSecond-time.Since(w.awake)))
+	} else if left := due - time.Since(w.awake); left > 0 {
+		w.err = cmp.Or(w.err, w.store.sleep(left))
 	}
 	w.awake = time.Now()
 }
