@@ -29,6 +29,7 @@ type File interface {
 	io.WriterAt
 	io.Closer
 	Size() (int64, error)
+	Truncate(size int64) error
 	Sync() error
 }
 

@@ -20,11 +20,11 @@ import (
 	"ledgerline/internal/disk"
 )
 
-// Spare files beyond maxSpares are removed, but only one in so many trims: a disk
-// that is told of many freed blocks at once stalls every sync on it.
+// Spare files beyond maxSpares are removed, but a step at each trim. A disk that
+// is told of freed blocks keeps every sync waiting, a millisecond for each megabyte.
 const (
 	maxSpares       = 8
-	trimsPerRemoval = 8
+	stepsPerRemoval = 16
 )
 
 // Location is where a record lies.
@@ -47,7 +47,8 @@ type Log struct {
 	spares   []*segment
 	// buffer holds the last segment's bytes that are not yet written.
 	buffer []byte
-	trims  uint64
+	// trimmed is set by the first Trim.
+	trimmed bool
 }
 
 // Open reads the log in dir, calls visit for each record, and readies the log
@@ -141,27 +142,36 @@ func (l *Log) Trim(before uint64) error {
 		l.spares = append(l.spares, l.segments[0])
 		l.segments = l.segments[1:]
 	}
-	for range l.removals() {
-		if err := errors.Join(l.spares[0].file.Close(), l.fs.Remove(l.spares[0].name)); err != nil {
+	if l.trimmed {
+		return l.shrinkSurplus()
+	}
+	// Each Open adds a file, so even a log that is never open for long must not keep them.
+	for l.trimmed = true; len(l.spares) > maxSpares; {
+		if err := l.removeSpare(); err != nil {
 			return err
 		}
-		l.spares = l.spares[1:]
 	}
 	return nil
 }
 
-// removals counts a trim, and returns how many spares it removes. The first takes
-// all the surplus, since each Open adds a file. The salt keeps logs that are trimmed
-// together from removing together.
-func (l *Log) removals() int {
-	surplus := len(l.spares) - maxSpares
-	switch l.trims++; {
-	case l.trims == 1:
-		return surplus
-	case (l.salt+l.trims)%trimsPerRemoval == 0:
-		return min(surplus, 1)
+func (l *Log) shrinkSurplus() error {
+	if len(l.spares) <= maxSpares {
+		return nil
 	}
-	return 0
+	size, err := l.spares[0].file.Size()
+	if err != nil {
+		return err
+	}
+	if size -= l.fs.SegmentBytes() / stepsPerRemoval; size > 0 {
+		return l.spares[0].file.Truncate(size)
+	}
+	return l.removeSpare()
+}
+
+func (l *Log) removeSpare() error {
+	oldest := l.spares[0]
+	l.spares = l.spares[1:]
+	return errors.Join(oldest.file.Close(), l.fs.Remove(oldest.name))
 }
 
 // Close releases the files, without syncing.

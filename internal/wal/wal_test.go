@@ -195,22 +195,20 @@ func TestSparesAreBounded(t *testing.T) {
 	must(t, u.open())
 }
 
-func TestABurstsFilesAreRemovedOneAtATime(t *testing.T) {
+func TestABurstsFilesAreFreedInSmallSteps(t *testing.T) {
 	u := newUser(t)
 	must(t, u.open(), u.append(1), u.sync(), u.trim(1), u.append(200), u.sync())
-	files := func() int {
-		names, _ := u.disk.List(dir)
-		return len(names)
-	}
-	for range files() * trimsPerRemoval {
-		before := files()
-		if must(t, u.trim(1)); files() < before-1 {
-			t.Fatalf("one trim removed %d files", before-files())
+	step := int(u.disk.SegmentBytes() / stepsPerRemoval)
+	for range 2 * u.disk.Bytes(dir) / step {
+		before := u.disk.Bytes(dir)
+		if must(t, u.trim(1)); u.disk.Bytes(dir) < before-step {
+			t.Fatalf("one trim freed %d bytes", before-u.disk.Bytes(dir))
 		}
 	}
-	if files() != maxSpares+1 {
-		t.Errorf("%d files are left, want the live one and %d spares", files(), maxSpares)
+	if names, _ := u.disk.List(dir); len(names) != maxSpares+1 {
+		t.Errorf("%d files are left, want the live one and %d spares", len(names), maxSpares)
 	}
+	must(t, u.open())
 }
 
 func TestRecordsAreReadBackUntilTrimmed(t *testing.T) {

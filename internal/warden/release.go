@@ -9,9 +9,10 @@ import (
 
 // A disk that is told of a gigabyte of freed blocks at once can stall every sync
 // on it, the monitor's and the seats' included. So a wipe takes the names away at
-// once, and gives the blocks back a step at a time, faster than a resync refills them.
+// once, and gives the blocks back a step at a time. It rests between steps only while
+// the disk has room for the resync that is refilling it.
 const (
-	releaseStepBytes = 8 << 20
+	releaseStepBytes = 1 << 20
 	releasePause     = 30 * time.Millisecond
 
 	leastHeldBytes = 1 << 20
@@ -47,17 +48,37 @@ func holdLargeFiles(dir string) (held []*os.File) {
 // release shrinks and closes held files. One that still has a name, as a hard
 // link from elsewhere gives it, is not ours to shrink.
 func release(held []*os.File) {
+	roomy := hasRoom(held)
 	for _, file := range held {
 		var stat syscall.Stat_t
 		if syscall.Fstat(int(file.Fd()), &stat) == nil && stat.Nlink == 0 {
 			// A sparse file is cut to what it occupies first, or it could take for ever.
-			for size := min(stat.Size, stat.Blocks*512); size > 0; time.Sleep(releasePause) {
+			for size := min(stat.Size, stat.Blocks*512); size > 0; {
 				size = max(size-releaseStepBytes, 0)
 				if file.Truncate(size) != nil || file.Sync() != nil {
 					break
+				}
+				if roomy {
+					time.Sleep(releasePause)
 				}
 			}
 		}
 		_ = file.Close()
 	}
+}
+
+// hasRoom reports whether the files' disk could take twice as much again.
+func hasRoom(files []*os.File) bool {
+	var disk syscall.Statfs_t
+	if len(files) == 0 || syscall.Fstatfs(int(files[0].Fd()), &disk) != nil {
+		return false
+	}
+	free := int64(disk.Bavail) * disk.Bsize
+	for _, file := range files {
+		var stat syscall.Stat_t
+		if syscall.Fstat(int(file.Fd()), &stat) == nil {
+			free -= 2 * stat.Blocks * 512
+		}
+	}
+	return free > 0
 }

@@ -216,6 +216,15 @@ func (f *file) Sync() error {
 	return nil
 }
 
+// Truncate is durable at once, which is as harsh as a real disk can be.
+func (f *file) Truncate(size int64) error {
+	if err := f.Sync(); err != nil {
+		return err
+	}
+	f.cached, f.durable = f.cached[:size], f.durable[:size]
+	return nil
+}
+
 func (f *file) Size() (int64, error) { return int64(len(f.cached)), nil }
 
 func (f *file) Close() error { return nil }
