@@ -17,6 +17,9 @@ const (
 	usualRangeBytes     = 6 << 20
 	rangesPerCheckpoint = 8
 	maxLanes            = 32
+	// While rounds wait longer than easyWaitMs it asks for fewer, but always for leastRanges.
+	easyWaitMs  = 16
+	leastRanges = 2
 	// leadCheckpoints is how far ahead a range is named, for its sources to hear in time.
 	leadCheckpoints = 2
 	rangeTicks      = 5 * node.Second
@@ -165,11 +168,16 @@ func (k *Keeper) askForRanges() {
 	r.askedFor, r.askedAt = max(r.askedFor, checkpoint), k.ticks
 	asked := 0
 	for _, l := range r.lanes {
-		if l.request == nil && asked < rangesPerCheckpoint {
+		if l.request == nil && asked < rangesFor(k.view.WaitMs) {
 			k.askForRange(l, checkpoint)
 			asked++
 		}
 	}
+}
+
+// rangesFor gives way to the clients: one range fewer for each millisecond too many.
+func rangesFor(waitMs uint32) int {
+	return max(rangesPerCheckpoint-max(int(waitMs)-easyWaitMs, 0), leastRanges)
 }
 
 func (k *Keeper) askForRange(l *lane, checkpoint uint64) {

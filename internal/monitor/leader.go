@@ -17,6 +17,8 @@ const (
 	idleTicks = node.Tenth / 2
 	// stallTicks is how long a commit may take before the leader stops judging.
 	stallTicks = 2 * node.Tenth
+	// waitTicks is the time over which waits are averaged.
+	waitTicks = node.Second / 2
 
 	// maxEntropyBytes is the most that a seat adds to a seed.
 	maxEntropyBytes = 32
@@ -38,6 +40,8 @@ type leader struct {
 	proposedAt node.Ticks
 	// closedAt is the same moment on the monotonic clock.
 	closedAt time.Duration
+	// wait is how long rounds have lately taken from their proposal to a majority.
+	wait time.Duration
 	// roundDue asks for a round, even an empty one.
 	roundDue bool
 
@@ -136,10 +140,19 @@ func (l *leader) tick() {
 	l.roundDue = l.roundDue || l.ticks-l.proposedAt >= idleTicks
 	l.timers.Tick()
 	l.gate.tick(l.judge)
+	l.noteWait()
 	l.probeClocks()
 	if l.ticks%idleTicks == 0 {
 		l.announce(false)
 	}
+}
+
+func (l *leader) noteWait() {
+	wait := l.judge.Unsettled().Age
+	if len(l.inFlight) > 0 {
+		wait += l.ticks - l.inFlight[0].at
+	}
+	l.wait += (wait.Duration() - l.wait) / time.Duration(waitTicks)
 }
 
 func (l *leader) stalled() bool { return len(l.inFlight) > 0 && l.ticks-l.inFlight[0].at > stallTicks }

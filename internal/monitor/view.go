@@ -13,7 +13,7 @@ const maxFollowerLag = 2000
 // announce sends the view to all who follow it, and the ejections to the gateways.
 func (l *leader) announce(withHistory bool) {
 	view := l.judge.View()
-	view.Term, view.Leader = l.term, l.env.Self().ID
+	view.Term, view.Leader, view.WaitMs = l.term, l.env.Self().ID, uint32(l.wait.Milliseconds())
 	view.Members = append(l.monitors(), view.Members...)
 	if l.past.size() > maxLogBytes {
 		view.Alarms = append(view.Alarms, "too few executors hold a checkpoint for the log to be trimmed: requests are refused")

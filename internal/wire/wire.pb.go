@@ -3978,13 +3978,15 @@ type View struct {
 	Trimmed   uint64    `protobuf:"varint,8,opt,name=trimmed,proto3" json:"trimmed,omitempty"`
 	Forgotten uint64    `protobuf:"varint,9,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
 	// The seats whose votes on fresh rounds are arriving and matching.
-	Voting        uint32    `protobuf:"varint,10,opt,name=voting,proto3" json:"voting,omitempty"`
-	Alarms        []string  `protobuf:"bytes,11,rep,name=alarms,proto3" json:"alarms,omitempty"`
-	Counters      *Counters `protobuf:"bytes,12,opt,name=counters,proto3" json:"counters,omitempty"`
-	Trusted       string    `protobuf:"bytes,13,opt,name=trusted,proto3" json:"trusted,omitempty"`
-	Quarantined   string    `protobuf:"bytes,14,opt,name=quarantined,proto3" json:"quarantined,omitempty"`
-	WallTime      int64     `protobuf:"varint,15,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
-	LeaseTime     uint64    `protobuf:"varint,16,opt,name=lease_time,json=leaseTime,proto3" json:"lease_time,omitempty"`
+	Voting      uint32    `protobuf:"varint,10,opt,name=voting,proto3" json:"voting,omitempty"`
+	Alarms      []string  `protobuf:"bytes,11,rep,name=alarms,proto3" json:"alarms,omitempty"`
+	Counters    *Counters `protobuf:"bytes,12,opt,name=counters,proto3" json:"counters,omitempty"`
+	Trusted     string    `protobuf:"bytes,13,opt,name=trusted,proto3" json:"trusted,omitempty"`
+	Quarantined string    `protobuf:"bytes,14,opt,name=quarantined,proto3" json:"quarantined,omitempty"`
+	WallTime    int64     `protobuf:"varint,15,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
+	LeaseTime   uint64    `protobuf:"varint,16,opt,name=lease_time,json=leaseTime,proto3" json:"lease_time,omitempty"`
+	// How long rounds have lately waited for their commit and their majority.
+	WaitMs        uint32 `protobuf:"varint,17,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4127,6 +4129,13 @@ func (x *View) GetWallTime() int64 {
 func (x *View) GetLeaseTime() uint64 {
 	if x != nil {
 		return x.LeaseTime
+	}
+	return 0
+}
+
+func (x *View) GetWaitMs() uint32 {
+	if x != nil {
+		return x.WaitMs
 	}
 	return 0
 }
@@ -4837,7 +4846,7 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\x05cells\x18\x0f \x01(\rR\x05cells\x12\x1d\n" +
 	"\n" +
 	"key_series\x18\x14 \x01(\x04R\tkeySeries\x12#\n" +
-	"\roldest_series\x18\x15 \x01(\x04R\foldestSeries\"\xf3\x03\n" +
+	"\roldest_series\x18\x15 \x01(\x04R\foldestSeries\"\x8c\x04\n" +
 	"\x04View\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x14\n" +
@@ -4856,7 +4865,8 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\vquarantined\x18\x0e \x01(\tR\vquarantined\x12\x1b\n" +
 	"\twall_time\x18\x0f \x01(\x03R\bwallTime\x12\x1d\n" +
 	"\n" +
-	"lease_time\x18\x10 \x01(\x04R\tleaseTime\"\xfe\x02\n" +
+	"lease_time\x18\x10 \x01(\x04R\tleaseTime\x12\x17\n" +
+	"\await_ms\x18\x11 \x01(\rR\x06waitMs\"\xfe\x02\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x120\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x1c.ledgerline.wire.Member.RoleR\x04role\x122\n" +
