@@ -41,6 +41,9 @@ type Monitor struct {
 	leader *leader
 }
 
+// genesisIndex is that of the snapshot with which every log begins.
+const genesisIndex = 1
+
 // New opens a monitor's log. The monitor takes no part in Raft until it has
 // compared that log with its peers'.
 func New(env node.Env, cell *node.Cell) (node.Actor, error) {
@@ -54,7 +57,7 @@ func New(env node.Env, cell *node.Cell) (node.Actor, error) {
 	}
 	log, storage, err := raftlog.Open(env.Disk(), env.Life(), &raftpb.Snapshot{
 		Data:     genesis,
-		Metadata: &raftpb.SnapshotMetadata{Index: new(uint64(1)), Term: new(uint64(1)), ConfState: voters()},
+		Metadata: &raftpb.SnapshotMetadata{Index: new(uint64(genesisIndex)), Term: new(uint64(1)), ConfState: voters()},
 	})
 	if err != nil {
 		return nil, err

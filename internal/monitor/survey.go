@@ -9,6 +9,9 @@ const (
 	// onePeerTicks is how long a monitor waits for both peers before it makes do
 	// with one peer and the seats.
 	onePeerTicks = node.Second
+	// emptyDiskTicks is that wait for a monitor that knows that it has lost its log.
+	// Rounds that reached no seat may then be known to the absent peer alone.
+	emptyDiskTicks = 30 * node.Second
 	// termLeap takes a monitor past any term in which it may have voted for a
 	// peer that it cannot ask.
 	termLeap = 1 << 16
@@ -16,7 +19,7 @@ const (
 
 // survey protects the cell from a monitor whose disk is older than it looks.
 // Such a monitor has forgotten votes that it gave and entries that it
-// acknowledged, and cannot tell. An empty disk is only the oldest of all.
+// acknowledged, and cannot tell, unless its disk is empty.
 //
 // So on every start it asks its peers first. It then gives no vote in a term
 // that they have seen, and helps elect no log that is behind theirs. If only
@@ -27,6 +30,8 @@ type survey struct {
 	ticks   node.Ticks
 	nonce   uint64
 	answers map[string]*wire.Standing
+	// beganEmpty is set if this monitor started with no entry in its log.
+	beganEmpty bool
 	// regressedIn is the term of a leader that believes this monitor to hold
 	// entries that it has lost. Raft cannot take that back within a term.
 	regressedIn uint64
@@ -35,7 +40,7 @@ type survey struct {
 }
 
 func newSurvey(m *Monitor) *survey {
-	return &survey{m: m, nonce: node.Draw(m.env), answers: map[string]*wire.Standing{}}
+	return &survey{m: m, nonce: node.Draw(m.env), answers: map[string]*wire.Standing{}, beganEmpty: m.replica.last().Index == genesisIndex}
 }
 
 func (s *survey) tick() {
@@ -128,23 +133,12 @@ func (s *survey) fitToLead(last *wire.Position) bool {
 }
 
 // seatsHead returns the furthest round that any executor has reached, provided that
-// a peer and every seat have been heard, and no seat still listens to an old leader.
+// a peer and every witness have been heard, and none still listens to an old leader.
 func (s *survey) seatsHead() (head *wire.Position, heard bool) {
-	if len(s.answers) == 0 || s.ticks < onePeerTicks {
+	if len(s.answers) == 0 || s.ticks < onePeerTicks || s.wiped() && s.ticks < emptyDiskTicks {
 		return nil, false
 	}
-	round, seated := s.m.state.Round, s.seated()
-	for _, peer := range s.m.peers() {
-		if standing := s.answers[peer]; standing.GetRound() > round {
-			round, seated = standing.Round, standing.Seated
-		}
-	}
-	if len(seated) == 0 { // a new cell, or two empty disks: every executor must say which
-		for _, member := range s.m.cell.Executors {
-			seated = append(seated, member.ID)
-		}
-	}
-	for _, executor := range seated {
+	for _, executor := range s.witnesses() {
 		if !s.m.census.Hears(executor) || !s.m.census.Of(executor).Status.Leaderless {
 			return nil, false
 		}
@@ -155,4 +149,32 @@ func (s *survey) seatsHead() (head *wire.Position, heard bool) {
 		}
 	}
 	return head, true
+}
+
+// wiped reports whether this monitor began with nothing in a cell that is not new.
+func (s *survey) wiped() bool {
+	for _, standing := range s.answers {
+		if s.beganEmpty && standing.Round > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// witnesses are the executors that may have confirmed a write. After a restart those
+// are the seats. But what a wiped monitor has forgotten may have replaced them all.
+func (s *survey) witnesses() (executors []string) {
+	round, seated := s.m.state.Round, s.seated()
+	for _, peer := range s.m.peers() {
+		if standing := s.answers[peer]; standing.GetRound() > round {
+			round, seated = standing.Round, standing.Seated
+		}
+	}
+	if len(seated) > 0 && !s.wiped() { // with none, it is a new cell or two empty disks
+		return seated
+	}
+	for _, member := range s.m.cell.Executors {
+		executors = append(executors, member.ID)
+	}
+	return executors
 }

@@ -171,8 +171,8 @@ func (v *Voter) Receive(from *node.Peer, m *wire.Message) {
 // see takes the leader and the seats from a view. A ballot may have come before
 // the news that its sender is seated, so a new epoch recounts every box.
 func (v *Voter) see(view *wire.View) {
-	// A new leader may not yet have applied the last seating that the old one announced.
-	if !view.Supersedes(v.view) || view.Epoch < v.view.GetEpoch() {
+	// The epoch may fall with a new term, if a monitor's lost disk took seat changes with it.
+	if !view.Supersedes(v.view) || view.Term == v.view.GetTerm() && view.Epoch < v.view.GetEpoch() {
 		return
 	}
 	old := v.view
@@ -180,7 +180,7 @@ func (v *Voter) see(view *wire.View) {
 	if old != nil && view.Term != old.Term {
 		v.doubtSent()
 	}
-	if view.Epoch != old.GetEpoch() {
+	if view.Epoch != old.GetEpoch() || view.Term != old.GetTerm() {
 		for _, b := range v.byAge {
 			v.count(b)
 		}

@@ -24,29 +24,34 @@ const (
 // oracle knows what is true. It executes each round on a model of its own the
 // moment that any monitor hands it out, and shares no code with the host.
 type oracle struct {
-	w       *world
-	machine variant.Machine
-	// hashes has every round's, from round 1, and last is the latest round.
-	hashes      [][]byte
-	last        *wire.Round
-	previews    map[previewBy][]byte
-	contents    contents
-	checkpoints map[uint64]checkpoint
+	w *world
+	truth
+	previews map[previewBy][]byte
 
 	attempts []*attempt
 	bundles  map[bundleID]*bundle
 	// confirmed is the last round with a write that a client has been answered.
-	confirmed uint64
-	// terms has the true time before which each live session or lease may not end.
-	terms       map[uint64]time.Duration
-	sessionTTLs map[uint64]uint32
-	// deadlines has those of the live leases, in lease time.
-	deadlines       map[uint64]uint64
+	confirmed       uint64
 	leaseTimeRoseAt time.Duration
 
 	// view is the newest that any leader has announced.
 	view   *wire.View
 	viewAt time.Duration
+}
+
+// truth is what follows from the rounds alone.
+type truth struct {
+	machine variant.Machine
+	// rounds has every one from round 1, and last is the latest.
+	rounds      []pastRound
+	last        *wire.Round
+	contents    contents
+	checkpoints map[uint64]checkpoint
+	// terms has the true time before which each live session or lease may not end.
+	terms       map[uint64]time.Duration
+	sessionTTLs map[uint64]uint32
+	// deadlines has those of the live leases, in lease time.
+	deadlines map[uint64]uint64
 }
 
 type checkpoint struct{ round, sum uint64 }
@@ -79,9 +84,13 @@ type verdict struct {
 }
 
 func newOracle(w *world) *oracle {
+	return &oracle{w: w, truth: newTruth(), bundles: map[bundleID]*bundle{}, previews: map[previewBy][]byte{}}
+}
+
+func newTruth() truth {
 	machine, _ := model.New().Start(0, 0) // the model never fails
-	return &oracle{
-		w: w, machine: machine, checkpoints: map[uint64]checkpoint{}, bundles: map[bundleID]*bundle{}, previews: map[previewBy][]byte{},
+	return truth{
+		machine: machine, checkpoints: map[uint64]checkpoint{},
 		terms: map[uint64]time.Duration{}, sessionTTLs: map[uint64]uint32{}, deadlines: map[uint64]uint64{},
 	}
 }
@@ -111,24 +120,24 @@ func (o *oracle) submitted(submitted *wire.Bundle) {
 	}
 }
 
-// delivered follows the log. Whatever a monitor hands out is committed for good.
+// delivered follows the log. Whatever a monitor hands out is committed for good, but see drop.go.
 func (o *oracle) delivered(by string, d *wire.Delivery) {
 	encoded := d.Round
 	if len(encoded) == 0 {
 		encoded = o.previews[previewBy{by, d.Number}]
 	}
 	hash := wire.RoundHash(d.PreviousHash, d.Number, encoded)
-	switch known := uint64(len(o.hashes)); {
+	switch known := uint64(len(o.rounds)); {
 	case !bytes.Equal(hash, d.Hash):
 		o.w.violate(WellMannered, "%s delivered round %d under a hash that is not its own", by, d.Number)
 		return
-	case d.Number <= known && bytes.Equal(hash, o.hashes[d.Number-1]):
+	case d.Number <= known && bytes.Equal(hash, o.rounds[d.Number-1].hash):
 		return
-	case d.Number != known+1 || known > 0 && !bytes.Equal(d.PreviousHash, o.hashes[known-1]):
+	case d.Number != known+1 || known > 0 && !bytes.Equal(d.PreviousHash, o.rounds[known-1].hash):
 		o.w.violate(Durable, "%s delivered a round %d that is not on the chain of the %d delivered before", by, d.Number, known)
 		return
 	}
-	o.hashes = append(o.hashes, hash)
+	o.countOverruled(d.Number, encoded)
 	o.w.mix(binary.BigEndian.Uint64(hash))
 	round := new(wire.Round)
 	if err := proto.Unmarshal(encoded, round); err != nil {
@@ -140,13 +149,25 @@ func (o *oracle) delivered(by string, d *wire.Delivery) {
 	if round.LeaseTime > o.last.GetLeaseTime() {
 		o.leaseTimeRoseAt = o.w.now
 	}
-	o.last = round
-	o.execute(d.Number, round)
-	if d.Cuts != 0 {
-		o.checkpoints[d.Cuts] = checkpoint{d.Number, o.contents.sum}
-	}
+	o.follow(pastRound{Round: round, hash: hash, cuts: d.Cuts})
 	for _, e := range round.GetControl().GetEjections() {
 		o.ejected(e, stampOf(round))
+	}
+}
+
+func (o *oracle) countOverruled(number uint64, committed []byte) {
+	for _, monitor := range o.w.cell.Monitors {
+		if shown := o.previews[previewBy{monitor, number}]; shown != nil && !bytes.Equal(shown, committed) {
+			o.w.count("previews overruled")
+		}
+	}
+}
+
+func (o *oracle) follow(r pastRound) {
+	o.rounds, o.last = append(o.rounds, r), r.Round
+	number := uint64(len(o.rounds))
+	if o.execute(number, r.Round); r.cuts != 0 {
+		o.checkpoints[r.cuts] = checkpoint{number, o.contents.sum}
 	}
 }
 
