@@ -13,11 +13,12 @@ import (
 const (
 	// maxInFlight is how many rounds may await their commit. Requests that arrive
 	// meanwhile gather, so rounds grow with the load and a lone request never waits.
-	maxInFlight = 2
-	// While the seats have busyCost of work in hand, rounds are at least paceGap
-	// apart: each costs six syncs and three signatures, however little it holds.
-	busyCost = 128
-	paceGap  = 1400 * time.Microsecond
+	maxInFlight = 8
+	// While busyRounds are in flight, or the seats have busyCost of work in hand, rounds
+	// are at least paceGap apart: each costs six syncs, however little it holds.
+	busyRounds = 2
+	busyCost   = 128
+	paceGap    = 1400 * time.Microsecond
 	// These bound one round, so that neither a burst nor a cliff of expiries makes a long one.
 	maxRoundCalls     = 1024
 	maxRoundBytes     = 2 << 20
@@ -52,7 +53,7 @@ func (l *leader) flush() {
 
 func (l *leader) pacing() bool {
 	gap := l.env.Now() - l.closedAt
-	return gap > 0 && gap < paceGap && l.judge.Unsettled().Cost >= busyCost
+	return gap > 0 && gap < paceGap && (len(l.inFlight) >= busyRounds || l.judge.Unsettled().Cost >= busyCost)
 }
 
 func (l *leader) purgeAgreed() bool {
