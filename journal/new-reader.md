@@ -16,10 +16,9 @@ A reader who had written none of the code followed one write, one lease expiry a
 | `findLate` compared sentences of English to choose a deadline, and a metric searched for one that the judge words. | Named constants. |
 | Which requests are urgent was written out three times, and a reply that is only a code five times. | `Op.IsUrgent` and `Code.Reply`. |
 
-Ten seeds of the simulator print the same traces before and after the changes to the
-monitor, the voter and the seat. `deadcode` found nothing that neither a program nor a test calls. Outside the
-variants and the generated code, a search for repeated runs of six lines found mostly imports and declarations of the
-same shape.
+Ten seeds of the simulator print the same traces before and after the changes to the monitor, the voter and the
+seat. `deadcode` found nothing that neither a program nor a test calls. Outside the variants and the generated code,
+a search for repeated runs of six lines found mostly imports and declarations of the same shape.
 
 **Left as it was**
 - A `sleep` that a context can end, and a `signal` that never blocks, are each written in four packages. They are a
