@@ -9,7 +9,7 @@ for it swung every four seconds between admitting everything and refusing most. 
 A long queue is worth having only while it spares somebody a refusal. So from the first refusal until 200 ms have passed without one, the queue is held to 100 ms of the rated load.
 
 The first version held it to what the seats had *done* in the last 150 ms, which needs no rating. It was thrown away on paper: where a round takes longer than
-that by itself, as on slow disks, each round trip halves the window, and the refusals never end.
+that by itself, as on slow disks, each round trip shrinks the window, and the refusals never end.
 
 Part of the slow recovery was not the service's. The generator went on sending its own backlog ([load-generator](load-generator.md)).
 

@@ -23,9 +23,9 @@ rounds wait longer than 16 ms, down to a quarter of its speed.
 **Wrong guesses.**
 
 - We had blamed the engines' merges alone. But the logs, which reuse their files so as to spare the file system, kept at most eight spares. After a
-  fill all twelve deleted their surplus together, the monitors on the very worker that commits rounds.
+  fill, every one with a surplus deleted it at once, and a monitor does that on the very worker that commits rounds.
 - The first cure removed one whole spare in every eight trims. That left 16 MiB at a stroke, which is the size that the trace then found. It also let a log
   that was reopened at every step grow to 470 files, which a test caught: the first trim of a life still takes all the surplus.
 - The warden's steps of 8 MiB had looked gentle beside a gigabyte. At one every 30 ms they took a quarter of the disk's time.
 
-A disk of their own for the monitors and the journals would end all this, and the deployment allows it.
+A disk of their own would spare the monitors all this: each node's folder may be a mount point.

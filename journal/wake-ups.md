@@ -30,7 +30,7 @@ Two threads save a core and a half for nothing. But a storm of handshakes or a h
 fit their threads to their use (`process/threads.go`). The gaps stay: each millisecond gained costs about a core, and slower machines have none to spare.
 
 **Wrong guesses.** Each gateway's threads spent a whole second in every second waiting for a processor, with a dozen idle, so short time slices
-looked certain to help. They cut that wait by a third and the p99 by nothing. One thread a process was cheaper still (7.3 cores against 11.7 at the low
+looked certain to help. They cut that wait by a third and the p99 by nothing. One thread a process, the generator's too, was cheaper still (7.3 cores against 11.7 at the low
 rate), but its p99 was 39 ms against 14.
 
 **Not built.** One thread that polls, decrypts, acts and writes would pay one wake-up a message, where we pay three. It would give up the rule
