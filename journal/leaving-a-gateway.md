@@ -42,3 +42,9 @@ No request failed, every file was made once, and a lease of 3 s was kept.
 | The client's gateway killed | 43 ms |
 | The client's gateway stopped with SIGSTOP | 529 ms |
 | The monitor's leader killed | 185 ms |
+
+**A killed leader, later.** Of those 185 ms, 100 were the gateway waiting for answers to bundles that a dead leader would never order, and about 30
+the followers' random wait before an election. A retry is always safe, so the first is now 25 ms; and the two followers now have a fixed precedence.
+At 10,000 operations a second on a busy machine, the longest wait went from 169 and 168 ms to 95, 109, 91, 96, 91 and 95. A third of what is left
+is the kernel taking the process down. A leader that is only *paused* still costs its whole pause, up to 400 ms: a shorter patience would hold
+elections on every busy machine, and each one restarts the clocks of lateness.

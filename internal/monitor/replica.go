@@ -169,14 +169,24 @@ func (r *replica) tick() {
 		return
 	}
 	if r.silence++; r.silence == silenceTicks {
+		r.campaignAt = max(r.campaignAt, r.silence+r.precedence())
 		_ = r.raft.ForgetLeader() // now its peer's pre-vote may be granted
-		r.campaignAt = max(r.campaignAt, r.silence+r.jitter())
 	}
 	if r.silence > silenceTicks && r.silence >= r.campaignAt && r.m.survey.fitToLead(r.last()) {
 		_ = r.raft.Campaign()
 		r.campaigns++
 		r.campaignAt = r.silence + r.backoff()
 	}
+}
+
+// precedence orders the two followers of a lost leader, so that the first need not
+// wait out a random time. It leaves the second a tick to notice the loss too.
+func (r *replica) precedence() node.Ticks {
+	lost, self := r.raft.BasicStatus().Lead, r.m.raftID(r.m.env.Self().ID)
+	if lost != raft.None && self == lost%uint64(len(r.m.cell.Monitors))+1 {
+		return 2
+	}
+	return 4 + r.jitter()/2
 }
 
 func (r *replica) jitter() node.Ticks { return 1 + node.Ticks(node.Draw(r.m.env)%uint64(node.Tenth/2)) }

@@ -21,8 +21,10 @@ const (
 	boxTicks = 2 * node.Second
 	// leaderTicks is how long a bundle waits for there to be a leader.
 	leaderTicks = node.Second
-	// doubtTicks is how long it waits after its leader is gone or its ballots differ.
-	doubtTicks = node.Tenth
+	// doubtTicks is how long it waits after its ballots differ, and orphanTicks after its
+	// leader is gone: less than an election, so that its retry meets the next leader.
+	doubtTicks  = node.Tenth
+	orphanTicks = node.Tenth / 4
 
 	// While busyCalls are awaiting answers, submissions are at least paceGap apart.
 	// Those answers keep the actor awake, so no timer is needed to end the wait.
@@ -201,7 +203,7 @@ func (v *Voter) Link(peer *node.Peer, up bool) {
 func (v *Voter) doubtSent() {
 	for _, b := range v.byAge {
 		if b.sentTo != "" {
-			b.deadline = min(b.deadline, v.ticks+doubtTicks)
+			b.deadline = min(b.deadline, v.ticks+orphanTicks)
 		}
 	}
 }
