@@ -38,6 +38,7 @@ type account struct {
 	connections                           int64 // under the door's lock
 	streams, calls, callBytes, replyBytes atomic.Int64
 	window                                window
+	effort                                effort
 }
 
 func newAccount(name string, allowed quota) *account {

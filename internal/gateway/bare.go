@@ -16,7 +16,7 @@ import (
 )
 
 // bare is a connection that speaks api.BareProtocol. Its lane does its work, and
-// it has a goroutine of its own only while it waits for its client to read.
+// it has a goroutine of its own only while it waits: for its client to read, or for its ration.
 type bare struct {
 	*pipeline
 	lane   *lane
@@ -60,16 +60,19 @@ func (b *bare) listen() {
 	}
 }
 
-// takeTurn reads some of what has come, unless the client has too many replies unread.
+// takeTurn reads some of what has come, unless the client has too many replies
+// unread, or its caller has had its share of the gateway's time.
 func (b *bare) takeTurn() {
-	if b.outbox.hasRoom() {
-		b.socket.readable = turnBytes
+	effort := b.who.account.effort
+	if b.outbox.hasRoom() && !effort.spent() {
+		b.socket.readable, b.socket.taken = turnBytes, 0
 		b.receive()
+		effort.spend(b.socket.taken / unitBytes)
 		return
 	}
 	b.lane.ignore(b)
 	go func() {
-		if b.outbox.awaitRoom() {
+		if effort.rest(); b.outbox.awaitRoom() {
 			b.listen()
 		}
 	}()

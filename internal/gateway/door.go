@@ -89,7 +89,9 @@ func (d *door) enter(caller meta.Caller) *account {
 	defer d.mu.Unlock()
 	a := d.accounts[name]
 	if a == nil {
-		a = newAccount(name, allowed)
+		if a = newAccount(name, allowed); !caller.Admin {
+			a.effort = newUserEffort()
+		}
 		d.accounts[name] = a
 	}
 	if a.connections >= a.quota.connections {

@@ -28,8 +28,8 @@ type socket struct {
 	net.Conn
 	raw    syscall.RawConn
 	polled bool
-	// readable is what is left of this turn's bytes. It belongs to the reader.
-	readable int
+	// readable is what is left of this turn's bytes, and taken what it has read. They belong to the reader.
+	readable, taken int
 
 	mu sync.Mutex
 	// held is nil unless there is something to flush.
@@ -63,6 +63,7 @@ func (s *socket) Read(p []byte) (n int, err error) {
 		n, err = unix.Read(fd, p)
 		return err
 	})
+	s.taken += max(n, 0)
 	if s.readable -= n; n < len(p) {
 		s.readable = 0 // asking again would only cost a system call
 	}

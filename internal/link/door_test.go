@@ -66,3 +66,20 @@ func TestASilentCallerIsDropped(t *testing.T) {
 		t.Error("it is still connected")
 	}
 }
+
+// FuzzPass demands that only a peer's exact pass reach its ration.
+func FuzzPass(f *testing.F) {
+	for _, serverName := range []string{"e1.one", "e1.one.", "e1.", "e2.", "e2.one", ".", ""} {
+		f.Add(serverName)
+	}
+	m := &Mesh{strangers: newRation(), peers: map[string]*peer{"e1": newPeer(Address{ID: "e1", Pass: "one"}), "e2": newPeer(Address{ID: "e2"})}}
+	f.Fuzz(func(t *testing.T, serverName string) {
+		want := m.strangers
+		if serverName == "e1.one" {
+			want = m.peers["e1"].ration
+		}
+		if m.rationFor(serverName) != want {
+			t.Errorf("%q was given the wrong ration", serverName)
+		}
+	})
+}

@@ -1,0 +1,40 @@
+package gateway
+
+import (
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+// A quota bounds what a caller holds, but a ping or a request that is refused at
+// once holds nothing, and turns go by connection. So a user with a thousand of
+// them could take all of a gateway's time. Reading from a user is rationed too.
+const (
+	// A unit is a ping, a request that the gateway refuses, or unitBytes that it reads.
+	unitBytes          = 64
+	userUnitsPerSecond = 500_000
+	userUnitBurst      = 128 << 10
+	// restTime is long enough that waking a user's every connection costs little.
+	restTime = 50 * time.Millisecond
+)
+
+// effort is a caller's ration. The zero value has no limit.
+type effort struct{ ration *rate.Limiter }
+
+func newUserEffort() effort { return effort{rate.NewLimiter(userUnitsPerSecond, userUnitBurst)} }
+
+// spend may overdraw the ration, since the work has been done.
+func (e effort) spend(units int) {
+	if e.ration != nil && units > 0 {
+		e.ration.ReserveN(time.Now(), units)
+	}
+}
+
+func (e effort) spent() bool { return e.ration != nil && e.ration.Tokens() < 0 }
+
+// rest returns once the ration is no longer overdrawn.
+func (e effort) rest() {
+	for e.spent() {
+		time.Sleep(restTime)
+	}
+}
