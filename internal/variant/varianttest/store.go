@@ -20,6 +20,7 @@ func testStore(t *testing.T, v Variant) {
 	}
 	run("empty", testEmptyStore)
 	run("scan", testScan)
+	run("forged bounds", testForgedBounds)
 	run("flush", testFlush)
 	run("recover", testRecover)
 	run("resync", testResync)
