@@ -69,8 +69,8 @@ executing within 4.0 s. Nothing was changed.
 ## Checks
 
 The model check still finds each weakened rule, and the simulator each planted bug. 2,600 seeds passed with these fixes.
-Of 2,000 more on a later commit, three failed by dropping rounds that nobody had been answered from, which is
-[still open](simulator.md#still-open).
+Of 2,000 more on a later commit, three failed by dropping rounds that nobody had been answered from, which was
+[looked into later](simulator.md#dropped-rounds).
 
 Random faults on a real cell (seed 9301, 90 s, three cores of a shared machine) broke no checked promise and ejected nobody
 falsely, in two runs. Both lacked three votes for 5.4 s. By the times of the faults, that was a seat that withheld its

@@ -195,3 +195,55 @@ gateways, it names exactly those. With either check alone removed it passes, sin
 ejected after 2 s and restarted, and races the thief again. With e9 seated first, three runs of three failed with
 "e4 refuses the key while it is good". The test now has e9 give up its seat before the pause. It then passed three of three,
 and still named all 14 peers for the planted bug. No limit or demand changed. That amendment is its checker's own.
+
+# Forgetful monitors, and a day's changes
+
+A fourth reader, who wrote none of the code, looked into three failing seeds and then read the changes since 2167347 as
+an attacker. Times are simulated, or from four cores of a shared machine.
+
+## Seeds 2991, 3197 and 4422 of fe93b9b
+
+[The earlier reading](simulator.md#dropped-rounds) was right. Replayed with every reply counted, five of 2991's dropped
+rounds had been answered by one variant, and none of the others' by any. In 4422 a seat's disk still held the hashes of two, but
+only in torn records.
+
+**No rule can keep those rounds and also serve with one monitor down for good.** In 3197 the disk was rolled back and no
+seat had received them, so the two monitors that were left saw just what they would have seen after a plain restart. In the
+other two the disk was empty, which a monitor can know. Such a monitor now waits 30 s for both peers, and not one.
+
+**The oracle's check was replaced.** It had failed any leader that starts short of the rounds handed out. It now fails one unless
+all of these hold (`sim/drop.go`):
+
+- a monitor's disk has been wiped, rolled back or corrupted;
+- no two variants have sent a reply from any dropped round, whether or not a client received it;
+- no honest seat with an unharmed disk has one in its journal.
+
+It then takes those rounds back and goes on, so a reply from one is wrong however late it comes. No storm, limit or seed changed.
+On fe93b9b the three seeds pass this check, each with one drop. The planted `no-survey` and `reply-before-sync` are still caught, by the same seeds.
+
+## Found and fixed
+
+| Finding | How it was shown | Fix |
+|---|---|---|
+| **A wiped monitor undid confirmed writes, with no liar.** A partition leaves one monitor with the three seats, and standbys take over on the other side. The follower there is wiped, and comes back on the first side. It asks the seats that its stale peer knows of, and they have seen nothing. | `sim.TestAWipedMonitorDoesNotTakeTheWordOfReplacedSeats`: three seeds of three lost about 500 rounds. | A monitor that began empty must hear every executor. |
+| **A gateway ignored its leader for good** after a drop that took seat changes with it, since it refused any view with a lower epoch. The old check ended each run before this could show. | `sim.TestTheCellServesOnAfterARollbackDropsSeatChanges`: no write in 11 s, in three seeds of three. With one dropped change it passed, since the new leader made that again. | A later term's view is taken, whatever its epoch. |
+| **One user stalled a gateway for everybody.** Turns go by connection, and pings and refused requests count against no quota. | With 1,000 connections of pings, empty requests or plain reads, another user's longest wait was 10.1, 10.1 and 3.8 s. Afterwards it was 82, 115 and 169 ms. | Reading from a user is rationed (`gateway/effort.go`). |
+
+## Still open
+
+1. **The first finding stands for a disk that is rolled back.** The same plot with an old copy in place of an empty disk loses
+   confirmed writes in three seeds of three, and no test is kept of it. Hearing every executor on every start would cure it. But
+   a cell that had lost one machine would then stop at the next restart of a monitor, and the design chooses to go on.
+2. From reading: an executor that has lost its own disk counts as heard. So a write that only it and the liar confirmed is lost,
+   if a monitor's disk is lost too and the leader stays away.
+3. From reading: a monitor that is wiped, catches up in part and restarts no longer knows that it was empty.
+4. Typed gRPC calls are not rationed in time, nor is an administrator.
+
+## Read, and nothing found
+
+Previews, the vote once a tick, the appends that are left out, checkpoint turns, shedding, slow seats, the log's spare files, the fitting
+of threads, the reply windows, the client's link, the rations of handshakes and the rotation of keys. Two doubts became tests, which passed:
+
+- A preview that a new leader overrules does occur in the storm. The planted `unchecked-preview` is caught, and runs now count them.
+- A liar may ask an honest store for a range between any bounds, and the suite had tried only those near real keys. All four
+  variants and the model scanned 30,000 forged pairs alike, and the suite keeps 1,200.

@@ -45,19 +45,19 @@ The oracle saw 10 only as a cell that never recovered, and now checks the round 
 from. Its fix leans on the time of day: if that monitor's clock is wrong as well, only the second half helps.
 The fix for 6 alone cures seed 428. That for 7 shifts the run before it goes wrong, so no replay shows it.
 
-## Still open
+## Dropped rounds
 
 A round can be committed by two monitors and reach no seat, because the leader is cut off from the seats
 and from the third monitor. If the second monitor then loses its disk and the leader goes away, the other two
 go on without that round, as the rule of "one peer and all three seats" allows. No client has been answered
-from it, but an ordered round is dropped, and the oracle calls that a violation: it did in 11 of 200 seeds
+from it, but an ordered round is dropped, and the oracle called that a violation: it did in 11 of 200 seeds
 with that fault forced. The danger was that a delivery which a cut had held back might still reach two seats,
 and be answered, after they had reported their heads. That is now fenced: a seat counts for the survey only once
 it has lost its leader and taken a new subscription, and a leader sends nothing under a subscription until it
 has committed a round proposed after it. What remains is that the round is dropped, unanswered; only waiting for
 both peers would keep it. The storm has no strike aimed at this.
 
-It does happen by chance, and **those seeds fail**. On fe93b9b three of seeds 2,601 to 4,600 did; on 2167347 none of the same
+It does happen by chance, and those seeds failed. On fe93b9b three of seeds 2,601 to 4,600 did; on 2167347 none of the same
 2,000, and on 4b95436 none of 2,000 others. In each, one monitor had lost its disk and the other that held the rounds was away.
 Logging every seat's replies showed that no two had answered a dropped round, so no client was told of one.
 
@@ -66,6 +66,9 @@ Logging every seat's replies showed that no two had answered a dropped round, so
 | 2991 | 25 | Only one had executed them, and it was wiped. |
 | 3197 | 28 | None had received them. |
 | 4422 | 7 | Nothing in them was answered, and a power cut took them from the journals. |
+
+The oracle now allows such a drop and no other, and follows the cell past it. That showed two bugs, which
+[independent-checks.md](independent-checks.md#forgetful-monitors-and-a-days-changes) describes.
 
 Not simulated: overload, the operator's `trust`, the real variants, the real warden and links (the
 simulator follows their rules), and anything that takes a minute, such as a straggler's checkpoints being
@@ -103,6 +106,7 @@ runs two, and checks that the rest still apply. The seeds are those that first c
 | Lease time from the fastest clock | 12 | No lease ends early |
 | No survey | 32 | P1 |
 | A journal that is never trimmed | 6 | The cell returns to full health |
+| A preview taken without its hash, after a new leader overruled it | 42 | P2 |
 
 The unverified range survived the first 200 seeds, since a liar seldom served a resync. A strike that
 arranges just that was added.
