@@ -185,10 +185,54 @@ Counting those that straddle, ten laps of each of three kinds of churn stayed be
 Five checks were broken on purpose. Two went unnoticed, and have tests now: a clearing that a merge
 overtakes, and an orphan that is opened again after `Start`.
 
+## Smaller steps, and fewer large merges
+
+Measurements of a whole cell showed that its disk works serially: about 1 ms for each MiB freed and
+0.8 ms for each written, while every journal's sync waits. The store's folder held 153 to 177 bytes
+a file there.
+
+- A file is now cut down by 1 MiB about every 20 ms. Its last piece, which used to go at once with the
+  next file's first, is a step like the others. Beyond 48 waiting files the pauses shrink in proportion.
+- A commit ends before it would pass 1 MiB, not after, and has one sync instead of two. Under `strace`,
+  a fill and a `Load` of 500,000 files wrote at most 948 KiB between syncs, against 1,176.
+- An urgent run is written at no more than 256 MiB/s, where it had no limit. `Load` of a million files
+  took 1.36 and 1.46 million a second, against 1.62 and 1.65 (load 32).
+
+Ten million files are about sixteen flushes, so with merges of four a fill tended to end by rewriting
+the whole store. A simulation of the sizes alone, with 200 seeds, gave the bytes written for each that
+stays, and in brackets the runs left:
+
+| Runs in a merge | 1,050 MiB | 1,500 | 2,200 | 8,600 |
+|---|---|---|---|---|
+| 4 | 2.6 (3.0) | 2.6 (4.1) | 2.9 (3.9) | 3.7 (5.7) |
+| 6 | 1.8 (5.6) | 1.9 (6.5) | 2.0 (7.7) | 2.8 (8.7) |
+| 4, but 6 if larger than a flush | 1.9 (5.0) | 2.2 (5.7) | 2.7 (4.5) | 3.0 (8.3) |
+| 4, but 8 if larger than a flush (kept) | 1.9 (5.0) | 1.9 (6.9) | 2.8 (3.4) | 2.9 (8.2) |
+
+So the large merge is rarer, not gone: it now comes near 20 million files. The shared benchmark at a
+quarter of the scale (2.7 million files, 512 MiB), in three pairs (load 30 to 33), once merges had ended:
+
+| | Merges of 4 | Of 4, then 8 |
+|---|---|---|
+| MB written by the fill | 853, 553, 846 | 522, 540, 589 |
+| Runs left | 2, 5, 3 | 7, 6, 5 |
+| Bytes a file, with files not yet removed | 207, 137, 206 | 124, 122, 108 |
+| A prefetch under `browse`, in µs | 5.9, 5.1, 4.4 | 6.1, 5.3, 4.8 |
+| Under `ingest` | 4.9, 6.8, 5.7 | 7.0, 6.9, 6.5 |
+| Under `leases` | not run, 6.3, 5.6 | not run, 6.8, 5.0 |
+
+The first pair's mixes did not run at the same time, and its `Apply` differed almost as much. In the other
+two, the extra runs cost `Prefetch` from nothing to 15%. The effect on others' syncs was again not measured.
+
+A newly promoted active had jobs of 25 to 35 ms. The guess was faults in bbolt's mapping, which a standby
+never touches, to be cured by touching it after `Start`. But at that same scale, half a second of `leases`
+after `Start` spent 454 to 599 ms in `Prefetch` with the mapping's pages dropped, and 445 to 528 without,
+and no round's `Apply` reached 5 ms. So nothing was changed, and the cause is not known.
+
 ## Known limits
 
 - A merge removes its inputs only when it ends, so it needs room for a second copy of them. Just after
-  a fill, the benchmark saw up to 160 bytes a file.
+  a merge of the whole store, the benchmark saw up to 207 bytes a file.
 - A `List` still steps over the deletions that are in the overlay, which is about half a second of them.
 - Beyond twice `MemoryBytes` nothing is mapped, and a cold lookup is a system call.
 - By calculation, the oldest indexes do not stay in memory beyond about 140 million files at 2 GiB, and

@@ -9,6 +9,9 @@ const (
 	// fanIn is the least number of runs worth merging. A record is rewritten
 	// once each time its run grows by this factor.
 	fanIn = 4
+	// largeFanIn is the same for runs larger than a flush. Their merge keeps the disk
+	// busy for long, and needs room for a second copy of most of the store.
+	largeFanIn = 8
 	// relaxedRuns is the number of disk runs up to which merges take their time.
 	relaxedRuns = 16
 	// minDeletions is the number of deletions below which they are left alone.
@@ -17,16 +20,17 @@ const (
 	minRewrittenBytes = 1 << 20
 )
 
-// similarRuns returns at least fanIn consecutive runs, none of them busy or
+// similarRuns returns enough consecutive runs for a merge, none of them busy or
 // much larger than all those before it, or nil.
-func similarRuns(runs []*run, busy map[*run]bool) []*run {
+func (s *store) similarRuns(runs []*run) []*run {
+	largeBytes := 2 * s.memoryBytes / flushShare
 	for from := range runs {
 		to, largest := from, runs[from].bytes
-		for to < len(runs) && !busy[runs[to]] && runs[to].bytes <= 2*largest {
+		for to < len(runs) && !s.merging[runs[to]] && runs[to].bytes <= 2*largest {
 			largest = max(largest, runs[to].bytes)
 			to++
 		}
-		if to-from >= fanIn {
+		if to-from >= largeFanIn || to-from >= fanIn && largest <= largeBytes {
 			return runs[from:to]
 		}
 	}
@@ -53,7 +57,7 @@ func rewrittenBytes(runs []*run) (bytes int) {
 // space and slows listings down.
 func (s *store) dueRuns() []*run {
 	disk := s.view.Load().disk
-	runs, total := similarRuns(disk, s.merging), measure(disk)
+	runs, total := s.similarRuns(disk), measure(disk)
 	littered := total.deletions > max(minDeletions, total.changes/5) || rewrittenBytes(disk) > max(minRewrittenBytes, total.bytes/3)
 	stuck := runs == nil && len(disk) >= maxDiskRuns
 	if len(s.merging) == 0 && (littered || stuck) {

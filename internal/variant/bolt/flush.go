@@ -46,7 +46,7 @@ func (s *store) nextRecentJob() func() error {
 	if due && len(v.disk) < maxDiskRuns {
 		return func() error { return s.flush(v) }
 	}
-	if runs := similarRuns(v.recent, nil); runs != nil {
+	if runs := s.similarRuns(v.recent); runs != nil {
 		return func() error { return s.mergeRecent(runs) }
 	}
 	return nil
