@@ -61,15 +61,16 @@ a higher --cells adds cells to it.`,
 
 // addFlags adds those that import has too.
 func (o *upOptions) addFlags(command *cobra.Command) {
-	o.executorMemory = 2 << 30
+	usual := cluster.DefaultPlan()
+	o.executorMemory = usual.ExecutorMemory
 	o.flags = command.Flags()
 	o.flags.StringVar(&o.dir, "dir", "", "the folder for keys, data and logs")
-	o.flags.IntVar(&o.shape.Gateways, "gateways", 3, "the gateways of each cell")
-	o.flags.IntVar(&o.shape.Standbys, "standbys", 6, "the standbys of each cell")
-	o.flags.StringSliceVar(&o.shape.Variants, "variants", []string{"pebble", "bolt", "sqlite"}, "the variants, dealt to the executors in turn")
+	o.flags.IntVar(&o.shape.Gateways, "gateways", usual.Gateways, "the gateways of each cell")
+	o.flags.IntVar(&o.shape.Standbys, "standbys", usual.Standbys, "the standbys of each cell")
+	o.flags.StringSliceVar(&o.shape.Variants, "variants", usual.Variants, "the variants, dealt to the executors in turn; three have a seat")
 	o.flags.Var(&o.executorMemory, "executor-memory", "the memory of each executor")
 	o.flags.IntVar(&o.ratedLoad, "rated-load", 0, "each cell's rated operations a second (default 4,000 a core, shared among the cells)")
-	o.flags.DurationVar(&o.rotateEvery, "rotate-every", 0, "the mean time between rotations of a healthy active (default never)")
+	o.flags.DurationVar(&o.rotateEvery, "rotate-every", usual.RotateEvery, "the mean time between rotations of a healthy active; 0 turns them off")
 	command.MarkFlagRequired("dir")
 }
 
@@ -139,7 +140,7 @@ func (o *upOptions) layOut(path string) (*cluster.Layout, error) {
 		if fresh || o.flags.Changed("executor-memory") {
 			cell.ExecutorMemory = o.executorMemory
 		}
-		if o.flags.Changed("rotate-every") {
+		if fresh || o.flags.Changed("rotate-every") {
 			cell.RotateEvery = o.rotateEvery
 		}
 		if fresh || o.flags.Changed("rated-load") {

@@ -44,11 +44,11 @@ type Host struct {
 // RatedLoadPerCore is in operations a second.
 const RatedLoadPerCore = 4000
 
-// DefaultPlan has every setting that a cluster file may leave out.
+// DefaultPlan has every setting that a cluster file, or the flags of "up", may leave out.
 func DefaultPlan() *Plan {
 	return &Plan{
-		Shape:          Shape{Cells: 1, Gateways: 3, Standbys: 6, Variants: []string{"pebble", "bolt", "sqlite"}},
-		ExecutorMemory: 2 << 30, FirstPort: 7000,
+		Shape:          Shape{Cells: 1, Gateways: 3, Standbys: 6, Variants: []string{"pebble", "bolt", "sqlite", "badger"}},
+		ExecutorMemory: 2 << 30, RotateEvery: 24 * time.Hour, FirstPort: 7000,
 	}
 }
 
