@@ -65,6 +65,19 @@ func TestOnlyTakenPortsMove(t *testing.T) {
 	}
 }
 
+// Drawn blindly, so many ports would coincide some eight times.
+func TestClustersThatHaveYetToStartShareNoPort(t *testing.T) {
+	chosen := map[string]bool{}
+	for range 10 {
+		for _, address := range twoCells(t).listeners() {
+			if chosen[*address] {
+				t.Errorf("%s was chosen twice", *address)
+			}
+			chosen[*address] = true
+		}
+	}
+}
+
 func TestOnlyTheTwoEndsOfALinkKnowItsPass(t *testing.T) {
 	holders := map[string]int{}
 	for range 2 {

@@ -8,6 +8,8 @@ import (
 	"net"
 	"slices"
 
+	"golang.org/x/sys/unix"
+
 	"ledgerline/internal/node"
 	"ledgerline/internal/wire"
 	"ledgerline/meta"
@@ -97,10 +99,12 @@ func (l *Layout) ChoosePorts() error {
 	for _, address := range l.listeners() {
 		if *address == "" || !hold(*address) {
 			wanting = append(wanting, address)
+		} else {
+			claim(*address)
 		}
 	}
 	for _, offset := range rand.Perm(lastPort - firstPort + 1) {
-		if address := fmt.Sprintf("127.0.0.1:%d", firstPort+offset); len(wanting) > 0 && hold(address) {
+		if address := fmt.Sprintf("127.0.0.1:%d", firstPort+offset); len(wanting) > 0 && claim(address) && hold(address) {
 			*wanting[0], wanting = address, wanting[1:]
 		}
 	}
@@ -108,6 +112,20 @@ func (l *Layout) ChoosePorts() error {
 		return errors.New("too few loopback ports are free")
 	}
 	return nil
+}
+
+// claim reports whether no cluster on this machine has chosen an address, and
+// marks it as chosen until this process ends. A node listens only while it runs,
+// so its port looks free before it starts and whenever it is down.
+func claim(address string) bool {
+	mark, err := unix.Socket(unix.AF_UNIX, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return true // a cluster that cannot claim its ports may still use them
+	}
+	if err = unix.Bind(mark, &unix.SockaddrUnix{Name: "@ledgerline/" + address}); err != nil {
+		unix.Close(mark)
+	}
+	return err != unix.EADDRINUSE
 }
 
 func (l *Layout) listeners() (addresses []*string) {

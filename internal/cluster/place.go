@@ -9,6 +9,7 @@ import (
 	"strconv"
 
 	"ledgerline/internal/node"
+	"ledgerline/internal/wire"
 )
 
 // weights are the shares of a machine that nodes take, as Place reckons them.
@@ -143,7 +144,29 @@ func (p *placer) risk(c *Cell, n *Node, h *Host) []int {
 	// All of a variant's copies on one machine are worse than two variants on
 	// one, since the judge keeps seats apart but cannot conjure a standby.
 	allHere := twinsHere > 0 && twinsElsewhere == 0
-	return []int{count(allHere), min(rivalsHere, 1), twinsHere, twinsInSite}
+	return []int{count(allHere), min(rivalsHere, 1), count(crowds(c, n, h)), twinsHere, twinsInSite}
+}
+
+// crowds reports whether, with n on h, its variant and two others would have
+// only two machines between them. If those three were seated, two would share.
+func crowds(c *Cell, n *Node, h *Host) bool {
+	machines := map[string][]string{n.Variant: {h.Name}}
+	for _, other := range c.Nodes {
+		if other.ID != n.ID && other.Kind == node.Executor && other.Machine != "" {
+			machines[other.Variant] = append(machines[other.Variant], other.Machine)
+		}
+	}
+	for first := range machines {
+		for second := range machines {
+			if n.Kind == node.Executor && first < second && first != n.Variant && second != n.Variant {
+				all := slices.Concat(machines[n.Variant], machines[first], machines[second])
+				if slices.Sort(all); len(slices.Compact(all)) < wire.SeatCount {
+					return true
+				}
+			}
+		}
+	}
+	return false
 }
 
 // burden decides among machines of equal risk.

@@ -57,28 +57,76 @@ func harms(l *Layout) []string {
 	return slices.DeleteFunc(l.Warnings(), func(w string) bool { return !strings.HasPrefix(w, "without") })
 }
 
-func TestNoMachineOrSiteIsNeeded(t *testing.T) {
-	for _, cells := range []int{1, 2, 8} {
-		for _, sites := range []int{0, 3} {
-			for machines := 3; machines <= 18; machines++ {
-				t.Run(fmt.Sprint(cells, " cells, ", sites, " sites, ", machines, " machines"), func(t *testing.T) {
-					layout, steps := arrive(t, planOf(machines, sites, cells), nil)
-					if harms := harms(layout); steps != 1 || len(harms) > 0 {
-						t.Errorf("after %d steps: %q", steps, harms)
+// expectSeatsCanPart demands copies on three machines of whichever three variants
+// have the seats, since a relief moves a seat only within its variant.
+func expectSeatsCanPart(t *testing.T, l *Layout) {
+	t.Helper()
+	for _, c := range l.Cells {
+		executors := slices.DeleteFunc(slices.Clone(c.Nodes), func(n Node) bool { return n.Kind != node.Executor })
+		canPart := map[string]bool{}
+		for _, x := range executors {
+			for _, y := range executors {
+				for _, z := range executors {
+					if seated := x.Variant + " " + y.Variant + " " + z.Variant; x.Variant < y.Variant && y.Variant < z.Variant {
+						canPart[seated] = canPart[seated] || x.Machine != y.Machine && y.Machine != z.Machine && z.Machine != x.Machine
 					}
-					if warnings := layout.Warnings(); (machines >= 9 || machines >= 6 && sites == 0) && len(warnings) > 0 {
-						t.Error(warnings)
-					}
-					grown, _ := arrive(t, planOf(machines+3, sites, cells), layout)
-					drained := planOf(machines+3, sites, cells)
-					drained.Hosts[0].Drain, drained.Hosts[1].Drain = true, true
-					last, _ := arrive(t, drained, grown)
-					if left, harms := last.nodesOn("host0"), harms(last); len(left)+len(harms) > 0 {
-						t.Errorf("after draining, %d nodes are left, and: %q", len(left), harms)
-					}
-				})
+				}
 			}
 		}
+		for seated, can := range canPart {
+			if !can {
+				t.Errorf("in %s, seats of %s must share a machine", c.Name, seated)
+			}
+		}
+	}
+}
+
+func TestNoMachineOrSiteIsNeeded(t *testing.T) {
+	for _, variants := range []int{3, 4} {
+		for _, cells := range []int{1, 2, 8} {
+			for _, sites := range []int{0, 3} {
+				for machines := 3; machines <= 18; machines++ {
+					t.Run(fmt.Sprint(variants, " variants, ", cells, " cells, ", sites, " sites, ", machines, " machines"), func(t *testing.T) {
+						growAndDrain(t, machines, func(machines int) *Plan {
+							p := planOf(machines, sites, cells)
+							p.Variants = p.Variants[:variants]
+							return p
+						})
+					})
+				}
+			}
+		}
+	}
+}
+
+func growAndDrain(t *testing.T, machines int, planFor func(machines int) *Plan) {
+	p := planFor(machines)
+	layout, steps := arrive(t, p, nil)
+	if harms := harms(layout); steps != 1 || len(harms) > 0 {
+		t.Errorf("after %d steps: %q", steps, harms)
+	}
+	if warnings := layout.Warnings(); (machines >= 9 || machines >= 2*len(p.Variants) && p.Hosts[0].Site == "") && len(warnings) > 0 {
+		t.Error(warnings)
+	}
+	expectSeatsCanPart(t, layout)
+	grown, _ := arrive(t, planFor(machines+3), layout)
+	drained := planFor(machines + 3)
+	drained.Hosts[0].Drain, drained.Hosts[1].Drain = true, true
+	last, _ := arrive(t, drained, grown)
+	if left, harms := last.nodesOn("host0"), harms(last); len(left)+len(harms) > 0 {
+		t.Errorf("after draining, %d nodes are left, and: %q", len(left), harms)
+	}
+	expectSeatsCanPart(t, last)
+}
+
+func TestThreeMachinesKeepSeatsApartInAnyPool(t *testing.T) {
+	for standbys := 3; standbys <= 9; standbys++ {
+		t.Run(fmt.Sprint(standbys, " standbys"), func(t *testing.T) {
+			p := planOf(3, 0, 1)
+			p.Standbys = standbys
+			layout, _ := arrive(t, p, nil)
+			expectSeatsCanPart(t, layout)
+		})
 	}
 }
 
@@ -106,13 +154,13 @@ func TestTwoSitesGetAWarning(t *testing.T) {
 }
 
 func TestRolesAreKept(t *testing.T) {
-	p := planOf(6, 0, 1)
+	p := planOf(8, 0, 1)
 	for i, variant := range p.Variants {
-		p.Hosts[i].Roles, p.Hosts[3+i].Roles = []string{variant}, []string{"monitor", "gateway"}
+		p.Hosts[i].Roles, p.Hosts[4+i].Roles = []string{variant}, []string{"monitor", "gateway"}
 	}
 	layout, _ := arrive(t, p, nil)
 	for _, n := range layout.Cells[0].Nodes {
-		if i := slices.Index(p.Variants, n.Variant); n.Kind == node.Executor && n.Machine != p.Hosts[i].Name || i < 0 && n.Machine < "host3" {
+		if i := slices.Index(p.Variants, n.Variant); n.Kind == node.Executor && n.Machine != p.Hosts[i].Name || i < 0 && n.Machine < "host4" {
 			t.Errorf("%s is on %s", n.ID, n.Machine)
 		}
 	}
