@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"cmp"
 	"slices"
 
 	"ledgerline/internal/node"
@@ -33,7 +34,9 @@ func (j *Judge) relieve(c *wire.Control) {
 func (j *Judge) nextRelief(c *wire.Control) (int, *wire.Seat) {
 	seats := j.state.Seats[:wire.SeatCount]
 	for i, seat := range seats {
-		if successor := j.successor(c, seats, i, seat.Variant); successor != nil && j.outdated(seat.Executor) {
+		// A small pool may hold no second copy of the seat's variant, but one of the unseated.
+		successor := cmp.Or(j.successor(c, seats, i, seat.Variant), j.successor(c, seats, i, ""))
+		if successor != nil && j.outdated(seat.Executor) {
 			return i, successor
 		}
 	}

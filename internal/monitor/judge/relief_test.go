@@ -3,6 +3,7 @@ package judge
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"ledgerline/internal/node"
 	"ledgerline/internal/wire"
@@ -67,5 +68,20 @@ func TestAnOutdatedActiveWaitsForItsStandbys(t *testing.T) {
 	c.puppets[0].outdated, c.puppets[3].outdated = true, true
 	c.expectSeats(t, "a1 b1 c1", 0)
 	c.puppets[3].outdated = false
+	c.expectSeats(t, "a2 b1 c1", 1)
+}
+
+func TestAnOutdatedOnlyCopyGivesWayToTheUnseatedVariant(t *testing.T) {
+	c := spread("a1@x b1@x c1@x d1@x")
+	c.run(node.Second)
+	c.puppets[0].outdated = true
+	c.expectSeats(t, "d1 b1 c1", 1)
+}
+
+func TestARotationThatCannotBeginHoldsUpNoRelief(t *testing.T) {
+	c := spread("a1@x b1@x c1@x a2@x")
+	c.judge.cell.RotateEvery = time.Second
+	c.expectSeats(t, "a1 b1 c1", 0)
+	c.puppets[0].outdated = true
 	c.expectSeats(t, "a2 b1 c1", 1)
 }

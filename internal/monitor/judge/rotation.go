@@ -34,14 +34,15 @@ func (j *Judge) rotate(c *wire.Control) {
 	if !calm || j.voting() < wire.SeatCount {
 		return
 	}
-	if j.rotation.dueAt == 0 || j.now < j.rotation.dueAt {
-		j.relieve(c)
-		return
+	if j.rotation.dueAt != 0 && j.now >= j.rotation.dueAt {
+		i := j.seatToRotate()
+		if successor := j.spareSuccessor(c, i); successor != nil {
+			j.beginRotation(c, i, successor)
+			return
+		}
 	}
-	i := j.seatToRotate()
-	if successor := j.spareSuccessor(c, i); successor != nil {
-		j.beginRotation(c, i, successor)
-	}
+	// A rotation may wait for a spare standby for ever, and must not hold up an upgrade.
+	j.relieve(c)
 }
 
 func (j *Judge) beginRotation(c *wire.Control, i int, successor *wire.Seat) {
