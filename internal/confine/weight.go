@@ -10,25 +10,23 @@ import (
 
 // The shares that may be missing, as an operator reads them.
 const (
-	sharesNotAsked  = "equal shares of the processor (needs --equal-shares)"
-	sharesNotKnown  = "equal shares of the processor (needs Linux's autogroups, and the root of cgroup v1's cpu)"
-	sharesOfTheDisk = "equal shares of the disk's bandwidth (not implemented)"
+	sharesNotAsked = "equal shares of the processor (needs --equal-shares)"
+	sharesNotKnown = "equal shares of the processor (needs Linux's autogroups, and the root of cgroup v1's cpu)"
 )
 
-// MissingShares lists what one program can take from its neighbours, if each has
-// a session of its own or if none has.
+// MissingShares says why one program can take the processor from its neighbours, if
+// it can, given that each has a session of its own or that none has.
 //
 // Linux can divide a busy processor equally among sessions, however many threads
-// each keeps running. That is a weight and no cap, and it needs no rights. Nothing
-// as plain divides a disk.
+// each keeps running. That is a weight and no cap, and it needs no rights.
 func MissingShares(ownSessions bool) []string {
 	switch {
 	case !ownSessions:
-		return []string{sharesNotAsked, sharesOfTheDisk}
+		return []string{sharesNotAsked}
 	case !sessionsAreWeighed():
-		return []string{sharesNotKnown, sharesOfTheDisk}
+		return []string{sharesNotKnown}
 	}
-	return []string{sharesOfTheDisk}
+	return nil
 }
 
 // sessionsAreWeighed says no when in doubt. The kernel ignores the sessions of

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -217,7 +218,8 @@ func TestEqualSharesGiveEveryNodeASession(t *testing.T) {
 				t.Errorf("with equal shares %v, %s is process %d in session %d: %v", equal, id, pid, session, err)
 			}
 		}
-		if said := m.after("e1", nil).Unconfined; !slices.Equal(said[len(said)-len(confine.MissingShares(equal)):], confine.MissingShares(equal)) {
+		said := slices.DeleteFunc(slices.Clone(m.after("e1", nil).Unconfined), func(measure string) bool { return !strings.Contains(measure, "shares") })
+		if !slices.Equal(said, confine.MissingShares(equal)) {
 			t.Errorf("with equal shares %v, it is said to lack %q", equal, said)
 		}
 	}
