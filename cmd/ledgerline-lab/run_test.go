@@ -40,7 +40,7 @@ func TestRunLoadsAFreshCellAndCleansUp(t *testing.T) {
 		}
 	}
 	if r.Seed != 9 || r.Sessions != 50 || len(r.Events) == 0 || r.CheckedBy["load"] == 0 || r.CheckedBy["read_back"] == 0 ||
-		len(r.Cores.ByVariant) < 3 || len(r.BytesPerFile.ByVariant) < 3 {
+		len(r.Cores.ByVariant) != 4 || len(r.BytesPerFile.ByVariant) != 4 {
 		t.Errorf("the report is incomplete:\n%s", &progress)
 	}
 	if left, _ := os.ReadDir(temporary); len(left) > 0 {

@@ -52,7 +52,7 @@ type Account struct {
 	// Restore is the worst of the incidents'; it may be Never.
 	Restore time.Duration
 	// Violations are false ejections, honest nodes judged to have lied, and
-	// seats shared by one variant.
+	// seats shared by one variant or held by a quarantined one.
 	Violations []string
 	// SlowRestores are the ejections after which P5 was missed. They are broken
 	// promises if a standby was there to take the seat.
@@ -137,12 +137,19 @@ func (b *book) observeSeats(s Status) {
 	holder := map[string]string{}
 	for _, n := range s.With("active") {
 		if other, taken := holder[n.Variant]; taken {
-			text := fmt.Sprintf("%s and %s, both of variant %s, held seats at once", other, n.ID, n.Variant)
-			if !slices.Contains(b.violations, text) {
-				b.violations = append(b.violations, text)
-			}
+			b.violate("%s and %s, both of variant %s, held seats at once", other, n.ID, n.Variant)
+		}
+		if n.Variant == s.Quarantined {
+			b.violate("%s held a seat while its variant %s was in quarantine", n.ID, n.Variant)
 		}
 		holder[n.Variant] = n.ID
+	}
+}
+
+// violate records a violation once, however many statuses show it.
+func (b *book) violate(format string, args ...any) {
+	if text := fmt.Sprintf(format, args...); !slices.Contains(b.violations, text) {
+		b.violations = append(b.violations, text)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"ledgerline/client"
 	"ledgerline/internal/fault"
+	"ledgerline/internal/lab/workload"
 )
 
 // script feeds a book faults and statuses at times in milliseconds.
@@ -97,6 +98,8 @@ func TestAccount(t *testing.T) {
 			s.voting(300, 3)
 		}, 1, 200 * time.Millisecond, "false ejection: e2"},
 		{"one variant holds two seats", func(s *script) { s.status.Nodes[1].Variant = "a"; s.voting(100, 3) }, 0, 0, "held seats at once"},
+		{"a quarantine disturbs nothing", func(s *script) { s.status.Quarantined = "d"; s.voting(100, 3) }, 0, 0, ""},
+		{"unless its variant has a seat", func(s *script) { s.status.Quarantined = "a"; s.voting(100, 3) }, 0, 0, "in quarantine"},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			s := newScript()
@@ -109,4 +112,27 @@ func TestAccount(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAFaultFindsAVariantThatHasNoSeat(t *testing.T) {
+	s := Status{Nodes: []Node{
+		{ID: "e1", Role: "active", Variant: "a"}, {ID: "e2", Role: "active", Variant: "b"}, {ID: "e3", Role: "active", Variant: "c"},
+		{ID: "e4", Role: "standby", Variant: "d"}, {ID: "e5", Role: "standby", Variant: "a"},
+	}}
+	expect := func(variant, want string) {
+		t.Helper()
+		f, got := Of(Lie, workload.Active), ""
+		f.Variant = variant
+		for _, n := range f.candidates(s) {
+			got += n.ID
+		}
+		if got != want {
+			t.Errorf("a fault on an active of variant %q may befall %q; want %q", variant, got, want)
+		}
+	}
+	expect("", "e1e2e3")
+	expect("a", "e1")
+	expect("d", "e4")
+	s.Nodes[0].Role = "down" // its successor is worth waiting for
+	expect("a", "")
 }

@@ -60,7 +60,7 @@ func (c *Cell) copyOf(in *Incident) string {
 // snapshot freezes the victim for the copy, which is then one that a crash
 // could have left.
 func (c *Cell) snapshot(in *Incident) error {
-	signal(syscall.SIGSTOP, in.Victim.PID)
+	halt(in.Victim.PID, true)
 	defer signal(syscall.SIGCONT, in.Victim.PID)
 	return run("cp", "-a", in.Victim.Dir+"/.", c.copyOf(in))
 }

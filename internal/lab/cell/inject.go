@@ -89,9 +89,8 @@ func (c *Cell) choose(ctx context.Context, f Fault) (victim Node, err error) {
 	draw := func(s Status) bool {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		fit := slices.DeleteFunc(slices.Clone(s.Nodes), func(n Node) bool {
-			fits := n.ID == f.Node || f.Node == "" && n.Role == roles[f.Target] && (f.Variant == "" || n.Variant == f.Variant)
-			return !fits || !c.up.owns(n.PID) || f.Kind == PowerLoss && c.volumeOf(n) == nil
+		fit := slices.DeleteFunc(f.candidates(s), func(n Node) bool {
+			return !c.up.owns(n.PID) || f.Kind == PowerLoss && c.volumeOf(n) == nil
 		})
 		if well := slices.DeleteFunc(slices.Clone(fit), c.book.afflicted); len(well) > 0 {
 			fit = well
@@ -112,6 +111,19 @@ func (c *Cell) choose(ctx context.Context, f Fault) (victim Node, err error) {
 	return victim, nil
 }
 
+// candidates returns the nodes that fit f. A variant in reserve or in quarantine
+// has no active to wait for, so a fault that is meant for one befalls a standby.
+func (f Fault) candidates(s Status) []Node {
+	role, actives := roles[f.Target], s.With("active")
+	seated := slices.ContainsFunc(actives, func(n Node) bool { return n.Variant == f.Variant })
+	if f.Target == workload.Active && f.Variant != "" && !seated && len(actives) == 3 {
+		role = "standby"
+	}
+	return slices.DeleteFunc(slices.Clone(s.Nodes), func(n Node) bool {
+		return n.ID != f.Node && (f.Node != "" || n.Role != role || f.Variant != "" && n.Variant != f.Variant)
+	})
+}
+
 func (c *Cell) strike(in *Incident) error {
 	switch in.Kind {
 	case Kill:
@@ -125,7 +137,7 @@ func (c *Cell) strike(in *Incident) error {
 		return nil
 	case Pause:
 		c.tookEffect(in)
-		signal(syscall.SIGSTOP, in.Victim.PID)
+		halt(in.Victim.PID, false)
 		return nil
 	case WipeDisk:
 		return c.restartAfter(in, in.Victim.PID, func() error { return empty(in.Victim.Dir) })
@@ -147,7 +159,7 @@ func (c *Cell) strike(in *Incident) error {
 // kills it. The other way round would race the warden's restart.
 func (c *Cell) restartAfter(in *Incident, pid int, change func() error) error {
 	c.tookEffect(in)
-	signal(syscall.SIGSTOP, pid)
+	halt(pid, in.Kind != PowerLoss) // a cut of power waits for no sync
 	defer signal(syscall.SIGKILL, pid)
 	return change()
 }

@@ -15,6 +15,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/prometheus/procfs"
+
 	"ledgerline/internal/fault/control"
 )
 
@@ -129,6 +131,28 @@ func alive(pid int) bool {
 func signal(sig syscall.Signal, pids ...int) {
 	for _, pid := range pids {
 		_ = syscall.Kill(pid, sig)
+	}
+}
+
+// haltLimit is for a thread that a slow disk holds in the kernel.
+const haltLimit = 5 * time.Second
+
+// halt stops a process, and waits until some of its threads have stopped, or all.
+// On a busy machine they all run on until the one that takes the signal has its
+// turn. After that, the others only finish the system calls that they are in.
+func halt(pid int, all bool) {
+	signal(syscall.SIGSTOP, pid)
+	for began := time.Now(); time.Since(began) < haltLimit; time.Sleep(time.Millisecond) {
+		threads, _ := procfs.AllThreads(pid)
+		running := 0
+		for _, thread := range threads {
+			if stat, err := thread.Stat(); err == nil && stat.State != "T" && stat.State != "Z" {
+				running++
+			}
+		}
+		if running == 0 || !all && running < len(threads) {
+			return
+		}
 	}
 }
 
