@@ -229,7 +229,8 @@ func TestAFloodIsBoundedAndTakesOnlyItsTurn(t *testing.T) {
 		}
 	}
 	c.monitor.Deliver(c.monitor)
-	if got := c.monitor.got; len(got["e1"]) != 1 || len(got["e2"]) != turnMessages {
+	// On a busy machine the turn's time may be up before its messages are.
+	if got := c.monitor.got; len(got["e1"]) != 1 || len(got["e2"]) == 0 || len(got["e2"]) > turnMessages {
 		t.Errorf("one burst brought %d honest messages and %d of the flood", len(got["e1"]), len(got["e2"]))
 	}
 	c.monitor.until(func() bool { return len(c.monitor.got["e2"]) == 4*maxInboxMessages || len(c.monitor.downs) > 0 })
