@@ -194,8 +194,9 @@ func TestLiarCannotPoisonBackup(t *testing.T) {
 	a := start(t, setup{}).fillArchive()
 	file := filepath.Join(t.TempDir(), "backup")
 	var lies []int
+	liars := a.actives()[0].Variant // only a seated one makes checkpoints
 	for _, kind := range []fault.Kind{fault.CorruptRanges, fault.CorruptCheckpoints} {
-		lie := cell.InEveryCopy(kind, "pebble")
+		lie := cell.InEveryCopy(kind, liars)
 		lie.Forged = true
 		lies = append(lies, a.inject(lie))
 	}

@@ -23,12 +23,11 @@ func TestLargeRepliesDisturbNobodyElse(t *testing.T) {
 		for range 16_000 { // within an ordinary user's quota
 			burst.Add(1)
 			flooder.Go(&meta.Request{Op: meta.OpGetXattr, Path: "big", Name: "k"}, func(_ *meta.Reply, err error) {
-				if defer_ := burst.Done; err == nil {
+				defer burst.Done()
+				if err == nil {
 					answered.Add(1)
-					defer_()
 				} else {
 					failed.Add(1)
-					defer_()
 				}
 			})
 		}

@@ -174,9 +174,14 @@ func TestOneClockCannotPushWallTime(t *testing.T) {
 }
 
 func TestRandomFaults(t *testing.T) {
-	r := start(t, setup{volumes: *soak})
-	duration, began := form(20*time.Second, 5*time.Minute), time.Now()
-	r.must(r.Play(t.Context(), began, r.RandomFaults(duration)))
-	time.Sleep(time.Until(began.Add(duration)))
-	r.serve()
+	t.Parallel()
+	for name, variants := range pools {
+		t.Run(name, func(t *testing.T) {
+			r := start(t, setup{up: variants, volumes: *soak})
+			duration, began := form(20*time.Second, 5*time.Minute), time.Now()
+			r.must(r.Play(t.Context(), began, r.RandomFaults(duration)))
+			time.Sleep(time.Until(began.Add(duration)))
+			r.serve()
+		})
+	}
 }

@@ -125,9 +125,10 @@ func TestSecondFaultDuringARebuild(t *testing.T) {
 	for range form(1, 5) {
 		actives := r.actives()
 		r.age()
-		r.replace(cell.On(cell.Lie, actives[0].ID), "wrong")
-		// A slow network draws the rebuild out.
+		// A slow network draws the rebuild out. It comes first, or a small rebuild could end before it.
 		slow := r.inject(cell.On(fault.Dawdle, actives[0].ID).By(shortPause))
+		r.awaitEffect(slow)
+		r.replace(cell.On(cell.Lie, actives[0].ID), "wrong")
 		r.await("the rebuild", func(s cell.Status) bool { return s.Node(actives[0].ID).Resync != nil })
 		r.replace(cell.On(cell.Kill, actives[1].ID), "dead")
 		r.heal(slow)

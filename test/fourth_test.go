@@ -10,8 +10,6 @@ import (
 	"ledgerline/meta"
 )
 
-var fourVariants = setup{up: []string{"--variants", "pebble,bolt,sqlite,badger"}}
-
 func hasVariant(nodes []cell.Node, variant string) bool {
 	return slices.ContainsFunc(nodes, func(n cell.Node) bool { return n.Variant == variant })
 }
@@ -39,12 +37,8 @@ func (r *rig) unseat(kind fault.Kind, variant, wantUnseated, wantQuarantined str
 }
 
 func TestALiarsSeatGoesToTheUnseatedVariant(t *testing.T) {
-	r := start(t, fourVariants)
-	liars := r.Status().Variants()
-	if liars[0] == r.unseated() {
-		slices.Reverse(liars)
-	}
-	for _, liar := range liars {
+	r := start(t, setup{})
+	for _, liar := range r.variantsInTurn() {
 		r.unseat(cell.Lie, liar, liar, "")
 		r.serve()
 	}
@@ -52,7 +46,7 @@ func TestALiarsSeatGoesToTheUnseatedVariant(t *testing.T) {
 }
 
 func TestWrongTwiceIsQuarantinedUntilPardoned(t *testing.T) {
-	r := start(t, fourVariants)
+	r := start(t, setup{})
 	liar, spare := r.actives()[0].Variant, r.unseated()
 	r.unseat(cell.Lie, liar, liar, "")
 	r.unseat(cell.Kill, spare, spare, "")
@@ -77,7 +71,7 @@ func TestRepeatedPoisonLeavesThreeWayVoting(t *testing.T) {
 	t.Parallel()
 	for _, op := range []meta.Op{meta.OpSetAttr, meta.OpStat} {
 		t.Run(op.String(), func(t *testing.T) {
-			r := start(t, fourVariants)
+			r := start(t, setup{})
 			r.do(meta.Request{Op: meta.OpCreate, Path: "poison"})
 			victim := r.actives()[0]
 			bug := cell.InEveryCopy(fault.CrashOnRequest, victim.Variant)

@@ -15,7 +15,7 @@ import (
 func TestEachVariantLiesFirst(t *testing.T) {
 	r := start(t, setup{})
 	var liars []string
-	for _, variant := range r.Status().Variants() {
+	for _, variant := range r.variantsInTurn() {
 		liar := r.one("active", variant)
 		var delays []int
 		for _, honest := range r.actives() {
@@ -81,8 +81,9 @@ func TestTieWaitsForAStandby(t *testing.T) {
 	r.expectEjectedOnly(actives[0].ID, actives[1].ID)
 }
 
+// With no variant in reserve, one liar succeeds another until none is left.
 func TestEveryCopyOfAVariantLies(t *testing.T) {
-	r := start(t, setup{})
+	r := start(t, setup{up: threeVariants})
 	variants := r.Status().Variants()
 	liars, honest := variants[int(*seed)%len(variants)], variants[int(*seed+1)%len(variants)]
 	wiped := r.one("standby", honest)
@@ -109,7 +110,8 @@ func TestEveryCopyOfAVariantLies(t *testing.T) {
 	}
 }
 
-// seat makes a standby active, by killing the other copies of its variant.
+// seat makes a standby active, by killing the other copies of its variant. That
+// takes a cell of three variants.
 func (r *rig) seat(standby cell.Node) {
 	r.Helper()
 	var absences []int
@@ -125,8 +127,9 @@ func (r *rig) seat(standby cell.Node) {
 	r.heal(absences...)
 }
 
+// The successor has the same bug, and survives only if it never executes the request.
 func TestRequestCrashesOneProcess(t *testing.T) {
-	r := start(t, setup{})
+	r := start(t, setup{up: threeVariants})
 	for i, request := range []meta.Request{{Op: meta.OpCreate, Path: "poison"}, {Op: meta.OpStat, Path: "poison"}} {
 		before := r.awaitWhole()
 		victim := before.With("active")[i]

@@ -28,15 +28,11 @@ func TestWipedStandbyCatchesUpWithWrites(t *testing.T) {
 
 // The standby then takes a seat, where the final reading of every file would outvote it.
 func TestResyncSurvivesACrash(t *testing.T) {
-	r := start(t, setup{load: drill.Load{Files: form(20_000, 1_000_000)}})
+	r := start(t, setup{up: threeVariants, load: drill.Load{Files: form(20_000, 1_000_000)}})
 	r.age()
 	for _, variant := range form(r.Status().Variants()[:1], r.Status().Variants()) {
 		standby := r.one("standby", variant)
-		r.inject(cell.On(cell.WipeDisk, standby.ID))
-		r.await("the resync", func(s cell.Status) bool {
-			now := s.Node(standby.ID)
-			return now.PID != standby.PID && now.Resync != nil && now.Resync.Records >= form[uint64](0, 100_000)
-		})
+		r.wipeUntilCopying(standby.ID, form[uint64](0, 100_000))
 		r.awaitRestart(r.inject(cell.On(cell.Kill, standby.ID)))
 		r.seat(standby)
 	}
@@ -64,8 +60,8 @@ func TestLastVariantIsNotBelievedAlone(t *testing.T) {
 	r.serve()
 }
 
-// Only a forger must be judged: bytes that it did not sign are no evidence that
-// the monitor could tell from a liar's slander.
+// A forger must be judged at once. Bytes that it did not sign are no evidence
+// that the monitor could tell from a liar's slander, until two variants have had some.
 func TestCorruptServingIsRejected(t *testing.T) {
 	t.Parallel()
 	for name, setting := range map[string]fault.Setting{
@@ -76,7 +72,7 @@ func TestCorruptServingIsRejected(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := start(t, setup{})
-			variant := r.Status().Variants()[0]
+			variant := r.actives()[0].Variant // only a seated one makes checkpoints
 			serving := r.inject(cell.Fault{Setting: setting, Variant: variant})
 			if setting.Kind == fault.CorruptRanges {
 				r.resyncUntilStruck(serving, variant)

@@ -47,7 +47,13 @@ type setup struct {
 	load    drill.Load
 }
 
-var noStandbys = setup{up: []string{"--standbys", "0"}}
+var (
+	noStandbys = setup{up: []string{"--standbys", "0"}}
+	// threeVariants leaves no variant in reserve, so that every successor is of its predecessor's.
+	threeVariants = []string{"--variants", "pebble,bolt,sqlite"}
+	// pools are the flags for the tests that run on both.
+	pools = map[string][]string{"three": threeVariants, "four": nil}
+)
 
 func start(t *testing.T, s setup) *rig {
 	t.Parallel()
@@ -217,9 +223,28 @@ func (r *rig) age() {
 func (r *rig) resync(id string) {
 	r.Helper()
 	r.age()
-	old := r.incident(r.inject(cell.On(cell.WipeDisk, id))).Victim
-	r.await(id+" to copy ranges", func(s cell.Status) bool { return s.Node(id).PID != old.PID && s.Node(id).Resync != nil })
-	r.await(id+" to become current", func(s cell.Status) bool { return s.Node(id).Role == "standby" || s.Node(id).Role == "active" })
+	r.wipeUntilCopying(id, 0)
+	r.await(id+" to become current", func(s cell.Status) bool { return isCurrent(s.Node(id)) })
+}
+
+func isCurrent(n cell.Node) bool { return n.Role == "standby" || n.Role == "active" }
+
+// wipeUntilCopying wipes an executor, and waits until its resync is seen to have
+// some records. A small one can pass between two statuses, and is then done again.
+func (r *rig) wipeUntilCopying(id string, records uint64) {
+	r.Helper()
+	copying := func(n cell.Node) bool { return n.Resync != nil && n.Resync.Records >= records }
+	for range 3 {
+		old := r.incident(r.inject(cell.On(cell.WipeDisk, id))).Victim
+		now := r.await(id+" to copy ranges", func(s cell.Status) bool {
+			n := s.Node(id)
+			return n.PID != old.PID && (copying(n) || isCurrent(n))
+		})
+		if copying(now.Node(id)) {
+			return
+		}
+	}
+	r.Fatalf("%s became current each time with no resync to be seen", id)
 }
 
 // serve waits until the cell has given the checker some more answers, and
@@ -271,6 +296,16 @@ func (r *rig) do(request meta.Request) *meta.Reply {
 }
 
 func (r *rig) actives() []cell.Node { return r.awaitWhole().With("active") }
+
+// variantsInTurn lists the variants so that, if each in turn loses its seat, the
+// next has one. Any three may have been seated first.
+func (r *rig) variantsInTurn() []string {
+	variants := r.Status().Variants()
+	if !hasVariant(r.actives(), variants[0]) {
+		slices.Reverse(variants)
+	}
+	return variants
+}
 
 // copiesOf returns the IDs of a variant's executors.
 func (r *rig) copiesOf(variant string) (ids []string) {

@@ -15,7 +15,7 @@ var rotating = []string{"--rotate-every", "1s"}
 
 func TestRotationKeepsThreeVotesAndEveryVariantsStandby(t *testing.T) {
 	t.Parallel()
-	for name, variants := range map[string][]string{"three": nil, "four": fourVariants.up} {
+	for name, variants := range pools {
 		t.Run(name, func(t *testing.T) {
 			r := start(t, setup{up: slices.Concat(rotating, variants)})
 			r.age()
@@ -44,7 +44,7 @@ func TestRotationKeepsThreeVotesAndEveryVariantsStandby(t *testing.T) {
 }
 
 func TestRotationLeavesTheLastStandbys(t *testing.T) {
-	r := start(t, setup{up: slices.Concat(rotating, []string{"--standbys", "3"})})
+	r := start(t, setup{up: slices.Concat(rotating, threeVariants, []string{"--standbys", "3"})})
 	time.Sleep(form(2*lateness, time.Minute))
 	admin, err := r.client.Admin("")
 	r.must(err)

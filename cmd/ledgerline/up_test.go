@@ -8,6 +8,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"ledgerline/internal/cluster"
 )
 
 // TestUpResumesAfterBeingKilled runs the real programs. The second start can
@@ -27,6 +29,11 @@ func TestUpResumesAfterBeingKilled(t *testing.T) {
 	if printed, err := ledgerline("mkdir", "/kept"); err != nil {
 		t.Fatalf("%v: %s", err, printed)
 	}
+	if layout, err := cluster.Read(filepath.Join(dir, "cluster.toml")); err != nil {
+		t.Fatal(err)
+	} else if cell := layout.Cells[0].Describe(); cell.Executors[3].Variant != "badger" || cell.RotateEvery != 24*time.Hour {
+		t.Errorf("by default the cell is %+v", cell)
+	}
 	first.Process.Kill()
 	first.Wait()
 
@@ -34,7 +41,10 @@ func TestUpResumesAfterBeingKilled(t *testing.T) {
 	if err == nil || !strings.Contains(string(printed), "another --standbys") {
 		t.Fatalf("resuming with other nodes: %v: %s", err, printed)
 	}
-	second := startUp(t, program, "--dir", dir)
+	second := startUp(t, program, "--dir", dir, "--rotate-every", "0")
+	if layout, err := cluster.Read(filepath.Join(dir, "cluster.toml")); err != nil || layout.Cells[0].RotateEvery != 0 {
+		t.Errorf("rotation was not turned off (%v)", err)
+	}
 	if printed, err := ledgerline("ls", "/"); printed != "kept\n" {
 		t.Fatalf("after resuming, ls says %q, %v", printed, err)
 	}
