@@ -44,6 +44,7 @@ func init() {
 		Long: `Run a whole cluster on this machine, in the foreground, until SIGINT or SIGTERM.
 
 Every node is its own process on free loopback ports, and is restarted if it dies.
+Of four variants three have a seat, and the other takes that of one who is ejected.
 It serves the console on loopback, and prints its address.
 DIR/client.toml is an administrator's configuration, and DIR/logs holds the logs.
 The same DIR again resumes the cluster, with the nodes and settings in DIR/cluster.toml;

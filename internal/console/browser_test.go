@@ -63,6 +63,12 @@ func TestThePageInABrowser(t *testing.T) {
 		"e2 (bolt) wrong three-way voting not yet restored", "&lt;b&gt;markup&lt;/b&gt;",
 		"e2 (accused) vote on round 42 babababa", "e1 vote on round 42 33333333", "e3 vote on round 42 33333333")
 	expect(t, "unreachable", url, "no gateway can be reached", "Unreachable", "No executor has been ejected")
+	healthy := client.CellStatus{Name: "cell-0", Voting: 3, Alarms: []string{}, Ejections: []client.Ejection{}, Nodes: []client.Node{
+		{ID: "e1", Kind: "executor", Role: "active", Variant: "pebble"}, {ID: "e2", Kind: "executor", Role: "active", Variant: "bolt"},
+		{ID: "e3", Kind: "executor", Role: "active", Variant: "sqlite"}, {ID: "e4", Kind: "executor", Role: "standby", Variant: "badger"},
+	}}
+	c.observe(began.Add(20*time.Second), &client.Status{Cells: []client.CellStatus{healthy}}, nil)
+	expect(t, "healthy", url, "Healthy 3 of 3 seats voting", "badger in reserve e4 standby current bolt no standby")
 	expect(t, "connecting", open(t, newConsole(), nil), "The cluster cannot be heard: connecting")
 }
 

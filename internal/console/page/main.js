@@ -63,8 +63,14 @@ function plots(cell, now) {
 function pool(cell) {
   const executors = cell.nodes.filter((n) => n.kind === "executor");
   return [...new Set(executors.map((n) => n.variant))].sort().map((variant) => html("div.card",
-    html("div.row", html("h3", variant), variant === cell.quarantined && html("span.tag.bad", "quarantined")),
+    html("div.row", html("h3", variant), standing(variant, cell)),
     members(executors.filter((n) => n.variant === variant && n.role !== "active"), cell)));
+}
+
+function standing(variant, cell) {
+  if (variant === cell.quarantined) return html("span.tag.bad", "quarantined");
+  const seated = withRole(cell, "active").map((n) => n.variant);
+  return seated.length === seatCount && !seated.includes(variant) && html("span.tag.third", "in reserve");
 }
 
 const members = (nodes, cell) => (nodes.length > 0 ? nodes.map((n) => member(n, cell)) : html("div.member.quiet", "no standby"));
