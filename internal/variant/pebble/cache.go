@@ -9,12 +9,7 @@ import (
 	"github.com/zeebo/xxh3"
 )
 
-const (
-	cacheShards = 256
-
-	lineBytes    = 64            // of the processor's cache
-	touchedBytes = 6 * lineBytes // at most, of one item
-)
+const cacheShards = 64
 
 // entry is what is known of a key: its value, or that it has no record.
 type entry struct {
@@ -34,6 +29,7 @@ type cache struct {
 	// later ones are pinned.
 	released atomic.Uint64
 	shards   [cacheShards]shard
+	tidied   atomic.Uint64 // counts the calls of tidy
 }
 
 func newCache(budgetBytes int) *cache {
@@ -44,14 +40,19 @@ func newCache(budgetBytes int) *cache {
 	return c
 }
 
-func (c *cache) hash(k key) uint64 {
-	seed := bits.RotateLeft64((k.number^c.seed)*0x9e3779b97f4a7c15, 29) + uint64(k.table)
+func (k key) hash(seed uint64) uint64 {
+	seed = bits.RotateLeft64((k.number^seed)*0x9e3779b97f4a7c15, 29) + uint64(k.table)
+	if k.name == "" {
+		return scatter(seed)
+	}
 	return xxh3.HashStringSeed(k.name, seed)
 }
 
+func (c *cache) hash(k key) uint64 { return k.hash(c.seed) }
+
 func (c *cache) locate(k key) (*shard, tag) {
 	h := c.hash(k)
-	return &c.shards[h%cacheShards], tagOf(h)
+	return &c.shards[h>>32%cacheShards], tagOf(h)
 }
 
 // get takes no lock when it finds the key.
@@ -69,23 +70,16 @@ func (c *cache) get(k key) (entry, bool) {
 	return hit.entry, hit.segmentID != 0
 }
 
-// change records what a round did to k, and returns a lasting copy of k's name.
-func (c *cache) change(k key, e entry, round uint64) (name string) {
+// change records what a round did to k.
+func (c *cache) change(k key, e entry, round uint64) {
 	s, t := c.locate(k)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	k, _ = s.put(k, t, e, round+1)
-	return k.name
+	s.put(k, t, e, round+1)
 }
 
-// remember keeps a derived entry, which may be evicted at any time.
-func (c *cache) remember(k key, e entry) entry {
-	s, t := c.locate(k)
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	_, e = s.put(k, t, e, 0)
-	return e
-}
+// tidy evicts and allocates for the next shard in turn, so that Apply seldom has to.
+func (c *cache) tidy() { c.shards[c.tidied.Add(1)%cacheShards].tidy() }
 
 // fill offers what the store held for k, and returns a lasting entry. released
 // must have been loaded before the store was read: if it has moved since, a newer
@@ -119,28 +113,18 @@ func (c *cache) touch(keys []key) {
 	targets := make([]target, 0, touchBatch)
 	for _, k := range keys {
 		s, t := c.locate(k)
-		targets = append(targets, target{s.index.Load(), t})
-	}
-	for _, t := range targets {
-		t.index.touch(t.tag)
+		x := s.index.Load()
+		targets = append(targets, target{x, t})
+		x.touch(t)
 	}
 	items := make([]*item, 0, touchBatch)
 	for _, t := range targets {
 		if it := t.index.guess(t.tag); it != nil {
 			items = append(items, it)
+			hint(it)
 		}
 	}
-	var sum byte
-	for _, it := range items {
-		sum += it[0]
-	}
-	for _, it := range items {
-		whole := it.whole()
-		for i := min(len(whole), touchedBytes) - 1; i > 0; i -= lineBytes {
-			sum += whole[i]
-		}
-	}
-	consume(sum)
+	touchItems(items)
 }
 
 // consume keeps the compiler from dropping the reads that made its argument.

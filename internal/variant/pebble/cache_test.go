@@ -14,7 +14,7 @@ func TestCacheTurnsDownStaleFill(t *testing.T) {
 	c.change(k, entry{"new", true}, 1)
 	c.released.Store(2)
 	for i := range uint64(50_000) {
-		c.remember(key{table: tableInode, number: i}, entry{"filler", true})
+		c.fill(key{table: tableInode, number: i}, entry{"filler", true}, c.released.Load())
 	}
 	if _, ok := c.get(k); ok {
 		t.Fatal("a stored change was never evicted")
@@ -43,6 +43,7 @@ func TestCacheKeepsChangesUntilStored(t *testing.T) {
 					return
 				default:
 					c.get(keyOf(rand.IntN(keys)))
+					c.tidy()
 					c.fill(key{table: tableInode, number: rand.Uint64()}, entry{}, c.released.Load())
 				}
 			}

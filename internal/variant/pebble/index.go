@@ -75,8 +75,8 @@ func (x *index) find(k key, t tag) hit {
 	}
 }
 
-// touch reads the slot where a search for a tag would begin.
-func (x *index) touch(t tag) { x.slots[int(t)&(len(x.slots)-1)].Load() }
+// touch warms the slot where a search for a tag would begin.
+func (x *index) touch(t tag) { hint(&x.slots[int(t)&(len(x.slots)-1)]) }
 
 // guess returns the first item with a tag, or nil.
 func (x *index) guess(t tag) *item {

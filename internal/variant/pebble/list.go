@@ -68,7 +68,7 @@ func (l *listing) addAfter(directory *inode, after string, limit int) {
 		if !ok {
 			p = t.readPage(directory, after, limit)
 		}
-		after, last = l.addPage(p), p.last
+		after, last = l.addPage(&p), p.last
 	}
 	for l.pending != "" && l.goesOn() {
 		l.addPending()
@@ -78,31 +78,45 @@ func (l *listing) addAfter(directory *inode, after string, limit int) {
 func (l *listing) goesOn() bool { return !l.more && l.beyond == nil }
 
 // addPage adds a page and the pending names within it, and returns its last name.
-func (l *listing) addPage(p page) (lastName string) {
-	for d := (decoder{p.sections}); d.rest != "" && l.goesOn(); {
-		s := d.section()
-		for l.pending != "" && l.pending < s.name && l.goesOn() {
-			l.addPending()
+func (l *listing) addPage(p *page) (lastName string) {
+	for i, n := 0, p.len(); i < n && l.goesOn(); {
+		end := n
+		if l.pending != "" {
+			end = p.countBelow(l.pending)
 		}
-		switch lastName = s.name; {
-		case !l.goesOn():
-		case l.pending == s.name:
+		if l.addSections(p, i, end); end == n {
+			return p.name(n - 1)
+		}
+		if i = end; p.name(i) == l.pending {
+			lastName, i = l.pending, i+1
+		}
+		if l.goesOn() {
 			l.addPending()
-		case !l.takeRoom(s.name):
-		case l.tree.revisions.changedSince(s.inode, p.copiedAt):
-			l.reply = appendSection(l.reply, s.name, s.inode, l.tree.linkedNode(s.inode).record)
-		default:
-			l.reply = append(l.reply, s.encoded...)
 		}
 	}
 	return lastName
+}
+
+// addSections adds a page's sections from first up to end, none of them pending.
+func (l *listing) addSections(p *page, first, end int) {
+	if first < end {
+		l.endRemovals(p.name(first))
+	}
+	copied := first // the sections from here on are owed to the reply
+	for ; first < end && l.takeRoom(int(p.start(first)-p.start(copied))); first++ {
+		if inode := p.inode(first); l.tree.revisions.changedSince(inode, p.copiedAt) {
+			l.reply = append(l.reply, p.sections[p.start(copied):p.start(first)]...)
+			l.reply, copied = appendSection(l.reply, p.name(first), inode, l.tree.linkedNode(inode).record), first+1
+		}
+	}
+	l.reply = append(l.reply, p.sections[p.start(copied):p.start(first)]...)
 }
 
 // addPending adds the least pending name, unless its entry is gone.
 func (l *listing) addPending() {
 	if n, ok := l.tree.child(l.directory, l.pending); !ok {
 		l.beyond = l.removed.extend(l.keyOf(l.pending), &l.tree.removals)
-	} else if l.takeRoom(l.pending) {
+	} else if l.endRemovals(l.pending); l.takeRoom(0) {
 		l.reply = appendSection(l.reply, l.pending, n.number, n.record)
 	}
 	l.pending = l.queue.pop()
@@ -113,12 +127,16 @@ func (l *listing) keyOf(name string) []byte {
 	return l.key
 }
 
-// takeRoom reports whether the next entry fits.
-func (l *listing) takeRoom(name string) bool {
+// endRemovals ends a streak of removed names at one that has an entry.
+func (l *listing) endRemovals(name string) {
 	if l.removed.deletions > 0 {
 		l.removed.end(l.keyOf(name), &l.tree.removals)
 	}
-	if l.more = l.room == 0 || len(l.reply) >= l.fullAtBytes; !l.more {
+}
+
+// takeRoom reports whether the next entry fits, after some that are yet to be appended.
+func (l *listing) takeRoom(owedBytes int) bool {
+	if l.more = l.room == 0 || len(l.reply)+owedBytes >= l.fullAtBytes; !l.more {
 		l.room--
 	}
 	return !l.more

@@ -44,8 +44,6 @@ type machine struct {
 
 	// Scratch space for encoding one change, and the inode that was put last.
 	key, value, inodeRecord []byte
-	// warmth sums what warming reads, or the compiler would drop the reads.
-	warmth uint64
 }
 
 type roundCounter struct{ round, counter uint64 }
@@ -55,9 +53,9 @@ func newMachine(store *durableTier, memoryBytes int64, leaseTime uint64, now tim
 	cryptorand.Read(seed[:])
 	m := &machine{lastPurge: now, entropy: rand.NewChaCha8(seed)}
 	m.tree.store, m.tree.cache = store, newCache(int(memoryBytes/cacheShare))
-	m.tree.routes = newCache(int(memoryBytes / routesShare))
-	m.tree.pages = newCache(int(memoryBytes / pagesShare))
-	m.tree.resolutions = newCache(int(memoryBytes / resolutionsShare))
+	m.tree.routes = newMemo(memoryBytes/routesShare, usualRouteBytes)
+	m.tree.pages = newMemo(memoryBytes/pagesShare, usualPageBytes)
+	m.tree.resolutions = newMemo(memoryBytes/resolutionsShare, usualResolutionBytes)
 	m.tree.revisions.last = make([]atomic.Uint64, 1<<bits.Len64(uint64(memoryBytes/revisionsShare/16)))
 	m.tree.newNames = newKeyFilter(memoryBytes / namesShare)
 	m.tree.pending.forget(0)

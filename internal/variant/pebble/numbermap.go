@@ -74,12 +74,11 @@ func (m *numberMap[V]) get(key uint64) (value V) {
 	return value
 }
 
-// touch reads the memory where a search for key would begin.
-func (m *numberMap[V]) touch(key uint64) uint64 {
+// touch warms the memory where a search for key would begin.
+func (m *numberMap[V]) touch(key uint64) {
 	if s := m.shard(key); s.count > 0 {
-		return s.slots[s.home(key)].key
+		hint(&s.slots[s.home(key)])
 	}
-	return 0
 }
 
 // at adds key if it is absent, and returns its value, valid until the map changes.

@@ -2,6 +2,7 @@ package pebble
 
 import (
 	"encoding/binary"
+	"sort"
 	"sync"
 
 	"ledgerline/meta"
@@ -11,8 +12,11 @@ const (
 	// spareEntries beyond a List's limit show that there are more, and make up for
 	// a few that were removed since the page was read.
 	spareEntries = 3
-	// maxOutdated is how many outdated records are patched before a page is read again.
-	maxOutdated = 12
+	// maxOutdated is how many outdated records Prefetch leaves for List to patch.
+	maxOutdated = 2
+
+	// A page's index has, for each section, its inode (8 bytes) and its end (4).
+	indexedSectionBytes = 12
 )
 
 // A page is a stretch of a directory as the store had it, with the inodes' records,
@@ -23,22 +27,50 @@ type page struct {
 	counter  uint64 // the entries follow every write up to this number
 	copiedAt uint64 // the records' date, by the clock of revisions
 	last     bool   // the directory ends with this page; if not, it has a section
+	index    string
 	sections string // a record is empty if a pending change had removed its inode
 }
 
-// section is one entry of a page.
-type section struct {
-	encoded, name string
-	inode         uint64
+func (p *page) append(b []byte) []byte {
+	var last uint64
+	if p.last {
+		last = 1
+	}
+	return append(appendBytes(appendUints(b, p.counter, p.copiedAt, last), p.index), p.sections...)
 }
 
-func (d *decoder) section() (s section) {
-	all := d.rest
-	d.byte()
-	s.name, s.inode = d.bytes(), d.uint()
-	d.bytes()
-	s.encoded = all[:len(all)-len(d.rest)]
-	return s
+func decodePage(encoded string) page {
+	d := decoder{encoded}
+	return page{d.uint(), d.uint(), d.uint() != 0, d.bytes(), d.rest}
+}
+
+func (p *page) len() int { return len(p.index) / indexedSectionBytes }
+
+func (p *page) inode(i int) uint64 {
+	return binary.LittleEndian.Uint64([]byte(p.index[i*indexedSectionBytes:][:8]))
+}
+
+// start is the offset of section i, or the end of the last.
+func (p *page) start(i int) uint32 {
+	if i == 0 {
+		return 0
+	}
+	return binary.LittleEndian.Uint32([]byte(p.index[i*indexedSectionBytes-4:][:4]))
+}
+
+func (p *page) section(i int) string { return p.sections[p.start(i):p.start(i+1)] }
+
+func (p *page) name(i int) string {
+	d := decoder{p.sections[p.start(i)+1:]}
+	return d.bytes()
+}
+
+// countBelow returns how many of the page's names are below one.
+func (p *page) countBelow(name string) int {
+	if n := p.len(); n == 0 || p.name(n-1) < name {
+		return n
+	}
+	return sort.Search(p.len(), func(i int) bool { return p.name(i) >= name })
 }
 
 func appendSection(b []byte, name string, inode uint64, record string) []byte {
@@ -46,54 +78,69 @@ func appendSection(b []byte, name string, inode uint64, record string) []byte {
 }
 
 // cachedPage returns the page after a name, if it follows every write to the
-// directory up to a number.
+// directory up to a number. It warms the revisions of the page's inodes.
 func (t *tree) cachedPage(directory *inode, after string, counter uint64) (page, bool) {
-	e, ok := t.pages.get(key{tableEntry, directory.number, after})
+	encoded, ok := t.pages.get(key{tableEntry, directory.number, after})
 	if !ok {
 		return page{}, false
 	}
-	p := decodePage(e.value)
-	return p, p.counter >= min(directory.version, counter)
+	p := decodePage(encoded)
+	if p.counter < min(directory.version, counter) {
+		return page{}, false
+	}
+	hintString(p.index)
+	for i := range p.len() {
+		hint(t.revisions.slot(p.inode(i)))
+	}
+	return p, true
 }
 
-func decodePage(encoded string) page {
-	d := decoder{encoded}
-	counter, copiedAt := d.be64(), d.be64()
-	end := len(d.rest) - 1
-	return page{counter, copiedAt, d.rest[end] != 0, d.rest[:end]}
-}
-
-// pageBuilder is scratch space for reading one page.
+// pageBuilder is scratch space for making one page.
 type pageBuilder struct {
-	names, encoded []byte
-	nameEnds       []int
-	inodes         gathering
+	names, index, sections, encoded []byte
+	nameEnds, outdated              []int
+	inodes                          gathering
 }
 
 var pageBuilders = sync.Pool{New: func() any { return new(pageBuilder) }}
 
+func newPageBuilder() *pageBuilder {
+	b := pageBuilders.Get().(*pageBuilder)
+	b.names, b.index, b.sections = b.names[:0], b.index[:0], b.sections[:0]
+	b.nameEnds, b.outdated = b.nameEnds[:0], b.outdated[:0]
+	return b
+}
+
+func (b *pageBuilder) close() {
+	b.inodes.reset()
+	pageBuilders.Put(b)
+}
+
+// endSection indexes the section that was just appended.
+func (b *pageBuilder) endSection(inode uint64) {
+	b.index = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(b.index, inode), uint32(len(b.sections)))
+}
+
+// finish gives a page the builder's sections, and caches it.
+func (b *pageBuilder) finish(t *tree, k key, p page) page {
+	p.index, p.sections = borrow(b.index), borrow(b.sections)
+	b.encoded = p.append(b.encoded[:0])
+	return decodePage(t.pages.put(k, b.encoded))
+}
+
 // readPage reads the page after a name from the store, and caches it.
 func (t *tree) readPage(directory *inode, after string, limit int) page {
-	b := pageBuilders.Get().(*pageBuilder)
-	defer pageBuilders.Put(b)
-	b.encoded = binary.BigEndian.AppendUint64(b.encoded[:0], t.storedCounter.Load())
-	b.encoded = binary.BigEndian.AppendUint64(b.encoded, t.revisions.clock.Load())
-	k := key{tableEntry, directory.number, after}
-	last := b.scan(t, k, limit+spareEntries)
+	b := newPageBuilder()
+	defer b.close()
+	k, p := key{tableEntry, directory.number, after}, page{counter: t.storedCounter.Load(), copiedAt: t.revisions.clock.Load()}
+	scannedAll := b.scan(t, k, limit+spareEntries)
 	b.inodes.gather(t)
-	if b.encode() && last {
-		b.encoded = append(b.encoded, 1)
-	} else {
-		b.encoded = append(b.encoded, 0)
-	}
-	b.inodes.reset()
-	return decodePage(t.pages.remember(k, entry{borrow(b.encoded), true}).value)
+	p.last = b.encode() && scannedAll
+	return b.finish(t, k, p)
 }
 
 // scan reads at most limit entries, and reports whether those were all.
 func (b *pageBuilder) scan(t *tree, after key, limit int) bool {
-	b.names, b.nameEnds = b.names[:0], b.nameEnds[:0]
-	b.inodes.reset()
 	t.store.scanOwner(after, func(name, value string) bool {
 		b.names = append(b.names, name...)
 		b.nameEnds = append(b.nameEnds, len(b.names))
@@ -107,10 +154,12 @@ func (b *pageBuilder) scan(t *tree, after key, limit int) bool {
 func (b *pageBuilder) encode() bool {
 	nameStart := 0
 	for i, nameEnd := range b.nameEnds {
-		if len(b.encoded) > 2*meta.PageBytes {
+		if len(b.sections) > 2*meta.PageBytes {
 			return false
 		}
-		b.encoded = appendSection(b.encoded, borrow(b.names[nameStart:nameEnd]), b.inodes.keys[i].number, b.inodes.entries[i].value)
+		inode := b.inodes.keys[i].number
+		b.sections = appendSection(b.sections, borrow(b.names[nameStart:nameEnd]), inode, b.inodes.entries[i].value)
+		b.endSection(inode)
 		nameStart = nameEnd
 	}
 	return true
@@ -121,19 +170,38 @@ func (t *tree) prefetchPage(c *meta.Call, directory *inode) {
 	if directory.size == 0 {
 		return
 	}
-	if p, ok := t.cachedPage(directory, c.Name, t.storedCounter.Load()); !ok || !t.prefetchPatches(p) {
+	if p, ok := t.cachedPage(directory, c.Name, t.storedCounter.Load()); ok {
+		t.refreshPage(key{tableEntry, directory.number, c.Name}, p)
+	} else {
 		t.readPage(directory, c.Name, pageLimit(c))
 	}
 }
 
-// prefetchPatches fetches a page's outdated records, unless they are too many.
-func (t *tree) prefetchPatches(p page) bool {
-	outdated := 0
-	for d := (decoder{p.sections}); d.rest != "" && outdated <= maxOutdated; {
-		if s := d.section(); t.revisions.changedSince(s.inode, p.copiedAt) {
-			t.node(s.inode)
-			outdated++
+// refreshPage fetches a page's outdated records. Unless they are few, it caches a page
+// that has them.
+func (t *tree) refreshPage(k key, p page) {
+	b := newPageBuilder()
+	defer b.close()
+	fresh := page{counter: p.counter, copiedAt: t.revisions.clock.Load()}
+	for i := range p.len() {
+		if t.revisions.changedSince(p.inode(i), p.copiedAt) {
+			b.outdated = append(b.outdated, i)
+			b.inodes.want(key{table: tableInode, number: p.inode(i)}, keepAll)
 		}
 	}
-	return outdated <= maxOutdated
+	if b.inodes.gather(t); len(b.outdated) <= maxOutdated {
+		return
+	}
+	i := 0
+	for patched := 0; i < p.len() && len(b.sections) <= 2*meta.PageBytes; i++ {
+		if patched < len(b.outdated) && b.outdated[patched] == i {
+			b.sections = appendSection(b.sections, p.name(i), p.inode(i), b.inodes.entries[patched].value)
+			patched++
+		} else {
+			b.sections = append(b.sections, p.section(i)...)
+		}
+		b.endSection(p.inode(i))
+	}
+	fresh.last = p.last && i == p.len()
+	b.finish(t, k, fresh)
 }

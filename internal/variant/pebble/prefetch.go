@@ -47,6 +47,7 @@ func (m *machine) Prefetch(calls []meta.Call) {
 			attempt(func() { p.prefetchBeyond(&p.subjects[i]) })
 		}
 		p.reset()
+		p.cache.tidy()
 	}
 	p.tree = nil
 }

@@ -37,11 +37,11 @@ func (t *tree) recall(c *meta.Call) (node, bool) {
 	if !usesResolution(c) {
 		return node{}, false
 	}
-	e := t.resolutions.peek(resolutionKey(c))
-	if !e.exists {
+	encoded, ok := t.resolutions.get(resolutionKey(c))
+	if !ok {
 		return node{}, false
 	}
-	r := decodeResolution(e.value)
+	r := decodeResolution(encoded)
 	if t.revisions.changedSince(r.inode, r.copiedAt) || !t.passable(r.route, &c.Caller) {
 		return node{}, false
 	}
@@ -55,6 +55,6 @@ func (t *tree) leaveResolution(c *meta.Call, r resolution) bool {
 	}
 	b := binary.BigEndian.AppendUint64(make([]byte, 0, 256), r.copiedAt)
 	b = append(appendBytes(binary.BigEndian.AppendUint64(b, r.inode), string(r.route)), r.record...)
-	t.resolutions.remember(resolutionKey(c), entry{borrow(b), true})
+	t.resolutions.put(resolutionKey(c), b)
 	return true
 }

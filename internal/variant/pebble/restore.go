@@ -110,11 +110,9 @@ func (m *machine) armLeases(r run, count int) []numberedLease {
 
 func (m *machine) restoreLeases(leases []numberedLease) {
 	for batch := range slices.Chunk(leases, warmBatch) {
-		var warmth uint64
 		for i := range batch {
-			warmth += m.leases.touch(batch[i].id)
+			m.leases.touch(batch[i].id)
 		}
-		consume(byte(warmth))
 		for _, l := range batch {
 			*m.leases.at(l.id) = l.lease
 		}

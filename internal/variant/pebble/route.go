@@ -66,12 +66,22 @@ func (t *tree) passable(r route, c *meta.Caller) bool {
 	return true
 }
 
+// touchHops warms what passable reads, as far as everyone may search the route.
+func (t *tree) touchHops(r route) {
+	for d := (decoder{string(r[routeHeaderBytes:])}); d.rest != ""; {
+		hop := d.be16()
+		if hint(&t.disturbances.last[hop%disturbanceSlots]); hop&hasOwnership != 0 {
+			return
+		}
+	}
+}
+
 // routeTo returns a passable route. If there is none, for whatever reason, the
 // caller takes the full walk of §5, which finds the right error.
 func (t *tree) routeTo(path string, c *meta.Caller) (route, bool) {
 	k := key{name: path}
-	if e, ok := t.routes.get(k); ok && t.passable(route(e.value), c) {
-		return route(e.value), true
+	if r, ok := t.routes.get(k); ok && t.passable(route(r), c) {
+		return route(r), true
 	}
 	walkedAt := t.disturbances.clock.Load()
 	hops, n, ok := t.lastHop(path, c)
@@ -85,7 +95,7 @@ func (t *tree) routeTo(path string, c *meta.Caller) (route, bool) {
 	} else {
 		b = n.ownership.append(binary.BigEndian.AppendUint16(b, disturbanceSlot(n.number)|hasOwnership))
 	}
-	return route(t.routes.remember(k, entry{borrow(b), true}).value), true
+	return route(t.routes.put(k, b)), true
 }
 
 // lastHop returns the inode at a path, and the encoded hops to its directory.

@@ -1,10 +1,8 @@
 package pebble
 
 import (
-	"encoding/binary"
 	"sync"
 	"sync/atomic"
-	"unsafe"
 )
 
 // A shard of the cache is a log of items, cut into segments, and an index into
@@ -24,6 +22,7 @@ type shard struct {
 	keys         int
 	older        []segment // than the newest; their ids are consecutive
 	newest       segment
+	spare        atomic.Pointer[[]byte] // for the next segment; it needs no lock
 	_            [64]byte
 }
 
@@ -36,44 +35,17 @@ type segment struct {
 	pin       uint64 // evictable once cache.released has reached this
 }
 
-const (
-	itemHeaderBytes = 15
-	maxSegmentBytes = 64 << 10
-)
-
-// item is the header of an item in a segment: the key's number (8 bytes), table (1)
-// and name's length (2), and the value's length plus one or 0 for no record (4).
-// The name and the value follow it.
-type item [itemHeaderBytes]byte
-
-func itemBytes(k key, e entry) int { return itemHeaderBytes + len(k.name) + len(e.value) }
-
-// whole returns the header with what follows it.
-func (it *item) whole() string {
-	valueBytes := max(int(binary.LittleEndian.Uint32(it[11:]))-1, 0)
-	return unsafe.String(&it[0], itemHeaderBytes+int(binary.LittleEndian.Uint16(it[9:]))+valueBytes)
-}
-
-func (it *item) decode() (k key, e entry) {
-	whole, nameEnd := it.whole(), itemHeaderBytes+int(binary.LittleEndian.Uint16(it[9:]))
-	k = key{it[8], binary.LittleEndian.Uint64(it[:]), whole[itemHeaderBytes:nameEnd]}
-	return k, entry{whole[nameEnd:], binary.LittleEndian.Uint32(it[11:]) > 0}
-}
+const maxSegmentBytes = 32 << 10
 
 func (g *segment) item(offset int) (key, entry) { return (*item)(g.data[offset:]).decode() }
 
 func (g *segment) add(k key, e entry) (offset int) {
 	offset = g.usedBytes
 	g.usedBytes += itemBytes(k, e)
-	b := g.data[offset:]
-	binary.LittleEndian.PutUint64(b, k.number)
-	b[8] = k.table
-	binary.LittleEndian.PutUint16(b[9:], uint16(len(k.name)))
-	if e.exists {
-		binary.LittleEndian.PutUint32(b[11:], uint32(len(e.value)+1))
+	writeItem(g.data[offset:], k, e)
+	if ahead := g.data[g.usedBytes:]; len(ahead) > 0 {
+		hintString(borrow(ahead[:min(len(ahead), 3*lineBytes)]))
 	}
-	copy(b[itemHeaderBytes:], k.name)
-	copy(b[itemHeaderBytes+len(k.name):], e.value)
 	return offset
 }
 
@@ -116,10 +88,20 @@ func (s *shard) refresh(k key, t tag) {
 	}
 }
 
-func (s *shard) openSegment(sizeBytes int) {
-	s.sizeBytes += sizeBytes
-	// A few evictions at a time win back an excess without a long pause.
-	for freed := 0; s.sizeBytes > s.budgetBytes && freed < 2*sizeBytes && len(s.older) > 0; {
+// tidy does ahead of time what opening the next segment would have to.
+func (s *shard) tidy() {
+	if s.spare.Load() != nil {
+		return
+	}
+	s.spare.Store(new(make([]byte, s.segmentBytes)))
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.makeRoom(s.segmentBytes)
+}
+
+// makeRoom evicts a little at a time, which wins back an excess without a long pause.
+func (s *shard) makeRoom(sizeBytes int) {
+	for freed := 0; s.sizeBytes+sizeBytes > s.budgetBytes && freed < 2*sizeBytes && len(s.older) > 0; {
 		if s.older[0].pin > s.cache.released.Load() {
 			break
 		}
@@ -127,8 +109,20 @@ func (s *shard) openSegment(sizeBytes int) {
 		s.evict(&s.older[0])
 		s.older[0], s.older = segment{}, s.older[1:]
 	}
+}
+
+func (s *shard) allocate(sizeBytes int) []byte {
+	if spare := s.spare.Swap(nil); spare != nil && len(*spare) == sizeBytes {
+		return *spare
+	}
+	return make([]byte, sizeBytes)
+}
+
+func (s *shard) openSegment(sizeBytes int) {
+	s.makeRoom(sizeBytes)
+	s.sizeBytes += sizeBytes
 	s.older = append(s.older, s.newest)
-	s.newest = segment{id: s.newest.id + 1, data: make([]byte, sizeBytes)}
+	s.newest = segment{id: s.newest.id + 1, data: s.allocate(sizeBytes)}
 	x := s.index.Load()
 	if len(s.older) >= len(x.segments) {
 		x = x.withMoreSegments()

@@ -30,6 +30,13 @@ const (
 	generationShare  = 32 // when one is flushed; at twice that, Apply waits
 )
 
+// What an item of each memo usually takes, which decides how many slots it gets.
+const (
+	usualRouteBytes      = 160
+	usualPageBytes       = 2 << 10
+	usualResolutionBytes = 256
+)
+
 // store joins the two tiers. Each tier is always at exactly one checkpoint, in
 // memory and on disk; the two differ only after a crash.
 type store struct {

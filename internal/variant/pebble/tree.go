@@ -14,9 +14,9 @@ import (
 type tree struct {
 	store       *durableTier
 	cache       *cache
-	routes      *cache // by path
-	pages       *cache // of listings, by directory and cursor
-	resolutions *cache // by path
+	routes      *memo // by path
+	pages       *memo // of listings, by directory and cursor
+	resolutions *memo // by path
 	revisions   revisions
 
 	// pending outlasts the storing of its names by one checkpoint, so that a page
@@ -84,7 +84,7 @@ func (t *tree) change(k key, e entry, round uint64) {
 	if e.exists && t.filtered(k) {
 		t.newNames.add(t.cache.hash(k))
 	}
-	if k.name = t.cache.change(k, e, round); k.name != "" {
+	if t.cache.change(k, e, round); k.name != "" {
 		t.pending.add(k, round)
 	}
 }

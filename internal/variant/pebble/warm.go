@@ -2,6 +2,7 @@ package pebble
 
 import (
 	"strings"
+	"unsafe"
 
 	"ledgerline/internal/variant"
 	"ledgerline/meta"
@@ -10,7 +11,7 @@ import (
 // A write makes a dozen reads of memory that is in no processor cache, and each
 // depends on the one before. The same reads for different writes are independent,
 // and a processor overlaps those if they come close together. So this file goes
-// over a batch of writes once for each step, reading what that step will need. It
+// over a batch of writes once for each step, fetching what that step will need. It
 // changes no outcome.
 
 // Batches are small enough that what is read stays near until it is used.
@@ -30,132 +31,170 @@ func (t *tree) warmResolutions(calls []meta.Call) {
 	t.resolutions.touch(keys)
 }
 
-// warmPaths warms what leads to the inodes of at most warmBatch calls, as far as
-// the caches have it. It appends the inodes' numbers to found.
-func (t *tree) warmPaths(calls []meta.Call, found []uint64) []uint64 {
-	t.warmResolutions(calls)
-	unresolved := make([]*meta.Call, 0, warmBatch)
-	for i := range calls {
-		var e entry
-		if c := &calls[i]; usesResolution(c) {
-			e = t.resolutions.peek(resolutionKey(c))
-		}
-		if e.exists {
-			found = append(found, decodeResolution(e.value).inode)
-		} else {
-			unresolved = append(unresolved, &calls[i])
-		}
-	}
-	for _, inode := range found {
-		t.revisions.slot(inode).Load()
-	}
-	return t.warmWalks(unresolved, found)
+// warmedPath is one of a write's places, as far as warming has followed it.
+type warmedPath struct {
+	call            *meta.Call
+	directory, name string
+	entry           key // unless the directory has no route
 }
 
-// warmWalks warms routes, then entries, then inodes.
-func (t *tree) warmWalks(calls []*meta.Call, found []uint64) []uint64 {
-	type split struct {
-		directory, name string
-		changesEntry    bool
-	}
-	paths := make([]split, 0, 2*warmBatch)
-	keys := make([]key, 0, touchBatch)
-	for _, c := range calls {
-		for _, path := range [...]string{c.Path, c.ToPath} {
-			if path = strings.Trim(path, "/"); path != "" {
-				directory, name := splitPath(path)
-				paths = append(paths, split{directory, name, c.Op >= meta.OpCreate && c.Op <= meta.OpRename})
-				keys = append(keys, key{name: directory})
-			}
-		}
-	}
-	t.routes.touch(keys)
+func changesEntry(c *meta.Call) bool { return c.Op >= meta.OpCreate && c.Op <= meta.OpRename }
 
-	keys = keys[:0]
-	for _, p := range paths {
-		if e := t.routes.peek(key{name: p.directory}); e.exists {
-			directory := route(e.value).directory()
-			if keys = append(keys, key{tableEntry, directory, p.name}); p.changesEntry {
-				keys = append(keys, key{table: tableInode, number: directory})
-			}
-		}
-	}
-	t.cache.touch(keys)
-	return t.warmChildren(keys, found)
-}
-
-// warmChildren warms the inodes of the entries among keys, which it overwrites.
-func (t *tree) warmChildren(keys []key, found []uint64) []uint64 {
-	inodes := keys[:0]
-	for _, k := range keys {
-		if k.table != tableEntry {
-			t.revisions.slot(k.number).Load()
-			continue
-		}
-		if e := t.cache.peek(k); e.exists {
-			inode := inodeKeyOf(e.value)
-			inodes, found = append(inodes, inode), append(found, inode.number)
-		}
-	}
-	for _, k := range inodes {
-		t.revisions.slot(k.number).Load()
-	}
-	t.cache.touch(inodes)
-	return found
+func grantsLease(c *meta.Call) bool {
+	return c.Op == meta.OpAcquire || c.Op == meta.OpOpen && c.LeaseMode != 0
 }
 
 func (m *machine) warmWrites(calls []meta.Call) {
 	sessions := make([]uint64, 0, warmBatch)
 	for i := range calls {
 		sessions = append(sessions, calls[i].Session)
-		m.warmth += m.leases.touch(calls[i].Lease) + m.leases.touch(m.counter+uint64(i)+1)
+		m.sessions.touch(calls[i].Session)
 	}
+	m.warmNumbers(calls)
+	m.tree.warmResolutions(calls)
 	m.warmSessions(sessions)
-	for _, inode := range m.tree.warmPaths(calls, make([]uint64, 0, 2*warmBatch)) {
-		m.warmth += m.leasesOn.touch(inode) + m.handlesOn.touch(inode)
+	paths := m.warmRoutes(calls, make([]warmedPath, 0, 2*warmBatch))
+	m.warmEntries(paths)
+	m.warmInodes(paths)
+}
+
+// warmNumbers warms the places of the leases that calls name, and of the leases and
+// inodes that they will make if none fails.
+func (m *machine) warmNumbers(calls []meta.Call) {
+	drawn := m.counter
+	for i := range calls {
+		c := &calls[i]
+		if c.Lease != 0 {
+			m.leases.touch(c.Lease)
+		}
+		switch {
+		case grantsLease(c):
+			drawn++
+			m.leases.touch(drawn)
+		case c.Op == meta.OpCreate || c.Op == meta.OpMkdir:
+			drawn++
+			s, t := m.tree.cache.locate(key{table: tableInode, number: drawn})
+			s.index.Load().touch(t)
+			hint(m.tree.revisions.slot(drawn))
+		case c.Op.ChangesTree() || c.Op == meta.OpOpenSession:
+			drawn++
+		}
+	}
+}
+
+// warmRoutes appends the places that have no resolution.
+func (m *machine) warmRoutes(calls []meta.Call, paths []warmedPath) []warmedPath {
+	keys := make([]key, 0, 2*warmBatch)
+	for i := range calls {
+		c := &calls[i]
+		if usesResolution(c) {
+			if encoded, ok := m.tree.resolutions.get(resolutionKey(c)); ok {
+				m.warmSubject(c, decodeResolution(encoded).inode)
+				continue
+			}
+		}
+		for _, path := range [...]string{c.Path, c.ToPath} {
+			if path = strings.Trim(path, "/"); path != "" {
+				directory, name := splitPath(path)
+				paths, keys = append(paths, warmedPath{call: c, directory: directory, name: name}), append(keys, key{name: directory})
+			}
+		}
+	}
+	m.tree.routes.touch(keys)
+	return paths
+}
+
+func (m *machine) warmEntries(paths []warmedPath) {
+	t, keys := &m.tree, make([]key, 0, touchBatch)
+	for i := range paths {
+		p := &paths[i]
+		r, ok := t.routes.get(key{name: p.directory})
+		if !ok {
+			continue
+		}
+		t.touchHops(route(r))
+		p.entry = key{tableEntry, route(r).directory(), p.name}
+		if keys = append(keys, p.entry); changesEntry(p.call) {
+			keys = append(keys, key{table: tableInode, number: p.entry.number})
+			hint(t.revisions.slot(p.entry.number))
+			t.touchName(p.entry)
+		}
+	}
+	t.cache.touch(keys)
+}
+
+func (m *machine) warmInodes(paths []warmedPath) {
+	t, keys := &m.tree, make([]key, 0, touchBatch)
+	for _, p := range paths {
+		if p.entry.name == "" || p.call.Op == meta.OpCreate {
+			continue
+		}
+		e := t.cache.peek(p.entry)
+		if !e.exists {
+			continue
+		}
+		inode := inodeKeyOf(e.value)
+		m.warmSubject(p.call, inode.number)
+		if keys = append(keys, inode); p.call.Op == meta.OpSetXattr || p.call.Op == meta.OpRemoveXattr {
+			xattr := key{tableXattr, inode.number, p.call.Name}
+			keys = append(keys, xattr)
+			t.touchName(xattr)
+		}
+	}
+	t.cache.touch(keys)
+}
+
+// warmSubject warms what the machine keeps about an inode apart from its record.
+func (m *machine) warmSubject(c *meta.Call, inode uint64) {
+	hint(m.tree.revisions.slot(inode))
+	if grantsLease(c) {
+		m.leasesOn.touch(inode)
+	}
+	if c.Op == meta.OpOpen || c.Op == meta.OpUnlink {
+		m.handlesOn.touch(inode)
+	}
+}
+
+// touchName warms what changing an entry or an xattr needs, beside the cache.
+func (t *tree) touchName(k key) {
+	if t.pending.touch(k); t.filtered(k) {
+		hint(t.newNames.word(t.cache.hash(k)))
 	}
 }
 
 func (m *machine) warmDecisions(decisions []variant.Timer) {
 	for _, d := range decisions {
-		m.warmth += m.leases.touch(d.ID)
+		m.leases.touch(d.ID)
 	}
 	sessions := make([]uint64, 0, warmBatch)
 	for _, d := range decisions {
 		l := m.leases.get(d.ID)
 		sessions = append(sessions, l.session)
-		m.warmth += m.leasesOn.touch(l.inode) + m.timers.at(l.timer).ID
+		m.sessions.touch(l.session)
+		m.leasesOn.touch(l.inode)
+		hint(m.timers.at(l.timer))
 	}
 	m.warmSessions(sessions)
 }
 
+// warmSessions warms sessions whose places in the map are warm.
 func (m *machine) warmSessions(ids []uint64) {
-	for _, id := range ids {
-		m.warmth += m.sessions.touch(id)
-	}
 	sessions := make([]*session, 0, warmBatch)
 	for _, id := range ids {
 		if s := m.sessions.get(id); s != nil {
 			sessions = append(sessions, s)
+			hintLines(unsafe.Pointer(s), int(unsafe.Sizeof(*s)))
 		}
 	}
 	for _, s := range sessions {
-		m.warmth += s.id + uint64(len(s.handles)) + s.firstRetry[0].id + uint64(s.firstReply[16]) + s.firstLeases[0]
+		if len(s.retries) > 0 {
+			hintString(borrow(s.retries[0].reply))
+		}
+		if len(s.leases) > 0 {
+			hint(&s.leases[len(s.leases)-1])
+		}
+		if cap(s.handles) > 0 {
+			hint(unsafe.SliceData(s.handles))
+		}
 	}
-	for _, s := range sessions {
-		m.warmth += s.touchLists()
-	}
-}
-
-func (s *session) touchLists() (sum uint64) {
-	if len(s.retries) > 0 {
-		sum += uint64(s.retries[0].reply[0])
-	}
-	if len(s.leases) > 0 {
-		sum += s.leases[len(s.leases)-1]
-	}
-	if len(s.handles) > 0 {
-		sum += s.handles[0].id
-	}
-	return sum
 }

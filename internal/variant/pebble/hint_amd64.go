@@ -1,0 +1,6 @@
+package pebble
+
+import "unsafe"
+
+//go:noescape
+func hintLines(first unsafe.Pointer, sizeBytes int)

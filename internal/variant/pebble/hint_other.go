@@ -1,0 +1,7 @@
+//go:build !amd64
+
+package pebble
+
+import "unsafe"
+
+func hintLines(unsafe.Pointer, int) {}
