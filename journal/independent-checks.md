@@ -247,3 +247,21 @@ of threads, the reply windows, the client's link, the rations of handshakes and 
 - A preview that a new leader overrules does occur in the storm. The planted `unchecked-preview` is caught, and runs now count them.
 - A liar may ask an honest store for a range between any bounds, and the suite had tried only those near real keys. All four
   variants and the model scanned 30,000 forged pairs alike, and the suite keeps 1,200.
+
+# Four more changes to tests
+
+Checked by somebody who wrote none of them, on a shared, busy machine. Each planted bug was tried once.
+
+| Change | Planted | Verdict |
+|---|---|---|
+| The stolen key's holder gives up its seat before it is paused (69a5756) | With e9 seated first by force, the sound cell passed. With condemnation and superseding both ignored, the test named all 14 peers. | **As strict.** It only adds a step, and no demand changed. |
+| `TestCorruptServingIsRejected/damaged_checkpoints` demands an ejection (22f3898) | A judge that ignores accusations: it fails, where the old form asked for nothing. | **Stricter.** It still allows the ejection of no other variant. |
+| The simulator's attacker slanders (9880557, for 041cd7e) | A judge that believes one variant twice: `FuzzHostileExecutor` and `framing.txt` both fail. One honest executor that accuses falsely: the fuzz test fails at its case 4. | **Stricter.** The slander takes no random number, so the old attacks are drawn as before. Without it, the second bug was still found, at case 16. |
+| Badger: `TestDamagedBlock` for `TestDamagedPage` (633e2f8) | No check of a block's sum; a bad sum not called corruption; a log cut short not called corruption. All three fail it. | **Stricter.** The old case is there, and damage to the newest file is new. |
+| bbolt: the cache's tests (a103dfd) | No check of a set's version, and keys compared by length: the new test fails. The file's number left out of a record's key: `TestRecordsSurviveMergesAndReopening` fails. Routes never found stale, and routes that outlive their machine: `TestConformance` fails. | **As strict, but only as a package.** The cache no longer promises to be fresh, so its own test rightly stopped asking. What the three removed tests guarded is caught by those two others. |
+| `preadv2` is allowed (affff23) | Nothing; read only. | **No new power.** Like `preadv` it needs a descriptor that Landlock let the executor open, and its flags say only how to wait and what to cache. `pwritev2` is still refused. |
+
+**One gap was found.** With only the refusal of a condemned key's *new* link removed, `link.TestACondemnedKeyIsDeadAtOnce`
+passed, although an earlier check saw it fail: the true holder redialled, and displaced the thief before
+its first ping. The test on real processes passed too, even with superseding ignored, since the next view closed the link within 50 ms. The link's
+test now also demands that no connection was adopted, and fails for that bug. That amendment is its checker's own.

@@ -145,7 +145,7 @@ func TestRevocationReachesEveryGatewayAndLasts(t *testing.T) {
 
 func TestACertificateExpiresAndItsRenewalKeepsTheSession(t *testing.T) {
 	r := start(t, noStandbys)
-	config, _ := r.issue("ada", "20s")
+	config, _ := r.issue("ada", "12s")
 	old := r.credentials(config.Authority, config.Certificate, config.Key)
 	awaitClosed := r.enterEveryGateway(old)
 	session, err := r.dial(config).OpenSession(r.patiently(), time.Minute)

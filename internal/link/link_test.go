@@ -320,6 +320,14 @@ func TestACondemnedKeyIsDeadAtOnce(t *testing.T) {
 			t.Errorf("%s gave the key a new link", target.ID)
 		}
 	}
+	// The true holder redials, and would displace an accepted thief before its first ping.
+	for _, judge := range []*end{c.monitor, e1} {
+		p := judge.peer("e2")
+		if p.mu.Lock(); p.newest != judge.conns["e2"] {
+			t.Errorf("%s adopted the key again", judge.Self().ID)
+		}
+		p.mu.Unlock()
+	}
 	c.rogue("e2", 2)
 }
 
