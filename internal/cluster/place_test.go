@@ -130,6 +130,19 @@ func TestThreeMachinesKeepSeatsApartInAnyPool(t *testing.T) {
 	}
 }
 
+func TestSeatsCanPartAsSoonAsALostMachineIsReplaced(t *testing.T) {
+	running, _ := arrive(t, planOf(3, 0, 1), nil)
+	for lost := range 3 {
+		p := planOf(4, 0, 1)
+		p.Hosts = slices.Delete(p.Hosts, lost, lost+1)
+		next, _, err := p.Place(running)
+		if err != nil {
+			t.Fatal(err)
+		}
+		expectSeatsCanPart(t, next)
+	}
+}
+
 func TestNewMachinesGetNodes(t *testing.T) {
 	small, _ := arrive(t, planOf(1, 0, 1), nil)
 	if warnings := small.Warnings(); len(harms(small)) != 1 || !strings.Contains(warnings[0], "without machine host0, cell-0 stops") {

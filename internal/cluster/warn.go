@@ -71,6 +71,6 @@ func (c *Cell) sharedMachines() []string {
 	if len(shared) == 0 {
 		return nil
 	}
-	return []string{fmt.Sprintf("after an ejection, two seats of %s may share a machine for a while (%s): two machines for each variant would prevent it",
+	return []string{fmt.Sprintf("after an ejection, two seats of %s may share a machine for a while (%s): giving each variant two machines of its own would prevent it",
 		c.Name, strings.Join(slices.Sorted(maps.Keys(shared)), ", "))}
 }
