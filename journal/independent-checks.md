@@ -231,9 +231,11 @@ On fe93b9b the three seeds pass this check, each with one drop. The planted `no-
 
 ## Still open
 
-1. **The first finding stands for a disk that is rolled back.** The same plot with an old copy in place of an empty disk loses
-   confirmed writes in three seeds of three, and no test is kept of it. Hearing every executor on every start would cure it. But
-   a cell that had lost one machine would then stop at the next restart of a monitor, and the design chooses to go on.
+1. **The first finding also held for a disk that is rolled back,** in three seeds of three, and has since been closed. The design lets a monitor
+   go by one peer and the three seats, but those are the seats that two stale logs name. It now hears every executor on every such start
+   (`sim.TestARolledBackMonitorDoesNotTakeTheWordOfReplacedSeats`). The price is that a cell which has lost a machine stops at the next restart of a
+   monitor. We looked for a rule that spares it: the warden's word that the files are unchanged, or a peer that had committed a moment ago. The
+   first misses a copy made over a paused monitor, and the second rests on timing. Time may be lost, and a confirmed write may not.
 2. From reading: an executor that has lost its own disk counts as heard. So a write that only it and the liar confirmed is lost,
    if a monitor's disk is lost too and the leader stays away.
 3. From reading: a monitor that is wiped, catches up in part and restarts no longer knows that it was empty.

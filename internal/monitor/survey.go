@@ -7,7 +7,7 @@ import (
 
 const (
 	// onePeerTicks is how long a monitor waits for both peers before it makes do
-	// with one peer and the seats.
+	// with one peer and the executors.
 	onePeerTicks = node.Second
 	// emptyDiskTicks is that wait for a monitor that knows that it has lost its log.
 	// Rounds that reached no seat may then be known to the absent peer alone.
@@ -23,8 +23,9 @@ const (
 //
 // So on every start it asks its peers first. It then gives no vote in a term
 // that they have seen, and helps elect no log that is behind theirs. If only
-// one peer answers, the seats' journals stand in for the other: whatever was
-// confirmed to a client is in two of them.
+// one peer answers, the executors' journals stand in for the other: whatever was
+// confirmed to a client is in two of them. It must hear them all and not only the
+// seats, since what it has forgotten may have replaced every seat that it knows of.
 type survey struct {
 	m       *Monitor
 	ticks   node.Ticks
@@ -66,7 +67,7 @@ func (s *survey) tick() {
 // answer tells a starting peer where this monitor stands.
 func (s *survey) answer(asker string, question *wire.Survey) {
 	r := s.m.replica
-	standing := &wire.Standing{Nonce: question.Nonce, Term: r.term(), Last: r.last(), Round: s.m.state.Round, Seated: s.seated()}
+	standing := &wire.Standing{Nonce: question.Nonce, Term: r.term(), Last: r.last(), Round: s.m.state.Round}
 	if r.leads() {
 		standing.Matched = r.position(r.matched(s.m.raftID(asker)))
 		for _, peer := range s.m.peers() {
@@ -76,15 +77,6 @@ func (s *survey) answer(asker string, question *wire.Survey) {
 		}
 	}
 	s.m.env.Send(asker, &wire.Message{Body: &wire.Message_Standing{Standing: standing}})
-}
-
-func (s *survey) seated() (executors []string) {
-	for _, seat := range s.m.state.Seats[:wire.SeatCount] {
-		if !seat.Empty() {
-			executors = append(executors, seat.Executor)
-		}
-	}
-	return executors
 }
 
 func (s *survey) hear(peer string, standing *wire.Standing) {
@@ -108,7 +100,7 @@ func (s *survey) safeTerm() (term uint64, ok bool) {
 	if len(s.answers) == 2 {
 		return term, true
 	}
-	if _, heard := s.seatsHead(); !heard {
+	if _, heard := s.executorsHead(); !heard {
 		return 0, false
 	}
 	// It may have leapt before and forgotten that too, but the time of day has moved further since.
@@ -128,24 +120,23 @@ func (s *survey) fitToLead(last *wire.Position) bool {
 	if fit {
 		return true
 	}
-	head, heard := s.seatsHead()
+	head, heard := s.executorsHead()
 	return heard && !last.Before(head) && last.Index >= head.GetIndex()
 }
 
-// seatsHead returns the furthest round that any executor has reached, provided that
-// a peer and every witness have been heard, and none still listens to an old leader.
-func (s *survey) seatsHead() (head *wire.Position, heard bool) {
+// executorsHead returns the furthest round that any executor has reached, provided that
+// a peer and every executor have been heard, and none still listens to an old leader.
+func (s *survey) executorsHead() (head *wire.Position, heard bool) {
 	if len(s.answers) == 0 || s.ticks < onePeerTicks || s.wiped() && s.ticks < emptyDiskTicks {
 		return nil, false
 	}
-	for _, executor := range s.witnesses() {
-		if !s.m.census.Hears(executor) || !s.m.census.Of(executor).Status.Leaderless {
+	for _, member := range s.m.cell.Executors {
+		status := s.m.census.Of(member.ID).Status
+		if !s.m.census.Hears(member.ID) || !status.Leaderless {
 			return nil, false
 		}
-	}
-	for _, member := range s.m.cell.Executors {
-		if position := s.m.census.Of(member.ID).Status.GetHead(); head.Before(position) {
-			head = position
+		if head.Before(status.Head) {
+			head = status.Head
 		}
 	}
 	return head, true
@@ -159,22 +150,4 @@ func (s *survey) wiped() bool {
 		}
 	}
 	return false
-}
-
-// witnesses are the executors that may have confirmed a write. After a restart those
-// are the seats. But what a wiped monitor has forgotten may have replaced them all.
-func (s *survey) witnesses() (executors []string) {
-	round, seated := s.m.state.Round, s.seated()
-	for _, peer := range s.m.peers() {
-		if standing := s.answers[peer]; standing.GetRound() > round {
-			round, seated = standing.Round, standing.Seated
-		}
-	}
-	if len(seated) > 0 && !s.wiped() { // with none, it is a new cell or two empty disks
-		return seated
-	}
-	for _, member := range s.m.cell.Executors {
-		executors = append(executors, member.ID)
-	}
-	return executors
 }

@@ -24,7 +24,10 @@ func TestOneExecutorsHeadHoldsUpAnElectionUntilBothPeersAnswer(t *testing.T) {
 		claim(executor, last)
 	}
 	s := &survey{m: m, ticks: onePeerTicks, answers: map[string]*wire.Standing{"m2": {Last: last}}}
-	if !s.fitToLead(last) {
+	if s.fitToLead(last) {
+		t.Error("a log was fit to lead although a standby had not been heard")
+	}
+	if claim("a2", nil); !s.fitToLead(last) {
 		t.Fatal("a log that reaches every executor's head was not fit to lead")
 	}
 	if claim("a2", &wire.Position{Term: 2, Index: 11}); s.fitToLead(last) {

@@ -3676,7 +3676,6 @@ type Standing struct {
 	// From a leader: the last entry that the asker has acknowledged to it.
 	Matched       *Position `protobuf:"bytes,4,opt,name=matched,proto3" json:"matched,omitempty"`
 	Round         uint64    `protobuf:"varint,5,opt,name=round,proto3" json:"round,omitempty"`
-	Seated        []string  `protobuf:"bytes,6,rep,name=seated,proto3" json:"seated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3744,13 +3743,6 @@ func (x *Standing) GetRound() uint64 {
 		return x.Round
 	}
 	return 0
-}
-
-func (x *Standing) GetSeated() []string {
-	if x != nil {
-		return x.Seated
-	}
-	return nil
 }
 
 // Processes is what a warden sees of its machine's nodes in one cell.
@@ -4817,14 +4809,13 @@ const file_internal_wire_wire_proto_rawDesc = "" +
 	"\x05hears\x18\x04 \x03(\tR\x05hears\"A\n" +
 	"\x06Survey\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12!\n" +
-	"\fregressed_in\x18\x02 \x01(\x04R\vregressedIn\"\xc6\x01\n" +
+	"\fregressed_in\x18\x02 \x01(\x04R\vregressedIn\"\xae\x01\n" +
 	"\bStanding\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12-\n" +
 	"\x04last\x18\x03 \x01(\v2\x19.ledgerline.wire.PositionR\x04last\x123\n" +
 	"\amatched\x18\x04 \x01(\v2\x19.ledgerline.wire.PositionR\amatched\x12\x14\n" +
-	"\x05round\x18\x05 \x01(\x04R\x05round\x12\x16\n" +
-	"\x06seated\x18\x06 \x03(\tR\x06seated\"C\n" +
+	"\x05round\x18\x05 \x01(\x04R\x05round\"C\n" +
 	"\tProcesses\x126\n" +
 	"\tprocesses\x18\x01 \x03(\v2\x18.ledgerline.wire.ProcessR\tprocesses\"\x92\x03\n" +
 	"\aProcess\x12\x0e\n" +

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"ledgerline/internal/lab/simdisk"
 	"ledgerline/internal/node"
 	"ledgerline/internal/wire"
 )
@@ -75,19 +76,27 @@ func (c cast) expectService(span time.Duration) {
 // The seats that a stale monitor knows of were replaced in the rounds that it
 // lacks, so their heads say nothing of what their successors have confirmed.
 func TestAWipedMonitorDoesNotTakeTheWordOfReplacedSeats(t *testing.T) {
-	stage(t, func(c cast) {
-		const takeover, absence = 8 * time.Second, 40 * time.Second
-		ahead, behind := append(c.standbys, c.leader), append(c.seats, c.stale)
-		c.part(takeover+absence, ahead, behind)
-		c.part(takeover, []*site{c.forgetful}, behind)
-		c.runUntil(c.now + time.Second)
-		c.expectService(takeover - time.Second)
+	stage(t, func(c cast) { c.forgetTakeover(newDisk()) })
+}
 
-		c.stop(c.forgetful)
-		c.forgetful.disk, c.forgetful.diskHarmed = newDisk(), true
-		c.part(absence, []*site{c.forgetful}, ahead)
-		c.runUntil(c.now + absence)
-	})
+func TestARolledBackMonitorDoesNotTakeTheWordOfReplacedSeats(t *testing.T) {
+	stage(t, func(c cast) { c.forgetTakeover(c.forgetful.disk.Backup()) })
+}
+
+// forgetTakeover has standbys take every seat behind a partition. A follower that
+// saw it then returns on the other side, with a disk that did not.
+func (c cast) forgetTakeover(disk *simdisk.Disk) {
+	const takeover, absence = 8 * time.Second, 40 * time.Second
+	ahead, behind := append(c.standbys, c.leader), append(c.seats, c.stale)
+	c.part(takeover+absence, ahead, behind)
+	c.part(takeover, []*site{c.forgetful}, behind)
+	c.runUntil(c.now + time.Second)
+	c.expectService(takeover - time.Second)
+
+	c.stop(c.forgetful)
+	c.forgetful.disk, c.forgetful.diskHarmed = disk, true
+	c.part(absence, []*site{c.forgetful}, ahead)
+	c.runUntil(c.now + absence)
 }
 
 // commitUnseen has the leader and one follower commit rounds that no executor
