@@ -27,8 +27,8 @@ type Host struct {
 	cell  *node.Cell
 	ticks node.Ticks
 	view  *wire.View
-	// sinceView is how long the leader has been silent.
-	sinceView node.Ticks
+	// silence is how long the leader has been silent.
+	silence node.Ticks
 
 	keeper *checkpoint.Keeper
 	// journal belongs to the journaling worker. head is its last round, and nil until it is open.
@@ -72,6 +72,7 @@ func (h *Host) Receive(from *node.Peer, m *wire.Message) {
 		h.see(body.View)
 	case *wire.Message_Deliveries:
 		if h.seat != nil && body.Deliveries.Subscription == h.subscription {
+			h.silence = 0 // the next view may be queued behind a long run of rounds
 			h.seat.accept(body.Deliveries)
 		}
 	default:
@@ -84,7 +85,7 @@ func (h *Host) see(view *wire.View) {
 	if !view.Supersedes(old) {
 		return
 	}
-	h.view, h.sinceView = view, 0
+	h.view, h.silence = view, 0
 	h.keeper.See(view)
 	if view.Term != old.GetTerm() {
 		h.greetLeader()
@@ -119,7 +120,7 @@ func (h *Host) Link(peer *node.Peer, up bool) {
 // Tick implements node.Actor.
 func (h *Host) Tick() {
 	h.ticks++
-	if h.sinceView++; h.sinceView == leaderlessTicks {
+	if h.silence++; h.silence == leaderlessTicks {
 		h.resubscribe()
 	}
 	h.keeper.Tick()
@@ -181,7 +182,7 @@ func (h *Host) applied(c *wire.Certificate) {
 func (h *Host) sendStatus() {
 	status := &wire.Status{
 		Life: h.env.Life(), Head: h.reached, WallTime: h.env.Wall().UnixNano(), Subscription: h.subscription,
-		Leaderless: h.view == nil || h.sinceView >= leaderlessTicks,
+		Leaderless: h.view == nil || h.silence >= leaderlessTicks,
 	}
 	if h.seat != nil {
 		status.WantedRound = h.seat.next

@@ -90,7 +90,7 @@ func (l *leader) deliverSome(executor string, f *feed, unvoted, last uint64) (mo
 	for size := 0; !more && f.next <= last; f.next++ {
 		round, oldest := l.past.round(f.next), l.past.round(min(unvoted, f.next))
 		if round == nil || oldest == nil || round.Number-oldest.Number >= windowRounds ||
-			round.bytesBefore-oldest.bytesBefore >= windowBytes || !l.repeats[executor].allow(round, unvoted-1, l.ticks) {
+			round.bytesSince(oldest) >= windowBytes || !l.repeats[executor].allow(round, unvoted-1, l.ticks) {
 			break
 		}
 		delivery, readBytes := l.reads.attach(round.Delivery)

@@ -159,7 +159,7 @@ func (l *leader) stalled() bool { return len(l.inFlight) > 0 && l.ticks-l.inFlig
 
 // committed follows the state past one of this leader's rounds.
 func (l *leader) committed(round *wire.Round, delivery *wire.Delivery) {
-	l.reads.add(delivery, round, l.inFlight[0].reads)
+	l.past.readBytes += uint64(l.reads.add(delivery, round, l.inFlight[0].reads))
 	l.inFlight = slices.Delete(l.inFlight, 0, 1)
 	l.gate.committed(round)
 	l.judge.Committed(round)

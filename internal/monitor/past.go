@@ -18,14 +18,19 @@ const maxCuts = 16
 // past is the committed rounds that a seat may still ask for.
 type past struct {
 	rounds []pastRound
-	// bytes is the size of all rounds ever added.
-	bytes uint64
-	cuts  []cut
+	// bytes is the size of all rounds ever added, and readBytes that of the reads that went with them.
+	bytes, readBytes uint64
+	cuts             []cut
 }
 
 type pastRound struct {
 	*wire.Delivery
-	bytesBefore uint64
+	bytesBefore, readBytesBefore uint64
+}
+
+// bytesSince is the most that sending the rounds from an earlier one up to this one takes.
+func (r *pastRound) bytesSince(earlier *pastRound) uint64 {
+	return r.bytesBefore - earlier.bytesBefore + r.readBytesBefore - earlier.readBytesBefore
 }
 
 // cut is the state at a checkpoint, ready to become the Raft snapshot.
@@ -35,7 +40,7 @@ type cut struct {
 }
 
 func (p *past) add(d *wire.Delivery, s *state.State) error {
-	p.rounds = append(p.rounds, pastRound{d, p.bytes})
+	p.rounds = append(p.rounds, pastRound{d, p.bytes, p.readBytes})
 	p.bytes += uint64(len(d.Round))
 	if d.Cuts == 0 || d.Cuts%snapshotEvery != 0 {
 		return nil

@@ -23,12 +23,14 @@ type roundReads struct {
 	probed   bool
 }
 
-func (r *reads) add(d *wire.Delivery, round *wire.Round, calls [][]byte) {
+// add holds a round's reads, and returns their size.
+func (r *reads) add(d *wire.Delivery, round *wire.Round, calls [][]byte) (bytes int) {
 	held := roundReads{delivery: withContents(d, d.Round, calls), probed: slices.ContainsFunc(round.Reads, (*wire.Bundle).GetProbe)}
 	for _, bundle := range calls {
 		held.bytes += len(bundle)
 	}
 	r.rounds = append(r.rounds, held)
+	return held.bytes
 }
 
 // settle lets go of the reads that two seats have answered. A seat that is behind

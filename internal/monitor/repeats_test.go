@@ -1,6 +1,7 @@
 package monitor
 
 import (
+	"errors"
 	"log/slog"
 	"testing"
 	"time"
@@ -71,5 +72,23 @@ func TestASeatCannotAskForTheLogAgainAndAgain(t *testing.T) {
 	}
 	if d.lastRound != rounds {
 		t.Errorf("a seat that asked once more was left at round %d", d.lastRound)
+	}
+}
+
+func TestReadsCountAgainstASeatsWindow(t *testing.T) {
+	const rounds, readBytes = 100, 1 << 20
+	d := new(desk)
+	l := newLongLog(t, d, 1)
+	l.leader = l
+	for range rounds {
+		data, err := proto.Marshal(&wire.Round{Reads: []*wire.Bundle{{Reads: true}}})
+		l.inFlight = append(l.inFlight, proposal{reads: [][]byte{make([]byte, readBytes)}})
+		if err := errors.Join(err, l.apply([]*raftpb.Entry{{Index: new(l.applied.Index + 1), Data: data}})); err != nil {
+			t.Fatal(err)
+		}
+	}
+	askFromTheStart(l)
+	if l.deliver(); d.lastRound < 2 || d.lastRound > 2+windowBytes/readBytes {
+		t.Errorf("a seat that has voted on round 1 was sent the rounds through %d, with a megabyte of reads each", d.lastRound)
 	}
 }
