@@ -30,11 +30,7 @@ func writeItem(b []byte, k key, e entry) *item {
 	return (*item)(b)
 }
 
-// sizeBytes is 0 for nil.
 func (it *item) sizeBytes() int {
-	if it == nil {
-		return 0
-	}
 	return itemHeaderBytes + int(binary.LittleEndian.Uint16(it[9:])) + max(int(binary.LittleEndian.Uint32(it[11:]))-1, 0)
 }
 
@@ -46,6 +42,23 @@ func (it *item) decode() (k key, e entry) {
 	k = key{it[8], binary.LittleEndian.Uint64(it[:]), whole[itemHeaderBytes:nameEnd]}
 	return k, entry{whole[nameEnd:], binary.LittleEndian.Uint32(it[11:]) > 0}
 }
+
+// holds reports whether an item, which may be nil, is k's.
+func (it *item) holds(k key) bool {
+	if it == nil {
+		return false
+	}
+	found, _ := it.decode()
+	return found == k
+}
+
+func (it *item) value() string {
+	_, e := it.decode()
+	return e.value
+}
+
+// touchUsual warms as much as a resolution usually takes, without waiting to learn the size.
+func (it *item) touchUsual() { hintLines(unsafe.Pointer(it), usualResolutionBytes) }
 
 // touchItems warms items whose headers are on their way.
 func touchItems(items []*item) {

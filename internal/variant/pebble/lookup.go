@@ -176,20 +176,15 @@ func (s *sought) blockHead() []byte {
 	return s.file.mapping.data[b.offset:][:b.length]
 }
 
-// warmAll reads every line of some stretches of memory, none of them empty. The first
-// lines come first, since finding their pages takes longest.
+// warmAll warms some stretches of memory, none of them empty. The first lines come
+// first, since finding their pages takes longest.
 func warmAll(stretches [][]byte) {
-	var warmth byte
 	for _, b := range stretches {
-		warmth += b[0]
+		hint(&b[0])
 	}
 	for _, b := range stretches {
-		for i := lineBytes; i < len(b); i += lineBytes {
-			warmth += b[i]
-		}
-		warmth += b[len(b)-1]
+		hintString(borrow(b))
 	}
-	consume(warmth)
 }
 
 func (f *finder) searchBlocks() {

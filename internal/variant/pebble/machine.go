@@ -6,12 +6,16 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"ledgerline/internal/variant"
 	"ledgerline/meta"
 )
+
+// maxExpectedChangeBytes keeps one large write from swelling the next rounds.
+const maxExpectedChangeBytes = 512
 
 // globals is the record of that name. A counter of 0 means that there is none.
 type globals struct {
@@ -37,6 +41,9 @@ type machine struct {
 	lastPurge time.Duration
 	entropy   *rand.ChaCha8
 
+	// changeBytesPerWrite is a recent mean, by which a round makes room for its changes.
+	changeBytesPerWrite int
+
 	// Valid during Apply.
 	round    *variant.Round
 	out      *variant.Results
@@ -57,6 +64,7 @@ func newMachine(store *durableTier, memoryBytes int64, leaseTime uint64, now tim
 	m.tree.pages = newMemo(memoryBytes/pagesShare, usualPageBytes)
 	m.tree.resolutions = newMemo(memoryBytes/resolutionsShare, usualResolutionBytes)
 	m.tree.revisions.last = make([]atomic.Uint64, 1<<bits.Len64(uint64(memoryBytes/revisionsShare/16)))
+	m.tree.bookmarks = make(bookmarks, 1<<bits.Len64(uint64(memoryBytes/bookmarksShare/usualResolutionBytes)))
 	m.tree.newNames = newKeyFilter(memoryBytes / namesShare)
 	m.tree.pending.forget(0)
 	m.timers.init(leaseTime, now)
@@ -98,6 +106,8 @@ func (m *machine) applyDecisions(decisions []variant.Timer) {
 }
 
 func (m *machine) applyWrites(writes []meta.Call) {
+	m.out.Changes = slices.Grow(m.out.Changes, m.changeBytesPerWrite*len(writes)*9/8)
+	before := len(m.out.Changes)
 	for i := range writes {
 		if i%warmBatch == 0 {
 			m.warmWrites(writes[i:min(i+warmBatch, len(writes))])
@@ -105,6 +115,10 @@ func (m *machine) applyWrites(writes []meta.Call) {
 		m.position = i
 		m.write(&writes[i])
 		m.out.Ends = append(m.out.Ends, len(m.out.Replies))
+	}
+	if len(writes) > 0 {
+		bytesPerWrite := min((len(m.out.Changes)-before)/len(writes), maxExpectedChangeBytes)
+		m.changeBytesPerWrite += (bytesPerWrite - m.changeBytesPerWrite) / 4
 	}
 }
 

@@ -3,7 +3,6 @@ package pebble
 import (
 	"math/rand/v2"
 	"sync/atomic"
-	"unsafe"
 )
 
 // memoWays slots fill a line of the processor's cache.
@@ -13,7 +12,7 @@ const memoWays = 4
 // they are still true. So it may forget any, or give an older one than the last put,
 // and in return it takes no lock, and a search reads one line before the item.
 //
-// The strings that it returns never change, and may be kept.
+// The items that it returns never change, and may be kept.
 type memo struct {
 	seed        uint64 // secret, so that clients cannot aim names at one bucket
 	buckets     [][memoWays]memoSlot
@@ -24,11 +23,16 @@ type memo struct {
 	hand      atomic.Uint64 // the bucket that was last emptied to keep within the budget
 }
 
-// A slot's hash is only a hint: it is not written in one step with the item.
+// A slot's label is the top of its key's hash over the item's size. It is only a hint,
+// since it is not written in one step with the item.
 type memoSlot struct {
-	hash atomic.Uint64
-	item atomic.Pointer[item]
+	label atomic.Uint64
+	item  atomic.Pointer[item]
 }
+
+const labelSizeMask = 1<<24 - 1
+
+func (s *memoSlot) isFor(hash uint64) bool { return s.label.Load()^hash <= labelSizeMask }
 
 func newMemo(budgetBytes, usualItemBytes int64) *memo {
 	buckets := make([][memoWays]memoSlot, budgetBytes/usualItemBytes/memoWays+1)
@@ -43,34 +47,33 @@ func (m *memo) bucket(hash uint64) *[memoWays]memoSlot {
 func (m *memo) guess(hash uint64) *item {
 	b := m.bucket(hash)
 	for i := range b {
-		if b[i].hash.Load() == hash {
+		if b[i].isFor(hash) {
 			return b[i].item.Load()
 		}
 	}
 	return nil
 }
 
-func (m *memo) get(k key) (value string, ok bool) {
-	if it := m.guess(k.hash(m.seed)); it != nil {
-		hintLines(unsafe.Pointer(it), 4*lineBytes) // before its size is known
-		if found, e := it.decode(); found == k {
-			return e.value, true
-		}
+// get returns k's item, or nil.
+func (m *memo) get(k key) *item {
+	it := m.guess(k.hash(m.seed))
+	if it == nil {
+		return nil
 	}
-	return "", false
+	if it.touchUsual(); !it.holds(k) {
+		return nil
+	}
+	return it
 }
 
-// put returns a lasting copy of the value.
-func (m *memo) put(k key, value []byte) string {
+func (m *memo) put(k key, value []byte) *item {
 	hash, e := k.hash(m.seed), entry{borrow(value), true}
+	hint(m.bucket(hash))
 	it := writeItem(make([]byte, itemBytes(k, e)), k, e)
-	slot := m.slotFor(hash)
-	m.replace(slot, it)
-	slot.hash.Store(hash)
+	m.replace(m.slotFor(hash), hash&^labelSizeMask|uint64(it.sizeBytes()), it)
 	for m.sizeBytes.Load() > m.budgetBytes && m.emptyNextBucket() {
 	}
-	_, e = it.decode()
-	return e.value
+	return it
 }
 
 // slotFor prefers the hash's own slot, and then an empty one.
@@ -78,7 +81,7 @@ func (m *memo) slotFor(hash uint64) *memoSlot {
 	b := m.bucket(hash)
 	choice := &b[rand.N(memoWays)]
 	for i := range b {
-		if b[i].hash.Load() == hash {
+		if b[i].isFor(hash) {
 			return &b[i]
 		}
 		if b[i].item.Load() == nil {
@@ -88,17 +91,16 @@ func (m *memo) slotFor(hash uint64) *memoSlot {
 	return choice
 }
 
-func (m *memo) replace(slot *memoSlot, it *item) {
-	if gainedBytes := it.sizeBytes() - slot.item.Swap(it).sizeBytes(); gainedBytes != 0 {
-		m.sizeBytes.Add(int64(gainedBytes))
-	}
+func (m *memo) replace(slot *memoSlot, label uint64, it *item) {
+	slot.item.Store(it)
+	m.sizeBytes.Add(int64(label&labelSizeMask) - int64(slot.label.Swap(label)&labelSizeMask))
 }
 
 // emptyNextBucket reports false once in each turn through the buckets.
 func (m *memo) emptyNextBucket() bool {
 	next := m.hand.Add(1) % uint64(len(m.buckets))
 	for i := range memoWays {
-		m.replace(&m.buckets[next][i], nil)
+		m.replace(&m.buckets[next][i], 0, nil)
 	}
 	return next != 0
 }

@@ -80,11 +80,11 @@ func appendSection(b []byte, name string, inode uint64, record string) []byte {
 // cachedPage returns the page after a name, if it follows every write to the
 // directory up to a number. It warms the revisions of the page's inodes.
 func (t *tree) cachedPage(directory *inode, after string, counter uint64) (page, bool) {
-	encoded, ok := t.pages.get(key{tableEntry, directory.number, after})
-	if !ok {
+	it := t.pages.get(key{tableEntry, directory.number, after})
+	if it == nil {
 		return page{}, false
 	}
-	p := decodePage(encoded)
+	p := decodePage(it.value())
 	if p.counter < min(directory.version, counter) {
 		return page{}, false
 	}
@@ -125,7 +125,7 @@ func (b *pageBuilder) endSection(inode uint64) {
 func (b *pageBuilder) finish(t *tree, k key, p page) page {
 	p.index, p.sections = borrow(b.index), borrow(b.sections)
 	b.encoded = p.append(b.encoded[:0])
-	return decodePage(t.pages.put(k, b.encoded))
+	return decodePage(t.pages.put(k, b.encoded).value())
 }
 
 // readPage reads the page after a name from the store, and caches it.

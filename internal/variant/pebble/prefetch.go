@@ -111,7 +111,7 @@ func (p *prefetcher) unresolved(calls []meta.Call, dst []*meta.Call) []*meta.Cal
 	routes := make([]key, 0, 2*warmBatch)
 	for i := range calls {
 		c := &calls[i]
-		if n, ok := p.recall(c); ok {
+		if n, ok := p.recallAndMark(c); ok {
 			p.found(c, n)
 			continue
 		}

@@ -4,6 +4,7 @@ import "ledgerline/meta"
 
 func (m *machine) Read(c *meta.Call, dst []byte) (reply []byte, err error) {
 	defer catch(&err)
+	m.tree.readAhead(c)
 	reply, code := m.read(c, append(dst, byte(meta.OK)))
 	reply[len(dst)] = byte(code)
 	return reply, nil

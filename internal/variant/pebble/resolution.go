@@ -37,11 +37,30 @@ func (t *tree) recall(c *meta.Call) (node, bool) {
 	if !usesResolution(c) {
 		return node{}, false
 	}
-	encoded, ok := t.resolutions.get(resolutionKey(c))
-	if !ok {
+	if it := t.bookmarks.of(c, 0).Load(); it.holds(resolutionKey(c)) {
+		if n, ok := t.resolved(c, it); ok {
+			return n, true
+		}
+	}
+	return t.resolved(c, t.resolutions.get(resolutionKey(c)))
+}
+
+// recallAndMark is recall for Prefetch, which sets the call's bookmark.
+func (t *tree) recallAndMark(c *meta.Call) (node, bool) {
+	var it *item
+	if usesResolution(c) {
+		it = t.resolutions.get(resolutionKey(c))
+	}
+	t.bookmarks.of(c, 0).Store(it)
+	return t.resolved(c, it)
+}
+
+// resolved returns the inode of a resolution of the call's path, unless that is nil or outdated.
+func (t *tree) resolved(c *meta.Call, it *item) (node, bool) {
+	if it == nil {
 		return node{}, false
 	}
-	r := decodeResolution(encoded)
+	r := decodeResolution(it.value())
 	if t.revisions.changedSince(r.inode, r.copiedAt) || !t.passable(r.route, &c.Caller) {
 		return node{}, false
 	}
@@ -55,6 +74,6 @@ func (t *tree) leaveResolution(c *meta.Call, r resolution) bool {
 	}
 	b := binary.BigEndian.AppendUint64(make([]byte, 0, 256), r.copiedAt)
 	b = append(appendBytes(binary.BigEndian.AppendUint64(b, r.inode), string(r.route)), r.record...)
-	t.resolutions.put(resolutionKey(c), b)
+	t.bookmarks.of(c, 0).Store(t.resolutions.put(resolutionKey(c), b))
 	return true
 }

@@ -66,13 +66,11 @@ func (t *tree) passable(r route, c *meta.Caller) bool {
 	return true
 }
 
-// touchHops warms what passable reads, as far as everyone may search the route.
+// touchHops warms what passable reads for the last two directories of a route, if
+// everyone may search them. Those nearer the root are warm as a rule.
 func (t *tree) touchHops(r route) {
-	for d := (decoder{string(r[routeHeaderBytes:])}); d.rest != ""; {
-		hop := d.be16()
-		if hint(&t.disturbances.last[hop%disturbanceSlots]); hop&hasOwnership != 0 {
-			return
-		}
+	for d := (decoder{string(r[max(len(r)-4, routeHeaderBytes):])}); len(d.rest) >= 2; {
+		hint(&t.disturbances.last[d.be16()%disturbanceSlots])
 	}
 }
 
@@ -80,8 +78,8 @@ func (t *tree) touchHops(r route) {
 // caller takes the full walk of §5, which finds the right error.
 func (t *tree) routeTo(path string, c *meta.Caller) (route, bool) {
 	k := key{name: path}
-	if r, ok := t.routes.get(k); ok && t.passable(route(r), c) {
-		return route(r), true
+	if it := t.routes.get(k); it != nil && t.passable(route(it.value()), c) {
+		return route(it.value()), true
 	}
 	walkedAt := t.disturbances.clock.Load()
 	hops, n, ok := t.lastHop(path, c)
@@ -95,7 +93,7 @@ func (t *tree) routeTo(path string, c *meta.Caller) (route, bool) {
 	} else {
 		b = n.ownership.append(binary.BigEndian.AppendUint16(b, disturbanceSlot(n.number)|hasOwnership))
 	}
-	return route(t.routes.put(k, b)), true
+	return route(t.routes.put(k, b).value()), true
 }
 
 // lastHop returns the inode at a path, and the encoded hops to its directory.

@@ -25,6 +25,7 @@ const (
 	routesShare      = 24
 	pagesShare       = 48
 	resolutionsShare = 80
+	bookmarksShare   = 256 // with the resolutions that they keep
 	revisionsShare   = 1024
 	namesShare       = 256
 	generationShare  = 32 // when one is flushed; at twice that, Apply waits

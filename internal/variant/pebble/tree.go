@@ -17,6 +17,7 @@ type tree struct {
 	routes      *memo // by path
 	pages       *memo // of listings, by directory and cursor
 	resolutions *memo // by path
+	bookmarks   bookmarks
 	revisions   revisions
 
 	// pending outlasts the storing of its names by one checkpoint, so that a page

@@ -51,7 +51,9 @@ func (m *machine) warmWrites(calls []meta.Call) {
 		m.sessions.touch(calls[i].Session)
 	}
 	m.warmNumbers(calls)
-	m.tree.warmResolutions(calls)
+	for i := range calls {
+		m.tree.bookmarks.touch(&calls[i], 0)
+	}
 	m.warmSessions(sessions)
 	paths := m.warmRoutes(calls, make([]warmedPath, 0, 2*warmBatch))
 	m.warmEntries(paths)
@@ -87,11 +89,11 @@ func (m *machine) warmRoutes(calls []meta.Call, paths []warmedPath) []warmedPath
 	keys := make([]key, 0, 2*warmBatch)
 	for i := range calls {
 		c := &calls[i]
-		if usesResolution(c) {
-			if encoded, ok := m.tree.resolutions.get(resolutionKey(c)); ok {
-				m.warmSubject(c, decodeResolution(encoded).inode)
-				continue
-			}
+		if it := m.tree.bookmarks.of(c, 0).Load(); usesResolution(c) && it != nil {
+			r := decodeResolution(it.value())
+			m.warmSubject(c, r.inode)
+			m.tree.touchHops(r.route)
+			continue
 		}
 		for _, path := range [...]string{c.Path, c.ToPath} {
 			if path = strings.Trim(path, "/"); path != "" {
@@ -108,12 +110,13 @@ func (m *machine) warmEntries(paths []warmedPath) {
 	t, keys := &m.tree, make([]key, 0, touchBatch)
 	for i := range paths {
 		p := &paths[i]
-		r, ok := t.routes.get(key{name: p.directory})
-		if !ok {
+		it := t.routes.get(key{name: p.directory})
+		if it == nil {
 			continue
 		}
-		t.touchHops(route(r))
-		p.entry = key{tableEntry, route(r).directory(), p.name}
+		r := route(it.value())
+		t.touchHops(r)
+		p.entry = key{tableEntry, r.directory(), p.name}
 		if keys = append(keys, p.entry); changesEntry(p.call) {
 			keys = append(keys, key{table: tableInode, number: p.entry.number})
 			hint(t.revisions.slot(p.entry.number))
