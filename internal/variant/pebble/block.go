@@ -50,9 +50,7 @@ func (r *blockReader) load(f *tableFile, position int) {
 	if r.file == f && r.position == position {
 		return
 	}
-	if r.loads++; r.loads%loadsPerSample == 0 && !r.fromDisk {
-		f.mapping.reads.Add(1)
-	}
+	r.countLoad(f)
 	r.file, r.mapped = nil, !r.fromDisk && f.mapping.inUse.Load()
 	b := f.index.blocks[position]
 	var stored []byte
@@ -66,6 +64,12 @@ func (r *blockReader) load(f *tableFile, position int) {
 	d := colblk.DecodeBlock(stored[:b.length], blockHeaderBytes)
 	r.keys, r.trailers, r.values = d.PrefixBytes(keyColumn), d.Uints(trailerColumn), d.RawBytes(valueColumn)
 	r.file, r.position = f, position
+}
+
+func (r *blockReader) countLoad(f *tableFile) {
+	if r.loads++; r.loads%loadsPerSample == 0 && !r.fromDisk {
+		f.mapping.reads.Add(1)
+	}
 }
 
 func (f *tableFile) checkOnce(position int, stored []byte) {
@@ -101,5 +105,9 @@ func (r *blockReader) appendKey(dst []byte, row int) []byte {
 
 // value returns a row's packed value, or that the row is a deletion.
 func (r *blockReader) value(row int) (packed []byte, deleted bool) {
-	return r.values.At(row), pebble.InternalKeyTrailer(r.trailers.At(row)).Kind() == pebble.InternalKeyKindDelete
+	return r.values.At(row), r.isDeletion(row)
+}
+
+func (r *blockReader) isDeletion(row int) bool {
+	return pebble.InternalKeyTrailer(r.trailers.At(row)).Kind() == pebble.InternalKeyKindDelete
 }

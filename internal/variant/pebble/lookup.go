@@ -1,8 +1,10 @@
 package pebble
 
 import (
+	"encoding/binary"
 	"slices"
 	"sync"
+	"unsafe"
 
 	"github.com/zeebo/xxh3"
 )
@@ -25,6 +27,7 @@ type finder struct {
 	open    []*sought // not yet found
 	likely  []*sought // in the layer being searched
 	leading []*sought // of the likely, those that are not near the one before
+	waiting []*sought // their values lie in mapped files, and will be warmed together
 	order   []uint64
 	heads   [][]byte
 	reader  blockReader
@@ -41,6 +44,7 @@ type sought struct {
 	file   *tableFile
 	word   *[8]byte
 	block  int
+	row    int
 	packed []byte
 }
 
@@ -63,7 +67,10 @@ func (t *durableTier) getAll(keys []key, use func(position int, e entry)) {
 	for i := 0; i < len(v.files.layers) && len(f.open) > 0; i++ {
 		if f.filter(&v.files.layers[i]); len(f.likely) > 0 {
 			f.locateBlocks()
+			f.searchKnownRows()
+			f.warmBlocks()
 			f.searchBlocks()
+			f.answerWaiting()
 			f.dropFound()
 		}
 	}
@@ -148,18 +155,59 @@ func (f *finder) locateBlocks() {
 		warmth += blocks[s.block].rank + blocks[min(s.block+blocksPerGroup, len(blocks))-1].rank
 	}
 	consume(byte(warmth))
-	f.heads = f.heads[:0]
 	for i, s := range f.likely {
-		near := i > 0 && s.isNear(f.likely[i-1])
-		if near {
+		if i > 0 && s.isNear(f.likely[i-1]) {
 			s.block = f.likely[i-1].block
 		}
-		from := s.block
-		if s.block = s.file.index.findFrom(from, s.bound); (!near || s.block != from) && s.file.mapping.inUse.Load() {
-			f.heads = append(f.heads, s.blockHead())
+		s.block = s.file.index.findFrom(s.block, s.bound)
+		if rows := s.inodeRows(); rows != nil {
+			hintLines(unsafe.Pointer(rows), int(unsafe.Sizeof(*rows)))
 		}
 	}
-	warmAll(f.heads)
+}
+
+// inodeRows returns those of the key's block, if it is an inode's and its file is mapped.
+func (s *sought) inodeRows() *inodeRows {
+	if s.key[0] != tableInode || !s.file.mapping.inUse.Load() {
+		return nil
+	}
+	return &s.file.inodeRows[s.block]
+}
+
+// searchKnownRows leaves as likely only the keys whose blocks must be searched.
+func (f *finder) searchKnownRows() {
+	f.waiting = f.waiting[:0]
+	f.likely = slices.DeleteFunc(f.likely, func(s *sought) bool {
+		rows := s.inodeRows()
+		if rows == nil || !rows.known.Load() {
+			return false
+		}
+		f.reader.countLoad(s.file)
+		if row, ok := rows.find(binary.BigEndian.Uint64(s.key[1:])); ok {
+			rows.touch(row)
+			s.row, f.waiting = row, append(f.waiting, s)
+		}
+		return true
+	})
+	for _, s := range f.waiting {
+		s.packed = s.file.inodeRows[s.block].values.At(s.row)
+		hintString(borrow(s.packed))
+	}
+}
+
+// warmBlocks takes the first lines first, since finding their pages takes longest.
+func (f *finder) warmBlocks() {
+	f.heads = f.heads[:0]
+	for i, s := range f.likely {
+		if s.file.mapping.inUse.Load() && (i == 0 || s.file != f.likely[i-1].file || s.block != f.likely[i-1].block) {
+			head := s.blockHead()
+			f.heads = append(f.heads, head)
+			hint(&head[0])
+		}
+	}
+	for _, head := range f.heads {
+		hintString(borrow(head))
+	}
 }
 
 // isNear reports whether a key is likely to be in the block of the one before it.
@@ -176,22 +224,12 @@ func (s *sought) blockHead() []byte {
 	return s.file.mapping.data[b.offset:][:b.length]
 }
 
-// warmAll warms some stretches of memory, none of them empty. The first lines come
-// first, since finding their pages takes longest.
-func warmAll(stretches [][]byte) {
-	for _, b := range stretches {
-		hint(&b[0])
-	}
-	for _, b := range stretches {
-		hintString(borrow(b))
-	}
-}
-
 func (f *finder) searchBlocks() {
-	waiting := f.likely[:0] // their values lie in mapped files, and will be warmed together
-	f.heads = f.heads[:0]
 	for _, s := range f.likely {
 		f.reader.load(s.file, s.block)
+		if rows := s.inodeRows(); rows != nil && f.reader.mapped {
+			rows.learn(&f.reader)
+		}
 		row, ok := f.reader.keys.Search(s.key)
 		if !ok {
 			continue
@@ -200,14 +238,17 @@ func (f *finder) searchBlocks() {
 		switch s.packed, deleted = f.reader.value(row); {
 		case deleted:
 			s.found = true
-		case f.reader.mapped && len(s.packed) > 0:
-			waiting, f.heads = append(waiting, s), append(f.heads, s.packed)
+		case f.reader.mapped:
+			hintString(borrow(s.packed))
+			f.waiting = append(f.waiting, s)
 		default:
 			f.answerPacked(s)
 		}
 	}
-	warmAll(f.heads)
-	for _, s := range waiting {
+}
+
+func (f *finder) answerWaiting() {
+	for _, s := range f.waiting {
 		f.answerPacked(s)
 	}
 }

@@ -30,6 +30,7 @@ type tableFile struct {
 	filter    fileFilter
 	index     blockIndex
 	checked   []atomic.Uint32 // a bit for each block whose checksum was right
+	inodeRows []inodeRows     // by block; nil if the file has no inodes
 
 	mapping mapping
 }
@@ -72,6 +73,9 @@ func (f *tableFile) prepare() error {
 		return err
 	}
 	f.index, f.checked = newBlockIndex(len(layout.Data)), make([]atomic.Uint32, len(layout.Data)/32+1)
+	if f.smallest.rank>>56 <= tableInode && f.largest.rank>>56 >= tableInode {
+		f.inodeRows = make([]inodeRows, len(layout.Data))
+	}
 	for _, h := range layout.Index {
 		if err := f.readIndex(h); err != nil {
 			return err

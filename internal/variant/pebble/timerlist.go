@@ -31,7 +31,6 @@ type timerLists struct {
 	used   timerRef
 	vacant timerRef // a chain through next; 0, which is a list's head, ends it
 	trails []trail  // by list
-	warmth timerRef // sums what is read ahead, or the compiler would drop the reads
 }
 
 // trail is a ring of the last timers that were pushed on a list.
@@ -67,7 +66,7 @@ func (l *timerLists) free(r timerRef) { l.at(r).next, l.vacant = l.vacant, r }
 
 func (l *timerLists) first(list timerRef) (timerRef, bool) {
 	r := l.at(list).next
-	l.warmth += l.at(l.at(r).ahead).next
+	hint(l.at(l.at(r).ahead))
 	return r, r != list
 }
 

@@ -78,6 +78,41 @@ func TestReadsFollowChanges(t *testing.T) {
 	}
 }
 
+// Blocks of inodes, dense and sparse and with deletions, are each searched several times.
+func TestLearntRowsFindTheSameInodes(t *testing.T) {
+	tier, random := openTier(t, 64<<30), rand.New(rand.NewPCG(9, 10))
+	want, keys := make([]entry, 30_000), []key{}
+	for number := range uint64(len(want)) {
+		keys = append(keys, key{table: tableInode, number: number})
+	}
+	for step := range uint64(4) {
+		var changes record.Batch
+		for i := random.IntN(5000); i < len(want)-5000*int(step); i += 1 + random.IntN(1+i/2000%8) {
+			if want[i] = (entry{fmt.Sprintf("%0*d", 30+random.IntN(50), random.Uint64()), true}); step > 0 && random.IntN(200) == 0 {
+				want[i] = entry{}
+			}
+			changes.Add(record.Change{Key: keys[i].append(nil), Value: []byte(want[i].value), Deleted: !want[i].exists})
+		}
+		tier.apply(step+1, []record.Batch{changes})
+		check(t, tier.flush(nil))
+		for range 2 {
+			tier.getAll(keys, func(i int, got entry) {
+				if got != want[i] {
+					t.Fatalf("step %d, inode %d: got %v, want %v", step, i, got, want[i])
+				}
+			})
+		}
+	}
+	for _, f := range tier.view.Load().files.byPath {
+		for i := range f.inodeRows {
+			if f.inodeRows[i].known.Load() {
+				return
+			}
+		}
+	}
+	t.Error("no block's rows were learnt")
+}
+
 func comparePointReads(t *testing.T, tier *durableTier, want []entry, random *rand.Rand) {
 	order, keys, answers := random.Perm(len(want))[:len(want)/3], []key{}, 0
 	for _, i := range order {

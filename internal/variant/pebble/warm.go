@@ -49,6 +49,9 @@ func (m *machine) warmWrites(calls []meta.Call) {
 	for i := range calls {
 		sessions = append(sessions, calls[i].Session)
 		m.sessions.touch(calls[i].Session)
+		if calls[i].Path != "" {
+			hintString(calls[i].Path[:min(len(calls[i].Path), touchedBytes)])
+		}
 	}
 	m.warmNumbers(calls)
 	for i := range calls {
