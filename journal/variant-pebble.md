@@ -192,13 +192,66 @@ above the bottom level, which is much for a store of a million files.
 - That sparing a page's inodes the cache, and sorting them, would nearly halve a page's cost. `browse` went from 9.6 µs
   to 8.5 in one pair of runs.
 
+## Fourth pass: a quieter disk and a shorter serial path
+
+Traces of the whole cell showed that the disk works serially, that freeing a MiB costs it about 1 ms, and that
+deletions of 8 to 25 MiB made the p99. Under `ingest` this variant's serial thread was busy for 0.55 to 0.75 s
+a second.
+
+### The disk
+
+- Files are shortened 512 KiB at a time at 24 MiB/s, and faster only if the garbage would outlast 20 seconds.
+  Before, up to 16 MiB went at once. A file that has a second name is left whole.
+- Reading the code showed a mistake: a full generation counted as being behind, so its flush began with no pace
+  at all. It now hurries only when the next generation is one and a half times full, and goes at 48 MiB/s otherwise.
+
+The effect of these on other nodes' syncs was not measured here.
+
+### The serial path
+
+The driver was `varianttest.Benchmark` with 1.5 million files, the heap on huge pages, Prefetch on a core of its
+own, times by the thread's clock, and 70% of `ingest` in 200 directories, as the load generator has it. Each pair
+ran side by side on four cores, once, on a busy machine (load averages near 27 when looked at). Only a pair
+can be compared: the same binary gave 2.9 and 3.4 µs in different pairs.
+
+| µs a call, before and after | Serial, `ingest` | Serial, `browse` | Prefetch, `ingest` | Prefetch, `browse` |
+|---|---|---|---|---|
+| Step 1 | 4.43 to 2.89 | not run | 7.05 to 7.09 | not run |
+| Step 2 | 3.43 to 3.21 | 2.11 to 1.69 | 8.12 to 7.81 | 6.37 to 5.79 |
+| Step 3 | 3.26 to 3.05 | 1.81 to 1.73 | 8.22 to 7.46 | 6.44 to 5.72 |
+
+With the machine quieter, the last version took 2.2 µs of serial time and 5.6 of Prefetch for a call of `ingest`.
+
+1. Several changes, measured only together:
+   - Routes, resolutions and pages left the sharded cache for a table without locks (`memo.go`), whose
+     search reads one line before the item.
+   - Pending names go into a log with chains, where each had a Go map's search and often an allocation
+     (0.4 s of Apply's 3.9). They are sorted only for a directory that is listed.
+   - Prefetch evicts and allocates for the cache, which has 64 shards and not 256.
+   - Warming uses the processor's prefetch instruction (`hint.go`), and covers new inodes, xattrs and the filter.
+   - A page has an index, so List copies stretches without decoding them, and Prefetch patches outdated pages.
+2. Prefetch leaves each resolution under its call's address (`bookmark.go`), so a Read warms the next ones. The
+   second pass had passed over that idea; as a hint beside the search by path, it is safe. Pending names compare by
+   their first bytes, and a round makes room for its changes at once.
+3. A mapped block of inodes remembers its rows (`inoderows.go`). I expected a quarter off Prefetch and got a tenth,
+   of which half may be noise: the time only moved to the first read of the block's page.
+
+Not tried: a filter for each run in memory. By my estimate it would cost the three stores what it saved the one
+Prefetch. Nothing was done for the standbys.
+
+### The long rounds
+
+Those of the 40 longest steps that were Apply's took 6 to 9 ms, mostly in the kernel and with one to six page faults,
+but for one of 76 ms with 134 faults. So it is the first touch of a huge page, whenever the heap grows. As a trial, a
+goroutine populated the 48 MiB beyond the heap's end every 20 ms. In one run each of a fill and `ingest`, serial steps
+over 4 ms fell from 26 to 3, and the mix's worst round from 5.9 ms to 1.6. That cure belongs to `hugepage`, not here.
+
 ## What is still slow
 
 - The aim for Prefetch was 6 µs a call. It is 6 to 11 (11 in the long run of `ingest`), and a page that is not cached costs about 1 µs an entry.
 - A block that is not mapped costs a `pread` of 4 to 6 µs, so a store much larger than memory is twice as dear.
-- A write takes 3 to 4 µs in Apply, against a goal of 3.
-- The worst round was 1 to 10 ms in most mixes, but about 30 ms twice, and 37 to 47 ms in fills and at 34 million
-  files. The cause was not found; faults on huge pages and the busy machine are suspects.
+- A write takes 2 to 3 µs in Apply, and a List in a large, busy directory about 20 µs.
+- A round that is the first to touch a huge page takes about 7 ms more for each.
 - A state larger than the page cache was not measured.
 
 ## Disagreements

@@ -13,5 +13,6 @@
 // hashed cache (cache.go), which also holds its changes until they are stored,
 // and whole routes to directories (route.go). Prefetch leaves Apply and Read what
 // it found at each path (resolution.go) and ready pages of listings (page.go),
-// which they check against a table of recent changes (revisions.go).
+// which they check against a table of recent changes (revisions.go). Routes,
+// resolutions and pages lie in tables that take no lock (memo.go).
 package pebble
