@@ -53,16 +53,7 @@ func (f folder) lastLife() uint64 {
 // lifeBits holds the milliseconds of a few centuries. A larger number is junk.
 const lifeBits = 43
 
-// wipe leaves the folder itself, as does setAside: it may be a disk's mount point.
-func (f folder) wipe() error {
-	held := holdLargeFiles(string(f))
-	defer func() { go release(held) }()
-	names, err := disk.Dir(f).List(".")
-	for _, name := range names {
-		err = errors.Join(err, disk.Dir(f).Remove(name))
-	}
-	return err
-}
+func (f folder) wipe() error { return disk.Dir(f).Wipe() }
 
 const asideDir = "damaged"
 

@@ -11,7 +11,18 @@ import (
 	"os/exec"
 	"path/filepath"
 	"syscall"
+
+	"ledgerline/internal/disk"
 )
+
+// wipe takes a node's data without stalling its neighbours, whose disk has not failed.
+// A volume has no neighbours, and could not be unmounted while its blocks were being freed.
+func (c *Cell) wipe(dir string) error {
+	if c.options.Volumes {
+		return empty(dir)
+	}
+	return disk.Dir(dir).Wipe()
+}
 
 // empty removes all that is in a folder.
 func empty(dir string) error {

@@ -140,7 +140,7 @@ func (c *Cell) strike(in *Incident) error {
 		halt(in.Victim.PID, false)
 		return nil
 	case WipeDisk:
-		return c.restartAfter(in, in.Victim.PID, func() error { return empty(in.Victim.Dir) })
+		return c.restartAfter(in, in.Victim.PID, func() error { return c.wipe(in.Victim.Dir) })
 	case Scribble:
 		return c.restartAfter(in, in.Victim.PID, func() error { return scribble(in.Victim.Dir, in.Seed) })
 	case PowerLoss:

@@ -1,6 +1,7 @@
-package warden
+package disk
 
 import (
+	"errors"
 	"io/fs"
 	"os"
 	"syscall"
@@ -18,6 +19,18 @@ const (
 	leastHeldBytes = 1 << 20
 	maxHeldFiles   = 2048
 )
+
+// Wipe removes all that is in the folder. It leaves the folder itself, which may
+// be a disk's mount point, and goes on freeing blocks after it has returned.
+func (d Dir) Wipe() error {
+	held := holdLargeFiles(string(d))
+	defer func() { go release(held) }()
+	names, err := d.List(".")
+	for _, name := range names {
+		err = errors.Join(err, d.Remove(name))
+	}
+	return err
+}
 
 // holdLargeFiles opens the large files under dir, so that their blocks outlive
 // their names. The folder was a compromised executor's: nothing in it is followed

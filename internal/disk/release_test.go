@@ -1,4 +1,4 @@
-package warden
+package disk
 
 import (
 	"errors"
