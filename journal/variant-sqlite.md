@@ -197,6 +197,27 @@ cursor, an empty directory is not read at all, and 2,048 deletions in a row get 
 neighbouring shelves are joined, without which `TestChurnLevelsOff` fails. Of seven faults planted in the new code
 six were caught, and `scout_test.go` was added for the last.
 
+## The collector did not know of the caches
+
+Under a lasting flood of `browse` on 10 million files, an active reached 2,225 MiB resident with a flag of 2,048.
+The caches take 1,027 MiB outside the Go heap, and the host lets the heap have nine tenths of the flag besides. So
+once queued rounds made the live heap large, its garbage took the process over. Now each region that is mapped comes
+off the collector's limit (`allowance.go`), which leaves an active's heap 816 MiB. The block cache keeps its size. A
+smaller one was not tried: it would slow every call, and would still not bound the garbage.
+
+A throwaway driver ran `BenchmarkVariant` with the host's settings for the collector, every cache made resident, and
+a queue of buffers that it kept replacing, in place of the host's rounds. One run each, side by side on three cores
+of a machine at load 70 to 135. **The flood itself was not repeated in a cell.**
+
+| | Live heap, MiB | Peak resident, MiB: before | After | Collections: before | After |
+|---|---|---|---|---|---|
+| 1 million files, `browse`, 19 s | 476 | 2,222 | 1,855 | 24 | 41 |
+| The same with a longer queue | 625 | not run | 1,844 | not run | 78 |
+| 10 million files, the fill, `browse` and `leases`, 100 to 110 s | 560 to 610 | 2,484 | 1,904 | 104 | 350 |
+
+In the last row the collector's share of the CPU rose from 1% to 3%, and a call cost 10 to 28% more. In the first
+it rose from under 1% to 5%, and the runtime capped it in one early cycle.
+
 ## Disagreements
 
 None. The cases, the contract tests and the comparison with the model passed at the first run.
@@ -209,5 +230,6 @@ None. The cases, the contract tests and the comparison with the model passed at 
   store is dead. Each block that it lacks costs about 10 µs, so the aim of 6 µs a call is missed beyond that.
 - Each run keeps about 26 bytes a block in memory, and a connection or a few of about 100 KB each. By that
   arithmetic 100 million files fit and 2 billion do not.
-- The caches are outside the Go heap (half of `MemoryBytes`), where the collector's limit does not see them. The
-  driver, with some 100 MB of its own, peaked at 1.99 GiB resident of 2. They use `madvise` as Linux has it.
+- The collector's limit is soft. With more than about 800 MiB live on the heap, at 2 GiB, it would run all the
+  time and the process would still grow. SQLite's own allocations come out of the tenth that the host sets aside.
+- The caches use `madvise` as Linux has it.

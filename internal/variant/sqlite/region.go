@@ -30,6 +30,7 @@ func mapRegion(size int) (*region, error) {
 		return nil, fmt.Errorf("sqlite: mapping %d bytes: %w", size, err)
 	}
 	_ = unix.Madvise(b, unix.MADV_HUGEPAGE) // without them it is only slower
+	processAllowance.charge(size)
 	return &region{bytes: b}, nil
 }
 
@@ -59,4 +60,5 @@ func takeValues[T any](r *region, n int) []T {
 func (r *region) unmap() {
 	r.readying.Wait()
 	_ = unix.Munmap(r.bytes) // fails only for memory that was not mapped
+	processAllowance.charge(-len(r.bytes))
 }

@@ -15,7 +15,7 @@ import (
 
 // The shares of Options.MemoryBytes, as divisors. Sessions, leases and the summaries
 // of the runs come on top. All but the drafts are outside the Go heap, where they
-// need no room for garbage.
+// need no room for garbage. They take half, and allowance leaves the heap the rest.
 const (
 	blockShare   = 2.4
 	cacheShare   = 24
