@@ -23,3 +23,9 @@ next replacement. It helps only when the trouble is that copy's own, such as its
 peers' pace has ten seconds more, and one that gains a tenth of a second each second stays. A silent seat, or one that only trickles, goes as before.
 
 The price is that a liar can be more than 2 s behind for ten seconds, and longer while it gains. The other two answer meanwhile.
+
+**Gaining in time was not enough.** With 110 million files and 3 GB of memory, 30 s of overload left one seat 10 or 19 s behind, and in two runs of four it was
+ejected ten seconds after the load had *stopped*. It was clearing the overload's full rounds at under half the pace at which they had come, so its oldest round still
+grew older. Now a seat also stays while it clears a hundredth of its largest arrears, in cost, each second. The transcript that shows this fails without the
+change. Three more runs ejected nobody, but prove little: no seat fell more than 5 s behind. The price is two-way voting for as long as the seat needs, up to 100 s, where
+the ejections had restored three within 71 ms.

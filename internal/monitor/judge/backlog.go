@@ -28,6 +28,11 @@ func (j *Judge) Behind(seat int) node.Ticks {
 	return j.votes.backlogAfter(j.tenures[seat].voted, j.now).Age - j.Unsettled().Age
 }
 
+// arrears is how much more costly a seat's backlog is than that of the two fastest.
+func (j *Judge) arrears(t *tenure) int64 {
+	return max(int64(j.votes.backlogAfter(t.voted, j.now).Cost)-int64(j.Unsettled().Cost), 0)
+}
+
 // Unsettled is the backlog of the second-fastest seat that tells the truth.
 func (j *Judge) Unsettled() Backlog { return j.votes.backlogAfter(j.votes.settled, j.now) }
 

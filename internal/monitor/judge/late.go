@@ -61,7 +61,7 @@ func (j *Judge) findLate() {
 		if t.voted == j.state.Round {
 			t.advancedAt = j.now
 		}
-		t.pace.follow(j.Behind(seat), j.now)
+		t.pace.follow(j.Behind(seat), j.arrears(t), j.now)
 		if detail, slow := j.lateness(seat, t); detail != "" {
 			j.find(finding{Ejection: j.ejection(t.Executor, wire.Ejection_LATE, detail), mild: true, slow: slow})
 		}

@@ -77,6 +77,8 @@ func (c *cell) do(command string) (err error) {
 		c.probing = true
 	case "write": // so many MiB a round
 		c.writes = []*wire.Bundle{{Calls: make([]byte, number(words[1])<<20)}}
+	case "load": // of so much cost a round
+		c.writes = []*wire.Bundle{{Cost: uint32(number(words[1]))}}
 	case "renew":
 		c.renewed = append(c.renewed, number(words[1]))
 	case "clear-quarantine":

@@ -15,6 +15,8 @@ const (
 	graceTicks = 10 * node.Second
 	// paceTicks is the time over which a pace is measured.
 	paceTicks = node.Second
+	// A seat is also gaining if it would clear its largest arrears in clearingPaces.
+	clearingPaces = 100
 )
 
 // pace follows how far a seat is behind the two fastest.
@@ -23,14 +25,18 @@ type pace struct {
 	abreastAt node.Ticks
 	// behind is as of markedAt, and lost is what it had risen by since the mark before.
 	behind, lost, markedAt node.Ticks
+	// arrears is the cost of the settled rounds that it had yet to vote on at markedAt, and
+	// cleared what that had fallen by. mostArrears is the highest since it was abreast.
+	arrears, cleared, mostArrears int64
 }
 
-func (p *pace) follow(behind, now node.Ticks) {
+func (p *pace) follow(behind node.Ticks, arrears int64, now node.Ticks) {
 	if behind < lateTicks {
-		p.abreastAt = now
+		p.abreastAt, p.mostArrears = now, 0
 	}
 	if now-p.markedAt >= paceTicks {
 		p.behind, p.lost, p.markedAt = behind, behind-p.behind, now
+		p.arrears, p.cleared, p.mostArrears = arrears, p.arrears-arrears, max(p.mostArrears, arrears)
 	}
 }
 
@@ -38,8 +44,11 @@ func (p *pace) warmingUp(now node.Ticks) bool {
 	return now-p.abreastAt < graceTicks && p.lost <= paceTicks/2
 }
 
-// gaining asks for enough that the seat will be abreast in bounded time.
-func (p *pace) gaining() bool { return p.lost <= -paceTicks/10 }
+// gaining asks for enough that the seat will be abreast in bounded time. After
+// an overload it gains in work before it gains in time, since its oldest rounds are the fullest.
+func (p *pace) gaining() bool {
+	return p.lost <= -paceTicks/10 || p.cleared > p.mostArrears/clearingPaces
+}
 
 // Strained says that the two fastest seats cannot do all that is asked.
 func (j *Judge) Strained() { j.strainedUntil = j.now + graceTicks }
