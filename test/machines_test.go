@@ -91,20 +91,15 @@ func (f *fleet) list(name, more string) {
 }
 
 // deploy reports whether any node moves. The wardens read their folders where they are written.
-func (f *fleet) deploy() (moves bool) {
+func (f *fleet) deploy(flags ...string) (moves bool) {
 	f.Helper()
-	text := f.settings + "\n"
-	for name := 'a'; name <= 'z'; name++ {
-		text += f.machines[string(name)]
-	}
-	f.must(os.WriteFile(f.path("cluster.toml"), []byte(text), 0o600))
 	for {
-		printed, err := exec.Command(f.path("bin", "ledgerline"), "deploy", f.path("cluster.toml"), "--dir", f.path("deployment")).CombinedOutput()
+		printed, err := f.tryDeploy(flags...)
 		if err == nil {
 			f.Logf("deploy:\n%s", printed)
-			return strings.Contains(string(printed), " moves ")
+			return strings.Contains(printed, " moves ")
 		}
-		_, id, _ := strings.Cut(string(printed), "nothing was written, since ")
+		_, id, _ := strings.Cut(printed, "nothing was written, since ")
 		if id, _, _ = strings.Cut(id, " "); id == "" {
 			f.Fatalf("%v: %s", err, printed)
 		}
@@ -112,6 +107,17 @@ func (f *fleet) deploy() (moves bool) {
 			return f.placed(id) == s.Node(id).Machine && s.Node(id).Role != "down" && s.Node(id).Role != "rebuilding"
 		})
 	}
+}
+
+func (f *fleet) tryDeploy(flags ...string) (string, error) {
+	text := f.settings + "\n"
+	for name := 'a'; name <= 'z'; name++ {
+		text += f.machines[string(name)]
+	}
+	f.must(os.WriteFile(f.path("cluster.toml"), []byte(text), 0o600))
+	args := append([]string{"deploy", f.path("cluster.toml"), "--dir", f.path("deployment")}, flags...)
+	printed, err := exec.Command(f.path("bin", "ledgerline"), args...).CombinedOutput()
+	return string(printed), err
 }
 
 func (f *fleet) boot(name string) {
@@ -186,6 +192,28 @@ func TestALostMachineIsReplaced(t *testing.T) {
 			t.Errorf("%s restarted to learn an address", n.ID)
 		}
 	}
+	f.serve()
+}
+
+// A monitor that restarts waits for the lost one, so the cell has no leader until that is replaced.
+func TestALostMachineIsReplacedInACellWithNoLeader(t *testing.T) {
+	f := startFleet(t, "", "a", "b", "c")
+	f.load()
+	followers := f.awaitSeatsApart().With("follower")
+	lost := followers[0].Machine
+	f.lose(lost)
+	f.serve()
+	f.must(syscall.Kill(followers[1].PID, syscall.SIGKILL))
+	f.await("the cell to lose its leader", func(s cell.Status) bool { return s.Stale })
+
+	delete(f.machines, lost)
+	f.list("d", "")
+	if printed, err := f.tryDeploy(); err == nil || !strings.Contains(printed, "--leaderless") {
+		t.Fatalf("deploy did not ask for the operator's word (%v):\n%s", err, printed)
+	}
+	f.deploy("--leaderless")
+	f.boot("d")
+	f.awaitSeatsApart()
 	f.serve()
 }
 

@@ -15,11 +15,13 @@ import (
 	"ledgerline/client"
 	"ledgerline/internal/cluster"
 	"ledgerline/internal/deploy"
+	"ledgerline/internal/node"
 )
 
 type deployOptions struct {
-	dir    string
-	dryRun bool
+	dir        string
+	dryRun     bool
+	leaderless bool
 }
 
 func init() {
@@ -38,6 +40,7 @@ afford at once. Copy the folders again, and repeat until no node moves.`,
 	}
 	command.Flags().StringVar(&o.dir, "dir", "", "the deployment's folder")
 	command.Flags().BoolVarP(&o.dryRun, "dry-run", "n", false, "check and print, but write nothing")
+	command.Flags().BoolVar(&o.leaderless, "leaderless", false, "replace a lost monitor's machine although its cell has no leader")
 	command.MarkFlagRequired("dir")
 	root.AddCommand(command)
 }
@@ -64,7 +67,7 @@ func (o *deployOptions) run(command *cobra.Command, path string) error {
 		return nil
 	}
 	if len(moves) > 0 {
-		if err := checkAffordable(command.Context(), folder, running, moves); err != nil {
+		if err := o.checkAffordable(command.Context(), running, layout, moves); err != nil {
 			return err
 		}
 	}
@@ -72,24 +75,47 @@ func (o *deployOptions) run(command *cobra.Command, path string) error {
 }
 
 // checkAffordable refuses to move a cell's nodes while it lacks any of the others.
-func checkAffordable(ctx context.Context, folder deploy.Folder, running *cluster.Layout, moves []cluster.Move) error {
-	status, err := statusOf(ctx, folder.ClientConfig())
+func (o *deployOptions) checkAffordable(ctx context.Context, running, next *cluster.Layout, moves []cluster.Move) error {
+	status, err := statusOf(ctx, deploy.Folder(o.dir).ClientConfig())
 	if err != nil {
 		return fmt.Errorf("nodes move only in a running cluster (to start afresh, use a new --dir): %w", err)
 	}
 	for i, cell := range status.Cells[:min(len(status.Cells), len(running.Cells))] {
-		if !slices.ContainsFunc(moves, func(m cluster.Move) bool { return m.Cell == cell.Name }) {
-			continue
-		}
-		for _, n := range running.Cells[i].Nodes {
-			moving := slices.ContainsFunc(moves, func(m cluster.Move) bool { return m.Cell == cell.Name && m.Node == n.ID })
-			// The incarnation shows that the node's last move has happened.
-			ready := slices.ContainsFunc(cell.Nodes, func(seen client.Node) bool {
-				return seen.ID == n.ID && seen.Role != "down" && seen.Role != "rebuilding" && seen.Incarnation >= n.Identity(cell.Name).Incarnation
-			})
-			if cell.Stale || !moving && !ready {
-				return fmt.Errorf("nothing was written, since %s of %s is not ready on %s: try again when it is", n.ID, cell.Name, n.Machine)
+		nodes := running.Cells[i].Nodes
+		switch {
+		case !slices.ContainsFunc(moves, func(m cluster.Move) bool { return m.Cell == cell.Name }):
+		case cell.Stale && losesMonitor(nodes, next):
+			// The cell may have no leader until that monitor is replaced, so it cannot
+			// vouch for the other two. Only the operator can.
+			if !o.leaderless {
+				return fmt.Errorf("nothing was written, because %s has no leader: if its other two monitors have kept their disks, add --leaderless", cell.Name)
 			}
+		default:
+			if err := checkReady(cell, nodes, moves); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// losesMonitor reports whether one of the nodes is a monitor on a machine that is no longer listed.
+func losesMonitor(nodes []cluster.Node, next *cluster.Layout) bool {
+	return slices.ContainsFunc(nodes, func(n cluster.Node) bool {
+		_, listed := next.Machine(n.Machine)
+		return n.Kind == node.Monitor && !listed
+	})
+}
+
+func checkReady(cell client.CellStatus, nodes []cluster.Node, moves []cluster.Move) error {
+	for _, n := range nodes {
+		moving := slices.ContainsFunc(moves, func(m cluster.Move) bool { return m.Cell == cell.Name && m.Node == n.ID })
+		// The incarnation shows that the node's last move has happened.
+		ready := slices.ContainsFunc(cell.Nodes, func(seen client.Node) bool {
+			return seen.ID == n.ID && seen.Role != "down" && seen.Role != "rebuilding" && seen.Incarnation >= n.Identity(cell.Name).Incarnation
+		})
+		if cell.Stale || !moving && !ready {
+			return fmt.Errorf("nothing was written, since %s of %s is not ready on %s: try again when it is", n.ID, cell.Name, n.Machine)
 		}
 	}
 	return nil
