@@ -48,6 +48,8 @@ func FuzzCredentials(f *testing.F) {
 	authority := issued.Trust.Authorities[0].Raw
 	f.Add(issued.Certificate.Raw, key, []byte(nil))
 	f.Add(authority, key, must(issued.MarshalText()))
+	rotated := must(must(must(NewAuthority()).RotateAuthority()).Retire().IssueNode(sampleNode))
+	f.Add(rotated.Certificate.Raw, key, must(rotated.MarshalText()))
 	block := func(kind string, der []byte) string {
 		return string(pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: der}))
 	}
