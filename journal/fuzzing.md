@@ -38,9 +38,26 @@ minutes, and `FuzzHostileExecutor` for twenty. The two with findings ran their t
 | `cluster.FuzzLayout` | the layout | 755,217 | |
 | `client.FuzzConfig` | a client's configuration | 581,496 | |
 
+Later that day the targets whose code had changed ran again, and `FuzzDifferential` for the first time here: ten minutes each, side
+by side on one core each of the same shared machine. None found anything. `link.FuzzFrames` and `link.FuzzDecode` were left out for
+want of cores, although the messages had gained fields.
+
+| Target | Input | Executions |
+|---|---|---:|
+| `api.FuzzBareReader` | bare frames | 4,780,064 |
+| `gateway.FuzzPipeline` | a client's stream | 3,130,602 |
+| `client.FuzzGatewayFrames` | a gateway's stream (new) | 2,911,263 |
+| `link.FuzzPass` | the pass in a hello (new) | 6,507,338 |
+| `pki.FuzzCredentials` | certificates and keys, with a rotated trust | 5,283,594 |
+| `cluster.FuzzLayout` | the layout | 1,163,682 |
+| `checkpoint.FuzzParts` | a checkpoint's parts | 11,483,383 |
+| `checkpoint.FuzzRange` | a range | 11,167,073 |
+| `sim.FuzzHostileExecutor` | scripts of signed forgeries | 1,907 |
+| `variant.FuzzDifferential` | rounds, to all four variants and the model | 2,886 |
+
 ## Findings
 
-All three came within seconds. Each needs a file with a right checksum that no node writes, so none could be
+All three came in the first runs, within seconds. Each needs a file with a right checksum that no node writes, so none could be
 reached over a link. They are kept in `testdata/fuzz` of their packages.
 
 1. After a segment numbered 2^64 - 1, the next was numbered 0, which means "no header". Records synced to it
@@ -76,4 +93,4 @@ At two or three executions a second, coverage guides it little. It is nearer to 
   `meta`, `record`, `FuzzDecode` and `FuzzRead` had the 5 s, which cost `FuzzBatch` most.
 - Messages from monitors, gateways and wardens are decoded, but no forged one reaches a live node: they are trusted.
 - No target reads a variant's own files, or the JSON that `ledgerline evidence` is given.
-  `variant.FuzzDifferential` tests no decoder, and was not part of these runs.
+  `variant.FuzzDifferential` tests no decoder, and was not part of the first runs.

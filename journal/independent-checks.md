@@ -220,6 +220,7 @@ all of these hold (`sim/drop.go`):
 
 It then takes those rounds back and goes on, so a reply from one is wrong however late it comes. No storm, limit or seed changed.
 On fe93b9b the three seeds pass this check, each with one drop. The planted `no-survey` and `reply-before-sync` are still caught, by the same seeds.
+With the fixes below, seeds 1 to 3,300 passed. None of them dropped a round, so only `sim/drop_test.go` is known to reach that path now.
 
 ## Found and fixed
 
@@ -246,7 +247,7 @@ On fe93b9b the three seeds pass this check, each with one drop. The planted `no-
 Previews, the vote once a tick, the appends that are left out, checkpoint turns, shedding, slow seats, the log's spare files, the fitting
 of threads, the reply windows, the client's link, the rations of handshakes and the rotation of keys. Two doubts became tests, which passed:
 
-- A preview that a new leader overrules does occur in the storm. The planted `unchecked-preview` is caught, and runs now count them.
+- A preview that a new leader overrules does occur in the storm. The planted `unchecked-preview` is caught, and those 3,300 seeds had 5,481 such previews.
 - A liar may ask an honest store for a range between any bounds, and the suite had tried only those near real keys. All four
   variants and the model scanned 30,000 forged pairs alike, and the suite keeps 1,200.
 

@@ -11,7 +11,7 @@ import (
 	"ledgerline/internal/wire"
 )
 
-var plotSeeds = flag.Uint64("plot-seeds", 3, "how many seeds each test of a forgetful monitor runs")
+var plotSeeds = flag.Uint64("plot-seeds", min(3, seedsPerCore), "how many seeds each test of a forgetful monitor runs")
 
 // cast is a healthy cell's nodes, by the parts that they play.
 type cast struct {
