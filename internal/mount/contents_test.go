@@ -125,6 +125,8 @@ func TestTheCellPointsOnlyAtStoredContents(t *testing.T) {
 	r.ok(os.Remove(r.storeDir))
 	r.ok(os.WriteFile(r.storeDir, nil, 0o600))
 	r.want(m.write("f", "text"), syscall.EIO)
+	// The release tries once more. If the unmount came first, it would rightly report the loss.
+	gatewaytest.Eventually(t, "the draft is given up", func() bool { return !m.hasScratch("f") })
 	if attr := must(r.client.Stat(t.Context(), "f")); attr.Size != 0 || attr.Locator != "" {
 		t.Errorf("the file became %+v", attr)
 	}
