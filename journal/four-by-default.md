@@ -19,7 +19,7 @@ Under a quarantine a rotation can still wait until the pardon, and each new lead
 
 ## Tests that could fail by chance
 
-All were found by reading, and none was seen to fail.
+The last was seen to fail. The others were found by reading.
 
 - **Ports.** A node's port is free before it starts and while it is down, so two cells could choose the same. Each choice
   is now claimed with an abstract socket. Without that, ten layouts made side by side shared several ports.
@@ -27,3 +27,5 @@ All were found by reading, and none was seen to fail.
   every thread before it wipes or copies a folder.
 - **A small resync** can pass between two statuses. The tests then wipe again, at most twice, and still demand to see one.
 - **A link's turn** ends after 32 messages or 500 µs, and its test demanded exactly 32.
+- **The mount's test of a broken store** unmounted while a release was outstanding, and the mount rightly reported the
+  lost draft. It failed 16 runs of 300 on a crowded machine, and none of 300 once it waited for the release.

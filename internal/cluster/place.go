@@ -150,23 +150,33 @@ func (p *placer) risk(c *Cell, n *Node, h *Host) []int {
 // crowds reports whether, with n on h, its variant and two others would have
 // only two machines between them. If those three were seated, two would share.
 func crowds(c *Cell, n *Node, h *Host) bool {
-	machines := map[string][]string{n.Variant: {h.Name}}
+	if n.Kind != node.Executor {
+		return false
+	}
+	own, rivals := []string{h.Name}, map[string][]string{}
 	for _, other := range c.Nodes {
-		if other.ID != n.ID && other.Kind == node.Executor && other.Machine != "" {
-			machines[other.Variant] = append(machines[other.Variant], other.Machine)
+		switch {
+		case other.ID == n.ID || other.Kind != n.Kind || other.Machine == "":
+		case other.Variant == n.Variant:
+			own = append(own, other.Machine)
+		default:
+			rivals[other.Variant] = append(rivals[other.Variant], other.Machine)
 		}
 	}
-	for first := range machines {
-		for second := range machines {
-			if n.Kind == node.Executor && first < second && first != n.Variant && second != n.Variant {
-				all := slices.Concat(machines[n.Variant], machines[first], machines[second])
-				if slices.Sort(all); len(slices.Compact(all)) < wire.SeatCount {
-					return true
-				}
+	for first := range rivals {
+		for second := range rivals {
+			if first < second && distinct(own, rivals[first], rivals[second]) < wire.SeatCount {
+				return true
 			}
 		}
 	}
 	return false
+}
+
+func distinct(lists ...[]string) int {
+	all := slices.Concat(lists...)
+	slices.Sort(all)
+	return len(slices.Compact(all))
 }
 
 // burden decides among machines of equal risk.
