@@ -15,7 +15,7 @@ read cost 630 ns. So the job was to spend less, and to find out why overload fed
 
 **Why overload fed on itself.** With a backlog, the host prefetched 512 rounds ahead. By the time a call was executed, what
 had been fetched for it was gone from the variant's hints and the processor's caches, so a read that costs 0.65 µs in the
-benchmark cost about 11. And the executing goroutine waited for its helpers to *exit*, when they were queued behind
+benchmark cost about 11. And the executing goroutine waited for its fellow goroutines to *exit*, when they were queued behind
 prefetchers and had nothing left to do: it was busy for 1.0 s a second and on a processor for 0.55.
 
 **Pacing has a price.** With gaps of 1 ms at the client and the gateway and 2 ms between rounds, a gateway on its own machine
@@ -38,6 +38,24 @@ engines delete their merged files all at once too, which may be the stall that i
 - That a wider window (512 KiB, four lanes) would help a contended machine. Four runs differed more among themselves than
   between the two builds, so it was not kept.
 
-**What is left.** Without faults the p99 sits at 18 to 22 ms. Pebble's cold reads are the largest single cost. Overlapping the
-executor's sync with the commit would take 2 ms off ([overlapped-sync](overlapped-sync.md)), and pinning each active to cores
-that share a cache has not been tried.
+## The second pass
+
+Those steps left a p99 of 20 ms without faults and 40 to 150 with them; and on a slower 32-core machine `browse` had a median of 31 ms, and `ingest` was refused
+in part. Processor time alone did not explain it, so the next tool was a throwaway trace of every round through every node, and one of the block device.
+
+| Step | Evidence | Result |
+|---|---|---|
+| [Fetch while Raft commits](previews.md) | Prefetch was a round's longest stage | With the next, worst window without faults 31, 22, 20 → 18, 17, 16 ms |
+| [Take up checkpoints in turn](checkpoint-turns.md) | The slow rounds all came 25 to 50 ms after a cut | |
+| [Fewer messages and threads](wake-ups.md) | Half of the processor time was there at a twenty-fourth of the load | About 2 cores less |
+| Every store rewritten by its own author | Prefetch cost 12 to 20 µs a call | 4 to 8 µs; see each variant's file |
+| [Free blocks a megabyte at a time](shared-disk.md) | Every long sync began with a discard | Not measured alone |
+| [A generator that draws ahead](load-generator.md) | Its own lag had a p99 of 3 to 12 ms | About 2.5 ms |
+
+[The benchmarks](../docs/BENCHMARKS.md) have the sum.
+
+**Built and not kept: touching the heap ahead** (40e065c). The first touch of a huge page can take 7 ms in a virtual machine, and a promoted standby's heap grows
+fast. In a variant's own benchmark, a goroutine that touched pages ahead took the serial steps of over 4 ms from 17 to none. In a whole cell (4 million files, a kill and a
+lie, three alternating runs) the worst window went from 18.3, 16.6 and 17.2 ms to 16.3, 15.6 and 17.5, for a gigabyte more of memory, of which an active has none to spare.
+
+**What is left.** Pinning each active to cores that share a cache has not been tried.
