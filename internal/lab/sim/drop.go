@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"ledgerline/internal/executor"
 	"ledgerline/internal/node"
@@ -10,7 +11,7 @@ import (
 )
 
 // A monitor whose disk was rolled back cannot tell that from a restart. If its
-// leader is away too, the cell goes on from one peer's log and the seats' heads,
+// leader is away too, the cell goes on from one peer's log and the executors' heads,
 // and rounds that those do not show are dropped. Nothing else may drop one.
 
 // pastRound is a round that has been handed out.
@@ -43,19 +44,28 @@ func (o *oracle) dropped(view *wire.View) {
 }
 
 func (o *oracle) objectToDrop(view *wire.View) string {
-	if !slices.ContainsFunc(o.w.sitesOf(node.Monitor), func(s *site) bool { return s.diskHarmed }) {
-		return "no monitor has lost its disk"
-	}
 	rest := o.rounds[view.Round:]
+	if !o.forgotWithAPeerAway(stampOf(rest[0].Round)) {
+		return "no monitor has lost its disk with another away"
+	}
 	if slices.ContainsFunc(rest, func(r pastRound) bool { return len(r.answeredBy) >= 2 }) {
 		return "two variants have answered one of the rest"
 	}
-	for _, seat := range view.Seats[:wire.SeatCount] {
-		if s := o.w.byID[seat.Executor]; s != nil && !s.lied && !s.diskHarmed && s.journaled(rest) {
+	for _, s := range o.w.sitesOf(node.Executor) {
+		if !s.lied && !s.diskHarmed && s.journaled(rest) {
 			return s.ID + " has one of the rest in its journal"
 		}
 	}
 	return ""
+}
+
+// forgotWithAPeerAway reports whether one monitor has lost its disk, and another has had trouble since a time.
+func (o *oracle) forgotWithAPeerAway(since time.Duration) bool {
+	monitors := o.w.sitesOf(node.Monitor)
+	return slices.ContainsFunc(monitors, func(forgetful *site) bool {
+		away := func(peer *site) bool { return peer != forgetful && peer.troubled(since, o.w.now) }
+		return forgetful.diskHarmed && slices.ContainsFunc(monitors, away)
+	})
 }
 
 // journaled reports whether an executor would find any of the rounds after a power
