@@ -45,6 +45,29 @@ func TestALiarsSeatGoesToTheUnseatedVariant(t *testing.T) {
 	r.expectNoErrors()
 }
 
+// This is what the fourth variant is for: with three, one liar would succeed another.
+func TestABackdoorInEveryCopyCostsOneSeatOnce(t *testing.T) {
+	r := start(t, setup{})
+	liar := r.actives()[int(*seed)%3]
+	var backdoor []int
+	for _, kind := range []fault.Kind{cell.Lie, fault.CorruptCheckpoints, fault.CorruptRanges} {
+		f := cell.InEveryCopy(kind, liar.Variant)
+		f.Forged = true
+		backdoor = append(backdoor, r.inject(f))
+	}
+	r.await("three other variants to vote", func(s cell.Status) bool {
+		return s.Voting == 3 && !hasVariant(s.With("active"), liar.Variant)
+	})
+	r.within(cell.RestoreLimit, r.Account().Restore, "from the lie to three-way voting")
+	r.serve()
+	r.heal(backdoor...)
+	r.expectNoErrors()
+	r.expectEjectedOnly(r.copiesOf(liar.Variant)...)
+	if seated := slices.DeleteFunc(r.Account().Ejections, func(e cell.Ejection) bool { return !e.WasSeated }); len(seated) != 1 {
+		t.Errorf("%d executors lost a seat; want one", len(seated))
+	}
+}
+
 func TestWrongTwiceIsQuarantinedUntilPardoned(t *testing.T) {
 	r := start(t, setup{})
 	liar, spare := r.actives()[0].Variant, r.unseated()
