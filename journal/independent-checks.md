@@ -268,3 +268,10 @@ Checked by somebody who wrote none of them, on a shared, busy machine. Each plan
 passed, although an earlier check saw it fail: the true holder redialled, and displaced the thief before
 its first ping. The test on real processes passed too, even with superseding ignored, since the next view closed the link within 50 ms. The link's
 test now also demands that no connection was adopted, and fails for that bug. That amendment is its checker's own.
+
+# One refusal beside a withholder
+
+`TestActiveIsReplaced/withhold_replies` once saw one refusal, where it allows none (under the race detector, at a load average near 300). The record
+does not hold the code, so this cause is by reading, and the logs fit it. A seat that is 40 ms behind is spared the reads of settled rounds. The withholder still votes, so a round can
+settle with only one seat having answered its reads. The gateway waited 2 s for a second ballot, and by then the client's 4 s left no room for another attempt of that length.
+A read now waits 0.8 s after its first ballot, and the retry is a probe, which no seat is spared. The test is unchanged.

@@ -50,6 +50,7 @@ type box struct {
 	closesAt node.Ticks
 	// sentTo is the monitor that may have proposed the bundle, if any.
 	sentTo   string
+	probe    bool
 	ballots  []ballot
 	answered bool
 	closed   bool
@@ -117,7 +118,7 @@ func costOf(r Request) uint32 {
 }
 
 func (b *box) send(leader string, probe bool) *wire.Bundle {
-	b.sentTo, b.deadline = leader, b.openedAt+boxTicks
+	b.sentTo, b.probe, b.deadline = leader, probe, b.openedAt+boxTicks
 	return &wire.Bundle{
 		Gateway: b.gateway, Id: b.id, Calls: b.calls, Count: uint32(b.count), Cost: b.cost,
 		Reads: b.class == reads, Urgent: b.class == urgent, Probe: probe,

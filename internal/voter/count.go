@@ -64,6 +64,9 @@ func (v *Voter) count(b *box) {
 			// Every seat has answered and no two agree: blame nobody, and let the client retry.
 			b.deadline = min(b.deadline, v.ticks+doubtTicks)
 		}
+		if len(seated) > 0 && b.class == reads && !b.probe {
+			b.deadline = min(b.deadline, v.ticks+secondReadTicks)
+		}
 		return
 	}
 	if !b.answered {

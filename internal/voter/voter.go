@@ -25,6 +25,9 @@ const (
 	// leader is gone: less than an election, so that its retry meets the next leader.
 	doubtTicks  = node.Tenth
 	orphanTicks = node.Tenth / 4
+	// secondReadTicks is how long reads wait for a second ballot. One seat may have withheld
+	// its own while another was spared them. The retry, as a probe, must still be in time.
+	secondReadTicks = 8 * node.Tenth
 
 	// While busyCalls are awaiting answers, submissions are at least paceGap apart.
 	// Those answers keep the actor awake, so no timer is needed to end the wait.
