@@ -275,3 +275,65 @@ test now also demands that no connection was adopted, and fails for that bug. Th
 does not hold the code, so this cause is by reading, and the logs fit it. A seat that is 40 ms behind is spared the reads of settled rounds. The withholder still votes, so a round can
 settle with only one seat having answered its reads. The gateway waited 2 s for a second ballot, and by then the client's 4 s left no room for another attempt of that length.
 A read now waits 0.8 s after its first ballot, and the retry is a probe, which no seat is spared. The test is unchanged.
+
+# Four variants, on one machine and on six
+
+Another reader, who wrote none of the code, listed the promises anew, and ran the checks with fresh seeds. Every run is listed, and
+none was repeated to get a pass. The one machine was shared and very busy: the cells had 12 of its 32 cores, two or three at a time, at a
+load average of 70 to 300. The six were virtual, with three cores each, two in each of three sites, and a seventh held the clients. Their
+partitions and power cuts were real, and a cut dropped what had not been synced. Times from either say little about speed.
+
+## Found and fixed
+
+**A cell that had lost a machine could not be mended once another monitor had restarted.** It then has no leader until the lost monitor
+is replaced, and `deploy` wrote nothing for a cell with no leader: "m1 of cell-0 is not ready: try again when it is". So the
+guide's advice led in a circle. `deploy --leaderless` now replaces a lost monitor's machine (f11bd70). We did not make that automatic:
+such a cell cannot say whether an earlier replacement has caught up, and two empty monitors could lose a confirmed write.
+
+Two promises had no test, and now have one: a backdoor in every copy of one of *four* variants, and the feed and plain gRPC while nodes
+fail. Both passed at once. They passed on seeds 20121 to 20123, eight times on two cores, and in their long forms on seed 20124.
+
+## Changes to tests
+
+| Change | Verdict |
+|---|---|
+| The oracle follows a cell past dropped rounds (31d4e0e) | **Not as strict, by intent.** The old one failed every drop, as the design demands. The new one keeps P1 to P3, since it fails a drop that two variants answered and any later reply from one. But it excused more than its comment said: a disk harmed at any time sufficed, with no monitor away, and only the seats' journals were searched. It now demands a second monitor in trouble, and searches every honest executor (34b97de). That amendment is its checker's own. |
+| `survey_test.go` and `drop_test.go` (35cbdfb) | **Stricter.** One expectation was reversed, to demand the standby's word, and the rest stand. Three bugs were planted: a survey that hears only the seats, and one that ignores the heads, each fail three tests; one that does not wait 30 s fails one. |
+| The tests on four variants (e623992) | **As strict, with two remarks.** No limit, load or seed changed. Three tests stay on three variants, so nothing put a backdoor in the default cell until the new test. And `wipeUntilCopying` wipes up to three times to see a resync: **slightly less strict**, since an executor that skipped its resync only now and then would once have timed out. Its store would still be caught by the audit or the vote. |
+| The lab on four variants (2c05919) | **Stricter** in its account, which now fails a seated variant in quarantine. A fault for a variant with no seat was skipped, and now befalls a standby. But a liar of four soon has no seat, so long random runs should be made with three variants too. |
+
+## Before the last fixes
+
+On fcf1eec. No run had a violation or a false ejection, and Porcupine decided every history. "Longest" is the time without three votes.
+
+| One machine | Seed | For | Faults | Ejections | Checked | Refused | Unknown | Longest |
+|---|---|---|---|---|---|---|---|---|
+| `faults --power-loss` | 20111 | 2 min | 66 | 12 | 307,013 | 223 | 0 | 2.6 s |
+| `faults` | 20112 | 2 min | 60 | 15 | 329,988 | 160 | 0 | 3.1 s |
+| `run`: every kind on an active and on a standby | 20113 | 145 s | 20 | 9 | 888,777 | 0 | 0 | 4.0 s |
+| `run`: every kind on the leader, a follower and a gateway | 20114 | 110 s | 15 | 0 | 656,843 | 0 | 0 | 0.5 s |
+| `faults --power-loss`; Pebble, bbolt and Badger | 20115 | 4 min | 110 | 35 | 619,954 | 8,197 | 395 | 4.5 s |
+| `faults --power-loss`; a rotation every 5 s | 20116 | 5 min | 126 | 23 | 772,817 | 75 | 0 | 3.7 s |
+| `faults`; SQLite, bbolt and Badger; 5,000 a second | 20117 | 5 min | 111 | 31 | 1,619,455 | 24,290 | 340 | **8.6 s** |
+| `faults --power-loss`; 5,000 a second | 20118 | 4 min | 131 | 23 | 1,272,442 | 34,103 | 3,980 | **6.2 s** |
+
+Seed 20117's 8.6 s match a time with no leader in the monitors' logs: one could not sync while a second was dead for 6 s. Seed 20118's logs
+were not kept. It too had two monitors out together, one of them for 6 s, so that is likely and not shown.
+
+On a334773 these long forms passed at 4,000 a second, with their limits on time: `AnyNodeComesBack` for a lost and a corrupt disk (seed 20131);
+`ForgetfulMonitorElectsNoStaleLog`, `TheAuthorityIsReplacedUnderLoad`, `SecondFaultDuringARebuild`, `EachVariantLiesFirst`, `EveryDiskFailsAtOnce` and
+`StandbysTakeOverSeveralSeats` (20132); `MonitorLeaderKilled`, `WrongTwiceIsQuarantinedUntilPardoned`, and `ActiveIsReplaced` for a lie, a kill and withheld
+replies (20133). So did `PowerLossOnEveryNode` (20124), on c32d73f.
+
+| Six machines | Seed | A second | Ejections | Checked | Refused | Unknown | Longest gap in replies |
+|---|---|---|---|---|---|---|---|
+| Each of three sites cut off, one of them one way; all three apart; a machine paused; a clock stepped an hour; power cut on one machine three times, and on all twice, once while partitioned | 20101 (`faults`), with 20102 (`run`) | 4,000 and 8,000 | 7 | 1,302,088 and 2,365,926 | 71,138 and 133,356 | 5,125 and 11,125 | 12.7 s |
+| A monitor's machine destroyed, the power cut on another's, and the first replaced | 20103 | 4,000 | 0 | 538,446 | 176,116 | 66 | 47 s |
+| 32 drawn faults: partitions, some one way or between only two sites; loss, delay and reordering; slow disks; power cuts | 20104 | 12,000 | 18 | 6,399,565 | 5,815 | 0 | 2.2 s |
+| The authority and all keys rotated and retired, with the power cut on all six halfway | 20105 | 6,000 | 0 | 1,680,594 | 0 | 0 | 1.7 s |
+
+- The lab calls no ejection false on a cluster that it did not start, so they were matched by hand. All 25 were for lateness, on a machine
+  that was cut off, paused, without power or on a slowed disk just then. Each seat was filled within 0.3 s of its ejection.
+- **A site that returned caused no refusal**, after 28 s or after 20. That had once cost 4,534 requests, though at ten times this load.
+- The gap of 12.7 s is the price of the survey. After a power cut on all, two sites of three could reach each other, and waited for the third.
+- In seed 20103 the cell refused as it should, and served within a second of the new machine's start. The 47 s are the operator's.
