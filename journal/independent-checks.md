@@ -337,3 +337,42 @@ replies (20133). So did `PowerLossOnEveryNode` (20124), on c32d73f.
 - **A site that returned caused no refusal**, after 28 s or after 20. That had once cost 4,534 requests, though at ten times this load.
 - The gap of 12.7 s is the price of the survey. After a power cut on all, two sites of three could reach each other, and waited for the third.
 - In seed 20103 the cell refused as it should, and served within a second of the new machine's start. The 47 s are the operator's.
+
+## After the last fix, on 1c887e9
+
+The same checks, with new seeds and a new cluster. **No run showed a wrong answer, a lost write, an early expiry or a false ejection**, and
+Porcupine decided every history. The one machine's load average was 17 to 200.
+
+| One machine | Seed | For | Faults | Ejections | Checked | Refused | Unknown | Longest |
+|---|---|---|---|---|---|---|---|---|
+| `faults --power-loss` | 20211 | 4 min | 110 | 14 | 596,514 | 5,440 | 1,058 | **6.1 s** |
+| `faults` | 20212 | 4 min | 105 | 22 | 656,465 | 3,204 | 876 | 4.6 s |
+| `run`: every kind on an active and on a standby | 20213 | 145 s | 20 | 9 | 880,383 | 0 | 0 | 4.0 s |
+| `run`: every kind on the leader, a follower and a gateway | 20214 | 110 s | 15 | 0 | 668,167 | 0 | 0 | 0.5 s |
+| `faults --power-loss`; SQLite, Pebble and Badger | 20215 | 5 min | 139 | 42 | 746,516 | 11,832 | 6,527 | 4.7 s |
+| `faults --power-loss`; a rotation every 5 s; 5,000 a second | 20216 | 5 min | 130 | 30 | 1,671,182 | 13,542 | 1,217 | **6.0 s** |
+
+`faults` counts every outage in "longest", and does not judge it. **The two above 5 s are not explained**, since those cells' logs were not kept.
+Seed 20211 killed the whole machine twice and then paused it for 3 s, all within 5 s. Seed 20216 killed it twice for 3 s, and the machine was
+starved. So neither is known to be a slow replacement of a seat, and neither is known not to be.
+
+These long forms passed at 4,000 a second, with their limits on time:
+
+| Seed | Tests | |
+|---|---|---|
+| 20231 | `ActiveIsReplaced` for a lie and a kill, 20 of 20 each; `ABackdoorInEveryCopyCostsOneSeatOnce` | Three votes within 225 ms |
+| 20232 | `MonitorLeaderKilled`, `TheAuthorityIsReplacedUnderLoad`, `PowerLossOnEveryNode` | 20 kills, a gap in replies of 238 ms |
+| 20233 | `PausesEjectNobody`, `OneStoppedServesAndTwoRefuse`, `StandbyBreaksATie` | |
+
+| Six machines | Seed | A second | Ejections | Checked | Refused | Unknown | Longest gap in replies |
+|---|---|---|---|---|---|---|---|
+| The sites, the pause, the clock and the power cuts, as before | 20201 (`faults`), with 20202 (`run`) | 4,000 and 8,000 | 6 | 1,318,821 and 2,375,974 | 70,653 and 134,964 | 4,536 and 11,512 | 12.8 s |
+| 15 drawn faults, two of them power cuts on all six | 20204 | 12,000 | 7 | 2,575,624 | 0 | 0 | 1.9 s |
+| The leader's machine destroyed, the power cut on the next leader's, and the first replaced | 20203 | 4,000 | 1 | 340,563 | 93,700 | 1,711 | 27 s |
+
+All 14 ejections were for lateness, on a machine that had a fault just then, and each seat was filled within about 0.1 s. In seed 20202 no request failed
+while one site was cut off or returning. Its refusals came with all three sites apart, and while two waited for the third after a power cut.
+
+**Not done.** Nothing here ran above 12,000 operations a second, so P5 at full load rests on [the benchmarks](../docs/BENCHMARKS.md). No executor lied on the
+six machines, which ran the release build. Keys were rotated on them only before the last fixes. Several cells, backups and the mount were left to their own tests.
+The code was read as an attacker would only around the survey and `deploy`.
