@@ -371,7 +371,8 @@ These long forms passed at 4,000 a second, with their limits on time:
 | The leader's machine destroyed, the power cut on the next leader's, and the first replaced | 20203 | 4,000 | 1 | 340,563 | 93,700 | 1,711 | 27 s |
 
 All 14 ejections were for lateness, on a machine that had a fault just then, and each seat was filled within about 0.1 s. In seed 20202 no request failed
-while one site was cut off or returning. Its refusals came with all three sites apart, and while two waited for the third after a power cut.
+while each site in turn was cut off and returned. A later cut, with the clients on both sides, kept some waiting for over half a second.
+The refusals that were seen came with all three sites apart, and while two waited for the third after a power cut.
 
 **Not done.** Nothing here ran above 12,000 operations a second, so P5 at full load rests on [the benchmarks](../docs/BENCHMARKS.md). No executor lied on the
 six machines, which ran the release build. Keys were rotated on them only before the last fixes. Several cells, backups and the mount were left to their own tests.
