@@ -30,6 +30,7 @@ The last was seen to fail. The others were found by reading.
 - **The mount's test of a broken store** unmounted while a release was outstanding, and the mount rightly reported the
   lost draft. It failed 16 runs of 300 on a crowded machine, and none of 300 once it waited for the release.
 
-**One failure is unexplained.** Under the race detector, at a load average near 300 on 32 cores,
+**One test failed.** Under the race detector, at a load average near 300 on 32 cores,
 `TestActiveIsReplaced/withhold_replies` had one refusal among 8,631 answers, where it allows none. The ejection was the right
-one, and the checker's longest gap was 136 ms. The logs do not name the request or its code. The test is unchanged.
+one, and the checker's longest gap was 136 ms. The logs do not name the request or its code. The test is unchanged;
+[the likely cause](independent-checks.md#one-refusal-beside-a-withholder) has been mended.
