@@ -22,3 +22,11 @@ run the suite against the model while they worked, and so converged on its readi
 - By accident, the Pebble variant's author saw the titles of two other variants' commits, after the store was written,
   and the Badger variant's second author saw two lines of the bbolt variant in a search.
 - The host, the request decoder, the Go runtime and the specification are common ([SECURITY](../docs/SECURITY.md)).
+
+## A likeness that is still there
+
+Pebble, SQLite and Badger each have a sharded, linearly probed map of numbers, of much the same shape. In Pebble's and SQLite's
+(`numbermap.go` in each) the hash, `scatter`, is the same to the letter, constants included, and is not keyed. The constants are well
+known, and we do not know whether one was copied. Either way the two are not independent there: numbers that crowd one map crowd
+the other. One of them should be written anew, with a hash from its own row of the design, by an author who has seen neither.
+The few instructions with which bbolt and SQLite prefetch a run of bytes are nearly the same too, but decide nothing.
