@@ -38,7 +38,7 @@ test:
 # it finds the error when a rule is weakened.
 DEEPER ?= 2
 model-check:
-	go test ./internal/monitor/judge -v -count 1 -timeout 4h -run Model -deeper $(DEEPER) -weakened
+	go test ./internal/core/monitor/judge -v -count 1 -timeout 4h -run Model -deeper $(DEEPER) -weakened
 
 # The long forms of the tests on real processes, which enforce the limits on time and so
 # want an idle machine. TESTS is a pattern, and RATE the operations a second.
@@ -80,8 +80,9 @@ mutants:
 	go test -count 1 -timeout 60m -v -run TestMutants ./internal/lab/sim -mutants
 
 # The rows of the table in docs/SECURITY.md: the files of a release build, less the generated ones.
-TRUSTED = 'monitor/...' 'gateway voter' 'warden confine cluster deploy' 'executor checkpoint backup/format' \
-	'process node link pki wire wal disk record variant metric hugepage ../meta ../api'
+TRUSTED = 'core/monitor/...' 'daemon/gateway core/voter' 'daemon/warden daemon/confine daemon/cluster tools/deploy' \
+	'core/executor core/checkpoint tools/backup/format' \
+	'daemon/process core/node daemon/link daemon/pki core/wire core/wal daemon/disk core/record variant daemon/metric daemon/hugepage ../meta ../api'
 trusted-lines:
 	@cd internal && for row in $(TRUSTED); do \
 		files="$$(go list -f '{{range .GoFiles}}{{$$.Dir}}/{{.}} {{end}}' $$(printf './%s ' $$row))" && \

@@ -18,7 +18,7 @@ import (
 	"strings"
 
 	"ledgerline/client"
-	"ledgerline/internal/pki"
+	"ledgerline/internal/daemon/pki"
 	"ledgerline/meta"
 )
 

@@ -17,7 +17,7 @@ import (
 
 	"ledgerline/blob"
 	"ledgerline/client"
-	"ledgerline/internal/gateway/gatewaytest"
+	"ledgerline/internal/daemon/gateway/gatewaytest"
 	"ledgerline/meta"
 )
 

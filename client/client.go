@@ -29,7 +29,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"ledgerline/internal/pki"
+	"ledgerline/internal/daemon/pki"
 	"ledgerline/meta"
 )
 

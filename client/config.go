@@ -8,7 +8,7 @@ import (
 
 	"github.com/BurntSushi/toml"
 
-	"ledgerline/internal/pki"
+	"ledgerline/internal/daemon/pki"
 )
 
 // Config says where the service is and who the client is. It is the client.toml

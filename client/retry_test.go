@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"ledgerline/client"
-	"ledgerline/internal/gateway/gatewaytest"
+	"ledgerline/internal/daemon/gateway/gatewaytest"
 	"ledgerline/meta"
 )
 

@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"ledgerline/client"
-	"ledgerline/internal/gateway/gatewaytest"
+	"ledgerline/internal/daemon/gateway/gatewaytest"
 	"ledgerline/meta"
 )
 

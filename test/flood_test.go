@@ -15,10 +15,10 @@ import (
 	"testing"
 	"time"
 
-	"ledgerline/internal/cluster"
-	"ledgerline/internal/confine"
+	"ledgerline/internal/daemon/cluster"
+	"ledgerline/internal/daemon/confine"
+	"ledgerline/internal/daemon/link"
 	"ledgerline/internal/lab/cell"
-	"ledgerline/internal/link"
 )
 
 // flood is one stream of connections from the hostile executor.
@@ -49,7 +49,7 @@ func (r *rig) floodsOf(layout *cluster.Layout, attacker, victim, impersonated st
 // unleash runs the hostile executor, confined as any other, until stop is called.
 func (r *rig) unleash(floods []flood) (stop func()) {
 	policy := confine.Policy{Program: filepath.Join(r.TempDir(), "hostile"), Folder: r.TempDir(), MemoryBytes: 4 << 30}
-	if printed, err := exec.Command("go", "build", "-o", policy.Program, "../internal/confine/testdata/hostile").CombinedOutput(); err != nil {
+	if printed, err := exec.Command("go", "build", "-o", policy.Program, "../internal/daemon/confine/testdata/hostile").CombinedOutput(); err != nil {
 		r.Fatalf("%v: %s", err, printed)
 	}
 	for _, f := range floods {

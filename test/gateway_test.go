@@ -17,9 +17,9 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	"ledgerline/api"
-	"ledgerline/internal/cluster"
+	"ledgerline/internal/daemon/cluster"
+	"ledgerline/internal/daemon/pki"
 	"ledgerline/internal/lab/cell"
-	"ledgerline/internal/pki"
 	"ledgerline/meta"
 )
 

@@ -15,12 +15,12 @@ import (
 	"time"
 
 	"ledgerline/client"
-	"ledgerline/internal/cluster"
+	"ledgerline/internal/core/wire"
+	"ledgerline/internal/daemon/cluster"
+	"ledgerline/internal/daemon/pki"
 	"ledgerline/internal/fault"
 	"ledgerline/internal/lab/cell"
 	"ledgerline/internal/lab/workload"
-	"ledgerline/internal/pki"
-	"ledgerline/internal/wire"
 	"ledgerline/meta"
 )
 

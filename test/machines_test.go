@@ -12,10 +12,10 @@ import (
 	"testing"
 
 	"ledgerline/client"
-	"ledgerline/internal/cluster"
-	"ledgerline/internal/deploy"
+	"ledgerline/internal/daemon/cluster"
 	"ledgerline/internal/lab/cell"
 	"ledgerline/internal/lab/drill"
+	"ledgerline/internal/tools/deploy"
 	"ledgerline/meta"
 )
 

@@ -10,13 +10,13 @@ import (
 	"testing"
 	"time"
 
-	"ledgerline/internal/cluster"
-	"ledgerline/internal/deploy"
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/daemon/cluster"
+	"ledgerline/internal/daemon/pki"
 	"ledgerline/internal/fault"
 	"ledgerline/internal/lab/cell"
 	"ledgerline/internal/lab/workload"
-	"ledgerline/internal/node"
-	"ledgerline/internal/pki"
+	"ledgerline/internal/tools/deploy"
 )
 
 // cert runs a command that may refuse, and returns all that it printed.

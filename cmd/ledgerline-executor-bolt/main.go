@@ -2,7 +2,7 @@
 package main
 
 import (
-	"ledgerline/internal/process"
+	"ledgerline/internal/daemon/process"
 	"ledgerline/internal/variant/bolt"
 )
 

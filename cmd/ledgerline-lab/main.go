@@ -12,7 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"ledgerline/internal/hugepage"
+	"ledgerline/internal/daemon/hugepage"
 )
 
 var root = &cobra.Command{

@@ -10,9 +10,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"ledgerline/internal/backup"
-	"ledgerline/internal/backup/spill"
-	"ledgerline/internal/cluster"
+	"ledgerline/internal/daemon/cluster"
+	"ledgerline/internal/tools/backup"
+	"ledgerline/internal/tools/backup/spill"
 )
 
 // progressGap is the least time between two lines of progress in one stage.

@@ -13,8 +13,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"ledgerline/internal/deploy"
-	"ledgerline/internal/pki"
+	"ledgerline/internal/daemon/pki"
+	"ledgerline/internal/tools/deploy"
 	"ledgerline/meta"
 )
 

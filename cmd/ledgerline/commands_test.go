@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"ledgerline/internal/gateway/gatewaytest"
+	"ledgerline/internal/daemon/gateway/gatewaytest"
 	"ledgerline/meta"
 )
 

@@ -3,7 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"ledgerline/internal/confine"
+	"ledgerline/internal/daemon/confine"
 )
 
 func init() {

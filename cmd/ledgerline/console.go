@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"ledgerline/internal/console"
+	"ledgerline/internal/tools/console"
 )
 
 type consoleOptions struct{ listen, certificate, key, passwordFile string }

@@ -13,9 +13,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"ledgerline/client"
-	"ledgerline/internal/cluster"
-	"ledgerline/internal/deploy"
-	"ledgerline/internal/node"
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/daemon/cluster"
+	"ledgerline/internal/tools/deploy"
 )
 
 type deployOptions struct {

@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"ledgerline/client"
-	"ledgerline/internal/evidence"
-	"ledgerline/internal/pki"
+	"ledgerline/internal/daemon/pki"
+	"ledgerline/internal/tools/evidence"
 )
 
 func init() {

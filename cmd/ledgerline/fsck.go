@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"ledgerline/internal/backup"
+	"ledgerline/internal/tools/backup"
 )
 
 func init() {

@@ -14,9 +14,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"ledgerline/internal/backup"
-	"ledgerline/internal/deploy"
-	"ledgerline/internal/warden"
+	"ledgerline/internal/daemon/warden"
+	"ledgerline/internal/tools/backup"
+	"ledgerline/internal/tools/deploy"
 )
 
 type importOptions struct {

@@ -11,11 +11,11 @@ import (
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/proto"
 
-	"ledgerline/internal/checkpoint"
-	"ledgerline/internal/disk"
-	"ledgerline/internal/executor"
-	"ledgerline/internal/record"
-	"ledgerline/internal/wire"
+	"ledgerline/internal/core/checkpoint"
+	"ledgerline/internal/core/executor"
+	"ledgerline/internal/core/record"
+	"ledgerline/internal/core/wire"
+	"ledgerline/internal/daemon/disk"
 	"ledgerline/meta"
 )
 

@@ -13,7 +13,7 @@ import (
 
 	"ledgerline/blob"
 	"ledgerline/client"
-	"ledgerline/internal/mount"
+	"ledgerline/internal/tools/mount"
 )
 
 const storeVariable = "LEDGERLINE_STORE"

@@ -9,7 +9,7 @@ import (
 	"syscall"
 	"testing"
 
-	"ledgerline/internal/mount/mounttest"
+	"ledgerline/internal/tools/mount/mounttest"
 )
 
 // TestAnArchiveOnARealCell runs each script in testdata/archive against the real

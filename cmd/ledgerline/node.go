@@ -3,10 +3,10 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"ledgerline/internal/gateway"
-	"ledgerline/internal/monitor"
-	"ledgerline/internal/node"
-	"ledgerline/internal/process"
+	"ledgerline/internal/core/monitor"
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/daemon/gateway"
+	"ledgerline/internal/daemon/process"
 )
 
 func init() {

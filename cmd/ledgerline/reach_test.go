@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"ledgerline/internal/gateway/gatewaytest"
+	"ledgerline/internal/daemon/gateway/gatewaytest"
 	"ledgerline/meta"
 )
 

@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"ledgerline/internal/deploy"
+	"ledgerline/internal/tools/deploy"
 )
 
 // announceStep tells the operator what to do after a step of a rotation.

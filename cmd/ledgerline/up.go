@@ -18,11 +18,11 @@ import (
 	"github.com/spf13/pflag"
 
 	"ledgerline/client"
-	"ledgerline/internal/cluster"
-	"ledgerline/internal/console"
-	"ledgerline/internal/deploy"
-	"ledgerline/internal/warden"
-	"ledgerline/internal/wire"
+	"ledgerline/internal/core/wire"
+	"ledgerline/internal/daemon/cluster"
+	"ledgerline/internal/daemon/warden"
+	"ledgerline/internal/tools/console"
+	"ledgerline/internal/tools/deploy"
 )
 
 type upOptions struct {

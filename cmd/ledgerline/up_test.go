@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"ledgerline/internal/cluster"
+	"ledgerline/internal/daemon/cluster"
 )
 
 // TestUpResumesAfterBeingKilled runs the real programs. The second start can

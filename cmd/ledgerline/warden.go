@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"ledgerline/internal/deploy"
-	"ledgerline/internal/warden"
+	"ledgerline/internal/daemon/warden"
+	"ledgerline/internal/tools/deploy"
 )
 
 type wardenOptions struct {

@@ -27,7 +27,7 @@ const (
 
 // shared is all that a variant may import from this repository. None of it
 // holds namespace, session, lease or timer logic.
-var shared = []string{"ledgerline/meta", "ledgerline/internal/record", "ledgerline/internal/variant"}
+var shared = []string{"ledgerline/meta", "ledgerline/internal/core/record", "ledgerline/internal/variant"}
 
 // engines has the import path of each variant's storage engine.
 var engines = map[string]string{

@@ -34,11 +34,11 @@ const (
 func TestTrustedCodeLinksOnlyPinnedModules(t *testing.T) {
 	visitSources(t)
 	for trusted, pinned := range map[string]string{
-		"internal/process": everyNode,
-		"internal/monitor": everyNode + monitorOnly,
-		"internal/gateway": everyNode + gatewayOnly,
-		"internal/warden":  everyNode + wardenOnly,
-		"cmd/ledgerline":   everyNode + monitorOnly + gatewayOnly + wardenOnly + commandsOnly,
+		"internal/daemon/process": everyNode,
+		"internal/core/monitor":   everyNode + monitorOnly,
+		"internal/daemon/gateway": everyNode + gatewayOnly,
+		"internal/daemon/warden":  everyNode + wardenOnly,
+		"cmd/ledgerline":          everyNode + monitorOnly + gatewayOnly + wardenOnly + commandsOnly,
 	} {
 		for _, module := range modulesOf(t, "ledgerline/"+trusted) {
 			if module != "ledgerline" && !slices.Contains(strings.Fields(pinned), module) {

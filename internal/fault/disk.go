@@ -4,7 +4,7 @@ import (
 	"os"
 	"syscall"
 
-	"ledgerline/internal/disk"
+	"ledgerline/internal/daemon/disk"
 )
 
 // Disk decorates a node's folder.

@@ -3,7 +3,7 @@ package fault
 import (
 	"encoding/binary"
 
-	"ledgerline/internal/record"
+	"ledgerline/internal/core/record"
 	"ledgerline/internal/variant"
 	"ledgerline/meta"
 )

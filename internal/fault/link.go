@@ -3,8 +3,8 @@ package fault
 import (
 	"time"
 
-	"ledgerline/internal/node"
-	"ledgerline/internal/wire"
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/wire"
 )
 
 // A cut holds messages back, as TCP would, until it has lasted patience or

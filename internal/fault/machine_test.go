@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"ledgerline/internal/record"
+	"ledgerline/internal/core/record"
 	"ledgerline/internal/variant"
 	"ledgerline/internal/variant/model"
 	"ledgerline/meta"

@@ -3,8 +3,8 @@ package fault
 import (
 	"slices"
 
-	"ledgerline/internal/node"
-	"ledgerline/internal/wire"
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/wire"
 )
 
 // floodTimers is how many timers a flood invents each tick: 400,000 a second.

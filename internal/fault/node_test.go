@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"ledgerline/internal/node"
-	"ledgerline/internal/wire"
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/wire"
 )
 
 // rig is the world on one side of a Node and the actor on the other. It writes

@@ -8,7 +8,7 @@ import (
 	"syscall"
 	"time"
 
-	"ledgerline/internal/record"
+	"ledgerline/internal/core/record"
 	"ledgerline/internal/variant"
 	"ledgerline/meta"
 )

@@ -15,7 +15,7 @@ import (
 	"errors"
 	"time"
 
-	"ledgerline/internal/record"
+	"ledgerline/internal/core/record"
 	"ledgerline/meta"
 )
 

@@ -17,8 +17,8 @@ import (
 	"slices"
 	"time"
 
+	"ledgerline/internal/core/node"
 	"ledgerline/internal/fault"
-	"ledgerline/internal/node"
 )
 
 // Variable is the environment variable that names the folder.

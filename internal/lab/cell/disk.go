@@ -12,7 +12,7 @@ import (
 	"path/filepath"
 	"syscall"
 
-	"ledgerline/internal/disk"
+	"ledgerline/internal/daemon/disk"
 )
 
 // wipe takes a node's data without stalling its neighbours, whose disk has not failed.

@@ -6,7 +6,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"ledgerline/internal/disk"
+	"ledgerline/internal/daemon/disk"
 )
 
 func TestPowerLossDropsOnlyWhatWasNotSynced(t *testing.T) {

@@ -6,10 +6,10 @@ import (
 	"slices"
 	"time"
 
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/wire"
 	"ledgerline/internal/fault"
 	"ledgerline/internal/lab/simdisk"
-	"ledgerline/internal/node"
-	"ledgerline/internal/wire"
 )
 
 const (

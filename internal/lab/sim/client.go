@@ -5,8 +5,8 @@ import (
 	"strings"
 	"time"
 
-	"ledgerline/internal/node"
-	"ledgerline/internal/voter"
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/voter"
 	"ledgerline/meta"
 )
 

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"ledgerline/internal/executor"
-	"ledgerline/internal/node"
-	"ledgerline/internal/wire"
+	"ledgerline/internal/core/executor"
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/wire"
 )
 
 // A monitor whose disk was rolled back cannot tell that from a restart. If its

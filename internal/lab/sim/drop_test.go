@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/wire"
 	"ledgerline/internal/lab/simdisk"
-	"ledgerline/internal/node"
-	"ledgerline/internal/wire"
 )
 
 var plotSeeds = flag.Uint64("plot-seeds", min(3, seedsPerCore), "how many seeds each test of a forgetful monitor runs")

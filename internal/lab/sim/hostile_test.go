@@ -10,8 +10,8 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
-	"ledgerline/internal/node"
-	"ledgerline/internal/wire"
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/wire"
 )
 
 const (

@@ -5,8 +5,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"ledgerline/internal/node"
-	"ledgerline/internal/wire"
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/wire"
 )
 
 // As in package link.

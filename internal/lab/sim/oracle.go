@@ -8,9 +8,9 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"ledgerline/internal/core/wire"
 	"ledgerline/internal/variant"
 	"ledgerline/internal/variant/model"
-	"ledgerline/internal/wire"
 	"ledgerline/meta"
 )
 

@@ -4,14 +4,14 @@ import (
 	"log/slog"
 	"time"
 
-	"ledgerline/internal/disk"
-	"ledgerline/internal/executor"
+	"ledgerline/internal/core/executor"
+	"ledgerline/internal/core/monitor"
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/voter"
+	"ledgerline/internal/core/wire"
+	"ledgerline/internal/daemon/disk"
 	"ledgerline/internal/fault"
-	"ledgerline/internal/monitor"
-	"ledgerline/internal/node"
 	"ledgerline/internal/variant"
-	"ledgerline/internal/voter"
-	"ledgerline/internal/wire"
 )
 
 // process is one life of a node, and its node.Env.

@@ -3,9 +3,9 @@ package sim
 import (
 	"time"
 
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/wire"
 	"ledgerline/internal/fault"
-	"ledgerline/internal/node"
-	"ledgerline/internal/wire"
 )
 
 const (

@@ -16,8 +16,8 @@ import (
 	"runtime/debug"
 	"time"
 
-	"ledgerline/internal/node"
-	"ledgerline/internal/wire"
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/wire"
 )
 
 // Rule names something that must always hold.

@@ -10,11 +10,11 @@ import (
 	"slices"
 	"time"
 
-	"ledgerline/internal/disk"
-	"ledgerline/internal/record"
+	"ledgerline/internal/core/record"
+	"ledgerline/internal/core/wire"
+	"ledgerline/internal/daemon/disk"
 	"ledgerline/internal/variant"
 	"ledgerline/internal/variant/model"
-	"ledgerline/internal/wire"
 )
 
 const (

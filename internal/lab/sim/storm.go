@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/wire"
 	"ledgerline/internal/fault"
 	"ledgerline/internal/lab/simdisk"
-	"ledgerline/internal/node"
-	"ledgerline/internal/wire"
 )
 
 // storm is one run's faults. Each run draws a few kinds and repeats them, which

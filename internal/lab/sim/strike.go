@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/wire"
 	"ledgerline/internal/fault"
-	"ledgerline/internal/node"
-	"ledgerline/internal/wire"
 )
 
 // harmlessPause is the longest pause that must eject nobody.

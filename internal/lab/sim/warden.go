@@ -4,8 +4,8 @@ import (
 	"errors"
 	"time"
 
-	"ledgerline/internal/node"
-	"ledgerline/internal/wire"
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/wire"
 )
 
 // As in package warden, whose rules this file follows.

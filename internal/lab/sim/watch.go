@@ -6,8 +6,8 @@ import (
 	"syscall"
 	"time"
 
-	"ledgerline/internal/node"
-	"ledgerline/internal/wire"
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/wire"
 )
 
 // excuseLasts is how long after its trouble an executor may still be found late:

@@ -7,8 +7,8 @@ import (
 	"strings"
 	"time"
 
+	"ledgerline/internal/core/node"
 	"ledgerline/internal/lab/simdisk"
-	"ledgerline/internal/node"
 )
 
 // errHalted unwinds a job whose process has died.

@@ -11,7 +11,7 @@ import (
 	"slices"
 	"strings"
 
-	"ledgerline/internal/disk"
+	"ledgerline/internal/daemon/disk"
 )
 
 // sectorBytes is the unit in which a write is torn. It is smaller than a real

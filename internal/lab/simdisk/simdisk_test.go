@@ -5,7 +5,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"ledgerline/internal/disk"
+	"ledgerline/internal/daemon/disk"
 )
 
 func TestAPowerCutTearsOnlyWhatWasNotSynced(t *testing.T) {

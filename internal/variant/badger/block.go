@@ -5,7 +5,7 @@ import (
 	"hash/crc32"
 	"math/bits"
 
-	"ledgerline/internal/record"
+	"ledgerline/internal/core/record"
 )
 
 // A block is what one lookup reads. It ends at either of these sizes, the second

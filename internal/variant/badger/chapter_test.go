@@ -6,7 +6,7 @@ import (
 	"slices"
 	"testing"
 
-	"ledgerline/internal/record"
+	"ledgerline/internal/core/record"
 )
 
 // awkwardKey has few letters and long common stretches, so that abbreviations tie

@@ -3,7 +3,7 @@ package badger
 import (
 	"encoding/binary"
 
-	"ledgerline/internal/record"
+	"ledgerline/internal/core/record"
 )
 
 // The tables of §2.

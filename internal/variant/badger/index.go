@@ -8,7 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"ledgerline/internal/record"
+	"ledgerline/internal/core/record"
 )
 
 // index finds a key's chapter, and accounts for the chapters' memory.

@@ -8,7 +8,7 @@ import (
 	"os/exec"
 	"testing"
 
-	"ledgerline/internal/record"
+	"ledgerline/internal/core/record"
 )
 
 const victimDirVariable = "LEDGERLINE_BADGER_VICTIM_DIR"

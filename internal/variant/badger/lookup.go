@@ -1,6 +1,6 @@
 package badger
 
-import "ledgerline/internal/record"
+import "ledgerline/internal/core/record"
 
 // hasMoved reports whether a chapter's runs have been replaced or moved. A read
 // of it may then have failed only because a file of the log was collected.

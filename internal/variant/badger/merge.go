@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"slices"
 
-	"ledgerline/internal/record"
+	"ledgerline/internal/core/record"
 )
 
 // A cursor reads this many blocks at first, enough for most directories, and

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"sort"
 
-	"ledgerline/internal/record"
+	"ledgerline/internal/core/record"
 )
 
 // patch is the changes to a chapter that are only in memory. It never changes:

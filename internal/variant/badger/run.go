@@ -7,7 +7,7 @@ import (
 	"math/bits"
 	"slices"
 
-	"ledgerline/internal/record"
+	"ledgerline/internal/core/record"
 )
 
 // run describes one of Badger's values: ascending changes in blocks, then their

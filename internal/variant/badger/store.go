@@ -23,7 +23,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"ledgerline/internal/record"
+	"ledgerline/internal/core/record"
 	"ledgerline/internal/variant"
 )
 

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"math"
 
-	"ledgerline/internal/record"
+	"ledgerline/internal/core/record"
 	"ledgerline/internal/variant"
 	"ledgerline/meta"
 )

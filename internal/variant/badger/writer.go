@@ -6,7 +6,7 @@ import (
 	"os"
 	"sync"
 
-	"ledgerline/internal/record"
+	"ledgerline/internal/core/record"
 )
 
 // These keep a commit short, and within Badger's limits. A fold that would make

@@ -14,7 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"ledgerline/internal/record"
+	"ledgerline/internal/core/record"
 )
 
 func never(*chapter) bool { return false }

@@ -5,7 +5,7 @@ import (
 	"math"
 	"slices"
 
-	"ledgerline/internal/record"
+	"ledgerline/internal/core/record"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"ledgerline/internal/record"
+	"ledgerline/internal/core/record"
 	"ledgerline/internal/variant"
 )
 

@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"ledgerline/internal/record"
+	"ledgerline/internal/core/record"
 )
 
 // sortedBatch returns changes to these keys, with nil for a deletion.

@@ -3,7 +3,7 @@ package bolt
 import (
 	"bytes"
 
-	"ledgerline/internal/record"
+	"ledgerline/internal/core/record"
 )
 
 // A cursor yields ascending changes. Each is valid until the following call.

@@ -6,7 +6,7 @@ import (
 	"iter"
 	"slices"
 
-	"ledgerline/internal/record"
+	"ledgerline/internal/core/record"
 )
 
 // lister is a reader's scratch space for names.

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"ledgerline/internal/record"
+	"ledgerline/internal/core/record"
 )
 
 // maxReviewed bounds the changes that are examined to save rebuilding a page.

@@ -9,7 +9,7 @@ import (
 	"sync"
 	"testing"
 
-	"ledgerline/internal/record"
+	"ledgerline/internal/core/record"
 	"ledgerline/internal/variant"
 	"ledgerline/meta"
 )

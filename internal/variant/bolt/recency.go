@@ -5,7 +5,7 @@ import (
 	"math/bits"
 	"sync/atomic"
 
-	"ledgerline/internal/record"
+	"ledgerline/internal/core/record"
 )
 
 // A batchNumber counts the batches that a store has been given since it was

@@ -5,7 +5,7 @@ import (
 	"math/bits"
 	"slices"
 
-	"ledgerline/internal/record"
+	"ledgerline/internal/core/record"
 )
 
 // A run is an immutable sequence of segments whose keys ascend. Either all of

@@ -10,7 +10,7 @@ import (
 
 	"go.etcd.io/bbolt"
 
-	"ledgerline/internal/record"
+	"ledgerline/internal/core/record"
 	"ledgerline/internal/variant"
 )
 

@@ -11,7 +11,7 @@ import (
 	"strings"
 	"testing"
 
-	"ledgerline/internal/record"
+	"ledgerline/internal/core/record"
 	"ledgerline/internal/variant"
 )
 

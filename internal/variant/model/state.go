@@ -6,7 +6,7 @@ import (
 
 	"github.com/tidwall/btree"
 
-	"ledgerline/internal/record"
+	"ledgerline/internal/core/record"
 	"ledgerline/internal/variant"
 	"ledgerline/meta"
 )

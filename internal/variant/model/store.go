@@ -9,7 +9,7 @@ import (
 
 	"github.com/tidwall/btree"
 
-	"ledgerline/internal/record"
+	"ledgerline/internal/core/record"
 	"ledgerline/internal/variant"
 )
 

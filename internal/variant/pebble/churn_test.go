@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"ledgerline/internal/record"
+	"ledgerline/internal/core/record"
 )
 
 // Each flush stands for ten seconds in which a quarter of all files are replaced. What

@@ -11,7 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 
-	"ledgerline/internal/record"
+	"ledgerline/internal/core/record"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/zeebo/xxh3"
 
-	"ledgerline/internal/record"
+	"ledgerline/internal/core/record"
 )
 
 // keyFilter is a Bloom filter over hashes of keys, safe for concurrent use. All

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"sort"
 
-	"ledgerline/internal/record"
+	"ledgerline/internal/core/record"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 
-	"ledgerline/internal/record"
+	"ledgerline/internal/core/record"
 )
 
 // liveTables are the short-lived tables, ascending.

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"slices"
 
-	"ledgerline/internal/record"
+	"ledgerline/internal/core/record"
 )
 
 // A cursor is at one change of a run in memory, or of a layer's files.

@@ -3,7 +3,7 @@ package pebble
 import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 
-	"ledgerline/internal/record"
+	"ledgerline/internal/core/record"
 	"ledgerline/meta"
 )
 

@@ -5,7 +5,7 @@ import (
 	"iter"
 	"sort"
 
-	"ledgerline/internal/record"
+	"ledgerline/internal/core/record"
 )
 
 // runPageBytes is the size beyond which a page of a run takes no more records.

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"ledgerline/internal/record"
+	"ledgerline/internal/core/record"
 )
 
 func TestRunFollowsAMap(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"ledgerline/internal/record"
+	"ledgerline/internal/core/record"
 	"ledgerline/internal/variant"
 )
 

@@ -8,7 +8,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"ledgerline/internal/record"
+	"ledgerline/internal/core/record"
 	"ledgerline/internal/variant"
 )
 

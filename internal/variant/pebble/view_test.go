@@ -8,7 +8,7 @@ import (
 	"sync"
 	"testing"
 
-	"ledgerline/internal/record"
+	"ledgerline/internal/core/record"
 )
 
 const testOwners, testNames = 3, 1500

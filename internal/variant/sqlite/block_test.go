@@ -7,7 +7,7 @@ import (
 	"sort"
 	"testing"
 
-	"ledgerline/internal/record"
+	"ledgerline/internal/core/record"
 )
 
 // alikeBytes returns strings that share much, at the extremes of a byte too.

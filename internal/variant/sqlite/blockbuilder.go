@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"math"
 
-	"ledgerline/internal/record"
+	"ledgerline/internal/core/record"
 )
 
 // blockBuilder collects ascending changes for one block after another.

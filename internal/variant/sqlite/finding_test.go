@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"ledgerline/internal/record"
+	"ledgerline/internal/core/record"
 	"ledgerline/internal/variant"
 	"ledgerline/meta"
 )

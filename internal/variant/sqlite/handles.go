@@ -3,7 +3,7 @@ package sqlite
 import (
 	"encoding/binary"
 
-	"ledgerline/internal/record"
+	"ledgerline/internal/core/record"
 	"ledgerline/meta"
 )
 

@@ -3,7 +3,7 @@ package sqlite
 import (
 	"bytes"
 
-	"ledgerline/internal/record"
+	"ledgerline/internal/core/record"
 )
 
 // cursor gives changes in ascending order. A change is valid until the next.

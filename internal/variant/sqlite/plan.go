@@ -5,7 +5,7 @@ import (
 	"cmp"
 	"slices"
 
-	"ledgerline/internal/record"
+	"ledgerline/internal/core/record"
 )
 
 const (

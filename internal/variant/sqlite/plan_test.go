@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"testing"
 
-	"ledgerline/internal/record"
+	"ledgerline/internal/core/record"
 	"ledgerline/internal/variant"
 )
 

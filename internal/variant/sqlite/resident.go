@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"strings"
 
-	"ledgerline/internal/record"
+	"ledgerline/internal/core/record"
 )
 
 // residentTables are those whose records seldom outlive a flush, in key order.

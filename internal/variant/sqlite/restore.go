@@ -3,7 +3,7 @@ package sqlite
 import (
 	"golang.org/x/sync/errgroup"
 
-	"ledgerline/internal/record"
+	"ledgerline/internal/core/record"
 	"ledgerline/meta"
 )
 

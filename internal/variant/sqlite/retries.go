@@ -6,7 +6,7 @@ import (
 	"slices"
 	"sort"
 
-	"ledgerline/internal/record"
+	"ledgerline/internal/core/record"
 	"ledgerline/meta"
 )
 

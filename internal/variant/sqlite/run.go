@@ -9,7 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"ledgerline/internal/record"
+	"ledgerline/internal/core/record"
 )
 
 const (

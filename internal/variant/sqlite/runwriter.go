@@ -1,6 +1,6 @@
 package sqlite
 
-import "ledgerline/internal/record"
+import "ledgerline/internal/core/record"
 
 const (
 	// A run needs no journal, because nothing names it until it is whole.

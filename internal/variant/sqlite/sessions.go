@@ -5,7 +5,7 @@ import (
 	"sort"
 	"strings"
 
-	"ledgerline/internal/record"
+	"ledgerline/internal/core/record"
 	"ledgerline/meta"
 )
 

@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"ledgerline/internal/record"
+	"ledgerline/internal/core/record"
 	"ledgerline/internal/variant"
 )
 

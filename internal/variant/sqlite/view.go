@@ -5,7 +5,7 @@ import (
 	"slices"
 	"sync"
 
-	"ledgerline/internal/record"
+	"ledgerline/internal/core/record"
 )
 
 // span is the keys from start up to but not including end. A nil end is no end.

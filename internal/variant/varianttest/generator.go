@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"ledgerline/internal/record"
+	"ledgerline/internal/core/record"
 	"ledgerline/internal/variant"
 	"ledgerline/meta"
 )

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"testing"
 
-	"ledgerline/internal/record"
+	"ledgerline/internal/core/record"
 	"ledgerline/internal/variant/model"
 	"ledgerline/meta"
 )

@@ -1,0 +1,195 @@
+package checkpoint
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"slices"
+
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/wire"
+)
+
+const (
+	// fetchAhead is how many checkpoints may be asked for at once.
+	fetchAhead = 8
+	// They travel in parts, of which so many are the size of a range.
+	partsPerRange = 3
+
+	// fetchTicks is how long a peer has for each part, before another is asked.
+	fetchTicks = 4 * node.Tenth
+	// A peer that fails to serve is asked last for a while; one that cheats, for long.
+	shunTicks  = 3 * node.Second
+	cheatTicks = 60 * node.Second
+)
+
+// fetcher gets certified checkpoints from peers. It need not trust them, since
+// the certificate gives the digest and the size.
+type fetcher struct {
+	pending []*download
+	linked  map[string]bool
+	// shunnedUntil orders the peers: the one whose time is earliest is asked first.
+	shunnedUntil map[string]node.Ticks
+	// sourcedAt is when the next checkpoint last had a peer that holds it.
+	sourcedAt node.Ticks
+}
+
+type download struct {
+	number   uint64
+	source   string
+	patience node.Ticks
+	deadline node.Ticks
+	data     []byte
+}
+
+func newFetcher() fetcher {
+	return fetcher{linked: map[string]bool{}, shunnedUntil: map[string]node.Ticks{}}
+}
+
+// abandon drops the downloads from one peer, or from all.
+func (f *fetcher) abandon(source string) {
+	f.pending = slices.DeleteFunc(f.pending, func(d *download) bool { return source == "" || d.source == source })
+}
+
+func (k *Keeper) shun(peer string, ticks node.Ticks) {
+	k.fetcher.shunnedUntil[peer] = max(k.fetcher.shunnedUntil[peer], k.ticks+ticks)
+}
+
+// shunned is for how much longer a peer is asked last.
+func (k *Keeper) shunned(peer string) node.Ticks { return max(k.fetcher.shunnedUntil[peer]-k.ticks, 0) }
+
+func (k *Keeper) fetch() {
+	f := &k.fetcher
+	f.pending = slices.DeleteFunc(f.pending, func(d *download) bool {
+		if k.ticks > d.deadline {
+			k.shun(d.source, shunTicks)
+		}
+		return k.ticks > d.deadline || d.number <= k.shelved
+	})
+	if k.executing || k.shelved >= k.view.Certified || k.held[k.shelved+1] != nil {
+		f.sourcedAt = k.ticks
+	}
+	for number := k.shelved + 1; !k.executing && number <= k.shelved+fetchAhead && k.certificates[number] != nil; number++ {
+		if k.held[number] != nil || k.waitsForTurn(number) || slices.ContainsFunc(f.pending, func(d *download) bool { return d.number == number }) {
+			continue
+		}
+		source := k.holderOf(number)
+		if source == "" {
+			return
+		}
+		// When even the best source has failed lately, it is this machine that is slow.
+		d := &download{number: number, source: source, patience: fetchTicks + k.shunned(source)/2}
+		f.pending = append(f.pending, d)
+		k.askForPart(d)
+	}
+}
+
+func (k *Keeper) askForPart(d *download) {
+	d.deadline = k.ticks + min(d.patience, shunTicks)
+	request := &wire.CheckpointRequest{Number: d.number, Offset: uint64(len(d.data))}
+	k.env.Send(d.source, &wire.Message{Body: &wire.Message_CheckpointRequest{CheckpointRequest: request}})
+}
+
+// holderOf picks a peer that should have a checkpoint: one that has applied it,
+// or an active that is keeping up, and so has made it, however far its store lags.
+func (k *Keeper) holderOf(number uint64) (best string) {
+	for _, m := range k.peers() {
+		made := m.Role == wire.Member_ACTIVE && m.LagMs < 200 && m.Status.WantedRound != 0
+		if m.Status.KeptAfter < number && (m.Status.Applied >= number || made) && (best == "" || k.shunned(m.Id) < k.shunned(best)) {
+			best = m.Id
+		}
+	}
+	return best
+}
+
+// peers lists the other executors that can be asked, from a random place, to spread the load.
+func (k *Keeper) peers() (peers []*wire.Member) {
+	for _, m := range k.view.Members {
+		if m.Status != nil && k.fetcher.linked[m.Id] {
+			peers = append(peers, m)
+		}
+	}
+	if len(peers) == 0 {
+		return nil
+	}
+	first := node.Draw(k.env) % uint64(len(peers))
+	return slices.Concat(peers[first:], peers[:first])
+}
+
+func (k *Keeper) receivePart(from string, part *wire.CheckpointPart) {
+	f := &k.fetcher
+	i := slices.IndexFunc(f.pending, func(d *download) bool { return d.number == part.Number && d.source == from })
+	if i < 0 || part.Offset != uint64(len(f.pending[i].data)) {
+		return
+	}
+	d := f.pending[i]
+	verdict := k.judgePart(d, part)
+	switch verdict {
+	case partial:
+		f.sourcedAt = k.ticks
+		k.askForPart(d)
+		return
+	case lacking:
+		// It may be a moment from having it: wait that moment before asking anyone again.
+		k.shun(from, node.Tenth)
+		d.source, d.deadline = "", k.ticks+2
+		return
+	case cheating:
+		k.env.Log().Warn("rejected a checkpoint", "number", d.number, "from", from)
+		k.shun(from, cheatTicks)
+		k.complain(part.Statement)
+	case corrupt:
+		k.env.Log().Warn("rejected a checkpoint", "number", d.number, "from", from)
+		k.accuse(from, part.Statement)
+	case complete:
+		f.sourcedAt = k.ticks
+		k.held[d.number] = &held{digest: wire.Digest(k.certificates[d.number].Digest), size: len(d.data), changes: d.data}
+	}
+	f.pending = slices.Delete(f.pending, i, i+1)
+}
+
+type verdict int
+
+const (
+	partial verdict = iota
+	complete
+	lacking
+	cheating
+	// corrupt bytes came under the true digest.
+	corrupt
+)
+
+func (k *Keeper) judgePart(d *download, part *wire.CheckpointPart) verdict {
+	c := k.certificates[d.number]
+	if part.Statement == nil || c == nil || d.number <= k.shelved {
+		return lacking
+	}
+	// A single part is checked against the digest at once. More are gathered only up to the certified size.
+	if !bytes.Equal(part.Statement.Digests, slices.Concat(c.Chain, c.Digest)) ||
+		part.Size > max(c.Size, uint64(k.partBytes)) || part.Offset > part.Size || uint64(len(part.Data)) != min(part.Size-part.Offset, uint64(k.partBytes)) {
+		return cheating
+	}
+	if d.data == nil {
+		d.data = part.Data
+	} else {
+		d.data = append(d.data, part.Data...)
+	}
+	if uint64(len(d.data)) < part.Size {
+		return partial
+	}
+	if digest := sha256.Sum256(d.data); !bytes.Equal(digest[:], c.Digest) {
+		return corrupt
+	}
+	return complete
+}
+
+// complain shows the monitor what peers have signed. It decides who was wrong.
+func (k *Keeper) complain(statements ...*wire.Statement) {
+	k.tellLeader(&wire.Message{Body: &wire.Message_Complaint{Complaint: &wire.Complaint{Statements: statements}}})
+}
+
+// accuse tells the monitor that a peer sent other bytes than it signed. A liar may
+// second this, so it must never be said of an answer that was merely stale or late.
+func (k *Keeper) accuse(peer string, belied *wire.Statement) {
+	k.shun(peer, cheatTicks)
+	k.tellLeader(&wire.Message{Body: &wire.Message_Complaint{Complaint: &wire.Complaint{Belied: belied}}})
+}

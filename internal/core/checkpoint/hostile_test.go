@@ -1,0 +1,153 @@
+package checkpoint
+
+import (
+	"crypto/sha256"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/wire"
+)
+
+// bench is a keeper among peers that the test plays. A peer's variant is its
+// first letter, and the keeper's store is always at the certified checkpoint.
+type bench struct {
+	node.Env
+	keeper *Keeper
+	random *rand.ChaCha8
+	sent   []letter
+}
+
+type letter struct {
+	to string
+	*wire.Message
+}
+
+func newBench(peers ...string) *bench {
+	b := &bench{random: rand.NewChaCha8([32]byte{})}
+	b.keeper = &Keeper{
+		env: b, storing: b, view: new(wire.View), ready: true, rangeBytes: 300, partBytes: 100,
+		certificates: map[uint64]*wire.Certificate{}, held: map[uint64]*held{}, fetcher: newFetcher(),
+	}
+	for _, id := range peers {
+		status := &wire.Status{Phase: wire.Status_WHOLE, Applied: 1 << 32}
+		b.keeper.view.Members = append(b.keeper.view.Members, &wire.Member{Id: id, Variant: id[:1], Status: status})
+		b.keeper.Link(&node.Peer{ID: id}, true)
+	}
+	return b
+}
+
+func (b *bench) Random(p []byte)                 { _, _ = b.random.Read(p) }
+func (b *bench) Log() *slog.Logger               { return slog.New(slog.DiscardHandler) }
+func (b *bench) Send(to string, m *wire.Message) { b.sent = append(b.sent, letter{to, m}) }
+func (b *bench) Do(_ func() error, done func())  { done() }
+
+// passCheckpoint has each source answer the ranges asked of it: truly, unless
+// it is of variant c, when lie says what becomes of the answer.
+func (b *bench) passCheckpoint(lie func(*node.Peer, *wire.Range) *wire.Range) {
+	k := b.keeper
+	k.ticks += node.Second / 4
+	k.certified++
+	k.certifiedAt = k.ticks
+	if !k.resync.holdsAt(k.shelved) {
+		k.shelved++
+	}
+	for k.stepResync(); k.shelved < k.certified && !k.resync.holdsAt(k.shelved); {
+		k.shelved++
+	}
+	k.queued, k.applied = k.shelved, k.shelved
+	k.stepResync()
+	for _, l := range b.sent {
+		if request := l.GetRangeRequest(); request != nil {
+			answer := &wire.Range{Request: request}
+			answer.Statement = &wire.Statement{Kind: wire.Statement_RANGE, Number: request.Checkpoint, Subject: rangeSubject(request), Digests: answer.Digest()}
+			if l.to[0] == 'c' {
+				answer = lie(&node.Peer{ID: l.to}, answer)
+			}
+			if answer != nil {
+				k.receiveRange(&node.Peer{ID: l.to}, answer)
+			}
+		}
+	}
+	b.sent = nil
+}
+
+// After one disagreement every range has three sources, and so one of the liar's.
+func TestALiarCannotStopADoubtedResync(t *testing.T) {
+	for name, lie := range map[string]func(*node.Peer, *wire.Range) *wire.Range{
+		"refusing": func(_ *node.Peer, r *wire.Range) *wire.Range { return &wire.Range{Request: r.Request} },
+		"silent":   func(*node.Peer, *wire.Range) *wire.Range { return nil },
+		"garbling": func(_ *node.Peer, r *wire.Range) *wire.Range { r.Statement.Number++; return r },
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := newBench("a1", "a2", "b1", "b2", "b3", "c1", "c2", "c3")
+			b.keeper.resync = newResync(wholeSpans(), 0, false)
+			b.keeper.resync.doubted = true
+			for !b.keeper.resync.copied && b.keeper.ticks < 30*node.Second {
+				b.passCheckpoint(lie)
+			}
+			if left := b.keeper.resync.missing(); len(left) > 0 {
+				t.Errorf("%d spans are still missing, though two variants served every range", len(left))
+			}
+		})
+	}
+}
+
+func TestASourceCannotDrawOutACheckpoint(t *testing.T) {
+	changes := make([]byte, 250)
+	digest := sha256.Sum256(changes)
+	for claimed, wantParts := range map[uint64]int{250: 3, 1 << 29: 1} {
+		b := newBench("c1")
+		k := b.keeper
+		k.certify([]*wire.Certificate{{Number: 1, Digest: digest[:], Size: uint64(len(changes))}})
+		parts := 0
+		for k.fetch(); len(k.fetcher.pending) > 0 && parts < 1000; parts++ {
+			offset := b.sent[len(b.sent)-1].GetCheckpointRequest().GetOffset()
+			k.receivePart("c1", &wire.CheckpointPart{
+				Number: 1, Offset: offset, Size: claimed, Data: make([]byte, min(claimed-offset, 100)),
+				Statement: &wire.Statement{Digests: slices.Clone(digest[:])},
+			})
+		}
+		if held := k.held[1] != nil; parts != wantParts || held != (claimed == 250) {
+			t.Errorf("of 250 bytes said to be %d, it took %d parts, want %d; held: %v", claimed, parts, wantParts, held)
+		}
+	}
+}
+
+func (b *bench) accused() bool {
+	return slices.ContainsFunc(b.sent, func(l letter) bool { return l.GetComplaint().GetBelied() != nil })
+}
+
+func TestASenderOfOtherChangesThanItSignedIsAccused(t *testing.T) {
+	digest := sha256.Sum256([]byte("true"))
+	for sent, want := range map[string]bool{"true": false, "fake": true} {
+		b := newBench("c1")
+		b.keeper.certify([]*wire.Certificate{{Number: 1, Digest: digest[:], Size: 4}})
+		b.keeper.fetch()
+		b.keeper.receivePart("c1", &wire.CheckpointPart{Number: 1, Size: 4, Data: []byte(sent), Statement: &wire.Statement{Digests: digest[:]}})
+		if b.accused() != want {
+			t.Errorf("it sent %q, and was accused: %v", sent, !want)
+		}
+	}
+}
+
+// A cell that has stopped is asked for the same range again, of sources that may have changed places.
+func TestASenderOfNoRecordsIsAccusedUnlessItWasOnceAskedForNone(t *testing.T) {
+	for _, digestOnly := range []bool{false, true} {
+		b := newBench("a1", "b1")
+		k := b.keeper
+		k.resync, k.ticks = newResync([]span{{}}, 0, false), 2*node.Second
+		k.stepResync()
+		for _, l := range b.sent {
+			request := l.GetRangeRequest()
+			answer := &wire.Range{Request: &wire.RangeRequest{DigestOnly: digestOnly || request.DigestOnly}}
+			answer.Statement = &wire.Statement{Kind: wire.Statement_RANGE, Subject: rangeSubject(request), Digests: (&wire.Range{Records: []byte("true")}).Digest()}
+			k.receiveRange(&node.Peer{ID: l.to}, answer)
+		}
+		if k.stepResync(); b.accused() == digestOnly {
+			t.Errorf("its answer was to a request for a digest only: %v; it was accused: %v", digestOnly, b.accused())
+		}
+	}
+}

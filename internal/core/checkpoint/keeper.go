@@ -1,0 +1,293 @@
+// Package checkpoint keeps an executor's store at the cell's latest certified
+// checkpoint, whether the executor holds a seat or not.
+//
+// A standby fetches each checkpoint's changes from its peers; an active makes
+// them itself. Either way they reach the store only once their digest matches
+// the certificate and they are synced to the shelf, from which a store torn by
+// a crash is mended. A store that has fallen too far behind is rebuilt by
+// ranges (resync.go). The keeper also serves its peers and answers the audit.
+package checkpoint
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/record"
+	"ledgerline/internal/core/wire"
+	"ledgerline/internal/variant"
+)
+
+const (
+	// maxPipeline bounds the checkpoints on their way from the shelf to the store.
+	maxPipeline = 4
+	// cachedCheckpoints is how many applied checkpoints stay in memory for peers.
+	cachedCheckpoints = 6
+	maxCertificates   = 8192
+)
+
+// Keeper is the part of an executor's actor that owns the store.
+//
+// Checkpoints pass three marks in order: shelved (on their way to the shelf),
+// queued (on their way to the store) and applied.
+type Keeper struct {
+	env   node.Env
+	ticks node.Ticks
+	view  *wire.View
+	// Applied is called each time the store reaches a checkpoint.
+	Applied func(*wire.Certificate)
+
+	// Ranges and checkpoints travel in pieces of these sizes.
+	rangeBytes, partBytes int
+
+	// open and store belong to the storing worker, and shelf to the shelving one.
+	open     func() (variant.Store, error)
+	store    variant.Store
+	shelf    *shelf
+	storing  node.Worker
+	shelving node.Worker
+
+	certificates map[uint64]*wire.Certificate
+	certified    uint64
+	certifiedAt  node.Ticks
+	// turn is how long after its certificate this executor takes up a checkpoint.
+	turn node.Ticks
+	held map[uint64]*held
+	// The checkpoints after keptAfter, through shelved, are all held.
+	keptAfter                uint64
+	shelved, queued, applied uint64
+
+	// ready is false while the store is being opened or discarded.
+	ready bool
+	// The store's files are at checkpoints from oldest on. It is torn until it
+	// has passed the newest that any was at when it was opened.
+	oldest, tornUntil uint64
+	// auditAfter is the last checkpoint that was certified before it was whole.
+	auditAfter uint64
+
+	// executing is set while a machine runs on the store. It is then the only
+	// source of changes, so that the store never gets ahead of it.
+	executing bool
+	// made is the last checkpoint that it has passed. An earlier machine may have left later ones.
+	made    uint64
+	fetcher fetcher
+	server  server
+	resync  *resync
+}
+
+// held is one checkpoint's changes.
+type held struct {
+	digest wire.Digest
+	size   int
+	// changes is nil once they are only on the shelf; onShelf is false until they are.
+	changes record.Batch
+	onShelf bool
+	// statement is this executor's word on them, made when first needed.
+	statement *wire.Statement
+}
+
+// New returns a keeper that is opening its store in the background.
+func New(env node.Env, cell *node.Cell, open func() (variant.Store, error)) *Keeper {
+	k := &Keeper{
+		env: env, open: open, storing: env.NewWorker("store"), shelving: env.NewWorker("shelf"),
+		certificates: map[uint64]*wire.Certificate{}, held: map[uint64]*held{},
+		fetcher: newFetcher(), server: newServer(), turn: turnOf(env.Self().ID, cell),
+	}
+	k.rangeBytes = cmp.Or(cell.RangeBytes, usualRangeBytes)
+	k.partBytes = k.rangeBytes / partsPerRange
+	k.recover(cell.Imported)
+	return k
+}
+
+// onStore runs a job on the storing worker.
+func (k *Keeper) onStore(job func() error, done func()) {
+	k.storing.Do(func() error { return Blame(job()) }, done)
+}
+
+// Blame marks a variant's report of corrupt files as damage to the node.
+func Blame(err error) error {
+	if errors.Is(err, variant.ErrCorrupt) {
+		return fmt.Errorf("%w: %w", node.ErrDamaged, err)
+	}
+	return err
+}
+
+// whole reports whether the store holds the entire state as of one checkpoint.
+func (k *Keeper) whole() bool {
+	return k.ready && k.applied >= k.tornUntil && (k.resync == nil || k.resync.copied)
+}
+
+// Describe fills in the keeper's part of a status.
+func (k *Keeper) Describe(s *wire.Status) {
+	s.Applied, s.KeptAfter = k.applied, k.keptAfter
+	s.WantedCertificate = k.shelved
+	for k.certificates[s.WantedCertificate] != nil {
+		s.WantedCertificate++
+	}
+	for number := max(k.keptAfter, k.view.GetForgotten()) + 1; number <= k.applied; number++ {
+		s.KeptBytes += uint64(k.held[number].size)
+	}
+	switch {
+	case !k.ready:
+		s.WantedCertificate = k.view.GetCertified() + 1
+	case k.whole():
+		s.Phase, s.Secured = wire.Status_WHOLE, k.resync == nil
+	case k.resync != nil:
+		s.Phase, s.Progress = wire.Status_REBUILDING, k.resync.progress(k.ticks)
+	}
+}
+
+// See takes the leader's latest view.
+func (k *Keeper) See(view *wire.View) { k.view = view }
+
+// Certificate returns a checkpoint's certificate, or nil if it is not known.
+func (k *Keeper) Certificate(number uint64) *wire.Certificate { return k.certificates[number] }
+
+// Receive handles the messages that concern checkpoints and ranges.
+func (k *Keeper) Receive(from *node.Peer, m *wire.Message) {
+	if !k.ready || from.Kind == node.Executor && k.fenced(from) {
+		return
+	}
+	switch body := m.Body.(type) {
+	case *wire.Message_Certificates:
+		k.certify(body.Certificates.Certificates)
+	case *wire.Message_CheckpointRequest:
+		k.serveCheckpoint(from.ID, body.CheckpointRequest)
+	case *wire.Message_CheckpointPart:
+		k.receivePart(from.ID, body.CheckpointPart)
+	case *wire.Message_RangeRequest:
+		k.acceptRange(from, body.RangeRequest)
+	case *wire.Message_Range:
+		k.receiveRange(from, body.Range)
+	}
+}
+
+func (k *Keeper) fenced(peer *node.Peer) bool {
+	for _, member := range k.view.GetMembers() {
+		if member.Id == peer.ID {
+			return peer.Incarnation <= member.Condemned
+		}
+	}
+	return true
+}
+
+func (k *Keeper) certify(certificates []*wire.Certificate) {
+	for _, c := range certificates {
+		if known := k.certificates[c.Number]; known != nil && !bytes.Equal(known.Hash, c.Hash) {
+			k.env.Fail(fmt.Errorf("the monitor's checkpoint %d is not on this executor's chain of rounds", c.Number))
+			return
+		}
+		if c.Number > k.certified {
+			k.certified, k.certifiedAt = c.Number, k.ticks
+		}
+		if c.Number >= k.shelved && len(k.certificates) < maxCertificates {
+			k.certificates[c.Number] = c
+		}
+	}
+}
+
+// Link gives up at once on what was asked of a peer that is gone.
+func (k *Keeper) Link(peer *node.Peer, up bool) {
+	k.fetcher.linked[peer.ID] = up
+	if !up {
+		k.fetcher.abandon(peer.ID)
+		k.abandonRanges(peer.ID)
+	}
+}
+
+// Tick times out requests, and forgets what nobody needs any more.
+func (k *Keeper) Tick() {
+	k.ticks++
+	k.server.tick()
+	if k.ready && k.view != nil && k.ticks%node.Tenth == 0 {
+		k.forget()
+		k.considerResync()
+	}
+}
+
+// Flush moves every checkpoint and range as far along as it can go.
+func (k *Keeper) Flush() {
+	if !k.ready || k.view == nil {
+		return
+	}
+	k.fetch()
+	for k.shelveNext() {
+	}
+	k.stepResync()
+}
+
+// shelveNext sends the next checkpoint on its way, if it is here and certified.
+func (k *Keeper) shelveNext() bool {
+	number := k.shelved + 1
+	c, h := k.certificates[number], k.held[number]
+	if c == nil || h == nil || number > k.applied+maxPipeline || k.waitsForTurn(number) || k.resync.holdsAt(k.shelved) ||
+		k.executing && (number > k.made || h.statement == nil) {
+		return false
+	}
+	if !bytes.Equal(h.digest[:], c.Digest) || h.statement != nil && !bytes.HasPrefix(h.statement.Digests, c.Chain) {
+		if !k.executing {
+			delete(k.held, number) // made in a seat, and outvoted
+		}
+		return false
+	}
+	k.shelved = number
+	changes, onShelf := h.changes, h.onShelf
+	k.shelving.Do(func() (err error) {
+		if !onShelf {
+			err = k.shelf.putChanges(number, changes)
+		}
+		if err == nil {
+			err = k.shelf.putCertificate(c)
+		}
+		return err
+	}, func() {
+		h.onShelf = true
+		k.apply(c, changes)
+	})
+	return true
+}
+
+func (k *Keeper) apply(c *wire.Certificate, changes record.Batch) {
+	k.queued = c.Number
+	missing := k.resync.missing()
+	audit := c.Audit != nil && k.whole() && c.Number > k.auditAfter
+	var oldest uint64
+	var digest *wire.Statement
+	k.onStore(func() (err error) {
+		if err = k.store.Apply(c.Number, without(changes, missing)); err == nil && audit {
+			digest, err = k.audit(c)
+		}
+		oldest, _ = k.store.Marks()
+		return err
+	}, func() {
+		if digest != nil {
+			k.tellLeader(&wire.Message{Body: &wire.Message_Statement{Statement: digest}})
+		}
+		if !k.whole() {
+			k.auditAfter = k.certified
+		}
+		k.applied, k.oldest = c.Number, oldest
+		if old := k.held[c.Number-cachedCheckpoints]; old != nil {
+			old.changes = nil
+		}
+		k.Applied(c)
+	})
+	k.serveRanges()
+}
+
+func (k *Keeper) tellLeader(m *wire.Message) { k.env.Send(k.view.GetLeader(), m) }
+
+// forget drops the checkpoints that neither a peer nor this store's own recovery can need.
+func (k *Keeper) forget() {
+	through := min(k.view.GetForgotten(), k.oldest, k.applied)
+	if through <= k.keptAfter {
+		return
+	}
+	k.keptAfter = through
+	maps.DeleteFunc(k.held, func(number uint64, _ *held) bool { return number <= through })
+	maps.DeleteFunc(k.certificates, func(number uint64, _ *wire.Certificate) bool { return number < through })
+	k.shelving.Do(func() error { return k.shelf.forget(through) }, nil)
+}

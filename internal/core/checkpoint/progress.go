@@ -1,0 +1,113 @@
+package checkpoint
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/record"
+	"ledgerline/internal/core/wire"
+	"ledgerline/internal/daemon/disk"
+)
+
+// missingFile lists the spans that the store lacks: a digest, and then the start
+// and end of each. It is empty when the store is whole.
+const missingFile = "resync"
+
+func writeMissing(fs disk.FS, spans []span) error {
+	var list []byte
+	for _, s := range spans {
+		list = wire.AppendItem(wire.AppendItem(list, s.start), s.end)
+	}
+	if len(list) > 0 {
+		digest := wire.Hash(list)
+		list = append(digest[:], list...)
+	}
+	return disk.Replace(fs, missingFile, list)
+}
+
+func readMissing(fs disk.FS) (spans []span, err error) {
+	data, err := disk.ReadFile(fs, missingFile)
+	if err != nil || len(data) == 0 {
+		return nil, err
+	}
+	list := data[min(len(wire.Digest{}), len(data)):]
+	keys := slices.Collect(wire.Items(list))
+	if digest := wire.Hash(list); !bytes.HasPrefix(data, digest[:]) || len(keys)%2 != 0 || !ascend(keys) {
+		return nil, fmt.Errorf("%w: the progress of its resync is unreadable", node.ErrDamaged)
+	}
+	for pair := range slices.Chunk(keys, 2) {
+		spans = append(spans, span{pair[0], pair[1]})
+	}
+	return spans, nil
+}
+
+// ascend reports whether the bounds of spans are in order. Only the last may be no end.
+func ascend(bounds [][]byte) bool {
+	if n := len(bounds); n > 0 && len(bounds[n-1]) == 0 {
+		bounds = bounds[:n-1]
+	}
+	return slices.IsSortedFunc(bounds, bytes.Compare)
+}
+
+// tally counts what has been copied.
+type tally struct {
+	bytes, records  uint64
+	entries, inodes uint64
+	// counter is the state's, once the globals record has been seen.
+	counter uint64
+}
+
+func count(records record.Batch) (t tally) {
+	t.bytes = uint64(len(records))
+	for c := range records.All() {
+		t.records++
+		switch c.Key[0] {
+		case entryTable:
+			t.entries++
+		case inodeTable:
+			t.inodes++
+		case globalsTable:
+			t.counter, _ = binary.Uvarint(c.Value)
+		}
+	}
+	return t
+}
+
+type meter struct {
+	tally
+	startedAt node.Ticks
+}
+
+func (m *meter) add(t tally) {
+	m.bytes, m.records = m.bytes+t.bytes, m.records+t.records
+	m.entries, m.inodes, m.counter = m.entries+t.entries, m.inodes+t.inodes, max(m.counter, t.counter)
+}
+
+// progress estimates the share done. Nobody knows the state's size, so it goes
+// by the inode numbers still missing, and takes entries to be as many as inodes.
+func (r *resync) progress(now node.Ticks) *wire.Progress {
+	m := &r.meter
+	p := &wire.Progress{Bytes: m.bytes, Records: m.records}
+	if m.counter == 0 || m.inodes == 0 {
+		return p
+	}
+	left := uint64(0)
+	for _, l := range r.lanes {
+		if len(l.start) > 0 && l.start[0] == inodeTable {
+			end := m.counter
+			if len(l.end) > 0 && l.end[0] == inodeTable {
+				end = min(end, keyNumber(l.end))
+			}
+			left += end - min(keyNumber(l.start), end)
+		}
+	}
+	inodes := 1 - float64(left)/float64(m.counter)
+	entries := min(inodes*float64(m.entries)/float64(m.inodes), 1)
+	if p.Share = min((inodes+entries)/2, 0.99); p.Share > 0 {
+		p.SecondsLeft = uint32((now - m.startedAt).Duration().Seconds() * (1 - p.Share) / p.Share)
+	}
+	return p
+}

@@ -1,0 +1,294 @@
+package checkpoint
+
+import (
+	"bytes"
+	"errors"
+	"maps"
+	"slices"
+
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/record"
+	"ledgerline/internal/core/wire"
+)
+
+const (
+	// A range's size and rangesPerCheckpoint throttle a resync; maxLanes is enough to
+	// keep that many under way.
+	usualRangeBytes     = 6 << 20
+	rangesPerCheckpoint = 8
+	maxLanes            = 32
+	// While rounds wait longer than easyWaitMs it asks for fewer, but always for leastRanges.
+	easyWaitMs  = 16
+	leastRanges = 2
+	// leadCheckpoints is how far ahead a range is named, for its sources to hear in time.
+	leadCheckpoints = 2
+	rangeTicks      = 5 * node.Second
+	// strandedTicks is how long an executor looks for a checkpoint before it resyncs instead.
+	strandedTicks = 10 * node.Second
+
+	storeDir = "store"
+)
+
+// resync rebuilds a store while the cell goes on writing. From the start it
+// applies each new checkpoint to the keys that it has; the keys that it lacks
+// lie in lanes, each of which shrinks by one range at a time. A range is loaded
+// when the store is at exactly the checkpoint that its sources scanned it at.
+// So there is no backlog to outrun, and nothing to heal afterwards.
+type resync struct {
+	// lanes are in key order.
+	lanes []*lane
+	// resumed says that an earlier life may have left records in the lanes.
+	resumed bool
+	// doubted is set once sources have disagreed. Every range then has three, if it can.
+	doubted bool
+	// askedFor is the last checkpoint for which ranges were named.
+	askedFor uint64
+	askedAt  node.Ticks
+	loading  int
+	// copied is set once the store is whole. The resync ends when that is durable.
+	copied     bool
+	watermarks []watermark
+	meter      meter
+}
+
+type lane struct {
+	span
+	// request is the range under way, if any.
+	request  *wire.RangeRequest
+	deadline node.Ticks
+	// sources[0] sends the records, and the others only digests.
+	sources []*source
+	// suspect sent records that another variant contradicted. It is asked once
+	// more, beside two others, which shows who lied.
+	suspect string
+}
+
+// watermark is what was still missing at a checkpoint. It is written down once
+// the store's files have passed that checkpoint.
+type watermark struct {
+	checkpoint uint64
+	missing    []span
+}
+
+func newResync(missing []span, now node.Ticks, resumed bool) *resync {
+	r := &resync{resumed: resumed, meter: meter{startedAt: now}}
+	for _, s := range missing {
+		r.lanes = append(r.lanes, &lane{span: s})
+	}
+	return r
+}
+
+// missing returns the spans that the store lacks. A nil resync lacks none.
+func (r *resync) missing() (spans []span) {
+	if r != nil {
+		for _, l := range r.lanes {
+			spans = append(spans, l.span)
+		}
+	}
+	return spans
+}
+
+// holdsAt reports whether the store must stay at a checkpoint for a range to be loaded.
+func (r *resync) holdsAt(checkpoint uint64) bool {
+	return r != nil && slices.ContainsFunc(r.lanes, func(l *lane) bool { return l.request != nil && l.request.Checkpoint == checkpoint })
+}
+
+// considerResync discards a store that can no longer catch up by checkpoints,
+// but only while there are peers to rebuild it from that are ahead of it. Any
+// others have yet to get the checkpoint that it lacks, and will then serve that.
+func (k *Keeper) considerResync() {
+	stranded := k.shelved < k.view.GetForgotten() || k.ticks-k.fetcher.sourcedAt > strandedTicks && k.holderOf(k.shelved+1) == ""
+	if !stranded || k.executing || k.applied != k.shelved || k.certified <= k.applied ||
+		k.resync != nil && k.resync.loading > 0 || k.pickSources(k.wholePeers(k.shelved+1), 2, "") == nil {
+		return
+	}
+	k.env.Log().Warn("rebuilding the store", "had", k.applied, "from", k.certified)
+	from, everything := k.certified, wholeSpans()
+	k.ready, k.server.ranges = false, nil
+	k.fetcher.abandon("")
+	k.onStore(func() (err error) {
+		if err = errors.Join(writeMissing(k.env.Disk(), everything), k.store.Close()); err == nil {
+			err = k.env.Disk().Remove(storeDir)
+		}
+		if err == nil {
+			k.store, err = k.open()
+		}
+		return err
+	}, func() {
+		k.shelved, k.queued, k.applied, k.keptAfter, k.oldest, k.tornUntil = from, from, from, from, 0, 0
+		k.held, k.fetcher.sourcedAt = map[uint64]*held{}, k.ticks
+		maps.DeleteFunc(k.certificates, func(number uint64, _ *wire.Certificate) bool { return number < from })
+		k.resync, k.ready = newResync(everything, k.ticks, false), true
+	})
+}
+
+// wholeSpans covers every key, with each large table apart.
+func wholeSpans() (spans []span) {
+	var start []byte
+	for _, table := range []byte{entryTable, entryTable + 1, inodeTable, inodeTable + 1, xattrTable} {
+		spans = append(spans, span{start, []byte{table}})
+		start = []byte{table}
+	}
+	return append(spans, span{start: start})
+}
+
+func (k *Keeper) stepResync() {
+	r := k.resync
+	if r == nil {
+		return
+	}
+	for _, l := range slices.Clone(r.lanes) {
+		switch {
+		case l.request == nil:
+		case !slices.ContainsFunc(l.sources, func(s *source) bool { return s.answer == nil }):
+			if l.request.Checkpoint == k.queued {
+				k.load(l)
+			}
+		case k.ticks > l.deadline:
+			k.giveUpOnSilent(l)
+		}
+	}
+	k.askForRanges()
+	k.saveWatermark()
+}
+
+// askForRanges names ranges for a checkpoint still to come or, in a cell that
+// has stopped, for the one that everybody is at.
+func (k *Keeper) askForRanges() {
+	r := k.resync
+	checkpoint := k.certified + leadCheckpoints
+	if k.ticks-k.certifiedAt > node.Second && k.shelved == k.certified && k.ticks-r.askedAt > node.Tenth {
+		checkpoint = k.certified
+	} else if checkpoint <= r.askedFor {
+		return
+	}
+	if k.applied < k.tornUntil || k.applied+rangeLag < k.certified || k.certified < k.shelved || r.loading > rangesPerCheckpoint {
+		return
+	}
+	r.askedFor, r.askedAt = max(r.askedFor, checkpoint), k.ticks
+	asked := 0
+	for _, l := range r.lanes {
+		if l.request == nil && asked < rangesFor(k.view.WaitMs) {
+			k.askForRange(l, checkpoint)
+			asked++
+		}
+	}
+}
+
+// rangesFor gives way to the clients: one range fewer for each millisecond too many.
+func rangesFor(waitMs uint32) int {
+	return max(rangesPerCheckpoint-max(int(waitMs)-easyWaitMs, 0), leastRanges)
+}
+
+func (k *Keeper) askForRange(l *lane, checkpoint uint64) {
+	variants := 2
+	if k.resync.doubted {
+		variants = 3
+	}
+	if l.sources = k.pickSources(k.wholePeers(0), variants, l.suspect); l.sources == nil {
+		return
+	}
+	l.deadline = k.ticks + rangeTicks
+	for i, s := range l.sources {
+		request := &wire.RangeRequest{Checkpoint: checkpoint, Start: l.start, End: l.end, LimitBytes: uint32(k.rangeBytes), DigestOnly: i > 0}
+		k.env.Send(s.id, &wire.Message{Body: &wire.Message_RangeRequest{RangeRequest: request}})
+		l.request = request
+	}
+}
+
+// load puts a lane's range in the store, which is at the range's checkpoint.
+func (k *Keeper) load(l *lane) {
+	r, answer, ok := k.resync, l.sources[0].answer, k.attested(l)
+	l.request, l.sources = nil, nil
+	if !ok {
+		return
+	}
+	loaded := l.span
+	if len(answer.Next) > 0 {
+		loaded.end = answer.Next
+	}
+	r.advance(l, answer.Next)
+	if n := len(r.watermarks); n > 0 && r.watermarks[n-1].checkpoint == k.queued {
+		r.watermarks = r.watermarks[:n-1]
+	}
+	r.watermarks = append(r.watermarks, watermark{k.queued, r.missing()})
+	r.loading++
+	var counted tally
+	k.onStore(func() (err error) {
+		records := record.Batch(answer.Records)
+		counted = count(records)
+		if r.resumed {
+			records, err = k.overLeftovers(loaded, records)
+		}
+		if err != nil || len(records) == 0 {
+			return err
+		}
+		return k.store.Load(records)
+	}, func() {
+		r.meter.add(counted)
+		if r.loading--; r.loading == 0 && len(r.lanes) == 0 {
+			r.copied, k.auditAfter = true, k.certified
+			k.env.Log().Info("store rebuilt", "records", r.meter.records, "took", (k.ticks - r.meter.startedAt).Duration())
+		}
+	})
+}
+
+// overLeftovers adds deletions for whatever an interrupted resync left in a span.
+func (k *Keeper) overLeftovers(s span, records record.Batch) (record.Batch, error) {
+	var deletions record.Batch
+	if len(s.end) == 0 {
+		s.end = nil
+	}
+	err := k.store.Scan(s.start, s.end, func(key, _ []byte) bool {
+		deletions.Delete(key)
+		return true
+	})
+	return record.Merge(deletions, records), err
+}
+
+// advance moves a lane past a range. If there is more, it hands the far part of
+// the lane to new ones, guessing from this range how densely its keys lie.
+func (r *resync) advance(l *lane, next []byte) {
+	i := slices.Index(r.lanes, l)
+	if len(next) == 0 {
+		r.lanes = slices.Delete(r.lanes, i, i+1)
+		return
+	}
+	start := l.start
+	l.start = next
+	if len(start) == 0 || start[0] != next[0] {
+		return
+	}
+	const rangesPerLane, mostNew = 3, 6
+	stride := rangesPerLane * (keyNumber(next) - keyNumber(start))
+	for n := 0; n < mostNew && len(r.lanes) < maxLanes; n, i = n+1, i+1 {
+		split := numberedKey(next[0], keyNumber(l.start)+stride)
+		if bytes.Compare(split, l.start) <= 0 || !l.endsAfter(split) {
+			return
+		}
+		far := &lane{span: span{split, l.end}}
+		l.end, l = split, far
+		r.lanes = slices.Insert(r.lanes, i+1, far)
+	}
+}
+
+// saveWatermark writes down the progress that a crash can no longer undo.
+func (k *Keeper) saveWatermark() {
+	r := k.resync
+	durable := -1
+	for i, w := range r.watermarks {
+		if w.checkpoint < k.oldest {
+			durable = i
+		}
+	}
+	if durable < 0 {
+		return
+	}
+	missing := r.watermarks[durable].missing
+	r.watermarks = r.watermarks[durable+1:]
+	k.onStore(func() error { return writeMissing(k.env.Disk(), missing) }, func() {
+		if len(missing) == 0 && k.resync == r {
+			k.resync = nil
+		}
+	})
+}

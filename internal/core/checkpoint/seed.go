@@ -1,0 +1,68 @@
+package checkpoint
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/record"
+	"ledgerline/internal/tools/backup/format"
+	"ledgerline/internal/variant"
+)
+
+// SeedFile is the backup of one cell that an import leaves in an executor's folder.
+const SeedFile = "seed"
+
+// plantSeed makes the store from the seed, if there is one. The seed is removed
+// only once the store is durable, so a crash just starts this again.
+func (k *Keeper) plantSeed() error {
+	folder := k.env.Disk()
+	if names, err := folder.List("."); err != nil || !slices.Contains(names, SeedFile) {
+		return err
+	}
+	k.env.Log().Info("loading the backup")
+	if err := folder.Remove(storeDir); err != nil {
+		return err
+	}
+	seed, err := folder.Open(SeedFile)
+	if err != nil {
+		return err
+	}
+	defer seed.Close()
+	store, err := k.open()
+	if err != nil {
+		return err
+	}
+	err = errors.Join(loadSeed(store, io.NewSectionReader(seed, 0, math.MaxInt64)), store.Close())
+	if errors.Is(err, format.ErrDamaged) {
+		return fmt.Errorf("%w: %w", node.ErrDamaged, err)
+	} else if err != nil {
+		return err
+	}
+	return folder.Remove(SeedFile)
+}
+
+// loadSeed follows each batch with an empty checkpoint, as in a resync: a store
+// may hold what it has loaded in memory until one comes.
+func loadSeed(store variant.Store, seed io.Reader) error {
+	var checkpoint uint64
+	_, err := format.Read(seed, func(_ *format.Cell, records record.Batch) error {
+		if err := store.Load(records); err != nil {
+			return err
+		}
+		if checkpoint++; checkpoint >= node.ImportedCheckpoint {
+			return nil
+		}
+		return store.Apply(checkpoint, nil)
+	})
+	if err == nil {
+		err = store.Apply(node.ImportedCheckpoint, nil)
+	}
+	if err != nil {
+		return err
+	}
+	return store.Flush()
+}

@@ -1,0 +1,189 @@
+package checkpoint
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"slices"
+
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/record"
+	"ledgerline/internal/core/wire"
+)
+
+// These keep a hostile peer from working this executor into lateness.
+const (
+	// A peer may be sent bytesPerTick, and save up maxCredit.
+	bytesPerTick = 1 << 20
+	maxCredit    = 48 << 20
+	// requestBytes is what any request costs.
+	requestBytes = 16 << 10
+	// maxShelfReads bounds the reads that can delay this executor's own checkpoints.
+	maxShelfReads = fetchAhead
+	// Ranges are served at checkpoints up to rangeHorizon ahead, and only by a
+	// store less than rangeLag behind. An active serves fewer at each.
+	rangeHorizon    = 16
+	rangeLag        = 8
+	rangesOnStandby = 6
+	rangesOnActive  = 2
+)
+
+// server answers peers' requests for checkpoints and ranges.
+type server struct {
+	spent      map[string]int
+	shelfReads int
+	// ranges wait for their checkpoint.
+	ranges []rangeOrder
+	// scanning counts those handed to the store, by the variant that asked.
+	scanning map[string]int
+}
+
+type rangeOrder struct {
+	peer *node.Peer
+	*wire.RangeRequest
+}
+
+func newServer() server { return server{spent: map[string]int{}, scanning: map[string]int{}} }
+
+func (s *server) tick() {
+	for peer, spent := range s.spent {
+		s.spent[peer] = max(spent-bytesPerTick, 0)
+	}
+}
+
+func (s *server) charge(peer string, bytes int) bool {
+	if s.spent[peer] > maxCredit {
+		return false
+	}
+	s.spent[peer] += requestBytes + bytes
+	return true
+}
+
+func (k *Keeper) serveCheckpoint(peer string, request *wire.CheckpointRequest) {
+	h, s := k.held[request.Number], &k.server
+	if h != nil && h.statement == nil && request.Number <= k.shelved {
+		c := k.certificates[request.Number]
+		h.statement = node.State(k.env, wire.Statement_CHECKPOINT, c.Number, wire.Number(uint64(h.size)), slices.Concat(c.Chain, c.Digest))
+	}
+	switch {
+	case h == nil || h.statement == nil || request.Offset > uint64(h.size):
+		if s.charge(peer, 0) {
+			k.sendPart(peer, request, nil, nil)
+		}
+	case len(h.changes) == h.size:
+		if s.charge(peer, min(h.size, k.partBytes)) {
+			k.sendPart(peer, request, h.changes, h.statement)
+		}
+	case s.shelfReads < maxShelfReads && s.charge(peer, h.size):
+		k.serveFromShelf(peer, request, h)
+	default:
+		k.sendPart(peer, request, nil, nil)
+	}
+}
+
+// serveFromShelf checks the changes first: a damaged disk must not look like a lie.
+func (k *Keeper) serveFromShelf(peer string, request *wire.CheckpointRequest, h *held) {
+	var changes record.Batch
+	statement := h.statement
+	k.server.shelfReads++
+	k.shelving.Do(func() error {
+		if changes, _ = k.shelf.get(request.Number); sha256.Sum256(changes) != h.digest {
+			statement = nil
+		}
+		return nil
+	}, func() {
+		k.server.shelfReads--
+		k.sendPart(peer, request, changes, statement)
+	})
+}
+
+func (k *Keeper) sendPart(peer string, request *wire.CheckpointRequest, changes record.Batch, statement *wire.Statement) {
+	part := &wire.CheckpointPart{Number: request.Number, Offset: request.Offset, Statement: statement}
+	if statement != nil {
+		part.Size = uint64(len(changes))
+		part.Data = changes[request.Offset:min(request.Offset+uint64(k.partBytes), part.Size)]
+	}
+	k.env.Send(peer, &wire.Message{Body: &wire.Message_CheckpointPart{CheckpointPart: part}})
+}
+
+// acceptRange books a range for its checkpoint, so that no snapshot is ever held.
+func (k *Keeper) acceptRange(peer *node.Peer, request *wire.RangeRequest) {
+	s := &k.server
+	most := rangesOnStandby
+	if k.executing && k.view.Voting == wire.SeatCount { // an empty seat matters more than an active's ease
+		most = rangesOnActive
+	}
+	if !s.charge(peer.ID, 0) {
+		return
+	}
+	if !k.whole() || request.Checkpoint < k.queued || request.Checkpoint > k.queued+rangeHorizon ||
+		k.applied+rangeLag < k.certified || s.scanning[peer.Variant] >= 2*most ||
+		int(request.LimitBytes) > k.rangeBytes || len(request.Start)+len(request.End) > 2*maxKeyBytes {
+		k.refuseRange(rangeOrder{peer, request})
+		return
+	}
+	s.ranges = append(s.ranges, rangeOrder{peer, request})
+	booked := slices.DeleteFunc(slices.Clone(s.ranges), func(order rangeOrder) bool { return order.Checkpoint != request.Checkpoint })
+	if len(booked) > most {
+		loser := loserOf(booked)
+		s.ranges = slices.DeleteFunc(s.ranges, func(order rangeOrder) bool { return order == loser })
+		k.refuseRange(loser)
+	}
+	k.serveRanges()
+}
+
+// loserOf picks the last by lot from the variant that has booked most, so that
+// each variant has its share. The order in which requests came makes no difference.
+func loserOf(booked []rangeOrder) rangeOrder {
+	share := map[string]int{}
+	for _, order := range booked {
+		share[order.peer.Variant]++
+	}
+	return slices.MaxFunc(booked, func(a, b rangeOrder) int {
+		return cmp.Or(cmp.Compare(share[a.peer.Variant], share[b.peer.Variant]), byLot(a, b))
+	})
+}
+
+// byLot ranks the orders for one checkpoint. A range is of no use unless both its
+// sources serve it, so they draw the same lots; and they draw afresh for each
+// checkpoint, so that no peer can keep the others out.
+func byLot(a, b rangeOrder) int {
+	x, y := wire.Hash(wire.Number(a.Checkpoint), []byte(a.peer.ID)), wire.Hash(wire.Number(b.Checkpoint), []byte(b.peer.ID))
+	return cmp.Or(bytes.Compare(x[:], y[:]), bytes.Compare(a.Start, b.Start))
+}
+
+func (k *Keeper) refuseRange(order rangeOrder) {
+	k.env.Send(order.peer.ID, &wire.Message{Body: &wire.Message_Range{Range: &wire.Range{Request: order.RangeRequest}}})
+}
+
+// serveRanges scans the ranges booked for the checkpoint last queued for the store.
+func (k *Keeper) serveRanges() {
+	s := &k.server
+	s.ranges = slices.DeleteFunc(s.ranges, func(order rangeOrder) bool {
+		if order.Checkpoint != k.queued {
+			return order.Checkpoint < k.queued
+		}
+		answer := &wire.Range{Request: order.RangeRequest}
+		s.scanning[order.peer.Variant]++
+		k.onStore(func() error { return k.scanRange(answer) }, func() {
+			s.scanning[order.peer.Variant]--
+			k.env.Send(order.peer.ID, &wire.Message{Body: &wire.Message_Range{Range: answer}})
+		})
+		return true
+	})
+}
+
+func (k *Keeper) scanRange(answer *wire.Range) (err error) {
+	request := answer.Request
+	answer.Records, answer.Next, err = scan(k.store, span{request.Start, request.End}, int(request.LimitBytes))
+	answer.Statement = node.State(k.env, wire.Statement_RANGE, request.Checkpoint, rangeSubject(request), answer.Digest())
+	if request.DigestOnly {
+		answer.Records = nil
+	}
+	return err
+}
+
+func rangeSubject(r *wire.RangeRequest) []byte {
+	sum := wire.Hash(r.Start, r.End, wire.Number(uint64(r.LimitBytes)))
+	return sum[:]
+}

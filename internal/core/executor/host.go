@@ -1,0 +1,196 @@
+// Package executor is the host that every variant runs in. It follows the
+// monitor's view, leaves the store to a checkpoint.Keeper, and while the view
+// gives it a seat, runs each round through the variant's machine (seat.go).
+//
+// The host is shared by all variants and so must be trusted. It holds no
+// namespace, session, lease or timer logic.
+package executor
+
+import (
+	"ledgerline/internal/core/checkpoint"
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/wire"
+	"ledgerline/internal/variant"
+)
+
+const (
+	// statusTicks is the longest time between two statuses.
+	statusTicks = node.Tenth / 2
+	// leaderlessTicks is how long a leader may be silent before the rounds that it
+	// has sent, but that have not arrived, are refused.
+	leaderlessTicks = 8 * node.Tenth
+)
+
+// Host is an executor's actor.
+type Host struct {
+	env   node.Env
+	cell  *node.Cell
+	ticks node.Ticks
+	view  *wire.View
+	// silence is how long the leader has been silent.
+	silence node.Ticks
+
+	keeper *checkpoint.Keeper
+	// journal belongs to the journaling worker. head is its last round, and nil until it is open.
+	journal *journal
+	head    *wire.JournalEntry
+	// reached is the furthest round that it has journaled or been sent. One that is
+	// still on its way to the journal may be answered at any moment.
+	reached *wire.Position
+
+	preparers             [prepareLanes]node.Worker
+	executing, journaling node.Worker
+
+	// seat is nil unless a machine runs, or is starting or stopping.
+	seat         *seat
+	subscription uint64
+	statusDue    bool
+}
+
+// New returns a host that is opening its store and journal in the background.
+func New(env node.Env, cell *node.Cell, open func() (variant.Store, error)) (node.Actor, error) {
+	h := &Host{
+		env: env, cell: cell, keeper: checkpoint.New(env, cell, open),
+		executing: env.NewWorker("execute"), journaling: env.NewWorker("journal"),
+	}
+	for i := range h.preparers {
+		h.preparers[i] = env.NewWorker("prepare")
+	}
+	h.keeper.Applied = h.applied
+	var head *wire.JournalEntry
+	h.journaling.Do(func() (err error) {
+		h.journal, head, err = openJournal(env.Disk(), env.Life())
+		return err
+	}, func() { h.head, h.reached = head, head.Position })
+	return h, nil
+}
+
+// Receive implements node.Actor.
+func (h *Host) Receive(from *node.Peer, m *wire.Message) {
+	switch body := m.Body.(type) {
+	case *wire.Message_View:
+		h.see(body.View)
+	case *wire.Message_Deliveries:
+		if h.seat != nil && body.Deliveries.Subscription == h.subscription {
+			h.silence = 0 // the next view may be queued behind a long run of rounds
+			h.seat.accept(body.Deliveries)
+		}
+	default:
+		h.keeper.Receive(from, m)
+	}
+}
+
+func (h *Host) see(view *wire.View) {
+	old := h.view
+	if !view.Supersedes(old) {
+		return
+	}
+	h.view, h.silence = view, 0
+	h.keeper.See(view)
+	if view.Term != old.GetTerm() {
+		h.greetLeader()
+	}
+	if trimmed := h.keeper.Certificate(view.Trimmed); trimmed != nil && view.Trimmed != old.GetTrimmed() {
+		h.journaling.Do(func() error { return h.journal.trim(trimmed.Round) }, nil)
+	}
+}
+
+// greetLeader repeats what a leader that is new, or newly linked, has to know.
+func (h *Host) greetLeader() {
+	h.statusDue = true
+	h.keeper.Reattest()
+	if h.seat != nil && h.seat.lastVote != nil {
+		h.tellLeader(h.seat.lastVote)
+	}
+}
+
+func (h *Host) tellLeader(m *wire.Message) { h.env.Send(h.view.Leader, m) }
+
+// Link implements node.Actor.
+func (h *Host) Link(peer *node.Peer, up bool) {
+	h.keeper.Link(peer, up)
+	if up && peer.Kind == node.Monitor {
+		h.statusDue = true
+		if peer.ID == h.view.GetLeader() {
+			h.greetLeader()
+		}
+	}
+}
+
+// Tick implements node.Actor.
+func (h *Host) Tick() {
+	h.ticks++
+	if h.silence++; h.silence == leaderlessTicks {
+		h.resubscribe()
+	}
+	h.keeper.Tick()
+	h.statusDue = h.statusDue || h.ticks%statusTicks == 0
+	if h.seat != nil {
+		h.seat.tick()
+	}
+}
+
+// resubscribe asks for rounds afresh, and refuses those already on their way.
+func (h *Host) resubscribe() {
+	h.subscription, h.statusDue = node.Draw(h.env)|1, true
+	if h.seat != nil {
+		h.seat.dropPreviews()
+	}
+}
+
+// Flush implements node.Actor.
+func (h *Host) Flush() {
+	if h.head == nil {
+		return
+	}
+	h.followSeat()
+	h.keeper.Flush()
+	if h.seat != nil {
+		h.seat.flush()
+	}
+	if h.statusDue {
+		h.sendStatus()
+	}
+}
+
+// followSeat starts and stops the machine as the view gives and takes a seat.
+func (h *Host) followSeat() {
+	var given *wire.Seat
+	for _, s := range h.view.GetSeats() {
+		if s.Executor == h.env.Self().ID && s.Incarnation == h.env.Self().Incarnation {
+			given = s
+		}
+	}
+	switch {
+	case h.seat != nil && h.seat.epoch != given.GetEpoch():
+		h.seat.stop()
+	case h.seat == nil && given != nil:
+		s := &seat{Host: h, epoch: given.Epoch}
+		if h.keeper.Start(given.Base, s.started) {
+			h.seat = s
+		}
+	}
+}
+
+func (h *Host) applied(c *wire.Certificate) {
+	h.statusDue = true
+	if h.seat != nil {
+		h.seat.stored = c.Round
+	}
+}
+
+func (h *Host) sendStatus() {
+	status := &wire.Status{
+		Life: h.env.Life(), Head: h.reached, WallTime: h.env.Wall().UnixNano(), Subscription: h.subscription,
+		Leaderless: h.view == nil || h.silence >= leaderlessTicks,
+	}
+	if h.seat != nil {
+		status.WantedRound = h.seat.next
+	}
+	h.keeper.Describe(status)
+	message := &wire.Message{Body: &wire.Message_Status{Status: status}}
+	for _, monitor := range h.cell.Monitors {
+		h.env.Send(monitor, message)
+	}
+	h.statusDue = false
+}

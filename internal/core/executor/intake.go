@@ -1,0 +1,103 @@
+package executor
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"ledgerline/internal/core/wire"
+)
+
+// accept queues the rounds that come next. The leader bounds how many it sends.
+func (s *seat) accept(m *wire.Deliveries) {
+	for _, d := range m.Deliveries {
+		if d.Number == s.next {
+			s.extend(d)
+		}
+	}
+	if p := m.Preview; p != nil && p.Number == s.next+uint64(len(s.previews)) {
+		s.previews = append(s.previews, s.queue(p.Number, p.Round, p.Reads))
+	}
+}
+
+func (s *seat) queue(number uint64, round []byte, reads [][]byte) *step {
+	step := newStep(number, round, reads)
+	s.toPrepare = append(s.toPrepare, step)
+	return step
+}
+
+// extend takes the next round, if it extends the chain. A preview may have come
+// from a leader that then fell, so only its hash shows that it is that round.
+func (s *seat) extend(d *wire.Delivery) {
+	if !bytes.Equal(d.PreviousHash, s.hash) || d.Number == s.head.Number && !bytes.Equal(d.Hash, s.head.Hash) {
+		s.env.Fail(fmt.Errorf("round %d does not extend this executor's chain", d.Number))
+		return
+	}
+	switch {
+	case len(s.previews) > 0 && bytes.Equal(d.Hash, wire.RoundHash(s.hash, d.Number, s.previews[0].encoded)):
+		s.previews[0].commit(d)
+		s.previews = slices.Delete(s.previews, 0, 1)
+	case len(d.Round) > 0:
+		s.dropPreviews()
+		s.queue(d.Number, d.Round, d.Reads).commit(d)
+	default:
+		s.resubscribe()
+		return
+	}
+	s.next, s.hash = s.next+1, d.Hash
+	if s.reached.Before(d.Position) {
+		s.reached = d.Position
+	}
+}
+
+func (s *seat) dropPreviews() {
+	if len(s.previews) > 0 {
+		s.previews = nil
+		s.toPrepare = slices.DeleteFunc(s.toPrepare, (*step).tentative)
+		s.preparing = slices.DeleteFunc(s.preparing, (*step).tentative)
+	}
+}
+
+// startPreparing gives a batch to every free lane, so that one slow fetch does
+// not hold up the fetching of the rounds behind it.
+func (s *seat) startPreparing() {
+	for i := range s.lanes {
+		lane := &s.lanes[i]
+		if lane.busy || len(s.toPrepare) == 0 || sizeOf(s.preparing)+sizeOf(s.toExecute.waiting) >= aheadBytes {
+			continue
+		}
+		batch := takeBatch(&s.toPrepare)
+		lane.busy, s.preparing = true, append(s.preparing, batch...)
+		s.preparers[i].Do(func() error {
+			for _, step := range batch {
+				if err := step.decode(); err != nil {
+					return err
+				}
+			}
+			lane.prefetch(s.machine, batch, s.env.Now)
+			return nil
+		}, func() {
+			lane.busy = false
+			for _, step := range batch {
+				step.prepared = true
+			}
+		})
+	}
+}
+
+func (s *seat) fetching() bool {
+	for i := range s.lanes {
+		if s.lanes[i].busy {
+			return true
+		}
+	}
+	return false
+}
+
+// passPrepared passes on, in order, the rounds that are both prepared and committed.
+func (s *seat) passPrepared() {
+	for len(s.preparing) > 0 && s.preparing[0].prepared && !s.preparing[0].tentative() {
+		s.toExecute.waiting = append(s.toExecute.waiting, s.preparing[0])
+		s.preparing[0], s.preparing = nil, s.preparing[1:]
+	}
+}

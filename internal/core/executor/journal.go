@@ -1,0 +1,99 @@
+package executor
+
+import (
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/wal"
+	"ledgerline/internal/core/wire"
+	"ledgerline/internal/daemon/disk"
+)
+
+const journalDir = "journal"
+
+// journal holds the rounds that this executor has answered, with its replies,
+// until the monitor's log is trimmed past them. Its last round is what lets a
+// monitor with an old disk, and this executor itself, notice a log that has
+// lost something confirmed.
+type journal struct {
+	log *wal.Log
+	// segments holds the last round in each, oldest first.
+	segments []journalSegment
+	scratch  []byte
+}
+
+type journalSegment struct{ number, lastRound uint64 }
+
+// openJournal also returns the entry with the highest round, without its contents.
+func openJournal(fs disk.FS, salt uint64) (j *journal, head *wire.JournalEntry, err error) {
+	j, head = new(journal), new(wire.JournalEntry)
+	j.log, err = wal.Open(fs, journalDir, salt, func(at wal.Location, record []byte) error {
+		entry, err := parseEntry(record)
+		if err != nil {
+			return err
+		}
+		j.note(at, entry.Number)
+		if entry.Number >= head.Number {
+			head = &wire.JournalEntry{Number: entry.Number, Hash: entry.Hash, Position: entry.Position}
+		}
+		return nil
+	})
+	return j, head, err
+}
+
+// ReadJournal visits the entries in an executor's folder, in the order written.
+func ReadJournal(fs disk.FS, visit func(*wire.JournalEntry) error) error {
+	return wal.Read(fs, journalDir, func(_ wal.Location, record []byte) error {
+		entry, err := parseEntry(record)
+		if err != nil {
+			return err
+		}
+		return visit(entry)
+	})
+}
+
+func parseEntry(record []byte) (*wire.JournalEntry, error) {
+	entry := new(wire.JournalEntry)
+	if err := proto.Unmarshal(record, entry); err != nil {
+		return nil, fmt.Errorf("%w: an unreadable journal entry: %w", node.ErrDamaged, err)
+	}
+	return entry, nil
+}
+
+func (j *journal) append(entry *wire.JournalEntry) (err error) {
+	if j.scratch, err = (proto.MarshalOptions{}).MarshalAppend(j.scratch[:0], entry); err != nil {
+		return err
+	}
+	at, err := j.log.Append(j.scratch)
+	j.note(at, entry.Number)
+	return err
+}
+
+// flush writes what was appended. Rounds that changed nothing need no sync.
+func (j *journal) flush(sync bool) error {
+	if sync {
+		return j.log.Sync()
+	}
+	return j.log.Write()
+}
+
+func (j *journal) note(at wal.Location, round uint64) {
+	if n := len(j.segments); n == 0 || j.segments[n-1].number != at.Segment {
+		j.segments = append(j.segments, journalSegment{number: at.Segment})
+	}
+	last := &j.segments[len(j.segments)-1]
+	last.lastRound = max(last.lastRound, round)
+}
+
+// trim gives up the rounds through the given one, but never the last segment that holds any.
+func (j *journal) trim(round uint64) error {
+	for len(j.segments) > 1 && j.segments[0].lastRound <= round {
+		j.segments = j.segments[1:]
+	}
+	if len(j.segments) == 0 {
+		return nil
+	}
+	return j.log.Trim(j.segments[0].number)
+}

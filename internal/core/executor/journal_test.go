@@ -1,0 +1,43 @@
+package executor
+
+import (
+	"errors"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/wal/waltest"
+	"ledgerline/internal/core/wire"
+)
+
+// FuzzJournal demands of any records either a verdict of damage, or a journal
+// whose head is the highest round that an operator would be shown.
+func FuzzJournal(f *testing.F) {
+	entry := func(number uint64) []byte {
+		encoded, _ := proto.Marshal(&wire.JournalEntry{Number: number, Position: &wire.Position{Term: 1, Index: number}, Hash: make([]byte, 32)})
+		return encoded
+	}
+	f.Add(waltest.Pack(entry(1), entry(2), entry(3), entry(2)), uint64(2))
+
+	f.Fuzz(func(t *testing.T, records []byte, trimmed uint64) {
+		folder, highest := waltest.Write(t, journalDir, records), uint64(0)
+		unreadable := ReadJournal(folder, func(entry *wire.JournalEntry) error {
+			highest = max(highest, entry.Number)
+			return nil
+		})
+		j, head, err := openJournal(folder, 1)
+		if err != nil || unreadable != nil {
+			if !errors.Is(err, node.ErrDamaged) || !errors.Is(unreadable, node.ErrDamaged) {
+				t.Fatalf("opening: %v; reading: %v", err, unreadable)
+			}
+			return
+		}
+		if head.Number != highest {
+			t.Fatalf("the head is round %d, not %d", head.Number, highest)
+		}
+		if err := errors.Join(j.trim(trimmed), j.append(&wire.JournalEntry{Number: highest | 1}), j.flush(true)); err != nil {
+			t.Fatal(err)
+		}
+	})
+}

@@ -1,0 +1,125 @@
+package monitor
+
+import (
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/wire"
+)
+
+const (
+	// A seat is sent at most this much beyond its last vote.
+	windowRounds = 4096
+	windowBytes  = 24 << 20
+	// maxDeliveryBytes bounds one message of rounds.
+	maxDeliveryBytes = 4 << 20
+	maxCertificates  = 256
+	// A seat that is shedTicks behind is sent only settled rounds, without their
+	// reads, unless the others have settled nothing for needTicks.
+	shedTicks = 4 * node.Tenth / 10
+	needTicks = 3
+)
+
+// feed is the stream of rounds to one executor.
+type feed struct {
+	subscription uint64
+	from, next   uint64
+	epoch        uint64
+	// The rounds from next through previewed were sent when they were proposed.
+	previewed uint64
+	// proof is a round proposed after the subscription. Nothing is sent until it is
+	// committed, so a leader that has been replaced cannot hand out its last rounds late.
+	proof uint64
+	// An executor is obliged only so often, so that asking cannot become an attack.
+	subscribedAt, certificatesAt node.Ticks
+}
+
+// subscribe restarts an executor's feed if it asks, and sends it the
+// certificates that it lacks.
+func (l *leader) subscribe(from *node.Peer, status *wire.Status) {
+	f := l.feeds[from.ID]
+	if f == nil {
+		f = &feed{subscribedAt: -node.Second, certificatesAt: -node.Second}
+		l.feeds[from.ID] = f
+	}
+	if f.subscription != status.Subscription && l.ticks-f.subscribedAt >= idleTicks {
+		f.subscribedAt = l.ticks
+		f.subscription, f.from, f.next, f.previewed = status.Subscription, status.WantedRound, status.WantedRound, 0
+		f.proof, l.roundDue = l.state.Round+uint64(len(l.inFlight))+1, true
+		// A machine starts once in a tenure, so only that start excuses anything.
+		if seat := l.judge.SeatOf(from); seat >= 0 && f.next != 0 && f.epoch != l.state.Seats[seat].Epoch {
+			f.epoch = l.state.Seats[seat].Epoch
+			l.judge.Excuse(from.ID, l.clock.LeaseTime())
+		}
+	}
+	if l.ticks-f.certificatesAt >= idleTicks && status.WantedCertificate <= l.state.Certified {
+		f.certificatesAt = l.ticks
+		l.sendCertificates(from.ID, max(status.WantedCertificate, l.state.Forgotten()))
+	}
+}
+
+func (l *leader) sendCertificates(executor string, first uint64) {
+	certificates := new(wire.Certificates)
+	for number := first; number <= min(l.state.Certified, first+maxCertificates); number++ {
+		certificates.Certificates = append(certificates.Certificates, l.state.Checkpoint(number))
+	}
+	l.env.Send(executor, &wire.Message{Body: &wire.Message_Certificates{Certificates: certificates}})
+}
+
+// deliver sends every seat the committed rounds that it has room for.
+func (l *leader) deliver() {
+	l.reads.settle(l.judge.Settled())
+	everyone := l.state.Round
+	for i, seat := range l.state.Seats {
+		if seat.Empty() {
+			continue
+		}
+		everyone = min(everyone, l.judge.Voted(i))
+		if f := l.feeds[seat.Executor]; f != nil && f.next != 0 && f.proof <= l.state.Round {
+			last := l.state.Round
+			if l.judge.Behind(i) > shedTicks && l.judge.Stalled() < needTicks {
+				last = l.judge.Settled()
+			}
+			for l.deliverSome(seat.Executor, f, max(l.judge.Voted(i)+1, f.from), last) {
+			}
+		}
+	}
+	l.reads.drop(everyone)
+}
+
+func (l *leader) deliverSome(executor string, f *feed, unvoted, last uint64) (more bool) {
+	var deliveries []*wire.Delivery
+	for size := 0; !more && f.next <= last; f.next++ {
+		round, oldest := l.past.round(f.next), l.past.round(min(unvoted, f.next))
+		if round == nil || oldest == nil || round.Number-oldest.Number >= windowRounds ||
+			round.bytesSince(oldest) >= windowBytes || !l.repeats[executor].allow(round, unvoted-1, l.ticks) {
+			break
+		}
+		delivery, readBytes := l.reads.attach(round.Delivery)
+		if f.next <= f.previewed {
+			delivery, readBytes = withContents(delivery, nil, nil), 0
+		}
+		deliveries = append(deliveries, delivery)
+		size += len(delivery.Round) + readBytes
+		more = size >= maxDeliveryBytes
+	}
+	if deliveries != nil {
+		l.sendRounds(executor, &wire.Deliveries{Deliveries: deliveries, Subscription: f.subscription})
+	}
+	return more
+}
+
+// preview shows a round that has just been proposed to the seats that have been
+// sent all before it, so that they fetch its records while Raft commits it.
+func (l *leader) preview(p *wire.Preview) {
+	for i, seat := range l.state.Seats {
+		f := l.feeds[seat.Executor]
+		if f != nil && f.proof <= l.state.Round && f.next > l.state.Round && max(f.next, f.previewed+1) == p.Number &&
+			l.judge.Behind(i) <= shedTicks {
+			f.previewed = p.Number
+			l.sendRounds(seat.Executor, &wire.Deliveries{Preview: p, Subscription: f.subscription})
+		}
+	}
+}
+
+func (l *leader) sendRounds(executor string, d *wire.Deliveries) {
+	l.env.Send(executor, &wire.Message{Body: &wire.Message_Deliveries{Deliveries: d}})
+}

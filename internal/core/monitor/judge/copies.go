@@ -1,0 +1,44 @@
+package judge
+
+import (
+	"slices"
+
+	"ledgerline/internal/core/wire"
+)
+
+// currentCheckpoints is how far behind a standby may be and still be promoted.
+const currentCheckpoints = 12
+
+// present reports whether an executor is running, heard, and not fenced.
+func (j *Judge) present(executor string) bool {
+	e := j.census.Of(executor)
+	return j.census.Hears(executor) && !j.Fenced(e.Peer) && e.Peer.Variant == j.variantOf(executor) &&
+		e.Process != nil && e.Process.Life == e.Status.Life && e.Process.Incarnation == e.Peer.Incarnation &&
+		e.Process.Life > max(e.Process.Exited, j.state.SentenceOf(executor).GetDismissed())
+}
+
+// replayable reports whether an executor holds the whole state, as of a checkpoint that the log reaches.
+func (j *Judge) replayable(executor string) bool {
+	status := j.census.Of(executor).Status
+	return j.present(executor) && status.Phase == wire.Status_WHOLE && status.Applied >= j.state.Trimmed
+}
+
+// current reports whether an executor holds the whole state, nearly up to date.
+func (j *Judge) current(executor string) bool {
+	return j.replayable(executor) && j.census.Of(executor).Status.Applied+currentCheckpoints >= j.state.Certified
+}
+
+// attestingVariants lists the variants with a current copy that is staying, one executor aside.
+func (j *Judge) attestingVariants(without string) (variants []string) {
+	for _, member := range j.cell.Executors {
+		if member.ID != without && j.current(member.ID) && !j.doomed(member.ID) && !slices.Contains(variants, member.Variant) {
+			variants = append(variants, member.Variant)
+		}
+	}
+	return variants
+}
+
+// canSpare reports whether an executor could be rebuilt from the others.
+func (j *Judge) canSpare(executor string) bool {
+	return len(j.attestingVariants(executor)) >= 2 || j.state.Trusted != "" && j.state.Trusted != executor
+}

@@ -1,0 +1,203 @@
+package judge
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/datadriven"
+
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/wire"
+)
+
+// TestTranscripts plays the scenarios in testdata. "cell" starts a cell of the
+// executors named and runs it for a second; "do" goes on with it. The lines
+// below either are commands (see do), and the transcript is what the monitors
+// commit. Run with -rewrite to record a new one, and then read it.
+func TestTranscripts(t *testing.T) {
+	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
+		var c *cell
+		datadriven.RunTest(t, path, func(t *testing.T, d *datadriven.TestData) string {
+			if d.Cmd == "cell" {
+				var ids []string
+				for _, arg := range d.CmdArgs {
+					ids = append(ids, arg.Key)
+				}
+				c = newCell(ids)
+				c.run(node.Second)
+			}
+			var out strings.Builder
+			c.onCommit = func(control *wire.Control, _ []*wire.Seat) {
+				for _, line := range c.describe(control) {
+					fmt.Fprintf(&out, "%5.2fs %s\n", c.now.Duration().Seconds(), line)
+				}
+			}
+			for line := range strings.Lines(d.Input) {
+				if err := c.do(line); err != nil {
+					fmt.Fprintf(&out, "refused %q: %v\n", strings.TrimSpace(line), err)
+				}
+			}
+			return out.String() + c.status()
+		})
+	})
+}
+
+// do carries out a command: a verb for the whole cell, or executors, a colon
+// and what each of them does. The error is the judge's answer to an operator.
+func (c *cell) do(command string) (err error) {
+	if who, what, found := strings.Cut(command, ":"); found {
+		for _, p := range c.named(strings.Fields(who)) {
+			if refusal := c.act(p, strings.Fields(what)); refusal != nil {
+				err = refusal
+			}
+		}
+		return err
+	}
+	switch words := strings.Fields(command); words[0] {
+	case "run":
+		c.run(ticks(words[1]))
+	case "skip": // time in which no executor does anything
+		c.judge.Tick()
+		c.now, c.judge.now = c.now+ticks(words[1]), c.judge.now+ticks(words[1])
+		c.judge.Tick()
+		c.round()
+	case "propose":
+		c.propose()
+	case "round":
+		c.round()
+	case "elect":
+		c.elect()
+	case "probe":
+		c.probeNext = true
+	case "probe-always":
+		c.probing = true
+	case "write": // so many MiB a round
+		c.writes = []*wire.Bundle{{Calls: make([]byte, number(words[1])<<20)}}
+	case "load": // of so much cost a round
+		c.writes = []*wire.Bundle{{Cost: uint32(number(words[1]))}}
+	case "renew":
+		c.renewed = append(c.renewed, number(words[1]))
+	case "clear-quarantine":
+		return c.judge.Command(&wire.Command{Kind: wire.Command_CLEAR_QUARANTINE})
+	default:
+		panic("unknown command: " + command)
+	}
+	return nil
+}
+
+// named finds puppets: "a1" by name, "a" every copy of a variant, "A" the one
+// that is seated, and "*" all.
+func (c *cell) named(names []string) []*puppet {
+	return slices.DeleteFunc(slices.Clone(c.puppets), func(p *puppet) bool {
+		return !slices.ContainsFunc(names, func(name string) bool {
+			return name == "*" || name == p.id || name == p.variant || name == strings.ToUpper(p.variant) && c.state.SeatOf(p.id) >= 0
+		})
+	})
+}
+
+func (c *cell) act(p *puppet, words []string) error {
+	switch words[0] {
+	case "become":
+		p.habit = words[1]
+	case "work": // once, with this habit
+		c.work(p, words[1])
+	case "flap":
+		p.flaps = true
+	case "feign": // a resync, for so long
+		p.feigns = true
+		c.run(ticks(words[1]))
+		p.feigns = false
+	case "crash":
+		p.down = true
+		c.announce(p)
+	case "restart":
+		c.restart(p)
+	case "damaged": // says its warden
+		p.damaged = true
+		c.announce(p)
+	case "boast": // of a checkpoint that it does not hold
+		p.claims = c.state.Certified
+		c.announce(p)
+	case "report": // a timer, whose number is its deadline
+		c.judge.Reports(p.peer(), []uint64{number(words[1]), number(words[1])}, c.leaseTime())
+	case "flood":
+		var pairs []uint64
+		for i := range number(words[1]) {
+			pairs = append(pairs, 1<<32+i, c.leaseTime())
+		}
+		c.judge.Reports(p.peer(), pairs, c.leaseTime())
+	case "vote-ahead":
+		c.judge.Vote(p.peer(), &wire.Vote{Statement: p.says(wire.Statement_VOTE, c.state.Round+1, digest(0, true))})
+	case "dissent": // says a gateway, from the two executors named
+		dispute := &wire.Dispute{Round: c.state.Round}
+		for _, voter := range append([]*puppet{p}, c.named(words[1:])...) {
+			dispute.Ballots = append(dispute.Ballots, voter.says(wire.Statement_REPLY, c.state.Round, nil))
+		}
+		c.judge.Dispute("g1", dispute)
+	case "accuse": // an executor of sending other bytes than it signed, in the incarnation given
+		s := c.named(words[1:2])[0].says(wire.Statement_RANGE, c.state.Certified, digest(0, false))
+		s.Incarnation = number(words[2])
+		s.Signature = testKey(s.Executor).sign(s.Signed())
+		c.judge.Complaint(p.id, &wire.Complaint{Belied: s})
+	case "complain":
+		c.complain(p, words[1], words[2:])
+	default:
+		kind, known := wire.Command_Kind_value[strings.ToUpper(words[0])]
+		if !known {
+			panic("unknown action: " + words[0])
+		}
+		return c.judge.Command(&wire.Command{Kind: wire.Command_Kind(kind), Executor: p.id})
+	}
+	return nil
+}
+
+// complain shows statements on a range or a checkpoint, each given as
+// executor=true, =false, =forged (false, and signed by the complainer) or
+// =other (true, but of another range).
+func (c *cell) complain(by *puppet, kind string, statements []string) {
+	complaint := new(wire.Complaint)
+	for _, statement := range statements {
+		id, truth, _ := strings.Cut(statement, "=")
+		signer := c.named([]string{id})[0]
+		s := signer.says(wire.Statement_Kind(wire.Statement_Kind_value[strings.ToUpper(kind)]),
+			c.state.Certified, checkpointDigests(c.state.Certified, truth != "true"))
+		switch truth {
+		case "forged":
+			signer = by
+		case "other":
+			s.Subject = []byte("another range")
+		}
+		s.Signature = testKey(signer.id).sign(s.Signed())
+		complaint.Statements = append(complaint.Statements, s)
+	}
+	c.judge.Complaint(by.id, complaint)
+}
+
+// testKey signs by prefixing its name.
+type testKey string
+
+func (k testKey) sign(message []byte) []byte { return append([]byte(k), message...) }
+
+func (k testKey) Verify(message, signature []byte) bool {
+	return slices.Equal(signature, k.sign(message))
+}
+
+func ticks(word string) node.Ticks {
+	d, err := time.ParseDuration(word)
+	if err != nil {
+		panic(err)
+	}
+	return node.Ticks(d / node.Tick)
+}
+
+func number(word string) uint64 {
+	n, err := strconv.ParseUint(word, 10, 64)
+	if err != nil {
+		panic(err)
+	}
+	return n
+}

@@ -1,0 +1,267 @@
+// Package monitor is the synchronization monitor. Three of them replicate a log
+// of rounds with Raft; their leader puts requests, timer decisions, entropy,
+// time and seat changes into that one order, and judges the executors. No
+// monitor ever interprets a request.
+//
+// This file is the actor, replica.go drives Raft, survey.go guards a monitor
+// that has just started, and leader.go is what only the leader does. A bundle
+// passes through admission.go, round.go and feed.go, in that order.
+package monitor
+
+import (
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"ledgerline/internal/core/monitor/judge"
+	"ledgerline/internal/core/monitor/raftlog"
+	"ledgerline/internal/core/monitor/state"
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/wire"
+)
+
+// Monitor is one monitor's actor.
+type Monitor struct {
+	env    node.Env
+	cell   *node.Cell
+	census *judge.Census
+	// wardens are those that have linked, in the order they did.
+	wardens []string
+
+	state   *state.State
+	past    past
+	applied *wire.Position
+
+	replica *replica
+	survey  *survey
+	// leader is set while this monitor leads and has applied all earlier terms' rounds.
+	leader *leader
+}
+
+// genesisIndex is that of the snapshot with which every log begins.
+const genesisIndex = 1
+
+// New opens a monitor's log. The monitor takes no part in Raft until it has
+// compared that log with its peers'.
+func New(env node.Env, cell *node.Cell) (node.Actor, error) {
+	first := state.Genesis()
+	if cell.Imported {
+		first = state.Imported()
+	}
+	genesis, err := proto.Marshal(first.State)
+	if err != nil {
+		return nil, err
+	}
+	log, storage, err := raftlog.Open(env.Disk(), env.Life(), &raftpb.Snapshot{
+		Data:     genesis,
+		Metadata: &raftpb.SnapshotMetadata{Index: new(uint64(genesisIndex)), Term: new(uint64(1)), ConfState: voters()},
+	})
+	if err != nil {
+		return nil, err
+	}
+	m := &Monitor{env: env, cell: cell, census: judge.NewCensus()}
+	m.replica = newReplica(m, log, storage)
+	m.survey = newSurvey(m)
+	if err := m.replay(storage); err != nil {
+		return nil, fmt.Errorf("%w: %w", node.ErrDamaged, err)
+	}
+	return m, nil
+}
+
+// replay rebuilds the state from what the log says was committed.
+func (m *Monitor) replay(storage *raft.MemoryStorage) error {
+	snapshot, _ := storage.Snapshot()
+	if err := m.install(snapshot); err != nil {
+		return err
+	}
+	hard, _, _ := storage.InitialState()
+	if hard.GetCommit() == m.applied.Index {
+		return nil
+	}
+	entries, err := storage.Entries(m.applied.Index+1, hard.GetCommit()+1, 1<<63)
+	if err != nil {
+		return err
+	}
+	return m.apply(entries)
+}
+
+func (m *Monitor) install(snapshot *raftpb.Snapshot) error {
+	m.state = &state.State{State: new(wire.State)}
+	m.applied = &wire.Position{Term: snapshot.GetMetadata().GetTerm(), Index: snapshot.GetMetadata().GetIndex()}
+	m.past = past{}
+	return proto.Unmarshal(snapshot.Data, m.state.State)
+}
+
+// apply moves the state past committed entries.
+func (m *Monitor) apply(entries []*raftpb.Entry) error {
+	for _, entry := range entries {
+		if entry.GetIndex() <= m.applied.Index {
+			continue
+		}
+		m.applied = &wire.Position{Term: entry.GetTerm(), Index: entry.GetIndex()}
+		if len(entry.Data) == 0 {
+			continue // a new leader's first entry
+		}
+		round := new(wire.Round)
+		if err := proto.Unmarshal(entry.Data, round); err != nil {
+			return err
+		}
+		delivery := &wire.Delivery{Number: m.state.Round + 1, PreviousHash: m.state.Hash, Round: entry.Data, Position: m.applied}
+		m.state.Apply(round, entry.Data)
+		delivery.Hash = m.state.Hash
+		if round.GetControl().GetCut() {
+			delivery.Cuts = m.state.LastCut()
+		}
+		if err := m.past.add(delivery, m.state); err != nil {
+			return err
+		}
+		m.logControl(round.Control)
+		if m.leader != nil {
+			m.leader.committed(round, delivery)
+		}
+	}
+	return nil
+}
+
+func (m *Monitor) logControl(c *wire.Control) {
+	if m.leader == nil {
+		return
+	}
+	for _, e := range c.GetEjections() {
+		m.env.Log().Warn("ejected", "executor", e.Executor, "reason", e.Reason, "detail", e.Detail, "round", m.state.Round)
+	}
+	for _, s := range c.GetSeatings() {
+		m.env.Log().Info("seated", "seat", s.Index, "executor", s.Seat.GetExecutor(), "base", s.Seat.GetBase(), "round", m.state.Round)
+	}
+}
+
+// Receive implements node.Actor.
+func (m *Monitor) Receive(from *node.Peer, message *wire.Message) {
+	switch body := message.Body.(type) {
+	case *wire.Message_Raft:
+		m.replica.receive(body.Raft)
+	case *wire.Message_Survey:
+		m.survey.answer(from.ID, body.Survey)
+	case *wire.Message_Standing:
+		m.survey.hear(from.ID, body.Standing)
+	case *wire.Message_ClockProbe:
+		m.env.Send(from.ID, &wire.Message{Body: &wire.Message_Reading{Reading: m.reading(body.ClockProbe.Serial)}})
+	case *wire.Message_Processes:
+		m.census.Watch(body.Processes)
+	case *wire.Message_Status:
+		m.census.Hear(from, body.Status)
+	case *wire.Message_Submission:
+		if m.leader == nil {
+			m.refuse(wire.Refusal_NOT_LEADER, body.Submission.Bundles)
+		}
+	case *wire.Message_Command:
+		if m.leader == nil {
+			m.conclude(from.ID, body.Command, fmt.Errorf("%s no longer leads; try again", m.env.Self().ID))
+		}
+	}
+	if m.leader != nil {
+		m.leader.receive(from, message)
+	}
+}
+
+func (m *Monitor) reading(serial uint64) *wire.Reading {
+	reading := &wire.Reading{Serial: serial, Monotonic: int64(m.env.Now()), WallTime: m.env.Wall().UnixNano()}
+	for _, seat := range m.state.Seats {
+		if !seat.Empty() && m.census.Hears(seat.Executor) {
+			reading.Hears = append(reading.Hears, seat.Executor)
+		}
+	}
+	return reading
+}
+
+// refuse tells the gateways that these bundles were not proposed.
+func (m *Monitor) refuse(reason wire.Refusal_Reason, bundles []*wire.Bundle) {
+	for _, gateway := range m.cell.Gateways {
+		var ids []uint64
+		for _, bundle := range bundles {
+			if bundle.Gateway == gateway {
+				ids = append(ids, bundle.Id)
+			}
+		}
+		if ids != nil {
+			m.env.Send(gateway, &wire.Message{Body: &wire.Message_Refusal{Refusal: &wire.Refusal{Reason: reason, Bundles: ids}}})
+		}
+	}
+}
+
+func (m *Monitor) conclude(gateway string, command *wire.Command, err error) {
+	outcome := &wire.Outcome{Id: command.Id}
+	if err != nil {
+		outcome.Error = err.Error()
+	}
+	m.env.Send(gateway, &wire.Message{Body: &wire.Message_Outcome{Outcome: outcome}})
+}
+
+// Link implements node.Actor.
+func (m *Monitor) Link(peer *node.Peer, up bool) {
+	m.census.Link(peer, up)
+	switch {
+	case peer.Kind == node.Warden && !slices.Contains(m.wardens, peer.ID):
+		m.wardens = append(m.wardens, peer.ID)
+	case peer.Kind == node.Monitor && !up:
+		m.replica.lost(m.raftID(peer.ID))
+	}
+	if m.leader != nil {
+		m.leader.link(peer, up)
+	}
+}
+
+// Tick implements node.Actor.
+func (m *Monitor) Tick() {
+	m.census.Tick()
+	m.survey.tick()
+	m.replica.tick()
+	if m.leader != nil {
+		m.leader.tick()
+	}
+}
+
+// Flush implements node.Actor. Raft runs twice: what it commits makes room for
+// another round, which must then be sent.
+func (m *Monitor) Flush() {
+	m.replica.run()
+	m.followRaft()
+	if m.leader != nil {
+		m.leader.flush()
+		m.replica.run()
+	}
+	if cut, ok := m.past.trim(m.state.Trimmed); ok {
+		m.replica.compact(cut.index, cut.state)
+	}
+}
+
+// followRaft starts and ends this monitor's time as the leader.
+func (m *Monitor) followRaft() {
+	if m.leader == nil && m.replica.leads() && m.applied.Term == m.replica.term() {
+		m.env.Log().Info("leading", "term", m.applied.Term, "round", m.state.Round)
+		m.leader = newLeader(m)
+	}
+}
+
+// stepDown ends a leadership before any round of a later term is applied.
+func (m *Monitor) stepDown() {
+	if m.leader != nil && (!m.replica.leads() || m.leader.term != m.replica.term()) {
+		m.env.Log().Info("no longer leading", "term", m.leader.term)
+		m.refuse(wire.Refusal_NOT_LEADER, m.leader.waiting)
+		m.leader = nil
+	}
+}
+
+func (m *Monitor) raftID(monitor string) uint64 {
+	return uint64(slices.Index(m.cell.Monitors, monitor) + 1)
+}
+
+// peers returns the other two monitors.
+func (m *Monitor) peers() []string {
+	return slices.DeleteFunc(slices.Clone(m.cell.Monitors), func(id string) bool { return id == m.env.Self().ID })
+}
+
+func voters() *raftpb.ConfState { return &raftpb.ConfState{Voters: []uint64{1, 2, 3}} }

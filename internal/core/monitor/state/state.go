@@ -1,0 +1,202 @@
+// Package state is what the three monitors replicate, and how a committed round
+// changes it. It decides nothing: the leader's judge does that.
+package state
+
+import (
+	"crypto/sha256"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/wire"
+)
+
+// maxEjections bounds the history that is kept.
+const maxEjections = 100
+
+// State is the cell as of its last committed round. A seat, certificate or
+// ejection is replaced and never changed, so messages may point to them.
+type State struct {
+	*wire.State
+}
+
+// Genesis is the state before round 1. Checkpoint 0 is the empty store.
+func Genesis() *State {
+	zero := make([]byte, sha256.Size)
+	s := &wire.State{
+		Hash:        zero,
+		Checkpoints: []*wire.Certificate{{Hash: zero, Chain: zero}},
+		Counters:    &wire.Counters{Lateness: make([]uint64, wire.LatenessBuckets)},
+	}
+	for range wire.SeatCount + 1 {
+		s.Seats = append(s.Seats, new(wire.Seat))
+	}
+	return &State{s}
+}
+
+// Imported is the state before round 1 of a cell whose executors start on a backup.
+func Imported() *State {
+	s := Genesis()
+	s.Checkpoints[0].Number, s.Certified, s.Trimmed = node.ImportedCheckpoint, node.ImportedCheckpoint, node.ImportedCheckpoint
+	return s
+}
+
+// Forgotten is the oldest checkpoint that an executor can still catch up from.
+func (s *State) Forgotten() uint64 { return s.Checkpoints[0].Number }
+
+// LastCut is the newest checkpoint, certified or not.
+func (s *State) LastCut() uint64 { return s.Checkpoints[len(s.Checkpoints)-1].Number }
+
+// Checkpoint returns a checkpoint from Forgotten to LastCut, and nil for others.
+func (s *State) Checkpoint(number uint64) *wire.Certificate {
+	if number < s.Forgotten() || number > s.LastCut() {
+		return nil
+	}
+	return s.Checkpoints[number-s.Forgotten()]
+}
+
+// SeatOf returns the index of an executor's seat, or -1.
+func (s *State) SeatOf(executor string) int {
+	return slices.IndexFunc(s.Seats, func(seat *wire.Seat) bool { return seat.Executor == executor })
+}
+
+// SentenceOf returns what has been decided against an executor, or nil.
+func (s *State) SentenceOf(executor string) *wire.Sentence {
+	for _, sentence := range s.Sentences {
+		if sentence.Id == executor {
+			return sentence
+		}
+	}
+	return nil
+}
+
+// Apply moves the state past a committed round, whose encoding is data.
+func (s *State) Apply(round *wire.Round, data []byte) {
+	s.Round++
+	s.Hash = wire.RoundHash(s.Hash, s.Round, data)
+	s.WallTime, s.LeaseTime = round.WallTime, round.LeaseTime
+	s.count(round)
+	if round.Control != nil {
+		s.control(round.Control)
+	}
+}
+
+func (s *State) count(round *wire.Round) {
+	for _, bundle := range round.Reads {
+		s.Counters.Reads += uint64(bundle.Count)
+	}
+	for _, bundle := range round.Writes {
+		s.Counters.Writes += uint64(bundle.Count)
+	}
+	for i := 1; i < len(round.Decisions); i += 2 {
+		s.Counters.Decisions++
+		s.Counters.Lateness[wire.LatenessBucket(round.LeaseTime-round.Decisions[i])]++
+	}
+	s.Counters.Voided += round.Voided
+}
+
+func (s *State) control(c *wire.Control) {
+	if c.Certify != nil {
+		s.Certified = c.Certify.Number
+		s.Checkpoints[s.Certified-s.Forgotten()] = c.Certify
+	}
+	if len(c.Ejections) > 0 || len(c.Seatings) > 0 || c.Retire != "" {
+		s.Epoch++
+	}
+	for _, ejection := range c.Ejections {
+		s.eject(ejection)
+	}
+	if c.Cut {
+		s.cut(c.Audit)
+	}
+	for _, seating := range c.Seatings {
+		s.seat(seating)
+	}
+	for _, restoration := range c.Restorations {
+		s.restore(restoration)
+	}
+	s.Trimmed = max(s.Trimmed, c.Trim)
+	if c.Forget > s.Forgotten() {
+		s.Checkpoints = s.Checkpoints[c.Forget-s.Forgotten():]
+	}
+	if c.Trusted != nil {
+		s.Trusted = *c.Trusted
+	}
+	if c.Quarantined != nil {
+		s.Quarantined, s.Pardoned = *c.Quarantined, s.lastSerial()
+	}
+	s.Revoked = append(s.Revoked, c.Revoke...)
+	if c.Retire != "" {
+		s.retire(c.Retire, c.Relief)
+	}
+}
+
+func (s *State) lastSerial() uint64 {
+	if len(s.Ejections) == 0 {
+		return 0
+	}
+	return s.Ejections[len(s.Ejections)-1].Serial
+}
+
+func (s *State) eject(e *wire.Ejection) {
+	e = proto.CloneOf(e)
+	e.Serial, e.WallTime = s.lastSerial()+1, s.WallTime
+	if i := s.SeatOf(e.Executor); i >= 0 {
+		s.Seats[i], e.WasSeated = new(wire.Seat), i < wire.SeatCount
+	}
+	sentence := s.remember(e.Executor)
+	sentence.Dismissed = max(sentence.Dismissed, e.Life)
+	if e.Rebuild {
+		sentence.Condemned = max(sentence.Condemned, e.Incarnation)
+	}
+	s.Ejections = append(s.Ejections[max(len(s.Ejections)+1-maxEjections, 0):], e)
+}
+
+func (s *State) remember(executor string) *wire.Sentence {
+	sentence := s.SentenceOf(executor)
+	if sentence == nil {
+		sentence = &wire.Sentence{Id: executor}
+		s.Sentences = append(s.Sentences, sentence)
+	}
+	return sentence
+}
+
+func (s *State) cut(audit *wire.Audit) {
+	s.Checkpoints = append(s.Checkpoints, &wire.Certificate{
+		Number: s.LastCut() + 1, Round: s.Round, Hash: s.Hash,
+		WallTime: s.WallTime, LeaseTime: s.LeaseTime, Audit: audit,
+	})
+	if audit != nil {
+		s.AuditCursor = audit.Start
+	}
+}
+
+func (s *State) seat(seating *wire.Seating) {
+	seat := new(wire.Seat)
+	if !seating.Seat.Empty() {
+		seat = proto.CloneOf(seating.Seat)
+		seat.Epoch, seat.AfterRound = s.Epoch, s.Checkpoint(seat.Base).Round
+	}
+	s.Seats[seating.Index] = seat
+}
+
+func (s *State) restore(r *wire.Restoration) {
+	for i, ejection := range s.Ejections {
+		if ejection.Serial == r.Serial {
+			s.Ejections[i] = proto.CloneOf(ejection)
+			s.Ejections[i].RestoredMs = new(r.RestoredMs)
+		}
+	}
+}
+
+func (s *State) retire(executor string, relief bool) {
+	i := s.SeatOf(executor)
+	if sentence := s.remember(executor); relief {
+		sentence.Dismissed = max(sentence.Dismissed, s.Seats[i].Life)
+	} else {
+		sentence.Condemned = s.Seats[i].Incarnation
+	}
+	s.Seats[i], s.Seats[wire.Understudy] = s.Seats[wire.Understudy], new(wire.Seat)
+	s.Counters.Rotations++
+}

@@ -1,0 +1,55 @@
+package monitor
+
+import (
+	"slices"
+
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/wire"
+)
+
+// maxFollowerLag is how many entries a monitor may lack and still be shown as a follower.
+const maxFollowerLag = 2000
+
+// announce sends the view to all who follow it, and the ejections to the gateways.
+func (l *leader) announce(withHistory bool) {
+	view := l.judge.View()
+	view.Term, view.Leader, view.WaitMs = l.term, l.env.Self().ID, uint32(l.wait.Milliseconds())
+	view.Members = append(l.monitors(), view.Members...)
+	if l.past.size() > maxLogBytes {
+		view.Alarms = append(view.Alarms, "too few executors hold a checkpoint for the log to be trimmed: requests are refused")
+	}
+	viewed := &wire.Message{Body: &wire.Message_View{View: view}}
+	history := &wire.Message{Body: &wire.Message_History{History: &wire.History{
+		Ejections: slices.Clone(l.state.Ejections), Revoked: slices.Clip(l.state.Revoked),
+	}}}
+	for _, gateway := range l.cell.Gateways {
+		if withHistory {
+			l.env.Send(gateway, history)
+		}
+		l.env.Send(gateway, viewed)
+	}
+	for _, executor := range l.cell.Executors {
+		l.env.Send(executor.ID, viewed)
+	}
+	// The followers' links need it, to refuse the keys that are condemned.
+	for _, other := range slices.Concat(l.wardens, l.peers()) {
+		l.env.Send(other, viewed)
+	}
+}
+
+func (l *leader) monitors() (members []*wire.Member) {
+	for _, id := range l.cell.Monitors {
+		member := &wire.Member{Id: id, Process: l.census.Of(id).Process}
+		switch {
+		case id == l.env.Self().ID:
+			member.Role = wire.Member_LEADER
+		case !l.census.Of(id).Linked || l.ticks-l.heardAt[id] > node.Second:
+		case l.replica.matched(l.raftID(id))+maxFollowerLag >= l.applied.Index && l.replica.matched(l.raftID(id)) > 0:
+			member.Role = wire.Member_FOLLOWER
+		default:
+			member.Role = wire.Member_REBUILDING
+		}
+		members = append(members, member)
+	}
+	return members
+}

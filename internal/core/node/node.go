@@ -1,0 +1,115 @@
+// Package node is the shape that monitors, executors and gateways share. Each
+// is an Actor: it reacts to one event at a time, and reaches the network, the
+// clock, the disk and randomness only through its Env. A process gives it the
+// real ones; the simulator gives it ones that a seed replays.
+package node
+
+import (
+	"errors"
+	"log/slog"
+	"time"
+
+	"ledgerline/internal/core/wire"
+	"ledgerline/internal/daemon/disk"
+)
+
+// Tick is how often an actor's Tick is called.
+const Tick = 5 * time.Millisecond
+
+// Kind is what a node does.
+type Kind string
+
+// The kinds of node.
+const (
+	Monitor  Kind = "monitor"
+	Gateway  Kind = "gateway"
+	Executor Kind = "executor"
+	Warden   Kind = "warden"
+)
+
+// Peer is a node's identity, as its certificate states it.
+type Peer struct {
+	ID      string // such as "m1", "g2", "e7" or "w1"; unique in its cell
+	Kind    Kind
+	Variant string // executors only
+	// Incarnation rises, from 1, each time the node is wiped or moved. A rotation of keys keeps it.
+	Incarnation uint64
+	Key         Key
+	Certificate []byte // DER, followed by its deputy's if it has one
+}
+
+// Cell is what every node knows of its cell from the start.
+type Cell struct {
+	Name      string
+	Monitors  []string // three; the order fixes their Raft IDs
+	Gateways  []string
+	Executors []Member
+	// RatedLoad is the operations a second that the slowest seat cannot throttle.
+	RatedLoad int
+	// RotateEvery is the mean time between rotations; 0 turns them off.
+	RotateEvery time.Duration
+	// RangeBytes is the size of a resync's ranges, and 0 for the usual one. The
+	// simulator makes it tiny, so that a small state travels in many pieces.
+	RangeBytes int
+	// Imported says that the cell began from a backup, at ImportedCheckpoint.
+	Imported bool
+}
+
+// ImportedCheckpoint is the first of a cell that began from a backup. An empty
+// store is at checkpoint 0, and so far behind that it can only resync.
+const ImportedCheckpoint = 1_000_000
+
+// Member is an executor's place in the cell, which outlasts its incarnations.
+type Member struct {
+	ID      string
+	Variant string
+}
+
+// Actor is a node's logic. Its methods are called one at a time, and never block.
+type Actor interface {
+	// Receive handles a message that passed Admit. The actor may keep it.
+	Receive(from *Peer, m *wire.Message)
+	// Link says that the link to a peer came up or went down. Messages are lost
+	// only while a link is down or when it goes down, and none from an old link
+	// follows news of a new one.
+	Link(peer *Peer, up bool)
+	// Tick is called once every Tick at most. Ticks missed in a stall are not
+	// made up, so time counted in ticks skips the node's own stalls.
+	Tick()
+	// Flush is called after each burst of events. What an actor holds back
+	// until then is batched under load, and never waits when it is alone.
+	Flush()
+}
+
+// Env is an actor's world. Now, Sign, Disk, Self and Log may be used by jobs;
+// the rest only by the actor itself.
+type Env interface {
+	Self() *Peer
+	// Life is the number that the warden gave this start of the node.
+	Life() uint64
+	// Now is the monotonic clock, and Wall the time of day. Either may be wrong.
+	Now() time.Duration
+	Wall() time.Time
+	Random(p []byte)
+	Sign(message []byte) []byte
+	// Send queues a message, which must not be changed afterwards. If the link
+	// is down it is dropped; if the queue is full the link goes down.
+	Send(to string, m *wire.Message)
+	Disk() disk.FS
+	NewWorker(name string) Worker
+	// Fail ends the node. No further event reaches the actor.
+	Fail(err error)
+	Log() *slog.Logger
+}
+
+// Worker runs jobs that block or take long, in order, apart from the actor.
+// The actor bounds how many it queues.
+type Worker interface {
+	// Do queues a job. If it fails, so does the node. Otherwise done, unless
+	// nil, is then called as one of the actor's events.
+	Do(job func() error, done func())
+}
+
+// ErrDamaged, wrapped in the error that ends a node, says that it cannot run on
+// the data in its folder.
+var ErrDamaged = errors.New("the node's data is damaged")

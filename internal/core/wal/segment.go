@@ -1,0 +1,156 @@
+package wal
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+	"path"
+	"slices"
+
+	"ledgerline/internal/daemon/disk"
+)
+
+// A segment is a header and then records, each framed by its length and checksum.
+const (
+	magic       = "LLWAL"
+	version     = 1
+	headerBytes = int64(len(magic) + 1 + 3*8 + 4)
+	frameBytes  = 8
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+type header struct {
+	number uint64 // from 1; 0 in a file without a valid header
+	salt   uint64
+	// previousSize tells a damaged segment from one that simply ends.
+	previousSize int64
+}
+
+type segment struct {
+	header
+	name string
+	file disk.File
+	size int64
+}
+
+func (h header) append(dst []byte) []byte {
+	start := len(dst)
+	dst = append(append(dst, magic...), version)
+	dst = binary.BigEndian.AppendUint64(dst, h.number)
+	dst = binary.BigEndian.AppendUint64(dst, h.salt)
+	dst = binary.BigEndian.AppendUint64(dst, uint64(h.previousSize))
+	return binary.BigEndian.AppendUint32(dst, crc32.Checksum(dst[start:], castagnoli))
+}
+
+func (s *segment) readHeader() error {
+	size, err := s.file.Size()
+	if err != nil || size < headerBytes {
+		return err
+	}
+	b := make([]byte, headerBytes)
+	if _, err := s.file.ReadAt(b, 0); err != nil {
+		return err
+	}
+	body, sum := b[:headerBytes-4], binary.BigEndian.Uint32(b[headerBytes-4:])
+	if string(body[:len(magic)]) != magic || crc32.Checksum(body, castagnoli) != sum {
+		return nil
+	}
+	if found := body[len(magic)]; found != version {
+		return fmt.Errorf("%s has format version %d, but this program reads version %d", s.name, found, version)
+	}
+	fields := body[len(magic)+1:]
+	s.number, s.salt = binary.BigEndian.Uint64(fields), binary.BigEndian.Uint64(fields[8:])
+	s.previousSize = int64(binary.BigEndian.Uint64(fields[16:]))
+	return nil
+}
+
+// checksum binds a record to its place, in this use of the file.
+func (h header) checksum(offset int64, record []byte) uint32 {
+	place := (h.salt*0x9e3779b97f4a7c15+h.number)*0x9e3779b97f4a7c15 + uint64(offset)
+	return crc32.Update(uint32(place>>32)^uint32(place), castagnoli, record)
+}
+
+func (h header) unframe(offset int64, framed []byte) (record []byte, ok bool) {
+	if len(framed) < frameBytes {
+		return nil, false
+	}
+	size := int64(binary.BigEndian.Uint32(framed))
+	if size == 0 || size > int64(len(framed)-frameBytes) {
+		return nil, false
+	}
+	record = framed[frameBytes : frameBytes+size]
+	return record, h.checksum(offset, record) == binary.BigEndian.Uint32(framed[4:])
+}
+
+// scan visits the valid records that begin before limit, and sets the segment's size.
+func (s *segment) scan(limit int64, visit func(Location, []byte) error) error {
+	size, err := s.file.Size()
+	if err != nil {
+		return err
+	}
+	data := make([]byte, size)
+	if _, err := s.file.ReadAt(data, 0); err != nil {
+		return err
+	}
+	for s.size = headerBytes; s.size < limit; {
+		record, ok := s.unframe(s.size, data[s.size:])
+		if !ok {
+			break
+		}
+		if err := visit(Location{Segment: s.number, offset: s.size, size: len(record)}, record); err != nil {
+			return err
+		}
+		s.size += int64(frameBytes + len(record))
+	}
+	return nil
+}
+
+// load finds the longest unbroken run of segments that ends with the newest,
+// and visits their records. All other files become spares.
+func (l *Log) load(visit func(Location, []byte) error) error {
+	if err := l.openFiles(); err != nil {
+		return err
+	}
+	for limit := int64(1 << 62); len(l.spares) > 0; {
+		s := l.spares[len(l.spares)-1]
+		newest := len(l.segments) == 0
+		if s.number == 0 || !newest && s.number+1 != l.segments[0].number {
+			break
+		}
+		if err := s.scan(limit, func(Location, []byte) error { return nil }); err != nil {
+			return err
+		}
+		if !newest && s.size != limit {
+			break
+		}
+		l.spares, l.segments = l.spares[:len(l.spares)-1], slices.Insert(l.segments, 0, s)
+		limit = s.previousSize
+	}
+	for _, s := range l.segments {
+		if err := s.scan(s.size, visit); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (l *Log) openFiles() error {
+	names, err := l.fs.List(l.dir)
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		s := &segment{name: path.Join(l.dir, name)}
+		if s.file, err = l.fs.Open(s.name); err != nil {
+			return err
+		}
+		l.spares = append(l.spares, s)
+		if err := s.readHeader(); err != nil {
+			return err
+		}
+	}
+	slices.SortStableFunc(l.spares, func(a, b *segment) int { return cmp.Compare(a.number, b.number) })
+	return nil
+}

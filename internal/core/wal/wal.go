@@ -1,0 +1,221 @@
+// Package wal is an append-only log of checksummed records, behind the
+// monitor's Raft log and an executor's journal and kept checkpoints.
+//
+// The log is a run of numbered segments, stored in files that are reused
+// instead of deleted: syncing an overwrite does not wait for the file system's
+// own journal, where it would queue behind every storage engine on the disk.
+//
+// Damage never yields a wrong record. At the end of the log it looks like
+// records that were never written, and elsewhere like a log trimmed too far.
+// Its user must be able to live with the first, and must notice the second.
+package wal
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"path"
+	"slices"
+
+	"ledgerline/internal/daemon/disk"
+)
+
+// Spare files beyond maxSpares are removed, but a step at each trim. A disk that
+// is told of freed blocks keeps every sync waiting, a millisecond for each megabyte.
+const (
+	maxSpares       = 8
+	stepsPerRemoval = 16
+)
+
+// Location is where a record lies.
+type Location struct {
+	Segment uint64
+	offset  int64
+	size    int
+}
+
+// Size is the length of the record.
+func (l Location) Size() int { return l.size }
+
+// Log is an open log, for one goroutine at a time. After an error it is dead.
+type Log struct {
+	fs   disk.FS
+	dir  string
+	salt uint64
+	// segments are the live ones and spares the trimmed, both oldest first.
+	segments []*segment
+	spares   []*segment
+	// buffer holds the last segment's bytes that are not yet written.
+	buffer []byte
+	// trimmed is set by the first Trim.
+	trimmed bool
+}
+
+// Open reads the log in dir, calls visit for each record, and readies the log
+// for appending. The record is valid only during the call. The salt must differ
+// from one Open to the next: it keeps old bytes in a reused file from passing
+// for records.
+func Open(fs disk.FS, dir string, salt uint64, visit func(Location, []byte) error) (*Log, error) {
+	l := &Log{fs: fs, dir: dir, salt: salt}
+	err := l.load(visit)
+	// What has been read counts as durable from now on, and nothing is ever
+	// appended after a tail that may be torn.
+	if err == nil {
+		err = l.startSegment()
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("opening log %s: %w", dir, err), l.Close())
+	}
+	return l, nil
+}
+
+// Read calls visit for each record of the log in dir, and changes nothing.
+func Read(fs disk.FS, dir string, visit func(Location, []byte) error) error {
+	l := &Log{fs: fs, dir: dir}
+	return errors.Join(l.load(visit), l.Close())
+}
+
+// Append adds a record made of the parts. It is durable after Sync.
+func (l *Log) Append(parts ...[]byte) (Location, error) {
+	if l.last().size >= l.fs.SegmentBytes() {
+		if err := l.startSegment(); err != nil {
+			return Location{}, err
+		}
+	}
+	s, start := l.last(), len(l.buffer)
+	l.buffer = append(l.buffer, make([]byte, frameBytes)...)
+	for _, part := range parts {
+		l.buffer = append(l.buffer, part...)
+	}
+	record := l.buffer[start+frameBytes:]
+	binary.BigEndian.PutUint32(l.buffer[start:], uint32(len(record)))
+	binary.BigEndian.PutUint32(l.buffer[start+4:], s.checksum(s.size, record))
+	at := Location{Segment: s.number, offset: s.size, size: len(record)}
+	s.size += int64(frameBytes + len(record))
+	return at, nil
+}
+
+// Write hands the appended records to the operating system.
+func (l *Log) Write() error {
+	if len(l.buffer) == 0 {
+		return nil
+	}
+	s := l.last()
+	_, err := s.file.WriteAt(l.buffer, s.size-int64(len(l.buffer)))
+	l.buffer = l.buffer[:0]
+	return err
+}
+
+// Sync makes the appended records durable.
+func (l *Log) Sync() error {
+	if err := l.Write(); err != nil {
+		return err
+	}
+	return l.last().file.Sync()
+}
+
+// ErrGone is the error for a record that has been trimmed or damaged.
+var ErrGone = errors.New("wal: the record is gone")
+
+// Record reads back a record that has been written.
+func (l *Log) Record(at Location) ([]byte, error) {
+	first := l.segments[0].number
+	if at.Segment < first {
+		return nil, ErrGone
+	}
+	s := l.segments[at.Segment-first]
+	framed := make([]byte, frameBytes+at.size)
+	if _, err := s.file.ReadAt(framed, at.offset); err != nil {
+		return nil, errors.Join(ErrGone, err)
+	}
+	record, ok := s.unframe(at.offset, framed)
+	if !ok {
+		return nil, ErrGone
+	}
+	return record, nil
+}
+
+// Trim gives up the segments before the given one. Their records may be seen
+// again by the next Open.
+func (l *Log) Trim(before uint64) error {
+	for len(l.segments) > 1 && l.segments[0].number < before {
+		l.spares = append(l.spares, l.segments[0])
+		l.segments = l.segments[1:]
+	}
+	if l.trimmed {
+		return l.shrinkSurplus()
+	}
+	// Each Open adds a file, so even a log that is never open for long must not keep them.
+	for l.trimmed = true; len(l.spares) > maxSpares; {
+		if err := l.removeSpare(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (l *Log) shrinkSurplus() error {
+	if len(l.spares) <= maxSpares {
+		return nil
+	}
+	size, err := l.spares[0].file.Size()
+	if err != nil {
+		return err
+	}
+	if size -= l.fs.SegmentBytes() / stepsPerRemoval; size > 0 {
+		return l.spares[0].file.Truncate(size)
+	}
+	return l.removeSpare()
+}
+
+func (l *Log) removeSpare() error {
+	oldest := l.spares[0]
+	l.spares = l.spares[1:]
+	return errors.Join(oldest.file.Close(), l.fs.Remove(oldest.name))
+}
+
+// Close releases the files, without syncing.
+func (l *Log) Close() (err error) {
+	for _, s := range slices.Concat(l.spares, l.segments) {
+		err = errors.Join(err, s.file.Close())
+	}
+	return err
+}
+
+func (l *Log) last() *segment { return l.segments[len(l.segments)-1] }
+
+func (l *Log) startSegment() error {
+	next := header{number: 1, salt: l.salt}
+	if len(l.segments) > 0 {
+		if err := l.Sync(); err != nil {
+			return err
+		}
+		next.number, next.previousSize = l.last().number+1, l.last().size
+	}
+	if next.number == 0 {
+		return errors.New("the segments' numbers have run out")
+	}
+	s, err := l.takeFile()
+	if err != nil {
+		return err
+	}
+	s.header, s.size = next, headerBytes
+	l.segments = append(l.segments, s)
+	l.buffer = next.append(l.buffer)
+	return nil
+}
+
+func (l *Log) takeFile() (*segment, error) {
+	if len(l.spares) > 0 {
+		s := l.spares[0]
+		l.spares = l.spares[1:]
+		return s, nil
+	}
+	for slot := 0; ; slot++ {
+		name := path.Join(l.dir, fmt.Sprintf("%04d.log", slot))
+		if !slices.ContainsFunc(l.segments, func(s *segment) bool { return s.name == name }) {
+			file, err := l.fs.Open(name)
+			return &segment{name: name, file: file}, err
+		}
+	}
+}

@@ -1,0 +1,220 @@
+// Package cluster describes where everything runs: the machines, the cells,
+// and each node's machine and addresses.
+package cluster
+
+import (
+	"bytes"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/BurntSushi/toml"
+	"github.com/dustin/go-humanize"
+
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/daemon/disk"
+	"ledgerline/internal/daemon/link"
+	"ledgerline/internal/daemon/pki"
+)
+
+// Version is that of the layout's file.
+const Version = 1
+
+// Layout is a whole cluster.
+type Layout struct {
+	Version int `toml:"version"`
+	// Serial rises with each layout of a cluster.
+	Serial uint64 `toml:"serial,omitzero"`
+	// FirstPort is where each machine's ports begin, or 0 if they were drawn at random.
+	FirstPort int `toml:"first_port,omitzero"`
+	// Secret is what the passes between nodes are derived from. No node is told it.
+	Secret   string    `toml:"secret,omitempty"`
+	Machines []Machine `toml:"machines"`
+	Cells    []Cell    `toml:"cells"`
+}
+
+// Machine is where one warden runs.
+type Machine struct {
+	Name string `toml:"name"`
+	Site string `toml:"site,omitempty"`
+	// Warden is its warden's ID in every cell.
+	Warden string `toml:"warden"`
+}
+
+// Cell is one cell's settings and nodes. The order of its monitors fixes their Raft IDs.
+type Cell struct {
+	Name           string        `toml:"name"`
+	RatedLoad      int           `toml:"rated_load"`
+	ExecutorMemory Bytes         `toml:"executor_memory"`
+	RotateEvery    time.Duration `toml:"rotate_every"`
+	// Imported says that the cell began from a backup. It never changes.
+	Imported bool   `toml:"imported,omitempty"`
+	Nodes    []Node `toml:"nodes"`
+}
+
+// Node is a monitor, gateway or executor. Its addresses are "host:port".
+type Node struct {
+	ID      string    `toml:"id"`
+	Kind    node.Kind `toml:"kind"`
+	Variant string    `toml:"variant,omitempty"`
+	Machine string    `toml:"machine"`
+	// Moves is how often the node has changed machines.
+	Moves uint64 `toml:"moves,omitzero"`
+	// Links is for other nodes, and Clients, which only gateways have, for clients.
+	Links   string `toml:"links"`
+	Clients string `toml:"clients,omitempty"`
+	// Metrics is plain HTTP with no authentication, so it is on loopback.
+	Metrics string `toml:"metrics"`
+}
+
+// Read reads and checks a layout.
+func Read(path string) (*Layout, error) {
+	l := new(Layout)
+	fields, err := toml.DecodeFile(path, l)
+	switch {
+	case err != nil:
+	case l.Version != Version:
+		err = fmt.Errorf("it has version %d, and this program reads version %d", l.Version, Version)
+	case len(fields.Undecoded()) > 0:
+		err = fmt.Errorf("unknown field %s", fields.Undecoded()[0])
+	default:
+		err = l.Check()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("reading the layout %s: %w", path, err)
+	}
+	return l, nil
+}
+
+// Write checks the layout and keeps it in a file, all or nothing.
+func (l *Layout) Write(path string) error {
+	if err := l.Check(); err != nil {
+		return err
+	}
+	var text bytes.Buffer
+	if err := toml.NewEncoder(&text).Encode(l); err != nil {
+		return err
+	}
+	return disk.Replace(disk.Dir(filepath.Dir(path)), filepath.Base(path), text.Bytes())
+}
+
+// Describe returns what the cell's nodes are told of it.
+func (c *Cell) Describe() node.Cell {
+	described := node.Cell{Name: c.Name, RatedLoad: c.RatedLoad, RotateEvery: c.RotateEvery, Imported: c.Imported}
+	for _, n := range c.Nodes {
+		switch n.Kind {
+		case node.Monitor:
+			described.Monitors = append(described.Monitors, n.ID)
+		case node.Gateway:
+			described.Gateways = append(described.Gateways, n.ID)
+		case node.Executor:
+			described.Executors = append(described.Executors, node.Member{ID: n.ID, Variant: n.Variant})
+		}
+	}
+	return described
+}
+
+// Addresses returns all who may hold a link in a cell, its nodes and the wardens, as one of them is told.
+func (l *Layout) Addresses(c *Cell, self string) (addresses []link.Address) {
+	for _, n := range c.Nodes {
+		addresses = append(addresses, link.Address{ID: n.ID, Kind: n.Kind, HostPort: n.Links, Incarnation: n.Identity(c.Name).Incarnation})
+	}
+	for _, m := range l.Machines {
+		addresses = append(addresses, link.Address{ID: m.Warden, Kind: node.Warden})
+	}
+	for i := range addresses {
+		addresses[i].Pass = l.pass(c.Name, self, addresses[i].ID)
+	}
+	return addresses
+}
+
+// passBytes fit, in hexadecimal, one label of a host's name.
+const passBytes = 16
+
+// pass is the same at both ends of a link.
+func (l *Layout) pass(cell, a, b string) string {
+	mac := hmac.New(sha256.New, []byte(l.Secret))
+	fmt.Fprintln(mac, cell, min(a, b), max(a, b))
+	return hex.EncodeToString(mac.Sum(nil)[:passBytes])
+}
+
+// Gateways returns the addresses at which the cell serves clients.
+func (c *Cell) Gateways() (addresses []string) {
+	for _, n := range c.Nodes {
+		if n.Kind == node.Gateway {
+			addresses = append(addresses, n.Clients)
+		}
+	}
+	return addresses
+}
+
+// Directory returns what gateways tell their clients of the cells (api.CellsHeader).
+func (l *Layout) Directory() (cells []string) {
+	for _, c := range l.Cells {
+		cells = append(cells, c.Name+" "+strings.Join(c.Gateways(), " "))
+	}
+	return cells
+}
+
+// Machine finds a machine by its name.
+func (l *Layout) Machine(name string) (Machine, bool) {
+	for _, m := range l.Machines {
+		if m.Name == name {
+			return m, true
+		}
+	}
+	return Machine{}, false
+}
+
+// Identity is the node's first incarnation on its present machine.
+func (n *Node) Identity(cell string) pki.Node {
+	return pki.Node{Cell: cell, ID: n.ID, Kind: string(n.Kind), Variant: n.Variant, Incarnation: n.Moves*pki.Generation + 1}
+}
+
+// Identity is that of the machine's warden in a cell.
+func (m Machine) Identity(cell string) pki.Node {
+	return pki.Node{Cell: cell, ID: m.Warden, Kind: string(node.Warden), Incarnation: 1}
+}
+
+// Identities returns all for whom a machine makes keys.
+func (l *Layout) Identities(m Machine) (identities []pki.Node) {
+	for _, c := range l.Cells {
+		identities = append(identities, m.Identity(c.Name))
+		for _, n := range c.Nodes {
+			if n.Machine == m.Name {
+				identities = append(identities, n.Identity(c.Name))
+			}
+		}
+	}
+	return identities
+}
+
+// Bytes is a size, written like "2 GiB" in a file or a flag.
+type Bytes int64
+
+func (b Bytes) String() string {
+	if b%(1<<20) == 0 {
+		return fmt.Sprintf("%d MiB", b>>20)
+	}
+	return fmt.Sprintf("%d B", int64(b))
+}
+
+// MarshalText implements encoding.TextMarshaler.
+func (b Bytes) MarshalText() ([]byte, error) { return []byte(b.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (b *Bytes) UnmarshalText(text []byte) error { return b.Set(string(text)) }
+
+// Set implements pflag.Value.
+func (b *Bytes) Set(text string) error {
+	size, err := humanize.ParseBytes(text)
+	*b = Bytes(size)
+	return err
+}
+
+// Type implements pflag.Value.
+func (*Bytes) Type() string { return "size" }

@@ -1,0 +1,156 @@
+package cluster
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"ledgerline/internal/core/node"
+)
+
+// A node that moves starts empty, so a running cell can afford only so many
+// moves at once: those of one machine, or else one node of each kind.
+
+// Move is one node's change of machine.
+type Move struct{ Cell, Node, From, To string }
+
+// inherit gives the nodes and wardens of a running cluster their places.
+func (p *placer) inherit(running *Layout) error {
+	if len(running.Cells) > len(p.layout.Cells) {
+		return errors.New("a cell cannot be removed, since its volumes cannot move")
+	}
+	p.layout.Serial, p.layout.Secret = running.Serial+1, cmp.Or(running.Secret, p.layout.Secret)
+	for i, old := range running.Cells {
+		if !slices.EqualFunc(old.Nodes, p.layout.Cells[i].Nodes, func(a, b Node) bool { return a.ID == b.ID && a.Variant == b.Variant }) {
+			return errors.New("the gateways, standbys and variants of a running cluster cannot change")
+		}
+		p.layout.Cells[i].Nodes = slices.Clone(old.Nodes)
+	}
+	for _, h := range p.Hosts {
+		for _, n := range p.layout.nodesOn(h.Name) {
+			n.listenAt(h.Address, portOf(n.Links))
+		}
+	}
+	last := 0
+	for _, m := range running.Machines {
+		number, _ := strconv.Atoi(m.Warden[1:])
+		last = max(last, number)
+	}
+	for i := range p.layout.Machines {
+		m := &p.layout.Machines[i]
+		if old, ok := running.Machine(m.Name); ok {
+			m.Warden = old.Warden
+		} else {
+			last++
+			m.Warden = fmt.Sprint("w", last)
+		}
+	}
+	return nil
+}
+
+func (p *placer) host(name string) *Host {
+	if i := slices.IndexFunc(p.Hosts, func(h Host) bool { return h.Name == name }); i >= 0 {
+		return &p.Hosts[i]
+	}
+	return nil
+}
+
+// step makes as many of a running cell's moves as it can afford at once.
+func (p *placer) step(c *Cell) error {
+	leaving, err := p.leaving(c)
+	if err != nil {
+		return err
+	}
+	for _, n := range leaving {
+		to := p.best(c, n)
+		if to == nil {
+			return fmt.Errorf("no machine may take over %s of %s", n.ID, c.Name)
+		}
+		p.move(c, n, to)
+	}
+	if len(leaving) == 0 {
+		p.improveEachKind(c)
+	}
+	return nil
+}
+
+func (p *placer) improveEachKind(c *Cell) {
+	for _, kind := range []node.Kind{node.Monitor, node.Gateway, node.Executor} {
+		p.improve(c, kind)
+	}
+}
+
+// leaving returns the nodes of the machines that are gone or, if there are
+// none, those that one machine may no longer run.
+func (p *placer) leaving(c *Cell) ([]*Node, error) {
+	var lost, unwanted []*Node
+	lostMonitors, keptVariants := 0, map[string]bool{}
+	for i := range c.Nodes {
+		n := &c.Nodes[i]
+		h := p.host(n.Machine)
+		if h == nil {
+			lost, lostMonitors = append(lost, n), lostMonitors+count(n.Kind == node.Monitor)
+			continue
+		}
+		if n.Kind == node.Executor {
+			keptVariants[n.Variant] = true
+		}
+		if !h.takes(c.Name, n) && (len(unwanted) == 0 || unwanted[0].Machine == n.Machine) {
+			unwanted = append(unwanted, n)
+		}
+	}
+	if lostMonitors > 1 || len(keptVariants) < 2 {
+		return nil, fmt.Errorf("the machines that are no longer listed hold too much of %s: list them with drain = true", c.Name)
+	}
+	if len(lost) > 0 {
+		return lost, nil
+	}
+	// A machine that holds much of a cell gives it up a monitor and a variant at a time.
+	first := map[node.Kind]*Node{}
+	return slices.DeleteFunc(unwanted, func(n *Node) bool {
+		if first[n.Kind] == nil {
+			first[n.Kind] = n
+		}
+		return first[n.Kind] != n && (n.Kind != node.Executor || n.Variant != first[n.Kind].Variant)
+	}), nil
+}
+
+// improve moves the one node of a kind that gains most: in safety if any does,
+// and else in room.
+func (p *placer) improve(c *Cell, kind node.Kind) {
+	var chosen *Node
+	var destination *Host
+	var greatest []int
+	for i := range c.Nodes {
+		n := &c.Nodes[i]
+		if n.Kind != kind {
+			continue
+		}
+		from, to := p.host(n.Machine), p.best(c, n)
+		gain := append(p.risk(c, n, from), p.load(n, from))
+		for i, cost := range append(p.risk(c, n, to), p.load(n, to)*(100+worthPercent)/100) {
+			gain[i] -= cost
+		}
+		if greatest == nil {
+			greatest = make([]int, len(gain))
+		}
+		if slices.Compare(gain, greatest) > 0 {
+			chosen, destination, greatest = n, to, gain
+		}
+	}
+	if chosen != nil {
+		p.move(c, chosen, destination)
+	}
+}
+
+// worthPercent is how much busier a machine must be than another for a node to
+// move, since that costs a resync.
+const worthPercent = 50
+
+func (p *placer) move(c *Cell, n *Node, to *Host) {
+	p.moves = append(p.moves, Move{Cell: c.Name, Node: n.ID, From: n.Machine, To: to.Name})
+	n.Moves++
+	p.settle(n, to)
+}

@@ -1,0 +1,284 @@
+package cluster
+
+import (
+	"cmp"
+	"fmt"
+	"net"
+	"net/netip"
+	"slices"
+	"strconv"
+
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/wire"
+)
+
+// weights are the shares of a machine that nodes take, as Place reckons them.
+var weights = map[node.Kind]int{node.Monitor: 2, node.Gateway: 3, node.Executor: 2}
+
+// placer chooses machines and ports for a layout's nodes.
+type placer struct {
+	*Plan
+	layout *Layout
+	sites  []string
+	moves  []Move
+}
+
+// Place lays the plan out. If a layout is running, it returns the next one on
+// the way from there, and the moves that this takes: none once it has arrived.
+func (p *Plan) Place(running *Layout) (*Layout, []Move, error) {
+	pl, err := p.newPlacer()
+	if err == nil && running != nil {
+		err = pl.inherit(running)
+	}
+	for i := 0; err == nil && i < p.Cells; i++ {
+		if c := &pl.layout.Cells[i]; running != nil && i < len(running.Cells) {
+			err = pl.step(c)
+		} else {
+			err = pl.deal(c)
+		}
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	if running != nil {
+		pl.polish(pl.layout.Cells[len(running.Cells):])
+	} else {
+		pl.polish(pl.layout.Cells)
+	}
+	return pl.layout, pl.moves, pl.layout.Check()
+}
+
+// newPlacer begins a layout whose nodes have no machines.
+func (p *Plan) newPlacer() (*placer, error) {
+	layout, err := Local(p.Shape)
+	if err != nil {
+		return nil, err
+	}
+	pl := &placer{Plan: p, layout: layout}
+	layout.Machines, layout.FirstPort = nil, p.FirstPort
+	cores := 0
+	for i, h := range p.Hosts {
+		layout.Machines = append(layout.Machines, Machine{Name: h.Name, Site: h.Site, Warden: fmt.Sprint("w", i+1)})
+		if cores += h.Cores * count(!h.Drain); !slices.Contains(pl.sites, h.Site) {
+			pl.sites = append(pl.sites, h.Site)
+		}
+	}
+	for i := range layout.Cells {
+		c := &layout.Cells[i]
+		c.ExecutorMemory, c.RotateEvery, c.RatedLoad = p.ExecutorMemory, p.RotateEvery, cmp.Or(p.RatedLoad, RatedLoadPerCore*cores/p.Cells)
+		for j := range c.Nodes {
+			c.Nodes[j].Machine = ""
+		}
+	}
+	return pl, nil
+}
+
+// deal places a new cell's nodes, each where it is best given those before it.
+func (p *placer) deal(c *Cell) error {
+	for i := range c.Nodes {
+		n := &c.Nodes[i]
+		h := p.best(c, n)
+		if h == nil {
+			return fmt.Errorf("no machine may run %s of %s", n.ID, c.Name)
+		}
+		p.settle(n, h)
+	}
+	return nil
+}
+
+// polish makes at once the moves that later steps would, in cells that have yet to start.
+func (p *placer) polish(cells []Cell) {
+	moves := p.moves
+	for range maxPolishes {
+		p.moves = nil
+		for i := range cells {
+			p.improveEachKind(&cells[i])
+		}
+		if p.moves == nil {
+			break
+		}
+	}
+	p.moves = moves
+	for _, c := range cells {
+		for i := range c.Nodes {
+			c.Nodes[i].Moves = 0
+		}
+	}
+}
+
+const maxPolishes = 100
+
+// best returns the machine that suits a node most, or nil if none may run it.
+func (p *placer) best(c *Cell, n *Node) (best *Host) {
+	var least []int
+	for i := range p.Hosts {
+		if h := &p.Hosts[i]; h.takes(c.Name, n) {
+			if cost := slices.Concat(p.risk(c, n, h), p.burden(c, n, h)); best == nil || slices.Compare(cost, least) < 0 {
+				best, least = h, cost
+			}
+		}
+	}
+	return best
+}
+
+// risk is what the cell would stand to lose with n on h, the gravest first.
+// A node's twins are the others of its kind and variant.
+func (p *placer) risk(c *Cell, n *Node, h *Host) []int {
+	var twinsHere, twinsElsewhere, twinsInSite, rivalsHere int
+	for _, other := range c.Nodes {
+		twin := other.Variant == n.Variant
+		switch here := other.Machine == h.Name; {
+		case other.ID == n.ID || other.Kind != n.Kind || other.Machine == "":
+			continue
+		case twin && here:
+			twinsHere++
+		case twin:
+			twinsElsewhere++
+		case here:
+			rivalsHere++
+		}
+		if twin && p.layout.siteOf(other.Machine) == h.Site {
+			twinsInSite++
+		}
+	}
+	// All of a variant's copies on one machine are worse than two variants on
+	// one, since the judge keeps seats apart but cannot conjure a standby.
+	allHere := twinsHere > 0 && twinsElsewhere == 0
+	return []int{count(allHere), min(rivalsHere, 1), count(crowds(c, n, h)), twinsHere, twinsInSite}
+}
+
+// crowds reports whether, with n on h, its variant and two others would have
+// only two machines between them. If those three were seated, two would share.
+func crowds(c *Cell, n *Node, h *Host) bool {
+	if n.Kind != node.Executor {
+		return false
+	}
+	own, rivals := []string{h.Name}, map[string][]string{}
+	for _, other := range c.Nodes {
+		switch {
+		case other.ID == n.ID || other.Kind != n.Kind || other.Machine == "":
+		case other.Variant == n.Variant:
+			own = append(own, other.Machine)
+		default:
+			rivals[other.Variant] = append(rivals[other.Variant], other.Machine)
+		}
+	}
+	for first := range rivals {
+		for second := range rivals {
+			if first < second && distinct(own, rivals[first], rivals[second]) < wire.SeatCount {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func distinct(lists ...[]string) int {
+	all := slices.Concat(lists...)
+	slices.Sort(all)
+	return len(slices.Compact(all))
+}
+
+// burden decides among machines of equal risk.
+func (p *placer) burden(c *Cell, n *Node, h *Host) []int {
+	// Each variant walks the sites in turn from a site of its own, or else the
+	// last variant might find room in one site only.
+	turn := max(slices.Index(p.Variants, n.Variant), 0)
+	for _, other := range c.Nodes {
+		turn += count(other.Kind == n.Kind && other.Variant == n.Variant && other.Machine != "")
+	}
+	// A node that has a machine already looks only for room.
+	outOfTurn := n.Machine == "" && h.Site != p.sites[turn%len(p.sites)]
+	return []int{count(outOfTurn), p.load(n, h)}
+}
+
+// load is the weight on a thousand of a machine's cores, with n among its nodes.
+func (p *placer) load(n *Node, h *Host) int {
+	load := weights[n.Kind]
+	for _, other := range p.layout.nodesOn(h.Name) {
+		load += weights[other.Kind] * count(other != n)
+	}
+	return 1000 * load / h.Cores
+}
+
+func count(is bool) int {
+	if is {
+		return 1
+	}
+	return 0
+}
+
+// portsPerNode is one each for links, metrics and clients.
+const portsPerNode = 3
+
+// settle puts a node on a machine, at the lowest ports that are free there.
+func (p *placer) settle(n *Node, h *Host) {
+	port := p.FirstPort
+	for slices.ContainsFunc(p.layout.nodesOn(h.Name), func(other *Node) bool { return other != n && portOf(other.Links) == port }) {
+		port += portsPerNode
+	}
+	n.Machine = h.Name
+	n.listenAt(h.Address, port)
+}
+
+// maxNodesPerMachine bounds the ports that LinkPorts foresees.
+const maxNodesPerMachine = 128
+
+// LinkPorts returns the ports at which a cell's nodes listen for links, and
+// those at which they may after a move. None is one for metrics or clients.
+func (l *Layout) LinkPorts(c *Cell) (ports []uint16) {
+	for _, n := range c.Nodes {
+		ports = append(ports, uint16(portOf(n.Links)))
+	}
+	for i := 0; l.FirstPort != 0 && i < maxNodesPerMachine; i++ {
+		ports = append(ports, uint16(l.FirstPort+i*portsPerNode))
+	}
+	return ports
+}
+
+func (n *Node) listenAt(host string, port int) {
+	at := func(host string, offset int) string { return net.JoinHostPort(host, strconv.Itoa(port+offset)) }
+	if n.Links, n.Metrics = at(host, 0), at("127.0.0.1", 1); isLoopback(host) {
+		n.Metrics = at(host, 1)
+	}
+	if n.Kind == node.Gateway {
+		n.Clients = at(host, 2)
+	}
+}
+
+// Binding returns where to listen in order to be reached at an address. A
+// machine may not know the name that others call it by, so that is every
+// interface, unless the address is on loopback.
+func Binding(address string) string {
+	if host, port, err := net.SplitHostPort(address); err == nil && !isLoopback(host) {
+		return ":" + port
+	}
+	return address
+}
+
+func isLoopback(host string) bool {
+	ip, err := netip.ParseAddr(host)
+	return err == nil && ip.IsLoopback()
+}
+
+func portOf(address string) int {
+	_, text, _ := net.SplitHostPort(address)
+	port, _ := strconv.Atoi(text)
+	return port
+}
+
+func (l *Layout) nodesOn(machine string) (nodes []*Node) {
+	for _, c := range l.Cells {
+		for i := range c.Nodes {
+			if c.Nodes[i].Machine == machine {
+				nodes = append(nodes, &c.Nodes[i])
+			}
+		}
+	}
+	return nodes
+}
+
+func (l *Layout) siteOf(machine string) string {
+	m, _ := l.Machine(machine)
+	return m.Site
+}

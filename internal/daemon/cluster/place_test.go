@@ -1,0 +1,210 @@
+package cluster
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"ledgerline/internal/core/node"
+)
+
+func planOf(machines, sites, cells int) *Plan {
+	p := DefaultPlan()
+	p.Cells = cells
+	for i := range machines {
+		h := Host{Address: fmt.Sprint("host", i), Name: fmt.Sprint("host", i), Cores: 8}
+		if sites > 0 {
+			h.Site = fmt.Sprint("site", i%sites)
+		}
+		p.Hosts = append(p.Hosts, h)
+	}
+	return p
+}
+
+// arrive takes steps until no node moves, and checks that a cell can afford each.
+func arrive(t *testing.T, p *Plan, layout *Layout) (_ *Layout, steps int) {
+	t.Helper()
+	for ; steps < 100; steps++ {
+		next, moves, err := p.Place(layout)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if layout != nil && len(moves) == 0 {
+			return next, steps
+		}
+		for _, c := range next.Cells {
+			var moved []string
+			for _, n := range c.Nodes {
+				if slices.ContainsFunc(moves, func(m Move) bool { return m.Cell == c.Name && m.Node == n.ID }) {
+					moved = append(moved, string(n.Kind)+n.Variant)
+				}
+			}
+			slices.Sort(moved)
+			if count := strings.Count(strings.Join(moved, " "), "monitor"); count > 1 || len(slices.Compact(moved)) > 3 {
+				t.Fatalf("one step makes the moves %v", moves)
+			}
+		}
+		layout = next
+	}
+	t.Fatal("the nodes never stop moving")
+	return nil, 0
+}
+
+func harms(l *Layout) []string {
+	return slices.DeleteFunc(l.Warnings(), func(w string) bool { return !strings.HasPrefix(w, "without") })
+}
+
+// expectSeatsCanPart demands copies on three machines of whichever three variants
+// have the seats, since a relief moves a seat only within its variant.
+func expectSeatsCanPart(t *testing.T, l *Layout) {
+	t.Helper()
+	for _, c := range l.Cells {
+		executors := slices.DeleteFunc(slices.Clone(c.Nodes), func(n Node) bool { return n.Kind != node.Executor })
+		canPart := map[string]bool{}
+		for _, x := range executors {
+			for _, y := range executors {
+				for _, z := range executors {
+					if seated := x.Variant + " " + y.Variant + " " + z.Variant; x.Variant < y.Variant && y.Variant < z.Variant {
+						canPart[seated] = canPart[seated] || x.Machine != y.Machine && y.Machine != z.Machine && z.Machine != x.Machine
+					}
+				}
+			}
+		}
+		for seated, can := range canPart {
+			if !can {
+				t.Errorf("in %s, seats of %s must share a machine", c.Name, seated)
+			}
+		}
+	}
+}
+
+func TestNoMachineOrSiteIsNeeded(t *testing.T) {
+	for _, variants := range []int{3, 4} {
+		for _, cells := range []int{1, 2, 8} {
+			for _, sites := range []int{0, 3} {
+				for machines := 3; machines <= 18; machines++ {
+					t.Run(fmt.Sprint(variants, " variants, ", cells, " cells, ", sites, " sites, ", machines, " machines"), func(t *testing.T) {
+						growAndDrain(t, machines, func(machines int) *Plan {
+							p := planOf(machines, sites, cells)
+							p.Variants = p.Variants[:variants]
+							return p
+						})
+					})
+				}
+			}
+		}
+	}
+}
+
+func growAndDrain(t *testing.T, machines int, planFor func(machines int) *Plan) {
+	p := planFor(machines)
+	layout, steps := arrive(t, p, nil)
+	if harms := harms(layout); steps != 1 || len(harms) > 0 {
+		t.Errorf("after %d steps: %q", steps, harms)
+	}
+	if warnings := layout.Warnings(); (machines >= 9 || machines >= 2*len(p.Variants) && p.Hosts[0].Site == "") && len(warnings) > 0 {
+		t.Error(warnings)
+	}
+	expectSeatsCanPart(t, layout)
+	grown, _ := arrive(t, planFor(machines+3), layout)
+	drained := planFor(machines + 3)
+	drained.Hosts[0].Drain, drained.Hosts[1].Drain = true, true
+	last, _ := arrive(t, drained, grown)
+	if left, harms := last.nodesOn("host0"), harms(last); len(left)+len(harms) > 0 {
+		t.Errorf("after draining, %d nodes are left, and: %q", len(left), harms)
+	}
+	expectSeatsCanPart(t, last)
+}
+
+func TestThreeMachinesKeepSeatsApartInAnyPool(t *testing.T) {
+	for standbys := 3; standbys <= 9; standbys++ {
+		t.Run(fmt.Sprint(standbys, " standbys"), func(t *testing.T) {
+			p := planOf(3, 0, 1)
+			p.Standbys = standbys
+			layout, _ := arrive(t, p, nil)
+			expectSeatsCanPart(t, layout)
+		})
+	}
+}
+
+func TestSeatsCanPartAsSoonAsALostMachineIsReplaced(t *testing.T) {
+	running, _ := arrive(t, planOf(3, 0, 1), nil)
+	for lost := range 3 {
+		p := planOf(4, 0, 1)
+		p.Hosts = slices.Delete(p.Hosts, lost, lost+1)
+		next, _, err := p.Place(running)
+		if err != nil {
+			t.Fatal(err)
+		}
+		expectSeatsCanPart(t, next)
+	}
+}
+
+func TestNewMachinesGetNodes(t *testing.T) {
+	small, _ := arrive(t, planOf(1, 0, 1), nil)
+	if warnings := small.Warnings(); len(harms(small)) != 1 || !strings.Contains(warnings[0], "without machine host0, cell-0 stops") {
+		t.Errorf("one machine gives the warnings %q", warnings)
+	}
+	large, _ := arrive(t, planOf(9, 0, 1), small)
+	for _, m := range large.Machines {
+		if len(large.nodesOn(m.Name)) == 0 {
+			t.Errorf("%s is idle", m.Name)
+		}
+	}
+	if warnings := large.Warnings(); len(warnings) > 0 {
+		t.Error(warnings)
+	}
+}
+
+func TestTwoSitesGetAWarning(t *testing.T) {
+	layout, _ := arrive(t, planOf(12, 2, 1), nil)
+	if warnings := layout.Warnings(); len(warnings) != 1 || !strings.Contains(warnings[0], "site") {
+		t.Errorf("the warnings are %q", warnings)
+	}
+}
+
+func TestRolesAreKept(t *testing.T) {
+	p := planOf(8, 0, 1)
+	for i, variant := range p.Variants {
+		p.Hosts[i].Roles, p.Hosts[4+i].Roles = []string{variant}, []string{"monitor", "gateway"}
+	}
+	layout, _ := arrive(t, p, nil)
+	for _, n := range layout.Cells[0].Nodes {
+		if i := slices.Index(p.Variants, n.Variant); n.Kind == node.Executor && n.Machine != p.Hosts[i].Name || i < 0 && n.Machine < "host4" {
+			t.Errorf("%s is on %s", n.ID, n.Machine)
+		}
+	}
+}
+
+func TestHarmfulChangesAreRefused(t *testing.T) {
+	running, _ := arrive(t, planOf(3, 0, 2), nil)
+	fewerStandbys := planOf(3, 0, 2)
+	fewerStandbys.Standbys--
+	for want, p := range map[string]*Plan{"drain = true": planOf(1, 0, 2), "cannot be removed": planOf(3, 0, 1), "cannot change": fewerStandbys} {
+		if _, _, err := p.Place(running); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %q", err, want)
+		}
+	}
+}
+
+func TestMistakesInAClusterFileAreNamed(t *testing.T) {
+	const machine = "[[machines]]\nhost = '10.0.0.1'\ncores = 4\n"
+	for text, want := range map[string]string{
+		machine + "colour = 1":     "unknown field machines.colour",
+		machine + "roles = ['db']": `unknown role "db"`,
+		machine + machine:          "a host of its own",
+		"[[machines]]\nhost = 'a'": "cores",
+		machine + "[[machines]]\nhost = 'b'\ncores = 1\nsite = 'x'": "every machine names a site",
+	} {
+		path := filepath.Join(t.TempDir(), "cluster.toml")
+		if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := ReadPlan(path); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %q", err, want)
+		}
+	}
+}

@@ -1,0 +1,122 @@
+package cluster
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/BurntSushi/toml"
+
+	"ledgerline/internal/core/node"
+)
+
+// Plan is the cluster file: what an operator asks for. Place turns it into a Layout.
+type Plan struct {
+	Shape
+	ExecutorMemory Bytes `toml:"executor_memory"`
+	// RatedLoad is each cell's. If 0, it follows from the cores that the cell gets.
+	RatedLoad   int           `toml:"rated_load"`
+	RotateEvery time.Duration `toml:"rotate_every"`
+	// FirstPort is where each machine's ports begin.
+	FirstPort int    `toml:"first_port"`
+	Hosts     []Host `toml:"machines"`
+}
+
+// Host is a machine as the cluster file lists it.
+type Host struct {
+	// Address is the name or IP address by which the others reach it.
+	Address string `toml:"host"`
+	// Name follows from the address unless given. Nodes stay with the name.
+	Name  string `toml:"name"`
+	Cores int    `toml:"cores"`
+	Site  string `toml:"site"`
+	// Roles are the kinds of node, or the variants, that it may run. None means any.
+	Roles []string `toml:"roles"`
+	// Cells are the cells that it may serve. None means any.
+	Cells []string `toml:"cells"`
+	// Drain asks that its nodes move elsewhere.
+	Drain bool `toml:"drain"`
+}
+
+// RatedLoadPerCore is in operations a second.
+const RatedLoadPerCore = 4000
+
+// DefaultPlan has every setting that a cluster file, or the flags of "up", may leave out.
+func DefaultPlan() *Plan {
+	return &Plan{
+		Shape:          Shape{Cells: 1, Gateways: 3, Standbys: 6, Variants: []string{"pebble", "bolt", "sqlite", "badger"}},
+		ExecutorMemory: 2 << 30, RotateEvery: 24 * time.Hour, FirstPort: 7000,
+	}
+}
+
+// ReadPlan reads and checks a cluster file.
+func ReadPlan(path string) (*Plan, error) {
+	p := DefaultPlan()
+	fields, err := toml.DecodeFile(path, p)
+	switch {
+	case err != nil:
+	case len(fields.Undecoded()) > 0:
+		err = fmt.Errorf("unknown field %s", fields.Undecoded()[0])
+	default:
+		err = p.complete()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("reading the cluster file %s: %w", path, err)
+	}
+	return p, nil
+}
+
+// complete names the machines, and checks what Layout.Check cannot.
+func (p *Plan) complete() error {
+	if len(p.Variants) == 0 || len(p.Hosts) == 0 {
+		return errors.New("a cluster needs variants and machines")
+	}
+	if p.FirstPort < 1 || p.FirstPort > lastPort {
+		return fmt.Errorf("first_port must be from 1 to %d", lastPort)
+	}
+	addresses := map[string]bool{}
+	for i := range p.Hosts {
+		h := &p.Hosts[i]
+		h.Name = cmp.Or(h.Name, nameFor(h.Address))
+		if err := p.checkHost(h, addresses); err != nil {
+			return fmt.Errorf("machine %d (%s): %w", i+1, h.Address, err)
+		}
+		addresses[h.Address] = true
+	}
+	return nil
+}
+
+func (p *Plan) checkHost(h *Host, addresses map[string]bool) error {
+	switch {
+	case h.Address == "" || addresses[h.Address]:
+		return errors.New("it needs a host of its own")
+	case h.Cores < 1:
+		return errors.New("it needs a number of cores")
+	case (h.Site == "") != (p.Hosts[0].Site == ""):
+		return errors.New("either every machine names a site, or none does")
+	}
+	known := append([]string{string(node.Monitor), string(node.Gateway), string(node.Executor)}, p.Variants...)
+	for _, role := range h.Roles {
+		if !slices.Contains(known, role) {
+			return fmt.Errorf("unknown role %q: the roles are %s", role, strings.Join(known, ", "))
+		}
+	}
+	return nil
+}
+
+func nameFor(address string) string {
+	name := strings.NewReplacer(".", "-", ":", "-").Replace(strings.ToLower(address))
+	if !plainName.MatchString(name) {
+		name = "host-" + name
+	}
+	return name
+}
+
+// takes reports whether the machine may run a node.
+func (h *Host) takes(cell string, n *Node) bool {
+	return !h.Drain && (len(h.Cells) == 0 || slices.Contains(h.Cells, cell)) &&
+		(len(h.Roles) == 0 || slices.Contains(h.Roles, string(n.Kind)) || slices.Contains(h.Roles, n.Variant))
+}

@@ -1,0 +1,76 @@
+package cluster
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"ledgerline/internal/core/node"
+)
+
+// Warnings says which single losses, of a machine or of a site, would cost a
+// cell more than one monitor and one seat.
+func (l *Layout) Warnings() (warnings []string) {
+	for i := range l.Cells {
+		c := &l.Cells[i]
+		warnings = append(warnings, c.warnings("machine", func(n Node) string { return n.Machine })...)
+		warnings = append(warnings, c.sharedMachines()...)
+		if l.Machines[0].Site != "" {
+			warnings = append(warnings, c.warnings("site", func(n Node) string { return l.siteOf(n.Machine) })...)
+		}
+	}
+	return warnings
+}
+
+// warnings considers the loss of each place, be it a machine or a site.
+func (c *Cell) warnings(noun string, placeOf func(Node) string) (warnings []string) {
+	places := map[string]bool{}
+	for _, n := range c.Nodes {
+		places[placeOf(n)] = true
+	}
+	for _, place := range slices.Sorted(maps.Keys(places)) {
+		left, variants := map[node.Kind]int{}, map[string]bool{}
+		for _, n := range c.Nodes {
+			if placeOf(n) != place {
+				if left[n.Kind]++; n.Kind == node.Executor {
+					variants[n.Variant] = true
+				}
+			}
+		}
+		var harm string
+		switch {
+		case left[node.Monitor] < 2:
+			harm = "stops: it holds a majority of the monitors"
+		case left[node.Gateway] == 0:
+			harm = "stops: it holds every gateway"
+		case len(variants) < 2:
+			harm = "stops: fewer than two variants have a copy elsewhere"
+		case len(variants) < 3:
+			harm = "votes only two ways: it holds every copy of a variant"
+		default:
+			continue
+		}
+		warnings = append(warnings, fmt.Sprintf("without %s %s, %s %s", noun, place, c.Name, harm))
+	}
+	return warnings
+}
+
+// sharedMachines warns of machines that could come to hold two seats.
+func (c *Cell) sharedMachines() []string {
+	variantOn, shared := map[string]string{}, map[string]bool{}
+	for _, n := range c.Nodes {
+		if n.Kind != node.Executor {
+			continue
+		}
+		if other, ok := variantOn[n.Machine]; ok && other != n.Variant {
+			shared[n.Machine] = true
+		}
+		variantOn[n.Machine] = n.Variant
+	}
+	if len(shared) == 0 {
+		return nil
+	}
+	return []string{fmt.Sprintf("after an ejection, two seats of %s may share a machine for a while (%s): giving each variant two machines of its own would prevent it",
+		c.Name, strings.Join(slices.Sorted(maps.Keys(shared)), ", "))}
+}

@@ -1,0 +1,92 @@
+package gateway
+
+import (
+	"errors"
+	"sync"
+	"unsafe"
+
+	"ledgerline/internal/core/voter"
+	"ledgerline/meta"
+)
+
+// batch is the admitted requests of one frame, until the last is answered. The
+// voter knows them by their index, since a client's tags need not be distinct.
+type batch struct {
+	pipeline *pipeline
+	calls    []byte
+	requests []batched
+	answered int
+}
+
+type batched struct {
+	tag        uint64
+	op         meta.Op
+	start, end int // in calls
+}
+
+var spareBatches = sync.Pool{New: func() any { return new(batch) }}
+
+// maxSpareBytes keeps one large frame from making every later one hold its memory.
+const maxSpareBytes = 32 << 10
+
+// add checks and admits a request, or says why not.
+func (b *batch) add(tag uint64, request []byte) meta.Code {
+	if len(request) > meta.MaxRequestBytes {
+		return meta.Invalid
+	}
+	who, start := b.pipeline.who, len(b.calls)
+	calls := append(append(b.calls, who.encoded...), request...)
+	op, err := check(calls[start:])
+	if err != nil {
+		code := meta.Invalid
+		errors.As(err, &code)
+		return code
+	}
+	if !who.account.admit(op, len(calls)-start) {
+		b.pipeline.gateway.overQuota.Add(1)
+		return meta.Overloaded
+	}
+	b.calls = calls
+	b.requests = append(b.requests, batched{tag, op, start, len(calls)})
+	return meta.OK
+}
+
+// check decodes a call exactly as every executor will, and returns its operation.
+func check(call []byte) (meta.Op, error) {
+	var decoded meta.Call // it shares the call's memory, but does not outlive this function
+	err := decoded.Decode(unsafe.String(unsafe.SliceData(call), len(call)))
+	return decoded.Op, err
+}
+
+func (b *batch) submit() {
+	// The last Submit may be answered at once, and so recycle the batch.
+	g, who, calls := b.pipeline.gateway, b.pipeline.who, b.calls
+	if cap(calls) > maxSpareBytes {
+		b.calls = nil
+	}
+	for i, r := range b.requests {
+		g.submit(who, voter.Request{Op: r.op, Call: calls[r.start:r.end], To: b, Tag: uint64(i)})
+	}
+}
+
+// Deliver implements voter.Recipient.
+func (b *batch) Deliver(index uint64, reply []byte) {
+	p, r := b.pipeline, b.requests[index]
+	instead := meta.OutcomeUnknown
+	if r.op.IsRead() {
+		instead = meta.Overloaded
+	}
+	p.outbox.put(r.tag, reply, instead)
+	p.stir()
+	p.who.account.settle(1, r.end-r.start)
+	if b.answered++; b.answered == len(b.requests) {
+		b.recycle()
+	}
+}
+
+func (b *batch) recycle() {
+	if cap(b.calls) <= maxSpareBytes {
+		*b = batch{calls: b.calls[:0], requests: b.requests[:0]}
+		spareBatches.Put(b)
+	}
+}

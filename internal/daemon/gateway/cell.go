@@ -1,0 +1,70 @@
+package gateway
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/protobuf/types/known/emptypb"
+
+	"ledgerline/api"
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/wire"
+	"ledgerline/internal/daemon/pki"
+	"ledgerline/meta"
+)
+
+// cellService implements api.CellServer.
+type cellService struct {
+	api.UnsafeCellServer
+	*gateway
+}
+
+func (s cellService) Eject(ctx context.Context, in *api.ExecutorRequest) (*emptypb.Empty, error) {
+	return s.order(ctx, &wire.Command{Kind: wire.Command_EJECT, Executor: in.Executor})
+}
+
+func (s cellService) Rebuild(ctx context.Context, in *api.ExecutorRequest) (*emptypb.Empty, error) {
+	return s.order(ctx, &wire.Command{Kind: wire.Command_REBUILD, Executor: in.Executor})
+}
+
+func (s cellService) Trust(ctx context.Context, in *api.ExecutorRequest) (*emptypb.Empty, error) {
+	return s.order(ctx, &wire.Command{Kind: wire.Command_TRUST, Executor: in.Executor})
+}
+
+func (s cellService) Rotate(ctx context.Context, in *api.ExecutorRequest) (*emptypb.Empty, error) {
+	return s.order(ctx, &wire.Command{Kind: wire.Command_ROTATE, Executor: in.Executor})
+}
+
+func (s cellService) ClearQuarantine(ctx context.Context, _ *emptypb.Empty) (*emptypb.Empty, error) {
+	return s.order(ctx, &wire.Command{Kind: wire.Command_CLEAR_QUARANTINE})
+}
+
+// Revoke returns only once the revocation is committed, which this gateway learns as the others do.
+func (s cellService) Revoke(ctx context.Context, in *api.RevokeRequest) (*emptypb.Empty, error) {
+	serial, err := pki.ParseSerial(in.Serial)
+	if err != nil {
+		return nil, api.StatusError(err)
+	}
+	if _, err := s.order(ctx, &wire.Command{Kind: wire.Command_REVOKE, Serial: serial}); err != nil {
+		return nil, err
+	}
+	for !s.guests.isRevoked(serial) {
+		select {
+		case <-time.After(node.Tick):
+		case <-ctx.Done():
+			return nil, api.StatusError(meta.OutcomeUnknown)
+		}
+	}
+	return new(emptypb.Empty), nil
+}
+
+func (s cellService) order(ctx context.Context, command *wire.Command) (*emptypb.Empty, error) {
+	if err := needAdmin(ctx, "steer the cell"); err != nil {
+		return nil, err
+	}
+	outcome, err := await(ctx, s.gateway, func(answer func(error)) { s.Command(command, answer) })
+	if outcome != nil {
+		err = api.StatusError(outcome)
+	}
+	return new(emptypb.Empty), err
+}

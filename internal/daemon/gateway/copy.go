@@ -1,0 +1,208 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"ledgerline/api"
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/wire"
+	"ledgerline/meta"
+)
+
+const (
+	copyRangeBytes = 2 << 20
+	// copyLead is how many checkpoints ahead a range is named, for its sources to hear
+	// in time; and how many behind changes are asked for, for the standbys to have them.
+	copyLead = 2
+	// copyLag is how far behind a store may be and still serve ranges.
+	copyLag = 8
+	// copyTime bounds one call, so that its caller can try again while checkpoints are kept.
+	copyTime = 3 * time.Second
+	// maxInquiries bounds the pieces under way at one gateway, for all administrators.
+	maxInquiries = 32
+)
+
+// copier fetches the pieces of a backup from the executors. It belongs to the
+// actor, which only passes messages: the callers' goroutines compare them.
+type copier struct {
+	send      func(to string, m *wire.Message)
+	inquiries []*inquiry
+}
+
+// inquiry is one question, put to one executor each of several variants.
+type inquiry struct {
+	// questions are by executor, and each is deleted once it is answered.
+	questions map[string]*wire.Message
+	// answers has room for all.
+	answers chan testimony
+}
+
+type testimony struct {
+	variant string
+	*wire.Message
+}
+
+func (c *copier) hear(from *node.Peer, m *wire.Message) {
+	for _, q := range c.inquiries {
+		if answers(m, q.questions[from.ID]) {
+			delete(q.questions, from.ID)
+			q.answers <- testimony{from.Variant, m}
+		}
+	}
+}
+
+func answers(m, question *wire.Message) bool {
+	if asked, part := question.GetCheckpointRequest(), m.GetCheckpointPart(); asked != nil && part != nil {
+		return part.Number == asked.Number && part.Offset == asked.Offset
+	}
+	asked, echo := question.GetRangeRequest(), m.GetRange().GetRequest()
+	return asked != nil && echo != nil && echo.Checkpoint == asked.Checkpoint && echo.DigestOnly == asked.DigestOnly &&
+		echo.LimitBytes == asked.LimitBytes && bytes.Equal(echo.Start, asked.Start) && bytes.Equal(echo.End, asked.End)
+}
+
+// claim returns the digest that an executor vouches for, or nil if it could not
+// answer, and whether it also sent the bytes that have that digest.
+func (t testimony) claim() (digest []byte, backed bool) {
+	if part := t.GetCheckpointPart(); part.GetStatement() != nil {
+		sum := wire.Hash(part.Data, wire.Number(part.Size))
+		return sum[:], true
+	}
+	if r := t.GetRange(); r.GetStatement() != nil {
+		return r.Statement.Digests, bytes.Equal(r.Statement.Digests, r.Digest())
+	}
+	return nil, false
+}
+
+// verdict waits for an answer that two variants vouch for.
+func (q *inquiry) verdict(ctx context.Context, asked int) (*wire.Message, error) {
+	vouching, backing := map[string][]string{}, map[string]*wire.Message{}
+	for ; asked > 0 && ctx.Err() == nil; asked-- {
+		select {
+		case <-ctx.Done():
+		case t := <-q.answers:
+			digest, backed := t.claim()
+			key := string(digest)
+			if backed {
+				backing[key] = t.Message
+			}
+			if !slices.Contains(vouching[key], t.variant) {
+				vouching[key] = append(vouching[key], t.variant)
+			}
+			if len(vouching[key]) >= 2 && backing[key] != nil {
+				return backing[key], nil
+			}
+		}
+	}
+	return nil, fmt.Errorf("%w: no two variants served the same records", meta.Overloaded)
+}
+
+func (s cellService) inquire(ctx context.Context, questions map[string]*wire.Message) (*wire.Message, error) {
+	asked := len(questions)
+	if asked < 2 {
+		return nil, fmt.Errorf("%w: fewer than two variants can serve the records", meta.NoMajority)
+	}
+	q := &inquiry{questions: questions, answers: make(chan testimony, asked)}
+	defer s.post(func() { s.inquiries = slices.DeleteFunc(s.inquiries, func(other *inquiry) bool { return other == q }) })
+	opened, _ := await(ctx, s.gateway, func(answer func(bool)) {
+		room := len(s.inquiries) < maxInquiries
+		if room {
+			s.inquiries = append(s.inquiries, q)
+			for executor, question := range questions {
+				s.send(executor, question)
+			}
+		}
+		answer(room)
+	})
+	if !opened {
+		return nil, fmt.Errorf("%w: too many copies are under way", meta.Overloaded)
+	}
+	return q.verdict(ctx, asked)
+}
+
+// viewAt waits for a fresh view in which a checkpoint is certified.
+func (s cellService) viewAt(ctx context.Context, checkpoint uint64) (*wire.View, error) {
+	for ; ctx.Err() == nil; time.Sleep(10 * node.Tick) {
+		heard, _ := await(ctx, s.gateway, func(answer func(picture)) {
+			view, _, fresh := s.View()
+			answer(picture{view: view, fresh: fresh})
+		})
+		if !heard.fresh {
+			break
+		}
+		if heard.view.Certified >= checkpoint {
+			return heard.view, nil
+		}
+	}
+	return nil, fmt.Errorf("%w: gateway %s hears of no new checkpoints", meta.NoMajority, s.id)
+}
+
+// sources draws one fit executor of each variant. Standbys come first, so that a copy takes nothing from the seats.
+func sources(view *wire.View, fit func(*wire.Status) bool) (executors []string) {
+	members, variants := slices.Clone(view.Members), map[string]bool{}
+	rand.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
+	for _, role := range []wire.Member_Role{wire.Member_STANDBY, wire.Member_ACTIVE} {
+		for _, m := range members {
+			if m.Role == role && !variants[m.Variant] && m.Status.GetPhase() == wire.Status_WHOLE && fit(m.Status) {
+				executors, variants[m.Variant] = append(executors, m.Id), true
+			}
+		}
+	}
+	return executors
+}
+
+func (s cellService) CopyRange(ctx context.Context, in *api.CopyRangeRequest) (*api.CopyRangeReply, error) {
+	if err := needAdmin(ctx, "copy the cell"); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, copyTime)
+	defer cancel()
+	view, err := s.viewAt(ctx, 0)
+	if err != nil {
+		return nil, api.StatusError(err)
+	}
+	checkpoint, questions := view.Certified+copyLead, map[string]*wire.Message{}
+	for i, executor := range sources(view, func(status *wire.Status) bool { return status.Applied+copyLag >= view.Certified }) {
+		if i < 2 || in.EveryVariant {
+			questions[executor] = &wire.Message{Body: &wire.Message_RangeRequest{RangeRequest: &wire.RangeRequest{
+				Checkpoint: checkpoint, Start: in.Start, End: in.End, LimitBytes: copyRangeBytes, DigestOnly: i > 0 && !in.EveryVariant,
+			}}}
+		}
+	}
+	answer, err := s.inquire(ctx, questions)
+	if err != nil {
+		return nil, api.StatusError(err)
+	}
+	return &api.CopyRangeReply{Checkpoint: checkpoint, Records: answer.GetRange().GetRecords(), Next: answer.GetRange().GetNext()}, nil
+}
+
+// CopyChanges always asks every variant: a copy that waited for a silent one would fall behind.
+func (s cellService) CopyChanges(ctx context.Context, in *api.CopyChangesRequest) (*api.CopyChangesReply, error) {
+	if err := needAdmin(ctx, "copy the cell"); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, copyTime)
+	defer cancel()
+	view, err := s.viewAt(ctx, in.Checkpoint+copyLead)
+	if err != nil {
+		return nil, api.StatusError(err)
+	}
+	questions := map[string]*wire.Message{}
+	for _, executor := range sources(view, func(status *wire.Status) bool {
+		return status.KeptAfter < in.Checkpoint && in.Checkpoint <= status.Applied
+	}) {
+		questions[executor] = &wire.Message{Body: &wire.Message_CheckpointRequest{CheckpointRequest: &wire.CheckpointRequest{Number: in.Checkpoint, Offset: in.Offset}}}
+	}
+	if len(questions) < 2 && in.Checkpoint <= view.Forgotten {
+		return nil, api.StatusError(fmt.Errorf("%w: checkpoint %d is no longer kept", meta.CursorExpired, in.Checkpoint))
+	}
+	answer, err := s.inquire(ctx, questions)
+	if err != nil {
+		return nil, api.StatusError(err)
+	}
+	return &api.CopyChangesReply{Piece: answer.GetCheckpointPart().GetData(), Size: answer.GetCheckpointPart().GetSize()}, nil
+}

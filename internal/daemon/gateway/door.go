@@ -1,0 +1,122 @@
+package gateway
+
+import (
+	"fmt"
+	"net"
+	"runtime"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+	"google.golang.org/grpc/credentials"
+
+	"ledgerline/api"
+	"ledgerline/internal/daemon/pki"
+	"ledgerline/meta"
+)
+
+// A handshake costs about a millisecond. When another gateway dies and its clients
+// arrive all at once, these leave half of each core to those who are here already.
+const (
+	handshakesPerCoreSecond = 500
+	handshakeBurst          = 256
+)
+
+// pacedListener leaves connections in the kernel's queue until there is time for them.
+type pacedListener struct {
+	net.Listener
+	turns *rate.Limiter
+}
+
+func pace(listener net.Listener) net.Listener {
+	return pacedListener{listener, rate.NewLimiter(rate.Limit(handshakesPerCoreSecond*runtime.GOMAXPROCS(0)), handshakeBurst)}
+}
+
+func (l pacedListener) Accept() (net.Conn, error) {
+	time.Sleep(l.turns.Reserve().Delay())
+	return l.Listener.Accept()
+}
+
+// door shakes hands with clients, and keeps their accounts.
+type door struct {
+	credentials.TransportCredentials
+	guests *guests
+	// serveBare takes the connections that did not ask for gRPC.
+	serveBare func(net.Conn, *socket, *identity)
+
+	mu       sync.Mutex
+	accounts map[string]*account
+}
+
+// ServerHandshake implements credentials.TransportCredentials.
+func (d *door) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	under, err := newSocket(raw)
+	if err != nil {
+		return nil, nil, err
+	}
+	conn, info, err := d.TransportCredentials.ServerHandshake(under)
+	if err != nil {
+		return nil, nil, err
+	}
+	secured := info.(credentials.TLSInfo)
+	caller, err := pki.CallerOf(secured.State.PeerCertificates[0])
+	if err != nil {
+		return nil, nil, err
+	}
+	a := d.enter(caller)
+	if a == nil {
+		return nil, nil, fmt.Errorf("%s has too many connections", caller.Name)
+	}
+	who := newIdentity(caller, secured, a)
+	if err := d.guests.admit(who, under); err != nil {
+		d.leave(a)
+		return nil, nil, err
+	}
+	conn = &countedConn{conn, sync.OnceFunc(func() { d.leave(a); d.guests.forget(who) })}
+	if secured.State.NegotiatedProtocol == api.BareProtocol {
+		d.serveBare(conn, under, who)
+		return nil, nil, credentials.ErrConnDispatched
+	}
+	return conn, who, nil
+}
+
+func (d *door) enter(caller meta.Caller) *account {
+	name, allowed := "user "+caller.Name, userQuota
+	if caller.Admin {
+		name, allowed = "administrator "+caller.Name, adminQuota
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	a := d.accounts[name]
+	if a == nil {
+		if a = newAccount(name, allowed); !caller.Admin {
+			a.effort = newUserEffort()
+		}
+		d.accounts[name] = a
+	}
+	if a.connections >= a.quota.connections {
+		return nil
+	}
+	a.connections++
+	return a
+}
+
+// leave keeps an account that still has calls, or hanging up would clear a
+// caller's debts. At worst there is one account for each certificate issued.
+func (d *door) leave(a *account) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if a.connections--; a.connections == 0 && a.calls.Load() == 0 {
+		delete(d.accounts, a.name)
+	}
+}
+
+type countedConn struct {
+	net.Conn
+	leave func()
+}
+
+func (c *countedConn) Close() error {
+	c.leave()
+	return c.Conn.Close()
+}

@@ -1,0 +1,20 @@
+package gateway
+
+import "ledgerline/internal/core/node"
+
+// CheckSilences does what the lanes do every probeTime.
+func CheckSilences(actor node.Actor) {
+	for _, l := range actor.(*gateway).lanes.all {
+		l.checkSilences()
+	}
+}
+
+// Silences returns how many such checks each bare connection has been silent for.
+func Silences(actor node.Actor) (counts []int64) {
+	for _, l := range actor.(*gateway).lanes.all {
+		for _, b := range l.everyone() {
+			counts = append(counts, b.silences.Load())
+		}
+	}
+	return counts
+}

@@ -1,0 +1,195 @@
+// Package gateway serves the public API around a voter. It learns who a client
+// is from its certificate, checks every request, and bounds what each caller
+// can make it hold.
+//
+// Other goroutines than the actor's decode, check and encode: gRPC's, and the
+// lanes that serve bare pipelines. The actor only submits checked calls and
+// copies replies into outboxes, once a frame and once a burst.
+//
+// A connection comes in at door.go. Its requests are frames (pipeline.go) or typed
+// calls (unary.go), and both reach the voter through gateway.submit.
+package gateway
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/health"
+	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/reflection"
+	"google.golang.org/grpc/status"
+
+	"ledgerline/api"
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/voter"
+	"ledgerline/internal/core/wire"
+	"ledgerline/meta"
+)
+
+const (
+	// The windows are fixed, because gRPC's own estimate costs a ping for each
+	// burst and lets a client grow them to 16 MiB.
+	streamWindowBytes     = 512 << 10
+	connectionWindowBytes = 2 << 20
+	// maxMessageBytes leaves room for the envelope of a full frame.
+	maxMessageBytes = api.MaxFrameBytes + 16
+	maxHeaderBytes  = 8 << 10
+	handshakeTime   = 10 * time.Second
+	// quietTime is how long a connection may be silent before it is probed, and
+	// probeTime how long it then has to answer.
+	quietTime = time.Minute
+	probeTime = 20 * time.Second
+
+	// cutOffTicks without a view is longer than an election takes.
+	cutOffTicks = node.Second
+)
+
+// gateway is the actor. Other goroutines use only post, cutOff, overQuota, guests, lanes and the constant id and cells.
+type gateway struct {
+	*voter.Voter
+	id     string
+	cells  []string
+	post   func(func())
+	health *health.Server
+	cutOff atomic.Bool
+	guests *guests
+	lanes  *lanes
+	// overQuota and turnedAway count the requests that never reached the voter.
+	overQuota  atomic.Uint64
+	turnedAway uint64
+
+	ticks          node.Ticks
+	ticksSinceView node.Ticks
+	serving        bool
+	// stirred are the pipelines that have been given something since the last flush.
+	stirred []*pipeline
+	window  window
+	// eased are the windows in which a place has come free since then.
+	eased []*window
+	copier
+}
+
+// New returns a gateway's actor, and serves clients until the listener is closed.
+// post must run a function as one of the actor's events, and config must verify
+// the clients' certificates. cells are the values of api.CellsHeader.
+func New(env node.Env, post func(func()), listener net.Listener, config *tls.Config, cells []string) (node.Actor, error) {
+	if config.ClientAuth != tls.RequireAndVerifyClientCert && config.VerifyConnection == nil {
+		return nil, errors.New("the gateway's TLS configuration does not verify clients")
+	}
+	lanes, err := openLanes()
+	if err != nil {
+		return nil, err
+	}
+	g := &gateway{Voter: voter.New(env), id: env.Self().ID, cells: cells, post: post, health: health.NewServer(), guests: newGuests(), lanes: lanes}
+	g.copier, g.window.places = copier{send: env.Send}, gatewayBulky
+	g.showHealth()
+	config = g.guests.guard(config)
+	config.NextProtos, config.DynamicRecordSizingDisabled = []string{api.BareProtocol}, true // gRPC adds its own
+	server := grpc.NewServer(
+		grpc.Creds(&door{TransportCredentials: credentials.NewTLS(config), guests: g.guests, serveBare: g.serveBare, accounts: map[string]*account{}}),
+		grpc.InTapHandle(admitStream), grpc.ForceServerCodecV2(api.Codec),
+		grpc.StaticStreamWindowSize(streamWindowBytes), grpc.StaticConnWindowSize(connectionWindowBytes),
+		grpc.ReadBufferSize(0), // TLS has a buffer already
+		grpc.MaxRecvMsgSize(maxMessageBytes), grpc.MaxHeaderListSize(maxHeaderBytes),
+		grpc.ConnectionTimeout(handshakeTime), grpc.KeepaliveParams(keepalive.ServerParameters{Time: quietTime, Timeout: probeTime}),
+	)
+	api.RegisterMetadataServer(server, metadataService{gateway: g})
+	api.RegisterCellServer(server, cellService{gateway: g})
+	grpc_health_v1.RegisterHealthServer(server, g.health)
+	reflection.Register(server)
+	go func() {
+		err := server.Serve(pace(listener))
+		server.Stop()
+		g.lanes.close()
+		if !errors.Is(err, net.ErrClosed) {
+			post(func() { env.Fail(fmt.Errorf("serving clients: %w", err)) })
+		}
+	}()
+	return g, nil
+}
+
+// Receive implements node.Actor.
+func (g *gateway) Receive(from *node.Peer, m *wire.Message) {
+	g.Voter.Receive(from, m)
+	g.copier.hear(from, m)
+	if view, _, _ := g.View(); view != nil && view == m.GetView() {
+		g.ticksSinceView = 0
+		g.guests.expire(time.Unix(0, view.WallTime))
+	}
+	g.guests.revoke(m.GetHistory().GetRevoked())
+}
+
+func (g *gateway) submit(who *identity, r voter.Request) {
+	if r.Op.IsBulky() {
+		g.submitBulky(who, r)
+	} else {
+		g.submitNow(who, r)
+	}
+}
+
+// submitNow refuses a request until the gateway knows who is barred. The voter
+// would hold it, and send it on at the very moment that the gateway found out.
+func (g *gateway) submitNow(who *identity, r voter.Request) {
+	if view, history, _ := g.View(); view == nil || history == nil || who.barred.Load() {
+		g.turnedAway++
+		r.To.Deliver(r.Tag, meta.NoMajority.Reply())
+		return
+	}
+	g.Submit(r)
+}
+
+// Tick implements node.Actor.
+func (g *gateway) Tick() {
+	g.Voter.Tick()
+	g.ticks++
+	g.ticksSinceView++
+	g.cutOff.Store(g.ticksSinceView > cutOffTicks)
+	view, _, fresh := g.View()
+	if serving := fresh && view.Voting >= 2; serving != g.serving {
+		g.serving = serving
+		g.showHealth()
+	}
+}
+
+func (g *gateway) showHealth() {
+	state := grpc_health_v1.HealthCheckResponse_NOT_SERVING
+	if g.serving {
+		state = grpc_health_v1.HealthCheckResponse_SERVING
+	}
+	g.health.SetServingStatus("", state)
+	g.health.SetServingStatus(api.Metadata_ServiceDesc.ServiceName, state)
+}
+
+// Flush implements node.Actor. Waking each pipeline only now puts all the
+// replies of a burst in one frame.
+func (g *gateway) Flush() {
+	g.admitWaiting()
+	g.Voter.Flush()
+	for _, p := range g.stirred {
+		p.stirred = false
+		p.outbox.wake()
+	}
+	clear(g.stirred)
+	g.stirred = g.stirred[:0]
+}
+
+// await runs event in the actor, and waits for the one answer that it or a later event gives.
+func await[T any](ctx context.Context, g *gateway, event func(answer func(T))) (T, error) {
+	answers := make(chan T, 1)
+	g.post(func() { event(func(answer T) { answers <- answer }) })
+	select {
+	case answer := <-answers:
+		return answer, nil
+	case <-ctx.Done():
+		var none T
+		return none, status.FromContextError(ctx.Err()).Err()
+	}
+}

@@ -1,0 +1,249 @@
+// Package gatewaytest runs real gateways, on real sockets, in front of a pretend
+// cell: one reference model that answers for the monitor and all three seats.
+// It lets the gateway, the client and the commands be tested in one process,
+// with each bundle's fate in the test's hands.
+package gatewaytest
+
+import (
+	"crypto/rand"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"ledgerline/internal/core/wire"
+	"ledgerline/internal/daemon/pki"
+	"ledgerline/internal/variant"
+	"ledgerline/internal/variant/model"
+	"ledgerline/meta"
+)
+
+// Name is the cell's name.
+const Name = "cell-0"
+
+// The callers of most tests.
+var (
+	Admin = meta.Caller{Name: "root", Admin: true}
+	User  = meta.Caller{Name: "ada", User: meta.User{UID: 1000, GID: 1000}}
+)
+
+// Fate is what becomes of a bundle.
+type Fate int
+
+// The fates of a bundle.
+const (
+	Answered   Fate = iota
+	Overloaded      // refused
+	NoMajority      // refused
+	Unanswered      // executed, and its replies lost
+	Doubted         // executed, and its replies lost in an election
+)
+
+// Cell is the pretend cell. Its test stops it.
+type Cell struct {
+	Gateways []*Gateway
+	t        testing.TB
+	name     string
+	// directory is what its gateways say of the cluster.
+	directory []string
+	authority *pki.Authority
+	began     time.Time
+
+	mu       sync.Mutex
+	machine  variant.Machine
+	round    uint64
+	term     uint64
+	fate     func(gateway int, calls []meta.Call) Fate
+	commands []*wire.Command
+}
+
+// Start starts a cell with so many gateways.
+func Start(t testing.TB, gateways int) *Cell {
+	return start(t, Name, Must(pki.NewAuthority()), gateways)
+}
+
+// Grow adds cells to a cell's cluster, and restarts every gateway to announce them.
+func (c *Cell) Grow(more int) []*Cell {
+	cells := []*Cell{c}
+	for i := range more {
+		cells = append(cells, start(c.t, fmt.Sprint("cell-", i+1), c.authority, 1))
+	}
+	var directory []string
+	for _, cell := range cells {
+		directory = append(directory, cell.name+" "+cell.Gateways[0].Address)
+	}
+	for _, cell := range cells {
+		cell.directory = directory
+		for _, g := range cell.Gateways {
+			g.Kill()
+			g.Start()
+		}
+	}
+	return cells
+}
+
+func start(t testing.TB, name string, authority *pki.Authority, gateways int) *Cell {
+	c := &Cell{t: t, name: name, authority: authority, began: time.Now(), machine: Must(model.New().Start(0, 0))}
+	for index := range gateways {
+		g := &Gateway{cell: c, index: index, Address: "127.0.0.1:0"}
+		g.Start()
+		t.Cleanup(g.Kill)
+		c.Gateways = append(c.Gateways, g)
+	}
+	return c
+}
+
+// Must panics on an error in setting a test up.
+func Must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// Eventually waits until a condition holds, for far longer than it should need.
+func Eventually(t testing.TB, what string, holds func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(90 * time.Second); !holds(); time.Sleep(2 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("gave up waiting until", what)
+		}
+	}
+}
+
+// Credentials issues a client's certificate.
+func (c *Cell) Credentials(caller meta.Caller) *pki.Credentials {
+	return Must(c.authority.IssueClient(caller))
+}
+
+// Config writes a client.toml for a caller, and returns its path.
+func (c *Cell) Config(caller meta.Caller) string {
+	dir := c.t.TempDir()
+	in := func(name string) string { return filepath.Join(dir, name) }
+	var addresses []string
+	for _, g := range c.Gateways {
+		addresses = append(addresses, `"`+g.Address+`"`)
+	}
+	text := fmt.Sprintf("authority = 'a'\ncertificate = 'c'\nkey = 'k'\n[[cells]]\nname = %q\ngateways = [%s]\n", Name, strings.Join(addresses, ","))
+	for _, line := range c.directory[min(1, len(c.directory)):] {
+		name, address, _ := strings.Cut(line, " ")
+		text += fmt.Sprintf("[[cells]]\nname = %q\ngateways = [%q]\n", name, address)
+	}
+	if err := c.Credentials(caller).WriteApart(in("a"), in("c"), in("k")); err != nil {
+		c.t.Fatal(err)
+	}
+	if err := os.WriteFile(in("client.toml"), []byte(text), 0o600); err != nil {
+		c.t.Fatal(err)
+	}
+	return in("client.toml")
+}
+
+// Decide sets who decides each bundle's fate, one bundle at a time. With nil, all are answered.
+func (c *Cell) Decide(fate func(gateway int, calls []meta.Call) Fate) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.fate = fate
+}
+
+// Commands returns the orders that have been accepted: those about e1, or about nobody.
+func (c *Cell) Commands() []*wire.Command {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.Clone(c.commands)
+}
+
+func (c *Cell) obey(command *wire.Command) *wire.Outcome {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if command.Executor != "" && command.Executor != "e1" {
+		return &wire.Outcome{Id: command.Id, Error: "there is no executor " + command.Executor}
+	}
+	c.commands = append(c.commands, command)
+	return &wire.Outcome{Id: command.Id}
+}
+
+func (c *Cell) execute(gateway int, bundle *wire.Bundle) (Fate, *wire.Reply) {
+	calls := make([]meta.Call, 0, bundle.Count)
+	for item := range wire.Items(bundle.Calls) {
+		calls = append(calls, meta.Call{})
+		if err := calls[len(calls)-1].Decode(string(item)); err != nil {
+			c.t.Errorf("a gateway submitted %q: %v", item, err)
+			return NoMajority, nil
+		}
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	fate := Answered
+	if c.fate != nil {
+		fate = c.fate(gateway, calls)
+	}
+	switch fate {
+	case Overloaded, NoMajority:
+		return fate, nil
+	case Doubted:
+		c.term++
+	}
+	var replies []byte
+	if bundle.Reads {
+		c.apply(nil)
+		for i := range calls {
+			replies = wire.AppendItem(replies, Must(c.machine.Read(&calls[i], nil)))
+		}
+	} else {
+		results := c.apply(calls)
+		for i := range calls {
+			replies = wire.AppendItem(replies, results.Reply(i))
+		}
+	}
+	return fate, &wire.Reply{Bundle: bundle.Id, Round: c.round, Replies: replies}
+}
+
+func (c *Cell) apply(writes []meta.Call) *variant.Results {
+	c.round++
+	now := time.Since(c.began)
+	round := variant.Round{
+		Number: c.round, WallTime: time.Now().UnixNano(), LeaseTime: uint64(now.Milliseconds()), Now: now,
+		Decisions: c.machine.Fired(now, 1000, nil), Writes: writes,
+	}
+	_, _ = rand.Read(round.Seed[:])
+	results := new(variant.Results)
+	if err := c.machine.Apply(&round, results); err != nil {
+		c.t.Error(err)
+	}
+	return results
+}
+
+var seats = []*wire.Seat{
+	{Executor: "e1", Variant: "pebble", Incarnation: 1},
+	{Executor: "e2", Variant: "bolt", Incarnation: 1},
+	{Executor: "e3", Variant: "sqlite", Incarnation: 1},
+}
+
+// view runs an empty round, so that timers fire, and describes a cell that has
+// ejected e4 and is rebuilding it.
+func (c *Cell) view() *wire.View {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.apply(nil)
+	members := []*wire.Member{
+		{Id: "m1", Role: wire.Member_LEADER, Process: &wire.Process{Pid: 11, Dir: "/cell/m1"}},
+		{Id: "g1"},
+		{Id: "e4", Role: wire.Member_REBUILDING, Variant: "bolt", Status: &wire.Status{
+			Progress: &wire.Progress{Share: 0.25, Bytes: 5e6, SecondsLeft: 90},
+		}},
+	}
+	for _, seat := range seats {
+		members = append(members, &wire.Member{Id: seat.Executor, Role: wire.Member_ACTIVE, Variant: seat.Variant, LagMs: 2})
+	}
+	return &wire.View{Term: c.term, Leader: "m1", Round: c.round, Epoch: 4, Seats: seats, Voting: 3, Members: members}
+}
+
+var history = &wire.History{Ejections: []*wire.Ejection{{
+	Serial: 1, Executor: "e4", Variant: "bolt", Reason: wire.Ejection_WRONG, Detail: "its vote differed",
+	WallTime: time.Date(2027, 1, 4, 12, 0, 0, 0, time.UTC).UnixNano(), WasSeated: true, RestoredMs: new(uint32(410)),
+	Evidence: []*wire.Evidence{{Statement: &wire.Statement{Executor: "e4"}}, {Statement: &wire.Statement{Executor: "e1"}}},
+}}}

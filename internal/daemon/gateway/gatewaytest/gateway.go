@@ -1,0 +1,137 @@
+package gatewaytest
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/wire"
+	"ledgerline/internal/daemon/gateway"
+	"ledgerline/internal/daemon/pki"
+)
+
+// Gateway is a real gateway that a test can harm.
+type Gateway struct {
+	Address string
+	// Actor is that of its latest life.
+	Actor node.Actor
+	// Hung stops its actor, and Deaf keeps the monitor's views from it.
+	Hung, Deaf atomic.Bool
+
+	cell  *Cell
+	index int
+	kill  func()
+}
+
+// Start starts a gateway that was killed, at the same address.
+func (g *Gateway) Start() {
+	listener := Must(net.Listen("tcp", g.Address))
+	g.Address = listener.Addr().String()
+	ctx, cancel := context.WithCancel(context.Background())
+	l := &life{Gateway: g, ctx: ctx, posts: make(chan func(), 4096)}
+	identity := Must(g.cell.authority.IssueNode(pki.Node{Cell: g.cell.name, ID: l.Self().ID, Kind: string(node.Gateway), Incarnation: 1}, "127.0.0.1"))
+	l.actor = Must(gateway.New(l, l.post, listener, identity.GatewayConfig(), g.cell.directory))
+	g.Actor = l.actor
+	l.hearMonitor()
+	var running sync.WaitGroup
+	running.Go(l.run)
+	g.kill = func() {
+		cancel()
+		_ = listener.Close()
+		running.Wait()
+	}
+}
+
+// Kill ends the gateway and breaks its connections.
+func (g *Gateway) Kill() { g.kill() }
+
+// life is one run of a gateway: its loop, and as much of an Env as it uses.
+type life struct {
+	node.Env
+	*Gateway
+	ctx   context.Context
+	actor node.Actor
+	posts chan func()
+	sent  []*wire.Message
+}
+
+var leader = &node.Peer{ID: "m1", Kind: node.Monitor}
+
+func (l *life) Self() *node.Peer {
+	return &node.Peer{ID: fmt.Sprint("g", l.index+1), Kind: node.Gateway}
+}
+
+func (l *life) Now() time.Duration { return time.Since(l.cell.began) }
+
+func (l *life) Random(p []byte) { _, _ = rand.Read(p) }
+
+func (l *life) Send(_ string, m *wire.Message) { l.sent = append(l.sent, m) }
+
+func (l *life) Fail(err error) { l.cell.t.Error(err) }
+
+func (l *life) post(event func()) {
+	select {
+	case l.posts <- event:
+	case <-l.ctx.Done():
+	}
+}
+
+func (l *life) run() {
+	ticks := time.NewTicker(node.Tick)
+	defer ticks.Stop()
+	for l.ctx.Err() == nil {
+		event := func() { l.actor.Tick(); l.hearMonitor() }
+		select {
+		case <-ticks.C:
+		case event = <-l.posts:
+		}
+		for l.Hung.Load() && l.ctx.Err() == nil { // after the wait, so that nothing posted once it is hung slips through
+			<-ticks.C
+		}
+		event()
+		for range len(l.posts) {
+			(<-l.posts)()
+		}
+		for l.actor.Flush(); len(l.sent) > 0; l.actor.Flush() {
+			m := l.sent[0]
+			l.sent = l.sent[1:]
+			l.handle(m)
+		}
+	}
+}
+
+func (l *life) hearMonitor() {
+	if !l.Deaf.Load() {
+		l.actor.Receive(leader, &wire.Message{Body: &wire.Message_View{View: l.cell.view()}})
+		l.actor.Receive(leader, &wire.Message{Body: &wire.Message_History{History: history}})
+	}
+}
+
+func (l *life) handle(m *wire.Message) {
+	if command := m.GetCommand(); command != nil {
+		l.actor.Receive(leader, &wire.Message{Body: &wire.Message_Outcome{Outcome: l.cell.obey(command)}})
+	}
+	for _, bundle := range m.GetSubmission().GetBundles() {
+		switch fate, reply := l.cell.execute(l.index, bundle); fate {
+		case Overloaded:
+			l.refuse(bundle, wire.Refusal_OVERLOADED)
+		case NoMajority:
+			l.refuse(bundle, wire.Refusal_NO_MAJORITY)
+		case Answered:
+			replies := &wire.Message{Body: &wire.Message_Replies{Replies: &wire.Replies{Replies: []*wire.Reply{reply}}}}
+			for _, seat := range seats {
+				l.actor.Receive(&node.Peer{ID: seat.Executor, Kind: node.Executor, Incarnation: seat.Incarnation}, replies)
+			}
+		}
+	}
+}
+
+func (l *life) refuse(bundle *wire.Bundle, reason wire.Refusal_Reason) {
+	refusal := &wire.Refusal{Reason: reason, Bundles: []uint64{bundle.Id}}
+	l.actor.Receive(leader, &wire.Message{Body: &wire.Message_Refusal{Refusal: refusal}})
+}

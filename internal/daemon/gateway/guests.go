@@ -1,0 +1,121 @@
+package gateway
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"sync"
+	"time"
+
+	"ledgerline/internal/daemon/pki"
+)
+
+// guests are the open connections. None has a certificate that is revoked or,
+// by the cell's agreed time, has expired. The gateway's own clock has no say.
+type guests struct {
+	mu      sync.Mutex
+	present map[*identity]*socket
+	// revoked only grows, and now only rises, so a deposed leader undoes nothing.
+	revoked map[string]bool
+	now     time.Time
+	// No present certificate expires before nextExpiry, unless that is zero.
+	nextExpiry time.Time
+}
+
+func newGuests() *guests {
+	return &guests{present: map[*identity]*socket{}, revoked: map[string]bool{}}
+}
+
+func (g *guests) objection(certificate *x509.Certificate) error {
+	switch {
+	case g.now.After(certificate.NotAfter):
+		return errors.New("the certificate has expired")
+	case len(g.revoked) > 0 && g.revoked[pki.Serial(certificate)]:
+		return errors.New("the certificate is revoked")
+	}
+	return nil
+}
+
+// guard objects during the handshake, so that a client hears that its certificate is at fault.
+func (g *guests) guard(config *tls.Config) *tls.Config {
+	guarded := config.Clone()
+	guarded.VerifyPeerCertificate = func(shown [][]byte, _ [][]*x509.Certificate) error {
+		certificate, err := x509.ParseCertificate(shown[0])
+		if err != nil {
+			return err
+		}
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		return g.objection(certificate)
+	}
+	return guarded
+}
+
+// admit looks again, since news may have come during the handshake.
+func (g *guests) admit(who *identity, conn *socket) error {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	err := g.objection(who.certificate())
+	if err == nil {
+		g.present[who] = conn
+		g.expect(who.certificate().NotAfter)
+	}
+	return err
+}
+
+func (g *guests) expect(expiry time.Time) {
+	if g.nextExpiry.IsZero() || expiry.Before(g.nextExpiry) {
+		g.nextExpiry = expiry
+	}
+}
+
+func (g *guests) forget(who *identity) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	delete(g.present, who)
+}
+
+func (g *guests) isRevoked(serial string) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.revoked[serial]
+}
+
+func (g *guests) revoke(serials []string) {
+	if len(serials) == 0 {
+		return
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	known := len(g.revoked)
+	for _, serial := range serials {
+		g.revoked[serial] = true
+	}
+	if len(g.revoked) > known {
+		g.sweep()
+	}
+}
+
+func (g *guests) expire(now time.Time) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if now.After(g.now) {
+		g.now = now
+	}
+	if !g.nextExpiry.IsZero() && g.now.After(g.nextExpiry) {
+		g.sweep()
+	}
+}
+
+func (g *guests) sweep() {
+	g.nextExpiry = time.Time{}
+	for who, conn := range g.present {
+		if g.objection(who.certificate()) == nil {
+			g.expect(who.certificate().NotAfter)
+			continue
+		}
+		who.barred.Store(true)
+		delete(g.present, who)
+		conn.sever()
+	}
+}

@@ -1,0 +1,142 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"google.golang.org/protobuf/types/known/emptypb"
+
+	"ledgerline/api"
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/voter"
+	"ledgerline/internal/core/wire"
+)
+
+// picture is what the voter last heard. None of it changes afterwards.
+type picture struct {
+	view    *wire.View
+	history *wire.History
+	fresh   bool
+	traffic voter.Traffic
+}
+
+func (g *gateway) picture(ctx context.Context) (picture, error) {
+	return await(ctx, g, func(answer func(picture)) {
+		view, history, fresh := g.View()
+		traffic := g.Traffic()
+		traffic.NoMajority += g.turnedAway
+		traffic.Overloaded += g.overQuota.Load()
+		answer(picture{view, history, fresh, traffic})
+	})
+}
+
+func (s cellService) Status(ctx context.Context, _ *emptypb.Empty) (*api.CellStatus, error) {
+	heard, err := s.picture(ctx)
+	if err != nil {
+		return nil, err
+	}
+	status := &api.CellStatus{Gateway: s.id, Stale: !heard.fresh, CellsAnnounced: uint32(len(s.cells)), Traffic: trafficOf(&heard.traffic)}
+	if heard.view != nil {
+		heard.describe(status, identityOf(ctx).admin)
+	}
+	if !heard.fresh {
+		status.Leader, status.Voting = "", 0
+		status.Alarms = append([]string{"the monitor has no leader that gateway " + s.id + " can hear"}, status.Alarms...)
+	}
+	return status, nil
+}
+
+func (p picture) describe(s *api.CellStatus, admin bool) {
+	v := p.view
+	s.Leader, s.Epoch, s.Round, s.Voting, s.Checkpoint = v.Leader, v.Epoch, v.Round, v.Voting, v.Certified
+	s.Alarms, s.Trusted, s.Quarantined = v.Alarms, v.Trusted, v.Quarantined
+	s.WallTime, s.LeaseTimeMs, s.Counters = timestamp(v.WallTime), v.LeaseTime, countersOf(v.Counters)
+	for _, member := range v.Members {
+		s.Nodes = append(s.Nodes, nodeOf(member, admin))
+		if member.Role == wire.Member_SERVING {
+			s.CellsAnnounced = min(s.CellsAnnounced, member.Process.GetCells())
+		}
+	}
+	for _, ejection := range p.history.GetEjections() {
+		s.Ejections = append(s.Ejections, ejectionOf(ejection, admin))
+	}
+}
+
+func lower(name fmt.Stringer) string { return strings.ToLower(name.String()) }
+
+// kindOf tells a node that is down by its ID, whose letter is that of its kind.
+func kindOf(m *wire.Member) node.Kind {
+	switch {
+	case m.Variant != "":
+		return node.Executor
+	case m.Role == wire.Member_SERVING || m.Role == wire.Member_DOWN && strings.HasPrefix(m.Id, "g"):
+		return node.Gateway
+	}
+	return node.Monitor
+}
+
+func nodeOf(m *wire.Member, admin bool) *api.Node {
+	n := &api.Node{
+		Id: m.Id, Kind: string(kindOf(m)), Role: lower(m.Role), Variant: m.Variant,
+		Incarnation: m.Process.GetIncarnation(), Outdated: m.Process.GetOutdated(), LagMs: m.LagMs, Checkpoint: m.Status.GetApplied(),
+		KeySeries: m.Process.GetKeySeries(), OldestSeries: m.Process.GetOldestSeries(),
+	}
+	if p := m.Process; p != nil && admin {
+		n.Machine, n.Pid, n.Dir, n.MetricsAddress, n.Unconfined = p.Machine, p.Pid, p.Dir, p.MetricsAddress, p.Unconfined
+	}
+	if p := m.Status.GetProgress(); p != nil && m.Role == wire.Member_REBUILDING {
+		n.Resync = &api.Resync{Bytes: p.Bytes, Records: p.Records, SecondsLeft: p.SecondsLeft}
+		// The executor's own word, which may be NaN and so break every reader's JSON.
+		if p.Share > 0 {
+			n.Resync.Share = min(p.Share, 1)
+		}
+	}
+	return n
+}
+
+func ejectionOf(e *wire.Ejection, admin bool) *api.Ejection {
+	ejection := &api.Ejection{
+		Serial: e.Serial, Node: e.Executor, Variant: e.Variant, Reason: lower(e.Reason), Detail: e.Detail,
+		At: timestamp(e.WallTime), WasSeated: e.WasSeated, Rebuilt: e.Rebuild, RestoredMs: e.RestoredMs,
+	}
+	for _, evidence := range e.Evidence {
+		if s := evidence.Statement; s != nil && admin {
+			ejection.Evidence = append(ejection.Evidence, &api.Evidence{
+				Kind: lower(s.Kind), Executor: s.Executor, Incarnation: s.Incarnation, Number: s.Number,
+				Subject: s.Subject, Digests: s.Digests, Signature: s.Signature, Certificate: evidence.Certificate,
+			})
+		}
+	}
+	return ejection
+}
+
+func countersOf(c *wire.Counters) *api.Counters {
+	counters := &api.Counters{
+		Reads: c.GetReads(), Writes: c.GetWrites(), Decisions: c.GetDecisions(), Voided: c.GetVoided(), Rotations: c.GetRotations(),
+	}
+	lateness := c.GetLateness()
+	for len(lateness) > 0 && lateness[len(lateness)-1] == 0 {
+		lateness = lateness[:len(lateness)-1]
+	}
+	for bucket, count := range lateness {
+		counters.Lateness = append(counters.Lateness, &api.Bucket{UpToMs: wire.LatenessBound(bucket), Count: count})
+	}
+	return counters
+}
+
+func trafficOf(t *voter.Traffic) *api.Traffic {
+	return &api.Traffic{
+		ReadWaits: waitsOf(&t.Reads), WriteWaits: waitsOf(&t.Writes),
+		NoMajority: t.NoMajority, Overloaded: t.Overloaded, OutcomeUnknown: t.OutcomeUnknown,
+	}
+}
+
+func waitsOf(w *voter.Waits) (waits []*api.Wait) {
+	for bucket, count := range w.Counts {
+		if count > 0 {
+			waits = append(waits, &api.Wait{UpToUs: uint64(voter.WaitBound(bucket).Microseconds()), Count: count})
+		}
+	}
+	return waits
+}

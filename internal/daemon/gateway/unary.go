@@ -1,0 +1,230 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/emptypb"
+
+	"ledgerline/api"
+	"ledgerline/internal/core/voter"
+	"ledgerline/meta"
+)
+
+// watchPollEvery is how often a Watch that has caught up asks for changes.
+const watchPollEvery = 50 * time.Millisecond
+
+// metadataService implements api.MetadataServer.
+type metadataService struct {
+	api.UnsafeMetadataServer
+	*gateway
+}
+
+// serve runs a typed request as the given operation, and converts its reply.
+func serve[Out any](ctx context.Context, s metadataService, op meta.Op, in proto.Message, convert func(*meta.Reply) *Out) (*Out, error) {
+	request, err := requestOf(op, in)
+	if err != nil {
+		return nil, api.StatusError(err)
+	}
+	reply, err := s.do(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	return convert(reply), nil
+}
+
+// do submits one request and waits for its reply. Its errors are gRPC statuses.
+func (s metadataService) do(ctx context.Context, request *meta.Request) (*meta.Reply, error) {
+	who := identityOf(ctx)
+	call := request.Append(append([]byte(nil), who.encoded...))
+	if _, err := check(call); err != nil {
+		return nil, api.StatusError(err)
+	}
+	if !who.account.admit(request.Op, len(call)) {
+		s.overQuota.Add(1)
+		return nil, api.StatusError(fmt.Errorf("%w: %s has too many requests outstanding", meta.Overloaded, who.account.name))
+	}
+	voted, err := await(ctx, s.gateway, func(answer func([]byte)) {
+		s.submit(who, voter.Request{Op: request.Op, Call: call, To: recipient(func(reply []byte) {
+			who.account.settle(1, len(call))
+			answer(reply)
+		})})
+	})
+	if err != nil {
+		return nil, err
+	}
+	reply := new(meta.Reply)
+	if reply.Decode(string(voted)) != nil {
+		return nil, api.StatusError(fmt.Errorf("%w: the reply cannot be read", meta.OutcomeUnknown))
+	}
+	if reply.Code != meta.OK {
+		return nil, api.StatusError(reply.Code)
+	}
+	return reply, nil
+}
+
+type recipient func(reply []byte)
+
+func (r recipient) Deliver(_ uint64, reply []byte) { r(reply) }
+
+// Watch polls for changes, so that each page of them is voted on like any reply.
+func (s metadataService) Watch(in *api.ChangesRequest, stream api.Metadata_WatchServer) error {
+	ctx := stream.Context()
+	request, err := requestOf(meta.OpChanges, in)
+	if err != nil {
+		return api.StatusError(err)
+	}
+	if request.Cursor == 0 {
+		start := *request
+		start.Op, start.Session = meta.OpWatch, 0 // it can be repeated, so it needs no request ID
+		reply, err := s.do(ctx, &start)
+		if err != nil {
+			return err
+		}
+		request.Cursor = reply.Cursor
+	}
+	for first := true; ; first = false {
+		reply, err := s.do(ctx, request)
+		if err == nil && (first || reply.Cursor != request.Cursor) {
+			err = stream.Send(changesOf(reply))
+		}
+		if err != nil {
+			return err
+		}
+		if request.Cursor = reply.Cursor; reply.More {
+			continue
+		}
+		select {
+		case <-time.After(watchPollEvery):
+		case <-ctx.Done():
+			return status.FromContextError(ctx.Err()).Err()
+		}
+	}
+}
+
+func (s metadataService) Stat(ctx context.Context, in *api.PathRequest) (*api.Attr, error) {
+	return serve(ctx, s, meta.OpStat, in, attrReplyOf)
+}
+
+func (s metadataService) Readlink(ctx context.Context, in *api.PathRequest) (*api.ReadlinkReply, error) {
+	return serve(ctx, s, meta.OpReadlink, in, targetOf)
+}
+
+func (s metadataService) List(ctx context.Context, in *api.ListRequest) (*api.ListReply, error) {
+	return serve(ctx, s, meta.OpList, in, pageOf)
+}
+
+func (s metadataService) GetXattr(ctx context.Context, in *api.GetXattrRequest) (*api.ValueReply, error) {
+	return serve(ctx, s, meta.OpGetXattr, in, valueOf)
+}
+
+func (s metadataService) ListXattr(ctx context.Context, in *api.PathRequest) (*api.ListXattrReply, error) {
+	return serve(ctx, s, meta.OpListXattr, in, namesOf)
+}
+
+func (s metadataService) Create(ctx context.Context, in *api.CreateRequest) (*api.Attr, error) {
+	return serve(ctx, s, meta.OpCreate, in, attrReplyOf)
+}
+
+func (s metadataService) Mkdir(ctx context.Context, in *api.MkdirRequest) (*api.Attr, error) {
+	return serve(ctx, s, meta.OpMkdir, in, attrReplyOf)
+}
+
+func (s metadataService) Mknod(ctx context.Context, in *api.MknodRequest) (*api.Attr, error) {
+	return serve(ctx, s, meta.OpMknod, in, attrReplyOf)
+}
+
+func (s metadataService) Symlink(ctx context.Context, in *api.SymlinkRequest) (*api.Attr, error) {
+	return serve(ctx, s, meta.OpSymlink, in, attrReplyOf)
+}
+
+func (s metadataService) Link(ctx context.Context, in *api.LinkRequest) (*api.Attr, error) {
+	return serve(ctx, s, meta.OpLink, in, attrReplyOf)
+}
+
+func (s metadataService) Unlink(ctx context.Context, in *api.RemoveRequest) (*emptypb.Empty, error) {
+	return serve(ctx, s, meta.OpUnlink, in, nothingOf)
+}
+
+func (s metadataService) Rmdir(ctx context.Context, in *api.RemoveRequest) (*emptypb.Empty, error) {
+	return serve(ctx, s, meta.OpRmdir, in, nothingOf)
+}
+
+func (s metadataService) Rename(ctx context.Context, in *api.RenameRequest) (*emptypb.Empty, error) {
+	return serve(ctx, s, meta.OpRename, in, nothingOf)
+}
+
+func (s metadataService) SetAttr(ctx context.Context, in *api.SetAttrRequest) (*api.Attr, error) {
+	return serve(ctx, s, meta.OpSetAttr, in, attrReplyOf)
+}
+
+func (s metadataService) SetXattr(ctx context.Context, in *api.SetXattrRequest) (*api.Attr, error) {
+	return serve(ctx, s, meta.OpSetXattr, in, attrReplyOf)
+}
+
+func (s metadataService) RemoveXattr(ctx context.Context, in *api.NameRequest) (*api.Attr, error) {
+	return serve(ctx, s, meta.OpRemoveXattr, in, attrReplyOf)
+}
+
+func (s metadataService) Retain(ctx context.Context, in *api.RetainRequest) (*api.Attr, error) {
+	return serve(ctx, s, meta.OpRetain, in, attrReplyOf)
+}
+
+func (s metadataService) Hold(ctx context.Context, in *api.NameRequest) (*api.Attr, error) {
+	return serve(ctx, s, meta.OpHold, in, attrReplyOf)
+}
+
+func (s metadataService) Unhold(ctx context.Context, in *api.NameRequest) (*api.Attr, error) {
+	return serve(ctx, s, meta.OpUnhold, in, attrReplyOf)
+}
+
+func (s metadataService) Changes(ctx context.Context, in *api.ChangesRequest) (*api.ChangesReply, error) {
+	return serve(ctx, s, meta.OpChanges, in, changesOf)
+}
+
+func (s metadataService) Unwatch(ctx context.Context, in *api.PathRequest) (*emptypb.Empty, error) {
+	return serve(ctx, s, meta.OpUnwatch, in, nothingOf)
+}
+
+func (s metadataService) OpenSession(ctx context.Context, in *api.OpenSessionRequest) (*api.OpenSessionReply, error) {
+	return serve(ctx, s, meta.OpOpenSession, in, sessionOf)
+}
+
+func (s metadataService) KeepAlive(ctx context.Context, in *api.SessionRequest) (*emptypb.Empty, error) {
+	return serve(ctx, s, meta.OpKeepAlive, in, nothingOf)
+}
+
+func (s metadataService) CloseSession(ctx context.Context, in *api.SessionRequest) (*emptypb.Empty, error) {
+	return serve(ctx, s, meta.OpCloseSession, in, nothingOf)
+}
+
+func (s metadataService) Open(ctx context.Context, in *api.OpenRequest) (*api.OpenReply, error) {
+	return serve(ctx, s, meta.OpOpen, in, openedOf)
+}
+
+func (s metadataService) Close(ctx context.Context, in *api.CloseRequest) (*emptypb.Empty, error) {
+	return serve(ctx, s, meta.OpClose, in, nothingOf)
+}
+
+func (s metadataService) Nonce(ctx context.Context, in *api.NonceRequest) (*api.ValueReply, error) {
+	return serve(ctx, s, meta.OpNonce, in, valueOf)
+}
+
+func (s metadataService) Acquire(ctx context.Context, in *api.AcquireRequest) (*api.Lease, error) {
+	return serve(ctx, s, meta.OpAcquire, in, leaseOf)
+}
+
+func (s metadataService) Renew(ctx context.Context, in *api.RenewRequest) (*api.Lease, error) {
+	return serve(ctx, s, meta.OpRenew, in, leaseOf)
+}
+
+func (s metadataService) Release(ctx context.Context, in *api.ReleaseRequest) (*emptypb.Empty, error) {
+	return serve(ctx, s, meta.OpRelease, in, nothingOf)
+}
+
+func (s metadataService) GetLease(ctx context.Context, in *api.GetLeaseRequest) (*api.GetLeaseReply, error) {
+	return serve(ctx, s, meta.OpGetLease, in, holderOf)
+}

@@ -1,0 +1,132 @@
+package link
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"time"
+
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/wire"
+	"ledgerline/internal/daemon/pki"
+)
+
+const (
+	firstRedial = 10 * time.Millisecond
+	lastRedial  = 200 * time.Millisecond
+	// dialTimeout is short because the kernel backs off for seconds after a lost
+	// SYN, and a fresh attempt finds a healed network sooner.
+	dialTimeout     = time.Second
+	greetingTimeout = 3 * time.Second
+)
+
+func (m *Mesh) keepDialing(ctx context.Context, p *peer) {
+	var complaint string
+	for delay := firstRedial; ctx.Err() == nil; delay = min(2*delay, lastRedial) {
+		c, err := m.dial(ctx, p)
+		if err == nil {
+			began := time.Now()
+			m.serve(c)
+			if complaint = ""; time.Since(began) > lastRedial {
+				delay = firstRedial
+			}
+		} else if reason := rootCause(err).Error(); reason != complaint && ctx.Err() == nil {
+			complaint = reason
+			m.log.Info("cannot link", "peer", p.ID, "error", err)
+		}
+		select {
+		case <-time.After(delay):
+		case <-ctx.Done():
+		}
+	}
+}
+
+// rootCause drops the port numbers that make every failure look like a new one.
+func rootCause(err error) error {
+	for errors.Unwrap(err) != nil {
+		err = errors.Unwrap(err)
+	}
+	return err
+}
+
+func (m *Mesh) dial(ctx context.Context, p *peer) (c *conn, err error) {
+	dialer := net.Dialer{Timeout: dialTimeout}
+	raw, err := dialer.DialContext(ctx, "tcp", p.at().HostPort)
+	if err != nil {
+		return nil, err
+	}
+	greeting, cancel := context.WithTimeout(ctx, greetingTimeout)
+	defer cancel()
+	defer context.AfterFunc(greeting, func() { raw.Close() })()
+	config := m.configFor(func(found *peer) bool { return found == p })
+	config.ServerName = m.self.ID + "." + p.at().Pass
+	socket := newSocket(raw)
+	secure := tls.Client(socket, config)
+	if err = exchangeVersions(secure); err == nil {
+		c, err = m.establish(ctx, socket, secure)
+	}
+	if err != nil {
+		raw.Close()
+	}
+	return c, err
+}
+
+// configFor accepts only the peers that are expected.
+func (m *Mesh) configFor(expected func(*peer) bool) *tls.Config {
+	config := m.credentials.NodeConfig(m.cell, func(n pki.Node) error {
+		if p := m.peer(n.ID); p == nil || p.at().Kind != node.Kind(n.Kind) || !expected(p) {
+			return fmt.Errorf("%s %s is not expected here", n.Kind, n.ID)
+		}
+		return nil
+	})
+	config.DynamicRecordSizingDisabled = true
+	return config
+}
+
+// establish makes a secured socket its peer's connection, which lasts until ctx ends.
+func (m *Mesh) establish(ctx context.Context, socket *socket, secure *tls.Conn) (*conn, error) {
+	chain := secure.ConnectionState().PeerCertificates
+	identity, _, err := identify(chain[0])
+	if err != nil {
+		return nil, err
+	}
+	for _, issuer := range chain[1:] {
+		identity.Certificate = slices.Concat(identity.Certificate, issuer.Raw)
+	}
+	p := m.peer(identity.ID)
+	c := newConn(ctx, m, identity, p.meters, socket, secure)
+	if err := p.adopt(c); err != nil {
+		c.close(err)
+		return nil, err
+	}
+	return c, nil
+}
+
+// exchangeVersions also tells the dialer that its certificate was accepted,
+// which the end of a TLS 1.3 handshake does not.
+func exchangeVersions(secure *tls.Conn) error {
+	var theirs uint32
+	if err := binary.Write(secure, binary.BigEndian, uint32(wire.Version)); err != nil {
+		return err
+	}
+	if err := binary.Read(secure, binary.BigEndian, &theirs); err != nil {
+		return err
+	}
+	if theirs != wire.Version {
+		return fmt.Errorf("the peer speaks wire version %d, and this program version %d", theirs, wire.Version)
+	}
+	return nil
+}
+
+// serve returns when the connection has closed.
+func (m *Mesh) serve(c *conn) {
+	m.log.Info("link up", "peer", c.peer.ID, "incarnation", c.peer.Incarnation)
+	m.wake()
+	c.run()
+	m.wake()
+	m.log.Info("link down", "peer", c.peer.ID, "reason", context.Cause(c.ctx))
+}

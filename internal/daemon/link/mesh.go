@@ -1,0 +1,251 @@
+// Package link joins the nodes of a cell: one mutual-TLS connection for each
+// pair that talks, carrying length-prefixed wire messages.
+//
+// Everything that a peer can make expensive happens on its connection's own
+// goroutines, and every queue is per peer and bounded in bytes. So a peer that
+// floods, dawdles or lies delays nobody else.
+package link
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/wire"
+	"ledgerline/internal/daemon/pki"
+)
+
+// Address says where a node of the cell listens. Wardens do not.
+type Address struct {
+	ID       string
+	Kind     node.Kind
+	HostPort string
+	// Incarnation is the least that the node can have there. A lower one is a copy that was left behind.
+	Incarnation uint64
+	// Pass is known to that node and this one, and to no other executor.
+	Pass string
+}
+
+// Receiver is the part of node.Actor that a mesh feeds.
+type Receiver interface {
+	Receive(from *node.Peer, m *wire.Message)
+	Link(peer *node.Peer, up bool)
+}
+
+// Mesh is one node's links. Send and Deliver belong to one goroutine, the
+// node's loop; that is what orders messages against news of their link.
+type Mesh struct {
+	self        *node.Peer
+	cell        string
+	credentials *pki.Credentials
+	log         *slog.Logger
+	ready       chan struct{}
+	running     sync.WaitGroup
+	// strangers is the ration of handshakes for callers without a pass.
+	strangers *rate.Limiter
+
+	// Only the loop changes peers, and it holds mu to do so.
+	mu    sync.Mutex
+	peers map[string]*peer
+}
+
+// peer is another node and at most two connections to it: the newest, and an
+// older one whose end the loop has yet to hear of.
+type peer struct {
+	ID     string
+	meters meters
+	ration *rate.Limiter // of handshakes
+
+	// announced is the connection that the receiver believes to be up, and the
+	// only one that it sends on. It belongs to the loop.
+	announced *conn
+
+	mu      sync.Mutex
+	address Address
+	newest  *conn // kept once closed, to remember the highest incarnation
+	// condemned is the highest incarnation that a view has called so.
+	condemned uint64
+}
+
+// Start links a node to those among nodes that it talks to, until ctx ends.
+// It takes over the listener, which is nil for a warden.
+func Start(ctx context.Context, credentials *pki.Credentials, listener net.Listener, nodes []Address, log *slog.Logger) (*Mesh, error) {
+	self, cell, err := identify(credentials.Certificate)
+	if err != nil {
+		return nil, err
+	}
+	m := &Mesh{self: self, cell: cell, credentials: credentials, log: log, peers: map[string]*peer{}, ready: make(chan struct{}, 1), strangers: newRation()}
+	here := Address{ID: self.ID, Kind: self.Kind}
+	for _, there := range nodes {
+		if dials(here, there) || dials(there, here) {
+			m.peers[there.ID] = newPeer(there)
+		}
+	}
+	for _, p := range m.peers {
+		if dials(here, p.address) {
+			m.running.Go(func() { m.keepDialing(ctx, p) })
+		}
+	}
+	if listener != nil {
+		m.running.Go(func() { m.keepAccepting(ctx, listener) })
+	}
+	return m, nil
+}
+
+// dials reports whether two nodes talk, and it is from that opens their connection.
+func dials(from, to Address) bool {
+	switch {
+	case from.Kind == to.Kind:
+		return (to.Kind == node.Monitor || to.Kind == node.Executor) && from.ID > to.ID
+	case to.Kind == node.Gateway:
+		return from.Kind == node.Executor
+	default:
+		return to.Kind == node.Monitor
+	}
+}
+
+func identify(certificate *x509.Certificate) (_ *node.Peer, cell string, err error) {
+	n, err := pki.NodeOf(certificate)
+	if err != nil {
+		return nil, "", err
+	}
+	key, ok := certificate.PublicKey.(ed25519.PublicKey)
+	if !ok {
+		return nil, "", fmt.Errorf("the key of %s is not an Ed25519 key", n.ID)
+	}
+	return &node.Peer{
+		ID: n.ID, Kind: node.Kind(n.Kind), Variant: n.Variant, Incarnation: n.Incarnation,
+		Key: node.Ed25519(key), Certificate: certificate.Raw,
+	}, n.Cell, nil
+}
+
+// Self is this node, as its certificate states it.
+func (m *Mesh) Self() *node.Peer { return m.self }
+
+// Wait returns once the context has ended and every socket is closed.
+func (m *Mesh) Wait() { m.running.Wait() }
+
+// Send is node.Env's.
+func (m *Mesh) Send(to string, message *wire.Message) {
+	m.heed(message.GetView())
+	if p := m.peers[to]; p != nil && p.announced != nil {
+		p.announced.send(message)
+	}
+}
+
+// Ready yields a value when Deliver has work to do.
+func (m *Mesh) Ready() <-chan struct{} { return m.ready }
+
+func (m *Mesh) wake() { signal(m.ready) }
+
+func signal(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
+
+// A turn is how much of one peer's backlog is delivered before the others'.
+const (
+	turnMessages = 32
+	turnBytes    = 1 << 20
+	turnTime     = 500 * time.Microsecond
+)
+
+// Deliver gives every peer one turn. It never blocks.
+func (m *Mesh) Deliver(to Receiver) {
+	for _, p := range m.peers {
+		if p.announced == nil {
+			p.announce(to)
+		}
+		if p.announced != nil && p.takeTurn(to) {
+			m.wake()
+		}
+	}
+}
+
+func (p *peer) announce(to Receiver) {
+	p.mu.Lock()
+	c := p.newest
+	p.mu.Unlock()
+	if c != nil && c.ctx.Err() == nil {
+		p.announced = c
+		p.meters.up.Set(1)
+		to.Link(c.peer, true)
+	}
+}
+
+// takeTurn reports whether the peer needs another.
+func (p *peer) takeTurn(to Receiver) (more bool) {
+	c := p.announced
+	closed := c.ctx.Err() != nil // before the inbox, so that the peer's last words are heard
+	var began time.Time
+	for messages, bytes := 0, int64(0); len(c.inbox) > 0; messages++ {
+		if messages == 0 {
+			began = time.Now()
+		} else if messages == turnMessages || bytes >= turnBytes || time.Since(began) >= turnTime {
+			return true
+		}
+		next := <-c.inbox
+		bytes += next.bytes
+		c.room.Release(next.bytes)
+		c.mesh.heed(next.message.GetView())
+		to.Receive(c.peer, next.message)
+	}
+	if closed {
+		p.announced = nil
+		p.meters.up.Set(0)
+		to.Link(c.peer, false)
+	}
+	return closed
+}
+
+// heed bars the keys that a view, sent or received, says are condemned. Until
+// the rebuilt executor links with its new key, nothing else would.
+func (m *Mesh) heed(view *wire.View) {
+	for _, member := range view.GetMembers() {
+		if p := m.peers[member.Id]; p != nil && member.Condemned > 0 {
+			p.condemn(member.Condemned)
+		}
+	}
+}
+
+var errCondemned = errors.New("its key is condemned")
+
+func (p *peer) condemn(incarnation uint64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.condemned = max(p.condemned, incarnation)
+	if c := p.newest; c != nil && c.peer.Incarnation <= p.condemned && c.ctx.Err() == nil {
+		c.close(errCondemned)
+	}
+}
+
+// adopt makes c the peer's connection, unless its key is condemned or a later one has been seen.
+func (p *peer) adopt(c *conn) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if c.peer.Incarnation < p.address.Incarnation {
+		return fmt.Errorf("%s has moved to %s", p.ID, p.address.HostPort)
+	}
+	if c.peer.Incarnation <= p.condemned {
+		return fmt.Errorf("%s: %w", p.ID, errCondemned)
+	}
+	if old := p.newest; old != nil {
+		if c.peer.Incarnation < old.peer.Incarnation {
+			return fmt.Errorf("incarnation %d of %s has been superseded by %d", c.peer.Incarnation, p.ID, old.peer.Incarnation)
+		}
+		old.close(errReplaced)
+	}
+	p.newest = c
+	return nil
+}

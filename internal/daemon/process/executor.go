@@ -1,0 +1,36 @@
+package process
+
+import (
+	"os"
+	"path/filepath"
+
+	"ledgerline/internal/core/executor"
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/variant"
+)
+
+// MainExecutor runs an executor around a variant, and never returns.
+func MainExecutor(open variant.Open) { exit(run(&Kit{Open: open}, buildExecutor)) }
+
+func buildExecutor(kit *Kit) (node.Actor, error) {
+	options := variant.Options{Dir: filepath.Join(kit.Config.Dir, "store"), MemoryBytes: kit.Config.MemoryBytes}
+	return executor.New(kit.Env, &kit.Config.Cell, func() (variant.Store, error) {
+		if err := makeDurableDir(options.Dir); err != nil {
+			return nil, err
+		}
+		return kit.Open(options)
+	})
+}
+
+// makeDurableDir syncs the parent, which a variant knows nothing of.
+func makeDurableDir(dir string) error {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	parent, err := os.Open(filepath.Dir(dir))
+	if err != nil {
+		return err
+	}
+	defer parent.Close()
+	return parent.Sync()
+}

@@ -1,0 +1,167 @@
+// Package process runs one node as a process that a warden started: it gives
+// the node's actor the real network, clock, disk and randomness.
+//
+// A node has no orderly way to stop. It must survive being killed at any
+// moment, so that is how it always ends.
+package process
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/daemon/disk"
+	"ledgerline/internal/daemon/link"
+	"ledgerline/internal/daemon/pki"
+	"ledgerline/internal/variant"
+)
+
+// Config is what a warden writes, as JSON, to a node's standard input. With
+// the sockets that it inherits and its standard error, which the warden keeps
+// as its log, a node needs to open nothing outside its data folder. A new value
+// of Nodes follows it whenever the layout changes.
+type Config struct {
+	Version     int
+	Cell        node.Cell
+	Nodes       []link.Address
+	Credentials *pki.Credentials
+	Life        uint64
+	Dir         string
+	// MemoryBytes bounds an executor's process. It is 0 for other nodes.
+	MemoryBytes int64
+	// Cells is what a gateway tells its clients of the cluster (api.CellsHeader).
+	Cells []string
+}
+
+// Version is that of Config, and of the descriptors below.
+const Version = 1
+
+// The descriptors that a node inherits.
+const (
+	_         = 3 + iota // the warden's lock, held for as long as any of its nodes lives
+	linksFD              // listens for other nodes
+	metricsFD            // listens for HTTP
+	clientsFD            // listens for clients; gateways only
+)
+
+const (
+	// ExitDamaged is the status of a node that ended with node.ErrDamaged.
+	ExitDamaged = 65
+	// ExitDiskFailed is that of a node whose disk was full or failing, which says nothing of its data.
+	ExitDiskFailed = 74
+)
+
+// Kit is what an actor is made from.
+type Kit struct {
+	Config *Config
+	Env    node.Env
+	// Post makes a function one of the actor's events. Any goroutine but the
+	// actor's own may call it, and waits while too many are queued.
+	Post func(func())
+	// Mux is the node's loopback HTTP endpoint.
+	Mux *http.ServeMux
+
+	// Open is an executor's variant.
+	Open variant.Open
+	// Clients and ClientTLS are a gateway's public side.
+	Clients   net.Listener
+	ClientTLS *tls.Config
+}
+
+// Build makes a node's actor.
+type Build func(*Kit) (node.Actor, error)
+
+// assemble is the one seam for test builds. A file with the tag "faults"
+// replaces it with a function that wraps the kit's Env and Open, calls build,
+// and wraps the actor.
+var assemble = func(kit *Kit, build Build) (node.Actor, error) { return build(kit) }
+
+// Main runs a monitor or a gateway, and never returns.
+func Main(build Build) { exit(run(new(Kit), build)) }
+
+func exit(err error) {
+	slog.Error("the node ends", "error", err)
+	if errors.Is(err, node.ErrDamaged) {
+		os.Exit(ExitDamaged)
+	}
+	if errors.Is(err, syscall.EIO) || errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+		os.Exit(ExitDiskFailed)
+	}
+	os.Exit(1)
+}
+
+func run(kit *Kit, build Build) error {
+	signal.Ignore(os.Interrupt) // a terminal sends it to every node, but it is meant for the warden
+	signal.Reset(syscall.SIGTERM)
+	slog.SetDefault(slog.New(slog.NewTextHandler(os.Stderr, nil)))
+
+	links, linksErr := inherit(linksFD)
+	metrics, metricsErr := inherit(metricsFD)
+	if errors.Join(linksErr, metricsErr) != nil {
+		return errors.New("a node must be started by a warden: see `ledgerline up`")
+	}
+	config, orders := new(Config), json.NewDecoder(os.Stdin)
+	if err := orders.Decode(config); err != nil {
+		return fmt.Errorf("reading the warden's configuration: %w", err)
+	}
+	if config.Version != Version {
+		return fmt.Errorf("the warden speaks version %d, and this program version %d: restart the warden", config.Version, Version)
+	}
+	limitThreads()
+	tuneCollector(config.MemoryBytes)
+
+	mesh, err := link.Start(context.Background(), config.Credentials, links, config.Nodes, slog.Default())
+	if err != nil {
+		return err
+	}
+	self := mesh.Self()
+	slog.Info("the node starts", "id", self.ID, "incarnation", self.Incarnation, "life", config.Life, "pid", os.Getpid())
+	if self.Kind == node.Gateway {
+		if kit.Clients, err = inherit(clientsFD); err != nil {
+			return err
+		}
+		kit.ClientTLS = config.Credentials.GatewayConfig()
+	}
+	loop := newLoop(mesh)
+	kit.Config, kit.Post, kit.Mux = config, loop.post, newMux(loop)
+	kit.Env = newEnv(loop, config.Life, config.Credentials.Key, disk.Dir(config.Dir))
+	go func() { loop.fail(serveHTTP(metrics, kit.Mux)) }()
+	go followLayout(orders, func(nodes []link.Address) { loop.post(func() { mesh.Update(nodes) }) })
+
+	actor, err := assemble(kit, metered(build, loop.overheard))
+	if err != nil {
+		return err
+	}
+	if self.Kind != node.Executor {
+		go fitThreads()
+	}
+	return loop.run(actor)
+}
+
+func followLayout(orders *json.Decoder, update func([]link.Address)) {
+	for {
+		var nodes []link.Address
+		if orders.Decode(&nodes) != nil {
+			return
+		}
+		update(nodes)
+	}
+}
+
+func inherit(fd uintptr) (net.Listener, error) {
+	file := os.NewFile(fd, "inherited socket")
+	listener, err := net.FileListener(file)
+	if err != nil {
+		return nil, err
+	}
+	return listener, file.Close()
+}

@@ -1,0 +1,77 @@
+package warden
+
+import (
+	"errors"
+	"io"
+	"os"
+	"path"
+	"path/filepath"
+	"strconv"
+
+	"ledgerline/internal/daemon/disk"
+)
+
+// folder is a node's data folder. The warden keeps one file of its own there,
+// with the number of the life that is using it. That file is only a hint, and
+// is not synced.
+type folder string
+
+const lifeName = "life"
+
+func (f folder) lifeFile() string { return filepath.Join(string(f), lifeName) }
+
+// prepare creates the folder if it is gone, and marks it as the given life's.
+func (f folder) prepare(life uint64) error {
+	// An executor may have left anything under that name.
+	if err := os.RemoveAll(f.lifeFile()); err != nil {
+		return err
+	}
+	// Going through disk makes the folder itself durable.
+	file, err := disk.Dir(f).Open(lifeName)
+	if err != nil {
+		return err
+	}
+	file.Close()
+	return os.WriteFile(f.lifeFile(), strconv.AppendUint(nil, life, 10), 0o600)
+}
+
+// lastLife returns the life that the folder was last prepared for, or 0.
+func (f folder) lastLife() uint64 {
+	file, err := os.Open(f.lifeFile())
+	if err != nil {
+		return 0
+	}
+	defer file.Close()
+	text, _ := io.ReadAll(io.LimitReader(file, lifeBits)) // an executor can make it any size
+	life, err := strconv.ParseUint(string(text), 10, lifeBits)
+	if err != nil {
+		return 0
+	}
+	return life
+}
+
+// lifeBits holds the milliseconds of a few centuries. A larger number is junk.
+const lifeBits = 43
+
+func (f folder) wipe() error { return disk.Dir(f).Wipe() }
+
+const asideDir = "damaged"
+
+// setAside moves the data out of the node's sight. Of repeated attempts, the
+// first is kept, which an operator may need, and the latest.
+func (f folder) setAside() error {
+	data, aside := disk.Dir(f), path.Join(asideDir, "first")
+	if _, err := os.Stat(filepath.Join(string(f), aside)); err == nil {
+		aside = path.Join(asideDir, "latest")
+	}
+	if err := errors.Join(data.Remove(aside), os.MkdirAll(filepath.Join(string(f), aside), 0o700)); err != nil {
+		return err
+	}
+	names, err := data.List(".")
+	for _, name := range names {
+		if name != asideDir {
+			err = errors.Join(err, data.Rename(name, path.Join(aside, name)))
+		}
+	}
+	return err
+}

@@ -1,0 +1,70 @@
+package warden
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+
+	"ledgerline/internal/daemon/pki"
+)
+
+// keyOf returns a node's present key, or else makes its first, of the
+// incarnation that it is given.
+func (w *Warden) keyOf(n pki.Node, hosts ...string) (_ *pki.Credentials, incarnation uint64, err error) {
+	credentials, err := pki.ReadCredentials(w.keyPath(n))
+	if errors.Is(err, fs.ErrNotExist) || err == nil && predates(credentials, n) {
+		credentials, err = w.rekey(w.Authority(), n, hosts...)
+	}
+	if err != nil {
+		return nil, 0, err
+	}
+	if !w.Authority().Trust().SameCluster(credentials.Trust) {
+		return nil, 0, fmt.Errorf("%s belongs to another cluster: give this one a data folder of its own", w.keyPath(n))
+	}
+	stated, err := pki.NodeOf(credentials.Certificate)
+	if n.Incarnation = stated.Incarnation; err == nil && stated != n {
+		err = fmt.Errorf("%s was made for %+v, but the layout now says %+v", w.keyPath(n), stated, n)
+	}
+	return credentials, n.Incarnation, err
+}
+
+// predates reports whether a key is from an earlier stay of the node on this machine.
+func predates(key *pki.Credentials, n pki.Node) bool {
+	stated, err := pki.NodeOf(key.Certificate)
+	return err == nil && stated.Incarnation < n.Incarnation
+}
+
+// rekey replaces a node's key, durably, so that no incarnation has two in one series.
+func (w *Warden) rekey(authority *pki.Authority, n pki.Node, hosts ...string) (*pki.Credentials, error) {
+	credentials, err := authority.IssueNode(n, hosts...)
+	if err != nil {
+		return nil, err
+	}
+	return credentials, credentials.Write(w.keyPath(n))
+}
+
+// followRotation readies the credentials of the node's next life. A key of a new
+// series keeps the incarnation: a higher one would escape a sentence that is on its way.
+func (k *keeper) followRotation(authority *pki.Authority, incarnation uint64) error {
+	next := new(*k.credentials)
+	if authority.Supersedes(next) {
+		k.log.Info("re-keying", "series", authority.Trust().Series.Newest)
+		var err error
+		if next, err = k.warden.rekey(authority, k.identity(incarnation), k.hosts()...); err != nil {
+			return err
+		}
+	}
+	next.Trust, k.credentials = authority.Trust(), next
+	return nil
+}
+
+// hosts are the names by which clients reach a gateway.
+func (k *keeper) hosts() []string {
+	if host, _, err := net.SplitHostPort(k.node.Clients); err == nil {
+		return []string{host, "localhost"}
+	}
+	return nil
+}
+
+func (w *Warden) keyPath(n pki.Node) string { return w.path("keys", n.Cell, n.ID+".pem") }

@@ -1,0 +1,23 @@
+package warden
+
+import "ledgerline/internal/daemon/confine"
+
+// An executor aims to stay within its cell's ExecutorMemory, but a collector
+// overshoots. It is stopped only well beyond that, where it cannot be honest.
+const (
+	memoryFactor     = 3
+	memorySlackBytes = 1 << 30
+)
+
+// widen is the one seam for test builds, whose executors must reach their orders.
+var widen = func(*confine.Policy) error { return nil }
+
+// policy lets an executor reach its folder and its cell's links. The ports for
+// metrics and clients are not among them.
+func (k *keeper) policy(t *terms) (*confine.Policy, error) {
+	p := &confine.Policy{Program: k.program, Folder: string(k.folder), Ports: t.linkPorts}
+	if memory := int64(t.cell.ExecutorMemory); memory > 0 {
+		p.MemoryBytes = memoryFactor*memory + memorySlackBytes
+	}
+	return p, widen(p)
+}

@@ -1,0 +1,102 @@
+package warden
+
+import (
+	"errors"
+	"os"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/wire"
+	"ledgerline/internal/daemon/pki"
+)
+
+// A node whose program, settings or series of keys have changed is outdated, and
+// says so to the monitors. The wardens of a cell then take turns without talking to
+// each other: all see the same view, and only the first outdated node in it restarts.
+const (
+	// turnTicks is how long a node must have been first. By then a warden that
+	// acted on an earlier view has been seen to.
+	turnTicks = int(time.Second / reportEvery)
+	// reliefTicks is how long an active or the leader waits to be relieved. It
+	// then restarts all the same, since the cell may have no standby for it.
+	reliefTicks = 30 * turnTicks
+)
+
+var errOutdated = errors.New("it is its turn to restart with a new program, new settings or new keys")
+
+// edition is what a life starts with, and cannot change.
+type edition struct {
+	inode       uint64
+	modified    int64
+	series      pki.Series
+	ratedLoad   int
+	rotateEvery time.Duration
+	memoryBytes int64
+	directory   string
+}
+
+func (k *keeper) edition(t *terms) (e edition, err error) {
+	info, err := os.Stat(k.program)
+	if err != nil {
+		return e, err
+	}
+	e.inode, e.modified = info.Sys().(*syscall.Stat_t).Ino, info.ModTime().UnixNano()
+	e.series = t.authority.Trust().Series
+	switch k.node.Kind {
+	case node.Monitor:
+		e.ratedLoad, e.rotateEvery = t.cell.RatedLoad, t.cell.RotateEvery
+	case node.Executor:
+		e.memoryBytes = int64(t.cell.ExecutorMemory)
+	case node.Gateway:
+		e.directory = strings.Join(t.directory, "\n")
+	}
+	return e, nil
+}
+
+// review notes whether the node is outdated, and restarts it if its turn has come.
+func (k *keeper) review(view *wire.View) {
+	wanted, err := k.edition(k.ward.terms.Load())
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	s := &k.state
+	if s.outdated = err == nil && s.pid != 0 && wanted != s.edition; !s.outdated {
+		k.waited = 0
+		return
+	}
+	wait, ok := turnOf(k.node.ID, s.life, view)
+	if k.waited++; !ok {
+		k.waited = 0
+	} else if k.waited >= wait {
+		s.renewed = s.life
+		signal(k.sentenced)
+	}
+}
+
+// turnOf reports whether a life is the next to end, and how many ticks it must stay so.
+func turnOf(id string, life uint64, view *wire.View) (ticks int, ok bool) {
+	i := slices.IndexFunc(view.GetMembers(), func(m *wire.Member) bool { return m.Id == id })
+	if i < 0 || view.Members[i].Process.GetLife() != life {
+		return 0, false
+	}
+	if view.Members[i].Role == wire.Member_DOWN {
+		return turnTicks, true // so that a bad program can be taken back
+	}
+	if !view.Whole() {
+		return 0, false
+	}
+	for _, inOffice := range []bool{false, true} {
+		for _, m := range view.Members {
+			if !m.Process.GetOutdated() || inOffice != (m.Role == wire.Member_ACTIVE || m.Role == wire.Member_LEADER) {
+				continue
+			}
+			if inOffice {
+				return reliefTicks, m.Id == id
+			}
+			return turnTicks, m.Id == id
+		}
+	}
+	return 0, false
+}

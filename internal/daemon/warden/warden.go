@@ -1,0 +1,187 @@
+// Package warden starts, restarts, kills, wipes and re-keys one machine's
+// nodes. It tells the monitors what it sees, and does what their leader has
+// decided: it never judges an executor itself.
+//
+// A warden's folder holds:
+//
+//	lock                 held while the warden or any of its nodes lives
+//	keys/authority.pem   the authority, if this machine is the whole cluster
+//	keys/CELL/NODE.pem   a node's key and certificate
+//	data/CELL/NODE/      a node's data, which may be lost or rolled back
+//	logs/CELL/NODE.log   what a node wrote to standard error
+//	logs/warden.log
+package warden
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+	"gopkg.in/natefinch/lumberjack.v2"
+
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/wire"
+	"ledgerline/internal/daemon/cluster"
+	"ledgerline/internal/daemon/pki"
+)
+
+// Warden has sole charge of a folder from Open to Close.
+type Warden struct {
+	authority atomic.Pointer[pki.Authority]
+	orders    chan orders
+	dir       string
+	lock      *os.File
+	log       *slog.Logger
+	logFile   io.Closer
+}
+
+// Open takes charge of a folder that holds a whole cluster, authority and all.
+func Open(dir string) (*Warden, error) {
+	w, err := OpenWith(dir, nil)
+	if err != nil {
+		return nil, err
+	}
+	authority, err := pki.OpenAuthority(w.path("keys", "authority.pem"))
+	if err != nil {
+		return nil, errors.Join(err, w.Close())
+	}
+	w.authority.Store(authority)
+	return w, nil
+}
+
+// OpenWith takes charge of one machine's folder, and creates it if need be.
+func OpenWith(dir string, deputy *pki.Authority) (*Warden, error) {
+	dir, err := filepath.Abs(dir)
+	if err != nil {
+		return nil, err
+	}
+	w := &Warden{dir: dir, orders: make(chan orders)}
+	w.authority.Store(deputy)
+	if w.lock, err = lock(dir); err != nil {
+		return nil, err
+	}
+	logFile := w.openLog("warden")
+	w.log, w.logFile = slog.New(slog.NewTextHandler(logFile, nil)), logFile
+	return w, nil
+}
+
+// Authority signs the keys of the machine's nodes.
+func (w *Warden) Authority() *pki.Authority { return w.authority.Load() }
+
+// Close gives the folder up.
+func (w *Warden) Close() error { return errors.Join(w.logFile.Close(), w.lock.Close()) }
+
+func (w *Warden) path(names ...string) string { return filepath.Join(w.dir, filepath.Join(names...)) }
+
+// DataDir is a node's own folder within its warden's.
+func DataDir(dir, cell, node string) string { return filepath.Join(dir, "data", cell, node) }
+
+// lockPatience gives the nodes of a warden that was just killed time to die.
+const lockPatience = 3 * time.Second
+
+func lock(dir string) (*os.File, error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	file, err := os.OpenFile(filepath.Join(dir, "lock"), os.O_RDONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	for deadline := time.Now().Add(lockPatience); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
+		if err = unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB); err == nil {
+			return file, nil
+		}
+	}
+	file.Close()
+	return nil, fmt.Errorf("another warden has charge of %s: %w", dir, err)
+}
+
+// A log is cut at logMegabytes, and one older piece is kept.
+const logMegabytes = 8
+
+func (w *Warden) openLog(names ...string) io.WriteCloser {
+	return &lumberjack.Logger{Filename: w.path("logs", filepath.Join(names...)) + ".log", MaxSize: logMegabytes, MaxBackups: 1}
+}
+
+// Programs says where the nodes' programs are, and how they run.
+type Programs struct {
+	// Ledgerline runs monitors and gateways, with its "node" command, and is the
+	// launcher that confines executors.
+	Ledgerline string
+	// ExecutorDir holds ledgerline-executor-VARIANT for each variant.
+	ExecutorDir string
+	// EqualShares gives every node a session, and so an equal share of a busy
+	// processor. Any other session on the machine then counts as one node.
+	EqualShares bool
+}
+
+// of returns the program that a node ends up running.
+func (p Programs) of(n cluster.Node) (string, error) {
+	path := p.Ledgerline
+	if n.Kind == node.Executor {
+		path = filepath.Join(p.ExecutorDir, "ledgerline-executor-"+n.Variant)
+	}
+	path, err := filepath.Abs(path)
+	if err != nil {
+		return "", err
+	}
+	return exec.LookPath(path)
+}
+
+// Run keeps the machine's nodes running until ctx ends, and returns when they
+// are dead. It shows each cell's views to observe, which must not block, on a
+// goroutine for each cell.
+func (w *Warden) Run(ctx context.Context, layout *cluster.Layout, machine cluster.Machine, programs Programs, observe func(*cluster.Cell, *wire.View)) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		wards := map[string]*ward{}
+		for next := (orders{layout, machine, w.Authority()}); ; {
+			for i := range next.layout.Cells {
+				t := next.termsOf(&next.layout.Cells[i])
+				if d := wards[t.cell.Name]; d != nil {
+					send(ctx, d.offers, t)
+					continue
+				}
+				d := w.newWard(t, programs, observe)
+				wards[d.name] = d
+				group.Go(func() error { return d.run(ctx) })
+			}
+			select {
+			case next = <-w.orders:
+			case <-ctx.Done():
+				return nil
+			}
+		}
+	})
+	return group.Wait()
+}
+
+type orders struct {
+	layout    *cluster.Layout
+	machine   cluster.Machine
+	authority *pki.Authority
+}
+
+// Follow gives Run a later layout or authority. Nodes that stay on the machine
+// learn where the others now are, and restart in turn only for a rotation.
+func (w *Warden) Follow(ctx context.Context, layout *cluster.Layout, machine cluster.Machine, authority *pki.Authority) {
+	w.log.Info("following new orders")
+	w.authority.Store(authority)
+	send(ctx, w.orders, orders{layout, machine, authority})
+}
+
+func send[T any](ctx context.Context, to chan<- T, value T) {
+	select {
+	case to <- value:
+	case <-ctx.Done():
+	}
+}

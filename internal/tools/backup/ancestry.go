@@ -1,0 +1,66 @@
+package backup
+
+import (
+	"context"
+	"encoding/binary"
+
+	"ledgerline/internal/core/record"
+	"ledgerline/internal/tools/backup/spill"
+)
+
+// ancestry finds cycles among more directories than fit in memory. It holds an
+// ancestor for each directory but the root, at first the parent. Every pass
+// replaces that with the ancestor's own, and forgets the directories whose ancestor
+// has none. So a tree is gone after about log2(depth) passes, and cycles never go.
+type ancestry struct {
+	scratch spill.Scratch
+	// links holds each pair twice: under the directory, with the ancestor as its
+	// value; and, sorting just after the ancestor's own, under ancestor and directory.
+	links *spill.Sorter
+	count uint64
+}
+
+func newAncestry(scratch spill.Scratch) *ancestry {
+	return &ancestry{scratch: scratch, links: scratch.Sorter()}
+}
+
+func (a *ancestry) close() { a.links.Close() }
+
+func (a *ancestry) add(directory, ancestor uint64) error {
+	a.count++
+	if err := a.links.Put(numberedKey(inodeTable, directory), binary.BigEndian.AppendUint64(nil, ancestor)); err != nil {
+		return err
+	}
+	return a.links.Put(binary.BigEndian.AppendUint64(numberedKey(inodeTable, ancestor), directory), nil)
+}
+
+// findCycles reports every directory from which the way up never ends.
+func (a *ancestry) findCycles(ctx context.Context, found func(directory uint64)) error {
+	for before := uint64(0); a.count != before && a.count > 0; {
+		before = a.count
+		if err := a.double(ctx); err != nil {
+			return err
+		}
+	}
+	return a.links.Each(func(link record.Change) error {
+		if len(link.Key) == numberedKeyBytes {
+			found(keyNumber(link.Key))
+		}
+		return ctx.Err()
+	})
+}
+
+func (a *ancestry) double(ctx context.Context) error {
+	old := a.links
+	defer old.Close()
+	a.links, a.count = a.scratch.Sorter(), 0
+	var directory, ancestor uint64
+	return old.Each(func(link record.Change) error {
+		if len(link.Key) == numberedKeyBytes {
+			directory, ancestor = keyNumber(link.Key), binary.BigEndian.Uint64(link.Value)
+		} else if directory != 0 && keyNumber(link.Key) == directory {
+			return a.add(binary.BigEndian.Uint64(link.Key[numberedKeyBytes:]), ancestor)
+		}
+		return ctx.Err()
+	})
+}

@@ -1,0 +1,276 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"ledgerline/api"
+	"ledgerline/internal/core/record"
+	"ledgerline/internal/tools/backup/spill"
+	"ledgerline/meta"
+)
+
+const (
+	// lanes is how many ranges are under way at once. Each waits about two checkpoints.
+	lanes = 8
+	// rangesPerSpan is about how much of a long span is handed to an idle lane.
+	rangesPerSpan = 4
+	// maxRangeBytes is more than any range, and so the most that the throttle saves up.
+	maxRangeBytes = 4 << 20
+
+	// One piece is tried every retryGap, for patience.
+	retryGap = 100 * time.Millisecond
+	patience = time.Minute
+	// After a range that took slowRange, every variant is asked for waryFor, so that two can do without the third.
+	slowRange = 1500 * time.Millisecond
+	waryFor   = 30 * time.Second
+)
+
+// Source is a live cell, as client.Source gives it.
+type Source interface {
+	Draw(context.Context) (uint64, error)
+	Range(context.Context, *api.CopyRangeRequest) (*api.CopyRangeReply, error)
+	Changes(context.Context, *api.CopyChangesRequest) (*api.CopyChangesReply, error)
+}
+
+// Live is a cell to copy.
+type Live struct {
+	Name string
+	Source
+}
+
+// snapshot is a cell's state at exactly one checkpoint, without sessions, leases
+// and retry records.
+//
+// Every range is as of some checkpoint from first to last, and changes holds all
+// those after first. So a record that was changed has its last change's value,
+// whenever its range was read, and any other is the same at every one of them.
+type snapshot struct {
+	Live
+	job      Job
+	throttle *rate.Limiter
+	first    uint64
+	changes  *spill.Sorter
+	// waryUntil is in Unix nanoseconds.
+	waryUntil atomic.Int64
+
+	mu     sync.Mutex
+	ranges *spill.Sorter
+	// last is the latest checkpoint of any range, and at the end the snapshot's own.
+	last uint64
+	// spans are those being copied, one a lane.
+	spans int
+	tally
+}
+
+// span is the keys of one table from start, before end.
+type span struct{ start, end []byte }
+
+func wholeTable(table byte) span { return span{[]byte{table}, []byte{table + 1}} }
+
+// snapshot copies a cell. The result must be closed, unless there is an error.
+func (j Job) snapshot(ctx context.Context, cell Live) (*snapshot, error) {
+	s := &snapshot{
+		Live: cell, job: j, throttle: rate.NewLimiter(rate.Limit(j.BytesPerSecond), maxRangeBytes),
+		ranges: j.Scratch.Sorter(), changes: j.Scratch.Sorter(),
+	}
+	err := s.take(ctx)
+	s.changes.Underlay(s.ranges)
+	if errors.Is(err, meta.CursorExpired) {
+		err = errors.New("the copy fell behind the checkpoints that the cell keeps; run it again, on a faster machine or link if this recurs")
+	}
+	if err != nil {
+		s.close()
+		return nil, fmt.Errorf("copying %s: %w", cell.Name, err)
+	}
+	return s, nil
+}
+
+func (s *snapshot) close() { s.changes.Close() }
+
+// each visits the records in order.
+func (s *snapshot) each(ctx context.Context, stage string, visit func(key, value []byte) error) error {
+	meter := s.job.meter(s.Name, stage, s.records)
+	return s.changes.Each(func(c record.Change) error {
+		if c.Deleted || ctx.Err() != nil {
+			return ctx.Err()
+		}
+		meter.count()
+		return visit(c.Key, c.Value)
+	})
+}
+
+func (s *snapshot) take(ctx context.Context) error {
+	if err := s.begin(ctx); err != nil {
+		return err
+	}
+	tables := []byte{changeTable, entryTable, handleTable, inodeTable, xattrTable}
+	s.spans = len(tables)
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return s.follow(ctx) })
+	for _, table := range tables {
+		group.Go(func() error { return s.copySpan(ctx, group, wholeTable(table)) })
+	}
+	return group.Wait()
+}
+
+// begin copies the globals, at a checkpoint that holds every write acknowledged so far.
+func (s *snapshot) begin(ctx context.Context) error {
+	drawn, err := s.Draw(ctx)
+	for err == nil {
+		var globals *api.CopyRangeReply
+		if globals, err = s.fetchRange(ctx, wholeTable(globalsTable)); err != nil {
+			break
+		}
+		only, _, _ := record.Batch(globals.Records).Next()
+		if s.counter, _ = binary.Uvarint(only.Value); s.counter >= drawn {
+			s.first = globals.Checkpoint
+			return s.keepRange(wholeTable(globalsTable), globals)
+		}
+	}
+	return err
+}
+
+// copySpan is one lane. Whenever others are idle, it hands them the far part of its span.
+func (s *snapshot) copySpan(ctx context.Context, group *errgroup.Group, rest span) error {
+	for {
+		reply, err := s.fetchRange(ctx, rest)
+		if err == nil {
+			err = s.keepRange(rest, reply)
+		}
+		if err == nil {
+			err = s.throttle.WaitN(ctx, min(len(reply.Records), maxRangeBytes))
+		}
+		if err != nil {
+			return err
+		}
+		var parts []span
+		if len(reply.Next) > 0 {
+			parts = []span{{reply.Next, rest.end}}
+		}
+		if parts = s.divide(parts, 1+rangesPerSpan*(keyNumber(reply.Next)-keyNumber(rest.start))); parts == nil {
+			return nil
+		}
+		for _, far := range parts[1:] {
+			group.Go(func() error { return s.copySpan(ctx, group, far) })
+		}
+		rest = parts[0]
+	}
+}
+
+// divide replaces a lane's span by what is left of it, if anything, and cuts
+// that at every stride of numbers for as long as there are idle lanes.
+func (s *snapshot) divide(left []span, stride uint64) []span {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for s.spans += len(left) - 1; len(left) > 0 && s.spans < lanes; s.spans++ {
+		far := left[len(left)-1]
+		cut := numberedKey(far.start[0], keyNumber(far.start)+stride)
+		if bytes.Compare(cut, far.start) <= 0 || bytes.Compare(cut, far.end) >= 0 {
+			break
+		}
+		left = append(left[:len(left)-1], span{far.start, cut}, span{cut, far.end})
+	}
+	return left
+}
+
+func (s *snapshot) fetchRange(ctx context.Context, keys span) (reply *api.CopyRangeReply, err error) {
+	err = persist(ctx, func(again bool) error {
+		began := time.Now()
+		everyVariant := again || began.UnixNano() < s.waryUntil.Load()
+		reply, err = s.Range(ctx, &api.CopyRangeRequest{Start: keys.start, End: keys.end, EveryVariant: everyVariant})
+		if !everyVariant && time.Since(began) >= slowRange {
+			s.waryUntil.Store(time.Now().Add(waryFor).UnixNano())
+		}
+		if err == nil && reply.Checkpoint < s.first {
+			return errors.New("a gateway is behind the cell")
+		}
+		return err
+	})
+	return reply, err
+}
+
+func (s *snapshot) keepRange(asked span, reply *api.CopyRangeReply) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.last = max(s.last, reply.Checkpoint)
+	for c := range record.Batch(reply.Records).All() {
+		if err := s.ranges.Add(c); err != nil {
+			return err
+		}
+	}
+	s.count(asked, reply)
+	s.job.Progress(Progress{Cell: s.Name, Stage: "copying", Records: s.records, Share: s.share()})
+	return nil
+}
+
+// follow keeps the changes of each checkpoint as it comes, since the cell soon
+// forgets them, until it has passed every range.
+func (s *snapshot) follow(ctx context.Context) error {
+	for number := s.first; !s.endsAt(number); number++ {
+		changes, err := s.fetchChanges(ctx, number+1)
+		if err != nil {
+			return err
+		}
+		for c := range changes.All() {
+			switch c.Key[0] {
+			case changeTable, entryTable, globalsTable, handleTable, inodeTable, xattrTable:
+				if err := s.changes.Add(c); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// endsAt makes a checkpoint the snapshot's own, if no range is or will be later.
+func (s *snapshot) endsAt(checkpoint uint64) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.spans > 0 || checkpoint < s.last {
+		return false
+	}
+	s.last = checkpoint
+	return true
+}
+
+func (s *snapshot) fetchChanges(ctx context.Context, checkpoint uint64) (changes record.Batch, err error) {
+	for whole := false; !whole; {
+		err = persist(ctx, func(bool) error {
+			reply, err := s.Changes(ctx, &api.CopyChangesRequest{Checkpoint: checkpoint, Offset: uint64(len(changes))})
+			changes = append(changes, reply.GetPiece()...)
+			whole = uint64(len(changes)) >= reply.GetSize()
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return changes, changes.Check()
+}
+
+// persist repeats an attempt for as long as another could succeed.
+func persist(ctx context.Context, attempt func(again bool) error) error {
+	began := time.Now()
+	for again := false; ; again = true {
+		err := attempt(again)
+		if err == nil || errors.Is(err, meta.NotPermitted) || errors.Is(err, meta.CursorExpired) || time.Since(began) > patience {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(retryGap):
+		}
+	}
+}

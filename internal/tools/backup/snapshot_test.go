@@ -1,0 +1,134 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"ledgerline/api"
+	"ledgerline/internal/core/record"
+	"ledgerline/meta"
+)
+
+// churningCell passes a checkpoint of random changes with every range that it
+// serves, serves in tiny pieces, and sometimes refuses.
+type churningCell struct {
+	mu        sync.Mutex
+	random    *rand.Rand
+	states    []state
+	changes   []record.Batch
+	forgetful bool
+}
+
+// Its counter is countPerCheckpoint times the number of its checkpoint.
+const countPerCheckpoint = 20_000
+
+func (c *churningCell) advance() {
+	next := maps.Clone(c.states[len(c.states)-1])
+	var changes record.Batch
+	changes.Put([]byte("g"), []byte(numbers(uint64(len(c.states))*countPerCheckpoint)))
+	for range 40 {
+		key := keyOf("dix"[c.random.IntN(3)], 2000*c.random.Uint64N(200), "")
+		changes.Add(record.Change{Key: []byte(key), Value: fmt.Append(nil, c.random.Int()), Deleted: c.random.IntN(3) == 0})
+	}
+	changes = changes.Sorted()
+	for change := range changes.All() {
+		if next[string(change.Key)] = string(change.Value); change.Deleted {
+			delete(next, string(change.Key))
+		}
+	}
+	c.states, c.changes = append(c.states, next), append(c.changes, changes)
+}
+
+// Draw's write is only in checkpoint 20.
+func (c *churningCell) Draw(context.Context) (uint64, error) { return 20 * countPerCheckpoint, nil }
+
+func (c *churningCell) Range(_ context.Context, in *api.CopyRangeRequest) (*api.CopyRangeReply, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.advance(); c.random.IntN(20) == 0 {
+		return nil, meta.Overloaded
+	}
+	reply, now := &api.CopyRangeReply{Checkpoint: uint64(len(c.states) - 1)}, c.states[len(c.states)-1]
+	for _, key := range slices.Sorted(maps.Keys(now)) {
+		switch {
+		case key < string(in.Start) || key >= string(in.End) || reply.Next != nil:
+		case len(reply.Records) > 300:
+			reply.Next = []byte(key)
+		default:
+			(*record.Batch)(&reply.Records).Put([]byte(key), []byte(now[key]))
+		}
+	}
+	return reply, nil
+}
+
+func (c *churningCell) Changes(_ context.Context, in *api.CopyChangesRequest) (*api.CopyChangesReply, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.forgetful {
+		return nil, meta.CursorExpired
+	}
+	if in.Checkpoint >= uint64(len(c.changes)) {
+		c.advance()
+	}
+	all := c.changes[in.Checkpoint]
+	return &api.CopyChangesReply{Piece: all[in.Offset:min(int(in.Offset)+500, len(all))], Size: uint64(len(all))}, nil
+}
+
+func newChurningCell(seed uint64) *churningCell {
+	return &churningCell{random: rand.New(rand.NewPCG(seed, 0)), states: []state{{}}, changes: []record.Batch{nil}}
+}
+
+func TestSnapshotIsExactlyOneCheckpoint(t *testing.T) {
+	for seed := range uint64(5) {
+		cell, got := newChurningCell(seed), state{}
+		s, err := testJob(t).snapshot(t.Context(), Live{"cell-0", cell})
+		if err != nil {
+			t.Fatal(err)
+		}
+		err = s.each(t.Context(), "", func(key, value []byte) error { got[string(key)] = string(value); return nil })
+		if s.close(); err != nil || s.first < 20 || !maps.Equal(got, cell.states[s.last]) {
+			t.Errorf("seed %d: the copy from checkpoint %d is not the state at %d (%v)", seed, s.first, s.last, err)
+		}
+	}
+}
+
+func TestSnapshotFailsRatherThanSkipChanges(t *testing.T) {
+	cell := newChurningCell(1)
+	cell.forgetful = true
+	if _, err := testJob(t).snapshot(t.Context(), Live{"cell-0", cell}); err == nil || !strings.Contains(err.Error(), "fell behind") {
+		t.Error(err)
+	}
+}
+
+// dawdlingCell takes nearly all the time that a gateway allows over a range,
+// unless every variant is asked, when two can answer without the third.
+type dawdlingCell struct{ Source }
+
+func (dawdlingCell) Range(_ context.Context, in *api.CopyRangeRequest) (*api.CopyRangeReply, error) {
+	if !in.EveryVariant {
+		time.Sleep(2900 * time.Millisecond)
+	}
+	return new(api.CopyRangeReply), nil
+}
+
+func TestADawdlerCannotHoldUpACopy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, began := &snapshot{Live: Live{Source: dawdlingCell{}}}, time.Now()
+		for range 100 {
+			if _, err := s.fetchRange(t.Context(), wholeTable(inodeTable)); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if lost := time.Since(began); lost > 3*time.Second {
+			t.Errorf("100 ranges waited %v of simulated time for one variant", lost)
+		}
+	})
+}

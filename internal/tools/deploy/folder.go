@@ -1,0 +1,115 @@
+// Package deploy turns a layout into the files that machines and clients need.
+//
+// A deployment's folder holds:
+//
+//	authority.pem        the cluster's authority, which no machine needs
+//	layout.toml          where everything runs
+//	client.toml, admin/  an administrator's configuration and key
+//	machines/NAME/       all that one machine needs:
+//	  layout.toml
+//	  deputy.pem           the authority for its own nodes
+//	  ledgerline.service   its systemd unit
+package deploy
+
+import (
+	_ "embed"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"ledgerline/internal/daemon/cluster"
+	"ledgerline/internal/daemon/pki"
+)
+
+const (
+	layoutName    = "layout.toml"
+	authorityName = "authority.pem"
+	deputyName    = "deputy.pem"
+	unitName      = "ledgerline.service"
+)
+
+//go:embed ledgerline.service
+var unit []byte
+
+// Folder is the path of a deployment's folder.
+type Folder string
+
+func (f Folder) path(names ...string) string {
+	return filepath.Join(string(f), filepath.Join(names...))
+}
+
+// Machine returns the path of one machine's folder.
+func (f Folder) Machine(name string) string { return f.path("machines", name) }
+
+// ClientConfig returns the path of the administrator's configuration.
+func (f Folder) ClientConfig() string { return f.path(ClientConfigName) }
+
+// Layout reads the layout that was last written.
+func (f Folder) Layout() (*cluster.Layout, error) { return cluster.Read(f.path(layoutName)) }
+
+// Write writes every file for a layout. It keeps the authority and the
+// administrator's key if they are there.
+func (f Folder) Write(layout *cluster.Layout) error {
+	authority, err := pki.OpenAuthority(f.path(authorityName))
+	if err != nil {
+		return err
+	}
+	// The layout goes first, so that no machine can hold a later one.
+	if err := layout.Write(f.path(layoutName)); err != nil {
+		return err
+	}
+	for _, m := range layout.Machines {
+		deputy, err := authority.IssueDeputy(m.Name, layout.Identities(m))
+		if err != nil {
+			return err
+		}
+		dir := f.Machine(m.Name)
+		if err := errors.Join(deputy.Write(filepath.Join(dir, deputyName)), layout.Write(filepath.Join(dir, layoutName)),
+			os.WriteFile(filepath.Join(dir, unitName), unit, 0o644)); err != nil {
+			return err
+		}
+	}
+	return WriteClientConfig(string(f), layout, authority)
+}
+
+// Orders are what a machine's folder tells its warden.
+type Orders struct {
+	Layout  *cluster.Layout
+	Machine cluster.Machine
+	// Deputy is the authority itself, if the machine is the whole cluster.
+	Deputy *pki.Authority
+
+	// reread returns what the folder says now.
+	reread func() (*Orders, error)
+}
+
+// ReadOrders reads a machine's folder, and checks that its files belong together.
+func ReadOrders(dir string) (*Orders, error) {
+	layout, err := cluster.Read(filepath.Join(dir, layoutName))
+	if err != nil {
+		return nil, err
+	}
+	deputy, err := pki.ReadAuthority(filepath.Join(dir, deputyName))
+	if err != nil {
+		return nil, err
+	}
+	machine, ok := layout.Machine(deputy.Machine())
+	if !ok {
+		return nil, fmt.Errorf("the layout in %s has no machine %s", dir, deputy.Machine())
+	}
+	for _, n := range layout.Identities(machine) {
+		if !deputy.Covers(n) {
+			return nil, fmt.Errorf("%s and %s in %s were not written together: %s of %s is in only one", layoutName, deputyName, dir, n.ID, n.Cell)
+		}
+	}
+	return &Orders{Layout: layout, Machine: machine, Deputy: deputy, reread: func() (*Orders, error) { return ReadOrders(dir) }}, nil
+}
+
+// LocalOrders are those of `up`, in whose folder only the authority may change.
+func (f Folder) LocalOrders(layout *cluster.Layout, authority *pki.Authority) *Orders {
+	return &Orders{Layout: layout, Machine: layout.Machines[0], Deputy: authority, reread: func() (*Orders, error) {
+		latest, err := f.authority()
+		return f.LocalOrders(layout, latest), err
+	}}
+}

@@ -1,0 +1,274 @@
+package mount
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"ledgerline/internal/daemon/gateway/gatewaytest"
+	"ledgerline/meta"
+)
+
+func TestAnotherMountSeesEachChangeAtOnce(t *testing.T) {
+	r := newRig(t)
+	here, there := r.mount(), r.mount()
+	_, err := os.Stat(there.path("f"))
+	r.want(err, syscall.ENOENT)
+	r.ok(here.write("f", "one"))
+	r.holds(there.path("f"), "one")
+	stillOpen := must(os.Open(there.path("f")))
+	defer stillOpen.Close()
+	must(io.ReadAll(stillOpen))
+	for _, text := range []string{"two", "longer", ""} {
+		r.ok(here.write("f", text))
+		r.holds(there.path("f"), text)
+	}
+	r.shell(here, 0, "chmod 600 f; mv f g", "")
+	r.shell(there, 0, "test ! -e f && stat -c %a g", "600")
+}
+
+func TestACacheKeepsContentsCloseToOpen(t *testing.T) {
+	r := newRig(t)
+	here, cached := r.mount(), r.mountAs(gatewaytest.Admin, time.Hour)
+	r.ok(here.write("f", "one"))
+	r.holds(cached.path("f"), "one")
+	r.ok(here.write("f", "one two"))
+	r.shell(cached, 0, "cat f", "one two")
+	r.ok(here.write("f", "one two three"))
+	r.shell(cached, 0, "echo ' four' >> f; cat f", "one two three four")
+}
+
+// TestRandomEdits compares a file with a model in memory, here after each edit
+// and on another mount and in the cell after each sync.
+func TestRandomEdits(t *testing.T) {
+	r := newRig(t)
+	here, there := r.mount(), r.mount()
+	file := must(os.Create(here.path("f")))
+	defer file.Close()
+	source := rand.NewChaCha8([32]byte{})
+	random := rand.New(source)
+	var model []byte
+	grow := func(size int) { model = append(model, make([]byte, max(size-len(model), 0))...) }
+	for step := range 300 {
+		at, length := random.IntN(200_000), 1+random.IntN(80_000)
+		switch random.IntN(6) {
+		case 0:
+			r.ok(file.Truncate(int64(at)))
+			grow(at)
+			model = model[:at]
+		case 1:
+			at *= random.IntN(2)
+			r.ok(os.Truncate(file.Name(), int64(at)))
+			grow(at)
+			model = model[:at]
+		case 2:
+			r.ok(unix.Fallocate(int(file.Fd()), 0, int64(at), int64(length)))
+			grow(at + length)
+		case 3:
+			r.ok(file.Sync())
+			digest := must(r.client.Stat(t.Context(), "f")).Digest
+			isBlank := digest == meta.Digest{} && bytes.Count(model, []byte{0}) == len(model)
+			if !bytes.Equal(must(os.ReadFile(there.path("f"))), model) || !isBlank && digest != sha256.Sum256(model) {
+				t.Fatalf("step %d: the stored file differs", step)
+			}
+		default:
+			grow(at + length)
+			must(source.Read(model[at : at+length]))
+			must(file.WriteAt(model[at:at+length], int64(at)))
+		}
+		if !bytes.Equal(must(os.ReadFile(file.Name())), model) {
+			t.Fatalf("step %d: the open file differs", step)
+		}
+	}
+}
+
+func TestDamagedContentsAreNeverRead(t *testing.T) {
+	r := newRig(t)
+	m := r.mount()
+	for i, damage := range []func(string) error{
+		func(path string) error { return os.WriteFile(path, []byte("forge"), 0) },
+		func(path string) error { return os.Truncate(path, 2) },
+		os.Remove,
+	} {
+		name := fmt.Sprint(i)
+		r.ok(m.write(name, "truth"))
+		gatewaytest.Eventually(t, "the scratch copy is dropped", func() bool { return !m.hasScratch(name) })
+		r.ok(damage(filepath.Join(r.storeDir, must(r.client.Stat(t.Context(), name)).Locator)))
+		_, err := os.ReadFile(m.path(name))
+		r.want(err, syscall.EIO)
+	}
+}
+
+func (m *Mount) hasScratch(name string) bool {
+	n := m.fs.nodes.get(must(os.Stat(m.path(name))).Sys().(*syscall.Stat_t).Ino)
+	n.work.Lock()
+	defer n.work.Unlock()
+	return n.scratch != nil
+}
+
+func TestTheCellPointsOnlyAtStoredContents(t *testing.T) {
+	r := newRig(t)
+	m := r.mount()
+	r.ok(os.Remove(r.storeDir))
+	r.ok(os.WriteFile(r.storeDir, nil, 0o600))
+	r.want(m.write("f", "text"), syscall.EIO)
+	// The release tries once more. If the unmount came first, it would rightly report the loss.
+	gatewaytest.Eventually(t, "the draft is given up", func() bool { return !m.hasScratch("f") })
+	if attr := must(r.client.Stat(t.Context(), "f")); attr.Size != 0 || attr.Locator != "" {
+		t.Errorf("the file became %+v", attr)
+	}
+}
+
+func TestAnOpenFileOutlivesItsNameAndACollection(t *testing.T) {
+	r := newRig(t)
+	here, there := r.mount(), r.mount()
+	r.ok(there.write("f", "old"))
+	file := must(os.OpenFile(here.path("f"), os.O_RDWR, 0))
+	r.ok(os.Remove(there.path("f")))
+	if removed := r.collect(); removed != 0 {
+		t.Fatalf("collected %d blobs", removed)
+	}
+	must(file.WriteAt([]byte("er"), 3))
+	r.ok(file.Sync())
+	r.holds(fmt.Sprint("/proc/self/fd/", file.Fd()), "older")
+	r.ok(file.Close())
+	gatewaytest.Eventually(t, "the blob is collected", func() bool { return r.collect() == 1 })
+}
+
+// TestCollectionBesideWritersAndRenames has two mounts rewrite the same files
+// while their directory keeps moving and the collector never rests.
+func TestCollectionBesideWritersAndRenames(t *testing.T) {
+	r := newRig(t)
+	mounts := []*Mount{r.mount(), r.mount()}
+	r.shell(mounts[0], 0, "mkdir -p a/d z/d; for f in 0 1; do echo -n 0000 > a/d/$f; done", "")
+	var writers, others sync.WaitGroup
+	var done atomic.Bool
+	var collected int
+	for w := range 4 {
+		dir := must(os.Open(mounts[w%2].path("a/d")))
+		defer dir.Close()
+		writers.Go(func() {
+			for i := range 40 {
+				path := fmt.Sprintf("/proc/self/fd/%d/%d", dir.Fd(), i%2)
+				if err := os.WriteFile(path, bytes.Repeat([]byte{byte(i)}, 4), 0); err != nil {
+					t.Error(err)
+				}
+				// A writer on the same machine may have emptied the file just now.
+				if text, err := os.ReadFile(path); err != nil || len(slices.Compact(text)) > 1 {
+					t.Errorf("read %q, %v", text, err)
+				}
+			}
+		})
+	}
+	others.Go(func() {
+		for !done.Load() {
+			collected += r.collect()
+		}
+	})
+	others.Go(func() {
+		for !done.Load() {
+			must(0, r.session.Rename(t.Context(), "a/d", "z/d", meta.Exchange))
+		}
+	})
+	writers.Wait()
+	done.Store(true)
+	others.Wait()
+	if collected == 0 {
+		t.Error("nothing was collected")
+	}
+	r.shell(mounts[0], 0, "cat ?/d/? | wc -c", "8")
+}
+
+func TestANameThatIsRenamedOverAlwaysOpens(t *testing.T) {
+	r := newRig(t)
+	here, there := r.mount(), r.mount()
+	r.ok(here.write("f", "text"))
+	var done atomic.Bool
+	go func() {
+		defer done.Store(true)
+		for range 100 {
+			if err := errors.Join(there.write("new", "text"), os.Rename(there.path("new"), there.path("f"))); err != nil {
+				t.Error(err)
+			}
+		}
+	}()
+	for !done.Load() {
+		if text, err := os.ReadFile(here.path("f")); string(text) != "text" {
+			t.Errorf("read %q, %v", text, err)
+		}
+	}
+}
+
+func TestALostSession(t *testing.T) {
+	r := newRig(t)
+	m := r.mount()
+	named, nameless := must(os.Create(m.path("named"))), must(os.Create(m.path("nameless")))
+	r.ok(os.Remove(nameless.Name()))
+	must(named.WriteString("kept"))
+	must(nameless.WriteString("lost"))
+	must(r.client.Do(t.Context(), &meta.Request{Op: meta.OpCloseSession, Session: m.fs.cell.adopt(nil).ID()}))
+
+	r.ok(named.Close())
+	r.holds(r.mount().path("named"), "kept")
+	r.want(nameless.Close(), syscall.ESTALE)
+	r.ok(os.Mkdir(m.path("after"), 0o755))
+}
+
+func TestCallsOutlastRefusalsAndLostReplies(t *testing.T) {
+	r := newRig(t)
+	m := r.mount()
+	fates := []gatewaytest.Fate{gatewaytest.Overloaded, gatewaytest.Answered, gatewaytest.Doubted, gatewaytest.NoMajority, gatewaytest.Answered}
+	bundles := 0
+	r.cell.Decide(func(int, []meta.Call) gatewaytest.Fate {
+		bundles++
+		return fates[bundles%len(fates)]
+	})
+	r.shell(m, 0, "mkdir d && echo text > d/f && mv d e && cat e/f", "text")
+}
+
+func TestErrnosSayWhetherACallTookEffect(t *testing.T) {
+	fs := newRig(t).mount().fs
+	for err, want := range map[error]syscall.Errno{
+		meta.NoMajority: syscall.EAGAIN, meta.OutcomeUnknown: syscall.EIO, meta.CrossVolume: syscall.EXDEV,
+	} {
+		if got := syscall.Errno(fs.status(err)); got != want {
+			t.Errorf("%v became %v", err, got)
+		}
+	}
+}
+
+func TestRetention(t *testing.T) {
+	r := newRig(t)
+	m := r.mount()
+	r.shell(m, 1, "echo deed > deed; echo x > x; mkdir vault; touch -d @1000 x; chmod 640 x", "")
+	file := must(os.OpenFile(m.path("deed"), os.O_WRONLY, 0))
+	must(file.WriteString("late"))
+	must(r.session.Retain(t.Context(), "deed", meta.Compliance, time.Now().Add(time.Hour)))
+	r.want(file.Close(), syscall.EPERM)
+	for _, attempt := range []string{": > deed", "truncate -s 1 deed", "rm -f deed", "mv x deed", "mv deed y", "chmod 600 deed", "ln deed y"} {
+		r.shell(m, 0, attempt, forbidden)
+	}
+	gatewaytest.Eventually(t, "the refused draft is dropped", func() bool { return !m.hasScratch("deed") })
+	r.holds(m.path("deed"), "deed\n")
+
+	must(r.session.RetainByDefault(t.Context(), "vault", meta.Compliance, time.Hour))
+	r.shell(m, 0, "cp -a x vault/x && stat -c '%u %a %Y' vault/x", "1 640 1000")
+	r.shell(m, 1, "{ cat x; cat deed; } > vault/both; cat vault/both", "x\ndeed")
+	r.shell(m, 1, "truncate -s 9 vault/sized; cat x > vault/sized", "")
+	for _, name := range []string{"x", "both", "sized"} {
+		r.shell(m, 0, "rm -f vault/"+name, forbidden)
+	}
+}

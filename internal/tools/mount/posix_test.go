@@ -1,0 +1,164 @@
+package mount
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/posixtest"
+	"golang.org/x/sys/unix"
+
+	"ledgerline/client"
+	"ledgerline/internal/daemon/gateway/gatewaytest"
+	"ledgerline/meta"
+)
+
+const (
+	denied    = "Permission denied"
+	forbidden = "Operation not permitted"
+)
+
+func TestPosixSuite(t *testing.T) {
+	for _, cache := range []time.Duration{0, time.Minute} {
+		t.Run(fmt.Sprint("cache=", cache), func(t *testing.T) {
+			m := newRig(t).mountAs(gatewaytest.Admin, cache)
+			for name, test := range posixtest.All {
+				t.Run(name, func(t *testing.T) {
+					if name == "FcntlFlockLocksFile" {
+						t.Skip("it wants one process's locks to conflict with each other, which POSIX forbids")
+					}
+					if err := os.Mkdir(m.path(name), 0o755); err != nil {
+						t.Fatal(err)
+					}
+					test(t, m.path(name))
+				})
+			}
+		})
+	}
+}
+
+func TestSeveralUsers(t *testing.T) {
+	r := newRig(t)
+	m := r.mount()
+	for _, step := range []struct {
+		uid          uint32
+		script, want string
+	}{
+		{1, "echo one > a; chmod 600 a; stat -c '%u:%g' a", "1:1"},
+		{2, "cat a", denied},
+		{2, "chmod 666 a", forbidden},
+		{2, "rm -f a", forbidden}, // the root is sticky
+		{2, "mv a b", forbidden},
+		{1, "chown 2 a", forbidden},
+		{1, "chgrp 501 a", forbidden},
+		{1, "chgrp 500 a; chmod 660 a", ""},
+		{2, "echo two >> a; touch a; cat a", "one\ntwo"},
+		{2, "touch -d 2001-01-01 a", forbidden},
+
+		{1, "chmod 6777 a", ""},
+		{2, "echo three >> a; stat -c %a a", "777"},
+		{1, "chmod 6777 a", ""},
+		{2, "truncate -s 2 a; stat -c '%a %s' a", "777 2"},
+		{1, "chmod 4777 a", ""},
+		{2, ": > a; stat -c '%a %s' a", "777 0"},
+		{1, "chmod 4777 a", ""},
+		{2, "chmod u-s a", forbidden},
+		{0, "echo root > a; stat -c %a a", "4777"},
+		{0, "chown 2 a; stat -c %a a", "777"},
+		{2, "chmod 4555 a; touch -d @-1.5 a; cp -p a copy; stat -c '%a %.1Y' copy", "4555 -1.5"},
+
+		{0, "mkdir -m 2777 team; chgrp 600 team", ""},
+		{1, "mkdir team/d; touch team/d/f; stat -c '%g %a' team/d team/d/f", "600 2755\n600 644"},
+		{1, "chmod 444 team/d; echo team/d/*", "team/d/f"},
+		{1, "cat team/d/f", denied},
+		{1, "mkfifo -m 600 pipe; stat -c %F pipe", "fifo"},
+		{2, "exec 3<> pipe", denied},
+		{1, "mknod null c 1 3", forbidden},
+		{0, "mknod disk b 259 70000; stat -c '%F %t %T' disk", "block special file 103 11170"},
+		{1, "exec 3> held; chmod 0 held; echo kept >&3; exec 3>&-; chmod 400 held; cat held", "kept"},
+		{1, "cp $(type -P true) program; chmod 111 program; ./program", ""},
+	} {
+		r.shell(m, step.uid, step.script, step.want)
+	}
+}
+
+func TestAPersonalMountActsAsItsCertificate(t *testing.T) {
+	r := newRig(t)
+	must(r.session.Create(t.Context(), "secret", 0o600, client.Content{}))
+	m := r.mountAs(gatewaytest.User, 0)
+	r.shell(m, 0, "echo hello > mine; stat -c %u mine; cat mine", "1000\nhello")
+	r.shell(m, 0, "cat secret", denied)
+	r.want(unix.Access(m.path("secret"), unix.R_OK), syscall.EACCES)
+	r.want(unix.Access(m.path("mine"), unix.X_OK), syscall.EACCES)
+	r.ok(unix.Access(m.path("mine"), unix.R_OK|unix.W_OK))
+	r.ok(unix.Access(m.dir, unix.R_OK|unix.W_OK|unix.X_OK))
+}
+
+func TestRenameFlagsAndXattrs(t *testing.T) {
+	r := newRig(t)
+	m := r.mount()
+	a, b := m.path("a"), m.path("b")
+	r.shell(m, 0, "echo -n a > a; echo -n b > b", "")
+	r.want(unix.Renameat2(0, a, 0, b, unix.RENAME_NOREPLACE), syscall.EEXIST)
+	r.want(unix.Renameat2(0, a, 0, b, unix.RENAME_WHITEOUT), syscall.EINVAL)
+	r.ok(unix.Renameat2(0, a, 0, b, unix.RENAME_EXCHANGE))
+	r.holds(a, "b")
+
+	r.want(unix.Setxattr(a, "user.k", nil, unix.XATTR_REPLACE), syscall.ENODATA)
+	r.ok(unix.Setxattr(a, "user.k", []byte("value"), unix.XATTR_CREATE))
+	r.want(unix.Setxattr(a, "user.k", nil, unix.XATTR_CREATE), syscall.EEXIST)
+	_, err := unix.Getxattr(a, "user.k", make([]byte, 2))
+	r.want(err, syscall.ERANGE)
+
+	var stat unix.Statfs_t
+	if r.ok(unix.Statfs(a, &stat)); stat.Namelen != meta.MaxName || stat.Bavail == 0 {
+		t.Errorf("statfs says %+v", stat)
+	}
+}
+
+func TestABigDirectoryCanBeEmptiedWhileItIsRead(t *testing.T) {
+	const files = 1200
+	for _, cache := range []time.Duration{0, time.Minute} {
+		r := newRig(t)
+		m := r.mountAs(gatewaytest.Admin, cache)
+		for i := range files {
+			must(r.session.Create(t.Context(), fmt.Sprint("file-", i), 0o644, client.Content{}))
+		}
+		dir, removed := must(os.Open(m.dir)), 0
+		// So small a buffer has the kernel ask again from the middle of each reply.
+		for buffer := make([]byte, 500); ; {
+			_, count, names := unix.ParseDirent(buffer[:must(unix.Getdents(int(dir.Fd()), buffer))], -1, nil)
+			if count == 0 {
+				break
+			}
+			for _, name := range names {
+				r.ok(r.session.Unlink(t.Context(), name))
+			}
+			removed += count
+		}
+		must(r.session.Mkdir(t.Context(), "late", 0o755))
+		must(dir.Seek(0, io.SeekStart))
+		if left := must(dir.Readdirnames(0)); removed != files || len(left) != 1 {
+			t.Errorf("removed %d of %d files, and then found %v", removed, files, left)
+		}
+		dir.Close()
+	}
+}
+
+func TestAListingKeepsABoundedNumberOfNames(t *testing.T) {
+	var l listing
+	l.rewind()
+	for range 3 * maxMarks {
+		l.mark(fmt.Sprint(l.next() + 1))
+	}
+	recent := l.next() - maxMarks/4
+	if l.backUp(recent); len(l.marks) > maxMarks || l.next() != recent || l.marks[len(l.marks)-1] != fmt.Sprint(recent) {
+		t.Errorf("backing up to %d reached %d, with %d marks", recent, l.next(), len(l.marks))
+	}
+	if l.backUp(10); l.next() != dots {
+		t.Errorf("backing up past the marks reached %d", l.next())
+	}
+}

@@ -1,0 +1,102 @@
+package mount
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"ledgerline/blob"
+	"ledgerline/client"
+	"ledgerline/internal/daemon/gateway/gatewaytest"
+	"ledgerline/internal/tools/mount/mounttest"
+	"ledgerline/meta"
+)
+
+// rig is a pretend cell with a store, and an administrator's client beside the mounts.
+type rig struct {
+	*testing.T
+	cell     *gatewaytest.Cell
+	storeDir string
+	store    *blob.Store
+	client   *client.Client
+	session  *client.Session
+}
+
+func must[T any](value T, err error) T { return gatewaytest.Must(value, err) }
+
+func newRig(t *testing.T) *rig {
+	r := &rig{T: t, cell: gatewaytest.Start(t, 1), storeDir: t.TempDir()}
+	r.store = must(blob.Open(t.Context(), r.storeDir, must(client.LoadConfig(r.cell.Config(gatewaytest.Admin)))))
+	r.client = r.dial(gatewaytest.Admin)
+	r.session = must(r.client.OpenSession(t.Context(), time.Minute))
+	return r
+}
+
+func (r *rig) dial(caller meta.Caller) *client.Client {
+	c := must(client.Dial(r.Context(), must(client.LoadConfig(r.cell.Config(caller))), client.Options{Patience: Patience}))
+	r.Cleanup(c.Close)
+	return c
+}
+
+func (r *rig) mount() *Mount { return r.mountAs(gatewaytest.Admin, 0) }
+
+func (r *rig) mountAs(caller meta.Caller, cache time.Duration) *Mount {
+	m := must(Start(r.Context(), mounttest.Dir(r.T), r.dial(caller), r.store, Options{Cache: cache, Log: slog.New(slog.NewTextHandler(r.Output(), nil))}))
+	ctx, stop := context.WithCancel(context.Background())
+	ended := make(chan error)
+	go func() { ended <- m.Run(ctx) }()
+	r.Cleanup(func() {
+		stop()
+		if err := <-ended; err != nil {
+			r.Error(err)
+		}
+	})
+	return m
+}
+
+func (m *Mount) path(name string) string { return filepath.Join(m.dir, name) }
+
+func (m *Mount) write(name, text string) error {
+	return os.WriteFile(m.path(name), []byte(text), 0o644)
+}
+
+func (r *rig) want(err, want error) {
+	r.Helper()
+	if !errors.Is(err, want) {
+		r.Fatalf("got %v, want %v", err, want)
+	}
+}
+
+func (r *rig) ok(err error) {
+	r.Helper()
+	r.want(err, nil)
+}
+
+func (r *rig) holds(path, want string) {
+	r.Helper()
+	if text, err := os.ReadFile(path); err != nil || string(text) != want {
+		r.Fatalf("%s holds %q, %v; want %q", path, text, err, want)
+	}
+}
+
+func (r *rig) collect() int { return must(r.store.Collect(r.Context(), r.client, false)).Unreferenced }
+
+// shell runs a script in the mount as a user who is also in group 500, and
+// checks that what it prints ends as wanted.
+func (r *rig) shell(m *Mount, uid uint32, script, want string) {
+	r.Helper()
+	cmd := exec.Command("bash", "-c", "cd "+m.dir+" && umask 022 && { "+script+"; }")
+	cmd.Env = append(os.Environ(), "LC_ALL=C")
+	cmd.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: uid, Gid: uid, Groups: []uint32{500}}}
+	printed, err := cmd.CombinedOutput()
+	if got := strings.TrimSpace(string(printed)); !strings.HasSuffix(got, want) || want == "" && (got != "" || err != nil) {
+		r.Fatalf("as %d: %s\nprinted %q (%v), want %q", uid, script, got, err, want)
+	}
+}
