@@ -36,6 +36,11 @@ type Open func(Options) (Store, error)
 // The host then discards them and resyncs.
 var ErrCorrupt = errors.New("the store is corrupt")
 
+// ErrForeignFormat, wrapped in an error from Open, says that the store's files
+// are in a format that this program does not know. They may be perfectly sound,
+// so Open has changed none of them, and nobody treats them as damaged.
+var ErrForeignFormat = errors.New("the store is in a format that this program does not know")
+
 // Store is an ordered, durable set of records. An empty store is checkpoint 0.
 //
 // The host calls its methods one at a time, but while the machine is running.
@@ -130,7 +135,9 @@ type Timer struct {
 
 // Round is one step of the state (spec/SPEC.md §3). It is valid during Apply.
 type Round struct {
-	Number    uint64 // ascending
+	Number uint64 // ascending
+	// Rules governs this round, and the reads that follow it. It never falls.
+	Rules     meta.Rules
 	WallTime  int64
 	LeaseTime uint64
 	Seed      [32]byte

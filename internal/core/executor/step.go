@@ -87,7 +87,7 @@ func (s *step) decode() error {
 		}
 	}
 	s.round = variant.Round{
-		Number: s.round.Number, WallTime: round.WallTime, LeaseTime: round.LeaseTime, Purge: round.Purge, Writes: (*s.calls)[:writes:writes],
+		Number: s.round.Number, Rules: meta.OldestRules, WallTime: round.WallTime, LeaseTime: round.LeaseTime, Purge: round.Purge, Writes: (*s.calls)[:writes:writes],
 	}
 	copy(s.round.Seed[:], round.Seed)
 	for i := 1; i < len(round.Decisions); i += 2 {

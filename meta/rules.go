@@ -1,0 +1,12 @@
+package meta
+
+// Rules is a version of the specification's rules. It is part of a cell's
+// replicated state and every round names it, so all executors change their
+// behaviour at the same round, whenever each was upgraded.
+type Rules uint32
+
+// This release executes every version from OldestRules through NewestRules.
+const (
+	OldestRules Rules = 1
+	NewestRules Rules = 1
+)
