@@ -30,22 +30,22 @@ type child struct {
 
 // spawn binds the node's sockets for it, so that a port that is taken is the
 // warden's failure and not a crash of the node.
-func (k *keeper) spawn(t *terms, life uint64, output io.Writer) (*child, error) {
-	config := process.Config{
-		Version: process.Version, Cell: t.described, Nodes: t.addressesFor(k.node.ID), Credentials: k.credentials, Life: life, Dir: string(k.folder),
+func (sv *supervisor) spawn(cfg *config, life uint64, output io.Writer) (*child, error) {
+	first := process.Config{
+		Version: process.Version, Cell: cfg.described, Nodes: cfg.addressesFor(sv.node.ID), Credentials: sv.credentials, Life: life, Dir: string(sv.folder),
 	}
-	addresses := []string{k.node.Links, k.node.Metrics} // in the order that package process expects
-	switch k.node.Kind {
+	addresses := []string{sv.node.Links, sv.node.Metrics} // in the order that package process expects
+	switch sv.node.Kind {
 	case node.Executor:
-		config.MemoryBytes = int64(t.cell.ExecutorMemory)
+		first.MemoryBytes = int64(cfg.cell.ExecutorMemory)
 	case node.Gateway:
-		addresses = append(addresses, k.node.Clients)
-		config.Cells = t.directory
+		addresses = append(addresses, sv.node.Clients)
+		first.Cells = cfg.directory
 	}
-	command := exec.Command(k.ledgerline)
-	command.SysProcAttr = &syscall.SysProcAttr{Setsid: k.ward.programs.EqualShares}
+	command := exec.Command(sv.ledgerline)
+	command.SysProcAttr = &syscall.SysProcAttr{Setsid: sv.group.programs.EqualShares}
 	command.Stdout, command.Stderr = output, output
-	command.ExtraFiles = []*os.File{k.warden.lock}
+	command.ExtraFiles = []*os.File{sv.warden.lock}
 	for _, address := range addresses {
 		socket, err := listen(address)
 		if err != nil {
@@ -58,21 +58,21 @@ func (k *keeper) spawn(t *terms, life uint64, output io.Writer) (*child, error) 
 	if err != nil {
 		return nil, err
 	}
-	c, err := k.launch(command, t)
+	c, err := sv.launch(command, cfg)
 	if err == nil {
-		go k.instruct(c, input, config, t)
+		go sv.instruct(c, input, first, cfg)
 	}
 	return c, err
 }
 
 // launch has the command become a monitor or a gateway, or else confine itself and become an executor.
-func (k *keeper) launch(command *exec.Cmd, t *terms) (c *child, err error) {
+func (sv *supervisor) launch(command *exec.Cmd, cfg *config) (c *child, err error) {
 	c = &child{dead: make(chan struct{})}
-	if k.node.Kind != node.Executor {
-		command.Args = append(command.Args, "node", string(k.node.Kind))
+	if sv.node.Kind != node.Executor {
+		command.Args = append(command.Args, "node", string(sv.node.Kind))
 		return c, c.start(command)
 	}
-	if c.policy, err = k.policy(t); err == nil {
+	if c.policy, err = sv.policy(cfg); err == nil {
 		c.unconfined, err = confine.Start(command, *c.policy, func() error { return c.start(command) })
 		c.unconfined = append(c.unconfined, confine.MissingShares(command.SysProcAttr.Setsid)...)
 	}
@@ -81,12 +81,12 @@ func (k *keeper) launch(command *exec.Cmd, t *terms) (c *child, err error) {
 
 // instruct gives a node its configuration, and then the addresses of each later
 // layout. A node that does not read them holds up nothing else.
-func (k *keeper) instruct(c *child, input io.Writer, config process.Config, t *terms) {
+func (sv *supervisor) instruct(c *child, input io.Writer, first process.Config, cfg *config) {
 	orders := json.NewEncoder(input)
-	for err := orders.Encode(config); err == nil; err = orders.Encode(t.addressesFor(k.node.ID)) {
+	for err := orders.Encode(first); err == nil; err = orders.Encode(cfg.addressesFor(sv.node.ID)) {
 		select {
-		case <-t.superseded:
-			t = k.ward.terms.Load()
+		case <-cfg.superseded:
+			cfg = sv.group.config.Load()
 		case <-c.dead:
 			return
 		}

@@ -46,22 +46,22 @@ func (w *Warden) rekey(authority *pki.Authority, n pki.Node, hosts ...string) (*
 
 // followRotation readies the credentials of the node's next life. A key of a new
 // series keeps the incarnation: a higher one would escape a sentence that is on its way.
-func (k *keeper) followRotation(authority *pki.Authority, incarnation uint64) error {
-	next := new(*k.credentials)
+func (sv *supervisor) followRotation(authority *pki.Authority, incarnation uint64) error {
+	next := new(*sv.credentials)
 	if authority.Supersedes(next) {
-		k.log.Info("re-keying", "series", authority.Trust().Series.Newest)
+		sv.log.Info("re-keying", "series", authority.Trust().Series.Newest)
 		var err error
-		if next, err = k.warden.rekey(authority, k.identity(incarnation), k.hosts()...); err != nil {
+		if next, err = sv.warden.rekey(authority, sv.identity(incarnation), sv.hosts()...); err != nil {
 			return err
 		}
 	}
-	next.Trust, k.credentials = authority.Trust(), next
+	next.Trust, sv.credentials = authority.Trust(), next
 	return nil
 }
 
 // hosts are the names by which clients reach a gateway.
-func (k *keeper) hosts() []string {
-	if host, _, err := net.SplitHostPort(k.node.Clients); err == nil {
+func (sv *supervisor) hosts() []string {
+	if host, _, err := net.SplitHostPort(sv.node.Clients); err == nil {
 		return []string{host, "localhost"}
 	}
 	return nil

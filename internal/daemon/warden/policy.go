@@ -14,9 +14,9 @@ var widen = func(*confine.Policy) error { return nil }
 
 // policy lets an executor reach its folder and its cell's links. The ports for
 // metrics and clients are not among them.
-func (k *keeper) policy(t *terms) (*confine.Policy, error) {
-	p := &confine.Policy{Program: k.program, Folder: string(k.folder), Ports: t.linkPorts}
-	if memory := int64(t.cell.ExecutorMemory); memory > 0 {
+func (sv *supervisor) policy(cfg *config) (*confine.Policy, error) {
+	p := &confine.Policy{Program: sv.program, Folder: string(sv.folder), Ports: cfg.linkPorts}
+	if memory := int64(cfg.cell.ExecutorMemory); memory > 0 {
 		p.MemoryBytes = memoryFactor*memory + memorySlackBytes
 	}
 	return p, widen(p)

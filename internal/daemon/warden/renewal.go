@@ -27,8 +27,8 @@ const (
 
 var errOutdated = errors.New("it is its turn to restart with a new program, new settings or new keys")
 
-// edition is what a life starts with, and cannot change.
-type edition struct {
+// build is what a life starts with, and cannot change.
+type build struct {
 	inode       uint64
 	modified    int64
 	series      pki.Series
@@ -38,40 +38,40 @@ type edition struct {
 	directory   string
 }
 
-func (k *keeper) edition(t *terms) (e edition, err error) {
-	info, err := os.Stat(k.program)
+func (sv *supervisor) build(cfg *config) (e build, err error) {
+	info, err := os.Stat(sv.program)
 	if err != nil {
 		return e, err
 	}
 	e.inode, e.modified = info.Sys().(*syscall.Stat_t).Ino, info.ModTime().UnixNano()
-	e.series = t.authority.Trust().Series
-	switch k.node.Kind {
+	e.series = cfg.authority.Trust().Series
+	switch sv.node.Kind {
 	case node.Monitor:
-		e.ratedLoad, e.rotateEvery = t.cell.RatedLoad, t.cell.RotateEvery
+		e.ratedLoad, e.rotateEvery = cfg.cell.RatedLoad, cfg.cell.RotateEvery
 	case node.Executor:
-		e.memoryBytes = int64(t.cell.ExecutorMemory)
+		e.memoryBytes = int64(cfg.cell.ExecutorMemory)
 	case node.Gateway:
-		e.directory = strings.Join(t.directory, "\n")
+		e.directory = strings.Join(cfg.directory, "\n")
 	}
 	return e, nil
 }
 
 // review notes whether the node is outdated, and restarts it if its turn has come.
-func (k *keeper) review(view *wire.View) {
-	wanted, err := k.edition(k.ward.terms.Load())
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	s := &k.state
-	if s.outdated = err == nil && s.pid != 0 && wanted != s.edition; !s.outdated {
-		k.waited = 0
+func (sv *supervisor) review(view *wire.View) {
+	wanted, err := sv.build(sv.group.config.Load())
+	sv.mu.Lock()
+	defer sv.mu.Unlock()
+	s := &sv.state
+	if s.outdated = err == nil && s.pid != 0 && wanted != s.build; !s.outdated {
+		sv.waited = 0
 		return
 	}
-	wait, ok := turnOf(k.node.ID, s.life, view)
-	if k.waited++; !ok {
-		k.waited = 0
-	} else if k.waited >= wait {
+	wait, ok := turnOf(sv.node.ID, s.life, view)
+	if sv.waited++; !ok {
+		sv.waited = 0
+	} else if sv.waited >= wait {
 		s.renewed = s.life
-		signal(k.sentenced)
+		signal(sv.sentenced)
 	}
 }
 

@@ -143,17 +143,17 @@ func (p Programs) of(n cluster.Node) (string, error) {
 func (w *Warden) Run(ctx context.Context, layout *cluster.Layout, machine cluster.Machine, programs Programs, observe func(*cluster.Cell, *wire.View)) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
-		wards := map[string]*ward{}
+		groups := map[string]*cellGroup{}
 		for next := (orders{layout, machine, w.Authority()}); ; {
 			for i := range next.layout.Cells {
-				t := next.termsOf(&next.layout.Cells[i])
-				if d := wards[t.cell.Name]; d != nil {
-					send(ctx, d.offers, t)
+				cfg := next.configOf(&next.layout.Cells[i])
+				if g := groups[cfg.cell.Name]; g != nil {
+					send(ctx, g.offers, cfg)
 					continue
 				}
-				d := w.newWard(t, programs, observe)
-				wards[d.name] = d
-				group.Go(func() error { return d.run(ctx) })
+				g := w.newCellGroup(cfg, programs, observe)
+				groups[g.name] = g
+				group.Go(func() error { return g.run(ctx) })
 			}
 			select {
 			case next = <-w.orders:

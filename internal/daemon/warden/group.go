@@ -1,0 +1,202 @@
+package warden
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/wire"
+	"ledgerline/internal/daemon/cluster"
+	"ledgerline/internal/daemon/link"
+	"ledgerline/internal/daemon/pki"
+)
+
+const reportEvery = 100 * time.Millisecond
+
+// config is what a layout says of one cell and one machine. It never changes.
+type config struct {
+	layout    *cluster.Layout
+	cell      *cluster.Cell
+	machine   cluster.Machine
+	authority *pki.Authority
+	described node.Cell
+	linkPorts []uint16
+	directory []string
+	// superseded is closed once the group has a newer config.
+	superseded chan struct{}
+}
+
+func (o orders) configOf(cell *cluster.Cell) *config {
+	return &config{
+		layout: o.layout, cell: cell, machine: o.machine, authority: o.authority, described: cell.Describe(),
+		linkPorts: o.layout.LinkPorts(cell), directory: o.layout.Directory(), superseded: make(chan struct{}),
+	}
+}
+
+func (cfg *config) addressesFor(id string) []link.Address { return cfg.layout.Addresses(cfg.cell, id) }
+
+// cellGroup is the nodes of one cell on this machine, and the links to its monitors.
+type cellGroup struct {
+	warden   *Warden
+	name     string
+	programs Programs
+	log      *slog.Logger
+	observe  func(*cluster.Cell, *wire.View)
+	config   atomic.Pointer[config]
+	// offers takes a newer config.
+	offers chan *config
+	// changed holds a value when the monitors should hear of a process at once.
+	changed chan struct{}
+
+	// These belong to run.
+	supervisors []*supervisor
+	view        *wire.View
+	// silence counts the ticks since a view came.
+	silence int
+}
+
+func (w *Warden) newCellGroup(cfg *config, programs Programs, observe func(*cluster.Cell, *wire.View)) *cellGroup {
+	g := &cellGroup{
+		warden: w, name: cfg.cell.Name, programs: programs, log: w.log.With("cell", cfg.cell.Name),
+		observe: observe, offers: make(chan *config), changed: make(chan struct{}, 1),
+	}
+	g.config.Store(cfg)
+	return g
+}
+
+func (g *cellGroup) run(ctx context.Context) error {
+	defer g.release(func(*supervisor) bool { return true })
+	err := g.staff(ctx)
+	for err == nil && ctx.Err() == nil {
+		err = g.attend(ctx)
+	}
+	return err
+}
+
+// attend keeps links to the monitors until ctx ends or a rotation takes a step.
+// Their key is on no disk, since a warden has no incarnation to remember.
+func (g *cellGroup) attend(ctx context.Context) error {
+	first := g.config.Load()
+	credentials, err := first.authority.IssueNode(first.machine.Identity(g.name))
+	if err != nil {
+		return err
+	}
+	linked, unlink := context.WithCancel(ctx)
+	defer unlink()
+	mesh, err := link.Start(linked, credentials, nil, first.addressesFor(first.machine.Warden), g.log)
+	if err != nil {
+		return err
+	}
+	defer func() {
+		unlink()
+		mesh.Wait()
+	}()
+	ticker := time.NewTicker(reportEvery)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-mesh.Ready():
+			mesh.Deliver(g)
+		case <-ticker.C:
+			g.review()
+			g.report(mesh)
+		case <-g.changed:
+			g.report(mesh)
+		case cfg := <-g.offers:
+			close(g.config.Swap(cfg).superseded)
+			mesh.Update(cfg.addressesFor(cfg.machine.Warden))
+			if err := g.staff(ctx); err != nil {
+				g.log.Error("cannot take a node on", "error", err) // no reason to stop the others
+			}
+			if cfg.authority.Trust().Series != credentials.Trust.Series {
+				return nil
+			}
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+// staff stops the nodes that have left the machine, and starts those that have
+// come. It leaves the data of the former for the operator to remove.
+func (g *cellGroup) staff(ctx context.Context) (err error) {
+	cfg := g.config.Load()
+	g.release(func(sv *supervisor) bool { return !slices.Contains(cfg.cell.Nodes, sv.node) })
+	for _, n := range cfg.cell.Nodes {
+		if n.Machine != cfg.machine.Name || slices.ContainsFunc(g.supervisors, func(sv *supervisor) bool { return sv.node == n }) {
+			continue
+		}
+		sv, failure := newSupervisor(g.warden, g, n, g.programs)
+		if err = errors.Join(err, failure); failure == nil {
+			sv.begin(ctx)
+			g.supervisors = append(g.supervisors, sv)
+		}
+	}
+	return err
+}
+
+// release ends the supervisors that are not wanted, and their nodes.
+func (g *cellGroup) release(unwanted func(*supervisor) bool) {
+	g.supervisors = slices.DeleteFunc(g.supervisors, func(sv *supervisor) bool {
+		if unwanted(sv) {
+			sv.end()
+		}
+		return unwanted(sv)
+	})
+}
+
+// review goes by the view only while that is fresh.
+func (g *cellGroup) review() {
+	view := g.view
+	if g.silence++; g.silence >= turnTicks/2 {
+		view = nil
+	}
+	for _, sv := range g.supervisors {
+		sv.review(view)
+	}
+}
+
+func (g *cellGroup) report(mesh *link.Mesh) {
+	processes := new(wire.Processes)
+	for _, sv := range g.supervisors {
+		processes.Processes = append(processes.Processes, sv.describe())
+	}
+	for _, monitor := range g.config.Load().described.Monitors {
+		mesh.Send(monitor, &wire.Message{Body: &wire.Message_Processes{Processes: processes}})
+	}
+}
+
+// Link implements link.Receiver.
+func (g *cellGroup) Link(_ *node.Peer, up bool) {
+	if up {
+		signal(g.changed)
+	}
+}
+
+// Receive implements link.Receiver. Sentences are committed and only ever
+// rise, so even a deposed leader's are safe to carry out.
+func (g *cellGroup) Receive(_ *node.Peer, m *wire.Message) {
+	view := m.GetView()
+	for _, member := range view.GetMembers() {
+		for _, sv := range g.supervisors {
+			if sv.node.ID == member.Id {
+				sv.sentence(member.Condemned, member.Dismissed)
+			}
+		}
+	}
+	if view != nil && view.Supersedes(g.view) {
+		g.view, g.silence = view, 0
+		g.observe(g.config.Load().cell, view)
+	}
+}
+
+func signal(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,255 @@
+package warden
+
+import (
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"sync"
+	"time"
+
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/wire"
+	"ledgerline/internal/daemon/cluster"
+	"ledgerline/internal/daemon/confine"
+	"ledgerline/internal/daemon/pki"
+	"ledgerline/internal/daemon/process"
+)
+
+const (
+	// minUptime is how long a life must last to show that the node can start.
+	minUptime = 5 * time.Second
+	// An executor that crashes within minUptime so many times in a row is reported as damaged.
+	crashesForDamage = 3
+	// A full or failing disk often heals, and fails all its nodes at once. It counts
+	// only after so many failures in a row, which take about a minute.
+	diskFailuresForDamage = 35
+	// The first failure costs no wait. From the second on, the wait doubles.
+	firstBackoff = 50 * time.Millisecond
+	lastBackoff  = 2 * time.Second
+)
+
+// supervisor sees one node through its lives and incarnations, one process at a time.
+type supervisor struct {
+	warden *Warden
+	group  *cellGroup
+	node   cluster.Node
+	// ledgerline is what is started, and program what an executor then becomes.
+	ledgerline, program string
+	folder              folder
+	log                 *slog.Logger
+	// sentenced holds a value when condemned, dismissed or renewed has risen.
+	sentenced chan struct{}
+
+	// end returns once run has. It and waited, which counts the ticks of its turn, belong to the group.
+	end    func()
+	waited int
+
+	// These belong to run.
+	credentials *pki.Credentials
+	failures    int // attempts in a row that did not outlive minUptime
+	crashes     int // those of them that may be the data's fault
+
+	mu    sync.Mutex
+	state state
+}
+
+// state is what a supervisor and the monitors tell each other (see wire.Process and wire.Sentence).
+type state struct {
+	pid                       int
+	life, exited, incarnation uint64
+	damaged                   bool
+	condemned, dismissed      uint64
+	unconfined                []string
+
+	// build and cells are what the life began with. renewed is the last life whose turn came.
+	build    build
+	cells    int
+	outdated bool
+	renewed  uint64
+}
+
+func newSupervisor(w *Warden, g *cellGroup, n cluster.Node, programs Programs) (sv *supervisor, err error) {
+	sv = &supervisor{
+		warden: w, group: g, node: n, ledgerline: programs.Ledgerline, folder: folder(DataDir(w.dir, g.name, n.ID)),
+		log: g.log.With("node", n.ID), sentenced: make(chan struct{}, 1),
+	}
+	if sv.program, err = programs.of(n); err != nil {
+		return nil, err
+	}
+	sv.state.life = sv.folder.lastLife()
+	sv.credentials, sv.state.incarnation, err = w.keyOf(n.Identity(g.name), sv.hosts()...)
+	return sv, err
+}
+
+func (sv *supervisor) identity(incarnation uint64) pki.Node {
+	return pki.Node{Cell: sv.group.name, ID: sv.node.ID, Kind: string(sv.node.Kind), Variant: sv.node.Variant, Incarnation: incarnation}
+}
+
+func (sv *supervisor) read() state {
+	sv.mu.Lock()
+	defer sv.mu.Unlock()
+	return sv.state
+}
+
+// update changes the state, and has the monitors told at once.
+func (sv *supervisor) update(change func(*state)) {
+	sv.mu.Lock()
+	defer sv.mu.Unlock()
+	change(&sv.state)
+	signal(sv.group.changed)
+}
+
+func (sv *supervisor) describe() *wire.Process {
+	s := sv.read()
+	return &wire.Process{
+		Id: sv.node.ID, Machine: sv.node.Machine, Dir: string(sv.folder), MetricsAddress: sv.node.Metrics,
+		Pid: uint32(s.pid), Life: s.life, Exited: s.exited, Incarnation: s.incarnation, Damaged: s.damaged,
+		Site: sv.group.config.Load().machine.Site, Cells: uint32(s.cells), Outdated: s.outdated, Unconfined: s.unconfined,
+		KeySeries: s.build.series.Newest, OldestSeries: s.build.series.Oldest,
+	}
+}
+
+func (sv *supervisor) sentence(condemned, dismissed uint64) {
+	sv.mu.Lock()
+	defer sv.mu.Unlock()
+	if s := &sv.state; condemned > s.condemned || dismissed > s.dismissed {
+		s.condemned, s.dismissed = max(s.condemned, condemned), max(s.dismissed, dismissed)
+		signal(sv.sentenced)
+	}
+}
+
+func (sv *supervisor) begin(ctx context.Context) {
+	ctx, cancel := context.WithCancel(ctx)
+	var running sync.WaitGroup
+	running.Go(func() { sv.run(ctx) })
+	sv.end = func() {
+		cancel()
+		running.Wait()
+	}
+}
+
+func (sv *supervisor) run(ctx context.Context) {
+	output := sv.warden.openLog(sv.group.name, sv.node.ID)
+	defer output.Close()
+	for ctx.Err() == nil {
+		if err := sv.live(ctx, output); err != nil {
+			sv.log.Error("cannot start the node", "error", err)
+			sv.failures++
+		}
+		if sv.failures > 1 {
+			select {
+			case <-time.After(min(firstBackoff<<min(sv.failures-2, 16), lastBackoff)):
+			case <-sv.sentenced:
+			case <-ctx.Done():
+			}
+		}
+	}
+}
+
+// live sees the node through one life. An error is the warden's own trouble,
+// and says nothing about the node's data.
+func (sv *supervisor) live(ctx context.Context, output io.Writer) error {
+	if s := sv.read(); s.condemned >= s.incarnation {
+		if err := sv.rebuild(s.condemned + 1); err != nil {
+			return err
+		}
+	}
+	s := sv.read()
+	life := max(s.life+1, s.dismissed+1, uint64(max(time.Now().UnixMilli(), 0)))
+	if err := sv.folder.prepare(life); err != nil {
+		return err
+	}
+	config := sv.group.config.Load()
+	if err := sv.followRotation(config.authority, s.incarnation); err != nil {
+		return err
+	}
+	build, err := sv.build(config)
+	if err != nil {
+		return err
+	}
+	c, err := sv.spawn(config, life, output)
+	if err != nil {
+		return err
+	}
+	sv.log.Info("started", "pid", c.process.Pid, "life", life, "incarnation", s.incarnation)
+	sv.update(func(s *state) {
+		s.pid, s.life, s.build, s.cells, s.outdated = c.process.Pid, life, build, len(config.directory), false
+		s.unconfined = c.unconfined
+	})
+
+	reason := sv.supervise(ctx, c, life)
+	c.kill()
+	if ctx.Err() != nil {
+		return nil
+	}
+	sv.log.Warn("ended", "life", life, "status", c.status, "reason", reason)
+	return sv.recordExit(c, life, reason)
+}
+
+// rebuild wipes before it re-keys. If it is interrupted, the old incarnation
+// is condemned still, and it happens again.
+func (sv *supervisor) rebuild(incarnation uint64) error {
+	sv.log.Warn("wiping and re-keying", "incarnation", incarnation)
+	if err := sv.folder.wipe(); err != nil {
+		return err
+	}
+	credentials, err := sv.warden.rekey(sv.warden.Authority(), sv.identity(incarnation))
+	if err != nil {
+		return err
+	}
+	sv.credentials, sv.failures, sv.crashes = credentials, 0, 0
+	sv.update(func(s *state) { s.incarnation, s.damaged = incarnation, false })
+	return nil
+}
+
+// supervise returns why the life is over. The process may still be running.
+func (sv *supervisor) supervise(ctx context.Context, c *child, life uint64) error {
+	ctx, unwell := context.WithCancelCause(ctx)
+	defer unwell(nil)
+	go func() { unwell(watch(ctx, sv.node.Metrics, sv.folder, life)) }()
+	go func() { unwell(police(ctx, c)) }()
+	grown := time.After(minUptime)
+	for {
+		if s := sv.read(); s.condemned >= s.incarnation {
+			return errors.New("the monitor condemned this incarnation")
+		} else if s.dismissed >= life {
+			return errors.New("the monitor dismissed this life")
+		} else if s.renewed >= life {
+			return errOutdated
+		}
+		select {
+		case <-sv.sentenced:
+		case <-grown:
+			sv.failures, sv.crashes = 0, 0
+			sv.update(func(s *state) { s.damaged = false })
+		case <-c.dead:
+			return errors.New("it exited")
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}
+
+// recordExit reports the end of a life. A node that was killed did not fail, unless
+// it was for filling the disk.
+func (sv *supervisor) recordExit(c *child, life uint64, reason error) error {
+	diskFailed := c.status.ExitCode() == process.ExitDiskFailed || errors.Is(reason, confine.ErrDiskShare)
+	if !c.wasKilled() || diskFailed {
+		sv.failures++
+		if !diskFailed || sv.failures >= diskFailuresForDamage {
+			sv.crashes++
+		}
+	}
+	damaged := c.status.ExitCode() == process.ExitDamaged
+	sv.update(func(s *state) {
+		s.pid, s.exited = 0, life
+		// Only the monitor knows whether the cell can spare an executor's data.
+		s.damaged = s.damaged || sv.node.Kind == node.Executor && (damaged || sv.crashes >= crashesForDamage)
+	})
+	if damaged && sv.node.Kind == node.Monitor {
+		sv.log.Warn("setting the damaged data aside")
+		return sv.folder.setAside()
+	}
+	return nil
+}
