@@ -267,7 +267,7 @@ func (x Event_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Event_Kind.Descriptor instead.
 func (Event_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{31, 0}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{32, 0}
 }
 
 // Frame is one message of a Pipeline. A gateway answers an empty frame with
@@ -416,6 +416,50 @@ func (x *RevokeRequest) GetSerial() string {
 	return ""
 }
 
+type SwitchRulesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Rules         uint32                 `protobuf:"varint,1,opt,name=rules,proto3" json:"rules,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SwitchRulesRequest) Reset() {
+	*x = SwitchRulesRequest{}
+	mi := &file_api_ledgerline_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SwitchRulesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SwitchRulesRequest) ProtoMessage() {}
+
+func (x *SwitchRulesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_ledgerline_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SwitchRulesRequest.ProtoReflect.Descriptor instead.
+func (*SwitchRulesRequest) Descriptor() ([]byte, []int) {
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *SwitchRulesRequest) GetRules() uint32 {
+	if x != nil {
+		return x.Rules
+	}
+	return 0
+}
+
 // CopyRangeRequest asks for the first 2 MiB or so of the records from start, before end.
 type CopyRangeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -429,7 +473,7 @@ type CopyRangeRequest struct {
 
 func (x *CopyRangeRequest) Reset() {
 	*x = CopyRangeRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[3]
+	mi := &file_api_ledgerline_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -441,7 +485,7 @@ func (x *CopyRangeRequest) String() string {
 func (*CopyRangeRequest) ProtoMessage() {}
 
 func (x *CopyRangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[3]
+	mi := &file_api_ledgerline_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -454,7 +498,7 @@ func (x *CopyRangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyRangeRequest.ProtoReflect.Descriptor instead.
 func (*CopyRangeRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{3}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CopyRangeRequest) GetStart() []byte {
@@ -491,7 +535,7 @@ type CopyRangeReply struct {
 
 func (x *CopyRangeReply) Reset() {
 	*x = CopyRangeReply{}
-	mi := &file_api_ledgerline_proto_msgTypes[4]
+	mi := &file_api_ledgerline_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -503,7 +547,7 @@ func (x *CopyRangeReply) String() string {
 func (*CopyRangeReply) ProtoMessage() {}
 
 func (x *CopyRangeReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[4]
+	mi := &file_api_ledgerline_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -516,7 +560,7 @@ func (x *CopyRangeReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyRangeReply.ProtoReflect.Descriptor instead.
 func (*CopyRangeReply) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{4}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CopyRangeReply) GetCheckpoint() uint64 {
@@ -551,7 +595,7 @@ type CopyChangesRequest struct {
 
 func (x *CopyChangesRequest) Reset() {
 	*x = CopyChangesRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[5]
+	mi := &file_api_ledgerline_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -563,7 +607,7 @@ func (x *CopyChangesRequest) String() string {
 func (*CopyChangesRequest) ProtoMessage() {}
 
 func (x *CopyChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[5]
+	mi := &file_api_ledgerline_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -576,7 +620,7 @@ func (x *CopyChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyChangesRequest.ProtoReflect.Descriptor instead.
 func (*CopyChangesRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{5}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CopyChangesRequest) GetCheckpoint() uint64 {
@@ -604,7 +648,7 @@ type CopyChangesReply struct {
 
 func (x *CopyChangesReply) Reset() {
 	*x = CopyChangesReply{}
-	mi := &file_api_ledgerline_proto_msgTypes[6]
+	mi := &file_api_ledgerline_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -616,7 +660,7 @@ func (x *CopyChangesReply) String() string {
 func (*CopyChangesReply) ProtoMessage() {}
 
 func (x *CopyChangesReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[6]
+	mi := &file_api_ledgerline_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -629,7 +673,7 @@ func (x *CopyChangesReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyChangesReply.ProtoReflect.Descriptor instead.
 func (*CopyChangesReply) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{6}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CopyChangesReply) GetPiece() []byte {
@@ -657,7 +701,7 @@ type User struct {
 
 func (x *User) Reset() {
 	*x = User{}
-	mi := &file_api_ledgerline_proto_msgTypes[7]
+	mi := &file_api_ledgerline_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -669,7 +713,7 @@ func (x *User) String() string {
 func (*User) ProtoMessage() {}
 
 func (x *User) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[7]
+	mi := &file_api_ledgerline_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -682,7 +726,7 @@ func (x *User) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use User.ProtoReflect.Descriptor instead.
 func (*User) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{7}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *User) GetUid() uint32 {
@@ -740,7 +784,7 @@ type Attr struct {
 
 func (x *Attr) Reset() {
 	*x = Attr{}
-	mi := &file_api_ledgerline_proto_msgTypes[8]
+	mi := &file_api_ledgerline_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -752,7 +796,7 @@ func (x *Attr) String() string {
 func (*Attr) ProtoMessage() {}
 
 func (x *Attr) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[8]
+	mi := &file_api_ledgerline_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -765,7 +809,7 @@ func (x *Attr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attr.ProtoReflect.Descriptor instead.
 func (*Attr) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{8}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Attr) GetInode() uint64 {
@@ -943,7 +987,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_api_ledgerline_proto_msgTypes[9]
+	mi := &file_api_ledgerline_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -955,7 +999,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[9]
+	mi := &file_api_ledgerline_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -968,7 +1012,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{9}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Lease) GetLease() uint64 {
@@ -1013,7 +1057,7 @@ type PathRequest struct {
 
 func (x *PathRequest) Reset() {
 	*x = PathRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[10]
+	mi := &file_api_ledgerline_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1025,7 +1069,7 @@ func (x *PathRequest) String() string {
 func (*PathRequest) ProtoMessage() {}
 
 func (x *PathRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[10]
+	mi := &file_api_ledgerline_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1038,7 +1082,7 @@ func (x *PathRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathRequest.ProtoReflect.Descriptor instead.
 func (*PathRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{10}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PathRequest) GetPath() string {
@@ -1092,7 +1136,7 @@ type ReadlinkReply struct {
 
 func (x *ReadlinkReply) Reset() {
 	*x = ReadlinkReply{}
-	mi := &file_api_ledgerline_proto_msgTypes[11]
+	mi := &file_api_ledgerline_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1104,7 +1148,7 @@ func (x *ReadlinkReply) String() string {
 func (*ReadlinkReply) ProtoMessage() {}
 
 func (x *ReadlinkReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[11]
+	mi := &file_api_ledgerline_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1117,7 +1161,7 @@ func (x *ReadlinkReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadlinkReply.ProtoReflect.Descriptor instead.
 func (*ReadlinkReply) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{11}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReadlinkReply) GetTarget() string {
@@ -1145,7 +1189,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[12]
+	mi := &file_api_ledgerline_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1157,7 +1201,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[12]
+	mi := &file_api_ledgerline_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1170,7 +1214,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{12}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListRequest) GetPath() string {
@@ -1240,7 +1284,7 @@ type ListReply struct {
 
 func (x *ListReply) Reset() {
 	*x = ListReply{}
-	mi := &file_api_ledgerline_proto_msgTypes[13]
+	mi := &file_api_ledgerline_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1252,7 +1296,7 @@ func (x *ListReply) String() string {
 func (*ListReply) ProtoMessage() {}
 
 func (x *ListReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[13]
+	mi := &file_api_ledgerline_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1265,7 +1309,7 @@ func (x *ListReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReply.ProtoReflect.Descriptor instead.
 func (*ListReply) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{13}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListReply) GetEntries() []*Entry {
@@ -1292,7 +1336,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_api_ledgerline_proto_msgTypes[14]
+	mi := &file_api_ledgerline_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1304,7 +1348,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[14]
+	mi := &file_api_ledgerline_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1317,7 +1361,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{14}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Entry) GetName() string {
@@ -1349,7 +1393,7 @@ type GetXattrRequest struct {
 
 func (x *GetXattrRequest) Reset() {
 	*x = GetXattrRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[15]
+	mi := &file_api_ledgerline_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1361,7 +1405,7 @@ func (x *GetXattrRequest) String() string {
 func (*GetXattrRequest) ProtoMessage() {}
 
 func (x *GetXattrRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[15]
+	mi := &file_api_ledgerline_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1374,7 +1418,7 @@ func (x *GetXattrRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetXattrRequest.ProtoReflect.Descriptor instead.
 func (*GetXattrRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{15}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetXattrRequest) GetPath() string {
@@ -1435,7 +1479,7 @@ type ValueReply struct {
 
 func (x *ValueReply) Reset() {
 	*x = ValueReply{}
-	mi := &file_api_ledgerline_proto_msgTypes[16]
+	mi := &file_api_ledgerline_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1447,7 +1491,7 @@ func (x *ValueReply) String() string {
 func (*ValueReply) ProtoMessage() {}
 
 func (x *ValueReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[16]
+	mi := &file_api_ledgerline_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1460,7 +1504,7 @@ func (x *ValueReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValueReply.ProtoReflect.Descriptor instead.
 func (*ValueReply) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{16}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ValueReply) GetValue() []byte {
@@ -1479,7 +1523,7 @@ type ListXattrReply struct {
 
 func (x *ListXattrReply) Reset() {
 	*x = ListXattrReply{}
-	mi := &file_api_ledgerline_proto_msgTypes[17]
+	mi := &file_api_ledgerline_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1491,7 +1535,7 @@ func (x *ListXattrReply) String() string {
 func (*ListXattrReply) ProtoMessage() {}
 
 func (x *ListXattrReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[17]
+	mi := &file_api_ledgerline_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1504,7 +1548,7 @@ func (x *ListXattrReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListXattrReply.ProtoReflect.Descriptor instead.
 func (*ListXattrReply) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{17}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListXattrReply) GetNames() []string {
@@ -1536,7 +1580,7 @@ type CreateRequest struct {
 
 func (x *CreateRequest) Reset() {
 	*x = CreateRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[18]
+	mi := &file_api_ledgerline_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1548,7 +1592,7 @@ func (x *CreateRequest) String() string {
 func (*CreateRequest) ProtoMessage() {}
 
 func (x *CreateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[18]
+	mi := &file_api_ledgerline_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1561,7 +1605,7 @@ func (x *CreateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateRequest.ProtoReflect.Descriptor instead.
 func (*CreateRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{18}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CreateRequest) GetPath() string {
@@ -1666,7 +1710,7 @@ type MkdirRequest struct {
 
 func (x *MkdirRequest) Reset() {
 	*x = MkdirRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[19]
+	mi := &file_api_ledgerline_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1678,7 +1722,7 @@ func (x *MkdirRequest) String() string {
 func (*MkdirRequest) ProtoMessage() {}
 
 func (x *MkdirRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[19]
+	mi := &file_api_ledgerline_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1691,7 +1735,7 @@ func (x *MkdirRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MkdirRequest.ProtoReflect.Descriptor instead.
 func (*MkdirRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{19}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *MkdirRequest) GetPath() string {
@@ -1777,7 +1821,7 @@ type MknodRequest struct {
 
 func (x *MknodRequest) Reset() {
 	*x = MknodRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[20]
+	mi := &file_api_ledgerline_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1789,7 +1833,7 @@ func (x *MknodRequest) String() string {
 func (*MknodRequest) ProtoMessage() {}
 
 func (x *MknodRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[20]
+	mi := &file_api_ledgerline_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1802,7 +1846,7 @@ func (x *MknodRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MknodRequest.ProtoReflect.Descriptor instead.
 func (*MknodRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{20}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *MknodRequest) GetPath() string {
@@ -1899,7 +1943,7 @@ type SymlinkRequest struct {
 
 func (x *SymlinkRequest) Reset() {
 	*x = SymlinkRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[21]
+	mi := &file_api_ledgerline_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1911,7 +1955,7 @@ func (x *SymlinkRequest) String() string {
 func (*SymlinkRequest) ProtoMessage() {}
 
 func (x *SymlinkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[21]
+	mi := &file_api_ledgerline_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1924,7 +1968,7 @@ func (x *SymlinkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SymlinkRequest.ProtoReflect.Descriptor instead.
 func (*SymlinkRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{21}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SymlinkRequest) GetPath() string {
@@ -2011,7 +2055,7 @@ type LinkRequest struct {
 
 func (x *LinkRequest) Reset() {
 	*x = LinkRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[22]
+	mi := &file_api_ledgerline_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2023,7 +2067,7 @@ func (x *LinkRequest) String() string {
 func (*LinkRequest) ProtoMessage() {}
 
 func (x *LinkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[22]
+	mi := &file_api_ledgerline_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2036,7 +2080,7 @@ func (x *LinkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkRequest.ProtoReflect.Descriptor instead.
 func (*LinkRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{22}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LinkRequest) GetPath() string {
@@ -2147,7 +2191,7 @@ type RemoveRequest struct {
 
 func (x *RemoveRequest) Reset() {
 	*x = RemoveRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[23]
+	mi := &file_api_ledgerline_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2159,7 +2203,7 @@ func (x *RemoveRequest) String() string {
 func (*RemoveRequest) ProtoMessage() {}
 
 func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[23]
+	mi := &file_api_ledgerline_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2172,7 +2216,7 @@ func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveRequest.ProtoReflect.Descriptor instead.
 func (*RemoveRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{23}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RemoveRequest) GetPath() string {
@@ -2259,7 +2303,7 @@ type RenameRequest struct {
 
 func (x *RenameRequest) Reset() {
 	*x = RenameRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[24]
+	mi := &file_api_ledgerline_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2271,7 +2315,7 @@ func (x *RenameRequest) String() string {
 func (*RenameRequest) ProtoMessage() {}
 
 func (x *RenameRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[24]
+	mi := &file_api_ledgerline_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2284,7 +2328,7 @@ func (x *RenameRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenameRequest.ProtoReflect.Descriptor instead.
 func (*RenameRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{24}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RenameRequest) GetPath() string {
@@ -2409,7 +2453,7 @@ type SetAttrRequest struct {
 
 func (x *SetAttrRequest) Reset() {
 	*x = SetAttrRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[25]
+	mi := &file_api_ledgerline_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2421,7 +2465,7 @@ func (x *SetAttrRequest) String() string {
 func (*SetAttrRequest) ProtoMessage() {}
 
 func (x *SetAttrRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[25]
+	mi := &file_api_ledgerline_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2434,7 +2478,7 @@ func (x *SetAttrRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAttrRequest.ProtoReflect.Descriptor instead.
 func (*SetAttrRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{25}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SetAttrRequest) GetPath() string {
@@ -2607,7 +2651,7 @@ type SetXattrRequest struct {
 
 func (x *SetXattrRequest) Reset() {
 	*x = SetXattrRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[26]
+	mi := &file_api_ledgerline_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2619,7 +2663,7 @@ func (x *SetXattrRequest) String() string {
 func (*SetXattrRequest) ProtoMessage() {}
 
 func (x *SetXattrRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[26]
+	mi := &file_api_ledgerline_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2632,7 +2676,7 @@ func (x *SetXattrRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetXattrRequest.ProtoReflect.Descriptor instead.
 func (*SetXattrRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{26}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SetXattrRequest) GetPath() string {
@@ -2761,7 +2805,7 @@ type NameRequest struct {
 
 func (x *NameRequest) Reset() {
 	*x = NameRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[27]
+	mi := &file_api_ledgerline_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2773,7 +2817,7 @@ func (x *NameRequest) String() string {
 func (*NameRequest) ProtoMessage() {}
 
 func (x *NameRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[27]
+	mi := &file_api_ledgerline_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2786,7 +2830,7 @@ func (x *NameRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NameRequest.ProtoReflect.Descriptor instead.
 func (*NameRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{27}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *NameRequest) GetPath() string {
@@ -2897,7 +2941,7 @@ type RetainRequest struct {
 
 func (x *RetainRequest) Reset() {
 	*x = RetainRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[28]
+	mi := &file_api_ledgerline_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2909,7 +2953,7 @@ func (x *RetainRequest) String() string {
 func (*RetainRequest) ProtoMessage() {}
 
 func (x *RetainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[28]
+	mi := &file_api_ledgerline_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2922,7 +2966,7 @@ func (x *RetainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainRequest.ProtoReflect.Descriptor instead.
 func (*RetainRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{28}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RetainRequest) GetPath() string {
@@ -3046,7 +3090,7 @@ type ChangesRequest struct {
 
 func (x *ChangesRequest) Reset() {
 	*x = ChangesRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[29]
+	mi := &file_api_ledgerline_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3058,7 +3102,7 @@ func (x *ChangesRequest) String() string {
 func (*ChangesRequest) ProtoMessage() {}
 
 func (x *ChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[29]
+	mi := &file_api_ledgerline_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3071,7 +3115,7 @@ func (x *ChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangesRequest.ProtoReflect.Descriptor instead.
 func (*ChangesRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{29}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ChangesRequest) GetPath() string {
@@ -3142,7 +3186,7 @@ type ChangesReply struct {
 
 func (x *ChangesReply) Reset() {
 	*x = ChangesReply{}
-	mi := &file_api_ledgerline_proto_msgTypes[30]
+	mi := &file_api_ledgerline_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3154,7 +3198,7 @@ func (x *ChangesReply) String() string {
 func (*ChangesReply) ProtoMessage() {}
 
 func (x *ChangesReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[30]
+	mi := &file_api_ledgerline_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3167,7 +3211,7 @@ func (x *ChangesReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangesReply.ProtoReflect.Descriptor instead.
 func (*ChangesReply) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{30}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ChangesReply) GetEvents() []*Event {
@@ -3207,7 +3251,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_api_ledgerline_proto_msgTypes[31]
+	mi := &file_api_ledgerline_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3219,7 +3263,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[31]
+	mi := &file_api_ledgerline_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3232,7 +3276,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{31}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Event) GetSequence() uint64 {
@@ -3293,7 +3337,7 @@ type OpenSessionRequest struct {
 
 func (x *OpenSessionRequest) Reset() {
 	*x = OpenSessionRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[32]
+	mi := &file_api_ledgerline_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3305,7 +3349,7 @@ func (x *OpenSessionRequest) String() string {
 func (*OpenSessionRequest) ProtoMessage() {}
 
 func (x *OpenSessionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[32]
+	mi := &file_api_ledgerline_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3318,7 +3362,7 @@ func (x *OpenSessionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSessionRequest.ProtoReflect.Descriptor instead.
 func (*OpenSessionRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{32}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *OpenSessionRequest) GetTtlMs() uint32 {
@@ -3337,7 +3381,7 @@ type OpenSessionReply struct {
 
 func (x *OpenSessionReply) Reset() {
 	*x = OpenSessionReply{}
-	mi := &file_api_ledgerline_proto_msgTypes[33]
+	mi := &file_api_ledgerline_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3349,7 +3393,7 @@ func (x *OpenSessionReply) String() string {
 func (*OpenSessionReply) ProtoMessage() {}
 
 func (x *OpenSessionReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[33]
+	mi := &file_api_ledgerline_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3362,7 +3406,7 @@ func (x *OpenSessionReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSessionReply.ProtoReflect.Descriptor instead.
 func (*OpenSessionReply) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{33}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *OpenSessionReply) GetSession() uint64 {
@@ -3381,7 +3425,7 @@ type SessionRequest struct {
 
 func (x *SessionRequest) Reset() {
 	*x = SessionRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[34]
+	mi := &file_api_ledgerline_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3393,7 +3437,7 @@ func (x *SessionRequest) String() string {
 func (*SessionRequest) ProtoMessage() {}
 
 func (x *SessionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[34]
+	mi := &file_api_ledgerline_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3406,7 +3450,7 @@ func (x *SessionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionRequest.ProtoReflect.Descriptor instead.
 func (*SessionRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{34}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *SessionRequest) GetSession() uint64 {
@@ -3440,7 +3484,7 @@ type OpenRequest struct {
 
 func (x *OpenRequest) Reset() {
 	*x = OpenRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[35]
+	mi := &file_api_ledgerline_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3452,7 +3496,7 @@ func (x *OpenRequest) String() string {
 func (*OpenRequest) ProtoMessage() {}
 
 func (x *OpenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[35]
+	mi := &file_api_ledgerline_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3465,7 +3509,7 @@ func (x *OpenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenRequest.ProtoReflect.Descriptor instead.
 func (*OpenRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{35}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *OpenRequest) GetPath() string {
@@ -3584,7 +3628,7 @@ type OpenReply struct {
 
 func (x *OpenReply) Reset() {
 	*x = OpenReply{}
-	mi := &file_api_ledgerline_proto_msgTypes[36]
+	mi := &file_api_ledgerline_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3596,7 +3640,7 @@ func (x *OpenReply) String() string {
 func (*OpenReply) ProtoMessage() {}
 
 func (x *OpenReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[36]
+	mi := &file_api_ledgerline_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3609,7 +3653,7 @@ func (x *OpenReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenReply.ProtoReflect.Descriptor instead.
 func (*OpenReply) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{36}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *OpenReply) GetAttr() *Attr {
@@ -3646,7 +3690,7 @@ type CloseRequest struct {
 
 func (x *CloseRequest) Reset() {
 	*x = CloseRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[37]
+	mi := &file_api_ledgerline_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3658,7 +3702,7 @@ func (x *CloseRequest) String() string {
 func (*CloseRequest) ProtoMessage() {}
 
 func (x *CloseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[37]
+	mi := &file_api_ledgerline_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3671,7 +3715,7 @@ func (x *CloseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseRequest.ProtoReflect.Descriptor instead.
 func (*CloseRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{37}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *CloseRequest) GetHandle() uint64 {
@@ -3712,7 +3756,7 @@ type NonceRequest struct {
 
 func (x *NonceRequest) Reset() {
 	*x = NonceRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[38]
+	mi := &file_api_ledgerline_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3724,7 +3768,7 @@ func (x *NonceRequest) String() string {
 func (*NonceRequest) ProtoMessage() {}
 
 func (x *NonceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[38]
+	mi := &file_api_ledgerline_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3737,7 +3781,7 @@ func (x *NonceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NonceRequest.ProtoReflect.Descriptor instead.
 func (*NonceRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{38}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *NonceRequest) GetSession() uint64 {
@@ -3773,7 +3817,7 @@ type AcquireRequest struct {
 
 func (x *AcquireRequest) Reset() {
 	*x = AcquireRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[39]
+	mi := &file_api_ledgerline_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3785,7 +3829,7 @@ func (x *AcquireRequest) String() string {
 func (*AcquireRequest) ProtoMessage() {}
 
 func (x *AcquireRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[39]
+	mi := &file_api_ledgerline_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3798,7 +3842,7 @@ func (x *AcquireRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireRequest.ProtoReflect.Descriptor instead.
 func (*AcquireRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{39}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *AcquireRequest) GetPath() string {
@@ -3890,7 +3934,7 @@ type RenewRequest struct {
 
 func (x *RenewRequest) Reset() {
 	*x = RenewRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[40]
+	mi := &file_api_ledgerline_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3902,7 +3946,7 @@ func (x *RenewRequest) String() string {
 func (*RenewRequest) ProtoMessage() {}
 
 func (x *RenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[40]
+	mi := &file_api_ledgerline_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3915,7 +3959,7 @@ func (x *RenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
 func (*RenewRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{40}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *RenewRequest) GetLease() uint64 {
@@ -3957,7 +4001,7 @@ type ReleaseRequest struct {
 
 func (x *ReleaseRequest) Reset() {
 	*x = ReleaseRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[41]
+	mi := &file_api_ledgerline_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3969,7 +4013,7 @@ func (x *ReleaseRequest) String() string {
 func (*ReleaseRequest) ProtoMessage() {}
 
 func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[41]
+	mi := &file_api_ledgerline_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3982,7 +4026,7 @@ func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{41}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ReleaseRequest) GetLease() uint64 {
@@ -4015,7 +4059,7 @@ type GetLeaseRequest struct {
 
 func (x *GetLeaseRequest) Reset() {
 	*x = GetLeaseRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[42]
+	mi := &file_api_ledgerline_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4027,7 +4071,7 @@ func (x *GetLeaseRequest) String() string {
 func (*GetLeaseRequest) ProtoMessage() {}
 
 func (x *GetLeaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[42]
+	mi := &file_api_ledgerline_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4040,7 +4084,7 @@ func (x *GetLeaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLeaseRequest.ProtoReflect.Descriptor instead.
 func (*GetLeaseRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{42}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *GetLeaseRequest) GetLease() uint64 {
@@ -4060,7 +4104,7 @@ type GetLeaseReply struct {
 
 func (x *GetLeaseReply) Reset() {
 	*x = GetLeaseReply{}
-	mi := &file_api_ledgerline_proto_msgTypes[43]
+	mi := &file_api_ledgerline_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4072,7 +4116,7 @@ func (x *GetLeaseReply) String() string {
 func (*GetLeaseReply) ProtoMessage() {}
 
 func (x *GetLeaseReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[43]
+	mi := &file_api_ledgerline_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4085,7 +4129,7 @@ func (x *GetLeaseReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLeaseReply.ProtoReflect.Descriptor instead.
 func (*GetLeaseReply) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{43}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *GetLeaseReply) GetLease() *Lease {
@@ -4113,7 +4157,9 @@ const file_api_ledgerline_proto_rawDesc = "" +
 	"\x0fExecutorRequest\x12\x1a\n" +
 	"\bexecutor\x18\x01 \x01(\tR\bexecutor\"'\n" +
 	"\rRevokeRequest\x12\x16\n" +
-	"\x06serial\x18\x01 \x01(\tR\x06serial\"_\n" +
+	"\x06serial\x18\x01 \x01(\tR\x06serial\"*\n" +
+	"\x12SwitchRulesRequest\x12\x14\n" +
+	"\x05rules\x18\x01 \x01(\rR\x05rules\"_\n" +
 	"\x10CopyRangeRequest\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12#\n" +
@@ -4556,7 +4602,7 @@ const file_api_ledgerline_proto_rawDesc = "" +
 	"\x05Renew\x12\x1b.ledgerline.v1.RenewRequest\x1a\x14.ledgerline.v1.Lease\x12@\n" +
 	"\aRelease\x12\x1d.ledgerline.v1.ReleaseRequest\x1a\x16.google.protobuf.Empty\x12H\n" +
 	"\bGetLease\x12\x1e.ledgerline.v1.GetLeaseRequest\x1a\x1c.ledgerline.v1.GetLeaseReply\x12:\n" +
-	"\bPipeline\x12\x14.ledgerline.v1.Frame\x1a\x14.ledgerline.v1.Frame(\x010\x012\xed\x04\n" +
+	"\bPipeline\x12\x14.ledgerline.v1.Frame\x1a\x14.ledgerline.v1.Frame(\x010\x012\xb7\x05\n" +
 	"\x04Cell\x12;\n" +
 	"\x06Status\x12\x16.google.protobuf.Empty\x1a\x19.ledgerline.v1.CellStatus\x12?\n" +
 	"\x05Eject\x12\x1e.ledgerline.v1.ExecutorRequest\x1a\x16.google.protobuf.Empty\x12A\n" +
@@ -4564,7 +4610,8 @@ const file_api_ledgerline_proto_rawDesc = "" +
 	"\x05Trust\x12\x1e.ledgerline.v1.ExecutorRequest\x1a\x16.google.protobuf.Empty\x12@\n" +
 	"\x06Rotate\x12\x1e.ledgerline.v1.ExecutorRequest\x1a\x16.google.protobuf.Empty\x12A\n" +
 	"\x0fClearQuarantine\x12\x16.google.protobuf.Empty\x1a\x16.google.protobuf.Empty\x12>\n" +
-	"\x06Revoke\x12\x1c.ledgerline.v1.RevokeRequest\x1a\x16.google.protobuf.Empty\x12K\n" +
+	"\x06Revoke\x12\x1c.ledgerline.v1.RevokeRequest\x1a\x16.google.protobuf.Empty\x12H\n" +
+	"\vSwitchRules\x12!.ledgerline.v1.SwitchRulesRequest\x1a\x16.google.protobuf.Empty\x12K\n" +
 	"\tCopyRange\x12\x1f.ledgerline.v1.CopyRangeRequest\x1a\x1d.ledgerline.v1.CopyRangeReply\x12Q\n" +
 	"\vCopyChanges\x12!.ledgerline.v1.CopyChangesRequest\x1a\x1f.ledgerline.v1.CopyChangesReplyB\x10Z\x0eledgerline/apib\x06proto3"
 
@@ -4581,7 +4628,7 @@ func file_api_ledgerline_proto_rawDescGZIP() []byte {
 }
 
 var file_api_ledgerline_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_api_ledgerline_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
+var file_api_ledgerline_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_api_ledgerline_proto_goTypes = []any{
 	(Type)(0),                     // 0: ledgerline.v1.Type
 	(LeaseMode)(0),                // 1: ledgerline.v1.LeaseMode
@@ -4590,178 +4637,181 @@ var file_api_ledgerline_proto_goTypes = []any{
 	(*Frame)(nil),                 // 4: ledgerline.v1.Frame
 	(*ExecutorRequest)(nil),       // 5: ledgerline.v1.ExecutorRequest
 	(*RevokeRequest)(nil),         // 6: ledgerline.v1.RevokeRequest
-	(*CopyRangeRequest)(nil),      // 7: ledgerline.v1.CopyRangeRequest
-	(*CopyRangeReply)(nil),        // 8: ledgerline.v1.CopyRangeReply
-	(*CopyChangesRequest)(nil),    // 9: ledgerline.v1.CopyChangesRequest
-	(*CopyChangesReply)(nil),      // 10: ledgerline.v1.CopyChangesReply
-	(*User)(nil),                  // 11: ledgerline.v1.User
-	(*Attr)(nil),                  // 12: ledgerline.v1.Attr
-	(*Lease)(nil),                 // 13: ledgerline.v1.Lease
-	(*PathRequest)(nil),           // 14: ledgerline.v1.PathRequest
-	(*ReadlinkReply)(nil),         // 15: ledgerline.v1.ReadlinkReply
-	(*ListRequest)(nil),           // 16: ledgerline.v1.ListRequest
-	(*ListReply)(nil),             // 17: ledgerline.v1.ListReply
-	(*Entry)(nil),                 // 18: ledgerline.v1.Entry
-	(*GetXattrRequest)(nil),       // 19: ledgerline.v1.GetXattrRequest
-	(*ValueReply)(nil),            // 20: ledgerline.v1.ValueReply
-	(*ListXattrReply)(nil),        // 21: ledgerline.v1.ListXattrReply
-	(*CreateRequest)(nil),         // 22: ledgerline.v1.CreateRequest
-	(*MkdirRequest)(nil),          // 23: ledgerline.v1.MkdirRequest
-	(*MknodRequest)(nil),          // 24: ledgerline.v1.MknodRequest
-	(*SymlinkRequest)(nil),        // 25: ledgerline.v1.SymlinkRequest
-	(*LinkRequest)(nil),           // 26: ledgerline.v1.LinkRequest
-	(*RemoveRequest)(nil),         // 27: ledgerline.v1.RemoveRequest
-	(*RenameRequest)(nil),         // 28: ledgerline.v1.RenameRequest
-	(*SetAttrRequest)(nil),        // 29: ledgerline.v1.SetAttrRequest
-	(*SetXattrRequest)(nil),       // 30: ledgerline.v1.SetXattrRequest
-	(*NameRequest)(nil),           // 31: ledgerline.v1.NameRequest
-	(*RetainRequest)(nil),         // 32: ledgerline.v1.RetainRequest
-	(*ChangesRequest)(nil),        // 33: ledgerline.v1.ChangesRequest
-	(*ChangesReply)(nil),          // 34: ledgerline.v1.ChangesReply
-	(*Event)(nil),                 // 35: ledgerline.v1.Event
-	(*OpenSessionRequest)(nil),    // 36: ledgerline.v1.OpenSessionRequest
-	(*OpenSessionReply)(nil),      // 37: ledgerline.v1.OpenSessionReply
-	(*SessionRequest)(nil),        // 38: ledgerline.v1.SessionRequest
-	(*OpenRequest)(nil),           // 39: ledgerline.v1.OpenRequest
-	(*OpenReply)(nil),             // 40: ledgerline.v1.OpenReply
-	(*CloseRequest)(nil),          // 41: ledgerline.v1.CloseRequest
-	(*NonceRequest)(nil),          // 42: ledgerline.v1.NonceRequest
-	(*AcquireRequest)(nil),        // 43: ledgerline.v1.AcquireRequest
-	(*RenewRequest)(nil),          // 44: ledgerline.v1.RenewRequest
-	(*ReleaseRequest)(nil),        // 45: ledgerline.v1.ReleaseRequest
-	(*GetLeaseRequest)(nil),       // 46: ledgerline.v1.GetLeaseRequest
-	(*GetLeaseReply)(nil),         // 47: ledgerline.v1.GetLeaseReply
-	(*timestamppb.Timestamp)(nil), // 48: google.protobuf.Timestamp
-	(*emptypb.Empty)(nil),         // 49: google.protobuf.Empty
-	(*CellStatus)(nil),            // 50: ledgerline.v1.CellStatus
+	(*SwitchRulesRequest)(nil),    // 7: ledgerline.v1.SwitchRulesRequest
+	(*CopyRangeRequest)(nil),      // 8: ledgerline.v1.CopyRangeRequest
+	(*CopyRangeReply)(nil),        // 9: ledgerline.v1.CopyRangeReply
+	(*CopyChangesRequest)(nil),    // 10: ledgerline.v1.CopyChangesRequest
+	(*CopyChangesReply)(nil),      // 11: ledgerline.v1.CopyChangesReply
+	(*User)(nil),                  // 12: ledgerline.v1.User
+	(*Attr)(nil),                  // 13: ledgerline.v1.Attr
+	(*Lease)(nil),                 // 14: ledgerline.v1.Lease
+	(*PathRequest)(nil),           // 15: ledgerline.v1.PathRequest
+	(*ReadlinkReply)(nil),         // 16: ledgerline.v1.ReadlinkReply
+	(*ListRequest)(nil),           // 17: ledgerline.v1.ListRequest
+	(*ListReply)(nil),             // 18: ledgerline.v1.ListReply
+	(*Entry)(nil),                 // 19: ledgerline.v1.Entry
+	(*GetXattrRequest)(nil),       // 20: ledgerline.v1.GetXattrRequest
+	(*ValueReply)(nil),            // 21: ledgerline.v1.ValueReply
+	(*ListXattrReply)(nil),        // 22: ledgerline.v1.ListXattrReply
+	(*CreateRequest)(nil),         // 23: ledgerline.v1.CreateRequest
+	(*MkdirRequest)(nil),          // 24: ledgerline.v1.MkdirRequest
+	(*MknodRequest)(nil),          // 25: ledgerline.v1.MknodRequest
+	(*SymlinkRequest)(nil),        // 26: ledgerline.v1.SymlinkRequest
+	(*LinkRequest)(nil),           // 27: ledgerline.v1.LinkRequest
+	(*RemoveRequest)(nil),         // 28: ledgerline.v1.RemoveRequest
+	(*RenameRequest)(nil),         // 29: ledgerline.v1.RenameRequest
+	(*SetAttrRequest)(nil),        // 30: ledgerline.v1.SetAttrRequest
+	(*SetXattrRequest)(nil),       // 31: ledgerline.v1.SetXattrRequest
+	(*NameRequest)(nil),           // 32: ledgerline.v1.NameRequest
+	(*RetainRequest)(nil),         // 33: ledgerline.v1.RetainRequest
+	(*ChangesRequest)(nil),        // 34: ledgerline.v1.ChangesRequest
+	(*ChangesReply)(nil),          // 35: ledgerline.v1.ChangesReply
+	(*Event)(nil),                 // 36: ledgerline.v1.Event
+	(*OpenSessionRequest)(nil),    // 37: ledgerline.v1.OpenSessionRequest
+	(*OpenSessionReply)(nil),      // 38: ledgerline.v1.OpenSessionReply
+	(*SessionRequest)(nil),        // 39: ledgerline.v1.SessionRequest
+	(*OpenRequest)(nil),           // 40: ledgerline.v1.OpenRequest
+	(*OpenReply)(nil),             // 41: ledgerline.v1.OpenReply
+	(*CloseRequest)(nil),          // 42: ledgerline.v1.CloseRequest
+	(*NonceRequest)(nil),          // 43: ledgerline.v1.NonceRequest
+	(*AcquireRequest)(nil),        // 44: ledgerline.v1.AcquireRequest
+	(*RenewRequest)(nil),          // 45: ledgerline.v1.RenewRequest
+	(*ReleaseRequest)(nil),        // 46: ledgerline.v1.ReleaseRequest
+	(*GetLeaseRequest)(nil),       // 47: ledgerline.v1.GetLeaseRequest
+	(*GetLeaseReply)(nil),         // 48: ledgerline.v1.GetLeaseReply
+	(*timestamppb.Timestamp)(nil), // 49: google.protobuf.Timestamp
+	(*emptypb.Empty)(nil),         // 50: google.protobuf.Empty
+	(*CellStatus)(nil),            // 51: ledgerline.v1.CellStatus
 }
 var file_api_ledgerline_proto_depIdxs = []int32{
 	0,  // 0: ledgerline.v1.Attr.type:type_name -> ledgerline.v1.Type
-	48, // 1: ledgerline.v1.Attr.atime:type_name -> google.protobuf.Timestamp
-	48, // 2: ledgerline.v1.Attr.mtime:type_name -> google.protobuf.Timestamp
-	48, // 3: ledgerline.v1.Attr.ctime:type_name -> google.protobuf.Timestamp
+	49, // 1: ledgerline.v1.Attr.atime:type_name -> google.protobuf.Timestamp
+	49, // 2: ledgerline.v1.Attr.mtime:type_name -> google.protobuf.Timestamp
+	49, // 3: ledgerline.v1.Attr.ctime:type_name -> google.protobuf.Timestamp
 	2,  // 4: ledgerline.v1.Attr.retain_mode:type_name -> ledgerline.v1.RetainMode
-	48, // 5: ledgerline.v1.Attr.retain_until:type_name -> google.protobuf.Timestamp
+	49, // 5: ledgerline.v1.Attr.retain_until:type_name -> google.protobuf.Timestamp
 	2,  // 6: ledgerline.v1.Attr.default_mode:type_name -> ledgerline.v1.RetainMode
 	1,  // 7: ledgerline.v1.Lease.mode:type_name -> ledgerline.v1.LeaseMode
-	11, // 8: ledgerline.v1.PathRequest.as:type_name -> ledgerline.v1.User
-	11, // 9: ledgerline.v1.ListRequest.as:type_name -> ledgerline.v1.User
-	18, // 10: ledgerline.v1.ListReply.entries:type_name -> ledgerline.v1.Entry
-	12, // 11: ledgerline.v1.Entry.attr:type_name -> ledgerline.v1.Attr
-	11, // 12: ledgerline.v1.GetXattrRequest.as:type_name -> ledgerline.v1.User
-	11, // 13: ledgerline.v1.CreateRequest.as:type_name -> ledgerline.v1.User
-	11, // 14: ledgerline.v1.MkdirRequest.as:type_name -> ledgerline.v1.User
+	12, // 8: ledgerline.v1.PathRequest.as:type_name -> ledgerline.v1.User
+	12, // 9: ledgerline.v1.ListRequest.as:type_name -> ledgerline.v1.User
+	19, // 10: ledgerline.v1.ListReply.entries:type_name -> ledgerline.v1.Entry
+	13, // 11: ledgerline.v1.Entry.attr:type_name -> ledgerline.v1.Attr
+	12, // 12: ledgerline.v1.GetXattrRequest.as:type_name -> ledgerline.v1.User
+	12, // 13: ledgerline.v1.CreateRequest.as:type_name -> ledgerline.v1.User
+	12, // 14: ledgerline.v1.MkdirRequest.as:type_name -> ledgerline.v1.User
 	0,  // 15: ledgerline.v1.MknodRequest.type:type_name -> ledgerline.v1.Type
-	11, // 16: ledgerline.v1.MknodRequest.as:type_name -> ledgerline.v1.User
-	11, // 17: ledgerline.v1.SymlinkRequest.as:type_name -> ledgerline.v1.User
-	11, // 18: ledgerline.v1.LinkRequest.as:type_name -> ledgerline.v1.User
-	11, // 19: ledgerline.v1.RemoveRequest.as:type_name -> ledgerline.v1.User
-	11, // 20: ledgerline.v1.RenameRequest.as:type_name -> ledgerline.v1.User
-	48, // 21: ledgerline.v1.SetAttrRequest.atime:type_name -> google.protobuf.Timestamp
-	48, // 22: ledgerline.v1.SetAttrRequest.mtime:type_name -> google.protobuf.Timestamp
-	11, // 23: ledgerline.v1.SetAttrRequest.as:type_name -> ledgerline.v1.User
-	11, // 24: ledgerline.v1.SetXattrRequest.as:type_name -> ledgerline.v1.User
-	11, // 25: ledgerline.v1.NameRequest.as:type_name -> ledgerline.v1.User
+	12, // 16: ledgerline.v1.MknodRequest.as:type_name -> ledgerline.v1.User
+	12, // 17: ledgerline.v1.SymlinkRequest.as:type_name -> ledgerline.v1.User
+	12, // 18: ledgerline.v1.LinkRequest.as:type_name -> ledgerline.v1.User
+	12, // 19: ledgerline.v1.RemoveRequest.as:type_name -> ledgerline.v1.User
+	12, // 20: ledgerline.v1.RenameRequest.as:type_name -> ledgerline.v1.User
+	49, // 21: ledgerline.v1.SetAttrRequest.atime:type_name -> google.protobuf.Timestamp
+	49, // 22: ledgerline.v1.SetAttrRequest.mtime:type_name -> google.protobuf.Timestamp
+	12, // 23: ledgerline.v1.SetAttrRequest.as:type_name -> ledgerline.v1.User
+	12, // 24: ledgerline.v1.SetXattrRequest.as:type_name -> ledgerline.v1.User
+	12, // 25: ledgerline.v1.NameRequest.as:type_name -> ledgerline.v1.User
 	2,  // 26: ledgerline.v1.RetainRequest.retain_mode:type_name -> ledgerline.v1.RetainMode
-	48, // 27: ledgerline.v1.RetainRequest.until:type_name -> google.protobuf.Timestamp
-	11, // 28: ledgerline.v1.RetainRequest.as:type_name -> ledgerline.v1.User
-	11, // 29: ledgerline.v1.ChangesRequest.as:type_name -> ledgerline.v1.User
-	35, // 30: ledgerline.v1.ChangesReply.events:type_name -> ledgerline.v1.Event
+	49, // 27: ledgerline.v1.RetainRequest.until:type_name -> google.protobuf.Timestamp
+	12, // 28: ledgerline.v1.RetainRequest.as:type_name -> ledgerline.v1.User
+	12, // 29: ledgerline.v1.ChangesRequest.as:type_name -> ledgerline.v1.User
+	36, // 30: ledgerline.v1.ChangesReply.events:type_name -> ledgerline.v1.Event
 	3,  // 31: ledgerline.v1.Event.kind:type_name -> ledgerline.v1.Event.Kind
-	48, // 32: ledgerline.v1.Event.time:type_name -> google.protobuf.Timestamp
+	49, // 32: ledgerline.v1.Event.time:type_name -> google.protobuf.Timestamp
 	1,  // 33: ledgerline.v1.OpenRequest.lease_mode:type_name -> ledgerline.v1.LeaseMode
-	11, // 34: ledgerline.v1.OpenRequest.as:type_name -> ledgerline.v1.User
-	12, // 35: ledgerline.v1.OpenReply.attr:type_name -> ledgerline.v1.Attr
-	13, // 36: ledgerline.v1.OpenReply.lease:type_name -> ledgerline.v1.Lease
+	12, // 34: ledgerline.v1.OpenRequest.as:type_name -> ledgerline.v1.User
+	13, // 35: ledgerline.v1.OpenReply.attr:type_name -> ledgerline.v1.Attr
+	14, // 36: ledgerline.v1.OpenReply.lease:type_name -> ledgerline.v1.Lease
 	1,  // 37: ledgerline.v1.AcquireRequest.lease_mode:type_name -> ledgerline.v1.LeaseMode
-	11, // 38: ledgerline.v1.AcquireRequest.as:type_name -> ledgerline.v1.User
-	13, // 39: ledgerline.v1.GetLeaseReply.lease:type_name -> ledgerline.v1.Lease
-	14, // 40: ledgerline.v1.Metadata.Stat:input_type -> ledgerline.v1.PathRequest
-	14, // 41: ledgerline.v1.Metadata.Readlink:input_type -> ledgerline.v1.PathRequest
-	16, // 42: ledgerline.v1.Metadata.List:input_type -> ledgerline.v1.ListRequest
-	19, // 43: ledgerline.v1.Metadata.GetXattr:input_type -> ledgerline.v1.GetXattrRequest
-	14, // 44: ledgerline.v1.Metadata.ListXattr:input_type -> ledgerline.v1.PathRequest
-	22, // 45: ledgerline.v1.Metadata.Create:input_type -> ledgerline.v1.CreateRequest
-	23, // 46: ledgerline.v1.Metadata.Mkdir:input_type -> ledgerline.v1.MkdirRequest
-	24, // 47: ledgerline.v1.Metadata.Mknod:input_type -> ledgerline.v1.MknodRequest
-	25, // 48: ledgerline.v1.Metadata.Symlink:input_type -> ledgerline.v1.SymlinkRequest
-	26, // 49: ledgerline.v1.Metadata.Link:input_type -> ledgerline.v1.LinkRequest
-	27, // 50: ledgerline.v1.Metadata.Unlink:input_type -> ledgerline.v1.RemoveRequest
-	27, // 51: ledgerline.v1.Metadata.Rmdir:input_type -> ledgerline.v1.RemoveRequest
-	28, // 52: ledgerline.v1.Metadata.Rename:input_type -> ledgerline.v1.RenameRequest
-	29, // 53: ledgerline.v1.Metadata.SetAttr:input_type -> ledgerline.v1.SetAttrRequest
-	30, // 54: ledgerline.v1.Metadata.SetXattr:input_type -> ledgerline.v1.SetXattrRequest
-	31, // 55: ledgerline.v1.Metadata.RemoveXattr:input_type -> ledgerline.v1.NameRequest
-	32, // 56: ledgerline.v1.Metadata.Retain:input_type -> ledgerline.v1.RetainRequest
-	31, // 57: ledgerline.v1.Metadata.Hold:input_type -> ledgerline.v1.NameRequest
-	31, // 58: ledgerline.v1.Metadata.Unhold:input_type -> ledgerline.v1.NameRequest
-	33, // 59: ledgerline.v1.Metadata.Watch:input_type -> ledgerline.v1.ChangesRequest
-	33, // 60: ledgerline.v1.Metadata.Changes:input_type -> ledgerline.v1.ChangesRequest
-	14, // 61: ledgerline.v1.Metadata.Unwatch:input_type -> ledgerline.v1.PathRequest
-	36, // 62: ledgerline.v1.Metadata.OpenSession:input_type -> ledgerline.v1.OpenSessionRequest
-	38, // 63: ledgerline.v1.Metadata.KeepAlive:input_type -> ledgerline.v1.SessionRequest
-	38, // 64: ledgerline.v1.Metadata.CloseSession:input_type -> ledgerline.v1.SessionRequest
-	39, // 65: ledgerline.v1.Metadata.Open:input_type -> ledgerline.v1.OpenRequest
-	41, // 66: ledgerline.v1.Metadata.Close:input_type -> ledgerline.v1.CloseRequest
-	42, // 67: ledgerline.v1.Metadata.Nonce:input_type -> ledgerline.v1.NonceRequest
-	43, // 68: ledgerline.v1.Metadata.Acquire:input_type -> ledgerline.v1.AcquireRequest
-	44, // 69: ledgerline.v1.Metadata.Renew:input_type -> ledgerline.v1.RenewRequest
-	45, // 70: ledgerline.v1.Metadata.Release:input_type -> ledgerline.v1.ReleaseRequest
-	46, // 71: ledgerline.v1.Metadata.GetLease:input_type -> ledgerline.v1.GetLeaseRequest
+	12, // 38: ledgerline.v1.AcquireRequest.as:type_name -> ledgerline.v1.User
+	14, // 39: ledgerline.v1.GetLeaseReply.lease:type_name -> ledgerline.v1.Lease
+	15, // 40: ledgerline.v1.Metadata.Stat:input_type -> ledgerline.v1.PathRequest
+	15, // 41: ledgerline.v1.Metadata.Readlink:input_type -> ledgerline.v1.PathRequest
+	17, // 42: ledgerline.v1.Metadata.List:input_type -> ledgerline.v1.ListRequest
+	20, // 43: ledgerline.v1.Metadata.GetXattr:input_type -> ledgerline.v1.GetXattrRequest
+	15, // 44: ledgerline.v1.Metadata.ListXattr:input_type -> ledgerline.v1.PathRequest
+	23, // 45: ledgerline.v1.Metadata.Create:input_type -> ledgerline.v1.CreateRequest
+	24, // 46: ledgerline.v1.Metadata.Mkdir:input_type -> ledgerline.v1.MkdirRequest
+	25, // 47: ledgerline.v1.Metadata.Mknod:input_type -> ledgerline.v1.MknodRequest
+	26, // 48: ledgerline.v1.Metadata.Symlink:input_type -> ledgerline.v1.SymlinkRequest
+	27, // 49: ledgerline.v1.Metadata.Link:input_type -> ledgerline.v1.LinkRequest
+	28, // 50: ledgerline.v1.Metadata.Unlink:input_type -> ledgerline.v1.RemoveRequest
+	28, // 51: ledgerline.v1.Metadata.Rmdir:input_type -> ledgerline.v1.RemoveRequest
+	29, // 52: ledgerline.v1.Metadata.Rename:input_type -> ledgerline.v1.RenameRequest
+	30, // 53: ledgerline.v1.Metadata.SetAttr:input_type -> ledgerline.v1.SetAttrRequest
+	31, // 54: ledgerline.v1.Metadata.SetXattr:input_type -> ledgerline.v1.SetXattrRequest
+	32, // 55: ledgerline.v1.Metadata.RemoveXattr:input_type -> ledgerline.v1.NameRequest
+	33, // 56: ledgerline.v1.Metadata.Retain:input_type -> ledgerline.v1.RetainRequest
+	32, // 57: ledgerline.v1.Metadata.Hold:input_type -> ledgerline.v1.NameRequest
+	32, // 58: ledgerline.v1.Metadata.Unhold:input_type -> ledgerline.v1.NameRequest
+	34, // 59: ledgerline.v1.Metadata.Watch:input_type -> ledgerline.v1.ChangesRequest
+	34, // 60: ledgerline.v1.Metadata.Changes:input_type -> ledgerline.v1.ChangesRequest
+	15, // 61: ledgerline.v1.Metadata.Unwatch:input_type -> ledgerline.v1.PathRequest
+	37, // 62: ledgerline.v1.Metadata.OpenSession:input_type -> ledgerline.v1.OpenSessionRequest
+	39, // 63: ledgerline.v1.Metadata.KeepAlive:input_type -> ledgerline.v1.SessionRequest
+	39, // 64: ledgerline.v1.Metadata.CloseSession:input_type -> ledgerline.v1.SessionRequest
+	40, // 65: ledgerline.v1.Metadata.Open:input_type -> ledgerline.v1.OpenRequest
+	42, // 66: ledgerline.v1.Metadata.Close:input_type -> ledgerline.v1.CloseRequest
+	43, // 67: ledgerline.v1.Metadata.Nonce:input_type -> ledgerline.v1.NonceRequest
+	44, // 68: ledgerline.v1.Metadata.Acquire:input_type -> ledgerline.v1.AcquireRequest
+	45, // 69: ledgerline.v1.Metadata.Renew:input_type -> ledgerline.v1.RenewRequest
+	46, // 70: ledgerline.v1.Metadata.Release:input_type -> ledgerline.v1.ReleaseRequest
+	47, // 71: ledgerline.v1.Metadata.GetLease:input_type -> ledgerline.v1.GetLeaseRequest
 	4,  // 72: ledgerline.v1.Metadata.Pipeline:input_type -> ledgerline.v1.Frame
-	49, // 73: ledgerline.v1.Cell.Status:input_type -> google.protobuf.Empty
+	50, // 73: ledgerline.v1.Cell.Status:input_type -> google.protobuf.Empty
 	5,  // 74: ledgerline.v1.Cell.Eject:input_type -> ledgerline.v1.ExecutorRequest
 	5,  // 75: ledgerline.v1.Cell.Rebuild:input_type -> ledgerline.v1.ExecutorRequest
 	5,  // 76: ledgerline.v1.Cell.Trust:input_type -> ledgerline.v1.ExecutorRequest
 	5,  // 77: ledgerline.v1.Cell.Rotate:input_type -> ledgerline.v1.ExecutorRequest
-	49, // 78: ledgerline.v1.Cell.ClearQuarantine:input_type -> google.protobuf.Empty
+	50, // 78: ledgerline.v1.Cell.ClearQuarantine:input_type -> google.protobuf.Empty
 	6,  // 79: ledgerline.v1.Cell.Revoke:input_type -> ledgerline.v1.RevokeRequest
-	7,  // 80: ledgerline.v1.Cell.CopyRange:input_type -> ledgerline.v1.CopyRangeRequest
-	9,  // 81: ledgerline.v1.Cell.CopyChanges:input_type -> ledgerline.v1.CopyChangesRequest
-	12, // 82: ledgerline.v1.Metadata.Stat:output_type -> ledgerline.v1.Attr
-	15, // 83: ledgerline.v1.Metadata.Readlink:output_type -> ledgerline.v1.ReadlinkReply
-	17, // 84: ledgerline.v1.Metadata.List:output_type -> ledgerline.v1.ListReply
-	20, // 85: ledgerline.v1.Metadata.GetXattr:output_type -> ledgerline.v1.ValueReply
-	21, // 86: ledgerline.v1.Metadata.ListXattr:output_type -> ledgerline.v1.ListXattrReply
-	12, // 87: ledgerline.v1.Metadata.Create:output_type -> ledgerline.v1.Attr
-	12, // 88: ledgerline.v1.Metadata.Mkdir:output_type -> ledgerline.v1.Attr
-	12, // 89: ledgerline.v1.Metadata.Mknod:output_type -> ledgerline.v1.Attr
-	12, // 90: ledgerline.v1.Metadata.Symlink:output_type -> ledgerline.v1.Attr
-	12, // 91: ledgerline.v1.Metadata.Link:output_type -> ledgerline.v1.Attr
-	49, // 92: ledgerline.v1.Metadata.Unlink:output_type -> google.protobuf.Empty
-	49, // 93: ledgerline.v1.Metadata.Rmdir:output_type -> google.protobuf.Empty
-	49, // 94: ledgerline.v1.Metadata.Rename:output_type -> google.protobuf.Empty
-	12, // 95: ledgerline.v1.Metadata.SetAttr:output_type -> ledgerline.v1.Attr
-	12, // 96: ledgerline.v1.Metadata.SetXattr:output_type -> ledgerline.v1.Attr
-	12, // 97: ledgerline.v1.Metadata.RemoveXattr:output_type -> ledgerline.v1.Attr
-	12, // 98: ledgerline.v1.Metadata.Retain:output_type -> ledgerline.v1.Attr
-	12, // 99: ledgerline.v1.Metadata.Hold:output_type -> ledgerline.v1.Attr
-	12, // 100: ledgerline.v1.Metadata.Unhold:output_type -> ledgerline.v1.Attr
-	34, // 101: ledgerline.v1.Metadata.Watch:output_type -> ledgerline.v1.ChangesReply
-	34, // 102: ledgerline.v1.Metadata.Changes:output_type -> ledgerline.v1.ChangesReply
-	49, // 103: ledgerline.v1.Metadata.Unwatch:output_type -> google.protobuf.Empty
-	37, // 104: ledgerline.v1.Metadata.OpenSession:output_type -> ledgerline.v1.OpenSessionReply
-	49, // 105: ledgerline.v1.Metadata.KeepAlive:output_type -> google.protobuf.Empty
-	49, // 106: ledgerline.v1.Metadata.CloseSession:output_type -> google.protobuf.Empty
-	40, // 107: ledgerline.v1.Metadata.Open:output_type -> ledgerline.v1.OpenReply
-	49, // 108: ledgerline.v1.Metadata.Close:output_type -> google.protobuf.Empty
-	20, // 109: ledgerline.v1.Metadata.Nonce:output_type -> ledgerline.v1.ValueReply
-	13, // 110: ledgerline.v1.Metadata.Acquire:output_type -> ledgerline.v1.Lease
-	13, // 111: ledgerline.v1.Metadata.Renew:output_type -> ledgerline.v1.Lease
-	49, // 112: ledgerline.v1.Metadata.Release:output_type -> google.protobuf.Empty
-	47, // 113: ledgerline.v1.Metadata.GetLease:output_type -> ledgerline.v1.GetLeaseReply
-	4,  // 114: ledgerline.v1.Metadata.Pipeline:output_type -> ledgerline.v1.Frame
-	50, // 115: ledgerline.v1.Cell.Status:output_type -> ledgerline.v1.CellStatus
-	49, // 116: ledgerline.v1.Cell.Eject:output_type -> google.protobuf.Empty
-	49, // 117: ledgerline.v1.Cell.Rebuild:output_type -> google.protobuf.Empty
-	49, // 118: ledgerline.v1.Cell.Trust:output_type -> google.protobuf.Empty
-	49, // 119: ledgerline.v1.Cell.Rotate:output_type -> google.protobuf.Empty
-	49, // 120: ledgerline.v1.Cell.ClearQuarantine:output_type -> google.protobuf.Empty
-	49, // 121: ledgerline.v1.Cell.Revoke:output_type -> google.protobuf.Empty
-	8,  // 122: ledgerline.v1.Cell.CopyRange:output_type -> ledgerline.v1.CopyRangeReply
-	10, // 123: ledgerline.v1.Cell.CopyChanges:output_type -> ledgerline.v1.CopyChangesReply
-	82, // [82:124] is the sub-list for method output_type
-	40, // [40:82] is the sub-list for method input_type
+	7,  // 80: ledgerline.v1.Cell.SwitchRules:input_type -> ledgerline.v1.SwitchRulesRequest
+	8,  // 81: ledgerline.v1.Cell.CopyRange:input_type -> ledgerline.v1.CopyRangeRequest
+	10, // 82: ledgerline.v1.Cell.CopyChanges:input_type -> ledgerline.v1.CopyChangesRequest
+	13, // 83: ledgerline.v1.Metadata.Stat:output_type -> ledgerline.v1.Attr
+	16, // 84: ledgerline.v1.Metadata.Readlink:output_type -> ledgerline.v1.ReadlinkReply
+	18, // 85: ledgerline.v1.Metadata.List:output_type -> ledgerline.v1.ListReply
+	21, // 86: ledgerline.v1.Metadata.GetXattr:output_type -> ledgerline.v1.ValueReply
+	22, // 87: ledgerline.v1.Metadata.ListXattr:output_type -> ledgerline.v1.ListXattrReply
+	13, // 88: ledgerline.v1.Metadata.Create:output_type -> ledgerline.v1.Attr
+	13, // 89: ledgerline.v1.Metadata.Mkdir:output_type -> ledgerline.v1.Attr
+	13, // 90: ledgerline.v1.Metadata.Mknod:output_type -> ledgerline.v1.Attr
+	13, // 91: ledgerline.v1.Metadata.Symlink:output_type -> ledgerline.v1.Attr
+	13, // 92: ledgerline.v1.Metadata.Link:output_type -> ledgerline.v1.Attr
+	50, // 93: ledgerline.v1.Metadata.Unlink:output_type -> google.protobuf.Empty
+	50, // 94: ledgerline.v1.Metadata.Rmdir:output_type -> google.protobuf.Empty
+	50, // 95: ledgerline.v1.Metadata.Rename:output_type -> google.protobuf.Empty
+	13, // 96: ledgerline.v1.Metadata.SetAttr:output_type -> ledgerline.v1.Attr
+	13, // 97: ledgerline.v1.Metadata.SetXattr:output_type -> ledgerline.v1.Attr
+	13, // 98: ledgerline.v1.Metadata.RemoveXattr:output_type -> ledgerline.v1.Attr
+	13, // 99: ledgerline.v1.Metadata.Retain:output_type -> ledgerline.v1.Attr
+	13, // 100: ledgerline.v1.Metadata.Hold:output_type -> ledgerline.v1.Attr
+	13, // 101: ledgerline.v1.Metadata.Unhold:output_type -> ledgerline.v1.Attr
+	35, // 102: ledgerline.v1.Metadata.Watch:output_type -> ledgerline.v1.ChangesReply
+	35, // 103: ledgerline.v1.Metadata.Changes:output_type -> ledgerline.v1.ChangesReply
+	50, // 104: ledgerline.v1.Metadata.Unwatch:output_type -> google.protobuf.Empty
+	38, // 105: ledgerline.v1.Metadata.OpenSession:output_type -> ledgerline.v1.OpenSessionReply
+	50, // 106: ledgerline.v1.Metadata.KeepAlive:output_type -> google.protobuf.Empty
+	50, // 107: ledgerline.v1.Metadata.CloseSession:output_type -> google.protobuf.Empty
+	41, // 108: ledgerline.v1.Metadata.Open:output_type -> ledgerline.v1.OpenReply
+	50, // 109: ledgerline.v1.Metadata.Close:output_type -> google.protobuf.Empty
+	21, // 110: ledgerline.v1.Metadata.Nonce:output_type -> ledgerline.v1.ValueReply
+	14, // 111: ledgerline.v1.Metadata.Acquire:output_type -> ledgerline.v1.Lease
+	14, // 112: ledgerline.v1.Metadata.Renew:output_type -> ledgerline.v1.Lease
+	50, // 113: ledgerline.v1.Metadata.Release:output_type -> google.protobuf.Empty
+	48, // 114: ledgerline.v1.Metadata.GetLease:output_type -> ledgerline.v1.GetLeaseReply
+	4,  // 115: ledgerline.v1.Metadata.Pipeline:output_type -> ledgerline.v1.Frame
+	51, // 116: ledgerline.v1.Cell.Status:output_type -> ledgerline.v1.CellStatus
+	50, // 117: ledgerline.v1.Cell.Eject:output_type -> google.protobuf.Empty
+	50, // 118: ledgerline.v1.Cell.Rebuild:output_type -> google.protobuf.Empty
+	50, // 119: ledgerline.v1.Cell.Trust:output_type -> google.protobuf.Empty
+	50, // 120: ledgerline.v1.Cell.Rotate:output_type -> google.protobuf.Empty
+	50, // 121: ledgerline.v1.Cell.ClearQuarantine:output_type -> google.protobuf.Empty
+	50, // 122: ledgerline.v1.Cell.Revoke:output_type -> google.protobuf.Empty
+	50, // 123: ledgerline.v1.Cell.SwitchRules:output_type -> google.protobuf.Empty
+	9,  // 124: ledgerline.v1.Cell.CopyRange:output_type -> ledgerline.v1.CopyRangeReply
+	11, // 125: ledgerline.v1.Cell.CopyChanges:output_type -> ledgerline.v1.CopyChangesReply
+	83, // [83:126] is the sub-list for method output_type
+	40, // [40:83] is the sub-list for method input_type
 	40, // [40:40] is the sub-list for extension type_name
 	40, // [40:40] is the sub-list for extension extendee
 	0,  // [0:40] is the sub-list for field type_name
@@ -4773,17 +4823,17 @@ func file_api_ledgerline_proto_init() {
 		return
 	}
 	file_api_status_proto_init()
-	file_api_ledgerline_proto_msgTypes[18].OneofWrappers = []any{}
 	file_api_ledgerline_proto_msgTypes[19].OneofWrappers = []any{}
 	file_api_ledgerline_proto_msgTypes[20].OneofWrappers = []any{}
-	file_api_ledgerline_proto_msgTypes[25].OneofWrappers = []any{}
+	file_api_ledgerline_proto_msgTypes[21].OneofWrappers = []any{}
+	file_api_ledgerline_proto_msgTypes[26].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_ledgerline_proto_rawDesc), len(file_api_ledgerline_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   44,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -1386,6 +1386,7 @@ const (
 	Cell_Rotate_FullMethodName          = "/ledgerline.v1.Cell/Rotate"
 	Cell_ClearQuarantine_FullMethodName = "/ledgerline.v1.Cell/ClearQuarantine"
 	Cell_Revoke_FullMethodName          = "/ledgerline.v1.Cell/Revoke"
+	Cell_SwitchRules_FullMethodName     = "/ledgerline.v1.Cell/SwitchRules"
 	Cell_CopyRange_FullMethodName       = "/ledgerline.v1.Cell/CopyRange"
 	Cell_CopyChanges_FullMethodName     = "/ledgerline.v1.Cell/CopyChanges"
 )
@@ -1409,6 +1410,8 @@ type CellClient interface {
 	ClearQuarantine(ctx context.Context, in *emptypb.Empty, opts ...grpc.CallOption) (*emptypb.Empty, error)
 	// Revoke bars a client's certificate from the cell for good, and closes its connections.
 	Revoke(ctx context.Context, in *RevokeRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
+	// SwitchRules has the cell follow newer rules, for good. It returns once that is committed.
+	SwitchRules(ctx context.Context, in *SwitchRulesRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
 	// CopyRange and CopyChanges give the raw records that a backup is made of
 	// (docs/BACKUP.md). Executors of two variants have vouched for each reply.
 	CopyRange(ctx context.Context, in *CopyRangeRequest, opts ...grpc.CallOption) (*CopyRangeReply, error)
@@ -1493,6 +1496,16 @@ func (c *cellClient) Revoke(ctx context.Context, in *RevokeRequest, opts ...grpc
 	return out, nil
 }
 
+func (c *cellClient) SwitchRules(ctx context.Context, in *SwitchRulesRequest, opts ...grpc.CallOption) (*emptypb.Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(emptypb.Empty)
+	err := c.cc.Invoke(ctx, Cell_SwitchRules_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *cellClient) CopyRange(ctx context.Context, in *CopyRangeRequest, opts ...grpc.CallOption) (*CopyRangeReply, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(CopyRangeReply)
@@ -1532,6 +1545,8 @@ type CellServer interface {
 	ClearQuarantine(context.Context, *emptypb.Empty) (*emptypb.Empty, error)
 	// Revoke bars a client's certificate from the cell for good, and closes its connections.
 	Revoke(context.Context, *RevokeRequest) (*emptypb.Empty, error)
+	// SwitchRules has the cell follow newer rules, for good. It returns once that is committed.
+	SwitchRules(context.Context, *SwitchRulesRequest) (*emptypb.Empty, error)
 	// CopyRange and CopyChanges give the raw records that a backup is made of
 	// (docs/BACKUP.md). Executors of two variants have vouched for each reply.
 	CopyRange(context.Context, *CopyRangeRequest) (*CopyRangeReply, error)
@@ -1566,6 +1581,9 @@ func (UnimplementedCellServer) ClearQuarantine(context.Context, *emptypb.Empty) 
 }
 func (UnimplementedCellServer) Revoke(context.Context, *RevokeRequest) (*emptypb.Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method Revoke not implemented")
+}
+func (UnimplementedCellServer) SwitchRules(context.Context, *SwitchRulesRequest) (*emptypb.Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method SwitchRules not implemented")
 }
 func (UnimplementedCellServer) CopyRange(context.Context, *CopyRangeRequest) (*CopyRangeReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method CopyRange not implemented")
@@ -1720,6 +1738,24 @@ func _Cell_Revoke_Handler(srv interface{}, ctx context.Context, dec func(interfa
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Cell_SwitchRules_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SwitchRulesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CellServer).SwitchRules(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Cell_SwitchRules_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CellServer).SwitchRules(ctx, req.(*SwitchRulesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Cell_CopyRange_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(CopyRangeRequest)
 	if err := dec(in); err != nil {
@@ -1790,6 +1826,10 @@ var Cell_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Revoke",
 			Handler:    _Cell_Revoke_Handler,
+		},
+		{
+			MethodName: "SwitchRules",
+			Handler:    _Cell_SwitchRules_Handler,
 		},
 		{
 			MethodName: "CopyRange",

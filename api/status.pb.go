@@ -49,7 +49,11 @@ type CellStatus struct {
 	// How many of the cluster's cells every serving gateway tells its clients of.
 	CellsAnnounced uint32 `protobuf:"varint,16,opt,name=cells_announced,json=cellsAnnounced,proto3" json:"cells_announced,omitempty"`
 	// This gateway's own, and so never stale.
-	Traffic       *Traffic `protobuf:"bytes,17,opt,name=traffic,proto3" json:"traffic,omitempty"`
+	Traffic *Traffic `protobuf:"bytes,17,opt,name=traffic,proto3" json:"traffic,omitempty"`
+	// The version of the specification's rules that the cell follows. It is 0 until the first round, and never falls.
+	Rules uint32 `protobuf:"varint,80,opt,name=rules,proto3" json:"rules,omitempty"`
+	// The newest rules that every node's program has. The cell can be switched to them.
+	AttestedRules uint32 `protobuf:"varint,81,opt,name=attested_rules,json=attestedRules,proto3" json:"attested_rules,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -201,6 +205,20 @@ func (x *CellStatus) GetTraffic() *Traffic {
 		return x.Traffic
 	}
 	return nil
+}
+
+func (x *CellStatus) GetRules() uint32 {
+	if x != nil {
+		return x.Rules
+	}
+	return 0
+}
+
+func (x *CellStatus) GetAttestedRules() uint32 {
+	if x != nil {
+		return x.AttestedRules
+	}
+	return 0
 }
 
 // Traffic counts the requests that one gateway has answered since it started.
@@ -360,8 +378,11 @@ type Node struct {
 	// It awaits its turn to restart with a new program or new settings.
 	Outdated bool `protobuf:"varint,14,opt,name=outdated,proto3" json:"outdated,omitempty"`
 	// The series of its key, and the oldest that it accepts of its peers.
-	KeySeries     uint64 `protobuf:"varint,20,opt,name=key_series,json=keySeries,proto3" json:"key_series,omitempty"`
-	OldestSeries  uint64 `protobuf:"varint,21,opt,name=oldest_series,json=oldestSeries,proto3" json:"oldest_series,omitempty"`
+	KeySeries    uint64 `protobuf:"varint,20,opt,name=key_series,json=keySeries,proto3" json:"key_series,omitempty"`
+	OldestSeries uint64 `protobuf:"varint,21,opt,name=oldest_series,json=oldestSeries,proto3" json:"oldest_series,omitempty"`
+	// The release that it runs, and the newest rules that its program has.
+	Release       string `protobuf:"bytes,80,opt,name=release,proto3" json:"release,omitempty"`
+	NewestRules   uint32 `protobuf:"varint,81,opt,name=newest_rules,json=newestRules,proto3" json:"newest_rules,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -504,6 +525,20 @@ func (x *Node) GetKeySeries() uint64 {
 func (x *Node) GetOldestSeries() uint64 {
 	if x != nil {
 		return x.OldestSeries
+	}
+	return 0
+}
+
+func (x *Node) GetRelease() string {
+	if x != nil {
+		return x.Release
+	}
+	return ""
+}
+
+func (x *Node) GetNewestRules() uint32 {
+	if x != nil {
+		return x.NewestRules
 	}
 	return 0
 }
@@ -942,7 +977,7 @@ var File_api_status_proto protoreflect.FileDescriptor
 
 const file_api_status_proto_rawDesc = "" +
 	"\n" +
-	"\x10api/status.proto\x12\rledgerline.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xdb\x04\n" +
+	"\x10api/status.proto\x12\rledgerline.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x98\x05\n" +
 	"\n" +
 	"CellStatus\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x14\n" +
@@ -964,7 +999,9 @@ const file_api_status_proto_rawDesc = "" +
 	"\twall_time\x18\x0e \x01(\v2\x1a.google.protobuf.TimestampR\bwallTime\x12\"\n" +
 	"\rlease_time_ms\x18\x0f \x01(\x04R\vleaseTimeMs\x12'\n" +
 	"\x0fcells_announced\x18\x10 \x01(\rR\x0ecellsAnnounced\x120\n" +
-	"\atraffic\x18\x11 \x01(\v2\x16.ledgerline.v1.TrafficR\atraffic\"\xdd\x01\n" +
+	"\atraffic\x18\x11 \x01(\v2\x16.ledgerline.v1.TrafficR\atraffic\x12\x14\n" +
+	"\x05rules\x18P \x01(\rR\x05rules\x12%\n" +
+	"\x0eattested_rules\x18Q \x01(\rR\rattestedRules\"\xdd\x01\n" +
 	"\aTraffic\x122\n" +
 	"\n" +
 	"read_waits\x18\x01 \x03(\v2\x13.ledgerline.v1.WaitR\treadWaits\x124\n" +
@@ -978,7 +1015,7 @@ const file_api_status_proto_rawDesc = "" +
 	"\x0foutcome_unknown\x18\x05 \x01(\x04R\x0eoutcomeUnknown\"6\n" +
 	"\x04Wait\x12\x18\n" +
 	"\bup_to_us\x18\x01 \x01(\x04R\x06upToUs\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x04R\x05count\"\xc7\x03\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\"\x84\x04\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x12\n" +
@@ -1001,7 +1038,9 @@ const file_api_status_proto_rawDesc = "" +
 	"\boutdated\x18\x0e \x01(\bR\boutdated\x12\x1d\n" +
 	"\n" +
 	"key_series\x18\x14 \x01(\x04R\tkeySeries\x12#\n" +
-	"\roldest_series\x18\x15 \x01(\x04R\foldestSeries\"q\n" +
+	"\roldest_series\x18\x15 \x01(\x04R\foldestSeries\x12\x18\n" +
+	"\arelease\x18P \x01(\tR\arelease\x12!\n" +
+	"\fnewest_rules\x18Q \x01(\rR\vnewestRules\"q\n" +
 	"\x06Resync\x12\x14\n" +
 	"\x05share\x18\x01 \x01(\x01R\x05share\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x18\n" +

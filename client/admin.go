@@ -163,6 +163,14 @@ func (a Admin) ClearQuarantine(ctx context.Context) error {
 	})
 }
 
+// SwitchRules has the cell follow newer rules, which every node's program must have.
+// It cannot be undone, and is safe to repeat after an error.
+func (a Admin) SwitchRules(ctx context.Context, rules meta.Rules) error {
+	return a.order(ctx, func(ctx context.Context, to api.CellClient) (any, error) {
+		return to.SwitchRules(ctx, &api.SwitchRulesRequest{Rules: uint32(rules)})
+	})
+}
+
 // Revoke bars the certificate with a serial number from every cell, and closes
 // its connections. It needs an administrator, and is safe to repeat after an error.
 func (c *Client) Revoke(ctx context.Context, serial string) (first error) {

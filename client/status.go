@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"ledgerline/api"
+	"ledgerline/meta"
 )
 
 // Status is the state of every cell. Its JSON is that of `ledgerline status --json`.
@@ -37,6 +38,10 @@ type CellStatus struct {
 	// Ejections are the latest, oldest first.
 	Ejections []Ejection `json:"ejections"`
 	Counters  Counters   `json:"counters"`
+	// Rules is the version of the specification that the cell follows. It is 0 until the first round, and never falls.
+	Rules meta.Rules `json:"rules"`
+	// AttestedRules is the newest that every node's program has. The cell can be switched to it.
+	AttestedRules meta.Rules `json:"attested_rules"`
 }
 
 // Node is one process of a cell. Only administrators see where it runs.
@@ -59,6 +64,9 @@ type Node struct {
 	// KeySeries is the rotation that its key is from, and OldestSeries the earliest that it accepts.
 	KeySeries    uint64 `json:"key_series,omitempty"`
 	OldestSeries uint64 `json:"oldest_series,omitempty"`
+	// Release is the one that it runs, and NewestRules the newest that its program has.
+	Release     string     `json:"release,omitempty"`
+	NewestRules meta.Rules `json:"newest_rules,omitempty"`
 	// LagMS is the age of the oldest round that an active has not voted on.
 	LagMS uint32 `json:"lag_ms,omitempty"`
 	// Checkpoint is the last that an executor applied.
@@ -130,6 +138,7 @@ func cellStatusOf(name string, s *api.CellStatus) CellStatus {
 		Name: name, Stale: s.Stale, Leader: s.Leader, Epoch: s.Epoch, Round: s.Round, Voting: int(s.Voting),
 		Checkpoint: s.Checkpoint, LeaseTimeMS: s.LeaseTimeMs, Alarms: append([]string{}, s.Alarms...),
 		Trusted: s.Trusted, Quarantined: s.Quarantined,
+		Rules: meta.Rules(s.Rules), AttestedRules: meta.Rules(s.AttestedRules),
 		Nodes: each(s.Nodes, nodeOf), Ejections: each(s.Ejections, ejectionOf),
 		Counters: Counters{
 			Reads: counters.GetReads(), Writes: counters.GetWrites(), Decisions: counters.GetDecisions(),
@@ -149,6 +158,7 @@ func nodeOf(n *api.Node) Node {
 		Incarnation: n.Incarnation, MetricsAddress: n.MetricsAddress, Unconfined: n.Unconfined,
 		Outdated: n.Outdated, LagMS: n.LagMs, Checkpoint: n.Checkpoint,
 		KeySeries: n.KeySeries, OldestSeries: n.OldestSeries,
+		Release: n.Release, NewestRules: meta.Rules(n.NewestRules),
 	}
 	if r := n.Resync; r != nil {
 		node.Resync = &Resync{Share: r.Share, Bytes: r.Bytes, Records: r.Records, SecondsLeft: r.SecondsLeft}

@@ -10,3 +10,8 @@ const (
 	OldestRules Rules = 1
 	NewestRules Rules = 1
 )
+
+// Needs returns the oldest rules that know every operation, field and flag that
+// r uses. Under older ones it is answered Invalid and leaves no retry record,
+// just as a program that cannot decode it would answer.
+func (r *Request) Needs() Rules { return OldestRules }

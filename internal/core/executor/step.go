@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
 	"ledgerline/internal/variant"
 	"ledgerline/meta"
@@ -75,19 +76,23 @@ func (s *step) decode() error {
 	if err := proto.Unmarshal(s.encoded, round); err != nil {
 		return fmt.Errorf("round %d: %w", s.round.Number, err)
 	}
+	rules := wire.RulesOf(round)
+	if err := node.CheckRules(rules); err != nil {
+		return fmt.Errorf("round %d: %w", s.round.Number, err)
+	}
 	s.calls = callBuffers.Get().(*[]meta.Call)
 	for _, b := range round.Writes {
-		s.addBundle(b, b.Calls)
+		s.addBundle(b, b.Calls, rules)
 	}
 	s.firstRead = len(s.bundles)
 	writes := len(*s.calls)
 	for i, calls := range s.reads[:min(len(s.reads), len(round.Reads))] {
 		if digest := wire.Hash(calls); bytes.Equal(digest[:], round.Reads[i].Digest) {
-			s.addBundle(round.Reads[i], calls)
+			s.addBundle(round.Reads[i], calls, rules)
 		}
 	}
 	s.round = variant.Round{
-		Number: s.round.Number, Rules: meta.OldestRules, WallTime: round.WallTime, LeaseTime: round.LeaseTime, Purge: round.Purge, Writes: (*s.calls)[:writes:writes],
+		Number: s.round.Number, Rules: rules, WallTime: round.WallTime, LeaseTime: round.LeaseTime, Purge: round.Purge, Writes: (*s.calls)[:writes:writes],
 	}
 	copy(s.round.Seed[:], round.Seed)
 	for i := 1; i < len(round.Decisions); i += 2 {
@@ -96,14 +101,15 @@ func (s *step) decode() error {
 	return nil
 }
 
-func (s *step) addBundle(b *wire.Bundle, packed []byte) {
+func (s *step) addBundle(b *wire.Bundle, packed []byte, rules meta.Rules) {
 	calls := *s.calls
 	first := len(calls)
 	for item := range wire.Items(packed) {
 		calls = append(calls, meta.Call{})
 		call := &calls[len(calls)-1]
 		// A received message is never changed, so the call's strings can point into it.
-		if call.Decode(unsafe.String(unsafe.SliceData(item), len(item))) != nil || call.Op.IsRead() != b.Reads {
+		err := call.Decode(unsafe.String(unsafe.SliceData(item), len(item)))
+		if err != nil || call.Op.IsRead() != b.Reads || call.Needs() > rules {
 			*call = invalidCall(b.Reads)
 		}
 	}
@@ -111,8 +117,9 @@ func (s *step) addBundle(b *wire.Bundle, packed []byte) {
 	s.bundles = append(s.bundles, bundle{Bundle: b, first: first, end: len(calls)})
 }
 
-// invalidCall stands in for a call that a gateway should have refused. An
-// ordered round is never dropped, and every variant answers these INVALID.
+// invalidCall stands in for a call that a gateway should have refused, or that
+// is newer than the round's rules and so may mean nothing to another seat's program.
+// An ordered round is never dropped, and every variant answers these INVALID.
 func invalidCall(read bool) meta.Call {
 	if read {
 		return meta.Call{Request: meta.Request{Op: meta.OpReadlink}}

@@ -9,6 +9,7 @@ import (
 	"ledgerline/internal/core/monitor/timers"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
+	"ledgerline/meta"
 )
 
 const (
@@ -33,6 +34,8 @@ type leader struct {
 	timers *timers.Tally
 	judge  *judge.Judge
 	gate   gate
+	// rules are those of the next round. They are never older than the state's.
+	rules meta.Rules
 
 	// waiting are the admitted bundles, and inFlight the rounds not yet committed.
 	waiting    []*wire.Bundle
@@ -68,6 +71,7 @@ func newLeader(m *Monitor) *leader {
 		l.repeats[executor.ID] = new(repeats)
 	}
 	l.judge = judge.New(m.cell, m.state, m.census, l.timers, func() uint64 { return node.Draw(m.env) })
+	l.rules = firstRules(m.state)
 	l.gate = newGate(m.cell.RatedLoad)
 	l.announce(true)
 	return l
@@ -100,7 +104,7 @@ func (l *leader) receive(from *node.Peer, message *wire.Message) {
 	case *wire.Message_Complaint:
 		l.judge.Complaint(from.ID, body.Complaint)
 	case *wire.Message_Command:
-		l.conclude(from.ID, body.Command, l.judge.Command(body.Command))
+		l.conclude(from.ID, body.Command, l.obey(body.Command))
 	}
 }
 

@@ -9,6 +9,7 @@
 package monitor
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -65,7 +66,11 @@ func New(env node.Env, cell *node.Cell) (node.Actor, error) {
 	m := &Monitor{env: env, cell: cell, census: judge.NewCensus()}
 	m.replica = newReplica(m, log, storage)
 	m.survey = newSurvey(m)
-	if err := m.replay(storage); err != nil {
+	err = m.replay(storage)
+	if errors.Is(err, node.ErrForeign) {
+		return nil, err
+	}
+	if err != nil {
 		return nil, fmt.Errorf("%w: %w", node.ErrDamaged, err)
 	}
 	return m, nil
@@ -92,7 +97,10 @@ func (m *Monitor) install(snapshot *raftpb.Snapshot) error {
 	m.state = &state.State{State: new(wire.State)}
 	m.applied = &wire.Position{Term: snapshot.GetMetadata().GetTerm(), Index: snapshot.GetMetadata().GetIndex()}
 	m.past = past{}
-	return proto.Unmarshal(snapshot.Data, m.state.State)
+	if err := proto.Unmarshal(snapshot.Data, m.state.State); err != nil {
+		return err
+	}
+	return node.CheckRules(wire.RulesOf(m.state))
 }
 
 // apply moves the state past committed entries.
@@ -107,6 +115,10 @@ func (m *Monitor) apply(entries []*raftpb.Entry) error {
 		}
 		round := new(wire.Round)
 		if err := proto.Unmarshal(entry.Data, round); err != nil {
+			return err
+		}
+		// Newer rules may change what a round does to the monitors' own state as well.
+		if err := node.CheckRules(wire.RulesOf(round)); err != nil {
 			return err
 		}
 		delivery := &wire.Delivery{Number: m.state.Round + 1, PreviousHash: m.state.Hash, Round: entry.Data, Position: m.applied}

@@ -74,6 +74,7 @@ func (l *leader) purgeAgreed() bool {
 func (l *leader) propose(round *wire.Round) error {
 	number := l.state.Round + uint64(len(l.inFlight)) + 1
 	round.WallTime, round.Seed = l.clock.Stamp(), l.seed()
+	round.Rules = uint32(l.rules)
 	round.Decisions = l.timers.Decide(number, round.LeaseTime, maxRoundDecisions)
 	if seats := uint64(l.judge.Seated()); seats > 0 {
 		round.Voided, l.voids = l.voids/seats, l.voids%seats

@@ -15,6 +15,7 @@ func (l *leader) announce(withHistory bool) {
 	view := l.judge.View()
 	view.Term, view.Leader, view.WaitMs = l.term, l.env.Self().ID, uint32(l.wait.Milliseconds())
 	view.Members = append(l.monitors(), view.Members...)
+	l.describeRules(view)
 	if l.past.size() > maxLogBytes {
 		view.Alarms = append(view.Alarms, "too few executors hold a checkpoint for the log to be trimmed: requests are refused")
 	}

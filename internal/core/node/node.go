@@ -113,3 +113,7 @@ type Worker interface {
 // ErrDamaged, wrapped in the error that ends a node, says that it cannot run on
 // the data in its folder.
 var ErrDamaged = errors.New("the node's data is damaged")
+
+// ErrForeign, wrapped in the error that ends a node, says that it has met a format
+// or rules that belong to another release. Nothing is wrong with its data.
+var ErrForeign = errors.New("this is the work of another release")

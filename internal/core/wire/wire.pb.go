@@ -311,17 +311,19 @@ const (
 	Command_CLEAR_QUARANTINE Command_Kind = 3
 	Command_ROTATE           Command_Kind = 4
 	Command_REVOKE           Command_Kind = 5
+	Command_SWITCH_RULES     Command_Kind = 80
 )
 
 // Enum value maps for Command_Kind.
 var (
 	Command_Kind_name = map[int32]string{
-		0: "EJECT",
-		1: "REBUILD",
-		2: "TRUST",
-		3: "CLEAR_QUARANTINE",
-		4: "ROTATE",
-		5: "REVOKE",
+		0:  "EJECT",
+		1:  "REBUILD",
+		2:  "TRUST",
+		3:  "CLEAR_QUARANTINE",
+		4:  "ROTATE",
+		5:  "REVOKE",
+		80: "SWITCH_RULES",
 	}
 	Command_Kind_value = map[string]int32{
 		"EJECT":            0,
@@ -330,6 +332,7 @@ var (
 		"CLEAR_QUARANTINE": 3,
 		"ROTATE":           4,
 		"REVOKE":           5,
+		"SWITCH_RULES":     80,
 	}
 )
 
@@ -1056,7 +1059,9 @@ type Round struct {
 	Reads     []*Bundle `protobuf:"bytes,7,rep,name=reads,proto3" json:"reads,omitempty"`
 	Control   *Control  `protobuf:"bytes,8,opt,name=control,proto3" json:"control,omitempty"`
 	// How many earlier decisions have since proved void. For statistics only.
-	Voided        uint64 `protobuf:"varint,9,opt,name=voided,proto3" json:"voided,omitempty"`
+	Voided uint64 `protobuf:"varint,9,opt,name=voided,proto3" json:"voided,omitempty"`
+	// The version of the rules that govern it. It never falls. Read it with wire.RulesOf.
+	Rules         uint32 `protobuf:"varint,80,opt,name=rules,proto3" json:"rules,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1150,6 +1155,13 @@ func (x *Round) GetControl() *Control {
 func (x *Round) GetVoided() uint64 {
 	if x != nil {
 		return x.Voided
+	}
+	return 0
+}
+
+func (x *Round) GetRules() uint32 {
+	if x != nil {
+		return x.Rules
 	}
 	return 0
 }
@@ -1462,7 +1474,9 @@ type Certificate struct {
 	LeaseTime uint64                 `protobuf:"varint,7,opt,name=lease_time,json=leaseTime,proto3" json:"lease_time,omitempty"`
 	Audit     *Audit                 `protobuf:"bytes,8,opt,name=audit,proto3" json:"audit,omitempty"`
 	// The length of its changes, so that no source can make a download endless.
-	Size          uint64 `protobuf:"varint,9,opt,name=size,proto3" json:"size,omitempty"`
+	Size uint64 `protobuf:"varint,9,opt,name=size,proto3" json:"size,omitempty"`
+	// Those of its round.
+	Rules         uint32 `protobuf:"varint,80,opt,name=rules,proto3" json:"rules,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1556,6 +1570,13 @@ func (x *Certificate) GetAudit() *Audit {
 func (x *Certificate) GetSize() uint64 {
 	if x != nil {
 		return x.Size
+	}
+	return 0
+}
+
+func (x *Certificate) GetRules() uint32 {
+	if x != nil {
+		return x.Rules
 	}
 	return 0
 }
@@ -1922,7 +1943,9 @@ type State struct {
 	// Ejections up to this serial no longer count towards a quarantine.
 	Pardoned uint64 `protobuf:"varint,16,opt,name=pardoned,proto3" json:"pardoned,omitempty"`
 	// The serial numbers of the clients' certificates that are revoked. It only grows.
-	Revoked       []string `protobuf:"bytes,17,rep,name=revoked,proto3" json:"revoked,omitempty"`
+	Revoked []string `protobuf:"bytes,17,rep,name=revoked,proto3" json:"revoked,omitempty"`
+	// Those of the last round.
+	Rules         uint32 `protobuf:"varint,80,opt,name=rules,proto3" json:"rules,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2074,6 +2097,13 @@ func (x *State) GetRevoked() []string {
 		return x.Revoked
 	}
 	return nil
+}
+
+func (x *State) GetRules() uint32 {
+	if x != nil {
+		return x.Rules
+	}
+	return 0
 }
 
 // Sentence is what the monitors have decided against an executor. It only ever rises.
@@ -3814,8 +3844,14 @@ type Process struct {
 	// How many of the cluster's cells a gateway tells its clients of.
 	Cells uint32 `protobuf:"varint,15,opt,name=cells,proto3" json:"cells,omitempty"`
 	// The series of its key, and the oldest that it accepts of its peers.
-	KeySeries     uint64 `protobuf:"varint,20,opt,name=key_series,json=keySeries,proto3" json:"key_series,omitempty"`
-	OldestSeries  uint64 `protobuf:"varint,21,opt,name=oldest_series,json=oldestSeries,proto3" json:"oldest_series,omitempty"`
+	KeySeries    uint64 `protobuf:"varint,20,opt,name=key_series,json=keySeries,proto3" json:"key_series,omitempty"`
+	OldestSeries uint64 `protobuf:"varint,21,opt,name=oldest_series,json=oldestSeries,proto3" json:"oldest_series,omitempty"`
+	// The release of the program that it last started with.
+	Release string `protobuf:"bytes,80,opt,name=release,proto3" json:"release,omitempty"`
+	// The newest rules that both its running program, if any, and its installed one have. 0 is none.
+	NewestRules uint32 `protobuf:"varint,81,opt,name=newest_rules,json=newestRules,proto3" json:"newest_rules,omitempty"`
+	// Why its installed program cannot be started, although nothing is damaged.
+	Unfit         string `protobuf:"bytes,82,opt,name=unfit,proto3" json:"unfit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3955,6 +3991,27 @@ func (x *Process) GetOldestSeries() uint64 {
 	return 0
 }
 
+func (x *Process) GetRelease() string {
+	if x != nil {
+		return x.Release
+	}
+	return ""
+}
+
+func (x *Process) GetNewestRules() uint32 {
+	if x != nil {
+		return x.NewestRules
+	}
+	return 0
+}
+
+func (x *Process) GetUnfit() string {
+	if x != nil {
+		return x.Unfit
+	}
+	return ""
+}
+
 // View is the leader's picture of the cell. Its seats are committed state.
 type View struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -3978,7 +4035,10 @@ type View struct {
 	WallTime    int64     `protobuf:"varint,15,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
 	LeaseTime   uint64    `protobuf:"varint,16,opt,name=lease_time,json=leaseTime,proto3" json:"lease_time,omitempty"`
 	// How long rounds have lately waited for their commit and their majority.
-	WaitMs        uint32 `protobuf:"varint,17,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	WaitMs uint32 `protobuf:"varint,17,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	// As in State; and the newest that the wardens attest for every node's program.
+	Rules         uint32 `protobuf:"varint,80,opt,name=rules,proto3" json:"rules,omitempty"`
+	AttestedRules uint32 `protobuf:"varint,81,opt,name=attested_rules,json=attestedRules,proto3" json:"attested_rules,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4128,6 +4188,20 @@ func (x *View) GetLeaseTime() uint64 {
 func (x *View) GetWaitMs() uint32 {
 	if x != nil {
 		return x.WaitMs
+	}
+	return 0
+}
+
+func (x *View) GetRules() uint32 {
+	if x != nil {
+		return x.Rules
+	}
+	return 0
+}
+
+func (x *View) GetAttestedRules() uint32 {
+	if x != nil {
+		return x.AttestedRules
 	}
 	return 0
 }
@@ -4295,7 +4369,9 @@ type Command struct {
 	Kind     Command_Kind           `protobuf:"varint,2,opt,name=kind,proto3,enum=ledgerline.wire.Command_Kind" json:"kind,omitempty"`
 	Executor string                 `protobuf:"bytes,3,opt,name=executor,proto3" json:"executor,omitempty"`
 	// The certificate to revoke.
-	Serial        string `protobuf:"bytes,4,opt,name=serial,proto3" json:"serial,omitempty"`
+	Serial string `protobuf:"bytes,4,opt,name=serial,proto3" json:"serial,omitempty"`
+	// The rules to switch to.
+	Rules         uint32 `protobuf:"varint,80,opt,name=rules,proto3" json:"rules,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4356,6 +4432,13 @@ func (x *Command) GetSerial() string {
 		return x.Serial
 	}
 	return ""
+}
+
+func (x *Command) GetRules() uint32 {
+	if x != nil {
+		return x.Rules
+	}
+	return 0
 }
 
 // Outcome answers a command. An empty error means that it was accepted.
@@ -4558,7 +4641,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"NOT_LEADER\x10\x00\x12\x0e\n" +
 	"\n" +
 	"OVERLOADED\x10\x01\x12\x0f\n" +
-	"\vNO_MAJORITY\x10\x02\"\xb7\x02\n" +
+	"\vNO_MAJORITY\x10\x02\"\xcd\x02\n" +
 	"\x05Round\x12\x1b\n" +
 	"\twall_time\x18\x01 \x01(\x03R\bwallTime\x12\x1d\n" +
 	"\n" +
@@ -4569,7 +4652,8 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x06writes\x18\x06 \x03(\v2\x17.ledgerline.wire.BundleR\x06writes\x12-\n" +
 	"\x05reads\x18\a \x03(\v2\x17.ledgerline.wire.BundleR\x05reads\x122\n" +
 	"\acontrol\x18\b \x01(\v2\x18.ledgerline.wire.ControlR\acontrol\x12\x16\n" +
-	"\x06voided\x18\t \x01(\x04R\x06voided\"\x88\x04\n" +
+	"\x06voided\x18\t \x01(\x04R\x06voided\x12\x14\n" +
+	"\x05rules\x18P \x01(\rR\x05rules\"\x88\x04\n" +
 	"\aControl\x126\n" +
 	"\acertify\x18\x01 \x01(\v2\x1c.ledgerline.wire.CertificateR\acertify\x127\n" +
 	"\tejections\x18\x02 \x03(\v2\x19.ledgerline.wire.EjectionR\tejections\x12\x10\n" +
@@ -4599,7 +4683,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x04base\x18\x05 \x01(\x04R\x04base\x12\x1f\n" +
 	"\vafter_round\x18\x06 \x01(\x04R\n" +
 	"afterRound\x12\x14\n" +
-	"\x05epoch\x18\a \x01(\x04R\x05epoch\"\xfb\x01\n" +
+	"\x05epoch\x18\a \x01(\x04R\x05epoch\"\x91\x02\n" +
 	"\vCertificate\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x12\n" +
@@ -4610,7 +4694,8 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\n" +
 	"lease_time\x18\a \x01(\x04R\tleaseTime\x12,\n" +
 	"\x05audit\x18\b \x01(\v2\x16.ledgerline.wire.AuditR\x05audit\x12\x12\n" +
-	"\x04size\x18\t \x01(\x04R\x04size\"P\n" +
+	"\x04size\x18\t \x01(\x04R\x04size\x12\x14\n" +
+	"\x05rules\x18P \x01(\rR\x05rules\"P\n" +
 	"\fCertificates\x12@\n" +
 	"\fcertificates\x18\x01 \x03(\v2\x1c.ledgerline.wire.CertificateR\fcertificates\"1\n" +
 	"\x05Audit\x12\x14\n" +
@@ -4646,7 +4731,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\vRestoration\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x1f\n" +
 	"\vrestored_ms\x18\x02 \x01(\rR\n" +
-	"restoredMs\"\xe6\x04\n" +
+	"restoredMs\"\xfc\x04\n" +
 	"\x05State\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x1b\n" +
@@ -4666,7 +4751,8 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\vquarantined\x18\x0e \x01(\tR\vquarantined\x125\n" +
 	"\bcounters\x18\x0f \x01(\v2\x19.ledgerline.wire.CountersR\bcounters\x12\x1a\n" +
 	"\bpardoned\x18\x10 \x01(\x04R\bpardoned\x12\x18\n" +
-	"\arevoked\x18\x11 \x03(\tR\arevoked\"V\n" +
+	"\arevoked\x18\x11 \x03(\tR\arevoked\x12\x14\n" +
+	"\x05rules\x18P \x01(\rR\x05rules\"V\n" +
 	"\bSentence\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1c\n" +
 	"\tcondemned\x18\x02 \x01(\x04R\tcondemned\x12\x1c\n" +
@@ -4817,7 +4903,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\amatched\x18\x04 \x01(\v2\x19.ledgerline.wire.PositionR\amatched\x12\x14\n" +
 	"\x05round\x18\x05 \x01(\x04R\x05round\"C\n" +
 	"\tProcesses\x126\n" +
-	"\tprocesses\x18\x01 \x03(\v2\x18.ledgerline.wire.ProcessR\tprocesses\"\x92\x03\n" +
+	"\tprocesses\x18\x01 \x03(\v2\x18.ledgerline.wire.ProcessR\tprocesses\"\xe5\x03\n" +
 	"\aProcess\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\amachine\x18\x02 \x01(\tR\amachine\x12\x10\n" +
@@ -4837,7 +4923,10 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x05cells\x18\x0f \x01(\rR\x05cells\x12\x1d\n" +
 	"\n" +
 	"key_series\x18\x14 \x01(\x04R\tkeySeries\x12#\n" +
-	"\roldest_series\x18\x15 \x01(\x04R\foldestSeries\"\x8c\x04\n" +
+	"\roldest_series\x18\x15 \x01(\x04R\foldestSeries\x12\x18\n" +
+	"\arelease\x18P \x01(\tR\arelease\x12!\n" +
+	"\fnewest_rules\x18Q \x01(\rR\vnewestRules\x12\x14\n" +
+	"\x05unfit\x18R \x01(\tR\x05unfit\"\xc9\x04\n" +
 	"\x04View\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x14\n" +
@@ -4857,7 +4946,9 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\twall_time\x18\x0f \x01(\x03R\bwallTime\x12\x1d\n" +
 	"\n" +
 	"lease_time\x18\x10 \x01(\x04R\tleaseTime\x12\x17\n" +
-	"\await_ms\x18\x11 \x01(\rR\x06waitMs\"\xfe\x02\n" +
+	"\await_ms\x18\x11 \x01(\rR\x06waitMs\x12\x14\n" +
+	"\x05rules\x18P \x01(\rR\x05rules\x12%\n" +
+	"\x0eattested_rules\x18Q \x01(\rR\rattestedRules\"\xfe\x02\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x120\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x1c.ledgerline.wire.Member.RoleR\x04role\x122\n" +
@@ -4880,12 +4971,13 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"REBUILDING\x10\x06\"\\\n" +
 	"\aHistory\x127\n" +
 	"\tejections\x18\x01 \x03(\v2\x19.ledgerline.wire.EjectionR\tejections\x12\x18\n" +
-	"\arevoked\x18\x02 \x03(\tR\arevoked\"\xd9\x01\n" +
+	"\arevoked\x18\x02 \x03(\tR\arevoked\"\x81\x02\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x121\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1d.ledgerline.wire.Command.KindR\x04kind\x12\x1a\n" +
 	"\bexecutor\x18\x03 \x01(\tR\bexecutor\x12\x16\n" +
-	"\x06serial\x18\x04 \x01(\tR\x06serial\"W\n" +
+	"\x06serial\x18\x04 \x01(\tR\x06serial\x12\x14\n" +
+	"\x05rules\x18P \x01(\rR\x05rules\"i\n" +
 	"\x04Kind\x12\t\n" +
 	"\x05EJECT\x10\x00\x12\v\n" +
 	"\aREBUILD\x10\x01\x12\t\n" +
@@ -4894,7 +4986,8 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\n" +
 	"\x06ROTATE\x10\x04\x12\n" +
 	"\n" +
-	"\x06REVOKE\x10\x05\"/\n" +
+	"\x06REVOKE\x10\x05\x12\x10\n" +
+	"\fSWITCH_RULES\x10P\"/\n" +
 	"\aOutcome\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\"\xb7\x01\n" +

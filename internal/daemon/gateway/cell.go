@@ -58,6 +58,24 @@ func (s cellService) Revoke(ctx context.Context, in *api.RevokeRequest) (*emptyp
 	return new(emptypb.Empty), nil
 }
 
+// SwitchRules returns only once the switch is committed, which this gateway learns from a view.
+func (s cellService) SwitchRules(ctx context.Context, in *api.SwitchRulesRequest) (*emptypb.Empty, error) {
+	if _, err := s.order(ctx, &wire.Command{Kind: wire.Command_SWITCH_RULES, Rules: in.Rules}); err != nil {
+		return nil, err
+	}
+	for {
+		heard, err := s.picture(ctx)
+		if err == nil && wire.RulesOf(heard.view) >= meta.Rules(in.Rules) {
+			return new(emptypb.Empty), nil
+		}
+		select {
+		case <-time.After(node.Tick):
+		case <-ctx.Done():
+			return nil, api.StatusError(meta.OutcomeUnknown)
+		}
+	}
+}
+
 func (s cellService) order(ctx context.Context, command *wire.Command) (*emptypb.Empty, error) {
 	if err := needAdmin(ctx, "steer the cell"); err != nil {
 		return nil, err

@@ -52,6 +52,8 @@ func (p picture) describe(s *api.CellStatus, admin bool) {
 	s.Leader, s.Epoch, s.Round, s.Voting, s.Checkpoint = v.Leader, v.Epoch, v.Round, v.Voting, v.Certified
 	s.Alarms, s.Trusted, s.Quarantined = v.Alarms, v.Trusted, v.Quarantined
 	s.WallTime, s.LeaseTimeMs, s.Counters = timestamp(v.WallTime), v.LeaseTime, countersOf(v.Counters)
+	s.Rules = v.Rules
+	s.AttestedRules = v.AttestedRules
 	for _, member := range v.Members {
 		s.Nodes = append(s.Nodes, nodeOf(member, admin))
 		if member.Role == wire.Member_SERVING {
@@ -81,6 +83,7 @@ func nodeOf(m *wire.Member, admin bool) *api.Node {
 		Id: m.Id, Kind: string(kindOf(m)), Role: lower(m.Role), Variant: m.Variant,
 		Incarnation: m.Process.GetIncarnation(), Outdated: m.Process.GetOutdated(), LagMs: m.LagMs, Checkpoint: m.Status.GetApplied(),
 		KeySeries: m.Process.GetKeySeries(), OldestSeries: m.Process.GetOldestSeries(),
+		Release: m.Process.GetRelease(), NewestRules: m.Process.GetNewestRules(),
 	}
 	if p := m.Process; p != nil && admin {
 		n.Machine, n.Pid, n.Dir, n.MetricsAddress, n.Unconfined = p.Machine, p.Pid, p.Dir, p.MetricsAddress, p.Unconfined

@@ -4,6 +4,7 @@ import (
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
 	"ledgerline/internal/daemon/pki"
+	"ledgerline/meta"
 )
 
 // heardTicks is how long a node counts as present after its last message.
@@ -25,6 +26,8 @@ type Entry struct {
 
 	heardAt node.Ticks
 	bornAt  node.Ticks
+	// watchedAt is when its warden last reported.
+	watchedAt node.Ticks
 }
 
 // NewCensus returns a census that has heard nothing.
@@ -69,6 +72,7 @@ func (c *Census) Watch(processes *wire.Processes) {
 			e.bornAt = c.ticks
 		}
 		e.Process = process
+		e.watchedAt = c.ticks
 	}
 }
 
@@ -76,4 +80,14 @@ func (c *Census) Watch(processes *wire.Processes) {
 func (c *Census) Hears(id string) bool {
 	e := c.Of(id)
 	return e.Linked && e.Status != nil && c.ticks-e.heardAt < heardTicks
+}
+
+// AttestedRules returns the newest rules that a node's warden has lately found in
+// its program, or 0 if that warden is not heard.
+func (c *Census) AttestedRules(id string) meta.Rules {
+	e := c.Of(id)
+	if c.ticks-e.watchedAt >= heardTicks {
+		return 0
+	}
+	return meta.Rules(e.Process.GetNewestRules())
 }

@@ -76,6 +76,7 @@ func (s *State) Apply(round *wire.Round, data []byte) {
 	s.Round++
 	s.Hash = wire.RoundHash(s.Hash, s.Round, data)
 	s.WallTime, s.LeaseTime = round.WallTime, round.LeaseTime
+	s.Rules = round.Rules
 	s.count(round)
 	if round.Control != nil {
 		s.control(round.Control)
@@ -165,7 +166,7 @@ func (s *State) remember(executor string) *wire.Sentence {
 func (s *State) cut(audit *wire.Audit) {
 	s.Checkpoints = append(s.Checkpoints, &wire.Certificate{
 		Number: s.LastCut() + 1, Round: s.Round, Hash: s.Hash,
-		WallTime: s.WallTime, LeaseTime: s.LeaseTime, Audit: audit,
+		WallTime: s.WallTime, LeaseTime: s.LeaseTime, Audit: audit, Rules: s.Rules,
 	})
 	if audit != nil {
 		s.AuditCursor = audit.Start
