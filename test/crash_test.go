@@ -68,7 +68,7 @@ func TestForgetfulMonitorElectsNoStaleLog(t *testing.T) {
 func TestEveryProcessKilled(t *testing.T) {
 	r := start(t, setup{})
 	for range form(2, 10) {
-		r.inject(cell.Of(cell.Kill, cell.Machine))
+		r.inject(cell.Of(cell.Kill, cell.EveryMachine))
 		r.serve()
 	}
 }
@@ -76,7 +76,7 @@ func TestEveryProcessKilled(t *testing.T) {
 func TestPowerLossOnEveryNode(t *testing.T) {
 	r := start(t, setup{volumes: true})
 	for range form(2, 10) {
-		r.inject(cell.Of(cell.PowerLoss, cell.Machine))
+		r.inject(cell.Of(cell.PowerLoss, cell.EveryMachine))
 		r.serve()
 		time.Sleep(form(0, lateness))
 	}

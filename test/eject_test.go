@@ -60,7 +60,7 @@ func TestStallsEjectNobody(t *testing.T) {
 	const stall = 3 * time.Second
 	r := start(t, setup{})
 	for range form(1, 5) {
-		r.inject(cell.Of(cell.Pause, cell.Machine).Lasting(stall))
+		r.inject(cell.Of(cell.Pause, cell.EveryMachine).Lasting(stall))
 		r.serve()
 		r.inject(cell.Of(cell.Pause, workload.MonitorLeader).Lasting(stall))
 		time.Sleep(stall)

@@ -45,7 +45,7 @@ func TestTheFeedShowsEachRetriedGRPCWriteOnce(t *testing.T) {
 		cell.Of(cell.Lie, workload.Active),
 		cell.Of(cell.Kill, workload.MonitorLeader).Lasting(time.Second),
 		cell.On(cell.Kill, "g1").Lasting(time.Second),
-		cell.Of(cell.Kill, cell.Machine).Lasting(time.Second),
+		cell.Of(cell.Kill, cell.EveryMachine).Lasting(time.Second),
 	} {
 		r.awaitWhole()
 		r.awaitEffect(r.inject(f))

@@ -130,7 +130,7 @@ func TestRevocationReachesEveryGatewayAndLasts(t *testing.T) {
 	awaitClosed()
 	r.expectBarred("a revoked certificate", revoked)
 
-	r.inject(cell.Of(cell.Kill, cell.Machine))
+	r.inject(cell.Of(cell.Kill, cell.EveryMachine))
 	r.serve()
 	r.awaitWhole()
 	for gateway := range r.config.Cells[0].Gateways {

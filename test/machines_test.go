@@ -1,6 +1,7 @@
 package test
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -14,6 +15,7 @@ import (
 	"ledgerline/client"
 	"ledgerline/internal/daemon/cluster"
 	"ledgerline/internal/lab/cell"
+	"ledgerline/internal/lab/celltest"
 	"ledgerline/internal/lab/drill"
 	"ledgerline/internal/tools/deploy"
 	"ledgerline/meta"
@@ -45,6 +47,7 @@ func startFleet(t *testing.T, settings string, names ...string) *fleet {
 		f.list(name, "")
 	}
 	f.deploy()
+	t.Cleanup(func() { celltest.KeepLogs(t, f.dir) })
 	t.Cleanup(f.stop)
 	for _, name := range names {
 		f.boot(name)
@@ -129,6 +132,7 @@ func (f *fleet) boot(name string) {
 
 // lose kills a machine's warden, and with it the nodes.
 func (f *fleet) lose(name string) {
+	f.Logf("%s is lost", name)
 	f.must(f.wardens[name].Process.Kill())
 	_ = f.wardens[name].Wait() // it was killed
 	delete(f.wardens, name)
@@ -138,12 +142,10 @@ func (f *fleet) stop() {
 	if f.Cell != nil {
 		f.must(f.Stop())
 	}
-	for name, warden := range f.wardens {
-		f.must(warden.Process.Signal(syscall.SIGTERM))
-		f.must(warden.Wait())
-		if f.Failed() {
-			kept := filepath.Join(*logs, fmt.Sprint(f.Name(), "-", os.Getpid()), name)
-			f.Logf("logs are in %s (%v)", kept, os.CopyFS(kept, os.DirFS(f.path("data", name, "logs"))))
+	for _, warden := range f.wardens {
+		err := errors.Join(warden.Process.Signal(syscall.SIGTERM), warden.Wait())
+		if err != nil {
+			f.Error(err)
 		}
 	}
 }

@@ -24,7 +24,6 @@ var (
 	soak     = flag.Bool("soak", false, "run the long forms, and enforce the limits on time")
 	soakRate = flag.Float64("rate", 10_000, "the operations a second of the long forms")
 	seed     = flag.Int64("seed", 1, "the seed of loads, targets and random faults")
-	logs     = flag.String("logs", filepath.Join(os.TempDir(), "ledgerline-failures"), "the folder for the logs of failed tests")
 )
 
 // coresPerCell keeps the cells of parallel tests from starving each other.

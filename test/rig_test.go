@@ -4,15 +4,13 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"os"
-	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"ledgerline/client"
 	"ledgerline/internal/lab/cell"
+	"ledgerline/internal/lab/celltest"
 	"ledgerline/internal/lab/drill"
 	"ledgerline/meta"
 )
@@ -42,9 +40,12 @@ type rig struct {
 
 // setup is how a test's cell and load differ from the usual.
 type setup struct {
-	up      []string
-	volumes bool
-	load    drill.Load
+	up []string
+	// machines is how many the cell is deployed to, with these settings in its cluster file. If 0, "up" runs it.
+	machines int
+	settings string
+	volumes  bool
+	load     drill.Load
 }
 
 var (
@@ -67,6 +68,7 @@ func start(t *testing.T, s setup) *rig {
 	var err error
 	r.Cell, err = cell.Start(r.patiently(), cell.Options{
 		Dir: dir, Programs: programs, Args: s.up, Seed: *seed, Volumes: s.volumes, Progress: t.Output(),
+		Machines: s.machines, Settings: s.settings,
 	})
 	if errors.Is(err, cell.ErrNoVolumes) {
 		t.Skip(err)
@@ -132,15 +134,13 @@ func (r *rig) abandon() {
 
 // stop ends the cell, and keeps its logs if the test failed.
 func (r *rig) stop(dir string) {
-	if r.Failed() {
-		kept := filepath.Join(*logs, strings.ReplaceAll(r.Name(), "/", "-")+time.Now().Format("-150405"))
-		up, _ := os.ReadFile(filepath.Join(dir, "up.log"))
-		err := errors.Join(os.CopyFS(kept, os.DirFS(filepath.Join(dir, "cell", "logs"))), os.WriteFile(filepath.Join(kept, "up.log"), up, 0o600))
-		r.Logf("the logs are in %s (%v)", kept, cmp.Or(err, errors.New("complete")))
-	}
 	if r.Cell != nil {
-		r.must(r.Stop())
+		err := r.Stop()
+		if err != nil {
+			r.Error(err)
+		}
 	}
+	celltest.KeepLogs(r.T, cell.Logs(dir))
 }
 
 func (r *rig) inject(f cell.Fault) (incident int) {

@@ -52,17 +52,17 @@ func runDemo(ctx context.Context) error {
 	d := &demo{trial: newTrial(options, w)}
 	d.narrate = d.tell
 	fmt.Print("Three executors, written apart, vote on every answer. One of them is about to start lying.\n\n")
-	err = options.with(ctx, w.Seed, func(s *service) error {
+	return options.with(ctx, w.Seed, func(s *service) error {
 		printed, _ := os.ReadFile(s.Log())
 		if found := consoleLine.FindSubmatch(printed); found != nil {
 			fmt.Printf("\nWatch it at %s\n\n", found[1])
 		}
-		return d.run(ctx, s)
+		err := d.run(ctx, s)
+		if err != nil {
+			return err
+		}
+		return d.conclude()
 	})
-	if err != nil {
-		return err
-	}
-	return d.conclude()
 }
 
 // tell prints a line for each second, and what happened in it.

@@ -34,7 +34,8 @@ func init() {
 		Use:   "run WORKLOAD.json",
 		Short: "Run a workload, and report how the cell did",
 		Long: `Start a fresh cell, fill its namespace, apply the workload's load and faults, check the
-answers, print a report and clean up. The exit status is not 0 if a promise was broken.`,
+answers, print a report and clean up. The exit status is not 0 if a promise was broken.
+A run that fails keeps its logs, and says where.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error { return o.run(command.Context(), args[0]) },
 	}
@@ -66,14 +67,16 @@ func (o *runOptions) run(ctx context.Context, path string) error {
 		debug.SetGCPercent(gcPercent)
 	}
 	t := newTrial(o, w)
-	err = o.with(ctx, w.Seed, func(s *service) error { return t.run(ctx, s) })
-	if t.report.Series == nil {
-		return err
-	}
-	if !o.scope.flags.Changed("part") {
-		t.report.Timeline = nil
-	}
-	return errors.Join(o.write(t.report), err)
+	return o.with(ctx, w.Seed, func(s *service) error {
+		err := t.run(ctx, s)
+		if t.report.Series == nil {
+			return err
+		}
+		if !o.scope.flags.Changed("part") {
+			t.report.Timeline = nil
+		}
+		return errors.Join(o.write(t.report), err)
+	})
 }
 
 // workload reads a workload and applies the flags to it.

@@ -8,14 +8,51 @@ import (
 	"path/filepath"
 	"testing"
 
+	"ledgerline/internal/lab/cell"
+	"ledgerline/internal/lab/celltest"
 	"ledgerline/internal/lab/report"
 )
 
-func TestRunLoadsAFreshCellAndCleansUp(t *testing.T) {
-	bin, temporary := filepath.Join(t.TempDir(), "faults")+"/", t.TempDir()
-	if printed, err := exec.Command("go", "build", "-tags", "faults", "-o", bin, "ledgerline/cmd/...").CombinedOutput(); err != nil {
+// build returns the folder of the programs, with a slash at its end.
+func build(t *testing.T) string {
+	bin := filepath.Join(t.TempDir(), "faults") + "/"
+	printed, err := exec.Command("go", "build", "-tags", "faults", "-o", bin, "ledgerline/cmd/...").CombinedOutput()
+	if err != nil {
 		t.Fatalf("%v\n%s", err, printed)
 	}
+	return bin
+}
+
+// The run fails because its report cannot be written.
+func TestAFailedRunKeepsItsLogsAndNothingElse(t *testing.T) {
+	temporary := t.TempDir()
+	run := exec.Command(build(t)+"ledgerline-lab", "run", "testdata/small.json", "--scale", "0.1", "--html", "/dev/full")
+	run.Env = append(os.Environ(), "TMPDIR="+temporary)
+	printed, err := run.CombinedOutput()
+	left, _ := filepath.Glob(filepath.Join(temporary, "*", "*"))
+	if err == nil || len(left) != 1 || left[0] != cell.Logs(filepath.Dir(left[0])) {
+		t.Fatalf("the run left %v, and ended with %v:\n%s", left, err, printed)
+	}
+	if !bytes.Contains(printed, []byte("the logs are in "+left[0])) {
+		t.Errorf("the run did not say where its logs are:\n%s", printed)
+	}
+	for name, want := range map[string]string{
+		"faults.log":          "planned for",
+		"local/warden.log":    "e9",
+		"local/cell-0/m1.log": "the node starts",
+		"local/cell-0/e9.log": "the node starts",
+	} {
+		text, err := os.ReadFile(filepath.Join(left[0], name))
+		if !bytes.Contains(text, []byte(want)) {
+			t.Errorf("%s lacks %q (%v)", name, want, err)
+		}
+	}
+}
+
+func TestRunLoadsAFreshCellAndCleansUp(t *testing.T) {
+	bin := build(t)
+	temporary := t.TempDir()
+	t.Cleanup(func() { celltest.KeepLogs(t, temporary) })
 	var progress bytes.Buffer
 	run := exec.Command(bin+"ledgerline-lab", "run", "testdata/small.json", "--json", "--scale", "0.5", "--seed", "9")
 	run.Env, run.Stderr = append(os.Environ(), "TMPDIR="+temporary), &progress

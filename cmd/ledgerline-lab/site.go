@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"path/filepath"
 	"strconv"
 	"strings"
 
@@ -19,6 +20,8 @@ type site struct {
 	dir    string
 	upArgs string
 	cells  int
+	// machines is how many a fresh cell is deployed to. If it is 0, "up" runs the cell.
+	machines uint
 	// volumes readies a fresh cell for power loss.
 	volumes bool
 	// quiet leaves the telling of a fresh cell's faults and ejections to the command.
@@ -35,6 +38,7 @@ func (s *site) addFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&s.config, "config", "", "use the running cluster of this client configuration `file`, not a fresh cell")
 	flags.StringVar(&s.dir, "dir", "", "start the fresh cell in this new `folder`, and keep it with its logs")
 	flags.IntVar(&s.cells, "cells", 1, "spread the namespace over so many fresh cells; faults are done to the first")
+	flags.UintVar(&s.machines, "machines", 0, "deploy the fresh cell to so many machines, each a warden on a loopback address")
 	flags.StringVar(&s.upArgs, "up", "", "`flags` for the fresh cell's \"ledgerline up\", such as \"--gateways 4\"")
 }
 
@@ -42,11 +46,14 @@ func (s *site) isFresh() bool { return s.config == "" }
 
 // with does some work on the service, and then cleans up.
 func (s *site) with(ctx context.Context, seed int64, work func(*service) error) error {
+	if s.machines != 0 && (s.upArgs != "" || s.cells != 1) {
+		return errors.New("--cells and --up are not for --machines")
+	}
 	if s.isFresh() {
 		return s.withFresh(ctx, seed, work)
 	}
-	if s.dir != "" || s.upArgs != "" || s.cells != 1 {
-		return errors.New("--dir, --cells and --up are for a fresh cell, not for --config")
+	if s.dir != "" || s.upArgs != "" || s.cells != 1 || s.machines != 0 {
+		return errors.New("--dir, --cells, --machines and --up are for a fresh cell, not for --config")
 	}
 	c, err := cell.Observe(ctx, s.config, os.Stderr)
 	if err != nil {
@@ -55,19 +62,48 @@ func (s *site) with(ctx context.Context, seed int64, work func(*service) error) 
 	return serve(c, work)
 }
 
+// withFresh keeps the logs if the work fails, unless it was interrupted.
 func (s *site) withFresh(ctx context.Context, seed int64, work func(*service) error) (err error) {
 	dir := s.dir
 	if dir != "" {
 		err = os.Mkdir(dir, 0o755)
-	} else if dir, err = os.MkdirTemp("", "ledgerline-lab-"); err == nil {
-		defer func() { err = errors.Join(err, os.RemoveAll(dir)) }()
+	} else {
+		dir, err = os.MkdirTemp("", "ledgerline-lab-")
 	}
 	if err != nil {
 		return err
 	}
+	err = s.workIn(ctx, dir, seed, work)
+	failed := err != nil && ctx.Err() == nil
+	if failed {
+		say("the logs are in %s", cell.Logs(dir))
+	}
+	switch {
+	case s.dir != "":
+		return err
+	case failed:
+		return errors.Join(err, removeAllButLogs(dir))
+	}
+	return errors.Join(err, os.RemoveAll(dir))
+}
+
+func removeAllButLogs(dir string) error {
+	entries, err := os.ReadDir(dir)
+	for _, entry := range entries {
+		path := filepath.Join(dir, entry.Name())
+		if path != cell.Logs(dir) {
+			err = errors.Join(err, os.RemoveAll(path))
+		}
+	}
+	return err
+}
+
+func (s *site) workIn(ctx context.Context, dir string, seed int64, work func(*service) error) error {
 	say("starting a cell in %s", dir)
-	args := append([]string{"--cells", strconv.Itoa(s.cells)}, strings.Fields(s.upArgs)...)
-	options := cell.Options{Dir: dir, Args: args, Seed: seed, Volumes: s.volumes}
+	options := cell.Options{Dir: dir, Seed: seed, Volumes: s.volumes, Machines: int(s.machines)}
+	if s.machines == 0 {
+		options.Args = append([]string{"--cells", strconv.Itoa(s.cells)}, strings.Fields(s.upArgs)...)
+	}
 	if !s.quiet {
 		options.Progress = os.Stderr
 	}

@@ -4,12 +4,14 @@ import (
 	"bufio"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"ledgerline/internal/daemon/cluster"
+	"ledgerline/internal/lab/celltest"
 )
 
 // TestUpResumesAfterBeingKilled runs the real programs. The second start can
@@ -54,8 +56,10 @@ func TestUpResumesAfterBeingKilled(t *testing.T) {
 	}
 }
 
-// startUp returns once the cluster is ready.
+// startUp returns once the cluster is ready. If the test fails, its logs are kept.
 func startUp(t *testing.T, program string, args ...string) *exec.Cmd {
+	dir := args[slices.Index(args, "--dir")+1]
+	t.Cleanup(func() { celltest.KeepLogs(t, dir) })
 	up := exec.CommandContext(t.Context(), program, append([]string{"up"}, args...)...)
 	up.Stderr = t.Output()
 	stdout, err := up.StdoutPipe()

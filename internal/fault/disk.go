@@ -1,11 +1,31 @@
 package fault
 
 import (
+	"errors"
 	"os"
 	"syscall"
 
 	"ledgerline/internal/daemon/disk"
 )
+
+var errSabotage = errors.New("the executor has deleted its own data, as it was told to")
+
+// sabotage deletes what the executor has newly been told to, and reports whether there was any.
+func (n *Node) sabotage() bool {
+	journal := n.deleteOnce(DeleteJournal, "journal")
+	store := n.deleteOnce(DeleteStore, "store")
+	return journal || store
+}
+
+func (n *Node) deleteOnce(kind Kind, dir string) bool {
+	s := n.in.find(kind)
+	if s == nil || n.in.hasStruck(s) {
+		return false
+	}
+	n.in.strike(s)
+	_ = n.Env.Disk().Remove(dir) // a file that a job writes meanwhile may stay
+	return true
+}
 
 // Disk decorates a node's folder.
 func (in *Injector) Disk(fs disk.FS) disk.FS { return folder{fs, in} }

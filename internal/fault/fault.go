@@ -38,8 +38,18 @@ const (
 	OwnEntropy       Kind = "own_entropy"
 )
 
+// An executor destroys its own data and exits, and destroys it again whenever it starts.
+const (
+	DeleteJournal Kind = "delete_journal"
+	DeleteStore   Kind = "delete_store"
+)
+
 // Faults in what an executor sends.
 const (
+	// These lie in its status: that it holds nothing, or that it safely holds more than exists.
+	ClaimLess Kind = "claim_less"
+	ClaimMore Kind = "claim_more"
+
 	WithholdReports Kind = "withhold_reports"
 	FloodReports    Kind = "flood_reports"
 	WithholdDigests Kind = "withhold_digests" // of checkpoints and audits

@@ -3,6 +3,8 @@ package fault
 import (
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
 )
@@ -20,6 +22,8 @@ func (n *Node) tamper(m *wire.Message) *wire.Message {
 		if n.in.strikes(WithholdReports) {
 			return nil
 		}
+	case *wire.Message_Status:
+		return &wire.Message{Body: &wire.Message_Status{Status: n.misstate(body.Status)}}
 	case *wire.Message_Replies:
 		if n.in.strikes(WithholdReplies) {
 			return nil
@@ -38,6 +42,26 @@ func (n *Node) tamper(m *wire.Message) *wire.Message {
 		}
 	}
 	return m
+}
+
+// boast is how many checkpoints or rounds a liar adds to those that it has.
+const boast = 1000
+
+// misstate returns the status that the executor wants believed.
+func (n *Node) misstate(truth *wire.Status) *wire.Status {
+	status := proto.CloneOf(truth)
+	switch {
+	case n.in.strikes(ClaimLess):
+		status.Applied = 0
+		status.Secured = false
+		status.Head = new(wire.Position)
+	case n.in.strikes(ClaimMore):
+		status.Phase = wire.Status_WHOLE
+		status.Applied += boast
+		status.Secured = true
+		status.Head = &wire.Position{Term: truth.Head.GetTerm() + boast, Index: truth.Head.GetIndex() + boast}
+	}
+	return status
 }
 
 // corruptPart forges a digest that only has to differ from the certificate's:

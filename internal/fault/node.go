@@ -22,8 +22,12 @@ type Node struct {
 	flood  uint64 // the last timer invented
 }
 
-// Node decorates env.
-func (in *Injector) Node(env node.Env) *Node { return &Node{Env: env, in: in} }
+// Node decorates env, for a life that is about to begin.
+func (in *Injector) Node(env node.Env) *Node {
+	n := &Node{Env: env, in: in}
+	n.sabotage()
+	return n
+}
 
 // Wrap decorates the actor that was built on n.
 func (n *Node) Wrap(actor node.Actor) node.Actor {
@@ -74,6 +78,10 @@ func (e events) Receive(from *node.Peer, m *wire.Message) { e.receive(e.link(fro
 func (e events) Link(peer *node.Peer, up bool) { e.replace(e.link(peer.ID), peer, up) }
 
 func (e events) Tick() {
+	if e.sabotage() {
+		e.Env.Fail(errSabotage)
+		return
+	}
 	e.adjustClock()
 	if e.hung() {
 		return

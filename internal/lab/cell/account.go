@@ -16,6 +16,8 @@ const (
 	Never = 1e9 * time.Millisecond
 
 	harmlessPause = 300 * time.Millisecond
+	// wallSlack is less than any step that a fault gives a clock.
+	wallSlack = 500 * time.Millisecond
 	// aftermath is how long after its end a fault still explains an ejection.
 	aftermath = 5 * time.Second
 )
@@ -25,6 +27,8 @@ type Incident struct {
 	Fault
 	// Victim is the node as it was then, unless the fault had many.
 	Victim Node
+	// Residents are the nodes of the machines that it struck as a whole.
+	Residents []Node
 	// Effect is zero until the fault has had one, and Ended while it lasts.
 	Began, Effect, Ended time.Time
 	// Restore is the time from its first effect to three-way voting, or 0 if it
@@ -51,8 +55,8 @@ type Account struct {
 	FalseEjections int
 	// Restore is the worst of the incidents'; it may be Never.
 	Restore time.Duration
-	// Violations are false ejections, honest nodes judged to have lied, and
-	// seats shared by one variant or held by a quarantined one.
+	// Violations are false ejections, honest nodes judged to have lied, jumps of wall
+	// time, and seats shared by one variant or held by a quarantined one.
 	Violations []string
 	// SlowRestores are the ejections after which P5 was missed. They are broken
 	// promises if a standby was there to take the seat.
@@ -73,7 +77,11 @@ type book struct {
 	skipped       []Fault
 
 	started bool
-	serial  uint64 // of the latest ejection seen
+	// round is the furthest that a status has shown, and wallTime its stamp.
+	round    uint64
+	wallTime time.Time
+	timeLost bool   // a jump of wall time has been recorded
+	serial   uint64 // of the latest ejection seen
 	// serials are those of the latest ejections seen in the other cells.
 	serials    map[string]uint64
 	ejections  []Ejection
@@ -97,8 +105,13 @@ func (b *book) tookEffect(incident int, node string, at time.Time) {
 	}
 }
 
+// strikes reports whether in was done to a node, alone or with its machine.
+func (in *Incident) strikes(node string) bool {
+	return in.Node == node || slices.ContainsFunc(in.Residents, func(n Node) bool { return n.ID == node })
+}
+
 func (b *book) afflicted(n Node) bool {
-	return slices.ContainsFunc(b.incidents, func(in *Incident) bool { return in.Node == n.ID && in.Ended.IsZero() })
+	return slices.ContainsFunc(b.incidents, func(in *Incident) bool { return in.strikes(n.ID) && in.Ended.IsZero() })
 }
 
 // observe takes in a status, and returns the ejections that are new in it.
@@ -113,6 +126,7 @@ func (b *book) observe(now time.Time, s Status) []Ejection {
 	}
 	b.started = true
 	b.observeSeats(s)
+	b.observeTime(now, s)
 	b.observeVoting(now, s.Voting == 3)
 	return b.ejections[known:]
 }
@@ -146,6 +160,51 @@ func (b *book) observeSeats(s Status) {
 	}
 }
 
+// observeTime demands that wall time never goes back, and never ahead of the true
+// time. That is known only of a cell on this machine.
+func (b *book) observeTime(now time.Time, s Status) {
+	if b.faultsUnknown || b.timeLost || s.Round <= b.round || s.WallTime.IsZero() {
+		return
+	}
+	switch ahead := s.WallTime.Sub(now); {
+	case s.WallTime.Before(b.wallTime):
+		b.violate("wall time went back by %v between rounds %d and %d", b.wallTime.Sub(s.WallTime), b.round, s.Round)
+		b.timeLost = true
+	case ahead > wallSlack && !b.twoClocksWereWrong():
+		b.violate("wall time was %v ahead of the true time in round %d", ahead, s.Round)
+		b.timeLost = true
+	}
+	b.round = s.Round
+	b.wallTime = s.WallTime
+}
+
+// twoClocksWereWrong reports whether the clocks of two monitors were ever wrong
+// at once, which is more than a cell withstands.
+func (b *book) twoClocksWereWrong() bool {
+	for i, later := range b.incidents {
+		wrong := later.monitorsWithWrongClocks()
+		for _, earlier := range b.incidents[:i] {
+			if earlier.Ended.IsZero() || earlier.Ended.After(later.Began) {
+				wrong = append(wrong, earlier.monitorsWithWrongClocks()...)
+			}
+		}
+		slices.Sort(wrong)
+		if len(slices.Compact(wrong)) > 1 {
+			return true
+		}
+	}
+	return false
+}
+
+func (in *Incident) monitorsWithWrongClocks() (ids []string) {
+	for _, n := range append([]Node{in.Victim}, in.Residents...) {
+		if n.Kind == "monitor" && (in.Kind == fault.ClockStep || in.Kind == fault.ClockRate) {
+			ids = append(ids, n.ID)
+		}
+	}
+	return ids
+}
+
 // violate records a violation once, however many statuses show it.
 func (b *book) violate(format string, args ...any) {
 	if text := fmt.Sprintf(format, args...); !slices.Contains(b.violations, text) {
@@ -170,7 +229,7 @@ func (b *book) observeVoting(now time.Time, threeWay bool) {
 
 // explains reports whether in was done to e's node, not long before.
 func (in *Incident) explains(e *Ejection) bool {
-	victim := in.Node == e.Node || in.Node == "" && (in.Target == Machine || in.Variant == e.Variant)
+	victim := in.strikes(e.Node) || in.Node == "" && (in.Target == EveryMachine || in.Variant == e.Variant)
 	// Damage to the data outlasts the process, and may wait for the audit.
 	damaged := (in.Kind == fault.CorruptState || in.Kind == Scribble) && e.Rebuilt
 	recent := in.Ended.IsZero() || e.Seen.Sub(in.Ended) <= aftermath || damaged

@@ -1,9 +1,10 @@
 // Package cell runs a cell for the lab and the tests. It starts one with
-// "ledgerline up", watches its status, does faults to its processes, and
+// "ledgerline up", or deploys one to machines that are loopback addresses. It
+// watches the cell's status, does faults to its processes and its machines, and
 // accounts for the ejections that follow.
 //
-// It knows the service only from outside: by its commands and their JSON, and
-// through the orders that the programs built with the tag "faults" obey.
+// It knows the service only from outside: by its commands, their JSON and
+// the layout that they write, and through the orders that the programs built with the tag "faults" obey.
 package cell
 
 import (
@@ -28,12 +29,17 @@ type Options struct {
 	Dir string
 	// Programs is the folder of the "faults" builds. If empty, FindPrograms says.
 	Programs string
-	// Args go to "ledgerline up", such as "--standbys", "0".
+	// Machines is how many machines, named a, b, c and so on, "ledgerline deploy"
+	// places the cell on. If it is 0, "ledgerline up" runs it on one, named local.
+	Machines int
+	// Settings begin a deployment's cluster file, such as "standbys = 0".
+	Settings string
+	// Args go to "ledgerline up", such as "--standbys", "0", or to each "ledgerline warden".
 	Args []string
 	// Seed picks the targets of faults.
 	Seed int64
-	// Volumes gives every node a file system of its own, which PowerLoss needs.
-	// Where the machine does not allow that, Start fails with ErrNoVolumes.
+	// Volumes gives every machine a file system of its own, which PowerLoss needs,
+	// and under "up" every node too. Where that is not allowed, Start fails with ErrNoVolumes.
 	Volumes bool
 	// Progress, unless nil, is told of each fault and ejection in a line.
 	Progress io.Writer
@@ -46,14 +52,18 @@ type Cell struct {
 	config   string
 	board    *control.Board   // nil if the cell is somebody else's
 	watchers []*client.Client // one for each gateway
-	volumes  []*volume        // that of the whole folder first
+	machines []*machine
+	volumes  []*volume
+	faultLog *os.File // nil if the cell is somebody else's
+
+	// hardware is held to change a disk or to switch a machine, and is taken before mu.
+	hardware sync.Mutex
 
 	ctx        context.Context // ends with Stop
 	cancel     context.CancelFunc
 	background sync.WaitGroup
 
 	mu     sync.Mutex
-	up     *launcher
 	random *rand.Rand
 	status Status
 	heard  time.Time // when status was asked for
@@ -90,18 +100,32 @@ func (c *Cell) start(ctx context.Context) (err error) {
 	if c.board, err = control.Open(c.options.Dir); err != nil {
 		return err
 	}
-	if c.options.Volumes {
-		if err := c.addVolume(filepath.Dir(c.config)); err != nil {
-			return err
-		}
-	}
-	if err := c.launch(ctx); err != nil {
+	err = os.MkdirAll(Logs(c.options.Dir), 0o755)
+	if err != nil {
 		return err
 	}
-	if err := c.watch(ctx); err != nil || !c.options.Volumes {
+	c.faultLog, err = appendTo(filepath.Join(Logs(c.options.Dir), "faults.log"))
+	if err != nil {
+		return err
+	}
+	c.record("the seed is %d", c.options.Seed)
+	err = c.layOut()
+	if err != nil {
+		return err
+	}
+	err = c.launch(ctx)
+	if err != nil {
+		return err
+	}
+	err = c.watch(ctx)
+	if err != nil || !c.options.Volumes || c.options.Machines > 0 {
 		return err
 	}
 	return c.moveToVolumes(ctx)
+}
+
+func appendTo(path string) (*os.File, error) {
+	return os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 }
 
 // Observe watches a cell that somebody else runs. It can do no faults to it,
@@ -126,8 +150,14 @@ func (c *Cell) Stop() error {
 		watcher.Close()
 	}
 	errs := []error{c.failed}
-	if c.up != nil {
-		errs = append(errs, c.up.stop())
+	for _, m := range c.machines {
+		if m.warden != nil {
+			errs = append(errs, m.warden.stop())
+		}
+	}
+	if c.faultLog != nil {
+		c.record("the last status was: %v", c.status)
+		errs = append(errs, c.faultLog.Close())
 	}
 	errs = append(errs, c.unmountVolumes())
 	if c.board != nil {
@@ -153,8 +183,23 @@ func FindPrograms() (string, error) {
 	return dir, nil
 }
 
+// say tells of something as it happens, and records it.
 func (c *Cell) say(format string, args ...any) {
-	fmt.Fprintf(cmp.Or(c.options.Progress, io.Discard), time.Now().Format("15:04:05.000 ")+format+"\n", args...)
+	c.record(format, args...)
+	if c.options.Progress != nil {
+		printLine(c.options.Progress, format, args...)
+	}
+}
+
+// record adds a line to faults.log.
+func (c *Cell) record(format string, args ...any) {
+	if c.faultLog != nil {
+		printLine(c.faultLog, format, args...)
+	}
+}
+
+func printLine(to io.Writer, format string, args ...any) {
+	fmt.Fprintf(to, time.Now().Format("15:04:05.000 ")+format+"\n", args...)
 }
 
 func (c *Cell) fail(err error) {

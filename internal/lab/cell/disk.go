@@ -71,6 +71,8 @@ func (c *Cell) copyOf(in *Incident) string {
 // snapshot freezes the victim for the copy, which is then one that a crash
 // could have left.
 func (c *Cell) snapshot(in *Incident) error {
+	c.hardware.Lock()
+	defer c.hardware.Unlock()
 	halt(in.Victim.PID, true)
 	defer signal(syscall.SIGCONT, in.Victim.PID)
 	return run("cp", "-a", in.Victim.Dir+"/.", c.copyOf(in))

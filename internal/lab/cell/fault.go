@@ -13,11 +13,13 @@ import (
 // of package fault may be used as well.
 const (
 	// Kill with a duration keeps the node down that long. Without, the warden
-	// restarts it.
+	// restarts it. Of a machine it kills the warden too, but the disk loses nothing.
 	Kill      = fault.Kind(workload.Kill)
 	Pause     = fault.Kind(workload.Pause)
 	Partition = fault.Kind(workload.Partition)
 	WipeDisk  = fault.Kind(workload.WipeDisk)
+	// KillNodes is Kill of all the nodes of a machine, whose warden stays up.
+	KillNodes fault.Kind = "kill_nodes"
 	// Lie is every lie at once.
 	Lie = fault.Kind(workload.Lie)
 	// RollBack copies the node's folder, and when its duration is over restarts
@@ -30,9 +32,9 @@ const (
 	PowerLoss fault.Kind = "power_loss"
 )
 
-// Machine is the target that stands for every process at once, the warden's
-// too. It can suffer Kill, Pause and PowerLoss.
-const Machine workload.Target = "machine"
+// EveryMachine is the target that stands for all the machines at once. Inject
+// waits out such a Kill, Pause or PowerLoss.
+const EveryMachine workload.Target = "every_machine"
 
 // Fault is one thing to do to a cell.
 type Fault struct {
@@ -44,9 +46,11 @@ type Fault struct {
 	For time.Duration
 
 	// The victim is Node; or else one that the seed draws from those that fit
-	// Target and, if it is given, Variant; or else every copy of Variant.
+	// Target and, if they are given, Machine and Variant; or else the whole of
+	// Machine; or else every copy of Variant.
 	Node    string
 	Target  workload.Target
+	Machine string
 	Variant string
 }
 
@@ -58,6 +62,17 @@ func Of(kind fault.Kind, target workload.Target) Fault {
 // On returns a fault of some kind, for good, to a named node.
 func On(kind fault.Kind, node string) Fault {
 	return Fault{Setting: fault.Setting{Kind: kind}, Node: node}
+}
+
+// OnMachine returns a fault of some kind to a whole machine.
+//
+// Kill, PowerLoss and WipeDisk end its warden and its nodes, and it boots when the
+// fault's duration is over: at once if there is none. WipeDisk and RollBack take
+// the warden's whole folder, with the keys. Pause stops the warden too, and
+// Partition cuts the machine from all others. Each kind of package fault, such as
+// a clock's, befalls all its nodes.
+func OnMachine(kind fault.Kind, machine string) Fault {
+	return Fault{Setting: fault.Setting{Kind: kind}, Machine: machine}
 }
 
 // InEveryCopy returns a fault of some kind, for good, to every executor of a variant.
@@ -88,7 +103,14 @@ func Schedule(faults []workload.Fault) []Fault {
 }
 
 func (f Fault) String() string {
-	text := fmt.Sprintf("%s on %s", f.Kind, cmp.Or(f.Node, string(f.Target), "every copy of "+f.Variant))
+	victim := cmp.Or(f.Node, string(f.Target))
+	switch {
+	case victim == "" && f.Machine != "":
+		victim = "machine " + f.Machine
+	case victim == "":
+		victim = "every copy of " + f.Variant
+	}
+	text := fmt.Sprintf("%s on %s", f.Kind, victim)
 	if f.Span != 0 {
 		text += fmt.Sprintf(" by %v", f.Span)
 	}
@@ -99,6 +121,21 @@ func (f Fault) String() string {
 		text += fmt.Sprintf(" for %v", f.For)
 	}
 	return text
+}
+
+// wholeMachine reports whether f strikes one or all machines as a whole.
+func (f Fault) wholeMachine() bool {
+	return f.Target == EveryMachine || f.Machine != "" && f.Node == "" && f.Target == ""
+}
+
+// switchesOff reports whether f keeps machines off while it lasts.
+func (f Fault) switchesOff() bool {
+	return f.wholeMachine() && (f.Kind == Kill || f.Kind == PowerLoss || f.Kind == WipeDisk)
+}
+
+// interrupts reports whether nothing of the cell runs while f lasts.
+func (f Fault) interrupts() bool {
+	return f.Target == EveryMachine && (f.switchesOff() || f.Kind == Pause)
 }
 
 // outlivesProcess reports whether f lies in the node's machine or network, and
@@ -116,7 +153,7 @@ func (f Fault) outlivesProcess() bool {
 func (f Fault) dishonest() bool {
 	switch f.Kind {
 	case Scribble, Lie, fault.LieWrites, fault.LieReads, fault.LieChanges, fault.CorruptState, fault.EarlyTimers,
-		fault.CorruptCheckpoints, fault.CorruptRanges,
+		fault.CorruptCheckpoints, fault.CorruptRanges, fault.DeleteJournal, fault.DeleteStore, fault.ClaimLess, fault.ClaimMore,
 		fault.OwnLeaseTimers, fault.OwnSessionTimers, fault.OwnPurges, fault.OwnEntropy:
 		return true
 	}
@@ -128,12 +165,12 @@ func (f Fault) mustEject() bool {
 	switch f.Kind {
 	case Lie, fault.LieWrites, fault.LieReads, fault.LieChanges, fault.EarlyTimers, fault.SilentTimers,
 		fault.Hang, Pause, Partition:
-		return f.For == 0 && f.Target != Machine
+		return f.For == 0 && f.Target != EveryMachine
 	}
 	return false
 }
 
 // harmless reports whether an ejection for f alone would be a false one.
 func (f Fault) harmless() bool {
-	return f.Kind == Pause && (f.For > 0 && f.For <= harmlessPause || f.Target == Machine)
+	return f.Kind == Pause && (f.For > 0 && f.For <= harmlessPause || f.Target == EveryMachine)
 }

@@ -28,6 +28,9 @@ var roles = map[workload.Target]string{
 // begun or ctx ends. One that finds no victim is left out, and listed in the account.
 func (c *Cell) Play(ctx context.Context, start time.Time, schedule []Fault) error {
 	for _, f := range schedule {
+		c.record("planned for %s: %v", start.Add(f.At).Format("15:04:05.000"), f)
+	}
+	for _, f := range schedule {
 		if !sleep(ctx, time.Until(start.Add(f.At))) {
 			return nil
 		}
@@ -44,8 +47,8 @@ func (c *Cell) Play(ctx context.Context, start time.Time, schedule []Fault) erro
 	return nil
 }
 
-// Inject begins a fault, and returns its number in Account.Incidents. A fault
-// to the whole machine is over, and the cell ready again, when it returns.
+// Inject begins a fault, and returns its number in Account.Incidents. One that
+// stops every machine is over, and the cell ready again, when it returns.
 func (c *Cell) Inject(ctx context.Context, f Fault) (int, error) {
 	if c.board == nil {
 		return 0, errors.New("the faults of a cell that somebody else runs must come from outside")
@@ -53,44 +56,64 @@ func (c *Cell) Inject(ctx context.Context, f Fault) (int, error) {
 	if f.Kind == PowerLoss && len(c.volumes) == 0 {
 		return 0, ErrNoVolumes
 	}
-	victim, err := c.choose(ctx, f)
+	incident, err := c.begin(ctx, f)
 	if err != nil {
 		return 0, err
 	}
-	f.Node = victim.ID
-	c.say("%v", f)
-	c.mu.Lock()
-	f.Seed = c.random.Uint64()
-	incident := c.book.begin(time.Now(), f, victim)
-	c.mu.Unlock()
-	if f.Target == Machine {
-		err = c.strikeMachine(ctx, incident)
+	if f.wholeMachine() {
+		err = c.strikeMachines(incident)
 	} else {
 		err = c.strike(incident)
 	}
-	if err != nil {
-		return 0, fmt.Errorf("%v: %w", f, err)
-	}
-	if f.For > 0 && f.Target != Machine {
+	switch {
+	case err != nil:
+	case f.interrupts():
+		err = c.interrupt(ctx, incident)
+	case f.For > 0:
 		c.background.Go(func() {
 			if sleep(c.ctx, f.For) {
 				c.fail(c.Heal(incident.ID))
 			}
 		})
+	case f.switchesOff() || f.Kind == KillNodes:
+		err = c.Heal(incident.ID)
+	}
+	if err != nil {
+		return 0, fmt.Errorf("%v: %w", incident.Fault, err)
 	}
 	return incident.ID, nil
 }
 
+// begin finds a fault's victims, and enters it in the book.
+func (c *Cell) begin(ctx context.Context, f Fault) (*Incident, error) {
+	victim, err := c.choose(ctx, f)
+	var residents []Node
+	if f.wholeMachine() {
+		residents, err = c.residents(f)
+	}
+	if err != nil {
+		return nil, err
+	}
+	f.Node = victim.ID
+	c.say("%v", f)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	f.Seed = c.random.Uint64()
+	incident := c.book.begin(time.Now(), f, victim)
+	incident.Residents = residents
+	return incident, nil
+}
+
 // choose returns a fault's victim, or the zero Node if it has many.
 func (c *Cell) choose(ctx context.Context, f Fault) (victim Node, err error) {
-	if f.Node == "" && (f.Target == "" || f.Target == Machine) {
+	if f.Node == "" && (f.Target == "" || f.Target == EveryMachine) {
 		return victim, nil
 	}
 	draw := func(s Status) bool {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		fit := slices.DeleteFunc(f.candidates(s), func(n Node) bool {
-			return !c.up.owns(n.PID) || f.Kind == PowerLoss && c.volumeOf(n) == nil
+			return !c.owns(n.PID) || f.Kind == PowerLoss && c.volumeOf(n) == nil
 		})
 		if well := slices.DeleteFunc(slices.Clone(fit), c.book.afflicted); len(well) > 0 {
 			fit = well
@@ -120,7 +143,10 @@ func (f Fault) candidates(s Status) []Node {
 		role = "standby"
 	}
 	return slices.DeleteFunc(slices.Clone(s.Nodes), func(n Node) bool {
-		return n.ID != f.Node && (f.Node != "" || n.Role != role || f.Variant != "" && n.Variant != f.Variant)
+		if f.Node != "" {
+			return n.ID != f.Node
+		}
+		return n.Role != role || f.Variant != "" && n.Variant != f.Variant || f.Machine != "" && n.Machine != f.Machine
 	})
 }
 
@@ -158,34 +184,12 @@ func (c *Cell) strike(in *Incident) error {
 // restartAfter changes a node's disk while its process is frozen, and then
 // kills it. The other way round would race the warden's restart.
 func (c *Cell) restartAfter(in *Incident, pid int, change func() error) error {
+	c.hardware.Lock()
+	defer c.hardware.Unlock()
 	c.tookEffect(in)
 	halt(pid, in.Kind != PowerLoss) // a cut of power waits for no sync
 	defer signal(syscall.SIGKILL, pid)
 	return change()
-}
-
-func (c *Cell) strikeMachine(ctx context.Context, in *Incident) error {
-	c.mu.Lock()
-	up := c.up
-	c.mu.Unlock()
-	defer c.Heal(in.ID)
-	c.tookEffect(in)
-	family := up.freeze()
-	if in.Kind == Pause {
-		sleep(ctx, in.For)
-		signal(syscall.SIGCONT, family...)
-		return nil
-	}
-	var err error
-	if in.Kind == PowerLoss {
-		err = cutPower(c.volumes...)
-	}
-	up.kill()
-	if err != nil {
-		return err
-	}
-	sleep(ctx, in.For)
-	return c.launch(ctx)
 }
 
 func (c *Cell) tookEffect(in *Incident) {
@@ -194,7 +198,7 @@ func (c *Cell) tookEffect(in *Incident) {
 	c.book.tookEffect(in.ID, in.Node, time.Now())
 }
 
-// order tells the victim's process to misbehave.
+// order tells the victims' processes to misbehave.
 func (c *Cell) order(in *Incident, kinds ...fault.Kind) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -203,7 +207,13 @@ func (c *Cell) order(in *Incident, kinds ...fault.Kind) error {
 		if o.Kind = kind; !in.outlivesProcess() {
 			o.PID = in.Victim.PID
 		}
-		c.orders = append(c.orders, o)
+		if !in.wholeMachine() {
+			c.orders = append(c.orders, o)
+		}
+		for _, n := range in.Residents {
+			o.Node = n.ID
+			c.orders = append(c.orders, o)
+		}
 		if in.Kind == Partition {
 			// The peers are told too, so that their ends of the links time out.
 			c.orders = append(c.orders, control.Order{Setting: fault.Setting{ID: in.ID, Kind: kind, Peers: []string{in.Node}}})
@@ -220,12 +230,17 @@ func (c *Cell) Heal(incident int) error {
 		c.mu.Unlock()
 		return nil
 	}
-	if in.Kind == Pause && c.up.owns(in.Victim.PID) {
+	if in.Kind == Pause && c.owns(in.Victim.PID) {
 		signal(syscall.SIGCONT, in.Victim.PID)
 	}
 	err := c.end(in)
 	c.mu.Unlock()
-	if err == nil && in.Kind == RollBack {
+	c.record("ends: %v", in.Fault)
+	switch {
+	case err != nil:
+	case in.wholeMachine():
+		err = c.healMachines(in)
+	case in.Kind == RollBack:
 		err = c.rollBack(in)
 	}
 	return err

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -24,22 +25,39 @@ const stopLimit = 30 * time.Second
 
 var readyLine = regexp.MustCompile(`\bready\b`)
 
-// launcher is one run of "ledgerline up".
+// launcher is one run of a machine's warden: "ledgerline up" or "ledgerline warden".
 type launcher struct {
 	process *os.Process
 	exited  chan struct{}
+	// ready says that it has seen the cell whole, and killed that a fault ended it.
+	ready, killed atomic.Bool
 }
 
-// Log is the path of the file with all that "ledgerline up" has printed.
-func (c *Cell) Log() string { return filepath.Join(c.options.Dir, "up.log") }
+func (c *Cell) ledgerline() string { return filepath.Join(c.options.Programs, "ledgerline") }
 
+// Log is the path of the file with all that the first machine's warden has printed.
+func (c *Cell) Log() string { return c.outputOf(c.machines[0]) }
+
+func (c *Cell) outputOf(m *machine) string { return filepath.Join(Logs(c.options.Dir), m.name+".out") }
+
+// launch boots every machine, and returns once the cell is ready.
 func (c *Cell) launch(ctx context.Context) error {
-	log, err := os.OpenFile(c.Log(), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	for _, m := range c.machines {
+		err := c.boot(m)
+		if err != nil {
+			return err
+		}
+	}
+	return c.awaitReady(ctx)
+}
+
+// boot starts a machine's warden.
+func (c *Cell) boot(m *machine) error {
+	log, err := appendTo(c.outputOf(m))
 	if err != nil {
 		return err
 	}
-	args := []string{"up", "--dir", filepath.Dir(c.config), "--programs", c.options.Programs}
-	cmd := exec.Command(filepath.Join(c.options.Programs, "ledgerline"), append(args, c.options.Args...)...)
+	cmd := exec.Command(c.ledgerline(), slices.Concat(m.args, []string{"--programs", c.options.Programs}, c.options.Args)...)
 	cmd.Env = append(os.Environ(), control.Variable+"="+c.options.Dir)
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGTERM}
 	cmd.Stderr = log
@@ -50,39 +68,56 @@ func (c *Cell) launch(ctx context.Context) error {
 	if err != nil {
 		return errors.Join(err, log.Close())
 	}
-	up, ready := &launcher{process: cmd.Process, exited: make(chan struct{})}, make(chan struct{}, 1)
+	warden := &launcher{process: cmd.Process, exited: make(chan struct{})}
 	c.mu.Lock()
-	c.up = up
+	m.warden = warden
 	c.mu.Unlock()
 	go func() {
-		defer close(up.exited)
+		defer close(warden.exited)
 		defer log.Close()
 		for lines := bufio.NewScanner(stdout); lines.Scan(); {
 			fmt.Fprintln(log, lines.Text())
-			if readyLine.MatchString(lines.Text()) && len(ready) == 0 {
-				ready <- struct{}{}
+			if readyLine.MatchString(lines.Text()) {
+				warden.ready.Store(true)
 			}
 		}
-		fmt.Fprintln(log, "ledgerline up ended:", cmd.Wait())
+		fmt.Fprintln(log, "the warden ended:", cmd.Wait())
 	}()
-	select {
-	case <-ready:
-		return nil
-	case <-up.exited:
-		err = errors.New("it ended")
-	case <-ctx.Done():
-		err = ctx.Err()
+	return nil
+}
+
+// awaitReady waits until each machine's latest warden has seen the cell whole.
+func (c *Cell) awaitReady(ctx context.Context) error {
+	for _, m := range c.machines {
+		for !c.wardenOf(m).ready.Load() {
+			err := ctx.Err()
+			warden := c.wardenOf(m)
+			if warden.hasExited() && !warden.killed.Load() {
+				err = errors.New("it ended")
+			}
+			if err != nil {
+				printed, _ := os.ReadFile(c.outputOf(m))
+				return fmt.Errorf("the warden of %s was not ready: %w\n%s", m.name, err, printed[max(0, len(printed)-2000):])
+			}
+			sleep(ctx, pollEvery/5)
+		}
 	}
-	printed, _ := os.ReadFile(c.Log())
-	return fmt.Errorf("ledgerline up was not ready: %w\n%s", err, printed[max(0, len(printed)-2000):])
+	return nil
+}
+
+func (l *launcher) hasExited() bool {
+	select {
+	case <-l.exited:
+		return true
+	default:
+		return false
+	}
 }
 
 // family returns the launcher's process and all that descend from it, parents first.
 func (l *launcher) family() []int {
-	select {
-	case <-l.exited:
+	if l.hasExited() {
 		return nil
-	default:
 	}
 	children := map[int][]int{}
 	entries, _ := os.ReadDir("/proc")
@@ -101,10 +136,10 @@ func (l *launcher) family() []int {
 }
 
 // owns guards against a stale status, whose process number may since have gone
-// to a stranger.
-func (l *launcher) owns(pid int) bool {
+// to a stranger. Its caller holds c.mu.
+func (c *Cell) owns(pid int) bool {
 	for alive := true; alive && pid > 1; pid, alive = parentOf(pid) {
-		if pid == l.process.Pid {
+		if slices.ContainsFunc(c.machines, func(m *machine) bool { return m.warden.process.Pid == pid }) {
 			return true
 		}
 	}
@@ -167,6 +202,7 @@ func (l *launcher) freeze() []int {
 
 // kill ends the family without giving any of it a chance to act on the others' end.
 func (l *launcher) kill() {
+	l.killed.Store(true)
 	family := l.freeze()
 	signal(syscall.SIGKILL, family...)
 	<-l.exited
@@ -183,6 +219,6 @@ func (l *launcher) stop() error {
 		return nil
 	case <-time.After(stopLimit):
 		l.kill()
-		return fmt.Errorf("ledgerline up outlived SIGTERM by %v", stopLimit)
+		return fmt.Errorf("a warden outlived SIGTERM by %v", stopLimit)
 	}
 }

@@ -39,7 +39,7 @@ var repertoire = []struct {
 }{
 	{[]fault.Kind{Kill, Kill, Kill, Pause, Pause, Pause, Partition, Partition, fault.Mute, fault.Deaf, fault.Hang, fault.Dawdle}, anyNode, unlimited},
 	{[]fault.Kind{fault.FullDisk, fault.FailSyncs, fault.SlowSyncs, PowerLoss, PowerLoss}, withDisk, unlimited},
-	{[]fault.Kind{Kill, Pause, PowerLoss}, []workload.Target{Machine}, unlimited},
+	{[]fault.Kind{Kill, Pause, PowerLoss}, []workload.Target{EveryMachine}, unlimited},
 	{[]fault.Kind{fault.ClockStep, fault.ClockStep, fault.ClockRate}, withDisk, oneClock},
 	{[]fault.Kind{WipeDisk, WipeDisk, RollBack, RollBack}, withDisk, oneDisk},
 	{[]fault.Kind{
@@ -98,7 +98,7 @@ func drawFault(random *rand.Rand) (Fault, limit) {
 	case fault.ClockRate:
 		f.Rate = pick(random, []float64{0.1, 0.5, 2, 10})
 	}
-	if f.Target == Machine {
+	if f.Target == EveryMachine {
 		f.For = min(f.For, 3*time.Second)
 	}
 	return f, limits[i]

@@ -27,37 +27,37 @@ const (
 
 // addVolume moves a folder's contents to a new volume. It leaves a symlink in
 // the folder's place, so that no volume is mounted on another.
-func (c *Cell) addVolume(dir string) error {
+func (c *Cell) addVolume(dir string) (*volume, error) {
 	mountPoint := filepath.Join(c.options.Dir, fmt.Sprintf("volume-%d", len(c.volumes)))
 	v := &volume{image: mountPoint + ".ext4", dir: mountPoint}
 	err := errors.Join(os.MkdirAll(dir, 0o755), os.Mkdir(v.dir, 0o755), os.WriteFile(v.image, nil, 0o600), os.Truncate(v.image, volumeBytes))
 	if err != nil {
-		return err
+		return nil, err
 	}
 	err = run("mkfs.ext4", "-q", "-T", "largefile", "-J", "size=16", "-E", "lazy_itable_init,lazy_journal_init", "-d", dir, v.image)
 	if err == nil {
 		err = v.mount()
 	}
 	if err != nil {
-		return fmt.Errorf("%w: %w", ErrNoVolumes, err)
+		return nil, fmt.Errorf("%w: %w", ErrNoVolumes, err)
 	}
 	c.volumes = append(c.volumes, v)
-	return errors.Join(os.Remove(filepath.Join(v.dir, "lost+found")), os.RemoveAll(dir), os.Symlink(v.dir, dir))
+	return v, errors.Join(os.Remove(filepath.Join(v.dir, "lost+found")), os.RemoveAll(dir), os.Symlink(v.dir, dir))
 }
 
 // moveToVolumes stops the cell, whose status has named the nodes' folders, and
 // starts it again with a volume for each that keeps data.
 func (c *Cell) moveToVolumes(ctx context.Context) error {
 	nodes := slices.DeleteFunc(slices.Clone(c.Status().Nodes), func(n Node) bool { return n.Kind == "gateway" })
-	if err := c.up.stop(); err != nil {
+	if err := c.machines[0].warden.stop(); err != nil {
 		return err
 	}
 	for _, n := range nodes {
-		if err := c.addVolume(n.Dir); err != nil {
+		if _, err := c.addVolume(n.Dir); err != nil {
 			return err
 		}
 	}
-	if err := run("sync", "--file-system", c.volumes[0].dir); err != nil {
+	if err := c.machines[0].volume.sync(); err != nil {
 		return err
 	}
 	if err := c.launch(ctx); err != nil {
@@ -125,6 +125,8 @@ func (v *volume) shutDown() error {
 	defer dir.Close()
 	return os.NewSyscallError("shutdown", unix.IoctlSetPointerInt(int(dir.Fd()), ext4Shutdown, ext4NoLogFlush))
 }
+
+func (v *volume) sync() error { return run("sync", "--file-system", v.dir) }
 
 func (v *volume) unmount() error {
 	return os.NewSyscallError("umount", unix.Unmount(v.dir, unix.MNT_DETACH))

@@ -12,7 +12,7 @@ import (
 func TestPowerLossDropsOnlyWhatWasNotSynced(t *testing.T) {
 	c := newCell(Options{Dir: t.TempDir()}, "")
 	dir := filepath.Join(c.options.Dir, "node")
-	if err := c.addVolume(dir); errors.Is(err, ErrNoVolumes) {
+	if _, err := c.addVolume(dir); errors.Is(err, ErrNoVolumes) {
 		t.Skip(err)
 	} else if err != nil {
 		t.Fatal(err)
