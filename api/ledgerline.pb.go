@@ -163,6 +163,56 @@ func (LeaseMode) EnumDescriptor() ([]byte, []int) {
 	return file_api_ledgerline_proto_rawDescGZIP(), []int{1}
 }
 
+type LockSpace int32
+
+const (
+	// An ordinary lease.
+	LockSpace_LOCK_SPACE_NONE  LockSpace = 0
+	LockSpace_LOCK_SPACE_FLOCK LockSpace = 1
+	LockSpace_LOCK_SPACE_FCNTL LockSpace = 2
+)
+
+// Enum value maps for LockSpace.
+var (
+	LockSpace_name = map[int32]string{
+		0: "LOCK_SPACE_NONE",
+		1: "LOCK_SPACE_FLOCK",
+		2: "LOCK_SPACE_FCNTL",
+	}
+	LockSpace_value = map[string]int32{
+		"LOCK_SPACE_NONE":  0,
+		"LOCK_SPACE_FLOCK": 1,
+		"LOCK_SPACE_FCNTL": 2,
+	}
+)
+
+func (x LockSpace) Enum() *LockSpace {
+	p := new(LockSpace)
+	*p = x
+	return p
+}
+
+func (x LockSpace) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (LockSpace) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_ledgerline_proto_enumTypes[2].Descriptor()
+}
+
+func (LockSpace) Type() protoreflect.EnumType {
+	return &file_api_ledgerline_proto_enumTypes[2]
+}
+
+func (x LockSpace) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use LockSpace.Descriptor instead.
+func (LockSpace) EnumDescriptor() ([]byte, []int) {
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{2}
+}
+
 type RetainMode int32
 
 const (
@@ -196,11 +246,11 @@ func (x RetainMode) String() string {
 }
 
 func (RetainMode) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_ledgerline_proto_enumTypes[2].Descriptor()
+	return file_api_ledgerline_proto_enumTypes[3].Descriptor()
 }
 
 func (RetainMode) Type() protoreflect.EnumType {
-	return &file_api_ledgerline_proto_enumTypes[2]
+	return &file_api_ledgerline_proto_enumTypes[3]
 }
 
 func (x RetainMode) Number() protoreflect.EnumNumber {
@@ -209,7 +259,7 @@ func (x RetainMode) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RetainMode.Descriptor instead.
 func (RetainMode) EnumDescriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{2}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{3}
 }
 
 type Event_Kind int32
@@ -254,11 +304,11 @@ func (x Event_Kind) String() string {
 }
 
 func (Event_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_ledgerline_proto_enumTypes[3].Descriptor()
+	return file_api_ledgerline_proto_enumTypes[4].Descriptor()
 }
 
 func (Event_Kind) Type() protoreflect.EnumType {
-	return &file_api_ledgerline_proto_enumTypes[3]
+	return &file_api_ledgerline_proto_enumTypes[4]
 }
 
 func (x Event_Kind) Number() protoreflect.EnumNumber {
@@ -3799,18 +3849,23 @@ func (x *NonceRequest) GetRequestId() uint64 {
 }
 
 type AcquireRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Path          string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
-	At            uint64                 `protobuf:"varint,2,opt,name=at,proto3" json:"at,omitempty"`
-	Handle        uint64                 `protobuf:"varint,3,opt,name=handle,proto3" json:"handle,omitempty"`
-	Follow        bool                   `protobuf:"varint,4,opt,name=follow,proto3" json:"follow,omitempty"`
-	LeaseMode     LeaseMode              `protobuf:"varint,5,opt,name=lease_mode,json=leaseMode,proto3,enum=ledgerline.v1.LeaseMode" json:"lease_mode,omitempty"`
-	TtlMs         uint32                 `protobuf:"varint,6,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
-	Session       uint64                 `protobuf:"varint,7,opt,name=session,proto3" json:"session,omitempty"`
-	RequestId     uint64                 `protobuf:"varint,8,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	IfInode       uint64                 `protobuf:"varint,9,opt,name=if_inode,json=ifInode,proto3" json:"if_inode,omitempty"`
-	IfVersion     uint64                 `protobuf:"varint,10,opt,name=if_version,json=ifVersion,proto3" json:"if_version,omitempty"`
-	As            *User                  `protobuf:"bytes,11,opt,name=as,proto3" json:"as,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Path      string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	At        uint64                 `protobuf:"varint,2,opt,name=at,proto3" json:"at,omitempty"`
+	Handle    uint64                 `protobuf:"varint,3,opt,name=handle,proto3" json:"handle,omitempty"`
+	Follow    bool                   `protobuf:"varint,4,opt,name=follow,proto3" json:"follow,omitempty"`
+	LeaseMode LeaseMode              `protobuf:"varint,5,opt,name=lease_mode,json=leaseMode,proto3,enum=ledgerline.v1.LeaseMode" json:"lease_mode,omitempty"`
+	TtlMs     uint32                 `protobuf:"varint,6,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
+	Session   uint64                 `protobuf:"varint,7,opt,name=session,proto3" json:"session,omitempty"`
+	RequestId uint64                 `protobuf:"varint,8,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	IfInode   uint64                 `protobuf:"varint,9,opt,name=if_inode,json=ifInode,proto3" json:"if_inode,omitempty"`
+	IfVersion uint64                 `protobuf:"varint,10,opt,name=if_version,json=ifVersion,proto3" json:"if_version,omitempty"`
+	As        *User                  `protobuf:"bytes,11,opt,name=as,proto3" json:"as,omitempty"`
+	// Takes a lock through the handle. A cell on version 1 of the rules answers INVALID.
+	LockSpace LockSpace `protobuf:"varint,110,opt,name=lock_space,json=lockSpace,proto3,enum=ledgerline.v1.LockSpace" json:"lock_space,omitempty"`
+	// An fcntl lock covers this many bytes from its start, or with length 0 all of them.
+	LockStart     uint64 `protobuf:"varint,111,opt,name=lock_start,json=lockStart,proto3" json:"lock_start,omitempty"`
+	LockLength    uint64 `protobuf:"varint,112,opt,name=lock_length,json=lockLength,proto3" json:"lock_length,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3920,6 +3975,27 @@ func (x *AcquireRequest) GetAs() *User {
 		return x.As
 	}
 	return nil
+}
+
+func (x *AcquireRequest) GetLockSpace() LockSpace {
+	if x != nil {
+		return x.LockSpace
+	}
+	return LockSpace_LOCK_SPACE_NONE
+}
+
+func (x *AcquireRequest) GetLockStart() uint64 {
+	if x != nil {
+		return x.LockStart
+	}
+	return 0
+}
+
+func (x *AcquireRequest) GetLockLength() uint64 {
+	if x != nil {
+		return x.LockLength
+	}
+	return 0
 }
 
 type RenewRequest struct {
@@ -4051,8 +4127,16 @@ func (x *ReleaseRequest) GetRequestId() uint64 {
 }
 
 type GetLeaseRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Lease         uint64                 `protobuf:"varint,1,opt,name=lease,proto3" json:"lease,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Lease uint64                 `protobuf:"varint,1,opt,name=lease,proto3" json:"lease,omitempty"`
+	// With a lock space, asks instead for a lock that would conflict with the one
+	// that these fields describe, as in AcquireRequest. The reply is empty if there is none.
+	LockSpace     LockSpace `protobuf:"varint,110,opt,name=lock_space,json=lockSpace,proto3,enum=ledgerline.v1.LockSpace" json:"lock_space,omitempty"`
+	LockStart     uint64    `protobuf:"varint,111,opt,name=lock_start,json=lockStart,proto3" json:"lock_start,omitempty"`
+	LockLength    uint64    `protobuf:"varint,112,opt,name=lock_length,json=lockLength,proto3" json:"lock_length,omitempty"`
+	LeaseMode     LeaseMode `protobuf:"varint,113,opt,name=lease_mode,json=leaseMode,proto3,enum=ledgerline.v1.LeaseMode" json:"lease_mode,omitempty"`
+	Session       uint64    `protobuf:"varint,114,opt,name=session,proto3" json:"session,omitempty"`
+	Handle        uint64    `protobuf:"varint,115,opt,name=handle,proto3" json:"handle,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4094,10 +4178,55 @@ func (x *GetLeaseRequest) GetLease() uint64 {
 	return 0
 }
 
+func (x *GetLeaseRequest) GetLockSpace() LockSpace {
+	if x != nil {
+		return x.LockSpace
+	}
+	return LockSpace_LOCK_SPACE_NONE
+}
+
+func (x *GetLeaseRequest) GetLockStart() uint64 {
+	if x != nil {
+		return x.LockStart
+	}
+	return 0
+}
+
+func (x *GetLeaseRequest) GetLockLength() uint64 {
+	if x != nil {
+		return x.LockLength
+	}
+	return 0
+}
+
+func (x *GetLeaseRequest) GetLeaseMode() LeaseMode {
+	if x != nil {
+		return x.LeaseMode
+	}
+	return LeaseMode_NO_LEASE
+}
+
+func (x *GetLeaseRequest) GetSession() uint64 {
+	if x != nil {
+		return x.Session
+	}
+	return 0
+}
+
+func (x *GetLeaseRequest) GetHandle() uint64 {
+	if x != nil {
+		return x.Handle
+	}
+	return 0
+}
+
 type GetLeaseReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Lease         *Lease                 `protobuf:"bytes,1,opt,name=lease,proto3" json:"lease,omitempty"`
-	Session       uint64                 `protobuf:"varint,2,opt,name=session,proto3" json:"session,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Lease   *Lease                 `protobuf:"bytes,1,opt,name=lease,proto3" json:"lease,omitempty"`
+	Session uint64                 `protobuf:"varint,2,opt,name=session,proto3" json:"session,omitempty"`
+	// The range of a conflicting lock.
+	LockStart     uint64 `protobuf:"varint,110,opt,name=lock_start,json=lockStart,proto3" json:"lock_start,omitempty"`
+	LockLength    uint64 `protobuf:"varint,111,opt,name=lock_length,json=lockLength,proto3" json:"lock_length,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4142,6 +4271,20 @@ func (x *GetLeaseReply) GetLease() *Lease {
 func (x *GetLeaseReply) GetSession() uint64 {
 	if x != nil {
 		return x.Session
+	}
+	return 0
+}
+
+func (x *GetLeaseReply) GetLockStart() uint64 {
+	if x != nil {
+		return x.LockStart
+	}
+	return 0
+}
+
+func (x *GetLeaseReply) GetLockLength() uint64 {
+	if x != nil {
+		return x.LockLength
 	}
 	return 0
 }
@@ -4514,7 +4657,7 @@ const file_api_ledgerline_proto_rawDesc = "" +
 	"\fNonceRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x02 \x01(\x04R\trequestId\"\xcc\x02\n" +
+	"request_id\x18\x02 \x01(\x04R\trequestId\"\xc5\x03\n" +
 	"\x0eAcquireRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x04R\x02at\x12\x16\n" +
@@ -4530,7 +4673,13 @@ const file_api_ledgerline_proto_rawDesc = "" +
 	"\n" +
 	"if_version\x18\n" +
 	" \x01(\x04R\tifVersion\x12#\n" +
-	"\x02as\x18\v \x01(\v2\x13.ledgerline.v1.UserR\x02as\"t\n" +
+	"\x02as\x18\v \x01(\v2\x13.ledgerline.v1.UserR\x02as\x127\n" +
+	"\n" +
+	"lock_space\x18n \x01(\x0e2\x18.ledgerline.v1.LockSpaceR\tlockSpace\x12\x1d\n" +
+	"\n" +
+	"lock_start\x18o \x01(\x04R\tlockStart\x12\x1f\n" +
+	"\vlock_length\x18p \x01(\x04R\n" +
+	"lockLength\"t\n" +
 	"\fRenewRequest\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x15\n" +
 	"\x06ttl_ms\x18\x02 \x01(\rR\x05ttlMs\x12\x18\n" +
@@ -4541,12 +4690,26 @@ const file_api_ledgerline_proto_rawDesc = "" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x03 \x01(\x04R\trequestId\"'\n" +
+	"request_id\x18\x03 \x01(\x04R\trequestId\"\x8b\x02\n" +
 	"\x0fGetLeaseRequest\x12\x14\n" +
-	"\x05lease\x18\x01 \x01(\x04R\x05lease\"U\n" +
+	"\x05lease\x18\x01 \x01(\x04R\x05lease\x127\n" +
+	"\n" +
+	"lock_space\x18n \x01(\x0e2\x18.ledgerline.v1.LockSpaceR\tlockSpace\x12\x1d\n" +
+	"\n" +
+	"lock_start\x18o \x01(\x04R\tlockStart\x12\x1f\n" +
+	"\vlock_length\x18p \x01(\x04R\n" +
+	"lockLength\x127\n" +
+	"\n" +
+	"lease_mode\x18q \x01(\x0e2\x18.ledgerline.v1.LeaseModeR\tleaseMode\x12\x18\n" +
+	"\asession\x18r \x01(\x04R\asession\x12\x16\n" +
+	"\x06handle\x18s \x01(\x04R\x06handle\"\x95\x01\n" +
 	"\rGetLeaseReply\x12*\n" +
 	"\x05lease\x18\x01 \x01(\v2\x14.ledgerline.v1.LeaseR\x05lease\x12\x18\n" +
-	"\asession\x18\x02 \x01(\x04R\asession*{\n" +
+	"\asession\x18\x02 \x01(\x04R\asession\x12\x1d\n" +
+	"\n" +
+	"lock_start\x18n \x01(\x04R\tlockStart\x12\x1f\n" +
+	"\vlock_length\x18o \x01(\x04R\n" +
+	"lockLength*{\n" +
 	"\x04Type\x12\x14\n" +
 	"\x10TYPE_UNSPECIFIED\x10\x00\x12\b\n" +
 	"\x04FILE\x10\x01\x12\r\n" +
@@ -4561,7 +4724,11 @@ const file_api_ledgerline_proto_rawDesc = "" +
 	"\bNO_LEASE\x10\x00\x12\n" +
 	"\n" +
 	"\x06SHARED\x10\x01\x12\r\n" +
-	"\tEXCLUSIVE\x10\x02*>\n" +
+	"\tEXCLUSIVE\x10\x02*L\n" +
+	"\tLockSpace\x12\x13\n" +
+	"\x0fLOCK_SPACE_NONE\x10\x00\x12\x14\n" +
+	"\x10LOCK_SPACE_FLOCK\x10\x01\x12\x14\n" +
+	"\x10LOCK_SPACE_FCNTL\x10\x02*>\n" +
 	"\n" +
 	"RetainMode\x12\x10\n" +
 	"\fNO_RETENTION\x10\x00\x12\x0e\n" +
@@ -4627,194 +4794,198 @@ func file_api_ledgerline_proto_rawDescGZIP() []byte {
 	return file_api_ledgerline_proto_rawDescData
 }
 
-var file_api_ledgerline_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_api_ledgerline_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
 var file_api_ledgerline_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_api_ledgerline_proto_goTypes = []any{
 	(Type)(0),                     // 0: ledgerline.v1.Type
 	(LeaseMode)(0),                // 1: ledgerline.v1.LeaseMode
-	(RetainMode)(0),               // 2: ledgerline.v1.RetainMode
-	(Event_Kind)(0),               // 3: ledgerline.v1.Event.Kind
-	(*Frame)(nil),                 // 4: ledgerline.v1.Frame
-	(*ExecutorRequest)(nil),       // 5: ledgerline.v1.ExecutorRequest
-	(*RevokeRequest)(nil),         // 6: ledgerline.v1.RevokeRequest
-	(*SwitchRulesRequest)(nil),    // 7: ledgerline.v1.SwitchRulesRequest
-	(*CopyRangeRequest)(nil),      // 8: ledgerline.v1.CopyRangeRequest
-	(*CopyRangeReply)(nil),        // 9: ledgerline.v1.CopyRangeReply
-	(*CopyChangesRequest)(nil),    // 10: ledgerline.v1.CopyChangesRequest
-	(*CopyChangesReply)(nil),      // 11: ledgerline.v1.CopyChangesReply
-	(*User)(nil),                  // 12: ledgerline.v1.User
-	(*Attr)(nil),                  // 13: ledgerline.v1.Attr
-	(*Lease)(nil),                 // 14: ledgerline.v1.Lease
-	(*PathRequest)(nil),           // 15: ledgerline.v1.PathRequest
-	(*ReadlinkReply)(nil),         // 16: ledgerline.v1.ReadlinkReply
-	(*ListRequest)(nil),           // 17: ledgerline.v1.ListRequest
-	(*ListReply)(nil),             // 18: ledgerline.v1.ListReply
-	(*Entry)(nil),                 // 19: ledgerline.v1.Entry
-	(*GetXattrRequest)(nil),       // 20: ledgerline.v1.GetXattrRequest
-	(*ValueReply)(nil),            // 21: ledgerline.v1.ValueReply
-	(*ListXattrReply)(nil),        // 22: ledgerline.v1.ListXattrReply
-	(*CreateRequest)(nil),         // 23: ledgerline.v1.CreateRequest
-	(*MkdirRequest)(nil),          // 24: ledgerline.v1.MkdirRequest
-	(*MknodRequest)(nil),          // 25: ledgerline.v1.MknodRequest
-	(*SymlinkRequest)(nil),        // 26: ledgerline.v1.SymlinkRequest
-	(*LinkRequest)(nil),           // 27: ledgerline.v1.LinkRequest
-	(*RemoveRequest)(nil),         // 28: ledgerline.v1.RemoveRequest
-	(*RenameRequest)(nil),         // 29: ledgerline.v1.RenameRequest
-	(*SetAttrRequest)(nil),        // 30: ledgerline.v1.SetAttrRequest
-	(*SetXattrRequest)(nil),       // 31: ledgerline.v1.SetXattrRequest
-	(*NameRequest)(nil),           // 32: ledgerline.v1.NameRequest
-	(*RetainRequest)(nil),         // 33: ledgerline.v1.RetainRequest
-	(*ChangesRequest)(nil),        // 34: ledgerline.v1.ChangesRequest
-	(*ChangesReply)(nil),          // 35: ledgerline.v1.ChangesReply
-	(*Event)(nil),                 // 36: ledgerline.v1.Event
-	(*OpenSessionRequest)(nil),    // 37: ledgerline.v1.OpenSessionRequest
-	(*OpenSessionReply)(nil),      // 38: ledgerline.v1.OpenSessionReply
-	(*SessionRequest)(nil),        // 39: ledgerline.v1.SessionRequest
-	(*OpenRequest)(nil),           // 40: ledgerline.v1.OpenRequest
-	(*OpenReply)(nil),             // 41: ledgerline.v1.OpenReply
-	(*CloseRequest)(nil),          // 42: ledgerline.v1.CloseRequest
-	(*NonceRequest)(nil),          // 43: ledgerline.v1.NonceRequest
-	(*AcquireRequest)(nil),        // 44: ledgerline.v1.AcquireRequest
-	(*RenewRequest)(nil),          // 45: ledgerline.v1.RenewRequest
-	(*ReleaseRequest)(nil),        // 46: ledgerline.v1.ReleaseRequest
-	(*GetLeaseRequest)(nil),       // 47: ledgerline.v1.GetLeaseRequest
-	(*GetLeaseReply)(nil),         // 48: ledgerline.v1.GetLeaseReply
-	(*timestamppb.Timestamp)(nil), // 49: google.protobuf.Timestamp
-	(*emptypb.Empty)(nil),         // 50: google.protobuf.Empty
-	(*CellStatus)(nil),            // 51: ledgerline.v1.CellStatus
+	(LockSpace)(0),                // 2: ledgerline.v1.LockSpace
+	(RetainMode)(0),               // 3: ledgerline.v1.RetainMode
+	(Event_Kind)(0),               // 4: ledgerline.v1.Event.Kind
+	(*Frame)(nil),                 // 5: ledgerline.v1.Frame
+	(*ExecutorRequest)(nil),       // 6: ledgerline.v1.ExecutorRequest
+	(*RevokeRequest)(nil),         // 7: ledgerline.v1.RevokeRequest
+	(*SwitchRulesRequest)(nil),    // 8: ledgerline.v1.SwitchRulesRequest
+	(*CopyRangeRequest)(nil),      // 9: ledgerline.v1.CopyRangeRequest
+	(*CopyRangeReply)(nil),        // 10: ledgerline.v1.CopyRangeReply
+	(*CopyChangesRequest)(nil),    // 11: ledgerline.v1.CopyChangesRequest
+	(*CopyChangesReply)(nil),      // 12: ledgerline.v1.CopyChangesReply
+	(*User)(nil),                  // 13: ledgerline.v1.User
+	(*Attr)(nil),                  // 14: ledgerline.v1.Attr
+	(*Lease)(nil),                 // 15: ledgerline.v1.Lease
+	(*PathRequest)(nil),           // 16: ledgerline.v1.PathRequest
+	(*ReadlinkReply)(nil),         // 17: ledgerline.v1.ReadlinkReply
+	(*ListRequest)(nil),           // 18: ledgerline.v1.ListRequest
+	(*ListReply)(nil),             // 19: ledgerline.v1.ListReply
+	(*Entry)(nil),                 // 20: ledgerline.v1.Entry
+	(*GetXattrRequest)(nil),       // 21: ledgerline.v1.GetXattrRequest
+	(*ValueReply)(nil),            // 22: ledgerline.v1.ValueReply
+	(*ListXattrReply)(nil),        // 23: ledgerline.v1.ListXattrReply
+	(*CreateRequest)(nil),         // 24: ledgerline.v1.CreateRequest
+	(*MkdirRequest)(nil),          // 25: ledgerline.v1.MkdirRequest
+	(*MknodRequest)(nil),          // 26: ledgerline.v1.MknodRequest
+	(*SymlinkRequest)(nil),        // 27: ledgerline.v1.SymlinkRequest
+	(*LinkRequest)(nil),           // 28: ledgerline.v1.LinkRequest
+	(*RemoveRequest)(nil),         // 29: ledgerline.v1.RemoveRequest
+	(*RenameRequest)(nil),         // 30: ledgerline.v1.RenameRequest
+	(*SetAttrRequest)(nil),        // 31: ledgerline.v1.SetAttrRequest
+	(*SetXattrRequest)(nil),       // 32: ledgerline.v1.SetXattrRequest
+	(*NameRequest)(nil),           // 33: ledgerline.v1.NameRequest
+	(*RetainRequest)(nil),         // 34: ledgerline.v1.RetainRequest
+	(*ChangesRequest)(nil),        // 35: ledgerline.v1.ChangesRequest
+	(*ChangesReply)(nil),          // 36: ledgerline.v1.ChangesReply
+	(*Event)(nil),                 // 37: ledgerline.v1.Event
+	(*OpenSessionRequest)(nil),    // 38: ledgerline.v1.OpenSessionRequest
+	(*OpenSessionReply)(nil),      // 39: ledgerline.v1.OpenSessionReply
+	(*SessionRequest)(nil),        // 40: ledgerline.v1.SessionRequest
+	(*OpenRequest)(nil),           // 41: ledgerline.v1.OpenRequest
+	(*OpenReply)(nil),             // 42: ledgerline.v1.OpenReply
+	(*CloseRequest)(nil),          // 43: ledgerline.v1.CloseRequest
+	(*NonceRequest)(nil),          // 44: ledgerline.v1.NonceRequest
+	(*AcquireRequest)(nil),        // 45: ledgerline.v1.AcquireRequest
+	(*RenewRequest)(nil),          // 46: ledgerline.v1.RenewRequest
+	(*ReleaseRequest)(nil),        // 47: ledgerline.v1.ReleaseRequest
+	(*GetLeaseRequest)(nil),       // 48: ledgerline.v1.GetLeaseRequest
+	(*GetLeaseReply)(nil),         // 49: ledgerline.v1.GetLeaseReply
+	(*timestamppb.Timestamp)(nil), // 50: google.protobuf.Timestamp
+	(*emptypb.Empty)(nil),         // 51: google.protobuf.Empty
+	(*CellStatus)(nil),            // 52: ledgerline.v1.CellStatus
 }
 var file_api_ledgerline_proto_depIdxs = []int32{
 	0,  // 0: ledgerline.v1.Attr.type:type_name -> ledgerline.v1.Type
-	49, // 1: ledgerline.v1.Attr.atime:type_name -> google.protobuf.Timestamp
-	49, // 2: ledgerline.v1.Attr.mtime:type_name -> google.protobuf.Timestamp
-	49, // 3: ledgerline.v1.Attr.ctime:type_name -> google.protobuf.Timestamp
-	2,  // 4: ledgerline.v1.Attr.retain_mode:type_name -> ledgerline.v1.RetainMode
-	49, // 5: ledgerline.v1.Attr.retain_until:type_name -> google.protobuf.Timestamp
-	2,  // 6: ledgerline.v1.Attr.default_mode:type_name -> ledgerline.v1.RetainMode
+	50, // 1: ledgerline.v1.Attr.atime:type_name -> google.protobuf.Timestamp
+	50, // 2: ledgerline.v1.Attr.mtime:type_name -> google.protobuf.Timestamp
+	50, // 3: ledgerline.v1.Attr.ctime:type_name -> google.protobuf.Timestamp
+	3,  // 4: ledgerline.v1.Attr.retain_mode:type_name -> ledgerline.v1.RetainMode
+	50, // 5: ledgerline.v1.Attr.retain_until:type_name -> google.protobuf.Timestamp
+	3,  // 6: ledgerline.v1.Attr.default_mode:type_name -> ledgerline.v1.RetainMode
 	1,  // 7: ledgerline.v1.Lease.mode:type_name -> ledgerline.v1.LeaseMode
-	12, // 8: ledgerline.v1.PathRequest.as:type_name -> ledgerline.v1.User
-	12, // 9: ledgerline.v1.ListRequest.as:type_name -> ledgerline.v1.User
-	19, // 10: ledgerline.v1.ListReply.entries:type_name -> ledgerline.v1.Entry
-	13, // 11: ledgerline.v1.Entry.attr:type_name -> ledgerline.v1.Attr
-	12, // 12: ledgerline.v1.GetXattrRequest.as:type_name -> ledgerline.v1.User
-	12, // 13: ledgerline.v1.CreateRequest.as:type_name -> ledgerline.v1.User
-	12, // 14: ledgerline.v1.MkdirRequest.as:type_name -> ledgerline.v1.User
+	13, // 8: ledgerline.v1.PathRequest.as:type_name -> ledgerline.v1.User
+	13, // 9: ledgerline.v1.ListRequest.as:type_name -> ledgerline.v1.User
+	20, // 10: ledgerline.v1.ListReply.entries:type_name -> ledgerline.v1.Entry
+	14, // 11: ledgerline.v1.Entry.attr:type_name -> ledgerline.v1.Attr
+	13, // 12: ledgerline.v1.GetXattrRequest.as:type_name -> ledgerline.v1.User
+	13, // 13: ledgerline.v1.CreateRequest.as:type_name -> ledgerline.v1.User
+	13, // 14: ledgerline.v1.MkdirRequest.as:type_name -> ledgerline.v1.User
 	0,  // 15: ledgerline.v1.MknodRequest.type:type_name -> ledgerline.v1.Type
-	12, // 16: ledgerline.v1.MknodRequest.as:type_name -> ledgerline.v1.User
-	12, // 17: ledgerline.v1.SymlinkRequest.as:type_name -> ledgerline.v1.User
-	12, // 18: ledgerline.v1.LinkRequest.as:type_name -> ledgerline.v1.User
-	12, // 19: ledgerline.v1.RemoveRequest.as:type_name -> ledgerline.v1.User
-	12, // 20: ledgerline.v1.RenameRequest.as:type_name -> ledgerline.v1.User
-	49, // 21: ledgerline.v1.SetAttrRequest.atime:type_name -> google.protobuf.Timestamp
-	49, // 22: ledgerline.v1.SetAttrRequest.mtime:type_name -> google.protobuf.Timestamp
-	12, // 23: ledgerline.v1.SetAttrRequest.as:type_name -> ledgerline.v1.User
-	12, // 24: ledgerline.v1.SetXattrRequest.as:type_name -> ledgerline.v1.User
-	12, // 25: ledgerline.v1.NameRequest.as:type_name -> ledgerline.v1.User
-	2,  // 26: ledgerline.v1.RetainRequest.retain_mode:type_name -> ledgerline.v1.RetainMode
-	49, // 27: ledgerline.v1.RetainRequest.until:type_name -> google.protobuf.Timestamp
-	12, // 28: ledgerline.v1.RetainRequest.as:type_name -> ledgerline.v1.User
-	12, // 29: ledgerline.v1.ChangesRequest.as:type_name -> ledgerline.v1.User
-	36, // 30: ledgerline.v1.ChangesReply.events:type_name -> ledgerline.v1.Event
-	3,  // 31: ledgerline.v1.Event.kind:type_name -> ledgerline.v1.Event.Kind
-	49, // 32: ledgerline.v1.Event.time:type_name -> google.protobuf.Timestamp
+	13, // 16: ledgerline.v1.MknodRequest.as:type_name -> ledgerline.v1.User
+	13, // 17: ledgerline.v1.SymlinkRequest.as:type_name -> ledgerline.v1.User
+	13, // 18: ledgerline.v1.LinkRequest.as:type_name -> ledgerline.v1.User
+	13, // 19: ledgerline.v1.RemoveRequest.as:type_name -> ledgerline.v1.User
+	13, // 20: ledgerline.v1.RenameRequest.as:type_name -> ledgerline.v1.User
+	50, // 21: ledgerline.v1.SetAttrRequest.atime:type_name -> google.protobuf.Timestamp
+	50, // 22: ledgerline.v1.SetAttrRequest.mtime:type_name -> google.protobuf.Timestamp
+	13, // 23: ledgerline.v1.SetAttrRequest.as:type_name -> ledgerline.v1.User
+	13, // 24: ledgerline.v1.SetXattrRequest.as:type_name -> ledgerline.v1.User
+	13, // 25: ledgerline.v1.NameRequest.as:type_name -> ledgerline.v1.User
+	3,  // 26: ledgerline.v1.RetainRequest.retain_mode:type_name -> ledgerline.v1.RetainMode
+	50, // 27: ledgerline.v1.RetainRequest.until:type_name -> google.protobuf.Timestamp
+	13, // 28: ledgerline.v1.RetainRequest.as:type_name -> ledgerline.v1.User
+	13, // 29: ledgerline.v1.ChangesRequest.as:type_name -> ledgerline.v1.User
+	37, // 30: ledgerline.v1.ChangesReply.events:type_name -> ledgerline.v1.Event
+	4,  // 31: ledgerline.v1.Event.kind:type_name -> ledgerline.v1.Event.Kind
+	50, // 32: ledgerline.v1.Event.time:type_name -> google.protobuf.Timestamp
 	1,  // 33: ledgerline.v1.OpenRequest.lease_mode:type_name -> ledgerline.v1.LeaseMode
-	12, // 34: ledgerline.v1.OpenRequest.as:type_name -> ledgerline.v1.User
-	13, // 35: ledgerline.v1.OpenReply.attr:type_name -> ledgerline.v1.Attr
-	14, // 36: ledgerline.v1.OpenReply.lease:type_name -> ledgerline.v1.Lease
+	13, // 34: ledgerline.v1.OpenRequest.as:type_name -> ledgerline.v1.User
+	14, // 35: ledgerline.v1.OpenReply.attr:type_name -> ledgerline.v1.Attr
+	15, // 36: ledgerline.v1.OpenReply.lease:type_name -> ledgerline.v1.Lease
 	1,  // 37: ledgerline.v1.AcquireRequest.lease_mode:type_name -> ledgerline.v1.LeaseMode
-	12, // 38: ledgerline.v1.AcquireRequest.as:type_name -> ledgerline.v1.User
-	14, // 39: ledgerline.v1.GetLeaseReply.lease:type_name -> ledgerline.v1.Lease
-	15, // 40: ledgerline.v1.Metadata.Stat:input_type -> ledgerline.v1.PathRequest
-	15, // 41: ledgerline.v1.Metadata.Readlink:input_type -> ledgerline.v1.PathRequest
-	17, // 42: ledgerline.v1.Metadata.List:input_type -> ledgerline.v1.ListRequest
-	20, // 43: ledgerline.v1.Metadata.GetXattr:input_type -> ledgerline.v1.GetXattrRequest
-	15, // 44: ledgerline.v1.Metadata.ListXattr:input_type -> ledgerline.v1.PathRequest
-	23, // 45: ledgerline.v1.Metadata.Create:input_type -> ledgerline.v1.CreateRequest
-	24, // 46: ledgerline.v1.Metadata.Mkdir:input_type -> ledgerline.v1.MkdirRequest
-	25, // 47: ledgerline.v1.Metadata.Mknod:input_type -> ledgerline.v1.MknodRequest
-	26, // 48: ledgerline.v1.Metadata.Symlink:input_type -> ledgerline.v1.SymlinkRequest
-	27, // 49: ledgerline.v1.Metadata.Link:input_type -> ledgerline.v1.LinkRequest
-	28, // 50: ledgerline.v1.Metadata.Unlink:input_type -> ledgerline.v1.RemoveRequest
-	28, // 51: ledgerline.v1.Metadata.Rmdir:input_type -> ledgerline.v1.RemoveRequest
-	29, // 52: ledgerline.v1.Metadata.Rename:input_type -> ledgerline.v1.RenameRequest
-	30, // 53: ledgerline.v1.Metadata.SetAttr:input_type -> ledgerline.v1.SetAttrRequest
-	31, // 54: ledgerline.v1.Metadata.SetXattr:input_type -> ledgerline.v1.SetXattrRequest
-	32, // 55: ledgerline.v1.Metadata.RemoveXattr:input_type -> ledgerline.v1.NameRequest
-	33, // 56: ledgerline.v1.Metadata.Retain:input_type -> ledgerline.v1.RetainRequest
-	32, // 57: ledgerline.v1.Metadata.Hold:input_type -> ledgerline.v1.NameRequest
-	32, // 58: ledgerline.v1.Metadata.Unhold:input_type -> ledgerline.v1.NameRequest
-	34, // 59: ledgerline.v1.Metadata.Watch:input_type -> ledgerline.v1.ChangesRequest
-	34, // 60: ledgerline.v1.Metadata.Changes:input_type -> ledgerline.v1.ChangesRequest
-	15, // 61: ledgerline.v1.Metadata.Unwatch:input_type -> ledgerline.v1.PathRequest
-	37, // 62: ledgerline.v1.Metadata.OpenSession:input_type -> ledgerline.v1.OpenSessionRequest
-	39, // 63: ledgerline.v1.Metadata.KeepAlive:input_type -> ledgerline.v1.SessionRequest
-	39, // 64: ledgerline.v1.Metadata.CloseSession:input_type -> ledgerline.v1.SessionRequest
-	40, // 65: ledgerline.v1.Metadata.Open:input_type -> ledgerline.v1.OpenRequest
-	42, // 66: ledgerline.v1.Metadata.Close:input_type -> ledgerline.v1.CloseRequest
-	43, // 67: ledgerline.v1.Metadata.Nonce:input_type -> ledgerline.v1.NonceRequest
-	44, // 68: ledgerline.v1.Metadata.Acquire:input_type -> ledgerline.v1.AcquireRequest
-	45, // 69: ledgerline.v1.Metadata.Renew:input_type -> ledgerline.v1.RenewRequest
-	46, // 70: ledgerline.v1.Metadata.Release:input_type -> ledgerline.v1.ReleaseRequest
-	47, // 71: ledgerline.v1.Metadata.GetLease:input_type -> ledgerline.v1.GetLeaseRequest
-	4,  // 72: ledgerline.v1.Metadata.Pipeline:input_type -> ledgerline.v1.Frame
-	50, // 73: ledgerline.v1.Cell.Status:input_type -> google.protobuf.Empty
-	5,  // 74: ledgerline.v1.Cell.Eject:input_type -> ledgerline.v1.ExecutorRequest
-	5,  // 75: ledgerline.v1.Cell.Rebuild:input_type -> ledgerline.v1.ExecutorRequest
-	5,  // 76: ledgerline.v1.Cell.Trust:input_type -> ledgerline.v1.ExecutorRequest
-	5,  // 77: ledgerline.v1.Cell.Rotate:input_type -> ledgerline.v1.ExecutorRequest
-	50, // 78: ledgerline.v1.Cell.ClearQuarantine:input_type -> google.protobuf.Empty
-	6,  // 79: ledgerline.v1.Cell.Revoke:input_type -> ledgerline.v1.RevokeRequest
-	7,  // 80: ledgerline.v1.Cell.SwitchRules:input_type -> ledgerline.v1.SwitchRulesRequest
-	8,  // 81: ledgerline.v1.Cell.CopyRange:input_type -> ledgerline.v1.CopyRangeRequest
-	10, // 82: ledgerline.v1.Cell.CopyChanges:input_type -> ledgerline.v1.CopyChangesRequest
-	13, // 83: ledgerline.v1.Metadata.Stat:output_type -> ledgerline.v1.Attr
-	16, // 84: ledgerline.v1.Metadata.Readlink:output_type -> ledgerline.v1.ReadlinkReply
-	18, // 85: ledgerline.v1.Metadata.List:output_type -> ledgerline.v1.ListReply
-	21, // 86: ledgerline.v1.Metadata.GetXattr:output_type -> ledgerline.v1.ValueReply
-	22, // 87: ledgerline.v1.Metadata.ListXattr:output_type -> ledgerline.v1.ListXattrReply
-	13, // 88: ledgerline.v1.Metadata.Create:output_type -> ledgerline.v1.Attr
-	13, // 89: ledgerline.v1.Metadata.Mkdir:output_type -> ledgerline.v1.Attr
-	13, // 90: ledgerline.v1.Metadata.Mknod:output_type -> ledgerline.v1.Attr
-	13, // 91: ledgerline.v1.Metadata.Symlink:output_type -> ledgerline.v1.Attr
-	13, // 92: ledgerline.v1.Metadata.Link:output_type -> ledgerline.v1.Attr
-	50, // 93: ledgerline.v1.Metadata.Unlink:output_type -> google.protobuf.Empty
-	50, // 94: ledgerline.v1.Metadata.Rmdir:output_type -> google.protobuf.Empty
-	50, // 95: ledgerline.v1.Metadata.Rename:output_type -> google.protobuf.Empty
-	13, // 96: ledgerline.v1.Metadata.SetAttr:output_type -> ledgerline.v1.Attr
-	13, // 97: ledgerline.v1.Metadata.SetXattr:output_type -> ledgerline.v1.Attr
-	13, // 98: ledgerline.v1.Metadata.RemoveXattr:output_type -> ledgerline.v1.Attr
-	13, // 99: ledgerline.v1.Metadata.Retain:output_type -> ledgerline.v1.Attr
-	13, // 100: ledgerline.v1.Metadata.Hold:output_type -> ledgerline.v1.Attr
-	13, // 101: ledgerline.v1.Metadata.Unhold:output_type -> ledgerline.v1.Attr
-	35, // 102: ledgerline.v1.Metadata.Watch:output_type -> ledgerline.v1.ChangesReply
-	35, // 103: ledgerline.v1.Metadata.Changes:output_type -> ledgerline.v1.ChangesReply
-	50, // 104: ledgerline.v1.Metadata.Unwatch:output_type -> google.protobuf.Empty
-	38, // 105: ledgerline.v1.Metadata.OpenSession:output_type -> ledgerline.v1.OpenSessionReply
-	50, // 106: ledgerline.v1.Metadata.KeepAlive:output_type -> google.protobuf.Empty
-	50, // 107: ledgerline.v1.Metadata.CloseSession:output_type -> google.protobuf.Empty
-	41, // 108: ledgerline.v1.Metadata.Open:output_type -> ledgerline.v1.OpenReply
-	50, // 109: ledgerline.v1.Metadata.Close:output_type -> google.protobuf.Empty
-	21, // 110: ledgerline.v1.Metadata.Nonce:output_type -> ledgerline.v1.ValueReply
-	14, // 111: ledgerline.v1.Metadata.Acquire:output_type -> ledgerline.v1.Lease
-	14, // 112: ledgerline.v1.Metadata.Renew:output_type -> ledgerline.v1.Lease
-	50, // 113: ledgerline.v1.Metadata.Release:output_type -> google.protobuf.Empty
-	48, // 114: ledgerline.v1.Metadata.GetLease:output_type -> ledgerline.v1.GetLeaseReply
-	4,  // 115: ledgerline.v1.Metadata.Pipeline:output_type -> ledgerline.v1.Frame
-	51, // 116: ledgerline.v1.Cell.Status:output_type -> ledgerline.v1.CellStatus
-	50, // 117: ledgerline.v1.Cell.Eject:output_type -> google.protobuf.Empty
-	50, // 118: ledgerline.v1.Cell.Rebuild:output_type -> google.protobuf.Empty
-	50, // 119: ledgerline.v1.Cell.Trust:output_type -> google.protobuf.Empty
-	50, // 120: ledgerline.v1.Cell.Rotate:output_type -> google.protobuf.Empty
-	50, // 121: ledgerline.v1.Cell.ClearQuarantine:output_type -> google.protobuf.Empty
-	50, // 122: ledgerline.v1.Cell.Revoke:output_type -> google.protobuf.Empty
-	50, // 123: ledgerline.v1.Cell.SwitchRules:output_type -> google.protobuf.Empty
-	9,  // 124: ledgerline.v1.Cell.CopyRange:output_type -> ledgerline.v1.CopyRangeReply
-	11, // 125: ledgerline.v1.Cell.CopyChanges:output_type -> ledgerline.v1.CopyChangesReply
-	83, // [83:126] is the sub-list for method output_type
-	40, // [40:83] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	13, // 38: ledgerline.v1.AcquireRequest.as:type_name -> ledgerline.v1.User
+	2,  // 39: ledgerline.v1.AcquireRequest.lock_space:type_name -> ledgerline.v1.LockSpace
+	2,  // 40: ledgerline.v1.GetLeaseRequest.lock_space:type_name -> ledgerline.v1.LockSpace
+	1,  // 41: ledgerline.v1.GetLeaseRequest.lease_mode:type_name -> ledgerline.v1.LeaseMode
+	15, // 42: ledgerline.v1.GetLeaseReply.lease:type_name -> ledgerline.v1.Lease
+	16, // 43: ledgerline.v1.Metadata.Stat:input_type -> ledgerline.v1.PathRequest
+	16, // 44: ledgerline.v1.Metadata.Readlink:input_type -> ledgerline.v1.PathRequest
+	18, // 45: ledgerline.v1.Metadata.List:input_type -> ledgerline.v1.ListRequest
+	21, // 46: ledgerline.v1.Metadata.GetXattr:input_type -> ledgerline.v1.GetXattrRequest
+	16, // 47: ledgerline.v1.Metadata.ListXattr:input_type -> ledgerline.v1.PathRequest
+	24, // 48: ledgerline.v1.Metadata.Create:input_type -> ledgerline.v1.CreateRequest
+	25, // 49: ledgerline.v1.Metadata.Mkdir:input_type -> ledgerline.v1.MkdirRequest
+	26, // 50: ledgerline.v1.Metadata.Mknod:input_type -> ledgerline.v1.MknodRequest
+	27, // 51: ledgerline.v1.Metadata.Symlink:input_type -> ledgerline.v1.SymlinkRequest
+	28, // 52: ledgerline.v1.Metadata.Link:input_type -> ledgerline.v1.LinkRequest
+	29, // 53: ledgerline.v1.Metadata.Unlink:input_type -> ledgerline.v1.RemoveRequest
+	29, // 54: ledgerline.v1.Metadata.Rmdir:input_type -> ledgerline.v1.RemoveRequest
+	30, // 55: ledgerline.v1.Metadata.Rename:input_type -> ledgerline.v1.RenameRequest
+	31, // 56: ledgerline.v1.Metadata.SetAttr:input_type -> ledgerline.v1.SetAttrRequest
+	32, // 57: ledgerline.v1.Metadata.SetXattr:input_type -> ledgerline.v1.SetXattrRequest
+	33, // 58: ledgerline.v1.Metadata.RemoveXattr:input_type -> ledgerline.v1.NameRequest
+	34, // 59: ledgerline.v1.Metadata.Retain:input_type -> ledgerline.v1.RetainRequest
+	33, // 60: ledgerline.v1.Metadata.Hold:input_type -> ledgerline.v1.NameRequest
+	33, // 61: ledgerline.v1.Metadata.Unhold:input_type -> ledgerline.v1.NameRequest
+	35, // 62: ledgerline.v1.Metadata.Watch:input_type -> ledgerline.v1.ChangesRequest
+	35, // 63: ledgerline.v1.Metadata.Changes:input_type -> ledgerline.v1.ChangesRequest
+	16, // 64: ledgerline.v1.Metadata.Unwatch:input_type -> ledgerline.v1.PathRequest
+	38, // 65: ledgerline.v1.Metadata.OpenSession:input_type -> ledgerline.v1.OpenSessionRequest
+	40, // 66: ledgerline.v1.Metadata.KeepAlive:input_type -> ledgerline.v1.SessionRequest
+	40, // 67: ledgerline.v1.Metadata.CloseSession:input_type -> ledgerline.v1.SessionRequest
+	41, // 68: ledgerline.v1.Metadata.Open:input_type -> ledgerline.v1.OpenRequest
+	43, // 69: ledgerline.v1.Metadata.Close:input_type -> ledgerline.v1.CloseRequest
+	44, // 70: ledgerline.v1.Metadata.Nonce:input_type -> ledgerline.v1.NonceRequest
+	45, // 71: ledgerline.v1.Metadata.Acquire:input_type -> ledgerline.v1.AcquireRequest
+	46, // 72: ledgerline.v1.Metadata.Renew:input_type -> ledgerline.v1.RenewRequest
+	47, // 73: ledgerline.v1.Metadata.Release:input_type -> ledgerline.v1.ReleaseRequest
+	48, // 74: ledgerline.v1.Metadata.GetLease:input_type -> ledgerline.v1.GetLeaseRequest
+	5,  // 75: ledgerline.v1.Metadata.Pipeline:input_type -> ledgerline.v1.Frame
+	51, // 76: ledgerline.v1.Cell.Status:input_type -> google.protobuf.Empty
+	6,  // 77: ledgerline.v1.Cell.Eject:input_type -> ledgerline.v1.ExecutorRequest
+	6,  // 78: ledgerline.v1.Cell.Rebuild:input_type -> ledgerline.v1.ExecutorRequest
+	6,  // 79: ledgerline.v1.Cell.Trust:input_type -> ledgerline.v1.ExecutorRequest
+	6,  // 80: ledgerline.v1.Cell.Rotate:input_type -> ledgerline.v1.ExecutorRequest
+	51, // 81: ledgerline.v1.Cell.ClearQuarantine:input_type -> google.protobuf.Empty
+	7,  // 82: ledgerline.v1.Cell.Revoke:input_type -> ledgerline.v1.RevokeRequest
+	8,  // 83: ledgerline.v1.Cell.SwitchRules:input_type -> ledgerline.v1.SwitchRulesRequest
+	9,  // 84: ledgerline.v1.Cell.CopyRange:input_type -> ledgerline.v1.CopyRangeRequest
+	11, // 85: ledgerline.v1.Cell.CopyChanges:input_type -> ledgerline.v1.CopyChangesRequest
+	14, // 86: ledgerline.v1.Metadata.Stat:output_type -> ledgerline.v1.Attr
+	17, // 87: ledgerline.v1.Metadata.Readlink:output_type -> ledgerline.v1.ReadlinkReply
+	19, // 88: ledgerline.v1.Metadata.List:output_type -> ledgerline.v1.ListReply
+	22, // 89: ledgerline.v1.Metadata.GetXattr:output_type -> ledgerline.v1.ValueReply
+	23, // 90: ledgerline.v1.Metadata.ListXattr:output_type -> ledgerline.v1.ListXattrReply
+	14, // 91: ledgerline.v1.Metadata.Create:output_type -> ledgerline.v1.Attr
+	14, // 92: ledgerline.v1.Metadata.Mkdir:output_type -> ledgerline.v1.Attr
+	14, // 93: ledgerline.v1.Metadata.Mknod:output_type -> ledgerline.v1.Attr
+	14, // 94: ledgerline.v1.Metadata.Symlink:output_type -> ledgerline.v1.Attr
+	14, // 95: ledgerline.v1.Metadata.Link:output_type -> ledgerline.v1.Attr
+	51, // 96: ledgerline.v1.Metadata.Unlink:output_type -> google.protobuf.Empty
+	51, // 97: ledgerline.v1.Metadata.Rmdir:output_type -> google.protobuf.Empty
+	51, // 98: ledgerline.v1.Metadata.Rename:output_type -> google.protobuf.Empty
+	14, // 99: ledgerline.v1.Metadata.SetAttr:output_type -> ledgerline.v1.Attr
+	14, // 100: ledgerline.v1.Metadata.SetXattr:output_type -> ledgerline.v1.Attr
+	14, // 101: ledgerline.v1.Metadata.RemoveXattr:output_type -> ledgerline.v1.Attr
+	14, // 102: ledgerline.v1.Metadata.Retain:output_type -> ledgerline.v1.Attr
+	14, // 103: ledgerline.v1.Metadata.Hold:output_type -> ledgerline.v1.Attr
+	14, // 104: ledgerline.v1.Metadata.Unhold:output_type -> ledgerline.v1.Attr
+	36, // 105: ledgerline.v1.Metadata.Watch:output_type -> ledgerline.v1.ChangesReply
+	36, // 106: ledgerline.v1.Metadata.Changes:output_type -> ledgerline.v1.ChangesReply
+	51, // 107: ledgerline.v1.Metadata.Unwatch:output_type -> google.protobuf.Empty
+	39, // 108: ledgerline.v1.Metadata.OpenSession:output_type -> ledgerline.v1.OpenSessionReply
+	51, // 109: ledgerline.v1.Metadata.KeepAlive:output_type -> google.protobuf.Empty
+	51, // 110: ledgerline.v1.Metadata.CloseSession:output_type -> google.protobuf.Empty
+	42, // 111: ledgerline.v1.Metadata.Open:output_type -> ledgerline.v1.OpenReply
+	51, // 112: ledgerline.v1.Metadata.Close:output_type -> google.protobuf.Empty
+	22, // 113: ledgerline.v1.Metadata.Nonce:output_type -> ledgerline.v1.ValueReply
+	15, // 114: ledgerline.v1.Metadata.Acquire:output_type -> ledgerline.v1.Lease
+	15, // 115: ledgerline.v1.Metadata.Renew:output_type -> ledgerline.v1.Lease
+	51, // 116: ledgerline.v1.Metadata.Release:output_type -> google.protobuf.Empty
+	49, // 117: ledgerline.v1.Metadata.GetLease:output_type -> ledgerline.v1.GetLeaseReply
+	5,  // 118: ledgerline.v1.Metadata.Pipeline:output_type -> ledgerline.v1.Frame
+	52, // 119: ledgerline.v1.Cell.Status:output_type -> ledgerline.v1.CellStatus
+	51, // 120: ledgerline.v1.Cell.Eject:output_type -> google.protobuf.Empty
+	51, // 121: ledgerline.v1.Cell.Rebuild:output_type -> google.protobuf.Empty
+	51, // 122: ledgerline.v1.Cell.Trust:output_type -> google.protobuf.Empty
+	51, // 123: ledgerline.v1.Cell.Rotate:output_type -> google.protobuf.Empty
+	51, // 124: ledgerline.v1.Cell.ClearQuarantine:output_type -> google.protobuf.Empty
+	51, // 125: ledgerline.v1.Cell.Revoke:output_type -> google.protobuf.Empty
+	51, // 126: ledgerline.v1.Cell.SwitchRules:output_type -> google.protobuf.Empty
+	10, // 127: ledgerline.v1.Cell.CopyRange:output_type -> ledgerline.v1.CopyRangeReply
+	12, // 128: ledgerline.v1.Cell.CopyChanges:output_type -> ledgerline.v1.CopyChangesReply
+	86, // [86:129] is the sub-list for method output_type
+	43, // [43:86] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_api_ledgerline_proto_init() }
@@ -4832,7 +5003,7 @@ func file_api_ledgerline_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_ledgerline_proto_rawDesc), len(file_api_ledgerline_proto_rawDesc)),
-			NumEnums:      4,
+			NumEnums:      5,
 			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   2,

@@ -10,6 +10,9 @@ import (
 // ErrMalformed is the error for bytes that are not a valid encoding.
 var ErrMalformed = fmt.Errorf("%w: malformed encoding", Invalid)
 
+// requestFields is the number of fields in the wire form of a request.
+const requestFields = 35
+
 // Append appends the wire form of r: the operation, a uint with a bit for each
 // field that is not zero, and those fields. Numbers are uints (times as their
 // two's complement), and strings and the digest are bytes.
@@ -46,16 +49,12 @@ func (r *Request) Append(dst []byte) []byte {
 	w.uint(uint64(r.RetainMode))
 	w.uint(uint64(r.Until))
 	w.uint(r.Period)
-	present := w.present
-	if r.As != nil {
-		present |= 1 << w.next
-	}
+	w.user(r.As)
+	w.uint(uint64(r.Space))
+	w.uint(r.Start)
+	w.uint(r.Length)
 	var bits [binary.MaxVarintLen64]byte
-	dst = slices.Insert(w.body, len(dst)+1, binary.AppendUvarint(bits[:0], present)...)
-	if r.As != nil {
-		dst = r.As.append(dst)
-	}
-	return dst
+	return slices.Insert(w.body, len(dst)+1, binary.AppendUvarint(bits[:0], w.present)...)
 }
 
 // Decode fills r from its wire form and checks it. The strings of r share the
@@ -63,7 +62,7 @@ func (r *Request) Append(dst []byte) []byte {
 func (r *Request) Decode(src string) error {
 	f := fieldReader{reader: reader{rest: src}}
 	r.Op = Op(f.byte())
-	f.present = f.reader.uint(math.MaxUint32)
+	f.present = f.reader.uint(1<<requestFields - 1)
 	r.Path = f.str()
 	r.Session = f.uint(math.MaxUint64)
 	r.ID = f.uint(math.MaxUint64)
@@ -105,6 +104,9 @@ func (r *Request) Decode(src string) error {
 		r.As = new(User)
 		r.As.read(&f.reader)
 	}
+	r.Space = LockSpace(f.nonzero(math.MaxUint8))
+	r.Start = f.nonzero(math.MaxUint64)
+	r.Length = f.nonzero(math.MaxUint64)
 	if f.failed || f.rest != "" {
 		return ErrMalformed
 	}
@@ -198,6 +200,12 @@ func (w *fieldWriter) digest(d *Digest) {
 	}
 }
 
+func (w *fieldWriter) user(u *User) {
+	if w.mark(u != nil) {
+		w.body = u.append(w.body)
+	}
+}
+
 // fieldReader undoes fieldWriter.
 type fieldReader struct {
 	reader
@@ -215,6 +223,19 @@ func (f *fieldReader) uint(most uint64) uint64 {
 		return 0
 	}
 	return f.reader.uint(most)
+}
+
+// nonzero reads a field that older rules lack. It refuses a zero that is written
+// out, which Needs would miss although an older program cannot decode it.
+func (f *fieldReader) nonzero(most uint64) uint64 {
+	if !f.has() {
+		return 0
+	}
+	v := f.reader.uint(most)
+	if v == 0 {
+		f.fail()
+	}
+	return v
 }
 
 func (f *fieldReader) str() string {

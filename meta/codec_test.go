@@ -16,6 +16,7 @@ func fullRequest() Request {
 		UID: math.MaxUint32, GID: 10, Size: math.MaxInt64, Device: 11, Atime: math.MinInt64, Mtime: -1, Digest: Digest{31: 1},
 		Access: Read | Write, LeaseMode: Exclusive, TTL: 12, Lease: 13, Limit: MaxList, Cursor: 14,
 		RetainMode: Governance, Until: 15, Period: 16, As: &User{UID: 17, GID: 18, Groups: []uint32{19, 20}},
+		Space: Fcntl, Start: 21, Length: 22,
 	}
 }
 
@@ -29,6 +30,9 @@ func TestEveryFieldRoundTrips(t *testing.T) {
 		alone := Request{Op: OpStat, Session: 1}
 		reflect.ValueOf(&alone).Elem().FieldByIndex(field.Index).Set(value)
 		alone.ID = max(alone.ID, 1)
+		if alone.Start != 0 || alone.Length != 0 {
+			alone.Space = Fcntl
+		}
 		requests = append(requests, alone)
 	}
 	for _, want := range requests {
@@ -51,7 +55,11 @@ func TestMalformedRequests(t *testing.T) {
 	encoded := string(full.Append(nil))
 	cases := map[string]string{
 		"a byte too many":       encoded + "\x00",
-		"an unknown field":      "\x01\x80\x80\x80\x80\x10",
+		"an unknown field":      "\x01\x80\x80\x80\x80\x80\x01",
+		"a missing lock space":  "\x01\x80\x80\x80\x80\x10",
+		"a lock space of zero":  "\x01\x80\x80\x80\x80\x10\x00",
+		"a start of zero":       "\x01\x80\x80\x80\x80\x20\x00",
+		"a length of zero":      "\x01\x80\x80\x80\x80\x40\x00",
 		"a TTL beyond 32 bits":  "\x01\x08\x80\x80\x80\x80\x10",
 		"a number over 64 bits": "\x01\x02" + strings.Repeat("\xff", 9) + "\x02",
 		"an endless number":     "\x01\x02" + strings.Repeat("\x80", 11),

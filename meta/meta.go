@@ -150,6 +150,15 @@ const (
 	Exclusive
 )
 
+// LockSpace makes a lease a lock. Locks conflict only within one space.
+type LockSpace uint8
+
+// The spaces of locks, named after the system calls that they serve.
+const (
+	Flock LockSpace = iota + 1 // on a whole inode
+	Fcntl                      // on a range of bytes
+)
+
 // RetainMode says who can shorten a retention.
 type RetainMode uint8
 
@@ -174,6 +183,10 @@ const (
 // Digest is the SHA-256 of a file's contents. All zero means none.
 type Digest [32]byte
 
+// ParentsXattr names the xattr record that lists an inode's further parents.
+// No request can name it, since it holds a NUL.
+const ParentsXattr = "\x00"
+
 // The limits of spec/SPEC.md.
 const (
 	MaxName       = 255
@@ -187,6 +200,7 @@ const (
 	MaxSymlinks   = 40
 	MaxDepth      = 1024
 	MaxLinks      = 65000
+	MaxParents    = 16
 	MaxList       = 1000
 	PageBytes     = 64 << 10
 
@@ -194,6 +208,7 @@ const (
 	MaxPerSession = 65536
 	MaxHandles    = 1_000_000
 	MaxLeases     = 2_000_000
+	MaxLocks      = 1024
 	MaxRetries    = 1_000_000
 	RetrySlots    = 1024
 

@@ -41,6 +41,9 @@ type Lease struct {
 	Deadline uint64 // lease time
 }
 
+// Range is the bytes that a lock covers. Length 0 means all from Start on.
+type Range struct{ Start, Length uint64 }
+
 // Event is one change beneath a watched directory.
 type Event struct {
 	Sequence uint64
@@ -61,6 +64,7 @@ type Reply struct {
 	Session uint64
 	Handle  uint64
 	Lease   Lease
+	Range   Range
 	Value   string
 	Names   []string
 	Events  []Event
@@ -113,6 +117,7 @@ const (
 	tagName
 	tagEvent
 	tagCursor
+	tagRange
 )
 
 // Decode fills p from a reply's bytes. The strings of p share the memory of src.
@@ -155,6 +160,8 @@ func (p *Reply) Decode(src string) error {
 			})
 		case tagCursor:
 			p.Cursor = r.u64()
+		case tagRange:
+			p.Range = Range{Start: r.u64(), Length: r.u64()}
 		default:
 			r.fail()
 		}

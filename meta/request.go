@@ -50,6 +50,11 @@ type Request struct {
 	// fence: the write fails unless the session still holds that lease.
 	Lease uint64
 
+	// Space makes Acquire take a lock, and GetLease look for one that would
+	// conflict. The lock covers Length bytes from Start, or with Length 0 all of them.
+	Space         LockSpace
+	Start, Length uint64
+
 	Limit  uint32
 	Cursor uint64
 
@@ -113,6 +118,12 @@ func (r *Request) checkFields() string {
 		return "the size is too large"
 	case r.Access > Read|Write || r.LeaseMode > Exclusive || r.RetainMode > Compliance:
 		return "unknown access, lease or retention mode"
+	case r.Space > Fcntl:
+		return "unknown lock space"
+	case r.Space != Fcntl && (r.Start != 0 || r.Length != 0):
+		return "only an fcntl lock has a range"
+	case r.Start > 1<<63-1 || r.Length > 1<<63-r.Start:
+		return "the range ends beyond the largest file"
 	case r.Limit > MaxList:
 		return "the limit is too high"
 	case r.As != nil && len(r.As.Groups) > MaxGroups:
@@ -126,6 +137,10 @@ func (r *Request) checkFields() string {
 }
 
 func (r *Request) checkOperation() string {
+	isLock := r.Space != 0 && (r.Op == OpAcquire || r.Op == OpGetLease)
+	if isLock && (r.Handle == 0 || r.LeaseMode == 0) {
+		return "a lock needs a handle and a mode"
+	}
 	switch r.Op {
 	case OpCreate, OpSetAttr:
 		if len(r.Value) > MaxLocator {

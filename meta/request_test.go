@@ -19,6 +19,7 @@ func TestCheck(t *testing.T) {
 			{Op: OpRetain, Flags: Default, RetainMode: Compliance, Period: MaxPeriodSeconds},
 			{Op: OpOpenSession, TTL: MinTTLMillis},
 			{Op: OpKeepAlive, Session: 1},
+			{Op: OpGetLease, Session: 1, Handle: 1, LeaseMode: Shared, Space: Fcntl, Start: 1<<63 - 1, Length: 1},
 			{Op: OpOpen, Session: 1, ID: 1},
 			{Op: OpRenew, Session: 1, ID: 1, TTL: MaxTTLMillis},
 		},
@@ -53,6 +54,13 @@ func TestCheck(t *testing.T) {
 			{Op: OpRetain, Flags: Default, RetainMode: Governance, Period: MaxPeriodSeconds + 1},
 			{Op: OpOpenSession, TTL: MinTTLMillis - 1},
 			{Op: OpKeepAlive},
+			{Op: OpStat, Space: Fcntl + 1},
+			{Op: OpStat, Start: 1},
+			{Op: OpStat, Space: Flock, Length: 1},
+			{Op: OpStat, Space: Fcntl, Start: 1 << 63},
+			{Op: OpStat, Space: Fcntl, Start: 1, Length: 1 << 63},
+			{Op: OpGetLease, Session: 1, Handle: 1, Space: Flock},
+			{Op: OpAcquire, Session: 1, ID: 1, TTL: 100, LeaseMode: Shared, Space: Flock},
 			{Op: OpOpen, Session: 1, ID: 1, Access: 4},
 			{Op: OpOpen, Session: 1, ID: 1, LeaseMode: Shared},
 			{Op: OpAcquire, Session: 1, ID: 1, TTL: 100},
@@ -64,6 +72,19 @@ func TestCheck(t *testing.T) {
 				t.Errorf("%v, number %d of those that want %v: got %v", request.Op, i, want, err)
 			}
 		}
+	}
+}
+
+func TestOnlyLocksNeedRules2(t *testing.T) {
+	request := fullRequest()
+	if got := request.Needs(); got != Rules2 {
+		t.Errorf("a request with a lock needs rules %d", got)
+	}
+	request.Space = 0
+	request.Start = 0
+	request.Length = 0
+	if got := request.Needs(); got != 1 {
+		t.Errorf("a request with every other field needs rules %d", got)
 	}
 }
 

@@ -14,4 +14,12 @@ const (
 // Needs returns the oldest rules that know every operation, field and flag that
 // r uses. Under older ones it is answered Invalid and leaves no retry record,
 // just as a program that cannot decode it would answer.
-func (r *Request) Needs() Rules { return OldestRules }
+func (r *Request) Needs() Rules {
+	if r.Space != 0 || r.Start != 0 || r.Length != 0 {
+		return Rules2
+	}
+	return OldestRules
+}
+
+// Rules2 adds locks, and has an inode list the directories that hold its links.
+const Rules2 Rules = 2

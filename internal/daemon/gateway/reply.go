@@ -74,7 +74,7 @@ func leaseOf(r *meta.Reply) *api.Lease {
 }
 
 func holderOf(r *meta.Reply) *api.GetLeaseReply {
-	return &api.GetLeaseReply{Lease: leaseOf(r), Session: r.Session}
+	return &api.GetLeaseReply{Lease: leaseOf(r), Session: r.Session, LockStart: r.Range.Start, LockLength: r.Range.Length}
 }
 
 func openedOf(r *meta.Reply) *api.OpenReply {

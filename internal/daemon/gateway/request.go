@@ -70,6 +70,8 @@ func setField(r *meta.Request, name protoreflect.Name, v protoreflect.Value) boo
 		return setEnum(&r.Type, v)
 	case "lease_mode":
 		return setEnum(&r.LeaseMode, v)
+	case "lock_space":
+		return setEnum(&r.Space, v)
 	case "retain_mode":
 		return setEnum(&r.RetainMode, v)
 	case "atime":
@@ -111,6 +113,10 @@ func setNumber(r *meta.Request, name protoreflect.Name, v protoreflect.Value) {
 		r.Device = v.Uint()
 	case "cursor":
 		r.Cursor = v.Uint()
+	case "lock_start":
+		r.Start = v.Uint()
+	case "lock_length":
+		r.Length = v.Uint()
 	case "period_s":
 		r.Period = v.Uint()
 	case "mode":

@@ -20,8 +20,13 @@ func (r *request) changed(s spot) meta.Code {
 	case s.directory == nil:
 		s.directory = r.inode(s.inode.Parent)
 	}
+	var told uint64
 	if s.directory != nil {
 		r.announce(meta.EventChanged, s, s.inode)
+		told = s.directory.Inode
+	}
+	if r.tracksParents(s.inode) {
+		r.announceElsewhere(s.inode, told)
 	}
 	r.replyAttr(s.inode)
 	return meta.OK

@@ -106,14 +106,25 @@ type lease struct {
 	inode, session uint64
 	mode           meta.LeaseMode
 	deadline       uint64
+	space          meta.LockSpace // 0 unless it is a lock
+	bytes          meta.Range
 }
 
 func (l lease) encode() encoder {
-	return encoder{}.uint(l.inode).uint(l.session).byte(byte(l.mode)).uint(l.deadline)
+	e := encoder{}.uint(l.inode).uint(l.session).byte(byte(l.mode)).uint(l.deadline)
+	if l.space == 0 {
+		return e
+	}
+	return e.byte(byte(l.space)).uint(l.bytes.Start).uint(l.bytes.Length)
 }
 
 func decodeLease(d decoder) lease {
-	return lease{d.uint(), d.uint(), meta.LeaseMode(d.byte()), d.uint()}
+	l := lease{inode: d.uint(), session: d.uint(), mode: meta.LeaseMode(d.byte()), deadline: d.uint()}
+	if d != "" {
+		l.space = meta.LockSpace(d.byte())
+		l.bytes = meta.Range{Start: d.uint(), Length: d.uint()}
+	}
+	return l
 }
 
 type retry struct {

@@ -101,11 +101,15 @@ func (r *request) link() meta.Code {
 		failIf(s.inode.Nlink == 0, meta.NotFound),
 		failIf(s.inode.Nlink == meta.MaxLinks, meta.TooManyLinks),
 		r.unlocked(s.inode),
+		failIf(r.round.Rules >= meta.Rules2 && !r.owns(s.inode), meta.NotPermitted),
 	); code != meta.OK {
 		return code
 	}
 	r.draw()
 	s.inode.Nlink++
+	if r.tracksParents(s.inode) {
+		r.relist(s.inode, 0, place.directory.Inode)
+	}
 	r.stamp(s.inode)
 	r.setEntry(place, s.inode)
 	r.announce(meta.EventCreated, place, s.inode)
@@ -124,7 +128,7 @@ func (r *request) remove() meta.Code {
 	}
 	r.draw()
 	r.setEntry(place, nil)
-	r.dropLink(place.inode)
+	r.dropLink(place)
 	r.announce(meta.EventRemoved, place, place.inode)
 	return meta.OK
 }
@@ -139,11 +143,15 @@ func fits(expectDirectory bool, victim *inode) meta.Code {
 	)
 }
 
-func (r *request) dropLink(i *inode) {
+func (r *request) dropLink(entry spot) {
+	i := entry.inode
 	if isDirectory(i) {
 		i.Nlink = 0
 	} else {
 		i.Nlink--
+	}
+	if r.tracksParents(i) {
+		r.relist(i, entry.directory.Inode, 0)
 	}
 	if i.Watched {
 		i.Watched = false

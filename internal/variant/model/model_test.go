@@ -6,6 +6,7 @@ import (
 	"ledgerline/internal/variant"
 	"ledgerline/internal/variant/model"
 	"ledgerline/internal/variant/varianttest"
+	"ledgerline/meta"
 )
 
 // reopening gives the model a disk: a folder that is opened again has the
@@ -22,6 +23,6 @@ func reopening() variant.Open {
 
 // The cases and the timer rules check the model itself. The comparisons check
 // that a machine started from a store carries on like one that never stopped.
-func TestConformance(t *testing.T) { varianttest.Run(t, reopening()) }
+func TestConformance(t *testing.T) { varianttest.RunThrough(t, reopening(), meta.Rules2) }
 
 func BenchmarkModel(b *testing.B) { varianttest.Benchmark(b, model.Open) }

@@ -37,12 +37,24 @@ func (r *request) start(at uint64, path string) (walk, meta.Code) {
 	return walk{spot: spot{inode: first}, remaining: components(path)}, r.reachable(first)
 }
 
-// reachable checks the way from the root to a starting inode.
+// reachable checks the ways from the root to a starting inode.
 func (r *request) reachable(first *inode) meta.Code {
 	if first.Inode == meta.Root || r.Caller.Admin || r.superuser() {
 		return meta.OK
 	}
-	for visit, directory := range r.ancestry(first.Parent) {
+	if first.Parent == 0 {
+		return meta.AccessDenied
+	}
+	for _, parent := range r.parents(first) {
+		if r.reachableThrough(parent, first) == meta.OK {
+			return meta.OK
+		}
+	}
+	return r.reachableThrough(first.Parent, first)
+}
+
+func (r *request) reachableThrough(parent uint64, first *inode) meta.Code {
+	for visit, directory := range r.ancestry(parent) {
 		switch {
 		case visit > meta.MaxDepth:
 			return meta.Loop

@@ -63,7 +63,9 @@ func (r *request) listXattr() meta.Code {
 		return code
 	}
 	for xattr := range r.scan(key(xattrTable, s.inode.Inode), "") {
-		r.reply = r.reply.byte(tagName).bytes(xattr[keyBytes:])
+		if name := xattr[keyBytes:]; name != meta.ParentsXattr {
+			r.reply = r.reply.byte(tagName).bytes(name)
+		}
 	}
 	return meta.OK
 }

@@ -27,13 +27,13 @@ func (r *request) rename() meta.Code {
 		return code
 	}
 	r.draw()
-	r.move(s, target)
+	r.move(source, target)
 	if r.has(meta.Exchange) {
-		r.move(t, source)
+		r.move(target, source)
 	} else {
 		r.setEntry(source, nil)
 		if t != nil {
-			r.dropLink(t)
+			r.dropLink(target)
 			r.announce(meta.EventRemoved, target, t)
 		}
 	}
@@ -92,8 +92,13 @@ func (r *request) movable(source, target spot) meta.Code {
 	}
 }
 
-func (r *request) move(i *inode, to spot) {
-	i.Parent = to.directory.Inode
+func (r *request) move(from, to spot) {
+	i := from.inode
+	if r.tracksParents(i) {
+		r.relist(i, from.directory.Inode, to.directory.Inode)
+	} else {
+		i.Parent = to.directory.Inode
+	}
 	if isDirectory(i) {
 		i.Text = to.name
 	}

@@ -30,6 +30,7 @@ const (
 	tagName
 	tagEvent
 	tagCursor
+	tagRange
 )
 
 var operations = [meta.LastOp + 1]func(*request) meta.Code{

@@ -37,7 +37,7 @@ func newMachine(records *btree.Map[string, string], leaseTime uint64, now time.D
 }
 
 func (m *machine) Apply(round *variant.Round, out *variant.Results) error {
-	m.round = variant.Round{WallTime: round.WallTime, LeaseTime: round.LeaseTime, Seed: round.Seed, Now: round.Now}
+	m.round = variant.Round{Rules: round.Rules, WallTime: round.WallTime, LeaseTime: round.LeaseTime, Seed: round.Seed, Now: round.Now}
 	m.changes = out.Changes
 	before := m.globals
 	if before == (globals{}) {

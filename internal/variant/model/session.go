@@ -69,13 +69,21 @@ func (r *request) grantable(i *inode) meta.Code {
 		onlyIf(!exclusive, r.need(read, i)),
 		onlyIf(exclusive, r.need(write, i)),
 		failIf(r.inodeExclusive[i.Inode] > 0 || exclusive && r.inodeLeases[i.Inode] > 0, meta.Conflict),
-		failIf(r.sessionLeases[r.Session] >= meta.MaxPerSession || r.tableSize[leaseTable] >= meta.MaxLeases, meta.NoSpace),
+		r.roomForLease(),
 	)
 }
 
-func (r *request) grant(i *inode) {
+func (r *request) roomForLease() meta.Code {
+	return failIf(r.sessionLeases[r.Session] >= meta.MaxPerSession || r.tableSize[leaseTable] >= meta.MaxLeases, meta.NoSpace)
+}
+
+// wantedLease returns the ordinary lease that the request describes.
+func (r *request) wantedLease(i *inode) lease {
+	return lease{inode: i.Inode, session: r.Session, mode: r.LeaseMode, deadline: r.deadline(r.TTL)}
+}
+
+func (r *request) grant(l lease) {
 	r.draw()
-	l := lease{inode: i.Inode, session: r.Session, mode: r.LeaseMode, deadline: r.deadline(r.TTL)}
 	r.put(key(leaseTable, r.number), l.encode())
 	r.replyLease(r.number, l)
 }
@@ -103,7 +111,7 @@ func (r *request) open() meta.Code {
 	r.replyAttr(i)
 	r.reply = r.reply.byte(tagHandle).be64(number)
 	if r.LeaseMode != 0 {
-		r.grant(i)
+		r.grant(r.wantedLease(i))
 	}
 	return meta.OK
 }
@@ -141,8 +149,11 @@ func (r *request) acquire() meta.Code {
 	if code != meta.OK {
 		return code
 	}
+	if r.Space != 0 {
+		return r.lock(s)
+	}
 	if code = r.grantable(s.inode); code == meta.OK {
-		r.grant(s.inode)
+		r.grant(r.wantedLease(s.inode))
 	}
 	return code
 }
@@ -166,6 +177,9 @@ func (r *request) release() meta.Code {
 }
 
 func (r *request) getLease() meta.Code {
+	if r.Space != 0 {
+		return r.testLock()
+	}
 	l, ok := r.lease(r.Lease)
 	r.reply = r.reply.byte(tagSession).uint(l.session)
 	r.replyLease(r.Lease, l)

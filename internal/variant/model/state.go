@@ -23,8 +23,9 @@ type state struct {
 	sessionHandles tally
 	sessionLeases  tally
 	inodeHandles   tally
-	inodeLeases    tally
-	inodeExclusive tally
+	inodeLeases    tally             // without locks
+	inodeExclusive tally             // likewise
+	inodeLocks     btree.Set[string] // an inode's key, then the key of its lock
 	leaseOwners    btree.Set[string] // a session's key, then the key of its lease
 	timers         timers
 }
@@ -93,23 +94,40 @@ func (s *state) index(recordKey string, value decoder, delta int) {
 		l := decodeLease(value)
 		s.timers.note(variant.Timer{ID: numberOf(recordKey), Deadline: l.deadline}, delta)
 		s.sessionLeases.add(l.session, delta)
+		adjust(&s.leaseOwners, key(sessionTable, l.session)+recordKey, delta)
+		if l.space != 0 {
+			adjust(&s.inodeLocks, key(inodeTable, l.inode)+recordKey, delta)
+			return
+		}
 		s.inodeLeases.add(l.inode, delta)
 		if l.mode == meta.Exclusive {
 			s.inodeExclusive.add(l.inode, delta)
 		}
-		if owner := key(sessionTable, l.session) + recordKey; delta > 0 {
-			s.leaseOwners.Insert(owner)
-		} else {
-			s.leaseOwners.Delete(owner)
-		}
+	}
+}
+
+// adjust adds a member that has come, or removes one that has gone.
+func adjust(set *btree.Set[string], member string, delta int) {
+	if delta > 0 {
+		set.Insert(member)
+	} else {
+		set.Delete(member)
 	}
 }
 
 // leaseKeys returns the keys of a session's leases.
-func (s *state) leaseKeys(session uint64) (keys []string) {
-	prefix := key(sessionTable, session)
-	s.leaseOwners.Ascend(prefix, func(owner string) bool {
-		leaseKey, ok := strings.CutPrefix(owner, prefix)
+func (s *state) leaseKeys(session uint64) []string {
+	return leasesUnder(&s.leaseOwners, key(sessionTable, session))
+}
+
+// lockKeys returns the keys of an inode's locks, ascending.
+func (s *state) lockKeys(inode uint64) []string {
+	return leasesUnder(&s.inodeLocks, key(inodeTable, inode))
+}
+
+func leasesUnder(set *btree.Set[string], prefix string) (keys []string) {
+	set.Ascend(prefix, func(member string) bool {
+		leaseKey, ok := strings.CutPrefix(member, prefix)
 		if ok {
 			keys = append(keys, leaseKey)
 		}

@@ -33,7 +33,7 @@ const (
 // and Read run in turn on one goroutine, and Store.Apply beside them on another.
 func Benchmark(b *testing.B, open variant.Open) {
 	x := &bench{B: b, open: open, dir: b.TempDir(), traffic: &traffic{Rand: rand.New(rand.NewPCG(5, 5)), dirs: []string{""}}}
-	x.next = variant.Round{WallTime: 1_800_000_000 * int64(time.Second)}
+	x.next = variant.Round{Rules: meta.Rules(*rulesFlag), WallTime: 1_800_000_000 * int64(time.Second)}
 	x.store = x.openStore(x.dir)
 	x.start()
 	defer func() {

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -23,19 +24,48 @@ import (
 // started afresh from the store before every command.
 func testCases(t *testing.T, v Variant) {
 	for _, path := range caseFiles(t) {
-		for _, mode := range []string{"running", "restarting"} {
-			t.Run(filepath.Base(path)+"/"+mode, func(t *testing.T) {
-				s := &script{rig: newRig(t, v)}
-				datadriven.RunTest(t, path, func(t *testing.T, d *datadriven.TestData) string {
-					if mode == "restarting" {
-						s.restart()
-					}
-					return s.command(d)
+		for _, rules := range startingRules(t, path, v.newestRules()) {
+			for _, mode := range []string{"running", "restarting"} {
+				t.Run(fmt.Sprintf("%s/rules=%d/%s", filepath.Base(path), rules, mode), func(t *testing.T) {
+					s := &script{rig: newRig(t, v)}
+					s.next.Rules = rules
+					s.play(path, mode == "restarting")
 				})
-				s.finish()
-			})
+			}
 		}
 	}
+}
+
+var rulesCommand = regexp.MustCompile(`(?m)^rules (\d+)$`)
+
+// startingRules returns the versions from which a file is played. One that names
+// no version is played under each. One that does is played once, if it can be.
+func startingRules(t *testing.T, path string, newest meta.Rules) (versions []meta.Rules) {
+	text, err := os.ReadFile(path)
+	must(t, "reading a case", err)
+	named := rulesCommand.FindAllSubmatch(text, -1)
+	if len(named) == 0 {
+		for rules := meta.OldestRules; rules <= newest; rules++ {
+			versions = append(versions, rules)
+		}
+		return versions
+	}
+	last, err := strconv.Atoi(string(named[len(named)-1][1]))
+	must(t, path, err)
+	if meta.Rules(last) > newest {
+		return nil
+	}
+	return []meta.Rules{meta.OldestRules}
+}
+
+func (s *script) play(path string, restarting bool) {
+	datadriven.RunTest(s.t.(*testing.T), path, func(_ *testing.T, d *datadriven.TestData) string {
+		if restarting {
+			s.restart()
+		}
+		return s.command(d)
+	})
+	s.finish()
 }
 
 // caseFiles looks upwards from the folder of the package under test.
@@ -59,10 +89,17 @@ type script struct {
 }
 
 func (s *script) command(d *datadriven.TestData) string {
+	under, limited := d.Arg("+under")
+	if limited && under.Vals[0] != fmt.Sprint(s.next.Rules) {
+		return d.Expected
+	}
 	var calls []meta.Call
 	switch d.Cmd {
 	case "wait":
 		s.wait(parsed(s, time.ParseDuration, d.CmdArgs[0].Key))
+		return ""
+	case "rules":
+		s.next.Rules = meta.Rules(parsed(s, strconv.Atoi, d.CmdArgs[0].Key))
 		return ""
 	case "setup":
 		return s.setup(s.parseCalls(d.Input))

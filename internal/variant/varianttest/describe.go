@@ -21,6 +21,7 @@ var symbols = map[reflect.Type][]string{
 	reflect.TypeFor[meta.Access]():     {"read", "write"},
 	reflect.TypeFor[meta.Type]():       {"file", "directory", "symlink", "fifo", "socket", "char", "block"},
 	reflect.TypeFor[meta.LeaseMode]():  {"shared", "exclusive"},
+	reflect.TypeFor[meta.LockSpace]():  {"flock", "fcntl"},
 	reflect.TypeFor[meta.RetainMode](): {"governance", "compliance"},
 	reflect.TypeFor[meta.EventKind]():  {"created", "removed", "moved-from", "moved-to", "changed"},
 }
@@ -112,6 +113,7 @@ func describeReply(encoded []byte) string {
 	add(r.Session != 0, "session %d", r.Session)
 	add(r.Handle != 0, "handle %#x", r.Handle)
 	add(r.Lease.ID != 0, "lease %s", describeFields(r.Lease))
+	add(r.Range != meta.Range{}, "range %s", describeFields(r.Range))
 	add(r.Value != "", "value %s", describeString(r.Value))
 	add(r.Cursor != 0, "cursor %d", r.Cursor)
 	return strings.Join(lines, "\n")

@@ -21,6 +21,7 @@ type generator struct {
 	deadlines deadlines
 	inodes    []uint64    // seen lately, and perhaps gone
 	watched   []uint64    // likewise
+	linked    []uint64    // likewise, with several links
 	sent      []meta.Call // lately, in sessions
 	lastPath  string
 	cursor    uint64 // the highest seen
@@ -31,6 +32,7 @@ type client struct {
 	caller          meta.Caller
 	number, lastID  uint64
 	handles, leases []uint64
+	rootHandles     []uint64 // on the root, where locks of all sessions meet
 }
 
 func newGenerator(r *rig, random *rand.Rand) *generator {
@@ -65,6 +67,10 @@ func (g *generator) step() *step {
 	}
 	if g.oneIn(150) {
 		calls = append(calls, g.burst()...)
+	}
+	if g.rig.next.Rules >= meta.Rules2 {
+		calls = append(calls, g.linkCalls()...)
+		calls = append(calls, g.lockCalls()...)
 	}
 	s := g.rig.round(calls...)
 	g.deadlines.follow(s.results.Changes)
@@ -110,6 +116,9 @@ func (g *generator) learn(call *meta.Call, reply meta.Reply) {
 	if reply.Attr.Inode != 0 {
 		remember(&g.inodes, reply.Attr.Inode, 200)
 	}
+	if call.Op == meta.OpLink && reply.Code == meta.OK {
+		remember(&g.linked, reply.Attr.Inode, 40)
+	}
 	if reply.Attr.Watched {
 		remember(&g.watched, reply.Attr.Inode, 8)
 	}
@@ -124,6 +133,9 @@ func (g *generator) learn(call *meta.Call, reply meta.Reply) {
 	c := g.sessions[at]
 	if reply.Handle != 0 {
 		remember(&c.handles, reply.Handle, 6)
+	}
+	if reply.Handle != 0 && reply.Attr.Inode == meta.Root {
+		remember(&c.rootHandles, reply.Handle, 2)
 	}
 	if reply.Lease.ID != 0 {
 		remember(&c.leases, reply.Lease.ID, 4)

@@ -72,8 +72,8 @@ func (h *host) stop() {
 func (h *host) run(s *step) {
 	h.t.Helper()
 	h.now, h.steps, h.uncut = s.round.Now, append(h.steps, s), append(h.uncut, s.results.Changes)
-	h.must(fmt.Sprintf("round %d (wall time %v, lease time %d)", s.round.Number, time.Duration(s.round.WallTime), s.round.LeaseTime),
-		h.execute(s))
+	h.must(fmt.Sprintf("round %d (rules %d, wall time %v, lease time %d)",
+		s.round.Number, s.round.Rules, time.Duration(s.round.WallTime), s.round.LeaseTime), h.execute(s))
 }
 
 // execute applies a step and reads. In some rounds prefetching is done first,

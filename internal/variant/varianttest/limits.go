@@ -27,6 +27,13 @@ func testLimits(t *testing.T, v Variant) {
 		run("session", testMaxPerSession)
 		run("sessions", testMaxSessions)
 	}
+	if v.newestRules() >= meta.Rules2 {
+		run("locks", testMaxLocks)
+		run("deep parent", testDeepParent)
+		if !raceDetector {
+			run("locks are leases", testLocksAreLeases)
+		}
+	}
 	if *millions {
 		run("retries", testMaxRetries)
 		run("grants", testMaxGrants)

@@ -16,14 +16,22 @@ const roundsPerSeed = 800
 // Compare gives random rounds to the model and to every variant, and fails at
 // the first difference. The source decides the rounds, and also when each
 // variant stores a checkpoint, restarts its machine or reopens its store.
+// The first third of the rounds is under the oldest rules, and the rest under
+// those of the flag -rules.
 func Compare(t testing.TB, source rand.Source, rounds int, variants ...Variant) {
-	compare(t, source, rounds, coverage{}, variants...)
+	compare(t, source, rounds, rounds/3, coverage{}, variants...)
 }
 
-func compare(t testing.TB, source rand.Source, rounds int, seen coverage, variants ...Variant) {
+// compare switches from the oldest rules to the newest after so many rounds.
+func compare(t testing.TB, source rand.Source, rounds, switchAfter int, seen coverage, variants ...Variant) {
 	r := newRig(t, variants...)
+	newest := r.next.Rules
+	r.next.Rules = meta.OldestRules
 	g := newGenerator(r, rand.New(source))
-	for range rounds {
+	for done := range rounds {
+		if done == switchAfter {
+			r.next.Rules = newest
+		}
 		seen.note(r, g.step())
 		for _, h := range r.hosts {
 			h.bustle(g.Rand)
@@ -33,15 +41,26 @@ func compare(t testing.TB, source rand.Source, rounds int, seen coverage, varian
 }
 
 func testRandom(t *testing.T, v Variant) {
+	never := func(uint64) int { return roundsPerSeed }
+	t.Run("rules=1", func(t *testing.T) { testSeeds(t, v, never, nil) })
+	if v.newestRules() < meta.Rules2 {
+		return
+	}
+	// Odd seeds switch in mid-run, with the handles, leases and links that they have by then.
+	atOnceOrLater := func(seed uint64) int { return int(seed%2) * roundsPerSeed / 2 }
+	t.Run("rules=2", func(t *testing.T) { testSeeds(t, v, atOnceOrLater, wantedUnderRules2) })
+}
+
+func testSeeds(t *testing.T, v Variant, switchAfter func(seed uint64) int, alsoWanted []string) {
 	seen, completed := coverage{}, uint64(0)
 	for seed := range *seeds {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			compare(t, rand.NewPCG(seed, 0), roundsPerSeed, seen, v)
+			compare(t, rand.NewPCG(seed, 0), roundsPerSeed, switchAfter(seed), seen, v)
 			completed++
 		})
 	}
 	if completed == *seeds {
-		seen.check(t)
+		seen.check(t, alsoWanted)
 	}
 }
 
@@ -110,6 +129,7 @@ func (seen coverage) note(r *rig, s *step) {
 	for i, call := range s.calls() {
 		reply := r.decode(replies[i])
 		seen[call.Op.String()+" "+reply.Code.String()]++
+		seen.noteRules2(&call, &reply)
 		for name, reached := range situations {
 			if reply.Code == meta.OK && reached(&call, &reply) {
 				seen[name]++
@@ -125,8 +145,8 @@ func (seen coverage) note(r *rig, s *step) {
 	seen["a decision"] += len(s.round.Decisions) - len(s.results.Void)
 }
 
-func (seen coverage) check(t *testing.T) {
-	wanted := []string{"a void decision", "a decision"}
+func (seen coverage) check(t *testing.T, alsoWanted []string) {
+	wanted := append([]string{"a void decision", "a decision"}, alsoWanted...)
 	for op := meta.OpStat; op <= meta.LastOp; op++ {
 		for _, code := range append(outcomes[op], meta.OK) {
 			wanted = append(wanted, op.String()+" "+code.String())

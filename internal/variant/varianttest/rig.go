@@ -29,18 +29,19 @@ type rig struct {
 	t     testing.TB
 	model variant.Machine
 	hosts []*host
-	// next is the coming round. A test sets its times, decisions and purge, and
+	// next is the coming round. A test sets its rules, times, decisions and purge, and
 	// may fix its seed.
 	next variant.Round
 }
 
 func newRig(t testing.TB, variants ...Variant) *rig {
-	r := &rig{t: t, next: variant.Round{Number: 1, Now: 7 * time.Second}}
+	r := &rig{t: t, next: variant.Round{Number: 1, Rules: meta.OldestRules, Now: 7 * time.Second}}
 	var err error
 	r.model, err = model.New().Start(0, r.next.Now)
 	must(t, "model", err)
 	for _, v := range variants {
 		r.hosts = append(r.hosts, newHost(t, v, r.next.Now))
+		r.next.Rules = v.newestRules()
 	}
 	return r
 }
@@ -62,6 +63,9 @@ func (r *rig) round(calls ...meta.Call) *step {
 	for _, call := range calls {
 		if err := call.Check(); err != nil {
 			r.t.Fatalf("the test is wrong: %s: %v", describeCall(&call), err)
+		}
+		if call.Needs() > s.round.Rules {
+			r.t.Fatalf("the test is wrong: %s: not under rules %d", describeCall(&call), s.round.Rules)
 		}
 		if call.Op.IsRead() {
 			s.reads = append(s.reads, call)
