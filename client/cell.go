@@ -57,8 +57,10 @@ type cell struct {
 
 // call is one request, through all its attempts.
 type call struct {
-	tag     uint64
-	op      meta.Op
+	tag uint64
+	op  meta.Op
+	// needs is the oldest rules that know the request.
+	needs   meta.Rules
 	request []byte
 	done    func(*meta.Reply, error)
 	// session, if not nil, lent the call its slot, unless that is noSlot.
@@ -127,7 +129,7 @@ func (c *cell) add(session *stay, r *meta.Request, done func(*meta.Reply, error)
 	c.newest++
 	k := spareCalls.Get().(*call)
 	*k = call{
-		tag: c.newest, op: r.Op, request: k.request[:0], done: done, session: session, slot: noSlot,
+		tag: c.newest, op: r.Op, needs: r.Needs(), request: k.request[:0], done: done, session: session, slot: noSlot,
 		repeatable: r.Session != 0 || !r.Op.ChangesTree(), startedAt: now(),
 	}
 	c.calls[k.tag] = k

@@ -31,6 +31,11 @@ func (c *cell) answered(k *call, reply string) {
 	k.link.inFlight--
 	k.link = nil
 	code := meta.Code(reply[0])
+	if code == meta.Invalid && k.needs > meta.OldestRules {
+		// That answer left no retry record, so an earlier attempt may yet be ordered after a switch.
+		c.fail(k, fmt.Errorf("%w: the request needs rules %d, and the cell may still follow older ones; see `ledgerline status`", code, k.needs))
+		return
+	}
 	switch code {
 	case meta.OutcomeUnknown:
 		k.unresolved = !k.op.IsRead()

@@ -15,8 +15,8 @@ import (
 	"time"
 
 	"ledgerline/client"
-	"ledgerline/internal/core/wire"
 	"ledgerline/internal/daemon/cluster"
+	"ledgerline/internal/daemon/link"
 	"ledgerline/internal/daemon/pki"
 	"ledgerline/internal/fault"
 	"ledgerline/internal/lab/cell"
@@ -209,9 +209,11 @@ func TestAnExecutorsKeyIsNoClientsAndDiesWithIt(t *testing.T) {
 	name := layout.Cells[0].Name
 	stolen := r.credentials(r.inCell("keys", name, victim+".pem"))
 	r.expectBarred("an executor", stolen)
+	greeting, err := binary.Append(nil, binary.BigEndian, link.Versions())
+	r.must(err)
 	linksTo := func(n cluster.Node) bool {
 		config := stolen.NodeConfig(name, func(pki.Node) error { return nil })
-		return r.knock(n.Links, config, binary.BigEndian.AppendUint32(nil, wire.Version)) != nil
+		return r.knock(n.Links, config, greeting) != nil
 	}
 	nodes := layout.Cells[0].Nodes
 	own := slices.IndexFunc(nodes, func(n cluster.Node) bool { return n.ID == victim })

@@ -49,9 +49,13 @@ func describeCell(cell client.CellStatus) string {
 		fmt.Fprintf(&text, "  ! %s\n", alarm)
 	}
 	counters := cell.Counters
-	fmt.Fprintf(&text, "  epoch %d, round %s, checkpoint %s; %s reads, %s writes, %s expiries\n\n",
+	fmt.Fprintf(&text, "  epoch %d, round %s, checkpoint %s; %s reads, %s writes, %s expiries\n",
 		cell.Epoch, commas(cell.Round), commas(cell.Checkpoint),
 		commas(counters.Reads), commas(counters.Writes), commas(counters.Decisions-counters.Voided))
+	if cell.Rules != 0 {
+		fmt.Fprintf(&text, "  %s\n", describeVersions(cell))
+	}
+	text.WriteString("\n")
 	describeNodes(&text, cell)
 	describeEjections(&text, cell.Ejections[max(len(cell.Ejections)-shownEjections, 0):])
 	var lines []string

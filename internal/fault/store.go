@@ -41,6 +41,14 @@ func (s store) Start(leaseTime uint64, now time.Duration) (variant.Machine, erro
 	return &machine{Machine: m, in: s.in, own: map[uint64]bool{}}, nil
 }
 
+// Switched implements variant.Converter, which the decoration would otherwise hide.
+func (s store) Switched(rules meta.Rules) error {
+	if converter, ok := s.Store.(variant.Converter); ok {
+		return converter.Switched(rules)
+	}
+	return nil
+}
+
 func (s store) Apply(checkpoint uint64, changes record.Batch) error {
 	if len(changes) > 0 && s.in.strikes(FullDisk) {
 		return os.NewSyscallError("write", syscall.ENOSPC)

@@ -90,14 +90,13 @@ type Store interface {
 // Converter is a Store that knows two formats: the last release's and its own.
 // A store that knows only one need not be a Converter.
 //
-// It reads both, and writes only the older until it is told that the cell has
-// switched to the rules that came with the newer. Until then an operator may
-// put the last release back.
+// It reads both, and writes only the older, in an empty folder too, until it is
+// told that the cell has switched to the rules that came with the newer. Until
+// then an operator may put the last release back.
 type Converter interface {
 	// Switched says that the cell follows these rules, or later ones, for good.
-	// The host calls it as it calls Apply: before the first checkpoint that it
-	// applies after Open, and before each that has newer rules than the last.
-	// Like Apply, it leaves long work to the background.
+	// The host calls it before it applies each certified checkpoint, with that
+	// checkpoint's rules. Like Apply, it leaves long work to the background.
 	Switched(rules meta.Rules) error
 }
 

@@ -84,7 +84,7 @@ func FuzzShelf(f *testing.F) {
 		unreadable := Read(folder, func(uint64, *wire.Certificate, record.Batch) error { return nil })
 		var err error
 		if k.shelf, found.certificates, err = openShelf(folder, 1); err != nil || unreadable != nil {
-			if !errors.Is(err, node.ErrDamaged) || !errors.Is(unreadable, node.ErrDamaged) {
+			if !waltest.Excused(err, records, kindChanges, kindCertificate) || !waltest.Excused(unreadable, records, kindChanges, kindCertificate) {
 				t.Fatalf("opening: %v; reading: %v", err, unreadable)
 			}
 			return
@@ -119,7 +119,8 @@ func FuzzProgress(f *testing.F) {
 				t.Fatal(err)
 			}
 			spans, err := readMissing(folder)
-			if err != nil && !errors.Is(err, node.ErrDamaged) {
+			later := bytes.HasPrefix(list, []byte(laterFormat)) && errors.Is(err, node.ErrForeign)
+			if err != nil && !later && !errors.Is(err, node.ErrDamaged) {
 				t.Fatal(err)
 			}
 			r := newResync(spans, 0, true)

@@ -107,8 +107,12 @@ func (k *Keeper) onStore(job func() error, done func()) {
 	k.storing.Do(func() error { return Blame(job()) }, done)
 }
 
-// Blame marks a variant's report of corrupt files as damage to the node.
+// Blame marks a variant's report of corrupt files as damage to the node, and tells
+// that from files in another release's format.
 func Blame(err error) error {
+	if errors.Is(err, variant.ErrForeignFormat) {
+		return fmt.Errorf("%w: %w", node.ErrForeign, err)
+	}
 	if errors.Is(err, variant.ErrCorrupt) {
 		return fmt.Errorf("%w: %w", node.ErrDamaged, err)
 	}
@@ -178,6 +182,11 @@ func (k *Keeper) certify(certificates []*wire.Certificate) {
 	for _, c := range certificates {
 		if known := k.certificates[c.Number]; known != nil && !bytes.Equal(known.Hash, c.Hash) {
 			k.env.Fail(fmt.Errorf("the monitor's checkpoint %d is not on this executor's chain of rounds", c.Number))
+			return
+		}
+		// A standby sees no rounds, so this is where it learns of a switch.
+		if err := node.CheckRules(wire.RulesOf(c)); err != nil {
+			k.env.Fail(err)
 			return
 		}
 		if c.Number > k.certified {
@@ -257,7 +266,7 @@ func (k *Keeper) apply(c *wire.Certificate, changes record.Batch) {
 	var oldest uint64
 	var digest *wire.Statement
 	k.onStore(func() (err error) {
-		if err = k.store.Apply(c.Number, without(changes, missing)); err == nil && audit {
+		if err = k.applyToStore(c, without(changes, missing)); err == nil && audit {
 			digest, err = k.audit(c)
 		}
 		oldest, _ = k.store.Marks()

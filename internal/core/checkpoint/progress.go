@@ -16,6 +16,13 @@ import (
 // and end of each. It is empty when the store is whole.
 const missingFile = "resync"
 
+// ResyncFormat is the version of that file. A later one keeps the digest, and after it has
+// laterFormat, which begins no list, and then its version.
+const ResyncFormat = 1
+
+// laterFormat is a length too great for any item.
+const laterFormat = "\xff\xff\xff\xff\x7f"
+
 func writeMissing(fs disk.FS, spans []span) error {
 	var list []byte
 	for _, s := range spans {
@@ -35,7 +42,12 @@ func readMissing(fs disk.FS) (spans []span, err error) {
 	}
 	list := data[min(len(wire.Digest{}), len(data)):]
 	keys := slices.Collect(wire.Items(list))
-	if digest := wire.Hash(list); !bytes.HasPrefix(data, digest[:]) || len(keys)%2 != 0 || !ascend(keys) {
+	digest := wire.Hash(list)
+	intact := bytes.HasPrefix(data, digest[:])
+	if intact && bytes.HasPrefix(list, []byte(laterFormat)) {
+		return nil, fmt.Errorf("%w: the progress of its resync is in a later format than %d", node.ErrForeign, ResyncFormat)
+	}
+	if !intact || len(keys)%2 != 0 || !ascend(keys) {
 		return nil, fmt.Errorf("%w: the progress of its resync is unreadable", node.ErrDamaged)
 	}
 	for pair := range slices.Chunk(keys, 2) {

@@ -31,6 +31,9 @@ func (k *Keeper) recover(imported bool) {
 		if k.shelf, found.certificates, err = openShelf(k.env.Disk(), k.env.Life()); err != nil {
 			return err
 		}
+		if err := checkRules(found.certificates); err != nil {
+			return err
+		}
 		if found.missing, err = readMissing(k.env.Disk()); err != nil {
 			return err
 		}
@@ -64,7 +67,7 @@ func (k *Keeper) reapply(found *recovered) error {
 			h.changes = changes // its certificate may yet come, and few others may hold it
 			continue
 		}
-		if err := k.store.Apply(number, without(changes, found.missing)); err != nil {
+		if err := k.applyToStore(found.certificates[number], without(changes, found.missing)); err != nil {
 			return err
 		}
 		found.applied = number

@@ -61,6 +61,10 @@ func Read(fs disk.FS, visit func(number uint64, certificate *wire.Certificate, c
 }
 
 func parseShelved(r []byte) (number uint64, certificate *wire.Certificate, changes record.Batch, err error) {
+	if r[0] != kindChanges && r[0] != kindCertificate {
+		// It has passed its checksum, so some program meant to write it.
+		return 0, nil, nil, fmt.Errorf("%w: a record of kind %q among the checkpoints", node.ErrForeign, r[0])
+	}
 	if len(r) < shelfHeader {
 		return 0, nil, nil, fmt.Errorf("%w: a short record among the checkpoints", node.ErrDamaged)
 	}
@@ -69,7 +73,7 @@ func parseShelved(r []byte) (number uint64, certificate *wire.Certificate, chang
 		return number, nil, r[shelfHeader:], nil
 	}
 	certificate = new(wire.Certificate)
-	if r[0] != kindCertificate || proto.Unmarshal(r[shelfHeader:], certificate) != nil {
+	if proto.Unmarshal(r[shelfHeader:], certificate) != nil {
 		return 0, nil, nil, fmt.Errorf("%w: an unreadable certificate for checkpoint %d", node.ErrDamaged, number)
 	}
 	return number, certificate, nil, nil

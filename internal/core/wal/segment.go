@@ -8,13 +8,18 @@ import (
 	"path"
 	"slices"
 
+	"ledgerline/internal/core/node"
 	"ledgerline/internal/daemon/disk"
 )
+
+// Format is the version of a segment and of the records in it, whichever log it is part
+// of. Every format keeps the header as it is, so that a later one is never taken for a
+// torn file, and overwritten.
+const Format = 1
 
 // A segment is a header and then records, each framed by its length and checksum.
 const (
 	magic       = "LLWAL"
-	version     = 1
 	headerBytes = int64(len(magic) + 1 + 3*8 + 4)
 	frameBytes  = 8
 )
@@ -37,7 +42,7 @@ type segment struct {
 
 func (h header) append(dst []byte) []byte {
 	start := len(dst)
-	dst = append(append(dst, magic...), version)
+	dst = append(append(dst, magic...), Format)
 	dst = binary.BigEndian.AppendUint64(dst, h.number)
 	dst = binary.BigEndian.AppendUint64(dst, h.salt)
 	dst = binary.BigEndian.AppendUint64(dst, uint64(h.previousSize))
@@ -57,8 +62,8 @@ func (s *segment) readHeader() error {
 	if string(body[:len(magic)]) != magic || crc32.Checksum(body, castagnoli) != sum {
 		return nil
 	}
-	if found := body[len(magic)]; found != version {
-		return fmt.Errorf("%s has format version %d, but this program reads version %d", s.name, found, version)
+	if found := body[len(magic)]; found != Format {
+		return fmt.Errorf("%w: %s has format version %d, but this program reads version %d", node.ErrForeign, s.name, found, Format)
 	}
 	fields := body[len(magic)+1:]
 	s.number, s.salt = binary.BigEndian.Uint64(fields), binary.BigEndian.Uint64(fields[8:])

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"testing"
 
+	"ledgerline/internal/core/node"
 	"ledgerline/internal/daemon/disk"
 	"ledgerline/internal/lab/simdisk"
 )
@@ -283,7 +284,7 @@ func TestAnotherVersionIsRefused(t *testing.T) {
 	h[len(magic)]++
 	body := h[:headerBytes-4]
 	must(t, disk.Replace(fs, dir+"/0000.log", binary.BigEndian.AppendUint32(body, crc32.Checksum(body, castagnoli))))
-	if _, err := Open(fs, dir, 1, nil); err == nil || !strings.Contains(err.Error(), "format version") {
+	if _, err := Open(fs, dir, 1, nil); !errors.Is(err, node.ErrForeign) || !strings.Contains(err.Error(), "format version") {
 		t.Errorf("got %v, want a complaint about the version", err)
 	}
 }

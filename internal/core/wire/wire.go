@@ -12,9 +12,6 @@ import (
 	"ledgerline/meta"
 )
 
-// Version is that of the messages. Links refuse a peer with another.
-const Version = 2
-
 const (
 	// SeatCount is the number of seats whose votes count.
 	SeatCount = 3

@@ -19,14 +19,16 @@ import (
 	"ledgerline/internal/daemon/disk"
 	"ledgerline/internal/daemon/link"
 	"ledgerline/internal/daemon/pki"
+	"ledgerline/internal/daemon/release"
 )
 
-// Version is that of the layout's file.
-const Version = 1
+// Versions are those of the layout's file that this release reads. It writes the
+// oldest, which the wardens of the last release, still running, can read too.
+var Versions = release.Range[uint32]{Oldest: 1, Newest: 1}
 
 // Layout is a whole cluster.
 type Layout struct {
-	Version int `toml:"version"`
+	Version uint32 `toml:"version"`
 	// Serial rises with each layout of a cluster.
 	Serial uint64 `toml:"serial,omitzero"`
 	// FirstPort is where each machine's ports begin, or 0 if they were drawn at random.
@@ -77,8 +79,8 @@ func Read(path string) (*Layout, error) {
 	fields, err := toml.DecodeFile(path, l)
 	switch {
 	case err != nil:
-	case l.Version != Version:
-		err = fmt.Errorf("it has version %d, and this program reads version %d", l.Version, Version)
+	case !Versions.Has(l.Version):
+		err = fmt.Errorf("it has version %d, and this program reads version %v", l.Version, Versions)
 	case len(fields.Undecoded()) > 0:
 		err = fmt.Errorf("unknown field %s", fields.Undecoded()[0])
 	default:

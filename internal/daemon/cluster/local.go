@@ -37,7 +37,7 @@ func Local(shape Shape) (*Layout, error) {
 		return nil, fmt.Errorf("a cluster has at most %d cells, each with at most %d gateways and as many standbys", meta.MaxCells, maxOfAKind)
 	}
 	machine := Machine{Name: "local", Warden: "w1"}
-	l := &Layout{Version: Version, Secret: cryptorand.Text(), Machines: []Machine{machine}}
+	l := &Layout{Version: Versions.Oldest, Secret: cryptorand.Text(), Machines: []Machine{machine}}
 	for i := range shape.Cells {
 		c := Cell{Name: cellName(i)}
 		add := func(kind node.Kind, index int, variant string) {

@@ -50,6 +50,8 @@ type conn struct {
 	meters meters
 	socket *socket
 	secure *tls.Conn
+	// protocol is the one that the two ends agreed on.
+	protocol protocol
 
 	inbox chan queued
 	room  *semaphore.Weighted // in the inbox, in bytes
@@ -70,9 +72,9 @@ type queued struct {
 	bytes   int64
 }
 
-func newConn(ctx context.Context, mesh *Mesh, peer *node.Peer, meters meters, socket *socket, secure *tls.Conn) *conn {
+func newConn(ctx context.Context, mesh *Mesh, peer *node.Peer, meters meters, socket *socket, secure *tls.Conn, spoken protocol) *conn {
 	c := &conn{
-		mesh: mesh, peer: peer, meters: meters, socket: socket, secure: secure,
+		mesh: mesh, peer: peer, meters: meters, socket: socket, secure: secure, protocol: spoken,
 		inbox: make(chan queued, maxInboxMessages), room: semaphore.NewWeighted(maxInboxBytes),
 		writable: make(chan struct{}, 1),
 	}
@@ -154,7 +156,7 @@ func (c *conn) writeBatch(batch []queued, buffer []byte) (err error) {
 	frames := buffer
 	for i, next := range batch {
 		batch[i] = queued{}
-		if frames, err = appendFrame(frames, next.message); err != nil {
+		if frames, err = c.protocol.appendFrame(frames, next.message); err != nil {
 			return err
 		}
 		c.outboxBytes.Add(-next.bytes)
@@ -183,7 +185,7 @@ func (c *conn) keepReading() error {
 			return err
 		}
 		c.meters.receivedBytes.Add(float64(len(frame)))
-		next, err := decode(frame, c.peer, c.mesh.self.Kind)
+		next, err := c.protocol.decode(frame, c.peer, c.mesh.self.Kind)
 		if err != nil {
 			return err
 		}

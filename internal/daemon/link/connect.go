@@ -3,7 +3,6 @@ package link
 import (
 	"context"
 	"crypto/tls"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"net"
@@ -11,7 +10,6 @@ import (
 	"time"
 
 	"ledgerline/internal/core/node"
-	"ledgerline/internal/core/wire"
 	"ledgerline/internal/daemon/pki"
 )
 
@@ -66,8 +64,9 @@ func (m *Mesh) dial(ctx context.Context, p *peer) (c *conn, err error) {
 	config.ServerName = m.self.ID + "." + p.at().Pass
 	socket := newSocket(raw)
 	secure := tls.Client(socket, config)
-	if err = exchangeVersions(secure); err == nil {
-		c, err = m.establish(ctx, socket, secure)
+	spoken, err := greet(secure)
+	if err == nil {
+		c, err = m.establish(ctx, socket, secure, spoken)
 	}
 	if err != nil {
 		raw.Close()
@@ -88,7 +87,7 @@ func (m *Mesh) configFor(expected func(*peer) bool) *tls.Config {
 }
 
 // establish makes a secured socket its peer's connection, which lasts until ctx ends.
-func (m *Mesh) establish(ctx context.Context, socket *socket, secure *tls.Conn) (*conn, error) {
+func (m *Mesh) establish(ctx context.Context, socket *socket, secure *tls.Conn, spoken protocol) (*conn, error) {
 	chain := secure.ConnectionState().PeerCertificates
 	identity, _, err := identify(chain[0])
 	if err != nil {
@@ -98,7 +97,7 @@ func (m *Mesh) establish(ctx context.Context, socket *socket, secure *tls.Conn) 
 		identity.Certificate = slices.Concat(identity.Certificate, issuer.Raw)
 	}
 	p := m.peer(identity.ID)
-	c := newConn(ctx, m, identity, p.meters, socket, secure)
+	c := newConn(ctx, m, identity, p.meters, socket, secure, spoken)
 	if err := p.adopt(c); err != nil {
 		c.close(err)
 		return nil, err
@@ -106,25 +105,9 @@ func (m *Mesh) establish(ctx context.Context, socket *socket, secure *tls.Conn) 
 	return c, nil
 }
 
-// exchangeVersions also tells the dialer that its certificate was accepted,
-// which the end of a TLS 1.3 handshake does not.
-func exchangeVersions(secure *tls.Conn) error {
-	var theirs uint32
-	if err := binary.Write(secure, binary.BigEndian, uint32(wire.Version)); err != nil {
-		return err
-	}
-	if err := binary.Read(secure, binary.BigEndian, &theirs); err != nil {
-		return err
-	}
-	if theirs != wire.Version {
-		return fmt.Errorf("the peer speaks wire version %d, and this program version %d", theirs, wire.Version)
-	}
-	return nil
-}
-
 // serve returns when the connection has closed.
 func (m *Mesh) serve(c *conn) {
-	m.log.Info("link up", "peer", c.peer.ID, "incarnation", c.peer.Incarnation)
+	m.log.Info("link up", "peer", c.peer.ID, "incarnation", c.peer.Incarnation, "protocol", c.protocol.version)
 	m.wake()
 	c.run()
 	m.wake()

@@ -113,7 +113,7 @@ func (m *Mesh) answer(ctx context.Context, from *caller) {
 		here := Address{ID: m.self.ID, Kind: m.self.Kind}
 		return m.configFor(func(p *peer) bool { return dials(p.at(), here) }), from.await(greeting, m.rationFor(hello.ServerName))
 	}})
-	err := exchangeVersions(secure)
+	spoken, err := greet(secure)
 	if keep(); from.socket == nil {
 		callersTurnedAway.Inc()
 		from.heard()
@@ -122,7 +122,7 @@ func (m *Mesh) answer(ctx context.Context, from *caller) {
 	}
 	var c *conn
 	if err == nil {
-		c, err = m.establish(ctx, from.socket, secure)
+		c, err = m.establish(ctx, from.socket, secure, spoken)
 	}
 	if err == nil {
 		m.serve(c)

@@ -18,6 +18,7 @@ import (
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
 	"ledgerline/internal/daemon/pki"
+	"ledgerline/internal/daemon/release"
 )
 
 const patience = 30 * time.Second
@@ -64,18 +65,18 @@ func (c *cell) executor(id string) *end {
 	return e
 }
 
-// dial returns a bare connection that has sent its version.
-func (c *cell) dial(credentials *pki.Credentials, version uint32) *tls.Conn {
+// dial returns a bare connection that has sent its greeting.
+func (c *cell) dial(credentials *pki.Credentials, versions release.Range[Version]) *tls.Conn {
 	raw := must(tls.Dial("tcp", c.nodes[0].HostPort, credentials.NodeConfig("cell-0", func(pki.Node) error { return nil })))
 	c.t.Cleanup(func() { raw.NetConn().Close() })
 	raw.SetDeadline(time.Now().Add(patience))
-	binary.Write(raw, binary.BigEndian, version)
+	binary.Write(raw, binary.BigEndian, versions)
 	return raw
 }
 
 // rogue returns a bare connection that the monitor believes to be an executor's link.
 func (c *cell) rogue(id string, incarnation uint64) *tls.Conn {
-	raw := c.dial(c.issue(id, node.Executor, incarnation), wire.Version)
+	raw := c.dial(c.issue(id, node.Executor, incarnation), Versions())
 	c.monitor.until(func() bool { return c.monitor.up[id] != nil && c.monitor.up[id].Incarnation == incarnation })
 	return raw
 }
@@ -168,7 +169,7 @@ func TestAnOlderIncarnationNeverReturns(t *testing.T) {
 	second.Close()
 	c.monitor.until(func() bool { return c.monitor.up["e1"] == nil })
 
-	stale := c.dial(c.issue("e1", node.Executor, 1), wire.Version)
+	stale := c.dial(c.issue("e1", node.Executor, 1), Versions())
 	stale.Write(must(appendFrame(nil, replies(1, 1))))
 	io.Copy(io.Discard, stale)
 	if c.monitor.Deliver(c.monitor); c.monitor.peers["e1"].newest.peer.Incarnation != 2 || len(c.monitor.got) > 0 {
@@ -179,9 +180,9 @@ func TestAnOlderIncarnationNeverReturns(t *testing.T) {
 func TestStrangersAreRefused(t *testing.T) {
 	c := newCell(t)
 	for name, raw := range map[string]*tls.Conn{
-		"another version": c.dial(c.issue("e1", node.Executor, 1), wire.Version+1),
-		"an unknown ID":   c.dial(c.issue("e9", node.Executor, 1), wire.Version),
-		"another kind":    c.dial(c.issue("e2", node.Gateway, 1), wire.Version),
+		"another version": c.dial(c.issue("e1", node.Executor, 1), release.Range[Version]{Oldest: Versions().Newest + 1, Newest: Versions().Newest + 2}),
+		"an unknown ID":   c.dial(c.issue("e9", node.Executor, 1), Versions()),
+		"another kind":    c.dial(c.issue("e2", node.Gateway, 1), Versions()),
 	} {
 		if pings, _ := io.Copy(io.Discard, raw); pings > headerBytes {
 			t.Errorf("%s was given a link", name)
@@ -315,7 +316,7 @@ func TestACondemnedKeyIsDeadAtOnce(t *testing.T) {
 		again := must(tls.Dial("tcp", target.HostPort, e2.credentials.NodeConfig("cell-0", func(pki.Node) error { return nil })))
 		defer again.Close()
 		again.SetDeadline(time.Now().Add(patience))
-		binary.Write(again, binary.BigEndian, uint32(wire.Version))
+		binary.Write(again, binary.BigEndian, Versions())
 		if pings, _ := io.Copy(io.Discard, again); pings > headerBytes {
 			t.Errorf("%s gave the key a new link", target.ID)
 		}
@@ -350,7 +351,7 @@ func TestAnExecutorSpeaksOnlyAsItself(t *testing.T) {
 		"a warden":             {Body: &wire.Message_Processes{Processes: new(wire.Processes)}},
 	} {
 		clear(c.monitor.got)
-		raw := c.dial(own, wire.Version)
+		raw := c.dial(own, Versions())
 		c.monitor.until(func() bool { return c.monitor.up["e1"] != nil })
 		raw.Write(must(appendFrame(nil, m)))
 		c.monitor.until(func() bool { return c.monitor.up["e1"] == nil || len(c.monitor.got) > 0 })

@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"ledgerline/internal/core/node"
-	"ledgerline/internal/core/wire"
 )
 
 func TestLinksFollowAMove(t *testing.T) {
@@ -25,7 +24,7 @@ func TestWhatALayoutLeavesBehindIsRefused(t *testing.T) {
 	c := newCell(t)
 	c.monitor.Update([]Address{c.nodes[0], {ID: "e1", Kind: node.Executor, Incarnation: 5}, {ID: "e3", Kind: node.Executor}})
 	for _, id := range []string{"e1", "e2"} {
-		left := c.dial(c.issue(id, node.Executor, 1), wire.Version)
+		left := c.dial(c.issue(id, node.Executor, 1), Versions())
 		io.Copy(io.Discard, left)
 		if c.monitor.peer(id).newest != nil {
 			t.Errorf("%s was accepted", id)

@@ -22,6 +22,7 @@ import (
 	"ledgerline/internal/daemon/disk"
 	"ledgerline/internal/daemon/link"
 	"ledgerline/internal/daemon/pki"
+	"ledgerline/internal/daemon/release"
 	"ledgerline/internal/variant"
 )
 
@@ -30,7 +31,8 @@ import (
 // as its log, a node needs to open nothing outside its data folder. A new value
 // of Nodes follows it whenever the layout changes.
 type Config struct {
-	Version     int
+	// Version is that of Config and of the descriptors below: the newest that both sides have.
+	Version     release.ConfigVersion
 	Cell        node.Cell
 	Nodes       []link.Address
 	Credentials *pki.Credentials
@@ -41,9 +43,6 @@ type Config struct {
 	// Cells is what a gateway tells its clients of the cluster (api.CellsHeader).
 	Cells []string
 }
-
-// Version is that of Config, and of the descriptors below.
-const Version = 1
 
 // The descriptors that a node inherits.
 const (
@@ -58,6 +57,8 @@ const (
 	ExitDamaged = 65
 	// ExitDiskFailed is that of a node whose disk was full or failing, which says nothing of its data.
 	ExitDiskFailed = 74
+	// ExitForeign is that of a node that ended with node.ErrForeign, whose data is as sound as it was.
+	ExitForeign = 78
 )
 
 // Kit is what an actor is made from.
@@ -90,6 +91,9 @@ func Main(build Build) { exit(run(new(Kit), build)) }
 
 func exit(err error) {
 	slog.Error("the node ends", "error", err)
+	if errors.Is(err, node.ErrForeign) {
+		os.Exit(ExitForeign)
+	}
 	if errors.Is(err, node.ErrDamaged) {
 		os.Exit(ExitDamaged)
 	}
@@ -113,8 +117,9 @@ func run(kit *Kit, build Build) error {
 	if err := orders.Decode(config); err != nil {
 		return fmt.Errorf("reading the warden's configuration: %w", err)
 	}
-	if config.Version != Version {
-		return fmt.Errorf("the warden speaks version %d, and this program version %d: restart the warden", config.Version, Version)
+	own := release.Own()
+	if !own.Configs.Has(config.Version) {
+		return fmt.Errorf("%w: the warden wrote configuration %d, and this program reads %v", node.ErrForeign, config.Version, own.Configs)
 	}
 	limitThreads()
 	tuneCollector(config.MemoryBytes)
@@ -124,7 +129,7 @@ func run(kit *Kit, build Build) error {
 		return err
 	}
 	self := mesh.Self()
-	slog.Info("the node starts", "id", self.ID, "incarnation", self.Incarnation, "life", config.Life, "pid", os.Getpid())
+	slog.Info("the node starts", "id", self.ID, "incarnation", self.Incarnation, "life", config.Life, "pid", os.Getpid(), "release", own.Name)
 	if self.Kind == node.Gateway {
 		if kit.Clients, err = inherit(clientsFD); err != nil {
 			return err

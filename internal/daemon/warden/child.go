@@ -30,9 +30,10 @@ type child struct {
 
 // spawn binds the node's sockets for it, so that a port that is taken is the
 // warden's failure and not a crash of the node.
-func (sv *supervisor) spawn(cfg *config, life uint64, output io.Writer) (*child, error) {
+func (sv *supervisor) spawn(cfg *config, p program, life uint64, output io.Writer) (*child, error) {
+	version, _ := p.configVersion() // the program has passed its check
 	first := process.Config{
-		Version: process.Version, Cell: cfg.described, Nodes: cfg.addressesFor(sv.node.ID), Credentials: sv.credentials, Life: life, Dir: string(sv.folder),
+		Version: version, Cell: cfg.described, Nodes: cfg.addressesFor(sv.node.ID), Credentials: sv.credentials, Life: life, Dir: string(sv.folder),
 	}
 	addresses := []string{sv.node.Links, sv.node.Metrics} // in the order that package process expects
 	switch sv.node.Kind {

@@ -2,15 +2,14 @@ package warden
 
 import (
 	"errors"
-	"os"
 	"slices"
 	"strings"
-	"syscall"
 	"time"
 
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
 	"ledgerline/internal/daemon/pki"
+	"ledgerline/meta"
 )
 
 // A node whose program, settings or series of keys have changed is outdated, and
@@ -29,8 +28,7 @@ var errOutdated = errors.New("it is its turn to restart with a new program, new 
 
 // build is what a life starts with, and cannot change.
 type build struct {
-	inode       uint64
-	modified    int64
+	program     program
 	series      pki.Series
 	ratedLoad   int
 	rotateEvery time.Duration
@@ -39,11 +37,10 @@ type build struct {
 }
 
 func (sv *supervisor) build(cfg *config) (e build, err error) {
-	info, err := os.Stat(sv.program)
+	e.program, err = sv.program.read()
 	if err != nil {
 		return e, err
 	}
-	e.inode, e.modified = info.Sys().(*syscall.Stat_t).Ino, info.ModTime().UnixNano()
 	e.series = cfg.authority.Trust().Series
 	switch sv.node.Kind {
 	case node.Monitor:
@@ -62,7 +59,14 @@ func (sv *supervisor) review(view *wire.View) {
 	sv.mu.Lock()
 	defer sv.mu.Unlock()
 	s := &sv.state
-	if s.outdated = err == nil && s.pid != 0 && wanted != s.build; !s.outdated {
+	s.versions.installed = wanted.program
+	if view != nil {
+		s.versions.rules = meta.Rules(view.Rules)
+	}
+	// A node that runs is not ended for a program that could not take its place.
+	fits := err == nil && wanted.program.check(s.versions.rules) == nil
+	s.outdated = fits && s.pid != 0 && wanted != s.build
+	if !s.outdated {
 		sv.waited = 0
 		return
 	}

@@ -35,9 +35,10 @@ type supervisor struct {
 	group  *cellGroup
 	node   cluster.Node
 	// ledgerline is what is started, and program what an executor then becomes.
-	ledgerline, program string
-	folder              folder
-	log                 *slog.Logger
+	ledgerline string
+	program    programFile
+	folder     folder
+	log        *slog.Logger
 	// sentenced holds a value when condemned, dismissed or renewed has risen.
 	sentenced chan struct{}
 
@@ -67,6 +68,7 @@ type state struct {
 	cells    int
 	outdated bool
 	renewed  uint64
+	versions versions
 }
 
 func newSupervisor(w *Warden, g *cellGroup, n cluster.Node, programs Programs) (sv *supervisor, err error) {
@@ -74,7 +76,7 @@ func newSupervisor(w *Warden, g *cellGroup, n cluster.Node, programs Programs) (
 		warden: w, group: g, node: n, ledgerline: programs.Ledgerline, folder: folder(DataDir(w.dir, g.name, n.ID)),
 		log: g.log.With("node", n.ID), sentenced: make(chan struct{}, 1),
 	}
-	if sv.program, err = programs.of(n); err != nil {
+	if sv.program.path, err = programs.of(n); err != nil {
 		return nil, err
 	}
 	sv.state.life = sv.folder.lastLife()
@@ -107,6 +109,7 @@ func (sv *supervisor) describe() *wire.Process {
 		Pid: uint32(s.pid), Life: s.life, Exited: s.exited, Incarnation: s.incarnation, Damaged: s.damaged,
 		Site: sv.group.config.Load().machine.Site, Cells: uint32(s.cells), Outdated: s.outdated, Unconfined: s.unconfined,
 		KeySeries: s.build.series.Newest, OldestSeries: s.build.series.Oldest,
+		Release: s.build.program.stamp.Name, NewestRules: uint32(s.attestedRules()), Unfit: s.versions.unfit(),
 	}
 }
 
@@ -168,7 +171,10 @@ func (sv *supervisor) live(ctx context.Context, output io.Writer) error {
 	if err != nil {
 		return err
 	}
-	c, err := sv.spawn(config, life, output)
+	if err := build.program.check(s.versions.rules); err != nil {
+		return err
+	}
+	c, err := sv.spawn(config, build.program, life, output)
 	if err != nil {
 		return err
 	}
@@ -222,7 +228,10 @@ func (sv *supervisor) supervise(ctx context.Context, c *child, life uint64) erro
 		case <-sv.sentenced:
 		case <-grown:
 			sv.failures, sv.crashes = 0, 0
-			sv.update(func(s *state) { s.damaged = false })
+			sv.update(func(s *state) {
+				s.damaged = false
+				s.versions.stopped = program{}
+			})
 		case <-c.dead:
 			return errors.New("it exited")
 		case <-ctx.Done():
@@ -235,7 +244,11 @@ func (sv *supervisor) supervise(ctx context.Context, c *child, life uint64) erro
 // it was for filling the disk.
 func (sv *supervisor) recordExit(c *child, life uint64, reason error) error {
 	diskFailed := c.status.ExitCode() == process.ExitDiskFailed || errors.Is(reason, confine.ErrDiskShare)
-	if !c.wasKilled() || diskFailed {
+	if c.status.ExitCode() == process.ExitForeign {
+		// However often that happens, it says nothing against the data.
+		sv.failures++
+		sv.update(func(s *state) { s.versions.stopped = s.build.program })
+	} else if !c.wasKilled() || diskFailed {
 		sv.failures++
 		if !diskFailed || sv.failures >= diskFailuresForDamage {
 			sv.crashes++

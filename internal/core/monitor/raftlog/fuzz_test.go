@@ -27,8 +27,8 @@ func FuzzOpen(f *testing.F) {
 	f.Fuzz(func(t *testing.T, records []byte) {
 		_, storage, err := Open(waltest.Write(t, dir, records), 1, snapshot(1, 1))
 		if err != nil {
-			if !errors.Is(err, node.ErrDamaged) {
-				t.Fatalf("a failure that is not called damage: %v", err)
+			if !waltest.Excused(err, records, kindEntry, kindHardState, kindCompacted, kindInstalled) {
+				t.Fatalf("a failure that is called neither damage nor, rightly, foreign: %v", err)
 			}
 			return
 		}
@@ -44,4 +44,11 @@ func FuzzOpen(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestARecordOfAnUnknownKindIsForeign(t *testing.T) {
+	_, _, err := Open(waltest.Write(t, dir, waltest.Pack([]byte("? of a later release"))), 1, snapshot(1, 1))
+	if !errors.Is(err, node.ErrForeign) || errors.Is(err, node.ErrDamaged) {
+		t.Errorf("got %v", err)
+	}
 }

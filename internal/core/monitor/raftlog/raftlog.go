@@ -133,7 +133,8 @@ func (r *recovery) visit(at wal.Location, record []byte) (err error) {
 			r.entries = nil
 		}
 	default:
-		err = fmt.Errorf("unknown record %q", kind)
+		// It has passed its checksum, so some program meant to write it.
+		return fmt.Errorf("%w: a record of kind %q in the Raft log", node.ErrForeign, kind)
 	}
 	r.log.note(at, index)
 	if err != nil {

@@ -3,8 +3,11 @@
 package waltest
 
 import (
+	"errors"
+	"slices"
 	"testing"
 
+	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wal"
 	"ledgerline/internal/core/wire"
 	"ledgerline/internal/daemon/disk"
@@ -38,4 +41,15 @@ func Write(t testing.TB, dir string, packed []byte) disk.FS {
 		t.Fatal(err)
 	}
 	return folder
+}
+
+// Excused reports whether a log's reader may end with err on the packed records: they
+// are damaged, or one of them is of none of the kinds that it knows, and is foreign.
+func Excused(err error, packed []byte, kinds ...byte) bool {
+	for record := range wire.Items(packed) {
+		if len(record) > 0 && !slices.Contains(kinds, record[0]) && errors.Is(err, node.ErrForeign) {
+			return true
+		}
+	}
+	return errors.Is(err, node.ErrDamaged)
 }

@@ -1,0 +1,29 @@
+package checkpoint
+
+import (
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/record"
+	"ledgerline/internal/core/wire"
+	"ledgerline/internal/variant"
+	"ledgerline/meta"
+)
+
+// checkRules keeps a program from opening a store that may hold records of rules that it lacks.
+func checkRules(certificates map[uint64]*wire.Certificate) error {
+	newest := meta.OldestRules
+	for _, c := range certificates {
+		newest = max(newest, wire.RulesOf(c))
+	}
+	return node.CheckRules(newest)
+}
+
+// applyToStore runs on the storing worker. A certificate is committed, so once one names
+// some rules no earlier release can return, and the store may write their format.
+func (k *Keeper) applyToStore(c *wire.Certificate, changes record.Batch) error {
+	if converter, ok := k.store.(variant.Converter); ok {
+		if err := converter.Switched(wire.RulesOf(c)); err != nil {
+			return err
+		}
+	}
+	return k.store.Apply(c.Number, changes)
+}
