@@ -16,6 +16,7 @@ import (
 
 func init() {
 	var seed, seeds uint64
+	var machines bool
 	command := &cobra.Command{
 		Use:   "simulate",
 		Short: "Run a whole cell through a seed's faults in simulated time, and check every promise",
@@ -23,24 +24,29 @@ func init() {
 			"With several, it runs them on every core and prints only those that fail.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if seeds > 1 {
-				return simulateMany(command.Context(), seed, seeds)
+			run := sim.Run
+			if machines {
+				run = sim.RunMachines
 			}
-			result, err := sim.Run(seed, os.Stdout)
+			if seeds > 1 {
+				return simulateMany(command.Context(), run, seed, seeds)
+			}
+			result, err := run(seed, os.Stdout)
 			printSimulated(result)
 			return err
 		},
 	}
 	command.Flags().Uint64Var(&seed, "seed", 1, "the first seed")
 	command.Flags().Uint64Var(&seeds, "seeds", 1, "how many seeds to run")
+	command.Flags().BoolVar(&machines, "machines", false, "deploy the cell to three machines, and fail them as wholes beside a lying variant")
 	root.AddCommand(command)
 }
 
-func simulateMany(ctx context.Context, first, count uint64) error {
+func simulateMany(ctx context.Context, run sim.Runner, first, count uint64) error {
 	debug.SetGCPercent(800) // a run keeps little and discards much
 	var total sim.Result
 	ran, failed := 0, 0
-	sim.Sweep(ctx, first, count, func(result sim.Result, err error) {
+	sim.Sweep(ctx, run, first, count, func(result sim.Result, err error) {
 		total.Add(result)
 		if ran++; err != nil {
 			failed++
@@ -49,7 +55,7 @@ func simulateMany(ctx context.Context, first, count uint64) error {
 	})
 	printSimulated(total)
 	if failed > 0 {
-		return fmt.Errorf("%d of %d seeds failed; --seed alone prints a seed's trace", failed, ran)
+		return fmt.Errorf("%d of %d seeds failed; without --seeds, --seed prints a seed's trace", failed, ran)
 	}
 	fmt.Printf("all %d seeds passed\n", ran)
 	return nil

@@ -136,3 +136,27 @@ func TestAFaultFindsAVariantThatHasNoSeat(t *testing.T) {
 	s.Nodes[0].Role = "down" // its successor is worth waiting for
 	expect("a", "")
 }
+
+func TestAJumpOfWallTimeIsAViolationUnlessTwoMonitorsClocksWereWrong(t *testing.T) {
+	now := time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
+	for name, c := range map[string]struct {
+		wrongClocks []string
+		jump        time.Duration
+		violations  int
+	}{
+		"steady":                 {[]string{"m1"}, 0, 0},
+		"ahead by one clock":     {[]string{"m1", "m1"}, time.Second, 1},
+		"ahead by two clocks":    {[]string{"m1", "m2"}, time.Second, 0},
+		"back, whatever is said": {[]string{"m1", "m2"}, -time.Second, 1},
+	} {
+		var b book
+		for _, id := range c.wrongClocks {
+			b.begin(now, On(fault.ClockStep, id), Node{ID: id, Kind: "monitor"})
+		}
+		b.observe(now, Status{Round: 1, WallTime: now})
+		b.observe(now, Status{Round: 2, WallTime: now.Add(c.jump)})
+		if len(b.violations) != c.violations {
+			t.Errorf("%s: the violations are %q", name, b.violations)
+		}
+	}
+}

@@ -38,3 +38,41 @@ func TestRandomFaultsRepeatOverlapAndStayCovered(t *testing.T) {
 		}
 	}
 }
+
+func TestRandomMachineFaultsRepeatAndStayCovered(t *testing.T) {
+	var cell Status
+	for _, machine := range []string{"a", "b", "c"} {
+		monitor := Node{ID: "monitor-" + machine, Kind: "monitor", Machine: machine}
+		executor := Node{ID: "executor-" + machine, Kind: "executor", Machine: machine, Variant: "variant-" + machine}
+		cell.Nodes = append(cell.Nodes, monitor, executor)
+	}
+	schedule := drawMachineFaults(7, time.Hour, cell, true)
+	if !reflect.DeepEqual(schedule, drawMachineFaults(7, time.Hour, cell, true)) || reflect.DeepEqual(schedule, drawMachineFaults(8, time.Hour, cell, true)) {
+		t.Error("the seed does not fix the schedule")
+	}
+	drawn := map[fault.Kind]bool{}
+	victims := map[string]map[string]bool{"lie": {}, "clock": {}, "disk": {}}
+	for _, f := range schedule {
+		drawn[f.Kind] = true
+		switch {
+		case f.Variant != "" || f.dishonest():
+			victims["lie"][f.Variant] = true
+		case f.Kind == fault.ClockStep || f.Kind == fault.ClockRate:
+			victims["clock"][f.Machine] = true
+		case f.Kind == WipeDisk || f.Kind == RollBack:
+			victims["disk"][f.Machine] = true
+		}
+	}
+	for what, names := range victims {
+		if len(names) != 1 || names[""] {
+			t.Errorf("the victims of a %s are %v", what, names)
+		}
+	}
+	for _, group := range machineRepertoire {
+		for _, kind := range group.kinds {
+			if !drawn[kind] && kind != betrayal {
+				t.Errorf("%s is never drawn", kind)
+			}
+		}
+	}
+}

@@ -28,6 +28,8 @@ const (
 	maxLogBytes = maxLogFiles * segmentBytes
 	// maxOverdue is how long after its term a lease may linger, once time runs again.
 	maxOverdue = 2 * time.Second
+	// maxWallLag is how old the stamp of the latest round may be.
+	maxWallLag = 500 * time.Millisecond
 )
 
 // awaitCalm runs on until the cell is healthy.
@@ -94,6 +96,9 @@ func (o *oracle) overdue() string {
 		if deadline+uint64(maxOverdue.Milliseconds()) < leaseTime {
 			return "a lease is overdue"
 		}
+	}
+	if stampOf(o.last) < o.w.now-maxWallLag {
+		return "wall time is behind"
 	}
 	if o.leaseTimeRoseAt < o.w.now-lookEvery {
 		return "lease time stands still"

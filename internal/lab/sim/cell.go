@@ -25,6 +25,8 @@ type pace struct{ message, job, sync time.Duration }
 type machine struct {
 	warden *site
 	nodes  []*site
+	// clockStep is how far ahead of the true time its warden reads the time of day.
+	clockStep time.Duration
 }
 
 // site is a node's place in the cell, which outlasts its lives.
@@ -34,6 +36,8 @@ type site struct {
 	machine *machine
 	disk    *simdisk.Disk
 	life    uint64
+	// keys counts those that it has been given.
+	keys    int
 	running *process
 	// faults hold for every life, until the storm lifts them.
 	faults []fault.Setting
@@ -52,7 +56,13 @@ func (w *world) build() {
 		Name: "simulated", RatedLoad: 10_000, RangeBytes: pick(w, 600, 3000, 60_000),
 		RotateEvery: pick(w, 0, 0, 4*time.Second, 10*time.Second),
 	}
-	for i := range pick(w, 1, 3, 3) {
+	machines := pick(w, 1, 3, 3)
+	gateways := gatewayCount
+	if w.deployed {
+		machines = deployedMachines
+		gateways = deployedMachines
+	}
+	for i := range machines {
 		m := new(machine)
 		w.machines = append(w.machines, m)
 		m.warden = w.addSite(node.Warden, i, "", m)
@@ -61,12 +71,16 @@ func (w *world) build() {
 	for i := range monitorCount {
 		w.cell.Monitors = append(w.cell.Monitors, w.addSite(node.Monitor, i, "", place(i)).ID)
 	}
-	for i := range gatewayCount {
+	for i := range gateways {
 		w.cell.Gateways = append(w.cell.Gateways, w.addSite(node.Gateway, i, "", place(i)).ID)
 	}
 	variants := []string{"A", "B", "C", "D"}[:wire.SeatCount+w.random.IntN(2)]
+	placeExecutor := func(i int) *machine { return place(i + i/len(variants)) }
+	if w.deployed {
+		placeExecutor = w.deploy(len(variants))
+	}
 	for i := range executorCount {
-		s := w.addSite(node.Executor, i, variants[i%len(variants)], place(i+i/len(variants)))
+		s := w.addSite(node.Executor, i, variants[i%len(variants)], placeExecutor(i))
 		w.cell.Executors = append(w.cell.Executors, node.Member{ID: s.ID, Variant: s.Variant})
 	}
 	w.note("", "%d machines, executors %v, rotation every %v, ranges of %d bytes, pace %v %v %v", len(w.machines),
@@ -99,10 +113,12 @@ func (w *world) sitesOf(kind node.Kind) []*site {
 	return slices.DeleteFunc(slices.Clone(w.sites), func(s *site) bool { return s.Kind != kind })
 }
 
+// rekey makes a new key, even for an incarnation that had one on a disk that was lost.
 func (s *site) rekey(incarnation uint64) {
+	s.keys++
 	s.Peer = &node.Peer{
 		ID: s.ID, Kind: s.Kind, Variant: s.Variant, Incarnation: incarnation,
-		Key: key(fmt.Sprintf("%s/%d:", s.ID, incarnation)),
+		Key: key(fmt.Sprintf("%s/%d:", s.ID, s.keys)),
 	}
 }
 

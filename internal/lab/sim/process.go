@@ -140,12 +140,16 @@ func (p *process) halt() {
 // warden sees it exit, with the error of a process that failed by itself.
 func (p *process) kill(err error) {
 	p.halt()
+	p.hangUp()
+	p.w.mourn(p, err)
+}
+
+func (p *process) hangUp() {
 	for _, e := range p.ends {
 		if e != nil {
 			e.hangUp()
 		}
 	}
-	p.w.mourn(p, err)
 }
 
 // Fail implements node.Env.

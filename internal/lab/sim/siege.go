@@ -17,7 +17,8 @@ const (
 	outageLimit = 7 * time.Second
 )
 
-// besiege tries a healthy cell with faults that do not pass: one node is lost,
+// besiege tries a healthy cell with faults that do not pass: one node is lost, or
+// in a deployment one machine,
 // and a variant may lie throughout. The cell must serve on, not merely recover.
 func (s *storm) besiege() {
 	s.ends = s.now + siegeLasts
@@ -28,7 +29,11 @@ func (s *storm) besiege() {
 		s.lieThroughout()
 	}
 	s.runUntil(s.now + s.between(0, 2*time.Second))
-	s.loseNode()
+	if s.deployed {
+		s.loseMachine()
+	} else {
+		s.loseNode()
+	}
 	lostAt, threeAt, servedAt, confirmed := s.now, s.now, s.now, s.oracle.confirmed
 	for s.broken == nil && s.now < s.ends {
 		s.runUntil(min(s.now+lookEvery, s.ends))
@@ -48,8 +53,9 @@ func (s *storm) besiege() {
 }
 
 func (s *storm) lieThroughout() {
-	for _, liar := range s.liars {
-		liar.lied = true
+	s.everyLiar()
+	if s.deployed && s.oneIn(2) {
+		pick(s.world, s.sabotage, s.misstate)(siegeLasts)
 	}
 	for range 1 + s.random.IntN(3) {
 		switch s.random.IntN(6) {

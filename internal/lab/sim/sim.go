@@ -30,7 +30,7 @@ const (
 	Fresh        Rule = "P3: a read reflects every write confirmed before it"
 	Identical    Rule = "P4: honest executors hold the same state"
 	Restored     Rule = "P5: three-way voting returns within 5 s"
-	Serves       Rule = "the cell serves on through one liar and one lost node"
+	Serves       Rule = "the cell serves on through one liar and one lost node or machine"
 	Truthful     Rule = "an error tells the truth"
 	Once         Rule = "a request takes effect once"
 	Timely       Rule = "no lease ends early, and no clock pushes time ahead"
@@ -65,11 +65,13 @@ type Result struct {
 // world is one run.
 type world struct {
 	schedule
-	seed   uint64
-	random *rand.Rand
-	trace  io.Writer
-	result Result
-	broken *Violation
+	seed uint64
+	// deployed says that the run is one of RunMachines.
+	deployed bool
+	random   *rand.Rand
+	trace    io.Writer
+	result   Result
+	broken   *Violation
 
 	cell     node.Cell
 	pace     pace
@@ -93,9 +95,24 @@ func Run(seed uint64, trace io.Writer) (Result, error) {
 	return simulate(seed, trace, (*world).weather)
 }
 
+// RunMachines is Run for a cell that is deployed to three machines. They fail as
+// wholes, beside a variant that lies in every copy (machines.go).
+func RunMachines(seed uint64, trace io.Writer) (Result, error) {
+	w := newWorld(seed, trace)
+	w.deployed = true
+	return w.simulate((*world).weather)
+}
+
 // simulate boots a seed's cell and its clients, and lets a plot unfold there.
 func simulate(seed uint64, trace io.Writer, plot func(*world)) (Result, error) {
-	w := &world{seed: seed, random: rand.New(rand.NewPCG(seed, 0)), trace: trace, byID: map[string]*site{}}
+	return newWorld(seed, trace).simulate(plot)
+}
+
+func newWorld(seed uint64, trace io.Writer) *world {
+	return &world{seed: seed, random: rand.New(rand.NewPCG(seed, 0)), trace: trace, byID: map[string]*site{}}
+}
+
+func (w *world) simulate(plot func(*world)) (Result, error) {
 	w.result.Counts = map[string]int{}
 	w.run(plot)
 	for _, s := range w.sites {

@@ -14,7 +14,9 @@ var (
 	firstOnly = flag.Bool("first", false, "stop TestSeeds at the first seed that fails")
 )
 
-func TestSeeds(t *testing.T) {
+func TestSeeds(t *testing.T) { sweep(t, Run) }
+
+func sweep(t *testing.T, run Runner) {
 	defer debug.SetGCPercent(debug.SetGCPercent(400))
 	count := *seeds
 	if count == 0 {
@@ -23,7 +25,7 @@ func TestSeeds(t *testing.T) {
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
 	var total Result
-	Sweep(ctx, 1, count, func(result Result, err error) {
+	Sweep(ctx, run, 1, count, func(result Result, err error) {
 		if total.Add(result); err != nil {
 			t.Error(err)
 			if *firstOnly {
@@ -37,17 +39,21 @@ func TestSeeds(t *testing.T) {
 	}
 }
 
-func TestASeedReplaysExactly(t *testing.T) {
+func TestASeedReplaysExactly(t *testing.T) { replay(t, Run) }
+
+func TestAMachineSeedReplaysExactly(t *testing.T) { replay(t, RunMachines) }
+
+func replay(t *testing.T, run Runner) {
 	for seed := range uint64(min(seedsPerCore/2, runtime.GOMAXPROCS(0)) + 1) {
 		t.Run("", func(t *testing.T) {
 			t.Parallel()
 			var first, second bytes.Buffer
-			traced, _ := Run(seed, &first)
-			Run(seed, &second)
+			traced, _ := run(seed, &first)
+			run(seed, &second)
 			if first.Len() == 0 || !bytes.Equal(first.Bytes(), second.Bytes()) {
 				t.Errorf("seed %d left two different traces", seed)
 			}
-			if silent, _ := Run(seed, nil); silent.Fingerprint != traced.Fingerprint {
+			if silent, _ := run(seed, nil); silent.Fingerprint != traced.Fingerprint {
 				t.Errorf("seed %d ran differently without a trace", seed)
 			}
 		})

@@ -29,6 +29,10 @@ type storm struct {
 	badDisks []*site
 	backups  map[*site]*simdisk.Disk
 	settings int
+
+	// These are set in a deployment (machines.go). images are what the bad disk has held.
+	badDiskMachine, badClockMachine *machine
+	images                          []image
 }
 
 type strike struct {
@@ -50,6 +54,9 @@ func newStorm(w *world) *storm {
 	s.badClock = pick(w, pick(w, monitors...), pick(w, monitors...), executors[w.random.IntN(wire.SeatCount)])
 	first := w.random.IntN(executorCount - 1)
 	s.badDisks = []*site{pick(w, monitors...), executors[first], executors[first+1]}
+	if w.deployed {
+		s.aimAtMachines()
+	}
 	w.after(pick(w, w.between(0, time.Second), w.between(time.Second, 4*time.Second)), s.strike)
 	return s
 }

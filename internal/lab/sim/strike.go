@@ -95,7 +95,7 @@ func (s *storm) stallMachine() {
 	if len(s.machines) > 1 {
 		s.trouble(span, m.nodes...)
 	}
-	s.freeze(span, append(slices.Clone(m.nodes), m.warden)...)
+	s.freeze(span, m.sites()...)
 }
 
 func (s *storm) cutPower() {
@@ -106,14 +106,10 @@ func (s *storm) cutPower() {
 	for _, m := range machines {
 		span := s.span()
 		s.announce(span, "power cut of %v", m.nodes)
-		s.trouble(span, m.nodes...)
-		for _, target := range append(slices.Clone(m.nodes), m.warden) {
-			if target.running != nil {
-				target.running.halt()
-			}
+		s.switchOff(m, span, false)
+		for _, target := range m.sites() {
 			target.disk.CutPower(s.random)
 		}
-		s.after(span, func() { s.boot(m) })
 	}
 }
 

@@ -2,14 +2,18 @@ package sim
 
 import (
 	"context"
+	"io"
 	"runtime"
 	"sync"
 	"sync/atomic"
 )
 
+// Runner is Run or RunMachines.
+type Runner func(seed uint64, trace io.Writer) (Result, error)
+
 // Sweep runs count seeds from first, on every core, until ctx ends. It calls
 // report for each, one at a time and in no fixed order.
-func Sweep(ctx context.Context, first, count uint64, report func(Result, error)) {
+func Sweep(ctx context.Context, run Runner, first, count uint64, report func(Result, error)) {
 	var (
 		taken     atomic.Uint64
 		reporting sync.Mutex
@@ -18,7 +22,7 @@ func Sweep(ctx context.Context, first, count uint64, report func(Result, error))
 	for range runtime.GOMAXPROCS(0) {
 		running.Go(func() {
 			for n := taken.Add(1); n <= count && ctx.Err() == nil; n = taken.Add(1) {
-				result, err := Run(first+n-1, nil)
+				result, err := run(first+n-1, nil)
 				reporting.Lock()
 				report(result, err)
 				reporting.Unlock()

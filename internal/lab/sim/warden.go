@@ -58,7 +58,7 @@ func (d *warden) start(s *site) {
 		s.rekey(s.condemned + 1)
 		s.disk, s.damaged, s.crashes = newDisk(), false, 0
 	}
-	s.life = max(s.life+1, s.dismissed+1, uint64(d.w.now.Milliseconds()))
+	s.life = max(s.life+1, s.dismissed+1, uint64(max(d.w.now+s.machine.clockStep, 0).Milliseconds()))
 	d.w.note(s.ID, "starts life %d of incarnation %d", s.life, s.Incarnation)
 	d.w.spawn(s)
 	p := s.running
