@@ -36,8 +36,14 @@ type Lease struct {
 
 // Acquire takes a lease on a path. It fails with meta.Conflict if another is in the way.
 func (s *Session) Acquire(ctx context.Context, path string, mode meta.LeaseMode, ttl time.Duration) (*Lease, error) {
+	return s.acquire(ctx, meta.Request{Path: path, Flags: meta.Follow, LeaseMode: mode}, ttl)
+}
+
+func (s *Session) acquire(ctx context.Context, request meta.Request, ttl time.Duration) (*Lease, error) {
+	request.Op = meta.OpAcquire
+	request.TTL = millis(ttl)
 	sentAt := now()
-	reply, err := s.Do(ctx, &meta.Request{Op: meta.OpAcquire, Path: path, Flags: meta.Follow, LeaseMode: mode, TTL: millis(ttl)})
+	reply, err := s.Do(ctx, &request)
 	if err != nil {
 		return nil, err
 	}
@@ -121,6 +127,14 @@ func (s *Session) Open(ctx context.Context, path string, access meta.Access) (*H
 // Stat returns the file as it is now.
 func (h *Handle) Stat(ctx context.Context) (*meta.Attr, error) {
 	return attrOf(h.session.Do(ctx, &meta.Request{Op: meta.OpStat, Handle: h.ID}))
+}
+
+// Lock takes a lock, which is a lease that conflicts only with other sessions'
+// locks in the same space. It outlives the handle. Only meta.Fcntl takes a range.
+// A cell that follows version 1 of the rules answers meta.Invalid.
+func (h *Handle) Lock(ctx context.Context, space meta.LockSpace, bytes meta.Range, mode meta.LeaseMode, ttl time.Duration) (*Lease, error) {
+	request := meta.Request{Handle: h.ID, Space: space, Start: bytes.Start, Length: bytes.Length, LeaseMode: mode}
+	return h.session.acquire(ctx, request, ttl)
 }
 
 // Close closes the handle.

@@ -57,6 +57,20 @@ func TestSessionsAndLeasesLastUntilAbandoned(t *testing.T) {
 	<-rival.Lost()
 }
 
+func TestLocksConflictOnlyBetweenSessions(t *testing.T) {
+	t.Parallel()
+	ctx, cell := t.Context(), gatewaytest.Start(t, 1)
+	cell.SetRules(meta.Rules2)
+	c := dial(t, cell, ample)
+	holder := must(must(c.OpenSession(ctx, ample)).Open(ctx, "/", meta.Read))
+	rival := must(must(c.OpenSession(ctx, ample)).Open(ctx, "/", meta.Read))
+	first := must(holder.Lock(ctx, meta.Flock, meta.Range{}, meta.Exclusive, ample))
+	must(holder.Lock(ctx, meta.Flock, meta.Range{}, meta.Shared, ample))
+	expect(t, errorOf(rival.Lock(ctx, meta.Flock, meta.Range{}, meta.Shared, ample)), meta.Conflict)
+	expect(t, first.Release(ctx), meta.OK)
+	must(rival.Lock(ctx, meta.Flock, meta.Range{}, meta.Shared, ample))
+}
+
 func TestACutOffHolderGivesUpBeforeAnotherIsGranted(t *testing.T) {
 	for name, ttl := range map[string]struct{ session, lease time.Duration }{"lease": {ample, brief}, "session": {brief, time.Hour}} {
 		t.Run(name, func(t *testing.T) {

@@ -33,6 +33,7 @@ func TestAnArchiveOnARealCell(t *testing.T) {
 			t.Run(name, func(t *testing.T) { runScript(t, name) })
 		}
 	})
+	t.Run("links", func(t *testing.T) { testHardLinks(t, dir) })
 }
 
 // scriptSkipped is the exit status of a script that lacks a tool.

@@ -98,6 +98,30 @@ func TestTypedSessionCalls(t *testing.T) {
 	expect(t, errorOf(m.KeepAlive(ctx, &api.SessionRequest{Session: s})), meta.SessionEnded)
 }
 
+func TestTypedLockCalls(t *testing.T) {
+	cell := gatewaytest.Start(t, 1)
+	cell.SetRules(meta.Rules2)
+	ctx, m := t.Context(), api.NewMetadataClient(dial(t, cell, gatewaytest.User))
+	open := func() (session, handle uint64) {
+		session = must(m.OpenSession(ctx, &api.OpenSessionRequest{TtlMs: 60_000})).Session
+		return session, must(m.Open(ctx, &api.OpenRequest{Read: true, Session: session, RequestId: 1})).Handle
+	}
+	lock := &api.AcquireRequest{
+		LockSpace: api.LockSpace_LOCK_SPACE_FCNTL, LockStart: 5, LockLength: 7, LeaseMode: api.LeaseMode_SHARED, TtlMs: 60_000, RequestId: 2,
+	}
+	lock.Session, lock.Handle = open()
+	held := must(m.Acquire(ctx, lock))
+	test := &api.GetLeaseRequest{LockSpace: lock.LockSpace, LockStart: 11, LeaseMode: api.LeaseMode_EXCLUSIVE}
+	test.Session, test.Handle = open()
+	if found := must(m.GetLease(ctx, test)); found.Lease.GetLease() != held.Lease || found.LockStart != 5 || found.LockLength != 7 {
+		t.Errorf("on the last byte, found %v", found)
+	}
+	test.LockStart++
+	if found := must(m.GetLease(ctx, test)); found.Lease != nil {
+		t.Errorf("past the last byte, found %v", found)
+	}
+}
+
 func TestWatchStreamsAndResumes(t *testing.T) {
 	ctx, m := t.Context(), api.NewMetadataClient(dial(t, gatewaytest.Start(t, 1), gatewaytest.User))
 	watch := must(m.Watch(ctx, &api.ChangesRequest{Path: "/"}))

@@ -188,12 +188,23 @@ func (ns *Namespace) checkQuietAttr(id fileID, f *file, attr *meta.Attr) error {
 	switch parent := ns.dir(f.dir).inode.Load(); {
 	case attr.Nlink != names:
 		return fmt.Errorf("has %d links, not %d", attr.Nlink, names)
-	case attr.Parent != parent:
+	case attr.Parent != parent && ns.parentIsKnown(f):
 		return fmt.Errorf("has parent %d, not %d", attr.Parent, parent)
 	case attr.Xattrs > 1 || (attr.Xattrs == 1) != ns.hasXattr(id, f):
 		return fmt.Errorf("has %d extended attributes", attr.Xattrs)
 	}
 	return nil
+}
+
+// parentIsKnown reports whether a file's parent must be the directory of its first
+// name. Version 2 of the rules hands the role on when a link there is removed, and
+// of two links in one directory it cannot tell which that was.
+func (ns *Namespace) parentIsKnown(f *file) bool {
+	d := ns.peek(f)
+	if d.linked == 0 {
+		return true
+	}
+	return f.state == present && (d.linked == 1 || d.links == 0 && d.linked < meta.MaxParents)
 }
 
 // checkXattr judges the value of a file's extended attribute.

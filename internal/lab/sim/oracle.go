@@ -175,7 +175,8 @@ func stampOf(round *wire.Round) time.Duration { return time.Unix(0, round.WallTi
 
 func (o *oracle) execute(number uint64, round *wire.Round) {
 	step := variant.Round{
-		Number: number, WallTime: round.WallTime, LeaseTime: round.LeaseTime, Purge: round.Purge, Writes: o.order(number, round.Writes),
+		Number: number, Rules: wire.RulesOf(round), WallTime: round.WallTime, LeaseTime: round.LeaseTime, Purge: round.Purge,
+		Writes: o.order(number, round.Writes),
 	}
 	copy(step.Seed[:], round.Seed)
 	for pair := range slices.Chunk(round.Decisions, 2) {

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"encoding/binary"
+	"slices"
 	"strings"
 
 	"ledgerline/meta"
@@ -12,6 +13,8 @@ type dossier struct {
 	meta.Attr
 	exists, open                           bool
 	names, entries, subdirectories, xattrs uint64
+	// directories holds the directory of each name.
+	directories []uint64
 }
 
 func fitName(name string) bool {
@@ -27,6 +30,9 @@ func (t *tree) weigh(d *dossier, kind byte, fact []byte) {
 		}
 	case nameFact:
 		d.names++
+		if len(d.directories) < meta.MaxLinks {
+			d.directories = append(d.directories, binary.BigEndian.Uint64(fact[1:]))
+		}
 		t.judgeName(d, meta.Type(fact[0]), binary.BigEndian.Uint64(fact[1:]), fact[1+8:])
 	case childrenFact:
 		readNumbers(fact, &d.entries, &d.subdirectories)
@@ -34,11 +40,13 @@ func (t *tree) weigh(d *dossier, kind byte, fact []byte) {
 		d.xattrs, _ = binary.Uvarint(fact)
 	case handleFact:
 		d.open = true
+	case parentsFact:
+		t.judgeParents(d, fact)
 	}
 }
 
-// judgeName holds only directories to their parent. Any other inode's is where it
-// was last created or renamed, and that name may have gone since.
+// judgeName holds only directories to their parent. Any other inode's may
+// be left from version 1 of the rules, and hold no link any more.
 func (t *tree) judgeName(d *dossier, kind meta.Type, directory uint64, name []byte) {
 	switch {
 	case !d.exists:
@@ -47,6 +55,33 @@ func (t *tree) judgeName(d *dossier, kind meta.Type, directory uint64, name []by
 		t.problem("%q in directory %d has type %d, but inode %d has type %d", name, directory, kind, d.Inode, d.Type)
 	case kind == meta.TypeDirectory && (d.Parent != directory || d.Text != string(name)):
 		t.problem("directory %d is %q in directory %d, but says that it is %q in directory %d", d.Inode, name, directory, d.Text, d.Parent)
+	}
+}
+
+// judgeParents follows the inode's names. A parent lets those who can search it
+// reach the inode, so each must hold a link, but for one left from version 1 of the rules.
+func (t *tree) judgeParents(d *dossier, record []byte) {
+	if d.Nlink < 2 || d.Type == meta.TypeDirectory || d.Parent == 0 || len(record) == 0 {
+		t.problem("inode %d has a parents record, which it should not", d.Inode)
+		return
+	}
+	parents := []uint64{d.Parent}
+	for len(record) > 0 {
+		parent, n := binary.Uvarint(record)
+		if n <= 0 {
+			t.problem("inode %d has a malformed parents record", d.Inode)
+			return
+		}
+		parents = append(parents, parent)
+		record = record[n:]
+	}
+	for _, directory := range d.directories {
+		if at := slices.Index(parents, directory); at >= 0 {
+			parents = slices.Delete(parents, at, at+1)
+		}
+	}
+	if len(parents) > 1 {
+		t.problem("inode %d lists parents that hold no link to it: %d", d.Inode, parents)
 	}
 }
 

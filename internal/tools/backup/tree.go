@@ -18,6 +18,7 @@ const (
 	childrenFact        // it has entries: how many, and how many are directories
 	xattrsFact          // it has xattrs: how many
 	handleFact          // it is open
+	parentsFact         // it has a parents record: the value
 )
 
 // tree checks a cell's records against spec/SPEC.md §2. It takes them in order,
@@ -81,7 +82,9 @@ func (t *tree) add(key, value []byte) error {
 		return t.note(target, handleFact, nil)
 	case table == inodeTable && len(key) == numberedKeyBytes:
 		return t.note(number, recordFact, value)
-	case table == xattrTable && named && len(value) <= meta.MaxXattrValue:
+	case table == xattrTable && string(name) == meta.ParentsXattr && len(value) < meta.MaxParents*binary.MaxVarintLen64:
+		return t.note(number, parentsFact, value)
+	case table == xattrTable && named && string(name) != meta.ParentsXattr && len(value) <= meta.MaxXattrValue:
 		return t.join(xattrsFact, number, false)
 	default:
 		t.problem("the record %.300q is malformed, or does not belong", key)

@@ -63,6 +63,7 @@ func soundState() state {
 	s.inode(meta.Attr{Inode: link, Type: meta.TypeSymlink, Nlink: 1, Size: 1, Text: "a"})
 	s.entry(deepest, "a", file, meta.TypeFile)
 	s.entry(deepest, "b", file, meta.TypeFile)
+	s[keyOf(xattrTable, file, meta.ParentsXattr)] = numbers(deepest)
 	s.entry(deepest, "l", link, meta.TypeSymlink)
 	return s
 }
@@ -92,26 +93,29 @@ func TestSoundTreePasses(t *testing.T) {
 
 func TestEachDamageIsFound(t *testing.T) {
 	for want, damage := range map[string]func(state){
-		"301 has 1 names":       func(s state) { delete(s, keyOf(entryTable, deepest, "a")) },
-		"but a size of 9":       func(s state) { s.alter(5, func(a *meta.Attr) { a.Size = 9 }) },
-		"link count of 2":       func(s state) { s.alter(5, func(a *meta.Attr) { a.Nlink = 2 }) },
-		"in directory 3":        func(s state) { s.alter(5, func(a *meta.Attr) { a.Parent = 3 }) },
-		`it is "e"`:             func(s state) { s.alter(5, func(a *meta.Attr) { a.Text = "e" }) },
-		"symlink 302":           func(s state) { s.alter(link, func(a *meta.Attr) { a.Size = 2 }) },
-		"has 0 xattrs":          func(s state) { delete(s, keyOf(xattrTable, file, "note")) },
-		"303 does not exist":    func(s state) { s[keyOf(xattrTable, spare, "note")] = "" },
-		"which does not exist":  func(s state) { delete(s, keyOf(inodeTable, link, "")) },
-		"has type 4":            func(s state) { s.entry(deepest, "a", file, meta.TypeFIFO) },
-		"303 is an orphan":      func(s state) { s.inode(meta.Attr{Inode: spare, Type: meta.TypeFile}) },
-		"is no directory":       func(s state) { s.entry(file, "x", link, meta.TypeSymlink) },
-		"directory 7 has 2 nam": func(s state) { s.entry(3, "again", 7, meta.TypeDirectory) },
-		"the root is inside":    func(s state) { s.entry(3, "up", meta.Root, meta.TypeDirectory) },
-		"the root is missing":   func(s state) { delete(s, keyOf(inodeTable, meta.Root, "")) },
-		"counter is only 301":   func(s state) { s["g"] = numbers(file, 0, 0, 1, 1) },
-		"globals say 1":         func(s state) { s["g"] = numbers(spare, 0, 1, 1, 1) },
-		"holds 0 events":        func(s state) { s["g"] = numbers(spare, 0, 0, 1, 2) },
-		"inode 5 is malformed":  func(s state) { s[keyOf(inodeTable, 5, "")] = "\x02" },
-		"does not belong":       func(s state) { s.entry(3, "a/b", file, meta.TypeFile) },
+		"301 has 1 names":        func(s state) { delete(s, keyOf(entryTable, deepest, "a")) },
+		"but a size of 9":        func(s state) { s.alter(5, func(a *meta.Attr) { a.Size = 9 }) },
+		"link count of 2":        func(s state) { s.alter(5, func(a *meta.Attr) { a.Nlink = 2 }) },
+		"in directory 3":         func(s state) { s.alter(5, func(a *meta.Attr) { a.Parent = 3 }) },
+		`it is "e"`:              func(s state) { s.alter(5, func(a *meta.Attr) { a.Text = "e" }) },
+		"symlink 302":            func(s state) { s.alter(link, func(a *meta.Attr) { a.Size = 2 }) },
+		"has 0 xattrs":           func(s state) { delete(s, keyOf(xattrTable, file, "note")) },
+		"303 does not exist":     func(s state) { s[keyOf(xattrTable, spare, "note")] = "" },
+		"which does not exist":   func(s state) { delete(s, keyOf(inodeTable, link, "")) },
+		"has type 4":             func(s state) { s.entry(deepest, "a", file, meta.TypeFIFO) },
+		"303 is an orphan":       func(s state) { s.inode(meta.Attr{Inode: spare, Type: meta.TypeFile}) },
+		"is no directory":        func(s state) { s.entry(file, "x", link, meta.TypeSymlink) },
+		"directory 7 has 2 nam":  func(s state) { s.entry(3, "again", 7, meta.TypeDirectory) },
+		"the root is inside":     func(s state) { s.entry(3, "up", meta.Root, meta.TypeDirectory) },
+		"the root is missing":    func(s state) { delete(s, keyOf(inodeTable, meta.Root, "")) },
+		"counter is only 301":    func(s state) { s["g"] = numbers(file, 0, 0, 1, 1) },
+		"globals say 1":          func(s state) { s["g"] = numbers(spare, 0, 1, 1, 1) },
+		"holds 0 events":         func(s state) { s["g"] = numbers(spare, 0, 0, 1, 2) },
+		"inode 5 is malformed":   func(s state) { s[keyOf(inodeTable, 5, "")] = "\x02" },
+		"no link to it: [303 7]": func(s state) { s[keyOf(xattrTable, file, meta.ParentsXattr)] = numbers(deepest, 7) },
+		"302 has a parents":      func(s state) { s[keyOf(xattrTable, link, meta.ParentsXattr)] = numbers(deepest) },
+		"303 has a parents":      func(s state) { s[keyOf(xattrTable, spare, meta.ParentsXattr)] = numbers(deepest) },
+		"does not belong":        func(s state) { s.entry(3, "a/b", file, meta.TypeFile) },
 	} {
 		s := soundState()
 		damage(s)

@@ -1,7 +1,6 @@
 package mount
 
 import (
-	"context"
 	"errors"
 	"math"
 	"syscall"
@@ -46,7 +45,7 @@ func cellTime(seconds uint64, nanos uint32) int64 {
 
 // refresh asks the cell for a node's attributes.
 func (fs *filesystem) refresh(n *node) error {
-	reply, err := fs.cell.do(&meta.Request{Op: meta.OpStat, At: n.inode})
+	reply, err := fs.reach(n, meta.Request{Op: meta.OpStat}, fs.cell.do)
 	if err == nil {
 		n.observe(&reply.Attr)
 	} else if errors.Is(err, meta.NotFound) {
@@ -123,7 +122,7 @@ func (fs *filesystem) setAttr(n *node, header *fuse.InHeader, request meta.Reque
 	n.work.Lock()
 	defer n.work.Unlock()
 	request.At, request.As = n.inode, fs.as(header.Caller)
-	reply, err := fs.cell.do(&request)
+	reply, err := fs.reach(n, request, fs.cell.do)
 	if errors.Is(err, meta.NotPermitted) && fs.shared && onlyDropsPrivilege(request, n.stored()) {
 		request.As, request.IfVersion = superuser, n.stored().Version
 		reply, err = fs.cell.do(&request)
@@ -169,7 +168,7 @@ func (fs *filesystem) Access(_ <-chan struct{}, in *fuse.AccessIn) fuse.Status {
 		}
 	}
 	_, err := fs.cell.inSession(func(session *client.Session) (*meta.Reply, error) {
-		reply, err := session.Do(context.Background(), &request)
+		reply, err := fs.reach(fs.nodes.get(in.NodeId), request, senderOf(session))
 		if err == nil {
 			closeHandle(session, in.NodeId, reply.Handle)
 		}

@@ -51,7 +51,7 @@ func (fs *filesystem) Create(_ <-chan struct{}, in *fuse.CreateIn, name string, 
 	if err != nil {
 		return fs.status(err)
 	}
-	n := fs.enter(&reply.Attr, &out.EntryOut)
+	n := fs.enter(&reply.Attr, place{in.NodeId, name}, &out.EntryOut)
 	h, err := fs.open(n, in.Caller, accessOf(in.Flags), meta.Created)
 	if err != nil {
 		fs.Forget(n.inode, 1)
@@ -85,7 +85,7 @@ func (fs *filesystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut
 
 func (fs *filesystem) open(n *node, caller fuse.Caller, access meta.Access, flags meta.Flags) (*handle, error) {
 	h := &handle{node: n, access: access, user: fs.as(caller)}
-	_, err := fs.cell.inSession(func(session *client.Session) (*meta.Reply, error) { return h.openIn(session, flags) })
+	_, err := fs.cell.inSession(func(session *client.Session) (*meta.Reply, error) { return fs.openIn(h, session, flags) })
 	if errors.Is(err, meta.NotFound) && fs.shared && (fs.Cache == 0 || !h.writes()) {
 		// The file lost its last name after this very call had found it, so the
 		// open counts as having come first. A name from a cache proves less, and
@@ -105,8 +105,8 @@ func (fs *filesystem) open(n *node, caller fuse.Caller, access meta.Access, flag
 
 func (h *handle) writes() bool { return h.access&meta.Write != 0 }
 
-func (h *handle) openIn(session *client.Session, flags meta.Flags) (*meta.Reply, error) {
-	reply, err := session.Do(context.Background(), &meta.Request{Op: meta.OpOpen, At: h.node.inode, Access: h.access, Flags: flags, As: h.user})
+func (fs *filesystem) openIn(h *handle, session *client.Session, flags meta.Flags) (*meta.Reply, error) {
+	reply, err := fs.reach(h.node, meta.Request{Op: meta.OpOpen, Access: h.access, Flags: flags, As: h.user}, senderOf(session))
 	if errors.Is(err, meta.OutcomeUnknown) {
 		return nil, meta.NoMajority // at worst the session holds a handle that nobody uses
 	} else if err == nil {
@@ -120,7 +120,7 @@ func (h *handle) openIn(session *client.Session, flags meta.Flags) (*meta.Reply,
 func (fs *filesystem) through(h *handle, request meta.Request) (*meta.Reply, error) {
 	return fs.cell.inSession(func(session *client.Session) (*meta.Reply, error) {
 		if h.session != session {
-			if _, err := h.openIn(session, meta.Created); err != nil {
+			if _, err := fs.openIn(h, session, meta.Created); err != nil {
 				return nil, err
 			}
 		}

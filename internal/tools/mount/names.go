@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"cmp"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -18,6 +19,9 @@ func (fs *filesystem) ask(header *fuse.InHeader, request meta.Request) (*meta.Re
 	if request.At == 0 {
 		request.At = header.NodeId
 	}
+	if request.Path == "" {
+		return fs.reach(fs.nodes.get(request.At), request, fs.cell.do)
+	}
 	return fs.cell.do(&request)
 }
 
@@ -25,14 +29,15 @@ func (fs *filesystem) ask(header *fuse.InHeader, request meta.Request) (*meta.Re
 func (fs *filesystem) askForEntry(header *fuse.InHeader, request meta.Request, out *fuse.EntryOut) fuse.Status {
 	reply, err := fs.ask(header, request)
 	if err == nil {
-		fs.enter(&reply.Attr, out)
+		fs.enter(&reply.Attr, place{header.NodeId, cmp.Or(request.ToPath, request.Path)}, out)
 	}
 	return fs.status(err)
 }
 
-func (fs *filesystem) enter(attr *meta.Attr, out *fuse.EntryOut) *node {
+func (fs *filesystem) enter(attr *meta.Attr, p place, out *fuse.EntryOut) *node {
 	n := fs.nodes.remember(attr.Inode)
 	n.observe(attr)
+	n.setPlace(p)
 	out.NodeId, out.Attr = n.inode, kernelAttr(n.visible())
 	out.SetEntryTimeout(fs.Cache)
 	out.SetAttrTimeout(fs.Cache)

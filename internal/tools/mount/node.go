@@ -28,6 +28,8 @@ type node struct {
 	mu sync.Mutex
 	// attr has the highest version that the cell has shown.
 	attr meta.Attr
+	// place is the name by which the kernel last found it.
+	place place
 	// draft is changed under both locks, and so may be read under either.
 	draft *draft
 }

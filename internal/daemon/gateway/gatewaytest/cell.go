@@ -55,6 +55,7 @@ type Cell struct {
 
 	mu       sync.Mutex
 	machine  variant.Machine
+	rules    meta.Rules
 	round    uint64
 	term     uint64
 	fate     func(gateway int, calls []meta.Call) Fate
@@ -87,7 +88,7 @@ func (c *Cell) Grow(more int) []*Cell {
 }
 
 func start(t testing.TB, name string, authority *pki.Authority, gateways int) *Cell {
-	c := &Cell{t: t, name: name, authority: authority, began: time.Now(), machine: Must(model.New().Start(0, 0))}
+	c := &Cell{t: t, name: name, authority: authority, began: time.Now(), rules: meta.NewestRules, machine: Must(model.New().Start(0, 0))}
 	for index := range gateways {
 		g := &Gateway{cell: c, index: index, Address: "127.0.0.1:0"}
 		g.Start()
@@ -149,6 +150,13 @@ func (c *Cell) Decide(fate func(gateway int, calls []meta.Call) Fate) {
 	c.fate = fate
 }
 
+// SetRules has the cell follow these rules from its next round, in place of the newest.
+func (c *Cell) SetRules(rules meta.Rules) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.rules = rules
+}
+
 // Commands returns the orders that have been accepted: those about e1, or about nobody.
 func (c *Cell) Commands() []*wire.Command {
 	c.mu.Lock()
@@ -187,6 +195,11 @@ func (c *Cell) execute(gateway int, bundle *wire.Bundle) (Fate, *wire.Reply) {
 	case Doubted:
 		c.term++
 	}
+	for i := range calls {
+		if calls[i].Needs() > c.rules {
+			calls[i] = meta.Call{Request: meta.Request{Op: meta.OpReadlink}} // the root is no symlink, so this is INVALID
+		}
+	}
 	var replies []byte
 	if bundle.Reads {
 		c.apply(nil)
@@ -206,7 +219,7 @@ func (c *Cell) apply(writes []meta.Call) *variant.Results {
 	c.round++
 	now := time.Since(c.began)
 	round := variant.Round{
-		Number: c.round, WallTime: time.Now().UnixNano(), LeaseTime: uint64(now.Milliseconds()), Now: now,
+		Number: c.round, Rules: c.rules, WallTime: time.Now().UnixNano(), LeaseTime: uint64(now.Milliseconds()), Now: now,
 		Decisions: c.machine.Fired(now, 1000, nil), Writes: writes,
 	}
 	_, _ = rand.Read(round.Seed[:])

@@ -1,0 +1,88 @@
+package main
+
+import (
+	"context"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"ledgerline/client"
+	"ledgerline/internal/daemon/gateway/gatewaytest"
+	"ledgerline/meta"
+)
+
+func must[T any](value T, err error) T { return gatewaytest.Must(value, err) }
+
+// testHardLinks has one user carry a link to another's file off into a closed
+// directory, on the real cell in dir. The owner must still reach the file and hear of it.
+func testHardLinks(t *testing.T, dir string) {
+	if meta.NewestRules < meta.Rules2 {
+		t.Skip("this needs version 2 of the rules")
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	aliceConfig := issueUser(t, dir, "alice", "1000")
+	alice, owner := openSessionWith(t, aliceConfig)
+	bob, thief := openSessionWith(t, issueUser(t, dir, "bob", "1001"))
+	must(owner.Mkdir(ctx, "/home", 0o755))
+	must(owner.Mkdir(ctx, "/drop", 0o777))
+	must(thief.Mkdir(ctx, "/den", 0o700))
+	file := must(owner.Create(ctx, "/home/f", 0o666, client.Content{})).Inode
+	must(owner.Link(ctx, "/home/f", "/drop/f"))
+	handle := must(owner.Open(ctx, "/home/f", meta.Write))
+	cursor := must(owner.Do(ctx, &meta.Request{Op: meta.OpWatch, Path: "/home"})).Cursor
+
+	if _, err := thief.Link(ctx, "/home/f", "/den/own"); err != meta.NotPermitted {
+		t.Errorf("linking another's file: %v", err)
+	}
+	must(thief.Do(ctx, &meta.Request{Op: meta.OpRename, Path: "/drop/f", ToPath: "/den/f"}))
+	if _, err := alice.Do(ctx, &meta.Request{Op: meta.OpStat, At: file}); err != nil {
+		t.Errorf("the owner's Stat by number: %v", err)
+	}
+	must(owner.Do(ctx, &meta.Request{Op: meta.OpSetAttr, Handle: handle.ID, Set: meta.SetSize}))
+	must(thief.SetContent(ctx, "/den/f", client.Content{}))
+	if events := must(alice.Do(ctx, &meta.Request{Op: meta.OpChanges, Path: "/home", Cursor: cursor})).Events; len(events) != 2 {
+		t.Errorf("after a write by each user, the owner's feed holds %+v", events)
+	}
+
+	// The owner's first name goes, and with it the first directory.
+	kept := must(owner.Create(ctx, "/home/g", 0o644, client.Content{})).Inode
+	must(owner.Link(ctx, "/home/g", "/drop/g"))
+	must(owner.Do(ctx, &meta.Request{Op: meta.OpUnlink, Path: "/home/f"}))
+	must(owner.Do(ctx, &meta.Request{Op: meta.OpUnlink, Path: "/home/g"}))
+	must(owner.Do(ctx, &meta.Request{Op: meta.OpRmdir, Path: "/home"}))
+	if _, err := bob.Do(ctx, &meta.Request{Op: meta.OpStat, At: kept}); err != nil {
+		t.Errorf("Stat by number of a link whose first directory is gone: %v", err)
+	}
+	if _, err := alice.Do(ctx, &meta.Request{Op: meta.OpStat, At: file}); err != meta.AccessDenied {
+		t.Errorf("Stat by number of a file whose only link is in a closed directory: %v", err)
+	}
+	if printed, err := exec.Command("ledgerline", "fsck").CombinedOutput(); err != nil {
+		t.Errorf("fsck: %v: %s", err, printed)
+	}
+
+	t.Run("mounted", func(t *testing.T) {
+		t.Setenv(storeVariable, filepath.Join(dir, "contents"))
+		t.Setenv("HERE", startMount(t))
+		t.Setenv(configVariable, aliceConfig)
+		t.Setenv("THERE", startMount(t))
+		runScript(t, "links")
+	})
+}
+
+// issueUser returns the client.toml of a new ordinary user.
+func issueUser(t *testing.T, dir, name, id string) string {
+	out := filepath.Join(t.TempDir(), name)
+	issue := exec.Command("ledgerline", "cert", "issue", name, "--dir", dir, "--out", out, "--uid", id, "--gid", id)
+	issue.Stderr = os.Stderr
+	must(issue.Output())
+	return filepath.Join(out, "client.toml")
+}
+
+func openSessionWith(t *testing.T, config string) (*client.Client, *client.Session) {
+	c := must(client.Dial(t.Context(), must(client.LoadConfig(config)), client.Options{}))
+	t.Cleanup(c.Close)
+	return c, must(c.OpenSession(t.Context(), time.Minute))
+}
