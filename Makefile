@@ -75,9 +75,12 @@ SEEDS ?= 20000
 simulate:
 	go run ./cmd/ledgerline-lab simulate --seeds $(SEEDS)
 
-# Plants each bug of internal/lab/sim/testdata/mutants, and demands that the simulator catch it.
+# Plants each bug of internal/lab/mutants/testdata whose name matches MUTANTS, AT_ONCE at a
+# time, and demands that a test catch it.
+MUTANTS ?= .
+AT_ONCE ?= 3
 mutants:
-	go test -count 1 -timeout 60m -v -run TestMutants ./internal/lab/sim -mutants
+	go test ./internal/lab/mutants -count 1 -timeout 0 -v -run 'TestMutants|Applies' -mutants '$(MUTANTS)' -at-once $(AT_ONCE)
 
 # The rows of the table in docs/SECURITY.md: the files of a release build, less the generated ones.
 TRUSTED = 'core/monitor/...' 'daemon/gateway core/voter' 'daemon/warden daemon/confine daemon/cluster tools/deploy' \

@@ -88,8 +88,8 @@ forgotten.
 
 ## Planted bugs
 
-Each file in `internal/lab/sim/testdata/mutants` is one, applied through the compiler's overlay. `make test`
-runs two, and checks that the rest still apply. The seeds are those that first caught each.
+These are the [mutants](mutants.md) that the simulator itself must catch, by a rule that each names.
+`make test` runs two. The seeds are those that first caught each.
 
 | Bug | Seed | Rule that it broke |
 |---|---|---|

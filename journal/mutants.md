@@ -1,0 +1,28 @@
+# Planted bugs
+
+## The problem
+
+A reviewer planted nine bugs in trusted code, and five passed every test. One was that signatures are not
+verified. The 14 mutants that we had were all caught, but the simulator's author had chosen them, and only the
+simulator was asked.
+
+## The choice
+
+The mutants now have their own package, `internal/lab/mutants`, whose comment gives the format. The new ones were
+chosen from the code and the design's promises, by someone who had not read the tests.
+
+    make mutants                     all of them
+    make mutants MUTANTS=^wal-       those whose names match
+
+- **Chosen by hand.** A tool that flips every operator makes many mutants that change nothing, and each must be
+  read. Here each file says which promise breaks, and how that shows.
+- **The cheapest tests first:** the package's own, then those that the file names, then the simulator. A seed costs
+  most of a second of one processor, so a survivor is far dearer than a catch.
+- **Only an assertion or a panic counts.** A mutant that does not compile is an error, and a run that times out
+  catches nothing. Each set of tests must first pass unmutated. A test that fails by chance can still seem to
+  catch a mutant, so the table names the test, for a reader to judge.
+- **The first 14 keep their stricter rule:** the simulator must catch each, by a rule that the file names.
+
+Three ideas were replaced before the first run, because other code makes them harmless. A Raft log that forgets
+its vote does no harm, since a monitor starts with no vote left to give. An executor need not compare reads with
+their digests, or bound their replies, while the monitors and gateways keep to their own rules.
