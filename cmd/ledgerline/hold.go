@@ -8,19 +8,24 @@ import (
 
 func init() {
 	cmd := &cobra.Command{
-		Use:     "hold NAME PATH...",
-		Short:   "Lock files under a named legal hold",
-		Long:    "Lock files under a named legal hold, which has no end until an administrator lifts it.\n`ledgerline stat` lists a file's holds.",
-		Example: "  ledgerline hold case-1138 /letters/1962.pdf\n  ledgerline hold --lift case-1138 /letters/1962.pdf",
+		Use:   "hold NAME PATH...",
+		Short: "Lock files under a named legal hold",
+		Long: `Lock files under a named legal hold, which has no end until an administrator lifts it.
+"ledgerline stat" lists a file's holds.
+
+A hold on a directory locks only the directory itself. With -r it is put on all that
+is beneath the directory now, but not on what arrives later.`,
+		Example: "  ledgerline hold case-1138 /letters/1962.pdf\n  ledgerline hold -r case-1138 /letters\n  ledgerline hold --lift -r case-1138 /letters",
 		GroupID: archiveGroup,
 		Args:    cobra.MinimumNArgs(2),
 	}
 	lift := cmd.Flags().Bool("lift", false, "lift the hold")
+	protect := protectFlag(cmd)
 	root.AddCommand(writing(cmd, func(in *invocation) error {
 		op := meta.OpHold
 		if *lift {
 			op = meta.OpUnhold
 		}
-		return in.changeEach(in.args[1:], meta.Request{Op: op, Name: in.args[0]})
+		return protect(in, in.args[1:], meta.Request{Op: op, Name: in.args[0]})
 	}))
 }

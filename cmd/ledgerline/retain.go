@@ -22,7 +22,10 @@ func init() {
 
 An administrator can --override governance mode. Compliance mode can only be
 extended, by anyone, ever. With --default, a directory's new files are locked for
-that long from when they first have contents. --mode none clears either.`,
+that long from when they first have contents. --mode none clears either.
+
+A retention on a directory locks only the directory itself. With -r it is put on all
+that is beneath the directory now, and with -r --default on every directory there.`,
 		Example: "  ledgerline retain --until 2040-01-01T00:00:00Z --mode compliance /deeds/1871.tiff\n" +
 			"  ledgerline retain --default 3650d --mode governance /deeds",
 		GroupID: archiveGroup,
@@ -35,13 +38,14 @@ that long from when they first have contents. --mode none clears either.`,
 	cmd.MarkFlagsMutuallyExclusive("until", "default")
 	_ = cmd.RegisterFlagCompletionFunc("mode", cobra.FixedCompletions([]string{"governance", "compliance", "none"}, cobra.ShellCompDirectiveNoFileComp))
 	override := overrideFlag(cmd)
+	protect := protectFlag(cmd)
 	root.AddCommand(writing(cmd, func(in *invocation) error {
 		request, err := parseRetention(*mode, *until, *period)
 		if err != nil {
 			return fmt.Errorf("%w: %v", meta.Invalid, err)
 		}
 		request.Flags |= override()
-		return in.changeEach(in.args, request)
+		return protect(in, in.args, request)
 	}))
 }
 
