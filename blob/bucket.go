@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"iter"
 	"net/url"
 	"os"
@@ -45,6 +46,16 @@ func openBucket(ctx context.Context, where string) (*bucket, error) {
 		err = fmt.Errorf("%s has no bucket %q", address.Host, b.name)
 	}
 	return b, err
+}
+
+func (b *bucket) prepare(context.Context, string) error { return nil }
+
+func (b *bucket) find(ctx context.Context, locator string) error {
+	_, err := b.s3.StatObject(ctx, b.name, b.prefix+locator, minio.StatObjectOptions{})
+	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+		return fs.ErrNotExist
+	}
+	return err
 }
 
 func (b *bucket) put(ctx context.Context, locator string, data *io.SectionReader) error {

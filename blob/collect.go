@@ -99,6 +99,14 @@ func isDead(ctx context.Context, c *client.Client, locator string, o origin) (bo
 // unless locators were moved between inodes, as by a restore under the same
 // authority; but then it stands between a mistake and the loss of the archive.
 func reprieve(ctx context.Context, c *client.Client, condemned map[string]bool) error {
+	return walk(ctx, c, func(_ string, attr *meta.Attr) error {
+		delete(condemned, attr.Locator)
+		return nil
+	})
+}
+
+// walk visits every entry in the tree, until a visit fails.
+func walk(ctx context.Context, c *client.Client, visit func(name string, attr *meta.Attr) error) error {
 	for lists := []meta.Request{{Op: meta.OpList, At: meta.Root}}; len(lists) > 0; {
 		list := lists[len(lists)-1]
 		lists = lists[:len(lists)-1]
@@ -111,8 +119,11 @@ func reprieve(ctx context.Context, c *client.Client, condemned map[string]bool) 
 		if list.Name = reply.Page.Last; reply.More {
 			lists = append(lists, list)
 		}
-		for _, attr := range reply.Page.All() {
-			delete(condemned, attr.Locator)
+		for name, attr := range reply.Page.All() {
+			err = visit(name, attr)
+			if err != nil {
+				return err
+			}
 			if attr.Type == meta.TypeDirectory {
 				lists = append(lists, meta.Request{Op: meta.OpList, At: attr.Inode})
 			}

@@ -4,65 +4,97 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"iter"
 	"os"
 	"path/filepath"
-	"sync"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 // folder keeps each blob in a file. It needs no temporary names: nothing points
 // at a blob until it is whole, and a torn one is collected like any other.
+//
+// Only prepare makes folders, so a path that leads nowhere is never mistaken for
+// a store. Permissions follow those of the top folder and nobody's umask, so
+// that every user who may write there can read what the others wrote.
 type folder struct {
 	path string
-	// durable holds the subfolders whose own names have been synced.
-	durable sync.Map
 }
 
-func openFolder(path string) (*folder, error) {
-	path, err := filepath.Abs(path)
-	if err == nil {
-		err = os.MkdirAll(path, 0o770)
+// permissionsBelow returns those of the subfolders and blobs in a folder of some
+// mode. Others get none unless they may write there.
+func permissionsBelow(mode fs.FileMode) (subfolder, blob fs.FileMode) {
+	subfolder = mode & (fs.ModePerm | fs.ModeSetgid | fs.ModeSticky)
+	if mode&0o002 == 0 {
+		return subfolder &^ 0o007, 0o440
 	}
-	return &folder{path: path}, err
+	return subfolder, 0o444
+}
+
+// prepare makes every subfolder at once, so that none belongs to a user who happened to need it first.
+func (f *folder) prepare(_ context.Context, dir string) error {
+	top, err := os.Stat(f.path)
+	if err != nil {
+		return err
+	}
+	mode, _ := permissionsBelow(top.Mode())
+	dir = filepath.Join(f.path, dir)
+	paths := []string{dir}
+	for shard := range shards {
+		paths = append(paths, filepath.Join(dir, fmt.Sprintf("%02x", shard)))
+	}
+	for _, path := range paths {
+		err = MakeFolder(path, mode)
+		if err != nil {
+			return err
+		}
+	}
+	return errors.Join(syncFolder(dir), syncFolder(f.path))
+}
+
+// MakeFolder makes a folder with exactly that mode, and leaves alone one that exists.
+func MakeFolder(path string, mode fs.FileMode) error {
+	err := os.Mkdir(path, mode)
+	if errors.Is(err, fs.ErrExist) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	return os.Chmod(path, mode)
 }
 
 func (f *folder) put(_ context.Context, locator string, data *io.SectionReader) error {
-	path := filepath.Join(f.path, locator)
-	if err := f.makeDurable(filepath.Dir(path)); err != nil {
+	top, err := os.Stat(f.path)
+	if err != nil {
 		return err
 	}
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o440)
+	_, mode := permissionsBelow(top.Mode())
+	path := filepath.Join(f.path, locator)
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
 	if err != nil {
 		return err
 	}
 	_, err = copySparse(file, data)
-	if err = errors.Join(err, file.Truncate(data.Size()), file.Sync(), file.Close()); err != nil {
+	err = errors.Join(err, file.Truncate(data.Size()), file.Chmod(mode), file.Sync(), syncName(file), file.Close())
+	if err != nil {
 		return errors.Join(err, os.Remove(path))
 	}
-	return syncFolder(filepath.Dir(path))
+	return nil
 }
 
-// makeDurable makes a folder, and syncs the way to it from the store's parent.
-func (f *folder) makeDurable(dir string) error {
-	if _, done := f.durable.Load(dir); done {
-		return nil
+// syncName makes a new file's name durable. A user who may not list its folder
+// cannot open that to sync it, and so syncs the whole file system.
+func syncName(file *os.File) error {
+	err := syncFolder(filepath.Dir(file.Name()))
+	if errors.Is(err, fs.ErrPermission) {
+		return unix.Syncfs(int(file.Fd()))
 	}
-	if dir != f.path {
-		if err := f.makeDurable(filepath.Dir(dir)); err != nil {
-			return err
-		}
-	}
-	if err := os.MkdirAll(dir, 0o770); err != nil {
-		return err
-	}
-	if err := syncFolder(filepath.Dir(dir)); err != nil {
-		return err
-	}
-	f.durable.Store(dir, true)
-	return nil
+	return err
 }
 
 func syncFolder(path string) error {
@@ -73,8 +105,22 @@ func syncFolder(path string) error {
 	return errors.Join(dir.Sync(), dir.Close())
 }
 
+func (f *folder) find(_ context.Context, locator string) error {
+	_, err := os.Lstat(filepath.Join(f.path, locator))
+	return err
+}
+
+// get is not led elsewhere by a symlink, or held up by a FIFO, in a blob's place.
 func (f *folder) get(_ context.Context, locator string) (io.ReadCloser, error) {
-	return os.OpenInRoot(f.path, locator)
+	file, err := os.OpenFile(filepath.Join(f.path, locator), os.O_RDONLY|syscall.O_NOFOLLOW|syscall.O_NONBLOCK, 0)
+	if err != nil {
+		return nil, err
+	}
+	info, err := file.Stat()
+	if err != nil || !info.Mode().IsRegular() {
+		return nil, errors.Join(ErrCorrupt, err, file.Close())
+	}
+	return file, nil
 }
 
 func (f *folder) remove(_ context.Context, locator string) error {

@@ -19,8 +19,10 @@ type origin struct {
 // Any client can set a locator, so nothing else is ever used as a path.
 var locatorForm = regexp.MustCompile(`^([0-9a-f]{16})/[0-9a-f]{2}/(\d{1,20})-(\d{1,20})-[A-Z2-7]{16}$`)
 
-// newLocator never returns the same name twice. A byte of chance spreads the
-// blobs over 256 folders.
+// shards is the number of folders over which a byte of chance spreads the blobs.
+const shards = 256
+
+// newLocator never returns the same name twice.
 func newLocator(cluster string, file *meta.Attr) string {
 	var shard [1]byte
 	rand.Read(shard[:])

@@ -9,16 +9,13 @@ package blob
 import (
 	"context"
 	"crypto/sha256"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
 	"iter"
 	"os"
-	"strings"
 
 	"ledgerline/client"
-	"ledgerline/internal/daemon/pki"
 	"ledgerline/meta"
 )
 
@@ -27,6 +24,10 @@ var ErrCorrupt = errors.New("the stored contents do not match the voted size and
 
 // backend is a place for blobs, by locator.
 type backend interface {
+	// prepare makes all that put needs for the locators beneath a folder.
+	prepare(ctx context.Context, folder string) error
+	// find fails with fs.ErrNotExist if there is no such blob.
+	find(ctx context.Context, locator string) error
 	// put returns once the blob is durable. A failure may leave part of it.
 	put(ctx context.Context, locator string, data *io.SectionReader) error
 	get(ctx context.Context, locator string) (io.ReadCloser, error)
@@ -43,26 +44,10 @@ type Store struct {
 	backend
 	// cluster begins the locators that this store makes and may collect.
 	cluster string
-}
-
-// Open opens a folder, or an S3 bucket named as https://HOST/BUCKET[/PREFIX],
-// for the cluster that config names.
-func Open(ctx context.Context, where string, config *client.Config) (*Store, error) {
-	trust, err := pki.ReadTrust(config.Authority)
-	if err != nil {
-		return nil, err
-	}
-	fingerprint := trust.Fingerprint()
-	s := &Store{cluster: hex.EncodeToString(fingerprint[:8])}
-	if strings.Contains(where, "://") {
-		s.backend, err = openBucket(ctx, where)
-	} else {
-		s.backend, err = openFolder(where)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("opening the store of contents: %w", err)
-	}
-	return s, nil
+	// where is the address at which this machine reaches the store.
+	where string
+	// marker is the name of the empty blob that shows this to be the cluster's store.
+	marker string
 }
 
 // Put stores new contents for a file durably. The caller must point the file at
@@ -74,7 +59,12 @@ func (s *Store) Put(ctx context.Context, file *meta.Attr, data io.ReaderAt, size
 		return client.Content{}, err
 	}
 	content := client.Content{Size: uint64(size), Digest: meta.Digest(hash.Sum(nil)), Locator: newLocator(s.cluster, file)}
-	if err := s.put(ctx, content.Locator, io.NewSectionReader(data, 0, size)); err != nil {
+	err := s.put(ctx, content.Locator, io.NewSectionReader(data, 0, size))
+	if err == nil {
+		// The folder may have been unmounted, or the cluster given another store, since Open.
+		err = s.checkMarker(ctx)
+	}
+	if err != nil {
 		return client.Content{}, fmt.Errorf("storing %s: %w", content.Locator, err)
 	}
 	return content, nil

@@ -34,9 +34,10 @@ type archive struct {
 
 func newArchive(t *testing.T, where string) *archive {
 	a := &archive{T: t, cell: gatewaytest.Start(t, 1)}
-	a.Store = must(blob.Open(t.Context(), where, must(client.LoadConfig(a.cell.Config(gatewaytest.Admin)))))
 	a.client = a.dial(gatewaytest.Admin)
 	a.session = must(a.client.OpenSession(t.Context(), time.Minute))
+	must(0, blob.Assign(t.Context(), a.client, where, blob.RequireContents))
+	a.Store = must(blob.Open(t.Context(), a.client, ""))
 	return a
 }
 

@@ -23,6 +23,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"sync"
@@ -100,6 +101,10 @@ func Dial(ctx context.Context, config *Config, options Options) (*Client, error)
 	defer first.mu.Unlock()
 	return nil, first.unreachable()
 }
+
+// Cluster returns the fingerprint that names the cluster. No rotation of keys
+// changes it, and a cluster that was restored from a backup has a new one.
+func (c *Client) Cluster() [sha256.Size]byte { return c.identity.Trust.Fingerprint() }
 
 // Do sends a request and waits for its reply, which is nil if there is an error.
 // A write without a session is never sent again once it may have been ordered.

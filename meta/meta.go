@@ -98,6 +98,10 @@ const (
 // Root is the inode number of the root directory.
 const Root uint64 = 1
 
+// StoreXattr is the attribute of the root that names the cluster's store of
+// contents. Gateways let only an administrator change an attribute of this name.
+const StoreXattr = "system.ledgerline.store"
+
 // Flags modify an operation.
 type Flags uint32
 

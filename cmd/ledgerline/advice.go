@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"ledgerline/blob"
 	"ledgerline/client"
 	"ledgerline/meta"
 )
@@ -42,6 +43,10 @@ func advise(err error) error {
 	switch {
 	case errors.Is(err, client.ErrUnreachable):
 		return fmt.Errorf("%w; check that the cell is up, and that the configuration is its own", err)
+	case errors.Is(err, blob.ErrNoStore):
+		return fmt.Errorf("%w; an administrator names one with `ledgerline store set`", err)
+	case errors.Is(err, blob.ErrIncomplete):
+		return fmt.Errorf("%w; copy the contents there first", err)
 	case errors.As(err, &code) && advice[code] != "":
 		return fmt.Errorf("%w; %s", err, advice[code])
 	}

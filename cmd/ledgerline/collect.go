@@ -20,7 +20,7 @@ reference: copy the store with it if you may want its contents back.`,
 	openStore := storeFlag(cmd)
 	dryRun := cmd.Flags().Bool("dry-run", false, "count, and remove nothing")
 	root.AddCommand(reading(cmd, func(in *invocation) error {
-		_, store, err := openStore(in.ctx)
+		store, err := openStore(in.ctx, in.Client)
 		if err != nil {
 			return err
 		}

@@ -16,20 +16,22 @@ import (
 // programs. A script finds the namespace mounted twice, on $HERE and $THERE, and
 // starts in an empty local folder.
 func TestAnArchiveOnARealCell(t *testing.T) {
-	bin, dir := t.TempDir(), t.TempDir()
+	bin, dir := t.TempDir(), filepath.Join(t.TempDir(), "cluster")
 	if printed, err := exec.Command("go", "build", "-o", bin, ".", "ledgerline/cmd/ledgerline-executor-...").CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, printed)
 	}
 	t.Setenv("PATH", bin+":"+os.Getenv("PATH"))
 	t.Setenv(configVariable, filepath.Join(dir, "client.toml"))
 	t.Setenv(storeVariable, "")
+	t.Setenv("CLUSTER", dir)
 	startUp(t, "ledgerline", "--dir", dir, "--gateways", "1", "--standbys", "0", "--executor-memory", "256MiB")
 
 	t.Run("commands", func(t *testing.T) { runScript(t, "commands") })
+	t.Run("trees", func(t *testing.T) { runScript(t, "trees") })
 	t.Run("mounted", func(t *testing.T) {
 		t.Setenv("HERE", startMount(t))
 		t.Setenv("THERE", startMount(t))
-		for _, name := range []string{"copy", "rsync", "git", "vault", "collect"} {
+		for _, name := range []string{"copy", "rsync", "git", "vault", "overwrite", "store", "collect"} {
 			t.Run(name, func(t *testing.T) { runScript(t, name) })
 		}
 	})

@@ -47,6 +47,7 @@ Every node is its own process on free loopback ports, and is restarted if it die
 Of four variants three have a seat, and the other takes that of one who is ejected.
 It serves the console on loopback, and prints its address.
 DIR/client.toml is an administrator's configuration, and DIR/logs holds the logs.
+DIR/contents becomes the store of files' contents, unless the cluster names another.
 The same DIR again resumes the cluster, with the nodes and settings in DIR/cluster.toml;
 a higher --cells adds cells to it.`,
 		Args: cobra.NoArgs,
@@ -80,6 +81,11 @@ func (o *upOptions) run(command *cobra.Command) error {
 	if err != nil {
 		return err
 	}
+	// Other users pass through the folder to the store of contents. All else in it is closed to them.
+	err = os.MkdirAll(o.dir, 0o711)
+	if err != nil {
+		return err
+	}
 	w, err := warden.Open(o.dir)
 	if err != nil {
 		return err
@@ -97,6 +103,7 @@ func (o *upOptions) run(command *cobra.Command) error {
 		return err
 	}
 	announcer := &announcer{to: command.OutOrStdout(), warnings: command.ErrOrStderr(), line: "ready: export LEDGERLINE_CONFIG=" + filepath.Join(o.dir, deploy.ClientConfigName), cells: len(layout.Cells), whole: map[string]bool{}}
+	announcer.prepare = func() error { return provideStore(command.Context(), o.dir) }
 	programs := warden.Programs{Ledgerline: self, ExecutorDir: cmp.Or(o.programs, filepath.Dir(self)), EqualShares: o.equalShares}
 	return obey(command, w, deploy.Folder(o.dir).LocalOrders(layout, w.Authority()), programs, announcer)
 }
@@ -183,6 +190,8 @@ type announcer struct {
 	to, warnings io.Writer
 	line         string
 	cells        int
+	// prepare, if not nil, is run on the whole cluster before the line is printed.
+	prepare func() error
 
 	mu     sync.Mutex
 	whole  map[string]bool
@@ -205,6 +214,16 @@ func (a *announcer) observe(cell *cluster.Cell, view *wire.View) {
 		delete(a.whole, cell.Name)
 	}
 	if len(a.whole) >= a.cells {
-		a.once.Do(func() { fmt.Fprintln(a.to, a.line) })
+		a.once.Do(func() { go a.announce() })
 	}
+}
+
+func (a *announcer) announce() {
+	if a.prepare != nil {
+		err := a.prepare()
+		if err != nil {
+			fmt.Fprintln(a.warnings, "warning:", err)
+		}
+	}
+	fmt.Fprintln(a.to, a.line)
 }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"errors"
+	"fmt"
 	"sync"
 	"unsafe"
 
@@ -55,6 +56,10 @@ func (b *batch) add(tag uint64, request []byte) meta.Code {
 func check(call []byte) (meta.Op, error) {
 	var decoded meta.Call // it shares the call's memory, but does not outlive this function
 	err := decoded.Decode(unsafe.String(unsafe.SliceData(call), len(call)))
+	if err == nil && decoded.Name == meta.StoreXattr && !decoded.Op.IsRead() && !decoded.Caller.Admin {
+		// The root's mode would protect it only for as long as nobody changed that.
+		err = fmt.Errorf("%w: only an administrator can name the store", meta.NotPermitted)
+	}
 	return decoded.Op, err
 }
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"syscall"
 	"time"
 
@@ -24,34 +25,23 @@ const (
 	maxCommits = 64
 )
 
-// load makes the scratch copy current. Contents that are missing may have been
-// replaced and collected, so it tries again if the file has moved on.
+// load makes the scratch copy current, unless it holds a draft.
 func (fs *filesystem) load(n *node) error {
-	for {
-		attr := n.stored()
-		if n.draft != nil || n.scratch != nil && n.fetched == contentOf(&attr) {
-			return nil
-		}
-		err := fs.fetch(n, &attr)
-		if err == nil {
-			return nil
-		}
-		if err := fs.refresh(n); err != nil {
-			return err
-		}
-		if now := n.stored(); contentOf(&now) == contentOf(&attr) {
-			return err
-		}
+	attr := n.stored()
+	if n.draft != nil || n.scratch != nil && n.fetched == contentOf(&attr) {
+		return nil
 	}
-}
-
-func (fs *filesystem) fetch(n *node, attr *meta.Attr) error {
-	scratch, err := fs.store.Fetch(context.Background(), attr)
-	if err == nil {
-		n.discard()
-		n.scratch, n.fetched = scratch, contentOf(attr)
+	scratch, attr, err := fs.fetchLatest(n)
+	if err != nil {
+		return err
 	}
-	return err
+	if n.scratch != nil {
+		n.outdatings++
+	}
+	n.discard()
+	n.scratch = scratch
+	n.fetched = contentOf(&attr)
+	return nil
 }
 
 func (fs *filesystem) Read(_ <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
@@ -69,23 +59,51 @@ func (fs *filesystem) Read(_ <-chan struct{}, in *fuse.ReadIn, buffer []byte) (f
 }
 
 func (fs *filesystem) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
-	return uint32(len(data)), fs.status(fs.edit(fs.handles.get(in.Fh), in.Offset+uint64(len(data)), func(n *node, d *draft) error {
-		offset := int64(in.Offset)
-		if in.Flags&syscall.O_APPEND != 0 {
-			offset = d.size // the kernel's idea of the end may be older than the open
+	length := int64(len(data))
+	err := fs.edit(fs.handles.get(in.Fh), in.Offset+uint64(length), func(n *node, d *draft) error {
+		if in.WriteFlags&fuse.WRITE_CACHE != 0 && n.hasOutdatedPages() {
+			// A mapping writes whole pages, and so would put back what another client has replaced.
+			return fs.abandon(n, errConflict)
 		}
-		d.size, d.blank = max(d.size, offset+int64(len(data))), false
-		_, err := n.scratch.WriteAt(data, offset)
+		d.blank = false
+		if in.Flags&syscall.O_APPEND != 0 {
+			return appendTo(n, d, data)
+		}
+		written := extent{int64(in.Offset), int64(in.Offset) + length}
+		err := n.edits.overwrite(n.scratch, d.size, written)
+		if err != nil {
+			return err
+		}
+		d.size = max(d.size, written.end)
+		_, err = n.scratch.WriteAt(data, written.start)
 		return err
-	}))
+	})
+	return uint32(length), fs.status(err)
+}
+
+// appendTo ignores the kernel's idea of the end, which may be older than the open.
+func appendTo(n *node, d *draft, data []byte) error {
+	_, err := n.scratch.WriteAt(data, d.size)
+	if err == nil {
+		d.size += int64(len(data))
+		n.edits.appended += int64(len(data))
+	}
+	return err
 }
 
 // Fallocate reserves room in the scratch copy, but not in the store.
 func (fs *filesystem) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
 	end := in.Offset + in.Length
 	return fs.status(fs.edit(fs.handles.get(in.Fh), end, func(n *node, d *draft) error {
-		if in.Mode&unix.FALLOC_FL_KEEP_SIZE == 0 {
-			d.size = max(d.size, int64(end))
+		if in.Mode&(unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_ZERO_RANGE) != 0 {
+			err := n.edits.overwrite(n.scratch, d.size, extent{int64(in.Offset), min(int64(end), d.size)})
+			if err != nil {
+				return err
+			}
+		}
+		if in.Mode&unix.FALLOC_FL_KEEP_SIZE == 0 && int64(end) > d.size {
+			n.edits.resize(d.size, int64(end))
+			d.size = int64(end)
 		}
 		return unix.Fallocate(int(n.scratch.Fd()), in.Mode, int64(in.Offset), int64(in.Length))
 	}))
@@ -93,7 +111,12 @@ func (fs *filesystem) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.St
 
 func (fs *filesystem) resize(h *handle, size int64) error {
 	return fs.edit(h, uint64(size), func(n *node, d *draft) error {
-		d.size, d.blank = size, d.blank || size == 0
+		n.edits.resize(d.size, size)
+		d.size = size
+		if size == 0 {
+			d.blank = true
+			n.pagesDroppedAt = n.outdatings // the kernel truncates its own
+		}
 		return n.scratch.Truncate(size)
 	})
 }
@@ -105,7 +128,7 @@ func (fs *filesystem) truncate(n *node, caller fuse.Caller, size int64) error {
 		return err
 	}
 	if err = fs.resize(h, size); err == nil {
-		err = fs.sync(n)
+		err = fs.sync(h)
 	}
 	return cmp.Or(err, fs.release(h))
 }
@@ -119,24 +142,31 @@ func (fs *filesystem) edit(h *handle, end uint64, change func(*node, *draft) err
 	n := h.node
 	n.work.Lock()
 	defer n.work.Unlock()
+	if h.failure != nil {
+		return h.failure
+	}
 	// The cell decides when the draft is stored. This only tells the writer sooner.
 	if n.looksLocked() && fs.refresh(n) == nil && n.looksLocked() {
 		return meta.Retained
 	}
-	if end == 0 && n.draft == nil {
-		err = fs.fetch(n, &meta.Attr{})
-	} else {
-		err = fs.load(n)
-	}
-	if err != nil {
-		return err
-	}
 	now := time.Now().UnixNano()
-	d := draft{size: int64(n.fetched.Size), blank: n.fetched.Digest == meta.Digest{}, mtime: now, ctime: now, handle: h, author: h.user}
-	if n.draft != nil {
-		d.size, d.blank = n.draft.size, n.draft.blank
+	d := draft{mtime: now, ctime: now, handle: h, author: h.user}
+	if n.draft == nil {
+		err = fs.beginEdits(n, end == 0)
+		if err != nil {
+			return err
+		}
+		d.size = int64(n.edits.base.Size)
+		d.blank = n.edits.base.Digest == meta.Digest{}
+	} else {
+		d.size = n.draft.size
+		d.blank = n.draft.blank
 	}
-	if err = change(n, &d); err == nil {
+	if !slices.Contains(n.edits.writers, h) {
+		n.edits.writers = append(n.edits.writers, h)
+	}
+	err = change(n, &d)
+	if err == nil {
 		n.setDraft(&d)
 	} else if n.draft == nil {
 		n.discard() // part of the change may be in the copy
@@ -144,22 +174,47 @@ func (fs *filesystem) edit(h *handle, end uint64, change func(*node, *draft) err
 	return err
 }
 
-func (fs *filesystem) sync(n *node) error {
+// beginEdits readies the scratch copy for a new draft.
+func (fs *filesystem) beginEdits(n *node, emptying bool) error {
+	if !emptying {
+		err := fs.load(n)
+		if err == nil {
+			n.edits = &edits{base: n.fetched}
+		}
+		return err
+	}
+	scratch, err := namelessFile()
+	if err != nil {
+		return err
+	}
+	attr := n.stored()
+	n.discard()
+	n.scratch = scratch
+	n.edits = &edits{base: contentOf(&attr)}
+	return nil
+}
+
+// sync stores the draft of a handle's file.
+func (fs *filesystem) sync(h *handle) error {
+	n := h.node
 	n.work.Lock()
 	defer n.work.Unlock()
+	if h.failure != nil {
+		return h.failure
+	}
 	return fs.commit(n)
 }
 
-// commit stores the draft, if there is one. After a failure the draft stays and
+// commit stores the draft, if there is one. After most failures the draft stays and
 // may yet be stored, so a refusal by the cell is not reported as one.
 func (fs *filesystem) commit(n *node) error {
 	if n.draft == nil || n.draft.handle == nil || n.draft.handle.session == nil {
 		return nil
 	}
-	err := fs.commitOnce(n, n.draft)
+	err := fs.commitOnce(n)
 	for try := 1; try < maxCommits && errors.Is(err, meta.VersionMismatch); try++ {
 		time.Sleep(rand.N(time.Duration(try) * time.Millisecond))
-		err = fs.commitOnce(n, n.draft)
+		err = fs.commitOnce(n)
 	}
 	if isRefusal(err) {
 		return fmt.Errorf("storing inode %d: %v", n.inode, err)
@@ -168,18 +223,25 @@ func (fs *filesystem) commit(n *node) error {
 }
 
 // commitOnce makes the blob durable, and then points the file at it, provided
-// that the file has not changed meanwhile: blob.Store.Collect relies on that.
-func (fs *filesystem) commitOnce(n *node, d *draft) (err error) {
-	if err := fs.refresh(n); err != nil {
+// that the file has not changed meanwhile. blob.Store.Collect relies on that, and
+// it is why no write that another client has saved can go unseen.
+func (fs *filesystem) commitOnce(n *node) error {
+	err := fs.refresh(n)
+	if err != nil {
 		return err
 	}
-	attr := n.stored()
-	if attr.Nlink == 0 {
+	if n.stored().Nlink == 0 {
 		return nil // nobody can open it again, so the draft need never leave this machine
 	}
+	attr, err := fs.rebase(n)
+	if err != nil {
+		return err
+	}
+	d := n.draft
 	content := client.Content{Size: uint64(d.size)}
 	if !d.blank {
-		if content, err = fs.store.Put(context.Background(), &attr, n.scratch, d.size); err != nil {
+		content, err = fs.store.Put(context.Background(), &attr, n.scratch, d.size)
+		if err != nil {
 			return err
 		}
 	}
@@ -187,11 +249,14 @@ func (fs *filesystem) commitOnce(n *node, d *draft) (err error) {
 		Op: meta.OpSetAttr, Set: meta.SetContent | d.keep, IfVersion: attr.Version, As: d.author,
 		Size: content.Size, Digest: content.Digest, Value: content.Locator, Mode: attr.Mode, Mtime: d.mtime,
 	})
+	if errors.Is(err, meta.OutcomeUnknown) {
+		n.edits.doubt(content)
+	}
 	if err != nil {
 		return err
 	}
 	n.observe(&reply.Attr)
 	n.fetched = content
-	n.setDraft(nil)
+	n.endDraft()
 	return nil
 }

@@ -122,7 +122,7 @@ func (m *Mount) hasScratch(name string) bool {
 func TestTheCellPointsOnlyAtStoredContents(t *testing.T) {
 	r := newRig(t)
 	m := r.mount()
-	r.ok(os.Remove(r.storeDir))
+	r.ok(os.RemoveAll(r.storeDir))
 	r.ok(os.WriteFile(r.storeDir, nil, 0o600))
 	r.want(m.write("f", "text"), syscall.EIO)
 	// The release tries once more. If the unmount came first, it would rightly report the loss.
@@ -163,7 +163,12 @@ func TestCollectionBesideWritersAndRenames(t *testing.T) {
 		writers.Go(func() {
 			for i := range 40 {
 				path := fmt.Sprintf("/proc/self/fd/%d/%d", dir.Fd(), i%2)
-				if err := os.WriteFile(path, bytes.Repeat([]byte{byte(i)}, 4), 0); err != nil {
+				// A rewrite that the other mount overtook is refused, and made again until it is saved.
+				err := error(syscall.ESTALE)
+				for try := 0; try < 1000 && errors.Is(err, syscall.ESTALE); try++ {
+					err = os.WriteFile(path, bytes.Repeat([]byte{byte(i)}, 4), 0)
+				}
+				if err != nil {
 					t.Error(err)
 				}
 				// A writer on the same machine may have emptied the file just now.

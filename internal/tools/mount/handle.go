@@ -29,6 +29,8 @@ type handle struct {
 	// while being opened. The node's work lock guards both.
 	session *client.Session
 	id      uint64
+	// failure says why what was written through the handle is lost. The work lock guards it too.
+	failure error
 }
 
 func accessOf(flags uint32) meta.Access {
@@ -75,9 +77,12 @@ func (fs *filesystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut
 		fs.server.InodeNotify(in.NodeId, -1, 0) // a cached size would cut the new contents short
 	}
 	if in.Flags&syscall.O_TRUNC != 0 {
-		if err := fs.resize(h, 0); err != nil {
-			return fs.status(errors.Join(err, fs.release(h)))
-		}
+		err = fs.resize(h, 0)
+	} else {
+		err = fs.catchUp(h.node)
+	}
+	if err != nil {
+		return fs.status(errors.Join(err, fs.release(h)))
 	}
 	out.Fh = fs.handles.add(h)
 	return fuse.OK
@@ -136,11 +141,14 @@ func (fs *filesystem) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 	if !h.writes() || h.process != 0 && h.process != processOf(in.Caller) {
 		return fuse.OK
 	}
-	return fs.status(fs.sync(h.node))
+	defer fs.dropOutdatedPages(h.node)
+	return fs.status(fs.sync(h))
 }
 
 func (fs *filesystem) Fsync(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
-	return fs.status(fs.sync(fs.handles.get(in.Fh).node))
+	h := fs.handles.get(in.Fh)
+	defer fs.dropOutdatedPages(h.node)
+	return fs.status(fs.sync(h))
 }
 
 func (fs *filesystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
@@ -161,6 +169,9 @@ func (fs *filesystem) release(h *handle) (err error) {
 	n.handles = slices.DeleteFunc(n.handles, func(other *handle) bool { return other == h })
 	if n.draft != nil && n.draft.handle == h {
 		err = fs.commit(n)
+	}
+	if n.edits != nil {
+		n.edits.writers = slices.DeleteFunc(n.edits.writers, func(other *handle) bool { return other == h })
 	}
 	if n.draft != nil && n.draft.handle == h {
 		d := *n.draft

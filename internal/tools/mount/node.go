@@ -24,6 +24,11 @@ type node struct {
 	// scratch holds the draft if there is one, and otherwise the contents named by fetched.
 	scratch *os.File
 	fetched client.Content
+	// edits is there exactly while there is a draft.
+	edits *edits
+	// outdatings counts the times that the scratch copy changed behind the kernel's
+	// back, and pagesDroppedAt is that count as of when the kernel last forgot its pages.
+	outdatings, pagesDroppedAt uint64
 
 	mu sync.Mutex
 	// attr has the highest version that the cell has shown.
@@ -100,9 +105,20 @@ func (n *node) setDraft(d *draft) {
 	n.draft = d
 }
 
+func (n *node) hasOutdatedPages() bool { return n.pagesDroppedAt < n.outdatings }
+
+// endDraft forgets the draft, and leaves the scratch copy as it is.
+func (n *node) endDraft() {
+	n.setDraft(nil)
+	if n.edits != nil {
+		n.edits.close()
+		n.edits = nil
+	}
+}
+
 // discard forgets the scratch copy and any draft in it.
 func (n *node) discard() {
-	n.setDraft(nil)
+	n.endDraft()
 	if n.scratch != nil {
 		n.scratch.Close()
 		n.scratch = nil

@@ -33,9 +33,10 @@ func must[T any](value T, err error) T { return gatewaytest.Must(value, err) }
 
 func newRig(t *testing.T) *rig {
 	r := &rig{T: t, cell: gatewaytest.Start(t, 1), storeDir: t.TempDir()}
-	r.store = must(blob.Open(t.Context(), r.storeDir, must(client.LoadConfig(r.cell.Config(gatewaytest.Admin)))))
 	r.client = r.dial(gatewaytest.Admin)
 	r.session = must(r.client.OpenSession(t.Context(), time.Minute))
+	r.ok(blob.Assign(t.Context(), r.client, r.storeDir, blob.RequireContents))
+	r.store = must(blob.Open(t.Context(), r.client, ""))
 	return r
 }
 

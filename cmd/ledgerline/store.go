@@ -1,0 +1,101 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"ledgerline/blob"
+	"ledgerline/client"
+	"ledgerline/internal/tools/deploy"
+	"ledgerline/internal/tools/mount"
+)
+
+const (
+	storeVariable = "LEDGERLINE_STORE"
+	// localStoreName is the store that `up` makes in its folder.
+	localStoreName = "contents"
+	// localStoreMode lets any user of the machine add a blob, and read one whose
+	// name the cell has told them. They can list none, and remove only their own.
+	localStoreMode = fs.ModeSticky | 0o733
+)
+
+func init() {
+	store := family(&cobra.Command{Use: "store", Short: "Show or set where the cluster keeps files' contents", GroupID: operatorGroup})
+	show := &cobra.Command{Use: "show", Short: "Print the address of the cluster's store", Args: cobra.NoArgs}
+	store.AddCommand(reading(show, showStore), setStoreCommand())
+	root.AddCommand(store)
+}
+
+func showStore(in *invocation) error {
+	where, err := blob.Where(in.ctx, in.Client)
+	if err != nil {
+		return err
+	}
+	return in.out.record(map[string]string{"store": where}, where)
+}
+
+func setStoreCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "set FOLDER|https://HOST/BUCKET[/PREFIX]",
+		Short: "Name the store that every mount of the cluster must use",
+		Long: `Name the store that every mount of the cluster must use, as an administrator.
+
+The folder or bucket must exist, and hold the contents of every file that the cluster
+has: nothing is copied. To move a store, end the mounts, copy it, and run this.`,
+		Args:              cobra.ExactArgs(1),
+		ValidArgsFunction: cobra.FixedCompletions(nil, cobra.ShellCompDirectiveFilterDirs),
+	}
+	incomplete := cmd.Flags().Bool("incomplete", false, "accept a store that lacks some files' contents; reading those gives EIO")
+	return reading(cmd, func(in *invocation) error {
+		requirement := blob.RequireContents
+		if *incomplete {
+			requirement = blob.RequireNothing
+		}
+		err := blob.Assign(in.ctx, in.Client, in.args[0], requirement)
+		if err != nil {
+			return err
+		}
+		return showStore(in)
+	})
+}
+
+// storeFlag adds --store, and returns the way to open the cluster's store.
+func storeFlag(cmd *cobra.Command) func(context.Context, *client.Client) (*blob.Store, error) {
+	where := cmd.Flags().String("store", "", "the `ADDRESS` of the cluster's store, if this machine reaches it at another than \"ledgerline store show\" prints (default $"+storeVariable+")")
+	return func(ctx context.Context, c *client.Client) (*blob.Store, error) {
+		return blob.Open(ctx, c, cmp.Or(*where, os.Getenv(storeVariable)))
+	}
+}
+
+// provideStore gives the cluster in a folder of `up` a store there, unless it names one.
+func provideStore(ctx context.Context, dir string) error {
+	config, err := client.LoadConfig(filepath.Join(dir, deploy.ClientConfigName))
+	if err != nil {
+		return err
+	}
+	c, err := client.Dial(ctx, config, client.Options{Patience: mount.Patience})
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	_, err = blob.Where(ctx, c)
+	if !errors.Is(err, blob.ErrNoStore) {
+		return err
+	}
+	where := filepath.Join(dir, localStoreName)
+	err = errors.Join(blob.MakeFolder(where, localStoreMode), syncFolder(dir))
+	if err == nil {
+		err = blob.Assign(ctx, c, where, blob.RequireContents)
+	}
+	if err != nil {
+		return advise(fmt.Errorf("%w: %w", blob.ErrNoStore, err))
+	}
+	return nil
+}

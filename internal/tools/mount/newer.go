@@ -1,0 +1,128 @@
+package mount
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"ledgerline/client"
+	"ledgerline/meta"
+)
+
+// This file is about what happens to an open file when another client saves it.
+
+// fetchLatest returns a copy of the contents that the cell last showed, and the
+// attributes that name them. Contents that are missing may have been replaced
+// and collected, so it tries again if the file has moved on.
+func (fs *filesystem) fetchLatest(n *node) (*os.File, meta.Attr, error) {
+	for {
+		attr := n.stored()
+		scratch, failure := fs.store.Fetch(context.Background(), &attr)
+		if failure == nil {
+			return scratch, attr, nil
+		}
+		err := fs.refresh(n)
+		if err != nil {
+			return nil, attr, err
+		}
+		now := n.stored()
+		if contentOf(&now) == contentOf(&attr) {
+			return nil, attr, failure
+		}
+	}
+}
+
+// rebase lays the draft over the contents that the cell last showed, and returns
+// the attributes that name those. If that would undo a write, the draft is lost.
+func (fs *filesystem) rebase(n *node) (meta.Attr, error) {
+	attr := n.stored()
+	if slices.Contains(n.edits.doubted, contentOf(&attr)) {
+		n.edits.base = contentOf(&attr)
+	}
+	if n.edits.base == contentOf(&attr) {
+		return attr, nil
+	}
+	if n.edits.whole {
+		return attr, fs.abandon(n, errConflict)
+	}
+	newer, attr, err := fs.fetchLatest(n)
+	if err != nil {
+		return attr, err
+	}
+	d := *n.draft
+	d.size, err = n.edits.layOver(newer, contentOf(&attr), n.scratch, d.size)
+	if err != nil {
+		newer.Close()
+		if errors.Is(err, errConflict) {
+			return attr, fs.abandon(n, err)
+		}
+		return attr, err
+	}
+	d.blank = d.blank && attr.Digest == meta.Digest{}
+	n.scratch.Close()
+	n.scratch = newer
+	n.setDraft(&d)
+	n.outdatings++
+	return attr, nil
+}
+
+// abandon drops a draft that must never be saved, and returns the error that
+// its writers get from now until they close the file.
+func (fs *filesystem) abandon(n *node, why error) error {
+	fs.Log.Error("changes to a file were dropped, and will not be saved", "inode", n.inode, "why", why)
+	failure := fmt.Errorf("the changes to inode %d were dropped: %v", n.inode, why)
+	if errors.Is(why, errConflict) {
+		failure = syscall.ESTALE
+	}
+	for _, h := range n.edits.writers {
+		h.failure = failure
+	}
+	n.discard()
+	n.outdatings++
+	return failure
+}
+
+// catchUp makes what is read next start from the contents that the cell last showed.
+func (fs *filesystem) catchUp(n *node) (err error) {
+	defer fs.dropOutdatedPages(n)
+	n.work.Lock()
+	defer n.work.Unlock()
+	attr := n.stored()
+	switch {
+	case n.draft != nil:
+		_, err = fs.rebase(n)
+		if n.draft == nil {
+			return nil // the failure is its writers'
+		}
+	case n.scratch != nil && n.fetched != contentOf(&attr):
+		n.discard()
+		n.outdatings++
+	}
+	return err
+}
+
+// dropOutdatedPages has the kernel forget pages of contents that the scratch copy
+// no longer holds. The kernel may read or write meanwhile, so the work lock must be free.
+func (fs *filesystem) dropOutdatedPages(n *node) {
+	n.work.Lock()
+	outdatings, needed := n.outdatings, n.hasOutdatedPages()
+	n.work.Unlock()
+	if !needed || fs.server.InodeNotify(n.inode, 0, 0) != fuse.OK {
+		return
+	}
+	n.work.Lock()
+	defer n.work.Unlock()
+	n.pagesDroppedAt = max(n.pagesDroppedAt, outdatings)
+}
+
+// doubt takes note that a draft may have been saved. Laying it over contents
+// that were made from it would append its bytes a second time.
+func (e *edits) doubt(content client.Content) {
+	e.whole = true
+	e.doubted = append(e.doubted, content)
+}
