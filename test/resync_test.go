@@ -32,8 +32,10 @@ func TestResyncSurvivesACrash(t *testing.T) {
 	r.age()
 	for _, variant := range form(r.Status().Variants()[:1], r.Status().Variants()) {
 		standby := r.one("standby", variant)
-		r.wipeUntilCopying(standby.ID, form[uint64](0, 100_000))
-		r.awaitRestart(r.inject(cell.On(cell.Kill, standby.ID)))
+		held := r.wipeUntilCopying(standby.ID, form[uint64](0, 100_000))
+		crash := r.inject(cell.On(cell.Kill, standby.ID))
+		r.heal(held)
+		r.awaitRestart(crash)
 		r.seat(standby)
 	}
 	r.finish()

@@ -5,10 +5,12 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"ledgerline/client"
+	"ledgerline/internal/fault"
 	"ledgerline/internal/lab/cell"
 	"ledgerline/internal/lab/celltest"
 	"ledgerline/internal/lab/drill"
@@ -223,28 +225,26 @@ func (r *rig) age() {
 func (r *rig) resync(id string) {
 	r.Helper()
 	r.age()
-	r.wipeUntilCopying(id, 0)
+	r.heal(r.wipeUntilCopying(id, 0))
 	r.await(id+" to become current", func(s cell.Status) bool { return isCurrent(s.Node(id)) })
 }
 
 func isCurrent(n cell.Node) bool { return n.Role == "standby" || n.Role == "active" }
 
-// wipeUntilCopying wipes an executor, and waits until its resync is seen to have
-// some records. A small one can pass between two statuses, and is then done again.
-func (r *rig) wipeUntilCopying(id string, records uint64) {
+// wipeUntilCopying wipes an executor, and waits until its resync is seen to have some
+// records. The resync is held there until the incident that is returned is healed,
+// so that it cannot pass between two statuses.
+func (r *rig) wipeUntilCopying(id string, records uint64) (incident int) {
 	r.Helper()
-	copying := func(n cell.Node) bool { return n.Resync != nil && n.Resync.Records >= records }
-	for range 3 {
-		old := r.incident(r.inject(cell.On(cell.WipeDisk, id))).Victim
-		now := r.await(id+" to copy ranges", func(s cell.Status) bool {
-			n := s.Node(id)
-			return n.PID != old.PID && (copying(n) || isCurrent(n))
-		})
-		if copying(now.Node(id)) {
-			return
-		}
-	}
-	r.Fatalf("%s became current each time with no resync to be seen", id)
+	hold := cell.On(fault.StallResync, id)
+	hold.Records = records
+	incident = r.inject(hold)
+	old := r.incident(r.inject(cell.On(cell.WipeDisk, id))).Victim
+	r.await(id+" to copy ranges", func(s cell.Status) bool {
+		n := s.Node(id)
+		return n.PID != old.PID && n.Resync != nil && n.Resync.Records >= records && !r.incident(incident).Effect.IsZero()
+	})
+	return incident
 }
 
 // serve waits until the cell has given the checker some more answers, and
@@ -273,7 +273,7 @@ func (r *rig) expectNoErrors() drill.Result {
 	r.Helper()
 	result := r.finish()
 	if result.Refused+result.Unknown > 0 {
-		r.Errorf("clients saw %d refusals and %d unknown outcomes", result.Refused, result.Unknown)
+		r.Errorf("clients saw %d refusals and %d unknown outcomes:\n%s", result.Refused, result.Unknown, strings.Join(result.Misses, "\n"))
 	}
 	return result
 }

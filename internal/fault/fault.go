@@ -30,6 +30,8 @@ const (
 	EarlyTimers Kind = "early_timers"
 	// CrashOnRequest fails the variant on any request for Path.
 	CrashOnRequest Kind = "crash_on_request"
+	// StallResync has a store load no further range once it has loaded so many Records.
+	StallResync Kind = "stall_resync"
 
 	// These switch synchronization off: the machine acts on its own mechanism.
 	OwnLeaseTimers   Kind = "own_lease_timers"
@@ -87,13 +89,14 @@ type Setting struct {
 	ID   int
 	Kind Kind
 
-	Span   time.Duration `json:",omitempty"`
-	Rate   float64       `json:",omitempty"`
-	Peers  []string      `json:",omitempty"` // none: all
-	Path   string        `json:",omitempty"`
-	Inode  uint64        `json:",omitempty"`
-	Forged bool          `json:",omitempty"`
-	Seed   uint64        `json:",omitempty"`
+	Span    time.Duration `json:",omitempty"`
+	Rate    float64       `json:",omitempty"`
+	Peers   []string      `json:",omitempty"` // none: all
+	Path    string        `json:",omitempty"`
+	Inode   uint64        `json:",omitempty"`
+	Records uint64        `json:",omitempty"`
+	Forged  bool          `json:",omitempty"`
+	Seed    uint64        `json:",omitempty"`
 }
 
 // Injector holds the faults of one life of one node, which may overlap. With
@@ -102,7 +105,7 @@ type Injector struct {
 	// Struck, unless nil, is told when a setting first has effect. It may be
 	// called from the actor or from any of its jobs.
 	Struck func(Setting)
-	// Sleep, unless nil, is how a job spends the time of a slow sync.
+	// Sleep, unless nil, is how a job spends the time of a slow sync or a stall.
 	Sleep func(time.Duration)
 
 	settings atomic.Pointer[[]Setting]

@@ -24,13 +24,33 @@ func (in *Injector) Variant(open variant.Open) variant.Open {
 		if err != nil {
 			return nil, err
 		}
-		return store{s, in}, nil
+		return store{s, in, new(uint64)}, nil
 	}
 }
 
 type store struct {
 	variant.Store
 	in *Injector
+	// loaded counts the records that Load has been given.
+	loaded *uint64
+}
+
+// stallFor is how long a stalled store sleeps before it looks at its faults again.
+const stallFor = 10 * time.Millisecond
+
+func (s store) Load(records record.Batch) error {
+	for s.stalled() {
+		s.in.Sleep(stallFor)
+	}
+	for range records.All() {
+		*s.loaded++
+	}
+	return s.Store.Load(records)
+}
+
+func (s store) stalled() bool {
+	setting := s.in.find(StallResync)
+	return setting != nil && *s.loaded >= setting.Records && s.in.strike(setting)
 }
 
 func (s store) Start(leaseTime uint64, now time.Duration) (variant.Machine, error) {

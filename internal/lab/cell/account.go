@@ -44,6 +44,10 @@ type Ejection struct {
 	Seen, Restored time.Time
 	// False says that the node had no fault, or only a pause of up to 300 ms.
 	False bool
+
+	// leaderlessSince is when the cell lost its leader, if it then had none until
+	// shortly before this ejection. It could not have ejected anybody meanwhile.
+	leaderlessSince time.Time
 }
 
 // Account is what was done to a cell, and what the cell did about it.
@@ -83,9 +87,11 @@ type book struct {
 	timeLost bool   // a jump of wall time has been recorded
 	serial   uint64 // of the latest ejection seen
 	// serials are those of the latest ejections seen in the other cells.
-	serials    map[string]uint64
-	ejections  []Ejection
-	outages    []outage
+	serials   map[string]uint64
+	ejections []Ejection
+	outages   []outage
+	// leaderless is the latest time in which the statuses showed no leader.
+	leaderless outage
 	violations []string
 }
 
@@ -117,10 +123,15 @@ func (b *book) afflicted(n Node) bool {
 // observe takes in a status, and returns the ejections that are new in it.
 func (b *book) observe(now time.Time, s Status) []Ejection {
 	known := len(b.ejections)
+	b.observeLeader(now, !s.Stale)
+	var leaderlessSince time.Time
+	if s.Stale || now.Sub(b.leaderless.to) <= aftermath {
+		leaderlessSince = b.leaderless.from
+	}
 	for _, e := range s.Ejections {
 		// Those in the first status are from before the watching began.
 		if e.Serial > b.serial && b.started {
-			b.ejections = append(b.ejections, Ejection{Ejection: e, Seen: now})
+			b.ejections = append(b.ejections, Ejection{Ejection: e, Seen: now, leaderlessSince: leaderlessSince})
 		}
 		b.serial = max(b.serial, e.Serial)
 	}
@@ -212,6 +223,17 @@ func (b *book) violate(format string, args ...any) {
 	}
 }
 
+// observeLeader joins times without a leader that follow closely on each other.
+func (b *book) observeLeader(now time.Time, led bool) {
+	if led {
+		return
+	}
+	if now.Sub(b.leaderless.to) > aftermath {
+		b.leaderless.from = now
+	}
+	b.leaderless.to = now
+}
+
 func (b *book) observeVoting(now time.Time, threeWay bool) {
 	last := len(b.outages) - 1
 	switch inOutage := last >= 0 && b.outages[last].to.IsZero(); {
@@ -232,7 +254,9 @@ func (in *Incident) explains(e *Ejection) bool {
 	victim := in.strikes(e.Node) || in.Node == "" && (in.Target == EveryMachine || in.Variant == e.Variant)
 	// Damage to the data outlasts the process, and may wait for the audit.
 	damaged := (in.Kind == fault.CorruptState || in.Kind == Scribble) && e.Rebuilt
-	recent := in.Ended.IsZero() || e.Seen.Sub(in.Ended) <= aftermath || damaged
+	// A death is still one when the cell next has a leader to hear of it.
+	unheard := e.Reason == "dead" && !e.leaderlessSince.IsZero() && e.leaderlessSince.Sub(in.Ended) <= aftermath && in.kills()
+	recent := in.Ended.IsZero() || e.Seen.Sub(in.Ended) <= aftermath || damaged || unheard
 	return victim && recent && in.Began.Before(e.Seen) && !in.harmless()
 }
 

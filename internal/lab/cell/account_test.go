@@ -160,3 +160,30 @@ func TestAJumpOfWallTimeIsAViolationUnlessTwoMonitorsClocksWereWrong(t *testing.
 		}
 	}
 }
+
+func TestOnlyADeathStaysACauseWhileThereIsNoLeader(t *testing.T) {
+	for _, c := range []struct {
+		kind                 fault.Kind
+		reason               string
+		leaderLostAt, backAt int
+		falseEjections       int
+	}{
+		{Kill, "dead", 2000, 19_000, 0},
+		{Kill, "dead", 7000, 19_000, 1},
+		{Kill, "dead", 2000, 14_000, 1},
+		{Kill, "late", 2000, 19_000, 1},
+		{Pause, "dead", 2000, 19_000, 1},
+	} {
+		s := newScript()
+		s.fault(100, On(c.kind, "e1").Lasting(time.Second))
+		s.status.Stale = true
+		for millis := c.leaderLostAt; millis <= c.backAt; millis += 1000 {
+			s.voting(millis, 0)
+		}
+		s.status.Stale = false
+		s.eject(20_000, "e1", c.reason)
+		if got := s.account(at(20_000)).FalseEjections; got != c.falseEjections {
+			t.Errorf("%+v: %d ejections were false", c, got)
+		}
+	}
+}

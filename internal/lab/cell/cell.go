@@ -67,6 +67,7 @@ type Cell struct {
 	random *rand.Rand
 	status Status
 	heard  time.Time // when status was asked for
+	health string    // as last recorded
 	book   book
 	orders []control.Order
 	failed error // what went wrong in the background

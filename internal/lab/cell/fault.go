@@ -143,7 +143,7 @@ func (f Fault) interrupts() bool {
 func (f Fault) outlivesProcess() bool {
 	switch f.Kind {
 	case Partition, fault.Mute, fault.Deaf, fault.Dawdle, fault.ClockStep, fault.ClockRate,
-		fault.FullDisk, fault.FailSyncs, fault.SlowSyncs, RollBack:
+		fault.FullDisk, fault.FailSyncs, fault.SlowSyncs, fault.StallResync, RollBack:
 		return true
 	}
 	return f.Node == "" || f.Kind == Kill && f.For > 0
@@ -155,6 +155,15 @@ func (f Fault) dishonest() bool {
 	case Scribble, Lie, fault.LieWrites, fault.LieReads, fault.LieChanges, fault.CorruptState, fault.EarlyTimers,
 		fault.CorruptCheckpoints, fault.CorruptRanges, fault.DeleteJournal, fault.DeleteStore, fault.ClaimLess, fault.ClaimMore,
 		fault.OwnLeaseTimers, fault.OwnSessionTimers, fault.OwnPurges, fault.OwnEntropy:
+		return true
+	}
+	return false
+}
+
+// kills reports whether f ends its victims' processes.
+func (f Fault) kills() bool {
+	switch f.Kind {
+	case Kill, KillNodes, PowerLoss, WipeDisk, RollBack, Scribble, fault.DeleteJournal, fault.DeleteStore:
 		return true
 	}
 	return false

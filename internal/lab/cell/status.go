@@ -119,10 +119,13 @@ func (c *Cell) poll() {
 	if err != nil || all.Cells[0].Error != "" {
 		if c.ctx.Err() == nil {
 			c.book.observeVoting(time.Now(), false)
+			c.book.observeLeader(time.Now(), false)
+			c.recordHealth("no gateway answers")
 		}
 		return
 	}
 	c.status, c.heard = Status(all.Cells[0]), asked
+	c.recordHealth(c.status.health())
 	for _, other := range all.Cells[1:] {
 		if other.Error == "" {
 			c.book.observeOther(time.Now(), Status(other))
@@ -130,5 +133,25 @@ func (c *Cell) poll() {
 	}
 	for _, e := range c.book.observe(time.Now(), c.status) {
 		c.say("%s was ejected as %s: %s", e.Node, e.Reason, e.Detail)
+	}
+}
+
+// health says who leads and who votes.
+func (s Status) health() string {
+	if s.Stale {
+		return "no gateway hears a leader"
+	}
+	text := fmt.Sprintf("%s leads, and %d vote of", s.Leader, s.Voting)
+	for _, n := range s.With("active") {
+		text += " " + n.ID
+	}
+	return text
+}
+
+// recordHealth records each change, so that faults.log explains the times without three votes.
+func (c *Cell) recordHealth(health string) {
+	if health != c.health {
+		c.health = health
+		c.record("status: %s", health)
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"ledgerline/client"
+	"ledgerline/internal/lab/report"
 	"ledgerline/meta"
 )
 
@@ -71,6 +72,9 @@ func (r Report) String() string {
 
 // Checker is a running check.
 type Checker struct {
+	// Misses are the requests that got no voted answer.
+	Misses report.Misses
+
 	root     string // the top-level directory that holds all its files
 	began    time.Time
 	seeds    *rand.Rand
@@ -287,6 +291,9 @@ func (c *Checker) send(via sender, request meta.Request) answer {
 	a := answer{sent: c.now()}
 	a.reply, a.err = via.Do(c.ctx, &request)
 	a.received = c.now()
+	if !a.voted() {
+		c.Misses.Add(request.Op, a.received-a.sent, a.err)
+	}
 	if _, inSession := via.(*client.Session); inSession && a.is(meta.SessionEnded) && a.received < sessionTTL {
 		c.violate(fmt.Sprintf("a live session was lost after %v", a.received))
 	}

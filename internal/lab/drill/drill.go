@@ -74,6 +74,8 @@ type Result struct {
 	Checked int `json:"checked"`
 	Refused int `json:"refused"`
 	Unknown int `json:"unknown"`
+	// Misses describe the first of those that were refused or unknown.
+	Misses []string `json:"misses,omitempty"`
 
 	Checker    check.Report `json:"checker"`
 	Account    cell.Account `json:"-"`
@@ -142,6 +144,7 @@ func (d *Drill) Finish(ctx context.Context) Result {
 	result.Checked = result.Checker.Checked + int(d.namespace.Checked())
 	result.Refused = result.Checker.Refused + int(measured.Refused)
 	result.Unknown = result.Checker.Unknown + int(measured.Unknown)
+	result.Misses = append(d.namespace.Misses.List(), d.checker.Misses.List()...)
 	result.Violations = slices.Concat([]string{}, result.Violations, result.Checker.Violations, d.namespace.Violations(), result.Account.Violations)
 	return result
 }

@@ -121,6 +121,8 @@ func (c *call) done(reply *meta.Reply, err error) {
 		p.ns.judge(&c.request, nil)
 	case voted(code):
 		p.ns.judge(&c.request, c.excuse(c, code))
+	default:
+		p.ns.Misses.Add(c.request.Op, time.Since(p.start)-c.intended, err)
 	}
 	if c.settle != nil {
 		c.settle(c, code, reply)

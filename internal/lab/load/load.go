@@ -17,6 +17,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"ledgerline/internal/lab/report"
 	"ledgerline/meta"
 )
 
@@ -70,6 +71,9 @@ type Findings struct {
 	mu         sync.Mutex
 	violations []string
 	omitted    int
+
+	// Misses are the requests of the load that got no voted answer.
+	Misses report.Misses
 }
 
 // Checked is the number of replies checked.
