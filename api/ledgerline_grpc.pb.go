@@ -1385,6 +1385,7 @@ const (
 	Cell_Trust_FullMethodName           = "/ledgerline.v1.Cell/Trust"
 	Cell_Rotate_FullMethodName          = "/ledgerline.v1.Cell/Rotate"
 	Cell_ClearQuarantine_FullMethodName = "/ledgerline.v1.Cell/ClearQuarantine"
+	Cell_AcceptClocks_FullMethodName    = "/ledgerline.v1.Cell/AcceptClocks"
 	Cell_Revoke_FullMethodName          = "/ledgerline.v1.Cell/Revoke"
 	Cell_SwitchRules_FullMethodName     = "/ledgerline.v1.Cell/SwitchRules"
 	Cell_CopyRange_FullMethodName       = "/ledgerline.v1.Cell/CopyRange"
@@ -1408,6 +1409,8 @@ type CellClient interface {
 	Rotate(ctx context.Context, in *ExecutorRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
 	// ClearQuarantine lets the quarantined variant be seated again.
 	ClearQuarantine(ctx context.Context, in *emptypb.Empty, opts ...grpc.CallOption) (*emptypb.Empty, error)
+	// AcceptClocks lets the cell's time of day follow the monitors' clocks through a step of more than a day.
+	AcceptClocks(ctx context.Context, in *emptypb.Empty, opts ...grpc.CallOption) (*emptypb.Empty, error)
 	// Revoke bars a client's certificate from the cell for good, and closes its connections.
 	Revoke(ctx context.Context, in *RevokeRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
 	// SwitchRules has the cell follow newer rules, for good. It returns once that is committed.
@@ -1486,6 +1489,16 @@ func (c *cellClient) ClearQuarantine(ctx context.Context, in *emptypb.Empty, opt
 	return out, nil
 }
 
+func (c *cellClient) AcceptClocks(ctx context.Context, in *emptypb.Empty, opts ...grpc.CallOption) (*emptypb.Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(emptypb.Empty)
+	err := c.cc.Invoke(ctx, Cell_AcceptClocks_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *cellClient) Revoke(ctx context.Context, in *RevokeRequest, opts ...grpc.CallOption) (*emptypb.Empty, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(emptypb.Empty)
@@ -1543,6 +1556,8 @@ type CellServer interface {
 	Rotate(context.Context, *ExecutorRequest) (*emptypb.Empty, error)
 	// ClearQuarantine lets the quarantined variant be seated again.
 	ClearQuarantine(context.Context, *emptypb.Empty) (*emptypb.Empty, error)
+	// AcceptClocks lets the cell's time of day follow the monitors' clocks through a step of more than a day.
+	AcceptClocks(context.Context, *emptypb.Empty) (*emptypb.Empty, error)
 	// Revoke bars a client's certificate from the cell for good, and closes its connections.
 	Revoke(context.Context, *RevokeRequest) (*emptypb.Empty, error)
 	// SwitchRules has the cell follow newer rules, for good. It returns once that is committed.
@@ -1578,6 +1593,9 @@ func (UnimplementedCellServer) Rotate(context.Context, *ExecutorRequest) (*empty
 }
 func (UnimplementedCellServer) ClearQuarantine(context.Context, *emptypb.Empty) (*emptypb.Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method ClearQuarantine not implemented")
+}
+func (UnimplementedCellServer) AcceptClocks(context.Context, *emptypb.Empty) (*emptypb.Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method AcceptClocks not implemented")
 }
 func (UnimplementedCellServer) Revoke(context.Context, *RevokeRequest) (*emptypb.Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method Revoke not implemented")
@@ -1720,6 +1738,24 @@ func _Cell_ClearQuarantine_Handler(srv interface{}, ctx context.Context, dec fun
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Cell_AcceptClocks_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(emptypb.Empty)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CellServer).AcceptClocks(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Cell_AcceptClocks_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CellServer).AcceptClocks(ctx, req.(*emptypb.Empty))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Cell_Revoke_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(RevokeRequest)
 	if err := dec(in); err != nil {
@@ -1822,6 +1858,10 @@ var Cell_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ClearQuarantine",
 			Handler:    _Cell_ClearQuarantine_Handler,
+		},
+		{
+			MethodName: "AcceptClocks",
+			Handler:    _Cell_AcceptClocks_Handler,
 		},
 		{
 			MethodName: "Revoke",

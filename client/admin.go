@@ -171,6 +171,13 @@ func (a Admin) SwitchRules(ctx context.Context, rules meta.Rules) error {
 	})
 }
 
+// AcceptClocks lets the cell's time of day follow the monitors' clocks through a step of more than a day.
+func (a Admin) AcceptClocks(ctx context.Context) error {
+	return a.order(ctx, func(ctx context.Context, to api.CellClient) (any, error) {
+		return to.AcceptClocks(ctx, new(emptypb.Empty))
+	})
+}
+
 // Revoke bars the certificate with a serial number from every cell, and closes
 // its connections. It needs an administrator, and is safe to repeat after an error.
 func (c *Client) Revoke(ctx context.Context, serial string) (first error) {

@@ -180,8 +180,8 @@ func (k *Keeper) fenced(peer *node.Peer) bool {
 
 func (k *Keeper) certify(certificates []*wire.Certificate) {
 	for _, c := range certificates {
-		if known := k.certificates[c.Number]; known != nil && !bytes.Equal(known.Hash, c.Hash) {
-			k.env.Fail(fmt.Errorf("the monitor's checkpoint %d is not on this executor's chain of rounds", c.Number))
+		if k.contradicted(c) {
+			k.env.Log().Error("refusing a checkpoint that is not on this executor's chain", "checkpoint", c.Number)
 			return
 		}
 		// A standby sees no rounds, so this is where it learns of a switch.
@@ -196,6 +196,24 @@ func (k *Keeper) certify(certificates []*wire.Certificate) {
 			k.certificates[c.Number] = c
 		}
 	}
+}
+
+// contradicted reports whether a certificate is from another history than those that are known.
+func (k *Keeper) contradicted(c *wire.Certificate) bool {
+	differ := func(a, b []byte) bool { return len(a) > 0 && len(b) > 0 && !bytes.Equal(a, b) }
+	return differ(c.Hash, k.certificates[c.Number].GetHash()) ||
+		differ(c.PreviousHash, k.certificates[c.Number-1].GetHash()) ||
+		differ(c.Hash, k.certificates[c.Number+1].GetPreviousHash())
+}
+
+// Newest returns the last certificate that the store has been given, or nil.
+// Until the folder has been opened, nothing is known.
+func (k *Keeper) Newest() (newest *wire.Certificate, opened bool) {
+	number := k.shelved
+	for k.certificates[number+1] != nil {
+		number++
+	}
+	return k.certificates[number], k.ready
 }
 
 // Link gives up at once on what was asked of a peer that is gone.

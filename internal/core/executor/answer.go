@@ -19,9 +19,6 @@ func (s *seat) startJournaling() {
 	}
 	s.journaling.Do(func() error { return s.record(batch) }, func() {
 		s.toJournal.busy = false
-		if last := batch[len(batch)-1].entry; last.Number >= s.head.Number {
-			s.head = &wire.JournalEntry{Number: last.Number, Hash: last.Hash, Position: last.Position}
-		}
 		if s.next != 0 {
 			s.release(batch)
 		}
@@ -32,7 +29,7 @@ func (s *seat) startJournaling() {
 func (s *seat) record(batch []*step) error {
 	answersWrites := false
 	for _, step := range batch {
-		s.chain = step.seal(s.chain)
+		s.votes = step.seal(s.votes)
 		answersWrites = answersWrites || len(step.round.Writes) > 0 || len(step.results.Changes) > 0
 		if err := s.journal.append(step.entry); err != nil {
 			return err

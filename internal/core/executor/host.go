@@ -7,6 +7,8 @@
 package executor
 
 import (
+	"slices"
+
 	"ledgerline/internal/core/checkpoint"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
@@ -31,9 +33,10 @@ type Host struct {
 	silence node.Ticks
 
 	keeper *checkpoint.Keeper
-	// journal belongs to the journaling worker. head is its last round, and nil until it is open.
+	// journal belongs to the journaling worker.
 	journal *journal
-	head    *wire.JournalEntry
+	// chain is nil until the journal is open.
+	chain *chain
 	// reached is the furthest round that it has journaled or been sent. One that is
 	// still on its way to the journal may be answered at any moment.
 	reached *wire.Position
@@ -57,11 +60,14 @@ func New(env node.Env, cell *node.Cell, open func() (variant.Store, error)) (nod
 		h.preparers[i] = env.NewWorker("prepare")
 	}
 	h.keeper.Applied = h.applied
-	var head *wire.JournalEntry
+	journaled := newChain()
 	h.journaling.Do(func() (err error) {
-		h.journal, head, err = openJournal(env.Disk(), env.Life())
+		h.journal, err = openJournal(env.Disk(), env.Life(), journaled)
 		return err
-	}, func() { h.head, h.reached = head, head.Position })
+	}, func() {
+		h.chain = journaled
+		h.reached = journaled.position
+	})
 	return h, nil
 }
 
@@ -75,9 +81,30 @@ func (h *Host) Receive(from *node.Peer, m *wire.Message) {
 			h.silence = 0 // the next view may be queued behind a long run of rounds
 			h.seat.accept(body.Deliveries)
 		}
+	case *wire.Message_HeadRequest:
+		h.tellHead(from.ID, body.HeadRequest)
+	case *wire.Message_Certificates:
+		if h.chain != nil && !slices.ContainsFunc(body.Certificates.Certificates, h.chain.contradictsCertificate) {
+			h.keeper.Receive(from, m)
+		}
 	default:
 		h.keeper.Receive(from, m)
 	}
+}
+
+// tellHead answers any monitor, since a stale one may lead in a term that has
+// passed. Until the whole folder has been read, an answer would say too little.
+func (h *Host) tellHead(monitor string, request *wire.HeadRequest) {
+	newest, opened := h.keeper.Newest()
+	if h.chain == nil || !opened {
+		return
+	}
+	head := &wire.Head{Nonce: request.Nonce, Round: newest.GetRound(), Hash: newest.GetHash()}
+	if h.chain.last > head.Round {
+		head.Round = h.chain.last
+		head.Hash = h.chain.hashes[h.chain.last]
+	}
+	h.env.Send(monitor, &wire.Message{Body: &wire.Message_Head{Head: head}})
 }
 
 func (h *Host) see(view *wire.View) {
@@ -90,7 +117,8 @@ func (h *Host) see(view *wire.View) {
 	if view.Term != old.GetTerm() {
 		h.greetLeader()
 	}
-	if trimmed := h.keeper.Certificate(view.Trimmed); trimmed != nil && view.Trimmed != old.GetTrimmed() {
+	if trimmed := h.keeper.Certificate(view.Trimmed); trimmed != nil && h.chain != nil && view.Trimmed != old.GetTrimmed() {
+		h.chain.trim(trimmed.Round)
 		h.journaling.Do(func() error { return h.journal.trim(trimmed.Round) }, nil)
 	}
 }
@@ -140,7 +168,7 @@ func (h *Host) resubscribe() {
 
 // Flush implements node.Actor.
 func (h *Host) Flush() {
-	if h.head == nil {
+	if h.chain == nil {
 		return
 	}
 	h.followSeat()
@@ -181,7 +209,7 @@ func (h *Host) applied(c *wire.Certificate) {
 
 func (h *Host) sendStatus() {
 	status := &wire.Status{
-		Life: h.env.Life(), Head: h.reached, WallTime: h.env.Wall().UnixNano(), Subscription: h.subscription,
+		Life: h.env.Life(), Head: h.reached, Subscription: h.subscription,
 		Leaderless: h.view == nil || h.silence >= leaderlessTicks,
 	}
 	if h.seat != nil {

@@ -2,7 +2,6 @@ package executor
 
 import (
 	"bytes"
-	"fmt"
 	"slices"
 
 	"ledgerline/internal/core/wire"
@@ -29,8 +28,9 @@ func (s *seat) queue(number uint64, round []byte, reads [][]byte) *step {
 // extend takes the next round, if it extends the chain. A preview may have come
 // from a leader that then fell, so only its hash shows that it is that round.
 func (s *seat) extend(d *wire.Delivery) {
-	if !bytes.Equal(d.PreviousHash, s.hash) || d.Number == s.head.Number && !bytes.Equal(d.Hash, s.head.Hash) {
-		s.env.Fail(fmt.Errorf("round %d does not extend this executor's chain", d.Number))
+	if !bytes.Equal(d.PreviousHash, s.hash) || s.chain.contradicts(d.Number, d.Hash) {
+		// To exit would look like damage, and this may be one of the last true copies.
+		s.env.Log().Error("refusing a round that does not extend this executor's chain", "round", d.Number)
 		return
 	}
 	switch {
@@ -44,7 +44,9 @@ func (s *seat) extend(d *wire.Delivery) {
 		s.resubscribe()
 		return
 	}
-	s.next, s.hash = s.next+1, d.Hash
+	s.next++
+	s.hash = d.Hash
+	s.chain.add(d.Number, d.Hash)
 	if s.reached.Before(d.Position) {
 		s.reached = d.Position
 	}

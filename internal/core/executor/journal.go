@@ -14,9 +14,8 @@ import (
 const journalDir = "journal"
 
 // journal holds the rounds that this executor has answered, with its replies,
-// until the monitor's log is trimmed past them. Its last round is what lets a
-// monitor with an old disk, and this executor itself, notice a log that has
-// lost something confirmed.
+// until the monitor's log is trimmed past them. It is what shows that a log has
+// lost something confirmed, and what a new log is then made from.
 type journal struct {
 	log *wal.Log
 	// segments holds the last round in each, oldest first.
@@ -26,21 +25,22 @@ type journal struct {
 
 type journalSegment struct{ number, lastRound uint64 }
 
-// openJournal also returns the entry with the highest round, without its contents.
-func openJournal(fs disk.FS, salt uint64) (j *journal, head *wire.JournalEntry, err error) {
-	j, head = new(journal), new(wire.JournalEntry)
+// openJournal adds the rounds that it finds to a chain.
+func openJournal(fs disk.FS, salt uint64, found *chain) (j *journal, err error) {
+	j = new(journal)
 	j.log, err = wal.Open(fs, journalDir, salt, func(at wal.Location, record []byte) error {
 		entry, err := parseEntry(record)
 		if err != nil {
 			return err
 		}
 		j.note(at, entry.Number)
-		if entry.Number >= head.Number {
-			head = &wire.JournalEntry{Number: entry.Number, Hash: entry.Hash, Position: entry.Position}
+		found.add(entry.Number, entry.Hash)
+		if entry.Number == found.last {
+			found.position = entry.Position
 		}
 		return nil
 	})
-	return j, head, err
+	return j, err
 }
 
 // ReadJournal visits the entries in an executor's folder, in the order written.

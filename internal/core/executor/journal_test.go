@@ -26,15 +26,16 @@ func FuzzJournal(f *testing.F) {
 			highest = max(highest, entry.Number)
 			return nil
 		})
-		j, head, err := openJournal(folder, 1)
+		found := newChain()
+		j, err := openJournal(folder, 1, found)
 		if err != nil || unreadable != nil {
 			if !errors.Is(err, node.ErrDamaged) || !errors.Is(unreadable, node.ErrDamaged) {
 				t.Fatalf("opening: %v; reading: %v", err, unreadable)
 			}
 			return
 		}
-		if head.Number != highest {
-			t.Fatalf("the head is round %d, not %d", head.Number, highest)
+		if found.last != highest {
+			t.Fatalf("the head is round %d, not %d", found.last, highest)
 		}
 		if err := errors.Join(j.trim(trimmed), j.append(&wire.JournalEntry{Number: highest | 1}), j.flush(true)); err != nil {
 			t.Fatal(err)

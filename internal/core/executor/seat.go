@@ -41,8 +41,10 @@ type seat struct {
 	toPrepare, preparing []*step
 	lanes                [prepareLanes]lane
 	toExecute, toJournal stage
-	// hash is that of the round before next. chain belongs to the journaling worker.
-	hash, chain []byte
+	// hash is that of the round before next.
+	hash []byte
+	// votes is the head of the vote chain. It belongs to the journaling worker.
+	votes []byte
 	// changes are those of each round since the last checkpoint.
 	changes []record.Batch
 	// unvoted holds the rounds that have been answered since the last vote.
@@ -90,7 +92,10 @@ func takeBatch(waiting *[]*step) []*step {
 
 func (s *seat) started(machine variant.Machine, from *wire.Certificate) {
 	s.env.Log().Info("executing", "epoch", s.epoch, "checkpoint", from.Number, "round", from.Round)
-	s.machine, s.next, s.hash, s.chain = machine, from.Round+1, from.Hash, from.Chain
+	s.machine = machine
+	s.next = from.Round + 1
+	s.hash = from.Hash
+	s.votes = from.Chain
 	s.resubscribe()
 }
 

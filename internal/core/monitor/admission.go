@@ -102,6 +102,8 @@ func (l *leader) admit(bundles []*wire.Bundle) {
 func (l *leader) refusal(bundle *wire.Bundle) (reason wire.Refusal_Reason, refused bool) {
 	g := &l.gate
 	switch {
+	case l.refusing() || l.judge.DoubtsLeaseTime():
+		return wire.Refusal_NO_MAJORITY, true
 	case l.judge.Seated() < 2 || l.judge.Stalled() > ratedLag || l.past.size() > maxLogBytes:
 		return wire.Refusal_NO_MAJORITY, true
 	case bundle.Urgent:

@@ -1,26 +1,50 @@
 package monitor
 
 import (
+	"errors"
+	"fmt"
 	"slices"
 	"time"
 
+	"ledgerline/internal/core/monitor/clock"
 	"ledgerline/internal/core/wire"
 )
 
 // probeClocks advances lease time by the last readings, and asks for the next.
 func (l *leader) probeClocks() {
-	var witnesses []int64
-	for _, seat := range l.state.Seats[:wire.SeatCount] {
-		if !seat.Empty() && l.census.Hears(seat.Executor) {
-			witnesses = append(witnesses, l.census.Of(seat.Executor).Status.WallTime)
-		}
+	serial := l.clock.Tick(l.acceptsRenewals())
+	l.clock.Read(0, serial, clock.Reading{Monotonic: l.env.Now(), Wall: l.env.Wall().UnixNano(), SawService: l.proof.Proven()})
+	question := &wire.ClockProbe{Serial: serial, Refuted: l.check.Refuted()}
+	if l.check.Passed() {
+		question.CheckedRound = l.state.Round
 	}
-	serial := l.clock.Tick(l.acceptsRenewals(), witnesses)
-	l.clock.Read(0, serial, l.env.Now(), l.env.Wall().UnixNano())
-	probe := &wire.Message{Body: &wire.Message_ClockProbe{ClockProbe: &wire.ClockProbe{Serial: serial}}}
+	l.proof.Hear(question, l.state.Round)
+	probe := &wire.Message{Body: &wire.Message_ClockProbe{ClockProbe: question}}
 	for _, peer := range l.peers() {
 		l.env.Send(peer, probe)
 	}
+}
+
+// acceptClocks is an operator's word that the monitors' clocks are right.
+func (l *leader) acceptClocks() error {
+	if l.clock.WithheldStep() == 0 {
+		return errors.New("the cell's time already follows the monitors' clocks")
+	}
+	l.env.Log().Warn("accepting a step of the clocks", "step", l.clock.WithheldStep())
+	l.clock.AcceptStep()
+	return nil
+}
+
+func (l *leader) clockAlarms() []string {
+	step := l.clock.WithheldStep()
+	switch {
+	case step == 0:
+		return nil
+	case l.state.WallTime == 0:
+		return []string{"no two monitors' clocks agree within a day, so this new cell does not know the time: set them"}
+	}
+	return []string{fmt.Sprintf("two monitors' clocks say %s, which is %d days ahead of the cell's time: set them right, or if they are right run `ledgerline accept-clocks`",
+		time.Unix(0, l.state.WallTime).Add(step).UTC().Format(time.DateOnly), step/(24*time.Hour))}
 }
 
 // acceptsRenewals reports whether a holder could renew its lease now. While
@@ -28,14 +52,17 @@ func (l *leader) probeClocks() {
 func (l *leader) acceptsRenewals() bool {
 	reachable := slices.ContainsFunc(l.cell.Gateways, func(id string) bool { return l.census.Of(id).Linked })
 	_, refused := l.refusal(&wire.Bundle{Urgent: true})
-	return reachable && !refused && !l.stalled()
+	return reachable && !refused && !l.stalled() && l.check.Passed()
 }
 
 // takeReading takes a follower's clock, and hands over to it if it hears the seats and
 // this monitor does not, or if this one must restart and it need not.
 func (l *leader) takeReading(follower string, reading *wire.Reading) {
 	l.heardAt[follower] = l.ticks
-	l.clock.Read(1+slices.Index(l.peers(), follower), reading.Serial, time.Duration(reading.Monotonic), reading.WallTime)
+	l.clock.Read(1+slices.Index(l.peers(), follower), reading.Serial, clock.Reading{
+		Monotonic: time.Duration(reading.Monotonic), Wall: reading.WallTime, SawService: reading.Proven,
+	})
+	l.check.HearMonitor(follower, reading.Proven)
 	if l.judge.CutOff(reading.Hears) || l.relievedBy(follower) {
 		l.replica.raft.TransferLeader(l.raftID(follower))
 	}

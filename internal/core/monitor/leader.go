@@ -6,6 +6,7 @@ import (
 
 	"ledgerline/internal/core/monitor/clock"
 	"ledgerline/internal/core/monitor/judge"
+	"ledgerline/internal/core/monitor/logcheck"
 	"ledgerline/internal/core/monitor/timers"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
@@ -34,6 +35,7 @@ type leader struct {
 	timers *timers.Tally
 	judge  *judge.Judge
 	gate   gate
+	check  *logcheck.Check
 	// rules are those of the next round. They are never older than the state's.
 	rules meta.Rules
 
@@ -63,7 +65,7 @@ type leader struct {
 func newLeader(m *Monitor) *leader {
 	l := &leader{
 		Monitor: m, term: m.applied.Term,
-		clock:  clock.New(m.state.LeaseTime, m.state.WallTime),
+		clock:  clock.New(len(m.cell.Monitors), m.state.LeaseTime, m.state.WallTime),
 		timers: timers.New(m.state.LeaseTime),
 		feeds:  map[string]*feed{}, repeats: map[string]*repeats{}, heardAt: map[string]node.Ticks{},
 	}
@@ -72,6 +74,9 @@ func newLeader(m *Monitor) *leader {
 	}
 	l.judge = judge.New(m.cell, m.state, m.census, l.timers, func() uint64 { return node.Draw(m.env) })
 	l.rules = firstRules(m.state)
+	l.check = logcheck.New(m.cell, node.Draw(m.env))
+	l.check.HearMonitor(m.env.Self().ID, m.proof.Proven())
+	l.askForHeads()
 	l.gate = newGate(m.cell.RatedLoad)
 	l.announce(true)
 	return l
@@ -97,6 +102,8 @@ func (l *leader) receive(from *node.Peer, message *wire.Message) {
 		l.subscribe(from, body.Status)
 	case *wire.Message_Replies:
 		l.relay(from, body.Replies)
+	case *wire.Message_Head:
+		l.check.HearExecutor(from.ID, body.Head, l)
 	case *wire.Message_Reading:
 		l.takeReading(from.ID, body.Reading)
 	case *wire.Message_Dispute:
@@ -138,7 +145,8 @@ func (l *leader) relay(from *node.Peer, replies *wire.Replies) {
 
 func (l *leader) tick() {
 	l.ticks++
-	if !l.stalled() {
+	l.tickCheck()
+	if !l.stalled() && l.check.Passed() {
 		l.judge.Tick()
 	}
 	l.roundDue = l.roundDue || l.ticks-l.proposedAt >= idleTicks

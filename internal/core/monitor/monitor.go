@@ -18,6 +18,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"ledgerline/internal/core/monitor/judge"
+	"ledgerline/internal/core/monitor/logcheck"
 	"ledgerline/internal/core/monitor/raftlog"
 	"ledgerline/internal/core/monitor/state"
 	"ledgerline/internal/core/node"
@@ -38,6 +39,7 @@ type Monitor struct {
 
 	replica *replica
 	survey  *survey
+	proof   logcheck.Proof
 	// leader is set while this monitor leads and has applied all earlier terms' rounds.
 	leader *leader
 }
@@ -160,6 +162,7 @@ func (m *Monitor) Receive(from *node.Peer, message *wire.Message) {
 	case *wire.Message_Standing:
 		m.survey.hear(from.ID, body.Standing)
 	case *wire.Message_ClockProbe:
+		m.proof.Hear(body.ClockProbe, m.state.Round)
 		m.env.Send(from.ID, &wire.Message{Body: &wire.Message_Reading{Reading: m.reading(body.ClockProbe.Serial)}})
 	case *wire.Message_Processes:
 		m.census.Watch(body.Processes)
@@ -180,7 +183,7 @@ func (m *Monitor) Receive(from *node.Peer, message *wire.Message) {
 }
 
 func (m *Monitor) reading(serial uint64) *wire.Reading {
-	reading := &wire.Reading{Serial: serial, Monotonic: int64(m.env.Now()), WallTime: m.env.Wall().UnixNano()}
+	reading := &wire.Reading{Serial: serial, Monotonic: int64(m.env.Now()), WallTime: m.env.Wall().UnixNano(), Proven: m.proof.Proven()}
 	for _, seat := range m.state.Seats {
 		if !seat.Empty() && m.census.Hears(seat.Executor) {
 			reading.Hears = append(reading.Hears, seat.Executor)

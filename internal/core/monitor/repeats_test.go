@@ -24,6 +24,7 @@ type desk struct {
 
 func (*desk) Self() *node.Peer   { return &node.Peer{ID: "m1"} }
 func (*desk) Log() *slog.Logger  { return slog.New(slog.DiscardHandler) }
+func (*desk) Random([]byte)      {}
 func (*desk) Now() time.Duration { return 0 }
 
 func (d *desk) Send(_ string, m *wire.Message) {

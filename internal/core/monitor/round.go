@@ -37,6 +37,9 @@ type proposal struct {
 
 // flush closes rounds while there is work and room, and feeds the seats.
 func (l *leader) flush() {
+	if !l.check.Passed() {
+		return
+	}
 	l.deliver()
 	for len(l.inFlight) < maxInFlight && l.clock.Ready() && !l.pacing() && l.replica.raft.BasicStatus().LeadTransferee == 0 {
 		round := &wire.Round{LeaseTime: l.clock.LeaseTime(), Control: l.judge.Decide(), Purge: l.purgeAgreed()}

@@ -1,6 +1,7 @@
 package monitor
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -22,8 +23,13 @@ func firstRules(s *state.State) meta.Rules {
 
 // obey carries out an administrator's order, or says why not.
 func (l *leader) obey(command *wire.Command) error {
-	if command.Kind == wire.Command_SWITCH_RULES {
+	switch {
+	case l.refusing():
+		return errors.New("the monitors' log is in doubt, so it can record no order; see `ledgerline status`")
+	case command.Kind == wire.Command_SWITCH_RULES:
 		return l.switchRules(meta.Rules(command.Rules))
+	case command.Kind == wire.Command_ACCEPT_CLOCKS:
+		return l.acceptClocks()
 	}
 	return l.judge.Command(command)
 }

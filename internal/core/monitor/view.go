@@ -19,6 +19,12 @@ func (l *leader) announce(withHistory bool) {
 	if l.past.size() > maxLogBytes {
 		view.Alarms = append(view.Alarms, "too few executors hold a checkpoint for the log to be trimmed: requests are refused")
 	}
+	view.Alarms = append(view.Alarms, l.clockAlarms()...)
+	if l.refusing() {
+		// What the judge makes of a log in doubt would only mislead.
+		view.Voting = 0
+		view.Alarms = []string{l.check.Alarm(l.state.Round)}
+	}
 	viewed := &wire.Message{Body: &wire.Message_View{View: view}}
 	history := &wire.Message{Body: &wire.Message_History{History: &wire.History{
 		Ejections: slices.Clone(l.state.Ejections), Revoked: slices.Clip(l.state.Revoked),

@@ -299,7 +299,7 @@ func (x Member_Role) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Member_Role.Descriptor instead.
 func (Member_Role) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{42, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{44, 0}
 }
 
 type Command_Kind int32
@@ -311,19 +311,21 @@ const (
 	Command_CLEAR_QUARANTINE Command_Kind = 3
 	Command_ROTATE           Command_Kind = 4
 	Command_REVOKE           Command_Kind = 5
+	Command_ACCEPT_CLOCKS    Command_Kind = 100
 	Command_SWITCH_RULES     Command_Kind = 80
 )
 
 // Enum value maps for Command_Kind.
 var (
 	Command_Kind_name = map[int32]string{
-		0:  "EJECT",
-		1:  "REBUILD",
-		2:  "TRUST",
-		3:  "CLEAR_QUARANTINE",
-		4:  "ROTATE",
-		5:  "REVOKE",
-		80: "SWITCH_RULES",
+		0:   "EJECT",
+		1:   "REBUILD",
+		2:   "TRUST",
+		3:   "CLEAR_QUARANTINE",
+		4:   "ROTATE",
+		5:   "REVOKE",
+		100: "ACCEPT_CLOCKS",
+		80:  "SWITCH_RULES",
 	}
 	Command_Kind_value = map[string]int32{
 		"EJECT":            0,
@@ -332,6 +334,7 @@ var (
 		"CLEAR_QUARANTINE": 3,
 		"ROTATE":           4,
 		"REVOKE":           5,
+		"ACCEPT_CLOCKS":    100,
 		"SWITCH_RULES":     80,
 	}
 )
@@ -360,7 +363,7 @@ func (x Command_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Command_Kind.Descriptor instead.
 func (Command_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{44, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{46, 0}
 }
 
 // Message is one frame on a link. node.Admit says who may send what to whom.
@@ -394,6 +397,8 @@ type Message struct {
 	//	*Message_RangeRequest
 	//	*Message_Range
 	//	*Message_Processes
+	//	*Message_HeadRequest
+	//	*Message_Head
 	Body          isMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -670,6 +675,24 @@ func (x *Message) GetProcesses() *Processes {
 	return nil
 }
 
+func (x *Message) GetHeadRequest() *HeadRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Message_HeadRequest); ok {
+			return x.HeadRequest
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetHead() *Head {
+	if x != nil {
+		if x, ok := x.Body.(*Message_Head); ok {
+			return x.Head
+		}
+	}
+	return nil
+}
+
 type isMessage_Body interface {
 	isMessage_Body()
 }
@@ -784,6 +807,15 @@ type Message_Processes struct {
 	Processes *Processes `protobuf:"bytes,50,opt,name=processes,proto3,oneof"`
 }
 
+type Message_HeadRequest struct {
+	// Between the monitor's leader and every executor.
+	HeadRequest *HeadRequest `protobuf:"bytes,100,opt,name=head_request,json=headRequest,proto3,oneof"`
+}
+
+type Message_Head struct {
+	Head *Head `protobuf:"bytes,101,opt,name=head,proto3,oneof"`
+}
+
 func (*Message_Raft) isMessage_Body() {}
 
 func (*Message_ClockProbe) isMessage_Body() {}
@@ -835,6 +867,10 @@ func (*Message_RangeRequest) isMessage_Body() {}
 func (*Message_Range) isMessage_Body() {}
 
 func (*Message_Processes) isMessage_Body() {}
+
+func (*Message_HeadRequest) isMessage_Body() {}
+
+func (*Message_Head) isMessage_Body() {}
 
 // Bundle is requests that travel and are voted on together: all reads or all writes.
 type Bundle struct {
@@ -1475,6 +1511,8 @@ type Certificate struct {
 	Audit     *Audit                 `protobuf:"bytes,8,opt,name=audit,proto3" json:"audit,omitempty"`
 	// The length of its changes, so that no source can make a download endless.
 	Size uint64 `protobuf:"varint,9,opt,name=size,proto3" json:"size,omitempty"`
+	// The hash in the certificate before, which ties the checkpoints into one chain.
+	PreviousHash []byte `protobuf:"bytes,100,opt,name=previous_hash,json=previousHash,proto3" json:"previous_hash,omitempty"`
 	// Those of its round.
 	Rules         uint32 `protobuf:"varint,80,opt,name=rules,proto3" json:"rules,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1572,6 +1610,13 @@ func (x *Certificate) GetSize() uint64 {
 		return x.Size
 	}
 	return 0
+}
+
+func (x *Certificate) GetPreviousHash() []byte {
+	if x != nil {
+		return x.PreviousHash
+	}
+	return nil
 }
 
 func (x *Certificate) GetRules() uint32 {
@@ -3054,7 +3099,6 @@ type Status struct {
 	WantedRound  uint64 `protobuf:"varint,8,opt,name=wanted_round,json=wantedRound,proto3" json:"wanted_round,omitempty"`
 	// The furthest round that it has journaled or been sent.
 	Head     *Position `protobuf:"bytes,9,opt,name=head,proto3" json:"head,omitempty"`
-	WallTime int64     `protobuf:"varint,10,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
 	Progress *Progress `protobuf:"bytes,11,opt,name=progress,proto3" json:"progress,omitempty"`
 	Life     uint64    `protobuf:"varint,12,opt,name=life,proto3" json:"life,omitempty"`
 	// It has lost its leader, and takes no round until one has committed anew. So its head stands still.
@@ -3154,13 +3198,6 @@ func (x *Status) GetHead() *Position {
 		return x.Head
 	}
 	return nil
-}
-
-func (x *Status) GetWallTime() int64 {
-	if x != nil {
-		return x.WallTime
-	}
-	return 0
 }
 
 func (x *Status) GetProgress() *Progress {
@@ -3530,17 +3567,127 @@ func (x *Range) GetStatement() *Statement {
 	return nil
 }
 
+// HeadRequest asks an executor how far its chain of rounds reaches.
+type HeadRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Nonce         uint64                 `protobuf:"varint,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HeadRequest) Reset() {
+	*x = HeadRequest{}
+	mi := &file_internal_core_wire_wire_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HeadRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HeadRequest) ProtoMessage() {}
+
+func (x *HeadRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_wire_wire_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HeadRequest.ProtoReflect.Descriptor instead.
+func (*HeadRequest) Descriptor() ([]byte, []int) {
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *HeadRequest) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+// Head is the last round that an executor knows to have been committed.
+type Head struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Nonce         uint64                 `protobuf:"varint,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Round         uint64                 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
+	Hash          []byte                 `protobuf:"bytes,3,opt,name=hash,proto3" json:"hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Head) Reset() {
+	*x = Head{}
+	mi := &file_internal_core_wire_wire_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Head) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Head) ProtoMessage() {}
+
+func (x *Head) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_wire_wire_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Head.ProtoReflect.Descriptor instead.
+func (*Head) Descriptor() ([]byte, []int) {
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *Head) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *Head) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *Head) GetHash() []byte {
+	if x != nil {
+		return x.Hash
+	}
+	return nil
+}
+
 // ClockProbe asks the other monitors for their clocks.
 type ClockProbe struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Serial        uint64                 `protobuf:"varint,1,opt,name=serial,proto3" json:"serial,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Serial uint64                 `protobuf:"varint,1,opt,name=serial,proto3" json:"serial,omitempty"`
+	// The leader's last round, once its log has passed the check against the executors; until then 0.
+	CheckedRound uint64 `protobuf:"varint,100,opt,name=checked_round,json=checkedRound,proto3" json:"checked_round,omitempty"`
+	// Executors have proved the leader's log stale.
+	Refuted       bool `protobuf:"varint,101,opt,name=refuted,proto3" json:"refuted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClockProbe) Reset() {
 	*x = ClockProbe{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[35]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3552,7 +3699,7 @@ func (x *ClockProbe) String() string {
 func (*ClockProbe) ProtoMessage() {}
 
 func (x *ClockProbe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[35]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3565,7 +3712,7 @@ func (x *ClockProbe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockProbe.ProtoReflect.Descriptor instead.
 func (*ClockProbe) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{35}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ClockProbe) GetSerial() uint64 {
@@ -3575,20 +3722,36 @@ func (x *ClockProbe) GetSerial() uint64 {
 	return 0
 }
 
+func (x *ClockProbe) GetCheckedRound() uint64 {
+	if x != nil {
+		return x.CheckedRound
+	}
+	return 0
+}
+
+func (x *ClockProbe) GetRefuted() bool {
+	if x != nil {
+		return x.Refuted
+	}
+	return false
+}
+
 type Reading struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Serial    uint64                 `protobuf:"varint,1,opt,name=serial,proto3" json:"serial,omitempty"`
 	Monotonic int64                  `protobuf:"varint,2,opt,name=monotonic,proto3" json:"monotonic,omitempty"`
 	WallTime  int64                  `protobuf:"varint,3,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
 	// The executors that this monitor has heard lately.
-	Hears         []string `protobuf:"bytes,4,rep,name=hears,proto3" json:"hears,omitempty"`
+	Hears []string `protobuf:"bytes,4,rep,name=hears,proto3" json:"hears,omitempty"`
+	// Since it started, this monitor has caught up with a log that had passed the check.
+	Proven        bool `protobuf:"varint,100,opt,name=proven,proto3" json:"proven,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Reading) Reset() {
 	*x = Reading{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[36]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3600,7 +3763,7 @@ func (x *Reading) String() string {
 func (*Reading) ProtoMessage() {}
 
 func (x *Reading) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[36]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3613,7 +3776,7 @@ func (x *Reading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reading.ProtoReflect.Descriptor instead.
 func (*Reading) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{36}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Reading) GetSerial() uint64 {
@@ -3644,6 +3807,13 @@ func (x *Reading) GetHears() []string {
 	return nil
 }
 
+func (x *Reading) GetProven() bool {
+	if x != nil {
+		return x.Proven
+	}
+	return false
+}
+
 // Survey is a starting monitor's question to its peers, whose Standing answers it.
 type Survey struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3656,7 +3826,7 @@ type Survey struct {
 
 func (x *Survey) Reset() {
 	*x = Survey{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[37]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3668,7 +3838,7 @@ func (x *Survey) String() string {
 func (*Survey) ProtoMessage() {}
 
 func (x *Survey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[37]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3681,7 +3851,7 @@ func (x *Survey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survey.ProtoReflect.Descriptor instead.
 func (*Survey) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{37}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Survey) GetNonce() uint64 {
@@ -3712,7 +3882,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[38]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3724,7 +3894,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[38]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3737,7 +3907,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{38}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Standing) GetNonce() uint64 {
@@ -3785,7 +3955,7 @@ type Processes struct {
 
 func (x *Processes) Reset() {
 	*x = Processes{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[39]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3797,7 +3967,7 @@ func (x *Processes) String() string {
 func (*Processes) ProtoMessage() {}
 
 func (x *Processes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[39]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3810,7 +3980,7 @@ func (x *Processes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Processes.ProtoReflect.Descriptor instead.
 func (*Processes) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{39}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Processes) GetProcesses() []*Process {
@@ -3858,7 +4028,7 @@ type Process struct {
 
 func (x *Process) Reset() {
 	*x = Process{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[40]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3870,7 +4040,7 @@ func (x *Process) String() string {
 func (*Process) ProtoMessage() {}
 
 func (x *Process) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[40]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3883,7 +4053,7 @@ func (x *Process) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Process.ProtoReflect.Descriptor instead.
 func (*Process) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{40}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Process) GetId() string {
@@ -4045,7 +4215,7 @@ type View struct {
 
 func (x *View) Reset() {
 	*x = View{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[41]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4057,7 +4227,7 @@ func (x *View) String() string {
 func (*View) ProtoMessage() {}
 
 func (x *View) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[41]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4070,7 +4240,7 @@ func (x *View) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use View.ProtoReflect.Descriptor instead.
 func (*View) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{41}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *View) GetTerm() uint64 {
@@ -4224,7 +4394,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[42]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4236,7 +4406,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[42]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4249,7 +4419,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{42}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Member) GetId() string {
@@ -4320,7 +4490,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[43]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4332,7 +4502,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[43]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4345,7 +4515,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{43}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *History) GetEjections() []*Ejection {
@@ -4378,7 +4548,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[44]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4390,7 +4560,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[44]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4403,7 +4573,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{44}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Command) GetId() uint64 {
@@ -4452,7 +4622,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[45]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4464,7 +4634,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[45]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4477,7 +4647,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{45}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Outcome) GetId() uint64 {
@@ -4511,7 +4681,7 @@ type JournalEntry struct {
 
 func (x *JournalEntry) Reset() {
 	*x = JournalEntry{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[46]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4523,7 +4693,7 @@ func (x *JournalEntry) String() string {
 func (*JournalEntry) ProtoMessage() {}
 
 func (x *JournalEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[46]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4536,7 +4706,7 @@ func (x *JournalEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JournalEntry.ProtoReflect.Descriptor instead.
 func (*JournalEntry) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{46}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *JournalEntry) GetNumber() uint64 {
@@ -4585,7 +4755,7 @@ var File_internal_core_wire_wire_proto protoreflect.FileDescriptor
 
 const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/core/wire/wire.proto\x12\x0fledgerline.wire\"\xce\v\n" +
+	"\x1dinternal/core/wire/wire.proto\x12\x0fledgerline.wire\"\xbe\f\n" +
 	"\aMessage\x12\x14\n" +
 	"\x04raft\x18\x01 \x01(\fH\x00R\x04raft\x12>\n" +
 	"\vclock_probe\x18\x02 \x01(\v2\x1b.ledgerline.wire.ClockProbeH\x00R\n" +
@@ -4618,7 +4788,9 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x0fcheckpoint_part\x18) \x01(\v2\x1f.ledgerline.wire.CheckpointPartH\x00R\x0echeckpointPart\x12D\n" +
 	"\rrange_request\x18* \x01(\v2\x1d.ledgerline.wire.RangeRequestH\x00R\frangeRequest\x12.\n" +
 	"\x05range\x18+ \x01(\v2\x16.ledgerline.wire.RangeH\x00R\x05range\x12:\n" +
-	"\tprocesses\x182 \x01(\v2\x1a.ledgerline.wire.ProcessesH\x00R\tprocessesB\x06\n" +
+	"\tprocesses\x182 \x01(\v2\x1a.ledgerline.wire.ProcessesH\x00R\tprocesses\x12A\n" +
+	"\fhead_request\x18d \x01(\v2\x1c.ledgerline.wire.HeadRequestH\x00R\vheadRequest\x12+\n" +
+	"\x04head\x18e \x01(\v2\x15.ledgerline.wire.HeadH\x00R\x04headB\x06\n" +
 	"\x04body\"\xce\x01\n" +
 	"\x06Bundle\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x0e\n" +
@@ -4683,7 +4855,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x04base\x18\x05 \x01(\x04R\x04base\x12\x1f\n" +
 	"\vafter_round\x18\x06 \x01(\x04R\n" +
 	"afterRound\x12\x14\n" +
-	"\x05epoch\x18\a \x01(\x04R\x05epoch\"\x91\x02\n" +
+	"\x05epoch\x18\a \x01(\x04R\x05epoch\"\xb6\x02\n" +
 	"\vCertificate\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x12\n" +
@@ -4694,7 +4866,8 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\n" +
 	"lease_time\x18\a \x01(\x04R\tleaseTime\x12,\n" +
 	"\x05audit\x18\b \x01(\v2\x16.ledgerline.wire.AuditR\x05audit\x12\x12\n" +
-	"\x04size\x18\t \x01(\x04R\x04size\x12\x14\n" +
+	"\x04size\x18\t \x01(\x04R\x04size\x12#\n" +
+	"\rprevious_hash\x18d \x01(\fR\fpreviousHash\x12\x14\n" +
 	"\x05rules\x18P \x01(\rR\x05rules\"P\n" +
 	"\fCertificates\x12@\n" +
 	"\fcertificates\x18\x01 \x03(\v2\x1c.ledgerline.wire.CertificateR\fcertificates\"1\n" +
@@ -4830,7 +5003,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\n" +
 	"statements\x18\x01 \x03(\v2\x1a.ledgerline.wire.StatementR\n" +
 	"statements\x122\n" +
-	"\x06belied\x18\x02 \x01(\v2\x1a.ledgerline.wire.StatementR\x06belied\"\x90\x04\n" +
+	"\x06belied\x18\x02 \x01(\v2\x1a.ledgerline.wire.StatementR\x06belied\"\xf9\x03\n" +
 	"\x06Status\x123\n" +
 	"\x05phase\x18\x01 \x01(\x0e2\x1d.ledgerline.wire.Status.PhaseR\x05phase\x12\x18\n" +
 	"\aapplied\x18\x02 \x01(\x04R\aapplied\x12\x18\n" +
@@ -4842,9 +5015,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x12wanted_certificate\x18\x06 \x01(\x04R\x11wantedCertificate\x12\"\n" +
 	"\fsubscription\x18\a \x01(\x04R\fsubscription\x12!\n" +
 	"\fwanted_round\x18\b \x01(\x04R\vwantedRound\x12-\n" +
-	"\x04head\x18\t \x01(\v2\x19.ledgerline.wire.PositionR\x04head\x12\x1b\n" +
-	"\twall_time\x18\n" +
-	" \x01(\x03R\bwallTime\x125\n" +
+	"\x04head\x18\t \x01(\v2\x19.ledgerline.wire.PositionR\x04head\x125\n" +
 	"\bprogress\x18\v \x01(\v2\x19.ledgerline.wire.ProgressR\bprogress\x12\x12\n" +
 	"\x04life\x18\f \x01(\x04R\x04life\x12\x1e\n" +
 	"\n" +
@@ -4855,7 +5026,8 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"RECOVERING\x10\x00\x12\x0e\n" +
 	"\n" +
 	"REBUILDING\x10\x01\x12\t\n" +
-	"\x05WHOLE\x10\x02\"s\n" +
+	"\x05WHOLE\x10\x02J\x04\b\n" +
+	"\x10\v\"s\n" +
 	"\bProgress\x12\x14\n" +
 	"\x05share\x18\x01 \x01(\x01R\x05share\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x18\n" +
@@ -4884,15 +5056,24 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\arequest\x18\x01 \x01(\v2\x1d.ledgerline.wire.RangeRequestR\arequest\x12\x18\n" +
 	"\arecords\x18\x02 \x01(\fR\arecords\x12\x12\n" +
 	"\x04next\x18\x03 \x01(\fR\x04next\x128\n" +
-	"\tstatement\x18\x04 \x01(\v2\x1a.ledgerline.wire.StatementR\tstatement\"$\n" +
+	"\tstatement\x18\x04 \x01(\v2\x1a.ledgerline.wire.StatementR\tstatement\"#\n" +
+	"\vHeadRequest\x12\x14\n" +
+	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\"F\n" +
+	"\x04Head\x12\x14\n" +
+	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12\x14\n" +
+	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x12\n" +
+	"\x04hash\x18\x03 \x01(\fR\x04hash\"c\n" +
 	"\n" +
 	"ClockProbe\x12\x16\n" +
-	"\x06serial\x18\x01 \x01(\x04R\x06serial\"r\n" +
+	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12#\n" +
+	"\rchecked_round\x18d \x01(\x04R\fcheckedRound\x12\x18\n" +
+	"\arefuted\x18e \x01(\bR\arefuted\"\x8a\x01\n" +
 	"\aReading\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x1c\n" +
 	"\tmonotonic\x18\x02 \x01(\x03R\tmonotonic\x12\x1b\n" +
 	"\twall_time\x18\x03 \x01(\x03R\bwallTime\x12\x14\n" +
-	"\x05hears\x18\x04 \x03(\tR\x05hears\"A\n" +
+	"\x05hears\x18\x04 \x03(\tR\x05hears\x12\x16\n" +
+	"\x06proven\x18d \x01(\bR\x06proven\"A\n" +
 	"\x06Survey\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12!\n" +
 	"\fregressed_in\x18\x02 \x01(\x04R\vregressedIn\"\xae\x01\n" +
@@ -4971,13 +5152,13 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"REBUILDING\x10\x06\"\\\n" +
 	"\aHistory\x127\n" +
 	"\tejections\x18\x01 \x03(\v2\x19.ledgerline.wire.EjectionR\tejections\x12\x18\n" +
-	"\arevoked\x18\x02 \x03(\tR\arevoked\"\x81\x02\n" +
+	"\arevoked\x18\x02 \x03(\tR\arevoked\"\x94\x02\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x121\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1d.ledgerline.wire.Command.KindR\x04kind\x12\x1a\n" +
 	"\bexecutor\x18\x03 \x01(\tR\bexecutor\x12\x16\n" +
 	"\x06serial\x18\x04 \x01(\tR\x06serial\x12\x14\n" +
-	"\x05rules\x18P \x01(\rR\x05rules\"i\n" +
+	"\x05rules\x18P \x01(\rR\x05rules\"|\n" +
 	"\x04Kind\x12\t\n" +
 	"\x05EJECT\x10\x00\x12\v\n" +
 	"\aREBUILD\x10\x01\x12\t\n" +
@@ -4986,7 +5167,8 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\n" +
 	"\x06ROTATE\x10\x04\x12\n" +
 	"\n" +
-	"\x06REVOKE\x10\x05\x12\x10\n" +
+	"\x06REVOKE\x10\x05\x12\x11\n" +
+	"\rACCEPT_CLOCKS\x10d\x12\x10\n" +
 	"\fSWITCH_RULES\x10P\"/\n" +
 	"\aOutcome\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
@@ -5012,7 +5194,7 @@ func file_internal_core_wire_wire_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_wire_wire_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_internal_core_wire_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
+var file_internal_core_wire_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
 var file_internal_core_wire_wire_proto_goTypes = []any{
 	(Refusal_Reason)(0),       // 0: ledgerline.wire.Refusal.Reason
 	(Ejection_Reason)(0),      // 1: ledgerline.wire.Ejection.Reason
@@ -5055,32 +5237,34 @@ var file_internal_core_wire_wire_proto_goTypes = []any{
 	(*CheckpointPart)(nil),    // 38: ledgerline.wire.CheckpointPart
 	(*RangeRequest)(nil),      // 39: ledgerline.wire.RangeRequest
 	(*Range)(nil),             // 40: ledgerline.wire.Range
-	(*ClockProbe)(nil),        // 41: ledgerline.wire.ClockProbe
-	(*Reading)(nil),           // 42: ledgerline.wire.Reading
-	(*Survey)(nil),            // 43: ledgerline.wire.Survey
-	(*Standing)(nil),          // 44: ledgerline.wire.Standing
-	(*Processes)(nil),         // 45: ledgerline.wire.Processes
-	(*Process)(nil),           // 46: ledgerline.wire.Process
-	(*View)(nil),              // 47: ledgerline.wire.View
-	(*Member)(nil),            // 48: ledgerline.wire.Member
-	(*History)(nil),           // 49: ledgerline.wire.History
-	(*Command)(nil),           // 50: ledgerline.wire.Command
-	(*Outcome)(nil),           // 51: ledgerline.wire.Outcome
-	(*JournalEntry)(nil),      // 52: ledgerline.wire.JournalEntry
+	(*HeadRequest)(nil),       // 41: ledgerline.wire.HeadRequest
+	(*Head)(nil),              // 42: ledgerline.wire.Head
+	(*ClockProbe)(nil),        // 43: ledgerline.wire.ClockProbe
+	(*Reading)(nil),           // 44: ledgerline.wire.Reading
+	(*Survey)(nil),            // 45: ledgerline.wire.Survey
+	(*Standing)(nil),          // 46: ledgerline.wire.Standing
+	(*Processes)(nil),         // 47: ledgerline.wire.Processes
+	(*Process)(nil),           // 48: ledgerline.wire.Process
+	(*View)(nil),              // 49: ledgerline.wire.View
+	(*Member)(nil),            // 50: ledgerline.wire.Member
+	(*History)(nil),           // 51: ledgerline.wire.History
+	(*Command)(nil),           // 52: ledgerline.wire.Command
+	(*Outcome)(nil),           // 53: ledgerline.wire.Outcome
+	(*JournalEntry)(nil),      // 54: ledgerline.wire.JournalEntry
 }
 var file_internal_core_wire_wire_proto_depIdxs = []int32{
-	41, // 0: ledgerline.wire.Message.clock_probe:type_name -> ledgerline.wire.ClockProbe
-	42, // 1: ledgerline.wire.Message.reading:type_name -> ledgerline.wire.Reading
-	43, // 2: ledgerline.wire.Message.survey:type_name -> ledgerline.wire.Survey
-	44, // 3: ledgerline.wire.Message.standing:type_name -> ledgerline.wire.Standing
+	43, // 0: ledgerline.wire.Message.clock_probe:type_name -> ledgerline.wire.ClockProbe
+	44, // 1: ledgerline.wire.Message.reading:type_name -> ledgerline.wire.Reading
+	45, // 2: ledgerline.wire.Message.survey:type_name -> ledgerline.wire.Survey
+	46, // 3: ledgerline.wire.Message.standing:type_name -> ledgerline.wire.Standing
 	8,  // 4: ledgerline.wire.Message.submission:type_name -> ledgerline.wire.Submission
 	30, // 5: ledgerline.wire.Message.dispute:type_name -> ledgerline.wire.Dispute
-	50, // 6: ledgerline.wire.Message.command:type_name -> ledgerline.wire.Command
-	47, // 7: ledgerline.wire.Message.view:type_name -> ledgerline.wire.View
-	49, // 8: ledgerline.wire.Message.history:type_name -> ledgerline.wire.History
+	52, // 6: ledgerline.wire.Message.command:type_name -> ledgerline.wire.Command
+	49, // 7: ledgerline.wire.Message.view:type_name -> ledgerline.wire.View
+	51, // 8: ledgerline.wire.Message.history:type_name -> ledgerline.wire.History
 	9,  // 9: ledgerline.wire.Message.refusal:type_name -> ledgerline.wire.Refusal
 	29, // 10: ledgerline.wire.Message.relay:type_name -> ledgerline.wire.Relay
-	51, // 11: ledgerline.wire.Message.outcome:type_name -> ledgerline.wire.Outcome
+	53, // 11: ledgerline.wire.Message.outcome:type_name -> ledgerline.wire.Outcome
 	25, // 12: ledgerline.wire.Message.deliveries:type_name -> ledgerline.wire.Deliveries
 	15, // 13: ledgerline.wire.Message.certificates:type_name -> ledgerline.wire.Certificates
 	35, // 14: ledgerline.wire.Message.status:type_name -> ledgerline.wire.Status
@@ -5093,61 +5277,63 @@ var file_internal_core_wire_wire_proto_depIdxs = []int32{
 	38, // 21: ledgerline.wire.Message.checkpoint_part:type_name -> ledgerline.wire.CheckpointPart
 	39, // 22: ledgerline.wire.Message.range_request:type_name -> ledgerline.wire.RangeRequest
 	40, // 23: ledgerline.wire.Message.range:type_name -> ledgerline.wire.Range
-	45, // 24: ledgerline.wire.Message.processes:type_name -> ledgerline.wire.Processes
-	7,  // 25: ledgerline.wire.Submission.bundles:type_name -> ledgerline.wire.Bundle
-	0,  // 26: ledgerline.wire.Refusal.reason:type_name -> ledgerline.wire.Refusal.Reason
-	7,  // 27: ledgerline.wire.Round.writes:type_name -> ledgerline.wire.Bundle
-	7,  // 28: ledgerline.wire.Round.reads:type_name -> ledgerline.wire.Bundle
-	11, // 29: ledgerline.wire.Round.control:type_name -> ledgerline.wire.Control
-	14, // 30: ledgerline.wire.Control.certify:type_name -> ledgerline.wire.Certificate
-	17, // 31: ledgerline.wire.Control.ejections:type_name -> ledgerline.wire.Ejection
-	16, // 32: ledgerline.wire.Control.audit:type_name -> ledgerline.wire.Audit
-	12, // 33: ledgerline.wire.Control.seatings:type_name -> ledgerline.wire.Seating
-	19, // 34: ledgerline.wire.Control.restorations:type_name -> ledgerline.wire.Restoration
-	13, // 35: ledgerline.wire.Seating.seat:type_name -> ledgerline.wire.Seat
-	16, // 36: ledgerline.wire.Certificate.audit:type_name -> ledgerline.wire.Audit
-	14, // 37: ledgerline.wire.Certificates.certificates:type_name -> ledgerline.wire.Certificate
-	1,  // 38: ledgerline.wire.Ejection.reason:type_name -> ledgerline.wire.Ejection.Reason
-	18, // 39: ledgerline.wire.Ejection.evidence:type_name -> ledgerline.wire.Evidence
-	31, // 40: ledgerline.wire.Evidence.statement:type_name -> ledgerline.wire.Statement
-	13, // 41: ledgerline.wire.State.seats:type_name -> ledgerline.wire.Seat
-	21, // 42: ledgerline.wire.State.sentences:type_name -> ledgerline.wire.Sentence
-	14, // 43: ledgerline.wire.State.checkpoints:type_name -> ledgerline.wire.Certificate
-	17, // 44: ledgerline.wire.State.ejections:type_name -> ledgerline.wire.Ejection
-	22, // 45: ledgerline.wire.State.counters:type_name -> ledgerline.wire.Counters
-	26, // 46: ledgerline.wire.Delivery.position:type_name -> ledgerline.wire.Position
-	23, // 47: ledgerline.wire.Deliveries.deliveries:type_name -> ledgerline.wire.Delivery
-	24, // 48: ledgerline.wire.Deliveries.preview:type_name -> ledgerline.wire.Preview
-	27, // 49: ledgerline.wire.Replies.replies:type_name -> ledgerline.wire.Reply
-	27, // 50: ledgerline.wire.Relay.replies:type_name -> ledgerline.wire.Reply
-	31, // 51: ledgerline.wire.Dispute.ballots:type_name -> ledgerline.wire.Statement
-	2,  // 52: ledgerline.wire.Statement.kind:type_name -> ledgerline.wire.Statement.Kind
-	31, // 53: ledgerline.wire.Vote.statement:type_name -> ledgerline.wire.Statement
-	31, // 54: ledgerline.wire.Complaint.statements:type_name -> ledgerline.wire.Statement
-	31, // 55: ledgerline.wire.Complaint.belied:type_name -> ledgerline.wire.Statement
-	3,  // 56: ledgerline.wire.Status.phase:type_name -> ledgerline.wire.Status.Phase
-	26, // 57: ledgerline.wire.Status.head:type_name -> ledgerline.wire.Position
-	36, // 58: ledgerline.wire.Status.progress:type_name -> ledgerline.wire.Progress
-	31, // 59: ledgerline.wire.CheckpointPart.statement:type_name -> ledgerline.wire.Statement
-	39, // 60: ledgerline.wire.Range.request:type_name -> ledgerline.wire.RangeRequest
-	31, // 61: ledgerline.wire.Range.statement:type_name -> ledgerline.wire.Statement
-	26, // 62: ledgerline.wire.Standing.last:type_name -> ledgerline.wire.Position
-	26, // 63: ledgerline.wire.Standing.matched:type_name -> ledgerline.wire.Position
-	46, // 64: ledgerline.wire.Processes.processes:type_name -> ledgerline.wire.Process
-	13, // 65: ledgerline.wire.View.seats:type_name -> ledgerline.wire.Seat
-	48, // 66: ledgerline.wire.View.members:type_name -> ledgerline.wire.Member
-	22, // 67: ledgerline.wire.View.counters:type_name -> ledgerline.wire.Counters
-	4,  // 68: ledgerline.wire.Member.role:type_name -> ledgerline.wire.Member.Role
-	46, // 69: ledgerline.wire.Member.process:type_name -> ledgerline.wire.Process
-	35, // 70: ledgerline.wire.Member.status:type_name -> ledgerline.wire.Status
-	17, // 71: ledgerline.wire.History.ejections:type_name -> ledgerline.wire.Ejection
-	5,  // 72: ledgerline.wire.Command.kind:type_name -> ledgerline.wire.Command.Kind
-	26, // 73: ledgerline.wire.JournalEntry.position:type_name -> ledgerline.wire.Position
-	74, // [74:74] is the sub-list for method output_type
-	74, // [74:74] is the sub-list for method input_type
-	74, // [74:74] is the sub-list for extension type_name
-	74, // [74:74] is the sub-list for extension extendee
-	0,  // [0:74] is the sub-list for field type_name
+	47, // 24: ledgerline.wire.Message.processes:type_name -> ledgerline.wire.Processes
+	41, // 25: ledgerline.wire.Message.head_request:type_name -> ledgerline.wire.HeadRequest
+	42, // 26: ledgerline.wire.Message.head:type_name -> ledgerline.wire.Head
+	7,  // 27: ledgerline.wire.Submission.bundles:type_name -> ledgerline.wire.Bundle
+	0,  // 28: ledgerline.wire.Refusal.reason:type_name -> ledgerline.wire.Refusal.Reason
+	7,  // 29: ledgerline.wire.Round.writes:type_name -> ledgerline.wire.Bundle
+	7,  // 30: ledgerline.wire.Round.reads:type_name -> ledgerline.wire.Bundle
+	11, // 31: ledgerline.wire.Round.control:type_name -> ledgerline.wire.Control
+	14, // 32: ledgerline.wire.Control.certify:type_name -> ledgerline.wire.Certificate
+	17, // 33: ledgerline.wire.Control.ejections:type_name -> ledgerline.wire.Ejection
+	16, // 34: ledgerline.wire.Control.audit:type_name -> ledgerline.wire.Audit
+	12, // 35: ledgerline.wire.Control.seatings:type_name -> ledgerline.wire.Seating
+	19, // 36: ledgerline.wire.Control.restorations:type_name -> ledgerline.wire.Restoration
+	13, // 37: ledgerline.wire.Seating.seat:type_name -> ledgerline.wire.Seat
+	16, // 38: ledgerline.wire.Certificate.audit:type_name -> ledgerline.wire.Audit
+	14, // 39: ledgerline.wire.Certificates.certificates:type_name -> ledgerline.wire.Certificate
+	1,  // 40: ledgerline.wire.Ejection.reason:type_name -> ledgerline.wire.Ejection.Reason
+	18, // 41: ledgerline.wire.Ejection.evidence:type_name -> ledgerline.wire.Evidence
+	31, // 42: ledgerline.wire.Evidence.statement:type_name -> ledgerline.wire.Statement
+	13, // 43: ledgerline.wire.State.seats:type_name -> ledgerline.wire.Seat
+	21, // 44: ledgerline.wire.State.sentences:type_name -> ledgerline.wire.Sentence
+	14, // 45: ledgerline.wire.State.checkpoints:type_name -> ledgerline.wire.Certificate
+	17, // 46: ledgerline.wire.State.ejections:type_name -> ledgerline.wire.Ejection
+	22, // 47: ledgerline.wire.State.counters:type_name -> ledgerline.wire.Counters
+	26, // 48: ledgerline.wire.Delivery.position:type_name -> ledgerline.wire.Position
+	23, // 49: ledgerline.wire.Deliveries.deliveries:type_name -> ledgerline.wire.Delivery
+	24, // 50: ledgerline.wire.Deliveries.preview:type_name -> ledgerline.wire.Preview
+	27, // 51: ledgerline.wire.Replies.replies:type_name -> ledgerline.wire.Reply
+	27, // 52: ledgerline.wire.Relay.replies:type_name -> ledgerline.wire.Reply
+	31, // 53: ledgerline.wire.Dispute.ballots:type_name -> ledgerline.wire.Statement
+	2,  // 54: ledgerline.wire.Statement.kind:type_name -> ledgerline.wire.Statement.Kind
+	31, // 55: ledgerline.wire.Vote.statement:type_name -> ledgerline.wire.Statement
+	31, // 56: ledgerline.wire.Complaint.statements:type_name -> ledgerline.wire.Statement
+	31, // 57: ledgerline.wire.Complaint.belied:type_name -> ledgerline.wire.Statement
+	3,  // 58: ledgerline.wire.Status.phase:type_name -> ledgerline.wire.Status.Phase
+	26, // 59: ledgerline.wire.Status.head:type_name -> ledgerline.wire.Position
+	36, // 60: ledgerline.wire.Status.progress:type_name -> ledgerline.wire.Progress
+	31, // 61: ledgerline.wire.CheckpointPart.statement:type_name -> ledgerline.wire.Statement
+	39, // 62: ledgerline.wire.Range.request:type_name -> ledgerline.wire.RangeRequest
+	31, // 63: ledgerline.wire.Range.statement:type_name -> ledgerline.wire.Statement
+	26, // 64: ledgerline.wire.Standing.last:type_name -> ledgerline.wire.Position
+	26, // 65: ledgerline.wire.Standing.matched:type_name -> ledgerline.wire.Position
+	48, // 66: ledgerline.wire.Processes.processes:type_name -> ledgerline.wire.Process
+	13, // 67: ledgerline.wire.View.seats:type_name -> ledgerline.wire.Seat
+	50, // 68: ledgerline.wire.View.members:type_name -> ledgerline.wire.Member
+	22, // 69: ledgerline.wire.View.counters:type_name -> ledgerline.wire.Counters
+	4,  // 70: ledgerline.wire.Member.role:type_name -> ledgerline.wire.Member.Role
+	48, // 71: ledgerline.wire.Member.process:type_name -> ledgerline.wire.Process
+	35, // 72: ledgerline.wire.Member.status:type_name -> ledgerline.wire.Status
+	17, // 73: ledgerline.wire.History.ejections:type_name -> ledgerline.wire.Ejection
+	5,  // 74: ledgerline.wire.Command.kind:type_name -> ledgerline.wire.Command.Kind
+	26, // 75: ledgerline.wire.JournalEntry.position:type_name -> ledgerline.wire.Position
+	76, // [76:76] is the sub-list for method output_type
+	76, // [76:76] is the sub-list for method input_type
+	76, // [76:76] is the sub-list for extension type_name
+	76, // [76:76] is the sub-list for extension extendee
+	0,  // [0:76] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_wire_wire_proto_init() }
@@ -5182,6 +5368,8 @@ func file_internal_core_wire_wire_proto_init() {
 		(*Message_RangeRequest)(nil),
 		(*Message_Range)(nil),
 		(*Message_Processes)(nil),
+		(*Message_HeadRequest)(nil),
+		(*Message_Head)(nil),
 	}
 	file_internal_core_wire_wire_proto_msgTypes[5].OneofWrappers = []any{}
 	file_internal_core_wire_wire_proto_msgTypes[11].OneofWrappers = []any{}
@@ -5191,7 +5379,7 @@ func file_internal_core_wire_wire_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_wire_wire_proto_rawDesc), len(file_internal_core_wire_wire_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   47,
+			NumMessages:   49,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

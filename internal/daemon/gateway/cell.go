@@ -35,6 +35,10 @@ func (s cellService) Rotate(ctx context.Context, in *api.ExecutorRequest) (*empt
 	return s.order(ctx, &wire.Command{Kind: wire.Command_ROTATE, Executor: in.Executor})
 }
 
+func (s cellService) AcceptClocks(ctx context.Context, _ *emptypb.Empty) (*emptypb.Empty, error) {
+	return s.order(ctx, &wire.Command{Kind: wire.Command_ACCEPT_CLOCKS})
+}
+
 func (s cellService) ClearQuarantine(ctx context.Context, _ *emptypb.Empty) (*emptypb.Empty, error) {
 	return s.order(ctx, &wire.Command{Kind: wire.Command_CLEAR_QUARANTINE})
 }

@@ -9,9 +9,14 @@ import (
 )
 
 const (
+	mostMonitors = 5
+
 	tick  = 5 * time.Millisecond
 	grace = meta.GraceMillis * time.Millisecond
 )
+
+// epoch is the time of day at which every test begins.
+var epoch = time.Date(2027, time.January, 1, 0, 0, 0, 0, time.UTC).UnixNano()
 
 // A fault turns true time into what a bad clock shows.
 type fault func(now time.Duration, random *rand.Rand) time.Duration
@@ -32,7 +37,7 @@ var faults = map[string]fault{
 type beat struct {
 	length time.Duration
 	// readAt is how far into it each follower reads its clock, or negative if its answer is lost.
-	readAt  [monitors]time.Duration
+	readAt  [mostMonitors]time.Duration
 	stopped bool
 }
 
@@ -46,24 +51,24 @@ type world struct {
 	random *rand.Rand
 }
 
-func newWorld(bad int, f fault, seed uint64) *world {
-	return &world{clock: New(0, 0), serial: firstSerial, bad: bad, fault: f, random: rand.New(rand.NewPCG(seed, 0))}
+func newWorld(monitors, bad int, f fault, seed uint64) *world {
+	return &world{clock: New(monitors, 0, epoch), serial: firstSerial, bad: bad, fault: f, random: rand.New(rand.NewPCG(seed, 0))}
 }
 
 func (w *world) lease() time.Duration { return time.Duration(w.clock.LeaseTime()) * time.Millisecond }
 
 func (w *world) pass(b beat) {
-	for monitor, at := range b.readAt {
+	for monitor, at := range b.readAt[:len(w.clock.sources)] {
 		shown := w.now + at
 		if monitor == w.bad {
 			shown = w.fault(shown, w.random)
 		}
 		if at >= 0 {
-			w.clock.Read(monitor, w.serial, shown, int64(shown))
+			w.clock.Read(monitor, w.serial, Reading{Monotonic: shown, Wall: epoch + int64(shown)})
 		}
 	}
 	w.now += b.length
-	w.serial = w.clock.Tick(!b.stopped, []int64{int64(w.now), int64(w.now), int64(w.now)})
+	w.serial = w.clock.Tick(!b.stopped)
 }
 
 // rhythm draws a few beats, to be repeated: a gain that chance would average
@@ -73,7 +78,7 @@ func (w *world) rhythm() []beat {
 	for i := range beats {
 		length := []time.Duration{tick / 7, tick, tick, 2 * tick, maxStep, time.Second}[w.random.IntN(6)]
 		beats[i] = beat{length: length, stopped: w.random.IntN(20) == 0}
-		for follower := 1; follower < monitors; follower++ {
+		for follower := 1; follower < mostMonitors; follower++ {
 			beats[i].readAt[follower] = []time.Duration{-1, 0, length}[w.random.IntN(3)]
 		}
 	}
@@ -85,8 +90,9 @@ func (w *world) rhythm() []beat {
 // grace on true time, between any two moments.
 func TestNoLeaseEndsEarlyWhateverOneClockDoes(t *testing.T) {
 	for name, f := range faults {
-		for seed := range uint64(6000) {
-			w := newWorld(int(seed%monitors), f, seed)
+		for seed := range uint64(18_000) {
+			monitors := 3 + int(seed/mostMonitors%3)
+			w := newWorld(monitors, int(seed)%monitors, f, seed)
 			var greatestLag time.Duration
 			for range 3 {
 				beats := w.rhythm()
@@ -97,7 +103,7 @@ func TestNoLeaseEndsEarlyWhateverOneClockDoes(t *testing.T) {
 					if gain := greatestLag - (w.now - w.lease()); gain > grace || w.lease() < before {
 						t.Fatalf("clock %d %s, seed %d: lease time gained %v on true time, in the rhythm %v", w.bad, name, seed, gain, beats)
 					}
-					if w.clock.wall > int64(w.now) {
+					if w.clock.wall.now > epoch+int64(w.now+grace) {
 						t.Fatalf("clock %d %s, seed %d: wall time is ahead", w.bad, name, seed)
 					}
 				}
@@ -108,20 +114,20 @@ func TestNoLeaseEndsEarlyWhateverOneClockDoes(t *testing.T) {
 
 func TestTimeKeepsPaceWithTwoGoodClocks(t *testing.T) {
 	for name, f := range faults {
-		for bad := range monitors {
-			w := newWorld(bad, f, 1)
+		for bad := range 3 {
+			w := newWorld(3, bad, f, 1)
 			w.expectPace(t, name, func() time.Duration { return time.Duration(w.random.Int64N(int64(tick))) })
 		}
 	}
 }
 
 func TestTimeKeepsPaceWithAMonitorDown(t *testing.T) {
-	w := newWorld(0, sound, 1)
+	w := newWorld(3, 0, sound, 1)
 	w.expectPace(t, "sound", func() time.Duration { return -1 })
 }
 
 func TestTimeKeepsPaceWhenAFollowerLosesAnswers(t *testing.T) {
-	w := newWorld(0, sound, 1)
+	w := newWorld(3, 0, sound, 1)
 	w.expectPace(t, "sound", func() time.Duration { return time.Duration(w.random.Int64N(int64(tick))) - tick/10 })
 }
 
@@ -129,15 +135,15 @@ func TestTimeKeepsPaceWhenAFollowerLosesAnswers(t *testing.T) {
 func (w *world) expectPace(t *testing.T, name string, lastReadAt func() time.Duration) {
 	t.Helper()
 	for w.now < time.Minute {
-		w.pass(beat{length: tick, readAt: [monitors]time.Duration{0, time.Duration(w.random.Int64N(int64(tick))), lastReadAt()}})
+		w.pass(beat{length: tick, readAt: [mostMonitors]time.Duration{0, time.Duration(w.random.Int64N(int64(tick))), lastReadAt()}})
 	}
-	if lag, wallLag := w.now-w.lease(), w.now-time.Duration(w.clock.wall); lag > w.now/100 || wallLag > 2*tick {
+	if lag, wallLag := w.now-w.lease(), w.now-time.Duration(w.clock.wall.now-epoch); lag > w.now/100 || wallLag > 2*tick {
 		t.Errorf("clock %d %s: in a minute lease time fell %v behind, and wall time %v", w.bad, name, lag, wallLag)
 	}
 }
 
 func TestLeaseTimeStandsStillWhileNobodyCanRenew(t *testing.T) {
-	w := newWorld(0, sound, 1)
+	w := newWorld(3, 0, sound, 1)
 	for range 1000 {
 		w.pass(beat{length: tick, stopped: true})
 	}

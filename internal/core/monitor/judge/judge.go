@@ -33,6 +33,7 @@ type Judge struct {
 	// attested holds the seats' statements on recent checkpoints.
 	attested map[uint64]*poll
 	audits   audits
+	early    []earlyReport
 	cutAt    node.Ticks
 	// complainedUntil is how far into the future each executor has spent its right to complain.
 	complainedUntil map[string]node.Ticks
@@ -90,6 +91,7 @@ func (j *Judge) Committed(round *wire.Round) {
 func (j *Judge) Tick() {
 	j.now++
 	j.votes.prune(j.slowestVote())
+	j.findEarly()
 	j.findLate()
 	j.findSilentAuditors()
 	if j.now%node.Tenth == 0 && len(j.attestingVariants("")) >= wire.SeatCount {
@@ -140,9 +142,9 @@ func (j *Judge) Reports(from *node.Peer, pairs []uint64, leaseTime uint64) {
 	if seat < 0 || seat == wire.Understudy {
 		return
 	}
-	if early := j.timers.Report(seat, pairs, leaseTime); early != 0 {
-		j.condemn(from.ID, from.Incarnation, wire.Ejection_EARLY,
-			fmt.Sprintf("reported a timer with deadline %d at lease time %d", early, leaseTime))
+	early := j.timers.Report(seat, pairs, leaseTime)
+	if early != 0 {
+		j.noteEarly(from, fmt.Sprintf("reported a timer with deadline %d at lease time %d", early, leaseTime))
 	}
 }
 

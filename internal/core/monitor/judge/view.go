@@ -67,6 +67,7 @@ func (j *Judge) alarmsRaised() (raised []string) {
 		}
 	}
 	raise(j.Stalled() >= lateTicks, "no two variants agree on round %d: requests are refused", j.votes.settled+1)
+	raise(j.DoubtsLeaseTime(), "several variants' timers are ahead of the monitors' lease time, so nobody is blamed and requests are refused: if this lasts, stop the cell and run `ledgerline recover`")
 	raise(j.Seated() < wire.SeatCount, "%d of 3 seats are filled: no standby is ready", j.Seated())
 	raise(j.now > lateTicks && len(j.attestingVariants("")) == 1,
 		"only one variant holds the current state: if no other returns, name the copy to trust")

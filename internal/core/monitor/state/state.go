@@ -165,7 +165,7 @@ func (s *State) remember(executor string) *wire.Sentence {
 
 func (s *State) cut(audit *wire.Audit) {
 	s.Checkpoints = append(s.Checkpoints, &wire.Certificate{
-		Number: s.LastCut() + 1, Round: s.Round, Hash: s.Hash,
+		Number: s.LastCut() + 1, Round: s.Round, Hash: s.Hash, PreviousHash: s.Checkpoint(s.LastCut()).Hash,
 		WallTime: s.WallTime, LeaseTime: s.LeaseTime, Audit: audit, Rules: s.Rules,
 	})
 	if audit != nil {

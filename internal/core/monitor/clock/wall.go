@@ -1,0 +1,71 @@
+package clock
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+const (
+	// maxRunningStep is the longest step that a running cell takes by itself.
+	// Retention and certificates end by wall time, which never goes back, so a
+	// longer one needs an operator even if every clock agrees.
+	maxRunningStep = 24 * time.Hour
+	// maxStoppedStep is how long the whole cell may have been switched off.
+	maxStoppedStep = 30 * maxRunningStep
+	anyStep        = time.Duration(math.MaxInt64)
+)
+
+// wall is the cell's time of day, in nanoseconds since 1970.
+//
+// It never falls. It never passes the second-highest reading, except by running
+// on at the pace of lease time, and then never the highest. So one bad clock can
+// neither push it ahead nor, by reading low, stop it.
+type wall struct {
+	// now is 0 until a new cell has read two clocks that agree.
+	now int64
+	// allowance is a step longer than maxRunningStep that may be taken. It lapses
+	// as soon as two clocks agree, whether or not it was needed.
+	allowance time.Duration
+	// withheld is the step that the clocks call for and that is too long, or 0.
+	withheld time.Duration
+}
+
+// advance follows two or more readings, and the step that lease time has just taken.
+func (w *wall) advance(readings []int64, leaseStep time.Duration) {
+	slices.Sort(readings)
+	slices.Reverse(readings)
+	highest := readings[0]
+	second := readings[1]
+
+	longest := maxRunningStep
+	if agreed(readings) {
+		longest = max(longest, w.allowance)
+		w.allowance = 0
+	}
+	w.withheld = 0
+	step := since(w.now, second)
+	switch {
+	case step > longest:
+		w.withheld = step
+	case step > 0:
+		w.now = second
+		return
+	}
+	if w.now != 0 {
+		w.now += int64(min(leaseStep, since(w.now, highest)))
+	}
+}
+
+// agreed reports whether the second of some descending readings is near another.
+// If it is not, it may be a bad clock that only looks second because a good one is silent.
+func agreed(readings []int64) bool {
+	nearHigher := since(readings[1], readings[0]) < maxRunningStep
+	nearLower := len(readings) > 2 && since(readings[2], readings[1]) < maxRunningStep
+	return nearHigher || nearLower
+}
+
+// since returns how far to is after from, or 0. It cannot overflow, whatever a clock reads.
+func since(from, to int64) time.Duration {
+	return max(time.Unix(0, to).Sub(time.Unix(0, from)), 0)
+}

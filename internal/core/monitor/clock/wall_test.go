@@ -1,0 +1,116 @@
+package clock
+
+import (
+	"math"
+	"testing"
+	"time"
+)
+
+const (
+	day  = 24 * time.Hour
+	year = 365 * day
+	// away stands for a monitor that does not answer.
+	away = time.Duration(math.MinInt64)
+)
+
+// cell runs a Clock whose monitors' monotonic clocks are all sound.
+type cell struct {
+	*Clock
+	now        time.Duration
+	sawService bool
+}
+
+// run lets a second pass, in which each monitor's time of day is off by so much.
+func (c *cell) run(errors ...time.Duration) {
+	for range time.Second / tick {
+		c.now += tick
+		for monitor, offset := range errors {
+			if offset != away {
+				c.Read(monitor, c.serial, Reading{Monotonic: c.now, Wall: epoch + int64(c.now+offset), SawService: c.sawService})
+			}
+		}
+		c.Tick(true)
+	}
+}
+
+func (c *cell) expectOffBy(t *testing.T, want time.Duration) {
+	t.Helper()
+	got := time.Duration(c.wall.now-epoch) - c.now
+	if (got - want).Abs() > grace {
+		t.Errorf("wall time is off by %v; want %v", got, want)
+	}
+}
+
+func running() *cell { return &cell{Clock: New(3, 0, epoch), sawService: true} }
+
+func TestOneClockNeitherPushesNorStopsWallTime(t *testing.T) {
+	for _, offset := range []time.Duration{time.Hour, -time.Hour, 20 * year, -20 * year, -290 * year} {
+		for _, third := range []time.Duration{0, away} {
+			for _, errors := range [][]time.Duration{{offset, 0, third}, {0, offset, third}} {
+				c := running()
+				c.run(errors...)
+				c.expectOffBy(t, 0)
+				if c.WithheldStep() != 0 {
+					t.Errorf("clocks off by %v call for an operator", errors)
+				}
+			}
+		}
+	}
+}
+
+func TestWallTimeWaitsForClocksThatWereSetBack(t *testing.T) {
+	c := running()
+	c.run(-time.Hour, -time.Hour, -time.Hour)
+	c.expectOffBy(t, -time.Second)
+}
+
+func TestOnlyAStepOfUpToADayIsTakenUnasked(t *testing.T) {
+	c := running()
+	c.run(23*time.Hour, 23*time.Hour, 0)
+	c.expectOffBy(t, 23*time.Hour)
+
+	c = running()
+	c.run(25*time.Hour, 25*time.Hour, 25*time.Hour)
+	c.expectOffBy(t, 0)
+	c.AcceptStep()
+	c.run(25*time.Hour, 25*time.Hour, 25*time.Hour)
+	c.expectOffBy(t, 25*time.Hour)
+	c.run(50*time.Hour, 50*time.Hour, 50*time.Hour)
+	c.expectOffBy(t, 25*time.Hour)
+}
+
+func TestAnAcceptedStepCoversNoLongerOne(t *testing.T) {
+	c := running()
+	c.run(2*day, 2*day, 2*day)
+	c.AcceptStep()
+	c.run(year, year, year)
+	c.expectOffBy(t, 0)
+}
+
+func TestACellThatWasSwitchedOffCatchesUpByAMonthAtMost(t *testing.T) {
+	c := &cell{Clock: New(3, 0, epoch)}
+	c.run(-year, 20*day, away) // the allowance outlasts a bad clock that answers first
+	c.run(-year, 20*day, 20*day)
+	c.expectOffBy(t, 20*day)
+
+	c = &cell{Clock: New(3, 0, epoch)}
+	c.run(40*day, 40*day, 40*day)
+	c.expectOffBy(t, 0)
+
+	c = &cell{Clock: New(3, 0, epoch)}
+	c.run(0, 0, 0)
+	c.run(20*day, 20*day, 20*day)
+	c.expectOffBy(t, 0)
+}
+
+func TestANewCellWaitsForTwoClocksThatAgree(t *testing.T) {
+	for _, offset := range []time.Duration{20 * year, -20 * year} {
+		c := &cell{Clock: New(3, 0, 0)}
+		c.run(0, offset, away)
+		if c.Ready() {
+			t.Errorf("a new cell knew the time from two clocks %v apart", offset)
+		}
+		c.run(0, offset, 0)
+		c.expectOffBy(t, 0)
+	}
+}

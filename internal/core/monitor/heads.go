@@ -1,0 +1,63 @@
+package monitor
+
+import (
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/wire"
+)
+
+const (
+	// headTicks is how often the executors are asked once the log has passed its
+	// check. Until then they are asked every idleTicks.
+	headTicks = node.Second / 2
+	// checkTicks is how long requests wait for that check before they are refused.
+	checkTicks = 5 * node.Tenth
+)
+
+// LastRound implements logcheck.Log.
+func (l *leader) LastRound() uint64 { return l.state.Round }
+
+// HashOf implements logcheck.Log.
+func (l *leader) HashOf(round uint64) []byte {
+	if round == l.state.Round {
+		return l.state.Hash
+	}
+	if kept := l.past.round(round); kept != nil {
+		return kept.Hash
+	}
+	for _, certificate := range l.state.Checkpoints {
+		if certificate.Round == round {
+			return certificate.Hash
+		}
+	}
+	return nil
+}
+
+func (l *leader) askForHeads() {
+	request := &wire.Message{Body: &wire.Message_HeadRequest{HeadRequest: l.check.Request()}}
+	for _, executor := range l.cell.Executors {
+		l.env.Send(executor.ID, request)
+	}
+}
+
+func (l *leader) tickCheck() {
+	l.check.Tick(l.state.Seats[:wire.SeatCount])
+	if l.ticks%headTicks == 0 || !l.check.Passed() && l.ticks%idleTicks == 0 {
+		l.askForHeads()
+	}
+	if !l.refusing() {
+		return
+	}
+	if l.ticks%(10*node.Second) == checkTicks {
+		l.env.Log().Error(l.check.Alarm(l.state.Round))
+	}
+	l.refuse(wire.Refusal_NO_MAJORITY, l.waiting)
+	for _, bundle := range l.waiting {
+		l.gate.uncommitted -= uint64(bundle.Cost)
+	}
+	l.waiting = nil
+}
+
+// refusing reports whether the log is in too much doubt for requests to wait.
+func (l *leader) refusing() bool {
+	return l.check.Refuted() || !l.check.Passed() && l.ticks >= checkTicks
+}

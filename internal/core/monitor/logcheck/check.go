@@ -1,0 +1,156 @@
+// Package logcheck compares a leader's log with the rounds that the executors hold.
+//
+// While at most one disk is lost or rolled back, Raft and the monitors' admission
+// elect only a log that has every committed round. This package is for the faults
+// beyond that, after which the cell may stop but must answer nothing stale and
+// destroy nothing. Executors have no say in who leads: they can only show that
+// the log which won lacks a round, and it takes two variants to show that.
+package logcheck
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strings"
+
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/wire"
+)
+
+// A confirmed round is in the journals of two seats, of different variants. The
+// fewer answers rule such a pair out, the longer a leader waits for more. It does
+// not wait for ever, or one dead machine and a silent liar would stop the cell.
+const (
+	// seatsTicks is the wait once two of the log's seats have confirmed it. A lost
+	// round may have replaced those seats, and their successors need time to link.
+	seatsTicks = node.Second
+	// anyTicks is the wait once any two variants have.
+	anyTicks = 10 * node.Second
+)
+
+// Log is the leader's committed log.
+type Log interface {
+	// LastRound is the number of the last round.
+	LastRound() uint64
+	// HashOf returns a round's hash, or nil if it is no longer kept.
+	HashOf(round uint64) []byte
+}
+
+// Check is one leader's comparison. It is a state machine without I/O.
+type Check struct {
+	cell *node.Cell
+	// nonce keeps out answers that were given before this leader's election.
+	nonce uint64
+	ticks node.Ticks
+	// verdicts has each executor's latest. Silence does not take one back.
+	verdicts map[string]verdict
+	// proven has the monitors that say so of themselves.
+	proven map[string]bool
+	// waited is set once enough has been heard to begin, and stays set.
+	waited bool
+	// refuted is set while two variants' latest verdicts refute the log.
+	refuted bool
+}
+
+type verdict int
+
+const (
+	silent verdict = iota
+	confirms
+	refutes
+)
+
+// New returns a check that has heard nothing. The nonce must be random.
+func New(cell *node.Cell, nonce uint64) *Check {
+	return &Check{cell: cell, nonce: nonce, verdicts: map[string]verdict{}, proven: map[string]bool{}}
+}
+
+// Request is what every executor must be sent, again and again.
+func (c *Check) Request() *wire.HeadRequest { return &wire.HeadRequest{Nonce: c.nonce} }
+
+// Passed reports whether the leader may propose rounds and judge executors.
+func (c *Check) Passed() bool { return c.waited && !c.refuted }
+
+// Refuted reports whether executors of two variants hold rounds that the log lacks.
+func (c *Check) Refuted() bool { return c.refuted }
+
+// HearMonitor takes a monitor's word on whether it is proven, the leader's own
+// included. A majority that are have forgotten nothing, so there is no need to wait.
+func (c *Check) HearMonitor(monitor string, proven bool) {
+	if c.waited || !proven {
+		return
+	}
+	c.proven[monitor] = true
+	c.waited = 2*len(c.proven) > len(c.cell.Monitors)
+}
+
+// HearExecutor compares an executor's head with the log.
+func (c *Check) HearExecutor(executor string, head *wire.Head, log Log) {
+	if head.Nonce != c.nonce {
+		return
+	}
+	c.verdicts[executor] = weigh(head, log)
+	c.refuted = c.variants(refutes) >= 2
+	c.waited = c.waited || c.variants(silent, refutes) < 2
+}
+
+// weigh gives the benefit of the doubt to a head that is older than all that is kept.
+func weigh(head *wire.Head, log Log) verdict {
+	if head.Round > log.LastRound() {
+		return refutes
+	}
+	hash := log.HashOf(head.Round)
+	if head.Round > 0 && hash != nil && !bytes.Equal(hash, head.Hash) {
+		return refutes
+	}
+	return confirms
+}
+
+// Tick ends the wait for silent executors when its time has come.
+func (c *Check) Tick(seats []*wire.Seat) {
+	if c.waited || c.refuted {
+		return
+	}
+	confirming := 0
+	for _, seat := range seats {
+		if c.verdicts[seat.Executor] == confirms {
+			confirming++
+		}
+	}
+	// The wait begins when executors are first heard, however late they start.
+	if c.variants(confirms) >= 2 {
+		c.ticks++
+	}
+	c.waited = c.ticks >= anyTicks || c.ticks >= seatsTicks && confirming >= 2
+}
+
+// Alarm says why the check has not passed, and what to do.
+func (c *Check) Alarm(lastRound uint64) string {
+	if c.refuted {
+		return fmt.Sprintf("the monitors' log, which ends at round %d, is stale: %s hold rounds that it lacks. "+
+			"Requests are refused and nothing is deleted. Stop the cell and run `ledgerline recover`", lastRound, c.list(refutes))
+	}
+	return fmt.Sprintf("most monitors have restarted, so their log is being compared with the executors' rounds: waiting for %s",
+		c.list(silent, refutes))
+}
+
+// variants counts those that have an executor with one of some verdicts.
+func (c *Check) variants(wanted ...verdict) int {
+	var found []string
+	for _, member := range c.cell.Executors {
+		if slices.Contains(wanted, c.verdicts[member.ID]) && !slices.Contains(found, member.Variant) {
+			found = append(found, member.Variant)
+		}
+	}
+	return len(found)
+}
+
+func (c *Check) list(wanted ...verdict) string {
+	var found []string
+	for _, member := range c.cell.Executors {
+		if slices.Contains(wanted, c.verdicts[member.ID]) {
+			found = append(found, member.ID)
+		}
+	}
+	return strings.Join(found, ", ")
+}

@@ -1,0 +1,27 @@
+package logcheck
+
+import "ledgerline/internal/core/wire"
+
+// Proof is one monitor's knowledge that its own disk has not forgotten anything.
+// It is kept in memory alone, since no disk can vouch for itself.
+type Proof struct {
+	// target is the last round of the first checked log that this monitor heard
+	// of, or 0. All that it acknowledged in earlier lives was committed by then, or never.
+	target uint64
+	proven bool
+}
+
+// Hear follows a leader's probe, given the last round that this monitor has applied.
+func (p *Proof) Hear(probe *wire.ClockProbe, applied uint64) {
+	if probe.Refuted {
+		*p = Proof{}
+		return
+	}
+	if p.target == 0 {
+		p.target = probe.CheckedRound
+	}
+	p.proven = p.target != 0 && applied >= p.target
+}
+
+// Proven reports whether this monitor has caught up with a checked log since it started.
+func (p *Proof) Proven() bool { return p.proven }

@@ -1,0 +1,79 @@
+package test
+
+import (
+	"os"
+	"os/exec"
+	"syscall"
+	"testing"
+	"time"
+
+	"ledgerline/internal/lab/cell"
+	"ledgerline/meta"
+)
+
+// Past one lost disk the cell may stop, but it must answer nothing stale and destroy nothing.
+func TestAStaleLogIsRefusedAndDestroysNothing(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		disks      int
+		rolledBack bool
+	}{
+		"two lost and one lagging":        {disks: 2},
+		"two rolled back and one lagging": {disks: 2, rolledBack: true},
+		"all lost":                        {disks: 3},
+		"all rolled back":                 {disks: 3, rolledBack: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := start(t, setup{})
+			before := r.awaitWhole()
+			r.makeLogStale(before, c.disks, c.rolledBack)
+			r.awaitAlarm("ledgerline recover")
+			for end := time.Now().Add(lateness); time.Now().Before(end); {
+				r.expectRefusals()
+			}
+			r.expectEjectedOnly()
+			for _, n := range before.Nodes {
+				if n.Kind == "executor" && syscall.Kill(n.PID, 0) != nil {
+					t.Errorf("%s was stopped", n.ID)
+				}
+			}
+			r.abandon()
+		})
+	}
+}
+
+// makeLogStale has the file "confirmed" created, and then leaves no monitor that
+// knows of it. So many lose their disks at one moment, and the rest were cut off.
+func (r *rig) makeLogStale(status cell.Status, disks int, rolledBack bool) {
+	monitors := append(status.With("leader"), status.With("follower")...)
+	older := map[string]string{}
+	for _, n := range monitors[:disks] {
+		older[n.ID] = r.TempDir()
+		if rolledBack {
+			r.copyFolder(n, older[n.ID])
+		}
+	}
+	var outages []int
+	for _, n := range monitors[disks:] {
+		outages = append(outages, r.inject(cell.On(cell.Partition, n.ID).Lasting(untilHealed)))
+	}
+	r.serve()
+	r.do(meta.Request{Op: meta.OpCreate, Path: "confirmed"})
+
+	for _, n := range monitors[:disks] {
+		outages = append(outages, r.inject(cell.On(cell.Kill, n.ID).Lasting(untilHealed)))
+	}
+	r.await("the monitors to be gone", func(s cell.Status) bool { return s.Leader == "" })
+	for _, n := range monitors[:disks] {
+		r.must(os.RemoveAll(n.Dir))
+		r.must(os.CopyFS(n.Dir, os.DirFS(older[n.ID])))
+	}
+	r.heal(outages...)
+}
+
+// copyFolder freezes a node meanwhile, so that the copy is one that a crash could have left.
+func (r *rig) copyFolder(n cell.Node, to string) {
+	frozen := r.inject(cell.On(cell.Pause, n.ID).Lasting(untilHealed))
+	r.must(exec.Command("cp", "-a", n.Dir+"/.", to).Run())
+	r.heal(frozen)
+}

@@ -1,0 +1,91 @@
+package test
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"ledgerline/internal/fault"
+	"ledgerline/internal/lab/cell"
+	"ledgerline/meta"
+)
+
+const twentyYears = 20 * 365 * 24 * time.Hour
+
+// cellTime returns the time with which the cell stamps a new file.
+func (r *rig) cellTime() time.Time {
+	r.Helper()
+	name := "time-" + strconv.FormatInt(time.Now().UnixNano(), 10)
+	return time.Unix(0, r.do(meta.Request{Op: meta.OpCreate, Path: name}).Attr.Ctime)
+}
+
+// expectTrueTime fails the test unless the cell's time is this machine's, and is moving.
+func (r *rig) expectTrueTime(when string) {
+	r.Helper()
+	first := r.cellTime()
+	r.serve()
+	second := r.cellTime()
+	if time.Since(second).Abs() > 10*time.Minute || second.Sub(first) < 10*time.Millisecond {
+		r.Fatalf("%s, at %v, the cell's time went from %v to %v", when, time.Now(), first, second)
+	}
+}
+
+func (r *rig) awaitAlarm(words string) cell.Status {
+	r.Helper()
+	return r.await("an alarm that says "+words, func(s cell.Status) bool { return hasAlarm(s, words) })
+}
+
+func hasAlarm(s cell.Status, words string) bool {
+	return slices.ContainsFunc(s.Alarms, func(alarm string) bool { return strings.Contains(alarm, words) })
+}
+
+// One machine's clock is wrong for its monitor and its seat, and a variant says the same.
+// The other follower is away, so that only two monitors' clocks are read.
+func TestALiarAndOneBadClockDoNotMoveTime(t *testing.T) {
+	t.Parallel()
+	for name, step := range map[string]time.Duration{"ahead": twentyYears, "behind": -twentyYears} {
+		t.Run(name, func(t *testing.T) {
+			r := start(t, setup{})
+			status := r.awaitWhole()
+			followers, actives := status.With("follower"), status.With("active")
+			r.awaitEffect(r.inject(cell.On(fault.ClockStep, followers[0].ID).By(step)))
+			r.inject(cell.On(fault.ClockStep, actives[0].ID).By(step))
+			r.inject(cell.InEveryCopy(fault.ClockStep, actives[1].Variant).By(step))
+			r.serve()
+			away := r.inject(cell.On(cell.Pause, followers[1].ID).Lasting(untilHealed))
+			r.serve()
+			r.expectTrueTime("with one good clock and one bad")
+			r.heal(away)
+			r.expectTrueTime("with two good clocks")
+		})
+	}
+}
+
+func TestAStepOfMoreThanADayWaitsForAnOperator(t *testing.T) {
+	const step = 48 * time.Hour
+	r := start(t, setup{})
+	admin, err := r.client.Admin("")
+	r.must(err)
+	if admin.AcceptClocks(r.patiently()) == nil {
+		t.Error("a step was accepted although there was none")
+	}
+	for _, n := range r.awaitWhole().Nodes {
+		if n.Kind == "monitor" {
+			r.inject(cell.On(fault.ClockStep, n.ID).By(step))
+		}
+	}
+	leader := r.awaitAlarm("ledgerline accept-clocks").With("leader")[0]
+	r.expectTrueTime("with every clock two days ahead")
+
+	r.awaitRestart(r.inject(cell.On(cell.Kill, leader.ID)))
+	r.awaitAlarm("ledgerline accept-clocks")
+	r.expectTrueTime("after an election")
+
+	r.must(admin.AcceptClocks(r.patiently()))
+	r.await("the alarm to end", func(s cell.Status) bool { return !hasAlarm(s, "accept-clocks") })
+	if ahead := time.Until(r.cellTime()); (ahead - step).Abs() > 10*time.Minute {
+		t.Errorf("once the step of %v was accepted, the cell was %v ahead", step, ahead)
+	}
+}
