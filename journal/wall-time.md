@@ -1,0 +1,33 @@
+# Wall time comes from the monitors alone
+
+**The problem.** Retention and certificates end by the cell's wall time, which never goes back. The first version took
+the median of three monitors' clocks, and when one missed a probe it let the seats' clocks break the tie. A machine with
+a monitor and a seat was then two of five clocks, and a lying variant the third. `TestALiarAndOneBadClockDoNotMoveTime`
+showed both directions on real processes. With those clocks 20 years ahead the cell was in 2046 within half a second,
+for good. With them 20 years behind, its time moved 0.3 ms in 0.4 s.
+
+**The options**, for when only two monitors answer and they differ:
+
+| | A clock that is ahead | A clock that is behind |
+|---|---|---|
+| Ask the seats | moves time, with a liar | stops it, with a liar |
+| Take the lower | harmless | stops time |
+| Follow the higher, at a bounded slew | gains without bound, only slowly | harmless |
+| Take the lower, and otherwise run on with lease time, up to the higher | harmless | harmless |
+
+We took the last. Lease time already follows no single clock, so running on with it adds no new trust. The price is
+that wall time may be ahead by the 50 ms that lease time can make up. While one of only two clocks is behind, it also
+loses the time in which nobody can renew, and regains that when the third monitor returns.
+
+**Two bad clocks are outside the faults covered, but their damage cannot be undone.** One wrong time server can set
+every machine's clock, and a cell on one machine has only one. So a step of more than a day waits for
+`ledgerline accept-clocks`, and time runs on meanwhile. A cell that was switched off must be able to catch up, so it may
+step by 30 days. A leader knows that the cell was off when no monitor that answers it has seen it serve. Its own memory
+would not do, since a leader that had just restarted would then excuse any step.
+
+**A wrong guess.** The first draft let a new cell take the lower of two readings. A clock that read 1970 would have
+dated the first files, and the right time would then have needed an operator and ended their retention. A new cell now
+waits for two clocks that agree within a day.
+
+**Left as it is.** With only two monitors answering, one whose *monotonic* clock stops also stops lease time, as the
+design's "the lesser of two" says. If its time of day is behind as well, wall time stops with it.
