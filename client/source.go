@@ -67,6 +67,21 @@ func (s *Source) Draw(ctx context.Context) (uint64, error) {
 	return opened.Session, nil
 }
 
+// Rules returns the rules that the cell followed at a certified checkpoint, or later ones.
+func (s *Source) Rules(ctx context.Context, checkpoint uint64) (meta.Rules, error) {
+	for {
+		heard, _, _ := s.cell.survey(ctx) // the copy is made, and is worth waiting for a gateway
+		if heard != nil && heard.Checkpoint >= checkpoint {
+			return meta.Rules(heard.Rules), nil
+		}
+		select {
+		case <-time.After(longestRest):
+		case <-ctx.Done():
+			return 0, ctx.Err()
+		}
+	}
+}
+
 // Range returns the first records of a span of keys, as of a checkpoint that the gateway chooses.
 func (s *Source) Range(ctx context.Context, request *api.CopyRangeRequest) (*api.CopyRangeReply, error) {
 	return attempt(ctx, s, api.CellClient.CopyRange, request)

@@ -37,6 +37,9 @@ func (k *Keeper) plantSeed() error {
 		return err
 	}
 	err = errors.Join(loadSeed(store, io.NewSectionReader(seed, 0, math.MaxInt64)), store.Close())
+	if errors.Is(err, format.ErrForeign) {
+		return fmt.Errorf("%w: %w", node.ErrForeign, err)
+	}
 	if errors.Is(err, format.ErrDamaged) {
 		return fmt.Errorf("%w: %w", node.ErrDamaged, err)
 	} else if err != nil {

@@ -38,6 +38,9 @@ func newPuppet(kit *process.Kit) (node.Actor, error) {
 	if _, err := os.Stat(filepath.Join(kit.Config.Dir, "damage")); err == nil {
 		return nil, fmt.Errorf("as told: %w", node.ErrDamaged)
 	}
+	if _, err := os.Stat(filepath.Join(kit.Config.Dir, "foreign")); err == nil {
+		return nil, fmt.Errorf("as told: %w", node.ErrForeign)
+	}
 	if _, err := os.Stat(filepath.Join(kit.Config.Dir, "crash")); err == nil {
 		panic("as told")
 	}

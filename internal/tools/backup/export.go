@@ -37,7 +37,11 @@ func (j Job) exportCell(ctx context.Context, cell Live, w *format.Writer) (part 
 		return part, err
 	}
 	defer s.close()
-	part.Cell = format.Cell{Name: cell.Name, Checkpoint: s.last, Taken: time.Now().UTC().Truncate(time.Second)}
+	rules, err := cell.Rules(ctx, s.last)
+	if err != nil {
+		return part, err
+	}
+	part.Cell = format.Cell{Name: cell.Name, Checkpoint: s.last, Rules: rules, Taken: time.Now().UTC().Truncate(time.Second)}
 	w.Begin(part.Cell)
 	// Each of these has a handle, so they are at most meta.MaxHandles.
 	unlinked := map[uint64]bool{}

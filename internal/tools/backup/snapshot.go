@@ -38,6 +38,7 @@ const (
 // Source is a live cell, as client.Source gives it.
 type Source interface {
 	Draw(context.Context) (uint64, error)
+	Rules(ctx context.Context, checkpoint uint64) (meta.Rules, error)
 	Range(context.Context, *api.CopyRangeRequest) (*api.CopyRangeReply, error)
 	Changes(context.Context, *api.CopyChangesRequest) (*api.CopyChangesReply, error)
 }

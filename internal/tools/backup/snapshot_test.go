@@ -50,6 +50,10 @@ func (c *churningCell) advance() {
 // Draw's write is only in checkpoint 20.
 func (c *churningCell) Draw(context.Context) (uint64, error) { return 20 * countPerCheckpoint, nil }
 
+func (c *churningCell) Rules(context.Context, uint64) (meta.Rules, error) {
+	return meta.OldestRules, nil
+}
+
 func (c *churningCell) Range(_ context.Context, in *api.CopyRangeRequest) (*api.CopyRangeReply, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()

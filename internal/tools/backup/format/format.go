@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"ledgerline/internal/core/record"
+	"ledgerline/meta"
 )
 
 // Version is that of the file's layout and of the records in it.
@@ -40,6 +41,8 @@ const (
 type Cell struct {
 	Name       string `json:"name"`
 	Checkpoint uint64 `json:"checkpoint"`
+	// Rules are those that the cell followed, and 0 in a backup from before they had versions.
+	Rules meta.Rules `json:"rules,omitempty"`
 	// Taken is by the clock of the machine that exported.
 	Taken time.Time `json:"taken"`
 }

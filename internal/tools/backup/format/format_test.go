@@ -6,10 +6,12 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"testing"
 
 	"ledgerline/internal/core/record"
+	"ledgerline/meta"
 )
 
 // sample has two cells with so many records each, of a size.
@@ -113,9 +115,32 @@ func FuzzRead(f *testing.F) {
 				cells[cell] = append(cells[cell], records...)
 				return cells[cell].Check()
 			})
-			if err != nil && !errors.Is(err, ErrDamaged) || err == nil && len(cells) == 0 {
+			// Only a file that names rules, or another version, may be called foreign.
+			foreign := errors.Is(err, ErrForeign) && (bytes.Contains(bytes.ToLower(data), []byte("rules")) || !bytes.HasPrefix(data, seal(nil)))
+			if err != nil && !foreign && !errors.Is(err, ErrDamaged) || err == nil && len(cells) == 0 {
 				t.Errorf("%d cells: %v", len(cells), err)
 			}
 		}
 	})
+}
+
+func TestABackupForALaterReleaseIsNotCalledDamaged(t *testing.T) {
+	write := func(version uint32, rules meta.Rules) io.Reader {
+		file := new(bytes.Buffer)
+		w := &Writer{to: file, sum: sha256.New()}
+		w.write(binary.BigEndian.AppendUint32([]byte(magic), version))
+		w.Begin(Cell{Rules: rules})
+		w.Put([]byte("key"), nil)
+		w.End()
+		return file
+	}
+	visit := func(*Cell, record.Batch) error { return nil }
+	if _, err := Read(write(Version, meta.NewestRules), visit); err != nil {
+		t.Fatal(err)
+	}
+	for what, file := range map[string]io.Reader{"format": write(Version+1, meta.NewestRules), "rules": write(Version, meta.NewestRules+1)} {
+		if _, err := Read(file, visit); !errors.Is(err, ErrForeign) || errors.Is(err, ErrDamaged) {
+			t.Errorf("later %s: %v", what, err)
+		}
+	}
 }

@@ -12,10 +12,14 @@ import (
 	"io"
 
 	"ledgerline/internal/core/record"
+	"ledgerline/meta"
 )
 
-// ErrDamaged is wrapped by every error that is about a file's contents.
-var ErrDamaged = errors.New("not a sound backup")
+// Every error that is about a file's contents wraps one of these.
+var (
+	ErrDamaged = errors.New("not a sound backup")
+	ErrForeign = errors.New("a backup for a later release")
+)
 
 type reader struct {
 	from   io.Reader
@@ -42,6 +46,8 @@ func Read(from io.Reader, visit func(*Cell, record.Batch) error) (digest string,
 		case kind == cellFrame && (r.cell == nil || r.lastKey != nil):
 			if r.cell, r.lastKey = new(Cell), nil; json.Unmarshal(body, r.cell) != nil {
 				err = r.damaged("a cell's description is unreadable")
+			} else if r.cell.Rules > meta.NewestRules {
+				err = fmt.Errorf("%w: it has rules %d, and this program has up to %d", ErrForeign, r.cell.Rules, meta.NewestRules)
 			}
 		case kind == endFrame && r.lastKey != nil && len(body) == 0:
 			return hex.EncodeToString(r.sum.Sum(nil)), r.end()
@@ -78,7 +84,11 @@ func (r *reader) heading() error {
 		return r.damaged("it does not begin as one does")
 	}
 	if version := binary.BigEndian.Uint32(heading[len(magic):]); version != Version {
-		return fmt.Errorf("%w: it has version %d, and this program reads version %d", ErrDamaged, version, Version)
+		// Every version keeps the form of a frame, whose checksum covers the heading.
+		if _, _, err := r.frame(); err != nil {
+			return fmt.Errorf("%w; it claims version %d", err, version)
+		}
+		return fmt.Errorf("%w: it has version %d, and this program reads version %d", ErrForeign, version, Version)
 	}
 	return nil
 }

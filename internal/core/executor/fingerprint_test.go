@@ -1,0 +1,229 @@
+package executor
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"hash"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"ledgerline/internal/core/record"
+	"ledgerline/internal/core/wire"
+	"ledgerline/internal/variant"
+	"ledgerline/internal/variant/model"
+	"ledgerline/meta"
+)
+
+// fingerprints pin all that two executors must compute alike under each version of the
+// rules. Once a version is released its line never changes: an executor that differed
+// would be judged a liar during an upgrade. docs/VERSIONS.md says what to do instead.
+var fingerprints = map[meta.Rules]string{
+	1: "c5edd2d23a7401a5eaa1ead4",
+	2: "24fb0762a56a65ef2f9880d4",
+}
+
+func TestNoRuleChangesWithoutANewVersion(t *testing.T) {
+	for rules := meta.OldestRules; rules <= meta.NewestRules; rules++ {
+		got := fingerprint(t, rules)
+		if got != fingerprints[rules] {
+			t.Errorf("rules %d have the fingerprint %q, and were released with %q", rules, got, fingerprints[rules])
+		}
+	}
+}
+
+// limitsOf lists the bounds that a short run does not reach.
+func limitsOf(rules meta.Rules) []int64 {
+	limits := []int64{
+		meta.MaxName, meta.MaxPath, meta.MaxLocator, meta.MaxXattrValue, meta.MaxXattrs, meta.MaxHoldName, meta.MaxHolds,
+		meta.MaxGroups, meta.MaxSymlinks, meta.MaxDepth, meta.MaxLinks, meta.MaxList, meta.PageBytes,
+		meta.MaxSessions, meta.MaxPerSession, meta.MaxHandles, meta.MaxLeases, meta.MaxRetries, meta.RetrySlots,
+		meta.MinTTLMillis, meta.MaxTTLMillis, meta.RetryKeepMillis, meta.MaxPeriodSeconds,
+		meta.PurgeSessions, meta.PurgeRecords, meta.FeedEvents, meta.FeedKeepNanos, meta.FeedDepth, meta.FeedScan,
+		wire.MaxReadReplyBytes,
+	}
+	if rules >= meta.Rules2 {
+		limits = append(limits, meta.MaxParents, meta.MaxLocks)
+	}
+	return limits
+}
+
+// fingerprint runs fixed rounds through the host and the model, which the conformance
+// suite holds every variant to, and digests all that an executor would attest.
+func fingerprint(t *testing.T, rules meta.Rules) string {
+	const rounds, roundsPerCheckpoint = 3000, 25
+	machine, err := model.New().Start(0, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	s := &script{Rand: rand.New(rand.NewPCG(1, 1)), rules: rules, sum: sha256.New(), succeeded: map[meta.Op]bool{}}
+	fmt.Fprint(s.sum, limitsOf(rules))
+	var changes []record.Batch
+	for number := uint64(1); number <= rounds; number++ {
+		changes = append(changes, s.play(t, machine, number))
+		if number%roundsPerCheckpoint == 0 {
+			s.sum.Write(record.Merge(changes...))
+			changes = nil
+		}
+	}
+	for op := meta.OpStat; op <= meta.OpRelease; op++ {
+		fmt.Fprint(s.sum, op.IsBulky())
+		if !s.succeeded[op] {
+			t.Errorf("%v never succeeded under rules %d, so the fingerprint says little of it", op, rules)
+		}
+	}
+	return fmt.Sprintf("%x", s.sum.Sum(nil)[:12])
+}
+
+// script draws the rounds. It shares nothing with other tests, since a change to
+// it changes every fingerprint. What later rules add is drawn only under those.
+type script struct {
+	*rand.Rand
+	rules     meta.Rules
+	sum       hash.Hash
+	chain     []byte
+	lastID    uint64
+	succeeded map[meta.Op]bool
+
+	// These are the latest that replies have named.
+	session uint64
+	cursor  uint64
+	inodes  []uint64
+	handles []uint64
+	leases  []meta.Lease
+}
+
+// play returns the round's changes.
+func (s *script) play(t *testing.T, machine variant.Machine, number uint64) record.Batch {
+	writes, writeOps := s.bundle(meta.OpCreate, meta.OpRelease)
+	reads, readOps := s.bundle(meta.OpStat, meta.OpChanges)
+	readDigest := wire.Hash(reads)
+	round := &wire.Round{
+		Rules: uint32(s.rules), WallTime: int64(number) * 1e9, LeaseTime: 40 * number, Seed: wire.Number(number), Purge: number%50 == 0,
+		Writes: []*wire.Bundle{{Calls: writes}}, Reads: []*wire.Bundle{{Reads: true, Digest: readDigest[:]}},
+	}
+	for _, lease := range s.leases {
+		if lease.Deadline <= round.LeaseTime {
+			round.Decisions = append(round.Decisions, lease.ID, lease.Deadline)
+		}
+	}
+	encoded, err := proto.Marshal(round)
+	if err != nil {
+		t.Fatal(err)
+	}
+	step := newStep(number, encoded, [][]byte{reads})
+	step.commit(&wire.Delivery{Number: number, Hash: wire.RoundHash(s.chain, number, nil)})
+	if err := step.decode(); err != nil {
+		t.Fatal(err)
+	}
+	if err := step.execute(machine, 0); err != nil {
+		t.Fatal(err)
+	}
+	s.chain = step.seal(s.chain)
+	s.sum.Write(s.chain)
+	s.learn(writeOps, step.bundles[0].replies)
+	s.learn(readOps, step.bundles[1].replies)
+	return step.results.Changes
+}
+
+func (s *script) learn(ops []meta.Op, replies []byte) {
+	s.sum.Write(replies)
+	for i, encoded := range slices.Collect(wire.Items(replies)) {
+		var reply meta.Reply
+		if reply.Decode(string(encoded)) != nil || reply.Code != meta.OK {
+			continue
+		}
+		s.succeeded[ops[i]] = true
+		if ops[i] == meta.OpOpenSession && s.IntN(20) == 0 || s.session == 0 {
+			s.session = reply.Session
+		}
+		if ops[i] == meta.OpCloseSession {
+			s.session = 0
+		}
+		s.cursor = max(s.cursor, reply.Cursor)
+		s.inodes = keepLatest(s.inodes, reply.Attr.Inode)
+		s.handles = keepLatest(s.handles, reply.Handle)
+		s.leases = keepLatest(s.leases, reply.Lease)
+	}
+}
+
+func keepLatest[T comparable](list []T, item T) []T {
+	var none T
+	if item == none {
+		return list
+	}
+	return append(list[max(len(list)-5, 0):], item)
+}
+
+func oneOf[T any](s *script, choices ...T) (choice T) {
+	if len(choices) > 0 {
+		choice = choices[s.IntN(len(choices))]
+	}
+	return choice
+}
+
+// rarely is zero but for one time in n.
+func rarely[T any](s *script, n int, value T) (none T) {
+	if s.IntN(n) == 0 {
+		return value
+	}
+	return none
+}
+
+func (s *script) bundle(first, last meta.Op) (calls []byte, ops []meta.Op) {
+	for range 12 {
+		op := first + meta.Op(s.IntN(int(last-first)+1))
+		if op == meta.OpCloseSession && s.IntN(30) > 0 {
+			op = meta.OpKeepAlive
+		}
+		caller := meta.Caller{Name: "caller", Admin: s.IntN(3) == 0, User: meta.User{UID: s.Uint32N(3), GID: s.Uint32N(2)}}
+		call := s.request(op).Append(caller.Append(nil))
+		calls = wire.AppendItem(calls, call)
+		ops = append(ops, op)
+	}
+	return calls, ops
+}
+
+func (s *script) path() string {
+	names := []string{"a", "b", "c", "d", "e", "f", "g", "h", "..", "."}
+	path := oneOf(s, names...)
+	for s.IntN(2) == 0 {
+		path += "/" + oneOf(s, names...)
+	}
+	return path
+}
+
+func (s *script) request(op meta.Op) *meta.Request {
+	s.lastID++
+	r := &meta.Request{
+		Op: op, Session: s.session, ID: s.lastID - rarely[uint64](s, 30, 1), Flags: rarely(s, 3, meta.Flags(1<<s.IntN(7))),
+		At: rarely(s, 3, oneOf(s, s.inodes...)), Path: s.path(), Handle: rarely(s, 8, oneOf(s, s.handles...)), ToPath: s.path(),
+		IfInode: rarely(s, 20, oneOf(s, s.inodes...)), Name: oneOf(s, "x", "y"), Value: s.path(),
+		Set: meta.Set(1 << s.IntN(9)), Type: meta.TypeFIFO, Mode: oneOf[uint32](s, 0o777, 0o777, 0o1777, 0o2755, 0o600),
+		UID: s.Uint32N(3), GID: s.Uint32N(2), Size: s.Uint64N(100), Mtime: s.Int64N(100),
+		Access: meta.Access(s.IntN(4)), LeaseMode: meta.LeaseMode(s.IntN(3)), TTL: 10 + s.Uint32N(200), Limit: s.Uint32N(5),
+	}
+	switch op {
+	case meta.OpClose:
+		r.Handle = oneOf(s, s.handles...)
+	case meta.OpRenew, meta.OpRelease, meta.OpGetLease:
+		r.Lease = oneOf(s, s.leases...).ID
+	case meta.OpWatch, meta.OpChanges:
+		r.Path = rarely(s, 3, r.Path)
+		r.Cursor = s.cursor
+	case meta.OpRetain:
+		r.RetainMode = oneOf(s, meta.Governance, meta.Compliance)
+		r.Until = int64(s.lastID/24+5) * 1e9
+		r.Period = 5
+	}
+	// Locks are asked for under the first rules too, which must refuse them.
+	if (op == meta.OpAcquire || op == meta.OpGetLease) && s.IntN(2) == 0 {
+		r.Handle = oneOf(s, s.handles...)
+		r.Space = oneOf(s, meta.Flock, meta.Fcntl)
+		r.Start = rarely(s, 3, s.Uint64N(4))
+		r.Length = rarely(s, 3, s.Uint64N(4))
+	}
+	return r
+}
