@@ -246,6 +246,18 @@ but for one of 76 ms with 134 faults. So it is the first touch of a huge page, w
 goroutine populated the 48 MiB beyond the heap's end every 20 ms. In one run each of a fill and `ingest`, serial steps
 over 4 ms fell from 26 to 3, and the mix's worst round from 5.9 ms to 1.6. That cure belongs to `hugepage`, not here.
 
+## Version 2 of the rules, and foreign formats
+
+- **Parents** (`parents.go`). The parents record goes through the cache like any xattr, so nothing new can be
+  stale. It is looked for only when nlink is at least 2. Prefetch fetches it for writes by a plain path.
+- **Locks** (`lock.go`). An inode's locks are one slice in order of number, so a search or a removal passes at most
+  `MaxLocks`. Ranges are kept there and not in the table of leases, whose slots keep their size.
+- **Formats** (`format.go`). Opening a database for writing changes its files, so `Open` first reads both tiers'
+  versions without writing: Pebble's marker, and then the first byte of our mark. The mark has a checksum. Pebble's
+  marker is a file's name and has none, so damage that turns it into another number is taken for a foreign format.
+
+The cost of these was not measured.
+
 ## What is still slow
 
 - The aim for Prefetch was 6 µs a call. It is 6 to 11 (11 in the long run of `ingest`), and a page that is not cached costs about 1 µs an entry.

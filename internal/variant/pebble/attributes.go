@@ -33,8 +33,10 @@ func (m *machine) modify(c *meta.Call) meta.Code {
 		m.announce(c, meta.EventChanged, in.number, "", in.number)
 	case s.name != "":
 		m.announce(c, meta.EventChanged, s.directory, s.name, in.number)
+		m.announceInParents(c, &in, s.directory)
 	default:
 		m.announce(c, meta.EventChanged, in.parent, "", in.number)
+		m.announceInParents(c, &in, in.parent)
 	}
 	return meta.OK
 }

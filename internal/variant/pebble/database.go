@@ -3,14 +3,18 @@ package pebble
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"ledgerline/internal/variant"
 )
 
-// formatVersion is stored with the mark. A store of any other counts as corrupt.
+// formatVersion is the first byte of the mark, under its block's checksum. A store of
+// any other is foreign, whatever follows that byte.
 const formatVersion = 2
 
 // markKey holds a database's checkpoint. It sorts before all other keys, which
@@ -31,7 +35,7 @@ type database struct {
 func openDatabase(dir string, o *pebble.Options, fs *pacedFS, h *health) (database, uint64, error) {
 	o.DisableWAL = true
 	o.Experimental.DisableIngestAsFlushable = func() bool { return true } // it relies on the log
-	o.FormatMajorVersion = pebble.FormatTableFormatV6
+	o.FormatMajorVersion = engineFormat
 	o.FS = fs
 	o.CacheSize, o.MemTableSize = 1<<20, 256<<10
 	o.MaxManifestFileSize = 4 << 20
@@ -58,8 +62,11 @@ func readMark(db *pebble.DB) (uint64, error) {
 		return 0, err
 	}
 	defer closer.Close()
-	if len(value) != 9 || value[0] != formatVersion {
-		return 0, errors.New("the mark is malformed, or of another format")
+	if len(value) > 0 && value[0] != formatVersion {
+		return 0, fmt.Errorf("%w: version %d of the mark", variant.ErrForeignFormat, value[0])
+	}
+	if len(value) != 9 {
+		return 0, errors.New("the mark is malformed")
 	}
 	return binary.BigEndian.Uint64(value[1:]), nil
 }

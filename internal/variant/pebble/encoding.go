@@ -31,6 +31,7 @@ const (
 	tagName
 	tagEvent
 	tagCursor
+	tagRange
 )
 
 // key names a record of a durable table. Inodes and events have no name.

@@ -62,10 +62,10 @@ func (h *health) listener() *pebble.EventListener {
 	}
 }
 
-// classify marks an engine's error as corruption, unless it is the operating
-// system refusing something: a resync would not cure a full disk or a held lock.
+// classify marks an engine's error as corruption, unless it is a foreign format or the
+// operating system refusing something: a resync would not cure a full disk or a held lock.
 func classify(err error) error {
-	if err == nil || errors.Is(err, variant.ErrCorrupt) {
+	if err == nil || errors.Is(err, variant.ErrCorrupt) || errors.Is(err, variant.ErrForeignFormat) {
 		return err
 	}
 	if errno, ok := errors.AsType[syscall.Errno](err); ok && errno != syscall.ENOENT && errno != syscall.EIO {

@@ -13,6 +13,7 @@ type lease struct {
 	inode, session, deadline uint64
 	timer                    timerRef
 	mode                     meta.LeaseMode
+	isLock                   bool // its space and range are then in machine.locksOn
 }
 
 func (l lease) exists() bool { return l.mode != 0 }
@@ -33,18 +34,28 @@ func (m *machine) checkGrantable(s *session, c *meta.Call, n *node) meta.Code {
 		return meta.AccessDenied
 	case others == exclusiveLease || others != 0 && exclusive:
 		return meta.Conflict
-	case len(s.leases) >= meta.MaxPerSession || m.leases.count >= meta.MaxLeases:
+	case !m.hasRoomForLease(s):
 		return meta.NoSpace
 	}
 	return meta.OK
 }
 
-// grant grants a lease, and appends its section to the reply.
-func (m *machine) grant(s *session, c *meta.Call, inode uint64) {
+func (m *machine) hasRoomForLease(s *session) bool {
+	return len(s.leases) < meta.MaxPerSession && m.leases.count < meta.MaxLeases
+}
+
+// newLease numbers a lease, arms its timer and gives it to its session. The caller puts it.
+func (m *machine) newLease(s *session, c *meta.Call, inode uint64) (uint64, lease) {
 	id := m.draw()
 	l := lease{inode: inode, session: s.id, deadline: m.deadlineFor(c.TTL), mode: c.LeaseMode}
 	l.timer = m.timers.arm(id, l.deadline)
 	s.leases = append(s.leases, id)
+	return id, l
+}
+
+// grant grants an ordinary lease, and appends its section to the reply.
+func (m *machine) grant(s *session, c *meta.Call, inode uint64) {
+	id, l := m.newLease(s, c, inode)
 	m.countLease(l)
 	m.putLease(id, l)
 }
@@ -61,6 +72,9 @@ func (m *machine) countLease(l lease) {
 func (m *machine) putLease(id uint64, l lease) {
 	*m.leases.at(id) = l
 	m.value = appendUints(append(appendUints(m.value[:0], l.inode, l.session), byte(l.mode)), l.deadline)
+	if l.isLock {
+		m.value = m.appendLockFields(m.value, l.inode, id)
+	}
 	m.out.Changes.Put(m.keyOf(tableLease, id), m.value)
 	m.out.Replies = appendLease(m.out.Replies, id, l)
 }
@@ -73,7 +87,9 @@ func appendLease(b []byte, id uint64, l lease) []byte {
 // deleteLease leaves the timer and the session's list to the caller.
 func (m *machine) deleteLease(id uint64, l lease) {
 	m.leases.delete(id)
-	if count := m.leasesOn.at(l.inode); *count > 1 {
+	if l.isLock {
+		m.removeLock(l.inode, id)
+	} else if count := m.leasesOn.at(l.inode); *count > 1 {
 		*count--
 	} else {
 		m.leasesOn.delete(l.inode)
@@ -87,6 +103,9 @@ func (s *session) dropLease(id uint64) {
 }
 
 func (m *machine) acquire(s *session, c *meta.Call) meta.Code {
+	if c.Space != 0 {
+		return m.acquireLock(s, c)
+	}
 	_, in, code := m.findGuarded(c)
 	if code == meta.OK {
 		code = m.checkGrantable(s, c, &in.node)
@@ -120,6 +139,9 @@ func (m *machine) release(s *session, c *meta.Call) meta.Code {
 }
 
 func (m *machine) getLease(c *meta.Call, reply []byte) ([]byte, meta.Code) {
+	if c.Space != 0 {
+		return m.testLock(c, reply)
+	}
 	l := m.leases.get(c.Lease)
 	if !l.exists() {
 		return reply, meta.LeaseLost

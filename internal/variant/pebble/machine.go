@@ -32,8 +32,9 @@ type machine struct {
 	sessions     numberMap[*session]
 	sessionOrder []uint64 // ascending; fewer than half have ended
 	leases       numberMap[lease]
-	leasesOn     numberMap[int32]     // by inode: the number of shared leases, or exclusiveLease
-	handlesOn    numberMap[openInode] // by inode
+	leasesOn     numberMap[int32]      // by inode: the number of shared leases, or exclusiveLease
+	locksOn      numberMap[inodeLocks] // by inode; leasesOn does not count these
+	handlesOn    numberMap[openInode]  // by inode
 	handleCount  int
 	retryCount   int
 
@@ -74,6 +75,7 @@ func newMachine(store *durableTier, memoryBytes int64, leaseTime uint64, now tim
 func (m *machine) Apply(round *variant.Round, out *variant.Results) (err error) {
 	defer catch(&err)
 	m.round, m.out = round, out
+	m.tree.rules.Store(uint32(round.Rules))
 	m.timers.setClock(round.LeaseTime, round.Now)
 	before := m.globals
 	if m.counter == 0 {

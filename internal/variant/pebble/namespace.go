@@ -135,9 +135,14 @@ func (m *machine) link(c *meta.Call) meta.Code {
 		return meta.TooManyLinks
 	case m.locked(c, &in):
 		return meta.Retained
+	case m.tree.listsParents() && !in.ownedBy(&c.Caller):
+		return meta.NotPermitted
 	}
 	m.draw()
 	in.nlink++
+	if m.tree.listsParents() {
+		m.relist(&in, noDirectory, p.directory.number)
+	}
 	m.addLink(c, &p, &in)
 	return meta.OK
 }
@@ -164,7 +169,7 @@ func (m *machine) remove(c *meta.Call) meta.Code {
 	m.draw()
 	m.delete(key{tableEntry, p.directory.number, p.name})
 	p.directory.lose(&in.node)
-	m.dropLink(&in)
+	m.dropLink(&in, p.directory.number)
 	m.stampForEntry(&p.directory)
 	m.announce(c, meta.EventRemoved, p.directory.number, p.name, in.number)
 	return meta.OK
@@ -196,7 +201,7 @@ func checkReplaceable(in *inode, wantDirectory bool) meta.Code {
 	return meta.OK
 }
 
-func (m *machine) dropLink(in *inode) {
+func (m *machine) dropLink(in *inode, directory uint64) {
 	if in.nlink--; in.isDirectory() {
 		in.nlink = 0
 	}
@@ -206,6 +211,9 @@ func (m *machine) dropLink(in *inode) {
 	}
 	switch {
 	case in.nlink > 0:
+		if m.tree.listsParents() {
+			m.relist(in, directory, noDirectory)
+		}
 		m.stamp(in)
 	case m.handlesOn.get(in.number).handles > 0:
 		m.handlesOn.at(in.number).linked = false

@@ -50,14 +50,17 @@ func (w *walk) start(at uint64, path string) meta.Code {
 	if w.at.number == meta.Root || w.caller.Admin || isSuperuser(w.caller) {
 		return meta.OK
 	}
-	return w.checkWayToStart()
+	start := w.at.decode()
+	if w.tree.listsParents() {
+		return w.checkWayThroughParents(&start)
+	}
+	return w.checkWayFrom(start.parent)
 }
 
-func (w *walk) checkWayToStart() meta.Code {
-	n := w.at.node
+// checkWayFrom checks the way from one of the start's parents up to the root.
+func (w *walk) checkWayFrom(directory uint64) meta.Code {
 	for range meta.MaxDepth {
-		var ok bool
-		n, ok = w.tree.node(n.decode().parent)
+		n, ok := w.tree.node(directory)
 		switch {
 		case !ok && w.at.ownedBy(w.caller):
 			return meta.OK
@@ -66,6 +69,7 @@ func (w *walk) checkWayToStart() meta.Code {
 		case n.number == meta.Root:
 			return meta.OK
 		}
+		directory = n.decode().parent
 	}
 	return meta.Loop
 }

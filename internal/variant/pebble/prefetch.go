@@ -99,8 +99,15 @@ func (p *prefetcher) followPaths(calls []meta.Call) {
 	}
 	p.inodes.gather(p.tree)
 	for _, end := range p.ends {
-		if end.isSubject && end.inode >= 0 && p.inodes.entries[end.inode].exists {
-			p.arrive(end, nodeOf(p.inodes.keys[end.inode].number, p.inodes.entries[end.inode].value))
+		if end.inode < 0 || !p.inodes.entries[end.inode].exists {
+			continue
+		}
+		n := nodeOf(p.inodes.keys[end.inode].number, p.inodes.entries[end.inode].value)
+		if end.isSubject {
+			p.arrive(end, n)
+		}
+		if end.call.Op.ChangesTree() && p.listsParents() && n.mayHaveParentsRecord() {
+			p.get(parentsKey(n.number))
 		}
 	}
 }

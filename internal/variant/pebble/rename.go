@@ -100,13 +100,13 @@ func (m *machine) applyMove(v *move) {
 	if v.to.hasEntry {
 		to.lose(&v.target.node)
 	}
-	m.settle(&v.source, to, v.to.name)
+	m.settle(&v.source, from, to, v.to.name)
 	if v.exchange {
-		m.settle(&v.target, from, v.from.name)
+		m.settle(&v.target, to, from, v.from.name)
 	} else {
 		m.delete(key{tableEntry, from.number, v.from.name})
 		if v.to.hasEntry {
-			m.dropLink(&v.target)
+			m.dropLink(&v.target, to.number)
 		}
 	}
 	m.tree.disturb(&v.source.node)
@@ -120,10 +120,16 @@ func (m *machine) applyMove(v *move) {
 }
 
 // settle gives an inode that moved its new entry.
-func (m *machine) settle(in, directory *inode, name string) {
-	m.putEntry(directory, name, &in.node)
-	if in.parent = directory.number; in.isDirectory() {
+func (m *machine) settle(in, left, reached *inode, name string) {
+	m.putEntry(reached, name, &in.node)
+	switch {
+	case in.isDirectory():
+		in.parent = reached.number
 		in.text = name
+	case in.nlink >= 2 && m.tree.listsParents():
+		m.relist(in, left.number, reached.number)
+	default: // relisting an only link comes to the same
+		in.parent = reached.number
 	}
 	m.stamp(in)
 }

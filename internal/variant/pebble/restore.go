@@ -103,6 +103,14 @@ func (m *machine) armLeases(r run, count int) []numberedLease {
 		k, v := decoders(key, value)
 		id, l := k.be64(), lease{inode: v.uint(), session: v.uint(), mode: meta.LeaseMode(v.byte()), deadline: v.uint()}
 		l.timer = m.timers.arm(id, l.deadline)
+		l.isLock = v.rest != ""
+		if l.isLock {
+			k := lock{id: id, session: l.session, mode: l.mode}
+			k.space = meta.LockSpace(v.byte())
+			k.start = v.uint()
+			k.length = v.uint()
+			m.addLock(l.inode, k)
+		}
 		leases = append(leases, numberedLease{id, l})
 	}
 	return leases
@@ -121,7 +129,9 @@ func (m *machine) restoreLeases(leases []numberedLease) {
 
 func (m *machine) restoreLeasesOn(leases []numberedLease) {
 	for _, l := range leases {
-		m.countLease(l.lease)
+		if !l.isLock {
+			m.countLease(l.lease)
+		}
 	}
 }
 

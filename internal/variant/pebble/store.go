@@ -60,13 +60,19 @@ type store struct {
 
 // Open opens or creates a store.
 func Open(o variant.Options) (variant.Store, error) {
+	durableDir := filepath.Join(o.Dir, "durable")
+	liveDir := filepath.Join(o.Dir, "live")
+	err := refuseForeignFormat(durableDir, liveDir)
+	if err != nil {
+		return nil, err
+	}
 	h := newHealth()
-	durable, err := openDurable(filepath.Join(o.Dir, "durable"), o.MemoryBytes, h)
+	durable, err := openDurable(durableDir, o.MemoryBytes, h)
 	if err != nil {
 		h.close()
 		return nil, err
 	}
-	live, err := openLive(filepath.Join(o.Dir, "live"), h)
+	live, err := openLive(liveDir, h)
 	if err != nil {
 		h.close()
 		return nil, errors.Join(err, durable.close())

@@ -19,6 +19,7 @@ type tree struct {
 	resolutions *memo // by path
 	bookmarks   bookmarks
 	revisions   revisions
+	rules       atomic.Uint32 // the meta.Rules of the latest round
 
 	// pending outlasts the storing of its names by one checkpoint, so that a page
 	// which was prefetched just before is still of use. It lacks no entry that a
@@ -165,7 +166,8 @@ func (t *tree) xattrNames(in *inode) []string {
 		return nil
 	}
 	names := make([]string, 0, min(in.xattrs, meta.MaxXattrs))
-	t.scan(key{table: tableXattr, number: in.number}, func(name, _ string) bool {
+	// The parents record sorts before every name, so starting after it skips it.
+	t.scan(parentsKey(in.number), func(name, _ string) bool {
 		names = append(names, strings.Clone(name))
 		return uint64(len(names)) < in.xattrs
 	})
