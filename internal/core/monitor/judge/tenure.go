@@ -62,8 +62,6 @@ func (j *Judge) followSeats() {
 		}
 	}
 	if j.tenures != old {
-		for seat := range wire.SeatCount {
-			j.timers.Excuse(seat, j.state.LeaseTime)
-		}
+		j.timers.Reseat(j.state.LeaseTime)
 	}
 }

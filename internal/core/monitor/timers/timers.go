@@ -99,10 +99,20 @@ func New(leaseTime uint64) *Tally {
 }
 
 // Excuse frees a seat from all the reports that it can have sent by now. It is
-// for when they may have been lost, or the seat has changed hands.
+// for when they may have been lost.
 func (t *Tally) Excuse(seat int, leaseTime uint64) {
 	a := &t.accounts[seat]
 	a.excused, a.owed, a.debts = leaseTime+EarlyMillis, map[timer]struct{}{}, nil
+}
+
+// Reseat says that a seat has changed hands. The reports so far are forgotten, and
+// will come again, since a variant that moved to another seat could second its own.
+func (t *Tally) Reseat(leaseTime uint64) {
+	t.young = generation{reported: map[timer]seats{}}
+	t.old = generation{}
+	for seat := range t.accounts {
+		t.Excuse(seat, leaseTime)
+	}
 }
 
 // Tick refills the budgets and ages the reports.
