@@ -74,6 +74,7 @@ race:
 SEEDS ?= 20000
 simulate:
 	go run ./cmd/ledgerline-lab simulate --seeds $(SEEDS)
+	go run ./cmd/ledgerline-lab simulate --seeds $(SEEDS) --more-monitors
 
 # Plants each bug of internal/lab/mutants/testdata whose name matches MUTANTS, AT_ONCE at a
 # time, and demands that a test catch it.

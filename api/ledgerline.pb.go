@@ -4769,7 +4769,7 @@ const file_api_ledgerline_proto_rawDesc = "" +
 	"\x05Renew\x12\x1b.ledgerline.v1.RenewRequest\x1a\x14.ledgerline.v1.Lease\x12@\n" +
 	"\aRelease\x12\x1d.ledgerline.v1.ReleaseRequest\x1a\x16.google.protobuf.Empty\x12H\n" +
 	"\bGetLease\x12\x1e.ledgerline.v1.GetLeaseRequest\x1a\x1c.ledgerline.v1.GetLeaseReply\x12:\n" +
-	"\bPipeline\x12\x14.ledgerline.v1.Frame\x1a\x14.ledgerline.v1.Frame(\x010\x012\xf7\x05\n" +
+	"\bPipeline\x12\x14.ledgerline.v1.Frame\x1a\x14.ledgerline.v1.Frame(\x010\x012\xb0\x06\n" +
 	"\x04Cell\x12;\n" +
 	"\x06Status\x12\x16.google.protobuf.Empty\x1a\x19.ledgerline.v1.CellStatus\x12?\n" +
 	"\x05Eject\x12\x1e.ledgerline.v1.ExecutorRequest\x1a\x16.google.protobuf.Empty\x12A\n" +
@@ -4777,7 +4777,8 @@ const file_api_ledgerline_proto_rawDesc = "" +
 	"\x05Trust\x12\x1e.ledgerline.v1.ExecutorRequest\x1a\x16.google.protobuf.Empty\x12@\n" +
 	"\x06Rotate\x12\x1e.ledgerline.v1.ExecutorRequest\x1a\x16.google.protobuf.Empty\x12A\n" +
 	"\x0fClearQuarantine\x12\x16.google.protobuf.Empty\x1a\x16.google.protobuf.Empty\x12>\n" +
-	"\fAcceptClocks\x12\x16.google.protobuf.Empty\x1a\x16.google.protobuf.Empty\x12>\n" +
+	"\fAcceptClocks\x12\x16.google.protobuf.Empty\x1a\x16.google.protobuf.Empty\x127\n" +
+	"\x05Admit\x12\x16.google.protobuf.Empty\x1a\x16.google.protobuf.Empty\x12>\n" +
 	"\x06Revoke\x12\x1c.ledgerline.v1.RevokeRequest\x1a\x16.google.protobuf.Empty\x12H\n" +
 	"\vSwitchRules\x12!.ledgerline.v1.SwitchRulesRequest\x1a\x16.google.protobuf.Empty\x12K\n" +
 	"\tCopyRange\x12\x1f.ledgerline.v1.CopyRangeRequest\x1a\x1d.ledgerline.v1.CopyRangeReply\x12Q\n" +
@@ -4936,56 +4937,58 @@ var file_api_ledgerline_proto_depIdxs = []int32{
 	6,  // 80: ledgerline.v1.Cell.Rotate:input_type -> ledgerline.v1.ExecutorRequest
 	51, // 81: ledgerline.v1.Cell.ClearQuarantine:input_type -> google.protobuf.Empty
 	51, // 82: ledgerline.v1.Cell.AcceptClocks:input_type -> google.protobuf.Empty
-	7,  // 83: ledgerline.v1.Cell.Revoke:input_type -> ledgerline.v1.RevokeRequest
-	8,  // 84: ledgerline.v1.Cell.SwitchRules:input_type -> ledgerline.v1.SwitchRulesRequest
-	9,  // 85: ledgerline.v1.Cell.CopyRange:input_type -> ledgerline.v1.CopyRangeRequest
-	11, // 86: ledgerline.v1.Cell.CopyChanges:input_type -> ledgerline.v1.CopyChangesRequest
-	14, // 87: ledgerline.v1.Metadata.Stat:output_type -> ledgerline.v1.Attr
-	17, // 88: ledgerline.v1.Metadata.Readlink:output_type -> ledgerline.v1.ReadlinkReply
-	19, // 89: ledgerline.v1.Metadata.List:output_type -> ledgerline.v1.ListReply
-	22, // 90: ledgerline.v1.Metadata.GetXattr:output_type -> ledgerline.v1.ValueReply
-	23, // 91: ledgerline.v1.Metadata.ListXattr:output_type -> ledgerline.v1.ListXattrReply
-	14, // 92: ledgerline.v1.Metadata.Create:output_type -> ledgerline.v1.Attr
-	14, // 93: ledgerline.v1.Metadata.Mkdir:output_type -> ledgerline.v1.Attr
-	14, // 94: ledgerline.v1.Metadata.Mknod:output_type -> ledgerline.v1.Attr
-	14, // 95: ledgerline.v1.Metadata.Symlink:output_type -> ledgerline.v1.Attr
-	14, // 96: ledgerline.v1.Metadata.Link:output_type -> ledgerline.v1.Attr
-	51, // 97: ledgerline.v1.Metadata.Unlink:output_type -> google.protobuf.Empty
-	51, // 98: ledgerline.v1.Metadata.Rmdir:output_type -> google.protobuf.Empty
-	51, // 99: ledgerline.v1.Metadata.Rename:output_type -> google.protobuf.Empty
-	14, // 100: ledgerline.v1.Metadata.SetAttr:output_type -> ledgerline.v1.Attr
-	14, // 101: ledgerline.v1.Metadata.SetXattr:output_type -> ledgerline.v1.Attr
-	14, // 102: ledgerline.v1.Metadata.RemoveXattr:output_type -> ledgerline.v1.Attr
-	14, // 103: ledgerline.v1.Metadata.Retain:output_type -> ledgerline.v1.Attr
-	14, // 104: ledgerline.v1.Metadata.Hold:output_type -> ledgerline.v1.Attr
-	14, // 105: ledgerline.v1.Metadata.Unhold:output_type -> ledgerline.v1.Attr
-	36, // 106: ledgerline.v1.Metadata.Watch:output_type -> ledgerline.v1.ChangesReply
-	36, // 107: ledgerline.v1.Metadata.Changes:output_type -> ledgerline.v1.ChangesReply
-	51, // 108: ledgerline.v1.Metadata.Unwatch:output_type -> google.protobuf.Empty
-	39, // 109: ledgerline.v1.Metadata.OpenSession:output_type -> ledgerline.v1.OpenSessionReply
-	51, // 110: ledgerline.v1.Metadata.KeepAlive:output_type -> google.protobuf.Empty
-	51, // 111: ledgerline.v1.Metadata.CloseSession:output_type -> google.protobuf.Empty
-	42, // 112: ledgerline.v1.Metadata.Open:output_type -> ledgerline.v1.OpenReply
-	51, // 113: ledgerline.v1.Metadata.Close:output_type -> google.protobuf.Empty
-	22, // 114: ledgerline.v1.Metadata.Nonce:output_type -> ledgerline.v1.ValueReply
-	15, // 115: ledgerline.v1.Metadata.Acquire:output_type -> ledgerline.v1.Lease
-	15, // 116: ledgerline.v1.Metadata.Renew:output_type -> ledgerline.v1.Lease
-	51, // 117: ledgerline.v1.Metadata.Release:output_type -> google.protobuf.Empty
-	49, // 118: ledgerline.v1.Metadata.GetLease:output_type -> ledgerline.v1.GetLeaseReply
-	5,  // 119: ledgerline.v1.Metadata.Pipeline:output_type -> ledgerline.v1.Frame
-	52, // 120: ledgerline.v1.Cell.Status:output_type -> ledgerline.v1.CellStatus
-	51, // 121: ledgerline.v1.Cell.Eject:output_type -> google.protobuf.Empty
-	51, // 122: ledgerline.v1.Cell.Rebuild:output_type -> google.protobuf.Empty
-	51, // 123: ledgerline.v1.Cell.Trust:output_type -> google.protobuf.Empty
-	51, // 124: ledgerline.v1.Cell.Rotate:output_type -> google.protobuf.Empty
-	51, // 125: ledgerline.v1.Cell.ClearQuarantine:output_type -> google.protobuf.Empty
-	51, // 126: ledgerline.v1.Cell.AcceptClocks:output_type -> google.protobuf.Empty
-	51, // 127: ledgerline.v1.Cell.Revoke:output_type -> google.protobuf.Empty
-	51, // 128: ledgerline.v1.Cell.SwitchRules:output_type -> google.protobuf.Empty
-	10, // 129: ledgerline.v1.Cell.CopyRange:output_type -> ledgerline.v1.CopyRangeReply
-	12, // 130: ledgerline.v1.Cell.CopyChanges:output_type -> ledgerline.v1.CopyChangesReply
-	87, // [87:131] is the sub-list for method output_type
-	43, // [43:87] is the sub-list for method input_type
+	51, // 83: ledgerline.v1.Cell.Admit:input_type -> google.protobuf.Empty
+	7,  // 84: ledgerline.v1.Cell.Revoke:input_type -> ledgerline.v1.RevokeRequest
+	8,  // 85: ledgerline.v1.Cell.SwitchRules:input_type -> ledgerline.v1.SwitchRulesRequest
+	9,  // 86: ledgerline.v1.Cell.CopyRange:input_type -> ledgerline.v1.CopyRangeRequest
+	11, // 87: ledgerline.v1.Cell.CopyChanges:input_type -> ledgerline.v1.CopyChangesRequest
+	14, // 88: ledgerline.v1.Metadata.Stat:output_type -> ledgerline.v1.Attr
+	17, // 89: ledgerline.v1.Metadata.Readlink:output_type -> ledgerline.v1.ReadlinkReply
+	19, // 90: ledgerline.v1.Metadata.List:output_type -> ledgerline.v1.ListReply
+	22, // 91: ledgerline.v1.Metadata.GetXattr:output_type -> ledgerline.v1.ValueReply
+	23, // 92: ledgerline.v1.Metadata.ListXattr:output_type -> ledgerline.v1.ListXattrReply
+	14, // 93: ledgerline.v1.Metadata.Create:output_type -> ledgerline.v1.Attr
+	14, // 94: ledgerline.v1.Metadata.Mkdir:output_type -> ledgerline.v1.Attr
+	14, // 95: ledgerline.v1.Metadata.Mknod:output_type -> ledgerline.v1.Attr
+	14, // 96: ledgerline.v1.Metadata.Symlink:output_type -> ledgerline.v1.Attr
+	14, // 97: ledgerline.v1.Metadata.Link:output_type -> ledgerline.v1.Attr
+	51, // 98: ledgerline.v1.Metadata.Unlink:output_type -> google.protobuf.Empty
+	51, // 99: ledgerline.v1.Metadata.Rmdir:output_type -> google.protobuf.Empty
+	51, // 100: ledgerline.v1.Metadata.Rename:output_type -> google.protobuf.Empty
+	14, // 101: ledgerline.v1.Metadata.SetAttr:output_type -> ledgerline.v1.Attr
+	14, // 102: ledgerline.v1.Metadata.SetXattr:output_type -> ledgerline.v1.Attr
+	14, // 103: ledgerline.v1.Metadata.RemoveXattr:output_type -> ledgerline.v1.Attr
+	14, // 104: ledgerline.v1.Metadata.Retain:output_type -> ledgerline.v1.Attr
+	14, // 105: ledgerline.v1.Metadata.Hold:output_type -> ledgerline.v1.Attr
+	14, // 106: ledgerline.v1.Metadata.Unhold:output_type -> ledgerline.v1.Attr
+	36, // 107: ledgerline.v1.Metadata.Watch:output_type -> ledgerline.v1.ChangesReply
+	36, // 108: ledgerline.v1.Metadata.Changes:output_type -> ledgerline.v1.ChangesReply
+	51, // 109: ledgerline.v1.Metadata.Unwatch:output_type -> google.protobuf.Empty
+	39, // 110: ledgerline.v1.Metadata.OpenSession:output_type -> ledgerline.v1.OpenSessionReply
+	51, // 111: ledgerline.v1.Metadata.KeepAlive:output_type -> google.protobuf.Empty
+	51, // 112: ledgerline.v1.Metadata.CloseSession:output_type -> google.protobuf.Empty
+	42, // 113: ledgerline.v1.Metadata.Open:output_type -> ledgerline.v1.OpenReply
+	51, // 114: ledgerline.v1.Metadata.Close:output_type -> google.protobuf.Empty
+	22, // 115: ledgerline.v1.Metadata.Nonce:output_type -> ledgerline.v1.ValueReply
+	15, // 116: ledgerline.v1.Metadata.Acquire:output_type -> ledgerline.v1.Lease
+	15, // 117: ledgerline.v1.Metadata.Renew:output_type -> ledgerline.v1.Lease
+	51, // 118: ledgerline.v1.Metadata.Release:output_type -> google.protobuf.Empty
+	49, // 119: ledgerline.v1.Metadata.GetLease:output_type -> ledgerline.v1.GetLeaseReply
+	5,  // 120: ledgerline.v1.Metadata.Pipeline:output_type -> ledgerline.v1.Frame
+	52, // 121: ledgerline.v1.Cell.Status:output_type -> ledgerline.v1.CellStatus
+	51, // 122: ledgerline.v1.Cell.Eject:output_type -> google.protobuf.Empty
+	51, // 123: ledgerline.v1.Cell.Rebuild:output_type -> google.protobuf.Empty
+	51, // 124: ledgerline.v1.Cell.Trust:output_type -> google.protobuf.Empty
+	51, // 125: ledgerline.v1.Cell.Rotate:output_type -> google.protobuf.Empty
+	51, // 126: ledgerline.v1.Cell.ClearQuarantine:output_type -> google.protobuf.Empty
+	51, // 127: ledgerline.v1.Cell.AcceptClocks:output_type -> google.protobuf.Empty
+	51, // 128: ledgerline.v1.Cell.Admit:output_type -> google.protobuf.Empty
+	51, // 129: ledgerline.v1.Cell.Revoke:output_type -> google.protobuf.Empty
+	51, // 130: ledgerline.v1.Cell.SwitchRules:output_type -> google.protobuf.Empty
+	10, // 131: ledgerline.v1.Cell.CopyRange:output_type -> ledgerline.v1.CopyRangeReply
+	12, // 132: ledgerline.v1.Cell.CopyChanges:output_type -> ledgerline.v1.CopyChangesReply
+	88, // [88:133] is the sub-list for method output_type
+	43, // [43:88] is the sub-list for method input_type
 	43, // [43:43] is the sub-list for extension type_name
 	43, // [43:43] is the sub-list for extension extendee
 	0,  // [0:43] is the sub-list for field type_name

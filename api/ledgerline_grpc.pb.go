@@ -1386,6 +1386,7 @@ const (
 	Cell_Rotate_FullMethodName          = "/ledgerline.v1.Cell/Rotate"
 	Cell_ClearQuarantine_FullMethodName = "/ledgerline.v1.Cell/ClearQuarantine"
 	Cell_AcceptClocks_FullMethodName    = "/ledgerline.v1.Cell/AcceptClocks"
+	Cell_Admit_FullMethodName           = "/ledgerline.v1.Cell/Admit"
 	Cell_Revoke_FullMethodName          = "/ledgerline.v1.Cell/Revoke"
 	Cell_SwitchRules_FullMethodName     = "/ledgerline.v1.Cell/SwitchRules"
 	Cell_CopyRange_FullMethodName       = "/ledgerline.v1.Cell/CopyRange"
@@ -1411,6 +1412,8 @@ type CellClient interface {
 	ClearQuarantine(ctx context.Context, in *emptypb.Empty, opts ...grpc.CallOption) (*emptypb.Empty, error)
 	// AcceptClocks lets the cell's time of day follow the monitors' clocks through a step of more than a day.
 	AcceptClocks(ctx context.Context, in *emptypb.Empty, opts ...grpc.CallOption) (*emptypb.Empty, error)
+	// Admit has monitors that wait for an absent one go on without it.
+	Admit(ctx context.Context, in *emptypb.Empty, opts ...grpc.CallOption) (*emptypb.Empty, error)
 	// Revoke bars a client's certificate from the cell for good, and closes its connections.
 	Revoke(ctx context.Context, in *RevokeRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
 	// SwitchRules has the cell follow newer rules, for good. It returns once that is committed.
@@ -1499,6 +1502,16 @@ func (c *cellClient) AcceptClocks(ctx context.Context, in *emptypb.Empty, opts .
 	return out, nil
 }
 
+func (c *cellClient) Admit(ctx context.Context, in *emptypb.Empty, opts ...grpc.CallOption) (*emptypb.Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(emptypb.Empty)
+	err := c.cc.Invoke(ctx, Cell_Admit_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *cellClient) Revoke(ctx context.Context, in *RevokeRequest, opts ...grpc.CallOption) (*emptypb.Empty, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(emptypb.Empty)
@@ -1558,6 +1571,8 @@ type CellServer interface {
 	ClearQuarantine(context.Context, *emptypb.Empty) (*emptypb.Empty, error)
 	// AcceptClocks lets the cell's time of day follow the monitors' clocks through a step of more than a day.
 	AcceptClocks(context.Context, *emptypb.Empty) (*emptypb.Empty, error)
+	// Admit has monitors that wait for an absent one go on without it.
+	Admit(context.Context, *emptypb.Empty) (*emptypb.Empty, error)
 	// Revoke bars a client's certificate from the cell for good, and closes its connections.
 	Revoke(context.Context, *RevokeRequest) (*emptypb.Empty, error)
 	// SwitchRules has the cell follow newer rules, for good. It returns once that is committed.
@@ -1596,6 +1611,9 @@ func (UnimplementedCellServer) ClearQuarantine(context.Context, *emptypb.Empty) 
 }
 func (UnimplementedCellServer) AcceptClocks(context.Context, *emptypb.Empty) (*emptypb.Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method AcceptClocks not implemented")
+}
+func (UnimplementedCellServer) Admit(context.Context, *emptypb.Empty) (*emptypb.Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method Admit not implemented")
 }
 func (UnimplementedCellServer) Revoke(context.Context, *RevokeRequest) (*emptypb.Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method Revoke not implemented")
@@ -1756,6 +1774,24 @@ func _Cell_AcceptClocks_Handler(srv interface{}, ctx context.Context, dec func(i
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Cell_Admit_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(emptypb.Empty)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CellServer).Admit(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Cell_Admit_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CellServer).Admit(ctx, req.(*emptypb.Empty))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Cell_Revoke_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(RevokeRequest)
 	if err := dec(in); err != nil {
@@ -1862,6 +1898,10 @@ var Cell_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "AcceptClocks",
 			Handler:    _Cell_AcceptClocks_Handler,
+		},
+		{
+			MethodName: "Admit",
+			Handler:    _Cell_Admit_Handler,
 		},
 		{
 			MethodName: "Revoke",

@@ -163,6 +163,14 @@ func (a Admin) ClearQuarantine(ctx context.Context) error {
 	})
 }
 
+// Admit has monitors that wait for an absent one go on without it. It is the operator's
+// word that none of them has had its disk rolled back.
+func (a Admin) Admit(ctx context.Context) error {
+	return a.order(ctx, func(ctx context.Context, to api.CellClient) (any, error) {
+		return to.Admit(ctx, new(emptypb.Empty))
+	})
+}
+
 // SwitchRules has the cell follow newer rules, which every node's program must have.
 // It cannot be undone, and is safe to repeat after an error.
 func (a Admin) SwitchRules(ctx context.Context, rules meta.Rules) error {

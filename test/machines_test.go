@@ -94,10 +94,10 @@ func (f *fleet) list(name, more string) {
 }
 
 // deploy reports whether any node moves. The wardens read their folders where they are written.
-func (f *fleet) deploy(flags ...string) (moves bool) {
+func (f *fleet) deploy() (moves bool) {
 	f.Helper()
 	for {
-		printed, err := f.tryDeploy(flags...)
+		printed, err := f.tryDeploy()
 		if err == nil {
 			f.Logf("deploy:\n%s", printed)
 			return strings.Contains(printed, " moves ")
@@ -112,13 +112,13 @@ func (f *fleet) deploy(flags ...string) (moves bool) {
 	}
 }
 
-func (f *fleet) tryDeploy(flags ...string) (string, error) {
+func (f *fleet) tryDeploy() (string, error) {
 	text := f.settings + "\n"
 	for name := 'a'; name <= 'z'; name++ {
 		text += f.machines[string(name)]
 	}
 	f.must(os.WriteFile(f.path("cluster.toml"), []byte(text), 0o600))
-	args := append([]string{"deploy", f.path("cluster.toml"), "--dir", f.path("deployment")}, flags...)
+	args := []string{"deploy", f.path("cluster.toml"), "--dir", f.path("deployment")}
 	printed, err := exec.Command(f.path("bin", "ledgerline"), args...).CombinedOutput()
 	return string(printed), err
 }
@@ -197,23 +197,26 @@ func TestALostMachineIsReplaced(t *testing.T) {
 	f.serve()
 }
 
-// A monitor that restarts waits for the lost one, so the cell has no leader until that is replaced.
+// The other machines start again before they have demoted the lost one's monitor, and so wait for it.
 func TestALostMachineIsReplacedInACellWithNoLeader(t *testing.T) {
 	f := startFleet(t, "", "a", "b", "c")
 	f.load()
-	followers := f.awaitSeatsApart().With("follower")
-	lost := followers[0].Machine
-	f.lose(lost)
-	f.serve()
-	f.must(syscall.Kill(followers[1].PID, syscall.SIGKILL))
-	f.await("the cell to lose its leader", func(s cell.Status) bool { return s.Stale })
+	f.awaitSeatsApart()
+	for _, name := range []string{"a", "b", "c"} {
+		f.lose(name)
+	}
+	f.boot("a")
+	f.boot("b")
+	f.awaitWaiting(2, "c", "`ledgerline admit`")
 
-	delete(f.machines, lost)
+	delete(f.machines, "c")
 	f.list("d", "")
-	if printed, err := f.tryDeploy(); err == nil || !strings.Contains(printed, "--leaderless") {
+	if printed, err := f.tryDeploy(); err == nil || !strings.Contains(printed, "has no leader") {
 		t.Fatalf("deploy did not ask for the operator's word (%v):\n%s", err, printed)
 	}
-	f.deploy("--leaderless")
+	f.admit()
+	f.serve()
+	f.deploy()
 	f.boot("d")
 	f.awaitSeatsApart()
 	f.serve()

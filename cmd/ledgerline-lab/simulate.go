@@ -16,7 +16,7 @@ import (
 
 func init() {
 	var seed, seeds uint64
-	var machines bool
+	var machines, moreMonitors bool
 	command := &cobra.Command{
 		Use:   "simulate",
 		Short: "Run a whole cell through a seed's faults in simulated time, and check every promise",
@@ -27,6 +27,9 @@ func init() {
 			run := sim.Run
 			if machines {
 				run = sim.RunMachines
+			}
+			if moreMonitors {
+				run = sim.RunMoreMonitors
 			}
 			if seeds > 1 {
 				return simulateMany(command.Context(), run, seed, seeds)
@@ -39,6 +42,8 @@ func init() {
 	command.Flags().Uint64Var(&seed, "seed", 1, "the first seed")
 	command.Flags().Uint64Var(&seeds, "seeds", 1, "how many seeds to run")
 	command.Flags().BoolVar(&machines, "machines", false, "deploy the cell to three machines, and fail them as wholes beside a lying variant")
+	command.Flags().BoolVar(&moreMonitors, "more-monitors", false, "give the cell four monitors for an even seed, and five for an odd one")
+	command.MarkFlagsMutuallyExclusive("machines", "more-monitors")
 	root.AddCommand(command)
 }
 

@@ -13,15 +13,13 @@ import (
 	"github.com/spf13/cobra"
 
 	"ledgerline/client"
-	"ledgerline/internal/core/node"
 	"ledgerline/internal/daemon/cluster"
 	"ledgerline/internal/tools/deploy"
 )
 
 type deployOptions struct {
-	dir        string
-	dryRun     bool
-	leaderless bool
+	dir    string
+	dryRun bool
 }
 
 func init() {
@@ -40,7 +38,6 @@ afford at once. Copy the folders again, and repeat until no node moves.`,
 	}
 	command.Flags().StringVar(&o.dir, "dir", "", "the deployment's folder")
 	command.Flags().BoolVarP(&o.dryRun, "dry-run", "n", false, "check and print, but write nothing")
-	command.Flags().BoolVar(&o.leaderless, "leaderless", false, "replace a lost monitor's machine although its cell has no leader")
 	command.MarkFlagRequired("dir")
 	root.AddCommand(command)
 }
@@ -67,7 +64,7 @@ func (o *deployOptions) run(command *cobra.Command, path string) error {
 		return nil
 	}
 	if len(moves) > 0 {
-		if err := o.checkAffordable(command.Context(), running, layout, moves); err != nil {
+		if err := o.checkAffordable(command.Context(), running, moves); err != nil {
 			return err
 		}
 	}
@@ -75,7 +72,7 @@ func (o *deployOptions) run(command *cobra.Command, path string) error {
 }
 
 // checkAffordable refuses to move a cell's nodes while it lacks any of the others.
-func (o *deployOptions) checkAffordable(ctx context.Context, running, next *cluster.Layout, moves []cluster.Move) error {
+func (o *deployOptions) checkAffordable(ctx context.Context, running *cluster.Layout, moves []cluster.Move) error {
 	status, err := statusOf(ctx, deploy.Folder(o.dir).ClientConfig())
 	if err != nil {
 		return fmt.Errorf("nodes move only in a running cluster (to start afresh, use a new --dir): %w", err)
@@ -84,12 +81,8 @@ func (o *deployOptions) checkAffordable(ctx context.Context, running, next *clus
 		nodes := running.Cells[i].Nodes
 		switch {
 		case !slices.ContainsFunc(moves, func(m cluster.Move) bool { return m.Cell == cell.Name }):
-		case cell.Stale && losesMonitor(nodes, next):
-			// The cell may have no leader until that monitor is replaced, so it cannot
-			// vouch for the other two. Only the operator can.
-			if !o.leaderless {
-				return fmt.Errorf("nothing was written, because %s has no leader: if its other two monitors have kept their disks, add --leaderless", cell.Name)
-			}
+		case cell.Stale:
+			return fmt.Errorf("nothing was written, because %s has no leader: `ledgerline status` says what to do", cell.Name)
 		default:
 			if err := checkReady(cell, nodes, moves); err != nil {
 				return err
@@ -99,14 +92,6 @@ func (o *deployOptions) checkAffordable(ctx context.Context, running, next *clus
 	return nil
 }
 
-// losesMonitor reports whether one of the nodes is a monitor on a machine that is no longer listed.
-func losesMonitor(nodes []cluster.Node, next *cluster.Layout) bool {
-	return slices.ContainsFunc(nodes, func(n cluster.Node) bool {
-		_, listed := next.Machine(n.Machine)
-		return n.Kind == node.Monitor && !listed
-	})
-}
-
 func checkReady(cell client.CellStatus, nodes []cluster.Node, moves []cluster.Move) error {
 	for _, n := range nodes {
 		moving := slices.ContainsFunc(moves, func(m cluster.Move) bool { return m.Cell == cell.Name && m.Node == n.ID })
@@ -114,7 +99,7 @@ func checkReady(cell client.CellStatus, nodes []cluster.Node, moves []cluster.Mo
 		ready := slices.ContainsFunc(cell.Nodes, func(seen client.Node) bool {
 			return seen.ID == n.ID && seen.Role != "down" && seen.Role != "rebuilding" && seen.Incarnation >= n.Identity(cell.Name).Incarnation
 		})
-		if cell.Stale || !moving && !ready {
+		if !moving && !ready {
 			return fmt.Errorf("nothing was written, since %s of %s is not ready on %s: try again when it is", n.ID, cell.Name, n.Machine)
 		}
 	}

@@ -12,7 +12,7 @@ import (
 func init() {
 	builds := map[node.Kind]process.Build{
 		node.Monitor: func(kit *process.Kit) (node.Actor, error) {
-			return monitor.New(kit.Env, &kit.Config.Cell)
+			return monitor.New(kit.Env, &kit.Config.Cell, kit.Note)
 		},
 		node.Gateway: func(kit *process.Kit) (node.Actor, error) {
 			return gateway.New(kit.Env, kit.Post, kit.Clients, kit.ClientTLS, kit.Config.Cells)

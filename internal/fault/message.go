@@ -54,12 +54,10 @@ func (n *Node) misstate(truth *wire.Status) *wire.Status {
 	case n.in.strikes(ClaimLess):
 		status.Applied = 0
 		status.Secured = false
-		status.Head = new(wire.Position)
 	case n.in.strikes(ClaimMore):
 		status.Phase = wire.Status_WHOLE
 		status.Applied += boast
 		status.Secured = true
-		status.Head = &wire.Position{Term: truth.Head.GetTerm() + boast, Index: truth.Head.GetIndex() + boast}
 	}
 	return status
 }

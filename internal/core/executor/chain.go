@@ -14,8 +14,6 @@ type chain struct {
 	// hashes always has last, unless that is 0.
 	hashes map[uint64][]byte
 	last   uint64
-
-	position *wire.Position
 }
 
 func newChain() *chain { return &chain{hashes: map[uint64][]byte{}} }

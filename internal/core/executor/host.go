@@ -37,9 +37,6 @@ type Host struct {
 	journal *journal
 	// chain is nil until the journal is open.
 	chain *chain
-	// reached is the furthest round that it has journaled or been sent. One that is
-	// still on its way to the journal may be answered at any moment.
-	reached *wire.Position
 
 	preparers             [prepareLanes]node.Worker
 	executing, journaling node.Worker
@@ -64,10 +61,7 @@ func New(env node.Env, cell *node.Cell, open func() (variant.Store, error)) (nod
 	h.journaling.Do(func() (err error) {
 		h.journal, err = openJournal(env.Disk(), env.Life(), journaled)
 		return err
-	}, func() {
-		h.chain = journaled
-		h.reached = journaled.position
-	})
+	}, func() { h.chain = journaled })
 	return h, nil
 }
 
@@ -209,8 +203,7 @@ func (h *Host) applied(c *wire.Certificate) {
 
 func (h *Host) sendStatus() {
 	status := &wire.Status{
-		Life: h.env.Life(), Head: h.reached, Subscription: h.subscription,
-		Leaderless: h.view == nil || h.silence >= leaderlessTicks,
+		Life: h.env.Life(), Subscription: h.subscription,
 	}
 	if h.seat != nil {
 		status.WantedRound = h.seat.next

@@ -47,9 +47,6 @@ func (s *seat) extend(d *wire.Delivery) {
 	s.next++
 	s.hash = d.Hash
 	s.chain.add(d.Number, d.Hash)
-	if s.reached.Before(d.Position) {
-		s.reached = d.Position
-	}
 }
 
 func (s *seat) dropPreviews() {

@@ -36,7 +36,6 @@ func openJournal(fs disk.FS, salt uint64, found *chain) (j *journal, err error) 
 		j.note(at, entry.Number)
 		found.add(entry.Number, entry.Hash)
 		if entry.Number == found.last {
-			found.position = entry.Position
 		}
 		return nil
 	})

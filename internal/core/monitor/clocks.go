@@ -64,7 +64,7 @@ func (l *leader) takeReading(follower string, reading *wire.Reading) {
 	})
 	l.check.HearMonitor(follower, reading.Proven)
 	if l.judge.CutOff(reading.Hears) || l.relievedBy(follower) {
-		l.replica.raft.TransferLeader(l.raftID(follower))
+		l.replica.handOver(follower)
 	}
 }
 

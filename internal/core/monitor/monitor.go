@@ -1,9 +1,9 @@
-// Package monitor is the synchronization monitor. Three of them replicate a log
+// Package monitor is the synchronization monitor. Three to five of them replicate a log
 // of rounds with Raft; their leader puts requests, timer decisions, entropy,
 // time and seat changes into that one order, and judges the executors. No
 // monitor ever interprets a request.
 //
-// This file is the actor, replica.go drives Raft, survey.go guards a monitor
+// This file is the actor, replica.go drives Raft, joiner.go admits a monitor
 // that has just started, and leader.go is what only the leader does. A bundle
 // passes through admission.go, round.go and feed.go, in that order.
 package monitor
@@ -20,6 +20,7 @@ import (
 	"ledgerline/internal/core/monitor/judge"
 	"ledgerline/internal/core/monitor/logcheck"
 	"ledgerline/internal/core/monitor/raftlog"
+	"ledgerline/internal/core/monitor/rejoin"
 	"ledgerline/internal/core/monitor/state"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
@@ -38,18 +39,15 @@ type Monitor struct {
 	applied *wire.Position
 
 	replica *replica
-	survey  *survey
 	proof   logcheck.Proof
+	joiner  *joiner
 	// leader is set while this monitor leads and has applied all earlier terms' rounds.
 	leader *leader
 }
 
-// genesisIndex is that of the snapshot with which every log begins.
-const genesisIndex = 1
-
-// New opens a monitor's log. The monitor takes no part in Raft until it has
-// compared that log with its peers'.
-func New(env node.Env, cell *node.Cell) (node.Actor, error) {
+// New opens a monitor's log. The monitor takes no part in Raft until it is
+// admitted. The note may be nil, and then only its peers can admit it.
+func New(env node.Env, cell *node.Cell, note Note) (node.Actor, error) {
 	first := state.Genesis()
 	if cell.Imported {
 		first = state.Imported()
@@ -60,21 +58,24 @@ func New(env node.Env, cell *node.Cell) (node.Actor, error) {
 	}
 	log, storage, err := raftlog.Open(env.Disk(), env.Life(), &raftpb.Snapshot{
 		Data:     genesis,
-		Metadata: &raftpb.SnapshotMetadata{Index: new(uint64(genesisIndex)), Term: new(uint64(1)), ConfState: voters()},
+		Metadata: &raftpb.SnapshotMetadata{Index: new(uint64(rejoin.GenesisIndex)), Term: new(uint64(1)), ConfState: voters(len(cell.Monitors))},
 	})
 	if err != nil {
 		return nil, err
 	}
 	m := &Monitor{env: env, cell: cell, census: judge.NewCensus()}
-	m.replica = newReplica(m, log, storage)
-	m.survey = newSurvey(m)
-	err = m.replay(storage)
+	m.joiner = newJoiner(m, note)
+	m.replica, err = newReplica(m, log, storage)
+	if err == nil {
+		err = m.replay(storage)
+	}
 	if errors.Is(err, node.ErrForeign) {
 		return nil, err
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", node.ErrDamaged, err)
 	}
+	m.joiner.takeWardensWord()
 	return m, nil
 }
 
@@ -112,6 +113,14 @@ func (m *Monitor) apply(entries []*raftpb.Entry) error {
 			continue
 		}
 		m.applied = &wire.Position{Term: entry.GetTerm(), Index: entry.GetIndex()}
+		if entry.GetType() != raftpb.EntryNormal {
+			change, err := changeIn(entry)
+			if err != nil {
+				return err
+			}
+			m.state.Membership = encodeChange(change)
+			continue
+		}
 		if len(entry.Data) == 0 {
 			continue // a new leader's first entry
 		}
@@ -156,11 +165,12 @@ func (m *Monitor) logControl(c *wire.Control) {
 func (m *Monitor) Receive(from *node.Peer, message *wire.Message) {
 	switch body := message.Body.(type) {
 	case *wire.Message_Raft:
-		m.replica.receive(body.Raft)
-	case *wire.Message_Survey:
-		m.survey.answer(from.ID, body.Survey)
+		m.joiner.told(m.idOf(from.ID), message.Lives)
+		m.replica.receive(m.idOf(from.ID), body.Raft)
+	case *wire.Message_Inquiry:
+		m.joiner.asked(m.idOf(from.ID), body.Inquiry)
 	case *wire.Message_Standing:
-		m.survey.hear(from.ID, body.Standing)
+		m.joiner.hear(m.idOf(from.ID), body.Standing)
 	case *wire.Message_ClockProbe:
 		m.proof.Hear(body.ClockProbe, m.state.Round)
 		m.env.Send(from.ID, &wire.Message{Body: &wire.Message_Reading{Reading: m.reading(body.ClockProbe.Serial)}})
@@ -173,6 +183,10 @@ func (m *Monitor) Receive(from *node.Peer, message *wire.Message) {
 			m.refuse(wire.Refusal_NOT_LEADER, body.Submission.Bundles)
 		}
 	case *wire.Message_Command:
+		if body.Command.Kind == wire.Command_ADMIT {
+			m.conclude(from.ID, body.Command, m.joiner.waive())
+			return
+		}
 		if m.leader == nil {
 			m.conclude(from.ID, body.Command, fmt.Errorf("%s no longer leads; try again", m.env.Self().ID))
 		}
@@ -222,7 +236,7 @@ func (m *Monitor) Link(peer *node.Peer, up bool) {
 	case peer.Kind == node.Warden && !slices.Contains(m.wardens, peer.ID):
 		m.wardens = append(m.wardens, peer.ID)
 	case peer.Kind == node.Monitor && !up:
-		m.replica.lost(m.raftID(peer.ID))
+		m.replica.lost(m.idOf(peer.ID))
 	}
 	if m.leader != nil {
 		m.leader.link(peer, up)
@@ -232,7 +246,7 @@ func (m *Monitor) Link(peer *node.Peer, up bool) {
 // Tick implements node.Actor.
 func (m *Monitor) Tick() {
 	m.census.Tick()
-	m.survey.tick()
+	m.joiner.tick()
 	m.replica.tick()
 	if m.leader != nil {
 		m.leader.tick()
@@ -243,7 +257,9 @@ func (m *Monitor) Tick() {
 // another round, which must then be sent.
 func (m *Monitor) Flush() {
 	m.replica.run()
+	m.joiner.answer()
 	m.followRaft()
+	m.replica.changeMembership()
 	if m.leader != nil {
 		m.leader.flush()
 		m.replica.run()
@@ -270,13 +286,24 @@ func (m *Monitor) stepDown() {
 	}
 }
 
-func (m *Monitor) raftID(monitor string) uint64 {
-	return uint64(slices.Index(m.cell.Monitors, monitor) + 1)
+func (m *Monitor) idOf(monitor string) rejoin.ID {
+	return rejoin.ID(slices.Index(m.cell.Monitors, monitor) + 1)
 }
 
-// peers returns the other two monitors.
+func (m *Monitor) nameOf(id rejoin.ID) string { return m.cell.Monitors[id-1] }
+
+func (m *Monitor) self() rejoin.ID { return m.idOf(m.env.Self().ID) }
+
+// peers returns the other monitors.
 func (m *Monitor) peers() []string {
 	return slices.DeleteFunc(slices.Clone(m.cell.Monitors), func(id string) bool { return id == m.env.Self().ID })
 }
 
-func voters() *raftpb.ConfState { return &raftpb.ConfState{Voters: []uint64{1, 2, 3}} }
+// voters is Raft's configuration, which never changes: see changeTypes.
+func voters(monitors int) *raftpb.ConfState {
+	all := new(raftpb.ConfState)
+	for id := range uint64(monitors) {
+		all.Voters = append(all.Voters, id+1)
+	}
+	return all
+}

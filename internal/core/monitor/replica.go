@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -11,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"ledgerline/internal/core/monitor/raftlog"
+	"ledgerline/internal/core/monitor/rejoin"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
 )
@@ -32,12 +34,23 @@ type replica struct {
 	log     *raftlog.Log
 	storage *raft.MemoryStorage
 	disk    node.Worker
-	// raft is nil until the survey lets it start.
-	raft *raft.RawNode
+	// raft is nil until the monitor is admitted, and again once contradiction is set.
+	raft          *raft.RawNode
+	contradiction string
+
+	// folder is what is durable, and tail is never behind it.
+	folder rejoin.Folder
+	tail   tail
+	// waived lets a demoted monitor count, until it is promoted or another monitor leads.
+	waived bool
+	// unanswered is how long ago each peer last answered this monitor as its leader.
+	unanswered [rejoin.MaxMonitors + 1]node.Ticks
 
 	// unsaved waits for the write under way, and then goes to disk as one.
 	unsaved []*raftpb.Message
 	saving  bool
+	// whenSaved are called once all of unsaved is durable.
+	whenSaved []func()
 
 	silence    node.Ticks
 	campaignAt node.Ticks
@@ -46,17 +59,25 @@ type replica struct {
 	nudged map[uint64]bool
 }
 
-func newReplica(m *Monitor, log *raftlog.Log, storage *raft.MemoryStorage) *replica {
-	return &replica{m: m, log: log, storage: storage, disk: m.env.NewWorker("log"), nudged: map[uint64]bool{}}
+func newReplica(m *Monitor, log *raftlog.Log, storage *raft.MemoryStorage) (*replica, error) {
+	r := &replica{m: m, log: log, storage: storage, disk: m.env.NewWorker("log"), nudged: map[uint64]bool{}}
+	for id := range r.unanswered {
+		r.unanswered[id] = presentTicks
+	}
+	hard, _, _ := storage.InitialState()
+	r.folder = rejoin.Folder{Term: rejoin.Term(hard.GetTerm()), Vote: rejoin.ID(hard.GetVote()), Last: r.lastSaved()}
+	snapshot, _ := storage.Snapshot()
+	first := snapshot.GetMetadata().GetIndex() + 1
+	// The error says that the log has no entries.
+	entries, _ := storage.Entries(first, uint64(r.folder.Last.Index)+1, math.MaxUint64)
+	return r, r.tail.follow(snapshot, entries)
 }
 
-// start joins Raft with no vote left to give in any term through the given one.
-func (r *replica) start(term uint64) {
-	id := r.m.raftID(r.m.env.Self().ID)
-	hard, _, _ := r.storage.InitialState()
-	if hard = proto.CloneOf(hard); term > hard.GetTerm() || hard.GetVote() == raft.None {
-		hard.Term, hard.Vote = new(max(term, hard.GetTerm())), new(id)
-	}
+// start joins Raft in a term, in which the vote has been given.
+func (r *replica) start(term rejoin.Term, vote rejoin.ID) {
+	id := uint64(r.m.self())
+	saved, _, _ := r.storage.InitialState()
+	hard := &raftpb.HardState{Term: new(uint64(term)), Vote: new(uint64(vote)), Commit: saved.Commit}
 	err := r.storage.SetHardState(hard)
 	if err == nil {
 		r.raft, err = raft.NewRawNode(&raft.Config{
@@ -79,81 +100,131 @@ func (r *replica) leads() bool {
 	return r.raft != nil && r.raft.BasicStatus().RaftState == raft.StateLeader
 }
 
+// hasLeader reports whether this monitor leads, or has heard a leader lately.
+func (r *replica) hasLeader() bool { return r.raft != nil && r.silence < silenceTicks }
+
 func (r *replica) term() uint64 {
 	if r.raft != nil {
 		return r.raft.BasicStatus().GetTerm()
 	}
-	hard, _, _ := r.storage.InitialState()
-	return hard.GetTerm()
+	return uint64(r.folder.Term)
 }
 
-// last is the position of the last durable entry.
-func (r *replica) last() *wire.Position {
+func (r *replica) lastSaved() rejoin.Position {
 	index, _ := r.storage.LastIndex()
-	return r.position(index)
+	term, _ := r.storage.Term(index)
+	return rejoin.Position{Term: rejoin.Term(term), Index: rejoin.Index(index)}
 }
 
-// position returns an index with its term, which is 0 if that is not known.
-func (r *replica) position(index uint64) *wire.Position {
-	term, _ := r.storage.Term(index)
-	return &wire.Position{Term: term, Index: index}
+func (r *replica) standing() rejoin.Standing {
+	return rejoin.Standing{Term: rejoin.Term(r.term()), Last: r.tail.last, Change: r.roster().Last, Used: r.tail.used}
+}
+
+// acknowledgedBy returns a leader's term and what a follower has acknowledged in it, and zero for others.
+func (r *replica) acknowledgedBy(follower rejoin.ID) rejoin.Position {
+	if !r.leads() {
+		return rejoin.Position{}
+	}
+	return rejoin.Position{Term: rejoin.Term(r.term()), Index: rejoin.Index(r.matched(follower))}
 }
 
 // matched is the last index that a follower has acknowledged to this leader.
-func (r *replica) matched(id uint64) (index uint64) {
+func (r *replica) matched(id rejoin.ID) (index uint64) {
 	r.raft.WithProgress(func(follower uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if follower == id {
+		if follower == uint64(id) {
 			index = progress.Match
 		}
 	})
 	return index
 }
 
-func (r *replica) receive(data []byte) {
+func (r *replica) receive(from rejoin.ID, data []byte) {
+	gate := &r.m.joiner.gate
+	if r.raft == nil || !gate.Heard(from) {
+		return
+	}
 	message := new(raftpb.Message)
-	if r.raft == nil || proto.Unmarshal(data, message) != nil {
+	if err := proto.Unmarshal(data, message); err != nil {
 		return
 	}
 	switch message.GetType() {
 	case raftpb.MsgVote, raftpb.MsgPreVote:
-		if !r.m.survey.fitToLead(&wire.Position{Term: message.GetLogTerm(), Index: message.GetIndex()}) {
+		if !gate.Fit(rejoin.Position{Term: rejoin.Term(message.GetLogTerm()), Index: rejoin.Index(message.GetIndex())}) {
 			return
 		}
 		if message.GetType() == raftpb.MsgVote {
 			r.campaignAt = max(r.campaignAt, r.silence+r.backoff())
 		}
 	case raftpb.MsgTimeoutNow:
-		if !r.m.survey.fitToLead(r.last()) {
+		if !gate.Fit(r.folder.Last) {
 			return
 		}
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
 		if message.GetTerm() >= r.term() {
-			r.silence, r.campaignAt, r.campaigns = 0, 0, 0
+			r.resetTimers()
+			r.waived = false
 		}
+	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
+		r.unanswered[from] = 0
+	}
+	if raft.IsResponseMsg(message.GetType()) && from == r.demoted() {
+		return
 	}
 	r.step(message)
 }
 
-// step ignores Raft's errors, which only say that a message came too late. Its
-// panics say that this log contradicts the leader's, so it must be set aside.
+func (r *replica) resetTimers() {
+	r.silence = 0
+	r.campaignAt = 0
+	r.campaigns = 0
+}
+
+// step ignores Raft's errors, which only say that a message came too late. Its panics say
+// that this log contradicts the leader's. Either may be the true one, so this one is kept.
 func (r *replica) step(message *raftpb.Message) {
 	defer func() {
-		if contradiction := recover(); contradiction != nil {
-			r.raft, r.m.leader = nil, nil
-			r.m.env.Fail(fmt.Errorf("%w: %v", node.ErrDamaged, contradiction))
+		contradiction := recover()
+		if contradiction != nil {
+			r.m.env.Log().Error("this log contradicts the leader's", "detail", contradiction)
+			r.contradiction = fmt.Sprint(contradiction)
+			r.raft = nil
+			r.m.leader = nil
 		}
 	}()
 	_ = r.raft.Step(message)
 	r.m.stepDown()
 }
 
+// startOver has a leader or a candidate stand again at once, with nothing counted. Raft has no
+// call for that, so it is shown a later term and then handed the lead, both in a peer's name.
+func (r *replica) startOver(peer rejoin.ID) {
+	if r.raft == nil || !r.leads() && r.raft.BasicStatus().RaftState != raft.StateCandidate {
+		return
+	}
+	r.m.env.Log().Info("starting over in a new term, since a monitor may have forgotten its word")
+	term := r.term() + 1
+	for _, kind := range []raftpb.MessageType{raftpb.MsgAppResp, raftpb.MsgTimeoutNow} {
+		r.step(&raftpb.Message{Type: kind.Enum(), From: new(uint64(peer)), To: new(uint64(r.m.self())), Term: new(term)})
+	}
+	r.silence = silenceTicks
+	r.campaignAt = r.silence + r.backoff()
+}
+
+// handOver passes the lead to a follower, unless that one is demoted.
+func (r *replica) handOver(follower string) {
+	id := r.m.idOf(follower)
+	if id != r.roster().Demoted() {
+		r.raft.TransferLeader(uint64(id))
+	}
+}
+
 // lost reacts to a closed link: a leader that was killed is replaced at once.
-func (r *replica) lost(id uint64) {
+func (r *replica) lost(id rejoin.ID) {
 	if r.raft == nil {
 		return
 	}
-	r.raft.ReportUnreachable(id)
-	if r.raft.BasicStatus().Lead == id {
+	r.raft.ReportUnreachable(uint64(id))
+	if r.raft.BasicStatus().Lead == uint64(id) {
 		r.silence = max(r.silence, silenceTicks-1)
 	}
 }
@@ -162,8 +233,11 @@ func (r *replica) tick() {
 	if r.raft == nil {
 		return
 	}
+	for id := range r.unanswered {
+		r.unanswered[id]++
+	}
 	if r.leads() {
-		r.silence, r.campaignAt, r.campaigns = 0, 0, 0
+		r.resetTimers()
 		r.raft.Tick()
 		r.m.stepDown()
 		return
@@ -172,7 +246,7 @@ func (r *replica) tick() {
 		r.campaignAt = max(r.campaignAt, r.silence+r.precedence())
 		_ = r.raft.ForgetLeader() // now its peer's pre-vote may be granted
 	}
-	if r.silence > silenceTicks && r.silence >= r.campaignAt && r.m.survey.fitToLead(r.last()) {
+	if r.silence > silenceTicks && r.silence >= r.campaignAt && r.m.joiner.gate.Fit(r.folder.Last) {
 		_ = r.raft.Campaign()
 		r.campaigns++
 		r.campaignAt = r.silence + r.backoff()
@@ -182,7 +256,7 @@ func (r *replica) tick() {
 // precedence orders the two followers of a lost leader, so that the first need not
 // wait out a random time. It leaves the second a tick to notice the loss too.
 func (r *replica) precedence() node.Ticks {
-	lost, self := r.raft.BasicStatus().Lead, r.m.raftID(r.m.env.Self().ID)
+	lost, self := r.raft.BasicStatus().Lead, uint64(r.m.self())
 	if lost != raft.None && self == lost%uint64(len(r.m.cell.Monitors))+1 {
 		return 2
 	}
@@ -199,7 +273,13 @@ func (r *replica) backoff() node.Ticks {
 // run does all that Raft has ready.
 func (r *replica) run() {
 	for r.raft != nil && r.raft.HasReady() {
-		for _, message := range r.raft.Ready().Messages {
+		ready := r.raft.Ready()
+		// A demotion must hold before any message that goes with it is sent.
+		if err := r.tail.follow(ready.Snapshot, ready.Entries); err != nil {
+			r.m.env.Fail(err)
+			return
+		}
+		for _, message := range ready.Messages {
 			switch message.GetTo() {
 			case raft.LocalAppendThread:
 				r.unsaved = append(r.unsaved, message)
@@ -227,7 +307,12 @@ func (r *replica) route(messages ...*raftpb.Message) {
 			r.step(message)
 			continue
 		}
-		if r.needless(message) {
+		if message.GetType() == raftpb.MsgSnap {
+			// If it is lost after all, the next probe finds that out.
+			r.raft.ReportSnapshot(message.GetTo(), raft.SnapshotFinish)
+		}
+		carriesLog := message.GetType() == raftpb.MsgApp || message.GetType() == raftpb.MsgSnap
+		if carriesLog && rejoin.ID(message.GetTo()) == r.demoted() || r.needless(message) {
 			continue
 		}
 		data, err := proto.Marshal(message)
@@ -235,11 +320,7 @@ func (r *replica) route(messages ...*raftpb.Message) {
 			r.m.env.Fail(err)
 			return
 		}
-		r.m.env.Send(to, &wire.Message{Body: &wire.Message_Raft{Raft: data}})
-		if message.GetType() == raftpb.MsgSnap {
-			// If it was lost after all, the next probe finds that out.
-			r.raft.ReportSnapshot(message.GetTo(), raft.SnapshotFinish)
-		}
+		r.m.env.Send(to, &wire.Message{Body: &wire.Message_Raft{Raft: data}, Lives: r.m.joiner.lives()})
 	}
 }
 
@@ -258,10 +339,16 @@ func (r *replica) needless(message *raftpb.Message) bool {
 	return false
 }
 
+// afterSave calls done once all that Raft has handed over so far is durable.
+func (r *replica) afterSave(done func()) {
+	r.whenSaved = append(r.whenSaved, done)
+	r.save()
+}
+
 // save writes all that is waiting with one sync. A commit index alone is not
 // worth one, and waits for company.
 func (r *replica) save() {
-	awaited := false
+	awaited := len(r.whenSaved) > 0
 	for _, message := range r.unsaved {
 		awaited = awaited || len(message.Responses) > 0
 	}
@@ -269,34 +356,59 @@ func (r *replica) save() {
 		return
 	}
 	batch := r.unsaved
-	r.unsaved, r.saving = nil, true
-	r.disk.Do(func() error { return r.log.Save(batch) }, func() {
+	waiting := r.whenSaved
+	r.unsaved = nil
+	r.whenSaved = nil
+	r.saving = true
+	r.disk.Do(func() error {
+		if len(batch) == 0 {
+			return nil
+		}
+		return r.log.Save(batch)
+	}, func() {
 		r.saving = false
-		for _, message := range batch {
-			if err := r.saved(message); err != nil {
-				r.m.env.Fail(err)
-				return
-			}
+		if err := r.saved(batch); err != nil {
+			r.m.env.Fail(err)
+			return
+		}
+		for _, done := range waiting {
+			done()
 		}
 	})
 }
 
-func (r *replica) saved(message *raftpb.Message) error {
-	if snapshot := message.Snapshot; snapshot != nil {
-		if err := errors.Join(r.storage.ApplySnapshot(snapshot), r.m.install(snapshot)); err != nil {
+// saved takes in what has become durable, tells the warden, and only then acknowledges it.
+func (r *replica) saved(batch []*raftpb.Message) error {
+	if len(batch) == 0 {
+		return nil
+	}
+	for _, message := range batch {
+		if snapshot := message.Snapshot; snapshot != nil {
+			if err := errors.Join(r.storage.ApplySnapshot(snapshot), r.m.install(snapshot)); err != nil {
+				return err
+			}
+		}
+		if err := r.storage.Append(message.Entries); err != nil {
 			return err
 		}
+		if message.Term != nil {
+			r.folder.Term = rejoin.Term(message.GetTerm())
+			r.folder.Vote = rejoin.ID(message.GetVote())
+		}
 	}
-	if err := r.storage.Append(message.Entries); err != nil {
+	r.folder.Last = r.lastSaved()
+	if err := r.m.joiner.saved(r.folder); err != nil {
 		return err
 	}
-	r.route(message.Responses...)
+	for _, message := range batch {
+		r.route(message.Responses...)
+	}
 	return nil
 }
 
 // compact replaces the log through an index with the state at that point.
 func (r *replica) compact(index uint64, state []byte) {
-	snapshot, err := r.storage.CreateSnapshot(index, voters(), state)
+	snapshot, err := r.storage.CreateSnapshot(index, voters(len(r.m.cell.Monitors)), state)
 	if err == nil {
 		err = r.storage.Compact(index)
 	}

@@ -3,6 +3,7 @@ package monitor
 import (
 	"slices"
 
+	"ledgerline/internal/core/monitor/rejoin"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
 )
@@ -16,6 +17,9 @@ func (l *leader) announce(withHistory bool) {
 	view.Term, view.Leader, view.WaitMs = l.term, l.env.Self().ID, uint32(l.wait.Milliseconds())
 	view.Members = append(l.monitors(), view.Members...)
 	l.describeRules(view)
+	if change := decodeChange(l.state.Membership); change.Step == rejoin.Marker {
+		view.Alarms = append(view.Alarms, l.describe(change.Monitor)+" is demoted until it returns: the cell needs both other monitors")
+	}
 	if l.past.size() > maxLogBytes {
 		view.Alarms = append(view.Alarms, "too few executors hold a checkpoint for the log to be trimmed: requests are refused")
 	}
@@ -45,13 +49,16 @@ func (l *leader) announce(withHistory bool) {
 }
 
 func (l *leader) monitors() (members []*wire.Member) {
+	demoted := l.replica.roster().Demoted()
 	for _, id := range l.cell.Monitors {
 		member := &wire.Member{Id: id, Process: l.census.Of(id).Process}
 		switch {
 		case id == l.env.Self().ID:
 			member.Role = wire.Member_LEADER
 		case !l.census.Of(id).Linked || l.ticks-l.heardAt[id] > node.Second:
-		case l.replica.matched(l.raftID(id))+maxFollowerLag >= l.applied.Index && l.replica.matched(l.raftID(id)) > 0:
+		case l.idOf(id) == demoted:
+			member.Role = wire.Member_REBUILDING
+		case l.replica.matched(l.idOf(id))+maxFollowerLag >= l.applied.Index && l.replica.matched(l.idOf(id)) > 0:
 			member.Role = wire.Member_FOLLOWER
 		default:
 			member.Role = wire.Member_REBUILDING

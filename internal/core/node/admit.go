@@ -36,13 +36,13 @@ func Admit(from *Peer, to Kind, m *wire.Message) error {
 
 func allowed(from, to Kind, m *wire.Message) bool {
 	switch m.Body.(type) {
-	case *wire.Message_Raft, *wire.Message_ClockProbe, *wire.Message_Reading, *wire.Message_Survey, *wire.Message_Standing:
+	case *wire.Message_Raft, *wire.Message_ClockProbe, *wire.Message_Reading, *wire.Message_Inquiry, *wire.Message_Standing:
 		return from == Monitor && to == Monitor
 	case *wire.Message_Submission, *wire.Message_Dispute, *wire.Message_Command:
 		return from == Gateway && to == Monitor
 	case *wire.Message_View:
 		return from == Monitor
-	case *wire.Message_History, *wire.Message_Refusal, *wire.Message_Relay, *wire.Message_Outcome:
+	case *wire.Message_Alarm, *wire.Message_History, *wire.Message_Refusal, *wire.Message_Relay, *wire.Message_Outcome:
 		return from == Monitor && to == Gateway
 	case *wire.Message_Deliveries, *wire.Message_Certificates, *wire.Message_HeadRequest:
 		return from == Monitor && to == Executor

@@ -41,9 +41,14 @@ type Peer struct {
 // Cell is what every node knows of its cell from the start.
 type Cell struct {
 	Name      string
-	Monitors  []string // three; the order fixes their Raft IDs
+	Monitors  []string // three to five; the order fixes their Raft IDs
 	Gateways  []string
 	Executors []Member
+	// MonitorMachines names each monitor's machine, for alarms.
+	MonitorMachines map[string]string
+	// AdmitAfter is how long monitors without a leader wait for one that is absent,
+	// before they go on as if an operator had told them to. 0 is for ever.
+	AdmitAfter time.Duration
 	// RatedLoad is the operations a second that the slowest seat cannot throttle.
 	RatedLoad int
 	// RotateEvery is the mean time between rotations; 0 turns them off.

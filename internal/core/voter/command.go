@@ -13,24 +13,53 @@ import (
 type command struct {
 	id       uint64
 	deadline node.Ticks
-	done     func(error)
+	// awaited counts the monitors that have yet to answer. One that accepts is enough.
+	awaited int
+	done    func(error)
 }
 
-// Command passes an administrator's order to the leader, and calls done once.
+// Command passes an administrator's order to the monitors that it is for, and calls done once.
 func (v *Voter) Command(order *wire.Command, done func(error)) {
-	if v.leader == "" {
-		done(meta.NoMajority)
+	monitors, err := v.addressees(order.Kind)
+	if err != nil {
+		done(err)
 		return
 	}
 	v.nextID++
-	v.commands = append(v.commands, command{id: v.nextID, deadline: v.ticks + boxTicks, done: done})
+	v.commands = append(v.commands, command{id: v.nextID, deadline: v.ticks + boxTicks, awaited: len(monitors), done: done})
 	order.Id = v.nextID
-	v.env.Send(v.leader, &wire.Message{Body: &wire.Message_Command{Command: order}})
+	for _, monitor := range monitors {
+		v.env.Send(monitor, &wire.Message{Body: &wire.Message_Command{Command: order}})
+	}
+}
+
+// addressees returns the leader, or for an admission the monitors that say that they have none.
+func (v *Voter) addressees(kind wire.Command_Kind) (monitors []string, err error) {
+	if kind != wire.Command_ADMIT {
+		if v.leader == "" {
+			return nil, meta.NoMajority
+		}
+		return []string{v.leader}, nil
+	}
+	if _, _, fresh := v.View(); fresh {
+		return nil, errors.New("the cell has a leader")
+	}
+	for _, a := range v.standingAlarms() {
+		monitors = append(monitors, a.monitor)
+	}
+	if monitors == nil {
+		return nil, errors.New("no monitor says that it is waiting")
+	}
+	return monitors, nil
 }
 
 func (v *Voter) concluded(outcome *wire.Outcome) {
 	i := slices.IndexFunc(v.commands, func(c command) bool { return c.id == outcome.Id })
 	if i < 0 {
+		return
+	}
+	v.commands[i].awaited--
+	if outcome.Error != "" && v.commands[i].awaited > 0 {
 		return
 	}
 	done := v.commands[i].done

@@ -83,6 +83,7 @@ type Voter struct {
 	probedAt      node.Ticks
 
 	commands []command
+	alarms   []alarm
 	traffic  Traffic
 }
 
@@ -168,6 +169,8 @@ func (v *Voter) Receive(from *node.Peer, m *wire.Message) {
 		v.history = body.History
 	case *wire.Message_Refusal:
 		v.refused(from.ID, body.Refusal)
+	case *wire.Message_Alarm:
+		v.alarmed(from.ID, body.Alarm)
 	case *wire.Message_Outcome:
 		v.concluded(body.Outcome)
 	}

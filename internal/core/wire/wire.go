@@ -103,14 +103,6 @@ func (r *Reply) Fits(calls int) bool {
 // Empty reports whether nobody holds the seat.
 func (s *Seat) Empty() bool { return s.GetExecutor() == "" }
 
-// Before orders positions as Raft orders logs.
-func (p *Position) Before(q *Position) bool {
-	if p.GetTerm() != q.GetTerm() {
-		return p.GetTerm() < q.GetTerm()
-	}
-	return p.GetIndex() < q.GetIndex()
-}
-
 // Supersedes reports whether v is at least as new as old, which may be nil.
 func (v *View) Supersedes(old *View) bool {
 	return v.Term > old.GetTerm() || v.Term == old.GetTerm() && v.Round >= old.GetRound()

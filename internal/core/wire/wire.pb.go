@@ -241,6 +241,55 @@ func (Status_Phase) EnumDescriptor() ([]byte, []int) {
 	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{29, 0}
 }
 
+type Membership_Step int32
+
+const (
+	Membership_PROMOTION Membership_Step = 0
+	Membership_DEMOTION  Membership_Step = 1
+	Membership_MARKER    Membership_Step = 2
+)
+
+// Enum value maps for Membership_Step.
+var (
+	Membership_Step_name = map[int32]string{
+		0: "PROMOTION",
+		1: "DEMOTION",
+		2: "MARKER",
+	}
+	Membership_Step_value = map[string]int32{
+		"PROMOTION": 0,
+		"DEMOTION":  1,
+		"MARKER":    2,
+	}
+)
+
+func (x Membership_Step) Enum() *Membership_Step {
+	p := new(Membership_Step)
+	*p = x
+	return p
+}
+
+func (x Membership_Step) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Membership_Step) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_core_wire_wire_proto_enumTypes[4].Descriptor()
+}
+
+func (Membership_Step) Type() protoreflect.EnumType {
+	return &file_internal_core_wire_wire_proto_enumTypes[4]
+}
+
+func (x Membership_Step) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Membership_Step.Descriptor instead.
+func (Membership_Step) EnumDescriptor() ([]byte, []int) {
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{41, 0}
+}
+
 type Member_Role int32
 
 const (
@@ -286,11 +335,11 @@ func (x Member_Role) String() string {
 }
 
 func (Member_Role) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_core_wire_wire_proto_enumTypes[4].Descriptor()
+	return file_internal_core_wire_wire_proto_enumTypes[5].Descriptor()
 }
 
 func (Member_Role) Type() protoreflect.EnumType {
-	return &file_internal_core_wire_wire_proto_enumTypes[4]
+	return &file_internal_core_wire_wire_proto_enumTypes[5]
 }
 
 func (x Member_Role) Number() protoreflect.EnumNumber {
@@ -299,7 +348,7 @@ func (x Member_Role) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Member_Role.Descriptor instead.
 func (Member_Role) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{44, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{45, 0}
 }
 
 type Command_Kind int32
@@ -312,7 +361,9 @@ const (
 	Command_ROTATE           Command_Kind = 4
 	Command_REVOKE           Command_Kind = 5
 	Command_ACCEPT_CLOCKS    Command_Kind = 100
-	Command_SWITCH_RULES     Command_Kind = 80
+	// This one goes to every monitor, since it is for a cell without a leader.
+	Command_ADMIT        Command_Kind = 60
+	Command_SWITCH_RULES Command_Kind = 80
 )
 
 // Enum value maps for Command_Kind.
@@ -325,6 +376,7 @@ var (
 		4:   "ROTATE",
 		5:   "REVOKE",
 		100: "ACCEPT_CLOCKS",
+		60:  "ADMIT",
 		80:  "SWITCH_RULES",
 	}
 	Command_Kind_value = map[string]int32{
@@ -335,6 +387,7 @@ var (
 		"ROTATE":           4,
 		"REVOKE":           5,
 		"ACCEPT_CLOCKS":    100,
+		"ADMIT":            60,
 		"SWITCH_RULES":     80,
 	}
 )
@@ -350,11 +403,11 @@ func (x Command_Kind) String() string {
 }
 
 func (Command_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_core_wire_wire_proto_enumTypes[5].Descriptor()
+	return file_internal_core_wire_wire_proto_enumTypes[6].Descriptor()
 }
 
 func (Command_Kind) Type() protoreflect.EnumType {
-	return &file_internal_core_wire_wire_proto_enumTypes[5]
+	return &file_internal_core_wire_wire_proto_enumTypes[6]
 }
 
 func (x Command_Kind) Number() protoreflect.EnumNumber {
@@ -363,7 +416,7 @@ func (x Command_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Command_Kind.Descriptor instead.
 func (Command_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{46, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{47, 0}
 }
 
 // Message is one frame on a link. node.Admit says who may send what to whom.
@@ -374,8 +427,9 @@ type Message struct {
 	//	*Message_Raft
 	//	*Message_ClockProbe
 	//	*Message_Reading
-	//	*Message_Survey
+	//	*Message_Inquiry
 	//	*Message_Standing
+	//	*Message_Alarm
 	//	*Message_Submission
 	//	*Message_Dispute
 	//	*Message_Command
@@ -399,7 +453,9 @@ type Message struct {
 	//	*Message_Processes
 	//	*Message_HeadRequest
 	//	*Message_Head
-	Body          isMessage_Body `protobuf_oneof:"body"`
+	Body isMessage_Body `protobuf_oneof:"body"`
+	// With raft, among five monitors: the last life of each that the sender has answered (rejoin.Lives).
+	Lives         []uint64 `protobuf:"fixed64,63,rep,packed,name=lives,proto3" json:"lives,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -468,10 +524,10 @@ func (x *Message) GetReading() *Reading {
 	return nil
 }
 
-func (x *Message) GetSurvey() *Survey {
+func (x *Message) GetInquiry() *Inquiry {
 	if x != nil {
-		if x, ok := x.Body.(*Message_Survey); ok {
-			return x.Survey
+		if x, ok := x.Body.(*Message_Inquiry); ok {
+			return x.Inquiry
 		}
 	}
 	return nil
@@ -484,6 +540,15 @@ func (x *Message) GetStanding() *Standing {
 		}
 	}
 	return nil
+}
+
+func (x *Message) GetAlarm() string {
+	if x != nil {
+		if x, ok := x.Body.(*Message_Alarm); ok {
+			return x.Alarm
+		}
+	}
+	return ""
 }
 
 func (x *Message) GetSubmission() *Submission {
@@ -693,6 +758,13 @@ func (x *Message) GetHead() *Head {
 	return nil
 }
 
+func (x *Message) GetLives() []uint64 {
+	if x != nil {
+		return x.Lives
+	}
+	return nil
+}
+
 type isMessage_Body interface {
 	isMessage_Body()
 }
@@ -710,12 +782,17 @@ type Message_Reading struct {
 	Reading *Reading `protobuf:"bytes,3,opt,name=reading,proto3,oneof"`
 }
 
-type Message_Survey struct {
-	Survey *Survey `protobuf:"bytes,4,opt,name=survey,proto3,oneof"`
+type Message_Inquiry struct {
+	Inquiry *Inquiry `protobuf:"bytes,60,opt,name=inquiry,proto3,oneof"`
 }
 
 type Message_Standing struct {
-	Standing *Standing `protobuf:"bytes,5,opt,name=standing,proto3,oneof"`
+	Standing *Standing `protobuf:"bytes,61,opt,name=standing,proto3,oneof"`
+}
+
+type Message_Alarm struct {
+	// From any monitor to the gateways: why it has no leader. It is repeated while it holds.
+	Alarm string `protobuf:"bytes,62,opt,name=alarm,proto3,oneof"`
 }
 
 type Message_Submission struct {
@@ -822,9 +899,11 @@ func (*Message_ClockProbe) isMessage_Body() {}
 
 func (*Message_Reading) isMessage_Body() {}
 
-func (*Message_Survey) isMessage_Body() {}
+func (*Message_Inquiry) isMessage_Body() {}
 
 func (*Message_Standing) isMessage_Body() {}
+
+func (*Message_Alarm) isMessage_Body() {}
 
 func (*Message_Submission) isMessage_Body() {}
 
@@ -1989,6 +2068,8 @@ type State struct {
 	Pardoned uint64 `protobuf:"varint,16,opt,name=pardoned,proto3" json:"pardoned,omitempty"`
 	// The serial numbers of the clients' certificates that are revoked. It only grows.
 	Revoked []string `protobuf:"bytes,17,rep,name=revoked,proto3" json:"revoked,omitempty"`
+	// The last change of the monitors' membership. It comes from an entry of its own, not from a round.
+	Membership *Membership `protobuf:"bytes,60,opt,name=membership,proto3" json:"membership,omitempty"`
 	// Those of the last round.
 	Rules         uint32 `protobuf:"varint,80,opt,name=rules,proto3" json:"rules,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2140,6 +2221,13 @@ func (x *State) GetPardoned() uint64 {
 func (x *State) GetRevoked() []string {
 	if x != nil {
 		return x.Revoked
+	}
+	return nil
+}
+
+func (x *State) GetMembership() *Membership {
+	if x != nil {
+		return x.Membership
 	}
 	return nil
 }
@@ -3095,14 +3183,10 @@ type Status struct {
 	KeptBytes         uint64 `protobuf:"varint,5,opt,name=kept_bytes,json=keptBytes,proto3" json:"kept_bytes,omitempty"`
 	WantedCertificate uint64 `protobuf:"varint,6,opt,name=wanted_certificate,json=wantedCertificate,proto3" json:"wanted_certificate,omitempty"`
 	// The leader sends rounds from wanted_round on whenever the subscription changes.
-	Subscription uint64 `protobuf:"varint,7,opt,name=subscription,proto3" json:"subscription,omitempty"`
-	WantedRound  uint64 `protobuf:"varint,8,opt,name=wanted_round,json=wantedRound,proto3" json:"wanted_round,omitempty"`
-	// The furthest round that it has journaled or been sent.
-	Head     *Position `protobuf:"bytes,9,opt,name=head,proto3" json:"head,omitempty"`
-	Progress *Progress `protobuf:"bytes,11,opt,name=progress,proto3" json:"progress,omitempty"`
-	Life     uint64    `protobuf:"varint,12,opt,name=life,proto3" json:"life,omitempty"`
-	// It has lost its leader, and takes no round until one has committed anew. So its head stands still.
-	Leaderless    bool `protobuf:"varint,13,opt,name=leaderless,proto3" json:"leaderless,omitempty"`
+	Subscription  uint64    `protobuf:"varint,7,opt,name=subscription,proto3" json:"subscription,omitempty"`
+	WantedRound   uint64    `protobuf:"varint,8,opt,name=wanted_round,json=wantedRound,proto3" json:"wanted_round,omitempty"`
+	Progress      *Progress `protobuf:"bytes,11,opt,name=progress,proto3" json:"progress,omitempty"`
+	Life          uint64    `protobuf:"varint,12,opt,name=life,proto3" json:"life,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3193,13 +3277,6 @@ func (x *Status) GetWantedRound() uint64 {
 	return 0
 }
 
-func (x *Status) GetHead() *Position {
-	if x != nil {
-		return x.Head
-	}
-	return nil
-}
-
 func (x *Status) GetProgress() *Progress {
 	if x != nil {
 		return x.Progress
@@ -3212,13 +3289,6 @@ func (x *Status) GetLife() uint64 {
 		return x.Life
 	}
 	return 0
-}
-
-func (x *Status) GetLeaderless() bool {
-	if x != nil {
-		return x.Leaderless
-	}
-	return false
 }
 
 // Progress is how far a resync has come.
@@ -3814,30 +3884,31 @@ func (x *Reading) GetProven() bool {
 	return false
 }
 
-// Survey is a starting monitor's question to its peers, whose Standing answers it.
-type Survey struct {
+// Inquiry is a starting monitor's question to its peers. Package rejoin explains it and its answer.
+type Inquiry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Nonce uint64                 `protobuf:"varint,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	// The asker has lost entries that it acknowledged to the leader of this term.
-	RegressedIn   uint64 `protobuf:"varint,2,opt,name=regressed_in,json=regressedIn,proto3" json:"regressed_in,omitempty"`
+	// A random number that the asker drew when it started.
+	Life uint64 `protobuf:"fixed64,1,opt,name=life,proto3" json:"life,omitempty"`
+	// The end of its log.
+	Last          *Position `protobuf:"bytes,2,opt,name=last,proto3" json:"last,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Survey) Reset() {
-	*x = Survey{}
+func (x *Inquiry) Reset() {
+	*x = Inquiry{}
 	mi := &file_internal_core_wire_wire_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Survey) String() string {
+func (x *Inquiry) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Survey) ProtoMessage() {}
+func (*Inquiry) ProtoMessage() {}
 
-func (x *Survey) ProtoReflect() protoreflect.Message {
+func (x *Inquiry) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_core_wire_wire_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -3849,33 +3920,33 @@ func (x *Survey) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Survey.ProtoReflect.Descriptor instead.
-func (*Survey) Descriptor() ([]byte, []int) {
+// Deprecated: Use Inquiry.ProtoReflect.Descriptor instead.
+func (*Inquiry) Descriptor() ([]byte, []int) {
 	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{39}
 }
 
-func (x *Survey) GetNonce() uint64 {
+func (x *Inquiry) GetLife() uint64 {
 	if x != nil {
-		return x.Nonce
+		return x.Life
 	}
 	return 0
 }
 
-func (x *Survey) GetRegressedIn() uint64 {
+func (x *Inquiry) GetLast() *Position {
 	if x != nil {
-		return x.RegressedIn
+		return x.Last
 	}
-	return 0
+	return nil
 }
 
+// Standing answers the Inquiry of one life.
 type Standing struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Nonce uint64                 `protobuf:"varint,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	Term  uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
-	Last  *Position              `protobuf:"bytes,3,opt,name=last,proto3" json:"last,omitempty"`
-	// From a leader: the last entry that the asker has acknowledged to it.
-	Matched       *Position `protobuf:"bytes,4,opt,name=matched,proto3" json:"matched,omitempty"`
-	Round         uint64    `protobuf:"varint,5,opt,name=round,proto3" json:"round,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Life          uint64                 `protobuf:"fixed64,1,opt,name=life,proto3" json:"life,omitempty"`
+	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Last          *Position              `protobuf:"bytes,3,opt,name=last,proto3" json:"last,omitempty"`
+	Change        *Membership            `protobuf:"bytes,4,opt,name=change,proto3" json:"change,omitempty"`
+	Used          bool                   `protobuf:"varint,5,opt,name=used,proto3" json:"used,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3910,9 +3981,9 @@ func (*Standing) Descriptor() ([]byte, []int) {
 	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{40}
 }
 
-func (x *Standing) GetNonce() uint64 {
+func (x *Standing) GetLife() uint64 {
 	if x != nil {
-		return x.Nonce
+		return x.Life
 	}
 	return 0
 }
@@ -3931,16 +4002,70 @@ func (x *Standing) GetLast() *Position {
 	return nil
 }
 
-func (x *Standing) GetMatched() *Position {
+func (x *Standing) GetChange() *Membership {
 	if x != nil {
-		return x.Matched
+		return x.Change
 	}
 	return nil
 }
 
-func (x *Standing) GetRound() uint64 {
+func (x *Standing) GetUsed() bool {
 	if x != nil {
-		return x.Round
+		return x.Used
+	}
+	return false
+}
+
+// Membership is a rejoin.Change.
+type Membership struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Step  Membership_Step        `protobuf:"varint,1,opt,name=step,proto3,enum=ledgerline.wire.Membership_Step" json:"step,omitempty"`
+	// Its Raft ID.
+	Monitor       uint32 `protobuf:"varint,2,opt,name=monitor,proto3" json:"monitor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Membership) Reset() {
+	*x = Membership{}
+	mi := &file_internal_core_wire_wire_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Membership) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Membership) ProtoMessage() {}
+
+func (x *Membership) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_wire_wire_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Membership.ProtoReflect.Descriptor instead.
+func (*Membership) Descriptor() ([]byte, []int) {
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{41}
+}
+
+func (x *Membership) GetStep() Membership_Step {
+	if x != nil {
+		return x.Step
+	}
+	return Membership_PROMOTION
+}
+
+func (x *Membership) GetMonitor() uint32 {
+	if x != nil {
+		return x.Monitor
 	}
 	return 0
 }
@@ -3955,7 +4080,7 @@ type Processes struct {
 
 func (x *Processes) Reset() {
 	*x = Processes{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[41]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3967,7 +4092,7 @@ func (x *Processes) String() string {
 func (*Processes) ProtoMessage() {}
 
 func (x *Processes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[41]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3980,7 +4105,7 @@ func (x *Processes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Processes.ProtoReflect.Descriptor instead.
 func (*Processes) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{41}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Processes) GetProcesses() []*Process {
@@ -4028,7 +4153,7 @@ type Process struct {
 
 func (x *Process) Reset() {
 	*x = Process{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[42]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4040,7 +4165,7 @@ func (x *Process) String() string {
 func (*Process) ProtoMessage() {}
 
 func (x *Process) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[42]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4053,7 +4178,7 @@ func (x *Process) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Process.ProtoReflect.Descriptor instead.
 func (*Process) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{42}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Process) GetId() string {
@@ -4215,7 +4340,7 @@ type View struct {
 
 func (x *View) Reset() {
 	*x = View{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[43]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4227,7 +4352,7 @@ func (x *View) String() string {
 func (*View) ProtoMessage() {}
 
 func (x *View) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[43]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4240,7 +4365,7 @@ func (x *View) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use View.ProtoReflect.Descriptor instead.
 func (*View) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{43}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *View) GetTerm() uint64 {
@@ -4394,7 +4519,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[44]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4406,7 +4531,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[44]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4419,7 +4544,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{44}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Member) GetId() string {
@@ -4490,7 +4615,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[45]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4502,7 +4627,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[45]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4515,7 +4640,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{45}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *History) GetEjections() []*Ejection {
@@ -4548,7 +4673,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[46]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4560,7 +4685,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[46]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4573,7 +4698,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{46}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Command) GetId() uint64 {
@@ -4622,7 +4747,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[47]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4634,7 +4759,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[47]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4647,7 +4772,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{47}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Outcome) GetId() uint64 {
@@ -4681,7 +4806,7 @@ type JournalEntry struct {
 
 func (x *JournalEntry) Reset() {
 	*x = JournalEntry{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[48]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4693,7 +4818,7 @@ func (x *JournalEntry) String() string {
 func (*JournalEntry) ProtoMessage() {}
 
 func (x *JournalEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[48]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4706,7 +4831,7 @@ func (x *JournalEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JournalEntry.ProtoReflect.Descriptor instead.
 func (*JournalEntry) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{48}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *JournalEntry) GetNumber() uint64 {
@@ -4755,14 +4880,15 @@ var File_internal_core_wire_wire_proto protoreflect.FileDescriptor
 
 const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/core/wire/wire.proto\x12\x0fledgerline.wire\"\xbe\f\n" +
+	"\x1dinternal/core/wire/wire.proto\x12\x0fledgerline.wire\"\xfb\f\n" +
 	"\aMessage\x12\x14\n" +
 	"\x04raft\x18\x01 \x01(\fH\x00R\x04raft\x12>\n" +
 	"\vclock_probe\x18\x02 \x01(\v2\x1b.ledgerline.wire.ClockProbeH\x00R\n" +
 	"clockProbe\x124\n" +
-	"\areading\x18\x03 \x01(\v2\x18.ledgerline.wire.ReadingH\x00R\areading\x121\n" +
-	"\x06survey\x18\x04 \x01(\v2\x17.ledgerline.wire.SurveyH\x00R\x06survey\x127\n" +
-	"\bstanding\x18\x05 \x01(\v2\x19.ledgerline.wire.StandingH\x00R\bstanding\x12=\n" +
+	"\areading\x18\x03 \x01(\v2\x18.ledgerline.wire.ReadingH\x00R\areading\x124\n" +
+	"\ainquiry\x18< \x01(\v2\x18.ledgerline.wire.InquiryH\x00R\ainquiry\x127\n" +
+	"\bstanding\x18= \x01(\v2\x19.ledgerline.wire.StandingH\x00R\bstanding\x12\x16\n" +
+	"\x05alarm\x18> \x01(\tH\x00R\x05alarm\x12=\n" +
 	"\n" +
 	"submission\x18\n" +
 	" \x01(\v2\x1b.ledgerline.wire.SubmissionH\x00R\n" +
@@ -4790,8 +4916,9 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x05range\x18+ \x01(\v2\x16.ledgerline.wire.RangeH\x00R\x05range\x12:\n" +
 	"\tprocesses\x182 \x01(\v2\x1a.ledgerline.wire.ProcessesH\x00R\tprocesses\x12A\n" +
 	"\fhead_request\x18d \x01(\v2\x1c.ledgerline.wire.HeadRequestH\x00R\vheadRequest\x12+\n" +
-	"\x04head\x18e \x01(\v2\x15.ledgerline.wire.HeadH\x00R\x04headB\x06\n" +
-	"\x04body\"\xce\x01\n" +
+	"\x04head\x18e \x01(\v2\x15.ledgerline.wire.HeadH\x00R\x04head\x12\x14\n" +
+	"\x05lives\x18? \x03(\x06R\x05livesB\x06\n" +
+	"\x04bodyJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xce\x01\n" +
 	"\x06Bundle\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x14\n" +
@@ -4904,7 +5031,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\vRestoration\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x1f\n" +
 	"\vrestored_ms\x18\x02 \x01(\rR\n" +
-	"restoredMs\"\xfc\x04\n" +
+	"restoredMs\"\xb9\x05\n" +
 	"\x05State\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x1b\n" +
@@ -4924,7 +5051,10 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\vquarantined\x18\x0e \x01(\tR\vquarantined\x125\n" +
 	"\bcounters\x18\x0f \x01(\v2\x19.ledgerline.wire.CountersR\bcounters\x12\x1a\n" +
 	"\bpardoned\x18\x10 \x01(\x04R\bpardoned\x12\x18\n" +
-	"\arevoked\x18\x11 \x03(\tR\arevoked\x12\x14\n" +
+	"\arevoked\x18\x11 \x03(\tR\arevoked\x12;\n" +
+	"\n" +
+	"membership\x18< \x01(\v2\x1b.ledgerline.wire.MembershipR\n" +
+	"membership\x12\x14\n" +
 	"\x05rules\x18P \x01(\rR\x05rules\"V\n" +
 	"\bSentence\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1c\n" +
@@ -5003,7 +5133,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\n" +
 	"statements\x18\x01 \x03(\v2\x1a.ledgerline.wire.StatementR\n" +
 	"statements\x122\n" +
-	"\x06belied\x18\x02 \x01(\v2\x1a.ledgerline.wire.StatementR\x06belied\"\xf9\x03\n" +
+	"\x06belied\x18\x02 \x01(\v2\x1a.ledgerline.wire.StatementR\x06belied\"\xb6\x03\n" +
 	"\x06Status\x123\n" +
 	"\x05phase\x18\x01 \x01(\x0e2\x1d.ledgerline.wire.Status.PhaseR\x05phase\x12\x18\n" +
 	"\aapplied\x18\x02 \x01(\x04R\aapplied\x12\x18\n" +
@@ -5014,20 +5144,17 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"kept_bytes\x18\x05 \x01(\x04R\tkeptBytes\x12-\n" +
 	"\x12wanted_certificate\x18\x06 \x01(\x04R\x11wantedCertificate\x12\"\n" +
 	"\fsubscription\x18\a \x01(\x04R\fsubscription\x12!\n" +
-	"\fwanted_round\x18\b \x01(\x04R\vwantedRound\x12-\n" +
-	"\x04head\x18\t \x01(\v2\x19.ledgerline.wire.PositionR\x04head\x125\n" +
+	"\fwanted_round\x18\b \x01(\x04R\vwantedRound\x125\n" +
 	"\bprogress\x18\v \x01(\v2\x19.ledgerline.wire.ProgressR\bprogress\x12\x12\n" +
-	"\x04life\x18\f \x01(\x04R\x04life\x12\x1e\n" +
-	"\n" +
-	"leaderless\x18\r \x01(\bR\n" +
-	"leaderless\"2\n" +
+	"\x04life\x18\f \x01(\x04R\x04life\"2\n" +
 	"\x05Phase\x12\x0e\n" +
 	"\n" +
 	"RECOVERING\x10\x00\x12\x0e\n" +
 	"\n" +
 	"REBUILDING\x10\x01\x12\t\n" +
-	"\x05WHOLE\x10\x02J\x04\b\n" +
-	"\x10\v\"s\n" +
+	"\x05WHOLE\x10\x02J\x04\b\t\x10\n" +
+	"J\x04\b\n" +
+	"\x10\vJ\x04\b\r\x10\x0e\"s\n" +
 	"\bProgress\x12\x14\n" +
 	"\x05share\x18\x01 \x01(\x01R\x05share\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x18\n" +
@@ -5073,16 +5200,25 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\tmonotonic\x18\x02 \x01(\x03R\tmonotonic\x12\x1b\n" +
 	"\twall_time\x18\x03 \x01(\x03R\bwallTime\x12\x14\n" +
 	"\x05hears\x18\x04 \x03(\tR\x05hears\x12\x16\n" +
-	"\x06proven\x18d \x01(\bR\x06proven\"A\n" +
-	"\x06Survey\x12\x14\n" +
-	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12!\n" +
-	"\fregressed_in\x18\x02 \x01(\x04R\vregressedIn\"\xae\x01\n" +
-	"\bStanding\x12\x14\n" +
-	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12\x12\n" +
+	"\x06proven\x18d \x01(\bR\x06proven\"L\n" +
+	"\aInquiry\x12\x12\n" +
+	"\x04life\x18\x01 \x01(\x06R\x04life\x12-\n" +
+	"\x04last\x18\x02 \x01(\v2\x19.ledgerline.wire.PositionR\x04last\"\xaa\x01\n" +
+	"\bStanding\x12\x12\n" +
+	"\x04life\x18\x01 \x01(\x06R\x04life\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12-\n" +
 	"\x04last\x18\x03 \x01(\v2\x19.ledgerline.wire.PositionR\x04last\x123\n" +
-	"\amatched\x18\x04 \x01(\v2\x19.ledgerline.wire.PositionR\amatched\x12\x14\n" +
-	"\x05round\x18\x05 \x01(\x04R\x05round\"C\n" +
+	"\x06change\x18\x04 \x01(\v2\x1b.ledgerline.wire.MembershipR\x06change\x12\x12\n" +
+	"\x04used\x18\x05 \x01(\bR\x04used\"\x8d\x01\n" +
+	"\n" +
+	"Membership\x124\n" +
+	"\x04step\x18\x01 \x01(\x0e2 .ledgerline.wire.Membership.StepR\x04step\x12\x18\n" +
+	"\amonitor\x18\x02 \x01(\rR\amonitor\"/\n" +
+	"\x04Step\x12\r\n" +
+	"\tPROMOTION\x10\x00\x12\f\n" +
+	"\bDEMOTION\x10\x01\x12\n" +
+	"\n" +
+	"\x06MARKER\x10\x02\"C\n" +
 	"\tProcesses\x126\n" +
 	"\tprocesses\x18\x01 \x03(\v2\x18.ledgerline.wire.ProcessR\tprocesses\"\xe5\x03\n" +
 	"\aProcess\x12\x0e\n" +
@@ -5152,13 +5288,13 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"REBUILDING\x10\x06\"\\\n" +
 	"\aHistory\x127\n" +
 	"\tejections\x18\x01 \x03(\v2\x19.ledgerline.wire.EjectionR\tejections\x12\x18\n" +
-	"\arevoked\x18\x02 \x03(\tR\arevoked\"\x94\x02\n" +
+	"\arevoked\x18\x02 \x03(\tR\arevoked\"\xa0\x02\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x121\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1d.ledgerline.wire.Command.KindR\x04kind\x12\x1a\n" +
 	"\bexecutor\x18\x03 \x01(\tR\bexecutor\x12\x16\n" +
 	"\x06serial\x18\x04 \x01(\tR\x06serial\x12\x14\n" +
-	"\x05rules\x18P \x01(\rR\x05rules\"|\n" +
+	"\x05rules\x18P \x01(\rR\x05rules\"\x87\x01\n" +
 	"\x04Kind\x12\t\n" +
 	"\x05EJECT\x10\x00\x12\v\n" +
 	"\aREBUILD\x10\x01\x12\t\n" +
@@ -5168,7 +5304,8 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x06ROTATE\x10\x04\x12\n" +
 	"\n" +
 	"\x06REVOKE\x10\x05\x12\x11\n" +
-	"\rACCEPT_CLOCKS\x10d\x12\x10\n" +
+	"\rACCEPT_CLOCKS\x10d\x12\t\n" +
+	"\x05ADMIT\x10<\x12\x10\n" +
 	"\fSWITCH_RULES\x10P\"/\n" +
 	"\aOutcome\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
@@ -5193,147 +5330,151 @@ func file_internal_core_wire_wire_proto_rawDescGZIP() []byte {
 	return file_internal_core_wire_wire_proto_rawDescData
 }
 
-var file_internal_core_wire_wire_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_internal_core_wire_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
+var file_internal_core_wire_wire_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
+var file_internal_core_wire_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
 var file_internal_core_wire_wire_proto_goTypes = []any{
 	(Refusal_Reason)(0),       // 0: ledgerline.wire.Refusal.Reason
 	(Ejection_Reason)(0),      // 1: ledgerline.wire.Ejection.Reason
 	(Statement_Kind)(0),       // 2: ledgerline.wire.Statement.Kind
 	(Status_Phase)(0),         // 3: ledgerline.wire.Status.Phase
-	(Member_Role)(0),          // 4: ledgerline.wire.Member.Role
-	(Command_Kind)(0),         // 5: ledgerline.wire.Command.Kind
-	(*Message)(nil),           // 6: ledgerline.wire.Message
-	(*Bundle)(nil),            // 7: ledgerline.wire.Bundle
-	(*Submission)(nil),        // 8: ledgerline.wire.Submission
-	(*Refusal)(nil),           // 9: ledgerline.wire.Refusal
-	(*Round)(nil),             // 10: ledgerline.wire.Round
-	(*Control)(nil),           // 11: ledgerline.wire.Control
-	(*Seating)(nil),           // 12: ledgerline.wire.Seating
-	(*Seat)(nil),              // 13: ledgerline.wire.Seat
-	(*Certificate)(nil),       // 14: ledgerline.wire.Certificate
-	(*Certificates)(nil),      // 15: ledgerline.wire.Certificates
-	(*Audit)(nil),             // 16: ledgerline.wire.Audit
-	(*Ejection)(nil),          // 17: ledgerline.wire.Ejection
-	(*Evidence)(nil),          // 18: ledgerline.wire.Evidence
-	(*Restoration)(nil),       // 19: ledgerline.wire.Restoration
-	(*State)(nil),             // 20: ledgerline.wire.State
-	(*Sentence)(nil),          // 21: ledgerline.wire.Sentence
-	(*Counters)(nil),          // 22: ledgerline.wire.Counters
-	(*Delivery)(nil),          // 23: ledgerline.wire.Delivery
-	(*Preview)(nil),           // 24: ledgerline.wire.Preview
-	(*Deliveries)(nil),        // 25: ledgerline.wire.Deliveries
-	(*Position)(nil),          // 26: ledgerline.wire.Position
-	(*Reply)(nil),             // 27: ledgerline.wire.Reply
-	(*Replies)(nil),           // 28: ledgerline.wire.Replies
-	(*Relay)(nil),             // 29: ledgerline.wire.Relay
-	(*Dispute)(nil),           // 30: ledgerline.wire.Dispute
-	(*Statement)(nil),         // 31: ledgerline.wire.Statement
-	(*Vote)(nil),              // 32: ledgerline.wire.Vote
-	(*Reports)(nil),           // 33: ledgerline.wire.Reports
-	(*Complaint)(nil),         // 34: ledgerline.wire.Complaint
-	(*Status)(nil),            // 35: ledgerline.wire.Status
-	(*Progress)(nil),          // 36: ledgerline.wire.Progress
-	(*CheckpointRequest)(nil), // 37: ledgerline.wire.CheckpointRequest
-	(*CheckpointPart)(nil),    // 38: ledgerline.wire.CheckpointPart
-	(*RangeRequest)(nil),      // 39: ledgerline.wire.RangeRequest
-	(*Range)(nil),             // 40: ledgerline.wire.Range
-	(*HeadRequest)(nil),       // 41: ledgerline.wire.HeadRequest
-	(*Head)(nil),              // 42: ledgerline.wire.Head
-	(*ClockProbe)(nil),        // 43: ledgerline.wire.ClockProbe
-	(*Reading)(nil),           // 44: ledgerline.wire.Reading
-	(*Survey)(nil),            // 45: ledgerline.wire.Survey
-	(*Standing)(nil),          // 46: ledgerline.wire.Standing
-	(*Processes)(nil),         // 47: ledgerline.wire.Processes
-	(*Process)(nil),           // 48: ledgerline.wire.Process
-	(*View)(nil),              // 49: ledgerline.wire.View
-	(*Member)(nil),            // 50: ledgerline.wire.Member
-	(*History)(nil),           // 51: ledgerline.wire.History
-	(*Command)(nil),           // 52: ledgerline.wire.Command
-	(*Outcome)(nil),           // 53: ledgerline.wire.Outcome
-	(*JournalEntry)(nil),      // 54: ledgerline.wire.JournalEntry
+	(Membership_Step)(0),      // 4: ledgerline.wire.Membership.Step
+	(Member_Role)(0),          // 5: ledgerline.wire.Member.Role
+	(Command_Kind)(0),         // 6: ledgerline.wire.Command.Kind
+	(*Message)(nil),           // 7: ledgerline.wire.Message
+	(*Bundle)(nil),            // 8: ledgerline.wire.Bundle
+	(*Submission)(nil),        // 9: ledgerline.wire.Submission
+	(*Refusal)(nil),           // 10: ledgerline.wire.Refusal
+	(*Round)(nil),             // 11: ledgerline.wire.Round
+	(*Control)(nil),           // 12: ledgerline.wire.Control
+	(*Seating)(nil),           // 13: ledgerline.wire.Seating
+	(*Seat)(nil),              // 14: ledgerline.wire.Seat
+	(*Certificate)(nil),       // 15: ledgerline.wire.Certificate
+	(*Certificates)(nil),      // 16: ledgerline.wire.Certificates
+	(*Audit)(nil),             // 17: ledgerline.wire.Audit
+	(*Ejection)(nil),          // 18: ledgerline.wire.Ejection
+	(*Evidence)(nil),          // 19: ledgerline.wire.Evidence
+	(*Restoration)(nil),       // 20: ledgerline.wire.Restoration
+	(*State)(nil),             // 21: ledgerline.wire.State
+	(*Sentence)(nil),          // 22: ledgerline.wire.Sentence
+	(*Counters)(nil),          // 23: ledgerline.wire.Counters
+	(*Delivery)(nil),          // 24: ledgerline.wire.Delivery
+	(*Preview)(nil),           // 25: ledgerline.wire.Preview
+	(*Deliveries)(nil),        // 26: ledgerline.wire.Deliveries
+	(*Position)(nil),          // 27: ledgerline.wire.Position
+	(*Reply)(nil),             // 28: ledgerline.wire.Reply
+	(*Replies)(nil),           // 29: ledgerline.wire.Replies
+	(*Relay)(nil),             // 30: ledgerline.wire.Relay
+	(*Dispute)(nil),           // 31: ledgerline.wire.Dispute
+	(*Statement)(nil),         // 32: ledgerline.wire.Statement
+	(*Vote)(nil),              // 33: ledgerline.wire.Vote
+	(*Reports)(nil),           // 34: ledgerline.wire.Reports
+	(*Complaint)(nil),         // 35: ledgerline.wire.Complaint
+	(*Status)(nil),            // 36: ledgerline.wire.Status
+	(*Progress)(nil),          // 37: ledgerline.wire.Progress
+	(*CheckpointRequest)(nil), // 38: ledgerline.wire.CheckpointRequest
+	(*CheckpointPart)(nil),    // 39: ledgerline.wire.CheckpointPart
+	(*RangeRequest)(nil),      // 40: ledgerline.wire.RangeRequest
+	(*Range)(nil),             // 41: ledgerline.wire.Range
+	(*HeadRequest)(nil),       // 42: ledgerline.wire.HeadRequest
+	(*Head)(nil),              // 43: ledgerline.wire.Head
+	(*ClockProbe)(nil),        // 44: ledgerline.wire.ClockProbe
+	(*Reading)(nil),           // 45: ledgerline.wire.Reading
+	(*Inquiry)(nil),           // 46: ledgerline.wire.Inquiry
+	(*Standing)(nil),          // 47: ledgerline.wire.Standing
+	(*Membership)(nil),        // 48: ledgerline.wire.Membership
+	(*Processes)(nil),         // 49: ledgerline.wire.Processes
+	(*Process)(nil),           // 50: ledgerline.wire.Process
+	(*View)(nil),              // 51: ledgerline.wire.View
+	(*Member)(nil),            // 52: ledgerline.wire.Member
+	(*History)(nil),           // 53: ledgerline.wire.History
+	(*Command)(nil),           // 54: ledgerline.wire.Command
+	(*Outcome)(nil),           // 55: ledgerline.wire.Outcome
+	(*JournalEntry)(nil),      // 56: ledgerline.wire.JournalEntry
 }
 var file_internal_core_wire_wire_proto_depIdxs = []int32{
-	43, // 0: ledgerline.wire.Message.clock_probe:type_name -> ledgerline.wire.ClockProbe
-	44, // 1: ledgerline.wire.Message.reading:type_name -> ledgerline.wire.Reading
-	45, // 2: ledgerline.wire.Message.survey:type_name -> ledgerline.wire.Survey
-	46, // 3: ledgerline.wire.Message.standing:type_name -> ledgerline.wire.Standing
-	8,  // 4: ledgerline.wire.Message.submission:type_name -> ledgerline.wire.Submission
-	30, // 5: ledgerline.wire.Message.dispute:type_name -> ledgerline.wire.Dispute
-	52, // 6: ledgerline.wire.Message.command:type_name -> ledgerline.wire.Command
-	49, // 7: ledgerline.wire.Message.view:type_name -> ledgerline.wire.View
-	51, // 8: ledgerline.wire.Message.history:type_name -> ledgerline.wire.History
-	9,  // 9: ledgerline.wire.Message.refusal:type_name -> ledgerline.wire.Refusal
-	29, // 10: ledgerline.wire.Message.relay:type_name -> ledgerline.wire.Relay
-	53, // 11: ledgerline.wire.Message.outcome:type_name -> ledgerline.wire.Outcome
-	25, // 12: ledgerline.wire.Message.deliveries:type_name -> ledgerline.wire.Deliveries
-	15, // 13: ledgerline.wire.Message.certificates:type_name -> ledgerline.wire.Certificates
-	35, // 14: ledgerline.wire.Message.status:type_name -> ledgerline.wire.Status
-	32, // 15: ledgerline.wire.Message.vote:type_name -> ledgerline.wire.Vote
-	31, // 16: ledgerline.wire.Message.statement:type_name -> ledgerline.wire.Statement
-	33, // 17: ledgerline.wire.Message.reports:type_name -> ledgerline.wire.Reports
-	34, // 18: ledgerline.wire.Message.complaint:type_name -> ledgerline.wire.Complaint
-	28, // 19: ledgerline.wire.Message.replies:type_name -> ledgerline.wire.Replies
-	37, // 20: ledgerline.wire.Message.checkpoint_request:type_name -> ledgerline.wire.CheckpointRequest
-	38, // 21: ledgerline.wire.Message.checkpoint_part:type_name -> ledgerline.wire.CheckpointPart
-	39, // 22: ledgerline.wire.Message.range_request:type_name -> ledgerline.wire.RangeRequest
-	40, // 23: ledgerline.wire.Message.range:type_name -> ledgerline.wire.Range
-	47, // 24: ledgerline.wire.Message.processes:type_name -> ledgerline.wire.Processes
-	41, // 25: ledgerline.wire.Message.head_request:type_name -> ledgerline.wire.HeadRequest
-	42, // 26: ledgerline.wire.Message.head:type_name -> ledgerline.wire.Head
-	7,  // 27: ledgerline.wire.Submission.bundles:type_name -> ledgerline.wire.Bundle
+	44, // 0: ledgerline.wire.Message.clock_probe:type_name -> ledgerline.wire.ClockProbe
+	45, // 1: ledgerline.wire.Message.reading:type_name -> ledgerline.wire.Reading
+	46, // 2: ledgerline.wire.Message.inquiry:type_name -> ledgerline.wire.Inquiry
+	47, // 3: ledgerline.wire.Message.standing:type_name -> ledgerline.wire.Standing
+	9,  // 4: ledgerline.wire.Message.submission:type_name -> ledgerline.wire.Submission
+	31, // 5: ledgerline.wire.Message.dispute:type_name -> ledgerline.wire.Dispute
+	54, // 6: ledgerline.wire.Message.command:type_name -> ledgerline.wire.Command
+	51, // 7: ledgerline.wire.Message.view:type_name -> ledgerline.wire.View
+	53, // 8: ledgerline.wire.Message.history:type_name -> ledgerline.wire.History
+	10, // 9: ledgerline.wire.Message.refusal:type_name -> ledgerline.wire.Refusal
+	30, // 10: ledgerline.wire.Message.relay:type_name -> ledgerline.wire.Relay
+	55, // 11: ledgerline.wire.Message.outcome:type_name -> ledgerline.wire.Outcome
+	26, // 12: ledgerline.wire.Message.deliveries:type_name -> ledgerline.wire.Deliveries
+	16, // 13: ledgerline.wire.Message.certificates:type_name -> ledgerline.wire.Certificates
+	36, // 14: ledgerline.wire.Message.status:type_name -> ledgerline.wire.Status
+	33, // 15: ledgerline.wire.Message.vote:type_name -> ledgerline.wire.Vote
+	32, // 16: ledgerline.wire.Message.statement:type_name -> ledgerline.wire.Statement
+	34, // 17: ledgerline.wire.Message.reports:type_name -> ledgerline.wire.Reports
+	35, // 18: ledgerline.wire.Message.complaint:type_name -> ledgerline.wire.Complaint
+	29, // 19: ledgerline.wire.Message.replies:type_name -> ledgerline.wire.Replies
+	38, // 20: ledgerline.wire.Message.checkpoint_request:type_name -> ledgerline.wire.CheckpointRequest
+	39, // 21: ledgerline.wire.Message.checkpoint_part:type_name -> ledgerline.wire.CheckpointPart
+	40, // 22: ledgerline.wire.Message.range_request:type_name -> ledgerline.wire.RangeRequest
+	41, // 23: ledgerline.wire.Message.range:type_name -> ledgerline.wire.Range
+	49, // 24: ledgerline.wire.Message.processes:type_name -> ledgerline.wire.Processes
+	42, // 25: ledgerline.wire.Message.head_request:type_name -> ledgerline.wire.HeadRequest
+	43, // 26: ledgerline.wire.Message.head:type_name -> ledgerline.wire.Head
+	8,  // 27: ledgerline.wire.Submission.bundles:type_name -> ledgerline.wire.Bundle
 	0,  // 28: ledgerline.wire.Refusal.reason:type_name -> ledgerline.wire.Refusal.Reason
-	7,  // 29: ledgerline.wire.Round.writes:type_name -> ledgerline.wire.Bundle
-	7,  // 30: ledgerline.wire.Round.reads:type_name -> ledgerline.wire.Bundle
-	11, // 31: ledgerline.wire.Round.control:type_name -> ledgerline.wire.Control
-	14, // 32: ledgerline.wire.Control.certify:type_name -> ledgerline.wire.Certificate
-	17, // 33: ledgerline.wire.Control.ejections:type_name -> ledgerline.wire.Ejection
-	16, // 34: ledgerline.wire.Control.audit:type_name -> ledgerline.wire.Audit
-	12, // 35: ledgerline.wire.Control.seatings:type_name -> ledgerline.wire.Seating
-	19, // 36: ledgerline.wire.Control.restorations:type_name -> ledgerline.wire.Restoration
-	13, // 37: ledgerline.wire.Seating.seat:type_name -> ledgerline.wire.Seat
-	16, // 38: ledgerline.wire.Certificate.audit:type_name -> ledgerline.wire.Audit
-	14, // 39: ledgerline.wire.Certificates.certificates:type_name -> ledgerline.wire.Certificate
+	8,  // 29: ledgerline.wire.Round.writes:type_name -> ledgerline.wire.Bundle
+	8,  // 30: ledgerline.wire.Round.reads:type_name -> ledgerline.wire.Bundle
+	12, // 31: ledgerline.wire.Round.control:type_name -> ledgerline.wire.Control
+	15, // 32: ledgerline.wire.Control.certify:type_name -> ledgerline.wire.Certificate
+	18, // 33: ledgerline.wire.Control.ejections:type_name -> ledgerline.wire.Ejection
+	17, // 34: ledgerline.wire.Control.audit:type_name -> ledgerline.wire.Audit
+	13, // 35: ledgerline.wire.Control.seatings:type_name -> ledgerline.wire.Seating
+	20, // 36: ledgerline.wire.Control.restorations:type_name -> ledgerline.wire.Restoration
+	14, // 37: ledgerline.wire.Seating.seat:type_name -> ledgerline.wire.Seat
+	17, // 38: ledgerline.wire.Certificate.audit:type_name -> ledgerline.wire.Audit
+	15, // 39: ledgerline.wire.Certificates.certificates:type_name -> ledgerline.wire.Certificate
 	1,  // 40: ledgerline.wire.Ejection.reason:type_name -> ledgerline.wire.Ejection.Reason
-	18, // 41: ledgerline.wire.Ejection.evidence:type_name -> ledgerline.wire.Evidence
-	31, // 42: ledgerline.wire.Evidence.statement:type_name -> ledgerline.wire.Statement
-	13, // 43: ledgerline.wire.State.seats:type_name -> ledgerline.wire.Seat
-	21, // 44: ledgerline.wire.State.sentences:type_name -> ledgerline.wire.Sentence
-	14, // 45: ledgerline.wire.State.checkpoints:type_name -> ledgerline.wire.Certificate
-	17, // 46: ledgerline.wire.State.ejections:type_name -> ledgerline.wire.Ejection
-	22, // 47: ledgerline.wire.State.counters:type_name -> ledgerline.wire.Counters
-	26, // 48: ledgerline.wire.Delivery.position:type_name -> ledgerline.wire.Position
-	23, // 49: ledgerline.wire.Deliveries.deliveries:type_name -> ledgerline.wire.Delivery
-	24, // 50: ledgerline.wire.Deliveries.preview:type_name -> ledgerline.wire.Preview
-	27, // 51: ledgerline.wire.Replies.replies:type_name -> ledgerline.wire.Reply
-	27, // 52: ledgerline.wire.Relay.replies:type_name -> ledgerline.wire.Reply
-	31, // 53: ledgerline.wire.Dispute.ballots:type_name -> ledgerline.wire.Statement
-	2,  // 54: ledgerline.wire.Statement.kind:type_name -> ledgerline.wire.Statement.Kind
-	31, // 55: ledgerline.wire.Vote.statement:type_name -> ledgerline.wire.Statement
-	31, // 56: ledgerline.wire.Complaint.statements:type_name -> ledgerline.wire.Statement
-	31, // 57: ledgerline.wire.Complaint.belied:type_name -> ledgerline.wire.Statement
-	3,  // 58: ledgerline.wire.Status.phase:type_name -> ledgerline.wire.Status.Phase
-	26, // 59: ledgerline.wire.Status.head:type_name -> ledgerline.wire.Position
-	36, // 60: ledgerline.wire.Status.progress:type_name -> ledgerline.wire.Progress
-	31, // 61: ledgerline.wire.CheckpointPart.statement:type_name -> ledgerline.wire.Statement
-	39, // 62: ledgerline.wire.Range.request:type_name -> ledgerline.wire.RangeRequest
-	31, // 63: ledgerline.wire.Range.statement:type_name -> ledgerline.wire.Statement
-	26, // 64: ledgerline.wire.Standing.last:type_name -> ledgerline.wire.Position
-	26, // 65: ledgerline.wire.Standing.matched:type_name -> ledgerline.wire.Position
-	48, // 66: ledgerline.wire.Processes.processes:type_name -> ledgerline.wire.Process
-	13, // 67: ledgerline.wire.View.seats:type_name -> ledgerline.wire.Seat
-	50, // 68: ledgerline.wire.View.members:type_name -> ledgerline.wire.Member
-	22, // 69: ledgerline.wire.View.counters:type_name -> ledgerline.wire.Counters
-	4,  // 70: ledgerline.wire.Member.role:type_name -> ledgerline.wire.Member.Role
-	48, // 71: ledgerline.wire.Member.process:type_name -> ledgerline.wire.Process
-	35, // 72: ledgerline.wire.Member.status:type_name -> ledgerline.wire.Status
-	17, // 73: ledgerline.wire.History.ejections:type_name -> ledgerline.wire.Ejection
-	5,  // 74: ledgerline.wire.Command.kind:type_name -> ledgerline.wire.Command.Kind
-	26, // 75: ledgerline.wire.JournalEntry.position:type_name -> ledgerline.wire.Position
-	76, // [76:76] is the sub-list for method output_type
-	76, // [76:76] is the sub-list for method input_type
-	76, // [76:76] is the sub-list for extension type_name
-	76, // [76:76] is the sub-list for extension extendee
-	0,  // [0:76] is the sub-list for field type_name
+	19, // 41: ledgerline.wire.Ejection.evidence:type_name -> ledgerline.wire.Evidence
+	32, // 42: ledgerline.wire.Evidence.statement:type_name -> ledgerline.wire.Statement
+	14, // 43: ledgerline.wire.State.seats:type_name -> ledgerline.wire.Seat
+	22, // 44: ledgerline.wire.State.sentences:type_name -> ledgerline.wire.Sentence
+	15, // 45: ledgerline.wire.State.checkpoints:type_name -> ledgerline.wire.Certificate
+	18, // 46: ledgerline.wire.State.ejections:type_name -> ledgerline.wire.Ejection
+	23, // 47: ledgerline.wire.State.counters:type_name -> ledgerline.wire.Counters
+	48, // 48: ledgerline.wire.State.membership:type_name -> ledgerline.wire.Membership
+	27, // 49: ledgerline.wire.Delivery.position:type_name -> ledgerline.wire.Position
+	24, // 50: ledgerline.wire.Deliveries.deliveries:type_name -> ledgerline.wire.Delivery
+	25, // 51: ledgerline.wire.Deliveries.preview:type_name -> ledgerline.wire.Preview
+	28, // 52: ledgerline.wire.Replies.replies:type_name -> ledgerline.wire.Reply
+	28, // 53: ledgerline.wire.Relay.replies:type_name -> ledgerline.wire.Reply
+	32, // 54: ledgerline.wire.Dispute.ballots:type_name -> ledgerline.wire.Statement
+	2,  // 55: ledgerline.wire.Statement.kind:type_name -> ledgerline.wire.Statement.Kind
+	32, // 56: ledgerline.wire.Vote.statement:type_name -> ledgerline.wire.Statement
+	32, // 57: ledgerline.wire.Complaint.statements:type_name -> ledgerline.wire.Statement
+	32, // 58: ledgerline.wire.Complaint.belied:type_name -> ledgerline.wire.Statement
+	3,  // 59: ledgerline.wire.Status.phase:type_name -> ledgerline.wire.Status.Phase
+	37, // 60: ledgerline.wire.Status.progress:type_name -> ledgerline.wire.Progress
+	32, // 61: ledgerline.wire.CheckpointPart.statement:type_name -> ledgerline.wire.Statement
+	40, // 62: ledgerline.wire.Range.request:type_name -> ledgerline.wire.RangeRequest
+	32, // 63: ledgerline.wire.Range.statement:type_name -> ledgerline.wire.Statement
+	27, // 64: ledgerline.wire.Inquiry.last:type_name -> ledgerline.wire.Position
+	27, // 65: ledgerline.wire.Standing.last:type_name -> ledgerline.wire.Position
+	48, // 66: ledgerline.wire.Standing.change:type_name -> ledgerline.wire.Membership
+	4,  // 67: ledgerline.wire.Membership.step:type_name -> ledgerline.wire.Membership.Step
+	50, // 68: ledgerline.wire.Processes.processes:type_name -> ledgerline.wire.Process
+	14, // 69: ledgerline.wire.View.seats:type_name -> ledgerline.wire.Seat
+	52, // 70: ledgerline.wire.View.members:type_name -> ledgerline.wire.Member
+	23, // 71: ledgerline.wire.View.counters:type_name -> ledgerline.wire.Counters
+	5,  // 72: ledgerline.wire.Member.role:type_name -> ledgerline.wire.Member.Role
+	50, // 73: ledgerline.wire.Member.process:type_name -> ledgerline.wire.Process
+	36, // 74: ledgerline.wire.Member.status:type_name -> ledgerline.wire.Status
+	18, // 75: ledgerline.wire.History.ejections:type_name -> ledgerline.wire.Ejection
+	6,  // 76: ledgerline.wire.Command.kind:type_name -> ledgerline.wire.Command.Kind
+	27, // 77: ledgerline.wire.JournalEntry.position:type_name -> ledgerline.wire.Position
+	78, // [78:78] is the sub-list for method output_type
+	78, // [78:78] is the sub-list for method input_type
+	78, // [78:78] is the sub-list for extension type_name
+	78, // [78:78] is the sub-list for extension extendee
+	0,  // [0:78] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_wire_wire_proto_init() }
@@ -5345,8 +5486,9 @@ func file_internal_core_wire_wire_proto_init() {
 		(*Message_Raft)(nil),
 		(*Message_ClockProbe)(nil),
 		(*Message_Reading)(nil),
-		(*Message_Survey)(nil),
+		(*Message_Inquiry)(nil),
 		(*Message_Standing)(nil),
+		(*Message_Alarm)(nil),
 		(*Message_Submission)(nil),
 		(*Message_Dispute)(nil),
 		(*Message_Command)(nil),
@@ -5378,8 +5520,8 @@ func file_internal_core_wire_wire_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_wire_wire_proto_rawDesc), len(file_internal_core_wire_wire_proto_rawDesc)),
-			NumEnums:      6,
-			NumMessages:   49,
+			NumEnums:      7,
+			NumMessages:   50,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -13,7 +13,8 @@ import (
 )
 
 const (
-	monitorCount      = 3
+	minMonitors       = 3
+	maxMonitors       = 5
 	minExecutorMemory = Bytes(64 << 20)
 )
 
@@ -70,8 +71,8 @@ func (c *Cell) check(machines, ids names) error {
 		}
 	}
 	switch described := c.Describe(); {
-	case len(described.Monitors) != monitorCount:
-		return fmt.Errorf("a cell needs exactly %d monitors", monitorCount)
+	case len(described.Monitors) < minMonitors || len(described.Monitors) > maxMonitors:
+		return fmt.Errorf("a cell has from %d to %d monitors", minMonitors, maxMonitors)
 	case len(described.Gateways) == 0:
 		return errors.New("a cell needs a gateway")
 	case len(variants) < wire.SeatCount:
@@ -80,6 +81,8 @@ func (c *Cell) check(machines, ids names) error {
 		return errors.New("the rated load must be positive")
 	case c.ExecutorMemory < minExecutorMemory:
 		return fmt.Errorf("an executor needs at least %v of memory", minExecutorMemory)
+	case c.AdmitAfter < 0:
+		return errors.New("the wait before monitors admit themselves cannot be negative")
 	case c.RotateEvery < 0:
 		return errors.New("the time between rotations cannot be negative")
 	}

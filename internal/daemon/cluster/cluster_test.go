@@ -53,7 +53,7 @@ func TestALayoutSurvivesItsFile(t *testing.T) {
 
 func TestOnlyTakenPortsMove(t *testing.T) {
 	l := twoCells(t)
-	gateway := &l.Cells[1].Nodes[monitorCount]
+	gateway := &l.Cells[1].Nodes[minMonitors]
 	before := *gateway
 	squatter, err := net.Listen("tcp", gateway.Links)
 	if err != nil {

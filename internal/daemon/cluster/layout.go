@@ -53,6 +53,8 @@ type Cell struct {
 	RatedLoad      int           `toml:"rated_load"`
 	ExecutorMemory Bytes         `toml:"executor_memory"`
 	RotateEvery    time.Duration `toml:"rotate_every"`
+	// AdmitAfter is as in node.Cell.
+	AdmitAfter time.Duration `toml:"admit_after,omitzero"`
 	// Imported says that the cell began from a backup. It never changes.
 	Imported bool   `toml:"imported,omitempty"`
 	Nodes    []Node `toml:"nodes"`
@@ -107,10 +109,13 @@ func (l *Layout) Write(path string) error {
 // Describe returns what the cell's nodes are told of it.
 func (c *Cell) Describe() node.Cell {
 	described := node.Cell{Name: c.Name, RatedLoad: c.RatedLoad, RotateEvery: c.RotateEvery, Imported: c.Imported}
+	described.AdmitAfter = c.AdmitAfter
+	described.MonitorMachines = map[string]string{}
 	for _, n := range c.Nodes {
 		switch n.Kind {
 		case node.Monitor:
 			described.Monitors = append(described.Monitors, n.ID)
+			described.MonitorMachines[n.ID] = n.Machine
 		case node.Gateway:
 			described.Gateways = append(described.Gateways, n.ID)
 		case node.Executor:

@@ -30,6 +30,11 @@ const maxOfAKind = 256
 // Local lays a cluster out on one machine. It still needs its cells' settings,
 // and ChoosePorts.
 func Local(shape Shape) (*Layout, error) {
+	return unplaced(shape, func(int) int { return minMonitors })
+}
+
+// unplaced makes a layout of one machine, with so many monitors in each cell, by its index.
+func unplaced(shape Shape, monitorsOf func(cell int) int) (*Layout, error) {
 	if len(shape.Variants) == 0 {
 		return nil, errors.New("a cell needs variants")
 	}
@@ -43,7 +48,7 @@ func Local(shape Shape) (*Layout, error) {
 		add := func(kind node.Kind, index int, variant string) {
 			c.Nodes = append(c.Nodes, Node{ID: fmt.Sprintf("%c%d", kind[0], index+1), Kind: kind, Variant: variant, Machine: machine.Name})
 		}
-		for i := range monitorCount {
+		for i := range monitorsOf(i) {
 			add(node.Monitor, i, "")
 		}
 		for i := range shape.Gateways {

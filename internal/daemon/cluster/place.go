@@ -26,7 +26,7 @@ type placer struct {
 // Place lays the plan out. If a layout is running, it returns the next one on
 // the way from there, and the moves that this takes: none once it has arrived.
 func (p *Plan) Place(running *Layout) (*Layout, []Move, error) {
-	pl, err := p.newPlacer()
+	pl, err := p.newPlacer(running)
 	if err == nil && running != nil {
 		err = pl.inherit(running)
 	}
@@ -49,8 +49,13 @@ func (p *Plan) Place(running *Layout) (*Layout, []Move, error) {
 }
 
 // newPlacer begins a layout whose nodes have no machines.
-func (p *Plan) newPlacer() (*placer, error) {
-	layout, err := Local(p.Shape)
+func (p *Plan) newPlacer(running *Layout) (*placer, error) {
+	layout, err := unplaced(p.Shape, func(cell int) int {
+		if running != nil && cell < len(running.Cells) {
+			return len(running.Cells[cell].Describe().Monitors)
+		}
+		return p.monitorsFor(cellName(cell))
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -66,12 +71,40 @@ func (p *Plan) newPlacer() (*placer, error) {
 	for i := range layout.Cells {
 		c := &layout.Cells[i]
 		c.ExecutorMemory, c.RotateEvery, c.RatedLoad = p.ExecutorMemory, p.RotateEvery, cmp.Or(p.RatedLoad, RatedLoadPerCore*cores/p.Cells)
+		c.AdmitAfter = p.AdmitAfter
 		for j := range c.Nodes {
 			c.Nodes[j].Machine = ""
 		}
 	}
 	return pl, nil
 }
+
+// monitorsFor returns how many monitors a new cell gets, and keeps for good: one for each
+// machine that may run one, up to five. It gets fewer if only fewer would outlast the loss of a site.
+func (p *Plan) monitorsFor(cell string) int {
+	machines := 0
+	machinesIn := map[string]int{}
+	for _, h := range p.Hosts {
+		if h.takes(cell, &Node{Kind: node.Monitor}) {
+			machines++
+			machinesIn[h.Site]++
+		}
+	}
+	most := min(max(machines, minMonitors), maxMonitors)
+	for monitors := most; monitors >= minMonitors; monitors-- {
+		room := 0
+		for _, inSite := range machinesIn {
+			room += min(inSite, minority(monitors))
+		}
+		if room >= monitors {
+			return monitors
+		}
+	}
+	return most
+}
+
+// minority is how many of its monitors a cell can do without.
+func minority(monitors int) int { return (monitors - 1) / 2 }
 
 // deal places a new cell's nodes, each where it is best given those before it.
 func (p *placer) deal(c *Cell) error {

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -156,6 +157,38 @@ func TestNewMachinesGetNodes(t *testing.T) {
 	}
 	if warnings := large.Warnings(); len(warnings) > 0 {
 		t.Error(warnings)
+	}
+}
+
+func TestALargerDeploymentGetsMoreMonitors(t *testing.T) {
+	for _, c := range []struct{ machines, sites, monitors int }{
+		{1, 0, 3}, {3, 0, 3}, {4, 0, 4}, {5, 0, 5}, {9, 0, 5}, {4, 4, 4}, {6, 3, 5},
+		{4, 3, 3}, // the site with two of four monitors could not be spared
+	} {
+		layout, _ := arrive(t, planOf(c.machines, c.sites, 1), nil)
+		described := layout.Cells[0].Describe()
+		machines := slices.Compact(slices.Sorted(maps.Values(described.MonitorMachines)))
+		if len(described.Monitors) != c.monitors || len(machines) != min(c.monitors, c.machines) {
+			t.Errorf("%+v: the monitors are %v", c, described.MonitorMachines)
+		}
+	}
+}
+
+func TestARunningCellKeepsItsNumberOfMonitors(t *testing.T) {
+	running, _ := arrive(t, planOf(3, 0, 1), nil)
+	grown, _ := arrive(t, planOf(6, 0, 2), running)
+	for i, want := range []int{3, 5} {
+		if monitors := grown.Cells[i].Describe().Monitors; len(monitors) != want {
+			t.Errorf("cell %d has the monitors %v", i, monitors)
+		}
+	}
+}
+
+func TestTwoMonitorsOnOneMachineGetAWarning(t *testing.T) {
+	running, _ := arrive(t, planOf(5, 0, 1), nil)
+	shrunk, _ := arrive(t, planOf(4, 0, 1), running)
+	if warnings := harms(shrunk); len(warnings) != 1 || !strings.Contains(warnings[0], "two monitors") {
+		t.Errorf("the warnings are %q", warnings)
 	}
 }
 

@@ -20,6 +20,7 @@ type Plan struct {
 	// RatedLoad is each cell's. If 0, it follows from the cores that the cell gets.
 	RatedLoad   int           `toml:"rated_load"`
 	RotateEvery time.Duration `toml:"rotate_every"`
+	AdmitAfter  time.Duration `toml:"admit_after"`
 	// FirstPort is where each machine's ports begin.
 	FirstPort int    `toml:"first_port"`
 	Hosts     []Host `toml:"machines"`

@@ -38,14 +38,18 @@ func (c *Cell) warnings(noun string, placeOf func(Node) string) (warnings []stri
 				}
 			}
 		}
+		monitors := len(c.Describe().Monitors)
+		lostMonitors := monitors - left[node.Monitor]
 		var harm string
 		switch {
-		case left[node.Monitor] < 2:
-			harm = "stops: it holds a majority of the monitors"
+		case lostMonitors > minority(monitors):
+			harm = "stops: the other monitors are no majority"
 		case left[node.Gateway] == 0:
 			harm = "stops: it holds every gateway"
 		case len(variants) < 2:
 			harm = "stops: fewer than two variants have a copy elsewhere"
+		case lostMonitors > 1 && noun == "machine":
+			harm = "may lose writes: it holds two monitors, which one disk could roll back together"
 		case len(variants) < 3:
 			harm = "votes only two ways: it holds every copy of a variant"
 		default:

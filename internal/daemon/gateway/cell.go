@@ -43,6 +43,10 @@ func (s cellService) ClearQuarantine(ctx context.Context, _ *emptypb.Empty) (*em
 	return s.order(ctx, &wire.Command{Kind: wire.Command_CLEAR_QUARANTINE})
 }
 
+func (s cellService) Admit(ctx context.Context, _ *emptypb.Empty) (*emptypb.Empty, error) {
+	return s.order(ctx, &wire.Command{Kind: wire.Command_ADMIT})
+}
+
 // Revoke returns only once the revocation is committed, which this gateway learns as the others do.
 func (s cellService) Revoke(ctx context.Context, in *api.RevokeRequest) (*emptypb.Empty, error) {
 	serial, err := pki.ParseSerial(in.Serial)

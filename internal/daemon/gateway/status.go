@@ -19,6 +19,8 @@ type picture struct {
 	history *wire.History
 	fresh   bool
 	traffic voter.Traffic
+	// monitorAlarms name machines, and so are for administrators.
+	monitorAlarms []string
 }
 
 func (g *gateway) picture(ctx context.Context) (picture, error) {
@@ -27,7 +29,7 @@ func (g *gateway) picture(ctx context.Context) (picture, error) {
 		traffic := g.Traffic()
 		traffic.NoMajority += g.turnedAway
 		traffic.Overloaded += g.overQuota.Load()
-		answer(picture{view, history, fresh, traffic})
+		answer(picture{view, history, fresh, traffic, g.MonitorAlarms()})
 	})
 }
 
@@ -39,6 +41,9 @@ func (s cellService) Status(ctx context.Context, _ *emptypb.Empty) (*api.CellSta
 	status := &api.CellStatus{Gateway: s.id, Stale: !heard.fresh, CellsAnnounced: uint32(len(s.cells)), Traffic: trafficOf(&heard.traffic)}
 	if heard.view != nil {
 		heard.describe(status, identityOf(ctx).admin)
+	}
+	if identityOf(ctx).admin {
+		status.Alarms = append(heard.monitorAlarms, status.Alarms...)
 	}
 	if !heard.fresh {
 		status.Leader, status.Voting = "", 0

@@ -11,6 +11,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
@@ -42,6 +43,8 @@ type Config struct {
 	MemoryBytes int64
 	// Cells is what a gateway tells its clients of the cluster (api.CellsHeader).
 	Cells []string
+	// Note says that a monitor inherits its warden's note.
+	Note bool
 }
 
 // The descriptors that a node inherits.
@@ -50,6 +53,8 @@ const (
 	linksFD              // listens for other nodes
 	metricsFD            // listens for HTTP
 	clientsFD            // listens for clients; gateways only
+
+	noteFD = clientsFD // the warden's note; monitors only
 )
 
 const (
@@ -73,6 +78,11 @@ type Kit struct {
 
 	// Open is an executor's variant.
 	Open variant.Open
+	// Note is what a monitor's warden keeps for it between its lives, or nil.
+	Note interface {
+		io.ReaderAt
+		io.WriterAt
+	}
 	// Clients and ClientTLS are a gateway's public side.
 	Clients   net.Listener
 	ClientTLS *tls.Config
@@ -135,6 +145,9 @@ func run(kit *Kit, build Build) error {
 			return err
 		}
 		kit.ClientTLS = config.Credentials.GatewayConfig()
+	}
+	if config.Note {
+		kit.Note = os.NewFile(noteFD, "the warden's note")
 	}
 	loop := newLoop(mesh)
 	kit.Config, kit.Post, kit.Mux = config, loop.post, newMux(loop)

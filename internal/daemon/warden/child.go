@@ -55,6 +55,14 @@ func (sv *supervisor) spawn(cfg *config, p program, life uint64, output io.Write
 		defer socket.Close()
 		command.ExtraFiles = append(command.ExtraFiles, socket)
 	}
+	if sv.node.Kind == node.Monitor {
+		note, err := sv.note.open()
+		if err != nil {
+			return nil, err
+		}
+		first.Note = true
+		command.ExtraFiles = append(command.ExtraFiles, note)
+	}
 	input, err := command.StdinPipe()
 	if err != nil {
 		return nil, err

@@ -47,6 +47,7 @@ type supervisor struct {
 	waited int
 
 	// These belong to run.
+	note        note
 	credentials *pki.Credentials
 	failures    int // attempts in a row that did not outlive minUptime
 	crashes     int // those of them that may be the data's fault
@@ -135,6 +136,7 @@ func (sv *supervisor) begin(ctx context.Context) {
 func (sv *supervisor) run(ctx context.Context) {
 	output := sv.warden.openLog(sv.group.name, sv.node.ID)
 	defer output.Close()
+	defer sv.note.close()
 	for ctx.Err() == nil {
 		if err := sv.live(ctx, output); err != nil {
 			sv.log.Error("cannot start the node", "error", err)

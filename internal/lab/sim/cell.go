@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	monitorCount  = 3
+	usualMonitors = 3
 	gatewayCount  = 2
 	executorCount = 9
 )
@@ -58,6 +58,9 @@ func (w *world) build() {
 	}
 	machines := pick(w, 1, 3, 3)
 	gateways := gatewayCount
+	if w.monitors > usualMonitors {
+		machines = w.monitors
+	}
 	if w.deployed {
 		machines = deployedMachines
 		gateways = deployedMachines
@@ -68,7 +71,7 @@ func (w *world) build() {
 		m.warden = w.addSite(node.Warden, i, "", m)
 	}
 	place := func(i int) *machine { return w.machines[i%len(w.machines)] }
-	for i := range monitorCount {
+	for i := range w.monitors {
 		w.cell.Monitors = append(w.cell.Monitors, w.addSite(node.Monitor, i, "", place(i)).ID)
 	}
 	for i := range gateways {

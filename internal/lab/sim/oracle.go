@@ -54,6 +54,13 @@ type truth struct {
 	deadlines map[uint64]uint64
 }
 
+// pastRound is a round that has been handed out.
+type pastRound struct {
+	*wire.Round
+	hash []byte
+	cuts uint64
+}
+
 type checkpoint struct{ round, sum uint64 }
 
 type bundleID struct {
@@ -120,7 +127,7 @@ func (o *oracle) submitted(submitted *wire.Bundle) {
 	}
 }
 
-// delivered follows the log. Whatever a monitor hands out is committed for good, but see drop.go.
+// delivered follows the log. Whatever a monitor hands out is committed for good.
 func (o *oracle) delivered(by string, d *wire.Delivery) {
 	encoded := d.Round
 	if len(encoded) == 0 {

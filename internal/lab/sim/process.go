@@ -62,7 +62,7 @@ func (w *world) spawn(s *site) {
 func (p *process) build(env node.Env) (node.Actor, error) {
 	switch p.self.Kind {
 	case node.Monitor:
-		return monitor.New(env, &p.w.cell)
+		return monitor.New(env, &p.w.cell, &p.site.note)
 	case node.Executor:
 		open := p.injector.Variant(p.openStore)
 		return executor.New(env, &p.w.cell, func() (variant.Store, error) { return open(variant.Options{}) })

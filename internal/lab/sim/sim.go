@@ -68,6 +68,7 @@ type world struct {
 	seed uint64
 	// deployed says that the run is one of RunMachines.
 	deployed bool
+	monitors int
 	random   *rand.Rand
 	trace    io.Writer
 	result   Result
@@ -103,13 +104,21 @@ func RunMachines(seed uint64, trace io.Writer) (Result, error) {
 	return w.simulate((*world).weather)
 }
 
+// RunMoreMonitors is Run for a cell with a monitor on each of its machines. An even
+// seed has four, and an odd one five.
+func RunMoreMonitors(seed uint64, trace io.Writer) (Result, error) {
+	w := newWorld(seed, trace)
+	w.monitors = 4 + int(seed%2)
+	return w.simulate((*world).weather)
+}
+
 // simulate boots a seed's cell and its clients, and lets a plot unfold there.
 func simulate(seed uint64, trace io.Writer, plot func(*world)) (Result, error) {
 	return newWorld(seed, trace).simulate(plot)
 }
 
 func newWorld(seed uint64, trace io.Writer) *world {
-	return &world{seed: seed, random: rand.New(rand.NewPCG(seed, 0)), trace: trace, byID: map[string]*site{}}
+	return &world{seed: seed, monitors: usualMonitors, random: rand.New(rand.NewPCG(seed, 0)), trace: trace, byID: map[string]*site{}}
 }
 
 func (w *world) simulate(plot func(*world)) (Result, error) {

@@ -16,6 +16,8 @@ var (
 
 func TestSeeds(t *testing.T) { sweep(t, Run) }
 
+func TestMoreMonitors(t *testing.T) { sweep(t, RunMoreMonitors) }
+
 func sweep(t *testing.T, run Runner) {
 	defer debug.SetGCPercent(debug.SetGCPercent(400))
 	count := *seeds

@@ -221,13 +221,15 @@ func (s *storm) stallStore() {
 // loseDisk wipes a disk, corrupts it, or puts back what it held when last struck.
 func (s *storm) loseDisk() { s.harmDisk(pick(s.world, s.badDisks...)) }
 
-// forget is the worst time for a monitor to lose its disk: one peer has fallen
-// behind, and the only other that holds the latest rounds then goes away.
+// forget is the worst time for a monitor to lose its disk: as many peers as can be
+// spared have fallen behind, and one that holds the latest rounds then goes away.
 func (s *storm) forget() {
 	forgetful, span := s.badDisks[0], s.span()
 	peers := slices.DeleteFunc(s.sitesOf(node.Monitor), func(m *site) bool { return m == forgetful })
 	i := s.random.IntN(len(peers))
-	s.cut(span, []*site{peers[i]}, s.sitesOf(node.Monitor))
+	peers = slices.Concat(peers[i:], peers[:i])
+	absent := peers[len(peers)-1]
+	s.cut(span, peers[:len(peers)/2], s.sitesOf(node.Monitor))
 	if executors := s.sitesOf(node.Executor); s.oneIn(3) { // and no journal has them yet
 		slow := fault.Setting{Kind: fault.SlowSyncs, Span: s.span()}
 		s.trouble(span+slow.Span, executors...)
@@ -236,9 +238,9 @@ func (s *storm) forget() {
 	s.after(span, func() {
 		s.harmDisk(forgetful)
 		if s.oneIn(2) {
-			s.keepDown(s.span(), peers[1-i])
+			s.keepDown(s.span(), absent)
 		} else {
-			s.cut(s.span(), []*site{peers[1-i]}, s.sitesOf(node.Monitor))
+			s.cut(s.span(), []*site{absent}, s.sitesOf(node.Monitor))
 		}
 	})
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"errors"
 	"time"
 
@@ -22,6 +23,19 @@ type ward struct {
 	exited, condemned, dismissed uint64
 	damaged                      bool
 	crashes                      int
+	note                         note
+}
+
+// note implements monitor.Note.
+type note struct{ content []byte }
+
+func (n *note) ReadAt(p []byte, offset int64) (int, error) {
+	return bytes.NewReader(n.content).ReadAt(p, offset)
+}
+
+func (n *note) WriteAt(p []byte, offset int64) (int, error) {
+	n.content = append(n.content[:offset], p...)
+	return len(p), nil
 }
 
 // warden is the actor that keeps one machine's nodes running.

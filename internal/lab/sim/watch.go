@@ -82,7 +82,6 @@ func (o *oracle) replied(from *process, to *site, replies *wire.Replies) {
 		if b == nil {
 			continue
 		}
-		o.noteAnswer(from.self.Variant, reply)
 		b.ballots = append(b.ballots, ballot{from.self.Variant, slices.Collect(wire.Items(reply.Replies))})
 		if !from.site.lied && !b.calls[0].Op.IsRead() && !from.site.disk.Holds("journal", reply.RoundHash) {
 			o.w.violate(Durable, "%s answered a write before round %d was synced to its journal", from.self.ID, reply.Round)
@@ -103,7 +102,7 @@ func (o *oracle) viewed(view *wire.View) {
 	}
 	if view.Supersedes(o.view) {
 		if view.Round < uint64(len(o.rounds)) {
-			o.dropped(view)
+			o.w.violate(Durable, "%s leads from round %d, although %d have been delivered", view.Leader, view.Round, len(o.rounds))
 		}
 		if view.Voting != o.view.GetVoting() {
 			o.w.note(view.Leader, "%d seats vote at round %d, checkpoint %d", view.Voting, view.Round, view.Certified)

@@ -173,7 +173,7 @@ func TestEveryStepSurvivesARestartInBoundedSpace(t *testing.T) {
 	}
 }
 
-// A monitor can live with a log that has lost its end, which its survey finds out.
+// A monitor can live with a log that has lost its end, since package rejoin treats every start as such.
 // It cannot live with one that never was.
 func TestDamageIsReportedOrLooksLikeAShorterLog(t *testing.T) {
 	reported := 0

@@ -1,4 +1,4 @@
-// Package state is what the three monitors replicate, and how a committed round
+// Package state is what the monitors replicate, and how a committed round
 // changes it. It decides nothing: the leader's judge does that.
 package state
 

@@ -1,0 +1,23 @@
+package main
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"ledgerline/client"
+)
+
+func init() {
+	root.AddCommand(ordering(&cobra.Command{
+		Use:   "admit",
+		Short: "Go on without a monitor that the others are waiting for",
+		Long: `Go on without a monitor that the others are waiting for. Status names it and its machine.
+A majority of the monitors must be running.
+
+This is your word that none of those has had its disk lost, restored or rolled back.
+If one has, writes that only it and the absent monitor held can be lost.`,
+		Args:              cobra.NoArgs,
+		ValidArgsFunction: cobra.NoFileCompletions,
+	}, func(admin client.Admin, ctx context.Context, _ string) error { return admin.Admit(ctx) }))
+}

@@ -1,0 +1,262 @@
+package monitor
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+
+	"ledgerline/internal/core/monitor/rejoin"
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/wire"
+)
+
+const (
+	// askTicks is the time between two inquiries of one peer.
+	askTicks = node.Tenth / 5
+	// alarmTicks is how long a monitor is without a leader before it says why. It is
+	// also how long a peer's answer shows that the peer is there.
+	alarmTicks = node.Second
+)
+
+// Note is a few bytes of memory that a warden keeps from one life of its monitor to
+// the next. It is lost with the warden, and never rolled back.
+type Note interface {
+	io.ReaderAt
+	io.WriterAt
+}
+
+// joiner carries out package rejoin's rules: it asks the peers where they stand, answers
+// them in turn, starts Raft once the gate admits this monitor, and says what is in the way.
+type joiner struct {
+	m      *Monitor
+	gate   rejoin.Gate
+	starts rejoin.Starts
+	life   rejoin.Nonce
+	// note is nil if the warden keeps none.
+	note Note
+
+	ticks node.Ticks
+	// leaderless is how long this monitor has neither led nor followed.
+	leaderless node.Ticks
+	peers      [rejoin.MaxMonitors + 1]inquirer
+}
+
+// inquirer is what a joiner keeps for one peer.
+type inquirer struct {
+	// waiting is the life whose inquiry has yet to be answered, or 0. Only one answer
+	// at a time waits for the disk, and answering is set while it does.
+	waiting   rejoin.Nonce
+	answering bool
+	// heardAt is when its last answer came.
+	heardAt node.Ticks
+}
+
+func newJoiner(m *Monitor, note Note) *joiner {
+	monitors := len(m.cell.Monitors)
+	return &joiner{
+		m: m, note: note, life: rejoin.Nonce(node.Draw(m.env) | 1),
+		gate: rejoin.NewGate(m.self(), monitors), starts: rejoin.NewStarts(monitors),
+	}
+}
+
+// takeWardensWord starts Raft at once if the folder holds all that an earlier life noted.
+func (j *joiner) takeWardensWord() {
+	if j.note == nil {
+		return
+	}
+	var noted rejoin.Note
+	err := binary.Read(io.NewSectionReader(j.note, 0, int64(binary.Size(noted))), binary.BigEndian, &noted)
+	if err != nil {
+		return // no life has been admitted since the warden started
+	}
+	if !j.gate.Vouch(noted, j.m.replica.folder) {
+		j.m.env.Log().Warn("the folder is older than the warden's note", "folder", j.m.replica.folder, "noted", noted.Folder)
+		return
+	}
+	j.m.env.Log().Info("admitted on the warden's word")
+	j.m.replica.start(j.m.replica.folder.Term, j.m.replica.folder.Vote)
+}
+
+// saved must be called before anything that is new in the folder is acknowledged.
+func (j *joiner) saved(folder rejoin.Folder) error {
+	noted := j.gate.Saved(folder)
+	if j.note == nil {
+		return nil
+	}
+	return binary.Write(io.NewOffsetWriter(j.note, 0), binary.BigEndian, &noted)
+}
+
+func (j *joiner) tick() {
+	j.ticks++
+	j.leaderless++
+	if j.m.replica.hasLeader() {
+		j.leaderless = 0
+	}
+	if j.ticks%askTicks == 1 {
+		j.ask()
+	}
+	if j.leaderless < alarmTicks || j.ticks%node.Tenth != 0 {
+		return
+	}
+	alarm := &wire.Message{Body: &wire.Message_Alarm{Alarm: j.obstacle()}}
+	for _, gateway := range j.m.cell.Gateways {
+		j.m.env.Send(gateway, alarm)
+	}
+	wait := j.m.cell.AdmitAfter
+	if wait > 0 && j.leaderless.Duration() >= wait && !j.gate.KnowsOfLoss(j.m.replica.standing()) {
+		_ = j.waive() // the alarm says the same as its error
+	}
+}
+
+func (j *joiner) ask() {
+	inquiry := &wire.Inquiry{Life: uint64(j.life), Last: encodePosition(j.m.replica.folder.Last)}
+	for _, peer := range j.m.peers() {
+		if !j.gate.Heard(j.m.idOf(peer)) || !j.gate.Settled() || j.leaderless > alarmTicks/2 {
+			j.m.env.Send(peer, &wire.Message{Body: &wire.Message_Inquiry{Inquiry: inquiry}})
+		}
+	}
+}
+
+func (j *joiner) asked(peer rejoin.ID, inquiry *wire.Inquiry) {
+	life := rejoin.Nonce(inquiry.Life)
+	startOver := j.starts.Asked(peer, life, positionOf(inquiry.Last), j.m.replica.acknowledgedBy(peer))
+	if startOver {
+		j.m.replica.startOver(peer)
+	}
+	j.peers[peer].waiting = life
+}
+
+// told takes the lives that came with one of Raft's messages.
+func (j *joiner) told(peer rejoin.ID, encoded []uint64) {
+	var lives rejoin.Lives
+	for id, life := range encoded[:min(len(encoded), len(lives))] {
+		lives[id] = rejoin.Nonce(life)
+	}
+	startOver := j.starts.Told(peer, lives)
+	if startOver {
+		j.m.replica.startOver(peer)
+	}
+}
+
+// lives returns what must go with each of Raft's messages.
+func (j *joiner) lives() (encoded []uint64) {
+	if !j.starts.Relays() {
+		return nil
+	}
+	for _, life := range j.starts.Answered() {
+		encoded = append(encoded, uint64(life))
+	}
+	return encoded
+}
+
+// answer must be called when Raft has nothing ready. A leader sends entries before it has
+// saved them, so an answer from the disk alone could leave out one that the asker acknowledged.
+func (j *joiner) answer() {
+	for id := range j.peers {
+		peer := &j.peers[id]
+		if peer.waiting == 0 || peer.answering {
+			continue
+		}
+		own := j.m.replica.standing()
+		standing := &wire.Standing{
+			Life: uint64(peer.waiting), Term: uint64(own.Term), Last: encodePosition(own.Last),
+			Change: encodeChange(own.Change), Used: own.Used,
+		}
+		peer.waiting = 0
+		peer.answering = true
+		j.m.replica.afterSave(func() {
+			peer.answering = false
+			j.m.env.Send(j.m.nameOf(rejoin.ID(id)), &wire.Message{Body: &wire.Message_Standing{Standing: standing}})
+		})
+	}
+}
+
+func (j *joiner) hear(peer rejoin.ID, standing *wire.Standing) {
+	if rejoin.Nonce(standing.Life) != j.life {
+		return
+	}
+	j.peers[peer].heardAt = j.ticks
+	j.gate.Hear(peer, rejoin.Standing{
+		Term: rejoin.Term(standing.Term), Last: positionOf(standing.Last), Change: decodeChange(standing.Change), Used: standing.Used,
+	})
+	through, admits := j.gate.Decide(j.m.replica.standing())
+	if admits {
+		j.m.env.Log().Info("admitted by its peers", "term", through)
+		j.m.replica.start(through, j.m.self())
+	}
+}
+
+// missing returns the peers that do not answer.
+func (j *joiner) missing() (peers []rejoin.ID) {
+	for _, name := range j.m.peers() {
+		peer := j.m.idOf(name)
+		if !j.gate.Heard(peer) || j.ticks-j.peers[peer].heardAt > alarmTicks {
+			peers = append(peers, peer)
+		}
+	}
+	return peers
+}
+
+func (j *joiner) hearsMajority() bool { return 2*len(j.missing()) < len(j.m.cell.Monitors) }
+
+// waits reports whether a rule of package rejoin keeps this monitor from electing a leader.
+func (j *joiner) waits() bool {
+	return !j.gate.Admitted() || !j.gate.Fit(j.m.replica.folder.Last) || j.m.replica.demoted() != rejoin.Nobody
+}
+
+// waive goes on with the monitors that answer. It holds for this life alone.
+func (j *joiner) waive() error {
+	switch {
+	case j.leaderless < alarmTicks:
+		return errors.New("the cell has a leader, or lost it only just now")
+	case !j.hearsMajority() || !j.waits() || j.m.replica.contradiction != "":
+		return errors.New(j.obstacle())
+	}
+	j.m.env.Log().Warn("going on without the monitors that do not answer", "missing", j.m.describe(j.missing()...))
+	for _, peer := range j.missing() {
+		j.gate.Forget(peer)
+	}
+	j.m.replica.waived = true
+	through, admits := j.gate.Waive(j.m.replica.standing())
+	if admits {
+		j.m.replica.start(through, j.m.self())
+	}
+	return nil
+}
+
+// obstacle tells an operator why this monitor has no leader, and what to do.
+func (j *joiner) obstacle() string {
+	self := j.m.describe(j.m.self())
+	missing := j.m.describe(j.missing()...)
+	switch {
+	case j.m.replica.contradiction != "":
+		return fmt.Sprintf("%s stays out and keeps its log, which contradicts the leader's (%s): see `ledgerline recover`", self, j.m.replica.contradiction)
+	case !j.hearsMajority():
+		return fmt.Sprintf("%s hears no majority of the monitors, and waits for %s", self, missing)
+	case missing == "" && !j.gate.Admitted():
+		return self + " has an empty log, and so has another monitor: run `ledgerline recover`, " +
+			"or `ledgerline admit` if the log that is left is known to be current"
+	case missing == "" || !j.waits():
+		return self + " has no leader"
+	case j.gate.KnowsOfLoss(j.m.replica.standing()):
+		return fmt.Sprintf("%s waits for %s, which may hold the only copy of what a lost disk held: "+
+			"if that is lost too, run `ledgerline recover`, or `ledgerline admit` if the log that is left is known to be current", self, missing)
+	}
+	return fmt.Sprintf("%s waits for %s: if no other monitor's disk was rolled back, `ledgerline admit` goes on without it", self, missing)
+}
+
+// describe names monitors with their machines. A warden knows better than the layout that this life began with.
+func (m *Monitor) describe(monitors ...rejoin.ID) string {
+	var names []string
+	for _, id := range monitors {
+		name := m.nameOf(id)
+		machine := m.census.Of(name).Process.GetMachine()
+		if machine == "" {
+			machine = m.cell.MonitorMachines[name]
+		}
+		names = append(names, name+" on machine "+machine)
+	}
+	return strings.Join(names, " and ")
+}

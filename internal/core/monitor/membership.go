@@ -1,0 +1,173 @@
+package monitor
+
+import (
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"ledgerline/internal/core/monitor/rejoin"
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/wire"
+)
+
+const (
+	// demoteTicks is how long a follower may be silent before its leader demotes it.
+	demoteTicks = 2 * node.Second
+	// presentTicks is how recent an answer to a heartbeat must be to show that a follower is there.
+	presentTicks = 4 * heartbeatTicks
+)
+
+// changeTypes has the type of each step's entry. Raft carries these entries, but is never
+// told to apply them: its own learners take effect too late for rejoin.Roster.
+var changeTypes = []raftpb.ConfChangeType{
+	rejoin.Promotion: raftpb.ConfChangeAddNode,
+	rejoin.Demotion:  raftpb.ConfChangeAddLearnerNode,
+	rejoin.Marker:    raftpb.ConfChangeUpdateNode,
+}
+
+func changeIn(entry *raftpb.Entry) (rejoin.Change, error) {
+	change := new(raftpb.ConfChange)
+	if err := proto.Unmarshal(entry.Data, change); err != nil {
+		return rejoin.Change{}, err
+	}
+	step := slices.Index(changeTypes, change.GetType())
+	if step < 0 {
+		return rejoin.Change{}, fmt.Errorf("%w: a change of membership of type %v", node.ErrForeign, change.GetType())
+	}
+	return rejoin.Change{Step: rejoin.Step(step), Monitor: rejoin.ID(change.GetNodeId())}, nil
+}
+
+func encodeChange(change rejoin.Change) *wire.Membership {
+	return &wire.Membership{Step: wire.Membership_Step(change.Step), Monitor: uint32(change.Monitor)}
+}
+
+func decodeChange(change *wire.Membership) rejoin.Change {
+	return rejoin.Change{Step: rejoin.Step(change.GetStep()), Monitor: rejoin.ID(change.GetMonitor())}
+}
+
+// tail follows Raft's log as Raft hands it over to be saved, which is before any of it is
+// acknowledged or sent to a peer.
+type tail struct {
+	last rejoin.Position
+	// used is as in rejoin.Standing.
+	used bool
+	// changes are those of membership, oldest first. The first is always that of the
+	// snapshot or a later one that has been applied.
+	changes []placedChange
+}
+
+type placedChange struct {
+	rejoin.Change
+	index uint64
+}
+
+// follow takes a snapshot, which may be nil, and entries that replace any at their indexes.
+func (t *tail) follow(snapshot *raftpb.Snapshot, entries []*raftpb.Entry) error {
+	if snapshot != nil {
+		state := new(wire.State)
+		if err := proto.Unmarshal(snapshot.Data, state); err != nil {
+			return err
+		}
+		t.last = positionOf(snapshot.GetMetadata())
+		t.used = t.last.Index > rejoin.GenesisIndex
+		t.changes = []placedChange{{Change: decodeChange(state.Membership)}}
+	}
+	if len(entries) == 0 {
+		return nil
+	}
+	t.changes = slices.DeleteFunc(t.changes, func(c placedChange) bool { return c.index >= entries[0].GetIndex() })
+	for _, entry := range entries {
+		t.last = positionOf(entry)
+		t.used = t.used || len(entry.Data) > 0
+		if entry.GetType() == raftpb.EntryNormal {
+			continue
+		}
+		change, err := changeIn(entry)
+		if err != nil {
+			return err
+		}
+		t.changes = append(t.changes, placedChange{change, entry.GetIndex()})
+	}
+	return nil
+}
+
+// roster returns the membership, given the last index that has been applied.
+func (t *tail) roster(applied uint64) rejoin.Roster {
+	for len(t.changes) > 1 && t.changes[1].index <= applied {
+		t.changes = t.changes[1:]
+	}
+	last := t.changes[len(t.changes)-1]
+	return rejoin.Roster{Last: last.Change, Pending: last.index > applied}
+}
+
+// placed is anything that names an entry of the log.
+type placed interface {
+	GetTerm() uint64
+	GetIndex() uint64
+}
+
+func positionOf(p placed) rejoin.Position {
+	return rejoin.Position{Term: rejoin.Term(p.GetTerm()), Index: rejoin.Index(p.GetIndex())}
+}
+
+func encodePosition(p rejoin.Position) *wire.Position {
+	return &wire.Position{Term: uint64(p.Term), Index: uint64(p.Index)}
+}
+
+func (r *replica) roster() rejoin.Roster { return r.tail.roster(r.m.applied.Index) }
+
+// demoted returns the monitor that does not count now, if there is one.
+func (r *replica) demoted() rejoin.ID {
+	if r.waived {
+		return rejoin.Nobody
+	}
+	return r.roster().Demoted()
+}
+
+// changeMembership has a leader demote a follower that is away, and promote it when it is back.
+func (r *replica) changeMembership() {
+	roster := r.roster()
+	if roster.Demoted() == rejoin.Nobody {
+		r.waived = false
+	}
+	if r.m.leader == nil {
+		return
+	}
+	change, due := roster.Next(len(r.m.cell.Monitors), r.absentee())
+	if !due {
+		return
+	}
+	err := r.raft.ProposeConfChange(&raftpb.ConfChange{Type: changeTypes[change.Step].Enum(), NodeId: new(uint64(change.Monitor))})
+	if err != nil {
+		return // the lead is being handed over
+	}
+	r.m.env.Log().Info("changing the membership", "step", encodeChange(change).Step, "monitor", r.m.nameOf(change.Monitor))
+	r.run()
+}
+
+// absentee returns the follower that a leader should do without, if there is one.
+func (r *replica) absentee() rejoin.ID {
+	if r.waived {
+		return rejoin.Nobody
+	}
+	demoted := r.roster().Demoted()
+	absent := rejoin.Nobody
+	for id := range rejoin.ID(len(r.m.cell.Monitors)) + 1 {
+		if id == rejoin.Nobody || id == r.m.self() || r.unanswered[id] < presentTicks {
+			continue
+		}
+		if id == demoted {
+			return demoted
+		}
+		if absent != rejoin.Nobody {
+			return rejoin.Nobody // with both followers silent, the fault may be the leader's
+		}
+		absent = id
+	}
+	if min(r.unanswered[absent], r.m.leader.ticks) < demoteTicks {
+		return rejoin.Nobody
+	}
+	return absent
+}

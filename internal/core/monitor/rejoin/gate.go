@@ -1,0 +1,147 @@
+package rejoin
+
+// Gate admits one life of one monitor.
+//
+// Until it is admitted, the monitor takes no part in Raft. From then on it votes in no
+// term in which an earlier life may have voted, and helps to elect no log that lacks an
+// entry which an earlier life may have helped to commit. Only Waive breaks this.
+type Gate struct {
+	self     ID
+	monitors int
+	admitted bool
+	// floor stands in for the end of the log that this monitor may have lost. It never
+	// rises after admission, and is zero once the monitor's own log has reached it.
+	floor Position
+	// answers has each peer's latest, all given after this life began.
+	answers [MaxMonitors + 1]answer
+}
+
+type answer struct {
+	heard bool
+	Standing
+}
+
+// NewGate returns the gate of a monitor that has just started.
+func NewGate(self ID, monitors int) Gate { return Gate{self: self, monitors: monitors} }
+
+// Admitted reports whether the monitor may take part in Raft.
+func (g *Gate) Admitted() bool { return g.admitted }
+
+// Settled reports whether the monitor is admitted and has nothing left to make up.
+func (g *Gate) Settled() bool { return g.admitted && g.floor == Position{} }
+
+// Heard reports whether a peer has answered. Raft's messages from one that has not must
+// be dropped: it may be a leader that counts on entries which this monitor has lost.
+func (g *Gate) Heard(peer ID) bool { return g.answers[peer].heard }
+
+// Fit reports whether the monitor may help to elect a log that ends at last, its own included.
+func (g *Gate) Fit(last Position) bool { return !last.Before(g.floor) }
+
+// Vouch admits the monitor if its folder holds all that an earlier life noted. It has
+// then forgotten nothing, and keeps its term and its vote.
+func (g *Gate) Vouch(note Note, folder Folder) bool {
+	noted := note.Folder
+	sameVote := noted.Vote == Nobody || folder.Vote == noted.Vote
+	keptVote := folder.Term > noted.Term || folder.Term == noted.Term && sameVote
+	if !keptVote || folder.Last.Before(noted.Last) {
+		return false
+	}
+	g.admitted = true
+	g.floor = note.Floor
+	return true
+}
+
+// Saved takes what is now on the monitor's disk. It returns the note that the warden
+// must have before any of that is acknowledged.
+func (g *Gate) Saved(folder Folder) Note {
+	if g.Fit(folder.Last) {
+		g.floor = Position{}
+	}
+	return Note{Folder: folder, Floor: g.floor}
+}
+
+// Hear takes a peer's answer.
+func (g *Gate) Hear(peer ID, standing Standing) {
+	g.answers[peer] = answer{heard: true, Standing: standing}
+}
+
+// Decide admits the monitor if the answers are enough. It then returns true, and the last
+// term in which the monitor must give no vote.
+//
+// Later answers may lower the floor. The first may have shown entries that were never
+// committed and that no log holds any longer.
+func (g *Gate) Decide(own Standing) (through Term, admits bool) {
+	if !g.enough(own) {
+		return 0, false
+	}
+	return g.admit(own)
+}
+
+// enough reports whether every vote and entry that the monitor may have forgotten is
+// known to a peer that has answered.
+func (g *Gate) enough(own Standing) bool {
+	heard := 0
+	witnesses := 0
+	used := own.Used
+	for peer, a := range g.answers {
+		if !a.heard {
+			continue
+		}
+		heard++
+		used = used || a.Used
+		// Two empty logs in a cell that is not new may have been the only two with an entry.
+		if own.empty() && a.empty() {
+			continue
+		}
+		witnesses++
+		if a.Change.Step == Marker && a.Change.Monitor != g.self && a.Change.Monitor != ID(peer) {
+			return true
+		}
+	}
+	isNew := heard == g.monitors-1 && !used
+	// A majority that this monitor was part of has one more member among so many peers.
+	needed := g.monitors - majority(g.monitors) + 1
+	return isNew || witnesses >= needed
+}
+
+// furthest returns the highest term and the newest log that are known.
+func (g *Gate) furthest(own Standing) (term Term, last Position) {
+	term = own.Term
+	for _, a := range g.answers {
+		term = max(term, a.Term)
+		if last.Before(a.Last) {
+			last = a.Last
+		}
+	}
+	return term, last
+}
+
+// Forget drops the answer of a peer that is gone, before a Waive.
+func (g *Gate) Forget(peer ID) { g.answers[peer] = answer{} }
+
+// Waive makes do with the answers that there are, on an operator's word that no
+// absent monitor alone holds anything committed. It returns as Decide does.
+func (g *Gate) Waive(own Standing) (through Term, admits bool) { return g.admit(own) }
+
+func (g *Gate) admit(own Standing) (through Term, admits bool) {
+	through, last := g.furthest(own)
+	if g.admitted {
+		if last.Before(g.floor) {
+			g.floor = last
+		}
+		return 0, false
+	}
+	g.admitted = true
+	g.floor = last
+	return through, true
+}
+
+// KnowsOfLoss reports whether this monitor or a peer that has answered has an empty log.
+func (g *Gate) KnowsOfLoss(own Standing) bool {
+	for _, a := range g.answers {
+		if a.heard && a.empty() {
+			return true
+		}
+	}
+	return own.empty()
+}

@@ -1,0 +1,71 @@
+// Package rejoin has the rules that keep Raft safe although one monitor's disk may be
+// rolled back to any earlier state. Such a monitor has forgotten votes that it gave and
+// entries that it acknowledged, and it cannot tell. So every monitor that starts is
+// treated as that one.
+//
+// A Gate decides when a monitor that has started is admitted to Raft. A Roster is how
+// two monitors of three go on without the third, so that each can vouch for the other.
+// Starts tells a leader or candidate when what it has counted may have been forgotten.
+//
+// All three are plain values without I/O, and model_test.go explores them exhaustively.
+package rejoin
+
+// MaxMonitors is the most that a cell has. The least is three.
+const MaxMonitors = 5
+
+// ID is a monitor's number in Raft, from 1.
+type ID uint8
+
+// Nobody is the ID of no monitor.
+const Nobody ID = 0
+
+// Term is one of Raft's terms.
+type Term uint64
+
+// Index is a place in Raft's log.
+type Index uint64
+
+// GenesisIndex is that of the snapshot with which a new cell's logs begin.
+const GenesisIndex Index = 1
+
+// Position names an entry of the log.
+type Position struct {
+	Term  Term
+	Index Index
+}
+
+// Before orders logs by their last entries, as Raft's elections do.
+func (p Position) Before(q Position) bool {
+	if p.Term != q.Term {
+		return p.Term < q.Term
+	}
+	return p.Index < q.Index
+}
+
+// Standing is a monitor's answer to a peer that has started. It covers all that the
+// monitor had done when the question came, and is sent only once that is on its disk.
+type Standing struct {
+	Term Term
+	Last Position
+	// Change is the last change of membership in the log, committed or not.
+	Change Change
+	// Used says that the log holds more than the empty entries of elections.
+	Used bool
+}
+
+func (s Standing) empty() bool { return s.Last.Index <= GenesisIndex }
+
+// Folder is what a monitor has on its disk.
+type Folder struct {
+	Term Term
+	Vote ID
+	Last Position
+}
+
+// Note is what an admitted monitor leaves with its warden before it acknowledges anything.
+type Note struct {
+	Folder Folder
+	Floor  Position
+}
+
+func majority(monitors int) int { return monitors/2 + 1 }
