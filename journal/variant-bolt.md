@@ -229,6 +229,22 @@ never touches, to be cured by touching it after `Start`. But at that same scale,
 after `Start` spent 454 to 599 ms in `Prefetch` with the mapping's pages dropped, and 445 to 528 without,
 and no round's `Apply` reached 5 ms. So nothing was changed, and the cause is not known.
 
+## Version 2 of the rules, and foreign formats
+
+Only writes ask which rules are in force. A state that version 1 wrote has one parent for each inode and
+no locks, so the reads of version 2 give the old answers on it. `Prefetch`, and a machine that has yet to
+apply a round, therefore need not know the rules. The parents record is an ordinary record to the hints
+and the overlay, and is looked up only for an inode with several links.
+
+A lock is a lease whose space fits in the padding of its timer's slot. Its range is in a list for its
+inode, ascending by number, so the first conflict found is the one to report. `MaxLocks` bounds the
+list, which is why no interval tree was tried. None of this was timed.
+
+A format is foreign only if a checksum vouches for its marker: the manifest's version, or the magic number
+and version in either meta page of a bbolt file. bbolt's own error would not do. It compares the version
+before the checksum, so damage looks like another version, and it says nothing if just one page differs.
+A later format must keep the manifest's file, key, leading version and checksum to be recognised.
+
 ## Known limits
 
 - A merge removes its inputs only when it ends, so it needs room for a second copy of them. Just after

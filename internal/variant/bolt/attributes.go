@@ -28,8 +28,10 @@ func (m *machine) finishEdit(e *edit) meta.Code {
 		m.announce(meta.EventChanged, e.number, "", e.number)
 	case e.found.dir != 0:
 		m.announce(meta.EventChanged, e.found.dir, e.found.name, e.number)
+		m.announceInOtherParents(&e.inode, e.found.dir)
 	default:
 		m.announce(meta.EventChanged, e.parent, "", e.number)
+		m.announceInOtherParents(&e.inode, e.parent)
 	}
 	m.out.attr(&e.node)
 	return meta.OK

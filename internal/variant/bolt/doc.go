@@ -11,6 +11,7 @@
 //	search.go, cursor.go     finding many records at once, and reading runs as one
 //	recency.go, clearing.go  which runs a lookup or a listing can skip
 //	file.go, manifest.go     what bbolt holds
+//	format.go                telling another format from damage
 //	residence.go, cache.go   what of that is in memory; window.go reads the rest
 //	flush.go, compact.go     the background work; writer.go and removal.go pace it
 //
@@ -29,4 +30,5 @@
 //	session.go, lease.go, timer.go    §7
 //	tree.go, counts.go, heap.go       what holds those
 //	purge.go, feed.go, retention.go   §8 to §10
+//	parents.go, lock.go               §12
 package bolt

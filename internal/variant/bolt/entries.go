@@ -116,9 +116,14 @@ func (m *machine) link() meta.Code {
 		return meta.TooManyLinks
 	case m.isLocked(&in):
 		return meta.Retained
+	case m.listsParents() && !m.owns(&in.node):
+		return meta.NotPermitted
 	}
 	m.draw()
 	in.nlink++
+	if m.listsParents() {
+		m.relist(&in, noDirectory, l.dir.number)
+	}
 	return m.addEntry(&l, &in)
 }
 
@@ -142,7 +147,7 @@ func (m *machine) remove() meta.Code {
 	}
 	m.draw()
 	m.delete(tableEntry, l.dir.number, l.name)
-	m.dropLink(&child)
+	m.dropLink(&child, l.dir.number)
 	l.dir.countEntry(&l.child, -1)
 	m.stampDirectory(&l.dir)
 	m.routes.invalidate(&l.child)
@@ -164,7 +169,7 @@ func checkDroppable(in *inode, wantDirectory bool) meta.Code {
 	return meta.OK
 }
 
-func (m *machine) dropLink(in *inode) {
+func (m *machine) dropLink(in *inode, dir uint64) {
 	if in.nlink--; in.isDirectory() {
 		in.nlink = 0
 	}
@@ -174,6 +179,9 @@ func (m *machine) dropLink(in *inode) {
 	}
 	switch {
 	case in.nlink > 0:
+		if m.listsParents() {
+			m.relist(in, dir, noDirectory)
+		}
 		m.stamp(in)
 	case m.opened.get(in.number) > 0:
 		m.orphans[in.number] = true
@@ -183,6 +191,7 @@ func (m *machine) dropLink(in *inode) {
 	}
 }
 
+// destroy meets no parents record, since that went with the last link but one.
 func (m *machine) destroy(in *inode) {
 	var xattrs []string // collected first: the overlay must not change under a cursor
 	for name := range m.names(tableXattr, in.number, "", in.xattrs) {

@@ -184,6 +184,10 @@ func openDatabase(path string, options bbolt.Options) (db *bbolt.DB, err error) 
 	if info, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) || err == nil && info.Size() == 0 {
 		return nil, corrupt("%s is missing or empty", path)
 	}
+	err = checkEngineFormat(path)
+	if err != nil {
+		return nil, err
+	}
 	err = guarded(func() (err error) {
 		db, err = bbolt.Open(path, 0o600, &options)
 		return err

@@ -11,11 +11,15 @@ import (
 type lease struct {
 	inode, session uint64
 	mode           meta.LeaseMode
+	space          meta.LockSpace // 0 unless it is a lock, whose range is in machine.locks
 }
 
 // weight is what the lease adds to machine.leased.
 func (l *lease) weight() int64 {
-	if l.mode == meta.Exclusive {
+	switch {
+	case l.space != 0:
+		return 0
+	case l.mode == meta.Exclusive:
 		return -1
 	}
 	return 1
@@ -41,6 +45,9 @@ func (m *machine) getLease(number uint64, out *reply) meta.Code {
 }
 
 func (m *machine) acquire() meta.Code {
+	if m.call.Space != 0 {
+		return m.acquireLock()
+	}
 	s, code := m.guardedSubject()
 	if code == meta.OK {
 		code = m.checkGrantable(&s.node)
@@ -59,6 +66,10 @@ func (m *machine) checkGrantable(n *node) meta.Code {
 	if count := m.leased.get(n.number); count < 0 || count > 0 && exclusive {
 		return meta.Conflict
 	}
+	return m.checkLeaseRoom()
+}
+
+func (m *machine) checkLeaseRoom() meta.Code {
 	if len(m.session.leases) >= meta.MaxPerSession || m.leases.length >= meta.MaxLeases {
 		return meta.NoSpace
 	}
@@ -67,18 +78,25 @@ func (m *machine) checkGrantable(n *node) meta.Code {
 
 // grant grants the lease that the call asks for, and adds it to the reply.
 func (m *machine) grant(inode uint64) {
-	number := m.draw()
-	l := lease{inode: inode, session: m.session.number, mode: m.call.LeaseMode}
+	m.addLease(m.draw(), lease{inode: inode, session: m.session.number, mode: m.call.LeaseMode})
+}
+
+// addLease gives the call's session a lease or a lock, and adds it to the reply.
+func (m *machine) addLease(number uint64, l lease) {
 	id := m.timers.arm(variant.Timer{ID: number, Deadline: m.deadlineFor(uint64(m.call.TTL))}, l)
 	m.leases.add(number, id)
 	m.session.leases = append(m.session.leases, number)
-	m.leased.add(inode, l.weight())
+	m.leased.add(l.inode, l.weight())
 	m.putLease(m.timers.slot(id))
 }
 
 // putLease puts a lease's record, and adds it to the reply.
 func (m *machine) putLease(l *timerSlot) {
 	m.value = appendUints(append(appendUints(m.value[:0], l.inode, l.session), byte(l.mode)), l.Deadline)
+	if l.space != 0 {
+		held := m.locks.get(l.inode, l.ID)
+		m.value = appendUints(append(m.value, byte(l.space)), held.start, held.length)
+	}
 	m.results.Changes.Put(m.liveKey(tableLease, l.ID), m.value)
 	m.out.lease(l)
 }
@@ -114,6 +132,9 @@ func (m *machine) endLease(s *session, l *timerSlot) {
 // deleteLease deletes a lease, which the caller takes out of its session.
 func (m *machine) deleteLease(l *timerSlot) {
 	m.leases.remove(l.ID)
+	if l.space != 0 {
+		m.locks.remove(l.inode, l.ID)
+	}
 	m.leased.add(l.inode, -l.weight())
 	m.results.Changes.Delete(m.liveKey(tableLease, l.ID))
 }

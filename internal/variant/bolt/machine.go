@@ -37,6 +37,7 @@ type machine struct {
 	leased      counts              // by inode: its shared leases, or -1 for an exclusive one
 	opened      counts              // by inode: its handles
 	orphans     map[uint64]bool     // open inodes without links, unless only inherited handles are on them
+	locks       locks
 	handleCount int
 	retryCount  int
 

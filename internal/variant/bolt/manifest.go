@@ -56,9 +56,13 @@ func (m *manifest) write(db *bbolt.DB) error {
 
 func (m *manifest) read(tx *bbolt.Tx) error {
 	value, ok := checked(tx.Bucket(manifestBucket).Get(manifestKey))
+	if !ok {
+		return corrupt("the manifest is damaged")
+	}
 	d := decoder{data: value}
-	if !ok || d.uint() != formatVersion {
-		return corrupt("the manifest is damaged, or of another version")
+	version := d.uint()
+	if version != formatVersion {
+		return foreign("the manifest has version %d, not %d", version, formatVersion)
 	}
 	m.mark = d.uint()
 	var lists [][]uint64
@@ -81,9 +85,13 @@ func openManifest(dir string, isNew bool) (db *bbolt.DB, m manifest, err error) 
 			return nil, m, err
 		}
 	}
-	if db, err = openDatabase(path, bbolt.Options{}); err != nil {
+	// Without NoFreelistSync, bbolt writes a list of free pages into a file that
+	// has none as it opens it, before we know that the file is ours.
+	db, err = openDatabase(path, bbolt.Options{NoFreelistSync: true})
+	if err != nil {
 		return nil, m, err
 	}
+	db.NoFreelistSync = false
 	if err = guarded(func() error { return db.View(m.read) }); err != nil {
 		return nil, m, errors.Join(err, db.Close())
 	}

@@ -124,19 +124,39 @@ func (r *reader) checkStart(at uint64) meta.Code {
 	if r.call.Caller.Admin || r.isSuperuser() {
 		return meta.OK
 	}
-	for n, visit := start, 1; n.number != meta.Root; visit++ {
-		if visit > meta.MaxDepth {
-			return meta.Loop
-		}
-		n, ok = r.node(n.decode().parent)
-		if !ok && r.owns(&start) {
-			break
-		}
-		if !ok || !r.may(maySearch, n.permissions) {
-			return meta.AccessDenied
+	// Version 1 leaves every inode exactly one parent, so this serves both versions.
+	first := start.decode().parent
+	if first == noDirectory {
+		return meta.AccessDenied
+	}
+	code := r.checkWay(&start, first)
+	if code == meta.OK {
+		return code
+	}
+	for d := (decoder{data: r.parentsRecord(&start)}); d.more(); {
+		if r.checkWay(&start, d.uint()) == meta.OK {
+			return meta.OK
 		}
 	}
-	return meta.OK
+	return code
+}
+
+// checkWay checks that the caller may search dir, which is a parent of start, and
+// all directories above it.
+func (r *reader) checkWay(start *node, dir uint64) meta.Code {
+	for range meta.MaxDepth {
+		n, ok := r.node(dir)
+		switch {
+		case !ok && r.owns(start):
+			return meta.OK
+		case !ok || !r.may(maySearch, n.permissions):
+			return meta.AccessDenied
+		case dir == meta.Root:
+			return meta.OK
+		}
+		dir = n.decode().parent
+	}
+	return meta.Loop
 }
 
 func (r *reader) checkStep(dir *node, name string) meta.Code {

@@ -155,6 +155,9 @@ func (r *reader) draftTarget(t *target, p *place) {
 		s, _ := r.resolve(p.at, p.path)
 		n = s.node
 	}
+	if op := r.call.Op; n.exists() && (op == meta.OpLink || op == meta.OpUnlink || op == meta.OpRename) {
+		r.parentsRecord(&n)
+	}
 	switch {
 	case r.call.Op == meta.OpList && n.isDirectory():
 		kept := len(r.values)

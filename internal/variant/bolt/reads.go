@@ -24,6 +24,9 @@ func (m *machine) borrowReader(prefetching bool) *reader {
 
 func (r *reader) read(out *reply) meta.Code {
 	if r.call.Op == meta.OpGetLease {
+		if r.call.Space != 0 {
+			return r.testLock(out)
+		}
 		return r.m.getLease(r.call.Lease, out)
 	}
 	s, code := r.subject()
@@ -90,7 +93,7 @@ func (r *reader) xattr(n *node) ([]byte, bool) {
 }
 
 func (r *reader) listXattr(n *node, out *reply) meta.Code {
-	for name := range r.names(tableXattr, n.number, "", n.decode().xattrs) {
+	for name := range r.names(tableXattr, n.number, meta.ParentsXattr, n.decode().xattrs) {
 		out.text(tagName, name)
 	}
 	return meta.OK

@@ -90,19 +90,19 @@ func (m *machine) applyMove(v *move) {
 	if v.crossesDirectories() {
 		toDir = &v.to.dir
 	}
-	m.place(&v.source, &v.to)
+	m.place(&v.source, fromDir.number, &v.to)
 	fromDir.countEntry(&v.source.node, -1)
 	toDir.countEntry(&v.source.node, 1)
 	if v.target.exists() {
 		toDir.countEntry(&v.target.node, -1)
 	}
 	if v.exchange {
-		m.place(&v.target, &v.from)
+		m.place(&v.target, toDir.number, &v.from)
 		fromDir.countEntry(&v.target.node, 1)
 	} else {
 		m.delete(tableEntry, fromDir.number, v.from.name)
 		if v.target.exists() {
-			m.dropLink(&v.target)
+			m.dropLink(&v.target, toDir.number)
 		}
 	}
 	m.stampDirectory(fromDir)
@@ -111,9 +111,14 @@ func (m *machine) applyMove(v *move) {
 	}
 }
 
-// place puts the entry at l for an inode that moves there.
-func (m *machine) place(in *inode, l *location) {
-	in.parent = l.dir.number
+// place puts the entry at l for an inode that moves there from the directory left.
+func (m *machine) place(in *inode, left uint64, l *location) {
+	// Relisting an inode with one link always leaves just the directory reached.
+	if in.nlink > 1 && !in.isDirectory() && m.listsParents() {
+		m.relist(in, left, l.dir.number)
+	} else {
+		in.parent = l.dir.number
+	}
 	if in.isDirectory() {
 		in.text = bytesOf(l.name)
 	}

@@ -14,6 +14,7 @@ const (
 	tagName
 	tagEvent
 	tagCursor
+	tagRange
 )
 
 // reply builds one reply at the end of a buffer.

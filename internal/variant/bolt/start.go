@@ -20,6 +20,7 @@ func (s *store) Start(leaseTime uint64, now time.Duration) (variant.Machine, err
 	m := &machine{store: s, lastPurge: now, pages: newPages(s.memoryBytes), hints: new(hints), stamps: new(stamps)}
 	m.opened.reserve(0)
 	m.orphans = make(map[uint64]bool)
+	m.locks = make(locks)
 	m.overlay.layers.Store(new(layers))
 	m.routes.init(s.routes)
 	m.reader.m = m
@@ -135,10 +136,18 @@ func (l *loader) readLeases() error {
 	total := measure(l.runs)
 	l.leases = make([]numberedLease, 0, min(total.changes-total.deletions, meta.MaxLeases))
 	return l.read(tableLease, func(key []byte, d decoder) {
-		l.leases = append(l.leases, numberedLease{
+		n := numberedLease{
 			lease:  lease{inode: d.uint(), session: d.uint(), mode: meta.LeaseMode(d.byte())},
 			number: keyNumber(key), deadline: d.uint(),
-		})
+		}
+		if d.more() {
+			n.space = meta.LockSpace(d.byte())
+			held := lock{number: n.number, session: n.session, mode: n.mode, space: n.space}
+			held.start = d.uint()
+			held.length = d.uint()
+			l.m.locks.add(n.inode, held)
+		}
+		l.leases = append(l.leases, n)
 	})
 }
 
