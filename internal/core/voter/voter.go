@@ -8,6 +8,7 @@ package voter
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"ledgerline/internal/core/node"
@@ -179,7 +180,12 @@ func (v *Voter) Receive(from *node.Peer, m *wire.Message) {
 // see takes the leader and the seats from a view. A ballot may have come before
 // the news that its sender is seated, so a new epoch recounts every box.
 func (v *Voter) see(view *wire.View) {
-	// The epoch may fall with a new term, if a monitor's lost disk took seat changes with it.
+	// Monitors that have all lost their disks lead in an old term, and still have to be heard on that.
+	_, _, fresh := v.View()
+	if !fresh && view.Term < v.view.GetTerm() && len(view.Alarms) > 0 {
+		v.alarmed(view.Leader, strings.Join(view.Alarms, "; "))
+	}
+	// The epoch may fall with a new term, if an operator has admitted a stale log.
 	if !view.Supersedes(v.view) || view.Term == v.view.GetTerm() && view.Epoch < v.view.GetEpoch() {
 		return
 	}
