@@ -32,7 +32,8 @@ type Host struct {
 	// silence is how long the leader has been silent.
 	silence node.Ticks
 
-	keeper *checkpoint.Keeper
+	keeper    *checkpoint.Keeper
+	stateFile *stateFile
 	// journal belongs to the journaling worker.
 	journal *journal
 	// chain is nil until the journal is open.
@@ -57,6 +58,7 @@ func New(env node.Env, cell *node.Cell, open func() (variant.Store, error)) (nod
 		h.preparers[i] = env.NewWorker("prepare")
 	}
 	h.keeper.Applied = h.applied
+	h.stateFile = newStateFile(env)
 	journaled := newChain()
 	h.journaling.Do(func() (err error) {
 		h.journal, err = openJournal(env.Disk(), env.Life(), journaled)
@@ -81,6 +83,8 @@ func (h *Host) Receive(from *node.Peer, m *wire.Message) {
 		if h.chain != nil && !slices.ContainsFunc(body.Certificates.Certificates, h.chain.contradictsCertificate) {
 			h.keeper.Receive(from, m)
 		}
+	case *wire.Message_StateCopy:
+		h.stateFile.keepCopy(body.StateCopy)
 	default:
 		h.keeper.Receive(from, m)
 	}
@@ -132,6 +136,7 @@ func (h *Host) tellLeader(m *wire.Message) { h.env.Send(h.view.Leader, m) }
 func (h *Host) Link(peer *node.Peer, up bool) {
 	h.keeper.Link(peer, up)
 	if up && peer.Kind == node.Monitor {
+		h.stateFile.keepMonitor(peer.Certificate)
 		h.statusDue = true
 		if peer.ID == h.view.GetLeader() {
 			h.greetLeader()

@@ -65,7 +65,8 @@ func newStep(number uint64, encoded []byte, reads [][]byte) *step {
 }
 
 func (s *step) commit(d *wire.Delivery) {
-	s.entry, s.cuts = &wire.JournalEntry{Number: d.Number, Position: d.Position, Hash: d.Hash, Round: s.encoded}, d.Cuts
+	s.entry = &wire.JournalEntry{Number: d.Number, Position: d.Position, Hash: d.Hash, Round: s.encoded, Signature: d.Signature}
+	s.cuts = d.Cuts
 }
 
 func (s *step) tentative() bool { return s.entry == nil }

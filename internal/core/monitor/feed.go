@@ -97,7 +97,7 @@ func (l *leader) deliverSome(executor string, f *feed, unvoted, last uint64) (mo
 		if f.next <= f.previewed {
 			delivery, readBytes = withContents(delivery, nil, nil), 0
 		}
-		deliveries = append(deliveries, delivery)
+		deliveries = append(deliveries, l.signDelivery(round, delivery))
 		size += len(delivery.Round) + readBytes
 		more = size >= maxDeliveryBytes
 	}

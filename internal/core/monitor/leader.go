@@ -49,6 +49,9 @@ type leader struct {
 	wait time.Duration
 	// roundDue asks for a round, even an empty one.
 	roundDue bool
+	// copied is set once it has sent the executors a copy of the state. It first commits
+	// a round, so that a leader whose log they refute sends none.
+	copied bool
 
 	entropy    [wire.SeatCount][]byte
 	wantsPurge [wire.SeatCount]bool
@@ -123,6 +126,9 @@ func (l *leader) link(peer *node.Peer, up bool) {
 	if up {
 		l.announce(peer.Kind == node.Gateway)
 	}
+	if up && peer.Kind == node.Executor && l.copied {
+		l.sendStateCopy(node.Member{ID: peer.ID})
+	}
 }
 
 func (l *leader) reported(from *node.Peer, reports *wire.Reports) {
@@ -176,6 +182,10 @@ func (l *leader) committed(round *wire.Round, delivery *wire.Delivery) {
 	l.gate.committed(round)
 	l.judge.Committed(round)
 	c := round.Control
+	if !l.copied || changesStateCopy(c) {
+		l.copied = true
+		l.sendStateCopy(l.cell.Executors...)
+	}
 	if changed := len(c.GetEjections())+len(c.GetRestorations())+len(c.GetRevoke()) > 0; changed || len(c.GetSeatings()) > 0 || c.GetRetire() != "" {
 		l.announce(changed)
 	}

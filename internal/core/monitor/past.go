@@ -26,6 +26,8 @@ type past struct {
 type pastRound struct {
 	*wire.Delivery
 	bytesBefore, readBytesBefore uint64
+	// signature is this monitor's, made when it first delivers the round.
+	signature []byte
 }
 
 // bytesSince is the most that sending the rounds from an earlier one up to this one takes.
@@ -40,7 +42,7 @@ type cut struct {
 }
 
 func (p *past) add(d *wire.Delivery, s *state.State) error {
-	p.rounds = append(p.rounds, pastRound{d, p.bytes, p.readBytes})
+	p.rounds = append(p.rounds, pastRound{Delivery: d, bytesBefore: p.bytes, readBytesBefore: p.readBytes})
 	p.bytes += uint64(len(d.Round))
 	if d.Cuts == 0 || d.Cuts%snapshotEvery != 0 {
 		return nil

@@ -26,6 +26,7 @@ func (*desk) Self() *node.Peer   { return &node.Peer{ID: "m1"} }
 func (*desk) Log() *slog.Logger  { return slog.New(slog.DiscardHandler) }
 func (*desk) Random([]byte)      {}
 func (*desk) Now() time.Duration { return 0 }
+func (*desk) Sign([]byte) []byte { return nil }
 
 func (d *desk) Send(_ string, m *wire.Message) {
 	for _, delivery := range m.GetDeliveries().GetDeliveries() {

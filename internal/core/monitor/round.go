@@ -82,6 +82,7 @@ func (l *leader) propose(round *wire.Round) error {
 	if seats := uint64(l.judge.Seated()); seats > 0 {
 		round.Voided, l.voids = l.voids/seats, l.voids%seats
 	}
+	l.signCertificate(round.Control.GetCertify())
 	proposed := proposal{at: l.ticks, reads: l.fill(round)}
 	data, err := proto.Marshal(round)
 	if err != nil {

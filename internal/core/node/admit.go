@@ -44,7 +44,7 @@ func allowed(from, to Kind, m *wire.Message) bool {
 		return from == Monitor
 	case *wire.Message_Alarm, *wire.Message_History, *wire.Message_Refusal, *wire.Message_Relay, *wire.Message_Outcome:
 		return from == Monitor && to == Gateway
-	case *wire.Message_Deliveries, *wire.Message_Certificates, *wire.Message_HeadRequest:
+	case *wire.Message_Deliveries, *wire.Message_Certificates, *wire.Message_StateCopy, *wire.Message_HeadRequest:
 		return from == Monitor && to == Executor
 	case *wire.Message_Status, *wire.Message_Vote, *wire.Message_Statement, *wire.Message_Reports, *wire.Message_Complaint, *wire.Message_Head:
 		return from == Executor && to == Monitor

@@ -188,7 +188,7 @@ func (x Statement_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Statement_Kind.Descriptor instead.
 func (Statement_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{25, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{27, 0}
 }
 
 type Status_Phase int32
@@ -238,7 +238,7 @@ func (x Status_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Status_Phase.Descriptor instead.
 func (Status_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{29, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{31, 0}
 }
 
 type Membership_Step int32
@@ -287,7 +287,7 @@ func (x Membership_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Membership_Step.Descriptor instead.
 func (Membership_Step) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{41, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{43, 0}
 }
 
 type Member_Role int32
@@ -348,7 +348,7 @@ func (x Member_Role) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Member_Role.Descriptor instead.
 func (Member_Role) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{45, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{47, 0}
 }
 
 type Command_Kind int32
@@ -416,7 +416,7 @@ func (x Command_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Command_Kind.Descriptor instead.
 func (Command_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{47, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{49, 0}
 }
 
 // Message is one frame on a link. node.Admit says who may send what to whom.
@@ -440,6 +440,7 @@ type Message struct {
 	//	*Message_Outcome
 	//	*Message_Deliveries
 	//	*Message_Certificates
+	//	*Message_StateCopy
 	//	*Message_Status
 	//	*Message_Vote
 	//	*Message_Statement
@@ -641,6 +642,15 @@ func (x *Message) GetCertificates() *Certificates {
 	return nil
 }
 
+func (x *Message) GetStateCopy() *StateCopy {
+	if x != nil {
+		if x, ok := x.Body.(*Message_StateCopy); ok {
+			return x.StateCopy
+		}
+	}
+	return nil
+}
+
 func (x *Message) GetStatus() *Status {
 	if x != nil {
 		if x, ok := x.Body.(*Message_Status); ok {
@@ -837,6 +847,10 @@ type Message_Certificates struct {
 	Certificates *Certificates `protobuf:"bytes,26,opt,name=certificates,proto3,oneof"`
 }
 
+type Message_StateCopy struct {
+	StateCopy *StateCopy `protobuf:"bytes,90,opt,name=state_copy,json=stateCopy,proto3,oneof"`
+}
+
 type Message_Status struct {
 	// From an executor to the monitor; replies go to gateways as well.
 	Status *Status `protobuf:"bytes,30,opt,name=status,proto3,oneof"`
@@ -924,6 +938,8 @@ func (*Message_Outcome) isMessage_Body() {}
 func (*Message_Deliveries) isMessage_Body() {}
 
 func (*Message_Certificates) isMessage_Body() {}
+
+func (*Message_StateCopy) isMessage_Body() {}
 
 func (*Message_Status) isMessage_Body() {}
 
@@ -1593,7 +1609,9 @@ type Certificate struct {
 	// The hash in the certificate before, which ties the checkpoints into one chain.
 	PreviousHash []byte `protobuf:"bytes,100,opt,name=previous_hash,json=previousHash,proto3" json:"previous_hash,omitempty"`
 	// Those of its round.
-	Rules         uint32 `protobuf:"varint,80,opt,name=rules,proto3" json:"rules,omitempty"`
+	Rules uint32 `protobuf:"varint,80,opt,name=rules,proto3" json:"rules,omitempty"`
+	// A leader's, over the other fields. Only a recovery checks it.
+	Signature     []byte `protobuf:"bytes,90,opt,name=signature,proto3" json:"signature,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1703,6 +1721,13 @@ func (x *Certificate) GetRules() uint32 {
 		return x.Rules
 	}
 	return 0
+}
+
+func (x *Certificate) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
 }
 
 type Certificates struct {
@@ -2071,9 +2096,14 @@ type State struct {
 	// The last change of the monitors' membership. It comes from an entry of its own, not from a round.
 	Membership *Membership `protobuf:"bytes,60,opt,name=membership,proto3" json:"membership,omitempty"`
 	// Those of the last round.
-	Rules         uint32 `protobuf:"varint,80,opt,name=rules,proto3" json:"rules,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Rules uint32 `protobuf:"varint,80,opt,name=rules,proto3" json:"rules,omitempty"`
+	// When an operator last made this log anew from the executors' folders, in
+	// milliseconds since 1970, or 0. It only rises.
+	RecoveredAt uint64 `protobuf:"varint,90,opt,name=recovered_at,json=recoveredAt,proto3" json:"recovered_at,omitempty"`
+	// The last round that the recovery took from those folders.
+	RecoveredThrough uint64 `protobuf:"varint,91,opt,name=recovered_through,json=recoveredThrough,proto3" json:"recovered_through,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -2239,6 +2269,130 @@ func (x *State) GetRules() uint32 {
 	return 0
 }
 
+func (x *State) GetRecoveredAt() uint64 {
+	if x != nil {
+		return x.RecoveredAt
+	}
+	return 0
+}
+
+func (x *State) GetRecoveredThrough() uint64 {
+	if x != nil {
+		return x.RecoveredThrough
+	}
+	return 0
+}
+
+// StateCopy is the part of the monitors' state that no checkpoint or journal
+// holds. Executors keep it, so that it outlives the monitors' disks.
+type StateCopy struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An encoded State, without its checkpoints and the ejections' evidence.
+	State []byte `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
+	// The leader's.
+	Signature     []byte `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StateCopy) Reset() {
+	*x = StateCopy{}
+	mi := &file_internal_core_wire_wire_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StateCopy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StateCopy) ProtoMessage() {}
+
+func (x *StateCopy) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_wire_wire_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StateCopy.ProtoReflect.Descriptor instead.
+func (*StateCopy) Descriptor() ([]byte, []int) {
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *StateCopy) GetState() []byte {
+	if x != nil {
+		return x.State
+	}
+	return nil
+}
+
+func (x *StateCopy) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
+// KeptState is what an executor keeps for a recovery, beside its journal and checkpoints.
+type KeptState struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Copy  *StateCopy             `protobuf:"bytes,1,opt,name=copy,proto3" json:"copy,omitempty"`
+	// The certificates of the monitors that it has lately been linked to, as in Evidence, oldest first.
+	Monitors      [][]byte `protobuf:"bytes,2,rep,name=monitors,proto3" json:"monitors,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeptState) Reset() {
+	*x = KeptState{}
+	mi := &file_internal_core_wire_wire_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeptState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeptState) ProtoMessage() {}
+
+func (x *KeptState) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_wire_wire_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeptState.ProtoReflect.Descriptor instead.
+func (*KeptState) Descriptor() ([]byte, []int) {
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *KeptState) GetCopy() *StateCopy {
+	if x != nil {
+		return x.Copy
+	}
+	return nil
+}
+
+func (x *KeptState) GetMonitors() [][]byte {
+	if x != nil {
+		return x.Monitors
+	}
+	return nil
+}
+
 // Sentence is what the monitors have decided against an executor. It only ever rises.
 type Sentence struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2253,7 +2407,7 @@ type Sentence struct {
 
 func (x *Sentence) Reset() {
 	*x = Sentence{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[15]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2265,7 +2419,7 @@ func (x *Sentence) String() string {
 func (*Sentence) ProtoMessage() {}
 
 func (x *Sentence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[15]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2278,7 +2432,7 @@ func (x *Sentence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sentence.ProtoReflect.Descriptor instead.
 func (*Sentence) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{15}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Sentence) GetId() string {
@@ -2319,7 +2473,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[16]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2331,7 +2485,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[16]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2344,7 +2498,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{16}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Counters) GetReads() uint64 {
@@ -2400,15 +2554,17 @@ type Delivery struct {
 	Reads    [][]byte  `protobuf:"bytes,4,rep,name=reads,proto3" json:"reads,omitempty"`
 	Position *Position `protobuf:"bytes,5,opt,name=position,proto3" json:"position,omitempty"`
 	// The checkpoint that this round cuts, if any.
-	Cuts          uint64 `protobuf:"varint,6,opt,name=cuts,proto3" json:"cuts,omitempty"`
-	Hash          []byte `protobuf:"bytes,7,opt,name=hash,proto3" json:"hash,omitempty"`
+	Cuts uint64 `protobuf:"varint,6,opt,name=cuts,proto3" json:"cuts,omitempty"`
+	Hash []byte `protobuf:"bytes,7,opt,name=hash,proto3" json:"hash,omitempty"`
+	// The leader's word that this round is committed. Only a recovery checks it.
+	Signature     []byte `protobuf:"bytes,90,opt,name=signature,proto3" json:"signature,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[17]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2420,7 +2576,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[17]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2433,7 +2589,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{17}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Delivery) GetNumber() uint64 {
@@ -2485,6 +2641,13 @@ func (x *Delivery) GetHash() []byte {
 	return nil
 }
 
+func (x *Delivery) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
 // Preview is a round that has only been proposed. A seat may fetch what the round
 // will need, but executes nothing until a Delivery bears the round's hash.
 type Preview struct {
@@ -2498,7 +2661,7 @@ type Preview struct {
 
 func (x *Preview) Reset() {
 	*x = Preview{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[18]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2510,7 +2673,7 @@ func (x *Preview) String() string {
 func (*Preview) ProtoMessage() {}
 
 func (x *Preview) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[18]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2523,7 +2686,7 @@ func (x *Preview) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Preview.ProtoReflect.Descriptor instead.
 func (*Preview) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{18}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Preview) GetNumber() uint64 {
@@ -2560,7 +2723,7 @@ type Deliveries struct {
 
 func (x *Deliveries) Reset() {
 	*x = Deliveries{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[19]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2572,7 +2735,7 @@ func (x *Deliveries) String() string {
 func (*Deliveries) ProtoMessage() {}
 
 func (x *Deliveries) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[19]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2585,7 +2748,7 @@ func (x *Deliveries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deliveries.ProtoReflect.Descriptor instead.
 func (*Deliveries) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{19}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Deliveries) GetDeliveries() []*Delivery {
@@ -2620,7 +2783,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[20]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2632,7 +2795,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[20]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2645,7 +2808,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{20}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Position) GetTerm() uint64 {
@@ -2676,7 +2839,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[21]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2688,7 +2851,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[21]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2701,7 +2864,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{21}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Reply) GetBundle() uint64 {
@@ -2742,7 +2905,7 @@ type Replies struct {
 
 func (x *Replies) Reset() {
 	*x = Replies{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[22]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2754,7 +2917,7 @@ func (x *Replies) String() string {
 func (*Replies) ProtoMessage() {}
 
 func (x *Replies) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[22]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2767,7 +2930,7 @@ func (x *Replies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replies.ProtoReflect.Descriptor instead.
 func (*Replies) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{22}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Replies) GetGateway() string {
@@ -2796,7 +2959,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[23]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2808,7 +2971,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[23]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2821,7 +2984,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{23}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Relay) GetExecutor() string {
@@ -2858,7 +3021,7 @@ type Dispute struct {
 
 func (x *Dispute) Reset() {
 	*x = Dispute{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[24]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2870,7 +3033,7 @@ func (x *Dispute) String() string {
 func (*Dispute) ProtoMessage() {}
 
 func (x *Dispute) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[24]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2883,7 +3046,7 @@ func (x *Dispute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dispute.ProtoReflect.Descriptor instead.
 func (*Dispute) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{24}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Dispute) GetRound() uint64 {
@@ -2924,7 +3087,7 @@ type Statement struct {
 
 func (x *Statement) Reset() {
 	*x = Statement{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[25]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2936,7 +3099,7 @@ func (x *Statement) String() string {
 func (*Statement) ProtoMessage() {}
 
 func (x *Statement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[25]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2949,7 +3112,7 @@ func (x *Statement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Statement.ProtoReflect.Descriptor instead.
 func (*Statement) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{25}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Statement) GetKind() Statement_Kind {
@@ -3012,7 +3175,7 @@ type Vote struct {
 
 func (x *Vote) Reset() {
 	*x = Vote{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[26]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3024,7 +3187,7 @@ func (x *Vote) String() string {
 func (*Vote) ProtoMessage() {}
 
 func (x *Vote) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[26]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3037,7 +3200,7 @@ func (x *Vote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vote.ProtoReflect.Descriptor instead.
 func (*Vote) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{26}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Vote) GetStatement() *Statement {
@@ -3067,7 +3230,7 @@ type Reports struct {
 
 func (x *Reports) Reset() {
 	*x = Reports{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[27]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3079,7 +3242,7 @@ func (x *Reports) String() string {
 func (*Reports) ProtoMessage() {}
 
 func (x *Reports) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[27]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3092,7 +3255,7 @@ func (x *Reports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reports.ProtoReflect.Descriptor instead.
 func (*Reports) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{27}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Reports) GetTimers() []uint64 {
@@ -3128,7 +3291,7 @@ type Complaint struct {
 
 func (x *Complaint) Reset() {
 	*x = Complaint{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[28]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3140,7 +3303,7 @@ func (x *Complaint) String() string {
 func (*Complaint) ProtoMessage() {}
 
 func (x *Complaint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[28]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3153,7 +3316,7 @@ func (x *Complaint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Complaint.ProtoReflect.Descriptor instead.
 func (*Complaint) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{28}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Complaint) GetStatements() []*Statement {
@@ -3193,7 +3356,7 @@ type Status struct {
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[29]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3205,7 +3368,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[29]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3218,7 +3381,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{29}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Status) GetPhase() Status_Phase {
@@ -3304,7 +3467,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[30]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3316,7 +3479,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[30]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3329,7 +3492,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{30}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Progress) GetShare() float64 {
@@ -3370,7 +3533,7 @@ type CheckpointRequest struct {
 
 func (x *CheckpointRequest) Reset() {
 	*x = CheckpointRequest{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[31]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3382,7 +3545,7 @@ func (x *CheckpointRequest) String() string {
 func (*CheckpointRequest) ProtoMessage() {}
 
 func (x *CheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[31]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3395,7 +3558,7 @@ func (x *CheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointRequest.ProtoReflect.Descriptor instead.
 func (*CheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{31}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *CheckpointRequest) GetNumber() uint64 {
@@ -3426,7 +3589,7 @@ type CheckpointPart struct {
 
 func (x *CheckpointPart) Reset() {
 	*x = CheckpointPart{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[32]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3438,7 +3601,7 @@ func (x *CheckpointPart) String() string {
 func (*CheckpointPart) ProtoMessage() {}
 
 func (x *CheckpointPart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[32]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3451,7 +3614,7 @@ func (x *CheckpointPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointPart.ProtoReflect.Descriptor instead.
 func (*CheckpointPart) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{32}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *CheckpointPart) GetNumber() uint64 {
@@ -3504,7 +3667,7 @@ type RangeRequest struct {
 
 func (x *RangeRequest) Reset() {
 	*x = RangeRequest{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[33]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3516,7 +3679,7 @@ func (x *RangeRequest) String() string {
 func (*RangeRequest) ProtoMessage() {}
 
 func (x *RangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[33]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3529,7 +3692,7 @@ func (x *RangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeRequest.ProtoReflect.Descriptor instead.
 func (*RangeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{33}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RangeRequest) GetCheckpoint() uint64 {
@@ -3581,7 +3744,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[34]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3593,7 +3756,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[34]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3606,7 +3769,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{34}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Range) GetRequest() *RangeRequest {
@@ -3647,7 +3810,7 @@ type HeadRequest struct {
 
 func (x *HeadRequest) Reset() {
 	*x = HeadRequest{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[35]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3659,7 +3822,7 @@ func (x *HeadRequest) String() string {
 func (*HeadRequest) ProtoMessage() {}
 
 func (x *HeadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[35]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3672,7 +3835,7 @@ func (x *HeadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadRequest.ProtoReflect.Descriptor instead.
 func (*HeadRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{35}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *HeadRequest) GetNonce() uint64 {
@@ -3694,7 +3857,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[36]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3706,7 +3869,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[36]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3719,7 +3882,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{36}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Head) GetNonce() uint64 {
@@ -3757,7 +3920,7 @@ type ClockProbe struct {
 
 func (x *ClockProbe) Reset() {
 	*x = ClockProbe{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[37]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3769,7 +3932,7 @@ func (x *ClockProbe) String() string {
 func (*ClockProbe) ProtoMessage() {}
 
 func (x *ClockProbe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[37]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3782,7 +3945,7 @@ func (x *ClockProbe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockProbe.ProtoReflect.Descriptor instead.
 func (*ClockProbe) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{37}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ClockProbe) GetSerial() uint64 {
@@ -3821,7 +3984,7 @@ type Reading struct {
 
 func (x *Reading) Reset() {
 	*x = Reading{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[38]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3833,7 +3996,7 @@ func (x *Reading) String() string {
 func (*Reading) ProtoMessage() {}
 
 func (x *Reading) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[38]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3846,7 +4009,7 @@ func (x *Reading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reading.ProtoReflect.Descriptor instead.
 func (*Reading) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{38}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Reading) GetSerial() uint64 {
@@ -3897,7 +4060,7 @@ type Inquiry struct {
 
 func (x *Inquiry) Reset() {
 	*x = Inquiry{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[39]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3909,7 +4072,7 @@ func (x *Inquiry) String() string {
 func (*Inquiry) ProtoMessage() {}
 
 func (x *Inquiry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[39]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3922,7 +4085,7 @@ func (x *Inquiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inquiry.ProtoReflect.Descriptor instead.
 func (*Inquiry) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{39}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Inquiry) GetLife() uint64 {
@@ -3953,7 +4116,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[40]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3965,7 +4128,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[40]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3978,7 +4141,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{40}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Standing) GetLife() uint64 {
@@ -4028,7 +4191,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[41]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4040,7 +4203,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[41]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4053,7 +4216,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{41}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Membership) GetStep() Membership_Step {
@@ -4080,7 +4243,7 @@ type Processes struct {
 
 func (x *Processes) Reset() {
 	*x = Processes{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[42]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4092,7 +4255,7 @@ func (x *Processes) String() string {
 func (*Processes) ProtoMessage() {}
 
 func (x *Processes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[42]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4105,7 +4268,7 @@ func (x *Processes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Processes.ProtoReflect.Descriptor instead.
 func (*Processes) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{42}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Processes) GetProcesses() []*Process {
@@ -4153,7 +4316,7 @@ type Process struct {
 
 func (x *Process) Reset() {
 	*x = Process{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[43]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4165,7 +4328,7 @@ func (x *Process) String() string {
 func (*Process) ProtoMessage() {}
 
 func (x *Process) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[43]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4178,7 +4341,7 @@ func (x *Process) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Process.ProtoReflect.Descriptor instead.
 func (*Process) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{43}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Process) GetId() string {
@@ -4340,7 +4503,7 @@ type View struct {
 
 func (x *View) Reset() {
 	*x = View{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[44]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4352,7 +4515,7 @@ func (x *View) String() string {
 func (*View) ProtoMessage() {}
 
 func (x *View) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[44]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4365,7 +4528,7 @@ func (x *View) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use View.ProtoReflect.Descriptor instead.
 func (*View) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{44}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *View) GetTerm() uint64 {
@@ -4519,7 +4682,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[45]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4531,7 +4694,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[45]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4544,7 +4707,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{45}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Member) GetId() string {
@@ -4615,7 +4778,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[46]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4627,7 +4790,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[46]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4640,7 +4803,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{46}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *History) GetEjections() []*Ejection {
@@ -4673,7 +4836,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[47]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4685,7 +4848,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[47]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4698,7 +4861,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{47}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Command) GetId() uint64 {
@@ -4747,7 +4910,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[48]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4759,7 +4922,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[48]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4772,7 +4935,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{48}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Outcome) GetId() uint64 {
@@ -4799,14 +4962,16 @@ type JournalEntry struct {
 	Chain []byte `protobuf:"bytes,4,opt,name=chain,proto3" json:"chain,omitempty"`
 	Round []byte `protobuf:"bytes,5,opt,name=round,proto3" json:"round,omitempty"`
 	// The replies to the round's writes, each led by its length.
-	Replies       []byte `protobuf:"bytes,6,opt,name=replies,proto3" json:"replies,omitempty"`
+	Replies []byte `protobuf:"bytes,6,opt,name=replies,proto3" json:"replies,omitempty"`
+	// As in the round's Delivery.
+	Signature     []byte `protobuf:"bytes,90,opt,name=signature,proto3" json:"signature,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *JournalEntry) Reset() {
 	*x = JournalEntry{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[49]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4818,7 +4983,7 @@ func (x *JournalEntry) String() string {
 func (*JournalEntry) ProtoMessage() {}
 
 func (x *JournalEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[49]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4831,7 +4996,7 @@ func (x *JournalEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JournalEntry.ProtoReflect.Descriptor instead.
 func (*JournalEntry) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{49}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *JournalEntry) GetNumber() uint64 {
@@ -4876,11 +5041,18 @@ func (x *JournalEntry) GetReplies() []byte {
 	return nil
 }
 
+func (x *JournalEntry) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
 var File_internal_core_wire_wire_proto protoreflect.FileDescriptor
 
 const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/core/wire/wire.proto\x12\x0fledgerline.wire\"\xfb\f\n" +
+	"\x1dinternal/core/wire/wire.proto\x12\x0fledgerline.wire\"\xb8\r\n" +
 	"\aMessage\x12\x14\n" +
 	"\x04raft\x18\x01 \x01(\fH\x00R\x04raft\x12>\n" +
 	"\vclock_probe\x18\x02 \x01(\v2\x1b.ledgerline.wire.ClockProbeH\x00R\n" +
@@ -4903,7 +5075,9 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\n" +
 	"deliveries\x18\x19 \x01(\v2\x1b.ledgerline.wire.DeliveriesH\x00R\n" +
 	"deliveries\x12C\n" +
-	"\fcertificates\x18\x1a \x01(\v2\x1d.ledgerline.wire.CertificatesH\x00R\fcertificates\x121\n" +
+	"\fcertificates\x18\x1a \x01(\v2\x1d.ledgerline.wire.CertificatesH\x00R\fcertificates\x12;\n" +
+	"\n" +
+	"state_copy\x18Z \x01(\v2\x1a.ledgerline.wire.StateCopyH\x00R\tstateCopy\x121\n" +
 	"\x06status\x18\x1e \x01(\v2\x17.ledgerline.wire.StatusH\x00R\x06status\x12+\n" +
 	"\x04vote\x18\x1f \x01(\v2\x15.ledgerline.wire.VoteH\x00R\x04vote\x12:\n" +
 	"\tstatement\x18  \x01(\v2\x1a.ledgerline.wire.StatementH\x00R\tstatement\x124\n" +
@@ -4982,7 +5156,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x04base\x18\x05 \x01(\x04R\x04base\x12\x1f\n" +
 	"\vafter_round\x18\x06 \x01(\x04R\n" +
 	"afterRound\x12\x14\n" +
-	"\x05epoch\x18\a \x01(\x04R\x05epoch\"\xb6\x02\n" +
+	"\x05epoch\x18\a \x01(\x04R\x05epoch\"\xd4\x02\n" +
 	"\vCertificate\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x12\n" +
@@ -4995,7 +5169,8 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x05audit\x18\b \x01(\v2\x16.ledgerline.wire.AuditR\x05audit\x12\x12\n" +
 	"\x04size\x18\t \x01(\x04R\x04size\x12#\n" +
 	"\rprevious_hash\x18d \x01(\fR\fpreviousHash\x12\x14\n" +
-	"\x05rules\x18P \x01(\rR\x05rules\"P\n" +
+	"\x05rules\x18P \x01(\rR\x05rules\x12\x1c\n" +
+	"\tsignature\x18Z \x01(\fR\tsignature\"P\n" +
 	"\fCertificates\x12@\n" +
 	"\fcertificates\x18\x01 \x03(\v2\x1c.ledgerline.wire.CertificateR\fcertificates\"1\n" +
 	"\x05Audit\x12\x14\n" +
@@ -5031,7 +5206,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\vRestoration\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x1f\n" +
 	"\vrestored_ms\x18\x02 \x01(\rR\n" +
-	"restoredMs\"\xb9\x05\n" +
+	"restoredMs\"\x89\x06\n" +
 	"\x05State\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x1b\n" +
@@ -5055,7 +5230,15 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\n" +
 	"membership\x18< \x01(\v2\x1b.ledgerline.wire.MembershipR\n" +
 	"membership\x12\x14\n" +
-	"\x05rules\x18P \x01(\rR\x05rules\"V\n" +
+	"\x05rules\x18P \x01(\rR\x05rules\x12!\n" +
+	"\frecovered_at\x18Z \x01(\x04R\vrecoveredAt\x12+\n" +
+	"\x11recovered_through\x18[ \x01(\x04R\x10recoveredThrough\"?\n" +
+	"\tStateCopy\x12\x14\n" +
+	"\x05state\x18\x01 \x01(\fR\x05state\x12\x1c\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"W\n" +
+	"\tKeptState\x12.\n" +
+	"\x04copy\x18\x01 \x01(\v2\x1a.ledgerline.wire.StateCopyR\x04copy\x12\x1a\n" +
+	"\bmonitors\x18\x02 \x03(\fR\bmonitors\"V\n" +
 	"\bSentence\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1c\n" +
 	"\tcondemned\x18\x02 \x01(\x04R\tcondemned\x12\x1c\n" +
@@ -5066,7 +5249,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\tdecisions\x18\x03 \x01(\x04R\tdecisions\x12\x16\n" +
 	"\x06voided\x18\x04 \x01(\x04R\x06voided\x12\x1a\n" +
 	"\blateness\x18\x05 \x03(\x04R\blateness\x12\x1c\n" +
-	"\trotations\x18\x06 \x01(\x04R\trotations\"\xd2\x01\n" +
+	"\trotations\x18\x06 \x01(\x04R\trotations\"\xf0\x01\n" +
 	"\bDelivery\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12#\n" +
 	"\rprevious_hash\x18\x02 \x01(\fR\fpreviousHash\x12\x14\n" +
@@ -5074,7 +5257,8 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x05reads\x18\x04 \x03(\fR\x05reads\x125\n" +
 	"\bposition\x18\x05 \x01(\v2\x19.ledgerline.wire.PositionR\bposition\x12\x12\n" +
 	"\x04cuts\x18\x06 \x01(\x04R\x04cuts\x12\x12\n" +
-	"\x04hash\x18\a \x01(\fR\x04hash\"M\n" +
+	"\x04hash\x18\a \x01(\fR\x04hash\x12\x1c\n" +
+	"\tsignature\x18Z \x01(\fR\tsignature\"M\n" +
 	"\aPreview\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\fR\x05round\x12\x14\n" +
@@ -5309,14 +5493,15 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\fSWITCH_RULES\x10P\"/\n" +
 	"\aOutcome\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
-	"\x05error\x18\x02 \x01(\tR\x05error\"\xb7\x01\n" +
+	"\x05error\x18\x02 \x01(\tR\x05error\"\xd5\x01\n" +
 	"\fJournalEntry\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x125\n" +
 	"\bposition\x18\x02 \x01(\v2\x19.ledgerline.wire.PositionR\bposition\x12\x12\n" +
 	"\x04hash\x18\x03 \x01(\fR\x04hash\x12\x14\n" +
 	"\x05chain\x18\x04 \x01(\fR\x05chain\x12\x14\n" +
 	"\x05round\x18\x05 \x01(\fR\x05round\x12\x18\n" +
-	"\areplies\x18\x06 \x01(\fR\arepliesB\x1fZ\x1dledgerline/internal/core/wireb\x06proto3"
+	"\areplies\x18\x06 \x01(\fR\areplies\x12\x1c\n" +
+	"\tsignature\x18Z \x01(\fR\tsignatureB\x1fZ\x1dledgerline/internal/core/wireb\x06proto3"
 
 var (
 	file_internal_core_wire_wire_proto_rawDescOnce sync.Once
@@ -5331,7 +5516,7 @@ func file_internal_core_wire_wire_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_wire_wire_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_internal_core_wire_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
+var file_internal_core_wire_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
 var file_internal_core_wire_wire_proto_goTypes = []any{
 	(Refusal_Reason)(0),       // 0: ledgerline.wire.Refusal.Reason
 	(Ejection_Reason)(0),      // 1: ledgerline.wire.Ejection.Reason
@@ -5355,126 +5540,130 @@ var file_internal_core_wire_wire_proto_goTypes = []any{
 	(*Evidence)(nil),          // 19: ledgerline.wire.Evidence
 	(*Restoration)(nil),       // 20: ledgerline.wire.Restoration
 	(*State)(nil),             // 21: ledgerline.wire.State
-	(*Sentence)(nil),          // 22: ledgerline.wire.Sentence
-	(*Counters)(nil),          // 23: ledgerline.wire.Counters
-	(*Delivery)(nil),          // 24: ledgerline.wire.Delivery
-	(*Preview)(nil),           // 25: ledgerline.wire.Preview
-	(*Deliveries)(nil),        // 26: ledgerline.wire.Deliveries
-	(*Position)(nil),          // 27: ledgerline.wire.Position
-	(*Reply)(nil),             // 28: ledgerline.wire.Reply
-	(*Replies)(nil),           // 29: ledgerline.wire.Replies
-	(*Relay)(nil),             // 30: ledgerline.wire.Relay
-	(*Dispute)(nil),           // 31: ledgerline.wire.Dispute
-	(*Statement)(nil),         // 32: ledgerline.wire.Statement
-	(*Vote)(nil),              // 33: ledgerline.wire.Vote
-	(*Reports)(nil),           // 34: ledgerline.wire.Reports
-	(*Complaint)(nil),         // 35: ledgerline.wire.Complaint
-	(*Status)(nil),            // 36: ledgerline.wire.Status
-	(*Progress)(nil),          // 37: ledgerline.wire.Progress
-	(*CheckpointRequest)(nil), // 38: ledgerline.wire.CheckpointRequest
-	(*CheckpointPart)(nil),    // 39: ledgerline.wire.CheckpointPart
-	(*RangeRequest)(nil),      // 40: ledgerline.wire.RangeRequest
-	(*Range)(nil),             // 41: ledgerline.wire.Range
-	(*HeadRequest)(nil),       // 42: ledgerline.wire.HeadRequest
-	(*Head)(nil),              // 43: ledgerline.wire.Head
-	(*ClockProbe)(nil),        // 44: ledgerline.wire.ClockProbe
-	(*Reading)(nil),           // 45: ledgerline.wire.Reading
-	(*Inquiry)(nil),           // 46: ledgerline.wire.Inquiry
-	(*Standing)(nil),          // 47: ledgerline.wire.Standing
-	(*Membership)(nil),        // 48: ledgerline.wire.Membership
-	(*Processes)(nil),         // 49: ledgerline.wire.Processes
-	(*Process)(nil),           // 50: ledgerline.wire.Process
-	(*View)(nil),              // 51: ledgerline.wire.View
-	(*Member)(nil),            // 52: ledgerline.wire.Member
-	(*History)(nil),           // 53: ledgerline.wire.History
-	(*Command)(nil),           // 54: ledgerline.wire.Command
-	(*Outcome)(nil),           // 55: ledgerline.wire.Outcome
-	(*JournalEntry)(nil),      // 56: ledgerline.wire.JournalEntry
+	(*StateCopy)(nil),         // 22: ledgerline.wire.StateCopy
+	(*KeptState)(nil),         // 23: ledgerline.wire.KeptState
+	(*Sentence)(nil),          // 24: ledgerline.wire.Sentence
+	(*Counters)(nil),          // 25: ledgerline.wire.Counters
+	(*Delivery)(nil),          // 26: ledgerline.wire.Delivery
+	(*Preview)(nil),           // 27: ledgerline.wire.Preview
+	(*Deliveries)(nil),        // 28: ledgerline.wire.Deliveries
+	(*Position)(nil),          // 29: ledgerline.wire.Position
+	(*Reply)(nil),             // 30: ledgerline.wire.Reply
+	(*Replies)(nil),           // 31: ledgerline.wire.Replies
+	(*Relay)(nil),             // 32: ledgerline.wire.Relay
+	(*Dispute)(nil),           // 33: ledgerline.wire.Dispute
+	(*Statement)(nil),         // 34: ledgerline.wire.Statement
+	(*Vote)(nil),              // 35: ledgerline.wire.Vote
+	(*Reports)(nil),           // 36: ledgerline.wire.Reports
+	(*Complaint)(nil),         // 37: ledgerline.wire.Complaint
+	(*Status)(nil),            // 38: ledgerline.wire.Status
+	(*Progress)(nil),          // 39: ledgerline.wire.Progress
+	(*CheckpointRequest)(nil), // 40: ledgerline.wire.CheckpointRequest
+	(*CheckpointPart)(nil),    // 41: ledgerline.wire.CheckpointPart
+	(*RangeRequest)(nil),      // 42: ledgerline.wire.RangeRequest
+	(*Range)(nil),             // 43: ledgerline.wire.Range
+	(*HeadRequest)(nil),       // 44: ledgerline.wire.HeadRequest
+	(*Head)(nil),              // 45: ledgerline.wire.Head
+	(*ClockProbe)(nil),        // 46: ledgerline.wire.ClockProbe
+	(*Reading)(nil),           // 47: ledgerline.wire.Reading
+	(*Inquiry)(nil),           // 48: ledgerline.wire.Inquiry
+	(*Standing)(nil),          // 49: ledgerline.wire.Standing
+	(*Membership)(nil),        // 50: ledgerline.wire.Membership
+	(*Processes)(nil),         // 51: ledgerline.wire.Processes
+	(*Process)(nil),           // 52: ledgerline.wire.Process
+	(*View)(nil),              // 53: ledgerline.wire.View
+	(*Member)(nil),            // 54: ledgerline.wire.Member
+	(*History)(nil),           // 55: ledgerline.wire.History
+	(*Command)(nil),           // 56: ledgerline.wire.Command
+	(*Outcome)(nil),           // 57: ledgerline.wire.Outcome
+	(*JournalEntry)(nil),      // 58: ledgerline.wire.JournalEntry
 }
 var file_internal_core_wire_wire_proto_depIdxs = []int32{
-	44, // 0: ledgerline.wire.Message.clock_probe:type_name -> ledgerline.wire.ClockProbe
-	45, // 1: ledgerline.wire.Message.reading:type_name -> ledgerline.wire.Reading
-	46, // 2: ledgerline.wire.Message.inquiry:type_name -> ledgerline.wire.Inquiry
-	47, // 3: ledgerline.wire.Message.standing:type_name -> ledgerline.wire.Standing
+	46, // 0: ledgerline.wire.Message.clock_probe:type_name -> ledgerline.wire.ClockProbe
+	47, // 1: ledgerline.wire.Message.reading:type_name -> ledgerline.wire.Reading
+	48, // 2: ledgerline.wire.Message.inquiry:type_name -> ledgerline.wire.Inquiry
+	49, // 3: ledgerline.wire.Message.standing:type_name -> ledgerline.wire.Standing
 	9,  // 4: ledgerline.wire.Message.submission:type_name -> ledgerline.wire.Submission
-	31, // 5: ledgerline.wire.Message.dispute:type_name -> ledgerline.wire.Dispute
-	54, // 6: ledgerline.wire.Message.command:type_name -> ledgerline.wire.Command
-	51, // 7: ledgerline.wire.Message.view:type_name -> ledgerline.wire.View
-	53, // 8: ledgerline.wire.Message.history:type_name -> ledgerline.wire.History
+	33, // 5: ledgerline.wire.Message.dispute:type_name -> ledgerline.wire.Dispute
+	56, // 6: ledgerline.wire.Message.command:type_name -> ledgerline.wire.Command
+	53, // 7: ledgerline.wire.Message.view:type_name -> ledgerline.wire.View
+	55, // 8: ledgerline.wire.Message.history:type_name -> ledgerline.wire.History
 	10, // 9: ledgerline.wire.Message.refusal:type_name -> ledgerline.wire.Refusal
-	30, // 10: ledgerline.wire.Message.relay:type_name -> ledgerline.wire.Relay
-	55, // 11: ledgerline.wire.Message.outcome:type_name -> ledgerline.wire.Outcome
-	26, // 12: ledgerline.wire.Message.deliveries:type_name -> ledgerline.wire.Deliveries
+	32, // 10: ledgerline.wire.Message.relay:type_name -> ledgerline.wire.Relay
+	57, // 11: ledgerline.wire.Message.outcome:type_name -> ledgerline.wire.Outcome
+	28, // 12: ledgerline.wire.Message.deliveries:type_name -> ledgerline.wire.Deliveries
 	16, // 13: ledgerline.wire.Message.certificates:type_name -> ledgerline.wire.Certificates
-	36, // 14: ledgerline.wire.Message.status:type_name -> ledgerline.wire.Status
-	33, // 15: ledgerline.wire.Message.vote:type_name -> ledgerline.wire.Vote
-	32, // 16: ledgerline.wire.Message.statement:type_name -> ledgerline.wire.Statement
-	34, // 17: ledgerline.wire.Message.reports:type_name -> ledgerline.wire.Reports
-	35, // 18: ledgerline.wire.Message.complaint:type_name -> ledgerline.wire.Complaint
-	29, // 19: ledgerline.wire.Message.replies:type_name -> ledgerline.wire.Replies
-	38, // 20: ledgerline.wire.Message.checkpoint_request:type_name -> ledgerline.wire.CheckpointRequest
-	39, // 21: ledgerline.wire.Message.checkpoint_part:type_name -> ledgerline.wire.CheckpointPart
-	40, // 22: ledgerline.wire.Message.range_request:type_name -> ledgerline.wire.RangeRequest
-	41, // 23: ledgerline.wire.Message.range:type_name -> ledgerline.wire.Range
-	49, // 24: ledgerline.wire.Message.processes:type_name -> ledgerline.wire.Processes
-	42, // 25: ledgerline.wire.Message.head_request:type_name -> ledgerline.wire.HeadRequest
-	43, // 26: ledgerline.wire.Message.head:type_name -> ledgerline.wire.Head
-	8,  // 27: ledgerline.wire.Submission.bundles:type_name -> ledgerline.wire.Bundle
-	0,  // 28: ledgerline.wire.Refusal.reason:type_name -> ledgerline.wire.Refusal.Reason
-	8,  // 29: ledgerline.wire.Round.writes:type_name -> ledgerline.wire.Bundle
-	8,  // 30: ledgerline.wire.Round.reads:type_name -> ledgerline.wire.Bundle
-	12, // 31: ledgerline.wire.Round.control:type_name -> ledgerline.wire.Control
-	15, // 32: ledgerline.wire.Control.certify:type_name -> ledgerline.wire.Certificate
-	18, // 33: ledgerline.wire.Control.ejections:type_name -> ledgerline.wire.Ejection
-	17, // 34: ledgerline.wire.Control.audit:type_name -> ledgerline.wire.Audit
-	13, // 35: ledgerline.wire.Control.seatings:type_name -> ledgerline.wire.Seating
-	20, // 36: ledgerline.wire.Control.restorations:type_name -> ledgerline.wire.Restoration
-	14, // 37: ledgerline.wire.Seating.seat:type_name -> ledgerline.wire.Seat
-	17, // 38: ledgerline.wire.Certificate.audit:type_name -> ledgerline.wire.Audit
-	15, // 39: ledgerline.wire.Certificates.certificates:type_name -> ledgerline.wire.Certificate
-	1,  // 40: ledgerline.wire.Ejection.reason:type_name -> ledgerline.wire.Ejection.Reason
-	19, // 41: ledgerline.wire.Ejection.evidence:type_name -> ledgerline.wire.Evidence
-	32, // 42: ledgerline.wire.Evidence.statement:type_name -> ledgerline.wire.Statement
-	14, // 43: ledgerline.wire.State.seats:type_name -> ledgerline.wire.Seat
-	22, // 44: ledgerline.wire.State.sentences:type_name -> ledgerline.wire.Sentence
-	15, // 45: ledgerline.wire.State.checkpoints:type_name -> ledgerline.wire.Certificate
-	18, // 46: ledgerline.wire.State.ejections:type_name -> ledgerline.wire.Ejection
-	23, // 47: ledgerline.wire.State.counters:type_name -> ledgerline.wire.Counters
-	48, // 48: ledgerline.wire.State.membership:type_name -> ledgerline.wire.Membership
-	27, // 49: ledgerline.wire.Delivery.position:type_name -> ledgerline.wire.Position
-	24, // 50: ledgerline.wire.Deliveries.deliveries:type_name -> ledgerline.wire.Delivery
-	25, // 51: ledgerline.wire.Deliveries.preview:type_name -> ledgerline.wire.Preview
-	28, // 52: ledgerline.wire.Replies.replies:type_name -> ledgerline.wire.Reply
-	28, // 53: ledgerline.wire.Relay.replies:type_name -> ledgerline.wire.Reply
-	32, // 54: ledgerline.wire.Dispute.ballots:type_name -> ledgerline.wire.Statement
-	2,  // 55: ledgerline.wire.Statement.kind:type_name -> ledgerline.wire.Statement.Kind
-	32, // 56: ledgerline.wire.Vote.statement:type_name -> ledgerline.wire.Statement
-	32, // 57: ledgerline.wire.Complaint.statements:type_name -> ledgerline.wire.Statement
-	32, // 58: ledgerline.wire.Complaint.belied:type_name -> ledgerline.wire.Statement
-	3,  // 59: ledgerline.wire.Status.phase:type_name -> ledgerline.wire.Status.Phase
-	37, // 60: ledgerline.wire.Status.progress:type_name -> ledgerline.wire.Progress
-	32, // 61: ledgerline.wire.CheckpointPart.statement:type_name -> ledgerline.wire.Statement
-	40, // 62: ledgerline.wire.Range.request:type_name -> ledgerline.wire.RangeRequest
-	32, // 63: ledgerline.wire.Range.statement:type_name -> ledgerline.wire.Statement
-	27, // 64: ledgerline.wire.Inquiry.last:type_name -> ledgerline.wire.Position
-	27, // 65: ledgerline.wire.Standing.last:type_name -> ledgerline.wire.Position
-	48, // 66: ledgerline.wire.Standing.change:type_name -> ledgerline.wire.Membership
-	4,  // 67: ledgerline.wire.Membership.step:type_name -> ledgerline.wire.Membership.Step
-	50, // 68: ledgerline.wire.Processes.processes:type_name -> ledgerline.wire.Process
-	14, // 69: ledgerline.wire.View.seats:type_name -> ledgerline.wire.Seat
-	52, // 70: ledgerline.wire.View.members:type_name -> ledgerline.wire.Member
-	23, // 71: ledgerline.wire.View.counters:type_name -> ledgerline.wire.Counters
-	5,  // 72: ledgerline.wire.Member.role:type_name -> ledgerline.wire.Member.Role
-	50, // 73: ledgerline.wire.Member.process:type_name -> ledgerline.wire.Process
-	36, // 74: ledgerline.wire.Member.status:type_name -> ledgerline.wire.Status
-	18, // 75: ledgerline.wire.History.ejections:type_name -> ledgerline.wire.Ejection
-	6,  // 76: ledgerline.wire.Command.kind:type_name -> ledgerline.wire.Command.Kind
-	27, // 77: ledgerline.wire.JournalEntry.position:type_name -> ledgerline.wire.Position
-	78, // [78:78] is the sub-list for method output_type
-	78, // [78:78] is the sub-list for method input_type
-	78, // [78:78] is the sub-list for extension type_name
-	78, // [78:78] is the sub-list for extension extendee
-	0,  // [0:78] is the sub-list for field type_name
+	22, // 14: ledgerline.wire.Message.state_copy:type_name -> ledgerline.wire.StateCopy
+	38, // 15: ledgerline.wire.Message.status:type_name -> ledgerline.wire.Status
+	35, // 16: ledgerline.wire.Message.vote:type_name -> ledgerline.wire.Vote
+	34, // 17: ledgerline.wire.Message.statement:type_name -> ledgerline.wire.Statement
+	36, // 18: ledgerline.wire.Message.reports:type_name -> ledgerline.wire.Reports
+	37, // 19: ledgerline.wire.Message.complaint:type_name -> ledgerline.wire.Complaint
+	31, // 20: ledgerline.wire.Message.replies:type_name -> ledgerline.wire.Replies
+	40, // 21: ledgerline.wire.Message.checkpoint_request:type_name -> ledgerline.wire.CheckpointRequest
+	41, // 22: ledgerline.wire.Message.checkpoint_part:type_name -> ledgerline.wire.CheckpointPart
+	42, // 23: ledgerline.wire.Message.range_request:type_name -> ledgerline.wire.RangeRequest
+	43, // 24: ledgerline.wire.Message.range:type_name -> ledgerline.wire.Range
+	51, // 25: ledgerline.wire.Message.processes:type_name -> ledgerline.wire.Processes
+	44, // 26: ledgerline.wire.Message.head_request:type_name -> ledgerline.wire.HeadRequest
+	45, // 27: ledgerline.wire.Message.head:type_name -> ledgerline.wire.Head
+	8,  // 28: ledgerline.wire.Submission.bundles:type_name -> ledgerline.wire.Bundle
+	0,  // 29: ledgerline.wire.Refusal.reason:type_name -> ledgerline.wire.Refusal.Reason
+	8,  // 30: ledgerline.wire.Round.writes:type_name -> ledgerline.wire.Bundle
+	8,  // 31: ledgerline.wire.Round.reads:type_name -> ledgerline.wire.Bundle
+	12, // 32: ledgerline.wire.Round.control:type_name -> ledgerline.wire.Control
+	15, // 33: ledgerline.wire.Control.certify:type_name -> ledgerline.wire.Certificate
+	18, // 34: ledgerline.wire.Control.ejections:type_name -> ledgerline.wire.Ejection
+	17, // 35: ledgerline.wire.Control.audit:type_name -> ledgerline.wire.Audit
+	13, // 36: ledgerline.wire.Control.seatings:type_name -> ledgerline.wire.Seating
+	20, // 37: ledgerline.wire.Control.restorations:type_name -> ledgerline.wire.Restoration
+	14, // 38: ledgerline.wire.Seating.seat:type_name -> ledgerline.wire.Seat
+	17, // 39: ledgerline.wire.Certificate.audit:type_name -> ledgerline.wire.Audit
+	15, // 40: ledgerline.wire.Certificates.certificates:type_name -> ledgerline.wire.Certificate
+	1,  // 41: ledgerline.wire.Ejection.reason:type_name -> ledgerline.wire.Ejection.Reason
+	19, // 42: ledgerline.wire.Ejection.evidence:type_name -> ledgerline.wire.Evidence
+	34, // 43: ledgerline.wire.Evidence.statement:type_name -> ledgerline.wire.Statement
+	14, // 44: ledgerline.wire.State.seats:type_name -> ledgerline.wire.Seat
+	24, // 45: ledgerline.wire.State.sentences:type_name -> ledgerline.wire.Sentence
+	15, // 46: ledgerline.wire.State.checkpoints:type_name -> ledgerline.wire.Certificate
+	18, // 47: ledgerline.wire.State.ejections:type_name -> ledgerline.wire.Ejection
+	25, // 48: ledgerline.wire.State.counters:type_name -> ledgerline.wire.Counters
+	50, // 49: ledgerline.wire.State.membership:type_name -> ledgerline.wire.Membership
+	22, // 50: ledgerline.wire.KeptState.copy:type_name -> ledgerline.wire.StateCopy
+	29, // 51: ledgerline.wire.Delivery.position:type_name -> ledgerline.wire.Position
+	26, // 52: ledgerline.wire.Deliveries.deliveries:type_name -> ledgerline.wire.Delivery
+	27, // 53: ledgerline.wire.Deliveries.preview:type_name -> ledgerline.wire.Preview
+	30, // 54: ledgerline.wire.Replies.replies:type_name -> ledgerline.wire.Reply
+	30, // 55: ledgerline.wire.Relay.replies:type_name -> ledgerline.wire.Reply
+	34, // 56: ledgerline.wire.Dispute.ballots:type_name -> ledgerline.wire.Statement
+	2,  // 57: ledgerline.wire.Statement.kind:type_name -> ledgerline.wire.Statement.Kind
+	34, // 58: ledgerline.wire.Vote.statement:type_name -> ledgerline.wire.Statement
+	34, // 59: ledgerline.wire.Complaint.statements:type_name -> ledgerline.wire.Statement
+	34, // 60: ledgerline.wire.Complaint.belied:type_name -> ledgerline.wire.Statement
+	3,  // 61: ledgerline.wire.Status.phase:type_name -> ledgerline.wire.Status.Phase
+	39, // 62: ledgerline.wire.Status.progress:type_name -> ledgerline.wire.Progress
+	34, // 63: ledgerline.wire.CheckpointPart.statement:type_name -> ledgerline.wire.Statement
+	42, // 64: ledgerline.wire.Range.request:type_name -> ledgerline.wire.RangeRequest
+	34, // 65: ledgerline.wire.Range.statement:type_name -> ledgerline.wire.Statement
+	29, // 66: ledgerline.wire.Inquiry.last:type_name -> ledgerline.wire.Position
+	29, // 67: ledgerline.wire.Standing.last:type_name -> ledgerline.wire.Position
+	50, // 68: ledgerline.wire.Standing.change:type_name -> ledgerline.wire.Membership
+	4,  // 69: ledgerline.wire.Membership.step:type_name -> ledgerline.wire.Membership.Step
+	52, // 70: ledgerline.wire.Processes.processes:type_name -> ledgerline.wire.Process
+	14, // 71: ledgerline.wire.View.seats:type_name -> ledgerline.wire.Seat
+	54, // 72: ledgerline.wire.View.members:type_name -> ledgerline.wire.Member
+	25, // 73: ledgerline.wire.View.counters:type_name -> ledgerline.wire.Counters
+	5,  // 74: ledgerline.wire.Member.role:type_name -> ledgerline.wire.Member.Role
+	52, // 75: ledgerline.wire.Member.process:type_name -> ledgerline.wire.Process
+	38, // 76: ledgerline.wire.Member.status:type_name -> ledgerline.wire.Status
+	18, // 77: ledgerline.wire.History.ejections:type_name -> ledgerline.wire.Ejection
+	6,  // 78: ledgerline.wire.Command.kind:type_name -> ledgerline.wire.Command.Kind
+	29, // 79: ledgerline.wire.JournalEntry.position:type_name -> ledgerline.wire.Position
+	80, // [80:80] is the sub-list for method output_type
+	80, // [80:80] is the sub-list for method input_type
+	80, // [80:80] is the sub-list for extension type_name
+	80, // [80:80] is the sub-list for extension extendee
+	0,  // [0:80] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_wire_wire_proto_init() }
@@ -5499,6 +5688,7 @@ func file_internal_core_wire_wire_proto_init() {
 		(*Message_Outcome)(nil),
 		(*Message_Deliveries)(nil),
 		(*Message_Certificates)(nil),
+		(*Message_StateCopy)(nil),
 		(*Message_Status)(nil),
 		(*Message_Vote)(nil),
 		(*Message_Statement)(nil),
@@ -5521,7 +5711,7 @@ func file_internal_core_wire_wire_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_wire_wire_proto_rawDesc), len(file_internal_core_wire_wire_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   50,
+			NumMessages:   52,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

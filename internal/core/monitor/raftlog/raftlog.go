@@ -46,6 +46,18 @@ func Open(fs disk.FS, salt uint64, genesis *raftpb.Snapshot) (*Log, *raft.Memory
 	return l, storage, err
 }
 
+// Read is Open for a log that must not be changed.
+func Read(fs disk.FS, genesis *raftpb.Snapshot) (*raft.MemoryStorage, error) {
+	r := &recovery{log: &Log{hard: new(raftpb.HardState)}, snapshot: genesis}
+	if err := wal.Read(fs, dir, r.visit); err != nil {
+		return nil, err
+	}
+	return r.storage()
+}
+
+// Close releases the files.
+func (l *Log) Close() error { return l.wal.Close() }
+
 // Save makes durable what Raft's MsgStorageAppend messages carry.
 func (l *Log) Save(appends []*raftpb.Message) error {
 	for _, m := range appends {

@@ -79,7 +79,7 @@ func (s *State) Apply(round *wire.Round, data []byte) {
 	s.Rules = round.Rules
 	s.count(round)
 	if round.Control != nil {
-		s.control(round.Control)
+		s.control(s.inForce(round.Control))
 	}
 }
 

@@ -1,0 +1,48 @@
+package monitor
+
+import (
+	"google.golang.org/protobuf/proto"
+
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/wire"
+)
+
+// This file is what the leader leaves with the executors, under its signature,
+// so that a log can be made anew from their folders (docs/RECOVERY.md).
+
+// signDelivery returns a copy of a round's delivery that bears this monitor's signature.
+func (l *leader) signDelivery(round *pastRound, d *wire.Delivery) *wire.Delivery {
+	if round.signature == nil {
+		round.signature = l.env.Sign(wire.SignedRound(round.Number, round.Hash))
+	}
+	signed := withContents(d, d.Round, d.Reads)
+	signed.Signature = round.signature
+	return signed
+}
+
+// signCertificate signs one that is about to be proposed, if any. What it says is
+// true even if it is never committed: two variants attested a committed cut.
+func (l *leader) signCertificate(c *wire.Certificate) {
+	if c != nil {
+		c.Signature = l.env.Sign(c.Signed())
+	}
+}
+
+// changesStateCopy reports whether a control entry does more than move checkpoints along.
+func changesStateCopy(c *wire.Control) bool {
+	routine := &wire.Control{Certify: c.GetCertify(), Cut: c.GetCut(), Audit: c.GetAudit(), Trim: c.GetTrim(), Forget: c.GetForget()}
+	return c != nil && proto.Size(c) > proto.Size(routine)
+}
+
+func (l *leader) sendStateCopy(to ...node.Member) {
+	encoded, err := proto.Marshal(l.state.Copy())
+	if err != nil {
+		l.env.Fail(err)
+		return
+	}
+	stateCopy := &wire.StateCopy{State: encoded}
+	stateCopy.Signature = l.env.Sign(stateCopy.Signed())
+	for _, executor := range to {
+		l.env.Send(executor.ID, &wire.Message{Body: &wire.Message_StateCopy{StateCopy: stateCopy}})
+	}
+}

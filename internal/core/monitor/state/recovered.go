@@ -1,0 +1,62 @@
+package state
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"ledgerline/internal/core/wire"
+)
+
+// Copy returns what executors keep of the state: all but its bulky parts.
+func (s *State) Copy() *wire.State {
+	// There may be thousands of checkpoints, which are not worth cloning to be dropped.
+	checkpoints := s.Checkpoints
+	s.Checkpoints = nil
+	kept := proto.CloneOf(s.State)
+	s.Checkpoints = checkpoints
+	for _, ejection := range kept.Ejections {
+		ejection.Evidence = nil
+	}
+	return kept
+}
+
+// Recovered returns the state with which a log that is made anew begins: that at
+// the last of some consecutive certificates, with all that a kept copy adds, and
+// with empty seats. The log goes on with the old one's rounds, through the given one.
+func Recovered(kept *wire.State, certificates []*wire.Certificate, through, recoveredAt uint64) *State {
+	last := certificates[len(certificates)-1]
+	s := &State{proto.CloneOf(kept)}
+	s.Round = last.Round
+	s.Hash = last.Hash
+	s.WallTime = last.WallTime
+	s.LeaseTime = last.LeaseTime
+	s.Rules = last.Rules
+	s.Checkpoints = slices.Clone(certificates)
+	s.Certified = last.Number
+	s.Trimmed = last.Number
+	s.Seats = Genesis().Seats
+	s.Trusted = ""
+	s.RecoveredAt = recoveredAt
+	s.RecoveredThrough = through
+	return s
+}
+
+// inForce returns the part of this round's control entry that takes effect. A round
+// that a recovery took over speaks of seats and of checkpoints that the new log
+// does not have, and what it revokes may be in the kept copy already.
+func (s *State) inForce(c *wire.Control) *wire.Control {
+	if s.Round > s.RecoveredThrough {
+		return c
+	}
+	c = proto.CloneOf(c)
+	c.Certify = nil
+	c.Ejections = nil
+	c.Seatings = nil
+	c.Trim = 0
+	c.Forget = 0
+	c.Trusted = nil
+	c.Retire = ""
+	c.Revoke = slices.DeleteFunc(c.Revoke, func(serial string) bool { return slices.Contains(s.Revoked, serial) })
+	return c
+}

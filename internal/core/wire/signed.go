@@ -1,0 +1,36 @@
+package wire
+
+import "google.golang.org/protobuf/proto"
+
+// The leader signs what executors keep on its behalf. A folder may be a liar's, but
+// with these signatures it can only hide things from a recovery, and not invent them.
+
+// SignedRound returns the bytes that a leader signs to say that a round is committed.
+func SignedRound(number uint64, hash []byte) []byte {
+	sum := Hash([]byte("ledgerline committed round"), Number(number), hash)
+	return sum[:]
+}
+
+// Signed returns the bytes that the signature of c covers.
+func (c *Certificate) Signed() []byte {
+	unsigned := proto.CloneOf(c)
+	unsigned.Signature = nil
+	// Only a string that is not UTF-8 can fail to encode, and a certificate has no strings.
+	encoded, _ := proto.MarshalOptions{Deterministic: true}.Marshal(unsigned)
+	sum := Hash([]byte("ledgerline certificate"), encoded)
+	return sum[:]
+}
+
+// Signed returns the bytes that the signature of c covers.
+func (c *StateCopy) Signed() []byte {
+	sum := Hash([]byte("ledgerline state"), c.State)
+	return sum[:]
+}
+
+// Before orders the states of one cell by age. A recovery may go back some rounds, and yet is newer.
+func (s *State) Before(other *State) bool {
+	if s.GetRecoveredAt() != other.GetRecoveredAt() {
+		return s.GetRecoveredAt() < other.GetRecoveredAt()
+	}
+	return s.GetRound() < other.GetRound()
+}
