@@ -56,6 +56,20 @@ func readMissing(fs disk.FS) (spans []span, err error) {
 	return spans, nil
 }
 
+// HoldsStore reports whether an executor's folder has a store that is not being
+// rebuilt, or a backup to make one from. It does not open the store.
+func HoldsStore(fs disk.FS) (bool, error) {
+	names, err := fs.List(".")
+	if err != nil {
+		return false, err
+	}
+	missing, err := readMissing(fs)
+	if err != nil {
+		return false, err
+	}
+	return slices.Contains(names, SeedFile) || slices.Contains(names, storeDir) && len(missing) == 0, nil
+}
+
 // ascend reports whether the bounds of spans are in order. Only the last may be no end.
 func ascend(bounds [][]byte) bool {
 	if n := len(bounds); n > 0 && len(bounds[n-1]) == 0 {

@@ -48,18 +48,11 @@ type Monitor struct {
 // New opens a monitor's log. The monitor takes no part in Raft until it is
 // admitted. The note may be nil, and then only its peers can admit it.
 func New(env node.Env, cell *node.Cell, note Note) (node.Actor, error) {
-	first := state.Genesis()
-	if cell.Imported {
-		first = state.Imported()
-	}
-	genesis, err := proto.Marshal(first.State)
+	genesis, err := genesisOf(cell)
 	if err != nil {
 		return nil, err
 	}
-	log, storage, err := raftlog.Open(env.Disk(), env.Life(), &raftpb.Snapshot{
-		Data:     genesis,
-		Metadata: &raftpb.SnapshotMetadata{Index: new(uint64(rejoin.GenesisIndex)), Term: new(uint64(1)), ConfState: voters(len(cell.Monitors))},
-	})
+	log, storage, err := raftlog.Open(env.Disk(), env.Life(), genesis)
 	if err != nil {
 		return nil, err
 	}
@@ -77,6 +70,13 @@ func New(env node.Env, cell *node.Cell, note Note) (node.Actor, error) {
 	}
 	m.joiner.takeWardensWord()
 	return m, nil
+}
+
+// genesisOf returns the snapshot with which a cell's first log begins.
+func genesisOf(cell *node.Cell) (*raftpb.Snapshot, error) {
+	first, err := proto.Marshal(state.First(cell).State)
+	metadata := &raftpb.SnapshotMetadata{Index: new(uint64(rejoin.GenesisIndex)), Term: new(uint64(1)), ConfState: voters(len(cell.Monitors))}
+	return &raftpb.Snapshot{Data: first, Metadata: metadata}, err
 }
 
 // replay rebuilds the state from what the log says was committed.

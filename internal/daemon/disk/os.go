@@ -28,7 +28,7 @@ func (d Dir) Open(name string) (File, error) {
 }
 
 func (d Dir) create(path string) (*os.File, error) {
-	if err := makeDir(filepath.Dir(path)); err != nil {
+	if err := MakeDir(filepath.Dir(path)); err != nil {
 		return nil, err
 	}
 	f, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
@@ -41,11 +41,12 @@ func (d Dir) create(path string) (*os.File, error) {
 	return f, nil
 }
 
-func makeDir(path string) error {
+// MakeDir creates a folder and those above it, durably, unless it exists.
+func MakeDir(path string) error {
 	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if err := makeDir(filepath.Dir(path)); err != nil {
+	if err := MakeDir(filepath.Dir(path)); err != nil {
 		return err
 	}
 	if err := os.Mkdir(path, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {

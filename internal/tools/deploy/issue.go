@@ -37,6 +37,15 @@ func (f Folder) authority() (*pki.Authority, error) {
 	return nil, fmt.Errorf("%s holds no authority: name the folder that `up` or `deploy` wrote", f)
 }
 
+// Trust returns what the cluster's authority accepts.
+func (f Folder) Trust() (pki.Trust, error) {
+	authority, err := f.authority()
+	if err != nil {
+		return pki.Trust{}, err
+	}
+	return authority.Trust(), nil
+}
+
 // Issue writes all that a client needs to a folder of its own. It first keeps a
 // copy of the certificate, so that none exists that an operator cannot revoke.
 func (f Folder) Issue(caller meta.Caller, expiry time.Time, dir string) (*x509.Certificate, error) {

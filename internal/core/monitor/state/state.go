@@ -35,9 +35,12 @@ func Genesis() *State {
 	return &State{s}
 }
 
-// Imported is the state before round 1 of a cell whose executors start on a backup.
-func Imported() *State {
+// First is a cell's state before round 1: Genesis, unless its executors start on a backup.
+func First(cell *node.Cell) *State {
 	s := Genesis()
+	if !cell.Imported {
+		return s
+	}
 	s.Checkpoints[0].Number, s.Certified, s.Trimmed = node.ImportedCheckpoint, node.ImportedCheckpoint, node.ImportedCheckpoint
 	return s
 }

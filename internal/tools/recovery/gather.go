@@ -1,0 +1,145 @@
+package recovery
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+
+	"google.golang.org/protobuf/proto"
+
+	"ledgerline/internal/core/checkpoint"
+	"ledgerline/internal/core/executor"
+	"ledgerline/internal/core/monitor"
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/record"
+	"ledgerline/internal/core/wire"
+	"ledgerline/internal/daemon/cluster"
+	"ledgerline/internal/daemon/disk"
+	"ledgerline/internal/daemon/warden"
+)
+
+// Gathered is what one machine holds of a cell.
+type Gathered struct {
+	Origin  Origin
+	Machine string
+	Folders []*Folder
+}
+
+// Folder is what was read in one folder of a monitor or an executor. Its
+// names come from the layout; the rest of an executor's is not to be believed.
+type Folder struct {
+	// Name is the node's ID if this is the folder that the node runs on, and else longer.
+	Name    string
+	Node    string
+	Machine string
+	// Variant is empty for a monitor.
+	Variant string
+	// Trouble says why some of it could not be read.
+	Trouble string
+
+	// Rounds are an executor's journal without the replies, or a monitor's committed rounds.
+	Rounds []*wire.JournalEntry
+
+	// These are an executor's.
+	HoldsStore   bool
+	Certificates []*wire.Certificate
+	Kept         *wire.KeptState
+
+	// These are a monitor's, as in its last committed state.
+	LastRound   uint64
+	RecoveredAt uint64
+	Revoked     []string
+}
+
+func (f *Folder) isMonitors() bool { return f.Variant == "" }
+
+// inUse reports whether its node will start on it.
+func (f *Folder) inUse() bool { return f.Name == f.Node }
+
+// Gather reads the folders that a machine has of a cell's monitors and executors,
+// those of nodes that have since moved away too. It changes nothing.
+func Gather(m Machine) *Gathered {
+	g := &Gathered{Origin: m.origin(), Machine: m.Name}
+	for _, n := range m.Cell.Nodes {
+		if n.Kind == node.Gateway {
+			continue
+		}
+		name := n.ID
+		if n.Machine != m.Name {
+			name += "@" + m.Name
+		}
+		g.add(m.Cell, n, name, warden.DataDir(m.Dir, m.Cell.Name, n.ID))
+	}
+	return g
+}
+
+func (g *Gathered) add(cell *cluster.Cell, n cluster.Node, name, path string) {
+	root, err := os.OpenRoot(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return
+	}
+	f := &Folder{Name: name, Node: n.ID, Machine: g.Machine, Variant: n.Variant}
+	g.Folders = append(g.Folders, f)
+	if err != nil {
+		f.Trouble = err.Error()
+		return
+	}
+	defer root.Close()
+	if n.Kind == node.Monitor {
+		err = f.readMonitor(&readOnly{root: root}, new(cell.Describe()))
+	} else {
+		err = f.readExecutor(&readOnly{root: root})
+	}
+	if err != nil {
+		f.Trouble = err.Error()
+	}
+}
+
+func (f *Folder) readMonitor(folder disk.FS, cell *node.Cell) error {
+	last, rounds, err := monitor.ReadCommitted(folder, cell)
+	if err != nil {
+		return err
+	}
+	f.LastRound = last.Round
+	f.RecoveredAt = last.RecoveredAt
+	f.Revoked = last.Revoked
+	for _, round := range rounds {
+		f.Rounds = append(f.Rounds, &wire.JournalEntry{Number: round.Number, Hash: round.Hash, Round: round.Round})
+	}
+	return nil
+}
+
+// maxGatheredBytes bounds what is taken from one executor. A cell refuses requests
+// before its log, and so an honest journal, grows that large.
+const maxGatheredBytes = 2 << 30
+
+// entryBytes is about what an entry takes in memory beside its contents.
+const entryBytes = 256
+
+// readExecutor reads each part although another is damaged.
+func (f *Folder) readExecutor(folder disk.FS) error {
+	gathered := 0
+	take := func(m proto.Message) error {
+		gathered += entryBytes + proto.Size(m)
+		if gathered > maxGatheredBytes {
+			return errors.New("it holds more than any executor writes")
+		}
+		return nil
+	}
+	var storeErr, keptErr error
+	f.HoldsStore, storeErr = checkpoint.HoldsStore(folder)
+	f.Kept, keptErr = executor.ReadKeptState(folder)
+	shelfErr := checkpoint.Read(folder, func(_ uint64, c *wire.Certificate, _ record.Batch) error {
+		if c == nil {
+			return nil
+		}
+		f.Certificates = append(f.Certificates, c)
+		return take(c)
+	})
+	journalErr := executor.ReadJournal(folder, func(entry *wire.JournalEntry) error {
+		round := &wire.JournalEntry{Number: entry.Number, Hash: entry.Hash, Round: entry.Round, Signature: entry.Signature}
+		f.Rounds = append(f.Rounds, round)
+		return take(round)
+	})
+	return errors.Join(storeErr, keptErr, shelfErr, journalErr)
+}

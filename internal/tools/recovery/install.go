@@ -1,0 +1,151 @@
+package recovery
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	"ledgerline/internal/core/monitor"
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/wire"
+	"ledgerline/internal/daemon/disk"
+	"ledgerline/internal/daemon/warden"
+)
+
+// Log is a cell's new log. It is made once, so that every monitor gets the same.
+type Log struct {
+	Origin Origin
+	// State is the encoded wire.State with which it begins, and Rounds the encoded rounds that follow.
+	State  []byte
+	Rounds [][]byte
+	// LeftOut names the folders that it was made without.
+	LeftOut []string
+}
+
+const (
+	// What a recovery replaces goes to a folder with this name, followed by the time of the recovery.
+	asidePrefix = "before-recovery-"
+	draftName   = "recovery-draft"
+)
+
+// Install gives a machine's monitors the log, and says what it does. It deletes nothing:
+// their old logs are set aside, and so are the folders of executors that were left
+// out, which would refute the log. If it is interrupted, it can be run again.
+func Install(m Machine, log *Log, say io.Writer) error {
+	if log.Origin != m.origin() {
+		return fmt.Errorf("the log is not that of this cluster's %s", m.Cell.Name)
+	}
+	first := new(wire.State)
+	err := proto.Unmarshal(log.State, first)
+	if err != nil {
+		return err
+	}
+	installed := map[string]uint64{}
+	for _, f := range Gather(m).Folders {
+		if f.RecoveredAt > first.RecoveredAt {
+			return fmt.Errorf("%s has the log of a later recovery than this one", f.Name)
+		}
+		installed[f.Name] = f.RecoveredAt
+	}
+	aside := fmt.Sprint(asidePrefix, first.RecoveredAt)
+	for _, n := range m.Cell.Nodes {
+		dir := warden.DataDir(m.Dir, m.Cell.Name, n.ID)
+		switch {
+		case n.Machine != m.Name:
+		case n.Kind == node.Monitor && installed[n.ID] == first.RecoveredAt:
+			fmt.Fprintf(say, "%s already has the new log.\n", n.ID)
+		case n.Kind == node.Monitor:
+			err = replaceLog(disk.Dir(dir), aside, new(m.Cell.Describe()), first, log.Rounds)
+			if err != nil {
+				return fmt.Errorf("giving %s the new log: %w", n.ID, err)
+			}
+			fmt.Fprintf(say, "%s has the new log. What it had is in %s\n", n.ID, filepath.Join(dir, aside))
+		case n.Kind == node.Executor && slices.Contains(log.LeftOut, n.ID):
+			to := filepath.Join(m.Dir, aside, m.Cell.Name, n.ID)
+			err = moveAside(dir, to)
+			if err != nil {
+				return fmt.Errorf("setting %s aside: %w", n.ID, err)
+			}
+			fmt.Fprintf(say, "%s starts empty. What it had is in %s\n", n.ID, to)
+		}
+	}
+	return nil
+}
+
+// replaceLog works within the monitor's folder, which may be a disk of its own. A crash
+// leaves the old log, no log, or the whole of the new one.
+func replaceLog(folder disk.Dir, aside string, cell *node.Cell, first *wire.State, rounds [][]byte) error {
+	err := folder.Remove(draftName)
+	if err != nil {
+		return err
+	}
+	draft := disk.Dir(filepath.Join(string(folder), draftName))
+	err = monitor.WriteRecovered(draft, cell, first, rounds)
+	if err != nil {
+		return err
+	}
+	err = disk.MakeDir(filepath.Join(string(folder), aside))
+	if err != nil {
+		return err
+	}
+	old, err := folder.List(".")
+	if err != nil {
+		return err
+	}
+	for _, name := range old {
+		if name == draftName || name == "lost+found" || strings.HasPrefix(name, asidePrefix) {
+			continue
+		}
+		err = folder.Rename(name, freeName(folder, path.Join(aside, name)))
+		if err != nil {
+			return err
+		}
+	}
+	written, err := draft.List(".")
+	if err != nil {
+		return err
+	}
+	for _, name := range written {
+		err = folder.Rename(path.Join(draftName, name), name)
+		if err != nil {
+			return err
+		}
+	}
+	return folder.Remove(draftName)
+}
+
+// freeName keeps a second attempt from replacing what the first set aside.
+func freeName(folder disk.Dir, name string) string {
+	for {
+		_, err := os.Lstat(filepath.Join(string(folder), name))
+		if err != nil {
+			return name
+		}
+		name += ".again"
+	}
+}
+
+// moveAside takes a folder out of its executor's reach, unless that has been done.
+func moveAside(dir, to string) error {
+	_, err := os.Lstat(to)
+	if !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	err = disk.MakeDir(filepath.Dir(to))
+	if err != nil {
+		return err
+	}
+	_, err = os.Lstat(dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return disk.MakeDir(to)
+	}
+	return disk.Dir("/").Rename(dir, to)
+}

@@ -1,0 +1,295 @@
+package recovery
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"ledgerline/internal/core/monitor/state"
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/wire"
+	"ledgerline/internal/daemon/cluster"
+	"ledgerline/internal/daemon/pki"
+)
+
+// Choices are the operator's.
+type Choices struct {
+	// Without names folders to leave out, and Trust those whose word alone is proof.
+	Without, Trust []string
+	// AcceptLoss lets the recovery go on although a journal that it needs is missing.
+	AcceptLoss bool
+}
+
+// Plan is what a recovery has found, and would do.
+type Plan struct {
+	cell    *cluster.Cell
+	origin  Origin
+	choices Choices
+	// folders is all that were gathered. Those that count are among executors or monitors.
+	folders, executors, monitors []*Folder
+	unheardMachines              []string
+
+	prover  *prover
+	history *history
+	// fork is nil unless the folders hold two histories. Then nothing below is known.
+	fork *fork
+	// kept is the newest copy of the monitors' state, or nil if no folder has one.
+	kept *wire.State
+	// revoked is all that any copy or log has revoked.
+	revoked []string
+	// seats are the executors that may have confirmed the last rounds, and
+	// missingSeats those of them whose journals are not here.
+	seats, missingSeats []string
+}
+
+// Decide works out a cell's new log from what was gathered on its machines.
+func Decide(cell *cluster.Cell, trust pki.Trust, gathered []*Gathered, choices Choices) (*Plan, error) {
+	p := &Plan{cell: cell, origin: Origin{Cluster: trust.Fingerprint(), Cell: cell.Name}, choices: choices}
+	err := p.takeFolders(gathered)
+	if err != nil {
+		return nil, err
+	}
+	p.prover = newProver(trust, cell.Name, p.executors, choices.Trust)
+	certificates := provenCertificates(p.executors, p.prover)
+	p.history = newHistory(p.firstState().Checkpoints[0], certificates)
+	p.fork = findFork(certificates)
+	if p.fork == nil {
+		p.fork = p.history.extend(p.executors, p.monitors, p.prover)
+	}
+	p.takeCopies()
+	p.findSeats()
+	return p, nil
+}
+
+func (p *Plan) firstState() *state.State { return state.First(new(p.cell.Describe())) }
+
+func (p *Plan) takeFolders(gathered []*Gathered) error {
+	heard := map[string]bool{}
+	for _, g := range gathered {
+		if g.Origin != p.origin {
+			return fmt.Errorf("what was gathered on %s is not of this cluster's %s", g.Machine, p.cell.Name)
+		}
+		if heard[g.Machine] {
+			return fmt.Errorf("two of the files were gathered on %s: give the later one", g.Machine)
+		}
+		heard[g.Machine] = true
+		p.folders = append(p.folders, g.Folders...)
+	}
+	for _, n := range p.cell.Nodes {
+		if n.Kind != node.Gateway && !heard[n.Machine] && !slices.Contains(p.unheardMachines, n.Machine) {
+			p.unheardMachines = append(p.unheardMachines, n.Machine)
+		}
+	}
+	place := func(f *Folder) int {
+		return slices.IndexFunc(p.cell.Nodes, func(n cluster.Node) bool { return n.ID == f.Node })
+	}
+	slices.SortStableFunc(p.folders, func(a, b *Folder) int { return place(a) - place(b) })
+	for _, name := range slices.Concat(p.choices.Without, p.choices.Trust) {
+		if !slices.ContainsFunc(p.folders, func(f *Folder) bool { return f.Name == name }) {
+			return fmt.Errorf("no folder named %q was gathered", name)
+		}
+	}
+	for _, f := range p.folders {
+		switch {
+		case p.leavesOut(f):
+		case f.isMonitors():
+			p.monitors = append(p.monitors, f)
+		default:
+			p.executors = append(p.executors, f)
+		}
+	}
+	return nil
+}
+
+func (p *Plan) leavesOut(f *Folder) bool { return slices.Contains(p.choices.Without, f.Name) }
+
+// takeCopies finds the newest signed copy of the monitors' state. A revocation is for
+// good, so one counts wherever a monitor has vouched for it.
+func (p *Plan) takeCopies() {
+	for _, f := range p.executors {
+		stateCopy := f.Kept.GetCopy()
+		if stateCopy == nil || !p.prover.signed(f, claim(stateCopy.Signed()), stateCopy.Signature) {
+			continue
+		}
+		s := new(wire.State)
+		err := proto.Unmarshal(stateCopy.State, s)
+		if err != nil {
+			continue
+		}
+		p.revoked = append(p.revoked, s.Revoked...)
+		if p.kept == nil || p.kept.Before(s) {
+			p.kept = s
+		}
+	}
+	for _, f := range p.monitors {
+		p.revoked = append(p.revoked, f.Revoked...)
+	}
+	for _, round := range p.history.rounds {
+		p.revoked = append(p.revoked, round.decoded.Control.GetRevoke()...)
+	}
+	slices.Sort(p.revoked)
+	p.revoked = slices.Compact(p.revoked)
+}
+
+// findSeats lists all who may have held a seat after the history's last round. A write
+// was confirmed only once two of them had journaled it, so one honest journal holds it.
+func (p *Plan) findSeats() {
+	if p.kept == nil {
+		return
+	}
+	holders := make([]string, wire.SeatCount+1)
+	for i, seat := range p.kept.Seats {
+		holders[i] = seat.Executor
+	}
+	for _, round := range p.history.rounds {
+		if round.Number > p.kept.Round {
+			followSeats(holders, round.decoded.Control)
+		}
+	}
+	p.seats = holders[:wire.SeatCount]
+	for _, e := range p.kept.Ejections {
+		if e.WasSeated && e.WallTime > p.history.lastWallTime() {
+			p.seats = append(p.seats, e.Executor)
+		}
+	}
+	slices.Sort(p.seats)
+	p.seats = slices.DeleteFunc(slices.Compact(p.seats), func(id string) bool { return id == "" })
+	for _, id := range p.seats {
+		if !slices.ContainsFunc(p.executors, func(f *Folder) bool { return f.Node == id && p.hasCurrentJournal(f) }) {
+			p.missingSeats = append(p.missingSeats, id)
+		}
+	}
+}
+
+func followSeats(holders []string, c *wire.Control) {
+	for _, seating := range c.GetSeatings() {
+		holders[seating.Index] = seating.Seat.GetExecutor()
+	}
+	retiring := slices.Index(holders, c.GetRetire())
+	if c.GetRetire() != "" && retiring >= 0 {
+		holders[retiring] = holders[wire.Understudy]
+	}
+}
+
+// usualLag is how many checkpoints a healthy executor's shelf may be behind the newest.
+const usualLag = 12
+
+// hasCurrentJournal tells a seat's folder from an old copy of it. The journal alone
+// cannot: a power cut takes the rounds since the last write, which are not synced.
+func (p *Plan) hasCurrentJournal(f *Folder) bool {
+	base := p.history.base()
+	_, last := roundsIn(f)
+	return f.Trouble == "" && len(f.Rounds) > 0 && (last >= base.Round || p.checkpointOf(f)+usualLag >= base.Number)
+}
+
+func roundsIn(f *Folder) (first, last uint64) {
+	for i, r := range f.Rounds {
+		if i == 0 || r.Number < first {
+			first = r.Number
+		}
+		last = max(last, r.Number)
+	}
+	return first, last
+}
+
+// checkpointOf is the newest that a folder claims to hold.
+func (p *Plan) checkpointOf(f *Folder) (number uint64) {
+	for _, c := range f.Certificates {
+		number = max(number, c.Number)
+	}
+	if number == 0 && f.HoldsStore {
+		return p.firstState().Certified
+	}
+	return number
+}
+
+// keepsStore reports whether an executor can go on from its store, by the kept checkpoints.
+func (p *Plan) keepsStore(f *Folder) bool {
+	return f.inUse() && f.HoldsStore && p.checkpointOf(f) >= p.history.certificates[0].Number && p.surplusOf(f).none()
+}
+
+// surplus is what an executor's folder holds that the new log would not.
+type surplus struct {
+	certificates, rounds, writes int
+	// proven is how many of those rounds were truly committed, after others that no folder holds.
+	proven int
+}
+
+func (s surplus) none() bool { return s.certificates+s.rounds == 0 }
+
+func (p *Plan) surplusOf(f *Folder) (s surplus) {
+	for _, c := range f.Certificates {
+		if p.history.contradicts(c) {
+			s.certificates++
+		}
+	}
+	for _, r := range f.Rounds {
+		if !p.history.lacks(r) {
+			continue
+		}
+		s.rounds++
+		s.writes += writesIn(r.Round)
+		if p.prover.proves(f, roundClaim(r), r.Signature) {
+			s.proven++
+		}
+	}
+	return s
+}
+
+func writesIn(encoded []byte) (writes int) {
+	round := new(wire.Round)
+	_ = proto.Unmarshal(encoded, round) // a forged round counts for what can be read of it
+	for _, bundle := range round.Writes {
+		writes += int(bundle.Count)
+	}
+	return writes
+}
+
+// storeVariants lists the variants that have a store to go on from.
+func (p *Plan) storeVariants() (variants []string) {
+	for _, f := range p.executors {
+		if p.keepsStore(f) && !slices.Contains(variants, f.Variant) {
+			variants = append(variants, f.Variant)
+		}
+	}
+	return variants
+}
+
+// trustedStore returns an executor whose store the operator trusts, or "".
+func (p *Plan) trustedStore() string {
+	for _, f := range p.executors {
+		if p.keepsStore(f) && slices.Contains(p.choices.Trust, f.Name) {
+			return f.Node
+		}
+	}
+	return ""
+}
+
+// Log returns the new log, or an error if the plan has obstacles.
+func (p *Plan) Log(now time.Time) (*Log, error) {
+	obstacles := p.obstacles()
+	if len(obstacles) > 0 {
+		return nil, ErrObstacles
+	}
+	kept := p.kept
+	if kept == nil {
+		kept = p.firstState().State
+	}
+	recoveredAt := max(uint64(max(now.UnixMilli(), 0)), kept.RecoveredAt+1)
+	for _, f := range p.monitors {
+		recoveredAt = max(recoveredAt, f.RecoveredAt+1)
+	}
+	first := state.Recovered(kept, p.history.certificates, p.history.lastRound(), recoveredAt)
+	first.Revoked = p.revoked
+	encoded, err := proto.Marshal(first.State)
+	if err != nil {
+		return nil, err
+	}
+	log := &Log{Origin: p.origin, State: encoded, LeftOut: p.choices.Without}
+	for _, round := range p.history.rounds {
+		log.Rounds = append(log.Rounds, round.Round)
+	}
+	return log, nil
+}

@@ -1,0 +1,110 @@
+package recovery
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"slices"
+	"syscall"
+
+	"ledgerline/internal/daemon/disk"
+)
+
+// These bounds are above what an honest node leaves, outside its store.
+const (
+	maxFileBytes   = 512 << 20
+	maxFolderBytes = 8 << 30
+	maxNames       = 4096
+)
+
+var errReadOnly = errors.New("a recovery changes no folder that it reads")
+
+// readOnly is a folder that a liar may have prepared for a reader with an operator's
+// rights. It follows no link out of the folder, waits for no pipe, and reads a bounded amount.
+type readOnly struct {
+	root *os.Root
+	// opened is the size of all the files that it has opened.
+	opened int64
+}
+
+// Open implements disk.FS. A file that is missing reads as an empty one.
+func (r *readOnly) Open(name string) (disk.File, error) {
+	file, err := r.root.OpenFile(name, os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	if errors.Is(err, fs.ErrNotExist) {
+		return readOnlyFile{}, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	size, err := r.admit(file)
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("%s: %w", name, err), file.Close())
+	}
+	return readOnlyFile{file: file, size: size}, nil
+}
+
+func (r *readOnly) admit(file *os.File) (size int64, err error) {
+	info, err := file.Stat()
+	switch {
+	case err != nil:
+		return 0, err
+	case !info.Mode().IsRegular():
+		return 0, errors.New("it is not a plain file")
+	case info.Size() > maxFileBytes || r.opened+info.Size() > maxFolderBytes:
+		return 0, errors.New("it is larger than any that a node writes")
+	}
+	r.opened += info.Size()
+	return info.Size(), nil
+}
+
+// List implements disk.FS.
+func (r *readOnly) List(dir string) ([]string, error) {
+	folder, err := r.root.OpenFile(dir, os.O_RDONLY|syscall.O_DIRECTORY, 0)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	defer folder.Close()
+	names, err := folder.Readdirnames(maxNames + 1)
+	if err != nil && err != io.EOF {
+		return nil, err
+	}
+	if len(names) > maxNames {
+		return nil, fmt.Errorf("%s has more files than a node writes", dir)
+	}
+	slices.Sort(names)
+	return names, nil
+}
+
+func (*readOnly) Rename(_, _ string) error { return errReadOnly }
+func (*readOnly) Remove(string) error      { return errReadOnly }
+func (*readOnly) SegmentBytes() int64      { return 0 }
+
+// readOnlyFile has no file if it stands for one that is missing.
+type readOnlyFile struct {
+	file *os.File
+	size int64
+}
+
+func (f readOnlyFile) ReadAt(p []byte, offset int64) (int, error) {
+	if f.file == nil {
+		return 0, io.EOF
+	}
+	return f.file.ReadAt(p, offset)
+}
+
+func (f readOnlyFile) Close() error {
+	if f.file == nil {
+		return nil
+	}
+	return f.file.Close()
+}
+
+func (f readOnlyFile) Size() (int64, error)             { return f.size, nil }
+func (readOnlyFile) WriteAt([]byte, int64) (int, error) { return 0, errReadOnly }
+func (readOnlyFile) Truncate(int64) error               { return errReadOnly }
+func (readOnlyFile) Sync() error                        { return errReadOnly }
