@@ -248,6 +248,7 @@ func (m *Monitor) Tick() {
 	m.census.Tick()
 	m.joiner.tick()
 	m.replica.tick()
+	m.replica.shrink()
 	if m.leader != nil {
 		m.leader.tick()
 	}

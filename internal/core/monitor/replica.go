@@ -24,6 +24,8 @@ const (
 	silenceTicks = 4 * node.Tenth
 	// quorumTicks is how long a leader stays without hearing a follower.
 	quorumTicks = 6 * node.Tenth
+	// shrinkTicks is the time between the steps in which the log's surplus files go.
+	shrinkTicks = node.Tenth / 2
 )
 
 // replica drives Raft. Only a leader's Raft is ticked: a follower times its own
@@ -51,6 +53,8 @@ type replica struct {
 	saving  bool
 	// whenSaved are called once all of unsaved is durable.
 	whenSaved []func()
+	// unshrunk is the time since the log was last asked to shrink.
+	unshrunk node.Ticks
 
 	silence    node.Ticks
 	campaignAt node.Ticks
@@ -226,6 +230,16 @@ func (r *replica) lost(id rejoin.ID) {
 	r.raft.ReportUnreachable(uint64(id))
 	if r.raft.BasicStatus().Lead == uint64(id) {
 		r.silence = max(r.silence, silenceTicks-1)
+	}
+}
+
+// shrink gives room back between compactions. They are seconds apart, and in that
+// time a file that has been shrunk by one step is taken for use again.
+func (r *replica) shrink() {
+	r.unshrunk++
+	if r.unshrunk >= shrinkTicks && !r.saving {
+		r.unshrunk = 0
+		r.disk.Do(r.log.Shrink, nil)
 	}
 }
 

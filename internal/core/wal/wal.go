@@ -143,7 +143,7 @@ func (l *Log) Trim(before uint64) error {
 		l.segments = l.segments[1:]
 	}
 	if l.trimmed {
-		return l.shrinkSurplus()
+		return l.Shrink()
 	}
 	// Each Open adds a file, so even a log that is never open for long must not keep them.
 	for l.trimmed = true; len(l.spares) > maxSpares; {
@@ -154,7 +154,8 @@ func (l *Log) Trim(before uint64) error {
 	return nil
 }
 
-func (l *Log) shrinkSurplus() error {
+// Shrink takes one step in removing the spare files that are too many. Every Trim does too.
+func (l *Log) Shrink() error {
 	if len(l.spares) <= maxSpares {
 		return nil
 	}

@@ -93,6 +93,9 @@ func (l *Log) Compact(snapshot *raftpb.Snapshot) error {
 	return l.wal.Trim(l.segments[0].segment)
 }
 
+// Shrink frees a little of the room that a burst has left unused.
+func (l *Log) Shrink() error { return l.wal.Shrink() }
+
 // sync ends every write with the hard state, so that trimming never loses it.
 func (l *Log) sync() error {
 	if err := l.append(kindHardState, l.hard, 0); err != nil {
