@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"ledgerline/client"
+	"ledgerline/internal/core/node"
 	"ledgerline/internal/fault"
 	"ledgerline/internal/lab/cell"
 	"ledgerline/meta"
@@ -106,11 +107,19 @@ func (a *archive) restore(file string) {
 	a.finish()
 	dir := a.TempDir()
 	a.mustCommand("import", file, "--dir", filepath.Join(dir, "cell"))
+	a.replaceCell(cell.Options{Dir: dir})
+}
+
+func (a *archive) replaceCell(options cell.Options) {
+	dir := options.Dir
+	options.Programs = programs
+	options.Seed = *seed
+	options.Progress = a.Output()
 	a.client.Close()
 	err := a.Stop()
 	a.Cell = nil
 	a.must(err)
-	restored, err := cell.Start(a.patiently(), cell.Options{Dir: dir, Programs: programs, Seed: *seed, Progress: a.Output()})
+	restored, err := cell.Start(a.patiently(), options)
 	a.must(err)
 	a.Cell = restored
 	a.Cleanup(func() { a.stop(dir); a.Cell = nil })
@@ -186,6 +195,38 @@ func TestBackupUnderLoadRestores(t *testing.T) {
 	a.expectRestored()
 	a.mustCommand("fsck")
 	a.expectEjectedOnly(standby.ID)
+}
+
+func TestBackupRestoresOntoADeployment(t *testing.T) {
+	a := start(t, setup{}).fillArchive()
+	file := filepath.Join(t.TempDir(), "backup")
+	later := filepath.Join(t.TempDir(), "later")
+	stop := a.shuttle()
+	a.mustCommand("export", file)
+	a.mustCommand("export", later)
+	stop()
+	a.finish()
+	a.replaceCell(cell.Options{Dir: t.TempDir(), Machines: 3, Backup: file})
+
+	// The layout must still say where the cell began after it is written again.
+	a.mustCommand("deploy", a.ClusterFile(), "--dir", a.Deployment())
+	off := a.inject(cell.OnMachine(cell.Kill, "a").Lasting(untilHealed))
+	printed, err := a.command(append([]string{"import", file}, a.machineFlags("a")...)...)
+	if err == nil || !strings.Contains(printed, "has been used") {
+		t.Fatal("a backup was imported over a running cluster's stores")
+	}
+	a.must(os.RemoveAll(filepath.Join(a.Folder("a"), "data")))
+	printed, err = a.command(append([]string{"import", later}, a.machineFlags("a")...)...)
+	if err == nil || !strings.Contains(printed, "not the backup") {
+		t.Fatal("one machine was given another backup than the rest")
+	}
+	// The machine has no seeds now, and must resync.
+	a.heal(off)
+	a.await("the machine to return", func(s cell.Status) bool {
+		return s.Whole() && s.Checkpoint > node.ImportedCheckpoint+keptCheckpoints
+	})
+	a.expectRestored()
+	a.mustCommand("fsck")
 }
 
 // Every copy of one variant signs false ranges and checkpoints, and the gateway

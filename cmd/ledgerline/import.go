@@ -2,7 +2,6 @@ package main
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -14,6 +13,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"ledgerline/internal/core/checkpoint"
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/daemon/cluster"
 	"ledgerline/internal/daemon/warden"
 	"ledgerline/internal/tools/backup"
 	"ledgerline/internal/tools/deploy"
@@ -22,8 +24,10 @@ import (
 type importOptions struct {
 	upOptions
 	backupOptions
-	digest string
-	asJSON bool
+	machineOptions
+	clusterFile string
+	digest      string
+	asJSON      bool
 }
 
 func init() {
@@ -34,30 +38,57 @@ func init() {
 		Long: `Make a new cluster from a backup, which "ledgerline up --dir DIR" then runs. DIR must be
 empty or absent, and stays so unless every checksum and every tree in FILE is sound.
 
+For a deployment of several machines, this takes the place of the first "deploy":
+
+  here:             ledgerline import FILE --cluster CLUSTER.toml --dir DEPLOYMENT
+  on each machine:  ledgerline import FILE --machine DIR --data DIR
+
 Inode numbers, versions, xattrs, retention, holds and the change feed are kept. Sessions,
 handles and leases are not, and the cluster has a new authority. See docs/BACKUP.md.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error { return o.run(cmd, args[0]) },
 	}
-	o.addFlags(cmd)
+	o.upOptions.addFlags(cmd)
+	o.machineOptions.addFlags(cmd)
 	o.addScratch(cmd, "the one that holds DIR")
+	cmd.Flags().StringVar(&o.clusterFile, "cluster", "", "make a deployment from this cluster `FILE`")
 	cmd.Flags().StringVar(&o.digest, "sha256", "", "refuse a file without this `DIGEST`, which export printed")
 	cmd.Flags().BoolVar(&o.asJSON, "json", false, "print JSON, one object a line")
+	cmd.MarkFlagsOneRequired("dir", "machine")
+	cmd.MarkFlagsMutuallyExclusive("dir", "machine")
+	cmd.MarkFlagsMutuallyExclusive("sha256", "machine")
+	for _, ofUp := range []string{"gateways", "standbys", "variants", "executor-memory", "rated-load", "rotate-every"} {
+		cmd.MarkFlagsMutuallyExclusive(ofUp, "cluster", "machine")
+	}
 	root.AddCommand(cmd)
 }
 
 func (o *importOptions) run(cmd *cobra.Command, path string) error {
+	out := newPrinter(cmd.OutOrStdout(), o.asJSON)
+	if o.machine != "" {
+		return cmp.Or(o.seedMachine(cmd, out, path), out.Flush())
+	}
+	return cmp.Or(o.makeCluster(cmd, out, path), out.Flush())
+}
+
+func (o *importOptions) makeCluster(cmd *cobra.Command, out *printer, path string) error {
 	dir, err := filepath.Abs(o.dir)
 	if err != nil {
 		return err
 	}
-	if held, err := os.ReadDir(dir); len(held) > 0 {
+	held, err := os.ReadDir(dir)
+	if len(held) > 0 {
 		return fmt.Errorf("%s is not empty; a backup is only ever imported into a new folder", o.dir)
-	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	job, out := o.job(cmd, filepath.Dir(dir)), newPrinter(cmd.OutOrStdout(), o.asJSON)
-	return cmp.Or(withBackup(path, func(file *io.SectionReader) error {
+	deployed, err := o.place()
+	if err != nil {
+		return err
+	}
+	job := o.job(cmd, filepath.Dir(dir))
+	return withBackup(path, func(file *io.SectionReader) error {
 		reports, digest, err := job.CheckFile(cmd.Context(), file)
 		if err != nil {
 			return err
@@ -65,43 +96,147 @@ func (o *importOptions) run(cmd *cobra.Command, path string) error {
 		if o.digest != "" && !strings.EqualFold(o.digest, digest) {
 			return fmt.Errorf("its SHA-256 is %s, so it is not the backup that you expect", digest)
 		}
-		if err := printReports(out, reports); err != nil {
+		err = printReports(out, reports)
+		if err != nil {
 			return err
 		}
-		o.shape.Cells = len(reports)
-		if err := o.build(cmd.Context(), job, file, digest, dir); err != nil {
+		next := "start it with: ledgerline up --dir " + o.dir
+		fill := func(draft string) error { return o.fillLocal(cmd, job, file, digest, len(reports), draft) }
+		if deployed != nil {
+			next = "copy each machine its folder and the backup, and before its warden first starts, run there:\n" +
+				"  ledgerline import " + filepath.Base(path) + " --machine DIR --data DIR"
+			fill = func(draft string) error { return fillDeployment(deployed, digest, len(reports), draft) }
+		}
+		err = buildFolder(dir, fill)
+		if err != nil {
 			return err
 		}
-		return out.record(map[string]string{"imported": o.dir, "sha256": digest}, "imported; start it with: ledgerline up --dir "+o.dir)
-	}), out.Flush())
+		if deployed != nil && !o.asJSON {
+			printLayout(out, deployed, nil)
+		}
+		return out.record(map[string]string{"imported": o.dir, "sha256": digest}, "imported; "+next)
+	})
 }
 
-// build makes the cluster's folder under another name, so that up never finds half of one.
-func (o *importOptions) build(ctx context.Context, job backup.Job, file *io.SectionReader, digest, dir string) error {
+// place returns the layout of the deployment that is asked for, if one is.
+func (o *importOptions) place() (*cluster.Layout, error) {
+	if o.clusterFile == "" {
+		return nil, nil
+	}
+	plan, err := cluster.ReadPlan(o.clusterFile)
+	if err != nil {
+		return nil, err
+	}
+	layout, _, err := plan.Place(nil)
+	return layout, err
+}
+
+// buildFolder has the cluster's folder filled under another name, so that nobody finds half of one.
+func buildFolder(dir string, fill func(draft string) error) error {
 	draft, err := os.MkdirTemp(filepath.Dir(dir), filepath.Base(dir)+".partial-")
 	if err != nil {
 		return err
 	}
 	defer os.RemoveAll(draft)
+	err = fill(draft)
+	if err != nil {
+		return err
+	}
+	// Unlike os.Rename, this replaces an empty folder.
+	err = syscall.Rename(draft, dir)
+	if err != nil {
+		return &os.LinkError{Op: "rename", Old: draft, New: dir, Err: err}
+	}
+	return syncFolder(filepath.Dir(dir))
+}
+
+func markImported(layout *cluster.Layout, digest string, cells int) {
+	layout.Backup = digest
+	for i := range cells {
+		layout.Cells[i].Imported = true
+	}
+}
+
+func (o *importOptions) fillLocal(cmd *cobra.Command, job backup.Job, file *io.SectionReader, digest string, cells int, draft string) error {
+	o.shape.Cells = cells
 	layoutPath := filepath.Join(draft, deploy.LocalLayoutName)
 	layout, err := o.layOut(layoutPath)
 	if err != nil {
 		return err
 	}
-	folders := make([][]string, len(layout.Cells))
-	for i := range layout.Cells {
-		cell := &layout.Cells[i]
-		cell.Imported = true
-		for _, executor := range cell.Describe().Executors {
-			folders[i] = append(folders[i], warden.DataDir(draft, cell.Name, executor.ID))
-		}
-	}
-	if err := errors.Join(job.Seed(ctx, file, digest, folders), layout.Write(layoutPath)); err != nil {
+	markImported(layout, digest, cells)
+	err = job.Seed(cmd.Context(), file, digest, foldersToSeed(layout, layout.Machines[0], draft))
+	if err != nil {
 		return err
 	}
-	// Unlike os.Rename, this replaces an empty folder.
-	if err := syscall.Rename(draft, dir); err != nil {
-		return &os.LinkError{Op: "rename", Old: draft, New: dir, Err: err}
+	return layout.Write(layoutPath)
+}
+
+func fillDeployment(layout *cluster.Layout, digest string, cells int, draft string) error {
+	if len(layout.Cells) < cells {
+		return fmt.Errorf("it holds %d cells, but the cluster file asks for %d", cells, len(layout.Cells))
 	}
-	return syncFolder(filepath.Dir(dir))
+	markImported(layout, digest, cells)
+	return deploy.Folder(draft).Write(layout)
+}
+
+// foldersToSeed lists, for each imported cell, the folders of its executors on one machine.
+func foldersToSeed(layout *cluster.Layout, machine cluster.Machine, dir string) (folders [][]string) {
+	for _, cell := range layout.Cells {
+		var own []string
+		for _, n := range cell.Nodes {
+			if n.Kind == node.Executor && n.Machine == machine.Name {
+				own = append(own, warden.DataDir(dir, cell.Name, n.ID))
+			}
+		}
+		if cell.Imported {
+			folders = append(folders, own)
+		}
+	}
+	return folders
+}
+
+// seedMachine needs to check no trees, since the layout names the one file whose trees were checked.
+func (o *importOptions) seedMachine(cmd *cobra.Command, out *printer, path string) error {
+	orders, err := deploy.ReadOrders(o.machine)
+	if err != nil {
+		return err
+	}
+	digest := orders.Layout.Backup
+	if digest == "" {
+		return fmt.Errorf(`the cluster of %s was not made from a backup: make one with "import --cluster"`, o.machine)
+	}
+	return withStoppedWarden(o.data, func(dir string) error {
+		folders := foldersToSeed(orders.Layout, orders.Machine, dir)
+		for _, cell := range folders {
+			for _, folder := range cell {
+				err := checkUnused(folder)
+				if err != nil {
+					return err
+				}
+			}
+		}
+		err := withBackup(path, func(file *io.SectionReader) error {
+			return o.job(cmd, dir).Seed(cmd.Context(), file, digest, folders)
+		})
+		if err != nil {
+			return err
+		}
+		return out.record(map[string]string{"imported": o.data, "sha256": digest}, "imported on "+orders.Machine.Name+"; start its warden")
+	})
+}
+
+// checkUnused allows only what an earlier attempt may have left in an executor's folder.
+func checkUnused(folder string) error {
+	held, err := os.ReadDir(folder)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	for _, entry := range held {
+		name := entry.Name()
+		if name != checkpoint.SeedFile && name != backup.SeedDraft && name != "lost+found" {
+			return fmt.Errorf("%s has been used; a backup is only ever imported into a new folder", folder)
+		}
+	}
+	return nil
 }

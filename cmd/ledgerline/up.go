@@ -58,6 +58,7 @@ a higher --cells adds cells to it.`,
 	o.flags.StringVar(&o.programs, "programs", "", "the folder of the executors' programs (default this program's)")
 	o.flags.StringVar(&o.console, "console", "127.0.0.1:0", "the loopback `ADDRESS` of the console; port 0 is any that is free")
 	o.flags.BoolVar(&o.equalShares, "equal-shares", false, equalSharesUsage)
+	command.MarkFlagRequired("dir")
 	root.AddCommand(command)
 }
 
@@ -73,7 +74,6 @@ func (o *upOptions) addFlags(command *cobra.Command) {
 	o.flags.Var(&o.executorMemory, "executor-memory", "the memory of each executor")
 	o.flags.IntVar(&o.ratedLoad, "rated-load", 0, "each cell's rated operations a second (default 4,000 a core, shared among the cells)")
 	o.flags.DurationVar(&o.rotateEvery, "rotate-every", usual.RotateEvery, "the mean time between rotations of a healthy active; 0 turns them off")
-	command.MarkFlagRequired("dir")
 }
 
 func (o *upOptions) run(command *cobra.Command) error {

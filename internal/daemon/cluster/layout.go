@@ -34,7 +34,9 @@ type Layout struct {
 	// FirstPort is where each machine's ports begin, or 0 if they were drawn at random.
 	FirstPort int `toml:"first_port,omitzero"`
 	// Secret is what the passes between nodes are derived from. No node is told it.
-	Secret   string    `toml:"secret,omitempty"`
+	Secret string `toml:"secret,omitempty"`
+	// Backup is the SHA-256 of the file that the imported cells began from.
+	Backup   string    `toml:"backup,omitempty"`
 	Machines []Machine `toml:"machines"`
 	Cells    []Cell    `toml:"cells"`
 }

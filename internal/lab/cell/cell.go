@@ -34,6 +34,8 @@ type Options struct {
 	Machines int
 	// Settings begin a deployment's cluster file, such as "standbys = 0".
 	Settings string
+	// Backup, if given, is a file that a deployment is imported from.
+	Backup string
 	// Args go to "ledgerline up", such as "--standbys", "0", or to each "ledgerline warden".
 	Args []string
 	// Seed picks the targets of faults.

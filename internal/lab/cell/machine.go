@@ -93,7 +93,24 @@ func (c *Cell) layOut() error {
 	if err != nil {
 		return err
 	}
+	if c.options.Backup != "" {
+		return c.importBackup()
+	}
 	return run(c.ledgerline(), "deploy", c.ClusterFile(), "--dir", c.Deployment())
+}
+
+func (c *Cell) importBackup() error {
+	err := run(c.ledgerline(), "import", c.options.Backup, "--cluster", c.ClusterFile(), "--dir", c.Deployment())
+	if err != nil {
+		return err
+	}
+	for _, m := range c.machines {
+		err = run(c.ledgerline(), "import", c.options.Backup, "--machine", deploy.Folder(c.Deployment()).Machine(m.name), "--data", m.dir)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (c *Cell) addMachine(m *machine) error {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 
 	"ledgerline/internal/core/checkpoint"
 	"ledgerline/internal/core/record"
@@ -11,24 +12,29 @@ import (
 	"ledgerline/internal/tools/backup/format"
 )
 
-var errChanged = errors.New("the backup changed while it was being read")
+// SeedDraft is a seed's name until the whole backup has proved to be the right one.
+const SeedDraft = checkpoint.SeedFile + ".partial"
+
+var errChanged = errors.New("it is not the backup that was checked when the cluster was made")
 
 // Seed puts each cell's part of a backup into its executors' folders, for them
 // to load when they first start. The backup must still have the digest with which
 // it was checked. Every executor gets a copy of its own, since it can alter that.
 func (j Job) Seed(ctx context.Context, file *io.SectionReader, digest string, folders [][]string) error {
 	var current *format.Cell
+	left := folders
 	s := new(seeds)
 	defer s.close()
 	found, err := j.read(ctx, file, "seeding", func(cell *format.Cell, records record.Batch) (err error) {
 		if cell != current {
-			if len(folders) == 0 {
+			if len(left) == 0 {
 				return errChanged
 			}
-			if err := errors.Join(s.finish(), s.begin(cell, folders[0])); err != nil {
+			if err := errors.Join(s.finish(), s.begin(cell, left[0])); err != nil {
 				return err
 			}
-			current, folders = cell, folders[1:]
+			current = cell
+			left = left[1:]
 		}
 		for c := range records.All() {
 			err = s.Put(c.Key, c.Value)
@@ -41,7 +47,14 @@ func (j Job) Seed(ctx context.Context, file *io.SectionReader, digest string, fo
 	if found != digest {
 		return errChanged
 	}
-	return s.finish()
+	err = s.finish()
+	if err != nil {
+		return err
+	}
+	for _, folder := range slices.Concat(folders...) {
+		err = errors.Join(err, disk.Dir(folder).Rename(SeedDraft, checkpoint.SeedFile))
+	}
+	return err
 }
 
 // seeds are the files of one cell, written together.
@@ -53,7 +66,11 @@ type seeds struct {
 func (s *seeds) begin(cell *format.Cell, folders []string) error {
 	var all []io.Writer
 	for _, folder := range folders {
-		file, err := disk.Dir(folder).Open(checkpoint.SeedFile)
+		err := disk.Dir(folder).Remove(SeedDraft)
+		if err != nil {
+			return err
+		}
+		file, err := disk.Dir(folder).Open(SeedDraft)
 		if err != nil {
 			return err
 		}

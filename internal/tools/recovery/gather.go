@@ -4,6 +4,8 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"path/filepath"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -57,7 +59,7 @@ func (f *Folder) isMonitors() bool { return f.Variant == "" }
 func (f *Folder) inUse() bool { return f.Name == f.Node }
 
 // Gather reads the folders that a machine has of a cell's monitors and executors,
-// those of nodes that have since moved away too. It changes nothing.
+// and those that were set aside or left by a node that moved. It changes nothing.
 func Gather(m Machine) *Gathered {
 	g := &Gathered{Origin: m.origin(), Machine: m.Name}
 	for _, n := range m.Cell.Nodes {
@@ -68,9 +70,29 @@ func Gather(m Machine) *Gathered {
 		if n.Machine != m.Name {
 			name += "@" + m.Name
 		}
-		g.add(m.Cell, n, name, warden.DataDir(m.Dir, m.Cell.Name, n.ID))
+		dir := placeOf(warden.DataDir(m.Dir, m.Cell.Name, n.ID))
+		g.add(m.Cell, n, name, dir)
+		beside, _ := os.ReadDir(filepath.Dir(dir)) // if that fails, so did the node's own folder
+		for _, entry := range beside {
+			suffix, setAside := strings.CutPrefix(entry.Name(), filepath.Base(dir)+asideMark)
+			if setAside {
+				g.add(m.Cell, n, name+asideMark+suffix, filepath.Join(filepath.Dir(dir), entry.Name()))
+			}
+		}
 	}
 	return g
+}
+
+// asideMark is in the name that a warden gives the folder of a condemned executor.
+const asideMark = ".aside-"
+
+// placeOf follows the link by which an operator may have put a node's folder on another disk.
+func placeOf(dir string) string {
+	target, err := filepath.EvalSymlinks(dir)
+	if err != nil {
+		return dir
+	}
+	return target
 }
 
 func (g *Gathered) add(cell *cluster.Cell, n cluster.Node, name, path string) {

@@ -57,7 +57,7 @@ func Install(m Machine, log *Log, say io.Writer) error {
 	}
 	aside := fmt.Sprint(asidePrefix, first.RecoveredAt)
 	for _, n := range m.Cell.Nodes {
-		dir := warden.DataDir(m.Dir, m.Cell.Name, n.ID)
+		dir := placeOf(warden.DataDir(m.Dir, m.Cell.Name, n.ID))
 		switch {
 		case n.Machine != m.Name:
 		case n.Kind == node.Monitor && installed[n.ID] == first.RecoveredAt:
@@ -69,7 +69,7 @@ func Install(m Machine, log *Log, say io.Writer) error {
 			}
 			fmt.Fprintf(say, "%s has the new log. What it had is in %s\n", n.ID, filepath.Join(dir, aside))
 		case n.Kind == node.Executor && slices.Contains(log.LeftOut, n.ID):
-			to := filepath.Join(m.Dir, aside, m.Cell.Name, n.ID)
+			to := dir + "." + aside
 			err = moveAside(dir, to)
 			if err != nil {
 				return fmt.Errorf("setting %s aside: %w", n.ID, err)
@@ -133,19 +133,19 @@ func freeName(folder disk.Dir, name string) string {
 	}
 }
 
-// moveAside takes a folder out of its executor's reach, unless that has been done.
+// moveAside takes a folder out of its executor's reach, unless that has been done, and leaves an empty one.
 func moveAside(dir, to string) error {
-	_, err := os.Lstat(to)
-	if !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	err = disk.MakeDir(filepath.Dir(to))
+	err := disk.MakeDir(dir)
 	if err != nil {
 		return err
 	}
-	_, err = os.Lstat(dir)
-	if errors.Is(err, fs.ErrNotExist) {
-		return disk.MakeDir(to)
+	_, err = os.Lstat(to)
+	if !errors.Is(err, fs.ErrNotExist) {
+		return err
 	}
-	return disk.Dir("/").Rename(dir, to)
+	err = disk.Dir(filepath.Dir(dir)).Rename(filepath.Base(dir), filepath.Base(to))
+	if err != nil {
+		return err
+	}
+	return disk.MakeDir(dir)
 }
