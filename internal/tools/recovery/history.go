@@ -79,17 +79,26 @@ func provenCertificates(executors []*Folder, p *prover) (proven []held[*wire.Cer
 	return proven
 }
 
-// findFork looks among certificates that are in order. On one chain of rounds, each
-// is of a later round than the one before, and of no earlier time.
+// findFork looks among certificates that are in order.
 func findFork(proven []held[*wire.Certificate]) *fork {
 	for i := 1; i < len(proven); i++ {
-		a := proven[i-1].item
-		b := proven[i].item
-		if a.Number == b.Number && !bytes.Equal(a.Hash, b.Hash) || a.Number < b.Number && (a.Round >= b.Round || a.WallTime > b.WallTime) {
+		if !mayFollow(proven[i-1].item, proven[i].item) {
 			return &fork{proven[i-1].folder, proven[i].folder}
 		}
 	}
 	return nil
+}
+
+// mayFollow reports whether two certificates can be of one chain of rounds. Where
+// the certificates between them are missing, only their rounds and times can tell.
+func mayFollow(earlier, later *wire.Certificate) bool {
+	switch {
+	case later.Number == earlier.Number:
+		return bytes.Equal(earlier.Hash, later.Hash)
+	case later.Number == earlier.Number+1 && len(later.PreviousHash) > 0:
+		return bytes.Equal(earlier.Hash, later.PreviousHash)
+	}
+	return earlier.Round < later.Round && earlier.WallTime <= later.WallTime
 }
 
 // newHistory begins with the cell's first checkpoint, which needs no proof.
