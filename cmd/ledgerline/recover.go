@@ -1,11 +1,13 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"time"
 
@@ -20,6 +22,7 @@ import (
 type recoverOptions struct {
 	dir, cell string
 	dryRun    bool
+	asJSON    *bool
 	choices   recovery.Choices
 }
 
@@ -48,8 +51,12 @@ For a deployment, stop the warden on every machine, and then:
 Then start the cluster as usual. See docs/RECOVERY.md.`,
 		GroupID: operatorGroup,
 		Args:    cobra.ArbitraryArgs,
-		RunE:    o.run,
 	}
+	cmd.RunE = func(cmd *cobra.Command, files []string) error {
+		out := newPrinter(cmd.OutOrStdout(), *o.asJSON)
+		return cmp.Or(o.run(out, files), out.Flush())
+	}
+	o.asJSON = jsonFlag(cmd)
 	flags := cmd.Flags()
 	flags.StringVar(&o.dir, "dir", "", `the folder that "up" or "deploy" wrote`)
 	flags.StringVar(&o.cell, "cell", "", cellUsage)
@@ -62,10 +69,10 @@ Then start the cluster as usual. See docs/RECOVERY.md.`,
 	root.AddCommand(cmd)
 }
 
-func (o *recoverOptions) run(cmd *cobra.Command, files []string) error {
+func (o *recoverOptions) run(out *printer, files []string) error {
 	layout, err := deploy.Folder(o.dir).Layout()
 	if errors.Is(err, fs.ErrNotExist) && len(files) == 0 {
-		return o.recoverHere(cmd)
+		return o.recoverHere(out)
 	}
 	if err != nil {
 		return err
@@ -85,7 +92,7 @@ func (o *recoverOptions) run(cmd *cobra.Command, files []string) error {
 		}
 		gathered = append(gathered, g)
 	}
-	log, err := o.decide(cmd, cell, gathered...)
+	log, err := o.decide(out, cell, gathered...)
 	if log == nil {
 		return err
 	}
@@ -94,13 +101,13 @@ func (o *recoverOptions) run(cmd *cobra.Command, files []string) error {
 	if err != nil {
 		return err
 	}
-	fmt.Fprintf(cmd.OutOrStdout(), "The new log is in %s. Copy it to every machine, and run there:\n"+
-		"  ledgerline recover install --machine DIR --data DIR %s\nWhen all have it, start the wardens.\n", path, filepath.Base(path))
-	return nil
+	next := fmt.Sprintf("The new log is in %s. Copy it to every machine, and run there:\n"+
+		"  ledgerline recover install --machine DIR --data DIR %s\nWhen all have it, start the wardens.", path, filepath.Base(path))
+	return out.record(map[string]string{"log": path}, next)
 }
 
 // recoverHere takes all three steps for a cluster on one machine.
-func (o *recoverOptions) recoverHere(cmd *cobra.Command) error {
+func (o *recoverOptions) recoverHere(out *printer) error {
 	layout, err := cluster.Read(filepath.Join(o.dir, deploy.LocalLayoutName))
 	if err != nil {
 		return err
@@ -116,21 +123,26 @@ func (o *recoverOptions) recoverHere(cmd *cobra.Command) error {
 	}
 	return withStoppedWarden(o.dir, func(dir string) error {
 		machine.Dir = dir
-		log, err := o.decide(cmd, machine.Cell, recovery.Gather(machine))
+		log, err := o.decide(out, machine.Cell, recovery.Gather(machine))
 		if log == nil {
 			return err
 		}
-		err = recovery.Install(machine, log, cmd.OutOrStdout())
-		if err != nil {
-			return err
-		}
-		fmt.Fprintln(cmd.OutOrStdout(), "Recovered. Start the cluster with: ledgerline up --dir", o.dir)
-		return nil
+		return installLog(out, machine, log, "Recovered. Start the cluster with: ledgerline up --dir "+o.dir)
 	})
 }
 
+// installLog says what was done even if it then failed.
+func installLog(out *printer, machine recovery.Machine, log *recovery.Log, next string) error {
+	steps, err := recovery.Install(machine, log)
+	lines := steps
+	if err == nil {
+		lines = append(lines, next)
+	}
+	return cmp.Or(err, out.record(map[string]any{"machine": machine.Name, "steps": steps}, strings.Join(lines, "\n")))
+}
+
 // decide prints the plan, and returns its log unless there is an error or this is a dry run.
-func (o *recoverOptions) decide(cmd *cobra.Command, cell *cluster.Cell, gathered ...*recovery.Gathered) (*recovery.Log, error) {
+func (o *recoverOptions) decide(out *printer, cell *cluster.Cell, gathered ...*recovery.Gathered) (*recovery.Log, error) {
 	trust, err := deploy.Folder(o.dir).Trust()
 	if err != nil {
 		return nil, err
@@ -139,12 +151,14 @@ func (o *recoverOptions) decide(cmd *cobra.Command, cell *cluster.Cell, gathered
 	if err != nil {
 		return nil, err
 	}
-	plan.Report(cmd.OutOrStdout())
-	fmt.Fprintln(cmd.OutOrStdout())
+	report := plan.Report()
+	err = out.record(report, report.String())
+	if err != nil {
+		return nil, err
+	}
 	log, err := plan.Log(time.Now())
 	if err == nil && o.dryRun {
-		fmt.Fprintln(cmd.OutOrStdout(), "This was a dry run, and nothing was changed.")
-		return nil, nil
+		return nil, out.record(map[string]bool{"dry_run": true}, "This was a dry run, and nothing was changed.")
 	}
 	return log, err
 }
@@ -214,6 +228,7 @@ func gatherCommand() *cobra.Command {
 	o.addFlags(cmd)
 	cmd.MarkFlagRequired("machine")
 	cell := cmd.Flags().String("cell", "", cellUsage)
+	asJSON := jsonFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		_, err := os.Stat(o.data) // a mistyped path must not pass for a lost disk
 		if err != nil {
@@ -225,9 +240,10 @@ func gatherCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			fmt.Fprintf(cmd.OutOrStdout(), "Read %d folders on %s. Copy %s to the administrator's machine, and leave the warden stopped.\n",
+			out := newPrinter(cmd.OutOrStdout(), *asJSON)
+			text := fmt.Sprintf("Read %d folders on %s. Copy %s to the administrator's machine, and leave the warden stopped.",
 				len(gathered.Folders), machine.Name, args[0])
-			return nil
+			return cmp.Or(out.record(map[string]any{"gathered": args[0], "folders": len(gathered.Folders)}, text), out.Flush())
 		})
 	}
 	return cmd
@@ -242,18 +258,15 @@ func installCommand() *cobra.Command {
 	o := new(machineOptions)
 	o.addFlags(cmd)
 	cmd.MarkFlagRequired("machine")
+	asJSON := jsonFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		log, err := recovery.ReadLog(args[0])
 		if err != nil {
 			return err
 		}
 		return o.withCell(log.Origin.Cell, func(machine recovery.Machine) error {
-			err := recovery.Install(machine, log, cmd.OutOrStdout())
-			if err != nil {
-				return err
-			}
-			fmt.Fprintf(cmd.OutOrStdout(), "%s is done. When every machine is, start the wardens.\n", machine.Name)
-			return nil
+			out := newPrinter(cmd.OutOrStdout(), *asJSON)
+			return cmp.Or(installLog(out, machine, log, machine.Name+" is done. When every machine is, start the wardens."), out.Flush())
 		})
 	}
 	return cmd

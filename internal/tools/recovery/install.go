@@ -3,7 +3,6 @@ package recovery
 import (
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path"
@@ -36,22 +35,22 @@ const (
 	draftName   = "recovery-draft"
 )
 
-// Install gives a machine's monitors the log, and says what it does. It deletes nothing:
+// Install gives a machine's monitors the log, and says what it did. It deletes nothing:
 // their old logs are set aside, and so are the folders of executors that were left
 // out, which would refute the log. If it is interrupted, it can be run again.
-func Install(m Machine, log *Log, say io.Writer) error {
+func Install(m Machine, log *Log) (steps []string, err error) {
 	if log.Origin != m.origin() {
-		return fmt.Errorf("the log is not that of this cluster's %s", m.Cell.Name)
+		return steps, fmt.Errorf("the log is not that of this cluster's %s", m.Cell.Name)
 	}
 	first := new(wire.State)
-	err := proto.Unmarshal(log.State, first)
+	err = proto.Unmarshal(log.State, first)
 	if err != nil {
-		return err
+		return steps, err
 	}
 	installed := map[string]uint64{}
 	for _, f := range Gather(m).Folders {
 		if f.RecoveredAt > first.RecoveredAt {
-			return fmt.Errorf("%s has the log of a later recovery than this one", f.Name)
+			return steps, fmt.Errorf("%s has the log of a later recovery than this one", f.Name)
 		}
 		installed[f.Name] = f.RecoveredAt
 	}
@@ -61,23 +60,23 @@ func Install(m Machine, log *Log, say io.Writer) error {
 		switch {
 		case n.Machine != m.Name:
 		case n.Kind == node.Monitor && installed[n.ID] == first.RecoveredAt:
-			fmt.Fprintf(say, "%s already has the new log.\n", n.ID)
+			steps = append(steps, fmt.Sprintf("%s already has the new log.", n.ID))
 		case n.Kind == node.Monitor:
 			err = replaceLog(disk.Dir(dir), aside, new(m.Cell.Describe()), first, log.Rounds)
 			if err != nil {
-				return fmt.Errorf("giving %s the new log: %w", n.ID, err)
+				return steps, fmt.Errorf("giving %s the new log: %w", n.ID, err)
 			}
-			fmt.Fprintf(say, "%s has the new log. What it had is in %s\n", n.ID, filepath.Join(dir, aside))
+			steps = append(steps, fmt.Sprintf("%s has the new log. What it had is in %s", n.ID, filepath.Join(dir, aside)))
 		case n.Kind == node.Executor && slices.Contains(log.LeftOut, n.ID):
 			to := dir + "." + aside
 			err = moveAside(dir, to)
 			if err != nil {
-				return fmt.Errorf("setting %s aside: %w", n.ID, err)
+				return steps, fmt.Errorf("setting %s aside: %w", n.ID, err)
 			}
-			fmt.Fprintf(say, "%s starts empty. What it had is in %s\n", n.ID, to)
+			steps = append(steps, fmt.Sprintf("%s starts empty. What it had is in %s", n.ID, to))
 		}
 	}
-	return nil
+	return steps, nil
 }
 
 // replaceLog works within the monitor's folder, which may be a disk of its own. A crash

@@ -3,7 +3,6 @@ package recovery
 import (
 	"crypto/ed25519"
 	"errors"
-	"io"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -116,10 +115,8 @@ func (p *past) machine(dir string) Machine {
 func (p *past) decide(choices Choices, folders ...*Folder) (log *Log, report string) {
 	gathered := &Gathered{Origin: p.machine("").origin(), Machine: "local", Folders: folders}
 	plan := must(Decide(p.cell, p.authority.Trust(), []*Gathered{gathered}, choices))
-	var text strings.Builder
-	plan.Report(&text)
 	log, _ = plan.Log(time.Now())
-	return log, text.String()
+	return log, plan.Report().String()
 }
 
 // expectLog installs the log, and returns the state that a monitor then reaches.
@@ -130,7 +127,7 @@ func (p *past) expectLog(lastRound uint64, choices Choices, folders ...*Folder) 
 		p.t.Fatal(report)
 	}
 	dir := p.t.TempDir()
-	err := Install(p.machine(dir), log, io.Discard)
+	_, err := Install(p.machine(dir), log)
 	recovered, _, readErr := monitor.ReadCommitted(disk.Dir(warden.DataDir(dir, p.cell.Name, "m2")), new(p.cell.Describe()))
 	if err != nil || readErr != nil {
 		p.t.Fatal(errors.Join(err, readErr))
@@ -258,16 +255,16 @@ func TestAnEarlierRecoveryDoesNotReplaceALaterOne(t *testing.T) {
 	folders := []*Folder{p.folder("e1", 2, 25), p.folder("e2", 2, 25), p.folder("e3", 2, 25)}
 	machine := p.machine(t.TempDir())
 	earlier, _ := p.decide(Choices{}, folders...)
-	err := Install(machine, earlier, io.Discard)
+	_, err := Install(machine, earlier)
 	if err != nil {
 		t.Fatal(err)
 	}
 	later, _ := p.decide(Choices{}, append(folders, Gather(machine).Folders...)...)
-	err = Install(machine, later, io.Discard)
+	_, err = Install(machine, later)
 	if err != nil {
 		t.Fatal(err)
 	}
-	err = Install(machine, earlier, io.Discard)
+	_, err = Install(machine, earlier)
 	if err == nil {
 		t.Error("the earlier log was installed")
 	}

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -13,21 +14,76 @@ import (
 // ErrObstacles says that a plan needs a choice of the operator's, which its report names.
 var ErrObstacles = errors.New("the recovery cannot go on as it is, and nothing was changed")
 
+// Report is a plan as the operator sees it. Its lists hold whole sentences.
+type Report struct {
+	Cell    string         `json:"cell"`
+	Folders []FolderReport `json:"folders"`
+	Unread  []string       `json:"unread"`
+	Outline []string       `json:"outline"`
+	Losses  []string       `json:"losses"`
+	// Obstacles is empty if the recovery can go on.
+	Obstacles []string `json:"obstacles"`
+}
+
+// FolderReport is what one folder claims to hold, and what becomes of it.
+type FolderReport struct {
+	Name    string `json:"name"`
+	Machine string `json:"machine"`
+	// Variant is empty for a monitor.
+	Variant    string    `json:"variant,omitempty"`
+	Checkpoint uint64    `json:"checkpoint,omitempty"`
+	CutAt      time.Time `json:"cut_at,omitzero"`
+	FirstRound uint64    `json:"first_round,omitempty"`
+	LastRound  uint64    `json:"last_round,omitempty"`
+	Fate       string    `json:"fate"`
+}
+
 // Report says what is in each folder, what the new log would be, what may be lost, and what stands in the way.
-func (p *Plan) Report(w io.Writer) {
-	fmt.Fprintf(w, "Found of %s:\n", p.cell.Name)
-	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "  FOLDER\tMACHINE\tVARIANT\tCHECKPOINT\tCUT AT\tROUNDS\tWHAT BECOMES OF IT")
+func (p *Plan) Report() *Report {
+	r := &Report{Cell: p.cell.Name, Unread: p.unread(), Obstacles: p.obstacles()}
 	for _, f := range p.folders {
-		fmt.Fprintf(table, "  %s\t%s\t%s\t%s\t%s\n", f.Name, f.Machine, p.describeCheckpoint(f), describeRounds(f), p.fate(f))
+		r.Folders = append(r.Folders, p.describe(f))
+	}
+	if p.fork == nil {
+		r.Outline = p.outline()
+		r.Losses = p.losses()
+	}
+	return r
+}
+
+func (p *Plan) describe(f *Folder) FolderReport {
+	r := FolderReport{Name: f.Name, Machine: f.Machine, Variant: f.Variant, Checkpoint: p.checkpointOf(f), Fate: p.fate(f)}
+	r.FirstRound, r.LastRound = roundsIn(f)
+	for _, c := range f.Certificates {
+		if c.Number == r.Checkpoint {
+			r.CutAt = time.Unix(0, c.WallTime).UTC()
+		}
+	}
+	return r
+}
+
+func (r *Report) String() string {
+	text := new(strings.Builder)
+	fmt.Fprintf(text, "Found of %s:\n", r.Cell)
+	table := tabwriter.NewWriter(text, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "  FOLDER\tMACHINE\tVARIANT\tCHECKPOINT\tROUNDS\tWHAT BECOMES OF IT")
+	for _, f := range r.Folders {
+		checkpoint := "-"
+		if !f.CutAt.IsZero() {
+			checkpoint = fmt.Sprintf("%d, of %s", f.Checkpoint, f.CutAt.Format(timeFormat))
+		}
+		rounds := "-"
+		if f.LastRound > 0 {
+			rounds = fmt.Sprintf("%d-%d", f.FirstRound, f.LastRound)
+		}
+		fmt.Fprintf(table, "  %s\t%s\t%s\t%s\t%s\t%s\n", f.Name, f.Machine, cmp.Or(f.Variant, "monitor"), checkpoint, rounds, f.Fate)
 	}
 	table.Flush()
-	section(w, "Not read:", p.unread())
-	if p.fork == nil {
-		section(w, "The new log:", p.outline())
-		section(w, "What may be lost:", p.losses())
-	}
-	section(w, "What stands in the way:", p.obstacles())
+	section(text, "Not read:", r.Unread)
+	section(text, "The new log:", r.Outline)
+	section(text, "What may be lost:", r.Losses)
+	section(text, "What stands in the way:", r.Obstacles)
+	return text.String()
 }
 
 func section(w io.Writer, heading string, lines []string) {
@@ -36,33 +92,11 @@ func section(w io.Writer, heading string, lines []string) {
 	}
 }
 
-func stamp(wallTime int64) string {
-	return time.Unix(0, wallTime).UTC().Format("2006-01-02 15:04:05.000Z")
-}
+const timeFormat = "2006-01-02 15:04:05.000Z"
+
+func stamp(wallTime int64) string { return time.Unix(0, wallTime).UTC().Format(timeFormat) }
 
 func list(names []string) string { return strings.Join(names, ", ") }
-
-// describeCheckpoint fills three columns, from the variant on.
-func (p *Plan) describeCheckpoint(f *Folder) string {
-	if f.isMonitors() {
-		return "monitor\t-\t-"
-	}
-	number := p.checkpointOf(f)
-	for _, c := range f.Certificates {
-		if c.Number == number {
-			return fmt.Sprintf("%s\t%d\t%s", f.Variant, number, stamp(c.WallTime))
-		}
-	}
-	return f.Variant + "\t-\t-"
-}
-
-func describeRounds(f *Folder) string {
-	if len(f.Rounds) == 0 {
-		return "-"
-	}
-	first, last := roundsIn(f)
-	return fmt.Sprintf("%d-%d", first, last)
-}
 
 func (p *Plan) fate(f *Folder) string {
 	switch {

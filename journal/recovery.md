@@ -1,0 +1,61 @@
+# Recovery: a new log from the executors' folders
+
+## The problem
+
+A review removed all three monitors' folders. Repeated on commit 1d15d76, the cell answered `NO_MAJORITY` for good, ejected
+a healthy executor about every 0.7 s as "silent", and refused `export`. Nine good stores could not be used. The only way back was
+a backup, which loses every later write, and `import` could fill only one machine.
+
+## What to build the log from
+
+| Option | |
+|---|---|
+| An offline export from two variants' stores, then `import` | Reads and copies 200 GB for each executor. It loses sessions, leases and retry records, and opens a liar's store with an operator's rights. |
+| Journals and certificates that two variants agree on | Small. But a cell that is killed under load nearly always has last rounds that one seat alone holds. Such a round may have been confirmed, by that seat and a liar who now hides it, or be a forgery, since the chain of hashes has no key. The operator would have to guess, nearly every time. |
+| **The same, signed by the leader** | A liar can only hide. Any one folder proves a round, so there is nothing to guess. |
+
+The price is one Ed25519 signature a round in the leader, 25 µs on a shared machine, and 64 bytes in each delivery and journal
+entry. Rounds are at least 1.4 ms apart under load, so that is under 2% of the leader's thread by arithmetic; it was not measured under
+load. Nobody checks a signature until a recovery. Signing only the last round of a delivery would not do, since a seat may journal and
+answer the first half of one. Leaving out rounds without writes would leave honest journals with unproven tails.
+
+Two variants still count as proof. That covers older folders, and spares nearly all the checks of signatures.
+
+## What the executors did not have
+
+Revocations, sentences, the quarantine and the seats were only in the monitors' state. Sending all of that state with each
+checkpoint would be up to a megabyte, four times a second, to nine executors. The leader sends a signed copy without the checkpoints
+and the evidence, and only when a round changes more than checkpoints. It is the whole `State` message less those parts, so a field that
+is added later is kept without anybody remembering to.
+
+## The shape of the new log
+
+It is a snapshot at the newest certificate that an executor has shelved, and then the old rounds, byte for byte, since the executors'
+chains must go on. The newest that *two* variants have shelved looked safer, and is wrong: a store that is ahead of the log's last
+certificate never starts, so two surviving folders a checkpoint apart would wait for each other.
+
+The old rounds' control entries name seats and checkpoints that the new state lacks, and applying them can panic. A state that was
+faithful enough to replay them would need every executor to keep the whole of it, at a known round. So the state records the last round
+that was taken over, and up to there only cuts, revocations and quarantines take effect.
+
+The term is the time of the recovery in milliseconds, and the first index a thousand times that. A margin above what the folders show
+would miss the monitor that was away, and two recoveries from the same folders would write different logs under the same numbers.
+
+The log is installed by a command, and not by the warden from the machine's folder. A warden would install it again whenever a monitor
+lost its disk, long after it was stale.
+
+## What went wrong
+
+- The test with a stale third monitor first failed. The stale leader ran on, seated other executors, and sent a copy of the state
+  that named them, so the report doubted writes that were all there. The leader now sends a copy only after it has committed a round, and the
+  [check of the log](stale-logs.md) keeps a stale one from doing that.
+- The new messages shifted the simulator's schedules, and 2 seeds of 640 then left a monitor with 53 and 73 files of log. The cause was
+  old: a surplus file shrank by a sixteenth at each compaction, two seconds apart, and was taken for use again before it was gone. The monitor now takes
+  a step every 50 ms, and both seeds passed with that change alone.
+- `deploy` forgot that a cell was imported when it wrote the layout a second time. Nothing had met this, since no deployment could be imported.
+
+## Left open
+
+- An import draws again the fencing tokens and inode numbers that the old cluster drew after the backup, and so does a recovery that
+  lost rounds. Both say so. Leaping the counter would be a change of the rules.
+- A folder that a warden set aside gives its rounds and certificates, but is not put back as a store.
