@@ -11,7 +11,8 @@ import (
 	"ledgerline/meta"
 )
 
-// Past one lost disk the cell may stop, but it must answer nothing stale and destroy nothing.
+// Past one lost disk the cell may stop, but it must answer nothing stale and destroy
+// nothing. The command that its alarm names then brings back every confirmed write.
 func TestAStaleLogIsRefusedAndDestroysNothing(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
@@ -37,7 +38,11 @@ func TestAStaleLogIsRefusedAndDestroysNothing(t *testing.T) {
 					t.Errorf("%s was stopped", n.ID)
 				}
 			}
-			r.abandon()
+			off := r.inject(cell.OnMachine(cell.Kill, r.Machines()[0]).Lasting(untilHealed))
+			r.mustCommand("recover", "--dir", r.Deployment())
+			r.heal(off)
+			r.serve()
+			r.do(meta.Request{Op: meta.OpStat, Path: "confirmed"})
 		})
 	}
 }

@@ -37,6 +37,7 @@ func Recovered(kept *wire.State, certificates []*wire.Certificate, through, reco
 	s.Trimmed = last.Number
 	s.Seats = Genesis().Seats
 	s.Trusted = ""
+	s.Membership = nil // every monitor is a voter again
 	s.RecoveredAt = recoveredAt
 	s.RecoveredThrough = through
 	return s
