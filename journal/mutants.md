@@ -26,3 +26,9 @@ chosen from the code and the design's promises, by someone who had not read the 
 Three ideas were replaced before the first run, because other code makes them harmless. A Raft log that forgets
 its vote does no harm, since a monitor starts with no vote left to give. An executor need not compare reads with
 their digests, or bound their replies, while the monitors and gateways keep to their own rules.
+
+## The first run
+
+Of 105 mutants, 61 were caught and 44 survived. That was with 200 seeds, and only two mutants were given a test on
+real processes. Most survivors were in the checkpoints (10), the monitor (10) and the warden (7). Four of the
+reviewer's five survived again. The fifth, unverified signatures, is caught by a test of the links.
