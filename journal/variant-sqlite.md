@@ -218,6 +218,24 @@ of a machine at load 70 to 135. **The flood itself was not repeated in a cell.**
 In the last row the collector's share of the CPU rose from 1% to 3%, and a call cost 10 to 28% more. In the first
 it rose from under 1% to 5%, and the runtime capped it in one early cycle.
 
+## Version 2 of the rules, and foreign formats
+
+Reads need not know the version: version 1 leaves every inode a list of one parent, and no locks. The parents
+record is read only for an inode with two links or more, through the cache of records, so no finding or shortcut
+can hold a stale list. Prefetch fetches it only to check a start, so a write to such an inode may wait for one lookup.
+
+A lease gained only its space, in a byte that was padding. Putting the range there too would have taken every lease
+from 40 bytes to 56. Ranges are in an array for each locked inode, in order of number, and a search for a conflict
+reads at most `MaxLocks` of them. None of this was timed.
+
+The catalog's checksum already covered its version, so a sound row of another version is foreign and an altered
+number is damage. Open first reads the catalog as immutable, since opening it to write can change it. Two limits remain:
+
+- SQLite's own header has no checksum. A format number above ours and below 10 counts as foreign, so damage that
+  yields just such a number is taken for it. That mistake keeps the files, and the opposite one would discard them.
+- If a crash left a foreign catalog unreadable in the middle of a commit, SQLite rolls that commit back before
+  the version can be seen. Open then refuses the store, but has changed the catalog.
+
 ## Disagreements
 
 None. The cases, the contract tests and the comparison with the model passed at the first run.

@@ -22,8 +22,10 @@ func modifying(change func(*writer, *inode, meta.Access) meta.Code) func(*writer
 			w.announce(meta.EventChanged, in.number, "", in.number)
 		case s.directory != 0:
 			w.announce(meta.EventChanged, s.directory, s.name, in.number)
+			w.announceToParents(in, s.directory)
 		default:
 			w.announce(meta.EventChanged, in.parent, "", in.number)
+			w.announceToParents(in, in.parent)
 		}
 		return w.replyAttr(&in.node)
 	}

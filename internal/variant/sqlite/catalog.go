@@ -3,6 +3,7 @@ package sqlite
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 
@@ -29,7 +30,11 @@ type catalog struct {
 
 // openCatalog returns the catalog and its layout, and removes any debris.
 func openCatalog(dir string, cache *blockCache) (catalog, *layout, error) {
-	db, err := connect(filepath.Join(dir, catalogName), forWriting, catalogSetup)
+	path := filepath.Join(dir, catalogName)
+	if err := checkCatalogFormat(path); err != nil {
+		return catalog{}, nil, err
+	}
+	db, err := connect(path, forWriting, catalogSetup)
 	if err != nil {
 		return catalog{}, nil, err
 	}
@@ -41,10 +46,25 @@ func openCatalog(dir string, cache *blockCache) (catalog, *layout, error) {
 	return c, l, err
 }
 
+// readLayoutRow returns version 0 if there is no row. The checksum covers the version,
+// which tells another format from a damaged number, so every format must keep both.
+func readLayoutRow(db *conn) (version int64, data []byte, err error) {
+	err = db.query("SELECT version, data FROM layout", func(v int64, d []byte) {
+		version = v
+		data = bytes.Clone(d)
+	})
+	if err != nil {
+		return 0, nil, err
+	}
+	_, whole := stripChecksum(0, version, data)
+	if whole && version > 0 && version != catalogVersion {
+		return 0, nil, foreign(db.path, fmt.Sprintf("version %d, not %d", version, catalogVersion))
+	}
+	return version, data, nil
+}
+
 func (c catalog) recover() (*layout, error) {
-	var data []byte
-	var version int64
-	err := c.query("SELECT version, data FROM layout", func(v int64, d []byte) { version, data = v, bytes.Clone(d) })
+	version, data, err := readLayoutRow(c.conn)
 	if err != nil {
 		return nil, err
 	}

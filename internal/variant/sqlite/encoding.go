@@ -27,6 +27,7 @@ const (
 	tagName
 	tagEvent
 	tagCursor
+	tagRange
 )
 
 // groupBytes is the length of a table's letter and the number that follows it.

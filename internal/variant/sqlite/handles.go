@@ -53,7 +53,7 @@ func (w *writer) open() meta.Code {
 	w.replyAttr(&in.node)
 	w.reply = w.reply.byte(tagHandle).be64(id)
 	if w.call.LeaseMode != 0 {
-		w.grant(in.number)
+		w.grant(in.number, notALock)
 	}
 	return meta.OK
 }

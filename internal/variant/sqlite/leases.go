@@ -6,6 +6,7 @@ import "ledgerline/meta"
 type lease struct {
 	number, inode, session uint64
 	mode                   meta.LeaseMode
+	space                  meta.LockSpace
 	timer                  slot // has the deadline
 	previous, next         slot
 }
@@ -14,10 +15,15 @@ type leases struct {
 	all      slab[lease]
 	byNumber numberMap[slot]
 	// byInode has the number of shared leases on an inode, or heldExclusively.
+	// It does not count locks.
 	byInode numberMap[int32]
+	locks   locks
 }
 
 const heldExclusively = -1
+
+// notALock is the space of an ordinary lease.
+const notALock meta.LockSpace = 0
 
 // link puts a lease at the head of its session's list.
 func (ls *leases) link(s *session, at slot) {
@@ -55,7 +61,9 @@ func (w *writer) deleteLease(at slot) {
 	if l.next != 0 {
 		all.at(l.next).previous = l.previous
 	}
-	if sharers := w.leases.byInode.at(l.inode); *sharers > 1 {
+	if l.space != notALock {
+		w.leases.locks.remove(l)
+	} else if sharers := w.leases.byInode.at(l.inode); *sharers > 1 {
 		*sharers--
 	} else {
 		w.leases.byInode.delete(l.inode)
@@ -83,25 +91,37 @@ func (w *writer) checkGrantable(n *node) meta.Code {
 		return meta.AccessDenied
 	case held == heldExclusively || held > 0 && exclusive:
 		return meta.Conflict
-	case w.session.leaseCount >= meta.MaxPerSession || w.leases.byNumber.count >= meta.MaxLeases:
+	case w.leasesAreFull():
 		return meta.NoSpace
 	}
 	return meta.OK
 }
 
-func (w *writer) grant(inode uint64) {
-	l := lease{number: w.draw(), inode: inode, session: w.session.number, mode: w.call.LeaseMode}
+func (w *writer) leasesAreFull() bool {
+	return w.session.leaseCount >= meta.MaxPerSession || w.leases.byNumber.count >= meta.MaxLeases
+}
+
+func (w *writer) grant(inode uint64, space meta.LockSpace) {
+	l := lease{number: w.draw(), inode: inode, session: w.session.number, mode: w.call.LeaseMode, space: space}
 	l.timer = w.timers.arm(l.number, w.deadline(uint64(w.call.TTL)))
 	at := w.leases.all.add(l)
 	*w.leases.byNumber.at(l.number) = at
 	w.leases.link(w.session, at)
-	w.leases.hold(inode, l.mode)
+	if space == notALock {
+		w.leases.hold(inode, l.mode)
+	} else {
+		w.leases.locks.add(&l, w.call.Start, w.call.Length)
+	}
 	w.putLease(&l)
 }
 
 // putLease puts a lease, and adds it to the reply.
 func (w *writer) putLease(l *lease) {
 	w.value = w.value[:0].uint(l.inode).uint(l.session).byte(byte(l.mode)).uint(w.timers.deadline(l.timer))
+	if l.space != notALock {
+		k := w.leases.locks.of(l)
+		w.value = w.value.byte(byte(k.space)).uint(k.start).uint(k.length)
+	}
 	w.out.Changes.Put(w.keyOf(tableLease, l.number), w.value)
 	w.replyLease(l)
 }
@@ -112,12 +132,17 @@ func (r *reader) replyLease(l *lease) {
 
 func (w *writer) acquire() meta.Code {
 	var in inode
-	_, code := w.guardedSubject(&in)
-	if code == meta.OK {
+	s, code := w.guardedSubject(&in)
+	if code != meta.OK {
+		return code
+	}
+	if w.call.Space == notALock {
 		code = w.checkGrantable(&in.node)
+	} else {
+		code = w.checkLockable(in.number, s.access)
 	}
 	if code == meta.OK {
-		w.grant(in.number)
+		w.grant(in.number, w.call.Space)
 	}
 	return code
 }
@@ -143,6 +168,9 @@ func (w *writer) release() meta.Code {
 }
 
 func (r *reader) getLease() meta.Code {
+	if r.call.Space != notALock {
+		return r.testLock()
+	}
 	at := r.leases.byNumber.get(r.call.Lease)
 	if at == 0 {
 		return meta.LeaseLost

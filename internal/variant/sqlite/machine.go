@@ -82,6 +82,7 @@ func (s *store) Start(leaseTime uint64, now time.Duration) (variant.Machine, err
 		pages:         newCache(r, share(pageShare), pageShards, bytesPerPageCell),
 		pathSeeds:     [2]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()},
 		unstoredNames: newUnstoredNames(),
+		leases:        leases{locks: locks{}},
 		timers:        timers{sweep: leaseTime, leaseTime: leaseTime, roundAt: now},
 		purgedAt:      now,
 	}

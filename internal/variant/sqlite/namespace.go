@@ -128,8 +128,13 @@ func (w *writer) link() meta.Code {
 		return meta.TooManyLinks
 	case w.locked(&in):
 		return meta.Retained
+	case w.round.Rules >= meta.Rules2 && !in.ownedBy(w.caller):
+		return meta.NotPermitted
 	}
 	w.draw()
+	if w.listsParents(&in) {
+		w.relist(&in, 0, at.directory.number)
+	}
 	in.nlink++
 	w.stamp(&in)
 	return w.enter(&at, &in)
@@ -153,7 +158,7 @@ func (w *writer) unlink() meta.Code {
 	w.draw()
 	w.deleteName(group{tableEntry, at.directory.number}, at.name)
 	at.directory.discount(&in.node)
-	w.dropLink(&in)
+	w.dropLink(&in, at.directory.number)
 	w.stampForEntry(&at.directory)
 	w.announce(meta.EventRemoved, at.directory.number, at.name, in.number)
 	return meta.OK
@@ -194,8 +199,11 @@ func checkReplaceable(in *inode, wantDirectory bool) meta.Code {
 	return meta.OK
 }
 
-func (w *writer) dropLink(in *inode) {
+func (w *writer) dropLink(in *inode, directory uint64) {
 	w.disturb(in)
+	if in.nlink > 1 && w.listsParents(in) {
+		w.relist(in, directory, 0)
+	}
 	if in.nlink--; in.isDirectory() {
 		in.nlink = 0
 	}

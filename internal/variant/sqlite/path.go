@@ -109,19 +109,36 @@ func (r *reader) checkStart(at uint64) meta.Code {
 	if r.caller.Admin || isSuperuser(r.caller) {
 		return meta.OK
 	}
-	for above, visits := n, 0; above.number != meta.Root; visits++ {
-		if visits == meta.MaxDepth {
-			return meta.Loop
+	in := n.decode()
+	var room parentsRoom
+	answer := meta.AccessDenied
+	for i, parent := range r.parentsOf(&in, &room) {
+		code := r.checkWay(&n, parent)
+		if code == meta.OK {
+			return meta.OK
 		}
-		above = r.find(above.decode().parent)
-		if !above.exists() && n.ownedBy(r.caller) {
-			break
-		}
-		if !above.exists() || !above.allow(r.caller, maySearch) {
-			return meta.AccessDenied
+		if i == 0 {
+			answer = code
 		}
 	}
-	return meta.OK
+	return answer
+}
+
+// checkWay checks the directories from one of an inode's parents up to the root.
+func (r *reader) checkWay(n *node, directory uint64) meta.Code {
+	for range meta.MaxDepth {
+		above := r.find(directory)
+		switch {
+		case !above.exists() && n.ownedBy(r.caller):
+			return meta.OK
+		case !above.exists() || !above.allow(r.caller, maySearch):
+			return meta.AccessDenied
+		case directory == meta.Root:
+			return meta.OK
+		}
+		directory = above.decode().parent
+	}
+	return meta.Loop
 }
 
 func (r *reader) checkStep(from *node, component string) meta.Code {

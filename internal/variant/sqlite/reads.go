@@ -83,8 +83,9 @@ func (r *reader) xattrNames(in *inode) (names []string) {
 		return nil
 	}
 	g := group{tableXattr, in.number}
+	// The parents record sorts first, and is not among the unstored names.
 	r.unstored.seek(&r.unstoredNames, g, "")
-	for list := decoder(r.names(r.storedNames(g, ""), true, int(in.xattrs)).encoder); len(list) > 0; list.uint() {
+	for list := decoder(r.names(r.storedNames(g, meta.ParentsXattr), true, int(in.xattrs)).encoder); len(list) > 0; list.uint() {
 		names = append(names, string(list.bytes()))
 	}
 	return names

@@ -93,15 +93,15 @@ func (w *writer) makeMove(m *move) {
 		to = &m.to.directory
 	}
 	from.discount(&m.source.node)
-	w.arrive(&m.source, to, m.to.name)
+	w.arrive(&m.source, from.number, to, m.to.name)
 	if m.exchange {
-		w.arrive(&m.target, from, m.from.name)
+		w.arrive(&m.target, to.number, from, m.from.name)
 	} else {
 		w.deleteName(group{tableEntry, from.number}, m.from.name)
 	}
 	if m.target.exists() {
 		if to.discount(&m.target.node); !m.exchange {
-			w.dropLink(&m.target)
+			w.dropLink(&m.target, to.number)
 		}
 	}
 	if w.stampForEntry(from); m.crosses() {
@@ -109,10 +109,15 @@ func (w *writer) makeMove(m *move) {
 	}
 }
 
-func (w *writer) arrive(in, directory *inode, name string) {
+func (w *writer) arrive(in *inode, left uint64, directory *inode, name string) {
 	w.disturb(in)
 	w.putEntry(directory, name, &in.node)
-	if in.parent = directory.number; in.isDirectory() {
+	if in.nlink > 1 && w.listsParents(in) {
+		w.relist(in, left, directory.number)
+	} else { // relisting an only link would come to the same
+		in.parent = directory.number
+	}
+	if in.isDirectory() {
 		in.text = w.copyOf(name)
 	}
 	w.stamp(in)

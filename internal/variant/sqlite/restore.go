@@ -48,8 +48,15 @@ func (ls *leases) decode(table record.Batch) (deadlines []uint64) {
 	deadlines = make([]uint64, 0, len(table)/shortestRecordBytes)
 	for c := range table.All() {
 		d := decoder(c.Value)
-		ls.all.add(lease{number: keyNumber(c.Key), inode: d.uint(), session: d.uint(), mode: meta.LeaseMode(d.byte())})
+		l := lease{number: keyNumber(c.Key), inode: d.uint(), session: d.uint(), mode: meta.LeaseMode(d.byte())}
 		deadlines = append(deadlines, d.uint())
+		if len(d) > 0 {
+			l.space = meta.LockSpace(d.byte())
+			start := d.uint()
+			length := d.uint()
+			ls.locks.add(&l, start, length)
+		}
+		ls.all.add(l)
 	}
 	return deadlines
 }
@@ -95,5 +102,9 @@ func (ls *leases) indexByInode(count int) {
 	ls.byInode.reserve(count)
 	ls.inTurn(count,
 		func(l *lease) { ls.byInode.expect(l.inode) },
-		func(_ slot, l *lease) { ls.hold(l.inode, l.mode) })
+		func(_ slot, l *lease) {
+			if l.space == notALock {
+				ls.hold(l.inode, l.mode)
+			}
+		})
 }

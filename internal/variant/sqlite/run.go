@@ -89,6 +89,9 @@ func openRun(dir string, id uint64, cache *blockCache) (*run, error) {
 	if _, err := os.Stat(runPath(dir, id)); os.IsNotExist(err) {
 		return nil, damaged(runPath(dir, id), "the file is missing")
 	}
+	if err := checkHeader(runPath(dir, id)); err != nil {
+		return nil, err
+	}
 	bare := newRun(dir, id, summary{}, cache)
 	defer bare.close()
 	data, err := bare.read(summaryRow, nil)
