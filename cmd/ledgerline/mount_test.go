@@ -16,15 +16,7 @@ import (
 // programs. A script finds the namespace mounted twice, on $HERE and $THERE, and
 // starts in an empty local folder.
 func TestAnArchiveOnARealCell(t *testing.T) {
-	bin, dir := t.TempDir(), filepath.Join(t.TempDir(), "cluster")
-	if printed, err := exec.Command("go", "build", "-o", bin, ".", "ledgerline/cmd/ledgerline-executor-...").CombinedOutput(); err != nil {
-		t.Fatalf("%v: %s", err, printed)
-	}
-	t.Setenv("PATH", bin+":"+os.Getenv("PATH"))
-	t.Setenv(configVariable, filepath.Join(dir, "client.toml"))
-	t.Setenv(storeVariable, "")
-	t.Setenv("CLUSTER", dir)
-	startUp(t, "ledgerline", "--dir", dir, "--gateways", "1", "--standbys", "0", "--executor-memory", "256MiB")
+	dir := startArchive(t, "--gateways", "1")
 
 	t.Run("commands", func(t *testing.T) { runScript(t, "commands") })
 	t.Run("trees", func(t *testing.T) { runScript(t, "trees") })
@@ -36,6 +28,20 @@ func TestAnArchiveOnARealCell(t *testing.T) {
 		}
 	})
 	t.Run("links", func(t *testing.T) { testHardLinks(t, dir) })
+}
+
+// startArchive builds the programs, starts a cell, and points the environment at both. It returns the cell's folder.
+func startArchive(t *testing.T, flags ...string) string {
+	bin, dir := t.TempDir(), filepath.Join(t.TempDir(), "cluster")
+	if printed, err := exec.Command("go", "build", "-o", bin, ".", "ledgerline/cmd/ledgerline-executor-...").CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, printed)
+	}
+	t.Setenv("PATH", bin+":"+os.Getenv("PATH"))
+	t.Setenv(configVariable, filepath.Join(dir, "client.toml"))
+	t.Setenv(storeVariable, "")
+	t.Setenv("CLUSTER", dir)
+	startUp(t, "ledgerline", append([]string{"--dir", dir, "--standbys", "0", "--executor-memory", "256MiB"}, flags...)...)
+	return dir
 }
 
 // scriptSkipped is the exit status of a script that lacks a tool.
@@ -59,6 +65,19 @@ func runScript(t *testing.T, name string) {
 // startMount mounts the namespace until the test ends, and returns where.
 func startMount(t *testing.T) string {
 	dir := mounttest.Dir(t)
+	mount := mountOn(t, dir)
+	t.Cleanup(func() {
+		mount.Process.Signal(syscall.SIGTERM)
+		err := mount.Wait()
+		if left, listErr := os.ReadDir(dir); err != nil || listErr != nil || len(left) > 0 {
+			t.Errorf("after SIGTERM: %v; the directory holds %v, %v", err, left, listErr)
+		}
+	})
+	return dir
+}
+
+// mountOn returns a mount's process once it is ready. The caller ends it.
+func mountOn(t *testing.T, dir string) *exec.Cmd {
 	mount := exec.Command("ledgerline", "mount", dir)
 	mount.Stderr = t.Output()
 	stdout, err := mount.StdoutPipe()
@@ -68,15 +87,9 @@ func startMount(t *testing.T) string {
 	if err != nil {
 		t.Fatal(err)
 	}
-	t.Cleanup(func() {
-		mount.Process.Signal(syscall.SIGTERM)
-		err := mount.Wait()
-		if left, listErr := os.ReadDir(dir); err != nil || listErr != nil || len(left) > 0 {
-			t.Errorf("after SIGTERM: %v; the directory holds %v, %v", err, left, listErr)
-		}
-	})
-	if line, err := bufio.NewReader(stdout).ReadString('\n'); !strings.HasPrefix(line, "ready") {
-		t.Fatalf("mount printed %q, %v", line, err)
+	line, err := bufio.NewReader(stdout).ReadString('\n')
+	if !strings.HasPrefix(line, "ready") {
+		t.Fatalf("mount printed %q, %v, and ended with %v", line, err, mount.Wait())
 	}
-	return dir
+	return mount
 }

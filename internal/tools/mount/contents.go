@@ -45,9 +45,13 @@ func (fs *filesystem) load(n *node) error {
 }
 
 func (fs *filesystem) Read(_ <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
-	n := fs.handles.get(in.Fh).node
+	h := fs.handles.get(in.Fh)
+	n := h.node
 	n.work.Lock()
 	defer n.work.Unlock()
+	if n.locks.matching(func(l lock) bool { return l.handle == h }).anyLost() {
+		return nil, fs.status(errLockLost)
+	}
 	if err := fs.load(n); err != nil {
 		return nil, fs.status(err)
 	}
@@ -145,6 +149,9 @@ func (fs *filesystem) edit(h *handle, end uint64, change func(*node, *draft) err
 	if h.failure != nil {
 		return h.failure
 	}
+	if n.locks.anyLost() {
+		return errLockLost // any process may be working for the holder, as under flock(1)
+	}
 	// The cell decides when the draft is stored. This only tells the writer sooner.
 	if n.looksLocked() && fs.refresh(n) == nil && n.looksLocked() {
 		return meta.Retained
@@ -216,6 +223,9 @@ func (fs *filesystem) commit(n *node) error {
 		time.Sleep(rand.N(time.Duration(try) * time.Millisecond))
 		err = fs.commitOnce(n)
 	}
+	if errors.Is(err, errLockLost) {
+		return fs.abandon(n, err)
+	}
 	if isRefusal(err) {
 		return fmt.Errorf("storing inode %d: %v", n.inode, err)
 	}
@@ -226,6 +236,9 @@ func (fs *filesystem) commit(n *node) error {
 // that the file has not changed meanwhile. blob.Store.Collect relies on that, and
 // it is why no write that another client has saved can go unseen.
 func (fs *filesystem) commitOnce(n *node) error {
+	if n.locks.anyLost() {
+		return errLockLost
+	}
 	err := fs.refresh(n)
 	if err != nil {
 		return err
@@ -245,7 +258,7 @@ func (fs *filesystem) commitOnce(n *node) error {
 			return err
 		}
 	}
-	reply, err := fs.through(d.handle, meta.Request{
+	reply, err := fs.fenced(d.handle, meta.Request{
 		Op: meta.OpSetAttr, Set: meta.SetContent | d.keep, IfVersion: attr.Version, As: d.author,
 		Size: content.Size, Digest: content.Digest, Value: content.Locator, Mode: attr.Mode, Mtime: d.mtime,
 	})

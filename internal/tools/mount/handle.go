@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -79,7 +80,10 @@ func (fs *filesystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut
 	if in.Flags&syscall.O_TRUNC != 0 {
 		err = fs.resize(h, 0)
 	} else {
+		h.node.work.Lock()
 		err = fs.catchUp(h.node)
+		h.node.work.Unlock()
+		fs.dropOutdatedPages(h.node)
 	}
 	if err != nil {
 		return fs.status(errors.Join(err, fs.release(h)))
@@ -138,11 +142,13 @@ func (fs *filesystem) through(h *handle, request meta.Request) (*meta.Reply, err
 // only inherited. Such a close must not seal a file that is half written.
 func (fs *filesystem) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 	h := fs.handles.get(in.Fh)
-	if !h.writes() || h.process != 0 && h.process != processOf(in.Caller) {
-		return fuse.OK
+	var err error
+	if h.writes() && (h.process == 0 || h.process == processOf(in.Caller)) {
+		err = fs.sync(h)
+		fs.dropOutdatedPages(h.node)
 	}
-	defer fs.dropOutdatedPages(h.node)
-	return fs.status(fs.sync(h))
+	// Any close of a file ends the process's fcntl locks on it.
+	return fs.status(cmp.Or(err, fs.unlockAll(h, lockOwner{meta.Fcntl, in.LockOwner})))
 }
 
 func (fs *filesystem) Fsync(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
@@ -159,11 +165,16 @@ func (fs *filesystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 	}
 }
 
-// release stores what was written after the last close, as through a mapping.
+func (fs *filesystem) release(h *handle) error {
+	err := cmp.Or(fs.unlockHandle(h), fs.detach(h))
+	closeHandle(h.session, h.node.inode, h.id)
+	return err
+}
+
+// detach stores what was written after the last close, as through a mapping.
 // If that fails, the draft passes to another writer or else is lost.
-func (fs *filesystem) release(h *handle) (err error) {
+func (fs *filesystem) detach(h *handle) (err error) {
 	n := h.node
-	defer func() { closeHandle(h.session, n.inode, h.id) }()
 	n.work.Lock()
 	defer n.work.Unlock()
 	n.handles = slices.DeleteFunc(n.handles, func(other *handle) bool { return other == h })
@@ -180,6 +191,9 @@ func (fs *filesystem) release(h *handle) (err error) {
 			d.handle, err = n.handles[heir], nil
 		}
 		n.setDraft(&d)
+	}
+	if err != nil {
+		n.outdatings++
 	}
 	if err != nil || len(n.handles) == 0 {
 		n.discard()

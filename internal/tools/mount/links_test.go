@@ -19,8 +19,7 @@ func TestHardLinksWithAnOrdinaryCertificate(t *testing.T) {
 	for _, rules := range []meta.Rules{1, meta.Rules2} {
 		for _, cache := range []time.Duration{0, time.Second} {
 			t.Run(fmt.Sprintf("rules=%d/cache=%v", rules, cache), func(t *testing.T) {
-				r := newRig(t)
-				r.cell.SetRules(rules)
+				r := newRigOn(t, rules)
 				r.useHardLinks(r.mount(), r.mountAs(gatewaytest.User, cache))
 			})
 		}

@@ -48,8 +48,8 @@ type Mount struct {
 	fs  *filesystem
 }
 
-// filesystem answers the kernel. It ignores interrupts, because a write that was
-// abandoned could not say whether it took effect; Patience bounds the wait.
+// filesystem answers the kernel. Except in a wait for a lock it ignores interrupts, because
+// a write that was abandoned could not say whether it took effect; Patience bounds the wait.
 type filesystem struct {
 	fuse.RawFileSystem // refuses what is not implemented
 	Options
@@ -108,6 +108,8 @@ func (fs *filesystem) mountOptions() *fuse.MountOptions {
 		DisableReadDirPlus: fs.Cache == 0,
 		// Opening with O_TRUNC need not store an empty version first.
 		ExtraCapabilities: fuse.CAP_ATOMIC_O_TRUNC,
+		// Left to the kernel, locks would hold on this machine alone.
+		EnableLocks: true,
 		// Close-to-open needs no request for each read.
 		DisabledCapabilities: fuse.CAP_AUTO_INVAL_DATA,
 	}

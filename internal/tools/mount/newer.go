@@ -87,11 +87,9 @@ func (fs *filesystem) abandon(n *node, why error) error {
 	return failure
 }
 
-// catchUp makes what is read next start from the contents that the cell last showed.
+// catchUp makes what is read next start from the contents that the cell last showed,
+// once the kernel has dropped its outdated pages. It needs the work lock.
 func (fs *filesystem) catchUp(n *node) (err error) {
-	defer fs.dropOutdatedPages(n)
-	n.work.Lock()
-	defer n.work.Unlock()
 	attr := n.stored()
 	switch {
 	case n.draft != nil:

@@ -30,13 +30,17 @@ type node struct {
 	// back, and pagesDroppedAt is that count as of when the kernel last forgot its pages.
 	outdatings, pagesDroppedAt uint64
 
+	// renewing is shared by the renewals of leases, and held alone by a save that needs them to stand still.
+	renewing sync.RWMutex
+
 	mu sync.Mutex
 	// attr has the highest version that the cell has shown.
 	attr meta.Attr
 	// place is the name by which the kernel last found it.
 	place place
-	// draft is changed under both locks, and so may be read under either.
+	// draft and locks are changed under both work and mu, and so may be read under either.
 	draft *draft
+	locks locks
 }
 
 // draft describes changes to the contents that the cell has not yet been told of.
@@ -103,6 +107,18 @@ func (n *node) setDraft(d *draft) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.draft = d
+}
+
+func (n *node) heldLocks() locks {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.locks
+}
+
+func (n *node) setLocks(held locks) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.locks = held
 }
 
 func (n *node) hasOutdatedPages() bool { return n.pagesDroppedAt < n.outdatings }

@@ -1,0 +1,228 @@
+package mount
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"ledgerline/meta"
+)
+
+const (
+	// longestPoll bounds the rest between two tries for a lock. The cell keeps no queue.
+	longestPoll = 100 * time.Millisecond
+	// closingTime is how long an flock that may not wait tries all the same. The
+	// kernel tells a mount of a last close only after that call has returned.
+	closingTime = 100 * time.Millisecond
+)
+
+var (
+	lockModes = map[uint32]meta.LeaseMode{syscall.F_UNLCK: unlocked, syscall.F_RDLCK: meta.Shared, syscall.F_WRLCK: meta.Exclusive}
+	lockTypes = map[meta.LeaseMode]uint32{unlocked: syscall.F_UNLCK, meta.Shared: syscall.F_RDLCK, meta.Exclusive: syscall.F_WRLCK}
+)
+
+func (fs *filesystem) lockOf(in *fuse.LkIn) lock {
+	request := lock{
+		owner: lockOwner{meta.Fcntl, in.Owner}, span: span{in.Lk.Start, in.Lk.End + 1},
+		mode: lockModes[in.Lk.Typ], pid: in.Lk.Pid, handle: fs.handles.get(in.Fh),
+	}
+	if in.LkFlags&fuse.LK_FLOCK != 0 {
+		request.owner.space = meta.Flock
+	}
+	return request
+}
+
+// GetLk shows a lock of another machine with the process number 0.
+func (fs *filesystem) GetLk(_ <-chan struct{}, in *fuse.LkIn, out *fuse.LkOut) fuse.Status {
+	found, err := fs.findRival(fs.lockOf(in))
+	out.Lk = fuse.FileLock{Start: found.start, End: found.end - 1, Typ: lockTypes[found.mode], Pid: found.pid}
+	return fs.lockStatus(err)
+}
+
+// findRival returns a lock that is in the way of a request, or one whose mode is unlocked.
+func (fs *filesystem) findRival(request lock) (lock, error) {
+	n := request.handle.node
+	n.work.Lock()
+	defer n.work.Unlock()
+	rivals := n.locks.against(request)
+	if len(rivals) > 0 {
+		return rivals[0], nil
+	}
+	if request.mode == unlocked {
+		return request, nil
+	}
+	reply, err := fs.through(request.handle, lockRequest(meta.OpGetLease, request))
+	if err != nil {
+		return lock{}, err
+	}
+	found := lock{mode: reply.Lease.Mode, span: span{reply.Range.Start, endOfFile}}
+	if reply.Range.Length != 0 {
+		found.end = found.start + reply.Range.Length
+	}
+	return found, nil
+}
+
+func (fs *filesystem) SetLk(_ <-chan struct{}, in *fuse.LkIn) fuse.Status {
+	request := fs.lockOf(in)
+	var patience time.Duration
+	if request.owner.space == meta.Flock {
+		patience = closingTime
+	}
+	expired := make(chan struct{})
+	timer := time.AfterFunc(patience, func() { close(expired) })
+	defer timer.Stop()
+	return fs.lockStatus(fs.awaitLock(request, expired))
+}
+
+// SetLkw is the one call that a signal interrupts. Between two tries it has had no effect.
+func (fs *filesystem) SetLkw(interrupted <-chan struct{}, in *fuse.LkIn) fuse.Status {
+	err := fs.awaitLock(fs.lockOf(in), interrupted)
+	if errors.Is(err, meta.Conflict) {
+		return fuse.EINTR
+	}
+	return fs.lockStatus(err)
+}
+
+// awaitLock fails with meta.Conflict if the lock is still not to be had once stop is closed.
+func (fs *filesystem) awaitLock(request lock, stop <-chan struct{}) error {
+	for rest := 2 * time.Millisecond; ; rest = min(2*rest, longestPoll) {
+		err := fs.setLock(request)
+		if !errors.Is(err, meta.Conflict) {
+			return err
+		}
+		if request.owner.space == meta.Flock {
+			// As on Linux. Two that share an flock would otherwise wait for each other for ever.
+			failure := fs.unlockAll(request.handle, request.owner)
+			if failure != nil {
+				return failure
+			}
+		}
+		select {
+		case <-stop:
+			return err
+		case <-time.After(rand.N(rest)):
+		}
+	}
+}
+
+// lockStatus keeps EAGAIN for a lock that somebody else holds.
+func (fs *filesystem) lockStatus(err error) fuse.Status {
+	switch {
+	case errors.Is(err, meta.Conflict):
+		return fuse.EAGAIN
+	case errors.Is(err, meta.Invalid), errors.Is(err, meta.NoSpace), errors.Is(err, meta.OutcomeUnknown), isRefusal(err):
+		fs.Log.Error("the cell gave no lock", "error", err)
+		return fuse.Status(syscall.ENOLCK)
+	}
+	return fs.status(staleIfGone(err))
+}
+
+// unlockAll gives up all that an owner holds on a handle's file.
+func (fs *filesystem) unlockAll(h *handle, owner lockOwner) error {
+	if len(h.node.heldLocks().of(owner)) == 0 {
+		return nil
+	}
+	return fs.setLock(lock{owner: owner, span: span{0, endOfFile}, mode: unlocked, handle: h})
+}
+
+// setLock makes one try to take, change or give up a lock.
+func (fs *filesystem) setLock(request lock) error {
+	n := request.handle.node
+	weakened := n.heldLocks().weakenedBy(request)
+	if slices.ContainsFunc(weakened, func(l lock) bool { return l.mode == meta.Exclusive }) {
+		fs.server.InodeNotify(n.inode, 0, 0) // the kernel first hands over what was written through mappings
+	}
+	n.work.Lock()
+	err := fs.changeLocks(n, request)
+	n.work.Unlock()
+	fs.dropOutdatedPages(n)
+	if err == nil && request.mode != unlocked && fs.Cache > 0 {
+		fs.server.InodeNotify(n.inode, -1, 0) // a cached size would cut the new contents short
+	}
+	return err
+}
+
+// changeLocks saves the file before a lock is given up, and refreshes it once
+// one is taken. An unlock takes effect even if it returns an error.
+func (fs *filesystem) changeLocks(n *node, request lock) error {
+	held := n.locks
+	if request.mode != unlocked && held.of(request.owner).anyLost() {
+		return errLockLost
+	}
+	if len(held.against(request)) > 0 {
+		return meta.Conflict
+	}
+	var unsaved error
+	if len(held.weakenedBy(request)) > 0 {
+		unsaved = fs.commitOrAbandon(n)
+	}
+	if unsaved != nil && request.mode != unlocked {
+		return unsaved
+	}
+	next := held.after(request)
+	err := fs.giveLeases(next, held)
+	if err == nil && request.mode != unlocked {
+		err = fs.refresh(n)
+		if err == nil {
+			err = fs.catchUp(n)
+		}
+	}
+	if err != nil {
+		releaseUnused(next, held)
+		return err
+	}
+	n.setLocks(next)
+	lost := releaseUnused(held, next)
+	if !lost {
+		return unsaved
+	}
+	// The new leases must not hide that there was a gap.
+	for _, l := range next.of(request.owner).leases() {
+		fs.lose(n, l)
+	}
+	return cmp.Or(unsaved, errLockLost)
+}
+
+// giveLeases gives a lease to each lock that lacks one. What remains of a
+// lock keeps the wider lease of that, if it cannot have one of its own.
+func (fs *filesystem) giveLeases(next, held locks) error {
+	for i, l := range next {
+		if l.lease != nil {
+			continue
+		}
+		taken, err := fs.acquire(l)
+		if err != nil {
+			taken = held.leaseCovering(l)
+		}
+		if taken == nil {
+			return err
+		}
+		next[i].lease = taken
+	}
+	return nil
+}
+
+// commitOrAbandon leaves no draft that could be saved later, outside the lock that it was written under.
+func (fs *filesystem) commitOrAbandon(n *node) error {
+	err := fs.commit(n)
+	if err != nil && n.draft != nil {
+		return fs.abandon(n, fmt.Errorf("they could not be saved before a lock was given up: %v", err))
+	}
+	return err
+}
+
+// unlockHandle gives up the locks that were taken through a handle that is now closed.
+func (fs *filesystem) unlockHandle(h *handle) (err error) {
+	for _, l := range h.node.heldLocks() {
+		if l.handle == h {
+			err = cmp.Or(fs.unlockAll(h, l.owner), err)
+		}
+	}
+	return err
+}
