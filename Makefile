@@ -34,11 +34,12 @@ test:
 	go test -tags faults -timeout 45m -p 1 $(CELL_TESTS)
 	go -C peers/etcd test ./...
 
-# The judge's model check, DEEPER moves beyond the one in `make test`, and the proof that
-# it finds the error when a rule is weakened.
+# The judge's model check, DEEPER moves beyond the one in `make test`, and the larger models of
+# monitors that come back. Each with the proof that it finds the error when a rule is weakened.
 DEEPER ?= 2
 model-check:
 	go test ./internal/core/monitor/judge -v -count 1 -timeout 4h -run Model -deeper $(DEEPER) -weakened
+	go test ./internal/core/monitor/rejoin -v -count 1 -timeout 4h -run Model -deep -weakened
 
 # The long forms of the tests on real processes, which enforce the limits on time and so
 # want an idle machine. TESTS is a pattern, and RATE the operations a second.

@@ -45,9 +45,9 @@ type joiner struct {
 
 // inquirer is what a joiner keeps for one peer.
 type inquirer struct {
-	// waiting is the life whose inquiry has yet to be answered, or 0. Only one answer
+	// waiting is its latest inquiry, unless that has been answered. Only one answer
 	// at a time waits for the disk, and answering is set while it does.
-	waiting   rejoin.Nonce
+	waiting   *wire.Inquiry
 	answering bool
 	// heardAt is when its last answer came.
 	heardAt node.Ticks
@@ -112,6 +112,7 @@ func (j *joiner) tick() {
 
 func (j *joiner) ask() {
 	inquiry := &wire.Inquiry{Life: uint64(j.life), Last: encodePosition(j.m.replica.folder.Last)}
+	inquiry.Repeated = j.gate.Repeats(j.m.replica.standing())
 	for _, peer := range j.m.peers() {
 		if !j.gate.Heard(j.m.idOf(peer)) || !j.gate.Settled() || j.leaderless > alarmTicks/2 {
 			j.m.env.Send(peer, &wire.Message{Body: &wire.Message_Inquiry{Inquiry: inquiry}})
@@ -120,12 +121,11 @@ func (j *joiner) ask() {
 }
 
 func (j *joiner) asked(peer rejoin.ID, inquiry *wire.Inquiry) {
-	life := rejoin.Nonce(inquiry.Life)
-	startOver := j.starts.Asked(peer, life, positionOf(inquiry.Last), j.m.replica.acknowledgedBy(peer))
+	startOver := j.starts.Asked(peer, rejoin.Nonce(inquiry.Life), positionOf(inquiry.Last), j.m.replica.acknowledgedBy(peer))
 	if startOver {
 		j.m.replica.startOver(peer)
 	}
-	j.peers[peer].waiting = life
+	j.peers[peer].waiting = inquiry
 }
 
 // told takes the lives that came with one of Raft's messages.
@@ -156,15 +156,15 @@ func (j *joiner) lives() (encoded []uint64) {
 func (j *joiner) answer() {
 	for id := range j.peers {
 		peer := &j.peers[id]
-		if peer.waiting == 0 || peer.answering {
+		if peer.waiting == nil || peer.answering {
 			continue
 		}
 		own := j.m.replica.standing()
 		standing := &wire.Standing{
-			Life: uint64(peer.waiting), Term: uint64(own.Term), Last: encodePosition(own.Last),
+			Life: peer.waiting.Life, Repeated: peer.waiting.Repeated, Term: uint64(own.Term), Last: encodePosition(own.Last),
 			Change: encodeChange(own.Change), Used: own.Used,
 		}
-		peer.waiting = 0
+		peer.waiting = nil
 		peer.answering = true
 		j.m.replica.afterSave(func() {
 			peer.answering = false
@@ -180,7 +180,7 @@ func (j *joiner) hear(peer rejoin.ID, standing *wire.Standing) {
 	j.peers[peer].heardAt = j.ticks
 	j.gate.Hear(peer, rejoin.Standing{
 		Term: rejoin.Term(standing.Term), Last: positionOf(standing.Last), Change: decodeChange(standing.Change), Used: standing.Used,
-	})
+	}, standing.Repeated)
 	through, admits := j.gate.Decide(j.m.replica.standing())
 	if admits {
 		j.m.env.Log().Info("admitted by its peers", "term", through)

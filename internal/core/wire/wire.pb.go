@@ -4053,7 +4053,9 @@ type Inquiry struct {
 	// A random number that the asker drew when it started.
 	Life uint64 `protobuf:"fixed64,1,opt,name=life,proto3" json:"life,omitempty"`
 	// The end of its log.
-	Last          *Position `protobuf:"bytes,2,opt,name=last,proto3" json:"last,omitempty"`
+	Last *Position `protobuf:"bytes,2,opt,name=last,proto3" json:"last,omitempty"`
+	// Enough peers had answered once when this was sent.
+	Repeated      bool `protobuf:"varint,3,opt,name=repeated,proto3" json:"repeated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4102,14 +4104,23 @@ func (x *Inquiry) GetLast() *Position {
 	return nil
 }
 
+func (x *Inquiry) GetRepeated() bool {
+	if x != nil {
+		return x.Repeated
+	}
+	return false
+}
+
 // Standing answers the Inquiry of one life.
 type Standing struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Life          uint64                 `protobuf:"fixed64,1,opt,name=life,proto3" json:"life,omitempty"`
-	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
-	Last          *Position              `protobuf:"bytes,3,opt,name=last,proto3" json:"last,omitempty"`
-	Change        *Membership            `protobuf:"bytes,4,opt,name=change,proto3" json:"change,omitempty"`
-	Used          bool                   `protobuf:"varint,5,opt,name=used,proto3" json:"used,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Life   uint64                 `protobuf:"fixed64,1,opt,name=life,proto3" json:"life,omitempty"`
+	Term   uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Last   *Position              `protobuf:"bytes,3,opt,name=last,proto3" json:"last,omitempty"`
+	Change *Membership            `protobuf:"bytes,4,opt,name=change,proto3" json:"change,omitempty"`
+	Used   bool                   `protobuf:"varint,5,opt,name=used,proto3" json:"used,omitempty"`
+	// As in the inquiry.
+	Repeated      bool `protobuf:"varint,6,opt,name=repeated,proto3" json:"repeated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4175,6 +4186,13 @@ func (x *Standing) GetChange() *Membership {
 func (x *Standing) GetUsed() bool {
 	if x != nil {
 		return x.Used
+	}
+	return false
+}
+
+func (x *Standing) GetRepeated() bool {
+	if x != nil {
+		return x.Repeated
 	}
 	return false
 }
@@ -5384,16 +5402,18 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\tmonotonic\x18\x02 \x01(\x03R\tmonotonic\x12\x1b\n" +
 	"\twall_time\x18\x03 \x01(\x03R\bwallTime\x12\x14\n" +
 	"\x05hears\x18\x04 \x03(\tR\x05hears\x12\x16\n" +
-	"\x06proven\x18d \x01(\bR\x06proven\"L\n" +
+	"\x06proven\x18d \x01(\bR\x06proven\"h\n" +
 	"\aInquiry\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x06R\x04life\x12-\n" +
-	"\x04last\x18\x02 \x01(\v2\x19.ledgerline.wire.PositionR\x04last\"\xaa\x01\n" +
+	"\x04last\x18\x02 \x01(\v2\x19.ledgerline.wire.PositionR\x04last\x12\x1a\n" +
+	"\brepeated\x18\x03 \x01(\bR\brepeated\"\xc6\x01\n" +
 	"\bStanding\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x06R\x04life\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12-\n" +
 	"\x04last\x18\x03 \x01(\v2\x19.ledgerline.wire.PositionR\x04last\x123\n" +
 	"\x06change\x18\x04 \x01(\v2\x1b.ledgerline.wire.MembershipR\x06change\x12\x12\n" +
-	"\x04used\x18\x05 \x01(\bR\x04used\"\x8d\x01\n" +
+	"\x04used\x18\x05 \x01(\bR\x04used\x12\x1a\n" +
+	"\brepeated\x18\x06 \x01(\bR\brepeated\"\x8d\x01\n" +
 	"\n" +
 	"Membership\x124\n" +
 	"\x04step\x18\x01 \x01(\x0e2 .ledgerline.wire.Membership.StepR\x04step\x12\x18\n" +

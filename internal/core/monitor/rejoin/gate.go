@@ -17,7 +17,8 @@ type Gate struct {
 }
 
 type answer struct {
-	heard bool
+	// heard is set by any answer, and repeated by one that was asked for while Repeats held.
+	heard, repeated bool
 	Standing
 }
 
@@ -60,9 +61,18 @@ func (g *Gate) Saved(folder Folder) Note {
 	return Note{Folder: folder, Floor: g.floor}
 }
 
-// Hear takes a peer's answer.
-func (g *Gate) Hear(peer ID, standing Standing) {
-	g.answers[peer] = answer{heard: true, Standing: standing}
+// Repeats reports whether the peers are now being asked for the second time.
+//
+// The first answers only see to it that no leader goes on counting what was forgotten. Until
+// the last of them, a leader could commit an entry with a peer that had already answered,
+// and then crash before the entry was on its own disk.
+func (g *Gate) Repeats(own Standing) bool {
+	return g.enough(own, func(a answer) bool { return a.heard })
+}
+
+// Hear takes a peer's answer, and what Repeats said when the question was sent.
+func (g *Gate) Hear(peer ID, standing Standing, repeated bool) {
+	g.answers[peer] = answer{heard: true, repeated: repeated, Standing: standing}
 }
 
 // Decide admits the monitor if the answers are enough. It then returns true, and the last
@@ -71,20 +81,20 @@ func (g *Gate) Hear(peer ID, standing Standing) {
 // Later answers may lower the floor. The first may have shown entries that were never
 // committed and that no log holds any longer.
 func (g *Gate) Decide(own Standing) (through Term, admits bool) {
-	if !g.enough(own) {
+	if !g.enough(own, func(a answer) bool { return a.repeated }) {
 		return 0, false
 	}
 	return g.admit(own)
 }
 
 // enough reports whether every vote and entry that the monitor may have forgotten is
-// known to a peer that has answered.
-func (g *Gate) enough(own Standing) bool {
+// known to a peer whose answer counts.
+func (g *Gate) enough(own Standing, counts func(answer) bool) bool {
 	heard := 0
 	witnesses := 0
 	used := own.Used
 	for peer, a := range g.answers {
-		if !a.heard {
+		if !counts(a) {
 			continue
 		}
 		heard++

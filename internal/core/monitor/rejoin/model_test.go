@@ -1,0 +1,203 @@
+package rejoin
+
+import (
+	"flag"
+	"fmt"
+	"hash/maphash"
+	"regexp"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+)
+
+var (
+	deep = flag.Bool("deep", false, "explore the larger models too")
+	seek = flag.String("seek", "", "report only violations that match this pattern")
+)
+
+// model is a cell's beginning, and bounds on what may befall it.
+type model struct {
+	name string
+	deep bool
+	size int
+	// begin is nil for a cell that has yet to start.
+	begin  func(*cell, *monitor)
+	budget budget
+}
+
+var models = []model{
+	{"three", false, 3, serving, budget{elections: 1, writes: 1, rollbacks: 2, backups: 2}},
+	{"three-with-a-crash", false, 3, serving, budget{elections: 1, writes: 1, rollbacks: 1, crashes: 1, backups: 1}},
+	{"three-with-two-elections", false, 3, serving, budget{elections: 2, rollbacks: 1, backups: 1}},
+	{"three-demoting", false, 3, serving, budget{elections: 1, changes: 2, rollbacks: 1, backups: 1}},
+	{"three-promoting", false, 3, afterDemotion, budget{elections: 1, writes: 1, changes: 1, rollbacks: 1, backups: 1}},
+	{"three-new", false, 3, nil, budget{elections: 1, writes: 1, rollbacks: 1, backups: 1}},
+	{"four", false, 4, serving, budget{elections: 1, writes: 1, rollbacks: 1, backups: 1}},
+	{"five", false, 5, serving, budget{elections: 1, rollbacks: 1, backups: 1}},
+
+	{"deep-three", true, 3, serving, budget{elections: 2, writes: 1, rollbacks: 2, crashes: 1, backups: 2}},
+	{"deep-three-demoting", true, 3, serving, budget{elections: 2, changes: 2, rollbacks: 1, backups: 1}},
+	{"deep-three-demoting-and-promoting", true, 3, serving, budget{elections: 1, writes: 1, changes: 3, rollbacks: 1, backups: 1}},
+	{"deep-three-promoting", true, 3, afterDemotion, budget{elections: 1, writes: 1, changes: 1, rollbacks: 2, crashes: 1, backups: 2}},
+	{"deep-four", true, 4, serving, budget{elections: 2, rollbacks: 1, backups: 1}},
+	{"deep-four-with-two-rollbacks", true, 4, serving, budget{elections: 1, writes: 1, rollbacks: 2, backups: 2}},
+	{"deep-five", true, 5, serving, budget{elections: 1, writes: 1, rollbacks: 1, backups: 1}},
+	{"deep-five-with-a-crash", true, 5, serving, budget{elections: 1, rollbacks: 1, crashes: 1, backups: 1}},
+}
+
+// serving has a monitor elected, and a write on every disk.
+func serving(c *cell, l *monitor) {
+	l.campaign(l.term + 1)
+	c.win(l)
+	l.propose(write, Change{})
+	c.replicateToAll(l)
+}
+
+// afterDemotion goes on to demote the monitor after the leader. So the forgetful one is in
+// turn the leader, the demoted one and the third.
+func afterDemotion(c *cell, l *monitor) {
+	serving(c, l)
+	for range 2 {
+		change, _ := l.roster().Next(c.size, l.id%3+1)
+		l.propose(membership, change)
+		c.replicateToAll(l)
+	}
+}
+
+func (c *cell) replicateToAll(l *monitor) {
+	l.save()
+	for range 2 { // the second time tells of the commit
+		for _, f := range c.monitors[1 : c.size+1] {
+			if f != l {
+				c.replicate(l, f, l.log.length, true)
+			}
+		}
+	}
+}
+
+// first returns the model's first state with a given leader.
+func (m model) first(led ID) *cell {
+	c := &cell{size: m.size, history: history{left: m.budget}}
+	for id := ID(1); int(id) <= m.size; id++ {
+		c.monitors[id] = &monitor{disk: emptyDisk, id: id, life: 1, gate: NewGate(id, m.size), starts: NewStarts(m.size)}
+	}
+	if m.begin == nil {
+		return c
+	}
+	c.inquireOfAll()
+	for _, each := range c.monitors[1 : c.size+1] {
+		each.starts = NewStarts(c.size) // everybody has long known of these first lives
+	}
+	m.begin(c, c.monitors[led])
+	return c
+}
+
+// TestModel visits every state that the models can reach. In none may a committed entry be
+// lost, a term have two leaders, or the monitors be unable to elect one when all are back.
+func TestModel(t *testing.T) {
+	defer debug.SetGCPercent(debug.SetGCPercent(400))
+	for _, m := range models {
+		if m.deep && !*deep {
+			continue
+		}
+		t.Run(m.name, func(t *testing.T) {
+			s := &search{seed: maphash.MakeSeed(), sought: regexp.MustCompile(*seek), idle: make(chan struct{}, runtime.GOMAXPROCS(0))}
+			// The monitors that keep their disks are alike, unless one begins demoted.
+			for led := ID(1); led <= 3; led++ {
+				if led == 3 && m.first(led).monitors[led].roster().Demoted() == Nobody {
+					break
+				}
+				s.visit(&path{cell: m.first(led), move: move{"begins", led, Nobody}})
+			}
+			s.running.Wait()
+			if found := s.found.Load(); found != nil {
+				t.Fatalf("violation: %s\nafter: %s", found.cell.violation, found)
+			}
+			t.Logf("%d states within %+v", s.states.Load(), m.budget)
+		})
+	}
+}
+
+// path is a state, and how it was reached.
+type path struct {
+	cell   *cell
+	move   move
+	before *path
+}
+
+func (p *path) String() string {
+	var moves []string
+	for ; p != nil; p = p.before {
+		text := fmt.Sprintf("m%d %s", p.move.by, p.move.what)
+		if p.move.with != Nobody {
+			text += fmt.Sprintf(" m%d", p.move.with)
+		}
+		moves = append(moves, text)
+	}
+	slices.Reverse(moves)
+	return strings.Join(moves, "; ")
+}
+
+// search goes depth first on every processor. It knows a state by a hash of 64 bits.
+type search struct {
+	seed    maphash.Seed
+	sought  *regexp.Regexp
+	idle    chan struct{}
+	running sync.WaitGroup
+	states  atomic.Int64
+	found   atomic.Pointer[path]
+	seen    [1024]struct {
+		sync.Mutex
+		hashes map[uint64]struct{}
+	}
+}
+
+func (s *search) visit(p *path) {
+	if s.found.Load() != nil {
+		return
+	}
+	if p.cell.violation == "" {
+		isNew := s.add(maphash.Bytes(s.seed, p.cell.encode(make(code, 0, 512))))
+		if !isNew {
+			return
+		}
+		s.states.Add(1)
+		if !p.cell.canElect() {
+			p.cell.violation = "no leader can be elected"
+		}
+	}
+	if p.cell.violation != "" {
+		if s.sought.MatchString(p.cell.violation) {
+			s.found.CompareAndSwap(nil, p)
+		}
+		return
+	}
+	expand := func() {
+		p.cell.moves(func(m move, next *cell) { s.visit(&path{cell: next, move: m, before: p}) })
+	}
+	select {
+	case s.idle <- struct{}{}:
+		s.running.Go(func() {
+			expand()
+			<-s.idle
+		})
+	default:
+		expand()
+	}
+}
+
+func (s *search) add(hash uint64) (isNew bool) {
+	shard := &s.seen[hash%uint64(len(s.seen))]
+	shard.Lock()
+	defer shard.Unlock()
+	if shard.hashes == nil {
+		shard.hashes = map[uint64]struct{}{}
+	}
+	_, known := shard.hashes[hash]
+	shard.hashes[hash] = struct{}{}
+	return !known
+}

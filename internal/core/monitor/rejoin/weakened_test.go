@@ -1,0 +1,77 @@
+package rejoin
+
+import (
+	"encoding/json"
+	"errors"
+	"flag"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+var weakened = flag.Bool("weakened", false, "run the model check against each weakened rule")
+
+const (
+	lost       = "a committed entry is lost"
+	twoLeaders = "has two leaders"
+	forgotten  = "has forgotten"
+	wedged     = "no leader can be elected"
+)
+
+// weakenings are edits that each break one rule, with a model and the violation that it must then show.
+// Those of cell_test.go are of duties that this package leaves to its caller.
+var weakenings = []struct{ name, file, rule, weaker, model, violation string }{
+	{"one peer of two admits", "gate.go", "witnesses >= needed", "witnesses >= needed-1", "three", lost + "|" + twoLeaders},
+	{"one peer of three admits", "gate.go", "witnesses >= needed", "witnesses >= needed-1", "four", lost + "|" + twoLeaders},
+	{"two peers of four admit", "gate.go", "witnesses >= needed", "witnesses >= needed-1", "five", lost + "|" + twoLeaders},
+	{"the first answers admit", "gate.go", "return a.repeated", "return a.heard", "three-with-a-crash", lost},
+	{"any log is fit", "gate.go", "return !last.Before(g.floor)", "return true", "three", lost},
+	{"the peers' terms are ignored", "gate.go", "term = max(term, a.Term)", "", "three-with-two-elections", twoLeaders},
+	{"the floor never falls", "gate.go", "if last.Before(g.floor) {", "if false {", "three-with-a-crash", wedged},
+	{"no marker", "gate.go", "a.Change.Step == Marker", "a.Change.Step != Promotion", "deep-three-demoting", lost + "|" + twoLeaders},
+	{"the warden ignores the log", "gate.go", " || folder.Last.Before(noted.Last)", "", "three", lost},
+	{"the warden ignores the vote", "gate.go", "!keptVote || ", "!keptVote && false || ", "three-with-two-elections", twoLeaders},
+	{"the warden drops the floor", "gate.go", "g.floor = note.Floor", "", "three", lost},
+	{"a promotion holds at once", "roster.go", "r.Last.Step == Promotion && !r.Pending", "r.Last.Step == Promotion", "three-promoting", lost},
+	{"a demotion holds once committed", "roster.go", "if r.Last.Step == Promotion && !r.Pending", "if r.Last.Step == Promotion && !r.Pending || r.Last.Step == Demotion && r.Pending", "deep-three-demoting", lost + "|" + twoLeaders},
+	{"a leader keeps what was forgotten", "starts.go", "acknowledged.Index > 0 && last.Before(acknowledged)", "false", "three", forgotten},
+	{"five monitors pass on no lives", "starts.go", "return s.monitors == MaxMonitors", "return false", "five", lost + "|" + twoLeaders},
+	{"a peer's start is no news", "starts.go", "news := s.Relays() &&", "news := false &&", "deep-five-with-a-crash", lost + "|" + twoLeaders},
+	{"a peer that has not answered is heard", "cell_test.go", " && m.gate.Heard(from.id)", "", "four", forgotten},
+	{"an answer leaves out what is unsaved", "cell_test.go", "Last: m.log.last(), Change", "Last: m.folder().Last, Change", "three", lost},
+	{"a demoted monitor is sent entries", "cell_test.go", "if f.id == l.roster().Demoted() {", "if false {", "deep-three-promoting", wedged},
+}
+
+// TestTheModelCheckFindsEachWeakenedRule lays each edit over the source, so the real one needs
+// no switch that could break a rule. Without -weakened it only checks that the edits still apply.
+func TestTheModelCheckFindsEachWeakenedRule(t *testing.T) {
+	for _, w := range weakenings {
+		t.Run(w.name, func(t *testing.T) {
+			source, err := os.ReadFile(w.file)
+			if err != nil || strings.Count(string(source), w.rule) != 1 {
+				t.Fatalf("%s must hold %q once (%v)", w.file, w.rule, err)
+			}
+			if !*weakened {
+				t.Skip("make model-check runs it")
+			}
+			edited := filepath.Join(t.TempDir(), w.file)
+			overlay := filepath.Join(t.TempDir(), "overlay.json")
+			replace, _ := json.Marshal(map[string]map[string]string{"Replace": {w.file: edited}})
+			weaker := strings.Replace(string(source), w.rule, w.weaker, 1)
+			err = errors.Join(os.WriteFile(edited, []byte(weaker), 0o600), os.WriteFile(overlay, replace, 0o600))
+			if err != nil {
+				t.Fatal(err)
+			}
+			out, _ := exec.Command("go", "test", "-vet=off", "-timeout=0", "-overlay", overlay,
+				"-run", "^TestModel$/^"+w.model+"$", ".", "-deep", "-seek", w.violation).CombinedOutput()
+			found := regexp.MustCompile(`violation: .*(` + w.violation + `)(?s:.*?)after: .*`).Find(out)
+			if found == nil {
+				t.Fatalf("no violation like %q:\n%s", w.violation, out)
+			}
+			t.Logf("%s", found)
+		})
+	}
+}
