@@ -49,14 +49,13 @@ func (l *leader) announce(withHistory bool) {
 }
 
 func (l *leader) monitors() (members []*wire.Member) {
-	demoted := l.replica.roster().Demoted()
 	for _, id := range l.cell.Monitors {
 		member := &wire.Member{Id: id, Process: l.census.Of(id).Process}
 		switch {
 		case id == l.env.Self().ID:
 			member.Role = wire.Member_LEADER
 		case !l.census.Of(id).Linked || l.ticks-l.heardAt[id] > node.Second:
-		case l.idOf(id) == demoted:
+		case l.idOf(id) == l.replica.roster().Demoted():
 			member.Role = wire.Member_REBUILDING
 		case l.replica.matched(l.idOf(id))+maxFollowerLag >= l.applied.Index && l.replica.matched(l.idOf(id)) > 0:
 			member.Role = wire.Member_FOLLOWER
