@@ -16,7 +16,7 @@ a backup, which loses every later write, and `import` could fill only one machin
 
 The price is one Ed25519 signature a round in the leader, 25 µs on a shared machine, and 64 bytes in each delivery and journal
 entry. Rounds are at least 1.4 ms apart under load, so that is under 2% of the leader's thread by arithmetic; it was not measured under
-load. Nobody checks a signature until a recovery. Signing only the last round of a delivery would not do, since a seat may journal and
+load. Nobody checks a signature until a log lacks its round. Signing only the last round of a delivery would not do, since a seat may journal and
 answer the first half of one. Leaving out rounds without writes would leave honest journals with unproven tails.
 
 Two variants still count as proof. That covers older folders, and spares nearly all the checks of signatures.

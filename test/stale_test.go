@@ -47,9 +47,30 @@ func TestAStaleLogIsRefusedAndDestroysNothing(t *testing.T) {
 	}
 }
 
+// Of the seats that hold the lost rounds, one is left: another is down, and the third has lost its disk.
+func TestOneExecutorsSignedRoundProvesALogStale(t *testing.T) {
+	r := start(t, noStandbys)
+	before := r.awaitWhole()
+	actives := before.With("active")
+	outages := r.forgetConfirmed(before, 3, true)
+	r.inject(cell.On(cell.Kill, actives[1].ID).Lasting(untilHealed))
+	outages = append(outages, r.inject(cell.On(cell.Kill, actives[2].ID).Lasting(untilHealed)))
+	r.must(os.RemoveAll(actives[2].Dir))
+	r.heal(outages...)
+	r.awaitAlarm("is stale: " + actives[0].ID + " hold")
+	r.expectRefusals()
+	r.expectEjectedOnly()
+	r.abandon()
+}
+
 // makeLogStale has the file "confirmed" created, and then leaves no monitor that
 // knows of it. So many lose their disks at one moment, and the rest were cut off.
 func (r *rig) makeLogStale(status cell.Status, disks int, rolledBack bool) {
+	r.heal(r.forgetConfirmed(status, disks, rolledBack)...)
+}
+
+// forgetConfirmed is makeLogStale, but leaves the monitors away until the outages are healed.
+func (r *rig) forgetConfirmed(status cell.Status, disks int, rolledBack bool) (outages []int) {
 	monitors := append(status.With("leader"), status.With("follower")...)
 	older := map[string]string{}
 	for _, n := range monitors[:disks] {
@@ -58,7 +79,6 @@ func (r *rig) makeLogStale(status cell.Status, disks int, rolledBack bool) {
 			r.copyFolder(n, older[n.ID])
 		}
 	}
-	var outages []int
 	for _, n := range monitors[disks:] {
 		outages = append(outages, r.inject(cell.On(cell.Partition, n.ID).Lasting(untilHealed)))
 	}
@@ -73,7 +93,7 @@ func (r *rig) makeLogStale(status cell.Status, disks int, rolledBack bool) {
 		r.must(os.RemoveAll(n.Dir))
 		r.must(os.CopyFS(n.Dir, os.DirFS(older[n.ID])))
 	}
-	r.heal(outages...)
+	return outages
 }
 
 // copyFolder freezes a node meanwhile, so that the copy is one that a crash could have left.

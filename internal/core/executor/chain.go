@@ -14,14 +14,19 @@ type chain struct {
 	// hashes always has last, unless that is 0.
 	hashes map[uint64][]byte
 	last   uint64
+	// signature is a leader's word that last was committed.
+	signature []byte
 }
 
 func newChain() *chain { return &chain{hashes: map[uint64][]byte{}} }
 
-func (c *chain) add(round uint64, hash []byte) {
-	// The hash may point into a large message, which it would keep alive.
+func (c *chain) add(round uint64, hash, signature []byte) {
+	// These may point into a large message, which they would keep alive.
 	c.hashes[round] = bytes.Clone(hash)
-	c.last = max(c.last, round)
+	if round >= c.last {
+		c.last = round
+		c.signature = bytes.Clone(signature)
+	}
 }
 
 func (c *chain) contradicts(round uint64, hash []byte) bool {

@@ -98,9 +98,10 @@ func (h *Host) tellHead(monitor string, request *wire.HeadRequest) {
 		return
 	}
 	head := &wire.Head{Nonce: request.Nonce, Round: newest.GetRound(), Hash: newest.GetHash()}
-	if h.chain.last > head.Round {
+	if h.chain.last >= head.Round {
 		head.Round = h.chain.last
 		head.Hash = h.chain.hashes[h.chain.last]
+		head.Signature = h.chain.signature
 	}
 	h.env.Send(monitor, &wire.Message{Body: &wire.Message_Head{Head: head}})
 }

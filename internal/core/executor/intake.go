@@ -46,7 +46,7 @@ func (s *seat) extend(d *wire.Delivery) {
 	}
 	s.next++
 	s.hash = d.Hash
-	s.chain.add(d.Number, d.Hash)
+	s.chain.add(d.Number, d.Hash, d.Signature)
 }
 
 func (s *seat) dropPreviews() {

@@ -34,7 +34,7 @@ func openJournal(fs disk.FS, salt uint64, found *chain) (j *journal, err error) 
 			return err
 		}
 		j.note(at, entry.Number)
-		found.add(entry.Number, entry.Hash)
+		found.add(entry.Number, entry.Hash, entry.Signature)
 		if entry.Number == found.last {
 		}
 		return nil

@@ -1,6 +1,8 @@
 package monitor
 
 import (
+	"slices"
+
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
 )
@@ -30,6 +32,16 @@ func (l *leader) HashOf(round uint64) []byte {
 		}
 	}
 	return nil
+}
+
+// Signed implements logcheck.Log.
+func (l *leader) Signed(head *wire.Head) bool {
+	signed := wire.SignedRound(head.Round, head.Hash)
+	signers := []*node.Peer{l.env.Self()}
+	for _, id := range l.peers() {
+		signers = append(signers, l.census.Of(id).Peer)
+	}
+	return slices.ContainsFunc(signers, func(p *node.Peer) bool { return p != nil && p.Key.Verify(signed, head.Signature) })
 }
 
 func (l *leader) askForHeads() {

@@ -2556,7 +2556,7 @@ type Delivery struct {
 	// The checkpoint that this round cuts, if any.
 	Cuts uint64 `protobuf:"varint,6,opt,name=cuts,proto3" json:"cuts,omitempty"`
 	Hash []byte `protobuf:"bytes,7,opt,name=hash,proto3" json:"hash,omitempty"`
-	// The leader's word that this round is committed. Only a recovery checks it.
+	// The leader's word that this round is committed. It is checked only when a log lacks the round.
 	Signature     []byte `protobuf:"bytes,90,opt,name=signature,proto3" json:"signature,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3847,10 +3847,12 @@ func (x *HeadRequest) GetNonce() uint64 {
 
 // Head is the last round that an executor knows to have been committed.
 type Head struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Nonce         uint64                 `protobuf:"varint,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	Round         uint64                 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
-	Hash          []byte                 `protobuf:"bytes,3,opt,name=hash,proto3" json:"hash,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Nonce uint64                 `protobuf:"varint,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Round uint64                 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
+	Hash  []byte                 `protobuf:"bytes,3,opt,name=hash,proto3" json:"hash,omitempty"`
+	// As in the round's Delivery; absent if the executor knows the round only from a certificate.
+	Signature     []byte `protobuf:"bytes,4,opt,name=signature,proto3" json:"signature,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3902,6 +3904,13 @@ func (x *Head) GetRound() uint64 {
 func (x *Head) GetHash() []byte {
 	if x != nil {
 		return x.Hash
+	}
+	return nil
+}
+
+func (x *Head) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
 	}
 	return nil
 }
@@ -5387,11 +5396,12 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x04next\x18\x03 \x01(\fR\x04next\x128\n" +
 	"\tstatement\x18\x04 \x01(\v2\x1a.ledgerline.wire.StatementR\tstatement\"#\n" +
 	"\vHeadRequest\x12\x14\n" +
-	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\"F\n" +
+	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\"d\n" +
 	"\x04Head\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x12\n" +
-	"\x04hash\x18\x03 \x01(\fR\x04hash\"c\n" +
+	"\x04hash\x18\x03 \x01(\fR\x04hash\x12\x1c\n" +
+	"\tsignature\x18\x04 \x01(\fR\tsignature\"c\n" +
 	"\n" +
 	"ClockProbe\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12#\n" +

@@ -4,7 +4,8 @@
 // elect only a log that has every committed round. This package is for the faults
 // beyond that, after which the cell may stop but must answer nothing stale and
 // destroy nothing. Executors have no say in who leads: they can only show that
-// the log which won lacks a round, and it takes two variants to show that.
+// the log which won lacks a round. That takes a monitor's signature on the
+// round or, since the signer's key may be gone with its disk, two variants.
 package logcheck
 
 import (
@@ -34,6 +35,8 @@ type Log interface {
 	LastRound() uint64
 	// HashOf returns a round's hash, or nil if it is no longer kept.
 	HashOf(round uint64) []byte
+	// Signed reports whether one of the monitors has signed a head.
+	Signed(*wire.Head) bool
 }
 
 // Check is one leader's comparison. It is a state machine without I/O.
@@ -44,11 +47,14 @@ type Check struct {
 	ticks node.Ticks
 	// verdicts has each executor's latest. Silence does not take one back.
 	verdicts map[string]verdict
+	// answered has those that have answered the last request. Checking a signature
+	// takes the leader's time, so nobody is heard twice.
+	answered map[string]bool
 	// proven has the monitors that say so of themselves.
 	proven map[string]bool
 	// waited is set once enough has been heard to begin, and stays set.
 	waited bool
-	// refuted is set while two variants' latest verdicts refute the log.
+	// refuted is set while the verdicts show that the log is stale.
 	refuted bool
 }
 
@@ -57,21 +63,26 @@ type verdict int
 const (
 	silent verdict = iota
 	confirms
-	refutes
+	// An executor that claims a round which the log lacks may be lying; one that proves it is not.
+	claims
+	proves
 )
 
 // New returns a check that has heard nothing. The nonce must be random.
 func New(cell *node.Cell, nonce uint64) *Check {
-	return &Check{cell: cell, nonce: nonce, verdicts: map[string]verdict{}, proven: map[string]bool{}}
+	return &Check{cell: cell, nonce: nonce, verdicts: map[string]verdict{}, answered: map[string]bool{}, proven: map[string]bool{}}
 }
 
 // Request is what every executor must be sent, again and again.
-func (c *Check) Request() *wire.HeadRequest { return &wire.HeadRequest{Nonce: c.nonce} }
+func (c *Check) Request() *wire.HeadRequest {
+	clear(c.answered)
+	return &wire.HeadRequest{Nonce: c.nonce}
+}
 
 // Passed reports whether the leader may propose rounds and judge executors.
 func (c *Check) Passed() bool { return c.waited && !c.refuted }
 
-// Refuted reports whether executors of two variants hold rounds that the log lacks.
+// Refuted reports whether executors are known to hold rounds that the log lacks.
 func (c *Check) Refuted() bool { return c.refuted }
 
 // HearMonitor takes a monitor's word on whether it is proven, the leader's own
@@ -86,24 +97,26 @@ func (c *Check) HearMonitor(monitor string, proven bool) {
 
 // HearExecutor compares an executor's head with the log.
 func (c *Check) HearExecutor(executor string, head *wire.Head, log Log) {
-	if head.Nonce != c.nonce {
+	if head.Nonce != c.nonce || c.answered[executor] {
 		return
 	}
+	c.answered[executor] = true
 	c.verdicts[executor] = weigh(head, log)
-	c.refuted = c.variants(refutes) >= 2
-	c.waited = c.waited || c.variants(silent, refutes) < 2
+	c.refuted = c.variants(proves) > 0 || c.variants(claims) >= 2
+	c.waited = c.waited || c.variants(silent, claims, proves) < 2
 }
 
 // weigh gives the benefit of the doubt to a head that is older than all that is kept.
 func weigh(head *wire.Head, log Log) verdict {
-	if head.Round > log.LastRound() {
-		return refutes
-	}
 	hash := log.HashOf(head.Round)
-	if head.Round > 0 && hash != nil && !bytes.Equal(hash, head.Hash) {
-		return refutes
+	forked := head.Round > 0 && hash != nil && !bytes.Equal(hash, head.Hash)
+	switch {
+	case head.Round <= log.LastRound() && !forked:
+		return confirms
+	case log.Signed(head):
+		return proves
 	}
-	return confirms
+	return claims
 }
 
 // Tick ends the wait for silent executors when its time has come.
@@ -128,10 +141,10 @@ func (c *Check) Tick(seats []*wire.Seat) {
 func (c *Check) Alarm(lastRound uint64) string {
 	if c.refuted {
 		return fmt.Sprintf("the monitors' log, which ends at round %d, is stale: %s hold rounds that it lacks. "+
-			"Requests are refused and nothing is deleted. Stop the cell and run `ledgerline recover`", lastRound, c.list(refutes))
+			"Requests are refused and nothing is deleted. Stop the cell and run `ledgerline recover`", lastRound, c.list(claims, proves))
 	}
 	return fmt.Sprintf("most monitors have restarted, so their log is being compared with the executors' rounds: waiting for %s",
-		c.list(silent, refutes))
+		c.list(silent, claims))
 }
 
 // variants counts those that have an executor with one of some verdicts.

@@ -22,12 +22,15 @@ func (log) HashOf(round uint64) []byte {
 	return wire.Number(round)
 }
 
+func (log) Signed(head *wire.Head) bool { return head.Signature != nil }
+
 var (
 	current = &wire.Head{Nonce: nonce, Round: 100, Hash: wire.Number(100)}
 	behind  = &wire.Head{Nonce: nonce, Round: 95, Hash: wire.Number(95)}
 	old     = &wire.Head{Nonce: nonce, Round: 5, Hash: wire.Number(5)}
 	ahead   = &wire.Head{Nonce: nonce, Round: 101, Hash: wire.Number(101)}
 	forked  = &wire.Head{Nonce: nonce, Round: 95, Hash: wire.Number(0)}
+	signed  = &wire.Head{Nonce: nonce, Round: 101, Hash: wire.Number(101), Signature: []byte("m2")}
 	earlier = &wire.Head{Nonce: nonce - 1, Round: 100, Hash: wire.Number(100)}
 
 	seats = []*wire.Seat{{Executor: "a1"}, {Executor: "b1"}, {Executor: "c1"}}
@@ -42,6 +45,7 @@ func newCheck() *Check {
 }
 
 func hear(c *Check, executors string, head *wire.Head) {
+	c.Request()
 	for _, id := range strings.Fields(executors) {
 		c.HearExecutor(id, head, log{})
 	}
@@ -70,6 +74,7 @@ func TestHowLongALeaderWaits(t *testing.T) {
 		"only one variant answers":         {heads{"a1 a2": current}, never},
 		"the answers are to another":       {heads{"a1 b1 c1 a2 b2 c2": earlier}, never},
 		"two variants are ahead":           {heads{"a1 b1": ahead, "c1 a2 b2 c2": current}, never},
+		"one executor has a signed round":  {heads{"a1": signed, "b1 c1 a2 b2 c2": current}, never},
 		"two standbys are on a fork":       {heads{"a1 b1 c1 c2": current, "a2 b2": forked}, never},
 	} {
 		check := newCheck()
