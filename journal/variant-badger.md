@@ -3,7 +3,7 @@
 All numbers are from single short runs of `varianttest.Benchmark` with `GOMAXPROCS=4`, on a shared
 32-core machine whose load average was between 90 and 210. Use them for proportions only.
 
-The last section, [Chapters](#chapters), describes the store as it is. Those before it tell of the
+The section [Chapters](#chapters) describes the store as it is. Those before it tell of the
 pages that it replaced.
 
 ## Pages, not records
@@ -205,3 +205,21 @@ Other mixes ran in a copy of the benchmark, with the heap on huge pages and unde
 A real cell of four variants, at a tenth of `ingest` with its faults, showed no violation. No cell was run
 at the rated load. The gaps, which spare a List the deletions of a directory that is being emptied, come
 from reading the code, and are tested for their answers but not timed.
+
+## Version 2 of the rules, and other formats
+
+Nothing here was timed.
+
+- **Parents** are read like any xattr, through the overlay, so no hint or cache had to learn of them. Only an
+  inode with two links or more costs that lookup. Prefetch does not make it ahead.
+- **Locks** are leases with one flag, which fits in the lease's padding. Their ranges are in a list for each
+  inode, ascending by number, and a request goes through at most `MaxLocks` of them.
+- **The format file.** Badger changes files as it opens them, and the version in its manifest has no checksum,
+  so a flipped bit there looks like another release. `FORMAT` repeats that version and ours under a checksum,
+  and is read first. If it is sound and not ours, the store is foreign. If it is ours, a manifest that
+  disagrees is damaged. A store without the file gets one when it has opened.
+
+A store without the file is judged by its manifests and, through a read-only Badger, by its marks. That leaves
+two gaps. A damaged version in its manifest is taken for foreign. And after a crash Badger refuses to open
+read-only, so foreign marks would be reported only after its recovery had changed files. No release has
+written such marks in this layout.

@@ -37,6 +37,9 @@ func (m *machine) alter(c *meta.Call) meta.Code {
 		s.dir = s.parent
 	}
 	m.announce(c, meta.EventChanged, s.dir, s.name, s.number)
+	if m.globals.watches > 0 && m.listsParents(&s.inode) {
+		m.announceInOtherParents(c, &s)
+	}
 	return meta.OK
 }
 

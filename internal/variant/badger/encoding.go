@@ -31,6 +31,7 @@ const (
 	nameTag
 	eventTag
 	cursorTag
+	rangeTag
 )
 
 // numberKeyBytes is the table and the number that every key but the globals' begins with.

@@ -58,18 +58,22 @@ type engine struct {
 	marks    atomic.Pointer[marks]
 }
 
-func openEngine(dir string) (*engine, error) {
-	if err := prepareFolder(dir); err != nil {
-		return nil, err
-	}
+func engineOptions(dir string) badgerdb.Options {
 	// Every run is longer than the marks, and so goes to the value log.
-	db, err := badgerdb.OpenManaged(badgerdb.DefaultOptions(dir).
+	return badgerdb.DefaultOptions(dir).
 		WithLogger(nil).WithMetricsEnabled(false).WithDetectConflicts(false).WithSyncWrites(true).
 		WithChecksumVerificationMode(badgeroptions.OnTableRead).
 		WithCompression(badgeroptions.None).WithBlockCacheSize(0).WithBlockSize(1 << 10).
 		WithValueThreshold(marksBytes + 1).WithValueLogFileSize(logFileBytes).
 		WithMemTableSize(memtableBytes).WithBaseLevelSize(64 << 20).
-		WithNumLevelZeroTables(1).WithNumCompactors(2))
+		WithNumLevelZeroTables(1).WithNumCompactors(2)
+}
+
+func openEngine(dir string) (*engine, error) {
+	if err := prepareFolder(dir); err != nil {
+		return nil, err
+	}
+	db, err := badgerdb.OpenManaged(engineOptions(dir))
 	if err != nil {
 		return nil, asCorrupt(err)
 	}
@@ -107,8 +111,12 @@ func makeFolder(dir string) error {
 	return errors.Join(os.Mkdir(dir, 0o700), parent.Sync(), parent.Close())
 }
 
-// asCorrupt blames the files for an error, unless the system refused a call.
+// asCorrupt blames the files for an error, unless the system refused a call or
+// they are in another format.
 func asCorrupt(err error) error {
+	if errors.Is(err, variant.ErrForeignFormat) {
+		return err
+	}
 	if errno, ok := errors.AsType[syscall.Errno](err); ok && errno != syscall.ENOENT {
 		return err
 	}
@@ -129,7 +137,11 @@ func (e *engine) readMarks() error {
 		return fmt.Errorf("reading the marks: %w", err)
 	}
 	return item.Value(func(value []byte) error {
-		if len(value) != marksBytes || value[0] != formatVersion {
+		// Badger's checksums have passed, so another version is not damage.
+		if len(value) > 0 && value[0] != formatVersion {
+			return fmt.Errorf("%w: the marks are of format %d", variant.ErrForeignFormat, value[0])
+		}
+		if len(value) != marksBytes {
 			return fmt.Errorf("the marks %x are not of format %d", value, formatVersion)
 		}
 		d := decoder(value[1:])

@@ -9,10 +9,11 @@ import (
 type lease struct {
 	inode, session uint64
 	alarm
-	mode meta.LeaseMode
+	mode   meta.LeaseMode
+	isLock bool // and so is in sessions.locked, and not counted in sessions.leased
 }
 
-// leaseCount is the leases on one inode, which all have the same mode.
+// leaseCount is the ordinary leases on one inode, which all have the same mode.
 type leaseCount struct {
 	leases uint32
 	mode   meta.LeaseMode
@@ -42,12 +43,19 @@ func (t *sessions) checkGrantable(c *meta.Call, s *session, n *inode) meta.Code 
 	case others.leases > 0 && (others.mode == meta.Exclusive || c.LeaseMode == meta.Exclusive):
 		return meta.Conflict
 	}
-	return unless(len(s.leases) < meta.MaxPerSession && t.leases.count < meta.MaxLeases, meta.NoSpace)
+	return unless(t.hasRoomForLease(s), meta.NoSpace)
+}
+
+func (t *sessions) hasRoomForLease(s *session) bool {
+	return len(s.leases) < meta.MaxPerSession && t.leases.count < meta.MaxLeases
 }
 
 func (m *machine) acquire(c *meta.Call, s *session) meta.Code {
 	var file subject
 	code := m.findGuarded(&file, c)
+	if code == meta.OK && c.Space != 0 {
+		return m.acquireLock(c, s, &file)
+	}
 	if code == meta.OK {
 		code = m.sessions.checkGrantable(c, s, &file.inode)
 	}
@@ -58,9 +66,18 @@ func (m *machine) acquire(c *meta.Call, s *session) meta.Code {
 }
 
 func (m *machine) grant(c *meta.Call, s *session, inode uint64) {
-	number, l := m.draw(), lease{inode, s.number, alarm{deadline: m.deadline(c.TTL)}, c.LeaseMode}
-	s.leases = append(s.leases, number)
+	l := m.newLease(c, s, inode)
 	m.sessions.countLease(l)
+	m.beginLease(s, m.draw(), l)
+}
+
+func (m *machine) newLease(c *meta.Call, s *session, inode uint64) lease {
+	return lease{inode: inode, session: s.number, alarm: alarm{deadline: m.deadline(c.TTL)}, mode: c.LeaseMode}
+}
+
+// beginLease ends the granting of an ordinary lease or a lock.
+func (m *machine) beginLease(s *session, number uint64, l lease) {
+	s.leases = append(s.leases, number)
 	m.timers.calendar.add(number, l.deadline)
 	m.putLease(number, l)
 	m.replyLease(number, l)
@@ -69,6 +86,11 @@ func (m *machine) grant(c *meta.Call, s *session, inode uint64) {
 func (m *machine) putLease(number uint64, l lease) {
 	*m.sessions.leases.add(number) = l
 	m.value = m.value[:0].uint(l.inode).uint(l.session).byte(byte(l.mode)).uint(l.deadline)
+	if l.isLock {
+		list := m.sessions.locked.get(l.inode)
+		held := &list[list.index(number)]
+		m.value = m.value.byte(byte(held.space)).uint(held.start).uint(held.length)
+	}
 	m.out.Changes.Put(m.keyOf(leaseTable, number, ""), m.value)
 }
 
@@ -111,12 +133,14 @@ func (s *session) forgetLease(number uint64) {
 // deleteLease leaves the lease in its session's list.
 func (m *machine) deleteLease(number uint64) {
 	t := m.sessions
-	inode := t.leases.find(number).inode
+	l := t.leases.get(number)
 	t.leases.remove(number)
-	if count := t.leased.find(inode); count.leases > 1 {
+	if l.isLock {
+		t.removeLock(l.inode, number)
+	} else if count := t.leased.find(l.inode); count.leases > 1 {
 		count.leases--
 	} else {
-		t.leased.remove(inode)
+		t.leased.remove(l.inode)
 	}
 	m.out.Changes.Delete(m.keyOf(leaseTable, number, ""))
 }

@@ -61,6 +61,7 @@ func (s *store) Start(leaseTime uint64, now time.Duration) (variant.Machine, err
 
 func (m *machine) Apply(round *variant.Round, out *variant.Results) error {
 	m.round, m.out = round, out
+	m.rules = round.Rules
 	m.timers.leaseTime, m.timers.leaseTimeAt = round.LeaseTime, round.Now
 	reserve(out, round)
 	before := m.globals

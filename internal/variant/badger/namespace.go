@@ -113,8 +113,13 @@ func (m *machine) link(c *meta.Call) meta.Code {
 		return meta.TooManyLinks
 	case m.isLocked(c, &s.inode):
 		return meta.Retained
+	case m.rules >= meta.Rules2 && !s.ownedBy(&c.Caller):
+		return meta.NotPermitted
 	}
 	m.draw()
+	if m.listsParents(&s.inode) {
+		m.relist(&s.inode, linkChange{reached: p.dir.number}, s.nlink+1)
+	}
 	s.nlink++
 	m.enter(c, &p, &s.inode)
 	return meta.OK
@@ -157,14 +162,17 @@ func (m *machine) remove(c *meta.Call) meta.Code {
 	}
 	m.draw()
 	m.detach(&p.dir, p.name, n)
-	m.dropLink(n)
+	m.dropLink(p.dir.number, n)
 	m.stampForEntry(&p.dir)
 	m.announce(c, meta.EventRemoved, p.dir.number, p.name, n.number)
 	return meta.OK
 }
 
-func (m *machine) dropLink(n *inode) {
+func (m *machine) dropLink(dir uint64, n *inode) {
 	m.disturb(n)
+	if n.nlink > 1 && m.listsParents(n) {
+		m.relist(n, linkChange{left: dir}, n.nlink-1)
+	}
 	if n.nlink--; n.isDirectory() {
 		n.nlink = 0
 	}

@@ -71,14 +71,22 @@ func (v *view) start(w *walk, at uint64) meta.Code {
 	if code := v.moveTo(&w.at, at); code != meta.OK || at == meta.Root || w.caller.Admin || isSuperuser(w.caller) {
 		return code
 	}
-	above := inode{parent: w.at.parent}
+	if v.listsParents(&w.at) {
+		return v.checkAnyWay(w.caller, &w.at)
+	}
+	return v.checkWay(w.caller, &w.at, w.at.parent)
+}
+
+// checkWay checks the way to n from the root through one of its parents.
+func (v *view) checkWay(caller *meta.Caller, n *inode, parent uint64) meta.Code {
+	above := inode{parent: parent}
 	for visits := 0; above.number != meta.Root; visits++ {
 		switch {
 		case visits == meta.MaxDepth:
 			return meta.Loop
 		case v.moveTo(&above, above.parent) != meta.OK:
-			return unless(w.at.ownedBy(w.caller), meta.AccessDenied)
-		case !above.allow(w.caller, maySearch):
+			return unless(n.ownedBy(caller), meta.AccessDenied)
+		case !above.allow(caller, maySearch):
 			return meta.AccessDenied
 		}
 	}

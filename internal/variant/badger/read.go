@@ -6,6 +6,7 @@ func (m *machine) Read(c *meta.Call, dst []byte) ([]byte, error) {
 	v := m.readers.Get().(*view)
 	defer m.readers.Put(v)
 	v.highestStored, v.hint = m.highestStored, m.hints.of(c)
+	v.rules = m.rules
 	v.warmHint(v.hint)
 	start := v.beginReply(dst)
 	code := v.read(c, &m.globals)
@@ -13,7 +14,7 @@ func (m *machine) Read(c *meta.Call, dst []byte) ([]byte, error) {
 }
 
 func (v *view) read(c *meta.Call, g *globals) meta.Code {
-	if c.Op == meta.OpGetLease {
+	if c.Op == meta.OpGetLease && c.Space == 0 {
 		return v.getLease(c)
 	}
 	var s subject
@@ -34,6 +35,8 @@ func (v *view) read(c *meta.Call, g *globals) meta.Code {
 		for _, name := range v.xattrNames(&s.inode) {
 			v.reply = v.reply.byte(nameTag).string(name)
 		}
+	case meta.OpGetLease:
+		return v.testLock(c, &s)
 	case meta.OpChanges:
 		return v.changes(c, &s.inode, g)
 	}
@@ -50,7 +53,9 @@ func (v *view) xattr(n *inode, name string) (value []byte, found bool) {
 func (v *view) xattrNames(n *inode) (names []string) {
 	if n.xattrs > 0 {
 		v.names(xattrTable, n.number, "", func(name, _ []byte) bool {
-			names = append(names, string(name))
+			if string(name) != parentsName {
+				names = append(names, string(name))
+			}
 			return true
 		})
 	}

@@ -72,22 +72,27 @@ func (m *machine) move(from, to *place, exchange bool) {
 	if to.isTaken() {
 		m.detach(toDir, to.name, &to.occupant)
 	}
-	m.settle(toDir, to.name, &from.occupant)
+	m.settle(fromDir.number, toDir, to.name, &from.occupant)
 	if exchange {
-		m.settle(fromDir, from.name, &to.occupant)
+		m.settle(toDir.number, fromDir, from.name, &to.occupant)
 	} else if to.isTaken() {
-		m.dropLink(&to.occupant)
+		m.dropLink(toDir.number, &to.occupant)
 	}
 	if m.stampForEntry(fromDir); toDir != fromDir {
 		m.stampForEntry(toDir)
 	}
 }
 
-// settle gives an inode that moved its new place.
-func (m *machine) settle(dir *inode, name string, n *inode) {
+// settle gives an inode that moved out of the directory left its new place.
+func (m *machine) settle(left uint64, dir *inode, name string, n *inode) {
 	m.disturb(n)
 	m.attach(dir, name, n)
-	if n.parent = dir.number; n.isDirectory() {
+	if m.listsParents(n) {
+		m.relist(n, linkChange{left: left, reached: dir.number}, n.nlink)
+	} else {
+		n.parent = dir.number
+	}
+	if n.isDirectory() {
 		n.text = []byte(name)
 	}
 	m.stamp(n)

@@ -14,9 +14,11 @@ type sessions struct {
 	byNumber table[*session]
 	ordered  skipList[*session] // for the purge
 	leases   table[lease]
-	// leased and opened have an element for just the inodes with a lease or a handle.
+	// leased and opened have an element for just the inodes with an ordinary lease or a handle.
 	leased table[leaseCount]
 	opened table[handleCount]
+	// locked has just the leases that are locks, by inode, and no empty list.
+	locked table[lockList]
 
 	retries, handles int
 }

@@ -53,6 +53,10 @@ type store struct {
 
 // Open opens or creates the store in options.Dir.
 func Open(options variant.Options) (variant.Store, error) {
+	labelled, err := checkFormat(options.Dir)
+	if err != nil {
+		return nil, err
+	}
 	unit := options.MemoryBytes / 32
 	s := &store{
 		maxResidentBytes: unit * residentShare, maxPatchBytes: unit * patchShare, maxShortcutBytes: unit * shortcutShare,
@@ -62,17 +66,20 @@ func Open(options variant.Options) (variant.Store, error) {
 	}
 	s.writer.store = s
 	s.index.roomBytes.Store(s.maxResidentBytes)
-	var err error
-	if s.bases, err = openEngine(filepath.Join(options.Dir, "bases")); err != nil {
+	if s.bases, err = openEngine(filepath.Join(options.Dir, basesFolder)); err != nil {
 		return nil, err
 	}
-	if s.deltas, err = openEngine(filepath.Join(options.Dir, "deltas")); err != nil {
+	if s.deltas, err = openEngine(filepath.Join(options.Dir, deltasFolder)); err != nil {
 		return nil, errors.Join(err, s.bases.close())
 	}
 	oldest, newest := s.Marks()
 	s.index.applied = oldest
 	s.begun.Store(newest)
-	if err := s.readChapters(); err != nil {
+	err = s.readChapters()
+	if err == nil && !labelled {
+		err = writeFormat(options.Dir)
+	}
+	if err != nil {
 		return nil, errors.Join(err, s.bases.close(), s.deltas.close())
 	}
 	go s.sweepForever()

@@ -25,6 +25,8 @@ type view struct {
 	highestStored uint64
 	hint          *hint // for the call in hand
 	err           error
+	// rules are those of the latest round. Prefetch, whose walks decide nothing, has none.
+	rules meta.Rules
 
 	key, reply encoder
 	reader     reader
