@@ -240,6 +240,30 @@ func TestRecoverFromTwoFolders(t *testing.T) {
 	d.expectNothingLost()
 }
 
+// A standby has no journal, so the last writes are lost, and the drill can give no verdict.
+func TestRecoverFromOneStandbyOnTheOperatorsWord(t *testing.T) {
+	d := prepareDisaster(t, setup{})
+	left := d.before.With("standby")[0]
+	d.switchOff()
+	d.abandon()
+	for _, n := range d.before.Nodes {
+		if n.ID != left.ID {
+			d.lose(n)
+		}
+	}
+	d.expectObstacle(nil, "may be lost.", "--accept-loss", "--trust "+left.ID)
+	d.recover([]string{"--accept-loss", "--trust", left.ID}, "ledgerline trust "+left.ID)
+	d.switchOn()
+	d.await("the one copy to be seated", func(s cell.Status) bool {
+		return s.Node(left.ID).PID != left.PID && s.Node(left.ID).Role == "active"
+	})
+	d.mustCommand("trust", left.ID)
+	d.awaitWhole()
+	d.expectBarred("a revoked certificate, after a recovery", d.revoked)
+	d.expectLeaseKept()
+	d.mustCommand("fsck")
+}
+
 // rewriteJournal replaces an executor's journal, with sound checksums, as a liar could.
 func (d *disaster) rewriteJournal(n cell.Node, change func([]*wire.JournalEntry) []*wire.JournalEntry) {
 	var entries []*wire.JournalEntry
