@@ -380,6 +380,10 @@ type Node struct {
 	// The series of its key, and the oldest that it accepts of its peers.
 	KeySeries    uint64 `protobuf:"varint,20,opt,name=key_series,json=keySeries,proto3" json:"key_series,omitempty"`
 	OldestSeries uint64 `protobuf:"varint,21,opt,name=oldest_series,json=oldestSeries,proto3" json:"oldest_series,omitempty"`
+	// For an executor: its copy is whole, but would not yet survive a power cut.
+	Flushing bool `protobuf:"varint,70,opt,name=flushing,proto3" json:"flushing,omitempty"`
+	// The folder of an earlier incarnation that may not be deleted yet.
+	SetAside string `protobuf:"bytes,71,opt,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
 	// The release that it runs, and the newest rules that its program has.
 	Release       string `protobuf:"bytes,80,opt,name=release,proto3" json:"release,omitempty"`
 	NewestRules   uint32 `protobuf:"varint,81,opt,name=newest_rules,json=newestRules,proto3" json:"newest_rules,omitempty"`
@@ -529,6 +533,20 @@ func (x *Node) GetOldestSeries() uint64 {
 	return 0
 }
 
+func (x *Node) GetFlushing() bool {
+	if x != nil {
+		return x.Flushing
+	}
+	return false
+}
+
+func (x *Node) GetSetAside() string {
+	if x != nil {
+		return x.SetAside
+	}
+	return ""
+}
+
 func (x *Node) GetRelease() string {
 	if x != nil {
 		return x.Release
@@ -617,12 +635,12 @@ type Ejection struct {
 	Serial  uint64                 `protobuf:"varint,1,opt,name=serial,proto3" json:"serial,omitempty"`
 	Node    string                 `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
 	Variant string                 `protobuf:"bytes,3,opt,name=variant,proto3" json:"variant,omitempty"`
-	// wrong, dead, late, early, operator or damaged.
+	// wrong, dead, late, early, operator, damaged or stranded.
 	Reason    string                 `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
 	Detail    string                 `protobuf:"bytes,5,opt,name=detail,proto3" json:"detail,omitempty"`
 	At        *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=at,proto3" json:"at,omitempty"`
 	WasSeated bool                   `protobuf:"varint,7,opt,name=was_seated,json=wasSeated,proto3" json:"was_seated,omitempty"`
-	// The executor's key and data were destroyed.
+	// The executor's key was retired, and its data set aside.
 	Rebuilt bool `protobuf:"varint,8,opt,name=rebuilt,proto3" json:"rebuilt,omitempty"`
 	// From the ejection to three-way voting; absent until then.
 	RestoredMs    *uint32     `protobuf:"varint,9,opt,name=restored_ms,json=restoredMs,proto3,oneof" json:"restored_ms,omitempty"`
@@ -1015,7 +1033,7 @@ const file_api_status_proto_rawDesc = "" +
 	"\x0foutcome_unknown\x18\x05 \x01(\x04R\x0eoutcomeUnknown\"6\n" +
 	"\x04Wait\x12\x18\n" +
 	"\bup_to_us\x18\x01 \x01(\x04R\x06upToUs\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x04R\x05count\"\x84\x04\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\"\xbd\x04\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x12\n" +
@@ -1038,7 +1056,9 @@ const file_api_status_proto_rawDesc = "" +
 	"\boutdated\x18\x0e \x01(\bR\boutdated\x12\x1d\n" +
 	"\n" +
 	"key_series\x18\x14 \x01(\x04R\tkeySeries\x12#\n" +
-	"\roldest_series\x18\x15 \x01(\x04R\foldestSeries\x12\x18\n" +
+	"\roldest_series\x18\x15 \x01(\x04R\foldestSeries\x12\x1a\n" +
+	"\bflushing\x18F \x01(\bR\bflushing\x12\x1b\n" +
+	"\tset_aside\x18G \x01(\tR\bsetAside\x12\x18\n" +
 	"\arelease\x18P \x01(\tR\arelease\x12!\n" +
 	"\fnewest_rules\x18Q \x01(\rR\vnewestRules\"q\n" +
 	"\x06Resync\x12\x14\n" +

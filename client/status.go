@@ -72,6 +72,10 @@ type Node struct {
 	// Checkpoint is the last that an executor applied.
 	Checkpoint uint64  `json:"checkpoint,omitempty"`
 	Resync     *Resync `json:"resync,omitempty"`
+	// Flushing says that an executor's copy is whole, but would not yet survive a power cut.
+	Flushing bool `json:"flushing,omitempty"`
+	// SetAside is the folder of an earlier incarnation that may not be deleted yet.
+	SetAside string `json:"set_aside,omitempty"`
 }
 
 // Resync is how far a rebuilding executor has come.
@@ -87,12 +91,12 @@ type Ejection struct {
 	Serial  uint64 `json:"serial"`
 	Node    string `json:"node"`
 	Variant string `json:"variant"`
-	// Reason is wrong, dead, late, early, operator or damaged.
+	// Reason is wrong, dead, late, early, operator, damaged or stranded.
 	Reason    string    `json:"reason"`
 	Detail    string    `json:"detail,omitempty"`
 	At        time.Time `json:"at"`
 	WasSeated bool      `json:"was_seated"`
-	// Rebuilt says that the executor's key and data were destroyed.
+	// Rebuilt says that the executor's key was retired, and its data set aside.
 	Rebuilt bool `json:"rebuilt"`
 	// RestoredMS is the time from the ejection to three-way voting, and nil until then.
 	RestoredMS *uint32    `json:"restored_ms,omitempty"`
@@ -157,6 +161,7 @@ func nodeOf(n *api.Node) Node {
 		ID: n.Id, Kind: n.Kind, Role: n.Role, Variant: n.Variant, Machine: n.Machine, PID: int(n.Pid), Dir: n.Dir,
 		Incarnation: n.Incarnation, MetricsAddress: n.MetricsAddress, Unconfined: n.Unconfined,
 		Outdated: n.Outdated, LagMS: n.LagMs, Checkpoint: n.Checkpoint,
+		Flushing: n.Flushing, SetAside: n.SetAside,
 		KeySeries: n.KeySeries, OldestSeries: n.OldestSeries,
 		Release: n.Release, NewestRules: meta.Rules(n.NewestRules),
 	}

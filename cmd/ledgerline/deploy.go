@@ -97,7 +97,7 @@ func checkReady(cell client.CellStatus, nodes []cluster.Node, moves []cluster.Mo
 		moving := slices.ContainsFunc(moves, func(m cluster.Move) bool { return m.Cell == cell.Name && m.Node == n.ID })
 		// The incarnation shows that the node's last move has happened.
 		ready := slices.ContainsFunc(cell.Nodes, func(seen client.Node) bool {
-			return seen.ID == n.ID && seen.Role != "down" && seen.Role != "rebuilding" && seen.Incarnation >= n.Identity(cell.Name).Incarnation
+			return seen.ID == n.ID && seen.Role != "down" && seen.Role != "rebuilding" && !seen.Flushing && seen.Incarnation >= n.Identity(cell.Name).Incarnation
 		})
 		if !moving && !ready {
 			return fmt.Errorf("nothing was written, since %s of %s is not ready on %s: try again when it is", n.ID, cell.Name, n.Machine)

@@ -9,8 +9,9 @@ import (
 func init() {
 	root.AddCommand(ordering(&cobra.Command{
 		Use:   "rebuild EXECUTOR",
-		Short: "Destroy an executor's key and data, and resync it",
-		Long: `Destroy an executor's key and data. If it has a seat, a standby takes that. It
-then copies the state afresh, checked against two variants.`,
+		Short: "Give an executor a new key and an empty folder, and resync it",
+		Long: `Retire an executor's key, and set its data aside. If it has a seat, a standby takes
+that. It then copies the state afresh, checked against two variants. The old data is
+deleted once copies of three variants would survive a power cut.`,
 	}, client.Admin.Rebuild))
 }

@@ -68,6 +68,7 @@ func describeCell(cell client.CellStatus) string {
 func commas(n uint64) string { return humanize.Comma(int64(n)) }
 
 func verdictOn(cell client.CellStatus) string {
+	flushing := slices.ContainsFunc(cell.Nodes, func(n client.Node) bool { return n.Flushing })
 	roles := map[string]int{}
 	for _, n := range cell.Nodes {
 		roles[n.Role]++
@@ -76,7 +77,7 @@ func verdictOn(cell client.CellStatus) string {
 	switch {
 	case cell.Voting < 2:
 		verdict = "NO MAJORITY"
-	case cell.Voting < 3 || len(cell.Alarms) > 0 || roles["down"]+roles["rebuilding"] > 0:
+	case cell.Voting < 3 || len(cell.Alarms) > 0 || flushing || roles["down"]+roles["rebuilding"] > 0:
 		verdict = "DEGRADED"
 	}
 	return fmt.Sprintf("%s, %d of 3 seats voting, %d standing by", verdict, cell.Voting, roles["standby"])
@@ -92,6 +93,9 @@ func alarmsOf(cell client.CellStatus) []string {
 	}
 	var missing []string
 	for _, n := range cell.Nodes {
+		if n.SetAside != "" {
+			alarms = append(alarms, "the old store of "+n.ID+" is kept in "+n.SetAside+" until enough other copies are durable")
+		}
 		missing = append(missing, n.Unconfined...)
 	}
 	if slices.Sort(missing); len(missing) > 0 {
@@ -122,6 +126,8 @@ func progressOf(n client.Node, certified uint64) string {
 	switch r := n.Resync; {
 	case r != nil:
 		return fmt.Sprintf("%.0f%% (%s), %s left", 100*r.Share, humanize.Bytes(r.Bytes), time.Duration(r.SecondsLeft)*time.Second)
+	case n.Flushing:
+		return "not yet durable"
 	case n.Role == "active":
 		return fmt.Sprintf("lag %d ms", n.LagMS)
 	case n.Role == "standby" && n.Checkpoint+1 < certified:

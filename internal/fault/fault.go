@@ -62,6 +62,14 @@ const (
 	CorruptRanges      Kind = "corrupt_ranges"
 )
 
+// Faults of nodes that are trusted not to lie. They may stop the cell, but must destroy nothing.
+const (
+	// ForgeDisputes has a gateway claim that every executor's reply was outvoted.
+	ForgeDisputes Kind = "forge_disputes"
+	// ForgeSentences has a follower tell the wardens that every executor is condemned.
+	ForgeSentences Kind = "forge_sentences"
+)
+
 // Faults of any node.
 const (
 	// Hang stops the actor while its process and its connections live on.

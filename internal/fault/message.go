@@ -53,13 +53,22 @@ func (n *Node) misstate(truth *wire.Status) *wire.Status {
 	switch {
 	case n.in.strikes(ClaimLess):
 		status.Applied = 0
-		status.Secured = false
+		status.Holding = nil
 	case n.in.strikes(ClaimMore):
 		status.Phase = wire.Status_WHOLE
 		status.Applied += boast
-		status.Secured = true
+		status.Holding = n.claimHolding()
 	}
 	return status
+}
+
+// claimHolding signs for the newest checkpoint that the executor has heard of, whatever it holds.
+func (n *Node) claimHolding() *wire.Statement {
+	c := n.certified
+	if c == nil {
+		return nil
+	}
+	return node.State(n, wire.Statement_HOLDING, c.Number, wire.Number(c.Round), c.Hash)
 }
 
 // corruptPart forges a digest that only has to differ from the certificate's:

@@ -20,6 +20,8 @@ type Node struct {
 	parked []func()
 	skew   atomic.Pointer[skew]
 	flood  uint64 // the last timer invented
+	// certified is the newest certificate that the node has been sent.
+	certified *wire.Certificate
 }
 
 // Node decorates env, for a life that is about to begin.
@@ -73,7 +75,15 @@ func (n *Node) hung() bool { return n.in.strikes(Hang) }
 // events is the decorated actor.
 type events struct{ *Node }
 
-func (e events) Receive(from *node.Peer, m *wire.Message) { e.receive(e.link(from.ID), from, m) }
+func (e events) Receive(from *node.Peer, m *wire.Message) {
+	for _, c := range m.GetCertificates().GetCertificates() {
+		if c.Number >= e.certified.GetNumber() {
+			e.certified = c
+		}
+	}
+	e.forge(m.GetView())
+	e.receive(e.link(from.ID), from, m)
+}
 
 func (e events) Link(peer *node.Peer, up bool) { e.replace(e.link(peer.ID), peer, up) }
 

@@ -76,6 +76,10 @@ type Keeper struct {
 	fetcher fetcher
 	server  server
 	resync  *resync
+	// stranded is set while the store waits for its warden to set it aside.
+	stranded bool
+	// holding is the last HOLDING statement that was signed.
+	holding *wire.Statement
 }
 
 // held is one checkpoint's changes.
@@ -127,6 +131,7 @@ func (k *Keeper) whole() bool {
 // Describe fills in the keeper's part of a status.
 func (k *Keeper) Describe(s *wire.Status) {
 	s.Applied, s.KeptAfter = k.applied, k.keptAfter
+	s.Stranded = k.stranded
 	s.WantedCertificate = k.shelved
 	for k.certificates[s.WantedCertificate] != nil {
 		s.WantedCertificate++
@@ -138,7 +143,8 @@ func (k *Keeper) Describe(s *wire.Status) {
 	case !k.ready:
 		s.WantedCertificate = k.view.GetCertified() + 1
 	case k.whole():
-		s.Phase, s.Secured = wire.Status_WHOLE, k.resync == nil
+		s.Phase = wire.Status_WHOLE
+		s.Holding = k.stateHolding()
 	case k.resync != nil:
 		s.Phase, s.Progress = wire.Status_REBUILDING, k.resync.progress(k.ticks)
 	}
@@ -147,8 +153,27 @@ func (k *Keeper) Describe(s *wire.Status) {
 // See takes the leader's latest view.
 func (k *Keeper) See(view *wire.View) { k.view = view }
 
-// Certificate returns a checkpoint's certificate, or nil if it is not known.
-func (k *Keeper) Certificate(number uint64) *wire.Certificate { return k.certificates[number] }
+// Durable returns the certificate of the newest checkpoint, up to the given one,
+// at which the whole state would survive a power cut; or nil. Every checkpoint
+// that is applied is synced on the shelf, so only an unfinished resync is in doubt.
+func (k *Keeper) Durable(atMost uint64) *wire.Certificate {
+	if !k.whole() || k.resync != nil {
+		return nil
+	}
+	return k.certificates[min(atMost, k.applied)]
+}
+
+// stateHolding returns the executor's signed word that its copy is durable, or nil.
+func (k *Keeper) stateHolding() *wire.Statement {
+	c := k.Durable(k.applied)
+	if c == nil {
+		return nil
+	}
+	if k.holding == nil || k.holding.Number != c.Number {
+		k.holding = node.State(k.env, wire.Statement_HOLDING, c.Number, wire.Number(c.Round), c.Hash)
+	}
+	return k.holding
+}
 
 // Receive handles the messages that concern checkpoints and ranges.
 func (k *Keeper) Receive(from *node.Peer, m *wire.Message) {

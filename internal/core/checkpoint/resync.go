@@ -46,7 +46,9 @@ type resync struct {
 	askedAt  node.Ticks
 	loading  int
 	// copied is set once the store is whole. The resync ends when that is durable.
-	copied     bool
+	copied bool
+	// flushed is set once the store has been told to make it so at once.
+	flushed    bool
 	watermarks []watermark
 	meter      meter
 }
@@ -93,15 +95,27 @@ func (r *resync) holdsAt(checkpoint uint64) bool {
 	return r != nil && slices.ContainsFunc(r.lanes, func(l *lane) bool { return l.request != nil && l.request.Checkpoint == checkpoint })
 }
 
-// considerResync discards a store that can no longer catch up by checkpoints,
-// but only while there are peers to rebuild it from that are ahead of it. Any
-// others have yet to get the checkpoint that it lacks, and will then serve that.
+// considerResync acts when the store can no longer catch up by checkpoints. Only
+// a store that is no copy of anything, being empty or half built, starts afresh
+// in place. Any other is reported, for the monitors to condemn and the warden to set aside.
 func (k *Keeper) considerResync() {
-	stranded := k.shelved < k.view.GetForgotten() || k.ticks-k.fetcher.sourcedAt > strandedTicks && k.holderOf(k.shelved+1) == ""
-	if !stranded || k.executing || k.applied != k.shelved || k.certified <= k.applied ||
-		k.resync != nil && k.resync.loading > 0 || k.pickSources(k.wholePeers(k.shelved+1), 2, "") == nil {
-		return
+	cutOff := k.cannotCatchUp()
+	isCopy := k.resync == nil && max(k.applied, k.tornUntil) > 0
+	k.stranded = cutOff && isCopy
+	if cutOff && !isCopy {
+		k.startResync()
 	}
+}
+
+// cannotCatchUp holds only while there are peers to rebuild from that are ahead of
+// this store. Any others have yet to get the checkpoint that it lacks, and will then serve that.
+func (k *Keeper) cannotCatchUp() bool {
+	unsourced := k.shelved < k.view.GetForgotten() || k.ticks-k.fetcher.sourcedAt > strandedTicks && k.holderOf(k.shelved+1) == ""
+	busy := k.executing || k.applied != k.shelved || k.resync != nil && k.resync.loading > 0
+	return unsourced && !busy && k.certified > k.applied && k.pickSources(k.wholePeers(k.shelved+1), 2, "") != nil
+}
+
+func (k *Keeper) startResync() {
 	k.env.Log().Warn("rebuilding the store", "had", k.applied, "from", k.certified)
 	from, everything := k.certified, wholeSpans()
 	k.ready, k.server.ranges = false, nil
@@ -149,7 +163,24 @@ func (k *Keeper) stepResync() {
 		}
 	}
 	k.askForRanges()
+	k.flushCopy()
 	k.saveWatermark()
+}
+
+// flushCopy spares a finished copy the wait for its store's own schedule. A store
+// promises to flush what it has loaded only with a checkpoint that it applied later.
+func (k *Keeper) flushCopy() {
+	r := k.resync
+	if !r.copied || r.flushed || len(r.watermarks) == 0 || k.applied <= r.watermarks[len(r.watermarks)-1].checkpoint {
+		return
+	}
+	r.flushed = true
+	var oldest uint64
+	k.onStore(func() error {
+		err := k.store.Flush()
+		oldest, _ = k.store.Marks()
+		return err
+	}, func() { k.oldest = oldest })
 }
 
 // askForRanges names ranges for a checkpoint still to come or, in a cell that

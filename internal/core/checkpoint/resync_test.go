@@ -8,9 +8,9 @@ import (
 )
 
 // With no leader the view stands still, and may show a checkpoint that no store had yet applied.
-func TestAStoreIsDiscardedOnlyForSourcesThatAreAhead(t *testing.T) {
+func TestAStoreIsGivenUpOnlyForSourcesThatAreAhead(t *testing.T) {
 	const had = 23
-	for peersAt, wantDiscarded := range map[uint64]bool{had: false, had + 1: true} {
+	for peersAt, wantStranded := range map[uint64]bool{had: false, had + 1: true} {
 		b := newBench("a1", "b1", "c1")
 		k := b.keeper
 		k.storing, k.shelving = busyStore{}, busyStore{}
@@ -21,8 +21,8 @@ func TestAStoreIsDiscardedOnlyForSourcesThatAreAhead(t *testing.T) {
 		for range 2 * strandedTicks {
 			k.Tick()
 		}
-		if discarded := !k.ready; discarded != wantDiscarded {
-			t.Errorf("a store at checkpoint %d, with its peers at %d, was discarded: %v", had, peersAt, discarded)
+		if discarded := !k.ready; discarded || k.stranded != wantStranded {
+			t.Errorf("a store at checkpoint %d, with its peers at %d, is stranded: %v; discarded: %v", had, peersAt, k.stranded, discarded)
 		}
 	}
 }

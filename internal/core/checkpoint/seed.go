@@ -20,8 +20,13 @@ const SeedFile = "seed"
 // only once the store is durable, so a crash just starts this again.
 func (k *Keeper) plantSeed() error {
 	folder := k.env.Disk()
-	if names, err := folder.List("."); err != nil || !slices.Contains(names, SeedFile) {
+	names, err := folder.List(".")
+	if err != nil || !slices.Contains(names, SeedFile) {
 		return err
+	}
+	// The shelf is opened only once the seed is gone, so a store beside one is not half of this backup.
+	if slices.Contains(names, shelfDir) {
+		return errors.New("a backup was left in a folder that is already in use: remove the seed, or empty the folder")
 	}
 	k.env.Log().Info("loading the backup")
 	if err := folder.Remove(storeDir); err != nil {

@@ -17,10 +17,15 @@ func (s *seat) startJournaling() {
 	if len(batch) == 0 {
 		return
 	}
-	s.journaling.Do(func() error { return s.record(batch) }, func() {
+	var replies []signedReplies
+	s.journaling.Do(func() error {
+		err := s.record(batch)
+		replies = s.signReplies(batch)
+		return err
+	}, func() {
 		s.toJournal.busy = false
 		if s.next != 0 {
-			s.release(batch)
+			s.release(batch, replies)
 		}
 	})
 }
@@ -41,10 +46,13 @@ func (s *seat) record(batch []*step) error {
 // release sends the replies, and hands the keeper each checkpoint that was cut. The
 // vote comes later, so that the monitor can hold a vote without its replies to
 // probes against the seat.
-func (s *seat) release(batch []*step) {
-	for _, gateway := range s.cell.Gateways {
-		s.sendReplies(gateway, gateway, batch, false)
-		s.sendReplies(s.view.Leader, gateway, batch, true)
+func (s *seat) release(batch []*step, replies []signedReplies) {
+	for _, r := range replies {
+		to := r.Gateway
+		if r.toLeader {
+			to = s.view.Leader
+		}
+		s.env.Send(to, &wire.Message{Body: &wire.Message_Replies{Replies: r.Replies}})
 	}
 	if s.unvoted = append(s.unvoted, batch...); len(s.unvoted) >= batchRounds || sizeOf(s.unvoted) >= maxUnvotedBytes {
 		s.vote()
@@ -58,26 +66,50 @@ func (s *seat) release(batch []*step) {
 	}
 }
 
-func (s *seat) sendReplies(to, gateway string, batch []*step, onlyProbes bool) {
-	var replies []*wire.Reply
-	size := 0
-	send := func() {
-		s.env.Send(to, &wire.Message{Body: &wire.Message_Replies{Replies: &wire.Replies{Gateway: gateway, Replies: replies}}})
-		replies, size = nil, 0
-	}
-	for _, step := range batch {
-		for i := range step.bundles {
-			if b := &step.bundles[i]; b.Gateway == gateway && (b.Probe || !onlyProbes) {
-				replies = append(replies, &wire.Reply{Bundle: b.Id, Round: step.entry.Number, RoundHash: step.entry.Hash, Replies: b.replies})
-				if size += len(b.replies); size >= maxRepliesBytes || len(replies) == wire.MaxReplies {
-					send()
-				}
+// signedReplies is a message that waits for its rounds to be durable.
+type signedReplies struct {
+	*wire.Replies
+	// toLeader says that it repeats the replies to probes.
+	toLeader bool
+}
+
+// signReplies packs a batch's replies into messages, with one signature each.
+// It runs on the journaling worker.
+func (s *seat) signReplies(batch []*step) (messages []signedReplies) {
+	for _, gateway := range s.cell.Gateways {
+		for _, toLeader := range []bool{false, true} {
+			for _, replies := range packReplies(batch, gateway, toLeader) {
+				statement := node.State(s.env, wire.Statement_REPLY, replies[0].Round, nil, wire.ReplyDigests(gateway, replies))
+				messages = append(messages, signedReplies{&wire.Replies{Gateway: gateway, Replies: replies, Statement: statement}, toLeader})
 			}
 		}
 	}
-	if replies != nil {
-		send()
+	return messages
+}
+
+// packReplies returns the replies for one gateway, in lists that each fit a message.
+func packReplies(batch []*step, gateway string, onlyProbes bool) (lists [][]*wire.Reply) {
+	var list []*wire.Reply
+	size := 0
+	for _, step := range batch {
+		for i := range step.bundles {
+			b := &step.bundles[i]
+			if b.Gateway != gateway || onlyProbes && !b.Probe {
+				continue
+			}
+			list = append(list, &wire.Reply{Bundle: b.Id, Round: step.entry.Number, RoundHash: step.entry.Hash, Replies: b.replies})
+			size += len(b.replies)
+			if size >= maxRepliesBytes || len(list) == wire.MaxReplies {
+				lists = append(lists, list)
+				list = nil
+				size = 0
+			}
+		}
 	}
+	if list != nil {
+		lists = append(lists, list)
+	}
+	return lists
 }
 
 // vote signs for the rounds answered since the last vote. No client waits for it,

@@ -116,7 +116,7 @@ func (h *Host) see(view *wire.View) {
 	if view.Term != old.GetTerm() {
 		h.greetLeader()
 	}
-	if trimmed := h.keeper.Certificate(view.Trimmed); trimmed != nil && h.chain != nil && view.Trimmed != old.GetTrimmed() {
+	if trimmed := h.keeper.Durable(view.Trimmed); trimmed != nil && h.chain != nil && view.Trimmed != old.GetTrimmed() {
 		h.chain.trim(trimmed.Round)
 		h.journaling.Do(func() error { return h.journal.trim(trimmed.Round) }, nil)
 	}

@@ -143,7 +143,7 @@ func (l *leader) reported(from *node.Peer, reports *wire.Reports) {
 func (l *leader) relay(from *node.Peer, replies *wire.Replies) {
 	if seat := l.judge.SeatOf(from); seat >= 0 {
 		if asked := l.judge.Probed(seat, replies); len(asked) > 0 {
-			relay := &wire.Relay{Executor: from.ID, Incarnation: from.Incarnation, Replies: asked}
+			relay := &wire.Relay{Executor: from.ID, Incarnation: from.Incarnation, Replies: asked, Statement: replies.Statement}
 			l.env.Send(replies.Gateway, &wire.Message{Body: &wire.Message_Relay{Relay: relay}})
 		}
 	}

@@ -142,6 +142,7 @@ func (m *Monitor) apply(entries []*raftpb.Entry) error {
 			return err
 		}
 		m.logControl(round.Control)
+		m.announceSentences(round.Control)
 		if m.leader != nil {
 			m.leader.committed(round, delivery)
 		}
@@ -176,6 +177,7 @@ func (m *Monitor) Receive(from *node.Peer, message *wire.Message) {
 		m.env.Send(from.ID, &wire.Message{Body: &wire.Message_Reading{Reading: m.reading(body.ClockProbe.Serial)}})
 	case *wire.Message_Processes:
 		m.census.Watch(body.Processes)
+		m.answerWarden(from.ID, body.Processes)
 	case *wire.Message_Status:
 		m.census.Hear(from, body.Status)
 	case *wire.Message_Submission:

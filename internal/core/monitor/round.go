@@ -96,8 +96,10 @@ func (l *leader) propose(round *wire.Round) error {
 // fill moves waiting bundles into a round, and returns the calls of the reads.
 func (l *leader) fill(round *wire.Round) (reads [][]byte) {
 	taken, calls, size := 0, 0, 0
-	for _, bundle := range l.waiting {
-		if calls >= maxRoundCalls || size >= maxRoundBytes {
+	for i, bundle := range l.waiting {
+		// Two bundles of one name in a round would make honest seats sign two answers to one question.
+		repeated := slices.ContainsFunc(l.waiting[:i], func(b *wire.Bundle) bool { return b.Id == bundle.Id && b.Gateway == bundle.Gateway })
+		if calls >= maxRoundCalls || size >= maxRoundBytes || repeated {
 			break
 		}
 		taken, calls, size = taken+1, calls+int(bundle.Count), size+len(bundle.Calls)

@@ -23,6 +23,21 @@ func Admit(from *Peer, to Kind, m *wire.Message) error {
 		}
 	case *wire.Message_Statement:
 		statement = body.Statement
+	case *wire.Message_Status:
+		statement = body.Status.GetHolding()
+		if statement != nil && !statement.IsHolding() {
+			return errors.New("a status with another statement than its holding")
+		}
+	case *wire.Message_Replies:
+		// A gateway checks replies only when they differ. A monitor gets only those
+		// to probes, which must be provable, or a seat could lie in them unharmed.
+		if to != Monitor {
+			break
+		}
+		statement = body.Replies.GetStatement()
+		if statement != nil && !statement.Covers(body.Replies.GetGateway(), body.Replies.GetReplies()...) {
+			return errors.New("replies that their statement does not cover")
+		}
 	case *wire.Message_CheckpointPart:
 		statement = body.CheckpointPart.GetStatement()
 	case *wire.Message_Range:
@@ -56,6 +71,8 @@ func allowed(from, to Kind, m *wire.Message) bool {
 		return from == Executor && (to == Executor || to == Gateway)
 	case *wire.Message_Processes:
 		return from == Warden && to == Monitor
+	case *wire.Message_Custody:
+		return from == Monitor && to == Warden
 	}
 	return false
 }

@@ -4,14 +4,16 @@ import (
 	"bytes"
 	"slices"
 
+	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
 )
 
 // ballot is one executor's reply to a bundle. Who sent it comes from the
 // sender's certificate; which variant that is, from the committed seats.
 type ballot struct {
-	executor    string
-	incarnation uint64
+	from *node.Peer
+	// statement came with the message. It is unchecked until the ballot dissents.
+	statement *wire.Statement
 	*wire.Reply
 }
 
@@ -21,19 +23,19 @@ func (b ballot) matches(other ballot) bool {
 
 // cast puts an executor's replies in their boxes. Only its first for a bundle
 // counts, unless that one is for no seat: it must not shield a later lie.
-func (v *Voter) cast(executor string, incarnation uint64, replies []*wire.Reply) {
+func (v *Voter) cast(from *node.Peer, statement *wire.Statement, replies []*wire.Reply) {
 	for _, reply := range replies {
 		b := v.boxes[reply.Bundle]
 		if b == nil || b.sentTo == "" && !b.answered || !reply.Fits(b.count) {
 			continue
 		}
-		if i := slices.IndexFunc(b.ballots, func(old ballot) bool { return old.executor == executor }); i >= 0 {
+		if i := slices.IndexFunc(b.ballots, func(old ballot) bool { return old.from.ID == from.ID }); i >= 0 {
 			if v.seatOf(b.ballots[i]) != nil {
 				continue
 			}
 			b.ballots = slices.Delete(b.ballots, i, i+1)
 		}
-		b.ballots = append(b.ballots, ballot{executor, incarnation, reply})
+		b.ballots = append(b.ballots, ballot{from, statement, reply})
 		v.count(b)
 	}
 }
@@ -42,7 +44,7 @@ func (v *Voter) cast(executor string, incarnation uint64, replies []*wire.Reply)
 // seated for that round. An ejected executor has none, which fences it.
 func (v *Voter) seatOf(b ballot) *wire.Seat {
 	for i, seat := range v.view.GetSeats() {
-		if i < wire.SeatCount && seat.Executor == b.executor && seat.Incarnation == b.incarnation && b.Round > seat.AfterRound {
+		if i < wire.SeatCount && seat.Executor == b.from.ID && seat.Incarnation == b.from.Incarnation && b.Round > seat.AfterRound {
 			return seat
 		}
 	}
@@ -72,12 +74,19 @@ func (v *Voter) count(b *box) {
 	if !b.answered {
 		v.release(b, seated[first].Replies)
 	}
+	heard := len(seated)
 	for i, cast := range seated {
-		if i != first && i != second && !cast.matches(seated[first]) {
+		switch {
+		case i == first || i == second || cast.matches(seated[first]):
+		case cast.provable(b.gateway, seated[first].Round):
 			v.dispute(b, cast, seated[first], seated[second])
+		default:
+			// A dissent that proves nothing is silence, and so leads to a probe.
+			b.ballots = slices.DeleteFunc(b.ballots, func(other ballot) bool { return other == cast })
+			heard--
 		}
 	}
-	if len(seated) >= v.seatsFor(seated[first:first+1]) {
+	if heard >= v.seatsFor(seated[first:first+1]) {
 		v.close(b)
 	}
 }
@@ -115,15 +124,17 @@ func (v *Voter) release(b *box, packed []byte) {
 	v.answer(b, replies)
 }
 
+// provable reports whether a ballot is its sender's signed answer for that round.
+func (b ballot) provable(gateway string, round uint64) bool {
+	relayed := b.from.Key == nil // and so checked by the monitor
+	return b.Round == round && b.statement.Covers(gateway, b.Reply) && (relayed || b.from.Signed(b.statement))
+}
+
 func (v *Voter) dispute(b *box, ballots ...ballot) {
 	v.traffic.Disputes++
-	dispute := &wire.Dispute{Round: ballots[1].Round, Bundle: b.id}
+	dispute := &wire.Dispute{Round: ballots[0].Round, Bundle: b.id}
 	for _, cast := range ballots {
-		digest := wire.Hash(cast.RoundHash, wire.Number(b.id), cast.Replies)
-		dispute.Ballots = append(dispute.Ballots, &wire.Statement{
-			Kind: wire.Statement_REPLY, Executor: cast.executor, Incarnation: cast.incarnation,
-			Number: cast.Round, Digests: digest[:],
-		})
+		dispute.Ballots = append(dispute.Ballots, cast.statement)
 	}
 	v.env.Send(v.view.Leader, &wire.Message{Body: &wire.Message_Dispute{Dispute: dispute}})
 }

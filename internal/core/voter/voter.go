@@ -161,9 +161,9 @@ func (v *Voter) unsentCalls() (n int) {
 func (v *Voter) Receive(from *node.Peer, m *wire.Message) {
 	switch body := m.Body.(type) {
 	case *wire.Message_Replies:
-		v.cast(from.ID, from.Incarnation, body.Replies.Replies)
+		v.cast(from, body.Replies.Statement, body.Replies.Replies)
 	case *wire.Message_Relay:
-		v.cast(body.Relay.Executor, body.Relay.Incarnation, body.Relay.Replies)
+		v.cast(&node.Peer{ID: body.Relay.Executor, Incarnation: body.Relay.Incarnation}, body.Relay.Statement, body.Relay.Replies)
 	case *wire.Message_View:
 		v.see(body.View)
 	case *wire.Message_History:

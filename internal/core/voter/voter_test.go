@@ -112,12 +112,28 @@ func (w *world) reply(way, executor, text string, options []string) {
 		Replies: append(wire.AppendItem(nil, []byte(text)), make([]byte, number("size", 0))...),
 	}}
 	from := &node.Peer{ID: executor, Incarnation: number("incarnation", 1)}
+	from.Key = testKey(executor)
+	statement := &wire.Statement{Kind: wire.Statement_REPLY, Executor: executor, Incarnation: from.Incarnation, Digests: wire.ReplyDigests("g1", replies)}
+	if given["signs"] == "other" {
+		statement.Digests[len(statement.Digests)-1]++
+	}
+	statement.Signature = append([]byte(cmp.Or(given["key"], executor)), statement.Signed()...)
+	if given["signs"] == "nothing" {
+		statement = nil
+	}
 	if way == "relay" {
-		relay := &wire.Relay{Executor: executor, Incarnation: from.Incarnation, Replies: replies}
+		relay := &wire.Relay{Executor: executor, Incarnation: from.Incarnation, Replies: replies, Statement: statement}
 		w.receive(w.view.Leader, &wire.Message{Body: &wire.Message_Relay{Relay: relay}})
 		return
 	}
-	w.voter.Receive(from, &wire.Message{Body: &wire.Message_Replies{Replies: &wire.Replies{Replies: replies}}})
+	w.voter.Receive(from, &wire.Message{Body: &wire.Message_Replies{Replies: &wire.Replies{Replies: replies, Statement: statement}}})
+}
+
+// testKey signs by prefixing its name.
+type testKey string
+
+func (k testKey) Verify(message, signature []byte) bool {
+	return string(signature) == string(k)+string(message)
 }
 
 func (w *world) note(format string, args ...any) {

@@ -25,8 +25,9 @@ const (
 	// Once a bundle's replies fill MaxReadReplyBytes, its further bulky reads are
 	// refused, alike in every seat. A voter packs bundles so that none ever is.
 	MaxReadReplyBytes = 1 << 20
-	// MaxReplies bounds the replies in one message, and so the work that it can cause.
-	MaxReplies = 4096
+	// MaxReplies bounds the replies in one message, and so the work that it can cause
+	// and the size of its statement, which may be kept as evidence.
+	MaxReplies = 128
 	// MaxMessageBytes bounds every frame.
 	MaxMessageBytes = 32 << 20
 )
@@ -126,12 +127,17 @@ func LatenessBound(bucket int) uint64 {
 	return uint64(bucket-4*shift+1)<<shift - 1
 }
 
-// Whole reports whether three seats vote, and every node is up and current.
+// Whole reports whether three seats vote, and every node is up, current and durable.
 func (v *View) Whole() bool {
 	for _, m := range v.Members {
-		if m.Role == Member_DOWN || m.Role == Member_REBUILDING || m.Process.GetPid() == 0 {
+		if m.Role == Member_DOWN || m.Role == Member_REBUILDING || m.Flushing() || m.Process.GetPid() == 0 {
 			return false
 		}
 	}
 	return v.Voting == SeatCount
+}
+
+// Flushing reports whether an executor's copy is whole, but would not yet survive a power cut.
+func (m *Member) Flushing() bool {
+	return m.Status.GetPhase() == Status_WHOLE && m.Status.Holding == nil
 }

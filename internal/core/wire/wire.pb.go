@@ -82,17 +82,19 @@ const (
 	Ejection_EARLY    Ejection_Reason = 3
 	Ejection_OPERATOR Ejection_Reason = 4
 	Ejection_DAMAGED  Ejection_Reason = 5
+	Ejection_STRANDED Ejection_Reason = 70
 )
 
 // Enum value maps for Ejection_Reason.
 var (
 	Ejection_Reason_name = map[int32]string{
-		0: "WRONG",
-		1: "DEAD",
-		2: "LATE",
-		3: "EARLY",
-		4: "OPERATOR",
-		5: "DAMAGED",
+		0:  "WRONG",
+		1:  "DEAD",
+		2:  "LATE",
+		3:  "EARLY",
+		4:  "OPERATOR",
+		5:  "DAMAGED",
+		70: "STRANDED",
 	}
 	Ejection_Reason_value = map[string]int32{
 		"WRONG":    0,
@@ -101,6 +103,7 @@ var (
 		"EARLY":    3,
 		"OPERATOR": 4,
 		"DAMAGED":  5,
+		"STRANDED": 70,
 	}
 )
 
@@ -142,18 +145,22 @@ const (
 	Statement_AUDIT Statement_Kind = 2
 	// The digest of a range at checkpoint number. The subject is the digest of the request.
 	Statement_RANGE Statement_Kind = 3
-	// The digest of the reply to a bundle of round number.
+	// For each reply of one message, the digests of its question and its answer. The first is from round number.
 	Statement_REPLY Statement_Kind = 4
+	// The executor's whole state, as of checkpoint number, would survive a power cut.
+	// The subject is that checkpoint's round, and the digest is that round's hash.
+	Statement_HOLDING Statement_Kind = 70
 )
 
 // Enum value maps for Statement_Kind.
 var (
 	Statement_Kind_name = map[int32]string{
-		0: "VOTE",
-		1: "CHECKPOINT",
-		2: "AUDIT",
-		3: "RANGE",
-		4: "REPLY",
+		0:  "VOTE",
+		1:  "CHECKPOINT",
+		2:  "AUDIT",
+		3:  "RANGE",
+		4:  "REPLY",
+		70: "HOLDING",
 	}
 	Statement_Kind_value = map[string]int32{
 		"VOTE":       0,
@@ -161,6 +168,7 @@ var (
 		"AUDIT":      2,
 		"RANGE":      3,
 		"REPLY":      4,
+		"HOLDING":    70,
 	}
 )
 
@@ -348,7 +356,7 @@ func (x Member_Role) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Member_Role.Descriptor instead.
 func (Member_Role) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{47, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{48, 0}
 }
 
 type Command_Kind int32
@@ -416,7 +424,7 @@ func (x Command_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Command_Kind.Descriptor instead.
 func (Command_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{49, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{50, 0}
 }
 
 // Message is one frame on a link. node.Admit says who may send what to whom.
@@ -452,6 +460,7 @@ type Message struct {
 	//	*Message_RangeRequest
 	//	*Message_Range
 	//	*Message_Processes
+	//	*Message_Custody
 	//	*Message_HeadRequest
 	//	*Message_Head
 	Body isMessage_Body `protobuf_oneof:"body"`
@@ -750,6 +759,15 @@ func (x *Message) GetProcesses() *Processes {
 	return nil
 }
 
+func (x *Message) GetCustody() *Custody {
+	if x != nil {
+		if x, ok := x.Body.(*Message_Custody); ok {
+			return x.Custody
+		}
+	}
+	return nil
+}
+
 func (x *Message) GetHeadRequest() *HeadRequest {
 	if x != nil {
 		if x, ok := x.Body.(*Message_HeadRequest); ok {
@@ -898,6 +916,11 @@ type Message_Processes struct {
 	Processes *Processes `protobuf:"bytes,50,opt,name=processes,proto3,oneof"`
 }
 
+type Message_Custody struct {
+	// From every monitor to a warden.
+	Custody *Custody `protobuf:"bytes,70,opt,name=custody,proto3,oneof"`
+}
+
 type Message_HeadRequest struct {
 	// Between the monitor's leader and every executor.
 	HeadRequest *HeadRequest `protobuf:"bytes,100,opt,name=head_request,json=headRequest,proto3,oneof"`
@@ -962,6 +985,8 @@ func (*Message_RangeRequest) isMessage_Body() {}
 func (*Message_Range) isMessage_Body() {}
 
 func (*Message_Processes) isMessage_Body() {}
+
+func (*Message_Custody) isMessage_Body() {}
 
 func (*Message_HeadRequest) isMessage_Body() {}
 
@@ -1835,7 +1860,7 @@ type Ejection struct {
 	Life        uint64                 `protobuf:"varint,4,opt,name=life,proto3" json:"life,omitempty"`
 	Reason      Ejection_Reason        `protobuf:"varint,5,opt,name=reason,proto3,enum=ledgerline.wire.Ejection_Reason" json:"reason,omitempty"`
 	Detail      string                 `protobuf:"bytes,6,opt,name=detail,proto3" json:"detail,omitempty"`
-	// The executor's key and data are destroyed.
+	// The executor's key is retired, and its data is set aside.
 	Rebuild  bool        `protobuf:"varint,7,opt,name=rebuild,proto3" json:"rebuild,omitempty"`
 	Evidence []*Evidence `protobuf:"bytes,8,rep,name=evidence,proto3" json:"evidence,omitempty"`
 	// Filled in when the round is applied.
@@ -2397,8 +2422,11 @@ func (x *KeptState) GetMonitors() [][]byte {
 type Sentence struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	// Incarnations up to this one are fenced for good; the warden wipes and re-keys them.
+	// Incarnations up to this one are fenced for good; the warden sets their data aside and re-keys them.
 	Condemned uint64 `protobuf:"varint,2,opt,name=condemned,proto3" json:"condemned,omitempty"`
+	// The round that condemned that incarnation, and whether it was for a proven lie.
+	Round uint64 `protobuf:"varint,70,opt,name=round,proto3" json:"round,omitempty"`
+	Wrong bool   `protobuf:"varint,71,opt,name=wrong,proto3" json:"wrong,omitempty"`
 	// Lives up to this one were ejected; the warden restarts them.
 	Dismissed     uint64 `protobuf:"varint,3,opt,name=dismissed,proto3" json:"dismissed,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2447,6 +2475,20 @@ func (x *Sentence) GetCondemned() uint64 {
 		return x.Condemned
 	}
 	return 0
+}
+
+func (x *Sentence) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *Sentence) GetWrong() bool {
+	if x != nil {
+		return x.Wrong
+	}
+	return false
 }
 
 func (x *Sentence) GetDismissed() uint64 {
@@ -2896,9 +2938,11 @@ func (x *Reply) GetReplies() []byte {
 }
 
 type Replies struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Gateway       string                 `protobuf:"bytes,1,opt,name=gateway,proto3" json:"gateway,omitempty"`
-	Replies       []*Reply               `protobuf:"bytes,2,rep,name=replies,proto3" json:"replies,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Gateway string                 `protobuf:"bytes,1,opt,name=gateway,proto3" json:"gateway,omitempty"`
+	Replies []*Reply               `protobuf:"bytes,2,rep,name=replies,proto3" json:"replies,omitempty"`
+	// Of kind REPLY. A monitor checks it on arrival, and a gateway only when ballots differ.
+	Statement     *Statement `protobuf:"bytes,70,opt,name=statement,proto3" json:"statement,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2947,12 +2991,20 @@ func (x *Replies) GetReplies() []*Reply {
 	return nil
 }
 
+func (x *Replies) GetStatement() *Statement {
+	if x != nil {
+		return x.Statement
+	}
+	return nil
+}
+
 // Relay passes on an executor's replies to probes.
 type Relay struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Executor      string                 `protobuf:"bytes,1,opt,name=executor,proto3" json:"executor,omitempty"`
 	Incarnation   uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	Replies       []*Reply               `protobuf:"bytes,3,rep,name=replies,proto3" json:"replies,omitempty"`
+	Statement     *Statement             `protobuf:"bytes,70,opt,name=statement,proto3" json:"statement,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3008,12 +3060,19 @@ func (x *Relay) GetReplies() []*Reply {
 	return nil
 }
 
-// Dispute is a gateway's word that two variants contradicted an executor's reply.
+func (x *Relay) GetStatement() *Statement {
+	if x != nil {
+		return x.Statement
+	}
+	return nil
+}
+
+// Dispute is a gateway's proof that two variants contradicted an executor's reply.
 type Dispute struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Round  uint64                 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
 	Bundle uint64                 `protobuf:"varint,2,opt,name=bundle,proto3" json:"bundle,omitempty"`
-	// Unsigned, of kind REPLY. The first is the dissenter's.
+	// Signed, of kind REPLY. The first is the dissenter's.
 	Ballots       []*Statement `protobuf:"bytes,3,rep,name=ballots,proto3" json:"ballots,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3338,8 +3397,10 @@ type Status struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Phase   Status_Phase           `protobuf:"varint,1,opt,name=phase,proto3,enum=ledgerline.wire.Status_Phase" json:"phase,omitempty"`
 	Applied uint64                 `protobuf:"varint,2,opt,name=applied,proto3" json:"applied,omitempty"`
-	// A crash would not lose that checkpoint.
-	Secured bool `protobuf:"varint,3,opt,name=secured,proto3" json:"secured,omitempty"`
+	// Of kind HOLDING, for that checkpoint; absent while a power cut could lose it.
+	Holding *Statement `protobuf:"bytes,70,opt,name=holding,proto3" json:"holding,omitempty"`
+	// Its store is whole, but no peer has the checkpoints that it needs to catch up.
+	Stranded bool `protobuf:"varint,71,opt,name=stranded,proto3" json:"stranded,omitempty"`
 	// It can serve the checkpoints after this one.
 	KeptAfter uint64 `protobuf:"varint,4,opt,name=kept_after,json=keptAfter,proto3" json:"kept_after,omitempty"`
 	// The size of those that the monitor has not yet said to forget.
@@ -3398,9 +3459,16 @@ func (x *Status) GetApplied() uint64 {
 	return 0
 }
 
-func (x *Status) GetSecured() bool {
+func (x *Status) GetHolding() *Statement {
 	if x != nil {
-		return x.Secured
+		return x.Holding
+	}
+	return nil
+}
+
+func (x *Status) GetStranded() bool {
+	if x != nil {
+		return x.Stranded
 	}
 	return false
 }
@@ -4262,8 +4330,10 @@ func (x *Membership) GetMonitor() uint32 {
 
 // Processes is what a warden sees of its machine's nodes in one cell.
 type Processes struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Processes     []*Process             `protobuf:"bytes,1,rep,name=processes,proto3" json:"processes,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Processes []*Process             `protobuf:"bytes,1,rep,name=processes,proto3" json:"processes,omitempty"`
+	// The warden's own clock, which the answer repeats so that the warden knows its age.
+	AskedAt       int64 `protobuf:"varint,70,opt,name=asked_at,json=askedAt,proto3" json:"asked_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4305,6 +4375,77 @@ func (x *Processes) GetProcesses() []*Process {
 	return nil
 }
 
+func (x *Processes) GetAskedAt() int64 {
+	if x != nil {
+		return x.AskedAt
+	}
+	return 0
+}
+
+// Custody is what one monitor tells a warden from its own committed state. It
+// answers each Processes, and also comes unasked when a sentence rises.
+type Custody struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	AskedAt   int64                  `protobuf:"varint,1,opt,name=asked_at,json=askedAt,proto3" json:"asked_at,omitempty"`
+	Sentences []*Sentence            `protobuf:"bytes,2,rep,name=sentences,proto3" json:"sentences,omitempty"`
+	// The HOLDING statements that the monitor now hears, on its own latest checkpoints.
+	// Only a warden that has something to delete is sent them.
+	Holdings      []*Evidence `protobuf:"bytes,3,rep,name=holdings,proto3" json:"holdings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Custody) Reset() {
+	*x = Custody{}
+	mi := &file_internal_core_wire_wire_proto_msgTypes[45]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Custody) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Custody) ProtoMessage() {}
+
+func (x *Custody) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_wire_wire_proto_msgTypes[45]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Custody.ProtoReflect.Descriptor instead.
+func (*Custody) Descriptor() ([]byte, []int) {
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{45}
+}
+
+func (x *Custody) GetAskedAt() int64 {
+	if x != nil {
+		return x.AskedAt
+	}
+	return 0
+}
+
+func (x *Custody) GetSentences() []*Sentence {
+	if x != nil {
+		return x.Sentences
+	}
+	return nil
+}
+
+func (x *Custody) GetHoldings() []*Evidence {
+	if x != nil {
+		return x.Holdings
+	}
+	return nil
+}
+
 type Process struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Id      string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -4331,6 +4472,10 @@ type Process struct {
 	// The series of its key, and the oldest that it accepts of its peers.
 	KeySeries    uint64 `protobuf:"varint,20,opt,name=key_series,json=keySeries,proto3" json:"key_series,omitempty"`
 	OldestSeries uint64 `protobuf:"varint,21,opt,name=oldest_series,json=oldestSeries,proto3" json:"oldest_series,omitempty"`
+	// The folder of an earlier incarnation that may not be deleted yet.
+	SetAside string `protobuf:"bytes,70,opt,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
+	// Why a condemned executor is not being rebuilt.
+	Waiting string `protobuf:"bytes,71,opt,name=waiting,proto3" json:"waiting,omitempty"`
 	// The release of the program that it last started with.
 	Release string `protobuf:"bytes,80,opt,name=release,proto3" json:"release,omitempty"`
 	// The newest rules that both its running program, if any, and its installed one have. 0 is none.
@@ -4343,7 +4488,7 @@ type Process struct {
 
 func (x *Process) Reset() {
 	*x = Process{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[45]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4355,7 +4500,7 @@ func (x *Process) String() string {
 func (*Process) ProtoMessage() {}
 
 func (x *Process) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[45]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4368,7 +4513,7 @@ func (x *Process) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Process.ProtoReflect.Descriptor instead.
 func (*Process) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{45}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Process) GetId() string {
@@ -4476,6 +4621,20 @@ func (x *Process) GetOldestSeries() uint64 {
 	return 0
 }
 
+func (x *Process) GetSetAside() string {
+	if x != nil {
+		return x.SetAside
+	}
+	return ""
+}
+
+func (x *Process) GetWaiting() string {
+	if x != nil {
+		return x.Waiting
+	}
+	return ""
+}
+
 func (x *Process) GetRelease() string {
 	if x != nil {
 		return x.Release
@@ -4530,7 +4689,7 @@ type View struct {
 
 func (x *View) Reset() {
 	*x = View{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[46]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4542,7 +4701,7 @@ func (x *View) String() string {
 func (*View) ProtoMessage() {}
 
 func (x *View) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[46]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4555,7 +4714,7 @@ func (x *View) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use View.ProtoReflect.Descriptor instead.
 func (*View) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{46}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *View) GetTerm() uint64 {
@@ -4709,7 +4868,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[47]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4721,7 +4880,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[47]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4734,7 +4893,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{47}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Member) GetId() string {
@@ -4805,7 +4964,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[48]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4817,7 +4976,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[48]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4830,7 +4989,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{48}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *History) GetEjections() []*Ejection {
@@ -4863,7 +5022,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[49]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4875,7 +5034,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[49]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4888,7 +5047,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{49}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Command) GetId() uint64 {
@@ -4937,7 +5096,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[50]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4949,7 +5108,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[50]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4962,7 +5121,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{50}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Outcome) GetId() uint64 {
@@ -4998,7 +5157,7 @@ type JournalEntry struct {
 
 func (x *JournalEntry) Reset() {
 	*x = JournalEntry{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[51]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5010,7 +5169,7 @@ func (x *JournalEntry) String() string {
 func (*JournalEntry) ProtoMessage() {}
 
 func (x *JournalEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[51]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5023,7 +5182,7 @@ func (x *JournalEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JournalEntry.ProtoReflect.Descriptor instead.
 func (*JournalEntry) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{51}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *JournalEntry) GetNumber() uint64 {
@@ -5079,7 +5238,7 @@ var File_internal_core_wire_wire_proto protoreflect.FileDescriptor
 
 const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/core/wire/wire.proto\x12\x0fledgerline.wire\"\xb8\r\n" +
+	"\x1dinternal/core/wire/wire.proto\x12\x0fledgerline.wire\"\xee\r\n" +
 	"\aMessage\x12\x14\n" +
 	"\x04raft\x18\x01 \x01(\fH\x00R\x04raft\x12>\n" +
 	"\vclock_probe\x18\x02 \x01(\v2\x1b.ledgerline.wire.ClockProbeH\x00R\n" +
@@ -5115,7 +5274,8 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x0fcheckpoint_part\x18) \x01(\v2\x1f.ledgerline.wire.CheckpointPartH\x00R\x0echeckpointPart\x12D\n" +
 	"\rrange_request\x18* \x01(\v2\x1d.ledgerline.wire.RangeRequestH\x00R\frangeRequest\x12.\n" +
 	"\x05range\x18+ \x01(\v2\x16.ledgerline.wire.RangeH\x00R\x05range\x12:\n" +
-	"\tprocesses\x182 \x01(\v2\x1a.ledgerline.wire.ProcessesH\x00R\tprocesses\x12A\n" +
+	"\tprocesses\x182 \x01(\v2\x1a.ledgerline.wire.ProcessesH\x00R\tprocesses\x124\n" +
+	"\acustody\x18F \x01(\v2\x18.ledgerline.wire.CustodyH\x00R\acustody\x12A\n" +
 	"\fhead_request\x18d \x01(\v2\x1c.ledgerline.wire.HeadRequestH\x00R\vheadRequest\x12+\n" +
 	"\x04head\x18e \x01(\v2\x15.ledgerline.wire.HeadH\x00R\x04head\x12\x14\n" +
 	"\x05lives\x18? \x03(\x06R\x05livesB\x06\n" +
@@ -5202,7 +5362,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\fcertificates\x18\x01 \x03(\v2\x1c.ledgerline.wire.CertificateR\fcertificates\"1\n" +
 	"\x05Audit\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x12\n" +
-	"\x04seed\x18\x02 \x01(\x04R\x04seed\"\xf2\x03\n" +
+	"\x04seed\x18\x02 \x01(\x04R\x04seed\"\x80\x04\n" +
 	"\bEjection\x12\x1a\n" +
 	"\bexecutor\x18\x01 \x01(\tR\bexecutor\x12\x18\n" +
 	"\avariant\x18\x02 \x01(\tR\avariant\x12 \n" +
@@ -5218,14 +5378,15 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\n" +
 	"was_seated\x18\v \x01(\bR\twasSeated\x12$\n" +
 	"\vrestored_ms\x18\f \x01(\rH\x00R\n" +
-	"restoredMs\x88\x01\x01\"M\n" +
+	"restoredMs\x88\x01\x01\"[\n" +
 	"\x06Reason\x12\t\n" +
 	"\x05WRONG\x10\x00\x12\b\n" +
 	"\x04DEAD\x10\x01\x12\b\n" +
 	"\x04LATE\x10\x02\x12\t\n" +
 	"\x05EARLY\x10\x03\x12\f\n" +
 	"\bOPERATOR\x10\x04\x12\v\n" +
-	"\aDAMAGED\x10\x05B\x0e\n" +
+	"\aDAMAGED\x10\x05\x12\f\n" +
+	"\bSTRANDED\x10FB\x0e\n" +
 	"\f_restored_ms\"f\n" +
 	"\bEvidence\x128\n" +
 	"\tstatement\x18\x01 \x01(\v2\x1a.ledgerline.wire.StatementR\tstatement\x12 \n" +
@@ -5265,10 +5426,12 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\"W\n" +
 	"\tKeptState\x12.\n" +
 	"\x04copy\x18\x01 \x01(\v2\x1a.ledgerline.wire.StateCopyR\x04copy\x12\x1a\n" +
-	"\bmonitors\x18\x02 \x03(\fR\bmonitors\"V\n" +
+	"\bmonitors\x18\x02 \x03(\fR\bmonitors\"\x82\x01\n" +
 	"\bSentence\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1c\n" +
-	"\tcondemned\x18\x02 \x01(\x04R\tcondemned\x12\x1c\n" +
+	"\tcondemned\x18\x02 \x01(\x04R\tcondemned\x12\x14\n" +
+	"\x05round\x18F \x01(\x04R\x05round\x12\x14\n" +
+	"\x05wrong\x18G \x01(\bR\x05wrong\x12\x1c\n" +
 	"\tdismissed\x18\x03 \x01(\x04R\tdismissed\"\xa8\x01\n" +
 	"\bCounters\x12\x14\n" +
 	"\x05reads\x18\x01 \x01(\x04R\x05reads\x12\x16\n" +
@@ -5305,18 +5468,20 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x1d\n" +
 	"\n" +
 	"round_hash\x18\x03 \x01(\fR\troundHash\x12\x18\n" +
-	"\areplies\x18\x04 \x01(\fR\areplies\"U\n" +
+	"\areplies\x18\x04 \x01(\fR\areplies\"\x8f\x01\n" +
 	"\aReplies\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x120\n" +
-	"\areplies\x18\x02 \x03(\v2\x16.ledgerline.wire.ReplyR\areplies\"w\n" +
+	"\areplies\x18\x02 \x03(\v2\x16.ledgerline.wire.ReplyR\areplies\x128\n" +
+	"\tstatement\x18F \x01(\v2\x1a.ledgerline.wire.StatementR\tstatement\"\xb1\x01\n" +
 	"\x05Relay\x12\x1a\n" +
 	"\bexecutor\x18\x01 \x01(\tR\bexecutor\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x120\n" +
-	"\areplies\x18\x03 \x03(\v2\x16.ledgerline.wire.ReplyR\areplies\"m\n" +
+	"\areplies\x18\x03 \x03(\v2\x16.ledgerline.wire.ReplyR\areplies\x128\n" +
+	"\tstatement\x18F \x01(\v2\x1a.ledgerline.wire.StatementR\tstatement\"m\n" +
 	"\aDispute\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x16\n" +
 	"\x06bundle\x18\x02 \x01(\x04R\x06bundle\x124\n" +
-	"\aballots\x18\x03 \x03(\v2\x1a.ledgerline.wire.StatementR\aballots\"\xab\x02\n" +
+	"\aballots\x18\x03 \x03(\v2\x1a.ledgerline.wire.StatementR\aballots\"\xb8\x02\n" +
 	"\tStatement\x123\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1f.ledgerline.wire.Statement.KindR\x04kind\x12\x1a\n" +
 	"\bexecutor\x18\x02 \x01(\tR\bexecutor\x12 \n" +
@@ -5324,14 +5489,15 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x06number\x18\x04 \x01(\x04R\x06number\x12\x18\n" +
 	"\asubject\x18\x05 \x01(\fR\asubject\x12\x18\n" +
 	"\adigests\x18\x06 \x01(\fR\adigests\x12\x1c\n" +
-	"\tsignature\x18\a \x01(\fR\tsignature\"A\n" +
+	"\tsignature\x18\a \x01(\fR\tsignature\"N\n" +
 	"\x04Kind\x12\b\n" +
 	"\x04VOTE\x10\x00\x12\x0e\n" +
 	"\n" +
 	"CHECKPOINT\x10\x01\x12\t\n" +
 	"\x05AUDIT\x10\x02\x12\t\n" +
 	"\x05RANGE\x10\x03\x12\t\n" +
-	"\x05REPLY\x10\x04\"T\n" +
+	"\x05REPLY\x10\x04\x12\v\n" +
+	"\aHOLDING\x10F\"T\n" +
 	"\x04Vote\x128\n" +
 	"\tstatement\x18\x01 \x01(\v2\x1a.ledgerline.wire.StatementR\tstatement\x12\x12\n" +
 	"\x04void\x18\x02 \x03(\x04R\x04void\"\\\n" +
@@ -5344,11 +5510,12 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\n" +
 	"statements\x18\x01 \x03(\v2\x1a.ledgerline.wire.StatementR\n" +
 	"statements\x122\n" +
-	"\x06belied\x18\x02 \x01(\v2\x1a.ledgerline.wire.StatementR\x06belied\"\xb6\x03\n" +
+	"\x06belied\x18\x02 \x01(\v2\x1a.ledgerline.wire.StatementR\x06belied\"\xf4\x03\n" +
 	"\x06Status\x123\n" +
 	"\x05phase\x18\x01 \x01(\x0e2\x1d.ledgerline.wire.Status.PhaseR\x05phase\x12\x18\n" +
-	"\aapplied\x18\x02 \x01(\x04R\aapplied\x12\x18\n" +
-	"\asecured\x18\x03 \x01(\bR\asecured\x12\x1d\n" +
+	"\aapplied\x18\x02 \x01(\x04R\aapplied\x124\n" +
+	"\aholding\x18F \x01(\v2\x1a.ledgerline.wire.StatementR\aholding\x12\x1a\n" +
+	"\bstranded\x18G \x01(\bR\bstranded\x12\x1d\n" +
 	"\n" +
 	"kept_after\x18\x04 \x01(\x04R\tkeptAfter\x12\x1d\n" +
 	"\n" +
@@ -5363,7 +5530,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"RECOVERING\x10\x00\x12\x0e\n" +
 	"\n" +
 	"REBUILDING\x10\x01\x12\t\n" +
-	"\x05WHOLE\x10\x02J\x04\b\t\x10\n" +
+	"\x05WHOLE\x10\x02J\x04\b\x03\x10\x04J\x04\b\t\x10\n" +
 	"J\x04\b\n" +
 	"\x10\vJ\x04\b\r\x10\x0e\"s\n" +
 	"\bProgress\x12\x14\n" +
@@ -5432,9 +5599,14 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\tPROMOTION\x10\x00\x12\f\n" +
 	"\bDEMOTION\x10\x01\x12\n" +
 	"\n" +
-	"\x06MARKER\x10\x02\"C\n" +
+	"\x06MARKER\x10\x02\"^\n" +
 	"\tProcesses\x126\n" +
-	"\tprocesses\x18\x01 \x03(\v2\x18.ledgerline.wire.ProcessR\tprocesses\"\xe5\x03\n" +
+	"\tprocesses\x18\x01 \x03(\v2\x18.ledgerline.wire.ProcessR\tprocesses\x12\x19\n" +
+	"\basked_at\x18F \x01(\x03R\aaskedAt\"\x94\x01\n" +
+	"\aCustody\x12\x19\n" +
+	"\basked_at\x18\x01 \x01(\x03R\aaskedAt\x127\n" +
+	"\tsentences\x18\x02 \x03(\v2\x19.ledgerline.wire.SentenceR\tsentences\x125\n" +
+	"\bholdings\x18\x03 \x03(\v2\x19.ledgerline.wire.EvidenceR\bholdings\"\x9c\x04\n" +
 	"\aProcess\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\amachine\x18\x02 \x01(\tR\amachine\x12\x10\n" +
@@ -5454,7 +5626,9 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x05cells\x18\x0f \x01(\rR\x05cells\x12\x1d\n" +
 	"\n" +
 	"key_series\x18\x14 \x01(\x04R\tkeySeries\x12#\n" +
-	"\roldest_series\x18\x15 \x01(\x04R\foldestSeries\x12\x18\n" +
+	"\roldest_series\x18\x15 \x01(\x04R\foldestSeries\x12\x1b\n" +
+	"\tset_aside\x18F \x01(\tR\bsetAside\x12\x18\n" +
+	"\awaiting\x18G \x01(\tR\awaiting\x12\x18\n" +
 	"\arelease\x18P \x01(\tR\arelease\x12!\n" +
 	"\fnewest_rules\x18Q \x01(\rR\vnewestRules\x12\x14\n" +
 	"\x05unfit\x18R \x01(\tR\x05unfit\"\xc9\x04\n" +
@@ -5546,7 +5720,7 @@ func file_internal_core_wire_wire_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_wire_wire_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_internal_core_wire_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
+var file_internal_core_wire_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
 var file_internal_core_wire_wire_proto_goTypes = []any{
 	(Refusal_Reason)(0),       // 0: ledgerline.wire.Refusal.Reason
 	(Ejection_Reason)(0),      // 1: ledgerline.wire.Ejection.Reason
@@ -5600,13 +5774,14 @@ var file_internal_core_wire_wire_proto_goTypes = []any{
 	(*Standing)(nil),          // 49: ledgerline.wire.Standing
 	(*Membership)(nil),        // 50: ledgerline.wire.Membership
 	(*Processes)(nil),         // 51: ledgerline.wire.Processes
-	(*Process)(nil),           // 52: ledgerline.wire.Process
-	(*View)(nil),              // 53: ledgerline.wire.View
-	(*Member)(nil),            // 54: ledgerline.wire.Member
-	(*History)(nil),           // 55: ledgerline.wire.History
-	(*Command)(nil),           // 56: ledgerline.wire.Command
-	(*Outcome)(nil),           // 57: ledgerline.wire.Outcome
-	(*JournalEntry)(nil),      // 58: ledgerline.wire.JournalEntry
+	(*Custody)(nil),           // 52: ledgerline.wire.Custody
+	(*Process)(nil),           // 53: ledgerline.wire.Process
+	(*View)(nil),              // 54: ledgerline.wire.View
+	(*Member)(nil),            // 55: ledgerline.wire.Member
+	(*History)(nil),           // 56: ledgerline.wire.History
+	(*Command)(nil),           // 57: ledgerline.wire.Command
+	(*Outcome)(nil),           // 58: ledgerline.wire.Outcome
+	(*JournalEntry)(nil),      // 59: ledgerline.wire.JournalEntry
 }
 var file_internal_core_wire_wire_proto_depIdxs = []int32{
 	46, // 0: ledgerline.wire.Message.clock_probe:type_name -> ledgerline.wire.ClockProbe
@@ -5615,12 +5790,12 @@ var file_internal_core_wire_wire_proto_depIdxs = []int32{
 	49, // 3: ledgerline.wire.Message.standing:type_name -> ledgerline.wire.Standing
 	9,  // 4: ledgerline.wire.Message.submission:type_name -> ledgerline.wire.Submission
 	33, // 5: ledgerline.wire.Message.dispute:type_name -> ledgerline.wire.Dispute
-	56, // 6: ledgerline.wire.Message.command:type_name -> ledgerline.wire.Command
-	53, // 7: ledgerline.wire.Message.view:type_name -> ledgerline.wire.View
-	55, // 8: ledgerline.wire.Message.history:type_name -> ledgerline.wire.History
+	57, // 6: ledgerline.wire.Message.command:type_name -> ledgerline.wire.Command
+	54, // 7: ledgerline.wire.Message.view:type_name -> ledgerline.wire.View
+	56, // 8: ledgerline.wire.Message.history:type_name -> ledgerline.wire.History
 	10, // 9: ledgerline.wire.Message.refusal:type_name -> ledgerline.wire.Refusal
 	32, // 10: ledgerline.wire.Message.relay:type_name -> ledgerline.wire.Relay
-	57, // 11: ledgerline.wire.Message.outcome:type_name -> ledgerline.wire.Outcome
+	58, // 11: ledgerline.wire.Message.outcome:type_name -> ledgerline.wire.Outcome
 	28, // 12: ledgerline.wire.Message.deliveries:type_name -> ledgerline.wire.Deliveries
 	16, // 13: ledgerline.wire.Message.certificates:type_name -> ledgerline.wire.Certificates
 	22, // 14: ledgerline.wire.Message.state_copy:type_name -> ledgerline.wire.StateCopy
@@ -5635,65 +5810,71 @@ var file_internal_core_wire_wire_proto_depIdxs = []int32{
 	42, // 23: ledgerline.wire.Message.range_request:type_name -> ledgerline.wire.RangeRequest
 	43, // 24: ledgerline.wire.Message.range:type_name -> ledgerline.wire.Range
 	51, // 25: ledgerline.wire.Message.processes:type_name -> ledgerline.wire.Processes
-	44, // 26: ledgerline.wire.Message.head_request:type_name -> ledgerline.wire.HeadRequest
-	45, // 27: ledgerline.wire.Message.head:type_name -> ledgerline.wire.Head
-	8,  // 28: ledgerline.wire.Submission.bundles:type_name -> ledgerline.wire.Bundle
-	0,  // 29: ledgerline.wire.Refusal.reason:type_name -> ledgerline.wire.Refusal.Reason
-	8,  // 30: ledgerline.wire.Round.writes:type_name -> ledgerline.wire.Bundle
-	8,  // 31: ledgerline.wire.Round.reads:type_name -> ledgerline.wire.Bundle
-	12, // 32: ledgerline.wire.Round.control:type_name -> ledgerline.wire.Control
-	15, // 33: ledgerline.wire.Control.certify:type_name -> ledgerline.wire.Certificate
-	18, // 34: ledgerline.wire.Control.ejections:type_name -> ledgerline.wire.Ejection
-	17, // 35: ledgerline.wire.Control.audit:type_name -> ledgerline.wire.Audit
-	13, // 36: ledgerline.wire.Control.seatings:type_name -> ledgerline.wire.Seating
-	20, // 37: ledgerline.wire.Control.restorations:type_name -> ledgerline.wire.Restoration
-	14, // 38: ledgerline.wire.Seating.seat:type_name -> ledgerline.wire.Seat
-	17, // 39: ledgerline.wire.Certificate.audit:type_name -> ledgerline.wire.Audit
-	15, // 40: ledgerline.wire.Certificates.certificates:type_name -> ledgerline.wire.Certificate
-	1,  // 41: ledgerline.wire.Ejection.reason:type_name -> ledgerline.wire.Ejection.Reason
-	19, // 42: ledgerline.wire.Ejection.evidence:type_name -> ledgerline.wire.Evidence
-	34, // 43: ledgerline.wire.Evidence.statement:type_name -> ledgerline.wire.Statement
-	14, // 44: ledgerline.wire.State.seats:type_name -> ledgerline.wire.Seat
-	24, // 45: ledgerline.wire.State.sentences:type_name -> ledgerline.wire.Sentence
-	15, // 46: ledgerline.wire.State.checkpoints:type_name -> ledgerline.wire.Certificate
-	18, // 47: ledgerline.wire.State.ejections:type_name -> ledgerline.wire.Ejection
-	25, // 48: ledgerline.wire.State.counters:type_name -> ledgerline.wire.Counters
-	50, // 49: ledgerline.wire.State.membership:type_name -> ledgerline.wire.Membership
-	22, // 50: ledgerline.wire.KeptState.copy:type_name -> ledgerline.wire.StateCopy
-	29, // 51: ledgerline.wire.Delivery.position:type_name -> ledgerline.wire.Position
-	26, // 52: ledgerline.wire.Deliveries.deliveries:type_name -> ledgerline.wire.Delivery
-	27, // 53: ledgerline.wire.Deliveries.preview:type_name -> ledgerline.wire.Preview
-	30, // 54: ledgerline.wire.Replies.replies:type_name -> ledgerline.wire.Reply
-	30, // 55: ledgerline.wire.Relay.replies:type_name -> ledgerline.wire.Reply
-	34, // 56: ledgerline.wire.Dispute.ballots:type_name -> ledgerline.wire.Statement
-	2,  // 57: ledgerline.wire.Statement.kind:type_name -> ledgerline.wire.Statement.Kind
-	34, // 58: ledgerline.wire.Vote.statement:type_name -> ledgerline.wire.Statement
-	34, // 59: ledgerline.wire.Complaint.statements:type_name -> ledgerline.wire.Statement
-	34, // 60: ledgerline.wire.Complaint.belied:type_name -> ledgerline.wire.Statement
-	3,  // 61: ledgerline.wire.Status.phase:type_name -> ledgerline.wire.Status.Phase
-	39, // 62: ledgerline.wire.Status.progress:type_name -> ledgerline.wire.Progress
-	34, // 63: ledgerline.wire.CheckpointPart.statement:type_name -> ledgerline.wire.Statement
-	42, // 64: ledgerline.wire.Range.request:type_name -> ledgerline.wire.RangeRequest
-	34, // 65: ledgerline.wire.Range.statement:type_name -> ledgerline.wire.Statement
-	29, // 66: ledgerline.wire.Inquiry.last:type_name -> ledgerline.wire.Position
-	29, // 67: ledgerline.wire.Standing.last:type_name -> ledgerline.wire.Position
-	50, // 68: ledgerline.wire.Standing.change:type_name -> ledgerline.wire.Membership
-	4,  // 69: ledgerline.wire.Membership.step:type_name -> ledgerline.wire.Membership.Step
-	52, // 70: ledgerline.wire.Processes.processes:type_name -> ledgerline.wire.Process
-	14, // 71: ledgerline.wire.View.seats:type_name -> ledgerline.wire.Seat
-	54, // 72: ledgerline.wire.View.members:type_name -> ledgerline.wire.Member
-	25, // 73: ledgerline.wire.View.counters:type_name -> ledgerline.wire.Counters
-	5,  // 74: ledgerline.wire.Member.role:type_name -> ledgerline.wire.Member.Role
-	52, // 75: ledgerline.wire.Member.process:type_name -> ledgerline.wire.Process
-	38, // 76: ledgerline.wire.Member.status:type_name -> ledgerline.wire.Status
-	18, // 77: ledgerline.wire.History.ejections:type_name -> ledgerline.wire.Ejection
-	6,  // 78: ledgerline.wire.Command.kind:type_name -> ledgerline.wire.Command.Kind
-	29, // 79: ledgerline.wire.JournalEntry.position:type_name -> ledgerline.wire.Position
-	80, // [80:80] is the sub-list for method output_type
-	80, // [80:80] is the sub-list for method input_type
-	80, // [80:80] is the sub-list for extension type_name
-	80, // [80:80] is the sub-list for extension extendee
-	0,  // [0:80] is the sub-list for field type_name
+	52, // 26: ledgerline.wire.Message.custody:type_name -> ledgerline.wire.Custody
+	44, // 27: ledgerline.wire.Message.head_request:type_name -> ledgerline.wire.HeadRequest
+	45, // 28: ledgerline.wire.Message.head:type_name -> ledgerline.wire.Head
+	8,  // 29: ledgerline.wire.Submission.bundles:type_name -> ledgerline.wire.Bundle
+	0,  // 30: ledgerline.wire.Refusal.reason:type_name -> ledgerline.wire.Refusal.Reason
+	8,  // 31: ledgerline.wire.Round.writes:type_name -> ledgerline.wire.Bundle
+	8,  // 32: ledgerline.wire.Round.reads:type_name -> ledgerline.wire.Bundle
+	12, // 33: ledgerline.wire.Round.control:type_name -> ledgerline.wire.Control
+	15, // 34: ledgerline.wire.Control.certify:type_name -> ledgerline.wire.Certificate
+	18, // 35: ledgerline.wire.Control.ejections:type_name -> ledgerline.wire.Ejection
+	17, // 36: ledgerline.wire.Control.audit:type_name -> ledgerline.wire.Audit
+	13, // 37: ledgerline.wire.Control.seatings:type_name -> ledgerline.wire.Seating
+	20, // 38: ledgerline.wire.Control.restorations:type_name -> ledgerline.wire.Restoration
+	14, // 39: ledgerline.wire.Seating.seat:type_name -> ledgerline.wire.Seat
+	17, // 40: ledgerline.wire.Certificate.audit:type_name -> ledgerline.wire.Audit
+	15, // 41: ledgerline.wire.Certificates.certificates:type_name -> ledgerline.wire.Certificate
+	1,  // 42: ledgerline.wire.Ejection.reason:type_name -> ledgerline.wire.Ejection.Reason
+	19, // 43: ledgerline.wire.Ejection.evidence:type_name -> ledgerline.wire.Evidence
+	34, // 44: ledgerline.wire.Evidence.statement:type_name -> ledgerline.wire.Statement
+	14, // 45: ledgerline.wire.State.seats:type_name -> ledgerline.wire.Seat
+	24, // 46: ledgerline.wire.State.sentences:type_name -> ledgerline.wire.Sentence
+	15, // 47: ledgerline.wire.State.checkpoints:type_name -> ledgerline.wire.Certificate
+	18, // 48: ledgerline.wire.State.ejections:type_name -> ledgerline.wire.Ejection
+	25, // 49: ledgerline.wire.State.counters:type_name -> ledgerline.wire.Counters
+	50, // 50: ledgerline.wire.State.membership:type_name -> ledgerline.wire.Membership
+	22, // 51: ledgerline.wire.KeptState.copy:type_name -> ledgerline.wire.StateCopy
+	29, // 52: ledgerline.wire.Delivery.position:type_name -> ledgerline.wire.Position
+	26, // 53: ledgerline.wire.Deliveries.deliveries:type_name -> ledgerline.wire.Delivery
+	27, // 54: ledgerline.wire.Deliveries.preview:type_name -> ledgerline.wire.Preview
+	30, // 55: ledgerline.wire.Replies.replies:type_name -> ledgerline.wire.Reply
+	34, // 56: ledgerline.wire.Replies.statement:type_name -> ledgerline.wire.Statement
+	30, // 57: ledgerline.wire.Relay.replies:type_name -> ledgerline.wire.Reply
+	34, // 58: ledgerline.wire.Relay.statement:type_name -> ledgerline.wire.Statement
+	34, // 59: ledgerline.wire.Dispute.ballots:type_name -> ledgerline.wire.Statement
+	2,  // 60: ledgerline.wire.Statement.kind:type_name -> ledgerline.wire.Statement.Kind
+	34, // 61: ledgerline.wire.Vote.statement:type_name -> ledgerline.wire.Statement
+	34, // 62: ledgerline.wire.Complaint.statements:type_name -> ledgerline.wire.Statement
+	34, // 63: ledgerline.wire.Complaint.belied:type_name -> ledgerline.wire.Statement
+	3,  // 64: ledgerline.wire.Status.phase:type_name -> ledgerline.wire.Status.Phase
+	34, // 65: ledgerline.wire.Status.holding:type_name -> ledgerline.wire.Statement
+	39, // 66: ledgerline.wire.Status.progress:type_name -> ledgerline.wire.Progress
+	34, // 67: ledgerline.wire.CheckpointPart.statement:type_name -> ledgerline.wire.Statement
+	42, // 68: ledgerline.wire.Range.request:type_name -> ledgerline.wire.RangeRequest
+	34, // 69: ledgerline.wire.Range.statement:type_name -> ledgerline.wire.Statement
+	29, // 70: ledgerline.wire.Inquiry.last:type_name -> ledgerline.wire.Position
+	29, // 71: ledgerline.wire.Standing.last:type_name -> ledgerline.wire.Position
+	50, // 72: ledgerline.wire.Standing.change:type_name -> ledgerline.wire.Membership
+	4,  // 73: ledgerline.wire.Membership.step:type_name -> ledgerline.wire.Membership.Step
+	53, // 74: ledgerline.wire.Processes.processes:type_name -> ledgerline.wire.Process
+	24, // 75: ledgerline.wire.Custody.sentences:type_name -> ledgerline.wire.Sentence
+	19, // 76: ledgerline.wire.Custody.holdings:type_name -> ledgerline.wire.Evidence
+	14, // 77: ledgerline.wire.View.seats:type_name -> ledgerline.wire.Seat
+	55, // 78: ledgerline.wire.View.members:type_name -> ledgerline.wire.Member
+	25, // 79: ledgerline.wire.View.counters:type_name -> ledgerline.wire.Counters
+	5,  // 80: ledgerline.wire.Member.role:type_name -> ledgerline.wire.Member.Role
+	53, // 81: ledgerline.wire.Member.process:type_name -> ledgerline.wire.Process
+	38, // 82: ledgerline.wire.Member.status:type_name -> ledgerline.wire.Status
+	18, // 83: ledgerline.wire.History.ejections:type_name -> ledgerline.wire.Ejection
+	6,  // 84: ledgerline.wire.Command.kind:type_name -> ledgerline.wire.Command.Kind
+	29, // 85: ledgerline.wire.JournalEntry.position:type_name -> ledgerline.wire.Position
+	86, // [86:86] is the sub-list for method output_type
+	86, // [86:86] is the sub-list for method input_type
+	86, // [86:86] is the sub-list for extension type_name
+	86, // [86:86] is the sub-list for extension extendee
+	0,  // [0:86] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_wire_wire_proto_init() }
@@ -5730,6 +5911,7 @@ func file_internal_core_wire_wire_proto_init() {
 		(*Message_RangeRequest)(nil),
 		(*Message_Range)(nil),
 		(*Message_Processes)(nil),
+		(*Message_Custody)(nil),
 		(*Message_HeadRequest)(nil),
 		(*Message_Head)(nil),
 	}
@@ -5741,7 +5923,7 @@ func file_internal_core_wire_wire_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_wire_wire_proto_rawDesc), len(file_internal_core_wire_wire_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   52,
+			NumMessages:   53,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

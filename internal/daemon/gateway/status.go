@@ -85,13 +85,14 @@ func kindOf(m *wire.Member) node.Kind {
 
 func nodeOf(m *wire.Member, admin bool) *api.Node {
 	n := &api.Node{
-		Id: m.Id, Kind: string(kindOf(m)), Role: lower(m.Role), Variant: m.Variant,
+		Id: m.Id, Kind: string(kindOf(m)), Role: lower(m.Role), Variant: m.Variant, Flushing: m.Flushing(),
 		Incarnation: m.Process.GetIncarnation(), Outdated: m.Process.GetOutdated(), LagMs: m.LagMs, Checkpoint: m.Status.GetApplied(),
 		KeySeries: m.Process.GetKeySeries(), OldestSeries: m.Process.GetOldestSeries(),
 		Release: m.Process.GetRelease(), NewestRules: m.Process.GetNewestRules(),
 	}
 	if p := m.Process; p != nil && admin {
 		n.Machine, n.Pid, n.Dir, n.MetricsAddress, n.Unconfined = p.Machine, p.Pid, p.Dir, p.MetricsAddress, p.Unconfined
+		n.SetAside = p.SetAside
 	}
 	if p := m.Status.GetProgress(); p != nil && m.Role == wire.Member_REBUILDING {
 		n.Resync = &api.Resync{Bytes: p.Bytes, Records: p.Records, SecondsLeft: p.SecondsLeft}

@@ -24,7 +24,7 @@ var ping = make([]byte, headerBytes)
 // are counted first.
 const (
 	maxSmallBytes = 1 << 20
-	maxParts      = wire.MaxReplies + 1 // and their gateway
+	maxParts      = wire.MaxReplies + 2 // and their gateway and statement
 )
 
 var (

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"ledgerline/internal/core/custody"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
 	"ledgerline/internal/daemon/cluster"
@@ -24,6 +25,7 @@ type config struct {
 	machine   cluster.Machine
 	authority *pki.Authority
 	described node.Cell
+	custody   *custody.Cell
 	linkPorts []uint16
 	directory []string
 	// superseded is closed once the group has a newer config.
@@ -34,6 +36,7 @@ func (o orders) configOf(cell *cluster.Cell) *config {
 	return &config{
 		layout: o.layout, cell: cell, machine: o.machine, authority: o.authority, described: cell.Describe(),
 		linkPorts: o.layout.LinkPorts(cell), directory: o.layout.Directory(), superseded: make(chan struct{}),
+		custody: custodyOf(cell, o.authority.Trust()),
 	}
 }
 
@@ -51,6 +54,9 @@ type cellGroup struct {
 	offers chan *config
 	// changed holds a value when the monitors should hear of a process at once.
 	changed chan struct{}
+	// reports is replaced and never changed, since the supervisors read it.
+	reports atomic.Pointer[custody.Reports]
+	began   time.Time
 
 	// These belong to run.
 	supervisors []*supervisor
@@ -62,8 +68,9 @@ type cellGroup struct {
 func (w *Warden) newCellGroup(cfg *config, programs Programs, observe func(*cluster.Cell, *wire.View)) *cellGroup {
 	g := &cellGroup{
 		warden: w, name: cfg.cell.Name, programs: programs, log: w.log.With("cell", cfg.cell.Name),
-		observe: observe, offers: make(chan *config), changed: make(chan struct{}, 1),
+		observe: observe, offers: make(chan *config), changed: make(chan struct{}, 1), began: time.Now(),
 	}
+	g.reports.Store(new(custody.Reports))
 	g.config.Store(cfg)
 	return g
 }
@@ -161,7 +168,7 @@ func (g *cellGroup) review() {
 }
 
 func (g *cellGroup) report(mesh *link.Mesh) {
-	processes := new(wire.Processes)
+	processes := &wire.Processes{AskedAt: int64(g.now())}
 	for _, sv := range g.supervisors {
 		processes.Processes = append(processes.Processes, sv.describe())
 	}
@@ -177,17 +184,12 @@ func (g *cellGroup) Link(_ *node.Peer, up bool) {
 	}
 }
 
-// Receive implements link.Receiver. Sentences are committed and only ever
-// rise, so even a deposed leader's are safe to carry out.
-func (g *cellGroup) Receive(_ *node.Peer, m *wire.Message) {
-	view := m.GetView()
-	for _, member := range view.GetMembers() {
-		for _, sv := range g.supervisors {
-			if sv.node.ID == member.Id {
-				sv.sentence(member.Condemned, member.Dismissed)
-			}
-		}
+// Receive implements link.Receiver. A view is one node's word, so it carries no sentence for a warden.
+func (g *cellGroup) Receive(from *node.Peer, m *wire.Message) {
+	if report := m.GetCustody(); report != nil {
+		g.hear(from.ID, report)
 	}
+	view := m.GetView()
 	if view != nil && view.Supersedes(g.view) {
 		g.view, g.silence = view, 0
 		g.observe(g.config.Load().cell, view)

@@ -52,6 +52,9 @@ type supervisor struct {
 	failures    int // attempts in a row that did not outlive minUptime
 	crashes     int // those of them that may be the data's fault
 
+	// moving is held while a store is being set aside, or one that was is being deleted.
+	moving sync.Mutex
+
 	mu    sync.Mutex
 	state state
 }
@@ -63,6 +66,7 @@ type state struct {
 	damaged                   bool
 	condemned, dismissed      uint64
 	unconfined                []string
+	setAside, waiting         string
 
 	// build and cells are what the life began with. renewed is the last life whose turn came.
 	build    build
@@ -81,6 +85,8 @@ func newSupervisor(w *Warden, g *cellGroup, n cluster.Node, programs Programs) (
 		return nil, err
 	}
 	sv.state.life = sv.folder.lastLife()
+	// A crash may have come between setting a store aside and making the next key.
+	sv.state.condemned = sv.folder.oldStore().incarnation
 	sv.credentials, sv.state.incarnation, err = w.keyOf(n.Identity(g.name), sv.hosts()...)
 	return sv, err
 }
@@ -109,6 +115,7 @@ func (sv *supervisor) describe() *wire.Process {
 		Id: sv.node.ID, Machine: sv.node.Machine, Dir: string(sv.folder), MetricsAddress: sv.node.Metrics,
 		Pid: uint32(s.pid), Life: s.life, Exited: s.exited, Incarnation: s.incarnation, Damaged: s.damaged,
 		Site: sv.group.config.Load().machine.Site, Cells: uint32(s.cells), Outdated: s.outdated, Unconfined: s.unconfined,
+		SetAside: s.setAside, Waiting: s.waiting,
 		KeySeries: s.build.series.Newest, OldestSeries: s.build.series.Oldest,
 		Release: s.build.program.stamp.Name, NewestRules: uint32(s.attestedRules()), Unfit: s.versions.unfit(),
 	}
@@ -127,6 +134,9 @@ func (sv *supervisor) begin(ctx context.Context) {
 	ctx, cancel := context.WithCancel(ctx)
 	var running sync.WaitGroup
 	running.Go(func() { sv.run(ctx) })
+	if sv.node.Kind == node.Executor {
+		running.Go(func() { sv.dispose(ctx) })
+	}
 	sv.end = func() {
 		cancel()
 		running.Wait()
@@ -156,7 +166,7 @@ func (sv *supervisor) run(ctx context.Context) {
 // and says nothing about the node's data.
 func (sv *supervisor) live(ctx context.Context, output io.Writer) error {
 	if s := sv.read(); s.condemned >= s.incarnation {
-		if err := sv.rebuild(s.condemned + 1); err != nil {
+		if err := sv.rebuild(ctx, s.incarnation); err != nil {
 			return err
 		}
 	}
@@ -195,13 +205,15 @@ func (sv *supervisor) live(ctx context.Context, output io.Writer) error {
 	return sv.recordExit(c, life, reason)
 }
 
-// rebuild wipes before it re-keys. If it is interrupted, the old incarnation
-// is condemned still, and it happens again.
-func (sv *supervisor) rebuild(incarnation uint64) error {
-	sv.log.Warn("wiping and re-keying", "incarnation", incarnation)
-	if err := sv.folder.wipe(); err != nil {
+// rebuild empties the folder before it re-keys. If it is interrupted, the old
+// incarnation is condemned still, and it happens again.
+func (sv *supervisor) rebuild(ctx context.Context, old uint64) error {
+	err := sv.vacate(ctx, old)
+	if err != nil {
 		return err
 	}
+	incarnation := sv.read().condemned + 1
+	sv.log.Warn("re-keying in an empty folder", "incarnation", incarnation)
 	credentials, err := sv.warden.rekey(sv.warden.Authority(), sv.identity(incarnation))
 	if err != nil {
 		return err

@@ -1,6 +1,6 @@
-// Package warden starts, restarts, kills, wipes and re-keys one machine's
-// nodes. It tells the monitors what it sees, and does what their leader has
-// decided: it never judges an executor itself.
+// Package warden starts, restarts, kills, empties and re-keys one machine's
+// nodes. It tells the monitors what it sees, and does what a majority of them
+// say is decided: it never judges an executor itself.
 //
 // A warden's folder holds:
 //
@@ -8,6 +8,7 @@
 //	keys/authority.pem   the authority, if this machine is the whole cluster
 //	keys/CELL/NODE.pem   a node's key and certificate
 //	data/CELL/NODE/      a node's data, which may be lost or rolled back
+//	data/CELL/NODE.aside-N/  that of its condemned incarnation N, until it may be deleted
 //	logs/CELL/NODE.log   what a node wrote to standard error
 //	logs/warden.log
 package warden

@@ -31,7 +31,9 @@ type machine struct {
 	stop     func()
 }
 
-func newMachine(t *testing.T) *machine {
+func newMachine(t *testing.T) *machine { return newMachineOf(t, 0) }
+
+func newMachineOf(t *testing.T, standbys int) *machine {
 	t.Parallel()
 	m := &machine{t: t, dir: t.TempDir()}
 	variants := []string{"a", "b", "c"}
@@ -41,7 +43,7 @@ func newMachine(t *testing.T) *machine {
 	for _, variant := range variants {
 		m.check(os.Symlink(self, filepath.Join(m.programs.ExecutorDir, "ledgerline-executor-"+variant)))
 	}
-	m.layout, err = cluster.Local(cluster.Shape{Cells: 1, Gateways: 1, Variants: variants})
+	m.layout, err = cluster.Local(cluster.Shape{Cells: 1, Gateways: 1, Standbys: standbys, Variants: variants})
 	m.check(err)
 	m.check(m.layout.ChoosePorts())
 	m.start()
@@ -103,6 +105,13 @@ func (m *machine) tell(id, order string) {
 	}
 }
 
+// sentence has a majority of the monitors report one.
+func (m *machine) sentence(id string, condemned, dismissed uint64) {
+	for _, monitor := range []string{"m1", "m2"} {
+		m.tell(monitor, fmt.Sprintf("/sentence/%s/%d/%d", id, condemned, dismissed))
+	}
+}
+
 // leave puts a file in a running node's folder, once the node is past looking.
 func (m *machine) leave(id, name string) (p *wire.Process, exists func() bool) {
 	m.tell(id, "/sentence/nobody/0/0")
@@ -132,12 +141,12 @@ func TestSentencesAreCarriedOutAndRemembered(t *testing.T) {
 	m := newMachine(t)
 	first, kept := m.leave("e1", "data")
 	future := first.Life + uint64(time.Hour.Milliseconds()) // as if the clock had gone back
-	m.tell("m1", fmt.Sprintf("/sentence/e1/0/%d", future))
+	m.sentence("e1", 0, future)
 	second := m.after("e1", first)
 	if alive(first) || second.Life <= future || second.Incarnation != 1 || !kept() {
 		t.Fatalf("dismissed, it became %v; data kept: %v", second, kept())
 	}
-	m.tell("m1", "/sentence/e1/1/0")
+	m.sentence("e1", 1, 0)
 	third := m.after("e1", second)
 	if alive(second) || third.Incarnation != 2 || kept() {
 		t.Fatalf("condemned, it became %v; data kept: %v", third, kept())
@@ -160,7 +169,7 @@ func TestADamagedExecutorIsWipedOnlyWhenCondemned(t *testing.T) {
 		if m.await(id, func(p *wire.Process) bool { return p.Exited > damaged.Life }); !kept() {
 			t.Fatalf("the warden wiped %s by itself", id)
 		}
-		m.tell("m1", "/sentence/"+id+"/1/0")
+		m.sentence(id, 1, 0)
 		if p := m.await(id, func(p *wire.Process) bool { return p.Incarnation == 2 }); p.Damaged || kept() {
 			t.Fatalf("condemned, it became %v; data kept: %v", p, kept())
 		}

@@ -41,9 +41,10 @@ func (s Status) Variants() (variants []string) {
 	return variants
 }
 
-// Whole reports whether three seats vote and every node is up and current.
+// Whole reports whether three seats vote and every node is up, current and durable.
 func (s Status) Whole() bool {
-	return s.Voting == 3 && len(s.With("down"))+len(s.With("rebuilding")) == 0
+	flushing := slices.ContainsFunc(s.Nodes, func(n Node) bool { return n.Flushing })
+	return s.Voting == 3 && !flushing && len(s.With("down"))+len(s.With("rebuilding")) == 0
 }
 
 func (s Status) String() string {

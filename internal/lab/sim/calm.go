@@ -77,6 +77,9 @@ func (w *world) ailmentOf(member *wire.Member) string {
 	if s.running == nil || member.Role == wire.Member_DOWN || member.Role == wire.Member_REBUILDING {
 		return "is " + member.Role.String()
 	}
+	if s.aside != nil {
+		return "still has a store set aside"
+	}
 	for _, log := range []string{"raft", "journal", "checkpoints"} {
 		files, _ := s.disk.List(log)
 		if size := s.disk.Bytes(log); len(files) > maxLogFiles || s.Kind == node.Executor && size > maxLogBytes {

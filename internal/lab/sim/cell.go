@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"ledgerline/internal/core/custody"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
 	"ledgerline/internal/fault"
@@ -41,6 +42,9 @@ type site struct {
 	running *process
 	// faults hold for every life, until the storm lifts them.
 	faults []fault.Setting
+	// reports are those that a warden has from the monitors.
+	reports custody.Reports
+	stores
 	ward
 	plight
 }
@@ -84,6 +88,7 @@ func (w *world) build() {
 	}
 	for i := range executorCount {
 		s := w.addSite(node.Executor, i, variants[i%len(variants)], placeExecutor(i))
+		s.cramped = (w.seed+uint64(i))%crampedOdds == 0
 		w.cell.Executors = append(w.cell.Executors, node.Member{ID: s.ID, Variant: s.Variant})
 	}
 	w.note("", "%d machines, executors %v, rotation every %v, ranges of %d bytes, pace %v %v %v", len(w.machines),
@@ -121,7 +126,7 @@ func (s *site) rekey(incarnation uint64) {
 	s.keys++
 	s.Peer = &node.Peer{
 		ID: s.ID, Kind: s.Kind, Variant: s.Variant, Incarnation: incarnation,
-		Key: key(fmt.Sprintf("%s/%d:", s.ID, s.keys)),
+		Key: key(fmt.Sprintf("%s/%d:", s.ID, s.keys)), Certificate: fmt.Appendf(nil, "%s/%d", s.ID, s.keys),
 	}
 }
 

@@ -23,12 +23,23 @@ func (p *process) garble(m *wire.Message) *wire.Message {
 	m = proto.CloneOf(m)
 	frame := m.ProtoReflect()
 	p.w.alter(frame.Mutable(frame.WhichOneof(frame.Descriptor().Oneofs().Get(0))).Message())
-	for _, s := range []*wire.Statement{m.GetStatement(), m.GetVote().GetStatement(), m.GetCheckpointPart().GetStatement(), m.GetRange().GetStatement()} {
+	if r := m.GetReplies(); r.GetStatement() != nil && p.w.oneIn(2) {
+		r.Statement.Digests = wire.ReplyDigests(r.Gateway, r.Replies)
+	}
+	for _, s := range statementsIn(m) {
 		if s != nil {
 			s.Signature = node.State(p, s.Kind, s.Number, s.Subject, s.Digests).Signature
 		}
 	}
 	return m
+}
+
+// statementsIn lists the places where an executor's message bears its signature. Most are nil.
+func statementsIn(m *wire.Message) []*wire.Statement {
+	return []*wire.Statement{
+		m.GetStatement(), m.GetVote().GetStatement(), m.GetCheckpointPart().GetStatement(), m.GetRange().GetStatement(),
+		m.GetStatus().GetHolding(), m.GetReplies().GetStatement(),
+	}
 }
 
 func (w *world) alter(m protoreflect.Message) {

@@ -56,7 +56,10 @@ func executorMaySend(body protoreflect.FieldDescriptor, to node.Kind) bool {
 
 // sign makes a message's statement the liar's own, and just well enough formed to be admitted.
 func sign(m *wire.Message, liar *node.Peer) {
-	for _, s := range []*wire.Statement{m.GetStatement(), m.GetVote().GetStatement(), m.GetCheckpointPart().GetStatement(), m.GetRange().GetStatement()} {
+	if r := m.GetReplies(); r != nil {
+		r.Statement = &wire.Statement{Kind: wire.Statement_REPLY, Digests: wire.ReplyDigests(r.Gateway, r.Replies)}
+	}
+	for _, s := range statementsIn(m) {
 		if s != nil {
 			signStatement(s, liar)
 		}

@@ -141,7 +141,8 @@ func (s *storm) skewMachineClock() {
 
 // folder is all that a machine's disk holds of one node.
 type folder struct {
-	disk *simdisk.Disk
+	disk  *simdisk.Disk
+	aside *oldDisk
 	// peer has the key and its incarnation, and life is the last that the warden gave out.
 	peer *node.Peer
 	life uint64
@@ -153,7 +154,7 @@ type image map[*site]folder
 func (m *machine) image() image {
 	copied := image{}
 	for _, s := range m.sites() {
-		copied[s] = folder{disk: s.disk.Backup(), peer: s.Peer, life: s.life}
+		copied[s] = folder{disk: s.disk.Backup(), aside: s.aside, peer: s.Peer, life: s.life}
 	}
 	return copied
 }
@@ -166,11 +167,13 @@ func (s *storm) replaceDisk(span time.Duration, with image) {
 		target.diskHarmed = true
 		if with == nil {
 			target.disk = newDisk()
+			target.aside = nil
 			target.life = 0
 			target.rekey(1)
 			continue
 		}
 		target.disk = with[target].disk.Backup()
+		target.aside = with[target].aside
 		target.life = with[target].life
 		target.Peer = with[target].peer
 	}

@@ -52,6 +52,9 @@ type truth struct {
 	sessionTTLs map[uint64]uint32
 	// deadlines has those of the live leases, in lease time.
 	deadlines map[uint64]uint64
+	// seatedAs has the incarnation in which each executor last took a seat.
+	seatedAs      map[string]uint64
+	condemnations []condemnation
 }
 
 // pastRound is a round that has been handed out.
@@ -97,7 +100,7 @@ func newOracle(w *world) *oracle {
 func newTruth() truth {
 	machine, _ := model.New().Start(0, 0) // the model never fails
 	return truth{
-		machine: machine, checkpoints: map[uint64]checkpoint{},
+		machine: machine, seatedAs: map[string]uint64{}, checkpoints: map[uint64]checkpoint{},
 		terms: map[uint64]time.Duration{}, sessionTTLs: map[uint64]uint32{}, deadlines: map[uint64]uint64{},
 	}
 }
@@ -173,6 +176,7 @@ func (o *oracle) countOverruled(number uint64, committed []byte) {
 func (o *oracle) follow(r pastRound) {
 	o.rounds, o.last = append(o.rounds, r), r.Round
 	number := uint64(len(o.rounds))
+	o.noteCondemnations(number, r.Control)
 	if o.execute(number, r.Round); r.cuts != 0 {
 		o.checkpoints[r.cuts] = checkpoint{number, o.contents.sum}
 	}

@@ -32,6 +32,9 @@ type process struct {
 	voter *voter.Voter
 	store *store
 
+	// stated is set once the oracle has checked a HOLDING statement of this life.
+	stated bool
+
 	dead bool
 	// While any pause holds, events are parked.
 	pauses   int

@@ -35,6 +35,7 @@ const (
 	Once         Rule = "a request takes effect once"
 	Timely       Rule = "no lease ends early, and no clock pushes time ahead"
 	Diverse      Rule = "the seats hold different variants"
+	Kept         Rule = "only durable copies count, and no store is deleted without them"
 	Fair         Rule = "no healthy executor is ejected"
 	Steady       Rule = "no node fails without a cause"
 	WellMannered Rule = "nodes keep to the interfaces of links and variants"

@@ -49,7 +49,7 @@ type storeFile struct {
 func (p *process) openStore(variant.Options) (variant.Store, error) {
 	s := &store{Store: model.New(), p: p, sums: map[uint64]uint64{}}
 	for i := range s.files {
-		if err := s.read(&s.files[i], fmt.Sprintf("%s/%d", storeDir, i)); err != nil {
+		if err := s.read(p.site.disk, i); err != nil {
 			return nil, err
 		}
 	}
@@ -60,8 +60,10 @@ func (p *process) openStore(variant.Options) (variant.Store, error) {
 	return s, nil
 }
 
-func (s *store) read(f *storeFile, name string) error {
-	data, err := disk.ReadFile(s.p.site.disk, name)
+func (s *store) read(folder disk.FS, index int) error {
+	f := &s.files[index]
+	name := fmt.Sprintf("%s/%d", storeDir, index)
+	data, err := disk.ReadFile(folder, name)
 	if err != nil {
 		return err
 	}
@@ -77,7 +79,7 @@ func (s *store) read(f *storeFile, name string) error {
 	if f.size != int64(len(data)) {
 		return fmt.Errorf("%w: %s", variant.ErrCorrupt, name)
 	}
-	f.File, err = s.p.site.disk.Open(name)
+	f.File, err = folder.Open(name)
 	return err
 }
 

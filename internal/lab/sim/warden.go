@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"ledgerline/internal/core/custody"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
 )
@@ -23,6 +24,7 @@ type ward struct {
 	exited, condemned, dismissed uint64
 	damaged                      bool
 	crashes                      int
+	waiting                      string
 	note                         note
 }
 
@@ -52,8 +54,12 @@ func (w *world) boot(m *machine) {
 
 func newWarden(p *process) *warden {
 	d := &warden{p, p.site.machine.nodes}
+	p.site.reports = custody.Reports{}
 	for _, s := range d.nodes {
 		s.ward = ward{}
+		if s.aside != nil {
+			s.condemned = s.aside.incarnation
+		}
 		d.startSoon(s, 0)
 	}
 	return d
@@ -69,8 +75,14 @@ func (d *warden) start(s *site) {
 		return
 	}
 	if s.condemned >= s.Incarnation {
+		vacated := d.vacate(s)
+		if !vacated {
+			d.startSoon(s, reportEvery)
+			return
+		}
 		s.rekey(s.condemned + 1)
-		s.disk, s.damaged, s.crashes = newDisk(), false, 0
+		s.damaged = false
+		s.crashes = 0
 	}
 	s.life = max(s.life+1, s.dismissed+1, uint64(max(d.w.now+s.machine.clockStep, 0).Milliseconds()))
 	d.w.note(s.ID, "starts life %d of incarnation %d", s.life, s.Incarnation)
@@ -108,31 +120,43 @@ func (w *world) mourn(p *process, err error) {
 }
 
 func (d *warden) report() {
-	processes := new(wire.Processes)
+	processes := &wire.Processes{AskedAt: int64(d.Now())}
 	for _, s := range d.nodes {
-		processes.Processes = append(processes.Processes, &wire.Process{
-			Id: s.ID, Life: s.life, Exited: s.exited, Incarnation: s.Incarnation, Damaged: s.damaged,
-		})
+		process := &wire.Process{
+			Id: s.ID, Machine: d.site.ID, Life: s.life, Exited: s.exited, Incarnation: s.Incarnation, Damaged: s.damaged, Waiting: s.waiting,
+		}
+		if s.aside != nil {
+			process.SetAside = "aside"
+		}
+		processes.Processes = append(processes.Processes, process)
 	}
 	for _, monitor := range d.w.cell.Monitors {
 		d.Send(monitor, &wire.Message{Body: &wire.Message_Processes{Processes: processes}})
 	}
 }
 
-// Receive carries out the sentences in a view.
-func (d *warden) Receive(_ *node.Peer, m *wire.Message) {
-	for _, member := range m.GetView().GetMembers() {
-		s := d.w.byID[member.Id]
-		if s.machine != d.site.machine {
-			continue
-		}
-		s.condemned, s.dismissed = max(s.condemned, member.Condemned), max(s.dismissed, member.Dismissed)
+// Receive carries out the sentences that a majority of the monitors report.
+func (d *warden) Receive(from *node.Peer, m *wire.Message) {
+	report := m.GetCustody()
+	if report == nil {
+		return
+	}
+	d.site.reports[from.ID] = report
+	cell := &custody.Cell{Monitors: d.w.cell.Monitors}
+	for _, s := range d.nodes {
+		condemned, dismissed := d.site.reports.Sentence(cell, s.ID)
+		s.condemned = max(s.condemned, condemned)
+		s.dismissed = max(s.dismissed, dismissed)
 		if s.running != nil && (s.condemned >= s.Incarnation || s.dismissed >= s.life) {
 			s.running.kill(nil)
 		}
 	}
 }
 
+func (d *warden) Tick() {
+	d.deleteOldStores()
+	d.report()
+}
+
 func (d *warden) Link(*node.Peer, bool) { d.report() }
-func (d *warden) Tick()                 { d.report() }
 func (d *warden) Flush()                {}

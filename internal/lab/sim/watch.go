@@ -56,6 +56,7 @@ func (o *oracle) watch(from *process, to *site, m *wire.Message) {
 	case *wire.Message_View:
 		o.viewed(body.View)
 	case *wire.Message_Status:
+		o.stated(from, body.Status.Holding)
 		if body.Status.Phase == wire.Status_WHOLE && !from.site.lied && !o.holds(from.store, body.Status.Applied) {
 			o.w.violate(Identical, "the store of %s is wrong at checkpoint %d", from.self.ID, body.Status.Applied)
 		}
@@ -123,6 +124,8 @@ func (o *oracle) ejected(e *wire.Ejection, at time.Duration) {
 		deserved = deserved || s.troubled(at, o.w.now)
 	case wire.Ejection_DAMAGED:
 		deserved = deserved || s.diskHarmed || len(s.stopped) >= crashesForDamage
+	case wire.Ejection_STRANDED:
+		deserved = deserved || s.diskHarmed || len(s.troubles)+len(s.stopped) > 0
 	case wire.Ejection_OPERATOR:
 		deserved = s.ordered
 	}

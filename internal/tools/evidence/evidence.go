@@ -35,8 +35,6 @@ func Check(trust pki.Trust, cell string, e client.Ejection) (proof string, err e
 	switch {
 	case len(e.Evidence) == 0:
 		return "", fmt.Errorf("%w: it rests on the monitor's word", ErrUnproven)
-	case e.Evidence[0].Kind == "reply":
-		return "", fmt.Errorf("%w: replies are unsigned, so it rests on a gateway's word", ErrUnproven)
 	case slices.ContainsFunc(e.Evidence, func(item client.Evidence) bool { return len(item.Certificate) == 0 }):
 		return "", fmt.Errorf("%w: the monitor no longer had a signer's certificate", ErrUnproven)
 	}
@@ -86,10 +84,28 @@ func weigh(accused, first, second testimony) (proof string, err error) {
 	if first.signer.Variant == second.signer.Variant {
 		return "", errors.New("both witnesses are of one variant")
 	}
+	if accused.Kind == wire.Statement_REPLY {
+		return weighReplies(accused, first, second)
+	}
 	for number := accused.Number; accused.answerTo(accused, number) != nil; number++ {
 		agreed := first.answerTo(accused, number)
 		if agreed != nil && bytes.Equal(agreed, second.answerTo(accused, number)) && !bytes.Equal(agreed, accused.answerTo(accused, number)) {
 			return fmt.Sprintf("%s signed another %s %d than %s and %s", accused.name(), questions[accused.Kind], number, first.name(), second.name()), nil
+		}
+	}
+	return "", errors.New("the statements show no contradiction")
+}
+
+// weighReplies tries every question of the accused's message, which answers many.
+func weighReplies(accused, first, second testimony) (proof string, err error) {
+	for pair := range slices.Chunk(accused.Digests, 2*sha256.Size) {
+		if len(pair) < 2*sha256.Size {
+			break
+		}
+		question := wire.Digest(pair)
+		agreed := first.AnswerTo(question)
+		if agreed != nil && bytes.Equal(agreed, second.AnswerTo(question)) && !bytes.Equal(agreed, accused.AnswerTo(question)) {
+			return fmt.Sprintf("%s signed another reply than %s and %s, in round %d or soon after", accused.name(), first.name(), second.name(), accused.Number), nil
 		}
 	}
 	return "", errors.New("the statements show no contradiction")

@@ -53,6 +53,9 @@ type puppet struct {
 	habit string
 	// A puppet that flaps breaks its link after every round. One that feigns says that it is rebuilding.
 	flaps, feigns bool
+	// The copy of one that is flushing is not durable, and that of one that is forked is from another log.
+	flushing, forked, stranded bool
+	setAside                   string
 	// holds is the checkpoint on its disk, and claims the one that it says is.
 	holds, claims uint64
 
@@ -93,7 +96,7 @@ func (p *puppet) peer() *node.Peer {
 
 // announce tells the census what a puppet and its warden have to say.
 func (c *cell) announce(p *puppet) {
-	process := &wire.Process{Id: p.id, Life: p.life, Exited: p.life - 1, Incarnation: p.incarnation, Damaged: p.damaged}
+	process := &wire.Process{Id: p.id, Life: p.life, Exited: p.life - 1, Incarnation: p.incarnation, Damaged: p.damaged, SetAside: p.setAside}
 	process.Machine, process.Site, process.Outdated = p.machine, strings.TrimRight(p.machine, "0123456789"), p.outdated
 	if p.down {
 		process.Exited = p.life
@@ -102,7 +105,14 @@ func (c *cell) announce(p *puppet) {
 	peer := p.peer()
 	c.census.Link(peer, !p.down)
 	if !p.down && p.habit != "hung" {
-		status := &wire.Status{Phase: wire.Status_WHOLE, Secured: true, Applied: p.claims, Life: p.life}
+		status := &wire.Status{Phase: wire.Status_WHOLE, Applied: p.claims, Life: p.life, Stranded: p.stranded}
+		if held := c.state.Checkpoint(p.claims); held != nil && !p.flushing {
+			status.Holding = p.says(wire.Statement_HOLDING, p.claims, held.Hash)
+			status.Holding.Subject = wire.Number(held.Round)
+		}
+		if p.forked {
+			status.Holding.Digests = digest(p.claims, true)
+		}
 		if p.feigns {
 			status.Phase = wire.Status_REBUILDING
 		}
@@ -222,6 +232,9 @@ func (c *cell) work(p *puppet, habit string) {
 // replies answers a puppet's probes, perhaps so that no gateway would weigh the answers.
 func (p *puppet) replies(habit string) *wire.Replies {
 	replies := &wire.Replies{Replies: p.probes}
+	if habit != "unsigned-replies" {
+		replies.Statement = p.says(wire.Statement_REPLY, 0, wire.ReplyDigests("", p.probes))
+	}
 	if habit == "misdirected-replies" {
 		replies.Gateway = "another"
 	}

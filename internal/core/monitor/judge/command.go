@@ -69,6 +69,8 @@ func (j *Judge) rebuildOnOrder(executor string) error {
 		return fmt.Errorf("the warden of %s has not been heard from", executor)
 	case !j.canSpare(executor):
 		return fmt.Errorf("without %s, fewer than two variants hold the state to rebuild it from", executor)
+	case j.keepsOldStore(executor):
+		return fmt.Errorf("%s still has a store set aside from its last rebuild; try again when that is deleted", executor)
 	}
 	if err := j.checkReplaceable(executor); err != nil {
 		return err
@@ -105,7 +107,7 @@ func (j *Judge) trustOnOrder(executor string) error {
 	switch claiming := len(j.attestingVariants("")); {
 	case claiming > 2 || claiming == 2 && j.now-j.threeHeldAt < trustTicks:
 		return errors.New("two variants hold the state, so none needs to be trusted alone")
-	case !j.current(executor):
+	case !j.durable(executor):
 		return fmt.Errorf("%s does not hold the current state", executor)
 	}
 	j.orders.Trusted = new(executor)

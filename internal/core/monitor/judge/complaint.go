@@ -9,20 +9,29 @@ import (
 )
 
 const (
-	// Checking signatures takes the time of the loop that closes rounds. So an executor
+	// Checking signatures takes the time of the loop that closes rounds. So a node
 	// is heard once every complaintTicks, and can save up for maxComplaints.
 	complaintTicks = node.Tenth / 4
 	maxComplaints  = 16
 )
 
+// admitComplaint charges a node for one complaint or dispute, and reports whether it could pay.
+func (j *Judge) admitComplaint(from string) bool {
+	heardUntil := max(j.complainedUntil[from], j.now) + complaintTicks
+	if heardUntil > j.now+maxComplaints*complaintTicks {
+		return false
+	}
+	j.complainedUntil[from] = heardUntil
+	return true
+}
+
 // Complaint weighs the statements that one executor was given by others. The
 // complainer may be the liar, so only signatures count.
 func (j *Judge) Complaint(from string, complaint *wire.Complaint) {
-	heardUntil := max(j.complainedUntil[from], j.now) + complaintTicks
-	if len(complaint.Statements) > len(j.cell.Executors) || heardUntil > j.now+maxComplaints*complaintTicks {
+	admitted := j.admitComplaint(from)
+	if !admitted || len(complaint.Statements) > len(j.cell.Executors) {
 		return
 	}
-	j.complainedUntil[from] = heardUntil
 	j.weighAccusation(from, complaint.Belied)
 	ranges := new(poll)
 	var question *wire.Statement

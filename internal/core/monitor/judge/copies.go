@@ -28,10 +28,16 @@ func (j *Judge) current(executor string) bool {
 	return j.replayable(executor) && j.census.Of(executor).Status.Applied+currentCheckpoints >= j.state.Certified
 }
 
-// attestingVariants lists the variants with a current copy that is staying, one executor aside.
+// durable reports whether a current copy is on this log's chain of rounds, and would
+// survive a power cut. One that would not may take a seat, but nothing may rest on it.
+func (j *Judge) durable(executor string) bool {
+	return j.current(executor) && j.state.Confirms(j.census.Of(executor).Status.Holding)
+}
+
+// attestingVariants lists the variants with a durable copy that is staying, one executor aside.
 func (j *Judge) attestingVariants(without string) (variants []string) {
 	for _, member := range j.cell.Executors {
-		if member.ID != without && j.current(member.ID) && !j.doomed(member.ID) && !slices.Contains(variants, member.Variant) {
+		if member.ID != without && j.durable(member.ID) && !j.doomed(member.ID) && !slices.Contains(variants, member.Variant) {
 			variants = append(variants, member.Variant)
 		}
 	}
@@ -40,5 +46,12 @@ func (j *Judge) attestingVariants(without string) (variants []string) {
 
 // canSpare reports whether an executor could be rebuilt from the others.
 func (j *Judge) canSpare(executor string) bool {
-	return len(j.attestingVariants(executor)) >= 2 || j.state.Trusted != "" && j.state.Trusted != executor
+	trusted := j.state.Trusted
+	return len(j.attestingVariants(executor)) >= 2 || trusted != "" && trusted != executor && j.durable(trusted)
+}
+
+// keepsOldStore reports whether an executor's warden has no place for another
+// store to be set aside. Condemning it now could leave it down.
+func (j *Judge) keepsOldStore(executor string) bool {
+	return j.census.Of(executor).Process.GetSetAside() != ""
 }

@@ -35,7 +35,7 @@ type Judge struct {
 	audits   audits
 	early    []earlyReport
 	cutAt    node.Ticks
-	// complainedUntil is how far into the future each executor has spent its right to complain.
+	// complainedUntil is how far into the future each node has spent its right to complain.
 	complainedUntil map[string]node.Ticks
 	// accusations holds the first against each executor, until another variant seconds it.
 	accusations map[string]accusation

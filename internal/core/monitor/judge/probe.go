@@ -32,8 +32,11 @@ func (j *Judge) expectProbes(round *wire.Round) {
 }
 
 // Probed notes a seat's replies, and returns those that answer a probe. One that
-// its gateway would never weigh, being misdirected or too large, answers nothing.
+// its gateway would never weigh, being misdirected, too large or unsigned, answers nothing.
 func (j *Judge) Probed(seat int, replies *wire.Replies) (asked []*wire.Reply) {
+	if replies.Statement == nil {
+		return nil
+	}
 	t := j.tenures[seat]
 	for _, reply := range replies.Replies {
 		i, _ := slices.BinarySearchFunc(t.probes, reply.Round, func(p probe, round uint64) int { return cmp.Compare(p.round, round) })

@@ -58,7 +58,9 @@ func (j *Judge) finishRotation(c *wire.Control, understudy *tenure, calm bool) {
 		c.Seatings = append(c.Seatings, &wire.Seating{Index: wire.Understudy})
 		j.rotation.leaving = ""
 	case understudy.caughtUp && j.voting() == wire.SeatCount && j.votes.backlogAfter(understudy.matched, j.now).Age <= 1:
-		c.Retire, c.Relief, j.rotation.leaving = j.rotation.leaving, j.rotation.relief, ""
+		c.Retire = j.rotation.leaving
+		c.Relief = j.rotation.relief || !j.canSpare(c.Retire) || j.keepsOldStore(c.Retire)
+		j.rotation.leaving = ""
 	}
 }
 
@@ -78,7 +80,7 @@ func (j *Judge) seatToRotate() (seat int) {
 func (j *Judge) spareSuccessor(c *wire.Control, i int) *wire.Seat {
 	var ready []string
 	for _, member := range j.cell.Executors {
-		if j.state.SeatOf(member.ID) >= 0 || !j.current(member.ID) {
+		if j.state.SeatOf(member.ID) >= 0 || !j.durable(member.ID) {
 			continue
 		}
 		if slices.Contains(ready, member.Variant) {

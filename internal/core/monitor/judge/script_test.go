@@ -132,12 +132,20 @@ func (c *cell) act(p *puppet, words []string) error {
 		c.judge.Reports(p.peer(), pairs, c.leaseTime())
 	case "vote-ahead":
 		c.judge.Vote(p.peer(), &wire.Vote{Statement: p.says(wire.Statement_VOTE, c.state.Round+1, digest(0, true))})
-	case "dissent": // says a gateway, from the two executors named
-		dispute := &wire.Dispute{Round: c.state.Round}
-		for _, voter := range append([]*puppet{p}, c.named(words[1:])...) {
-			dispute.Ballots = append(dispute.Ballots, voter.says(wire.Statement_REPLY, c.state.Round, nil))
-		}
-		c.judge.Dispute("g1", dispute)
+	case "flushing", "durable":
+		p.flushing = words[0] == "flushing"
+		c.announce(p)
+	case "forked":
+		p.forked = true
+		c.announce(p)
+	case "stranded":
+		p.stranded = true
+		c.announce(p)
+	case "set-aside": // says its warden
+		p.setAside = "a folder"
+		c.announce(p)
+	case "dissent":
+		c.dispute(append([]*puppet{p}, c.named(words[1:3])...), strings.Join(words[3:], " "))
 	case "accuse": // an executor of sending other bytes than it signed, in the incarnation given
 		s := c.named(words[1:2])[0].says(wire.Statement_RANGE, c.state.Certified, digest(0, false))
 		s.Incarnation = number(words[2])
@@ -153,6 +161,35 @@ func (c *cell) act(p *puppet, words []string) error {
 		return c.judge.Command(&wire.Command{Kind: wire.Command_Kind(kind), Executor: p.id})
 	}
 	return nil
+}
+
+// dispute has a gateway show that the first puppet's reply differs from the
+// other two's, with a flaw in that proof if one is named.
+func (c *cell) dispute(puppets []*puppet, flaw string) {
+	dispute := &wire.Dispute{Round: c.state.Round, Bundle: 1}
+	for i, p := range puppets {
+		reply := &wire.Reply{Bundle: 1, Round: c.state.Round, Replies: digest(0, i == 0)}
+		gateway := "g1"
+		signer := p
+		switch flaw {
+		case fmt.Sprint("forging ", p.id):
+			signer = puppets[(i+1)%len(puppets)]
+		case fmt.Sprint("with another bundle of ", p.id):
+			reply.Bundle++
+		case fmt.Sprint("with another round of ", p.id):
+			reply.Round--
+		case fmt.Sprint("with another gateway of ", p.id):
+			gateway = "g2"
+		case "all agreeing":
+			reply.Replies = nil
+		case "none agreeing":
+			reply.Replies = digest(uint64(i), false)
+		}
+		s := p.says(wire.Statement_REPLY, c.state.Round, wire.ReplyDigests(gateway, []*wire.Reply{reply}))
+		s.Signature = testKey(signer.id).sign(s.Signed())
+		dispute.Ballots = append(dispute.Ballots, s)
+	}
+	c.judge.Dispute("g1", dispute)
 }
 
 // complain shows statements on a range or a checkpoint, each given as

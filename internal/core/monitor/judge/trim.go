@@ -1,8 +1,10 @@
 package judge
 
 import (
+	"maps"
 	"slices"
 
+	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
 )
 
@@ -42,25 +44,35 @@ func (j *Judge) trim(c *wire.Control) {
 }
 
 // survivingCheckpoint is the newest that is still on some disk if any one
-// variant is lying about holding it, and one more disk is lost.
+// variant is lying about holding it, and one more disk is lost. Executors on one
+// machine are taken to share a disk, unless the cell has no other machine for them.
 func (j *Judge) survivingCheckpoint() uint64 {
 	surviving := j.state.Certified
 	for _, liar := range j.cell.Executors {
-		var held []uint64
-		for _, member := range j.cell.Executors {
-			status := j.census.Of(member.ID).Status
-			if member.Variant != liar.Variant && j.present(member.ID) && !j.accused(member.ID) && status.Secured {
-				held = append(held, status.Applied)
+		honest := slices.DeleteFunc(slices.Clone(j.cell.Executors), func(m node.Member) bool { return m.Variant == liar.Variant })
+		spread := slices.ContainsFunc(honest, func(m node.Member) bool { return j.machineOf(m.ID) != j.machineOf(honest[0].ID) })
+		newestOn := map[string]uint64{}
+		for _, member := range honest {
+			holding := j.census.Of(member.ID).Status.GetHolding()
+			if !j.present(member.ID) || j.accused(member.ID) || !j.state.Confirms(holding) {
+				continue
 			}
+			disk := member.ID
+			if spread {
+				disk = j.machineOf(member.ID)
+			}
+			newestOn[disk] = max(newestOn[disk], holding.Number)
 		}
+		held := slices.Sorted(maps.Values(newestOn))
 		if len(held) < 2 {
 			return 0
 		}
-		slices.Sort(held)
 		surviving = min(surviving, held[len(held)-2])
 	}
 	return surviving
 }
+
+func (j *Judge) machineOf(executor string) string { return j.census.Of(executor).Process.GetMachine() }
 
 // oldestNeeded returns the lowest checkpoint that an executor may yet want to
 // catch up from. One that is already beyond help holds nothing back.

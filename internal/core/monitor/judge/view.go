@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"ledgerline/internal/core/custody"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
 )
@@ -52,7 +53,7 @@ func (j *Judge) member(executor node.Member) *wire.Member {
 	case i >= 0 && i < wire.SeatCount:
 		member.Role = wire.Member_ACTIVE
 		member.LagMs = uint32(j.votes.backlogAfter(j.tenures[i].voted, j.now).Age.Duration().Milliseconds())
-	case j.current(executor.ID):
+	case j.durable(executor.ID):
 		member.Role = wire.Member_STANDBY
 	case present:
 		member.Role = wire.Member_REBUILDING
@@ -74,5 +75,14 @@ func (j *Judge) alarmsRaised() (raised []string) {
 	raise(j.now < j.alarms.slowUntil, "%s is too slow for the load", j.alarms.slow)
 	raise(j.now < j.alarms.stragglerUntil, "%s fell behind the kept checkpoints and must resync", j.alarms.straggler)
 	raise(j.state.Quarantined != "", "variant %s is quarantined", j.state.Quarantined)
+	for _, executor := range j.cell.Executors {
+		process := j.census.Of(executor.ID).Process
+		waiting := process.GetWaiting()
+		unusable := process.GetDamaged() || j.census.Of(executor.ID).Status.GetStranded()
+		if unusable && j.keepsOldStore(executor.ID) && !j.current(executor.ID) {
+			waiting = custody.Waiting(custody.ErrOneIsAside)
+		}
+		raise(waiting != "", "the rebuild of %s waits: %s", executor.ID, waiting)
+	}
 	return raised
 }

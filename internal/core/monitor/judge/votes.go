@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"fmt"
+	"slices"
 
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
@@ -124,9 +125,33 @@ func (r *round) majority() (first, second ballot, found bool) {
 	return ballot{}, ballot{}, false
 }
 
-// Dispute takes a gateway's word that two variants contradicted a reply.
+// Dispute weighs the three statements that a gateway shows on one reply. The
+// gateway may be lying, so only signatures count.
 func (j *Judge) Dispute(gateway string, d *wire.Dispute) {
-	if len(d.Ballots) != wire.SeatCount {
+	if len(d.Ballots) != wire.SeatCount || j.doomed(d.Ballots[0].Executor) {
+		return
+	}
+	admitted := j.admitComplaint(gateway)
+	if !admitted {
+		return
+	}
+	question := wire.Question(gateway, d.Bundle, d.Round)
+	var variants []string
+	var answers [][]byte
+	for _, s := range d.Ballots {
+		variant := j.variantOf(s.Executor)
+		answer := s.AnswerTo(question)
+		if variant == "" || slices.Contains(variants, variant) || answer == nil {
+			return
+		}
+		signer := j.census.Of(s.Executor).Peer
+		if signer == nil || !signer.Signed(s) {
+			return
+		}
+		variants = append(variants, variant)
+		answers = append(answers, answer)
+	}
+	if bytes.Equal(answers[0], answers[1]) || !bytes.Equal(answers[1], answers[2]) {
 		return
 	}
 	j.condemn(d.Ballots[0].Executor, d.Ballots[0].Incarnation, wire.Ejection_WRONG,

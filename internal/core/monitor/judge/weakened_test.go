@@ -29,7 +29,7 @@ var weakenings = []struct{ name, file, rule, weaker, violation string }{
 	},
 	{
 		"trim behind what one variant holds", "trim.go",
-		"member.Variant != liar.Variant && ", `liar.ID != "" && `, "log is trimmed",
+		"m.Variant == liar.Variant", `liar.ID == ""`, "log is trimmed",
 	},
 	{
 		"trim with no disk to spare", "trim.go",

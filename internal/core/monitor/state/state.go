@@ -3,6 +3,7 @@
 package state
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"slices"
 
@@ -57,6 +58,15 @@ func (s *State) Checkpoint(number uint64) *wire.Certificate {
 		return nil
 	}
 	return s.Checkpoints[number-s.Forgotten()]
+}
+
+// Confirms reports whether a HOLDING statement, which may be nil, names one of this log's checkpoints.
+func (s *State) Confirms(holding *wire.Statement) bool {
+	if !holding.IsHolding() {
+		return false
+	}
+	checkpoint := s.Checkpoint(holding.Number)
+	return checkpoint != nil && checkpoint.Round == holding.HeldRound() && bytes.Equal(checkpoint.Hash, holding.Digests)
 }
 
 // SeatOf returns the index of an executor's seat, or -1.
@@ -152,9 +162,18 @@ func (s *State) eject(e *wire.Ejection) {
 	sentence := s.remember(e.Executor)
 	sentence.Dismissed = max(sentence.Dismissed, e.Life)
 	if e.Rebuild {
-		sentence.Condemned = max(sentence.Condemned, e.Incarnation)
+		s.condemn(sentence, e.Incarnation, e.Reason == wire.Ejection_WRONG)
 	}
 	s.Ejections = append(s.Ejections[max(len(s.Ejections)+1-maxEjections, 0):], e)
+}
+
+func (s *State) condemn(sentence *wire.Sentence, incarnation uint64, wrong bool) {
+	if incarnation <= sentence.Condemned {
+		return
+	}
+	sentence.Condemned = incarnation
+	sentence.Round = s.Round
+	sentence.Wrong = wrong
 }
 
 func (s *State) remember(executor string) *wire.Sentence {
@@ -199,7 +218,7 @@ func (s *State) retire(executor string, relief bool) {
 	if sentence := s.remember(executor); relief {
 		sentence.Dismissed = max(sentence.Dismissed, s.Seats[i].Life)
 	} else {
-		sentence.Condemned = s.Seats[i].Incarnation
+		s.condemn(sentence, s.Seats[i].Incarnation, false)
 	}
 	s.Seats[i], s.Seats[wire.Understudy] = s.Seats[wire.Understudy], new(wire.Seat)
 	s.Counters.Rotations++

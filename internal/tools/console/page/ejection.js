@@ -36,7 +36,7 @@ function evidence(e) {
     html("td", s.executor, s.executor === e.node && " (accused)"),
     html("td", `${s.kind} on ${subjects[s.kind] ?? "checkpoint"} ${whole(s.kind === "vote" ? number : s.number)}`),
     html("td", html("code", digestOf(s, number) || "–")),
-    html("td", s.signature ? html("code", `${hex(s.signature).slice(0, 16)}…`) : "none: on a gateway's word")));
+    html("td", s.signature ? html("code", `${hex(s.signature).slice(0, 16)}…`) : "none")));
   return html("div.scroll", html("table", html("tr", ["Executor", "Statement", "Digest", "Signature"].map((name) => html("th", name))), rows));
 }
 

@@ -1,0 +1,159 @@
+// Package custody is the rule by which a warden carries out sentences and
+// deletes stores. It obeys no single node: a sentence counts once a majority of
+// the monitors each report it, and a store may go once each of a majority shows
+// signed statements that enough other copies would survive a power cut.
+//
+// It does no I/O, so that the simulator's wardens run the same rule.
+package custody
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/wire"
+)
+
+// maxAge is how long after the warden's question a report's holdings count. A
+// copy that was durable long ago may have lost its disk since.
+const maxAge = 2 * time.Second
+
+// Cell is what the warden knows by itself, from its layout and its keys.
+type Cell struct {
+	Monitors  []string
+	Executors []Executor
+	// Identify returns the node of this cell that a certificate names, if the cluster's authority vouches for it.
+	Identify func(certificate []byte) (*node.Peer, error)
+}
+
+// Executor is an executor's place in the layout.
+type Executor struct {
+	ID, Variant, Machine string
+	// FirstIncarnation is its first on that machine. An earlier one was left behind elsewhere.
+	FirstIncarnation uint64
+}
+
+// Reports holds the latest report of each monitor. They are never merged: each is
+// one moment of one log, so that whoever it shows as unsentenced was so after the
+// sentence that it shows. Of any set of condemned stores, the last to be condemned
+// is therefore deleted only on the word of copies outside the set.
+type Reports map[string]*wire.Custody
+
+// Sentence returns the highest incarnation and life of an executor that a
+// majority of the monitors say are condemned and dismissed.
+func (r Reports) Sentence(cell *Cell, executor string) (condemned, dismissed uint64) {
+	var incarnations, lives []uint64
+	for _, monitor := range cell.Monitors {
+		sentence := sentenceIn(r[monitor], executor)
+		incarnations = append(incarnations, sentence.GetCondemned())
+		lives = append(lives, sentence.GetDismissed())
+	}
+	slices.Sort(incarnations)
+	slices.Sort(lives)
+	i := len(cell.Monitors) - cell.majority()
+	return incarnations[i], lives[i]
+}
+
+func (c *Cell) majority() int { return len(c.Monitors)/2 + 1 }
+
+// MayDelete reports whether the store of an executor's incarnation may be
+// deleted. The clock that gives now is the one that gives Processes.AskedAt.
+func (r Reports) MayDelete(cell *Cell, executor string, incarnation uint64, now time.Duration) bool {
+	allowing := 0
+	for _, monitor := range cell.Monitors {
+		report := r[monitor]
+		fresh := now-time.Duration(report.GetAskedAt()) <= maxAge
+		if fresh && cell.allows(report, executor, incarnation) {
+			allowing++
+		}
+	}
+	return allowing >= cell.majority()
+}
+
+// allows reports whether one monitor's report proves that a store is not needed.
+func (c *Cell) allows(report *wire.Custody, executor string, incarnation uint64) bool {
+	sentence := sentenceIn(report, executor)
+	condemned, known := c.executor(executor)
+	if !known || sentence.GetCondemned() < incarnation {
+		return false
+	}
+	// Of three variants one may lie, which leaves two to rebuild from. If the liar
+	// is known, two others are as good.
+	eligible := c.Executors
+	needed := wire.SeatCount
+	if sentence.GetWrong() && sentence.Condemned == incarnation {
+		eligible = slices.DeleteFunc(slices.Clone(eligible), func(e Executor) bool { return e.Variant == condemned.Variant })
+		needed--
+	}
+	var durable []Executor
+	for _, e := range eligible {
+		proves := func(holding *wire.Evidence) bool { return c.proves(holding, e, report, sentence.GetRound()) }
+		if slices.ContainsFunc(report.GetHoldings(), proves) {
+			durable = append(durable, e)
+		}
+	}
+	machines := spread(durable, needed, nil)
+	return machines > 0 && machines >= spread(eligible, needed, nil)
+}
+
+// proves reports whether a statement shows that an executor, which the report
+// does not condemn, has a durable copy of the state after the given round.
+func (c *Cell) proves(holding *wire.Evidence, e Executor, report *wire.Custody, afterRound uint64) bool {
+	s := holding.Statement
+	if !s.IsHolding() || s.Executor != e.ID || s.HeldRound() <= afterRound {
+		return false
+	}
+	if s.Incarnation < e.FirstIncarnation || s.Incarnation <= sentenceIn(report, e.ID).GetCondemned() {
+		return false
+	}
+	signer, err := c.Identify(holding.Certificate)
+	return err == nil && signer.Kind == node.Executor && signer.Variant == e.Variant && signer.Signed(s)
+}
+
+// spread extends a choice of copies, each of another variant, to the number
+// needed. It returns the most machines that they can be on, or 0 if there are too few.
+func spread(copies []Executor, needed int, chosen []Executor) (most int) {
+	if len(chosen) == needed {
+		machines := map[string]bool{}
+		for _, e := range chosen {
+			machines[e.Machine] = true
+		}
+		return len(machines)
+	}
+	for i, e := range copies {
+		taken := slices.ContainsFunc(chosen, func(other Executor) bool { return other.Variant == e.Variant })
+		if !taken && most < needed {
+			most = max(most, spread(copies[i+1:], needed, append(chosen, e)))
+		}
+	}
+	return most
+}
+
+func (c *Cell) executor(id string) (Executor, bool) {
+	i := slices.IndexFunc(c.Executors, func(e Executor) bool { return e.ID == id })
+	if i < 0 {
+		return Executor{}, false
+	}
+	return c.Executors[i], true
+}
+
+func sentenceIn(report *wire.Custody, executor string) *wire.Sentence {
+	for _, sentence := range report.GetSentences() {
+		if sentence.Id == executor {
+			return sentence
+		}
+	}
+	return nil
+}
+
+// ErrOneIsAside is an obstacle to setting a store aside: an executor has room for one at most.
+var ErrOneIsAside = errors.New("the store of an earlier incarnation is still set aside")
+
+// Waiting words the reason for which a condemned executor is not rebuilt, for an
+// operator. The obstacle says why its store cannot be set aside.
+func Waiting(obstacle error) string {
+	return fmt.Sprintf("%v, and too few other copies are durable to delete its store; "+
+		"bring them back, or move its old data to another disk", obstacle)
+}

@@ -1,0 +1,60 @@
+package wire
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+)
+
+// Question names what a reply answers. Honest executors answer each question
+// alike, since no round holds two bundles of one name.
+func Question(gateway string, bundle, round uint64) Digest {
+	return Hash([]byte(gateway), Number(bundle), Number(round))
+}
+
+func (r *Reply) answer() Digest { return Hash(r.RoundHash, r.Replies) }
+
+// ReplyDigests returns the digests of the REPLY statement on one message's replies.
+func ReplyDigests(gateway string, replies []*Reply) []byte {
+	digests := make([]byte, 0, 2*sha256.Size*len(replies))
+	for _, r := range replies {
+		question := Question(gateway, r.Bundle, r.Round)
+		answer := r.answer()
+		digests = append(digests, question[:]...)
+		digests = append(digests, answer[:]...)
+	}
+	return digests
+}
+
+// AnswerTo returns the digest of the first answer that a REPLY statement gives to a question, or nil.
+func (s *Statement) AnswerTo(question Digest) []byte {
+	if s.GetKind() != Statement_REPLY {
+		return nil
+	}
+	for pair := range slices.Chunk(s.Digests, 2*sha256.Size) {
+		if len(pair) == 2*sha256.Size && bytes.HasPrefix(pair, question[:]) {
+			return pair[sha256.Size:]
+		}
+	}
+	return nil
+}
+
+// Covers reports whether s, which may be nil, states these replies. It checks no signature.
+func (s *Statement) Covers(gateway string, replies ...*Reply) bool {
+	for _, r := range replies {
+		answer := r.answer()
+		if !bytes.Equal(s.AnswerTo(Question(gateway, r.Bundle, r.Round)), answer[:]) {
+			return false
+		}
+	}
+	return true
+}
+
+// IsHolding reports whether s, which may be nil, has the form of a HOLDING statement.
+func (s *Statement) IsHolding() bool {
+	return s.GetKind() == Statement_HOLDING && len(s.Subject) == len(Number(0)) && len(s.Digests) == sha256.Size
+}
+
+// HeldRound is the round of the checkpoint that a HOLDING statement names.
+func (s *Statement) HeldRound() uint64 { return binary.BigEndian.Uint64(s.Subject) }

@@ -1,0 +1,148 @@
+package warden
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/x509"
+	"fmt"
+	"maps"
+	"time"
+
+	"ledgerline/internal/core/custody"
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/wire"
+	"ledgerline/internal/daemon/cluster"
+	"ledgerline/internal/daemon/pki"
+)
+
+// This file holds the only two places that delete an executor's data, and both
+// ask package custody first.
+
+// disposeEvery is how often a supervisor asks whether a store may go.
+const disposeEvery = 250 * time.Millisecond
+
+// custodyOf describes a cell for the rule, from nothing but the layout and the authority.
+func custodyOf(cell *cluster.Cell, trust pki.Trust) *custody.Cell {
+	described := &custody.Cell{
+		Monitors: cell.Describe().Monitors,
+		Identify: func(certificate []byte) (*node.Peer, error) { return identify(trust, cell.Name, certificate) },
+	}
+	for _, n := range cell.Nodes {
+		if n.Kind == node.Executor {
+			executor := custody.Executor{ID: n.ID, Variant: n.Variant, Machine: n.Machine, FirstIncarnation: n.Identity(cell.Name).Incarnation}
+			described.Executors = append(described.Executors, executor)
+		}
+	}
+	return described
+}
+
+func identify(trust pki.Trust, cell string, certificate []byte) (*node.Peer, error) {
+	chain, err := x509.ParseCertificates(certificate)
+	if err != nil {
+		return nil, err
+	}
+	err = trust.Verify(chain)
+	if err != nil {
+		return nil, err
+	}
+	n, err := pki.NodeOf(chain[0])
+	if err != nil {
+		return nil, err
+	}
+	key, ok := chain[0].PublicKey.(ed25519.PublicKey)
+	if !ok || n.Cell != cell {
+		return nil, fmt.Errorf("the certificate of %s is for no node of %s", n.ID, cell)
+	}
+	return &node.Peer{ID: n.ID, Kind: node.Kind(n.Kind), Variant: n.Variant, Incarnation: n.Incarnation, Key: node.Ed25519(key)}, nil
+}
+
+// hear takes one monitor's report, and passes on the sentences that now have a majority.
+func (g *cellGroup) hear(monitor string, report *wire.Custody) {
+	reports := custody.Reports{}
+	maps.Copy(reports, *g.reports.Load())
+	reports[monitor] = report
+	g.reports.Store(&reports)
+	for _, sv := range g.supervisors {
+		if sv.node.Kind == node.Executor {
+			sv.sentence(reports.Sentence(g.config.Load().custody, sv.node.ID))
+		}
+	}
+}
+
+// now is the clock by which the age of a report is told.
+func (g *cellGroup) now() time.Duration { return time.Since(g.began) }
+
+func (sv *supervisor) mayDelete(incarnation uint64) bool {
+	g := sv.group
+	return g.reports.Load().MayDelete(g.config.Load().custody, sv.node.ID, incarnation, g.now())
+}
+
+// vacate gives a condemned executor an empty folder, and waits for as long as it
+// can neither set the old data aside nor delete it.
+func (sv *supervisor) vacate(ctx context.Context, incarnation uint64) error {
+	defer sv.update(func(s *state) { s.waiting = "" })
+	for {
+		err := sv.setAside(incarnation)
+		if err == nil {
+			return nil
+		}
+		if sv.mayDelete(incarnation) {
+			sv.log.Warn("deleting the store in place", "incarnation", incarnation, "because", err)
+			return sv.folder.wipe()
+		}
+		if sv.read().waiting == "" {
+			sv.log.Warn("the rebuild waits", "incarnation", incarnation, "because", err)
+		}
+		sv.update(func(s *state) { s.waiting = custody.Waiting(err) })
+		select {
+		case <-time.After(disposeEvery):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+func (sv *supervisor) setAside(incarnation uint64) error {
+	sv.moving.Lock()
+	defer sv.moving.Unlock()
+	err := sv.folder.setStoreAside(incarnation)
+	sv.noteOldStore()
+	return err
+}
+
+// noteOldStore looks at the disk each time, since an operator may have moved the folder away.
+func (sv *supervisor) noteOldStore() oldStore {
+	old := sv.folder.oldStore()
+	if old.path != sv.read().setAside {
+		sv.update(func(s *state) { s.setAside = old.path })
+	}
+	return old
+}
+
+// dispose deletes each store that is set aside, once the rule allows it, until ctx ends.
+func (sv *supervisor) dispose(ctx context.Context) {
+	ticker := time.NewTicker(disposeEvery)
+	defer ticker.Stop()
+	for {
+		err := sv.deleteOldStore()
+		if err != nil {
+			sv.log.Error("cannot delete the store that was set aside", "error", err)
+		}
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (sv *supervisor) deleteOldStore() error {
+	sv.moving.Lock()
+	defer sv.moving.Unlock()
+	old := sv.noteOldStore()
+	if old.path == "" || !sv.mayDelete(old.incarnation) {
+		return nil
+	}
+	sv.log.Info("deleting the store that was set aside", "incarnation", old.incarnation)
+	return old.delete()
+}

@@ -1,0 +1,209 @@
+package sim
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+
+	shelf "ledgerline/internal/core/checkpoint"
+	"ledgerline/internal/core/custody"
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/record"
+	"ledgerline/internal/core/wire"
+	"ledgerline/internal/lab/simdisk"
+	"ledgerline/internal/variant/model"
+)
+
+// oldDisk is the folder of an executor's earlier incarnation.
+type oldDisk struct {
+	incarnation uint64
+	disk        *simdisk.Disk
+}
+
+// stores is what has become of a site's earlier incarnations.
+type stores struct {
+	// cramped says that its disk has no room for two stores.
+	cramped bool
+	aside   *oldDisk
+	// former has every earlier folder, deleted or not. Only the oracle reads it.
+	former []oldDisk
+}
+
+// One executor in crampedOdds has no room for two stores.
+const crampedOdds = 5
+
+var errCramped = errors.New("its disk has no room for a second store")
+
+// custodyCell is what a warden's layout and authority would say.
+func (w *world) custodyCell() *custody.Cell {
+	cell := &custody.Cell{Monitors: w.cell.Monitors, Identify: w.identify}
+	for _, s := range w.sitesOf(node.Executor) {
+		cell.Executors = append(cell.Executors, custody.Executor{ID: s.ID, Variant: s.Variant, Machine: s.machine.warden.ID, FirstIncarnation: 1})
+	}
+	return cell
+}
+
+func (w *world) identify(certificate []byte) (*node.Peer, error) {
+	for _, s := range w.sitesOf(node.Executor) {
+		if slices.Equal(s.Certificate, certificate) {
+			return s.Peer, nil
+		}
+	}
+	return nil, fmt.Errorf("nobody has the certificate %q", certificate)
+}
+
+// vacate reports whether a condemned executor now has an empty folder.
+func (d *warden) vacate(s *site) bool {
+	var obstacle error
+	if s.cramped {
+		obstacle = errCramped
+	} else if s.aside != nil {
+		obstacle = custody.ErrOneIsAside
+	}
+	old := oldDisk{s.Incarnation, s.disk}
+	switch {
+	case obstacle == nil:
+		d.w.count("stores set aside")
+		s.aside = &old
+	case d.mayDelete(s, s.Incarnation):
+		d.w.count("stores deleted in place")
+		d.w.oracle.deleted(s, s.Incarnation)
+	default:
+		s.waiting = custody.Waiting(obstacle)
+		return false
+	}
+	s.former = append(s.former, old)
+	s.disk = newDisk()
+	s.waiting = ""
+	return true
+}
+
+func (d *warden) deleteOldStores() {
+	for _, s := range d.nodes {
+		if s.aside != nil && d.mayDelete(s, s.aside.incarnation) {
+			d.w.count("stores deleted")
+			d.w.oracle.deleted(s, s.aside.incarnation)
+			s.aside = nil
+		}
+	}
+}
+
+func (d *warden) mayDelete(s *site, incarnation uint64) bool {
+	return d.site.reports.MayDelete(d.w.custodyCell(), s.ID, incarnation, d.Now())
+}
+
+// condemnation is a committed sentence, as the oracle reads it from the rounds.
+type condemnation struct {
+	executor           string
+	incarnation, round uint64
+	wrong              bool
+}
+
+// noteCondemnations follows a round's ejections, and the seats that a rotation may retire.
+func (t *truth) noteCondemnations(round uint64, c *wire.Control) {
+	for _, e := range c.GetEjections() {
+		if e.Rebuild {
+			t.condemnations = append(t.condemnations, condemnation{e.Executor, e.Incarnation, round, e.Reason == wire.Ejection_WRONG})
+		}
+	}
+	for _, seating := range c.GetSeatings() {
+		t.seatedAs[seating.Seat.GetExecutor()] = seating.Seat.GetIncarnation()
+	}
+	if c.GetRetire() != "" && !c.Relief {
+		t.condemnations = append(t.condemnations, condemnation{c.Retire, t.seatedAs[c.Retire], round, false})
+	}
+}
+
+// condemnationOf returns the first that covers an incarnation.
+func (t *truth) condemnationOf(executor string, incarnation uint64) (condemnation, bool) {
+	i := slices.IndexFunc(t.condemnations, func(c condemnation) bool { return c.executor == executor && c.incarnation >= incarnation })
+	if i < 0 {
+		return condemnation{}, false
+	}
+	return t.condemnations[i], true
+}
+
+// deleted judges a deletion by what the other disks really hold.
+func (o *oracle) deleted(s *site, incarnation uint64) {
+	o.w.note(s.ID, "loses the store of incarnation %d", incarnation)
+	sentence, condemned := o.condemnationOf(s.ID, incarnation)
+	if !condemned {
+		o.w.violate(Kept, "incarnation %d of %s was deleted with no sentence", incarnation, s.ID)
+		return
+	}
+	needed := wire.SeatCount
+	variants := map[string]bool{}
+	for _, other := range o.w.sitesOf(node.Executor) {
+		if o.outlasts(other, sentence.round) {
+			variants[other.Variant] = true
+		}
+	}
+	if sentence.wrong {
+		needed--
+		delete(variants, s.Variant)
+	}
+	if len(variants) < needed {
+		o.w.violate(Kept, "incarnation %d of %s was deleted while only %v held the state after round %d", incarnation, s.ID, variants, sentence.round)
+	}
+}
+
+// outlasts reports whether a site has had a durable copy of the state after a round,
+// in an incarnation that was not condemned by then. No warden can know of a lie or
+// of a disk that was lost a moment ago, so those sites pass.
+func (o *oracle) outlasts(s *site, round uint64) bool {
+	return slices.ContainsFunc(append(slices.Clone(s.former), oldDisk{s.Incarnation, s.disk}), func(held oldDisk) bool {
+		sentence, condemned := o.condemnationOf(s.ID, held.incarnation)
+		if condemned && sentence.round <= round {
+			return false
+		}
+		number, whole := o.survives(held.disk)
+		return s.lied || s.diskHarmed || whole && o.checkpoints[number].round > round
+	})
+}
+
+// stated holds the first HOLDING statement of each life to what a power cut would leave.
+func (o *oracle) stated(by *process, holding *wire.Statement) {
+	if holding == nil || by.stated || by.site.lied || by.site.diskHarmed {
+		return
+	}
+	by.stated = true
+	number, whole := o.survives(by.site.disk)
+	if !whole || number < holding.Number {
+		o.w.violate(Kept, "%s signed for checkpoint %d, but a power cut would leave it at %d (whole: %v)", by.self.ID, holding.Number, number, whole)
+	}
+}
+
+// survives rebuilds a store from nothing but what is synced in its folder. It
+// returns the checkpoint that this reaches, and whether the state there is whole and right.
+func (o *oracle) survives(folder *simdisk.Disk) (number uint64, whole bool) {
+	synced := folder.Backup()
+	s := &store{Store: model.New(), sums: map[uint64]uint64{}}
+	for i := range s.files {
+		err := s.read(synced, i)
+		if err != nil {
+			return 0, false
+		}
+	}
+	changes := map[uint64]record.Batch{}
+	digests := map[uint64][]byte{}
+	err := shelf.Read(synced, func(number uint64, c *wire.Certificate, batch record.Batch) error {
+		if c != nil {
+			digests[number] = c.Digest
+		} else {
+			changes[number] = slices.Clone(batch)
+		}
+		return nil
+	})
+	number, newest := s.Marks()
+	for {
+		digest := sha256.Sum256(changes[number+1])
+		if !slices.Equal(digest[:], digests[number+1]) {
+			break
+		}
+		number++
+		s.contents.apply(changes[number])
+	}
+	resyncing := synced.Bytes("resync") > 0
+	return number, err == nil && !resyncing && number >= newest && s.contents.sum == o.checkpoints[number].sum
+}
