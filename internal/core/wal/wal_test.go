@@ -271,6 +271,41 @@ func TestDamageWhileOpenIsNoticed(t *testing.T) {
 	}
 }
 
+// A disk may write a block to the wrong place, in the same file or in another.
+func TestARecordIsAcceptedOnlyWhereItWasWritten(t *testing.T) {
+	const records = 10
+	for from := range records {
+		for to := range records {
+			if from != to {
+				u := newUser(t)
+				must(t, u.open(), u.append(records), u.sync())
+				u.misdirect(u.held[from].at, u.held[to].at)
+			}
+		}
+	}
+}
+
+// misdirect copies one record, frame and all, over another, and demands that it is not found there.
+func (u *user) misdirect(from, to Location) {
+	first := u.log.segments[0].number
+	framed := make([]byte, frameBytes+from.size)
+	_, err := u.log.segments[from.Segment-first].file.ReadAt(framed, from.offset)
+	must(u.t, err)
+	_, err = u.log.segments[to.Segment-first].file.WriteAt(framed, to.offset)
+	must(u.t, err)
+
+	_, err = u.log.Record(to)
+	if !errors.Is(err, ErrGone) {
+		u.t.Fatalf("the record of %v is read back at %v, with the error %v", from, to, err)
+	}
+	must(u.t, Read(u.disk, dir, func(at Location, _ []byte) error {
+		if at == to {
+			return fmt.Errorf("the record of %v is recovered at %v", from, to)
+		}
+		return nil
+	}))
+}
+
 func TestReadChangesNothing(t *testing.T) {
 	u := newUser(t)
 	must(t, u.work())

@@ -86,6 +86,25 @@ func TestAStolenKeyCannotOutliveItsRetirement(t *testing.T) {
 	expectAccepted(t, old.Trust(), false, must(deputy.IssueClient(meta.Caller{Name: "root", Admin: true})))
 }
 
+// Every cluster's authority has the same name, so only its signature tells an endorsement from a stranger's.
+func TestAStrangerCannotEndorseItself(t *testing.T) {
+	ours := must(NewAuthority())
+	stranger := must(NewAuthority())
+	successor := must(stranger.RotateAuthority())
+	for _, trust := range []Trust{ours.Trust(), must(ours.RotateAuthority()).Trust()} {
+		for _, h := range []holders{holdersOf(t, stranger), holdersOf(t, successor)} {
+			expectAccepted(t, trust, false, h.node, h.deputed, h.client)
+			for _, c := range []*Credentials{h.node, h.deputed, h.client} {
+				for _, endorsement := range []*x509.Certificate{stranger.own.Certificate, ours.own.Certificate} {
+					if trust.Verify(append(shownBy(c), endorsement)) == nil {
+						t.Errorf("a stranger's %s is accepted", c.Certificate.Subject.CommonName)
+					}
+				}
+			}
+		}
+	}
+}
+
 func TestAnAuthorityIsRotatedOnceAtATime(t *testing.T) {
 	if _, err := must(must(NewAuthority()).RotateAuthority()).RotateAuthority(); err == nil {
 		t.Error("a third authority began while some may know only the first")

@@ -208,3 +208,32 @@ func TestDamageIsReportedOrLooksLikeAShorterLog(t *testing.T) {
 		t.Error("no damage was ever reported")
 	}
 }
+
+// The snapshot's size decides whether it shares a segment with the hard state that
+// follows it. The saves afterwards reuse every file that the compaction gave up.
+func TestASnapshotOfAnySizeOutlastsWhatItReplaces(t *testing.T) {
+	for size := range 2 * segmentBytes {
+		d := simdisk.New(segmentBytes)
+		l, _ := open(t, d, 1)
+		p := picture{terms: []uint64{0, 1}, term: 1}
+		save := func() error {
+			entries := p.grow(30)
+			return l.Save([]*raftpb.Message{{Entries: entries, Term: new(p.term), Commit: new(p.last())}})
+		}
+		want := snapshot(31, 1)
+		want.Data = make([]byte, size)
+		err := errors.Join(save(), l.Compact(want), save(), save())
+		if err != nil {
+			t.Fatal(err)
+		}
+		storage, err := Read(d.Backup(), snapshot(1, 1))
+		if err != nil {
+			t.Fatalf("with a snapshot of %d bytes: %v", size, err)
+		}
+		got, _ := storage.Snapshot()
+		last, _ := storage.LastIndex()
+		if got.GetMetadata().GetIndex() != 31 || len(got.Data) != size || last != p.last() {
+			t.Fatalf("with a snapshot of %d bytes, found %v and entries through %d", size, got, last)
+		}
+	}
+}

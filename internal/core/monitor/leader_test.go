@@ -1,0 +1,149 @@
+package monitor_test
+
+import (
+	"bytes"
+	"math/bits"
+	"slices"
+	"testing"
+
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/wire"
+)
+
+// Such a leader may have been replaced without knowing it.
+func TestALeaderThatCannotCommitFeedsNoNewSubscription(t *testing.T) {
+	c := newCell(t)
+	c.cutOff = c.view.Leader
+	seat := c.seat(0)
+	seat.subscribe(seat.wanted - 3)
+	c.run(2 * node.Tenth)
+	if len(seat.received) > 0 {
+		t.Errorf("a leader that hears no follower sent %d rounds", len(seat.received))
+	}
+	c.cutOff = ""
+	c.run(2 * node.Tenth)
+	if len(seat.received) < 3 {
+		t.Errorf("a leader that commits again sent %d rounds", len(seat.received))
+	}
+}
+
+func TestALateSeatIsReplacedAndKeepsItsData(t *testing.T) {
+	c := newCell(t)
+	late := c.view.Seats[2].Executor
+	c.executor(late).dawdles = true
+	c.run(5 * node.Second)
+	ejections := c.history.GetEjections()
+	if len(ejections) != 1 || ejections[0].Executor != late || ejections[0].Reason != wire.Ejection_LATE || c.view.Voting != wire.SeatCount {
+		t.Fatalf("%d seats vote, after the ejections %v", c.view.Voting, ejections)
+	}
+	for _, member := range c.view.Members {
+		if member.Condemned != 0 || (member.Dismissed != 0) != (member.Id == late) {
+			t.Errorf("%s was late, and the wardens are told %v", late, member)
+		}
+	}
+}
+
+// The seat may share a disk with the monitors.
+func TestAStallOfTheLogMakesNoSeatLate(t *testing.T) {
+	c := newCell(t)
+	seat := c.seat(2)
+	seat.dawdles = true
+	c.run(node.Second)
+	c.disksStalled = true
+	c.run(5 * node.Second)
+	c.disksStalled = false
+	seat.dawdles = false
+	c.run(3 * node.Second)
+	if len(c.history.GetEjections()) > 0 || c.view.Voting != wire.SeatCount {
+		t.Errorf("%d seats vote, after the ejections %v", c.view.Voting, c.history.GetEjections())
+	}
+}
+
+func TestOneSeatCannotThrottleTheRatedLoad(t *testing.T) {
+	for name, want := range map[string]struct {
+		dawdling, load int
+		refused        bool
+	}{
+		"one dawdles at the rated load": {1, ratedLoad, false},
+		"two dawdle at the rated load":  {2, ratedLoad, true},
+		"none dawdles far above it":     {0, 10 * ratedLoad, false},
+		"one dawdles far above it":      {1, 10 * ratedLoad, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCell(t)
+			for i := range want.dawdling {
+				c.seat(i).dawdles = true
+			}
+			// It ends before any seat is found late.
+			for tick := range 18 * node.Tenth {
+				bundle := &wire.Bundle{Gateway: gateway.ID, Id: uint64(tick), Cost: uint32(want.load / int(node.Second))}
+				c.tellLeader(&wire.Message{Body: &wire.Message_Submission{Submission: &wire.Submission{Bundles: []*wire.Bundle{bundle}}}})
+				c.run(1)
+			}
+			if (len(c.refusals) > 0) != want.refused {
+				t.Errorf("%d bundles were refused", len(c.refusals))
+			}
+		})
+	}
+}
+
+func TestAPurgeTakesTheWishOfTwoSeats(t *testing.T) {
+	for wishing := range uint(1 << wire.SeatCount) {
+		c := newCell(t)
+		for _, standby := range c.executors {
+			standby.reports = &wire.Reports{WantsPurge: true}
+		}
+		for i := range wire.SeatCount {
+			c.seat(i).reports = &wire.Reports{WantsPurge: wishing>>i&1 == 1}
+		}
+		purged := slices.ContainsFunc(c.roundsOf(node.Second), (*wire.Round).GetPurge)
+		if purged != (bits.OnesCount(wishing) >= 2) {
+			t.Errorf("with the standbys and the seats %03b wishing, purged is %v", wishing, purged)
+		}
+	}
+}
+
+func TestSeedsDifferThoughTheSeatsRepeatTheirEntropy(t *testing.T) {
+	c := newCell(t)
+	for _, e := range c.executors {
+		e.reports = &wire.Reports{Entropy: []byte("always the same")}
+	}
+	seen := map[string]bool{}
+	for _, round := range c.roundsOf(node.Second) {
+		if seen[string(round.Seed)] {
+			t.Fatalf("the seed %x came twice", round.Seed)
+		}
+		seen[string(round.Seed)] = true
+	}
+}
+
+func TestEverySeatsEntropyGoesIntoTheSeed(t *testing.T) {
+	firstSeed := func(seat int, entropy string) []byte {
+		c := newCell(t)
+		c.seat(seat).reports = &wire.Reports{Entropy: []byte(entropy)}
+		return c.roundsOf(node.Tenth)[0].Seed
+	}
+	for seat := range wire.SeatCount {
+		seed := firstSeed(seat, "heads")
+		if !bytes.Equal(seed, firstSeed(seat, "heads")) || bytes.Equal(seed, firstSeed(seat, "tails")) {
+			t.Errorf("with all else the same, the seed does not follow the entropy of seat %d", seat)
+		}
+	}
+}
+
+func TestARevocationOutlastsLaterOnesAndAPowerCut(t *testing.T) {
+	c := newCell(t)
+	var revoked []string
+	for _, serial := range []string{"11", "22", "33"} {
+		c.tellLeader(&wire.Message{Body: &wire.Message_Command{Command: &wire.Command{Kind: wire.Command_REVOKE, Serial: serial}}})
+		c.run(node.Tenth)
+		revoked = append(revoked, serial)
+		if !slices.Equal(c.history.Revoked, revoked) {
+			t.Fatalf("the gateway is told %v, want %v", c.history.Revoked, revoked)
+		}
+	}
+	c.cutPower()
+	if !slices.Equal(c.history.Revoked, revoked) {
+		t.Errorf("after a power cut the gateway is told %v, want %v", c.history.Revoked, revoked)
+	}
+}
