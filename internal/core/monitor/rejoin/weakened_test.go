@@ -25,8 +25,8 @@ const (
 // Those of cell_test.go are of duties that this package leaves to its caller.
 var weakenings = []struct{ name, file, rule, weaker, model, violation string }{
 	{"one peer of two admits", "gate.go", "witnesses >= needed", "witnesses >= needed-1", "three", lost + "|" + twoLeaders},
-	{"one peer of three admits", "gate.go", "witnesses >= needed", "witnesses >= needed-1", "four", lost + "|" + twoLeaders},
-	{"two peers of four admit", "gate.go", "witnesses >= needed", "witnesses >= needed-1", "five", lost + "|" + twoLeaders},
+	{"one peer of three admits", "gate.go", "witnesses >= needed", "witnesses >= needed-1", "deep-four", lost + "|" + twoLeaders},
+	{"two peers of four admit", "gate.go", "witnesses >= needed", "witnesses >= needed-1", "deep-five", lost + "|" + twoLeaders},
 	{"the first answers admit", "gate.go", "return a.repeated", "return a.heard", "three-with-a-crash", lost},
 	{"any log is fit", "gate.go", "return !last.Before(g.floor)", "return true", "three", lost},
 	{"the peers' terms are ignored", "gate.go", "term = max(term, a.Term)", "", "three-with-two-elections", twoLeaders},
@@ -38,7 +38,7 @@ var weakenings = []struct{ name, file, rule, weaker, model, violation string }{
 	{"a promotion holds at once", "roster.go", "r.Last.Step == Promotion && !r.Pending", "r.Last.Step == Promotion", "three-promoting", lost},
 	{"a demotion holds once committed", "roster.go", "if r.Last.Step == Promotion && !r.Pending", "if r.Last.Step == Promotion && !r.Pending || r.Last.Step == Demotion && r.Pending", "deep-three-demoting", lost + "|" + twoLeaders},
 	{"a leader keeps what was forgotten", "starts.go", "acknowledged.Index > 0 && last.Before(acknowledged)", "false", "three", forgotten},
-	{"five monitors pass on no lives", "starts.go", "return s.monitors == MaxMonitors", "return false", "five", lost + "|" + twoLeaders},
+	{"five monitors pass on no lives", "starts.go", "return s.monitors == MaxMonitors", "return false", "deep-five", lost + "|" + twoLeaders},
 	{"a peer's start is no news", "starts.go", "news := s.Relays() &&", "news := false &&", "deep-five-with-a-crash", lost + "|" + twoLeaders},
 	{"a peer that has not answered is heard", "cell_test.go", " && m.gate.Heard(from.id)", "", "four", forgotten},
 	{"an answer leaves out what is unsaved", "cell_test.go", "Last: m.log.last(), Change", "Last: m.folder().Last, Change", "three", lost},
