@@ -30,7 +30,7 @@ that an active holds its sessions and leases twice, and that `Start` is on the p
 and resync. The price is a trip through the loop between the stages of a round.
 
 *A wiped monitor keeps its Raft ID.* The design gives it a new one. But a monitor cannot tell that its disk
-was rolled back either, so the survey (`internal/monitor/survey.go`) has to make *any* old disk safe, and an
+was rolled back either, so [the rule for coming back](coming-back.md) has to make *any* old disk safe, and an
 empty disk is the oldest. With one mechanism there is no change of Raft's membership at all. The leader's
 memory of what the follower had acknowledged is cleared by handing the lead to the third monitor.
 

@@ -47,6 +47,8 @@ The fix for 6 alone cures seed 428. That for 7 shifts the run before it goes wro
 
 ## Dropped rounds
 
+This section is history. The rule that dropped rounds [has been replaced](coming-back.md), and the oracle excuses no drop any more.
+
 A round can be committed by two monitors and reach no seat, because the leader is cut off from the seats
 and from the third monitor. If the second monitor then loses its disk and the leader goes away, the other two
 go on without that round, as the rule of "one peer and all three seats" allows. No client has been answered
