@@ -18,6 +18,8 @@ import (
 const (
 	// statusTicks is the longest time between two statuses.
 	statusTicks = node.Tenth / 2
+	// shrinkTicks is the time between the steps in which the journal's surplus files go. Trims alone are too far apart.
+	shrinkTicks = node.Tenth
 	// leaderlessTicks is how long a leader may be silent before the rounds that it
 	// has sent, but that have not arrived, are refused.
 	leaderlessTicks = 8 * node.Tenth
@@ -36,6 +38,8 @@ type Host struct {
 	stateFile *stateFile
 	// journal belongs to the journaling worker.
 	journal *journal
+	// surplus says that the journal has spare files to remove, and that no job is doing so.
+	surplus bool
 	// chain is nil until the journal is open.
 	chain *chain
 
@@ -118,8 +122,19 @@ func (h *Host) see(view *wire.View) {
 	}
 	if trimmed := h.keeper.Durable(view.Trimmed); trimmed != nil && h.chain != nil && view.Trimmed != old.GetTrimmed() {
 		h.chain.trim(trimmed.Round)
-		h.journaling.Do(func() error { return h.journal.trim(trimmed.Round) }, nil)
+		h.tidyJournal(func() error { return h.journal.trim(trimmed.Round) })
 	}
+}
+
+// tidyJournal runs a job that gives up files, and notes whether too many are left.
+func (h *Host) tidyJournal(job func() error) {
+	var surplus bool
+	h.surplus = false
+	h.journaling.Do(func() error {
+		err := job()
+		surplus = h.journal.log.HasSurplus()
+		return err
+	}, func() { h.surplus = surplus })
 }
 
 // greetLeader repeats what a leader that is new, or newly linked, has to know.
@@ -150,6 +165,9 @@ func (h *Host) Tick() {
 	h.ticks++
 	if h.silence++; h.silence == leaderlessTicks {
 		h.resubscribe()
+	}
+	if h.surplus && h.ticks%shrinkTicks == 0 {
+		h.tidyJournal(h.journal.log.Shrink)
 	}
 	h.keeper.Tick()
 	h.statusDue = h.statusDue || h.ticks%statusTicks == 0

@@ -35,8 +35,6 @@ func openJournal(fs disk.FS, salt uint64, found *chain) (j *journal, err error) 
 		}
 		j.note(at, entry.Number)
 		found.add(entry.Number, entry.Hash, entry.Signature)
-		if entry.Number == found.last {
-		}
 		return nil
 	})
 	return j, err

@@ -154,9 +154,12 @@ func (l *Log) Trim(before uint64) error {
 	return nil
 }
 
+// HasSurplus reports whether Shrink has anything left to do.
+func (l *Log) HasSurplus() bool { return len(l.spares) > maxSpares }
+
 // Shrink takes one step in removing the spare files that are too many. Every Trim does too.
 func (l *Log) Shrink() error {
-	if len(l.spares) <= maxSpares {
+	if !l.HasSurplus() {
 		return nil
 	}
 	size, err := l.spares[0].file.Size()
@@ -208,8 +211,13 @@ func (l *Log) startSegment() error {
 
 func (l *Log) takeFile() (*segment, error) {
 	if len(l.spares) > 0 {
-		s := l.spares[0]
-		l.spares = l.spares[1:]
+		// The oldest is left to Shrink, which would otherwise never finish with any file of a busy log.
+		i := 0
+		if l.HasSurplus() {
+			i = 1
+		}
+		s := l.spares[i]
+		l.spares = slices.Delete(l.spares, i, i+1)
 		return s, nil
 	}
 	for slot := 0; ; slot++ {
