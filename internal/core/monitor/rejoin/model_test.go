@@ -46,7 +46,7 @@ var models = []model{
 	{"deep-four", true, 4, serving, budget{elections: 2, rollbacks: 1, backups: 1}},
 	{"deep-four-with-two-rollbacks", true, 4, serving, budget{elections: 1, writes: 1, rollbacks: 2, backups: 2}},
 	{"deep-five", true, 5, serving, budget{elections: 1, writes: 1, rollbacks: 1, backups: 1}},
-	{"deep-five-with-a-crash", true, 5, serving, budget{elections: 1, rollbacks: 1, crashes: 1, backups: 1}},
+	{"deep-five-with-a-crash", true, 5, afterForgetting, budget{elections: 1, crashes: 1}},
 }
 
 // serving has a monitor elected, and a write on every disk.
@@ -65,6 +65,24 @@ func afterDemotion(c *cell, l *monitor) {
 		change, _ := l.roster().Next(c.size, l.id%3+1)
 		l.propose(membership, change)
 		c.replicateToAll(l)
+	}
+}
+
+// afterForgetting goes on until the forgetful monitor has lost a write that only it and the
+// leader held, and three others have admitted it. From any earlier, a crash makes too many states.
+func afterForgetting(c *cell, l *monitor) {
+	serving(c, l)
+	l.propose(write, Change{})
+	l.save()
+	m := c.monitors[forgetful]
+	if m != l {
+		c.replicate(l, m, l.log.length, true)
+	}
+	c.restart(m, &emptyDisk, false)
+	for range 2 {
+		for _, peer := range c.monitors[3:] {
+			c.inquire(m, peer)
+		}
 	}
 }
 
@@ -99,7 +117,7 @@ func (m model) first(led ID) *cell {
 // TestModel visits every state that the models can reach. In none may a committed entry be
 // lost, a term have two leaders, or the monitors be unable to elect one when all are back.
 func TestModel(t *testing.T) {
-	defer debug.SetGCPercent(debug.SetGCPercent(400))
+	defer debug.SetGCPercent(debug.SetGCPercent(200))
 	for _, m := range models {
 		if m.deep && !*deep {
 			continue
