@@ -8,7 +8,7 @@ type Rules uint32
 // This release executes every version from OldestRules through NewestRules.
 const (
 	OldestRules Rules = 1
-	NewestRules Rules = 1
+	NewestRules Rules = 2
 )
 
 // Needs returns the oldest rules that know every operation, field and flag that

@@ -18,9 +18,6 @@ func must[T any](value T, err error) T { return gatewaytest.Must(value, err) }
 // testHardLinks has one user carry a link to another's file off into a closed
 // directory, on the real cell in dir. The owner must still reach the file and hear of it.
 func testHardLinks(t *testing.T, dir string) {
-	if meta.NewestRules < meta.Rules2 {
-		t.Skip("this needs version 2 of the rules")
-	}
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	aliceConfig := issueUser(t, dir, "alice", "1000")

@@ -18,7 +18,6 @@ import (
 	"ledgerline/client"
 	"ledgerline/internal/daemon/gateway/gatewaytest"
 	"ledgerline/internal/tools/mount/mounttest"
-	"ledgerline/meta"
 )
 
 // documentedLockTTL is how long docs/MOUNT.md says that a silent mount's locks last.
@@ -26,9 +25,6 @@ const documentedLockTTL = 15 * time.Second
 
 // TestLocksOnARealCell has real mounts take locks, and kills or pauses nodes and mounts meanwhile.
 func TestLocksOnARealCell(t *testing.T) {
-	if meta.NewestRules < meta.Rules2 {
-		t.Skip("this needs version 2 of the rules")
-	}
 	mounttest.Dir(t)
 	startArchive(t, "--gateways", "2")
 	// The mounts must end before the cell does, or they wait for it.

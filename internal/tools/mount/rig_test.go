@@ -31,7 +31,7 @@ type rig struct {
 
 func must[T any](value T, err error) T { return gatewaytest.Must(value, err) }
 
-func newRig(t *testing.T) *rig { return newRigOn(t, max(meta.NewestRules, meta.Rules2)) }
+func newRig(t *testing.T) *rig { return newRigOn(t, meta.NewestRules) }
 
 func newRigOn(t *testing.T, rules meta.Rules) *rig {
 	r := &rig{T: t, cell: gatewaytest.Start(t, 1), storeDir: t.TempDir()}
