@@ -78,6 +78,8 @@ type Keeper struct {
 	resync  *resync
 	// stranded is set while the store waits for its warden to set it aside.
 	stranded bool
+	// offChain is set from the refusal of a certificate until a checkpoint is next applied.
+	offChain bool
 	// holding is the last HOLDING statement that was signed.
 	holding *wire.Statement
 }
@@ -132,6 +134,7 @@ func (k *Keeper) whole() bool {
 func (k *Keeper) Describe(s *wire.Status) {
 	s.Applied, s.KeptAfter = k.applied, k.keptAfter
 	s.Stranded = k.stranded
+	s.OffChain = k.offChain
 	s.WantedCertificate = k.shelved
 	for k.certificates[s.WantedCertificate] != nil {
 		s.WantedCertificate++
@@ -206,6 +209,7 @@ func (k *Keeper) fenced(peer *node.Peer) bool {
 func (k *Keeper) certify(certificates []*wire.Certificate) {
 	for _, c := range certificates {
 		if k.contradicted(c) {
+			k.NoteOffChain()
 			k.env.Log().Error("refusing a checkpoint that is not on this executor's chain", "checkpoint", c.Number)
 			return
 		}
@@ -222,6 +226,10 @@ func (k *Keeper) certify(certificates []*wire.Certificate) {
 		}
 	}
 }
+
+// NoteOffChain says that a certificate contradicts what this executor holds. Only
+// an operator may then have it rebuilt, since it may be the log that is wrong.
+func (k *Keeper) NoteOffChain() { k.offChain = true }
 
 // contradicted reports whether a certificate is from another history than those that are known.
 func (k *Keeper) contradicted(c *wire.Certificate) bool {
@@ -322,6 +330,7 @@ func (k *Keeper) apply(c *wire.Certificate, changes record.Batch) {
 			k.auditAfter = k.certified
 		}
 		k.applied, k.oldest = c.Number, oldest
+		k.offChain = false
 		if old := k.held[c.Number-cachedCheckpoints]; old != nil {
 			old.changes = nil
 		}

@@ -101,7 +101,7 @@ func (r *resync) holdsAt(checkpoint uint64) bool {
 func (k *Keeper) considerResync() {
 	cutOff := k.cannotCatchUp()
 	isCopy := k.resync == nil && max(k.applied, k.tornUntil) > 0
-	k.stranded = cutOff && isCopy
+	k.stranded = cutOff && isCopy && !k.offChain
 	if cutOff && !isCopy {
 		k.startResync()
 	}

@@ -84,7 +84,11 @@ func (h *Host) Receive(from *node.Peer, m *wire.Message) {
 	case *wire.Message_HeadRequest:
 		h.tellHead(from.ID, body.HeadRequest)
 	case *wire.Message_Certificates:
-		if h.chain != nil && !slices.ContainsFunc(body.Certificates.Certificates, h.chain.contradictsCertificate) {
+		switch {
+		case h.chain == nil:
+		case slices.ContainsFunc(body.Certificates.Certificates, h.chain.contradictsCertificate):
+			h.keeper.NoteOffChain()
+		default:
 			h.keeper.Receive(from, m)
 		}
 	case *wire.Message_StateCopy:

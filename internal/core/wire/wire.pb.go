@@ -3401,6 +3401,8 @@ type Status struct {
 	Holding *Statement `protobuf:"bytes,70,opt,name=holding,proto3" json:"holding,omitempty"`
 	// Its store is whole, but no peer has the checkpoints that it needs to catch up.
 	Stranded bool `protobuf:"varint,71,opt,name=stranded,proto3" json:"stranded,omitempty"`
+	// It holds a round that the certificates contradict, and may be the only one to.
+	OffChain bool `protobuf:"varint,72,opt,name=off_chain,json=offChain,proto3" json:"off_chain,omitempty"`
 	// It can serve the checkpoints after this one.
 	KeptAfter uint64 `protobuf:"varint,4,opt,name=kept_after,json=keptAfter,proto3" json:"kept_after,omitempty"`
 	// The size of those that the monitor has not yet said to forget.
@@ -3469,6 +3471,13 @@ func (x *Status) GetHolding() *Statement {
 func (x *Status) GetStranded() bool {
 	if x != nil {
 		return x.Stranded
+	}
+	return false
+}
+
+func (x *Status) GetOffChain() bool {
+	if x != nil {
+		return x.OffChain
 	}
 	return false
 }
@@ -5510,12 +5519,13 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\n" +
 	"statements\x18\x01 \x03(\v2\x1a.ledgerline.wire.StatementR\n" +
 	"statements\x122\n" +
-	"\x06belied\x18\x02 \x01(\v2\x1a.ledgerline.wire.StatementR\x06belied\"\xf4\x03\n" +
+	"\x06belied\x18\x02 \x01(\v2\x1a.ledgerline.wire.StatementR\x06belied\"\x91\x04\n" +
 	"\x06Status\x123\n" +
 	"\x05phase\x18\x01 \x01(\x0e2\x1d.ledgerline.wire.Status.PhaseR\x05phase\x12\x18\n" +
 	"\aapplied\x18\x02 \x01(\x04R\aapplied\x124\n" +
 	"\aholding\x18F \x01(\v2\x1a.ledgerline.wire.StatementR\aholding\x12\x1a\n" +
-	"\bstranded\x18G \x01(\bR\bstranded\x12\x1d\n" +
+	"\bstranded\x18G \x01(\bR\bstranded\x12\x1b\n" +
+	"\toff_chain\x18H \x01(\bR\boffChain\x12\x1d\n" +
 	"\n" +
 	"kept_after\x18\x04 \x01(\x04R\tkeptAfter\x12\x1d\n" +
 	"\n" +

@@ -45,6 +45,7 @@ func state(c *pki.Credentials, kind wire.Statement_Kind, number uint64, subject,
 
 func TestOnlyASignedContradictionIsProof(t *testing.T) {
 	const vote, span, audit = wire.Statement_VOTE, wire.Statement_RANGE, wire.Statement_AUDIT
+	const reply = wire.Statement_REPLY
 	authority, path := must(pki.NewAuthority()), filepath.Join(t.TempDir(), "deputy")
 	if err := must(authority.IssueDeputy("machine", []pki.Node{executor("e3", "c")})).Write(path); err != nil {
 		t.Fatal(err)
@@ -75,6 +76,11 @@ func TestOnlyASignedContradictionIsProof(t *testing.T) {
 		{items{lie, truth, witness(authority.IssueNode(abroad))}, "cell-1"},
 		{items{lie, truth, witness(deputy.IssueNode(executor("e4", "d")))}, "may not vouch"},
 		{items{lie, truth, witness(must(pki.NewAuthority()).IssueNode(executor("e3", "c")))}, "unknown authority"},
+		{items{state(e1, reply, 4, "", "paqX"), state(e2, reply, 5, "", "qb"), state(e3, reply, 3, "", "ocqb")}, "e1 (a) signed another reply than e2 (b) and e3 (c)"},
+		{items{state(e1, reply, 4, "", "pX"), state(e2, reply, 4, "", "qb"), state(e3, reply, 4, "", "qb")}, "no contradiction"},
+		{items{state(e1, reply, 4, "", "qb"), state(e2, reply, 4, "", "qb"), state(e3, reply, 4, "", "qb")}, "no contradiction"},
+		{items{state(e1, reply, 4, "", "qX"), state(e2, reply, 4, "", "qb"), state(e3, reply, 4, "", "qc")}, "no contradiction"},
+		{items{state(e1, reply, 4, "", "qX"), state(e2, reply, 4, "", "qb"), state(e3, vote, 4, "", "qb")}, "no contradiction"},
 		{items{lie}, ErrUnproven.Error()},
 		{items{{Kind: "reply", Executor: "e1"}}, ErrUnproven.Error()},
 		{nil, ErrUnproven.Error()},

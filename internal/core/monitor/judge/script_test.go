@@ -141,6 +141,9 @@ func (c *cell) act(p *puppet, words []string) error {
 	case "stranded":
 		p.stranded = true
 		c.announce(p)
+	case "on":
+		p.machine = words[1]
+		c.announce(p)
 	case "set-aside": // says its warden
 		p.setAside = "a folder"
 		c.announce(p)

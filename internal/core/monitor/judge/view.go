@@ -83,6 +83,8 @@ func (j *Judge) alarmsRaised() (raised []string) {
 			waiting = custody.Waiting(custody.ErrOneIsAside)
 		}
 		raise(waiting != "", "the rebuild of %s waits: %s", executor.ID, waiting)
+		raise(j.present(executor.ID) && j.census.Of(executor.ID).Status.OffChain,
+			"%s holds a round that contradicts the log: copy its folder, and then run `ledgerline rebuild` on it", executor.ID)
 	}
 	return raised
 }

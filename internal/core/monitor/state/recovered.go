@@ -37,6 +37,10 @@ func Recovered(kept *wire.State, certificates []*wire.Certificate, through, reco
 	s.Trimmed = last.Number
 	s.Seats = Genesis().Seats
 	s.Trusted = ""
+	// No store is deleted on the word of a copy from before the recovery.
+	for _, sentence := range s.Sentences {
+		sentence.Round = through
+	}
 	s.Membership = nil // every monitor is a voter again
 	s.RecoveredAt = recoveredAt
 	s.RecoveredThrough = through

@@ -1,0 +1,75 @@
+package monitor
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"slices"
+	"testing"
+
+	"ledgerline/internal/core/monitor/judge"
+	"ledgerline/internal/core/monitor/state"
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/wire"
+)
+
+func TestAWardenIsShownOnlyLiveCopiesOfThisLog(t *testing.T) {
+	m := &Monitor{cell: new(node.Cell), census: judge.NewCensus(), state: state.Genesis()}
+	for range 2 * recentCheckpoints {
+		m.state.Apply(&wire.Round{Control: &wire.Control{Cut: true}}, nil)
+	}
+	m.state.Certified = m.state.LastCut()
+	newest := m.state.Checkpoint(m.state.Certified)
+	old := m.state.Checkpoint(newest.Number - recentCheckpoints - 1)
+	hear := func(id string, number, round uint64, hash []byte) {
+		peer := &node.Peer{ID: id}
+		m.cell.Executors = append(m.cell.Executors, node.Member{ID: id})
+		m.census.Link(peer, true)
+		holding := &wire.Statement{Kind: wire.Statement_HOLDING, Executor: id, Number: number, Subject: wire.Number(round), Digests: hash}
+		m.census.Hear(peer, &wire.Status{Holding: holding})
+	}
+	hear("current", newest.Number, newest.Round, newest.Hash)
+	hear("behind", old.Number, old.Round, old.Hash)
+	hear("ahead", newest.Number+1, newest.Round, newest.Hash)
+	hear("forked", newest.Number, newest.Round, bytes.Repeat([]byte{1}, sha256.Size))
+	hear("boasting", newest.Number, newest.Round+1, newest.Hash)
+	hear("gone", newest.Number, newest.Round, newest.Hash)
+	m.census.Link(&node.Peer{ID: "gone"}, false)
+
+	var shown []string
+	for _, holding := range m.holdings() {
+		shown = append(shown, holding.Statement.Executor)
+	}
+	if !slices.Equal(shown, []string{"current"}) {
+		t.Errorf("the warden is shown %v", shown)
+	}
+}
+
+func TestASentenceRecordsItsRoundAndWhetherALieWasProven(t *testing.T) {
+	s := state.Genesis()
+	for _, step := range []struct {
+		incarnation uint64
+		reason      wire.Ejection_Reason
+		round       uint64
+		wrong       bool
+	}{
+		{1, wire.Ejection_WRONG, 1, true},
+		{2, wire.Ejection_EARLY, 2, false},
+		{1, wire.Ejection_WRONG, 2, false}, // against a key that is already dead
+	} {
+		ejection := &wire.Ejection{Executor: "e1", Incarnation: step.incarnation, Reason: step.reason, Rebuild: true}
+		s.Apply(&wire.Round{Control: &wire.Control{Ejections: []*wire.Ejection{ejection}}}, nil)
+		if got := s.SentenceOf("e1"); got.Round != step.round || got.Wrong != step.wrong {
+			t.Errorf("after round %d the sentence is %v", s.Round, got)
+		}
+	}
+}
+
+// Otherwise a gateway could have honest seats sign two answers to one question, and show one against the other.
+func TestNoRoundHoldsTwoBundlesOfOneName(t *testing.T) {
+	l := &leader{waiting: []*wire.Bundle{{Gateway: "g1", Id: 7}, {Gateway: "g2", Id: 7}, {Gateway: "g1", Id: 7, Reads: true}}}
+	round := new(wire.Round)
+	l.fill(round)
+	if len(round.Writes) != 2 || len(round.Reads) != 0 {
+		t.Errorf("the round is %v", round)
+	}
+}
