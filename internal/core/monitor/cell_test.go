@@ -14,7 +14,10 @@ import (
 
 const ratedLoad = 10_000
 
-var gateway = nodetest.Peer("g1", node.Gateway)
+var (
+	gateway = nodetest.Peer("g1", node.Gateway)
+	warden  = nodetest.Peer("w1", node.Warden)
+)
 
 // cell is three real monitors, among a gateway, a warden and six executors that
 // the test plays. Messages and disks take no time, unless the test stops them.
@@ -132,6 +135,7 @@ func (c *cell) step() (busy bool) {
 
 func (c *cell) deliver(from *node.Peer, letter nodetest.Letter) {
 	switch {
+	case letter.To == warden.ID:
 	case letter.To == gateway.ID:
 		c.tellGateway(letter.Message)
 	case !slices.Contains(c.layout.Monitors, letter.To):
@@ -195,7 +199,7 @@ func (c *cell) play(e *executor) {
 		Subscription: e.subscription, WantedRound: e.wanted,
 	}
 	processes := &wire.Processes{Processes: []*wire.Process{{Id: self.ID, Pid: 1, Life: 1, Incarnation: self.Incarnation}}}
-	c.broadcast(nodetest.Peer("w1", node.Warden), &wire.Message{Body: &wire.Message_Processes{Processes: processes}})
+	c.broadcast(warden, &wire.Message{Body: &wire.Message_Processes{Processes: processes}})
 	c.broadcast(self, &wire.Message{Body: &wire.Message_Status{Status: status}})
 	c.broadcast(self, &wire.Message{Body: &wire.Message_Reports{Reports: e.reports}})
 	for ; e.unvoted > 0 && !e.dawdles; e.unvoted-- {

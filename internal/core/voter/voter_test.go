@@ -61,6 +61,8 @@ func (w *world) do(t *testing.T, words []string) {
 		w.announce(w.view.Epoch+1, args)
 	case "stale-view":
 		w.announce(w.view.Epoch-1, args)
+	case "deposed-view":
+		w.announceAsDeposed(args[0], args[1:])
 	case "lead":
 		w.view = &wire.View{Term: w.view.Term + 1, Leader: args[0], Epoch: w.view.Epoch, Seats: w.view.Seats}
 		w.receive(args[0], &wire.Message{Body: &wire.Message_View{View: w.view}})
@@ -81,13 +83,24 @@ func (w *world) do(t *testing.T, words []string) {
 
 func (w *world) receive(monitor string, m *wire.Message) { w.voter.Receive(&node.Peer{ID: monitor}, m) }
 
-// announce sends a view. A seat is "-" if empty, and "c1@10" if c1 counts after round 10.
+// announceAsDeposed sends a view of the term before, which is further on in every other way.
+func (w *world) announceAsDeposed(leader string, seats []string) {
+	present := w.view
+	w.view = &wire.View{Term: present.Term - 1, Leader: leader}
+	w.announce(present.Epoch+1, seats)
+	w.view = present
+}
+
+// announce sends a view. A seat is "-" if empty, and "c1@10" if c1 counts after
+// round 10. It is held by the first incarnation, or by the second if it is "c1+".
 func (w *world) announce(epoch uint64, seats []string) {
 	w.view = &wire.View{Term: w.view.Term, Leader: w.view.Leader, Epoch: epoch}
 	for _, name := range seats {
 		seat := new(wire.Seat)
 		if id, after, _ := strings.Cut(name, "@"); id != "-" {
-			seat = &wire.Seat{Executor: id, Variant: id[:1], Incarnation: 1}
+			rebuilt := uint64(strings.Count(id, "+"))
+			id = strings.TrimRight(id, "+")
+			seat = &wire.Seat{Executor: id, Variant: id[:1], Incarnation: 1 + rebuilt}
 			seat.AfterRound, _ = strconv.ParseUint(after, 10, 64)
 			w.voter.Link(&node.Peer{ID: id}, true)
 		}
