@@ -52,6 +52,8 @@ lost its disk, long after it was stale.
 - The new messages shifted the simulator's schedules, and 2 seeds of 640 then left a monitor with 53 and 73 files of log. The cause was
   old: a surplus file shrank by a sixteenth at each compaction, two seconds apart, and was taken for use again before it was gone. The monitor now takes
   a step every 50 ms, and both seeds passed with that change alone.
+- The log first began at the newest certificate in any folder. If that folder was set aside or condemned, no executor could have served
+  the checkpoint. This was found by reading. It now begins at the newest in a folder that stays in use.
 - `deploy` forgot that a cell was imported when it wrote the layout a second time. Nothing had met this, since no deployment could be imported.
 
 ## Left open

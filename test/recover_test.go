@@ -20,6 +20,7 @@ import (
 	"ledgerline/internal/core/wire"
 	"ledgerline/internal/daemon/disk"
 	"ledgerline/internal/daemon/pki"
+	"ledgerline/internal/daemon/warden"
 	"ledgerline/internal/lab/cell"
 	"ledgerline/meta"
 )
@@ -298,6 +299,18 @@ func TestRecoverKeepsRoundsThatOneFolderHolds(t *testing.T) {
 	d.recover(nil, nothingLost)
 	d.expectNothingLost()
 	d.do(meta.Request{Op: meta.OpStat, Path: "/last"})
+}
+
+// Only the seats' folders hold the last writes, and all three have been set aside.
+func TestRecoverReadsFoldersThatWereSetAside(t *testing.T) {
+	d := prepareDisaster(t, setup{})
+	d.switchOff()
+	d.lose(d.monitors()...)
+	for _, n := range d.before.With("active") {
+		d.must(os.Rename(n.Dir, fmt.Sprint(n.Dir, warden.AsideMark, n.Incarnation)))
+	}
+	d.recover(nil, nothingLost, "read, and left as it is")
+	d.expectNothingLost()
 }
 
 // The liar appends rounds whose time would end every lease, and lays traps in a standby's folder.

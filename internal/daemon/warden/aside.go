@@ -22,7 +22,7 @@ type oldStore struct {
 	incarnation uint64
 }
 
-const asideMark = ".aside-"
+const AsideMark = ".aside-"
 
 // The obstacles to setting a store aside. Status shows them to any client, so they name no path.
 var (
@@ -54,7 +54,7 @@ func (f folder) oldStore() oldStore {
 	parent, own := filepath.Split(f.target())
 	names, _ := disk.Dir(parent).List(".") // a folder that cannot be read takes no rename either
 	for _, name := range names {
-		number, ok := strings.CutPrefix(name, own+asideMark)
+		number, ok := strings.CutPrefix(name, own+AsideMark)
 		incarnation, err := strconv.ParseUint(number, 10, 64)
 		if ok && err == nil {
 			return oldStore{filepath.Join(parent, name), incarnation}
@@ -81,7 +81,7 @@ func (f folder) setStoreAside(incarnation uint64) error {
 		return errNoRoom
 	}
 	parent, own := filepath.Split(target)
-	aside := fmt.Sprint(own, asideMark, incarnation)
+	aside := fmt.Sprint(own, AsideMark, incarnation)
 	err = disk.Dir(parent).Rename(own, aside)
 	if errors.Is(err, syscall.EBUSY) {
 		return errMountPoint

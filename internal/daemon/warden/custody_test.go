@@ -88,7 +88,7 @@ func TestAnInterruptedRebuildKeepsTheStoreThatItSetAside(t *testing.T) {
 	m := newMachine(t)
 	old, _ := m.leave("e1", "data")
 	m.stop()
-	m.check(os.Rename(old.Dir, old.Dir+asideMark+"1"))
+	m.check(os.Rename(old.Dir, old.Dir+AsideMark+"1"))
 	m.start()
 	if p := m.after("e1", nil); p.Incarnation != 2 || !exists(p.SetAside, "data") {
 		t.Fatalf("it became %v", p)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"net"
+	"path/filepath"
 
 	"ledgerline/internal/daemon/pki"
 )
@@ -67,4 +68,16 @@ func (sv *supervisor) hosts() []string {
 	return nil
 }
 
-func (w *Warden) keyPath(n pki.Node) string { return w.path("keys", n.Cell, n.ID+".pem") }
+func (w *Warden) keyPath(n pki.Node) string { return keyPathIn(w.dir, n) }
+
+func keyPathIn(dir string, n pki.Node) string { return filepath.Join(dir, "keys", n.Cell, n.ID+".pem") }
+
+// Incarnation returns that of a node's key in a warden's folder, or else the first, which it is given.
+func Incarnation(dir string, n pki.Node) uint64 {
+	credentials, err := pki.ReadCredentials(keyPathIn(dir, n))
+	if err != nil {
+		return n.Incarnation
+	}
+	stated, _ := pki.NodeOf(credentials.Certificate) // a key that is no node's has none
+	return max(stated.Incarnation, n.Incarnation)
+}

@@ -36,6 +36,8 @@ type Folder struct {
 	Machine string
 	// Variant is empty for a monitor.
 	Variant string
+	// Incarnation is that of the node's present key on the machine.
+	Incarnation uint64
 	// Trouble says why some of it could not be read.
 	Trouble string
 
@@ -55,7 +57,7 @@ type Folder struct {
 
 func (f *Folder) isMonitors() bool { return f.Variant == "" }
 
-// inUse reports whether its node will start on it.
+// inUse reports whether it is the folder that its node runs on.
 func (f *Folder) inUse() bool { return f.Name == f.Node }
 
 // Gather reads the folders that a machine has of a cell's monitors and executors,
@@ -71,20 +73,17 @@ func Gather(m Machine) *Gathered {
 			name += "@" + m.Name
 		}
 		dir := placeOf(warden.DataDir(m.Dir, m.Cell.Name, n.ID))
-		g.add(m.Cell, n, name, dir)
+		g.add(m, n, name, dir)
 		beside, _ := os.ReadDir(filepath.Dir(dir)) // if that fails, so did the node's own folder
 		for _, entry := range beside {
-			suffix, setAside := strings.CutPrefix(entry.Name(), filepath.Base(dir)+asideMark)
+			suffix, setAside := strings.CutPrefix(entry.Name(), filepath.Base(dir)+warden.AsideMark)
 			if setAside {
-				g.add(m.Cell, n, name+asideMark+suffix, filepath.Join(filepath.Dir(dir), entry.Name()))
+				g.add(m, n, name+warden.AsideMark+suffix, filepath.Join(filepath.Dir(dir), entry.Name()))
 			}
 		}
 	}
 	return g
 }
-
-// asideMark is in the name that a warden gives the folder of a condemned executor.
-const asideMark = ".aside-"
 
 // placeOf follows the link by which an operator may have put a node's folder on another disk.
 func placeOf(dir string) string {
@@ -95,12 +94,13 @@ func placeOf(dir string) string {
 	return target
 }
 
-func (g *Gathered) add(cell *cluster.Cell, n cluster.Node, name, path string) {
+func (g *Gathered) add(m Machine, n cluster.Node, name, path string) {
 	root, err := os.OpenRoot(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return
 	}
 	f := &Folder{Name: name, Node: n.ID, Machine: g.Machine, Variant: n.Variant}
+	f.Incarnation = warden.Incarnation(m.Dir, n.Identity(m.Cell.Name))
 	g.Folders = append(g.Folders, f)
 	if err != nil {
 		f.Trouble = err.Error()
@@ -108,7 +108,7 @@ func (g *Gathered) add(cell *cluster.Cell, n cluster.Node, name, path string) {
 	}
 	defer root.Close()
 	if n.Kind == node.Monitor {
-		err = f.readMonitor(&readOnly{root: root}, new(cell.Describe()))
+		err = f.readMonitor(&readOnly{root: root}, new(m.Cell.Describe()))
 	} else {
 		err = f.readExecutor(&readOnly{root: root})
 	}

@@ -15,8 +15,8 @@ const maxCertificates = 2400
 
 // history is the end of the cell's past, as far as the folders prove it.
 type history struct {
-	// certificates are consecutive, and end with the newest that an executor has shelved:
-	// the base. There is at least one. No store is ahead of the base, so any can start on the new log.
+	// certificates are consecutive, and end with the newest in a folder that stays in use:
+	// the base. There is at least one. No such store is ahead of the base, so any can start on the new log.
 	certificates []*wire.Certificate
 	// rounds are consecutive, and follow the base.
 	rounds []provenRound

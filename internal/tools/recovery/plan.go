@@ -53,12 +53,15 @@ func Decide(cell *cluster.Cell, trust pki.Trust, gathered []*Gathered, choices C
 	}
 	p.prover = newProver(trust, cell.Name, p.executors, choices.Trust)
 	certificates := provenCertificates(p.executors, p.prover)
-	p.history = newHistory(p.firstState().Checkpoints[0], certificates)
 	p.fork = findFork(certificates)
+	p.takeCopies()
+	// The log must begin at a checkpoint whose changes a running executor can serve.
+	certificates = slices.DeleteFunc(certificates, func(c held[*wire.Certificate]) bool { return !p.staysInUse(c.folder) })
+	p.history = newHistory(p.firstState().Checkpoints[0], certificates)
 	if p.fork == nil {
 		p.fork = p.history.extend(p.executors, p.monitors, p.prover)
 	}
-	p.takeCopies()
+	p.takeRevocations()
 	p.findSeats()
 	return p, nil
 }
@@ -105,8 +108,15 @@ func (p *Plan) takeFolders(gathered []*Gathered) error {
 
 func (p *Plan) leavesOut(f *Folder) bool { return slices.Contains(p.choices.Without, f.Name) }
 
-// takeCopies finds the newest signed copy of the monitors' state. A revocation is for
-// good, so one counts wherever a monitor has vouched for it.
+// staysInUse reports whether an executor will run on a folder, which its warden sets aside if it is condemned.
+func (p *Plan) staysInUse(f *Folder) bool {
+	condemned := slices.ContainsFunc(p.kept.GetSentences(), func(s *wire.Sentence) bool {
+		return s.Id == f.Node && s.Condemned >= f.Incarnation
+	})
+	return f.inUse() && !condemned
+}
+
+// takeCopies finds the newest signed copy of the monitors' state, and the revocations in all.
 func (p *Plan) takeCopies() {
 	for _, f := range p.executors {
 		stateCopy := f.Kept.GetCopy()
@@ -123,6 +133,10 @@ func (p *Plan) takeCopies() {
 			p.kept = s
 		}
 	}
+}
+
+// takeRevocations adds to those of the copies. One is for good, so it counts wherever a monitor has vouched for it.
+func (p *Plan) takeRevocations() {
 	for _, f := range p.monitors {
 		p.revoked = append(p.revoked, f.Revoked...)
 	}
@@ -207,13 +221,13 @@ func (p *Plan) checkpointOf(f *Folder) (number uint64) {
 
 // keepsStore reports whether an executor can go on from its store, by the kept checkpoints.
 func (p *Plan) keepsStore(f *Folder) bool {
-	return f.inUse() && f.HoldsStore && p.checkpointOf(f) >= p.history.certificates[0].Number && p.surplusOf(f).none()
+	return p.staysInUse(f) && f.HoldsStore && p.checkpointOf(f) >= p.history.certificates[0].Number && p.surplusOf(f).none()
 }
 
 // surplus is what an executor's folder holds that the new log would not.
 type surplus struct {
 	certificates, rounds, writes int
-	// proven is how many of those rounds were truly committed, after others that no folder holds.
+	// proven is how many of those are real, and come after rounds that no folder holds.
 	proven int
 }
 
@@ -221,8 +235,16 @@ func (s surplus) none() bool { return s.certificates+s.rounds == 0 }
 
 func (p *Plan) surplusOf(f *Folder) (s surplus) {
 	for _, c := range f.Certificates {
-		if p.history.contradicts(c) {
-			s.certificates++
+		if !p.history.contradicts(c) {
+			continue
+		}
+		proven := p.prover.proves(f, certificateClaim(c), c.Signature)
+		if proven && c.Round <= p.history.lastRound() && !p.leavesOut(f) {
+			continue // the seats make it again as they replay
+		}
+		s.certificates++
+		if proven {
+			s.proven++
 		}
 	}
 	for _, r := range f.Rounds {

@@ -98,7 +98,7 @@ func (p *past) branch() *past {
 
 // folder is an executor's that has shelved some checkpoints, and journaled through a round.
 func (p *past) folder(id string, checkpoint, round uint64) *Folder {
-	f := &Folder{Name: id, Node: id, Variant: p.node(id).Variant, HoldsStore: true}
+	f := &Folder{Name: id, Node: id, Variant: p.node(id).Variant, Incarnation: 1, HoldsStore: true}
 	f.Kept = &wire.KeptState{Copy: p.stateCopy, Monitors: [][]byte{p.leader.Certificate.Raw}}
 	f.Certificates = slices.Clone(p.state.Checkpoints[1 : checkpoint+1])
 	for _, r := range p.rounds[:round] {
@@ -227,6 +227,17 @@ func TestStandbysAloneMayHaveLostWrites(t *testing.T) {
 func TestAnOldCopyOfASeatsFolderCountsAsMissing(t *testing.T) {
 	p := newPast(t).runTo(205)
 	p.expectObstacle("the journal of e3 is missing or old", Choices{}, p.folder("e1", 20, 205), p.folder("e2", 20, 205), p.folder("e3", 2, 25))
+}
+
+func TestACondemnedStoreIsNotReliedOn(t *testing.T) {
+	p := newPast(t).runTo(32)
+	p.commit(&wire.Control{Ejections: []*wire.Ejection{{Executor: "e1", Incarnation: 1, Rebuild: true}}})
+	p.copyState()
+	p.expectObstacle("Only the variant bolt", acceptLoss, p.folder("e1", 3, 33), p.folder("e2", 2, 25))
+	recovered := p.expectLog(33, Choices{}, p.folder("e1", 3, 33), p.folder("e2", 2, 25), p.folder("e3", 2, 25))
+	if recovered.Certified != 2 || recovered.SentenceOf("e1").GetCondemned() != 1 {
+		t.Errorf("the state is %v", recovered)
+	}
 }
 
 func TestAStaleLogThatWentOnIsIgnored(t *testing.T) {

@@ -114,6 +114,8 @@ func (p *Plan) fate(f *Folder) string {
 		return "undecided"
 	case !p.surplusOf(f).none():
 		return "in doubt: see below"
+	case !p.staysInUse(f):
+		return "was condemned; its warden sets it aside"
 	case p.keepsStore(f):
 		return "keeps its store"
 	}
