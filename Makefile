@@ -75,6 +75,7 @@ race:
 SEEDS ?= 20000
 simulate:
 	go run ./cmd/ledgerline-lab simulate --seeds $(SEEDS)
+	go run ./cmd/ledgerline-lab simulate --seeds $(SEEDS) --machines
 	go run ./cmd/ledgerline-lab simulate --seeds $(SEEDS) --more-monitors
 
 # Plants each bug of internal/lab/mutants/testdata whose name matches MUTANTS, AT_ONCE at a

@@ -3,6 +3,7 @@ package test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"ledgerline/internal/fault"
 	"ledgerline/internal/lab/cell"
@@ -44,5 +45,36 @@ func TestAWholeMachineIsRolledBack(t *testing.T) {
 	r.serve()
 	r.heal(incident)
 	r.await("the machine to return", func(s cell.Status) bool { return s.Whole() && s.Node(leader.ID).PID != leader.PID })
+	r.serve()
+}
+
+// The worst time for a machine to forget: see cell.Betrayal.
+func TestAMachineForgetsBesideALiar(t *testing.T) {
+	for _, loss := range []fault.Kind{cell.RollBack, cell.WipeDisk} {
+		t.Run(string(loss), func(t *testing.T) {
+			r := start(t, setup{machines: 3, settings: `variants = ["pebble", "bolt", "sqlite"]`})
+			status := r.await("seats on three machines", func(s cell.Status) bool {
+				return s.Whole() && len(machinesOf(s.With("active"))) == 3
+			})
+			absent := status.With("leader")[0]
+			followers := status.With("follower")
+			liar := nodesOn(cell.Status{Nodes: status.With("active")}, absent.Machine)[0].Variant
+			betrayal := cell.Betrayal{
+				Loss: loss, Forgetful: followers[0].Machine, Stale: followers[1].Machine,
+				Absent: absent.ID, Absence: 2 * lateness, Liar: liar, Sabotage: fault.DeleteJournal,
+			}
+			r.must(r.Play(t.Context(), time.Now(), betrayal.Faults(0)))
+			time.Sleep(betrayal.Absence)
+			r.serve()
+		})
+	}
+}
+
+func TestRandomMachineFaults(t *testing.T) {
+	r := start(t, setup{machines: 3, volumes: *soak})
+	duration := form(20*time.Second, 5*time.Minute)
+	began := time.Now()
+	r.must(r.Play(t.Context(), began, r.RandomFaults(duration)))
+	time.Sleep(time.Until(began.Add(duration)))
 	r.serve()
 }

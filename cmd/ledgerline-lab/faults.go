@@ -33,6 +33,8 @@ type verdict struct {
 	Ejections      int     `json:"ejections"`
 	FalseEjections int     `json:"false_ejections"`
 	RestoreMillis  float64 `json:"restore_ms"`
+	// LongOutages are the times without three votes that were longer than P5 allows for one ejection.
+	LongOutages []string `json:"long_outages,omitempty"`
 }
 
 func init() {
@@ -43,6 +45,9 @@ func init() {
 		Long: `Start a fresh cell, load it, and do random faults of every kind to it, several at a time.
 The seed fixes the faults. Afterwards the cell must become whole with no operator, and the
 checker must have seen no promise broken; otherwise the exit status is not 0.
+
+With --machines 3 the cell is deployed, and whole machines fail beside a variant that lies in
+every copy. A run that fails keeps its logs, with the list of its faults, and says where.
 
 With --config the load and the checks are the same, and the faults must come from outside.
 Overlapping faults may leave no standby for a seat, so restore times are shown but not judged.`,
@@ -95,13 +100,16 @@ func (o *faultsOptions) run(ctx context.Context, s *service) error {
 
 func (o *faultsOptions) print(result drill.Result) (err error) {
 	a := result.Account
-	v := verdict{o.load.Seed, result, len(a.Incidents), len(a.Ejections), a.FalseEjections, report.Millis(a.Restore)}
+	v := verdict{o.load.Seed, result, len(a.Incidents), len(a.Ejections), a.FalseEjections, report.Millis(a.Restore), a.LongOutages}
 	if o.json {
 		err = json.NewEncoder(os.Stdout).Encode(v)
 	} else {
 		fmt.Printf("seed %d: %d faults; %d ejections, %d of them false; three-way voting missed for %.0f ms at most\n",
 			v.Seed, v.Faults, v.Ejections, v.FalseEjections, v.RestoreMillis)
 		fmt.Printf("requests: %d answers checked, %d refused, %d unknown\nchecker:  %v\n", v.Checked, v.Refused, v.Unknown, v.Checker)
+		for _, outage := range v.LongOutages {
+			fmt.Println("outage:", outage)
+		}
 		for _, violation := range v.Violations {
 			fmt.Println("violation:", violation)
 		}

@@ -65,6 +65,9 @@ type Account struct {
 	// SlowRestores are the ejections after which P5 was missed. They are broken
 	// promises if a standby was there to take the seat.
 	SlowRestores []string
+	// LongOutages describe each time without three votes that was longer than
+	// RestoreLimit, with the faults that were at work in it.
+	LongOutages []string
 }
 
 // Account returns the account so far.
@@ -278,6 +281,9 @@ func (b *book) account(now time.Time) Account {
 		}
 	}
 	for _, o := range b.outages {
+		if span(o.from, o.to, now) > RestoreLimit {
+			a.LongOutages = append(a.LongOutages, a.explain(o, now))
+		}
 		if in := a.lastBefore(o.from, func(in *Incident) bool { return in.Ended.IsZero() || o.from.Sub(in.Ended) <= aftermath }); in != nil && in.Restore == 0 {
 			in.Restore = span(in.onset(o.from), o.to, now)
 		}
@@ -293,6 +299,19 @@ func (b *book) account(now time.Time) Account {
 		a.charge(&a.Ejections[i], now)
 	}
 	return a
+}
+
+// explain lists the faults that overlap an outage, each with its start counted from the outage's.
+func (a *Account) explain(o outage, now time.Time) string {
+	text := fmt.Sprintf("from %s, three-way voting was missing for %s", o.from.Format("15:04:05.000"), describe(span(o.from, o.to, now)))
+	for _, in := range a.Incidents {
+		before := !in.Ended.IsZero() && in.Ended.Before(o.from)
+		after := !o.to.IsZero() && in.Began.After(o.to)
+		if !before && !after {
+			text += fmt.Sprintf("; at %+.1fs, %v", in.Began.Sub(o.from).Seconds(), in.Fault)
+		}
+	}
+	return text
 }
 
 // judge decides whether an ejection was deserved.

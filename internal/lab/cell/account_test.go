@@ -187,3 +187,18 @@ func TestOnlyADeathStaysACauseWhileThereIsNoLeader(t *testing.T) {
 		}
 	}
 }
+
+// No status shows three votes between two faults that each stop every machine, so they make one outage.
+func TestALongOutageNamesItsFaults(t *testing.T) {
+	s := newScript()
+	s.fault(100, On(Pause, "e1").Lasting(harmlessPause))
+	s.fault(1000, Of(Kill, EveryMachine).Lasting(3*time.Second))
+	s.voting(1100, 0)
+	s.fault(4100, Of(Pause, EveryMachine).Lasting(3*time.Second))
+	s.voting(7200, 3)
+	s.fault(8000, On(Kill, "e2"))
+	const want = "missing for 6.1s; at -0.1s, kill on every_machine for 3s; at +3.0s, pause on every_machine for 3s"
+	if got := s.account(at(9000)).LongOutages; len(got) != 1 || !strings.HasSuffix(got[0], want) {
+		t.Errorf("the long outages are %q", got)
+	}
+}

@@ -338,6 +338,9 @@ func (c *Cell) unplug(in *Incident) error {
 	return c.board.Post(c.orders)
 }
 
+// readyLimit is the point at which a slow restart has become none.
+const readyLimit = 2 * time.Minute
+
 // interrupt waits out a fault of every machine, and then for the cell to be ready again.
 func (c *Cell) interrupt(ctx context.Context, in *Incident) error {
 	sleep(ctx, in.For)
@@ -345,6 +348,8 @@ func (c *Cell) interrupt(ctx context.Context, in *Incident) error {
 	if err != nil {
 		return err
 	}
+	ctx, cancel := context.WithTimeout(ctx, readyLimit)
+	defer cancel()
 	err = c.awaitReady(ctx)
 	c.mu.Lock()
 	defer c.mu.Unlock()

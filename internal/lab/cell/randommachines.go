@@ -10,7 +10,7 @@ import (
 	"ledgerline/internal/lab/workload"
 )
 
-// betrayal is no fault itself, but is drawn like one: see plot.betray.
+// betrayal is no fault itself, but is drawn like one: see Betrayal.
 const betrayal fault.Kind = "betrayal"
 
 // noTarget leaves a fault to the whole of its Machine, or to every copy of its Variant.
@@ -110,28 +110,50 @@ func (p *plot) skew(f Fault) []Fault {
 	return []Fault{f, echo}
 }
 
-// betray is the worst time for a machine to forget. A second machine has been cut
-// off and lacks the latest rounds, the third one's monitor then goes away, and the
-// liar destroys and denies what it holds of them.
 func (p *plot) betray(at time.Duration) []Fault {
-	const lag = 2 * time.Second
 	peers := slices.DeleteFunc(slices.Clone(p.monitors), func(n Node) bool { return n.Machine == p.badDisk })
 	if len(peers) < 2 {
 		return []Fault{OnMachine(WipeDisk, p.badDisk).after(at)}
 	}
-	p.random.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
-	absence := pick(p.random, []time.Duration{3 * time.Second, 6 * time.Second})
-	loss := pick(p.random, []Fault{
-		OnMachine(RollBack, p.badDisk).after(at).Lasting(lag + harmlessPause),
-		OnMachine(WipeDisk, p.badDisk).after(at + lag + harmlessPause),
-	})
-	return []Fault{
-		loss,
-		OnMachine(Partition, peers[0].Machine).after(at).Lasting(lag + time.Second),
-		On(Kill, peers[1].ID).after(at + lag).Lasting(absence),
-		InEveryCopy(pick(p.random, []fault.Kind{fault.DeleteJournal, fault.DeleteStore}), p.liar).after(at + lag).Lasting(absence),
-		InEveryCopy(fault.ClaimLess, p.liar).after(at + lag).Lasting(absence),
+	order := p.random.Perm(len(peers))
+	return Betrayal{
+		Loss: pick(p.random, []fault.Kind{RollBack, WipeDisk}), Forgetful: p.badDisk, Stale: peers[order[0]].Machine,
+		Absent: peers[order[1]].ID, Absence: pick(p.random, []time.Duration{3 * time.Second, 6 * time.Second}),
+		Liar: p.liar, Sabotage: pick(p.random, []fault.Kind{fault.DeleteJournal, fault.DeleteStore}),
+	}.Faults(at)
+}
+
+// Betrayal is the worst time for a machine to forget. A second machine has been cut
+// off and lacks the latest rounds, the third one's monitor then goes away, and the
+// liar destroys and denies what it holds of them.
+type Betrayal struct {
+	// Forgetful is the machine that suffers Loss, which is RollBack or WipeDisk.
+	Forgetful string
+	Loss      fault.Kind
+	// Stale is the machine that is cut off.
+	Stale string
+	// Absent is the monitor that goes away.
+	Absent  string
+	Absence time.Duration
+	// Liar is the variant, and Sabotage what it deletes.
+	Liar     string
+	Sabotage fault.Kind
+}
+
+// Faults returns the schedule in order, from some time on.
+func (b Betrayal) Faults(at time.Duration) []Fault {
+	// lag is too short for the stale machine's seat to be ejected.
+	const lag = 1500 * time.Millisecond
+	faults := []Fault{
+		OnMachine(Partition, b.Stale).after(at).Lasting(lag + time.Second),
+		On(Kill, b.Absent).after(at + lag).Lasting(b.Absence),
+		InEveryCopy(b.Sabotage, b.Liar).after(at + lag).Lasting(b.Absence),
+		InEveryCopy(fault.ClaimLess, b.Liar).after(at + lag).Lasting(b.Absence),
 	}
+	if b.Loss == RollBack {
+		return slices.Insert(faults, 0, OnMachine(RollBack, b.Forgetful).after(at).Lasting(lag+harmlessPause))
+	}
+	return slices.Insert(faults, 2, OnMachine(WipeDisk, b.Forgetful).after(at+lag))
 }
 
 func (f Fault) after(at time.Duration) Fault {

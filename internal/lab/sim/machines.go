@@ -165,6 +165,7 @@ func (s *storm) replaceDisk(span time.Duration, with image) {
 	s.switchOff(m, span, s.oneIn(2))
 	for _, target := range m.sites() {
 		target.diskHarmed = true
+		target.refilling = true
 		if with == nil {
 			target.disk = newDisk()
 			target.aside = nil

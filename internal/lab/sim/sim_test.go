@@ -18,6 +18,8 @@ func TestSeeds(t *testing.T) { sweep(t, Run) }
 
 func TestMoreMonitors(t *testing.T) { sweep(t, RunMoreMonitors) }
 
+func TestMachineSeeds(t *testing.T) { sweep(t, RunMachines) }
+
 func sweep(t *testing.T, run Runner) {
 	defer debug.SetGCPercent(debug.SetGCPercent(400))
 	count := *seeds

@@ -18,6 +18,8 @@ const excuseLasts = 5 * time.Second
 type plight struct {
 	// lied is set for good at a variant's first lie, and diskHarmed at a disk's first loss.
 	lied, diskHarmed bool
+	// refilling is set from the loss of its machine's disk until its store is current again.
+	refilling bool
 	// troubles are the times in which it could not be expected to keep up.
 	troubles []interval
 	// stopped lists the lives that were killed or failed, and ordered says that an
@@ -56,10 +58,19 @@ func (o *oracle) watch(from *process, to *site, m *wire.Message) {
 	case *wire.Message_View:
 		o.viewed(body.View)
 	case *wire.Message_Status:
+		o.followRefill(from.site, body.Status)
 		o.stated(from, body.Status.Holding)
 		if body.Status.Phase == wire.Status_WHOLE && !from.site.lied && !o.holds(from.store, body.Status.Applied) {
 			o.w.violate(Identical, "the store of %s is wrong at checkpoint %d", from.self.ID, body.Status.Applied)
 		}
+	}
+}
+
+// followRefill ends the excuse of an executor that could not vote for lack of its
+// store. Without a leader, that may be long after the disk was lost.
+func (o *oracle) followRefill(s *site, status *wire.Status) {
+	if s.refilling && status.Phase == wire.Status_WHOLE && status.Applied >= o.view.GetCertified() {
+		s.refilling = false
 	}
 }
 
@@ -121,7 +132,7 @@ func (o *oracle) ejected(e *wire.Ejection, at time.Duration) {
 	case wire.Ejection_DEAD:
 		deserved = deserved || slices.ContainsFunc(s.stopped, func(life uint64) bool { return life >= e.Life }) || s.troubled(at, o.w.now)
 	case wire.Ejection_LATE:
-		deserved = deserved || s.troubled(at, o.w.now)
+		deserved = deserved || s.troubled(at, o.w.now) || s.refilling
 	case wire.Ejection_DAMAGED:
 		deserved = deserved || s.diskHarmed || len(s.stopped) >= crashesForDamage
 	case wire.Ejection_STRANDED:
