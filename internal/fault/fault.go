@@ -48,7 +48,7 @@ const (
 
 // Faults in what an executor sends.
 const (
-	// These lie in its status: that it holds nothing, or that it safely holds more than exists.
+	// These lie in its status and its head: that it holds nothing, or that it safely holds more than exists.
 	ClaimLess Kind = "claim_less"
 	ClaimMore Kind = "claim_more"
 

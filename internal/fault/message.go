@@ -24,6 +24,8 @@ func (n *Node) tamper(m *wire.Message) *wire.Message {
 		}
 	case *wire.Message_Status:
 		return &wire.Message{Body: &wire.Message_Status{Status: n.misstate(body.Status)}}
+	case *wire.Message_Head:
+		return &wire.Message{Body: &wire.Message_Head{Head: n.misplace(body.Head)}}
 	case *wire.Message_Replies:
 		if n.in.strikes(WithholdReplies) {
 			return nil
@@ -69,6 +71,17 @@ func (n *Node) claimHolding() *wire.Statement {
 		return nil
 	}
 	return node.State(n, wire.Statement_HOLDING, c.Number, wire.Number(c.Round), c.Hash)
+}
+
+// misplace returns the head with which the executor would confirm any log, or refute any.
+func (n *Node) misplace(truth *wire.Head) *wire.Head {
+	switch {
+	case n.in.strikes(ClaimLess):
+		return &wire.Head{Nonce: truth.Nonce}
+	case n.in.strikes(ClaimMore):
+		return &wire.Head{Nonce: truth.Nonce, Round: truth.Round + boast, Hash: truth.Hash}
+	}
+	return truth
 }
 
 // corruptPart forges a digest that only has to differ from the certificate's:
