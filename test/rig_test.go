@@ -38,6 +38,8 @@ type rig struct {
 	config *client.Config
 	client *client.Client
 	result *drill.Result
+	// installed is the folder of the programs that the cell runs.
+	installed string
 }
 
 // setup is how a test's cell and load differ from the usual.
@@ -48,6 +50,10 @@ type setup struct {
 	settings string
 	volumes  bool
 	load     drill.Load
+	// release, if set, is installed in a folder of the cell's own. The test will install
+	// the others there, which are built first so that the compiler starves no node.
+	release release
+	others  []release
 }
 
 var (
@@ -66,10 +72,11 @@ func start(t *testing.T, s setup) *rig {
 		t.Fatal(err)
 	}
 	r, dir := &rig{T: t}, t.TempDir()
+	r.installFirst(s)
 	t.Cleanup(func() { r.stop(dir) })
 	var err error
 	r.Cell, err = cell.Start(r.patiently(), cell.Options{
-		Dir: dir, Programs: programs, Args: s.up, Seed: *seed, Volumes: s.volumes, Progress: t.Output(),
+		Dir: dir, Programs: r.installed, Args: s.up, Seed: *seed, Volumes: s.volumes, Progress: t.Output(),
 		Machines: s.machines, Settings: s.settings,
 	})
 	if errors.Is(err, cell.ErrNoVolumes) {

@@ -1,0 +1,143 @@
+package test
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"sync"
+
+	"github.com/BurntSushi/toml"
+)
+
+// A release returns the folder of its programs, which it builds when first asked.
+type release func() (string, error)
+
+// All but current are this tree with the edits in testdata/releases.
+var (
+	current  release = func() (string, error) { return programs, build() }
+	previous         = edited("previous")
+	next             = edited("next")
+	stranger         = edited("stranger")
+)
+
+// edits is how a release differs from this tree. Its paths start at the tree's root.
+type edits struct {
+	// Add gives each new file's source, which lies beside the edits.
+	Add  map[string]string
+	Edit []struct{ Files, Find, Replace string }
+}
+
+func edited(name string) release {
+	return sync.OnceValues(func() (string, error) {
+		dir := filepath.Join(programs, "releases", name)
+		overlay, err := writeOverlay(filepath.Join("testdata", "releases", name), filepath.Join(dir, "sources"))
+		if err != nil {
+			return "", fmt.Errorf("editing the release %s: %w", name, err)
+		}
+		printed, err := exec.Command("go", "build", "-tags", "faults", "-overlay", overlay, "-o", dir+"/",
+			"../cmd/ledgerline", "../cmd/ledgerline-executor-...").CombinedOutput()
+		if err != nil {
+			return "", fmt.Errorf("building the release %s: %w\n%s", name, err, printed)
+		}
+		return dir, nil
+	})
+}
+
+// writeOverlay puts the edited files in a folder, and returns the file that shows them to the compiler.
+func writeOverlay(from, to string) (string, error) {
+	sources, err := editSources(from)
+	if err != nil {
+		return "", err
+	}
+	if err := os.MkdirAll(to, 0o755); err != nil {
+		return "", err
+	}
+	replacements := map[string]string{}
+	for path, source := range sources {
+		replacements[path] = filepath.Join(to, fmt.Sprint(len(replacements), ".go"))
+		if err := os.WriteFile(replacements[path], source, 0o600); err != nil {
+			return "", err
+		}
+	}
+	text, err := json.Marshal(map[string]any{"Replace": replacements})
+	overlay := filepath.Join(to, "overlay.json")
+	return overlay, errors.Join(err, os.WriteFile(overlay, text, 0o600))
+}
+
+// editSources fails if an edit finds nothing, since the release would then not be what a test takes it for.
+func editSources(from string) (map[string][]byte, error) {
+	var e edits
+	if _, err := toml.DecodeFile(filepath.Join(from, "edits.toml"), &e); err != nil {
+		return nil, err
+	}
+	sources := map[string][]byte{}
+	for path, name := range e.Add {
+		source, err := os.ReadFile(filepath.Join(from, name))
+		if err != nil {
+			return nil, err
+		}
+		sources[filepath.Join("..", path)] = source
+	}
+	for _, edit := range e.Edit {
+		find := regexp.MustCompile(edit.Find)
+		paths, _ := filepath.Glob(filepath.Join("..", edit.Files))
+		found := false
+		for _, path := range paths {
+			source, err := os.ReadFile(path)
+			if err != nil {
+				return nil, err
+			}
+			if sources[path] != nil {
+				source = sources[path]
+			}
+			if find.Match(source) {
+				sources[path] = find.ReplaceAll(source, []byte(edit.Replace))
+				found = true
+			}
+		}
+		if !found {
+			return nil, fmt.Errorf("%s has no %q", edit.Files, edit.Find)
+		}
+	}
+	return sources, nil
+}
+
+func (r *rig) installFirst(s setup) {
+	r.installed = programs
+	if s.release == nil {
+		return
+	}
+	for _, other := range s.others {
+		_, err := other()
+		r.must(err)
+	}
+	r.installed = r.TempDir()
+	r.install(s.release)
+}
+
+// install puts some programs of a release in the place of the cell's own, as a package
+// manager would. Without names, it installs them all.
+func (r *rig) install(from release, names ...string) {
+	r.Helper()
+	dir, err := from()
+	r.must(err)
+	if len(names) == 0 {
+		names = []string{"ledgerline"}
+		executors, _ := filepath.Glob(filepath.Join(dir, executorOf("*")))
+		for _, path := range executors {
+			names = append(names, filepath.Base(path))
+		}
+	}
+	for _, name := range names {
+		// Another process copies, so that no fork of this one holds the file open for writing.
+		draft := filepath.Join(r.installed, "new")
+		r.must(exec.Command("cp", filepath.Join(dir, name), draft).Run())
+		r.must(os.Rename(draft, filepath.Join(r.installed, name)))
+	}
+}
+
+func executorOf(variant string) string { return "ledgerline-executor-" + variant }
