@@ -88,7 +88,7 @@ mutants:
 # The rows of the table in docs/SECURITY.md: the files of a release build, less the generated ones.
 TRUSTED = 'core/monitor/...' 'daemon/gateway core/voter' 'daemon/warden daemon/confine daemon/cluster tools/deploy' \
 	'core/executor core/checkpoint tools/backup/format' \
-	'daemon/process core/node daemon/link daemon/pki core/wire core/wal daemon/disk core/record variant daemon/metric daemon/hugepage ../meta ../api'
+	'daemon/process core/node daemon/link daemon/release daemon/pki core/wire core/wal daemon/disk core/record variant daemon/metric daemon/hugepage ../meta ../api'
 trusted-lines:
 	@cd internal && for row in $(TRUSTED); do \
 		files="$$(go list -f '{{range .GoFiles}}{{$$.Dir}}/{{.}} {{end}}' $$(printf './%s ' $$row))" && \
