@@ -71,12 +71,17 @@ func (r *rig) unleash(floods []flood) (stop func()) {
 
 func (r *rig) linkMetric(n cluster.Node, name string) float64 {
 	r.Helper()
-	response, err := http.Get("http://" + n.Metrics + "/metrics")
+	return r.metric(n.Metrics, "link_"+name)
+}
+
+func (r *rig) metric(address, name string) float64 {
+	r.Helper()
+	response, err := http.Get("http://" + address + "/metrics")
 	r.must(err)
 	defer response.Body.Close()
 	text, err := io.ReadAll(response.Body)
 	r.must(err)
-	_, rest, _ := strings.Cut(string(text), "\nledgerline_link_"+name+" ")
+	_, rest, _ := strings.Cut(string(text), "\nledgerline_"+name+" ")
 	number, _, _ := strings.Cut(rest, "\n")
 	value, err := strconv.ParseFloat(number, 64)
 	r.must(err)

@@ -72,6 +72,7 @@ func TestACellIsUpgradedAndRolledBackAcrossNewRulesLinksAndStores(t *testing.T) 
 func TestAnUnknownStoreFormatStopsAnUpgradeAndDestroysNothing(t *testing.T) {
 	r := start(t, setup{release: current, others: []release{stranger}})
 	expectNothingLost := r.holdStores()
+	r.awaitStoresWritten()
 	r.install(stranger)
 	r.await("an executor to need another release", func(s cell.Status) bool { return len(unfit(s)) > 0 })
 	r.outlastDamage(func(s cell.Status) bool { return len(unfit(s)) == 1 && s.Voting == 3 })
@@ -89,6 +90,7 @@ func TestAnUnknownStoreFormatStopsAnUpgradeAndDestroysNothing(t *testing.T) {
 func TestAStoppedCellOutlastsProgramsThatCannotReadItsStores(t *testing.T) {
 	r := start(t, setup{machines: 3, release: current, others: []release{stranger}})
 	expectNothingLost := r.holdStores()
+	r.awaitStoresWritten()
 	executors := len(r.Status().With("active")) + len(r.Status().With("standby"))
 	r.whileStopped(func() { r.install(stranger) })
 	allUnfit := func(s cell.Status) bool { return len(unfit(s)) == executors }
@@ -161,6 +163,16 @@ func (r *rig) whileStopped(do func()) {
 	}
 	do()
 	r.heal(outages...)
+}
+
+// awaitStoresWritten waits until every store has files of its own. An empty one need not have a format.
+func (r *rig) awaitStoresWritten() {
+	r.Helper()
+	for _, n := range r.awaitWhole().Nodes {
+		if n.Kind == "executor" {
+			r.await(n.ID+" to write its store", func(cell.Status) bool { return r.metric(n.MetricsAddress, "executor_kept_after") > 0 })
+		}
+	}
 }
 
 func (r *rig) expectOnlyDeaths() {

@@ -99,6 +99,7 @@ func (o *overheard) writeExecutor(page metric.Page) {
 	page.Flag("ledgerline_executor_seated", "Whether it holds a seat, or is the understudy of a rotation.", seated)
 	page.Flag("ledgerline_executor_whole", "Whether its store holds the whole state.", status.GetPhase() == wire.Status_WHOLE)
 	page.Gauge("ledgerline_executor_checkpoint", "The last checkpoint that it applied.", float64(status.GetApplied()))
+	page.Gauge("ledgerline_executor_kept_after", "It keeps the checkpoints after this one, which its store's own files hold.", float64(status.GetKeptAfter()))
 	page.Gauge("ledgerline_executor_kept_bytes", "The size of the checkpoints that it may not yet forget.", float64(status.GetKeptBytes()))
 	page.Gauge("ledgerline_executor_resync_share", "How far its resync has come, from 0 to 1.", status.GetProgress().GetShare())
 	page.Counter("ledgerline_executor_votes_total", "Votes sent. One may cover several rounds.", o.votes.Load())
