@@ -39,6 +39,9 @@ store format is bbolt's manifest. The fingerprint reaches 90% of the model's sta
 `GraceMillis` does, and for rules 1 is the same with the model of 1d15d76. A cell made by that commit's programs
 was stopped, started with these, found whole on rules 1, and switched; that was done by hand.
 
+The stopped cell's test failed once it met the check of the log against the executors: while that waited, its
+alarm replaced all others, and so hid why no executor answered. The alarms about programs now come after it.
+
 **What is left.**
 
 - An upgrade goes on only while the cell is whole, which is how it stops at a bad program. So an executor that

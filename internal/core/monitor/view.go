@@ -16,7 +16,6 @@ func (l *leader) announce(withHistory bool) {
 	view := l.judge.View()
 	view.Term, view.Leader, view.WaitMs = l.term, l.env.Self().ID, uint32(l.wait.Milliseconds())
 	view.Members = append(l.monitors(), view.Members...)
-	l.describeRules(view)
 	if change := decodeChange(l.state.Membership); change.Step == rejoin.Marker {
 		view.Alarms = append(view.Alarms, l.describe(change.Monitor)+" is demoted until it returns: the cell needs both other monitors")
 	}
@@ -29,6 +28,7 @@ func (l *leader) announce(withHistory bool) {
 		view.Voting = 0
 		view.Alarms = []string{l.check.Alarm(l.state.Round)}
 	}
+	l.describeRules(view)
 	viewed := &wire.Message{Body: &wire.Message_View{View: view}}
 	history := &wire.Message{Body: &wire.Message_History{History: &wire.History{
 		Ejections: slices.Clone(l.state.Ejections), Revoked: slices.Clip(l.state.Revoked),
