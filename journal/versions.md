@@ -41,6 +41,8 @@ was stopped, started with these, found whole on rules 1, and switched; that was 
 
 The stopped cell's test failed once it met the check of the log against the executors: while that waited, its
 alarm replaced all others, and so hid why no executor answered. The alarms about programs now come after it.
+It then failed because the lab, which knew only of the power cut, called the ejection of three dead seats nine
+seconds later false. The lab is now told of the wrong programs too.
 
 **What is left.**
 

@@ -92,13 +92,12 @@ func TestAStoppedCellOutlastsProgramsThatCannotReadItsStores(t *testing.T) {
 	expectNothingLost := r.holdStores()
 	r.awaitStoresWritten()
 	executors := len(r.Status().With("active")) + len(r.Status().With("standby"))
-	r.whileStopped(func() { r.install(stranger) })
+	putRightBack := r.bootOn(stranger)
 	allUnfit := func(s cell.Status) bool { return len(unfit(s)) == executors }
 	r.await("every executor to need another release", allUnfit)
 	r.outlastDamage(allUnfit)
 
-	r.install(current)
-	r.await("the cell to return", func(s cell.Status) bool { return s.Whole() && len(unfit(s)) == 0 })
+	putRightBack()
 	r.serve()
 	r.expectOnlyDeaths()
 	expectNothingLost()
@@ -117,15 +116,14 @@ func TestAnOldProgramAfterTheSwitchIsNotJudged(t *testing.T) {
 	})
 
 	// Wardens that have just started do not, so each node must find out for itself.
-	r.whileStopped(func() {})
+	putRightBack := r.bootOn(previous)
 	for _, n := range before.Nodes {
 		if n.Kind != "gateway" {
 			r.awaitLogged(n, "the cell follows rules 2", moreThanDamage)
 		}
 	}
 
-	r.install(current)
-	r.await("the cell to return", func(s cell.Status) bool { return s.Whole() && len(unfit(s)) == 0 })
+	putRightBack()
 	r.serve()
 	r.expectOnlyDeaths()
 	expectNothingLost()
@@ -155,14 +153,20 @@ func unfit(s cell.Status) []string {
 	return slices.DeleteFunc(slices.Clone(s.Alarms), func(alarm string) bool { return !strings.Contains(alarm, "needs another release") })
 }
 
-// whileStopped switches every machine off, and on again, without waiting for the cell.
-func (r *rig) whileStopped(do func()) {
-	var outages []int
+// bootOn switches every machine off, and on again with a release that cannot run the cell.
+func (r *rig) bootOn(wrong release) (putRightBack func()) {
+	var outages, wrongPrograms []int
 	for _, machine := range r.Machines() {
 		outages = append(outages, r.inject(cell.OnMachine(cell.Kill, machine).Lasting(untilHealed)))
+		wrongPrograms = append(wrongPrograms, r.inject(cell.OnMachine(cell.WrongPrograms, machine).Lasting(untilHealed)))
 	}
-	do()
+	r.install(wrong)
 	r.heal(outages...)
+	return func() {
+		r.install(current)
+		r.await("the cell to return", func(s cell.Status) bool { return s.Whole() && len(unfit(s)) == 0 })
+		r.heal(wrongPrograms...)
+	}
 }
 
 // awaitStoresWritten waits until every store has files of its own. An empty one need not have a format.

@@ -20,6 +20,9 @@ const (
 	WipeDisk  = fault.Kind(workload.WipeDisk)
 	// KillNodes is Kill of all the nodes of a machine, whose warden stays up.
 	KillNodes fault.Kind = "kill_nodes"
+	// WrongPrograms only tells the account that the caller has installed programs on
+	// a machine with which its nodes cannot run, until it heals the fault.
+	WrongPrograms fault.Kind = "wrong_programs"
 	// Lie is every lie at once.
 	Lie = fault.Kind(workload.Lie)
 	// RollBack copies the node's folder, and when its duration is over restarts

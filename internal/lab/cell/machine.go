@@ -179,6 +179,9 @@ func (c *Cell) strikeMachines(in *Incident) error {
 		return c.snapshotMachines(in)
 	case Partition:
 		return c.unplug(in)
+	case WrongPrograms:
+		c.tookEffect(in)
+		return nil
 	case Scribble, Lie:
 		return errors.New("that is no fault of a machine")
 	}
