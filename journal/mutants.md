@@ -32,3 +32,15 @@ their digests, or bound their replies, while the monitors and gateways keep to t
 Of 105 mutants, 61 were caught and 44 survived. That was with 200 seeds, and only two mutants were given a test on
 real processes. Most survivors were in the checkpoints (10), the monitor (10) and the warden (7). Four of the
 reviewer's five survived again. The fifth, unverified signatures, is caught by a test of the links.
+
+## Tests for the survivors
+
+The simulator seldom meets the moment that these bugs need, such as a power cut between a statement and the next
+sync. The packages' own tests set an actor's fields by hand, and so could not restart one. `internal/lab/nodetest`
+now gives a real actor a world in which the test decides when each message, tick and job happens, and can ask at any
+moment what a power cut would leave. The monitor, the host and the keeper each have one harness on it, and each test
+tries its promise in general: a resync, for one, has its power cut after every job, with four habits of the store.
+
+That caught the 31 survivors outside the judge and the warden. None was harmless, and the new tests found no bug
+in the code as it stood. Four are caught first by a test that pins a digest to that of the last release. Such a
+digest is rewritten with each new version, so they have tests of behaviour as well.
