@@ -325,8 +325,7 @@ func (r *replica) route(messages ...*raftpb.Message) {
 			// If it is lost after all, the next probe finds that out.
 			r.raft.ReportSnapshot(message.GetTo(), raft.SnapshotFinish)
 		}
-		carriesLog := message.GetType() == raftpb.MsgApp || message.GetType() == raftpb.MsgSnap
-		if carriesLog && rejoin.ID(message.GetTo()) == r.demoted() || r.needless(message) {
+		if r.withheld(message) || r.needless(message) {
 			continue
 		}
 		data, err := proto.Marshal(message)
@@ -336,6 +335,15 @@ func (r *replica) route(messages ...*raftpb.Message) {
 		}
 		r.m.env.Send(to, &wire.Message{Body: &wire.Message_Raft{Raft: data}, Lives: r.m.joiner.lives()})
 	}
+}
+
+// withheld picks out the entries for a demoted monitor. Those of a term that has just
+// ended go too, since the log that they were taken from may have demoted another.
+func (r *replica) withheld(message *raftpb.Message) bool {
+	if message.GetType() != raftpb.MsgApp && message.GetType() != raftpb.MsgSnap {
+		return false
+	}
+	return rejoin.ID(message.GetTo()) == r.demoted() || message.GetTerm() != r.term()
 }
 
 // needless picks out most of the appends that only announce a commit. They are half

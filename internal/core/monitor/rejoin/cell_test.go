@@ -308,11 +308,13 @@ func (c *cell) inquire(asker, peer *monitor) {
 	if startOver {
 		peer.startOver()
 	}
-	asker.gate.Hear(peer.id, peer.standing(), asker.gate.Repeats(asker.standing()))
 	if peer.unsaved {
 		peer.save()
 		c.commit(peer)
 	}
+	standing := peer.standing()
+	standing.Last = peer.folder().Last
+	asker.gate.Hear(peer.id, standing, asker.gate.Repeats(asker.standing()))
 	through, admits := asker.gate.Decide(asker.standing())
 	if admits {
 		asker.term = through

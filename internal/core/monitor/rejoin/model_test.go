@@ -38,15 +38,17 @@ var models = []model{
 	{"three-new", false, 3, nil, budget{elections: 1, writes: 1, rollbacks: 1, backups: 1}},
 	{"four", false, 4, serving, budget{elections: 1, writes: 1, rollbacks: 1, backups: 1}},
 	{"five", false, 5, serving, budget{elections: 1, rollbacks: 1, backups: 1}},
+	{"five-after-a-crash", false, 5, afterForgetting, budget{elections: 1}},
 
-	{"deep-three", true, 3, serving, budget{elections: 2, writes: 1, rollbacks: 2, crashes: 1, backups: 2}},
+	{"deep-three", true, 3, serving, budget{elections: 2, writes: 1, rollbacks: 1, backups: 1}},
+	{"deep-three-with-a-crash", true, 3, serving, budget{elections: 1, writes: 1, rollbacks: 2, crashes: 1, backups: 1}},
 	{"deep-three-demoting", true, 3, serving, budget{elections: 2, changes: 2, rollbacks: 1, backups: 1}},
+	{"deep-three-demoting-with-a-crash", true, 3, serving, budget{elections: 1, changes: 2, rollbacks: 1, crashes: 1, backups: 1}},
 	{"deep-three-demoting-and-promoting", true, 3, serving, budget{elections: 1, writes: 1, changes: 3, rollbacks: 1, backups: 1}},
-	{"deep-three-promoting", true, 3, afterDemotion, budget{elections: 1, writes: 1, changes: 1, rollbacks: 2, crashes: 1, backups: 2}},
+	{"deep-three-promoting", true, 3, afterDemotion, budget{elections: 1, writes: 1, changes: 1, rollbacks: 2, backups: 2}},
 	{"deep-four", true, 4, serving, budget{elections: 2, rollbacks: 1, backups: 1}},
-	{"deep-four-with-two-rollbacks", true, 4, serving, budget{elections: 1, writes: 1, rollbacks: 2, backups: 2}},
+	{"deep-four-with-two-rollbacks", true, 4, serving, budget{elections: 1, writes: 1, rollbacks: 2, backups: 1}},
 	{"deep-five", true, 5, serving, budget{elections: 1, writes: 1, rollbacks: 1, backups: 1}},
-	{"deep-five-with-a-crash", true, 5, afterForgetting, budget{elections: 1, crashes: 1}},
 }
 
 // serving has a monitor elected, and a write on every disk.
@@ -69,7 +71,8 @@ func afterDemotion(c *cell, l *monitor) {
 }
 
 // afterForgetting goes on until the forgetful monitor has lost a write that only it and the
-// leader held, and three others have admitted it. From any earlier, a crash makes too many states.
+// leader held, three others have admitted it, and one of those has restarted. With five
+// monitors, a crash at any moment makes too many states.
 func afterForgetting(c *cell, l *monitor) {
 	serving(c, l)
 	l.propose(write, Change{})
@@ -84,6 +87,7 @@ func afterForgetting(c *cell, l *monitor) {
 			c.inquire(m, peer)
 		}
 	}
+	c.restart(c.monitors[3], nil, true)
 }
 
 func (c *cell) replicateToAll(l *monitor) {

@@ -31,7 +31,7 @@ type Roster struct {
 }
 
 // Demoted returns the monitor whose votes and acknowledgements must not be counted, if
-// there is one. It is sent no entries either, so that it never has the newest log.
+// there is one. It is sent no entries either, or it could be elected and count itself.
 func (r Roster) Demoted() ID {
 	if r.Last.Step == Promotion && !r.Pending {
 		return Nobody

@@ -39,10 +39,10 @@ var weakenings = []struct{ name, file, rule, weaker, model, violation string }{
 	{"a demotion holds once committed", "roster.go", "if r.Last.Step == Promotion && !r.Pending", "if r.Last.Step == Promotion && !r.Pending || r.Last.Step == Demotion && r.Pending", "deep-three-demoting", lost + "|" + twoLeaders},
 	{"a leader keeps what was forgotten", "starts.go", "acknowledged.Index > 0 && last.Before(acknowledged)", "false", "three", forgotten},
 	{"five monitors pass on no lives", "starts.go", "return s.monitors == MaxMonitors", "return false", "deep-five", lost + "|" + twoLeaders},
-	{"a peer's start is no news", "starts.go", "news := s.Relays() &&", "news := false &&", "deep-five-with-a-crash", lost + "|" + twoLeaders},
+	{"a peer's start is no news", "starts.go", "news := s.Relays() &&", "news := false &&", "five-after-a-crash", lost + "|" + twoLeaders},
 	{"a peer that has not answered is heard", "cell_test.go", " && m.gate.Heard(from.id)", "", "four", forgotten},
-	{"an answer leaves out what is unsaved", "cell_test.go", "Last: m.log.last(), Change", "Last: m.folder().Last, Change", "three", lost},
-	{"a demoted monitor is sent entries", "cell_test.go", "if f.id == l.roster().Demoted() {", "if false {", "deep-three-promoting", wedged},
+	{"an answer does not wait for the disk", "cell_test.go", "if peer.unsaved {", "if false {", "three", lost},
+	{"a demoted monitor is sent entries", "cell_test.go", "if f.id == l.roster().Demoted() {", "if false {", "deep-three-demoting", lost + "|" + twoLeaders},
 }
 
 // TestTheModelCheckFindsEachWeakenedRule lays each edit over the source, so the real one needs
