@@ -35,7 +35,8 @@ that had taken effect. So the client library adds the explanation.
 command. Raising the rules' version with no change of rule costs one line.
 
 **What the tests show.** The upgrade test takes about 90 s, and restarts every node three times. Its one changed
-store format is bbolt's manifest. The fingerprint reaches 90% of the model's statements, changes when
+store format is bbolt's manifest. It fails if the host lets a lock through under rules 1, and if a store is told
+of the switch too early. The fingerprint reaches 90% of the model's statements, changes when
 `GraceMillis` does, and for rules 1 is the same with the model of 1d15d76. A cell made by that commit's programs
 was stopped, started with these, found whole on rules 1, and switched; that was done by hand.
 
