@@ -88,6 +88,7 @@ func TestEachClauseOfTheRuleForDeleting(t *testing.T) {
 		{"three variants", oneMachine, "a2 b1 c1", nil, true},
 		{"three other variants", oneMachine, "b1 c1 d1", nil, true},
 		{"two variants", oneMachine, "b1 c1", nil, false},
+		{"a layout of two variants", "a1 a2 b1", "a2 b1", nil, false},
 		{"four copies of two variants", oneMachine, "b1 b2 c1 c2", nil, false},
 		{"its own successor", oneMachine, "a2 b1 c1", first(holding("a1", 2, sentencedIn+1)), true},
 		{"its own condemned copy", oneMachine, "a1 b1 c1", nil, false},
