@@ -27,6 +27,8 @@ type oracle struct {
 	w *world
 	truth
 	previews map[previewBy][]byte
+	// ahead has the rounds that a liar was sent before anybody was sent those that precede them.
+	ahead []handout
 
 	attempts []*attempt
 	bundles  map[bundleID]*bundle
@@ -127,6 +129,32 @@ func (o *oracle) submitted(submitted *wire.Bundle) {
 		a := o.attempts[call.Cursor]
 		a.bundle, a.position = b, len(b.calls)
 		b.calls = append(b.calls, call)
+	}
+}
+
+// handout is a round as one monitor sent it.
+type handout struct {
+	by string
+	*wire.Delivery
+}
+
+// handedOut judges each round as soon as all before it are known. A liar may ask
+// for the rounds from any number on, so what it is sent may have to wait.
+func (o *oracle) handedOut(h handout, to *site) {
+	due := func(h handout) bool { return h.Number <= uint64(len(o.rounds))+1 }
+	if to.lied && !due(h) {
+		o.ahead = append(o.ahead, h)
+		return
+	}
+	o.delivered(h.by, h.Delivery)
+	for {
+		i := slices.IndexFunc(o.ahead, due)
+		if i < 0 {
+			return
+		}
+		next := o.ahead[i]
+		o.ahead = slices.Delete(o.ahead, i, i+1)
+		o.delivered(next.by, next.Delivery)
 	}
 }
 

@@ -48,7 +48,7 @@ func (o *oracle) watch(from *process, to *site, m *wire.Message) {
 		}
 	case *wire.Message_Deliveries:
 		for _, d := range body.Deliveries.Deliveries {
-			o.delivered(from.self.ID, d)
+			o.handedOut(handout{from.self.ID, d}, to)
 		}
 		if p := body.Deliveries.Preview; p != nil {
 			o.previews[previewBy{from.self.ID, p.Number}] = p.Round
