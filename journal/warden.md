@@ -21,4 +21,5 @@ still goes unseen.
 
 **A mistake.** The first version wiped by removing the folder, and set a monitor's damaged data aside by
 renaming it. Both fail on a mount point, which is what a node with its own disk has, and what the lab's power
-cuts use. The warden now touches only the folder's contents.
+cuts use. The warden then touched only the folder's contents. It now renames an executor's folder where it can, and
+waits where it cannot ([custody](custody.md)).
