@@ -53,8 +53,11 @@ func TestASentenceRecordsItsRoundAndWhetherALieWasProven(t *testing.T) {
 		wrong       bool
 	}{
 		{1, wire.Ejection_WRONG, 1, true},
-		{2, wire.Ejection_EARLY, 2, false},
+		{2, wire.Ejection_DAMAGED, 2, false},
 		{1, wire.Ejection_WRONG, 2, false}, // against a key that is already dead
+		{3, wire.Ejection_EARLY, 4, true},
+		{4, wire.Ejection_OPERATOR, 5, false},
+		{5, wire.Ejection_STRANDED, 6, false},
 	} {
 		ejection := &wire.Ejection{Executor: "e1", Incarnation: step.incarnation, Reason: step.reason, Rebuild: true}
 		s.Apply(&wire.Round{Control: &wire.Control{Ejections: []*wire.Ejection{ejection}}}, nil)

@@ -2424,7 +2424,7 @@ type Sentence struct {
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	// Incarnations up to this one are fenced for good; the warden sets their data aside and re-keys them.
 	Condemned uint64 `protobuf:"varint,2,opt,name=condemned,proto3" json:"condemned,omitempty"`
-	// The round that condemned that incarnation, and whether it was for a proven lie.
+	// The round that condemned that incarnation, and whether it was for a lie: WRONG or EARLY.
 	Round uint64 `protobuf:"varint,70,opt,name=round,proto3" json:"round,omitempty"`
 	Wrong bool   `protobuf:"varint,71,opt,name=wrong,proto3" json:"wrong,omitempty"`
 	// Lives up to this one were ejected; the warden restarts them.

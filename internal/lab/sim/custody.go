@@ -104,7 +104,8 @@ type condemnation struct {
 func (t *truth) noteCondemnations(round uint64, c *wire.Control) {
 	for _, e := range c.GetEjections() {
 		if e.Rebuild {
-			t.condemnations = append(t.condemnations, condemnation{e.Executor, e.Incarnation, round, e.Reason == wire.Ejection_WRONG})
+			lied := e.Reason == wire.Ejection_WRONG || e.Reason == wire.Ejection_EARLY
+			t.condemnations = append(t.condemnations, condemnation{e.Executor, e.Incarnation, round, lied})
 		}
 	}
 	for _, seating := range c.GetSeatings() {

@@ -162,7 +162,8 @@ func (s *State) eject(e *wire.Ejection) {
 	sentence := s.remember(e.Executor)
 	sentence.Dismissed = max(sentence.Dismissed, e.Life)
 	if e.Rebuild {
-		s.condemn(sentence, e.Incarnation, e.Reason == wire.Ejection_WRONG)
+		lied := e.Reason == wire.Ejection_WRONG || e.Reason == wire.Ejection_EARLY
+		s.condemn(sentence, e.Incarnation, lied)
 	}
 	s.Ejections = append(s.Ejections[max(len(s.Ejections)+1-maxEjections, 0):], e)
 }
