@@ -56,6 +56,27 @@ lost its disk, long after it was stale.
   the checkpoint. This was found by reading. It now begins at the newest in a folder that stays in use.
 - `deploy` forgot that a cell was imported when it wrote the layout a second time. Nothing had met this, since no deployment could be imported.
 
+## The rehearsal
+
+Commit 31d10c8 ran on four virtual machines of four cores: three for the cell, and one for the administrator and the clients. Power
+cuts dropped what had not been synced. The load was `ledgerline-lab faults --config`, at 5,000 operations a second, and it ran through each
+outage. Each step was done once, as [RECOVERY.md](../docs/RECOVERY.md) and [BACKUP.md](../docs/BACKUP.md) give it. The machines' network and processors
+vary, and the state was small, so the times say little.
+
+| Step | What was seen |
+|---|---|
+| Deploy, revoke a certificate, make 200,000 files, and export under load. | A backup of 24 MB, with 211,316 inodes. |
+| Cut the power of all three, remove the monitors' folders, start the wardens, and stop them after 11 s. | No request was answered. |
+| `recover gather` on each. | Under a second and 25 MB each, of about 200 MB of data. |
+| `recover`. | "Nothing" may be lost. It replayed 27 rounds with 171 writes, and **the last two rounds were in one journal only**. The log's file had 104 KB. |
+| `recover install`, and start. | The first answer came 1.2 s later. No store was rebuilt, and the revoked certificate was refused. Of 640,793 answers checked, none broke a promise. `fsck` passed. |
+| Empty all three disks. `import --cluster`, then `import --machine` on each, and start. | The first answer came about a second later. A new export had the backup's 211,316 inodes and 439,499 records, and `fsck` passed. |
+| Under load, cut the power again, destroy one machine, put an empty one in its place, and remove the other monitors' folders. Start. | `status` said that the log was stale, and named `ledgerline recover`. |
+| Gather on two machines, and `recover`. | It named the missing machine and seat, and changed nothing until it had `--accept-loss`. It then replayed 102 rounds with 517 writes. |
+| Install, and start. | The cell was whole after 6 s, with three executors resynced. Of 604,602 answers checked, none broke a promise. `fsck` passed. |
+
+Not rehearsed: a state of 200 GB, the rated load, several cells, and a replacement machine with another address.
+
 ## Left open
 
 - An import draws again the fencing tokens and inode numbers that the old cluster drew after the backup, and so does a recovery that
