@@ -47,7 +47,8 @@ acknowledgement, so the warden has nothing to keep up with. It includes what the
 and without the warden, and rollbacks of one disk to an empty one or to a backup taken in any state. In no state may a committed entry be lost or a term have
 two leaders. From every state the monitors must be able to elect a leader once all hear each other, unless two logs are empty.
 
-`make model-check` also weakens 19 rules, one at a time, and the search must find each.
+`make model-check` also weakens 18 rules, one at a time, and the search must find each. One precaution is not among them, since the search
+finds nothing without it: an answer waits until what it reports is on the disk. It stays, because the model saves terms and votes at once and the real monitor does not.
 
 It is bounded. A request and its answer are one move, so a message that outlives its sender is left to the simulator, as are snapshots.
 The simulator runs the real Raft with three, four and five monitors, and its oracle no longer excuses any dropped round.

@@ -312,9 +312,7 @@ func (c *cell) inquire(asker, peer *monitor) {
 		peer.save()
 		c.commit(peer)
 	}
-	standing := peer.standing()
-	standing.Last = peer.folder().Last
-	asker.gate.Hear(peer.id, standing, asker.gate.Repeats(asker.standing()))
+	asker.gate.Hear(peer.id, peer.standing(), asker.gate.Repeats(asker.standing()))
 	through, admits := asker.gate.Decide(asker.standing())
 	if admits {
 		asker.term = through

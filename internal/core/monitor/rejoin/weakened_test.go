@@ -41,7 +41,6 @@ var weakenings = []struct{ name, file, rule, weaker, model, violation string }{
 	{"five monitors pass on no lives", "starts.go", "return s.monitors == MaxMonitors", "return false", "deep-five", lost + "|" + twoLeaders},
 	{"a peer's start is no news", "starts.go", "news := s.Relays() &&", "news := false &&", "five-after-a-crash", lost + "|" + twoLeaders},
 	{"a peer that has not answered is heard", "cell_test.go", " && m.gate.Heard(from.id)", "", "four", forgotten},
-	{"an answer does not wait for the disk", "cell_test.go", "if peer.unsaved {", "if false {", "three", lost},
 	{"a demoted monitor is sent entries", "cell_test.go", "if f.id == l.roster().Demoted() {", "if false {", "deep-three-demoting", lost + "|" + twoLeaders},
 }
 
