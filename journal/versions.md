@@ -45,8 +45,14 @@ alarm replaced all others, and so hid why no executor answered. The alarms about
 It then failed because the lab, which knew only of the power cut, called the ejection of three dead seats nine
 seconds later false. The lab is now told of the wrong programs too.
 
+The upgrade test failed once in four runs because the load found a file with parent 0. The cell had followed the
+specification: removing one of two links that rules 1 made in one directory empties the file's list of parents. The
+load now allows that answer only for a file that it linked before the switch and has unlinked since.
+
 **What is left.**
 
+- Such a file works by name, but not by number, and a write through a handle reaches no feed, until it is renamed.
+  Never emptying the list would mend that, but would leave a way past a closed directory ([rules-2](rules-2.md)).
 - An upgrade goes on only while the cell is whole, which is how it stops at a bad program. So an executor that
   stays down on purpose holds it up, until an operator ends the outdated processes by hand.
 - A stamp is as honest as its file. A variant's author could forge one, and the cell would then refuse the

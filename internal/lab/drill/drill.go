@@ -17,6 +17,7 @@ import (
 	"ledgerline/internal/lab/load"
 	"ledgerline/internal/lab/report"
 	"ledgerline/internal/lab/workload"
+	"ledgerline/meta"
 )
 
 // Longest bounds a drill's load.
@@ -109,6 +110,7 @@ func (d *Drill) prepare(ctx context.Context, w *workload.Workload) (err error) {
 		}
 	}()
 	d.namespace = load.NewNamespace(load.Plan{Namespace: w.Namespace, Seed: w.Seed, Prefix: fmt.Sprintf("%08x-", rand.Uint32())})
+	d.namespace.Rules = func() meta.Rules { return d.cell.Status().Rules }
 	if err := d.namespace.Fill(ctx, d.conns, func(int) {}); err != nil {
 		return fmt.Errorf("filling the namespace: %w", err)
 	}

@@ -109,6 +109,7 @@ type hardLink struct {
 
 func (p *pacer) link(c *call) bool {
 	ns := p.ns
+	old := ns.Rules != nil && ns.Rules() < meta.Rules2
 	var turn uint16
 	s, ok := p.drawFile(c, func(_ fileID, f *file) bool {
 		d := ns.touch(f)
@@ -116,6 +117,7 @@ func (p *pacer) link(c *call) bool {
 			return false
 		}
 		d.linked++
+		d.oldLink = d.oldLink || old
 		d.writing++
 		turn = d.linked
 		return true

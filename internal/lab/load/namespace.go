@@ -5,11 +5,16 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"ledgerline/meta"
 )
 
 // Namespace is what the generator knows of the tree that it made: 24 bytes a
 // file, and a detail for each that has been leased or had attributes written.
 type Namespace struct {
+	// Rules, unless nil, returns rules that the service has already reached. Nil stands for the newest.
+	Rules func() meta.Rules
+
 	epoch time.Time
 	plan  Plan
 	speller

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -25,6 +26,8 @@ type modelService struct {
 	defect  defect
 	// expiries counts the timer decisions that were not void.
 	expiries int
+	// unswitched keeps the service on the first rules.
+	unswitched atomic.Bool
 }
 
 // An exchange is a request on its way through the service.
@@ -53,6 +56,13 @@ func startService(t testing.TB) *modelService {
 	})
 	t.Cleanup(serving.Wait)
 	return s
+}
+
+func (s *modelService) rules() meta.Rules {
+	if s.unswitched.Load() {
+		return 1
+	}
+	return meta.Rules2
 }
 
 func (s *modelService) conns() []Conn { return []Conn{s} }
@@ -102,7 +112,7 @@ func (s *modelService) serveRound() {
 func (s *modelService) execute(batch []*exchange) {
 	now := time.Since(s.began)
 	s.round++
-	round := &variant.Round{Number: s.round, Rules: meta.Rules2, WallTime: time.Now().UnixNano(), LeaseTime: uint64(now.Milliseconds()), Now: now}
+	round := &variant.Round{Number: s.round, Rules: s.rules(), WallTime: time.Now().UnixNano(), LeaseTime: uint64(now.Milliseconds()), Now: now}
 	s.machine.Entropy(round.Seed[:])
 	round.Decisions = s.machine.Fired(now, 10_000, nil)
 	var writes []*exchange

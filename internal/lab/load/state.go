@@ -12,7 +12,7 @@ import (
 
 // stateVersion changes with the layout of any table. The tables are saved as
 // they lie in memory, so a state is only for the machine that wrote it.
-const stateVersion = 1
+const stateVersion = 2
 
 // stateHeader is the first line of a state file.
 type stateHeader struct {
