@@ -54,6 +54,11 @@ lost its disk, long after it was stale.
   a step every 50 ms, and both seeds passed with that change alone.
 - The log first began at the newest certificate in any folder. If that folder was set aside or condemned, no executor could have served
   the checkpoint. This was found by reading. It now begins at the newest in a folder that stays in use.
+- Once one signed round was enough to prove a log stale, a liar could hide its last idle rounds from `gather`, show them after the restart, and
+  stop the recovered cell for good. A round's signature now names the log that it belongs to, and one from before a recovery proves nothing to the new leader.
+  New keys for the monitors would have done the same, but for a monitor that missed the install. This change came after the rehearsal.
+- A liar that left a gap in its certificates made every other store look too old, and the only advice was to trust the liar. The log now begins before
+  the gap if the journals lead from there to the same round. This too came after the rehearsal.
 - `deploy` forgot that a cell was imported when it wrote the layout a second time. Nothing had met this, since no deployment could be imported.
 
 ## The rehearsal

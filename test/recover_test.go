@@ -241,6 +241,42 @@ func TestRecoverFromTwoFolders(t *testing.T) {
 	d.expectNothingLost()
 }
 
+// A seat may keep rounds from the recovery, by syncing idle ones that a power cut takes from
+// the others. Shown afterwards with the old leader's signature, they must not stop the new cell.
+func TestALiarCannotStopARecoveredCellWithRoundsThatItHid(t *testing.T) {
+	r := start(t, noStandbys)
+	before := r.awaitWhole()
+	r.abandon()
+	r.do(meta.Request{Op: meta.OpCreate, Path: "confirmed"})
+	seats := before.With("active")
+	liar := seats[0]
+	for _, n := range seats[1:] {
+		r.inject(cell.On(cell.Pause, n.ID).Lasting(untilHealed))
+	}
+	shown := r.TempDir()
+	r.copyFolder(liar, shown)
+	time.Sleep(time.Second) // for the leader to send the liar some idle rounds
+	d := &disaster{rig: r, before: before}
+	d.switchOff()
+	d.lose(d.monitors()...)
+
+	hidden := filepath.Join(r.TempDir(), "hidden")
+	r.must(os.Rename(liar.Dir, hidden))
+	r.must(os.CopyFS(liar.Dir, os.DirFS(shown)))
+	d.recover(nil, nothingLost)
+	r.must(os.RemoveAll(liar.Dir))
+	r.must(os.Rename(hidden, liar.Dir))
+
+	d.switchOn()
+	r.await("the recovered cell to serve", func(s cell.Status) bool {
+		if hasAlarm(s, "is stale") {
+			r.Fatal(s.Alarms)
+		}
+		return s.Checkpoint > before.Checkpoint+keptCheckpoints/2 && s.Node(s.Leader).PID != before.Node(s.Leader).PID
+	})
+	r.do(meta.Request{Op: meta.OpStat, Path: "confirmed"})
+}
+
 // A standby has no journal, so the last writes are lost, and the drill can give no verdict.
 func TestRecoverFromOneStandbyOnTheOperatorsWord(t *testing.T) {
 	d := prepareDisaster(t, setup{})
@@ -299,6 +335,41 @@ func TestRecoverKeepsRoundsThatOneFolderHolds(t *testing.T) {
 	d.recover(nil, nothingLost)
 	d.expectNothingLost()
 	d.do(meta.Request{Op: meta.OpStat, Path: "/last"})
+}
+
+// The liar hides rounds that it alone holds, and shows them once the cell has been recovered
+// without them. They bear a monitor's signature, and yet must not refute the new log.
+func TestRecoverOutlastsRoundsThatALiarShowsLater(t *testing.T) {
+	d := prepareDisaster(t, setup{})
+	seats := d.before.With("active")
+	liar := seats[0]
+	d.inject(cell.On(cell.Pause, seats[1].ID))
+	d.inject(cell.On(cell.Pause, seats[2].ID))
+	var honest, shown uint64
+	for deadline := time.Now().Add(patience); shown <= honest && time.Now().Before(deadline); {
+		honest = max(d.lastJournaled(seats[1]), d.lastJournaled(seats[2]))
+		shown = d.lastJournaled(liar)
+	}
+	d.switchOff()
+	d.lose(d.monitors()...)
+	var all []*wire.JournalEntry
+	d.rewriteJournal(liar, func(entries []*wire.JournalEntry) []*wire.JournalEntry {
+		all = slices.Clone(entries)
+		return slices.DeleteFunc(entries, func(e *wire.JournalEntry) bool { return e.Number > honest })
+	})
+	d.recover(nil, nothingLost)
+	d.rewriteJournal(liar, func([]*wire.JournalEntry) []*wire.JournalEntry { return all })
+	d.switchOn()
+	d.serve()
+	d.expectNothingLost()
+}
+
+func (d *disaster) lastJournaled(n cell.Node) (round uint64) {
+	d.must(executor.ReadJournal(disk.Dir(n.Dir), func(entry *wire.JournalEntry) error {
+		round = max(round, entry.Number)
+		return nil
+	}))
+	return round
 }
 
 // Only the seats' folders hold the last writes, and all three have been set aside.

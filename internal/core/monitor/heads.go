@@ -34,14 +34,19 @@ func (l *leader) HashOf(round uint64) []byte {
 	return nil
 }
 
-// Signed implements logcheck.Log.
+// Signed implements logcheck.Log. A signature from before a recovery does not count, or
+// a liar could hide a round from the recovery, and then stop the cell by showing it.
 func (l *leader) Signed(head *wire.Head) bool {
-	signed := wire.SignedRound(head.Round, head.Hash)
+	recoveredAt, signature := wire.SplitRoundSignature(head.Signature)
+	if recoveredAt < l.state.RecoveredAt {
+		return false
+	}
+	signed := wire.SignedRound(recoveredAt, head.Round, head.Hash)
 	signers := []*node.Peer{l.env.Self()}
 	for _, id := range l.peers() {
 		signers = append(signers, l.census.Of(id).Peer)
 	}
-	return slices.ContainsFunc(signers, func(p *node.Peer) bool { return p != nil && p.Key.Verify(signed, head.Signature) })
+	return slices.ContainsFunc(signers, func(p *node.Peer) bool { return p != nil && p.Key.Verify(signed, signature) })
 }
 
 func (l *leader) askForHeads() {

@@ -13,7 +13,7 @@ import (
 // signDelivery returns a copy of a round's delivery that bears this monitor's signature.
 func (l *leader) signDelivery(round *pastRound, d *wire.Delivery) *wire.Delivery {
 	if round.signature == nil {
-		round.signature = l.env.Sign(wire.SignedRound(round.Number, round.Hash))
+		round.signature = wire.SignRound(l.env.Sign, l.state.RecoveredAt, round.Number, round.Hash)
 	}
 	signed := withContents(d, d.Round, d.Reads)
 	signed.Signature = round.signature

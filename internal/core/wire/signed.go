@@ -1,14 +1,33 @@
 package wire
 
-import "google.golang.org/protobuf/proto"
+import (
+	"encoding/binary"
+
+	"google.golang.org/protobuf/proto"
+)
 
 // The leader signs what executors keep on its behalf. A folder may be a liar's, but
 // with these signatures it can only hide things from a recovery, and not invent them.
 
-// SignedRound returns the bytes that a leader signs to say that a round is committed.
-func SignedRound(number uint64, hash []byte) []byte {
-	sum := Hash([]byte("ledgerline committed round"), Number(number), hash)
+// SignedRound returns the bytes that a leader signs to say that a round is committed,
+// in the log that was recovered at the given time (State.RecoveredAt).
+func SignedRound(recoveredAt, number uint64, hash []byte) []byte {
+	sum := Hash([]byte("ledgerline committed round"), Number(recoveredAt), Number(number), hash)
 	return sum[:]
+}
+
+// SignRound returns a round's signature as executors keep it: led by the time that names its log.
+func SignRound(sign func([]byte) []byte, recoveredAt, number uint64, hash []byte) []byte {
+	return append(Number(recoveredAt), sign(SignedRound(recoveredAt, number, hash))...)
+}
+
+// SplitRoundSignature takes apart what SignRound returned. Of one that is too short, nothing is left.
+func SplitRoundSignature(kept []byte) (recoveredAt uint64, signature []byte) {
+	const timeBytes = 8
+	if len(kept) < timeBytes {
+		return 0, nil
+	}
+	return binary.BigEndian.Uint64(kept), kept[timeBytes:]
 }
 
 // Signed returns the bytes that the signature of c covers.

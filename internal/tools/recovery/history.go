@@ -15,8 +15,8 @@ const maxCertificates = 2400
 
 // history is the end of the cell's past, as far as the folders prove it.
 type history struct {
-	// certificates are consecutive, and end with the newest in a folder that stays in use:
-	// the base. There is at least one. No such store is ahead of the base, so any can start on the new log.
+	// certificates are consecutive, and end with the base. There is at least one. A store that is
+	// ahead of the base cannot start until two variants have certified its checkpoint again.
 	certificates []*wire.Certificate
 	// rounds are consecutive, and follow the base.
 	rounds []provenRound
@@ -70,7 +70,7 @@ type held[T any] struct {
 func provenCertificates(executors []*Folder, p *prover) (proven []held[*wire.Certificate]) {
 	for _, f := range executors {
 		for _, c := range f.Certificates {
-			if p.proves(f, certificateClaim(c), c.Signature) {
+			if p.provesCertificate(f, c) {
 				proven = append(proven, held[*wire.Certificate]{c, f})
 			}
 		}
@@ -150,7 +150,7 @@ func (h *history) next(candidates []held[*wire.JournalEntry], p *prover) (*wire.
 		case !bytes.Equal(r.Hash, wire.RoundHash(h.lastHash(), r.Number, r.Round)):
 		case c.folder.isMonitors():
 			return cmp.Or(found.item, r), nil
-		case !p.proves(c.folder, roundClaim(r), r.Signature):
+		case !p.provesRound(c.folder, r):
 		case found.item == nil:
 			found = c
 		case !bytes.Equal(found.item.Hash, r.Hash):

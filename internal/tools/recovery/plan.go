@@ -57,13 +57,34 @@ func Decide(cell *cluster.Cell, trust pki.Trust, gathered []*Gathered, choices C
 	p.takeCopies()
 	// The log must begin at a checkpoint whose changes a running executor can serve.
 	certificates = slices.DeleteFunc(certificates, func(c held[*wire.Certificate]) bool { return !p.staysInUse(c.folder) })
+	p.traceHistory(certificates)
+	p.bridgeGap(certificates)
+	p.takeRevocations()
+	p.findSeats()
+	return p, nil
+}
+
+func (p *Plan) traceHistory(certificates []held[*wire.Certificate]) {
 	p.history = newHistory(p.firstState().Checkpoints[0], certificates)
 	if p.fork == nil {
 		p.fork = p.history.extend(p.executors, p.monitors, p.prover)
 	}
-	p.takeRevocations()
-	p.findSeats()
-	return p, nil
+}
+
+// bridgeGap goes back to earlier certificates if the newest are of one variant alone, and do not
+// reach the others' stores. A liar can leave such a gap. Nothing is lost by going back, provided
+// that the journals lead from there to the same last round.
+func (p *Plan) bridgeGap(certificates []held[*wire.Certificate]) {
+	newest := p.history
+	for p.fork == nil && len(p.storeVariants()) < 2 {
+		oldest := p.history.certificates[0].Number
+		certificates = slices.DeleteFunc(certificates, func(c held[*wire.Certificate]) bool { return c.item.Number >= oldest })
+		p.traceHistory(certificates)
+		if p.history.base().Number >= oldest || p.history.lastRound() < newest.lastRound() {
+			p.history = newest
+			return
+		}
+	}
 }
 
 func (p *Plan) firstState() *state.State { return state.First(new(p.cell.Describe())) }
@@ -120,7 +141,7 @@ func (p *Plan) staysInUse(f *Folder) bool {
 func (p *Plan) takeCopies() {
 	for _, f := range p.executors {
 		stateCopy := f.Kept.GetCopy()
-		if stateCopy == nil || !p.prover.signed(f, claim(stateCopy.Signed()), stateCopy.Signature) {
+		if stateCopy == nil || !p.prover.signed(f, stateCopy.Signed(), stateCopy.Signature) {
 			continue
 		}
 		s := new(wire.State)
@@ -238,7 +259,7 @@ func (p *Plan) surplusOf(f *Folder) (s surplus) {
 		if !p.history.contradicts(c) {
 			continue
 		}
-		proven := p.prover.proves(f, certificateClaim(c), c.Signature)
+		proven := p.prover.provesCertificate(f, c)
 		if proven && c.Round <= p.history.lastRound() && !p.leavesOut(f) {
 			continue // the seats make it again as they replay
 		}
@@ -253,7 +274,7 @@ func (p *Plan) surplusOf(f *Folder) (s surplus) {
 		}
 		s.rounds++
 		s.writes += writesIn(r.Round)
-		if p.prover.proves(f, roundClaim(r), r.Signature) {
+		if p.prover.provesRound(f, r) {
 			s.proven++
 		}
 	}
@@ -269,10 +290,10 @@ func writesIn(encoded []byte) (writes int) {
 	return writes
 }
 
-// storeVariants lists the variants that have a store to go on from.
+// storeVariants lists the variants that have a store to go on from at once.
 func (p *Plan) storeVariants() (variants []string) {
 	for _, f := range p.executors {
-		if p.keepsStore(f) && !slices.Contains(variants, f.Variant) {
+		if p.keepsStore(f) && p.checkpointOf(f) <= p.history.base().Number && !slices.Contains(variants, f.Variant) {
 			variants = append(variants, f.Variant)
 		}
 	}

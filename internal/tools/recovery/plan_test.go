@@ -77,7 +77,7 @@ func (p *past) commit(control *wire.Control) {
 	round := &wire.Round{WallTime: time.Now().UnixNano(), Control: control}
 	encoded := must(proto.Marshal(round))
 	p.state.Apply(round, encoded)
-	signature := p.sign(wire.SignedRound(p.state.Round, p.state.Hash))
+	signature := wire.SignRound(p.sign, p.state.RecoveredAt, p.state.Round, p.state.Hash)
 	p.rounds = append(p.rounds, &wire.JournalEntry{Number: p.state.Round, Hash: p.state.Hash, Round: encoded, Signature: signature})
 }
 
@@ -279,4 +279,21 @@ func TestAnEarlierRecoveryDoesNotReplaceALaterOne(t *testing.T) {
 	if err == nil {
 		t.Error("the earlier log was installed")
 	}
+}
+
+// The others' stores are sound, and their journals hold every round since.
+func TestALiarThatSkipsACheckpointIsNotTheOneToTrust(t *testing.T) {
+	p := newPast(t).runTo(45)
+	liar := p.folder("e1", 4, 45)
+	liar.Certificates = slices.Delete(liar.Certificates, 2, 3)
+	folders := []*Folder{liar, p.folder("e2", 2, 45), p.folder("e3", 2, 45), p.folder("e4", 2, 0)}
+	recovered := p.expectLog(45, Choices{}, folders...)
+	if recovered.Certified != 2 {
+		t.Errorf("the log begins at checkpoint %d, which the others' stores cannot reach", recovered.Certified)
+	}
+	// A store that is ahead of the log cannot help to certify the checkpoints before its own.
+	p.expectObstacle("Only the variant pebble", acceptLoss, liar, p.folder("e2", 2, 45))
+	// Without their journals, going back would lose rounds.
+	liar.Rounds = nil
+	p.expectObstacle("Only the variant pebble", acceptLoss, liar, p.folder("e2", 2, 25), p.folder("e3", 2, 25))
 }

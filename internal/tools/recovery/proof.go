@@ -16,10 +16,10 @@ const (
 	maxFalseSignatures = 256
 )
 
-// claim is that some round was committed, or some checkpoint certified: the bytes that a leader signs for it.
+// claim is that some round was committed, or some checkpoint certified: a digest of that.
 type claim string
 
-func roundClaim(r *wire.JournalEntry) claim      { return claim(wire.SignedRound(r.Number, r.Hash)) }
+func roundClaim(r *wire.JournalEntry) claim      { return claim(wire.SignedRound(0, r.Number, r.Hash)) }
 func certificateClaim(c *wire.Certificate) claim { return claim(c.Signed()) }
 
 // prover says which of the executors' claims are true even if one variant lies.
@@ -76,20 +76,29 @@ func (p *prover) hold(f *Folder, c claim) {
 	}
 }
 
-// proves reports whether a claim, which a folder holds with this signature, is true.
-func (p *prover) proves(f *Folder, c claim, signature []byte) bool {
+func (p *prover) provesRound(f *Folder, r *wire.JournalEntry) bool {
+	recoveredAt, signature := wire.SplitRoundSignature(r.Signature)
+	return p.proves(f, roundClaim(r), wire.SignedRound(recoveredAt, r.Number, r.Hash), signature)
+}
+
+func (p *prover) provesCertificate(f *Folder, c *wire.Certificate) bool {
+	return p.proves(f, certificateClaim(c), c.Signed(), c.Signature)
+}
+
+// proves reports whether a claim is true, which a folder holds with a signature of a message.
+func (p *prover) proves(f *Folder, c claim, message, signature []byte) bool {
 	if !p.proven[c] {
-		p.proven[c] = p.signed(f, c, signature)
+		p.proven[c] = p.signed(f, message, signature)
 	}
 	return p.proven[c]
 }
 
-func (p *prover) signed(f *Folder, c claim, signature []byte) bool {
+func (p *prover) signed(f *Folder, message, signature []byte) bool {
 	if len(signature) == 0 || p.falseSignatures[f] >= maxFalseSignatures {
 		return false
 	}
 	for _, key := range p.keys {
-		if key.Verify([]byte(c), signature) {
+		if key.Verify(message, signature) {
 			return true
 		}
 	}

@@ -210,7 +210,8 @@ func (p *Plan) obstacles() (lines []string) {
 		lines = append(lines, "No executor has a store to go on from. Gather on more machines, or import a backup.")
 	case len(variants) == 1 && p.trustedStore() == "":
 		example := p.executors[slices.IndexFunc(p.executors, p.keepsStore)]
-		lines = append(lines, fmt.Sprintf("Only the variant %s has a store to go on from, and nothing could check it. Gather on more machines, or take its word with --trust %s.",
+		lines = append(lines, fmt.Sprintf("Only the variant %s has a store to go on from, and nothing could check it. Gather on more machines. "+
+			"Failing that, take its word with --trust %s; or if you suspect it, see what --without leaves.",
 			variants[0], example.Name))
 	}
 	if (p.kept == nil || len(p.missingSeats) > 0) && !p.choices.AcceptLoss {
