@@ -59,6 +59,8 @@ lost its disk, long after it was stale.
   New keys for the monitors would have done the same, but for a monitor that missed the install. This change came after the rehearsal.
 - A liar that left a gap in its certificates made every other store look too old, and the only advice was to trust the liar. The log now begins before
   the gap if the journals lead from there to the same round. This too came after the rehearsal.
+- The test with one surviving standby failed once, because `trust` was refused as needless. That was right: the young standby still had every checkpoint since the first,
+  and the empty executors had caught up from those. The test had passed only by giving the order sooner. It now takes the first checkpoint away, and waits for the alarm.
 - `deploy` forgot that a cell was imported when it wrote the layout a second time. Nothing had met this, since no deployment could be imported.
 
 ## The rehearsal

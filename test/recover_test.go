@@ -1,6 +1,7 @@
 package test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
@@ -54,7 +55,7 @@ func prepareDisaster(t *testing.T, s setup) *disaster {
 	d.must(err)
 	d.lease, err = d.session.Acquire(d.patiently(), "leased", meta.Exclusive, time.Hour)
 	d.must(err)
-	// An empty store can then only resync, and the revocation is long past.
+	// The revocation is then long past.
 	d.age()
 	d.stopWriting = d.keepWriting()
 	d.serve()
@@ -223,7 +224,7 @@ func TestRecoverAfterEveryMonitorLosesItsDisk(t *testing.T) {
 	d.expectStoresKept(d.expectNothingLost())
 }
 
-// The other seven executors then resync from them.
+// The other seven executors are then filled from them.
 func TestRecoverFromTwoFolders(t *testing.T) {
 	d := prepareDisaster(t, setup{})
 	d.switchOff()
@@ -280,9 +281,10 @@ func TestALiarCannotStopARecoveredCellWithRoundsThatItHid(t *testing.T) {
 // A standby has no journal, so the last writes are lost, and the drill can give no verdict.
 func TestRecoverFromOneStandbyOnTheOperatorsWord(t *testing.T) {
 	d := prepareDisaster(t, setup{})
-	left := d.before.With("standby")[0]
+	left := d.one("standby", "bolt")
 	d.switchOff()
 	d.abandon()
+	d.forgetFirstCheckpoint(left)
 	for _, n := range d.before.Nodes {
 		if n.ID != left.ID {
 			d.lose(n)
@@ -294,11 +296,37 @@ func TestRecoverFromOneStandbyOnTheOperatorsWord(t *testing.T) {
 	d.await("the one copy to be seated", func(s cell.Status) bool {
 		return s.Node(left.ID).PID != left.PID && s.Node(left.ID).Role == "active"
 	})
+	d.awaitAlarm("only one variant holds the current state")
 	d.mustCommand("trust", left.ID)
 	d.awaitWhole()
 	d.expectBarred("a revoked certificate, after a recovery", d.revoked)
 	d.expectLeaseKept()
 	d.mustCommand("fsck")
+}
+
+// forgetFirstCheckpoint makes a young executor's folder like an old one's. While its first
+// file of checkpoints is not full it keeps them all, and empty peers need no more than those.
+func (d *disaster) forgetFirstCheckpoint(n cell.Node) {
+	var kept [][]byte
+	folder := disk.Dir(n.Dir)
+	d.must(wal.Read(folder, "checkpoints", func(_ wal.Location, record []byte) error {
+		if !bytes.HasPrefix(record[1:], wire.Number(1)) {
+			kept = append(kept, slices.Clone(record))
+		}
+		return nil
+	}))
+	d.replaceLog(folder, "checkpoints", kept)
+}
+
+func (d *disaster) replaceLog(folder disk.FS, name string, records [][]byte) {
+	d.must(folder.Remove(name))
+	log, err := wal.Open(folder, name, 1, nil)
+	d.must(err)
+	for _, record := range records {
+		_, err = log.Append(record)
+		d.must(err)
+	}
+	d.must(errors.Join(log.Sync(), log.Close()))
 }
 
 // rewriteJournal replaces an executor's journal, with sound checksums, as a liar could.
@@ -309,16 +337,13 @@ func (d *disaster) rewriteJournal(n cell.Node, change func([]*wire.JournalEntry)
 		entries = append(entries, entry)
 		return nil
 	}))
-	d.must(folder.Remove("journal"))
-	log, err := wal.Open(folder, "journal", 1, nil)
-	d.must(err)
+	var records [][]byte
 	for _, entry := range change(entries) {
 		record, err := proto.Marshal(entry)
 		d.must(err)
-		_, err = log.Append(record)
-		d.must(err)
+		records = append(records, record)
 	}
-	d.must(errors.Join(log.Sync(), log.Close()))
+	d.replaceLog(folder, "journal", records)
 }
 
 // The liar hides its last rounds, and another seat was slow, so only one folder has them.

@@ -147,7 +147,7 @@ func (p *Plan) outline() []string {
 		fmt.Sprintf("Sessions, leases and retry records go on from there. Certificates that stay revoked: %d.", len(p.revoked)),
 	}
 	if len(p.storeVariants()) == 1 && p.trustedStore() != "" {
-		lines = append(lines, fmt.Sprintf("Only one variant has a store. Once the cell is started, run: ledgerline trust %s", p.trustedStore()))
+		lines = append(lines, fmt.Sprintf("Only one variant has a store. If the started cell asks for a copy to trust, run: ledgerline trust %s", p.trustedStore()))
 	}
 	return lines
 }
