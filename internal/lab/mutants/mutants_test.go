@@ -25,9 +25,6 @@ var errSurvived = errors.New("SURVIVED")
 
 // TestEveryMutantApplies keeps the mutants in step with the code.
 func TestEveryMutantApplies(t *testing.T) {
-	if *selection == "" {
-		t.Skip("needs -mutants")
-	}
 	for _, name := range mutantNames(t) {
 		m, err := readMutant(name)
 		if err == nil {
