@@ -45,9 +45,9 @@ acknowledgement, so the warden has nothing to keep up with. It includes what the
 
 `internal/core/monitor/rejoin` drives the real rules over a small Raft, through every order of elections, writes, demotions, promotions, restarts with
 and without the warden, and rollbacks of one disk to an empty one or to a backup taken in any state. In no state may a committed entry be lost or a term have
-two leaders. From every state the monitors must be able to elect a leader once all hear each other, unless two logs are empty.
+two leaders. From every state the monitors must be able to elect a leader once all hear each other.
 
-`make model-check` also weakens 18 rules, one at a time, and the search must find each. One precaution is not among them, since the search
+`make model-check` also weakens 19 rules, one at a time, and the search must find each. One precaution is not among them, since the search
 finds nothing without it: an answer waits until what it reports is on the disk. It stays, because the model saves terms and votes at once and the real monitor does not.
 
 It is bounded. A request and its answer are one move, so a message that outlives its sender is left to the simulator, as are snapshots.
@@ -58,10 +58,11 @@ The simulator runs the real Raft with three, four and five monitors, and its ora
 - That one round of answers was enough, and that three of four peers were, as above.
 - That the newest log a monitor has heard of is a safe floor for ever. It may end in entries that were never committed, and that are then lost with
   that peer's disk. Nobody could be elected again. So a monitor goes on asking until it has caught up, and later answers may lower its floor.
+- That an empty log means a lost disk. The simulator lost one in a cell's first second, while another monitor had yet to be admitted, and the
+  two then waited for an operator. Now an admission leaves a trace on the disk, and a cell's first entry waits until every monitor has one.
 - That a log which contradicts the leader's is damaged. It may be the only true one, so it is now kept, and raises an alarm.
 
 ## What is left
 
 - A cell keeps its number of monitors, so one that grows from three machines to five stays with three.
-- If a disk is lost in a new cell's first moments, before the third monitor has had any entry, two logs are empty and it takes an operator.
 - A machine whose memory is rolled back with its disk deceives its warden too. That is not covered.

@@ -114,7 +114,7 @@ func (j *joiner) ask() {
 	inquiry := &wire.Inquiry{Life: uint64(j.life), Last: encodePosition(j.m.replica.folder.Last)}
 	inquiry.Repeated = j.gate.Repeats(j.m.replica.standing())
 	for _, peer := range j.m.peers() {
-		if !j.gate.Heard(j.m.idOf(peer)) || !j.gate.Settled() || j.leaderless > alarmTicks/2 {
+		if j.gate.Asks(j.m.idOf(peer), j.m.replica.folder.Last) || j.leaderless > alarmTicks/2 {
 			j.m.env.Send(peer, &wire.Message{Body: &wire.Message_Inquiry{Inquiry: inquiry}})
 		}
 	}
@@ -162,7 +162,7 @@ func (j *joiner) answer() {
 		own := j.m.replica.standing()
 		standing := &wire.Standing{
 			Life: peer.waiting.Life, Repeated: peer.waiting.Repeated, Term: uint64(own.Term), Last: encodePosition(own.Last),
-			Change: encodeChange(own.Change), Used: own.Used,
+			Change: encodeChange(own.Change), Used: own.Used, Blank: own.Blank,
 		}
 		peer.waiting = nil
 		peer.answering = true
@@ -180,6 +180,7 @@ func (j *joiner) hear(peer rejoin.ID, standing *wire.Standing) {
 	j.peers[peer].heardAt = j.ticks
 	j.gate.Hear(peer, rejoin.Standing{
 		Term: rejoin.Term(standing.Term), Last: positionOf(standing.Last), Change: decodeChange(standing.Change), Used: standing.Used,
+		Blank: standing.Blank,
 	}, standing.Repeated)
 	through, admits := j.gate.Decide(j.m.replica.standing())
 	if admits {
@@ -203,7 +204,7 @@ func (j *joiner) hearsMajority() bool { return 2*len(j.missing()) < len(j.m.cell
 
 // waits reports whether a rule of package rejoin keeps this monitor from electing a leader.
 func (j *joiner) waits() bool {
-	return !j.gate.Admitted() || !j.gate.Fit(j.m.replica.folder.Last) || j.m.replica.demoted() != rejoin.Nobody
+	return !j.gate.Admitted() || !j.gate.MayStand(j.m.replica.folder.Last) || j.m.replica.demoted() != rejoin.Nobody
 }
 
 // waive goes on with the monitors that answer. It holds for this life alone.

@@ -121,7 +121,12 @@ func (r *replica) lastSaved() rejoin.Position {
 }
 
 func (r *replica) standing() rejoin.Standing {
-	return rejoin.Standing{Term: rejoin.Term(r.term()), Last: r.tail.last, Change: r.roster().Last, Used: r.tail.used}
+	// An admission is saved as a vote, which only a later term takes away.
+	untouched := r.folder.Last.Index == rejoin.GenesisIndex && r.folder.Term == r.folder.Last.Term && r.folder.Vote == rejoin.Nobody
+	return rejoin.Standing{
+		Term: rejoin.Term(r.term()), Last: r.tail.last, Change: r.roster().Last,
+		Used: r.tail.used, Blank: untouched && !r.m.joiner.gate.Admitted(),
+	}
 }
 
 // acknowledgedBy returns a leader's term and what a follower has acknowledged in it, and zero for others.
@@ -260,7 +265,7 @@ func (r *replica) tick() {
 		r.campaignAt = max(r.campaignAt, r.silence+r.precedence())
 		_ = r.raft.ForgetLeader() // now its peer's pre-vote may be granted
 	}
-	if r.silence > silenceTicks && r.silence >= r.campaignAt && r.m.joiner.gate.Fit(r.folder.Last) {
+	if r.silence > silenceTicks && r.silence >= r.campaignAt && r.m.joiner.gate.MayStand(r.folder.Last) {
 		_ = r.raft.Campaign()
 		r.campaigns++
 		r.campaignAt = r.silence + r.backoff()

@@ -4207,6 +4207,7 @@ type Standing struct {
 	Used   bool                   `protobuf:"varint,5,opt,name=used,proto3" json:"used,omitempty"`
 	// As in the inquiry.
 	Repeated      bool `protobuf:"varint,6,opt,name=repeated,proto3" json:"repeated,omitempty"`
+	Blank         bool `protobuf:"varint,7,opt,name=blank,proto3" json:"blank,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4279,6 +4280,13 @@ func (x *Standing) GetUsed() bool {
 func (x *Standing) GetRepeated() bool {
 	if x != nil {
 		return x.Repeated
+	}
+	return false
+}
+
+func (x *Standing) GetBlank() bool {
+	if x != nil {
+		return x.Blank
 	}
 	return false
 }
@@ -5593,14 +5601,15 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\aInquiry\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x06R\x04life\x12-\n" +
 	"\x04last\x18\x02 \x01(\v2\x19.ledgerline.wire.PositionR\x04last\x12\x1a\n" +
-	"\brepeated\x18\x03 \x01(\bR\brepeated\"\xc6\x01\n" +
+	"\brepeated\x18\x03 \x01(\bR\brepeated\"\xdc\x01\n" +
 	"\bStanding\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x06R\x04life\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12-\n" +
 	"\x04last\x18\x03 \x01(\v2\x19.ledgerline.wire.PositionR\x04last\x123\n" +
 	"\x06change\x18\x04 \x01(\v2\x1b.ledgerline.wire.MembershipR\x06change\x12\x12\n" +
 	"\x04used\x18\x05 \x01(\bR\x04used\x12\x1a\n" +
-	"\brepeated\x18\x06 \x01(\bR\brepeated\"\x8d\x01\n" +
+	"\brepeated\x18\x06 \x01(\bR\brepeated\x12\x14\n" +
+	"\x05blank\x18\a \x01(\bR\x05blank\"\x8d\x01\n" +
 	"\n" +
 	"Membership\x124\n" +
 	"\x04step\x18\x01 \x01(\x0e2 .ledgerline.wire.Membership.StepR\x04step\x12\x18\n" +

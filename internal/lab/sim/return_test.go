@@ -187,6 +187,35 @@ func TestASecondRestartDoesNotHideARollback(t *testing.T) {
 	})
 }
 
+// A monitor that answered its peers in a new cell, but heard too little to be admitted itself,
+// has a blank disk that it never lost. Another's loss must not then look like a second.
+func TestADiskLostInACellsFirstMomentsNeedsNoOperator(t *testing.T) {
+	t.Parallel()
+	for seed := range *plotSeeds {
+		_, err := simulate(seed, nil, func(w *world) {
+			w.cell.RotateEvery, w.storm.ends = 0, 0
+			w.storm.kinds = []strike{{"none", func(*storm) {}}}
+			monitors := w.sitesOf(node.Monitor)
+			w.intercept = func(from *process, m *wire.Message) *wire.Message {
+				if from.site == monitors[0] && m.GetInquiry() != nil {
+					return &wire.Message{Body: &wire.Message_Inquiry{Inquiry: &wire.Inquiry{Life: 2}}}
+				}
+				return m
+			}
+			w.runUntil(1500 * time.Millisecond)
+			cast{storm: w.storm}.restart(monitors[1], newDisk())
+			w.runUntil(w.now + time.Millisecond)
+			w.intercept = nil
+			w.storm.keepDown(time.Second, monitors[2])
+			w.storm.ends = w.now + time.Second
+			w.awaitCalm()
+		})
+		if err != nil {
+			t.Error(err)
+		}
+	}
+}
+
 // Of five monitors, one acknowledges a round and forgets it, and three that lack the
 // round admit it. The leader must not add a later acknowledgement to the forgotten one.
 func TestAForgottenAcknowledgementCommitsNothing(t *testing.T) {

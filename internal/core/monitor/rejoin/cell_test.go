@@ -123,7 +123,7 @@ func (m *monitor) roster() (r Roster) {
 }
 
 func (m *monitor) standing() Standing {
-	s := Standing{Term: m.term, Last: m.log.last(), Change: m.roster().Last}
+	s := Standing{Term: m.term, Last: m.log.last(), Change: m.roster().Last, Blank: m.disk == emptyDisk}
 	for _, e := range m.log.entries[:m.log.length] {
 		s.Used = s.Used || e.kind != election
 	}
@@ -368,7 +368,7 @@ func (c *cell) moves(yield func(move, *cell)) {
 }
 
 func (c *cell) raftMoves(m *monitor, try func(string, func(*cell, *monitor))) {
-	if c.left.elections > 0 && m.gate.Admitted() && m.gate.Fit(m.log.last()) {
+	if c.left.elections > 0 && m.gate.Admitted() && m.gate.MayStand(m.log.last()) {
 		try("campaigns", func(next *cell, m *monitor) {
 			next.left.elections--
 			m.campaign(m.term + 1)
@@ -449,13 +449,13 @@ func (m *monitor) gainsByAsking(peer *monitor) bool {
 	last := m.gate.answers[peer.id]
 	next := peer.standing()
 	repeats := !last.repeated && m.gate.Repeats(m.standing())
-	return repeats || next.Last.Before(last.Last) || next.Change != last.Change || next.empty() != last.empty()
+	return repeats || next.Last.Before(last.Last) || next.Change != last.Change || next.Blank != last.Blank
 }
 
 func (s Starts) wouldLearn(from *monitor) bool { return s.Told(from.id, from.starts.Answered()) }
 
 func (c *cell) exchanges(m, peer *monitor, try func(string, func(*cell, *monitor, *monitor))) {
-	if !m.gate.Heard(peer.id) || !m.gate.Settled() && m.gainsByAsking(peer) {
+	if !m.gate.Heard(peer.id) || m.gate.Asks(peer.id, m.log.last()) && m.gainsByAsking(peer) {
 		try("inquires of", (*cell).inquire)
 	}
 	// A lost answer differs from one that is never used only if it carries lives.
@@ -481,10 +481,10 @@ func (c *cell) exchanges(m, peer *monitor, try func(string, func(*cell, *monitor
 // inquireOfAll has every monitor ask all that it would.
 func (c *cell) inquireOfAll() {
 	all := c.monitors[1 : c.size+1]
-	for range 2 {
+	for range 3 {
 		for _, m := range all {
 			for _, peer := range all {
-				if peer != m && (!m.gate.Heard(peer.id) || !m.gate.Settled()) {
+				if peer != m && m.gate.Asks(peer.id, m.log.last()) {
 					c.inquire(m, peer)
 				}
 			}
@@ -495,12 +495,8 @@ func (c *cell) inquireOfAll() {
 // canElect reports whether the monitors elect a leader without an operator, once all hear each other.
 func (c cell) canElect() bool {
 	var all []*monitor
-	empty := 0
 	for id := ID(1); int(id) <= c.size; id++ {
 		all = append(all, c.edit(id))
-		if c.monitors[id].log.length == 0 {
-			empty++
-		}
 	}
 	c.inquireOfAll()
 	var term Term
@@ -509,7 +505,7 @@ func (c cell) canElect() bool {
 		term = max(term, m.term)
 	}
 	for _, m := range all {
-		if !m.gate.Admitted() || !m.gate.Fit(m.log.last()) {
+		if !m.gate.Admitted() || !m.gate.MayStand(m.log.last()) {
 			continue
 		}
 		standing := *m
@@ -525,6 +521,5 @@ func (c cell) canElect() bool {
 			return true
 		}
 	}
-	// One monitor may lose its disk before another has had the cell's first entry.
-	return empty > 1 && c.chosen.length > 0 && c.monitors[forgetful].log.length == 0
+	return false
 }

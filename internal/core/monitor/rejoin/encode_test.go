@@ -62,6 +62,7 @@ func (c *cell) own(b code, m *monitor, names *naming) code {
 func (c *cell) about(b code, m, peer *monitor, names *naming) code {
 	a := m.gate.answers[peer.id]
 	b = append(b, m.matched[peer.id], m.votes>>peer.id&1, byte(m.starts.answered[peer.id])).flag(a.heard)
+	b = b.flag(a.Blank && m.log.length == 0)
 	switch {
 	case !m.gate.admitted:
 		b = append(b, byte(a.Term)).flag(a.repeated).position(a.Last).change(a.Change, names).flag(a.Used)

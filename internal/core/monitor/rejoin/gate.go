@@ -9,6 +9,7 @@ type Gate struct {
 	self     ID
 	monitors int
 	admitted bool
+	waived   bool
 	// floor stands in for the end of the log that this monitor may have lost. It never
 	// rises after admission, and is zero once the monitor's own log has reached it.
 	floor Position
@@ -35,8 +36,25 @@ func (g *Gate) Settled() bool { return g.admitted && g.floor == Position{} }
 // be dropped: it may be a leader that counts on entries which this monitor has lost.
 func (g *Gate) Heard(peer ID) bool { return g.answers[peer].heard }
 
-// Fit reports whether the monitor may help to elect a log that ends at last, its own included.
+// Fit reports whether the monitor may help to elect a log that ends at last.
 func (g *Gate) Fit(last Position) bool { return !last.Before(g.floor) }
+
+// MayStand reports whether the monitor may be a candidate with a log that ends at last.
+// A cell's first entry waits until no disk is blank, so that a blank one always means a loss.
+func (g *Gate) MayStand(last Position) bool {
+	founders := 1
+	for _, a := range g.answers {
+		if a.heard && !a.Blank {
+			founders++
+		}
+	}
+	return g.Fit(last) && (last.Index > GenesisIndex || founders == g.monitors || g.waived)
+}
+
+// Asks reports whether an answer of a peer's may still be needed, by a monitor whose log ends at last.
+func (g *Gate) Asks(peer ID, last Position) bool {
+	return !g.Heard(peer) || !g.Settled() || !g.MayStand(last)
+}
 
 // Vouch admits the monitor if its folder holds all that an earlier life noted. It has
 // then forgotten nothing, and keeps its term and its vote.
@@ -99,8 +117,8 @@ func (g *Gate) enough(own Standing, counts func(answer) bool) bool {
 		}
 		heard++
 		used = used || a.Used
-		// Two empty logs in a cell that is not new may have been the only two with an entry.
-		if own.empty() && a.empty() {
+		// Two blank disks in a cell that is not new may have been the only two with an entry.
+		if own.Blank && a.Blank {
 			continue
 		}
 		witnesses++
@@ -131,7 +149,10 @@ func (g *Gate) Forget(peer ID) { g.answers[peer] = answer{} }
 
 // Waive makes do with the answers that there are, on an operator's word that no
 // absent monitor alone holds anything committed. It returns as Decide does.
-func (g *Gate) Waive(own Standing) (through Term, admits bool) { return g.admit(own) }
+func (g *Gate) Waive(own Standing) (through Term, admits bool) {
+	g.waived = true
+	return g.admit(own)
+}
 
 func (g *Gate) admit(own Standing) (through Term, admits bool) {
 	through, last := g.furthest(own)
@@ -149,9 +170,9 @@ func (g *Gate) admit(own Standing) (through Term, admits bool) {
 // KnowsOfLoss reports whether this monitor or a peer that has answered has an empty log.
 func (g *Gate) KnowsOfLoss(own Standing) bool {
 	for _, a := range g.answers {
-		if a.heard && a.empty() {
+		if a.heard && a.Last.Index == GenesisIndex {
 			return true
 		}
 	}
-	return own.empty()
+	return own.Last.Index == GenesisIndex
 }

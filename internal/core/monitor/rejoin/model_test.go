@@ -46,6 +46,7 @@ var models = []model{
 	{"deep-three-demoting-with-a-crash", true, 3, serving, budget{elections: 1, changes: 2, rollbacks: 1, crashes: 1, backups: 1}},
 	{"deep-three-demoting-and-promoting", true, 3, serving, budget{elections: 1, writes: 1, changes: 3, rollbacks: 1, backups: 1}},
 	{"deep-three-promoting", true, 3, afterDemotion, budget{elections: 1, writes: 1, changes: 1, rollbacks: 2, backups: 2}},
+	{"deep-three-new", true, 3, nil, budget{elections: 1, writes: 1, rollbacks: 1, crashes: 1, backups: 1}},
 	{"deep-four", true, 4, serving, budget{elections: 2, rollbacks: 1, backups: 1}},
 	{"deep-four-with-two-rollbacks", true, 4, serving, budget{elections: 1, writes: 1, rollbacks: 2, backups: 1}},
 	{"deep-five", true, 5, serving, budget{elections: 1, writes: 1, rollbacks: 1, backups: 1}},

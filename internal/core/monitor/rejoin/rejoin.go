@@ -51,9 +51,9 @@ type Standing struct {
 	Change Change
 	// Used says that the log holds more than the empty entries of elections.
 	Used bool
+	// Blank says that the disk has no entry, and no trace of an admission either.
+	Blank bool
 }
-
-func (s Standing) empty() bool { return s.Last.Index <= GenesisIndex }
 
 // Folder is what a monitor has on its disk.
 type Folder struct {
