@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"text/tabwriter"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -116,7 +117,24 @@ func statusOf(ctx context.Context, path string) (*client.Status, error) {
 		return nil, err
 	}
 	defer c.Close()
-	return c.Status(ctx)
+	return awaitLeaders(func() (*client.Status, error) { return c.Status(ctx) })
+}
+
+// electionPatience is far longer than an election or a hand-over takes.
+const electionPatience = 3 * time.Second
+
+// awaitLeaders asks for the status until every cell has a leader, or has had time to
+// elect one. The move of a monitor is itself a cause for the lead to change hands.
+func awaitLeaders(ask func() (*client.Status, error)) (*client.Status, error) {
+	leaderless := func(cell client.CellStatus) bool { return cell.Stale }
+	began := time.Now()
+	for {
+		status, err := ask()
+		if err != nil || !slices.ContainsFunc(status.Cells, leaderless) || time.Since(began) > electionPatience {
+			return status, err
+		}
+		time.Sleep(electionPatience / 30)
+	}
 }
 
 func printLayout(to io.Writer, layout *cluster.Layout, moves []cluster.Move) {

@@ -1,0 +1,35 @@
+# Whole machines as faults
+
+**The problem.** A check from outside lost confirmed writes with one lying variant and one machine's disk, and moved the cell
+twenty years on with a liar and one machine's clock. Our random faults had found neither. They struck one node at a time, on
+one machine, while `deploy` puts a monitor, a gateway and three executors on one disk and one clock.
+
+**The choice.** Both the lab and the simulator now fail machines as wholes, in the places that `deploy` gives the nodes
+([LAB.md](../docs/LAB.md#whole-machines)).
+
+| Question | Choice | Why not otherwise |
+|---|---|---|
+| What is a lost disk? | The warden's whole folder, keys and all | Taking only the nodes' data hides that an executor comes back under an incarnation that was condemned long ago. |
+| How does a run stay within the covered faults? | It names one variant, one disk and one clock for good | A pause between two lost disks proves nothing about whether the first was repaired. |
+| New seeds, or new faults in the old ones? | A second family, `--machines` | The old seeds then draw what they drew before. |
+| Only chance? | One drawn fault is a whole plot, `Betrayal` | The loss needs four faults in order within two seconds. |
+| Where do logs go? | Outside the machine's disk | A power cut or a wipe would take the lines that explain it. |
+
+## What it found
+
+On the code from before the fixes:
+
+| Run | Result |
+|---|---|
+| The simulator, 400 seeds | 19 failed: 18 with wall time ahead, by up to a year, and one with a confirmed write undone. |
+| 600 seeds, with wall time mended | 3 undid a confirmed write. |
+| `faults --machines 3 --power-loss`, 4 seeds of a minute | One had wall time 2 s ahead. One never had a leader again, with all three monitors up. |
+| `TestAMachineForgetsBesideALiar/roll_back` | A handle was lost, a history was not linearizable, and an honest executor was ejected as wrong. |
+
+RESULTS
+
+## Where the checks themselves were wrong
+
+- The lab called an ejection false when it came over 5 s after the fault. A node that was killed is still dead when the cell next
+  has a leader, 11 s later. Time without a leader no longer counts, for deaths alone.
+- The simulator's oracle did the same to a seat whose disk had been lost, and which was still being refilled.
