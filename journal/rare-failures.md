@@ -12,30 +12,42 @@ runs of three, with 41 to 70 reads refused after 2.0 to 2.1 s. With the present 
 
 The 4,534 refusals when a site returned had a suspect too: a gateway that takes clients before it has its links.
 `TestAGatewayWithNoLinkToAnySeatRefusesNobody` keeps one so. Without the rule that such a gateway has its replies relayed by the
-monitor, the test got nowhere in a minute. With it, nobody is refused. That rule is younger than those refusals.
+monitor, the test got nowhere in a minute. With it, nobody is refused. That rule had been made for those refusals, with no test on real processes.
 
 ## The unknown outcome while a machine was drained: a cause shown
 
 A drain restarts gateways and moves the leader. The checker's keepalives race their session's end on purpose, and one that was cut
 short and repeated could find the session gone. The client called that an unknown outcome, and had since been changed by elimination.
-With that change undone, 180 kills of gateways and leaders gave one unknown outcome, and it was a keepalive. With it, DRAINS
+With that change undone, 180 kills of gateways and leaders gave one unknown outcome, and it was a keepalive. With it, 60 kills and 8 drains on two
+busy cores gave none. (One drain failed otherwise: `deploy` met a hand-over of the lead and gave up. It now waits that out.)
 `TestARepeatedKeepaliveOfAnEndedSessionHasAKnownOutcome` forces the timing, and fails without the change.
 
-## Six seconds without three votes: the faults' own time
+## Six seconds without three votes: explained, but not reproduced
 
-SIX
+Seeds 20211 and 20216 of `faults` were replayed with their logs, and drew the same 110 and 130 faults. Their longest times without three
+votes were now 4.7 and 4.0 s. Of the eight outages over 2.5 s, seven began with the whole machine being killed or losing its power, and the figure
+includes the time for which it stayed off. The eighth, of 3.3 s, had the leader paused and a seat on a slow disk.
 
-## False ejections at start-up: not reproduced
+Seed 20211 kills the machine, and pauses it for 3 s as soon as it is ready. The lab saw three votes 74 ms before that pause. Had it not, it would
+have counted one outage of 6.3 s, where 6.1 s had been reported. Seed 20216 keeps the machine off for 3 s, to which a starved restart adds. So both
+fit the faults' own time, and nothing points to a slow replacement. `faults` now prints the faults of every outage over 5 s.
+
+## False ejections at start-up: reproduced, and not fixed
 
 | Tried | Starts | Ejections |
 |---|---|---|
-| Whole cells on two cores beside 32 spinners | 6 | 0 |
-| Cells of three executors, beside 32 or 64 spinners | STARTS | 0 |
 | The simulator, with nodes that start up to 8 s apart and no excuse (`TestNodesThatStartFarApartAreNotEjected`) | 300 | 0 |
-| Whole cells beside 16 spinners, with the limit on lateness cut to 500 ms | 6 | 1 |
+| Whole cells on two cores beside 32 spinners | 6 | 0 |
+| The same beside 16, with the limit on lateness cut to 500 ms | 6 | 1 |
+| Three executors and no standby, beside 32 to 110 spinners | 26 | 0 |
+| Six executors beside 64 spinners, with the monitors on other cores | 9 | **1** |
 
-**There is a suspect.** In that one ejection the whole process of the SQLite variant stood still for 1.8 s, right after its machine
-started, which is just when a seat begins to owe votes. That variant then has the kernel fill some tens of megabytes of huge pages.
-STALLS
-The limit is 2 s, but the leader was starved too, and counts only the ticks that it gets. So this can eject a healthy seat and was
-not seen to. Nothing was changed. Filling one huge page a call was a wrong guess: the stalls stayed.
+Both ejected executors were of the SQLite variant, and in both the whole process stood still for over a second just after its machine had
+started. That is when a seat begins to owe votes. The variant then has the kernel fill some tens of megabytes of huge pages, which takes seconds
+on a small share of a core. In the cells without a standby, its process stalled for 0.8 to 3 s in 9 starts of 26, and in none of 16 with that
+filling taken out. Its first rounds then took up to 1.3 s instead, since the pages must be filled some time. Filling one huge page a call was a
+wrong guess: the stalls stayed. It is rare because a starved leader misses ticks too, and counts only those that it gets.
+
+So the seat is truly 2 s behind, and the judge follows its rule. The rule is what is wrong: it ejects without knowing that a successor does
+better, and a successor of that variant pays the same price. We added no tenth exemption to it. It needs a judge that replaces a seat only once
+another executor has overtaken it.

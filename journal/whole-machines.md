@@ -26,10 +26,20 @@ On the code from before the fixes:
 | `faults --machines 3 --power-loss`, 4 seeds of a minute | One had wall time 2 s ahead. One never had a leader again, with all three monitors up. |
 | `TestAMachineForgetsBesideALiar/roll_back` | A handle was lost, a history was not linearizable, and an honest executor was ejected as wrong. |
 
-RESULTS
+On the code with the fixes:
+
+| Run | Result |
+|---|---|
+| The simulator, seed 694 of 2,000 | Two votes for good. Every copy of one of three variants was condemned as early, and each waited for a third variant before its store might go. An early timer now counts as a proven lie. |
+| The simulator, seed 3368 | The same, for copies that had withheld their audits. That proves no lie, so the wait is what the design asks. The run now plays the operator in just that case. |
+| The simulator, one seed of 600, before the last fixes | **P5 was missed, and nothing was changed.** One machine held the leader and two seats, and was cut off one way. The second seat's debt starts only when the first has been replaced, so three votes take over 5 s. |
 
 ## Where the checks themselves were wrong
 
 - The lab called an ejection false when it came over 5 s after the fault. A node that was killed is still dead when the cell next
   has a leader, 11 s later. Time without a leader no longer counts, for deaths alone.
 - The simulator's oracle did the same to a seat whose disk had been lost, and which was still being refilled.
+- **The lab's power cut can corrupt its ext4 file system**, and that is not mended. One run of `faults` ended with a monitor's log
+  unreadable ("bad header/extent" in `dmesg`) and another machine's disk lost, so the cell rightly refused. With no Ledgerline at all,
+  eight threads that truncate and sync made `e2fsck` complain within 2 to 200 cuts, in seven runs of eight. Cutting the loop device off
+  before the shutdown, or mounting without `discard`, did not help. After a failure with `input/output error`, read `dmesg` first.
