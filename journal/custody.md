@@ -36,6 +36,8 @@ variant may have to be the condemned one. If all its copies are condemned twice 
   refuses `rebuild` then too, and a rotation only restarts.
 - It found it again in 1 of 1,000, with early timers, which at first did not count as a lie. They do now. Early findings
   against several variants condemn nobody, so one that stands has the other two variants against it.
+- A waiting rebuild also leaves its variant short for long. In one seed an operator rebuilt a second copy meanwhile, and the
+  third lost its disk beside a liar. That order is now refused.
 - What is left needs an operator, and raises an alarm: every copy of a variant is unusable, and none has a place for
   its store. Deleting a second store on weaker grounds, or keeping any number, would each have ended that, at the price of
   the rule or of the disk.

@@ -55,7 +55,7 @@ type puppet struct {
 	flaps, feigns bool
 	// The copy of one that is flushing is not durable, and that of one that is forked is from another log.
 	flushing, forked, stranded bool
-	setAside                   string
+	setAside, waiting          string
 	// holds is the checkpoint on its disk, and claims the one that it says is.
 	holds, claims uint64
 
@@ -96,7 +96,7 @@ func (p *puppet) peer() *node.Peer {
 
 // announce tells the census what a puppet and its warden have to say.
 func (c *cell) announce(p *puppet) {
-	process := &wire.Process{Id: p.id, Life: p.life, Exited: p.life - 1, Incarnation: p.incarnation, Damaged: p.damaged, SetAside: p.setAside}
+	process := &wire.Process{Id: p.id, Life: p.life, Exited: p.life - 1, Incarnation: p.incarnation, Damaged: p.damaged, SetAside: p.setAside, Waiting: p.waiting}
 	process.Machine, process.Site, process.Outdated = p.machine, strings.TrimRight(p.machine, "0123456789"), p.outdated
 	if p.down {
 		process.Exited = p.life

@@ -71,6 +71,8 @@ func (j *Judge) rebuildOnOrder(executor string) error {
 		return fmt.Errorf("without %s, fewer than two variants hold the state to rebuild it from", executor)
 	case j.keepsOldStore(executor):
 		return fmt.Errorf("%s still has a store set aside from its last rebuild; try again when that is deleted", executor)
+	case j.durable(executor) && j.variantIsHeldUp(executor):
+		return fmt.Errorf("the rebuild of another copy of %s is held up; try again when it is over", j.variantOf(executor))
 	}
 	if err := j.checkReplaceable(executor); err != nil {
 		return err

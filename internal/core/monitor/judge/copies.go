@@ -3,6 +3,7 @@ package judge
 import (
 	"slices"
 
+	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
 )
 
@@ -54,4 +55,12 @@ func (j *Judge) canSpare(executor string) bool {
 // store to be set aside. Condemning it now could leave it down.
 func (j *Judge) keepsOldStore(executor string) bool {
 	return j.census.Of(executor).Process.GetSetAside() != ""
+}
+
+// variantIsHeldUp reports whether a warden waits to rebuild a copy of an executor's
+// variant. That may last, and giving up one more could leave the variant on one disk.
+func (j *Judge) variantIsHeldUp(executor string) bool {
+	return slices.ContainsFunc(j.cell.Executors, func(other node.Member) bool {
+		return other.Variant == j.variantOf(executor) && j.census.Of(other.ID).Process.GetWaiting() != ""
+	})
 }

@@ -21,7 +21,7 @@ func runningCell(t *testing.T, commands ...string) *cell {
 }
 
 func TestARotationCondemnsOnlyWhatCanBeSparedAndSetAside(t *testing.T) {
-	for trouble, wantCondemned := range map[string]uint64{"a1: durable": 1, "a1: set-aside": 0, "b c: flushing": 0} {
+	for trouble, wantCondemned := range map[string]uint64{"a1: durable": 1, "a1: set-aside": 0, "a3: waiting": 0, "b c: flushing": 0} {
 		c := runningCell(t, "a1: rotate", "round", trouble, "run 1s")
 		if got := c.state.SentenceOf("a1").GetCondemned(); c.state.Counters.Rotations != 1 || got != wantCondemned {
 			t.Errorf("with %q there were %d rotations, and incarnation %d is condemned", trouble, c.state.Counters.Rotations, got)

@@ -59,7 +59,7 @@ func (j *Judge) finishRotation(c *wire.Control, understudy *tenure, calm bool) {
 		j.rotation.leaving = ""
 	case understudy.caughtUp && j.voting() == wire.SeatCount && j.votes.backlogAfter(understudy.matched, j.now).Age <= 1:
 		c.Retire = j.rotation.leaving
-		c.Relief = j.rotation.relief || !j.canSpare(c.Retire) || j.keepsOldStore(c.Retire)
+		c.Relief = j.rotation.relief || !j.canSpare(c.Retire) || j.keepsOldStore(c.Retire) || j.variantIsHeldUp(c.Retire)
 		j.rotation.leaving = ""
 	}
 }

@@ -144,6 +144,9 @@ func (c *cell) act(p *puppet, words []string) error {
 	case "on":
 		p.machine = words[1]
 		c.announce(p)
+	case "waiting": // says its warden
+		p.waiting = "no room"
+		c.announce(p)
 	case "set-aside": // says its warden
 		p.setAside = "a folder"
 		c.announce(p)
