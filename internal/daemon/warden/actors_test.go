@@ -6,6 +6,7 @@ import (
 	"maps"
 	"net/http"
 	"os"
+	signals "os/signal"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -31,7 +32,7 @@ func TestMain(m *testing.M) {
 }
 
 // puppet fails to start if its folder says so, and when told to over HTTP it
-// hangs, reports a sentence, or says that its copy is durable. As a monitor it
+// hangs, ignores signals, reports a sentence, or says that its copy is durable. As a monitor it
 // passes on the last of those, and as m1 it shows the warden its own reports in views.
 type puppet struct {
 	env       node.Env
@@ -55,6 +56,9 @@ func newPuppet(kit *process.Kit) (node.Actor, error) {
 	}
 	p := &puppet{env: kit.Env, sentences: map[string]*wire.Sentence{}, holdings: map[string]*wire.Evidence{}}
 	kit.Mux.HandleFunc("/hang", func(http.ResponseWriter, *http.Request) { kit.Post(func() { select {} }) })
+	kit.Mux.HandleFunc("/ignore-signals", func(http.ResponseWriter, *http.Request) {
+		signals.Ignore(syscall.SIGTERM, syscall.SIGINT, syscall.SIGHUP, syscall.SIGQUIT)
+	})
 	kit.Mux.HandleFunc("/sentence/{id}/{condemned}/{dismissed}", func(_ http.ResponseWriter, r *http.Request) {
 		id := r.PathValue("id")
 		sentence := &wire.Sentence{Id: id}
