@@ -29,5 +29,9 @@ would not do, since a leader that had just restarted would then excuse any step.
 dated the first files, and the right time would then have needed an operator and ended their retention. A new cell now
 waits for two clocks that agree within a day.
 
+**What a review found.** A clock that had *just* begun at 1970 still dated a new cell, since it is less than a day from zero. And the
+microsecond that keeps two rounds apart was added to wall time itself, so while that ran on beside a clock that was ahead, it gained
+2.5 s an hour at 700 rounds a second. Stamps are now kept apart from it.
+
 **Left as it is.** With only two monitors answering, one whose *monotonic* clock stops also stops lease time, as the
 design's "the lesser of two" says. If its time of day is behind as well, wall time stops with it.

@@ -33,6 +33,9 @@ const (
 type Clock struct {
 	lease time.Duration
 	wall  wall
+	// stamped is the last round's wall time. It is kept apart from wall, where the
+	// microseconds that separate rounds would add up for as long as time runs on.
+	stamped int64
 	// serial is that of the open probe. A probe closes once two monitors have answered it.
 	serial uint64
 	// sources has one entry for each monitor, the leader's own first.
@@ -65,6 +68,7 @@ func New(monitors int, leaseMillis uint64, wallTime int64) *Clock {
 	return &Clock{
 		lease:   time.Duration(leaseMillis) * time.Millisecond,
 		wall:    wall{now: wallTime},
+		stamped: wallTime,
 		serial:  firstSerial,
 		sources: make([]source, monitors),
 	}
@@ -78,8 +82,8 @@ func (c *Clock) Ready() bool { return c.serial > firstSerial && c.wall.now != 0 
 
 // Stamp returns the wall time for a round. It always rises.
 func (c *Clock) Stamp() int64 {
-	c.wall.now += int64(time.Microsecond)
-	return c.wall.now
+	c.stamped = max(c.stamped+int64(time.Microsecond), c.wall.now)
+	return c.stamped
 }
 
 // WithheldStep returns how far two monitors' clocks are ahead of wall time, if

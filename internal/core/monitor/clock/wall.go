@@ -39,9 +39,13 @@ func (w *wall) advance(readings []int64, leaseStep time.Duration) {
 	second := readings[1]
 
 	longest := maxRunningStep
-	if agreed(readings) {
+	switch {
+	case agreed(readings):
 		longest = max(longest, w.allowance)
 		w.allowance = 0
+	case w.now == 0:
+		// A clock that has just begun at 1970 is less than a day from here.
+		longest = 0
 	}
 	w.withheld = 0
 	step := since(w.now, second)

@@ -114,3 +114,40 @@ func TestANewCellWaitsForTwoClocksThatAgree(t *testing.T) {
 		c.expectOffBy(t, 0)
 	}
 }
+
+// A machine whose clock has lost its battery reads 1970, and the time since it booted.
+func TestANewCellDoesNotBeginIn1970(t *testing.T) {
+	justBooted := time.Minute - time.Duration(epoch)
+	c := &cell{Clock: New(3, 0, 0)}
+	c.run(0, justBooted, away)
+	if c.Ready() {
+		t.Errorf("a new cell took the time to be %v", time.Unix(0, c.Stamp()).UTC())
+	}
+	if c.WithheldStep() == 0 {
+		t.Error("no alarm would say why the cell waits")
+	}
+	c.run(0, justBooted, 0)
+	c.expectOffBy(t, 0)
+}
+
+// Wall time runs on while the better of two sound clocks is away.
+func TestStampsDoNotAddUpBesideAClockThatIsAhead(t *testing.T) {
+	const roundsPerSecond = 700
+	c := running()
+	c.run(20*year, -grace/2, 0)
+	var last int64
+	for range time.Hour / time.Second {
+		c.run(20*year, -grace/2, away)
+		for range roundsPerSecond {
+			stamp := c.Stamp()
+			if stamp <= last {
+				t.Fatal("a stamp did not rise")
+			}
+			last = stamp
+		}
+	}
+	ahead := time.Duration(last-epoch) - c.now
+	if ahead > grace {
+		t.Errorf("after an hour, rounds are stamped %v ahead", ahead)
+	}
+}
