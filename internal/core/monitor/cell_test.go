@@ -53,6 +53,8 @@ type executor struct {
 	// dawdles withholds its votes and digests, though it still sends its status.
 	dawdles bool
 	reports *wire.Reports
+	// head is its answer to a leader that checks its log. While it is nil, it gives none.
+	head *wire.Head
 }
 
 // newCell returns a cell in which three seats are voting.
@@ -61,7 +63,7 @@ func newCell(t *testing.T) *cell {
 	for _, id := range []string{"a1", "b1", "c1", "a2", "b2", "c2"} {
 		peer := nodetest.Peer(id, node.Executor)
 		c.layout.Executors = append(c.layout.Executors, node.Member{ID: id, Variant: peer.Variant})
-		c.executors = append(c.executors, &executor{env: nodetest.New(t, peer), reports: new(wire.Reports)})
+		c.executors = append(c.executors, &executor{env: nodetest.New(t, peer), reports: new(wire.Reports), head: new(wire.Head)})
 	}
 	for _, id := range c.layout.Monitors {
 		c.monitors = append(c.monitors, &monitorNode{env: nodetest.New(t, nodetest.Peer(id, node.Monitor))})
@@ -71,6 +73,14 @@ func newCell(t *testing.T) *cell {
 }
 
 func (c *cell) startMonitors() {
+	c.openMonitors()
+	c.run(3 * node.Second)
+	if c.view.GetVoting() != wire.SeatCount {
+		c.t.Fatalf("the cell did not start: %v", c.view)
+	}
+}
+
+func (c *cell) openMonitors() {
 	for _, m := range c.monitors {
 		var err error
 		m.Actor, err = monitor.New(m.env, c.layout, nil)
@@ -89,10 +99,6 @@ func (c *cell) startMonitors() {
 	}
 	c.view = nil
 	c.history = nil
-	c.run(3 * node.Second)
-	if c.view.GetVoting() != wire.SeatCount {
-		c.t.Fatalf("the cell did not start: %v", c.view)
-	}
 }
 
 // cutPower restarts all the monitors on what they had synced.
@@ -159,7 +165,11 @@ func (c *cell) tellGateway(m *wire.Message) {
 func (c *cell) tellExecutor(e *executor, from *node.Peer, m *wire.Message) {
 	switch body := m.Body.(type) {
 	case *wire.Message_HeadRequest:
-		head := &wire.Head{Nonce: body.HeadRequest.Nonce}
+		if e.head == nil {
+			return
+		}
+		head := proto.CloneOf(e.head)
+		head.Nonce = body.HeadRequest.Nonce
 		c.monitor(from.ID).Receive(e.env.Self(), &wire.Message{Body: &wire.Message_Head{Head: head}})
 	case *wire.Message_View:
 		for _, seat := range body.View.Seats {

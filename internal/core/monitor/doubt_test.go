@@ -1,0 +1,120 @@
+package monitor_test
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"testing"
+
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/wire"
+	"ledgerline/internal/lab/nodetest"
+)
+
+// serves submits a renewal, and reports whether it is in a round that a seat is soon given.
+func (c *cell) serves() bool {
+	c.t.Helper()
+	seat := c.seat(0)
+	bundle := &wire.Bundle{Gateway: gateway.ID, Id: 1, Urgent: true, Calls: []byte("a renewal")}
+	served := false
+	leader := c.monitor(c.view.Leader).env
+	leader.OnSend = func(letter nodetest.Letter) {
+		preview := letter.GetDeliveries().GetPreview()
+		served = served || letter.To == seat.env.Self().ID && bytes.Contains(preview.GetRound(), bundle.Calls)
+	}
+	c.refusals = nil
+	c.tellLeader(&wire.Message{Body: &wire.Message_Submission{Submission: &wire.Submission{Bundles: []*wire.Bundle{bundle}}}})
+	c.run(6 * node.Tenth)
+	leader.OnSend = nil
+	if served == (len(c.refusals) > 0) {
+		c.t.Fatalf("the bundle was served: %v, and the refusals are %v", served, c.refusals)
+	}
+	return served
+}
+
+func TestALogThatIsNotYetCheckedGivesNoRound(t *testing.T) {
+	c := newCell(t)
+	seat := c.seat(0)
+	for _, e := range c.executors {
+		e.head = nil
+	}
+	for _, m := range c.monitors {
+		m.env = m.env.AfterPowerCut()
+	}
+	c.openMonitors()
+	seat.subscribe(seat.wanted - 3)
+	for ticks := node.Ticks(0); c.view == nil; ticks++ {
+		if ticks > 3*node.Second {
+			t.Fatal("no leader was elected")
+		}
+		c.run(1)
+	}
+	last := c.view.Round
+	served := c.serves()
+	c.run(3 * node.Second)
+	if served || c.view.Round != last || len(seat.received) > 0 {
+		t.Fatalf("the bundle was served: %v; the log went from round %d to %d; a seat was sent %d rounds", served, last, c.view.Round, len(seat.received))
+	}
+
+	for _, e := range c.executors {
+		e.head = new(wire.Head)
+	}
+	c.run(node.Second)
+	if !c.serves() {
+		t.Error("the cell does not serve once the executors have confirmed its log")
+	}
+}
+
+func TestOneExecutorRefutesALogOnlyWithAMonitorsSignatureOnItsHead(t *testing.T) {
+	const round = 1 << 20
+	hash := bytes.Repeat([]byte{1}, sha256.Size)
+	sign := func(signer string, round uint64, hash []byte) []byte {
+		return wire.SignRound(nodetest.New(t, nodetest.Peer(signer, node.Monitor)).Sign, 0, round, hash)
+	}
+	for name, test := range map[string]struct {
+		signature []byte
+		refutes   bool
+	}{
+		"none":                        {},
+		"its own":                     {signature: sign("a1", round, hash)},
+		"a gateway's":                 {signature: sign(gateway.ID, round, hash)},
+		"a stranger's":                {signature: sign("m4", round, hash)},
+		"a monitor's on another hash": {signature: sign("m1", round, make([]byte, sha256.Size))},
+		"a monitor's on round 1":      {signature: sign("m1", 1, hash)},
+		"that of m1":                  {signature: sign("m1", round, hash), refutes: true},
+		"that of m2":                  {signature: sign("m2", round, hash), refutes: true},
+		"that of m3":                  {signature: sign("m3", round, hash), refutes: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCell(t)
+			c.executor("a1").head = &wire.Head{Round: round, Hash: hash, Signature: test.signature}
+			c.run(node.Second)
+			if c.serves() == test.refutes {
+				t.Errorf("the cell serves: %v", test.refutes)
+			}
+		})
+	}
+}
+
+func TestNothingIsServedWhileTwoVariantsContradictLeaseTime(t *testing.T) {
+	for _, seats := range [][]int{{0, 1}, {0, 2}, {1, 2}} {
+		c := newCell(t)
+		leaseTimeMoves := func() bool {
+			rounds := c.roundsOf(node.Second)
+			return rounds[len(rounds)-1].LeaseTime > rounds[0].LeaseTime
+		}
+		for _, i := range seats {
+			c.seat(i).reports = &wire.Reports{Timers: []uint64{1, 1 << 40}}
+		}
+		c.run(node.Tenth)
+		if c.serves() || leaseTimeMoves() {
+			t.Errorf("the cell goes on while the seats %v report early timers", seats)
+		}
+		for _, i := range seats {
+			c.seat(i).reports = new(wire.Reports)
+		}
+		c.run(3 * node.Second)
+		if !c.serves() || !leaseTimeMoves() || len(c.history.GetEjections()) > 0 {
+			t.Errorf("the cell is not as it was once the seats %v stop; it ejected %v", seats, c.history.GetEjections())
+		}
+	}
+}

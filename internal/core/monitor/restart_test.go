@@ -1,0 +1,286 @@
+package monitor_test
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"ledgerline/internal/core/monitor"
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/wire"
+	"ledgerline/internal/lab/nodetest"
+)
+
+// peersTerm is the term that a newcomer finds its peers in.
+const peersTerm = 5
+
+var newcomersCell = &node.Cell{
+	Monitors: []string{"m1", "m2", "m3"}, RatedLoad: ratedLoad,
+	Executors: []node.Member{{ID: "a1", Variant: "a"}, {ID: "b1", Variant: "b"}, {ID: "c1", Variant: "c"}},
+}
+
+// newcomer is the real monitor m2, which has just started. The test plays its peers,
+// down to Raft's messages, and so can give it a past that a cell seldom would.
+type newcomer struct {
+	node.Actor
+	t    *testing.T
+	env  *nodetest.Env
+	note *memoryNote
+	// The peers that are answering say that their logs end at peersLast.
+	answering []string
+	peersLast *wire.Position
+	// preVoter and voter grant what it asks as a candidate. The voter then follows it.
+	preVoter, voter string
+	// proven is what the voter says of itself, with its clock's reading.
+	proven bool
+	// said holds all of Raft's messages that it has sent.
+	said []*raftpb.Message
+}
+
+type memoryNote struct{ bytes []byte }
+
+func (n *memoryNote) ReadAt(p []byte, offset int64) (int, error) {
+	return bytes.NewReader(n.bytes).ReadAt(p, offset)
+}
+
+func (n *memoryNote) WriteAt(p []byte, offset int64) (int, error) {
+	n.bytes = slices.Concat(n.bytes[:offset], p)
+	return len(p), nil
+}
+
+// newNewcomer returns one with an empty disk, which peers whose logs end at an index have admitted.
+func newNewcomer(t *testing.T, lastIndex uint64) *newcomer {
+	n := &newcomer{t: t, note: new(memoryNote), answering: []string{"m1", "m3"}, peersLast: &wire.Position{Term: peersTerm, Index: lastIndex}}
+	n.start(nodetest.New(t, nodetest.Peer("m2", node.Monitor)))
+	return n
+}
+
+func (n *newcomer) check(err error) {
+	n.t.Helper()
+	if err != nil {
+		n.t.Fatal(err)
+	}
+}
+
+func (n *newcomer) encode(m proto.Message) []byte {
+	data, err := proto.Marshal(m)
+	n.check(err)
+	return data
+}
+
+func (n *newcomer) start(env *nodetest.Env) {
+	actor, err := monitor.New(env, newcomersCell, n.note)
+	n.check(err)
+	n.Actor = actor
+	n.env = env
+	n.said = nil
+	n.run(node.Tenth)
+}
+
+func (n *newcomer) run(ticks node.Ticks) {
+	for range ticks {
+		n.env.Clock += node.Tick
+		n.Tick()
+		n.settle()
+	}
+}
+
+func (n *newcomer) settle() {
+	for busy := true; busy; {
+		n.Flush()
+		busy = n.env.RunJob()
+		for _, letter := range n.env.TakeSent() {
+			n.answer(letter)
+			busy = true
+		}
+	}
+}
+
+func (n *newcomer) answer(letter nodetest.Letter) {
+	peer := nodetest.Peer(letter.To, node.Monitor)
+	switch body := letter.Body.(type) {
+	case *wire.Message_Inquiry:
+		if slices.Contains(n.answering, letter.To) {
+			standing := &wire.Standing{Life: body.Inquiry.Life, Repeated: body.Inquiry.Repeated, Term: peersTerm, Last: n.peersLast, Used: true}
+			n.Receive(peer, &wire.Message{Body: &wire.Message_Standing{Standing: standing}})
+		}
+	case *wire.Message_ClockProbe:
+		if letter.To == n.voter {
+			reading := &wire.Reading{Serial: body.ClockProbe.Serial, Monotonic: int64(n.env.Now()), WallTime: n.env.Wall().UnixNano(), Proven: n.proven}
+			n.Receive(peer, &wire.Message{Body: &wire.Message_Reading{Reading: reading}})
+		}
+	case *wire.Message_HeadRequest:
+		n.Receive(nodetest.Peer(letter.To, node.Executor), &wire.Message{Body: &wire.Message_Head{Head: &wire.Head{Nonce: body.HeadRequest.Nonce}}})
+	case *wire.Message_Raft:
+		m := new(raftpb.Message)
+		n.check(proto.Unmarshal(body.Raft, m))
+		n.said = append(n.said, m)
+		n.answerRaft(letter.To, m)
+	}
+}
+
+func (n *newcomer) answerRaft(peer string, m *raftpb.Message) {
+	answer := &raftpb.Message{Term: m.Term}
+	switch {
+	case peer == n.preVoter && m.GetType() == raftpb.MsgPreVote:
+		n.tell(peer, raftpb.MsgPreVoteResp, answer)
+	case peer != n.voter:
+	case m.GetType() == raftpb.MsgVote:
+		n.tell(peer, raftpb.MsgVoteResp, answer)
+	case m.GetType() == raftpb.MsgHeartbeat:
+		n.tell(peer, raftpb.MsgHeartbeatResp, answer)
+	case m.GetType() == raftpb.MsgApp:
+		answer.Index = new(m.GetIndex() + uint64(len(m.Entries)))
+		n.tell(peer, raftpb.MsgAppResp, answer)
+	}
+}
+
+func (n *newcomer) tell(peer string, kind raftpb.MessageType, m *raftpb.Message) {
+	m.Type = kind.Enum()
+	m.From = new(uint64(slices.Index(newcomersCell.Monitors, peer) + 1))
+	m.To = new(uint64(2))
+	n.Receive(nodetest.Peer(peer, node.Monitor), &wire.Message{Body: &wire.Message_Raft{Raft: n.encode(m)}})
+}
+
+// hasSaid reports whether it has sent a message of a kind, other than a rejection.
+func (n *newcomer) hasSaid(kind raftpb.MessageType) bool {
+	return slices.ContainsFunc(n.said, func(m *raftpb.Message) bool { return m.GetType() == kind && !m.GetReject() })
+}
+
+// replicate has m1, as the leader, give it the entry at an index. The first is 2.
+func (n *newcomer) replicate(index uint64, entry *raftpb.Entry) {
+	n.t.Helper()
+	entry.Term = new(uint64(peersTerm))
+	entry.Index = new(index)
+	previousTerm := uint64(peersTerm)
+	if index == 2 {
+		previousTerm = 1
+	}
+	n.said = nil
+	n.tell("m1", raftpb.MsgApp, &raftpb.Message{Term: entry.Term, LogTerm: new(previousTerm), Index: new(index - 1), Entries: []*raftpb.Entry{entry}})
+	n.settle()
+	if !n.hasSaid(raftpb.MsgAppResp) {
+		n.t.Fatalf("entry %d was not acknowledged", index)
+	}
+}
+
+func TestAMonitorHelpsToElectNoLogThatLacksWhatItMayHaveForgotten(t *testing.T) {
+	const floor = 10
+	for request, grant := range map[raftpb.MessageType]raftpb.MessageType{raftpb.MsgPreVote: raftpb.MsgPreVoteResp, raftpb.MsgVote: raftpb.MsgVoteResp} {
+		for _, log := range []struct {
+			term, index uint64
+			fit         bool
+		}{
+			{1, 1, false},
+			{peersTerm - 1, floor + 1, false},
+			{peersTerm, floor - 1, false},
+			{peersTerm, floor, true},
+			{peersTerm + 1, floor - 1, true},
+		} {
+			n := newNewcomer(t, floor)
+			n.tell("m1", request, &raftpb.Message{Term: new(uint64(peersTerm + 2)), LogTerm: new(log.term), Index: new(log.index)})
+			n.settle()
+			if n.hasSaid(grant) != log.fit {
+				t.Errorf("a %v for a log that ends at %d in term %d was granted: %v", request, log.index, log.term, !log.fit)
+			}
+		}
+	}
+}
+
+func TestADemotedMonitorsVotesElectNobody(t *testing.T) {
+	for _, test := range []struct {
+		demoted         bool
+		preVoter, voter string
+		elected         bool
+	}{
+		{demoted: true, preVoter: "m3", voter: "m3"},
+		{demoted: true, preVoter: "m3", voter: "m1"},
+		{demoted: true, preVoter: "m1", voter: "m3"},
+		{demoted: true, preVoter: "m1", voter: "m1", elected: true},
+		{preVoter: "m3", voter: "m3", elected: true},
+	} {
+		n := newNewcomer(t, 2)
+		entry := new(raftpb.Entry)
+		if test.demoted {
+			entry.Type = raftpb.EntryConfChange.Enum()
+			entry.Data = n.encode(&raftpb.ConfChange{Type: raftpb.ConfChangeAddLearnerNode.Enum(), NodeId: new(uint64(3))})
+		}
+		n.replicate(2, entry)
+		n.preVoter = test.preVoter
+		n.voter = test.voter
+		n.run(2 * node.Second)
+		if n.hasSaid(raftpb.MsgApp) != test.elected {
+			t.Errorf("%+v: it led: %v", test, !test.elected)
+		}
+	}
+}
+
+// All these folders have the same term and vote, so only their logs tell them apart.
+func TestAWardenVouchesOnlyForAFolderWithEveryAcknowledgedEntry(t *testing.T) {
+	const lastIndex = 4
+	for kept := uint64(2); kept <= lastIndex; kept++ {
+		n := newNewcomer(t, 2)
+		var folder *nodetest.Env
+		for index := uint64(2); index <= lastIndex; index++ {
+			n.replicate(index, new(raftpb.Entry))
+			if index == kept {
+				folder = n.env.AfterPowerCut()
+			}
+		}
+		takesPart := func() bool {
+			n.tell("m1", raftpb.MsgHeartbeat, &raftpb.Message{Term: new(uint64(peersTerm))})
+			n.settle()
+			return len(n.said) > 0
+		}
+		n.peersLast.Index = lastIndex
+		n.answering = []string{"m1"}
+		n.start(folder)
+		if takesPart() != (kept == lastIndex) {
+			t.Errorf("with the entries through %d of %d, and one peer's answer, it said %v", kept, lastIndex, n.said)
+		}
+		n.answering = []string{"m1", "m3"}
+		n.run(node.Tenth)
+		if !takesPart() {
+			t.Errorf("with the entries through %d, both its peers did not admit it", kept)
+		}
+	}
+}
+
+// It cannot know by itself whether the whole cell was switched off for that long.
+func TestANewLeaderTakesALongStepOnlyIfNoFollowerSawTheCellServe(t *testing.T) {
+	const day = 24 * time.Hour
+	for _, test := range []struct {
+		step          time.Duration
+		proven, taken bool
+	}{
+		{step: day / 2, proven: true, taken: true},
+		{step: 2 * day, proven: true},
+		{step: 29 * day, proven: true},
+		{step: 2 * day, taken: true},
+		{step: 29 * day, taken: true},
+		{step: 31 * day},
+	} {
+		n := newNewcomer(t, 2)
+		before := n.env.Wall()
+		n.replicate(2, &raftpb.Entry{Data: n.encode(&wire.Round{WallTime: before.UnixNano()})})
+		n.env.Clock += test.step
+		n.preVoter = "m1"
+		n.voter = "m1"
+		n.proven = test.proven
+		n.run(2 * node.Second)
+		last := new(wire.Round)
+		for _, m := range n.said {
+			for _, entry := range m.Entries {
+				n.check(proto.Unmarshal(entry.Data, last))
+			}
+		}
+		stepped := time.Unix(0, last.WallTime).Sub(before)
+		if stepped <= 0 || (stepped >= test.step) != test.taken {
+			t.Errorf("%+v: the cell's time moved by %v", test, stepped)
+		}
+	}
+}

@@ -1,0 +1,83 @@
+package warden
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"log/slog"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"ledgerline/internal/core/custody"
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/wire"
+	"ledgerline/internal/daemon/cluster"
+	"ledgerline/internal/daemon/pki"
+)
+
+// spreadCell has a copy of each of three variants on machine x, and one more of b and c elsewhere.
+var spreadCell = &cluster.Cell{Name: "cell-0", Nodes: []cluster.Node{
+	{ID: "m1", Kind: node.Monitor, Machine: "x"},
+	{ID: "m2", Kind: node.Monitor, Machine: "y"},
+	{ID: "m3", Kind: node.Monitor, Machine: "z"},
+	{ID: "a1", Kind: node.Executor, Variant: "a", Machine: "x"},
+	{ID: "b1", Kind: node.Executor, Variant: "b", Machine: "x"},
+	{ID: "c1", Kind: node.Executor, Variant: "c", Machine: "x"},
+	{ID: "b2", Kind: node.Executor, Variant: "b", Machine: "y"},
+	{ID: "c2", Kind: node.Executor, Variant: "c", Machine: "z"},
+	{ID: "a2", Kind: node.Executor, Variant: "a", Machine: "y"},
+}}
+
+// deletes reports whether a warden deletes the store of a2 that it has set aside,
+// when all the monitors show some executors' copies in reports of an age.
+func deletes(t *testing.T, age time.Duration, durable map[string]bool) bool {
+	check := (&machine{t: t}).check
+	authority, err := pki.NewAuthority()
+	check(err)
+	g := &cellGroup{began: time.Now().Add(-time.Hour)}
+	g.reports.Store(new(custody.Reports))
+	g.config.Store(&config{custody: custodyOf(spreadCell, authority.Trust())})
+	sv := &supervisor{group: g, node: cluster.Node{ID: "a2"}, folder: folder(filepath.Join(t.TempDir(), "a2")), log: slog.New(slog.DiscardHandler)}
+	check(sv.folder.prepare(1))
+	check(sv.setAside(1))
+
+	var holdings []*wire.Evidence
+	for _, n := range spreadCell.Nodes {
+		if !durable[n.ID] {
+			continue
+		}
+		credentials, err := authority.IssueNode(n.Identity(spreadCell.Name))
+		check(err)
+		s := &wire.Statement{Kind: wire.Statement_HOLDING, Executor: n.ID, Incarnation: 1, Subject: wire.Number(1), Digests: make([]byte, sha256.Size)}
+		s.Signature = ed25519.Sign(credentials.Key, s.Signed())
+		holdings = append(holdings, &wire.Evidence{Statement: s, Certificate: credentials.Certificate.Raw})
+	}
+	// Reports come again and again, so a stall of this test does not make them all old.
+	for range 5 {
+		report := &wire.Custody{AskedAt: int64(g.now() - age), Sentences: []*wire.Sentence{{Id: "a2", Condemned: 1}}, Holdings: holdings}
+		for _, monitor := range spreadCell.Describe().Monitors {
+			g.hear(monitor, report)
+		}
+		check(sv.deleteOldStore())
+	}
+	return sv.folder.oldStore().path == ""
+}
+
+func TestAStoreGoesOnlyOnFreshWordOfCopiesThatAreSpread(t *testing.T) {
+	spread := map[string]bool{"a1": true, "b2": true, "c2": true}
+	for name, test := range map[string]struct {
+		age     time.Duration
+		durable map[string]bool
+		deleted bool
+	}{
+		"on three machines":  {durable: spread, deleted: true},
+		"on two":             {durable: map[string]bool{"a1": true, "b1": true, "c2": true}},
+		"on one":             {durable: map[string]bool{"a1": true, "b1": true, "c1": true}},
+		"three seconds ago":  {durable: spread, age: 3 * time.Second},
+		"as the warden woke": {durable: spread, age: time.Hour},
+	} {
+		if deletes(t, test.age, test.durable) != test.deleted {
+			t.Errorf("with three variants durable %s, the store was deleted: %v", name, !test.deleted)
+		}
+	}
+}
