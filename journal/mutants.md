@@ -44,3 +44,12 @@ tries its promise in general: a resync, for one, has its power cut after every j
 That caught the 31 survivors outside the judge and the warden. None was harmless, and the new tests found no bug
 in the code as it stood. Four are caught first by a test that pins a digest to that of the last release. Such a
 digest is rewritten with each new version, so they have tests of behaviour as well.
+
+## The second batch
+
+The first mutants avoided the code that was being rewritten. So 34 more were chosen there, again without reading
+the tests, and with 20 seeds 11 of them survived. So did an older one that had to be rewritten. Every slip in a pure
+rule (`custody`, `logcheck`, `clock`, the judge) was caught by that package's own tests. The survivors were in the
+monitor (7), the host (2) and the warden (3), mostly where a rule is given the wrong input or its answer is not obeyed.
+
+`make test` now checks that every mutant still applies, so whoever rewrites a line also rewrites its mutant.
