@@ -53,3 +53,17 @@ rule (`custody`, `logcheck`, `clock`, the judge) was caught by that package's ow
 monitor (7), the host (2) and the warden (3), mostly where a rule is given the wrong input or its answer is not obeyed.
 
 `make test` now checks that every mutant still applies, so whoever rewrites a line also rewrites its mutant.
+
+## Tests for the rest
+
+The 13 survivors of the first run in the judge and the warden, and the 11 of the second batch, are now each caught by
+a test in their own package. None was harmless, and these tests found no bug either.
+
+- **The judge.** A transcript plays one order of the seats, and some bugs need another. The new tests try every order.
+- **The warden.** Its puppets were too obedient: they died of any signal. Now one ignores signals, one is stopped, and
+  a warden in a process of its own is killed with all its nodes stopped. A real share of memory is over a GiB, so that
+  test gives the supervisor a share of one byte. No test here has it police the share of the disk.
+- **The monitor.** Three real monitors seldom give one of them the past that a rule is for. So a second harness has one
+  real monitor, and plays its peers down to Raft's messages.
+- **The host.** Jobs ran in the order in which they were queued, so the store always opened before the journal. The
+  test now holds back each of those workers in turn.
