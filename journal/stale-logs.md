@@ -28,6 +28,9 @@ delivers, for `recover`'s sake, and one such signature is now proof enough. Two 
 whose signer's key is gone. The attack also found that a stale leader's term is lower than the executors have seen, so
 they answer any monitor that asks.
 
+**What a review found.** An executor answered only once its store was open, which for a large one takes longer than the leader
+waits. With the seats rolled back too, the cell said that a confirmed file did not exist. It now answers from its journal and its shelf.
+
 **What remains.** If two disks are rolled back, and every executor that holds the lost rounds stays away for the whole
 wait, the leader cannot tell, and goes on. Waiting for ever would let a liar and one dead machine stop the cell.
 

@@ -1,12 +1,16 @@
 package test
 
 import (
+	"context"
+	"errors"
 	"os"
 	"os/exec"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
 
+	"ledgerline/internal/fault"
 	"ledgerline/internal/lab/cell"
 	"ledgerline/meta"
 )
@@ -61,6 +65,45 @@ func TestOneExecutorsSignedRoundProvesALogStale(t *testing.T) {
 	r.expectRefusals()
 	r.expectEjectedOnly()
 	r.abandon()
+}
+
+// The seats are rolled back with the monitors, and confirm their log. The standbys know
+// better, and must say so without waiting for their stores, which take long to open if they are large.
+func TestExecutorsRefuteALogBeforeTheirStoresAreOpen(t *testing.T) {
+	r := start(t, setup{})
+	before := r.awaitWhole()
+	r.abandon()
+	rolledBack := slices.Concat(before.With("leader"), before.With("follower"), before.With("active"))
+	older := map[string]string{}
+	frozen := r.inject(cell.OnMachine(cell.Pause, r.Machines()[0]).Lasting(untilHealed))
+	for _, n := range rolledBack {
+		older[n.ID] = r.TempDir()
+		r.must(exec.Command("cp", "-a", n.Dir+"/.", older[n.ID]).Run())
+	}
+	r.heal(frozen)
+	r.do(meta.Request{Op: meta.OpCreate, Path: "confirmed"})
+	confirmedBy := r.awaitWhole().Checkpoint + 2
+	r.await("the standbys to have the file", func(s cell.Status) bool { return s.Checkpoint > confirmedBy+4 })
+
+	for _, n := range before.With("standby") {
+		r.inject(cell.On(fault.StallOpen, n.ID).Lasting(untilHealed))
+	}
+	off := r.inject(cell.OnMachine(cell.Kill, r.Machines()[0]).Lasting(untilHealed))
+	for _, n := range rolledBack {
+		r.must(os.RemoveAll(n.Dir))
+		r.must(os.CopyFS(n.Dir, os.DirFS(older[n.ID])))
+	}
+	r.heal(off)
+	r.await("the log to be refuted", func(s cell.Status) bool {
+		ctx, cancel := context.WithTimeout(r.Context(), time.Second)
+		defer cancel()
+		_, err := r.client.Stat(ctx, "confirmed")
+		if errors.Is(err, meta.NotFound) {
+			r.Fatal("a stale log answered that a confirmed file does not exist")
+		}
+		return hasAlarm(s, "is stale")
+	})
+	r.expectRefusals()
 }
 
 // makeLogStale has the file "confirmed" created, and then leaves no monitor that

@@ -32,6 +32,8 @@ const (
 	CrashOnRequest Kind = "crash_on_request"
 	// StallResync has a store load no further range once it has loaded so many Records.
 	StallResync Kind = "stall_resync"
+	// StallOpen keeps a store from opening, as a large one does for a while.
+	StallOpen Kind = "stall_open"
 
 	// These switch synchronization off: the machine acts on its own mechanism.
 	OwnLeaseTimers   Kind = "own_lease_timers"

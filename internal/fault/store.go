@@ -20,6 +20,9 @@ const corruptRecords = 16
 // Variant decorates the stores that open returns, and their machines.
 func (in *Injector) Variant(open variant.Open) variant.Open {
 	return func(options variant.Options) (variant.Store, error) {
+		for in.strikes(StallOpen) {
+			in.Sleep(stallFor)
+		}
 		s, err := open(options)
 		if err != nil {
 			return nil, err

@@ -60,6 +60,9 @@ type Keeper struct {
 	keptAfter                uint64
 	shelved, queued, applied uint64
 
+	// foundOnShelf is the newest certificate that the shelf held at the start, or nil. It is known once shelfRead is set.
+	foundOnShelf *wire.Certificate
+	shelfRead    bool
 	// ready is false while the store is being opened or discarded.
 	ready bool
 	// The store's files are at checkpoints from oldest on. It is torn until it
@@ -240,13 +243,16 @@ func (k *Keeper) contradicted(c *wire.Certificate) bool {
 }
 
 // Newest returns the last certificate that the store has been given, or nil.
-// Until the folder has been opened, nothing is known.
-func (k *Keeper) Newest() (newest *wire.Certificate, opened bool) {
+// Until the shelf has been read, nothing is known.
+func (k *Keeper) Newest() (newest *wire.Certificate, known bool) {
+	if len(k.certificates) == 0 {
+		return k.foundOnShelf, k.shelfRead
+	}
 	number := k.shelved
 	for k.certificates[number+1] != nil {
 		number++
 	}
-	return k.certificates[number], k.ready
+	return k.certificates[number], true
 }
 
 // Link gives up at once on what was asked of a peer that is gone.

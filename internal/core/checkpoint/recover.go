@@ -27,10 +27,17 @@ func (k *Keeper) recover(imported bool) {
 	if imported {
 		k.onStore(k.plantSeed, nil)
 	}
+	// The shelf is a job of its own, since a large store takes longer to open than a leader waits to be refuted.
+	var newest *wire.Certificate
 	k.onStore(func() (err error) {
-		if k.shelf, found.certificates, err = openShelf(k.env.Disk(), k.env.Life()); err != nil {
-			return err
-		}
+		k.shelf, found.certificates, err = openShelf(k.env.Disk(), k.env.Life())
+		newest = newestOf(found.certificates)
+		return err
+	}, func() {
+		k.foundOnShelf = newest
+		k.shelfRead = true
+	})
+	k.onStore(func() (err error) {
 		if err := checkRules(found.certificates); err != nil {
 			return err
 		}
@@ -51,6 +58,16 @@ func (k *Keeper) recover(imported bool) {
 		}
 		k.env.Log().Info("store opened", "from", found.oldest, "through", k.applied, "rebuilding", k.resync != nil)
 	})
+}
+
+// newestOf returns nil if there is none.
+func newestOf(certificates map[uint64]*wire.Certificate) (newest *wire.Certificate) {
+	for _, c := range certificates {
+		if c.Number >= newest.GetNumber() {
+			newest = c
+		}
+	}
+	return newest
 }
 
 func (k *Keeper) reapply(found *recovered) error {

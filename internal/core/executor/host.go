@@ -99,10 +99,10 @@ func (h *Host) Receive(from *node.Peer, m *wire.Message) {
 }
 
 // tellHead answers any monitor, since a stale one may lead in a term that has
-// passed. Until the whole folder has been read, an answer would say too little.
+// passed. Until the journal and the shelf have been read, an answer would say too little.
 func (h *Host) tellHead(monitor string, request *wire.HeadRequest) {
-	newest, opened := h.keeper.Newest()
-	if h.chain == nil || !opened {
+	newest, known := h.keeper.Newest()
+	if h.chain == nil || !known {
 		return
 	}
 	head := &wire.Head{Nonce: request.Nonce, Round: newest.GetRound(), Hash: newest.GetHash()}

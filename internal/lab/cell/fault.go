@@ -146,7 +146,7 @@ func (f Fault) interrupts() bool {
 func (f Fault) outlivesProcess() bool {
 	switch f.Kind {
 	case Partition, fault.Mute, fault.Deaf, fault.Dawdle, fault.ClockStep, fault.ClockRate,
-		fault.FullDisk, fault.FailSyncs, fault.SlowSyncs, fault.StallResync, RollBack:
+		fault.FullDisk, fault.FailSyncs, fault.SlowSyncs, fault.StallResync, fault.StallOpen, RollBack:
 		return true
 	}
 	return f.Node == "" || f.Kind == Kill && f.For > 0
