@@ -67,3 +67,6 @@ a test in their own package. None was harmless, and these tests found no bug eit
   real monitor, and plays its peers down to Raft's messages.
 - **The host.** Jobs ran in the order in which they were queued, so the store always opened before the journal. The
   test now holds back each of those workers in turn.
+
+Two mutants of the second batch that were caught only indirectly have direct tests as well: a leader ends its term when a
+follower has lost what it acknowledged, and a call of later rules than its round's never reaches the variant.

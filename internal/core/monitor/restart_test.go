@@ -284,3 +284,34 @@ func TestANewLeaderTakesALongStepOnlyIfNoFollowerSawTheCellServe(t *testing.T) {
 		}
 	}
 }
+
+// Raft cannot take an acknowledgement back within a term, so the term must end before the follower is answered.
+func TestALeaderEndsItsTermWhenAFollowerHasLostWhatItAcknowledged(t *testing.T) {
+	for _, lost := range []uint64{0, 1, 3} {
+		n := newNewcomer(t, 2)
+		n.replicate(2, new(raftpb.Entry))
+		n.preVoter = "m1"
+		n.voter = "m1"
+		n.run(node.Second)
+		acknowledged := new(wire.Position)
+		for _, m := range n.said {
+			if m.GetTo() == 1 && m.GetType() == raftpb.MsgApp {
+				acknowledged = &wire.Position{Term: m.GetTerm(), Index: max(acknowledged.Index, m.GetIndex()+uint64(len(m.Entries)))}
+			}
+		}
+		var answer *wire.Standing
+		n.env.OnSend = func(letter nodetest.Letter) {
+			if letter.GetStanding() != nil {
+				answer = letter.GetStanding()
+			}
+		}
+		n.said = nil
+		inquiry := &wire.Inquiry{Life: 7, Last: &wire.Position{Term: acknowledged.Term, Index: acknowledged.Index - lost}}
+		n.Receive(nodetest.Peer("m1", node.Monitor), &wire.Message{Body: &wire.Message_Inquiry{Inquiry: inquiry}})
+		n.run(node.Tenth)
+		wentOn := slices.ContainsFunc(n.said, func(m *raftpb.Message) bool { return m.GetTerm() == acknowledged.Term })
+		if answer == nil || (answer.Term == acknowledged.Term) != (lost == 0) || wentOn != (lost == 0) {
+			t.Errorf("a follower lost %d entries of {%v}; the leader answered {%v}, and went on in its term: %v", lost, acknowledged, answer, wentOn)
+		}
+	}
+}
