@@ -30,6 +30,7 @@ marker, cannot be told from it.
 ## Other Unix users
 
 A user who mounts must read and write blobs, so no mode both lets her in and keeps contents from her. A shared group is
-the tightest, but `up` cannot make one. It uses 1733, with all subfolders made in advance, so that she can neither list
-nor remove others' blobs, and its own folder is now 0711. She cannot open a folder of that mode to sync it, so her mount
-calls `syncfs`. The tests store and fetch as other users, but no mount has been run as one, for want of `fusermount3`.
+the tightest, but `up` cannot make one. It first used 1733, with all subfolders made in advance, so that she could neither list
+nor remove others' blobs. A review pointed out that she could then read any file that she could `stat`, even one of mode 0600,
+on a cell that nobody had chosen to share. So `up` uses 0700, and her mount refuses to start. A folder of mode 1733 still works
+if an administrator sets one. She cannot open that to sync it, so her mount calls `syncfs`. The tests store and fetch as other users, but no mount has been run as one, for want of `fusermount3`.

@@ -112,3 +112,12 @@ These are the [mutants](mutants.md) that the simulator itself must catch, by a r
 
 The unverified range survived the first 200 seeds, since a liar seldom served a resync. A strike that
 arranges just that was added.
+
+## A false ejection that is still there
+
+While the check of the log was being mended, one seed ejected a healthy successor as late. Both other seats, and the
+executor that it had replaced, were cut off from it, so nobody could give it the checkpoint that it was to start from.
+It kept its data, and no answer was wrong. Later changes shifted the schedules and the seed passes again, but **nothing
+was fixed**: the judge still starts a successor's clock when its checkpoint is certified, whether or not it can be fetched.
+The oracle is right to call that unfair. Another exemption in `judge/late.go` would hide it; the cure is the design's
+rule that a live seat is only overtaken, which is not built yet.

@@ -21,9 +21,9 @@ const (
 	storeVariable = "LEDGERLINE_STORE"
 	// localStoreName is the store that `up` makes in its folder.
 	localStoreName = "contents"
-	// localStoreMode lets any user of the machine add a blob, and read one whose
-	// name the cell has told them. They can list none, and remove only their own.
-	localStoreMode = fs.ModeSticky | 0o733
+	// localStoreMode keeps other Unix users out, since whoever can read the store
+	// can read every file, whatever its mode. Sharing it is an administrator's choice.
+	localStoreMode fs.FileMode = 0o700
 )
 
 func init() {

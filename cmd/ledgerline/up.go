@@ -81,11 +81,6 @@ func (o *upOptions) run(command *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	// Other users pass through the folder to the store of contents. All else in it is closed to them.
-	err = os.MkdirAll(o.dir, 0o711)
-	if err != nil {
-		return err
-	}
 	w, err := warden.Open(o.dir)
 	if err != nil {
 		return err
