@@ -37,8 +37,9 @@ On the code with the fixes:
 ## Where the checks themselves were wrong
 
 - The lab called an ejection false when it came over 5 s after the fault. A node that was killed is still dead when the cell next
-  has a leader, 11 s later. Time without a leader no longer counts, for deaths alone.
-- The simulator's oracle did the same to a seat whose disk had been lost, and which was still being refilled.
+  has a leader, 11 s later. Time without a leader no longer counts, for deaths and lost stores alone.
+- The simulator's oracle did the same to a seat whose disk had been lost, and which was still being refilled. Such a seat is found
+  late only after 2 s, because a new warden knows of no exit.
 - **The lab's power cut can corrupt its ext4 file system**, and that is not mended. One run of `faults` ended with a monitor's log
   unreadable ("bad header/extent" in `dmesg`) and another machine's disk lost, so the cell rightly refused. With no Ledgerline at all,
   eight threads that truncate and sync made `e2fsck` complain within 2 to 200 cuts, in seven runs of eight. Cutting the loop device off

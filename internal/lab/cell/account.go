@@ -257,8 +257,9 @@ func (in *Incident) explains(e *Ejection) bool {
 	victim := in.strikes(e.Node) || in.Node == "" && (in.Target == EveryMachine || in.Variant == e.Variant)
 	// Damage to the data outlasts the process, and may wait for the audit.
 	damaged := (in.Kind == fault.CorruptState || in.Kind == Scribble) && e.Rebuilt
-	// A death is still one when the cell next has a leader to hear of it.
-	unheard := e.Reason == "dead" && !e.leaderlessSince.IsZero() && e.leaderlessSince.Sub(in.Ended) <= aftermath && in.kills()
+	// A death, or the loss of a store, is still one when the cell next has a leader to hear of it.
+	lasting := e.Reason == "dead" && in.kills() || e.Reason == "late" && in.losesStore()
+	unheard := lasting && !e.leaderlessSince.IsZero() && e.leaderlessSince.Sub(in.Ended) <= aftermath
 	recent := in.Ended.IsZero() || e.Seen.Sub(in.Ended) <= aftermath || damaged || unheard
 	return victim && recent && in.Began.Before(e.Seen) && !in.harmless()
 }

@@ -161,7 +161,7 @@ func TestAJumpOfWallTimeIsAViolationUnlessTwoMonitorsClocksWereWrong(t *testing.
 	}
 }
 
-func TestOnlyADeathStaysACauseWhileThereIsNoLeader(t *testing.T) {
+func TestOnlyADeathOrALostStoreStaysACauseWhileThereIsNoLeader(t *testing.T) {
 	for _, c := range []struct {
 		kind                 fault.Kind
 		reason               string
@@ -172,6 +172,8 @@ func TestOnlyADeathStaysACauseWhileThereIsNoLeader(t *testing.T) {
 		{Kill, "dead", 7000, 19_000, 1},
 		{Kill, "dead", 2000, 14_000, 1},
 		{Kill, "late", 2000, 19_000, 1},
+		{WipeDisk, "late", 2000, 19_000, 0},
+		{WipeDisk, "late", 2000, 14_000, 1},
 		{Pause, "dead", 2000, 19_000, 1},
 	} {
 		s := newScript()

@@ -172,6 +172,11 @@ func (f Fault) kills() bool {
 	return false
 }
 
+// losesStore reports whether f leaves an executor without the state that it needs to vote.
+func (f Fault) losesStore() bool {
+	return f.Kind == WipeDisk || f.Kind == RollBack || f.Kind == fault.DeleteStore
+}
+
 // mustEject reports whether f, once it has effect on an active, has to cost it its seat.
 func (f Fault) mustEject() bool {
 	switch f.Kind {
