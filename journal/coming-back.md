@@ -47,11 +47,19 @@ acknowledgement, so the warden has nothing to keep up with. It includes what the
 and without the warden, and rollbacks of one disk to an empty one or to a backup taken in any state. In no state may a committed entry be lost or a term have
 two leaders. From every state the monitors must be able to elect a leader once all hear each other.
 
+| Monitors | `make test` | `make model-check` adds | The most of each in any one model |
+|---|---|---|---|
+| 3 | 3.5 million states | 63 million | 2 elections, 3 changes of membership, 2 rollbacks, 1 crash of another monitor |
+| 4 | 0.4 million | 5 million | 2 elections, 2 rollbacks |
+| 5 | 0.6 million | 10 million | 1 election, 1 rollback; and a crash at one chosen moment |
+
+Each model also has at most one write. Except in a new cell, it begins after a first election and a first write.
+
 `make model-check` also weakens 19 rules, one at a time, and the search must find each. One precaution is not among them, since the search
 finds nothing without it: an answer waits until what it reports is on the disk. It stays, because the model saves terms and votes at once and the real monitor does not.
 
 It is bounded. A request and its answer are one move, so a message that outlives its sender is left to the simulator, as are snapshots.
-The simulator runs the real Raft with three, four and five monitors, and its oracle no longer excuses any dropped round.
+The simulator runs the real Raft with three, four and five monitors, and its oracle no longer excuses any dropped round. It passed 1,000 seeds with three, 1,000 with four or five, and 1,000 with whole machines as faults.
 
 ## Wrong guesses
 
