@@ -34,7 +34,7 @@ On the code with the fixes:
 | The simulator, seed 3368 | The same, for copies that had withheld their audits. That proves no lie, so the wait is what the design asks. The run now plays the operator in just that case. |
 | The simulator, one seed of 600, before the last fixes | **P5 was missed, and nothing was changed.** One machine held the leader and two seats, and was cut off one way. The second seat's debt starts only when the first has been replaced, so three votes take over 5 s. |
 | The simulator, seeds 1 to 5,000, on code that changed meanwhile | No other failure. |
-| `faults --machines 3`, 10 seeds for 27 minutes in all, most with power loss | No wrong answer, lost write or jump of time. Three runs failed for the lab's own errors, below. |
+| `faults --machines 3`, 10 seeds for 27 minutes in all, most with power loss | No wrong answer, lost write or jump of time. Three runs failed for the lab's own errors, below. The two that its account had misjudged passed once that was mended. |
 
 ## Where the checks themselves were wrong
 
