@@ -233,7 +233,7 @@ func TestHoardingIsNoticed(t *testing.T) {
 }
 
 func TestFillingTheDiskIsNoticedBeforeItIsFull(t *testing.T) {
-	for _, hoard := range []string{"disk", "hidden disk"} {
+	for _, hoard := range []string{"disk", "hidden disk", "buried disk"} {
 		t.Run(hoard, func(t *testing.T) {
 			m := newMachine(t, nil)
 			// The small disk is seen only by this thread, which ends with the test, and its children.

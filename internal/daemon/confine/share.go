@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -81,17 +82,24 @@ type space struct{ bytes, files uint64 }
 
 func (s space) exceeds(bound space) bool { return s.bytes > bound.bytes || s.files > bound.files }
 
-// spaceOf includes the files that the process has removed but holds open.
+// spaceOf includes the files that the process has removed but holds open. A folder
+// that is too deep to be measured may hide anything, and counts as endless.
 func spaceOf(folder string, pid int) (s space) {
 	count := func(info fs.FileInfo) {
 		s.bytes, s.files = s.bytes+512*uint64(info.Sys().(*syscall.Stat_t).Blocks), s.files+1
 	}
-	_ = filepath.Walk(folder+"/", func(_ string, info fs.FileInfo, err error) error {
+	tooDeep := filepath.Walk(folder+"/", func(_ string, info fs.FileInfo, err error) error {
+		if errors.Is(err, unix.ENAMETOOLONG) {
+			return err
+		}
 		if err == nil { // files come and go meanwhile
 			count(info)
 		}
 		return nil
 	})
+	if tooDeep != nil {
+		return space{math.MaxUint64, math.MaxUint64}
+	}
 	descriptors, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", pid))
 	for _, descriptor := range descriptors {
 		if info, err := os.Stat(descriptor); err == nil && info.Sys().(*syscall.Stat_t).Nlink == 0 {

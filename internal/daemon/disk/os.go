@@ -1,10 +1,12 @@
 package disk
 
 import (
+	"crypto/rand"
 	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"golang.org/x/sys/unix"
 )
@@ -82,11 +84,36 @@ func (d Dir) Remove(name string) error {
 	if _, err := os.Lstat(path); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
+	flatten(path)
 	if err := os.RemoveAll(path); err != nil {
 		return err
 	}
 	return syncParent(path)
 }
+
+// maxDepth is how deeply folders may nest for the longest names still to make a path.
+const maxDepth = 8
+
+// flatten moves deep folders up to the top of a tree that is to be removed. Removal holds a
+// descriptor for each level, and an executor can make more levels than there are descriptors.
+// Whatever fails here is left for the removal to report.
+func flatten(top string) {
+	for pending := []string{top}; len(pending) > 0; pending = pending[1:] {
+		_ = filepath.WalkDir(pending[0], func(path string, entry fs.DirEntry, err error) error {
+			if err != nil || !entry.IsDir() || depthOf(path)-depthOf(top) < maxDepth {
+				return nil
+			}
+			lifted := filepath.Join(top, rand.Text())
+			err = os.Rename(path, lifted)
+			if err == nil {
+				pending = append(pending, lifted)
+			}
+			return fs.SkipDir
+		})
+	}
+}
+
+func depthOf(path string) int { return strings.Count(path, "/") }
 
 // SegmentBytes implements FS.
 func (Dir) SegmentBytes() int64 { return 16 << 20 }

@@ -45,6 +45,9 @@ func holdLargeFiles(dir string) (held []*os.File) {
 		if len(held) == maxHeldFiles {
 			return fs.SkipAll
 		}
+		if err == nil && entry.IsDir() && depthOf(name) >= maxDepth {
+			return fs.SkipDir
+		}
 		if err != nil || !entry.Type().IsRegular() {
 			return nil
 		}

@@ -23,7 +23,7 @@ func (f folder) lifeFile() string { return filepath.Join(string(f), lifeName) }
 // prepare creates the folder if it is gone, and marks it as the given life's.
 func (f folder) prepare(life uint64) error {
 	// An executor may have left anything under that name.
-	if err := os.RemoveAll(f.lifeFile()); err != nil {
+	if err := disk.Dir(f).Remove(lifeName); err != nil {
 		return err
 	}
 	// Going through disk makes the folder itself durable.

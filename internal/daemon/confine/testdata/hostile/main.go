@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"runtime/debug"
+	"strings"
 	"time"
 	"unsafe"
 
@@ -187,6 +188,7 @@ var hoards = map[string]func() error{
 	"sixteen cores": func() error { return spin(16) },
 	"disk":          func() error { return fill(false) },
 	"hidden disk":   func() error { return fill(true) },
+	"buried disk":   func() error { return errors.Join(fill(false), bury("hoard")) },
 }
 
 func spin(threads int) error {
@@ -225,4 +227,13 @@ func fill(hidden bool) (err error) {
 		err = os.Remove(held.Name())
 	}
 	return errors.Join(err, second(held.Write(make([]byte, disk.Bavail*uint64(disk.Bsize)/50*49))))
+}
+
+// bury moves a file into folders so deep that no path is long enough to name it.
+func bury(name string) (err error) {
+	long := strings.Repeat("n", 255)
+	for range unix.PathMax/len(long) + 1 {
+		err = errors.Join(err, os.Mkdir(own("outer"), 0o700), os.Rename(own(name), own("outer/"+long)), os.Rename(own("outer"), own(name)))
+	}
+	return err
 }
