@@ -45,3 +45,15 @@ variant may have to be the condemned one. If all its copies are condemned twice 
 **A mount point cannot be renamed,** and nothing on that disk is out of the executor's reach. It is treated as a disk with no
 room. Moving every executor into a subfolder would have avoided that, but changes the layout of every existing folder.
 A symlink to a folder on the disk works.
+
+**What a review found.**
+
+- Stores were kept, but nothing could put one back. With only such stores left, `recover` said to import a backup. It now
+  takes `--restore`. That is the operator's choice, since the store may be a liar's. Renaming the folder by hand would have
+  skipped the check of its history, and the report of what is lost.
+- `recover` began the new log at the newest certificate in any running executor's folder, even one with no whole store. That
+  executor serves no checkpoints, so the recovered cell never started. Only whole stores now choose the beginning.
+- An executor could nest folders more deeply than its warden has descriptors. Its store could then never be deleted, so it
+  was never rebuilt again. Deep folders are now moved up before they are removed. The same trick hid a file from the measure of its share of the disk.
+- Left as it is: a liar that withholds its holding statements in every copy keeps honest stores from being deleted, in a cell of
+  three variants. Each executor can then be rebuilt once, and after that an operator must move its old store. `status` names the folder.

@@ -49,6 +49,9 @@ func (f folder) target() string {
 	return path
 }
 
+// PlaceOf returns where a node's folder really is, and so beside what its store is set aside.
+func PlaceOf(dir string) string { return folder(dir).target() }
+
 // oldStore finds the store that is set aside, if any.
 func (f folder) oldStore() oldStore {
 	parent, own := filepath.Split(f.target())

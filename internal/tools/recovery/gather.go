@@ -60,6 +60,13 @@ func (f *Folder) isMonitors() bool { return f.Variant == "" }
 // inUse reports whether it is the folder that its node runs on.
 func (f *Folder) inUse() bool { return f.Name == f.Node }
 
+// canBeRestored reports whether it has a whole store, and is in or beside the place where its executor runs.
+func (f *Folder) canBeRestored() bool {
+	return f.HoldsStore && (f.inUse() || isAsideOf(f.Node, f.Name))
+}
+
+func isAsideOf(executor, name string) bool { return strings.HasPrefix(name, executor+warden.AsideMark) }
+
 // Gather reads the folders that a machine has of a cell's monitors and executors,
 // and those that were set aside or left by a node that moved. It changes nothing.
 func Gather(m Machine) *Gathered {
@@ -72,7 +79,7 @@ func Gather(m Machine) *Gathered {
 		if n.Machine != m.Name {
 			name += "@" + m.Name
 		}
-		dir := placeOf(warden.DataDir(m.Dir, m.Cell.Name, n.ID))
+		dir := warden.PlaceOf(warden.DataDir(m.Dir, m.Cell.Name, n.ID))
 		g.add(m, n, name, dir)
 		beside, _ := os.ReadDir(filepath.Dir(dir)) // if that fails, so did the node's own folder
 		for _, entry := range beside {
@@ -83,15 +90,6 @@ func Gather(m Machine) *Gathered {
 		}
 	}
 	return g
-}
-
-// placeOf follows the link by which an operator may have put a node's folder on another disk.
-func placeOf(dir string) string {
-	target, err := filepath.EvalSymlinks(dir)
-	if err != nil {
-		return dir
-	}
-	return target
 }
 
 func (g *Gathered) add(m Machine, n cluster.Node, name, path string) {

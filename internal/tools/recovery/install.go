@@ -27,6 +27,8 @@ type Log struct {
 	Rounds [][]byte
 	// LeftOut names the folders that it was made without.
 	LeftOut []string
+	// Restored names the folders that were condemned, and that it needs their executors to run on.
+	Restored []string
 }
 
 const (
@@ -37,7 +39,8 @@ const (
 
 // Install gives a machine's monitors the log, and says what it did. It deletes nothing:
 // their old logs are set aside, and so are the folders of executors that were left
-// out, which would refute the log. If it is interrupted, it can be run again.
+// out, which would refute the log, and those whose place a restored one takes.
+// If it is interrupted, it can be run again.
 func Install(m Machine, log *Log) (steps []string, err error) {
 	if log.Origin != m.origin() {
 		return steps, fmt.Errorf("the log is not that of this cluster's %s", m.Cell.Name)
@@ -56,7 +59,8 @@ func Install(m Machine, log *Log) (steps []string, err error) {
 	}
 	aside := fmt.Sprint(asidePrefix, first.RecoveredAt)
 	for _, n := range m.Cell.Nodes {
-		dir := placeOf(warden.DataDir(m.Dir, m.Cell.Name, n.ID))
+		dir := warden.PlaceOf(warden.DataDir(m.Dir, m.Cell.Name, n.ID))
+		restored := slices.IndexFunc(log.Restored, func(name string) bool { return isAsideOf(n.ID, name) })
 		switch {
 		case n.Machine != m.Name:
 		case n.Kind == node.Monitor && installed[n.ID] == first.RecoveredAt:
@@ -67,6 +71,14 @@ func Install(m Machine, log *Log) (steps []string, err error) {
 				return steps, fmt.Errorf("giving %s the new log: %w", n.ID, err)
 			}
 			steps = append(steps, fmt.Sprintf("%s has the new log. What it had is in %s", n.ID, filepath.Join(dir, aside)))
+		case restored >= 0:
+			name := log.Restored[restored]
+			to := dir + "." + aside
+			err = putBack(dir+strings.TrimPrefix(name, n.ID), dir, to)
+			if err != nil {
+				return steps, fmt.Errorf("putting %s back: %w", name, err)
+			}
+			steps = append(steps, fmt.Sprintf("%s starts on what was %s. What it had is in %s", n.ID, name, to))
 		case n.Kind == node.Executor && slices.Contains(log.LeftOut, n.ID):
 			to := dir + "." + aside
 			err = moveAside(dir, to)
@@ -147,4 +159,27 @@ func moveAside(dir, to string) error {
 		return err
 	}
 	return disk.MakeDir(dir)
+}
+
+// putBack makes a folder that was set aside its executor's own again, unless that has been done.
+func putBack(aside, dir, to string) error {
+	_, err := os.Lstat(aside)
+	if errors.Is(err, fs.ErrNotExist) {
+		_, displacedErr := os.Lstat(to)
+		if displacedErr == nil {
+			return nil
+		}
+	}
+	if err != nil {
+		return err
+	}
+	err = moveAside(dir, to)
+	if err != nil {
+		return err
+	}
+	err = os.Remove(dir) // which fails unless it is empty
+	if err != nil {
+		return err
+	}
+	return disk.Dir(filepath.Dir(dir)).Rename(filepath.Base(aside), filepath.Base(dir))
 }

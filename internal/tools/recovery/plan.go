@@ -18,6 +18,8 @@ import (
 type Choices struct {
 	// Without names folders to leave out, and Trust those whose word alone is proof.
 	Without, Trust []string
+	// Restore names folders that were condemned, and that their executors are to run on again.
+	Restore []string
 	// AcceptLoss lets the recovery go on although a journal that it needs is missing.
 	AcceptLoss bool
 }
@@ -30,6 +32,8 @@ type Plan struct {
 	// folders is all that were gathered. Those that count are among executors or monitors.
 	folders, executors, monitors []*Folder
 	unheardMachines              []string
+	// restored holds, by executor, the folder that the operator has chosen for it.
+	restored map[string]*Folder
 
 	prover  *prover
 	history *history
@@ -56,7 +60,10 @@ func Decide(cell *cluster.Cell, trust pki.Trust, gathered []*Gathered, choices C
 	p.fork = findFork(certificates)
 	p.takeCopies()
 	// The log must begin at a checkpoint whose changes a running executor can serve.
-	certificates = slices.DeleteFunc(certificates, func(c held[*wire.Certificate]) bool { return !p.staysInUse(c.folder) })
+	// One whose store is half built may forget them all when it starts.
+	certificates = slices.DeleteFunc(certificates, func(c held[*wire.Certificate]) bool {
+		return !p.staysInUse(c.folder) || !c.folder.HoldsStore
+	})
 	p.traceHistory(certificates)
 	p.bridgeGap(certificates)
 	p.takeRevocations()
@@ -110,7 +117,7 @@ func (p *Plan) takeFolders(gathered []*Gathered) error {
 		return slices.IndexFunc(p.cell.Nodes, func(n cluster.Node) bool { return n.ID == f.Node })
 	}
 	slices.SortStableFunc(p.folders, func(a, b *Folder) int { return place(a) - place(b) })
-	for _, name := range slices.Concat(p.choices.Without, p.choices.Trust) {
+	for _, name := range slices.Concat(p.choices.Without, p.choices.Trust, p.choices.Restore) {
 		if !slices.ContainsFunc(p.folders, func(f *Folder) bool { return f.Name == name }) {
 			return fmt.Errorf("no folder named %q was gathered", name)
 		}
@@ -124,6 +131,22 @@ func (p *Plan) takeFolders(gathered []*Gathered) error {
 			p.executors = append(p.executors, f)
 		}
 	}
+	return p.takeRestored()
+}
+
+func (p *Plan) takeRestored() error {
+	p.restored = map[string]*Folder{}
+	for _, f := range p.folders {
+		switch {
+		case !slices.Contains(p.choices.Restore, f.Name):
+		case !f.canBeRestored() || p.leavesOut(f):
+			return fmt.Errorf("%s cannot be restored: it must hold a whole store, be on its executor's machine, and not be left out", f.Name)
+		case p.restored[f.Node] != nil:
+			return fmt.Errorf("%s cannot run on both %s and %s", f.Node, p.restored[f.Node].Name, f.Name)
+		default:
+			p.restored[f.Node] = f
+		}
+	}
 	return nil
 }
 
@@ -131,6 +154,9 @@ func (p *Plan) leavesOut(f *Folder) bool { return slices.Contains(p.choices.With
 
 // staysInUse reports whether an executor will run on a folder, which its warden sets aside if it is condemned.
 func (p *Plan) staysInUse(f *Folder) bool {
+	if p.restored[f.Node] != nil {
+		return p.restored[f.Node] == f
+	}
 	condemned := slices.ContainsFunc(p.kept.GetSentences(), func(s *wire.Sentence) bool {
 		return s.Id == f.Node && s.Condemned >= f.Incarnation
 	})
@@ -326,13 +352,26 @@ func (p *Plan) Log(now time.Time) (*Log, error) {
 	}
 	first := state.Recovered(kept, p.history.certificates, p.history.lastRound(), recoveredAt)
 	first.Revoked = p.revoked
+	p.pardonRestored(first)
 	encoded, err := proto.Marshal(first.State)
 	if err != nil {
 		return nil, err
 	}
-	log := &Log{Origin: p.origin, State: encoded, LeftOut: p.choices.Without}
+	log := &Log{Origin: p.origin, State: encoded, LeftOut: p.choices.Without, Restored: p.choices.Restore}
 	for _, round := range p.history.rounds {
 		log.Rounds = append(log.Rounds, round.Round)
 	}
 	return log, nil
+}
+
+// pardonRestored lifts a sentence on the present key of each executor whose store is
+// restored, since its warden would set that store aside again. Earlier keys stay fenced.
+func (p *Plan) pardonRestored(s *state.State) {
+	for _, sentence := range s.Sentences {
+		f := p.restored[sentence.Id]
+		if f != nil && sentence.Condemned >= f.Incarnation {
+			sentence.Condemned = f.Incarnation - 1
+			sentence.Wrong = false
+		}
+	}
 }

@@ -100,6 +100,12 @@ func list(names []string) string { return strings.Join(names, ", ") }
 
 func (p *Plan) fate(f *Folder) string {
 	switch {
+	case p.restored[f.Node] == f && p.keepsStore(f):
+		return "is put back in use, and keeps its store"
+	case p.restored[f.Node] == f:
+		return "is put back in use, but cannot follow the new log"
+	case p.restored[f.Node] != nil && f.inUse():
+		return "is set aside, to make way for " + p.restored[f.Node].Name
 	case !f.inUse() && p.leavesOut(f):
 		return "left out"
 	case !f.inUse():
@@ -160,6 +166,10 @@ func (p *Plan) losses() (lines []string) {
 		lines = append(lines,
 			fmt.Sprintf("No folder has a copy of the monitors' state, so it is not known who held the seats. Writes confirmed after %s may be lost.", end),
 			consequences, "Revocations may be lost. Repeat them with: ledgerline cert revoke")
+	case len(p.restored) > 0:
+		lines = append(lines,
+			fmt.Sprintf("The cell may have gone on after the restored folders were condemned. Writes confirmed after %s may be lost, and so may revocations.", end),
+			consequences)
 	case len(p.missingSeats) == 0:
 		lines = append(lines, fmt.Sprintf("Nothing. Every confirmed write is in the journals of two seats, and those of all the last seats (%s) are here.", list(p.seats)),
 			"That holds even if one of them lies. It does not if they are old copies, so check the time at which the log ends.")
@@ -214,8 +224,23 @@ func (p *Plan) obstacles() (lines []string) {
 			"Failing that, take its word with --trust %s; or if you suspect it, see what --without leaves.",
 			variants[0], example.Name))
 	}
-	if (p.kept == nil || len(p.missingSeats) > 0) && !p.choices.AcceptLoss {
+	restorable := p.restorable()
+	if len(lines) > 0 && len(variants) < 2 && len(restorable) > 0 {
+		lines = append(lines, fmt.Sprintf("There are whole stores in folders that were condemned: %s. "+
+			"Put them back in use with --restore, but not those of a variant that lied.", list(restorable)))
+	}
+	if (p.kept == nil || len(p.missingSeats) > 0 || len(p.restored) > 0) && !p.choices.AcceptLoss {
 		lines = append(lines, "It is not certain that every confirmed write is here. Gather what is missing if it still exists, or go on with --accept-loss.")
 	}
 	return lines
+}
+
+// restorable names the whole stores that no executor would run on.
+func (p *Plan) restorable() (names []string) {
+	for _, f := range p.executors {
+		if f.canBeRestored() && !p.staysInUse(f) && p.restored[f.Node] == nil {
+			names = append(names, f.Name)
+		}
+	}
+	return names
 }
