@@ -386,6 +386,14 @@ func TestRecoverOutlastsRoundsThatALiarShowsLater(t *testing.T) {
 	d.rewriteJournal(liar, func([]*wire.JournalEntry) []*wire.JournalEntry { return all })
 	d.switchOn()
 	d.serve()
+	// If the new log cuts a checkpoint at one of the hidden rounds, the liar is off the chain, and is left to the operator.
+	offChain := liar.ID + " holds a round that contradicts the log"
+	settled := d.await("the liar to follow the new log, or to be named", func(s cell.Status) bool {
+		return hasAlarm(s, offChain) || s.Whole() && s.Checkpoint > d.before.Checkpoint+keptCheckpoints/2
+	})
+	if hasAlarm(settled, offChain) {
+		d.mustCommand("rebuild", liar.ID)
+	}
 	d.expectNothingLost()
 }
 
