@@ -58,8 +58,8 @@ type detail struct {
 	settled tick   // when one of those last ended
 	links   uint16 // further names that exist
 	linked  uint16 // further names ever asked for
-	// oldLink says that one of them was asked for while the service may have followed the first rules.
-	oldLink bool
+	// linkDirs is an index into the table of that name, or 0.
+	linkDirs uint32
 }
 
 // A register follows the writes to one value. They are numbered from 1 as they
@@ -190,30 +190,12 @@ func (ns *Namespace) checkQuietAttr(id fileID, f *file, attr *meta.Attr) error {
 	switch parent := ns.dir(f.dir).inode.Load(); {
 	case attr.Nlink != names:
 		return fmt.Errorf("has %d links, not %d", attr.Nlink, names)
-	case attr.Parent != parent && ns.parentIsKnown(f) && !(attr.Parent == 0 && ns.mayListNoParent(f)):
+	case attr.Parent != parent && !ns.mayBeParent(f, attr.Parent):
 		return fmt.Errorf("has parent %d, not %d", attr.Parent, parent)
 	case attr.Xattrs > 1 || (attr.Xattrs == 1) != ns.hasXattr(id, f):
 		return fmt.Errorf("has %d extended attributes", attr.Xattrs)
 	}
 	return nil
-}
-
-// parentIsKnown reports whether a file's parent must be the directory of its first
-// name. Version 2 of the rules hands the role on when a link there is removed, and
-// of two links in one directory it cannot tell which that was.
-func (ns *Namespace) parentIsKnown(f *file) bool {
-	d := ns.peek(f)
-	if d.linked == 0 {
-		return true
-	}
-	return f.state == present && (d.linked == 1 || d.links == 0 && d.linked < meta.MaxParents)
-}
-
-// mayListNoParent reports whether a file's list of parents can have emptied. Removing
-// a link that the first rules never listed takes out the entry of another in its directory.
-func (ns *Namespace) mayListNoParent(f *file) bool {
-	d := ns.peek(f)
-	return d.oldLink && d.links < d.linked
 }
 
 // checkXattr judges the value of a file's extended attribute.

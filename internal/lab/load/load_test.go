@@ -124,6 +124,34 @@ func TestOnlyALinkFromBeforeTheSwitchExcusesAMissingParent(t *testing.T) {
 	}
 }
 
+// manyLinks has links made and removed in so few directories that they often lie beside their file.
+func manyLinks() *workload.Workload {
+	w := everything()
+	w.Skew = workload.Skew{}
+	w.Namespace.Files = 300
+	w.Namespace.FilesPerDir = workload.FilesPerDir{Median: 40, Max: 50}
+	w.Mix = workload.Mix{workload.Link: 5, workload.Unlink: 3, workload.Create: 1, workload.Stat: 4, workload.RenameCrossDir: 2}
+	return w
+}
+
+func TestAnHonestServiceWithManyLinksPasses(t *testing.T) {
+	w, s := manyLinks(), startService(t)
+	wantClean(t, offer(t, s, filled(t, s, w), w, defect{}))
+}
+
+func TestAWrongParentOfAFileWithSeveralLinksIsFound(t *testing.T) {
+	w, s := manyLinks(), startService(t)
+	misplacing := altering(meta.OpStat, func(reply *meta.Reply) {
+		if reply.Attr.Type == meta.TypeFile && reply.Attr.Nlink > 2 {
+			reply.Attr.Parent = meta.Root
+		}
+	})
+	r := offer(t, s, filled(t, s, w), w, misplacing)
+	if !strings.Contains(strings.Join(r.Violations, "\n"), "has parent 1,") {
+		t.Errorf("the violations are %q", r.Violations)
+	}
+}
+
 func TestTheMixIsSent(t *testing.T) {
 	w, s := everything(), startService(t)
 	r := offer(t, s, filled(t, s, w), w, defect{})

@@ -20,9 +20,10 @@ type Namespace struct {
 	speller
 	layout
 
-	files   table[file]
-	details table[detail] // index 0 stands for none
-	dirs    table[dir]
+	files    table[file]
+	details  table[detail]   // index 0 stands for none
+	linkDirs table[linkDirs] // likewise
+	dirs     table[dir]
 	// spots holds a fileID for each file of the plan. The skew draws spots, so
 	// when a file is unlinked, the next one created can inherit its heat.
 	spots table[atomic.Uint32]
@@ -56,6 +57,7 @@ func (ns *Namespace) tokenOf(id dirID) *atomic.Uint64 { return &ns.tokens[ns.dir
 func (ns *Namespace) growAhead() {
 	ns.files.growAhead()
 	ns.details.growAhead()
+	ns.linkDirs.growAhead()
 	ns.dirs.growAhead()
 }
 
