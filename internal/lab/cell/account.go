@@ -45,9 +45,8 @@ type Ejection struct {
 	// False says that the node had no fault, or only a pause of up to 300 ms.
 	False bool
 
-	// leaderlessSince is when the cell lost its leader, if it then had none until
-	// shortly before this ejection. It could not have ejected anybody meanwhile.
-	leaderlessSince time.Time
+	// leaderless are the times before it in which the cell could eject nobody.
+	leaderless []outage
 }
 
 // Account is what was done to a cell, and what the cell did about it.
@@ -93,9 +92,11 @@ type book struct {
 	serials   map[string]uint64
 	ejections []Ejection
 	outages   []outage
-	// leaderless is the latest time in which the statuses showed no leader.
-	leaderless outage
-	violations []string
+	// leaderless are the times in which every status showed no leader. While
+	// lacksLeader is set, the last of them goes on.
+	leaderless  []outage
+	lacksLeader bool
+	violations  []string
 }
 
 // outage is a time with fewer than three seats voting. Its end is zero while it lasts.
@@ -127,14 +128,10 @@ func (b *book) afflicted(n Node) bool {
 func (b *book) observe(now time.Time, s Status) []Ejection {
 	known := len(b.ejections)
 	b.observeLeader(now, !s.Stale)
-	var leaderlessSince time.Time
-	if s.Stale || now.Sub(b.leaderless.to) <= aftermath {
-		leaderlessSince = b.leaderless.from
-	}
 	for _, e := range s.Ejections {
 		// Those in the first status are from before the watching began.
 		if e.Serial > b.serial && b.started {
-			b.ejections = append(b.ejections, Ejection{Ejection: e, Seen: now, leaderlessSince: leaderlessSince})
+			b.ejections = append(b.ejections, Ejection{Ejection: e, Seen: now, leaderless: slices.Clone(b.leaderless)})
 		}
 		b.serial = max(b.serial, e.Serial)
 	}
@@ -226,15 +223,24 @@ func (b *book) violate(format string, args ...any) {
 	}
 }
 
-// observeLeader joins times without a leader that follow closely on each other.
 func (b *book) observeLeader(now time.Time, led bool) {
-	if led {
-		return
+	switch {
+	case led:
+	case b.lacksLeader:
+		b.leaderless[len(b.leaderless)-1].to = now
+	default:
+		b.leaderless = append(b.leaderless, outage{from: now, to: now})
 	}
-	if now.Sub(b.leaderless.to) > aftermath {
-		b.leaderless.from = now
+	b.lacksLeader = !led
+}
+
+// ledSince returns for how long the cell had a leader between some time and e.
+func (e *Ejection) ledSince(since time.Time) time.Duration {
+	led := e.Seen.Sub(since)
+	for _, o := range e.leaderless {
+		led -= max(min(o.to.Sub(o.from), o.to.Sub(since)), 0)
 	}
-	b.leaderless.to = now
+	return led
 }
 
 func (b *book) observeVoting(now time.Time, threeWay bool) {
@@ -259,7 +265,7 @@ func (in *Incident) explains(e *Ejection) bool {
 	damaged := (in.Kind == fault.CorruptState || in.Kind == Scribble) && e.Rebuilt
 	// A death, or the loss of a store, is still one when the cell next has a leader to hear of it.
 	lasting := e.Reason == "dead" && in.kills() || e.Reason == "late" && in.losesStore()
-	unheard := lasting && !e.leaderlessSince.IsZero() && e.leaderlessSince.Sub(in.Ended) <= aftermath
+	unheard := lasting && e.ledSince(in.Ended) <= aftermath
 	recent := in.Ended.IsZero() || e.Seen.Sub(in.Ended) <= aftermath || damaged || unheard
 	return victim && recent && in.Began.Before(e.Seen) && !in.harmless()
 }

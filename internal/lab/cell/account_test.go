@@ -171,6 +171,7 @@ func TestOnlyADeathOrALostStoreStaysACauseWhileThereIsNoLeader(t *testing.T) {
 		{Kill, "dead", 2000, 19_000, 0},
 		{Kill, "dead", 7000, 19_000, 1},
 		{Kill, "dead", 2000, 14_000, 1},
+		{Kill, "dead", 5000, 16_000, 1},
 		{Kill, "late", 2000, 19_000, 1},
 		{WipeDisk, "late", 2000, 19_000, 0},
 		{WipeDisk, "late", 2000, 14_000, 1},
@@ -187,6 +188,19 @@ func TestOnlyADeathOrALostStoreStaysACauseWhileThereIsNoLeader(t *testing.T) {
 		if got := s.account(at(20_000)).FalseEjections; got != c.falseEjections {
 			t.Errorf("%+v: %d ejections were false", c, got)
 		}
+	}
+}
+
+func TestMomentsWithoutALeaderExcuseNoMoreThanTheyLast(t *testing.T) {
+	s := newScript()
+	s.fault(100, On(Kill, "e1").Lasting(time.Second))
+	for millis := 2000; millis < 20_000; millis += 1000 {
+		s.status.Stale = millis%4000 == 0
+		s.voting(millis, 3)
+	}
+	s.eject(20_000, "e1", "dead")
+	if got := s.account(at(20_000)).FalseEjections; got != 1 {
+		t.Errorf("%d ejections were false", got)
 	}
 }
 
