@@ -377,3 +377,26 @@ The refusals that were seen came with all three sites apart, and while two waite
 **Not done.** Nothing here ran above 12,000 operations a second, so P5 at full load rests on [the benchmarks](../docs/BENCHMARKS.md). No executor lied on the
 six machines, which ran the release build. Keys were rotated on them only before the last fixes. Several cells, backups and the mount were left to their own tests.
 The code was read as an attacker would only around the survey and `deploy`.
+
+# Changes to tests since 29f0cc1
+
+Somebody who wrote none of them read every change to an existing test, transcript, oracle and checker. Those not listed are as strict as before.
+
+| Change | Verdict |
+|---|---|
+| The load's check of a linked file's parent | **Less strict than it had to be; restored.** It took any parent for most files with several links. Now the parent is the first name's directory, unless that name has gone or a link may have been removed from beside it. Then it must be the directory of another name. Such a file still goes unchecked if it has had over 16 names at once, or has none left. |
+| The lab excuses a death, or a lost store, while there is no leader | **Right, but too wide; narrowed.** One status without a leader every 5 s excused a death for ever. The old 5 s now hold again, counted in time with a leader. |
+| The mount's collection test retries on `ESTALE` | **Right, but it could hide a refusal that the collector or a rename caused.** A second form gives each mount its own file, and allows no retry. |
+| The suite's timers, purges, entropy, paging and limits ran under rules 2 only | **Less strict; restored.** They run under each version. |
+| The clock's test let wall time be 50 ms ahead | **Too wide; narrowed.** The design allows that only once a clock has read ahead. |
+| Fuzzers accept `ErrForeign` | Right for the logs and the resync's file. **The backup's was too wide; narrowed.** It took any file with a bad heading, or with the word "rules", for a later release's. |
+| The oracle puts off judging a round that a liar asked for early | Right, since a gap is no fork. But such a round might never be judged, so a run may no longer end with one waiting. |
+| A wiped monitor no longer has to serve with one peer, nor a cell after a rollback | Right: the design now forbids both. One plot, a wipe 1 s after the third monitor left, had been lost. It is back, and must lose nothing and recover. |
+| The oracle's excuse of a dropped round (31d4e0e, 34b97de) | **Restored by its author.** Every drop fails, as before 31d4e0e. |
+| `wipeUntilCopying` (e623992) | **Restored by its author.** It wipes once, and a resync that is skipped times out. |
+| The oracle lets a store go on two other variants' copies after an early timer (d782c88) | Looser, and changed after a seed failed, together with the rule itself. Accepted, since the design treats Early as Wrong. |
+| The simulator excuses a late seat whose disk was lost, and plays the operator who makes room | Right. Both are only in the new seeds of whole machines. The second is a real case in which a cell needs an operator. |
+| The oracle excuses a stranded executor after any fault to it, however long ago | New, and weak. Before, such an executor discarded its store with no check at all. |
+| A reply for the wrong round is silence; an early timer is judged 750 ms later | Right. A dispute needs a signed contradiction, and a second early variant must have time to show. |
+| The deep models of returning monitors were made smaller (83c1435, b8226bf), and one weakening was dropped (3f08df9) | **Less than first written.** The larger ones did not finish. Five monitors meet a crash at one chosen moment only, and the model does not show that an answer must wait for the disk. |
+| The upgrade's tests declare wrong programs as a fault, and wait until each store has files | Right. They still allow no ejection but for a death. |

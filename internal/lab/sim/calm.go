@@ -103,6 +103,9 @@ func (o *oracle) overdue() string {
 			return "a lease is overdue"
 		}
 	}
+	if len(o.ahead) > 0 {
+		return "a round that a liar was sent has not been reached, and so not judged"
+	}
 	if stampOf(o.last) < o.w.now-maxWallLag {
 		return "wall time is behind"
 	}

@@ -165,6 +165,18 @@ func TestAWipedMonitorServesWithOnePeerOnceTheThirdIsDemoted(t *testing.T) {
 	})
 }
 
+// Before the third is demoted the cell may refuse, but it loses nothing and recovers by itself.
+func TestAMonitorWipedJustAfterAnotherLeftLosesNothing(t *testing.T) {
+	stage(t, func(c cast) {
+		const absence = 35 * time.Second
+		c.keepDown(absence, c.stale)
+		c.runUntil(c.now + time.Second)
+		c.stop(c.forgetful)
+		c.forgetful.disk = newDisk()
+		c.runUntil(c.now + absence)
+	})
+}
+
 // The new life must pass on what it has yet to make up, or its warden would vouch for the rollback.
 func TestASecondRestartDoesNotHideARollback(t *testing.T) {
 	stage(t, func(c cast) {

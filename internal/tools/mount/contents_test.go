@@ -151,6 +151,13 @@ func TestAnOpenFileOutlivesItsNameAndACollection(t *testing.T) {
 // TestCollectionBesideWritersAndRenames has two mounts rewrite the same files
 // while their directory keeps moving and the collector never rests.
 func TestCollectionBesideWritersAndRenames(t *testing.T) {
+	// A rewrite that the other mount overtook is refused, and made again until it is saved.
+	t.Run("shared files", func(t *testing.T) { collectBesideWriters(t, 1000, func(_, turn int) int { return turn % 2 }) })
+	// With no rival, neither the collector nor the renames may cause a refusal.
+	t.Run("a file for each mount", func(t *testing.T) { collectBesideWriters(t, 1, func(mount, _ int) int { return mount }) })
+}
+
+func collectBesideWriters(t *testing.T, tries int, rewritten func(mount, turn int) (file int)) {
 	r := newRig(t)
 	mounts := []*Mount{r.mount(), r.mount()}
 	r.shell(mounts[0], 0, "mkdir -p a/d z/d; for f in 0 1; do echo -n 0000 > a/d/$f; done", "")
@@ -162,17 +169,16 @@ func TestCollectionBesideWritersAndRenames(t *testing.T) {
 		defer dir.Close()
 		writers.Go(func() {
 			for i := range 40 {
-				path := fmt.Sprintf("/proc/self/fd/%d/%d", dir.Fd(), i%2)
-				// A rewrite that the other mount overtook is refused, and made again until it is saved.
+				path := func(file int) string { return fmt.Sprintf("/proc/self/fd/%d/%d", dir.Fd(), file) }
 				err := error(syscall.ESTALE)
-				for try := 0; try < 1000 && errors.Is(err, syscall.ESTALE); try++ {
-					err = os.WriteFile(path, bytes.Repeat([]byte{byte(i)}, 4), 0)
+				for try := 0; try < tries && errors.Is(err, syscall.ESTALE); try++ {
+					err = os.WriteFile(path(rewritten(w%2, i)), bytes.Repeat([]byte{byte(i)}, 4), 0)
 				}
 				if err != nil {
 					t.Error(err)
 				}
 				// A writer on the same machine may have emptied the file just now.
-				if text, err := os.ReadFile(path); err != nil || len(slices.Compact(text)) > 1 {
+				if text, err := os.ReadFile(path(i % 2)); err != nil || len(slices.Compact(text)) > 1 {
 					t.Errorf("read %q, %v", text, err)
 				}
 			}

@@ -8,6 +8,7 @@ package varianttest
 import (
 	"cmp"
 	"flag"
+	"fmt"
 	"testing"
 
 	"ledgerline/internal/variant"
@@ -30,8 +31,8 @@ type Variant struct {
 func (v Variant) newestRules() meta.Rules { return cmp.Or(v.newest, meta.Rules(*rulesFlag)) }
 
 // Run runs the whole suite, each part as a subtest on stores of its own.
-// The cases and the random rounds cover every version of the rules up to the
-// flag -rules, and the switch between them. The other parts run on the newest.
+// It covers every version of the rules up to the flag -rules. The cases and the
+// random rounds also cover the switch between them.
 func Run(t *testing.T, open variant.Open) { RunThrough(t, open, meta.Rules(*rulesFlag)) }
 
 // RunThrough is Run with the newest version of the rules given.
@@ -39,12 +40,18 @@ func RunThrough(t *testing.T, open variant.Open, newest meta.Rules) {
 	v := Variant{Name: "variant", Open: open, newest: newest}
 	t.Run("cases", func(t *testing.T) { testCases(t, v) })
 	t.Run("store", func(t *testing.T) { testStore(t, v) })
-	t.Run("timers", func(t *testing.T) { testTimers(t, v) })
-	t.Run("schedule", func(t *testing.T) { testPurgeSchedule(t, v) })
-	t.Run("entropy", func(t *testing.T) { testEntropy(t, v) })
 	t.Run("random", func(t *testing.T) { testRandom(t, v) })
-	t.Run("paging", func(t *testing.T) { testPaging(t, v) })
-	t.Run("limits", func(t *testing.T) { testLimits(t, v) })
+	runUnderEach := func(name string, test func(*testing.T, Variant)) {
+		for rules := meta.OldestRules; rules <= newest; rules++ {
+			held := Variant{Name: v.Name, Open: open, newest: rules}
+			t.Run(fmt.Sprintf("%s/rules=%d", name, rules), func(t *testing.T) { test(t, held) })
+		}
+	}
+	runUnderEach("timers", testTimers)
+	runUnderEach("schedule", testPurgeSchedule)
+	runUnderEach("entropy", testEntropy)
+	runUnderEach("paging", testPaging)
+	runUnderEach("limits", testLimits)
 }
 
 func must(t testing.TB, what string, err error) {

@@ -49,6 +49,8 @@ type world struct {
 	bad    int
 	fault  fault
 	random *rand.Rand
+	// wallSlack is 0 until the bad clock reads ahead. Wall time may then run on at the pace of lease time.
+	wallSlack time.Duration
 }
 
 func newWorld(monitors, bad int, f fault, seed uint64) *world {
@@ -62,6 +64,9 @@ func (w *world) pass(b beat) {
 		shown := w.now + at
 		if monitor == w.bad {
 			shown = w.fault(shown, w.random)
+		}
+		if at >= 0 && shown > w.now+at {
+			w.wallSlack = grace
 		}
 		if at >= 0 {
 			w.clock.Read(monitor, w.serial, Reading{Monotonic: shown, Wall: epoch + int64(shown)})
@@ -103,7 +108,7 @@ func TestNoLeaseEndsEarlyWhateverOneClockDoes(t *testing.T) {
 					if gain := greatestLag - (w.now - w.lease()); gain > grace || w.lease() < before {
 						t.Fatalf("clock %d %s, seed %d: lease time gained %v on true time, in the rhythm %v", w.bad, name, seed, gain, beats)
 					}
-					if w.clock.wall.now > epoch+int64(w.now+grace) {
+					if w.clock.wall.now > epoch+int64(w.now+w.wallSlack) {
 						t.Fatalf("clock %d %s, seed %d: wall time is ahead", w.bad, name, seed)
 					}
 				}

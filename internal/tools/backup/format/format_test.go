@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -115,13 +116,27 @@ func FuzzRead(f *testing.F) {
 				cells[cell] = append(cells[cell], records...)
 				return cells[cell].Check()
 			})
-			// Only a file that names rules, or another version, may be called foreign.
-			foreign := errors.Is(err, ErrForeign) && (bytes.Contains(bytes.ToLower(data), []byte("rules")) || !bytes.HasPrefix(data, seal(nil)))
+			foreign := errors.Is(err, ErrForeign) && namesALaterRelease(data)
 			if err != nil && !foreign && !errors.Is(err, ErrDamaged) || err == nil && len(cells) == 0 {
 				t.Errorf("%d cells: %v", len(cells), err)
 			}
 		}
 	})
+}
+
+// namesALaterRelease reports whether a file is headed with another version, or describes a cell with later rules.
+func namesALaterRelease(data []byte) bool {
+	if !bytes.HasPrefix(data, seal(nil)) {
+		return bytes.HasPrefix(data, []byte(magic))
+	}
+	for i := range data {
+		var described Cell
+		err := json.NewDecoder(bytes.NewReader(data[i:])).Decode(&described)
+		if err == nil && described.Rules > meta.NewestRules {
+			return true
+		}
+	}
+	return false
 }
 
 func TestABackupForALaterReleaseIsNotCalledDamaged(t *testing.T) {
