@@ -84,7 +84,7 @@ func (v *treeView) Open(name string) (fs.File, error) {
 		if failure != nil && reply.Attr.Version == tried {
 			return nil, viewError("open", name, failure)
 		}
-		file, err := v.open(&viewInfo{path.Base(name), reply.Attr})
+		file, err := v.open(name, &viewInfo{path.Base(name), reply.Attr})
 		if err == nil {
 			return file, nil
 		}
@@ -92,10 +92,35 @@ func (v *treeView) Open(name string) (fs.File, error) {
 	}
 }
 
-func (v *treeView) open(info *viewInfo) (fs.File, error) {
-	// Of the reads, only this one has the cell check that the caller may read a file.
-	_, err := v.client.Do(v.ctx, &meta.Request{Op: meta.OpGetXattr, At: info.attr.Inode, Name: "-"})
-	if err != nil && !errors.Is(err, meta.NoAttribute) {
+// checkReadable has the cell check that the caller may read the file that name led to.
+func (v *treeView) checkReadable(name string, attr *meta.Attr) error {
+	// Of the reads, only this one makes that check.
+	probe := func(at uint64, path string) error {
+		_, err := v.client.Do(v.ctx, &meta.Request{Op: meta.OpGetXattr, At: at, Path: path, Flags: meta.Follow, Name: "-"})
+		if errors.Is(err, meta.NoAttribute) {
+			return nil
+		}
+		return err
+	}
+	denial := probe(attr.Inode, "")
+	if !errors.Is(denial, meta.AccessDenied) {
+		return denial
+	}
+	// The way to a number is checked only through the links that the file lists, and this may be another.
+	err := probe(meta.Root, name)
+	if err != nil {
+		return err
+	}
+	again, err := v.ask(meta.OpStat, name, meta.Follow)
+	if err == nil && (again.Attr.Inode != attr.Inode || again.Attr.Version != attr.Version) {
+		return denial // the answer may have been about another file
+	}
+	return err
+}
+
+func (v *treeView) open(name string, info *viewInfo) (fs.File, error) {
+	err := v.checkReadable(name, &info.attr)
+	if err != nil {
 		return nil, err
 	}
 	if info.IsDir() {

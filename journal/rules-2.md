@@ -25,7 +25,8 @@ otherwise fill the list, and then push the owner's directory out of it by making
 
 **What is left.** A link beyond the sixteenth, or one made under version 1, is not listed until it is renamed with room
 in the list. It works by name, and the mount falls back on the name that the kernel last used, so the mount reads such
-links under version 1 too. But a write by handle, by number or through another link is not announced above it. A parent
+links under version 1 too. But a write by handle, by number or through another link is not announced above it
+([unlisted-links](unlisted-links.md) says what the mount does about that). A parent
 that version 1 left without a link goes on granting what it granted until it falls out of the list. We first believed that such a
 parent is always the list's first; it can move down if its directory gains a link and loses it again, so `fsck` allows one anywhere.
 

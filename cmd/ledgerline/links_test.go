@@ -66,7 +66,39 @@ func testHardLinks(t *testing.T, dir string) {
 		t.Setenv(configVariable, aliceConfig)
 		t.Setenv("THERE", startMount(t))
 		runScript(t, "links")
+		t.Run("rotation", func(t *testing.T) { testRotation(t, owner, os.Getenv("THERE")) })
 	})
+}
+
+// testRotation keeps the last 4 of 20 snapshots, none of whose links the cell
+// lists, and writes through one of them in the owner's mount.
+func testRotation(t *testing.T, owner *client.Session, mounted string) {
+	ctx := t.Context()
+	rotate := exec.Command("bash", "-ec", `mkdir -p rotation/s1; cd rotation; echo old >s1/f
+		for i in {2..20}; do cp -al s1 s$i; done; rm -r s{1..16}`)
+	rotate.Dir = mounted
+	rotate.Stderr = os.Stderr
+	must(rotate.Output())
+	cursor := must(owner.Do(ctx, &meta.Request{Op: meta.OpWatch, Path: "/rotation"})).Cursor
+	file := must(os.OpenFile(filepath.Join(mounted, "rotation/s20/f"), os.O_WRONLY, 0))
+	defer file.Close()
+	must(file.WriteString("new"))
+	err := file.Sync()
+	events := must(owner.Do(ctx, &meta.Request{Op: meta.OpChanges, Path: "/rotation", Cursor: cursor})).Events
+	if err != nil || len(events) != 1 || events[0].Path != "s20/f" {
+		t.Errorf("after a save (%v), the owner's feed holds %+v", err, events)
+	}
+
+	must(owner.Do(ctx, &meta.Request{Op: meta.OpUnlink, Path: "/rotation/s20/f"}))
+	must(file.WriteString("er"))
+	err = file.Close()
+	if err != nil {
+		t.Errorf("closing a file whose link is gone: %v", err)
+	}
+	text := must(os.ReadFile(filepath.Join(mounted, "rotation/s19/f")))
+	if string(text) != "newer" {
+		t.Errorf("another link holds %q", text)
+	}
 }
 
 // issueUser returns the client.toml of a new ordinary user.

@@ -45,7 +45,7 @@ func cellTime(seconds uint64, nanos uint32) int64 {
 
 // refresh asks the cell for a node's attributes.
 func (fs *filesystem) refresh(n *node) error {
-	reply, err := fs.reach(n, meta.Request{Op: meta.OpStat}, fs.cell.do)
+	reply, err := fs.reach(n, n.placeFor(anyThread), meta.Request{Op: meta.OpStat}, fs.cell.do)
 	if err == nil {
 		n.observe(&reply.Attr)
 	} else if errors.Is(err, meta.NotFound) {
@@ -121,11 +121,12 @@ func setAttrRequest(in *fuse.SetAttrIn) meta.Request {
 func (fs *filesystem) setAttr(n *node, header *fuse.InHeader, request meta.Request) error {
 	n.work.Lock()
 	defer n.work.Unlock()
-	request.At, request.As = n.inode, fs.as(header.Caller)
-	reply, err := fs.reach(n, request, fs.cell.do)
+	request.As = fs.as(header.Caller)
+	p := n.placeFor(header.Pid)
+	reply, err := fs.reach(n, p, request, fs.cell.do)
 	if errors.Is(err, meta.NotPermitted) && fs.shared && onlyDropsPrivilege(request, n.stored()) {
 		request.As, request.IfVersion = superuser, n.stored().Version
-		reply, err = fs.cell.do(&request)
+		reply, err = fs.reach(n, p, request, fs.cell.do)
 	}
 	if err != nil {
 		return staleIfGone(err)
@@ -167,8 +168,9 @@ func (fs *filesystem) Access(_ <-chan struct{}, in *fuse.AccessIn) fuse.Status {
 			return fuse.EACCES
 		}
 	}
+	n := fs.nodes.get(in.NodeId)
 	_, err := fs.cell.inSession(func(session *client.Session) (*meta.Reply, error) {
-		reply, err := fs.reach(fs.nodes.get(in.NodeId), request, senderOf(session))
+		reply, err := fs.reach(n, n.placeFor(in.Pid), request, senderOf(session))
 		if err == nil {
 			closeHandle(session, in.NodeId, reply.Handle)
 		}

@@ -31,9 +31,9 @@ type cell struct {
 	session *client.Session
 }
 
-// do sends a request that names no handle.
+// do sends a request, in the session unless it is a read that names no handle.
 func (c *cell) do(request *meta.Request) (*meta.Reply, error) {
-	if request.Op.IsRead() {
+	if request.Op.IsRead() && request.Handle == 0 {
 		return persist(func() (*meta.Reply, error) { return c.client.Do(context.Background(), request) })
 	}
 	return c.inSession(func(session *client.Session) (*meta.Reply, error) {

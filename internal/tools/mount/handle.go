@@ -24,10 +24,12 @@ type handle struct {
 	user   *meta.User
 	// process opened it. It is known only if the first contents will seal the file.
 	process uint32
+	// place is the link that it was opened by, as far as this mount has seen it move. The node's mu guards it.
+	place place
 
 	// id is the cell's handle in session. Once that is lost, the inode is opened
 	// again if it still exists. There is no session if the inode was destroyed
-	// while being opened. The node's work lock guards both.
+	// while being opened. Both are changed under the node's work lock and its mu.
 	session *client.Session
 	id      uint64
 	// failure says why what was written through the handle is lost. The work lock guards it too.
@@ -54,7 +56,7 @@ func (fs *filesystem) Create(_ <-chan struct{}, in *fuse.CreateIn, name string, 
 	if err != nil {
 		return fs.status(err)
 	}
-	n := fs.enter(&reply.Attr, place{in.NodeId, name}, &out.EntryOut)
+	n := fs.enter(&reply.Attr, &in.InHeader, name, &out.EntryOut)
 	h, err := fs.open(n, in.Caller, accessOf(in.Flags), meta.Created)
 	if err != nil {
 		fs.Forget(n.inode, 1)
@@ -93,7 +95,7 @@ func (fs *filesystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut
 }
 
 func (fs *filesystem) open(n *node, caller fuse.Caller, access meta.Access, flags meta.Flags) (*handle, error) {
-	h := &handle{node: n, access: access, user: fs.as(caller)}
+	h := &handle{node: n, access: access, user: fs.as(caller), place: n.placeFor(caller.Pid)}
 	_, err := fs.cell.inSession(func(session *client.Session) (*meta.Reply, error) { return fs.openIn(h, session, flags) })
 	if errors.Is(err, meta.NotFound) && fs.shared && (fs.Cache == 0 || !h.writes()) {
 		// The file lost its last name after this very call had found it, so the
@@ -108,24 +110,33 @@ func (fs *filesystem) open(n *node, caller fuse.Caller, access meta.Access, flag
 	}
 	n.work.Lock()
 	defer n.work.Unlock()
-	n.handles = append(n.handles, h)
+	n.addHandle(h)
 	return h, nil
 }
 
 func (h *handle) writes() bool { return h.access&meta.Write != 0 }
 
+func (h *handle) setID(session *client.Session, id uint64) {
+	h.node.mu.Lock()
+	defer h.node.mu.Unlock()
+	h.session = session
+	h.id = id
+}
+
 func (fs *filesystem) openIn(h *handle, session *client.Session, flags meta.Flags) (*meta.Reply, error) {
-	reply, err := fs.reach(h.node, meta.Request{Op: meta.OpOpen, Access: h.access, Flags: flags, As: h.user}, senderOf(session))
+	request := meta.Request{Op: meta.OpOpen, Access: h.access, Flags: flags, As: h.user}
+	reply, err := fs.reach(h.node, h.currentPlace(), request, senderOf(session))
 	if errors.Is(err, meta.OutcomeUnknown) {
 		return nil, meta.NoMajority // at worst the session holds a handle that nobody uses
 	} else if err == nil {
-		h.session, h.id = session, reply.Handle
+		h.setID(session, reply.Handle)
 		h.node.observe(&reply.Attr)
 	}
 	return reply, err
 }
 
-// through sends a write through a handle.
+// through sends a write through a handle. A change to a file with other links
+// tries the handle's place first, so that it is announced there.
 func (fs *filesystem) through(h *handle, request meta.Request) (*meta.Reply, error) {
 	return fs.cell.inSession(func(session *client.Session) (*meta.Reply, error) {
 		if h.session != session {
@@ -133,8 +144,17 @@ func (fs *filesystem) through(h *handle, request meta.Request) (*meta.Reply, err
 				return nil, err
 			}
 		}
-		request.At, request.Handle = h.node.inode, h.id
-		return session.Do(context.Background(), &request)
+		p := h.currentPlace()
+		if h.node.goesByPlace(p, request.Op) {
+			reply, err := byPlace(h.node, p, request, senderOf(session))
+			if !needsAnotherWay(err) {
+				return reply, err
+			}
+		}
+		byHandle := request
+		byHandle.At = h.node.inode
+		byHandle.Handle = h.id
+		return session.Do(context.Background(), &byHandle)
 	})
 }
 
@@ -177,7 +197,7 @@ func (fs *filesystem) detach(h *handle) (err error) {
 	n := h.node
 	n.work.Lock()
 	defer n.work.Unlock()
-	n.handles = slices.DeleteFunc(n.handles, func(other *handle) bool { return other == h })
+	n.removeHandle(h)
 	if n.draft != nil && n.draft.handle == h {
 		err = fs.commit(n)
 	}

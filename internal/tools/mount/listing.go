@@ -71,7 +71,7 @@ func (fs *filesystem) ReadDirPlus(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.
 	return fs.status(fs.list(in, direntPlusBytes, func(entry fuse.DirEntry, attr *meta.Attr) bool {
 		room := out.AddDirLookupEntry(entry)
 		if room != nil && attr != nil {
-			fs.enter(attr, place{in.NodeId, strings.Clone(entry.Name)}, room)
+			fs.enter(attr, &in.InHeader, strings.Clone(entry.Name), room)
 		}
 		return room != nil
 	}))

@@ -20,7 +20,8 @@ func (fs *filesystem) ask(header *fuse.InHeader, request meta.Request) (*meta.Re
 		request.At = header.NodeId
 	}
 	if request.Path == "" {
-		return fs.reach(fs.nodes.get(request.At), request, fs.cell.do)
+		n := fs.nodes.get(request.At)
+		return fs.reach(n, n.placeFor(header.Pid), request, fs.cell.do)
 	}
 	return fs.cell.do(&request)
 }
@@ -29,17 +30,21 @@ func (fs *filesystem) ask(header *fuse.InHeader, request meta.Request) (*meta.Re
 func (fs *filesystem) askForEntry(header *fuse.InHeader, request meta.Request, out *fuse.EntryOut) fuse.Status {
 	reply, err := fs.ask(header, request)
 	if err == nil {
-		fs.enter(&reply.Attr, place{header.NodeId, cmp.Or(request.ToPath, request.Path)}, out)
+		fs.enter(&reply.Attr, header, cmp.Or(request.ToPath, request.Path), out)
 	}
 	return fs.status(err)
 }
 
-func (fs *filesystem) enter(attr *meta.Attr, p place, out *fuse.EntryOut) *node {
+// enter gives the kernel a node that has a name in the call's directory.
+func (fs *filesystem) enter(attr *meta.Attr, header *fuse.InHeader, name string, out *fuse.EntryOut) *node {
 	n := fs.nodes.remember(attr.Inode)
 	n.observe(attr)
-	n.setPlace(p)
+	n.arrive(arrival{header.Pid, place{header.NodeId, name}}, attr.Parent)
 	out.NodeId, out.Attr = n.inode, kernelAttr(n.visible())
-	out.SetEntryTimeout(fs.Cache)
+	// Only a lookup tells which of several links a call came by, so the kernel must keep none of them.
+	if !hasSeveralLinks(attr) {
+		out.SetEntryTimeout(fs.Cache)
+	}
 	out.SetAttrTimeout(fs.Cache)
 	return n
 }
@@ -96,5 +101,8 @@ func (fs *filesystem) Rename(_ <-chan struct{}, in *fuse.RenameIn, from, to stri
 		return fuse.EINVAL
 	}
 	_, err := fs.ask(&in.InHeader, meta.Request{Op: meta.OpRename, Path: from, ToAt: in.Newdir, ToPath: to, Flags: flags})
+	if err == nil {
+		fs.followRename(place{in.NodeId, from}, place{in.Newdir, to}, flags == meta.Exchange)
+	}
 	return fs.status(err)
 }

@@ -2,6 +2,7 @@ package mount
 
 import (
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -19,8 +20,6 @@ type node struct {
 
 	// work is held, before mu, for all that touches the contents, which may be slow.
 	work sync.Mutex
-	// handles are the open ones. There is a scratch copy only while there are any.
-	handles []*handle
 	// scratch holds the draft if there is one, and otherwise the contents named by fetched.
 	scratch *os.File
 	fetched client.Content
@@ -36,11 +35,15 @@ type node struct {
 	mu sync.Mutex
 	// attr has the highest version that the cell has shown.
 	attr meta.Attr
-	// place is the name by which the kernel last found it.
-	place place
-	// draft and locks are changed under both work and mu, and so may be read under either.
+	// linked says that it is no directory, and has or has had several links. It is never cleared.
+	linked bool
+	// arrivals has at most one lookup for each thread, the latest last. A directory needs none.
+	arrivals []arrival
+	// draft, locks and handles are changed under both work and mu, and so may be read under either.
 	draft *draft
 	locks locks
+	// handles are the open ones. There is a scratch copy only while there are any.
+	handles []*handle
 }
 
 // draft describes changes to the contents that the cell has not yet been told of.
@@ -62,10 +65,13 @@ func contentOf(attr *meta.Attr) client.Content {
 	return client.Content{Size: attr.Size, Digest: attr.Digest, Locator: attr.Locator}
 }
 
+func hasSeveralLinks(attr *meta.Attr) bool { return attr.Nlink > 1 && attr.Type != meta.TypeDirectory }
+
 // observe takes note of a reply, and keeps none of its memory.
 func (n *node) observe(attr *meta.Attr) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	n.linked = n.linked || hasSeveralLinks(attr)
 	if attr.Version >= n.attr.Version {
 		n.attr = *attr
 		n.attr.Locator, n.attr.Text, n.attr.Holds = strings.Clone(attr.Locator), strings.Clone(attr.Text), make([]string, len(attr.Holds))
@@ -119,6 +125,18 @@ func (n *node) setLocks(held locks) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.locks = held
+}
+
+func (n *node) addHandle(h *handle) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.handles = append(n.handles, h)
+}
+
+func (n *node) removeHandle(h *handle) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.handles = slices.DeleteFunc(n.handles, func(other *handle) bool { return other == h })
 }
 
 func (n *node) hasOutdatedPages() bool { return n.pagesDroppedAt < n.outdatings }

@@ -1,6 +1,10 @@
 package mount
 
-import "sync"
+import (
+	"maps"
+	"slices"
+	"sync"
+)
 
 // table numbers what the kernel has open.
 type table[T any] struct {
@@ -24,6 +28,12 @@ func (t *table[T]) get(number uint64) *T {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return t.entries[number]
+}
+
+func (t *table[T]) all() []*T {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return slices.Collect(maps.Values(t.entries))
 }
 
 // take removes an entry and returns it, or nil if it was drained.
