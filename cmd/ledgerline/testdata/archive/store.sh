@@ -29,10 +29,11 @@ ledgerline chmod 1777 /
 fails 'lacks the contents' ledgerline store set unmounted
 test "$(ledgerline store show)" = "$CLUSTER/contents"
 
-# Another Unix user can pass through the cluster's folder to the store, and to nothing else in it.
+# Another Unix user can read nothing in the cluster's folder, not even a blob whose name she knows.
 as_eve=(setpriv --reuid 1000 --regid 1000 --clear-groups)
 locator=$(ledgerline stat --json /by-root | sed -E 's/.*"locator":"([^"]*)".*/\1/')
 cd "$CLUSTER"
-test "$("${as_eve[@]}" cat "contents/$locator")" = 'by root'
-open=$(find . -path ./contents -prune -o -type f -exec "${as_eve[@]}" sh -c 'for f; do test ! -r "$f" -a ! -w "$f" || echo "$f"; done' - {} +)
+test "$(cat "contents/$locator")" = 'by root'
+fails 'Permission denied' "${as_eve[@]}" cat "contents/$locator"
+open=$(find . -type f -exec "${as_eve[@]}" sh -c 'for f; do test ! -r "$f" -a ! -w "$f" || echo "$f"; done' - {} +)
 test -z "$open"
