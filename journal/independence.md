@@ -30,3 +30,11 @@ Pebble, SQLite and Badger each have a sharded, linearly probed map of numbers, o
 known, and we do not know whether one was copied. Either way the two are not independent there: numbers that crowd one map crowd
 the other. One of them should be written anew, with a hash from its own row of the design, by an author who has seen neither.
 The few instructions with which bbolt and SQLite prefetch a run of bytes are nearly the same too, but decide nothing.
+
+## Authors who think alike
+
+Version 2 of the rules was written into the four variants by four authors, each told to open no other. Their code for locks came out
+the same nearly to the letter, down to the name `wantedLock` and the way a range's end is computed. The specification gives the rule as
+one predicate, and each transcribed it. We have no sign of copying, and no proof against it. Three were written anew, by authors who
+did not read the old file and were each given another representation. The lesson is that keeping authors apart is not enough: each must be
+told *how* to differ. Their code for a file's parents follows the specification's numbered steps, and still has one shape in several variants.
