@@ -236,6 +236,9 @@ number is damage. Open first reads the catalog as immutable, since opening it to
 - If a crash left a foreign catalog unreadable in the middle of a commit, SQLite rolls that commit back before
   the version can be seen. Open then refuses the store, but has changed the catalog.
 
+`locks.go` was too much like another variant's, which defeats voting, so it was deleted unread and written again from §12.
+Its checks are now tables of data, and two ranges meet if the earlier is longer than the distance between their starts.
+
 ## Disagreements
 
 None. The cases, the contract tests and the comparison with the model passed at the first run.
