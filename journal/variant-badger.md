@@ -212,8 +212,10 @@ Nothing here was timed.
 
 - **Parents** are read like any xattr, through the overlay, so no hint or cache had to learn of them. Only an
   inode with two links or more costs that lookup. Prefetch does not make it ahead.
-- **Locks** are leases with one flag, which fits in the lease's padding. Their ranges are in a list for each
+- **Locks** are leases with a space, which fits in the lease's padding. Their ranges are in lists for each
   inode, ascending by number, and a request goes through at most `MaxLocks` of them.
+  The first `lock.go` was too like another variant's for voting, so it was written anew from §12, unread.
+  Each space and mode now has its own shelf, so where a request looks decides what can conflict; ranges are first and last bytes.
 - **The format file.** Badger changes files as it opens them, and the version in its manifest has no checksum,
   so a flipped bit there looks like another release. `FORMAT` repeats that version and ours under a checksum,
   and is read first. If it is sound and not ours, the store is foreign. If it is ours, a manifest that

@@ -9,8 +9,8 @@ import (
 type lease struct {
 	inode, session uint64
 	alarm
-	mode   meta.LeaseMode
-	isLock bool // and so is in sessions.locked, and not counted in sessions.leased
+	mode  meta.LeaseMode
+	space meta.LockSpace // not 0 for a lock, which is in sessions.locks and not counted in sessions.leased
 }
 
 // leaseCount is the ordinary leases on one inode, which all have the same mode.
@@ -86,10 +86,9 @@ func (m *machine) beginLease(s *session, number uint64, l lease) {
 func (m *machine) putLease(number uint64, l lease) {
 	*m.sessions.leases.add(number) = l
 	m.value = m.value[:0].uint(l.inode).uint(l.session).byte(byte(l.mode)).uint(l.deadline)
-	if l.isLock {
-		list := m.sessions.locked.get(l.inode)
-		held := &list[list.index(number)]
-		m.value = m.value.byte(byte(held.space)).uint(held.start).uint(held.length)
+	if l.space != 0 {
+		covered := m.sessions.locks.of(l.space, l.mode).rangeOf(l.inode, number)
+		m.value = covered.encode(m.value.byte(byte(l.space)))
 	}
 	m.out.Changes.Put(m.keyOf(leaseTable, number, ""), m.value)
 }
@@ -135,8 +134,8 @@ func (m *machine) deleteLease(number uint64) {
 	t := m.sessions
 	l := t.leases.get(number)
 	t.leases.remove(number)
-	if l.isLock {
-		t.removeLock(l.inode, number)
+	if l.space != 0 {
+		t.locks.of(l.space, l.mode).remove(l.inode, number)
 	} else if count := t.leased.find(l.inode); count.leases > 1 {
 		count.leases--
 	} else {

@@ -100,7 +100,7 @@ type numberedLease struct {
 // would touch five times the memory.
 const leaseBlock = 4096
 
-// readLeases also restores the lists of locks.
+// readLeases also restores the shelves of locks.
 func (m *machine) readLeases() (blocks [][]numberedLease, err error) {
 	err = m.scanTable(leaseTable, func(key []byte, d decoder) error {
 		if len(blocks) == 0 || len(blocks[len(blocks)-1]) == leaseBlock {
@@ -108,13 +108,11 @@ func (m *machine) readLeases() (blocks [][]numberedLease, err error) {
 		}
 		l, last := numberedLease{number: keyNumber(key)}, &blocks[len(blocks)-1]
 		l.inode, l.session, l.mode, l.deadline = d.uint(), d.uint(), meta.LeaseMode(d.byte()), d.uint()
-		l.isLock = len(d) > 0
-		if l.isLock {
-			held := lock{number: l.number, session: l.session, mode: l.mode}
-			held.space = meta.LockSpace(d.byte())
-			held.start = d.uint()
-			held.length = d.uint()
-			m.sessions.addLock(l.inode, held)
+		if len(d) > 0 {
+			l.space = meta.LockSpace(d.byte())
+			start := d.uint()
+			length := d.uint()
+			m.sessions.locks.of(l.space, l.mode).add(l.inode, claim{l.number, l.session, newByteRange(start, length)})
 		}
 		*last = append(*last, l)
 		return nil
@@ -135,7 +133,7 @@ func (m *machine) restoreLeases(group *errgroup.Group, blocks [][]numberedLease)
 		t.leased.reserve(count)
 		eachLease(blocks, func(l *numberedLease) uint64 { return t.leased.touch(l.inode) },
 			func(l *numberedLease) {
-				if !l.isLock {
+				if l.space == 0 {
 					t.countLease(l.lease)
 				}
 			})

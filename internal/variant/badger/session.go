@@ -17,8 +17,8 @@ type sessions struct {
 	// leased and opened have an element for just the inodes with an ordinary lease or a handle.
 	leased table[leaseCount]
 	opened table[handleCount]
-	// locked has just the leases that are locks, by inode, and no empty list.
-	locked table[lockList]
+	// locks has just the leases that have a space.
+	locks shelves
 
 	retries, handles int
 }
