@@ -250,8 +250,10 @@ over 4 ms fell from 26 to 3, and the mix's worst round from 5.9 ms to 1.6. That 
 
 - **Parents** (`parents.go`). The parents record goes through the cache like any xattr, so nothing new can be
   stale. It is looked for only when nlink is at least 2. Prefetch fetches it for writes by a plain path.
-- **Locks** (`lock.go`). An inode's locks are one slice in order of number, so a search or a removal passes at most
+- **Locks** (`lock.go`). An inode's locks are one slice in order of start, so a search or a removal passes at most
   `MaxLocks`. Ranges are kept there and not in the table of leases, whose slots keep their size.
+  The file was written anew from §12, because it was too like another variant's for their votes to be independent.
+  A sweep stops at the wanted range's end and keeps the lowest number; spaces and modes are bit masks.
 - **Formats** (`format.go`). Opening a database for writing changes its files, so `Open` first reads both tiers'
   versions without writing: Pebble's marker, and then the first byte of our mark. The mark has a checksum. Pebble's
   marker is a file's name and has none, so damage that turns it into another number is taken for a foreign format.

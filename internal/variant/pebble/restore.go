@@ -105,8 +105,8 @@ func (m *machine) armLeases(r run, count int) []numberedLease {
 		l.timer = m.timers.arm(id, l.deadline)
 		l.isLock = v.rest != ""
 		if l.isLock {
-			k := lock{id: id, session: l.session, mode: l.mode}
-			k.space = meta.LockSpace(v.byte())
+			k := lock{id: id, session: l.session}
+			k.kind = kindOf(meta.LockSpace(v.byte()), l.mode)
 			k.start = v.uint()
 			k.length = v.uint()
 			m.addLock(l.inode, k)
