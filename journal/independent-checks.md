@@ -400,3 +400,33 @@ Somebody who wrote none of them read every change to an existing test, transcrip
 | A reply for the wrong round is silence; an early timer is judged 750 ms later | Right. A dispute needs a signed contradiction, and a second early variant must have time to show. |
 | The deep models of returning monitors were made smaller (83c1435, b8226bf), and one weakening was dropped (3f08df9) | **Less than first written.** The larger ones did not finish. Five monitors meet a crash at one chosen moment only, and the model does not show that an answer must wait for the disk. |
 | The upgrade's tests declare wrong programs as a fault, and wait until each store has files | Right. They still allow no ejection but for a death. |
+
+# Losing nothing, checked from outside, up to 0106680
+
+Somebody who wrote none of the code listed the promises about data, answers, time, deletion, recovery and upgrades, and wrote a
+recorder and a checker that use only the gRPC API. They check each attempt at each gateway: confirmed writes, reads, retries, refusals,
+leases, fencing tokens, time stamps, retention and the feed. A watcher follows the stores' folders. The lab's load ran beside them.
+
+**The check can fail.** It caught all of 17 doctored records. On 1d15d76 it saw nine stores wiped by a stale log, confirmed writes lost to
+a liar and one disk, time moved 20 years, and a cell with no way back after rebuilds and a power cut.
+
+| Where | Commits | What was done | Answers |
+|---|---|---|---|
+| One busy machine, as three to five with a volume each, at 2,000 operations a second | 31d10c8 to 0106680 | 79 runs: stale and lost logs, rolled-back and full disks, power cuts during rebuilds and upgrades, a wrong `admit`, a recovery installed twice, bad clocks, import, and random mixes beside a liar. The whole set of 24 passed on 0106680. | 1,174,000 |
+| Three machines and a client, at 30,000 | 80886a5 | Partitions, power cuts, an old and an empty disk, a liar, and clocks set 20 hours and 20 years off | 498,000 |
+| The same | 0f52f99 | 270 s of random faults; then two monitors' logs lost while the third lagged, a wrong `admit`, and `recover` | 335,000 |
+| The same | 0106680 | An upgrade, a rollback, an upgrade and the switch, with no ejection, deletion or refusal to the load; then every log lost, and `recover` | 254,000 |
+
+Within the faults covered there was no violation, and no cell stayed down. On the separate machines the lab checked 30 million more replies, and found none either.
+Three things were seen and left:
+
+- **A fork is refused up to a second late.** Two machines were rolled back and wrongly admitted. When the third returned, `status` at once
+  said that its executors contradicted the log, and advised rebuilding them. The cell answered for another 0.5 to 1 s before it called its log stale. Nothing was deleted.
+- **`rebuild` accepts orders until only two variants are left.** Seven at once, amid power cuts, left three-way voting missing for up to 10.7 s.
+- **A follower that forges sentences bars those keys on its own links.** If it then leads, the cell stops until it restarts. Nothing was deleted.
+
+The check was changed after three failures, and no second reader has looked at those changes. It now restarts that follower, lets a machine that missed
+an import discard its empty stores, and waits for a dead volume to go before mounting it again.
+
+It does not judge limits on time, P5 among them, and did not try revocations, several cells or the mount. The watcher cannot see whether a copy
+is durable: only the power cuts test that.
