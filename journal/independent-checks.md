@@ -400,6 +400,8 @@ Somebody who wrote none of them read every change to an existing test, transcrip
 | A reply for the wrong round is silence; an early timer is judged 750 ms later | Right. A dispute needs a signed contradiction, and a second early variant must have time to show. |
 | The deep models of returning monitors were made smaller (83c1435, b8226bf), and one weakening was dropped (3f08df9) | **Less than first written.** The larger ones did not finish. Five monitors meet a crash at one chosen moment only, and the model does not show that an answer must wait for the disk. |
 | The upgrade's tests declare wrong programs as a fault, and wait until each store has files | Right. They still allow no ejection but for a death. |
+| A liar whose hidden rounds contradict a recovered log is rebuilt by the test | Right. Such a store is kept for the operator on purpose. The test demands service first, and gives the order only if the alarm names the liar. |
+| Another Unix user can no longer read the store of `up` | Stricter, and follows a deliberate change. |
 
 # Losing nothing, checked from outside, up to 0106680
 
