@@ -31,6 +31,9 @@ they answer any monitor that asks.
 **What a review found.** An executor answered only once its store was open, which for a large one takes longer than the leader
 waits. With the seats rolled back too, the cell said that a confirmed file did not exist. It now answers from its journal and its shelf.
 
+**A wrong economy.** Once a log had passed, the leader asked only twice a second. An independent check forked a cell with a
+mistaken `ledgerline admit`, and it answered for up to a second after the true copies had returned. They are now asked with every view.
+
 **What remains.** If two disks are rolled back, and every executor that holds the lost rounds stays away for the whole
 wait, the leader cannot tell, and goes on. Waiting for ever would let a liar and one dead machine stop the cell.
 

@@ -87,7 +87,7 @@ func TestOneExecutorRefutesALogOnlyWithAMonitorsSignatureOnItsHead(t *testing.T)
 		t.Run(name, func(t *testing.T) {
 			c := newCell(t)
 			c.executor("a1").head = &wire.Head{Round: round, Hash: hash, Signature: test.signature}
-			c.run(node.Second)
+			c.run(node.Tenth)
 			if c.serves() == test.refutes {
 				t.Errorf("the cell serves: %v", test.refutes)
 			}

@@ -7,13 +7,8 @@ import (
 	"ledgerline/internal/core/wire"
 )
 
-const (
-	// headTicks is how often the executors are asked once the log has passed its
-	// check. Until then they are asked every idleTicks.
-	headTicks = node.Second / 2
-	// checkTicks is how long requests wait for that check before they are refused.
-	checkTicks = 5 * node.Tenth
-)
+// checkTicks is how long requests wait for the check of the log before they are refused.
+const checkTicks = 5 * node.Tenth
 
 // LastRound implements logcheck.Log.
 func (l *leader) LastRound() uint64 { return l.state.Round }
@@ -58,7 +53,7 @@ func (l *leader) askForHeads() {
 
 func (l *leader) tickCheck() {
 	l.check.Tick(l.state.Seats[:wire.SeatCount])
-	if l.ticks%headTicks == 0 || !l.check.Passed() && l.ticks%idleTicks == 0 {
+	if l.ticks%idleTicks == 0 {
 		l.askForHeads()
 	}
 	if !l.refusing() {

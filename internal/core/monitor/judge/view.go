@@ -84,7 +84,7 @@ func (j *Judge) alarmsRaised() (raised []string) {
 		}
 		raise(waiting != "", "the rebuild of %s waits: %s", executor.ID, waiting)
 		raise(j.present(executor.ID) && j.census.Of(executor.ID).Status.OffChain,
-			"%s holds a round that contradicts the log: copy its folder, and then run `ledgerline rebuild` on it", executor.ID)
+			"%s holds a round that contradicts the log, and may be right: keep its folder, and read docs/OPERATIONS.md before you rebuild it", executor.ID)
 	}
 	return raised
 }
