@@ -121,3 +121,7 @@ It kept its data, and no answer was wrong. Later changes shifted the schedules a
 was fixed**: the judge still starts a successor's clock when its checkpoint is certified, whether or not it can be fetched.
 The oracle is right to call that unfair. Another exemption in `judge/late.go` would hide it; the cure is the design's
 rule that a live seat is only overtaken, which is not built yet.
+
+Seed 2526 later showed a neighbour of it, which is fixed. A leader that could hear the executors but not reach them seated a successor,
+which never learned of its seat and so asked for no round. Only such a request had counted as a sign that the leader was cut off,
+so the leader ejected one successor after another. An executor now says when it hears no leader, and the leader hands over.

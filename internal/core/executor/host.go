@@ -231,7 +231,9 @@ func (h *Host) applied(c *wire.Certificate) {
 
 func (h *Host) sendStatus() {
 	status := &wire.Status{
-		Life: h.env.Life(), Subscription: h.subscription,
+		Life:         h.env.Life(),
+		Subscription: h.subscription,
+		OutOfTouch:   h.view == nil || h.silence >= leaderlessTicks,
 	}
 	if h.seat != nil {
 		status.WantedRound = h.seat.next

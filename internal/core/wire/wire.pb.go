@@ -3409,10 +3409,12 @@ type Status struct {
 	KeptBytes         uint64 `protobuf:"varint,5,opt,name=kept_bytes,json=keptBytes,proto3" json:"kept_bytes,omitempty"`
 	WantedCertificate uint64 `protobuf:"varint,6,opt,name=wanted_certificate,json=wantedCertificate,proto3" json:"wanted_certificate,omitempty"`
 	// The leader sends rounds from wanted_round on whenever the subscription changes.
-	Subscription  uint64    `protobuf:"varint,7,opt,name=subscription,proto3" json:"subscription,omitempty"`
-	WantedRound   uint64    `protobuf:"varint,8,opt,name=wanted_round,json=wantedRound,proto3" json:"wanted_round,omitempty"`
-	Progress      *Progress `protobuf:"bytes,11,opt,name=progress,proto3" json:"progress,omitempty"`
-	Life          uint64    `protobuf:"varint,12,opt,name=life,proto3" json:"life,omitempty"`
+	Subscription uint64    `protobuf:"varint,7,opt,name=subscription,proto3" json:"subscription,omitempty"`
+	WantedRound  uint64    `protobuf:"varint,8,opt,name=wanted_round,json=wantedRound,proto3" json:"wanted_round,omitempty"`
+	Progress     *Progress `protobuf:"bytes,11,opt,name=progress,proto3" json:"progress,omitempty"`
+	Life         uint64    `protobuf:"varint,12,opt,name=life,proto3" json:"life,omitempty"`
+	// It has not heard a leader lately, and so may not know that it has a seat.
+	OutOfTouch    bool `protobuf:"varint,100,opt,name=out_of_touch,json=outOfTouch,proto3" json:"out_of_touch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3529,6 +3531,13 @@ func (x *Status) GetLife() uint64 {
 		return x.Life
 	}
 	return 0
+}
+
+func (x *Status) GetOutOfTouch() bool {
+	if x != nil {
+		return x.OutOfTouch
+	}
+	return false
 }
 
 // Progress is how far a resync has come.
@@ -5527,7 +5536,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\n" +
 	"statements\x18\x01 \x03(\v2\x1a.ledgerline.wire.StatementR\n" +
 	"statements\x122\n" +
-	"\x06belied\x18\x02 \x01(\v2\x1a.ledgerline.wire.StatementR\x06belied\"\x91\x04\n" +
+	"\x06belied\x18\x02 \x01(\v2\x1a.ledgerline.wire.StatementR\x06belied\"\xb3\x04\n" +
 	"\x06Status\x123\n" +
 	"\x05phase\x18\x01 \x01(\x0e2\x1d.ledgerline.wire.Status.PhaseR\x05phase\x12\x18\n" +
 	"\aapplied\x18\x02 \x01(\x04R\aapplied\x124\n" +
@@ -5542,7 +5551,9 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\fsubscription\x18\a \x01(\x04R\fsubscription\x12!\n" +
 	"\fwanted_round\x18\b \x01(\x04R\vwantedRound\x125\n" +
 	"\bprogress\x18\v \x01(\v2\x19.ledgerline.wire.ProgressR\bprogress\x12\x12\n" +
-	"\x04life\x18\f \x01(\x04R\x04life\"2\n" +
+	"\x04life\x18\f \x01(\x04R\x04life\x12 \n" +
+	"\fout_of_touch\x18d \x01(\bR\n" +
+	"outOfTouch\"2\n" +
 	"\x05Phase\x12\x0e\n" +
 	"\n" +
 	"RECOVERING\x10\x00\x12\x0e\n" +

@@ -156,11 +156,11 @@ func (j *Judge) CutOff(otherHears []string) bool {
 	return j.Stalled() >= lateTicks*3/4 && lost >= 2
 }
 
-// unreached reports whether a seat has lately said that it lacks a round which it
-// has long owed a vote on. The fault may be this leader's, so that is no silence.
+// unreached reports whether a seat that has long owed a vote has lately said that it
+// lacks that round, or hears no leader at all. The fault may be this leader's, so that is no silence.
 func (j *Judge) unreached(t *tenure) bool {
 	e := j.census.Of(t.Executor)
 	wanted := e.Status.GetWantedRound()
-	return j.census.ticks-e.heardAt < heardTicks && j.now-t.advancedAt >= lateTicks/2 &&
-		wanted > j.state.Checkpoint(j.state.Trimmed).Round && wanted <= min(max(t.voted, j.votes.settled)+1, j.state.Round)
+	lacksRound := wanted > j.state.Checkpoint(j.state.Trimmed).Round && wanted <= min(max(t.voted, j.votes.settled)+1, j.state.Round)
+	return j.census.ticks-e.heardAt < heardTicks && j.now-t.advancedAt >= lateTicks/2 && (lacksRound || e.Status.GetOutOfTouch())
 }
