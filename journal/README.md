@@ -7,6 +7,7 @@ what went wrong. Figures from a "shared" or "busy" machine are good for proporti
 | | |
 |---|---|
 | **The shape** | [design-family](design-family.md), [ordering-and-reads](ordering-and-reads.md), [time-and-entropy](time-and-entropy.md), [wall-time](wall-time.md), [stale-logs](stale-logs.md), [coming-back](coming-back.md), [resync](resync.md), [volumes](volumes.md) |
+| **Designed, not built** | [next-specification](next-specification.md) |
 | **Built both ways** | [standbys](standbys.md), [timer-reports](timer-reports.md), [overlapped-sync](overlapped-sync.md), [checkpoint-interval](checkpoint-interval.md), [lateness-deadline](lateness-deadline.md) |
 | **Speed** | [one-machine](one-machine.md), [previews](previews.md), [checkpoint-turns](checkpoint-turns.md), [wake-ups](wake-ups.md), [shared-disk](shared-disk.md), [overload](overload.md), [memory-outside-the-heap](memory-outside-the-heap.md), [links](links.md), [gateway-costs](gateway-costs.md), [many-connections](many-connections.md), [load-generator](load-generator.md), [etcd-mapping](etcd-mapping.md) |
 | **The variants** | [independence](independence.md), [specification](specification.md), [rules-2](rules-2.md), [unlisted-links](unlisted-links.md), [Pebble](variant-pebble.md), [bbolt](variant-bolt.md), [SQLite](variant-sqlite.md), [Badger](variant-badger.md), [four-by-default](four-by-default.md) |
