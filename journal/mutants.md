@@ -70,3 +70,8 @@ a test in their own package. None was harmless, and these tests found no bug eit
 
 Two mutants of the second batch that were caught only indirectly have direct tests as well: a leader ends its term when a
 follower has lost what it acknowledged, and a call of later rules than its round's never reaches the variant.
+
+## The whole set
+
+Once the rewrites had landed, `make mutants` caught all 141, in eleven minutes on a busy machine. The run before it had stopped at its
+baseline: one of the simulator's 3,000 seeds failed with no mutant planted, which was [a real bug](simulator.md#a-false-ejection-that-is-still-there).
