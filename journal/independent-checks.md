@@ -432,3 +432,38 @@ an import discard its empty stores, and waits for a dead volume to go before mou
 
 It does not judge limits on time, P5 among them, and did not try revocations, several cells or the mount. The watcher cannot see whether a copy
 is durable: only the power cuts test that.
+
+# The same check again, on 745c26e and c7864af
+
+A second person, who wrote neither the code nor the check, repeated it after the last fixes, with fresh seeds.
+
+| Where | Commit | What was done | Answers |
+|---|---|---|---|
+| One busy machine | 745c26e | The set of 24, eight fresh seeds and three more runs. One of the set failed: see below. | 608,000 |
+| The same | c7864af | The set of 24, six fresh seeds and three more runs. All passed, under the changed rule below. | 627,000 |
+| Three machines and a client, at 30,000 a second | 745c26e | Partitions, power cuts, an old and an empty disk, a liar, and clocks set 20 hours and 20 years off | 319,000 |
+| The same, and at 80,000 after the import | c7864af | 270 s of random faults; `recover` with two logs lost, and again with all three; an export of 890,000 inodes under load, imported onto emptied machines; 180 s more of faults | 407,000 |
+| The same, at 30,000 | c7864af | An upgrade, a rollback, an upgrade and the switch, with no ejection, deletion or refusal to the load; then every log lost, and `recover` | 203,000 |
+
+No answer broke a promise, and no cell stayed down within the faults covered. On the separate machines the lab checked 44 million more replies, and found no violation either.
+Two revoked certificates were tried at every gateway throughout, and stayed revoked through both recoveries. One was revoked under two seconds before the power
+failed, while the only monitor that kept its log was cut off.
+
+- **One scenario failed, and the check was at fault.** It took the empty stores of a new disk, which a resync replaces, for stores deleted without a cause.
+  It now excuses one deletion for each executor of a disk that it replaced itself, if that store had no checkpoint. The old rule would have failed the same scenario on c7864af.
+  Nobody else has read this change yet.
+- **One doctored record of the 17 was missed on c7864af,** so that run ended as a failure. No retention ran out in the part of the record that is doctored, so nothing was spoiled.
+  With the whole record doctored, it is caught. A short scenario tries retention only about six times.
+- **`rebuild` still accepts orders until two variants are left, and one of them may be the liar.** Amid a power cut and a partition, three-way voting was then missing for
+  14.7 s, and the cell refused for about 4 s. It became whole by itself.
+
+The three earlier changes to the check were right, but two gave away more than they had to:
+
+| Change | Verdict |
+|---|---|
+| The forging follower is restarted | Right, since [a monitor that lies may stop the cell](../docs/SECURITY.md). But it was restarted at once, and whether or not it led. A stricter form leaves it for 20 s, and restarts it only if it leads. That passes: it led, and nothing was deleted. |
+| A machine that missed an import may delete stores | Right, but it allowed any deletion there, for ever. The rule above replaces it. |
+| The check waits for a dead volume | Right. The seed that met it was later cut from 70 s to 30 s in the set, but it passes at 70 s on both commits. |
+
+Besides what it admits to leaving out, the check does not try: early timers in several variants at once, `trust`, `recover --restore` or from two folders alone,
+the audit of records that nobody reads, `accept-clocks`, rotating keys, or hostile clients. It does not judge whether an ejection for lateness was deserved.
