@@ -451,7 +451,7 @@ failed, while the only monitor that kept its log was cut off.
 
 - **One scenario failed, and the check was at fault.** It took the empty stores of a new disk, which a resync replaces, for stores deleted without a cause.
   It now excuses one deletion for each executor of a disk that it replaced itself, if that store had no checkpoint. The old rule would have failed the same scenario on c7864af.
-  Nobody else has read this change yet.
+  A second reader agreed that the old rule was wrong, and that the new one excuses nothing that held data.
 - **One doctored record of the 17 was missed on c7864af,** so that run ended as a failure. No retention ran out in the part of the record that is doctored, so nothing was spoiled.
   With the whole record doctored, it is caught. A short scenario tries retention only about six times.
 - **`rebuild` still accepts orders until two variants are left, and one of them may be the liar.** Amid a power cut and a partition, three-way voting was then missing for
