@@ -12,7 +12,7 @@ DIR ?= cell
 
 export CGO_ENABLED = 0
 
-.PHONY: build run demo test compare fuzz model-check soak race lint generate simulate mutants trusted-lines
+.PHONY: build run demo test compare gate differential fuzz model-check soak race lint generate simulate mutants trusted-lines
 
 build:
 	go build -o bin/ ./cmd/...
@@ -38,7 +38,7 @@ test:
 # monitors that come back. Each with the proof that it finds the error when a rule is weakened.
 DEEPER ?= 2
 model-check:
-	go test ./internal/core/monitor/judge -v -count 1 -timeout 4h -run Model -deeper $(DEEPER) -weakened
+	go test ./internal/core/monitor/control -v -count 1 -timeout 4h -run Model -deeper $(DEEPER) -weakened
 	go test ./internal/core/monitor/rejoin -v -count 1 -timeout 4h -run Model -deep -weakened
 
 # The long forms of the tests on real processes, which enforce the limits on time and so
@@ -54,6 +54,23 @@ soak:
 compare: build
 	go -C peers/etcd build -o ../../bin/ledgerline-compare .
 	bin/ledgerline-compare $(FLAGS)
+
+# One variant's figures, each beside its limit. docs/VARIANTS.md lists the FLAGS.
+WORKLOAD ?= workloads/ingest.json
+FILES ?= 0
+gate:
+	go test ./internal/variant/$(VARIANT) -run '^$$' -bench '^BenchmarkGate$$' -benchtime 1x -timeout 0 \
+		-gate.workload $(abspath $(WORKLOAD)) -gate.files $(FILES) $(FLAGS)
+
+# Random operations on the four variants and the model, which must agree to the byte. SHARDS machines can
+# share them, each with its own SHARD from 0 and a copy of the program. RACE=1 adds the race detector.
+OPERATIONS ?= 100000000
+SHARDS ?= 1
+SHARD ?= 0
+DIFFERENTIAL = bin/differential$(if $(RACE),-race)
+differential:
+	CGO_ENABLED=$(if $(RACE),1,0) go test -c $(if $(RACE),-race) -o $(DIFFERENTIAL) ./internal/variant
+	$(DIFFERENTIAL) -test.v -test.timeout 0 -test.run '^TestDifferential$$' -operations $(OPERATIONS) -shards $(SHARDS) -shard $(SHARD)
 
 # Runs every fuzz target in turn. What one finds lands in its package's testdata/fuzz,
 # where it stays as a case for `make test`.
@@ -77,6 +94,7 @@ simulate:
 	go run ./cmd/ledgerline-lab simulate --seeds $(SEEDS)
 	go run ./cmd/ledgerline-lab simulate --seeds $(SEEDS) --machines
 	go run ./cmd/ledgerline-lab simulate --seeds $(SEEDS) --more-monitors
+	go run ./cmd/ledgerline-lab simulate --seeds $(SEEDS) --ruses
 
 # Plants each bug of internal/lab/mutants/testdata whose name matches MUTANTS, AT_ONCE at a
 # time, and demands that a test catch it.
@@ -86,7 +104,7 @@ mutants:
 	go test ./internal/lab/mutants -count 1 -timeout 0 -v -run 'TestMutants|Applies' -mutants '$(MUTANTS)' -at-once $(AT_ONCE)
 
 # The rows of the table in docs/SECURITY.md: the files of a release build, less the generated ones.
-TRUSTED = 'core/monitor/...' 'daemon/gateway core/voter' 'daemon/warden core/custody daemon/confine daemon/cluster tools/deploy' \
+TRUSTED = 'core/monitor/... core/admission' 'daemon/gateway core/voter' 'daemon/warden core/custody daemon/confine daemon/cluster tools/deploy' \
 	'core/executor core/checkpoint tools/backup/format' \
 	'daemon/process core/node daemon/link daemon/release daemon/pki core/wire core/wal daemon/disk core/record variant daemon/metric daemon/hugepage ../meta ../api'
 trusted-lines:

@@ -317,7 +317,7 @@ func (x Event_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Event_Kind.Descriptor instead.
 func (Event_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{32, 0}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{33, 0}
 }
 
 // Frame is one message of a Pipeline. A gateway answers an empty frame with
@@ -325,7 +325,7 @@ func (Event_Kind) EnumDescriptor() ([]byte, []int) {
 type Frame struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// For each request or reply: a tag and a length as unsigned LEB128, then its
-	// bytes (spec/SPEC.md §11 and §4). At most 4096 requests and 256 KiB.
+	// bytes (spec/SPEC.md §15 and §6). At most 4096 requests and 256 KiB.
 	Items []byte `protobuf:"bytes,1,opt,name=items,proto3" json:"items,omitempty"`
 	// From a gateway: it has not heard the monitor for a second, so another may do better.
 	CutOff        bool `protobuf:"varint,2,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
@@ -378,8 +378,10 @@ func (x *Frame) GetCutOff() bool {
 }
 
 type ExecutorRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Executor      string                 `protobuf:"bytes,1,opt,name=executor,proto3" json:"executor,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Executor string                 `protobuf:"bytes,1,opt,name=executor,proto3" json:"executor,omitempty"`
+	// For Rebuild: take the executor's variant for the one that lies, so that none of its copies is missed.
+	Distrust      bool `protobuf:"varint,180,opt,name=distrust,proto3" json:"distrust,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -419,6 +421,13 @@ func (x *ExecutorRequest) GetExecutor() string {
 		return x.Executor
 	}
 	return ""
+}
+
+func (x *ExecutorRequest) GetDistrust() bool {
+	if x != nil {
+		return x.Distrust
+	}
+	return false
 }
 
 type RevokeRequest struct {
@@ -1230,9 +1239,11 @@ type ListRequest struct {
 	// The next_page of the reply before.
 	Page []byte `protobuf:"bytes,5,opt,name=page,proto3" json:"page,omitempty"`
 	// At most 1000, which is the default.
-	Limit         uint32 `protobuf:"varint,6,opt,name=limit,proto3" json:"limit,omitempty"`
-	Session       uint64 `protobuf:"varint,7,opt,name=session,proto3" json:"session,omitempty"`
-	As            *User  `protobuf:"bytes,8,opt,name=as,proto3" json:"as,omitempty"`
+	Limit   uint32 `protobuf:"varint,6,opt,name=limit,proto3" json:"limit,omitempty"`
+	Session uint64 `protobuf:"varint,7,opt,name=session,proto3" json:"session,omitempty"`
+	As      *User  `protobuf:"bytes,8,opt,name=as,proto3" json:"as,omitempty"`
+	// Give the small extended attributes of each entry that the caller may read.
+	WithXattrs    bool `protobuf:"varint,220,opt,name=with_xattrs,json=withXattrs,proto3" json:"with_xattrs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1323,6 +1334,13 @@ func (x *ListRequest) GetAs() *User {
 	return nil
 }
 
+func (x *ListRequest) GetWithXattrs() bool {
+	if x != nil {
+		return x.WithXattrs
+	}
+	return false
+}
+
 type ListReply struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Entries []*Entry               `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
@@ -1377,9 +1395,11 @@ func (x *ListReply) GetNextPage() []byte {
 }
 
 type Entry struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Attr          *Attr                  `protobuf:"bytes,2,opt,name=attr,proto3" json:"attr,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Attr  *Attr                  `protobuf:"bytes,2,opt,name=attr,proto3" json:"attr,omitempty"`
+	// They are all here if there are as many as attr.xattrs says.
+	Xattrs        []*Xattr `protobuf:"bytes,220,rep,name=xattrs,proto3" json:"xattrs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1428,6 +1448,65 @@ func (x *Entry) GetAttr() *Attr {
 	return nil
 }
 
+func (x *Entry) GetXattrs() []*Xattr {
+	if x != nil {
+		return x.Xattrs
+	}
+	return nil
+}
+
+type Xattr struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Value         []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Xattr) Reset() {
+	*x = Xattr{}
+	mi := &file_api_ledgerline_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Xattr) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Xattr) ProtoMessage() {}
+
+func (x *Xattr) ProtoReflect() protoreflect.Message {
+	mi := &file_api_ledgerline_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Xattr.ProtoReflect.Descriptor instead.
+func (*Xattr) Descriptor() ([]byte, []int) {
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Xattr) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Xattr) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
 type GetXattrRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Path          string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
@@ -1443,7 +1522,7 @@ type GetXattrRequest struct {
 
 func (x *GetXattrRequest) Reset() {
 	*x = GetXattrRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[16]
+	mi := &file_api_ledgerline_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1455,7 +1534,7 @@ func (x *GetXattrRequest) String() string {
 func (*GetXattrRequest) ProtoMessage() {}
 
 func (x *GetXattrRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[16]
+	mi := &file_api_ledgerline_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1468,7 +1547,7 @@ func (x *GetXattrRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetXattrRequest.ProtoReflect.Descriptor instead.
 func (*GetXattrRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{16}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetXattrRequest) GetPath() string {
@@ -1529,7 +1608,7 @@ type ValueReply struct {
 
 func (x *ValueReply) Reset() {
 	*x = ValueReply{}
-	mi := &file_api_ledgerline_proto_msgTypes[17]
+	mi := &file_api_ledgerline_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1541,7 +1620,7 @@ func (x *ValueReply) String() string {
 func (*ValueReply) ProtoMessage() {}
 
 func (x *ValueReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[17]
+	mi := &file_api_ledgerline_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1554,7 +1633,7 @@ func (x *ValueReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValueReply.ProtoReflect.Descriptor instead.
 func (*ValueReply) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{17}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ValueReply) GetValue() []byte {
@@ -1573,7 +1652,7 @@ type ListXattrReply struct {
 
 func (x *ListXattrReply) Reset() {
 	*x = ListXattrReply{}
-	mi := &file_api_ledgerline_proto_msgTypes[18]
+	mi := &file_api_ledgerline_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1585,7 +1664,7 @@ func (x *ListXattrReply) String() string {
 func (*ListXattrReply) ProtoMessage() {}
 
 func (x *ListXattrReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[18]
+	mi := &file_api_ledgerline_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1598,7 +1677,7 @@ func (x *ListXattrReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListXattrReply.ProtoReflect.Descriptor instead.
 func (*ListXattrReply) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{18}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListXattrReply) GetNames() []string {
@@ -1630,7 +1709,7 @@ type CreateRequest struct {
 
 func (x *CreateRequest) Reset() {
 	*x = CreateRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[19]
+	mi := &file_api_ledgerline_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1642,7 +1721,7 @@ func (x *CreateRequest) String() string {
 func (*CreateRequest) ProtoMessage() {}
 
 func (x *CreateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[19]
+	mi := &file_api_ledgerline_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1655,7 +1734,7 @@ func (x *CreateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateRequest.ProtoReflect.Descriptor instead.
 func (*CreateRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{19}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CreateRequest) GetPath() string {
@@ -1760,7 +1839,7 @@ type MkdirRequest struct {
 
 func (x *MkdirRequest) Reset() {
 	*x = MkdirRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[20]
+	mi := &file_api_ledgerline_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1772,7 +1851,7 @@ func (x *MkdirRequest) String() string {
 func (*MkdirRequest) ProtoMessage() {}
 
 func (x *MkdirRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[20]
+	mi := &file_api_ledgerline_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1785,7 +1864,7 @@ func (x *MkdirRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MkdirRequest.ProtoReflect.Descriptor instead.
 func (*MkdirRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{20}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *MkdirRequest) GetPath() string {
@@ -1871,7 +1950,7 @@ type MknodRequest struct {
 
 func (x *MknodRequest) Reset() {
 	*x = MknodRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[21]
+	mi := &file_api_ledgerline_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1883,7 +1962,7 @@ func (x *MknodRequest) String() string {
 func (*MknodRequest) ProtoMessage() {}
 
 func (x *MknodRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[21]
+	mi := &file_api_ledgerline_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1896,7 +1975,7 @@ func (x *MknodRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MknodRequest.ProtoReflect.Descriptor instead.
 func (*MknodRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{21}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *MknodRequest) GetPath() string {
@@ -1993,7 +2072,7 @@ type SymlinkRequest struct {
 
 func (x *SymlinkRequest) Reset() {
 	*x = SymlinkRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[22]
+	mi := &file_api_ledgerline_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2005,7 +2084,7 @@ func (x *SymlinkRequest) String() string {
 func (*SymlinkRequest) ProtoMessage() {}
 
 func (x *SymlinkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[22]
+	mi := &file_api_ledgerline_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2018,7 +2097,7 @@ func (x *SymlinkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SymlinkRequest.ProtoReflect.Descriptor instead.
 func (*SymlinkRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{22}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SymlinkRequest) GetPath() string {
@@ -2105,7 +2184,7 @@ type LinkRequest struct {
 
 func (x *LinkRequest) Reset() {
 	*x = LinkRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[23]
+	mi := &file_api_ledgerline_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2117,7 +2196,7 @@ func (x *LinkRequest) String() string {
 func (*LinkRequest) ProtoMessage() {}
 
 func (x *LinkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[23]
+	mi := &file_api_ledgerline_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2130,7 +2209,7 @@ func (x *LinkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkRequest.ProtoReflect.Descriptor instead.
 func (*LinkRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{23}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LinkRequest) GetPath() string {
@@ -2241,7 +2320,7 @@ type RemoveRequest struct {
 
 func (x *RemoveRequest) Reset() {
 	*x = RemoveRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[24]
+	mi := &file_api_ledgerline_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2253,7 +2332,7 @@ func (x *RemoveRequest) String() string {
 func (*RemoveRequest) ProtoMessage() {}
 
 func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[24]
+	mi := &file_api_ledgerline_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2266,7 +2345,7 @@ func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveRequest.ProtoReflect.Descriptor instead.
 func (*RemoveRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{24}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RemoveRequest) GetPath() string {
@@ -2353,7 +2432,7 @@ type RenameRequest struct {
 
 func (x *RenameRequest) Reset() {
 	*x = RenameRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[25]
+	mi := &file_api_ledgerline_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2365,7 +2444,7 @@ func (x *RenameRequest) String() string {
 func (*RenameRequest) ProtoMessage() {}
 
 func (x *RenameRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[25]
+	mi := &file_api_ledgerline_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2378,7 +2457,7 @@ func (x *RenameRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenameRequest.ProtoReflect.Descriptor instead.
 func (*RenameRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{25}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RenameRequest) GetPath() string {
@@ -2503,7 +2582,7 @@ type SetAttrRequest struct {
 
 func (x *SetAttrRequest) Reset() {
 	*x = SetAttrRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[26]
+	mi := &file_api_ledgerline_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2515,7 +2594,7 @@ func (x *SetAttrRequest) String() string {
 func (*SetAttrRequest) ProtoMessage() {}
 
 func (x *SetAttrRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[26]
+	mi := &file_api_ledgerline_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2528,7 +2607,7 @@ func (x *SetAttrRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAttrRequest.ProtoReflect.Descriptor instead.
 func (*SetAttrRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{26}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SetAttrRequest) GetPath() string {
@@ -2701,7 +2780,7 @@ type SetXattrRequest struct {
 
 func (x *SetXattrRequest) Reset() {
 	*x = SetXattrRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[27]
+	mi := &file_api_ledgerline_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2713,7 +2792,7 @@ func (x *SetXattrRequest) String() string {
 func (*SetXattrRequest) ProtoMessage() {}
 
 func (x *SetXattrRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[27]
+	mi := &file_api_ledgerline_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2726,7 +2805,7 @@ func (x *SetXattrRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetXattrRequest.ProtoReflect.Descriptor instead.
 func (*SetXattrRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{27}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SetXattrRequest) GetPath() string {
@@ -2855,7 +2934,7 @@ type NameRequest struct {
 
 func (x *NameRequest) Reset() {
 	*x = NameRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[28]
+	mi := &file_api_ledgerline_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2867,7 +2946,7 @@ func (x *NameRequest) String() string {
 func (*NameRequest) ProtoMessage() {}
 
 func (x *NameRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[28]
+	mi := &file_api_ledgerline_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2880,7 +2959,7 @@ func (x *NameRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NameRequest.ProtoReflect.Descriptor instead.
 func (*NameRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{28}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *NameRequest) GetPath() string {
@@ -2991,7 +3070,7 @@ type RetainRequest struct {
 
 func (x *RetainRequest) Reset() {
 	*x = RetainRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[29]
+	mi := &file_api_ledgerline_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3003,7 +3082,7 @@ func (x *RetainRequest) String() string {
 func (*RetainRequest) ProtoMessage() {}
 
 func (x *RetainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[29]
+	mi := &file_api_ledgerline_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3016,7 +3095,7 @@ func (x *RetainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainRequest.ProtoReflect.Descriptor instead.
 func (*RetainRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{29}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RetainRequest) GetPath() string {
@@ -3140,7 +3219,7 @@ type ChangesRequest struct {
 
 func (x *ChangesRequest) Reset() {
 	*x = ChangesRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[30]
+	mi := &file_api_ledgerline_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3152,7 +3231,7 @@ func (x *ChangesRequest) String() string {
 func (*ChangesRequest) ProtoMessage() {}
 
 func (x *ChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[30]
+	mi := &file_api_ledgerline_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3165,7 +3244,7 @@ func (x *ChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangesRequest.ProtoReflect.Descriptor instead.
 func (*ChangesRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{30}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ChangesRequest) GetPath() string {
@@ -3236,7 +3315,7 @@ type ChangesReply struct {
 
 func (x *ChangesReply) Reset() {
 	*x = ChangesReply{}
-	mi := &file_api_ledgerline_proto_msgTypes[31]
+	mi := &file_api_ledgerline_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3248,7 +3327,7 @@ func (x *ChangesReply) String() string {
 func (*ChangesReply) ProtoMessage() {}
 
 func (x *ChangesReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[31]
+	mi := &file_api_ledgerline_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3261,7 +3340,7 @@ func (x *ChangesReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangesReply.ProtoReflect.Descriptor instead.
 func (*ChangesReply) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{31}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ChangesReply) GetEvents() []*Event {
@@ -3293,15 +3372,29 @@ type Event struct {
 	Caller   string                 `protobuf:"bytes,4,opt,name=caller,proto3" json:"caller,omitempty"`
 	Uid      uint32                 `protobuf:"varint,5,opt,name=uid,proto3" json:"uid,omitempty"`
 	Inode    uint64                 `protobuf:"varint,6,opt,name=inode,proto3" json:"inode,omitempty"`
-	// From the watched directory.
-	Path          string `protobuf:"bytes,7,opt,name=path,proto3" json:"path,omitempty"`
+	// From the watched directory. One longer than 1024 bytes is a slash and the last name.
+	Path string `protobuf:"bytes,7,opt,name=path,proto3" json:"path,omitempty"`
+	// The directory that holds the entry.
+	Directory uint64 `protobuf:"varint,220,opt,name=directory,proto3" json:"directory,omitempty"`
+	// The write that caused it, by its name in the specification, such as "Hold".
+	Operation string `protobuf:"bytes,221,opt,name=operation,proto3" json:"operation,omitempty"`
+	Override  bool   `protobuf:"varint,222,opt,name=override,proto3" json:"override,omitempty"`
+	// The extended attribute or hold that the write named.
+	Name string `protobuf:"bytes,223,opt,name=name,proto3" json:"name,omitempty"`
+	// For SetAttr, the specification's bits of Set.
+	Set uint32 `protobuf:"varint,224,opt,name=set,proto3" json:"set,omitempty"`
+	// For Retain and MakeVault. A default and a vault have a period in place of until.
+	RetainMode    RetainMode             `protobuf:"varint,225,opt,name=retain_mode,json=retainMode,proto3,enum=ledgerline.v1.RetainMode" json:"retain_mode,omitempty"`
+	Until         *timestamppb.Timestamp `protobuf:"bytes,226,opt,name=until,proto3" json:"until,omitempty"`
+	AsDefault     bool                   `protobuf:"varint,227,opt,name=as_default,json=asDefault,proto3" json:"as_default,omitempty"`
+	PeriodS       uint64                 `protobuf:"varint,228,opt,name=period_s,json=periodS,proto3" json:"period_s,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_api_ledgerline_proto_msgTypes[32]
+	mi := &file_api_ledgerline_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3313,7 +3406,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[32]
+	mi := &file_api_ledgerline_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3326,7 +3419,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{32}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Event) GetSequence() uint64 {
@@ -3378,6 +3471,644 @@ func (x *Event) GetPath() string {
 	return ""
 }
 
+func (x *Event) GetDirectory() uint64 {
+	if x != nil {
+		return x.Directory
+	}
+	return 0
+}
+
+func (x *Event) GetOperation() string {
+	if x != nil {
+		return x.Operation
+	}
+	return ""
+}
+
+func (x *Event) GetOverride() bool {
+	if x != nil {
+		return x.Override
+	}
+	return false
+}
+
+func (x *Event) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Event) GetSet() uint32 {
+	if x != nil {
+		return x.Set
+	}
+	return 0
+}
+
+func (x *Event) GetRetainMode() RetainMode {
+	if x != nil {
+		return x.RetainMode
+	}
+	return RetainMode_NO_RETENTION
+}
+
+func (x *Event) GetUntil() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Until
+	}
+	return nil
+}
+
+func (x *Event) GetAsDefault() bool {
+	if x != nil {
+		return x.AsDefault
+	}
+	return false
+}
+
+func (x *Event) GetPeriodS() uint64 {
+	if x != nil {
+		return x.PeriodS
+	}
+	return 0
+}
+
+type UsageReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The volume's directory, or the root for all that is in no volume.
+	Account uint64 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
+	Files   int64  `protobuf:"varint,2,opt,name=files,proto3" json:"files,omitempty"`
+	Bytes   int64  `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	// A limit of 0 is none.
+	FileLimit     uint64 `protobuf:"varint,4,opt,name=file_limit,json=fileLimit,proto3" json:"file_limit,omitempty"`
+	ByteLimit     uint64 `protobuf:"varint,5,opt,name=byte_limit,json=byteLimit,proto3" json:"byte_limit,omitempty"`
+	Vault         *Vault `protobuf:"bytes,6,opt,name=vault,proto3" json:"vault,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UsageReply) Reset() {
+	*x = UsageReply{}
+	mi := &file_api_ledgerline_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UsageReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UsageReply) ProtoMessage() {}
+
+func (x *UsageReply) ProtoReflect() protoreflect.Message {
+	mi := &file_api_ledgerline_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UsageReply.ProtoReflect.Descriptor instead.
+func (*UsageReply) Descriptor() ([]byte, []int) {
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *UsageReply) GetAccount() uint64 {
+	if x != nil {
+		return x.Account
+	}
+	return 0
+}
+
+func (x *UsageReply) GetFiles() int64 {
+	if x != nil {
+		return x.Files
+	}
+	return 0
+}
+
+func (x *UsageReply) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *UsageReply) GetFileLimit() uint64 {
+	if x != nil {
+		return x.FileLimit
+	}
+	return 0
+}
+
+func (x *UsageReply) GetByteLimit() uint64 {
+	if x != nil {
+		return x.ByteLimit
+	}
+	return 0
+}
+
+func (x *UsageReply) GetVault() *Vault {
+	if x != nil {
+		return x.Vault
+	}
+	return nil
+}
+
+type Vault struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Inode         uint64                 `protobuf:"varint,1,opt,name=inode,proto3" json:"inode,omitempty"`
+	RetainMode    RetainMode             `protobuf:"varint,2,opt,name=retain_mode,json=retainMode,proto3,enum=ledgerline.v1.RetainMode" json:"retain_mode,omitempty"`
+	PeriodS       uint64                 `protobuf:"varint,3,opt,name=period_s,json=periodS,proto3" json:"period_s,omitempty"`
+	SettleMs      uint64                 `protobuf:"varint,4,opt,name=settle_ms,json=settleMs,proto3" json:"settle_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Vault) Reset() {
+	*x = Vault{}
+	mi := &file_api_ledgerline_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Vault) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Vault) ProtoMessage() {}
+
+func (x *Vault) ProtoReflect() protoreflect.Message {
+	mi := &file_api_ledgerline_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Vault.ProtoReflect.Descriptor instead.
+func (*Vault) Descriptor() ([]byte, []int) {
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *Vault) GetInode() uint64 {
+	if x != nil {
+		return x.Inode
+	}
+	return 0
+}
+
+func (x *Vault) GetRetainMode() RetainMode {
+	if x != nil {
+		return x.RetainMode
+	}
+	return RetainMode_NO_RETENTION
+}
+
+func (x *Vault) GetPeriodS() uint64 {
+	if x != nil {
+		return x.PeriodS
+	}
+	return 0
+}
+
+func (x *Vault) GetSettleMs() uint64 {
+	if x != nil {
+		return x.SettleMs
+	}
+	return 0
+}
+
+// MakeVaultRequest names an empty directory.
+type MakeVaultRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Path          string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	At            uint64                 `protobuf:"varint,2,opt,name=at,proto3" json:"at,omitempty"`
+	Handle        uint64                 `protobuf:"varint,3,opt,name=handle,proto3" json:"handle,omitempty"`
+	Follow        bool                   `protobuf:"varint,4,opt,name=follow,proto3" json:"follow,omitempty"`
+	RetainMode    RetainMode             `protobuf:"varint,5,opt,name=retain_mode,json=retainMode,proto3,enum=ledgerline.v1.RetainMode" json:"retain_mode,omitempty"`
+	PeriodS       uint64                 `protobuf:"varint,6,opt,name=period_s,json=periodS,proto3" json:"period_s,omitempty"`
+	SettleMs      uint32                 `protobuf:"varint,7,opt,name=settle_ms,json=settleMs,proto3" json:"settle_ms,omitempty"`
+	Session       uint64                 `protobuf:"varint,8,opt,name=session,proto3" json:"session,omitempty"`
+	RequestId     uint64                 `protobuf:"varint,9,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Fence         uint64                 `protobuf:"varint,10,opt,name=fence,proto3" json:"fence,omitempty"`
+	IfInode       uint64                 `protobuf:"varint,11,opt,name=if_inode,json=ifInode,proto3" json:"if_inode,omitempty"`
+	IfVersion     uint64                 `protobuf:"varint,12,opt,name=if_version,json=ifVersion,proto3" json:"if_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MakeVaultRequest) Reset() {
+	*x = MakeVaultRequest{}
+	mi := &file_api_ledgerline_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MakeVaultRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MakeVaultRequest) ProtoMessage() {}
+
+func (x *MakeVaultRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_ledgerline_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MakeVaultRequest.ProtoReflect.Descriptor instead.
+func (*MakeVaultRequest) Descriptor() ([]byte, []int) {
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *MakeVaultRequest) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *MakeVaultRequest) GetAt() uint64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
+func (x *MakeVaultRequest) GetHandle() uint64 {
+	if x != nil {
+		return x.Handle
+	}
+	return 0
+}
+
+func (x *MakeVaultRequest) GetFollow() bool {
+	if x != nil {
+		return x.Follow
+	}
+	return false
+}
+
+func (x *MakeVaultRequest) GetRetainMode() RetainMode {
+	if x != nil {
+		return x.RetainMode
+	}
+	return RetainMode_NO_RETENTION
+}
+
+func (x *MakeVaultRequest) GetPeriodS() uint64 {
+	if x != nil {
+		return x.PeriodS
+	}
+	return 0
+}
+
+func (x *MakeVaultRequest) GetSettleMs() uint32 {
+	if x != nil {
+		return x.SettleMs
+	}
+	return 0
+}
+
+func (x *MakeVaultRequest) GetSession() uint64 {
+	if x != nil {
+		return x.Session
+	}
+	return 0
+}
+
+func (x *MakeVaultRequest) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
+}
+
+func (x *MakeVaultRequest) GetFence() uint64 {
+	if x != nil {
+		return x.Fence
+	}
+	return 0
+}
+
+func (x *MakeVaultRequest) GetIfInode() uint64 {
+	if x != nil {
+		return x.IfInode
+	}
+	return 0
+}
+
+func (x *MakeVaultRequest) GetIfVersion() uint64 {
+	if x != nil {
+		return x.IfVersion
+	}
+	return 0
+}
+
+// FiguresRequest gives the limits, or the present figures, of the root or a directory in it.
+type FiguresRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Path          string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	At            uint64                 `protobuf:"varint,2,opt,name=at,proto3" json:"at,omitempty"`
+	Follow        bool                   `protobuf:"varint,3,opt,name=follow,proto3" json:"follow,omitempty"`
+	Files         uint64                 `protobuf:"varint,4,opt,name=files,proto3" json:"files,omitempty"`
+	Bytes         uint64                 `protobuf:"varint,5,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Session       uint64                 `protobuf:"varint,6,opt,name=session,proto3" json:"session,omitempty"`
+	RequestId     uint64                 `protobuf:"varint,7,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FiguresRequest) Reset() {
+	*x = FiguresRequest{}
+	mi := &file_api_ledgerline_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FiguresRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FiguresRequest) ProtoMessage() {}
+
+func (x *FiguresRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_ledgerline_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FiguresRequest.ProtoReflect.Descriptor instead.
+func (*FiguresRequest) Descriptor() ([]byte, []int) {
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{37}
+}
+
+func (x *FiguresRequest) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *FiguresRequest) GetAt() uint64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
+func (x *FiguresRequest) GetFollow() bool {
+	if x != nil {
+		return x.Follow
+	}
+	return false
+}
+
+func (x *FiguresRequest) GetFiles() uint64 {
+	if x != nil {
+		return x.Files
+	}
+	return 0
+}
+
+func (x *FiguresRequest) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *FiguresRequest) GetSession() uint64 {
+	if x != nil {
+		return x.Session
+	}
+	return 0
+}
+
+func (x *FiguresRequest) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
+}
+
+type SetSharesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The name in a client's certificate.
+	Name          string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Shares        uint32 `protobuf:"varint,2,opt,name=shares,proto3" json:"shares,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetSharesRequest) Reset() {
+	*x = SetSharesRequest{}
+	mi := &file_api_ledgerline_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetSharesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetSharesRequest) ProtoMessage() {}
+
+func (x *SetSharesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_ledgerline_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetSharesRequest.ProtoReflect.Descriptor instead.
+func (*SetSharesRequest) Descriptor() ([]byte, []int) {
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *SetSharesRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *SetSharesRequest) GetShares() uint32 {
+	if x != nil {
+		return x.Shares
+	}
+	return 0
+}
+
+type SetLongestTermRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	PeriodS       uint64                 `protobuf:"varint,1,opt,name=period_s,json=periodS,proto3" json:"period_s,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetLongestTermRequest) Reset() {
+	*x = SetLongestTermRequest{}
+	mi := &file_api_ledgerline_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetLongestTermRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetLongestTermRequest) ProtoMessage() {}
+
+func (x *SetLongestTermRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_ledgerline_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetLongestTermRequest.ProtoReflect.Descriptor instead.
+func (*SetLongestTermRequest) Descriptor() ([]byte, []int) {
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{39}
+}
+
+func (x *SetLongestTermRequest) GetPeriodS() uint64 {
+	if x != nil {
+		return x.PeriodS
+	}
+	return 0
+}
+
+type EndSessionsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The name in a client's certificate.
+	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// End even a session that has a lease, whose holder may still rely on it.
+	Override      bool `protobuf:"varint,2,opt,name=override,proto3" json:"override,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EndSessionsRequest) Reset() {
+	*x = EndSessionsRequest{}
+	mi := &file_api_ledgerline_proto_msgTypes[40]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EndSessionsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EndSessionsRequest) ProtoMessage() {}
+
+func (x *EndSessionsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_ledgerline_proto_msgTypes[40]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EndSessionsRequest.ProtoReflect.Descriptor instead.
+func (*EndSessionsRequest) Descriptor() ([]byte, []int) {
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{40}
+}
+
+func (x *EndSessionsRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *EndSessionsRequest) GetOverride() bool {
+	if x != nil {
+		return x.Override
+	}
+	return false
+}
+
+type EndSessionsReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	More          bool                   `protobuf:"varint,1,opt,name=more,proto3" json:"more,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EndSessionsReply) Reset() {
+	*x = EndSessionsReply{}
+	mi := &file_api_ledgerline_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EndSessionsReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EndSessionsReply) ProtoMessage() {}
+
+func (x *EndSessionsReply) ProtoReflect() protoreflect.Message {
+	mi := &file_api_ledgerline_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EndSessionsReply.ProtoReflect.Descriptor instead.
+func (*EndSessionsReply) Descriptor() ([]byte, []int) {
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{41}
+}
+
+func (x *EndSessionsReply) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
 type OpenSessionRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	TtlMs         uint32                 `protobuf:"varint,1,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
@@ -3387,7 +4118,7 @@ type OpenSessionRequest struct {
 
 func (x *OpenSessionRequest) Reset() {
 	*x = OpenSessionRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[33]
+	mi := &file_api_ledgerline_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3399,7 +4130,7 @@ func (x *OpenSessionRequest) String() string {
 func (*OpenSessionRequest) ProtoMessage() {}
 
 func (x *OpenSessionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[33]
+	mi := &file_api_ledgerline_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3412,7 +4143,7 @@ func (x *OpenSessionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSessionRequest.ProtoReflect.Descriptor instead.
 func (*OpenSessionRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{33}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *OpenSessionRequest) GetTtlMs() uint32 {
@@ -3431,7 +4162,7 @@ type OpenSessionReply struct {
 
 func (x *OpenSessionReply) Reset() {
 	*x = OpenSessionReply{}
-	mi := &file_api_ledgerline_proto_msgTypes[34]
+	mi := &file_api_ledgerline_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3443,7 +4174,7 @@ func (x *OpenSessionReply) String() string {
 func (*OpenSessionReply) ProtoMessage() {}
 
 func (x *OpenSessionReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[34]
+	mi := &file_api_ledgerline_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3456,7 +4187,7 @@ func (x *OpenSessionReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSessionReply.ProtoReflect.Descriptor instead.
 func (*OpenSessionReply) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{34}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *OpenSessionReply) GetSession() uint64 {
@@ -3475,7 +4206,7 @@ type SessionRequest struct {
 
 func (x *SessionRequest) Reset() {
 	*x = SessionRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[35]
+	mi := &file_api_ledgerline_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3487,7 +4218,7 @@ func (x *SessionRequest) String() string {
 func (*SessionRequest) ProtoMessage() {}
 
 func (x *SessionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[35]
+	mi := &file_api_ledgerline_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3500,7 +4231,7 @@ func (x *SessionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionRequest.ProtoReflect.Descriptor instead.
 func (*SessionRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{35}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *SessionRequest) GetSession() uint64 {
@@ -3534,7 +4265,7 @@ type OpenRequest struct {
 
 func (x *OpenRequest) Reset() {
 	*x = OpenRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[36]
+	mi := &file_api_ledgerline_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3546,7 +4277,7 @@ func (x *OpenRequest) String() string {
 func (*OpenRequest) ProtoMessage() {}
 
 func (x *OpenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[36]
+	mi := &file_api_ledgerline_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3559,7 +4290,7 @@ func (x *OpenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenRequest.ProtoReflect.Descriptor instead.
 func (*OpenRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{36}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *OpenRequest) GetPath() string {
@@ -3668,17 +4399,19 @@ func (x *OpenRequest) GetAs() *User {
 }
 
 type OpenReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Attr          *Attr                  `protobuf:"bytes,1,opt,name=attr,proto3" json:"attr,omitempty"`
-	Handle        uint64                 `protobuf:"varint,2,opt,name=handle,proto3" json:"handle,omitempty"`
-	Lease         *Lease                 `protobuf:"bytes,3,opt,name=lease,proto3" json:"lease,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Attr   *Attr                  `protobuf:"bytes,1,opt,name=attr,proto3" json:"attr,omitempty"`
+	Handle uint64                 `protobuf:"varint,2,opt,name=handle,proto3" json:"handle,omitempty"`
+	Lease  *Lease                 `protobuf:"bytes,3,opt,name=lease,proto3" json:"lease,omitempty"`
+	// From CreateOpen, if the file is in one.
+	Vault         *Vault `protobuf:"bytes,220,opt,name=vault,proto3" json:"vault,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OpenReply) Reset() {
 	*x = OpenReply{}
-	mi := &file_api_ledgerline_proto_msgTypes[37]
+	mi := &file_api_ledgerline_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3690,7 +4423,7 @@ func (x *OpenReply) String() string {
 func (*OpenReply) ProtoMessage() {}
 
 func (x *OpenReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[37]
+	mi := &file_api_ledgerline_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3703,7 +4436,7 @@ func (x *OpenReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenReply.ProtoReflect.Descriptor instead.
 func (*OpenReply) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{37}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *OpenReply) GetAttr() *Attr {
@@ -3727,6 +4460,154 @@ func (x *OpenReply) GetLease() *Lease {
 	return nil
 }
 
+func (x *OpenReply) GetVault() *Vault {
+	if x != nil {
+		return x.Vault
+	}
+	return nil
+}
+
+type CreateOpenRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Path  string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	At    uint64                 `protobuf:"varint,2,opt,name=at,proto3" json:"at,omitempty"`
+	// The default is 0644.
+	Mode          *uint32   `protobuf:"varint,3,opt,name=mode,proto3,oneof" json:"mode,omitempty"`
+	Read          bool      `protobuf:"varint,4,opt,name=read,proto3" json:"read,omitempty"`
+	Write         bool      `protobuf:"varint,5,opt,name=write,proto3" json:"write,omitempty"`
+	LeaseMode     LeaseMode `protobuf:"varint,6,opt,name=lease_mode,json=leaseMode,proto3,enum=ledgerline.v1.LeaseMode" json:"lease_mode,omitempty"`
+	TtlMs         uint32    `protobuf:"varint,7,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
+	Session       uint64    `protobuf:"varint,8,opt,name=session,proto3" json:"session,omitempty"`
+	RequestId     uint64    `protobuf:"varint,9,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Fence         uint64    `protobuf:"varint,10,opt,name=fence,proto3" json:"fence,omitempty"`
+	IfInode       uint64    `protobuf:"varint,11,opt,name=if_inode,json=ifInode,proto3" json:"if_inode,omitempty"`
+	IfVersion     uint64    `protobuf:"varint,12,opt,name=if_version,json=ifVersion,proto3" json:"if_version,omitempty"`
+	As            *User     `protobuf:"bytes,13,opt,name=as,proto3" json:"as,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CreateOpenRequest) Reset() {
+	*x = CreateOpenRequest{}
+	mi := &file_api_ledgerline_proto_msgTypes[47]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CreateOpenRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CreateOpenRequest) ProtoMessage() {}
+
+func (x *CreateOpenRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_ledgerline_proto_msgTypes[47]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CreateOpenRequest.ProtoReflect.Descriptor instead.
+func (*CreateOpenRequest) Descriptor() ([]byte, []int) {
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{47}
+}
+
+func (x *CreateOpenRequest) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *CreateOpenRequest) GetAt() uint64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
+func (x *CreateOpenRequest) GetMode() uint32 {
+	if x != nil && x.Mode != nil {
+		return *x.Mode
+	}
+	return 0
+}
+
+func (x *CreateOpenRequest) GetRead() bool {
+	if x != nil {
+		return x.Read
+	}
+	return false
+}
+
+func (x *CreateOpenRequest) GetWrite() bool {
+	if x != nil {
+		return x.Write
+	}
+	return false
+}
+
+func (x *CreateOpenRequest) GetLeaseMode() LeaseMode {
+	if x != nil {
+		return x.LeaseMode
+	}
+	return LeaseMode_NO_LEASE
+}
+
+func (x *CreateOpenRequest) GetTtlMs() uint32 {
+	if x != nil {
+		return x.TtlMs
+	}
+	return 0
+}
+
+func (x *CreateOpenRequest) GetSession() uint64 {
+	if x != nil {
+		return x.Session
+	}
+	return 0
+}
+
+func (x *CreateOpenRequest) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
+}
+
+func (x *CreateOpenRequest) GetFence() uint64 {
+	if x != nil {
+		return x.Fence
+	}
+	return 0
+}
+
+func (x *CreateOpenRequest) GetIfInode() uint64 {
+	if x != nil {
+		return x.IfInode
+	}
+	return 0
+}
+
+func (x *CreateOpenRequest) GetIfVersion() uint64 {
+	if x != nil {
+		return x.IfVersion
+	}
+	return 0
+}
+
+func (x *CreateOpenRequest) GetAs() *User {
+	if x != nil {
+		return x.As
+	}
+	return nil
+}
+
 type CloseRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Handle uint64                 `protobuf:"varint,1,opt,name=handle,proto3" json:"handle,omitempty"`
@@ -3740,7 +4621,7 @@ type CloseRequest struct {
 
 func (x *CloseRequest) Reset() {
 	*x = CloseRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[38]
+	mi := &file_api_ledgerline_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3752,7 +4633,7 @@ func (x *CloseRequest) String() string {
 func (*CloseRequest) ProtoMessage() {}
 
 func (x *CloseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[38]
+	mi := &file_api_ledgerline_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3765,7 +4646,7 @@ func (x *CloseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseRequest.ProtoReflect.Descriptor instead.
 func (*CloseRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{38}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *CloseRequest) GetHandle() uint64 {
@@ -3806,7 +4687,7 @@ type NonceRequest struct {
 
 func (x *NonceRequest) Reset() {
 	*x = NonceRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[39]
+	mi := &file_api_ledgerline_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3818,7 +4699,7 @@ func (x *NonceRequest) String() string {
 func (*NonceRequest) ProtoMessage() {}
 
 func (x *NonceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[39]
+	mi := &file_api_ledgerline_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3831,7 +4712,7 @@ func (x *NonceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NonceRequest.ProtoReflect.Descriptor instead.
 func (*NonceRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{39}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *NonceRequest) GetSession() uint64 {
@@ -3861,7 +4742,7 @@ type AcquireRequest struct {
 	IfInode   uint64                 `protobuf:"varint,9,opt,name=if_inode,json=ifInode,proto3" json:"if_inode,omitempty"`
 	IfVersion uint64                 `protobuf:"varint,10,opt,name=if_version,json=ifVersion,proto3" json:"if_version,omitempty"`
 	As        *User                  `protobuf:"bytes,11,opt,name=as,proto3" json:"as,omitempty"`
-	// Takes a lock through the handle. A cell on version 1 of the rules answers INVALID.
+	// Takes a lock through the handle.
 	LockSpace LockSpace `protobuf:"varint,110,opt,name=lock_space,json=lockSpace,proto3,enum=ledgerline.v1.LockSpace" json:"lock_space,omitempty"`
 	// An fcntl lock covers this many bytes from its start, or with length 0 all of them.
 	LockStart     uint64 `protobuf:"varint,111,opt,name=lock_start,json=lockStart,proto3" json:"lock_start,omitempty"`
@@ -3872,7 +4753,7 @@ type AcquireRequest struct {
 
 func (x *AcquireRequest) Reset() {
 	*x = AcquireRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[40]
+	mi := &file_api_ledgerline_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3884,7 +4765,7 @@ func (x *AcquireRequest) String() string {
 func (*AcquireRequest) ProtoMessage() {}
 
 func (x *AcquireRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[40]
+	mi := &file_api_ledgerline_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3897,7 +4778,7 @@ func (x *AcquireRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireRequest.ProtoReflect.Descriptor instead.
 func (*AcquireRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{40}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *AcquireRequest) GetPath() string {
@@ -4010,7 +4891,7 @@ type RenewRequest struct {
 
 func (x *RenewRequest) Reset() {
 	*x = RenewRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[41]
+	mi := &file_api_ledgerline_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4022,7 +4903,7 @@ func (x *RenewRequest) String() string {
 func (*RenewRequest) ProtoMessage() {}
 
 func (x *RenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[41]
+	mi := &file_api_ledgerline_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4035,7 +4916,7 @@ func (x *RenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
 func (*RenewRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{41}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *RenewRequest) GetLease() uint64 {
@@ -4077,7 +4958,7 @@ type ReleaseRequest struct {
 
 func (x *ReleaseRequest) Reset() {
 	*x = ReleaseRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[42]
+	mi := &file_api_ledgerline_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4089,7 +4970,7 @@ func (x *ReleaseRequest) String() string {
 func (*ReleaseRequest) ProtoMessage() {}
 
 func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[42]
+	mi := &file_api_ledgerline_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4102,7 +4983,7 @@ func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{42}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ReleaseRequest) GetLease() uint64 {
@@ -4143,7 +5024,7 @@ type GetLeaseRequest struct {
 
 func (x *GetLeaseRequest) Reset() {
 	*x = GetLeaseRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[43]
+	mi := &file_api_ledgerline_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4155,7 +5036,7 @@ func (x *GetLeaseRequest) String() string {
 func (*GetLeaseRequest) ProtoMessage() {}
 
 func (x *GetLeaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[43]
+	mi := &file_api_ledgerline_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4168,7 +5049,7 @@ func (x *GetLeaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLeaseRequest.ProtoReflect.Descriptor instead.
 func (*GetLeaseRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{43}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *GetLeaseRequest) GetLease() uint64 {
@@ -4233,7 +5114,7 @@ type GetLeaseReply struct {
 
 func (x *GetLeaseReply) Reset() {
 	*x = GetLeaseReply{}
-	mi := &file_api_ledgerline_proto_msgTypes[44]
+	mi := &file_api_ledgerline_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4245,7 +5126,7 @@ func (x *GetLeaseReply) String() string {
 func (*GetLeaseReply) ProtoMessage() {}
 
 func (x *GetLeaseReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[44]
+	mi := &file_api_ledgerline_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4258,7 +5139,7 @@ func (x *GetLeaseReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLeaseReply.ProtoReflect.Descriptor instead.
 func (*GetLeaseReply) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{44}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *GetLeaseReply) GetLease() *Lease {
@@ -4296,9 +5177,10 @@ const file_api_ledgerline_proto_rawDesc = "" +
 	"\x14api/ledgerline.proto\x12\rledgerline.v1\x1a\x10api/status.proto\x1a\x1bgoogle/protobuf/empty.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"6\n" +
 	"\x05Frame\x12\x14\n" +
 	"\x05items\x18\x01 \x01(\fR\x05items\x12\x17\n" +
-	"\acut_off\x18\x02 \x01(\bR\x06cutOff\"-\n" +
+	"\acut_off\x18\x02 \x01(\bR\x06cutOff\"J\n" +
 	"\x0fExecutorRequest\x12\x1a\n" +
-	"\bexecutor\x18\x01 \x01(\tR\bexecutor\"'\n" +
+	"\bexecutor\x18\x01 \x01(\tR\bexecutor\x12\x1b\n" +
+	"\bdistrust\x18\xb4\x01 \x01(\bR\bdistrust\"'\n" +
 	"\rRevokeRequest\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\tR\x06serial\"*\n" +
 	"\x12SwitchRulesRequest\x12\x14\n" +
@@ -4365,7 +5247,7 @@ const file_api_ledgerline_proto_rawDesc = "" +
 	"\asession\x18\x05 \x01(\x04R\asession\x12#\n" +
 	"\x02as\x18\x06 \x01(\v2\x13.ledgerline.v1.UserR\x02as\"'\n" +
 	"\rReadlinkReply\x12\x16\n" +
-	"\x06target\x18\x01 \x01(\tR\x06target\"\xca\x01\n" +
+	"\x06target\x18\x01 \x01(\tR\x06target\"\xec\x01\n" +
 	"\vListRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x04R\x02at\x12\x16\n" +
@@ -4374,13 +5256,19 @@ const file_api_ledgerline_proto_rawDesc = "" +
 	"\x04page\x18\x05 \x01(\fR\x04page\x12\x14\n" +
 	"\x05limit\x18\x06 \x01(\rR\x05limit\x12\x18\n" +
 	"\asession\x18\a \x01(\x04R\asession\x12#\n" +
-	"\x02as\x18\b \x01(\v2\x13.ledgerline.v1.UserR\x02as\"X\n" +
+	"\x02as\x18\b \x01(\v2\x13.ledgerline.v1.UserR\x02as\x12 \n" +
+	"\vwith_xattrs\x18\xdc\x01 \x01(\bR\n" +
+	"withXattrs\"X\n" +
 	"\tListReply\x12.\n" +
 	"\aentries\x18\x01 \x03(\v2\x14.ledgerline.v1.EntryR\aentries\x12\x1b\n" +
-	"\tnext_page\x18\x02 \x01(\fR\bnextPage\"D\n" +
+	"\tnext_page\x18\x02 \x01(\fR\bnextPage\"s\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
-	"\x04attr\x18\x02 \x01(\v2\x13.ledgerline.v1.AttrR\x04attr\"\xb8\x01\n" +
+	"\x04attr\x18\x02 \x01(\v2\x13.ledgerline.v1.AttrR\x04attr\x12-\n" +
+	"\x06xattrs\x18\xdc\x01 \x03(\v2\x14.ledgerline.v1.XattrR\x06xattrs\"1\n" +
+	"\x05Xattr\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xb8\x01\n" +
 	"\x0fGetXattrRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x04R\x02at\x12\x16\n" +
@@ -4601,7 +5489,7 @@ const file_api_ledgerline_proto_rawDesc = "" +
 	"\fChangesReply\x12,\n" +
 	"\x06events\x18\x01 \x03(\v2\x14.ledgerline.v1.EventR\x06events\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\x12\x12\n" +
-	"\x04more\x18\x03 \x01(\bR\x04more\"\xb9\x02\n" +
+	"\x04more\x18\x03 \x01(\bR\x04more\"\xe8\x04\n" +
 	"\x05Event\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12-\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x19.ledgerline.v1.Event.KindR\x04kind\x12.\n" +
@@ -4609,7 +5497,18 @@ const file_api_ledgerline_proto_rawDesc = "" +
 	"\x06caller\x18\x04 \x01(\tR\x06caller\x12\x10\n" +
 	"\x03uid\x18\x05 \x01(\rR\x03uid\x12\x14\n" +
 	"\x05inode\x18\x06 \x01(\x04R\x05inode\x12\x12\n" +
-	"\x04path\x18\a \x01(\tR\x04path\"a\n" +
+	"\x04path\x18\a \x01(\tR\x04path\x12\x1d\n" +
+	"\tdirectory\x18\xdc\x01 \x01(\x04R\tdirectory\x12\x1d\n" +
+	"\toperation\x18\xdd\x01 \x01(\tR\toperation\x12\x1b\n" +
+	"\boverride\x18\xde\x01 \x01(\bR\boverride\x12\x13\n" +
+	"\x04name\x18\xdf\x01 \x01(\tR\x04name\x12\x11\n" +
+	"\x03set\x18\xe0\x01 \x01(\rR\x03set\x12;\n" +
+	"\vretain_mode\x18\xe1\x01 \x01(\x0e2\x19.ledgerline.v1.RetainModeR\n" +
+	"retainMode\x121\n" +
+	"\x05until\x18\xe2\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x05until\x12\x1e\n" +
+	"\n" +
+	"as_default\x18\xe3\x01 \x01(\bR\tasDefault\x12\x1a\n" +
+	"\bperiod_s\x18\xe4\x01 \x01(\x04R\aperiodS\"a\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aCREATED\x10\x01\x12\v\n" +
@@ -4617,7 +5516,59 @@ const file_api_ledgerline_proto_rawDesc = "" +
 	"\n" +
 	"MOVED_FROM\x10\x03\x12\f\n" +
 	"\bMOVED_TO\x10\x04\x12\v\n" +
-	"\aCHANGED\x10\x05\"+\n" +
+	"\aCHANGED\x10\x05\"\xbc\x01\n" +
+	"\n" +
+	"UsageReply\x12\x18\n" +
+	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12\x14\n" +
+	"\x05files\x18\x02 \x01(\x03R\x05files\x12\x14\n" +
+	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\x12\x1d\n" +
+	"\n" +
+	"file_limit\x18\x04 \x01(\x04R\tfileLimit\x12\x1d\n" +
+	"\n" +
+	"byte_limit\x18\x05 \x01(\x04R\tbyteLimit\x12*\n" +
+	"\x05vault\x18\x06 \x01(\v2\x14.ledgerline.v1.VaultR\x05vault\"\x91\x01\n" +
+	"\x05Vault\x12\x14\n" +
+	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12:\n" +
+	"\vretain_mode\x18\x02 \x01(\x0e2\x19.ledgerline.v1.RetainModeR\n" +
+	"retainMode\x12\x19\n" +
+	"\bperiod_s\x18\x03 \x01(\x04R\aperiodS\x12\x1b\n" +
+	"\tsettle_ms\x18\x04 \x01(\x04R\bsettleMs\"\xe3\x02\n" +
+	"\x10MakeVaultRequest\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\tR\x04path\x12\x0e\n" +
+	"\x02at\x18\x02 \x01(\x04R\x02at\x12\x16\n" +
+	"\x06handle\x18\x03 \x01(\x04R\x06handle\x12\x16\n" +
+	"\x06follow\x18\x04 \x01(\bR\x06follow\x12:\n" +
+	"\vretain_mode\x18\x05 \x01(\x0e2\x19.ledgerline.v1.RetainModeR\n" +
+	"retainMode\x12\x19\n" +
+	"\bperiod_s\x18\x06 \x01(\x04R\aperiodS\x12\x1b\n" +
+	"\tsettle_ms\x18\a \x01(\rR\bsettleMs\x12\x18\n" +
+	"\asession\x18\b \x01(\x04R\asession\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\t \x01(\x04R\trequestId\x12\x14\n" +
+	"\x05fence\x18\n" +
+	" \x01(\x04R\x05fence\x12\x19\n" +
+	"\bif_inode\x18\v \x01(\x04R\aifInode\x12\x1d\n" +
+	"\n" +
+	"if_version\x18\f \x01(\x04R\tifVersion\"\xb1\x01\n" +
+	"\x0eFiguresRequest\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\tR\x04path\x12\x0e\n" +
+	"\x02at\x18\x02 \x01(\x04R\x02at\x12\x16\n" +
+	"\x06follow\x18\x03 \x01(\bR\x06follow\x12\x14\n" +
+	"\x05files\x18\x04 \x01(\x04R\x05files\x12\x14\n" +
+	"\x05bytes\x18\x05 \x01(\x04R\x05bytes\x12\x18\n" +
+	"\asession\x18\x06 \x01(\x04R\asession\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\a \x01(\x04R\trequestId\">\n" +
+	"\x10SetSharesRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
+	"\x06shares\x18\x02 \x01(\rR\x06shares\"2\n" +
+	"\x15SetLongestTermRequest\x12\x19\n" +
+	"\bperiod_s\x18\x01 \x01(\x04R\aperiodS\"D\n" +
+	"\x12EndSessionsRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
+	"\boverride\x18\x02 \x01(\bR\boverride\"&\n" +
+	"\x10EndSessionsReply\x12\x12\n" +
+	"\x04more\x18\x01 \x01(\bR\x04more\"+\n" +
 	"\x12OpenSessionRequest\x12\x15\n" +
 	"\x06ttl_ms\x18\x01 \x01(\rR\x05ttlMs\",\n" +
 	"\x10OpenSessionReply\x12\x18\n" +
@@ -4643,11 +5594,31 @@ const file_api_ledgerline_proto_rawDesc = "" +
 	"\bif_inode\x18\r \x01(\x04R\aifInode\x12\x1d\n" +
 	"\n" +
 	"if_version\x18\x0e \x01(\x04R\tifVersion\x12#\n" +
-	"\x02as\x18\x0f \x01(\v2\x13.ledgerline.v1.UserR\x02as\"x\n" +
+	"\x02as\x18\x0f \x01(\v2\x13.ledgerline.v1.UserR\x02as\"\xa5\x01\n" +
 	"\tOpenReply\x12'\n" +
 	"\x04attr\x18\x01 \x01(\v2\x13.ledgerline.v1.AttrR\x04attr\x12\x16\n" +
 	"\x06handle\x18\x02 \x01(\x04R\x06handle\x12*\n" +
-	"\x05lease\x18\x03 \x01(\v2\x14.ledgerline.v1.LeaseR\x05lease\"u\n" +
+	"\x05lease\x18\x03 \x01(\v2\x14.ledgerline.v1.LeaseR\x05lease\x12+\n" +
+	"\x05vault\x18\xdc\x01 \x01(\v2\x14.ledgerline.v1.VaultR\x05vault\"\x81\x03\n" +
+	"\x11CreateOpenRequest\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\tR\x04path\x12\x0e\n" +
+	"\x02at\x18\x02 \x01(\x04R\x02at\x12\x17\n" +
+	"\x04mode\x18\x03 \x01(\rH\x00R\x04mode\x88\x01\x01\x12\x12\n" +
+	"\x04read\x18\x04 \x01(\bR\x04read\x12\x14\n" +
+	"\x05write\x18\x05 \x01(\bR\x05write\x127\n" +
+	"\n" +
+	"lease_mode\x18\x06 \x01(\x0e2\x18.ledgerline.v1.LeaseModeR\tleaseMode\x12\x15\n" +
+	"\x06ttl_ms\x18\a \x01(\rR\x05ttlMs\x12\x18\n" +
+	"\asession\x18\b \x01(\x04R\asession\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\t \x01(\x04R\trequestId\x12\x14\n" +
+	"\x05fence\x18\n" +
+	" \x01(\x04R\x05fence\x12\x19\n" +
+	"\bif_inode\x18\v \x01(\x04R\aifInode\x12\x1d\n" +
+	"\n" +
+	"if_version\x18\f \x01(\x04R\tifVersion\x12#\n" +
+	"\x02as\x18\r \x01(\v2\x13.ledgerline.v1.UserR\x02asB\a\n" +
+	"\x05_mode\"u\n" +
 	"\fCloseRequest\x12\x16\n" +
 	"\x06handle\x18\x01 \x01(\x04R\x06handle\x12\x14\n" +
 	"\x05lease\x18\x02 \x01(\x04R\x05lease\x12\x18\n" +
@@ -4735,7 +5706,7 @@ const file_api_ledgerline_proto_rawDesc = "" +
 	"\n" +
 	"GOVERNANCE\x10\x01\x12\x0e\n" +
 	"\n" +
-	"COMPLIANCE\x10\x022\xdd\x10\n" +
+	"COMPLIANCE\x10\x022\xdd\x15\n" +
 	"\bMetadata\x127\n" +
 	"\x04Stat\x12\x1a.ledgerline.v1.PathRequest\x1a\x13.ledgerline.v1.Attr\x12D\n" +
 	"\bReadlink\x12\x1a.ledgerline.v1.PathRequest\x1a\x1c.ledgerline.v1.ReadlinkReply\x12<\n" +
@@ -4755,7 +5726,14 @@ const file_api_ledgerline_proto_rawDesc = "" +
 	"\vRemoveXattr\x12\x1a.ledgerline.v1.NameRequest\x1a\x13.ledgerline.v1.Attr\x12;\n" +
 	"\x06Retain\x12\x1c.ledgerline.v1.RetainRequest\x1a\x13.ledgerline.v1.Attr\x127\n" +
 	"\x04Hold\x12\x1a.ledgerline.v1.NameRequest\x1a\x13.ledgerline.v1.Attr\x129\n" +
-	"\x06Unhold\x12\x1a.ledgerline.v1.NameRequest\x1a\x13.ledgerline.v1.Attr\x12E\n" +
+	"\x06Unhold\x12\x1a.ledgerline.v1.NameRequest\x1a\x13.ledgerline.v1.Attr\x12>\n" +
+	"\x05Usage\x12\x1a.ledgerline.v1.PathRequest\x1a\x19.ledgerline.v1.UsageReply\x12A\n" +
+	"\tMakeVault\x12\x1f.ledgerline.v1.MakeVaultRequest\x1a\x13.ledgerline.v1.Attr\x12A\n" +
+	"\bSetQuota\x12\x1d.ledgerline.v1.FiguresRequest\x1a\x16.google.protobuf.Empty\x12A\n" +
+	"\bSetUsage\x12\x1d.ledgerline.v1.FiguresRequest\x1a\x16.google.protobuf.Empty\x12D\n" +
+	"\tSetShares\x12\x1f.ledgerline.v1.SetSharesRequest\x1a\x16.google.protobuf.Empty\x12N\n" +
+	"\x0eSetLongestTerm\x12$.ledgerline.v1.SetLongestTermRequest\x1a\x16.google.protobuf.Empty\x12Q\n" +
+	"\vEndSessions\x12!.ledgerline.v1.EndSessionsRequest\x1a\x1f.ledgerline.v1.EndSessionsReply\x12E\n" +
 	"\x05Watch\x12\x1d.ledgerline.v1.ChangesRequest\x1a\x1b.ledgerline.v1.ChangesReply0\x01\x12E\n" +
 	"\aChanges\x12\x1d.ledgerline.v1.ChangesRequest\x1a\x1b.ledgerline.v1.ChangesReply\x12=\n" +
 	"\aUnwatch\x12\x1a.ledgerline.v1.PathRequest\x1a\x16.google.protobuf.Empty\x12Q\n" +
@@ -4763,7 +5741,10 @@ const file_api_ledgerline_proto_rawDesc = "" +
 	"\tKeepAlive\x12\x1d.ledgerline.v1.SessionRequest\x1a\x16.google.protobuf.Empty\x12E\n" +
 	"\fCloseSession\x12\x1d.ledgerline.v1.SessionRequest\x1a\x16.google.protobuf.Empty\x12<\n" +
 	"\x04Open\x12\x1a.ledgerline.v1.OpenRequest\x1a\x18.ledgerline.v1.OpenReply\x12<\n" +
-	"\x05Close\x12\x1b.ledgerline.v1.CloseRequest\x1a\x16.google.protobuf.Empty\x12?\n" +
+	"\x05Close\x12\x1b.ledgerline.v1.CloseRequest\x1a\x16.google.protobuf.Empty\x12H\n" +
+	"\n" +
+	"CreateOpen\x12 .ledgerline.v1.CreateOpenRequest\x1a\x18.ledgerline.v1.OpenReply\x12B\n" +
+	"\fSetAttrClose\x12\x1d.ledgerline.v1.SetAttrRequest\x1a\x13.ledgerline.v1.Attr\x12?\n" +
 	"\x05Nonce\x12\x1b.ledgerline.v1.NonceRequest\x1a\x19.ledgerline.v1.ValueReply\x12>\n" +
 	"\aAcquire\x12\x1d.ledgerline.v1.AcquireRequest\x1a\x14.ledgerline.v1.Lease\x12:\n" +
 	"\x05Renew\x12\x1b.ledgerline.v1.RenewRequest\x1a\x14.ledgerline.v1.Lease\x12@\n" +
@@ -4797,7 +5778,7 @@ func file_api_ledgerline_proto_rawDescGZIP() []byte {
 }
 
 var file_api_ledgerline_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_api_ledgerline_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
+var file_api_ledgerline_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
 var file_api_ledgerline_proto_goTypes = []any{
 	(Type)(0),                     // 0: ledgerline.v1.Type
 	(LeaseMode)(0),                // 1: ledgerline.v1.LeaseMode
@@ -4820,178 +5801,215 @@ var file_api_ledgerline_proto_goTypes = []any{
 	(*ListRequest)(nil),           // 18: ledgerline.v1.ListRequest
 	(*ListReply)(nil),             // 19: ledgerline.v1.ListReply
 	(*Entry)(nil),                 // 20: ledgerline.v1.Entry
-	(*GetXattrRequest)(nil),       // 21: ledgerline.v1.GetXattrRequest
-	(*ValueReply)(nil),            // 22: ledgerline.v1.ValueReply
-	(*ListXattrReply)(nil),        // 23: ledgerline.v1.ListXattrReply
-	(*CreateRequest)(nil),         // 24: ledgerline.v1.CreateRequest
-	(*MkdirRequest)(nil),          // 25: ledgerline.v1.MkdirRequest
-	(*MknodRequest)(nil),          // 26: ledgerline.v1.MknodRequest
-	(*SymlinkRequest)(nil),        // 27: ledgerline.v1.SymlinkRequest
-	(*LinkRequest)(nil),           // 28: ledgerline.v1.LinkRequest
-	(*RemoveRequest)(nil),         // 29: ledgerline.v1.RemoveRequest
-	(*RenameRequest)(nil),         // 30: ledgerline.v1.RenameRequest
-	(*SetAttrRequest)(nil),        // 31: ledgerline.v1.SetAttrRequest
-	(*SetXattrRequest)(nil),       // 32: ledgerline.v1.SetXattrRequest
-	(*NameRequest)(nil),           // 33: ledgerline.v1.NameRequest
-	(*RetainRequest)(nil),         // 34: ledgerline.v1.RetainRequest
-	(*ChangesRequest)(nil),        // 35: ledgerline.v1.ChangesRequest
-	(*ChangesReply)(nil),          // 36: ledgerline.v1.ChangesReply
-	(*Event)(nil),                 // 37: ledgerline.v1.Event
-	(*OpenSessionRequest)(nil),    // 38: ledgerline.v1.OpenSessionRequest
-	(*OpenSessionReply)(nil),      // 39: ledgerline.v1.OpenSessionReply
-	(*SessionRequest)(nil),        // 40: ledgerline.v1.SessionRequest
-	(*OpenRequest)(nil),           // 41: ledgerline.v1.OpenRequest
-	(*OpenReply)(nil),             // 42: ledgerline.v1.OpenReply
-	(*CloseRequest)(nil),          // 43: ledgerline.v1.CloseRequest
-	(*NonceRequest)(nil),          // 44: ledgerline.v1.NonceRequest
-	(*AcquireRequest)(nil),        // 45: ledgerline.v1.AcquireRequest
-	(*RenewRequest)(nil),          // 46: ledgerline.v1.RenewRequest
-	(*ReleaseRequest)(nil),        // 47: ledgerline.v1.ReleaseRequest
-	(*GetLeaseRequest)(nil),       // 48: ledgerline.v1.GetLeaseRequest
-	(*GetLeaseReply)(nil),         // 49: ledgerline.v1.GetLeaseReply
-	(*timestamppb.Timestamp)(nil), // 50: google.protobuf.Timestamp
-	(*emptypb.Empty)(nil),         // 51: google.protobuf.Empty
-	(*CellStatus)(nil),            // 52: ledgerline.v1.CellStatus
+	(*Xattr)(nil),                 // 21: ledgerline.v1.Xattr
+	(*GetXattrRequest)(nil),       // 22: ledgerline.v1.GetXattrRequest
+	(*ValueReply)(nil),            // 23: ledgerline.v1.ValueReply
+	(*ListXattrReply)(nil),        // 24: ledgerline.v1.ListXattrReply
+	(*CreateRequest)(nil),         // 25: ledgerline.v1.CreateRequest
+	(*MkdirRequest)(nil),          // 26: ledgerline.v1.MkdirRequest
+	(*MknodRequest)(nil),          // 27: ledgerline.v1.MknodRequest
+	(*SymlinkRequest)(nil),        // 28: ledgerline.v1.SymlinkRequest
+	(*LinkRequest)(nil),           // 29: ledgerline.v1.LinkRequest
+	(*RemoveRequest)(nil),         // 30: ledgerline.v1.RemoveRequest
+	(*RenameRequest)(nil),         // 31: ledgerline.v1.RenameRequest
+	(*SetAttrRequest)(nil),        // 32: ledgerline.v1.SetAttrRequest
+	(*SetXattrRequest)(nil),       // 33: ledgerline.v1.SetXattrRequest
+	(*NameRequest)(nil),           // 34: ledgerline.v1.NameRequest
+	(*RetainRequest)(nil),         // 35: ledgerline.v1.RetainRequest
+	(*ChangesRequest)(nil),        // 36: ledgerline.v1.ChangesRequest
+	(*ChangesReply)(nil),          // 37: ledgerline.v1.ChangesReply
+	(*Event)(nil),                 // 38: ledgerline.v1.Event
+	(*UsageReply)(nil),            // 39: ledgerline.v1.UsageReply
+	(*Vault)(nil),                 // 40: ledgerline.v1.Vault
+	(*MakeVaultRequest)(nil),      // 41: ledgerline.v1.MakeVaultRequest
+	(*FiguresRequest)(nil),        // 42: ledgerline.v1.FiguresRequest
+	(*SetSharesRequest)(nil),      // 43: ledgerline.v1.SetSharesRequest
+	(*SetLongestTermRequest)(nil), // 44: ledgerline.v1.SetLongestTermRequest
+	(*EndSessionsRequest)(nil),    // 45: ledgerline.v1.EndSessionsRequest
+	(*EndSessionsReply)(nil),      // 46: ledgerline.v1.EndSessionsReply
+	(*OpenSessionRequest)(nil),    // 47: ledgerline.v1.OpenSessionRequest
+	(*OpenSessionReply)(nil),      // 48: ledgerline.v1.OpenSessionReply
+	(*SessionRequest)(nil),        // 49: ledgerline.v1.SessionRequest
+	(*OpenRequest)(nil),           // 50: ledgerline.v1.OpenRequest
+	(*OpenReply)(nil),             // 51: ledgerline.v1.OpenReply
+	(*CreateOpenRequest)(nil),     // 52: ledgerline.v1.CreateOpenRequest
+	(*CloseRequest)(nil),          // 53: ledgerline.v1.CloseRequest
+	(*NonceRequest)(nil),          // 54: ledgerline.v1.NonceRequest
+	(*AcquireRequest)(nil),        // 55: ledgerline.v1.AcquireRequest
+	(*RenewRequest)(nil),          // 56: ledgerline.v1.RenewRequest
+	(*ReleaseRequest)(nil),        // 57: ledgerline.v1.ReleaseRequest
+	(*GetLeaseRequest)(nil),       // 58: ledgerline.v1.GetLeaseRequest
+	(*GetLeaseReply)(nil),         // 59: ledgerline.v1.GetLeaseReply
+	(*timestamppb.Timestamp)(nil), // 60: google.protobuf.Timestamp
+	(*emptypb.Empty)(nil),         // 61: google.protobuf.Empty
+	(*CellStatus)(nil),            // 62: ledgerline.v1.CellStatus
 }
 var file_api_ledgerline_proto_depIdxs = []int32{
-	0,  // 0: ledgerline.v1.Attr.type:type_name -> ledgerline.v1.Type
-	50, // 1: ledgerline.v1.Attr.atime:type_name -> google.protobuf.Timestamp
-	50, // 2: ledgerline.v1.Attr.mtime:type_name -> google.protobuf.Timestamp
-	50, // 3: ledgerline.v1.Attr.ctime:type_name -> google.protobuf.Timestamp
-	3,  // 4: ledgerline.v1.Attr.retain_mode:type_name -> ledgerline.v1.RetainMode
-	50, // 5: ledgerline.v1.Attr.retain_until:type_name -> google.protobuf.Timestamp
-	3,  // 6: ledgerline.v1.Attr.default_mode:type_name -> ledgerline.v1.RetainMode
-	1,  // 7: ledgerline.v1.Lease.mode:type_name -> ledgerline.v1.LeaseMode
-	13, // 8: ledgerline.v1.PathRequest.as:type_name -> ledgerline.v1.User
-	13, // 9: ledgerline.v1.ListRequest.as:type_name -> ledgerline.v1.User
-	20, // 10: ledgerline.v1.ListReply.entries:type_name -> ledgerline.v1.Entry
-	14, // 11: ledgerline.v1.Entry.attr:type_name -> ledgerline.v1.Attr
-	13, // 12: ledgerline.v1.GetXattrRequest.as:type_name -> ledgerline.v1.User
-	13, // 13: ledgerline.v1.CreateRequest.as:type_name -> ledgerline.v1.User
-	13, // 14: ledgerline.v1.MkdirRequest.as:type_name -> ledgerline.v1.User
-	0,  // 15: ledgerline.v1.MknodRequest.type:type_name -> ledgerline.v1.Type
-	13, // 16: ledgerline.v1.MknodRequest.as:type_name -> ledgerline.v1.User
-	13, // 17: ledgerline.v1.SymlinkRequest.as:type_name -> ledgerline.v1.User
-	13, // 18: ledgerline.v1.LinkRequest.as:type_name -> ledgerline.v1.User
-	13, // 19: ledgerline.v1.RemoveRequest.as:type_name -> ledgerline.v1.User
-	13, // 20: ledgerline.v1.RenameRequest.as:type_name -> ledgerline.v1.User
-	50, // 21: ledgerline.v1.SetAttrRequest.atime:type_name -> google.protobuf.Timestamp
-	50, // 22: ledgerline.v1.SetAttrRequest.mtime:type_name -> google.protobuf.Timestamp
-	13, // 23: ledgerline.v1.SetAttrRequest.as:type_name -> ledgerline.v1.User
-	13, // 24: ledgerline.v1.SetXattrRequest.as:type_name -> ledgerline.v1.User
-	13, // 25: ledgerline.v1.NameRequest.as:type_name -> ledgerline.v1.User
-	3,  // 26: ledgerline.v1.RetainRequest.retain_mode:type_name -> ledgerline.v1.RetainMode
-	50, // 27: ledgerline.v1.RetainRequest.until:type_name -> google.protobuf.Timestamp
-	13, // 28: ledgerline.v1.RetainRequest.as:type_name -> ledgerline.v1.User
-	13, // 29: ledgerline.v1.ChangesRequest.as:type_name -> ledgerline.v1.User
-	37, // 30: ledgerline.v1.ChangesReply.events:type_name -> ledgerline.v1.Event
-	4,  // 31: ledgerline.v1.Event.kind:type_name -> ledgerline.v1.Event.Kind
-	50, // 32: ledgerline.v1.Event.time:type_name -> google.protobuf.Timestamp
-	1,  // 33: ledgerline.v1.OpenRequest.lease_mode:type_name -> ledgerline.v1.LeaseMode
-	13, // 34: ledgerline.v1.OpenRequest.as:type_name -> ledgerline.v1.User
-	14, // 35: ledgerline.v1.OpenReply.attr:type_name -> ledgerline.v1.Attr
-	15, // 36: ledgerline.v1.OpenReply.lease:type_name -> ledgerline.v1.Lease
-	1,  // 37: ledgerline.v1.AcquireRequest.lease_mode:type_name -> ledgerline.v1.LeaseMode
-	13, // 38: ledgerline.v1.AcquireRequest.as:type_name -> ledgerline.v1.User
-	2,  // 39: ledgerline.v1.AcquireRequest.lock_space:type_name -> ledgerline.v1.LockSpace
-	2,  // 40: ledgerline.v1.GetLeaseRequest.lock_space:type_name -> ledgerline.v1.LockSpace
-	1,  // 41: ledgerline.v1.GetLeaseRequest.lease_mode:type_name -> ledgerline.v1.LeaseMode
-	15, // 42: ledgerline.v1.GetLeaseReply.lease:type_name -> ledgerline.v1.Lease
-	16, // 43: ledgerline.v1.Metadata.Stat:input_type -> ledgerline.v1.PathRequest
-	16, // 44: ledgerline.v1.Metadata.Readlink:input_type -> ledgerline.v1.PathRequest
-	18, // 45: ledgerline.v1.Metadata.List:input_type -> ledgerline.v1.ListRequest
-	21, // 46: ledgerline.v1.Metadata.GetXattr:input_type -> ledgerline.v1.GetXattrRequest
-	16, // 47: ledgerline.v1.Metadata.ListXattr:input_type -> ledgerline.v1.PathRequest
-	24, // 48: ledgerline.v1.Metadata.Create:input_type -> ledgerline.v1.CreateRequest
-	25, // 49: ledgerline.v1.Metadata.Mkdir:input_type -> ledgerline.v1.MkdirRequest
-	26, // 50: ledgerline.v1.Metadata.Mknod:input_type -> ledgerline.v1.MknodRequest
-	27, // 51: ledgerline.v1.Metadata.Symlink:input_type -> ledgerline.v1.SymlinkRequest
-	28, // 52: ledgerline.v1.Metadata.Link:input_type -> ledgerline.v1.LinkRequest
-	29, // 53: ledgerline.v1.Metadata.Unlink:input_type -> ledgerline.v1.RemoveRequest
-	29, // 54: ledgerline.v1.Metadata.Rmdir:input_type -> ledgerline.v1.RemoveRequest
-	30, // 55: ledgerline.v1.Metadata.Rename:input_type -> ledgerline.v1.RenameRequest
-	31, // 56: ledgerline.v1.Metadata.SetAttr:input_type -> ledgerline.v1.SetAttrRequest
-	32, // 57: ledgerline.v1.Metadata.SetXattr:input_type -> ledgerline.v1.SetXattrRequest
-	33, // 58: ledgerline.v1.Metadata.RemoveXattr:input_type -> ledgerline.v1.NameRequest
-	34, // 59: ledgerline.v1.Metadata.Retain:input_type -> ledgerline.v1.RetainRequest
-	33, // 60: ledgerline.v1.Metadata.Hold:input_type -> ledgerline.v1.NameRequest
-	33, // 61: ledgerline.v1.Metadata.Unhold:input_type -> ledgerline.v1.NameRequest
-	35, // 62: ledgerline.v1.Metadata.Watch:input_type -> ledgerline.v1.ChangesRequest
-	35, // 63: ledgerline.v1.Metadata.Changes:input_type -> ledgerline.v1.ChangesRequest
-	16, // 64: ledgerline.v1.Metadata.Unwatch:input_type -> ledgerline.v1.PathRequest
-	38, // 65: ledgerline.v1.Metadata.OpenSession:input_type -> ledgerline.v1.OpenSessionRequest
-	40, // 66: ledgerline.v1.Metadata.KeepAlive:input_type -> ledgerline.v1.SessionRequest
-	40, // 67: ledgerline.v1.Metadata.CloseSession:input_type -> ledgerline.v1.SessionRequest
-	41, // 68: ledgerline.v1.Metadata.Open:input_type -> ledgerline.v1.OpenRequest
-	43, // 69: ledgerline.v1.Metadata.Close:input_type -> ledgerline.v1.CloseRequest
-	44, // 70: ledgerline.v1.Metadata.Nonce:input_type -> ledgerline.v1.NonceRequest
-	45, // 71: ledgerline.v1.Metadata.Acquire:input_type -> ledgerline.v1.AcquireRequest
-	46, // 72: ledgerline.v1.Metadata.Renew:input_type -> ledgerline.v1.RenewRequest
-	47, // 73: ledgerline.v1.Metadata.Release:input_type -> ledgerline.v1.ReleaseRequest
-	48, // 74: ledgerline.v1.Metadata.GetLease:input_type -> ledgerline.v1.GetLeaseRequest
-	5,  // 75: ledgerline.v1.Metadata.Pipeline:input_type -> ledgerline.v1.Frame
-	51, // 76: ledgerline.v1.Cell.Status:input_type -> google.protobuf.Empty
-	6,  // 77: ledgerline.v1.Cell.Eject:input_type -> ledgerline.v1.ExecutorRequest
-	6,  // 78: ledgerline.v1.Cell.Rebuild:input_type -> ledgerline.v1.ExecutorRequest
-	6,  // 79: ledgerline.v1.Cell.Trust:input_type -> ledgerline.v1.ExecutorRequest
-	6,  // 80: ledgerline.v1.Cell.Rotate:input_type -> ledgerline.v1.ExecutorRequest
-	51, // 81: ledgerline.v1.Cell.ClearQuarantine:input_type -> google.protobuf.Empty
-	51, // 82: ledgerline.v1.Cell.AcceptClocks:input_type -> google.protobuf.Empty
-	51, // 83: ledgerline.v1.Cell.Admit:input_type -> google.protobuf.Empty
-	7,  // 84: ledgerline.v1.Cell.Revoke:input_type -> ledgerline.v1.RevokeRequest
-	8,  // 85: ledgerline.v1.Cell.SwitchRules:input_type -> ledgerline.v1.SwitchRulesRequest
-	9,  // 86: ledgerline.v1.Cell.CopyRange:input_type -> ledgerline.v1.CopyRangeRequest
-	11, // 87: ledgerline.v1.Cell.CopyChanges:input_type -> ledgerline.v1.CopyChangesRequest
-	14, // 88: ledgerline.v1.Metadata.Stat:output_type -> ledgerline.v1.Attr
-	17, // 89: ledgerline.v1.Metadata.Readlink:output_type -> ledgerline.v1.ReadlinkReply
-	19, // 90: ledgerline.v1.Metadata.List:output_type -> ledgerline.v1.ListReply
-	22, // 91: ledgerline.v1.Metadata.GetXattr:output_type -> ledgerline.v1.ValueReply
-	23, // 92: ledgerline.v1.Metadata.ListXattr:output_type -> ledgerline.v1.ListXattrReply
-	14, // 93: ledgerline.v1.Metadata.Create:output_type -> ledgerline.v1.Attr
-	14, // 94: ledgerline.v1.Metadata.Mkdir:output_type -> ledgerline.v1.Attr
-	14, // 95: ledgerline.v1.Metadata.Mknod:output_type -> ledgerline.v1.Attr
-	14, // 96: ledgerline.v1.Metadata.Symlink:output_type -> ledgerline.v1.Attr
-	14, // 97: ledgerline.v1.Metadata.Link:output_type -> ledgerline.v1.Attr
-	51, // 98: ledgerline.v1.Metadata.Unlink:output_type -> google.protobuf.Empty
-	51, // 99: ledgerline.v1.Metadata.Rmdir:output_type -> google.protobuf.Empty
-	51, // 100: ledgerline.v1.Metadata.Rename:output_type -> google.protobuf.Empty
-	14, // 101: ledgerline.v1.Metadata.SetAttr:output_type -> ledgerline.v1.Attr
-	14, // 102: ledgerline.v1.Metadata.SetXattr:output_type -> ledgerline.v1.Attr
-	14, // 103: ledgerline.v1.Metadata.RemoveXattr:output_type -> ledgerline.v1.Attr
-	14, // 104: ledgerline.v1.Metadata.Retain:output_type -> ledgerline.v1.Attr
-	14, // 105: ledgerline.v1.Metadata.Hold:output_type -> ledgerline.v1.Attr
-	14, // 106: ledgerline.v1.Metadata.Unhold:output_type -> ledgerline.v1.Attr
-	36, // 107: ledgerline.v1.Metadata.Watch:output_type -> ledgerline.v1.ChangesReply
-	36, // 108: ledgerline.v1.Metadata.Changes:output_type -> ledgerline.v1.ChangesReply
-	51, // 109: ledgerline.v1.Metadata.Unwatch:output_type -> google.protobuf.Empty
-	39, // 110: ledgerline.v1.Metadata.OpenSession:output_type -> ledgerline.v1.OpenSessionReply
-	51, // 111: ledgerline.v1.Metadata.KeepAlive:output_type -> google.protobuf.Empty
-	51, // 112: ledgerline.v1.Metadata.CloseSession:output_type -> google.protobuf.Empty
-	42, // 113: ledgerline.v1.Metadata.Open:output_type -> ledgerline.v1.OpenReply
-	51, // 114: ledgerline.v1.Metadata.Close:output_type -> google.protobuf.Empty
-	22, // 115: ledgerline.v1.Metadata.Nonce:output_type -> ledgerline.v1.ValueReply
-	15, // 116: ledgerline.v1.Metadata.Acquire:output_type -> ledgerline.v1.Lease
-	15, // 117: ledgerline.v1.Metadata.Renew:output_type -> ledgerline.v1.Lease
-	51, // 118: ledgerline.v1.Metadata.Release:output_type -> google.protobuf.Empty
-	49, // 119: ledgerline.v1.Metadata.GetLease:output_type -> ledgerline.v1.GetLeaseReply
-	5,  // 120: ledgerline.v1.Metadata.Pipeline:output_type -> ledgerline.v1.Frame
-	52, // 121: ledgerline.v1.Cell.Status:output_type -> ledgerline.v1.CellStatus
-	51, // 122: ledgerline.v1.Cell.Eject:output_type -> google.protobuf.Empty
-	51, // 123: ledgerline.v1.Cell.Rebuild:output_type -> google.protobuf.Empty
-	51, // 124: ledgerline.v1.Cell.Trust:output_type -> google.protobuf.Empty
-	51, // 125: ledgerline.v1.Cell.Rotate:output_type -> google.protobuf.Empty
-	51, // 126: ledgerline.v1.Cell.ClearQuarantine:output_type -> google.protobuf.Empty
-	51, // 127: ledgerline.v1.Cell.AcceptClocks:output_type -> google.protobuf.Empty
-	51, // 128: ledgerline.v1.Cell.Admit:output_type -> google.protobuf.Empty
-	51, // 129: ledgerline.v1.Cell.Revoke:output_type -> google.protobuf.Empty
-	51, // 130: ledgerline.v1.Cell.SwitchRules:output_type -> google.protobuf.Empty
-	10, // 131: ledgerline.v1.Cell.CopyRange:output_type -> ledgerline.v1.CopyRangeReply
-	12, // 132: ledgerline.v1.Cell.CopyChanges:output_type -> ledgerline.v1.CopyChangesReply
-	88, // [88:133] is the sub-list for method output_type
-	43, // [43:88] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	0,   // 0: ledgerline.v1.Attr.type:type_name -> ledgerline.v1.Type
+	60,  // 1: ledgerline.v1.Attr.atime:type_name -> google.protobuf.Timestamp
+	60,  // 2: ledgerline.v1.Attr.mtime:type_name -> google.protobuf.Timestamp
+	60,  // 3: ledgerline.v1.Attr.ctime:type_name -> google.protobuf.Timestamp
+	3,   // 4: ledgerline.v1.Attr.retain_mode:type_name -> ledgerline.v1.RetainMode
+	60,  // 5: ledgerline.v1.Attr.retain_until:type_name -> google.protobuf.Timestamp
+	3,   // 6: ledgerline.v1.Attr.default_mode:type_name -> ledgerline.v1.RetainMode
+	1,   // 7: ledgerline.v1.Lease.mode:type_name -> ledgerline.v1.LeaseMode
+	13,  // 8: ledgerline.v1.PathRequest.as:type_name -> ledgerline.v1.User
+	13,  // 9: ledgerline.v1.ListRequest.as:type_name -> ledgerline.v1.User
+	20,  // 10: ledgerline.v1.ListReply.entries:type_name -> ledgerline.v1.Entry
+	14,  // 11: ledgerline.v1.Entry.attr:type_name -> ledgerline.v1.Attr
+	21,  // 12: ledgerline.v1.Entry.xattrs:type_name -> ledgerline.v1.Xattr
+	13,  // 13: ledgerline.v1.GetXattrRequest.as:type_name -> ledgerline.v1.User
+	13,  // 14: ledgerline.v1.CreateRequest.as:type_name -> ledgerline.v1.User
+	13,  // 15: ledgerline.v1.MkdirRequest.as:type_name -> ledgerline.v1.User
+	0,   // 16: ledgerline.v1.MknodRequest.type:type_name -> ledgerline.v1.Type
+	13,  // 17: ledgerline.v1.MknodRequest.as:type_name -> ledgerline.v1.User
+	13,  // 18: ledgerline.v1.SymlinkRequest.as:type_name -> ledgerline.v1.User
+	13,  // 19: ledgerline.v1.LinkRequest.as:type_name -> ledgerline.v1.User
+	13,  // 20: ledgerline.v1.RemoveRequest.as:type_name -> ledgerline.v1.User
+	13,  // 21: ledgerline.v1.RenameRequest.as:type_name -> ledgerline.v1.User
+	60,  // 22: ledgerline.v1.SetAttrRequest.atime:type_name -> google.protobuf.Timestamp
+	60,  // 23: ledgerline.v1.SetAttrRequest.mtime:type_name -> google.protobuf.Timestamp
+	13,  // 24: ledgerline.v1.SetAttrRequest.as:type_name -> ledgerline.v1.User
+	13,  // 25: ledgerline.v1.SetXattrRequest.as:type_name -> ledgerline.v1.User
+	13,  // 26: ledgerline.v1.NameRequest.as:type_name -> ledgerline.v1.User
+	3,   // 27: ledgerline.v1.RetainRequest.retain_mode:type_name -> ledgerline.v1.RetainMode
+	60,  // 28: ledgerline.v1.RetainRequest.until:type_name -> google.protobuf.Timestamp
+	13,  // 29: ledgerline.v1.RetainRequest.as:type_name -> ledgerline.v1.User
+	13,  // 30: ledgerline.v1.ChangesRequest.as:type_name -> ledgerline.v1.User
+	38,  // 31: ledgerline.v1.ChangesReply.events:type_name -> ledgerline.v1.Event
+	4,   // 32: ledgerline.v1.Event.kind:type_name -> ledgerline.v1.Event.Kind
+	60,  // 33: ledgerline.v1.Event.time:type_name -> google.protobuf.Timestamp
+	3,   // 34: ledgerline.v1.Event.retain_mode:type_name -> ledgerline.v1.RetainMode
+	60,  // 35: ledgerline.v1.Event.until:type_name -> google.protobuf.Timestamp
+	40,  // 36: ledgerline.v1.UsageReply.vault:type_name -> ledgerline.v1.Vault
+	3,   // 37: ledgerline.v1.Vault.retain_mode:type_name -> ledgerline.v1.RetainMode
+	3,   // 38: ledgerline.v1.MakeVaultRequest.retain_mode:type_name -> ledgerline.v1.RetainMode
+	1,   // 39: ledgerline.v1.OpenRequest.lease_mode:type_name -> ledgerline.v1.LeaseMode
+	13,  // 40: ledgerline.v1.OpenRequest.as:type_name -> ledgerline.v1.User
+	14,  // 41: ledgerline.v1.OpenReply.attr:type_name -> ledgerline.v1.Attr
+	15,  // 42: ledgerline.v1.OpenReply.lease:type_name -> ledgerline.v1.Lease
+	40,  // 43: ledgerline.v1.OpenReply.vault:type_name -> ledgerline.v1.Vault
+	1,   // 44: ledgerline.v1.CreateOpenRequest.lease_mode:type_name -> ledgerline.v1.LeaseMode
+	13,  // 45: ledgerline.v1.CreateOpenRequest.as:type_name -> ledgerline.v1.User
+	1,   // 46: ledgerline.v1.AcquireRequest.lease_mode:type_name -> ledgerline.v1.LeaseMode
+	13,  // 47: ledgerline.v1.AcquireRequest.as:type_name -> ledgerline.v1.User
+	2,   // 48: ledgerline.v1.AcquireRequest.lock_space:type_name -> ledgerline.v1.LockSpace
+	2,   // 49: ledgerline.v1.GetLeaseRequest.lock_space:type_name -> ledgerline.v1.LockSpace
+	1,   // 50: ledgerline.v1.GetLeaseRequest.lease_mode:type_name -> ledgerline.v1.LeaseMode
+	15,  // 51: ledgerline.v1.GetLeaseReply.lease:type_name -> ledgerline.v1.Lease
+	16,  // 52: ledgerline.v1.Metadata.Stat:input_type -> ledgerline.v1.PathRequest
+	16,  // 53: ledgerline.v1.Metadata.Readlink:input_type -> ledgerline.v1.PathRequest
+	18,  // 54: ledgerline.v1.Metadata.List:input_type -> ledgerline.v1.ListRequest
+	22,  // 55: ledgerline.v1.Metadata.GetXattr:input_type -> ledgerline.v1.GetXattrRequest
+	16,  // 56: ledgerline.v1.Metadata.ListXattr:input_type -> ledgerline.v1.PathRequest
+	25,  // 57: ledgerline.v1.Metadata.Create:input_type -> ledgerline.v1.CreateRequest
+	26,  // 58: ledgerline.v1.Metadata.Mkdir:input_type -> ledgerline.v1.MkdirRequest
+	27,  // 59: ledgerline.v1.Metadata.Mknod:input_type -> ledgerline.v1.MknodRequest
+	28,  // 60: ledgerline.v1.Metadata.Symlink:input_type -> ledgerline.v1.SymlinkRequest
+	29,  // 61: ledgerline.v1.Metadata.Link:input_type -> ledgerline.v1.LinkRequest
+	30,  // 62: ledgerline.v1.Metadata.Unlink:input_type -> ledgerline.v1.RemoveRequest
+	30,  // 63: ledgerline.v1.Metadata.Rmdir:input_type -> ledgerline.v1.RemoveRequest
+	31,  // 64: ledgerline.v1.Metadata.Rename:input_type -> ledgerline.v1.RenameRequest
+	32,  // 65: ledgerline.v1.Metadata.SetAttr:input_type -> ledgerline.v1.SetAttrRequest
+	33,  // 66: ledgerline.v1.Metadata.SetXattr:input_type -> ledgerline.v1.SetXattrRequest
+	34,  // 67: ledgerline.v1.Metadata.RemoveXattr:input_type -> ledgerline.v1.NameRequest
+	35,  // 68: ledgerline.v1.Metadata.Retain:input_type -> ledgerline.v1.RetainRequest
+	34,  // 69: ledgerline.v1.Metadata.Hold:input_type -> ledgerline.v1.NameRequest
+	34,  // 70: ledgerline.v1.Metadata.Unhold:input_type -> ledgerline.v1.NameRequest
+	16,  // 71: ledgerline.v1.Metadata.Usage:input_type -> ledgerline.v1.PathRequest
+	41,  // 72: ledgerline.v1.Metadata.MakeVault:input_type -> ledgerline.v1.MakeVaultRequest
+	42,  // 73: ledgerline.v1.Metadata.SetQuota:input_type -> ledgerline.v1.FiguresRequest
+	42,  // 74: ledgerline.v1.Metadata.SetUsage:input_type -> ledgerline.v1.FiguresRequest
+	43,  // 75: ledgerline.v1.Metadata.SetShares:input_type -> ledgerline.v1.SetSharesRequest
+	44,  // 76: ledgerline.v1.Metadata.SetLongestTerm:input_type -> ledgerline.v1.SetLongestTermRequest
+	45,  // 77: ledgerline.v1.Metadata.EndSessions:input_type -> ledgerline.v1.EndSessionsRequest
+	36,  // 78: ledgerline.v1.Metadata.Watch:input_type -> ledgerline.v1.ChangesRequest
+	36,  // 79: ledgerline.v1.Metadata.Changes:input_type -> ledgerline.v1.ChangesRequest
+	16,  // 80: ledgerline.v1.Metadata.Unwatch:input_type -> ledgerline.v1.PathRequest
+	47,  // 81: ledgerline.v1.Metadata.OpenSession:input_type -> ledgerline.v1.OpenSessionRequest
+	49,  // 82: ledgerline.v1.Metadata.KeepAlive:input_type -> ledgerline.v1.SessionRequest
+	49,  // 83: ledgerline.v1.Metadata.CloseSession:input_type -> ledgerline.v1.SessionRequest
+	50,  // 84: ledgerline.v1.Metadata.Open:input_type -> ledgerline.v1.OpenRequest
+	53,  // 85: ledgerline.v1.Metadata.Close:input_type -> ledgerline.v1.CloseRequest
+	52,  // 86: ledgerline.v1.Metadata.CreateOpen:input_type -> ledgerline.v1.CreateOpenRequest
+	32,  // 87: ledgerline.v1.Metadata.SetAttrClose:input_type -> ledgerline.v1.SetAttrRequest
+	54,  // 88: ledgerline.v1.Metadata.Nonce:input_type -> ledgerline.v1.NonceRequest
+	55,  // 89: ledgerline.v1.Metadata.Acquire:input_type -> ledgerline.v1.AcquireRequest
+	56,  // 90: ledgerline.v1.Metadata.Renew:input_type -> ledgerline.v1.RenewRequest
+	57,  // 91: ledgerline.v1.Metadata.Release:input_type -> ledgerline.v1.ReleaseRequest
+	58,  // 92: ledgerline.v1.Metadata.GetLease:input_type -> ledgerline.v1.GetLeaseRequest
+	5,   // 93: ledgerline.v1.Metadata.Pipeline:input_type -> ledgerline.v1.Frame
+	61,  // 94: ledgerline.v1.Cell.Status:input_type -> google.protobuf.Empty
+	6,   // 95: ledgerline.v1.Cell.Eject:input_type -> ledgerline.v1.ExecutorRequest
+	6,   // 96: ledgerline.v1.Cell.Rebuild:input_type -> ledgerline.v1.ExecutorRequest
+	6,   // 97: ledgerline.v1.Cell.Trust:input_type -> ledgerline.v1.ExecutorRequest
+	6,   // 98: ledgerline.v1.Cell.Rotate:input_type -> ledgerline.v1.ExecutorRequest
+	61,  // 99: ledgerline.v1.Cell.ClearQuarantine:input_type -> google.protobuf.Empty
+	61,  // 100: ledgerline.v1.Cell.AcceptClocks:input_type -> google.protobuf.Empty
+	61,  // 101: ledgerline.v1.Cell.Admit:input_type -> google.protobuf.Empty
+	7,   // 102: ledgerline.v1.Cell.Revoke:input_type -> ledgerline.v1.RevokeRequest
+	8,   // 103: ledgerline.v1.Cell.SwitchRules:input_type -> ledgerline.v1.SwitchRulesRequest
+	9,   // 104: ledgerline.v1.Cell.CopyRange:input_type -> ledgerline.v1.CopyRangeRequest
+	11,  // 105: ledgerline.v1.Cell.CopyChanges:input_type -> ledgerline.v1.CopyChangesRequest
+	14,  // 106: ledgerline.v1.Metadata.Stat:output_type -> ledgerline.v1.Attr
+	17,  // 107: ledgerline.v1.Metadata.Readlink:output_type -> ledgerline.v1.ReadlinkReply
+	19,  // 108: ledgerline.v1.Metadata.List:output_type -> ledgerline.v1.ListReply
+	23,  // 109: ledgerline.v1.Metadata.GetXattr:output_type -> ledgerline.v1.ValueReply
+	24,  // 110: ledgerline.v1.Metadata.ListXattr:output_type -> ledgerline.v1.ListXattrReply
+	14,  // 111: ledgerline.v1.Metadata.Create:output_type -> ledgerline.v1.Attr
+	14,  // 112: ledgerline.v1.Metadata.Mkdir:output_type -> ledgerline.v1.Attr
+	14,  // 113: ledgerline.v1.Metadata.Mknod:output_type -> ledgerline.v1.Attr
+	14,  // 114: ledgerline.v1.Metadata.Symlink:output_type -> ledgerline.v1.Attr
+	14,  // 115: ledgerline.v1.Metadata.Link:output_type -> ledgerline.v1.Attr
+	61,  // 116: ledgerline.v1.Metadata.Unlink:output_type -> google.protobuf.Empty
+	61,  // 117: ledgerline.v1.Metadata.Rmdir:output_type -> google.protobuf.Empty
+	61,  // 118: ledgerline.v1.Metadata.Rename:output_type -> google.protobuf.Empty
+	14,  // 119: ledgerline.v1.Metadata.SetAttr:output_type -> ledgerline.v1.Attr
+	14,  // 120: ledgerline.v1.Metadata.SetXattr:output_type -> ledgerline.v1.Attr
+	14,  // 121: ledgerline.v1.Metadata.RemoveXattr:output_type -> ledgerline.v1.Attr
+	14,  // 122: ledgerline.v1.Metadata.Retain:output_type -> ledgerline.v1.Attr
+	14,  // 123: ledgerline.v1.Metadata.Hold:output_type -> ledgerline.v1.Attr
+	14,  // 124: ledgerline.v1.Metadata.Unhold:output_type -> ledgerline.v1.Attr
+	39,  // 125: ledgerline.v1.Metadata.Usage:output_type -> ledgerline.v1.UsageReply
+	14,  // 126: ledgerline.v1.Metadata.MakeVault:output_type -> ledgerline.v1.Attr
+	61,  // 127: ledgerline.v1.Metadata.SetQuota:output_type -> google.protobuf.Empty
+	61,  // 128: ledgerline.v1.Metadata.SetUsage:output_type -> google.protobuf.Empty
+	61,  // 129: ledgerline.v1.Metadata.SetShares:output_type -> google.protobuf.Empty
+	61,  // 130: ledgerline.v1.Metadata.SetLongestTerm:output_type -> google.protobuf.Empty
+	46,  // 131: ledgerline.v1.Metadata.EndSessions:output_type -> ledgerline.v1.EndSessionsReply
+	37,  // 132: ledgerline.v1.Metadata.Watch:output_type -> ledgerline.v1.ChangesReply
+	37,  // 133: ledgerline.v1.Metadata.Changes:output_type -> ledgerline.v1.ChangesReply
+	61,  // 134: ledgerline.v1.Metadata.Unwatch:output_type -> google.protobuf.Empty
+	48,  // 135: ledgerline.v1.Metadata.OpenSession:output_type -> ledgerline.v1.OpenSessionReply
+	61,  // 136: ledgerline.v1.Metadata.KeepAlive:output_type -> google.protobuf.Empty
+	61,  // 137: ledgerline.v1.Metadata.CloseSession:output_type -> google.protobuf.Empty
+	51,  // 138: ledgerline.v1.Metadata.Open:output_type -> ledgerline.v1.OpenReply
+	61,  // 139: ledgerline.v1.Metadata.Close:output_type -> google.protobuf.Empty
+	51,  // 140: ledgerline.v1.Metadata.CreateOpen:output_type -> ledgerline.v1.OpenReply
+	14,  // 141: ledgerline.v1.Metadata.SetAttrClose:output_type -> ledgerline.v1.Attr
+	23,  // 142: ledgerline.v1.Metadata.Nonce:output_type -> ledgerline.v1.ValueReply
+	15,  // 143: ledgerline.v1.Metadata.Acquire:output_type -> ledgerline.v1.Lease
+	15,  // 144: ledgerline.v1.Metadata.Renew:output_type -> ledgerline.v1.Lease
+	61,  // 145: ledgerline.v1.Metadata.Release:output_type -> google.protobuf.Empty
+	59,  // 146: ledgerline.v1.Metadata.GetLease:output_type -> ledgerline.v1.GetLeaseReply
+	5,   // 147: ledgerline.v1.Metadata.Pipeline:output_type -> ledgerline.v1.Frame
+	62,  // 148: ledgerline.v1.Cell.Status:output_type -> ledgerline.v1.CellStatus
+	61,  // 149: ledgerline.v1.Cell.Eject:output_type -> google.protobuf.Empty
+	61,  // 150: ledgerline.v1.Cell.Rebuild:output_type -> google.protobuf.Empty
+	61,  // 151: ledgerline.v1.Cell.Trust:output_type -> google.protobuf.Empty
+	61,  // 152: ledgerline.v1.Cell.Rotate:output_type -> google.protobuf.Empty
+	61,  // 153: ledgerline.v1.Cell.ClearQuarantine:output_type -> google.protobuf.Empty
+	61,  // 154: ledgerline.v1.Cell.AcceptClocks:output_type -> google.protobuf.Empty
+	61,  // 155: ledgerline.v1.Cell.Admit:output_type -> google.protobuf.Empty
+	61,  // 156: ledgerline.v1.Cell.Revoke:output_type -> google.protobuf.Empty
+	61,  // 157: ledgerline.v1.Cell.SwitchRules:output_type -> google.protobuf.Empty
+	10,  // 158: ledgerline.v1.Cell.CopyRange:output_type -> ledgerline.v1.CopyRangeReply
+	12,  // 159: ledgerline.v1.Cell.CopyChanges:output_type -> ledgerline.v1.CopyChangesReply
+	106, // [106:160] is the sub-list for method output_type
+	52,  // [52:106] is the sub-list for method input_type
+	52,  // [52:52] is the sub-list for extension type_name
+	52,  // [52:52] is the sub-list for extension extendee
+	0,   // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_api_ledgerline_proto_init() }
@@ -5000,17 +6018,18 @@ func file_api_ledgerline_proto_init() {
 		return
 	}
 	file_api_status_proto_init()
-	file_api_ledgerline_proto_msgTypes[19].OneofWrappers = []any{}
 	file_api_ledgerline_proto_msgTypes[20].OneofWrappers = []any{}
 	file_api_ledgerline_proto_msgTypes[21].OneofWrappers = []any{}
-	file_api_ledgerline_proto_msgTypes[26].OneofWrappers = []any{}
+	file_api_ledgerline_proto_msgTypes[22].OneofWrappers = []any{}
+	file_api_ledgerline_proto_msgTypes[27].OneofWrappers = []any{}
+	file_api_ledgerline_proto_msgTypes[47].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_ledgerline_proto_rawDesc), len(file_api_ledgerline_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   45,
+			NumMessages:   55,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -47,39 +47,48 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Metadata_Stat_FullMethodName         = "/ledgerline.v1.Metadata/Stat"
-	Metadata_Readlink_FullMethodName     = "/ledgerline.v1.Metadata/Readlink"
-	Metadata_List_FullMethodName         = "/ledgerline.v1.Metadata/List"
-	Metadata_GetXattr_FullMethodName     = "/ledgerline.v1.Metadata/GetXattr"
-	Metadata_ListXattr_FullMethodName    = "/ledgerline.v1.Metadata/ListXattr"
-	Metadata_Create_FullMethodName       = "/ledgerline.v1.Metadata/Create"
-	Metadata_Mkdir_FullMethodName        = "/ledgerline.v1.Metadata/Mkdir"
-	Metadata_Mknod_FullMethodName        = "/ledgerline.v1.Metadata/Mknod"
-	Metadata_Symlink_FullMethodName      = "/ledgerline.v1.Metadata/Symlink"
-	Metadata_Link_FullMethodName         = "/ledgerline.v1.Metadata/Link"
-	Metadata_Unlink_FullMethodName       = "/ledgerline.v1.Metadata/Unlink"
-	Metadata_Rmdir_FullMethodName        = "/ledgerline.v1.Metadata/Rmdir"
-	Metadata_Rename_FullMethodName       = "/ledgerline.v1.Metadata/Rename"
-	Metadata_SetAttr_FullMethodName      = "/ledgerline.v1.Metadata/SetAttr"
-	Metadata_SetXattr_FullMethodName     = "/ledgerline.v1.Metadata/SetXattr"
-	Metadata_RemoveXattr_FullMethodName  = "/ledgerline.v1.Metadata/RemoveXattr"
-	Metadata_Retain_FullMethodName       = "/ledgerline.v1.Metadata/Retain"
-	Metadata_Hold_FullMethodName         = "/ledgerline.v1.Metadata/Hold"
-	Metadata_Unhold_FullMethodName       = "/ledgerline.v1.Metadata/Unhold"
-	Metadata_Watch_FullMethodName        = "/ledgerline.v1.Metadata/Watch"
-	Metadata_Changes_FullMethodName      = "/ledgerline.v1.Metadata/Changes"
-	Metadata_Unwatch_FullMethodName      = "/ledgerline.v1.Metadata/Unwatch"
-	Metadata_OpenSession_FullMethodName  = "/ledgerline.v1.Metadata/OpenSession"
-	Metadata_KeepAlive_FullMethodName    = "/ledgerline.v1.Metadata/KeepAlive"
-	Metadata_CloseSession_FullMethodName = "/ledgerline.v1.Metadata/CloseSession"
-	Metadata_Open_FullMethodName         = "/ledgerline.v1.Metadata/Open"
-	Metadata_Close_FullMethodName        = "/ledgerline.v1.Metadata/Close"
-	Metadata_Nonce_FullMethodName        = "/ledgerline.v1.Metadata/Nonce"
-	Metadata_Acquire_FullMethodName      = "/ledgerline.v1.Metadata/Acquire"
-	Metadata_Renew_FullMethodName        = "/ledgerline.v1.Metadata/Renew"
-	Metadata_Release_FullMethodName      = "/ledgerline.v1.Metadata/Release"
-	Metadata_GetLease_FullMethodName     = "/ledgerline.v1.Metadata/GetLease"
-	Metadata_Pipeline_FullMethodName     = "/ledgerline.v1.Metadata/Pipeline"
+	Metadata_Stat_FullMethodName           = "/ledgerline.v1.Metadata/Stat"
+	Metadata_Readlink_FullMethodName       = "/ledgerline.v1.Metadata/Readlink"
+	Metadata_List_FullMethodName           = "/ledgerline.v1.Metadata/List"
+	Metadata_GetXattr_FullMethodName       = "/ledgerline.v1.Metadata/GetXattr"
+	Metadata_ListXattr_FullMethodName      = "/ledgerline.v1.Metadata/ListXattr"
+	Metadata_Create_FullMethodName         = "/ledgerline.v1.Metadata/Create"
+	Metadata_Mkdir_FullMethodName          = "/ledgerline.v1.Metadata/Mkdir"
+	Metadata_Mknod_FullMethodName          = "/ledgerline.v1.Metadata/Mknod"
+	Metadata_Symlink_FullMethodName        = "/ledgerline.v1.Metadata/Symlink"
+	Metadata_Link_FullMethodName           = "/ledgerline.v1.Metadata/Link"
+	Metadata_Unlink_FullMethodName         = "/ledgerline.v1.Metadata/Unlink"
+	Metadata_Rmdir_FullMethodName          = "/ledgerline.v1.Metadata/Rmdir"
+	Metadata_Rename_FullMethodName         = "/ledgerline.v1.Metadata/Rename"
+	Metadata_SetAttr_FullMethodName        = "/ledgerline.v1.Metadata/SetAttr"
+	Metadata_SetXattr_FullMethodName       = "/ledgerline.v1.Metadata/SetXattr"
+	Metadata_RemoveXattr_FullMethodName    = "/ledgerline.v1.Metadata/RemoveXattr"
+	Metadata_Retain_FullMethodName         = "/ledgerline.v1.Metadata/Retain"
+	Metadata_Hold_FullMethodName           = "/ledgerline.v1.Metadata/Hold"
+	Metadata_Unhold_FullMethodName         = "/ledgerline.v1.Metadata/Unhold"
+	Metadata_Usage_FullMethodName          = "/ledgerline.v1.Metadata/Usage"
+	Metadata_MakeVault_FullMethodName      = "/ledgerline.v1.Metadata/MakeVault"
+	Metadata_SetQuota_FullMethodName       = "/ledgerline.v1.Metadata/SetQuota"
+	Metadata_SetUsage_FullMethodName       = "/ledgerline.v1.Metadata/SetUsage"
+	Metadata_SetShares_FullMethodName      = "/ledgerline.v1.Metadata/SetShares"
+	Metadata_SetLongestTerm_FullMethodName = "/ledgerline.v1.Metadata/SetLongestTerm"
+	Metadata_EndSessions_FullMethodName    = "/ledgerline.v1.Metadata/EndSessions"
+	Metadata_Watch_FullMethodName          = "/ledgerline.v1.Metadata/Watch"
+	Metadata_Changes_FullMethodName        = "/ledgerline.v1.Metadata/Changes"
+	Metadata_Unwatch_FullMethodName        = "/ledgerline.v1.Metadata/Unwatch"
+	Metadata_OpenSession_FullMethodName    = "/ledgerline.v1.Metadata/OpenSession"
+	Metadata_KeepAlive_FullMethodName      = "/ledgerline.v1.Metadata/KeepAlive"
+	Metadata_CloseSession_FullMethodName   = "/ledgerline.v1.Metadata/CloseSession"
+	Metadata_Open_FullMethodName           = "/ledgerline.v1.Metadata/Open"
+	Metadata_Close_FullMethodName          = "/ledgerline.v1.Metadata/Close"
+	Metadata_CreateOpen_FullMethodName     = "/ledgerline.v1.Metadata/CreateOpen"
+	Metadata_SetAttrClose_FullMethodName   = "/ledgerline.v1.Metadata/SetAttrClose"
+	Metadata_Nonce_FullMethodName          = "/ledgerline.v1.Metadata/Nonce"
+	Metadata_Acquire_FullMethodName        = "/ledgerline.v1.Metadata/Acquire"
+	Metadata_Renew_FullMethodName          = "/ledgerline.v1.Metadata/Renew"
+	Metadata_Release_FullMethodName        = "/ledgerline.v1.Metadata/Release"
+	Metadata_GetLease_FullMethodName       = "/ledgerline.v1.Metadata/GetLease"
+	Metadata_Pipeline_FullMethodName       = "/ledgerline.v1.Metadata/Pipeline"
 )
 
 // MetadataClient is the client API for Metadata service.
@@ -107,6 +116,16 @@ type MetadataClient interface {
 	Retain(ctx context.Context, in *RetainRequest, opts ...grpc.CallOption) (*Attr, error)
 	Hold(ctx context.Context, in *NameRequest, opts ...grpc.CallOption) (*Attr, error)
 	Unhold(ctx context.Context, in *NameRequest, opts ...grpc.CallOption) (*Attr, error)
+	// Usage gives the account that a path is counted in, and the vault that it is in.
+	Usage(ctx context.Context, in *PathRequest, opts ...grpc.CallOption) (*UsageReply, error)
+	// These six are for operators: administrators whose uid is 0.
+	MakeVault(ctx context.Context, in *MakeVaultRequest, opts ...grpc.CallOption) (*Attr, error)
+	SetQuota(ctx context.Context, in *FiguresRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
+	SetUsage(ctx context.Context, in *FiguresRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
+	SetShares(ctx context.Context, in *SetSharesRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
+	SetLongestTerm(ctx context.Context, in *SetLongestTermRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
+	// EndSessions is the specification's Revoke. Repeat it while its reply says more.
+	EndSessions(ctx context.Context, in *EndSessionsRequest, opts ...grpc.CallOption) (*EndSessionsReply, error)
 	// Watch starts recording the changes beneath a directory, unless a cursor is
 	// given, and streams them. The first reply comes at once, to give the cursor.
 	Watch(ctx context.Context, in *ChangesRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ChangesReply], error)
@@ -118,6 +137,11 @@ type MetadataClient interface {
 	CloseSession(ctx context.Context, in *SessionRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
 	Open(ctx context.Context, in *OpenRequest, opts ...grpc.CallOption) (*OpenReply, error)
 	Close(ctx context.Context, in *CloseRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
+	// CreateOpen is Create and Open in one write.
+	CreateOpen(ctx context.Context, in *CreateOpenRequest, opts ...grpc.CallOption) (*OpenReply, error)
+	// SetAttrClose is SetAttr through a handle, and Close, in one write. It releases
+	// the fence. If it is refused, the handle stays open.
+	SetAttrClose(ctx context.Context, in *SetAttrRequest, opts ...grpc.CallOption) (*Attr, error)
 	Nonce(ctx context.Context, in *NonceRequest, opts ...grpc.CallOption) (*ValueReply, error)
 	Acquire(ctx context.Context, in *AcquireRequest, opts ...grpc.CallOption) (*Lease, error)
 	Renew(ctx context.Context, in *RenewRequest, opts ...grpc.CallOption) (*Lease, error)
@@ -327,6 +351,76 @@ func (c *metadataClient) Unhold(ctx context.Context, in *NameRequest, opts ...gr
 	return out, nil
 }
 
+func (c *metadataClient) Usage(ctx context.Context, in *PathRequest, opts ...grpc.CallOption) (*UsageReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(UsageReply)
+	err := c.cc.Invoke(ctx, Metadata_Usage_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *metadataClient) MakeVault(ctx context.Context, in *MakeVaultRequest, opts ...grpc.CallOption) (*Attr, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Attr)
+	err := c.cc.Invoke(ctx, Metadata_MakeVault_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *metadataClient) SetQuota(ctx context.Context, in *FiguresRequest, opts ...grpc.CallOption) (*emptypb.Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(emptypb.Empty)
+	err := c.cc.Invoke(ctx, Metadata_SetQuota_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *metadataClient) SetUsage(ctx context.Context, in *FiguresRequest, opts ...grpc.CallOption) (*emptypb.Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(emptypb.Empty)
+	err := c.cc.Invoke(ctx, Metadata_SetUsage_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *metadataClient) SetShares(ctx context.Context, in *SetSharesRequest, opts ...grpc.CallOption) (*emptypb.Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(emptypb.Empty)
+	err := c.cc.Invoke(ctx, Metadata_SetShares_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *metadataClient) SetLongestTerm(ctx context.Context, in *SetLongestTermRequest, opts ...grpc.CallOption) (*emptypb.Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(emptypb.Empty)
+	err := c.cc.Invoke(ctx, Metadata_SetLongestTerm_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *metadataClient) EndSessions(ctx context.Context, in *EndSessionsRequest, opts ...grpc.CallOption) (*EndSessionsReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(EndSessionsReply)
+	err := c.cc.Invoke(ctx, Metadata_EndSessions_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *metadataClient) Watch(ctx context.Context, in *ChangesRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ChangesReply], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &Metadata_ServiceDesc.Streams[0], Metadata_Watch_FullMethodName, cOpts...)
@@ -410,6 +504,26 @@ func (c *metadataClient) Close(ctx context.Context, in *CloseRequest, opts ...gr
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(emptypb.Empty)
 	err := c.cc.Invoke(ctx, Metadata_Close_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *metadataClient) CreateOpen(ctx context.Context, in *CreateOpenRequest, opts ...grpc.CallOption) (*OpenReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(OpenReply)
+	err := c.cc.Invoke(ctx, Metadata_CreateOpen_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *metadataClient) SetAttrClose(ctx context.Context, in *SetAttrRequest, opts ...grpc.CallOption) (*Attr, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Attr)
+	err := c.cc.Invoke(ctx, Metadata_SetAttrClose_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -504,6 +618,16 @@ type MetadataServer interface {
 	Retain(context.Context, *RetainRequest) (*Attr, error)
 	Hold(context.Context, *NameRequest) (*Attr, error)
 	Unhold(context.Context, *NameRequest) (*Attr, error)
+	// Usage gives the account that a path is counted in, and the vault that it is in.
+	Usage(context.Context, *PathRequest) (*UsageReply, error)
+	// These six are for operators: administrators whose uid is 0.
+	MakeVault(context.Context, *MakeVaultRequest) (*Attr, error)
+	SetQuota(context.Context, *FiguresRequest) (*emptypb.Empty, error)
+	SetUsage(context.Context, *FiguresRequest) (*emptypb.Empty, error)
+	SetShares(context.Context, *SetSharesRequest) (*emptypb.Empty, error)
+	SetLongestTerm(context.Context, *SetLongestTermRequest) (*emptypb.Empty, error)
+	// EndSessions is the specification's Revoke. Repeat it while its reply says more.
+	EndSessions(context.Context, *EndSessionsRequest) (*EndSessionsReply, error)
 	// Watch starts recording the changes beneath a directory, unless a cursor is
 	// given, and streams them. The first reply comes at once, to give the cursor.
 	Watch(*ChangesRequest, grpc.ServerStreamingServer[ChangesReply]) error
@@ -515,6 +639,11 @@ type MetadataServer interface {
 	CloseSession(context.Context, *SessionRequest) (*emptypb.Empty, error)
 	Open(context.Context, *OpenRequest) (*OpenReply, error)
 	Close(context.Context, *CloseRequest) (*emptypb.Empty, error)
+	// CreateOpen is Create and Open in one write.
+	CreateOpen(context.Context, *CreateOpenRequest) (*OpenReply, error)
+	// SetAttrClose is SetAttr through a handle, and Close, in one write. It releases
+	// the fence. If it is refused, the handle stays open.
+	SetAttrClose(context.Context, *SetAttrRequest) (*Attr, error)
 	Nonce(context.Context, *NonceRequest) (*ValueReply, error)
 	Acquire(context.Context, *AcquireRequest) (*Lease, error)
 	Renew(context.Context, *RenewRequest) (*Lease, error)
@@ -591,6 +720,27 @@ func (UnimplementedMetadataServer) Hold(context.Context, *NameRequest) (*Attr, e
 func (UnimplementedMetadataServer) Unhold(context.Context, *NameRequest) (*Attr, error) {
 	return nil, status.Error(codes.Unimplemented, "method Unhold not implemented")
 }
+func (UnimplementedMetadataServer) Usage(context.Context, *PathRequest) (*UsageReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method Usage not implemented")
+}
+func (UnimplementedMetadataServer) MakeVault(context.Context, *MakeVaultRequest) (*Attr, error) {
+	return nil, status.Error(codes.Unimplemented, "method MakeVault not implemented")
+}
+func (UnimplementedMetadataServer) SetQuota(context.Context, *FiguresRequest) (*emptypb.Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method SetQuota not implemented")
+}
+func (UnimplementedMetadataServer) SetUsage(context.Context, *FiguresRequest) (*emptypb.Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method SetUsage not implemented")
+}
+func (UnimplementedMetadataServer) SetShares(context.Context, *SetSharesRequest) (*emptypb.Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method SetShares not implemented")
+}
+func (UnimplementedMetadataServer) SetLongestTerm(context.Context, *SetLongestTermRequest) (*emptypb.Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method SetLongestTerm not implemented")
+}
+func (UnimplementedMetadataServer) EndSessions(context.Context, *EndSessionsRequest) (*EndSessionsReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method EndSessions not implemented")
+}
 func (UnimplementedMetadataServer) Watch(*ChangesRequest, grpc.ServerStreamingServer[ChangesReply]) error {
 	return status.Error(codes.Unimplemented, "method Watch not implemented")
 }
@@ -614,6 +764,12 @@ func (UnimplementedMetadataServer) Open(context.Context, *OpenRequest) (*OpenRep
 }
 func (UnimplementedMetadataServer) Close(context.Context, *CloseRequest) (*emptypb.Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method Close not implemented")
+}
+func (UnimplementedMetadataServer) CreateOpen(context.Context, *CreateOpenRequest) (*OpenReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method CreateOpen not implemented")
+}
+func (UnimplementedMetadataServer) SetAttrClose(context.Context, *SetAttrRequest) (*Attr, error) {
+	return nil, status.Error(codes.Unimplemented, "method SetAttrClose not implemented")
 }
 func (UnimplementedMetadataServer) Nonce(context.Context, *NonceRequest) (*ValueReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Nonce not implemented")
@@ -996,6 +1152,132 @@ func _Metadata_Unhold_Handler(srv interface{}, ctx context.Context, dec func(int
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Metadata_Usage_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(PathRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MetadataServer).Usage(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Metadata_Usage_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MetadataServer).Usage(ctx, req.(*PathRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Metadata_MakeVault_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(MakeVaultRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MetadataServer).MakeVault(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Metadata_MakeVault_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MetadataServer).MakeVault(ctx, req.(*MakeVaultRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Metadata_SetQuota_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FiguresRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MetadataServer).SetQuota(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Metadata_SetQuota_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MetadataServer).SetQuota(ctx, req.(*FiguresRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Metadata_SetUsage_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FiguresRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MetadataServer).SetUsage(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Metadata_SetUsage_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MetadataServer).SetUsage(ctx, req.(*FiguresRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Metadata_SetShares_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SetSharesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MetadataServer).SetShares(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Metadata_SetShares_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MetadataServer).SetShares(ctx, req.(*SetSharesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Metadata_SetLongestTerm_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SetLongestTermRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MetadataServer).SetLongestTerm(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Metadata_SetLongestTerm_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MetadataServer).SetLongestTerm(ctx, req.(*SetLongestTermRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Metadata_EndSessions_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(EndSessionsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MetadataServer).EndSessions(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Metadata_EndSessions_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MetadataServer).EndSessions(ctx, req.(*EndSessionsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Metadata_Watch_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(ChangesRequest)
 	if err := stream.RecvMsg(m); err != nil {
@@ -1129,6 +1411,42 @@ func _Metadata_Close_Handler(srv interface{}, ctx context.Context, dec func(inte
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(MetadataServer).Close(ctx, req.(*CloseRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Metadata_CreateOpen_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CreateOpenRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MetadataServer).CreateOpen(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Metadata_CreateOpen_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MetadataServer).CreateOpen(ctx, req.(*CreateOpenRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Metadata_SetAttrClose_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SetAttrRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MetadataServer).SetAttrClose(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Metadata_SetAttrClose_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MetadataServer).SetAttrClose(ctx, req.(*SetAttrRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1314,6 +1632,34 @@ var Metadata_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Metadata_Unhold_Handler,
 		},
 		{
+			MethodName: "Usage",
+			Handler:    _Metadata_Usage_Handler,
+		},
+		{
+			MethodName: "MakeVault",
+			Handler:    _Metadata_MakeVault_Handler,
+		},
+		{
+			MethodName: "SetQuota",
+			Handler:    _Metadata_SetQuota_Handler,
+		},
+		{
+			MethodName: "SetUsage",
+			Handler:    _Metadata_SetUsage_Handler,
+		},
+		{
+			MethodName: "SetShares",
+			Handler:    _Metadata_SetShares_Handler,
+		},
+		{
+			MethodName: "SetLongestTerm",
+			Handler:    _Metadata_SetLongestTerm_Handler,
+		},
+		{
+			MethodName: "EndSessions",
+			Handler:    _Metadata_EndSessions_Handler,
+		},
+		{
 			MethodName: "Changes",
 			Handler:    _Metadata_Changes_Handler,
 		},
@@ -1340,6 +1686,14 @@ var Metadata_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Close",
 			Handler:    _Metadata_Close_Handler,
+		},
+		{
+			MethodName: "CreateOpen",
+			Handler:    _Metadata_CreateOpen_Handler,
+		},
+		{
+			MethodName: "SetAttrClose",
+			Handler:    _Metadata_SetAttrClose_Handler,
 		},
 		{
 			MethodName: "Nonce",

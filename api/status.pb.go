@@ -54,6 +54,8 @@ type CellStatus struct {
 	Rules uint32 `protobuf:"varint,80,opt,name=rules,proto3" json:"rules,omitempty"`
 	// The newest rules that every node's program has. The cell can be switched to them.
 	AttestedRules uint32 `protobuf:"varint,81,opt,name=attested_rules,json=attestedRules,proto3" json:"attested_rules,omitempty"`
+	// This gateway has had no voted reply for 0.7 s. If it has no clients, it asks for itself.
+	NotAnswering  bool `protobuf:"varint,170,opt,name=not_answering,json=notAnswering,proto3" json:"not_answering,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -221,6 +223,13 @@ func (x *CellStatus) GetAttestedRules() uint32 {
 	return 0
 }
 
+func (x *CellStatus) GetNotAnswering() bool {
+	if x != nil {
+		return x.NotAnswering
+	}
+	return false
+}
+
 // Traffic counts the requests that one gateway has answered since it started.
 type Traffic struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -385,8 +394,12 @@ type Node struct {
 	// The folder of an earlier incarnation that may not be deleted yet.
 	SetAside string `protobuf:"bytes,71,opt,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
 	// The release that it runs, and the newest rules that its program has.
-	Release       string `protobuf:"bytes,80,opt,name=release,proto3" json:"release,omitempty"`
-	NewestRules   uint32 `protobuf:"varint,81,opt,name=newest_rules,json=newestRules,proto3" json:"newest_rules,omitempty"`
+	Release     string `protobuf:"bytes,80,opt,name=release,proto3" json:"release,omitempty"`
+	NewestRules uint32 `protobuf:"varint,81,opt,name=newest_rules,json=newestRules,proto3" json:"newest_rules,omitempty"`
+	// For an active that is behind its peers: what it owes, in words.
+	Owes string `protobuf:"bytes,150,opt,name=owes,proto3" json:"owes,omitempty"`
+	// For a standby that executes as a challenger: the seat that it may take, from 1.
+	Challenges    uint32 `protobuf:"varint,151,opt,name=challenges,proto3" json:"challenges,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -561,6 +574,20 @@ func (x *Node) GetNewestRules() uint32 {
 	return 0
 }
 
+func (x *Node) GetOwes() string {
+	if x != nil {
+		return x.Owes
+	}
+	return ""
+}
+
+func (x *Node) GetChallenges() uint32 {
+	if x != nil {
+		return x.Challenges
+	}
+	return 0
+}
+
 type Resync struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// From 0 to 1.
@@ -635,14 +662,14 @@ type Ejection struct {
 	Serial  uint64                 `protobuf:"varint,1,opt,name=serial,proto3" json:"serial,omitempty"`
 	Node    string                 `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
 	Variant string                 `protobuf:"bytes,3,opt,name=variant,proto3" json:"variant,omitempty"`
-	// wrong, dead, late, early, operator, damaged or stranded.
+	// wrong, dead, late, silent, early, operator, damaged or stranded.
 	Reason    string                 `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
 	Detail    string                 `protobuf:"bytes,5,opt,name=detail,proto3" json:"detail,omitempty"`
 	At        *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=at,proto3" json:"at,omitempty"`
 	WasSeated bool                   `protobuf:"varint,7,opt,name=was_seated,json=wasSeated,proto3" json:"was_seated,omitempty"`
 	// The executor's key was retired, and its data set aside.
 	Rebuilt bool `protobuf:"varint,8,opt,name=rebuilt,proto3" json:"rebuilt,omitempty"`
-	// From the ejection to three-way voting; absent until then.
+	// From its first debt, or else from the ejection, to three-way voting; absent until then.
 	RestoredMs    *uint32     `protobuf:"varint,9,opt,name=restored_ms,json=restoredMs,proto3,oneof" json:"restored_ms,omitempty"`
 	Evidence      []*Evidence `protobuf:"bytes,10,rep,name=evidence,proto3" json:"evidence,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -995,7 +1022,7 @@ var File_api_status_proto protoreflect.FileDescriptor
 
 const file_api_status_proto_rawDesc = "" +
 	"\n" +
-	"\x10api/status.proto\x12\rledgerline.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x98\x05\n" +
+	"\x10api/status.proto\x12\rledgerline.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xbe\x05\n" +
 	"\n" +
 	"CellStatus\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x14\n" +
@@ -1019,7 +1046,8 @@ const file_api_status_proto_rawDesc = "" +
 	"\x0fcells_announced\x18\x10 \x01(\rR\x0ecellsAnnounced\x120\n" +
 	"\atraffic\x18\x11 \x01(\v2\x16.ledgerline.v1.TrafficR\atraffic\x12\x14\n" +
 	"\x05rules\x18P \x01(\rR\x05rules\x12%\n" +
-	"\x0eattested_rules\x18Q \x01(\rR\rattestedRules\"\xdd\x01\n" +
+	"\x0eattested_rules\x18Q \x01(\rR\rattestedRules\x12$\n" +
+	"\rnot_answering\x18\xaa\x01 \x01(\bR\fnotAnswering\"\xdd\x01\n" +
 	"\aTraffic\x122\n" +
 	"\n" +
 	"read_waits\x18\x01 \x03(\v2\x13.ledgerline.v1.WaitR\treadWaits\x124\n" +
@@ -1033,7 +1061,7 @@ const file_api_status_proto_rawDesc = "" +
 	"\x0foutcome_unknown\x18\x05 \x01(\x04R\x0eoutcomeUnknown\"6\n" +
 	"\x04Wait\x12\x18\n" +
 	"\bup_to_us\x18\x01 \x01(\x04R\x06upToUs\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x04R\x05count\"\xbd\x04\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\"\xf3\x04\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x12\n" +
@@ -1060,7 +1088,11 @@ const file_api_status_proto_rawDesc = "" +
 	"\bflushing\x18F \x01(\bR\bflushing\x12\x1b\n" +
 	"\tset_aside\x18G \x01(\tR\bsetAside\x12\x18\n" +
 	"\arelease\x18P \x01(\tR\arelease\x12!\n" +
-	"\fnewest_rules\x18Q \x01(\rR\vnewestRules\"q\n" +
+	"\fnewest_rules\x18Q \x01(\rR\vnewestRules\x12\x13\n" +
+	"\x04owes\x18\x96\x01 \x01(\tR\x04owes\x12\x1f\n" +
+	"\n" +
+	"challenges\x18\x97\x01 \x01(\rR\n" +
+	"challenges\"q\n" +
 	"\x06Resync\x12\x14\n" +
 	"\x05share\x18\x01 \x01(\x01R\x05share\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x18\n" +

@@ -35,7 +35,8 @@ func (s *Store) Collect(ctx context.Context, c *client.Client, dryRun bool) (Col
 	if err == nil && len(condemned) > 0 {
 		err = reprieve(ctx, c, condemned)
 	}
-	if result.Unreferenced = len(condemned); err != nil || dryRun {
+	result.Unreferenced = len(condemned)
+	if err != nil || dryRun {
 		return result, err
 	}
 	group, ctx := errgroup.WithContext(ctx)
@@ -87,10 +88,16 @@ func (s *Store) condemn(ctx context.Context, c *client.Client) (condemned map[st
 // isDead asks about the blob's inode by number, which finds it whatever its
 // names are, and also while it is open with none. A blob that is dead stays so:
 // inode numbers are never used again, and versions only rise.
+//
+// Only NotFound says that an inode is gone. Loop says that it exists, too deep to
+// be seen. Any user can move a file there, so that must not stop a collection.
 func isDead(ctx context.Context, c *client.Client, locator string, o origin) (bool, error) {
 	reply, err := c.Do(ctx, &meta.Request{Op: meta.OpStat, At: o.inode})
 	if errors.Is(err, meta.NotFound) {
 		return true, nil
+	}
+	if errors.Is(err, meta.Loop) {
+		return false, nil
 	}
 	return err == nil && reply.Attr.Locator != locator && reply.Attr.Version > o.version, err
 }
@@ -105,18 +112,20 @@ func reprieve(ctx context.Context, c *client.Client, condemned map[string]bool) 
 	})
 }
 
-// walk visits every entry in the tree, until a visit fails.
+// walk visits every entry in the tree that is not too deep to be listed, until a visit fails.
 func walk(ctx context.Context, c *client.Client, visit func(name string, attr *meta.Attr) error) error {
 	for lists := []meta.Request{{Op: meta.OpList, At: meta.Root}}; len(lists) > 0; {
 		list := lists[len(lists)-1]
 		lists = lists[:len(lists)-1]
 		reply, err := c.Do(ctx, &list)
-		if errors.Is(err, meta.NotFound) {
+		if errors.Is(err, meta.NotFound) || errors.Is(err, meta.Loop) {
 			continue
-		} else if err != nil {
+		}
+		if err != nil {
 			return err
 		}
-		if list.Name = reply.Page.Last; reply.More {
+		list.Name = reply.Page.Last
+		if reply.More {
 			lists = append(lists, list)
 		}
 		for name, attr := range reply.Page.All() {

@@ -93,8 +93,9 @@ func (s *Store) Fetch(ctx context.Context, file *meta.Attr) (*os.File, error) {
 
 func (s *Store) copyChecked(ctx context.Context, to *os.File, file *meta.Attr) error {
 	// Whoever may stat a file learns its locator, and must not read it by giving
-	// that to a file of their own. A restored file has another cluster's.
-	if o, ok := parseLocator(file.Locator); !ok || o.cluster == s.cluster && o.inode != file.Inode {
+	// that to a file of their own. A restored file has another cluster's, but keeps its number.
+	o, ok := parseLocator(file.Locator)
+	if !ok || o.inode != file.Inode {
 		return errors.New("the locator was not made for this file")
 	}
 	stored, err := s.get(ctx, file.Locator)

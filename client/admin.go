@@ -142,6 +142,14 @@ func (a Admin) Rebuild(ctx context.Context, executor string) error {
 	})
 }
 
+// RebuildDistrusted is Rebuild for an executor whose variant the caller takes for the
+// one that lies. The cell then gives up even that variant's last copy.
+func (a Admin) RebuildDistrusted(ctx context.Context, executor string) error {
+	return a.order(ctx, func(ctx context.Context, to api.CellClient) (any, error) {
+		return to.Rebuild(ctx, &api.ExecutorRequest{Executor: executor, Distrust: true})
+	})
+}
+
 // Trust names the copy to believe when only one variant can attest the state.
 func (a Admin) Trust(ctx context.Context, executor string) error {
 	return a.order(ctx, func(ctx context.Context, to api.CellClient) (any, error) {

@@ -94,26 +94,10 @@ func (v *treeView) Open(name string) (fs.File, error) {
 
 // checkReadable has the cell check that the caller may read the file that name led to.
 func (v *treeView) checkReadable(name string, attr *meta.Attr) error {
-	// Of the reads, only this one makes that check.
-	probe := func(at uint64, path string) error {
-		_, err := v.client.Do(v.ctx, &meta.Request{Op: meta.OpGetXattr, At: at, Path: path, Flags: meta.Follow, Name: "-"})
-		if errors.Is(err, meta.NoAttribute) {
-			return nil
-		}
-		return err
-	}
-	denial := probe(attr.Inode, "")
-	if !errors.Is(denial, meta.AccessDenied) {
-		return denial
-	}
-	// The way to a number is checked only through the links that the file lists, and this may be another.
-	err := probe(meta.Root, name)
-	if err != nil {
-		return err
-	}
-	again, err := v.ask(meta.OpStat, name, meta.Follow)
-	if err == nil && (again.Attr.Inode != attr.Inode || again.Attr.Version != attr.Version) {
-		return denial // the answer may have been about another file
+	// Of the reads, only this one makes that check. The hint is ignored if a symlink led elsewhere.
+	_, err := v.client.Do(v.ctx, &meta.Request{Op: meta.OpGetXattr, At: attr.Inode, HintAt: attr.Parent, HintName: path.Base(name), Name: "-"})
+	if errors.Is(err, meta.NoAttribute) {
+		return nil
 	}
 	return err
 }

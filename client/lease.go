@@ -124,6 +124,24 @@ func (s *Session) Open(ctx context.Context, path string, access meta.Access) (*H
 	return &Handle{ID: reply.Handle, Attr: reply.Attr, session: s}, nil
 }
 
+// CreateOpen makes an empty file, which must not exist, and opens it in the same write.
+func (s *Session) CreateOpen(ctx context.Context, path string, mode uint32, access meta.Access) (*Handle, error) {
+	reply, err := s.Do(ctx, &meta.Request{Op: meta.OpCreate, Flags: meta.AndOpen, Path: path, Mode: mode, Access: access})
+	if err != nil {
+		return nil, err
+	}
+	return &Handle{ID: reply.Handle, Attr: reply.Attr, session: s}, nil
+}
+
+// CloseWithContent points the file at new contents, and closes the handle in the
+// same write. If that is refused, the handle stays open.
+func (h *Handle) CloseWithContent(ctx context.Context, content Content) (*meta.Attr, error) {
+	return attrOf(h.session.Do(ctx, &meta.Request{
+		Op: meta.OpClose, Flags: meta.AndSet, Handle: h.ID,
+		Set: meta.SetContent, Size: content.Size, Digest: content.Digest, Value: content.Locator,
+	}))
+}
+
 // Stat returns the file as it is now.
 func (h *Handle) Stat(ctx context.Context) (*meta.Attr, error) {
 	return attrOf(h.session.Do(ctx, &meta.Request{Op: meta.OpStat, Handle: h.ID}))
@@ -131,7 +149,6 @@ func (h *Handle) Stat(ctx context.Context) (*meta.Attr, error) {
 
 // Lock takes a lock, which is a lease that conflicts only with other sessions'
 // locks in the same space. It outlives the handle. Only meta.Fcntl takes a range.
-// A cell that follows version 1 of the rules answers meta.Invalid.
 func (h *Handle) Lock(ctx context.Context, space meta.LockSpace, bytes meta.Range, mode meta.LeaseMode, ttl time.Duration) (*Lease, error) {
 	request := meta.Request{Handle: h.ID, Space: space, Start: bytes.Start, Length: bytes.Length, LeaseMode: mode}
 	return h.session.acquire(ctx, request, ttl)

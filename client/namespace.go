@@ -59,11 +59,20 @@ func (c *Client) Readlink(ctx context.Context, path string) (string, error) {
 // an error. An entry that exists throughout appears exactly once, even if the
 // directory is renamed meanwhile.
 func (c *Client) List(ctx context.Context, path string) iter.Seq2[Entry, error] {
+	return c.list(ctx, path, 0)
+}
+
+// ListWithXattrs is List, and fills in the SmallXattrs of each entry that the caller may read.
+func (c *Client) ListWithXattrs(ctx context.Context, path string) iter.Seq2[Entry, error] {
+	return c.list(ctx, path, meta.WithXattrs)
+}
+
+func (c *Client) list(ctx context.Context, path string, flags meta.Flags) iter.Seq2[Entry, error] {
 	return func(yield func(Entry, error) bool) {
 		dir, err := c.Stat(ctx, path)
 		for after := ""; err == nil; {
 			var reply *meta.Reply
-			if reply, err = c.Do(ctx, &meta.Request{Op: meta.OpList, At: dir.Inode, Name: after}); err != nil {
+			if reply, err = c.Do(ctx, &meta.Request{Op: meta.OpList, Flags: flags, At: dir.Inode, Name: after}); err != nil {
 				break
 			}
 			for name, attr := range reply.Page.All() {
@@ -202,8 +211,21 @@ func (s *Session) Retain(ctx context.Context, path string, mode meta.RetainMode,
 
 // RetainByDefault makes a directory's new files lock for a period once they have contents.
 func (s *Session) RetainByDefault(ctx context.Context, dir string, mode meta.RetainMode, period time.Duration) (*meta.Attr, error) {
-	seconds := uint64((period + time.Second - 1) / time.Second)
-	return s.change(ctx, meta.OpRetain, dir, meta.Request{Flags: meta.Default, RetainMode: mode, Period: seconds})
+	return s.change(ctx, meta.OpRetain, dir, meta.Request{Flags: meta.Default, RetainMode: mode, Period: seconds(period)})
+}
+
+// seconds rounds a period up, so that nothing is kept for less than was asked.
+func seconds(period time.Duration) uint64 { return uint64((period + time.Second - 1) / time.Second) }
+
+// MakeVault makes an empty directory a vault, for good. Each file beneath it is locked
+// for the period once it has been closed and unchanged for the settling time. It is for operators.
+// If it returns both the vault and an error, the vault still needs ReserveTop.
+func (s *Session) MakeVault(ctx context.Context, dir string, mode meta.RetainMode, period, settle time.Duration) (*meta.Attr, error) {
+	vault, err := s.change(ctx, meta.OpMakeVault, dir, meta.Request{RetainMode: mode, Period: seconds(period), TTL: millis(settle)})
+	if err != nil {
+		return nil, err
+	}
+	return vault, s.client.ReserveTop(ctx, vault.Inode)
 }
 
 // Hold locks a file under a named legal hold. It is for administrators.

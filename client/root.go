@@ -51,7 +51,10 @@ func (t *trip) aim(ctx context.Context, r *meta.Request, name string) (*cell, er
 	case locates(r.Op):
 		r.IfInode = cmp.Or(r.IfInode, h.entry.Inode)
 	case r.Flags&meta.Follow == 0:
-		r.At, r.Path = h.entry.Inode, ""
+		r.At = h.entry.Inode
+		r.Path = ""
+		r.HintAt = meta.Root
+		r.HintName = name
 	}
 	return h.cell, nil
 }
@@ -172,7 +175,7 @@ func (t *trip) atRoot(ctx context.Context) (*meta.Reply, error) {
 
 // listRoot merges a page of every cell's root, and leaves out the forwards.
 func (t *trip) listRoot(ctx context.Context) (*meta.Reply, error) {
-	read := meta.Request{Op: meta.OpList, Name: t.Name, As: t.As}
+	read := meta.Request{Op: meta.OpList, Flags: t.Flags & meta.WithXattrs, Name: t.Name, As: t.As}
 	limit := int(cmp.Or(t.Limit, meta.MaxList))
 	for {
 		entries, end, err := t.client.mergeRoots(ctx, read)

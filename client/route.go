@@ -22,14 +22,21 @@ type place struct {
 
 // placesOf returns the first count places as those that r has.
 func placesOf(r *meta.Request) (places [2]place, count int) {
-	hasPlace := r.Op < meta.OpOpenSession && r.Op != meta.OpGetLease || r.Op == meta.OpOpen || r.Op == meta.OpAcquire
-	if hasPlace && !usesHandle(r) {
+	if hasPlace(r.Op) && !usesHandle(r) {
 		places[0], count = place{&r.At, &r.Path, r.Flags&meta.Follow != 0 && !locates(r.Op)}, 1
 	}
 	if r.Op == meta.OpLink || r.Op == meta.OpRename {
 		places[count], count = place{&r.ToAt, &r.ToPath, false}, count+1
 	}
 	return places, count
+}
+
+func hasPlace(op meta.Op) bool {
+	switch op {
+	case meta.OpOpen, meta.OpAcquire, meta.OpUsage, meta.OpPlaces, meta.OpMakeVault, meta.OpSetQuota, meta.OpSetUsage:
+		return true
+	}
+	return op < meta.OpOpenSession && op != meta.OpGetLease
 }
 
 func creates(op meta.Op) bool { return op >= meta.OpCreate && op <= meta.OpSymlink }

@@ -197,13 +197,14 @@ func (s *Session) isLost() bool {
 
 // noteHandle learns from an answer which cell a handle is in. The session may be nil.
 func (s *Session) noteHandle(r *meta.Request, in *cell, reply *meta.Reply, err error) {
-	if s == nil || in.index == 0 || r.Op != meta.OpOpen && r.Op != meta.OpClose {
+	opens := r.Op == meta.OpOpen || r.Op == meta.OpCreate && r.Flags&meta.AndOpen != 0
+	if s == nil || in.index == 0 || !opens && r.Op != meta.OpClose {
 		return
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	switch {
-	case r.Op == meta.OpOpen && err == nil:
+	case opens && err == nil:
 		if s.handles == nil {
 			s.handles = map[uint64]int{}
 		}

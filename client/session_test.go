@@ -60,7 +60,6 @@ func TestSessionsAndLeasesLastUntilAbandoned(t *testing.T) {
 func TestLocksConflictOnlyBetweenSessions(t *testing.T) {
 	t.Parallel()
 	ctx, cell := t.Context(), gatewaytest.Start(t, 1)
-	cell.SetRules(meta.Rules2)
 	c := dial(t, cell, ample)
 	holder := must(must(c.OpenSession(ctx, ample)).Open(ctx, "/", meta.Read))
 	rival := must(must(c.OpenSession(ctx, ample)).Open(ctx, "/", meta.Read))

@@ -55,7 +55,7 @@ func (s *Source) Close() {
 	}
 }
 
-// Draw makes the cell draw a number. A state whose counter has reached it holds
+// Draw makes the cell draw a number. A state whose base has passed it holds
 // every write that was acknowledged before the call.
 func (s *Source) Draw(ctx context.Context) (uint64, error) {
 	reply, err := s.cell.do(ctx, nil, &meta.Request{Op: meta.OpOpenSession, TTL: meta.MinTTLMillis})
@@ -67,17 +67,17 @@ func (s *Source) Draw(ctx context.Context) (uint64, error) {
 	return opened.Session, nil
 }
 
-// Rules returns the rules that the cell followed at a certified checkpoint, or later ones.
-func (s *Source) Rules(ctx context.Context, checkpoint uint64) (meta.Rules, error) {
+// Standing returns the rules and the lease time that the cell had at a certified checkpoint, or later ones.
+func (s *Source) Standing(ctx context.Context, checkpoint uint64) (rules meta.Rules, leaseMillis uint64, err error) {
 	for {
 		heard, _, _ := s.cell.survey(ctx) // the copy is made, and is worth waiting for a gateway
 		if heard != nil && heard.Checkpoint >= checkpoint {
-			return meta.Rules(heard.Rules), nil
+			return meta.Rules(heard.Rules), heard.LeaseTimeMs, nil
 		}
 		select {
 		case <-time.After(longestRest):
 		case <-ctx.Done():
-			return 0, ctx.Err()
+			return 0, 0, ctx.Err()
 		}
 	}
 }

@@ -19,10 +19,12 @@ type CellStatus struct {
 	Error string `json:"error,omitempty"`
 	// Stale says that no gateway hears the monitor's leader. Voting is then 0,
 	// and the rest is the last that was heard.
-	Stale  bool   `json:"stale,omitempty"`
-	Leader string `json:"leader"`
-	Epoch  uint64 `json:"epoch"`
-	Round  uint64 `json:"round"`
+	Stale bool `json:"stale,omitempty"`
+	// NotAnswering says that the gateway which was asked has had no voted reply for 0.7 s.
+	NotAnswering bool   `json:"not_answering,omitempty"`
+	Leader       string `json:"leader"`
+	Epoch        uint64 `json:"epoch"`
+	Round        uint64 `json:"round"`
 	// Voting counts the seats whose votes on fresh rounds are arriving and matching.
 	Voting int `json:"voting"`
 	// Checkpoint is the last that was certified.
@@ -69,6 +71,10 @@ type Node struct {
 	NewestRules meta.Rules `json:"newest_rules,omitempty"`
 	// LagMS is the age of the oldest round that an active has not voted on.
 	LagMS uint32 `json:"lag_ms,omitempty"`
+	// Owes says what an active owes, once it is half a second behind its peers.
+	Owes string `json:"owes,omitempty"`
+	// Challenges is the seat, from 1, that a standby executes for and may take.
+	Challenges uint32 `json:"challenges,omitempty"`
 	// Checkpoint is the last that an executor applied.
 	Checkpoint uint64  `json:"checkpoint,omitempty"`
 	Resync     *Resync `json:"resync,omitempty"`
@@ -91,14 +97,14 @@ type Ejection struct {
 	Serial  uint64 `json:"serial"`
 	Node    string `json:"node"`
 	Variant string `json:"variant"`
-	// Reason is wrong, dead, late, early, operator, damaged or stranded.
+	// Reason is wrong, dead, late, silent, early, operator, damaged or stranded.
 	Reason    string    `json:"reason"`
 	Detail    string    `json:"detail,omitempty"`
 	At        time.Time `json:"at"`
 	WasSeated bool      `json:"was_seated"`
 	// Rebuilt says that the executor's key was retired, and its data set aside.
 	Rebuilt bool `json:"rebuilt"`
-	// RestoredMS is the time from the ejection to three-way voting, and nil until then.
+	// RestoredMS is the time from its first debt, or else from the ejection, to three-way voting, and nil until then.
 	RestoredMS *uint32    `json:"restored_ms,omitempty"`
 	Evidence   []Evidence `json:"evidence,omitempty"`
 }
@@ -139,7 +145,7 @@ type Bucket struct {
 func cellStatusOf(name string, s *api.CellStatus) CellStatus {
 	counters := s.GetCounters()
 	cell := CellStatus{
-		Name: name, Stale: s.Stale, Leader: s.Leader, Epoch: s.Epoch, Round: s.Round, Voting: int(s.Voting),
+		Name: name, Stale: s.Stale, NotAnswering: s.NotAnswering, Leader: s.Leader, Epoch: s.Epoch, Round: s.Round, Voting: int(s.Voting),
 		Checkpoint: s.Checkpoint, LeaseTimeMS: s.LeaseTimeMs, Alarms: append([]string{}, s.Alarms...),
 		Trusted: s.Trusted, Quarantined: s.Quarantined,
 		Rules: meta.Rules(s.Rules), AttestedRules: meta.Rules(s.AttestedRules),
@@ -162,6 +168,7 @@ func nodeOf(n *api.Node) Node {
 		Incarnation: n.Incarnation, MetricsAddress: n.MetricsAddress, Unconfined: n.Unconfined,
 		Outdated: n.Outdated, LagMS: n.LagMs, Checkpoint: n.Checkpoint,
 		Flushing: n.Flushing, SetAside: n.SetAside,
+		Owes: n.Owes, Challenges: n.Challenges,
 		KeySeries: n.KeySeries, OldestSeries: n.OldestSeries,
 		Release: n.Release, NewestRules: meta.Rules(n.NewestRules),
 	}

@@ -210,7 +210,8 @@ func (t *trip) mend(ctx context.Context, p place) error {
 	if err != nil {
 		return err
 	}
-	for n := followed; n > 0; n-- {
+	// No cell resolves more than MaxSteps components.
+	for n := min(followed, meta.MaxSteps); n > 0; n-- {
 		attr, err := t.lstat(ctx, cell, *p.at, strings.Join(components[:n], "/"))
 		switch {
 		case mayBeAstray(err):

@@ -173,7 +173,7 @@ func (t *trip) move(ctx context.Context, name string, from, to *cell) error {
 		if _, ok := forwardIn(old); !ok {
 			return errAgain
 		}
-		if next.obsolete = old.Inode; !t.owns(old) {
+		if next.obsolete = old.Inode; !t.owns(old) || old.RetainMode != 0 {
 			return errKept
 		}
 	} else if err != meta.NotFound {
@@ -191,7 +191,7 @@ func (t *trip) move(ctx context.Context, name string, from, to *cell) error {
 }
 
 var (
-	errKept        = fmt.Errorf("%w: the name is kept in that cell for the user who last had it there", meta.NotPermitted)
+	errKept        = fmt.Errorf("%w: the name is kept in that cell for the user who last had it there, or a vault has reserved it", meta.NotPermitted)
 	errUnannounced = fmt.Errorf("%w: some gateways have yet to tell their clients of that cell", meta.NoMajority)
 )
 

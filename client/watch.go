@@ -22,7 +22,7 @@ type Watcher struct {
 }
 
 // Watch resumes at a cursor. With cursor 0 it starts now, and makes the cell
-// record the directory's changes until Unwatch.
+// record the directory's changes until Unwatch. Only its owner may watch it.
 func (c *Client) Watch(ctx context.Context, path string, cursor uint64) (*Watcher, error) {
 	request := &meta.Request{Op: meta.OpStat, Path: path, Flags: meta.Follow}
 	if cursor == 0 {
@@ -47,7 +47,7 @@ func (w *Watcher) Next(ctx context.Context) (meta.Event, error) {
 		if w.idle && !sleep(ctx, watchPollEvery) {
 			return meta.Event{}, ctx.Err()
 		}
-		reply, err := w.client.Do(ctx, &meta.Request{Op: meta.OpChanges, At: w.dir, Cursor: w.cursor})
+		reply, err := w.client.Do(ctx, &meta.Request{Op: meta.OpChanges, Flags: meta.WithDetails, At: w.dir, Cursor: w.cursor})
 		if err != nil {
 			return meta.Event{}, err
 		}

@@ -14,7 +14,7 @@ Times are simulated, unless they are said to be a real cell's.
 | do the first to an export | `TestADawdlerCannotHoldUpACopy`, 100 ranges | 290 s lost | 2.9 s |
 | fill a source's queue of ranges | `TestOneVariantCannotTakeAllOfASource` | others refused | each variant has its share |
 | ask for the whole log again and again | `TestASeatCannotAskForTheLogAgainAndAgain` | 5,000 MiB a second | 50, after a first 24 |
-| make its turn in a loop long | `TestATurnEndsWhenItsTimeIsUp`, `TestAVoteCannotListVoidsWithoutEnd` | 32 messages of any cost | 0.5 ms, and the message in hand |
+| make its turn in a loop long | `TestATurnEndsWhenItsTimeIsUp`, and a test of void lists, which the leader no longer reads | 32 messages of any cost | 0.5 ms, and the message in hand |
 | send other bytes than it signed | `judge/testdata/framing.txt`, `TestCorruptServingIsRejected` | only shunned | wrong, on the word of two variants |
 | have `trust` refused, by claiming the state | `judge/testdata/operator.txt`, `TestATrustedCopyServesAloneUntilThreeVariantsCan` | for ever | for a minute |
 | block an election | `TestOneExecutorsHeadHoldsUpAnElectionUntilBothPeersAnswer` | | **unchanged** |
@@ -27,7 +27,8 @@ The first version was wrong all the same: an excuse dropped the probe, so an ans
 transcript in which every link breaks ejected all three seats. An excused probe now stays open until the seat has voted.
 
 Timer reports have no streak. Whether one was owed depends on the peers' lists of void decisions, which are lost with
-their links and which a liar can shorten, so a healthy seat could be made to look silent.
+their links and which a liar can shorten, so a healthy seat could be made to look silent. They are now
+[sampled](duties.md#timer-reports), and owed only on the word of both peers.
 
 **A slow source is shunned, not cut off.** A shorter deadline would stop a resync from honest, slow disks. Its delay is
 measured against the range's other sources, since by the clock one stall of the cell would shun every standby and turn

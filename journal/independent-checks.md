@@ -467,3 +467,141 @@ The three earlier changes to the check were right, but two gave away more than t
 
 Besides what it admits to leaving out, the check does not try: early timers in several variants at once, `trust`, `recover --restore` or from two folders alone,
 the audit of records that nobody reads, `accept-clocks`, rotating keys, or hostile clients. It does not judge whether an ejection for lateness was deserved.
+
+# The new judge, duties, hand-over and lease clock, read as an attacker
+
+Somebody who wrote none of it read the trusted code's changes since 01824be, as the owner of one variant in all its copies. The reading found no wrong answer,
+lost write, short lease or destroyed store within the faults covered. It was a reading with unit tests, and nothing in it ran on real processes.
+Each finding below has a test that failed before its fix.
+
+| Finding | Fix |
+|---|---|
+| A liar sent the leader replies that just filled a frame. Relayed, they were 2 bytes too large, which closes the leader's link to that gateway, leaves its writes in flight with an unknown outcome, and forgives every debt. | No relayed message may exceed the allowance for a burst. |
+| A liar's copies were named one after another, and each exited just before it would get a rival. A seat stayed empty for 6.9 s. | A variant that has been tried goes to the back. It now takes 1.0 s. |
+| A lying challenger claimed an ever older store, was named afresh each time, and so renewed its head start: 6.1 s. | The judge's author had just found and mended the same. It now takes 3.1 s. |
+| A gateway kept a reply's unchecked statement, of up to 32 MiB, with each ballot. This is older than the rewrite. | The link refuses one over 16 KiB. |
+| A monitor could inherit a proof that was not its own. A life on a rolled-back disk takes entries of a later term, and ends before it has rewritten the note. The next life then passes for the first. | A proof is inherited only with a log that ends in the noted term. |
+
+Apart from that last case, the proof in the warden's note lets no log pass that the same monitors would not have passed had they paused and not restarted.
+
+Left as they are:
+
+- A gateway that asks for relays takes a relayed reply as payment for 4 s more. A liar that answers only by relay makes it ask whenever a bundle lacks its majority for 100 ms.
+  In a cell where that happens every few seconds, such a liar should keep its seat. Its replies do arrive. This was not tried.
+- A challenger that never votes is never sent back while its seat stays in trouble. With three variants a liar can thus have the leader keep 100,000 rounds of its votes, of up to 8 KiB each.
+
+## Changes to tests since 01824be
+
+Every scenario of the old judge's transcripts was carried over with its commands, but for the two on answers to probes, which moved to the voter's. The model check keeps its five games.
+Changes that are not listed are as strict as before, or stricter.
+
+| Change | Verdict |
+|---|---|
+| A slow holder is overtaken at 2 s, and a copy that answers no audits keeps its data | Right, since the design changed. But a standby that answers no audits is now only an alarm, and still counts as a copy. |
+| A host's own word on its timers is believed | **Looser, by design.** A liar could always echo a decision. Dead timers in an honest host are still found. |
+| A box closes 1.5 s after agreement, where a probe's stayed open for 10 s | Right. A later lie is not weighed, but by then it is a debt. |
+| An upgrade to a bad program reaches two variants' standbys, not one executor | **Looser, by design,** or one liar could stop any upgrade. It now also demands that no seat is touched. |
+| The model lets an operator empty a second seat if the entry has any seating | **Too wide; narrowed.** Sending a challenger back counted as one. |
+| The storms excuse an executor that is cut from a gateway for over 300 ms, and the scripted hold of 1.5 s became 300 ms | The rule changed, but nothing then showed that such a seat survives under 2 s. **That case is back.** |
+| The oracle excuses a stranded store that is still being rebuilt | Changed after a seed failed, and right: that store held one checkpoint and had never been current. Still stricter than at 01824be. |
+| Admission's test no longer demands that the room for a successor ends after 30 s | **Looser, with the rule.** A liar can now hold an overloaded cell's heaviest names to 70%, or 35%, for good. [SECURITY.md](../docs/SECURITY.md) says so. The old bound could be evaded by catching up for a moment, so it was not restored. |
+| The tests on separate wardens call `ExcuseEjections` | Not listed, and as strict: an observed cell always excused them. |
+| Orders to rebuild that are now refused, the rules' version in tests, and the lab's wait for a killed node's threads | Right. |
+
+# The second specification, checked from outside
+
+Somebody who wrote none of the code read the changes to tests since 80644be, and then recorded clients under faults. Tests inside a variant's own
+folder were not read, since that code is closed to all but its author. The conformance suite and the differential test cover the variants from outside.
+
+## Changes to tests
+
+| Change | Was the old test wrong? | Is the new one as strict? |
+|---|---|---|
+| Transcripts say that an overtaken holder keeps its process (17ce02b, 65aaba3) | The rule changed. | Yes. But one now shows a **worse result**: with three variants, two cold copies of one overtake each other every 2.2 s until they warm up, 7 ejections where there was 1. |
+| The oracle excuses a stranded store whose sources are gone (c3e7eef, 644fc70) | Yes: such a store has no other way forward. | Nearly. It must be behind two others, each honest one of which is down or has lost a disk or a store. "Down" may be for a moment, and "rebuilt" is for good, so it excuses a little more than it must. |
+| A liar that hides its timers moves from "keeps its seat" to "loses it"; the ruses' seeds are swept; the warden is starved too | | Stricter. |
+| The variants' gate lets keepalives pass its queue, and chains 16 symlinks (92fb386, fd3752f) | Yes. A cell does the first, and rules 4 follow no more than 16. | Yes. |
+| `TestOneClockCannotPushWallTime` sets the mode (c2ed8d3) | Yes. An empty `SetAttr` no longer stamps. | Yes. The demands are the same. |
+| The tests of hard links wait for events at a file's other links (3b853d7, d2c05f2) | Yes. The purge announces them (§12). | Yes, with the same counts. |
+| The mount's tests of older rules are gone, and a save goes by handle (d2c05f2) | Yes. No cell runs those rules. | Yes. A handle names the inode, as `IfInode` did, and a file with one link must now be fenced and guarded too. |
+| `TestRecoverFromOneStandbyOnTheOperatorsWord` waits for the copy to execute, not to be seated (2a9909c) | Yes. Nobody is seated on one variant's word, so that wait could not end. | Stricter: no seat may be filled before `trust`, and the copy must be seated after it. |
+| The backup's damage cases, for the new records (cb640e3) | The records changed. | Yes. 22 cases became 35, and 15 against the converter. |
+| The upgrade test converts a store for real, and `corrupt_state` draws files by backlink (e0ace66) | It had become too weak. | Stricter. The change of rules is still made in the host, and not in a variant. |
+| The oracle excuses an executor that alone cannot reach a half-cut gateway (3485f04) | Yes. Changed after a seed failed, but one cut link was excused already, and a scripted test demands this very ejection. | Yes, but for that case, which needs two other executors still linked and lasts 3 s. A healthy holder does lose its seat there, and [PROMISES.md](../docs/PROMISES.md) says so. |
+| A simulated client does not return at once to a gateway that timed out (4cb748e) | Yes. Changed after two seeds failed, but no request had reached a working gateway, and the library moves on too. | Yes. The 7 s and the seeds stay. Schedules differ after such a time-out, so those two seeds passing proves little. |
+| Admission's tests of room become tests of the brake (815226b) | The policy changed. | Stricter for honest seats. **Looser for a liar, by design:** a quarter of the rating for 13 s, and a quarter of its pace for good in a cell that cannot do its rating ([SECURITY.md](../docs/SECURITY.md)). A liar that crawls was let off the later demand altogether; **that is back**, after 100 s. |
+| A mark of 0 is a debt (815226b) | The excuse served the last release. | Stricter. |
+| The floods of the shedding tests come from an administrator (df7ad8d) | Yes. A user's flood no longer reaches the leader. | Yes. |
+| The page cache allows unaligned reads (f80396d) | The interface changed. | Yes. Their bytes are checked. |
+| A mutant's seeds run until the rule that it names breaks (453151a) | Yes. Another rule could break first. | Yes. The named rule is still demanded. |
+| `TestALiarAndOneMachinesDiskLoseNoWrite` asks again after `OVERLOADED` (1614767) | Yes. Changed after it failed, but a refusal says nothing of a write, and the cell had been without a majority. | For the write, yes: any other error fails it. **It no longer shows** that a returning cell refuses a light caller while a backlog arrives, which it does. |
+| The SQLite store's test of power cuts replays from the oldest mark before it compares (c842d0a) | By its author's account alone: the store now has two marks, and `Store.Marks` prescribes that replay. | Not read. The power cuts below tried that store from outside. |
+| Other tests of the variants' stores follow new formats and interfaces | By their authors' accounts they demand the same. | Not read. |
+
+## The check
+
+It has its own clients, its own model of the specification and its own judge, and is not in this repository. From the project it takes the encoding of requests, the credentials,
+the client library for one of its clients, and the programs built with faults. The lab supplies the background load: 200,000 to 800,000 files, at 4,000 to 16,000 operations a second.
+
+| Promise | How the record is held to it |
+|---|---|
+| P1 to P3, truthful errors, feeds, quotas | Six clients race in each of many small volumes, through all gateways: renames of directories above paths in use, calls by bare number and by handle, hard and symbolic links, orphans, xattrs and a user's permissions. One order must explain every answer, real time and the volume's feed. A refused write may have no place in it. At the end everything is read back three times, with the holders ejected in between. |
+| A retry takes effect once | A write is often sent through two gateways at once, and again up to 20 s later. All answers must be the same bytes. |
+| Leases, locks, sessions and fencing | None ends before its TTL on the holder's clock, no two conflict, tokens rise, no fenced write follows a later token, and an ended session's lease stops nobody. |
+| Vaults | A file settles neither early nor late. Nine ways to change it or its path are then refused. |
+| Time | Neither time falls. Wall time is never 250 ms ahead, and lease time never gains 50 ms on true time. |
+| Revocation | A revoked name's sessions do nothing more, and a revoked certificate is not served a second later. |
+| P4, and nothing is destroyed on a guess | Only the lying variant may be Wrong or Early, and only it or a harmed disk may lose a store. |
+| P5, and no false ejection | Three vote within 5 s of a lone fault. Any other ejection needs a fault of that node or its machine in the last 6 s. |
+| Coming back, `recover` and `import` | The cell becomes whole by itself, and passes `fsck`. The clients run on through a recovery. Each imported volume must be one state that it had during the export. |
+
+A power cut stops a machine's processes, writes a random part of their unsynced pages, and then shuts its file system down without a flush. Some come during a resync, or during the recovery from the last cut.
+
+The judge caught 223 of 223 doctored records, of 25 kinds. At first it missed 7, because it let a grant of unknown outcome last for ever, and that was mended. A build whose logs never sync failed the check.
+
+## Before the last fixes
+
+There were 30 runs, of which 27 passed.
+
+| Found | What was done |
+|---|---|
+| **A vault's file was locked 0.14 s early.** A monitor that woke from a pause reported a long round trip, and the stamp leapt 450 ms to gain its lead. Leases were safe, since they end by proven time. | The stamp gains its lead at the pace of real time (9705ebc). The same seed then passed. |
+| After a plain power cut, `status` said for a moment that logs were empty, and advised `recover`. It was seen in a run that passed. | Fixed, with a test. |
+| In two runs on four starved cores, three holders were overtaken 6 to 7 s after a power cut, while they were still opening their stores. They were then restarted, and had to begin again. | Nothing. Opening took Badger up to 10 s and SQLite over 5 s, with under a million files. |
+
+## After the last fixes, on 85b44e3
+
+Every run is listed, with fresh seeds, and no limit was changed. Seed 215 was started twice, since a mistake in the check's script kept its first cell from starting.
+Seeds 201 to 208 ran on a shared machine of 32 cores at a load of 45 to 185, and 211 to 214 each on one machine of four cores. Seeds 215 and 216 had three such machines, and a fourth for the clients.
+
+| Seed | Faults | Count | Machines' power cuts | Calls answered | Refused | Unknown | Ejections | Longest gap | Verdict |
+|---|---|---|---|---|---|---|---|---|---|
+| 201 | Power | 38 | 46 | 206,750 | 5,192 | 234 | 17 | 8.0 s | **Failed (2)** |
+| 202 | Leaders and clocks | 36 | 0 | 249,616 | 3,819 | 204 | 1 | 8.8 s | **Failed (3)** |
+| 203 | One at a time | 18 | 1 | 334,264 | 3,735 | 163 | 11 | 0.4 s | Passed |
+| 204 | Mixed, then `import` | 42 | 8 | 290,124 | 4,092 | 230 | 26 | 1.8 s | Passed |
+| 205 | Power | 39 | 46 | 183,929 | 5,354 | 227 | 9 | 6.7 s | Passed |
+| 206 | Power | 38 | 45 | 196,918 | 5,478 | 211 | 13 | 4.7 s | Passed |
+| 207 | Mixed, then `import` | 29 | 7 | 187,370 | 3,903 | 228 | 13 | 2.1 s | Passed |
+| 208 | One at a time | 17 | 1 | 217,687 | 3,638 | 164 | 13 | 0.5 s | Passed |
+| 211 | Power | 37 | 45 | 89,022 | 5,106 | 274 | 18 | 5.6 s | Passed |
+| 212 | Power | 36 | 44 | 61,702 | 6,071 | 287 | 13 | 6.2 s | **Failed (2)** |
+| 213 | Power | 35 | 43 | 133,830 | 4,908 | 257 | 13 | 6.3 s | Passed |
+| 214 | Mixed, then `import` | 32 | 5 | 174,268 | 3,917 | 202 | 20 | 5.2 s | Passed |
+| 215 | Mixed | 30 | 5 | 198,340 | 2,724 | 178 | 21 | 2.2 s | **Failed (1)** |
+| 216 | Power, partitions, a slow disk and a wrong clock done from outside; then `recover` and `import` | 34 | 8 | 224,855 | 4,122 | 193 | 22 | 14.5 s | Passed |
+
+**No run showed a wrong or stale answer, a lost or repeated write, an early end of a lease, an honest executor judged wrong, or a store lost to a power cut.** That is over 2.7 million calls, 2,829 volumes,
+17,000 leases and 304 power cuts. Three voted again within 2.5 s of a lone fault, and within 4.4 s otherwise. All eight altered stores were rebuilt within 5 s.
+Faults overlap in all runs but 203 and 208, and often stop two machines, which the gaps include. The refusals include the calls with revoked certificates.
+
+In run 216 all three monitors' folders and those of two variants were deleted. `recover --accept-loss` made a cell from bolt's and Badger's, and nothing was lost. Before the last fixes the same was done from Pebble's and SQLite's.
+
+The four failures stand:
+
+1. **A healthy holder was overtaken with no fault at all**, while the lab filled the tree at 73,000 files a second in a cell rated at 48,000. It kept its data, and three voted again after 2.1 s.
+2. A holder was overtaken 6 to 7 s after its machine's disk was wiped and its power cut, while it was still resyncing. That was deserved, but lies outside the judge's 6 s.
+3. **Lease time gained 60 ms on true time**, just after an election. No file was seen to settle early. The likely cause is that the stamp makes up for a stall of the leader while it is gaining its lead.
+   If so, a longer stall could still settle a file up to half a second early, and [VAULTS.md](../docs/VAULTS.md#limits) says so.
+
+The check does not try the mount, several cells, four or five monitors, upgrades, holds, fcntl ranges, quotas for names, hostile clients, the rated load, or a state larger than memory.

@@ -1,6 +1,6 @@
 # How late is late?
 
-`judge.lateTicks` is how long a seat may owe what both its peers have delivered. A short deadline ejects
+`judge.LateTicks` is how long a seat may owe what its peers have delivered. It was measured before [overtaking](overtaking.md). A short deadline ejects
 executors that only paused. A long one leaves two-way voting for longer after a hang. The promises bound it on
 both sides: a pause of 300 ms ejects nobody, and three-way voting returns within 5 s.
 

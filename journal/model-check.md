@@ -3,10 +3,14 @@
 The judge, the voter and the clock were written without tests of their own. Faults on real processes
 reach the common orders of events, but hardly an order given between a proposal and its commit.
 
+The figures and bugs below are the first judge's. [The second](overtaking.md) keeps the search, with three more games: the liar's copies as challengers,
+a liar that pays its debts late and must lose its seat in 5 s, and the entries of the old rules. The referee also holds it to the invariants of package `seating`,
+and finds fifteen weakenings (`weakened_test.go`). Breaking a link no longer excuses anything.
+
 ## The search
 
 A Spin model would be a second copy of the rules, free to drift from the first, so none was written. The
-search (`internal/monitor/judge/model_test.go`) drives the real judge and state, with puppets for
+search (`internal/core/monitor/control/model_test.go`) drives the real judge and state, with puppets for
 executors and wardens. It tries every order of 8 to 10 moves, breadth first, replays each path from the
 start, and hashes all that the judge can reach to know a state again. Moves are commands of the
 transcripts in `testdata`, so a counterexample can be pasted there.

@@ -74,4 +74,4 @@ follower has lost what it acknowledged, and a call of later rules than its round
 ## The whole set
 
 Once the rewrites had landed, `make mutants` caught all 141, in eleven minutes on a busy machine. The run before it had stopped at its
-baseline: one of the simulator's 3,000 seeds failed with no mutant planted, which was [a real bug](simulator.md#a-false-ejection-that-is-still-there).
+baseline: one of the simulator's 3,000 seeds failed with no mutant planted, which was [a real bug](simulator.md#a-false-ejection-that-outlived-its-seed).

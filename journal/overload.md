@@ -11,6 +11,8 @@ A long queue is worth having only while it spares somebody a refusal. So from th
 The first version held it to what the seats had *done* in the last 150 ms, which needs no rating. It was thrown away on paper: where a round takes longer than
 that by itself, as on slow disks, each round trip shrinks the window, and the refusals never end.
 
+The limit has since become a measured one ([admission](admission.md)).
+
 Part of the slow recovery was not the service's. The generator went on sending its own backlog ([load-generator](load-generator.md)).
 
 ## Healthy seats were replaced as slow

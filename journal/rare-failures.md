@@ -22,7 +22,7 @@ With that change undone, 180 kills of gateways and leaders gave one unknown outc
 busy cores gave none. (One drain failed otherwise: `deploy` met a hand-over of the lead and gave up. It now waits that out.)
 `TestARepeatedKeepaliveOfAnEndedSessionHasAKnownOutcome` forces the timing, and fails without the change.
 
-## Six seconds without three votes: explained, but not reproduced
+## Six seconds without three votes: not reproduced by its seeds
 
 Seeds 20211 and 20216 of `faults` were replayed with their logs, and drew the same 110 and 130 faults. Their longest times without three
 votes were now 4.7 and 4.0 s. Of the eight outages over 2.5 s, seven began with the whole machine being killed or losing its power, and the figure
@@ -32,7 +32,9 @@ Seed 20211 kills the machine, and pauses it for 3 s as soon as it is ready. The 
 have counted one outage of 6.3 s, where 6.1 s had been reported. Seed 20216 keeps the machine off for 3 s, to which a starved restart adds. So both
 fit the faults' own time, and nothing points to a slow replacement. `faults` now prints the faults of every outage over 5 s.
 
-## False ejections at start-up: reproduced, and not fixed
+That was too kind. [Fresh seeds](long-outages.md) later showed that one executor in sixty took seconds to start.
+
+## False ejections at start-up: reproduced, and its cause removed
 
 | Tried | Starts | Ejections |
 |---|---|---|
@@ -43,11 +45,20 @@ fit the faults' own time, and nothing points to a slow replacement. `faults` now
 | Six executors beside 64 spinners, with the monitors on other cores | 9 | **1** |
 
 Both ejected executors were of the SQLite variant, and in both the whole process stood still for over a second just after its machine had
-started. That is when a seat begins to owe votes. The variant then has the kernel fill some tens of megabytes of huge pages, which takes seconds
+started. That is when a seat begins to owe votes. The variant then had the kernel fill some tens of megabytes of huge pages, which takes seconds
 on a small share of a core. In the cells without a standby, its process stalled for 0.8 to 3 s in 9 starts of 26, and in none of 16 with that
 filling taken out. Its first rounds then took up to 1.3 s instead, since the pages must be filled some time. Filling one huge page a call was a
 wrong guess: the stalls stayed. It is rare because a starved leader misses ticks too, and counts only those that it gets.
 
-So the seat is truly 2 s behind, and the judge follows its rule. The rule is what is wrong: it ejects without knowing that a successor does
-better, and a successor of that variant pays the same price. We added no tenth exemption to it. It needs a judge that replaces a seat only once
-another executor has overtaken it.
+So the pages are now filled when the store opens, before the executor can be given a seat. The store keeps that memory from one machine to the
+next, and clears it, which asks nothing of the kernel. A standby of that variant therefore holds about 53 MiB more at 2 GiB.
+
+| On two cores beside 64 spinners, five starts each | Before | After |
+|---|---|---|
+| From `Start` until the memory of the first rounds had been touched | 3, 575, 836, 1,084 and 2,247 ms | under 1 ms each time |
+
+`TestAMachineStartsOnMemoryThatIsAlreadyFilled` keeps the cause away. Without the change it finds 53 MiB filled at each start. Whole starved cells were
+not run again: at one ejection in nine starts, a few more would show nothing. The Go heap still takes huge pages one at a time as it grows.
+
+The judge followed its rule, since the seat was truly 2 s behind. But it ejected without knowing that a successor does better, and
+any other stall would meet the same rule. That needs a judge that replaces a seat only once another executor has overtaken it.

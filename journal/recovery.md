@@ -61,6 +61,9 @@ lost its disk, long after it was stale.
   the gap if the journals lead from there to the same round. This too came after the rehearsal.
 - The test with one surviving standby failed once, because `trust` was refused as needless. That was right: the young standby still had every checkpoint since the first,
   and the empty executors had caught up from those. The test had passed only by giving the order sooner. It now takes the first checkpoint away, and waits for the alarm.
+- That test later waited for ever for the one copy to be seated. Since [overtaking](overtaking.md) nobody is seated until another variant has matched its vote, so
+  the wait could not end, and the operator's `trust` was never sent. A lone holder could answer nobody, so the rule stayed. The test now waits for the copy to execute,
+  demands that no seat is filled before `trust`, and that the copy is seated after it. `control/testdata/operator.txt` has the same as a script.
 - `deploy` forgot that a cell was imported when it wrote the layout a second time. Nothing had met this, since no deployment could be imported.
 
 ## The rehearsal
@@ -82,10 +85,32 @@ vary, and the state was small, so the times say little.
 | Gather on two machines, and `recover`. | It named the missing machine and seat, and changed nothing until it had `--accept-loss`. It then replayed 102 rounds with 517 writes. |
 | Install, and start. | The cell was whole after 6 s, with three executors resynced. Of 604,602 answers checked, none broke a promise. `fsck` passed. |
 
-Not rehearsed: a state of 200 GB, the rated load, several cells, and a replacement machine with another address.
+## The rehearsal with two folders left
+
+Commit 01824be ran on five virtual machines of four cores, with five monitors, and a sixth for the administrator and the clients. A client created
+about 30,000 files a second, renamed, removed or changed the mode of some, and recorded each answer. Three times, all five machines lost their power under
+that load, and then every monitor's folder and all executors' folders but two were removed. The steps were those of [RECOVERY.md](../docs/RECOVERY.md), with
+`--accept-loss`. Afterwards every recorded name was read back, and compared by inode and mode. Each case ran once.
+
+| What was left | The other three machines | Names read back | Wrong | Whole after |
+|---|---|---|---|---|
+| Two seats, of bbolt and Badger | New ones, one at another address | 3,826,728 | **0** | 20 s |
+| Two seats, of Pebble and SQLite, set aside and put back with `--restore` | Emptied | 6,797,047 | **0** | 30 s |
+| Two standbys, of SQLite and Badger | Emptied | 8,092,648 | **7,708** | 35 s |
+
+The third case cannot be mended by a recovery, since standbys have no rounds. The report said that writes after 06.129 s past the minute might be lost. The newest
+that survived was confirmed at 06.131, and the lost ones from 06.140 until the cut at 06.282. The document now names this limit.
+
+`fsck` passed after the first case and the third; the third cut interrupted that of the second. The lab's checker ran through the first two outages and saw no wrong answer.
+The second of those runs still failed, since its wait for a whole cell ran out 10 s too soon while the steps were being done by hand. The folders of the second case
+were set aside by renaming them, because the cell refused a `rebuild` that would have left it no other copies.
+
+One thing was mended. With only folders that were set aside, the report described a log that ended in 1970, and its first advice was to give up both
+stores with `--without`. It now says only that there is no store in use, and which to restore.
+
+Not rehearsed: a state of 200 GB, the rated load, and several cells.
 
 ## Left open
 
-- An import draws again the fencing tokens and inode numbers that the old cluster drew after the backup, and so does a recovery that
-  lost rounds. Both say so. Leaping the counter would be a change of the rules.
-- A folder that a warden set aside gives its rounds and certificates, but is not put back as a store.
+- A recovery that lost rounds draws their fencing tokens and inode numbers again, and says so. Leaping the base in stores that exist would be a change of the rules.
+  An import [leaps](converting-backups.md).

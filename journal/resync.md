@@ -22,6 +22,12 @@ received.
 
 Files are counted as half the records copied, which include a few per cent of extended attributes. One run each.
 
+**One huge directory.** Under the second specification nearly all of a state is entries, keyed by directory and name.
+Splitting by number left one directory to one lane, and so to one range in three checkpoints. A lane inside a directory now
+splits by name (`ruler.go`). Reading names in base 256 would aim nearly every guess at bytes that no name has, so it reads
+them in the base of the bytes that vary in the last range. In the keepers' test, 100 ranges of counted, unpadded, hashed or
+255-byte names take 37 to 40 checkpoints. This has not been measured on real machines, and the table above is of the first specification.
+
 **What went wrong.**
 
 - A wiped executor is *whole*, at checkpoint 0, for a moment. The audit enrolled it, it resynced from a later

@@ -26,6 +26,9 @@ rounds wait longer than 16 ms, down to a quarter of its speed.
   fill, every one with a surplus deleted it at once, and a monitor does that on the very worker that commits rounds.
 - The first cure removed one whole spare in every eight trims. That left 16 MiB at a stroke, which is the size that the trace then found. It also let a log
   that was reopened at every step grow to 470 files, which a test caught: the first trim of a life still takes all the surplus.
+- One step every 100 ms had looked enough for a journal. But nothing is trimmed while a variant rebuilds its only copy, and a simulated seat
+  (seed 2404) gathered 81 files in 27 s, which at that pace take two minutes to go. The steps are as small as before, but every eight surplus
+  files now add that pace once more, up to a step in 10 ms. What this costs on a real disk has not been measured.
 - The warden's steps of 8 MiB had looked gentle beside a gigabyte. At one every 30 ms they took a quarter of the disk's time.
 
 A disk of their own would spare the monitors all this: each node's folder may be a mount point.

@@ -113,15 +113,22 @@ These are the [mutants](mutants.md) that the simulator itself must catch, by a r
 The unverified range survived the first 200 seeds, since a liar seldom served a resync. A strike that
 arranges just that was added.
 
-## A false ejection that is still there
+## A false ejection that outlived its seed
 
 While the check of the log was being mended, one seed ejected a healthy successor as late. Both other seats, and the
 executor that it had replaced, were cut off from it, so nobody could give it the checkpoint that it was to start from.
-It kept its data, and no answer was wrong. Later changes shifted the schedules and the seed passes again, but **nothing
-was fixed**: the judge still starts a successor's clock when its checkpoint is certified, whether or not it can be fetched.
-The oracle is right to call that unfair. Another exemption in `judge/late.go` would hide it; the cure is the design's
-rule that a live seat is only overtaken, which is not built yet.
+It kept its data, and no answer was wrong. Later changes shifted the schedules and the seed passed again with nothing fixed.
+It is now a scripted scenario, and the cure was the rule that [a live seat is only overtaken](overtaking.md).
 
 Seed 2526 later showed a neighbour of it, which is fixed. A leader that could hear the executors but not reach them seated a successor,
 which never learned of its seat and so asked for no round. Only such a request had counted as a sign that the leader was cut off,
 so the leader ejected one successor after another. An executor now says when it hears no leader, and the leader hands over.
+
+## A false ejection that was the oracle's
+
+One seed in 3,000 cut a gateway's way out to all executors, and left the way in. Old links then work for 3 s more, but no new one can be made. An executor restarted, was rotated into a seat,
+and was overtaken with its data for the replies that it owed that gateway. The oracle excused nobody for a gateway's isolation. But the gateway heard two variants and not the third,
+just as with a liar that does not dial, which [must lose its seat](duties.md). The oracle now excuses exactly that executor, as it does when the same one link is cut.
+
+Another seed in 3,000 confirmed no write for 7 s beside a hung gateway. The other gateway was well, but all five simulated clients had drawn the hung one three times running.
+They now try another after a time-out, as the client library does, and the limit is unchanged.

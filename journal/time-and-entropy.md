@@ -12,8 +12,8 @@ clock does; and all executors must end it in the same round.
 | A probe each tick, capped steps, and a fixed grace | Chosen. The lag of a stamp is provably under 50 ms, and every deadline includes that. |
 
 So a lease lasts 50 ms longer than asked, and the decision comes 13 to 15 ms after that (p99, at 52,000 expiries
-a second). `expiry_late_ms_p99` is the second figure; a holder sees the sum. Steps are capped at 20 ms, so lease
-time runs slow if monitors are more than 20 ms apart.
+a second). `expiry_late_ms_p99` is the second figure; a holder sees the sum. Steps were capped at 20 ms, so lease
+time ran slow if monitors were more than 20 ms apart. [That has been replaced](stamps-ahead-of-proof.md).
 
 **Wrong guess.** Summing the median of each interval looked enough. It is biased upward when one clock races,
 so each clock keeps a running tally instead. Even that was wrong at first: the property test found a racing

@@ -26,4 +26,5 @@ a lookup showed a parent other than the directory that it was made in.
 One that falls back on the handle is announced only above the listed links, and so perhaps nowhere. The same holds for a program
 that calls the API by number or by handle, and its calls by number are denied if it can reach no listed link.
 While a cell still follows version 1, a change by place is announced only there, where it used to be announced only in the one parent.
-The commands already went by name, and `client.Handle` has no method that changes a file. [MOUNT.md](../docs/MOUNT.md#limits) has the full list.
+The commands already went by name, and `client.Handle` has no method that changes a file.
+[Rules 3](every-link-listed.md) closed all of this.

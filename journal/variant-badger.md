@@ -1,227 +1,127 @@
-# The Badger variant
+# The fourth variant of specification 2: a log of pages, and rounds in passes
 
-All numbers are from single short runs of `varianttest.Benchmark` with `GOMAXPROCS=4`, on a shared
-32-core machine whose load average was between 90 and 210. Use them for proportions only.
+Row 4 asks for a log of values with an index apart, a round in passes, a calendar queue and keyed BLAKE3. Unless it says otherwise, a figure below comes from an
+8-core AMD EPYC virtual machine that ran nothing else. Its host was shared, and processor times vary by a quarter from run to run.
 
-The section [Chapters](#chapters) describes the store as it is. Those before it tell of the
-pages that it replaced.
+## Why not Badger
 
-## Pages, not records
+Two million files, each an entry with a 25-byte name and a 57-byte node and a short backlink, went through Badger's public API with its default options, and were then flattened.
+Its times are from a crowded machine.
 
-Earlier measurements had Badger at 65,000 gets and 350,000 loaded records a second with a key for each
-record. That carries neither the reads nor a resync, so I did not build it. A key holds a page of about
-2 KiB, which goes to the value log, and the tree holds only the pages' fences.
-
-Rewriting a page for each scattered change would cost 2 KiB a change. So checkpoints are merged into
-patches in memory, one for each page, and a sweep folds them in over 12 seconds. The host's kept
-checkpoints serve as the log. A patch above 16 KiB, as at the growing end of a table, is folded at once.
-The short-lived tables go the same way, with no code of their own in the store.
-
-Considered and not built, so not measured:
-
-- Finding a page with an iterator, which would need no index in memory. An iterator opens every level.
-- A log of checkpoints inside Badger. It would free the sweep from the 30 seconds that the oldest mark
-  is allowed. Spills, below, have since done that.
-- Prefix compression in pages. Without it, a page and a patch are one format, searched by bisection.
-
-Three precautions come from reading or remembering Badger's source, not from a failure here. A removed
-page is an expiring empty value, since collecting the value log may revive a deleted key. Logs of
-length zero are removed before opening. An empty value is taken for damage, since Badger reports a bad
-checksum that way; `TestDamagedPage` flips a bit and gets `ErrCorrupt`.
-
-## Misses of the processor's caches
-
-The first profile (300,000 files, `leases`) had 39% of all samples under `view.get`, nearly all of it
-waiting for memory; reading pages from Badger was 4.5%. Two changes followed, measured together:
-
-- **Shortcuts.** Prefetch leaves in the cache the directory that a path's way leads to, so a `Stat`
-  makes three lookups whatever its depth. Dropping all shortcuts on any rename of a directory would
-  do so 24 times a second in `browse`, so each is checked against the directories on its own way.
-  Only ways that everyone may search get one.
-- **Warming.** Apply and Prefetch follow the chains of 32 calls one link at a time, so that misses overlap.
-
-With a million files, in µs, before and after:
-
-| | Prefetch a call | Apply a write | Read |
+| | Disk a file | Index a file | Processor time to load a file |
 |---|---|---|---|
-| fill | 5.6, 6.6 | 12.9, 10.8 | |
-| browse | 10.8, 6.8 | 9.9, 7.0 | 10.4, 7.1 |
-| ingest | 16.3, 10.3 | 17.7, 9.9 | 16.3, 8.9 |
-| leases | 12.3, 5.3 | 16.6, 7.3 | 15.0, 8.0 |
+| Badger, values in its log | 168 bytes | 3.2 bytes | 17 µs |
+| Badger, values in its tree | 105 bytes | 3.9 bytes | 18 µs |
+| This store | 96 bytes (the gate's fill) | 2.3 bytes | 0.6 µs (`BenchmarkStandby`) |
 
-BLAKE3 is the generator, and supplies the secrets of the multiplying hash that the cache uses. It does
-not hash keys itself, because a request hashes up to a dozen.
+With values in the log it misses the 150 bytes, and a `stat` needs a block of keys and then a value. With values in the tree it is an LSM tree, which is row 1.
+Either way a resync of a million files a second would take 17 cores. Its cold reads were not measured soundly, so no figure is given for them.
 
-## Where the first version stood
+## The store
 
-| | Measured | Aim |
+An index with an address for each record cannot fit in 4 bytes a file together with key order. So what is appended is a **page**: about 64 neighbouring records, or 4 to 12 KiB.
+The index has a bound, an address and a Bloom filter of one byte a key for each page. A `create` may not read, so changes go to a journal and wait in a **delta** beside their page in the index.
+A **lap** passes through the keys and rewrites each page whose delta is worth it. It keeps pace with the checkpoints, so the disk sees no burst.
+A page whose delta is large, or mostly deletions, is rewritten at once.
+
+- The changes first waited in a tree of their own, pages were cached in a map, and sessions, leases, handles and retry records were kept a second time in further trees.
+  Now one descent finds a page's delta, filter and cached copy, and the live tables are pages that never leave memory.
+- The first sweep began at a 32nd of the log, and took 0.7 cores at 10 million files. A lap is now due at half the log or a sixth of `MemoryBytes`.
+- A page keeps of each node only what differs from a template, and of each backlink only what differs from the one before. With less waste, that took a file from 134 bytes to 96.
+- Cleaning keeps replaced pages below a tenth of the current ones. At a 16th a file took 93 bytes, but cleaning was two thirds of the sweep's 0.4 cores, in 180 s of `ingest` on 100 million files.
+- The index has no file of its own. Each segment ends with a table of contents, and each current page is the newest over its whole span, so `Open` reads those in order.
+- The manifest lists exactly the bytes that were synced. So there is no torn tail to tell from damage. `TestPowerCutAtAnyMoment` cuts the power at about one operation on files in eight.
+- Writing past the page cache took a twelfth of the processor time, but was taken out again, since pages are read through it.
+
+### Writing less
+
+Nine stores may share one disk with the cell's logs. The figures are MB/s from counters in the store, on `ingest` with 10 million files and 2 GiB, once laps are under way.
+
+| | Journal | Laps and large deltas | Cleaning | In all |
+|---|---|---|---|---|
+| At first | 13 | 16 to 30 | 1 to 42 | 42 to 71 |
+| Now, in the minute after a fill | 11 to 13 | 4 to 17 | 0 to 5 | 15 to 32 |
+| Now, in the next 140 s | 12 to 16 | 2 to 22 | 1 to 10 | 20 to 46 |
+
+The mean was 24 over the first 70 s, and 30 over 200 s.
+
+- A delta below a quarter of its page is **carried** to the next journal, and the page is left. A lap may carry a third of its burden.
+- The cleaner moved pages that the lap was about to replace. An open store now bears replaced pages up to a quarter of `MemoryBytes`, but no more than it has current ones.
+- The journal keeps of a change's first bytes only what differs from the one before. That saved 15%, where 30% was hoped for: most bytes are names and digests.
+- Pages and journals go to the disk 512 KiB at a time. A dropped journal is overwritten by the next, and other files are freed 2 MiB at a time.
+
+The aim was 15 MB/s, and a fill that writes each byte once. Both are missed, since every change is still journalled. The host keeps checkpoints for 30 seconds, so the journal
+could be left to hold only what is still in a delta by then. But a replay would have to tell which pages are newer than a frame, and that was not built.
+
+## The rules
+
+A run of up to 32 writes is resolved, checked and emitted, each pass a loop over columns. A write claims its retry slot, its places and its inodes, and a run ends before a write whose
+claim is taken. Three simple rules cover what claims do not. A write whose subject is a directory runs alone. A write that found nothing, followed a symlink or is near a quota must be first in its run.
+What commutes is not read until it is emitted.
+
+**The wrong guess** was that a lookup in a B+ tree in memory costs 300 ns. It costs 1 to 2 µs, nearly all misses of the processor's cache. So trees have gone wherever order is not needed.
+
+| What was a tree | Is now | Effect at 10 million files |
 |---|---|---|
-| Apply a write | 7 to 11 µs | 3 µs |
-| Worst round | 11 to 18 ms | a few |
-| Fill, on one goroutine with the load's making | 49,000 files/s | 150,000 |
-| Store.Apply | 33 to 116 ms | |
-| Scan | 2.2 million files/s | 1 million |
-| Load | 770,000 files/s | 1 million |
-| Start with 400,000 live records | 290 ms | 150 ms |
-| Disk after the fill | 140 bytes a file | 100 to 300 |
+| Leases by inode and by session | rings of rows, and tables that can be prefetched | `leases`: the serial stage 0.97 busy with 95,000 operations a second held, and then 0.25 |
+| Every version of every change that the store lacks | a log with hash chains; only new keys are kept in order, for scans | filing 0.4 cores, and then 0.05 |
 
-Under the mixes the folder was 200 to 280 MB, with uncollected garbage, and the process wrote about
-25 MB a second. It ran slower than real time, so the rated load will write more. Ten million files, a
-state larger than memory and a real power cut were not tried. Pages that shrink are not merged until
-they are empty.
+A plan also works in passes. It notes which records its requests ask for, and then looks them all up one stage at a time, with prefetching between. That gained only about 15%, where 40% was hoped for.
+The prefetch is one instruction in assembly. It and the string casts are the variant's only unsafe code, all in package `text`, and one file imports `unsafe`.
+In all, an operation of `ingest` on 10 million files went from 42 µs to between 22 and 25, of which about 8 are the gate's own.
 
-## Ten million files
+BLAKE3 takes over 100 ns for a short key, which 25 steps of a path cannot afford. It hashes for the filters and gives the entropy. Everything else multiplies its input by a pad of BLAKE3's output.
+The few Go maps use the runtime's keyed hash. A cached directory is found by a hash of the path that led to it, so all of a path's are loaded side by side.
+That still left 25 deep at 2.9 times 4 deep, so a long path's whole way is cached too.
 
-At that size the first version needed 23 to 32 µs of prefetch a call and 8.8 µs a read. The changes
-below were made in batches, and only the batches were measured.
+A scan meets every key that was deleted since the last checkpoint, which let one user make a listing of one entry cost 0.44 ms. A scan now leaves a note of such a **gap**, and the next
+checks the history since then and leaps over it, in 6 µs. A request that follows close behind the renaming of its directory is planned by a guess.
 
-- **Hints.** Prefetch leaves the directory, the entry and the inode's record in a slot chosen by the
-  call's address. A table of the last round to write each inode says whether they still hold. For a
-  `List` it leaves the encoded entries, and Read merges in what has changed since.
-- **Pages by address.** Badger reads a value through its tree and a mapping of the log, and 1.6 GB of
-  mapped log would count as the process's memory. The index now keeps the place where Badger put each
-  page, and a page is one `pread`, checked by Badger's checksum. Mappings are released four times a
-  second, and resident file pages stayed under 90 MB. The price is that `valuelog.go` knows Badger's
-  log format and reads three unexported fields by reflection; two tests guard that. I considered
-  keeping Badger's `Item` for each page, which spares the tree but not the mapping.
-- **Spills.** A sweep folds a page only if its patch has 512 bytes, or one time in sixteen. The other
-  patches are written together as they are, and Open reads them back. I chose this over a log of
-  checkpoints because what Open reads is then bounded by the patches' memory.
-- **Tables** with linear probing replace Go's maps for sessions and leases, so that their misses can be
-  taken early. The index compares abbreviated keys.
+A standby keeps the calendar and the lists of leases current, and `Start` hands them to the machine. Copying them took 340 to 440 ms with every live table at its limit, and `Start` now takes 73 to 130 (`BenchmarkFullestStart`).
 
-The profile showed three things that I had not guessed. A path that ends in a slash, as every `List`
-of the benchmark does, had no shortcut. Every request's subject escaped to the heap through the walk.
-And slicing a pointer to a segment's array read its first byte to check for nil: a tenth of Prefetch's
-samples fell on that line. The run after that last fix was no faster, but was not on huge pages.
+## The gate, with 100 million files
 
-Single runs with 10 million files, at load averages between 20 and 240, so a difference of a third
-means little. Times are µs. "Huge pages" has the heap on them, as an executor does.
-
-| | Before | After | After, huge pages |
-|---|---|---|---|
-| `leases`: write, read, prefetch | 8.6, 8.8, 23 | 6.6, 2.0, 16 | 4.0, 1.0, 11 |
-| `browse`: write, read, prefetch | 7.6, 8.7, 32 | 6.2, 1.5, 16 | 5.7, 1.3, 16 |
-| `ingest`: write, read, prefetch | not run | 9.3, 2.4, 21 | 7.9, 1.8, 20 |
-| `ingest`: Store.Apply, ms | not run | 218 | 156 |
-| Start, ms | 217 | 167 | 125 |
-| Catching up half a second, on one goroutine, ms | 2,485 | 1,594 | 1,190 |
-| Fill, files a second | 55,000 | 79,000 | 76,000 |
-
-The process's peak was 1.87 GiB, with the load's own memory and `GOMEMLIMIT=1850MiB`. It wrote 6 MB a
-second under `browse` and 30 to 45 under the others, while running at about a third of real time.
-With a million files, Scan gave 4.1 million a second and Load took 950,000.
-
-What is left: `pread` is over a quarter of Prefetch, and the overlay with its skip lists as much of Apply.
-Store.Apply under `ingest` is too near its 250 ms. The disk traffic is still high, and I did not
-find out how much of it is the collection of the value log. Open with many spills was not timed.
-
-## What went wrong
-
-The sweep at first chose its pages under the lock that folds hold. I talked myself out of that, since
-any fold writes a page's whole patch. But a fold that began before a checkpoint can split the chosen
-page and hand the newer changes to its pieces, and then the mark passes changes that are only in memory.
-The shared suite lost records that way under `-race`. `TestFlushDuringSplit` showed it at once, and the
-lock is back.
-
-The overlay at first forgot three changes for each write of a round. A watched `Create` makes four, so
-it would have grown without bound. It now goes by the changes that the round made.
-
-There was no disagreement with the cases or the model.
-
-## Chapters
-
-The aim was to have the variant on by default: Prefetch at 6 µs a call, and a standby under 0.4 cores.
-With pages it needed 12 to 20 µs, and Store.Apply alone took 179 of every 250 ms under `ingest`. Every
-touched page's patch was copied whole, every change was copied into the cache, and Badger had a key for
-each 2 KiB. I replaced the store rather than tune it.
-
-- **A key holds a run** of about 130 KiB, in blocks of at most 1 KiB with checksums of their own.
-- **A chapter has a base and a delta.** The sweep takes 24 seconds and rewrites only the delta, except
-  that it folds with odds of the delta's size to the base's. On paper that writes about
-  sqrt(2 × state × changes of a sweep), where folding every time writes the whole state. A log of
-  checkpoints inside Badger came out no better on paper, and was not built. Spills are gone.
-- **Two Badger databases**, so that deltas, which die within a sweep, do not share files with bases.
-- **Chapters never change**, so readers take no lock. A patch appends to a log and copies only its order.
-- **No cache of records.** Whole runs stay in memory while there is room, in a standby too, so a machine
-  is warm at Start except for its shortcuts. What Prefetch used to leave in the cache, it notes in the hint.
-- **The overlay** recycles its nodes, which are also the skip lists', and a hint that merely shares a slot
-  of the table of written inodes is no longer thrown away.
-
-### Wrong guesses
-
-I expected a `pread` of a cached kilobyte to cost little over a microsecond, and at first kept only inodes
-in memory. It costs nearly 3 µs here, and Prefetch stayed at 10.8 µs under both `browse` and `ingest`. So
-entries had to fit too. Packing each value against its block's first took the folder from 117 to 94 bytes
-a file, and the room went from 12 to 15 32nds of MemoryBytes. That is more than the interface advises:
-with the machine's tables, about 60% of MemoryBytes is live. The room therefore shrinks when the live
-heap passes four fifths of the collector's limit. I added that after a benchmark with two stores under one
-limit spent over half of its time collecting. Mapping the log was considered and not built: it counts
-as resident memory, garbage included.
-
-Load went through the patches at first, at 885,000 files a second. Folding it straight into its chapters,
-on three goroutines, gave 1.3 million. Touching the patches of 32 chapters ahead, in Store.Apply, made no
-difference that I could tell from the noise.
-
-`TestChurnLevelsOff` found two leaks on its first run. A chapter whose few large records were all deleted
-kept them for ever, since the deletions were too small a delta to fold and nothing touched it again: 210
-chapters for records that fill about 15. And Badger collected nothing in 118 MiB, since it learns of garbage when it
-compacts a memtable, which so few keys hardly ever fill. Hence the filler key. The race detector found
-that a touch of the shortcuts' cache read past its record.
-
-Badger cuts the newest file of its log at the first bad checksum when it opens. Open now reads every run's
-summary, and so reports that damage itself. `TestDamagedBlock` replaces `TestDamagedPage`, and asks for
-`ErrCorrupt` from Open for the newest file and from Scan for an older one.
-
-### Numbers
-
-Ten million files, single runs on the shared machine, at load averages between 10 and 50. Times are µs.
-
-| `varianttest.Benchmark` | Pages | Chapters |
+| Figure, on `ingest` | Measured | Limit |
 |---|---|---|
-| `browse`: write, read, prefetch | 4.0, 0.9, 12.2 | 4.1, 0.9, 6.4 |
-| `ingest`: write, read, prefetch | 8.3, 2.1, 19.6 | 4.5, 1.0, 5.1 |
-| `leases`: write, read, prefetch | 6.1, 1.9, 14.3 | 4.7, 1.3, 6.2 |
-| `ingest`: Store.Apply, ms | 179 | 19 |
-| Start, ms | 184 | 122 |
-| Catching up half a second, on one goroutine, ms | 1,521 | 854 |
-| Disk after the fill, bytes a file | 157 | 100 |
-| Scan and Load, million files a second | not run | 3.1, 1.2 |
+| Disk a file | 96.0 | 150, and 100 for the best |
+| A standby's memory a file | 2.6 | 4 |
+| Cold reads: `stat`, `getxattr`, missing name, page, `create` | 1.00, 1.00, 0.022, 1.11, 0.023 | 1.1, 1.1, 0.1, 3, 0.5 |
+| The serial stage's busy share | 0.28 | 0.5 |
+| Its fetches for 1,000 writes | 0 | 1 |
+| From a cold standby to a first round | 8 ms | 300 |
+| 25 deep against 4 deep | 1.18, and 1.06 to 1.65 in six runs on a small store | 2 |
+| Chosen names | 1.03 at worst | 2 |
+| The worst request | 1.44 ms, a purge | 2 |
 
-Other mixes ran in a copy of the benchmark, with the heap on huge pages and under an executor's limit:
+Take the last three without a profiler, under which the process's clock moved only in ticks. One such run gave a depth of 2.17.
 
-- Only SetAttr, SetXattr and Rename, of uniformly chosen files: 6.1 of prefetch and 5.2 a write, which at
-  100,000 a second is just over half a core of the serial thread.
-- The first second after Start, under `browse`: 7.1 of prefetch, against 6.3 afterwards. Under `leases`,
-  six Starts took 94 to 160 ms, and the next half second's rounds 140 to 265 ms of the serial thread.
-- With the limit at 1,000 MiB, so that much is not resident: prefetch 13 (`browse`), 10 (`ingest`), 7
-  (uniform Stat) and 13 (uniform changes). This stands in for 80 million files, which were not tried.
-- A store alone, given 70 seconds of `ingest` checkpoints (60,000 changes each) in real time: 0.27 to 0.36
-  cores, and 11 to 20 MB written a second once the sweep had come round. The folder grew from 0.9 to 1.45 GB,
-  with 2 million more files, and had not yet levelled off. A third of the time is the patches, and a fifth
-  Badger's writing through its mapping. The host's own work comes on top.
-- Peak resident memory was 1.74 GiB for that store, and 1.90 GiB with a machine and the load's own memory.
+| Workload | Serial stage busy | Its fetches for 1,000 writes | Processor time an operation, the gate's included | Disk a file |
+|---|---|---|---|---|
+| `ingest`, for 180 s | 0.22 | 0 | 30 µs | |
+| `ingest`, 200 million files | 0.20 | 0 | 29 µs | 96 |
+| `leases` | 0.33 | 0 | 33 µs | 96 |
+| `browse` | 0.09 | 0 | 33 µs | 96 |
+| draw 101 | 0.13 | 0.03 | 35 µs | **158** |
+| draw 102 | 0.19 | 0.20 | 38 µs | |
+| draw 103 | 0.11 | 0.03 | 42 µs | **156** |
+| draw 104 | 0.11 | 0 | 37 µs | |
+| draw 105 | 0.21 | 0.09 | 35 µs | 109 |
+| draw 106 | 0.20 | 0.01 | 26 µs | 80 |
 
-A real cell of four variants, at a tenth of `ingest` with its faults, showed no violation. No cell was run
-at the rated load. The gaps, which spare a List the deletions of a directory that is being emptied, come
-from reading the code, and are tested for their answers but not timed.
+These are all the draws that were made, on the last few commits and all but 103 with the profiler on. Each held 120,000 operations a second. With 200 million files a cold standby ran its first round after 9 ms.
+Draw 103 first missed, with 1.47 fetches and a p99 of 510 ms. It was run again once a plan made its guess of a rename a pass sooner; one run of each cannot prove that this was the cause.
 
-## Version 2 of the rules, and other formats
+`Results.Fetches` counts the times that the stage waited for the disk, and not the records that it found in the store's memory.
 
-Nothing here was timed.
+## What misses, or has not been shown
 
-- **Parents** are read like any xattr, through the overlay, so no hint or cache had to learn of them. Only an
-  inode with two links or more costs that lookup. Prefetch does not make it ahead.
-- **Locks** are leases with a space, which fits in the lease's padding. Their ranges are in lists for each
-  inode, ascending by number, and a request goes through at most `MaxLocks` of them.
-  The first `lock.go` was too like another variant's for voting, so it was written anew from §12, unread.
-  Each space and mode now has its own shelf, so where a request looks decides what can conflict; ranges are first and last bytes.
-- **The format file.** Badger changes files as it opens them, and the version in its manifest has no checksum,
-  so a flipped bit there looks like another release. `FORMAT` repeats that version and ours under a checksum,
-  and is read first. If it is sound and not ours, the store is foreign. If it is ours, a manifest that
-  disagrees is damaged. A store without the file gets one when it has opened.
-
-A store without the file is judged by its manifests and, through a read-only Badger, by its marks. That leaves
-two gaps. A damaged version in its manifest is taken for foreign. And after a crash Badger refuses to open
-read-only, so foreign marks would be reported only after its recovery had changed files. No release has
-written such marks in this layout.
+- `Close` makes a lap, and the gate measures disk and memory after one, so **its figures leave out the journals and the deltas**. Deltas are bounded by a quarter of `MemoryBytes`.
+  Two journals can each reach half of `MemoryBytes`, or one and a half times the log if that is less. While `ingest` ran on 100 million files, the store was about a quarter larger than after it.
+  A journal's file keeps the largest size that it has had, until `Close`. A small log can be half waste until then.
+  After a crash `Open` replays them, which by `Apply`'s rate can take ten seconds.
+- Names are not compressed, so a tree whose names average over about 72 bytes passes 150 bytes a file, as draws 101 and 103 do.
+- The machines had 32 GB, so the page cache could keep whatever a run had read. No run had 4 GB for the process and that cache together.
+- Once a machine has stopped, the next checkpoint or start makes the standby's indexes again. With every live table at its limit that takes 1.4 s.
+- The live tables are whole in memory, outside the shares of `MemoryBytes`. Memory with all at their limits has not been measured, nor over hours.
+- The gate's p99 is 5 to 70 ms, and what causes it has not been looked into.
+- The first scan over fresh deletions still passes them all. Only the later ones leap.

@@ -1,260 +1,153 @@
-# The bbolt variant
+# The B+ tree variant of the second specification
 
-All numbers come from a shared, busy 32-core machine, one run each. The load average is given
-with them, because it moved from 7 to over 200 while they were taken. Use them for proportions.
-The sections are in the order of the work, and the later ones replace parts of the earlier.
+Its row of the design: B+ trees behind a write buffer, writes scheduled by the directories that they touch, timers
+in a heap, SipHash and AES-CTR. Times are from otherwise idle virtual machines of 8 cores (AMD EPYC), unless they are
+marked *busy*. Those are from a machine with several times more runnable threads than cores, and only compare two programs that ran side by side.
 
-## The store: runs in files that are written once
+## The figures
 
-The measurements made before the design gave bbolt 28,000 scattered writes a second, at 5,500 bytes
-of disk each. `ingest` changes about 100,000 records a second, so a row for each record was not
-tried. Nor was a mutable tree of packed blocks: scattered writes still dirty a page each, every
-lookup needs a read transaction, and a growing file remaps under its readers.
+These are from `make gate` on `ingest`, with 100 million files and 4 GB. The machine's page cache could hold the whole store, which flatters the load once it has warmed.
 
-Instead, sorted records are packed into segments of 512 KiB, each with a Bloom filter, an index and
-checksums. A segment is a bucket in a bbolt file of 32 MiB, which is committed 1 MiB at a time and
-never written again. Runs of similar size merge four at a time. A manifest, also in bbolt, names the
-runs and holds the store's one mark. The short-lived tables stay in memory and are written whole at
-each flush: about every 10 seconds, or after about 64 MiB of other changes.
-
-The first sketch gave the short-lived tables a mark of their own. It was dropped on paper: a second
-crash during recovery could leave old values above new ones, under a mark that said otherwise.
-
-With 10 million files (load 7 to 15): 108 bytes of disk a file, `Open` in 23 ms, `Scan` at 6.4
-million files a second, and `Load` at 3.0 million, writing 1.3 bytes for each byte that stayed.
-
-## The machine: waiting for memory is the cost
-
-The first version walked each path through a sharded cache (a lock, a bucket, then an item in a
-ring). The guess was 100 ns a lookup and 3 µs a write. It took 12 to 24 µs a write, and a third of
-the time under the mixes was in two loads of the cache. A small test explained it:
-
-| Random loads over | one after another | the same, huge pages | independent of each other |
-|---|---|---|---|
-| 8 MiB | 258 ns | 174 ns | 17 ns |
-| 512 MiB | 651 ns | 370 ns | 38 ns |
-
-So the second version has fewer dependent loads, and overlaps the rest:
-
-- A cached item lies inside its set, which readers copy without a lock: one wait instead of three.
-- Routes remember where a directory's path leads: three lookups for a `Stat` instead of about fourteen.
-- `Prefetch` and `List` look records up in lockstep batches. `Apply` warms sessions and leases so.
-- Indexes that need no order and that every write uses are hash maps: sessions by number, counts by
-  inode, and the overlay's inodes. Sessions, leases, handles and the overlay's names are in ordered
-  trees. With trees alone, finding the session took 1.4 µs of a write.
-
-These were made together, so their shares are not known. A throwaway driver, with 10 million files,
-40,000 sessions, rough copies of the three mixes, and `Prefetch` on another goroutine, gave in µs:
-
-| | First version (load 7 to 15) | Second (load 120 to 260) |
+| | Measured | Limit |
 |---|---|---|
-| fill: a write | 12.2 | 6.2 |
-| browse: a write, a read, a prefetch | 23.6, 19.0, 38.1 | 11.3, 6.1, 16.0 |
-| ingest | 23.2, 15.8, 28.0 | 12.3, 5.9, 13.8 |
-| leases (a write includes a decision) | 21.4, 13.9, 25.2 | 12.7, 6.5, 15.4 |
-| `Start`, over 400,000 live records | 89 to 118 ms | 204 to 244 ms |
+| Disk and memory a file | 90.7 and 1.7 bytes | 100 and 4 |
+| Cold reads for a `stat`, a `getxattr`, a missing name, a page and a `create` | 1.00, 1.00, 0.03, 1.47, 0.03 | 1.1, 1.1, 0.1, 3, 0.5 |
+| A `stat` 25 deep, against one 4 deep | 1.56 | 2 |
+| Chosen names, against random | 1.18 to 1.50 | 2 |
+| The worst request | 0.47 ms, and 27 µs a weight for a light one | 2 and 50 |
+| From a cold standby to a first round | 0.38 ms; 0.42 at 200 million files | 300 |
 
-The shared benchmark, with 2 million files (load 32 to 120), gave 4.5 to 7.7 µs a write, 2.1 to
-3.6 µs a read, 2.1 to 3.0 µs a prefetch, and `Start` in 121 ms. The aim of 3 µs a write is not met.
-
-## Memory: in step with the state, and bounded
-
-Huge pages are slow to get: touching 512 MiB took 1.3 s, against 0.27 s for small pages. At first
-the store touched all its caches when it opened. A machine started meanwhile met those faults (the
-fill's worst round was 0.2 to 0.4 s), and on small machines healthy executors were ejected as late.
-Now the caches start at 2 MiB. The store touches more as the namespace grows, and the machine moves
-to the larger caches only once they are ready, by raising a version floor. An idle store's test
-process has 5.5 MB, and the fill's worst round is 23 to 66 ms.
-
-With 100 million files, a process showed 12 GB: every touched page of bbolt's mappings counts.
-Giving pages back on a timer was dropped on paper, because the kernel maps 64 KiB at each fault.
-Now the mapping tells where a segment lies, and its blocks are read with `pread`, with read-ahead
-off. A batch first tries each block without waiting, so the disk works on all its misses at once.
-Indexes are copied to the heap, up to a sixth of `MemoryBytes`. Larger blocks, and no filter for
-inodes without gaps, bring them to 2.9 bytes a file.
-
-20 million files (2.0 GB) under a `MemoryBytes` of 429 MB, which is the ratio of 100 million to
-2 GiB, peaked at 389 MB, of which 5 MB were files. Four threads made 528,000 random lookups a second,
-and 37,000 once the files were dropped from the kernel's cache, reading 6.4 KB of disk for each.
-
-The price was higher than guessed: the system call became a third of `Prefetch`, and `ingest` took
-up to a tenth more processor time in all. So a store no larger than `MemoryBytes` still looks up its
-newest inodes in the mapping, up to a fifth of `MemoryBytes`. In a run side by side, that took 9%,
-7% and 20% off `Prefetch` for `browse`, `ingest` and `leases`. The caches and this share are both
-taken off the collector's limit.
-
-## Shortening the serial path
-
-In a profile of an active under `leases`, `Apply` took 3.0 s of 8: 0.8 s in the tree of leases,
-0.5 s in maps, and 0.5 s resolving paths that `Prefetch` had just resolved. Under `browse`, each
-page was built twice, which was 40% of the process.
-
-- `Prefetch` leaves each call a hint. Two stamps and a counter tell whether it still holds.
-- Pages are cached whole. A change to a large directory spoils only the pages whose range it is in.
-- Leases and sessions are in trees whose leaves have a place for each number, and a lease lies in
-  its timer's slot. Counts by inode are in a table that can be touched ahead.
-- Cold routes are found in lockstep, a search in a segment starts from signposts, and the heap has
-  eight children to an item. These three were not measured apart, and `Fired` hardly moved.
-
-The shared benchmark with 10 million files, eight seconds of each mix, three cores each, in µs.
-"Before" and "after" ran side by side (load 30 to 60). The last column is a later run (load 45),
-beside which the code of "after" ran up to a quarter faster than it does here.
-
-| A write, a read, a prefetch | Before | After | With mapped inodes |
-|---|---|---|---|
-| `leases` | 7.8, 4.0, 6.2 | 3.4, 0.75, 7.0 | 2.9, 0.65, 5.5 |
-| `browse` | 5.7, 3.4, 8.2 | 4.9, 0.77, 9.3 | 3.8, 0.57, 6.8 |
-| `ingest` | 6.5, 3.3, 7.2 | 6.3, 1.4, 9.1 | 5.9, 1.3, 8.1 |
-| `Start` | 169 ms | 126 ms | 122 ms |
-| Peak resident memory, with the benchmark's own | 2.50 GB | 1.54 GB | 2.00 GB |
-
-So the serial time of `leases` and `browse` fell by more than half, but the total by a third at
-most. What remains is `Prefetch` missing the cache, which a run this short does a great deal.
-
-## No cache on the serial path, and no system call for a cold file
-
-In a whole cell under `ingest`, the serial thread was saturated, and `Prefetch` took 11 to 17 µs a
-call. The profiles showed why:
-
-- Every change was written to a B-tree, a filter and the cache: a third of `Apply`.
-- `Prefetch` could not read the overlay, so whatever had just changed was found again in `Apply`, and
-  pages were built again in `Read`. Any `Rmdir` voided every hint on its way.
-- A third of `Prefetch` was system calls. Reading the sandbox's list showed that it refused `preadv2`,
-  so each read of a block was three calls. The benchmark, which is not confined, had hidden that.
-- Lists were 40 to 60% of `Prefetch`, and checked 1,280 bytes for each inode of 60.
-
-What replaced that:
-
-- The overlay is a log with a hash table, which anybody reads without a lock. A directory's changes are
-  chained, and sorted by whoever lists it. A hint holds every record and route that its call will read.
-- Up to 55% of `MemoryBytes` is the indexes and bbolt's mapping, which at 10 million files is nearly the
-  whole store. That share gives way if the heap grows. The cache holds only what a key has in a file that
-  is not mapped. That never changes, so `Apply` does not write to it.
-- Inodes have blocks of two, found by interpolation. Indexes take 8 bytes for each such block.
-- A table says which batch last changed each key, so a lookup skips the young runs.
-- A route's key is a 128-bit SipHash of its path, which halved its set.
-- Warming is a prefetch instruction, where it was a load.
-
-Keeping a copy of each inode beside its entry would make a `List` sequential. It was dropped on paper:
-a resync delivers all entries before any inode, and the disk would be near 170 bytes a file.
-
-The shared benchmark, 10 million files, side by side on two cores each (load 31 to 37), in µs:
-
-| A write, a read, a prefetch | Before | After |
-|---|---|---|
-| `browse` | 5.1, 0.80, 9.0 | 2.4, 0.43, 5.9 |
-| `ingest` | 8.1, 1.9, 10.4 | 2.6, 0.53, 6.1 |
-| `leases` | 4.1, 0.88, 7.6 | 1.8, 0.33, 4.0 |
-| fill: a write | 3.7 | 1.5 |
-| `Start`, and half a second of `leases` after it | 167 ms, 1,271 ms | 127 ms, 655 ms |
-
-The noise is as large as some of these gains: in that run the benchmark's own code was also a third
-faster on the right. Two pairs before the last step in the table below gave 2.9 and 3.1 µs a write
-under `ingest` against 7.1 and 6.5, but took only 12 to 22% off its `Prefetch`, and nothing off that of
-`browse`. The gain that the cell should see beyond this, from the refused call, was not measured.
-
-A throwaway driver, with the lab's shape of tree and its hot directories, gave 4.5 to 7.8 µs a prefetch
-under `browse` and `ingest`, and up to 9 in the first second after `Open`. Late in 45 seconds of
-`ingest`, with the store past its mapped share, it gave 9 to 10, and the process peaked at 1.88 GiB.
-Changes to uniformly drawn files took 5.5 µs and 1.9 in `Apply`. With an eighth of the memory, the ratio
-of 80 million files, they took 12 and 2.5: `pread` is then nearly half of `Prefetch`.
-The disk has 109 bytes a file once merges rest. `Scan` gives 4.5 million files a second, and `Load` takes 2.1.
-
-| Tried after that | Result | |
-|---|---|---|
-| Prefetching into the second level of cache, not the first | 14 to 21% off `Prefetch` and 17 to 27% off `Apply`, in four pairs | kept |
-| Collapsing the files into huge pages | 13% off `Prefetch` in one pair, for about 1 ms a MiB in every copy | dropped: it may have the kernel move others' pages |
-| Places of their own for first pages | 91,469 pages built, against 91,985 | dropped |
-| Warming less of a segment before its filter | nothing beyond the noise | dropped |
-
-## Quiet on the disk, and no stalls
-
-Flushes and merges write at 32 MiB/s, and faster only while somebody waits or runs pile up. A file
-that is no longer needed is cut down by 4 MiB about every 40 ms. The effect on others' syncs was not
-measured: the disk was never quiet enough.
-
-After 199,900 of a directory's 200,000 files were removed, a `List` took 37 ms, and would have done so
-until a full merge. Now the first leaves a clearing, and the next took 64 µs. 40,000 sessions with
-200,000 leases and as many inherited handles ended in 0.75 s, over ten rounds. Closing a handle that the
-machine opened itself no longer reads its inode.
-
-Old versions of inodes now cause a full merge once they are a third of the store. The first estimate
-counted only segments that lay wholly among older numbers, and the churn test reached 301 bytes a file.
-Counting those that straddle, ten laps of each of three kinds of churn stayed between 95 and 171.
-
-Five checks were broken on purpose. Two went unnoticed, and have tests now: a clearing that a merge
-overtakes, and an orphan that is opened again after `Start`.
-
-## Smaller steps, and fewer large merges
-
-Measurements of a whole cell showed that its disk works serially: about 1 ms for each MiB freed and
-0.8 ms for each written, while every journal's sync waits. The store's folder held 153 to 177 bytes
-a file there.
-
-- A file is now cut down by 1 MiB about every 20 ms. Its last piece, which used to go at once with the
-  next file's first, is a step like the others. Beyond 48 waiting files the pauses shrink in proportion.
-- A commit ends before it would pass 1 MiB, not after, and has one sync instead of two. Under `strace`,
-  a fill and a `Load` of 500,000 files wrote at most 948 KiB between syncs, against 1,176.
-- An urgent run is written at no more than 256 MiB/s, where it had no limit. `Load` of a million files
-  took 1.36 and 1.46 million a second, against 1.62 and 1.65 (load 32).
-
-Ten million files are about sixteen flushes, so with merges of four a fill tended to end by rewriting
-the whole store. A simulation of the sizes alone, with 200 seeds, gave the bytes written for each that
-stays, and in brackets the runs left:
-
-| Runs in a merge | 1,050 MiB | 1,500 | 2,200 | 8,600 |
+| The load, from cold, for 20 s | Serial stage | Its fetches for 1,000 writes | Held a second | p99 in ms |
 |---|---|---|---|---|
-| 4 | 2.6 (3.0) | 2.6 (4.1) | 2.9 (3.9) | 3.7 (5.7) |
-| 6 | 1.8 (5.6) | 1.9 (6.5) | 2.0 (7.7) | 2.8 (8.7) |
-| 4, but 6 if larger than a flush | 1.9 (5.0) | 2.2 (5.7) | 2.7 (4.5) | 3.0 (8.3) |
-| 4, but 8 if larger than a flush (kept) | 1.9 (5.0) | 1.9 (6.9) | 2.8 (3.4) | 2.9 (8.2) |
+| `ingest` | 0.29 | 0 | 120,000 | 64 |
+| `leases` | 0.30 | 0 | 119,800 | 6 |
+| `browse` | 0.10 | 0 | 120,000 | 7 |
+| Draw 1, in two runs | 0.20, 0.35 | 0.001, 0.18 | 119,800, 119,000 | 12, 155 |
+| Draw 4, a little earlier in the work | 0.32 | 0.48 | 116,900 | 741 |
+| `leases` at 200 million files | **0.80** | 0 | **108,900** | some refused |
 
-So the large merge is rarer, not gone: it now comes near 20 million files. The shared benchmark at a
-quarter of the scale (2.7 million files, 512 MiB), in three pairs (load 30 to 33), once merges had ended:
+Both tables are from before the drains were paced. A whole run after that gave 94.2 bytes of disk and the same reads, but **0.69 with 104,700 held**, while other guests were taking the machine's time.
+Three runs of each program in turn then gave 0.36, 0.35 and 0.32 before, and 0.38, 0.46 and **1.71** after, with a p99 of 31 to 38 ms before, and 128 ms, 211 ms and refusals after.
+The machine lost 6 to 7 s to other guests in each run before, and 8, 31 and 123 s in those after. Whether that is the cause or the effect is not known, so a regression is not ruled out.
+A last whole run on another machine met every limit, with 93.7 bytes of disk, 0.44 and the load held.
 
-| | Merges of 4 | Of 4, then 8 |
+Draws 1 to 16 were each run at 10 million files, at various stages of the work. Their last runs gave 0.06 to 0.30, with the load held. Draw 1 missed at first, as told below.
+
+## Not bbolt
+
+Two million files were put in bbolt in order, with full pages, as an entry and a backlink each.
+
+| *Busy* | bbolt | Limit | This store as first written (5 million files) |
+|---|---|---|---|
+| Disk a file | 147 bytes; 281 after 5% more at random places | 150 | 120 |
+| A cold lookup | 1.10 major faults, each holding a thread, and 79 µs | 1.1 reads | 1.00 reads in a batch, and 29 µs |
+| A random insertion, 20,000 to a transaction | 34 µs and 5.7 KB written | | 13 µs and 2.8 KB |
+
+bbolt spends 16 bytes on each record's header and shares no prefixes, splits a full leaf in two, reads only through
+its map, and has no checksums on its leaves. Packing many records into each value would cure the first two, and leave
+little of bbolt in use. So the store is our own, of the same kind.
+
+## From 119 bytes a file to 91
+
+The first leaves shared only the keys' prefixes. An entry took 88 bytes, a backlink 17, the index and the ends of leaves 5, and holes too small for an extent 9.
+A digest and a name alone are 57, so the rest had to give.
+
+| Option | Bytes a file | |
 |---|---|---|
-| MB written by the fill | 853, 553, 846 | 522, 540, 589 |
-| Runs left | 2, 5, 3 | 7, 6, 5 |
-| Bytes a file, with files not yet removed | 207, 137, 206 | 124, 122, 108 |
-| A prefetch under `browse`, in µs | 5.9, 5.1, 4.4 | 6.1, 5.3, 4.8 |
-| Under `ingest` | 4.9, 6.8, 5.7 | 7.0, 6.9, 6.5 |
-| Under `leases` | not run, 6.3, 5.6 | not run, 6.8, 5.0 |
+| Flags for common values, such as mode 0644 | about 100, on paper | It fits the generator, and no real archive. |
+| A template for each extent, so that a drain copies records unchanged | about 96, on paper | An extent spans directories that were filled at other times. |
+| **Each record as it differs from the one before** | 91 to 93 | A node's numbers are left out or given as differences, and so is a backlink's directory. |
 
-The first pair's mixes did not run at the same time, and its `Apply` differed almost as much. In the other
-two, the extra runs cost `Prefetch` from nothing to 15%. The effect on others' syncs was again not measured.
+A drain must now decode and encode every record, and a lookup must follow a leaf from its start. Numbers are therefore read and written a word at a time (package `varint`),
+and a lookup rebuilds no key on its way. With pages that are used again, that took a page of 100 entries from 46 to 34 µs, and an uncached `stat` from 6.3 to 4.5 (*busy*).
+The gate's fill flatters this: neighbours were made within milliseconds, by one owner, and their three times are equal.
 
-A newly promoted active had jobs of 25 to 35 ms. The guess was faults in bbolt's mapping, which a standby
-never touches, to be cured by touching it after `Start`. But at that same scale, half a second of `leases`
-after `Start` spent 454 to 599 ms in `Prefetch` with the mapping's pages dropped, and 445 to 528 without,
-and no round's `Apply` reached 5 ms. So nothing was changed, and the cause is not known.
+## How the buffer drains
 
-## Version 2 of the rules, and foreign formats
+With random writes, a B+ tree costs one leaf for every few changes that reach it together. At 200 million files there are four
+million leaves and memory for about four million changes, so a leaf gets about two. Reading and writing each leaf by itself would then take
+40,000 reads and 40,000 writes a second from a disk that has 100,000 in all.
 
-Only writes ask which rules are in force. A state that version 1 wrote has one parent for each inode and
-no locks, so the reads of version 2 give the old answers on it. `Prefetch`, and a machine that has yet to
-apply a round, therefore need not know the rules. The parents record is an ordinary record to the hints
-and the overlay, and is looked up only for an inode with several links.
+- **A branch is drained whole.** Its 36 to 72 leaves lie side by side, so that is one read and one write. At two changes a leaf, six leaves in seven are dirty anyway.
+- **Leaves are left full**, since none is changed in place.
+- **A branch is drained when its buffer's share of its extent, times its wait, reaches twenty seconds.** That is the rule for the size of an order in
+  a warehouse: it gives the least rewriting for the memory used. Draining the fullest first would rewrite a hot branch at every checkpoint, and never free the memory of a cold one.
+- **Nothing is synced as it comes.** The host keeps checkpoints, so a commit every ten seconds is enough. At first each commit wrote every buffer, which was thought to cost
+  about what a log would. At 100 million files that was 235 MB each time, and it went on in an idle cell. A commit now adds only what is new to the *spool*, which is written anew when it is mostly garbage.
+- **Drains that have no hurry are paced.** After a fill every branch goes quiet at once, and the whole store was rewritten at the disk's full speed, beside eight other copies and the logs.
+  They now rewrite the file at most once in 256 s, each writer waits for its extent to reach the disk, and no block is freed before `Close`. Under `ingest` at 10 million files and 2 GiB, a copy then wrote
+  14, 9, 13, 15, 18, 19, 22 and 19 MB/s in the first spans of ten seconds after the fill, where 15 was wanted throughout. The fill wrote each byte 1.2 to 1.4 times, and twice at 100 million files.
+- Buffers on disk, as in a Bε-tree, came to about the same traffic on paper and to a further read for each listing. They were not built.
 
-A lock is a lease whose space fits in the padding of its timer's slot. Its range is in a list for its
-inode, ascending by number, so the first conflict found is the one to report. `MaxLocks` bounds the
-list, which is why no interval tree was tried. None of this was timed.
+A resync first ran at 0.8 million files a second, because each batch fell into the one branch that was being drained. A large batch that lies beyond
+a branch's last key now gets a branch of its own. One store now feeds another at 5 million files a second, in one process.
 
-A format is foreign only if a checksum vouches for its marker: the manifest's version, or the magic number
-and version in either meta page of a bbolt file. bbolt's own error would not do. It compares the version
-before the checksum, so damage looks like another version, and it says nothing if just one page differs.
-A later format must keep the manifest's file, key, leading version and checksum to be recognised.
+Searching the buffers took an eighth of a seat's processor time, since each step followed an offset into the log. Their order now repeats four bytes of each key, and a filter
+spares most lookups the search. The overlay has such a filter too.
 
-## Known limits
+## Listing over deletions
 
-- A merge removes its inputs only when it ends, so it needs room for a second copy of them. Just after
-  a merge of the whole store, the benchmark saw up to 207 bytes a file.
-- A `List` still steps over the deletions that are in the overlay, which is about half a second of them.
-- Beyond twice `MemoryBytes` nothing is mapped, and a cold lookup is a system call.
-- By calculation, the oldest indexes do not stay in memory beyond about 140 million files at 2 GiB, and
-  each lookup in their segments then reads the index again.
-- This layout was tried beyond 10 million files only to scale, as above. Real power cuts were not tried.
+A listing of one entry took 6.5 ms after 100,000 deletions in its directory, and still 5 ms once they were stored, and any user could repeat it thousands of times a second.
+A branch that is mostly deleted is now drained at once, and the first listing to pass a long run in the overlay notes a *gap*, which later ones jump. That gives 0.11 and 0.19 ms (*busy*).
 
-## Disagreements
+## The serial stage waits for memory
 
-None. The conformance cases and the seeded comparison with the model passed on their first run.
+The first version took 11 µs a write on a mix like `ingest`, and 13 on one like `leases` (*busy*). Nearly all of it was cache misses, about 35 in a row.
+These together brought that to 5.8 and 7.9, side by side with the first:
+
+- Edits go on a small *desk*, and another goroutine files them in the overlay. The desk also says in one load that what a plan saw still holds.
+- A plan hands over the search itself, as far as the last component, with permission already checked.
+- Loops of independent loads warm the ledger for 32 writes at a time, and for 32 changes in a standby.
+- Results are built in memory that is used again, and copied out once.
+
+The ledger's own open hash table was meant to make that warming work better than it does on Go's maps. Its gain alone was within the noise.
+Huge pages in the gate showed no clear gain either: 0.33 against 0.39 on `leases`, but 0.29 against 0.25 on `ingest`.
+
+**Lanes gain less than was hoped.** Declaring in the serial stage took a third of a large round, and under `ingest` few writes could run ahead, because one `Open` in a hot
+directory holds back all that follow there. Declarations now run in the lanes too, and lanes are used only for a stretch of at least 256 writes that the plan
+expects to be nearly all independent, and spread over directories. They were meant for a bulk deposit, but one that fills a directory at a time took 3.0 to 4.4 µs a write with lanes,
+and 2.4 to 2.6 without, so it no longer gets them. Whether they gain on a spread deposit has not been measured on a quiet machine. Such a deposit's plans also each fetched and built the same route:
+planning the first call of each directory ahead of the others took that work from 24 to 8 s for 3 million files. A test runs the suite's random rounds with lanes at every size.
+
+## Deep paths
+
+A resolved directory path is remembered by its SipHash. Nothing is invalidated: an array holds the last round that moved, removed or re-permissioned
+each directory, by hash, and a route is checked against it. Checking every stop made a `stat` 25 deep cost 3.6 times one 4 deep. A route now carries a summary of
+who may not search it, and only its last stop is checked unless a directory with subdirectories has changed: about 1.5 times.
+
+Drawn workloads rename directories, and use the new path without waiting for the reply. That did two kinds of harm.
+
+- **A route was all or nothing.** Draw 1 renames 2,000 directories a second in a tree 28 deep. Every request beneath one went back to the root, often twice, and the
+  gate held 62,000 operations a second with the serial stage at 1.88. A search now starts from what is still true of its route, and a new route from its parent's: 0.24, with the load held.
+- **A plan found nothing**, and the serial stage fetched 111 records for 1,000 writes. Waiting for the latest round did not help. The plan of a rename now leaves a *forecast* of where
+  the directory will be, which other plans follow. That left 3.5 on draw 1 at 100 million files, where plans overtake each other on the disk. So a plan that is lost waits for those of earlier rounds: 0.001 and 0.18 in two runs.
+
+## The ledger changes hands
+
+A machine takes over the standby's sessions, handles, leases and timer heap, and keeps undo records for its views. So `Start` takes under a millisecond with every table
+at its limit. Building the heap at `Start` took 290 ms there.
+
+## What went wrong
+
+The suite passed at the first run, and the gate then made a listing panic. A fence between two directories can be shorter than a key's number,
+and a page that ended at one was continued from it. It needs a store of many leaves with uneven records, which the suite does not make. The first regression test for it passed without the fix too, and was rewritten.
+
+On one drawn workload the gate reported leases granted in spite of others. It was overloaded for longer than its sessions live, and does not learn that they have expired.
+The first report came half a second after the first expiry, and a build of the gate with sessions of an hour gave none.
+
+A lane read a value from the desk after it had given up the lock, while another lane might replace it. That takes a directory which one lane writes in and another passes through without a route.
+It was found by reading, and no test has shown it.
+
+## What still misses, or is not known
+
+- The one run at 200 million files missed. Its machine was losing time to other guests, and filled at half the usual rate. It was not repeated, so the size itself may be to blame.
+- A cold start at 100 million files can leave 8 cores short, as on draw 4. The waits in the first seconds are then hundreds of milliseconds.
+- Under `ingest` at 10 million files the variant's own code takes about 2 cores in a seat, where 1.5 were wanted for the whole process. Nearly all of it is cache misses and reads, spread thinly.
+- Where directories are renamed often, the serial stage's fetches are few, but not none.
+- Disk follows the names. Drawn trees took 78 to 126 bytes a file, and a fill without `Prefix` was not measured. While writes go on, the spool and retired extents come on top.
+- Every directory is in memory, so draw 4, with 25 files to a directory, took 7.6 bytes a file at 10 million files. At 100 million it had 75, and took 3.5.
+- The first listing over a run of fresh deletions pays for all of it. Runs of fewer than about 500 may get no gap, so a long page can still pass that many for each entry.
+- `Stop` reads the ledger again from the store, since the machine's may have been outvoted. With every table at its limit that took 7 s, as does `Open`, and the ledger has 0.9 GB.
+- Directories stay in memory only up to an eighth of it, about five million in 4 GB. Beyond that a cold `stat` can take two reads or more.
+- `Close` may drain for 20 s. Branches that deletions have thinned are not merged, unless they are empty.
+- Fences are all in memory. Long names that differ only at their ends, in pairs, could make them 6% of those directories' bytes.

@@ -1,277 +1,124 @@
-# The Pebble variant
+# The Pebble variant of the second specification
 
-All numbers come from a shared, busy 32-core virtual machine. Its load average was between 5 and 16 for
-the first two columns below and above 100 afterwards, so processor time says more than elapsed time.
+Whoever changes another variant must not read this.
 
-Two drivers were used. `varianttest.Benchmark` has 1 million files, which fit the cache. A throwaway
-driver had 10 million files in 400,000 directories, up to seven names deep, and ran rough copies of the
-three workloads from cold caches, with four goroutines prefetching.
+Its row asks for an LSM tree, optimistic execution, a timing wheel, and seeded xxh3 with ChaCha8. It began on Pebble and keeps the name, but **its LSM tree is now its own**,
+as the design allows when a library cannot meet the figures. Times come from `make gate` on virtual machines of 8 cores (AMD EPYC) and 32 GB that ran nothing else.
+They include the generator, and differ by a fifth between runs. A wait for memory costs about 300 ns there, which explains most of what follows.
 
-The sections are in the order of the work. The third pass replaced the memtable, the compression and
-most of the view that the earlier ones describe.
+## Leaving Pebble
 
-## Two tiers, and no write-ahead log
+With iterators for lookups, block properties that listed each block's directories, and four databases, Pebble 2.1.7 nearly met the counts of reads through its public API.
+It held the load of `ingest` at 5 million files, but only 39,000 operations a second at 20 million, just after the fill:
 
-The host keeps every checkpoint after the oldest mark, so a log in the engine would only write
-everything twice. Each batch carries its mark, and the store flushes about every 10 seconds.
-
-Sessions, leases, handles and retry records never enter the LSM tree. They are immutable sorted pages in
-memory, and every 10 seconds one table file with all pages replaces the last, in a database of its own.
-No alternative was measured.
-
-Durable records keep their own keys and values, in 4 KiB blocks with Snappy, and the bottom level has no
-Bloom filter. 10 million files with their directories took 890 MiB after a fill (93 bytes a file) and
-836 MiB after a resync (88). Straight after a fill, with compactions still running, it was 1,057 MiB
-once, and 101 to 106 bytes a file in the shared benchmark. The fill wrote 3.8 GiB, over four times what it kept.
-
-## The wrong guess: that memory is quick
-
-The first version walked every path component by component through the cache, and used `DB.Get` and Go's
-maps. I expected 150 ns a search and 5 µs a `Get`. Under load a search took about 1 µs, and a `Get` about
-33 µs (estimated from the profile and the miss rate). A test of random reads over 512 MiB showed why:
-
-| | Each read depends on the last | Independent reads |
+| | Pebble | The tree |
 |---|---|---|
-| 4 KiB pages | 634 ns | 32 ns |
-| Huge pages (`MADV_HUGEPAGE`) | 218 ns | 15 ns |
+| Operations a second held, of 120,000, at 100 million files, and processor time for each | 57,000; 157 µs | all; 34 to 41 µs |
+| The serial stage's busy share at 100 million | 0.63 | 0.21 to 0.27 |
+| A cold `stat` | 11.8 KiB; 62 µs | 4.0 KiB; 14 µs with direct reads, as Pebble had |
+| Reads for a page of 100 | 3.07 | 2.1 with a cache of blocks, as Pebble had, and 2.7 without |
+| Disk, bytes a file | 113 | 87 to 90 |
 
-Huge pages were rejected: first touching one took 6 ms on average and 13 ms at worst, which Apply cannot
-afford. What remained was to make fewer dependent reads, and to overlap the rest.
+A lookup built an iterator over every level, and read one block at a time on a goroutine of its own. Without cgo each block was garbage for the collector.
+Checkpoints, which come sorted, went through a skip list. In a cell, compaction took 37% of a seat's time. Further tuning of its options was not tried. It might have eased the compaction, but not the rest.
 
-| 10 million files, cold | First version | Routes, filter of new names | View, warming |
-|---|---|---|---|
-| Fill, files a second | 122,000 | 206,000 | not repeated |
-| Fill, processor time a file | 53 µs | 22 µs | not repeated |
-| Leases, processor time a call | 142 µs | 130 µs | 62 µs |
-| Leases, processor time of Apply a write | 27 µs | 16 µs | 9 µs |
+## The tree
 
-The first column ran 1.8 million calls and the others 600,000, so those were colder. Times are the whole
-process's, with the driver and the collector.
+A checkpoint becomes a sorted run in memory, a flush merges those into a run on the disk, and a run is merged with all newer ones once they weigh 80% of it, or 50% if it is the oldest, and there are enough of them.
+A merge replaces its inputs a table at a time and hides what it has passed behind a floor, so it needs little spare room and resumes after a restart.
+A resync's batches go straight into the oldest run: with 20 million files `BenchmarkStandby` loaded 2.7 million a second and scanned 6.9 million,
+and then no checkpoint of 21,000 writes took over 14 ms.
 
-- **Routes** (`route.go`). One search finds the directory of a path, where there were two for each
-  component. One epoch for all routes would not do, since `ingest` removes 120 directories a second. So
-  a route lists its directories, and each is checked in a small table.
-- **The filter of new names** (`tree.go`). Half the processor time of a fill went into asking Pebble for
-  names that did not exist. The filter knows only directories that this machine made, so it does little
-  for a freshly promoted one.
-- **The view** (`view.go`). Of a `Get`, only a sixth was the read from the file. Most was the block cache,
-  which such reads nearly always miss, and the setting up of iterators. Reading Pebble's files with its
-  own `sstable` reader, one lasting iterator each, cut the time spent fetching from 43 s to 21 s. Making
-  the index of a file one block had not been enough. The price is a dependence on that package, and that a
-  file removed by a compaction keeps its space for up to 10 seconds.
-- **Warming** (`warm.go`). Apply goes over 32 writes once for each step, reading what the step will need.
-  Go's maps do not say where a key would lie, hence `numberMap`.
+- **Reads.** Every index and filter is in memory, and a block is one page. The filters also hold each directory, so a listing reads only the runs that have some of it, in one batch.
+- **Batches.** Each guess runs on a coroutine, and is set aside when it needs the disk. So the rules stay in a straight line, and the reads of up to 128 calls go out together.
+- **Size.** A key is told as its difference from the one before, and a node as its differences from a neighbour in its directory. There is no general compression: what is left is names and digests.
+- **Replay.** A tree that is past a checkpoint leaves it out. Under Pebble it did not, and a second crash during a replay could have left an old value beneath a later mark. `TestReplayLeavesALaterTreeAlone` covers that.
 
-## Second pass: the serial path and the cold read
+## Sharing a disk
 
-With the whole cell on one machine the active's serial path was saturated. Profiles of an active at
-120,000 calls a second showed where its time went. Of 18.5 s under `leases`, 7.2 s were reads from the
-store, 2.0 s Apply and 1.8 s Read, and 1.3 s of Read were `List`. Under `browse`, `List` was 3.7 s of
-Read's 4.5 s, mostly because a directory that had changed was scanned again on the serial path.
+With a whole cell on one machine, `ingest` saturated the one disk and the logs' syncs waited. Of what the tree wrote only 6 MB/s were flushes. The rest were merges of two or three runs,
+which went flat out once they were behind, as they always were after a fill. Now:
 
-Each step was measured with `varianttest.Benchmark`, before and after side by side, three processors
-each, at load averages from 17 to over 100. The same binary varied by a quarter from run to run. "Small" is 2 million files with
-a fifth of the memory, running `browse` and `leases`.
+- A merge that is larger than a flush waits for eight runs.
+- A tree's merges together write as fast as checkpoints have brought bytes in about the last second, so what a fill leaves over is done at the pace of the load that follows. They speed up gradually past 20 runs.
+- A flush is spread over a second or two, a file has 512 KB on its way to the disk at a time, and a dead table is freed 2 MB at a time.
 
-- **Pages** (`page.go`). Prefetch reads a page from the store and keeps it encoded, records included.
-  `List` copies it, and patches in pending names and records that `revisions.go` says have changed.
-- **Searching blocks directly** (`probe.go`, `blockindex.go`). The lasting iterator needed a lock for each
-  file, and its index search read much memory. The price is a dependence on the columns of Pebble's blocks.
-  These two steps together gave no clear gain in the one run that they had alone, at a load near 100.
-- **Resolutions** (`resolution.go`). Prefetch leaves the route and the record under the whole path. Keying
-  by the call's address was considered, but a path also serves later calls, and is compared exactly.
-  With the two steps above, and one pointer less in each search of the cache (small): Read 4.6 s to 2.0 s,
-  Apply 5.5 s to 4.4 s, Prefetch 29.8 s to 28.7 s.
-- **Fewer system calls, and a session in one piece.** A `pread` from the page cache cost 2.2 µs for 64
-  bytes, 3.6 to 3.9 µs for a block and 8 to 9 µs for four. So a block that follows the last is read with
-  its successors. Listed inodes of small directories no longer enter the cache, and table files are written
-  128 KiB at a time. Small: time in `pread` 6.4 s to 4.5 s, Prefetch 22.0 s to 19.2 s, Apply 3.6 s to
-  2.9 s. I expected the larger writes to speed up compactions, but those went only from 12.4 s to 12.1 s.
-- **Reading ahead along lists of timers.** `Fired` and the rest of the upkeep under `leases` fell from
-  380 to 500 ns a call to 220 to 280.
-- **A filter of our own in table files** (`filter.go`). One hash gives the word in each file's filter, so
-  those reads overlap. A cold read's time outside its block fell from about 9 s to 6 s, in separate runs.
-- **Five flushes to a compaction, not three.** Compactions took 49 s in place of 65 s, and a fill wrote
-  3.6 GB in place of 4.6. Prefetch rose from 47 s to 48 s. Flushes also come at random intervals now, so
-  that copies do not work at the same moment; the effect of that was not measured.
-
-| 10 million files, three mixes, heap on huge pages | Before | After all but the last two steps |
+| The gate on `ingest`, at 10 million files with 2 GiB | Before | After |
 |---|---|---|
-| Apply, processor time | 8.4 s | 7.4 s |
-| Read | 6.3 s | 3.5 s |
-| Prefetch | 60 s | 46 s |
-| Catching up on half a second from cold, on one goroutine | 2.3 s | 2.0 s |
-| Live heap, with the benchmark's | 767 MiB | 923 MiB |
+| MB/s written in the first minute or so after the fill, and in its worst five seconds | 33; 48 | 13; 19 |
+| The same over four minutes | not run | 15.6; 34 |
+| Bytes written during the fill, for each that is flushed | 3.2 | 1.6 |
+| Stored runs of the files' tree | 2 to 13 | 8 to 25 |
 
-`Start` took 4% more processor time over 15 starts. The disk held 94 to 95 bytes a file once compactions
-had finished, and 100 to 107 at the instant that a fill ended (100 to 103 before).
+The price is the runs: with over 20, probing their filters is 4% of the gate's processor time. At 100 million files that policy left 26 runs, held only 114,700 operations a second, and took 3.8 bytes of memory a file.
+So a tree of more than 4 GiB merges three runs at a time and speeds up past eight, and writes nearly as much as it used to.
 
-Not tried: mapping the files, since mapped pages count as the process's memory, and blocks that are
-smaller or uncompressed, which by my estimate would pass 100 bytes a file.
+## The guess is the plan
 
-The aim had been to halve both the serial time and the total. Each fell by about a quarter.
+`Prepare` runs every write of a round as a transaction that records its reads and its writes. `Apply` checks each in order, by value,
+and commits it. One that fails is run again in the serial stage, from what its first run fetched, so a conflict costs processor time but no disk.
+Reads are guessed and checked in the same way. Four things would have made nearly every write conflict, and each has its own remedy.
 
-## Third pass: doing without the work
+| Shared by neighbours | Remedy |
+|---|---|
+| A directory's size, times and version | A step reads only the directory's *shape*. Making an entry records a sum, which the commit applies. |
+| Accounts and feeds | They are sums too. The commit checks the limit and gives the sequence. |
+| Quotas, the session and its retry record, and the leases and handles on an inode | A guess assumes the usual answer without looking, and the commit looks. |
+| The write's number, which depends on rounds not yet applied | It is forecast from the rounds that have been planned. A wrong forecast reruns only the writes that used it. |
 
-In a whole cell on one machine, Prefetch took 19 µs a call under `leases`. Half went to the 3% of calls that
-are listings. Of the rest most was `pread`, Snappy and the checksum of two blocks for each cold path. Each
-standby spent 0.8 of a core on compactions under `ingest`. And at 83 million files, writes to cold files had
-the seat ejected as late.
+Patching the number in at the commit was the alternative to the last. It would have moved all encoding of nodes and replies into the serial stage.
 
-- **No memtable** (`generation.go`). Checkpoints come sorted, so they are merged in memory and ingested as
-  table files, every 10 seconds or 64 MiB. The memtable was 32 MiB with its skip list, by my estimate under three
-  seconds of `ingest`. A compaction now waits for seven of the larger flushes.
-- **No iterators, no `Get`** (`lookup.go`, `scan.go`). With the memtable gone, the view has everything, so
-  all reads use it. Filters also hold each directory, so a listing passes over most layers.
-- **No compression** (`packing.go`). Pebble is the variant that has to stay under 100 bytes a file, and plain
-  blocks would by my estimate have taken 112. Leaving the usual fields out of each value wins most of that back.
-- **Mapped files** (`mapping.go`). The second pass rejected them since they count as memory. They do, so
-  the caches were cut from 560 MiB to 200, and the busiest files are mapped in what the heap leaves. The price:
-  a mapped block's checksum is checked once and not at every read. The audit's scans always read and check.
-- **Batches** (`prefetch.go`, `gathering.go`). Thirty-two calls, or a page's inodes, go through each step of a
-  search together, so that their cache misses overlap.
-- **A paced disk** (`disk.go`). Files are 8 MiB. They are written 256 KiB at a time, at 64 MiB/s for a flush and
-  32 MiB/s for a compaction, and removed at 200 MiB/s, unless that work is behind. The effect on other nodes'
-  syncs was not measured.
+Old rounds are kept in a hash table of changes that readers walk without a lock. A plan pins the changes after the checkpoint that it began with,
+so a plan of any age can be checked. The live tables exist once: the store lends them to the machine, and `Stop` reads back the keys that no checkpoint confirmed.
+So a promotion only relinks the wheel.
 
-The driver was `varianttest.Benchmark` with the executor's heap settings, two more mixes, times by the thread's
-own clock, and a tree like the load generator's: 10 million files of root in 71,000 directories, filled one
-after another. Each figure is the range of two runs, before and after in turn, at load averages of 15 to 50.
+| Problem | Measure |
+|---|---|
+| A step of a path was three waits for memory, and a `stat` 25 deep cost 4.9 times one 4 deep. | A *trail* keeps the shapes of a whole way in one place, and a small table of ticks says whether it still holds: 1.3 to 1.8 times. |
+| On `leases` the serial stage was 0.38 to 0.53 busy, mostly waiting inside Go's maps. | Open tables, whose places can be loaded 32 records ahead: about 0.3. |
+| A listing of a busy directory was made in its guess and again in its view. | Its guess only fetches. |
+| A listing stepped over every deleted entry, 7 ms for 100,000, and any user could repeat that. | A view notes each *gap* that it crosses, and a new key splits its gap: 4 to 15 µs from the second listing on. |
+| A link whose source was still being renamed left its target for the serial stage to fetch, 2.7 times in 1,000 writes on one draw. | A guess looks at its second path even after a refusal. |
 
-| Prefetch, µs a call | Before | After |
+## The gate at 100 million files
+
+| | Measured | Limit |
 |---|---|---|
-| `Stat` alone, uniform | 14.0 to 14.1 | 6.1 to 6.4 |
-| `SetAttr`, `SetXattr` and `Rename`, uniform | 18.2 to 19.9 | 7.5 to 8.0 |
-| `browse` | 16.9 to 20.7 | 10.7 to 11.1 |
-| `ingest` | 22.0 to 22.6 | 7.5 to 9.5 |
-| `leases` | 13.8 to 15.6 | 7.7 to 8.3 |
+| Cold reads: `stat`; `getxattr`; a missing name; a page; `create` | 1.01; 1.01; 0.02; 2.8; 0.03 | 1.1; 1.1; 0.1; 3; 0.5 |
+| The serial stage's busy share: `ingest`; `browse`; `leases`; drawn workload 102 | 0.25; 0.07; 0.40; 0.15 | 0.5 |
+| A `stat` 25 deep against one 4 deep; chosen names against random ones | 1.6; 1.4 at most | 2; 2 |
+| Bytes a file: disk; a standby's memory | 90.0; 3.1 | 100; 4 |
+| From a cold standby to a first round, at 200 million files | 3.5 ms | 300 |
+| The worst requests, but for the next two | 0.35 ms at most | 2 |
+| A purge of the largest session | 1.0 ms | 2 |
+| An exchange with 16 events, for each unit of weight | 49.6 µs | 50 |
 
-| | Before | After |
-|---|---|---|
-| Apply, µs a write, `ingest` | 5.4 to 5.7 | 3.3 to 4.4 |
-| Apply, µs a write, `leases` | 3.7 to 4.4 | 3.9 to 4.3 |
-| Half a second of load from cold, one thread | 1.8 to 2.3 s | 0.8 to 1.1 s |
-| Peak RSS, with the driver's | 2,030 to 2,050 MiB | 1,850 to 1,860 MiB |
-| Disk just after the fill, bytes a file | 88 | 93, and 89 after a resync |
-| The same for the benchmark's own tree and user | 95 | 122 |
-| 9 million calls of `ingest`: compactions, flushes and `Store.Apply`, one run | 61 s | 31 s |
-| Written in that run | 3.3 GB | 1.8 GB |
+Only `ingest` at 100 million files was run again after the changes for a shared disk. The figures for other workloads and for 200 million files are from before them.
+Drawn workloads 1, 4, 101 and 103 to 106 ran at 10 million files. All held 120,000 operations a second, with the serial stage 0.08 to 0.25 busy, and at most 0.07 fetches in it for 1,000 writes.
 
-The 122 was with compactions still due. At 4 million files the same tree took 102, and 95 after a resync.
-Scans delivered 3.1 million files a second, and loads took 6.6 million (1.4 and 1.6 before, on the benchmark's own tree).
+## Wrong guesses
 
-### At a larger size
+- **That validation would be nearly free.** The serial stage took 8.5 µs a write in a fill, almost all of it waiting for cache lines that other processors had written.
+  Small tables of ticks in front of the history, loops that load 32 guesses ahead, and one slab for a round's changes brought it to a little over 1 µs.
+- **That a guess should ask about quotas.** At the limit of retry records the answer flipped with every purge. A refused guess had fetched nothing, so the serial
+  stage fetched 33 records for 1,000 writes. Assuming the usual answer brought that to 0.02, and deleted code.
+- **That one lock for the live tables, held for a round, would do.** Go's lock lets each reader in once between writers, and a guess needed it about eight times.
+  Planners waited 400 seconds in an 8-second run. They now take a striped lock for one record, and only rehearsed purges, revocations, locks, jobs and settling files wait for the round.
+- **That only changing or removing a directory could spoil a trail.** Making one does too, for a view that is older than the trail. The random suite found it at once.
+- **That a faster store would be most of the gain.** At 10 million files, all cached, it took an operation only to about 37 µs. The rest is spread thin over waits for memory.
 
-The disk allowed 34 million files, not 80. The fill ran at 200,000 files a second, wrote 6.7 GB and kept 92
-bytes a file. The driver's own heap left room to map only an eighth of that, which is about what 80 million
-would get. Prefetch then took 11.8 µs for a uniform `Stat` and 20.5 µs for a uniform write, and Apply 4.1 µs.
-Nearly a third of the 20.5 went to walking routes again, which the writes had pushed out of the cache that they
-shared. Routes now have their own; that run was not repeated.
+## What still misses
 
-### Stalls
-
-A listing had to pass every removed name, first among the machine's pending names and then among the store's
-deletions. Both now remember such spans (`gaps.go`). With 300,000 names removed from the front of a directory:
-
-| | First `List` | Later ones |
-|---|---|---|
-| All still pending, which is more than a checkpoint holds | 330 ms | 0.03 to 0.1 ms |
-| Stored | 14 ms | 0.01 to 0.02 ms |
-
-Listing the first page and removing it, over and over, took 0.1 ms a page. Ending 40,000 sessions with
-400,000 leases and 80,000 handles in one round took 353 ms on a machine just started. `TestChurnLevelsOff` replaces all
-files twenty times over and bounds the disk. The bound is additive: up to seven flushes and 256 MiB may wait
-above the bottom level, which is much for a store of a million files.
-
-### Wrong guesses
-
-- That mapped reads were slow for their small pages. With the files written 2 MiB at a time, the kernel mapped
-  630 MiB of them as huge pages, and Prefetch went from 5.3 µs to 5.5 (uniform) and from 8.1 to 9.3 (`browse`).
-- That a mapped point read would take under 1 µs in a batch. It takes about 2.3: the profile is flat, and is
-  cache misses throughout. Warming whole blocks of entries gained 3%, which is within the noise.
-- That sparing a page's inodes the cache, and sorting them, would nearly halve a page's cost. `browse` went from 9.6 µs
-  to 8.5 in one pair of runs.
-
-## Fourth pass: a quieter disk and a shorter serial path
-
-Traces of the whole cell showed that the disk works serially, that freeing a MiB costs it about 1 ms, and that
-deletions of 8 to 25 MiB made the p99. Under `ingest` this variant's serial thread was busy for 0.55 to 0.75 s
-a second.
-
-### The disk
-
-- Files are shortened 512 KiB at a time at 24 MiB/s, and faster only if the garbage would outlast 20 seconds.
-  Before, up to 16 MiB went at once. A file that has a second name is left whole.
-- Reading the code showed a mistake: a full generation counted as being behind, so its flush began with no pace
-  at all. It now hurries only when the next generation is one and a half times full, and goes at 48 MiB/s otherwise.
-
-The effect of these on other nodes' syncs was not measured here.
-
-### The serial path
-
-The driver was `varianttest.Benchmark` with 1.5 million files, the heap on huge pages, Prefetch on a core of its
-own, times by the thread's clock, and 70% of `ingest` in 200 directories, as the load generator has it. Each pair
-ran side by side on four cores, once, on a busy machine (load averages near 27 when looked at). Only a pair
-can be compared: the same binary gave 2.9 and 3.4 µs in different pairs.
-
-| µs a call, before and after | Serial, `ingest` | Serial, `browse` | Prefetch, `ingest` | Prefetch, `browse` |
-|---|---|---|---|---|
-| Step 1 | 4.43 to 2.89 | not run | 7.05 to 7.09 | not run |
-| Step 2 | 3.43 to 3.21 | 2.11 to 1.69 | 8.12 to 7.81 | 6.37 to 5.79 |
-| Step 3 | 3.26 to 3.05 | 1.81 to 1.73 | 8.22 to 7.46 | 6.44 to 5.72 |
-
-With the machine quieter, the last version took 2.2 µs of serial time and 5.6 of Prefetch for a call of `ingest`.
-
-1. Several changes, measured only together:
-   - Routes, resolutions and pages left the sharded cache for a table without locks (`memo.go`), whose
-     search reads one line before the item.
-   - Pending names go into a log with chains, where each had a Go map's search and often an allocation
-     (0.4 s of Apply's 3.9). They are sorted only for a directory that is listed.
-   - Prefetch evicts and allocates for the cache, which has 64 shards and not 256.
-   - Warming uses the processor's prefetch instruction (`hint.go`), and covers new inodes, xattrs and the filter.
-   - A page has an index, so List copies stretches without decoding them, and Prefetch patches outdated pages.
-2. Prefetch leaves each resolution under its call's address (`bookmark.go`), so a Read warms the next ones. The
-   second pass had passed over that idea; as a hint beside the search by path, it is safe. Pending names compare by
-   their first bytes, and a round makes room for its changes at once.
-3. A mapped block of inodes remembers its rows (`inoderows.go`). I expected a quarter off Prefetch and got a tenth,
-   of which half may be noise: the time only moved to the first read of the block's page.
-
-Not tried: a filter for each run in memory. By my estimate it would cost the three stores what it saved the one
-Prefetch. Nothing was done for the standbys.
-
-### The long rounds
-
-Those of the 40 longest steps that were Apply's took 6 to 9 ms, mostly in the kernel and with one to six page faults,
-but for one of 76 ms with 134 faults. So it is the first touch of a huge page, whenever the heap grows. As a trial, a
-goroutine populated the 48 MiB beyond the heap's end every 20 ms. In one run each of a fill and `ingest`, serial steps
-over 4 ms fell from 26 to 3, and the mix's worst round from 5.9 ms to 1.6. That cure belongs to `hugepage`, not here.
-
-## Version 2 of the rules, and foreign formats
-
-- **Parents** (`parents.go`). The parents record goes through the cache like any xattr, so nothing new can be
-  stale. It is looked for only when nlink is at least 2. Prefetch fetches it for writes by a plain path.
-- **Locks** (`lock.go`). An inode's locks are one slice in order of start, so a search or a removal passes at most
-  `MaxLocks`. Ranges are kept there and not in the table of leases, whose slots keep their size.
-  The file was written anew from §12, because it was too like another variant's for their votes to be independent.
-  A sweep stops at the wanted range's end and keeps the lowest number; spaces and modes are bit masks.
-- **Formats** (`format.go`). Opening a database for writing changes its files, so `Open` first reads both tiers'
-  versions without writing: Pebble's marker, and then the first byte of our mark. The mark has a checksum. Pebble's
-  marker is a file's name and has none, so damage that turns it into another number is taken for a foreign format.
-
-The cost of these was not measured.
-
-## What is still slow
-
-- The aim for Prefetch was 6 µs a call. It is 6 to 11 (11 in the long run of `ingest`), and a page that is not cached costs about 1 µs an entry.
-- A block that is not mapped costs a `pread` of 4 to 6 µs, so a store much larger than memory is twice as dear.
-- A write takes 2 to 3 µs in Apply, and a List in a large, busy directory about 20 µs.
-- A round that is the first to touch a huge page takes about 7 ms more for each.
-- A state larger than the page cache was not measured.
-
-## Disagreements
-
-| What differed | Whose mistake | How it was settled |
-|---|---|---|
-| In the resync test, records that a `Load` had deleted were still there. | This variant's. Pebble's writer options for the bottom level mark deletions as obsolete. | `stage` turns that option off. |
-
-No case and no run against the model differed, so the specification was not changed.
+- The purge and the exchange passed in the last run at 100 million files, but took 0.6 to 2.5 ms, and 65 to 120 µs, in six before it. At 1 million they take 0.5 ms and 29 µs. The gate counts the whole process, and flushes
+  just before it measures. In the one run that looked, two or three merges were under way, and the exchange's wall time was 33 µs. Gentler pacing of large merges did not cure it.
+- At 200 million files, from cold and just after the fill, `ingest` held only 94,000 operations a second, with the serial stage 0.47 busy. That run was not profiled, and came before the last change to the pacing.
+- Directories cost a standby about 110 bytes each and their names, until they fill a twelfth of the memory. At 10 million files, drawn workloads 4, 101 and 103 took 5.2 to 7.5 bytes of memory a file.
+  Long names are stored as they are, and 101 and 103 took 171 and 157 bytes of disk.
+- The disk figure is that of a fresh fill. Old values may add a half before the oldest run is merged, and more while that goes on. A page costs a read for each run that has some of its directory, so one that is written to all the time costs more than three.
+- The *first* listing over a long stretch of deletions still steps over all of them, about 70 ns each, and so is not bounded by 2 ms. Gaps are lost with the machine.
+- Indexes, about 0.4 bytes a file, always stay in memory, and so are not bounded by `MemoryBytes`. Filters are: past a quarter of it, the oldest run does without, and a missing name costs a read.
+- With every live table at its limit at once those took 1.1 GB, before they became open tables.
+- A page of 100 entries costs over 100 µs in all, which is most of `browse`.
+- A second run that has to fetch does so one record at a time. That happens when a round is guessed before an earlier one that moves a directory is known.
+- A table that somebody is still reading when its merge has passed it is freed at once.
+- Nothing here was run for hours, with a page cache smaller than the state, or through a real power cut.

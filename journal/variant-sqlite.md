@@ -1,256 +1,156 @@
-# The SQLite variant
+# The third variant of the second specification: tables
 
-Every figure here is from a shared 32-core virtual machine whose load average was between 10 and 190.
-The load is given where it matters. Use the figures for proportions: none is from a quiet machine.
+Its row fixes the shape: the store is tables, checks and effects are tables of data that are planned ahead and applied by one
+worker, timers are an index of deadlines, and hashing is maphash. Unless it says otherwise, a figure is from a quiet virtual machine with 8 cores
+of an AMD EPYC (family 26) and 32 GB, and from one run. Those marked *noisy* are from a shared machine at a load of 40 to 150, and only their counts can be trusted.
 
-## The store: rows that never change
+## The gate
 
-Earlier measurements gave SQLite 23,000 scattered writes a second at 7,700 bytes each, and loads of under
-300,000 rows a second. `ingest` needs 100,000 writes, and a resync two million records.
+With 100 million files of `ingest` and 4 GB:
 
-Two layouts were rejected on paper and never built. Packed blocks updated in place still rewrite a page
-for each scattered change. Appended blocks in one database in WAL mode are written twice, and each read
-takes a lock. So each run of packed blocks is a database of its own, written once with no journal, opened
-as immutable, and read through a blob handle. One row of a catalog names the runs and their checkpoint.
-Runs are merged by shelf, a range of at most 32 MiB, so that no merge is long.
-
-| Measure | Result |
-|---|---|
-| Disk, 10 million files in 400,000 directories | 1,017 MB in 45 files: 102 bytes a file |
-| Open of that store | 12 to 35 ms |
-| Scan and Load, 1 million files, load 85 | 3.4 and 1.1 million files a second |
-| Scattered changes through `Apply`, 10 million records, a burst of 4 s, load 11 | 1.5 million a second |
-| Written to disk by an `ingest`-like mix, 3 million calls on 10 million files | 260 MB |
-
-That last run was too short to include the merges of a steady state.
-
-The first rule for merging counted a deletion as 48 bytes. A test that deleted everything left 15 runs
-behind, because its records were larger. Runs now count their puts and deletions.
-
-## SQLite's page cache was a lock shared by all reads
-
-A profile showed a third of all time in the descent of SQLite's tree, and only a third of that in the
-read itself. This build keeps every connection's pages under one mutex. The driver's hook for replacing
-the cache takes a shared lock too, so `pagecache.go` is installed directly. Random gets of 10 million
-inodes, load 105, two runs of each:
-
-| CPU time a get | SQLite's cache | Ours |
+| | Measured | Limit |
 |---|---|---|
-| One goroutine | 8.5 to 9.9 µs | 5.9 to 7.2 µs |
-| Four goroutines | 23 to 24 µs | 11 µs |
+| Disk and a standby's memory, bytes a file | 91.7 and 2.3 | 100 and 4 |
+| Cold reads for a `stat`, and for a small `getxattr` | 1.01 and 1.00 | 1.1 |
+| Cold reads for a missing name, a page of 100 and a `create` | 0.02, 1.99 and 0.02 | 0.1, 3 and 0.5 |
+| A `stat` 25 deep, against one 4 deep | 1.34 | 2 |
+| Chosen names, against random ones | 1.01 at most | 2 |
+| The worst request, which is a purge | 0.74 ms | 2 |
+| The dearest light request, for each weight | 20 µs | 50 |
+| From a cold standby to a first round | 0.5 ms, and 0.6 at 200 million files | 300 |
 
-The first version also replaced the cache's initializer. The race detector then found two writers on a
-statistics counter, which that initializer's lock guards. Memory mapping was not tried: an earlier measurement
-suspected it of 860 uncached gets a second.
+Every workload held 120,000 operations a second for its 20 s. Eight were drawn, with seeds 1 to 8. Where there are two figures, the second is from after the last change, which mended the plans' expectations of moves.
 
-## The machine: the cost is misses in memory
-
-The guess was 100 ns for a lookup in the cache, and so under 2 µs for a path. With 10 million files, at
-load 11, a write took 16 µs and so did a read. Over a third of all time was in the cache's `get`, waiting for
-its lock's line, its index and its item, a dozen times for each path. What was done, in order:
-
-1. The cache moved to one mapping in huge pages, with addresses that need no table of sheets.
-2. Shortcuts replace the walk to a directory by one lookup. They and the cached pages of listings are
-   checked on use against a log of when inodes changed. One epoch for all of them was rejected: `browse`
-   renames 24 directories a second.
-3. Prefetch leaves whole resolutions (findings), and `Apply` first touches a round's sessions and leases
-   in short loops, whose misses overlap.
-4. Unstored names are dropped a generation at a time. Removing them one by one was 12% of `Apply`, and
-   adding them, with an allocation each, 17%.
-
-The load rose tenfold meanwhile, so the steps could not be measured apart. Before and after, on 10 million
-files with Prefetch on other cores, by a throwaway driver. A write includes its share of the decisions.
-
-| | Before, load 11 | After, load 85 to 100 |
-|---|---|---|
-| `leases`: write, read | 16 µs, 15 µs | 11 µs, 5.7 µs |
-| `ingest`: write, read | 16 µs, 15 µs | 9.2 µs, 4.3 µs |
-| `browse`: read | 16 µs | 4.9 µs |
-| Calls a second, of 120,000 offered | 60,000 to 62,000 | 103,000 to 119,000, on 3.4 to 5.1 cores |
-
-`BenchmarkVariant`, on 1 million files at load 85, gives 4.2 to 6.0 µs a write, 2.6 to 3.8 µs a read and
-3.6 to 8.2 µs to prefetch a call. The aim of 3 µs a write is not met.
-
-## Start
-
-In one goroutine, 293,000 leases took 445 ms. With one goroutine for each table to be filled, 400,000
-records took 260 to 380 ms, most of it in two maps. Decoding once and filling each map in three parts
-took 153 ms, beside 376 ms for the version before, at load 75.
-
-## A second pass: a cell on one machine
-
-With the whole cell on one machine the serial path was saturated, and a promoted standby caught up far too
-slowly. In profiles of an active at 120,000 calls a second (these are from a quiet machine), 36 to 39% of all
-time went to lookups in the store, 13 to 17% to the cache's `get`, and 11% in `browse` to `Read`. In order:
-
-1. **A cache of blocks in the store**, a third of `MemoryBytes`, paid for by the caches of records and pages.
-   Blocks enter it as they are written and after `Open`, so a standby is warm. Blocks gained restarts, and
-   fences are searched as numbers.
-2. **Findings by the call's address** replace their cache. A small log in front of the log of touches answers
-   for the last few rounds. Pages are checked where they lie, and patched from the unstored names instead of
-   being scanned again. Sessions and leases moved to maps whose cells can be prefetched.
-3. **Prefetch resolves 48 paths a step at a time**, with the processor's prefetch instruction ahead of each
-   step. A shortcut extends its parent's, and the timers of a millisecond are an array, not a list.
-
-`BenchmarkVariant` on 3 million files, one run each, in µs. The load fell from 120 to 12 meanwhile, which
-flatters the later columns.
-
-| | Before | Step 1 | Step 2 | Step 3 |
-|---|---|---|---|---|
-| `leases`: prefetch, write, read | 9.1, 6.1, 3.2 | 8.6, 7.3, 3.6 | 6.9, 4.1, 0.6 | 3.7, 2.8, 0.4 |
-| `browse`: prefetch, write, read | 12.6, 5.6, 3.4 | 10.0, 5.5, 2.8 | 7.3, 3.2, 0.4 | 4.7, 2.9, 0.3 |
-| Catching up on half a second, ms | 2,230 | 1,120 | 810 | 550 |
-
-The guess was that step 1 would halve the cost of prefetching. It saved a fifth at best: without SQLite, a
-lookup was still a chain of about ten misses in memory. Only step 3 made them overlap.
-
-On 10 million files, the two versions running side by side at load 20 to 30. Prefetch and catching up are on
-one goroutine here. A later run of the new version alone was up to 40% slower, so the noise is that large.
-
-| | Before | After |
-|---|---|---|
-| `leases`: prefetch, write, read, µs | 22.0, 8.2, 4.7 | 12.2, 3.9, 0.65 |
-| `browse` | 23.3, 5.4, 2.9 | 11.1, 3.8, 0.47 |
-| `ingest` | 27.5, 6.7, 4.1 | 14.2, 4.3, 0.70 |
-| `Store.Apply` under `leases`, ms | 16.6 | 9.9 |
-| Start, and catching up on half a second, ms | 109, 3,480 | 87, 1,230 |
-| Fill, files a second | 99,000 | 130,000 |
-| Scan and Load, millions of files a second | 5.0, 2.5 | 4.5, 1.8 |
-| Disk, bytes a file | 102 | 104 |
-
-That later run peaked at 1.57 GiB resident, of 2 GiB, with the benchmark's own data. Its longest rounds were
-1 to 7 ms in the mixes and 64 ms in the fill; the cause of the long ones was not looked for. The new maps at
-first made Start slower, 198 ms against 130. Writing their pages before reading them, and prefetching cells
-while filling them, mended that.
-
-The cache holds about two thirds of the blocks of 10 million files, and fetching the rest is still over a third
-of prefetching. Three remedies were rejected on paper. Mapped files count as resident, once for each
-connection. Reading pages behind SQLite's back would leave little of the engine. Coding each value against
-its block's first would, by arithmetic, remove only a third of the misses.
-
-The suite applies a copy of the calls that it prefetched, so it never uses a write's finding. `finding_test.go`
-does. Of eight faults planted in findings and pages, seven were caught, and `list_test.go` was added for the last.
-
-## A third pass: make it fit, and look each record up once
-
-In profiles of an active, Prefetch cost 16 to 31 µs a call. A third to a half of it was the inodes of listings. A
-quarter to a third was blocks that the cache lacked. And every key was searched for twice, by the scout and then
-in earnest, and went through the record cache besides.
-
-1. **Blocks have an index and a pattern.** A tag for each key replaces the restarts, so a lookup reads about 8
-   lines of a block and not 16. Inodes leave out what they share with the block's first. The second pass had
-   rejected that, for removing only a third of the misses. It takes a file from 104 bytes to 89, and with memory
-   moved from the record cache and the drafts, ten million files just fit.
-2. **The scout answers.** A record whose inode is untouched since the last checkpoint passes the record cache by,
-   and is not copied into it. One sieve stands for the filters of all the drafts.
-3. **Missing shortcuts are made a level at a time**, and are keyed by a hash. With 500,000 directories, making
-   them one by one had become 46% of Prefetch. `BenchmarkVariant` showed that, and a tree like the lab's did not.
-4. **Connections share scratch memory, and their state is expected.** Only a third of a read through SQLite was
-   the system call. A cold get among 400 runs, side by side at load 55, medians of 15: 19.3 µs before, 17.5 with
-   shared scratch, 14.3 with both. Reading the pages without SQLite was rejected again.
-5. **A flush rests** after each megabyte that it syncs or frees, comes every 15 s and not 10, and starts at a
-   random time. The effect on the neighbours' syncs was not measured: the disk was too busy to tell.
-
-A throwaway driver made 10 million files in a tree like the lab's, and ran imitations of the workloads on one
-thread. These are that thread's CPU times in µs a call, the two versions side by side at load 35.
-
-| | Prefetch, before | After | Apply and Read, before | After |
-|---|---|---|---|---|
-| `leases` | 11.0 | 3.5 | 2.6 | 1.6 |
-| `browse` | 13.4 | 6.0 | 1.7 | 1.3 |
-| `ingest` | 11.9 | 5.3 | 3.4 | 2.3 |
-| SetAttr, SetXattr and Rename, uniformly | 17.4 | 7.4 | 4.4 | 3.5 |
-| The same with 256 MiB, as if of 80 million files (load 50) | 36.4 | 32.5 | 5.0 | 5.0 |
-
-The four runs at 2 GiB wrote 752 MB before and 513 MB after. `BenchmarkVariant` on 10 million files, at load 27,
-gives 5.2 to 5.9 µs to prefetch a call (9.6 to 13.2 before, on a quieter machine), Start in 98 ms, and Scan and Load
-at 3.4 and 3.0 million files a second.
-
-Load had first fallen from 1.9 to 0.9 million. A flush rested just when the next was filling, and it rewrote the
-last shelf on one goroutine each time. Now a resync takes no rests, and what lies beyond the last key starts shelves.
-
-### The ejection after an hour
-
-A seat was ejected as late while the lab read back the tree after an hour of `leases`, and the logs were lost. The
-driver made that hour's changes in about a quarter of an hour, with 360 flushes, and then listed 3 million entries
-of the largest directories, 256 pages at a time. These runs were not side by side, and came before the change to Load.
-
-| | Before | After |
-|---|---|---|
-| Listing a fresh tree: Prefetch and Read, µs an entry | 1.2, 0.19 | 0.43, 0.02 |
-| The same after the hour | 8.9, 0.54 | 2.3, 0.02 |
-| The longest 256 Reads, ms | 132 | 5 |
-| `leases` after the hour: Prefetch, µs a call | 23.5 | 17.2 |
-| Disk after the hour, with 13.6 million files, MiB | 1,890 | 1,670 |
-| Closing 40,000 sessions, µs each | 10 | 7 |
-| Emptying a directory of 200,000 from its head: Read, µs a call | 128 | 6 |
-| Listing it afterwards, µs | 19,000 | 3 |
-
-So the end of the sessions was not the cause. Listing had become seven times slower, since churn scatters a
-directory's inodes over a store that has outgrown the cache. Also, a shard of the page cache held only two of the
-longest pages, so many that were prefetched were made again by Read. The read-back goes at the pace of the two
-faster seats, so a slower one falls behind for good, and its successor likewise. That fits what was seen, but **the
-ejection itself was not reproduced**: no cell was run.
-
-The last two rows are another stall, found on the way. A listing now continues from its older page and not from its
-cursor, an empty directory is not read at all, and 2,048 deletions in a row get their shelf merged. Small
-neighbouring shelves are joined, without which `TestChurnLevelsOff` fails. Of seven faults planted in the new code
-six were caught, and `scout_test.go` was added for the last.
-
-## The collector did not know of the caches
-
-Under a lasting flood of `browse` on 10 million files, an active reached 2,225 MiB resident with a flag of 2,048.
-The caches take 1,027 MiB outside the Go heap, and the host lets the heap have nine tenths of the flag besides. So
-once queued rounds made the live heap large, its garbage took the process over. Now each region that is mapped comes
-off the collector's limit (`allowance.go`), which leaves an active's heap 816 MiB. The block cache keeps its size. A
-smaller one was not tried: it would slow every call, and would still not bound the garbage.
-
-A throwaway driver ran `BenchmarkVariant` with the host's settings for the collector, every cache made resident, and
-a queue of buffers that it kept replacing, in place of the host's rounds. One run each, side by side on three cores
-of a machine at load 70 to 135. **The flood itself was not repeated in a cell.**
-
-| | Live heap, MiB | Peak resident, MiB: before | After | Collections: before | After |
+| At 100 million files | Serial stage busy, of 0.5 | Its fetches for 1,000 writes, of 1 | Disk | Memory | p99 of reads, ms |
 |---|---|---|---|---|---|
-| 1 million files, `browse`, 19 s | 476 | 2,222 | 1,855 | 24 | 41 |
-| The same with a longer queue | 625 | not run | 1,844 | not run | 78 |
-| 10 million files, the fill, `browse` and `leases`, 100 to 110 s | 560 to 610 | 2,484 | 1,904 | 104 | 350 |
+| `ingest` | 0.41, 0.47 | 0, 0 | 92 | 2.3 | 15, 39 |
+| `leases` | **0.502**, 0.45 | 0, 0 | 92 | 2.3 | 48, 192 |
+| `browse` | 0.16 | 0.02 | 91 | 2.3 | 328 |
+| seed 1 | 0.31, 0.31 | **2.05**, 0.28 | 81 | 2.0 | 158, 26 |
+| seed 2 | 0.31 | 0.05 | 79 | 2.0 | 11 |
+| seed 3 | 0.10 | 0.37 | 84 | 2.1 | 414 |
+| seed 4 | 0.28 | 0.09 | 124 | 3.8 | 103 |
+| seed 5 | 0.22 | 0 | 93 | 2.2 | 7 |
+| seed 6 | 0.23 | 0.02 | 97 | 2.4 | 81 |
+| seed 7 | 0.21 | 0.003 | 90 | 2.2 | 6 |
+| seed 8 | 0.10 | 0 | 79 | 2.4 | 778 |
+| `ingest`, 200 million files | 0.42 | 0 | 92 | 2.2 | 165 |
 
-In the last row the collector's share of the CPU rose from 1% to 3%, and a call cost 10 to 28% more. In the first
-it rose from under 1% to 5%, and the runtime capped it in one early cycle.
+## SQLite was measured, and is not used
 
-## Version 2 of the rules, and foreign formats
+The trial was the best case that I could think of: `modernc.org/sqlite` through `database/sql`, in WAL mode, with one row of 3,900 bytes for each chunk of entries, found by rowid.
 
-Reads need not know the version: version 1 leaves every inode a list of one parent, and no locks. The parents
-record is read only for an inode with two links or more, through the cache of records, so no finding or shortcut
-can hold a stale list. Prefetch fetches it only to check a start, so a write to such an inode may wait for one lookup.
+| For each chunk, of 120,000, all in the page cache (noisy) | Processor | Read calls | Bytes written |
+|---|---|---|---|
+| append | 23 µs | 1.0 | 8,240 |
+| read | 31 µs | 1.0 | |
+| replace, 21,000 to a transaction | 36 µs | 3.5 | 7,810 |
 
-A lease gained only its space, in a byte that was padding. Putting the range there too would have taken every lease
-from 40 bytes to 56. Ranges are in an array for each locked inode, in order of number, and a search for a conflict
-reads at most `MaxLocks` of them. None of this was timed.
+Replacing a chunk for each write is 3.5 reads where a `create` may have 0.5, and 650 MB/s at 84,000 writes a second. Reads would take
+nearly four cores at the rated load, each on a thread of its own, since SQLite cannot use batches of reads. Rows of changes beside the chunks would mend the first, but then the
+index, the filters, the merging and the checksums are all mine, and SQLite only allocates pages. So the store is paged tables of its own. The package keeps the row's name.
 
-The catalog's checksum already covered its version, so a sound row of another version is foreign and an altered
-number is damage. Open first reads the catalog as immutable, since opening it to write can change it. Two limits remain:
+## The store
 
-- SQLite's own header has no checksum. A format number above ours and below 10 counts as foreign, so damage that
-  yields just such a number is taken for it. That mistake keeps the files, and the opposite one would discard them.
-- If a crash left a foreign catalog unreadable in the middle of a commit, SQLite rolls that commit back before
-  the version can be seen. Open then refuses the store, but has changed the catalog.
+It is an indexed sequential file. A table is divided into sections of about 4 MB, each with a primary area, **one** overflow area, and pending rows in memory that are saved every 10 s.
+Memory holds each area's fences and a Bloom filter. So a row is one read, a missing row none, and a page of a listing two at most, however the tree was written.
 
-`locks.go` was too much like another variant's, which defeats voting, so it was deleted unread and written again from §12.
-Its checks are now tables of data, and two ranges meet if the earlier is longer than the distance between their starts.
+| Option | Why not |
+|---|---|
+| Update pages in place | It costs a read and 4 KiB for each write, since random writes to 5 million pages never share one. |
+| Pending rows and primary areas only | With 200 MB pending on 20 GB, each byte is rewritten about 50 times. |
+| Several overflow areas | A listing reads each of them. |
+| A file for each area | It takes 10,000 descriptors and 200 syncs a second. One file of extents takes four syncs for a whole pass. |
 
-## Disagreements
+A section is reorganised once its spills have cost as much as that would, or once it is littered with deletions. Pending rows may take a fifth of the memory, and 448 MiB at most.
 
-None. The cases, the contract tests and the comparison with the model passed at the first run.
+A load in key order first went through the table's last section, and was copied as that grew, at less than half the speed. A large batch beyond a section's end now begins a new section.
+A store takes 1.4 to 1.7 million files a second, and a scan from the page cache gives 7.9 million.
 
-## Known limits
+**Rows are packed against their neighbours.** The leading numbers of a node are written relative to those of its page's first row, so that a row can still be read without the rows before it.
+A backlink leaves out its directory if the one before has the same. Together they took the disk from 116 bytes a file to 92. Much of that depends on files being made a directory at a time, as a deposit makes them.
 
-- A listing steps over deletions that are not yet merged away. For up to half a minute after most of a very
-  large directory is removed, a page that is not cached and starts in the gap costs about 100 ns for each.
-- The block cache holds about 10 million files at 2 GiB, and fewer after long churn, when up to a third of the
-  store is dead. Each block that it lacks costs about 10 µs, so the aim of 6 µs a call is missed beyond that.
-- Each run keeps about 26 bytes a block in memory, and a connection or a few of about 100 KB each. By that
-  arithmetic 100 million files fit and 2 billion do not.
-- The collector's limit is soft. With more than about 800 MiB live on the heap, at 2 GiB, it would run all the
-  time and the process would still grow. SQLite's own allocations come out of the tenth that the host sets aside.
-- The caches use `madvise` as Linux has it.
+**Pages go through the kernel's cache.** While reads were direct, writing directly too turned a run of 90 s that held 97,000 operations a second into one that held them all, though packing came in the same step.
+Then the host's reader began to use the page cache, so that was undone, and the store's own cache of pages was deleted. Writes are sent on to the disk half a megabyte at a time, so that no sync has tens of megabytes
+to wait for. What that does for the other processes of a machine was not measured.
+
+The filters are on disk, and a seed of maphash cannot be stored. They and the cache of rows use a polynomial hash at a point that the kernel draws for each store. Every other hash is maphash.
+
+`Close` writes the pending rows to their pages, so that a clean stop leaves none to load. After a crash they are loaded from their copies, and the host applies the last 10 s of checkpoints again.
+`TestPowerCuts` opens what a folder that forgets unsynced writes and names would leave, at 80 moments, half of them in a run that is itself a recovery.
+It fails if copies are not synced, if an extent that another copy shares is freed, if a compaction keeps the count of saved bytes, or if the newest mark lags.
+
+## Writing less
+
+Nine executors on one disk saturated it under `ingest` at 10 million files and 2 GiB. The store then had a journal of every batch, though the host keeps the same checkpoints. Now every 10 s
+each section's new pending rows are written as a **copy**: a small packed area in the file of pages, which only `Open` reads. A row that is overwritten or reaches its pages first is never copied, and no file is ever deleted.
+
+| The gate's minute of load, which begins with no pending rows | MB/s | The fill, GB written for 0.9 |
+|---|---|---|
+| With the journal, and a twelfth of the memory for pending rows | 39 | 3.3 |
+| Copies every 15 s in its place | 35 | 2.2 |
+| A fifth of the memory, and the live tables' sections written last | 11 | 2.0 |
+| An overflow area may reach three quarters of its primary, and not one | 10 | 1.8 |
+
+With copies every 10 s, as it is now, the minute from the load's third second or so took 15 MB/s. Killed after that, the store opened from a cold disk in 1.5 s, where the journal took 3.0 s and four times the processor time.
+That leaves out the checkpoints that the host now applies again. The gate's peak memory rose by 300 MB. At 100 million files a minute of `ingest` met every figure of the gate, with 91.7 bytes a file and a serial stage 0.36 busy.
+The other workloads were not run again.
+
+I guessed that the journal was most of it. It was 13 MB/s. Reorganising was more, since a 4 MB section was rewritten for each megabyte that it gained, and retry records, which are soon overwritten, took 5.5 MB/s.
+Letting queries read the copies would save more and need less memory, but a listing would then read each of them.
+
+## The machine
+
+- **There is one copy of the live tables.** A machine borrows the standby's, so `Start` takes under 1 ms. It keeps what each round overwrote, for views, and `Stop` reads back the rows that were not stored.
+  This relies on a checkpoint holding what the machine computed. The host promises that for as long as the machine runs.
+- **A plan cannot go stale.** It holds a layout of the store and every generation of recent rows since, so nothing is validated.
+- **Ways are remembered by path, place and number.** A change to a directory writes its round into one of 65,536 slots, and a way holds while none of its slots is later than it.
+- **Timers need no arming.** A cursor moves along the index of deadlines that the standby keeps.
+
+## Waiting for memory
+
+Nearly all of the serial stage, and most of planning, was one cache miss after another, at about 250 ns each. So every stage now asks for the lines of 32 calls at once, in passes (package `warm`, the variant's only
+use of `unsafe`). A round's rows are published together at its end. Leases and handles are grouped in hashed buckets, where they were in ordered indexes of hundreds of thousands of pairs.
+
+| The serial stage's busy share | `ingest` | `leases` |
+|---|---|---|
+| At first, 30 million files | 0.67 | 0.88, holding 112,000 a second |
+| The same, with huge pages for the heap | 0.81, holding 95,000 | 0.75 |
+| With the worker's batches and the buckets | 0.38 | 0.46 |
+| Reading through the page cache, 10 million files and 2 GB | 0.39 | 0.41 |
+| With the plans' batches, and a latch that spins before it sleeps | 0.28 | 0.31 |
+
+At 100 million files the last step took a minute of `ingest` from 0.71, holding 105,000 a second, to 0.34, holding all. Before it the stage's wall time was half as much again as its processor time.
+My guess is that the worker slept on the latch and then queued for a processor. The two changes were not measured apart.
+
+## Listing among deletions
+
+A listing stepped over every deletion that was not yet reorganised: 0.9 ms after 100,000, for a request that any user may send thousands of times a second. A scan now remembers a long run of them as a gap, and the worker cuts each
+new row out of the gaps before anybody can see it. The same listing takes 25 µs. Forgetting a directory's gaps at each write would have been simpler, but then two writes would buy another full scan.
+`TestListingAmongManyDeletions` fails if any of five conditions on gaps is left out.
+
+## Wrong guesses
+
+- I put recent rows in skip lists, to have them in order. That was a quarter of the serial stage. The worker now only hashes, and the first reader that scans a directory sorts it.
+- I expected the rules' tables of closures to cost something. Conditions are 6% of the serial stage, and most of that is waiting for memory, as is nearly all the rest.
+  Flat hash tables in place of Go's maps, and asking for rows 32 writes ahead, took off about a quarter.
+- I expected huge pages to take off another quarter. On these virtual machines they gave little, and stalls of seconds, probably while new memory was first touched.
+- I expected clients to use a directory's new path only after its rename was answered. The generator uses it at once, and a drawn workload with 2,000 such renames a second
+  had 28 fetches in the serial stage for 1,000 writes, one at a time, and collapsed. Plans now tell each other which directories will move, which left 0.005.
+  Those notes did not say whose place they were for, so once their table was full a plan followed a stale one into the wrong directory. They are now mixed with the place's hash.
+
+## What still misses
+
+- **The serial stage has no margin under `leases`, and little under `ingest`.** Nothing that was changed between the two runs of `leases` bears on it, so their difference is noise.
+- **The gate's p99 varies from 3 to 778 ms**, and did so between two runs of seed 8. I have not found the cause. The store starts cold, and the generator shares its heap and its cores.
+- **Processor time outside the serial stage.** Under `ingest` at 10 million files the variant took about 1.6 cores in the gate, of which a fifth was the kernel's reads and a seventh listings.
+- **The serial stage does wait for the disk** when a directory's rename has led a path elsewhere since its plan. The table has the counts.
+- **The load was measured with all the store's pages able to stay in the kernel's cache**, which starts cold, and for 20 s or a minute. With 4 GB for process and cache together it was not measured.
+- **Disk** is above 100 bytes a file on trees with long names, since names and digests are not compressed. Under load the copies add about as much as the pending rows take in memory, and the file does not shrink.
+- **Writes rise to about 20 MB/s under `ingest`** once the pending rows have filled their memory, which takes half a minute. A fill writes each byte about twice. A save is some 60 MB, in writes of half a megabyte with no pause between them.
+- **Directories are resident up to a fourteenth of the memory.** That is counted as memory that grows with the files, and passes 4 bytes a file in all with fewer than about 70 files to a directory.
+  Beyond the allowance they go through the cache of rows, and a cold `stat` reads once more for each.
+- **The first listing after a burst of writes to its directory** sorts them and steps over their deletions. With tens of thousands that passes 2 ms, once. Someone who makes and removes
+  more than 32 scattered names between listings can bring that scan about again.
+- A path through 256 cold directories reads them one after another.
+- With every live table at its limit and every name at its longest, I count about 2.2 GB of 4. That is arithmetic, and was not measured. Neither was memory over hours.

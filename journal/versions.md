@@ -49,6 +49,8 @@ The upgrade test failed once in four runs because the load found a file with par
 specification: removing one of two links that rules 1 made in one directory empties the file's list of parents. The
 load now allows that answer only for a file that it linked before the switch and has unlinked since.
 
+That test has changed since rules 1 to 3 were dropped ([moving-to-specification-2](moving-to-specification-2.md)).
+
 **What is left.**
 
 - Such a file works by name, but not by number, and a write through a handle reaches no feed, until it is renamed.

@@ -16,7 +16,7 @@ for good. With them 20 years behind, its time moved 0.3 ms in 0.4 s.
 | Take the lower, and otherwise run on with lease time, up to the higher | harmless | harmless |
 
 We took the last. Lease time already follows no single clock, so running on with it adds no new trust. The price is
-that wall time may be ahead by the 50 ms that lease time can make up. While one of only two clocks is behind, it also
+that wall time may be ahead by what lease time can make up: 40 ms, or half a second among distant monitors. While one of only two clocks is behind, it also
 loses the time in which nobody can renew, and regains that when the third monitor returns.
 
 **Two bad clocks are outside the faults covered, but their damage cannot be undone.** One wrong time server can set
@@ -35,3 +35,8 @@ microsecond that keeps two rounds apart was added to wall time itself, so while 
 
 **Left as it is.** With only two monitors answering, one whose *monotonic* clock stops also stops lease time, as the
 design's "the lesser of two" says. If its time of day is behind as well, wall time stops with it.
+
+**Running on could overshoot.** Once stamps ran ahead of proven time, the simulator stamped a round 15 ms past true time (`--machines`, seed 1578 at d36784f).
+Wall time had followed a fresh reading, and then ran on by a step in which proven time merely caught up. It now runs on only once proven time has passed
+the stamp of that reading, which is the argument that keeps leases from ending early. That seed passes on that commit with this change alone. My first two
+unit tests passed without the change, and were useless: it takes a near follower that seldom answers beside a far one that answers unevenly.

@@ -42,7 +42,26 @@ On the code with the fixes:
   has a leader, 11 s later. Time without a leader no longer counts, for deaths and lost stores alone.
 - The simulator's oracle did the same to a seat whose disk had been lost, and which was still being refilled. Such a seat is found
   late only after 2 s, because a new warden knows of no exit.
-- **The lab's power cut can corrupt its ext4 file system**, and that is not mended. One run of `faults` ended with a monitor's log
-  unreadable ("bad header/extent" in `dmesg`) and another machine's disk lost, so the cell rightly refused. With no Ledgerline at all,
-  eight threads that truncate and sync made `e2fsck` complain within 2 to 200 cuts, in seven runs of eight. Cutting the loop device off
-  before the shutdown, or mounting without `discard`, did not help. After a failure with `input/output error`, read `dmesg` first.
+- The lab's power cut damaged its own file system, as the next section tells.
+
+## The power cut that damaged ext4
+
+One run of `faults` ended with a monitor's log unreadable ("bad header/extent" in `dmesg`). The cut shuts ext4 down, detaches it,
+and mounts the image again, and only then do the frozen victims die. Their open files keep the old mount alive. When the last is closed,
+**the old mount writes its cached bitmaps and inodes into the image**, over what the new mount has written. A file that was synced
+after the cut could vanish, which `TestTheMountFromBeforeAPowerCutWritesNothingAfterIt` showed three times in three.
+
+The cut now moves the old loop device past the image's end before it mounts again. The shutdown is as harsh as before.
+Mounting a copy of the image would do too, but would lengthen every outage by the time of the copy.
+
+We had eight threads write, truncate and sync, and ran `e2fsck` after each cut:
+
+| The threads' files | Old device | Result |
+|---|---|---|
+| Closed at once | Left | No damage in about 2,300 cuts, which is why the first attempts to reproduce it failed. |
+| Held until the next mount | Left | Damage in 11 runs of 19, after 1 to 1,055 cuts. |
+| Held | Moved | One damaged image in about 25,000 cuts, while other cells ran on the machine. One more in 10,000 with the device moved before the shutdown. |
+| Held | Moved, in a mount namespace of its own | None in 61,883 cuts. |
+
+The likely cause of those in the third row is the experiment's own: it also unmounted cleanly for `e2fsck`, without moving the device,
+and an executor that confines itself holds a copy of every mount for a moment. We did not prove that.

@@ -5,6 +5,9 @@ package meta
 // The first cell's numbers are thus unchanged, and so is Root.
 const numberBits = 48
 
+// MaxNumber is the highest number that a cell may draw.
+const MaxNumber = 1<<numberBits - 1
+
 // MaxCells is the most cells that a cluster can have.
 const MaxCells = 1 << 10
 
@@ -21,7 +24,7 @@ func InCell(cell int, number uint64) uint64 {
 
 // Localize turns the numbers of a request into those that their cell knows.
 func (r *Request) Localize() {
-	for _, number := range [...]*uint64{&r.Session, &r.At, &r.ToAt, &r.IfInode, &r.IfVersion, &r.Lease} {
+	for _, number := range [...]*uint64{&r.Session, &r.At, &r.HintAt, &r.ToAt, &r.IfInode, &r.IfVersion, &r.Lease} {
 		*number &= 1<<numberBits - 1
 	}
 }
@@ -33,7 +36,13 @@ func (p *Reply) Globalize(cell int) {
 	p.Session, p.Lease.ID, p.Lease.Inode = InCell(cell, p.Session), InCell(cell, p.Lease.ID), InCell(cell, p.Lease.Inode)
 	for i := range p.Events {
 		p.Events[i].Inode = InCell(cell, p.Events[i].Inode)
+		p.Events[i].Detail.Directory = InCell(cell, p.Events[i].Detail.Directory)
 	}
+	for i := range p.Places {
+		p.Places[i].Directory = InCell(cell, p.Places[i].Directory)
+	}
+	p.Usage.Account = InCell(cell, p.Usage.Account)
+	p.Vault.Inode = InCell(cell, p.Vault.Inode)
 }
 
 func (a *Attr) globalize(cell int) {

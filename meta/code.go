@@ -41,8 +41,14 @@ const (
 	// the same request ID gets the one true result.
 	OutcomeUnknown
 
+	// NeedsHeavy and PlaceNeeded are voted answers, under Rules4, to a request that
+	// had no effect and left no retry record. A gateway sends it again, with the
+	// flag Heavy or with a hint, so clients do not see them.
+	NeedsHeavy
+	PlaceNeeded
+
 	// LastCode is the highest code.
-	LastCode = OutcomeUnknown
+	LastCode = PlaceNeeded
 )
 
 var codeNames = [...]string{
@@ -50,6 +56,7 @@ var codeNames = [...]string{
 	"NOT_PERMITTED", "INVALID", "NAME_TOO_LONG", "LOOP", "TOO_MANY_LINKS", "NO_ATTRIBUTE", "NO_SPACE",
 	"VERSION_MISMATCH", "CONFLICT", "LEASE_LOST", "BAD_HANDLE", "RETAINED", "CURSOR_EXPIRED",
 	"CROSS_VOLUME", "SESSION_ENDED", "STALE_REQUEST", "OVERLOADED", "NO_MAJORITY", "OUTCOME_UNKNOWN",
+	"NEEDS_HEAVY", "PLACE_NEEDED",
 }
 
 func (c Code) String() string {

@@ -11,7 +11,7 @@ import (
 var ErrMalformed = fmt.Errorf("%w: malformed encoding", Invalid)
 
 // requestFields is the number of fields in the wire form of a request.
-const requestFields = 35
+const requestFields = 39
 
 // Append appends the wire form of r: the operation, a uint with a bit for each
 // field that is not zero, and those fields. Numbers are uints (times as their
@@ -53,6 +53,10 @@ func (r *Request) Append(dst []byte) []byte {
 	w.uint(uint64(r.Space))
 	w.uint(r.Start)
 	w.uint(r.Length)
+	w.uint(r.HintAt)
+	w.str(r.HintName)
+	w.uint(uint64(r.Prefix))
+	w.uint(r.Files)
 	var bits [binary.MaxVarintLen64]byte
 	return slices.Insert(w.body, len(dst)+1, binary.AppendUvarint(bits[:0], w.present)...)
 }
@@ -107,6 +111,10 @@ func (r *Request) Decode(src string) error {
 	r.Space = LockSpace(f.nonzero(math.MaxUint8))
 	r.Start = f.nonzero(math.MaxUint64)
 	r.Length = f.nonzero(math.MaxUint64)
+	r.HintAt = f.nonzero(math.MaxUint64)
+	r.HintName = f.nonempty()
+	r.Prefix = uint8(f.nonzero(math.MaxUint8))
+	r.Files = f.nonzero(math.MaxUint64)
 	if f.failed || f.rest != "" {
 		return ErrMalformed
 	}
@@ -236,6 +244,18 @@ func (f *fieldReader) nonzero(most uint64) uint64 {
 		f.fail()
 	}
 	return v
+}
+
+// nonempty is nonzero for a string.
+func (f *fieldReader) nonempty() string {
+	if !f.has() {
+		return ""
+	}
+	s := f.reader.str()
+	if s == "" {
+		f.fail()
+	}
+	return s
 }
 
 func (f *fieldReader) str() string {

@@ -16,7 +16,7 @@ func fullRequest() Request {
 		UID: math.MaxUint32, GID: 10, Size: math.MaxInt64, Device: 11, Atime: math.MinInt64, Mtime: -1, Digest: Digest{31: 1},
 		Access: Read | Write, LeaseMode: Exclusive, TTL: 12, Lease: 13, Limit: MaxList, Cursor: 14,
 		RetainMode: Governance, Until: 15, Period: 16, As: &User{UID: 17, GID: 18, Groups: []uint32{19, 20}},
-		Space: Fcntl, Start: 21, Length: 22,
+		Space: Fcntl, Start: 21, Length: 22, HintAt: 23, HintName: "h", Prefix: 255, Files: math.MaxInt64,
 	}
 }
 
@@ -55,7 +55,12 @@ func TestMalformedRequests(t *testing.T) {
 	encoded := string(full.Append(nil))
 	cases := map[string]string{
 		"a byte too many":       encoded + "\x00",
-		"an unknown field":      "\x01\x80\x80\x80\x80\x80\x01",
+		"an unknown field":      "\x01\x80\x80\x80\x80\x80\x10",
+		"a hint of zero":        "\x01\x80\x80\x80\x80\x80\x01\x00",
+		"an empty hint":         "\x01\x80\x80\x80\x80\x80\x02\x00",
+		"a prefix of zero":      "\x01\x80\x80\x80\x80\x80\x04\x00",
+		"a prefix over 255":     "\x01\x80\x80\x80\x80\x80\x04\x80\x02",
+		"zero files":            "\x01\x80\x80\x80\x80\x80\x08\x00",
 		"a missing lock space":  "\x01\x80\x80\x80\x80\x10",
 		"a lock space of zero":  "\x01\x80\x80\x80\x80\x10\x00",
 		"a start of zero":       "\x01\x80\x80\x80\x80\x20\x00",
@@ -95,6 +100,7 @@ func TestTheLargestRequestFits(t *testing.T) {
 	request := fullRequest()
 	request.Op, request.Value, request.Name = OpSetXattr, strings.Repeat("v", MaxXattrValue), strings.Repeat("n", MaxName)
 	request.Path, request.ToPath = strings.Repeat("p", MaxPath), strings.Repeat("p", MaxPath)
+	request.HintName = request.Name
 	request.As.Groups = make([]uint32, MaxGroups)
 	if size, err := len(request.Append(nil)), request.Check(); err != nil || size > MaxRequestBytes {
 		t.Errorf("%d bytes, %v", size, err)

@@ -1,6 +1,7 @@
 // Package meta is the vocabulary of the metadata service: its operations,
 // requests, replies, error codes and limits, with their encodings. What the
-// operations mean is fixed by spec/SPEC.md; none of that logic lives here.
+// operations mean is fixed by spec/SPEC.md and, from Rules4 on, by spec/SPEC.md;
+// none of that logic lives here.
 package meta
 
 import "fmt"
@@ -8,7 +9,7 @@ import "fmt"
 // Op names an operation.
 type Op uint8
 
-// The reads come first, then the writes.
+// The operations. Their numbers are on the wire, so new ones come last.
 const (
 	OpStat Op = iota + 1
 	OpReadlink
@@ -45,8 +46,18 @@ const (
 	OpRenew
 	OpRelease
 
-	// LastOp is the highest operation.
-	LastOp = OpRelease
+	// These need Rules4.
+	OpUsage
+	OpPlaces
+	OpMakeVault
+	OpSetQuota
+	OpSetUsage
+	OpSetShares
+	OpSetLongestTerm
+	OpRevoke
+
+	// LastOp is the highest operation of any rules. Rules.LastOp gives that of one version.
+	LastOp = OpRevoke
 )
 
 var opNames = [...]string{
@@ -54,6 +65,7 @@ var opNames = [...]string{
 	"Create", "Mkdir", "Mknod", "Symlink", "Link", "Unlink", "Rmdir", "Rename", "SetAttr",
 	"SetXattr", "RemoveXattr", "Retain", "Hold", "Unhold", "Watch", "Unwatch",
 	"OpenSession", "KeepAlive", "CloseSession", "Open", "Close", "Nonce", "Acquire", "Renew", "Release",
+	"Usage", "Places", "MakeVault", "SetQuota", "SetUsage", "SetShares", "SetLongestTerm", "Revoke",
 }
 
 func (o Op) String() string {
@@ -64,22 +76,25 @@ func (o Op) String() string {
 }
 
 // IsRead reports whether o leaves the state alone.
-func (o Op) IsRead() bool { return o <= OpChanges }
+func (o Op) IsRead() bool { return o <= OpChanges || o == OpUsage || o == OpPlaces }
 
 // IsUrgent reports whether o keeps a lease or session alive, and so is shed last.
 func (o Op) IsUrgent() bool { return o == OpRenew || o == OpKeepAlive }
 
 // IsBulky reports whether o is a read whose reply can be far longer than a path.
 func (o Op) IsBulky() bool {
-	return o == OpGetXattr || o == OpListXattr || o == OpList || o == OpChanges
+	return o == OpGetXattr || o == OpListXattr || o == OpList || o == OpChanges || o == OpPlaces
 }
 
-// ChangesTree reports whether o writes inodes or entries. These are the writes
-// that may be sent without a session.
-func (o Op) ChangesTree() bool { return o >= OpCreate && o <= OpUnwatch }
+// ChangesTree reports whether o writes inodes, entries or their quotas. These are
+// the writes that may be sent without a session.
+func (o Op) ChangesTree() bool { return o >= OpCreate && o <= OpUnwatch || o >= OpMakeVault }
+
+// needsSession reports whether o is about a session, or about what one holds.
+func (o Op) needsSession() bool { return o >= OpKeepAlive && o <= OpRelease }
 
 // NeedsID reports whether o, sent in a session, carries a request ID.
-func (o Op) NeedsID() bool { return o.ChangesTree() || o > OpCloseSession }
+func (o Op) NeedsID() bool { return o.ChangesTree() || o >= OpOpen && o <= OpRelease }
 
 // Type is the kind of an inode.
 type Type uint8
@@ -114,8 +129,16 @@ const (
 	Override                    // an administrator overrides governance retention
 	Default                     // Retain: set a directory's default
 	Created                     // Open: the owner opens what it has just made, whatever its mode
+	Relist                      // Link: make no link, but give the subject its whole list of parents
 
-	allFlags = Created<<1 - 1
+	// These need Rules4.
+	Heavy       // allow the request more work, at a greater weight
+	AndOpen     // Create: open the new file too
+	AndSet      // Close: first set attributes through the handle
+	WithXattrs  // List: add each entry's small xattrs
+	WithDetails // Changes: add what each event's write did
+
+	allFlags = WithDetails<<1 - 1
 )
 
 // Set says which attributes a SetAttr gives.
@@ -207,6 +230,10 @@ const (
 	MaxParents    = 16
 	MaxList       = 1000
 	PageBytes     = 64 << 10
+
+	MaxParentDirectories = 512
+	MaxParentVisits      = MaxParents * MaxDepth
+	FurtherEventBytes    = 128 << 10
 
 	MaxSessions   = 200_000
 	MaxPerSession = 65536

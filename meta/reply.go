@@ -30,7 +30,14 @@ type Attr struct {
 	DefaultPeriod uint64 // seconds
 	Holds         []string
 	Watched       bool
+
+	// SmallXattrs comes only in a listing with the flag WithXattrs, and only if the
+	// caller may read the inode. It holds them all if its length is Xattrs.
+	SmallXattrs []Xattr
 }
+
+// Xattr is an extended attribute.
+type Xattr struct{ Name, Value string }
 
 // Lease is a granted lease. Its ID is its fencing token: a later grant always
 // has a higher one.
@@ -52,7 +59,45 @@ type Event struct {
 	Caller   string
 	UID      uint32
 	Inode    uint64
-	Path     string // from the watched directory
+	// Path leads from the watched directory. Under Rules4, one that would be
+	// longer than MaxEventPath is a slash and the last name.
+	Path   string
+	Detail EventDetail // only with the flag WithDetails
+}
+
+// EventDetail says what the write behind an event did.
+type EventDetail struct {
+	Op    Op
+	Flags Flags // only Override and Default
+	// Detail is the Set of a SetAttr, or the RetainMode of a Retain or MakeVault.
+	Detail uint64
+	// Term is the Until of a Retain, or the Period of a default or a vault.
+	Term int64
+	// Text names the xattr or hold.
+	Text      string
+	Directory uint64 // that holds the entry
+}
+
+// Usage is what a volume, or the rest of the cell, holds and may hold. A limit of 0 is none.
+type Usage struct {
+	Account              uint64 // the volume's directory, or Root
+	Files, Bytes         int64
+	FileLimit, ByteLimit uint64
+}
+
+// Vault is a directory beneath which every file is locked once it has settled.
+type Vault struct {
+	Inode         uint64
+	Mode          RetainMode
+	PeriodSeconds uint64
+	SettleMillis  uint64
+}
+
+// Place is a name in a directory. In a reply to Places, a name that ends with
+// a slash is only the beginning of the entry's.
+type Place struct {
+	Directory uint64
+	Name      string
 }
 
 // Reply is the answer to any request. Sections that it lacks are left zero.
@@ -69,6 +114,9 @@ type Reply struct {
 	Names   []string
 	Events  []Event
 	Cursor  uint64
+	Usage   Usage
+	Vault   Vault
+	Places  []Place
 }
 
 // Page is the entries of one List reply. They are decoded only when visited,
@@ -99,7 +147,9 @@ func (p Page) All() iter.Seq2[string, *Attr] {
 			if attr.Decode(r.u64(), r.str()) != nil {
 				return
 			}
-			if attr.globalize(p.cell); !yield(name, &attr) {
+			attr.SmallXattrs = r.xattrs()
+			attr.globalize(p.cell)
+			if !yield(name, &attr) {
 				return
 			}
 		}
@@ -118,7 +168,39 @@ const (
 	tagEvent
 	tagCursor
 	tagRange
+	tagXattr
+	tagDetail
+	tagUsage
+	tagVault
+	tagPlace
 )
+
+// skipTag consumes the next section's tag, if it is the given one.
+func (r *reader) skipTag(tag byte) bool {
+	if r.rest == "" || r.rest[0] != tag {
+		return false
+	}
+	r.rest = r.rest[1:]
+	return true
+}
+
+// xattrs reads the xattr sections that follow an entry.
+func (r *reader) xattrs() []Xattr {
+	var xattrs []Xattr
+	for r.skipTag(tagXattr) {
+		xattrs = append(xattrs, Xattr{Name: r.str(), Value: r.str()})
+	}
+	return xattrs
+}
+
+// detail reads the detail section that may follow an event.
+func (r *reader) detail() EventDetail {
+	present := r.skipTag(tagDetail)
+	if !present {
+		return EventDetail{}
+	}
+	return EventDetail{Op: Op(r.byte()), Flags: Flags(r.u32()), Detail: r.u64(), Term: r.int(), Text: r.str(), Directory: r.u64()}
+}
 
 // Decode fills p from a reply's bytes. The strings of p share the memory of src.
 func (p *Reply) Decode(src string) error {
@@ -139,6 +221,10 @@ func (p *Reply) Decode(src string) error {
 			p.Page.Last = r.str()
 			r.u64()
 			r.str()
+			for r.skipTag(tagXattr) {
+				r.str()
+				r.str()
+			}
 		case tagMore:
 			p.More = true
 		case tagSession:
@@ -156,12 +242,18 @@ func (p *Reply) Decode(src string) error {
 		case tagEvent:
 			p.Events = append(p.Events, Event{
 				Sequence: r.u64(), Kind: EventKind(r.byte()), Time: r.int(),
-				Caller: r.str(), UID: r.u32(), Inode: r.u64(), Path: r.str(),
+				Caller: r.str(), UID: r.u32(), Inode: r.u64(), Path: r.str(), Detail: r.detail(),
 			})
 		case tagCursor:
 			p.Cursor = r.u64()
 		case tagRange:
 			p.Range = Range{Start: r.u64(), Length: r.u64()}
+		case tagUsage:
+			p.Usage = Usage{Account: r.u64(), Files: r.int(), Bytes: r.int(), FileLimit: r.u64(), ByteLimit: r.u64()}
+		case tagVault:
+			p.Vault = Vault{Inode: r.u64(), Mode: RetainMode(r.byte()), PeriodSeconds: r.u64(), SettleMillis: r.u64()}
+		case tagPlace:
+			p.Places = append(p.Places, Place{Directory: r.u64(), Name: r.str()})
 		default:
 			r.fail()
 		}

@@ -43,13 +43,52 @@ func TestEverySectionIsDecoded(t *testing.T) {
 		},
 		Page: Page{sections: got.Page.sections, Len: 2, Last: "y"}, More: true, Session: 5, Handle: 1<<56 + 2,
 		Lease: Lease{7, 8, Exclusive, 9}, Value: "v", Names: []string{"m", "n"},
-		Events: []Event{{10, EventChanged, -2, "c", 11, 12, "p"}}, Cursor: 13,
+		Events: []Event{{10, EventChanged, -2, "c", 11, 12, "p", EventDetail{}}}, Cursor: 13,
 	}
 	if !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v\nwant %+v", got, want)
 	}
 	if err := got.Decode("\x01"); err != nil || !reflect.DeepEqual(got, Reply{Code: NotFound}) {
 		t.Errorf("an error, decoded over the last reply: got %+v, %v", got, err)
+	}
+}
+
+// These bytes are written by hand from spec/SPEC.md §6.
+var rules4Reply = "\x00" + "\x02\x01x\x03" + sized(plainRecord) + "\x0c\x01a\x01b\x0c\x01c\x00" + "\x02\x01y\x04" + sized(plainRecord) +
+	"\x09\x0a\x05\x03\x01c\x0b\x0c\x01p" + "\x0d\x13\x10\x02\x03\x01t\x05" + "\x09\x0b\x01\x00\x00\x00\x02\x00" +
+	"\x0e\x02\x01\x06\x04\x05" + "\x0f\x06\x02\x07\x08" + "\x10\x09\x02n/"
+
+func TestTheSectionsOfRules4AreDecodedAndGlobalized(t *testing.T) {
+	var got Reply
+	err := got.Decode(rules4Reply)
+	if err != nil {
+		t.Fatal(err)
+	}
+	got.Globalize(1)
+	xattrs := map[string][]Xattr{}
+	for name, attr := range got.Page.All() {
+		xattrs[name] = attr.SmallXattrs
+	}
+	if want := (map[string][]Xattr{"x": {{"a", "b"}, {"c", ""}}, "y": nil}); !reflect.DeepEqual(xattrs, want) {
+		t.Errorf("listed %+v, want %+v", xattrs, want)
+	}
+	const cell = 1 << numberBits
+	want := Reply{
+		Page: Page{sections: got.Page.sections, cell: 1, Len: 2, Last: "y"},
+		Events: []Event{
+			{10, EventChanged, -2, "c", 11, cell + 12, "p", EventDetail{OpRetain, Override, 2, -2, "t", cell + 5}},
+			{Sequence: 11, Kind: EventCreated, Inode: cell + 2},
+		},
+		Usage: Usage{cell + 2, -1, 3, 4, 5}, Vault: Vault{cell + 6, Compliance, 7, 8}, Places: []Place{{cell + 9, "n/"}},
+	}
+	if !reflect.DeepEqual(got, want) {
+		t.Errorf("got %+v\nwant %+v", got, want)
+	}
+	for _, stray := range []string{"\x00\x0c\x01a\x01b", "\x00\x0d\x13\x10\x02\x03\x01t\x05"} {
+		err := got.Decode(stray)
+		if !errors.Is(err, ErrMalformed) {
+			t.Errorf("%q, which follows no entry or event: got %v", stray, err)
+		}
 	}
 }
 
@@ -68,6 +107,7 @@ func TestMalformedReplies(t *testing.T) {
 // FuzzReply checks that no bytes crash a client, or list more than they say.
 func FuzzReply(f *testing.F) {
 	f.Add(fullReply)
+	f.Add(rules4Reply)
 	f.Fuzz(func(t *testing.T, src string) {
 		var reply Reply
 		if reply.Decode(src) != nil {

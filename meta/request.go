@@ -5,7 +5,7 @@ import (
 	"strings"
 )
 
-// Request is any operation with its arguments. spec/SPEC.md says which fields
+// Request is any operation with its arguments. The specification says which fields
 // each operation reads; the others are left zero.
 type Request struct {
 	Op    Op
@@ -21,6 +21,11 @@ type Request struct {
 	Path   string
 	Handle uint64
 
+	// HintAt and HintName are the place where At was last seen, if it is no directory.
+	// They spare a read, and choose among a file's links. Places resumes after them.
+	HintAt   uint64
+	HintName string
+
 	// ToAt and ToPath are the new place of a Link or Rename.
 	ToAt   uint64
 	ToPath string
@@ -29,7 +34,8 @@ type Request struct {
 	IfInode   uint64
 	IfVersion uint64
 
-	// Name is an extended attribute, a hold, or the name that a List resumes after.
+	// Name is an extended attribute, a hold, the name that a List resumes after,
+	// or the caller's name that SetShares or Revoke is about.
 	Name string
 	// Value is an extended attribute's value, a symlink's target or a content locator.
 	Value string
@@ -43,9 +49,16 @@ type Request struct {
 	Atime, Mtime int64
 	Digest       Digest
 
+	// Prefix, unless 0, has Create keep only so many bytes of the name in the file's
+	// backlink. That saves room, but finding the file with no hint then takes a
+	// search through the directory's names that begin alike.
+	Prefix uint8
+	// Files is a volume's limit or count of files, beside Size for its bytes.
+	Files uint64
+
 	Access    Access
 	LeaseMode LeaseMode
-	TTL       uint32 // milliseconds
+	TTL       uint32 // milliseconds; for MakeVault, the settling time
 	// Lease is the subject of a lease operation. On a write to the tree it is a
 	// fence: the write fails unless the session still holds that lease.
 	Lease uint64
@@ -88,7 +101,7 @@ type Call struct {
 
 // Check bounds every field of r. Its error wraps Invalid or NameTooLong.
 func (r *Request) Check() error {
-	if len(r.Path) > MaxPath || len(r.ToPath) > MaxPath || len(r.Name) > MaxName ||
+	if len(r.Path) > MaxPath || len(r.ToPath) > MaxPath || len(r.Name) > MaxName || len(r.HintName) > MaxName ||
 		r.Op == OpSymlink && len(r.Value) > MaxPath {
 		return fmt.Errorf("%w: a path holds at most %d bytes, and a name %d", NameTooLong, MaxPath, MaxName)
 	}
@@ -108,7 +121,7 @@ func (r *Request) checkFields() string {
 		return "unknown operation"
 	case r.Flags&^allFlags != 0 || r.Set&^allSet != 0:
 		return "unknown flag"
-	case hasNUL(r.Path) || hasNUL(r.ToPath) || hasNUL(r.Name):
+	case hasNUL(r.Path) || hasNUL(r.ToPath) || hasNUL(r.Name) || hasNUL(r.HintName):
 		return "a path or name contains NUL"
 	case len(r.Value) > MaxXattrValue:
 		return "the value is too long"
@@ -116,6 +129,8 @@ func (r *Request) checkFields() string {
 		return "the mode is above 07777"
 	case r.Size > 1<<63-1:
 		return "the size is too large"
+	case r.Files > 1<<63-1:
+		return "the number of files is too large"
 	case r.Access > Read|Write || r.LeaseMode > Exclusive || r.RetainMode > Compliance:
 		return "unknown access, lease or retention mode"
 	case r.Space > Fcntl:
@@ -128,7 +143,7 @@ func (r *Request) checkFields() string {
 		return "the limit is too high"
 	case r.As != nil && len(r.As.Groups) > MaxGroups:
 		return "too many groups"
-	case r.Session == 0 && (r.Op > OpOpenSession || r.Handle != 0):
+	case r.Session == 0 && (r.Op.needsSession() || r.Handle != 0 || r.Op == OpCreate && r.Flags&AndOpen != 0):
 		return "a session is needed"
 	case r.Session != 0 && r.Op.NeedsID() && r.ID == 0:
 		return "a write in a session needs a request ID"
@@ -142,9 +157,15 @@ func (r *Request) checkOperation() string {
 		return "a lock needs a handle and a mode"
 	}
 	switch r.Op {
-	case OpCreate, OpSetAttr:
-		if len(r.Value) > MaxLocator {
-			return "the locator is too long"
+	case OpCreate:
+		return r.checkCreate()
+	case OpSetAttr:
+		return r.checkLocator()
+	case OpClose:
+		return r.checkClose()
+	case OpLink:
+		if r.Flags&Relist != 0 && DecodeParents(r.Value) == nil {
+			return "the list of parents is malformed or too long"
 		}
 	case OpMknod:
 		if r.Type < TypeFIFO || r.Type > TypeBlockDevice {
@@ -170,6 +191,53 @@ func (r *Request) checkOperation() string {
 		return r.checkRetention()
 	case OpOpenSession, OpRenew, OpAcquire, OpOpen:
 		return r.checkTTL()
+	case OpMakeVault:
+		return r.checkVault()
+	case OpSetLongestTerm:
+		if r.Period > MaxPeriodSeconds {
+			return "the term is out of range"
+		}
+	case OpSetShares, OpRevoke:
+		if r.Name == "" {
+			return "no caller is named"
+		}
+	}
+	return ""
+}
+
+func (r *Request) checkLocator() string {
+	if len(r.Value) > MaxLocator {
+		return "the locator is too long"
+	}
+	return ""
+}
+
+func (r *Request) checkCreate() string {
+	problem := r.checkLocator()
+	if problem == "" && r.Flags&AndOpen != 0 && r.LeaseMode != 0 {
+		return r.checkTTL()
+	}
+	return problem
+}
+
+func (r *Request) checkClose() string {
+	switch {
+	case r.Flags&AndSet == 0:
+		return ""
+	case r.Handle == 0 || r.Set == 0:
+		return "AndSet needs a handle and something to set"
+	}
+	return r.checkLocator()
+}
+
+func (r *Request) checkVault() string {
+	switch {
+	case r.Period > MaxPeriodSeconds:
+		return "the period is out of range"
+	case (r.Period != 0) != (r.RetainMode != 0):
+		return "a vault needs both a mode and a period, or neither"
+	case r.TTL < MinTTLMillis:
+		return "the settling time must be at least 10 ms"
 	}
 	return ""
 }

@@ -22,17 +22,33 @@ func TestCheck(t *testing.T) {
 			{Op: OpGetLease, Session: 1, Handle: 1, LeaseMode: Shared, Space: Fcntl, Start: 1<<63 - 1, Length: 1},
 			{Op: OpOpen, Session: 1, ID: 1},
 			{Op: OpRenew, Session: 1, ID: 1, TTL: MaxTTLMillis},
+			{Op: OpUsage, Session: 1, HintName: long(MaxName)},
+			{Op: OpPlaces},
+			{Op: OpCreate, Flags: AndOpen, Session: 1, ID: 1},
+			{Op: OpCreate, LeaseMode: Shared},
+			{Op: OpClose, Session: 1, ID: 1, Value: long(MaxLocator + 1)},
+			{Op: OpClose, Flags: AndSet, Session: 1, ID: 1, Handle: 1, Set: SetContent, Value: long(MaxLocator)},
+			{Op: OpMakeVault, TTL: MinTTLMillis},
+			{Op: OpMakeVault, TTL: MaxTTLMillis + 1, RetainMode: Compliance, Period: MaxPeriodSeconds},
+			{Op: OpSetQuota, Files: 1<<63 - 1},
+			{Op: OpRevoke, Name: "n"},
 		},
 		NameTooLong: {
 			{Op: OpStat, Path: long(MaxPath + 1)},
 			{Op: OpRename, ToPath: long(MaxPath + 1)},
 			{Op: OpList, Name: long(MaxName + 1)},
+			{Op: OpStat, HintName: long(MaxName + 1)},
 			{Op: OpSymlink, Value: long(MaxPath + 1)},
 		},
 		Invalid: {
 			{},
 			{Op: LastOp + 1},
 			{Op: OpStat, Flags: allFlags + 1},
+			{Op: OpLink, Flags: Relist},
+			{Op: OpLink, Flags: Relist, Value: "\x02"},
+			{Op: OpLink, Flags: Relist, Value: EncodeParents([]Parent{{2, 0}})},
+			{Op: OpLink, Flags: Relist, Value: EncodeParents([]Parent{{2, 1}, {2, 1}})},
+			{Op: OpLink, Flags: Relist, Value: EncodeParents([]Parent{{2, MaxLinks + 1}})},
 			{Op: OpStat, Set: allSet + 1},
 			{Op: OpStat, Path: "a\x00"},
 			{Op: OpStat, Handle: 1},
@@ -65,6 +81,21 @@ func TestCheck(t *testing.T) {
 			{Op: OpOpen, Session: 1, ID: 1, LeaseMode: Shared},
 			{Op: OpAcquire, Session: 1, ID: 1, TTL: 100},
 			{Op: OpRenew, Session: 1, ID: 1, TTL: MaxTTLMillis + 1},
+			{Op: OpStat, HintName: "a\x00"},
+			{Op: OpCreate, Flags: AndOpen},
+			{Op: OpCreate, Flags: AndOpen, Session: 1, ID: 1, LeaseMode: Shared},
+			{Op: OpClose, Flags: AndSet, Session: 1, ID: 1, Handle: 1},
+			{Op: OpClose, Flags: AndSet, Session: 1, ID: 1, Set: SetMode},
+			{Op: OpClose, Flags: AndSet, Session: 1, ID: 1, Handle: 1, Set: SetContent, Value: long(MaxLocator + 1)},
+			{Op: OpMakeVault, TTL: MinTTLMillis - 1},
+			{Op: OpMakeVault, TTL: 100, Period: 1},
+			{Op: OpMakeVault, TTL: 100, RetainMode: Compliance},
+			{Op: OpMakeVault, TTL: 100, RetainMode: Compliance, Period: MaxPeriodSeconds + 1},
+			{Op: OpSetQuota, Files: 1 << 63},
+			{Op: OpSetUsage, Session: 1},
+			{Op: OpSetLongestTerm, Period: MaxPeriodSeconds + 1},
+			{Op: OpSetShares},
+			{Op: OpRevoke},
 		},
 	} {
 		for i, request := range requests {
@@ -72,19 +103,6 @@ func TestCheck(t *testing.T) {
 				t.Errorf("%v, number %d of those that want %v: got %v", request.Op, i, want, err)
 			}
 		}
-	}
-}
-
-func TestOnlyLocksNeedRules2(t *testing.T) {
-	request := fullRequest()
-	if got := request.Needs(); got != Rules2 {
-		t.Errorf("a request with a lock needs rules %d", got)
-	}
-	request.Space = 0
-	request.Start = 0
-	request.Length = 0
-	if got := request.Needs(); got != 1 {
-		t.Errorf("a request with every other field needs rules %d", got)
 	}
 }
 

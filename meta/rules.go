@@ -7,19 +7,30 @@ type Rules uint32
 
 // This release executes every version from OldestRules through NewestRules.
 const (
-	OldestRules Rules = 1
-	NewestRules Rules = 2
+	OldestRules Rules = 4
+	NewestRules Rules = 4
 )
 
 // Needs returns the oldest rules that know every operation, field and flag that
 // r uses. Under older ones it is answered Invalid and leaves no retry record,
 // just as a program that cannot decode it would answer.
 func (r *Request) Needs() Rules {
-	if r.Space != 0 || r.Start != 0 || r.Length != 0 {
-		return Rules2
-	}
 	return OldestRules
 }
 
 // Rules2 adds locks, and has an inode list the directories that hold its links.
 const Rules2 Rules = 2
+
+// Rules3 lists every link.
+const Rules3 Rules = 3
+
+// Rules4 is spec/SPEC.md.
+const Rules4 Rules = 4
+
+// LastOp returns the highest operation that these rules know.
+func (r Rules) LastOp() Op {
+	if r < Rules4 {
+		return OpRelease
+	}
+	return LastOp
+}

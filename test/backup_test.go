@@ -34,6 +34,10 @@ type archive struct {
 	session *client.Session
 	// kept is a file with everything that must survive, and unlinked one that must not.
 	kept, unlinked *meta.Attr
+	// cursor is where the feed of the vault began, and lastToken the last fencing token before the restore.
+	cursor, lastToken uint64
+	// leaseMillis is a lease time from before the backup.
+	leaseMillis uint64
 }
 
 func (r *rig) fillArchive() *archive {
@@ -68,6 +72,18 @@ func (r *rig) fillArchive() *archive {
 	check(session.SetXattr(ctx, "kept", "user.note", "here"))
 	check(session.Retain(ctx, "kept", meta.Compliance, time.Now().Add(time.Hour)))
 	a.kept = check(session.Hold(ctx, "kept", "inquiry"))
+
+	check(session.Mkdir(ctx, "vault", 0o755))
+	r.must(session.SetQuota(ctx, "vault", 2, 0))
+	check(session.MakeVault(ctx, "vault", meta.Compliance, time.Hour, time.Second))
+	a.cursor = r.do(meta.Request{Op: meta.OpWatch, Path: "vault"}).Cursor
+	check(session.Create(ctx, "vault/settled", 0o644, client.Content{Size: 1}))
+	_, err = session.CreateOpen(ctx, "vault/broken-off", 0o644, meta.Write)
+	r.must(err)
+	r.await("the deposit to settle", func(cell.Status) bool { return check(r.client.Stat(ctx, "vault/settled")).RetainMode != 0 })
+	status, err := r.client.Status(ctx)
+	r.must(err)
+	a.leaseMillis = status.Cells[0].LeaseTimeMS
 	return a
 }
 
@@ -111,23 +127,32 @@ func (a *archive) restore(file string) {
 }
 
 func (a *archive) replaceCell(options cell.Options) {
-	dir := options.Dir
-	options.Programs = programs
-	options.Seed = *seed
-	options.Progress = a.Output()
+	session, err := a.client.OpenSession(a.patiently(), time.Minute)
+	a.must(err)
+	lease, err := session.Acquire(a.patiently(), "left", meta.Exclusive, time.Minute)
+	a.must(err)
+	a.lastToken = lease.ID
 	a.client.Close()
-	err := a.Stop()
+	err = a.Stop()
 	a.Cell = nil
 	a.must(err)
-	restored, err := cell.Start(a.patiently(), options)
-	a.must(err)
-	a.Cell = restored
-	a.Cleanup(func() { a.stop(dir); a.Cell = nil })
-	a.config, err = client.LoadConfig(a.Config())
-	a.must(err)
-	a.client, err = client.Dial(a.patiently(), a.config, client.Options{})
-	a.must(err)
-	a.Cleanup(a.client.Close)
+	a.boot(options)
+}
+
+// boot starts a cell with no drill.
+func (r *rig) boot(options cell.Options) {
+	options.Programs = programs
+	options.Seed = *seed
+	options.Progress = r.Output()
+	r.Cleanup(func() { r.stop(options.Dir); r.Cell = nil })
+	var err error
+	r.Cell, err = cell.Start(r.patiently(), options)
+	r.must(err)
+	r.config, err = client.LoadConfig(r.Config())
+	r.must(err)
+	r.client, err = client.Dial(r.patiently(), r.config, client.Options{})
+	r.must(err)
+	r.Cleanup(r.client.Close)
 }
 
 func (a *archive) expectRestored() {
@@ -155,11 +180,38 @@ func (a *archive) expectRestored() {
 	}
 	session, err := a.client.OpenSession(ctx, time.Minute)
 	a.must(err)
-	if lease, err := session.Acquire(ctx, "kept", meta.Exclusive, time.Minute); err != nil || lease.ID <= a.kept.Version {
-		a.Errorf("a new lease, which must be free and have a new number: %+v, %v", lease, err)
+	if lease, err := session.Acquire(ctx, "kept", meta.Exclusive, time.Minute); err != nil || lease.ID <= a.lastToken {
+		a.Errorf("a new lease, which must be free and have a number above %d: %+v, %v", a.lastToken, lease, err)
 	}
 	if err := session.Unlink(ctx, "kept"); err != meta.Retained {
 		a.Errorf("removing a retained file: %v", err)
+	}
+	a.expectVaultRestored(session)
+}
+
+func (a *archive) expectVaultRestored(session *client.Session) {
+	ctx := a.patiently()
+	// Settling is measured in lease time, so that must not have begun again.
+	status, err := a.client.Status(ctx)
+	a.must(err)
+	if status.Cells[0].LeaseTimeMS < a.leaseMillis {
+		a.Errorf("the lease time fell from %d to %d", a.leaseMillis, status.Cells[0].LeaseTimeMS)
+	}
+	err = session.Unlink(ctx, "vault/settled")
+	if err != meta.Retained {
+		a.Errorf("removing a settled deposit: %v", err)
+	}
+	_, err = session.Create(ctx, "vault/third", 0o644, client.Content{})
+	if err != meta.NoSpace {
+		a.Errorf("exceeding a quota: %v", err)
+	}
+	events := a.do(meta.Request{Op: meta.OpChanges, Path: "vault", Cursor: a.cursor}).Events
+	if len(events) != 2 || events[0].Path != "settled" {
+		a.Errorf("the vault's feed holds %+v", events)
+	}
+	_, err = session.SetContent(ctx, "vault/broken-off", client.Content{Size: 1})
+	if err != nil {
+		a.Errorf("repeating a deposit that the restore broke off: %v", err)
 	}
 }
 

@@ -162,7 +162,7 @@ func TestOneClockCannotPushWallTime(t *testing.T) {
 			before := time.Now()
 			first := r.do(meta.Request{Op: meta.OpCreate, Path: strconv.Itoa(2*i + j)}).Attr
 			r.serve()
-			second := r.do(meta.Request{Op: meta.OpSetAttr, At: first.Inode}).Attr
+			second := r.do(meta.Request{Op: meta.OpSetAttr, At: first.Inode, Set: meta.SetMode, Mode: 0o600}).Attr
 			if stamped := time.Unix(0, first.Ctime); stamped.Sub(before).Abs() > time.Minute || second.Ctime <= first.Ctime {
 				t.Errorf("with the clock of a %s off by %v, the stamps at %v were %v and %v", target, step, before, stamped, time.Unix(0, second.Ctime))
 			}

@@ -119,7 +119,7 @@ func TestARebuildWithNoPlaceForTheOldStoreWaits(t *testing.T) {
 	r.awaitEjected(twin.ID)
 	admin, err := r.client.Admin("")
 	r.must(err)
-	r.must(admin.Rebuild(r.patiently(), victim.ID))
+	r.must(admin.RebuildDistrusted(r.patiently(), victim.ID))
 	r.await("an alarm", func(s cell.Status) bool {
 		return slices.ContainsFunc(s.Alarms, func(alarm string) bool { return strings.Contains(alarm, "rebuild of "+victim.ID+" waits") })
 	})

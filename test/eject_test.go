@@ -38,6 +38,26 @@ func TestActiveIsReplaced(t *testing.T) {
 	}
 }
 
+// These faults rely on how a variant keeps its records and its timers.
+func TestFaultsOfStoresAndTimersAreFoundInEveryVariant(t *testing.T) {
+	t.Parallel()
+	for kind, reason := range map[fault.Kind]string{fault.CorruptState: "wrong", fault.SilentTimers: "late", fault.EarlyTimers: "early"} {
+		t.Run(string(kind), func(t *testing.T) {
+			r := start(t, setup{})
+			var victims []string
+			for _, variant := range r.variantsInTurn() {
+				victim := r.one("active", variant).ID
+				victims = append(victims, victim)
+				incident := r.inject(cell.On(kind, victim))
+				r.awaitEjection(incident, reason)
+				r.awaitRestart(incident)
+			}
+			r.expectNoErrors()
+			r.expectEjectedOnly(victims...)
+		})
+	}
+}
+
 func TestPausesEjectNobody(t *testing.T) {
 	r := start(t, setup{})
 	for range form(3, 30) {

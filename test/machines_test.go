@@ -60,6 +60,7 @@ func startFleet(t *testing.T, settings string, names ...string) *fleet {
 	t.Cleanup(f.client.Close)
 	f.Cell, err = cell.Observe(f.patiently(), f.path("deployment", "client.toml"), t.Output())
 	f.must(err)
+	f.ExcuseEjections()
 	f.awaitSeatsApart()
 	return f
 }

@@ -1,7 +1,6 @@
 package test
 
 import (
-	"errors"
 	"strconv"
 	"sync"
 	"testing"
@@ -49,18 +48,7 @@ func (r *rig) flood(connection *client.Client, prefix string, sum *tally) {
 		outstanding.Add(1)
 		connection.Go(&meta.Request{Op: meta.OpCreate, Path: prefix + strconv.Itoa(i)}, func(_ *meta.Reply, err error) {
 			defer outstanding.Done()
-			sum.Lock()
-			defer sum.Unlock()
-			switch {
-			case err == nil:
-				sum.done++
-			case errors.Is(err, meta.Overloaded), errors.Is(err, meta.NoMajority):
-				sum.refused++
-			case errors.Is(err, meta.OutcomeUnknown):
-				sum.unknown++
-			default:
-				r.Errorf("a write of the flood ended in %v", err)
-			}
+			r.count(sum, err)
 		})
 		if i%burst == burst-1 {
 			time.Sleep(100 * time.Millisecond)

@@ -293,11 +293,16 @@ func TestRecoverFromOneStandbyOnTheOperatorsWord(t *testing.T) {
 	d.expectObstacle(nil, "may be lost.", "--accept-loss", "--trust "+left.ID)
 	d.recover([]string{"--accept-loss", "--trust", left.ID}, "ledgerline trust "+left.ID)
 	d.switchOn()
-	d.await("the one copy to be seated", func(s cell.Status) bool {
-		return s.Node(left.ID).PID != left.PID && s.Node(left.ID).Role == "active"
+	// It cannot take the seat until another variant has matched its vote.
+	d.await("the one copy to execute for a seat", func(s cell.Status) bool {
+		return s.Node(left.ID).PID != left.PID && s.Node(left.ID).Challenges != 0
 	})
 	d.awaitAlarm("only one variant holds the current state")
+	if len(d.Status().With("active")) > 0 {
+		t.Error("a seat was filled on one variant's word")
+	}
 	d.mustCommand("trust", left.ID)
+	d.await("the one copy to be seated", func(s cell.Status) bool { return s.Node(left.ID).Role == "active" })
 	d.awaitWhole()
 	d.expectBarred("a revoked certificate, after a recovery", d.revoked)
 	d.expectLeaseKept()
@@ -427,7 +432,7 @@ func TestRecoverBelievesNoForgedFolder(t *testing.T) {
 	d.rewriteJournal(liar, func(entries []*wire.JournalEntry) []*wire.JournalEntry {
 		for range 1000 {
 			last := entries[len(entries)-1]
-			round, err := proto.Marshal(&wire.Round{LeaseTime: 1 << 40, WallTime: time.Now().AddDate(20, 0, 0).UnixNano()})
+			round, err := proto.Marshal(&wire.Round{Rules: uint32(meta.OldestRules), LeaseTime: 1 << 40, WallTime: time.Now().AddDate(20, 0, 0).UnixNano()})
 			d.must(err)
 			hash := wire.RoundHash(last.Hash, last.Number+1, round)
 			entries = append(entries, &wire.JournalEntry{Number: last.Number + 1, Hash: hash, Round: round, Signature: last.Signature})

@@ -168,7 +168,7 @@ func TestADeploymentsKeysAreRotatedUnderLoad(t *testing.T) {
 	if printed, ok := f.cert(dir, "rotate"); !ok {
 		t.Fatal(printed)
 	}
-	// The twelve restarts take at least a second each.
+	// The turns take at least a second each.
 	if printed, ok := f.cert(dir, "retire"); ok || !strings.Contains(printed, "still have old keys") {
 		t.Fatalf("nodes were cut off: %s", printed)
 	}

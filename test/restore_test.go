@@ -30,6 +30,10 @@ func TestRecoverRestoresStoresThatWereSetAside(t *testing.T) {
 
 	both := filepath.Base(older) + "," + filepath.Base(newer)
 	d.expectObstacle([]string{"--accept-loss"}, "No executor has a store", "--restore", filepath.Base(older), filepath.Base(newer))
+	printed, _ := d.command("recover", "--dir", d.Deployment())
+	if strings.Contains(printed, "--without") || strings.Contains(printed, "The new log") {
+		t.Error("recover described a log with no store, or advised giving up the only stores")
+	}
 	d.expectObstacle([]string{"--restore", both}, "--accept-loss")
 	d.recover([]string{"--accept-loss", "--restore", both}, "is put back")
 	d.expectNothingLost()

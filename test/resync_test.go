@@ -1,10 +1,14 @@
 package test
 
 import (
+	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"ledgerline/internal/fault"
 	"ledgerline/internal/lab/cell"
@@ -131,4 +135,38 @@ func TestAuditFindsAnAlteredRecord(t *testing.T) {
 			r.expectNoErrors()
 		})
 	}
+}
+
+// The directory fills several ranges, so their bounds are its longest keys, and guesses between those.
+// A copy that is rebuilt is a source for the later ones, which compare its records with another variant's.
+func TestEveryVariantResyncsADirectoryOfTheLongestNames(t *testing.T) {
+	const makers, filesEach = 400, 200
+	r := start(t, setup{})
+	r.do(meta.Request{Op: meta.OpMkdir, Path: "huge", Mode: 0o755})
+	var making errgroup.Group
+	ctx := r.patiently()
+	for maker := range makers {
+		making.Go(func() (err error) {
+			for n := maker * filesEach; n < (maker+1)*filesEach && err == nil; {
+				_, err = r.client.Do(ctx, &meta.Request{Op: meta.OpCreate, Path: fmt.Sprintf("huge/%0*d", meta.MaxName, n), Mode: 0o644})
+				if errors.Is(err, meta.Overloaded) {
+					err = nil // It took no effect, and is sent again.
+					continue
+				}
+				n++
+			}
+			return err
+		})
+	}
+	r.must(making.Wait())
+	for _, variant := range r.Status().Variants() {
+		r.resync(r.one("standby", variant).ID)
+	}
+	r.awaitWhole()
+	for _, n := range r.Status().Nodes {
+		if n.Kind == "executor" && strings.Contains(r.nodeLog(n), "sources disagree") {
+			t.Errorf("%s found two copies that differ", n.ID)
+		}
+	}
+	r.expectEjectedOnly()
 }

@@ -1,6 +1,7 @@
 package test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -50,7 +51,13 @@ func TestALiarAndOneMachinesDiskLoseNoWrite(t *testing.T) {
 	}
 
 	r.heal(absence)
-	r.do(meta.Request{Op: meta.OpStat, Path: "confirmed"})
+	// All that the load has saved up arrives at once, and may be refused. The first answer must be the file.
+	ctx := r.patiently()
+	err := error(meta.Overloaded)
+	for errors.Is(err, meta.Overloaded) && ctx.Err() == nil {
+		_, err = r.client.Do(ctx, &meta.Request{Op: meta.OpStat, Path: "confirmed"})
+	}
+	r.must(err)
 	r.serve()
 }
 

@@ -64,14 +64,20 @@ var (
 	pools = map[string][]string{"three": threeVariants, "four": nil}
 )
 
-func start(t *testing.T, s setup) *rig {
+// prepare waits for the test's turn, and returns a rig that has no cell yet.
+func prepare(t *testing.T) *rig {
 	t.Parallel()
 	turns <- struct{}{}
 	t.Cleanup(func() { <-turns })
 	if err := build(); err != nil {
 		t.Fatal(err)
 	}
-	r, dir := &rig{T: t}, t.TempDir()
+	return &rig{T: t}
+}
+
+func start(t *testing.T, s setup) *rig {
+	r := prepare(t)
+	dir := t.TempDir()
 	r.installFirst(s)
 	t.Cleanup(func() { r.stop(dir) })
 	var err error

@@ -13,10 +13,11 @@ import (
 	"ledgerline/client"
 	"ledgerline/internal/daemon/link"
 	"ledgerline/internal/lab/cell"
-	"ledgerline/internal/variant"
-	"ledgerline/internal/variant/bolt"
 	"ledgerline/meta"
 )
+
+// nextRules are those of the release called next.
+const nextRules = meta.OldestRules + 1
 
 func TestACellIsUpgradedAndRolledBackAcrossNewRulesLinksAndStores(t *testing.T) {
 	r := start(t, setup{machines: 3, release: previous, others: []release{next}})
@@ -25,7 +26,7 @@ func TestACellIsUpgradedAndRolledBackAcrossNewRulesLinksAndStores(t *testing.T) 
 	witness.expect(meta.OldestRules)
 
 	r.upgrade(witness)
-	r.awaitAttested(meta.Rules2)
+	r.awaitAttested(nextRules)
 	witness.expect(meta.OldestRules)
 	r.expectBothProtocolsSpoken()
 
@@ -43,25 +44,21 @@ func TestACellIsUpgradedAndRolledBackAcrossNewRulesLinksAndStores(t *testing.T) 
 	witness.expect(meta.OldestRules)
 	r.expectSwitchRefused(laggard.ID)
 	r.upgrade(witness, executorOf(laggard.Variant))
-	r.awaitAttested(meta.Rules2)
-	if printed := r.ledgerline("status"); !strings.Contains(printed, "`ledgerline switch-rules 2`") {
+	r.awaitAttested(nextRules)
+	if printed := r.ledgerline("status"); !strings.Contains(printed, "`ledgerline switch-rules 5`") {
 		t.Errorf("status does not offer the switch:\n%s", printed)
 	}
 
-	r.mustCommand("switch-rules", "2")
-	witness.expect(meta.Rules2)
-	if _, err := r.command("switch-rules", "1"); err == nil {
+	if slices.ContainsFunc(executorsOf(r.Status()), knowsOfTheSwitch) {
+		t.Error("a store was told of the switch before it")
+	}
+	r.mustCommand("switch-rules", "5")
+	witness.expect(nextRules)
+	if _, err := r.command("switch-rules", "4"); err == nil {
 		t.Error("the cell took an order to go back")
 	}
-	for _, id := range r.copiesOf("bolt") {
-		r.await(id+" to convert its store", func(s cell.Status) bool { return r.isForeignToThisTree(s.Node(id)) })
-	}
-	converted := r.awaitWhole()
-	r.install(next, executorOf("bolt"))
-	for _, id := range r.copiesOf("bolt") {
-		r.await(id+" to restart", func(s cell.Status) bool { return s.Whole() && s.Node(id).PID != converted.Node(id).PID })
-	}
-	witness.expect(meta.Rules2)
+	r.convertStores("bolt")
+	witness.expect(nextRules)
 
 	r.serve()
 	r.expectNoErrors()
@@ -73,9 +70,17 @@ func TestAnUnknownStoreFormatStopsAnUpgradeAndDestroysNothing(t *testing.T) {
 	r := start(t, setup{release: current, others: []release{stranger}})
 	expectNothingLost := r.holdStores()
 	r.awaitStoresWritten()
+	seats := r.actives()
 	r.install(stranger)
-	r.await("an executor to need another release", func(s cell.Status) bool { return len(unfit(s)) > 0 })
-	r.outlastDamage(func(s cell.Status) bool { return len(unfit(s)) == 1 && s.Voting == 3 })
+	// One variant's failure could be a lie. The second stops the upgrade, before it reaches a third or any seat.
+	stopped := func(s cell.Status) bool {
+		var reached cell.Status
+		reached.Nodes = slices.DeleteFunc(executorsOf(s), func(n cell.Node) bool { return n.Release != "stranger" })
+		seatsAreKept := !slices.ContainsFunc(seats, func(n cell.Node) bool { return s.Node(n.ID).PID != n.PID })
+		return len(reached.Variants()) == 2 && len(unfit(s)) == len(reached.Nodes) && seatsAreKept && s.Voting == 3
+	}
+	r.await("the standbys of two variants to need another release", stopped)
+	r.outlastDamage(stopped)
 
 	r.install(current)
 	r.await("the old programs to be back", func(s cell.Status) bool {
@@ -92,7 +97,7 @@ func TestAStoppedCellOutlastsProgramsThatCannotReadItsStores(t *testing.T) {
 	expectNothingLost := r.holdStores()
 	r.awaitStoresWritten()
 	executors := len(r.Status().With("active")) + len(r.Status().With("standby"))
-	putRightBack := r.bootOn(stranger)
+	putRightBack := r.bootOn(stranger, current)
 	allUnfit := func(s cell.Status) bool { return len(unfit(s)) == executors }
 	r.await("every executor to need another release", allUnfit)
 	r.outlastDamage(allUnfit)
@@ -104,7 +109,7 @@ func TestAStoppedCellOutlastsProgramsThatCannotReadItsStores(t *testing.T) {
 }
 
 func TestAnOldProgramAfterTheSwitchIsNotJudged(t *testing.T) {
-	r := start(t, setup{machines: 3, release: current, others: []release{previous}})
+	r := start(t, setup{machines: 3, release: next, others: []release{previous}})
 	expectNothingLost := r.holdStores()
 	before := r.awaitWhole()
 
@@ -116,10 +121,10 @@ func TestAnOldProgramAfterTheSwitchIsNotJudged(t *testing.T) {
 	})
 
 	// Wardens that have just started do not, so each node must find out for itself.
-	putRightBack := r.bootOn(previous)
+	putRightBack := r.bootOn(previous, next)
 	for _, n := range before.Nodes {
 		if n.Kind != "gateway" {
-			r.awaitLogged(n, "the cell follows rules 2", moreThanDamage)
+			r.awaitLogged(n, "the cell follows rules 5", moreThanDamage)
 		}
 	}
 
@@ -154,7 +159,7 @@ func unfit(s cell.Status) []string {
 }
 
 // bootOn switches every machine off, and on again with a release that cannot run the cell.
-func (r *rig) bootOn(wrong release) (putRightBack func()) {
+func (r *rig) bootOn(wrong, right release) (putRightBack func()) {
 	var outages, wrongPrograms []int
 	for _, machine := range r.Machines() {
 		outages = append(outages, r.inject(cell.OnMachine(cell.Kill, machine).Lasting(untilHealed)))
@@ -163,7 +168,7 @@ func (r *rig) bootOn(wrong release) (putRightBack func()) {
 	r.install(wrong)
 	r.heal(outages...)
 	return func() {
-		r.install(current)
+		r.install(right)
 		r.await("the cell to return", func(s cell.Status) bool { return s.Whole() && len(unfit(s)) == 0 })
 		r.heal(wrongPrograms...)
 	}
@@ -264,7 +269,7 @@ func (r *rig) awaitAttested(rules meta.Rules) {
 func (r *rig) expectSwitchRefused(becauseOf string) {
 	r.Helper()
 	r.await("the old program of "+becauseOf+" to be seen", func(s cell.Status) bool { return s.Node(becauseOf).NewestRules == meta.OldestRules })
-	printed, err := r.command("switch-rules", "2")
+	printed, err := r.command("switch-rules", "5")
 	if err == nil || !strings.Contains(printed, becauseOf) {
 		r.Fatalf("the switch was not refused because of %s: %v: %s", becauseOf, err, printed)
 	}
@@ -305,19 +310,37 @@ func (r *rig) expectBothProtocolsSpoken() {
 	}
 }
 
-// isForeignToThisTree tries this tree's bolt on a copy of a running executor's store.
-func (r *rig) isForeignToThisTree(n cell.Node) bool {
-	copied, err := os.MkdirTemp(r.TempDir(), "")
-	r.must(err)
-	defer os.RemoveAll(copied)
-	if err := os.CopyFS(copied, os.DirFS(filepath.Join(n.Dir, "store"))); err != nil {
-		return false // a file went while it was being copied
+func knowsOfTheSwitch(n cell.Node) bool {
+	_, err := os.Stat(filepath.Join(n.Dir, "store-switched"))
+	return err == nil
+}
+
+// convertStores restarts a variant's copies twice: to convert their stores, and to start from the new format.
+func (r *rig) convertStores(variant string) {
+	r.Helper()
+	copies := r.copiesOf(variant)
+	for _, id := range copies {
+		r.await(id+" to hear of the switch", func(s cell.Status) bool { return knowsOfTheSwitch(s.Node(id)) })
 	}
-	store, err := bolt.Open(variant.Options{Dir: copied, MemoryBytes: 64 << 20})
-	if err == nil {
-		r.must(store.Close())
+	for range 2 {
+		before := r.awaitWhole()
+		r.install(next, executorOf(variant))
+		for _, id := range copies {
+			r.await(id+" to restart", func(s cell.Status) bool { return s.Whole() && s.Node(id).PID != before.Node(id).PID })
+		}
 	}
-	return errors.Is(err, variant.ErrForeignFormat)
+	for _, id := range copies {
+		n := r.Status().Node(id)
+		files, err := os.ReadDir(filepath.Join(n.Dir, "store"))
+		if err != nil || len(files) != 1 || files[0].Name() != "engine-2" {
+			r.Errorf("the store of %s is not in the new format: it holds %v (%v)", id, files, err)
+		}
+		log := r.nodeLog(n)
+		lastOpened := log[strings.LastIndex(log, "store opened"):]
+		if strings.Contains(log, "rebuilding the store") || strings.HasPrefix(lastOpened, `store opened" from=0 `) {
+			r.Errorf("%s lost its records on the way to the new format", id)
+		}
+	}
 }
 
 // witness is a client that can tell the two versions of the rules apart.
@@ -346,26 +369,25 @@ func (w *witness) demand(code meta.Code, request meta.Request) *meta.Reply {
 	return reply
 }
 
-// expectLink links another user's file, which only the first rules allow.
+// expectLink makes the link that only the old rules allow.
 func (w *witness) expectLink(rules meta.Rules) {
 	w.Helper()
-	request := meta.Request{Op: meta.OpLink, Path: "/witness/file", ToPath: "/witness/link", As: &meta.User{UID: 1002}}
-	if rules >= meta.Rules2 {
-		w.demand(meta.NotPermitted, request)
+	request := meta.Request{Op: meta.OpLink, Path: "/witness/file", ToPath: "/witness/link", As: &meta.User{UID: 1001}}
+	if rules >= nextRules {
+		w.demand(meta.Invalid, request)
 		return
 	}
 	w.demand(meta.OK, request)
 	w.demand(meta.OK, meta.Request{Op: meta.OpUnlink, Path: "/witness/link"})
 }
 
-// expect also asks for a lock, which the first rules do not know.
+// expect also asks for a lock, which the old rules do not know.
 func (w *witness) expect(rules meta.Rules) {
 	w.Helper()
 	w.expectLink(rules)
 	lock := meta.Request{Op: meta.OpAcquire, Handle: w.handle, Space: meta.Flock, LeaseMode: meta.Shared, TTL: 1000}
 	_, err := w.session.Do(w.patiently(), &lock)
-	explained := errors.Is(err, meta.Invalid) && strings.Contains(err.Error(), "needs rules 2")
-	if rules >= meta.Rules2 && err != nil || rules < meta.Rules2 && !explained {
+	if rules >= nextRules && err != nil || rules < nextRules && !errors.Is(err, meta.Invalid) {
 		w.Fatalf("under rules %d a lock gave %v", rules, err)
 	}
 	w.await(fmt.Sprint("the status to show rules ", rules), func(s cell.Status) bool { return s.Rules == rules })

@@ -1,4 +1,4 @@
-// Command ledgerline-executor-pebble is the executor whose store is Pebble. A warden starts it.
+// Command ledgerline-executor-pebble is the executor whose store is an LSM tree. A warden starts it.
 package main
 
 import (

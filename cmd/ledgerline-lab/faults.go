@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -23,6 +24,8 @@ type faultsOptions struct {
 	load     drill.Load
 	duration time.Duration
 	json     bool
+	startAt  time.Time
+	record   string
 }
 
 // verdict is the report of the command "faults".
@@ -50,6 +53,7 @@ With --machines 3 the cell is deployed, and whole machines fail beside a variant
 every copy. A run that fails keeps its logs, with the list of its faults, and says where.
 
 With --config the load and the checks are the same, and the faults must come from outside.
+Every ejection is then false, unless --record leaves the verdict to "judge".
 Overlapping faults may leave no standby for a seat, so restore times are shown but not judged.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -65,6 +69,8 @@ Overlapping faults may leave no standby for a seat, so restore times are shown b
 	flags.IntVar(&o.load.Files, "files", 20_000, "the files that the load works on")
 	flags.IntVar(&o.load.Sessions, "sessions", 200, "the load's sessions")
 	flags.BoolVar(&o.json, "json", false, "print the verdict as JSON")
+	flags.TimeVar(&o.startAt, "start-at", time.Time{}, []string{time.RFC3339}, "count --duration from this RFC 3339 time")
+	flags.StringVar(&o.record, "record", "", recordUsage)
 	root.AddCommand(command)
 }
 
@@ -72,36 +78,57 @@ func (o *faultsOptions) run(ctx context.Context, s *service) error {
 	if o.duration > drill.Longest-2*recoveryPatience {
 		return fmt.Errorf("--duration is at most %v", drill.Longest-2*recoveryPatience)
 	}
+	if o.record == "" {
+		result, err := o.drill(ctx, s)
+		if ctx.Err() != nil || result == nil {
+			return cmp.Or(err, context.Cause(ctx))
+		}
+		result.AddAccount(s.Account())
+		return errors.Join(err, printVerdict(o.load.Seed, *result, o.json))
+	}
+	if o.isFresh() {
+		return errors.New("--record needs --config")
+	}
+	return keepRecord(ctx, s, o.record, func(r *record) (_ time.Time, err error) {
+		r.Seed = o.load.Seed
+		r.Drill, err = o.drill(ctx, s)
+		return o.startAt, cmp.Or(err, context.Cause(ctx))
+	})
+}
+
+// drill returns a result without its account, or nil if the load did not begin. It sets startAt.
+func (o *faultsOptions) drill(ctx context.Context, s *service) (*drill.Result, error) {
 	d, err := drill.Start(ctx, s.Cell, o.load)
 	if err != nil {
-		return err
+		return nil, err
+	}
+	now := time.Now()
+	o.startAt = cmp.Or(o.startAt, now)
+	if o.startAt.Before(now) {
+		return nil, fmt.Errorf("--start-at passed %s before the load could begin", now.Sub(o.startAt).Round(time.Second))
 	}
 	say("the load is running; faults may come for %v", o.duration)
-	began := time.Now()
 	if o.isFresh() {
-		err = s.Play(ctx, began, s.RandomFaults(o.duration))
+		err = s.Play(ctx, o.startAt, s.RandomFaults(o.duration))
 	}
-	sleepUntil(ctx, began.Add(o.duration))
+	sleepUntil(ctx, o.startAt.Add(o.duration))
 
 	recovering, cancel := context.WithTimeout(ctx, recoveryPatience)
 	defer cancel()
 	_, unwell := s.Await(recovering, cell.Status.Whole)
 	checking, cancel := context.WithTimeout(ctx, recoveryPatience)
 	defer cancel()
-	result := d.Finish(checking)
-	if ctx.Err() != nil {
-		return context.Cause(ctx)
-	}
+	result := d.FinishLoad(checking)
 	if unwell != nil {
 		result.Violations = append(result.Violations, fmt.Sprintf("the cell did not become whole: %v", unwell))
 	}
-	return errors.Join(err, o.print(result))
+	return &result, err
 }
 
-func (o *faultsOptions) print(result drill.Result) (err error) {
+func printVerdict(seed int64, result drill.Result, asJSON bool) (err error) {
 	a := result.Account
-	v := verdict{o.load.Seed, result, len(a.Incidents), len(a.Ejections), a.FalseEjections, report.Millis(a.Restore), a.LongOutages}
-	if o.json {
+	v := verdict{seed, result, len(a.Incidents), len(a.Ejections), a.FalseEjections, report.Millis(a.Restore), a.LongOutages}
+	if asJSON {
 		err = json.NewEncoder(os.Stdout).Encode(v)
 	} else {
 		fmt.Printf("seed %d: %d faults; %d ejections, %d of them false; three-way voting missed for %.0f ms at most\n",

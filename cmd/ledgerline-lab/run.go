@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"ledgerline/internal/lab/cell"
 	"ledgerline/internal/lab/workload"
 )
 
@@ -25,7 +26,7 @@ type runOptions struct {
 	connections                   uint
 	rate, warmup, duration        float64
 	startAt                       time.Time
-	state                         string
+	state, record                 string
 }
 
 func init() {
@@ -52,6 +53,7 @@ A run that fails keeps its logs, and says where.`,
 	flags.Float64Var(&o.duration, "duration", 0, "replace duration_s")
 	flags.TimeVar(&o.startAt, "start-at", time.Time{}, []string{time.RFC3339}, "begin the load at this RFC 3339 time")
 	flags.StringVar(&o.state, "state", "", "use the namespace that \"fill\" described in this `file`, and update the file")
+	flags.StringVar(&o.record, "record", "", recordUsage)
 	root.AddCommand(command)
 }
 
@@ -60,14 +62,23 @@ func (o *runOptions) run(ctx context.Context, path string) error {
 	if err != nil {
 		return err
 	}
-	if o.isFresh() && (o.state != "" || o.part.count > 1) {
-		return errors.New("--state and --part need --config")
+	if o.isFresh() && (o.state != "" || o.part.count > 1 || o.record != "") {
+		return errors.New("--state, --part and --record need --config")
 	}
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
 	}
 	t := newTrial(o, w)
+	o.volumes = cell.NeedsVolumes(cell.Schedule(w.Faults))
 	return o.with(ctx, w.Seed, func(s *service) error {
+		if o.record != "" {
+			return keepRecord(ctx, s, o.record, func(r *record) (time.Time, error) {
+				err := t.run(ctx, s)
+				t.report.Timeline = nil
+				r.Report = t.report
+				return t.report.StartedAt, err
+			})
+		}
 		err := t.run(ctx, s)
 		if t.report.Series == nil {
 			return err

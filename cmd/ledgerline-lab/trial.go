@@ -61,7 +61,10 @@ func (t *trial) run(ctx context.Context, s *service) error {
 		t.verify(ctx)
 	}
 	t.report.Violations = append(t.report.Violations, t.ns.Violations()...)
-	t.account(ctx)
+	t.awaitVotes(ctx)
+	if t.options.record == "" {
+		addAccount(t.report, t.service.Account(), t.workload.Limits)
+	}
 	return errors.Join(err, context.Cause(ctx))
 }
 

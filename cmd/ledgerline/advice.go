@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"strings"
 
 	"ledgerline/blob"
 	"ledgerline/client"
@@ -23,13 +24,13 @@ var advice = map[meta.Code]string{
 	meta.Loop:            "symlinks go round in a circle, or the path is too deep; check it with `ledgerline ls -l`",
 	meta.TooManyLinks:    "the file has as many names as it can; remove one first",
 	meta.NoAttribute:     "`ledgerline xattr list` shows the attributes that it has",
-	meta.NoSpace:         "a limit of the specification is reached; remove or release something first",
+	meta.NoSpace:         "a quota or another limit is reached; remove or release something, or see `ledgerline quota --help`",
 	meta.VersionMismatch: "it changed meanwhile; look again and retry",
 	meta.Conflict:        "another lease is in the way; retry once that ends",
 	meta.LeaseLost:       "stop relying on the lease, and acquire a new one",
 	meta.Retained:        "retention or a legal hold locks it; `ledgerline stat` shows which, and until when",
 	meta.CursorExpired:   "those changes are no longer kept; list the directory afresh, and watch without --cursor",
-	meta.CrossVolume:     "it would span two cells, which `ledgerline volumes` shows; copy instead",
+	meta.CrossVolume:     "it would cross the edge of a cell, a vault or a quota; copy instead",
 	meta.SessionEnded:    "the command was cut off for too long, and this request changed nothing; run it again",
 	meta.StaleRequest:    "this request changed nothing; run the command again",
 	meta.Overloaded:      "the cell is too busy, and this request changed nothing; retry in a moment",
@@ -41,6 +42,8 @@ var advice = map[meta.Code]string{
 func advise(err error) error {
 	var code meta.Code
 	switch {
+	case errors.Is(err, client.ErrUnreachable) && strings.Contains(err.Error(), "tls: bad certificate"):
+		return fmt.Errorf("%w; the gateway refuses this certificate, which may be revoked; ask for a new one", err)
 	case errors.Is(err, client.ErrUnreachable):
 		return fmt.Errorf("%w; check that the cell is up, and that the configuration is its own", err)
 	case errors.Is(err, blob.ErrNoStore):

@@ -93,14 +93,26 @@ func (o *deployOptions) checkAffordable(ctx context.Context, running *cluster.La
 	return nil
 }
 
+// checkReady lets the copies of one variant be away, which may be lying, unless a
+// good copy moves. That starts empty, and the cell might then lack two variants.
 func checkReady(cell client.CellStatus, nodes []cluster.Node, moves []cluster.Move) error {
+	var away []cluster.Node
+	givesUpACopy := false
 	for _, n := range nodes {
 		moving := slices.ContainsFunc(moves, func(m cluster.Move) bool { return m.Cell == cell.Name && m.Node == n.ID })
 		// The incarnation shows that the node's last move has happened.
 		ready := slices.ContainsFunc(cell.Nodes, func(seen client.Node) bool {
 			return seen.ID == n.ID && seen.Role != "down" && seen.Role != "rebuilding" && !seen.Flushing && seen.Incarnation >= n.Identity(cell.Name).Incarnation
 		})
-		if !moving && !ready {
+		switch {
+		case !moving && !ready:
+			away = append(away, n)
+		case moving && ready && n.Variant != "":
+			givesUpACopy = true
+		}
+	}
+	for _, n := range away {
+		if givesUpACopy || n.Variant == "" || n.Variant != away[0].Variant {
 			return fmt.Errorf("nothing was written, since %s of %s is not ready on %s: try again when it is", n.ID, cell.Name, n.Machine)
 		}
 	}

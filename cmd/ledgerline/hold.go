@@ -14,7 +14,8 @@ func init() {
 "ledgerline stat" lists a file's holds.
 
 A hold on a directory locks only the directory itself. With -r it is put on all that
-is beneath the directory now, but not on what arrives later.`,
+is beneath the directory now, but not on what arrives later. In vaults no -r is needed:
+a hold on a directory covers all that is beneath it, and each later deposit once it settles.`,
 		Example: "  ledgerline hold case-1138 /letters/1962.pdf\n  ledgerline hold -r case-1138 /letters\n  ledgerline hold --lift -r case-1138 /letters",
 		GroupID: archiveGroup,
 		Args:    cobra.MinimumNArgs(2),

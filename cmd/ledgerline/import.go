@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -43,8 +44,9 @@ For a deployment of several machines, this takes the place of the first "deploy"
   here:             ledgerline import FILE --cluster CLUSTER.toml --dir DEPLOYMENT
   on each machine:  ledgerline import FILE --machine DIR --data DIR
 
-Inode numbers, versions, xattrs, retention, holds and the change feed are kept. Sessions,
-handles and leases are not, and the cluster has a new authority. See docs/BACKUP.md.`,
+Inode numbers, versions, xattrs, retention, holds, vaults, quotas and feeds are kept. Sessions,
+handles and leases end, and the cluster has a new authority. A backup of the first
+specification is converted, and loses its feeds. See docs/BACKUP.md.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error { return o.run(cmd, args[0]) },
 	}
@@ -101,11 +103,11 @@ func (o *importOptions) makeCluster(cmd *cobra.Command, out *printer, path strin
 			return err
 		}
 		next := "start it with: ledgerline up --dir " + o.dir
-		fill := func(draft string) error { return o.fillLocal(cmd, job, file, digest, len(reports), draft) }
+		fill := func(draft string) error { return o.fillLocal(cmd, job, file, digest, reports, draft) }
 		if deployed != nil {
 			next = "copy each machine its folder and the backup, and before its warden first starts, run there:\n" +
 				"  ledgerline import " + filepath.Base(path) + " --machine DIR --data DIR"
-			fill = func(draft string) error { return fillDeployment(deployed, digest, len(reports), draft) }
+			fill = func(draft string) error { return fillDeployment(deployed, digest, reports, draft) }
 		}
 		err = buildFolder(dir, fill)
 		if err != nil {
@@ -150,31 +152,33 @@ func buildFolder(dir string, fill func(draft string) error) error {
 	return syncFolder(filepath.Dir(dir))
 }
 
-func markImported(layout *cluster.Layout, digest string, cells int) {
+func markImported(layout *cluster.Layout, digest string, cells []backup.Report) {
 	layout.Backup = digest
-	for i := range cells {
+	layout.ImportedAt = time.Now().Unix()
+	for i, cell := range cells {
 		layout.Cells[i].Imported = true
+		layout.Cells[i].FirstLeaseMillis = cell.LeaseMillis
 	}
 }
 
-func (o *importOptions) fillLocal(cmd *cobra.Command, job backup.Job, file *io.SectionReader, digest string, cells int, draft string) error {
-	o.shape.Cells = cells
+func (o *importOptions) fillLocal(cmd *cobra.Command, job backup.Job, file *io.SectionReader, digest string, cells []backup.Report, draft string) error {
+	o.shape.Cells = len(cells)
 	layoutPath := filepath.Join(draft, deploy.LocalLayoutName)
 	layout, err := o.layOut(layoutPath)
 	if err != nil {
 		return err
 	}
 	markImported(layout, digest, cells)
-	err = job.Seed(cmd.Context(), file, digest, foldersToSeed(layout, layout.Machines[0], draft))
+	err = job.Seed(cmd.Context(), file, digest, time.Unix(layout.ImportedAt, 0), foldersToSeed(layout, layout.Machines[0], draft))
 	if err != nil {
 		return err
 	}
 	return layout.Write(layoutPath)
 }
 
-func fillDeployment(layout *cluster.Layout, digest string, cells int, draft string) error {
-	if len(layout.Cells) < cells {
-		return fmt.Errorf("it holds %d cells, but the cluster file asks for %d", cells, len(layout.Cells))
+func fillDeployment(layout *cluster.Layout, digest string, cells []backup.Report, draft string) error {
+	if len(layout.Cells) < len(cells) {
+		return fmt.Errorf("it holds %d cells, but the cluster file asks for %d", len(cells), len(layout.Cells))
 	}
 	markImported(layout, digest, cells)
 	return deploy.Folder(draft).Write(layout)
@@ -217,7 +221,7 @@ func (o *importOptions) seedMachine(cmd *cobra.Command, out *printer, path strin
 			}
 		}
 		err := withBackup(path, func(file *io.SectionReader) error {
-			return o.job(cmd, dir).Seed(cmd.Context(), file, digest, folders)
+			return o.job(cmd, dir).Seed(cmd.Context(), file, digest, time.Unix(orders.Layout.ImportedAt, 0), folders)
 		})
 		if err != nil {
 			return err

@@ -2,9 +2,11 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -40,7 +42,7 @@ func testHardLinks(t *testing.T, dir string) {
 	}
 	must(owner.Do(ctx, &meta.Request{Op: meta.OpSetAttr, Handle: handle.ID, Set: meta.SetSize}))
 	must(thief.SetContent(ctx, "/den/f", client.Content{}))
-	if events := must(alice.Do(ctx, &meta.Request{Op: meta.OpChanges, Path: "/home", Cursor: cursor})).Events; len(events) != 2 {
+	if events := awaitEvents(t, owner, "/home", cursor, 2); len(events) != 2 {
 		t.Errorf("after a write by each user, the owner's feed holds %+v", events)
 	}
 
@@ -56,7 +58,8 @@ func testHardLinks(t *testing.T, dir string) {
 	if _, err := alice.Do(ctx, &meta.Request{Op: meta.OpStat, At: file}); err != meta.AccessDenied {
 		t.Errorf("Stat by number of a file whose only link is in a closed directory: %v", err)
 	}
-	if printed, err := exec.Command("ledgerline", "fsck").CombinedOutput(); err != nil {
+	testEveryLinkCounts(t, alice, owner)
+	if printed, err := exec.Command("ledgerline", "fsck").CombinedOutput(); err != nil || strings.Contains(string(printed), "not listed") {
 		t.Errorf("fsck: %v: %s", err, printed)
 	}
 
@@ -70,8 +73,44 @@ func testHardLinks(t *testing.T, dir string) {
 	})
 }
 
-// testRotation keeps the last 4 of 20 snapshots, none of whose links the cell
-// lists, and writes through one of them in the owner's mount.
+// awaitEvents waits for at least so many, since a file's other links hear of a change a little later.
+func awaitEvents(t *testing.T, owner *client.Session, dir string, cursor uint64, count int) (events []meta.Event) {
+	gatewaytest.Eventually(t, "the feed of "+dir+" has its events", func() bool {
+		events = must(owner.Do(t.Context(), &meta.Request{Op: meta.OpChanges, Path: dir, Cursor: cursor})).Events
+		return len(events) >= count
+	})
+	return events
+}
+
+// testEveryLinkCounts keeps only the last of 40 links. A call by number or by handle must still find it.
+func testEveryLinkCounts(t *testing.T, alice *client.Client, owner *client.Session) {
+	const links = 40
+	ctx := t.Context()
+	name := func(i int) string { return fmt.Sprintf("/snapshot%d", i) }
+	must(owner.Mkdir(ctx, name(1), 0o700))
+	file := must(owner.Create(ctx, name(1)+"/f", 0o600, client.Content{})).Inode
+	handle := must(owner.Open(ctx, name(1)+"/f", meta.Write))
+	for i := 2; i <= links; i++ {
+		must(owner.Mkdir(ctx, name(i), 0o700))
+		must(owner.Link(ctx, name(i-1)+"/f", name(i)+"/f"))
+	}
+	for i := 1; i < links; i++ {
+		must(owner.Do(ctx, &meta.Request{Op: meta.OpUnlink, Path: name(i) + "/f"}))
+	}
+	_, err := alice.Do(ctx, &meta.Request{Op: meta.OpStat, At: file})
+	if err != nil {
+		t.Errorf("Stat by number of a file's fortieth link: %v", err)
+	}
+	cursor := must(owner.Do(ctx, &meta.Request{Op: meta.OpWatch, Path: name(links)})).Cursor
+	must(owner.Do(ctx, &meta.Request{Op: meta.OpSetAttr, Handle: handle.ID, Set: meta.SetSize}))
+	events := must(alice.Do(ctx, &meta.Request{Op: meta.OpChanges, Path: name(links), Cursor: cursor})).Events
+	if len(events) != 1 {
+		t.Errorf("after a write through a handle, the feed above the fortieth link holds %+v", events)
+	}
+}
+
+// testRotation keeps the last 4 of 20 snapshots, and writes through one of them in the owner's mount.
+// The write shows first at its own link, and then at each of the others.
 func testRotation(t *testing.T, owner *client.Session, mounted string) {
 	ctx := t.Context()
 	rotate := exec.Command("bash", "-ec", `mkdir -p rotation/s1; cd rotation; echo old >s1/f
@@ -84,8 +123,8 @@ func testRotation(t *testing.T, owner *client.Session, mounted string) {
 	defer file.Close()
 	must(file.WriteString("new"))
 	err := file.Sync()
-	events := must(owner.Do(ctx, &meta.Request{Op: meta.OpChanges, Path: "/rotation", Cursor: cursor})).Events
-	if err != nil || len(events) != 1 || events[0].Path != "s20/f" {
+	events := awaitEvents(t, owner, "/rotation", cursor, 4)
+	if err != nil || len(events) != 4 || events[0].Path != "s20/f" {
 		t.Errorf("after a save (%v), the owner's feed holds %+v", err, events)
 	}
 

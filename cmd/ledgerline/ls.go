@@ -18,7 +18,7 @@ const maxColumnNames = 2000
 // lister is one run of ls.
 type lister struct {
 	*invocation
-	long, all, plain, itself bool
+	long, all, plain, itself, xattrs bool
 	// held are the names that have yet to be set in columns.
 	held    []string
 	started bool
@@ -31,8 +31,10 @@ func init() {
 	cmd.Flags().BoolVarP(&l.all, "all", "a", false, "include names that begin with a dot")
 	cmd.Flags().BoolVarP(&l.plain, "one", "1", false, "print one name a line, even on a terminal")
 	cmd.Flags().BoolVarP(&l.itself, "directory", "d", false, "show a directory itself, not its entries")
+	cmd.Flags().BoolVarP(&l.xattrs, "xattrs", "x", false, "as -l, with digests, and with the small extended attributes of a directory's entries")
 	root.AddCommand(reading(cmd, func(in *invocation) error {
 		l.invocation, l.started = in, false
+		l.long = l.long || l.xattrs
 		if len(in.args) == 0 {
 			return l.list("/")
 		}
@@ -61,7 +63,11 @@ func (l *lister) list(dir string) error {
 		fmt.Fprintf(l.out, "%s:\n", l.out.name(dir))
 		l.started = true
 	}
-	for entry, err := range l.List(l.ctx, dir) {
+	list := l.List
+	if l.xattrs {
+		list = l.ListWithXattrs
+	}
+	for entry, err := range list(l.ctx, dir) {
 		if err == nil && (l.all || !strings.HasPrefix(entry.Name, ".")) {
 			err = l.print(path.Join(dir, entry.Name), entry.Name, &entry.Attr)
 		}
@@ -82,7 +88,7 @@ func (l *lister) print(path, name string, a *meta.Attr) error {
 			name += " -> " + l.out.name(a.Text)
 		}
 		return l.out.record(nil, fmt.Sprintf("%s %3d %5d %5d %12d %s %s",
-			permissions(a), a.Nlink, a.UID, a.GID, a.Size, time.Unix(0, a.Mtime).Format("2006-01-02 15:04"), name))
+			permissions(a), a.Nlink, a.UID, a.GID, a.Size, time.Unix(0, a.Mtime).Format("2006-01-02 15:04"), name)+l.details(a))
 	case l.plain || l.out.width == 0:
 		return l.out.record(nil, name)
 	}
@@ -90,6 +96,24 @@ func (l *lister) print(path, name string, a *meta.Attr) error {
 		l.printColumns()
 	}
 	return nil
+}
+
+// details gives the lines that follow a file's with --xattrs.
+func (l *lister) details(a *meta.Attr) (lines string) {
+	if !l.xattrs {
+		return ""
+	}
+	if a.Digest != (meta.Digest{}) {
+		lines += fmt.Sprintf("\n    sha256 %x", a.Digest[:])
+	}
+	for _, xattr := range a.SmallXattrs {
+		lines += fmt.Sprintf("\n    %s=%s", printable(xattr.Name), printable(xattr.Value))
+	}
+	unshown := int(a.Xattrs) - len(a.SmallXattrs)
+	if unshown > 0 {
+		lines += fmt.Sprintf("\n    (%d not shown; see `ledgerline xattr`)", unshown)
+	}
+	return lines
 }
 
 func (l *lister) printColumns() {

@@ -23,11 +23,43 @@ func TestAnArchiveOnARealCell(t *testing.T) {
 	t.Run("mounted", func(t *testing.T) {
 		t.Setenv("HERE", startMount(t))
 		t.Setenv("THERE", startMount(t))
-		for _, name := range []string{"copy", "rsync", "git", "vault", "overwrite", "store", "collect"} {
+		for _, name := range []string{"copy", "rsync", "git", "retention", "overwrite", "store", "collect"} {
 			t.Run(name, func(t *testing.T) { runScript(t, name) })
 		}
 	})
 	t.Run("links", func(t *testing.T) { testHardLinks(t, dir) })
+}
+
+// TestVaultsAndQuotasOnARealCell runs more such scripts. Here $THERE is the mount of
+// alice, who has uid 1000 and an ordinary certificate, and $ALICE is her configuration.
+func TestVaultsAndQuotasOnARealCell(t *testing.T) {
+	dir := startArchive(t, "--gateways", "1")
+	alice := issueUser(t, dir, "alice", "1000")
+	t.Setenv("ALICE", alice)
+
+	t.Run("first API", func(t *testing.T) { testFirstAPI(t, alice) })
+	t.Run("revoke", func(t *testing.T) { testRevoke(t, dir) })
+	t.Run("owners", func(t *testing.T) { runScript(t, "owners") })
+	t.Run("mounted", func(t *testing.T) {
+		t.Setenv("HERE", startMount(t))
+		admin := os.Getenv(configVariable)
+		t.Setenv(configVariable, alice)
+		t.Setenv("THERE", startMount(t))
+		t.Setenv(configVariable, admin)
+		for _, tool := range []string{"rsync", "rclone", "python3"} {
+			t.Run(tool, func(t *testing.T) {
+				t.Setenv("TOOL", tool)
+				runScript(t, "deposit")
+			})
+		}
+		for _, name := range []string{"forgery", "quota"} {
+			t.Run(name, func(t *testing.T) { runScript(t, name) })
+		}
+	})
+	printed, err := exec.Command("ledgerline", "fsck").CombinedOutput()
+	if err != nil {
+		t.Errorf("fsck: %v: %s", err, printed)
+	}
 }
 
 // startArchive builds the programs, starts a cell, and points the environment at both. It returns the cell's folder.

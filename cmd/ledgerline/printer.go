@@ -94,6 +94,13 @@ type fileRecord struct {
 	DefaultPeriodS uint64    `json:"default_period_s,omitempty"`
 	Holds          []string  `json:"holds,omitempty"`
 	Watched        bool      `json:"watched,omitempty"`
+	// SmallXattrs come only with a listing that asks for them. They are all there if they are as many as Xattrs.
+	SmallXattrs []xattrRecord `json:"small_xattrs,omitempty"`
+}
+
+type xattrRecord struct {
+	Name  string `json:"name"`
+	Value string `json:"value"`
 }
 
 func utc(nanos int64) time.Time { return time.Unix(0, nanos).UTC() }
@@ -110,6 +117,9 @@ func fileOf(path string, a *meta.Attr) fileRecord {
 	}
 	if a.Type == meta.TypeSymlink {
 		f.Target = a.Text
+	}
+	for _, xattr := range a.SmallXattrs {
+		f.SmallXattrs = append(f.SmallXattrs, xattrRecord{xattr.Name, xattr.Value})
 	}
 	if a.RetainUntil != 0 {
 		f.RetainUntil = utc(a.RetainUntil)

@@ -47,10 +47,16 @@ func (p *protector) changeAlone(name string) error {
 	if err != nil {
 		return err
 	}
-	if reply.Attr.Type == meta.TypeDirectory && !p.setsDefault() {
+	if reply.Attr.Type == meta.TypeDirectory && !p.setsDefault() && !p.isInVault(name) {
 		fmt.Fprintf(p.warnings, "warning: %s is a directory: this changed the directory itself and not what is in it; add -r for that\n", printable(name))
 	}
 	return p.out.record(fileOf(name, &reply.Attr), "")
+}
+
+// isInVault reports whether a directory's entries are known to be in a vault, where its holds cover them.
+func (p *protector) isInVault(dir string) bool {
+	_, vault, err := p.Usage(p.ctx, dir)
+	return err == nil && vault.Inode != 0
 }
 
 // changeTrees changes all that it can, and prints each path that it could not.

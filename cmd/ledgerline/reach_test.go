@@ -29,6 +29,8 @@ var tour = []struct {
 	{line: "lease hold --ttl 3s /d/f", until: meta.OpRenew}, {line: "lease show 1", until: meta.OpGetLease},
 	{line: "open /d/f"}, {line: "open /d/f", until: meta.OpKeepAlive},
 	{line: "watch /d", until: meta.OpChanges}, {line: "watch --stop /d"},
+	{line: "vault create /v --mode compliance --period 1h"}, {line: "quota /d"}, {line: "quota set /d --files 100"},
+	{line: "quota shares ada 2"}, {line: "quota longest-term 30d"}, {line: "revoke ada"},
 }
 
 type onWrite func()
@@ -62,8 +64,8 @@ func TestEveryOperationIsReachable(t *testing.T) {
 		}
 		interrupt()
 	}
-	for op := meta.Op(1); op <= meta.LastOp; op++ {
-		if _, ok := seen.Load(op); !ok {
+	for op := meta.Op(1); op <= meta.NewestRules.LastOp(); op++ {
+		if _, ok := seen.Load(op); !ok && op != meta.OpPlaces { // that one is for gateways
 			t.Errorf("no command sent %v", op)
 		}
 	}

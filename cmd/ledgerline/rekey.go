@@ -23,7 +23,7 @@ func rotateKeysCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "rotate --dir DIR",
 		Short: "Give every node, warden and machine a new key",
-		Long: `Give every node, warden and machine a new key. The nodes restart one at a time, as in
+		Long: `Give every node, warden and machine a new key. The nodes restart in turns, as in
 an upgrade, and keep their data. The old keys work until "cert retire".
 
 With --authority the authority is replaced too. Issue every client a new certificate
@@ -46,7 +46,7 @@ func retireCommand() *cobra.Command {
 		Use:   "retire --dir DIR",
 		Short: "End a rotation: have every node refuse the old keys",
 		Long: `End a rotation: have every node refuse the old keys, and any old authority. The nodes
-restart one at a time again. It does nothing while a node or a client would be cut off.`,
+restart in turns again. It does nothing while a node or a client would be cut off.`,
 		Args: cobra.NoArgs,
 	}
 	dir, abandon := authorityFlag(cmd), cmd.Flags().Bool("abandon-clients", false, "cut off the clients that have no certificate of the new authority")

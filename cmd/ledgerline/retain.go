@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -25,18 +26,18 @@ extended, by anyone, ever. With --default, a directory's new files are locked fo
 that long from when they first have contents. --mode none clears either.
 
 A retention on a directory locks only the directory itself. With -r it is put on all
-that is beneath the directory now, and with -r --default on every directory there.`,
+that is beneath the directory now, and with -r --default on every directory there.
+A user may ask for at most 366 days, until "ledgerline quota longest-term" changes that.`,
 		Example: "  ledgerline retain --until 2040-01-01T00:00:00Z --mode compliance /deeds/1871.tiff\n" +
 			"  ledgerline retain --default 3650d --mode governance /deeds",
 		GroupID: archiveGroup,
 		Args:    cobra.MinimumNArgs(1),
 	}
 	mode := cmd.Flags().String("mode", "governance", "governance, compliance or none")
-	cmd.RegisterFlagCompletionFunc("mode", cobra.FixedCompletions([]string{"governance", "compliance", "none"}, cobra.ShellCompDirectiveNoFileComp))
 	until := cmd.Flags().String("until", "", "the end of the retention, as an `RFC3339` time")
 	period := cmd.Flags().String("default", "", "the `PERIOD` that a directory's new files inherit, such as 30d or 12h")
 	cmd.MarkFlagsMutuallyExclusive("until", "default")
-	_ = cmd.RegisterFlagCompletionFunc("mode", cobra.FixedCompletions([]string{"governance", "compliance", "none"}, cobra.ShellCompDirectiveNoFileComp))
+	_ = cmd.RegisterFlagCompletionFunc("mode", completeRetainMode)
 	override := overrideFlag(cmd)
 	protect := protectFlag(cmd)
 	root.AddCommand(writing(cmd, func(in *invocation) error {
@@ -49,19 +50,29 @@ that is beneath the directory now, and with -r --default on every directory ther
 	}))
 }
 
-func parseRetention(mode, until, period string) (r meta.Request, err error) {
-	r.Op = meta.OpRetain
-	for known, name := range retainModeNames {
-		if name == mode {
-			r.RetainMode = known
+var completeRetainMode = cobra.FixedCompletions([]string{"governance", "compliance", "none"}, cobra.ShellCompDirectiveNoFileComp)
+
+func retainModeName(mode meta.RetainMode) string { return cmp.Or(retainModeNames[mode], "none") }
+
+func parseRetainMode(name string) (meta.RetainMode, error) {
+	for mode := range meta.Compliance + 1 {
+		if retainModeName(mode) == name {
+			return mode, nil
 		}
 	}
+	return 0, errors.New("--mode is governance, compliance or none")
+}
+
+func parseRetention(mode, until, period string) (r meta.Request, err error) {
+	r.Op = meta.OpRetain
+	r.RetainMode, err = parseRetainMode(mode)
+	if err != nil {
+		return r, err
+	}
 	switch {
-	case r.RetainMode == 0 && mode != "none":
-		return r, errors.New("--mode is governance, compliance or none")
 	case period != "":
 		r.Flags = meta.Default
-		r.Period, err = parsePeriod(period)
+		r.Period, err = parsePeriod("--default", period)
 	case until != "":
 		r.Until, err = parseUntil(until)
 	case r.RetainMode != 0:
@@ -77,20 +88,33 @@ func parseUntil(text string) (int64, error) {
 	}
 	nanos, err := client.WallTime(until)
 	if err != nil {
-		return 0, errors.New("--until lies before the year 2262")
+		return 0, errors.New("--until must lie before the year 2262")
 	}
 	return nanos, nil
 }
 
-func parsePeriod(text string) (seconds uint64, err error) {
-	if number, ok := strings.CutSuffix(text, "d"); ok {
-		if days, err := strconv.ParseUint(number, 10, 32); err == nil {
-			return days * 24 * 3600, nil
+const daySeconds = 24 * 3600
+
+// parsePeriod names what it was reading in its error.
+func parsePeriod(what, text string) (seconds uint64, err error) {
+	number, inDays := strings.CutSuffix(text, "d")
+	if inDays {
+		days, err := strconv.ParseUint(number, 10, 32)
+		if err == nil && days*daySeconds <= meta.MaxPeriodSeconds {
+			return days * daySeconds, nil
 		}
 	}
 	period, err := time.ParseDuration(text)
-	if err != nil || period < 0 {
-		return 0, errors.New("--default is a period such as 30d or 12h, or 0 with --mode none")
+	if err != nil || period < 0 || period.Seconds() > meta.MaxPeriodSeconds {
+		return 0, fmt.Errorf("%s is a period of up to a century, such as 30d or 12h", what)
 	}
 	return uint64(math.Ceil(period.Seconds())), nil
+}
+
+// periodText undoes parsePeriod.
+func periodText(seconds uint64) string {
+	if seconds%daySeconds == 0 {
+		return fmt.Sprintf("%dd", seconds/daySeconds)
+	}
+	return (time.Duration(seconds) * time.Second).String()
 }

@@ -77,6 +77,8 @@ func verdictOn(cell client.CellStatus) string {
 	switch {
 	case cell.Voting < 2:
 		verdict = "NO MAJORITY"
+	case cell.NotAnswering:
+		verdict = "NOT ANSWERING"
 	case cell.Voting < 3 || len(cell.Alarms) > 0 || flushing || roles["down"]+roles["rebuilding"] > 0:
 		verdict = "DEGRADED"
 	}
@@ -126,6 +128,10 @@ func progressOf(n client.Node, certified uint64) string {
 	switch r := n.Resync; {
 	case r != nil:
 		return fmt.Sprintf("%.0f%% (%s), %s left", 100*r.Share, humanize.Bytes(r.Bytes), time.Duration(r.SecondsLeft)*time.Second)
+	case n.Owes != "":
+		return fmt.Sprintf("lag %d ms, owes %s", n.LagMS, n.Owes)
+	case n.Challenges != 0:
+		return fmt.Sprintf("challenges seat %d", n.Challenges)
 	case n.Flushing:
 		return "not yet durable"
 	case n.Role == "active":

@@ -81,6 +81,11 @@ func (o *upOptions) run(command *cobra.Command) error {
 	if err != nil {
 		return err
 	}
+	// A folder that this release cannot run must stay as it is, and a warden would write to it.
+	_, err = cluster.Read(filepath.Join(o.dir, deploy.LocalLayoutName))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
 	w, err := warden.Open(o.dir)
 	if err != nil {
 		return err

@@ -28,7 +28,7 @@ func init() {
 It prints "ready" once every cell of the cluster is whole.
 
 It follows changes to the machine's folder, and when a program is replaced it
-restarts the nodes, one of a cell at a time.`,
+restarts the nodes, in turns with the other wardens.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return o.run(command) },
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -27,13 +28,75 @@ type eventRecord struct {
 	Inode  uint64    `json:"inode"`
 	Caller string    `json:"caller"`
 	UID    uint32    `json:"uid"`
+	// Operation is the write that made the change, and Detail says what a "changed" was.
+	Operation string `json:"operation"`
+	Detail    string `json:"detail,omitempty"`
+	Override  bool   `json:"override,omitempty"`
+}
+
+// setNames are those of the bits of meta.Set.
+var setNames = [...]string{"mode", "owner", "group", "size", "contents", "atime", "mtime", "atime", "mtime"}
+
+func detailText(d meta.EventDetail) string {
+	mode := retainModeName(meta.RetainMode(d.Detail))
+	switch {
+	case d.Op == meta.OpSetAttr:
+		var names []string
+		for bit, name := range setNames {
+			if d.Detail&(1<<bit) != 0 {
+				names = append(names, name)
+			}
+		}
+		return strings.Join(names, ", ") + " set"
+	case d.Op == meta.OpSetXattr:
+		return "attribute " + printable(d.Text) + " set"
+	case d.Op == meta.OpRemoveXattr:
+		return "attribute " + printable(d.Text) + " removed"
+	case d.Op == meta.OpHold:
+		return "hold " + printable(d.Text) + " placed"
+	case d.Op == meta.OpUnhold:
+		return "hold " + printable(d.Text) + " lifted"
+	case d.Op == meta.OpMakeVault:
+		return fmt.Sprintf("vault made, mode %s, period %s", mode, periodText(uint64(d.Term)))
+	case d.Op == meta.OpRetain && d.Flags&meta.Default != 0:
+		return fmt.Sprintf("default retention set, mode %s, period %s", mode, periodText(uint64(d.Term)))
+	case d.Op == meta.OpRetain && d.Term == 0:
+		return "retention cleared"
+	case d.Op == meta.OpRetain:
+		return fmt.Sprintf("retained until %s, mode %s", utc(d.Term).Format(time.RFC3339), mode)
+	}
+	return ""
+}
+
+// eventOf shows an event in the feed of dir. The cell cuts a very long path down to its last name.
+func eventOf(dir string, event meta.Event) eventRecord {
+	shown := path.Join(dir, event.Path)
+	if strings.HasPrefix(event.Path, "/") {
+		shown = path.Join(dir, "...", event.Path)
+	}
+	return eventRecord{
+		Cursor: event.Sequence + 1, Time: utc(event.Time), Kind: eventNames[event.Kind],
+		Path: shown, Inode: event.Inode, Caller: event.Caller, UID: event.UID,
+		Operation: event.Detail.Op.String(), Detail: detailText(event.Detail), Override: event.Detail.Flags&meta.Override != 0,
+	}
+}
+
+func (e eventRecord) String() string {
+	text := fmt.Sprintf("%d  %s  %s  %-10s  %s", e.Cursor, e.Time.Format(time.RFC3339), printable(e.Caller), e.Kind, printable(e.Path))
+	if e.Detail != "" {
+		text += "  (" + e.Detail + ")"
+	}
+	if e.Override {
+		text += "  (with override)"
+	}
+	return text
 }
 
 func init() {
 	cmd := &cobra.Command{
 		Use:   "watch DIRECTORY",
 		Short: "Print each change beneath a directory, and who made it",
-		Long: `Print each change beneath a directory, in order, until interrupted.
+		Long: `Print each change beneath a directory, in order, until interrupted. Only its owner may, or uid 0.
 
 Each line begins with the cursor that resumes after it. From the first watch on,
 the cell records the directory's changes, watched or not, until --stop.`,
@@ -70,12 +133,8 @@ func watchChanges(in *invocation, dir string, cursor uint64) error {
 		case err != nil:
 			return err
 		}
-		e := eventRecord{
-			Cursor: event.Sequence + 1, Time: utc(event.Time), Kind: eventNames[event.Kind],
-			Path: path.Join(dir, event.Path), Inode: event.Inode, Caller: event.Caller, UID: event.UID,
-		}
-		text := fmt.Sprintf("%d  %s  %s  %-10s  %s", e.Cursor, e.Time.Format(time.RFC3339), printable(e.Caller), e.Kind, printable(e.Path))
-		if err := cmp.Or(in.out.record(e, text), in.out.Flush()); err != nil {
+		e := eventOf(dir, event)
+		if err := cmp.Or(in.out.record(e, e.String()), in.out.Flush()); err != nil {
 			return err
 		}
 	}

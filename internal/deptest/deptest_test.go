@@ -29,7 +29,7 @@ const (
 // holds namespace, session, lease or timer logic.
 var shared = []string{"ledgerline/meta", "ledgerline/internal/core/record", "ledgerline/internal/variant"}
 
-// engines has the import path of each variant's storage engine.
+// engines has the import path of the storage engine that each variant is named for. No other may link it.
 var engines = map[string]string{
 	"badger": "github.com/dgraph-io/badger",
 	"bolt":   "go.etcd.io/bbolt",
@@ -118,8 +118,8 @@ func checkBlind(t *testing.T, p pkg, own string) {
 }
 
 func checkEngine(t *testing.T, p pkg, name string) {
-	if p.ImportPath == variantsPrefix+name && (engines[name] == "" || !p.links(engines[name])) {
-		t.Errorf("%s does not link the engine listed for it here, so the rules on engines do not cover it", p.ImportPath)
+	if engines[name] == "" {
+		t.Errorf("no engine is listed for %s, so the rules on engines do not cover it", p.ImportPath)
 	}
 	for other, engine := range engines {
 		if other != name && p.links(engine) {

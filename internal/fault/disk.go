@@ -50,6 +50,7 @@ type file struct {
 
 // WriteAt on a full disk leaves half of the write behind.
 func (f file) WriteAt(p []byte, offset int64) (int, error) {
+	f.awaitDisk()
 	if !f.in.strikes(FullDisk) {
 		return f.File.WriteAt(p, offset)
 	}
@@ -57,7 +58,14 @@ func (f file) WriteAt(p []byte, offset int64) (int, error) {
 	return n, os.NewSyscallError("pwrite", syscall.ENOSPC)
 }
 
+func (f file) awaitDisk() {
+	for f.in.Sleep != nil && f.in.strikes(HungDisk) {
+		f.in.Sleep(stallFor)
+	}
+}
+
 func (f file) Sync() error {
+	f.awaitDisk()
 	if f.in.strikes(FailSyncs) {
 		return os.NewSyscallError("fdatasync", syscall.EIO)
 	}

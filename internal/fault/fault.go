@@ -26,14 +26,20 @@ const (
 	// checksums pass: Inode, or else some that Seed picks.
 	CorruptState Kind = "corrupt_state"
 	SilentTimers Kind = "silent_timers"
-	// EarlyTimers fires every timer as soon as it is set.
+	// EarlyTimers fires every timer as soon as it is set. With a Span it also fires an
+	// invented one that often, so that it stays early while the cell refuses to set any.
 	EarlyTimers Kind = "early_timers"
 	// CrashOnRequest fails the variant on any request for Path.
 	CrashOnRequest Kind = "crash_on_request"
+	// SlowRound has one round take Span, in every executor that executes it: the
+	// first whose wall time is From or later.
+	SlowRound Kind = "slow_round"
 	// StallResync has a store load no further range once it has loaded so many Records.
 	StallResync Kind = "stall_resync"
 	// StallOpen keeps a store from opening, as a large one does for a while.
 	StallOpen Kind = "stall_open"
+	// SlowWrites makes each write take Span longer to execute, without using a processor.
+	SlowWrites Kind = "slow_writes"
 
 	// These switch synchronization off: the machine acts on its own mechanism.
 	OwnLeaseTimers   Kind = "own_lease_timers"
@@ -48,16 +54,42 @@ const (
 	DeleteStore   Kind = "delete_store"
 )
 
+// An executor takes its rounds late. All that it says is true and prompt, its status too.
+const (
+	// Trickle takes one round each Span.
+	Trickle Kind = "trickle"
+	// Lurch takes none for a Span, and then all at once.
+	Lurch Kind = "lurch"
+	// Lag takes each round a Span late.
+	Lag Kind = "lag"
+)
+
 // Faults in what an executor sends.
 const (
 	// These lie in its status and its head: that it holds nothing, or that it safely holds more than exists.
 	ClaimLess Kind = "claim_less"
 	ClaimMore Kind = "claim_more"
+	// These answer no audit, and excuse that: the store is being rebuilt, or has not reached the checkpoint.
+	ClaimRebuilding Kind = "claim_rebuilding"
+	ClaimLagging    Kind = "claim_lagging"
 
 	WithholdReports Kind = "withhold_reports"
 	FloodReports    Kind = "flood_reports"
 	WithholdDigests Kind = "withhold_digests" // of checkpoints and audits
+	// WithholdReplies keeps back the replies for the gateways among Peers: all of
+	// them, or so large a Share of the messages.
 	WithholdReplies Kind = "withhold_replies"
+	// AnswerChecked sends only the replies to bundles that are marked to go through the
+	// monitor's leader. AnswerWhenAsked also sends those that the leader asks for again,
+	// and with a Span it sends one message straight to each gateway that often.
+	AnswerChecked   Kind = "answer_checked"
+	AnswerWhenAsked Kind = "answer_when_asked"
+	// UnsignReplies leaves out the statement by which a wrong reply could be proved.
+	UnsignReplies Kind = "unsign_replies"
+	// HideTimers reports no timer, but claims to have reported them all.
+	HideTimers Kind = "hide_timers"
+	// BreakLinks breaks its links to Peers each Span.
+	BreakLinks Kind = "break_links"
 	// These alter what it serves to other executors. It signs what it altered
 	// if Forged is set, and otherwise sends the signature for the truth.
 	CorruptCheckpoints Kind = "corrupt_checkpoints"
@@ -76,7 +108,7 @@ const (
 const (
 	// Hang stops the actor while its process and its connections live on.
 	Hang Kind = "hang"
-	// Dawdle delays all that the node sends by Span.
+	// Dawdle delays what the node sends to Peers by Span.
 	Dawdle Kind = "dawdle"
 	// Mute cuts what the node sends to Peers, and Deaf what it receives from
 	// them. Both together are a partition.
@@ -91,6 +123,17 @@ const (
 	FailSyncs Kind = "fail_syncs"
 	// SlowSyncs makes each sync take Span longer.
 	SlowSyncs Kind = "slow_syncs"
+	// HungDisk lets no write or sync return while it lasts.
+	HungDisk Kind = "hung_disk"
+)
+
+// Post is what an executor does in its cell.
+type Post string
+
+// The posts to which a fault can be confined.
+const (
+	Holder     Post = "holder"
+	Challenger Post = "challenger"
 )
 
 // Setting is one fault. Each kind says which of the other fields it reads.
@@ -98,9 +141,14 @@ type Setting struct {
 	// ID tells settings apart. Each is reported once, when it first has effect.
 	ID   int
 	Kind Kind
+	// While, if set, has an executor behave well except in that post. So a liar
+	// can prove itself as a challenger, and turn bad once it is seated.
+	While Post `json:",omitempty"`
 
 	Span    time.Duration `json:",omitempty"`
 	Rate    float64       `json:",omitempty"`
+	Share   float64       `json:",omitempty"`
+	From    time.Time     `json:",omitzero"`
 	Peers   []string      `json:",omitempty"` // none: all
 	Path    string        `json:",omitempty"`
 	Inode   uint64        `json:",omitempty"`
@@ -118,13 +166,34 @@ type Injector struct {
 	// Sleep, unless nil, is how a job spends the time of a slow sync or a stall.
 	Sleep func(time.Duration)
 
+	// mu guards given and post. settings is always those of given that apply in post.
+	mu       sync.Mutex
+	given    []Setting
+	post     Post
 	settings atomic.Pointer[[]Setting]
-	struck   sync.Map // by Setting.ID
+
+	struck sync.Map // by Setting.ID
 }
 
 // Set replaces the faults. It may be called at any time.
 func (in *Injector) Set(settings ...Setting) {
-	settings = slices.Clone(settings)
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.given = slices.Clone(settings)
+	in.choose()
+}
+
+func (in *Injector) setPost(post Post) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if post != in.post {
+		in.post = post
+		in.choose()
+	}
+}
+
+func (in *Injector) choose() {
+	settings := slices.DeleteFunc(slices.Clone(in.given), func(s Setting) bool { return s.While != "" && s.While != in.post })
 	in.settings.Store(&settings)
 }
 

@@ -8,19 +8,37 @@ import (
 	"ledgerline/meta"
 )
 
-// The tables of spec/SPEC.md §2, and a section of §4.
+// The tables of spec/SPEC.md §2, and a section of §6.
 const (
-	globalsTable = 'g'
-	inodeTable   = 'i'
-	leaseTable   = 'l'
-	sessionTable = 's'
+	directoryTable = 'd'
+	entryTable     = 'e'
+	globalsTable   = 'g'
+	leaseTable     = 'l'
+	sharedTable    = 'n'
+	orphanTable    = 'o'
+	backlinkTable  = 'p'
+	sessionTable   = 's'
 
 	attrSection = 1
 )
 
-// falsifyInode turns over the bit that lets anybody write. The record keeps
-// its length, and stays one that a variant could have made.
-func falsifyInode(inode []byte) { inode[1] ^= 0o002 }
+// anybodyWrites is the bit of a mode that a lie turns over. It is in the first
+// byte, so what is altered keeps its length, and is what a variant could have made.
+const anybodyWrites = 0o002
+
+// nodeIn returns the inode whose node a change puts, and where in the value its mode begins.
+func nodeIn(c record.Change) (inode uint64, modeAt int, ok bool) {
+	const stub = 0
+	table := c.Key[0]
+	holdsNodes := table == directoryTable || table == entryTable || table == sharedTable || table == orphanTable
+	if !holdsNodes || c.Deleted || c.Value[0] == stub {
+		return 0, 0, false
+	}
+	_, partsBytes := binary.Uvarint(c.Value[1:])
+	inode, inodeBytes := binary.Uvarint(c.Value[1+partsBytes:])
+	_, versionBytes := binary.Uvarint(c.Value[1+partsBytes+inodeBytes:])
+	return inode, 1 + partsBytes + inodeBytes + versionBytes, true
+}
 
 // falsifyReply makes the reply that begins at replies[start] wrong.
 func falsifyReply(replies []byte, start int) []byte {
@@ -28,7 +46,8 @@ func falsifyReply(replies []byte, start int) []byte {
 	if len(reply) > 2 && reply[1] == attrSection {
 		_, inodeBytes := binary.Uvarint(reply[2:])
 		_, lengthBytes := binary.Uvarint(reply[2+inodeBytes:])
-		falsifyInode(reply[2+inodeBytes+lengthBytes:])
+		attributes := reply[2+inodeBytes+lengthBytes:]
+		attributes[1] ^= anybodyWrites
 		return replies
 	}
 	if meta.Code(reply[0]) == meta.AccessDenied {
@@ -37,11 +56,11 @@ func falsifyReply(replies []byte, start int) []byte {
 	return append(replies[:start], byte(meta.AccessDenied))
 }
 
-// falsifyChanges alters the inodes in a batch, and reports whether it had any.
+// falsifyChanges alters the nodes in a batch, and reports whether it had any.
 func falsifyChanges(changes record.Batch) (altered bool) {
 	for c := range changes.All() {
-		if c.Key[0] == inodeTable && !c.Deleted {
-			falsifyInode(c.Value)
+		if _, modeAt, ok := nodeIn(c); ok {
+			c.Value[modeAt] ^= anybodyWrites
 			altered = true
 		}
 	}
@@ -70,5 +89,7 @@ func timerIn(c record.Change) (timer variant.Timer, ok bool) {
 	default:
 		return timer, false
 	}
-	return variant.Timer{ID: binary.BigEndian.Uint64(c.Key[1:]), Deadline: next()}, true
+	// A session that has ended has no deadline.
+	deadline := next()
+	return variant.Timer{ID: binary.BigEndian.Uint64(c.Key[1:]), Deadline: deadline}, deadline != 0
 }

@@ -27,6 +27,8 @@ type link struct {
 	out, in lane
 	// breaking says that the real link has been made to go down.
 	breaking bool
+	// answeredAt is when a liar that waits to be asked last used it.
+	answeredAt time.Duration
 }
 
 // lane is one direction of a link.
@@ -82,7 +84,7 @@ func (n *Node) deaf(l *link) bool { return n.in.strike(n.in.toward(Deaf, l.id)) 
 func (n *Node) send(l *link, m *wire.Message) {
 	switch {
 	case l.real == nil || l.stale:
-	case n.mute(l) || n.in.strikes(Dawdle) || !l.out.clear():
+	case n.mute(l) || n.in.strike(n.in.toward(Dawdle, l.id)) || !l.out.clear():
 		l.out.hold(m, n.Env.Now())
 	default:
 		n.Env.Send(l.id, m)
@@ -93,7 +95,7 @@ func (n *Node) receive(l *link, from *node.Peer, m *wire.Message) {
 	if n.deaf(l) || n.hung() || !l.in.clear() || l.told == nil || l.stale {
 		l.in.hold(m, n.Env.Now())
 	} else {
-		n.actor.Receive(from, m)
+		n.deliver(from, m)
 	}
 }
 
@@ -125,20 +127,39 @@ func (n *Node) tend(l *link) {
 	if l.real == nil {
 		return
 	}
-	if (l.out.lost && !mute || l.in.lost && !deaf) && !l.breaking {
-		// node.Admit refuses a vote with no statement, so the peer closes the link.
-		l.breaking = true
-		n.Env.Send(l.id, &wire.Message{Body: &wire.Message_Vote{Vote: new(wire.Vote)}})
+	if l.out.lost && !mute || l.in.lost && !deaf {
+		n.sever(l)
 	}
 	if !mute {
 		due := now
-		if s := n.in.find(Dawdle); s != nil {
+		if s := n.in.toward(Dawdle, l.id); s != nil {
 			due -= s.Span
 		}
 		l.out.release(due, func(m *wire.Message) { n.Env.Send(l.id, m) })
 	}
 	if !deaf && l.told != nil {
-		l.in.release(now, func(m *wire.Message) { n.actor.Receive(l.told, m) })
+		l.in.release(now, func(m *wire.Message) { n.deliver(l.told, m) })
+	}
+}
+
+// sever has the peer close a link, since node.Admit refuses a vote with no statement.
+func (n *Node) sever(l *link) {
+	if !l.breaking {
+		l.breaking = true
+		n.Env.Send(l.id, &wire.Message{Body: &wire.Message_Vote{Vote: new(wire.Vote)}})
+	}
+}
+
+func (n *Node) breakLinks() {
+	s := n.in.find(BreakLinks)
+	if s == nil || n.Env.Now()-n.brokenAt < s.Span {
+		return
+	}
+	n.brokenAt = n.Env.Now()
+	for _, l := range n.links {
+		if l.real != nil && n.in.strike(n.in.toward(BreakLinks, l.id)) {
+			n.sever(l)
+		}
 	}
 }
 
@@ -148,6 +169,7 @@ func (n *Node) tell(l *link, partitioned bool) {
 	dead := l.out.lost && l.in.lost
 	if peer := l.told; peer != nil && (l.stale || dead) {
 		l.told = nil
+		n.pace.forget(peer)
 		n.actor.Link(peer, false)
 		l.stale = false
 	}

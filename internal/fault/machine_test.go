@@ -32,7 +32,8 @@ func live(t *testing.T, in *Injector) (said trace, s variant.Store) {
 	m := must(s.Start(0, 0))
 	defer m.Stop()
 	const session = 2
-	rounds := []variant.Round{{Number: 1}, {Number: 2, LeaseTime: 200, Now: 200 * time.Millisecond}}
+	rounds := []variant.Round{{Number: 1}, {Number: 2, LeaseTime: 200}}
+	var last variant.View
 	for _, r := range []meta.Request{
 		{Op: meta.OpOpenSession, TTL: 60_000},
 		{Op: meta.OpCreate, Session: session, ID: 1, Path: "f", Mode: 0o644},
@@ -41,17 +42,17 @@ func live(t *testing.T, in *Injector) (said trace, s variant.Store) {
 		rounds[0].Writes = append(rounds[0].Writes, meta.Call{Request: r})
 	}
 	for _, round := range rounds {
-		said.fired = m.Fired(round.Now, 10, said.fired)
+		now := time.Duration(round.LeaseTime) * time.Millisecond
+		said.fired = m.Fired(now, 10, said.fired)
 		var out variant.Results
-		if err := m.Apply(&round, &out); err != nil {
-			t.Fatal(err)
-		}
+		last = must(m.Apply(&round, nil, now, &out))
+		defer last.Release()
 		for i := range round.Writes {
 			wellFormed(t, out.Reply(i))
 		}
 		said.writes, said.changes = append(said.writes, out.Replies...), append(said.changes, out.Changes.Sorted()...)
 	}
-	said.read = must(m.Read(&meta.Call{Request: meta.Request{Op: meta.OpStat, Path: "f"}}, nil))
+	said.read = must(last.Read(&meta.Call{Request: meta.Request{Op: meta.OpStat, Path: "f"}}, nil, 0, nil))
 	wellFormed(t, said.read)
 	return said, s
 }
@@ -98,15 +99,19 @@ func TestCorruptStateAltersAStoredInodeOnce(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
+	m := must(s.Start(200, 0))
+	defer m.Stop()
+	stored, err := m.Apply(&variant.Round{Number: 3, LeaseTime: 200}, nil, 0, new(variant.Results))
+	defer stored.Release()
 	var modes []uint32
-	err := s.Scan([]byte{inodeTable}, []byte{inodeTable + 1}, func(_, value []byte) bool {
-		var attr meta.Attr
-		if err := attr.Decode(0, string(value)); err != nil {
+	for _, path := range []string{"", "f"} {
+		var reply meta.Reply
+		encoded := must(stored.Read(&meta.Call{Request: meta.Request{Op: meta.OpStat, Path: path}}, nil, 0, nil))
+		if err := reply.Decode(string(encoded)); err != nil {
 			t.Error(err)
 		}
-		modes = append(modes, attr.Mode)
-		return true
-	})
+		modes = append(modes, reply.Attr.Mode)
+	}
 	if err != nil || !slices.Equal(modes, []uint32{0o1777, 0o646}) {
 		t.Errorf("the stored modes are %o (%v)", modes, err)
 	}

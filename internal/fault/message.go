@@ -1,6 +1,7 @@
 package fault
 
 import (
+	"cmp"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -12,8 +13,8 @@ import (
 // floodTimers is how many timers a flood invents each tick: 400,000 a second.
 const floodTimers = 2000
 
-// tamper returns what the node sends in place of m, or nil for nothing.
-func (n *Node) tamper(m *wire.Message) *wire.Message {
+// tamper returns what the node sends a peer in place of m, or nil for nothing.
+func (n *Node) tamper(to string, m *wire.Message) *wire.Message {
 	if len(n.in.all()) == 0 {
 		return m
 	}
@@ -22,16 +23,24 @@ func (n *Node) tamper(m *wire.Message) *wire.Message {
 		if n.in.strikes(WithholdReports) {
 			return nil
 		}
+		if len(body.Reports.Timers) > 0 && n.in.strikes(HideTimers) {
+			hidden := proto.CloneOf(body.Reports)
+			hidden.Timers = nil
+			return &wire.Message{Body: &wire.Message_Reports{Reports: hidden}}
+		}
 	case *wire.Message_Status:
 		return &wire.Message{Body: &wire.Message_Status{Status: n.misstate(body.Status)}}
 	case *wire.Message_Head:
 		return &wire.Message{Body: &wire.Message_Head{Head: n.misplace(body.Head)}}
 	case *wire.Message_Replies:
-		if n.in.strikes(WithholdReplies) {
+		if n.withholds(to, body.Replies) {
 			return nil
 		}
+		if n.in.strikes(UnsignReplies) {
+			return &wire.Message{Body: &wire.Message_Replies{Replies: &wire.Replies{Gateway: body.Replies.Gateway, Replies: body.Replies.Replies}}}
+		}
 	case *wire.Message_Statement:
-		if n.in.strikes(WithholdDigests) {
+		if n.in.strikes(WithholdDigests) || body.Statement.Kind == wire.Statement_AUDIT && n.evadesAudits() {
 			return nil
 		}
 	case *wire.Message_CheckpointPart:
@@ -44,6 +53,36 @@ func (n *Node) tamper(m *wire.Message) *wire.Message {
 		}
 	}
 	return m
+}
+
+// withholds decides on one message of replies.
+func (n *Node) withholds(to string, replies *wire.Replies) bool {
+	if to == replies.Gateway && (n.in.strikes(AnswerChecked) || n.waitsToBeAsked(n.link(to))) {
+		return true
+	}
+	s := n.in.toward(WithholdReplies, replies.Gateway)
+	if s == nil {
+		return false
+	}
+	n.withheld += cmp.Or(s.Share, 1)
+	if n.withheld < 1 {
+		return false
+	}
+	n.withheld--
+	return n.in.strike(s)
+}
+
+func (n *Node) waitsToBeAsked(gateway *link) bool {
+	s := n.in.find(AnswerWhenAsked)
+	if s != nil && s.Span > 0 && n.Env.Now()-gateway.answeredAt >= s.Span {
+		gateway.answeredAt = n.Env.Now()
+		return false
+	}
+	return n.in.strike(s)
+}
+
+func (n *Node) evadesAudits() bool {
+	return n.in.strikes(ClaimRebuilding) || n.in.strikes(ClaimLagging)
 }
 
 // boast is how many checkpoints or rounds a liar adds to those that it has.
@@ -60,6 +99,15 @@ func (n *Node) misstate(truth *wire.Status) *wire.Status {
 		status.Phase = wire.Status_WHOLE
 		status.Applied += boast
 		status.Holding = n.claimHolding()
+	case n.in.strikes(ClaimRebuilding):
+		status.Phase = wire.Status_REBUILDING
+		status.Holding = nil
+		status.Progress = &wire.Progress{Share: 0.99, SecondsLeft: 1}
+	case n.in.strikes(ClaimLagging):
+		// It creeps on, so that it cannot be taken for stuck.
+		n.claimed = cmp.Or(n.claimed, truth.Applied)
+		status.Applied = (min(n.claimed, truth.Applied) + truth.Applied) / 2
+		status.Holding = nil
 	}
 	return status
 }
@@ -120,7 +168,7 @@ func (n *Node) floodReports() {
 	reports := &wire.Reports{WantsPurge: true}
 	for range floodTimers {
 		n.flood++
-		reports.Timers = append(reports.Timers, 1<<48+n.flood, 1)
+		reports.Timers = append(reports.Timers, inventedTimers+n.flood, 1)
 	}
 	for _, l := range n.links {
 		if l.told != nil && l.told.Kind == node.Monitor {

@@ -22,6 +22,12 @@ type Node struct {
 	flood  uint64 // the last timer invented
 	// certified is the newest certificate that the node has been sent.
 	certified *wire.Certificate
+	pace      pace
+	// withheld is the share of a message of replies that is still to be kept back.
+	withheld float64
+	// claimed is the checkpoint that the store had when it began to claim that it lags.
+	claimed  uint64
+	brokenAt time.Duration
 }
 
 // Node decorates env, for a life that is about to begin.
@@ -42,7 +48,7 @@ func (n *Node) Disk() disk.FS { return n.in.Disk(n.Env.Disk()) }
 
 // Send implements node.Env.
 func (n *Node) Send(to string, m *wire.Message) {
-	if m = n.tamper(m); m != nil {
+	if m = n.tamper(to, m); m != nil {
 		n.send(n.link(to), m)
 	}
 }
@@ -104,6 +110,8 @@ func (e events) Tick() {
 	for _, l := range e.links {
 		e.tend(l)
 	}
+	e.takeRounds()
+	e.breakLinks()
 	e.floodReports()
 	e.actor.Tick()
 }

@@ -92,42 +92,55 @@ func (s store) Apply(checkpoint uint64, changes record.Batch) error {
 	return s.Store.Apply(checkpoint, changes)
 }
 
-// alter returns wrong values for stored inodes that changes leave alone.
+// alter returns wrong values for stored nodes that changes leave alone.
 func (s store) alter(setting *Setting, changes record.Batch) (record.Batch, error) {
-	inodes, err := s.victims(setting)
+	starts, err := s.victims(setting)
+	if err != nil {
+		return nil, err
+	}
 	var altered record.Batch
-	for _, inode := range inodes {
-		if err != nil {
-			break
-		}
-		start := binary.BigEndian.AppendUint64([]byte{inodeTable}, inode)
-		err = s.Scan(start, []byte{inodeTable + 1}, func(key, value []byte) bool {
-			if (setting.Inode == 0 || bytes.Equal(key, start)) && !touches(changes, key) {
+	for _, start := range starts {
+		err = s.Scan(start, []byte{orphanTable + 1}, func(key, value []byte) bool {
+			inode, modeAt, isNode := nodeIn(record.Change{Key: key, Value: value})
+			found := isNode && (setting.Inode == 0 || inode == setting.Inode)
+			if found && !touches(changes, key) {
 				value = bytes.Clone(value)
-				falsifyInode(value)
+				value[modeAt] ^= anybodyWrites
 				altered.Put(key, value)
 			}
-			return false
+			return !found
 		})
+		if err != nil {
+			return nil, err
+		}
 	}
-	return altered.Sorted(), err
+	return altered.Sorted(), nil
 }
 
-// victims draws numbers up to the state's counter. Each stands for the first
-// inode at or after it.
-func (s store) victims(setting *Setting) (inodes []uint64, err error) {
+// victims returns keys, each of which stands for the first fitting node at or after it.
+// An inode that is named has to be searched for, since nodes are kept by their places.
+func (s store) victims(setting *Setting) (starts [][]byte, err error) {
 	if setting.Inode != 0 {
-		return []uint64{setting.Inode}, nil
+		return [][]byte{{directoryTable}}, nil
 	}
-	random := rand.New(rand.NewPCG(setting.Seed, 0))
+	var base uint64
 	err = s.Scan([]byte{globalsTable}, []byte{globalsTable + 1}, func(_, globals []byte) bool {
-		counter, _ := binary.Uvarint(globals)
-		for range corruptRecords {
-			inodes = append(inodes, meta.Root+random.Uint64N(max(counter, 1)))
-		}
+		base, _ = binary.Uvarint(globals)
 		return false
 	})
-	return inodes, err
+	random := rand.New(rand.NewPCG(setting.Seed, 0))
+	for i := 0; i < corruptRecords && err == nil; i += 2 {
+		starts = append(starts, binary.BigEndian.AppendUint64([]byte{directoryTable}, random.Uint64N(max(base, 1))))
+		// Few numbers are directories', so a file is drawn by its own, and its backlink gives its place.
+		number := binary.BigEndian.AppendUint64([]byte{backlinkTable}, random.Uint64N(max(base, 1)))
+		start := []byte{directoryTable}
+		err = s.Scan(number, []byte{backlinkTable + 1}, func(backlink, _ []byte) bool {
+			start = append([]byte{entryTable}, bytes.TrimSuffix(backlink[len(number):], []byte("/"))...)
+			return false
+		})
+		starts = append(starts, start)
+	}
+	return starts, err
 }
 
 func touches(changes record.Batch, key []byte) bool {

@@ -2,6 +2,7 @@ package checkpoint_test
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"math/rand/v2"
@@ -17,11 +18,12 @@ import (
 	"ledgerline/internal/lab/nodetest"
 	"ledgerline/internal/variant"
 	"ledgerline/internal/variant/model"
+	"ledgerline/meta"
 )
 
 const (
 	// The state has up to numbers records in each of the tables, which makes some ten ranges.
-	tables     = "dix"
+	tables     = "epx"
 	numbers    = 20
 	rangeBytes = 80
 	// cutTicks is the time between two checkpoints.
@@ -42,6 +44,8 @@ type cell struct {
 	certificates []*wire.Certificate
 	states       []record.Batch
 	forgotten    uint64
+	// rangeBytes is for the executors that start from now on. If 0, it is the constant.
+	rangeBytes int
 	// afterJob, unless nil, is called each time that a worker has finished a job.
 	afterJob func(*executor)
 }
@@ -57,6 +61,8 @@ type executor struct {
 	condemned          uint64
 	// audits are the digests that it has sent the leader.
 	audits [][]byte
+	// swept is where its last audit says that the sweep goes on.
+	swept []byte
 }
 
 // newCell returns a cell of actives that hold a first checkpoint.
@@ -64,7 +70,7 @@ func newCell(t *testing.T, actives ...string) *cell {
 	zero := make([]byte, sha256.Size)
 	c := &cell{
 		t: t, random: rand.New(rand.NewPCG(1, 2)),
-		certificates: []*wire.Certificate{{Hash: zero, Chain: zero}}, states: []record.Batch{nil},
+		certificates: []*wire.Certificate{{Rules: uint32(meta.OldestRules), Hash: zero, Chain: zero}}, states: []record.Batch{nil},
 	}
 	for _, id := range actives {
 		c.add(id, habit{flushEvery: 1}).active = true
@@ -95,7 +101,7 @@ func (c *cell) add(id string, h habit) *executor {
 // start begins a life, which opens its store and then hears its peers.
 func (c *cell) start(e *executor, env *nodetest.Env) {
 	e.env = env
-	e.Keeper = checkpoint.New(env, &node.Cell{RangeBytes: rangeBytes}, func() (_ variant.Store, err error) {
+	e.Keeper = checkpoint.New(env, &node.Cell{RangeBytes: cmp.Or(c.rangeBytes, rangeBytes)}, func() (_ variant.Store, err error) {
 		e.store, err = openStore(env.Disk(), e.habit)
 		return e.store, err
 	})
@@ -140,7 +146,7 @@ func (c *cell) cut(changes record.Batch, audit *wire.Audit) {
 	}
 	digest := sha256.Sum256(changes)
 	c.certificates = append(c.certificates, &wire.Certificate{
-		Number: number, Chain: chainAt(number), Digest: digest[:], Size: uint64(len(changes)), Audit: audit,
+		Rules: uint32(meta.OldestRules), Number: number, Chain: chainAt(number), Digest: digest[:], Size: uint64(len(changes)), Audit: audit,
 	})
 	var state record.Batch
 	for change := range record.Merge(c.states[number-1], changes).All() {
@@ -219,6 +225,7 @@ func (c *cell) step() (busy bool) {
 func (c *cell) deliver(from *executor, letter nodetest.Letter) {
 	if letter.GetStatement().GetKind() == wire.Statement_AUDIT {
 		from.audits = append(from.audits, letter.GetStatement().Digests)
+		from.swept = letter.GetStatement().Subject
 	}
 	for _, to := range c.executors {
 		if to.env.Self().ID == letter.To && !to.away && !from.away {

@@ -17,19 +17,20 @@ import (
 	"ledgerline/internal/daemon/disk"
 	"ledgerline/internal/lab/simdisk"
 	"ledgerline/internal/variant"
+	"ledgerline/meta"
 )
 
 // genuine is what two honest variants would attest.
 var genuine = func() (b record.Batch) {
 	for number := range uint64(3) {
-		b.Put(numberedKey(inodeTable, number+1), []byte("inode"))
+		b.Put(numberedKey(backlinkTable, number+1), []byte("inode"))
 	}
 	return b
 }()
 
 func certify(changes record.Batch) *wire.Certificate {
 	digest := sha256.Sum256(changes)
-	return &wire.Certificate{Number: 1, Chain: make([]byte, sha256.Size), Digest: digest[:], Size: uint64(len(changes))}
+	return &wire.Certificate{Rules: uint32(meta.OldestRules), Number: 1, Chain: make([]byte, sha256.Size), Digest: digest[:], Size: uint64(len(changes))}
 }
 
 func encode(m proto.Message) []byte {
@@ -108,8 +109,8 @@ func FuzzProgress(f *testing.F) {
 		whole = append(whole, waltest.Pack(s.start, s.end)...)
 	}
 	f.Add(whole)
-	f.Add(waltest.Pack(numberedKey(inodeTable, 2), nil))
-	f.Add(waltest.Pack(numberedKey(inodeTable, 2), numberedKey(inodeTable, 3)))
+	f.Add(waltest.Pack(numberedKey(backlinkTable, 2), nil))
+	f.Add(waltest.Pack(numberedKey(backlinkTable, 2), numberedKey(backlinkTable, 3)))
 
 	f.Fuzz(func(t *testing.T, list []byte) {
 		digest := wire.Hash(list)
@@ -124,7 +125,7 @@ func FuzzProgress(f *testing.F) {
 				t.Fatal(err)
 			}
 			r := newResync(spans, 0, true)
-			r.meter.add(tally{inodes: 1, entries: 1, counter: 100})
+			r.meter.add(tally{base: 100})
 			if share := r.progress(node.Second).Share; !(share >= 0 && share < 1) {
 				t.Errorf("%q leave a share of %g", spans, share)
 			}
@@ -167,8 +168,8 @@ func FuzzParts(f *testing.F) {
 // FuzzRange gives a resync one honest source and one that says anything, as the
 // sender of the records or as their witness. Only the true range may be loaded.
 func FuzzRange(f *testing.F) {
-	request := &wire.RangeRequest{Checkpoint: 1, Start: []byte{inodeTable}, End: []byte{inodeTable + 1}, LimitBytes: 40}
-	truth := &wire.Range{Request: request, Records: genuine, Next: numberedKey(inodeTable, 4)}
+	request := &wire.RangeRequest{Checkpoint: 1, Start: []byte{backlinkTable}, End: []byte{backlinkTable + 1}, LimitBytes: 40}
+	truth := &wire.Range{Request: request, Records: genuine, Next: numberedKey(backlinkTable, 4)}
 	truth.Statement = &wire.Statement{Kind: wire.Statement_RANGE, Number: 1, Subject: rangeSubject(request), Digests: truth.Digest()}
 	f.Add(encode(truth), true, true)
 	f.Add(encode(truth), false, false)

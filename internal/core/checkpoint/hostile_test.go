@@ -9,6 +9,7 @@ import (
 
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
+	"ledgerline/meta"
 )
 
 // bench is a keeper among peers that the test plays. A peer's variant is its
@@ -101,7 +102,7 @@ func TestASourceCannotDrawOutACheckpoint(t *testing.T) {
 	for claimed, wantParts := range map[uint64]int{250: 3, 1 << 29: 1} {
 		b := newBench("c1")
 		k := b.keeper
-		k.certify([]*wire.Certificate{{Number: 1, Digest: digest[:], Size: uint64(len(changes))}})
+		k.certify([]*wire.Certificate{{Rules: uint32(meta.OldestRules), Number: 1, Digest: digest[:], Size: uint64(len(changes))}})
 		parts := 0
 		for k.fetch(); len(k.fetcher.pending) > 0 && parts < 1000; parts++ {
 			offset := b.sent[len(b.sent)-1].GetCheckpointRequest().GetOffset()
@@ -124,7 +125,7 @@ func TestASenderOfOtherChangesThanItSignedIsAccused(t *testing.T) {
 	digest := sha256.Sum256([]byte("true"))
 	for sent, want := range map[string]bool{"true": false, "fake": true} {
 		b := newBench("c1")
-		b.keeper.certify([]*wire.Certificate{{Number: 1, Digest: digest[:], Size: 4}})
+		b.keeper.certify([]*wire.Certificate{{Rules: uint32(meta.OldestRules), Number: 1, Digest: digest[:], Size: 4}})
 		b.keeper.fetch()
 		b.keeper.receivePart("c1", &wire.CheckpointPart{Number: 1, Size: 4, Data: []byte(sent), Statement: &wire.Statement{Digests: digest[:]}})
 		if b.accused() != want {

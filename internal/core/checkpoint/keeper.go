@@ -74,18 +74,23 @@ type Keeper struct {
 	// executing is set while a machine runs on the store. It is then the only
 	// source of changes, so that the store never gets ahead of it.
 	executing bool
-	// made is the last checkpoint that it has passed. An earlier machine may have left later ones.
-	made    uint64
-	fetcher fetcher
-	server  server
-	resync  *resync
+	// machines counts those that have been started. The store takes only what the running one has
+	// itself made, since a variant may keep tables that its store and its machine share.
+	machines machineNumber
+	fetcher  fetcher
+	server   server
+	resync   *resync
 	// stranded is set while the store waits for its warden to set it aside.
 	stranded bool
 	// offChain is set from the refusal of a certificate until a checkpoint is next applied.
 	offChain bool
 	// holding is the last HOLDING statement that was signed.
 	holding *wire.Statement
+	// audits are its latest AUDIT statements, oldest first.
+	audits []*wire.Statement
 }
+
+type machineNumber uint64
 
 // held is one checkpoint's changes.
 type held struct {
@@ -94,6 +99,8 @@ type held struct {
 	// changes is nil once they are only on the shelf; onShelf is false until they are.
 	changes record.Batch
 	onShelf bool
+	// madeBy is 0 for changes that were fetched or found.
+	madeBy machineNumber
 	// statement is this executor's word on them, made when first needed.
 	statement *wire.Statement
 }
@@ -190,7 +197,7 @@ func (k *Keeper) Receive(from *node.Peer, m *wire.Message) {
 	case *wire.Message_Certificates:
 		k.certify(body.Certificates.Certificates)
 	case *wire.Message_CheckpointRequest:
-		k.serveCheckpoint(from.ID, body.CheckpointRequest)
+		k.serveCheckpoint(partOrder{from, body.CheckpointRequest})
 	case *wire.Message_CheckpointPart:
 		k.receivePart(from.ID, body.CheckpointPart)
 	case *wire.Message_RangeRequest:
@@ -268,6 +275,7 @@ func (k *Keeper) Link(peer *node.Peer, up bool) {
 func (k *Keeper) Tick() {
 	k.ticks++
 	k.server.tick()
+	k.tickParts()
 	if k.ready && k.view != nil && k.ticks%node.Tenth == 0 {
 		k.forget()
 		k.considerResync()
@@ -290,7 +298,7 @@ func (k *Keeper) shelveNext() bool {
 	number := k.shelved + 1
 	c, h := k.certificates[number], k.held[number]
 	if c == nil || h == nil || number > k.applied+maxPipeline || k.waitsForTurn(number) || k.resync.holdsAt(k.shelved) ||
-		k.executing && (number > k.made || h.statement == nil) {
+		k.executing && h.madeBy != k.machines {
 		return false
 	}
 	if !bytes.Equal(h.digest[:], c.Digest) || h.statement != nil && !bytes.HasPrefix(h.statement.Digests, c.Chain) {
@@ -330,7 +338,7 @@ func (k *Keeper) apply(c *wire.Certificate, changes record.Batch) {
 		return err
 	}, func() {
 		if digest != nil {
-			k.tellLeader(&wire.Message{Body: &wire.Message_Statement{Statement: digest}})
+			k.answerAudit(digest)
 		}
 		if !k.whole() {
 			k.auditAfter = k.certified

@@ -13,6 +13,7 @@ import (
 	"ledgerline/internal/core/wire"
 	"ledgerline/internal/lab/nodetest"
 	"ledgerline/internal/variant"
+	"ledgerline/meta"
 )
 
 func TestASeatAttestsOnlyChangesThatWouldSurviveAPowerCut(t *testing.T) {
@@ -73,8 +74,8 @@ func TestAPowerCutLosesNoCheckpointThatWasReportedApplied(t *testing.T) {
 
 func TestWhatASeatMadeReachesItsStoreOnlyIfItIsCertified(t *testing.T) {
 	var truth, lie record.Batch
-	truth.Put(key('i', 1), []byte("true"))
-	lie.Put(key('i', 1), []byte("fake"))
+	truth.Put(key('p', 1), []byte("true"))
+	lie.Put(key('p', 1), []byte("fake"))
 	const number = 2
 	for name, made := range map[string]struct {
 		changes record.Batch
@@ -102,6 +103,82 @@ func TestWhatASeatMadeReachesItsStoreOnlyIfItIsCertified(t *testing.T) {
 			e.Stopped()
 			c.awaitCurrent(e)
 		})
+	}
+}
+
+// A variant may share tables between its store and its machine, which must then agree.
+func TestAStoreTakesNothingFromAnEarlierMachineWhileAnotherRuns(t *testing.T) {
+	var truth, lie record.Batch
+	truth.Put(key('e', 1), []byte("true"))
+	lie.Put(key('e', 1), []byte("fake"))
+	const number = 2
+	c := newCell(t, "a1")
+	e := c.add("b1", habit{flushEvery: 1})
+	c.run(cutTicks)
+	start := func() {
+		if !e.Start(0, func(variant.Machine, *wire.Certificate) {}) {
+			t.Fatal("no machine started")
+		}
+	}
+	start()
+	e.Make(number, []record.Batch{truth}, chainAt(number))
+	c.run(1)
+	e.Stopped()
+	start()
+	digest := sha256.Sum256(truth)
+	certificate := &wire.Certificate{Rules: uint32(meta.OldestRules), Number: number, Chain: chainAt(number), Digest: digest[:], Size: uint64(len(truth))}
+	e.Receive(nodetest.Peer("m1", node.Monitor), &wire.Message{Body: &wire.Message_Certificates{Certificates: &wire.Certificates{Certificates: []*wire.Certificate{certificate}}}})
+	for range node.Second {
+		e.Tick()
+	}
+	e.Make(number, []record.Batch{lie}, chainAt(number))
+	e.Flush()
+	for e.env.RunJob() {
+		e.Flush()
+	}
+	if e.status().Applied == number {
+		t.Error("the store took a checkpoint that differs from its machine's")
+	}
+}
+
+// The store fetches ahead of what it takes, so a machine can start while later checkpoints are at hand.
+func TestAStoreTakesNothingThatWasFetchedWhileAMachineRuns(t *testing.T) {
+	c := newCell(t, "a1")
+	e := c.add("b1", habit{flushEvery: 1})
+	c.run(cutTicks)
+	e.away = true
+	c.churn(7)
+	e.away = false
+	var from uint64
+	c.afterJob = func(worker *executor) {
+		if worker == e && from == 0 {
+			e.Start(2, func(_ variant.Machine, start *wire.Certificate) { from = start.Number })
+		}
+	}
+	c.run(node.Second)
+	if from == 0 || from == c.certified() || e.status().Applied != from {
+		t.Errorf("a machine started at checkpoint %d of %d and made nothing, and its store is at %d", from, c.certified(), e.status().Applied)
+	}
+}
+
+// A large backlog stops execution, and only execution can replace what an earlier machine made.
+func TestWhatAnEarlierMachineMadeIsNoBacklog(t *testing.T) {
+	var changes record.Batch
+	changes.Put(key('e', 1), []byte("uncertified"))
+	c := newCell(t, "a1")
+	e := c.add("b1", habit{flushEvery: 1})
+	c.run(cutTicks)
+	for range 2 {
+		started := e.Start(0, func(variant.Machine, *wire.Certificate) {})
+		if !started || e.Backlog() != 0 {
+			t.Fatalf("started is %v, with a backlog of %d bytes", started, e.Backlog())
+		}
+		e.Make(2, []record.Batch{changes}, chainAt(2))
+		c.run(1)
+		if e.Backlog() != len(changes) {
+			t.Errorf("the backlog is %d bytes, of the %d that the machine made", e.Backlog(), len(changes))
+		}
+		e.Stopped()
 	}
 }
 
@@ -235,5 +312,23 @@ func TestOneVariantCannotMisleadAResync(t *testing.T) {
 				c.awaitCurrent(c.add(fmt.Sprint("d", newcomer), habit{flushEvery: 1}))
 			}
 		})
+	}
+}
+
+func TestANewLeaderIsSentTheLatestAuditsAgain(t *testing.T) {
+	const keptAudits = 32
+	c := newCell(t, "a1", "b1")
+	for range keptAudits + 3 {
+		c.cut(nil, &wire.Audit{Seed: c.random.Uint64()})
+	}
+	e := c.executors[0]
+	want := e.audits[len(e.audits)-keptAudits:]
+	e.audits = nil
+	e.Reattest()
+	for _, letter := range e.env.TakeSent() {
+		c.deliver(e, letter)
+	}
+	if !slices.EqualFunc(e.audits, want, bytes.Equal) {
+		t.Errorf("it repeated %d audits, which are not the last %d", len(e.audits), keptAudits)
 	}
 }

@@ -80,23 +80,17 @@ func ascend(bounds [][]byte) bool {
 
 // tally counts what has been copied.
 type tally struct {
-	bytes, records  uint64
-	entries, inodes uint64
-	// counter is the state's, once the globals record has been seen.
-	counter uint64
+	bytes, records uint64
+	// base is the state's, once the globals record has been seen.
+	base uint64
 }
 
 func count(records record.Batch) (t tally) {
 	t.bytes = uint64(len(records))
 	for c := range records.All() {
 		t.records++
-		switch c.Key[0] {
-		case entryTable:
-			t.entries++
-		case inodeTable:
-			t.inodes++
-		case globalsTable:
-			t.counter, _ = binary.Uvarint(c.Value)
+		if c.Key[0] == globalsTable {
+			t.base, _ = binary.Uvarint(c.Value)
 		}
 	}
 	return t
@@ -108,32 +102,40 @@ type meter struct {
 }
 
 func (m *meter) add(t tally) {
-	m.bytes, m.records = m.bytes+t.bytes, m.records+t.records
-	m.entries, m.inodes, m.counter = m.entries+t.entries, m.inodes+t.inodes, max(m.counter, t.counter)
+	m.bytes += t.bytes
+	m.records += t.records
+	m.base = max(m.base, t.base)
 }
 
-// progress estimates the share done. Nobody knows the state's size, so it goes
-// by the inode numbers still missing, and takes entries to be as many as inodes.
+// progress estimates the share done. Nobody knows the state's size, so it goes by
+// the numbers still missing among the entries and the backlinks, which are most of it.
 func (r *resync) progress(now node.Ticks) *wire.Progress {
+	const entriesShare = 0.8
 	m := &r.meter
 	p := &wire.Progress{Bytes: m.bytes, Records: m.records}
-	if m.counter == 0 || m.inodes == 0 {
+	if m.base == 0 {
 		return p
 	}
-	left := uint64(0)
-	for _, l := range r.lanes {
-		if len(l.start) > 0 && l.start[0] == inodeTable {
-			end := m.counter
-			if len(l.end) > 0 && l.end[0] == inodeTable {
-				end = min(end, keyNumber(l.end))
-			}
-			left += end - min(keyNumber(l.start), end)
-		}
-	}
-	inodes := 1 - float64(left)/float64(m.counter)
-	entries := min(inodes*float64(m.entries)/float64(m.inodes), 1)
-	if p.Share = min((inodes+entries)/2, 0.99); p.Share > 0 {
+	p.Share = min(entriesShare*r.copiedOf(entryTable)+(1-entriesShare)*r.copiedOf(backlinkTable), 0.99)
+	if p.Share > 0 {
 		p.SecondsLeft = uint32((now - m.startedAt).Duration().Seconds() * (1 - p.Share) / p.Share)
 	}
 	return p
+}
+
+// copiedOf returns the share of a table's numbers that lie in no lane.
+func (r *resync) copiedOf(table byte) float64 {
+	base := r.meter.base
+	var left uint64
+	for _, l := range r.lanes {
+		if len(l.start) == 0 || l.start[0] != table {
+			continue
+		}
+		end := base
+		if len(l.end) > 0 && l.end[0] == table {
+			end = min(end, keyNumber(l.end))
+		}
+		left += end - min(keyNumber(l.start), end)
+	}
+	return 1 - float64(left)/float64(base)
 }

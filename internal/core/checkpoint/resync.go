@@ -136,10 +136,12 @@ func (k *Keeper) startResync() {
 	})
 }
 
-// wholeSpans covers every key, with each large table apart.
+// wholeSpans covers every key, with each large table apart, and the globals where they are copied early.
 func wholeSpans() (spans []span) {
 	var start []byte
-	for _, table := range []byte{entryTable, entryTable + 1, inodeTable, inodeTable + 1, xattrTable} {
+	tables := append([]byte{globalsTable}, largeTables...)
+	slices.Sort(tables)
+	for _, table := range tables {
 		spans = append(spans, span{start, []byte{table}})
 		start = []byte{table}
 	}
@@ -238,7 +240,7 @@ func (k *Keeper) load(l *lane) {
 	if len(answer.Next) > 0 {
 		loaded.end = answer.Next
 	}
-	r.advance(l, answer.Next)
+	r.advance(l, answer.Records, answer.Next)
 	if n := len(r.watermarks); n > 0 && r.watermarks[n-1].checkpoint == k.queued {
 		r.watermarks = r.watermarks[:n-1]
 	}
@@ -279,28 +281,48 @@ func (k *Keeper) overLeftovers(s span, records record.Batch) (record.Batch, erro
 
 // advance moves a lane past a range. If there is more, it hands the far part of
 // the lane to new ones, guessing from this range how densely its keys lie.
-func (r *resync) advance(l *lane, next []byte) {
+func (r *resync) advance(l *lane, records record.Batch, next []byte) {
 	i := slices.Index(r.lanes, l)
 	if len(next) == 0 {
 		r.lanes = slices.Delete(r.lanes, i, i+1)
 		return
 	}
-	start := l.start
 	l.start = next
-	if len(start) == 0 || start[0] != next[0] {
-		return
-	}
-	const rangesPerLane, mostNew = 3, 6
-	stride := rangesPerLane * (keyNumber(next) - keyNumber(start))
-	for n := 0; n < mostNew && len(r.lanes) < maxLanes; n, i = n+1, i+1 {
-		split := numberedKey(next[0], keyNumber(l.start)+stride)
-		if bytes.Compare(split, l.start) <= 0 || !l.endsAfter(split) {
+	for _, split := range splitsAfter(records, next) {
+		if len(r.lanes) >= maxLanes || bytes.Compare(split, l.start) <= 0 || !l.endsAfter(split) {
 			return
 		}
 		far := &lane{span: span{split, l.end}}
-		l.end, l = split, far
-		r.lanes = slices.Insert(r.lanes, i+1, far)
+		l.end = split
+		l = far
+		i++
+		r.lanes = slices.Insert(r.lanes, i, far)
 	}
+}
+
+// splitsAfter guesses at keys that lie a few ranges apart, from one range and the key after it.
+func splitsAfter(records record.Batch, next []byte) (splits [][]byte) {
+	const rangesPerLane, mostNew = 3, 6
+	first, _, ok := records.Next()
+	if !ok || first.Key[0] != next[0] {
+		return nil
+	}
+	r := rulerFor(records, next)
+	at := r.number(next)
+	stride := rangesPerLane * (at - r.number(first.Key))
+	for len(splits) < mostNew && stride > 0 {
+		at += stride
+		split := r.key(at)
+		if split == nil {
+			break
+		}
+		splits = append(splits, split)
+	}
+	if len(r.prefix) >= numberedKeyBytes {
+		// What follows a large directory need not wait for it.
+		splits = append(splits, numberedKey(next[0], keyNumber(next)+1))
+	}
+	return splits
 }
 
 // saveWatermark writes down the progress that a crash can no longer undo.

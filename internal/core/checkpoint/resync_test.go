@@ -8,6 +8,7 @@ import (
 	"ledgerline/internal/core/wire"
 	"ledgerline/internal/daemon/disk"
 	"ledgerline/internal/variant"
+	"ledgerline/meta"
 )
 
 // With no leader the view stands still, and may show a checkpoint that no store had yet applied.
@@ -70,8 +71,8 @@ func TestOnlyAStoreThatIsNoCopyIsDiscardedInPlace(t *testing.T) {
 		{"whole", 5, func(*Keeper) {}, false, true},
 		{"torn", 0, func(k *Keeper) { k.tornUntil = 3 }, false, true},
 		{"contradicting the log", 5, func(k *Keeper) {
-			k.certificates[5] = &wire.Certificate{Number: 5, Hash: []byte("own")}
-			k.certify([]*wire.Certificate{{Number: 5, Hash: []byte("other")}})
+			k.certificates[5] = &wire.Certificate{Rules: uint32(meta.OldestRules), Number: 5, Hash: []byte("own")}
+			k.certify([]*wire.Certificate{{Rules: uint32(meta.OldestRules), Number: 5, Hash: []byte("other")}})
 		}, false, false},
 	} {
 		k := cutOffKeeper(c.applied)
@@ -87,7 +88,7 @@ func TestOnlyAStoreThatIsNoCopyIsDiscardedInPlace(t *testing.T) {
 func TestNothingIsDurableBeyondTheStoreOrDuringAResync(t *testing.T) {
 	k := cutOffKeeper(5)
 	for number := range uint64(10) {
-		k.certificates[number] = &wire.Certificate{Number: number}
+		k.certificates[number] = &wire.Certificate{Rules: uint32(meta.OldestRules), Number: number}
 	}
 	if early, late := k.Durable(3), k.Durable(9); early.GetNumber() != 3 || late.GetNumber() != 5 {
 		t.Errorf("a store at checkpoint 5 is durable at %v and %v", early, late)

@@ -5,16 +5,16 @@ import (
 	"ledgerline/internal/core/record"
 	"ledgerline/internal/core/wire"
 	"ledgerline/internal/variant"
-	"ledgerline/meta"
 )
 
 // checkRules keeps a program from opening a store that may hold records of rules that it lacks.
+// Rules never fall, so the newest certificate tells.
 func checkRules(certificates map[uint64]*wire.Certificate) error {
-	newest := meta.OldestRules
-	for _, c := range certificates {
-		newest = max(newest, wire.RulesOf(c))
+	newest := newestOf(certificates)
+	if newest == nil {
+		return nil
 	}
-	return node.CheckRules(newest)
+	return node.CheckRules(wire.RulesOf(newest))
 }
 
 // applyToStore runs on the storing worker. A certificate is committed, so once one names

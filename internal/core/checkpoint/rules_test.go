@@ -1,6 +1,7 @@
 package checkpoint
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -20,8 +21,9 @@ import (
 
 func TestTheWorkOfALaterReleaseIsForeignAndNotDamaged(t *testing.T) {
 	failures := map[string]error{
-		"a store":       Blame(fmt.Errorf("opening: %w", variant.ErrForeignFormat)),
-		"a certificate": checkRules(map[uint64]*wire.Certificate{1: {}, 2: {Rules: uint32(meta.NewestRules + 1)}}),
+		"a store":            Blame(fmt.Errorf("opening: %w", variant.ErrForeignFormat)),
+		"a certificate":      checkRules(map[uint64]*wire.Certificate{1: {Number: 1, Rules: uint32(meta.NewestRules)}, 2: {Number: 2, Rules: uint32(meta.NewestRules + 1)}}),
+		"an old certificate": checkRules(map[uint64]*wire.Certificate{1: {Number: 1, Rules: uint32(meta.OldestRules - 1)}}),
 	}
 	_, _, failures["a shelved record"] = openShelf(waltest.Write(t, shelfDir, waltest.Pack([]byte("?"))), 1)
 
@@ -42,10 +44,10 @@ func TestTheWorkOfALaterReleaseIsForeignAndNotDamaged(t *testing.T) {
 
 // An audit's digest is compared among executors of two releases, so it is as fixed as a rule.
 func TestTheAuditIsThatOfTheLastRelease(t *testing.T) {
-	const released = "97c8002fb0c2a084cebec404"
+	const released = "6159fb6f0b478e667ccc1100"
 	var records record.Batch
 	records.Put([]byte{globalsTable}, binary.AppendUvarint(nil, 30_000))
-	for _, table := range []byte{entryTable, inodeTable, xattrTable} {
+	for _, table := range largeTables {
 		for number := range uint64(30_000) {
 			records.Put(numberedKey(table, number), make([]byte, number%50))
 		}
@@ -56,7 +58,7 @@ func TestTheAuditIsThatOfTheLastRelease(t *testing.T) {
 	}
 	sum := sha256.New()
 	var start []byte
-	for seed := range uint64(6) {
+	for seed := range uint64(20) {
 		statement, err := k.audit(&wire.Certificate{Audit: &wire.Audit{Start: start, Seed: seed * 10_001}})
 		if err != nil {
 			t.Fatal(err)
@@ -67,6 +69,39 @@ func TestTheAuditIsThatOfTheLastRelease(t *testing.T) {
 	if got := fmt.Sprintf("%x", sum.Sum(nil)[:12]); got != released {
 		t.Errorf("the audits have the fingerprint %q, and were released with %q", got, released)
 	}
+}
+
+// Numbers alone lead only to the first entries of each directory.
+func TestASpotCheckReachesTheEndOfAHugeDirectory(t *testing.T) {
+	const files = 20_000
+	var records record.Batch
+	records.Put([]byte{globalsTable}, binary.AppendUvarint(nil, files))
+	var last []byte
+	for number := range uint64(files) {
+		place := fmt.Appendf(wire.Number(meta.Root), "file-%08d", number)
+		last = append([]byte{entryTable}, place...)
+		records.Put(last, make([]byte, 60))
+		records.Put(append(numberedKey(backlinkTable, number), place...), nil)
+	}
+	var altered record.Batch
+	altered.Put(last, []byte("altered"))
+	var keepers []*Keeper
+	for _, state := range []record.Batch{records.Sorted(), record.Merge(records.Sorted(), altered)} {
+		k := &Keeper{env: signer{}, store: model.New()}
+		if err := k.store.Load(state); err != nil {
+			t.Fatal(err)
+		}
+		keepers = append(keepers, k)
+	}
+	for seed := range uint64(1000) {
+		c := &wire.Certificate{Audit: &wire.Audit{Start: []byte{largeValueTable}, Seed: seed * 10_001}}
+		honest, _ := keepers[0].audit(c)
+		other, _ := keepers[1].audit(c)
+		if !bytes.Equal(honest.Digests, other.Digests) {
+			return
+		}
+	}
+	t.Error("no spot check found the altered entry")
 }
 
 type signer struct{ node.Env }

@@ -19,7 +19,8 @@ func (k *Keeper) Start(base uint64, started func(variant.Machine, *wire.Certific
 		from.Number < max(base, k.view.Trimmed) || from.Number > max(k.certified, k.view.Certified) {
 		return false
 	}
-	k.executing, k.made = true, from.Number
+	k.executing = true
+	k.machines++
 	k.fetcher.abandon("")
 	var machine variant.Machine
 	k.onStore(func() (err error) {
@@ -35,8 +36,7 @@ func (k *Keeper) Stopped() { k.executing = false }
 // Make merges the sorted changes of each round since the last checkpoint into
 // the next, syncs it, and attests it. The chain is the head of the vote chain.
 func (k *Keeper) Make(number uint64, rounds []record.Batch, chain []byte) {
-	h := &held{onShelf: true}
-	k.made = number
+	h := &held{onShelf: true, madeBy: k.machines}
 	k.shelving.Do(func() error {
 		h.changes = record.Merge(rounds...)
 		h.digest, h.size = sha256.Sum256(h.changes), len(h.changes)
@@ -57,9 +57,12 @@ func (k *Keeper) attest(h *held) {
 	k.tellLeader(&wire.Message{Body: &wire.Message_Statement{Statement: h.statement}})
 }
 
-// Reattest repeats the last digests that this seat made, for a leader that may
-// have missed them.
+// Reattest repeats the last digests of audits, and of the checkpoints that this
+// seat made, for a leader that may have missed them.
 func (k *Keeper) Reattest() {
+	for _, s := range k.audits {
+		k.tellLeader(&wire.Message{Body: &wire.Message_Statement{Statement: s}})
+	}
 	for number := k.shelved; k.executing && (number == k.shelved || k.held[number] != nil); number++ {
 		if h := k.held[number]; h != nil && h.statement != nil {
 			k.attest(h)
@@ -68,8 +71,9 @@ func (k *Keeper) Reattest() {
 }
 
 // Backlog is the size of the changes that the machine has made and the store has yet to take.
+// Others do not count, since the store will not take them until the machine has made them again.
 func (k *Keeper) Backlog() (bytes int) {
-	for number := k.applied + 1; k.held[number] != nil; number++ {
+	for number := k.applied + 1; k.held[number] != nil && k.held[number].madeBy == k.machines; number++ {
 		bytes += k.held[number].size
 	}
 	return bytes

@@ -3,11 +3,9 @@ package checkpoint
 import (
 	"bytes"
 	"cmp"
-	"crypto/sha256"
 	"slices"
 
 	"ledgerline/internal/core/node"
-	"ledgerline/internal/core/record"
 	"ledgerline/internal/core/wire"
 )
 
@@ -32,6 +30,9 @@ const (
 type server struct {
 	spent      map[string]int
 	shelfReads int
+	// recalls are the checkpoints that are in memory again, and deferred the requests that wait for credit, oldest first.
+	recalls  []*recall
+	deferred []partOrder
 	// ranges wait for their checkpoint.
 	ranges []rangeOrder
 	// scanning counts those handed to the store, by the variant that asked.
@@ -57,53 +58,6 @@ func (s *server) charge(peer string, bytes int) bool {
 	}
 	s.spent[peer] += requestBytes + bytes
 	return true
-}
-
-func (k *Keeper) serveCheckpoint(peer string, request *wire.CheckpointRequest) {
-	h, s := k.held[request.Number], &k.server
-	if h != nil && h.statement == nil && request.Number <= k.shelved {
-		c := k.certificates[request.Number]
-		h.statement = node.State(k.env, wire.Statement_CHECKPOINT, c.Number, wire.Number(uint64(h.size)), slices.Concat(c.Chain, c.Digest))
-	}
-	switch {
-	case h == nil || h.statement == nil || request.Offset > uint64(h.size):
-		if s.charge(peer, 0) {
-			k.sendPart(peer, request, nil, nil)
-		}
-	case len(h.changes) == h.size:
-		if s.charge(peer, min(h.size, k.partBytes)) {
-			k.sendPart(peer, request, h.changes, h.statement)
-		}
-	case s.shelfReads < maxShelfReads && s.charge(peer, h.size):
-		k.serveFromShelf(peer, request, h)
-	default:
-		k.sendPart(peer, request, nil, nil)
-	}
-}
-
-// serveFromShelf checks the changes first: a damaged disk must not look like a lie.
-func (k *Keeper) serveFromShelf(peer string, request *wire.CheckpointRequest, h *held) {
-	var changes record.Batch
-	statement := h.statement
-	k.server.shelfReads++
-	k.shelving.Do(func() error {
-		if changes, _ = k.shelf.get(request.Number); sha256.Sum256(changes) != h.digest {
-			statement = nil
-		}
-		return nil
-	}, func() {
-		k.server.shelfReads--
-		k.sendPart(peer, request, changes, statement)
-	})
-}
-
-func (k *Keeper) sendPart(peer string, request *wire.CheckpointRequest, changes record.Batch, statement *wire.Statement) {
-	part := &wire.CheckpointPart{Number: request.Number, Offset: request.Offset, Statement: statement}
-	if statement != nil {
-		part.Size = uint64(len(changes))
-		part.Data = changes[request.Offset:min(request.Offset+uint64(k.partBytes), part.Size)]
-	}
-	k.env.Send(peer, &wire.Message{Body: &wire.Message_CheckpointPart{CheckpointPart: part}})
 }
 
 // acceptRange books a range for its checkpoint, so that no snapshot is ever held.

@@ -14,7 +14,7 @@ func resyncAgainst(delay node.Ticks, act func(*Keeper, *node.Peer, *wire.Range))
 	k := b.keeper
 	var spans []span
 	for i := range uint64(2000) {
-		spans = append(spans, span{numberedKey(inodeTable, i), numberedKey(inodeTable, i+1)})
+		spans = append(spans, span{numberedKey(backlinkTable, i), numberedKey(backlinkTable, i+1)})
 	}
 	k.resync = newResync(spans, 0, false)
 	due := map[node.Ticks][]func(){}
@@ -62,7 +62,7 @@ func TestOneVariantCannotTakeAllOfASource(t *testing.T) {
 			k.storing, k.server = busyStore{}, newServer()
 			k.queued, k.applied, k.certified = checkpoint, checkpoint, checkpoint
 			ask := func(peer string, checkpoint, start uint64) {
-				request := &wire.RangeRequest{Checkpoint: checkpoint, Start: numberedKey(inodeTable, start)}
+				request := &wire.RangeRequest{Checkpoint: checkpoint, Start: numberedKey(backlinkTable, start)}
 				k.Receive(&node.Peer{ID: peer, Variant: peer[:1]}, &wire.Message{Body: &wire.Message_RangeRequest{RangeRequest: request}})
 			}
 			for start := range uint64(60) {

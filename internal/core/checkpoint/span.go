@@ -10,15 +10,25 @@ import (
 )
 
 // The host knows this much of the keys in spec/SPEC.md: a table's letter, then
-// mostly a number from the state's counter. It uses that only to spread work.
+// mostly a number below the state's base. It uses that only to spread work.
 const (
-	entryTable   = 'd'
-	globalsTable = 'g'
-	inodeTable   = 'i'
-	xattrTable   = 'x'
+	eventTable      = 'c'
+	directoryTable  = 'd'
+	entryTable      = 'e'
+	globalsTable    = 'g'
+	sharedTable     = 'n'
+	backlinkTable   = 'p'
+	parentTable     = 'q'
+	xattrTable      = 'x'
+	largeValueTable = 'y'
 
-	maxKeyBytes = 1 + 8 + meta.MaxName
+	numberedKeyBytes = 1 + 8
+	// A backlink has the longest key.
+	maxKeyBytes = numberedKeyBytes + 8 + meta.MaxName
 )
+
+// largeTables are those that grow with the files, ascending.
+var largeTables = []byte{eventTable, directoryTable, entryTable, sharedTable, backlinkTable, parentTable, xattrTable, largeValueTable}
 
 // span is the keys from start up to but not including end. An empty end is no end.
 type span struct{ start, end []byte }
@@ -30,7 +40,7 @@ func numberedKey(table byte, number uint64) []byte {
 }
 
 func keyNumber(key []byte) uint64 {
-	var head [9]byte
+	var head [numberedKeyBytes]byte
 	copy(head[:], key)
 	return binary.BigEndian.Uint64(head[1:])
 }

@@ -13,7 +13,7 @@ const (
 )
 
 func (s *seat) startJournaling() {
-	batch := s.toJournal.take()
+	batch := s.toJournal.takeAll()
 	if len(batch) == 0 {
 		return
 	}
@@ -44,20 +44,22 @@ func (s *seat) record(batch []*step) error {
 }
 
 // release sends the replies, and hands the keeper each checkpoint that was cut. The
-// vote comes later, so that the monitor can hold a vote without its replies to
-// probes against the seat.
+// vote comes later, so that the monitor can hold a vote without its replies against the seat.
 func (s *seat) release(batch []*step, replies []signedReplies) {
 	for _, r := range replies {
 		to := r.Gateway
 		if r.toLeader {
 			to = s.view.Leader
+		} else {
+			s.sent.add(r.Replies, s.ticks)
 		}
 		s.env.Send(to, &wire.Message{Body: &wire.Message_Replies{Replies: r.Replies}})
 	}
-	if s.unvoted = append(s.unvoted, batch...); len(s.unvoted) >= batchRounds || sizeOf(s.unvoted) >= maxUnvotedBytes {
-		s.vote()
-	}
 	for _, step := range batch {
+		s.unvoted = append(s.unvoted, step)
+		if len(s.unvoted) >= batchRounds || sizeOf(s.unvoted) >= maxUnvotedBytes {
+			s.vote()
+		}
 		s.changes = append(s.changes, step.results.Changes)
 		if step.cuts != 0 {
 			s.keeper.Make(step.cuts, s.changes, step.entry.Chain)
@@ -69,7 +71,7 @@ func (s *seat) release(batch []*step, replies []signedReplies) {
 // signedReplies is a message that waits for its rounds to be durable.
 type signedReplies struct {
 	*wire.Replies
-	// toLeader says that it repeats the replies to probes.
+	// toLeader says that it repeats the replies to bundles that ask for a relay.
 	toLeader bool
 }
 
@@ -88,13 +90,12 @@ func (s *seat) signReplies(batch []*step) (messages []signedReplies) {
 }
 
 // packReplies returns the replies for one gateway, in lists that each fit a message.
-func packReplies(batch []*step, gateway string, onlyProbes bool) (lists [][]*wire.Reply) {
+func packReplies(batch []*step, gateway string, onlyRelayed bool) (lists [][]*wire.Reply) {
 	var list []*wire.Reply
 	size := 0
 	for _, step := range batch {
-		for i := range step.bundles {
-			b := &step.bundles[i]
-			if b.Gateway != gateway || onlyProbes && !b.Probe {
+		for _, b := range step.bundles {
+			if b.Gateway != gateway || onlyRelayed && !b.Relay {
 				continue
 			}
 			list = append(list, &wire.Reply{Bundle: b.Id, Round: step.entry.Number, RoundHash: step.entry.Hash, Replies: b.replies})

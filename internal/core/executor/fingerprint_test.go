@@ -21,8 +21,7 @@ import (
 // rules. Once a version is released its line never changes: an executor that differed
 // would be judged a liar during an upgrade. docs/VERSIONS.md says what to do instead.
 var fingerprints = map[meta.Rules]string{
-	1: "c5edd2d23a7401a5eaa1ead4",
-	2: "24fb0762a56a65ef2f9880d4",
+	4: "a2b92977a09792a2656036e6",
 }
 
 func TestNoRuleChangesWithoutANewVersion(t *testing.T) {
@@ -35,19 +34,19 @@ func TestNoRuleChangesWithoutANewVersion(t *testing.T) {
 }
 
 // limitsOf lists the bounds that a short run does not reach.
-func limitsOf(rules meta.Rules) []int64 {
-	limits := []int64{
-		meta.MaxName, meta.MaxPath, meta.MaxLocator, meta.MaxXattrValue, meta.MaxXattrs, meta.MaxHoldName, meta.MaxHolds,
-		meta.MaxGroups, meta.MaxSymlinks, meta.MaxDepth, meta.MaxLinks, meta.MaxList, meta.PageBytes,
-		meta.MaxSessions, meta.MaxPerSession, meta.MaxHandles, meta.MaxLeases, meta.MaxRetries, meta.RetrySlots,
-		meta.MinTTLMillis, meta.MaxTTLMillis, meta.RetryKeepMillis, meta.MaxPeriodSeconds,
-		meta.PurgeSessions, meta.PurgeRecords, meta.FeedEvents, meta.FeedKeepNanos, meta.FeedDepth, meta.FeedScan,
+func limitsOf(meta.Rules) []int64 {
+	return []int64{
+		meta.MaxName, meta.MaxPath, meta.MaxLocator, meta.MaxXattrValue, meta.MaxXattrs, meta.SmallXattrBytes, meta.MaxHoldName, meta.MaxHolds,
+		meta.MaxGroups, meta.MaxLinks, meta.MaxLocks, meta.MaxList, meta.PageBytes, meta.RetrySlots, meta.OwnerEvents, meta.SuperuserEvents,
+		meta.MaxSteps, meta.LightSteps, meta.HeavySymlinks, meta.LightSymlinks, meta.LightValue, meta.LightXattrs, meta.LightEventBytes,
+		meta.MaxEventPath, meta.MaxFeeds, meta.MaxStubs, meta.MaxPlaces, meta.MaxDeadLeases, meta.RevokeBatch,
+		meta.MinTTLMillis, meta.MaxTTLMillis, meta.GraceMillis, meta.RetryKeepMillis, meta.LongestTermSeconds, meta.MaxPeriodSeconds,
+		meta.PurgeWork, meta.PurgeRetryMillis, meta.PurgeSessions, meta.PurgeRetries, meta.PurgeEvents, meta.PurgeTurns, meta.PurgeSteps,
+		meta.ShareSessions, meta.UserSessions, meta.MaxSessions, meta.ShareHandles, meta.UserHandles, meta.MaxHandles,
+		meta.ShareLeases, meta.UserLeases, meta.MaxLeases, meta.ShareRetries, meta.UserRetries, meta.MaxRetries, meta.RetryUnitBytes,
+		meta.ShareWatches, meta.UserWatches, meta.MaxWatches, meta.AdminShares,
 		wire.MaxReadReplyBytes,
 	}
-	if rules >= meta.Rules2 {
-		limits = append(limits, meta.MaxParents, meta.MaxLocks)
-	}
-	return limits
 }
 
 // fingerprint runs fixed rounds through the host and the model, which the conformance
@@ -68,7 +67,7 @@ func fingerprint(t *testing.T, rules meta.Rules) string {
 			changes = nil
 		}
 	}
-	for op := meta.OpStat; op <= meta.OpRelease; op++ {
+	for op := meta.OpStat; op <= rules.LastOp(); op++ {
 		fmt.Fprint(s.sum, op.IsBulky())
 		if !s.succeeded[op] {
 			t.Errorf("%v never succeeded under rules %d, so the fingerprint says little of it", op, rules)
@@ -97,8 +96,8 @@ type script struct {
 
 // play returns the round's changes.
 func (s *script) play(t *testing.T, machine variant.Machine, number uint64) record.Batch {
-	writes, writeOps := s.bundle(meta.OpCreate, meta.OpRelease)
-	reads, readOps := s.bundle(meta.OpStat, meta.OpChanges)
+	writes, writeOps := s.bundle(false)
+	reads, readOps := s.bundle(true)
 	readDigest := wire.Hash(reads)
 	round := &wire.Round{
 		Rules: uint32(s.rules), WallTime: int64(number) * 1e9, LeaseTime: 40 * number, Seed: wire.Number(number), Purge: number%50 == 0,
@@ -115,12 +114,7 @@ func (s *script) play(t *testing.T, machine variant.Machine, number uint64) reco
 	}
 	step := newStep(number, encoded, [][]byte{reads})
 	step.commit(&wire.Delivery{Number: number, Hash: wire.RoundHash(s.chain, number, nil)})
-	if err := step.decode(); err != nil {
-		t.Fatal(err)
-	}
-	if err := step.execute(machine, 0); err != nil {
-		t.Fatal(err)
-	}
+	run(t, machine, step)
 	s.chain = step.seal(s.chain)
 	s.sum.Write(s.chain)
 	s.learn(writeOps, step.bundles[0].replies)
@@ -172,9 +166,12 @@ func rarely[T any](s *script, n int, value T) (none T) {
 	return none
 }
 
-func (s *script) bundle(first, last meta.Op) (calls []byte, ops []meta.Op) {
-	for range 12 {
-		op := first + meta.Op(s.IntN(int(last-first)+1))
+func (s *script) bundle(reads bool) (calls []byte, ops []meta.Op) {
+	for len(ops) < 12 {
+		op := meta.OpStat + meta.Op(s.IntN(int(s.rules.LastOp())))
+		if op.IsRead() != reads {
+			continue
+		}
 		if op == meta.OpCloseSession && s.IntN(30) > 0 {
 			op = meta.OpKeepAlive
 		}
@@ -198,7 +195,7 @@ func (s *script) path() string {
 func (s *script) request(op meta.Op) *meta.Request {
 	s.lastID++
 	r := &meta.Request{
-		Op: op, Session: s.session, ID: s.lastID - rarely[uint64](s, 30, 1), Flags: rarely(s, 3, meta.Flags(1<<s.IntN(7))),
+		Op: op, Session: s.session, ID: s.lastID - rarely[uint64](s, 30, 1), Flags: rarely(s, 3, meta.Flags(1<<s.IntN(13))),
 		At: rarely(s, 3, oneOf(s, s.inodes...)), Path: s.path(), Handle: rarely(s, 8, oneOf(s, s.handles...)), ToPath: s.path(),
 		IfInode: rarely(s, 20, oneOf(s, s.inodes...)), Name: oneOf(s, "x", "y"), Value: s.path(),
 		Set: meta.Set(1 << s.IntN(9)), Type: meta.TypeFIFO, Mode: oneOf[uint32](s, 0o777, 0o777, 0o1777, 0o2755, 0o600),
@@ -213,12 +210,22 @@ func (s *script) request(op meta.Op) *meta.Request {
 	case meta.OpWatch, meta.OpChanges:
 		r.Path = rarely(s, 3, r.Path)
 		r.Cursor = s.cursor
-	case meta.OpRetain:
+	case meta.OpCreate:
+		r.Prefix = rarely(s, 3, uint8(s.IntN(3)))
+	case meta.OpSetQuota, meta.OpSetUsage, meta.OpSetShares:
+		r.Size = 1<<20 + s.Uint64N(100)
+		r.Files = 1000 + s.Uint64N(100)
+		if op == meta.OpSetUsage {
+			r.Size = s.Uint64N(100)
+			r.Files = s.Uint64N(100)
+		}
+	case meta.OpSetLongestTerm:
+		r.Period = 1000 + s.Uint64N(100)
+	case meta.OpRetain, meta.OpMakeVault:
 		r.RetainMode = oneOf(s, meta.Governance, meta.Compliance)
 		r.Until = int64(s.lastID/24+5) * 1e9
 		r.Period = 5
 	}
-	// Locks are asked for under the first rules too, which must refuse them.
 	if (op == meta.OpAcquire || op == meta.OpGetLease) && s.IntN(2) == 0 {
 		r.Handle = oneOf(s, s.handles...)
 		r.Space = oneOf(s, meta.Flock, meta.Fcntl)

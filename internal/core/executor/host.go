@@ -20,6 +20,10 @@ const (
 	statusTicks = node.Tenth / 2
 	// shrinkTicks is the time between the steps in which the journal's surplus files go. Trims alone are too far apart.
 	shrinkTicks = node.Tenth
+	// Every hurryFiles surplus files add that pace once more, since a long wait for a trim leaves any number of
+	// them. Steps are still leastShrinkTicks apart, so that freeing takes no more than a tenth of the disk's time.
+	hurryFiles       = 8
+	leastShrinkTicks = shrinkTicks / 10
 	// leaderlessTicks is how long a leader may be silent before the rounds that it
 	// has sent, but that have not arrived, are refused.
 	leaderlessTicks = 8 * node.Tenth
@@ -38,13 +42,13 @@ type Host struct {
 	stateFile *stateFile
 	// journal belongs to the journaling worker.
 	journal *journal
-	// surplus says that the journal has spare files to remove, and that no job is doing so.
-	surplus bool
+	// surplus counts the spare files that the journal has to remove. It is zero while a job is doing so.
+	surplus int
 	// chain is nil until the journal is open.
 	chain *chain
 
-	preparers             [prepareLanes]node.Worker
-	executing, journaling node.Worker
+	preparers                      [prepareLanes]node.Worker
+	executing, reading, journaling node.Worker
 
 	// seat is nil unless a machine runs, or is starting or stopping.
 	seat         *seat
@@ -56,7 +60,7 @@ type Host struct {
 func New(env node.Env, cell *node.Cell, open func() (variant.Store, error)) (node.Actor, error) {
 	h := &Host{
 		env: env, cell: cell, keeper: checkpoint.New(env, cell, open),
-		executing: env.NewWorker("execute"), journaling: env.NewWorker("journal"),
+		executing: env.NewWorker("execute"), reading: env.NewWorker("read"), journaling: env.NewWorker("journal"),
 	}
 	for i := range h.preparers {
 		h.preparers[i] = env.NewWorker("prepare")
@@ -77,10 +81,15 @@ func (h *Host) Receive(from *node.Peer, m *wire.Message) {
 	case *wire.Message_View:
 		h.see(body.View)
 	case *wire.Message_Deliveries:
+		if h.seat != nil && body.Deliveries.Resend != nil {
+			h.seat.resend(body.Deliveries.Resend)
+		}
 		if h.seat != nil && body.Deliveries.Subscription == h.subscription {
 			h.silence = 0 // the next view may be queued behind a long run of rounds
 			h.seat.accept(body.Deliveries)
 		}
+	case *wire.Message_Ping:
+		h.env.Send(from.ID, body.Ping.Echo())
 	case *wire.Message_HeadRequest:
 		h.tellHead(from.ID, body.HeadRequest)
 	case *wire.Message_Certificates:
@@ -130,13 +139,13 @@ func (h *Host) see(view *wire.View) {
 	}
 }
 
-// tidyJournal runs a job that gives up files, and notes whether too many are left.
+// tidyJournal runs a job that gives up files, and notes how many are left to remove.
 func (h *Host) tidyJournal(job func() error) {
-	var surplus bool
-	h.surplus = false
+	var surplus int
+	h.surplus = 0
 	h.journaling.Do(func() error {
 		err := job()
-		surplus = h.journal.log.HasSurplus()
+		surplus = h.journal.log.Surplus()
 		return err
 	}, func() { h.surplus = surplus })
 }
@@ -155,12 +164,18 @@ func (h *Host) tellLeader(m *wire.Message) { h.env.Send(h.view.Leader, m) }
 // Link implements node.Actor.
 func (h *Host) Link(peer *node.Peer, up bool) {
 	h.keeper.Link(peer, up)
+	if up && peer.Kind == node.Gateway && h.seat != nil {
+		h.seat.greetGateway(peer.ID)
+	}
 	if up && peer.Kind == node.Monitor {
 		h.stateFile.keepMonitor(peer.Certificate)
 		h.statusDue = true
 		if peer.ID == h.view.GetLeader() {
 			h.greetLeader()
 		}
+	}
+	if up && peer.ID == h.view.GetLeader() && h.seat != nil {
+		h.seat.reportAgain()
 	}
 }
 
@@ -170,7 +185,8 @@ func (h *Host) Tick() {
 	if h.silence++; h.silence == leaderlessTicks {
 		h.resubscribe()
 	}
-	if h.surplus && h.ticks%shrinkTicks == 0 {
+	pause := max(leastShrinkTicks, shrinkTicks/node.Ticks(1+h.surplus/hurryFiles))
+	if h.surplus > 0 && h.ticks%pause == 0 {
 		h.tidyJournal(h.journal.log.Shrink)
 	}
 	h.keeper.Tick()
@@ -224,7 +240,8 @@ func (h *Host) followSeat() {
 
 func (h *Host) applied(c *wire.Certificate) {
 	h.statusDue = true
-	if h.seat != nil {
+	// A machine that has yet to start does so after this checkpoint, and never sees its rounds.
+	if h.seat != nil && h.seat.machine != nil {
 		h.seat.stored = c.Round
 	}
 }

@@ -37,14 +37,16 @@ type puppet struct {
 	results variant.Results
 }
 
-func (p *puppet) Apply(_ *variant.Round, out *variant.Results) error {
+func (p *puppet) Apply(_ *variant.Round, _ variant.Plan, _ time.Duration, out *variant.Results) (variant.View, error) {
 	*out = p.results
-	return nil
+	return p, nil
 }
 
-func (*puppet) Prefetch([]meta.Call) {}
+func (*puppet) Read(_ *meta.Call, _ variant.Plan, _ int, dst []byte) ([]byte, error) {
+	return append(dst, byte(meta.OK)), nil
+}
 
-func (*puppet) Read(_ *meta.Call, dst []byte) ([]byte, error) { return append(dst, byte(meta.OK)), nil }
+func (*puppet) Release() {}
 
 type puppetStore struct {
 	variant.Store
@@ -70,7 +72,7 @@ func newRig(t *testing.T) *rig {
 		t.Fatal(err)
 	}
 	r.settle()
-	genesis := &wire.Certificate{Hash: r.hash, Chain: r.hash}
+	genesis := &wire.Certificate{Rules: uint32(meta.OldestRules), Hash: r.hash, Chain: r.hash}
 	r.tell(&wire.Message{Body: &wire.Message_Certificates{Certificates: &wire.Certificates{Certificates: []*wire.Certificate{genesis}}}})
 	r.show(seatedView())
 	return r
@@ -106,7 +108,7 @@ func (r *rig) show(view *wire.View) { r.tell(&wire.Message{Body: &wire.Message_V
 func (r *rig) execute(results variant.Results) (vote []byte, to string) {
 	call := wire.AppendItem(nil, []byte("call"))
 	digest := wire.Hash(call)
-	round := &wire.Round{Decisions: []uint64{1, 1}, Reads: []*wire.Bundle{{Gateway: "g1", Reads: true, Digest: digest[:]}}}
+	round := &wire.Round{Rules: uint32(meta.OldestRules), Decisions: []uint64{1, 1}, Reads: []*wire.Bundle{{Gateway: "g1", Reads: true, Digest: digest[:]}}}
 	for i := range results.Ends {
 		round.Writes = append(round.Writes, &wire.Bundle{Gateway: "g1", Id: uint64(i + 1), Calls: call})
 	}

@@ -50,53 +50,16 @@ func (s *seat) extend(d *wire.Delivery) {
 }
 
 func (s *seat) dropPreviews() {
-	if len(s.previews) > 0 {
-		s.previews = nil
-		s.toPrepare = slices.DeleteFunc(s.toPrepare, (*step).tentative)
-		s.preparing = slices.DeleteFunc(s.preparing, (*step).tentative)
+	if len(s.previews) == 0 {
+		return
 	}
-}
-
-// startPreparing gives a batch to every free lane, so that one slow fetch does
-// not hold up the fetching of the rounds behind it.
-func (s *seat) startPreparing() {
-	for i := range s.lanes {
-		lane := &s.lanes[i]
-		if lane.busy || len(s.toPrepare) == 0 || sizeOf(s.preparing)+sizeOf(s.toExecute.waiting) >= aheadBytes {
-			continue
-		}
-		batch := takeBatch(&s.toPrepare)
-		lane.busy, s.preparing = true, append(s.preparing, batch...)
-		s.preparers[i].Do(func() error {
-			for _, step := range batch {
-				if err := step.decode(); err != nil {
-					return err
-				}
-			}
-			lane.prefetch(s.machine, batch, s.env.Now)
-			return nil
-		}, func() {
-			lane.busy = false
-			for _, step := range batch {
-				step.prepared = true
-			}
-		})
-	}
-}
-
-func (s *seat) fetching() bool {
-	for i := range s.lanes {
-		if s.lanes[i].busy {
-			return true
+	for _, step := range s.previews {
+		step.dropped = true
+		if step.prepared {
+			s.discard(step)
 		}
 	}
-	return false
-}
-
-// passPrepared passes on, in order, the rounds that are both prepared and committed.
-func (s *seat) passPrepared() {
-	for len(s.preparing) > 0 && s.preparing[0].prepared && !s.preparing[0].tentative() {
-		s.toExecute.waiting = append(s.toExecute.waiting, s.preparing[0])
-		s.preparing[0], s.preparing = nil, s.preparing[1:]
-	}
+	s.previews = nil
+	s.toPrepare = slices.DeleteFunc(s.toPrepare, (*step).tentative)
+	s.preparing = slices.DeleteFunc(s.preparing, (*step).tentative)
 }

@@ -1,6 +1,9 @@
 package executor
 
 import (
+	"slices"
+	"time"
+
 	"ledgerline/internal/core/wire"
 )
 
@@ -8,8 +11,7 @@ import (
 const maxReport = 2000
 
 // poll collects what the machine's own mechanisms have to say.
-func (s *seat) poll() *wire.Reports {
-	now := s.env.Now()
+func (s *seat) poll(now time.Duration) *wire.Reports {
 	reports := &wire.Reports{WantsPurge: s.machine.WantsPurge(now), Entropy: make([]byte, 16)}
 	s.machine.Entropy(reports.Entropy)
 	for _, timer := range s.machine.Fired(now, maxReport, nil) {
@@ -18,10 +20,29 @@ func (s *seat) poll() *wire.Reports {
 	return reports
 }
 
-// report sends the leader what is news, and otherwise only entropy, now and then.
-func (s *seat) report(reports *wire.Reports) {
-	if len(reports.Timers) > 0 || reports.WantsPurge != s.wantsPurge || s.ticks-s.reportedAt >= statusTicks {
-		s.wantsPurge, s.reportedAt = reports.WantsPurge, s.ticks
-		s.tellLeader(&wire.Message{Body: &wire.Message_Reports{Reports: reports}})
+// polled sends the leader at once what is news.
+func (s *seat) polled(reports *wire.Reports, at time.Duration) {
+	s.firings.polled(reports.Timers, at)
+	news := len(reports.Timers) > 0 || reports.WantsPurge != s.wantsPurge
+	s.wantsPurge = reports.WantsPurge
+	s.entropy = reports.Entropy
+	s.lastFired = append(s.lastFired, reports.Timers...)
+	s.lastFired = s.lastFired[max(len(s.lastFired)-2*maxReport, 0):]
+	if news {
+		s.report(reports.Timers)
 	}
+}
+
+// reportAgain repeats what a broken link may have lost, since a timer that has been decided fires no more.
+func (s *seat) reportAgain() {
+	if len(s.lastFired) > 0 {
+		s.report(slices.Clone(s.lastFired))
+	}
+}
+
+// report carries the mark that the leader judges by, so it is also sent while a slow round holds up the polls.
+func (s *seat) report(timers []uint64) {
+	s.reportedAt = s.ticks
+	reports := &wire.Reports{Timers: timers, WantsPurge: s.wantsPurge, Entropy: s.entropy, ReportedThrough: s.firings.reportedThrough()}
+	s.tellLeader(&wire.Message{Body: &wire.Message_Reports{Reports: reports}})
 }

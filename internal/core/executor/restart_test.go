@@ -11,6 +11,7 @@ import (
 	"ledgerline/internal/lab/nodetest"
 	"ledgerline/internal/variant"
 	"ledgerline/internal/variant/model"
+	"ledgerline/meta"
 )
 
 // slowEnv is one in which a worker starts no job until it is released.
@@ -92,7 +93,7 @@ func TestAReplayTakesNoOtherRoundThanTheJournalHas(t *testing.T) {
 			votes = append(votes, vote)
 		}
 		r.restart("")
-		r.certify(&wire.Certificate{Hash: genesis, Chain: genesis})
+		r.certify(&wire.Certificate{Rules: uint32(meta.OldestRules), Hash: genesis, Chain: genesis})
 		r.show(seatedView())
 		r.round = 0
 		r.hash = genesis
@@ -143,7 +144,7 @@ func TestAHeadIsToldOnlyOnceTheWholeFolderIsRead(t *testing.T) {
 			changes := puts("a", "1")
 			digest := sha256.Sum256(changes)
 			r.hash = bytes.Repeat([]byte{1}, sha256.Size)
-			r.certify(&wire.Certificate{Number: 1, Round: newest, Hash: r.hash, Chain: r.hash, Digest: digest[:]})
+			r.certify(&wire.Certificate{Rules: uint32(meta.OldestRules), Number: 1, Round: newest, Hash: r.hash, Chain: r.hash, Digest: digest[:]})
 			word := &wire.Statement{Digests: slices.Concat(r.hash, digest[:])}
 			part := &wire.CheckpointPart{Number: 1, Size: uint64(len(changes)), Data: changes, Statement: word}
 			for range node.Second {

@@ -1,7 +1,9 @@
 package executor
 
 import (
+	"errors"
 	"slices"
+	"time"
 
 	"ledgerline/internal/core/checkpoint"
 	"ledgerline/internal/core/node"
@@ -12,35 +14,51 @@ import (
 
 const (
 	// A stage takes rounds until they hold batchBytes, so that replies keep
-	// flowing while it catches up, and at most batchRounds. Twice that fit one vote.
+	// flowing while it catches up, and at most batchRounds, which fit one vote.
 	batchBytes  = 48 << 10
 	batchRounds = 128
-	// aheadBytes bounds the rounds that are prefetched and not yet executed: what is
+	// batchTime ends the execution of a batch early. A slow seat would otherwise
+	// answer in lumps so far apart that the leader took it for stalled.
+	batchTime = 20 * time.Millisecond
+	// aheadBytes bounds the rounds that are prepared and not yet executed: what is
 	// fetched much earlier has left the processor's caches by the time it is needed.
 	aheadBytes = 256 << 10
 	// maxUnjournaled stops execution while the journal is that many rounds behind.
 	maxUnjournaled = 512
 	// maxBacklogBytes stops execution while the store is that far behind.
 	maxBacklogBytes = 256 << 20
+	// stuckTicks is how long a machine may take to stop. A holder that is overtaken keeps its
+	// process, and would be of no use as a standby for as long as its last round hung.
+	stuckTicks = 60 * node.Second
 )
 
-// seat is one tenure's pipeline. Each round passes three stages, each with its
-// own workers: it is decoded and its records fetched (intake.go); it is executed;
+var errStuck = errors.New("the variant is still in a round of a seat that it lost a minute ago")
+
+// seat is one tenure's pipeline. Each round passes four stages in order, each with its own
+// workers: it is prepared (prepare.go); it is executed; its reads are answered (read.go);
 // and it is journaled. Only then are its replies and the vote sent (answer.go).
+//
+// A checkpoint is made only of journaled rounds, so the store never passes a live view.
 type seat struct {
 	*Host
 	epoch    uint64
 	machine  variant.Machine
 	stopping bool
+	// stoppingFor counts the ticks since a machine that had started was told to stop.
+	stoppingFor node.Ticks
 	// next is the round that it needs, or 0 while no machine runs.
 	next uint64
 
 	// previews are the rounds from next on that have been sent before their commit.
 	// They are among those to prepare, or preparing, and go no further.
-	previews             []*step
-	toPrepare, preparing []*step
-	lanes                [prepareLanes]lane
-	toExecute, toJournal stage
+	previews                     []*step
+	toPrepare, preparing         []*step
+	laneBusy                     [prepareLanes]bool
+	toExecute, toRead, toJournal stage
+	// plannedCalls counts the calls of the rounds that a lane has been given, until they are released.
+	plannedCalls int
+	// views counts the rounds from the start of their execution until they are released. It is at most variant.MaxViews.
+	views int
 	// hash is that of the round before next.
 	hash []byte
 	// votes is the head of the vote chain. It belongs to the journaling worker.
@@ -50,12 +68,19 @@ type seat struct {
 	// unvoted holds the rounds that have been answered since the last vote.
 	unvoted  []*step
 	lastVote *wire.Message
+	sent     sentReplies
 
 	// stored is news for the machine: the last round that the store holds.
 	stored     uint64
 	pollDue    bool
 	reportedAt node.Ticks
+	// wantsPurge and entropy are from the last poll.
 	wantsPurge bool
+	entropy    []byte
+	// lastFired ends with the latest timers that it reported, as pairs.
+	lastFired []uint64
+	// firings is nil until the machine runs.
+	firings *firings
 }
 
 // stage holds the rounds that wait for a worker.
@@ -64,13 +89,21 @@ type stage struct {
 	busy    bool
 }
 
-// take returns the next batch, if the worker is free.
-func (s *stage) take() []*step {
-	if s.busy || len(s.waiting) == 0 {
+// take returns the next batch of at most so many rounds, if the worker is free.
+func (s *stage) take(most int) []*step { return s.takeFirst(min(batchLength(s.waiting), most)) }
+
+// takeAll is for the journal. A sync costs about the same whatever it holds, so
+// with batches of a bounded size a slow disk would limit the rate as well as add a wait.
+func (s *stage) takeAll() []*step { return s.takeFirst(min(len(s.waiting), batchRounds)) }
+
+func (s *stage) takeFirst(length int) []*step {
+	if s.busy || length == 0 {
 		return nil
 	}
 	s.busy = true
-	return takeBatch(&s.waiting)
+	batch := slices.Clone(s.waiting[:length])
+	s.waiting = slices.Delete(s.waiting, 0, length)
+	return batch
 }
 
 func sizeOf(steps []*step) (bytes int) {
@@ -80,14 +113,11 @@ func sizeOf(steps []*step) (bytes int) {
 	return bytes
 }
 
-func takeBatch(waiting *[]*step) []*step {
-	n := 0
-	for size := 0; n < min(len(*waiting), batchRounds) && size < batchBytes; n++ {
-		size += (*waiting)[n].size
+func batchLength(waiting []*step) (n int) {
+	for size := 0; n < min(len(waiting), batchRounds) && size < batchBytes; n++ {
+		size += waiting[n].size
 	}
-	batch := slices.Clone((*waiting)[:n])
-	*waiting = slices.Delete(*waiting, 0, n)
-	return batch
+	return n
 }
 
 func (s *seat) started(machine variant.Machine, from *wire.Certificate) {
@@ -96,17 +126,23 @@ func (s *seat) started(machine variant.Machine, from *wire.Certificate) {
 	s.next = from.Round + 1
 	s.hash = from.Hash
 	s.votes = from.Chain
+	s.firings = newFirings(from.Round)
 	s.resubscribe()
 }
 
 // stop drops the machine once no worker uses it. Rounds under way go unanswered.
 func (s *seat) stop() {
-	if s.stopping || s.machine == nil || s.fetching() || s.toJournal.busy {
-		s.next = 0
+	s.next = 0
+	if s.stopping || s.machine == nil || slices.Contains(s.laneBusy[:], true) || s.toExecute.busy || s.toRead.busy || s.toJournal.busy {
 		return
 	}
-	s.stopping, s.next = true, 0
+	s.stopping = true
+	s.dropPreviews()
+	unreleased := slices.Concat(s.preparing, s.toExecute.waiting, s.toRead.waiting)
 	s.executing.Do(func() error {
+		for _, step := range unreleased {
+			step.release()
+		}
 		s.machine.Stop()
 		return nil
 	}, func() {
@@ -116,8 +152,18 @@ func (s *seat) stop() {
 }
 
 func (s *seat) tick() {
+	if s.machine != nil && s.next == 0 {
+		s.stoppingFor++
+	}
+	if s.stoppingFor == stuckTicks {
+		s.env.Fail(errStuck)
+	}
 	s.pollDue = true
 	s.vote()
+	s.sent.tick(s.ticks)
+	if s.next != 0 && s.ticks-s.reportedAt >= statusTicks {
+		s.report(nil)
+	}
 }
 
 func (s *seat) flush() {
@@ -126,6 +172,7 @@ func (s *seat) flush() {
 	}
 	s.passPrepared()
 	s.startJournaling()
+	s.startReading()
 	s.startExecuting()
 	s.startPreparing()
 }
@@ -136,7 +183,9 @@ func (s *seat) startExecuting() {
 	}
 	var batch []*step
 	if len(s.toExecute.waiting) > 0 && s.keeper.Backlog() < maxBacklogBytes && len(s.toJournal.waiting) < maxUnjournaled {
-		batch = s.toExecute.take()
+		// Half at a time, so that one batch is executed while the last is read.
+		batch = s.toExecute.take(min(variant.MaxViews-s.views, variant.MaxViews/2))
+		s.views += len(batch)
 	}
 	if len(batch) == 0 && !s.pollDue {
 		return
@@ -144,24 +193,46 @@ func (s *seat) startExecuting() {
 	stored, poll := s.stored, s.pollDue
 	s.stored, s.pollDue, s.toExecute.busy = 0, false, true
 	var reports *wire.Reports
+	var polledAt time.Duration
+	var left []*step
 	s.executing.Do(func() error {
 		if stored != 0 {
 			s.machine.Stored(stored)
 		}
-		for _, step := range batch {
-			if err := step.execute(s.machine, s.env.Now()); err != nil {
-				return checkpoint.Blame(err)
-			}
+		executed, err := s.executeSome(batch)
+		if err != nil {
+			return checkpoint.Blame(err)
 		}
+		left = batch[executed:]
+		batch = batch[:executed]
 		if poll {
-			reports = s.poll()
+			polledAt = s.env.Now()
+			reports = s.poll(polledAt)
 		}
 		return nil
 	}, func() {
 		s.toExecute.busy = false
-		s.toJournal.waiting = append(s.toJournal.waiting, batch...)
+		s.toExecute.waiting = slices.Insert(s.toExecute.waiting, 0, left...)
+		s.views -= len(left)
+		s.toRead.waiting = append(s.toRead.waiting, batch...)
+		for _, step := range batch {
+			s.firings.applied(&step.round, step.results.Void)
+		}
 		if reports != nil {
-			s.report(reports)
+			s.polled(reports, polledAt)
 		}
 	})
+}
+
+// executeSome executes rounds until batchTime is up, and returns how many. It runs on the executing worker.
+func (s *seat) executeSome(batch []*step) (executed int, err error) {
+	began := s.env.Now()
+	for now := began; executed < len(batch) && now-began < batchTime; now = s.env.Now() {
+		err = batch[executed].execute(s.machine, now)
+		if err != nil {
+			return executed, err
+		}
+		executed++
+	}
+	return executed, nil
 }

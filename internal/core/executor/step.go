@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"sync"
-	"sync/atomic"
 	"time"
 	"unsafe"
 
@@ -16,30 +15,32 @@ import (
 	"ledgerline/meta"
 )
 
-const (
-	// A round's reads get another goroutine for every readsPerThread.
-	readsPerThread = 40
-	readThreads    = 4
-)
-
 // step is one round on its way through a seat.
 type step struct {
 	// encoded and reads are the round as it was sent, and size their bytes.
-	encoded  []byte
-	reads    [][]byte
-	size     int
-	prepared bool
+	encoded []byte
+	reads   [][]byte
+	size    int
+	// unpacked is set from unpack until decode. callCount is at least the length of calls.
+	unpacked  *wire.Round
+	callCount int
+	prepared  bool
+	// dropped is set for a preview that was given up while a lane had it.
+	dropped bool
 	// entry is nil until the round is known to be committed.
 	entry *wire.JournalEntry
 	cuts  uint64
 
-	// calls holds the writes and then the reads, until they are executed.
+	// calls holds the writes and then the reads, from decode until release.
 	calls *[]meta.Call
 	// bundles holds the write bundles and then, from firstRead, the reads that came with the round.
-	bundles   []bundle
+	bundles   []*bundle
 	firstRead int
 	round     variant.Round
 
+	// plan and view are nil once they have been released.
+	plan    variant.Plan
+	view    variant.View
 	results variant.Results
 	void    []uint64
 }
@@ -48,13 +49,12 @@ type bundle struct {
 	*wire.Bundle
 	// Its calls are those of the step from first up to end.
 	first, end int
-	replies    []byte
+	// plan is for reads, and nil once it has been released.
+	plan    variant.Plan
+	replies []byte
 }
 
-var (
-	callBuffers  = sync.Pool{New: func() any { return new([]meta.Call) }}
-	replyBuffers = sync.Pool{New: func() any { return new([]byte) }}
-)
+var callBuffers = sync.Pool{New: func() any { return new([]meta.Call) }}
 
 func newStep(number uint64, encoded []byte, reads [][]byte) *step {
 	s := &step{encoded: encoded, reads: reads, size: len(encoded), round: variant.Round{Number: number}}
@@ -71,16 +71,41 @@ func (s *step) commit(d *wire.Delivery) {
 
 func (s *step) tentative() bool { return s.entry == nil }
 
-// decode unpacks the round, and those of its reads that it holds the digests of.
-func (s *step) decode() error {
-	round := new(wire.Round)
-	if err := proto.Unmarshal(s.encoded, round); err != nil {
+func (s *step) readBundles() []*bundle { return s.bundles[s.firstRead:] }
+
+func (s *step) callsOf(b *bundle) []meta.Call { return (*s.calls)[b.first:b.end:b.end] }
+
+// unpack goes as far as is needed to count the round's calls.
+func (s *step) unpack() error {
+	s.unpacked = new(wire.Round)
+	err := proto.Unmarshal(s.encoded, s.unpacked)
+	if err == nil {
+		err = node.CheckRules(wire.RulesOf(s.unpacked))
+	}
+	if err != nil {
 		return fmt.Errorf("round %d: %w", s.round.Number, err)
 	}
+	for _, b := range s.unpacked.Writes {
+		s.callCount += countItems(b.Calls)
+	}
+	for _, calls := range s.reads {
+		s.callCount += countItems(calls)
+	}
+	return nil
+}
+
+func countItems(packed []byte) (count int) {
+	for range wire.Items(packed) {
+		count++
+	}
+	return count
+}
+
+// decode decodes the round's writes, and those of its reads that it holds the digests of.
+func (s *step) decode() {
+	round := s.unpacked
+	s.unpacked = nil
 	rules := wire.RulesOf(round)
-	if err := node.CheckRules(rules); err != nil {
-		return fmt.Errorf("round %d: %w", s.round.Number, err)
-	}
 	s.calls = callBuffers.Get().(*[]meta.Call)
 	for _, b := range round.Writes {
 		s.addBundle(b, b.Calls, rules)
@@ -99,7 +124,6 @@ func (s *step) decode() error {
 	for i := 1; i < len(round.Decisions); i += 2 {
 		s.round.Decisions = append(s.round.Decisions, variant.Timer{ID: round.Decisions[i-1], Deadline: round.Decisions[i]})
 	}
-	return nil
 }
 
 func (s *step) addBundle(b *wire.Bundle, packed []byte, rules meta.Rules) {
@@ -115,7 +139,7 @@ func (s *step) addBundle(b *wire.Bundle, packed []byte, rules meta.Rules) {
 		}
 	}
 	*s.calls = calls
-	s.bundles = append(s.bundles, bundle{Bundle: b, first: first, end: len(calls)})
+	s.bundles = append(s.bundles, &bundle{Bundle: b, first: first, end: len(calls)})
 }
 
 // invalidCall stands in for a call that a gateway should have refused, or that
@@ -128,62 +152,51 @@ func invalidCall(read bool) meta.Call {
 	return meta.Call{Request: meta.Request{Op: meta.OpRmdir}}
 }
 
-// execute applies the round, and answers its reads from the state that leaves.
-func (s *step) execute(machine variant.Machine, now time.Duration) error {
-	s.round.Now = now
+// execute applies the round, and keeps the view that its reads are answered from.
+func (s *step) execute(machine variant.Machine, now time.Duration) (err error) {
 	writes := len(s.round.Writes)
 	s.results = variant.Results{
 		Replies: make([]byte, 0, 48*writes), Ends: make([]int, 0, writes),
-		Changes: make([]byte, 0, 160*writes+12*len(s.round.Decisions)),
+		Changes: make([]byte, 0, 256*writes+12*len(s.round.Decisions)),
 	}
-	if err := machine.Apply(&s.round, &s.results); err != nil {
+	s.view, err = machine.Apply(&s.round, s.plan, now, &s.results)
+	if err != nil {
 		return err
 	}
 	if len(s.results.Ends) != writes {
 		return fmt.Errorf("the variant answered %d of round %d's %d writes", len(s.results.Ends), s.round.Number, writes)
 	}
-	reads := s.bundles[s.firstRead:]
-	var failure atomic.Pointer[error]
-	inParallel(len(reads), min(1+(len(*s.calls)-writes)/readsPerThread, readThreads), func(i int) {
-		if err := reads[i].read(machine, *s.calls); err != nil {
-			failure.Store(&err)
+	return nil
+}
+
+// release gives up the view and the plans of a round that has been prepared, and then the calls that they may point into.
+func (s *step) release() {
+	if s.plan != nil {
+		s.plan.Release()
+		s.plan = nil
+	}
+	for _, b := range s.readBundles() {
+		if b.plan != nil {
+			b.plan.Release()
+			b.plan = nil
 		}
-	})
-	if err := failure.Load(); err != nil {
-		return *err
+	}
+	if s.view != nil {
+		s.view.Release()
+		s.view = nil
 	}
 	clear(*s.calls)
 	*s.calls = (*s.calls)[:0]
 	callBuffers.Put(s.calls)
 	s.calls = nil
-	return nil
-}
-
-func (b *bundle) read(machine variant.Machine, calls []meta.Call) (err error) {
-	buffer := replyBuffers.Get().(*[]byte)
-	defer replyBuffers.Put(buffer)
-	packed := (*buffer)[:0]
-	for i := b.first; i < b.end; i++ {
-		// The length is not known yet, so it gets three bytes whatever it needs.
-		start := len(packed)
-		if packed = append(packed, 0, 0, 0); start >= wire.MaxReadReplyBytes && calls[i].Op.IsBulky() {
-			packed = append(packed, byte(meta.Overloaded))
-		} else if packed, err = machine.Read(&calls[i], packed); err != nil {
-			return err
-		}
-		size := len(packed) - start - 3
-		packed[start], packed[start+1], packed[start+2] = byte(size)|0x80, byte(size>>7)|0x80, byte(size>>14)
-	}
-	*buffer, b.replies = packed, bytes.Clone(packed)
-	return nil
 }
 
 // seal puts the round's results in canonical form, and returns the vote chain
 // extended over them.
 func (s *step) seal(chain []byte) []byte {
 	replies := make([]byte, 0, len(s.results.Replies)+3*len(s.results.Ends))
-	for i := range s.bundles[:s.firstRead] {
-		b, start := &s.bundles[i], len(replies)
+	for _, b := range s.bundles[:s.firstRead] {
+		start := len(replies)
 		for call := b.first; call < b.end; call++ {
 			replies = wire.AppendItem(replies, s.results.Reply(call))
 		}

@@ -8,25 +8,23 @@ import (
 
 	"ledgerline/internal/core/wire"
 	"ledgerline/internal/variant"
+	"ledgerline/internal/variant/model"
 	"ledgerline/meta"
 )
 
 // hoard answers every GetXattr with the largest value.
-type hoard struct{ variant.Machine }
+type hoard struct{ variant.View }
 
-func (hoard) Read(call *meta.Call, dst []byte) ([]byte, error) {
+func (hoard) Read(call *meta.Call, _ variant.Plan, _ int, dst []byte) ([]byte, error) {
 	if dst = append(dst, byte(meta.OK)); call.Op == meta.OpGetXattr {
 		dst = append(dst, make([]byte, meta.MaxXattrValue)...)
 	}
 	return dst, nil
 }
 
-func TestAFloodOfLargeReadsIsNeitherFetchedNorAnsweredInFull(t *testing.T) {
+func TestAFloodOfLargeReadsIsNotAnsweredInFull(t *testing.T) {
 	calls := slices.Repeat([]meta.Call{{Request: meta.Request{Op: meta.OpGetXattr}}}, wire.MaxBundleCalls)
 	calls[len(calls)-1].Op = meta.OpStat
-	if fetched := len(worthFetching(calls)); fetched != maxFetchedXattrs {
-		t.Errorf("%d calls are fetched ahead", fetched)
-	}
 	b := bundle{end: len(calls)}
 	if err := b.read(hoard{}, calls); err != nil {
 		t.Fatal(err)
@@ -41,62 +39,66 @@ func TestAFloodOfLargeReadsIsNeitherFetchedNorAnsweredInFull(t *testing.T) {
 	}
 }
 
-// witness is a machine that notes the operations that it is given.
-type witness struct {
-	variant.Machine
-	given []meta.Op
-}
-
-func (w *witness) Apply(round *variant.Round, out *variant.Results) error {
-	for _, call := range round.Writes {
-		w.given = append(w.given, call.Op)
-		out.Ends = append(out.Ends, 0)
+// run takes a step through the stages that call the machine.
+func run(t *testing.T, machine variant.Machine, s *step) {
+	err := s.unpack()
+	if err == nil {
+		err = prepare(machine, []*step{s})
 	}
-	return nil
+	if err == nil {
+		err = s.execute(machine, 0)
+	}
+	if err == nil {
+		err = answerReads([]*step{s})
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
 }
 
-func (w *witness) Read(call *meta.Call, dst []byte) ([]byte, error) {
-	w.given = append(w.given, call.Op)
-	return dst, nil
+// A call of later rules is one that this program cannot decode.
+func TestACallThatCannotBeExecutedIsAnsweredInvalid(t *testing.T) {
+	pack := func(op meta.Op) []byte {
+		request := meta.Request{Op: op, Path: "f"}
+		return wire.AppendItem(nil, request.Append(new(meta.Caller).Append(nil)))
+	}
+	writes := slices.Concat(pack(meta.LastOp+1), pack(meta.OpStat), pack(meta.OpCreate))
+	reads := slices.Concat(pack(meta.LastOp+1), pack(meta.OpCreate), pack(meta.OpStat))
+	digest := wire.Hash(reads)
+	round, err := proto.Marshal(&wire.Round{
+		Rules:  uint32(meta.NewestRules),
+		Writes: []*wire.Bundle{{Calls: writes}},
+		Reads:  []*wire.Bundle{{Reads: true, Digest: digest[:]}},
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	s := newStep(1, round, [][]byte{reads})
+	s.commit(&wire.Delivery{Number: 1})
+	run(t, model.New().NewMachine(0, 0), s)
+	s.seal(nil)
+	var codes []meta.Code
+	for reply := range wire.Items(slices.Concat(s.bundles[0].replies, s.bundles[1].replies)) {
+		codes = append(codes, meta.Code(reply[0]))
+	}
+	if !slices.Equal(codes, slices.Repeat([]meta.Code{meta.Invalid, meta.Invalid, meta.OK}, 2)) {
+		t.Errorf("the writes and then the reads were answered %v", codes)
+	}
 }
 
 // An older program cannot decode such a call, and this one must answer as that does.
+// This release has one version of the rules, so every call is of later rules than the one before.
 func TestACallOfLaterRulesThanItsRoundsNeverReachesTheVariant(t *testing.T) {
-	pack := func(op meta.Op, space meta.LockSpace) []byte {
-		request := meta.Request{Op: op, Session: 1, ID: 1, Handle: 1, TTL: 10_000, LeaseMode: meta.Shared, Space: space}
-		return wire.AppendItem(nil, request.Append(new(meta.Caller).Append(nil)))
-	}
-	executed := []meta.Op{meta.OpAcquire, meta.OpGetLease}
-	invalid := []meta.Op{invalidCall(false).Op, invalidCall(true).Op}
-	for _, c := range []struct {
-		rules meta.Rules
-		space meta.LockSpace
-		want  []meta.Op
-	}{
-		{meta.OldestRules, 0, executed},
-		{meta.OldestRules, meta.Flock, invalid},
-		{meta.OldestRules, meta.Fcntl, invalid},
-		{meta.Rules2, meta.Flock, executed},
-		{meta.Rules2, meta.Fcntl, executed},
-	} {
-		read := pack(meta.OpGetLease, c.space)
-		digest := wire.Hash(read)
-		round, err := proto.Marshal(&wire.Round{
-			Rules:  uint32(c.rules),
-			Writes: []*wire.Bundle{{Calls: pack(meta.OpAcquire, c.space)}},
-			Reads:  []*wire.Bundle{{Reads: true, Digest: digest[:]}},
-		})
-		if err != nil {
-			t.Fatal(err)
-		}
-		s := newStep(1, round, [][]byte{read})
-		machine := new(witness)
-		err = s.decode()
-		if err == nil {
-			err = s.execute(machine, 0)
-		}
-		if err != nil || !slices.Equal(machine.given, c.want) {
-			t.Errorf("under rules %d, calls in lock space %d reached the variant as %v, with the error %v", c.rules, c.space, machine.given, err)
+	for _, op := range []meta.Op{meta.OpCreate, meta.OpStat} {
+		request := meta.Request{Op: op, Path: "f"}
+		packed := wire.AppendItem(nil, request.Append(new(meta.Caller).Append(nil)))
+		for rules, want := range map[meta.Rules]meta.Op{request.Needs(): op, request.Needs() - 1: invalidCall(op.IsRead()).Op} {
+			s := &step{calls: new([]meta.Call)}
+			s.addBundle(&wire.Bundle{Reads: op.IsRead()}, packed, rules)
+			given := (*s.calls)[0].Op
+			if given != want {
+				t.Errorf("under rules %d, %v reaches the variant as %v", rules, op, given)
+			}
 		}
 	}
 }

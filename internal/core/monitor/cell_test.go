@@ -35,6 +35,7 @@ type cell struct {
 	view     *wire.View
 	history  *wire.History
 	refusals []*wire.Refusal
+	alarms   []string
 }
 
 type monitorNode struct {
@@ -159,6 +160,8 @@ func (c *cell) tellGateway(m *wire.Message) {
 		c.history = body.History
 	case *wire.Message_Refusal:
 		c.refusals = append(c.refusals, body.Refusal)
+	case *wire.Message_Alarm:
+		c.alarms = append(c.alarms, body.Alarm)
 	}
 }
 

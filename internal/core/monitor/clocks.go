@@ -12,13 +12,13 @@ import (
 
 // probeClocks advances lease time by the last readings, and asks for the next.
 func (l *leader) probeClocks() {
-	serial := l.clock.Tick(l.acceptsRenewals())
+	serial := l.clock.Tick(l.acceptsRenewals(), l.fitness.Distance().Furthest.Duration())
 	l.clock.Read(0, serial, clock.Reading{Monotonic: l.env.Now(), Wall: l.env.Wall().UnixNano(), SawService: l.proof.Proven()})
 	question := &wire.ClockProbe{Serial: serial, Refuted: l.check.Refuted()}
 	if l.check.Passed() {
 		question.CheckedRound = l.state.Round
 	}
-	l.proof.Hear(question, l.state.Round)
+	l.joiner.hearProbe(question)
 	probe := &wire.Message{Body: &wire.Message_ClockProbe{ClockProbe: question}}
 	for _, peer := range l.peers() {
 		l.env.Send(peer, probe)
@@ -51,19 +51,18 @@ func (l *leader) clockAlarms() []string {
 // none can, lease time stands still.
 func (l *leader) acceptsRenewals() bool {
 	reachable := slices.ContainsFunc(l.cell.Gateways, func(id string) bool { return l.census.Of(id).Linked })
-	_, refused := l.refusal(&wire.Bundle{Urgent: true})
-	return reachable && !refused && !l.stalled() && l.check.Passed()
+	admitted := !l.lacksMajority() && l.gate.AdmitsRenewals(l.backlogs())
+	return reachable && admitted && !l.stalled() && l.check.Passed()
 }
 
-// takeReading takes a follower's clock, and hands over to it if it hears the seats and
-// this monitor does not, or if this one must restart and it need not.
+// takeReading takes a follower's clock, and hands over to it if this monitor must restart and it need not.
 func (l *leader) takeReading(follower string, reading *wire.Reading) {
 	l.heardAt[follower] = l.ticks
 	l.clock.Read(1+slices.Index(l.peers(), follower), reading.Serial, clock.Reading{
 		Monotonic: time.Duration(reading.Monotonic), Wall: reading.WallTime, SawService: reading.Proven,
 	})
 	l.check.HearMonitor(follower, reading.Proven)
-	if l.judge.CutOff(reading.Hears) || l.relievedBy(follower) {
+	if l.relievedBy(follower) {
 		l.replica.handOver(follower)
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"testing"
 
+	"ledgerline/internal/core/admission"
+	"ledgerline/internal/core/monitor/census"
 	"ledgerline/internal/core/monitor/judge"
 	"ledgerline/internal/core/monitor/state"
 	"ledgerline/internal/core/node"
@@ -13,7 +15,7 @@ import (
 )
 
 func TestAWardenIsShownOnlyLiveCopiesOfThisLog(t *testing.T) {
-	m := &Monitor{cell: new(node.Cell), census: judge.NewCensus(), state: state.Genesis()}
+	m := &Monitor{cell: new(node.Cell), census: census.New(), state: state.Genesis()}
 	for range 2 * recentCheckpoints {
 		m.state.Apply(&wire.Round{Control: &wire.Control{Cut: true}}, nil)
 	}
@@ -69,7 +71,10 @@ func TestASentenceRecordsItsRoundAndWhetherALieWasProven(t *testing.T) {
 
 // Otherwise a gateway could have honest seats sign two answers to one question, and show one against the other.
 func TestNoRoundHoldsTwoBundlesOfOneName(t *testing.T) {
-	l := &leader{waiting: []*wire.Bundle{{Gateway: "g1", Id: 7}, {Gateway: "g2", Id: 7}, {Gateway: "g1", Id: 7, Reads: true}}}
+	l := &leader{gate: admission.NewGate(1000), judge: judge.New(new(node.Cell), state.Genesis(), nil)}
+	for _, bundle := range []*wire.Bundle{{Gateway: "g1", Id: 7}, {Gateway: "g2", Id: 7}, {Gateway: "g1", Id: 7, Reads: true}} {
+		l.gate.Admit(bundle, l.backlogs())
+	}
 	round := new(wire.Round)
 	l.fill(round)
 	if len(round.Writes) != 2 || len(round.Reads) != 0 {

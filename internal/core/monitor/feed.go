@@ -12,8 +12,8 @@ const (
 	// maxDeliveryBytes bounds one message of rounds.
 	maxDeliveryBytes = 4 << 20
 	maxCertificates  = 256
-	// A seat that is shedTicks behind is sent only settled rounds, without their
-	// reads, unless the others have settled nothing for needTicks.
+	// A seat that is shedTicks behind is sent only settled rounds, whose reads it
+	// may be spared, unless the others have settled nothing for needTicks.
 	shedTicks = 4 * node.Tenth / 10
 	needTicks = 3
 )
@@ -22,7 +22,6 @@ const (
 type feed struct {
 	subscription uint64
 	from, next   uint64
-	epoch        uint64
 	// The rounds from next through previewed were sent when they were proposed.
 	previewed uint64
 	// proof is a round proposed after the subscription. Nothing is sent until it is
@@ -44,11 +43,6 @@ func (l *leader) subscribe(from *node.Peer, status *wire.Status) {
 		f.subscribedAt = l.ticks
 		f.subscription, f.from, f.next, f.previewed = status.Subscription, status.WantedRound, status.WantedRound, 0
 		f.proof, l.roundDue = l.state.Round+uint64(len(l.inFlight))+1, true
-		// A machine starts once in a tenure, so only that start excuses anything.
-		if seat := l.judge.SeatOf(from); seat >= 0 && f.next != 0 && f.epoch != l.state.Seats[seat].Epoch {
-			f.epoch = l.state.Seats[seat].Epoch
-			l.judge.Excuse(from.ID, l.clock.LeaseTime())
-		}
 	}
 	if l.ticks-f.certificatesAt >= idleTicks && status.WantedCertificate <= l.state.Certified {
 		f.certificatesAt = l.ticks
@@ -66,45 +60,69 @@ func (l *leader) sendCertificates(executor string, first uint64) {
 
 // deliver sends every seat the committed rounds that it has room for.
 func (l *leader) deliver() {
-	l.reads.settle(l.judge.Settled())
-	everyone := l.state.Round
+	l.reads.settled = l.judge.Settled()
 	for i, seat := range l.state.Seats {
 		if seat.Empty() {
 			continue
 		}
-		everyone = min(everyone, l.judge.Voted(i))
 		if f := l.feeds[seat.Executor]; f != nil && f.next != 0 && f.proof <= l.state.Round {
 			last := l.state.Round
+			var patience node.Ticks
 			if l.judge.Behind(i) > shedTicks && l.judge.Stalled() < needTicks {
 				last = l.judge.Settled()
+				patience = l.judge.Behind(i) / 2
 			}
-			for l.deliverSome(seat.Executor, f, max(l.judge.Voted(i)+1, f.from), last) {
+			for l.deliverSome(seat.Executor, f, max(l.judge.Voted(i)+1, f.from), last, patience) {
 			}
 		}
 	}
-	l.reads.drop(everyone)
 }
 
-func (l *leader) deliverSome(executor string, f *feed, unvoted, last uint64) (more bool) {
+// deliverSome sends one message. It holds a round back for up to patience after its
+// commit, to see whether its reads get answered without this executor, which is busy anyway.
+func (l *leader) deliverSome(executor string, f *feed, unvoted, last uint64, patience node.Ticks) (more bool) {
 	var deliveries []*wire.Delivery
+	var spared []*wire.Bundle
 	for size := 0; !more && f.next <= last; f.next++ {
+		held := l.reads.of(f.next)
+		if held != nil && l.ticks-held.committedAt < patience && l.reads.awaited(held) {
+			break
+		}
 		round, oldest := l.past.round(f.next), l.past.round(min(unvoted, f.next))
 		if round == nil || oldest == nil || round.Number-oldest.Number >= windowRounds ||
 			round.bytesSince(oldest) >= windowBytes || !l.repeats[executor].allow(round, unvoted-1, l.ticks) {
 			break
 		}
-		delivery, readBytes := l.reads.attach(round.Delivery)
-		if f.next <= f.previewed {
-			delivery, readBytes = withContents(delivery, nil, nil), 0
+		delivery := l.signDelivery(round)
+		if f.next > f.previewed {
+			delivery.Round = round.Round
+			delivery.Reads, spared = l.reads.pick(held, spared)
 		}
-		deliveries = append(deliveries, l.signDelivery(round, delivery))
-		size += len(delivery.Round) + readBytes
+		deliveries = append(deliveries, delivery)
+		size += len(delivery.Round) + sizeOfCalls(delivery.Reads)
 		more = size >= maxDeliveryBytes
 	}
 	if deliveries != nil {
 		l.sendRounds(executor, &wire.Deliveries{Deliveries: deliveries, Subscription: f.subscription})
 	}
+	l.tellSpared(executor, spared)
 	return more
+}
+
+// tellSpared keeps the gateways from holding an executor to reads that it was not sent.
+func (l *leader) tellSpared(executor string, bundles []*wire.Bundle) {
+	for _, gateway := range l.cell.Gateways {
+		var ids []uint64
+		for _, b := range bundles {
+			if b.Gateway == gateway {
+				ids = append(ids, b.Id)
+			}
+		}
+		// One that has not said what it has answered keeps no account, and may not know this message.
+		if ids != nil && l.reads.answeredBelow[gateway] != 0 {
+			l.env.Send(gateway, &wire.Message{Body: &wire.Message_Spared{Spared: &wire.Spared{Executor: executor, Bundles: ids}}})
+		}
+	}
 }
 
 // preview shows a round that has just been proposed to the seats that have been

@@ -56,17 +56,9 @@ func (l *leader) tickCheck() {
 	if l.ticks%idleTicks == 0 {
 		l.askForHeads()
 	}
-	if !l.refusing() {
-		return
-	}
-	if l.ticks%(10*node.Second) == checkTicks {
+	if l.refusing() && l.ticks%(10*node.Second) == checkTicks {
 		l.env.Log().Error(l.check.Alarm(l.state.Round))
 	}
-	l.refuse(wire.Refusal_NO_MAJORITY, l.waiting)
-	for _, bundle := range l.waiting {
-		l.gate.uncommitted -= uint64(bundle.Cost)
-	}
-	l.waiting = nil
 }
 
 // refusing reports whether the log is in too much doubt for requests to wait.

@@ -27,6 +27,14 @@ type Note interface {
 	io.WriterAt
 }
 
+// noted is what a Note holds. The last release reads and writes only its first field.
+type noted struct {
+	rejoin.Note
+	// ProvenAt is the note's folder again if the monitor was proven. It is no mere flag,
+	// since a life of the last release would leave that standing.
+	ProvenAt rejoin.Folder
+}
+
 // joiner carries out package rejoin's rules: it asks the peers where they stand, answers
 // them in turn, starts Raft once the gate admits this monitor, and says what is in the way.
 type joiner struct {
@@ -36,6 +44,8 @@ type joiner struct {
 	life   rejoin.Nonce
 	// note is nil if the warden keeps none.
 	note Note
+	// vouchable is what the note says of this life's folder, once it has been admitted.
+	vouchable *rejoin.Note
 
 	ticks node.Ticks
 	// leaderless is how long this monitor has neither led nor followed.
@@ -66,24 +76,53 @@ func (j *joiner) takeWardensWord() {
 	if j.note == nil {
 		return
 	}
-	var noted rejoin.Note
-	err := binary.Read(io.NewSectionReader(j.note, 0, int64(binary.Size(noted))), binary.BigEndian, &noted)
+	var noted noted
+	reader := io.NewSectionReader(j.note, 0, int64(binary.Size(noted)))
+	err := binary.Read(reader, binary.BigEndian, &noted.Note)
 	if err != nil {
 		return // no life has been admitted since the warden started
 	}
-	if !j.gate.Vouch(noted, j.m.replica.folder) {
+	if !j.gate.Vouch(noted.Note, j.m.replica.folder) {
 		j.m.env.Log().Warn("the folder is older than the warden's note", "folder", j.m.replica.folder, "noted", noted.Folder)
 		return
 	}
 	j.m.env.Log().Info("admitted on the warden's word")
+	j.vouchable = &noted.Note
+	err = binary.Read(reader, binary.BigEndian, &noted.ProvenAt)
+	// A log that ends in a later term may have been written by a life that had lost the proof with its disk.
+	sameLog := j.m.replica.folder.Last.Term == noted.Folder.Last.Term
+	if err == nil && noted.ProvenAt == noted.Folder && sameLog {
+		j.m.proof.Inherit()
+	}
 	j.m.replica.start(j.m.replica.folder.Term, j.m.replica.folder.Vote)
 }
 
 // saved must be called before anything that is new in the folder is acknowledged.
 func (j *joiner) saved(folder rejoin.Folder) error {
-	noted := j.gate.Saved(folder)
-	if j.note == nil {
+	j.vouchable = new(j.gate.Saved(folder))
+	return j.writeNote()
+}
+
+// hearProbe follows a leader's probe. The note learns at once of a proof that is gained or lost.
+func (j *joiner) hearProbe(probe *wire.ClockProbe) {
+	before := j.m.proof.Proven()
+	j.m.proof.Hear(probe, j.m.state.Round)
+	if j.m.proof.Proven() == before {
+		return
+	}
+	err := j.writeNote()
+	if err != nil {
+		j.m.env.Fail(err)
+	}
+}
+
+func (j *joiner) writeNote() error {
+	if j.note == nil || j.vouchable == nil {
 		return nil
+	}
+	noted := noted{Note: *j.vouchable}
+	if j.m.proof.Proven() {
+		noted.ProvenAt = noted.Folder
 	}
 	return binary.Write(io.NewOffsetWriter(j.note, 0), binary.BigEndian, &noted)
 }
@@ -236,7 +275,8 @@ func (j *joiner) obstacle() string {
 		return fmt.Sprintf("%s stays out and keeps its log, which contradicts the leader's (%s): see `ledgerline recover`", self, j.m.replica.contradiction)
 	case !j.hearsMajority():
 		return fmt.Sprintf("%s hears no majority of the monitors, and waits for %s", self, missing)
-	case missing == "" && !j.gate.Admitted():
+	case missing == "" && !j.gate.Admitted() && !j.gate.Repeats(j.m.replica.standing()):
+		// With enough witnesses it only waits for their second answers, and no log is empty.
 		return self + " has an empty log, and so has another monitor: run `ledgerline recover`, " +
 			"or `ledgerline admit` if the log that is left is known to be current"
 	case missing == "" || !j.waits():

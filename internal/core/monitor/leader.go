@@ -4,7 +4,10 @@ import (
 	"slices"
 	"time"
 
+	"ledgerline/internal/core/admission"
 	"ledgerline/internal/core/monitor/clock"
+	"ledgerline/internal/core/monitor/control"
+	"ledgerline/internal/core/monitor/duty"
 	"ledgerline/internal/core/monitor/judge"
 	"ledgerline/internal/core/monitor/logcheck"
 	"ledgerline/internal/core/monitor/timers"
@@ -17,7 +20,7 @@ const (
 
 	// idleTicks is the longest time between rounds, and between views.
 	idleTicks = node.Tenth / 2
-	// stallTicks is how long a commit may take before the leader stops judging.
+	// stallTicks is how long a commit may take, beyond its round trip, before the leader stops judging.
 	stallTicks = 2 * node.Tenth
 	// waitTicks is the time over which waits are averaged.
 	waitTicks = node.Second / 2
@@ -29,18 +32,19 @@ const (
 // leader is the soft state of one term's leader.
 type leader struct {
 	*Monitor
-	term   uint64
-	ticks  node.Ticks
-	clock  *clock.Clock
-	timers *timers.Tally
-	judge  *judge.Judge
-	gate   gate
-	check  *logcheck.Check
+	term    uint64
+	ticks   node.Ticks
+	clock   *clock.Clock
+	timers  *timers.Tally
+	duties  *duty.Book
+	control *control.Control
+	judge   *judge.Judge
+	gate    *admission.Gate
+	check   *logcheck.Check
 	// rules are those of the next round. They are never older than the state's.
 	rules meta.Rules
 
-	// waiting are the admitted bundles, and inFlight the rounds not yet committed.
-	waiting    []*wire.Bundle
+	// inFlight are the rounds not yet committed.
 	inFlight   []proposal
 	proposedAt node.Ticks
 	// closedAt is the same moment on the monotonic clock.
@@ -53,34 +57,55 @@ type leader struct {
 	// a round, so that a leader whose log they refute sends none.
 	copied bool
 
+	// holders are those whose reports the tally counts.
+	holders    [wire.SeatCount]*wire.Seat
 	entropy    [wire.SeatCount][]byte
 	wantsPurge [wire.SeatCount]bool
 	purgedAt   node.Ticks
+	// decided has the decisions of the committed rounds that are not settled, oldest first.
+	decided []decisions
 	// voids sums the void decisions that every seat has listed.
 	voids uint64
+	// callers are what the gateways have told since the last view.
+	callers []*wire.Callers
 
 	feeds   map[string]*feed
 	repeats map[string]*repeats
+	relayed map[string]*relayAllowance
 	reads   reads
 	heardAt map[string]node.Ticks
+}
+
+// decisions are the timers that one round decides.
+type decisions struct {
+	round uint64
+	pairs []uint64
 }
 
 func newLeader(m *Monitor) *leader {
 	l := &leader{
 		Monitor: m, term: m.applied.Term,
-		clock:  clock.New(len(m.cell.Monitors), m.state.LeaseTime, m.state.WallTime),
-		timers: timers.New(m.state.LeaseTime),
-		feeds:  map[string]*feed{}, repeats: map[string]*repeats{}, heardAt: map[string]node.Ticks{},
+		clock: clock.New(len(m.cell.Monitors), node.Draw(m.env), clock.Stamps{
+			LeaseMillis: m.state.LeaseTime, UnprovenMillis: m.state.UnprovenMs, WallTime: m.state.WallTime,
+		}),
+		timers:  timers.New(),
+		duties:  duty.New(m.cell, m.state),
+		relayed: map[string]*relayAllowance{},
+		reads:   reads{answeredBelow: map[string]uint64{}},
+		feeds:   map[string]*feed{}, repeats: map[string]*repeats{}, heardAt: map[string]node.Ticks{},
 	}
 	for _, executor := range m.cell.Executors {
 		l.repeats[executor.ID] = new(repeats)
+		l.relayed[executor.ID] = new(relayAllowance)
 	}
-	l.judge = judge.New(m.cell, m.state, m.census, l.timers, func() uint64 { return node.Draw(m.env) })
+	l.followHolders()
+	l.control = control.New(m.cell, m.state, m.census, func() uint64 { return node.Draw(m.env) })
+	l.judge = l.control.Judge
 	l.rules = firstRules(m.state)
 	l.check = logcheck.New(m.cell, node.Draw(m.env))
 	l.check.HearMonitor(m.env.Self().ID, m.proof.Proven())
 	l.askForHeads()
-	l.gate = newGate(m.cell.RatedLoad)
+	l.gate = admission.NewGate(m.cell.RatedLoad)
 	l.announce(true)
 	return l
 }
@@ -91,16 +116,15 @@ func (l *leader) receive(from *node.Peer, message *wire.Message) {
 	}
 	switch body := message.Body.(type) {
 	case *wire.Message_Submission:
+		l.takeReceipt(from.ID, body.Submission)
+		l.noteCallers(body.Submission.Callers)
 		l.admit(body.Submission.Bundles)
 	case *wire.Message_Vote:
-		l.judge.Vote(from, body.Vote)
-		if seat := l.judge.SeatOf(from); seat >= 0 && seat < wire.SeatCount {
-			l.voids += uint64(len(body.Vote.Void) / 2)
-		}
+		l.voted(from, body.Vote)
 	case *wire.Message_Reports:
 		l.reported(from, body.Reports)
 	case *wire.Message_Statement:
-		l.judge.Statement(from, body.Statement)
+		l.control.Certifier.Statement(from, body.Statement)
 	case *wire.Message_Status:
 		l.subscribe(from, body.Status)
 	case *wire.Message_Replies:
@@ -119,9 +143,10 @@ func (l *leader) receive(from *node.Peer, message *wire.Message) {
 }
 
 func (l *leader) link(peer *node.Peer, up bool) {
+	l.duties.Link(peer.ID)
+	delete(l.reads.answeredBelow, peer.ID)
 	if peer.Kind == node.Executor {
 		delete(l.feeds, peer.ID)
-		l.judge.Excuse(peer.ID, l.clock.LeaseTime())
 	}
 	if up {
 		l.announce(peer.Kind == node.Gateway)
@@ -131,37 +156,30 @@ func (l *leader) link(peer *node.Peer, up bool) {
 	}
 }
 
-func (l *leader) reported(from *node.Peer, reports *wire.Reports) {
-	l.judge.Reports(from, reports.Timers, l.clock.LeaseTime())
-	if seat := l.judge.SeatOf(from); seat >= 0 && seat < wire.SeatCount {
-		l.wantsPurge[seat] = reports.WantsPurge
-		l.entropy[seat] = reports.Entropy[:min(len(reports.Entropy), maxEntropyBytes)]
-	}
-}
-
-// relay passes a seat's replies to probes on to their gateway.
-func (l *leader) relay(from *node.Peer, replies *wire.Replies) {
-	if seat := l.judge.SeatOf(from); seat >= 0 {
-		if asked := l.judge.Probed(seat, replies); len(asked) > 0 {
-			relay := &wire.Relay{Executor: from.ID, Incarnation: from.Incarnation, Replies: asked, Statement: replies.Statement}
-			l.env.Send(replies.Gateway, &wire.Message{Body: &wire.Message_Relay{Relay: relay}})
-		}
-	}
-}
-
 func (l *leader) tick() {
 	l.ticks++
 	l.tickCheck()
 	if !l.stalled() && l.check.Passed() {
-		l.judge.Tick()
+		l.control.Tick(l.duties, judge.Strain{Waits: l.gate.Waits(), Starved: l.gate.Starved()})
 	}
 	l.roundDue = l.roundDue || l.ticks-l.proposedAt >= idleTicks
-	l.timers.Tick()
-	l.gate.tick(l.judge)
+	l.tickTimers()
+	l.duties.Tick()
+	l.reads.tick(l.ticks)
+	l.tickGate()
 	l.noteWait()
 	l.probeClocks()
 	if l.ticks%idleTicks == 0 {
 		l.announce(false)
+	}
+}
+
+func (l *leader) tickTimers() {
+	l.timers.Tick()
+	for len(l.decided) > 0 && l.decided[0].round <= l.judge.Settled() {
+		l.timers.Executed(l.decided[0].pairs)
+		l.decided[0] = decisions{}
+		l.decided = l.decided[1:]
 	}
 }
 
@@ -173,20 +191,27 @@ func (l *leader) noteWait() {
 	l.wait += (wait.Duration() - l.wait) / time.Duration(waitTicks)
 }
 
-func (l *leader) stalled() bool { return len(l.inFlight) > 0 && l.ticks-l.inFlight[0].at > stallTicks }
+func (l *leader) stalled() bool {
+	return len(l.inFlight) > 0 && l.ticks-l.inFlight[0].at > stallTicks+l.fitness.Distance().Majority
+}
 
 // committed follows the state past one of this leader's rounds.
 func (l *leader) committed(round *wire.Round, delivery *wire.Delivery) {
-	l.past.readBytes += uint64(l.reads.add(delivery, round, l.inFlight[0].reads))
+	l.past.readBytes += uint64(l.reads.add(delivery, round.Reads, l.inFlight[0].reads, l.ticks))
 	l.inFlight = slices.Delete(l.inFlight, 0, 1)
-	l.gate.committed(round)
-	l.judge.Committed(round)
+	if len(round.Decisions) > 0 {
+		l.decided = append(l.decided, decisions{delivery.Number, round.Decisions})
+	}
+	l.gate.Release(round.Reads)
+	l.gate.Release(round.Writes)
+	l.control.Committed(round)
+	l.followHolders()
 	c := round.Control
 	if !l.copied || changesStateCopy(c) {
 		l.copied = true
 		l.sendStateCopy(l.cell.Executors...)
 	}
-	if changed := len(c.GetEjections())+len(c.GetRestorations())+len(c.GetRevoke()) > 0; changed || len(c.GetSeatings()) > 0 || c.GetRetire() != "" {
+	if changed := len(c.GetEjections())+len(c.GetRestorations())+len(c.GetRevoke()) > 0; changed || c.ChangesSeats() {
 		l.announce(changed)
 	}
 	if certificate := c.GetCertify(); certificate != nil {

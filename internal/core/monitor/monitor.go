@@ -4,7 +4,8 @@
 // monitor ever interprets a request.
 //
 // This file is the actor, replica.go drives Raft, joiner.go admits a monitor
-// that has just started, and leader.go is what only the leader does. A bundle
+// that has just started, handover.go gives up the lead, and leader.go is what
+// only the leader does. A bundle
 // passes through admission.go, round.go and feed.go, in that order.
 package monitor
 
@@ -17,7 +18,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"ledgerline/internal/core/monitor/judge"
+	"ledgerline/internal/core/monitor/census"
+	"ledgerline/internal/core/monitor/fitness"
 	"ledgerline/internal/core/monitor/logcheck"
 	"ledgerline/internal/core/monitor/raftlog"
 	"ledgerline/internal/core/monitor/rejoin"
@@ -30,7 +32,7 @@ import (
 type Monitor struct {
 	env    node.Env
 	cell   *node.Cell
-	census *judge.Census
+	census *census.Census
 	// wardens are those that have linked, in the order they did.
 	wardens []string
 
@@ -39,6 +41,7 @@ type Monitor struct {
 	applied *wire.Position
 
 	replica *replica
+	fitness *fitness.Table
 	proof   logcheck.Proof
 	joiner  *joiner
 	// leader is set while this monitor leads and has applied all earlier terms' rounds.
@@ -56,7 +59,8 @@ func New(env node.Env, cell *node.Cell, note Note) (node.Actor, error) {
 	if err != nil {
 		return nil, err
 	}
-	m := &Monitor{env: env, cell: cell, census: judge.NewCensus()}
+	m := &Monitor{env: env, cell: cell, census: census.New()}
+	m.fitness = fitness.New(cell, env.Self().ID)
 	m.joiner = newJoiner(m, note)
 	m.replica, err = newReplica(m, log, storage)
 	if err == nil {
@@ -158,7 +162,17 @@ func (m *Monitor) logControl(c *wire.Control) {
 		m.env.Log().Warn("ejected", "executor", e.Executor, "reason", e.Reason, "detail", e.Detail, "round", m.state.Round)
 	}
 	for _, s := range c.GetSeatings() {
-		m.env.Log().Info("seated", "seat", s.Index, "executor", s.Seat.GetExecutor(), "base", s.Seat.GetBase(), "round", m.state.Round)
+		if s.Seat.Empty() {
+			m.env.Log().Info("sent a challenger back", "place", s.Index, "round", m.state.Round)
+			continue
+		}
+		m.env.Log().Info("named", "executor", s.Seat.Executor, "seat", s.Seat.Challenges, "place", s.Index, "base", s.Seat.Base, "round", m.state.Round)
+	}
+	if c.GetRetire() != "" {
+		m.env.Log().Info("retired", "executor", c.Retire, "keeps_data", c.Relief, "round", m.state.Round)
+	}
+	for _, p := range c.GetPromotions() {
+		m.env.Log().Info("seated", "executor", p.Executor, "seat", p.Seat, "round", m.state.Round)
 	}
 }
 
@@ -173,8 +187,13 @@ func (m *Monitor) Receive(from *node.Peer, message *wire.Message) {
 	case *wire.Message_Standing:
 		m.joiner.hear(m.idOf(from.ID), body.Standing)
 	case *wire.Message_ClockProbe:
-		m.proof.Hear(body.ClockProbe, m.state.Round)
+		m.joiner.hearProbe(body.ClockProbe)
 		m.env.Send(from.ID, &wire.Message{Body: &wire.Message_Reading{Reading: m.reading(body.ClockProbe.Serial)}})
+	case *wire.Message_Ping:
+		m.fitness.Hear(from.ID, body.Ping.Fitness)
+		m.env.Send(from.ID, body.Ping.Echo())
+	case *wire.Message_Echo:
+		m.fitness.Echoed(from.ID, body.Echo)
 	case *wire.Message_Processes:
 		m.census.Watch(body.Processes)
 		m.answerWarden(from.ID, body.Processes)
@@ -199,13 +218,7 @@ func (m *Monitor) Receive(from *node.Peer, message *wire.Message) {
 }
 
 func (m *Monitor) reading(serial uint64) *wire.Reading {
-	reading := &wire.Reading{Serial: serial, Monotonic: int64(m.env.Now()), WallTime: m.env.Wall().UnixNano(), Proven: m.proof.Proven()}
-	for _, seat := range m.state.Seats {
-		if !seat.Empty() && m.census.Hears(seat.Executor) {
-			reading.Hears = append(reading.Hears, seat.Executor)
-		}
-	}
-	return reading
+	return &wire.Reading{Serial: serial, Monotonic: int64(m.env.Now()), WallTime: m.env.Wall().UnixNano(), Proven: m.proof.Proven()}
 }
 
 // refuse tells the gateways that these bundles were not proposed.
@@ -251,6 +264,7 @@ func (m *Monitor) Tick() {
 	m.joiner.tick()
 	m.replica.tick()
 	m.replica.shrink()
+	m.compareMonitors()
 	if m.leader != nil {
 		m.leader.tick()
 	}
@@ -284,7 +298,7 @@ func (m *Monitor) followRaft() {
 func (m *Monitor) stepDown() {
 	if m.leader != nil && (!m.replica.leads() || m.leader.term != m.replica.term()) {
 		m.env.Log().Info("no longer leading", "term", m.leader.term)
-		m.refuse(wire.Refusal_NOT_LEADER, m.leader.waiting)
+		m.refuse(wire.Refusal_NOT_LEADER, m.leader.gate.Drain())
 		m.leader = nil
 	}
 }

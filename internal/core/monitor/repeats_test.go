@@ -9,10 +9,12 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"ledgerline/internal/core/monitor/judge"
+	"ledgerline/internal/core/monitor/census"
+	"ledgerline/internal/core/monitor/fitness"
 	"ledgerline/internal/core/monitor/state"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
+	"ledgerline/meta"
 )
 
 // desk is a monitor's surroundings. It counts the rounds that are sent to executors.
@@ -37,8 +39,9 @@ func (d *desk) Send(_ string, m *wire.Message) {
 // newLongLog returns a leader with so many rounds of 64 KiB, on which its one seat has voted.
 func newLongLog(t *testing.T, d *desk, rounds uint64) *leader {
 	cell := &node.Cell{Monitors: []string{"m1"}, Executors: []node.Member{{ID: "e1"}}}
-	m := &Monitor{env: d, cell: cell, census: judge.NewCensus(), state: state.Genesis(), applied: new(wire.Position)}
-	data, _ := proto.Marshal(&wire.Round{Writes: []*wire.Bundle{{Calls: make([]byte, 64<<10)}}})
+	m := &Monitor{env: d, cell: cell, census: census.New(), state: state.Genesis(), applied: new(wire.Position)}
+	m.fitness = fitness.New(cell, "m1")
+	data, _ := proto.Marshal(&wire.Round{Rules: uint32(meta.OldestRules), Writes: []*wire.Bundle{{Calls: make([]byte, 64<<10)}}})
 	for index := range rounds {
 		if err := m.apply([]*raftpb.Entry{{Index: new(index + 1), Data: data}}); err != nil {
 			t.Fatal(err)
@@ -83,7 +86,7 @@ func TestReadsCountAgainstASeatsWindow(t *testing.T) {
 	l := newLongLog(t, d, 1)
 	l.leader = l
 	for range rounds {
-		data, err := proto.Marshal(&wire.Round{Reads: []*wire.Bundle{{Reads: true}}})
+		data, err := proto.Marshal(&wire.Round{Rules: uint32(meta.OldestRules), Reads: []*wire.Bundle{{Reads: true}}})
 		l.inFlight = append(l.inFlight, proposal{reads: [][]byte{make([]byte, readBytes)}})
 		if err := errors.Join(err, l.apply([]*raftpb.Entry{{Index: new(l.applied.Index + 1), Data: data}})); err != nil {
 			t.Fatal(err)

@@ -46,11 +46,14 @@ type replica struct {
 	// waived lets a demoted monitor count, until it is promoted or another monitor leads.
 	waived bool
 	// unanswered is how long ago each peer last answered this monitor as its leader.
-	unanswered [rejoin.MaxMonitors + 1]node.Ticks
+	// An answer from one whose disk hangs is none. unheard is since any of Raft's messages.
+	unanswered, unheard [rejoin.MaxMonitors + 1]node.Ticks
 
 	// unsaved waits for the write under way, and then goes to disk as one.
 	unsaved []*raftpb.Message
 	saving  bool
+	// savingFor is the age of the write under way, or 0, and savedIn the time that the last one took.
+	savingFor, savedIn node.Ticks
 	// whenSaved are called once all of unsaved is durable.
 	whenSaved []func()
 	// unshrunk is the time since the log was last asked to shrink.
@@ -156,6 +159,7 @@ func (r *replica) receive(from rejoin.ID, data []byte) {
 	if err := proto.Unmarshal(data, message); err != nil {
 		return
 	}
+	r.unheard[from] = 0
 	switch message.GetType() {
 	case raftpb.MsgVote, raftpb.MsgPreVote:
 		if !gate.Fit(rejoin.Position{Term: rejoin.Term(message.GetLogTerm()), Index: rejoin.Index(message.GetIndex())}) {
@@ -174,7 +178,9 @@ func (r *replica) receive(from rejoin.ID, data []byte) {
 			r.waived = false
 		}
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
-		r.unanswered[from] = 0
+		if !r.m.fitness.DiskHangs(r.m.nameOf(from)) {
+			r.unanswered[from] = 0
+		}
 	}
 	if raft.IsResponseMsg(message.GetType()) && from == r.demoted() {
 		return
@@ -219,14 +225,6 @@ func (r *replica) startOver(peer rejoin.ID) {
 	r.campaignAt = r.silence + r.backoff()
 }
 
-// handOver passes the lead to a follower, unless that one is demoted.
-func (r *replica) handOver(follower string) {
-	id := r.m.idOf(follower)
-	if id != r.roster().Demoted() {
-		r.raft.TransferLeader(uint64(id))
-	}
-}
-
 // lost reacts to a closed link: a leader that was killed is replaced at once.
 func (r *replica) lost(id rejoin.ID) {
 	if r.raft == nil {
@@ -254,9 +252,12 @@ func (r *replica) tick() {
 	}
 	for id := range r.unanswered {
 		r.unanswered[id]++
+		r.unheard[id]++
 	}
+	r.timeDisk()
 	if r.leads() {
 		r.resetTimers()
+		r.abdicate()
 		r.raft.Tick()
 		r.m.stepDown()
 		return
@@ -273,20 +274,21 @@ func (r *replica) tick() {
 }
 
 // precedence orders the two followers of a lost leader, so that the first need not
-// wait out a random time. It leaves the second a tick to notice the loss too.
+// wait out a random time. It leaves the second a tick to notice the loss too,
+// and the second leaves it the time to ask for votes.
 func (r *replica) precedence() node.Ticks {
 	lost, self := r.raft.BasicStatus().Lead, uint64(r.m.self())
 	if lost != raft.None && self == lost%uint64(len(r.m.cell.Monitors))+1 {
 		return 2
 	}
-	return 4 + r.jitter()/2
+	return 4 + r.jitter()/2 + 2*r.m.fitness.Distance().Majority
 }
 
 func (r *replica) jitter() node.Ticks { return 1 + node.Ticks(node.Draw(r.m.env)%uint64(node.Tenth/2)) }
 
-// backoff grows, so that an election can finish on slow disks too.
+// backoff allows for an election's two round trips. It grows, so that one can finish on slow disks too.
 func (r *replica) backoff() node.Ticks {
-	return (node.Tenth/2 + r.jitter()) * node.Ticks(min(max(r.campaigns-1, 1), 8))
+	return 2*r.m.fitness.Distance().Majority + (node.Tenth/2+r.jitter())*node.Ticks(min(max(r.campaigns-1, 1), 8))
 }
 
 // run does all that Raft has ready.
@@ -394,6 +396,10 @@ func (r *replica) save() {
 		return r.log.Save(batch)
 	}, func() {
 		r.saving = false
+		if len(batch) > 0 {
+			r.savedIn = r.savingFor
+		}
+		r.savingFor = 0
 		if err := r.saved(batch); err != nil {
 			r.m.env.Fail(err)
 			return

@@ -3,6 +3,7 @@ package monitor_test
 import (
 	"bytes"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
 	"ledgerline/internal/lab/nodetest"
+	"ledgerline/meta"
 )
 
 // peersTerm is the term that a newcomer finds its peers in.
@@ -266,7 +268,7 @@ func TestANewLeaderTakesALongStepOnlyIfNoFollowerSawTheCellServe(t *testing.T) {
 	} {
 		n := newNewcomer(t, 2)
 		before := n.env.Wall()
-		n.replicate(2, &raftpb.Entry{Data: n.encode(&wire.Round{WallTime: before.UnixNano()})})
+		n.replicate(2, &raftpb.Entry{Data: n.encode(&wire.Round{Rules: uint32(meta.OldestRules), WallTime: before.UnixNano()})})
 		n.env.Clock += test.step
 		n.preVoter = "m1"
 		n.voter = "m1"
@@ -312,6 +314,96 @@ func TestALeaderEndsItsTermWhenAFollowerHasLostWhatItAcknowledged(t *testing.T) 
 		wentOn := slices.ContainsFunc(n.said, func(m *raftpb.Message) bool { return m.GetTerm() == acknowledged.Term })
 		if answer == nil || (answer.Term == acknowledged.Term) != (lost == 0) || wentOn != (lost == 0) {
 			t.Errorf("a follower lost %d entries of {%v}; the leader answered {%v}, and went on in its term: %v", lost, acknowledged, answer, wentOn)
+		}
+	}
+}
+
+// A majority that is proven skips the check of the log.
+func TestAMonitorStaysProvenOnlyIfItWasAndItsWardenVouches(t *testing.T) {
+	checked := &wire.ClockProbe{CheckedRound: 1}
+	for name, test := range map[string]struct {
+		heard              []*wire.ClockProbe
+		rolledBack, proven bool
+	}{
+		"it was proven":          {heard: []*wire.ClockProbe{checked}, proven: true},
+		"it never was":           {},
+		"its log was refuted":    {heard: []*wire.ClockProbe{checked, {Refuted: true}}},
+		"its disk lost an entry": {heard: []*wire.ClockProbe{checked}, rolledBack: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newNewcomer(t, 2)
+			probe := func(p *wire.ClockProbe) (proven bool) {
+				n.Receive(nodetest.Peer("m1", node.Monitor), &wire.Message{Body: &wire.Message_ClockProbe{ClockProbe: p}})
+				return slices.ContainsFunc(n.env.TakeSent(), func(l nodetest.Letter) bool { return l.GetReading().GetProven() })
+			}
+			n.replicate(2, &raftpb.Entry{Data: n.encode(&wire.Round{Rules: uint32(meta.OldestRules), WallTime: 1})})
+			n.tell("m1", raftpb.MsgHeartbeat, &raftpb.Message{Term: new(uint64(peersTerm)), Commit: new(uint64(2))})
+			n.replicate(3, new(raftpb.Entry))
+			folder := n.env.AfterPowerCut()
+			n.replicate(4, new(raftpb.Entry))
+			for _, p := range test.heard {
+				probe(p)
+			}
+			if !test.rolledBack {
+				folder = n.env.AfterPowerCut()
+			}
+			n.start(folder)
+			if probe(new(wire.ClockProbe)) != test.proven {
+				t.Errorf("after its restart, proven is %v", !test.proven)
+			}
+		})
+	}
+}
+
+// The life between had lost its proof with its disk, and ended after a write but before the note of that.
+func TestAMonitorInheritsNoProofForALogThatAnotherLifeWrote(t *testing.T) {
+	n := newNewcomer(t, 2)
+	probe := func(p *wire.ClockProbe) (proven bool) {
+		n.Receive(nodetest.Peer("m1", node.Monitor), &wire.Message{Body: &wire.Message_ClockProbe{ClockProbe: p}})
+		return slices.ContainsFunc(n.env.TakeSent(), func(l nodetest.Letter) bool { return l.GetReading().GetProven() })
+	}
+	n.replicate(2, &raftpb.Entry{Data: n.encode(&wire.Round{Rules: uint32(meta.OldestRules), WallTime: 1})})
+	n.tell("m1", raftpb.MsgHeartbeat, &raftpb.Message{Term: new(uint64(peersTerm)), Commit: new(uint64(2))})
+	n.replicate(3, new(raftpb.Entry))
+	rolledBack := n.env.AfterPowerCut()
+	n.replicate(4, &raftpb.Entry{Data: n.encode(&wire.Round{Rules: uint32(meta.OldestRules), WallTime: 2})})
+	if !probe(&wire.ClockProbe{CheckedRound: 1}) {
+		t.Fatal("it was never proven")
+	}
+
+	n.answering = nil
+	n.start(rolledBack)
+	note := slices.Clone(n.note.bytes)
+	n.answering = []string{"m1", "m3"}
+	n.run(node.Tenth)
+	later := new(uint64(peersTerm + 1))
+	n.tell("m1", raftpb.MsgApp, &raftpb.Message{
+		Term: later, LogTerm: new(uint64(peersTerm)), Index: new(uint64(3)), Entries: []*raftpb.Entry{{Term: later, Index: new(uint64(4))}},
+	})
+	n.settle()
+	n.note.bytes = note
+
+	n.start(n.env.AfterPowerCut())
+	if probe(new(wire.ClockProbe)) {
+		t.Error("it is proven, though an unchecked leader has replaced a round that it acknowledged")
+	}
+}
+
+// The last machine to boot may be heard at any moment between two alarms.
+func TestAPowerCutRaisesNoAlarmOfAnEmptyLog(t *testing.T) {
+	for delay := range node.Tenth {
+		c := newCell(t)
+		for _, m := range c.monitors {
+			m.env = m.env.AfterPowerCut()
+		}
+		c.openMonitors()
+		c.cutOff = "m3"
+		c.run(3*node.Second + delay)
+		c.cutOff = ""
+		c.run(3 * node.Second)
+		all := strings.Join(slices.Compact(slices.Sorted(slices.Values(c.alarms))), "\n")
+		if !strings.Contains(all, "waits for") || strings.Contains(all, "empty log") {
+			t.Fatalf("the alarms were:\n%s", all)
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
+	"ledgerline/meta"
 )
 
 const (
@@ -19,8 +20,7 @@ const (
 	busyRounds = 2
 	busyCost   = 128
 	paceGap    = 1400 * time.Microsecond
-	// These bound one round, so that neither a burst nor a cliff of expiries makes a long one.
-	maxRoundCalls     = 1024
+	// These and meta.RoundWeight bound one round, so that neither a burst nor a cliff of expiries makes a long one.
 	maxRoundBytes     = 2 << 20
 	maxRoundDecisions = 512
 
@@ -41,9 +41,9 @@ func (l *leader) flush() {
 		return
 	}
 	l.deliver()
-	for len(l.inFlight) < maxInFlight && l.clock.Ready() && !l.pacing() && l.replica.raft.BasicStatus().LeadTransferee == 0 {
-		round := &wire.Round{LeaseTime: l.clock.LeaseTime(), Control: l.judge.Decide(), Purge: l.purgeAgreed()}
-		if round.Control == nil && !round.Purge && len(l.waiting) == 0 && !l.timers.Due(round.LeaseTime) && !l.roundDue {
+	for l.hasRoom() && l.clock.Ready() && !l.pacing() && !l.replica.handingOver() {
+		round := &wire.Round{LeaseTime: l.clock.LeaseTime(), Control: l.control.Decide(), Purge: l.purgeAgreed()}
+		if round.Control == nil && !round.Purge && l.gate.Next(l.backlogs()) == nil && !l.timers.Due(l.clock.Decidable()) && !l.roundDue {
 			return
 		}
 		l.roundDue = false
@@ -52,6 +52,12 @@ func (l *leader) flush() {
 			return
 		}
 	}
+}
+
+// hasRoom allows for the rounds that are only on their way to distant followers and back.
+func (l *leader) hasRoom() bool {
+	travelling := int(l.fitness.Distance().Majority.Duration() / paceGap)
+	return len(l.inFlight) < maxInFlight+travelling
 }
 
 func (l *leader) pacing() bool {
@@ -77,8 +83,10 @@ func (l *leader) purgeAgreed() bool {
 func (l *leader) propose(round *wire.Round) error {
 	number := l.state.Round + uint64(len(l.inFlight)) + 1
 	round.WallTime, round.Seed = l.clock.Stamp(), l.seed()
+	round.UnprovenMs = uint32(round.LeaseTime - l.clock.Decidable())
 	round.Rules = uint32(l.rules)
-	round.Decisions = l.timers.Decide(number, round.LeaseTime, maxRoundDecisions)
+	round.Decisions = l.timers.Decide(l.clock.Decidable(), maxRoundDecisions)
+	l.duties.Decided(number, round.Decisions, l.timers.Reporters, func() uint64 { return node.Draw(l.env) })
 	if seats := uint64(l.judge.Seated()); seats > 0 {
 		round.Voided, l.voids = l.voids/seats, l.voids%seats
 	}
@@ -95,14 +103,22 @@ func (l *leader) propose(round *wire.Round) error {
 
 // fill moves waiting bundles into a round, and returns the calls of the reads.
 func (l *leader) fill(round *wire.Round) (reads [][]byte) {
-	taken, calls, size := 0, 0, 0
-	for i, bundle := range l.waiting {
-		// Two bundles of one name in a round would make honest seats sign two answers to one question.
-		repeated := slices.ContainsFunc(l.waiting[:i], func(b *wire.Bundle) bool { return b.Id == bundle.Id && b.Gateway == bundle.Gateway })
-		if calls >= maxRoundCalls || size >= maxRoundBytes || repeated {
+	var size int
+	var weight meta.Weight
+	seats := l.backlogs()
+	for weight < meta.RoundWeight && size < maxRoundBytes {
+		bundle := l.gate.Next(seats)
+		if bundle == nil {
 			break
 		}
-		taken, calls, size = taken+1, calls+int(bundle.Count), size+len(bundle.Calls)
+		// Two bundles of one name in a round would make honest seats sign two answers to one question.
+		repeats := func(b *wire.Bundle) bool { return b.Id == bundle.Id && b.Gateway == bundle.Gateway }
+		if slices.ContainsFunc(round.Writes, repeats) || slices.ContainsFunc(round.Reads, repeats) {
+			break
+		}
+		l.gate.Order(seats)
+		weight += meta.Weight(bundle.Cost)
+		size += len(bundle.Calls)
 		if !bundle.Reads {
 			round.Writes = append(round.Writes, bundle)
 			continue
@@ -111,10 +127,9 @@ func (l *leader) fill(round *wire.Round) (reads [][]byte) {
 		reads = append(reads, bundle.Calls)
 		round.Reads = append(round.Reads, &wire.Bundle{
 			Gateway: bundle.Gateway, Id: bundle.Id, Digest: digest[:], Reads: true,
-			Probe: bundle.Probe, Cost: bundle.Cost, Count: bundle.Count,
+			Relay: bundle.Relay, Cost: bundle.Cost, Count: bundle.Count,
 		})
 	}
-	l.waiting = slices.Delete(l.waiting, 0, taken)
 	return reads
 }
 

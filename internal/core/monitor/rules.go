@@ -31,7 +31,7 @@ func (l *leader) obey(command *wire.Command) error {
 	case command.Kind == wire.Command_ACCEPT_CLOCKS:
 		return l.acceptClocks()
 	}
-	return l.judge.Command(command)
+	return l.control.Command(command)
 }
 
 // switchRules names newer rules in every round from the next on. It goes by the

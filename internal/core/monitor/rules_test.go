@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"ledgerline/internal/core/monitor/judge"
+	"ledgerline/internal/core/monitor/census"
 	"ledgerline/internal/core/monitor/state"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
@@ -18,7 +18,7 @@ func (unlogged) Log() *slog.Logger { return slog.New(slog.DiscardHandler) }
 
 func TestASwitchNeedsEveryWardensFreshWord(t *testing.T) {
 	cell := &node.Cell{Monitors: []string{"m1"}, Gateways: []string{"g1"}, Executors: []node.Member{{ID: "e1"}}}
-	l := &leader{Monitor: &Monitor{env: unlogged{}, cell: cell, census: judge.NewCensus()}, rules: 1}
+	l := &leader{Monitor: &Monitor{env: unlogged{}, cell: cell, census: census.New()}, rules: 1}
 	attest := func(rules uint32, ids ...string) {
 		for _, id := range ids {
 			l.census.Watch(&wire.Processes{Processes: []*wire.Process{{Id: id, NewestRules: rules}}})

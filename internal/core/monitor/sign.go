@@ -10,14 +10,15 @@ import (
 // This file is what the leader leaves with the executors, under its signature,
 // so that a log can be made anew from their folders (docs/RECOVERY.md).
 
-// signDelivery returns a copy of a round's delivery that bears this monitor's signature.
-func (l *leader) signDelivery(round *pastRound, d *wire.Delivery) *wire.Delivery {
+// signDelivery returns a copy of a round's delivery that bears this monitor's signature, and no contents yet.
+func (l *leader) signDelivery(round *pastRound) *wire.Delivery {
 	if round.signature == nil {
 		round.signature = wire.SignRound(l.env.Sign, l.state.RecoveredAt, round.Number, round.Hash)
 	}
-	signed := withContents(d, d.Round, d.Reads)
-	signed.Signature = round.signature
-	return signed
+	return &wire.Delivery{
+		Number: round.Number, PreviousHash: round.PreviousHash, Hash: round.Hash, Position: round.Position, Cuts: round.Cuts,
+		Signature: round.signature,
+	}
 }
 
 // signCertificate signs one that is about to be proposed, if any. What it says is

@@ -8,12 +8,12 @@ import (
 	"ledgerline/internal/core/wire"
 )
 
-// maxFollowerLag is how many entries a monitor may lack and still be shown as a follower.
+// maxFollowerLag is how many entries a monitor may lack and still be shown as a follower, or be handed the lead.
 const maxFollowerLag = 2000
 
 // announce sends the view to all who follow it, and the ejections to the gateways.
 func (l *leader) announce(withHistory bool) {
-	view := l.judge.View()
+	view := l.control.View()
 	view.Term, view.Leader, view.WaitMs = l.term, l.env.Self().ID, uint32(l.wait.Milliseconds())
 	view.Members = append(l.monitors(), view.Members...)
 	if change := decodeChange(l.state.Membership); change.Step == rejoin.Marker {
@@ -23,12 +23,14 @@ func (l *leader) announce(withHistory bool) {
 		view.Alarms = append(view.Alarms, "too few executors hold a checkpoint for the log to be trimmed: requests are refused")
 	}
 	view.Alarms = append(view.Alarms, l.clockAlarms()...)
+	view.Alarms = append(view.Alarms, l.fitnessAlarms()...)
 	if l.refusing() {
 		// What the judge makes of a log in doubt would only mislead.
 		view.Voting = 0
 		view.Alarms = []string{l.check.Alarm(l.state.Round)}
 	}
 	l.describeRules(view)
+	l.describePace(view)
 	viewed := &wire.Message{Body: &wire.Message_View{View: view}}
 	history := &wire.Message{Body: &wire.Message_History{History: &wire.History{
 		Ejections: slices.Clone(l.state.Ejections), Revoked: slices.Clip(l.state.Revoked),
@@ -55,9 +57,7 @@ func (l *leader) monitors() (members []*wire.Member) {
 		case id == l.env.Self().ID:
 			member.Role = wire.Member_LEADER
 		case !l.census.Of(id).Linked || l.ticks-l.heardAt[id] > node.Second:
-		case l.idOf(id) == l.replica.roster().Demoted():
-			member.Role = wire.Member_REBUILDING
-		case l.replica.matched(l.idOf(id))+maxFollowerLag >= l.applied.Index && l.replica.matched(l.idOf(id)) > 0:
+		case l.replica.keepsUp(l.idOf(id)):
 			member.Role = wire.Member_FOLLOWER
 		default:
 			member.Role = wire.Member_REBUILDING
@@ -65,4 +65,22 @@ func (l *leader) monitors() (members []*wire.Member) {
 		members = append(members, member)
 	}
 	return members
+}
+
+// noteCallers keeps a gateway's latest word on its callers for the next view.
+func (l *leader) noteCallers(callers *wire.Callers) {
+	if callers == nil {
+		return
+	}
+	l.callers = slices.DeleteFunc(l.callers, func(old *wire.Callers) bool { return old.Gateway == callers.Gateway })
+	l.callers = append(l.callers, callers)
+}
+
+// describePace adds what gateways need to pace their users.
+func (l *leader) describePace(view *wire.View) {
+	view.RatedLoad = uint32(l.cell.RatedLoad)
+	view.DistanceMs = uint32(l.fitness.Distance().Majority.Duration().Milliseconds())
+	view.Starved = l.gate.Starved()
+	view.Callers = l.callers
+	l.callers = nil
 }

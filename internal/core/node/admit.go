@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 
+	"google.golang.org/protobuf/proto"
+
 	"ledgerline/internal/core/wire"
 )
 
@@ -29,8 +31,11 @@ func Admit(from *Peer, to Kind, m *wire.Message) error {
 			return errors.New("a status with another statement than its holding")
 		}
 	case *wire.Message_Replies:
-		// A gateway checks replies only when they differ. A monitor gets only those
-		// to probes, which must be provable, or a seat could lie in them unharmed.
+		if proto.Size(body.Replies.GetStatement()) > maxStatementBytes {
+			return errors.New("replies with a statement that is too large")
+		}
+		// A gateway checks replies only when they differ. Those that a monitor
+		// relays must be provable, since the gateway takes its word for the signature.
 		if to != Monitor {
 			break
 		}
@@ -57,7 +62,7 @@ func allowed(from, to Kind, m *wire.Message) bool {
 		return from == Gateway && to == Monitor
 	case *wire.Message_View:
 		return from == Monitor
-	case *wire.Message_Alarm, *wire.Message_History, *wire.Message_Refusal, *wire.Message_Relay, *wire.Message_Outcome:
+	case *wire.Message_Alarm, *wire.Message_History, *wire.Message_Refusal, *wire.Message_Relay, *wire.Message_Spared, *wire.Message_Outcome:
 		return from == Monitor && to == Gateway
 	case *wire.Message_Deliveries, *wire.Message_Certificates, *wire.Message_StateCopy, *wire.Message_HeadRequest:
 		return from == Monitor && to == Executor
@@ -69,6 +74,10 @@ func allowed(from, to Kind, m *wire.Message) bool {
 		return (from == Executor || from == Gateway) && to == Executor
 	case *wire.Message_CheckpointPart, *wire.Message_Range:
 		return from == Executor && (to == Executor || to == Gateway)
+	case *wire.Message_Ping:
+		return from == Monitor && to != Warden
+	case *wire.Message_Echo:
+		return from != Warden && to == Monitor
 	case *wire.Message_Processes:
 		return from == Warden && to == Monitor
 	case *wire.Message_Custody:
@@ -89,6 +98,8 @@ func (p *Peer) Signed(s *wire.Statement) bool {
 const (
 	maxDigests      = 256
 	maxSubjectBytes = 512
+	// maxStatementBytes leaves room for the other fields. It bounds one whose signature is not checked.
+	maxStatementBytes = 2 * maxDigests * sha256.Size
 )
 
 // State makes a signed statement in the name of env's node.

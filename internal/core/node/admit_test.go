@@ -51,3 +51,24 @@ func another(t *testing.T, value protoreflect.Value) protoreflect.Value {
 	t.Fatalf("the test cannot change a %T", value.Interface())
 	return value
 }
+
+// A gateway keeps a reply's statement unchecked with its ballot, and may show it to the leader.
+func TestAGatewayTakesNoReplyWithAnOutsizeStatement(t *testing.T) {
+	sender := nodetest.Peer("a1", node.Executor)
+	admit := func(s *wire.Statement) error {
+		return node.Admit(sender, node.Gateway, &wire.Message{Body: &wire.Message_Replies{Replies: &wire.Replies{Statement: s}}})
+	}
+	replies := slices.Repeat([]*wire.Reply{new(wire.Reply)}, wire.MaxReplies)
+	err := admit(node.State(nodetest.New(t, sender), wire.Statement_REPLY, 1, nil, wire.ReplyDigests("g1", replies)))
+	if err != nil {
+		t.Errorf("the largest honest statement is refused: %v", err)
+	}
+	padding := make([]byte, 1<<20)
+	for field, padded := range map[string]*wire.Statement{
+		"executor": {Executor: string(padding)}, "subject": {Subject: padding}, "digests": {Digests: padding}, "signature": {Signature: padding},
+	} {
+		if admit(padded) == nil {
+			t.Errorf("a statement with 1 MiB of %s is admitted", field)
+		}
+	}
+}

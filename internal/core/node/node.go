@@ -58,6 +58,8 @@ type Cell struct {
 	RangeBytes int
 	// Imported says that the cell began from a backup, at ImportedCheckpoint.
 	Imported bool
+	// FirstLeaseMillis is the lease time of that backup, by which its vaults tell the age of their files.
+	FirstLeaseMillis uint64
 }
 
 // ImportedCheckpoint is the first of a cell that began from a backup. An empty

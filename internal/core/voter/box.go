@@ -15,21 +15,30 @@ const (
 	reads class = iota
 	writes
 	urgent
+	// These hold the requests of names that have asked for much less than the heaviest.
+	lightReads
+	lightWrites
 	classes
 )
 
-func classOf(op meta.Op) class {
+func classOf(op meta.Op, heavy bool) class {
 	switch {
-	case op.IsRead():
-		return reads
 	case op.IsUrgent():
 		return urgent
+	case op.IsRead() && heavy:
+		return reads
+	case op.IsRead():
+		return lightReads
+	case heavy:
+		return writes
 	}
-	return writes
+	return lightWrites
 }
 
+func (c class) reads() bool { return c == reads || c == lightReads }
+
 // box is the ballot box of one bundle. It is answered once, and stays open
-// after that until every seat's ballot has been checked.
+// after that until every holder's and challenger's ballot has been checked.
 type box struct {
 	gateway   string
 	id        uint64
@@ -39,8 +48,10 @@ type box struct {
 	// replyBytes is the most that the replies can hold.
 	replyBytes int
 	count      int
-	cost       uint32
-	waiting    []waiter
+	weight     meta.Weight
+	// charge is the highest of its requests' names.
+	charge  uint32
+	waiting []waiter
 
 	// arrivedAt is for the traffic alone. Every deadline is in ticks.
 	arrivedAt time.Duration
@@ -49,16 +60,38 @@ type box struct {
 	deadline node.Ticks
 	closesAt node.Ticks
 	// sentTo is the monitor that may have proposed the bundle, if any.
-	sentTo   string
-	probe    bool
+	sentTo string
+	// relay says that it asked to be answered through the leader too.
+	relay    bool
 	ballots  []ballot
 	answered bool
 	closed   bool
+
+	// agreed is the first reply that two variants sent alike, at agreedAt. It is nil until then.
+	agreed   *wire.Reply
+	agreedAt node.Ticks
+	// accountable says that it went to the present leader over the present link, so
+	// that spared names every executor which was not sent it.
+	accountable bool
+	spared      []string
+	// cheats have sent a ballot that they did not sign, and cannot pay with another.
+	cheats []string
 }
 
+// maxBundleWeight keeps small the amount by which a round's last bundle takes it past meta.RoundWeight.
+const maxBundleWeight = meta.RoundWeight / 4
+
 type waiter struct {
-	to  Recipient
-	tag uint64
+	to       Recipient
+	tag      uint64
+	resender Resender
+	inFlight *meta.Weight
+	// name has been charged weight for the request.
+	name   string
+	weight meta.Weight
+	op     meta.Op
+	// start and end are where its call lies in the box's.
+	start, end int32
 }
 
 func newBox(gateway string, id uint64, c class, now node.Ticks) *box {
@@ -83,16 +116,23 @@ func (b *box) fits(r Request) bool {
 	if r.Op.IsBulky() && b.replyBytes >= wire.MaxReadReplyBytes {
 		return false
 	}
+	if b.weight+r.Weight > maxBundleWeight {
+		return false
+	}
 	return b.count < wire.MaxBundleCalls && len(b.calls)+len(r.Call) < wire.MaxBundleBytes
 }
 
-func (b *box) add(r Request) {
+func (b *box) add(r Request, charge uint32) {
 	b.calls = wire.AppendItem(b.calls, r.Call)
 	b.callBytes += len(r.Call)
-	b.waiting = append(b.waiting, waiter{r.To, r.Tag})
+	b.waiting = append(b.waiting, waiter{
+		to: r.To, tag: r.Tag, resender: r.Resender, inFlight: r.InFlight, name: r.Name, weight: r.Weight, op: r.Op,
+		start: int32(len(b.calls) - len(r.Call)), end: int32(len(b.calls)),
+	})
 	b.replyBytes += mostReplyBytes(r.Op)
 	b.count++
-	b.cost += costOf(r)
+	b.weight += r.Weight
+	b.charge = max(b.charge, charge)
 }
 
 // mostReplyBytes bounds a reply with its length. One that is not bulky holds at
@@ -104,23 +144,13 @@ func mostReplyBytes(op meta.Op) int {
 	return 8 << 10
 }
 
-// costOf weighs a request against the rated load. A write to the tree must
-// reach nine disks, a page is many records, and large requests cost more.
-func costOf(r Request) uint32 {
-	cost := 1 + uint32(len(r.Call)>>10)
-	switch {
-	case r.Op.ChangesTree():
-		cost += 2
-	case r.Op == meta.OpList || r.Op == meta.OpChanges:
-		cost += 9
-	}
-	return cost
-}
-
-func (b *box) send(leader string, probe bool) *wire.Bundle {
-	b.sentTo, b.probe, b.deadline = leader, probe, b.openedAt+boxTicks
+func (b *box) send(leader string, relay bool) *wire.Bundle {
+	b.sentTo = leader
+	b.deadline = b.openedAt + boxTicks
+	b.accountable = true
+	b.relay = relay
 	return &wire.Bundle{
-		Gateway: b.gateway, Id: b.id, Calls: b.calls, Count: uint32(b.count), Cost: b.cost,
-		Reads: b.class == reads, Urgent: b.class == urgent, Probe: probe,
+		Gateway: b.gateway, Id: b.id, Calls: b.calls, Count: uint32(b.count), Cost: uint32(b.weight), Charge: b.charge,
+		Reads: b.class.reads(), Urgent: b.class == urgent, Relay: relay,
 	}
 }

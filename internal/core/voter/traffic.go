@@ -47,7 +47,7 @@ func (v *Voter) Traffic() Traffic {
 
 func (t *Traffic) voted(b *box, now time.Duration) {
 	waits, wait := &t.Writes, max(now-b.arrivedAt, 0)
-	if b.class == reads {
+	if b.class.reads() {
 		waits = &t.Reads
 	}
 	waits.Counts[wire.LatenessBucket(uint64(wait/waitUnit))] += uint64(b.count)

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"ledgerline/internal/core/admission"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
 	"ledgerline/meta"
@@ -18,7 +19,7 @@ import (
 
 // Time is counted in ticks, so that a stall of the gateway expires nothing.
 const (
-	// boxTicks is how long a bundle waits for its majority, and then for the third ballot.
+	// boxTicks is how long a bundle waits for its majority.
 	boxTicks = 2 * node.Second
 	// leaderTicks is how long a bundle waits for there to be a leader.
 	leaderTicks = node.Second
@@ -26,9 +27,9 @@ const (
 	// leader is gone: less than an election, so that its retry meets the next leader.
 	doubtTicks  = node.Tenth
 	orphanTicks = node.Tenth / 4
-	// secondReadTicks is how long reads wait for a second ballot. One seat may have withheld
-	// its own while another was spared them. The retry, as a probe, must still be in time.
-	secondReadTicks = 8 * node.Tenth
+	// successorTicks is how long it waits after its leader has stepped down. One that
+	// handed over has a successor by then, which commits it. One that is cut off has none.
+	successorTicks = 3 * node.Tenth
 
 	// While busyCalls are awaiting answers, submissions are at least paceGap apart.
 	// Those answers keep the actor awake, so no timer is needed to end the wait.
@@ -43,11 +44,25 @@ const (
 // Request is one checked call on its way to the executors.
 type Request struct {
 	Op meta.Op
+	// Name is the caller's, which is charged the request's Weight.
+	Name   string
+	Weight meta.Weight
 	// Call is the encoded caller followed by the encoded request. Submit copies it.
 	Call []byte
 	// To is given exactly one reply, with Tag.
 	To  Recipient
 	Tag uint64
+	// Resender, unless nil, takes over that duty if the answer is NeedsHeavy or PlaceNeeded.
+	Resender Resender
+	// InFlight, unless nil, includes the request's Weight until the voter is done with it.
+	InFlight *meta.Weight
+}
+
+// Resender takes back a request that had no effect, and must be sent in another form. So nobody
+// but the voter need keep the calls that await a vote. Resend is called as Deliver is, and must
+// copy the request's Call.
+type Resender interface {
+	Resend(r Request, why meta.Code)
 }
 
 // Recipient takes replies. Deliver is called by the actor and must not block.
@@ -65,9 +80,11 @@ type Voter struct {
 	viewAt  node.Ticks
 	// leader is where bundles go; empty while the view's leader cannot be reached.
 	leader string
-	linked map[string]bool
+	links  map[string]*link
 
-	nextID  uint64
+	// nextID is that of the newest bundle. All below answeredBelow, which is never 0, are answered.
+	nextID, answeredBelow uint64
+
 	filling [classes]*box
 	sizes   [classes]size
 	unsent  []*box
@@ -77,11 +94,14 @@ type Voter struct {
 	pendingCalls int
 	pendingBytes int
 	sentAt       time.Duration
+	charges      admission.Charges
 
-	// Bundles are probes until probeAllUntil, and once more if probeOnce is set.
-	probeAllUntil node.Ticks
-	probeOnce     bool
-	probedAt      node.Ticks
+	// minorityUntil is how long it takes itself to be short of links after a bundle found only a minority.
+	minorityUntil node.Ticks
+	// relayUntil is how long it asks for relays after a bundle needed a holder that is out of earshot.
+	relayUntil node.Ticks
+	// toldOfDebts says that the last receipt named some.
+	toldOfDebts bool
 
 	commands []command
 	alarms   []alarm
@@ -91,17 +111,20 @@ type Voter struct {
 // New returns a voter that knows no leader yet.
 func New(env node.Env) *Voter {
 	// Bundle IDs start at random, so that no reply meant for an earlier life fits.
-	return &Voter{env: env, nextID: node.Draw(env) >> 1, boxes: map[uint64]*box{}, linked: map[string]bool{}}
+	v := &Voter{env: env, nextID: node.Draw(env) >> 1, boxes: map[uint64]*box{}, links: map[string]*link{}}
+	v.answeredBelow = v.nextID + 1
+	return v
 }
 
 // Submit adds a request to the bundle of its class.
 func (v *Voter) Submit(r Request) {
-	class := classOf(r.Op)
-	if v.full(class) {
+	if v.full(r.Op) {
 		v.traffic.Overloaded++
 		r.To.Deliver(r.Tag, meta.Overloaded.Reply())
 		return
 	}
+	charge, heavy := v.charges.Add(r.Name, uint32(r.Weight))
+	class := classOf(r.Op, heavy)
 	b := v.filling[class]
 	if b == nil || !b.fits(r) {
 		v.nextID++
@@ -113,15 +136,18 @@ func (v *Voter) Submit(r Request) {
 		v.byAge = append(v.byAge, b)
 		v.unsent = append(v.unsent, b)
 	}
-	b.add(r)
+	b.add(r, charge)
+	if r.InFlight != nil {
+		*r.InFlight += r.Weight
+	}
 	v.pendingCalls++
 	v.pendingBytes += len(r.Call)
 }
 
 // full keeps the last quarter of the room for renewals and keepalives.
-func (v *Voter) full(c class) bool {
+func (v *Voter) full(op meta.Op) bool {
 	quarters := 3
-	if c == urgent {
+	if op.IsUrgent() {
 		quarters = 4
 	}
 	return 4*v.pendingCalls >= quarters*maxPendingCalls || 4*v.pendingBytes >= quarters*maxPendingBytes
@@ -142,13 +168,31 @@ func (v *Voter) Flush() {
 		for _, b := range boxes {
 			if !b.answered {
 				v.sizes[b.class].observe(b)
-				submission.Bundles = append(submission.Bundles, b.send(v.leader, v.makesProbe(b)))
+				submission.Bundles = append(submission.Bundles, b.send(v.leader, v.wantsRelay()))
 			}
 		}
-		v.env.Send(v.leader, &wire.Message{Body: &wire.Message_Submission{Submission: submission}})
+		v.submit(submission)
 	}
 	v.unsent = nil
 }
+
+// submit adds how far the gateway has answered, which tells the leader whose reads it may let go.
+func (v *Voter) submit(submission *wire.Submission) {
+	for v.answeredBelow <= v.nextID && !v.awaits(v.answeredBelow) {
+		v.answeredBelow++
+	}
+	submission.AnsweredBelow = v.answeredBelow
+	v.env.Send(v.leader, &wire.Message{Body: &wire.Message_Submission{Submission: submission}})
+}
+
+// TellCallers has the leader tell every gateway of some names that are calling on this one.
+func (v *Voter) TellCallers(names []uint64) {
+	if v.leader != "" {
+		v.submit(&wire.Submission{Callers: &wire.Callers{Gateway: v.env.Self().ID, Names: names}})
+	}
+}
+
+func (v *Voter) awaits(id uint64) bool { return v.boxes[id] != nil && !v.boxes[id].answered }
 
 func (v *Voter) unsentCalls() (n int) {
 	for _, b := range v.unsent {
@@ -161,15 +205,20 @@ func (v *Voter) unsentCalls() (n int) {
 func (v *Voter) Receive(from *node.Peer, m *wire.Message) {
 	switch body := m.Body.(type) {
 	case *wire.Message_Replies:
-		v.cast(from, body.Replies.Statement, body.Replies.Replies)
+		v.linkTo(from.ID).hear()
+		v.cast(from, body.Replies.Statement, body.Replies.Replies, false)
 	case *wire.Message_Relay:
-		v.cast(&node.Peer{ID: body.Relay.Executor, Incarnation: body.Relay.Incarnation}, body.Relay.Statement, body.Relay.Replies)
+		v.cast(&node.Peer{ID: body.Relay.Executor, Incarnation: body.Relay.Incarnation}, body.Relay.Statement, body.Relay.Replies, true)
+	case *wire.Message_Spared:
+		v.spare(body.Spared)
 	case *wire.Message_View:
 		v.see(body.View)
 	case *wire.Message_History:
 		v.history = body.History
 	case *wire.Message_Refusal:
 		v.refused(from.ID, body.Refusal)
+	case *wire.Message_Ping:
+		v.env.Send(from.ID, body.Ping.Echo())
 	case *wire.Message_Alarm:
 		v.alarmed(from.ID, body.Alarm)
 	case *wire.Message_Outcome:
@@ -190,9 +239,13 @@ func (v *Voter) see(view *wire.View) {
 		return
 	}
 	old := v.view
+	if old != nil && v.ticks-v.viewAt >= leaderTicks {
+		v.doubtLinks()
+	}
 	v.view, v.viewAt, v.leader = view, v.ticks, view.Leader
 	if old != nil && view.Term != old.Term {
-		v.doubtSent()
+		v.doubtSent(orphanTicks)
+		v.forgiveDebts()
 	}
 	if view.Epoch != old.GetEpoch() || view.Term != old.GetTerm() {
 		for _, b := range v.byAge {
@@ -203,19 +256,20 @@ func (v *Voter) see(view *wire.View) {
 
 // Link implements node.Actor.
 func (v *Voter) Link(peer *node.Peer, up bool) {
-	v.linked[peer.ID] = up
+	v.linkTo(peer.ID).change(up)
 	if !up && peer.ID == v.view.GetLeader() {
 		v.leader = ""
-		v.doubtSent()
+		v.doubtSent(orphanTicks)
+		v.forgiveDebts()
 	}
 }
 
 // doubtSent gives the bundles in flight only a moment more: those that were
 // committed are about to be answered, and the rest never will be.
-func (v *Voter) doubtSent() {
+func (v *Voter) doubtSent(moment node.Ticks) {
 	for _, b := range v.byAge {
 		if b.sentTo != "" {
-			b.deadline = min(b.deadline, v.ticks+orphanTicks)
+			b.deadline = min(b.deadline, v.ticks+moment)
 		}
 	}
 }
@@ -231,10 +285,12 @@ func (v *Voter) refused(by string, refusal *wire.Refusal) {
 		case wire.Refusal_NOT_LEADER:
 			if v.leader == by {
 				v.leader = ""
+				v.doubtSent(successorTicks)
 			}
 			b.deadline = b.openedAt + leaderTicks
 			v.unsent = append(v.unsent, b)
 		case wire.Refusal_OVERLOADED:
+			v.refund(b)
 			v.fail(b, meta.Overloaded)
 		default:
 			v.fail(b, meta.NoMajority)
@@ -242,30 +298,39 @@ func (v *Voter) refused(by string, refusal *wire.Refusal) {
 	}
 }
 
+func (v *Voter) refund(b *box) {
+	for _, w := range b.waiting {
+		v.charges.Refund(w.name, uint32(w.weight))
+	}
+}
+
 // Tick gives up on the bundles whose time has run out.
 func (v *Voter) Tick() {
 	v.ticks++
+	v.charges.Tick()
+	v.tickLinks()
 	v.byAge = slices.DeleteFunc(v.byAge, func(b *box) bool {
+		v.noteShortage(b)
 		if !b.answered && v.ticks >= b.deadline {
 			v.giveUp(b)
 		}
 		if !b.closed && b.answered && v.ticks >= b.closesAt {
-			v.probeOnce = true // a seat was silent, which proves nothing
 			v.close(b)
 		}
 		return b.closed
 	})
 	v.unsent = slices.DeleteFunc(v.unsent, func(b *box) bool { return b.answered })
 	v.expireCommands()
+	v.sendReceipt()
 }
 
 // giveUp tells the truth about a bundle without a majority: only a write that
 // reached a leader can have taken effect.
 func (v *Voter) giveUp(b *box) {
 	if len(b.ballots) > 0 {
-		v.probeAllUntil = v.ticks + boxTicks
+		v.minorityUntil = v.ticks + boxTicks
 	}
-	if b.sentTo != "" && b.class != reads {
+	if b.sentTo != "" && !b.class.reads() {
 		v.fail(b, meta.OutcomeUnknown)
 	} else {
 		v.fail(b, meta.NoMajority)
@@ -283,7 +348,15 @@ func (v *Voter) fail(b *box, code meta.Code) {
 
 func (v *Voter) answer(b *box, replies [][]byte) {
 	for i, w := range b.waiting {
-		w.to.Deliver(w.tag, replies[i])
+		if w.inFlight != nil {
+			*w.inFlight -= w.weight
+		}
+		if w.resender != nil && asksForResend(replies[i]) {
+			r := Request{Op: w.op, Name: w.name, Weight: w.weight, Call: b.calls[w.start:w.end], To: w.to, Tag: w.tag}
+			w.resender.Resend(r, meta.Code(replies[i][0]))
+		} else {
+			w.to.Deliver(w.tag, replies[i])
+		}
 	}
 	v.pendingCalls -= len(b.waiting)
 	v.pendingBytes -= b.callBytes
@@ -293,8 +366,14 @@ func (v *Voter) answer(b *box, replies [][]byte) {
 	}
 }
 
+func asksForResend(reply []byte) bool {
+	return len(reply) == 1 && (meta.Code(reply[0]) == meta.NeedsHeavy || meta.Code(reply[0]) == meta.PlaceNeeded)
+}
+
 func (v *Voter) close(b *box) {
-	b.closed, b.ballots = true, nil
+	b.closed = true
+	b.ballots = nil
+	b.agreed = nil
 	delete(v.boxes, b.id)
 }
 

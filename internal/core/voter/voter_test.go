@@ -48,6 +48,9 @@ type world struct {
 	view    *wire.View
 	command string
 	out     strings.Builder
+	// These are as the voter last told the leader.
+	debts         string
+	answeredBelow uint64
 }
 
 func (w *world) do(t *testing.T, words []string) {
@@ -68,9 +71,21 @@ func (w *world) do(t *testing.T, words []string) {
 		w.receive(args[0], &wire.Message{Body: &wire.Message_View{View: w.view}})
 	case "lose":
 		w.voter.Link(&node.Peer{ID: args[0]}, false)
+	case "link":
+		w.voter.Link(&node.Peer{ID: args[0]}, true)
 	case "refuse":
 		refusal := &wire.Refusal{Reason: wire.Refusal_Reason(wire.Refusal_Reason_value[args[1]]), Bundles: []uint64{w.voter.nextID}}
 		w.receive(args[0], &wire.Message{Body: &wire.Message_Refusal{Refusal: refusal}})
+	case "spare":
+		w.receive(w.view.Leader, &wire.Message{Body: &wire.Message_Spared{Spared: &wire.Spared{Executor: args[0], Bundles: []uint64{w.voter.nextID}}}})
+	case "run": // as wait, while the leader is heard
+		d, _ := time.ParseDuration(args[0])
+		for range d / node.Tick {
+			w.receive(w.view.Leader, &wire.Message{Body: &wire.Message_View{View: w.view}})
+			w.voter.Tick()
+		}
+	case "answered":
+		w.note("bundles below %d are answered", w.answeredBelow)
 	case "wait":
 		d, _ := time.ParseDuration(args[0])
 		for range d / node.Tick {
@@ -159,10 +174,30 @@ func (w *world) Now() time.Duration { return w.voter.ticks.Duration() }
 
 func (w *world) Send(to string, m *wire.Message) {
 	for _, bundle := range m.GetSubmission().GetBundles() {
-		w.note("send %s %d to %s", map[bool]string{false: "bundle", true: "probe"}[bundle.Probe], bundle.Id, to)
+		w.note("send %s %d to %s", map[bool]string{false: "bundle", true: "relayed bundle"}[bundle.Relay], bundle.Id, to)
+	}
+	if submission := m.GetSubmission(); submission != nil {
+		w.submitted(submission)
 	}
 	if ballots := m.GetDispute().GetBallots(); ballots != nil {
 		w.note("tell %s that %s contradicts %s and %s", to, ballots[0].Executor, ballots[1].Executor, ballots[2].Executor)
+	}
+}
+
+// submitted notes a receipt that differs from the last.
+func (w *world) submitted(s *wire.Submission) {
+	w.answeredBelow = s.AnsweredBelow
+	if s.Receipt == nil {
+		return
+	}
+	var debts []string
+	for _, debt := range s.Receipt.Debts {
+		debts = append(debts, fmt.Sprintf("%s owes rounds %d to %d", debt.Executor, debt.Paid+1, debt.Due))
+	}
+	text := cmp.Or(strings.Join(debts, ", "), "nothing is owed")
+	if text != w.debts || debts == nil {
+		w.debts = text
+		w.note("at %v %s", w.Now(), text)
 	}
 }
 

@@ -154,12 +154,12 @@ func (l *Log) Trim(before uint64) error {
 	return nil
 }
 
-// HasSurplus reports whether Shrink has anything left to do.
-func (l *Log) HasSurplus() bool { return len(l.spares) > maxSpares }
+// Surplus is the number of files that Shrink has yet to remove.
+func (l *Log) Surplus() int { return max(0, len(l.spares)-maxSpares) }
 
 // Shrink takes one step in removing the spare files that are too many. Every Trim does too.
 func (l *Log) Shrink() error {
-	if !l.HasSurplus() {
+	if l.Surplus() == 0 {
 		return nil
 	}
 	size, err := l.spares[0].file.Size()
@@ -213,7 +213,7 @@ func (l *Log) takeFile() (*segment, error) {
 	if len(l.spares) > 0 {
 		// The oldest is left to Shrink, which would otherwise never finish with any file of a busy log.
 		i := 0
-		if l.HasSurplus() {
+		if l.Surplus() > 0 {
 			i = 1
 		}
 		s := l.spares[i]

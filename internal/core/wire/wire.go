@@ -15,9 +15,8 @@ import (
 const (
 	// SeatCount is the number of seats whose votes count.
 	SeatCount = 3
-	// Understudy is the index of the extra seat on which a standby warms up
-	// before a rotation.
-	Understudy = SeatCount
+	// MaxPlaces bounds the seats and their challengers together.
+	MaxPlaces = 3 * SeatCount
 
 	// MaxBundleCalls and MaxBundleBytes bound a bundle, and so its reply.
 	MaxBundleCalls = 256
@@ -101,6 +100,16 @@ func (r *Reply) Fits(calls int) bool {
 	return len(r.RoundHash) <= sha256.Size && len(r.Replies) <= calls*(meta.MaxReplyBytes+4)
 }
 
+// Size is about what the message takes on a link, and in memory.
+func (r *Replies) Size() int {
+	const headerBytes = 64
+	size := headerBytes + len(r.Statement.GetDigests())
+	for _, reply := range r.Replies {
+		size += headerBytes + len(reply.RoundHash) + len(reply.Replies)
+	}
+	return size
+}
+
 // Empty reports whether nobody holds the seat.
 func (s *Seat) Empty() bool { return s.GetExecutor() == "" }
 
@@ -130,14 +139,27 @@ func LatenessBound(bucket int) uint64 {
 // Whole reports whether three seats vote, and every node is up, current and durable.
 func (v *View) Whole() bool {
 	for _, m := range v.Members {
-		if m.Role == Member_DOWN || m.Role == Member_REBUILDING || m.Flushing() || m.Process.GetPid() == 0 {
+		if !m.Ready() {
 			return false
 		}
 	}
 	return v.Voting == SeatCount
 }
 
+// Ready reports whether a node is up, current and durable.
+func (m *Member) Ready() bool {
+	return m.Role != Member_DOWN && m.Role != Member_REBUILDING && !m.Flushing() && m.Process.GetPid() != 0
+}
+
 // Flushing reports whether an executor's copy is whole, but would not yet survive a power cut.
 func (m *Member) Flushing() bool {
 	return m.Status.GetPhase() == Status_WHOLE && m.Status.Holding == nil
 }
+
+// ChangesSeats reports whether a control entry, which may be nil, begins a new epoch.
+func (c *Control) ChangesSeats() bool {
+	return len(c.GetEjections())+len(c.GetSeatings())+len(c.GetPromotions()) > 0 || c.GetRetire() != ""
+}
+
+// Echo returns the answer to a ping.
+func (p *Ping) Echo() *Message { return &Message{Body: &Message_Echo{Echo: &Echo{SentAt: p.SentAt}}} }

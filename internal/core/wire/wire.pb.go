@@ -70,7 +70,7 @@ func (x Refusal_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Refusal_Reason.Descriptor instead.
 func (Refusal_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{3, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{8, 0}
 }
 
 type Ejection_Reason int32
@@ -83,18 +83,20 @@ const (
 	Ejection_OPERATOR Ejection_Reason = 4
 	Ejection_DAMAGED  Ejection_Reason = 5
 	Ejection_STRANDED Ejection_Reason = 70
+	Ejection_SILENT   Ejection_Reason = 150
 )
 
 // Enum value maps for Ejection_Reason.
 var (
 	Ejection_Reason_name = map[int32]string{
-		0:  "WRONG",
-		1:  "DEAD",
-		2:  "LATE",
-		3:  "EARLY",
-		4:  "OPERATOR",
-		5:  "DAMAGED",
-		70: "STRANDED",
+		0:   "WRONG",
+		1:   "DEAD",
+		2:   "LATE",
+		3:   "EARLY",
+		4:   "OPERATOR",
+		5:   "DAMAGED",
+		70:  "STRANDED",
+		150: "SILENT",
 	}
 	Ejection_Reason_value = map[string]int32{
 		"WRONG":    0,
@@ -104,6 +106,7 @@ var (
 		"OPERATOR": 4,
 		"DAMAGED":  5,
 		"STRANDED": 70,
+		"SILENT":   150,
 	}
 )
 
@@ -131,7 +134,7 @@ func (x Ejection_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Ejection_Reason.Descriptor instead.
 func (Ejection_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{11, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{17, 0}
 }
 
 type Statement_Kind int32
@@ -196,7 +199,7 @@ func (x Statement_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Statement_Kind.Descriptor instead.
 func (Statement_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{27, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{33, 0}
 }
 
 type Status_Phase int32
@@ -246,7 +249,7 @@ func (x Status_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Status_Phase.Descriptor instead.
 func (Status_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{31, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{37, 0}
 }
 
 type Membership_Step int32
@@ -295,7 +298,7 @@ func (x Membership_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Membership_Step.Descriptor instead.
 func (Membership_Step) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{43, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{52, 0}
 }
 
 type Member_Role int32
@@ -356,7 +359,7 @@ func (x Member_Role) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Member_Role.Descriptor instead.
 func (Member_Role) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{48, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{57, 0}
 }
 
 type Command_Kind int32
@@ -424,7 +427,7 @@ func (x Command_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Command_Kind.Descriptor instead.
 func (Command_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{50, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{59, 0}
 }
 
 // Message is one frame on a link. node.Admit says who may send what to whom.
@@ -449,6 +452,7 @@ type Message struct {
 	//	*Message_Deliveries
 	//	*Message_Certificates
 	//	*Message_StateCopy
+	//	*Message_Spared
 	//	*Message_Status
 	//	*Message_Vote
 	//	*Message_Statement
@@ -463,6 +467,8 @@ type Message struct {
 	//	*Message_Custody
 	//	*Message_HeadRequest
 	//	*Message_Head
+	//	*Message_Ping
+	//	*Message_Echo
 	Body isMessage_Body `protobuf_oneof:"body"`
 	// With raft, among five monitors: the last life of each that the sender has answered (rejoin.Lives).
 	Lives         []uint64 `protobuf:"fixed64,63,rep,packed,name=lives,proto3" json:"lives,omitempty"`
@@ -660,6 +666,15 @@ func (x *Message) GetStateCopy() *StateCopy {
 	return nil
 }
 
+func (x *Message) GetSpared() *Spared {
+	if x != nil {
+		if x, ok := x.Body.(*Message_Spared); ok {
+			return x.Spared
+		}
+	}
+	return nil
+}
+
 func (x *Message) GetStatus() *Status {
 	if x != nil {
 		if x, ok := x.Body.(*Message_Status); ok {
@@ -786,6 +801,24 @@ func (x *Message) GetHead() *Head {
 	return nil
 }
 
+func (x *Message) GetPing() *Ping {
+	if x != nil {
+		if x, ok := x.Body.(*Message_Ping); ok {
+			return x.Ping
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetEcho() *Echo {
+	if x != nil {
+		if x, ok := x.Body.(*Message_Echo); ok {
+			return x.Echo
+		}
+	}
+	return nil
+}
+
 func (x *Message) GetLives() []uint64 {
 	if x != nil {
 		return x.Lives
@@ -869,6 +902,10 @@ type Message_StateCopy struct {
 	StateCopy *StateCopy `protobuf:"bytes,90,opt,name=state_copy,json=stateCopy,proto3,oneof"`
 }
 
+type Message_Spared struct {
+	Spared *Spared `protobuf:"bytes,160,opt,name=spared,proto3,oneof"`
+}
+
 type Message_Status struct {
 	// From an executor to the monitor; replies go to gateways as well.
 	Status *Status `protobuf:"bytes,30,opt,name=status,proto3,oneof"`
@@ -930,6 +967,15 @@ type Message_Head struct {
 	Head *Head `protobuf:"bytes,101,opt,name=head,proto3,oneof"`
 }
 
+type Message_Ping struct {
+	// From every monitor to the other monitors, the gateways and the executors; and back.
+	Ping *Ping `protobuf:"bytes,170,opt,name=ping,proto3,oneof"`
+}
+
+type Message_Echo struct {
+	Echo *Echo `protobuf:"bytes,171,opt,name=echo,proto3,oneof"`
+}
+
 func (*Message_Raft) isMessage_Body() {}
 
 func (*Message_ClockProbe) isMessage_Body() {}
@@ -964,6 +1010,8 @@ func (*Message_Certificates) isMessage_Body() {}
 
 func (*Message_StateCopy) isMessage_Body() {}
 
+func (*Message_Spared) isMessage_Body() {}
+
 func (*Message_Status) isMessage_Body() {}
 
 func (*Message_Vote) isMessage_Body() {}
@@ -992,6 +1040,10 @@ func (*Message_HeadRequest) isMessage_Body() {}
 
 func (*Message_Head) isMessage_Body() {}
 
+func (*Message_Ping) isMessage_Body() {}
+
+func (*Message_Echo) isMessage_Body() {}
+
 // Bundle is requests that travel and are voted on together: all reads or all writes.
 type Bundle struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1003,11 +1055,13 @@ type Bundle struct {
 	Reads  bool   `protobuf:"varint,5,opt,name=reads,proto3" json:"reads,omitempty"`
 	// Renewals and keepalives, which are shed last.
 	Urgent bool `protobuf:"varint,6,opt,name=urgent,proto3" json:"urgent,omitempty"`
-	// Every seat must answer this bundle through the monitor too, which holds it to the deadline.
-	Probe bool `protobuf:"varint,7,opt,name=probe,proto3" json:"probe,omitempty"`
+	// Its gateway hears too few seats, so they answer it through the leader too.
+	Relay bool `protobuf:"varint,7,opt,name=relay,proto3" json:"relay,omitempty"`
 	// The bundle's weight against the rated load, in operations.
-	Cost          uint32 `protobuf:"varint,8,opt,name=cost,proto3" json:"cost,omitempty"`
-	Count         uint32 `protobuf:"varint,9,opt,name=count,proto3" json:"count,omitempty"`
+	Cost  uint32 `protobuf:"varint,8,opt,name=cost,proto3" json:"cost,omitempty"`
+	Count uint32 `protobuf:"varint,9,opt,name=count,proto3" json:"count,omitempty"`
+	// The highest charge of a name with a request in it (package admission). Only the leader reads it.
+	Charge        uint32 `protobuf:"varint,180,opt,name=charge,proto3" json:"charge,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1084,9 +1138,9 @@ func (x *Bundle) GetUrgent() bool {
 	return false
 }
 
-func (x *Bundle) GetProbe() bool {
+func (x *Bundle) GetRelay() bool {
 	if x != nil {
-		return x.Probe
+		return x.Relay
 	}
 	return false
 }
@@ -1105,9 +1159,20 @@ func (x *Bundle) GetCount() uint32 {
 	return 0
 }
 
+func (x *Bundle) GetCharge() uint32 {
+	if x != nil {
+		return x.Charge
+	}
+	return 0
+}
+
 type Submission struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Bundles       []*Bundle              `protobuf:"bytes,1,rep,name=bundles,proto3" json:"bundles,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Bundles []*Bundle              `protobuf:"bytes,1,rep,name=bundles,proto3" json:"bundles,omitempty"`
+	// The gateway has answered all its bundles with lower IDs. The last release's sends 0.
+	AnsweredBelow uint64   `protobuf:"varint,160,opt,name=answered_below,json=answeredBelow,proto3" json:"answered_below,omitempty"`
+	Receipt       *Receipt `protobuf:"bytes,161,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	Callers       *Callers `protobuf:"bytes,290,opt,name=callers,proto3" json:"callers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1149,6 +1214,310 @@ func (x *Submission) GetBundles() []*Bundle {
 	return nil
 }
 
+func (x *Submission) GetAnsweredBelow() uint64 {
+	if x != nil {
+		return x.AnsweredBelow
+	}
+	return 0
+}
+
+func (x *Submission) GetReceipt() *Receipt {
+	if x != nil {
+		return x.Receipt
+	}
+	return nil
+}
+
+func (x *Submission) GetCallers() *Callers {
+	if x != nil {
+		return x.Callers
+	}
+	return nil
+}
+
+// Callers are the names that have asked most of a gateway since it last told of any, each as a hash.
+type Callers struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Gateway       string                 `protobuf:"bytes,1,opt,name=gateway,proto3" json:"gateway,omitempty"`
+	Names         []uint64               `protobuf:"fixed64,2,rep,packed,name=names,proto3" json:"names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Callers) Reset() {
+	*x = Callers{}
+	mi := &file_internal_core_wire_wire_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Callers) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Callers) ProtoMessage() {}
+
+func (x *Callers) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_wire_wire_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Callers.ProtoReflect.Descriptor instead.
+func (*Callers) Descriptor() ([]byte, []int) {
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Callers) GetGateway() string {
+	if x != nil {
+		return x.Gateway
+	}
+	return ""
+}
+
+func (x *Callers) GetNames() []uint64 {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+// Receipt is what a gateway lacks of the replies that two variants have agreed on.
+// It replaces the last one, and an executor that it does not name owes nothing.
+type Receipt struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Debts         []*Debt                `protobuf:"bytes,1,rep,name=debts,proto3" json:"debts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Receipt) Reset() {
+	*x = Receipt{}
+	mi := &file_internal_core_wire_wire_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Receipt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Receipt) ProtoMessage() {}
+
+func (x *Receipt) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_wire_wire_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
+func (*Receipt) Descriptor() ([]byte, []int) {
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Receipt) GetDebts() []*Debt {
+	if x != nil {
+		return x.Debts
+	}
+	return nil
+}
+
+// Debt is the replies that one tenure owes one gateway.
+type Debt struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Executor string                 `protobuf:"bytes,1,opt,name=executor,proto3" json:"executor,omitempty"`
+	Epoch    uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// It has answered every round through paid, and due is the last in which a reply is missing.
+	Paid          uint64 `protobuf:"varint,3,opt,name=paid,proto3" json:"paid,omitempty"`
+	Due           uint64 `protobuf:"varint,4,opt,name=due,proto3" json:"due,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Debt) Reset() {
+	*x = Debt{}
+	mi := &file_internal_core_wire_wire_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Debt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Debt) ProtoMessage() {}
+
+func (x *Debt) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_wire_wire_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Debt.ProtoReflect.Descriptor instead.
+func (*Debt) Descriptor() ([]byte, []int) {
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Debt) GetExecutor() string {
+	if x != nil {
+		return x.Executor
+	}
+	return ""
+}
+
+func (x *Debt) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Debt) GetPaid() uint64 {
+	if x != nil {
+		return x.Paid
+	}
+	return 0
+}
+
+func (x *Debt) GetDue() uint64 {
+	if x != nil {
+		return x.Due
+	}
+	return 0
+}
+
+// Resend asks an executor to send a gateway's replies again, both through the leader and directly.
+type Resend struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Gateway       string                 `protobuf:"bytes,1,opt,name=gateway,proto3" json:"gateway,omitempty"`
+	FirstRound    uint64                 `protobuf:"varint,2,opt,name=first_round,json=firstRound,proto3" json:"first_round,omitempty"`
+	LastRound     uint64                 `protobuf:"varint,3,opt,name=last_round,json=lastRound,proto3" json:"last_round,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Resend) Reset() {
+	*x = Resend{}
+	mi := &file_internal_core_wire_wire_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Resend) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Resend) ProtoMessage() {}
+
+func (x *Resend) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_wire_wire_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Resend.ProtoReflect.Descriptor instead.
+func (*Resend) Descriptor() ([]byte, []int) {
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Resend) GetGateway() string {
+	if x != nil {
+		return x.Gateway
+	}
+	return ""
+}
+
+func (x *Resend) GetFirstRound() uint64 {
+	if x != nil {
+		return x.FirstRound
+	}
+	return 0
+}
+
+func (x *Resend) GetLastRound() uint64 {
+	if x != nil {
+		return x.LastRound
+	}
+	return 0
+}
+
+// Spared tells a gateway which of its read bundles an executor was not sent, and so does not owe.
+type Spared struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Executor      string                 `protobuf:"bytes,1,opt,name=executor,proto3" json:"executor,omitempty"`
+	Bundles       []uint64               `protobuf:"varint,2,rep,packed,name=bundles,proto3" json:"bundles,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Spared) Reset() {
+	*x = Spared{}
+	mi := &file_internal_core_wire_wire_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Spared) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Spared) ProtoMessage() {}
+
+func (x *Spared) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_wire_wire_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Spared.ProtoReflect.Descriptor instead.
+func (*Spared) Descriptor() ([]byte, []int) {
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Spared) GetExecutor() string {
+	if x != nil {
+		return x.Executor
+	}
+	return ""
+}
+
+func (x *Spared) GetBundles() []uint64 {
+	if x != nil {
+		return x.Bundles
+	}
+	return nil
+}
+
 // Refusal says that bundles were not proposed, and never will be by this node.
 type Refusal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1160,7 +1529,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[3]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1172,7 +1541,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[3]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1185,7 +1554,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{3}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Refusal) GetReason() Refusal_Reason {
@@ -1217,14 +1586,16 @@ type Round struct {
 	// How many earlier decisions have since proved void. For statistics only.
 	Voided uint64 `protobuf:"varint,9,opt,name=voided,proto3" json:"voided,omitempty"`
 	// The version of the rules that govern it. It never falls. Read it with wire.RulesOf.
-	Rules         uint32 `protobuf:"varint,80,opt,name=rules,proto3" json:"rules,omitempty"`
+	Rules uint32 `protobuf:"varint,80,opt,name=rules,proto3" json:"rules,omitempty"`
+	// How far its lease time is ahead of the time by which timers may be decided. See package clock.
+	UnprovenMs    uint32 `protobuf:"varint,170,opt,name=unproven_ms,json=unprovenMs,proto3" json:"unproven_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Round) Reset() {
 	*x = Round{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[4]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1236,7 +1607,7 @@ func (x *Round) String() string {
 func (*Round) ProtoMessage() {}
 
 func (x *Round) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[4]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1249,7 +1620,7 @@ func (x *Round) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Round.ProtoReflect.Descriptor instead.
 func (*Round) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{4}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Round) GetWallTime() int64 {
@@ -1322,6 +1693,13 @@ func (x *Round) GetRules() uint32 {
 	return 0
 }
 
+func (x *Round) GetUnprovenMs() uint32 {
+	if x != nil {
+		return x.UnprovenMs
+	}
+	return 0
+}
+
 // Control is what a round does to the monitor's own state, in the order of these fields.
 type Control struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1337,19 +1715,23 @@ type Control struct {
 	// The executor whose copy alone may be believed.
 	Trusted     *string `protobuf:"bytes,9,opt,name=trusted,proto3,oneof" json:"trusted,omitempty"`
 	Quarantined *string `protobuf:"bytes,10,opt,name=quarantined,proto3,oneof" json:"quarantined,omitempty"`
-	// Seats the understudy in place of this healthy executor, which is then rebuilt.
+	// This healthy holder gives up its seat to a challenger, and is then rebuilt.
 	Retire string `protobuf:"bytes,11,opt,name=retire,proto3" json:"retire,omitempty"`
 	// The one that retires is only restarted, and keeps its data.
 	Relief bool `protobuf:"varint,12,opt,name=relief,proto3" json:"relief,omitempty"`
 	// The serial numbers of clients' certificates to revoke.
-	Revoke        []string `protobuf:"bytes,13,rep,name=revoke,proto3" json:"revoke,omitempty"`
+	Revoke []string `protobuf:"bytes,13,rep,name=revoke,proto3" json:"revoke,omitempty"`
+	// Only from rules 3 on.
+	Promotions []*Promotion `protobuf:"bytes,150,rep,name=promotions,proto3" json:"promotions,omitempty"`
+	// The one that is relieved is not even restarted. Only from rules 3 on.
+	KeepsProcess  bool `protobuf:"varint,159,opt,name=keeps_process,json=keepsProcess,proto3" json:"keeps_process,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Control) Reset() {
 	*x = Control{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[5]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1361,7 +1743,7 @@ func (x *Control) String() string {
 func (*Control) ProtoMessage() {}
 
 func (x *Control) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[5]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1374,7 +1756,7 @@ func (x *Control) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Control.ProtoReflect.Descriptor instead.
 func (*Control) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{5}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Control) GetCertify() *Certificate {
@@ -1468,9 +1850,77 @@ func (x *Control) GetRevoke() []string {
 	return nil
 }
 
+func (x *Control) GetPromotions() []*Promotion {
+	if x != nil {
+		return x.Promotions
+	}
+	return nil
+}
+
+func (x *Control) GetKeepsProcess() bool {
+	if x != nil {
+		return x.KeepsProcess
+	}
+	return false
+}
+
+// Promotion moves a challenger into a vacant seat. Its tenure, and so its machine, runs on.
+type Promotion struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Seat          uint32                 `protobuf:"varint,1,opt,name=seat,proto3" json:"seat,omitempty"`
+	Executor      string                 `protobuf:"bytes,2,opt,name=executor,proto3" json:"executor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Promotion) Reset() {
+	*x = Promotion{}
+	mi := &file_internal_core_wire_wire_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Promotion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Promotion) ProtoMessage() {}
+
+func (x *Promotion) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_wire_wire_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Promotion.ProtoReflect.Descriptor instead.
+func (*Promotion) Descriptor() ([]byte, []int) {
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Promotion) GetSeat() uint32 {
+	if x != nil {
+		return x.Seat
+	}
+	return 0
+}
+
+func (x *Promotion) GetExecutor() string {
+	if x != nil {
+		return x.Executor
+	}
+	return ""
+}
+
+// Seating begins a tenure in a place, or empties that place.
 type Seating struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// 0 to 2, or 3 for the understudy.
+	// The place in State.seats.
 	Index         uint32 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
 	Seat          *Seat  `protobuf:"bytes,2,opt,name=seat,proto3" json:"seat,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1479,7 +1929,7 @@ type Seating struct {
 
 func (x *Seating) Reset() {
 	*x = Seating{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[6]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1491,7 +1941,7 @@ func (x *Seating) String() string {
 func (*Seating) ProtoMessage() {}
 
 func (x *Seating) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[6]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1504,7 +1954,7 @@ func (x *Seating) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seating.ProtoReflect.Descriptor instead.
 func (*Seating) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{6}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Seating) GetIndex() uint32 {
@@ -1533,14 +1983,16 @@ type Seat struct {
 	// Its votes count for the rounds after this one, which is that of the base.
 	AfterRound uint64 `protobuf:"varint,6,opt,name=after_round,json=afterRound,proto3" json:"after_round,omitempty"`
 	// The epoch that this tenure began.
-	Epoch         uint64 `protobuf:"varint,7,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Epoch uint64 `protobuf:"varint,7,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The seat for which it was named as a challenger.
+	Challenges    uint32 `protobuf:"varint,150,opt,name=challenges,proto3" json:"challenges,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[7]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1552,7 +2004,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[7]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1565,7 +2017,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{7}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Seat) GetExecutor() string {
@@ -1617,6 +2069,13 @@ func (x *Seat) GetEpoch() uint64 {
 	return 0
 }
 
+func (x *Seat) GetChallenges() uint32 {
+	if x != nil {
+		return x.Challenges
+	}
+	return 0
+}
+
 // Certificate describes a checkpoint: all that a joiner needs to carry on from it.
 // Until two variants have attested it, it lacks the chain, the digest and the size.
 type Certificate struct {
@@ -1643,7 +2102,7 @@ type Certificate struct {
 
 func (x *Certificate) Reset() {
 	*x = Certificate{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[8]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1655,7 +2114,7 @@ func (x *Certificate) String() string {
 func (*Certificate) ProtoMessage() {}
 
 func (x *Certificate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[8]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1668,7 +2127,7 @@ func (x *Certificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Certificate.ProtoReflect.Descriptor instead.
 func (*Certificate) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{8}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Certificate) GetNumber() uint64 {
@@ -1764,7 +2223,7 @@ type Certificates struct {
 
 func (x *Certificates) Reset() {
 	*x = Certificates{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[9]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1776,7 +2235,7 @@ func (x *Certificates) String() string {
 func (*Certificates) ProtoMessage() {}
 
 func (x *Certificates) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[9]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1789,7 +2248,7 @@ func (x *Certificates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Certificates.ProtoReflect.Descriptor instead.
 func (*Certificates) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{9}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Certificates) GetCertificates() []*Certificate {
@@ -1810,7 +2269,7 @@ type Audit struct {
 
 func (x *Audit) Reset() {
 	*x = Audit{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[10]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1822,7 +2281,7 @@ func (x *Audit) String() string {
 func (*Audit) ProtoMessage() {}
 
 func (x *Audit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[10]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1835,7 +2294,7 @@ func (x *Audit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Audit.ProtoReflect.Descriptor instead.
 func (*Audit) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{10}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Audit) GetStart() []byte {
@@ -1867,15 +2326,17 @@ type Ejection struct {
 	Serial    uint64 `protobuf:"varint,9,opt,name=serial,proto3" json:"serial,omitempty"`
 	WallTime  int64  `protobuf:"varint,10,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
 	WasSeated bool   `protobuf:"varint,11,opt,name=was_seated,json=wasSeated,proto3" json:"was_seated,omitempty"`
-	// From the ejection to three-way voting; absent until then.
-	RestoredMs    *uint32 `protobuf:"varint,12,opt,name=restored_ms,json=restoredMs,proto3,oneof" json:"restored_ms,omitempty"`
+	// From its first debt, or else from the ejection, to three-way voting; absent until then.
+	RestoredMs *uint32 `protobuf:"varint,12,opt,name=restored_ms,json=restoredMs,proto3,oneof" json:"restored_ms,omitempty"`
+	// From its first debt to the ejection.
+	OwedMs        uint32 `protobuf:"varint,150,opt,name=owed_ms,json=owedMs,proto3" json:"owed_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Ejection) Reset() {
 	*x = Ejection{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[11]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1887,7 +2348,7 @@ func (x *Ejection) String() string {
 func (*Ejection) ProtoMessage() {}
 
 func (x *Ejection) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[11]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1900,7 +2361,7 @@ func (x *Ejection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ejection.ProtoReflect.Descriptor instead.
 func (*Ejection) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{11}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Ejection) GetExecutor() string {
@@ -1987,6 +2448,13 @@ func (x *Ejection) GetRestoredMs() uint32 {
 	return 0
 }
 
+func (x *Ejection) GetOwedMs() uint32 {
+	if x != nil {
+		return x.OwedMs
+	}
+	return 0
+}
+
 // Evidence is a statement with the certificate of the key that signed it.
 type Evidence struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1999,7 +2467,7 @@ type Evidence struct {
 
 func (x *Evidence) Reset() {
 	*x = Evidence{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[12]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2011,7 +2479,7 @@ func (x *Evidence) String() string {
 func (*Evidence) ProtoMessage() {}
 
 func (x *Evidence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[12]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2024,7 +2492,7 @@ func (x *Evidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evidence.ProtoReflect.Descriptor instead.
 func (*Evidence) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{12}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Evidence) GetStatement() *Statement {
@@ -2051,7 +2519,7 @@ type Restoration struct {
 
 func (x *Restoration) Reset() {
 	*x = Restoration{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[13]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2063,7 +2531,7 @@ func (x *Restoration) String() string {
 func (*Restoration) ProtoMessage() {}
 
 func (x *Restoration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[13]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2076,7 +2544,7 @@ func (x *Restoration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restoration.ProtoReflect.Descriptor instead.
 func (*Restoration) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{13}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Restoration) GetSerial() uint64 {
@@ -2101,7 +2569,7 @@ type State struct {
 	WallTime  int64                  `protobuf:"varint,3,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
 	LeaseTime uint64                 `protobuf:"varint,4,opt,name=lease_time,json=leaseTime,proto3" json:"lease_time,omitempty"`
 	Epoch     uint64                 `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// Three seats and the understudy, which executes rounds but whose votes do not count.
+	// The places: first the three seats, whose holders answer clients, and then those of the challengers.
 	Seats     []*Seat     `protobuf:"bytes,6,rep,name=seats,proto3" json:"seats,omitempty"`
 	Sentences []*Sentence `protobuf:"bytes,7,rep,name=sentences,proto3" json:"sentences,omitempty"`
 	// From the oldest checkpoint that is kept to the last that was cut.
@@ -2127,13 +2595,15 @@ type State struct {
 	RecoveredAt uint64 `protobuf:"varint,90,opt,name=recovered_at,json=recoveredAt,proto3" json:"recovered_at,omitempty"`
 	// The last round that the recovery took from those folders.
 	RecoveredThrough uint64 `protobuf:"varint,91,opt,name=recovered_through,json=recoveredThrough,proto3" json:"recovered_through,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// That of the last round.
+	UnprovenMs    uint32 `protobuf:"varint,170,opt,name=unproven_ms,json=unprovenMs,proto3" json:"unproven_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
 	*x = State{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[14]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2145,7 +2615,7 @@ func (x *State) String() string {
 func (*State) ProtoMessage() {}
 
 func (x *State) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[14]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2158,7 +2628,7 @@ func (x *State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{14}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *State) GetRound() uint64 {
@@ -2308,6 +2778,13 @@ func (x *State) GetRecoveredThrough() uint64 {
 	return 0
 }
 
+func (x *State) GetUnprovenMs() uint32 {
+	if x != nil {
+		return x.UnprovenMs
+	}
+	return 0
+}
+
 // StateCopy is the part of the monitors' state that no checkpoint or journal
 // holds. Executors keep it, so that it outlives the monitors' disks.
 type StateCopy struct {
@@ -2322,7 +2799,7 @@ type StateCopy struct {
 
 func (x *StateCopy) Reset() {
 	*x = StateCopy{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[15]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2334,7 +2811,7 @@ func (x *StateCopy) String() string {
 func (*StateCopy) ProtoMessage() {}
 
 func (x *StateCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[15]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2347,7 +2824,7 @@ func (x *StateCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateCopy.ProtoReflect.Descriptor instead.
 func (*StateCopy) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{15}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *StateCopy) GetState() []byte {
@@ -2376,7 +2853,7 @@ type KeptState struct {
 
 func (x *KeptState) Reset() {
 	*x = KeptState{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[16]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2388,7 +2865,7 @@ func (x *KeptState) String() string {
 func (*KeptState) ProtoMessage() {}
 
 func (x *KeptState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[16]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2401,7 +2878,7 @@ func (x *KeptState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptState.ProtoReflect.Descriptor instead.
 func (*KeptState) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{16}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *KeptState) GetCopy() *StateCopy {
@@ -2435,7 +2912,7 @@ type Sentence struct {
 
 func (x *Sentence) Reset() {
 	*x = Sentence{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[17]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2447,7 +2924,7 @@ func (x *Sentence) String() string {
 func (*Sentence) ProtoMessage() {}
 
 func (x *Sentence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[17]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2460,7 +2937,7 @@ func (x *Sentence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sentence.ProtoReflect.Descriptor instead.
 func (*Sentence) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{17}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Sentence) GetId() string {
@@ -2515,7 +2992,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[18]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2527,7 +3004,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[18]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2540,7 +3017,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{18}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Counters) GetReads() uint64 {
@@ -2606,7 +3083,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[19]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2618,7 +3095,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[19]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2631,7 +3108,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{19}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Delivery) GetNumber() uint64 {
@@ -2703,7 +3180,7 @@ type Preview struct {
 
 func (x *Preview) Reset() {
 	*x = Preview{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[20]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2715,7 +3192,7 @@ func (x *Preview) String() string {
 func (*Preview) ProtoMessage() {}
 
 func (x *Preview) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[20]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2728,7 +3205,7 @@ func (x *Preview) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Preview.ProtoReflect.Descriptor instead.
 func (*Preview) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{20}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Preview) GetNumber() uint64 {
@@ -2757,6 +3234,7 @@ type Deliveries struct {
 	Deliveries []*Delivery            `protobuf:"bytes,1,rep,name=deliveries,proto3" json:"deliveries,omitempty"`
 	// The round after the last that was delivered or previewed.
 	Preview *Preview `protobuf:"bytes,3,opt,name=preview,proto3" json:"preview,omitempty"`
+	Resend  *Resend  `protobuf:"bytes,160,opt,name=resend,proto3" json:"resend,omitempty"`
 	// The executor drops rounds sent under an earlier subscription.
 	Subscription  uint64 `protobuf:"varint,2,opt,name=subscription,proto3" json:"subscription,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2765,7 +3243,7 @@ type Deliveries struct {
 
 func (x *Deliveries) Reset() {
 	*x = Deliveries{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[21]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2777,7 +3255,7 @@ func (x *Deliveries) String() string {
 func (*Deliveries) ProtoMessage() {}
 
 func (x *Deliveries) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[21]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2790,7 +3268,7 @@ func (x *Deliveries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deliveries.ProtoReflect.Descriptor instead.
 func (*Deliveries) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{21}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Deliveries) GetDeliveries() []*Delivery {
@@ -2803,6 +3281,13 @@ func (x *Deliveries) GetDeliveries() []*Delivery {
 func (x *Deliveries) GetPreview() *Preview {
 	if x != nil {
 		return x.Preview
+	}
+	return nil
+}
+
+func (x *Deliveries) GetResend() *Resend {
+	if x != nil {
+		return x.Resend
 	}
 	return nil
 }
@@ -2825,7 +3310,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[22]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2837,7 +3322,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[22]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2850,7 +3335,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{22}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Position) GetTerm() uint64 {
@@ -2881,7 +3366,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[23]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2893,7 +3378,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[23]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2906,7 +3391,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{23}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Reply) GetBundle() uint64 {
@@ -2949,7 +3434,7 @@ type Replies struct {
 
 func (x *Replies) Reset() {
 	*x = Replies{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[24]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2961,7 +3446,7 @@ func (x *Replies) String() string {
 func (*Replies) ProtoMessage() {}
 
 func (x *Replies) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[24]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2974,7 +3459,7 @@ func (x *Replies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replies.ProtoReflect.Descriptor instead.
 func (*Replies) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{24}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Replies) GetGateway() string {
@@ -2998,7 +3483,7 @@ func (x *Replies) GetStatement() *Statement {
 	return nil
 }
 
-// Relay passes on an executor's replies to probes.
+// Relay passes on an executor's replies to their gateway.
 type Relay struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Executor      string                 `protobuf:"bytes,1,opt,name=executor,proto3" json:"executor,omitempty"`
@@ -3011,7 +3496,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[25]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3023,7 +3508,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[25]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3036,7 +3521,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{25}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Relay) GetExecutor() string {
@@ -3080,7 +3565,7 @@ type Dispute struct {
 
 func (x *Dispute) Reset() {
 	*x = Dispute{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[26]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3092,7 +3577,7 @@ func (x *Dispute) String() string {
 func (*Dispute) ProtoMessage() {}
 
 func (x *Dispute) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[26]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3105,7 +3590,7 @@ func (x *Dispute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dispute.ProtoReflect.Descriptor instead.
 func (*Dispute) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{26}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Dispute) GetRound() uint64 {
@@ -3146,7 +3631,7 @@ type Statement struct {
 
 func (x *Statement) Reset() {
 	*x = Statement{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[27]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3158,7 +3643,7 @@ func (x *Statement) String() string {
 func (*Statement) ProtoMessage() {}
 
 func (x *Statement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[27]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3171,7 +3656,7 @@ func (x *Statement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Statement.ProtoReflect.Descriptor instead.
 func (*Statement) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{27}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Statement) GetKind() Statement_Kind {
@@ -3226,7 +3711,8 @@ func (x *Statement) GetSignature() []byte {
 type Vote struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Statement *Statement             `protobuf:"bytes,1,opt,name=statement,proto3" json:"statement,omitempty"`
-	// The void decisions of those rounds, as pairs of number and deadline.
+	// The void decisions of those rounds, as pairs of number and deadline. The leader only
+	// counts them. The last release's needs the pairs, or it finds the other seats late.
 	Void          []uint64 `protobuf:"varint,2,rep,packed,name=void,proto3" json:"void,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3234,7 +3720,7 @@ type Vote struct {
 
 func (x *Vote) Reset() {
 	*x = Vote{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[28]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3246,7 +3732,7 @@ func (x *Vote) String() string {
 func (*Vote) ProtoMessage() {}
 
 func (x *Vote) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[28]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3259,7 +3745,7 @@ func (x *Vote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vote.ProtoReflect.Descriptor instead.
 func (*Vote) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{28}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Vote) GetStatement() *Statement {
@@ -3280,16 +3766,19 @@ func (x *Vote) GetVoid() []uint64 {
 type Reports struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Fired timers as pairs of number and deadline.
-	Timers        []uint64 `protobuf:"varint,1,rep,packed,name=timers,proto3" json:"timers,omitempty"`
-	WantsPurge    bool     `protobuf:"varint,2,opt,name=wants_purge,json=wantsPurge,proto3" json:"wants_purge,omitempty"`
-	Entropy       []byte   `protobuf:"bytes,3,opt,name=entropy,proto3" json:"entropy,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Timers     []uint64 `protobuf:"varint,1,rep,packed,name=timers,proto3" json:"timers,omitempty"`
+	WantsPurge bool     `protobuf:"varint,2,opt,name=wants_purge,json=wantsPurge,proto3" json:"wants_purge,omitempty"`
+	Entropy    []byte   `protobuf:"bytes,3,opt,name=entropy,proto3" json:"entropy,omitempty"`
+	// The last round that it has executed, short of any that decided a timer which then
+	// failed to fire here. The last release's executor sends 0.
+	ReportedThrough uint64 `protobuf:"varint,160,opt,name=reported_through,json=reportedThrough,proto3" json:"reported_through,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Reports) Reset() {
 	*x = Reports{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[29]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3301,7 +3790,7 @@ func (x *Reports) String() string {
 func (*Reports) ProtoMessage() {}
 
 func (x *Reports) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[29]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3314,7 +3803,7 @@ func (x *Reports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reports.ProtoReflect.Descriptor instead.
 func (*Reports) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{29}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Reports) GetTimers() []uint64 {
@@ -3338,6 +3827,13 @@ func (x *Reports) GetEntropy() []byte {
 	return nil
 }
 
+func (x *Reports) GetReportedThrough() uint64 {
+	if x != nil {
+		return x.ReportedThrough
+	}
+	return 0
+}
+
 // Complaint carries other executors' statements that contradict a certificate or each other.
 type Complaint struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -3350,7 +3846,7 @@ type Complaint struct {
 
 func (x *Complaint) Reset() {
 	*x = Complaint{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[30]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3362,7 +3858,7 @@ func (x *Complaint) String() string {
 func (*Complaint) ProtoMessage() {}
 
 func (x *Complaint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[30]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3375,7 +3871,7 @@ func (x *Complaint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Complaint.ProtoReflect.Descriptor instead.
 func (*Complaint) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{30}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Complaint) GetStatements() []*Statement {
@@ -3421,7 +3917,7 @@ type Status struct {
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[31]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3433,7 +3929,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[31]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3446,7 +3942,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{31}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Status) GetPhase() Status_Phase {
@@ -3553,7 +4049,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[32]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3565,7 +4061,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[32]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3578,7 +4074,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{32}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Progress) GetShare() float64 {
@@ -3619,7 +4115,7 @@ type CheckpointRequest struct {
 
 func (x *CheckpointRequest) Reset() {
 	*x = CheckpointRequest{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[33]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3631,7 +4127,7 @@ func (x *CheckpointRequest) String() string {
 func (*CheckpointRequest) ProtoMessage() {}
 
 func (x *CheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[33]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3644,7 +4140,7 @@ func (x *CheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointRequest.ProtoReflect.Descriptor instead.
 func (*CheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{33}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *CheckpointRequest) GetNumber() uint64 {
@@ -3675,7 +4171,7 @@ type CheckpointPart struct {
 
 func (x *CheckpointPart) Reset() {
 	*x = CheckpointPart{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[34]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3687,7 +4183,7 @@ func (x *CheckpointPart) String() string {
 func (*CheckpointPart) ProtoMessage() {}
 
 func (x *CheckpointPart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[34]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3700,7 +4196,7 @@ func (x *CheckpointPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointPart.ProtoReflect.Descriptor instead.
 func (*CheckpointPart) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{34}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *CheckpointPart) GetNumber() uint64 {
@@ -3753,7 +4249,7 @@ type RangeRequest struct {
 
 func (x *RangeRequest) Reset() {
 	*x = RangeRequest{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[35]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3765,7 +4261,7 @@ func (x *RangeRequest) String() string {
 func (*RangeRequest) ProtoMessage() {}
 
 func (x *RangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[35]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3778,7 +4274,7 @@ func (x *RangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeRequest.ProtoReflect.Descriptor instead.
 func (*RangeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{35}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *RangeRequest) GetCheckpoint() uint64 {
@@ -3830,7 +4326,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[36]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3842,7 +4338,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[36]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3855,7 +4351,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{36}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Range) GetRequest() *RangeRequest {
@@ -3896,7 +4392,7 @@ type HeadRequest struct {
 
 func (x *HeadRequest) Reset() {
 	*x = HeadRequest{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[37]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3908,7 +4404,7 @@ func (x *HeadRequest) String() string {
 func (*HeadRequest) ProtoMessage() {}
 
 func (x *HeadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[37]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3921,7 +4417,7 @@ func (x *HeadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadRequest.ProtoReflect.Descriptor instead.
 func (*HeadRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{37}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *HeadRequest) GetNonce() uint64 {
@@ -3945,7 +4441,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[38]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3957,7 +4453,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[38]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3970,7 +4466,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{38}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Head) GetNonce() uint64 {
@@ -4015,7 +4511,7 @@ type ClockProbe struct {
 
 func (x *ClockProbe) Reset() {
 	*x = ClockProbe{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[39]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4027,7 +4523,7 @@ func (x *ClockProbe) String() string {
 func (*ClockProbe) ProtoMessage() {}
 
 func (x *ClockProbe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[39]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4040,7 +4536,7 @@ func (x *ClockProbe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockProbe.ProtoReflect.Descriptor instead.
 func (*ClockProbe) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{39}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ClockProbe) GetSerial() uint64 {
@@ -4069,8 +4565,6 @@ type Reading struct {
 	Serial    uint64                 `protobuf:"varint,1,opt,name=serial,proto3" json:"serial,omitempty"`
 	Monotonic int64                  `protobuf:"varint,2,opt,name=monotonic,proto3" json:"monotonic,omitempty"`
 	WallTime  int64                  `protobuf:"varint,3,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
-	// The executors that this monitor has heard lately.
-	Hears []string `protobuf:"bytes,4,rep,name=hears,proto3" json:"hears,omitempty"`
 	// Since it started, this monitor has caught up with a log that had passed the check.
 	Proven        bool `protobuf:"varint,100,opt,name=proven,proto3" json:"proven,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -4079,7 +4573,7 @@ type Reading struct {
 
 func (x *Reading) Reset() {
 	*x = Reading{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[40]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4091,7 +4585,7 @@ func (x *Reading) String() string {
 func (*Reading) ProtoMessage() {}
 
 func (x *Reading) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[40]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4104,7 +4598,7 @@ func (x *Reading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reading.ProtoReflect.Descriptor instead.
 func (*Reading) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{40}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Reading) GetSerial() uint64 {
@@ -4128,18 +4622,166 @@ func (x *Reading) GetWallTime() int64 {
 	return 0
 }
 
-func (x *Reading) GetHears() []string {
-	if x != nil {
-		return x.Hears
-	}
-	return nil
-}
-
 func (x *Reading) GetProven() bool {
 	if x != nil {
 		return x.Proven
 	}
 	return false
+}
+
+// Ping asks for an Echo, which shows a monitor that it reaches the peer.
+type Ping struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In the sender's ticks.
+	SentAt int64 `protobuf:"varint,1,opt,name=sent_at,json=sentAt,proto3" json:"sent_at,omitempty"`
+	// Only other monitors are told.
+	Fitness       *Fitness `protobuf:"bytes,2,opt,name=fitness,proto3" json:"fitness,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Ping) Reset() {
+	*x = Ping{}
+	mi := &file_internal_core_wire_wire_proto_msgTypes[47]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Ping) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Ping) ProtoMessage() {}
+
+func (x *Ping) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_wire_wire_proto_msgTypes[47]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Ping.ProtoReflect.Descriptor instead.
+func (*Ping) Descriptor() ([]byte, []int) {
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{47}
+}
+
+func (x *Ping) GetSentAt() int64 {
+	if x != nil {
+		return x.SentAt
+	}
+	return 0
+}
+
+func (x *Ping) GetFitness() *Fitness {
+	if x != nil {
+		return x.Fitness
+	}
+	return nil
+}
+
+type Echo struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in the Ping.
+	SentAt        int64 `protobuf:"varint,1,opt,name=sent_at,json=sentAt,proto3" json:"sent_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Echo) Reset() {
+	*x = Echo{}
+	mi := &file_internal_core_wire_wire_proto_msgTypes[48]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Echo) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Echo) ProtoMessage() {}
+
+func (x *Echo) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_wire_wire_proto_msgTypes[48]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Echo.ProtoReflect.Descriptor instead.
+func (*Echo) Descriptor() ([]byte, []int) {
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{48}
+}
+
+func (x *Echo) GetSentAt() int64 {
+	if x != nil {
+		return x.SentAt
+	}
+	return 0
+}
+
+// Fitness is what a monitor knows of how well it could lead.
+type Fitness struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The gateways and executors that have lately echoed its pings.
+	Reaches []string `protobuf:"bytes,1,rep,name=reaches,proto3" json:"reaches,omitempty"`
+	// In ticks: how long its last write to its log took, or the one under way if that is longer.
+	DiskWait      int64 `protobuf:"varint,2,opt,name=disk_wait,json=diskWait,proto3" json:"disk_wait,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Fitness) Reset() {
+	*x = Fitness{}
+	mi := &file_internal_core_wire_wire_proto_msgTypes[49]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Fitness) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Fitness) ProtoMessage() {}
+
+func (x *Fitness) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_wire_wire_proto_msgTypes[49]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Fitness.ProtoReflect.Descriptor instead.
+func (*Fitness) Descriptor() ([]byte, []int) {
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{49}
+}
+
+func (x *Fitness) GetReaches() []string {
+	if x != nil {
+		return x.Reaches
+	}
+	return nil
+}
+
+func (x *Fitness) GetDiskWait() int64 {
+	if x != nil {
+		return x.DiskWait
+	}
+	return 0
 }
 
 // Inquiry is a starting monitor's question to its peers. Package rejoin explains it and its answer.
@@ -4157,7 +4799,7 @@ type Inquiry struct {
 
 func (x *Inquiry) Reset() {
 	*x = Inquiry{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[41]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4169,7 +4811,7 @@ func (x *Inquiry) String() string {
 func (*Inquiry) ProtoMessage() {}
 
 func (x *Inquiry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[41]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4182,7 +4824,7 @@ func (x *Inquiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inquiry.ProtoReflect.Descriptor instead.
 func (*Inquiry) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{41}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Inquiry) GetLife() uint64 {
@@ -4223,7 +4865,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[42]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4235,7 +4877,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[42]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4248,7 +4890,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{42}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Standing) GetLife() uint64 {
@@ -4312,7 +4954,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[43]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4324,7 +4966,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[43]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4337,7 +4979,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{43}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Membership) GetStep() Membership_Step {
@@ -4366,7 +5008,7 @@ type Processes struct {
 
 func (x *Processes) Reset() {
 	*x = Processes{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[44]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4378,7 +5020,7 @@ func (x *Processes) String() string {
 func (*Processes) ProtoMessage() {}
 
 func (x *Processes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[44]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4391,7 +5033,7 @@ func (x *Processes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Processes.ProtoReflect.Descriptor instead.
 func (*Processes) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{44}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Processes) GetProcesses() []*Process {
@@ -4423,7 +5065,7 @@ type Custody struct {
 
 func (x *Custody) Reset() {
 	*x = Custody{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[45]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4435,7 +5077,7 @@ func (x *Custody) String() string {
 func (*Custody) ProtoMessage() {}
 
 func (x *Custody) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[45]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4448,7 +5090,7 @@ func (x *Custody) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Custody.ProtoReflect.Descriptor instead.
 func (*Custody) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{45}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Custody) GetAskedAt() int64 {
@@ -4514,7 +5156,7 @@ type Process struct {
 
 func (x *Process) Reset() {
 	*x = Process{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[46]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4526,7 +5168,7 @@ func (x *Process) String() string {
 func (*Process) ProtoMessage() {}
 
 func (x *Process) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[46]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4539,7 +5181,7 @@ func (x *Process) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Process.ProtoReflect.Descriptor instead.
 func (*Process) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{46}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Process) GetId() string {
@@ -4689,7 +5331,7 @@ type View struct {
 	Leader string                 `protobuf:"bytes,2,opt,name=leader,proto3" json:"leader,omitempty"`
 	Round  uint64                 `protobuf:"varint,3,opt,name=round,proto3" json:"round,omitempty"`
 	Epoch  uint64                 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// Three seats and the understudy.
+	// As in State.
 	Seats []*Seat `protobuf:"bytes,5,rep,name=seats,proto3" json:"seats,omitempty"`
 	// Every monitor, gateway and executor of the cell.
 	Members   []*Member `protobuf:"bytes,6,rep,name=members,proto3" json:"members,omitempty"`
@@ -4709,13 +5351,20 @@ type View struct {
 	// As in State; and the newest that the wardens attest for every node's program.
 	Rules         uint32 `protobuf:"varint,80,opt,name=rules,proto3" json:"rules,omitempty"`
 	AttestedRules uint32 `protobuf:"varint,81,opt,name=attested_rules,json=attestedRules,proto3" json:"attested_rules,omitempty"`
+	// What gateways have told of their callers since the last view.
+	Callers []*Callers `protobuf:"bytes,290,rep,name=callers,proto3" json:"callers,omitempty"`
+	// The cell's rated operations a second, and the round trip that a commit takes for distance alone.
+	RatedLoad  uint32 `protobuf:"varint,291,opt,name=rated_load,json=ratedLoad,proto3" json:"rated_load,omitempty"`
+	DistanceMs uint32 `protobuf:"varint,292,opt,name=distance_ms,json=distanceMs,proto3" json:"distance_ms,omitempty"`
+	// The two fastest seats have lately shown that they cannot do the rated load.
+	Starved       bool `protobuf:"varint,293,opt,name=starved,proto3" json:"starved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *View) Reset() {
 	*x = View{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[47]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4727,7 +5376,7 @@ func (x *View) String() string {
 func (*View) ProtoMessage() {}
 
 func (x *View) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[47]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4740,7 +5389,7 @@ func (x *View) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use View.ProtoReflect.Descriptor instead.
 func (*View) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{47}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *View) GetTerm() uint64 {
@@ -4876,6 +5525,34 @@ func (x *View) GetAttestedRules() uint32 {
 	return 0
 }
 
+func (x *View) GetCallers() []*Callers {
+	if x != nil {
+		return x.Callers
+	}
+	return nil
+}
+
+func (x *View) GetRatedLoad() uint32 {
+	if x != nil {
+		return x.RatedLoad
+	}
+	return 0
+}
+
+func (x *View) GetDistanceMs() uint32 {
+	if x != nil {
+		return x.DistanceMs
+	}
+	return 0
+}
+
+func (x *View) GetStarved() bool {
+	if x != nil {
+		return x.Starved
+	}
+	return false
+}
+
 type Member struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Id      string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -4887,14 +5564,18 @@ type Member struct {
 	Dismissed uint64  `protobuf:"varint,6,opt,name=dismissed,proto3" json:"dismissed,omitempty"`
 	Status    *Status `protobuf:"bytes,7,opt,name=status,proto3" json:"status,omitempty"`
 	// For an active: the age of the oldest round that it has not voted on.
-	LagMs         uint32 `protobuf:"varint,8,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
+	LagMs uint32 `protobuf:"varint,8,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
+	// For an active that is behind: what it owes, in words.
+	Owes string `protobuf:"bytes,150,opt,name=owes,proto3" json:"owes,omitempty"`
+	// For a challenger: the seat that it is named for, from 1.
+	Challenges    uint32 `protobuf:"varint,151,opt,name=challenges,proto3" json:"challenges,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[48]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4906,7 +5587,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[48]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4919,7 +5600,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{48}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Member) GetId() string {
@@ -4978,6 +5659,20 @@ func (x *Member) GetLagMs() uint32 {
 	return 0
 }
 
+func (x *Member) GetOwes() string {
+	if x != nil {
+		return x.Owes
+	}
+	return ""
+}
+
+func (x *Member) GetChallenges() uint32 {
+	if x != nil {
+		return x.Challenges
+	}
+	return 0
+}
+
 // History is the latest ejections, oldest first, and every revocation.
 type History struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -4990,7 +5685,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[49]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5002,7 +5697,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[49]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5015,7 +5710,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{49}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *History) GetEjections() []*Ejection {
@@ -5041,14 +5736,16 @@ type Command struct {
 	// The certificate to revoke.
 	Serial string `protobuf:"bytes,4,opt,name=serial,proto3" json:"serial,omitempty"`
 	// The rules to switch to.
-	Rules         uint32 `protobuf:"varint,80,opt,name=rules,proto3" json:"rules,omitempty"`
+	Rules uint32 `protobuf:"varint,80,opt,name=rules,proto3" json:"rules,omitempty"`
+	// With REBUILD: the operator takes the executor's variant for the one that lies.
+	Distrust      bool `protobuf:"varint,180,opt,name=distrust,proto3" json:"distrust,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[50]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5060,7 +5757,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[50]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5073,7 +5770,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{50}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Command) GetId() uint64 {
@@ -5111,6 +5808,13 @@ func (x *Command) GetRules() uint32 {
 	return 0
 }
 
+func (x *Command) GetDistrust() bool {
+	if x != nil {
+		return x.Distrust
+	}
+	return false
+}
+
 // Outcome answers a command. An empty error means that it was accepted.
 type Outcome struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -5122,7 +5826,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[51]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5134,7 +5838,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[51]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5147,7 +5851,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{51}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Outcome) GetId() uint64 {
@@ -5183,7 +5887,7 @@ type JournalEntry struct {
 
 func (x *JournalEntry) Reset() {
 	*x = JournalEntry{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[52]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5195,7 +5899,7 @@ func (x *JournalEntry) String() string {
 func (*JournalEntry) ProtoMessage() {}
 
 func (x *JournalEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[52]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5208,7 +5912,7 @@ func (x *JournalEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JournalEntry.ProtoReflect.Descriptor instead.
 func (*JournalEntry) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{52}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *JournalEntry) GetNumber() uint64 {
@@ -5264,7 +5968,7 @@ var File_internal_core_wire_wire_proto protoreflect.FileDescriptor
 
 const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/core/wire/wire.proto\x12\x0fledgerline.wire\"\xee\r\n" +
+	"\x1dinternal/core/wire/wire.proto\x12\x0fledgerline.wire\"\xfe\x0e\n" +
 	"\aMessage\x12\x14\n" +
 	"\x04raft\x18\x01 \x01(\fH\x00R\x04raft\x12>\n" +
 	"\vclock_probe\x18\x02 \x01(\v2\x1b.ledgerline.wire.ClockProbeH\x00R\n" +
@@ -5289,7 +5993,8 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"deliveries\x12C\n" +
 	"\fcertificates\x18\x1a \x01(\v2\x1d.ledgerline.wire.CertificatesH\x00R\fcertificates\x12;\n" +
 	"\n" +
-	"state_copy\x18Z \x01(\v2\x1a.ledgerline.wire.StateCopyH\x00R\tstateCopy\x121\n" +
+	"state_copy\x18Z \x01(\v2\x1a.ledgerline.wire.StateCopyH\x00R\tstateCopy\x122\n" +
+	"\x06spared\x18\xa0\x01 \x01(\v2\x17.ledgerline.wire.SparedH\x00R\x06spared\x121\n" +
 	"\x06status\x18\x1e \x01(\v2\x17.ledgerline.wire.StatusH\x00R\x06status\x12+\n" +
 	"\x04vote\x18\x1f \x01(\v2\x15.ledgerline.wire.VoteH\x00R\x04vote\x12:\n" +
 	"\tstatement\x18  \x01(\v2\x1a.ledgerline.wire.StatementH\x00R\tstatement\x124\n" +
@@ -5303,9 +6008,11 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\tprocesses\x182 \x01(\v2\x1a.ledgerline.wire.ProcessesH\x00R\tprocesses\x124\n" +
 	"\acustody\x18F \x01(\v2\x18.ledgerline.wire.CustodyH\x00R\acustody\x12A\n" +
 	"\fhead_request\x18d \x01(\v2\x1c.ledgerline.wire.HeadRequestH\x00R\vheadRequest\x12+\n" +
-	"\x04head\x18e \x01(\v2\x15.ledgerline.wire.HeadH\x00R\x04head\x12\x14\n" +
+	"\x04head\x18e \x01(\v2\x15.ledgerline.wire.HeadH\x00R\x04head\x12,\n" +
+	"\x04ping\x18\xaa\x01 \x01(\v2\x15.ledgerline.wire.PingH\x00R\x04ping\x12,\n" +
+	"\x04echo\x18\xab\x01 \x01(\v2\x15.ledgerline.wire.EchoH\x00R\x04echo\x12\x14\n" +
 	"\x05lives\x18? \x03(\x06R\x05livesB\x06\n" +
-	"\x04bodyJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xce\x01\n" +
+	"\x04bodyJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xe7\x01\n" +
 	"\x06Bundle\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x14\n" +
@@ -5313,12 +6020,35 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x06digest\x18\x04 \x01(\fR\x06digest\x12\x14\n" +
 	"\x05reads\x18\x05 \x01(\bR\x05reads\x12\x16\n" +
 	"\x06urgent\x18\x06 \x01(\bR\x06urgent\x12\x14\n" +
-	"\x05probe\x18\a \x01(\bR\x05probe\x12\x12\n" +
+	"\x05relay\x18\a \x01(\bR\x05relay\x12\x12\n" +
 	"\x04cost\x18\b \x01(\rR\x04cost\x12\x14\n" +
-	"\x05count\x18\t \x01(\rR\x05count\"?\n" +
+	"\x05count\x18\t \x01(\rR\x05count\x12\x17\n" +
+	"\x06charge\x18\xb4\x01 \x01(\rR\x06charge\"\xd1\x01\n" +
 	"\n" +
 	"Submission\x121\n" +
-	"\abundles\x18\x01 \x03(\v2\x17.ledgerline.wire.BundleR\abundles\"\x97\x01\n" +
+	"\abundles\x18\x01 \x03(\v2\x17.ledgerline.wire.BundleR\abundles\x12&\n" +
+	"\x0eanswered_below\x18\xa0\x01 \x01(\x04R\ransweredBelow\x123\n" +
+	"\areceipt\x18\xa1\x01 \x01(\v2\x18.ledgerline.wire.ReceiptR\areceipt\x123\n" +
+	"\acallers\x18\xa2\x02 \x01(\v2\x18.ledgerline.wire.CallersR\acallers\"9\n" +
+	"\aCallers\x12\x18\n" +
+	"\agateway\x18\x01 \x01(\tR\agateway\x12\x14\n" +
+	"\x05names\x18\x02 \x03(\x06R\x05names\"6\n" +
+	"\aReceipt\x12+\n" +
+	"\x05debts\x18\x01 \x03(\v2\x15.ledgerline.wire.DebtR\x05debts\"^\n" +
+	"\x04Debt\x12\x1a\n" +
+	"\bexecutor\x18\x01 \x01(\tR\bexecutor\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
+	"\x04paid\x18\x03 \x01(\x04R\x04paid\x12\x10\n" +
+	"\x03due\x18\x04 \x01(\x04R\x03due\"b\n" +
+	"\x06Resend\x12\x18\n" +
+	"\agateway\x18\x01 \x01(\tR\agateway\x12\x1f\n" +
+	"\vfirst_round\x18\x02 \x01(\x04R\n" +
+	"firstRound\x12\x1d\n" +
+	"\n" +
+	"last_round\x18\x03 \x01(\x04R\tlastRound\">\n" +
+	"\x06Spared\x12\x1a\n" +
+	"\bexecutor\x18\x01 \x01(\tR\bexecutor\x12\x18\n" +
+	"\abundles\x18\x02 \x03(\x04R\abundles\"\x97\x01\n" +
 	"\aRefusal\x127\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1f.ledgerline.wire.Refusal.ReasonR\x06reason\x12\x18\n" +
 	"\abundles\x18\x02 \x03(\x04R\abundles\"9\n" +
@@ -5327,7 +6057,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"NOT_LEADER\x10\x00\x12\x0e\n" +
 	"\n" +
 	"OVERLOADED\x10\x01\x12\x0f\n" +
-	"\vNO_MAJORITY\x10\x02\"\xcd\x02\n" +
+	"\vNO_MAJORITY\x10\x02\"\xef\x02\n" +
 	"\x05Round\x12\x1b\n" +
 	"\twall_time\x18\x01 \x01(\x03R\bwallTime\x12\x1d\n" +
 	"\n" +
@@ -5339,7 +6069,9 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x05reads\x18\a \x03(\v2\x17.ledgerline.wire.BundleR\x05reads\x122\n" +
 	"\acontrol\x18\b \x01(\v2\x18.ledgerline.wire.ControlR\acontrol\x12\x16\n" +
 	"\x06voided\x18\t \x01(\x04R\x06voided\x12\x14\n" +
-	"\x05rules\x18P \x01(\rR\x05rules\"\x88\x04\n" +
+	"\x05rules\x18P \x01(\rR\x05rules\x12 \n" +
+	"\vunproven_ms\x18\xaa\x01 \x01(\rR\n" +
+	"unprovenMs\"\xeb\x04\n" +
 	"\aControl\x126\n" +
 	"\acertify\x18\x01 \x01(\v2\x1c.ledgerline.wire.CertificateR\acertify\x127\n" +
 	"\tejections\x18\x02 \x03(\v2\x19.ledgerline.wire.EjectionR\tejections\x12\x10\n" +
@@ -5354,13 +6086,20 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	" \x01(\tH\x01R\vquarantined\x88\x01\x01\x12\x16\n" +
 	"\x06retire\x18\v \x01(\tR\x06retire\x12\x16\n" +
 	"\x06relief\x18\f \x01(\bR\x06relief\x12\x16\n" +
-	"\x06revoke\x18\r \x03(\tR\x06revokeB\n" +
+	"\x06revoke\x18\r \x03(\tR\x06revoke\x12;\n" +
+	"\n" +
+	"promotions\x18\x96\x01 \x03(\v2\x1a.ledgerline.wire.PromotionR\n" +
+	"promotions\x12$\n" +
+	"\rkeeps_process\x18\x9f\x01 \x01(\bR\fkeepsProcessB\n" +
 	"\n" +
 	"\b_trustedB\x0e\n" +
-	"\f_quarantined\"J\n" +
+	"\f_quarantined\";\n" +
+	"\tPromotion\x12\x12\n" +
+	"\x04seat\x18\x01 \x01(\rR\x04seat\x12\x1a\n" +
+	"\bexecutor\x18\x02 \x01(\tR\bexecutor\"J\n" +
 	"\aSeating\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12)\n" +
-	"\x04seat\x18\x02 \x01(\v2\x15.ledgerline.wire.SeatR\x04seat\"\xbd\x01\n" +
+	"\x04seat\x18\x02 \x01(\v2\x15.ledgerline.wire.SeatR\x04seat\"\xde\x01\n" +
 	"\x04Seat\x12\x1a\n" +
 	"\bexecutor\x18\x01 \x01(\tR\bexecutor\x12\x18\n" +
 	"\avariant\x18\x02 \x01(\tR\avariant\x12 \n" +
@@ -5369,7 +6108,10 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x04base\x18\x05 \x01(\x04R\x04base\x12\x1f\n" +
 	"\vafter_round\x18\x06 \x01(\x04R\n" +
 	"afterRound\x12\x14\n" +
-	"\x05epoch\x18\a \x01(\x04R\x05epoch\"\xd4\x02\n" +
+	"\x05epoch\x18\a \x01(\x04R\x05epoch\x12\x1f\n" +
+	"\n" +
+	"challenges\x18\x96\x01 \x01(\rR\n" +
+	"challenges\"\xd4\x02\n" +
 	"\vCertificate\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x12\n" +
@@ -5388,7 +6130,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\fcertificates\x18\x01 \x03(\v2\x1c.ledgerline.wire.CertificateR\fcertificates\"1\n" +
 	"\x05Audit\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x12\n" +
-	"\x04seed\x18\x02 \x01(\x04R\x04seed\"\x80\x04\n" +
+	"\x04seed\x18\x02 \x01(\x04R\x04seed\"\xa7\x04\n" +
 	"\bEjection\x12\x1a\n" +
 	"\bexecutor\x18\x01 \x01(\tR\bexecutor\x12\x18\n" +
 	"\avariant\x18\x02 \x01(\tR\avariant\x12 \n" +
@@ -5404,7 +6146,8 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\n" +
 	"was_seated\x18\v \x01(\bR\twasSeated\x12$\n" +
 	"\vrestored_ms\x18\f \x01(\rH\x00R\n" +
-	"restoredMs\x88\x01\x01\"[\n" +
+	"restoredMs\x88\x01\x01\x12\x18\n" +
+	"\aowed_ms\x18\x96\x01 \x01(\rR\x06owedMs\"h\n" +
 	"\x06Reason\x12\t\n" +
 	"\x05WRONG\x10\x00\x12\b\n" +
 	"\x04DEAD\x10\x01\x12\b\n" +
@@ -5412,7 +6155,8 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x05EARLY\x10\x03\x12\f\n" +
 	"\bOPERATOR\x10\x04\x12\v\n" +
 	"\aDAMAGED\x10\x05\x12\f\n" +
-	"\bSTRANDED\x10FB\x0e\n" +
+	"\bSTRANDED\x10F\x12\v\n" +
+	"\x06SILENT\x10\x96\x01B\x0e\n" +
 	"\f_restored_ms\"f\n" +
 	"\bEvidence\x128\n" +
 	"\tstatement\x18\x01 \x01(\v2\x1a.ledgerline.wire.StatementR\tstatement\x12 \n" +
@@ -5420,7 +6164,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\vRestoration\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x1f\n" +
 	"\vrestored_ms\x18\x02 \x01(\rR\n" +
-	"restoredMs\"\x89\x06\n" +
+	"restoredMs\"\xab\x06\n" +
 	"\x05State\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x1b\n" +
@@ -5446,7 +6190,9 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"membership\x12\x14\n" +
 	"\x05rules\x18P \x01(\rR\x05rules\x12!\n" +
 	"\frecovered_at\x18Z \x01(\x04R\vrecoveredAt\x12+\n" +
-	"\x11recovered_through\x18[ \x01(\x04R\x10recoveredThrough\"?\n" +
+	"\x11recovered_through\x18[ \x01(\x04R\x10recoveredThrough\x12 \n" +
+	"\vunproven_ms\x18\xaa\x01 \x01(\rR\n" +
+	"unprovenMs\"?\n" +
 	"\tStateCopy\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\fR\x05state\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\"W\n" +
@@ -5478,13 +6224,14 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\aPreview\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\fR\x05round\x12\x14\n" +
-	"\x05reads\x18\x03 \x03(\fR\x05reads\"\x9f\x01\n" +
+	"\x05reads\x18\x03 \x03(\fR\x05reads\"\xd1\x01\n" +
 	"\n" +
 	"Deliveries\x129\n" +
 	"\n" +
 	"deliveries\x18\x01 \x03(\v2\x19.ledgerline.wire.DeliveryR\n" +
 	"deliveries\x122\n" +
-	"\apreview\x18\x03 \x01(\v2\x18.ledgerline.wire.PreviewR\apreview\x12\"\n" +
+	"\apreview\x18\x03 \x01(\v2\x18.ledgerline.wire.PreviewR\apreview\x120\n" +
+	"\x06resend\x18\xa0\x01 \x01(\v2\x17.ledgerline.wire.ResendR\x06resend\x12\"\n" +
 	"\fsubscription\x18\x02 \x01(\x04R\fsubscription\"4\n" +
 	"\bPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
@@ -5526,12 +6273,13 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\aHOLDING\x10F\"T\n" +
 	"\x04Vote\x128\n" +
 	"\tstatement\x18\x01 \x01(\v2\x1a.ledgerline.wire.StatementR\tstatement\x12\x12\n" +
-	"\x04void\x18\x02 \x03(\x04R\x04void\"\\\n" +
+	"\x04void\x18\x02 \x03(\x04R\x04void\"\x88\x01\n" +
 	"\aReports\x12\x16\n" +
 	"\x06timers\x18\x01 \x03(\x04R\x06timers\x12\x1f\n" +
 	"\vwants_purge\x18\x02 \x01(\bR\n" +
 	"wantsPurge\x12\x18\n" +
-	"\aentropy\x18\x03 \x01(\fR\aentropy\"{\n" +
+	"\aentropy\x18\x03 \x01(\fR\aentropy\x12*\n" +
+	"\x10reported_through\x18\xa0\x01 \x01(\x04R\x0freportedThrough\"{\n" +
 	"\tComplaint\x12:\n" +
 	"\n" +
 	"statements\x18\x01 \x03(\v2\x1a.ledgerline.wire.StatementR\n" +
@@ -5602,13 +6350,20 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"ClockProbe\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12#\n" +
 	"\rchecked_round\x18d \x01(\x04R\fcheckedRound\x12\x18\n" +
-	"\arefuted\x18e \x01(\bR\arefuted\"\x8a\x01\n" +
+	"\arefuted\x18e \x01(\bR\arefuted\"z\n" +
 	"\aReading\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x1c\n" +
 	"\tmonotonic\x18\x02 \x01(\x03R\tmonotonic\x12\x1b\n" +
-	"\twall_time\x18\x03 \x01(\x03R\bwallTime\x12\x14\n" +
-	"\x05hears\x18\x04 \x03(\tR\x05hears\x12\x16\n" +
-	"\x06proven\x18d \x01(\bR\x06proven\"h\n" +
+	"\twall_time\x18\x03 \x01(\x03R\bwallTime\x12\x16\n" +
+	"\x06proven\x18d \x01(\bR\x06provenJ\x04\b\x04\x10\x05\"S\n" +
+	"\x04Ping\x12\x17\n" +
+	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\x122\n" +
+	"\afitness\x18\x02 \x01(\v2\x18.ledgerline.wire.FitnessR\afitness\"\x1f\n" +
+	"\x04Echo\x12\x17\n" +
+	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\"@\n" +
+	"\aFitness\x12\x18\n" +
+	"\areaches\x18\x01 \x03(\tR\areaches\x12\x1b\n" +
+	"\tdisk_wait\x18\x02 \x01(\x03R\bdiskWait\"h\n" +
 	"\aInquiry\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x06R\x04life\x12-\n" +
 	"\x04last\x18\x02 \x01(\v2\x19.ledgerline.wire.PositionR\x04last\x12\x1a\n" +
@@ -5661,7 +6416,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\awaiting\x18G \x01(\tR\awaiting\x12\x18\n" +
 	"\arelease\x18P \x01(\tR\arelease\x12!\n" +
 	"\fnewest_rules\x18Q \x01(\rR\vnewestRules\x12\x14\n" +
-	"\x05unfit\x18R \x01(\tR\x05unfit\"\xc9\x04\n" +
+	"\x05unfit\x18R \x01(\tR\x05unfit\"\xdb\x05\n" +
 	"\x04View\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x14\n" +
@@ -5683,7 +6438,13 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"lease_time\x18\x10 \x01(\x04R\tleaseTime\x12\x17\n" +
 	"\await_ms\x18\x11 \x01(\rR\x06waitMs\x12\x14\n" +
 	"\x05rules\x18P \x01(\rR\x05rules\x12%\n" +
-	"\x0eattested_rules\x18Q \x01(\rR\rattestedRules\"\xfe\x02\n" +
+	"\x0eattested_rules\x18Q \x01(\rR\rattestedRules\x123\n" +
+	"\acallers\x18\xa2\x02 \x03(\v2\x18.ledgerline.wire.CallersR\acallers\x12\x1e\n" +
+	"\n" +
+	"rated_load\x18\xa3\x02 \x01(\rR\tratedLoad\x12 \n" +
+	"\vdistance_ms\x18\xa4\x02 \x01(\rR\n" +
+	"distanceMs\x12\x19\n" +
+	"\astarved\x18\xa5\x02 \x01(\bR\astarved\"\xb4\x03\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x120\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x1c.ledgerline.wire.Member.RoleR\x04role\x122\n" +
@@ -5692,7 +6453,11 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\tcondemned\x18\x05 \x01(\x04R\tcondemned\x12\x1c\n" +
 	"\tdismissed\x18\x06 \x01(\x04R\tdismissed\x12/\n" +
 	"\x06status\x18\a \x01(\v2\x17.ledgerline.wire.StatusR\x06status\x12\x15\n" +
-	"\x06lag_ms\x18\b \x01(\rR\x05lagMs\"`\n" +
+	"\x06lag_ms\x18\b \x01(\rR\x05lagMs\x12\x13\n" +
+	"\x04owes\x18\x96\x01 \x01(\tR\x04owes\x12\x1f\n" +
+	"\n" +
+	"challenges\x18\x97\x01 \x01(\rR\n" +
+	"challenges\"`\n" +
 	"\x04Role\x12\b\n" +
 	"\x04DOWN\x10\x00\x12\n" +
 	"\n" +
@@ -5706,13 +6471,14 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"REBUILDING\x10\x06\"\\\n" +
 	"\aHistory\x127\n" +
 	"\tejections\x18\x01 \x03(\v2\x19.ledgerline.wire.EjectionR\tejections\x12\x18\n" +
-	"\arevoked\x18\x02 \x03(\tR\arevoked\"\xa0\x02\n" +
+	"\arevoked\x18\x02 \x03(\tR\arevoked\"\xbd\x02\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x121\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1d.ledgerline.wire.Command.KindR\x04kind\x12\x1a\n" +
 	"\bexecutor\x18\x03 \x01(\tR\bexecutor\x12\x16\n" +
 	"\x06serial\x18\x04 \x01(\tR\x06serial\x12\x14\n" +
-	"\x05rules\x18P \x01(\rR\x05rules\"\x87\x01\n" +
+	"\x05rules\x18P \x01(\rR\x05rules\x12\x1b\n" +
+	"\bdistrust\x18\xb4\x01 \x01(\bR\bdistrust\"\x87\x01\n" +
 	"\x04Kind\x12\t\n" +
 	"\x05EJECT\x10\x00\x12\v\n" +
 	"\aREBUILD\x10\x01\x12\t\n" +
@@ -5750,7 +6516,7 @@ func file_internal_core_wire_wire_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_wire_wire_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_internal_core_wire_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
+var file_internal_core_wire_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 62)
 var file_internal_core_wire_wire_proto_goTypes = []any{
 	(Refusal_Reason)(0),       // 0: ledgerline.wire.Refusal.Reason
 	(Ejection_Reason)(0),      // 1: ledgerline.wire.Ejection.Reason
@@ -5762,149 +6528,168 @@ var file_internal_core_wire_wire_proto_goTypes = []any{
 	(*Message)(nil),           // 7: ledgerline.wire.Message
 	(*Bundle)(nil),            // 8: ledgerline.wire.Bundle
 	(*Submission)(nil),        // 9: ledgerline.wire.Submission
-	(*Refusal)(nil),           // 10: ledgerline.wire.Refusal
-	(*Round)(nil),             // 11: ledgerline.wire.Round
-	(*Control)(nil),           // 12: ledgerline.wire.Control
-	(*Seating)(nil),           // 13: ledgerline.wire.Seating
-	(*Seat)(nil),              // 14: ledgerline.wire.Seat
-	(*Certificate)(nil),       // 15: ledgerline.wire.Certificate
-	(*Certificates)(nil),      // 16: ledgerline.wire.Certificates
-	(*Audit)(nil),             // 17: ledgerline.wire.Audit
-	(*Ejection)(nil),          // 18: ledgerline.wire.Ejection
-	(*Evidence)(nil),          // 19: ledgerline.wire.Evidence
-	(*Restoration)(nil),       // 20: ledgerline.wire.Restoration
-	(*State)(nil),             // 21: ledgerline.wire.State
-	(*StateCopy)(nil),         // 22: ledgerline.wire.StateCopy
-	(*KeptState)(nil),         // 23: ledgerline.wire.KeptState
-	(*Sentence)(nil),          // 24: ledgerline.wire.Sentence
-	(*Counters)(nil),          // 25: ledgerline.wire.Counters
-	(*Delivery)(nil),          // 26: ledgerline.wire.Delivery
-	(*Preview)(nil),           // 27: ledgerline.wire.Preview
-	(*Deliveries)(nil),        // 28: ledgerline.wire.Deliveries
-	(*Position)(nil),          // 29: ledgerline.wire.Position
-	(*Reply)(nil),             // 30: ledgerline.wire.Reply
-	(*Replies)(nil),           // 31: ledgerline.wire.Replies
-	(*Relay)(nil),             // 32: ledgerline.wire.Relay
-	(*Dispute)(nil),           // 33: ledgerline.wire.Dispute
-	(*Statement)(nil),         // 34: ledgerline.wire.Statement
-	(*Vote)(nil),              // 35: ledgerline.wire.Vote
-	(*Reports)(nil),           // 36: ledgerline.wire.Reports
-	(*Complaint)(nil),         // 37: ledgerline.wire.Complaint
-	(*Status)(nil),            // 38: ledgerline.wire.Status
-	(*Progress)(nil),          // 39: ledgerline.wire.Progress
-	(*CheckpointRequest)(nil), // 40: ledgerline.wire.CheckpointRequest
-	(*CheckpointPart)(nil),    // 41: ledgerline.wire.CheckpointPart
-	(*RangeRequest)(nil),      // 42: ledgerline.wire.RangeRequest
-	(*Range)(nil),             // 43: ledgerline.wire.Range
-	(*HeadRequest)(nil),       // 44: ledgerline.wire.HeadRequest
-	(*Head)(nil),              // 45: ledgerline.wire.Head
-	(*ClockProbe)(nil),        // 46: ledgerline.wire.ClockProbe
-	(*Reading)(nil),           // 47: ledgerline.wire.Reading
-	(*Inquiry)(nil),           // 48: ledgerline.wire.Inquiry
-	(*Standing)(nil),          // 49: ledgerline.wire.Standing
-	(*Membership)(nil),        // 50: ledgerline.wire.Membership
-	(*Processes)(nil),         // 51: ledgerline.wire.Processes
-	(*Custody)(nil),           // 52: ledgerline.wire.Custody
-	(*Process)(nil),           // 53: ledgerline.wire.Process
-	(*View)(nil),              // 54: ledgerline.wire.View
-	(*Member)(nil),            // 55: ledgerline.wire.Member
-	(*History)(nil),           // 56: ledgerline.wire.History
-	(*Command)(nil),           // 57: ledgerline.wire.Command
-	(*Outcome)(nil),           // 58: ledgerline.wire.Outcome
-	(*JournalEntry)(nil),      // 59: ledgerline.wire.JournalEntry
+	(*Callers)(nil),           // 10: ledgerline.wire.Callers
+	(*Receipt)(nil),           // 11: ledgerline.wire.Receipt
+	(*Debt)(nil),              // 12: ledgerline.wire.Debt
+	(*Resend)(nil),            // 13: ledgerline.wire.Resend
+	(*Spared)(nil),            // 14: ledgerline.wire.Spared
+	(*Refusal)(nil),           // 15: ledgerline.wire.Refusal
+	(*Round)(nil),             // 16: ledgerline.wire.Round
+	(*Control)(nil),           // 17: ledgerline.wire.Control
+	(*Promotion)(nil),         // 18: ledgerline.wire.Promotion
+	(*Seating)(nil),           // 19: ledgerline.wire.Seating
+	(*Seat)(nil),              // 20: ledgerline.wire.Seat
+	(*Certificate)(nil),       // 21: ledgerline.wire.Certificate
+	(*Certificates)(nil),      // 22: ledgerline.wire.Certificates
+	(*Audit)(nil),             // 23: ledgerline.wire.Audit
+	(*Ejection)(nil),          // 24: ledgerline.wire.Ejection
+	(*Evidence)(nil),          // 25: ledgerline.wire.Evidence
+	(*Restoration)(nil),       // 26: ledgerline.wire.Restoration
+	(*State)(nil),             // 27: ledgerline.wire.State
+	(*StateCopy)(nil),         // 28: ledgerline.wire.StateCopy
+	(*KeptState)(nil),         // 29: ledgerline.wire.KeptState
+	(*Sentence)(nil),          // 30: ledgerline.wire.Sentence
+	(*Counters)(nil),          // 31: ledgerline.wire.Counters
+	(*Delivery)(nil),          // 32: ledgerline.wire.Delivery
+	(*Preview)(nil),           // 33: ledgerline.wire.Preview
+	(*Deliveries)(nil),        // 34: ledgerline.wire.Deliveries
+	(*Position)(nil),          // 35: ledgerline.wire.Position
+	(*Reply)(nil),             // 36: ledgerline.wire.Reply
+	(*Replies)(nil),           // 37: ledgerline.wire.Replies
+	(*Relay)(nil),             // 38: ledgerline.wire.Relay
+	(*Dispute)(nil),           // 39: ledgerline.wire.Dispute
+	(*Statement)(nil),         // 40: ledgerline.wire.Statement
+	(*Vote)(nil),              // 41: ledgerline.wire.Vote
+	(*Reports)(nil),           // 42: ledgerline.wire.Reports
+	(*Complaint)(nil),         // 43: ledgerline.wire.Complaint
+	(*Status)(nil),            // 44: ledgerline.wire.Status
+	(*Progress)(nil),          // 45: ledgerline.wire.Progress
+	(*CheckpointRequest)(nil), // 46: ledgerline.wire.CheckpointRequest
+	(*CheckpointPart)(nil),    // 47: ledgerline.wire.CheckpointPart
+	(*RangeRequest)(nil),      // 48: ledgerline.wire.RangeRequest
+	(*Range)(nil),             // 49: ledgerline.wire.Range
+	(*HeadRequest)(nil),       // 50: ledgerline.wire.HeadRequest
+	(*Head)(nil),              // 51: ledgerline.wire.Head
+	(*ClockProbe)(nil),        // 52: ledgerline.wire.ClockProbe
+	(*Reading)(nil),           // 53: ledgerline.wire.Reading
+	(*Ping)(nil),              // 54: ledgerline.wire.Ping
+	(*Echo)(nil),              // 55: ledgerline.wire.Echo
+	(*Fitness)(nil),           // 56: ledgerline.wire.Fitness
+	(*Inquiry)(nil),           // 57: ledgerline.wire.Inquiry
+	(*Standing)(nil),          // 58: ledgerline.wire.Standing
+	(*Membership)(nil),        // 59: ledgerline.wire.Membership
+	(*Processes)(nil),         // 60: ledgerline.wire.Processes
+	(*Custody)(nil),           // 61: ledgerline.wire.Custody
+	(*Process)(nil),           // 62: ledgerline.wire.Process
+	(*View)(nil),              // 63: ledgerline.wire.View
+	(*Member)(nil),            // 64: ledgerline.wire.Member
+	(*History)(nil),           // 65: ledgerline.wire.History
+	(*Command)(nil),           // 66: ledgerline.wire.Command
+	(*Outcome)(nil),           // 67: ledgerline.wire.Outcome
+	(*JournalEntry)(nil),      // 68: ledgerline.wire.JournalEntry
 }
 var file_internal_core_wire_wire_proto_depIdxs = []int32{
-	46, // 0: ledgerline.wire.Message.clock_probe:type_name -> ledgerline.wire.ClockProbe
-	47, // 1: ledgerline.wire.Message.reading:type_name -> ledgerline.wire.Reading
-	48, // 2: ledgerline.wire.Message.inquiry:type_name -> ledgerline.wire.Inquiry
-	49, // 3: ledgerline.wire.Message.standing:type_name -> ledgerline.wire.Standing
+	52, // 0: ledgerline.wire.Message.clock_probe:type_name -> ledgerline.wire.ClockProbe
+	53, // 1: ledgerline.wire.Message.reading:type_name -> ledgerline.wire.Reading
+	57, // 2: ledgerline.wire.Message.inquiry:type_name -> ledgerline.wire.Inquiry
+	58, // 3: ledgerline.wire.Message.standing:type_name -> ledgerline.wire.Standing
 	9,  // 4: ledgerline.wire.Message.submission:type_name -> ledgerline.wire.Submission
-	33, // 5: ledgerline.wire.Message.dispute:type_name -> ledgerline.wire.Dispute
-	57, // 6: ledgerline.wire.Message.command:type_name -> ledgerline.wire.Command
-	54, // 7: ledgerline.wire.Message.view:type_name -> ledgerline.wire.View
-	56, // 8: ledgerline.wire.Message.history:type_name -> ledgerline.wire.History
-	10, // 9: ledgerline.wire.Message.refusal:type_name -> ledgerline.wire.Refusal
-	32, // 10: ledgerline.wire.Message.relay:type_name -> ledgerline.wire.Relay
-	58, // 11: ledgerline.wire.Message.outcome:type_name -> ledgerline.wire.Outcome
-	28, // 12: ledgerline.wire.Message.deliveries:type_name -> ledgerline.wire.Deliveries
-	16, // 13: ledgerline.wire.Message.certificates:type_name -> ledgerline.wire.Certificates
-	22, // 14: ledgerline.wire.Message.state_copy:type_name -> ledgerline.wire.StateCopy
-	38, // 15: ledgerline.wire.Message.status:type_name -> ledgerline.wire.Status
-	35, // 16: ledgerline.wire.Message.vote:type_name -> ledgerline.wire.Vote
-	34, // 17: ledgerline.wire.Message.statement:type_name -> ledgerline.wire.Statement
-	36, // 18: ledgerline.wire.Message.reports:type_name -> ledgerline.wire.Reports
-	37, // 19: ledgerline.wire.Message.complaint:type_name -> ledgerline.wire.Complaint
-	31, // 20: ledgerline.wire.Message.replies:type_name -> ledgerline.wire.Replies
-	40, // 21: ledgerline.wire.Message.checkpoint_request:type_name -> ledgerline.wire.CheckpointRequest
-	41, // 22: ledgerline.wire.Message.checkpoint_part:type_name -> ledgerline.wire.CheckpointPart
-	42, // 23: ledgerline.wire.Message.range_request:type_name -> ledgerline.wire.RangeRequest
-	43, // 24: ledgerline.wire.Message.range:type_name -> ledgerline.wire.Range
-	51, // 25: ledgerline.wire.Message.processes:type_name -> ledgerline.wire.Processes
-	52, // 26: ledgerline.wire.Message.custody:type_name -> ledgerline.wire.Custody
-	44, // 27: ledgerline.wire.Message.head_request:type_name -> ledgerline.wire.HeadRequest
-	45, // 28: ledgerline.wire.Message.head:type_name -> ledgerline.wire.Head
-	8,  // 29: ledgerline.wire.Submission.bundles:type_name -> ledgerline.wire.Bundle
-	0,  // 30: ledgerline.wire.Refusal.reason:type_name -> ledgerline.wire.Refusal.Reason
-	8,  // 31: ledgerline.wire.Round.writes:type_name -> ledgerline.wire.Bundle
-	8,  // 32: ledgerline.wire.Round.reads:type_name -> ledgerline.wire.Bundle
-	12, // 33: ledgerline.wire.Round.control:type_name -> ledgerline.wire.Control
-	15, // 34: ledgerline.wire.Control.certify:type_name -> ledgerline.wire.Certificate
-	18, // 35: ledgerline.wire.Control.ejections:type_name -> ledgerline.wire.Ejection
-	17, // 36: ledgerline.wire.Control.audit:type_name -> ledgerline.wire.Audit
-	13, // 37: ledgerline.wire.Control.seatings:type_name -> ledgerline.wire.Seating
-	20, // 38: ledgerline.wire.Control.restorations:type_name -> ledgerline.wire.Restoration
-	14, // 39: ledgerline.wire.Seating.seat:type_name -> ledgerline.wire.Seat
-	17, // 40: ledgerline.wire.Certificate.audit:type_name -> ledgerline.wire.Audit
-	15, // 41: ledgerline.wire.Certificates.certificates:type_name -> ledgerline.wire.Certificate
-	1,  // 42: ledgerline.wire.Ejection.reason:type_name -> ledgerline.wire.Ejection.Reason
-	19, // 43: ledgerline.wire.Ejection.evidence:type_name -> ledgerline.wire.Evidence
-	34, // 44: ledgerline.wire.Evidence.statement:type_name -> ledgerline.wire.Statement
-	14, // 45: ledgerline.wire.State.seats:type_name -> ledgerline.wire.Seat
-	24, // 46: ledgerline.wire.State.sentences:type_name -> ledgerline.wire.Sentence
-	15, // 47: ledgerline.wire.State.checkpoints:type_name -> ledgerline.wire.Certificate
-	18, // 48: ledgerline.wire.State.ejections:type_name -> ledgerline.wire.Ejection
-	25, // 49: ledgerline.wire.State.counters:type_name -> ledgerline.wire.Counters
-	50, // 50: ledgerline.wire.State.membership:type_name -> ledgerline.wire.Membership
-	22, // 51: ledgerline.wire.KeptState.copy:type_name -> ledgerline.wire.StateCopy
-	29, // 52: ledgerline.wire.Delivery.position:type_name -> ledgerline.wire.Position
-	26, // 53: ledgerline.wire.Deliveries.deliveries:type_name -> ledgerline.wire.Delivery
-	27, // 54: ledgerline.wire.Deliveries.preview:type_name -> ledgerline.wire.Preview
-	30, // 55: ledgerline.wire.Replies.replies:type_name -> ledgerline.wire.Reply
-	34, // 56: ledgerline.wire.Replies.statement:type_name -> ledgerline.wire.Statement
-	30, // 57: ledgerline.wire.Relay.replies:type_name -> ledgerline.wire.Reply
-	34, // 58: ledgerline.wire.Relay.statement:type_name -> ledgerline.wire.Statement
-	34, // 59: ledgerline.wire.Dispute.ballots:type_name -> ledgerline.wire.Statement
-	2,  // 60: ledgerline.wire.Statement.kind:type_name -> ledgerline.wire.Statement.Kind
-	34, // 61: ledgerline.wire.Vote.statement:type_name -> ledgerline.wire.Statement
-	34, // 62: ledgerline.wire.Complaint.statements:type_name -> ledgerline.wire.Statement
-	34, // 63: ledgerline.wire.Complaint.belied:type_name -> ledgerline.wire.Statement
-	3,  // 64: ledgerline.wire.Status.phase:type_name -> ledgerline.wire.Status.Phase
-	34, // 65: ledgerline.wire.Status.holding:type_name -> ledgerline.wire.Statement
-	39, // 66: ledgerline.wire.Status.progress:type_name -> ledgerline.wire.Progress
-	34, // 67: ledgerline.wire.CheckpointPart.statement:type_name -> ledgerline.wire.Statement
-	42, // 68: ledgerline.wire.Range.request:type_name -> ledgerline.wire.RangeRequest
-	34, // 69: ledgerline.wire.Range.statement:type_name -> ledgerline.wire.Statement
-	29, // 70: ledgerline.wire.Inquiry.last:type_name -> ledgerline.wire.Position
-	29, // 71: ledgerline.wire.Standing.last:type_name -> ledgerline.wire.Position
-	50, // 72: ledgerline.wire.Standing.change:type_name -> ledgerline.wire.Membership
-	4,  // 73: ledgerline.wire.Membership.step:type_name -> ledgerline.wire.Membership.Step
-	53, // 74: ledgerline.wire.Processes.processes:type_name -> ledgerline.wire.Process
-	24, // 75: ledgerline.wire.Custody.sentences:type_name -> ledgerline.wire.Sentence
-	19, // 76: ledgerline.wire.Custody.holdings:type_name -> ledgerline.wire.Evidence
-	14, // 77: ledgerline.wire.View.seats:type_name -> ledgerline.wire.Seat
-	55, // 78: ledgerline.wire.View.members:type_name -> ledgerline.wire.Member
-	25, // 79: ledgerline.wire.View.counters:type_name -> ledgerline.wire.Counters
-	5,  // 80: ledgerline.wire.Member.role:type_name -> ledgerline.wire.Member.Role
-	53, // 81: ledgerline.wire.Member.process:type_name -> ledgerline.wire.Process
-	38, // 82: ledgerline.wire.Member.status:type_name -> ledgerline.wire.Status
-	18, // 83: ledgerline.wire.History.ejections:type_name -> ledgerline.wire.Ejection
-	6,  // 84: ledgerline.wire.Command.kind:type_name -> ledgerline.wire.Command.Kind
-	29, // 85: ledgerline.wire.JournalEntry.position:type_name -> ledgerline.wire.Position
-	86, // [86:86] is the sub-list for method output_type
-	86, // [86:86] is the sub-list for method input_type
-	86, // [86:86] is the sub-list for extension type_name
-	86, // [86:86] is the sub-list for extension extendee
-	0,  // [0:86] is the sub-list for field type_name
+	39, // 5: ledgerline.wire.Message.dispute:type_name -> ledgerline.wire.Dispute
+	66, // 6: ledgerline.wire.Message.command:type_name -> ledgerline.wire.Command
+	63, // 7: ledgerline.wire.Message.view:type_name -> ledgerline.wire.View
+	65, // 8: ledgerline.wire.Message.history:type_name -> ledgerline.wire.History
+	15, // 9: ledgerline.wire.Message.refusal:type_name -> ledgerline.wire.Refusal
+	38, // 10: ledgerline.wire.Message.relay:type_name -> ledgerline.wire.Relay
+	67, // 11: ledgerline.wire.Message.outcome:type_name -> ledgerline.wire.Outcome
+	34, // 12: ledgerline.wire.Message.deliveries:type_name -> ledgerline.wire.Deliveries
+	22, // 13: ledgerline.wire.Message.certificates:type_name -> ledgerline.wire.Certificates
+	28, // 14: ledgerline.wire.Message.state_copy:type_name -> ledgerline.wire.StateCopy
+	14, // 15: ledgerline.wire.Message.spared:type_name -> ledgerline.wire.Spared
+	44, // 16: ledgerline.wire.Message.status:type_name -> ledgerline.wire.Status
+	41, // 17: ledgerline.wire.Message.vote:type_name -> ledgerline.wire.Vote
+	40, // 18: ledgerline.wire.Message.statement:type_name -> ledgerline.wire.Statement
+	42, // 19: ledgerline.wire.Message.reports:type_name -> ledgerline.wire.Reports
+	43, // 20: ledgerline.wire.Message.complaint:type_name -> ledgerline.wire.Complaint
+	37, // 21: ledgerline.wire.Message.replies:type_name -> ledgerline.wire.Replies
+	46, // 22: ledgerline.wire.Message.checkpoint_request:type_name -> ledgerline.wire.CheckpointRequest
+	47, // 23: ledgerline.wire.Message.checkpoint_part:type_name -> ledgerline.wire.CheckpointPart
+	48, // 24: ledgerline.wire.Message.range_request:type_name -> ledgerline.wire.RangeRequest
+	49, // 25: ledgerline.wire.Message.range:type_name -> ledgerline.wire.Range
+	60, // 26: ledgerline.wire.Message.processes:type_name -> ledgerline.wire.Processes
+	61, // 27: ledgerline.wire.Message.custody:type_name -> ledgerline.wire.Custody
+	50, // 28: ledgerline.wire.Message.head_request:type_name -> ledgerline.wire.HeadRequest
+	51, // 29: ledgerline.wire.Message.head:type_name -> ledgerline.wire.Head
+	54, // 30: ledgerline.wire.Message.ping:type_name -> ledgerline.wire.Ping
+	55, // 31: ledgerline.wire.Message.echo:type_name -> ledgerline.wire.Echo
+	8,  // 32: ledgerline.wire.Submission.bundles:type_name -> ledgerline.wire.Bundle
+	11, // 33: ledgerline.wire.Submission.receipt:type_name -> ledgerline.wire.Receipt
+	10, // 34: ledgerline.wire.Submission.callers:type_name -> ledgerline.wire.Callers
+	12, // 35: ledgerline.wire.Receipt.debts:type_name -> ledgerline.wire.Debt
+	0,  // 36: ledgerline.wire.Refusal.reason:type_name -> ledgerline.wire.Refusal.Reason
+	8,  // 37: ledgerline.wire.Round.writes:type_name -> ledgerline.wire.Bundle
+	8,  // 38: ledgerline.wire.Round.reads:type_name -> ledgerline.wire.Bundle
+	17, // 39: ledgerline.wire.Round.control:type_name -> ledgerline.wire.Control
+	21, // 40: ledgerline.wire.Control.certify:type_name -> ledgerline.wire.Certificate
+	24, // 41: ledgerline.wire.Control.ejections:type_name -> ledgerline.wire.Ejection
+	23, // 42: ledgerline.wire.Control.audit:type_name -> ledgerline.wire.Audit
+	19, // 43: ledgerline.wire.Control.seatings:type_name -> ledgerline.wire.Seating
+	26, // 44: ledgerline.wire.Control.restorations:type_name -> ledgerline.wire.Restoration
+	18, // 45: ledgerline.wire.Control.promotions:type_name -> ledgerline.wire.Promotion
+	20, // 46: ledgerline.wire.Seating.seat:type_name -> ledgerline.wire.Seat
+	23, // 47: ledgerline.wire.Certificate.audit:type_name -> ledgerline.wire.Audit
+	21, // 48: ledgerline.wire.Certificates.certificates:type_name -> ledgerline.wire.Certificate
+	1,  // 49: ledgerline.wire.Ejection.reason:type_name -> ledgerline.wire.Ejection.Reason
+	25, // 50: ledgerline.wire.Ejection.evidence:type_name -> ledgerline.wire.Evidence
+	40, // 51: ledgerline.wire.Evidence.statement:type_name -> ledgerline.wire.Statement
+	20, // 52: ledgerline.wire.State.seats:type_name -> ledgerline.wire.Seat
+	30, // 53: ledgerline.wire.State.sentences:type_name -> ledgerline.wire.Sentence
+	21, // 54: ledgerline.wire.State.checkpoints:type_name -> ledgerline.wire.Certificate
+	24, // 55: ledgerline.wire.State.ejections:type_name -> ledgerline.wire.Ejection
+	31, // 56: ledgerline.wire.State.counters:type_name -> ledgerline.wire.Counters
+	59, // 57: ledgerline.wire.State.membership:type_name -> ledgerline.wire.Membership
+	28, // 58: ledgerline.wire.KeptState.copy:type_name -> ledgerline.wire.StateCopy
+	35, // 59: ledgerline.wire.Delivery.position:type_name -> ledgerline.wire.Position
+	32, // 60: ledgerline.wire.Deliveries.deliveries:type_name -> ledgerline.wire.Delivery
+	33, // 61: ledgerline.wire.Deliveries.preview:type_name -> ledgerline.wire.Preview
+	13, // 62: ledgerline.wire.Deliveries.resend:type_name -> ledgerline.wire.Resend
+	36, // 63: ledgerline.wire.Replies.replies:type_name -> ledgerline.wire.Reply
+	40, // 64: ledgerline.wire.Replies.statement:type_name -> ledgerline.wire.Statement
+	36, // 65: ledgerline.wire.Relay.replies:type_name -> ledgerline.wire.Reply
+	40, // 66: ledgerline.wire.Relay.statement:type_name -> ledgerline.wire.Statement
+	40, // 67: ledgerline.wire.Dispute.ballots:type_name -> ledgerline.wire.Statement
+	2,  // 68: ledgerline.wire.Statement.kind:type_name -> ledgerline.wire.Statement.Kind
+	40, // 69: ledgerline.wire.Vote.statement:type_name -> ledgerline.wire.Statement
+	40, // 70: ledgerline.wire.Complaint.statements:type_name -> ledgerline.wire.Statement
+	40, // 71: ledgerline.wire.Complaint.belied:type_name -> ledgerline.wire.Statement
+	3,  // 72: ledgerline.wire.Status.phase:type_name -> ledgerline.wire.Status.Phase
+	40, // 73: ledgerline.wire.Status.holding:type_name -> ledgerline.wire.Statement
+	45, // 74: ledgerline.wire.Status.progress:type_name -> ledgerline.wire.Progress
+	40, // 75: ledgerline.wire.CheckpointPart.statement:type_name -> ledgerline.wire.Statement
+	48, // 76: ledgerline.wire.Range.request:type_name -> ledgerline.wire.RangeRequest
+	40, // 77: ledgerline.wire.Range.statement:type_name -> ledgerline.wire.Statement
+	56, // 78: ledgerline.wire.Ping.fitness:type_name -> ledgerline.wire.Fitness
+	35, // 79: ledgerline.wire.Inquiry.last:type_name -> ledgerline.wire.Position
+	35, // 80: ledgerline.wire.Standing.last:type_name -> ledgerline.wire.Position
+	59, // 81: ledgerline.wire.Standing.change:type_name -> ledgerline.wire.Membership
+	4,  // 82: ledgerline.wire.Membership.step:type_name -> ledgerline.wire.Membership.Step
+	62, // 83: ledgerline.wire.Processes.processes:type_name -> ledgerline.wire.Process
+	30, // 84: ledgerline.wire.Custody.sentences:type_name -> ledgerline.wire.Sentence
+	25, // 85: ledgerline.wire.Custody.holdings:type_name -> ledgerline.wire.Evidence
+	20, // 86: ledgerline.wire.View.seats:type_name -> ledgerline.wire.Seat
+	64, // 87: ledgerline.wire.View.members:type_name -> ledgerline.wire.Member
+	31, // 88: ledgerline.wire.View.counters:type_name -> ledgerline.wire.Counters
+	10, // 89: ledgerline.wire.View.callers:type_name -> ledgerline.wire.Callers
+	5,  // 90: ledgerline.wire.Member.role:type_name -> ledgerline.wire.Member.Role
+	62, // 91: ledgerline.wire.Member.process:type_name -> ledgerline.wire.Process
+	44, // 92: ledgerline.wire.Member.status:type_name -> ledgerline.wire.Status
+	24, // 93: ledgerline.wire.History.ejections:type_name -> ledgerline.wire.Ejection
+	6,  // 94: ledgerline.wire.Command.kind:type_name -> ledgerline.wire.Command.Kind
+	35, // 95: ledgerline.wire.JournalEntry.position:type_name -> ledgerline.wire.Position
+	96, // [96:96] is the sub-list for method output_type
+	96, // [96:96] is the sub-list for method input_type
+	96, // [96:96] is the sub-list for extension type_name
+	96, // [96:96] is the sub-list for extension extendee
+	0,  // [0:96] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_wire_wire_proto_init() }
@@ -5930,6 +6715,7 @@ func file_internal_core_wire_wire_proto_init() {
 		(*Message_Deliveries)(nil),
 		(*Message_Certificates)(nil),
 		(*Message_StateCopy)(nil),
+		(*Message_Spared)(nil),
 		(*Message_Status)(nil),
 		(*Message_Vote)(nil),
 		(*Message_Statement)(nil),
@@ -5944,16 +6730,18 @@ func file_internal_core_wire_wire_proto_init() {
 		(*Message_Custody)(nil),
 		(*Message_HeadRequest)(nil),
 		(*Message_Head)(nil),
+		(*Message_Ping)(nil),
+		(*Message_Echo)(nil),
 	}
-	file_internal_core_wire_wire_proto_msgTypes[5].OneofWrappers = []any{}
-	file_internal_core_wire_wire_proto_msgTypes[11].OneofWrappers = []any{}
+	file_internal_core_wire_wire_proto_msgTypes[10].OneofWrappers = []any{}
+	file_internal_core_wire_wire_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_wire_wire_proto_rawDesc), len(file_internal_core_wire_wire_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   53,
+			NumMessages:   62,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

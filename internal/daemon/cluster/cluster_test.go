@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"net"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -34,7 +35,8 @@ func TestALayoutSurvivesItsFile(t *testing.T) {
 	}
 	text, _ := os.ReadFile(path)
 	for _, c := range []struct{ old, new, want string }{
-		{"version = 1", "version = 2", "version 2"},
+		{"version = 2", "version = 3", "version 3"},
+		{"version = 2", "version = 1", "`ledgerline export`"},
 		{"rated_load", "rated_lode", "unknown field"},
 		{`"e2"`, `"e1"`, "used twice"},
 		{`"e2"`, `"w1"`, "used twice"},
@@ -100,4 +102,25 @@ func TestOnlyTheTwoEndsOfALinkKnowItsPass(t *testing.T) {
 			t.Errorf("%d nodes know %q", count, pass)
 		}
 	}
+}
+
+// Some kernels are set to draw those from 16384. One took the port of a node that was restarting, for good.
+func TestNoNodeGetsAPortThatAnOutgoingConnectionMayTake(t *testing.T) {
+	usual := outgoingPortsFile
+	defer func() { outgoingPortsFile = usual }()
+	outgoingPortsFile = filepath.Join(t.TempDir(), "range")
+	setRange := func(text string) {
+		err := os.WriteFile(outgoingPortsFile, []byte(text), 0o600)
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	setRange("16384\t32767\n")
+	for _, address := range twoCells(t).listeners() {
+		if netip.MustParseAddrPort(*address).Port() >= 16384 {
+			t.Fatalf("%s was chosen", *address)
+		}
+	}
+	setRange("1024\t65535\n")
+	twoCells(t) // with no safe port, any is better than none
 }

@@ -7,6 +7,7 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"strings"
@@ -24,7 +25,10 @@ import (
 
 // Versions are those of the layout's file that this release reads. It writes the
 // oldest, which the wardens of the last release, still running, can read too.
-var Versions = release.Range[uint32]{Oldest: 1, Newest: 1}
+var Versions = release.Range[uint32]{Oldest: 2, Newest: 2}
+
+// firstSpecification is the version of every cluster that follows rules 1 to 3.
+const firstSpecification = 1
 
 // Layout is a whole cluster.
 type Layout struct {
@@ -36,9 +40,11 @@ type Layout struct {
 	// Secret is what the passes between nodes are derived from. No node is told it.
 	Secret string `toml:"secret,omitempty"`
 	// Backup is the SHA-256 of the file that the imported cells began from.
-	Backup   string    `toml:"backup,omitempty"`
-	Machines []Machine `toml:"machines"`
-	Cells    []Cell    `toml:"cells"`
+	Backup string `toml:"backup,omitempty"`
+	// ImportedAt is when that was imported, in seconds since 1970. It decides how many numbers the cells skip.
+	ImportedAt int64     `toml:"imported_at,omitzero"`
+	Machines   []Machine `toml:"machines"`
+	Cells      []Cell    `toml:"cells"`
 }
 
 // Machine is where one warden runs.
@@ -58,8 +64,10 @@ type Cell struct {
 	// AdmitAfter is as in node.Cell.
 	AdmitAfter time.Duration `toml:"admit_after,omitzero"`
 	// Imported says that the cell began from a backup. It never changes.
-	Imported bool   `toml:"imported,omitempty"`
-	Nodes    []Node `toml:"nodes"`
+	Imported bool `toml:"imported,omitempty"`
+	// FirstLeaseMillis is as in node.Cell, and never changes either.
+	FirstLeaseMillis uint64 `toml:"first_lease_time_ms,omitzero"`
+	Nodes            []Node `toml:"nodes"`
 }
 
 // Node is a monitor, gateway or executor. Its addresses are "host:port".
@@ -83,6 +91,8 @@ func Read(path string) (*Layout, error) {
 	fields, err := toml.DecodeFile(path, l)
 	switch {
 	case err != nil:
+	case l.Version == firstSpecification:
+		err = errors.New("the cluster follows the first specification, and " + node.ExportAndImport)
 	case !Versions.Has(l.Version):
 		err = fmt.Errorf("it has version %d, and this program reads version %v", l.Version, Versions)
 	case len(fields.Undecoded()) > 0:
@@ -112,6 +122,7 @@ func (l *Layout) Write(path string) error {
 func (c *Cell) Describe() node.Cell {
 	described := node.Cell{Name: c.Name, RatedLoad: c.RatedLoad, RotateEvery: c.RotateEvery, Imported: c.Imported}
 	described.AdmitAfter = c.AdmitAfter
+	described.FirstLeaseMillis = c.FirstLeaseMillis
 	described.MonitorMachines = map[string]string{}
 	for _, n := range c.Nodes {
 		switch n.Kind {

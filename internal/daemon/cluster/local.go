@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"os"
 	"slices"
 
 	"golang.org/x/sys/unix"
@@ -70,6 +71,7 @@ func (l *Layout) Grow(cells int) {
 	for len(l.Cells) < cells {
 		c := l.Cells[0]
 		c.Name, c.Nodes, c.Imported = cellName(len(l.Cells)), slices.Clone(c.Nodes), false
+		c.FirstLeaseMillis = 0
 		for i := range c.Nodes {
 			c.Nodes[i].Links, c.Nodes[i].Clients, c.Nodes[i].Metrics = "", "", ""
 		}
@@ -77,12 +79,31 @@ func (l *Layout) Grow(cells int) {
 	}
 }
 
-// Ports are drawn from below the range that Linux gives to outgoing
-// connections, so that none takes a node's port while it restarts.
+// Ports are drawn from below the range that Linux usually gives to outgoing connections.
 const (
 	firstPort = 10000
 	lastPort  = 32767
 )
+
+var outgoingPortsFile = "/proc/sys/net/ipv4/ip_local_port_range"
+
+// shuffledPorts puts last those that this kernel does give to outgoing
+// connections, since one of these may take a node's port while it restarts.
+func shuffledPorts() []int {
+	var firstOutgoing, lastOutgoing int
+	text, _ := os.ReadFile(outgoingPortsFile)
+	_, _ = fmt.Sscan(string(text), &firstOutgoing, &lastOutgoing) // if it is unknown, the range stays empty
+	var safe, risky []int
+	for _, offset := range rand.Perm(lastPort - firstPort + 1) {
+		port := firstPort + offset
+		if firstOutgoing <= port && port <= lastOutgoing {
+			risky = append(risky, port)
+		} else {
+			safe = append(safe, port)
+		}
+	}
+	return append(safe, risky...)
+}
 
 // ChoosePorts gives a free loopback port to every address that is missing or
 // taken. The others keep theirs, which clients may have noted.
@@ -108,8 +129,8 @@ func (l *Layout) ChoosePorts() error {
 			claim(*address)
 		}
 	}
-	for _, offset := range rand.Perm(lastPort - firstPort + 1) {
-		if address := fmt.Sprintf("127.0.0.1:%d", firstPort+offset); len(wanting) > 0 && claim(address) && hold(address) {
+	for _, port := range shuffledPorts() {
+		if address := fmt.Sprintf("127.0.0.1:%d", port); len(wanting) > 0 && claim(address) && hold(address) {
 			*wanting[0], wanting = address, wanting[1:]
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sync/atomic"
 
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc/tap"
 
 	"ledgerline/api"
@@ -20,17 +21,19 @@ type quota struct {
 	replyBytes int64
 	// bulky are the places in its window. A user's can hold 14 MiB, whatever it has led us to expect.
 	bulky int
+	// errands run at once, and each may have a heavy request in flight.
+	errands int
 }
 
 var (
 	// A user gets about a tenth of the voter's room.
-	userQuota = quota{connections: 1024, streams: 2048, calls: 16384, callBytes: 4 << 20, replyBytes: 64 << 20, bulky: 128}
+	userQuota = quota{connections: 1024, streams: 2048, calls: 16384, callBytes: 4 << 20, replyBytes: 64 << 20, bulky: 128, errands: 2}
 	// An administrator may stand for a whole site, and leaves users a fifth of that room.
-	adminQuota = quota{connections: 50_000, streams: 100_000, calls: 120_000, callBytes: 38 << 20, replyBytes: 512 << 20, bulky: gatewayBulky * 4 / 5}
+	adminQuota = quota{connections: 50_000, streams: 100_000, calls: 120_000, callBytes: 38 << 20, replyBytes: 512 << 20, bulky: gatewayBulky * 4 / 5, errands: 32}
 )
 
-// account is what a caller holds now. It lasts while the caller has a connection
-// or an unanswered call.
+// account is what a caller holds now, and what it has lately used. It is never forgotten, or
+// hanging up would clear a caller's debts. There is at most one for each certificate issued.
 type account struct {
 	name  string
 	quota quota
@@ -38,11 +41,15 @@ type account struct {
 	connections                           int64 // under the door's lock
 	streams, calls, callBytes, replyBytes atomic.Int64
 	window                                window
+	errands                               errands
 	effort                                effort
+	pace                                  pace
+	// handshakes is nil for an administrator.
+	handshakes *rate.Limiter
 }
 
 func newAccount(name string, allowed quota) *account {
-	return &account{name: name, quota: allowed, window: window{places: allowed.bulky}}
+	return &account{name: name, quota: allowed, window: window{places: allowed.bulky}, pace: pace{hash: hashOf(name), gateways: 1}}
 }
 
 // admit counts a call, unless the caller has too many. A quarter more is allowed
@@ -67,7 +74,12 @@ func (a *account) settle(calls, bytes int) {
 
 // admitStream counts every gRPC call, before any of its bytes are held.
 func admitStream(ctx context.Context, _ *tap.Info) (context.Context, error) {
-	a := identityOf(ctx).account
+	who := identityOf(ctx)
+	a := who.account
+	if who.hasCompany() {
+		// This holds up the connection's reader, so the calls that follow wait in the client.
+		a.effort.pay(callUnits)
+	}
 	if a.streams.Add(1) > a.quota.streams {
 		a.streams.Add(-1)
 		return nil, api.StatusError(fmt.Errorf("%w: %s has too many calls open", meta.Overloaded, a.name))

@@ -66,6 +66,9 @@ func (b *bare) takeTurn() {
 	effort := b.who.account.effort
 	if b.outbox.hasRoom() && !effort.spent() {
 		b.socket.readable, b.socket.taken = turnBytes, 0
+		if b.who.hasCompany() {
+			b.socket.readable = shortTurnBytes
+		}
 		b.receive()
 		effort.spend(b.socket.taken / unitBytes)
 		return

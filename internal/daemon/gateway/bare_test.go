@@ -101,10 +101,9 @@ func TestABareClientThatDoesNotReadIsBoundedAndDelaysNobody(t *testing.T) {
 	const asked, userReplyBytes, kernelBytes = 3000, 64 << 20, 64 << 20
 	cell := gatewaytest.Start(t, 1)
 	m := api.NewMetadataClient(dial(t, cell, gatewaytest.Admin))
-	must(m.Create(t.Context(), &api.CreateRequest{Path: "f"}))
-	must(m.SetXattr(t.Context(), &api.SetXattrRequest{Path: "f", Name: "k", Value: make([]byte, meta.MaxXattrValue)}))
+	large := fillPage(t, m)
 	c, executed := dialBare(t, cell, gatewaytest.User), countExecuted(cell)
-	c.send(meta.Request{Op: meta.OpGetXattr, Path: "f", Name: "k"}, asked)
+	c.send(large, asked)
 	gatewaytest.Eventually(t, "all have run", func() bool { return executed.Load() == asked })
 	c.send(meta.Request{Op: meta.OpStat, Path: "missing"}, 1)
 	const others = 16 // so that one shares its lane
@@ -118,7 +117,7 @@ func TestABareClientThatDoesNotReadIsBoundedAndDelaysNobody(t *testing.T) {
 		t.Error("a client that does not read was read from")
 	}
 	got := c.collect()
-	if got[meta.OK]+got[meta.Overloaded] != asked || got[meta.OK]*meta.MaxXattrValue > userReplyBytes+kernelBytes || got[meta.NotFound] != 1 {
+	if got[meta.OK]+got[meta.Overloaded] != asked || got[meta.OK]*meta.PageBytes > userReplyBytes+kernelBytes || got[meta.NotFound] != 1 {
 		t.Errorf("got %v", got)
 	}
 }

@@ -22,6 +22,7 @@ type batch struct {
 type batched struct {
 	tag        uint64
 	op         meta.Op
+	weight     meta.Weight
 	start, end int // in calls
 }
 
@@ -37,7 +38,7 @@ func (b *batch) add(tag uint64, request []byte) meta.Code {
 	}
 	who, start := b.pipeline.who, len(b.calls)
 	calls := append(append(b.calls, who.encoded...), request...)
-	op, err := check(calls[start:])
+	op, weight, err := check(calls[start:])
 	if err != nil {
 		code := meta.Invalid
 		errors.As(err, &code)
@@ -48,19 +49,19 @@ func (b *batch) add(tag uint64, request []byte) meta.Code {
 		return meta.Overloaded
 	}
 	b.calls = calls
-	b.requests = append(b.requests, batched{tag, op, start, len(calls)})
+	b.requests = append(b.requests, batched{tag, op, weight, start, len(calls)})
 	return meta.OK
 }
 
-// check decodes a call exactly as every executor will, and returns its operation.
-func check(call []byte) (meta.Op, error) {
+// check decodes a call exactly as every executor will, and returns its operation and weight.
+func check(call []byte) (meta.Op, meta.Weight, error) {
 	var decoded meta.Call // it shares the call's memory, but does not outlive this function
 	err := decoded.Decode(unsafe.String(unsafe.SliceData(call), len(call)))
 	if err == nil && decoded.Name == meta.StoreXattr && !decoded.Op.IsRead() && !decoded.Caller.Admin {
 		// The root's mode would protect it only for as long as nobody changed that.
 		err = fmt.Errorf("%w: only an administrator can name the store", meta.NotPermitted)
 	}
-	return decoded.Op, err
+	return decoded.Op, decoded.Weight(), err
 }
 
 func (b *batch) submit() {
@@ -70,7 +71,7 @@ func (b *batch) submit() {
 		b.calls = nil
 	}
 	for i, r := range b.requests {
-		g.submit(who, voter.Request{Op: r.op, Call: calls[r.start:r.end], To: b, Tag: uint64(i)})
+		g.submit(who, voter.Request{Op: r.op, Weight: r.weight, Call: calls[r.start:r.end], To: b, Tag: uint64(i)})
 	}
 }
 

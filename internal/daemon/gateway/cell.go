@@ -24,7 +24,7 @@ func (s cellService) Eject(ctx context.Context, in *api.ExecutorRequest) (*empty
 }
 
 func (s cellService) Rebuild(ctx context.Context, in *api.ExecutorRequest) (*emptypb.Empty, error) {
-	return s.order(ctx, &wire.Command{Kind: wire.Command_REBUILD, Executor: in.Executor})
+	return s.order(ctx, &wire.Command{Kind: wire.Command_REBUILD, Executor: in.Executor, Distrust: in.Distrust})
 }
 
 func (s cellService) Trust(ctx context.Context, in *api.ExecutorRequest) (*emptypb.Empty, error) {

@@ -21,14 +21,21 @@ import (
 // Fields are converted by name, so the compiler cannot notice one that is forgotten.
 func TestNoFieldOfATypedRequestIsIgnored(t *testing.T) {
 	methods := api.File_api_ledgerline_proto.Services().ByName("Metadata").Methods()
+	ops := map[string]meta.Op{"CreateOpen": meta.OpCreate, "SetAttrClose": meta.OpClose, "EndSessions": meta.OpRevoke}
 	for op := meta.OpStat; op <= meta.LastOp; op++ {
-		kind, _ := protoregistry.GlobalTypes.FindMessageByName(methods.ByName(protoreflect.Name(op.String())).Input().FullName())
+		// Gateways look for places themselves, and the name Revoke was taken.
+		if op != meta.OpPlaces && op != meta.OpRevoke {
+			ops[op.String()] = op
+		}
+	}
+	for name, op := range ops {
+		kind, _ := protoregistry.GlobalTypes.FindMessageByName(methods.ByName(protoreflect.Name(name)).Input().FullName())
 		blank, _ := requestOf(op, kind.New().Interface())
 		for fields, i := kind.Descriptor().Fields(), 0; i < fields.Len(); i++ {
 			in := kind.New()
 			in.Set(fields.Get(i), sample(fields.Get(i)))
 			if got, err := requestOf(op, in.Interface()); err != nil || reflect.DeepEqual(got, blank) {
-				t.Errorf("%v ignores %s (%v)", op, fields.Get(i).Name(), err)
+				t.Errorf("%v ignores %s (%v)", name, fields.Get(i).Name(), err)
 			}
 		}
 	}
@@ -73,10 +80,10 @@ func FuzzPipeline(f *testing.F) {
 	f.Add([]byte{0, 0})
 	caller := meta.Caller{Name: "ada", User: meta.User{UID: 7, Groups: []uint32{1}}}
 	f.Fuzz(func(t *testing.T, items []byte) {
-		cell, a := newStalled(), newAccount("ada", quota{calls: 8, callBytes: 1 << 10, replyBytes: 1 << 20, bulky: 8})
+		cell, a := newStalled(), newAccount("ada", quota{calls: 8, callBytes: 1 << 10, replyBytes: 1 << 20, bulky: 8, errands: 8})
 		g, env := cell.gateway, cell.env
 		g.post = func(event func()) { event() }
-		p := newPipeline(g, newIdentity(caller, credentials.TLSInfo{}, a), func() {})
+		p := newPipeline(g, newIdentity(g, caller, credentials.TLSInfo{}, a), func() {})
 		asked, answered := map[uint64]int{}, map[uint64]int{}
 		if p.accept(items) == nil {
 			countTags(items, asked)

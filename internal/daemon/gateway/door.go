@@ -19,7 +19,7 @@ import (
 // arrive all at once, these leave half of each core to those who are here already.
 const (
 	handshakesPerCoreSecond = 500
-	handshakeBurst          = 256
+	handshakeBurst          = 32
 )
 
 // pacedListener leaves connections in the kernel's queue until there is time for them.
@@ -28,7 +28,7 @@ type pacedListener struct {
 	turns *rate.Limiter
 }
 
-func pace(listener net.Listener) net.Listener {
+func newPacedListener(listener net.Listener) net.Listener {
 	return pacedListener{listener, rate.NewLimiter(rate.Limit(handshakesPerCoreSecond*runtime.GOMAXPROCS(0)), handshakeBurst)}
 }
 
@@ -40,16 +40,19 @@ func (l pacedListener) Accept() (net.Conn, error) {
 // door shakes hands with clients, and keeps their accounts.
 type door struct {
 	credentials.TransportCredentials
-	guests *guests
-	// serveBare takes the connections that did not ask for gRPC.
-	serveBare func(net.Conn, *socket, *identity)
+	gateway *gateway
 
 	mu       sync.Mutex
 	accounts map[string]*account
+	porch    *porch
 }
 
 // ServerHandshake implements credentials.TransportCredentials.
 func (d *door) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	err := d.porch.await(raw.RemoteAddr())
+	if err != nil {
+		return nil, nil, err
+	}
 	under, err := newSocket(raw)
 	if err != nil {
 		return nil, nil, err
@@ -63,24 +66,27 @@ func (d *door) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, er
 	if err != nil {
 		return nil, nil, err
 	}
-	a := d.enter(caller)
-	if a == nil {
+	a, entered := d.enter(caller)
+	if !caller.Admin && d.gateway.company.hasOthers(&a.pace) && !a.handshakes.Allow() {
+		d.porch.slow(raw.RemoteAddr())
+	}
+	if !entered {
 		return nil, nil, fmt.Errorf("%s has too many connections", caller.Name)
 	}
-	who := newIdentity(caller, secured, a)
-	if err := d.guests.admit(who, under); err != nil {
+	who := newIdentity(d.gateway, caller, secured, a)
+	if err := d.gateway.guests.admit(who, under); err != nil {
 		d.leave(a)
 		return nil, nil, err
 	}
-	conn = &countedConn{conn, sync.OnceFunc(func() { d.leave(a); d.guests.forget(who) })}
+	conn = &countedConn{conn, sync.OnceFunc(func() { d.leave(a); d.gateway.guests.forget(who) })}
 	if secured.State.NegotiatedProtocol == api.BareProtocol {
-		d.serveBare(conn, under, who)
+		d.gateway.serveBare(conn, under, who)
 		return nil, nil, credentials.ErrConnDispatched
 	}
 	return conn, who, nil
 }
 
-func (d *door) enter(caller meta.Caller) *account {
+func (d *door) enter(caller meta.Caller) (_ *account, entered bool) {
 	name, allowed := "user "+caller.Name, userQuota
 	if caller.Admin {
 		name, allowed = "administrator "+caller.Name, adminQuota
@@ -91,24 +97,21 @@ func (d *door) enter(caller meta.Caller) *account {
 	if a == nil {
 		if a = newAccount(name, allowed); !caller.Admin {
 			a.effort = newUserEffort()
+			a.handshakes = rate.NewLimiter(userHandshakesPerSecond, userHandshakeBurst)
 		}
 		d.accounts[name] = a
 	}
 	if a.connections >= a.quota.connections {
-		return nil
+		return a, false
 	}
 	a.connections++
-	return a
+	return a, true
 }
 
-// leave keeps an account that still has calls, or hanging up would clear a
-// caller's debts. At worst there is one account for each certificate issued.
 func (d *door) leave(a *account) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if a.connections--; a.connections == 0 && a.calls.Load() == 0 {
-		delete(d.accounts, a.name)
-	}
+	a.connections--
 }
 
 type countedConn struct {

@@ -11,7 +11,10 @@ import (
 // them could take all of a gateway's time. Reading from a user is rationed too.
 const (
 	// A unit is a ping, a request that the gateway refuses, or unitBytes that it reads.
-	unitBytes          = 64
+	unitBytes = 64
+	// While a user has company, a ping or a refusal costs idleUnits, and a gRPC call callUnits.
+	idleUnits          = 64
+	callUnits          = 256
 	userUnitsPerSecond = 500_000
 	userUnitBurst      = 128 << 10
 	// restTime is long enough that waking a user's every connection costs little.
@@ -25,10 +28,13 @@ func newUserEffort() effort { return effort{rate.NewLimiter(userUnitsPerSecond, 
 
 // spend may overdraw the ration, since the work has been done.
 func (e effort) spend(units int) {
-	if e.ration != nil && units > 0 {
-		e.ration.ReserveN(time.Now(), units)
+	for ; e.ration != nil && units > 0; units -= userUnitBurst {
+		e.ration.ReserveN(time.Now(), min(units, userUnitBurst))
 	}
 }
+
+// pay spends, and waits until the ration has covered it.
+func (e effort) pay(units int) { time.Sleep(e.ration.ReserveN(time.Now(), units).Delay()) }
 
 func (e effort) spent() bool { return e.ration != nil && e.ration.Tokens() < 0 }
 
@@ -37,4 +43,12 @@ func (e effort) rest() {
 	for e.spent() {
 		time.Sleep(restTime)
 	}
+}
+
+// spendIdle charges for pings and refusals.
+func (who *identity) spendIdle(count int) {
+	if who.hasCompany() {
+		count *= idleUnits
+	}
+	who.account.effort.spend(count)
 }

@@ -7,7 +7,9 @@
 // copies replies into outboxes, once a frame and once a burst.
 //
 // A connection comes in at door.go. Its requests are frames (pipeline.go) or typed
-// calls (unary.go), and both reach the voter through gateway.submit.
+// calls (unary.go), and both reach the voter through gateway.submit. One that is heavy, or
+// that the executors send back, becomes an errand (errand.go). A user's requests wait their
+// turn (pace.go) while other names are at work in the cell (company.go).
 package gateway
 
 import (
@@ -58,6 +60,7 @@ type gateway struct {
 	id     string
 	cells  []string
 	post   func(func())
+	now    func() time.Duration
 	health *health.Server
 	cutOff atomic.Bool
 	guests *guests
@@ -69,11 +72,15 @@ type gateway struct {
 	ticks          node.Ticks
 	ticksSinceView node.Ticks
 	serving        bool
+	answering      answering
 	// stirred are the pipelines that have been given something since the last flush.
 	stirred []*pipeline
 	window  window
 	// eased are the windows in which a place has come free since then.
 	eased []*window
+	// ready are the errands that can take their next step.
+	ready   []*errand
+	company company
 	copier
 }
 
@@ -88,13 +95,13 @@ func New(env node.Env, post func(func()), listener net.Listener, config *tls.Con
 	if err != nil {
 		return nil, err
 	}
-	g := &gateway{Voter: voter.New(env), id: env.Self().ID, cells: cells, post: post, health: health.NewServer(), guests: newGuests(), lanes: lanes}
+	g := &gateway{Voter: voter.New(env), id: env.Self().ID, cells: cells, post: post, now: env.Now, health: health.NewServer(), guests: newGuests(), lanes: lanes}
 	g.copier, g.window.places = copier{send: env.Send}, gatewayBulky
 	g.showHealth()
 	config = g.guests.guard(config)
 	config.NextProtos, config.DynamicRecordSizingDisabled = []string{api.BareProtocol}, true // gRPC adds its own
 	server := grpc.NewServer(
-		grpc.Creds(&door{TransportCredentials: credentials.NewTLS(config), guests: g.guests, serveBare: g.serveBare, accounts: map[string]*account{}}),
+		grpc.Creds(&door{TransportCredentials: credentials.NewTLS(config), gateway: g, accounts: map[string]*account{}, porch: newPorch()}),
 		grpc.InTapHandle(admitStream), grpc.ForceServerCodecV2(api.Codec),
 		grpc.StaticStreamWindowSize(streamWindowBytes), grpc.StaticConnWindowSize(connectionWindowBytes),
 		grpc.ReadBufferSize(0), // TLS has a buffer already
@@ -106,7 +113,7 @@ func New(env node.Env, post func(func()), listener net.Listener, config *tls.Con
 	grpc_health_v1.RegisterHealthServer(server, g.health)
 	reflection.Register(server)
 	go func() {
-		err := server.Serve(pace(listener))
+		err := server.Serve(newPacedListener(listener))
 		server.Stop()
 		g.lanes.close()
 		if !errors.Is(err, net.ErrClosed) {
@@ -123,11 +130,18 @@ func (g *gateway) Receive(from *node.Peer, m *wire.Message) {
 	if view, _, _ := g.View(); view != nil && view == m.GetView() {
 		g.ticksSinceView = 0
 		g.guests.expire(time.Unix(0, view.WallTime))
+		g.company.see(view, g.id, g.ticks)
 	}
 	g.guests.revoke(m.GetHistory().GetRevoked())
 }
 
+// submit is the way in for every request of a client.
 func (g *gateway) submit(who *identity, r voter.Request) {
+	g.pace(pacedCall{who: who, request: r})
+}
+
+// submitPaced is submit for a request whose turn has come.
+func (g *gateway) submitPaced(who *identity, r voter.Request) {
 	if r.Op.IsBulky() {
 		g.submitBulky(who, r)
 	} else {
@@ -135,22 +149,36 @@ func (g *gateway) submit(who *identity, r voter.Request) {
 	}
 }
 
-// submitNow refuses a request until the gateway knows who is barred. The voter
-// would hold it, and send it on at the very moment that the gateway found out.
+// submitNow is submit for a request that needs no place in a window, or has them all.
 func (g *gateway) submitNow(who *identity, r voter.Request) {
+	if r.Weight == meta.HeavyWeight {
+		g.submitHeavy(who, r)
+		return
+	}
+	r.Resender = who
+	g.vote(who, r)
+}
+
+// vote refuses a request until the gateway knows who is barred. The voter
+// would hold it, and send it on at the very moment that the gateway found out.
+func (g *gateway) vote(who *identity, r voter.Request) {
 	if view, history, _ := g.View(); view == nil || history == nil || who.barred.Load() {
 		g.turnedAway++
 		r.To.Deliver(r.Tag, meta.NoMajority.Reply())
 		return
 	}
+	r.Name = who.account.name
 	g.Submit(r)
 }
 
 // Tick implements node.Actor.
 func (g *gateway) Tick() {
 	g.Voter.Tick()
+	g.answering.tick(g.Traffic(), g.now())
+	g.settleInquiries()
 	g.ticks++
 	g.ticksSinceView++
+	g.tickCompany()
 	g.cutOff.Store(g.ticksSinceView > cutOffTicks)
 	view, _, fresh := g.View()
 	if serving := fresh && view.Voting >= 2; serving != g.serving {
@@ -171,7 +199,12 @@ func (g *gateway) showHealth() {
 // Flush implements node.Actor. Waking each pipeline only now puts all the
 // replies of a burst in one frame.
 func (g *gateway) Flush() {
-	g.admitWaiting()
+	g.releasePaced()
+	// Each of these can make work for the other.
+	for len(g.ready) > 0 || len(g.eased) > 0 {
+		g.runErrands()
+		g.admitWaiting()
+	}
 	g.Voter.Flush()
 	for _, p := range g.stirred {
 		p.stirred = false

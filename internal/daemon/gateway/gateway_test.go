@@ -100,7 +100,6 @@ func TestTypedSessionCalls(t *testing.T) {
 
 func TestTypedLockCalls(t *testing.T) {
 	cell := gatewaytest.Start(t, 1)
-	cell.SetRules(meta.Rules2)
 	ctx, m := t.Context(), api.NewMetadataClient(dial(t, cell, gatewaytest.User))
 	open := func() (session, handle uint64) {
 		session = must(m.OpenSession(ctx, &api.OpenSessionRequest{TtlMs: 60_000})).Session
@@ -122,14 +121,73 @@ func TestTypedLockCalls(t *testing.T) {
 	}
 }
 
+func TestTypedVaultAndQuotaCalls(t *testing.T) {
+	cell := gatewaytest.Start(t, 1)
+	ctx, m := t.Context(), api.NewMetadataClient(dial(t, cell, gatewaytest.Admin))
+	dir := must(m.Mkdir(ctx, &api.MkdirRequest{Path: "/v"}))
+	watch := must(m.Watch(ctx, &api.ChangesRequest{Path: "/v"}))
+	must(watch.Recv())
+	must(m.SetQuota(ctx, &api.FiguresRequest{Path: "/v", Files: 4, Bytes: 100}))
+	must(m.SetUsage(ctx, &api.FiguresRequest{Path: "/v", Files: 3, Bytes: 20}))
+	must(m.MakeVault(ctx, &api.MakeVaultRequest{Path: "/v", RetainMode: api.RetainMode_COMPLIANCE, PeriodS: 60, SettleMs: 600_000}))
+	if e := must(watch.Recv()).Events[0]; e.Operation != "MakeVault" || e.RetainMode != api.RetainMode_COMPLIANCE || e.PeriodS != 60 {
+		t.Errorf("the event is %v", e)
+	}
+	s := must(m.OpenSession(ctx, &api.OpenSessionRequest{TtlMs: 60_000})).Session
+	opened := must(m.CreateOpen(ctx, &api.CreateOpenRequest{Path: "/v/f", Write: true, Session: s, RequestId: 1}))
+	if opened.Attr.Mode != 0o644 || opened.Vault.GetInode() != dir.Inode {
+		t.Errorf("opened %v", opened)
+	}
+	must(m.SetAttrClose(ctx, &api.SetAttrRequest{Handle: opened.Handle, Size: new(uint64(7)), Locator: new("blob"), Session: s, RequestId: 2}))
+	expect(t, errorOf(m.Stat(ctx, &api.PathRequest{Handle: opened.Handle, Session: s})), meta.BadHandle)
+	u := must(m.Usage(ctx, &api.PathRequest{Path: "/v"}))
+	if u.Files != 4 || u.Bytes != 27 || u.FileLimit != 4 || u.ByteLimit != 100 || u.Vault.GetSettleMs() != 600_000 {
+		t.Errorf("the usage is %v", u)
+	}
+	expect(t, errorOf(m.Create(ctx, &api.CreateRequest{Path: "/v/g"})), meta.NoSpace)
+	must(m.SetXattr(ctx, &api.SetXattrRequest{Path: "/v/f", Name: "k", Value: []byte("v")}))
+	if x := must(m.List(ctx, &api.ListRequest{Path: "/v", WithXattrs: true})).Entries[0].Xattrs; len(x) != 1 || string(x[0].Value) != "v" {
+		t.Errorf("the listed attributes are %v", x)
+	}
+	must(m.EndSessions(ctx, &api.EndSessionsRequest{Name: gatewaytest.Admin.Name}))
+	expect(t, errorOf(m.KeepAlive(ctx, &api.SessionRequest{Session: s})), meta.SessionEnded)
+}
+
+func TestTypedLimitsBindAUser(t *testing.T) {
+	cell := gatewaytest.Start(t, 1)
+	ctx := t.Context()
+	operator := api.NewMetadataClient(dial(t, cell, gatewaytest.Admin))
+	user := api.NewMetadataClient(dial(t, cell, gatewaytest.User))
+	watch := func(i int) error {
+		dir := must(user.Mkdir(ctx, &api.MkdirRequest{Path: strings.Repeat("d", i+1)}))
+		return errorOf(must(user.Watch(ctx, &api.ChangesRequest{At: dir.Inode})).Recv())
+	}
+	for i := range meta.ShareWatches {
+		must(0, watch(i))
+	}
+	expect(t, watch(meta.ShareWatches), meta.NoSpace)
+	shares := &api.SetSharesRequest{Name: gatewaytest.User.Name, Shares: 2}
+	expect(t, errorOf(user.SetShares(ctx, shares)), meta.NotPermitted)
+	must(operator.SetShares(ctx, shares))
+	must(0, watch(meta.ShareWatches+1))
+
+	must(operator.SetLongestTerm(ctx, &api.SetLongestTermRequest{PeriodS: 60}))
+	retain := &api.RetainRequest{Path: "d", AsDefault: true, RetainMode: api.RetainMode_GOVERNANCE, PeriodS: 61}
+	expect(t, errorOf(user.Retain(ctx, retain)), meta.NotPermitted)
+	retain.PeriodS--
+	must(user.Retain(ctx, retain))
+}
+
 func TestWatchStreamsAndResumes(t *testing.T) {
 	ctx, m := t.Context(), api.NewMetadataClient(dial(t, gatewaytest.Start(t, 1), gatewaytest.User))
-	watch := must(m.Watch(ctx, &api.ChangesRequest{Path: "/"}))
+	expect(t, errorOf(must(m.Watch(ctx, &api.ChangesRequest{Path: "/"})).Recv()), meta.NotPermitted)
+	must(m.Mkdir(ctx, &api.MkdirRequest{Path: "/own"}))
+	watch := must(m.Watch(ctx, &api.ChangesRequest{Path: "/own"}))
 	must(watch.Recv())
-	must(m.Mkdir(ctx, &api.MkdirRequest{Path: "/a"}))
+	must(m.Mkdir(ctx, &api.MkdirRequest{Path: "/own/a"}))
 	page := must(watch.Recv())
-	must(m.Mkdir(ctx, &api.MkdirRequest{Path: "/a/b"}))
-	resumed := must(must(m.Watch(ctx, &api.ChangesRequest{Path: "/", Cursor: page.Cursor})).Recv())
+	must(m.Mkdir(ctx, &api.MkdirRequest{Path: "/own/a/b"}))
+	resumed := must(must(m.Watch(ctx, &api.ChangesRequest{Path: "/own", Cursor: page.Cursor})).Recv())
 	if e := append(page.Events, resumed.Events...); len(e) != 2 || e[0].Path != "a" || e[1].Path != "a/b" || e[1].Caller != "ada" {
 		t.Errorf("the events are %v", e)
 	}
@@ -223,26 +281,34 @@ func TestAFloodLeavesRoomForOthersAndForKeepalives(t *testing.T) {
 	}
 }
 
+// fillPage returns a light request whose reply is just over meta.PageBytes.
+func fillPage(t *testing.T, m api.MetadataClient) meta.Request {
+	const links = 16
+	for i := range links {
+		must(m.Symlink(t.Context(), &api.SymlinkRequest{Path: strings.Repeat("s", i+1), Target: strings.Repeat("t", meta.MaxPath)}))
+	}
+	return meta.Request{Op: meta.OpList, Limit: links}
+}
+
 func TestUnreadRepliesAreBounded(t *testing.T) {
 	const asked, userReplyBytes = 2000, 64 << 20
 	ctx, cell := t.Context(), gatewaytest.Start(t, 1)
 	m := api.NewMetadataClient(dial(t, cell, gatewaytest.User))
-	must(m.Create(ctx, &api.CreateRequest{Path: "f"}))
-	must(m.SetXattr(ctx, &api.SetXattrRequest{Path: "f", Name: "k", Value: make([]byte, meta.MaxXattrValue)}))
+	large := fillPage(t, m)
 	var executed atomic.Int64
 	cell.Decide(func(_ int, calls []meta.Call) gatewaytest.Fate {
 		executed.Add(int64(len(calls)))
 		return gatewaytest.Answered
 	})
 	stream := must(m.Pipeline(ctx))
-	_, _ = stream.Send(repeated(meta.Request{Op: meta.OpGetXattr, Path: "f", Name: "k"}, asked)), stream.CloseSend()
+	_, _ = stream.Send(repeated(large, asked)), stream.CloseSend()
 	gatewaytest.Eventually(t, "all have run", func() bool { return executed.Load() == asked })
 	must(m.Stat(ctx, &api.PathRequest{})) // by now the last reply has been put
-	if got := collect(t, stream); got[meta.OK]+got[meta.Overloaded] != asked || got[meta.OK]*meta.MaxXattrValue > userReplyBytes+1<<20 {
+	if got := collect(t, stream); got[meta.OK]+got[meta.Overloaded] != asked || got[meta.OK]*meta.PageBytes > userReplyBytes+1<<20 {
 		t.Errorf("got %v", got)
 	}
 	stream = must(m.Pipeline(ctx))
-	_, _ = stream.Send(repeated(meta.Request{Op: meta.OpGetXattr, Path: "f", Name: "k"}, 10)), stream.CloseSend()
+	_, _ = stream.Send(repeated(large, 10)), stream.CloseSend()
 	if got := collect(t, stream); got[meta.OK] != 10 {
 		t.Errorf("once it had read them, the caller got %v", got)
 	}
@@ -297,5 +363,19 @@ func TestReflectionDescribesTheAPI(t *testing.T) {
 	})
 	if reply := must(stream.Recv()); len(reply.GetFileDescriptorResponse().GetFileDescriptorProto()) == 0 {
 		t.Errorf("reflection answered %v", reply)
+	}
+}
+
+// The views keep coming, and say that three seats vote.
+func TestAnIdleGatewayTriesTheCellBeforeItVouchesForIt(t *testing.T) {
+	cell := gatewaytest.Start(t, 1)
+	admin := api.NewCellClient(dial(t, cell, gatewaytest.Admin))
+	answers := func() bool { return !must(admin.Status(t.Context(), new(emptypb.Empty))).NotAnswering }
+	gatewaytest.Eventually(t, "it answers", answers)
+	for _, fate := range []gatewaytest.Fate{gatewaytest.Unanswered, gatewaytest.NoMajority} {
+		cell.Decide(func(int, []meta.Call) gatewaytest.Fate { return fate })
+		gatewaytest.Eventually(t, "it does not", func() bool { return !answers() })
+		cell.Decide(nil)
+		gatewaytest.Eventually(t, "it answers again", answers)
 	}
 }

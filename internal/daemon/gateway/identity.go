@@ -16,7 +16,8 @@ import (
 // identity is who is at the other end of a connection.
 type identity struct {
 	credentials.TLSInfo
-	admin bool
+	gateway *gateway
+	admin   bool
 	// encoded is the meta.Caller, which leads each of its calls.
 	encoded []byte
 	account *account
@@ -28,8 +29,8 @@ type identity struct {
 	bulkyBytes int
 }
 
-func newIdentity(caller meta.Caller, secured credentials.TLSInfo, a *account) *identity {
-	who := &identity{TLSInfo: secured, admin: caller.Admin, encoded: caller.Append(nil), account: a}
+func newIdentity(g *gateway, caller meta.Caller, secured credentials.TLSInfo, a *account) *identity {
+	who := &identity{TLSInfo: secured, gateway: g, admin: caller.Admin, encoded: caller.Append(nil), account: a}
 	who.sizeWindow()
 	return who
 }
@@ -38,6 +39,11 @@ func newIdentity(caller meta.Caller, secured credentials.TLSInfo, a *account) *i
 func identityOf(ctx context.Context) *identity {
 	p, _ := peer.FromContext(ctx)
 	return p.AuthInfo.(*identity)
+}
+
+// hasCompany reports whether it is a user, and another name is at work in the cell.
+func (who *identity) hasCompany() bool {
+	return !who.admin && who.gateway.company.hasOthers(&who.account.pace)
 }
 
 func (who *identity) certificate() *x509.Certificate { return who.State.PeerCertificates[0] }

@@ -33,7 +33,7 @@ func (p *pipeline) accept(items []byte) error {
 	if count == 0 {
 		// The actor answers, so that a gateway whose actor hangs seems as dead as it is.
 		p.outbox.expect(1)
-		p.who.account.effort.spend(1)
+		p.who.spendIdle(1)
 		p.gateway.post(p.pong)
 		return nil
 	}
@@ -49,7 +49,7 @@ func (p *pipeline) accept(items []byte) error {
 		}
 		items = rest
 	}
-	p.who.account.effort.spend(count - len(b.requests))
+	p.who.spendIdle(count - len(b.requests))
 	if len(b.requests) == 0 {
 		b.recycle()
 	} else {

@@ -58,7 +58,11 @@ func sessionOf(r *meta.Reply) *api.OpenSessionReply { return &api.OpenSessionRep
 func pageOf(r *meta.Reply) *api.ListReply {
 	page := new(api.ListReply)
 	for name, attr := range r.Page.All() {
-		page.Entries = append(page.Entries, &api.Entry{Name: text(name), Attr: attrOf(attr)})
+		entry := &api.Entry{Name: text(name), Attr: attrOf(attr)}
+		for _, xattr := range attr.SmallXattrs {
+			entry.Xattrs = append(entry.Xattrs, &api.Xattr{Name: text(xattr.Name), Value: []byte(xattr.Value)})
+		}
+		page.Entries = append(page.Entries, entry)
 	}
 	if r.More {
 		page.NextPage = []byte(r.Page.Last)
@@ -78,16 +82,48 @@ func holderOf(r *meta.Reply) *api.GetLeaseReply {
 }
 
 func openedOf(r *meta.Reply) *api.OpenReply {
-	return &api.OpenReply{Attr: attrOf(&r.Attr), Handle: r.Handle, Lease: leaseOf(r)}
+	return &api.OpenReply{Attr: attrOf(&r.Attr), Handle: r.Handle, Lease: leaseOf(r), Vault: vaultOf(r.Vault)}
 }
 
 func changesOf(r *meta.Reply) *api.ChangesReply {
 	changes := &api.ChangesReply{Cursor: r.Cursor, More: r.More}
 	for _, e := range r.Events {
-		changes.Events = append(changes.Events, &api.Event{
-			Sequence: e.Sequence, Kind: api.Event_Kind(e.Kind), Time: timestamp(e.Time),
-			Caller: text(e.Caller), Uid: e.UID, Inode: e.Inode, Path: text(e.Path),
-		})
+		changes.Events = append(changes.Events, eventOf(e))
 	}
 	return changes
 }
+
+func eventOf(e meta.Event) *api.Event {
+	detail := e.Detail
+	event := &api.Event{
+		Sequence: e.Sequence, Kind: api.Event_Kind(e.Kind), Time: timestamp(e.Time),
+		Caller: text(e.Caller), Uid: e.UID, Inode: e.Inode, Path: text(e.Path),
+		Directory: detail.Directory, Operation: detail.Op.String(), Name: text(detail.Text), Override: detail.Flags&meta.Override != 0,
+	}
+	switch {
+	case detail.Op == meta.OpSetAttr:
+		event.Set = uint32(detail.Detail)
+	case detail.Op == meta.OpMakeVault, detail.Op == meta.OpRetain && detail.Flags&meta.Default != 0:
+		event.RetainMode = api.RetainMode(detail.Detail)
+		event.AsDefault = detail.Op == meta.OpRetain
+		event.PeriodS = uint64(detail.Term)
+	case detail.Op == meta.OpRetain && detail.Term != 0:
+		event.RetainMode = api.RetainMode(detail.Detail)
+		event.Until = timestamp(detail.Term)
+	}
+	return event
+}
+
+func vaultOf(v meta.Vault) *api.Vault {
+	if v.Inode == 0 {
+		return nil
+	}
+	return &api.Vault{Inode: v.Inode, RetainMode: api.RetainMode(v.Mode), PeriodS: v.PeriodSeconds, SettleMs: v.SettleMillis}
+}
+
+func usageOf(r *meta.Reply) *api.UsageReply {
+	u := r.Usage
+	return &api.UsageReply{Account: u.Account, Files: u.Files, Bytes: u.Bytes, FileLimit: u.FileLimit, ByteLimit: u.ByteLimit, Vault: vaultOf(r.Vault)}
+}
+
+func remainderOf(r *meta.Reply) *api.EndSessionsReply { return &api.EndSessionsReply{More: r.More} }

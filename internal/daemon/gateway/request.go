@@ -20,7 +20,7 @@ var defaultModes = map[meta.Op]uint32{meta.OpCreate: 0o644, meta.OpMknod: 0o644,
 var (
 	flagFields = map[protoreflect.Name]meta.Flags{
 		"follow": meta.Follow, "no_replace": meta.NoReplace, "exchange": meta.Exchange, "must_exist": meta.MustExist,
-		"override": meta.Override, "as_default": meta.Default, "created": meta.Created,
+		"override": meta.Override, "as_default": meta.Default, "created": meta.Created, "with_xattrs": meta.WithXattrs,
 	}
 	accessFields = map[protoreflect.Name]meta.Access{"read": meta.Read, "write": meta.Write}
 	setFields    = map[protoreflect.Name]meta.Set{
@@ -30,14 +30,17 @@ var (
 	}
 )
 
+// impliedFlags are those of every typed request for an operation.
+var impliedFlags = map[meta.Op]meta.Flags{meta.OpChanges: meta.WithDetails}
+
 // requestOf converts a typed request. The result has yet to be checked.
 func requestOf(op meta.Op, in proto.Message) (r *meta.Request, err error) {
-	r = &meta.Request{Op: op, Mode: defaultModes[op]}
+	r = &meta.Request{Op: op, Flags: impliedFlags[op], Mode: defaultModes[op]}
 	in.ProtoReflect().Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
 		name := field.Name()
 		r.Flags |= flagFields[name]
 		r.Access |= accessFields[name]
-		if op == meta.OpSetAttr {
+		if op == meta.OpSetAttr || op == meta.OpClose {
 			r.Set |= setFields[name]
 		}
 		if !setField(r, name, value) {
@@ -107,7 +110,9 @@ func setNumber(r *meta.Request, name protoreflect.Name, v protoreflect.Value) {
 		r.IfInode = v.Uint()
 	case "if_version":
 		r.IfVersion = v.Uint()
-	case "size":
+	case "files":
+		r.Files = v.Uint()
+	case "size", "bytes":
 		r.Size = v.Uint()
 	case "device":
 		r.Device = v.Uint()
@@ -125,9 +130,9 @@ func setNumber(r *meta.Request, name protoreflect.Name, v protoreflect.Value) {
 		r.UID = uint32(v.Uint())
 	case "gid":
 		r.GID = uint32(v.Uint())
-	case "ttl_ms":
+	case "ttl_ms", "settle_ms":
 		r.TTL = uint32(v.Uint())
-	case "limit":
+	case "limit", "shares":
 		r.Limit = uint32(v.Uint())
 	}
 }

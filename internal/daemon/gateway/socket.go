@@ -16,6 +16,8 @@ import (
 const (
 	// turnBytes is how much one connection may read before the others of its lane have a turn.
 	turnBytes = 64 << 10
+	// shortTurnBytes is the turn of a user who has company.
+	shortTurnBytes = 4 << 10
 	// maxHeldBytes is far above the one frame that a sender leaves. Only a client
 	// that asks TLS for new keys without end, and never reads, can reach it.
 	maxHeldBytes = 2 * api.MaxReplyFrameBytes

@@ -34,11 +34,16 @@ func (g *gateway) picture(ctx context.Context) (picture, error) {
 }
 
 func (s cellService) Status(ctx context.Context, _ *emptypb.Empty) (*api.CellStatus, error) {
+	answers, err := await(ctx, s.gateway, s.whenKnown)
+	if err != nil {
+		return nil, err
+	}
 	heard, err := s.picture(ctx)
 	if err != nil {
 		return nil, err
 	}
 	status := &api.CellStatus{Gateway: s.id, Stale: !heard.fresh, CellsAnnounced: uint32(len(s.cells)), Traffic: trafficOf(&heard.traffic)}
+	status.NotAnswering = !answers
 	if heard.view != nil {
 		heard.describe(status, identityOf(ctx).admin)
 	}
@@ -89,6 +94,7 @@ func nodeOf(m *wire.Member, admin bool) *api.Node {
 		Incarnation: m.Process.GetIncarnation(), Outdated: m.Process.GetOutdated(), LagMs: m.LagMs, Checkpoint: m.Status.GetApplied(),
 		KeySeries: m.Process.GetKeySeries(), OldestSeries: m.Process.GetOldestSeries(),
 		Release: m.Process.GetRelease(), NewestRules: m.Process.GetNewestRules(),
+		Owes: m.Owes, Challenges: m.Challenges,
 	}
 	if p := m.Process; p != nil && admin {
 		n.Machine, n.Pid, n.Dir, n.MetricsAddress, n.Unconfined = p.Machine, p.Pid, p.Dir, p.MetricsAddress, p.Unconfined

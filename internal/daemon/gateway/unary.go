@@ -25,10 +25,16 @@ type metadataService struct {
 
 // serve runs a typed request as the given operation, and converts its reply.
 func serve[Out any](ctx context.Context, s metadataService, op meta.Op, in proto.Message, convert func(*meta.Reply) *Out) (*Out, error) {
+	return serveWith(ctx, s, op, 0, in, convert)
+}
+
+// serveWith is serve for a call whose name stands for an operation with a flag.
+func serveWith[Out any](ctx context.Context, s metadataService, op meta.Op, flag meta.Flags, in proto.Message, convert func(*meta.Reply) *Out) (*Out, error) {
 	request, err := requestOf(op, in)
 	if err != nil {
 		return nil, api.StatusError(err)
 	}
+	request.Flags |= flag
 	reply, err := s.do(ctx, request)
 	if err != nil {
 		return nil, err
@@ -40,7 +46,8 @@ func serve[Out any](ctx context.Context, s metadataService, op meta.Op, in proto
 func (s metadataService) do(ctx context.Context, request *meta.Request) (*meta.Reply, error) {
 	who := identityOf(ctx)
 	call := request.Append(append([]byte(nil), who.encoded...))
-	if _, err := check(call); err != nil {
+	_, weight, err := check(call)
+	if err != nil {
 		return nil, api.StatusError(err)
 	}
 	if !who.account.admit(request.Op, len(call)) {
@@ -48,7 +55,7 @@ func (s metadataService) do(ctx context.Context, request *meta.Request) (*meta.R
 		return nil, api.StatusError(fmt.Errorf("%w: %s has too many requests outstanding", meta.Overloaded, who.account.name))
 	}
 	voted, err := await(ctx, s.gateway, func(answer func([]byte)) {
-		s.submit(who, voter.Request{Op: request.Op, Call: call, To: recipient(func(reply []byte) {
+		s.submit(who, voter.Request{Op: request.Op, Weight: weight, Call: call, To: recipient(func(reply []byte) {
 			who.account.settle(1, len(call))
 			answer(reply)
 		})})
@@ -227,4 +234,40 @@ func (s metadataService) Release(ctx context.Context, in *api.ReleaseRequest) (*
 
 func (s metadataService) GetLease(ctx context.Context, in *api.GetLeaseRequest) (*api.GetLeaseReply, error) {
 	return serve(ctx, s, meta.OpGetLease, in, holderOf)
+}
+
+func (s metadataService) CreateOpen(ctx context.Context, in *api.CreateOpenRequest) (*api.OpenReply, error) {
+	return serveWith(ctx, s, meta.OpCreate, meta.AndOpen, in, openedOf)
+}
+
+func (s metadataService) SetAttrClose(ctx context.Context, in *api.SetAttrRequest) (*api.Attr, error) {
+	return serveWith(ctx, s, meta.OpClose, meta.AndSet, in, attrReplyOf)
+}
+
+func (s metadataService) Usage(ctx context.Context, in *api.PathRequest) (*api.UsageReply, error) {
+	return serve(ctx, s, meta.OpUsage, in, usageOf)
+}
+
+func (s metadataService) MakeVault(ctx context.Context, in *api.MakeVaultRequest) (*api.Attr, error) {
+	return serve(ctx, s, meta.OpMakeVault, in, attrReplyOf)
+}
+
+func (s metadataService) SetQuota(ctx context.Context, in *api.FiguresRequest) (*emptypb.Empty, error) {
+	return serve(ctx, s, meta.OpSetQuota, in, nothingOf)
+}
+
+func (s metadataService) SetUsage(ctx context.Context, in *api.FiguresRequest) (*emptypb.Empty, error) {
+	return serve(ctx, s, meta.OpSetUsage, in, nothingOf)
+}
+
+func (s metadataService) SetShares(ctx context.Context, in *api.SetSharesRequest) (*emptypb.Empty, error) {
+	return serve(ctx, s, meta.OpSetShares, in, nothingOf)
+}
+
+func (s metadataService) SetLongestTerm(ctx context.Context, in *api.SetLongestTermRequest) (*emptypb.Empty, error) {
+	return serve(ctx, s, meta.OpSetLongestTerm, in, nothingOf)
+}
+
+func (s metadataService) EndSessions(ctx context.Context, in *api.EndSessionsRequest) (*api.EndSessionsReply, error) {
+	return serve(ctx, s, meta.OpRevoke, in, remainderOf)
 }

@@ -84,7 +84,7 @@ func (r *bulkyRead) advance() bool {
 
 // Deliver implements voter.Recipient.
 func (r *bulkyRead) Deliver(tag uint64, reply []byte) {
-	if len(reply) > 0 && meta.Code(reply[0]) == meta.OK {
+	if codeOf(reply) == meta.OK {
 		r.who.noteReply(len(reply))
 	}
 	windows := r.windows()

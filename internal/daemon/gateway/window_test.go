@@ -23,7 +23,7 @@ var leader = &node.Peer{ID: "m1"}
 
 func newStalled() *stalled {
 	s := &stalled{env: new(recorder), replies: map[meta.Code]int{}}
-	s.gateway = &gateway{Voter: voter.New(s.env), guests: newGuests(), window: window{places: gatewayBulky}}
+	s.gateway = &gateway{Voter: voter.New(s.env), now: s.env.Now, guests: newGuests(), window: window{places: gatewayBulky}}
 	s.Receive(leader, &wire.Message{Body: &wire.Message_History{History: new(wire.History)}})
 	s.Receive(leader, &wire.Message{Body: &wire.Message_View{View: &wire.View{Leader: leader.ID}}})
 	return s
@@ -35,7 +35,7 @@ func (s *stalled) Deliver(_ uint64, reply []byte) { s.replies[meta.Code(reply[0]
 func (s *stalled) flood(a *account, connections, each int) (sent int) {
 	before := len(s.env.bundles)
 	for range connections {
-		who := newIdentity(meta.Caller{}, credentials.TLSInfo{}, a)
+		who := newIdentity(s.gateway, meta.Caller{}, credentials.TLSInfo{}, a)
 		for range each {
 			s.submit(who, voter.Request{Op: meta.OpList, Call: []byte("call"), To: s})
 		}
@@ -90,7 +90,7 @@ func TestBulkyReadsAreBoundedByConnectionCallerAndGateway(t *testing.T) {
 }
 
 func TestAConnectionsWindowFollowsTheSizeOfItsReplies(t *testing.T) {
-	who := newIdentity(meta.Caller{}, credentials.TLSInfo{}, nil)
+	who := newIdentity(nil, meta.Caller{}, credentials.TLSInfo{}, nil)
 	if who.noteReply(8 << 10); who.window.places != connectionBulky {
 		t.Errorf("after an ordinary page it has %d places", who.window.places)
 	}

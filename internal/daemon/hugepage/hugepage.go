@@ -8,6 +8,8 @@ package hugepage
 
 import (
 	"runtime/debug"
+	"strings"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -15,6 +17,18 @@ import (
 // Reserve asks for huge pages under the next so many bytes of heap. It grows the
 // heap without touching it, marks those addresses, and frees them for reuse.
 func Reserve(bytes int64) {
-	_ = unix.Madvise(make([]byte, bytes), unix.MADV_HUGEPAGE) // without them, the heap is only slower
+	_ = unix.Madvise(Untouched(bytes), unix.MADV_HUGEPAGE) // without them, the heap is only slower
 	debug.FreeOSMemory()
+}
+
+// Untouched takes so many bytes of heap, and touches only the first. Nobody may
+// read them, since they are not cleared.
+//
+// A slice from make would not do: the runtime clears all of that if any page of
+// it was in use before, which takes seconds for a gigabyte. A Builder's is never cleared.
+func Untouched(bytes int64) []byte {
+	var space strings.Builder
+	space.Grow(int(bytes))
+	space.WriteByte(0) // an empty string has no address
+	return unsafe.Slice(unsafe.StringData(space.String()), bytes)
 }

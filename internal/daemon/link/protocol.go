@@ -25,7 +25,8 @@ type protocol struct {
 // protocols are the last release's and this one's, oldest first and without a gap.
 // Versions 1 and 2 came before links could agree on one, and are not spoken.
 var protocols = []protocol{
-	{version: 3, appendFrame: appendFrame, decode: decode},
+	{version: 3, appendFrame: appendPreviousFrame, decode: decode},
+	{version: 4, appendFrame: appendFrame, decode: decode},
 }
 
 // Versions returns those that this program speaks.

@@ -6,6 +6,7 @@ import (
 
 	"ledgerline/internal/core/executor"
 	"ledgerline/internal/core/node"
+	"ledgerline/internal/daemon/pagecache"
 	"ledgerline/internal/variant"
 )
 
@@ -13,7 +14,8 @@ import (
 func MainExecutor(open variant.Open) { exit(run(&Kit{Open: open}, buildExecutor)) }
 
 func buildExecutor(kit *Kit) (node.Actor, error) {
-	options := variant.Options{Dir: filepath.Join(kit.Config.Dir, "store"), MemoryBytes: kit.Config.MemoryBytes}
+	dir := filepath.Join(kit.Config.Dir, "store")
+	options := variant.Options{Dir: dir, MemoryBytes: kit.Config.MemoryBytes, Reader: pagecache.New(dir)}
 	return executor.New(kit.Env, &kit.Config.Cell, func() (variant.Store, error) {
 		if err := makeDurableDir(options.Dir); err != nil {
 			return nil, err

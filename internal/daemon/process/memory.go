@@ -26,10 +26,10 @@ var ballast []byte
 // tuneCollector fits the Go heap into memoryBytes, unless that is 0.
 func tuneCollector(memoryBytes int64) {
 	if memoryBytes == 0 {
-		ballast = make([]byte, maxHeadroomBytes)
+		ballast = hugepage.Untouched(maxHeadroomBytes)
 		return
 	}
-	ballast = make([]byte, min(maxHeadroomBytes, memoryBytes/8))
+	ballast = hugepage.Untouched(min(maxHeadroomBytes, memoryBytes/8))
 	hugepage.Reserve(memoryBytes / 4 * 3)
 	// A tenth is left for the program's text and what an engine maps for itself.
 	debug.SetMemoryLimit(memoryBytes/10*9 + int64(len(ballast)))

@@ -1,8 +1,14 @@
 package process
 
 import (
+	"os"
+	"os/exec"
+	"runtime"
+	"strings"
 	"syscall"
 	"testing"
+
+	"github.com/prometheus/procfs"
 )
 
 const mib = 1 << 20
@@ -25,4 +31,42 @@ func TestMemoryOutsideTheHeapIsSeen(t *testing.T) {
 	if held, err := readFootprint(); err != nil || held.outsideBytes < 64*mib {
 		t.Errorf("of 128 MiB, %d were seen: %v", held.outsideBytes/mib, err)
 	}
+}
+
+// The runtime clears the whole of a new slice if any of its pages was in use before. Whether one
+// was is chance in a node, so the test makes sure of it, in a process whose heap is new.
+func TestAStartTouchesNoneOfTheMemoryThatItSetsAside(t *testing.T) {
+	const inChild = "LEDGERLINE_TEST_NEW_HEAP"
+	if os.Getenv(inChild) == "" {
+		child := exec.Command(os.Args[0], "-test.run", "^"+t.Name()+"$")
+		child.Env = append(os.Environ(), inChild+"=1")
+		output, err := child.CombinedOutput()
+		if err != nil {
+			t.Fatalf("%v: %s", err, output)
+		}
+		return
+	}
+	var garbage strings.Builder
+	garbage.Grow(maxHeadroomBytes + 16*mib) // enough to lie under the ballast and what follows it
+	garbage.Reset()
+	runtime.GC()
+
+	before := peakResidentBytes(t)
+	tuneCollector(2048 * mib)
+	touched := peakResidentBytes(t) - before
+	if touched > maxHeadroomBytes/2 {
+		t.Errorf("the start touched %d MiB", touched/mib)
+	}
+}
+
+func peakResidentBytes(t *testing.T) uint64 {
+	self, err := procfs.Self()
+	if err != nil {
+		t.Fatal(err)
+	}
+	status, err := self.NewStatus()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return status.VmHWM
 }

@@ -96,7 +96,7 @@ func (o *overheard) writeExecutor(page metric.Page) {
 	for _, seat := range o.view.Load().GetSeats() {
 		seated = seated || seat.GetExecutor() == o.self.ID
 	}
-	page.Flag("ledgerline_executor_seated", "Whether it holds a seat, or is the understudy of a rotation.", seated)
+	page.Flag("ledgerline_executor_seated", "Whether it holds a seat, or executes as a challenger.", seated)
 	page.Flag("ledgerline_executor_whole", "Whether its store holds the whole state.", status.GetPhase() == wire.Status_WHOLE)
 	page.Gauge("ledgerline_executor_checkpoint", "The last checkpoint that it applied.", float64(status.GetApplied()))
 	page.Gauge("ledgerline_executor_kept_after", "It keeps the checkpoints after this one, which its store's own files hold.", float64(status.GetKeptAfter()))

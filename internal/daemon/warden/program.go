@@ -79,8 +79,12 @@ type versions struct {
 	// installed is what the next life would start with, and rules what the latest view named.
 	installed program
 	rules     meta.Rules
-	// stopped is the program that last met the work of another release, until a life lasts.
+	// stopped is the program that last met the work of another release, or that kept
+	// crashing before it was known, until a life lasts.
 	stopped program
+	// known is the program of the last life that lasted, or else of this warden's first.
+	// Only its crashes can be the data's fault.
+	known program
 }
 
 // unfit says why the installed program is the wrong one, or is empty.
@@ -92,7 +96,7 @@ func (v versions) unfit() string {
 		return err.Error()
 	}
 	if v.installed == v.stopped {
-		return fmt.Sprintf("release %s met a format or rules that it does not know; the node's log says which", v.stopped.stamp.Name)
+		return fmt.Sprintf("release %s does not know a format or the rules, or keeps crashing; the node's log says which", v.stopped.stamp.Name)
 	}
 	return ""
 }

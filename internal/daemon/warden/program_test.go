@@ -2,6 +2,7 @@ package warden
 
 import (
 	"os"
+	"os/exec"
 	"path/filepath"
 	"testing"
 
@@ -28,6 +29,29 @@ func TestForeignDataIsNeitherDamagedNorSetAside(t *testing.T) {
 		m.check(os.Remove(filepath.Join(last.Dir, "foreign")))
 		m.await(id, func(p *wire.Process) bool { return p.Pid != 0 && p.Unfit == "" })
 	}
+}
+
+func TestANewProgramThatCrashesSaysNothingAgainstTheData(t *testing.T) {
+	m := newMachine(t)
+	last, kept := m.leave("e1", "crash")
+	installed := filepath.Join(m.programs.ExecutorDir, "ledgerline-executor-a")
+	// Another process copies, so that no fork of this one holds the file open for writing.
+	m.check(exec.Command("cp", m.programs.Ledgerline, installed+".new").Run())
+	m.check(os.Rename(installed+".new", installed))
+	m.kill(last)
+	for range crashesForDamage + 2 {
+		last = m.await("e1", func(p *wire.Process) bool { return p.Exited > last.Exited })
+	}
+	if last.Damaged || last.Unfit == "" || !kept() {
+		t.Fatalf("it became %v; data kept: %v", last, kept())
+	}
+
+	// Once the program has run on that data, its crashes count again.
+	m.check(os.Remove(filepath.Join(last.Dir, "crash")))
+	m.await("e1", func(p *wire.Process) bool { return p.Pid != 0 && p.Unfit == "" })
+	last, _ = m.leave("e1", "crash")
+	m.kill(last)
+	m.await("e1", func(p *wire.Process) bool { return p.Damaged })
 }
 
 func TestAWardenAttestsWhatANodeRunsAndWhatItWouldRun(t *testing.T) {

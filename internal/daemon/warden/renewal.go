@@ -2,7 +2,6 @@ package warden
 
 import (
 	"errors"
-	"slices"
 	"strings"
 	"time"
 
@@ -12,21 +11,10 @@ import (
 	"ledgerline/meta"
 )
 
-// A node whose program, settings or series of keys have changed is outdated, and
-// says so to the monitors. The wardens of a cell then take turns without talking to
-// each other: all see the same view, and only the first outdated node in it restarts.
-const (
-	// turnTicks is how long a node must have been first. By then a warden that
-	// acted on an earlier view has been seen to.
-	turnTicks = int(time.Second / reportEvery)
-	// reliefTicks is how long an active or the leader waits to be relieved. It
-	// then restarts all the same, since the cell may have no standby for it.
-	reliefTicks = 30 * turnTicks
-)
-
 var errOutdated = errors.New("it is its turn to restart with a new program, new settings or new keys")
 
-// build is what a life starts with, and cannot change.
+// build is what a life starts with, and cannot change. A node whose build would
+// now differ is outdated, says so to the monitors, and awaits its turn.
 type build struct {
 	program     program
 	series      pki.Series
@@ -79,30 +67,4 @@ func (sv *supervisor) review(view *wire.View) {
 		s.renewed = s.life
 		signal(sv.sentenced)
 	}
-}
-
-// turnOf reports whether a life is the next to end, and how many ticks it must stay so.
-func turnOf(id string, life uint64, view *wire.View) (ticks int, ok bool) {
-	i := slices.IndexFunc(view.GetMembers(), func(m *wire.Member) bool { return m.Id == id })
-	if i < 0 || view.Members[i].Process.GetLife() != life {
-		return 0, false
-	}
-	if view.Members[i].Role == wire.Member_DOWN {
-		return turnTicks, true // so that a bad program can be taken back
-	}
-	if !view.Whole() {
-		return 0, false
-	}
-	for _, inOffice := range []bool{false, true} {
-		for _, m := range view.Members {
-			if !m.Process.GetOutdated() || inOffice != (m.Role == wire.Member_ACTIVE || m.Role == wire.Member_LEADER) {
-				continue
-			}
-			if inOffice {
-				return reliefTicks, m.Id == id
-			}
-			return turnTicks, m.Id == id
-		}
-	}
-	return 0, false
 }

@@ -4,44 +4,9 @@ import (
 	"testing"
 
 	"ledgerline/internal/core/node"
-	"ledgerline/internal/core/wire"
 	"ledgerline/internal/daemon/cluster"
 	"ledgerline/internal/daemon/pki"
 )
-
-// viewOfAnUpgrade shows a whole cell in which only e2 has been upgraded.
-func viewOfAnUpgrade() *wire.View {
-	member := func(id string, role wire.Member_Role) *wire.Member {
-		return &wire.Member{Id: id, Role: role, Process: &wire.Process{Pid: 1, Life: 1, Outdated: id != "e2"}}
-	}
-	return &wire.View{Voting: wire.SeatCount, Members: []*wire.Member{
-		member("e1", wire.Member_ACTIVE), member("e2", wire.Member_STANDBY), member("e3", wire.Member_STANDBY),
-		member("e4", wire.Member_STANDBY), member("m1", wire.Member_LEADER),
-	}}
-}
-
-func TestOneNodeAtATimeRestartsAndOnlyInAWholeCell(t *testing.T) {
-	for trouble, test := range map[string]struct {
-		cause func(view *wire.View, upgraded *wire.Member)
-		next  string
-	}{
-		"none":                 {cause: func(*wire.View, *wire.Member) {}, next: "e3"},
-		"a node is down":       {cause: func(_ *wire.View, m *wire.Member) { m.Role = wire.Member_DOWN }},
-		"a node has exited":    {cause: func(_ *wire.View, m *wire.Member) { m.Process.Pid = 0 }},
-		"a copy is rebuilding": {cause: func(_ *wire.View, m *wire.Member) { m.Role = wire.Member_REBUILDING }},
-		"a copy is flushing":   {cause: func(_ *wire.View, m *wire.Member) { m.Status = &wire.Status{Phase: wire.Status_WHOLE} }},
-		"two seats are voting": {cause: func(v *wire.View, _ *wire.Member) { v.Voting-- }},
-	} {
-		view := viewOfAnUpgrade()
-		test.cause(view, view.Members[1])
-		for _, m := range view.Members {
-			_, turn := turnOf(m.Id, m.Process.Life, view)
-			if m.Process.Outdated && turn != (m.Id == test.next) {
-				t.Errorf("when the trouble is %q, it is the turn of %s: %v", trouble, m.Id, turn)
-			}
-		}
-	}
-}
 
 func TestAKeyOfANewSeriesKeepsItsIncarnation(t *testing.T) {
 	check := (&machine{t: t}).check
@@ -66,6 +31,22 @@ func TestAKeyOfANewSeriesKeepsItsIncarnation(t *testing.T) {
 		onDisk := Incarnation(w.dir, sv.identity(1))
 		if stated != identity || onDisk != identity.Incarnation {
 			t.Errorf("%+v became %+v, and incarnation %d on disk", identity, stated, onDisk)
+		}
+	}
+}
+
+func TestANodeThatStaysDownHoldsNoRotationUp(t *testing.T) {
+	w, err := Open(t.TempDir())
+	(&machine{t: t}).check(err)
+	defer w.Close()
+	old, rotated := w.Authority(), w.Authority().RotateKeys()
+	sv := &supervisor{group: new(cellGroup), state: state{build: build{series: old.Trust().Series}}}
+	sv.group.config.Store(&config{authority: rotated})
+	for pid, want := range map[int]*pki.Authority{7: old, 0: rotated} {
+		sv.state.pid = pid
+		got := sv.describe().KeySeries
+		if got != want.Trust().Series.Newest {
+			t.Errorf("with process %d, it is said to have a key of series %d", pid, got)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package warden
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -111,12 +112,17 @@ func (sv *supervisor) update(change func(*state)) {
 
 func (sv *supervisor) describe() *wire.Process {
 	s := sv.read()
+	series := s.build.series
+	if s.pid == 0 {
+		// It holds no key now, and will be given one of these. So no executor can hold a rotation up by staying down.
+		series = sv.group.config.Load().authority.Trust().Series
+	}
 	return &wire.Process{
 		Id: sv.node.ID, Machine: sv.node.Machine, Dir: string(sv.folder), MetricsAddress: sv.node.Metrics,
 		Pid: uint32(s.pid), Life: s.life, Exited: s.exited, Incarnation: s.incarnation, Damaged: s.damaged,
 		Site: sv.group.config.Load().machine.Site, Cells: uint32(s.cells), Outdated: s.outdated, Unconfined: s.unconfined,
 		SetAside: s.setAside, Waiting: s.waiting,
-		KeySeries: s.build.series.Newest, OldestSeries: s.build.series.Oldest,
+		KeySeries: series.Newest, OldestSeries: series.Oldest,
 		Release: s.build.program.stamp.Name, NewestRules: uint32(s.attestedRules()), Unfit: s.versions.unfit(),
 	}
 }
@@ -194,6 +200,7 @@ func (sv *supervisor) live(ctx context.Context, output io.Writer) error {
 	sv.update(func(s *state) {
 		s.pid, s.life, s.build, s.cells, s.outdated = c.process.Pid, life, build, len(config.directory), false
 		s.unconfined = c.unconfined
+		s.versions.known = cmp.Or(s.versions.known, build.program)
 	})
 
 	reason := sv.supervise(ctx, c, life)
@@ -245,6 +252,7 @@ func (sv *supervisor) supervise(ctx context.Context, c *child, life uint64) erro
 			sv.update(func(s *state) {
 				s.damaged = false
 				s.versions.stopped = program{}
+				s.versions.known = s.build.program
 			})
 		case <-c.dead:
 			return errors.New("it exited")
@@ -269,10 +277,17 @@ func (sv *supervisor) recordExit(c *child, life uint64, reason error) error {
 		}
 	}
 	damaged := c.status.ExitCode() == process.ExitDamaged
+	keepsCrashing := sv.node.Kind == node.Executor && sv.crashes >= crashesForDamage
+	if s := sv.read(); keepsCrashing && s.build.program != s.versions.known {
+		// A bad upgrade would otherwise condemn every store that it reaches.
+		keepsCrashing = false
+		sv.crashes = 0
+		sv.update(func(s *state) { s.versions.stopped = s.build.program })
+	}
 	sv.update(func(s *state) {
 		s.pid, s.exited = 0, life
 		// Only the monitor knows whether the cell can spare an executor's data.
-		s.damaged = s.damaged || sv.node.Kind == node.Executor && (damaged || sv.crashes >= crashesForDamage)
+		s.damaged = s.damaged || keepsCrashing || sv.node.Kind == node.Executor && damaged
 	})
 	if damaged && sv.node.Kind == node.Monitor {
 		sv.log.Warn("setting the damaged data aside")

@@ -2,6 +2,7 @@ package cell
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -16,6 +17,8 @@ const (
 	Never = 1e9 * time.Millisecond
 
 	harmlessPause = 300 * time.Millisecond
+	// firstDebt is how far behind an executor may be without owing anything.
+	firstDebt = 500 * time.Millisecond
 	// wallSlack is less than any step that a fault gives a clock.
 	wallSlack = 500 * time.Millisecond
 	// aftermath is how long after its end a fault still explains an ejection.
@@ -32,7 +35,7 @@ type Incident struct {
 	// Effect is zero until the fault has had one, and Ended while it lasts.
 	Began, Effect, Ended time.Time
 	// Restore is the time from its first effect to three-way voting, or 0 if it
-	// did not disturb the voting.
+	// did not disturb the voting. If it costs a variant its seat, the three must be of other variants.
 	Restore time.Duration
 }
 
@@ -61,12 +64,14 @@ type Account struct {
 	// Violations are false ejections, honest nodes judged to have lied, jumps of wall
 	// time, and seats shared by one variant or held by a quarantined one.
 	Violations []string
-	// SlowRestores are the ejections after which P5 was missed. They are broken
+	// SlowRestores are the faults and ejections after which P5 was missed. They are broken
 	// promises if a standby was there to take the seat.
 	SlowRestores []string
 	// LongOutages describe each time without three votes that was longer than
 	// RestoreLimit, with the faults that were at work in it.
 	LongOutages []string
+	// ShortPool describes the first time that a seat was empty, or an executor down or rebuilding.
+	ShortPool string
 }
 
 // Account returns the account so far.
@@ -78,9 +83,12 @@ func (c *Cell) Account() Account {
 
 // book records faults and statuses as they come. It does no I/O.
 type book struct {
-	faultsUnknown bool
-	incidents     []*Incident
-	skipped       []Fault
+	// foreignClock says that the statuses are timed by a clock that may differ from the cell's.
+	foreignClock bool
+	// excused says that no ejection is to be judged.
+	excused   bool
+	incidents []*Incident
+	skipped   []Fault
 
 	started bool
 	// round is the furthest that a status has shown, and wallTime its stamp.
@@ -92,15 +100,26 @@ type book struct {
 	serials   map[string]uint64
 	ejections []Ejection
 	outages   []outage
+	// seatings has an entry for each change of the variants that hold seats, or of their voting.
+	seatings []seating
+	variants []string
 	// leaderless are the times in which every status showed no leader. While
 	// lacksLeader is set, the last of them goes on.
 	leaderless  []outage
 	lacksLeader bool
 	violations  []string
+	shortPool   string
 }
 
 // outage is a time with fewer than three seats voting. Its end is zero while it lasts.
 type outage struct{ from, to time.Time }
+
+// seating is what the statuses showed from some time on.
+type seating struct {
+	from     time.Time
+	variants []string
+	threeWay bool
+}
 
 func (b *book) begin(now time.Time, f Fault, victim Node) *Incident {
 	f.ID = len(b.incidents)
@@ -124,6 +143,21 @@ func (b *book) afflicted(n Node) bool {
 	return slices.ContainsFunc(b.incidents, func(in *Incident) bool { return in.strikes(n.ID) && in.Ended.IsZero() })
 }
 
+// see takes in the answer to one poll, and returns the first cell's ejections that are new in it.
+func (b *book) see(s Sighting) []Ejection {
+	if len(s.Cells) == 0 {
+		b.observeVoting(s.At, false)
+		b.observeLeader(s.At, false)
+		return nil
+	}
+	for _, other := range s.Cells[1:] {
+		if other.Error == "" {
+			b.observeOther(s.At, other)
+		}
+	}
+	return b.observe(s.At, s.Cells[0])
+}
+
 // observe takes in a status, and returns the ejections that are new in it.
 func (b *book) observe(now time.Time, s Status) []Ejection {
 	known := len(b.ejections)
@@ -136,7 +170,8 @@ func (b *book) observe(now time.Time, s Status) []Ejection {
 		b.serial = max(b.serial, e.Serial)
 	}
 	b.started = true
-	b.observeSeats(s)
+	b.observeSeats(now, s)
+	b.observePool(now, s)
 	b.observeTime(now, s)
 	b.observeVoting(now, s.Voting == 3)
 	return b.ejections[known:]
@@ -158,7 +193,7 @@ func (b *book) observeOther(now time.Time, s Status) {
 	b.serials[s.Name] = serial
 }
 
-func (b *book) observeSeats(s Status) {
+func (b *book) observeSeats(now time.Time, s Status) {
 	holder := map[string]string{}
 	for _, n := range s.With("active") {
 		if other, taken := holder[n.Variant]; taken {
@@ -169,19 +204,55 @@ func (b *book) observeSeats(s Status) {
 		}
 		holder[n.Variant] = n.ID
 	}
+	if len(b.variants) == 0 {
+		b.variants = s.Variants()
+	}
+	next := seating{from: now, variants: slices.Sorted(maps.Keys(holder)), threeWay: s.Voting == 3}
+	last := len(b.seatings) - 1
+	if last < 0 || b.seatings[last].threeWay != next.threeWay || !slices.Equal(b.seatings[last].variants, next.variants) {
+		b.seatings = append(b.seatings, next)
+	}
+}
+
+// timeToOust returns how long after a fault's effect three other variants voted. It
+// is 0 if the fault's variant had no seat then, or if the cell has no three others.
+func (b *book) timeToOust(in *Incident, now time.Time) time.Duration {
+	if !in.costsVariantItsSeat() || in.Effect.IsZero() || len(b.variants) <= 3 {
+		return 0
+	}
+	after := slices.IndexFunc(b.seatings, func(s seating) bool { return s.from.After(in.Effect) })
+	if after < 0 {
+		after = len(b.seatings)
+	}
+	if after == 0 || !slices.Contains(b.seatings[after-1].variants, in.Variant) {
+		return 0
+	}
+	for _, s := range b.seatings[after:] {
+		if s.threeWay && !slices.Contains(s.variants, in.Variant) {
+			return s.from.Sub(in.Effect)
+		}
+	}
+	return span(in.Effect, time.Time{}, now)
+}
+
+func (b *book) observePool(now time.Time, s Status) {
+	missing := func(n Node) bool { return n.Kind == "executor" && n.Role != "active" && n.Role != "standby" }
+	if b.shortPool == "" && !s.Stale && (len(s.With("active")) < 3 || slices.ContainsFunc(s.Nodes, missing)) {
+		b.shortPool = fmt.Sprintf("at %s: %v", now.Format("15:04:05.000"), s)
+	}
 }
 
 // observeTime demands that wall time never goes back, and never ahead of the true
-// time. That is known only of a cell on this machine.
+// time. That is known only with a clock that agrees with the cell's.
 func (b *book) observeTime(now time.Time, s Status) {
-	if b.faultsUnknown || b.timeLost || s.Round <= b.round || s.WallTime.IsZero() {
+	if b.timeLost || s.Round <= b.round || s.WallTime.IsZero() {
 		return
 	}
 	switch ahead := s.WallTime.Sub(now); {
 	case s.WallTime.Before(b.wallTime):
 		b.violate("wall time went back by %v between rounds %d and %d", b.wallTime.Sub(s.WallTime), b.round, s.Round)
 		b.timeLost = true
-	case ahead > wallSlack && !b.twoClocksWereWrong():
+	case ahead > wallSlack && !b.foreignClock && !b.twoClocksWereWrong():
 		b.violate("wall time was %v ahead of the true time in round %d", ahead, s.Round)
 		b.timeLost = true
 	}
@@ -264,7 +335,7 @@ func (in *Incident) explains(e *Ejection) bool {
 	// Damage to the data outlasts the process, and may wait for the audit.
 	damaged := (in.Kind == fault.CorruptState || in.Kind == Scribble) && e.Rebuilt
 	// A death, or the loss of a store, is still one when the cell next has a leader to hear of it.
-	lasting := e.Reason == "dead" && in.kills() || e.Reason == "late" && in.losesStore()
+	lasting := e.Reason == "dead" && in.kills() || (e.Reason == "late" || e.Reason == "silent") && in.losesStore()
 	unheard := lasting && e.ledSince(in.Ended) <= aftermath
 	recent := in.Ended.IsZero() || e.Seen.Sub(in.Ended) <= aftermath || damaged || unheard
 	return victim && recent && in.Began.Before(e.Seen) && !in.harmless()
@@ -272,12 +343,13 @@ func (in *Incident) explains(e *Ejection) bool {
 
 func (b *book) account(now time.Time) Account {
 	a := Account{Skipped: slices.Clone(b.skipped), Ejections: slices.Clone(b.ejections), Violations: slices.Clone(b.violations)}
+	a.ShortPool = b.shortPool
 	for _, in := range b.incidents {
 		a.Incidents = append(a.Incidents, *in)
 	}
 	for i := range a.Ejections {
 		e := &a.Ejections[i]
-		if !b.faultsUnknown && e.Reason != "operator" {
+		if !b.excused && e.Reason != "operator" {
 			a.judge(e)
 		}
 		if took := span(e.Seen, e.Restored, now); e.WasSeated {
@@ -300,10 +372,16 @@ func (b *book) account(now time.Time) Account {
 		if in.mustEject() && in.Victim.Role == "active" && in.Ended.IsZero() && !in.Effect.IsZero() && in.Restore == 0 {
 			in.Restore = span(in.Effect, time.Time{}, now)
 		}
+		in.Restore = max(in.Restore, b.timeToOust(in, now))
 		a.Restore = max(a.Restore, in.Restore)
 	}
 	for i := range a.Ejections {
 		a.charge(&a.Ejections[i], now)
+	}
+	for _, in := range a.Incidents {
+		if in.Restore > RestoreLimit+in.stopsVotingFor() {
+			a.SlowRestores = append(a.SlowRestores, fmt.Sprintf("P5: three honest votes were missing for %s after %v", describe(in.Restore), in.Fault))
+		}
 	}
 	return a
 }

@@ -59,7 +59,7 @@ func TestAccount(t *testing.T) {
 	}{
 		{"nothing happens", func(*script) {}, 0, 0, ""},
 		{"a liar is replaced", func(s *script) { s.fault(100, On(Lie, "e1")); s.eject(200, "e1", "wrong"); s.voting(700, 3) }, 0, 600 * time.Millisecond, ""},
-		{"a liar is never noticed", func(s *script) { s.fault(100, On(Lie, "e1")) }, 0, Never, ""},
+		{"a liar is never noticed", func(s *script) { s.fault(100, On(Lie, "e1")) }, 0, Never, "P5"},
 		{"a seat stays empty", func(s *script) { s.fault(100, On(Kill, "e1")); s.eject(200, "e1", "dead") }, 0, Never, "P5"},
 		{"the wrong node is ejected", func(s *script) {
 			s.fault(100, On(Lie, "e1").Lasting(time.Second))
@@ -216,5 +216,31 @@ func TestALongOutageNamesItsFaults(t *testing.T) {
 	const want = "missing for 6.1s; at -0.1s, kill on every_machine for 3s; at +3.0s, pause on every_machine for 3s"
 	if got := s.account(at(9000)).LongOutages; len(got) != 1 || !strings.HasSuffix(got[0], want) {
 		t.Errorf("the long outages are %q", got)
+	}
+}
+
+func TestALyingVariantMustLoseItsSeat(t *testing.T) {
+	for name, c := range map[string]struct {
+		successor string
+		at        int
+		restore   time.Duration
+	}{
+		"to another variant":     {"d", 2100, 2 * time.Second},
+		"in time":                {"d", 5200, 5100 * time.Millisecond},
+		"and not to its own kin": {"a", 2100, Never},
+	} {
+		s := &script{status: Status{Nodes: []Node{
+			{ID: "e1", Role: "active", Variant: "a"}, {ID: "e2", Role: "active", Variant: "b"},
+			{ID: "e3", Role: "active", Variant: "c"}, {ID: "e4", Role: "standby", Variant: "d"},
+		}}}
+		s.voting(0, 3)
+		s.fault(100, InEveryCopy(fault.WithholdReplies, "a"))
+		s.voting(1000, 3)
+		s.status.Nodes[0].Variant = c.successor
+		s.voting(c.at, 3)
+		a := s.account(at(20_000))
+		if a.Restore != c.restore || (len(a.SlowRestores) > 0) != (c.restore > RestoreLimit) {
+			t.Errorf("%s: restored in %v, with the findings %q", name, a.Restore, a.SlowRestores)
+		}
 	}
 }

@@ -17,10 +17,12 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"ledgerline/client"
 	"ledgerline/internal/fault/control"
+	"ledgerline/internal/tools/deploy"
 )
 
 // Options describe a local cell.
@@ -32,6 +34,9 @@ type Options struct {
 	// Machines is how many machines, named a, b, c and so on, "ledgerline deploy"
 	// places the cell on. If it is 0, "ledgerline up" runs it on one, named local.
 	Machines int
+	// Part, if set, is the one machine to run, of the cell in the folder Deployment,
+	// which "ledgerline deploy" has written. Other labs run the others.
+	Part, Deployment string
 	// Settings begin a deployment's cluster file, such as "standbys = 0".
 	Settings string
 	// Backup, if given, is a file that a deployment is imported from.
@@ -54,6 +59,7 @@ type Cell struct {
 	config   string
 	board    *control.Board   // nil if the cell is somebody else's
 	watchers []*client.Client // one for each gateway
+	asking   []atomic.Bool    // by watcher: askAll awaits its answer
 	machines []*machine
 	volumes  []*volume
 	faultLog *os.File // nil if the cell is somebody else's
@@ -71,8 +77,10 @@ type Cell struct {
 	heard  time.Time // when status was asked for
 	health string    // as last recorded
 	book   book
-	orders []control.Order
-	failed error // what went wrong in the background
+	// recording is nil unless every status is to be kept for Judge.
+	recording *Recording
+	orders    []control.Order
+	failed    error // what went wrong in the background
 }
 
 func newCell(options Options, config string) *Cell {
@@ -93,6 +101,9 @@ func Start(ctx context.Context, options Options) (_ *Cell, err error) {
 		return nil, err
 	}
 	c := newCell(options, filepath.Join(options.Dir, "cell", "client.toml"))
+	if options.Part != "" {
+		c.config = deploy.Folder(options.Deployment).ClientConfig()
+	}
 	if err := c.start(ctx); err != nil {
 		return nil, errors.Join(err, c.Stop())
 	}
@@ -121,7 +132,7 @@ func (c *Cell) start(ctx context.Context) (err error) {
 		return err
 	}
 	err = c.watch(ctx)
-	if err != nil || !c.options.Volumes || c.options.Machines > 0 {
+	if err != nil || !c.options.Volumes || c.deployed() {
 		return err
 	}
 	return c.moveToVolumes(ctx)
@@ -132,14 +143,21 @@ func appendTo(path string) (*os.File, error) {
 }
 
 // Observe watches a cell that somebody else runs. It can do no faults to it,
-// and so cannot tell which of its ejections are false.
+// and knows of none, so its account calls every ejection false. Judge can excuse them.
 func Observe(ctx context.Context, config string, progress io.Writer) (*Cell, error) {
 	c := newCell(Options{Progress: progress}, config)
-	c.book.faultsUnknown = true
+	c.book.foreignClock = true
 	if err := c.watch(ctx); err != nil {
 		return nil, errors.Join(err, c.Stop())
 	}
 	return c, nil
+}
+
+// ExcuseEjections is for a caller that does faults by other means, and judges the ejections itself.
+func (c *Cell) ExcuseEjections() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.book.excused = true
 }
 
 // Config is the path of the clients' configuration.

@@ -87,6 +87,11 @@ func (c *Cell) rollBack(in *Incident) error {
 	}
 	c.say("%s returns to its old disk", victim.ID)
 	return c.restartAfter(in, victim.PID, func() error {
-		return errors.Join(empty(victim.Dir), run("cp", "-a", c.copyOf(in)+"/.", victim.Dir))
+		err := errors.Join(empty(victim.Dir), run("cp", "-a", c.copyOf(in)+"/.", victim.Dir))
+		if err != nil || !c.options.Volumes {
+			return err
+		}
+		// An old disk is durable. A later power cut must not tear the copy.
+		return run("sync", "--file-system", victim.Dir+"/.")
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"ledgerline/internal/core/node"
 	"ledgerline/internal/fault"
 	"ledgerline/internal/lab/workload"
 )
@@ -14,17 +15,19 @@ import (
 const (
 	// Kill with a duration keeps the node down that long. Without, the warden
 	// restarts it. Of a machine it kills the warden too, but the disk loses nothing.
-	Kill      = fault.Kind(workload.Kill)
-	Pause     = fault.Kind(workload.Pause)
-	Partition = fault.Kind(workload.Partition)
-	WipeDisk  = fault.Kind(workload.WipeDisk)
+	Kill      = workload.Kill
+	Pause     = workload.Pause
+	Partition = workload.Partition
+	WipeDisk  = workload.WipeDisk
 	// KillNodes is Kill of all the nodes of a machine, whose warden stays up.
 	KillNodes fault.Kind = "kill_nodes"
 	// WrongPrograms only tells the account that the caller has installed programs on
 	// a machine with which its nodes cannot run, until it heals the fault.
 	WrongPrograms fault.Kind = "wrong_programs"
+	// Starve confines the warden and the nodes of a machine to one core.
+	Starve = workload.Starve
 	// Lie is every lie at once.
-	Lie = fault.Kind(workload.Lie)
+	Lie = workload.Lie
 	// RollBack copies the node's folder, and when its duration is over restarts
 	// the node on the copy.
 	RollBack fault.Kind = "roll_back"
@@ -32,29 +35,35 @@ const (
 	// failing disk would. No checksum is mended.
 	Scribble fault.Kind = "scribble"
 	// PowerLoss kills a node and drops all that it has not synced.
-	PowerLoss fault.Kind = "power_loss"
+	PowerLoss = workload.PowerLoss
 )
 
 // EveryMachine is the target that stands for all the machines at once. Inject
 // waits out such a Kill, Pause or PowerLoss.
-const EveryMachine workload.Target = "every_machine"
+const EveryMachine = workload.EveryMachine
 
 // Fault is one thing to do to a cell.
 type Fault struct {
 	// At counts from the start of a Play.
 	At time.Duration
+	// Step is its place in a Plan, from 1, or else 0.
+	Step int `json:",omitempty"`
 	// Setting has the kind, and its arguments if it takes any.
 	fault.Setting
 	// For is how long it lasts; 0 is for good.
-	For time.Duration
+	For time.Duration `json:",omitempty"`
 
 	// The victim is Node; or else one that the seed draws from those that fit
 	// Target and, if they are given, Machine and Variant; or else the whole of
 	// Machine; or else every copy of Variant.
-	Node    string
-	Target  workload.Target
-	Machine string
-	Variant string
+	Node    string          `json:",omitempty"`
+	Target  workload.Target `json:",omitempty"`
+	Machine string          `json:",omitempty"`
+	Variant string          `json:",omitempty"`
+
+	// Scope has Play widen it from the node that is drawn. Toward makes every node of a kind its Peers.
+	Scope  workload.Scope `json:",omitempty"`
+	Toward node.Kind      `json:",omitempty"`
 }
 
 // Of returns a fault of some kind, for good, to a target.
@@ -99,10 +108,31 @@ func (f Fault) By(span time.Duration) Fault {
 func Schedule(faults []workload.Fault) []Fault {
 	schedule := make([]Fault, len(faults))
 	for i, f := range faults {
-		schedule[i] = Of(fault.Kind(f.Kind), f.Target).Lasting(f.For()).By(f.By())
-		schedule[i].At = f.At.Duration()
+		setting := fault.Setting{Kind: f.Kind, While: f.While, Span: f.By(), Share: f.Share}
+		schedule[i] = Fault{At: f.At.Duration(), Setting: setting, For: f.For(), Target: f.Target, Scope: f.Scope, Toward: f.Peers}
+		if f.Target == workload.EveryExecutor {
+			schedule[i].Target = ""
+		}
 	}
 	return schedule
+}
+
+// draws reports whether f's victim has to be found in a status.
+func (f Fault) draws() bool { return f.Node != "" || f.Target != "" && f.Target != EveryMachine }
+
+// aimedAt returns f with the names of its victims, given the node that was drawn for it.
+func (f Fault) aimedAt(drawn Node) Fault {
+	switch f.Scope {
+	case workload.Variant:
+		f.Target = ""
+		f.Variant = drawn.Variant
+	case workload.Machine:
+		f.Target = ""
+		f.Machine = drawn.Machine
+	default:
+		f.Node = drawn.ID
+	}
+	return f
 }
 
 func (f Fault) String() string {
@@ -110,6 +140,8 @@ func (f Fault) String() string {
 	switch {
 	case victim == "" && f.Machine != "":
 		victim = "machine " + f.Machine
+	case victim == "" && f.Variant == "":
+		victim = "every executor"
 	case victim == "":
 		victim = "every copy of " + f.Variant
 	}
@@ -119,6 +151,15 @@ func (f Fault) String() string {
 	}
 	if f.Rate != 0 {
 		text += fmt.Sprintf(" at %g times", f.Rate)
+	}
+	if f.Share != 0 {
+		text += fmt.Sprintf(" in a share of %g", f.Share)
+	}
+	if len(f.Peers) > 0 {
+		text += fmt.Sprintf(" toward %v", f.Peers)
+	}
+	if f.While != "" {
+		text += fmt.Sprintf(" while a %s", f.While)
 	}
 	if f.For != 0 {
 		text += fmt.Sprintf(" for %v", f.For)
@@ -146,7 +187,7 @@ func (f Fault) interrupts() bool {
 func (f Fault) outlivesProcess() bool {
 	switch f.Kind {
 	case Partition, fault.Mute, fault.Deaf, fault.Dawdle, fault.ClockStep, fault.ClockRate,
-		fault.FullDisk, fault.FailSyncs, fault.SlowSyncs, fault.StallResync, fault.StallOpen, RollBack:
+		fault.FullDisk, fault.FailSyncs, fault.SlowSyncs, fault.HungDisk, fault.StallResync, fault.StallOpen, RollBack:
 		return true
 	}
 	return f.Node == "" || f.Kind == Kill && f.For > 0
@@ -187,7 +228,34 @@ func (f Fault) mustEject() bool {
 	return false
 }
 
+// costsVariantItsSeat reports whether f befalls every copy of a variant, and keeps
+// it from its duties for so long that another must take its seat.
+func (f Fault) costsVariantItsSeat() bool {
+	if f.Variant == "" || f.Node != "" || f.While == fault.Challenger || f.For > 0 && f.For <= RestoreLimit {
+		return false
+	}
+	switch f.Kind {
+	case fault.Trickle, fault.Lurch, fault.Lag, fault.Dawdle:
+		return f.Span > firstDebt
+	case fault.WithholdReplies, fault.WithholdReports, fault.WithholdDigests, fault.AnswerChecked, fault.AnswerWhenAsked,
+		fault.ClaimRebuilding, fault.ClaimLagging:
+		return true
+	}
+	return f.Lasting(0).mustEject()
+}
+
+// stopsVotingFor is how long f keeps every seat from voting, which P5 does not count.
+func (f Fault) stopsVotingFor() time.Duration {
+	switch {
+	case f.Kind == fault.SlowRound:
+		return f.Span
+	case f.Target == EveryMachine, f.Kind == fault.SlowWrites && f.Node == "" && f.Variant == "":
+		return f.For
+	}
+	return 0
+}
+
 // harmless reports whether an ejection for f alone would be a false one.
 func (f Fault) harmless() bool {
-	return f.Kind == Pause && (f.For > 0 && f.For <= harmlessPause || f.Target == EveryMachine)
+	return f.Kind == fault.SlowRound || f.Kind == Pause && (f.For > 0 && f.For <= harmlessPause || f.Target == EveryMachine)
 }

@@ -16,6 +16,9 @@ import (
 // targetLimit is how long a fault waits for a victim, as during an election.
 const targetLimit = 5 * time.Second
 
+// orderLead is ample time for every process to read an order.
+const orderLead = 500 * time.Millisecond
+
 // ErrNoTarget says that no running node fitted a fault's target.
 var ErrNoTarget = errors.New("no node fits the target")
 
@@ -27,24 +30,60 @@ var roles = map[workload.Target]string{
 // Play does each fault at its time after start, and returns when the last has
 // begun or ctx ends. One that finds no victim is left out, and listed in the account.
 func (c *Cell) Play(ctx context.Context, start time.Time, schedule []Fault) error {
-	for _, f := range schedule {
-		c.record("planned for %s: %v", start.Add(f.At).Format("15:04:05.000"), f)
-	}
+	c.announce(start, schedule)
+	var drawn Node
 	for _, f := range schedule {
 		if !sleep(ctx, time.Until(start.Add(f.At))) {
 			return nil
 		}
-		_, err := c.Inject(ctx, f)
-		if errors.Is(err, ErrNoTarget) {
-			c.say("left out: %v", err)
-			c.mu.Lock()
-			c.book.skipped = append(c.book.skipped, f)
-			c.mu.Unlock()
-		} else if err != nil && ctx.Err() == nil {
+		victim := drawn
+		if f.Scope != "" && f.Target != workload.Same {
+			victim, _ = c.choose(ctx, f) // it fails only by finding none
+			drawn = victim
+		}
+		if f.Scope != "" || f.Target == workload.Same {
+			if victim.ID == "" {
+				c.leaveOut(f)
+				continue
+			}
+			f = f.aimedAt(victim)
+		}
+		victim, err := c.playOne(ctx, f)
+		if err != nil {
 			return err
+		}
+		if f.draws() {
+			drawn = victim
 		}
 	}
 	return nil
+}
+
+func (c *Cell) announce(start time.Time, schedule []Fault) {
+	for _, f := range schedule {
+		c.record("planned for %s: %v", start.Add(f.At).Format("15:04:05.000"), f)
+	}
+}
+
+// playOne returns the fault's victim, if it had one.
+func (c *Cell) playOne(ctx context.Context, f Fault) (Node, error) {
+	incident, err := c.Inject(ctx, f)
+	switch {
+	case err == nil:
+		return c.Account().Incidents[incident].Victim, nil
+	case errors.Is(err, ErrNoTarget):
+		c.leaveOut(f)
+	case ctx.Err() == nil:
+		return Node{}, err
+	}
+	return Node{}, nil
+}
+
+func (c *Cell) leaveOut(f Fault) {
+	c.say("left out, for lack of a victim: %v", f)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.book.skipped = append(c.book.skipped, f)
 }
 
 // Inject begins a fault, and returns its number in Account.Incidents. One that
@@ -95,6 +134,14 @@ func (c *Cell) begin(ctx context.Context, f Fault) (*Incident, error) {
 		return nil, err
 	}
 	f.Node = victim.ID
+	for _, n := range c.Status().Nodes {
+		if n.Kind == string(f.Toward) {
+			f.Peers = append(f.Peers, n.ID)
+		}
+	}
+	if f.Kind == fault.SlowRound && f.From.IsZero() {
+		f.From = time.Now().Add(orderLead)
+	}
 	c.say("%v", f)
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -106,14 +153,14 @@ func (c *Cell) begin(ctx context.Context, f Fault) (*Incident, error) {
 
 // choose returns a fault's victim, or the zero Node if it has many.
 func (c *Cell) choose(ctx context.Context, f Fault) (victim Node, err error) {
-	if f.Node == "" && (f.Target == "" || f.Target == EveryMachine) {
+	if !f.draws() {
 		return victim, nil
 	}
 	draw := func(s Status) bool {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		fit := slices.DeleteFunc(f.candidates(s), func(n Node) bool {
-			return !c.owns(n.PID) || f.Kind == PowerLoss && c.volumeOf(n) == nil
+			return !c.elsewhere(n.Machine) && !c.owns(n.PID) || f.Kind == PowerLoss && c.volumeOf(n) == nil
 		})
 		if well := slices.DeleteFunc(slices.Clone(fit), c.book.afflicted); len(well) > 0 {
 			fit = well

@@ -157,15 +157,23 @@ func parentOf(pid int) (parent int, alive bool) {
 	return parent, err == nil
 }
 
+// alive looks at every thread, since a process keeps its ports until the last has ended.
+// After a power cut nothing else waits for that: the warden's lock went with the old mount.
 func alive(pid int) bool {
-	_, alive := parentOf(pid)
-	return alive
+	threads, _ := procfs.AllThreads(pid)
+	return slices.ContainsFunc(threads, func(thread procfs.Proc) bool {
+		stat, err := thread.Stat()
+		return err == nil && stat.State != "Z"
+	})
 }
 
 // signal ignores errors: a process that has just ended needs no signal.
 func signal(sig syscall.Signal, pids ...int) {
 	for _, pid := range pids {
-		_ = syscall.Kill(pid, sig)
+		// A node that is not running has the number 0, which would mean this process's own group.
+		if pid > 0 {
+			_ = syscall.Kill(pid, sig)
+		}
 	}
 }
 

@@ -72,6 +72,9 @@ func (c *Cell) machine(name string) *machine {
 
 // layOut makes the machines, all switched off.
 func (c *Cell) layOut() error {
+	if c.options.Part != "" {
+		return c.addDeployed(c.options.Part)
+	}
 	if c.options.Machines == 0 {
 		args := []string{"up", "--dir", c.Deployment()}
 		return c.addMachine(&machine{name: "local", dir: c.Deployment(), args: args})
@@ -82,9 +85,7 @@ func (c *Cell) layOut() error {
 	for i := range c.options.Machines {
 		name := string(rune('a' + i))
 		plan += fmt.Sprintf("[[machines]]\nname = %q\nhost = \"%s.%d\"\ncores = 8\n", name, network, i+1)
-		dir := filepath.Join(c.options.Dir, "disks", name)
-		args := []string{"warden", "--machine", deploy.Folder(c.Deployment()).Machine(name), "--data", dir}
-		err := c.addMachine(&machine{name: name, dir: dir, args: args})
+		err := c.addDeployed(name)
 		if err != nil {
 			return err
 		}
@@ -113,6 +114,20 @@ func (c *Cell) importBackup() error {
 	return nil
 }
 
+func (c *Cell) addDeployed(name string) error {
+	dir := filepath.Join(c.options.Dir, "disks", name)
+	args := []string{"warden", "--machine", deploy.Folder(c.Deployment()).Machine(name), "--data", dir}
+	return c.addMachine(&machine{name: name, dir: dir, args: args})
+}
+
+// deployed reports whether "deploy" laid the cell out, and not "up".
+func (c *Cell) deployed() bool { return c.options.Machines > 0 || c.options.Part != "" }
+
+// elsewhere reports whether another lab runs a machine.
+func (c *Cell) elsewhere(machine string) bool {
+	return c.options.Part != "" && machine != c.options.Part
+}
+
 func (c *Cell) addMachine(m *machine) error {
 	c.machines = append(c.machines, m)
 	err := c.divertLogs(m)
@@ -132,7 +147,7 @@ func (c *Cell) divertLogs(m *machine) error {
 }
 
 func (c *Cell) layout() (*cluster.Layout, error) {
-	if c.options.Machines == 0 {
+	if !c.deployed() {
 		return cluster.Read(filepath.Join(c.Deployment(), deploy.LocalLayoutName))
 	}
 	return deploy.Folder(c.Deployment()).Layout()
@@ -149,7 +164,7 @@ func (c *Cell) machinesOf(f Fault) []*machine {
 // residents returns the first cell's nodes on the machines that a fault strikes
 // as a whole. It goes by the layout, since a cell without a leader has no status.
 func (c *Cell) residents(f Fault) (nodes []Node, err error) {
-	if f.Target != EveryMachine && c.machine(f.Machine) == nil {
+	if f.Target != EveryMachine && c.machine(f.Machine) == nil && !c.elsewhere(f.Machine) {
 		return nil, fmt.Errorf("there is no machine %q", f.Machine)
 	}
 	layout, err := c.layout()
@@ -179,6 +194,9 @@ func (c *Cell) strikeMachines(in *Incident) error {
 		return c.snapshotMachines(in)
 	case Partition:
 		return c.unplug(in)
+	case Starve:
+		c.tookEffect(in)
+		return c.starve(c.machinesOf(in.Fault), true)
 	case WrongPrograms:
 		c.tookEffect(in)
 		return nil
@@ -197,6 +215,8 @@ func (c *Cell) healMachines(in *Incident) error {
 		for _, m := range c.machinesOf(in.Fault) {
 			signal(syscall.SIGCONT, c.wardenOf(m).family()...)
 		}
+	case Starve:
+		return c.starve(c.machinesOf(in.Fault), false)
 	case RollBack:
 		return errors.Join(c.switchOff(in), c.switchOn(in))
 	}

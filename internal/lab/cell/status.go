@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"ledgerline/client"
@@ -90,6 +91,7 @@ func (c *Cell) watch(ctx context.Context) error {
 		}
 		c.watchers = append(c.watchers, watcher)
 	}
+	c.asking = make([]atomic.Bool, len(c.watchers))
 	c.background.Go(func() {
 		for sleep(c.ctx, pollEvery) {
 			c.poll()
@@ -109,30 +111,74 @@ func (c *Cell) watcher() *client.Client {
 	return c.watchers[max(well, 0)%len(c.watchers)]
 }
 
+// ask returns the status of every cell, or nil if no gateway of the first answers.
+func ask(ctx context.Context, gateway *client.Client) (cells []Status) {
+	all, err := gateway.Status(ctx)
+	if err != nil || all.Cells[0].Error != "" {
+		return nil
+	}
+	for _, s := range all.Cells {
+		cells = append(cells, Status(s))
+	}
+	return cells
+}
+
+// askAll is for a lab that does not know which gateways have faults. It takes the
+// first answer that has a leader and is no older than the last.
+func (c *Cell) askAll() (cells []Status) {
+	answers := make(chan []Status, len(c.watchers))
+	for i, watcher := range c.watchers {
+		if !c.asking[i].CompareAndSwap(false, true) {
+			answers <- nil // it still owes an earlier answer
+			continue
+		}
+		c.background.Go(func() {
+			answer := ask(c.ctx, watcher)
+			c.asking[i].Store(false)
+			answers <- answer
+		})
+	}
+	for range c.watchers {
+		answer := <-answers
+		if answer == nil {
+			continue
+		}
+		cells = answer
+		if !cells[0].Stale && cells[0].Round >= c.Status().Round {
+			break
+		}
+	}
+	return cells
+}
+
 func (c *Cell) poll() {
 	asked := time.Now()
-	all, err := c.watcher().Status(c.ctx)
+	var cells []Status
+	if c.board == nil || c.options.Part != "" {
+		cells = c.askAll()
+	} else {
+		cells = ask(c.ctx, c.watcher())
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.board != nil {
 		c.failed = cmp.Or(c.failed, c.followOrders())
 	}
-	if err != nil || all.Cells[0].Error != "" {
-		if c.ctx.Err() == nil {
-			c.book.observeVoting(time.Now(), false)
-			c.book.observeLeader(time.Now(), false)
-			c.recordHealth("no gateway answers")
-		}
+	if cells == nil && c.ctx.Err() != nil {
 		return
 	}
-	c.status, c.heard = Status(all.Cells[0]), asked
-	c.recordHealth(c.status.health())
-	for _, other := range all.Cells[1:] {
-		if other.Error == "" {
-			c.book.observeOther(time.Now(), Status(other))
-		}
+	if cells == nil {
+		c.recordHealth("no gateway answers")
+	} else {
+		c.status = cells[0]
+		c.heard = asked
+		c.recordHealth(c.status.health())
 	}
-	for _, e := range c.book.observe(time.Now(), c.status) {
+	sighting := Sighting{At: time.Now(), Cells: cells}
+	if c.recording != nil {
+		c.recording.add(sighting)
+	}
+	for _, e := range c.book.see(sighting) {
 		c.say("%s was ejected as %s: %s", e.Node, e.Reason, e.Detail)
 	}
 }

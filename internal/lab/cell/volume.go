@@ -16,7 +16,13 @@ var ErrNoVolumes = errors.New("power loss needs root, mkfs.ext4 and loop devices
 
 // volume is an ext4 file system in a sparse file. Only what the kernel has
 // written to that file survives a shutdown.
-type volume struct{ image, dir string }
+//
+// At most one loop device can write to the file system's part of the image.
+type volume struct {
+	image, dir string
+	// device is the path of the loop device of the latest mount.
+	device string
+}
 
 const (
 	volumeBytes = 8 << 30
@@ -92,6 +98,7 @@ func (v *volume) mount() error {
 			return err
 		}
 		defer device.Close()
+		v.device = device.Name()
 		return os.NewSyscallError("mount", unix.Mount(device.Name(), v.dir, "ext4", 0, "discard,noinit_itable"))
 	}
 }
@@ -126,6 +133,19 @@ func (v *volume) shutDown() error {
 	return os.NewSyscallError("shutdown", unix.IoctlSetPointerInt(int(dir.Fd()), ext4Shutdown, ext4NoLogFlush))
 }
 
+// unplug moves the loop device past the image's end. A file system that was shut down
+// still writes its cached bitmaps and inodes when its last file is closed, and
+// those would overwrite what the next mount has written by then.
+func (v *volume) unplug() error {
+	device, err := os.OpenFile(v.device, os.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	defer device.Close()
+	info := unix.LoopInfo64{Offset: volumeBytes, Flags: unix.LO_FLAGS_AUTOCLEAR}
+	return os.NewSyscallError("unplug", unix.IoctlLoopSetStatus64(int(device.Fd()), &info))
+}
+
 func (v *volume) sync() error { return run("sync", "--file-system", v.dir) }
 
 func (v *volume) unmount() error {
@@ -135,7 +155,10 @@ func (v *volume) unmount() error {
 // cutPower drops what was not synced to some volumes, and mounts them afresh.
 func cutPower(volumes ...*volume) (err error) {
 	for _, v := range volumes {
-		err = errors.Join(err, v.shutDown(), v.unmount(), v.mount())
+		err = errors.Join(err, v.shutDown())
+	}
+	for _, v := range volumes {
+		err = errors.Join(err, v.unplug(), v.unmount(), v.mount())
 	}
 	return err
 }

@@ -9,15 +9,28 @@ import (
 	"ledgerline/internal/daemon/disk"
 )
 
-func TestPowerLossDropsOnlyWhatWasNotSynced(t *testing.T) {
+// newVolume returns a volume, and the folder that it took the place of.
+func newVolume(t *testing.T) (*volume, string) {
 	c := newCell(Options{Dir: t.TempDir()}, "")
 	dir := filepath.Join(c.options.Dir, "node")
-	if _, err := c.addVolume(dir); errors.Is(err, ErrNoVolumes) {
+	v, err := c.addVolume(dir)
+	if errors.Is(err, ErrNoVolumes) {
 		t.Skip(err)
-	} else if err != nil {
+	}
+	must(t, err)
+	t.Cleanup(func() { must(t, c.Stop()) })
+	return v, dir
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
 		t.Fatal(err)
 	}
-	defer c.Stop()
+}
+
+func TestPowerLossDropsOnlyWhatWasNotSynced(t *testing.T) {
+	v, dir := newVolume(t)
 	f, err := disk.Dir(dir).Open("journal")
 	if err != nil {
 		t.Fatal(err)
@@ -26,10 +39,32 @@ func TestPowerLossDropsOnlyWhatWasNotSynced(t *testing.T) {
 	_, first := f.WriteAt([]byte("synced"), 0)
 	synced := f.Sync()
 	_, second := f.WriteAt([]byte("forgotten"), 0)
-	if err := errors.Join(first, synced, second, cutPower(c.volumeOf(Node{Dir: dir}))); err != nil {
+	if err := errors.Join(first, synced, second, cutPower(v)); err != nil {
 		t.Fatal(err)
 	}
 	if left, err := os.ReadFile(filepath.Join(dir, "journal")); string(left) != "synced" {
 		t.Errorf("the file holds %q (%v)", left, err)
 	}
+}
+
+// The victims of a power cut die only after the next mount, and with them the old one.
+func TestTheMountFromBeforeAPowerCutWritesNothingAfterIt(t *testing.T) {
+	v, dir := newVolume(t)
+	write := func(name string) *os.File {
+		f, err := os.Create(filepath.Join(dir, name))
+		must(t, err)
+		_, err = f.Write(make([]byte, 1<<16))
+		must(t, errors.Join(err, f.Sync()))
+		return f
+	}
+	held := write("before")
+	must(t, cutPower(v))
+	must(t, write("after").Close())
+	must(t, v.unmount())
+	must(t, held.Close())
+
+	err := run("e2fsck", "-f", "-n", v.image)
+	must(t, errors.Join(err, v.mount()))
+	_, err = os.Stat(filepath.Join(dir, "after"))
+	must(t, err)
 }

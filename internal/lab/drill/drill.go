@@ -17,7 +17,6 @@ import (
 	"ledgerline/internal/lab/load"
 	"ledgerline/internal/lab/report"
 	"ledgerline/internal/lab/workload"
-	"ledgerline/meta"
 )
 
 // Longest bounds a drill's load.
@@ -110,7 +109,6 @@ func (d *Drill) prepare(ctx context.Context, w *workload.Workload) (err error) {
 		}
 	}()
 	d.namespace = load.NewNamespace(load.Plan{Namespace: w.Namespace, Seed: w.Seed, Prefix: fmt.Sprintf("%08x-", rand.Uint32())})
-	d.namespace.Rules = func() meta.Rules { return d.cell.Status().Rules }
 	if err := d.namespace.Fill(ctx, d.conns, func(int) {}); err != nil {
 		return fmt.Errorf("filling the namespace: %w", err)
 	}
@@ -127,6 +125,19 @@ func (d *Drill) Progress() check.Report { return d.checker.Report() }
 // Finish ends the load and makes the final checks, which need a cell that
 // serves. Those that cannot be made before ctx ends are violations.
 func (d *Drill) Finish(ctx context.Context) Result {
+	result := d.FinishLoad(ctx)
+	result.AddAccount(d.cell.Account())
+	return result
+}
+
+// AddAccount completes the result of FinishLoad.
+func (r *Result) AddAccount(a cell.Account) {
+	r.Account = a
+	r.Violations = append(r.Violations, a.Violations...)
+}
+
+// FinishLoad is Finish without the account of the faults and ejections.
+func (d *Drill) FinishLoad(ctx context.Context) Result {
 	defer d.hangUp()
 	d.stopLoad()
 	var measured report.Report
@@ -142,11 +153,10 @@ func (d *Drill) Finish(ctx context.Context) Result {
 	if err := d.namespace.Verify(ctx, d.conns, func(int) {}); err != nil {
 		result.Violations = append(result.Violations, fmt.Sprintf("the namespace could not be read back: %v", err))
 	}
-	result.Account = d.cell.Account()
 	result.Checked = result.Checker.Checked + int(d.namespace.Checked())
 	result.Refused = result.Checker.Refused + int(measured.Refused)
 	result.Unknown = result.Checker.Unknown + int(measured.Unknown)
 	result.Misses = append(d.namespace.Misses.List(), d.checker.Misses.List()...)
-	result.Violations = slices.Concat([]string{}, result.Violations, result.Checker.Violations, d.namespace.Violations(), result.Account.Violations)
+	result.Violations = slices.Concat([]string{}, result.Violations, result.Checker.Violations, d.namespace.Violations())
 	return result
 }

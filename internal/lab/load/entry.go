@@ -109,7 +109,6 @@ type hardLink struct {
 
 func (p *pacer) link(c *call) bool {
 	ns := p.ns
-	old := ns.Rules != nil && ns.Rules() < meta.Rules2
 	var turn uint16
 	s, ok := p.drawFile(c, func(_ fileID, f *file) bool {
 		d := ns.touch(f)
@@ -125,10 +124,6 @@ func (p *pacer) link(c *call) bool {
 		return false
 	}
 	l := hardLink{s.id, place{p.drawNeighbour(c, s.dir), makeName(linkName, uint32(s.id), turn)}}
-	links := ns.touchLinkDirs(ns.lock(s.id))
-	links.add(l.dir)
-	links.old = links.old || old
-	ns.unlock(s.id)
 	ns.beginChange(l.dir)
 	c.request = meta.Request{Op: meta.OpLink, Path: c.path(s.place), ToPath: c.path(l.place)}
 	c.check = func(c *call, reply *meta.Reply) error { return ns.checkWritten(s, &reply.Attr) }
@@ -140,9 +135,6 @@ func (p *pacer) link(c *call) bool {
 	}
 	c.settle = func(c *call, code meta.Code, _ *meta.Reply) {
 		ns.endChange(l.dir, code, +1)
-		if code != meta.OK && code != meta.OutcomeUnknown {
-			ns.forgetLink(l)
-		}
 		ns.endWrite(s.id, code, func(d *detail) { d.links++ })
 		if code == meta.OK {
 			p.links.push(l)
@@ -155,15 +147,11 @@ func (p *pacer) unlinkLink(c *call, l hardLink) {
 	ns := p.ns
 	f := ns.lock(l.file)
 	ns.touch(f).writing++
-	before := *f
 	ns.unlock(l.file)
 	ns.beginChange(l.dir)
 	c.within(meta.OpUnlink, c.path(l.place), l.dir)
 	c.settle = func(c *call, code meta.Code, _ *meta.Reply) {
 		ns.endChange(l.dir, code, -1)
-		if code == meta.OK {
-			ns.noteUnlinked(l, before)
-		}
 		ns.endWrite(l.file, code, func(d *detail) { d.links-- })
 	}
 }

@@ -58,8 +58,6 @@ type detail struct {
 	settled tick   // when one of those last ended
 	links   uint16 // further names that exist
 	linked  uint16 // further names ever asked for
-	// linkDirs is an index into the table of that name, or 0.
-	linkDirs uint32
 }
 
 // A register follows the writes to one value. They are numbered from 1 as they
@@ -178,21 +176,23 @@ func (ns *Namespace) checkLockedAttr(s *subject, f *file, attr *meta.Attr) error
 	if err := d.content.check(write, s.content, quiet); err != nil || !quiet || !f.quietSince(s.sent) {
 		return err
 	}
-	return ns.checkQuietAttr(s.id, f, attr)
+	return ns.checkQuietAttr(s, f, attr)
 }
 
 // checkQuietAttr judges what can be known only of a file that no write raced for.
-func (ns *Namespace) checkQuietAttr(id fileID, f *file, attr *meta.Attr) error {
+func (ns *Namespace) checkQuietAttr(s *subject, f *file, attr *meta.Attr) error {
 	names := uint64(ns.peek(f).links)
 	if f.state == present {
 		names++
 	}
-	switch parent := ns.dir(f.dir).inode.Load(); {
+	// The parent is the directory by which the request came.
+	parent := ns.dir(s.dir).inode.Load()
+	switch {
 	case attr.Nlink != names:
 		return fmt.Errorf("has %d links, not %d", attr.Nlink, names)
-	case attr.Parent != parent && !ns.mayBeParent(f, attr.Parent):
+	case attr.Parent != parent:
 		return fmt.Errorf("has parent %d, not %d", attr.Parent, parent)
-	case attr.Xattrs > 1 || (attr.Xattrs == 1) != ns.hasXattr(id, f):
+	case attr.Xattrs > 1 || (attr.Xattrs == 1) != ns.hasXattr(s.id, f):
 		return fmt.Errorf("has %d extended attributes", attr.Xattrs)
 	}
 	return nil

@@ -10,6 +10,9 @@ import (
 // fillWindow is enough writes in flight for rounds of thousands.
 const fillWindow = 8192
 
+// fillPrefix is how much of a name the fill keeps in a backlink, as a bulk deposit of varied names would.
+const fillPrefix = 4
+
 // Progress is told of each so many files or directories dealt with.
 type Progress func(count int)
 
@@ -53,6 +56,7 @@ func (ns *Namespace) fillFiles(p *pipeline, progress Progress) error {
 		f := ns.files.at(uint32(id))
 		request := ns.requestAt(f.place(id))
 		request.Op, request.Mode = meta.OpCreate, fileMode
+		request.Prefix = fillPrefix
 		request.Size, request.Digest = ns.content(id, 0)
 		if !p.start(creation(request, func(attr *meta.Attr) {
 			f.inode = uint32(attr.Inode)

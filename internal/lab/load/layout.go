@@ -56,7 +56,6 @@ func NewNamespace(plan Plan) *Namespace {
 	ns := &Namespace{plan: plan, epoch: time.Now().Add(-time.Second)}
 	ns.speller = speller{key: hash(uint64(plan.Seed)), nameLen: plan.Namespace.NameLen}
 	ns.details.extend(1)
-	ns.linkDirs.extend(1)
 	ns.dirs.extend(volumeCount)
 	depths := workload.Range{max(plan.Namespace.Depth.Min(), minDepth), max(plan.Namespace.Depth.Max(), minDepth)}
 	for v := range dirID(volumeCount) {

@@ -100,23 +100,19 @@ func TestAnHonestServicePasses(t *testing.T) {
 	}
 }
 
-func TestAnHonestServiceThatSwitchesItsRulesPasses(t *testing.T) {
+func TestAnHonestServiceWithLinksBesideTheirFilesPasses(t *testing.T) {
 	w, s := everything(), startService(t)
 	w.Skew = workload.Skew{}
-	// In so few directories a link often lies beside its file, and outlives the switch.
+	// In so few directories a link often lies beside its file.
 	w.Namespace.FilesPerDir = workload.FilesPerDir{Median: 700, Max: 800}
 	w.Mix = workload.Mix{workload.Link: 4, workload.Unlink: 3, workload.Stat: 4, workload.RenameSameDir: 1, workload.RenameCrossDir: 1}
-	s.unswitched.Store(true)
 	ns := filled(t, s, w)
-	ns.Rules = s.rules
-	time.AfterFunc(w.Total()/2, func() { s.unswitched.Store(false) })
 	wantClean(t, offer(t, s, ns, w, defect{}))
 }
 
-func TestOnlyALinkFromBeforeTheSwitchExcusesAMissingParent(t *testing.T) {
+func TestAMissingParentIsFound(t *testing.T) {
 	w, s := everything(), startService(t)
 	ns := filled(t, s, w)
-	ns.Rules = s.rules
 	orphaning := altering(meta.OpStat, func(reply *meta.Reply) { reply.Attr.Parent = 0 })
 	r := offer(t, s, ns, w, orphaning)
 	if !strings.Contains(strings.Join(r.Violations, "\n"), "has parent 0") {

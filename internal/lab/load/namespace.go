@@ -5,25 +5,19 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"ledgerline/meta"
 )
 
 // Namespace is what the generator knows of the tree that it made: 24 bytes a
 // file, and a detail for each that has been leased or had attributes written.
 type Namespace struct {
-	// Rules, unless nil, returns rules that the service has already reached. Nil stands for the newest.
-	Rules func() meta.Rules
-
 	epoch time.Time
 	plan  Plan
 	speller
 	layout
 
-	files    table[file]
-	details  table[detail]   // index 0 stands for none
-	linkDirs table[linkDirs] // likewise
-	dirs     table[dir]
+	files   table[file]
+	details table[detail] // index 0 stands for none
+	dirs    table[dir]
 	// spots holds a fileID for each file of the plan. The skew draws spots, so
 	// when a file is unlinked, the next one created can inherit its heat.
 	spots table[atomic.Uint32]
@@ -57,7 +51,6 @@ func (ns *Namespace) tokenOf(id dirID) *atomic.Uint64 { return &ns.tokens[ns.dir
 func (ns *Namespace) growAhead() {
 	ns.files.growAhead()
 	ns.details.growAhead()
-	ns.linkDirs.growAhead()
 	ns.dirs.growAhead()
 }
 

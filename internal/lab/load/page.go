@@ -87,7 +87,7 @@ func (ns *Namespace) checkEntry(at place, attr *meta.Attr, sent tick) error {
 	if at.name.kind() == fileName && f.quietSince(sent) && (f.state == absent || f.place(id) != at) {
 		return errMisplaced
 	}
-	return ns.checkLockedAttr(&subject{id: id, sent: sent}, f, attr)
+	return ns.checkLockedAttr(&subject{id: id, place: at, sent: sent}, f, attr)
 }
 
 func (ns *Namespace) checkDirEntry(at place, attr *meta.Attr, sent tick) error {

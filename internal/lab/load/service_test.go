@@ -4,7 +4,6 @@ import (
 	"context"
 	"math/rand/v2"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -16,8 +15,8 @@ import (
 // modelService serves the reference model in rounds of a millisecond. It
 // reorders the requests of a round and the replies, as several gateways would.
 type modelService struct {
-	store   variant.Store
-	machine variant.Machine
+	store   *model.Store
+	machine *model.Machine
 	began   time.Time
 	round   uint64
 
@@ -26,8 +25,6 @@ type modelService struct {
 	defect  defect
 	// expiries counts the timer decisions that were not void.
 	expiries int
-	// unswitched keeps the service on the first rules.
-	unswitched atomic.Bool
 }
 
 // An exchange is a request on its way through the service.
@@ -44,10 +41,7 @@ type defect struct{ before, after func(*exchange) }
 
 func startService(t testing.TB) *modelService {
 	s := &modelService{store: model.New(), began: time.Now()}
-	var err error
-	if s.machine, err = s.store.Start(0, 0); err != nil {
-		t.Fatal(err)
-	}
+	s.machine = s.store.NewMachine(0, 0)
 	var serving sync.WaitGroup
 	serving.Go(func() {
 		for sleep(t.Context(), time.Millisecond) {
@@ -56,13 +50,6 @@ func startService(t testing.TB) *modelService {
 	})
 	t.Cleanup(serving.Wait)
 	return s
-}
-
-func (s *modelService) rules() meta.Rules {
-	if s.unswitched.Load() {
-		return 1
-	}
-	return meta.Rules2
 }
 
 func (s *modelService) conns() []Conn { return []Conn{s} }
@@ -112,7 +99,7 @@ func (s *modelService) serveRound() {
 func (s *modelService) execute(batch []*exchange) {
 	now := time.Since(s.began)
 	s.round++
-	round := &variant.Round{Number: s.round, Rules: s.rules(), WallTime: time.Now().UnixNano(), LeaseTime: uint64(now.Milliseconds()), Now: now}
+	round := &variant.Round{Number: s.round, Rules: meta.Rules4, WallTime: time.Now().UnixNano(), LeaseTime: uint64(now.Milliseconds()), Purge: s.machine.WantsPurge(now)}
 	s.machine.Entropy(round.Seed[:])
 	round.Decisions = s.machine.Fired(now, 10_000, nil)
 	var writes []*exchange
@@ -122,15 +109,15 @@ func (s *modelService) execute(batch []*exchange) {
 		}
 	}
 	var results variant.Results
-	must(s.machine.Apply(round, &results))
+	view, err := s.machine.Apply(round, nil, now, &results)
+	must(err)
+	view.Release()
 	for i, e := range writes {
 		must(e.reply.Decode(string(results.Reply(i))))
 	}
 	for _, e := range batch {
 		if !e.skip && e.call.Op.IsRead() {
-			reply, err := s.machine.Read(&e.call, nil)
-			must(err)
-			must(e.reply.Decode(string(reply)))
+			must(e.reply.Decode(string(s.machine.Ask(&e.call))))
 		}
 	}
 	s.mu.Lock()

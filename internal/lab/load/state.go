@@ -12,7 +12,7 @@ import (
 
 // stateVersion changes with the layout of any table. The tables are saved as
 // they lie in memory, so a state is only for the machine that wrote it.
-const stateVersion = 3
+const stateVersion = 4
 
 // stateHeader is the first line of a state file.
 type stateHeader struct {
@@ -27,7 +27,7 @@ type savedTable interface {
 }
 
 func (ns *Namespace) tables() []savedTable {
-	return []savedTable{&ns.files, &ns.details, &ns.linkDirs, &ns.dirs, &ns.spots}
+	return []savedTable{&ns.files, &ns.details, &ns.dirs, &ns.spots}
 }
 
 // Plan returns the plan that ns was laid out from.

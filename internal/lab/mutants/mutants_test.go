@@ -48,7 +48,7 @@ func TestTheSimulatorCanFail(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		printed, _ := simulator.run(overlay)
+		printed, _ := simulator.run(overlay, m.caughtBy...)
 		if m.catcher(printed) == "" {
 			t.Errorf("%s was not caught by %q:\n%s", name, m.caughtBy, printed)
 		}
@@ -124,7 +124,7 @@ func hunt(name, dir string) (caughtBy string, err error) {
 		if err != nil {
 			return "", err
 		}
-		printed, err := s.run(overlay)
+		printed, err := s.run(overlay, m.caughtBy...)
 		if err == nil {
 			continue
 		}

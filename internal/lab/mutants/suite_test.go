@@ -36,14 +36,19 @@ func runGo(overlay string, args ...string) (printed string, err error) {
 // another starved could fail, and be taken to have caught a bug.
 var realCell sync.Mutex
 
-func (s suite) run(overlay string) (printed string, err error) {
+// run stops the simulator at the first breach of one of the rules, or of any if there are none.
+func (s suite) run(overlay string, rules ...string) (printed string, err error) {
 	if s.pkg == "./test" || strings.HasPrefix(s.pkg, "./cmd/") {
 		realCell.Lock()
 		defer realCell.Unlock()
 	}
 	args := []string{"test", "-tags=faults", "-vet=off", "-count=1", "-failfast", "-timeout=" + patience.String(), "-run=" + s.pattern, s.pkg}
 	if s == simulator {
-		args = append(args, fmt.Sprint("-seeds=", *seeds), "-first")
+		var patterns []string
+		for _, rule := range rules {
+			patterns = append(patterns, regexp.QuoteMeta(rule))
+		}
+		args = append(args, fmt.Sprint("-seeds=", *seeds), "-first", "-rules="+strings.Join(patterns, "|"))
 	}
 	return runGo(overlay, args...)
 }

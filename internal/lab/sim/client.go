@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -32,6 +33,8 @@ type client struct {
 	keptAt   time.Duration
 	servedAt time.Duration
 	waiting  *attempt
+	// silent is the gateway that left its last attempt unanswered for attemptLimit, or nil.
+	silent *site
 }
 
 // request is one operation, over all its attempts.
@@ -99,8 +102,9 @@ func (c *client) send(r *request) {
 	c.waiting = a
 	tagged := r.Request
 	tagged.Cursor = a.serial
-	call := voter.Request{Op: r.Op, Call: tagged.Append(c.caller.Append(nil)), To: c, Tag: a.serial}
-	gateway := pick(w, w.sitesOf(node.Gateway)...).running
+	call := voter.Request{Op: r.Op, Weight: r.Weight(), Call: tagged.Append(c.caller.Append(nil)), To: c, Tag: a.serial}
+	chosen := c.chooseGateway()
+	gateway := chosen.running
 	if gateway == nil {
 		w.after(w.about(50*time.Millisecond), func() { c.hear(a, meta.Reply{Code: meta.NoMajority}) })
 		return
@@ -111,7 +115,23 @@ func (c *client) send(r *request) {
 	if w.oneIn(30) {
 		limit = w.about(2 * w.pace.sync)
 	}
-	w.after(limit, func() { c.hear(a, meta.Reply{Code: meta.OutcomeUnknown}) })
+	w.after(limit, func() {
+		if c.waiting == a && limit == attemptLimit {
+			c.silent = chosen
+		}
+		c.hear(a, meta.Reply{Code: meta.OutcomeUnknown})
+	})
+}
+
+// chooseGateway draws any, but like the client library it does not turn straight back to one that was silent.
+func (c *client) chooseGateway() *site {
+	gateways := c.w.sitesOf(node.Gateway)
+	chosen := pick(c.w, gateways...)
+	if chosen == c.silent {
+		chosen = gateways[(slices.Index(gateways, chosen)+1)%len(gateways)]
+	}
+	c.silent = nil
+	return chosen
 }
 
 // Deliver implements voter.Recipient.

@@ -81,7 +81,7 @@ type bundle struct {
 }
 
 type ballot struct {
-	variant string
+	by      *site
 	replies [][]byte
 }
 
@@ -222,7 +222,8 @@ func (o *oracle) execute(number uint64, round *wire.Round) {
 		step.Decisions = append(step.Decisions, variant.Timer{ID: pair[0], Deadline: pair[1]})
 	}
 	var results variant.Results
-	_ = o.machine.Apply(&step, &results) // the model never fails
+	view, _ := o.machine.Apply(&step, nil, 0, &results) // the model never fails
+	defer view.Release()
 	o.contents.apply(results.Changes)
 	for i, decision := range step.Decisions {
 		if !slices.Contains(results.Void, i) {
@@ -238,7 +239,7 @@ func (o *oracle) execute(number uint64, round *wire.Round) {
 		}
 	}
 	for _, call := range o.order(number, round.Reads) {
-		o.attempts[call.Cursor].expected, _ = o.machine.Read(&call, nil)
+		o.attempts[call.Cursor].expected, _ = view.Read(&call, nil, 0, nil)
 	}
 }
 
@@ -326,12 +327,12 @@ func (o *oracle) answered(serial uint64, reply []byte) *attempt {
 	return a
 }
 
-// backers counts the variants that have sent this reply to the attempt.
+// backers counts the variants whose holders have sent this reply to the attempt.
 func (a *attempt) backers(reply []byte) int {
 	var variants []string
 	for _, b := range a.bundle.ballots {
-		if a.position < len(b.replies) && bytes.Equal(b.replies[a.position], reply) && !slices.Contains(variants, b.variant) {
-			variants = append(variants, b.variant)
+		if a.position < len(b.replies) && bytes.Equal(b.replies[a.position], reply) && b.by.held && !slices.Contains(variants, b.by.Variant) {
+			variants = append(variants, b.by.Variant)
 		}
 	}
 	return len(variants)

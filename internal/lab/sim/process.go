@@ -2,6 +2,7 @@ package sim
 
 import (
 	"log/slog"
+	"slices"
 	"time"
 
 	"ledgerline/internal/core/executor"
@@ -46,7 +47,8 @@ type process struct {
 func (w *world) spawn(s *site) {
 	p := &process{w: w, site: s, self: s.Peer, life: s.life, bornAt: w.now, log: w.logger(s.ID), ends: make([]*end, len(w.sites))}
 	p.injector = &fault.Injector{Sleep: w.sleep}
-	p.injector.Set(s.faults...)
+	// A start takes no time, so it could never wait out a hung disk.
+	p.injector.Set(slices.DeleteFunc(slices.Clone(s.faults), func(f fault.Setting) bool { return f.Kind == fault.HungDisk })...)
 	s.running, s.disk.Before = p, w.awaitDisk
 	env := p.injector.Node(p)
 	actor, err := p.build(env)
@@ -54,6 +56,7 @@ func (w *world) spawn(s *site) {
 		p.Fail(err)
 		return
 	}
+	p.injector.Set(s.faults...)
 	p.actor = env.Wrap(actor)
 	if s.Kind == node.Warden {
 		p.tickEvery(reportEvery)

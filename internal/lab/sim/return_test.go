@@ -2,6 +2,7 @@ package sim
 
 import (
 	"flag"
+	"io"
 	"slices"
 	"testing"
 	"time"
@@ -12,6 +13,8 @@ import (
 )
 
 var plotSeeds = flag.Uint64("plot-seeds", min(3, seedsPerCore), "how many seeds each test of a forgetful monitor runs")
+
+var tracePlots = flag.Bool("plot-trace", false, "print the trace of each scripted run")
 
 // cast is a healthy cell's nodes, by the parts that they play.
 type cast struct {
@@ -24,11 +27,19 @@ type cast struct {
 func stage(t *testing.T, plot func(cast)) {
 	t.Parallel()
 	for seed := range *plotSeeds {
-		_, err := simulate(seed, nil, staged(plot))
+		_, err := simulate(seed, plotTrace(t), staged(plot))
 		if err != nil {
 			t.Error(err)
 		}
 	}
+}
+
+// plotTrace is where a plot's trace goes: nowhere, unless -plot-trace is given.
+func plotTrace(t *testing.T) io.Writer {
+	if !*tracePlots {
+		return nil
+	}
+	return t.Output()
 }
 
 func staged(plot func(cast)) func(*world) {

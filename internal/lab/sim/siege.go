@@ -12,8 +12,9 @@ const (
 	siegeLasts = 12 * time.Second
 	// restoreLimit is the promise P5.
 	restoreLimit = 5 * time.Second
-	// outageLimit allows for one seat to be found late, for its tie to be broken,
-	// and for a lying successor to be found late in turn.
+	// majorityLimit is the longest that fewer than two seats may vote, even beside a liar.
+	majorityLimit = 5 * time.Second
+	// outageLimit is longer, since every client may have just turned to a gateway that is lost.
 	outageLimit = 7 * time.Second
 )
 
@@ -35,6 +36,7 @@ func (s *storm) besiege() {
 		s.loseNode()
 	}
 	lostAt, threeAt, servedAt, confirmed := s.now, s.now, s.now, s.oracle.confirmed
+	twoAt := s.now
 	for s.broken == nil && s.now < s.ends {
 		s.runUntil(min(s.now+lookEvery, s.ends))
 		if s.oracle.confirmed > confirmed {
@@ -42,6 +44,12 @@ func (s *storm) besiege() {
 		}
 		if s.oracle.view.Voting == wire.SeatCount && s.now-s.oracle.viewAt < lookEvery {
 			threeAt = s.now
+		}
+		if s.oracle.view.Voting >= 2 && s.now-s.oracle.viewAt < lookEvery {
+			twoAt = s.now
+		}
+		if s.now-twoAt > majorityLimit {
+			s.violate(Serves, "no two seats have voted since %.3fs\nThe last view: %v", twoAt.Seconds(), s.oracle.view)
 		}
 		if s.now-servedAt > outageLimit {
 			s.violate(Serves, "no write has been confirmed since %.3fs\nThe last view: %v", servedAt.Seconds(), s.oracle.view)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"flag"
+	"regexp"
 	"runtime"
 	"runtime/debug"
 	"testing"
@@ -12,6 +13,7 @@ import (
 var (
 	seeds     = flag.Uint64("seeds", 0, "how many seeds TestSeeds runs; 0 for as many as suit the machine")
 	firstOnly = flag.Bool("first", false, "stop TestSeeds at the first seed that fails")
+	awaited   = flag.String("rules", "", "with -first, go on until a seed breaks a rule that begins as this pattern does")
 )
 
 func TestSeeds(t *testing.T) { sweep(t, Run) }
@@ -19,6 +21,8 @@ func TestSeeds(t *testing.T) { sweep(t, Run) }
 func TestMoreMonitors(t *testing.T) { sweep(t, RunMoreMonitors) }
 
 func TestMachineSeeds(t *testing.T) { sweep(t, RunMachines) }
+
+func TestRuseSeeds(t *testing.T) { sweep(t, RunRuses) }
 
 func sweep(t *testing.T, run Runner) {
 	defer debug.SetGCPercent(debug.SetGCPercent(400))
@@ -32,7 +36,7 @@ func sweep(t *testing.T, run Runner) {
 	Sweep(ctx, run, 1, count, func(result Result, err error) {
 		if total.Add(result); err != nil {
 			t.Error(err)
-			if *firstOnly {
+			if *firstOnly && regexp.MustCompile(`broke "(`+*awaited+`)`).MatchString(err.Error()) {
 				stop()
 			}
 		}

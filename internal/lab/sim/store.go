@@ -8,6 +8,7 @@ import (
 	"hash/crc32"
 	"hash/maphash"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"ledgerline/internal/core/record"
@@ -15,6 +16,7 @@ import (
 	"ledgerline/internal/daemon/disk"
 	"ledgerline/internal/variant"
 	"ledgerline/internal/variant/model"
+	"ledgerline/meta"
 )
 
 const (
@@ -127,7 +129,7 @@ func (s *store) Apply(checkpoint uint64, changes record.Batch) error {
 	if stall := s.p.site.storeStallsUntil - w.now; stall > 0 {
 		w.sleep(stall)
 	}
-	if checkpoint <= s.checkpoint || s.machine != nil && s.machine.round < w.oracle.checkpoints[checkpoint].round {
+	if checkpoint <= s.checkpoint || s.machine != nil && s.machine.reached() < w.oracle.checkpoints[checkpoint].round {
 		w.violate(WellMannered, "%s moved its store from checkpoint %d to %d, backward or past its machine", s.p.self.ID, s.checkpoint, checkpoint)
 	}
 	s.checkpoint = checkpoint
@@ -147,21 +149,77 @@ func (s *store) Start(leaseTime uint64, now time.Duration) (variant.Machine, err
 	return s.machine, err
 }
 
-// storeMachine tells its store how far it has come.
+// storeMachine tells its store how far it has come, and holds the host to the rules of plans and views.
 type storeMachine struct {
 	variant.Machine
 	store *store
 	round uint64
+	// views has the rounds of those that are alive, ascending.
+	views []uint64
+	// plans counts those that are alive. They are made on several goroutines.
+	plans atomic.Int64
 }
 
-func (m *storeMachine) Apply(round *variant.Round, out *variant.Results) error {
+type storePlan struct {
+	of *storeMachine
+	// round is nil for reads.
+	round    *variant.Round
+	released bool
+}
+
+func (m *storeMachine) Prepare(round *variant.Round) (variant.Plan, error) {
+	m.plans.Add(1)
+	return &storePlan{of: m, round: round}, nil
+}
+
+func (m *storeMachine) PrepareReads([]meta.Call) (variant.Plan, error) { return m.Prepare(nil) }
+
+func (p *storePlan) Release() {
+	p.of.require(!p.released, "released a plan twice")
+	p.released = true
+	p.of.plans.Add(-1)
+}
+
+func (m *storeMachine) Apply(round *variant.Round, plan variant.Plan, now time.Duration, out *variant.Results) (variant.View, error) {
+	own, _ := plan.(*storePlan)
+	m.require(plan == nil || own.round == round && !own.released, "applied a round with a plan that is released, or another's")
+	m.require(len(m.views) < variant.MaxViews, "has too many views")
 	m.round = round.Number
-	return m.Machine.Apply(round, out)
+	m.views = append(m.views, round.Number)
+	view, err := m.Machine.Apply(round, nil, now, out)
+	return storeView{View: view, of: m, round: round.Number}, err
 }
 
 func (m *storeMachine) Stop() {
+	m.require(len(m.views) == 0 && m.plans.Load() == 0, "stopped a machine that has plans or views")
 	m.store.machine = nil
 	m.Machine.Stop()
+}
+
+// reached is the last round that the store may hold.
+func (m *storeMachine) reached() uint64 {
+	if len(m.views) > 0 {
+		return m.views[0]
+	}
+	return m.round
+}
+
+func (m *storeMachine) require(kept bool, otherwise string) {
+	if !kept {
+		m.store.p.w.violate(WellMannered, "%s %s", m.store.p.self.ID, otherwise)
+	}
+}
+
+type storeView struct {
+	variant.View
+	of    *storeMachine
+	round uint64
+}
+
+func (v storeView) Release() {
+	v.of.require(slices.Contains(v.of.views, v.round), "released a view twice")
+	v.of.views = slices.DeleteFunc(v.of.views, func(round uint64) bool { return round == v.round })
+	v.View.Release()
 }
 
 // contents follows a set of records with one number, so that whole states can be

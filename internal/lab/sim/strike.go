@@ -25,6 +25,7 @@ var strikes = []strike{
 	{"cut", (*storm).cutPair},
 	{"split", (*storm).split},
 	{"lag", (*storm).lag},
+	{"distance", (*storm).distance},
 	{"clock", (*storm).skewClock},
 	{"disk trouble", (*storm).troubleDisk},
 	{"store stall", (*storm).stallStore},
@@ -155,12 +156,39 @@ func (s *storm) cut(span time.Duration, these, those []*site) {
 func (s *storm) isolate() {
 	target, span := s.victim(), s.span()
 	s.trouble(span, target)
-	s.cut(span, []*site{target}, pick(s.world, s.sites, s.sites, s.sitesOf(node.Monitor), s.sitesOf(node.Executor)))
+	s.cut(span, []*site{target}, pick(s.world, s.sites, s.sites, s.sitesOf(node.Monitor), s.sitesOf(node.Executor), s.sitesOf(node.Gateway)))
+	if target.Kind == node.Gateway {
+		s.excuseShutOut(target, s.now+min(span, silenceLimit))
+	}
+}
+
+// excuseShutOut is for a gateway that hears executors and cannot answer them. Their old links work until they notice
+// its silence, but no new one can be made. So one that has lost its link is cut off alone, as by cutPair.
+func (s *storm) excuseShutOut(gateway *site, until time.Duration) {
+	var heard, shutOut []*site
+	for _, e := range s.sitesOf(node.Executor) {
+		if gateway.running == nil || s.network.path(gateway, e).cuts == 0 || s.network.path(e, gateway).cuts > 0 {
+			continue
+		}
+		link := gateway.running.ends[e.index]
+		if link != nil && !link.closed && !link.far.closed && !link.far.owner.dead {
+			heard = append(heard, e)
+		} else {
+			shutOut = append(shutOut, e)
+		}
+	}
+	if len(heard) >= 2 {
+		s.trouble(0, shutOut...)
+	}
+	if s.now+redialEvery < until {
+		s.after(redialEvery, func() { s.excuseShutOut(gateway, until) })
+	}
 }
 
 func (s *storm) cutPair() {
 	this, that, span := s.victim(), s.victim(), s.span()
-	if this.Kind != node.Gateway && that.Kind != node.Gateway {
+	// A gateway's cut is a fault to no other node but the executor at the link's far end.
+	if this.Kind != node.Gateway && that.Kind != node.Gateway || span > harmlessPause {
 		s.trouble(span, this, that)
 	}
 	s.cut(span, []*site{this}, []*site{that})
@@ -195,6 +223,20 @@ func (s *storm) lag() {
 	}
 }
 
+func (s *storm) distance() { s.separate(s.span(), s.between(5*time.Millisecond, 250*time.Millisecond)) }
+
+// separate delays all that the monitors send to each other.
+func (s *storm) separate(span, delay time.Duration) {
+	s.announce(span, "%v between the monitors", delay)
+	for _, from := range s.sitesOf(node.Monitor) {
+		for _, to := range s.sitesOf(node.Monitor) {
+			path := s.network.path(from, to)
+			path.lag += delay
+			s.after(span, func() { path.lag -= delay })
+		}
+	}
+}
+
 func (s *storm) skewClock() {
 	span := s.span()
 	s.trouble(span, s.badClock)
@@ -208,7 +250,7 @@ func (s *storm) troubleDisk() {
 	target, span := s.victim(), s.span()
 	slow := fault.Setting{Kind: fault.SlowSyncs, Span: min(s.between(0, pick(s.world, 100*time.Millisecond, 3*time.Second)), span)}
 	s.trouble(span+slow.Span, target)
-	s.set(pick(s.world, slow, slow, fault.Setting{Kind: fault.FailSyncs}, fault.Setting{Kind: fault.FullDisk}), span, target)
+	s.set(pick(s.world, slow, slow, fault.Setting{Kind: fault.HungDisk}, fault.Setting{Kind: fault.FailSyncs}, fault.Setting{Kind: fault.FullDisk}), span, target)
 }
 
 func (s *storm) stallStore() {

@@ -81,6 +81,8 @@ func (d *warden) start(s *site) {
 			return
 		}
 		s.rekey(s.condemned + 1)
+		s.rebuilding = true
+		s.rebuilt = true
 		s.damaged = false
 		s.crashes = 0
 	}

@@ -20,12 +20,20 @@ type plight struct {
 	lied, diskHarmed bool
 	// refilling is set from the loss of its machine's disk until its store is current again.
 	refilling bool
+	// rebuilding is set from its warden's giving it an empty folder until its store is current.
+	rebuilding bool
+	// rebuilt is set for good at its first empty folder.
+	rebuilt bool
+	// status is the last that it sent.
+	status *wire.Status
 	// troubles are the times in which it could not be expected to keep up.
 	troubles []interval
 	// stopped lists the lives that were killed or failed, and ordered says that an
 	// administrator has turned on it.
 	stopped []uint64
 	ordered bool
+	// held is set once a view has given it a seat. A challenger's replies count for nothing until then.
+	held bool
 
 	outages, garbling int
 	storeStallsUntil  time.Duration
@@ -58,6 +66,7 @@ func (o *oracle) watch(from *process, to *site, m *wire.Message) {
 	case *wire.Message_View:
 		o.viewed(body.View)
 	case *wire.Message_Status:
+		from.site.status = body.Status
 		o.followRefill(from.site, body.Status)
 		o.stated(from, body.Status.Holding)
 		if body.Status.Phase == wire.Status_WHOLE && !from.site.lied && !o.holds(from.store, body.Status.Applied) {
@@ -69,8 +78,9 @@ func (o *oracle) watch(from *process, to *site, m *wire.Message) {
 // followRefill ends the excuse of an executor that could not vote for lack of its
 // store. Without a leader, that may be long after the disk was lost.
 func (o *oracle) followRefill(s *site, status *wire.Status) {
-	if s.refilling && status.Phase == wire.Status_WHOLE && status.Applied >= o.view.GetCertified() {
+	if status.Phase == wire.Status_WHOLE && status.Applied >= o.view.GetCertified() {
 		s.refilling = false
+		s.rebuilding = false
 	}
 }
 
@@ -94,7 +104,7 @@ func (o *oracle) replied(from *process, to *site, replies *wire.Replies) {
 		if b == nil {
 			continue
 		}
-		b.ballots = append(b.ballots, ballot{from.self.Variant, slices.Collect(wire.Items(reply.Replies))})
+		b.ballots = append(b.ballots, ballot{from.site, slices.Collect(wire.Items(reply.Replies))})
 		if !from.site.lied && !b.calls[0].Op.IsRead() && !from.site.disk.Holds("journal", reply.RoundHash) {
 			o.w.violate(Durable, "%s answered a write before round %d was synced to its journal", from.self.ID, reply.Round)
 		}
@@ -106,6 +116,9 @@ func (o *oracle) viewed(view *wire.View) {
 		return
 	}
 	for i, seat := range view.Seats[:wire.SeatCount] {
+		if !seat.Empty() {
+			o.w.byID[seat.Executor].held = true
+		}
 		for _, other := range view.Seats[:i] {
 			if !seat.Empty() && !other.Empty() && o.w.byID[seat.Executor].Variant == o.w.byID[other.Executor].Variant {
 				o.w.violate(Diverse, "%s and %s are both seated in epoch %d", seat.Executor, other.Executor, view.Epoch)
@@ -131,18 +144,36 @@ func (o *oracle) ejected(e *wire.Ejection, at time.Duration) {
 	switch e.Reason {
 	case wire.Ejection_DEAD:
 		deserved = deserved || slices.ContainsFunc(s.stopped, func(life uint64) bool { return life >= e.Life }) || s.troubled(at, o.w.now)
-	case wire.Ejection_LATE:
+	case wire.Ejection_LATE, wire.Ejection_SILENT:
 		deserved = deserved || s.troubled(at, o.w.now) || s.refilling
 	case wire.Ejection_DAMAGED:
 		deserved = deserved || s.diskHarmed || len(s.stopped) >= crashesForDamage
 	case wire.Ejection_STRANDED:
-		deserved = deserved || s.diskHarmed || len(s.troubles)+len(s.stopped) > 0
+		deserved = deserved || s.diskHarmed || s.rebuilding || o.lostItsSources(s)
 	case wire.Ejection_OPERATOR:
 		deserved = s.ordered
 	}
 	if !deserved {
 		o.w.violate(Fair, "%s was ejected at %.3fs as %v: %s", e.Executor, at.Seconds(), e.Reason, e.Detail)
 	}
+}
+
+// lostItsSources reports whether an executor is behind two others, and each honest one of those is
+// down or has lost the checkpoint that it needs with its store, although the monitors have not let it go.
+func (o *oracle) lostItsSources(s *site) bool {
+	applied := s.status.GetApplied()
+	ahead := 0
+	for _, peer := range o.w.sitesOf(node.Executor) {
+		if peer.status.GetApplied() <= applied {
+			continue
+		}
+		ahead++
+		lost := peer.status.GetKeptAfter() > applied && (peer.rebuilt || peer.diskHarmed)
+		if !peer.lied && peer.running != nil && !lost {
+			return false
+		}
+	}
+	return ahead >= 2 && applied >= o.view.GetForgotten()
 }
 
 func (s *site) troubled(from, to time.Duration) bool {

@@ -47,9 +47,7 @@ func (w *Workload) Check() error {
 		need(churn.At >= 0 && churn.ReconnectAfter >= 0, "session_churn: a time is negative")
 		need(isShare(churn.DropShare), "session_churn: drop_share must lie between 0 and 1")
 	}
-	for _, fault := range w.Faults {
-		problems = append(problems, fault.check())
-	}
+	problems = append(problems, checkFaults(w.Faults)...)
 	return errors.Join(problems...)
 }
 

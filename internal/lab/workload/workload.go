@@ -31,6 +31,7 @@ type Workload struct {
 	Leases       Leases     `json:"leases"`
 	SessionChurn []Churn    `json:"session_churn"`
 	Faults       []Fault    `json:"faults"`
+	Limits       Limits     `json:"limits,omitzero"`
 }
 
 // Seconds is a time or a span in a workload. It may have a fraction.

@@ -6,6 +6,7 @@ import (
 
 	"ledgerline/internal/core/record"
 	"ledgerline/internal/tools/backup/spill"
+	"ledgerline/meta"
 )
 
 // ancestry finds cycles among more directories than fit in memory. It holds an
@@ -28,23 +29,34 @@ func (a *ancestry) close() { a.links.Close() }
 
 func (a *ancestry) add(directory, ancestor uint64) error {
 	a.count++
-	if err := a.links.Put(numberedKey(inodeTable, directory), binary.BigEndian.AppendUint64(nil, ancestor)); err != nil {
+	if err := a.links.Put(numberedKey(0, directory), binary.BigEndian.AppendUint64(nil, ancestor)); err != nil {
 		return err
 	}
-	return a.links.Put(binary.BigEndian.AppendUint64(numberedKey(inodeTable, ancestor), directory), nil)
+	return a.links.Put(binary.BigEndian.AppendUint64(numberedKey(0, ancestor), directory), nil)
 }
 
-// findCycles reports every directory from which the way up never ends.
-func (a *ancestry) findCycles(ctx context.Context, found func(directory uint64)) error {
+// climb reports every directory whose entries are deeper than meta.MaxSteps, and then every one from which the way up never ends.
+func (a *ancestry) climb(ctx context.Context, deep, cyclic func(directory uint64)) error {
+	// The directories that are left have at least this depth, and none that has is gone. MaxSteps is a power of two.
+	depth := uint64(1)
 	for before := uint64(0); a.count != before && a.count > 0; {
 		before = a.count
-		if err := a.double(ctx); err != nil {
+		err := a.double(ctx)
+		depth *= 2
+		if err == nil && depth == meta.MaxSteps {
+			err = a.each(ctx, deep)
+		}
+		if err != nil {
 			return err
 		}
 	}
+	return a.each(ctx, cyclic)
+}
+
+func (a *ancestry) each(ctx context.Context, visit func(directory uint64)) error {
 	return a.links.Each(func(link record.Change) error {
 		if len(link.Key) == numberedKeyBytes {
-			found(keyNumber(link.Key))
+			visit(keyNumber(link.Key))
 		}
 		return ctx.Err()
 	})

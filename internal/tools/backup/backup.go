@@ -12,14 +12,25 @@ import (
 	"ledgerline/internal/tools/backup/spill"
 )
 
-// The tables of spec/SPEC.md §2 that are copied.
+// The tables of spec/SPEC.md §2 that are copied, which are all but leases and retry records.
 const (
-	changeTable  = 'c'
-	entryTable   = 'd'
-	globalsTable = 'g'
-	handleTable  = 'h'
-	inodeTable   = 'i'
-	xattrTable   = 'x'
+	accountTable   = 'a'
+	eventTable     = 'c'
+	directoryTable = 'd'
+	entryTable     = 'e'
+	globalsTable   = 'g'
+	handleTable    = 'h'
+	jobTable       = 'j'
+	sharedTable    = 'n'
+	orphanTable    = 'o'
+	backlinkTable  = 'p'
+	parentTable    = 'q'
+	sessionTable   = 's'
+	sharesTable    = 'u'
+	watchTable     = 'w'
+	xattrTable     = 'x'
+	valueTable     = 'y'
+	endedFeedTable = 'z'
 
 	numberedKeyBytes = 1 + 8
 )
@@ -62,8 +73,8 @@ func (m *meter) count() {
 	}
 }
 
-func numberedKey(table byte, number uint64) []byte {
-	return binary.BigEndian.AppendUint64([]byte{table}, number)
+func numberedKey(table byte, number uint64) encoder {
+	return encoder{table}.be64(number)
 }
 
 // keyNumber is the number after a key's table, padded with zeros if it is short.

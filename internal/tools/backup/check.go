@@ -7,6 +7,7 @@ import (
 
 	"ledgerline/internal/core/record"
 	"ledgerline/internal/tools/backup/format"
+	"ledgerline/meta"
 )
 
 // maxListed bounds the problems that a report describes.
@@ -19,6 +20,16 @@ type Report struct {
 	Records     uint64 `json:"records"`
 	Inodes      uint64 `json:"inodes"`
 	Directories uint64 `json:"directories"`
+	// LeaseMillis is the lease time from which a restored cell resumes.
+	LeaseMillis uint64 `json:"lease_time_ms"`
+	// Converted says that the cell followed the first specification. The report is of the state that an import makes of it.
+	Converted bool `json:"converted,omitempty"`
+	// Unwatched are the directories whose watches that conversion drops.
+	Unwatched Directories `json:"unwatched,omitzero"`
+	// Deep are the directories whose entries no request can reach. They are no problem.
+	Deep Directories `json:"deep,omitzero"`
+	// RootLocked says that the root has a hold or a retention. While that is in force, a restored cluster cannot name its store there.
+	RootLocked bool `json:"root_locked,omitempty"`
 	// Problems counts all, and Listed describes the first of them.
 	Problems uint64   `json:"problems"`
 	Listed   []string `json:"listed,omitempty"`
@@ -30,6 +41,32 @@ func (r *Report) problem(format string, args ...any) {
 	}
 }
 
+func (r *Report) require(holds bool, format string, args ...any) {
+	if !holds {
+		r.problem(format, args...)
+	}
+}
+
+// Directories counts some directories, and describes the first of them.
+type Directories struct {
+	Count  uint64      `json:"count"`
+	Listed []Directory `json:"listed"`
+}
+
+// Directory is one that an operator must attend to.
+type Directory struct {
+	Inode uint64 `json:"inode"`
+	// Path is from the cell's root. It begins with "..." if it is longer than a request's may be.
+	Path string `json:"path"`
+}
+
+func (d *Directories) add(inode uint64) {
+	d.Count++
+	if len(d.Listed) < maxListed {
+		d.Listed = append(d.Listed, Directory{Inode: inode})
+	}
+}
+
 // CheckLive checks the tree of a running cell, as of one checkpoint.
 func (j Job) CheckLive(ctx context.Context, cell Live) (Report, error) {
 	s, err := j.snapshot(ctx, cell)
@@ -37,7 +74,11 @@ func (j Job) CheckLive(ctx context.Context, cell Live) (Report, error) {
 		return Report{}, err
 	}
 	defer s.close()
-	t := j.newTree(cell.Name, s.last)
+	described, err := s.describe(ctx)
+	if err != nil {
+		return Report{}, err
+	}
+	t := j.newTree(described)
 	t.live = true
 	defer t.close()
 	if err := s.each(ctx, "reading", t.add); err != nil {
@@ -49,37 +90,77 @@ func (j Job) CheckLive(ctx context.Context, cell Live) (Report, error) {
 
 // CheckFile checks every checksum and every tree of a backup, and returns its SHA-256.
 func (j Job) CheckFile(ctx context.Context, file *io.SectionReader) (reports []Report, digest string, err error) {
-	var current *format.Cell
 	var t *tree
-	conclude := func() error {
-		if t == nil {
-			return nil
+	defer func() {
+		if t != nil {
+			t.close()
 		}
-		defer t.close()
-		report, err := t.check(ctx)
-		reports = append(reports, report)
+	}()
+	digest, err = j.readCells(ctx, file, "reading", func(cell format.Cell) (destination, error) {
+		t = j.newTree(cell)
+		return destination{report: &t.Report, put: t.add, end: func() error {
+			defer t.close()
+			report, err := t.check(ctx)
+			reports = append(reports, report)
+			return err
+		}}, nil
+	})
+	return reports, digest, err
+}
+
+// destination takes the records of one cell, in order.
+type destination struct {
+	// report is told of a conversion, and of the damage that it meets.
+	report *Report
+	put    func(key, value []byte) error
+	end    func() error
+}
+
+// readCells gives each cell of a backup to the destination that begin returns for it.
+// A cell of the first specification is converted on the way, so no destination ever sees one.
+func (j Job) readCells(ctx context.Context, file *io.SectionReader, stage string, begin func(format.Cell) (destination, error)) (digest string, err error) {
+	var current *format.Cell
+	var old *converter
+	to := destination{end: func() error { return nil }}
+	defer func() {
+		if old != nil {
+			old.close()
+		}
+	}()
+	next := func(cell format.Cell) (err error) {
+		err = to.end()
+		if err != nil {
+			return err
+		}
+		isOld := cell.Rules < meta.Rules4
+		cell.Rules = max(cell.Rules, meta.Rules4)
+		to, err = begin(cell)
+		if err == nil && isOld {
+			old = j.newConverter(to.report)
+			to = old.before(ctx, to)
+		}
 		return err
 	}
-	digest, err = j.read(ctx, file, "reading", func(cell *format.Cell, records record.Batch) error {
+	digest, err = j.read(ctx, file, stage, func(cell *format.Cell, records record.Batch) error {
 		if cell != current {
-			if err := conclude(); err != nil {
+			current = cell
+			err := next(*cell)
+			if err != nil {
 				return err
 			}
-			current, t = cell, j.newTree(cell.Name, cell.Checkpoint)
 		}
 		for c := range records.All() {
-			if err := t.add(c.Key, c.Value); err != nil {
+			err := to.put(c.Key, c.Value)
+			if err != nil {
 				return err
 			}
 		}
 		return nil
 	})
-	if err == nil {
-		err = conclude()
-	} else if t != nil {
-		t.close()
+	if err != nil {
+		return "", err
 	}
-	return reports, digest, err
+	return digest, to.end()
 }
 
 // read is format.Read from the file's start, with progress.

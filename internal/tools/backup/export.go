@@ -3,10 +3,8 @@ package backup
 import (
 	"context"
 	"io"
-	"time"
 
 	"ledgerline/internal/tools/backup/format"
-	"ledgerline/meta"
 )
 
 // Exported is one cell's part of a new backup.
@@ -30,35 +28,35 @@ func (j Job) Export(ctx context.Context, cells []Live, to io.Writer) (parts []Ex
 	return parts, digest, err
 }
 
-// exportCell leaves out what ending every session would delete.
+// exportCell ends every session. Their handles stay, for the restored cell's purge to
+// close: only that keeps a vault from locking a deposit that was still under way.
 func (j Job) exportCell(ctx context.Context, cell Live, w *format.Writer) (part Exported, err error) {
 	s, err := j.snapshot(ctx, cell)
 	if err != nil {
 		return part, err
 	}
 	defer s.close()
-	rules, err := cell.Rules(ctx, s.last)
+	part.Cell, err = s.describe(ctx)
 	if err != nil {
 		return part, err
 	}
-	part.Cell = format.Cell{Name: cell.Name, Checkpoint: s.last, Rules: rules, Taken: time.Now().UTC().Truncate(time.Second)}
 	w.Begin(part.Cell)
-	// Each of these has a handle, so they are at most meta.MaxHandles.
-	unlinked := map[uint64]bool{}
 	err = s.each(ctx, "writing", func(key, value []byte) error {
-		switch number := keyNumber(key); {
-		case key[0] == handleTable, key[0] == xattrTable && unlinked[number]:
-			return nil
-		case key[0] == inodeTable:
-			var attr meta.Attr
-			if attr.Decode(number, string(value)) == nil && attr.Nlink == 0 {
-				unlinked[number] = true
-				return nil
-			}
-			part.Inodes++
+		switch key[0] {
+		case sessionTable:
+			value = endSession(&decoder{left: value})
+		case directoryTable, entryTable, sharedTable, orphanTable:
+			part.Inodes += oneIf(!isStub(value))
 		}
 		part.Records++
 		return w.Put(key, value)
 	})
 	return part, err
+}
+
+func endSession(session *decoder) encoder {
+	name := session.bytes()
+	skipNumbers(session, 2)
+	floor := session.uint()
+	return encoder{}.bytes(name).uint(0, 0, floor)
 }

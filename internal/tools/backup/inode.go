@@ -1,147 +1,204 @@
 package backup
 
 import (
-	"encoding/binary"
 	"slices"
-	"strings"
 
 	"ledgerline/meta"
 )
 
-// dossier is an inode's own record, and what the other records say of it.
+// depositAccess is the bit in a handle's record that says that closing it stamps a member.
+const depositAccess = 4
+
+// dossier is what the records say about one number. Its lists are bounded, by a little more than any sound state needs.
 type dossier struct {
-	meta.Attr
-	exists, open                           bool
-	names, entries, subdirectories, xattrs uint64
-	// directories holds the directory of each name.
-	directories []uint64
+	number uint64
+
+	// table holds the node, and is 0 if there is none. at is the place in the node's key.
+	table byte
+	at    meta.Place
+	node
+
+	stubs, backlinks []meta.Place
+	children         children
+	lengths, values  []largeXattr
+	open             bool
+
+	isSession, hasHandles bool
+	feeds                 uint64
+	first, next           uint64
+	events                events
 }
 
-func fitName(name string) bool {
-	return name != "." && name != ".." && !strings.Contains(name, "/")
+type largeXattr struct {
+	length uint64
+	name   string
 }
 
-func (t *tree) weigh(d *dossier, kind byte, fact []byte) {
+func appendUpTo[T any](limit int, list []T, item T) []T {
+	if len(list) > limit {
+		return list
+	}
+	return append(list, item)
+}
+
+// weigh takes a number's next fact. Its node, if it has one, came first.
+func (t *tree) weigh(d *dossier, kind byte, fact *decoder) {
 	switch kind {
-	case recordFact:
-		err := d.Decode(d.Inode, string(fact))
-		if d.exists = err == nil && d.Inode != 0 && d.Type >= meta.TypeFile && d.Type <= meta.TypeBlockDevice && d.Mode <= 0o7777; !d.exists {
-			t.problem("inode %d is malformed", d.Inode)
-		}
-	case nameFact:
-		d.names++
-		if len(d.directories) < meta.MaxLinks {
-			d.directories = append(d.directories, binary.BigEndian.Uint64(fact[1:]))
-		}
-		t.judgeName(d, meta.Type(fact[0]), binary.BigEndian.Uint64(fact[1:]), fact[1+8:])
+	case nodeFact:
+		t.require(d.table == 0, "inode %d has two nodes", d.number)
+		d.table = fact.byte()
+		d.at = meta.Place{Directory: fact.be64(), Name: fact.bytes()}
+		d.node = decodeNode(fact.left)
+	case stubFact:
+		d.stubs = appendUpTo(meta.MaxLinks, d.stubs, fact.place())
+	case backlinkFact:
+		table := fact.byte()
+		t.require(d.table == 0 || (table == parentTable) == d.isDirectory(), "inode %d has a record in the table %c, which is not for its type", d.number, table)
+		d.backlinks = appendUpTo(meta.MaxLinks, d.backlinks, fact.place())
 	case childrenFact:
-		readNumbers(fact, &d.entries, &d.subdirectories)
-	case xattrsFact:
-		d.xattrs, _ = binary.Uvarint(fact)
+		d.children.count += fact.uint()
+		d.children.subdirectories += fact.uint()
+		d.children.vaults += fact.uint()
+		d.children.members += fact.uint()
+		d.children.fixed += fact.uint()
+	case lengthFact:
+		d.lengths = appendUpTo(meta.MaxXattrs, d.lengths, largeXattr{fact.uint(), fact.rest()})
+	case valueFact:
+		d.values = appendUpTo(meta.MaxXattrs, d.values, largeXattr{fact.uint(), fact.rest()})
 	case handleFact:
 		d.open = true
-	case parentsFact:
-		t.judgeParents(d, fact)
+		t.judgeHandle(d, meta.Access(fact.byte()), fact.place())
+	case watchFact:
+		t.require(d.table == directoryTable, "inode %d has a feed, but is no directory with a place", d.number)
+	case accountFact:
+		t.require(d.table == directoryTable && d.at.Directory <= meta.Root, "inode %d has an account, but is no directory in the root", d.number)
+		t.hasRootAccount = t.hasRootAccount || d.number == meta.Root
+	case jobFact:
+		t.require(d.table != entryTable && !d.isDirectory(), "inode %d has a job, but is not shared", d.number)
+	case sessionFact:
+		d.isSession = true
+	case belongingFact:
+		d.hasHandles = true
+	case feedFact:
+		d.feeds++
+		d.first = fact.uint()
+		d.next = fact.uint()
+	case eventsFact:
+		d.events = events{count: fact.uint(), first: fact.uint(), last: fact.uint()}
 	}
 }
 
-// judgeName holds only directories to their parent. Any other inode's may
-// be left from version 1 of the rules, and hold no link any more.
-func (t *tree) judgeName(d *dossier, kind meta.Type, directory uint64, name []byte) {
-	switch {
-	case !d.exists:
-		t.problem("%q in directory %d points at inode %d, which does not exist", name, directory, d.Inode)
-	case kind != d.Type:
-		t.problem("%q in directory %d has type %d, but inode %d has type %d", name, directory, kind, d.Inode, d.Type)
-	case kind == meta.TypeDirectory && (d.Parent != directory || d.Text != string(name)):
-		t.problem("directory %d is %q in directory %d, but says that it is %q in directory %d", d.Inode, name, directory, d.Text, d.Parent)
-	}
-}
-
-// judgeParents follows the inode's names. A parent lets those who can search it
-// reach the inode, so each must hold a link, but for one left from version 1 of the rules.
-func (t *tree) judgeParents(d *dossier, record []byte) {
-	if d.Nlink < 2 || d.Type == meta.TypeDirectory || d.Parent == 0 || len(record) == 0 {
-		t.problem("inode %d has a parents record, which it should not", d.Inode)
+func (t *tree) judgeHandle(d *dossier, access meta.Access, at meta.Place) {
+	if d.table == 0 || d.table == orphanTable {
 		return
 	}
-	parents := []uint64{d.Parent}
-	for len(record) > 0 {
-		parent, n := binary.Uvarint(record)
-		if n <= 0 {
-			t.problem("inode %d has a malformed parents record", d.Inode)
-			return
-		}
-		parents = append(parents, parent)
-		record = record[n:]
-	}
-	for _, directory := range d.directories {
-		if at := slices.Index(parents, directory); at >= 0 {
-			parents = slices.Delete(parents, at, at+1)
-		}
-	}
-	if len(parents) > 1 {
-		t.problem("inode %d lists parents that hold no link to it: %d", d.Inode, parents)
-	}
+	deposits := d.member && access&meta.Write != 0
+	t.require(deposits == (access&depositAccess != 0), "inode %d has a handle with the access %d", d.number, access)
+	t.require(d.prefix == 0 || at == d.at, "inode %d has a short backlink, and a handle that lacks its place", d.number)
 }
 
-// judge follows an inode's last fact. The dossier is nil before the first inode.
-func (t *tree) judge(d *dossier) error {
+// judge follows a number's last fact. The dossier is nil before the first number.
+func (t *tree) judge(d *dossier) {
 	if d == nil {
-		return nil
+		return
 	}
-	if !d.exists {
-		if d.entries+d.xattrs > 0 || d.open {
-			t.problem("inode %d does not exist, but has entries, xattrs or handles", d.Inode)
-		}
-		return nil
+	highest := max(d.number, d.Version, d.holdNumber)
+	t.require(highest < t.base || t.base == 0, "the number %d is in use, but the base is only %d", highest, t.base)
+	t.require(d.isSession || !d.hasHandles, "session %d does not exist, but has handles", d.number)
+	t.judgeFeed(d)
+	if d.table == 0 {
+		unused := len(d.stubs)+len(d.backlinks)+len(d.lengths)+len(d.values) == 0 && d.children.count == 0 && !d.open
+		t.require(unused, "inode %d does not exist, but has names, entries, xattrs or handles", d.number)
+		return
 	}
 	t.Inodes++
-	if max(d.Inode, d.Version) > t.counter {
-		t.problem("inode %d has version %d, but the counter is only %d", d.Inode, d.Version, t.counter)
+	t.judgePlaces(d)
+	t.judgeXattrs(d)
+	t.judgeMember(d)
+	if d.isDirectory() {
+		t.judgeDirectory(d)
+		return
 	}
-	if uint64(d.Xattrs) != d.xattrs {
-		t.problem("inode %d has %d xattrs, but says %d", d.Inode, d.xattrs, d.Xattrs)
-	}
-	if d.names == 0 && d.Inode != meta.Root && (d.Nlink > 0 || !d.open) {
-		t.problem("inode %d is an orphan: no entry points at it", d.Inode)
-	}
-	if d.Type == meta.TypeDirectory {
-		return t.judgeDirectory(d)
-	}
-	if d.Nlink != d.names {
-		t.problem("inode %d has %d names, but a link count of %d", d.Inode, d.names, d.Nlink)
-	}
-	if d.entries > 0 || d.Watched {
-		t.problem("inode %d has entries or a feed, but is no directory", d.Inode)
-	}
-	if d.Type == meta.TypeSymlink && d.Size != uint64(len(d.Text)) {
-		t.problem("symlink %d has a target of %d bytes, but a size of %d", d.Inode, len(d.Text), d.Size)
-	}
-	return nil
+	t.require(d.children.count == 0 && d.subdirectories == 0 && d.pins == 0 && !d.isVault, "inode %d has entries or a directory's parts, but is no directory", d.number)
+	t.require(d.Type != meta.TypeSymlink || d.Size == uint64(len(d.Text)), "symlink %d has a target of %d bytes, but a size of %d", d.number, len(d.Text), d.Size)
 }
 
-func (t *tree) judgeDirectory(d *dossier) error {
-	if t.Directories++; d.Watched {
-		t.watched++
-	}
-	if d.Size != d.entries {
-		t.problem("directory %d has %d entries, but a size of %d", d.Inode, d.entries, d.Size)
-	}
-	if d.Inode != meta.Root && d.Nlink+d.names+d.entries == 0 {
-		return nil // removed while open
-	}
-	if d.Nlink != 2+d.subdirectories {
-		t.problem("directory %d has %d subdirectories, but a link count of %d", d.Inode, d.subdirectories, d.Nlink)
-	}
-	if d.Inode == meta.Root {
-		if t.hasRoot = true; d.names > 0 || d.Parent != meta.Root {
-			t.problem("the root is inside a directory")
+func (t *tree) judgeFeed(d *dossier) {
+	e := d.events
+	t.require(d.feeds <= 1, "%d feeds have the number %d", d.feeds, d.number)
+	whole := e.count == d.next-d.first && (e.count == 0 || e.first == d.first && e.last == d.next-1)
+	t.require(whole, "feed %d holds %d events, which are not those from %d up to %d", d.number, e.count, d.first, d.next)
+}
+
+// judgePlaces holds an inode to the table "Where a node is".
+func (t *tree) judgePlaces(d *dossier) {
+	var places []meta.Place
+	var belongs bool
+	switch d.table {
+	case directoryTable:
+		belongs = d.isDirectory()
+		if d.at != (meta.Place{}) {
+			places = []meta.Place{d.at}
 		}
-		return nil
+	case entryTable:
+		belongs = !d.isDirectory()
+		places = []meta.Place{d.at}
+	case sharedTable:
+		belongs = !d.isDirectory()
+		places = d.stubs
+	case orphanTable:
+		belongs = !d.member && !d.isVault && d.children.count == 0
+		t.require(d.open, "inode %d is an orphan, but is not open", d.number)
 	}
-	if d.names > 1 {
-		t.problem("directory %d has %d names", d.Inode, d.names)
+	if d.prefix != 0 {
+		belongs = belongs && d.table == entryTable && d.Type == meta.TypeFile && d.prefix < uint64(len(d.at.Name))
 	}
-	return t.ancestry.add(d.Inode, d.Parent)
+	if d.prefix != 0 && belongs {
+		places[0].Name = d.at.Name[:d.prefix] + "/"
+	}
+	belongs = belongs && (d.links != 0) == (d.table == sharedTable) && (d.account != 0) == (d.table == orphanTable)
+	t.require(belongs, "inode %d does not belong in the table %c", d.number, d.table)
+	t.require(d.links == uint64(len(d.stubs)), "inode %d has %d stubs, but says %d links", d.number, len(d.stubs), d.links)
+	t.require(slices.Equal(places, d.backlinks), "inode %d has %d places, and %d backlinks or parent records that do not match them", d.number, len(places), len(d.backlinks))
+}
+
+func (t *tree) judgeXattrs(d *dossier) {
+	var total uint64
+	small := d.smallNames()
+	for _, x := range d.lengths {
+		total += uint64(len(x.name)) + x.length
+		fit := x.name != "" && len(x.name) <= meta.MaxName && x.length <= meta.MaxXattrValue && !slices.Contains(small, x.name)
+		t.require(fit, "inode %d has the unfit large xattr %.300q", d.number, x.name)
+	}
+	t.require(slices.Equal(d.lengths, d.values), "inode %d has large xattrs that do not match their values", d.number)
+	t.require(d.largeCount == uint64(len(d.lengths)) && d.largeBytes == total,
+		"inode %d has %d large xattrs of %d bytes, but says %d of %d", d.number, len(d.lengths), total, d.largeCount, d.largeBytes)
+}
+
+func (t *tree) judgeMember(d *dossier) {
+	if !d.member {
+		return
+	}
+	t.require(d.number != meta.Root && !d.isVault && d.links == 0 && !d.hasDefault(), "inode %d is in a vault, but is the root or a vault, is shared, or has a default", d.number)
+	t.require(d.state == fixedState || !d.hasRetention() && len(d.Holds) == 0, "inode %d is in a vault and locked, but is not fixed", d.number)
+	t.require(d.sinceMillis <= t.LeaseMillis, "inode %d entered its vault at lease time %d, but that is only %d", d.number, d.sinceMillis, t.LeaseMillis)
+}
+
+func (t *tree) judgeDirectory(d *dossier) {
+	t.Directories++
+	c := d.children
+	t.require(d.Size == c.count, "directory %d has %d entries, but a size of %d", d.number, c.count, d.Size)
+	t.require(d.subdirectories == c.subdirectories, "directory %d has %d subdirectories, but says %d", d.number, c.subdirectories, d.subdirectories)
+	t.require(d.pins == c.vaults, "directory %d has %d vaults beneath it, but says %d", d.number, c.vaults, d.pins)
+	t.require(c.members == c.count*oneIf(d.isVault || d.member), "directory %d has %d entries, of which %d say that they are in a vault", d.number, c.count, c.members)
+	t.require(c.fixed == 0 || d.isVault || d.state == fixedState, "directory %d is not fixed, but has entries that are", d.number)
+	switch {
+	case d.number == meta.Root:
+		t.hasRoot = true
+		t.RootLocked = len(d.Holds) > 0 || d.RetainMode != 0
+		t.require(d.table == directoryTable && d.at == meta.Place{} && !d.isVault, "the root is inside a directory, or is a vault")
+	case d.table == directoryTable:
+		t.keep(t.ancestry.add(d.number, d.at.Directory))
+		t.keep(t.atlas.add(d.number, d.at))
+	}
 }

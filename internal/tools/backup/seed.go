@@ -5,41 +5,51 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"time"
 
 	"ledgerline/internal/core/checkpoint"
-	"ledgerline/internal/core/record"
 	"ledgerline/internal/daemon/disk"
 	"ledgerline/internal/tools/backup/format"
+	"ledgerline/meta"
 )
 
 // SeedDraft is a seed's name until the whole backup has proved to be the right one.
 const SeedDraft = checkpoint.SeedFile + ".partial"
+
+const (
+	// numbersPerSecond is over twice what a cell draws if every call of its rated load is a write.
+	numbersPerSecond = 1 << 18
+	// clockErrorSeconds is how far the importer's clock may be behind the exporter's.
+	clockErrorSeconds = 24 * 60 * 60
+)
 
 var errChanged = errors.New("it is not the backup that was checked when the cluster was made")
 
 // Seed puts each cell's part of a backup into its executors' folders, for them
 // to load when they first start. The backup must still have the digest with which
 // it was checked. Every executor gets a copy of its own, since it can alter that.
-func (j Job) Seed(ctx context.Context, file *io.SectionReader, digest string, folders [][]string) error {
-	var current *format.Cell
+// All machines must give the same time of import, since the seeds depend on it.
+func (j Job) Seed(ctx context.Context, file *io.SectionReader, digest string, imported time.Time, folders [][]string) error {
 	left := folders
 	s := new(seeds)
 	defer s.close()
-	found, err := j.read(ctx, file, "seeding", func(cell *format.Cell, records record.Batch) (err error) {
-		if cell != current {
-			if len(left) == 0 {
-				return errChanged
-			}
-			if err := errors.Join(s.finish(), s.begin(cell, left[0])); err != nil {
-				return err
-			}
-			current = cell
-			left = left[1:]
+	found, err := j.readCells(ctx, file, "seeding", func(cell format.Cell) (destination, error) {
+		if len(left) == 0 {
+			return destination{}, errChanged
 		}
-		for c := range records.All() {
-			err = s.Put(c.Key, c.Value)
+		err := s.begin(cell, left[0])
+		if err != nil {
+			return destination{}, err
 		}
-		return err
+		left = left[1:]
+		put := func(key, value []byte) error {
+			if key[0] == globalsTable {
+				value = leap(&decoder{left: value}, imported.Sub(cell.Taken))
+			}
+			return s.Put(key, value)
+		}
+		// The digest shows that the trees have been checked, so nobody reads this report.
+		return destination{report: new(Report), put: put, end: s.finish}, nil
 	})
 	if err != nil {
 		return err
@@ -47,14 +57,20 @@ func (j Job) Seed(ctx context.Context, file *io.SectionReader, digest string, fo
 	if found != digest {
 		return errChanged
 	}
-	err = s.finish()
-	if err != nil {
-		return err
-	}
 	for _, folder := range slices.Concat(folders...) {
 		err = errors.Join(err, disk.Dir(folder).Rename(SeedDraft, checkpoint.SeedFile))
 	}
 	return err
+}
+
+// leap raises the base in the globals past every number that can have been drawn since the backup, by
+// its own cell or by an earlier import of it. So no fencing token or inode number is used twice.
+// However wrong a clock is, half of the numbers that were left stay.
+func leap(globals *decoder, age time.Duration) encoder {
+	base := globals.uint()
+	seconds := uint64(max(age, 0)/time.Second) + clockErrorSeconds
+	left := meta.MaxNumber - min(base, meta.MaxNumber)
+	return encoder{}.uint(base + min(seconds*numbersPerSecond, left/2)).rest(globals.rest())
 }
 
 // seeds are the files of one cell, written together.
@@ -63,7 +79,7 @@ type seeds struct {
 	files []disk.File
 }
 
-func (s *seeds) begin(cell *format.Cell, folders []string) error {
+func (s *seeds) begin(cell format.Cell, folders []string) error {
 	var all []io.Writer
 	for _, folder := range folders {
 		err := disk.Dir(folder).Remove(SeedDraft)
@@ -77,15 +93,12 @@ func (s *seeds) begin(cell *format.Cell, folders []string) error {
 		s.files, all = append(s.files, file), append(all, io.NewOffsetWriter(file, 0))
 	}
 	s.Writer = format.NewWriter(io.MultiWriter(all...))
-	s.Begin(*cell)
+	s.Begin(cell)
 	return nil
 }
 
 func (s *seeds) finish() error {
 	defer s.close()
-	if s.Writer == nil {
-		return nil
-	}
 	_, err := s.End()
 	for _, file := range s.files {
 		err = errors.Join(err, file.Sync())

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,6 +16,7 @@ import (
 
 	"ledgerline/api"
 	"ledgerline/internal/core/record"
+	"ledgerline/internal/tools/backup/format"
 	"ledgerline/internal/tools/backup/spill"
 	"ledgerline/meta"
 )
@@ -38,7 +40,7 @@ const (
 // Source is a live cell, as client.Source gives it.
 type Source interface {
 	Draw(context.Context) (uint64, error)
-	Rules(ctx context.Context, checkpoint uint64) (meta.Rules, error)
+	Standing(ctx context.Context, checkpoint uint64) (rules meta.Rules, leaseMillis uint64, err error)
 	Range(context.Context, *api.CopyRangeRequest) (*api.CopyRangeReply, error)
 	Changes(context.Context, *api.CopyChangesRequest) (*api.CopyChangesReply, error)
 }
@@ -49,7 +51,7 @@ type Live struct {
 	Source
 }
 
-// snapshot is a cell's state at exactly one checkpoint, without sessions, leases
+// snapshot is a cell's state at exactly one checkpoint, without leases
 // and retry records.
 //
 // Every range is as of some checkpoint from first to last, and changes holds all
@@ -73,10 +75,26 @@ type snapshot struct {
 	tally
 }
 
-// span is the keys of one table from start, before end.
+// span is the keys from start, before end.
 type span struct{ start, end []byte }
 
 func wholeTable(table byte) span { return span{[]byte{table}, []byte{table + 1}} }
+
+// afterGlobals are the spans that are copied once the globals have been. Small
+// tables share one, since every range waits for a checkpoint, even an empty one.
+var afterGlobals = []span{
+	{[]byte{accountTable}, []byte{directoryTable + 1}},
+	wholeTable(entryTable),
+	{[]byte{handleTable}, []byte{jobTable + 1}},
+	{[]byte{sharedTable}, []byte{orphanTable + 1}},
+	wholeTable(backlinkTable),
+	wholeTable(parentTable),
+	{[]byte{sessionTable}, []byte{endedFeedTable + 1}},
+}
+
+func isCopied(table byte) bool {
+	return table == globalsTable || slices.ContainsFunc(afterGlobals, func(s span) bool { return s.start[0] <= table && table < s.end[0] })
+}
 
 // snapshot copies a cell. The result must be closed, unless there is an error.
 func (j Job) snapshot(ctx context.Context, cell Live) (*snapshot, error) {
@@ -98,6 +116,11 @@ func (j Job) snapshot(ctx context.Context, cell Live) (*snapshot, error) {
 
 func (s *snapshot) close() { s.changes.Close() }
 
+func (s *snapshot) describe(ctx context.Context) (format.Cell, error) {
+	rules, leaseMillis, err := s.Standing(ctx, s.last)
+	return format.Cell{Name: s.Name, Checkpoint: s.last, Rules: rules, LeaseMillis: leaseMillis, Taken: time.Now().UTC().Truncate(time.Second)}, err
+}
+
 // each visits the records in order.
 func (s *snapshot) each(ctx context.Context, stage string, visit func(key, value []byte) error) error {
 	meter := s.job.meter(s.Name, stage, s.records)
@@ -114,12 +137,11 @@ func (s *snapshot) take(ctx context.Context) error {
 	if err := s.begin(ctx); err != nil {
 		return err
 	}
-	tables := []byte{changeTable, entryTable, handleTable, inodeTable, xattrTable}
-	s.spans = len(tables)
+	s.spans = len(afterGlobals)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return s.follow(ctx) })
-	for _, table := range tables {
-		group.Go(func() error { return s.copySpan(ctx, group, wholeTable(table)) })
+	for _, keys := range afterGlobals {
+		group.Go(func() error { return s.copySpan(ctx, group, keys) })
 	}
 	return group.Wait()
 }
@@ -133,7 +155,7 @@ func (s *snapshot) begin(ctx context.Context) error {
 			break
 		}
 		only, _, _ := record.Batch(globals.Records).Next()
-		if s.counter, _ = binary.Uvarint(only.Value); s.counter >= drawn {
+		if s.base, _ = binary.Uvarint(only.Value); s.base > drawn {
 			s.first = globals.Checkpoint
 			return s.keepRange(wholeTable(globalsTable), globals)
 		}
@@ -223,8 +245,7 @@ func (s *snapshot) follow(ctx context.Context) error {
 			return err
 		}
 		for c := range changes.All() {
-			switch c.Key[0] {
-			case changeTable, entryTable, globalsTable, handleTable, inodeTable, xattrTable:
+			if isCopied(c.Key[0]) {
 				if err := s.changes.Add(c); err != nil {
 					return err
 				}

@@ -27,15 +27,16 @@ type churningCell struct {
 	forgetful bool
 }
 
-// Its counter is countPerCheckpoint times the number of its checkpoint.
+// Its base is one more than countPerCheckpoint times the number of its checkpoint.
 const countPerCheckpoint = 20_000
 
 func (c *churningCell) advance() {
 	next := maps.Clone(c.states[len(c.states)-1])
 	var changes record.Batch
-	changes.Put([]byte("g"), []byte(numbers(uint64(len(c.states))*countPerCheckpoint)))
+	changes.Put([]byte("g"), encoder{}.uint(uint64(len(c.states))*countPerCheckpoint+1))
+	const tables = "acdehjnopqsuwxyz"
 	for range 40 {
-		key := keyOf("dix"[c.random.IntN(3)], 2000*c.random.Uint64N(200), "")
+		key := keyOf(tables[c.random.IntN(len(tables))], 2000*c.random.Uint64N(200), "")
 		changes.Add(record.Change{Key: []byte(key), Value: fmt.Append(nil, c.random.Int()), Deleted: c.random.IntN(3) == 0})
 	}
 	changes = changes.Sorted()
@@ -50,8 +51,8 @@ func (c *churningCell) advance() {
 // Draw's write is only in checkpoint 20.
 func (c *churningCell) Draw(context.Context) (uint64, error) { return 20 * countPerCheckpoint, nil }
 
-func (c *churningCell) Rules(context.Context, uint64) (meta.Rules, error) {
-	return meta.OldestRules, nil
+func (c *churningCell) Standing(context.Context, uint64) (meta.Rules, uint64, error) {
+	return meta.OldestRules, 0, nil
 }
 
 func (c *churningCell) Range(_ context.Context, in *api.CopyRangeRequest) (*api.CopyRangeReply, error) {
@@ -127,7 +128,7 @@ func TestADawdlerCannotHoldUpACopy(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, began := &snapshot{Live: Live{Source: dawdlingCell{}}}, time.Now()
 		for range 100 {
-			if _, err := s.fetchRange(t.Context(), wholeTable(inodeTable)); err != nil {
+			if _, err := s.fetchRange(t.Context(), wholeTable(entryTable)); err != nil {
 				t.Fatal(err)
 			}
 		}

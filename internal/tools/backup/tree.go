@@ -1,173 +1,335 @@
 package backup
 
 import (
+	"bytes"
 	"context"
-	"encoding/binary"
+	"strings"
 
 	"ledgerline/internal/core/record"
+	"ledgerline/internal/tools/backup/format"
 	"ledgerline/internal/tools/backup/spill"
 	"ledgerline/meta"
 )
 
-// A fact is what one record says about an inode. Its key is the inode's number, one
-// of these kinds, and a serial, so that sorting brings an inode's facts together, its
-// own record first.
+// maxBase is the greatest base with which a store can be loaded.
+const maxBase = 1 << 60
+
+// A fact is what one record says about a number: an inode's, a session's or a feed's. Its key is
+// the number, one of these kinds, and a serial. So sorting brings a number's facts together,
+// in this order, and those of one kind in the order of their records.
 const (
-	recordFact   = iota // the inode's record
-	nameFact            // an entry points at it: the type, the directory and the name
-	childrenFact        // it has entries: how many, and how many are directories
-	xattrsFact          // it has xattrs: how many
-	handleFact          // it is open
-	parentsFact         // it has a parents record: the value
+	nodeFact      = iota // the key and the value of its node
+	stubFact             // a stub names it: the place
+	backlinkFact         // it has a backlink or a parent record: the table and the place
+	childrenFact         // it has entries: a count of children
+	lengthFact           // it has an x record: the length and the name
+	valueFact            // it has a y record: the same
+	handleFact           // it is open: the access and the place
+	watchFact            // it has a watch record
+	accountFact          // it has an account record
+	jobFact              // it has a job
+	sessionFact          // it is a session
+	belongingFact        // a handle has it as its session
+	feedFact             // it is a feed, which may have ended: first and next
+	eventsFact           // it has events: how many, the first and the last
 )
 
-// tree checks a cell's records against spec/SPEC.md §2. It takes them in order,
-// files the facts in them by inode, and then judges one inode at a time.
+// tree checks a cell's records against spec/SPEC.md §16. It takes them in order,
+// files the facts in them by number, and then judges one number at a time.
 type tree struct {
 	Report
 	job Job
-	// live allows handles, which a backup never holds.
+	// live allows sessions that have not ended, which a backup never holds.
 	live      bool
 	facts     *spill.Sorter
 	factCount uint64
 	ancestry  *ancestry
-	group     group
+	atlas     *atlas
+	// places has a key for each entry, which ends with its table, so that two at one place come together.
+	places *spill.Sorter
+	// children and events count the records that have just come for one directory or feed.
+	children children
+	events   events
+	// failure is the first error of the scratch disk.
+	failure error
 
-	hasGlobals, hasRoot                      bool
-	counter, watches, firstEvent, nextEvent  uint64
-	watched, events, lowestEvent, finalEvent uint64
+	// base is 0 unless there are sound globals.
+	base                    uint64
+	hasRoot, hasRootAccount bool
 }
 
-// group is the entries of one directory, or the xattrs of one inode, so far.
-type group struct {
-	kind                      byte
-	inode, count, directories uint64
+// children sums up a directory's entries.
+type children struct {
+	directory                                     uint64
+	count, subdirectories, vaults, members, fixed uint64
 }
 
-func (j Job) newTree(cell string, checkpoint uint64) *tree {
-	return &tree{Report: Report{Cell: cell, Checkpoint: checkpoint}, job: j, facts: j.Scratch.Sorter(), ancestry: newAncestry(j.Scratch)}
+type events struct{ feed, count, first, last uint64 }
+
+func (j Job) newTree(cell format.Cell) *tree {
+	report := Report{Cell: cell.Name, Checkpoint: cell.Checkpoint, LeaseMillis: cell.LeaseMillis}
+	return &tree{Report: report, job: j, facts: j.Scratch.Sorter(), places: j.Scratch.Sorter(), ancestry: newAncestry(j.Scratch), atlas: &atlas{scratch: j.Scratch}}
 }
 
 func (t *tree) close() {
 	t.facts.Close()
+	t.places.Close()
 	t.ancestry.close()
+	t.atlas.close()
 }
 
-func (t *tree) note(inode uint64, kind byte, value []byte) error {
+func (t *tree) keep(err error) {
+	if t.failure == nil {
+		t.failure = err
+	}
+}
+
+func (t *tree) note(number uint64, kind byte, fact encoder) {
 	t.factCount++
-	return t.facts.Put(binary.BigEndian.AppendUint64(append(numberedKey(inodeTable, inode), kind), t.factCount), value)
+	t.keep(t.facts.Put(numberedKey(0, number).byte(kind).be64(t.factCount), fact))
 }
 
 // add takes the next record.
 func (t *tree) add(key, value []byte) error {
 	t.Records++
-	number, name := keyNumber(key), key[min(len(key), numberedKeyBytes):]
-	named := len(name) > 0 && len(name) <= meta.MaxName
-	target, n := binary.Uvarint(value)
-	switch table := key[0]; {
-	case table == changeTable && len(key) == numberedKeyBytes:
-		if t.events++; t.events == 1 {
-			t.lowestEvent = number
-		}
-		t.finalEvent = number
-	case table == entryTable && named && n > 0 && len(value) == n+1 && fitName(string(name)):
-		if err := t.join(childrenFact, number, meta.Type(value[n]) == meta.TypeDirectory); err != nil {
-			return err
-		}
-		return t.note(target, nameFact, append([]byte{value[n]}, key[1:]...))
-	case table == globalsTable && len(key) == 1:
-		var purgeCursor uint64
-		t.hasGlobals = readNumbers(value, &t.counter, &purgeCursor, &t.watches, &t.firstEvent, &t.nextEvent)
-	case table == handleTable && t.live && n > 0:
-		return t.note(target, handleFact, nil)
-	case table == inodeTable && len(key) == numberedKeyBytes:
-		return t.note(number, recordFact, value)
-	case table == xattrTable && string(name) == meta.ParentsXattr && len(value) < meta.MaxParents*binary.MaxVarintLen64:
-		return t.note(number, parentsFact, value)
-	case table == xattrTable && named && string(name) != meta.ParentsXattr && len(value) <= meta.MaxXattrValue:
-		return t.join(xattrsFact, number, false)
-	default:
+	k := &decoder{left: key}
+	v := &decoder{left: value}
+	sound := t.file(k.byte(), k, v)
+	if !sound || !k.done() || !v.done() {
 		t.problem("the record %.300q is malformed, or does not belong", key)
 	}
-	return nil
+	return t.failure
 }
 
-// join counts a record into its group, and files the group before if it is another.
-func (t *tree) join(kind byte, inode uint64, directory bool) (err error) {
-	if t.group.kind != kind || t.group.inode != inode {
-		err = t.fileGroup()
-		t.group = group{kind: kind, inode: inode}
+// file reads the rest of a record's key and all of its value, and notes their facts.
+func (t *tree) file(table byte, key, value *decoder) (sound bool) {
+	switch table {
+	case globalsTable:
+		return t.fileGlobals(value)
+	case directoryTable, entryTable:
+		return t.fileEntry(table, key.place(), value)
+	case sharedTable, orphanTable:
+		number := key.be64()
+		n, sound := t.fileNode(table, meta.Place{}, value)
+		return sound && n.Inode == number
+	case backlinkTable:
+		t.note(key.be64(), backlinkFact, encoder{table}.place(key.place()))
+	case parentTable:
+		t.note(key.be64(), backlinkFact, encoder{table}.be64(value.uint()).rest(value.rest()))
+	case xattrTable:
+		t.note(key.be64(), lengthFact, encoder{}.uint(value.uint()).rest(key.rest()))
+	case valueTable:
+		t.note(key.be64(), valueFact, encoder{}.uint(uint64(len(value.rest()))).rest(key.rest()))
+	case accountTable:
+		t.note(key.be64(), accountFact, nil)
+		skipNumbers(value, 4)
+	case sharesTable:
+		return key.rest() != "" && value.uint() >= 2
+	case sessionTable:
+		return t.fileSession(key.be64(), value)
+	case handleTable:
+		t.note(key.be64(), belongingFact, nil)
+		t.note(value.uint(), handleFact, encoder{value.byte()}.be64(value.uint()).rest(value.rest()))
+		return key.be64() != 0
+	case watchTable:
+		return t.fileWatch(key.be64(), key.byte(), value)
+	case endedFeedTable:
+		first := value.uint()
+		next := value.uint()
+		value.rest()
+		t.note(key.be64(), feedFact, encoder{}.uint(first, next))
+		return first < next
+	case eventTable:
+		t.countEvent(key.be64(), key.be64())
+		skipEventBody(value)
+		value.uint()
+		value.rest()
+	case jobTable:
+		t.note(key.be64(), jobFact, nil)
+		return skipJob(value)
+	default:
+		return false
 	}
-	if t.group.count++; directory {
-		t.group.directories++
-	}
-	return err
+	return true
 }
 
-func (t *tree) fileGroup() error {
-	if t.group.count == 0 {
-		return nil
+func skipNumbers(value *decoder, count int) {
+	for range count {
+		value.uint()
 	}
-	return t.note(t.group.inode, t.group.kind, binary.AppendUvarint(binary.AppendUvarint(nil, t.group.count), t.group.directories))
 }
 
-// readNumbers reports whether a value is exactly these numbers.
-func readNumbers(value []byte, numbers ...*uint64) bool {
-	for _, number := range numbers {
-		var n int
-		if *number, n = binary.Uvarint(value); n <= 0 {
-			return false
-		}
-		value = value[n:]
+func skipEventBody(value *decoder) {
+	value.byte()
+	value.int()
+	value.bytes()
+	skipNumbers(value, 2)
+	value.byte()
+	skipNumbers(value, 3)
+	value.bytes()
+}
+
+func skipJob(value *decoder) (sound bool) {
+	again := value.byte()
+	for range 2 {
+		value.uint()
+		value.bytes()
 	}
-	return len(value) == 0
+	skipEventBody(value)
+	return again <= 1
+}
+
+func (t *tree) fileGlobals(value *decoder) (sound bool) {
+	base := value.uint()
+	skipNumbers(value, 6)
+	if value.done() && base <= maxBase {
+		t.base = base
+	}
+	return t.base != 0
+}
+
+func fitName(name string) bool {
+	return name != "" && name != "." && name != ".." && len(name) <= meta.MaxName && !strings.ContainsAny(name, "/\x00")
+}
+
+func (t *tree) fileEntry(table byte, at meta.Place, value *decoder) (sound bool) {
+	if at == (meta.Place{}) {
+		n, sound := t.fileNode(table, at, value)
+		return sound && table == directoryTable && n.Inode == meta.Root
+	}
+	var n node
+	if table == entryTable && isStub(value.left) {
+		value.byte()
+		t.note(value.uint(), stubFact, encoder{}.place(at))
+		sound = true
+	} else {
+		n, sound = t.fileNode(table, at, value)
+	}
+	t.countChild(at.Directory, &n)
+	t.keep(t.places.Put(encoder{}.be64(at.Directory).bytes(at.Name).byte(table), nil))
+	return sound && fitName(at.Name)
+}
+
+func (t *tree) fileNode(table byte, at meta.Place, value *decoder) (n node, sound bool) {
+	encoded := value.take(uint64(len(value.left)))
+	n = decodeNode(encoded)
+	if !bytes.Equal(n.encode(), encoded) || !n.inRange() {
+		return n, false
+	}
+	t.note(n.Inode, nodeFact, append(encoder{table}.be64(at.Directory).bytes(at.Name), encoded...))
+	return n, true
+}
+
+func (t *tree) fileSession(number uint64, value *decoder) (sound bool) {
+	t.note(number, sessionFact, nil)
+	value.bytes()
+	ttl := value.uint()
+	deadline := value.uint()
+	value.uint()
+	return ttl == 0 && deadline == 0 || t.live && deadline != 0
+}
+
+func (t *tree) fileWatch(directory uint64, class byte, value *decoder) (sound bool) {
+	feed := value.uint()
+	first := value.uint()
+	next := value.uint()
+	value.bytes()
+	uid := value.uint()
+	value.uint()
+	skipNumbers(value, int(min(value.uint(), meta.MaxGroups)))
+	t.note(directory, watchFact, nil)
+	t.note(feed, feedFact, encoder{}.uint(first, next))
+	fits := class == 0 && uid == 0 && next-first <= meta.SuperuserEvents || class == 1 && uid != 0 && next-first <= meta.OwnerEvents
+	// The globals come before the watches. A later feed begins at four times its number.
+	return fits && first <= next && next <= 4*t.base
+}
+
+func (t *tree) countChild(directory uint64, child *node) {
+	if t.children.directory != directory {
+		t.fileChildren()
+	}
+	c := &t.children
+	c.directory = directory
+	c.count++
+	c.subdirectories += oneIf(child.isDirectory())
+	c.vaults += child.pins + oneIf(child.isVault)
+	c.members += oneIf(child.member)
+	c.fixed += oneIf(child.state == fixedState)
+}
+
+func oneIf(holds bool) uint64 {
+	if holds {
+		return 1
+	}
+	return 0
+}
+
+func (t *tree) fileChildren() {
+	c := t.children
+	if c.count > 0 {
+		t.note(c.directory, childrenFact, encoder{}.uint(c.count, c.subdirectories, c.vaults, c.members, c.fixed))
+	}
+	t.children = children{}
+}
+
+func (t *tree) countEvent(feed, sequence uint64) {
+	if t.events.feed != feed || t.events.count == 0 {
+		t.fileEvents()
+		t.events = events{feed: feed, first: sequence}
+	}
+	t.events.count++
+	t.events.last = sequence
+}
+
+func (t *tree) fileEvents() {
+	e := t.events
+	if e.count > 0 {
+		t.note(e.feed, eventsFact, encoder{}.uint(e.count, e.first, e.last))
+	}
 }
 
 // check follows the last record.
 func (t *tree) check(ctx context.Context) (Report, error) {
-	err := t.fileGroup()
-	if err == nil {
-		err = t.judgeInodes(ctx)
-	}
-	if err == nil {
-		err = t.ancestry.findCycles(ctx, func(directory uint64) { t.problem("directory %d is in a cycle, or beneath one", directory) })
-	}
-	t.judgeGlobals()
-	return t.Report, err
+	t.fileChildren()
+	t.fileEvents()
+	t.keep(t.findTwins(ctx))
+	t.keep(t.judgeNumbers(ctx))
+	t.keep(t.ancestry.climb(ctx, t.Deep.add, func(directory uint64) { t.problem("directory %d is in a cycle, or beneath one", directory) }))
+	t.keep(t.atlas.findPaths(ctx, t.Deep.Listed, t.Unwatched.Listed))
+	t.require(t.hasRoot, "the root is missing")
+	t.require(t.hasRootAccount, "the root has no account")
+	t.require(t.base != 0, "the globals are missing or malformed")
+	return t.Report, t.failure
 }
 
-func (t *tree) judgeInodes(ctx context.Context) error {
+// findTwins reports each place that has an entry in both tables.
+func (t *tree) findTwins(ctx context.Context) error {
+	defer t.places.Close()
+	var last []byte
+	return t.places.Each(func(entry record.Change) error {
+		place := entry.Key[:len(entry.Key)-1]
+		if bytes.Equal(place, last) {
+			twin := &decoder{left: place}
+			t.problem("directory %d has two entries called %.300q", twin.be64(), twin.bytes())
+		}
+		last = append(last[:0], place...)
+		return ctx.Err()
+	})
+}
+
+func (t *tree) judgeNumbers(ctx context.Context) error {
 	meter := t.job.meter(t.Cell, "checking", t.factCount)
 	var current *dossier
 	err := t.facts.Each(func(fact record.Change) error {
 		meter.count()
-		if number := keyNumber(fact.Key); current == nil || number != current.Inode {
-			if err := t.judge(current); err != nil {
-				return err
-			}
-			current = &dossier{Attr: meta.Attr{Inode: number}}
+		number := keyNumber(fact.Key)
+		if current == nil || number != current.number {
+			t.judge(current)
+			current = &dossier{number: number}
 		}
-		t.weigh(current, fact.Key[numberedKeyBytes], fact.Value)
+		t.weigh(current, fact.Key[numberedKeyBytes], &decoder{left: fact.Value})
 		return ctx.Err()
 	})
-	if err != nil {
-		return err
-	}
-	return t.judge(current)
-}
-
-func (t *tree) judgeGlobals() {
-	if !t.hasRoot {
-		t.problem("the root is missing")
-	}
-	if !t.hasGlobals {
-		t.problem("the globals are missing or malformed")
-		return
-	}
-	if t.watched != t.watches {
-		t.problem("%d directories are watched, but the globals say %d", t.watched, t.watches)
-	}
-	if t.events != t.nextEvent-t.firstEvent || t.events > 0 && (t.lowestEvent != t.firstEvent || t.finalEvent != t.nextEvent-1) {
-		t.problem("the feed holds %d events, which are not those from %d up to %d", t.events, t.firstEvent, t.nextEvent)
-	}
+	t.judge(current)
+	return err
 }

@@ -1,12 +1,12 @@
 package backup
 
 import (
-	"encoding/binary"
 	"maps"
 	"slices"
 	"strings"
 	"testing"
 
+	"ledgerline/internal/tools/backup/format"
 	"ledgerline/internal/tools/backup/spill"
 	"ledgerline/meta"
 )
@@ -18,59 +18,113 @@ func testJob(t *testing.T) Job {
 // state is a cell's records.
 type state map[string]string
 
-func numbers(values ...uint64) (encoded string) {
-	for _, v := range values {
-		encoded += string(binary.AppendUvarint(nil, v))
-	}
-	return encoded
-}
+func numbers(values ...uint64) string { return string(encoder{}.uint(values...)) }
 
 func keyOf(table byte, number uint64, name string) string {
 	return string(numberedKey(table, number)) + name
 }
 
-func (s state) inode(a meta.Attr) {
-	const hasText, hasXattrs = 0x04, 0x10
-	s[keyOf(inodeTable, a.Inode, "")] = numbers(uint64(a.Type), 0o755, 0, 0, a.Nlink, a.Size, a.Parent, 0, 0, 0, 0, hasText|hasXattrs, uint64(len(a.Text))) +
-		a.Text + numbers(uint64(a.Xattrs))
+// pairKey is a key of two numbers, and then a name.
+func pairKey(table byte, first, second uint64, name string) string {
+	return string(numberedKey(table, first).be64(second)) + name
 }
 
-func (s state) entry(directory uint64, name string, inode uint64, kind meta.Type) {
-	s[keyOf(entryTable, directory, name)] = numbers(inode, uint64(kind))
+func newNode(inode uint64, kind meta.Type) node {
+	return node{Attr: meta.Attr{Inode: inode, Version: inode, Type: kind, Mode: 0o755}}
 }
 
-func (s state) alter(inode uint64, change func(*meta.Attr)) {
-	var a meta.Attr
-	a.Decode(inode, s[keyOf(inodeTable, inode, "")])
-	change(&a)
-	s.inode(a)
+// put adds a node at a place with its parent record or backlink, and counts it in no directory.
+func (s state) put(directory uint64, name string, n node) {
+	if n.isDirectory() {
+		s[keyOf(directoryTable, directory, name)] = string(n.encode())
+		s[keyOf(parentTable, n.Inode, "")] = numbers(directory) + name
+		return
+	}
+	s[keyOf(entryTable, directory, name)] = string(n.encode())
+	s[pairKey(backlinkTable, n.Inode, directory, name)] = ""
 }
 
+func (s state) alter(inode uint64, change func(*node)) {
+	for key, value := range s {
+		n := decodeNode([]byte(value))
+		if strings.Contains("deno", key[:1]) && !isStub([]byte(value)) && n.Inode == inode {
+			change(&n)
+			s[key] = string(n.encode())
+		}
+	}
+}
+
+// The numbers of soundState. The chain's directories are those from 2 to deepest.
 const (
-	deepest           = 300
-	file, link, spare = deepest + 1, deepest + 2, deepest + 3
+	deepest = 300 + iota
+	shared
+	symlink
+	short
+	vault
+	deposit
+	orphan
+	session
+	feed
+	spare
+	base
+
+	leaseMillis = 1000
 )
 
-// soundState is a chain of directories. The deepest holds a symlink and a file with two names.
+// soundState has a record of every kind. The deepest of a chain of directories holds a symlink, a
+// file with two names and one with a short backlink. The root also holds a vault with a deposit.
 func soundState() state {
-	s := state{"g": numbers(spare, 0, 0, 1, 1), keyOf(xattrTable, file, "note"): ""}
-	for n := uint64(meta.Root); n < deepest; n++ {
-		s.inode(meta.Attr{Inode: n, Type: meta.TypeDirectory, Nlink: 3, Size: 1, Parent: max(n-1, meta.Root), Text: "d"})
-		s.entry(n, "d", n+1, meta.TypeDirectory)
+	s := state{"g": numbers(base, 0, 0, 0, 0, 0, 0), keyOf(accountTable, meta.Root, ""): numbers(0, 0, 0, 0), "uname": numbers(2)}
+	n := newNode(meta.Root, meta.TypeDirectory)
+	n.Size, n.subdirectories, n.pins = 2, 2, 1
+	s[keyOf(directoryTable, 0, "")] = string(n.encode())
+	for number := uint64(2); number <= deepest; number++ {
+		n = newNode(number, meta.TypeDirectory)
+		n.Size, n.subdirectories = 1, 1
+		s.put(number-1, "d", n)
 	}
-	s.inode(meta.Attr{Inode: deepest, Type: meta.TypeDirectory, Nlink: 2, Size: 3, Parent: deepest - 1, Text: "d"})
-	s.inode(meta.Attr{Inode: file, Type: meta.TypeFile, Nlink: 2, Parent: spare, Xattrs: 1})
-	s.inode(meta.Attr{Inode: link, Type: meta.TypeSymlink, Nlink: 1, Size: 1, Text: "a"})
-	s.entry(deepest, "a", file, meta.TypeFile)
-	s.entry(deepest, "b", file, meta.TypeFile)
-	s[keyOf(xattrTable, file, meta.ParentsXattr)] = numbers(deepest)
-	s.entry(deepest, "l", link, meta.TypeSymlink)
+	s.alter(deepest, func(n *node) { n.Size, n.subdirectories = 4, 0 })
+
+	n = newNode(shared, meta.TypeFile)
+	n.links, n.largeCount, n.largeBytes = 2, 1, 6
+	s[keyOf(sharedTable, shared, "")] = string(n.encode())
+	s[keyOf(xattrTable, shared, "note")] = numbers(2)
+	s[keyOf(valueTable, shared, "note")] = "ab"
+	for _, name := range []string{"a", "b"} {
+		s[keyOf(entryTable, deepest, name)] = numbers(0, shared)
+		s[pairKey(backlinkTable, shared, deepest, name)] = ""
+	}
+	n = newNode(symlink, meta.TypeSymlink)
+	n.Size, n.Text = 1, "a"
+	s.put(deepest, "l", n)
+	n = newNode(short, meta.TypeFile)
+	n.prefix = 2
+	s[keyOf(entryTable, deepest, "short")] = string(n.encode())
+	s[pairKey(backlinkTable, short, deepest, "sh/")] = ""
+
+	n = newNode(vault, meta.TypeDirectory)
+	n.Size, n.isVault = 1, true
+	s.put(meta.Root, "vault", n)
+	n = newNode(deposit, meta.TypeFile)
+	n.member, n.sinceMillis = true, leaseMillis
+	s.put(vault, "f", n)
+
+	n = newNode(orphan, meta.TypeFile)
+	n.account = meta.Root
+	s[keyOf(orphanTable, orphan, "")] = string(n.encode())
+	s[keyOf(sessionTable, session, "")] = numbers(0, 0, 0, 0)
+	s[pairKey(handleTable, session, 1, "")] = numbers(orphan, 1, 0)
+	s[pairKey(handleTable, session, 2, "")] = numbers(deposit, 6, vault) + "f"
+
+	body := numbers(5, 0, 0, 0, shared, 16, 0, 0, 0, 0)
+	s[keyOf(watchTable, 2, "\x00")] = numbers(feed, 4*feed, 4*feed+1, 0, 0, 0, 0)
+	s[pairKey(eventTable, feed, 4*feed, "")] = body + numbers(deepest) + "a"
+	s[keyOf(jobTable, shared, "")] = numbers(0, 0, 0, deepest, 0) + body
 	return s
 }
 
 func (s state) check(t *testing.T) Report {
-	tree := testJob(t).newTree("cell-0", 1)
-	tree.live = true
+	tree := testJob(t).newTree(format.Cell{Name: "cell-0", LeaseMillis: leaseMillis})
 	defer tree.close()
 	for _, key := range slices.Sorted(maps.Keys(s)) {
 		tree.add([]byte(key), []byte(s[key]))
@@ -83,43 +137,76 @@ func (s state) check(t *testing.T) Report {
 }
 
 func TestSoundTreePasses(t *testing.T) {
-	s := soundState()
-	s.inode(meta.Attr{Inode: spare, Type: meta.TypeDirectory, Parent: spare + 9})
-	s[keyOf(handleTable, 5, "12345678")] = numbers(spare, 1)
-	if r := s.check(t); r.Problems > 0 || r.Inodes != spare || r.Directories != deepest+1 {
-		t.Errorf("%+v", r)
+	r := soundState().check(t)
+	if r.Problems > 0 || r.Inodes != orphan || r.Directories != deepest+1 {
+		t.Fatalf("%+v", r)
+	}
+	first := Directory{Inode: meta.MaxSteps + 1, Path: strings.Repeat("/d", meta.MaxSteps)}
+	if r.Deep.Count != deepest-meta.MaxSteps || r.Deep.Listed[0] != first {
+		t.Errorf("the deep directories: %+v", r.Deep)
+	}
+}
+
+func TestALockedRootIsReported(t *testing.T) {
+	for _, lock := range []meta.Attr{{}, {Holds: []string{"h"}}, {RetainMode: meta.Compliance, RetainUntil: 1}} {
+		s := soundState()
+		s.alter(meta.Root, func(n *node) { n.Holds, n.RetainMode, n.RetainUntil = lock.Holds, lock.RetainMode, lock.RetainUntil })
+		r := s.check(t)
+		if r.Problems > 0 || r.RootLocked != (lock.Holds != nil || lock.RetainMode != 0) {
+			t.Errorf("with %+v: %+v", lock, r)
+		}
 	}
 }
 
 func TestEachDamageIsFound(t *testing.T) {
+	altered := func(inode uint64, change func(*node)) func(state) { return func(s state) { s.alter(inode, change) } }
+	without := func(key string) func(state) { return func(s state) { delete(s, key) } }
+	with := func(key, value string) func(state) { return func(s state) { s[key] = value } }
 	for want, damage := range map[string]func(state){
-		"301 has 1 names":        func(s state) { delete(s, keyOf(entryTable, deepest, "a")) },
-		"but a size of 9":        func(s state) { s.alter(5, func(a *meta.Attr) { a.Size = 9 }) },
-		"link count of 2":        func(s state) { s.alter(5, func(a *meta.Attr) { a.Nlink = 2 }) },
-		"in directory 3":         func(s state) { s.alter(5, func(a *meta.Attr) { a.Parent = 3 }) },
-		`it is "e"`:              func(s state) { s.alter(5, func(a *meta.Attr) { a.Text = "e" }) },
-		"symlink 302":            func(s state) { s.alter(link, func(a *meta.Attr) { a.Size = 2 }) },
-		"has 0 xattrs":           func(s state) { delete(s, keyOf(xattrTable, file, "note")) },
-		"303 does not exist":     func(s state) { s[keyOf(xattrTable, spare, "note")] = "" },
-		"which does not exist":   func(s state) { delete(s, keyOf(inodeTable, link, "")) },
-		"has type 4":             func(s state) { s.entry(deepest, "a", file, meta.TypeFIFO) },
-		"303 is an orphan":       func(s state) { s.inode(meta.Attr{Inode: spare, Type: meta.TypeFile}) },
-		"is no directory":        func(s state) { s.entry(file, "x", link, meta.TypeSymlink) },
-		"directory 7 has 2 nam":  func(s state) { s.entry(3, "again", 7, meta.TypeDirectory) },
-		"the root is inside":     func(s state) { s.entry(3, "up", meta.Root, meta.TypeDirectory) },
-		"the root is missing":    func(s state) { delete(s, keyOf(inodeTable, meta.Root, "")) },
-		"counter is only 301":    func(s state) { s["g"] = numbers(file, 0, 0, 1, 1) },
-		"globals say 1":          func(s state) { s["g"] = numbers(spare, 0, 1, 1, 1) },
-		"holds 0 events":         func(s state) { s["g"] = numbers(spare, 0, 0, 1, 2) },
-		"inode 5 is malformed":   func(s state) { s[keyOf(inodeTable, 5, "")] = "\x02" },
-		"no link to it: [303 7]": func(s state) { s[keyOf(xattrTable, file, meta.ParentsXattr)] = numbers(deepest, 7) },
-		"302 has a parents":      func(s state) { s[keyOf(xattrTable, link, meta.ParentsXattr)] = numbers(deepest) },
-		"303 has a parents":      func(s state) { s[keyOf(xattrTable, spare, meta.ParentsXattr)] = numbers(deepest) },
-		"does not belong":        func(s state) { s.entry(3, "a/b", file, meta.TypeFile) },
+		"301 has 1 stubs":                 without(keyOf(entryTable, deepest, "a")),
+		"301 has 2 places, and 1":         without(pairKey(backlinkTable, shared, deepest, "a")),
+		"inode 5 has 1 places":            with(keyOf(parentTable, 5, ""), numbers(3)+"d"),
+		"inode 6 has 1 places":            with(keyOf(parentTable, 6, ""), numbers(5)+"e"),
+		"303 has 1 places":                altered(short, func(n *node) { n.prefix = 3 }),
+		"but a size of 9":                 altered(5, func(n *node) { n.Size = 9 }),
+		"1 subdirectories, but says 2":    altered(5, func(n *node) { n.subdirectories = 2 }),
+		"1 vaults beneath it, but says 0": altered(meta.Root, func(n *node) { n.pins = 0 }),
+		"symlink 302":                     altered(symlink, func(n *node) { n.Size = 2 }),
+		"302 does not belong in":          altered(symlink, func(n *node) { n.account = 1 }),
+		"has 0 large xattrs":              without(keyOf(xattrTable, shared, "note")),
+		"do not match their values":       with(keyOf(valueTable, shared, "note"), "abc"),
+		"unfit large xattr":               altered(shared, func(n *node) { n.SmallXattrs = []meta.Xattr{{Name: "note"}} }),
+		"309 does not exist":              with(keyOf(xattrTable, spare, "note"), numbers(0)),
+		"301 does not exist":              without(keyOf(sharedTable, shared, "")),
+		"306 is an orphan, but is not":    without(pairKey(handleTable, session, 1, "")),
+		"session 307 does not exist":      without(keyOf(sessionTable, session, "")),
+		"a handle with the access 2":      with(pairKey(handleTable, session, 2, ""), numbers(deposit, 2, vault)+"f"),
+		"a handle that lacks its place":   with(pairKey(handleTable, session, 3, ""), numbers(short, 1, 0)),
+		"0 say that they are in a vault":  altered(deposit, func(n *node) { n.member = false }),
+		"locked, but is not fixed":        altered(deposit, func(n *node) { n.Holds = []string{"h"} }),
+		"or has a default":                altered(deposit, func(n *node) { n.DefaultPeriod = 1 }),
+		"at lease time 1001":              altered(deposit, func(n *node) { n.sinceMillis++ }),
+		"302 has entries":                 func(s state) { s.put(symlink, "x", newNode(spare, meta.TypeFile)) },
+		"inode 7 has two nodes":           func(s state) { s.put(3, "again", newNode(7, meta.TypeDirectory)) },
+		`two entries called "d"`:          func(s state) { s.put(3, "d", newNode(spare, meta.TypeFile)) },
+		"inode 1 has two nodes":           func(s state) { s.put(3, "up", newNode(meta.Root, meta.TypeDirectory)) },
+		`a/b" is malformed`:               func(s state) { s.put(3, "a/b", newNode(spare, meta.TypeFile)) },
+		`\x04d" is malformed`:             with(keyOf(directoryTable, 4, "d"), "\x02"),
+		`3" is malformed`:                 with(keyOf(sessionTable, session, ""), numbers(0, 10, 10, 0)),
+		"the root is missing":             without(keyOf(directoryTable, 0, "")),
+		"the root has no account":         without(keyOf(accountTable, meta.Root, "")),
+		"3 has an account":                with(keyOf(accountTable, 3, ""), numbers(0, 0, 0, 0)),
+		"the globals are missing":         without("g"),
+		"the base is only 308":            with("g", numbers(feed, 0, 0, 0, 0, 0, 0)),
+		"holds 0 events":                  without(pairKey(eventTable, feed, 4*feed, "")),
+		"feed 308 holds 1 events":         without(keyOf(watchTable, 2, "\x00")),
+		"302 has a feed":                  with(keyOf(watchTable, symlink, "\x00"), numbers(spare, 0, 0, 0, 0, 0, 0)),
+		"302 has a job":                   func(s state) { s[keyOf(jobTable, symlink, "")] = s[keyOf(jobTable, shared, "")] },
 	} {
 		s := soundState()
 		damage(s)
-		if found := strings.Join(s.check(t).Listed, "\n"); !strings.Contains(found, want) {
+		found := strings.Join(s.check(t).Listed, "\n")
+		if !strings.Contains(found, want) {
 			t.Errorf("want a problem with %q; found:\n%s", want, found)
 		}
 	}
@@ -129,12 +216,13 @@ func TestEachDamageIsFound(t *testing.T) {
 func TestCycleIsFoundThatNoCountShows(t *testing.T) {
 	for _, top := range []uint64{2, 45, deepest} {
 		s := soundState()
-		delete(s, keyOf(entryTable, top-1, "d"))
-		s.entry(deepest, "d", top, meta.TypeDirectory)
-		s.alter(top-1, func(a *meta.Attr) { a.Size, a.Nlink = 0, 2 })
-		s.alter(deepest, func(a *meta.Attr) { a.Size, a.Nlink = 4, 3 })
-		s.alter(top, func(a *meta.Attr) { a.Parent = deepest })
-		if r := s.check(t); r.Problems != deepest-top+1 || !strings.Contains(r.Listed[0], "cycle") {
+		moved := decodeNode([]byte(s[keyOf(directoryTable, top-1, "d")]))
+		delete(s, keyOf(directoryTable, top-1, "d"))
+		s.put(deepest, "d", moved)
+		s.alter(top-1, func(n *node) { n.Size, n.subdirectories = n.Size-1, n.subdirectories-1 })
+		s.alter(deepest, func(n *node) { n.Size, n.subdirectories = 5, 1 })
+		r := s.check(t)
+		if r.Problems != deepest-top+1 || !strings.Contains(r.Listed[0], "cycle") {
 			t.Errorf("a ring from %d: %+v", top, r)
 		}
 	}

@@ -68,6 +68,9 @@ func (fs *filesystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.A
 
 func (fs *filesystem) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
 	n := fs.nodes.get(in.NodeId)
+	if n.stored().Type == meta.TypeDirectory {
+		fs.resumeAll() // its new mode may shut the way to a file that is open
+	}
 	request := setAttrRequest(in)
 	size, resize := in.GetSize()
 	var err error
@@ -151,33 +154,54 @@ func onlyDropsPrivilege(request meta.Request, attr meta.Attr) bool {
 	return request.Set == meta.SetMode && request.Mode&^attr.Mode == 0 && (request.Mode^attr.Mode)&^privilegeBits == 0
 }
 
-// Access is called only when the mount is not shared. It opens the inode to
-// learn what the certificate's user may do.
+// Access is called only when the mount is not shared, and asks the cell what the certificate's user may do.
 func (fs *filesystem) Access(_ <-chan struct{}, in *fuse.AccessIn) fuse.Status {
-	request := meta.Request{Op: meta.OpOpen, At: in.NodeId}
+	n := fs.nodes.get(in.NodeId)
+	attr := n.stored()
+	if attr.Type == meta.TypeDirectory {
+		return fs.status(staleIfGone(fs.accessDirectory(n, in.Mask)))
+	}
+	if in.Mask&unix.X_OK != 0 && attr.Mode&0o111 == 0 {
+		return fuse.EACCES
+	}
+	// These meet the same checks as an open, and have no effect. Opening a file
+	// for writing would put off its settling in a vault.
+	probes := []meta.Request{{Op: meta.OpStat}}
 	if in.Mask&unix.R_OK != 0 {
-		request.Access |= meta.Read
+		probes[0] = meta.Request{Op: meta.OpGetXattr, Name: "-"}
 	}
 	if in.Mask&unix.W_OK != 0 {
-		request.Access |= meta.Write
+		probes = append(probes, meta.Request{Op: meta.OpSetXattr, Name: "-", Flags: meta.NoReplace | meta.MustExist})
 	}
-	if in.Mask&unix.X_OK != 0 {
-		if attr := fs.nodes.get(in.NodeId).stored(); attr.Type == meta.TypeDirectory {
-			request.Path = "."
-		} else if attr.Mode&0o111 == 0 {
-			return fuse.EACCES
+	for _, probe := range probes {
+		_, err := fs.ask(&in.InHeader, probe)
+		if err != nil && !errors.Is(err, meta.NoAttribute) && !errors.Is(err, meta.Exists) {
+			return fs.status(staleIfGone(err))
 		}
 	}
-	n := fs.nodes.get(in.NodeId)
+	return fuse.OK
+}
+
+func (fs *filesystem) accessDirectory(n *node, mask uint32) error {
+	request := meta.Request{Op: meta.OpOpen, At: n.inode}
+	if mask&unix.R_OK != 0 {
+		request.Access |= meta.Read
+	}
+	if mask&unix.W_OK != 0 {
+		request.Access |= meta.Write
+	}
+	if mask&unix.X_OK != 0 {
+		request.Path = "."
+	}
 	_, err := fs.cell.inSession(func(session *client.Session) (*meta.Reply, error) {
-		reply, err := fs.reach(n, n.placeFor(in.Pid), request, senderOf(session))
+		reply, err := senderOf(session)(&request)
 		if err == nil {
-			closeHandle(session, in.NodeId, reply.Handle)
+			closeHandle(session, n.inode, reply.Handle)
 		}
 		return reply, err
 	})
 	if errors.Is(err, meta.IsDirectory) {
-		return fuse.OK // the permissions are checked before the type
+		return nil // the permissions are checked before the type
 	}
-	return fs.status(staleIfGone(err))
+	return err
 }

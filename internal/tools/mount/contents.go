@@ -127,12 +127,12 @@ func (fs *filesystem) resize(h *handle, size int64) error {
 
 // truncate resizes a file by name, and so stores it at once.
 func (fs *filesystem) truncate(n *node, caller fuse.Caller, size int64) error {
-	h, err := fs.open(n, caller, meta.Write, 0)
+	h, err := fs.open(n, caller, meta.Write)
 	if err != nil {
 		return err
 	}
 	if err = fs.resize(h, size); err == nil {
-		err = fs.sync(h)
+		err = fs.sync(h, nil)
 	}
 	return cmp.Or(err, fs.release(h))
 }
@@ -201,27 +201,31 @@ func (fs *filesystem) beginEdits(n *node, emptying bool) error {
 	return nil
 }
 
-// sync stores the draft of a handle's file.
-func (fs *filesystem) sync(h *handle) error {
+// sync stores the draft of a handle's file. Closing is the handle again if the kernel is closing it, and otherwise nil.
+func (fs *filesystem) sync(h, closing *handle) error {
 	n := h.node
 	n.work.Lock()
 	defer n.work.Unlock()
 	if h.failure != nil {
 		return h.failure
 	}
-	return fs.commit(n)
+	return fs.commit(n, closing)
 }
 
 // commit stores the draft, if there is one. After most failures the draft stays and
 // may yet be stored, so a refusal by the cell is not reported as one.
-func (fs *filesystem) commit(n *node) error {
-	if n.draft == nil || n.draft.handle == nil || n.draft.handle.session == nil {
+func (fs *filesystem) commit(n *node, closing *handle) error {
+	if n.draft == nil || n.draft.handle == nil {
 		return nil
 	}
-	err := fs.commitOnce(n)
+	fs.resume(n.draft.handle)
+	if n.draft.handle.session == nil {
+		return nil
+	}
+	err := fs.commitOnce(n, closing)
 	for try := 1; try < maxCommits && errors.Is(err, meta.VersionMismatch); try++ {
 		time.Sleep(rand.N(time.Duration(try) * time.Millisecond))
-		err = fs.commitOnce(n)
+		err = fs.commitOnce(n, closing)
 	}
 	if errors.Is(err, errLockLost) {
 		return fs.abandon(n, err)
@@ -235,7 +239,7 @@ func (fs *filesystem) commit(n *node) error {
 // commitOnce makes the blob durable, and then points the file at it, provided
 // that the file has not changed meanwhile. blob.Store.Collect relies on that, and
 // it is why no write that another client has saved can go unseen.
-func (fs *filesystem) commitOnce(n *node) error {
+func (fs *filesystem) commitOnce(n *node, closing *handle) error {
 	if n.locks.anyLost() {
 		return errLockLost
 	}
@@ -258,7 +262,11 @@ func (fs *filesystem) commitOnce(n *node) error {
 			return err
 		}
 	}
-	reply, err := fs.fenced(d.handle, meta.Request{
+	save := fs.fenced
+	if d.handle == closing && fs.mayCloseEarly(closing) {
+		save = fs.saveAndClose
+	}
+	reply, err := save(d.handle, meta.Request{
 		Op: meta.OpSetAttr, Set: meta.SetContent | d.keep, IfVersion: attr.Version, As: d.author,
 		Size: content.Size, Digest: content.Digest, Value: content.Locator, Mode: attr.Mode, Mtime: d.mtime,
 	})

@@ -22,16 +22,22 @@ type handle struct {
 	node   *node
 	access meta.Access
 	user   *meta.User
+	// owner is the file's first, if this handle made it.
+	owner uint32
 	// process opened it. It is known only if the first contents will seal the file.
 	process uint32
-	// place is the link that it was opened by, as far as this mount has seen it move. The node's mu guards it.
+	// place is the link that it was opened by.
 	place place
 
-	// id is the cell's handle in session. Once that is lost, the inode is opened
-	// again if it still exists. There is no session if the inode was destroyed
-	// while being opened. Both are changed under the node's work lock and its mu.
+	// id is the cell's handle in session. Once that is lost, or id is 0 after an early close, the
+	// inode is opened again if it still exists. There is no session if the inode was destroyed
+	// while the cell had no handle for it. Both are changed under the node's work lock and its mu.
 	session *client.Session
 	id      uint64
+	// closesEarly says that a save at a close may close the cell's handle too, and pause
+	// is there from then until the file is released or opened again. The work lock guards both.
+	closesEarly bool
+	pause       *pause
 	// failure says why what was written through the handle is lost. The work lock guards it too.
 	failure error
 }
@@ -49,22 +55,30 @@ func accessOf(flags uint32) meta.Access {
 }
 
 func (fs *filesystem) Create(_ <-chan struct{}, in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
-	reply, err := fs.ask(&in.InHeader, meta.Request{Op: meta.OpCreate, Path: name, Mode: in.Mode & permissionBits})
+	h := &handle{access: accessOf(in.Flags), user: fs.as(in.Caller), place: place{in.NodeId, name}}
+	reply, err := fs.cell.inSession(func(session *client.Session) (*meta.Reply, error) {
+		h.session = session
+		return session.Do(context.Background(), &meta.Request{
+			Op: meta.OpCreate, Flags: meta.AndOpen, At: in.NodeId, Path: name,
+			Mode: in.Mode & permissionBits, Access: h.access, As: h.user,
+		})
+	})
 	if errors.Is(err, meta.Exists) && in.Flags&syscall.O_EXCL == 0 {
 		err = syscall.ESTALE // another client came first, and the kernel will open its file
 	}
 	if err != nil {
 		return fs.status(err)
 	}
-	n := fs.enter(&reply.Attr, &in.InHeader, name, &out.EntryOut)
-	h, err := fs.open(n, in.Caller, accessOf(in.Flags), meta.Created)
-	if err != nil {
-		fs.Forget(n.inode, 1)
-		if isRefusal(err) {
-			return fuse.EIO // the file was made all the same
-		}
-		return fs.status(err)
+	h.node = fs.enter(&reply.Attr, &in.InHeader, name, &out.EntryOut)
+	h.id = reply.Handle
+	h.owner = reply.Attr.UID
+	inVault := reply.Vault.Inode != 0
+	if inVault {
+		h.node.depositor.Store(processOf(in.Caller))
 	}
+	// A file in a vault could settle while it had no handle, and a sealed one cannot be opened again.
+	h.closesEarly = !inVault && reply.Attr.DefaultMode == 0
+	h.attach(in.Caller)
 	out.Fh = fs.handles.add(h)
 	return fuse.OK
 }
@@ -72,7 +86,7 @@ func (fs *filesystem) Create(_ <-chan struct{}, in *fuse.CreateIn, name string, 
 // Open does not ask the kernel to keep its pages, and so starts from the
 // contents that the cell names now.
 func (fs *filesystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
-	h, err := fs.open(fs.nodes.get(in.NodeId), in.Caller, accessOf(in.Flags), 0)
+	h, err := fs.open(fs.nodes.get(in.NodeId), in.Caller, accessOf(in.Flags))
 	if err != nil {
 		return fs.status(err)
 	}
@@ -94,9 +108,16 @@ func (fs *filesystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut
 	return fuse.OK
 }
 
-func (fs *filesystem) open(n *node, caller fuse.Caller, access meta.Access, flags meta.Flags) (*handle, error) {
+func (fs *filesystem) open(n *node, caller fuse.Caller, access meta.Access) (*handle, error) {
 	h := &handle{node: n, access: access, user: fs.as(caller), place: n.placeFor(caller.Pid)}
-	_, err := fs.cell.inSession(func(session *client.Session) (*meta.Reply, error) { return fs.openIn(h, session, flags) })
+	depositing := n.returnsToDeposit(caller) && !h.writes()
+	_, err := fs.cell.inSession(func(session *client.Session) (*meta.Reply, error) {
+		reply, err := fs.openIn(h, session, meta.Request{Access: access, As: h.user})
+		if err == nil && depositing {
+			fs.keepUnsettled(h)
+		}
+		return reply, err
+	})
 	if errors.Is(err, meta.NotFound) && fs.shared && (fs.Cache == 0 || !h.writes()) {
 		// The file lost its last name after this very call had found it, so the
 		// open counts as having come first. A name from a cache proves less, and
@@ -105,13 +126,36 @@ func (fs *filesystem) open(n *node, caller fuse.Caller, access meta.Access, flag
 	} else if err != nil {
 		return nil, staleIfGone(err)
 	}
+	h.attach(caller)
+	return h, nil
+}
+
+// returnsToDeposit reports whether the process that made a file in a vault is opening it for the
+// second time. Later times do not count, or else it would keep the file unlocked by polling it.
+func (n *node) returnsToDeposit(caller fuse.Caller) bool {
+	depositor := n.depositor.Load()
+	return depositor != 0 && depositor == processOf(caller) && n.depositor.CompareAndSwap(depositor, 0)
+}
+
+// keepUnsettled trades a reader's handle in the cell for a writer's, unless the file has settled.
+// A tool may check a deposit for longer than the settling time, and only then give it its name.
+func (fs *filesystem) keepUnsettled(h *handle) {
+	reader := h.id
+	_, err := fs.openIn(h, h.session, meta.Request{Access: h.access | meta.Write, Flags: meta.Created, As: h.user})
+	if err == nil {
+		closeHandle(h.session, h.node.inode, reader)
+	}
+}
+
+// attach makes a handle one of its node's.
+func (h *handle) attach(caller fuse.Caller) {
+	n := h.node
 	if h.writes() && n.stored().DefaultMode != 0 {
 		h.process = processOf(caller)
 	}
 	n.work.Lock()
 	defer n.work.Unlock()
 	n.addHandle(h)
-	return h, nil
 }
 
 func (h *handle) writes() bool { return h.access&meta.Write != 0 }
@@ -123,9 +167,10 @@ func (h *handle) setID(session *client.Session, id uint64) {
 	h.id = id
 }
 
-func (fs *filesystem) openIn(h *handle, session *client.Session, flags meta.Flags) (*meta.Reply, error) {
-	request := meta.Request{Op: meta.OpOpen, Access: h.access, Flags: flags, As: h.user}
-	reply, err := fs.reach(h.node, h.currentPlace(), request, senderOf(session))
+// openIn gets a handle its number in a session. The request gives the access, the flags and the user.
+func (fs *filesystem) openIn(h *handle, session *client.Session, request meta.Request) (*meta.Reply, error) {
+	request.Op = meta.OpOpen
+	reply, err := fs.reach(h.node, h.place, request, senderOf(session))
 	if errors.Is(err, meta.OutcomeUnknown) {
 		return nil, meta.NoMajority // at worst the session holds a handle that nobody uses
 	} else if err == nil {
@@ -135,26 +180,29 @@ func (fs *filesystem) openIn(h *handle, session *client.Session, flags meta.Flag
 	return reply, err
 }
 
-// through sends a write through a handle. A change to a file with other links
-// tries the handle's place first, so that it is announced there.
+// ensureOpen opens a file again if the cell has no handle for it in the session.
+func (fs *filesystem) ensureOpen(h *handle, session *client.Session) error {
+	if h.session == session && h.id != 0 {
+		return nil
+	}
+	request := meta.Request{Access: h.access, Flags: meta.Created, As: h.user}
+	if h.id == 0 && h.session != nil {
+		request.As = fs.vetted() // it was closed early, and the kernel's handle has been open throughout
+	}
+	_, err := fs.openIn(h, session, request)
+	return err
+}
+
+// through sends a request through a handle.
 func (fs *filesystem) through(h *handle, request meta.Request) (*meta.Reply, error) {
 	return fs.cell.inSession(func(session *client.Session) (*meta.Reply, error) {
-		if h.session != session {
-			if _, err := fs.openIn(h, session, meta.Created); err != nil {
-				return nil, err
-			}
+		err := fs.ensureOpen(h, session)
+		if err != nil {
+			return nil, err
 		}
-		p := h.currentPlace()
-		if h.node.goesByPlace(p, request.Op) {
-			reply, err := byPlace(h.node, p, request, senderOf(session))
-			if !needsAnotherWay(err) {
-				return reply, err
-			}
-		}
-		byHandle := request
-		byHandle.At = h.node.inode
-		byHandle.Handle = h.id
-		return session.Do(context.Background(), &byHandle)
+		request.At = h.node.inode
+		request.Handle = h.id
+		return session.Do(context.Background(), &request)
 	})
 }
 
@@ -164,7 +212,7 @@ func (fs *filesystem) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 	h := fs.handles.get(in.Fh)
 	var err error
 	if h.writes() && (h.process == 0 || h.process == processOf(in.Caller)) {
-		err = fs.sync(h)
+		err = fs.sync(h, h)
 		fs.dropOutdatedPages(h.node)
 	}
 	// Any close of a file ends the process's fcntl locks on it.
@@ -174,7 +222,7 @@ func (fs *filesystem) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 func (fs *filesystem) Fsync(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
 	h := fs.handles.get(in.Fh)
 	defer fs.dropOutdatedPages(h.node)
-	return fs.status(fs.sync(h))
+	return fs.status(fs.sync(h, nil))
 }
 
 func (fs *filesystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
@@ -199,8 +247,9 @@ func (fs *filesystem) detach(h *handle) (err error) {
 	defer n.work.Unlock()
 	n.removeHandle(h)
 	if n.draft != nil && n.draft.handle == h {
-		err = fs.commit(n)
+		err = fs.commit(n, nil)
 	}
+	fs.endPause(h)
 	if n.edits != nil {
 		n.edits.writers = slices.DeleteFunc(n.edits.writers, func(other *handle) bool { return other == h })
 	}
@@ -223,7 +272,7 @@ func (fs *filesystem) detach(h *handle) (err error) {
 
 // closeHandle cannot report a failure, after which the handle ends with its session.
 func closeHandle(session *client.Session, inode, id uint64) {
-	if session == nil {
+	if id == 0 {
 		return
 	}
 	_, _ = persist(func() (*meta.Reply, error) {

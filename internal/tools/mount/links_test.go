@@ -14,15 +14,13 @@ import (
 )
 
 // TestHardLinksWithAnOrdinaryCertificate uses the one link that a user can reach
-// of files whose other links are gone or shut away, and perhaps too many to list.
+// of files whose other links are gone or shut away, and perhaps too many for one page of places.
 func TestHardLinksWithAnOrdinaryCertificate(t *testing.T) {
-	for _, rules := range []meta.Rules{1, meta.Rules2} {
-		for _, cache := range []time.Duration{0, time.Second} {
-			t.Run(fmt.Sprintf("rules=%d/cache=%v", rules, cache), func(t *testing.T) {
-				r := newRigOn(t, rules)
-				r.useHardLinks(r.mount(), r.mountAs(gatewaytest.User, cache))
-			})
-		}
+	for _, cache := range []time.Duration{0, time.Second} {
+		t.Run(fmt.Sprintf("cache=%v", cache), func(t *testing.T) {
+			r := newRig(t)
+			r.useHardLinks(r.mount(), r.mountAs(gatewaytest.User, cache))
+		})
 	}
 }
 
@@ -30,7 +28,7 @@ func (r *rig) useHardLinks(admin, user *Mount) {
 	r.shell(admin, 0, fmt.Sprintf(`mkdir first open && mkdir -m 700 closed &&
 		echo a >first/gone && echo b >closed/shut && echo c >closed/many && chmod 666 first/* closed/* &&
 		for i in $(seq %d); do ln closed/many closed/$i; done &&
-		ln first/gone closed/shut closed/many open && rm -r first`, meta.MaxParents), "")
+		ln first/gone closed/shut closed/many open && rm -r first`, meta.MaxPlaces), "")
 	must(os.ReadDir(user.path("open")))
 	for name, text := range map[string]string{"gone": "a\n", "shut": "b\n", "many": "c\n"} {
 		path := user.path("open/" + name)

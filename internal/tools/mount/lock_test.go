@@ -201,14 +201,6 @@ func TestAFileWithAllTheLocksThatItMayHave(t *testing.T) {
 	r.ok(lockRange(other, unix.F_WRLCK, 0, 0))
 }
 
-func TestOlderRulesGiveNoLocks(t *testing.T) {
-	r := newRigOn(t, meta.OldestRules)
-	file := r.open(r.mount().path("f"))
-	r.want(flock(file, unix.LOCK_EX), syscall.ENOLCK)
-	r.want(lockRange(file, unix.F_RDLCK, 0, 0), syscall.ENOLCK)
-	r.ok(file.Close())
-}
-
 // TestMappings runs in another process, since one that serves a mount must not fault on it.
 func TestMappings(t *testing.T) {
 	_, err := exec.LookPath("python3")

@@ -210,7 +210,7 @@ func (fs *filesystem) giveLeases(next, held locks) error {
 
 // commitOrAbandon leaves no draft that could be saved later, outside the lock that it was written under.
 func (fs *filesystem) commitOrAbandon(n *node) error {
-	err := fs.commit(n)
+	err := fs.commit(n, nil)
 	if err != nil && n.draft != nil {
 		return fs.abandon(n, fmt.Errorf("they could not be saved before a lock was given up: %v", err))
 	}

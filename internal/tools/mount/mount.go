@@ -29,15 +29,12 @@ const (
 	// lingerTime is how long a mount that is busy is still served once detached.
 	lingerTime = 3 * time.Second
 
-	blockBytes       = 4096
 	maxTransferBytes = 1 << 20
-	// nominalInodes stands for the number of files, to which no limit is set.
-	nominalInodes = 1 << 40
 )
 
 // Options say how to mount.
 type Options struct {
-	// Cache is how long the kernel may reuse names and attributes. Only 0 keeps P3.
+	// Cache is how long the kernel may reuse names and attributes. Only with 0 is none ever stale.
 	Cache time.Duration
 	Log   *slog.Logger
 }
@@ -63,6 +60,8 @@ type filesystem struct {
 	nodes    nodes
 	handles  table[handle]
 	listings table[listing]
+	// pauses holds one entry for each handle that was closed with its save, until it is released or opened again.
+	pauses table[pause]
 }
 
 // Start mounts the namespace at dir. It is shared if root mounts it with an
@@ -159,12 +158,3 @@ func (m *Mount) unmount(unmounted <-chan struct{}) error {
 func (fs *filesystem) Init(server *fuse.Server) { fs.server = server }
 
 func (fs *filesystem) String() string { return "ledgerline" }
-
-func (fs *filesystem) StatFs(_ <-chan struct{}, _ *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
-	total, free, err := fs.store.Space()
-	*out = fuse.StatfsOut{
-		Bsize: blockBytes, Frsize: blockBytes, NameLen: meta.MaxName, Files: nominalInodes, Ffree: nominalInodes,
-		Blocks: total / blockBytes, Bfree: free / blockBytes, Bavail: free / blockBytes,
-	}
-	return fs.status(err)
-}

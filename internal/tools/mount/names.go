@@ -39,7 +39,7 @@ func (fs *filesystem) askForEntry(header *fuse.InHeader, request meta.Request, o
 func (fs *filesystem) enter(attr *meta.Attr, header *fuse.InHeader, name string, out *fuse.EntryOut) *node {
 	n := fs.nodes.remember(attr.Inode)
 	n.observe(attr)
-	n.arrive(arrival{header.Pid, place{header.NodeId, name}}, attr.Parent)
+	n.arrive(arrival{header.Pid, place{header.NodeId, name}})
 	out.NodeId, out.Attr = n.inode, kernelAttr(n.visible())
 	// Only a lookup tells which of several links a call came by, so the kernel must keep none of them.
 	if !hasSeveralLinks(attr) {
@@ -84,6 +84,7 @@ func (fs *filesystem) Readlink(_ <-chan struct{}, header *fuse.InHeader) ([]byte
 }
 
 func (fs *filesystem) Unlink(_ <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
+	fs.resumeAll()
 	_, err := fs.ask(header, meta.Request{Op: meta.OpUnlink, Path: name})
 	return fs.status(err)
 }
@@ -100,9 +101,7 @@ func (fs *filesystem) Rename(_ <-chan struct{}, in *fuse.RenameIn, from, to stri
 	if !known {
 		return fuse.EINVAL
 	}
+	fs.resumeAll()
 	_, err := fs.ask(&in.InHeader, meta.Request{Op: meta.OpRename, Path: from, ToAt: in.Newdir, ToPath: to, Flags: flags})
-	if err == nil {
-		fs.followRename(place{in.NodeId, from}, place{in.Newdir, to}, flags == meta.Exchange)
-	}
 	return fs.status(err)
 }

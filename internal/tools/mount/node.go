@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"ledgerline/client"
@@ -17,6 +18,10 @@ type node struct {
 	inode uint64
 	// lookups is guarded by the lock of nodes.
 	lookups uint64
+	// denied says that the cell has denied a request by number. It is never cleared.
+	denied atomic.Bool
+	// depositor is the process that made the file in a vault, until it opens it again. Otherwise it is 0.
+	depositor atomic.Uint32
 
 	// work is held, before mu, for all that touches the contents, which may be slow.
 	work sync.Mutex

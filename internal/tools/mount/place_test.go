@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"context"
 	"fmt"
 	"io/fs"
 	"os"
@@ -38,23 +39,29 @@ func (r *rig) watch(dir string) func(what string, want ...string) {
 	}
 }
 
-func TestAChangeThroughAnUnlistedLinkIsAnnouncedThere(t *testing.T) {
-	cases := map[string]struct {
-		rules          meta.Rules
-		links, removed int
-	}{
-		"the seventeenth":    {meta.Rules2, 17, 0},
-		"after rotation":     {meta.Rules2, 20, 16},
-		"the last one left":  {meta.Rules2, 17, 16},
-		"made under rules 1": {1, 2, 0},
+// awaiter returns a function that waits for one more change in a directory.
+func (r *rig) awaiter(dir string) func() {
+	watcher := must(r.client.Watch(r.Context(), dir, 0))
+	return func() {
+		ctx, cancel := context.WithTimeout(r.Context(), time.Minute)
+		defer cancel()
+		must(watcher.Next(ctx))
+	}
+}
+
+func TestAChangeThroughAnyLinkIsAnnouncedThereAtOnce(t *testing.T) {
+	cases := map[string]struct{ links, removed int }{
+		"the seventeenth":   {17, 0},
+		"after rotation":    {20, 16},
+		"the last one left": {17, 16},
+		"the second":        {2, 0},
 	}
 	for name, c := range cases {
 		for _, caller := range []meta.Caller{gatewaytest.Admin, gatewaytest.User} {
 			t.Run(name+"/"+caller.Name, func(t *testing.T) {
-				r := newRigOn(t, c.rules)
+				r := newRig(t)
 				admin := r.mount()
 				r.snapshots(admin, c.links)
-				r.cell.SetRules(meta.Rules2)
 				r.shell(admin, 0, fmt.Sprintf("for i in $(seq %d); do rm -r s$i; done", c.removed), "")
 				m := r.mountAs(caller, time.Minute)
 				dir := fmt.Sprint("s", c.links)
@@ -86,14 +93,18 @@ func TestAnOpenFileKeepsItsOwnPlace(t *testing.T) {
 	file := must(os.OpenFile(m.path("s17/f"), os.O_WRONLY, 0))
 	defer file.Close()
 	heard := r.watch("s17")
+	last := r.awaiter("s18")
 	must(os.Stat(m.path("s18/f")))
 	must(file.WriteString("one"))
 	r.ok(file.Sync())
 	heard("a look at another link and a save", "f")
+	last()
 
+	// The handle's place is now empty, so the new name hears with the other links, and before the last.
 	r.ok(os.Rename(m.path("s17/f"), m.path("s17/g")))
 	must(file.WriteString("two"))
 	r.ok(file.Sync())
+	last()
 	heard("a rename and a save", "f", "g", "g")
 }
 
@@ -134,8 +145,7 @@ func TestAnOpenFileWorksWhateverBecomesOfItsLink(t *testing.T) {
 	}
 }
 
-// TestASaveByPlaceIsFencedAndGuarded also counts the saves of a file with one link, which must not try a place.
-func TestASaveByPlaceIsFencedAndGuarded(t *testing.T) {
+func TestASaveUnderALockIsFencedAndGuarded(t *testing.T) {
 	r := newRig(t)
 	m := r.mount()
 	r.snapshots(m, 17)
@@ -161,18 +171,18 @@ func TestASaveByPlaceIsFencedAndGuarded(t *testing.T) {
 		return <-sent
 	}
 	linked := save("s17/f", func() {})
-	if linked.Handle != 0 || linked.IfInode == 0 || linked.IfVersion == 0 || linked.Lease == 0 {
+	if linked.Handle == 0 || linked.IfVersion == 0 || linked.Lease == 0 {
 		t.Errorf("a file with many links was saved by %+v", linked)
 	}
 	single := save("s1/single", func() {
 		must(r.session.Do(t.Context(), &meta.Request{Op: meta.OpRename, Path: "s1/single", ToPath: "s2/single"}))
 	})
-	if single.Handle == 0 {
+	if single.Handle == 0 || single.IfVersion == 0 || single.Lease == 0 {
 		t.Errorf("a file with one link was saved by %+v", single)
 	}
 }
 
-func TestTheClientsViewReadsAnUnlistedLink(t *testing.T) {
+func TestTheClientsViewReadsTheLastOfManyLinks(t *testing.T) {
 	r := newRig(t)
 	admin := r.mount()
 	r.snapshots(admin, 17)
@@ -180,5 +190,19 @@ func TestTheClientsViewReadsAnUnlistedLink(t *testing.T) {
 	text, err := fs.ReadFile(r.dial(gatewaytest.User).FS(t.Context(), r.store), "s17/f")
 	if err != nil || string(text) != "old\n" {
 		t.Errorf("read %q, %v", text, err)
+	}
+}
+
+// TestNoCallNeedsASearch uses a file whose backlink is short, which its number alone does not find.
+func TestNoCallNeedsASearch(t *testing.T) {
+	r := newRig(t)
+	must(r.session.Do(t.Context(), &meta.Request{Op: meta.OpCreate, Path: "deposit", Mode: 0o666, Prefix: 2}))
+	m := r.mountAs(gatewaytest.User, 0)
+	sent := r.record()
+	r.shell(m, 0, "echo text >>deposit; touch deposit; test -w deposit; stat -c %s deposit; cat deposit", "5\ntext")
+	r.ok(unix.Setxattr(m.path("deposit"), "user.k", []byte("v"), 0))
+	must(unix.Listxattr(m.path("deposit"), make([]byte, 64)))
+	if slices.ContainsFunc(sent(), func(request meta.Request) bool { return request.Op == meta.OpPlaces }) {
+		t.Error("the gateway had to search for the file")
 	}
 }

@@ -31,11 +31,8 @@ type rig struct {
 
 func must[T any](value T, err error) T { return gatewaytest.Must(value, err) }
 
-func newRig(t *testing.T) *rig { return newRigOn(t, meta.NewestRules) }
-
-func newRigOn(t *testing.T, rules meta.Rules) *rig {
+func newRig(t *testing.T) *rig {
 	r := &rig{T: t, cell: gatewaytest.Start(t, 1), storeDir: t.TempDir()}
-	r.cell.SetRules(rules)
 	r.client = r.dial(gatewaytest.Admin)
 	r.session = must(r.client.OpenSession(t.Context(), time.Minute))
 	r.ok(blob.Assign(t.Context(), r.client, r.storeDir, blob.RequireContents))

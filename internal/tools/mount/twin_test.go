@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -20,6 +21,9 @@ import (
 )
 
 var twinSeeds = flag.Uint64("seeds", 4, "how many sequences of calls TestAgainstTmpfs makes")
+
+// kernelTick is longer than the step of the clock that a tmpfs takes its times from.
+const kernelTick = 11 * time.Millisecond
 
 // call is a system call with its arguments drawn, to be made beneath any root.
 type call struct {
@@ -93,8 +97,8 @@ func drawCall(random *rand.Rand, names []string) call {
 }
 
 // outcome makes the call on a thread of its own, as its user, and describes the
-// result and the tree that it leaves.
-func (c call) outcome(root string) string {
+// result and the tree that it leaves. It brings seen, which is by inode, up to date.
+func (c call) outcome(root string, seen map[uint64]unix.Stat_t) string {
 	c.a, c.b = filepath.Join(root, c.a), filepath.Join(root, c.b)
 	result := make(chan error)
 	go func() {
@@ -103,13 +107,18 @@ func (c call) outcome(root string) string {
 		result <- systemCalls[c.name](c)
 	}()
 	text := fmt.Sprintln(<-result)
+	before := maps.Clone(seen)
+	// POSIX lets a chown that names no owner and no group leave the ctime. Linux changes it, and the cell does not.
+	ctimeIsFixed := c.name != "chown" || c.number%16 != 0
 	must(0, filepath.Walk(root, func(path string, info fs.FileInfo, err error) error {
 		var s unix.Stat_t
 		if err = errors.Join(err, unix.Lstat(path, &s)); err == nil {
 			if info.IsDir() {
 				s.Size = 0
 			}
-			text += fmt.Sprintf("%s %o %d:%d links=%d size=%d old=%t\n", path[len(root):], s.Mode, s.Uid, s.Gid, s.Nlink, s.Size, s.Mtim.Sec == 0)
+			text += fmt.Sprintf("%s %o %d:%d links=%d size=%d old=%t", path[len(root):], s.Mode, s.Uid, s.Gid, s.Nlink, s.Size, s.Mtim.Sec == 0)
+			text += fmt.Sprintf(" modified=%t changed=%t\n", s.Mtim != before[s.Ino].Mtim, ctimeIsFixed && s.Ctim != before[s.Ino].Ctim)
+			seen[s.Ino] = s
 		}
 		return err
 	}))
@@ -128,9 +137,11 @@ func TestAgainstTmpfs(t *testing.T) {
 		for _, root := range []string{filepath.Join(twin, dir), m.path(dir)} {
 			must(0, errors.Join(os.Mkdir(root, 0), unix.Chmod(root, 0o777|uint32(seed%4)<<9)))
 		}
+		seenInTwin, seenInMount := map[uint64]unix.Stat_t{}, map[uint64]unix.Stat_t{}
 		for step := range 60 {
+			time.Sleep(kernelTick)
 			c := drawCall(random, names)
-			if want, got := c.outcome(filepath.Join(twin, dir)), c.outcome(m.path(dir)); got != want {
+			if want, got := c.outcome(filepath.Join(twin, dir), seenInTwin), c.outcome(m.path(dir), seenInMount); got != want {
 				t.Errorf("seed %d, step %d: %+v\ngot %swant %s", seed, step, c, got, want)
 				break
 			}

@@ -200,16 +200,18 @@ func (p *Plan) findSeats() {
 	if p.kept == nil {
 		return
 	}
-	holders := make([]string, wire.SeatCount+1)
-	for i, seat := range p.kept.Seats {
-		holders[i] = seat.Executor
+	places := slices.Clone(p.kept.Seats)
+	for len(places) < wire.MaxPlaces {
+		places = append(places, new(wire.Seat))
 	}
 	for _, round := range p.history.rounds {
 		if round.Number > p.kept.Round {
-			followSeats(holders, round.decoded.Control)
+			followSeats(places, round.decoded.Control)
 		}
 	}
-	p.seats = holders[:wire.SeatCount]
+	for _, seat := range places[:wire.SeatCount] {
+		p.seats = append(p.seats, seat.GetExecutor())
+	}
 	for _, e := range p.kept.Ejections {
 		if e.WasSeated && e.WallTime > p.history.lastWallTime() {
 			p.seats = append(p.seats, e.Executor)
@@ -224,13 +226,12 @@ func (p *Plan) findSeats() {
 	}
 }
 
-func followSeats(holders []string, c *wire.Control) {
+func followSeats(places []*wire.Seat, c *wire.Control) {
 	for _, seating := range c.GetSeatings() {
-		holders[seating.Index] = seating.Seat.GetExecutor()
+		places[seating.Index] = seating.Seat
 	}
-	retiring := slices.Index(holders, c.GetRetire())
-	if c.GetRetire() != "" && retiring >= 0 {
-		holders[retiring] = holders[wire.Understudy]
+	for _, promotion := range c.GetPromotions() {
+		places[promotion.Seat] = &wire.Seat{Executor: promotion.Executor}
 	}
 }
 

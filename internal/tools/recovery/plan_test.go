@@ -18,6 +18,7 @@ import (
 	"ledgerline/internal/daemon/disk"
 	"ledgerline/internal/daemon/pki"
 	"ledgerline/internal/daemon/warden"
+	"ledgerline/meta"
 )
 
 // past is a cell's history as its leader made it. Every tenth round cuts a checkpoint, and the next certifies it.
@@ -74,7 +75,7 @@ func (p *past) commit(control *wire.Control) {
 		control.Certify = proto.CloneOf(p.state.Checkpoint(p.state.LastCut()))
 		control.Certify.Signature = p.sign(control.Certify.Signed())
 	}
-	round := &wire.Round{WallTime: time.Now().UnixNano(), Control: control}
+	round := &wire.Round{Rules: uint32(meta.OldestRules), WallTime: time.Now().UnixNano(), Control: control}
 	encoded := must(proto.Marshal(round))
 	p.state.Apply(round, encoded)
 	signature := wire.SignRound(p.sign, p.state.RecoveredAt, p.state.Round, p.state.Hash)
@@ -150,9 +151,9 @@ var acceptLoss = Choices{AcceptLoss: true}
 
 func TestTheOldLogsOrdersDoNotUpsetTheNew(t *testing.T) {
 	p := newPast(t).runTo(32)
-	p.commit(&wire.Control{Revoke: []string{"early"}, Seatings: []*wire.Seating{{Index: wire.Understudy, Seat: &wire.Seat{Executor: "e5", Base: 1}}}})
+	p.commit(&wire.Control{Revoke: []string{"early"}, Seatings: []*wire.Seating{{Index: wire.SeatCount, Seat: &wire.Seat{Executor: "e5", Base: 1}}}})
 	p.copyState()
-	p.commit(&wire.Control{Retire: "e1", Revoke: []string{"late"}})
+	p.commit(&wire.Control{Retire: "e1", Promotions: []*wire.Promotion{{Seat: 0, Executor: "e5"}}, Revoke: []string{"late"}})
 	p.runTo(45)
 	p.expectObstacle("the journal of e5 is missing", Choices{}, p.folder("e1", 3, 34), p.folder("e2", 3, 45), p.folder("e3", 2, 40))
 	recovered := p.expectLog(45, Choices{}, p.folder("e5", 3, 44), p.folder("e2", 3, 45), p.folder("e3", 2, 40))

@@ -44,7 +44,7 @@ func (p *Plan) Report() *Report {
 	for _, f := range p.folders {
 		r.Folders = append(r.Folders, p.describe(f))
 	}
-	if p.fork == nil {
+	if p.fork == nil && len(p.storeVariants()) > 0 {
 		r.Outline = p.outline()
 		r.Losses = p.losses()
 	}
@@ -202,10 +202,12 @@ func (p *Plan) obstacles() (lines []string) {
 		return []string{fmt.Sprintf("%s and %s hold different histories, and both are real: the cell began anew, or was recovered, without one of them. "+
 			"Choose by the checkpoints and times above, and name each folder of the other history with --without.", p.fork.one.Name, p.fork.other.Name)}
 	}
+	variants := p.storeVariants()
 	for _, f := range p.executors {
 		s := p.surplusOf(f)
 		switch {
 		case s.none():
+		case s.proven > 0 && len(variants) == 0: // there is no log yet for them to follow
 		case s.proven > 0:
 			lines = append(lines, fmt.Sprintf("%s holds %s. Some were committed, but do not follow the log's last round. "+
 				"Find the folders with the rounds between, or give them up with --without %[1]s.", f.Name, s))
@@ -214,7 +216,6 @@ func (p *Plan) obstacles() (lines []string) {
 				"Leave it out with --without %[1]s, or take its word with --trust %[1]s.", f.Name, s))
 		}
 	}
-	variants := p.storeVariants()
 	switch {
 	case len(variants) == 0:
 		lines = append(lines, "No executor has a store to go on from. Gather on more machines, or import a backup.")

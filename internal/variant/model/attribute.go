@@ -1,150 +1,180 @@
 package model
 
 import (
-	"cmp"
+	"slices"
+	"strings"
 
 	"ledgerline/meta"
 )
 
-// The writes of §6 that change one inode.
+const setsContents = meta.SetContent | meta.SetSize
 
-func (r *request) given(fields meta.Set) bool { return r.Set&fields != 0 }
+// given reports whether any of these attributes is given.
+func (r *request) given(set meta.Set) bool { return r.Set&set != 0 }
 
-// changed finishes a write to the subject's inode.
-func (r *request) changed(s spot) meta.Code {
-	r.draw()
-	r.stamp(s.inode)
-	switch {
-	case isDirectory(s.inode):
-		s.directory, s.name = s.inode, ""
-	case s.directory == nil:
-		s.directory = r.inode(s.inode.Parent)
+func (r *request) setAttr() meta.Code {
+	subject, code := r.guarded()
+	if code != meta.OK {
+		return code
 	}
-	var told uint64
-	if s.directory != nil {
-		r.announce(meta.EventChanged, s, s.inode)
-		told = s.directory.Inode
+	if r.Set == 0 {
+		r.replyAttr(subject)
+		return meta.OK
 	}
-	if r.tracksParents(s.inode) {
-		r.announceElsewhere(s.inode, told)
+	code = r.checkSetAttr(subject)
+	if code != meta.OK {
+		return code
 	}
-	r.replyAttr(s.inode)
+	return r.change(subject, r.withAttributes(subject.node))
+}
+
+// change saves the subject's new node, stamped, announces that, and replies with attr.
+func (r *request) change(subject *inode, n node) meta.Code {
+	changed := &inode{n, subject.place}
+	r.stamp(changed, r.number)
+	r.addBytes(r.accountOfInode(subject), changed.charge(), subject.charge())
+	r.announceChange(subject)
+	r.replyAttr(changed)
 	return meta.OK
 }
 
-func (r *request) setAttr() meta.Code {
-	s, code := r.guardedSubject()
-	if code != meta.OK {
-		return code
+func (r *request) checkSetAttr(i *inode) meta.Code {
+	h, _ := r.handle(r.Session, r.Handle)
+	writable := r.may(writeBit, i) || h.access&meta.Write != 0
+	switch {
+	case r.protectedFromChange(i):
+		return meta.Retained
+	case r.given(setsContents) && i.isDirectory():
+		return meta.IsDirectory
+	case r.given(setsContents) && i.kind != meta.TypeFile:
+		return meta.Invalid
+	case r.given(setsContents) && !writable:
+		return meta.AccessDenied
+	case r.given(meta.SetUID) && !r.isSuperuser() && !(r.owns(i) && r.UID == i.uid):
+		return meta.NotPermitted
+	case r.given(meta.SetGID) && !r.isSuperuser() && !(r.owns(i) && (r.GID == i.gid || inGroup(r.Caller.User, r.GID))):
+		return meta.NotPermitted
+	case r.given(meta.SetMode) && !r.owns(i):
+		return meta.NotPermitted
+	case r.given(meta.SetMode) && i.kind == meta.TypeSymlink:
+		return meta.Invalid
+	case r.given(meta.SetAtime|meta.SetMtime) && !r.owns(i):
+		return meta.NotPermitted
+	case r.given(meta.SetAtimeNow|meta.SetMtimeNow) && !r.owns(i) && !writable:
+		return meta.AccessDenied
 	}
-	if code := cmp.Or(r.unlocked(s.inode), r.settable(s)); code != meta.OK {
-		return code
-	}
-	r.setContent(s.inode)
-	r.setOwnerAndMode(s.inode)
-	r.setTimes(s.inode)
-	if r.given(meta.SetContent) {
-		r.seal(s.inode)
-	}
-	return r.changed(s)
+	return meta.OK
 }
 
-// settable is steps 2 to 7 of SetAttr.
-func (r *request) settable(s spot) meta.Code {
-	i := s.inode
-	owns, writable := r.owns(i), r.may(write, i) || s.access&meta.Write != 0
-	return cmp.Or(
-		onlyIf(r.given(meta.SetContent|meta.SetSize), cmp.Or(
-			failIf(isDirectory(i), meta.IsDirectory),
-			failIf(i.Type != meta.TypeFile, meta.Invalid),
-			failIf(!writable, meta.AccessDenied),
-		)),
-		onlyIf(r.given(meta.SetUID) && !r.superuser(), failIf(!owns || r.UID != i.UID, meta.NotPermitted)),
-		onlyIf(r.given(meta.SetGID) && !r.superuser(), failIf(!owns || r.GID != i.GID && !r.inGroup(r.GID), meta.NotPermitted)),
-		onlyIf(r.given(meta.SetMode), cmp.Or(
-			failIf(!owns, meta.NotPermitted),
-			failIf(i.Type == meta.TypeSymlink, meta.Invalid),
-		)),
-		onlyIf(r.given(meta.SetAtime|meta.SetMtime), failIf(!owns, meta.NotPermitted)),
-		onlyIf(r.given(meta.SetAtimeNow|meta.SetMtimeNow), failIf(!owns && !writable, meta.AccessDenied)),
-	)
-}
-
-func (r *request) setContent(i *inode) {
-	if !r.given(meta.SetContent | meta.SetSize) {
-		return
+func (r *request) withAttributes(n node) node {
+	if r.given(setsContents) {
+		n.size = r.Size
 	}
-	i.Size, i.Mtime = r.Size, r.round.WallTime
-	if r.given(meta.SetContent) {
-		i.Digest, i.Locator = r.Digest, r.Value
-	} else if r.Size == 0 {
-		i.Digest, i.Locator = meta.Digest{}, ""
+	switch {
+	case r.given(meta.SetContent):
+		n.digest = r.Digest
+		n.locator = r.Value
+		n.seal(r.now)
+	case r.given(meta.SetSize) && r.Size == 0:
+		n.digest = meta.Digest{}
+		n.locator = ""
 	}
-}
-
-func (r *request) setOwnerAndMode(i *inode) {
 	if r.given(meta.SetUID) {
-		i.UID = r.UID
+		n.uid = r.UID
 	}
 	if r.given(meta.SetGID) {
-		i.GID = r.GID
+		n.gid = r.GID
 	}
-	if !isDirectory(i) && (r.given(meta.SetUID|meta.SetGID) || r.given(meta.SetContent|meta.SetSize) && !r.superuser()) {
-		i.Mode &^= setuid
-		if i.Mode&groupSearch != 0 {
-			i.Mode &^= setgid
+	switch {
+	case r.given(meta.SetMode):
+		n.mode = r.permittedMode(r.Mode, n.gid)
+	case n.isDirectory():
+	case r.given(meta.SetUID|meta.SetGID) || r.given(setsContents) && !r.isSuperuser():
+		n.mode &^= setuidBit
+		if n.mode&groupSearchBit != 0 {
+			n.mode &^= setgidBit
 		}
 	}
-	if r.given(meta.SetMode) {
-		i.Mode = r.Mode
-		if !r.superuser() && !r.inGroup(i.GID) {
-			i.Mode &^= setgid
+	switch {
+	case r.given(meta.SetAtimeNow):
+		n.atime = r.now
+	case r.given(meta.SetAtime):
+		n.atime = r.Atime
+	}
+	switch {
+	case r.given(meta.SetMtimeNow):
+		n.mtime = r.now
+	case r.given(meta.SetMtime):
+		n.mtime = r.Mtime
+	case r.given(setsContents):
+		n.mtime = r.now
+	}
+	return n
+}
+
+// xattr returns the value of a small or a large xattr.
+func (s *state) xattr(n *node, name string) (value string, found bool) {
+	for _, x := range n.small {
+		if x.name == name {
+			return x.value, true
 		}
 	}
+	return s.records.Get(key(valueTable, n.number) + name)
 }
 
-func (r *request) setTimes(i *inode) {
-	if r.given(meta.SetAtime) {
-		i.Atime = r.Atime
-	}
-	if r.given(meta.SetMtime) {
-		i.Mtime = r.Mtime
-	}
-	if r.given(meta.SetAtimeNow) {
-		i.Atime = r.round.WallTime
-	}
-	if r.given(meta.SetMtimeNow) {
-		i.Mtime = r.round.WallTime
-	}
-}
-
-// changeXattr is SetXattr and RemoveXattr.
-func (r *request) changeXattr() meta.Code {
-	s, code := r.guardedSubject()
+// setXattr is SetXattr and RemoveXattr.
+func (r *request) setXattr() meta.Code {
+	subject, code := r.guarded()
 	if code != meta.OK {
 		return code
 	}
-	i, setting := s.inode, r.Op == meta.OpSetXattr
-	xattr := xattrKey(i.Inode, r.Name)
-	_, exists := r.get(xattr)
-	if code := cmp.Or(
-		r.unlocked(i),
-		failIf(isDirectory(i) && i.Mode&sticky != 0 && !r.owns(i), meta.NotPermitted),
-		r.need(write, i),
-		failIf(exists && setting && r.has(meta.NoReplace), meta.Exists),
-		failIf(!exists && (!setting || r.has(meta.MustExist)), meta.NoAttribute),
-		failIf(!exists && i.Xattrs == meta.MaxXattrs, meta.NoSpace),
-	); code != meta.OK {
-		return code
+	sets := r.Op == meta.OpSetXattr
+	_, has := r.xattr(&subject.node, r.Name)
+	switch {
+	case r.protectedFromChange(subject):
+		return meta.Retained
+	case subject.isDirectory() && subject.mode&stickyBit != 0 && !r.owns(subject):
+		return meta.NotPermitted
+	case !r.may(writeBit, subject):
+		return meta.AccessDenied
+	case has && sets && r.flag(meta.NoReplace):
+		return meta.Exists
+	case !has && (!sets || r.flag(meta.MustExist)):
+		return meta.NoAttribute
+	case !has && subject.xattrCount() >= meta.MaxXattrs:
+		return meta.NoSpace
 	}
-	if exists {
-		i.Xattrs--
+	n := subject.node
+	r.dropXattr(&n, r.Name)
+	if sets {
+		r.addXattr(&n, xattr{r.Name, r.Value})
 	}
-	if setting {
-		i.Xattrs++
-		r.put(xattr, encoder(r.Value))
-	} else {
-		r.delete(xattr)
+	return r.change(subject, n)
+}
+
+func (s *state) dropXattr(n *node, name string) {
+	n.small = slices.DeleteFunc(slices.Clone(n.small), func(x xattr) bool { return x.name == name })
+	value, isLarge := s.records.Get(key(valueTable, n.number) + name)
+	if isLarge {
+		n.largeCount--
+		n.largeBytes -= uint64(len(name) + len(value))
+		s.deleteLargeXattr(n.number, name)
 	}
-	return r.changed(s)
+}
+
+func (s *state) deleteLargeXattr(inode uint64, name string) {
+	s.delete(key(xattrTable, inode) + name)
+	s.delete(key(valueTable, inode) + name)
+}
+
+func (s *state) addXattr(n *node, x xattr) {
+	if n.smallBytes()+x.length() <= meta.SmallXattrBytes {
+		n.small = append(n.small, x)
+		slices.SortFunc(n.small, func(a, b xattr) int { return strings.Compare(a.name, b.name) })
+		return
+	}
+	n.largeCount++
+	n.largeBytes += uint64(x.length())
+	s.put(key(xattrTable, n.number)+x.name, encoder{}.count(len(x.value)))
+	s.put(key(valueTable, n.number)+x.name, encoder(x.value))
 }

@@ -1,149 +1,134 @@
 package model
 
-import (
-	"cmp"
-	"slices"
-	"strings"
+import "ledgerline/meta"
 
-	"ledgerline/meta"
+// The classes of feed.
+const (
+	superuserClass = 0
+	ownerClass     = 1
 )
 
-// event is a record of the change feed (§9).
-type event struct {
-	kind   meta.EventKind
-	time   int64
-	caller string
-	uid    uint32
-	inode  uint64
-	name   string
-	chain  []*inode // from the lowest; only the number, mode, owners and text are kept
+var classes = []byte{superuserClass, ownerClass}
+
+func capacity(class byte) uint64 {
+	if class == superuserClass {
+		return meta.SuperuserEvents
+	}
+	return meta.OwnerEvents
 }
 
-func (v *event) encode() encoder {
-	e := encoder{}.byte(byte(v.kind)).int(v.time).bytes(v.caller).id(v.uid).uint(v.inode).bytes(v.name)
-	e = e.uint(uint64(len(v.chain)))
-	for _, directory := range v.chain {
-		e = e.uint(directory.Inode).id(directory.Mode).id(directory.UID).id(directory.GID).bytes(directory.Text)
+func (r *request) class() byte {
+	if r.isSuperuser() {
+		return superuserClass
 	}
-	return e
+	return ownerClass
 }
 
-func (s *state) event(sequence uint64) event {
-	d, _ := s.get(key(changeTable, sequence))
-	v := event{kind: meta.EventKind(d.byte()), time: d.int(), caller: d.bytes(), uid: d.id(), inode: d.uint(), name: d.bytes()}
-	for range d.uint() {
-		v.chain = append(v.chain, &inode{Inode: d.uint(), Mode: d.id(), UID: d.id(), GID: d.id(), Text: d.bytes()})
+func (r *request) callersFeed(i *inode) (f feed, found bool) {
+	f, found = r.feed(i.number, r.class())
+	return f, found && f.user.UID == r.Caller.UID
+}
+
+// endFeed ends the feed whose watch record has this key, if there is one.
+func (s *state) endFeed(k string) {
+	f, _ := read(s, k, decodeFeed)
+	s.delete(k)
+	if f.first != f.next {
+		s.put(key(endedFeedTable, f.number), endedFeed{f.first, f.next, f.name}.encode())
 	}
-	return v
+}
+
+func (s *state) endFeeds(directory uint64) {
+	for _, class := range classes {
+		s.endFeed(watchKey(directory, class))
+	}
 }
 
 func (r *request) watch() meta.Code {
-	s, code := r.subject()
+	subject, code := r.subject()
 	if code != meta.OK {
 		return code
 	}
-	if code := cmp.Or(
-		failIf(!isDirectory(s.inode), meta.NotDirectory),
-		failIf(s.inode.Nlink == 0, meta.NotFound),
-		r.need(read|search, s.inode),
-	); code != meta.OK {
-		return code
+	f, has := r.callersFeed(subject)
+	above := 0
+	for _, d := range subject.way() {
+		if r.has(watchKey(d.number, r.class())) {
+			above++
+		}
 	}
-	if !s.inode.Watched {
-		s.inode.Watched = true
-		r.putInode(s.inode)
-		r.globals.watches++
+	switch {
+	case !subject.isDirectory():
+		return meta.NotDirectory
+	case subject.isOrphan():
+		return meta.NotFound
+	case !r.owns(subject):
+		return meta.NotPermitted
+	case !r.may(readBit|searchBit, subject):
+		return meta.AccessDenied
+	case !has && (r.isOutOf(watches) || above >= meta.MaxFeeds):
+		return meta.NoSpace
 	}
-	r.replyAttr(s.inode)
-	r.reply = r.reply.byte(tagCursor).uint(r.globals.nextEvent)
+	if !has {
+		f = feed{r.number, 4 * r.number, 4 * r.number, r.Caller.Name, r.Caller.User}
+		r.endFeed(watchKey(subject.number, r.class()))
+		r.put(watchKey(subject.number, r.class()), f.encode())
+	}
+	r.replyAttr(subject)
+	r.reply = r.section(cursorTag).uint(f.next)
 	return meta.OK
 }
 
 func (r *request) unwatch() meta.Code {
-	s, code := r.subject()
+	subject, code := r.subject()
 	if code != meta.OK {
 		return code
 	}
-	if !r.owns(s.inode) {
+	f, isAudited := r.feed(subject.number, superuserClass)
+	switch {
+	case !r.owns(subject):
+		return meta.NotPermitted
+	case r.isSuperuser() && !r.isOperator() && isAudited && f.name != r.Caller.Name:
 		return meta.NotPermitted
 	}
-	if s.inode.Watched {
-		s.inode.Watched = false
-		r.putInode(s.inode)
-		r.globals.watches--
+	if r.isOperator() && r.flag(meta.Override) {
+		r.endFeeds(subject.number)
+	} else {
+		r.endFeed(watchKey(subject.number, r.class()))
 	}
 	return meta.OK
 }
 
-// announce records that something happened to an inode under a name.
-func (r *request) announce(kind meta.EventKind, at spot, i *inode) {
-	if r.globals.watches == 0 {
-		return
-	}
-	var chain []*inode
-	highest := 0
-	for visit, directory := range r.ancestry(at.directory.Inode) {
-		if directory == nil || visit > meta.FeedDepth {
-			break
-		}
-		if chain = append(chain, directory); directory.Watched {
-			highest = visit
-		}
-	}
-	if highest == 0 {
-		return
-	}
-	v := event{kind, r.round.WallTime, r.Caller.Name, r.Caller.UID, i.Inode, at.name, chain[:highest]}
-	r.put(key(changeTable, r.globals.nextEvent), v.encode())
-	r.globals.nextEvent++
-}
-
-// readChanges is Changes.
+// readChanges is the operation Changes.
 func (r *request) readChanges() meta.Code {
-	s, code := r.subject()
+	subject, code := r.subject()
 	if code != meta.OK {
 		return code
 	}
-	if code := cmp.Or(
-		failIf(!s.inode.Watched, meta.Invalid),
-		r.need(read|search, s.inode),
-		failIf(r.Cursor < r.globals.firstEvent, meta.CursorExpired),
-		failIf(r.Cursor > r.globals.nextEvent, meta.Invalid),
-	); code != meta.OK {
-		return code
+	f, has := r.callersFeed(subject)
+	switch {
+	case !r.owns(subject):
+		return meta.NotPermitted
+	case !has:
+		return meta.Invalid
+	case !r.may(readBit|searchBit, subject):
+		return meta.AccessDenied
+	case r.Cursor < f.first:
+		return meta.CursorExpired
+	case r.Cursor > f.next:
+		return meta.Invalid
 	}
-	sequence, added := r.Cursor, uint32(0)
-	for ; sequence < r.globals.nextEvent && sequence-r.Cursor < meta.FeedScan && !r.pageFull(added); sequence++ {
-		v := r.event(sequence)
-		if path, visible := r.pathFrom(s.inode, v); visible {
-			r.reply = r.reply.byte(tagEvent).uint(sequence).byte(byte(v.kind)).int(v.time).
-				bytes(v.caller).id(v.uid).uint(v.inode).bytes(path)
-			added++
-		}
-	}
-	if sequence < r.globals.nextEvent {
-		r.reply = r.reply.byte(tagMore)
-	}
-	r.reply = r.reply.byte(tagCursor).uint(sequence)
-	return meta.OK
-}
-
-// pathFrom returns an event's path from a watched directory, if the event
-// happened beneath it and the caller may see it.
-func (r *request) pathFrom(watched *inode, v event) (path string, visible bool) {
-	var names []string
-	if v.name != "" {
-		names = append(names, v.name)
-	}
-	for _, directory := range v.chain {
-		if !r.may(read|search, directory) {
+	sequence := r.Cursor
+	for ; sequence < f.next; sequence++ {
+		if r.isFull(int(sequence - r.Cursor)) {
+			r.reply = r.section(moreTag)
 			break
 		}
-		if directory.Inode == watched.Inode {
-			slices.Reverse(names)
-			return strings.Join(names, "/"), true
+		e := decodeEvent(decoder(r.need(key(eventTable, f.number, sequence))))
+		r.reply = r.section(eventTag).uint(sequence).summary(e.body).bytes(e.path)
+		if r.flag(meta.WithDetails) {
+			r.reply = r.section(detailTag).details(e.body).uint(e.directory)
 		}
-		names = append(names, directory.Text)
 	}
-	return "", false
+	r.reply = r.section(cursorTag).uint(sequence)
+	return meta.OK
 }

@@ -1,159 +1,291 @@
 package model
 
 import (
-	"cmp"
+	"slices"
 	"strings"
 
 	"ledgerline/meta"
 )
 
-// spot is an inode and the entry that leads to it (§5). A spot that was
-// located always has a directory and a name, and has a nil inode if there is
-// no such entry. A subject always has an inode, and has a nil directory unless
-// its last step went by an entry.
-type spot struct {
-	inode     *inode
+// place is a name in a directory. The zero place is that of the root and of orphans.
+type place struct {
 	directory *inode
 	name      string
-	access    meta.Access // of the handle that it was found through
 }
 
-// walk is a place being resolved or located.
-type walk struct {
-	spot
-	remaining []string
-	followed  int
+// inode is a node together with the place by which it came (§4). It is a copy, made
+// when it was found, so it goes on showing the state before the write.
+type inode struct {
+	node
+	place
+}
+
+// way lists the directories from the root down to that of the place.
+func (p place) way() (way []*inode) {
+	for d := p.directory; d != nil; d = d.directory {
+		way = append(way, d)
+	}
+	slices.Reverse(way)
+	return way
+}
+
+func (p place) depth() (depth int) {
+	for d := p.directory; d != nil; d = d.directory {
+		depth++
+	}
+	return depth
+}
+
+// inside is a place in a directory, for questions whose answer is the same for all of them.
+func (i *inode) inside() place { return place{directory: i} }
+
+func (i *inode) isOrphan() bool { return i.directory == nil && i.number != meta.Root }
+
+// entry returns the inode at a place, or nil.
+func (s *state) entry(p place) *inode {
+	value, found := s.records.Get(key(directoryTable, p.directory.number) + p.name)
+	if !found {
+		value, found = s.records.Get(key(entryTable, p.directory.number) + p.name)
+	}
+	if !found {
+		return nil
+	}
+	if number, isStub := decodeStub(value); isStub {
+		value = s.need(key(sharedTable, number))
+	}
+	return &inode{decodeNode(value), p}
+}
+
+// inode finds an inode by its number, or returns nil. A file comes by its first backlink.
+func (s *state) inode(number uint64) *inode {
+	if number == meta.Root {
+		return &inode{node: decodeNode(s.need(rootKey))}
+	}
+	if value, found := s.records.Get(key(orphanTable, number)); found {
+		return &inode{node: decodeNode(value)}
+	}
+	if value, found := s.records.Get(key(parentTable, number)); found {
+		d := decoder(value)
+		directory := s.inode(d.uint())
+		return s.entry(place{directory, d.rest()})
+	}
+	for backlink := range s.scan(key(backlinkTable, number)) {
+		return s.byBacklink(backlink)
+	}
+	return nil
+}
+
+// byBacklink returns a file by the place of one of its backlinks. For a short one
+// it searches the directory, which the text never asks of a variant.
+func (s *state) byBacklink(backlink string) *inode {
+	directory := s.inode(numberIn(backlink, 1))
+	name, isShort := strings.CutSuffix(nameIn(backlink, 2), "/")
+	if !isShort {
+		return s.entry(place{directory, name})
+	}
+	for k := range s.scan(key(entryTable, directory.number) + name) {
+		file := s.entry(place{directory, nameIn(k, 1)})
+		if file.number == numberIn(backlink, 0) {
+			return file
+		}
+	}
+	return nil
+}
+
+// byPlace returns a file by the place given if its entry is there, and otherwise nil.
+func (s *state) byPlace(file, directory uint64, name string) *inode {
+	if !s.has(key(entryTable, directory) + name) {
+		return nil
+	}
+	found := s.entry(place{s.inode(directory), name})
+	if found.number != file {
+		return nil
+	}
+	return found
 }
 
 func components(path string) []string {
 	return strings.FieldsFunc(path, func(c rune) bool { return c == '/' })
 }
 
-func (r *request) start(at uint64, path string) (walk, meta.Code) {
-	first := r.inode(cmp.Or(at, meta.Root))
-	if first == nil {
-		return walk{}, meta.NotFound
-	}
-	return walk{spot: spot{inode: first}, remaining: components(path)}, r.reachable(first)
+// search is one path, or one handle, on its way to an inode (§5).
+type search struct {
+	*request
+	current   *inode
+	remaining []string
+	steps     int
+	limit     int
+	symlinks  int
 }
 
-// reachable checks the ways from the root to a starting inode.
-func (r *request) reachable(first *inode) meta.Code {
-	if first.Inode == meta.Root || r.Caller.Admin || r.superuser() {
-		return meta.OK
+func (r *request) newSearch(path string) *search {
+	s := &search{request: r, remaining: components(path), limit: meta.MaxSteps}
+	if r.isLight() {
+		s.limit = min(meta.LightSteps+len(s.remaining), meta.MaxSteps)
 	}
-	if first.Parent == 0 {
+	return s
+}
+
+// count adds steps, and refuses if that is too far.
+func (s *search) count(steps int) meta.Code {
+	s.steps += steps
+	switch {
+	case s.steps <= s.limit:
+		return meta.OK
+	case s.isLight():
+		return meta.NeedsHeavy
+	}
+	return meta.Loop
+}
+
+func (s *search) start(at uint64) meta.Code {
+	s.current = s.inode(max(at, meta.Root))
+	switch {
+	case s.current == nil:
+		return meta.NotFound
+	case !s.current.isDirectory() && len(s.remaining) > 0:
+		return meta.NotDirectory
+	case s.current.isOrphan() && !s.Caller.Admin && !s.owns(s.current):
 		return meta.AccessDenied
 	}
-	for _, parent := range r.parents(first) {
-		if r.reachableThrough(parent, first) == meta.OK {
-			return meta.OK
-		}
+	hinted := s.byPlace(at, s.HintAt, s.HintName)
+	if hinted != nil {
+		s.current = hinted
 	}
-	return r.reachableThrough(first.Parent, first)
-}
-
-func (r *request) reachableThrough(parent uint64, first *inode) meta.Code {
-	for visit, directory := range r.ancestry(parent) {
-		switch {
-		case visit > meta.MaxDepth:
-			return meta.Loop
-		case directory == nil:
-			return failIf(!r.owns(first), meta.AccessDenied)
-		case !r.may(search, directory):
-			return meta.AccessDenied
-		}
-	}
-	return meta.OK
-}
-
-// searchable makes checks 1 to 3 of a step.
-func (r *request) searchable(current *inode, name string) meta.Code {
-	return cmp.Or(
-		failIf(!isDirectory(current), meta.NotDirectory),
-		r.need(search, current),
-		failIf(len(name) > meta.MaxName, meta.NameTooLong),
-	)
-}
-
-func (r *request) step(w *walk, follow bool) meta.Code {
-	current, name := w.inode, w.remaining[0]
-	w.remaining = w.remaining[1:]
-	if code := r.searchable(current, name); code != meta.OK {
+	code := s.count(s.current.depth())
+	if code != meta.OK {
 		return code
 	}
-	switch name {
-	case ".":
-		w.spot = spot{inode: current}
-	case "..":
-		w.spot = spot{inode: r.inode(current.Parent)}
-	default:
-		w.spot = spot{inode: r.child(current, name), directory: current, name: name}
+	closed := func(directory *inode) bool { return !s.may(searchBit, directory) }
+	barred := !s.Caller.Admin && slices.ContainsFunc(s.current.way(), closed)
+	switch {
+	case barred && hinted == nil && s.current.links > 1:
+		return meta.PlaceNeeded
+	case barred:
+		return meta.AccessDenied
+	case hinted == nil && s.current.prefix != 0:
+		return meta.PlaceNeeded
 	}
-	if w.inode == nil {
-		return meta.NotFound
-	}
-	if w.inode.Type != meta.TypeSymlink || len(w.remaining) == 0 && !follow {
-		return meta.OK
-	}
-	if w.followed == meta.MaxSymlinks {
-		return meta.Loop
-	}
-	w.followed++
-	target := w.inode.Text
-	w.remaining = append(components(target), w.remaining...)
-	if strings.HasPrefix(target, "/") {
-		current = r.inode(meta.Root)
-	}
-	w.spot = spot{inode: current}
 	return meta.OK
 }
 
-func (r *request) resolve(at uint64, path string) (spot, meta.Code) {
-	w, code := r.start(at, path)
-	for code == meta.OK && len(w.remaining) > 0 {
-		code = r.step(&w, r.has(meta.Follow))
+// next takes the next component, with the first four refusals of a step.
+func (s *search) next() (component string, code meta.Code) {
+	component = s.remaining[0]
+	s.remaining = s.remaining[1:]
+	code = s.count(1)
+	switch {
+	case code != meta.OK:
+		return "", code
+	case !s.current.isDirectory():
+		return "", meta.NotDirectory
+	case !s.may(searchBit, s.current):
+		return "", meta.AccessDenied
+	case len(component) > meta.MaxName:
+		return "", meta.NameTooLong
 	}
-	return w.spot, code
+	return component, meta.OK
 }
 
-func (r *request) locate(at uint64, path string) (spot, meta.Code) {
-	w, code := r.start(at, path)
-	code = cmp.Or(code, failIf(len(w.remaining) == 0, meta.Invalid))
-	for code == meta.OK && len(w.remaining) > 1 {
-		code = r.step(&w, false)
+func (s *search) step() meta.Code {
+	component, code := s.next()
+	switch {
+	case code != meta.OK:
+		return code
+	case component == "." || component == ".." && s.current.number == meta.Root:
+		return meta.OK
+	case component == ".." && s.current.isOrphan():
+		return meta.NotFound
+	case component == "..":
+		s.current = s.current.directory
+		return meta.OK
 	}
+	found := s.entry(place{s.current, component})
+	switch {
+	case found == nil:
+		return meta.NotFound
+	case found.kind == meta.TypeSymlink && (len(s.remaining) > 0 || s.flag(meta.Follow)):
+		return s.follow(found.target)
+	}
+	s.current = found
+	return meta.OK
+}
+
+func (s *search) follow(target string) meta.Code {
+	switch {
+	case s.isLight() && s.symlinks == meta.LightSymlinks:
+		return meta.NeedsHeavy
+	case s.symlinks == meta.HeavySymlinks:
+		return meta.Loop
+	}
+	s.symlinks++
+	s.remaining = append(components(target), s.remaining...)
+	if strings.HasPrefix(target, "/") {
+		s.current = s.inode(meta.Root)
+	}
+	return meta.OK
+}
+
+// walk starts, and steps until so many components remain.
+func (s *search) walk(at uint64, remain int) meta.Code {
+	code := s.start(at)
+	for code == meta.OK && len(s.remaining) > remain {
+		code = s.step()
+	}
+	return code
+}
+
+func (r *request) locate(at uint64, path string) (place, meta.Code) {
+	s := r.newSearch(path)
+	if len(s.remaining) == 0 {
+		return place{}, meta.Invalid
+	}
+	code := s.walk(at, 1)
 	if code != meta.OK {
-		return spot{}, code
+		return place{}, code
 	}
-	directory, name := w.inode, w.remaining[0]
-	return spot{inode: r.child(directory, name), directory: directory, name: name}, cmp.Or(
-		r.searchable(directory, name),
-		failIf(name == "." || name == "..", meta.Invalid),
-		failIf(directory.Nlink == 0, meta.NotFound),
-	)
+	name, code := s.next()
+	switch {
+	case code != meta.OK:
+		return place{}, code
+	case name == "." || name == "..":
+		return place{}, meta.Invalid
+	case s.current.isOrphan():
+		return place{}, meta.NotFound
+	}
+	return place{s.current, name}, meta.OK
 }
 
-func (r *request) subject() (spot, meta.Code) {
+func (r *request) subject() (*inode, meta.Code) {
 	if r.Handle == 0 {
-		return r.resolve(r.At, r.Path)
+		s := r.newSearch(r.Path)
+		code := s.walk(r.At, 0)
+		return s.current, code
 	}
-	if _, code := r.ownSession(); code != meta.OK {
-		return spot{}, code
+	code := r.checkSession()
+	if code != meta.OK {
+		return nil, code
 	}
-	value, ok := r.get(handleKey(r.Session, r.Handle))
-	if !ok {
-		return spot{}, meta.BadHandle
+	h, found := r.handle(r.Session, r.Handle)
+	if !found {
+		return nil, meta.BadHandle
 	}
-	h := decodeHandle(value)
-	return spot{inode: r.inode(h.inode), access: h.access}, meta.OK
+	subject := r.byPlace(h.inode, h.directory, h.name)
+	if subject == nil {
+		subject = r.inode(h.inode)
+	}
+	return subject, r.newSearch("").count(subject.depth())
 }
 
-// guardedSubject finds the subject and guards it.
-func (r *request) guardedSubject() (spot, meta.Code) {
-	s, code := r.subject()
-	if code != meta.OK {
-		return s, code
+// guarded is the two refusals "Subject. Guard it."
+func (r *request) guarded() (*inode, meta.Code) {
+	subject, code := r.subject()
+	if code == meta.OK && r.guardFails(subject) {
+		return nil, meta.VersionMismatch
 	}
-	return s, r.guard(s.inode)
+	return subject, code
+}
+
+func (r *request) guardFails(i *inode) bool {
+	return r.IfInode != 0 && r.IfInode != i.number || r.IfVersion != 0 && r.IfVersion != i.version
 }

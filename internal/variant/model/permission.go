@@ -1,71 +1,61 @@
 package model
 
 import (
-	"cmp"
 	"slices"
 
 	"ledgerline/meta"
 )
 
-// The bits of a mode (§5).
+// The bits of a mode.
 const (
-	search = 1
-	write  = 2
-	read   = 4
-
-	groupSearch = 0o0010
-	sticky      = 0o1000
-	setgid      = 0o2000
-	setuid      = 0o4000
+	searchBit      = 1
+	writeBit       = 2
+	readBit        = 4
+	groupSearchBit = 0o0010
+	stickyBit      = 0o1000
+	setgidBit      = 0o2000
+	setuidBit      = 0o4000
 )
 
-func isDirectory(i *inode) bool { return i != nil && i.Type == meta.TypeDirectory }
-
-func (r *request) superuser() bool { return r.Caller.UID == 0 }
-
-func (r *request) inGroup(gid uint32) bool {
-	return r.Caller.GID == gid || slices.Contains(r.Caller.Groups, gid)
+func inGroup(user meta.User, gid uint32) bool {
+	return user.GID == gid || slices.Contains(user.Groups, gid)
 }
 
-func (r *request) owns(i *inode) bool { return r.superuser() || r.Caller.UID == i.UID }
-
-// may reports whether the caller has all of the wanted bits.
-func (r *request) may(wanted uint32, i *inode) bool {
-	class := i.Mode
+// may reports whether a user has all of these permissions (§4).
+func may(user meta.User, bits uint32, i *inode) bool {
 	switch {
-	case r.superuser():
+	case user.UID == 0:
 		return true
-	case r.Caller.UID == i.UID:
-		class >>= 6
-	case r.inGroup(i.GID):
-		class >>= 3
+	case user.UID == i.uid:
+		return i.mode>>6&bits == bits
+	case inGroup(user, i.gid):
+		return i.mode>>3&bits == bits
 	}
-	return class&wanted == wanted
+	return i.mode&bits == bits
 }
 
-func (r *request) need(wanted uint32, i *inode) meta.Code {
-	return failIf(!r.may(wanted, i), meta.AccessDenied)
+func (r *request) may(bits uint32, i *inode) bool { return may(r.Caller.User, bits, i) }
+func (r *request) isSuperuser() bool              { return r.Caller.UID == 0 }
+func (r *request) isOperator() bool               { return r.isSuperuser() && r.Caller.Admin }
+func (r *request) owns(i *inode) bool             { return r.isSuperuser() || r.Caller.UID == i.uid }
+
+// permittedMode takes setgid from a mode that the caller gives to an inode of another group.
+func (r *request) permittedMode(mode, gid uint32) uint32 {
+	if r.isSuperuser() || inGroup(r.Caller.User, gid) {
+		return mode
+	}
+	return mode &^ setgidBit
 }
 
-func (r *request) guard(i *inode) meta.Code {
-	return failIf(r.IfInode != 0 && r.IfInode != i.Inode || r.IfVersion != 0 && r.IfVersion != i.Version,
-		meta.VersionMismatch)
-}
-
-// retained reports whether the inode's retention binds this caller now.
-func (r *request) retained(i *inode) bool {
-	overrides := r.Caller.Admin && r.superuser() && r.has(meta.Override)
-	return i.RetainMode != 0 && i.RetainUntil > r.round.WallTime && !(i.RetainMode == meta.Governance && overrides)
-}
-
-func (r *request) unlocked(i *inode) meta.Code {
-	return failIf(len(i.Holds) > 0 || r.retained(i), meta.Retained)
-}
-
-func (r *request) removable(entry spot) meta.Code {
-	return cmp.Or(
-		r.need(write, entry.directory),
-		failIf(entry.directory.Mode&sticky != 0 && !r.owns(entry.directory) && !r.owns(entry.inode), meta.NotPermitted),
-		r.unlocked(entry.inode),
-	)
+// checkTake is the refusal "may not take the entry" of §8.
+func (r *request) checkTake(i *inode) meta.Code {
+	switch {
+	case !r.may(writeBit, i.directory):
+		return meta.AccessDenied
+	case i.directory.mode&stickyBit != 0 && !r.owns(i.directory) && !r.owns(i):
+		return meta.NotPermitted
+	case r.isVolume(i) && !r.isOperator():
+		return meta.NotPermitted
+	}
+	return meta.OK
 }

@@ -1,71 +1,135 @@
 package model
 
 import (
-	"cmp"
+	"slices"
 
 	"ledgerline/meta"
 )
 
-// The reads of §6.
-
 func (r *request) stat() meta.Code {
-	s, code := r.subject()
+	subject, code := r.subject()
 	if code == meta.OK {
-		r.replyAttr(s.inode)
+		r.replyAttr(subject)
 	}
 	return code
 }
 
 func (r *request) readlink() meta.Code {
-	s, code := r.subject()
-	if code != meta.OK {
+	subject, code := r.subject()
+	switch {
+	case code != meta.OK:
 		return code
+	case subject.kind != meta.TypeSymlink:
+		return meta.Invalid
 	}
-	r.reply = r.reply.byte(tagValue).bytes(s.inode.Text)
-	return failIf(s.inode.Type != meta.TypeSymlink, meta.Invalid)
-}
-
-func (r *request) list() meta.Code {
-	s, code := r.subject()
-	if code != meta.OK {
-		return code
-	}
-	if code := cmp.Or(failIf(!isDirectory(s.inode), meta.NotDirectory), r.need(read|search, s.inode)); code != meta.OK {
-		return code
-	}
-	var added uint32
-	for entry, value := range r.scan(key(entryTable, s.inode.Inode), r.Name+"\x00") {
-		if r.pageFull(added) {
-			r.reply = r.reply.byte(tagMore)
-			break
-		}
-		number := value.uint()
-		child, _ := r.get(key(inodeTable, number))
-		r.reply = r.reply.byte(tagEntry).bytes(entry[keyBytes:]).uint(number).bytes(string(child))
-		added++
-	}
+	r.reply = r.section(valueTag).bytes(subject.target)
 	return meta.OK
 }
 
 func (r *request) getXattr() meta.Code {
-	s, code := r.subject()
+	subject, code := r.subject()
 	if code != meta.OK {
 		return code
 	}
-	value, ok := r.get(xattrKey(s.inode.Inode, r.Name))
-	r.reply = r.reply.byte(tagValue).bytes(string(value))
-	return cmp.Or(r.need(read, s.inode), failIf(!ok, meta.NoAttribute))
+	value, has := r.xattr(&subject.node, r.Name)
+	switch {
+	case !r.may(readBit, subject):
+		return meta.AccessDenied
+	case !has:
+		return meta.NoAttribute
+	case r.isLight() && len(value) > meta.LightValue:
+		return meta.NeedsHeavy
+	}
+	r.reply = r.section(valueTag).bytes(value)
+	return meta.OK
 }
 
 func (r *request) listXattr() meta.Code {
-	s, code := r.subject()
+	subject, code := r.subject()
 	if code != meta.OK {
 		return code
 	}
-	for xattr := range r.scan(key(xattrTable, s.inode.Inode), "") {
-		if name := xattr[keyBytes:]; name != meta.ParentsXattr {
-			r.reply = r.reply.byte(tagName).bytes(name)
+	var names []string
+	for _, x := range subject.small {
+		names = append(names, x.name)
+	}
+	for k := range r.scan(key(xattrTable, subject.number)) {
+		names = append(names, nameIn(k, 1))
+	}
+	slices.Sort(names)
+	for _, name := range names {
+		r.reply = r.section(nameTag).bytes(name)
+	}
+	return meta.OK
+}
+
+func (r *request) list() meta.Code {
+	subject, code := r.subject()
+	switch {
+	case code != meta.OK:
+		return code
+	case !subject.isDirectory():
+		return meta.NotDirectory
+	case !r.may(readBit|searchBit, subject):
+		return meta.AccessDenied
+	}
+	after := r.Name
+	stubs := 0
+	for entries := 0; ; entries++ {
+		i := r.entryAfter(subject, after)
+		if i == nil {
+			return meta.OK
 		}
+		if i.links > 0 {
+			stubs++
+		}
+		if r.isFull(entries) || stubs > meta.MaxStubs {
+			r.reply = r.section(moreTag)
+			return meta.OK
+		}
+		r.replyEntry(i)
+		after = i.name
+	}
+}
+
+// entryAfter returns a directory's first entry with a greater name, or nil.
+func (s *state) entryAfter(directory *inode, name string) *inode {
+	var names []string
+	for _, table := range []byte{directoryTable, entryTable} {
+		prefix := key(table, directory.number)
+		k, found := s.keyAfter(prefix, prefix+name)
+		if found {
+			names = append(names, nameIn(k, 1))
+		}
+	}
+	if len(names) == 0 {
+		return nil
+	}
+	return s.entry(place{directory, slices.Min(names)})
+}
+
+func (r *request) replyEntry(i *inode) {
+	r.reply = r.section(entryTag).bytes(i.name).uint(i.number).bytes(r.attributes(i))
+	if !r.flag(meta.WithXattrs) || !r.may(readBit, i) {
+		return
+	}
+	for _, x := range i.small {
+		r.reply = r.section(xattrTag).bytes(x.name).bytes(x.value)
+	}
+}
+
+func (r *request) places() meta.Code {
+	if !r.Caller.Admin {
+		return meta.NotPermitted
+	}
+	given := 0
+	for k := range r.scanAfter(key(backlinkTable, r.At), key(backlinkTable, r.At, r.HintAt)+r.HintName) {
+		if given == meta.MaxPlaces {
+			r.reply = r.section(moreTag)
+			break
+		}
+		r.reply = r.section(placeTag).uint(numberIn(k, 1)).bytes(nameIn(k, 2))
+		given++
 	}
 	return meta.OK
 }

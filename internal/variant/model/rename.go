@@ -1,107 +1,106 @@
 package model
 
 import (
-	"cmp"
+	"slices"
 
 	"ledgerline/meta"
 )
 
 func (r *request) rename() meta.Code {
-	source, sourceCode := r.locate(r.At, r.Path)
-	target, targetCode := r.locate(r.ToAt, r.ToPath)
-	s, t := source.inode, target.inode
-	if code := cmp.Or(sourceCode, targetCode, failIf(s == nil, meta.NotFound)); code != meta.OK {
+	source, code := r.locate(r.At, r.Path)
+	if code != meta.OK {
 		return code
 	}
-	if code := cmp.Or(
-		r.guard(s),
-		failIf(r.has(meta.NoReplace) && t != nil, meta.Exists),
-		failIf(r.has(meta.Exchange) && t == nil, meta.NotFound),
-	); code != meta.OK {
+	target, code := r.locate(r.ToAt, r.ToPath)
+	if code != meta.OK {
 		return code
 	}
-	if t != nil && t.Inode == s.Inode {
-		return meta.OK
-	}
-	if code := cmp.Or(r.acyclic(source, target), r.movable(source, target)); code != meta.OK {
-		return code
-	}
-	r.draw()
-	r.move(source, target)
-	if r.has(meta.Exchange) {
-		r.move(target, source)
-	} else {
-		r.setEntry(source, nil)
-		if t != nil {
-			r.dropLink(target)
-			r.announce(meta.EventRemoved, target, t)
-		}
-	}
-	r.announce(meta.EventMovedFrom, source, s)
-	r.announce(meta.EventMovedTo, target, s)
-	if r.has(meta.Exchange) {
-		r.announce(meta.EventMovedFrom, target, t)
-		r.announce(meta.EventMovedTo, source, t)
-	}
-	return meta.OK
-}
-
-// acyclic is step 4 of Rename.
-func (r *request) acyclic(source, target spot) meta.Code {
-	if source.directory.Inode == target.directory.Inode {
-		return meta.OK
-	}
-	aboveSource := meta.NotEmpty
-	if r.has(meta.Exchange) {
-		aboveSource = meta.Invalid
-	}
-	return cmp.Or(
-		r.failIfContains(source.inode, target.directory, meta.Invalid),
-		r.failIfContains(target.inode, source.directory, aboveSource),
-	)
-}
-
-func (r *request) failIfContains(outer, inner *inode, code meta.Code) meta.Code {
-	if !isDirectory(outer) {
-		return meta.OK
-	}
-	for visit, directory := range r.ancestry(inner.Inode) {
-		switch {
-		case visit > meta.MaxDepth:
-			return meta.Loop
-		case directory.Inode == outer.Inode:
-			return code
-		}
-	}
-	return meta.OK
-}
-
-// movable is steps 5 to 7 of Rename.
-func (r *request) movable(source, target spot) meta.Code {
-	s, t := source.inode, target.inode
-	mayReparent := func(moved *inode) meta.Code {
-		return onlyIf(isDirectory(moved) && source.directory.Inode != target.directory.Inode, r.need(write, moved))
-	}
+	s := r.entry(source)
+	t := r.entry(target)
 	switch {
-	case t == nil:
-		return cmp.Or(r.removable(source), r.need(write, target.directory), mayReparent(s))
-	case r.has(meta.Exchange):
-		return cmp.Or(r.removable(source), r.removable(target), mayReparent(s), mayReparent(t))
-	default:
-		return cmp.Or(r.removable(source), r.removable(target), fits(isDirectory(s), t), mayReparent(s))
+	case s == nil:
+		return meta.NotFound
+	case r.guardFails(s):
+		return meta.VersionMismatch
+	case t != nil && r.flag(meta.NoReplace):
+		return meta.Exists
+	case t == nil && r.flag(meta.Exchange):
+		return meta.NotFound
+	case t != nil && s.number == t.number:
+		return meta.OK
 	}
+	code = r.checkRename(s, t, target)
+	if code != meta.OK {
+		return code
+	}
+	if t != nil && !r.flag(meta.Exchange) {
+		r.announce(meta.EventRemoved, t)
+		r.remove(t)
+	}
+	r.leave(s)
+	r.announceMove(s, target)
+	if r.flag(meta.Exchange) {
+		r.leave(t)
+		r.announceMove(t, source)
+		t.prefix = 0
+		r.enter(t.node, source)
+	}
+	s.prefix = 0
+	r.enter(s.node, target)
+	return meta.OK
 }
 
-func (r *request) move(from, to spot) {
-	i := from.inode
-	if r.tracksParents(i) {
-		r.relist(i, from.directory.Inode, to.directory.Inode)
-	} else {
-		i.Parent = to.directory.Inode
+func (r *request) announceMove(i *inode, to place) {
+	r.announce(meta.EventMovedFrom, i)
+	r.announce(meta.EventMovedTo, &inode{i.node, to})
+}
+
+// checkRename is the rest of the table, for an S and a T that differ. There may be no T.
+func (r *request) checkRename(s, t *inode, target place) meta.Code {
+	exchanges := r.flag(meta.Exchange)
+	replaces := t != nil && !exchanges
+	crosses := s.directory.number != target.directory.number
+	carries := func(test func(*inode) bool) bool { return crosses && (test(s) || exchanges && test(t)) }
+	unwritableDirectory := func(i *inode) bool { return i.isDirectory() && !r.may(writeBit, i) }
+	switch {
+	case s.isOnWayOf(target):
+		return meta.Invalid
+	case exchanges && t.isOnWayOf(s.place):
+		return meta.Invalid
+	case replaces && t.isOnWayOf(s.place):
+		return meta.NotEmpty
+	case r.accountOf(s.place) != r.accountOf(target):
+		return meta.CrossVolume
+	case s.vaultNumber() != target.vaultNumber():
+		return meta.CrossVolume
+	case carries(r.isVolume):
+		return meta.CrossVolume
+	case r.checkTake(s) != meta.OK:
+		return r.checkTake(s)
+	case r.protectedFromMoving(s):
+		return meta.Retained
+	case t == nil && !r.may(writeBit, target.directory):
+		return meta.AccessDenied
+	case t != nil && r.checkTake(t) != meta.OK:
+		return r.checkTake(t)
+	case exchanges && r.protectedFromMoving(t):
+		return meta.Retained
+	case replaces && r.protectedFromRemoval(t):
+		return meta.Retained
+	case replaces && s.isDirectory() && !t.isDirectory():
+		return meta.NotDirectory
+	case replaces && t.isDirectory() && !s.isDirectory():
+		return meta.IsDirectory
+	case replaces && t.hasEntries():
+		return meta.NotEmpty
+	case carries(unwritableDirectory):
+		return meta.AccessDenied
+	case s.member && carries((*inode).isDirectory):
+		return meta.CrossVolume
 	}
-	if isDirectory(i) {
-		i.Text = to.name
-	}
-	r.stamp(i)
-	r.setEntry(to, i)
+	return meta.OK
+}
+
+func (i *inode) isOnWayOf(p place) bool {
+	return slices.ContainsFunc(p.way(), func(d *inode) bool { return d.number == i.number })
 }

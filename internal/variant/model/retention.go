@@ -1,69 +1,108 @@
 package model
 
 import (
-	"cmp"
 	"slices"
-	"time"
 
 	"ledgerline/meta"
 )
 
-// Retention and holds (§10).
+func (r *request) inForce(t retention) bool {
+	overridden := t.mode == meta.Governance && r.isOperator() && r.flag(meta.Override)
+	return t.mode != 0 && t.until > r.now && !overridden
+}
+
+func (r *request) isLocked(i *inode) bool {
+	return i.hasHold() || r.inForce(r.effectiveRetention(i))
+}
 
 func (r *request) retain() meta.Code {
-	s, code := r.guardedSubject()
+	subject, code := r.guarded()
 	if code != meta.OK {
 		return code
 	}
-	i := s.inode
-	weakens := r.RetainMode < i.RetainMode || r.Until < i.RetainUntil
-	if code := cmp.Or(
-		failIf(!r.owns(i), meta.NotPermitted),
-		failIf(r.has(meta.Default) && !isDirectory(i), meta.NotDirectory),
-		failIf(!r.has(meta.Default) && weakens && r.retained(i), meta.Retained),
-	); code != meta.OK {
-		return code
+	setsDefault := r.flag(meta.Default)
+	old := r.dueRetention(subject)
+	switch {
+	case !r.owns(subject):
+		return meta.NotPermitted
+	case setsDefault && !subject.isDirectory():
+		return meta.NotDirectory
+	case subject.isVault || subject.member && subject.isDirectory():
+		return meta.Invalid
+	case !setsDefault && r.inForce(old) && (r.RetainMode < old.mode || r.Until < old.until):
+		return meta.Retained
+	case !r.isOperator() && r.termIsTooLong(subject):
+		return meta.NotPermitted
 	}
-	if r.has(meta.Default) {
-		i.DefaultMode, i.DefaultPeriod = r.RetainMode, r.Period
+	n := r.fix(subject)
+	if setsDefault {
+		n.inherited = defaultRetention{r.RetainMode, r.Period}
 	} else {
-		i.RetainMode, i.RetainUntil = r.RetainMode, r.Until
+		n.retention = retention{r.RetainMode, r.Until}
 	}
-	return r.changed(s)
+	return r.change(subject, n)
 }
 
-func (r *request) seal(file *inode) {
-	if file.Digest == (meta.Digest{}) || file.DefaultMode == 0 {
+func (r *request) termIsTooLong(subject *inode) bool {
+	longest := r.globals().longestTermSeconds
+	if r.flag(meta.Default) {
+		return r.Period > longest
+	}
+	if subject.member {
+		longest += subject.enclosingVault().periodSeconds
+	}
+	return r.Until > r.now+seconds(longest)
+}
+
+func (r *request) setLongestTerm() meta.Code {
+	g := r.globals()
+	g.longestTermSeconds = r.Period
+	r.put(globalsKey, g.encode())
+	return meta.OK
+}
+
+func (r *request) hold() meta.Code {
+	subject, code := r.guarded()
+	switch {
+	case code != meta.OK:
+		return code
+	case !r.isOperator():
+		return meta.NotPermitted
+	case slices.Contains(subject.holds, r.Name):
+		return meta.Exists
+	case len(subject.holds) >= meta.MaxHolds:
+		return meta.NoSpace
+	}
+	n := r.fix(subject)
+	n.holds = append(slices.Clone(n.holds), r.Name)
+	slices.Sort(n.holds)
+	n.holdNumber = r.number
+	return r.change(subject, n)
+}
+
+func (r *request) unhold() meta.Code {
+	subject, code := r.guarded()
+	switch {
+	case code != meta.OK:
+		return code
+	case !r.isOperator():
+		return meta.NotPermitted
+	case !slices.Contains(subject.holds, r.Name):
+		return meta.NotFound
+	}
+	n := subject.node
+	n.holds = slices.DeleteFunc(slices.Clone(n.holds), func(name string) bool { return name == r.Name })
+	return r.change(subject, n)
+}
+
+func (n *node) seal(now int64) {
+	if n.digest == (meta.Digest{}) || n.inherited.mode == 0 {
 		return
 	}
-	if file.RetainUntil <= r.round.WallTime {
-		file.RetainMode = 0
+	if n.retention.until <= now {
+		n.retention.mode = 0
 	}
-	file.RetainMode = max(file.RetainMode, file.DefaultMode)
-	file.RetainUntil = max(file.RetainUntil, r.round.WallTime+int64(file.DefaultPeriod)*int64(time.Second))
-	file.DefaultMode, file.DefaultPeriod = 0, 0
-}
-
-// changeHold is Hold and Unhold.
-func (r *request) changeHold() meta.Code {
-	s, code := r.guardedSubject()
-	if code != meta.OK {
-		return code
-	}
-	i, adding := s.inode, r.Op == meta.OpHold
-	at, held := slices.BinarySearch(i.Holds, r.Name)
-	if code := cmp.Or(
-		failIf(!r.Caller.Admin || !r.superuser(), meta.NotPermitted),
-		failIf(adding && held, meta.Exists),
-		failIf(adding && len(i.Holds) == meta.MaxHolds, meta.NoSpace),
-		failIf(!adding && !held, meta.NotFound),
-	); code != meta.OK {
-		return code
-	}
-	if adding {
-		i.Holds = slices.Insert(i.Holds, at, r.Name)
-	} else {
-		i.Holds = slices.Delete(i.Holds, at, at+1)
-	}
-	return r.changed(s)
+	n.retention.mode = max(n.retention.mode, n.inherited.mode)
+	n.retention.until = max(n.retention.until, now+seconds(n.inherited.periodSeconds))
+	n.inherited = defaultRetention{}
 }

@@ -1,189 +1,153 @@
 package model
 
 import (
+	"fmt"
 	"iter"
 	"strings"
 
 	"github.com/tidwall/btree"
 
 	"ledgerline/internal/core/record"
-	"ledgerline/internal/variant"
-	"ledgerline/meta"
 )
 
-// state is the abstract state of §2. The records are the truth, except that
-// the globals are written back only at the end of a round. The other fields
-// follow from the records, and only index changes them.
+// state is the records of §2, with the two times of the latest round.
+//
+// The index holds nothing of its own: it is always the sum of what indexEntries
+// gives for each record, without the keys whose sum is 0. The log holds every put and
+// delete since the round began, so that a refused write can be undone.
 type state struct {
 	records *btree.Map[string, string]
-	globals globals
-	changes record.Batch // of the round being applied
+	index   *btree.Map[string, int]
+	log     []former
 
-	tableSize      [256]int
-	sessionHandles tally
-	sessionLeases  tally
-	inodeHandles   tally
-	inodeLeases    tally             // without locks
-	inodeExclusive tally             // likewise
-	inodeLocks     btree.Set[string] // an inode's key, then the key of its lock
-	leaseOwners    btree.Set[string] // a session's key, then the key of its lease
-	timers         timers
+	now       int64
+	leaseTime uint64
 }
 
-// tally counts something for each session or inode, and holds no zeros.
-type tally map[uint64]int
-
-func (t *tally) add(number uint64, delta int) {
-	if *t == nil {
-		*t = tally{}
-	}
-	if (*t)[number] += delta; (*t)[number] == 0 {
-		delete(*t, number)
-	}
+// former is a record as it was before a put or a delete.
+type former struct {
+	key, value string
+	existed    bool
 }
 
-func (s *state) get(key string) (decoder, bool) {
-	value, ok := s.records.Get(key)
-	return decoder(value), ok
+func newState(records *btree.Map[string, string]) *state {
+	s := &state{records: records, index: new(btree.Map[string, int])}
+	for k, value := range s.scan("") {
+		s.addToIndex(k, value, +1)
+	}
+	return s
+}
+
+// snapshot returns a copy that later writes leave alone.
+func (s *state) snapshot() *state {
+	return &state{records: s.records.Copy(), index: s.index.Copy(), now: s.now, leaseTime: s.leaseTime}
+}
+
+func (s *state) has(key string) bool {
+	_, found := s.records.Get(key)
+	return found
+}
+
+// need returns a record that the invariants promise.
+func (s *state) need(key string) string {
+	value, found := s.records.Get(key)
+	if !found {
+		panic(fmt.Sprintf("there is no record %q", key))
+	}
+	return value
 }
 
 func (s *state) put(key string, value encoder) {
-	added := string(value)
-	old, replaced := s.records.Set(key, added)
-	if replaced {
-		s.index(key, decoder(old), -1)
+	s.log = append(s.log, s.set(key, string(value), true))
+}
+func (s *state) delete(key string) { s.log = append(s.log, s.set(key, "", false)) }
+
+func (s *state) set(key, value string, exists bool) former {
+	old, existed := s.records.Get(key)
+	if existed {
+		s.addToIndex(key, old, -1)
 	}
-	s.index(key, decoder(added), +1)
-	s.changes.Put([]byte(key), value)
+	if exists {
+		s.records.Set(key, value)
+		s.addToIndex(key, value, +1)
+	} else {
+		s.records.Delete(key)
+	}
+	return former{key, old, existed}
 }
 
-func (s *state) delete(key string) {
-	old, _ := s.records.Delete(key)
-	s.index(key, decoder(old), -1)
-	s.changes.Delete([]byte(key))
+// undo goes back to when the log had this length.
+func (s *state) undo(length int) {
+	for i := len(s.log) - 1; i >= length; i-- {
+		s.set(s.log[i].key, s.log[i].value, s.log[i].existed)
+	}
+	s.log = s.log[:length]
 }
 
-// scan yields the records that have the prefix, from prefix+from on. The state
-// must not change meanwhile.
-func (s *state) scan(prefix, from string) iter.Seq2[string, decoder] {
-	return func(yield func(string, decoder) bool) {
-		s.records.Ascend(prefix+from, func(key, value string) bool {
-			return strings.HasPrefix(key, prefix) && yield(key, decoder(value))
+// touched returns each record that the round put or deleted, as it was at the start.
+func (s *state) touched() (touched []former) {
+	seen := map[string]bool{}
+	for _, f := range s.log {
+		if !seen[f.key] {
+			touched = append(touched, f)
+		}
+		seen[f.key] = true
+	}
+	return touched
+}
+
+// changes returns the round's changes (§3).
+func (s *state) changes() (changes record.Batch) {
+	for _, first := range s.touched() {
+		value, exists := s.records.Get(first.key)
+		switch {
+		case exists && (!first.existed || value != first.value || first.key[0] == valueTable):
+			changes.Put([]byte(first.key), []byte(value))
+		case !exists && first.existed:
+			changes.Delete([]byte(first.key))
+		}
+	}
+	return changes
+}
+
+// scan yields the records whose keys have a prefix. They must not change meanwhile.
+func (s *state) scan(prefix string) iter.Seq2[string, string] {
+	return ascend(s.records, prefix, prefix)
+}
+
+// scanAfter is scan for the keys above one.
+func (s *state) scanAfter(prefix, key string) iter.Seq2[string, string] {
+	return ascend(s.records, prefix, key+"\x00")
+}
+
+// keyAfter returns the first key of scanAfter.
+func (s *state) keyAfter(prefix, key string) (next string, found bool) {
+	for k := range s.scanAfter(prefix, key) {
+		return k, true
+	}
+	return "", false
+}
+
+func ascend[V any](m *btree.Map[string, V], prefix, start string) iter.Seq2[string, V] {
+	return func(yield func(string, V) bool) {
+		m.Ascend(start, func(key string, value V) bool {
+			return strings.HasPrefix(key, prefix) && yield(key, value)
 		})
 	}
 }
 
-// keys returns the keys that have the prefix, for a loop that changes them.
-func (s *state) keys(prefix string) (keys []string) {
-	for key := range s.scan(prefix, "") {
-		keys = append(keys, key)
+// all is a limit that is never reached.
+const all = -1
+
+// keys returns the first few keys that have a prefix.
+func (s *state) keys(prefix string, limit int) (keys []string) {
+	for k := range s.scan(prefix) {
+		if len(keys) == limit {
+			break
+		}
+		keys = append(keys, k)
 	}
 	return keys
 }
 
-// index accounts for a record that has come (delta +1) or gone (-1).
-func (s *state) index(recordKey string, value decoder, delta int) {
-	s.tableSize[recordKey[0]] += delta
-	switch recordKey[0] {
-	case handleTable:
-		s.sessionHandles.add(numberOf(recordKey), delta)
-		s.inodeHandles.add(decodeHandle(value).inode, delta)
-	case sessionTable:
-		s.timers.note(variant.Timer{ID: numberOf(recordKey), Deadline: decodeSession(value).deadline}, delta)
-	case leaseTable:
-		l := decodeLease(value)
-		s.timers.note(variant.Timer{ID: numberOf(recordKey), Deadline: l.deadline}, delta)
-		s.sessionLeases.add(l.session, delta)
-		adjust(&s.leaseOwners, key(sessionTable, l.session)+recordKey, delta)
-		if l.space != 0 {
-			adjust(&s.inodeLocks, key(inodeTable, l.inode)+recordKey, delta)
-			return
-		}
-		s.inodeLeases.add(l.inode, delta)
-		if l.mode == meta.Exclusive {
-			s.inodeExclusive.add(l.inode, delta)
-		}
-	}
-}
-
-// adjust adds a member that has come, or removes one that has gone.
-func adjust(set *btree.Set[string], member string, delta int) {
-	if delta > 0 {
-		set.Insert(member)
-	} else {
-		set.Delete(member)
-	}
-}
-
-// leaseKeys returns the keys of a session's leases.
-func (s *state) leaseKeys(session uint64) []string {
-	return leasesUnder(&s.leaseOwners, key(sessionTable, session))
-}
-
-// lockKeys returns the keys of an inode's locks, ascending.
-func (s *state) lockKeys(inode uint64) []string {
-	return leasesUnder(&s.inodeLocks, key(inodeTable, inode))
-}
-
-func leasesUnder(set *btree.Set[string], prefix string) (keys []string) {
-	set.Ascend(prefix, func(member string) bool {
-		leaseKey, ok := strings.CutPrefix(member, prefix)
-		if ok {
-			keys = append(keys, leaseKey)
-		}
-		return ok
-	})
-	return keys
-}
-
-// inode returns nil if there is no such inode.
-func (s *state) inode(number uint64) *inode {
-	value, ok := s.get(key(inodeTable, number))
-	if !ok {
-		return nil
-	}
-	i := new(inode)
-	if err := i.Decode(number, string(value)); err != nil {
-		panic(err)
-	}
-	return i
-}
-
-func (s *state) putInode(i *inode) { s.put(key(inodeTable, i.Inode), encodeInode(i)) }
-
-// child returns the inode of a directory's entry, or nil if it has none.
-func (s *state) child(directory *inode, name string) *inode {
-	value, ok := s.get(entryKey(directory.Inode, name))
-	if !ok {
-		return nil
-	}
-	return s.inode(value.uint())
-}
-
-func (s *state) session(number uint64) (session, bool) {
-	if value, ok := s.get(key(sessionTable, number)); ok {
-		return decodeSession(value), true
-	}
-	return session{}, false
-}
-
-func (s *state) lease(number uint64) (lease, bool) {
-	if value, ok := s.get(key(leaseTable, number)); ok {
-		return decodeLease(value), true
-	}
-	return lease{}, false
-}
-
-// ancestry yields the directory with this number, its parent, and so on. It
-// ends after the root, or after yielding nil for one that does not exist.
-func (s *state) ancestry(number uint64) iter.Seq2[int, *inode] {
-	return func(yield func(visit int, directory *inode) bool) {
-		for visit, next := 1, number; ; visit++ {
-			directory := s.inode(next)
-			if !yield(visit, directory) || directory == nil || next == meta.Root {
-				return
-			}
-			next = directory.Parent
-		}
-	}
-}
+func (s *state) hasAny(table byte) bool { return len(s.keys(key(table), 1)) > 0 }

@@ -18,21 +18,22 @@ func Open(variant.Options) (variant.Store, error) { return New(), nil }
 
 // New returns an empty store. Whatever it is given counts as synced at once,
 // and it stays usable after Close.
-func New() variant.Store { return new(store) }
+func New() *Store { return new(Store) }
 
-type store struct {
+// Store implements variant.Store.
+type Store struct {
 	records    btree.Map[string, string]
 	checkpoint uint64
 }
 
-func (s *store) Marks() (oldest, newest uint64) { return s.checkpoint, s.checkpoint }
+func (s *Store) Marks() (oldest, newest uint64) { return s.checkpoint, s.checkpoint }
 
-func (s *store) Apply(checkpoint uint64, changes record.Batch) error {
+func (s *Store) Apply(checkpoint uint64, changes record.Batch) error {
 	s.checkpoint = checkpoint
 	return s.Load(changes)
 }
 
-func (s *store) Load(records record.Batch) error {
+func (s *Store) Load(records record.Batch) error {
 	for change := range records.All() {
 		if change.Deleted {
 			s.records.Delete(string(change.Key))
@@ -43,7 +44,7 @@ func (s *store) Load(records record.Batch) error {
 	return nil
 }
 
-func (s *store) Scan(start, end []byte, yield func(key, value []byte) bool) error {
+func (s *Store) Scan(start, end []byte, yield func(key, value []byte) bool) error {
 	s.records.Ascend(string(start), func(key, value string) bool {
 		return (end == nil || key < string(end)) && yield([]byte(key), []byte(value))
 	})
@@ -52,10 +53,22 @@ func (s *store) Scan(start, end []byte, yield func(key, value []byte) bool) erro
 
 // Start gives the machine a copy-on-write copy of the records. It never looks
 // at the store again.
-func (s *store) Start(leaseTime uint64, now time.Duration) (variant.Machine, error) {
-	return newMachine(s.records.Copy(), leaseTime, now), nil
+func (s *Store) Start(leaseTime uint64, now time.Duration) (variant.Machine, error) {
+	return s.NewMachine(leaseTime, now), nil
 }
 
-func (s *store) Flush() error { return nil }
+// NewMachine is Start, for callers that want the model's further methods.
+func (s *Store) NewMachine(leaseTime uint64, now time.Duration) *Machine {
+	m := &Machine{state: newState(s.records.Copy()), timers: newTimers(), appliedAt: now, purgedAt: now}
+	m.leaseTime = leaseTime
+	for _, table := range []byte{leaseTable, sessionTable} {
+		for k, value := range m.scan(key(table)) {
+			m.timers.arm(timerOf(k, value))
+		}
+	}
+	return m
+}
 
-func (s *store) Close() error { return nil }
+func (s *Store) Flush() error { return nil }
+
+func (s *Store) Close() error { return nil }

@@ -13,16 +13,12 @@ const (
 	refireAfter   = 500 * time.Millisecond
 )
 
-// timers are the timers of §7. A live one is in waiting until it first fires,
-// and from then on in fired and once in repeats. A timer that goes stays in
-// those two until its turn comes, because a record that is put again with the
-// same deadline goes and comes back, and must keep its history.
+// timers are the timers of §9. A timer is in waiting until it first fires, even if its
+// decision has ended it. From then on it is once in repeats, until its turn finds it not live.
 type timers struct {
 	live    map[variant.Timer]bool
-	owed    map[variant.Timer]bool // ended by a decision before they ever fired
-	fired   map[variant.Timer]bool
-	waiting btree.Map[string, variant.Timer] // by deadline, then number
-	repeats []repeat                         // by time
+	waiting *btree.Map[string, variant.Timer] // by deadline, then number
+	repeats []repeat                          // by time
 }
 
 type repeat struct {
@@ -30,83 +26,82 @@ type repeat struct {
 	at    time.Duration
 }
 
+func newTimers() timers {
+	return timers{live: map[variant.Timer]bool{}, waiting: new(btree.Map[string, variant.Timer])}
+}
+
 func orderOf(t variant.Timer) string { return string(encoder{}.be64(t.Deadline).be64(t.ID)) }
 
-// note accounts for a timer that has come (delta +1) or gone (-1).
-func (ts *timers) note(t variant.Timer, delta int) {
-	if delta < 0 {
-		delete(ts.live, t)
-		if !ts.owed[t] {
-			ts.waiting.Delete(orderOf(t))
-		}
-		return
+// timerOf returns the timer of any record. Its deadline is 0 if there is none.
+func timerOf(k, value string) variant.Timer {
+	switch {
+	case value != "" && k[0] == leaseTable:
+		return variant.Timer{ID: numberIn(k, 0), Deadline: decodeLease(decoder(value)).deadline}
+	case value != "" && k[0] == sessionTable:
+		return variant.Timer{ID: numberIn(k, 0), Deadline: decodeSession(decoder(value)).deadline}
 	}
-	ts.live[t] = true
-	if !ts.fired[t] {
+	return variant.Timer{}
+}
+
+func (ts *timers) arm(t variant.Timer) {
+	if t.Deadline != 0 {
+		ts.live[t] = true
 		ts.waiting.Set(orderOf(t), t)
 	}
 }
 
-// decide applies one decision, and returns false if it is void.
-func (m *machine) decide(t variant.Timer) bool {
-	if !m.timers.live[t] {
-		return false
-	}
-	if !m.timers.fired[t] {
-		m.timers.owed[t] = true
-	}
-	if _, isLease := m.lease(t.ID); isLease {
+// decide applies a decision that is not void.
+func (m *Machine) decide(t variant.Timer) {
+	delete(m.timers.live, t)
+	if m.has(key(leaseTable, t.ID)) {
 		m.delete(key(leaseTable, t.ID))
 	} else {
 		m.endSession(t.ID)
 	}
-	return true
 }
 
-func (m *machine) Fired(now time.Duration, limit int, dst []variant.Timer) []variant.Timer {
-	ts := &m.timers
-	reached := m.round.LeaseTime + uint64(min(max((now-m.round.Now).Milliseconds(), 0), horizonMillis))
-	for end := len(dst) + limit; len(dst) < end; {
-		t := ts.takeFirst(reached)
-		if t.ID == 0 {
-			t = ts.takeRepeat(now)
+// followTimers brings the timers up to the records, at the end of a round.
+func (m *Machine) followTimers() {
+	for _, first := range m.touched() {
+		value, _ := m.records.Get(first.key)
+		before := timerOf(first.key, first.value)
+		after := timerOf(first.key, value)
+		if before == after {
+			continue
 		}
-		if t.ID == 0 {
+		if m.timers.live[before] {
+			delete(m.timers.live, before)
+			m.timers.waiting.Delete(orderOf(before))
+		}
+		m.timers.arm(after)
+	}
+}
+
+func (m *Machine) Fired(now time.Duration, limit int, dst []variant.Timer) []variant.Timer {
+	reached := m.leaseTime + uint64(min((now-m.appliedAt).Milliseconds(), horizonMillis))
+	for range limit {
+		t, found := m.timers.takeDue(reached, now)
+		if !found {
 			break
 		}
 		dst = append(dst, t)
-		delete(ts.owed, t)
-		if ts.live[t] {
-			ts.fired[t] = true
-			ts.repeats = append(ts.repeats, repeat{t, now + refireAfter})
-		}
+		m.timers.repeats = append(m.timers.repeats, repeat{t, now + refireAfter})
 	}
 	return dst
 }
 
-// takeFirst removes a timer that is due to fire for the first time. Without
-// one it returns the zero timer.
-func (ts *timers) takeFirst(reached uint64) variant.Timer {
-	if _, t, ok := ts.waiting.Min(); ok && t.Deadline <= reached {
+func (ts *timers) takeDue(reached uint64, now time.Duration) (t variant.Timer, found bool) {
+	_, t, found = ts.waiting.Min()
+	if found && t.Deadline <= reached {
 		ts.waiting.PopMin()
-		return t
+		return t, true
 	}
-	return variant.Timer{}
-}
-
-// takeRepeat is takeFirst for the timers that are due to fire again.
-func (ts *timers) takeRepeat(now time.Duration) variant.Timer {
 	for len(ts.repeats) > 0 && ts.repeats[0].at <= now {
-		t := ts.repeats[0].timer
+		t = ts.repeats[0].timer
 		ts.repeats = ts.repeats[1:]
 		if ts.live[t] {
-			return t
+			return t, true
 		}
-		delete(ts.fired, t)
 	}
-	return variant.Timer{}
-}
-
-func newTimers() timers {
-	return timers{live: map[variant.Timer]bool{}, owed: map[variant.Timer]bool{}, fired: map[variant.Timer]bool{}}
+	return t, false
 }

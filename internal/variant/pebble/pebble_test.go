@@ -3,9 +3,10 @@ package pebble
 import (
 	"testing"
 
+	"ledgerline/internal/lab/gate"
 	"ledgerline/internal/variant/varianttest"
 )
 
 func TestConformance(t *testing.T) { varianttest.Run(t, Open) }
 
-func BenchmarkVariant(b *testing.B) { varianttest.Benchmark(b, Open) }
+func BenchmarkGate(b *testing.B) { gate.Run(b, Open) }

@@ -1,15 +1,12 @@
-package sqlite_test
+package sqlite
 
 import (
 	"testing"
 
-	"ledgerline/internal/variant/sqlite"
+	"ledgerline/internal/lab/gate"
 	"ledgerline/internal/variant/varianttest"
 )
 
-func BenchmarkVariant(b *testing.B) { varianttest.Benchmark(b, sqlite.Open) }
+func TestConformance(t *testing.T) { varianttest.Run(t, Open) }
 
-func TestConformance(t *testing.T) {
-	t.Parallel()
-	varianttest.Run(t, sqlite.Open)
-}
+func BenchmarkGate(b *testing.B) { gate.Run(b, Open) }

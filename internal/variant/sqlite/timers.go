@@ -4,131 +4,92 @@ import (
 	"time"
 
 	"ledgerline/internal/variant"
+	"ledgerline/internal/variant/sqlite/live"
 )
 
 const (
-	// maxLeadMillis is how far the clock may run ahead of lease time.
-	maxLeadMillis  = 1000
-	repeatInterval = 500 * time.Millisecond
-	// timersAhead is how far ahead the sweep expects timers.
-	timersAhead = 8
+	// horizon is how far a machine's own clock may carry lease time beyond the latest round's.
+	horizon     = time.Second
+	refireAfter = 500 * time.Millisecond
 )
 
-// timers is an index of timers by deadline, and a sweep over it (spec §7). A
-// timer is in the index until it first fires, and in repeats from then on.
+// timers fires by moving a cursor along the index of deadlines, which a standby keeps too. So a new machine has nothing to arm.
+//
+// A timer of the index has fired exactly if it is below cursor and not in owed.
+// Each one that has fired is in repeats, among others that have since ended.
 type timers struct {
-	all slab[timer]
-	// index has the timers of each millisecond, in no order.
-	index numberMap[[]slot]
-	// sweep is at or below every deadline in the index.
-	sweep   uint64
-	repeats queue[repeat]
+	deadlines *live.Index
+	cursor    live.Pair
+	// owed has the timers that began behind the cursor, and those that a decision ended before they had fired.
+	owed    live.Index
+	repeats []repeat
 
-	// leaseTime is the latest round's, which was applied at roundAt.
 	leaseTime uint64
-	roundAt   time.Duration
+	appliedAt time.Duration
 }
 
-type timer struct {
-	variant.Timer
-	position int32 // among those of its millisecond
-	fired    bool
-	decided  bool // its session or lease is gone, and it is owed one firing
-}
-
-// repeat is stale if its slot no longer holds its timer.
 type repeat struct {
-	variant.Timer
-	slot slot
-	due  time.Duration
+	timer live.Pair
+	at    time.Duration
 }
 
-func (t *timers) deadline(s slot) uint64 { return t.all.at(s).Deadline }
+func pairOf(timer variant.Timer) live.Pair { return live.Pair{Major: timer.Deadline, Minor: timer.ID} }
 
-func (t *timers) arm(id, deadline uint64) slot {
-	peers := t.index.at(deadline)
-	s := t.all.add(timer{Timer: variant.Timer{ID: id, Deadline: deadline}, position: int32(len(*peers))})
-	*peers = append(*peers, s)
-	t.sweep = min(t.sweep, deadline)
-	return s
-}
-
-// move gives a timer another deadline, and returns its new slot.
-func (t *timers) move(s slot, deadline uint64) slot {
-	old := t.all.at(s).Timer
-	if old.Deadline == deadline {
-		return s
-	}
-	t.cancel(s)
-	return t.arm(old.ID, deadline)
-}
-
-func (t *timers) cancel(s slot) {
-	if x := t.all.at(s); !x.fired {
-		t.unindex(x)
-	}
-	t.all.remove(s)
-}
-
-// decide ends a timer as a decision does.
-func (t *timers) decide(s slot) {
-	if x := t.all.at(s); x.fired {
-		t.all.remove(s)
-	} else {
-		x.decided = true
+// changed follows the index.
+func (t *timers) changed(timer live.Pair, started bool) {
+	switch {
+	case !timer.Less(t.cursor):
+	case started:
+		t.owed.Insert(timer)
+	default:
+		t.owed.Delete(timer)
 	}
 }
 
-// unindex gives a timer's position to the last of its millisecond.
-func (t *timers) unindex(x *timer) {
-	peers := t.index.at(x.Deadline)
-	last := len(*peers) - 1
-	if last == 0 {
-		t.index.delete(x.Deadline)
-		return
+// unfired returns the indices of the decisions whose timers, if they exist, have yet to fire.
+func (t *timers) unfired(decisions []variant.Timer) (indices []int) {
+	for i, decision := range decisions {
+		timer := pairOf(decision)
+		if !timer.Less(t.cursor) || t.owed.Has(timer) {
+			indices = append(indices, i)
+		}
 	}
-	moved := (*peers)[last]
-	(*peers)[x.position], t.all.at(moved).position = moved, x.position
-	*peers = (*peers)[:last]
+	return indices
 }
 
-// fire appends at most limit timers that are due.
-func (t *timers) fire(now time.Duration, limit int, dst []variant.Timer) []variant.Timer {
-	horizon := t.leaseTime + uint64(min(max((now-t.roundAt).Milliseconds(), 0), maxLeadMillis))
-	for ; limit > 0; limit-- {
-		s := t.sweepTo(horizon)
-		if s == 0 {
+func (t *timers) fire(now time.Duration, limit int, fired []variant.Timer) []variant.Timer {
+	reached := t.leaseTime + uint64(min(now-t.appliedAt, horizon).Milliseconds())
+	limit += len(fired)
+	report := func(timer live.Pair) {
+		fired = append(fired, variant.Timer{ID: timer.Minor, Deadline: timer.Major})
+		t.repeats = append(t.repeats, repeat{timer, now + refireAfter})
+	}
+
+	firstOwed := len(fired)
+	for timer := range t.owed.From(live.Pair{}) {
+		if timer.Major > reached || len(fired) == limit {
 			break
 		}
-		x := t.all.at(s)
-		t.unindex(x)
-		dst = append(dst, x.Timer)
-		if x.fired = true; x.decided {
-			t.all.remove(s)
-		} else {
-			t.repeats.push(repeat{x.Timer, s, now + repeatInterval})
-		}
+		report(timer)
 	}
-	for limit > 0 && t.repeats.peek() != nil && t.repeats.peek().due <= now {
-		if r := t.repeats.pop(); t.all.at(r.slot).Timer == r.Timer {
-			dst = append(dst, r.Timer)
-			t.repeats.push(repeat{r.Timer, r.slot, now + repeatInterval})
-			limit--
-		}
+	for _, timer := range fired[firstOwed:] {
+		t.owed.Delete(pairOf(timer))
 	}
-	return dst
-}
 
-// sweepTo returns a timer with the earliest deadline, if that is within horizon.
-func (t *timers) sweepTo(horizon uint64) slot {
-	for empty := 0; t.sweep <= horizon; empty++ {
-		if due := t.index.get(t.sweep); len(due) > 0 {
-			expect(t.all.at(due[max(len(due)-timersAhead, 0)]))
-			return due[len(due)-1]
+	for timer := range t.deadlines.From(t.cursor) {
+		if timer.Major > reached || len(fired) == limit {
+			break
 		}
-		if t.sweep++; empty > t.index.count { // a long gap: searching is cheaper than stepping
-			t.sweep = t.index.lowest()
+		report(timer)
+		t.cursor = live.Pair{Major: timer.Major, Minor: timer.Minor + 1}
+	}
+
+	for len(t.repeats) > 0 && t.repeats[0].at <= now && len(fired) < limit {
+		timer := t.repeats[0].timer
+		t.repeats = t.repeats[1:]
+		if t.deadlines.Has(timer) {
+			report(timer)
 		}
 	}
-	return 0
+	return fired
 }

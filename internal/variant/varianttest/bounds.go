@@ -16,7 +16,8 @@ const maxBoundBytes = 528
 func testForgedBounds(k *keeper, history []checkpoint) {
 	random := rand.New(rand.NewPCG(4, 4))
 	for i, c := range history {
-		if k.must("Apply", k.apply(c)); i%10 == 5 {
+		k.must("Apply", k.apply(c))
+		if i%10 == 5 {
 			k.flush()
 			k.reopen()
 		}

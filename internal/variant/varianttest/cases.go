@@ -3,10 +3,10 @@ package varianttest
 import (
 	"encoding/hex"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"reflect"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -19,53 +19,28 @@ import (
 	"ledgerline/meta"
 )
 
-// testCases runs the files of spec/cases, whose README explains the notation.
-// Each runs twice: with all of its state in the machine, and with a machine
-// started afresh from the store before every command.
+// testCases runs the files of spec/cases, whose README explains the notation. Each runs three
+// times: with all of its state in the machine; with a machine started afresh from the store before
+// every command; and with every plan made before any round is applied, and every read made after all.
 func testCases(t *testing.T, v Variant) {
 	for _, path := range caseFiles(t) {
-		for _, rules := range startingRules(t, path, v.newestRules()) {
-			for _, mode := range []string{"running", "restarting"} {
-				t.Run(fmt.Sprintf("%s/rules=%d/%s", filepath.Base(path), rules, mode), func(t *testing.T) {
-					s := &script{rig: newRig(t, v)}
-					s.next.Rules = rules
-					s.play(path, mode == "restarting")
+		for _, mode := range []string{"running", "restarting", "stale"} {
+			t.Run(filepath.Base(path)+"/"+mode, func(t *testing.T) {
+				s := &script{rig: newRig(t, v), known: map[string]uint64{}, counts: map[string]int{}}
+				if mode == "stale" {
+					s.hosts[0].ahead = math.MaxInt
+					s.hosts[0].behind = variant.MaxViews - 1
+				}
+				datadriven.RunTest(t, path, func(_ *testing.T, d *datadriven.TestData) string {
+					if mode == "restarting" {
+						s.restart()
+					}
+					return s.command(d)
 				})
-			}
+				s.finish()
+			})
 		}
 	}
-}
-
-var rulesCommand = regexp.MustCompile(`(?m)^rules (\d+)$`)
-
-// startingRules returns the versions from which a file is played. One that names
-// no version is played under each. One that does is played once, if it can be.
-func startingRules(t *testing.T, path string, newest meta.Rules) (versions []meta.Rules) {
-	text, err := os.ReadFile(path)
-	must(t, "reading a case", err)
-	named := rulesCommand.FindAllSubmatch(text, -1)
-	if len(named) == 0 {
-		for rules := meta.OldestRules; rules <= newest; rules++ {
-			versions = append(versions, rules)
-		}
-		return versions
-	}
-	last, err := strconv.Atoi(string(named[len(named)-1][1]))
-	must(t, path, err)
-	if meta.Rules(last) > newest {
-		return nil
-	}
-	return []meta.Rules{meta.OldestRules}
-}
-
-func (s *script) play(path string, restarting bool) {
-	datadriven.RunTest(s.t.(*testing.T), path, func(_ *testing.T, d *datadriven.TestData) string {
-		if restarting {
-			s.restart()
-		}
-		return s.command(d)
-	})
-	s.finish()
 }
 
 // caseFiles looks upwards from the folder of the package under test.
@@ -73,7 +48,8 @@ func caseFiles(t *testing.T) []string {
 	dir, err := os.Getwd()
 	must(t, "finding spec/cases", err)
 	for ; dir != filepath.Dir(dir); dir = filepath.Dir(dir) {
-		if paths, _ := filepath.Glob(filepath.Join(dir, "spec", "cases", "*.txt")); len(paths) > 0 {
+		paths, _ := filepath.Glob(filepath.Join(dir, "spec", "cases", "*.txt"))
+		if len(paths) > 0 {
 			return paths
 		}
 	}
@@ -84,27 +60,24 @@ func caseFiles(t *testing.T) []string {
 // script is the state of one file of cases.
 type script struct {
 	*rig
-	handles []uint64 // in the order of replies
-	lastID  uint64
+	// known has the numbers that the replies have given, by the names that the README explains.
+	known  map[string]uint64
+	counts map[string]int
+	lastID uint64
 }
 
 func (s *script) command(d *datadriven.TestData) string {
-	under, limited := d.Arg("+under")
-	if limited && under.Vals[0] != fmt.Sprint(s.next.Rules) {
-		return d.Expected
-	}
 	var calls []meta.Call
 	switch d.Cmd {
 	case "wait":
 		s.wait(parsed(s, time.ParseDuration, d.CmdArgs[0].Key))
 		return ""
-	case "rules":
-		s.next.Rules = meta.Rules(parsed(s, strconv.Atoi, d.CmdArgs[0].Key))
-		return ""
 	case "setup":
 		return s.setup(s.parseCalls(d.Input))
 	case "round":
-		s.next.Purge, s.next.Decisions, calls = d.HasArg("purge"), s.parseDecisions(d), s.parseCalls(d.Input)
+		s.next.Purge = d.HasArg("purge")
+		s.next.Decisions = s.parseDecisions(d)
+		calls = s.parseCalls(d.Input)
 	default:
 		calls = append(calls, s.parseCall(d.Cmd, d.CmdArgs))
 	}
@@ -133,12 +106,33 @@ func (s *script) run(calls ...meta.Call) *step {
 		s.next.WallTime += int64(time.Second)
 	}
 	step := s.round(calls...)
-	for _, encoded := range step.replies() {
-		if reply := s.decode(encoded); reply.Handle != 0 {
-			s.handles = append(s.handles, reply.Handle)
-		}
+	replies := step.replies()
+	for i, call := range step.calls() {
+		s.learn(&call, s.decode(replies[i]))
 	}
 	return step
+}
+
+func (s *script) learn(call *meta.Call, reply meta.Reply) {
+	count := func(letter string, number uint64) {
+		s.counts[letter]++
+		s.known[fmt.Sprint(letter, s.counts[letter])] = number
+	}
+	if reply.Handle != 0 {
+		count("h", reply.Handle)
+	}
+	if reply.Cursor != 0 {
+		s.known["last"] = reply.Cursor
+	}
+	switch {
+	case reply.Code != meta.OK:
+	case call.Op == meta.OpOpenSession:
+		count("s", reply.Session)
+	case call.Op == meta.OpWatch:
+		count("c", reply.Cursor)
+	case call.Op >= meta.OpCreate && call.Op <= meta.OpSymlink:
+		s.known["@"+call.Path] = reply.Attr.Inode
+	}
 }
 
 // setup runs writes that must succeed, and prints what each made.
@@ -155,6 +149,8 @@ func (s *script) setup(calls []meta.Call) string {
 			made = append(made, fmt.Sprint("session=", reply.Session))
 		case reply.Lease.ID != 0:
 			made = append(made, fmt.Sprint("lease=", reply.Lease.ID))
+		case op == meta.OpWatch:
+			made = append(made, fmt.Sprint("cursor=", reply.Cursor))
 		}
 	}
 	return strings.Join(made, " ")
@@ -207,7 +203,8 @@ func (s *script) parseCall(caller string, args []datadriven.CmdArg) (call meta.C
 }
 
 func (s *script) parseField(field reflect.Value, name, text string) {
-	if names, ok := symbols[field.Type()]; ok {
+	names, isSymbol := symbols[field.Type()]
+	if isSymbol {
 		for word := range strings.SplitSeq(text, "+") {
 			switch i := slices.Index(names, word); {
 			case i < 0:
@@ -228,11 +225,11 @@ func (s *script) parseField(field reflect.Value, name, text string) {
 	case *meta.Digest:
 		copy(value[:], parsed(s, hex.DecodeString, text))
 	default:
-		if nth, ok := strings.CutPrefix(text, "h"); ok {
-			field.SetUint(s.handles[parsed(s, strconv.Atoi, nth)-1])
-		} else {
-			field.SetUint(parsed(s, func(text string) (uint64, error) { return strconv.ParseUint(text, 0, field.Type().Bits()) }, text))
+		number, isKnown := s.known[text]
+		if !isKnown {
+			number = parsed(s, func(text string) (uint64, error) { return strconv.ParseUint(text, 0, field.Type().Bits()) }, text)
 		}
+		field.SetUint(number)
 	}
 }
 

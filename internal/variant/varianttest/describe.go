@@ -10,13 +10,14 @@ import (
 	"time"
 
 	"ledgerline/internal/core/record"
+	"ledgerline/internal/variant/model"
 	"ledgerline/meta"
 )
 
 // symbols names the values of the enumerations, from 1, or their bits, from
 // the lowest.
 var symbols = map[reflect.Type][]string{
-	reflect.TypeFor[meta.Flags]():      {"Follow", "NoReplace", "Exchange", "MustExist", "Override", "Default", "Created"},
+	reflect.TypeFor[meta.Flags]():      {"Follow", "NoReplace", "Exchange", "MustExist", "Override", "Default", "Created", "Relist", "Heavy", "AndOpen", "AndSet", "WithXattrs", "WithDetails"},
 	reflect.TypeFor[meta.Set]():        {"Mode", "UID", "GID", "Size", "Content", "Atime", "Mtime", "AtimeNow", "MtimeNow"},
 	reflect.TypeFor[meta.Access]():     {"read", "write"},
 	reflect.TypeFor[meta.Type]():       {"file", "directory", "symlink", "fifo", "socket", "char", "block"},
@@ -42,7 +43,7 @@ func describeCall(c *meta.Call) string {
 func describeFields(of any) string {
 	var words []string
 	for field, v := range reflect.ValueOf(of).Fields() {
-		if !v.IsZero() && field.Name != "Op" {
+		if !v.IsZero() && (field.Name != "Op" || reflect.TypeOf(of) != reflect.TypeFor[meta.Request]()) {
 			words = append(words, strings.ToLower(field.Name)+"="+describeValue(field.Name, v))
 		}
 	}
@@ -50,7 +51,8 @@ func describeFields(of any) string {
 }
 
 func describeValue(field string, v reflect.Value) string {
-	if names, ok := symbols[v.Type()]; ok {
+	names, isSymbol := symbols[v.Type()]
+	if isSymbol {
 		var set []string
 		for i, name := range names {
 			if isBitSet(v) && v.Uint()>>i&1 != 0 || !isBitSet(v) && v.Uint() == uint64(i+1) {
@@ -63,9 +65,14 @@ func describeValue(field string, v reflect.Value) string {
 	case string:
 		return describeString(value)
 	case int64:
+		if field == "Files" || field == "Bytes" || field == "Term" {
+			return fmt.Sprint(value)
+		}
 		return time.Duration(value).String()
 	case meta.Digest:
 		return fmt.Sprintf("%x", bytes.TrimRight(value[:], "\x00"))
+	case meta.EventDetail:
+		return "(" + describeFields(value) + ")"
 	}
 	switch field {
 	case "Mode":
@@ -90,7 +97,8 @@ func describeString(s string) string {
 // describeReply prints the code, and then a line for each section.
 func describeReply(encoded []byte) string {
 	var r meta.Reply
-	if err := r.Decode(string(encoded)); err != nil {
+	err := r.Decode(string(encoded))
+	if err != nil {
 		return fmt.Sprintf("malformed reply %x", encoded)
 	}
 	lines := []string{r.Code.String()}
@@ -109,6 +117,9 @@ func describeReply(encoded []byte) string {
 	for _, event := range r.Events {
 		add(true, "event %s", describeFields(event))
 	}
+	for _, place := range r.Places {
+		add(true, "place %s", describeFields(place))
+	}
 	add(r.More, "more")
 	add(r.Session != 0, "session %d", r.Session)
 	add(r.Handle != 0, "handle %#x", r.Handle)
@@ -116,6 +127,8 @@ func describeReply(encoded []byte) string {
 	add(r.Range != meta.Range{}, "range %s", describeFields(r.Range))
 	add(r.Value != "", "value %s", describeString(r.Value))
 	add(r.Cursor != 0, "cursor %d", r.Cursor)
+	add(r.Usage.Account != 0, "usage %s", describeFields(r.Usage))
+	add(r.Vault.Inode != 0, "vault %s", describeFields(r.Vault))
 	return strings.Join(lines, "\n")
 }
 
@@ -143,12 +156,18 @@ func numberOf(key []byte) uint64 { return binary.BigEndian.Uint64(key[1:]) }
 
 func describeKey(key []byte) string {
 	switch {
+	case len(key) > 0 && key[0] == 'u':
+		return "u/" + describeString(string(key[1:]))
 	case len(key) < 9:
 		return describeString(string(key))
 	case len(key) == 9:
 		return fmt.Sprintf("%c/%d", key[0], numberOf(key))
-	case key[0] == 'h' || key[0] == 'r':
+	case key[0] == 'h' || key[0] == 'r' || key[0] == 'w':
 		return fmt.Sprintf("%c/%d/%#x", key[0], numberOf(key), key[9:])
+	case key[0] == 'c' && len(key) == 17:
+		return fmt.Sprintf("c/%d/%d", numberOf(key), numberOf(key[8:]))
+	case key[0] == 'p' && len(key) > 17:
+		return fmt.Sprintf("p/%d/%d/%s", numberOf(key), numberOf(key[8:]), describeString(string(key[17:])))
 	}
 	return fmt.Sprintf("%c/%d/%s", key[0], numberOf(key), describeString(string(key[9:])))
 }
@@ -165,14 +184,10 @@ func describeBatches(got, want record.Batch) string {
 	const shown = 8
 	var lines []string
 	show := func(c record.Change, present bool) string {
-		var attr meta.Attr
-		switch {
-		case !present:
+		if !present {
 			return "nothing"
-		case len(c.Key) == 9 && c.Key[0] == 'i' && attr.Decode(numberOf(c.Key), string(c.Value)) == nil:
-			return describeChange(c) + "\n\t     " + describeFields(attr)
 		}
-		return describeChange(c)
+		return describeChange(c) + "\n\t     " + model.Describe(c)
 	}
 	for len(lines) < shown {
 		g, afterGot, moreGot := got.Next()

@@ -1,30 +1,33 @@
 package varianttest
 
 import (
-	"cmp"
-	"encoding/binary"
 	"math/rand/v2"
 	"slices"
 	"time"
 
-	"ledgerline/internal/core/record"
 	"ledgerline/internal/variant"
 	"ledgerline/meta"
 )
 
-// generator makes random rounds for a rig. It draws on few names and users, so
-// that requests collide, and looks at the model, so that many of them succeed.
+// generator makes random rounds for a rig. It chooses each write after the model has carried out
+// the one before, and favours what the latest writes touched. So a round is full of writes that
+// depend on one another, and no plan made beforehand can know where its paths will lead.
+// It also repeats old paths and numbers, which may by then lead elsewhere or nowhere.
 type generator struct {
 	*rand.Rand
+	*profile
 	rig       *rig
-	sessions  []*client
+	ops       []meta.Op // each as often as its weight
 	deadlines deadlines
-	inodes    []uint64    // seen lately, and perhaps gone
-	watched   []uint64    // likewise
-	linked    []uint64    // likewise, with several links
-	sent      []meta.Call // lately, in sessions
-	lastPath  string
-	cursor    uint64 // the highest seen
+
+	// These were seen lately, and may be gone.
+	clients                    []*client
+	inodes, directories, links []uint64
+	watched                    []uint64
+	paths                      []string    // from the root
+	sent                       []meta.Call // in sessions
+	// anchors are the directories that the profile made, and keeps coming back to.
+	anchors []uint64
 }
 
 // client is a session, which may have ended, with what it was granted.
@@ -32,12 +35,23 @@ type client struct {
 	caller          meta.Caller
 	number, lastID  uint64
 	handles, leases []uint64
-	rootHandles     []uint64 // on the root, where locks of all sessions meet
 }
 
-func newGenerator(r *rig, random *rand.Rand) *generator {
-	r.next.WallTime = 1_800_000_000 * int64(time.Second)
-	return &generator{Rand: random, rig: r, deadlines: deadlines{}}
+func newGenerator(r *rig, random *rand.Rand, p *profile) *generator {
+	g := &generator{Rand: random, profile: p, rig: r, deadlines: deadlines{}, anchors: []uint64{meta.Root}}
+	for op, weight := range usualWeights {
+		own, isOwn := p.weights[meta.Op(op)]
+		if isOwn {
+			weight = own
+		}
+		g.ops = append(g.ops, slices.Repeat([]meta.Op{meta.Op(op)}, weight)...)
+	}
+	r.next.WallTime = max(r.next.WallTime, 1_800_000_000*int64(time.Second))
+	r.checker.TrueAccounts = !slices.Contains(g.ops, meta.OpSetQuota) && !slices.Contains(g.ops, meta.OpSetUsage)
+	if p.setUp != nil {
+		p.setUp(g)
+	}
+	return g
 }
 
 func (g *generator) oneIn(n int) bool { return g.IntN(n) == 0 }
@@ -49,49 +63,63 @@ func pick[T any](g *generator, choices ...T) (choice T) {
 	return choices[g.IntN(len(choices))]
 }
 
-// remember adds an item to a list of the latest few.
-func remember[T any](list *[]T, item T, most int) {
-	if *list = append(*list, item); len(*list) > most {
-		*list = (*list)[1:]
-	}
+// pickRecent favours the end of a list.
+func pickRecent[T any](g *generator, list []T) T {
+	return pick(g, list[max(len(list)-pick(g, 2, 6, 20, len(list)), 0):]...)
+}
+
+// remember puts an item at the end of a list of the latest few.
+func remember[T comparable](list *[]T, item T, most int) {
+	*list = append(slices.DeleteFunc(*list, func(other T) bool { return other == item }), item)
+	*list = (*list)[max(len(*list)-most, 0):]
 }
 
 // step runs one random round.
 func (g *generator) step() *step {
 	g.passTime()
 	g.decide()
-	g.rig.next.Purge = g.oneIn(10)
-	var calls []meta.Call
-	for range pick(g, 0, 1, 3, 8, 15, 30, 60) {
-		calls = append(calls, g.call())
+	g.rig.next.Purge = g.oneIn(4)
+	g.rig.next.Number += pick[uint64](g, 0, 0, 0, 0, 1, 1000)
+	g.rig.begin()
+	for range pick(g, 0, 1, 3, 8, 15, 30, 60, g.longestRound) {
+		g.send(g.call())
+		if g.oneIn(g.storyEvery) {
+			pick(g, g.stories...)(g)
+		}
 	}
-	if g.oneIn(150) {
-		calls = append(calls, g.burst()...)
-	}
-	if g.rig.next.Rules >= meta.Rules2 {
-		calls = append(calls, g.linkCalls()...)
-		calls = append(calls, g.lockCalls()...)
-	}
-	s := g.rig.round(calls...)
+	s := g.rig.end()
 	g.deadlines.follow(s.results.Changes)
-	replies := s.replies()
-	for i, call := range s.calls() {
-		g.learn(&call, g.rig.decode(replies[i]))
-	}
 	return s
 }
 
+// send adds a call to the round, and learns from a write's reply. It drops a call that fails Check.
+func (g *generator) send(call meta.Call) (reply meta.Reply) {
+	if call.Check() != nil {
+		return meta.Reply{Code: meta.Invalid}
+	}
+	encoded := g.rig.add(call)
+	if encoded == nil {
+		return reply
+	}
+	reply = g.rig.decode(encoded)
+	g.learn(&call, &reply)
+	// A gateway would send it again.
+	if reply.Code == meta.NeedsHeavy && g.oneIn(2) {
+		call.Flags |= meta.Heavy
+		return g.send(call)
+	}
+	return reply
+}
+
 func (g *generator) passTime() {
-	g.rig.wait(pick[time.Duration](g, 0, 1, 1, 10, 50, 200) * time.Millisecond)
-	switch g.IntN(400) {
-	case 0, 1, 2, 3:
-		g.rig.wait(pick(g, time.Second, 59*time.Second, meta.RetryKeepMillis*time.Millisecond))
-	case 4:
-		g.rig.wait(time.Hour)
-	case 5:
-		g.rig.next.WallTime += meta.FeedKeepNanos
-	case 6, 7, 8, 9:
-		g.rig.next.WallTime += g.Int64N(int64(time.Second))
+	g.rig.wait(pick[time.Duration](g, 0, 1, 1, 10, 10, 50, 200) * time.Millisecond)
+	switch draw := g.IntN(200); {
+	case draw < 2 && !g.keepsRetries:
+		g.rig.wait(pick(g, 59*time.Second, meta.RetryKeepMillis*time.Millisecond))
+	case draw < 4:
+		g.rig.wait(time.Second)
+	case draw < 8:
+		g.rig.next.WallTime += g.Int64N(int64(2 * time.Second))
 	}
 }
 
@@ -99,9 +127,10 @@ func (g *generator) passTime() {
 func (g *generator) decide() {
 	var decisions []variant.Timer
 	for _, timer := range g.deadlines.timers() {
-		if timer.Deadline <= g.rig.next.LeaseTime && g.oneIn(4) {
-			decisions = append(decisions, timer)
-		} else if g.oneIn(300) {
+		switch {
+		case timer.Deadline <= g.rig.next.LeaseTime && g.oneIn(4):
+			decisions = append(decisions, slices.Repeat([]variant.Timer{timer}, pick(g, 1, 1, 1, 1, 1, 2))...)
+		case g.oneIn(300):
 			decisions = append(decisions, variant.Timer{ID: timer.ID, Deadline: timer.Deadline - 1})
 		}
 	}
@@ -112,80 +141,39 @@ func (g *generator) decide() {
 	g.rig.next.Decisions = decisions
 }
 
-func (g *generator) learn(call *meta.Call, reply meta.Reply) {
-	if reply.Attr.Inode != 0 {
-		remember(&g.inodes, reply.Attr.Inode, 200)
+func (g *generator) learn(call *meta.Call, reply *meta.Reply) {
+	attr := &reply.Attr
+	if attr.Inode != 0 {
+		remember(&g.inodes, attr.Inode, g.breadth)
 	}
-	if call.Op == meta.OpLink && reply.Code == meta.OK {
-		remember(&g.linked, reply.Attr.Inode, 40)
+	if attr.Type == meta.TypeDirectory {
+		remember(&g.directories, attr.Inode, g.breadth/3)
 	}
-	if reply.Attr.Watched {
-		remember(&g.watched, reply.Attr.Inode, 8)
+	if attr.Type != meta.TypeDirectory && attr.Nlink > 1 {
+		remember(&g.links, attr.Inode, 10)
 	}
-	g.cursor = max(g.cursor, reply.Cursor)
+	if attr.Watched {
+		remember(&g.watched, attr.Inode, 12)
+	}
 	if call.Op == meta.OpOpenSession && reply.Code == meta.OK {
-		remember(&g.sessions, &client{caller: call.Caller, number: reply.Session}, 8)
+		remember(&g.clients, &client{caller: call.Caller, number: reply.Session}, 10)
+		return
 	}
-	at := slices.IndexFunc(g.sessions, func(c *client) bool { return c.number == call.Session })
+	at := slices.IndexFunc(g.clients, func(c *client) bool { return c.number == call.Session })
 	if at < 0 {
 		return
 	}
-	c := g.sessions[at]
-	if reply.Handle != 0 {
-		remember(&c.handles, reply.Handle, 6)
+	c := g.clients[at]
+	if call.Op == meta.OpClose && reply.Code == meta.OK && !g.oneIn(10) {
+		c.handles = slices.DeleteFunc(c.handles, func(h uint64) bool { return h == call.Handle })
 	}
-	if reply.Handle != 0 && reply.Attr.Inode == meta.Root {
-		remember(&c.rootHandles, reply.Handle, 2)
+	if reply.Handle != 0 {
+		remember(&c.handles, reply.Handle, 30)
 	}
 	if reply.Lease.ID != 0 {
 		remember(&c.leases, reply.Lease.ID, 4)
 	}
 	if reply.Code == meta.SessionEnded {
-		g.sessions = slices.Delete(g.sessions, at, at+1)
+		g.clients = slices.Delete(g.clients, at, at+1)
 	}
-}
-
-// deadlines has the deadline of every session and lease, by number.
-type deadlines map[uint64]uint64
-
-func (d deadlines) follow(changes record.Batch) {
-	for c := range changes.All() {
-		switch {
-		case c.Key[0] != 's' && c.Key[0] != 'l':
-		case c.Deleted:
-			delete(d, numberOf(c.Key))
-		default:
-			d[numberOf(c.Key)] = deadlineOf(c)
-		}
-	}
-}
-
-// deadlineOf reads the record of a session or a lease.
-func deadlineOf(c record.Change) uint64 {
-	rest := c.Value
-	next := func() uint64 {
-		v, n := binary.Uvarint(rest)
-		rest = rest[n:]
-		return v
-	}
-	if first := next(); c.Key[0] == 's' {
-		rest = rest[first:]
-	} else {
-		next()
-	}
-	next()
-	return next()
-}
-
-// timers returns the timers in the order of decisions.
-func (d deadlines) timers() (timers []variant.Timer) {
-	for id, deadline := range d {
-		timers = append(timers, variant.Timer{ID: id, Deadline: deadline})
-	}
-	slices.SortFunc(timers, compareTimers)
-	return timers
-}
-
-func compareTimers(a, b variant.Timer) int {
-	return cmp.Or(cmp.Compare(a.Deadline, b.Deadline), cmp.Compare(a.ID, b.ID))
 }

@@ -1,167 +1,282 @@
 package varianttest
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"sync"
-	"testing"
 	"time"
 
 	"ledgerline/internal/core/record"
 	"ledgerline/internal/variant"
-	"ledgerline/meta"
 )
 
-// step is a round and the reads after it, with what the model made of them.
-type step struct {
-	round   variant.Round
-	reads   []meta.Call
-	results variant.Results // with sorted changes
-	answers [][]byte        // to the reads
-}
-
-// host drives one variant as an executor does, and checks all that it returns.
-// A round's changes go from uncut to waiting to the store; steps holds every
-// round that the machine has not been told is stored.
+// host drives one variant in every way that its contract allows, and checks all that it returns.
+//
+// A step is in queue until it is applied, and then in applied until the machine is told that it
+// is stored. Its task is in viewing from when it is applied until its view has been released.
 type host struct {
 	*keeper
-	machine variant.Machine
+	random  *rand.Rand
+	machine variant.Machine // nil while stopped
 	now     time.Duration
-	steps   []*step
 
-	uncut   []record.Batch
-	waiting []checkpoint
-	numbers uint64     // the last checkpoint number given out
+	// ahead is how many rounds are prepared before the first of them is applied,
+	// and behind how many views are left alive while the next round is.
+	ahead, behind int
+
+	queue   []*task
+	viewing []*task
+	applied []*step
 	storing chan error // not nil while the store is busy on another goroutine
 }
 
-func newHost(t testing.TB, v Variant, now time.Duration) *host {
-	h := &host{keeper: newKeeper(t, v), now: now}
+// task is a step on its way through one machine.
+type task struct {
+	*step
+	writes, reads *loan
+	// decoy is another round of the same number, which is prepared and never applied. It may be nil.
+	decoy *loan
+	// readsAt says when the reads are prepared.
+	readsAt moment
+	// history says how the plans were made, for a failure's message.
+	history string
+	view    variant.View
+	read    chan error // nil until reading has begun
+}
+
+type moment int
+
+const (
+	never moment = iota
+	whenQueued
+	whenApplied
+	whenRead
+)
+
+var momentNames = []string{"never", "with the round", "after the round was applied", "just before they were read"}
+
+func newHost(k *keeper, now time.Duration) *host {
+	h := &host{keeper: k, random: rand.New(rand.NewPCG(1, 1)), now: now}
 	h.start()
-	t.Cleanup(func() {
-		if h.storing != nil {
-			<-h.storing
-		}
-		if h.machine != nil {
-			h.machine.Stop()
-		}
-	})
+	k.t.Cleanup(h.abandon)
 	return h
 }
 
-// start starts a machine from the store, and replays the rounds since.
+// start starts a machine from the store, and gives it the rounds since once more.
 func (h *host) start() {
 	machine, err := h.store.Start(h.last.leaseTime, h.now)
 	h.must("Start", err)
 	h.machine = machine
-	for _, s := range h.steps {
-		h.must(fmt.Sprintf("round %d, replayed after Start", s.round.Number), h.execute(s))
+	steps := h.applied
+	h.applied = nil
+	for _, s := range steps {
+		h.submit(s)
 	}
 }
 
+// stop drops the machine. The rounds in the queue join those that the next will be given.
 func (h *host) stop() {
 	h.finishStoring()
+	h.dropMachine()
+}
+
+// dropMachine is stop while the store may be busy.
+func (h *host) dropMachine() {
+	h.releaseViews(0)
+	for len(h.queue) > 0 {
+		t := h.queue[0]
+		h.queue = h.queue[1:]
+		h.applied = append(h.applied, t.step)
+		h.must("Prepare", errors.Join(t.endWrites(), t.reads.end()))
+	}
 	h.machine.Stop()
 	h.machine = nil
 }
 
-func (h *host) run(s *step) {
-	h.t.Helper()
-	h.now, h.steps, h.uncut = s.round.Now, append(h.steps, s), append(h.uncut, s.results.Changes)
-	h.must(fmt.Sprintf("round %d (rules %d, wall time %v, lease time %d)",
-		s.round.Number, s.round.Rules, time.Duration(s.round.WallTime), s.round.LeaseTime), h.execute(s))
+// unseat stops the machine as a lost seat does. It may have been outvoted, and need not hear of the
+// store's last checkpoint. The store then goes on as a standby's, perhaps past the machine's last round.
+func (h *host) unseat() {
+	h.releaseViews(0)
+	if h.random.IntN(2) == 0 {
+		h.stray()
+	}
+	h.beginStoring(h.random.IntN(len(h.applied) + 1))
+	if h.random.IntN(2) == 0 {
+		h.awaitStore()
+	}
+	h.dropMachine()
+	h.awaitStore()
+	for range h.random.IntN(3) {
+		h.beginStoring(h.random.IntN(len(h.applied) + 1))
+		h.awaitStore()
+	}
 }
 
-// execute applies a step and reads. In some rounds prefetching is done first,
-// in some it races with the rest, and in some there is none.
-func (h *host) execute(s *step) error {
-	var prefetching sync.WaitGroup
-	defer prefetching.Wait()
+// stray applies rounds whose changes no checkpoint will hold: the queued ones, altered, or else the last once more.
+func (h *host) stray() {
+	var rounds []variant.Round
+	for _, t := range h.queue {
+		rounds = append(rounds, t.round)
+	}
+	if len(rounds) == 0 && len(h.applied) > 0 {
+		rounds = append(rounds, h.applied[len(h.applied)-1].round)
+		rounds[0].Number++
+	}
+	for _, round := range rounds {
+		altered := lend(round)
+		slices.Reverse(altered.round.Writes)
+		altered.round.Purge = !round.Purge
+		altered.round.Seed[0]++
+		view, err := h.machine.Apply(&altered.round, nil, h.now, new(variant.Results))
+		h.must("Apply of a round that will be outvoted", err)
+		view.Release()
+		h.must("Apply of a round that will be outvoted", altered.end())
+	}
+}
+
+// abandon is stop for a test that may have failed, and so checks nothing.
+func (h *host) abandon() {
+	if h.storing != nil {
+		<-h.storing
+	}
+	for _, t := range h.viewing {
+		h.beginReading(t)
+		<-t.read
+	}
+	for _, t := range h.queue {
+		_ = errors.Join(t.endWrites(), t.reads.end())
+	}
+	if h.machine != nil {
+		h.machine.Stop()
+	}
+}
+
+// submit prepares a step, and applies those that have waited long enough.
+func (h *host) submit(s *step) {
+	h.t.Helper()
+	for h.preparedCalls() >= variant.MaxPreparedCalls {
+		h.releaseViews(0)
+		h.applyQueued(len(h.queue) - 1)
+	}
+	h.queue = append(h.queue, h.prepare(s))
+	h.applyQueued(h.ahead)
+}
+
+func (h *host) preparedCalls() (calls int) {
+	for _, t := range h.queue {
+		calls += 2*len(t.round.Writes) + len(t.step.reads) // there may be a decoy
+	}
+	for _, t := range h.viewing {
+		calls += len(t.step.reads)
+	}
+	return calls
+}
+
+func (h *host) prepare(s *step) *task {
+	t := &task{step: s, writes: lend(s.round), reads: lendReads(s.reads), history: "no plan"}
 	machine := h.machine
-	if s.round.Number%4 != 0 {
-		prefetching.Go(func() { machine.Prefetch(s.round.Writes) })
-		prefetching.Go(func() { machine.Prefetch(s.reads) })
+	room := variant.MaxPreparedCalls - h.preparedCalls()
+	if h.random.IntN(8) == 0 && len(s.round.Writes) < room {
+		t.decoy = lend(s.round)
+		slices.Reverse(t.decoy.round.Writes)
+		t.decoy.round.Purge = !s.round.Purge
+		t.decoy.prepare(func() (variant.Plan, error) { return machine.Prepare(&t.decoy.round) })
 	}
-	if s.round.Number%4 == 1 {
-		prefetching.Wait()
+	if h.random.IntN(6) != 0 {
+		t.history = fmt.Sprintf("a plan begun %d rounds ahead", len(h.queue))
+		t.writes.prepare(func() (variant.Plan, error) { return machine.Prepare(&t.writes.round) })
 	}
-	round := s.round
-	round.Now, round.Writes, round.Decisions = h.now, slices.Clone(round.Writes), slices.Clone(round.Decisions)
-	if s.round.Number%8 == 0 {
-		own := *s
-		own.reads, s = slices.Clone(s.reads), &own
-		prefetchOthers(machine, round.Writes)
-		prefetchOthers(machine, own.reads)
+	if 2*len(s.round.Writes) < room {
+		t.readsAt = moment(h.random.IntN(len(momentNames)))
 	}
+	h.prepareReads(t, whenQueued)
+	// A plan that is waited for is as stale as it can be. One that is not races with Apply.
+	if h.random.IntN(2) == 0 {
+		_ = errors.Join(t.writes.wait(), t.reads.wait()) // they keep their errors
+	}
+	return t
+}
+
+func (h *host) prepareReads(t *task, now moment) {
+	machine := h.machine
+	if t.readsAt == now && len(t.step.reads) > 0 {
+		t.reads.prepare(func() (variant.Plan, error) { return machine.PrepareReads(t.reads.calls()) })
+	}
+}
+
+func (t *task) endWrites() error {
+	if t.decoy == nil {
+		return t.writes.end()
+	}
+	return errors.Join(t.writes.end(), t.decoy.end())
+}
+
+// applyQueued applies rounds until only so many are left.
+func (h *host) applyQueued(left int) {
+	h.t.Helper()
+	for len(h.queue) > max(left, 0) {
+		t := h.queue[0]
+		h.queue = h.queue[1:]
+		err := h.execute(t)
+		if err != nil {
+			h.must(fmt.Sprintf("%v, with %s", t.step, t.history), err)
+		}
+		h.releaseViews(h.behind)
+	}
+}
+
+func (h *host) execute(t *task) error {
+	h.now = max(h.now, t.now)
 	var got variant.Results
-	if err := machine.Apply(&round, &got); err != nil {
-		return err
+	err := t.writes.wait()
+	if err == nil {
+		t.view, err = h.machine.Apply(&t.writes.round, t.writes.plan, h.now, &got)
 	}
-	err := s.checkResults(&got)
-	// Neither the round nor the results are the variant's any more.
-	clear(round.Writes)
-	clear(round.Decisions)
+	if err == nil && t.view == nil {
+		err = errors.New("no view came from Apply")
+	}
+	if err != nil {
+		return errors.Join(err, t.endWrites(), t.reads.end())
+	}
+	h.applied = append(h.applied, t.step)
+	h.viewing = append(h.viewing, t)
+	err = errors.Join(t.checkResults(&got), t.endWrites())
+	// The results are not the variant's any more.
 	clear(got.Replies)
 	clear(got.Changes)
-	if err != nil {
-		return err
-	}
-	return s.checkReads(machine)
+	h.prepareReads(t, whenApplied)
+	// These reads run while the next round is applied.
+	h.beginReading(h.viewing[h.random.IntN(len(h.viewing))])
+	return err
 }
 
-// prefetchOthers fetches for other calls in the same places, as when a host reuses
-// a buffer whose calls it refused, and does not fetch for the new ones.
-func prefetchOthers(machine variant.Machine, calls []meta.Call) {
-	slices.Reverse(calls)
-	machine.Prefetch(calls)
-	slices.Reverse(calls)
-}
-
-func (s *step) checkResults(got *variant.Results) error {
-	if len(got.Ends) != len(s.round.Writes) {
-		return fmt.Errorf("%d replies to %d writes", len(got.Ends), len(s.round.Writes))
+// beginReading answers a task's reads on several goroutines, and then releases its view.
+func (h *host) beginReading(t *task) {
+	if t.read != nil {
+		return
 	}
-	if !slices.Equal(got.Void, s.results.Void) {
-		return fmt.Errorf("of the decisions %v, got void %v, want %v", s.round.Decisions, got.Void, s.results.Void)
-	}
-	for i := range s.round.Writes {
-		if !bytes.Equal(got.Reply(i), s.results.Reply(i)) {
-			return fmt.Errorf("write %d: %s\n%s\n%s", i, describeCall(&s.round.Writes[i]),
-				describeReplies(got.Reply(i), s.results.Reply(i)), s.describe(i))
+	t.read = make(chan error, 1)
+	h.prepareReads(t, whenRead)
+	order := h.random.Perm(len(t.step.reads))
+	go func() {
+		err := t.reads.wait()
+		if err == nil {
+			err = t.checkReads(order)
 		}
-	}
-	if changes := got.Changes.Sorted(); !bytes.Equal(changes, s.results.Changes) {
-		return fmt.Errorf("changes differ:\n%s\n%s", describeBatches(changes, s.results.Changes), s.describe(len(s.round.Writes)))
-	}
-	return nil
+		t.view.Release()
+		t.read <- errors.Join(err, t.reads.end())
+	}()
 }
 
-// describe prints the round as far as a write.
-func (s *step) describe(before int) string {
-	const shown = 20
-	var b strings.Builder
-	fmt.Fprintf(&b, "the round had purge %t, decisions %v", s.round.Purge, s.round.Decisions[:min(shown, len(s.round.Decisions))])
-	for i := max(before-shown, 0); i < before; i++ {
-		fmt.Fprintf(&b, "\n\t%d: %s => %v", i, describeCall(&s.round.Writes[i]), meta.Code(s.results.Reply(i)[0]))
-	}
-	return b.String()
-}
-
-// earlierReplies is in the buffer before each read. It must stay, and must not
-// count towards the size of a page.
-var earlierReplies = bytes.Repeat([]byte{0xee}, 300)
-
-func (s *step) checkReads(machine variant.Machine) error {
+func (t *task) checkReads(order []int) error {
 	var readers sync.WaitGroup
 	var errs [3]error
-	for reader := range min(len(errs), len(s.reads)) {
+	for reader := range min(len(errs), len(order)) {
 		readers.Go(func() {
-			for i := reader; i < len(s.reads) && errs[reader] == nil; i += len(errs) {
-				errs[reader] = s.checkRead(machine, i)
+			for at := reader; at < len(order) && errs[reader] == nil; at += len(errs) {
+				errs[reader] = t.checkRead(t.view, &t.reads.calls()[order[at]], t.reads.plan, order[at])
 			}
 		})
 	}
@@ -169,41 +284,44 @@ func (s *step) checkReads(machine variant.Machine) error {
 	return errors.Join(errs[:]...)
 }
 
-func (s *step) checkRead(machine variant.Machine, i int) error {
-	buffer, err := machine.Read(&s.reads[i], slices.Clone(earlierReplies))
-	got, appended := bytes.CutPrefix(buffer, earlierReplies)
-	switch {
-	case err != nil:
-	case !appended:
-		err = errors.New("the reply was not appended to dst")
-	case !bytes.Equal(got, s.answers[i]):
-		err = fmt.Errorf("%s\n%s", describeReplies(got, s.answers[i]), s.describe(len(s.round.Writes)))
-	default:
-		clear(buffer)
-		return nil
+// releaseViews finishes with the oldest views until only so many are left.
+func (h *host) releaseViews(left int) {
+	h.t.Helper()
+	for len(h.viewing) > left {
+		t := h.viewing[0]
+		h.viewing = h.viewing[1:]
+		h.beginReading(t)
+		err := <-t.read
+		if err != nil {
+			h.must(fmt.Sprintf("the view of %v, with up to %d later rounds applied, and reads prepared %s",
+				t.step, len(h.viewing), momentNames[t.readsAt]), err)
+		}
 	}
-	return fmt.Errorf("read %s\n%w", describeCall(&s.reads[i]), err)
 }
 
-// cut makes a checkpoint of the rounds since the last.
-func (h *host) cut() {
-	if len(h.uncut) == 0 {
-		return
+// storable is how many of the applied rounds a checkpoint may hold: none after the oldest view.
+func (h *host) storable() int {
+	rounds := len(h.applied)
+	for len(h.viewing) > 0 && rounds > 0 && h.applied[rounds-1].round.Number > h.viewing[0].round.Number {
+		rounds--
 	}
-	round := &h.steps[len(h.steps)-1].round
-	h.numbers += 1 + round.Number%2
-	h.waiting = append(h.waiting, checkpoint{h.numbers, record.Merge(h.uncut...), round.Number, round.LeaseTime})
-	h.uncut = nil
+	return rounds
 }
 
-// beginStoring hands the oldest waiting checkpoint to the store while the
+// beginStoring hands the store a checkpoint of the oldest rounds while the
 // machine goes on, and scans a little of what it changed.
-func (h *host) beginStoring() {
-	if h.storing != nil || len(h.waiting) == 0 {
+func (h *host) beginStoring(rounds int) {
+	if h.storing != nil || rounds == 0 {
 		return
 	}
-	c, done := h.waiting[0], make(chan error, 1)
-	h.waiting, h.storing = h.waiting[1:], done
+	var changes []record.Batch
+	for _, s := range h.applied[:rounds] {
+		changes = append(changes, s.results.Changes)
+	}
+	last := &h.applied[rounds-1].round
+	c := checkpoint{h.last.number + 1 + last.Number%2, record.Merge(changes...), last.Number, last.LeaseTime}
+	done := make(chan error, 1)
+	h.storing = done
 	go func() {
 		first, _, _ := c.changes.Next()
 		done <- errors.Join(h.apply(c), h.checkScan(first.Key, nil, 200))
@@ -211,48 +329,61 @@ func (h *host) beginStoring() {
 }
 
 func (h *host) finishStoring() {
+	if h.storing != nil {
+		h.awaitStore()
+		h.machine.Stored(h.last.round)
+	}
+}
+
+// awaitStore is finishStoring with no word to the machine.
+func (h *host) awaitStore() {
 	if h.storing == nil {
 		return
 	}
 	err := <-h.storing
 	h.storing = nil
 	h.must("Store.Apply", err)
-	h.machine.Stored(h.last.round)
-	h.steps = slices.DeleteFunc(h.steps, func(s *step) bool { return s.round.Number <= h.last.round })
+	h.applied = slices.DeleteFunc(h.applied, func(s *step) bool { return s.round.Number <= h.last.round })
 }
 
-// storeAll brings the store up to the machine.
+// storeAll applies every round, and brings the store up to the machine.
 func (h *host) storeAll() {
-	h.cut()
-	for h.finishStoring(); len(h.waiting) > 0; h.finishStoring() {
-		h.beginStoring()
-	}
+	h.applyQueued(0)
+	h.releaseViews(0)
+	h.finishStoring()
+	h.beginStoring(len(h.applied))
+	h.finishStoring()
 }
 
 // bustle does at random what an executor does between rounds.
-func (h *host) bustle(random *rand.Rand) {
+func (h *host) bustle() {
 	h.machine.Fired(h.now, 64, nil)
 	h.machine.WantsPurge(h.now)
-	if random.IntN(8) == 0 {
-		h.cut()
+	if h.random.IntN(40) == 0 {
+		h.ahead = []int{0, 0, 1, 2, 5, 20, 100}[h.random.IntN(7)]
+		h.behind = []int{0, 1, 1, 3, 10, variant.MaxViews - 1}[h.random.IntN(6)]
+		h.releaseViews(h.behind)
 	}
-	if random.IntN(3) == 0 {
+	if h.random.IntN(3) == 0 {
 		h.finishStoring()
 	}
-	if random.IntN(4) == 0 {
-		h.beginStoring()
+	if h.random.IntN(6) == 0 {
+		h.beginStoring(max(h.storable()-h.random.IntN(2)*h.random.IntN(8), 0))
 	}
-	switch draw := random.IntN(1000); {
-	case draw < 10:
+	switch draw := h.random.IntN(1000); {
+	case draw < 6:
 		h.stop()
 		h.start()
-	case draw < 13:
+	case draw < 9:
 		h.finishStoring()
 		h.flush()
-	case draw < 16:
+	case draw < 12:
 		h.stop()
 		h.reopen()
 		h.checkAll("after reopening")
+		h.start()
+	case draw < 20:
+		h.unseat()
 		h.start()
 	}
 }

@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"testing"
 
 	"ledgerline/internal/core/record"
+	"ledgerline/internal/daemon/pagecache"
 	"ledgerline/internal/variant"
 	"ledgerline/internal/variant/model"
 )
@@ -25,6 +27,7 @@ type keeper struct {
 	t       testing.TB
 	variant Variant
 	dir     string
+	reader  *pagecache.Reader
 	store   variant.Store // nil while closed
 	mirror  variant.Store
 	kept    []checkpoint // applied, and not yet passed by the oldest mark
@@ -34,10 +37,35 @@ type keeper struct {
 }
 
 func newKeeper(t testing.TB, v Variant) *keeper {
-	k := &keeper{t: t, variant: v, dir: t.TempDir(), mirror: model.New()}
+	k := newClosedKeeper(t, v, t.TempDir())
 	k.open()
+	return k
+}
+
+func newClosedKeeper(t testing.TB, v Variant, dir string) *keeper {
+	k := &keeper{t: t, variant: v, dir: dir, reader: pagecache.New(dir), mirror: model.New()}
 	t.Cleanup(k.close)
 	return k
+}
+
+// fill loads records into an empty store as an import does, in batches that come in no order.
+func (k *keeper) fill(records record.Batch, leaseTime uint64) {
+	if len(records) == 0 {
+		return
+	}
+	batchBytes := min(len(records)/7, 4<<20)
+	batches := []record.Batch{nil}
+	for change := range records.All() {
+		if len(batches[len(batches)-1]) > batchBytes {
+			batches = append(batches, nil)
+		}
+		batches[len(batches)-1].Add(change)
+	}
+	for _, i := range rand.New(rand.NewPCG(5, 5)).Perm(len(batches)) {
+		k.must("Load", errors.Join(k.mirror.Load(batches[i]), k.store.Load(batches[i])))
+	}
+	k.must("Apply", k.apply(checkpoint{number: 1, leaseTime: leaseTime}))
+	k.flush()
 }
 
 func (k *keeper) must(what string, err error) {
@@ -46,14 +74,15 @@ func (k *keeper) must(what string, err error) {
 }
 
 func (k *keeper) open() {
-	store, err := k.variant.Open(variant.Options{Dir: k.dir, MemoryBytes: testMemoryBytes})
+	store, err := k.variant.Open(variant.Options{Dir: k.dir, MemoryBytes: testMemoryBytes, Reader: k.reader})
 	k.must("Open", err)
 	k.store = store
 	k.must("after Open", k.checkMarks())
 }
 
 func (k *keeper) close() {
-	if store := k.store; store != nil {
+	store := k.store
+	if store != nil {
 		k.store = nil
 		k.must("Close", store.Close())
 	}
@@ -65,7 +94,8 @@ func (k *keeper) checkMarks() error {
 		return fmt.Errorf("marks went from %d and %d to %d and %d, with checkpoint %d the last applied",
 			k.oldest, k.newest, oldest, newest, k.last.number)
 	}
-	k.oldest, k.newest = oldest, newest
+	k.oldest = oldest
+	k.newest = newest
 	for len(k.kept) > 0 && k.kept[0].number <= oldest {
 		k.kept = k.kept[1:]
 	}
@@ -73,7 +103,8 @@ func (k *keeper) checkMarks() error {
 }
 
 func (k *keeper) apply(c checkpoint) error {
-	k.kept, k.last = append(k.kept, c), c
+	k.kept = append(k.kept, c)
+	k.last = c
 	return errors.Join(k.mirror.Apply(c.number, c.changes), k.store.Apply(c.number, c.changes), k.checkMarks())
 }
 
@@ -97,7 +128,8 @@ func (k *keeper) reopen() {
 func (k *keeper) checkScan(start, end []byte, limit int) error {
 	want, _ := scan(k.mirror, start, end, limit)
 	got, err := scan(k.store, start, end, limit)
-	if err = errors.Join(err, got.Check()); err == nil && !bytes.Equal(got, want) {
+	err = errors.Join(err, got.Check())
+	if err == nil && !bytes.Equal(got, want) {
 		err = errors.New("records differ:\n" + describeBatches(got, want))
 	}
 	if err != nil {

@@ -18,7 +18,7 @@ const pagingNames = 4000
 // few pages are read in every round, so that a cached one would be served.
 func testPaging(t *testing.T, v Variant) {
 	r := newRig(t, v)
-	p := &pager{generator: newGenerator(r, rand.New(rand.NewPCG(1, 1)))}
+	p := &pager{generator: newGenerator(r, rand.New(rand.NewPCG(1, 1)), &profile{oddNameEvery: 25})}
 	p.fill()
 	for round := range 500 {
 		r.wait(time.Millisecond)
@@ -28,15 +28,18 @@ func testPaging(t *testing.T, v Variant) {
 		}
 		s := r.round(append(calls, p.lists()...)...)
 		for i := range s.round.Writes {
-			if reply := r.decode(s.results.Reply(i)); reply.Handle != 0 {
+			reply := r.decode(s.results.Reply(i))
+			if reply.Handle != 0 {
 				remember(&p.handles, reply.Handle, 20)
 			}
 		}
 		page := r.decode(s.answers[0])
-		if p.after = page.Page.Last; !page.More {
-			p.after, p.passes = "", p.passes+1
+		p.after = page.Page.Last
+		if !page.More {
+			p.after = ""
+			p.passes++
 		}
-		r.hosts[0].bustle(p.Rand)
+		r.hosts[0].bustle()
 	}
 	if p.passes < 3 {
 		t.Errorf("only %d passes over the directory", p.passes)
@@ -60,7 +63,7 @@ func (p *pager) fill() {
 	p.rig.expect(meta.OK, root, meta.Request{Op: meta.OpMkdir, Path: "big", Mode: 0o777})
 	p.rig.expect(meta.OK, root, meta.Request{Op: meta.OpMkdir, Path: "side", Mode: 0o777})
 	order := p.Perm(pagingNames)
-	p.rig.repeat(meta.OK, pagingNames*3/4, func(i int) meta.Request {
+	p.rig.repeat(meta.OK, root, pagingNames*3/4, func(i int) meta.Request {
 		return meta.Request{Op: pick(p.generator, meta.OpCreate, meta.OpCreate, meta.OpMkdir), Path: "big/" + pagingName(order[i]), Digest: meta.Digest{byte(i)}}
 	})
 }
@@ -90,13 +93,14 @@ func (p *pager) change(round int) meta.Call {
 		meta.Request{Op: meta.OpOpen, Path: big()},
 	)
 	p.lastID++
-	request.Session, request.ID = p.session, p.lastID
+	request.Session = p.session
+	request.ID = p.lastID
 	return meta.Call{Caller: root, Request: request}
 }
 
 func (p *pager) lists() (calls []meta.Call) {
 	list := func(after string, limit uint32) {
-		calls = append(calls, meta.Call{Caller: alice, Request: meta.Request{Op: meta.OpList, Path: "big", Name: after, Limit: limit}})
+		calls = append(calls, meta.Call{Caller: alice, Request: meta.Request{Op: meta.OpList, Path: "big", Name: after, Limit: limit, Flags: pick(p.generator, 0, meta.WithXattrs)}})
 	}
 	list(p.after, pick[uint32](p.generator, 100, 100, 100, 100, 7, 0))
 	list("", 100)

@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"ledgerline/internal/core/record"
 	"ledgerline/internal/variant"
 	"ledgerline/internal/variant/model"
 	"ledgerline/meta"
@@ -26,85 +28,121 @@ var (
 
 // rig gives the same rounds to the model and to any number of variants.
 type rig struct {
-	t     testing.TB
-	model variant.Machine
-	hosts []*host
-	// next is the coming round. A test sets its rules, times, decisions and purge, and
-	// may fix its seed.
+	t       testing.TB
+	model   *model.Machine
+	checker model.Checker
+	// auditedRecords is the largest state whose invariants are checked after every round. One that is
+	// n times as large is checked after every n'th, and unchecked counts the rounds since the last.
+	auditedRecords, unchecked int
+	hosts                     []*host
+	// next is the coming round. A test sets its times, decisions and purge, and may fix its seed.
 	next variant.Round
+	now  time.Duration // the executors' clock
+	// begun is the round that the model has begun, or nil.
+	begun *step
 }
 
-func newRig(t testing.TB, variants ...Variant) *rig {
-	r := &rig{t: t, next: variant.Round{Number: 1, Rules: meta.OldestRules, Now: 7 * time.Second}}
-	var err error
-	r.model, err = model.New().Start(0, r.next.Now)
-	must(t, "model", err)
+func newRig(t testing.TB, variants ...Variant) *rig { return newLoadedRig(t, nil, 0, variants...) }
+
+// newLoadedRig begins with a state that no variant made (§16).
+func newLoadedRig(t testing.TB, records record.Batch, leaseTime uint64, variants ...Variant) *rig {
+	r := &rig{t: t, auditedRecords: 3000, next: variant.Round{Number: 1, Rules: meta.Rules4, LeaseTime: leaseTime}, now: 7 * time.Second}
+	store := model.New()
+	must(t, "model", store.Load(records))
+	r.model = store.NewMachine(leaseTime, r.now)
 	for _, v := range variants {
-		r.hosts = append(r.hosts, newHost(t, v, r.next.Now))
-		r.next.Rules = v.newestRules()
+		r.join(v)
 	}
 	return r
+}
+
+// join adds a variant, whose store is loaded with the model's present records.
+func (r *rig) join(v Variant) {
+	k := newKeeper(r.t, v)
+	k.fill(r.model.Export(), r.next.LeaseTime)
+	r.hosts = append(r.hosts, newHost(k, r.now))
 }
 
 // wait moves every clock on.
 func (r *rig) wait(d time.Duration) {
 	r.next.WallTime += d.Nanoseconds()
 	r.next.LeaseTime += uint64(d.Milliseconds())
-	r.next.Now += d
+	r.now += d
 }
 
-// round applies the writes among the calls as one round, then makes the reads,
-// and fails the test if any variant differs from the model.
-func (r *rig) round(calls ...meta.Call) *step {
-	r.t.Helper()
-	s := &step{round: r.next}
+func (r *rig) begin() {
+	s := &step{round: r.next, now: r.now}
 	s.round.Seed = cmp.Or(s.round.Seed, sha256.Sum256(binary.BigEndian.AppendUint64(nil, s.round.Number)))
-	r.next.Number, r.next.Decisions, r.next.Purge = r.next.Number+1, nil, false
-	for _, call := range calls {
-		if err := call.Check(); err != nil {
-			r.t.Fatalf("the test is wrong: %s: %v", describeCall(&call), err)
-		}
-		if call.Needs() > s.round.Rules {
-			r.t.Fatalf("the test is wrong: %s: not under rules %d", describeCall(&call), s.round.Rules)
-		}
-		if call.Op.IsRead() {
-			s.reads = append(s.reads, call)
-		} else {
-			s.round.Writes = append(s.round.Writes, call)
-		}
+	r.next.Number++
+	r.next.Decisions = nil
+	r.next.Purge = false
+	r.begun = s
+	r.model.Begin(&s.round, s.now, &s.results)
+}
+
+// add adds a call to the round that has begun. It returns the reply to a write, and nil for a read.
+func (r *rig) add(call meta.Call) []byte {
+	err := call.Check()
+	if err != nil {
+		r.t.Fatalf("the test is wrong: %s: %v", describeCall(&call), err)
 	}
-	must(r.t, "model", r.model.Apply(&s.round, &s.results))
+	if call.Op.IsRead() {
+		r.begun.reads = append(r.begun.reads, call)
+		return nil
+	}
+	r.begun.round.Writes = append(r.begun.round.Writes, call)
+	return r.model.Write(&call)
+}
+
+// end ends the round, answers its reads, and passes it on to the variants.
+func (r *rig) end() *step {
+	r.t.Helper()
+	s := r.begun
+	r.begun = nil
+	r.model.End()
 	s.results.Changes = s.results.Changes.Sorted()
 	for i := range s.reads {
-		s.answers = append(s.answers, r.ask(&s.reads[i]))
+		s.answers = append(s.answers, r.model.Ask(&s.reads[i]))
+	}
+	r.unchecked++
+	if r.unchecked*r.auditedRecords >= r.model.Records() {
+		r.checkInvariants()
 	}
 	for _, h := range r.hosts {
-		h.run(s)
+		h.submit(s)
 	}
 	return s
 }
 
-// ask makes a read of the model alone.
-func (r *rig) ask(call *meta.Call) []byte {
-	answer, err := r.model.Read(call, nil)
-	must(r.t, "model", err)
-	return answer
+func (r *rig) checkInvariants() {
+	r.unchecked = 0
+	must(r.t, fmt.Sprintf("the model or the specification is wrong: after round %d", r.next.Number-1), r.checker.Check(r.model))
+}
+
+// round applies the writes among the calls as one round, and then makes the reads. The test
+// fails if a variant differs from the model, though one that plans ahead may do so only later.
+func (r *rig) round(calls ...meta.Call) *step {
+	r.t.Helper()
+	r.begin()
+	for _, call := range calls {
+		r.add(call)
+	}
+	return r.end()
+}
+
+// ask makes a read of the model alone, as root.
+func (r *rig) ask(request meta.Request) meta.Reply {
+	request.Flags |= meta.Heavy
+	return r.decode(r.model.Ask(&meta.Call{Caller: root, Request: request}))
 }
 
 func (r *rig) decode(encoded []byte) (reply meta.Reply) {
-	must(r.t, "the model's reply", reply.Decode(string(encoded)))
+	err := reply.Decode(string(encoded))
+	if err != nil {
+		r.t.Fatalf("the model's reply %x: %v", encoded, err)
+	}
 	return reply
 }
-
-// replies returns the replies to the writes, and then those to the reads.
-func (s *step) replies() (replies [][]byte) {
-	for i := range s.round.Writes {
-		replies = append(replies, s.results.Reply(i))
-	}
-	return append(replies, s.answers...)
-}
-
-func (s *step) calls() []meta.Call { return slices.Concat(s.round.Writes, s.reads) }
 
 // expect makes one call that must get the code.
 func (r *rig) expect(code meta.Code, caller meta.Caller, request meta.Request) meta.Reply {
@@ -117,10 +155,49 @@ func (r *rig) expect(code meta.Code, caller meta.Caller, request meta.Request) m
 	return reply
 }
 
-// restart makes every variant store all that it has, and start from there.
-func (r *rig) restart() {
+// repeat makes n writes, in large rounds, all of which must get the code. It returns the last reply.
+func (r *rig) repeat(code meta.Code, caller meta.Caller, n int, request func(i int) meta.Request) meta.Reply {
+	r.t.Helper()
+	const perRound, storeEvery = 2000, 8
+	last := code.Reply()
+	for i := 0; i < n; {
+		r.begin()
+		for end := min(n, i+perRound); i < end; i++ {
+			call := meta.Call{Caller: caller, Request: request(i)}
+			last = r.add(call)
+			if meta.Code(last[0]) != code {
+				r.t.Fatalf("%d: %s: the model answers %v, want %v", i, describeCall(&call), meta.Code(last[0]), code)
+			}
+		}
+		r.end()
+		if r.next.Number%storeEvery == 0 {
+			r.storeAll()
+		}
+	}
+	return r.decode(last)
+}
+
+// openSessions returns the first of n sessions with consecutive numbers.
+func (r *rig) openSessions(caller meta.Caller, n int) uint64 {
+	request := meta.Request{Op: meta.OpOpenSession, TTL: meta.MaxTTLMillis}
+	return r.repeat(meta.OK, caller, n, func(int) meta.Request { return request }).Session + 1 - uint64(n)
+}
+
+func (r *rig) purge() *step {
+	r.next.Purge = true
+	return r.round()
+}
+
+func (r *rig) storeAll() {
 	for _, h := range r.hosts {
 		h.storeAll()
+	}
+}
+
+// restart makes every variant store all that it has, and start from there.
+func (r *rig) restart() {
+	r.storeAll()
+	for _, h := range r.hosts {
 		h.stop()
 		h.start()
 	}
@@ -128,8 +205,19 @@ func (r *rig) restart() {
 
 // finish checks that every store ends up with the model's records.
 func (r *rig) finish() {
+	r.checkInvariants()
+	r.storeAll()
 	for _, h := range r.hosts {
-		h.storeAll()
 		h.checkAll("at the end")
 	}
 }
+
+// replies returns the replies to the writes, and then those to the reads.
+func (s *step) replies() (replies [][]byte) {
+	for i := range s.round.Writes {
+		replies = append(replies, s.results.Reply(i))
+	}
+	return append(replies, s.answers...)
+}
+
+func (s *step) calls() []meta.Call { return slices.Concat(s.round.Writes, s.reads) }

@@ -24,23 +24,24 @@ func testStore(t *testing.T, v Variant) {
 	run("flush", testFlush)
 	run("recover", testRecover)
 	run("resync", testResync)
+	t.Run("crash", func(t *testing.T) { testCrash(t, v, history) })
 }
 
 // makeHistory returns the checkpoints of a random run of the model. Only real
 // records will do, because a store may lay them out by what they mean.
 func makeHistory(t *testing.T) (history []checkpoint) {
 	r := newRig(t)
-	g := newGenerator(r, rand.New(rand.NewPCG(2, 2)))
+	g := newGenerator(r, rand.New(rand.NewPCG(2, 2)), &profiles[0])
 	for i := range 30 {
-		var calls []meta.Call
+		calls := []meta.Call{{Caller: root, Request: meta.Request{Op: meta.OpMkdir, Path: "~"}}}
 		for range 200 {
-			path := fmt.Sprint("bulk", g.IntN(5000))
-			op := pick(g, meta.OpCreate, meta.OpCreate, meta.OpCreate, meta.OpSetXattr, meta.OpUnlink)
-			calls = append(calls, meta.Call{Caller: root, Request: meta.Request{Op: op, Path: "~/" + path, Name: "a", Digest: meta.Digest{byte(i)}}})
+			op := pick(g, meta.OpCreate, meta.OpCreate, meta.OpCreate, meta.OpMkdir, meta.OpSetXattr, meta.OpUnlink)
+			request := meta.Request{Op: op, Path: fmt.Sprint("~/bulk", g.IntN(5000)), Name: "a", Digest: meta.Digest{byte(i)}}
+			request.Prefix = pick[uint8](g, 0, 5)
+			calls = append(calls, meta.Call{Caller: root, Request: request})
 		}
-		mkdir := meta.Call{Caller: root, Request: meta.Request{Op: meta.OpMkdir, Path: "~"}}
-		changes := []record.Batch{r.round(append([]meta.Call{mkdir}, calls...)...).results.Changes}
-		for range 5 {
+		changes := []record.Batch{r.round(calls...).results.Changes}
+		for range 8 {
 			changes = append(changes, g.step().results.Changes)
 		}
 		history = append(history, checkpoint{number: uint64(3*i + 1), changes: record.Merge(changes...)})
@@ -54,7 +55,9 @@ func testEmptyStore(k *keeper, _ []checkpoint) {
 	k.reopen()
 	var absent record.Batch
 	absent.Delete([]byte("d\x00\x00\x00\x00\x00\x00\x00\x01name"))
-	absent.Delete([]byte("i\x00\x00\x00\x00\x00\x00\x00\x02"))
+	absent.Delete([]byte("e\x00\x00\x00\x00\x00\x00\x00\x01name"))
+	absent.Delete([]byte("h\x00\x00\x00\x00\x00\x00\x00\x02handle.."))
+	absent.Delete([]byte("j\x00\x00\x00\x00\x00\x00\x00\x02"))
 	absent.Delete([]byte("l\x00\x00\x00\x00\x00\x00\x00\x03"))
 	for i, changes := range []record.Batch{nil, absent, nil} {
 		k.must("Apply", k.apply(checkpoint{number: uint64(5 + i), changes: changes}))
@@ -87,7 +90,7 @@ func testScan(k *keeper, history []checkpoint) {
 				k.checkScan(start, end, 300), k.checkScan(start, nil, 1+random.IntN(20)), k.checkScan(start, start, noLimit)))
 		}
 	}
-	for _, table := range []byte("\x00abcdefghijklrsxz\xfe") {
+	for _, table := range []byte("\x00abcdefghijklmnopqrstuvwxyz\xfe") {
 		k.must("one table", errors.Join(k.checkScan([]byte{table}, []byte{table + 1}, noLimit), k.checkScan(nil, []byte{table}, 3)))
 	}
 	k.checkAll("at the end")
@@ -95,7 +98,8 @@ func testScan(k *keeper, history []checkpoint) {
 
 func testFlush(k *keeper, history []checkpoint) {
 	for i, c := range history {
-		if k.must("Apply", k.apply(c)); i%10 == 9 {
+		k.must("Apply", k.apply(c))
+		if i%10 == 9 {
 			k.flush()
 			k.reopen()
 			k.checkAll("after Flush and reopening")

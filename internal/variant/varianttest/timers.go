@@ -2,8 +2,10 @@ package varianttest
 
 import (
 	"bytes"
+	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -11,7 +13,7 @@ import (
 	"ledgerline/meta"
 )
 
-// The timer rules of §7.
+// The timer rules of §9.
 const (
 	horizon        = 1000 * time.Millisecond
 	firstWithin    = 20 * time.Millisecond
@@ -27,7 +29,7 @@ type referee struct {
 	*rig
 	timers    map[variant.Timer]*timerHistory // those that may yet fire
 	deadlines deadlines
-	latest    variant.Round
+	latest    *step
 	limit     int // given to Fired
 
 	session, lastID uint64
@@ -56,7 +58,7 @@ func testTimers(t *testing.T, v Variant) {
 	run("lease time stands still", func(f *referee) {
 		f.acquire(100)
 		for range 100 {
-			f.next.Now += 10 * time.Millisecond
+			f.now += 10 * time.Millisecond
 			f.apply()
 			f.poll()
 		}
@@ -71,6 +73,7 @@ func testTimers(t *testing.T, v Variant) {
 	})
 	run("renewed or released", testTimersReplaced)
 	run("decided", testTimersDecided)
+	run("revoked", testTimersRevoked)
 	run("after Start", func(f *referee) {
 		f.acquire(10, 500, 3000)
 		f.pass(200*time.Millisecond, 10*time.Millisecond)
@@ -109,10 +112,22 @@ func testTimersDecided(f *referee) {
 	f.next.Decisions = leases[:2]
 	f.apply()
 	f.pass(2*time.Second, 10*time.Millisecond)
-	// So does the session, but not the leases that end with it.
+	// So does the session. Its leases are dead, and keep their timers until the purge deletes them.
 	f.next.LeaseTime += 5000
 	f.next.Decisions = []variant.Timer{{ID: f.session, Deadline: f.deadlines[f.session]}}
 	f.apply()
+	f.pass(2*time.Second, 10*time.Millisecond)
+	f.next.Purge = true
+	f.apply()
+}
+
+// testTimersRevoked has a session that keeps its timer, and one that loses it.
+func testTimersRevoked(f *referee) {
+	f.acquire(100, 3000)
+	f.send(meta.Request{Op: meta.OpOpenSession, TTL: 500})
+	f.apply(meta.Call{Caller: root, Request: meta.Request{Op: meta.OpRevoke, Name: root.Name}})
+	f.pass(5*time.Second, 10*time.Millisecond)
+	f.apply(meta.Call{Caller: root, Request: meta.Request{Op: meta.OpRevoke, Name: root.Name, Flags: meta.Override}})
 }
 
 func testTimersRandom(f *referee) {
@@ -144,7 +159,7 @@ func testTimersRandom(f *referee) {
 // apply runs a round, and follows the timers that it starts and ends.
 func (f *referee) apply(calls ...meta.Call) *step {
 	s := f.round(calls...)
-	f.latest = s.round
+	f.latest = s
 	f.deadlines.follow(s.results.Changes)
 	for i, timer := range s.round.Decisions {
 		if !slices.Contains(s.results.Void, i) {
@@ -166,7 +181,8 @@ func (f *referee) apply(calls ...meta.Call) *step {
 
 func (f *referee) send(request meta.Request) meta.Reply {
 	f.lastID++
-	request.Session, request.ID = f.session, f.lastID
+	request.Session = f.session
+	request.ID = f.lastID
 	return f.decode(f.apply(meta.Call{Caller: root, Request: request}).results.Reply(0))
 }
 
@@ -181,7 +197,8 @@ func (f *referee) acquire(ttlsMillis ...uint32) (timers []variant.Timer) {
 // pass lets time go by, with an empty round now and then.
 func (f *referee) pass(d, roundEvery time.Duration) {
 	for elapsed := pollEvery; elapsed <= d; elapsed += pollEvery {
-		if f.wait(pollEvery); elapsed%roundEvery == 0 {
+		f.wait(pollEvery)
+		if elapsed%roundEvery == 0 {
 			f.apply()
 		}
 		f.poll()
@@ -189,11 +206,11 @@ func (f *referee) pass(d, roundEvery time.Duration) {
 }
 
 func (f *referee) poll() {
-	now := f.next.Now
-	reached := f.latest.LeaseTime + uint64(min(now-f.latest.Now, horizon).Milliseconds())
+	now := f.now
+	reached := f.latest.round.LeaseTime + uint64(min(now-f.latest.now, horizon).Milliseconds())
 	fail := func(timer variant.Timer, problem string) {
 		f.t.Fatalf("timer %+v %s; now is %v, and the latest round came at %v with lease time %d; %+v",
-			timer, problem, now, f.latest.Now, f.latest.LeaseTime, f.timers[timer])
+			timer, problem, now, f.latest.now, f.latest.round.LeaseTime, f.timers[timer])
 	}
 	for _, timer := range f.fired(now) {
 		switch history := f.timers[timer]; {
@@ -238,31 +255,75 @@ func (f *referee) fired(now time.Duration) (timers []variant.Timer) {
 	return timers
 }
 
-// testPurgeSchedule checks the last paragraph of §8.
+// testPurgeSchedule checks the last table of §13.
 func testPurgeSchedule(t *testing.T, v Variant) {
-	const soonest, latest, tick = 100 * time.Millisecond, time.Second, 5 * time.Millisecond
-	r := newRig(t, v)
-	wants := func() bool { return r.hosts[0].machine.WantsPurge(r.next.Now) }
-	idle := func() {
-		r.round()
-		r.wait(tick)
+	const ms = time.Millisecond
+	run := func(name string, soonest, latest time.Duration, makeWork func(*rig)) {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, v)
+			makeWork(r)
+			for i := range 6 {
+				if i%3 == 0 {
+					r.restart()
+				}
+				checkPurgeWanted(r, soonest, latest)
+				r.purge()
+			}
+		})
 	}
-	for i := range 12 {
-		var waited time.Duration
-		for ; !wants(); waited += tick {
-			if idle(); waited >= latest {
-				t.Fatalf("no purge wanted for %v", waited)
-			}
+	run("idle", 100*ms, time.Second, func(r *rig) { r.openSessions(alice, 1) })
+	run("an ended session", 5*ms, 20*ms, func(r *rig) {
+		session := r.openSessions(root, 1)
+		r.repeat(meta.OK, root, 6*meta.PurgeWork, func(i int) meta.Request {
+			return meta.Request{Op: meta.OpOpen, Session: session, ID: uint64(1 + i)}
+		})
+		r.expect(meta.OK, root, meta.Request{Op: meta.OpCloseSession, Session: session})
+	})
+	run("an ended feed", 5*ms, 20*ms, func(r *rig) {
+		r.expect(meta.OK, root, meta.Request{Op: meta.OpWatch})
+		r.repeat(meta.OK, root, 6*meta.PurgeEvents, func(int) meta.Request { return meta.Request{Op: meta.OpSetAttr, Set: meta.SetAtime} })
+		r.expect(meta.OK, root, meta.Request{Op: meta.OpUnwatch})
+	})
+	run("a job", 5*ms, 20*ms, func(r *rig) {
+		r.expect(meta.OK, root, meta.Request{Op: meta.OpWatch})
+		r.expect(meta.OK, root, meta.Request{Op: meta.OpCreate, Path: "f"})
+		r.repeat(meta.OK, root, 6*meta.PurgeTurns, func(i int) meta.Request {
+			return meta.Request{Op: meta.OpLink, Path: "f", ToPath: fmt.Sprint(i)}
+		})
+		r.expect(meta.OK, root, meta.Request{Op: meta.OpSetAttr, Path: "f", Set: meta.SetAtime})
+	})
+	run("many retry units", 20*ms, 60*ms, func(r *rig) {
+		const sessions = 12 // each reply below is five units
+		first := r.openSessions(root, sessions)
+		r.expect(meta.OK, root, meta.Request{Op: meta.OpCreate, Path: "f", Value: strings.Repeat("l", meta.MaxLocator)})
+		r.repeat(meta.OK, root, 10_001, func(i int) meta.Request {
+			return meta.Request{Op: meta.OpSetAttr, Path: "f", Session: first + uint64(i%sessions), ID: uint64(1 + i/sessions)}
+		})
+	})
+}
+
+// checkPurgeWanted is called just after a purge, or the machine's start.
+func checkPurgeWanted(r *rig, soonest, latest time.Duration) {
+	wants := func() bool { return r.hosts[0].machine.WantsPurge(r.now) }
+	idle := func() {
+		r.wait(max(latest/50, time.Millisecond))
+		r.round()
+	}
+	began := r.now
+	for !wants() {
+		if r.now-began >= latest {
+			r.t.Fatalf("no purge wanted for %v", r.now-began)
 		}
-		if i > 0 && waited < soonest {
-			t.Fatalf("a purge wanted %v after the last", waited)
+		idle()
+	}
+	if r.now-began < soonest {
+		r.t.Fatalf("a purge wanted %v after the last, or the machine's start", r.now-began)
+	}
+	for range 5 {
+		idle()
+		if !wants() {
+			r.t.Fatal("the variant stopped wanting a purge, though no round brought one")
 		}
-		for range i % 2 * 50 {
-			if idle(); !wants() {
-				t.Fatal("the variant stopped wanting a purge, though no round brought one")
-			}
-		}
-		r.purge()
 	}
 }
 

@@ -44,3 +44,11 @@ describe() (
 )
 
 same_tree() { diff <(describe "$1") <(describe "$2"); }
+
+# eventually COMMAND... repeats a command until it succeeds, for far longer than it should need.
+eventually() { for _ in {1..600}; do "$@" && return; sleep 0.1; done; "$@"; }
+
+# is_retained PATH... checks that each is under compliance.
+is_retained() { [[ $(ledgerline stat --json "$@" | grep -c '"retain_mode":"compliance"') == "$#" ]]; }
+
+as_alice() { ledgerline --config "$ALICE" "$@"; }

@@ -2,44 +2,75 @@
 // of all the monitors, so that no single clock can hurry either. Executors'
 // clocks have no say, since a lying variant can make its own read anything.
 //
-// The leader probes its peers every tick. Each monitor's clock has a tally of
-// the time that it has measured between probes, and lease time follows the
-// median tally, or the lesser when only two answer.
+// Lease time is two times. The stamp dates leases, and the proven time, which
+// follows it, ends them. The leader probes every monitor each tick, itself too,
+// and keeps a tally for each. A tally runs by that monitor's monotonic clock from
+// one probe to the next, but never passes the stamp that the earlier of the two
+// was sent at. Proven time is the median tally, or the lesser of two. The stamp
+// stays far enough ahead of it for a probe to go out and come back. It gains that
+// lead only by running on while proven time waits, and never by a leap, because
+// files in vaults settle by the stamp.
 //
-// A lease is dated with a lease time that lags real time, and must not be cut
-// short when that lag is made up. At most two of the steps after any moment
-// measure time from before it, each step is capped, and so is the lead that a
-// tally can store up. So the lag never exceeds meta.GraceMillis, which every
-// deadline includes. Time beyond the caps is lost for good: in a stall, lease
-// time stands still.
+// So no lease is short, whatever the delays. When a lease is dated, no tally is
+// past its stamp. A good clock's tally passes it only by time that was measured
+// afterwards, or by being raised to an earlier proven time. And proven time
+// is no more than some good clock's tally. It therefore passes that stamp no
+// faster than real time does. In a stall, time beyond the stamp is lost for good.
 package clock
 
 import (
 	"slices"
 	"time"
 
+	"ledgerline/internal/core/node"
 	"ledgerline/meta"
 )
 
 const (
-	maxStep = 20 * time.Millisecond
-	// One millisecond of the grace is for rounding.
-	maxLead = (meta.GraceMillis-1)*time.Millisecond - 2*maxStep
+	// Timers are decided leeway ahead of proven time, out of the grace that every
+	// deadline includes. The rest of the grace is for rounding.
+	leeway = (meta.GraceMillis - 10) * time.Millisecond
+	// The stamp leads by a round trip and a quarter, and tickLead for the ticks at
+	// either end; by no less than leeway, and by no more than maxLead.
+	tickLead = 20 * time.Millisecond
+	maxLead  = 500 * time.Millisecond
 
-	firstSerial = 1
+	// MaxUnprovenMillis is the most that LeaseTime is ahead of Decidable.
+	MaxUnprovenMillis = uint32((maxLead - leeway) / time.Millisecond)
+
+	// openProbes is how many of the latest probes may still be answered.
+	openProbes = 256
 )
 
 // Clock is one leader's time. It is a state machine without I/O.
+//
+// Neither stamp nor proven ever falls, and neither proven nor any tally is past stamp.
 type Clock struct {
-	lease time.Duration
-	wall  wall
+	stamp, proven time.Duration
+	// sinceTick is the time that the leader's own clock has measured since the last Tick.
+	sinceTick time.Duration
+	wall      wall
+	// runsOnFrom is the proven time past which wall time runs on. Whenever that follows a reading it
+	// becomes the stamp, which proven time passes no faster than real time, though it may reach it in a step.
+	runsOnFrom time.Duration
 	// stamped is the last round's wall time. It is kept apart from wall, where the
 	// microseconds that separate rounds would add up for as long as time runs on.
 	stamped int64
-	// serial is that of the open probe. A probe closes once two monitors have answered it.
+	// read is set once two monitors have answered.
+	read bool
+	// serial is that of the latest probe, and probes has each that is open at its serial's remainder.
 	serial uint64
+	probes [openProbes]probe
 	// sources has one entry for each monitor, the leader's own first.
 	sources []source
+}
+
+// Stamps are a round's times.
+type Stamps struct {
+	LeaseMillis uint64
+	// UnprovenMillis is LeaseTime less Decidable.
+	UnprovenMillis uint32
+	WallTime       int64
 }
 
 // Reading is a monitor's answer to a probe.
@@ -50,35 +81,48 @@ type Reading struct {
 	SawService bool
 }
 
+// probe is where lease time stood when one was sent.
+type probe struct {
+	proven time.Duration
+	// ceiling is the stamp, or the proven time while lease time stands still.
+	ceiling time.Duration
+}
+
 // source is what is known of one monitor's clock.
 type source struct {
-	// Reading answered the probe with this serial.
+	// Reading answered the probe with this serial and this ceiling.
 	Reading
-	serial uint64
-	// elapsed is the time since the answer before, and counts only if that was
-	// to the probe before, which measured says.
-	elapsed  time.Duration
-	measured bool
-	// lead is this clock's tally less lease time. It stays within maxLead.
-	lead time.Duration
+	serial  uint64
+	ceiling time.Duration
+	tally   time.Duration
+	// answered is set by the first reading, and fresh by each until it has been used.
+	answered, fresh bool
 }
 
-// New resumes from the stamps of the last committed round.
-func New(monitors int, leaseMillis uint64, wallTime int64) *Clock {
-	return &Clock{
-		lease:   time.Duration(leaseMillis) * time.Millisecond,
-		wall:    wall{now: wallTime},
-		stamped: wallTime,
-		serial:  firstSerial,
-		sources: make([]source, monitors),
+// New resumes from the stamps of the last committed round. The nonce must be
+// random, so that no answer to an earlier leader's probe fits one of this leader's.
+func New(monitors int, nonce uint64, last Stamps) *Clock {
+	stamp := time.Duration(last.LeaseMillis) * time.Millisecond
+	c := &Clock{
+		stamp:      stamp,
+		proven:     stamp - time.Duration(last.UnprovenMillis)*time.Millisecond - leeway,
+		wall:       wall{now: last.WallTime},
+		runsOnFrom: stamp,
+		stamped:    last.WallTime,
+		serial:     nonce >> 1,
 	}
+	c.sources = slices.Repeat([]source{{serial: c.serial, ceiling: c.proven, tally: c.proven}}, monitors)
+	return c
 }
 
-// LeaseTime is the present lease time in milliseconds.
-func (c *Clock) LeaseTime() uint64 { return uint64(c.lease / time.Millisecond) }
+// LeaseTime is the stamp for a round, in milliseconds.
+func (c *Clock) LeaseTime() uint64 { return uint64(c.stamp / time.Millisecond) }
+
+// Decidable is the latest deadline for which a timer may be decided. It is never past LeaseTime.
+func (c *Clock) Decidable() uint64 { return uint64(min(c.stamp, c.proven+leeway) / time.Millisecond) }
 
 // Ready reports whether the clocks have been read, so that Stamp is the time of day.
-func (c *Clock) Ready() bool { return c.serial > firstSerial && c.wall.now != 0 }
+func (c *Clock) Ready() bool { return c.read && c.wall.now != 0 }
 
 // Stamp returns the wall time for a round. It always rises.
 func (c *Clock) Stamp() int64 {
@@ -99,38 +143,66 @@ func (c *Clock) AcceptStep() {
 // Read records the answer of a monitor (0 is the leader) to a probe.
 func (c *Clock) Read(monitor int, serial uint64, reading Reading) {
 	s := &c.sources[monitor]
-	if serial != c.serial || serial == s.serial {
+	if serial <= s.serial || serial > c.serial || c.serial-serial >= openProbes {
 		return
 	}
-	s.measured = s.serial != 0 && s.serial+1 == serial
-	s.elapsed = min(max(reading.Monotonic-s.Monotonic, 0), maxStep)
-	s.serial = serial
-	s.Reading = reading
+	asked := c.probes[serial%openProbes]
+	elapsed := min(max(reading.Monotonic-s.Monotonic, 0), maxLead)
+	if monitor == 0 {
+		c.sinceTick += elapsed
+	}
+	tally := min(s.tally+elapsed, s.ceiling)
+	*s = source{Reading: reading, serial: serial, ceiling: asked.ceiling, tally: max(tally, asked.proven), answered: true, fresh: true}
 }
 
-// Tick closes the open probe if a peer has answered it, and returns the serial
-// of the probe to send, which is the same one again if none has. Lease time
-// moves only if running is set.
-func (c *Clock) Tick(running bool) (serial uint64) {
+// Tick follows the answers that have come, and returns the serial of a probe to send. Lease
+// time moves only if running is set. The round trip decides its pace, and never its safety.
+func (c *Clock) Tick(running bool, roundTrip time.Duration) (serial uint64) {
 	var walls []int64
 	for _, s := range c.sources {
-		if s.serial == c.serial {
+		if s.fresh {
 			walls = append(walls, s.Wall)
 		}
 	}
-	if len(walls) < 2 {
-		return c.serial
+	if len(walls) >= 2 {
+		c.advance(running, walls)
 	}
-	if c.serial == firstSerial {
+	sent := probe{proven: c.proven, ceiling: c.proven}
+	if running {
+		lead := min(max(tickLead+roundTrip*5/4, leeway), maxLead)
+		// A tick counts even if the leader's clock has stopped.
+		ranOn := c.stamp + max(c.sinceTick, node.Tick)
+		c.stamp = max(c.stamp, c.proven+leeway, min(c.proven+lead, ranOn))
+		sent.ceiling = c.stamp
+	}
+	c.sinceTick = 0
+	c.serial++
+	c.probes[c.serial%openProbes] = sent
+	return c.serial
+}
+
+// advance moves proven time and wall time, when two monitors or more have newly answered.
+func (c *Clock) advance(running bool, walls []int64) {
+	if !c.read {
+		c.read = true
 		c.wall.allowance = c.firstAllowance()
 	}
-	var step time.Duration
-	if running {
-		step = c.advance()
+	var tallies []time.Duration
+	for i := range c.sources {
+		s := &c.sources[i]
+		if s.fresh || s.answered && c.serial-s.serial < openProbes {
+			tallies = append(tallies, s.tally)
+		}
+		s.fresh = false
 	}
-	c.wall.advance(walls, step)
-	c.serial++
-	return c.serial
+	if running {
+		c.proven = max(c.proven, lowMedian(tallies))
+	}
+	followed := c.wall.advance(walls, max(c.proven-c.runsOnFrom, 0))
+	c.runsOnFrom = max(c.runsOnFrom, c.proven)
+	if followed {
+		c.runsOnFrom = c.stamp
+	}
 }
 
 // firstAllowance is how much time may have passed since the last committed round.
@@ -142,29 +214,6 @@ func (c *Clock) firstAllowance() time.Duration {
 		return 0
 	}
 	return maxStoppedStep
-}
-
-// advance takes one step. A clock that fell behind or missed a probe is brought
-// up to lease time before the step, never after it: its reading may be older
-// than the time that the step measures, which it would then count a second time.
-func (c *Clock) advance() (step time.Duration) {
-	var tallies []time.Duration
-	for i := range c.sources {
-		if s := &c.sources[i]; s.serial == c.serial && s.measured {
-			s.lead = max(s.lead+s.elapsed, -maxLead)
-			tallies = append(tallies, s.lead)
-		} else {
-			s.lead = 0
-		}
-	}
-	if len(tallies) >= 2 {
-		step = min(max(lowMedian(tallies), 0), maxStep)
-	}
-	c.lease += step
-	for i := range c.sources {
-		c.sources[i].lead = min(c.sources[i].lead-step, maxLead)
-	}
-	return step
 }
 
 func lowMedian(values []time.Duration) time.Duration {

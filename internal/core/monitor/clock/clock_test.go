@@ -54,7 +54,9 @@ type world struct {
 }
 
 func newWorld(monitors, bad int, f fault, seed uint64) *world {
-	return &world{clock: New(monitors, 0, epoch), serial: firstSerial, bad: bad, fault: f, random: rand.New(rand.NewPCG(seed, 0))}
+	w := &world{clock: New(monitors, 0, Stamps{WallTime: epoch}), bad: bad, fault: f, random: rand.New(rand.NewPCG(seed, 0))}
+	w.serial = w.clock.Tick(false, 0)
+	return w
 }
 
 func (w *world) lease() time.Duration { return time.Duration(w.clock.LeaseTime()) * time.Millisecond }
@@ -73,7 +75,7 @@ func (w *world) pass(b beat) {
 		}
 	}
 	w.now += b.length
-	w.serial = w.clock.Tick(!b.stopped)
+	w.serial = w.clock.Tick(!b.stopped, 0)
 }
 
 // rhythm draws a few beats, to be repeated: a gain that chance would average
@@ -81,7 +83,7 @@ func (w *world) pass(b beat) {
 func (w *world) rhythm() []beat {
 	beats := make([]beat, 1+w.random.IntN(6))
 	for i := range beats {
-		length := []time.Duration{tick / 7, tick, tick, 2 * tick, maxStep, time.Second}[w.random.IntN(6)]
+		length := []time.Duration{tick / 7, tick, tick, 2 * tick, 4 * tick, time.Second}[w.random.IntN(6)]
 		beats[i] = beat{length: length, stopped: w.random.IntN(20) == 0}
 		for follower := 1; follower < mostMonitors; follower++ {
 			beats[i].readAt[follower] = []time.Duration{-1, 0, length}[w.random.IntN(3)]

@@ -32,7 +32,8 @@ type wall struct {
 }
 
 // advance follows two or more readings, and the step that lease time has just taken.
-func (w *wall) advance(readings []int64, leaseStep time.Duration) {
+// It reports whether it took a reading as it was.
+func (w *wall) advance(readings []int64, leaseStep time.Duration) (followed bool) {
 	slices.Sort(readings)
 	slices.Reverse(readings)
 	highest := readings[0]
@@ -54,11 +55,12 @@ func (w *wall) advance(readings []int64, leaseStep time.Duration) {
 		w.withheld = step
 	case step > 0:
 		w.now = second
-		return
+		return true
 	}
 	if w.now != 0 {
 		w.now += int64(min(leaseStep, since(w.now, highest)))
 	}
+	return false
 }
 
 // agreed reports whether the second of some descending readings is near another.

@@ -2,6 +2,7 @@ package clock
 
 import (
 	"math"
+	"math/rand/v2"
 	"testing"
 	"time"
 )
@@ -29,7 +30,7 @@ func (c *cell) run(errors ...time.Duration) {
 				c.Read(monitor, c.serial, Reading{Monotonic: c.now, Wall: epoch + int64(c.now+offset), SawService: c.sawService})
 			}
 		}
-		c.Tick(true)
+		c.Tick(true, 0)
 	}
 }
 
@@ -41,7 +42,7 @@ func (c *cell) expectOffBy(t *testing.T, want time.Duration) {
 	}
 }
 
-func running() *cell { return &cell{Clock: New(3, 0, epoch), sawService: true} }
+func running() *cell { return &cell{Clock: New(3, 0, Stamps{WallTime: epoch}), sawService: true} }
 
 func TestOneClockNeitherPushesNorStopsWallTime(t *testing.T) {
 	for _, offset := range []time.Duration{time.Hour, -time.Hour, 20 * year, -20 * year, -290 * year} {
@@ -88,16 +89,16 @@ func TestAnAcceptedStepCoversNoLongerOne(t *testing.T) {
 }
 
 func TestACellThatWasSwitchedOffCatchesUpByAMonthAtMost(t *testing.T) {
-	c := &cell{Clock: New(3, 0, epoch)}
+	c := &cell{Clock: New(3, 0, Stamps{WallTime: epoch})}
 	c.run(-year, 20*day, away) // the allowance outlasts a bad clock that answers first
 	c.run(-year, 20*day, 20*day)
 	c.expectOffBy(t, 20*day)
 
-	c = &cell{Clock: New(3, 0, epoch)}
+	c = &cell{Clock: New(3, 0, Stamps{WallTime: epoch})}
 	c.run(40*day, 40*day, 40*day)
 	c.expectOffBy(t, 0)
 
-	c = &cell{Clock: New(3, 0, epoch)}
+	c = &cell{Clock: New(3, 0, Stamps{WallTime: epoch})}
 	c.run(0, 0, 0)
 	c.run(20*day, 20*day, 20*day)
 	c.expectOffBy(t, 0)
@@ -105,7 +106,7 @@ func TestACellThatWasSwitchedOffCatchesUpByAMonthAtMost(t *testing.T) {
 
 func TestANewCellWaitsForTwoClocksThatAgree(t *testing.T) {
 	for _, offset := range []time.Duration{20 * year, -20 * year} {
-		c := &cell{Clock: New(3, 0, 0)}
+		c := &cell{Clock: New(3, 0, Stamps{})}
 		c.run(0, offset, away)
 		if c.Ready() {
 			t.Errorf("a new cell knew the time from two clocks %v apart", offset)
@@ -118,7 +119,7 @@ func TestANewCellWaitsForTwoClocksThatAgree(t *testing.T) {
 // A machine whose clock has lost its battery reads 1970, and the time since it booted.
 func TestANewCellDoesNotBeginIn1970(t *testing.T) {
 	justBooted := time.Minute - time.Duration(epoch)
-	c := &cell{Clock: New(3, 0, 0)}
+	c := &cell{Clock: New(3, 0, Stamps{})}
 	c.run(0, justBooted, away)
 	if c.Ready() {
 		t.Errorf("a new cell took the time to be %v", time.Unix(0, c.Stamp()).UTC())
@@ -149,5 +150,38 @@ func TestStampsDoNotAddUpBesideAClockThatIsAhead(t *testing.T) {
 	ahead := time.Duration(last-epoch) - c.now
 	if ahead > grace {
 		t.Errorf("after an hour, rounds are stamped %v ahead", ahead)
+	}
+}
+
+// Proven time can catch up in a step, just after wall time has followed a fresh reading.
+func TestRunningOnNeverPassesTrueTime(t *testing.T) {
+	type answer struct {
+		arrives time.Duration
+		serial  uint64
+		Reading
+	}
+	for seed := range uint64(200) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		c := running()
+		var underWay [3][]answer
+		for range 2 * time.Second / tick {
+			c.now += tick
+			for monitor, offset := range []time.Duration{time.Hour, 0, 0} {
+				// One follower is near but seldom answers, and the other is far and answers unevenly.
+				delay := []time.Duration{0, 0, 30 * time.Millisecond}[monitor]
+				if random.IntN([]int{1, 10, 4}[monitor]) == 0 {
+					underWay[monitor] = append(underWay[monitor], answer{c.now + delay, c.serial, Reading{Monotonic: c.now, Wall: epoch + int64(c.now+offset)}})
+				}
+				for len(underWay[monitor]) > 0 && underWay[monitor][0].arrives <= c.now {
+					c.Read(monitor, underWay[monitor][0].serial, underWay[monitor][0].Reading)
+					underWay[monitor] = underWay[monitor][1:]
+				}
+			}
+			c.Tick(true, 40*time.Millisecond)
+			ahead := time.Duration(c.wall.now-epoch) - c.now
+			if ahead > 0 {
+				t.Fatalf("seed %d: wall time is %v ahead after %v", seed, ahead, c.now)
+			}
+		}
 	}
 }

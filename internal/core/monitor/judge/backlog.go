@@ -23,35 +23,67 @@ func (v *votes) backlogAfter(number uint64, now node.Ticks) Backlog {
 	return Backlog{Age: now - r.committedAt, Cost: v.cost - r.costBefore, WriteBytes: v.writeBytes - r.bytesBefore}
 }
 
-// Behind is how much older a seat's backlog is than that of the two fastest.
-func (j *Judge) Behind(seat int) node.Ticks {
-	return j.votes.backlogAfter(j.tenures[seat].voted, j.now).Age - j.Unsettled().Age
+// stall is for how long rounds have waited after a mark without its moving.
+func (v *votes) stall(m mark, now node.Ticks) node.Ticks {
+	return min(v.backlogAfter(m.number, now).Age, now-m.at)
 }
 
-// arrears is how much more costly a seat's backlog is than that of the two fastest.
-func (j *Judge) arrears(t *tenure) int64 {
-	return max(int64(j.votes.backlogAfter(t.voted, j.now).Cost)-int64(j.Unsettled().Cost), 0)
+// Voted is the last round on which the executor in a place has voted.
+func (j *Judge) Voted(place int) uint64 { return j.tenures[place].voted }
+
+// Backlog is that of the executor in a place.
+func (j *Judge) Backlog(place int) Backlog { return j.votes.backlogAfter(j.Voted(place), j.now) }
+
+// Behind is how much older a place's backlog is than that of the two fastest holders.
+func (j *Judge) Behind(place int) node.Ticks { return j.Backlog(place).Age - j.Unsettled().Age }
+
+// Settled is the last round on which two holders agreed.
+func (j *Judge) Settled() uint64 { return j.votes.served.number }
+
+// Unsettled is the backlog of the second-fastest holder that tells the truth.
+func (j *Judge) Unsettled() Backlog { return j.votes.backlogAfter(j.Settled(), j.now) }
+
+// Slowest is the backlog of the slowest holder or challenger.
+func (j *Judge) Slowest() Backlog { return j.votes.backlogAfter(j.slowestVote(j.tenures), j.now) }
+
+// OldestDebt is the longest that a holder or challenger has been owing anything, up to about BehindTicks.
+func (j *Judge) OldestDebt() (age node.Ticks) {
+	for _, t := range j.tenures {
+		if t != nil {
+			age = max(age, t.debtAge)
+		}
+	}
+	return age
 }
 
-// Unsettled is the backlog of the second-fastest seat that tells the truth.
-func (j *Judge) Unsettled() Backlog { return j.votes.backlogAfter(j.votes.settled, j.now) }
+// Shorthanded reports whether a seat is vacant, or its holder has sent nothing for half of BehindTicks. One that is merely slow still sends its status.
+func (j *Judge) Shorthanded() bool {
+	return slices.ContainsFunc(j.holders(), func(t *tenure) bool { return t == nil || j.census.Silence(t.Executor) >= BehindTicks/2 })
+}
 
-// Slowest is the backlog of the slowest seat.
-func (j *Judge) Slowest() Backlog { return j.votes.backlogAfter(j.slowestVote(), j.now) }
+// Stalled is how long rounds have waited with no two holders agreeing on any.
+func (j *Judge) Stalled() node.Ticks { return j.votes.stall(j.votes.served, j.now) }
 
-// Stalled is how long rounds have waited with no two variants agreeing on any.
-func (j *Judge) Stalled() node.Ticks { return min(j.Unsettled().Age, j.now-j.votes.settledAt) }
+// Deadlocked reports whether no two variants at all, challengers included, have agreed on a round for BehindTicks.
+func (j *Judge) Deadlocked() bool { return j.votes.stall(j.votes.settled, j.now) >= BehindTicks }
 
-func (j *Judge) slowestVote() uint64 {
+// Blocks reports whether a holder has yet to vote on the round at which the cell is deadlocked.
+func (j *Judge) Blocks(seat int) bool {
+	return j.Deadlocked() && j.Voted(seat) <= j.votes.settled.number
+}
+
+func (j *Judge) slowestVote(tenures []*tenure) uint64 {
 	slowest := j.state.Round
-	for _, t := range j.seated() {
-		slowest = min(slowest, t.voted)
+	for _, t := range tenures {
+		if t != nil {
+			slowest = min(slowest, t.voted)
+		}
 	}
 	return slowest
 }
 
-// StoreLags returns how many checkpoints the second-fastest seat's store is
-// behind, and the slowest store of all that are not rebuilding.
+// StoreLags returns how many checkpoints the second-fastest holder's store is
+// behind, and the slowest store of all that are not rebuilding, or on their way back.
 func (j *Judge) StoreLags() (second, slowest uint64) {
 	var lags []uint64
 	for _, member := range j.cell.Executors {
@@ -60,13 +92,33 @@ func (j *Judge) StoreLags() (second, slowest uint64) {
 			continue
 		}
 		lag := j.state.Certified - min(status.Applied, j.state.Certified)
-		slowest = max(slowest, lag)
-		if j.state.SeatOf(member.ID) >= 0 {
+		if !j.returning[member.ID] {
+			slowest = max(slowest, lag)
+		}
+		if j.state.Holds(member.ID) {
 			lags = append(lags, lag)
 		}
 	}
-	if slices.Sort(lags); len(lags) >= 2 {
-		second = lags[1]
+	slices.Sort(lags)
+	if len(lags) >= 2 {
+		second = lags[len(lags)-2] // of two, the slower may be the liar
 	}
 	return second, slowest
+}
+
+// AwaitsStore reports whether the cell is holding work back for a store that is half way out of the pool.
+func (j *Judge) AwaitsStore() bool { return j.awaitsStore }
+
+// noteReturning marks the executors that left the pool while away, until they are well within it again.
+// Such a store lags for its absence, which says nothing about the load.
+func (j *Judge) noteReturning() {
+	for _, member := range j.cell.Executors {
+		applied := j.census.Of(member.ID).Status.GetApplied()
+		switch {
+		case !j.census.Hears(member.ID) && applied+CurrentCheckpoints < j.state.Certified:
+			j.returning[member.ID] = true
+		case applied+CurrentCheckpoints/2 >= j.state.Certified:
+			delete(j.returning, member.ID)
+		}
+	}
 }

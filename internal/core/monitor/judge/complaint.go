@@ -3,6 +3,7 @@ package judge
 import (
 	"bytes"
 	"fmt"
+	"slices"
 
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
@@ -33,10 +34,10 @@ func (j *Judge) Complaint(from string, complaint *wire.Complaint) {
 		return
 	}
 	j.weighAccusation(from, complaint.Belied)
-	ranges := new(poll)
+	ranges := new(Statements)
 	var question *wire.Statement
 	for _, s := range complaint.Statements {
-		if j.variantOf(s.Executor) == "" {
+		if j.VariantOf(s.Executor) == "" {
 			return
 		}
 		signer := j.census.Of(s.Executor).Peer
@@ -44,16 +45,59 @@ func (j *Judge) Complaint(from string, complaint *wire.Complaint) {
 			continue
 		}
 		if s.Kind == wire.Statement_CHECKPOINT {
-			j.checkAgainstCertificate(s)
+			j.CheckAgainstCertificate(s)
 		}
 		if s.Kind == wire.Statement_RANGE && question == nil {
 			question = s
 		}
 		if s.Kind == wire.Statement_RANGE && s.Number == question.Number && bytes.Equal(s.Subject, question.Subject) {
-			ranges.add(signer.Variant, s)
+			j.Weigh(ranges, signer, s, "range")
 		}
 	}
-	j.condemnDissent(ranges, "range")
+}
+
+// Dispute weighs the three statements that a gateway shows on one reply. The
+// gateway may be lying, so only signatures count.
+func (j *Judge) Dispute(gateway string, d *wire.Dispute) {
+	if len(d.Ballots) != wire.SeatCount || j.doomed(d.Ballots[0].Executor) {
+		return
+	}
+	admitted := j.admitComplaint(gateway)
+	if !admitted {
+		return
+	}
+	question := wire.Question(gateway, d.Bundle, d.Round)
+	var variants []string
+	var answers [][]byte
+	for _, s := range d.Ballots {
+		variant := j.VariantOf(s.Executor)
+		answer := s.AnswerTo(question)
+		if variant == "" || slices.Contains(variants, variant) || answer == nil {
+			return
+		}
+		signer := j.census.Of(s.Executor).Peer
+		if signer == nil || !signer.Signed(s) {
+			return
+		}
+		variants = append(variants, variant)
+		answers = append(answers, answer)
+	}
+	if bytes.Equal(answers[0], answers[1]) || !bytes.Equal(answers[1], answers[2]) {
+		return
+	}
+	j.Condemn(d.Ballots[0].Executor, d.Ballots[0].Incarnation, wire.Ejection_WRONG,
+		fmt.Sprintf("%s saw its reply in round %d contradict %s and %s", gateway, d.Round, d.Ballots[1].Executor, d.Ballots[2].Executor),
+		d.Ballots...)
+}
+
+// CheckAgainstCertificate finds an executor wrong if its digest of a checkpoint is not the certified one.
+func (j *Judge) CheckAgainstCertificate(s *wire.Statement, witnesses ...*wire.Statement) {
+	certificate := j.state.Checkpoint(s.Number)
+	if certificate == nil || s.Number > j.state.Certified || bytes.Equal(s.Digests, slices.Concat(certificate.Chain, certificate.Digest)) {
+		return
+	}
+	j.Condemn(s.Executor, s.Incarnation, wire.Ejection_WRONG,
+		fmt.Sprintf("its digest of checkpoint %d contradicts the certificate", s.Number), append([]*wire.Statement{s}, witnesses...)...)
 }
 
 // accusation is one executor's word that another sent it corrupt bytes.
@@ -65,7 +109,7 @@ type accusation struct {
 // weighAccusation judges a sender of bytes that it did not sign. Nothing can prove
 // that it sent them, but of two variants that say so, one is honest.
 func (j *Judge) weighAccusation(by string, s *wire.Statement) {
-	if s == nil || j.variantOf(s.Executor) == "" {
+	if s == nil || j.VariantOf(s.Executor) == "" {
 		return
 	}
 	if signer := j.census.Of(s.Executor).Peer; signer == nil || !signer.Signed(s) {
@@ -74,7 +118,7 @@ func (j *Judge) weighAccusation(by string, s *wire.Statement) {
 	switch first, accused := j.accusations[s.Executor]; {
 	case !accused || first.incarnation != s.Incarnation:
 		j.accusations[s.Executor] = accusation{s.Incarnation, by}
-	case j.variantOf(first.by) != j.variantOf(by):
-		j.condemn(s.Executor, s.Incarnation, wire.Ejection_WRONG, fmt.Sprintf("it sent both %s and %s other bytes than it signed", first.by, by))
+	case j.VariantOf(first.by) != j.VariantOf(by):
+		j.Condemn(s.Executor, s.Incarnation, wire.Ejection_WRONG, fmt.Sprintf("it sent both %s and %s other bytes than it signed", first.by, by))
 	}
 }

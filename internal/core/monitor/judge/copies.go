@@ -1,66 +1,100 @@
 package judge
 
 import (
+	"fmt"
 	"slices"
 
-	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/custody"
 	"ledgerline/internal/core/wire"
 )
 
-// currentCheckpoints is how far behind a standby may be and still be promoted.
-const currentCheckpoints = 12
+// CurrentCheckpoints is how far behind a standby may be and still count as a copy.
+const CurrentCheckpoints = 12
 
-// present reports whether an executor is running, heard, and not fenced.
-func (j *Judge) present(executor string) bool {
+// Present reports whether an executor is running, heard, and not fenced.
+func (j *Judge) Present(executor string) bool {
 	e := j.census.Of(executor)
-	return j.census.Hears(executor) && !j.Fenced(e.Peer) && e.Peer.Variant == j.variantOf(executor) &&
+	return j.census.Hears(executor) && !j.Fenced(e.Peer) && e.Peer.Variant == j.VariantOf(executor) &&
 		e.Process != nil && e.Process.Life == e.Status.Life && e.Process.Incarnation == e.Peer.Incarnation &&
 		e.Process.Life > max(e.Process.Exited, j.state.SentenceOf(executor).GetDismissed())
 }
 
-// replayable reports whether an executor holds the whole state, as of a checkpoint that the log reaches.
-func (j *Judge) replayable(executor string) bool {
+// Replayable reports whether an executor holds the whole state, as of a checkpoint that the log reaches.
+func (j *Judge) Replayable(executor string) bool {
 	status := j.census.Of(executor).Status
-	return j.present(executor) && status.Phase == wire.Status_WHOLE && status.Applied >= j.state.Trimmed
+	return j.Present(executor) && status.Phase == wire.Status_WHOLE && status.Applied >= j.state.Trimmed
 }
 
-// current reports whether an executor holds the whole state, nearly up to date.
-func (j *Judge) current(executor string) bool {
-	return j.replayable(executor) && j.census.Of(executor).Status.Applied+currentCheckpoints >= j.state.Certified
+// Current reports whether an executor holds the whole state, nearly up to date.
+func (j *Judge) Current(executor string) bool {
+	return j.Replayable(executor) && j.census.Of(executor).Status.Applied+CurrentCheckpoints >= j.state.Certified
 }
 
-// durable reports whether a current copy is on this log's chain of rounds, and would
+// Durable reports whether a current copy is on this log's chain of rounds, and would
 // survive a power cut. One that would not may take a seat, but nothing may rest on it.
-func (j *Judge) durable(executor string) bool {
-	return j.current(executor) && j.state.Confirms(j.census.Of(executor).Status.Holding)
+func (j *Judge) Durable(executor string) bool {
+	return j.Current(executor) && j.state.Confirms(j.census.Of(executor).Status.Holding)
 }
 
-// attestingVariants lists the variants with a durable copy that is staying, one executor aside.
-func (j *Judge) attestingVariants(without string) (variants []string) {
+// AttestingVariants lists the variants with a durable copy that is staying, one executor aside.
+func (j *Judge) AttestingVariants(without string) (variants []string) {
 	for _, member := range j.cell.Executors {
-		if member.ID != without && j.durable(member.ID) && !j.doomed(member.ID) && !slices.Contains(variants, member.Variant) {
+		if member.ID != without && j.Durable(member.ID) && !j.doomed(member.ID) && !slices.Contains(variants, member.Variant) {
 			variants = append(variants, member.Variant)
 		}
 	}
 	return variants
 }
 
-// canSpare reports whether an executor could be rebuilt from the others.
-func (j *Judge) canSpare(executor string) bool {
+// CanSpare reports whether an executor could be rebuilt from the others.
+func (j *Judge) CanSpare(executor string) bool {
 	trusted := j.state.Trusted
-	return len(j.attestingVariants(executor)) >= 2 || trusted != "" && trusted != executor && j.durable(trusted)
+	return len(j.AttestingVariants(executor)) >= 2 || trusted != "" && trusted != executor && j.Durable(trusted)
 }
 
-// keepsOldStore reports whether an executor's warden has no place for another
+// KeepsOldStore reports whether an executor's warden has no place for another
 // store to be set aside. Condemning it now could leave it down.
-func (j *Judge) keepsOldStore(executor string) bool {
+func (j *Judge) KeepsOldStore(executor string) bool {
 	return j.census.Of(executor).Process.GetSetAside() != ""
 }
 
-// variantIsHeldUp reports whether a warden waits to rebuild a copy of an executor's
-// variant. That may last, and giving up one more could leave the variant on one disk.
-func (j *Judge) variantIsHeldUp(executor string) bool {
-	return slices.ContainsFunc(j.cell.Executors, func(other node.Member) bool {
-		return other.Variant == j.variantOf(executor) && j.census.Of(other.ID).Process.GetWaiting() != ""
-	})
+// CheckGivingUp says why an order or a rotation may not condemn an executor now.
+// Distrusted is the operator's word that its variant is the one that lies.
+func (j *Judge) CheckGivingUp(executor string, distrusted bool) error {
+	switch {
+	case !j.CanSpare(executor):
+		return fmt.Errorf("without %s, fewer than two variants hold the state to rebuild it from", executor)
+	case j.KeepsOldStore(executor):
+		return fmt.Errorf("%s still has a store set aside from its last rebuild; try again when that is deleted", executor)
+	case j.holdsNothing(executor):
+		return nil
+	case distrusted:
+		return j.pool().CheckDistrusted(executor)
+	}
+	return j.pool().CheckSpare(executor)
 }
+
+// holdsNothing reports whether a store is known to be of no use to this log. Silence does not show that.
+func (j *Judge) holdsNothing(executor string) bool {
+	e := j.census.Of(executor)
+	switch {
+	case j.Durable(executor):
+		return false
+	case j.state.Trusted != "" || e.Process.GetDamaged():
+		return true
+	}
+	return j.Present(executor) && (e.Status.Phase == wire.Status_REBUILDING || e.Status.Stranded || e.Status.OffChain)
+}
+
+func (j *Judge) pool() (pool custody.Pool) {
+	for _, member := range j.cell.Executors {
+		pool = append(pool, custody.Copy{
+			ID: member.ID, Variant: member.Variant, Machine: j.MachineOf(member.ID),
+			Durable: j.Durable(member.ID) && !j.doomed(member.ID),
+		})
+	}
+	return pool
+}
+
+// MachineOf returns the machine that an executor's warden says it is on.
+func (j *Judge) MachineOf(executor string) string { return j.census.Of(executor).Process.GetMachine() }

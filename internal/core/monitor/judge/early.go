@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"fmt"
 	"slices"
 
 	"ledgerline/internal/core/node"
@@ -27,10 +28,12 @@ type earlyReport struct {
 	shared bool
 }
 
-func (j *Judge) noteEarly(from *node.Peer, detail string) {
+// Early notes that an executor has reported a timer whose deadline is provably ahead of lease time.
+func (j *Judge) Early(from *node.Peer, deadline, leaseTime uint64) {
 	i := slices.IndexFunc(j.early, func(r earlyReport) bool { return r.from.ID == from.ID && r.from.Incarnation == from.Incarnation })
 	if i < 0 {
 		i = len(j.early)
+		detail := fmt.Sprintf("reported a timer with deadline %d at lease time %d", deadline, leaseTime)
 		j.early = append(j.early, earlyReport{from: from, detail: detail, firstAt: j.now})
 	}
 	j.early[i].lastAt = j.now
@@ -44,7 +47,7 @@ func (j *Judge) findEarly() {
 		r := &j.early[i]
 		r.shared = r.shared || doubt
 		if !r.shared && j.now-r.firstAt >= aloneTicks {
-			j.condemn(r.from.ID, r.from.Incarnation, wire.Ejection_EARLY, r.detail)
+			j.Condemn(r.from.ID, r.from.Incarnation, wire.Ejection_EARLY, r.detail)
 		}
 	}
 	if !doubt {

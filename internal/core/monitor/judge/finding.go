@@ -1,69 +1,149 @@
 package judge
 
 import (
+	"fmt"
 	"slices"
+	"time"
 
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/quorum"
 	"ledgerline/internal/core/wire"
 )
 
-// finding is an ejection that has not been ordered yet.
-type finding struct {
-	*wire.Ejection
-	// Only Wrong and Dead may empty a second seat. A mild finding is dropped
-	// unless the cell can afford it, and made again at the next tick.
-	mild bool
-	// slow marks a seat that is late with its votes, but advancing (slow.go).
-	slow bool
+// rewipeAfter is the least time between two wipes of an executor that cannot start.
+const rewipeAfter = 10 * time.Second
+
+// Statements is a poll of signed statements on one question.
+type Statements = quorum.Poll[*wire.Statement]
+
+// Weigh adds a statement to a poll, and finds wrong every one there that two other variants contradict.
+func (j *Judge) Weigh(poll *Statements, from *node.Peer, s *wire.Statement, what string) {
+	answer := wire.Hash(s.Digests, s.Subject)
+	poll.Add(quorum.Claim[*wire.Statement]{Executor: from.ID, Variant: from.Variant, Answer: answer[:], Evidence: s})
+	first, second, found := poll.Majority()
+	for _, claim := range poll.Claims() {
+		if found && !claim.Agrees(first) {
+			j.Condemn(claim.Executor, claim.Evidence.Incarnation, wire.Ejection_WRONG,
+				fmt.Sprintf("its %s at checkpoint %d contradicts %s and %s", what, s.Number, first.Executor, second.Executor),
+				claim.Evidence, first.Evidence, second.Evidence)
+		}
+	}
 }
 
-// condemn orders an executor ejected, wiped and re-keyed.
-func (j *Judge) condemn(executor string, incarnation uint64, reason wire.Ejection_Reason, detail string, evidence ...*wire.Statement) {
+// Condemn finds that an executor is to be ejected, re-keyed and rebuilt.
+func (j *Judge) Condemn(executor string, incarnation uint64, reason wire.Ejection_Reason, detail string, evidence ...*wire.Statement) {
 	if incarnation <= j.state.SentenceOf(executor).GetCondemned() {
 		return
 	}
-	e := j.ejection(executor, reason, detail)
-	e.Incarnation, e.Rebuild = incarnation, true
+	e := j.Ejection(executor, reason, detail)
+	e.Incarnation = incarnation
+	e.Rebuild = true
 	for _, statement := range evidence {
 		item := &wire.Evidence{Statement: statement}
 		// After a rotation of keys, the incarnation alone does not say which of them signed.
-		if peer := j.census.Of(statement.Executor).Peer; peer != nil && peer.Signed(statement) {
+		peer := j.census.Of(statement.Executor).Peer
+		if peer != nil && peer.Signed(statement) {
 			item.Certificate = peer.Certificate
 		}
 		e.Evidence = append(e.Evidence, item)
 	}
-	j.find(finding{Ejection: e})
+	j.Find(e)
 }
 
-func (j *Judge) ejection(executor string, reason wire.Ejection_Reason, detail string) *wire.Ejection {
+// Ejection returns one that has an executor restarted with its data.
+func (j *Judge) Ejection(executor string, reason wire.Ejection_Reason, detail string) *wire.Ejection {
 	process := j.census.Of(executor).Process
 	e := &wire.Ejection{
-		Executor: executor, Variant: j.variantOf(executor), Reason: reason, Detail: detail,
+		Executor: executor, Variant: j.VariantOf(executor), Reason: reason, Detail: detail,
 		Incarnation: process.GetIncarnation(), Life: process.GetLife(),
 	}
-	if i := j.state.SeatOf(executor); i >= 0 {
-		e.Incarnation, e.Life = j.state.Seats[i].Incarnation, max(e.Life, j.state.Seats[i].Life)
+	place := j.state.SeatOf(executor)
+	if place < 0 {
+		return e
+	}
+	t := j.tenures[place]
+	e.Incarnation = t.Incarnation
+	e.Life = max(e.Life, t.Life)
+	if t.Behind {
+		e.OwedMs = uint32((j.now - t.OwingSince).Duration().Milliseconds())
 	}
 	return e
 }
 
-// find keeps the gravest finding against each executor.
-func (j *Judge) find(f finding) {
-	i := slices.IndexFunc(j.findings, func(old finding) bool { return old.Executor == f.Executor })
+// Find keeps the gravest finding against each executor.
+func (j *Judge) Find(e *wire.Ejection) {
+	i := slices.IndexFunc(j.findings, func(old *wire.Ejection) bool { return old.Executor == e.Executor })
 	switch {
 	case i < 0:
-		j.findings = append(j.findings, f)
-	case f.Rebuild && !j.findings[i].Rebuild, j.findings[i].mild && !f.mild:
-		j.findings[i] = f
+		j.findings = append(j.findings, e)
+	case e.Rebuild && !j.findings[i].Rebuild:
+		j.findings[i] = e
 	}
 }
 
-func (j *Judge) accused(executor string) bool {
-	return slices.ContainsFunc(j.findings, func(f finding) bool { return f.Executor == executor })
+// Findings returns those that no control entry has taken up yet.
+func (j *Judge) Findings() []*wire.Ejection { return j.findings }
+
+// Decided says that the findings have been dealt with, by an entry that now awaits its commit, or by none.
+func (j *Judge) Decided(c *wire.Control) {
+	j.findings = nil
+	j.proposed = c
+}
+
+// Proposed returns the control entry that awaits its commit, or nil.
+func (j *Judge) Proposed() *wire.Control { return j.proposed }
+
+// Accused reports whether there is a finding against an executor.
+func (j *Judge) Accused(executor string) bool {
+	return slices.ContainsFunc(j.findings, func(e *wire.Ejection) bool { return e.Executor == executor })
 }
 
 // doomed reports whether an executor is about to be wiped.
 func (j *Judge) doomed(executor string) bool {
 	wipes := func(e *wire.Ejection) bool { return e.Executor == executor && e.Rebuild }
-	return j.proposed.GetRetire() == executor || slices.ContainsFunc(j.proposed.GetEjections(), wipes) ||
-		slices.ContainsFunc(j.findings, func(f finding) bool { return wipes(f.Ejection) })
+	return j.proposed.GetRetire() == executor || slices.ContainsFunc(j.proposed.GetEjections(), wipes) || slices.ContainsFunc(j.findings, wipes)
+}
+
+// Ended reports whether a warden has seen the process that began a tenure exit, or has replaced it.
+func (j *Judge) Ended(seat *wire.Seat) bool {
+	process := j.census.Of(seat.Executor).Process
+	return process.GetExited() >= seat.Life || process.GetIncarnation() > seat.Incarnation
+}
+
+// FindDead takes the wardens' word on processes that exited or cannot start, and
+// an executor's own that it cannot catch up.
+func (j *Judge) FindDead() {
+	for _, t := range j.holders() {
+		if t == nil || !j.Ended(t.Seat) {
+			continue
+		}
+		exited := j.census.Of(t.Executor).Process.Exited
+		e := j.Ejection(t.Executor, wire.Ejection_DEAD, "its warden saw it exit")
+		if exited < t.Life {
+			e.Detail = "its warden has replaced it"
+		}
+		e.Life = max(exited, t.Life) // a later life may run on
+		j.Find(e)
+	}
+	for _, member := range j.cell.Executors {
+		heard := j.census.Of(member.ID)
+		// The warden's flag outlasts the trouble, so a node that has since started keeps its data.
+		if heard.Process.GetDamaged() && j.worthRebuilding(member.ID) {
+			j.Condemn(member.ID, heard.Process.Incarnation, wire.Ejection_DAMAGED, "it cannot start on its data")
+		}
+		if heard.Status.GetStranded() && j.Present(member.ID) && j.worthRebuilding(member.ID) {
+			j.Condemn(member.ID, heard.Process.Incarnation, wire.Ejection_STRANDED, "the checkpoints that it needs are no longer kept")
+		}
+	}
+}
+
+// worthRebuilding reports whether an executor that cannot use its data should give it
+// up. While its warden has no place for that data it keeps trying, since the trouble may
+// pass. If it was wiped for the same a moment ago, its data is not the reason.
+func (j *Judge) worthRebuilding(executor string) bool {
+	justWiped := slices.ContainsFunc(j.state.Ejections, func(e *wire.Ejection) bool {
+		useless := e.Reason == wire.Ejection_DAMAGED || e.Reason == wire.Ejection_STRANDED
+		return e.Executor == executor && useless && j.state.WallTime-e.WallTime < int64(rewipeAfter)
+	})
+	return !j.Current(executor) && j.CanSpare(executor) && !j.KeepsOldStore(executor) && !justWiped
 }

@@ -1,54 +1,60 @@
 package judge
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"fmt"
 	"slices"
 
 	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/quorum"
 	"ledgerline/internal/core/wire"
 )
 
 const (
-	// maxOpenRounds bounds the settled rounds kept for a seat that lags.
+	// maxOpenRounds bounds the served rounds kept for an executor that lags.
 	maxOpenRounds = 100_000
-	// A successor has caught up once it votes within caughtUpTicks of a round's
-	// commit, and counts as voting while it stays within freshTicks.
-	caughtUpTicks = node.Tenth
-	freshTicks    = 5 * node.Tenth
+	// maxPolls bounds those that keep their signed votes, which are nearly all of their size.
+	// One that lags by more is checked when it gets nearer, since a vote covers all before it.
+	maxPolls = 10_000
 )
 
-// votes holds the ballots on this leader's recent rounds. A vote is the head of
+// votes holds the polls on this leader's recent rounds. A vote is the head of
 // a chain, so agreement on one round is agreement on all before it.
 type votes struct {
 	first  uint64 // the number of rounds[0]
 	rounds []round
-	// settled is the last round on which two variants agreed.
-	settled   uint64
-	settledAt node.Ticks
+	// firstPoll is the first round that still has its poll. It is never before first.
+	firstPoll uint64
+	// settled is the last round on which two variants agreed, and served the last on which
+	// two holders did, so that clients can have been answered. Each has the time of its last rise.
+	settled, served mark
+	// due is the last round that the others owe a vote on. It is never past settled.
+	due uint64
+	// allowances has the settled rounds after due, each with the time at which it falls due.
+	allowances []mark
 	// cost and writeBytes are those of all rounds so far.
 	cost, writeBytes uint64
-	// longestDecisions is the length of the longest list of decisions in any of them.
-	longestDecisions int
 }
 
 type round struct {
 	committedAt node.Ticks
 	costBefore  uint64
 	bytesBefore uint64
-	ballots     [wire.SeatCount + 1]ballot
+	poll        quorum.Poll[ballot]
 }
 
 type ballot struct {
 	by        *tenure
-	digest    []byte
 	statement *wire.Statement
+}
+
+// newVotes starts after the last round of the earlier leaders. Any vote on a later one covers those too.
+func newVotes(last uint64) votes {
+	return votes{first: last + 1, firstPoll: last + 1, settled: mark{number: last}, served: mark{number: last}}
 }
 
 func (v *votes) open(r *wire.Round, now node.Ticks) {
 	v.rounds = append(v.rounds, round{committedAt: now, costBefore: v.cost, bytesBefore: v.writeBytes})
-	v.longestDecisions = max(v.longestDecisions, len(r.Decisions))
 	for _, bundles := range [][]*wire.Bundle{r.Reads, r.Writes} {
 		for _, bundle := range bundles {
 			v.cost += uint64(bundle.Cost)
@@ -58,119 +64,104 @@ func (v *votes) open(r *wire.Round, now node.Ticks) {
 }
 
 func (v *votes) prune(slowest uint64) {
-	for len(v.rounds) > 0 && v.first <= v.settled && (v.first <= slowest || len(v.rounds) > maxOpenRounds) {
+	for len(v.rounds) > 0 && (v.first <= min(slowest, v.served.number) || v.first <= v.settled.number && len(v.rounds) > maxOpenRounds) {
 		v.rounds[0] = round{}
-		v.rounds, v.first = v.rounds[1:], v.first+1
+		v.rounds = v.rounds[1:]
+		v.first++
+	}
+	v.firstPoll = max(v.firstPoll, v.first)
+	for v.firstPoll+maxPolls <= v.settled.number {
+		v.rounds[v.firstPoll-v.first].poll = quorum.Poll[ballot]{}
+		v.firstPoll++
 	}
 }
 
-// Vote counts a seat's vote on one or more rounds.
-func (j *Judge) Vote(from *node.Peer, vote *wire.Vote) {
-	seat := j.SeatOf(from)
-	statement := vote.Statement
+// fallDue ends the allowances that have run out, or that no holder needs any more.
+func (v *votes) fallDue(slowestHolder uint64, now node.Ticks) {
+	for len(v.allowances) > 0 && (v.allowances[0].at <= now || v.allowances[0].number <= slowestHolder) {
+		v.due = v.allowances[0].number
+		v.allowances = v.allowances[1:]
+	}
+}
+
+// voteDueFrom returns the last round that an executor owes a vote on. After two variants have settled
+// a round, a holder has as long again as they took from its commit, since the round, or the queue before it,
+// may be slow for all. That is time to work, so one that is not even heard has none. Nor has a challenger,
+// which was spared the queue that it found.
+func (j *Judge) voteDueFrom(t *tenure) uint64 {
+	allowed := j.census.Hears(t.Executor) && slices.Contains(j.holders(), t)
+	if len(j.votes.allowances) > 0 && !allowed {
+		return j.votes.settled.number
+	}
+	return j.votes.due
+}
+
+// Vote counts a holder's or a challenger's vote on one or more rounds.
+func (j *Judge) Vote(from *node.Peer, statement *wire.Statement) {
+	place := j.SeatOf(from)
 	count := uint64(len(statement.Digests) / sha256.Size)
-	if seat < 0 || statement.Number > j.state.Round || count > j.state.Round-statement.Number+1 {
+	if place < 0 || statement.Number > j.state.Round || count > j.state.Round-statement.Number+1 {
 		return
 	}
-	t, fresh := j.tenures[seat], 0
+	t := j.tenures[place]
 	for i := range count {
 		number := statement.Number + i
 		if number <= t.voted {
 			continue
 		}
-		t.voted, t.advancedAt, fresh = number, j.now, fresh+1
-		if number >= j.votes.first {
-			r := &j.votes.rounds[number-j.votes.first]
-			r.ballots[seat] = ballot{t, statement.Digests[i*sha256.Size:][:sha256.Size], statement}
-			j.count(number, r)
+		t.voted = number
+		t.Started = true
+		t.Silence = 0
+		if number < j.votes.firstPoll {
+			continue
 		}
+		r := &j.votes.rounds[number-j.votes.first]
+		r.poll.Add(quorum.Claim[ballot]{
+			Executor: t.Executor, Variant: t.Variant, Answer: statement.Digests[i*sha256.Size:][:sha256.Size],
+			Evidence: ballot{by: t, statement: statement},
+		})
+		j.count(number, r)
 	}
-	if seat != wire.Understudy {
-		// The list is in the order of the rounds, and only those that this leader closed have debts.
-		j.timers.Void(seat, vote.Void[max(len(vote.Void)-fresh*j.votes.longestDecisions, 0):])
-	}
+	j.followServed()
 }
 
-// count settles a round if two variants agree on it, and judges every ballot by theirs.
+// count settles a round if two variants agree on it, and judges every vote by theirs.
 func (j *Judge) count(number uint64, r *round) {
-	first, second, found := r.majority()
+	first, second, found := r.poll.Majority()
 	if !found {
 		return
 	}
-	if number > j.votes.settled {
-		j.votes.settled, j.votes.settledAt = number, j.now
+	if number > j.votes.settled.number {
+		j.votes.settled = mark{number, j.now}
+		took := j.now - max(r.committedAt, first.Evidence.by.Since, second.Evidence.by.Since)
+		j.votes.allowances = append(j.votes.allowances, mark{number, j.now + took})
 	}
-	for _, b := range r.ballots {
-		switch {
-		case b.by == nil:
-		case !bytes.Equal(b.digest, first.digest):
-			j.condemn(b.by.Executor, b.by.Incarnation, wire.Ejection_WRONG,
-				fmt.Sprintf("its vote on round %d contradicts %s and %s", number, first.by.Executor, second.by.Executor),
-				b.statement, first.statement, second.statement)
-		case number > b.by.matched:
-			b.by.matched = number
-			b.by.caughtUp = b.by.caughtUp || j.now-r.committedAt <= caughtUpTicks
+	for _, claim := range r.poll.Claims() {
+		t := claim.Evidence.by
+		if !claim.Agrees(first) {
+			j.Condemn(t.Executor, t.Incarnation, wire.Ejection_WRONG,
+				fmt.Sprintf("its vote on round %d contradicts %s and %s", number, first.Executor, second.Executor),
+				claim.Evidence.statement, first.Evidence.statement, second.Evidence.statement)
+			continue
+		}
+		t.matched = max(t.matched, number)
+		if !t.Proved && number >= t.provesAt {
+			t.Proved = true
+			t.ProvedAt = j.now
 		}
 	}
 }
 
-func (r *round) majority() (first, second ballot, found bool) {
-	for i, a := range r.ballots[:wire.SeatCount] {
-		for _, b := range r.ballots[:i] {
-			if a.by != nil && b.by != nil && a.by.Variant != b.by.Variant && bytes.Equal(a.digest, b.digest) {
-				return b, a, true
-			}
+func (j *Judge) followServed() {
+	var matched [wire.SeatCount]uint64
+	for i, t := range j.holders() {
+		if t != nil {
+			matched[i] = t.matched
 		}
 	}
-	return ballot{}, ballot{}, false
-}
-
-// Dispute weighs the three statements that a gateway shows on one reply. The
-// gateway may be lying, so only signatures count.
-func (j *Judge) Dispute(gateway string, d *wire.Dispute) {
-	if len(d.Ballots) != wire.SeatCount || j.doomed(d.Ballots[0].Executor) {
-		return
+	slices.Sort(matched[:])
+	second := matched[wire.SeatCount-2]
+	if second > j.votes.served.number {
+		j.votes.served = mark{second, j.now}
 	}
-	admitted := j.admitComplaint(gateway)
-	if !admitted {
-		return
-	}
-	question := wire.Question(gateway, d.Bundle, d.Round)
-	var variants []string
-	var answers [][]byte
-	for _, s := range d.Ballots {
-		variant := j.variantOf(s.Executor)
-		answer := s.AnswerTo(question)
-		if variant == "" || slices.Contains(variants, variant) || answer == nil {
-			return
-		}
-		signer := j.census.Of(s.Executor).Peer
-		if signer == nil || !signer.Signed(s) {
-			return
-		}
-		variants = append(variants, variant)
-		answers = append(answers, answer)
-	}
-	if bytes.Equal(answers[0], answers[1]) || !bytes.Equal(answers[1], answers[2]) {
-		return
-	}
-	j.condemn(d.Ballots[0].Executor, d.Ballots[0].Incarnation, wire.Ejection_WRONG,
-		fmt.Sprintf("%s saw its reply in round %d contradict %s and %s", gateway, d.Round, d.Ballots[1].Executor, d.Ballots[2].Executor),
-		d.Ballots...)
-}
-
-// Settled is the last round on which two variants agreed.
-func (j *Judge) Settled() uint64 { return j.votes.settled }
-
-// Voted is the last round on which a seat has voted.
-func (j *Judge) Voted(seat int) uint64 { return j.tenures[seat].voted }
-
-// voting counts the seats whose votes on fresh rounds are arriving and matching.
-func (j *Judge) voting() (n uint32) {
-	for _, t := range j.seated() {
-		if t.caughtUp && j.votes.backlogAfter(t.matched, j.now).Age <= freshTicks {
-			n++
-		}
-	}
-	return n
 }

@@ -3,7 +3,7 @@ package logcheck
 import "ledgerline/internal/core/wire"
 
 // Proof is one monitor's knowledge that its own disk has not forgotten anything.
-// It is kept in memory alone, since no disk can vouch for itself.
+// It is kept in memory alone, its own or its warden's, since no disk can vouch for itself.
 type Proof struct {
 	// target is the last round of the first checked log that this monitor heard
 	// of, or 0. All that it acknowledged in earlier lives was committed by then, or never.
@@ -23,5 +23,8 @@ func (p *Proof) Hear(probe *wire.ClockProbe, applied uint64) {
 	p.proven = p.target != 0 && applied >= p.target
 }
 
-// Proven reports whether this monitor has caught up with a checked log since it started.
+// Inherit is for a monitor whose last life was proven, and whose folder holds all that it acknowledged.
+func (p *Proof) Inherit() { *p = Proof{target: 1, proven: true} }
+
+// Proven reports whether this monitor has caught up with a checked log since it could last have forgotten anything.
 func (p *Proof) Proven() bool { return p.proven }

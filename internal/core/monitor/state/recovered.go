@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"ledgerline/internal/core/monitor/clock"
 	"ledgerline/internal/core/wire"
 )
 
@@ -31,6 +32,7 @@ func Recovered(kept *wire.State, certificates []*wire.Certificate, through, reco
 	s.Hash = last.Hash
 	s.WallTime = last.WallTime
 	s.LeaseTime = last.LeaseTime
+	s.UnprovenMs = clock.MaxUnprovenMillis // a certificate does not say
 	s.Rules = last.Rules
 	s.Checkpoints = slices.Clone(certificates)
 	s.Certified = last.Number
@@ -62,6 +64,7 @@ func (s *State) inForce(c *wire.Control) *wire.Control {
 	c.Certify = nil
 	c.Ejections = nil
 	c.Seatings = nil
+	c.Promotions = nil
 	c.Trim = 0
 	c.Forget = 0
 	c.Trusted = nil

@@ -11,6 +11,7 @@ import (
 
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
+	"ledgerline/meta"
 )
 
 // maxEjections bounds the history that is kept.
@@ -27,7 +28,8 @@ func Genesis() *State {
 	zero := make([]byte, sha256.Size)
 	s := &wire.State{
 		Hash:        zero,
-		Checkpoints: []*wire.Certificate{{Hash: zero, Chain: zero}},
+		Rules:       uint32(meta.OldestRules),
+		Checkpoints: []*wire.Certificate{{Hash: zero, Chain: zero, Rules: uint32(meta.OldestRules)}},
 		Counters:    &wire.Counters{Lateness: make([]uint64, wire.LatenessBuckets)},
 	}
 	for range wire.SeatCount + 1 {
@@ -43,6 +45,8 @@ func First(cell *node.Cell) *State {
 		return s
 	}
 	s.Checkpoints[0].Number, s.Certified, s.Trimmed = node.ImportedCheckpoint, node.ImportedCheckpoint, node.ImportedCheckpoint
+	s.LeaseTime = cell.FirstLeaseMillis
+	s.Checkpoints[0].LeaseTime = cell.FirstLeaseMillis
 	return s
 }
 
@@ -69,9 +73,15 @@ func (s *State) Confirms(holding *wire.Statement) bool {
 	return checkpoint != nil && checkpoint.Round == holding.HeldRound() && bytes.Equal(checkpoint.Hash, holding.Digests)
 }
 
-// SeatOf returns the index of an executor's seat, or -1.
+// SeatOf returns an executor's place, or -1. The places from wire.SeatCount on are the challengers'.
 func (s *State) SeatOf(executor string) int {
 	return slices.IndexFunc(s.Seats, func(seat *wire.Seat) bool { return seat.Executor == executor })
+}
+
+// Holds reports whether an executor holds a seat. A challenger does not.
+func (s *State) Holds(executor string) bool {
+	place := s.SeatOf(executor)
+	return place >= 0 && place < wire.SeatCount
 }
 
 // SentenceOf returns what has been decided against an executor, or nil.
@@ -89,6 +99,7 @@ func (s *State) Apply(round *wire.Round, data []byte) {
 	s.Round++
 	s.Hash = wire.RoundHash(s.Hash, s.Round, data)
 	s.WallTime, s.LeaseTime = round.WallTime, round.LeaseTime
+	s.UnprovenMs = round.UnprovenMs
 	s.Rules = round.Rules
 	s.count(round)
 	if round.Control != nil {
@@ -115,7 +126,7 @@ func (s *State) control(c *wire.Control) {
 		s.Certified = c.Certify.Number
 		s.Checkpoints[s.Certified-s.Forgotten()] = c.Certify
 	}
-	if len(c.Ejections) > 0 || len(c.Seatings) > 0 || c.Retire != "" {
+	if c.ChangesSeats() {
 		s.Epoch++
 	}
 	for _, ejection := range c.Ejections {
@@ -142,7 +153,12 @@ func (s *State) control(c *wire.Control) {
 	}
 	s.Revoked = append(s.Revoked, c.Revoke...)
 	if c.Retire != "" {
-		s.retire(c.Retire, c.Relief)
+		s.retire(c)
+	}
+	for _, promotion := range c.Promotions {
+		place := s.SeatOf(promotion.Executor)
+		s.Seats[promotion.Seat] = s.Seats[place]
+		s.Seats[place] = new(wire.Seat)
 	}
 }
 
@@ -202,6 +218,9 @@ func (s *State) seat(seating *wire.Seating) {
 		seat = proto.CloneOf(seating.Seat)
 		seat.Epoch, seat.AfterRound = s.Epoch, s.Checkpoint(seat.Base).Round
 	}
+	for len(s.Seats) <= int(seating.Index) {
+		s.Seats = append(s.Seats, new(wire.Seat))
+	}
 	s.Seats[seating.Index] = seat
 }
 
@@ -214,13 +233,15 @@ func (s *State) restore(r *wire.Restoration) {
 	}
 }
 
-func (s *State) retire(executor string, relief bool) {
-	i := s.SeatOf(executor)
-	if sentence := s.remember(executor); relief {
-		sentence.Dismissed = max(sentence.Dismissed, s.Seats[i].Life)
-	} else {
+func (s *State) retire(c *wire.Control) {
+	i := s.SeatOf(c.Retire)
+	sentence := s.remember(c.Retire)
+	switch {
+	case !c.Relief:
 		s.condemn(sentence, s.Seats[i].Incarnation, false)
+	case !c.KeepsProcess:
+		sentence.Dismissed = max(sentence.Dismissed, s.Seats[i].Life)
 	}
-	s.Seats[i], s.Seats[wire.Understudy] = s.Seats[wire.Understudy], new(wire.Seat)
+	s.Seats[i] = new(wire.Seat)
 	s.Counters.Rotations++
 }

@@ -4,9 +4,9 @@ import "testing"
 
 func TestAVariantThatChangesSeatsCannotSecondItself(t *testing.T) {
 	fired := []uint64{7, 100}
-	tally := New(0)
+	tally := New()
 	tally.Report(0, fired, 100)
-	tally.Reseat(100)
+	tally.Reseat()
 	tally.Report(1, fired, 100)
 	if tally.Due(100) {
 		t.Fatal("a report from before the change of seats still counted")

@@ -1,6 +1,5 @@
-// Package timers tallies the seats' reports of fired timers, decides those that
-// two seats have reported once lease time has passed them, and remembers which
-// reports the third seat still owes.
+// Package timers tallies the seats' reports of fired timers, and decides those that
+// two seats have reported once lease time has passed them.
 //
 // All of it is soft state. A timer fires again until it is decided, so a new
 // leader, or one that had to drop a report, soon hears of it again.
@@ -25,7 +24,6 @@ const (
 	budgetPerTick = 2500
 	maxBudget     = 100_000
 	maxLone       = 400_000
-	maxOwed       = 1_000_000
 
 	generationTicks = 3 * node.Second
 )
@@ -34,8 +32,6 @@ type timer struct{ id, deadline uint64 }
 
 // seats is a set of seat indices.
 type seats uint8
-
-const allSeats seats = 1<<wire.SeatCount - 1
 
 func (s seats) count() int { return bits.OnesCount8(uint8(s)) }
 func (s seats) first() int { return bits.TrailingZeros8(uint8(s)) }
@@ -70,55 +66,32 @@ type Tally struct {
 	ticks      node.Ticks
 	young, old generation
 	seconded   byDeadline
-	accounts   [wire.SeatCount]account
+	// budgets are what each seat may still report.
+	budgets [wire.SeatCount]int
+	// dropped says whether the last Report left any out.
+	dropped bool
 }
 
-// account is what one seat may report, and what it owes.
-type account struct {
-	budget int
-	// Timers with deadlines through excused are owed nothing.
-	excused uint64
-	owed    map[timer]struct{}
-	// debts lists the owed timers, and some that were paid, by round.
-	debts []debt
-}
-
-type debt struct {
-	timer
-	round uint64
-}
-
-// New returns an empty tally at the given lease time.
-func New(leaseTime uint64) *Tally {
+// New returns an empty tally.
+func New() *Tally {
 	t := &Tally{young: generation{reported: map[timer]seats{}}}
-	for seat := range t.accounts {
-		t.accounts[seat].budget = maxBudget
-		t.Excuse(seat, leaseTime)
+	for seat := range t.budgets {
+		t.budgets[seat] = maxBudget
 	}
 	return t
 }
 
-// Excuse frees a seat from all the reports that it can have sent by now. It is
-// for when they may have been lost.
-func (t *Tally) Excuse(seat int, leaseTime uint64) {
-	a := &t.accounts[seat]
-	a.excused, a.owed, a.debts = leaseTime+EarlyMillis, map[timer]struct{}{}, nil
-}
-
 // Reseat says that a seat has changed hands. The reports so far are forgotten, and
 // will come again, since a variant that moved to another seat could second its own.
-func (t *Tally) Reseat(leaseTime uint64) {
+func (t *Tally) Reseat() {
 	t.young = generation{reported: map[timer]seats{}}
 	t.old = generation{}
-	for seat := range t.accounts {
-		t.Excuse(seat, leaseTime)
-	}
 }
 
 // Tick refills the budgets and ages the reports.
 func (t *Tally) Tick() {
-	for seat := range t.accounts {
-		t.accounts[seat].budget = min(t.accounts[seat].budget+budgetPerTick, maxBudget)
+	for seat := range t.budgets {
+		t.budgets[seat] = min(t.budgets[seat]+budgetPerTick, maxBudget)
 	}
 	if t.ticks++; t.ticks%generationTicks == 0 {
 		t.old, t.young = t.young, generation{reported: map[timer]seats{}}
@@ -128,21 +101,17 @@ func (t *Tally) Tick() {
 // Report counts a seat's fired timers, given as pairs of number and deadline.
 // It returns a deadline that is provably early, or 0.
 func (t *Tally) Report(seat int, pairs []uint64, leaseTime uint64) (early uint64) {
-	a := &t.accounts[seat]
+	t.dropped = false
 	for ; len(pairs) >= 2; pairs = pairs[2:] {
 		fired := timer{pairs[0], pairs[1]}
 		if fired.deadline > leaseTime+EarlyMillis {
 			return fired.deadline
 		}
-		if a.budget == 0 {
-			t.Excuse(seat, leaseTime)
+		if t.budgets[seat] == 0 {
+			t.dropped = true
 			break
 		}
-		a.budget--
-		if _, owed := a.owed[fired]; owed {
-			delete(a.owed, fired)
-			continue
-		}
+		t.budgets[seat]--
 		before := t.young.reported[fired]
 		if before == 0 {
 			before = t.old.take(fired)
@@ -150,7 +119,7 @@ func (t *Tally) Report(seat int, pairs []uint64, leaseTime uint64) (early uint64
 			t.young.lone[before.first()]--
 		}
 		if before == 0 && t.young.lone[seat] >= maxLone {
-			a.excused = max(a.excused, fired.deadline)
+			t.dropped = true
 			continue
 		}
 		after := before | 1<<seat
@@ -162,12 +131,8 @@ func (t *Tally) Report(seat int, pairs []uint64, leaseTime uint64) (early uint64
 	return 0
 }
 
-func (t *Tally) take(fired timer) seats {
-	if by := t.young.take(fired); by != 0 {
-		return by
-	}
-	return t.old.take(fired)
-}
+// Dropped reports whether the last Report left any timer out.
+func (t *Tally) Dropped() bool { return t.dropped }
 
 // Due reports whether Decide would return anything.
 func (t *Tally) Due(leaseTime uint64) bool {
@@ -175,43 +140,35 @@ func (t *Tally) Due(leaseTime uint64) bool {
 }
 
 // Decide returns at most limit decisions for a round, as pairs, ascending by
-// deadline and then by number.
-func (t *Tally) Decide(round, leaseTime uint64, limit int) (pairs []uint64) {
+// deadline and then by number. None is returned again until it is given to Executed.
+func (t *Tally) Decide(leaseTime uint64, limit int) (pairs []uint64) {
 	for ; limit > 0 && t.Due(leaseTime); limit-- {
 		due := t.seconded[0]
 		heap.Pop(&t.seconded)
 		pairs = append(pairs, due.id, due.deadline)
-		missing := allSeats &^ t.take(due)
-		if missing.count() != 1 {
-			continue
-		}
-		if a := &t.accounts[missing.first()]; due.deadline > a.excused && len(a.debts) < maxOwed {
-			a.owed[due] = struct{}{}
-			a.debts = append(a.debts, debt{due, round})
-		}
 	}
 	return pairs
 }
 
-// Void cancels the debts for decisions that a seat found void. A seat's word
-// does not cancel its own, or dead timers could hide behind it.
-func (t *Tally) Void(by int, pairs []uint64) {
-	for seat := range t.accounts {
-		for i := 0; seat != by && i+1 < len(pairs); i += 2 {
-			delete(t.accounts[seat].owed, timer{pairs[i], pairs[i+1]})
-		}
+// Executed forgets decisions that two seats have carried out. Until then those timers go on
+// firing, and to decide them again would lengthen the very queue in which they wait.
+func (t *Tally) Executed(pairs []uint64) {
+	for ; len(pairs) >= 2; pairs = pairs[2:] {
+		decided := timer{pairs[0], pairs[1]}
+		t.young.take(decided)
+		t.old.take(decided)
 	}
 }
 
-// OldestDebt returns the round of the oldest decision for which a seat owes a
-// report, or 0.
-func (t *Tally) OldestDebt(seat int) (round uint64) {
-	for a := &t.accounts[seat]; len(a.debts) > 0; a.debts = a.debts[1:] {
-		if _, owed := a.owed[a.debts[0].timer]; owed {
-			return a.debts[0].round
-		}
+// Reporters returns the seats that have reported a timer which Decide has just returned.
+// If the tally has forgotten who they were, it names all.
+func (t *Tally) Reporters(id, deadline uint64) (reported [wire.SeatCount]bool) {
+	decided := timer{id, deadline}
+	by := t.young.reported[decided] | t.old.reported[decided]
+	for seat := range reported {
+		reported[seat] = by&(1<<seat) != 0 || by.count() < 2
 	}
-	return 0
+	return reported
 }
 
 // byDeadline is a heap of the timers that two seats have reported.

@@ -10,7 +10,7 @@ import (
 // The seats may report a timer well ahead of its deadline, and lease time alone ends it.
 func TestATimerIsDecidedAtItsDeadlineAndNoSooner(t *testing.T) {
 	deadlines := []uint64{1, 2, 499, 500, EarlyMillis}
-	tally := New(0)
+	tally := New()
 	for id, deadline := range deadlines {
 		for seat := range wire.SeatCount {
 			tally.Report(seat, []uint64{uint64(id), deadline}, 0)
@@ -22,37 +22,30 @@ func TestATimerIsDecidedAtItsDeadlineAndNoSooner(t *testing.T) {
 		if id >= 0 {
 			want = []uint64{uint64(id), leaseTime}
 		}
-		got := tally.Decide(leaseTime+1, leaseTime, len(deadlines))
+		got := tally.Decide(leaseTime, len(deadlines))
 		if !slices.Equal(got, want) {
 			t.Fatalf("at lease time %d it decided %v, want %v", leaseTime, got, want)
 		}
 	}
 }
 
-func TestADebtEndsOnlyWithTheReportOrAnotherSeatsWord(t *testing.T) {
-	const round, deadline = 9, 5 * EarlyMillis
-	fired := []uint64{7, deadline}
-	for debtor := range wire.SeatCount {
-		peer := (debtor + 1) % wire.SeatCount
-		for name, c := range map[string]struct {
-			then func(*Tally)
-			owed uint64
-		}{
-			"it reports the timer":           {func(t *Tally) { t.Report(debtor, fired, deadline) }, 0},
-			"a peer finds it void":           {func(t *Tally) { t.Void(peer, fired) }, 0},
-			"it calls it void itself":        {func(t *Tally) { t.Void(debtor, fired) }, round},
-			"it reports another timer":       {func(t *Tally) { t.Report(debtor, []uint64{8, deadline}, deadline) }, round},
-			"a peer reports the timer again": {func(t *Tally) { t.Report(peer, fired, deadline) }, round},
-			"a peer finds another one void":  {func(t *Tally) { t.Void(peer, []uint64{7, deadline - 1}) }, round},
-		} {
-			tally := New(0)
-			tally.Report(peer, fired, deadline)
-			tally.Report((peer+1)%wire.SeatCount, fired, deadline)
-			tally.Decide(round, deadline, 1)
-			c.then(tally)
-			if tally.OldestDebt(debtor) != c.owed {
-				t.Errorf("seat %d, once %s, owes for round %d, want %d", debtor, name, tally.OldestDebt(debtor), c.owed)
-			}
+// A timer goes on firing while its decision waits in the seats' queue.
+func TestATimerIsNotDecidedAgainBeforeItsDecisionIsExecuted(t *testing.T) {
+	tally := New()
+	fired := []uint64{7, 100}
+	fireAndDecide := func() []uint64 {
+		for seat := range wire.SeatCount {
+			tally.Report(seat, fired, 100)
 		}
+		return tally.Decide(100, 10)
+	}
+	first := fireAndDecide()
+	again := fireAndDecide()
+	if !slices.Equal(first, fired) || again != nil {
+		t.Fatalf("it decided %v, and then %v", first, again)
+	}
+	tally.Executed(first)
+	if len(tally.young.reported) > 0 {
+		t.Errorf("it still holds %v", tally.young.reported)
 	}
 }

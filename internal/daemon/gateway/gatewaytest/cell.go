@@ -54,7 +54,7 @@ type Cell struct {
 	began     time.Time
 
 	mu       sync.Mutex
-	machine  variant.Machine
+	machine  *model.Machine
 	rules    meta.Rules
 	round    uint64
 	term     uint64
@@ -88,7 +88,7 @@ func (c *Cell) Grow(more int) []*Cell {
 }
 
 func start(t testing.TB, name string, authority *pki.Authority, gateways int) *Cell {
-	c := &Cell{t: t, name: name, authority: authority, began: time.Now(), rules: meta.NewestRules, machine: Must(model.New().Start(0, 0))}
+	c := &Cell{t: t, name: name, authority: authority, began: time.Now(), rules: meta.Rules4, machine: model.New().NewMachine(0, 0)}
 	for index := range gateways {
 		g := &Gateway{cell: c, index: index, Address: "127.0.0.1:0"}
 		g.Start()
@@ -150,12 +150,8 @@ func (c *Cell) Decide(fate func(gateway int, calls []meta.Call) Fate) {
 	c.fate = fate
 }
 
-// SetRules has the cell follow these rules from its next round, in place of the newest.
-func (c *Cell) SetRules(rules meta.Rules) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.rules = rules
-}
+// Interpose runs a write just before the bundle whose fate is being decided. Only the function given to Decide may call it.
+func (c *Cell) Interpose(write meta.Call) { c.apply([]meta.Call{write}) }
 
 // Commands returns the orders that have been accepted: those about e1, or about nobody.
 func (c *Cell) Commands() []*wire.Command {
@@ -204,7 +200,7 @@ func (c *Cell) execute(gateway int, bundle *wire.Bundle) (Fate, *wire.Reply) {
 	if bundle.Reads {
 		c.apply(nil)
 		for i := range calls {
-			replies = wire.AppendItem(replies, Must(c.machine.Read(&calls[i], nil)))
+			replies = wire.AppendItem(replies, c.machine.Ask(&calls[i]))
 		}
 	} else {
 		results := c.apply(calls)
@@ -219,14 +215,13 @@ func (c *Cell) apply(writes []meta.Call) *variant.Results {
 	c.round++
 	now := time.Since(c.began)
 	round := variant.Round{
-		Number: c.round, Rules: c.rules, WallTime: time.Now().UnixNano(), LeaseTime: uint64(now.Milliseconds()), Now: now,
-		Decisions: c.machine.Fired(now, 1000, nil), Writes: writes,
+		Number: c.round, Rules: c.rules, WallTime: time.Now().UnixNano(), LeaseTime: uint64(now.Milliseconds()),
+		Decisions: c.machine.Fired(now, 1000, nil), Purge: c.machine.WantsPurge(now), Writes: writes,
 	}
 	_, _ = rand.Read(round.Seed[:])
 	results := new(variant.Results)
-	if err := c.machine.Apply(&round, results); err != nil {
-		c.t.Error(err)
-	}
+	view := Must(c.machine.Apply(&round, nil, now, results))
+	view.Release()
 	return results
 }
 

@@ -18,7 +18,7 @@ import (
 	"ledgerline/meta"
 )
 
-// Version is that of the file's layout and of the records in it.
+// Version is that of the file's layout. A cell's rules say what its records are.
 const Version = 1
 
 const magic = "ledgerline backup\n"
@@ -43,6 +43,8 @@ type Cell struct {
 	Checkpoint uint64 `json:"checkpoint"`
 	// Rules are those that the cell followed, and 0 in a backup from before they had versions.
 	Rules meta.Rules `json:"rules,omitempty"`
+	// LeaseMillis is the cell's lease time at the checkpoint or a little later. Vaults measure age in it. It is 0 before rules 4.
+	LeaseMillis uint64 `json:"lease_time_ms,omitempty"`
 	// Taken is by the clock of the machine that exported.
 	Taken time.Time `json:"taken"`
 }

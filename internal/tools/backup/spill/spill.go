@@ -133,12 +133,26 @@ func (s *Sorter) writeRun(fill func(add func(record.Change) error) error) {
 }
 
 func (s *Sorter) createFile() error {
-	file, err := os.CreateTemp(s.scratch.Dir, ".ledgerline-scratch-")
+	file, err := s.scratch.File()
 	if err != nil {
 		return err
 	}
 	s.files, s.size = append(s.files, file), 0
-	return os.Remove(file.Name())
+	return nil
+}
+
+// File returns an empty file that has no name.
+func (s Scratch) File() (*os.File, error) {
+	file, err := os.CreateTemp(s.Dir, ".ledgerline-scratch-")
+	if err != nil {
+		return nil, err
+	}
+	err = os.Remove(file.Name())
+	if err != nil {
+		file.Close()
+		return nil, err
+	}
+	return file, nil
 }
 
 // cursor is a place in a run.

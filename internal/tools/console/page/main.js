@@ -10,6 +10,7 @@ const withRole = (cell, role) => cell.nodes.filter((n) => n.role === role);
 function verdictOn(cell) {
   if (cell.error) return { tone: "bad", word: "Unreachable" };
   if (cell.voting < 2) return { tone: "bad", word: "No majority" };
+  if (cell.not_answering) return { tone: "bad", word: "Not answering" };
   if (cell.voting < seatCount) return { tone: "warn", word: "Two-way voting" };
   if (cell.alarms.length > 0 || cell.nodes.some((n) => tones[n.role])) return { tone: "warn", word: "Degraded" };
   return { tone: "good", word: "Healthy" };

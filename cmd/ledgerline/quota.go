@@ -1,0 +1,213 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"ledgerline/meta"
+)
+
+func init() {
+	cmd := &cobra.Command{
+		Use:   "quota [PATH...]",
+		Short: "Show and limit what a volume, or a client's name, may hold",
+		Long: `Show the files and bytes of the volume that each path is in, and their limits.
+
+A volume is a top-level directory that has been given a quota. All else in a cell is
+counted with its root. Each change needs an administrator with uid 0.`,
+		GroupID: operatorGroup,
+		Args:    cobra.ArbitraryArgs,
+	}
+	cmd.AddCommand(setQuotaCommand(), recountCommand(), sharesCommand(), longestTermCommand())
+	root.AddCommand(reading(cmd, func(in *invocation) error {
+		if len(in.args) == 0 {
+			return in.showUsage("/")
+		}
+		return in.eachPath(in.args, in.showUsage)
+	}))
+}
+
+// usageRecord is an account as --json shows it. A limit of 0 is none.
+type usageRecord struct {
+	Path      string `json:"path"`
+	Account   uint64 `json:"account"`
+	Files     int64  `json:"files"`
+	Bytes     int64  `json:"bytes"`
+	FileLimit uint64 `json:"file_limit"`
+	ByteLimit uint64 `json:"byte_limit"`
+}
+
+func (in *invocation) showUsage(path string) error {
+	u, _, err := in.Usage(in.ctx, path)
+	if err != nil {
+		return err
+	}
+	text := fmt.Sprintf("%s: %s, %s", printable(path), figureText(u.Files, u.FileLimit, "files"), figureText(u.Bytes, u.ByteLimit, "bytes"))
+	if u.Account == meta.Root {
+		text += " (all that is in no volume)"
+	}
+	return in.out.record(usageRecord{path, u.Account, u.Files, u.Bytes, u.FileLimit, u.ByteLimit}, text)
+}
+
+func figureText(used int64, limit uint64, unit string) string {
+	if limit == 0 {
+		return fmt.Sprintf("%d %s", used, unit)
+	}
+	return fmt.Sprintf("%d of %d %s", used, limit, unit)
+}
+
+// amount is a flag's number, which may end in K, M, G, T or P for a power of 1,024.
+type amount uint64
+
+func (a *amount) Set(text string) error {
+	shift := 0
+	for i, unit := range []string{"K", "M", "G", "T", "P"} {
+		number, found := strings.CutSuffix(text, unit)
+		if found {
+			text = number
+			shift = 10 * (i + 1)
+			break
+		}
+	}
+	number, err := strconv.ParseUint(text, 10, 63)
+	if err != nil || number > math.MaxInt64>>shift {
+		return errors.New("it is a whole number below 2^63, such as 500 or 20G")
+	}
+	*a = amount(number << shift)
+	return nil
+}
+
+func (a *amount) String() string { return strconv.FormatUint(uint64(*a), 10) }
+
+func (*amount) Type() string { return "N" }
+
+func setQuotaCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "set DIRECTORY",
+		Short: "Limit the files and bytes of a top-level directory",
+		Long: `Limit the files and bytes of a top-level directory. A limit that is not given stays
+as it is, and 0 is none. The first quota makes the directory a volume, for good: nothing
+can then be renamed or linked across its edge. What it holds by then is counted as by "recount".`,
+		Example: "  ledgerline quota set /scans --files 1000000 --bytes 20T",
+		Args:    cobra.ExactArgs(1),
+	}
+	var files, bytes amount
+	cmd.Flags().Var(&files, "files", "the most entries of any kind")
+	cmd.Flags().Var(&bytes, "bytes", "the most bytes, with K, M, G, T or P for a power of 1,024")
+	cmd.MarkFlagsOneRequired("files", "bytes")
+	return writing(cmd, func(in *invocation) error {
+		change := func(limits *meta.Usage) {
+			if cmd.Flags().Changed("files") {
+				limits.FileLimit = uint64(files)
+			}
+			if cmd.Flags().Changed("bytes") {
+				limits.ByteLimit = uint64(bytes)
+			}
+		}
+		return about(in.args[0], in.setQuota(in.args[0], change))
+	})
+}
+
+func (in *invocation) setQuota(path string, change func(limits *meta.Usage)) error {
+	dir, err := in.Stat(in.ctx, path)
+	if err != nil {
+		return err
+	}
+	if dir.Type != meta.TypeDirectory || dir.Parent != meta.Root {
+		return fmt.Errorf("%w: only the root and the directories in it can have a quota", meta.Invalid)
+	}
+	limits, _, err := in.Usage(in.ctx, path)
+	if err != nil {
+		return err
+	}
+	isNew := limits.Account != dir.Inode
+	if isNew {
+		limits = meta.Usage{}
+	}
+	change(&limits)
+	err = in.session.SetQuota(in.ctx, path, limits.FileLimit, limits.ByteLimit)
+	if err != nil {
+		return err
+	}
+	// A directory that was empty when its account was made is counted exactly, and a recount could only spoil that.
+	if isNew && !in.isEmptySince(path, dir) {
+		err = in.recount(path)
+	}
+	if err != nil {
+		return fmt.Errorf("%w (the quota is set, but needs `ledgerline quota recount`)", err)
+	}
+	return in.showUsage(path)
+}
+
+func (in *invocation) isEmptySince(path string, before *meta.Attr) bool {
+	now, err := in.Stat(in.ctx, path)
+	return err == nil && now.Size == 0 && now.Version == before.Version
+}
+
+func recountCommand() *cobra.Command {
+	return writing(&cobra.Command{
+		Use:   "recount DIRECTORY",
+		Short: "Count a volume's files and bytes afresh",
+		Long: `Count a volume's files and bytes afresh, by listing all of it.
+
+A change that is made meanwhile may be missed, and so are removed files that are still
+open. So the figures are exact only if nobody is using the volume.`,
+		Args: cobra.ExactArgs(1),
+	}, func(in *invocation) error {
+		path := in.args[0]
+		err := in.recount(path)
+		if err == nil {
+			err = in.showUsage(path)
+		}
+		return about(path, err)
+	})
+}
+
+func sharesCommand() *cobra.Command {
+	return reading(&cobra.Command{
+		Use:   "shares NAME COUNT",
+		Short: "Multiply the sessions, handles, leases and watches that a client's name may have",
+		Long: fmt.Sprintf(`Give the name in a client's certificate up to %d shares, in every cell.
+
+A share is %d sessions, %d handles, %d leases, %d remembered replies and %d watches.
+A name starts with one, and an administrator always has at least %d.`,
+			meta.MaxList, meta.ShareSessions, meta.ShareHandles, meta.ShareLeases, meta.ShareRetries, meta.ShareWatches, meta.AdminShares),
+		Args:              cobra.ExactArgs(2),
+		ValidArgsFunction: cobra.NoFileCompletions,
+	}, func(in *invocation) error {
+		shares, err := strconv.ParseUint(in.args[1], 10, 32)
+		if err != nil || shares < 1 || shares > meta.MaxList {
+			return fmt.Errorf("%w: the count lies between 1 and %d", meta.Invalid, meta.MaxList)
+		}
+		err = in.SetShares(in.ctx, in.args[0], uint32(shares))
+		if err != nil {
+			return err
+		}
+		return in.out.record(map[string]any{"name": in.args[0], "shares": shares}, "")
+	})
+}
+
+func longestTermCommand() *cobra.Command {
+	return reading(&cobra.Command{
+		Use:               "longest-term PERIOD",
+		Short:             "Set the longest retention that a user may ask for, which starts as 366d",
+		Args:              cobra.ExactArgs(1),
+		ValidArgsFunction: cobra.NoFileCompletions,
+	}, func(in *invocation) error {
+		seconds, err := parsePeriod("the term", in.args[0])
+		if err != nil {
+			return fmt.Errorf("%w: %v", meta.Invalid, err)
+		}
+		err = in.SetLongestTerm(in.ctx, time.Duration(seconds)*time.Second)
+		if err != nil {
+			return err
+		}
+		return in.out.record(map[string]uint64{"longest_term_s": seconds}, "")
+	})
+}

@@ -1,0 +1,16 @@
+# What the commands lock, the mount cannot change.
+mkdir "$HERE/deeds"
+ledgerline retain --default 30d --mode compliance /deeds
+echo deed >deed
+chown 1000 deed
+cp -a deed "$HERE/deeds/"
+cmp deed "$THERE/deeds/deed"
+ledgerline stat --json /deeds/deed | grep "\"digest\":\"$(sha256sum <deed | cut -c-64)\".*\"retain_mode\":\"compliance\""
+fails 'not permitted' rm -f "$THERE/deeds/deed"
+fails 'not permitted' truncate -s 0 "$THERE/deeds/deed"
+
+echo letter >"$HERE/letter"
+ledgerline hold case-1 /letter
+fails 'not permitted' cp deed "$HERE/letter"
+ledgerline hold --lift case-1 /letter
+cp deed "$HERE/letter"

@@ -1,0 +1,150 @@
+package checkpoint
+
+import (
+	"crypto/sha256"
+	"slices"
+
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/record"
+	"ledgerline/internal/core/wire"
+)
+
+// A peer that is refused one part of a checkpoint has to begin again. So a download that has begun
+// waits for its credit, and a checkpoint of several parts is read from the shelf only once.
+const (
+	// The peers of one variant may have recallBytes of checkpoints in memory again, or one of any size.
+	recallBytes = 64 << 20
+	// recallTicks is how long one stays there after it was last asked for.
+	recallTicks = node.Second / 2
+)
+
+type partOrder struct {
+	peer *node.Peer
+	*wire.CheckpointRequest
+}
+
+// recall is a checkpoint that is being served from the shelf.
+type recall struct {
+	held    *held
+	variant string
+	// changes is nil until they have been read.
+	changes record.Batch
+	askedAt node.Ticks
+}
+
+func (s *server) recallOf(h *held) *recall {
+	i := slices.IndexFunc(s.recalls, func(r *recall) bool { return r.held == h })
+	if i < 0 {
+		return nil
+	}
+	return s.recalls[i]
+}
+
+func (s *server) mayRecall(variant string, h *held) bool {
+	var bytes int
+	for _, r := range s.recalls {
+		if r.variant == variant {
+			bytes += r.held.size
+		}
+	}
+	return bytes == 0 || bytes+h.size <= recallBytes
+}
+
+func (k *Keeper) serveCheckpoint(order partOrder) {
+	h, s := k.held[order.Number], &k.server
+	if h != nil && h.statement == nil && order.Number <= k.shelved {
+		c := k.certificates[order.Number]
+		h.statement = node.State(k.env, wire.Statement_CHECKPOINT, c.Number, wire.Number(uint64(h.size)), slices.Concat(c.Chain, c.Digest))
+	}
+	if h == nil || h.statement == nil || order.Offset > uint64(h.size) {
+		if s.charge(order.peer.ID, 0) {
+			k.sendPart(order, nil, nil)
+		}
+		return
+	}
+	changes := h.changes
+	recalled := s.recallOf(h)
+	if recalled != nil {
+		recalled.askedAt = k.ticks
+		changes = recalled.changes
+	}
+	switch {
+	case len(changes) == h.size && s.charge(order.peer.ID, min(h.size, k.partBytes)):
+		k.sendPart(order, changes, h.statement)
+	case len(changes) == h.size || recalled != nil:
+		s.postpone(order)
+	case h.size > k.partBytes && !s.mayRecall(order.peer.Variant, h):
+		k.sendPart(order, nil, nil)
+	case s.shelfReads < maxShelfReads && s.charge(order.peer.ID, h.size):
+		k.serveFromShelf(order, h)
+	case order.Offset > 0:
+		s.postpone(order)
+	default:
+		k.sendPart(order, nil, nil)
+	}
+}
+
+// postpone keeps a peer's latest request for each checkpoint, and no more than an honest peer has outstanding.
+func (s *server) postpone(order partOrder) {
+	s.deferred = slices.DeleteFunc(s.deferred, func(old partOrder) bool {
+		return old.peer.ID == order.peer.ID && old.Number == order.Number
+	})
+	var waiting int
+	for _, old := range s.deferred {
+		if old.peer.ID == order.peer.ID {
+			waiting++
+		}
+	}
+	if waiting < fetchAhead {
+		s.deferred = append(s.deferred, order)
+	}
+}
+
+func (k *Keeper) tickParts() {
+	s := &k.server
+	orders := s.deferred
+	s.deferred = nil
+	for _, order := range orders {
+		if k.ready && !k.fenced(order.peer) {
+			k.serveCheckpoint(order)
+		}
+	}
+	s.recalls = slices.DeleteFunc(s.recalls, func(r *recall) bool { return r.changes != nil && k.ticks-r.askedAt > recallTicks })
+}
+
+// serveFromShelf checks the changes first: a damaged disk must not look like a lie.
+func (k *Keeper) serveFromShelf(order partOrder, h *held) {
+	s := &k.server
+	recalled := &recall{held: h, variant: order.peer.Variant}
+	if h.size > k.partBytes {
+		s.recalls = append(s.recalls, recalled)
+	}
+	var changes record.Batch
+	var intact bool
+	statement := h.statement
+	s.shelfReads++
+	k.shelving.Do(func() error {
+		changes, _ = k.shelf.get(order.Number)
+		intact = sha256.Sum256(changes) == h.digest
+		return nil
+	}, func() {
+		s.shelfReads--
+		if !intact {
+			s.recalls = slices.DeleteFunc(s.recalls, func(r *recall) bool { return r == recalled })
+			k.sendPart(order, nil, nil)
+			return
+		}
+		recalled.changes = changes
+		recalled.askedAt = k.ticks
+		k.sendPart(order, changes, statement)
+	})
+}
+
+func (k *Keeper) sendPart(order partOrder, changes record.Batch, statement *wire.Statement) {
+	part := &wire.CheckpointPart{Number: order.Number, Offset: order.Offset, Statement: statement}
+	if statement != nil {
+		part.Size = uint64(len(changes))
+		part.Data = changes[order.Offset:min(order.Offset+uint64(k.partBytes), part.Size)]
+	}
+	k.env.Send(order.peer.ID, &wire.Message{Body: &wire.Message_CheckpointPart{CheckpointPart: part}})
+}

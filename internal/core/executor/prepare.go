@@ -1,0 +1,122 @@
+package executor
+
+import (
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"ledgerline/internal/core/checkpoint"
+	"ledgerline/internal/variant"
+)
+
+const (
+	// prepareLanes is how many batches may be prepared at once.
+	prepareLanes = 3
+	// prepareThreads is how many plans one lane makes at once. Each may have many reads in flight.
+	prepareThreads = 16
+)
+
+// startPreparing gives a batch to every free lane, so that one slow fetch does
+// not hold up the fetching of the rounds behind it.
+func (s *seat) startPreparing() {
+	for lane := range s.laneBusy {
+		if s.laneBusy[lane] {
+			continue
+		}
+		batch, err := s.takeToPrepare()
+		if err != nil {
+			s.env.Fail(err)
+			return
+		}
+		if len(batch) == 0 {
+			return
+		}
+		s.laneBusy[lane] = true
+		s.preparers[lane].Do(func() error { return checkpoint.Blame(prepare(s.machine, batch)) }, func() {
+			s.laneBusy[lane] = false
+			for _, step := range batch {
+				step.prepared = true
+				if step.dropped {
+					s.discard(step)
+				}
+			}
+		})
+	}
+}
+
+// takeToPrepare takes rounds in order, so the bounds never keep back one that others wait for.
+func (s *seat) takeToPrepare() (batch []*step, err error) {
+	if len(s.toPrepare) == 0 || sizeOf(s.preparing)+sizeOf(s.toExecute.waiting) >= aheadBytes {
+		return nil, nil
+	}
+	for _, step := range s.toPrepare[:batchLength(s.toPrepare)] {
+		if s.plannedCalls >= variant.MaxPreparedCalls {
+			break
+		}
+		err = step.unpack()
+		if err != nil {
+			return nil, err
+		}
+		s.plannedCalls += step.callCount
+		batch = append(batch, step)
+	}
+	s.toPrepare = slices.Delete(s.toPrepare, 0, len(batch))
+	s.preparing = append(s.preparing, batch...)
+	return batch, nil
+}
+
+// discard gives back all that a round holds of the machine. No worker has the round.
+func (s *seat) discard(step *step) {
+	step.release()
+	s.plannedCalls -= step.callCount
+}
+
+// passPrepared passes on, in order, the rounds that are both prepared and committed.
+func (s *seat) passPrepared() {
+	for len(s.preparing) > 0 && s.preparing[0].prepared && !s.preparing[0].tentative() {
+		s.toExecute.waiting = append(s.toExecute.waiting, s.preparing[0])
+		s.preparing[0] = nil
+		s.preparing = s.preparing[1:]
+	}
+}
+
+// prepare makes a plan for each round of a batch, and for each of its bundles of reads.
+func prepare(machine variant.Machine, batch []*step) error {
+	var tasks []func() error
+	for _, s := range batch {
+		s.decode()
+		tasks = append(tasks, func() (err error) {
+			s.plan, err = machine.Prepare(&s.round)
+			return err
+		})
+		for _, b := range s.readBundles() {
+			tasks = append(tasks, func() (err error) {
+				b.plan, err = machine.PrepareReads(s.callsOf(b))
+				return err
+			})
+		}
+	}
+	return inParallel(tasks, prepareThreads)
+}
+
+// inParallel runs tasks on this goroutine and up to threads-1 others. It waits for the tasks
+// and not for the goroutines, since one that has yet to be scheduled has nothing left to do.
+func inParallel(tasks []func() error, threads int) error {
+	failures := make([]error, len(tasks))
+	var next atomic.Int64
+	var unfinished sync.WaitGroup
+	unfinished.Add(len(tasks))
+	work := func() {
+		for i := int(next.Add(1)) - 1; i < len(tasks); i = int(next.Add(1)) - 1 {
+			failures[i] = tasks[i]()
+			unfinished.Done()
+		}
+	}
+	for range min(threads, len(tasks)) - 1 {
+		go work()
+	}
+	work()
+	unfinished.Wait()
+	return errors.Join(failures...)
+}

@@ -1,0 +1,36 @@
+package monitor_test
+
+import (
+	"testing"
+
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/wire"
+)
+
+// Clients retry a lack of majority at another gateway, but hardly an overload.
+func TestALeaderThatIsCutOffCallsNothingAnOverload(t *testing.T) {
+	// How long it goes on leading depends on when Raft last checked its quorum.
+	for phase := range node.Ticks(10) {
+		c := newCell(t)
+		c.run(phase * node.Tenth)
+		expectNoOverloadOnceCutOff(t, c)
+	}
+}
+
+func expectNoOverloadOnceCutOff(t *testing.T, c *cell) {
+	c.cutOff = c.view.Leader
+	var bundles []*wire.Bundle
+	for id := range uint64(6) {
+		bundles = append(bundles, &wire.Bundle{Id: id + 1, Gateway: gateway.ID, Count: wire.MaxBundleCalls, Cost: wire.MaxBundleCalls})
+	}
+	c.tellLeader(&wire.Message{Body: &wire.Message_Submission{Submission: &wire.Submission{Bundles: bundles}}})
+	c.run(2 * node.Second)
+	if len(c.refusals) == 0 {
+		t.Fatal("the gate kept nothing back")
+	}
+	for _, refusal := range c.refusals {
+		if refusal.Reason == wire.Refusal_OVERLOADED {
+			t.Errorf("refused: %v", refusal)
+		}
+	}
+}

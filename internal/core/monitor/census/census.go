@@ -1,0 +1,103 @@
+// Package census keeps the latest news of a cell's nodes, as one monitor has heard it.
+package census
+
+import (
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/wire"
+	"ledgerline/internal/daemon/pki"
+	"ledgerline/meta"
+)
+
+// heardTicks is how long a node counts as present after its last message.
+const heardTicks = node.Second
+
+// Census is what a monitor has heard from the cell's other nodes. Followers
+// keep one too, so that a new leader can judge at once.
+type Census struct {
+	ticks node.Ticks
+	nodes map[string]*Entry
+}
+
+// Entry is the latest news of one node. Any of its pointers may be nil.
+type Entry struct {
+	Peer    *node.Peer
+	Linked  bool
+	Status  *wire.Status
+	Process *wire.Process
+
+	heardAt node.Ticks
+	// advancedAt is when it last said that its store had moved.
+	advancedAt node.Ticks
+	// watchedAt is when its warden last reported.
+	watchedAt node.Ticks
+}
+
+// New returns a census that has heard nothing.
+func New() *Census { return &Census{nodes: map[string]*Entry{}} }
+
+// Tick ages the news.
+func (c *Census) Tick() { c.ticks++ }
+
+// Of returns the entry for a node.
+func (c *Census) Of(id string) *Entry {
+	e := c.nodes[id]
+	if e == nil {
+		e = new(Entry)
+		c.nodes[id] = e
+	}
+	return e
+}
+
+// Link notes a link's coming or going.
+func (c *Census) Link(peer *node.Peer, up bool) {
+	e := c.Of(peer.ID)
+	if e.Peer != nil && e.Peer.Incarnation != peer.Incarnation {
+		e.Status = nil
+	}
+	e.Peer, e.Linked = peer, up
+}
+
+// Hear notes an executor's status.
+func (c *Census) Hear(from *node.Peer, status *wire.Status) {
+	e := c.Of(from.ID)
+	if status.Applied != e.Status.GetApplied() {
+		e.advancedAt = c.ticks
+	}
+	e.Peer = from
+	e.Status = status
+	e.heardAt = c.ticks
+}
+
+// Watch notes what a warden sees.
+func (c *Census) Watch(processes *wire.Processes) {
+	for _, process := range processes.Processes {
+		e := c.Of(process.Id)
+		if process.Incarnation/pki.Generation < e.Process.GetIncarnation()/pki.Generation {
+			continue // from a machine that the node has left
+		}
+		e.Process = process
+		e.watchedAt = c.ticks
+	}
+}
+
+// Hears reports whether an executor has sent its status lately.
+func (c *Census) Hears(id string) bool {
+	e := c.Of(id)
+	return e.Linked && e.Status != nil && c.ticks-e.heardAt < heardTicks
+}
+
+// Silence is the time since an executor's last status.
+func (c *Census) Silence(id string) node.Ticks { return c.ticks - c.Of(id).heardAt }
+
+// Standstill is the time since an executor last said that its store had moved.
+func (c *Census) Standstill(id string) node.Ticks { return c.ticks - c.Of(id).advancedAt }
+
+// AttestedRules returns the newest rules that a node's warden has lately found in
+// its program, or 0 if that warden is not heard.
+func (c *Census) AttestedRules(id string) meta.Rules {
+	e := c.Of(id)
+	if c.ticks-e.watchedAt >= heardTicks {
+		return 0
+	}
+	return meta.Rules(e.Process.GetNewestRules())
+}

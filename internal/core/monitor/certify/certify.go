@@ -1,0 +1,158 @@
+// Package certify is the part of the monitor's leader that cuts checkpoints, certifies
+// them, has them audited, and lets the log and the old ones go. Challengers'
+// statements count as holders' do.
+//
+// It is a state machine without I/O or clock, and starts afresh with a new leader.
+package certify
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"maps"
+
+	"google.golang.org/protobuf/proto"
+
+	"ledgerline/internal/core/monitor/census"
+	"ledgerline/internal/core/monitor/judge"
+	"ledgerline/internal/core/monitor/state"
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/wire"
+)
+
+const (
+	// cutTicks is the time between checkpoints. While the cell waits for a store it does little, and the time
+	// is slowCutTicks. The store would otherwise leave the pool for checkpoints that hold next to nothing.
+	cutTicks     = node.Second / 4
+	slowCutTicks = 2 * node.Second
+	// maxUncertified stops the cutting of checkpoints that nobody certifies.
+	maxUncertified = 4
+)
+
+// Certifier looks after one leader's checkpoints.
+type Certifier struct {
+	cell   *node.Cell
+	state  *state.State
+	census *census.Census
+	judge  *judge.Judge
+	draw   func() uint64
+
+	cutAt node.Ticks
+	// polls holds the statements on recent checkpoints that came before their certificates.
+	polls map[uint64]*judge.Statements
+	// attested has the last checkpoint that each executor has attested to this leader.
+	attested map[string]uint64
+	// inherited is the last that an earlier leader certified. No digest is owed through it.
+	inherited uint64
+	// oldestInherited is the oldest that earlier leaders had kept.
+	oldestInherited uint64
+	audits          audits
+
+	straggler      string
+	stragglerUntil node.Ticks
+}
+
+// New returns a certifier for the state as it is now. Draw gives the seeds of the audits.
+func New(cell *node.Cell, s *state.State, heard *census.Census, j *judge.Judge, draw func() uint64) *Certifier {
+	return &Certifier{
+		cell: cell, state: s, census: heard, judge: j, draw: draw,
+		polls: map[uint64]*judge.Statements{}, attested: map[string]uint64{}, inherited: s.Certified, oldestInherited: s.Forgotten(),
+		audits: audits{cursor: s.AuditCursor, missed: map[string]int{}},
+	}
+}
+
+// Committed follows a control entry, which may be nil, that the state has just applied.
+func (c *Certifier) Committed(entry *wire.Control) {
+	if entry.GetCut() {
+		c.cutAt = c.judge.Now()
+	}
+	if entry.GetAudit() != nil {
+		c.openAudit()
+	}
+}
+
+// Decide adds the next certificate to an entry whose seatings are decided, and a cut if one is due.
+func (c *Certifier) Decide(entry *wire.Control) {
+	entry.Certify = c.certificate()
+	gap := cutTicks
+	if c.judge.AwaitsStore() {
+		gap = slowCutTicks
+	}
+	due := c.judge.Now()-c.cutAt >= gap && c.state.LastCut()-c.state.Certified < maxUncertified
+	if entry.Cut || due {
+		entry.Cut = true
+		entry.Audit = c.nextAudit()
+		c.trim(entry)
+	}
+}
+
+// Statement counts an executor's digest of a checkpoint or of an audit.
+func (c *Certifier) Statement(from *node.Peer, s *wire.Statement) {
+	switch s.Kind {
+	case wire.Statement_CHECKPOINT:
+		c.attest(from, s)
+	case wire.Statement_AUDIT:
+		c.audited(from, s)
+	}
+}
+
+func (c *Certifier) attest(from *node.Peer, s *wire.Statement) {
+	wellFormed := len(s.Digests) == 2*sha256.Size && len(s.Subject) == len(wire.Number(0))
+	if c.judge.SeatOf(from) < 0 || c.state.Checkpoint(s.Number) == nil || !wellFormed {
+		return
+	}
+	c.attested[from.ID] = max(c.attested[from.ID], s.Number)
+	if s.Number <= c.state.Certified {
+		c.judge.CheckAgainstCertificate(s, c.agreed(s.Number)...)
+		return
+	}
+	if c.polls[s.Number] == nil {
+		c.polls[s.Number] = new(judge.Statements)
+	}
+	c.judge.Weigh(c.polls[s.Number], from, s, "digest")
+}
+
+// agreed returns two variants' equal statements on a checkpoint, or none.
+func (c *Certifier) agreed(checkpoint uint64) []*wire.Statement {
+	poll := c.polls[checkpoint]
+	if poll == nil {
+		return nil
+	}
+	first, second, found := poll.Majority()
+	if !found {
+		return nil
+	}
+	return []*wire.Statement{first.Evidence, second.Evidence}
+}
+
+// certificate returns the next checkpoint's, if two variants have attested it alike.
+func (c *Certifier) certificate() *wire.Certificate {
+	agreed := c.agreed(c.state.Certified + 1)
+	if agreed == nil {
+		return nil
+	}
+	maps.DeleteFunc(c.polls, func(number uint64, _ *judge.Statements) bool { return number+minKept < c.state.Certified })
+	certificate := proto.CloneOf(c.state.Checkpoint(agreed[0].Number))
+	certificate.Chain = agreed[0].Digests[:sha256.Size]
+	certificate.Digest = agreed[0].Digests[sha256.Size:]
+	certificate.Size = binary.BigEndian.Uint64(agreed[0].Subject)
+	return certificate
+}
+
+// Digests is part of judge.Duties.
+func (c *Certifier) Digests(seat *wire.Seat) (paid, due uint64) {
+	return max(c.attested[seat.Executor], seat.Base, c.inherited), c.state.Certified
+}
+
+// Alarms names the executors that lack kept checkpoints, or answer no audits.
+func (c *Certifier) Alarms() (alarms []string) {
+	if c.judge.Now() < c.stragglerUntil {
+		alarms = append(alarms, c.straggler+" fell behind the kept checkpoints and must resync")
+	}
+	for _, member := range c.cell.Executors {
+		if c.audits.missed[member.ID] >= alarmingMisses && c.judge.Current(member.ID) {
+			alarms = append(alarms, fmt.Sprintf("%s answers no audits, so its copy is unchecked: `ledgerline rebuild %[1]s` replaces it", member.ID))
+		}
+	}
+	return alarms
+}

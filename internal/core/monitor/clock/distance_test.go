@@ -1,0 +1,172 @@
+package clock
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+)
+
+// spread runs one leader after another against true time, among monitors that are far apart.
+type spread struct {
+	random   *rand.Rand
+	monitors int
+	bad      int
+	fault    fault
+	now      time.Duration
+
+	clock  *Clock
+	leader int
+	// delay draws the time that a message takes, or a negative one if it is lost.
+	delay func() time.Duration
+	// roundTrip is what the leader believes.
+	roundTrip time.Duration
+	answers   []answer
+	// readAt is when each monitor last read its clock. Links keep their order.
+	readAt [mostMonitors]time.Duration
+}
+
+type answer struct {
+	monitor int
+	serial  uint64
+	Reading
+	arrivesAt time.Duration
+}
+
+func newSpread(monitors int, f fault, seed uint64) *spread {
+	s := &spread{random: rand.New(rand.NewPCG(seed, 1)), monitors: monitors, bad: int(seed) % monitors, fault: f}
+	s.clock = New(monitors, s.random.Uint64(), Stamps{WallTime: epoch})
+	return s
+}
+
+// elect resumes from a round that is committed now. Answers to the old leader are still on their way.
+func (s *spread) elect() {
+	last := Stamps{LeaseMillis: s.clock.LeaseTime(), UnprovenMillis: uint32(s.clock.LeaseTime() - s.clock.Decidable()), WallTime: epoch}
+	s.clock = New(s.monitors, s.random.Uint64(), last)
+	s.leader = s.random.IntN(s.monitors)
+}
+
+func (s *spread) tick(after time.Duration, running bool) {
+	s.now += after
+	s.answers = slices.DeleteFunc(s.answers, func(a answer) bool {
+		if a.arrivesAt <= s.now {
+			s.clock.Read((a.monitor+s.monitors-s.leader)%s.monitors, a.serial, a.Reading)
+		}
+		return a.arrivesAt <= s.now
+	})
+	serial := s.clock.Tick(running, s.roundTrip)
+	for monitor := range s.monitors {
+		var out, back time.Duration
+		if monitor != s.leader {
+			out = s.delay()
+			back = s.delay()
+		}
+		if out < 0 || back < 0 {
+			continue
+		}
+		at := max(s.now+out, s.readAt[monitor])
+		s.readAt[monitor] = at
+		shown := at
+		if monitor == s.bad {
+			shown = s.fault(at, s.random)
+		}
+		s.answers = append(s.answers, answer{monitor, serial, Reading{Monotonic: shown, Wall: epoch + int64(at)}, at + back})
+	}
+}
+
+func (s *spread) oneOf(choices ...time.Duration) time.Duration {
+	return choices[s.random.IntN(len(choices))]
+}
+
+// A lease that is dated now ends once Decidable has passed the stamp by its TTL and the grace.
+// So it is never short if Decidable never gains more than the grace on true time, counted from any stamp.
+func TestNoLeaseEndsEarlyWhateverTheDelaysAndOneClockDo(t *testing.T) {
+	const ms = time.Millisecond
+	for name, f := range faults {
+		for seed := range uint64(600) {
+			s := newSpread(3+int(seed/mostMonitors%3), f, seed)
+			var greatestLag time.Duration
+			for range 8 {
+				usual := s.oneOf(0, 3*ms, 30*ms, 100*ms, 240*ms)
+				odd := s.oneOf(usual, usual, -1, 0, 700*ms)
+				s.delay = func() time.Duration { return s.oneOf(usual, usual, odd) }
+				s.roundTrip = s.oneOf(0, 2*usual, 2*usual, time.Hour)
+				if s.random.IntN(2) == 0 {
+					s.elect()
+				}
+				stall := s.oneOf(tick, tick, time.Second)
+				for range s.random.IntN(200) {
+					before := s.clock.LeaseTime()
+					after := tick
+					if s.random.IntN(30) == 0 {
+						after = stall
+					}
+					// The next stamp may date a lease at any moment until this tick.
+					greatestLag = max(greatestLag, s.now+after-time.Duration(before)*ms)
+					s.tick(after, s.random.IntN(50) > 0)
+					gain := greatestLag - (s.now - time.Duration(s.clock.Decidable())*ms)
+					if gain > grace || s.clock.LeaseTime() < before || s.clock.Decidable() > s.clock.LeaseTime() {
+						t.Fatalf("clock %d %s, seed %d: at %v a lease could end %v early", s.bad, name, seed, s.now, gain-grace)
+					}
+				}
+			}
+		}
+	}
+}
+
+func TestDistanceStretchesALeaseByLittleMoreThanARoundTrip(t *testing.T) {
+	const ttl = 2 * time.Second
+	for name, f := range faults {
+		for _, oneWay := range []time.Duration{0, 15 * time.Millisecond, 50 * time.Millisecond, 100 * time.Millisecond} {
+			for seed := range uint64(3) {
+				s := newSpread(3, f, seed)
+				s.delay = func() time.Duration { return oneWay + time.Duration(s.random.Int64N(int64(oneWay/10+1))) }
+				s.roundTrip = 2 * oneWay
+				for s.now < time.Second {
+					s.tick(tick, true)
+				}
+				dated := s.now
+				deadline := s.clock.LeaseTime() + uint64((ttl + grace).Milliseconds())
+				for s.clock.Decidable() < deadline && s.now < time.Minute {
+					s.tick(tick, true)
+				}
+				if lasted := s.now - dated; lasted < ttl || lasted > ttl+grace+2*tick+3*oneWay {
+					t.Errorf("clock %d %s, %v each way: a lease of %v lasted %v", s.bad, name, oneWay, ttl, lasted)
+				}
+			}
+		}
+	}
+}
+
+// A file in a vault settles by the stamp. A monitor that wakes from a pause reports a very long round trip.
+func TestALongerRoundTripDoesNotMakeTheStampLeap(t *testing.T) {
+	for _, oneWay := range []time.Duration{0, 100 * time.Millisecond} {
+		s := newSpread(3, sound, 0)
+		s.delay = func() time.Duration { return 0 }
+		var greatestLag time.Duration
+		for s.now < 4*time.Second {
+			s.tick(tick, true)
+			if s.now == time.Second {
+				s.delay = func() time.Duration { return oneWay }
+				s.roundTrip = 3 * time.Second
+			}
+			lag := s.now - time.Duration(s.clock.LeaseTime())*time.Millisecond
+			greatestLag = max(greatestLag, lag)
+			if greatestLag-lag > grace {
+				t.Fatalf("%v each way: at %v the stamp had gained %v on true time", oneWay, s.now, greatestLag-lag)
+			}
+		}
+	}
+}
+
+// A monitor that leads again may get the answers to its last term's probes.
+func TestAnAnswerToAnEarlierLeadersProbeIsIgnored(t *testing.T) {
+	earlier := New(3, 1000, Stamps{WallTime: epoch}).Tick(true, 0)
+	c := New(3, 2000, Stamps{WallTime: epoch})
+	c.Read(0, c.Tick(true, 0), Reading{Wall: epoch})
+	c.Read(1, earlier, Reading{Wall: epoch})
+	c.Tick(true, 0)
+	if c.Ready() {
+		t.Error("the clock took it")
+	}
+}

@@ -1,0 +1,92 @@
+package control
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/wire"
+)
+
+// Command carries out an administrator's order, or says why not.
+func (c *Control) Command(command *wire.Command) error {
+	if command.Kind == wire.Command_REVOKE {
+		return c.revoke(command.Serial)
+	}
+	if command.Kind == wire.Command_CLEAR_QUARANTINE {
+		if c.state.Quarantined == "" {
+			return errors.New("no variant is quarantined")
+		}
+		c.next.Quarantined = new("")
+		return nil
+	}
+	if c.Judge.VariantOf(command.Executor) == "" && (command.Kind != wire.Command_ROTATE || command.Executor != "") {
+		return fmt.Errorf("the cell has no executor %q", command.Executor)
+	}
+	switch command.Kind {
+	case wire.Command_EJECT:
+		return c.ejectOnOrder(command.Executor)
+	case wire.Command_REBUILD:
+		return c.rebuildOnOrder(command.Executor, command.Distrust)
+	case wire.Command_TRUST:
+		return c.trustOnOrder(command.Executor)
+	case wire.Command_ROTATE:
+		return c.Seating.Rotate(command.Executor)
+	}
+	return fmt.Errorf("unknown command %v", command.Kind)
+}
+
+// maxRevoked bounds a list that is part of every snapshot.
+const maxRevoked = 10_000
+
+func (c *Control) revoke(serial string) error {
+	switch {
+	case slices.Contains(c.state.Revoked, serial) || slices.Contains(c.next.Revoke, serial):
+	case len(c.state.Revoked)+len(c.next.Revoke) >= maxRevoked:
+		return fmt.Errorf("the cell has revoked %d certificates, which is the most it can", maxRevoked)
+	default:
+		c.next.Revoke = append(c.next.Revoke, serial)
+	}
+	return nil
+}
+
+func (c *Control) ejectOnOrder(executor string) error {
+	if c.state.SeatOf(executor) < 0 {
+		return fmt.Errorf("%s holds no seat", executor)
+	}
+	if err := c.Seating.CheckReplaceable(executor); err != nil {
+		return err
+	}
+	c.Judge.Find(c.Judge.Ejection(executor, wire.Ejection_OPERATOR, "ejected by an administrator"))
+	return nil
+}
+
+func (c *Control) rebuildOnOrder(executor string, distrusted bool) error {
+	process := c.census.Of(executor).Process
+	if process == nil {
+		return fmt.Errorf("the warden of %s has not been heard from", executor)
+	}
+	err := cmp.Or(c.Judge.CheckGivingUp(executor, distrusted), c.Seating.CheckReplaceable(executor))
+	if err != nil {
+		return err
+	}
+	c.Judge.Condemn(executor, process.Incarnation, wire.Ejection_OPERATOR, "rebuilt by an administrator")
+	return nil
+}
+
+// trustTicks is how long two variants have to rebuild a third. After that the operator
+// may decide that one of them is a liar, which claims the state and serves nothing.
+const trustTicks = 60 * node.Second
+
+func (c *Control) trustOnOrder(executor string) error {
+	switch claiming := len(c.Judge.AttestingVariants("")); {
+	case claiming > 2 || claiming == 2 && c.Judge.Now()-c.threeHeldAt < trustTicks:
+		return errors.New("two variants hold the state, so none needs to be trusted alone")
+	case !c.Judge.Durable(executor):
+		return fmt.Errorf("%s does not hold the current state", executor)
+	}
+	c.next.Trusted = new(executor)
+	return nil
+}

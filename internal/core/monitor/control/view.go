@@ -1,0 +1,88 @@
+package control
+
+import (
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"ledgerline/internal/core/custody"
+	"ledgerline/internal/core/monitor/judge"
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/wire"
+)
+
+// View describes the cell's seats, executors and gateways.
+func (c *Control) View() *wire.View {
+	s := c.state
+	view := &wire.View{
+		Round: s.Round, Epoch: s.Epoch, Seats: slices.Clone(s.Seats), WallTime: s.WallTime, LeaseTime: s.LeaseTime,
+		Certified: s.Certified, Trimmed: s.Trimmed, Forgotten: s.Forgotten(),
+		Trusted: s.Trusted, Quarantined: s.Quarantined, Counters: proto.CloneOf(s.Counters),
+		Voting: c.Judge.Voting(), Alarms: c.alarmsRaised(),
+	}
+	for _, id := range c.cell.Gateways {
+		member := &wire.Member{Id: id, Process: c.census.Of(id).Process}
+		if c.census.Of(id).Linked {
+			member.Role = wire.Member_SERVING
+		}
+		view.Members = append(view.Members, member)
+	}
+	for _, executor := range c.cell.Executors {
+		view.Members = append(view.Members, c.member(executor))
+	}
+	return view
+}
+
+func (c *Control) member(executor node.Member) *wire.Member {
+	e, sentence := c.census.Of(executor.ID), c.state.SentenceOf(executor.ID)
+	member := &wire.Member{
+		Id: executor.ID, Variant: executor.Variant, Process: e.Process,
+		Condemned: sentence.GetCondemned(), Dismissed: sentence.GetDismissed(),
+	}
+	present := c.Judge.Present(executor.ID)
+	if present {
+		member.Status = e.Status
+	}
+	place := c.state.SeatOf(executor.ID)
+	if place >= wire.SeatCount {
+		member.Challenges = c.state.Seats[place].Challenges + 1
+	}
+	switch {
+	case c.state.Holds(executor.ID):
+		member.Role = wire.Member_ACTIVE
+		member.LagMs = uint32(c.Judge.Backlog(place).Age.Duration().Milliseconds())
+		member.Owes = c.Judge.Standing(c.state.Seats[place]).Owes
+	case c.Judge.Durable(executor.ID):
+		member.Role = wire.Member_STANDBY
+	case present:
+		member.Role = wire.Member_REBUILDING
+	}
+	return member
+}
+
+func (c *Control) alarmsRaised() (raised []string) {
+	raise := func(when bool, format string, args ...any) {
+		if when {
+			raised = append(raised, fmt.Sprintf(format, args...))
+		}
+	}
+	raise(c.Judge.Stalled() >= judge.LateTicks, "no two variants agree on round %d: requests are refused", c.Judge.Settled()+1)
+	raise(c.Judge.DoubtsLeaseTime(), "several variants' timers are ahead of the monitors' lease time, so nobody is blamed and requests are refused: if this lasts, stop the cell and run `ledgerline recover`")
+	raised = slices.Concat(raised, c.Seating.Alarms(), c.Certifier.Alarms())
+	raise(c.Judge.Now() > judge.LateTicks && len(c.Judge.AttestingVariants("")) == 1,
+		"only one variant holds the current state: if no other returns, name the copy to trust")
+	raise(c.state.Quarantined != "", "variant %s is quarantined", c.state.Quarantined)
+	for _, executor := range c.cell.Executors {
+		process := c.census.Of(executor.ID).Process
+		waiting := process.GetWaiting()
+		unusable := process.GetDamaged() || c.census.Of(executor.ID).Status.GetStranded()
+		if unusable && c.Judge.KeepsOldStore(executor.ID) && !c.Judge.Current(executor.ID) {
+			waiting = custody.Waiting(custody.ErrOneIsAside)
+		}
+		raise(waiting != "", "the rebuild of %s waits: %s", executor.ID, waiting)
+		raise(c.Judge.Present(executor.ID) && c.census.Of(executor.ID).Status.OffChain,
+			"%s holds a round that contradicts the log, and may be right: keep its folder, and read docs/OPERATIONS.md before you rebuild it", executor.ID)
+	}
+	return raised
+}

@@ -1,0 +1,264 @@
+// Package fitness compares the monitors as leaders. Raft replaces a leader that
+// its followers do not hear. It keeps one whose disk hangs, or that no gateway
+// reaches, and the cell then answers nothing.
+//
+// Every monitor pings the other nodes, and tells its peers whom it reaches and how
+// long its disk takes. A defect is always relative to another monitor, since a
+// fault that all share is no reason to move the lead. All rank the same reports in
+// the same way, so the lead moves only to a better monitor and does not go round.
+package fitness
+
+import (
+	"slices"
+
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/wire"
+)
+
+const (
+	// reviewTicks is the time between two comparisons, and between pings of the other monitors.
+	reviewTicks = node.Tenth / 2
+	// pingTicks is the time between pings of the gateways and executors.
+	pingTicks = 2 * reviewTicks
+	// reachTicks is how long an echo shows that a node is reached. How late it came does
+	// not matter, or the leader's own load would make it look cut off.
+	reachTicks = 2*pingTicks + reviewTicks
+	// patienceTicks is how long another monitor must be better. It outlasts the
+	// difference between the moments at which two monitors notice one event.
+	patienceTicks = 2 * node.Tenth
+	// alarmTicks is how long a defect lasts before an operator is told.
+	alarmTicks = node.Second
+
+	// SlowTicks is the wait from which a disk is slow, if a majority's are slowFactor times as fast.
+	SlowTicks  = node.Tenth
+	slowFactor = 4
+	// hungTicks is the wait from which a disk is of no use, whatever the others do.
+	hungTicks = node.Second
+)
+
+// Defects are a monitor's, as a set. A lower value makes a better leader.
+type Defects uint8
+
+// The defects, from the least to the worst.
+const (
+	SlowDisk Defects = 1 << iota
+	NoGateways
+	NoExecutors
+)
+
+// Table is one monitor's knowledge of them all. It is a state machine without I/O.
+type Table struct {
+	cell  *node.Cell
+	self  string
+	ticks node.Ticks
+	// echoedAt has the time of each gateway's and executor's last echo.
+	echoedAt map[string]node.Ticks
+	// monitors has an entry for each, this one too, in the cell's order.
+	monitors []monitor
+	// outdoneFor is how long some other monitor has had fewer defects, without a break.
+	outdoneFor node.Ticks
+	distance   Distance
+}
+
+type monitor struct {
+	id string
+	// report is nil unless it came within reachTicks, at reportedAt.
+	report     *wire.Fitness
+	reportedAt node.Ticks
+	// defects are those of the last review, and have been the same for defectsFor.
+	defects    Defects
+	defectsFor node.Ticks
+	trips      trips
+}
+
+// New returns a table that has heard nothing.
+func New(cell *node.Cell, self string) *Table {
+	t := &Table{cell: cell, self: self, echoedAt: map[string]node.Ticks{}}
+	for _, id := range cell.Monitors {
+		t.monitors = append(t.monitors, monitor{id: id})
+	}
+	return t
+}
+
+// of returns nil for a node that is no monitor.
+func (t *Table) of(id string) *monitor {
+	i := slices.Index(t.cell.Monitors, id)
+	if i < 0 {
+		return nil
+	}
+	return &t.monitors[i]
+}
+
+// Tick takes this monitor's wait for its disk and the three seats, and returns the nodes to ping.
+func (t *Table) Tick(diskWait node.Ticks, seats []*wire.Seat) (due []string) {
+	t.ticks++
+	if t.ticks%reviewTicks != 0 {
+		return nil
+	}
+	others := t.gatewaysAndExecutors()
+	own := &wire.Fitness{DiskWait: int64(diskWait)}
+	for _, id := range others {
+		echoedAt, echoed := t.echoedAt[id]
+		if echoed && t.ticks-echoedAt <= reachTicks {
+			own.Reaches = append(own.Reaches, id)
+		}
+	}
+	t.Hear(t.self, own)
+	t.review(seats)
+	t.measureDistance()
+	due = slices.DeleteFunc(slices.Clone(t.cell.Monitors), func(id string) bool { return id == t.self })
+	if t.ticks%pingTicks == 0 {
+		due = append(due, others...)
+	}
+	return due
+}
+
+func (t *Table) gatewaysAndExecutors() []string {
+	ids := slices.Clone(t.cell.Gateways)
+	for _, executor := range t.cell.Executors {
+		ids = append(ids, executor.ID)
+	}
+	return ids
+}
+
+// Ping returns the ping for a node.
+func (t *Table) Ping(to string) *wire.Ping {
+	ping := &wire.Ping{SentAt: int64(t.ticks)}
+	if t.of(to) != nil {
+		ping.Fitness = t.of(t.self).report
+	}
+	return ping
+}
+
+// Hear takes a monitor's report.
+func (t *Table) Hear(from string, report *wire.Fitness) {
+	m := t.of(from)
+	m.report = report
+	m.reportedAt = t.ticks
+}
+
+// Echoed takes a node's answer to a ping. Only a monitor is believed on when that was sent.
+func (t *Table) Echoed(from string, echo *wire.Echo) {
+	m := t.of(from)
+	if m == nil {
+		t.echoedAt[from] = t.ticks
+		return
+	}
+	m.trips.add(t.ticks - node.Ticks(echo.SentAt))
+}
+
+func (t *Table) review(seats []*wire.Seat) {
+	for i := range t.monitors {
+		if t.ticks-t.monitors[i].reportedAt > reachTicks {
+			t.monitors[i].report = nil
+		}
+	}
+	for i := range t.monitors {
+		m := &t.monitors[i]
+		defects := t.defectsOf(m.report, seats)
+		m.defectsFor += reviewTicks
+		if defects != m.defects {
+			m.defects = defects
+			m.defectsFor = 0
+		}
+	}
+	t.outdoneFor += reviewTicks
+	if len(t.better()) == 0 {
+		t.outdoneFor = 0
+	}
+}
+
+func (t *Table) defectsOf(report *wire.Fitness, seats []*wire.Seat) (defects Defects) {
+	if report == nil {
+		return 0
+	}
+	holders := 0
+	for _, seat := range seats {
+		if slices.Contains(report.Reaches, seat.Executor) {
+			holders++
+		}
+	}
+	fasterDisks := 0
+	for _, other := range t.monitors {
+		if other.report == nil {
+			continue
+		}
+		if slowFactor*other.report.DiskWait < report.DiskWait {
+			fasterDisks++
+		}
+		if 2*t.gatewaysIn(report) < t.gatewaysIn(other.report) {
+			defects |= NoGateways
+		}
+		// One variant is not enough, since a liar chooses whom it answers.
+		if holders < 2 && t.variantsOnlyIn(other.report, report) >= 2 {
+			defects |= NoExecutors
+		}
+	}
+	if node.Ticks(report.DiskWait) >= SlowTicks && 2*fasterDisks > len(t.monitors) {
+		defects |= SlowDisk
+	}
+	return defects
+}
+
+func (t *Table) gatewaysIn(report *wire.Fitness) (n int) {
+	for _, id := range t.cell.Gateways {
+		if slices.Contains(report.Reaches, id) {
+			n++
+		}
+	}
+	return n
+}
+
+// variantsOnlyIn counts the variants of the executors that one monitor reaches and another does not.
+func (t *Table) variantsOnlyIn(report, other *wire.Fitness) int {
+	variants := map[string]bool{}
+	for _, executor := range t.cell.Executors {
+		if slices.Contains(report.Reaches, executor.ID) && !slices.Contains(other.Reaches, executor.ID) {
+			variants[executor.Variant] = true
+		}
+	}
+	return len(variants)
+}
+
+// better returns the monitors that have fewer defects than this one, the best first.
+func (t *Table) better() (ids []string) {
+	for _, m := range t.monitors {
+		if m.report != nil && m.defects < t.of(t.self).defects {
+			ids = append(ids, m.id)
+		}
+	}
+	slices.SortStableFunc(ids, func(a, b string) int { return int(t.of(a).defects) - int(t.of(b).defects) })
+	return ids
+}
+
+// Successors returns the monitors that should lead in place of this one, the best first.
+func (t *Table) Successors() []string {
+	if t.outdoneFor <= patienceTicks+t.distance.Furthest/2 {
+		return nil
+	}
+	return t.better()
+}
+
+// DiskHangs reports whether a monitor says that its disk has kept it waiting too long to be of use.
+func (t *Table) DiskHangs(id string) bool {
+	return node.Ticks(t.of(id).report.GetDiskWait()) >= hungTicks
+}
+
+// Complaints says what is wrong with a monitor, for an operator.
+func (t *Table) Complaints(id string) (complaints []string) {
+	m := t.of(id)
+	var lasting Defects
+	if m.defectsFor >= alarmTicks {
+		lasting = m.defects
+	}
+	if lasting&SlowDisk != 0 || t.DiskHangs(id) {
+		complaints = append(complaints, "has a slow disk")
+	}
+	if lasting&NoGateways != 0 {
+		complaints = append(complaints, "is cut off from the gateways")
+	}
+	if lasting&NoExecutors != 0 {
+		complaints = append(complaints, "is cut off from the executors")
+	}
+	return complaints
+}

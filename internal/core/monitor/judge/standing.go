@@ -1,0 +1,246 @@
+package judge
+
+import (
+	"slices"
+	"time"
+
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/wire"
+)
+
+const (
+	// BehindTicks is how long something must have been due for an executor to be behind.
+	BehindTicks = node.Second / 2
+	// LateTicks is the arrears at which a holder may be overtaken.
+	LateTicks = 2 * node.Second
+	// graceTicks is added to both while the cell waits for those that trail. It leaves a liar under 5 s.
+	graceTicks = node.Second
+	// hungTicks is the silence at which a holder is taken to be hung. One that is only starved is often silent for a second.
+	hungTicks = LateTicks - BehindTicks
+	// Arrears fall by one tick in every forgiveEvery in which an executor is not behind.
+	forgiveEvery = 10
+	// dragTicks is the time over which a drag is averaged.
+	dragTicks = 5 * node.Second
+)
+
+// Duties says how far a holder or challenger has got with each duty but voting.
+// It has delivered all through paid, and two variants all through due.
+type Duties interface {
+	// These two count in checkpoints.
+	Digests(*wire.Seat) (paid, due uint64)
+	Audits(*wire.Seat) (paid, due uint64)
+	// These two count in rounds.
+	Replies(*wire.Seat) (paid, due uint64)
+	Reports(*wire.Seat) (paid, due uint64)
+}
+
+// Strain is admission's word on the cell. No liar can bring about either part.
+type Strain struct {
+	// Waits says that it is full, and waits for those that trail. Starved says that it cannot even do its rated load.
+	Waits, Starved bool
+}
+
+// dutyNames word the duties, in the order of tenure.debts.
+var dutyNames = [...]string{"a vote", "a checkpoint digest", "an " + wire.AuditDigest, "a reply", "a timer report"}
+
+// Standing is how a holder or challenger keeps up. Its times are in the judge's ticks.
+type Standing struct {
+	// Since is when its tenure, or this leader's term, began.
+	Since node.Ticks
+	// Started is set by its first vote. Proved is set, at ProvedAt, when another variant first matches one.
+	Started, Proved bool
+	ProvedAt        node.Ticks
+	// Behind is set while something has been due from it for BehindTicks. Owes then names the first such duty.
+	Behind bool
+	Owes   string
+	// Arrears add up the time of all debts that made it behind, to at most what makes it late.
+	// So to pay each debt just before it would cost the seat is no defence.
+	Arrears node.Ticks
+	// OwingSince is when the first of its recent debts fell due.
+	OwingSince node.Ticks
+	// Silence is for how long a vote has been due from it, and none has come.
+	Silence node.Ticks
+	// Drag is how old its oldest debt has lately been, on average, while a cell that was not starved waited.
+	Drag time.Duration
+	// grace lets a holder that still votes use the room that is being made for it, before a challenger takes a share of its machine.
+	grace node.Ticks
+}
+
+// Ready reports whether a challenger may take a seat.
+func (s Standing) Ready() bool { return s.Proved && !s.Behind }
+
+// Lapses reports whether a holder should be challenged.
+func (s Standing) Lapses() bool {
+	return s.Behind && (s.grace == 0 || s.Arrears >= BehindTicks+s.grace)
+}
+
+// Late reports whether a holder may be overtaken.
+func (s Standing) Late() bool { return s.Behind && s.Arrears >= LateTicks+s.grace }
+
+// Slow reports whether it is behind with votes that still come.
+func (s Standing) Slow() bool { return s.Owes == dutyNames[0] && s.Silence < hungTicks }
+
+// tenure is what this leader has seen of one executor since it was named. It goes with it into a seat.
+type tenure struct {
+	*wire.Seat
+	Standing
+	// voted is the last round that it has voted on, and matched the last on which another variant agreed.
+	voted, matched uint64
+	// provesAt is the first round that proves it: an older one shows only that it has begun to replay.
+	provesAt uint64
+	debts    [len(dutyNames)]debt
+	// debtAge is that of the oldest of them.
+	debtAge node.Ticks
+	// behindAt is the last tick in which it was behind. The time up to then is in its arrears.
+	behindAt node.Ticks
+}
+
+// debt holds the marks of one duty that have fallen due and are not paid, ascending.
+// Of those older than BehindTicks it keeps only the last.
+type debt []mark
+
+// mark is a round or checkpoint, and the time at which it falls due.
+type mark struct {
+	number uint64
+	at     node.Ticks
+}
+
+// age follows a duty through one tick, and returns for how long the oldest mark that it keeps has been due.
+func (d *debt) age(paid, due uint64, now node.Ticks) node.Ticks {
+	marks := *d
+	if paid >= due {
+		*d = marks[:0]
+		return 0
+	}
+	for len(marks) > 0 && marks[len(marks)-1].number > due {
+		marks = marks[:len(marks)-1] // it was due at a gateway that is no longer the one in question
+	}
+	if len(marks) == 0 || due > marks[len(marks)-1].number {
+		marks = append(marks, mark{due, now})
+	}
+	for len(marks) > 1 && (marks[0].number <= paid || now-marks[1].at >= BehindTicks) {
+		marks = marks[1:]
+	}
+	*d = marks
+	return now - marks[0].at
+}
+
+// reckon brings a standing up to date.
+func (j *Judge) reckon(t *tenure, owed Duties) {
+	var paid, due [len(dutyNames)]uint64
+	paid[0], due[0] = t.voted, j.voteDueFrom(t)
+	paid[1], due[1] = owed.Digests(t.Seat)
+	paid[2], due[2] = owed.Audits(t.Seat)
+	paid[3], due[3] = owed.Replies(t.Seat)
+	paid[4], due[4] = owed.Reports(t.Seat)
+	// Nothing else of a round is due before its vote.
+	if j.state.Checkpoint(paid[1]+1).GetRound() > t.voted {
+		due[1] = paid[1]
+	}
+	due[3] = min(due[3], t.voted)
+	due[4] = min(due[4], t.voted)
+
+	t.Owes = ""
+	t.debtAge = 0
+	for duty, name := range dutyNames {
+		t.debtAge = max(t.debtAge, t.debts[duty].age(paid[duty], due[duty], j.now))
+		if t.debtAge >= BehindTicks && t.Owes == "" {
+			t.Owes = name
+		}
+	}
+	t.Behind = t.Owes != ""
+	t.Silence++
+	if t.voted >= due[0] {
+		t.Silence = 0
+	}
+}
+
+func (j *Judge) charge(t *tenure) {
+	if !t.Behind {
+		if j.now%forgiveEvery == 0 {
+			t.Arrears = max(t.Arrears-1, 0)
+		}
+		return
+	}
+	if t.Arrears == 0 || j.now-t.behindAt > LateTicks {
+		t.OwingSince = j.now - BehindTicks
+	}
+	t.Arrears = min(t.Arrears+min(j.now-t.behindAt, BehindTicks), LateTicks+t.grace)
+	t.behindAt = j.now
+	// A challenger brings arrears into its seat, or a liar could catch up at the last
+	// moment and then have a fresh 2 s. It brings only half, since an honest one starts cold.
+	if !slices.Contains(j.holders(), t) {
+		t.Arrears = min(t.Arrears, LateTicks/2)
+	}
+}
+
+func (t *tenure) bear(strain Strain) {
+	t.grace = 0
+	if strain.Waits && t.Silence < hungTicks {
+		t.grace = graceTicks
+	}
+	t.Drag -= t.Drag / time.Duration(dragTicks)
+	if strain.Waits && !strain.Starved {
+		t.Drag += t.debtAge.Duration() / time.Duration(dragTicks)
+	}
+}
+
+// Standing returns that of a committed holder or challenger, and a blank one for any other.
+func (j *Judge) Standing(seat *wire.Seat) Standing {
+	t := j.tenureOf(seat)
+	if t == nil {
+		return Standing{Since: j.now}
+	}
+	return t.Standing
+}
+
+func (j *Judge) tenureOf(seat *wire.Seat) *tenure {
+	i := slices.IndexFunc(j.tenures, func(t *tenure) bool { return t != nil && t.Seat == seat })
+	if i < 0 {
+		return nil
+	}
+	return j.tenures[i]
+}
+
+// holders returns the tenures of the three seats, with nil for a vacant one.
+func (j *Judge) holders() []*tenure { return j.tenures[:wire.SeatCount] }
+
+// Seated counts the seats that are not vacant.
+func (j *Judge) Seated() (n int) {
+	for _, t := range j.holders() {
+		if t != nil {
+			n++
+		}
+	}
+	return n
+}
+
+// Voting counts the holders that are not behind, and whose votes on fresh rounds are arriving and matching.
+func (j *Judge) Voting() (n uint32) {
+	for _, t := range j.holders() {
+		if t != nil && t.Ready() && j.votes.backlogAfter(t.matched, j.now).Age <= BehindTicks {
+			n++
+		}
+	}
+	return n
+}
+
+// followPlaces makes the tenures match the committed places.
+func (j *Judge) followPlaces() {
+	tenures := make([]*tenure, len(j.state.Seats))
+	for i, seat := range j.state.Seats {
+		tenures[i] = j.tenureOf(seat)
+		if tenures[i] == nil && !seat.Empty() {
+			tenures[i] = &tenure{
+				Seat: seat, Standing: Standing{Since: j.now},
+				voted: seat.AfterRound, provesAt: j.votes.settled.number, behindAt: j.now - BehindTicks,
+			}
+			// A challenger sheds no arrears by having its base lowered.
+			if i < len(j.tenures) && j.tenures[i] != nil && j.tenures[i].Executor == seat.Executor && !j.tenures[i].Started {
+				tenures[i].Arrears = j.tenures[i].Arrears
+			}
+		}
+	}
+	j.tenures = tenures
+	j.followServed()
+}

@@ -1,0 +1,244 @@
+package seating
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/wire"
+)
+
+const (
+	// orderTicks is how long an order waits for a challenger that is ready.
+	orderTicks = 20 * node.Second
+	// reviewTicks is the least time between searches for an upgrade or a safer seating.
+	reviewTicks = node.Second
+	// A holder with more drag than heavyDrag runs a race against the variant in reserve, for at least raceTicks.
+	// A race costs processor time, so the rest after each is twice the last, up to maxRaceDoublings times.
+	heavyDrag        = 80 * time.Millisecond
+	raceTicks        = 7 * node.Second
+	maxRaceDoublings = 4
+)
+
+// orders have healthy holders leave, one at a time, each in exchange for a challenger:
+// so that an intruder who keeps quiet does not stay, for an upgrade, for a safer machine, or for a faster variant.
+type orders struct {
+	// leaving is the holder that is to go by lapsesAt, or nil. Seat is that of the last order.
+	leaving  *wire.Seat
+	seat     int
+	lapsesAt node.Ticks
+	// successor is who is to take over. If it is empty, any will that is not outdated.
+	successor string
+	purpose   purpose
+
+	rotateAt, reviewAt, raceAt node.Ticks
+	races                      int
+}
+
+type purpose int
+
+const (
+	relief purpose = iota
+	// After a rotation the holder is rebuilt.
+	rotation
+	// After a race it leaves only if its successor has proved the faster.
+	race
+)
+
+func (o *orders) concerns(holder *wire.Seat) bool { return holder == o.leaving }
+
+// relieves reports whether an executor may take a seat from a holder that is not late. The
+// challenger of an outdated holder may do so even after the order has moved on to another seat.
+func (d *draft) relieves(seat int, executor string) bool {
+	holder := d.places[seat]
+	if d.orders.concerns(holder) && d.orders.successor != "" {
+		return executor == d.orders.successor
+	}
+	return (d.orders.concerns(holder) || d.holdsOutdated(seat)) && !d.outdated(executor)
+}
+
+func (d *draft) holdsOutdated(seat int) bool {
+	return !d.places[seat].Empty() && d.outdated(d.places[seat].Executor)
+}
+
+func (d *draft) outdated(executor string) bool { return d.census.Of(executor).Process.GetOutdated() }
+
+func (d *draft) order(seat int, successor string, why purpose) {
+	o := &d.orders
+	o.leaving = d.places[seat]
+	o.seat = seat
+	o.lapsesAt = d.now + orderTicks
+	o.successor = successor
+	o.purpose = why
+	if !d.inTrouble(seat) {
+		d.contests[seat] = contest{}
+	}
+}
+
+// retire has the holder that was ordered to leave give up its seat.
+func (d *draft) retire(holder *wire.Seat) {
+	d.entry.Retire = holder.Executor
+	rotates := d.orders.concerns(holder) && d.orders.purpose == rotation
+	d.entry.Relief = !rotates || len(d.entry.Ejections) > 0 || d.judge.CheckGivingUp(holder.Executor, false) != nil
+	// A move to a safer machine gives no cause for a restart, which would cost the pool a standby.
+	d.entry.KeepsProcess = !rotates && !d.outdated(holder.Executor)
+}
+
+// reviewOrders ends an order that cannot be carried out, and gives the next.
+func (d *draft) reviewOrders() {
+	o := &d.orders
+	successorGone := o.successor != "" && (!d.judge.Present(o.successor) || d.judge.Accused(o.successor))
+	if o.leaving != d.places[o.seat] || d.now >= o.lapsesAt || successorGone {
+		o.leaving = nil
+	}
+	for seat := range wire.SeatCount {
+		if o.leaving != nil && o.purpose == race && d.inTrouble(seat) {
+			// Its challenger stays, since that seat may need the variant in reserve.
+			d.contests[o.seat].endsAt = d.now + lingerTicks
+			o.leaving = nil
+		}
+	}
+	every := node.Ticks(d.cell.RotateEvery / node.Tick)
+	if o.rotateAt == 0 && every > 0 {
+		o.rotateAt = d.now + every/2 + node.Ticks(d.draw()%uint64(every))
+	}
+	if o.leaving != nil && d.now >= o.reviewAt && d.holdsUpAnotherSeat() {
+		o.leaving = nil
+	}
+	if o.leaving != nil || len(d.entry.Ejections) > 0 {
+		return
+	}
+	if o.rotateAt != 0 && d.now >= o.rotateAt {
+		// It may wait for a spare standby for ever, and must not hold up an upgrade.
+		_ = d.rotate("")
+	}
+	if o.leaving == nil && d.now >= o.reviewAt {
+		o.reviewAt = d.now + reviewTicks
+		d.relieve()
+	}
+}
+
+// holdsUpAnotherSeat reports whether an upgrade waits for one seat's challenger while
+// another seat could have one. The first may be a liar's, and never catch up.
+func (d *draft) holdsUpAnotherSeat() bool {
+	if d.orders.successor != "" || len(d.challengers(d.orders.seat)) == 0 {
+		return false
+	}
+	for seat := range wire.SeatCount {
+		if d.holdsOutdated(seat) && len(d.challengers(seat)) == 0 && d.bestStandby(seat, anyone) != nil {
+			return true
+		}
+	}
+	return false
+}
+
+// Rotate orders a holder to leave and be rebuilt, or says why not. If none is named, it is the longest seated.
+func (s *Seating) Rotate(executor string) error { return s.draft(nil).rotate(executor) }
+
+func (d *draft) rotate(executor string) error {
+	switch {
+	case d.judge.Voting() < wire.SeatCount || d.orders.leaving != nil:
+		return errors.New("a rotation needs three seats voting, and no other under way")
+	case executor != "" && !d.state.Holds(executor):
+		return fmt.Errorf("%s holds no seat", executor)
+	}
+	seat := 0
+	for other, holder := range d.places[:wire.SeatCount] {
+		if holder.Executor == executor || executor == "" && holder.Epoch < d.places[seat].Epoch {
+			seat = other
+		}
+	}
+	successor := d.bestStandby(seat, d.isSpare)
+	if successor == nil {
+		return errors.New("a rotation would take a variant's last ready standby")
+	}
+	d.order(seat, successor.Executor, rotation)
+	d.orders.rotateAt = 0
+	return nil
+}
+
+// isSpare reports whether a standby is durable, and so is another of its variant.
+func (d *draft) isSpare(member node.Member) bool {
+	return d.judge.Durable(member.ID) && slices.ContainsFunc(d.cell.Executors, func(other node.Member) bool {
+		return other != member && other.Variant == member.Variant && !d.state.Holds(other.ID) && d.judge.Durable(other.ID)
+	})
+}
+
+// relieve orders a holder to leave with its data. Either it must restart with a new
+// program, or it shares a machine or a site with another seat and a standby does not.
+func (d *draft) relieve() {
+	for _, member := range d.cell.Executors {
+		if !d.state.Holds(member.ID) && d.judge.Present(member.ID) && d.outdated(member.ID) {
+			return // the wardens restart the standbys first
+		}
+	}
+	// The seats take turns, so that one whose order lapses holds up no other.
+	for i := range wire.SeatCount {
+		seat := (d.orders.seat + 1 + i) % wire.SeatCount
+		if d.holdsOutdated(seat) && (d.heir(seat) != nil || d.bestStandby(seat, anyone) != nil) {
+			d.order(seat, "", relief)
+			return
+		}
+	}
+	if d.judge.Voting() < wire.SeatCount {
+		return
+	}
+	for seat, holder := range d.safestSeating(slices.Clone(d.places[:wire.SeatCount]), 0) {
+		if holder != d.places[seat] {
+			d.order(seat, holder.Executor, relief)
+			return
+		}
+	}
+	d.startRace()
+}
+
+// startRace tries the variant in reserve, if it has a clean record, against the holder that the cell waits
+// for most. Whether that one is slow or lies, the cell then need not wait for it long.
+func (d *draft) startRace() {
+	seat := 0
+	for other := range wire.SeatCount {
+		if d.drag(other) > d.drag(seat) {
+			seat = other
+		}
+	}
+	if d.drag(seat) < heavyDrag || d.now < d.orders.raceAt {
+		return
+	}
+	reserve := d.bestStandby(seat, func(member node.Member) bool {
+		return d.distrust(seat, member.Variant) == unblemished && d.judge.Current(member.ID)
+	})
+	if reserve == nil {
+		return
+	}
+	d.order(seat, reserve.Executor, race)
+	d.orders.raceAt = d.now + orderTicks<<min(d.orders.races, maxRaceDoublings)
+	d.orders.races++
+}
+
+func (d *draft) drag(seat int) time.Duration { return d.judge.Standing(d.places[seat]).Drag }
+
+// succeeds reports whether a ready challenger may now take a seat by an order. To win
+// a race it must have had under half the holder's drag over the same rounds.
+func (d *draft) succeeds(seat int, heir *wire.Seat) bool {
+	if !d.orders.concerns(d.places[seat]) || d.orders.purpose != race {
+		return d.relieves(seat, heir.Executor)
+	}
+	standing := d.judge.Standing(heir)
+	return d.now-standing.Since >= raceTicks && d.drag(seat) >= max(2*standing.Drag, heavyDrag)
+}
+
+// CheckReplaceable says why an operator may not eject an executor now.
+func (s *Seating) CheckReplaceable(executor string) error {
+	holds := func(e *wire.Ejection) bool { return s.state.Holds(e.Executor) }
+	switch {
+	case !s.state.Holds(executor):
+		return nil
+	case slices.ContainsFunc(s.judge.Proposed().GetEjections(), holds) || slices.ContainsFunc(s.judge.Findings(), holds):
+		return errors.New("another seat is changing hands; try again")
+	case !s.draft(nil).replaceable(executor):
+		return fmt.Errorf("no standby can replace %s, and the cell has no majority without it", executor)
+	}
+	return nil
+}

@@ -1,0 +1,268 @@
+// Package seating is the part of the monitor's leader that decides who executes. It
+// has one rule: a live seat is never evicted, only overtaken by a challenger that has
+// proved itself. A holder loses its seat otherwise only to a finding, or to a long silence.
+//
+// These hold after every entry:
+//
+//  1. The holders are of different variants, and no challenger is of a variant that holds another seat.
+//  2. Only a challenger that is proved and not behind is seated, and its tenure runs on.
+//  3. Lateness rebuilds nobody, ejects no challenger, and empties no seat whose holder has voted in silentTicks.
+//
+// It is a state machine without I/O or clock, and starts afresh with a new leader.
+package seating
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"ledgerline/internal/core/monitor/census"
+	"ledgerline/internal/core/monitor/judge"
+	"ledgerline/internal/core/monitor/state"
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/wire"
+)
+
+const (
+	// silentTicks is how long a holder that nobody challenges may deliver nothing.
+	silentTicks = 5 * node.Second
+	// headStartTicks is how long a challenger keeps those of less trusted variants from
+	// its seat. Without it a liar's own copy would succeed it whenever that was quicker.
+	headStartTicks = 25 * node.Tenth
+	// lingerTicks is how long challengers stay once their seat is in order, in case it lapses again.
+	lingerTicks = 10 * node.Second
+)
+
+// Seating decides on one cell's places for one leader.
+type Seating struct {
+	cell   *node.Cell
+	state  *state.State
+	census *census.Census
+	judge  *judge.Judge
+	draw   func() uint64
+
+	contests [wire.SeatCount]contest
+	orders   orders
+}
+
+// contest is the search for one seat's next holder.
+type contest struct {
+	// endsAt is lingerTicks after the seat was last in trouble.
+	endsAt node.Ticks
+	// tried are the executors that have been named, and rivalAt is when another may be.
+	tried   []string
+	rivalAt node.Ticks
+	// headStartUntil counts from the first of them, so that a liar cannot renew it by being named afresh.
+	headStartUntil node.Ticks
+}
+
+// draft is a control entry in the making, with the places as they will be after it.
+type draft struct {
+	*Seating
+	entry  *wire.Control
+	places []*wire.Seat
+	now    node.Ticks
+}
+
+// New returns the seating for the state as it is now. Draw spreads the rotations in time.
+func New(cell *node.Cell, s *state.State, heard *census.Census, j *judge.Judge, draw func() uint64) *Seating {
+	seating := &Seating{cell: cell, state: s, census: heard, judge: j, draw: draw}
+	for seat := range seating.contests {
+		seating.contests[seat].endsAt = lingerTicks // an earlier leader's challengers may be needed
+	}
+	return seating
+}
+
+func (s *Seating) draft(entry *wire.Control) *draft {
+	return &draft{Seating: s, entry: entry, places: slices.Clone(s.state.Seats), now: s.judge.Now()}
+}
+
+// Decide adds to an entry what the findings, the standings and the orders call for.
+func (s *Seating) Decide(entry *wire.Control) {
+	d := s.draft(entry)
+	for _, finding := range s.judge.Findings() {
+		d.carryOut(finding)
+	}
+	d.reviewOrders()
+	for seat := range wire.SeatCount {
+		if d.inTrouble(seat) {
+			d.contests[seat].endsAt = d.now + lingerTicks
+		}
+		d.changeHolder(seat)
+	}
+	d.reviewChallengers()
+	for seat := range wire.SeatCount {
+		d.challenge(seat)
+	}
+	d.noteRestored()
+}
+
+// inTrouble reports whether a seat is vacant, or its holder is behind or holds up every round.
+func (d *draft) inTrouble(seat int) bool {
+	holder := d.places[seat]
+	return holder.Empty() || d.judge.Standing(holder).Lapses() || holder == d.state.Seats[seat] && d.judge.Blocks(seat)
+}
+
+// changeHolder applies the first row that fits a seat.
+func (d *draft) changeHolder(seat int) {
+	holder := d.places[seat]
+	standing := d.judge.Standing(holder)
+	heir := d.heir(seat)
+	// A challenger that has only just been proved has not had the time to fall behind with anything.
+	tested := heir != nil && d.now-d.judge.Standing(heir).ProvedAt >= judge.BehindTicks
+	switch {
+	case holder.Empty() && heir != nil:
+		d.promote(seat, heir)
+	case standing.Late() && tested:
+		late := d.judge.Ejection(holder.Executor, wire.Ejection_LATE, fmt.Sprintf("owed %s, and %s overtook it", standing.Owes, heir.Executor))
+		if standing.Slow() && d.census.Hears(holder.Executor) {
+			late.Life = 0 // a restart would mend nothing, and cost a starved cell a standby
+		}
+		d.eject(late)
+		d.promote(seat, heir)
+	case heir != nil && d.entry.Retire == "" && d.succeeds(seat, heir):
+		d.retire(holder)
+		d.promote(seat, heir)
+	case standing.Silence >= silentTicks && len(d.heardChallengers(seat)) == 0 && d.othersSettle(seat):
+		d.eject(d.judge.Ejection(holder.Executor, wire.Ejection_SILENT,
+			fmt.Sprintf("delivered nothing for %v while the other two settled rounds", silentTicks.Duration())))
+	}
+}
+
+// heir returns the challenger that may take a seat now, or nil. One that
+// another seat no longer needs will do as well as the seat's own.
+func (d *draft) heir(seat int) (heir *wire.Seat) {
+	for _, challenger := range d.places[wire.SeatCount:] {
+		if !d.judge.Standing(challenger).Ready() || !d.judge.Present(challenger.Executor) || !d.allows(seat, challenger.Variant) {
+			continue
+		}
+		own := int(challenger.Challenges)
+		if (own == seat || !d.wants(own)) && (heir == nil || d.distrust(seat, challenger.Variant) < d.distrust(seat, heir.Variant)) {
+			heir = challenger
+		}
+	}
+	if heir == nil {
+		return nil
+	}
+	for _, other := range d.heardChallengers(seat) {
+		if d.distrust(seat, other.Variant) < d.distrust(seat, heir.Variant) && d.now < d.contests[seat].headStartUntil {
+			return nil
+		}
+	}
+	return heir
+}
+
+// allows reports whether a variant may hold a seat.
+func (d *draft) allows(seat int, variant string) bool {
+	for other, holder := range d.places[:wire.SeatCount] {
+		if other != seat && holder.Variant == variant {
+			return false
+		}
+	}
+	return variant != d.state.Quarantined && variant != d.entry.GetQuarantined()
+}
+
+// othersSettle reports whether the two other holders are staying, and are settling rounds.
+func (d *draft) othersSettle(seat int) bool {
+	for other, holder := range d.places[:wire.SeatCount] {
+		if other != seat && (holder.Empty() || holder != d.state.Seats[other] || holder.Base > d.state.Certified) {
+			return false
+		}
+	}
+	return d.judge.Stalled() < judge.BehindTicks
+}
+
+// replaceable reports whether the cell would have a majority, now or soon, without an executor.
+func (d *draft) replaceable(executor string) bool {
+	seat := d.state.SeatOf(executor)
+	return !d.state.Holds(executor) || d.othersSettle(seat) || d.heir(seat) != nil || d.bestStandby(seat, anyone) != nil
+}
+
+// carryOut turns a finding into an ejection, unless it is out of date.
+func (d *draft) carryOut(e *wire.Ejection) {
+	place := d.state.SeatOf(e.Executor)
+	switch {
+	case e.Rebuild && e.Incarnation <= d.state.SentenceOf(e.Executor).GetCondemned(), !e.Rebuild && place < 0:
+		// It was dealt with while the finding waited.
+	case place >= 0 && e.Incarnation < d.state.Seats[place].Incarnation:
+		// It is against a key that is no longer in use.
+	case e.Reason == wire.Ejection_OPERATOR && (!d.replaceable(e.Executor) || e.Rebuild && !d.judge.CanSpare(e.Executor)):
+		// The order was checked when it was given, but a standby has gone since.
+	default:
+		d.eject(e)
+		d.considerQuarantine(e)
+	}
+}
+
+func (d *draft) eject(e *wire.Ejection) {
+	d.entry.Ejections = append(d.entry.Ejections, e)
+	place := d.state.SeatOf(e.Executor)
+	if place >= 0 {
+		d.places[place] = new(wire.Seat)
+	}
+}
+
+// promote seats a challenger. Its rival lingers, in case it only pretended.
+func (d *draft) promote(seat int, heir *wire.Seat) {
+	d.contests[seat] = contest{endsAt: d.contests[seat].endsAt}
+	d.entry.Promotions = append(d.entry.Promotions, &wire.Promotion{Seat: uint32(seat), Executor: heir.Executor})
+	d.move(heir, seat)
+}
+
+func (d *draft) move(heir *wire.Seat, seat int) {
+	d.places[slices.Index(d.places, heir)] = new(wire.Seat)
+	d.places[seat] = heir
+}
+
+// considerQuarantine bars a variant that lies while executing, after it has lied in a
+// seat, if the cell has a fourth to take its place.
+func (d *draft) considerQuarantine(e *wire.Ejection) {
+	lied := func(e *wire.Ejection) bool { return e.Reason == wire.Ejection_WRONG || e.Reason == wire.Ejection_EARLY }
+	variants := map[string]bool{}
+	for _, member := range d.cell.Executors {
+		variants[member.Variant] = true
+	}
+	if !lied(e) || d.state.SeatOf(e.Executor) < 0 || len(variants) <= wire.SeatCount || d.state.Quarantined != "" || d.entry.Quarantined != nil {
+		return
+	}
+	holds := slices.ContainsFunc(d.places[:wire.SeatCount], func(holder *wire.Seat) bool { return holder.Variant == e.Variant })
+	for _, earlier := range d.state.Ejections {
+		if !holds && earlier.Variant == e.Variant && earlier.WasSeated && lied(earlier) && earlier.Serial > d.state.Pardoned {
+			d.entry.Quarantined = new(e.Variant)
+		}
+	}
+}
+
+// noteRestored records how long three-way voting took to return.
+func (d *draft) noteRestored() {
+	if len(d.entry.Ejections) > 0 || d.judge.Voting() < wire.SeatCount {
+		return
+	}
+	for _, e := range d.state.Ejections {
+		if e.WasSeated && e.RestoredMs == nil {
+			took := time.Duration(d.state.WallTime-e.WallTime) + node.Tick
+			restoration := &wire.Restoration{Serial: e.Serial, RestoredMs: e.OwedMs + uint32(took.Milliseconds())}
+			d.entry.Restorations = append(d.entry.Restorations, restoration)
+		}
+	}
+	if d.state.Trusted != "" {
+		d.entry.Trusted = new("")
+	}
+}
+
+// Alarms names the seats that no standby can help.
+func (s *Seating) Alarms() (alarms []string) {
+	d := s.draft(nil)
+	hopeless := false
+	for seat, holder := range d.places[:wire.SeatCount] {
+		standing := d.judge.Standing(holder)
+		if standing.Behind && d.now-standing.OwingSince >= silentTicks {
+			alarms = append(alarms, fmt.Sprintf("%s owes %s, and no standby does better", holder.Executor, standing.Owes))
+		}
+		hopeless = hopeless || holder.Empty() && len(d.heardChallengers(seat)) == 0
+	}
+	if hopeless {
+		alarms = append(alarms, fmt.Sprintf("%d of 3 seats are filled: no standby is ready", d.judge.Seated()))
+	}
+	return alarms
+}

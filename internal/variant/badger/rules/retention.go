@@ -1,0 +1,116 @@
+package rules
+
+import (
+	"time"
+
+	"ledgerline/meta"
+)
+
+// What §11 says of an inode that has been found.
+
+func later(t int64, seconds uint64) int64 { return t + int64(seconds)*int64(time.Second) }
+
+func (r *reader) isOld(f *found) bool {
+	_, v := f.way.vault()
+	return f.since+v.settleMillis <= r.leaseTime
+}
+
+// isSettled is for a file in a vault.
+func (r *reader) isSettled(f *found) bool {
+	return f.membership == fixed || f.membership == plain && r.isOld(f) && r.first(r.under(writers, f.inode)).Key == ""
+}
+
+// isUnfixed reports whether an inode is a file whose retention still comes from its vault.
+func (n *node) isUnfixed() bool {
+	return n.membership != outside && n.membership != fixed && !n.isDirectory()
+}
+
+func (r *reader) effectiveRetention(f *found) retention {
+	if !f.isUnfixed() || !r.isSettled(f) {
+		return f.retention
+	}
+	_, v := f.way.vault()
+	return v.from(f.ctime + int64(v.settleMillis)*int64(time.Millisecond))
+}
+
+// from returns the retention that a vault gives from a time on.
+func (v vault) from(t int64) retention {
+	if v.mode == 0 {
+		return retention{}
+	}
+	return retention{v.mode, later(t, v.periodSeconds)}
+}
+
+// dueRetention returns what a node's retention is once the inode has been fixed, or if it need not be.
+func (r *reader) dueRetention(f *found) retention {
+	if !f.isUnfixed() || r.isSettled(f) {
+		return r.effectiveRetention(f)
+	}
+	_, v := f.way.vault()
+	return v.from(r.now)
+}
+
+func (r *reader) isInForce(c *meta.Call, kept retention) bool {
+	overridden := kept.mode == meta.Governance && isOperator(&c.Caller) && c.Flags&meta.Override != 0
+	return kept.mode != 0 && kept.until > r.now && !overridden
+}
+
+func (r *reader) isLocked(c *meta.Call, f *found) bool {
+	return f.holds != "" || r.isInForce(c, r.effectiveRetention(f))
+}
+
+func (r *reader) isFrozen(f *found) bool {
+	_, holdNumber := f.way.holds()
+	isEmpty := f.kind == meta.TypeFile && f.size == 0
+	return holdNumber > f.inode && !isEmpty || r.isSettled(f)
+}
+
+func (r *reader) refuseChange(c *meta.Call, f *found) meta.Code {
+	switch {
+	case f.isVault():
+		return meta.OK
+	case f.membership == outside:
+		return refuse(r.isLocked(c, f), meta.Retained)
+	}
+	return refuse(!f.isDirectory() && r.isFrozen(f), meta.Retained)
+}
+
+func (r *reader) refuseMove(c *meta.Call, f *found) meta.Code {
+	switch {
+	case f.isVault():
+		return meta.Retained
+	case f.membership == outside:
+		return refuse(f.pins != 0 || r.isLocked(c, f), meta.Retained)
+	case f.isDirectory():
+		underHold, _ := f.way.holds()
+		return refuse(f.membership == fixed || r.isOld(f) || underHold, meta.Retained)
+	}
+	return refuse(r.isFrozen(f), meta.Retained)
+}
+
+func (r *reader) refuseRemoval(c *meta.Call, f *found) meta.Code {
+	switch {
+	case f.isVault():
+		return refuse(f.holds != "" || !isOperator(&c.Caller) || c.Op == meta.OpRename, meta.Retained)
+	case f.membership == outside:
+		return refuse(r.isLocked(c, f), meta.Retained)
+	}
+	underHold, _ := f.way.holds()
+	if f.isDirectory() {
+		return refuse(f.holds != "" || underHold, meta.Retained)
+	}
+	return refuse(r.isLocked(c, f) || underHold && r.isFrozen(f), meta.Retained)
+}
+
+// seal starts a file's inherited retention once it has contents.
+func (n *node) seal(now int64) {
+	if n.digest == "" || n.inherited.mode == 0 {
+		return
+	}
+	if n.retention.until <= now {
+		n.retention.mode = 0
+	}
+	n.retention.mode = max(n.retention.mode, n.inherited.mode)
+	n.retention.until = max(n.retention.until, later(now, n.inherited.periodSeconds))
+	n.inherited = term{}
+}

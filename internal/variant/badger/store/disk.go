@@ -1,0 +1,115 @@
+package store
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"os"
+	"path/filepath"
+
+	"ledgerline/internal/variant"
+)
+
+// Disk is the folder that a store writes. A test puts one in its place that forgets what was not synced.
+type Disk interface {
+	List() ([]string, error)
+	Open(name string) (io.ReadCloser, error)
+	Create(name string) (Appender, error)
+	// Overwrite is Create for a file that exists, and keeps what it does not reach.
+	Overwrite(name string) (Appender, error)
+	Rename(from, to string) error
+	// Remove is for a file that nobody has open.
+	Remove(name string) error
+	// Sync makes the folder's names durable.
+	Sync() error
+}
+
+// Appender is a file that is being written. Sync may be called during a Write.
+type Appender interface {
+	io.WriteCloser
+	// Wait returns once the disk has taken all but the last piece or so. It makes nothing durable.
+	Wait() error
+	Sync() error
+}
+
+// Folder is a Disk in the file system.
+type Folder string
+
+func (f Folder) path(name string) string { return filepath.Join(string(f), name) }
+
+// List implements Disk.
+func (f Folder) List() (names []string, err error) {
+	entries, err := os.ReadDir(string(f))
+	for _, entry := range entries {
+		names = append(names, entry.Name())
+	}
+	return names, err
+}
+
+// Open implements Disk.
+func (f Folder) Open(name string) (io.ReadCloser, error) { return os.Open(f.path(name)) }
+
+// Create implements Disk.
+func (f Folder) Create(name string) (Appender, error) {
+	return openSteady(f.path(name), os.O_CREATE|os.O_TRUNC)
+}
+
+// Overwrite implements Disk.
+func (f Folder) Overwrite(name string) (Appender, error) { return openSteady(f.path(name), 0) }
+
+// Rename implements Disk.
+func (f Folder) Rename(from, to string) error { return os.Rename(f.path(from), f.path(to)) }
+
+// Remove implements Disk.
+func (f Folder) Remove(name string) error { return removeSlowly(f.path(name)) }
+
+// Sync implements Disk.
+func (f Folder) Sync() error {
+	folder, err := os.Open(string(f))
+	if err != nil {
+		return err
+	}
+	return errors.Join(folder.Sync(), folder.Close())
+}
+
+// fileNumber names a segment or a journal. Numbers rise with age, and the manifest never lists one twice.
+type fileNumber uint32
+
+const (
+	segmentSuffix = ".pages"
+	journalSuffix = ".journal"
+)
+
+func (n fileNumber) name(suffix string) string { return fmt.Sprintf("%010d%s", n, suffix) }
+
+const checksumBytes = 4
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// appendChecksum seals the bytes of dst from an offset on.
+func appendChecksum(dst []byte, from int) []byte {
+	return binary.LittleEndian.AppendUint32(dst, crc32.Checksum(dst[from:], castagnoli))
+}
+
+// verified returns sealed bytes without their checksum, if that is right.
+func verified(sealed []byte) ([]byte, bool) {
+	end := len(sealed) - checksumBytes
+	if end < 0 || crc32.Checksum(sealed[:end], castagnoli) != binary.LittleEndian.Uint32(sealed[end:]) {
+		return nil, false
+	}
+	return sealed[:end], true
+}
+
+func corrupt(name, problem string) error {
+	return fmt.Errorf("%w: %s %s", variant.ErrCorrupt, name, problem)
+}
+
+// expected is for an error in reading a file that the manifest lists.
+func expected(name string, err error) error {
+	if errors.Is(err, os.ErrNotExist) || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		return corrupt(name, "is missing or short")
+	}
+	return err
+}

@@ -1,0 +1,180 @@
+package rules
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/dchest/siphash"
+
+	"ledgerline/internal/core/record"
+)
+
+// An edit is what one round did to one record of the tree. A value of nil is no record.
+type edit struct {
+	key, old, value []byte
+	tick            tick
+	// next is an edit of another key in the same tray.
+	next *edit
+}
+
+func (e *edit) change() record.Change {
+	return record.Change{Key: e.key, Value: e.value, Deleted: e.value == nil}
+}
+
+func (e *edit) isChange() bool {
+	return (e.value == nil) != (e.old == nil) || !bytes.Equal(e.value, e.old)
+}
+
+const deskTrays = 1 << 15
+
+// The desk is where the serial stage leaves its edits, for another goroutine to file in the overlay.
+// The overlay is large and shared, so each visit to it waits for memory several times. The desk stays
+// in the processor's cache, and can nearly always say that what a plan saw is still true.
+type desk struct {
+	secret [2]uint64
+	trays  [deskTrays]tray
+	// isShared is set while lanes run. A lock waits for every earlier store, so it is not taken otherwise.
+	isShared bool
+	// last is the latest round that has ended, and filed the latest that is wholly in the overlay.
+	last    atomic.Pointer[view]
+	filed   atomic.Pointer[moment]
+	unfiled chan *view
+	done    chan struct{}
+}
+
+// A tray has the latest edit of each of its keys that is not filed yet, and perhaps of others.
+type tray struct {
+	mu sync.Mutex
+	// edited is the last tick that changed any key of the tray.
+	edited tick
+	first  *edit
+}
+
+// open starts the filing, in a machine whose state is at the given moment.
+func (d *desk) open(o *overlay, start *view) {
+	// Apply waits if the filing is this many rounds behind.
+	const backlog = 16
+	d.last.Store(start)
+	d.filed.Store(&start.moment)
+	d.unfiled = make(chan *view, backlog)
+	d.done = make(chan struct{})
+	go func() {
+		defer close(d.done)
+		for v := range d.unfiled {
+			for _, e := range v.edits {
+				o.add(e.key, e.value, e.tick)
+			}
+			v.edits = nil
+			d.filed.Store(&v.moment)
+			v.filing.Done()
+		}
+	}()
+}
+
+// file has a round's edits filed. If there is nothing to wait for, it wakes nobody.
+func (d *desk) file(v *view) {
+	defer d.last.Store(v)
+	isClear := d.filed.Load().tick == d.last.Load().tick
+	if isClear && len(v.edits) == 0 {
+		d.filed.Store(&v.moment)
+		return
+	}
+	v.filing.Add(1)
+	d.unfiled <- v
+}
+
+// latest waits for the rounds that have ended to be filed. A plan must see them, since
+// their replies may have told its callers of a new path.
+func (d *desk) latest() *moment {
+	v := d.last.Load()
+	v.filing.Wait()
+	return &v.moment
+}
+
+func (d *desk) close() {
+	close(d.unfiled)
+	<-d.done
+}
+
+// trayOf may be called from any goroutine. The tables that writes scan have each group in one tray.
+func (d *desk) trayOf(key []byte) *tray {
+	if key[0] == backlinkTable || key[0] == xattrTable {
+		key = key[:stemBytes]
+	}
+	return &d.trays[siphash.Hash(d.secret[0], d.secret[1], key)%deskTrays]
+}
+
+func (d *desk) lock(t *tray) {
+	if d.isShared {
+		t.mu.Lock()
+	}
+}
+
+func (d *desk) unlock(t *tray) {
+	if d.isShared {
+		t.mu.Unlock()
+	}
+}
+
+// get returns the latest value of a key if its tray has it. It also says whether the key is as it was at a tick.
+func (d *desk) get(t *tray, key []byte, seen tick) (latest []byte, isOnDesk, isUnchanged bool) {
+	d.lock(t)
+	defer d.unlock(t)
+	if t.edited <= seen {
+		return nil, false, true
+	}
+	for e := t.first; e != nil; e = e.next {
+		if bytes.Equal(e.key, key) {
+			return e.value, true, false
+		}
+	}
+	return nil, false, false
+}
+
+// set keeps all three slices. It returns the edit that it made, or nil if the key had one in this round already.
+func (d *desk) set(key, old, value []byte, now tick) *edit {
+	t := d.trayOf(key)
+	d.lock(t)
+	defer d.unlock(t)
+	filed := d.filed.Load().tick
+	if t.edited <= filed {
+		t.first = nil
+	}
+	for link := &t.first; *link != nil; {
+		e := *link
+		isSame := bytes.Equal(e.key, key)
+		switch {
+		case isSame && e.tick == now:
+			e.value = value
+			return nil
+		case isSame || e.tick <= filed:
+			*link = e.next
+		default:
+			link = &e.next
+		}
+	}
+	t.first = &edit{key: key, old: old, value: value, tick: now, next: t.first}
+	t.edited = now
+	return t.first
+}
+
+// amend brings up to date the overlay's changes to a range of one group, which is of a table that writes scan.
+func (d *desk) amend(filed []record.Change, start, end []byte) []record.Change {
+	t := d.trayOf(start)
+	d.lock(t)
+	defer d.unlock(t)
+	var changes []record.Change
+	for e := t.first; e != nil; e = e.next {
+		if bytes.Compare(start, e.key) <= 0 && bytes.Compare(e.key, end) < 0 {
+			changes = append(changes, e.change())
+		}
+	}
+	if changes == nil {
+		return filed
+	}
+	changes = append(changes, filed...)
+	slices.SortStableFunc(changes, func(a, b record.Change) int { return bytes.Compare(a.Key, b.Key) })
+	return slices.CompactFunc(changes, func(a, b record.Change) bool { return bytes.Equal(a.Key, b.Key) })
+}

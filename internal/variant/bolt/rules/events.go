@@ -1,0 +1,197 @@
+package rules
+
+import "ledgerline/meta"
+
+// This file announces events (§12).
+
+// An event is about an inode at the place that a way and a name give. The root has an empty way.
+type event struct {
+	kind  meta.EventKind
+	inode uint64
+	way   way
+	name  string
+	// isOfDirectory says that it is a change of a directory, which concerns that one's own feeds too.
+	isOfDirectory bool
+}
+
+func changeOf(i *inode) event {
+	return event{kind: meta.EventChanged, inode: i.number, way: i.way, name: i.name, isOfDirectory: i.isDirectory()}
+}
+
+// appendPath appends the event's path in the feed of the directory at some depth.
+func (ev *event) appendPath(e encoder, depth int) encoder {
+	if depth == len(ev.way) {
+		return e
+	}
+	between := ev.way[depth+1:]
+	length := len(ev.name)
+	for i := range between {
+		length += len(between[i].name) + 1
+	}
+	if length > meta.MaxEventPath {
+		return e.byte('/').rest(ev.name)
+	}
+	for i := range between {
+		e = e.rest(between[i].name).byte('/')
+	}
+	return e.rest(ev.name)
+}
+
+// eventBody appends the body of one of the write's events.
+func (t *task) eventBody(e encoder, ev *event) encoder {
+	op := t.Op
+	var detail uint64
+	var term int64
+	var text string
+	switch op {
+	case meta.OpSetAttr, meta.OpClose:
+		op = meta.OpSetAttr
+		detail = uint64(t.Set)
+	case meta.OpSetXattr, meta.OpRemoveXattr, meta.OpHold, meta.OpUnhold:
+		text = t.Name
+	case meta.OpRetain, meta.OpMakeVault:
+		detail = uint64(t.RetainMode)
+		term = int64(t.Period)
+		if op == meta.OpRetain && !t.has(meta.Default) {
+			term = t.Until
+		}
+	}
+	e = e.byte(byte(ev.kind)).int(t.now).string(t.Caller.Name).id(t.Caller.UID).uint(ev.inode)
+	return e.byte(byte(op)).uint(uint64(t.Flags & (meta.Override | meta.Default))).uint(detail).int(term).string(text)
+}
+
+// A post is what announcing some events will do.
+type post struct {
+	letters []letter
+	// bytes is the total length of the letters.
+	bytes int
+}
+
+// A letter is an event's record for one feed, or nil if the feed is to be ended for not being served.
+type letter struct {
+	directory uint64
+	class     int
+	record    []byte
+}
+
+func (t *task) isWatched(w way) bool {
+	for i := 0; i < len(w) && t.ledger.watches.rows.count > 0; i++ {
+		if t.feedsOf(w[i].number) != (feeds{}) {
+			return true
+		}
+	}
+	return false
+}
+
+// address works out which feeds get which records. It changes nothing.
+func (t *task) address(events []event, appendBody func(encoder, *event) encoder) post {
+	var p post
+	if t.ledger.watches.rows.count == 0 {
+		return p
+	}
+	for i := range events {
+		ev := &events[i]
+		home := meta.Root
+		if len(ev.way) > 0 {
+			home = ev.way.last().number
+		}
+		var concerned [classes]int
+		for depth := range len(ev.way) + int(bit(1, ev.isOfDirectory)) {
+			directory := ev.inode
+			if depth < len(ev.way) {
+				directory = ev.way[depth].number
+			}
+			for class, w := range t.feedsOf(directory) {
+				if w.watcher == nil {
+					continue
+				}
+				concerned[class]++
+				if concerned[class] > meta.MaxFeeds {
+					p.letters = append(p.letters, letter{directory, class, nil})
+				} else if ev.way[depth:].allows(&w.user, mayRead|maySearch) {
+					record := t.claim(ev.appendPath(appendBody(t.room(), ev).uint(home), depth))
+					p.letters = append(p.letters, letter{directory, class, record})
+					p.bytes += len(record)
+				}
+			}
+		}
+	}
+	return p
+}
+
+var capacities = [classes]uint64{superuserClass: meta.SuperuserEvents, ownerClass: meta.OwnerEvents}
+
+func (t *task) deliver(p post) {
+	for _, l := range p.letters {
+		if l.record == nil {
+			t.endFeed(l.directory, l.class)
+			continue
+		}
+		w := t.feedsOf(l.directory)[l.class]
+		t.set(t.eventKey(w.feed, w.next), nil, l.record)
+		w.next++
+		if w.next-w.first > capacities[l.class] {
+			t.deleteEvent(w.feed, w.first)
+			w.first++
+		}
+		t.ledger.setWatch(l.directory, l.class, w)
+	}
+}
+
+func (t *task) deleteEvent(feed, sequence uint64) { t.set(t.eventKey(feed, sequence), unread, nil) }
+
+// endFeed ends a directory's feed of a class, if it has one.
+func (t *task) endFeed(directory uint64, class int) {
+	w := t.feedsOf(directory)[class]
+	if w.watcher == nil {
+		return
+	}
+	if w.next > w.first {
+		t.ledger.setEndedFeed(w.feed, endedFeed{exists: true, first: w.first, next: w.next, name: w.name})
+	}
+	t.ledger.setWatch(directory, class, watch{})
+}
+
+// A job is a change that has yet to be announced at a file's other links.
+type job struct {
+	again bool
+	// position is zero before the first place.
+	position, origin backlink
+	body             []byte
+	// record is what it was read from, or nil for a new job.
+	record []byte
+}
+
+type backlink struct {
+	directory uint64
+	name      string
+}
+
+func (t *task) jobOf(file uint64) job {
+	j := job{record: t.get(t.key(jobTable, file, ""))}
+	if j.record == nil {
+		return j
+	}
+	d := decoder{j.record}
+	j.again = d.byte() != 0
+	j.position = backlink{d.uint(), string(d.bytes())}
+	j.origin = backlink{d.uint(), string(d.bytes())}
+	j.body = d.rest
+	return j
+}
+
+func (t *task) saveJob(file uint64, j job) {
+	e := t.room().byte(byte(bit(1, j.again)))
+	e = e.uint(j.position.directory).string(j.position.name)
+	value := t.claim(e.uint(j.origin.directory).string(j.origin.name).raw(j.body))
+	t.set(t.key(jobTable, file, ""), j.record, value)
+	t.ledger.setJob(file, true)
+}
+
+func (t *task) putJob(file *inode) {
+	j := t.jobOf(file.number)
+	j.again = j.position != backlink{}
+	j.origin = backlink{file.directory, file.name}
+	j.body = t.claim(t.eventBody(t.room(), new(changeOf(file))))
+	t.saveJob(file.number, j)
+}

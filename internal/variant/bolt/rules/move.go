@@ -1,0 +1,248 @@
+package rules
+
+import (
+	"slices"
+
+	"ledgerline/meta"
+)
+
+// This file has the writes that take an entry from its place (§8).
+
+func (t *task) isVolume(i *inode) bool { return len(i.way) == 1 && t.account(i.number).exists }
+
+// mayTake returns why the caller may not take the entry by which an inode came.
+func (t *task) mayTake(i *inode) meta.Code {
+	directory := &i.way.last().ownership
+	switch {
+	case !t.may(directory, mayWrite):
+		return meta.AccessDenied
+	case directory.mode&sticky != 0 && !t.owns(directory) && !t.owns(&i.ownership):
+		return meta.NotPermitted
+	case t.isVolume(i) && !t.isOperator():
+		return meta.NotPermitted
+	}
+	return meta.OK
+}
+
+// mayReplace returns why an entry cannot be removed as, or in favour of, a directory or a file.
+func mayReplace(i *inode, asDirectory bool) meta.Code {
+	switch {
+	case i.isDirectory() && !asDirectory:
+		return meta.IsDirectory
+	case !i.isDirectory() && asDirectory:
+		return meta.NotDirectory
+	case i.isDirectory() && i.size > 0:
+		return meta.NotEmpty
+	}
+	return meta.OK
+}
+
+func (t *task) removeEntry(asDirectory bool) meta.Code {
+	p, code := t.locate(t.At, t.Path)
+	i := p.entry
+	switch {
+	case code != meta.OK:
+		return code
+	case i == nil:
+		return meta.NotFound
+	case t.failsGuard(&i.node):
+		return meta.VersionMismatch
+	}
+	code = t.mayTake(i)
+	if code != meta.OK {
+		return code
+	}
+	if t.isProtectedFromRemoval(i) {
+		return meta.Retained
+	}
+	code = mayReplace(i, asDirectory)
+	if code != meta.OK {
+		return code
+	}
+	t.billRemoval(i)
+	code = t.approve(t.accountOf(p.way))
+	if code != meta.OK {
+		return code
+	}
+	t.remove(i)
+	t.recount(t.directoryAt(p.way), tallyOf(i).negated())
+	return meta.OK
+}
+
+type unlink struct{}
+
+func (unlink) declare(f footprint) { f.onLargeXattrs(f.onPlace(f.At, f.Path).entry) }
+
+func (unlink) run(t *task) meta.Code { return t.removeEntry(false) }
+
+type rmdir struct{}
+
+func (rmdir) declare(f footprint) {
+	f.slowTo(byItself)
+	i := f.onPlace(f.At, f.Path).entry
+	f.onLargeXattrs(i)
+	if i != nil && i.isVault {
+		f.onWay(i)
+	}
+}
+
+func (rmdir) run(t *task) meta.Code { return t.removeEntry(true) }
+
+type rename struct{}
+
+func (rename) declare(f footprint) {
+	source := f.onPlace(f.At, f.Path)
+	target := f.onPlace(f.ToAt, f.ToPath)
+	f.expect(source.entry, target)
+	f.onLargeXattrs(target.entry)
+}
+
+func (rename) run(t *task) meta.Code {
+	source, code := t.locate(t.At, t.Path)
+	if code != meta.OK {
+		return code
+	}
+	target, code := t.locate(t.ToAt, t.ToPath)
+	switch {
+	case code != meta.OK:
+		return code
+	case source.entry == nil:
+		return meta.NotFound
+	case t.failsGuard(&source.entry.node):
+		return meta.VersionMismatch
+	case target.entry != nil && t.has(meta.NoReplace):
+		return meta.Exists
+	case target.entry == nil && t.has(meta.Exchange):
+		return meta.NotFound
+	case target.entry != nil && target.entry.number == source.entry.number:
+		return meta.OK
+	}
+	m := move{task: t, source: source, target: target}
+	if t.has(meta.Exchange) {
+		m.swapped = target.entry
+	} else {
+		m.replaced = target.entry
+	}
+	for _, stage := range [...]func(move) meta.Code{move.checkWays, move.checkEntries, move.checkCrossing, move.approveBill} {
+		code = stage(m)
+		if code != meta.OK {
+			return code
+		}
+	}
+	m.carryOut()
+	return meta.OK
+}
+
+// A move is a rename between two different inodes' places. The target's inode, if any, is swapped or replaced.
+type move struct {
+	*task
+	source, target    place
+	swapped, replaced *inode
+}
+
+func (m move) crosses() bool { return m.source.directory().number != m.target.directory().number }
+
+// anyMover reports whether a condition holds for an inode that moves.
+func (m move) anyMover(condition func(*inode) bool) bool {
+	return condition(m.source.entry) || m.swapped != nil && condition(m.swapped)
+}
+
+func (w way) passes(i *inode) bool {
+	return i != nil && i.isDirectory() && slices.ContainsFunc(w, func(s stop) bool { return s.number == i.number })
+}
+
+func (m move) checkWays() meta.Code {
+	from := m.source.way
+	to := m.target.way
+	switch {
+	case to.passes(m.source.entry) || from.passes(m.swapped):
+		return meta.Invalid
+	case from.passes(m.replaced):
+		return meta.NotEmpty
+	case !m.crosses():
+		return meta.OK
+	case m.accountOf(from) != m.accountOf(to) || from.vaultNumber() != to.vaultNumber() || m.anyMover(m.isVolume):
+		return meta.CrossVolume
+	}
+	return meta.OK
+}
+
+func (m move) checkEntries() meta.Code {
+	code := m.mayTake(m.source.entry)
+	switch {
+	case code != meta.OK:
+		return code
+	case m.isProtectedFromMoving(m.source.entry):
+		return meta.Retained
+	case m.target.entry == nil && !m.may(&m.target.directory().ownership, mayWrite):
+		return meta.AccessDenied
+	case m.target.entry == nil:
+		return meta.OK
+	}
+	code = m.mayTake(m.target.entry)
+	switch {
+	case code != meta.OK:
+		return code
+	case m.swapped != nil && m.isProtectedFromMoving(m.swapped):
+		return meta.Retained
+	case m.swapped != nil:
+		return meta.OK
+	case m.isProtectedFromRemoval(m.replaced):
+		return meta.Retained
+	}
+	return mayReplace(m.replaced, m.source.entry.isDirectory())
+}
+
+func (m move) checkCrossing() meta.Code {
+	switch {
+	case !m.crosses():
+		return meta.OK
+	case m.anyMover(func(i *inode) bool { return i.isDirectory() && !m.may(&i.ownership, mayWrite) }):
+		return meta.AccessDenied
+	case m.anyMover(func(i *inode) bool { return i.isDirectory() && i.isMember }):
+		return meta.CrossVolume
+	}
+	return meta.OK
+}
+
+func (m move) approveBill() meta.Code {
+	announce := func(i *inode, to place) {
+		m.bill.announce(meta.EventMovedFrom, i.number, i.way, i.name)
+		m.bill.announce(meta.EventMovedTo, i.number, to.way, to.name)
+	}
+	if m.replaced != nil {
+		m.billRemoval(m.replaced)
+	}
+	announce(m.source.entry, m.target)
+	if m.swapped != nil {
+		announce(m.swapped, m.source)
+	}
+	return m.approve(m.accountOf(m.source.way))
+}
+
+func (m move) carryOut() {
+	moved := m.source.entry
+	atSource := tallyOf(moved).negated()
+	atTarget := tallyOf(moved)
+	m.detach(moved)
+	if m.target.entry != nil {
+		atTarget = atTarget.plus(tallyOf(m.target.entry).negated())
+	}
+	if m.replaced != nil {
+		m.remove(m.replaced)
+	}
+	if m.swapped != nil {
+		m.detach(m.swapped)
+		m.stamp(m.swapped)
+		m.attach(m.swapped, m.source.way, m.source.name)
+		atSource = atSource.plus(tallyOf(m.swapped))
+	}
+	m.stamp(moved)
+	m.attach(moved, m.target.way, m.target.name)
+	if m.crosses() {
+		m.recount(m.directoryAt(m.source.way), atSource)
+	} else {
+		atTarget = atTarget.plus(atSource)
+	}
+	m.recount(m.directoryAt(m.target.way), atTarget)
+}

@@ -1,0 +1,167 @@
+package rules
+
+import (
+	"bytes"
+
+	"ledgerline/meta"
+)
+
+// This file reads the namespace (§7).
+
+type stat struct{ ofSubject }
+
+func (stat) run(t *task) meta.Code {
+	i, code := t.subject()
+	if code == meta.OK {
+		t.replyAttr(i)
+	}
+	return code
+}
+
+type readlink struct{ ofSubject }
+
+func (readlink) run(t *task) meta.Code {
+	i, code := t.subject()
+	if code != meta.OK {
+		return code
+	}
+	if i.kind != meta.TypeSymlink {
+		return meta.Invalid
+	}
+	t.reply = t.reply.byte(valueSection).bytes(i.target)
+	return meta.OK
+}
+
+// A listing walks a directory's subdirectories and other entries together.
+type listing struct{ subdirectories, files cursor }
+
+// listing begins after the request's name. It reads no table in which the directory has nothing.
+func (t *task) listing(directory *inode) listing {
+	var l listing
+	after := func(table byte, count uint64) cursor {
+		start := t.successor(t.key(table, directory.number, t.Name))
+		return t.scan(start, int(min(count, uint64(t.limit())))+1)
+	}
+	if directory.subdirectories > 0 {
+		l.subdirectories = after(directoryTable, directory.subdirectories)
+	}
+	if directory.size > directory.subdirectories {
+		l.files = after(entryTable, directory.size-directory.subdirectories)
+	}
+	return l
+}
+
+// next returns the cursor that is at the next entry, or nil.
+func (l *listing) next() *cursor {
+	switch {
+	case l.files.isDone() && l.subdirectories.isDone():
+		return nil
+	case l.subdirectories.isDone():
+		return &l.files
+	case l.files.isDone() || bytes.Compare(l.subdirectories.name, l.files.name) < 0:
+		return &l.subdirectories
+	}
+	return &l.files
+}
+
+type list struct{}
+
+func (list) directory(t *task) (*inode, meta.Code) {
+	i, code := t.subject()
+	switch {
+	case code != meta.OK:
+		return nil, code
+	case !i.isDirectory():
+		return nil, meta.NotDirectory
+	case !t.may(&i.ownership, mayRead|maySearch):
+		return nil, meta.AccessDenied
+	}
+	return i, meta.OK
+}
+
+func (op list) declare(f footprint) {
+	directory, code := op.directory(f.task)
+	if code != meta.OK {
+		return
+	}
+	var shared [][]byte
+	entries := f.listing(directory)
+	// A record is about as long as its section.
+	length := 0
+	for range f.limit() {
+		c := entries.next()
+		if c == nil || length >= meta.PageBytes || len(shared) == meta.MaxStubs {
+			break
+		}
+		file := stubOf(c.value)
+		if file != 0 {
+			shared = append(shared, f.key(sharedTable, file, ""))
+		}
+		length += len(c.name) + len(c.value)
+		c.advance()
+	}
+	f.getAhead(shared)
+}
+
+func (op list) run(t *task) meta.Code {
+	directory, code := op.directory(t)
+	if code != meta.OK {
+		return code
+	}
+	entry := inode{directory: directory.number}
+	// Only a member's attributes depend on its way.
+	if directory.isVault || directory.isMember {
+		entry.way = directory.wayInto()
+	}
+	page := t.newPager()
+	stubs := 0
+	entries := t.listing(directory)
+	for c := entries.next(); c != nil; c = entries.next() {
+		if stubOf(c.value) != 0 {
+			stubs++
+		}
+		if page.isFull(t.reply) || stubs > meta.MaxStubs {
+			t.reply = t.reply.byte(moreSection)
+			break
+		}
+		t.load(&entry, c.value)
+		t.reply = t.reply.byte(entrySection).bytes(c.name)
+		t.replyInode(&entry, c.name)
+		page.sections++
+		if t.has(meta.WithXattrs) && t.may(&entry.ownership, mayRead) {
+			for name, value := range entry.small.pairs() {
+				t.reply = t.reply.byte(xattrSection).bytes(name).bytes(value)
+			}
+		}
+		c.advance()
+	}
+	return meta.OK
+}
+
+type places struct{}
+
+func (places) backlinks(t *task) cursor {
+	return t.scan(t.successor(t.backlinkKey(t.At, t.HintAt, t.HintName)), meta.MaxPlaces+1)
+}
+
+func (op places) declare(f footprint) {
+	if f.Caller.Admin {
+		op.backlinks(f.task)
+	}
+}
+
+func (op places) run(t *task) meta.Code {
+	if !t.Caller.Admin {
+		return meta.NotPermitted
+	}
+	c := op.backlinks(t)
+	for count := 0; count < meta.MaxPlaces && !c.isDone(); count++ {
+		directory, name := c.place()
+		t.reply = t.reply.byte(placeSection).uint(directory).string(name)
+		c.advance()
+	}
+	if !c.isDone() {
+		t.reply = t.reply.byte(moreSection)
+	}
+	return meta.OK
+}

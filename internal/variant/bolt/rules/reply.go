@@ -1,0 +1,151 @@
+package rules
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"ledgerline/meta"
+)
+
+// The sections of a reply (§6).
+const (
+	attrSection = iota + 1
+	entrySection
+	moreSection
+	sessionSection
+	handleSection
+	leaseSection
+	valueSection
+	nameSection
+	eventSection
+	cursorSection
+	rangeSection
+	xattrSection
+	detailSection
+	usageSection
+	vaultSection
+	placeSection
+)
+
+// The extras of attributes.
+const (
+	extraDigest = 1 << iota
+	extraLocator
+	extraText
+	extraDevice
+	extraXattrs
+	extraRetention
+	extraHolds
+	extraWatched
+)
+
+// perform runs the task's operation, and appends its reply.
+func (t *task) perform() meta.Code {
+	start := len(t.reply)
+	t.reply = t.reply.byte(byte(meta.OK))
+	code := meta.LeaseLost
+	if t.passesFence() {
+		code = operations[t.Op].run(t)
+	}
+	if code != meta.OK {
+		t.reply = t.reply[:start].byte(byte(code))
+		t.bill = bill{events: t.bill.events}
+	}
+	return code
+}
+
+func (t *task) replyAttr(i *inode) {
+	t.reply = t.reply.byte(attrSection)
+	t.replyInode(i, nil)
+}
+
+// replyInode appends an inode's number and attributes. A listing gives the name apart, to spare a copy of it.
+func (t *task) replyInode(i *inode, listedName []byte) {
+	e := t.reply.uint(i.number).byte(0)
+	start := len(e)
+	e = t.appendAttributes(e, i, listedName)
+	length := len(e) - start
+	if length < 0x80 {
+		e[start-1] = byte(length)
+	} else {
+		e = slices.Replace(e, start-1, start, binary.AppendUvarint(make([]byte, 0, 4), uint64(length))...)
+	}
+	t.reply = e
+}
+
+func (t *task) appendAttributes(e encoder, i *inode, listedName []byte) encoder {
+	parent := i.directory
+	if i.number == meta.Root {
+		parent = meta.Root
+	}
+	effective := t.effectiveRetention(i)
+	xattrs := i.small.count + i.largeCount
+	extras := bit(extraDigest, len(i.digest) > 0) |
+		bit(extraLocator, len(i.locator) > 0) |
+		bit(extraText, i.kind == meta.TypeSymlink || i.isDirectory() && i.directory != 0) |
+		bit(extraDevice, i.device != 0) |
+		bit(extraXattrs, xattrs != 0) |
+		bit(extraRetention, effective != retention{} || i.hasDefault()) |
+		bit(extraHolds, i.holds.count > 0) |
+		bit(extraWatched, i.isDirectory() && t.feedsOf(i.number) != feeds{})
+
+	e = e.byte(byte(i.kind)).id(i.mode).id(i.uid).id(i.gid).uint(i.nlink()).uint(i.size)
+	e = e.uint(parent).uint(i.version - i.number).times(&i.node).byte(byte(extras)).raw(i.digest)
+	if extras&extraLocator != 0 {
+		e = e.bytes(i.locator)
+	}
+	switch {
+	case extras&extraText == 0:
+	case !i.isDirectory():
+		e = e.bytes(i.target)
+	case listedName != nil:
+		e = e.bytes(listedName)
+	default:
+		e = e.string(i.name)
+	}
+	if extras&extraDevice != 0 {
+		e = e.uint(i.device)
+	}
+	if extras&extraXattrs != 0 {
+		e = e.uint(xattrs)
+	}
+	if extras&extraRetention != 0 {
+		e = e.retention(effective, &i.node)
+	}
+	if extras&extraHolds != 0 {
+		e = e.packed(i.holds)
+	}
+	return e
+}
+
+func (t *task) replyLease(number uint64, l lease) {
+	t.reply = t.reply.byte(leaseSection).uint(number).uint(l.inode).byte(byte(l.mode)).uint(l.deadline)
+}
+
+// replyVault appends the vault on a way, if there is one.
+func (t *task) replyVault(w way) {
+	depth := w.vaultDepth()
+	if depth >= 0 {
+		t.reply = t.reply.byte(vaultSection).uint(w[depth].number).vaultTerms(w[depth].ward.vault)
+	}
+}
+
+// A pager says when a reply is full (§7).
+type pager struct {
+	// start is the position of the reply's code.
+	start, limit, sections int
+}
+
+// newPager is called before the reply has any section.
+func (t *task) newPager() pager { return pager{start: len(t.reply) - 1, limit: t.limit()} }
+
+func (t *task) limit() int {
+	if t.Limit == 0 {
+		return meta.MaxList
+	}
+	return int(t.Limit)
+}
+
+func (p *pager) isFull(reply encoder) bool {
+	return p.sections == p.limit || len(reply)-p.start >= meta.PageBytes
+}

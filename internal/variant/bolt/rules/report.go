@@ -1,0 +1,82 @@
+package rules
+
+import (
+	"ledgerline/internal/core/record"
+	"ledgerline/internal/variant"
+)
+
+// A report gathers a round's results, in memory that is used again and so is warm and never has to grow.
+type report struct {
+	replies []byte
+	ends    []int
+	changes record.Batch
+	// key and value are empty, and only lend their memory.
+	key, value encoder
+}
+
+func newReport() report { return report{key: make(encoder, 0, 512), value: make(encoder, 0, 8<<10)} }
+
+func (r *report) answer(reply []byte) {
+	r.replies = append(r.replies, reply...)
+	r.ends = append(r.ends, len(r.replies))
+}
+
+// handOver copies the results out, and empties the report.
+func (r *report) handOver(out *variant.Results) {
+	out.Replies = append(out.Replies, r.replies...)
+	out.Ends = append(out.Ends, r.ends...)
+	out.Changes = append(out.Changes, r.changes...)
+	r.replies = r.replies[:0]
+	r.ends = r.ends[:0]
+	r.changes = r.changes[:0]
+}
+
+func reportRow[V comparable](r *report, key encoder, row V, encode func(encoder, V) encoder) {
+	var absent V
+	if row == absent {
+		r.changes.Delete(key)
+	} else {
+		r.changes.Put(key, encode(r.value, row))
+	}
+}
+
+// Retry records are reported as they change, since none is ever put back as it was.
+func (r *report) retryKey(session uint64, slot uint16) encoder {
+	return r.key.stem(retryTable, session).be16(slot)
+}
+
+func (r *report) putRetry(session uint64, kept retry) {
+	r.changes.Put(r.retryKey(session, kept.slot), r.value.uint(kept.id).uint(kept.leaseTime).raw(kept.reply))
+}
+
+// tables reports every other row that the round has changed.
+func (r *report) tables(l *Ledger, oldGlobals globals) {
+	if l.globals != oldGlobals {
+		reportRow(r, r.key.byte(globalsTable), l.globals, encoder.globals)
+	}
+	eachChange(&l.accounts, func(directory uint64, _, latest account) {
+		reportRow(r, r.key.stem(accountTable, directory), latest, encoder.account)
+	})
+	eachChange(&l.sessions, func(number uint64, _, latest session) {
+		reportRow(r, r.key.stem(sessionTable, number), latest, encoder.session)
+	})
+	eachChange(&l.handles, func(key handleKey, _, latest handle) {
+		reportRow(r, r.key.stem(handleTable, key.session).be64(key.number), latest, encoder.handle)
+	})
+	eachChange(&l.leases, func(number uint64, _, latest lease) {
+		reportRow(r, r.key.stem(leaseTable, number), latest, encoder.lease)
+	})
+	eachChange(&l.shares, func(name string, _, latest uint64) {
+		reportRow(r, r.key.byte(sharesTable).rest(name), latest, encoder.uint)
+	})
+	eachChange(&l.endedFeeds, func(feed uint64, _, latest endedFeed) {
+		reportRow(r, r.key.stem(endedFeedTable, feed), latest, encoder.endedFeed)
+	})
+	eachChange(&l.watches, func(directory uint64, old, latest feeds) {
+		for class := range classes {
+			if latest[class] != old[class] {
+				reportRow(r, r.key.stem(watchTable, directory).byte(byte(class)), latest[class], encoder.watch)
+			}
+		}
+	})
+}

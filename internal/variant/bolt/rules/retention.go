@@ -1,0 +1,296 @@
+package rules
+
+import (
+	"slices"
+	"time"
+
+	"ledgerline/meta"
+)
+
+// This file has retention, holds and vaults (§11).
+
+func seconds(count uint64) int64 { return int64(count) * int64(time.Second) }
+
+// vaultDepth returns the position of the vault on a way, or -1.
+func (w way) vaultDepth() int {
+	return slices.IndexFunc(w, func(s stop) bool { return s.ward != nil && s.ward.isVault })
+}
+
+// vaultNumber returns the inode of the vault on a way, or 0.
+func (w way) vaultNumber() uint64 {
+	depth := w.vaultDepth()
+	if depth < 0 {
+		return 0
+	}
+	return w[depth].number
+}
+
+// terms returns those of a member's vault.
+func (i *inode) terms() vaultTerms {
+	depth := i.way.vaultDepth()
+	if depth < 0 {
+		panic(inconsistent("member %d is in no vault", i.number))
+	}
+	return i.way[depth].ward.vault
+}
+
+// from returns the retention that a vault gives from some time on.
+func (v vaultTerms) from(start int64) retention {
+	if v.mode == 0 {
+		return retention{}
+	}
+	return retention{v.mode, start + seconds(v.periodSeconds)}
+}
+
+// isLooseFile says that an inode is a file in a vault, and is not fixed.
+func (n *node) isLooseFile() bool { return n.isMember && !n.isDirectory() && n.state != fixed }
+
+func (t *task) isOld(member *inode) bool {
+	return member.since+member.terms().settleMillis <= t.leaseTime
+}
+
+func (t *task) isSettled(file *inode) bool {
+	return file.state == fixed || file.state == plain && t.isOld(file) && t.opened(file.number).writers == 0
+}
+
+func (t *task) effectiveRetention(i *inode) retention {
+	if !i.isLooseFile() || !t.isSettled(i) {
+		return i.retention
+	}
+	terms := i.terms()
+	return terms.from(i.ctime + int64(terms.settleMillis)*int64(time.Millisecond))
+}
+
+// dueRetention returns the retention that an inode has in its node once it is fixed, or now if it cannot be.
+func (t *task) dueRetention(i *inode) retention {
+	if i.isLooseFile() && !t.isSettled(i) {
+		return i.terms().from(t.now)
+	}
+	return t.effectiveRetention(i)
+}
+
+func (t *task) isInForce(r retention) bool {
+	isOverridden := r.mode == meta.Governance && t.isOperator() && t.has(meta.Override)
+	return r.mode != 0 && r.until > t.now && !isOverridden
+}
+
+func (t *task) isLocked(i *inode) bool {
+	return i.holds.count > 0 || t.isInForce(t.effectiveRetention(i))
+}
+
+func (i *inode) isUnderHold() bool {
+	return slices.ContainsFunc(i.way, func(s stop) bool { return s.ward != nil && s.ward.isHeld })
+}
+
+func (t *task) isFrozen(file *inode) bool {
+	if t.isSettled(file) {
+		return true
+	}
+	predatesHold := slices.ContainsFunc(file.way, func(s stop) bool { return s.ward != nil && s.ward.holdNumber > file.number })
+	return predatesHold && !(file.isRegular() && file.size == 0)
+}
+
+func (t *task) isProtectedFromChange(i *inode) bool {
+	switch {
+	case i.isVault:
+		return false
+	case i.isMember:
+		return !i.isDirectory() && t.isFrozen(i)
+	}
+	return t.isLocked(i)
+}
+
+func (t *task) isProtectedFromMoving(i *inode) bool {
+	switch {
+	case i.isVault:
+		return true
+	case i.isMember && i.isDirectory():
+		return i.state == fixed || t.isOld(i) || i.isUnderHold()
+	case i.isMember:
+		return t.isFrozen(i)
+	}
+	return t.isLocked(i) || i.pins > 0
+}
+
+func (t *task) isProtectedFromRemoval(i *inode) bool {
+	switch {
+	case i.isVault:
+		return i.holds.count > 0 || !t.isOperator() || t.Op == meta.OpRename
+	case i.isMember && i.isDirectory():
+		return i.holds.count > 0 || i.isUnderHold()
+	case i.isMember:
+		return t.isLocked(i) || t.isFrozen(i) && i.isUnderHold()
+	}
+	return t.isLocked(i)
+}
+
+// fix fixes an inode if it is a member. The caller saves it.
+func (t *task) fix(i *inode) {
+	if !i.isMember {
+		return
+	}
+	i.retention = t.dueRetention(i)
+	i.state = fixed
+	t.alterWay(i.way, i.way.vaultDepth()+1, func(directory *inode) { directory.state = fixed })
+}
+
+func (t *task) seal(file *inode) {
+	if file.digest == nil || file.defaultMode == 0 {
+		return
+	}
+	if file.retention.until > t.now {
+		file.retention.mode = max(file.retention.mode, file.defaultMode)
+	} else {
+		file.retention.mode = file.defaultMode
+	}
+	file.retention.until = max(file.retention.until, t.now+seconds(file.defaultPeriod))
+	file.defaultMode = 0
+	file.defaultPeriod = 0
+}
+
+// ofProtection is the declaration of the writes here, which may change the directories above their subject.
+type ofProtection struct{}
+
+func (ofProtection) declare(f footprint) {
+	f.slowTo(byItself)
+	i := f.onChange()
+	if i != nil && (i.isMember || f.Op == meta.OpMakeVault) {
+		f.onWay(i)
+	}
+}
+
+// protect ends each of them: unless the bill is refused, it has an effect and stamps the subject.
+func (t *task) protect(i *inode, effect func()) meta.Code {
+	code := t.approveChange(i)
+	if code != meta.OK {
+		return code
+	}
+	effect()
+	t.reshape(i)
+	t.restamp(i)
+	t.replyAttr(i)
+	return meta.OK
+}
+
+type makeVault struct{ ofProtection }
+
+func (makeVault) run(t *task) meta.Code {
+	if !t.isOperator() {
+		return meta.NotPermitted
+	}
+	i, code := t.guardedSubject()
+	switch {
+	case code != meta.OK:
+		return code
+	case !i.isDirectory():
+		return meta.NotDirectory
+	case i.isOrphan():
+		return meta.NotFound
+	case i.isVault || i.isMember:
+		return meta.Exists
+	case i.number == meta.Root:
+		return meta.Invalid
+	case i.size > 0:
+		return meta.NotEmpty
+	case t.isLocked(i):
+		return meta.Retained
+	}
+	return t.protect(i, func() {
+		i.isVault = true
+		i.vault = vaultTerms{mode: t.RetainMode, periodSeconds: t.Period, settleMillis: uint64(t.TTL)}
+		i.retention = retention{}
+		i.defaultMode = 0
+		i.defaultPeriod = 0
+		t.alterWay(i.way, 0, func(directory *inode) { directory.pins++ })
+	})
+}
+
+type retain struct{ ofProtection }
+
+func (op retain) run(t *task) meta.Code {
+	i, code := t.guardedSubject()
+	switch {
+	case code != meta.OK:
+		return code
+	case !t.owns(&i.ownership):
+		return meta.NotPermitted
+	case t.has(meta.Default) && !i.isDirectory():
+		return meta.NotDirectory
+	case i.isVault || i.isMember && i.isDirectory():
+		return meta.Invalid
+	case t.has(meta.Default):
+		return op.setDefault(t, i)
+	}
+	old := t.dueRetention(i)
+	latest := t.now + seconds(t.ledger.globals.longestTermSeconds)
+	if i.isMember {
+		latest += seconds(i.terms().periodSeconds)
+	}
+	switch {
+	case t.isInForce(old) && (t.RetainMode < old.mode || t.Until < old.until):
+		return meta.Retained
+	case !t.isOperator() && t.Until > latest:
+		return meta.NotPermitted
+	}
+	return t.protect(i, func() {
+		t.fix(i)
+		i.retention = retention{t.RetainMode, t.Until}
+	})
+}
+
+func (retain) setDefault(t *task, directory *inode) meta.Code {
+	if !t.isOperator() && t.Period > t.ledger.globals.longestTermSeconds {
+		return meta.NotPermitted
+	}
+	return t.protect(directory, func() {
+		directory.defaultMode = t.RetainMode
+		directory.defaultPeriod = t.Period
+	})
+}
+
+// holdSubject meets the refusals that Hold and Unhold share, and says whether the subject has the hold.
+func (t *task) holdSubject() (i *inode, isHeld bool, code meta.Code) {
+	i, code = t.guardedSubject()
+	if code != meta.OK {
+		return nil, false, code
+	}
+	if !t.isOperator() {
+		return nil, false, meta.NotPermitted
+	}
+	for name := range i.holds.names() {
+		isHeld = isHeld || string(name) == t.Name
+	}
+	return i, isHeld, meta.OK
+}
+
+type hold struct{ ofProtection }
+
+func (hold) run(t *task) meta.Code {
+	i, isHeld, code := t.holdSubject()
+	switch {
+	case code != meta.OK:
+		return code
+	case isHeld:
+		return meta.Exists
+	case i.holds.count >= meta.MaxHolds:
+		return meta.NoSpace
+	}
+	return t.protect(i, func() {
+		t.fix(i)
+		i.holds = i.holds.with(t.Name, encoder(nil).string(t.Name), 1)
+		i.holdNumber = t.number
+	})
+}
+
+type unhold struct{ ofProtection }
+
+func (unhold) run(t *task) meta.Code {
+	i, isHeld, code := t.holdSubject()
+	switch {
+	case code != meta.OK:
+		return code
+	case !isHeld:
+		return meta.NotFound
+	}
+	return t.protect(i, func() { i.holds = i.holds.with(t.Name, nil, 1) })
+}

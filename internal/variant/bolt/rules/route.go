@@ -1,0 +1,322 @@
+package rules
+
+import (
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"github.com/dchest/siphash"
+
+	"ledgerline/meta"
+)
+
+// A stop is a directory as a way sees it: all that matters about it to what lies beneath.
+// Making or removing its entries changes none of this.
+type stop struct {
+	number uint64
+	name   string
+	ownership
+	// ward is nil unless the directory is a vault or has a hold.
+	ward *ward
+}
+
+type ward struct {
+	isVault bool
+	vault   vaultTerms
+	isHeld  bool
+	// holdNumber is 0 if there is no hold.
+	holdNumber uint64
+}
+
+func stopOf(n *node, name string) stop {
+	s := stop{number: n.number, name: name, ownership: n.ownership}
+	if n.isVault || n.holds.count > 0 {
+		s.ward = &ward{isVault: n.isVault, vault: n.vault, isHeld: n.holds.count > 0, holdNumber: n.holdNumber}
+	}
+	return s
+}
+
+// A way is directories from the root down. Ways share memory, so none is ever changed or appended to.
+type way []stop
+
+func (w way) last() *stop { return &w[len(w)-1] }
+
+// parentOfLast is 0 for the way into the root.
+func (w way) parentOfLast() uint64 {
+	if len(w) == 1 {
+		return 0
+	}
+	return w[len(w)-2].number
+}
+
+func (w way) into(s stop) way { return append(slices.Clip(w), s) }
+
+// A route is the way into the directory that a path names, if the path leads straight down
+// through directories. It is the same for every caller, and never changes.
+type route struct {
+	start uint64
+	path  string
+	sighting
+	// startDepth is the position in the way of the directory that the path starts from.
+	startDepth int
+	// gates has the ownership of each stop that somebody may not search, unless the stop before has the same.
+	gates []ownership
+}
+
+// A sighting is a way as it was at one tick.
+type sighting struct {
+	way  way
+	seen tick
+	// end is the number of its last stop, and newest the highest on it.
+	end, newest uint64
+}
+
+// isOpenTo reports whether a task's caller may start at the route's start and search from there on.
+func (r *route) isOpenTo(t *task) bool {
+	for i := range r.gates {
+		if !t.may(&r.gates[i], maySearch) {
+			return t.maySearchAll(r.way[:r.startDepth]) && r.way[r.startDepth:].allows(&t.Caller.User, maySearch)
+		}
+	}
+	return true
+}
+
+const (
+	reshapedBits = 16
+	// Longer routes are found anew each time, so that the atlas has a bound in bytes.
+	maxKeptStops     = 48
+	maxKeptPathBytes = 1024
+)
+
+// An atlas remembers routes, so that a deep path costs one hash and no lookups. Nothing is
+// removed when a directory changes. Instead each use asks whether any of its stops has.
+type atlas struct {
+	secret [2]uint64
+	// Each route has two places to be, so that two hot ones seldom take turns in one.
+	routes [][2]routePlace
+	// reshaped has, by a hash of a directory's number, the last tick that changed such a stop or its place.
+	reshaped [1 << reshapedBits]atomic.Uint64
+	scatter  scatterer
+	// lastReshaped is the last tick that did so to a directory which others may lie beneath.
+	lastReshaped atomic.Uint64
+}
+
+// A routePlace has its route's hash, so that a search seldom follows the pointer in vain. The two may disagree.
+type routePlace struct {
+	hash  atomic.Uint64
+	route atomic.Pointer[route]
+}
+
+// reshape must be called by whatever moves or removes a directory, or changes what its stop would hold.
+func (a *atlas) reshape(directory *node, now tick) {
+	// A way that once went through a directory with no subdirectory ends at one that has been reshaped since.
+	if directory.subdirectories > 0 {
+		a.lastReshaped.Store(uint64(now))
+	}
+	a.reshaped[a.scatter.of(directory.number, reshapedBits)].Store(uint64(now))
+}
+
+func (a *atlas) isReshaped(directory uint64, since tick) bool {
+	return a.reshaped[a.scatter.of(directory, reshapedBits)].Load() > uint64(since)
+}
+
+// soundStops returns how many stops of a sighting, from the root down, are true at a moment. That may be earlier than its own.
+func (a *atlas) soundStops(s *sighting, m *moment) int {
+	since := min(s.seen, m.tick)
+	if s.newest < m.globals.base && a.lastReshaped.Load() <= uint64(since) && !a.isReshaped(s.end, since) {
+		return len(s.way)
+	}
+	for i := range s.way {
+		if s.way[i].number >= m.globals.base || a.isReshaped(s.way[i].number, since) {
+			return i
+		}
+	}
+	return len(s.way)
+}
+
+func (a *atlas) holds(s *sighting, m *moment) bool { return a.soundStops(s, m) == len(s.way) }
+
+// route returns the route of as much of a path as leads straight down through directories. It returns nil if the start
+// is no directory, and may stop short, or return nil, where the way would be longer than maxStops.
+func (t *task) route(start uint64, path string, maxStops int) *route {
+	// The route stands for the records on its way, so they need no place in the stock.
+	s := t.stock
+	t.stock = nil
+	r := t.nearestRoute(start, path, maxStops)
+	if r != nil && len(r.path) < len(path) {
+		r = t.descend(r, strings.Clone(path), maxStops)
+	}
+	t.stock = s
+	return r
+}
+
+// wayInto returns the way into a directory that exists, or nil if that has more than maxStops.
+func (t *task) wayInto(directory uint64, maxStops int) way {
+	var r *route
+	for i := 0; t.stock != nil && i < len(t.stock.routes); i++ {
+		if t.stock.routes[i].end == directory && t.machine.atlas.holds(&t.stock.routes[i].sighting, t.moment) {
+			r = t.stock.routes[i]
+		}
+	}
+	if r == nil {
+		r = t.route(directory, "", maxStops)
+		if r != nil && t.stage == preparing {
+			t.stock.routes = append(t.stock.routes, r)
+		}
+	}
+	if r == nil || len(r.way) > maxStops {
+		return nil
+	}
+	return r.way
+}
+
+// nearestRoute returns the route of a path, or else of some beginning of it. The longer it
+// looks, the more components it drops at a time, lest a long path be hashed hundreds of times.
+func (t *task) nearestRoute(start uint64, path string, maxStops int) *route {
+	for tries := 0; ; tries++ {
+		r := t.recall(start, path)
+		if r != nil {
+			return r
+		}
+		if path == "" {
+			break
+		}
+		for range 1 + tries*tries/4 {
+			path = strings.TrimRight(path[:max(strings.LastIndexByte(path, '/'), 0)], "/")
+		}
+	}
+	w := t.climb(start, maxStops)
+	if w == nil {
+		return nil
+	}
+	r := &route{start: start, startDepth: len(w) - 1, sighting: sighting{seen: t.tick}}
+	for depth := range w {
+		r.extend(w[:depth+1])
+	}
+	t.remember(r)
+	return r
+}
+
+// extend gives a route that is being made a way with one more stop.
+func (r *route) extend(w way) {
+	s := w.last()
+	r.way = w
+	r.end = s.number
+	r.newest = max(r.newest, s.number)
+	isRepeated := len(r.gates) > 0 && r.gates[len(r.gates)-1] == s.ownership
+	if s.mode&0o111 != 0o111 && !isRepeated {
+		r.gates = append(slices.Clip(r.gates), s.ownership)
+	}
+}
+
+func (t *task) placesOf(start uint64, path string) (hash uint64, places *[2]routePlace) {
+	atlas := &t.machine.atlas
+	t.scratch = t.scratch[:0].be64(start).rest(path)
+	hash = siphash.Hash(atlas.secret[0], atlas.secret[1], t.scratch)
+	return hash, &atlas.routes[hash%uint64(len(atlas.routes))]
+}
+
+// recall returns a route that the atlas has and that is true, or nil.
+func (t *task) recall(start uint64, path string) *route {
+	hash, places := t.placesOf(start, path)
+	for i := range places {
+		if places[i].hash.Load() != hash {
+			continue
+		}
+		r := places[i].route.Load()
+		if r != nil && r.start == start && r.path == path && t.machine.atlas.holds(&r.sighting, t.moment) {
+			return r
+		}
+	}
+	return nil
+}
+
+// remember gives a route the place of an older one for its path, or else a free one, or else either.
+func (t *task) remember(r *route) {
+	// In the middle of a round there is no tick as of which a route is true.
+	if t.stage == applying || cap(r.way) > maxKeptStops {
+		return
+	}
+	hash, places := t.placesOf(r.start, r.path)
+	chosen := &places[rand.N(len(places))]
+	for i := range places {
+		held := places[i].hash.Load()
+		if held == hash || held == 0 {
+			chosen = &places[i]
+			break
+		}
+	}
+	chosen.route.Store(r)
+	chosen.hash.Store(hash)
+}
+
+// climb returns the way into a directory by its parent records, or nil if it is no directory or is too deep.
+func (t *task) climb(directory uint64, maxStops int) way {
+	var w way
+	for directory != 0 {
+		parent, name, found := t.placeOfDirectory(directory)
+		if !found || len(w) == maxStops {
+			return nil
+		}
+		var n node
+		n.decode(t.get(t.key(directoryTable, parent, name)))
+		w = append(w, stopOf(&n, name))
+		directory = parent
+	}
+	slices.Reverse(w)
+	return slices.Clip(w)
+}
+
+func (t *task) placeOfDirectory(directory uint64) (parent uint64, name string, found bool) {
+	if directory == meta.Root {
+		return 0, "", true
+	}
+	d := decoder{t.get(t.key(parentTable, directory, ""))}
+	if d.rest == nil {
+		return 0, "", false
+	}
+	parent = d.uint()
+	return parent, string(d.rest), true
+}
+
+// descend goes on from the route of a path's beginning. The routes that it makes share one way and the path, which it keeps.
+func (t *task) descend(r *route, path string, maxStops int) *route {
+	var w way
+	var n node
+	rest := strings.TrimLeft(path[len(r.path):], "/")
+	for rest != "" && len(r.way) < maxStops {
+		name, after, _ := strings.Cut(rest, "/")
+		if len(name) > meta.MaxName || name == "." || name == ".." {
+			break
+		}
+		value := t.get(t.key(directoryTable, r.end, name))
+		if value == nil {
+			break
+		}
+		if w == nil {
+			w = append(make(way, 0, min(len(r.way)+componentCount(rest), maxStops)), r.way...)
+		}
+		n.decode(value)
+		w = append(w, stopOf(&n, name))
+		r = new(*r)
+		r.path = path[:len(path)-len(rest)+len(name)]
+		r.seen = t.tick
+		r.extend(w)
+		if len(path) <= maxKeptPathBytes {
+			t.remember(r)
+		}
+		rest = strings.TrimLeft(after, "/")
+	}
+	return r
+}
+
+func componentCount(path string) int {
+	count := 0
+	for name := range strings.SplitSeq(path, "/") {
+		if name != "" {
+			count++
+		}
+	}
+	return count
+}

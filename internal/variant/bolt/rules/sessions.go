@@ -1,0 +1,253 @@
+package rules
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"strings"
+
+	"ledgerline/meta"
+)
+
+// This file has sessions and handles (§9), and what a session does for every write (§6).
+
+func (t *task) deadlineFor(ttl uint64) uint64 { return t.leaseTime + ttl + meta.GraceMillis }
+
+func (t *task) random(k uint32) [sha256.Size]byte {
+	var input [40]byte
+	copy(input[:], t.machine.seed[:])
+	binary.BigEndian.PutUint32(input[32:], t.position)
+	binary.BigEndian.PutUint32(input[36:], k)
+	return sha256.Sum256(input[:])
+}
+
+func isRetried(call *meta.Call) bool { return call.Session != 0 && call.Op.NeedsID() }
+
+func slotOf(call *meta.Call) uint16 { return uint16(call.ID % meta.RetrySlots) }
+
+// admit returns the reply to a write that its session does not let run, or nil.
+func (t *task) admit() []byte {
+	if t.Session == 0 || t.Op == meta.OpOpenSession {
+		return nil
+	}
+	s := t.session(t.Session)
+	code := t.checkSession(s)
+	if code != meta.OK {
+		return code.Reply()
+	}
+	if !isRetried(t.Call) {
+		return nil
+	}
+	var last retry
+	position, found := s.holdings.findRetry(slotOf(t.Call))
+	if found {
+		last = s.holdings.retries[position]
+	}
+	switch {
+	case last.id == t.ID:
+		return last.reply
+	case last.id > t.ID || t.ID <= s.floor:
+		return meta.StaleRequest.Reply()
+	case !found && t.isOutOf(retryQuota):
+		return meta.Overloaded.Reply()
+	case !t.isOperator() && s.client.use[retryQuota] >= 2*t.allowance(retryQuota):
+		return meta.Overloaded.Reply()
+	}
+	return nil
+}
+
+// passesFence reports whether the write is not fenced, or still has its lease.
+func (t *task) passesFence() bool {
+	if t.Lease == 0 {
+		return true
+	}
+	isFenced := t.Op >= meta.OpCreate && t.Op <= meta.OpUnhold || t.Op == meta.OpMakeVault || t.Op == meta.OpClose && t.has(meta.AndSet)
+	return !isFenced || t.ownLease().mode != 0
+}
+
+type openSession struct{ ofLedger }
+
+func (openSession) run(t *task) meta.Code {
+	if t.isOutOf(sessionQuota) {
+		return meta.NoSpace
+	}
+	t.extendSession(t.number, session{client: t.ledger.client(t.Caller.Name), ttl: uint64(t.TTL)})
+	t.reply = t.reply.byte(sessionSection).uint(t.number)
+	return meta.OK
+}
+
+func (t *task) extendSession(number uint64, s session) {
+	s.deadline = t.deadlineFor(s.ttl)
+	t.ledger.setSession(number, s)
+}
+
+type keepAlive struct{ ofLedger }
+
+func (keepAlive) run(t *task) meta.Code {
+	t.extendSession(t.Session, t.session(t.Session))
+	return meta.OK
+}
+
+type closeSession struct{ alone }
+
+func (closeSession) run(t *task) meta.Code {
+	t.ledger.endSession(t.Session)
+	return meta.OK
+}
+
+func (l *Ledger) endSession(number uint64) {
+	s := l.sessions.rows.get(number)
+	s.ttl = 0
+	s.deadline = 0
+	l.setSession(number, s)
+}
+
+type nonce struct{ ofLedger }
+
+func (nonce) run(t *task) meta.Code {
+	value := t.random(0)
+	t.reply = t.reply.byte(valueSection).bytes(value[:])
+	return meta.OK
+}
+
+type open struct{}
+
+func (open) declare(f footprint) {
+	f.onSubject()
+	f.slowTo(inTurn)
+}
+
+func (open) run(t *task) meta.Code {
+	i, code := t.guardedSubject()
+	if code != meta.OK {
+		return code
+	}
+	writes := t.Access&meta.Write != 0
+	rights := uint32(bit(mayRead, t.Access&meta.Read != 0) | bit(mayWrite, writes))
+	isCreator := t.has(meta.Created) && t.owns(&i.ownership)
+	switch {
+	case !isCreator && !t.may(&i.ownership, rights):
+		return meta.AccessDenied
+	case writes && i.isDirectory():
+		return meta.IsDirectory
+	case writes && t.isProtectedFromChange(i):
+		return meta.Retained
+	case t.isOutOf(handleQuota):
+		return meta.NoSpace
+	case t.LeaseMode != 0:
+		code = t.mayGrant(i)
+	}
+	if code == meta.OK {
+		t.replyAttr(i)
+		t.open(i)
+	}
+	return code
+}
+
+// open gives the session a handle, and a lease if it asks for one, and appends them to the reply.
+func (t *task) open(i *inode) {
+	key := handleKey{session: t.Session}
+	for k := uint32(0); key.number == 0 || t.handle(key).inode != 0; k++ {
+		drawn := t.random(k)
+		key.number = binary.BigEndian.Uint64(drawn[:])
+	}
+	h := handle{inode: i.number, access: t.Access}
+	if h.access&meta.Write != 0 && i.isMember {
+		h.access |= inVault
+	}
+	if !i.isDirectory() {
+		h.directory = i.directory
+		h.name = strings.Clone(i.name)
+	}
+	t.ledger.setHandle(key, h)
+	t.reply = t.reply.byte(handleSection).be64(key.number)
+	if t.LeaseMode != 0 {
+		t.grant(lease{inode: i.number})
+	}
+}
+
+// A closing is what closing a handle will do to its inode. Most do nothing, and do not even read it.
+type closing struct {
+	key handleKey
+	// doomed is an orphan to destroy, and deposit a file to stamp.
+	doomed, deposit *inode
+}
+
+func (t *task) closingOf(key handleKey, h handle) closing {
+	c := closing{key: key}
+	switch {
+	case t.isOrphan(h.inode):
+		if t.opened(h.inode).handles == 1 {
+			c.doomed = t.orphan(h.inode)
+		}
+	case h.access&inVault != 0:
+		file := t.inodeOf(h)
+		if file.state != fixed {
+			c.deposit = file
+		}
+	}
+	return c
+}
+
+// close deletes the handle, and destroys an orphan. It leaves the stamping of a deposit to its caller.
+func (t *task) close(c closing) {
+	t.ledger.setHandle(c.key, handle{})
+	if c.doomed != nil {
+		t.unsave(c.doomed)
+		t.deleteLargeXattrs(c.doomed)
+		t.ledger.setOrphan(c.doomed.number, false)
+	}
+}
+
+type closeHandle struct{}
+
+func (closeHandle) declare(f footprint) {
+	f.slowTo(inTurn)
+	h := f.ownHandle()
+	if f.stage == preparing {
+		f.stock.inode = h.inode
+	}
+	switch {
+	case h.inode == 0:
+		f.slowTo(byItself)
+	case f.isOrphan(h.inode):
+		f.onLargeXattrs(f.orphan(h.inode))
+	case f.has(meta.AndSet) || h.access&inVault != 0:
+		f.onChange()
+	}
+}
+
+func (op closeHandle) run(t *task) meta.Code {
+	h := t.ownHandle()
+	if h.inode == 0 {
+		return meta.BadHandle
+	}
+	c := t.closingOf(handleKey{t.Session, t.Handle}, h)
+	code := op.changeInode(t, c)
+	if code != meta.OK {
+		return code
+	}
+	t.close(c)
+	if t.Lease != 0 && t.ownLease().mode != 0 {
+		t.ledger.setLease(t.Lease, lease{})
+	}
+	return meta.OK
+}
+
+// changeInode meets the refusals that remain, and has the effects that come before the handle goes.
+func (closeHandle) changeInode(t *task, c closing) meta.Code {
+	switch {
+	case t.has(meta.AndSet):
+		// This stamps a deposit just as the closing would.
+		i, code := t.guardedSubject()
+		if code != meta.OK {
+			return code
+		}
+		return setAttr{}.change(t, i, c.doomed != nil)
+	case c.doomed != nil:
+		t.bill.destroy(&c.doomed.node)
+		return t.approve(c.doomed.account)
+	case c.deposit != nil:
+		t.restamp(c.deposit)
+	}
+	return meta.OK
+}

@@ -1,0 +1,123 @@
+package rules
+
+import "ledgerline/meta"
+
+type setAttr struct{}
+
+func (setAttr) declare(f footprint) { f.onChange() }
+
+func (op setAttr) run(t *task) meta.Code {
+	i, code := t.guardedSubject()
+	if code != meta.OK {
+		return code
+	}
+	if t.Set == 0 {
+		t.replyAttr(i)
+		return meta.OK
+	}
+	return op.change(t, i, false)
+}
+
+// change is the operation from its third refusal on. The inode may be about to be destroyed by the same write.
+func (op setAttr) change(t *task, i *inode, isDoomed bool) meta.Code {
+	code := op.check(t, i)
+	if code != meta.OK {
+		return code
+	}
+	before := i.ownership
+	if isDoomed {
+		t.bill.destroy(&i.node)
+		op.assign(t, i)
+	} else {
+		t.bill.freedBytes = i.charge()
+		op.assign(t, i)
+		t.bill.addedBytes = i.charge()
+	}
+	code = t.approveChange(i)
+	if code != meta.OK {
+		return code
+	}
+	if i.ownership != before {
+		t.reshape(i)
+	}
+	t.restamp(i)
+	t.replyAttr(i)
+	return meta.OK
+}
+
+func (t *task) sets(fields meta.Set) bool { return t.Set&fields != 0 }
+
+func (setAttr) check(t *task, i *inode) meta.Code {
+	isWritable := t.may(&i.ownership, mayWrite) || t.Handle != 0 && t.ownHandle().access&meta.Write != 0
+	owns := t.owns(&i.ownership)
+	resizes := t.sets(meta.SetContent | meta.SetSize)
+	switch {
+	case t.isProtectedFromChange(i):
+		return meta.Retained
+	case resizes && i.isDirectory():
+		return meta.IsDirectory
+	case resizes && !i.isRegular():
+		return meta.Invalid
+	case resizes && !isWritable:
+		return meta.AccessDenied
+	case t.sets(meta.SetUID) && !t.isSuperuser() && !(owns && t.UID == i.uid):
+		return meta.NotPermitted
+	case t.sets(meta.SetGID) && !t.isSuperuser() && !(owns && (t.GID == i.gid || isInGroup(&t.Caller.User, t.GID))):
+		return meta.NotPermitted
+	case t.sets(meta.SetMode) && !owns:
+		return meta.NotPermitted
+	case t.sets(meta.SetMode) && i.kind == meta.TypeSymlink:
+		return meta.Invalid
+	case t.sets(meta.SetAtime|meta.SetMtime) && !owns:
+		return meta.NotPermitted
+	case t.sets(meta.SetAtimeNow|meta.SetMtimeNow) && !owns && !isWritable:
+		return meta.AccessDenied
+	}
+	return meta.OK
+}
+
+func (op setAttr) assign(t *task, i *inode) {
+	if t.sets(meta.SetContent) {
+		i.setContent(&t.Request)
+		t.seal(i)
+	} else if t.sets(meta.SetSize) {
+		i.size = t.Size
+		if t.Size == 0 {
+			i.digest = nil
+			i.locator = nil
+		}
+	}
+	if t.sets(meta.SetUID) {
+		i.uid = t.UID
+	}
+	if t.sets(meta.SetGID) {
+		i.gid = t.GID
+	}
+	i.mode = op.newMode(t, i)
+	if t.sets(meta.SetAtimeNow) {
+		i.atime = t.now
+	} else if t.sets(meta.SetAtime) {
+		i.atime = t.Atime
+	}
+	if t.sets(meta.SetMtime) && !t.sets(meta.SetMtimeNow) {
+		i.mtime = t.Mtime
+	} else if t.sets(meta.SetMtimeNow | meta.SetContent | meta.SetSize) {
+		i.mtime = t.now
+	}
+}
+
+// newMode is called once the inode has its new group.
+func (setAttr) newMode(t *task, i *inode) uint32 {
+	losesPrivilege := t.sets(meta.SetUID|meta.SetGID) || t.sets(meta.SetContent|meta.SetSize) && !t.isSuperuser()
+	switch {
+	case t.sets(meta.SetMode) && t.mayKeepSetgid(i.gid):
+		return t.Mode
+	case t.sets(meta.SetMode):
+		return t.Mode &^ setgid
+	case i.isDirectory() || !losesPrivilege:
+		return i.mode
+	case i.mode&groupSearch != 0:
+		return i.mode &^ (setuid | setgid)
+	}
+	return i.mode &^ setuid
+}

@@ -1,0 +1,203 @@
+package rules
+
+import (
+	"math"
+	"time"
+
+	"ledgerline/internal/variant"
+)
+
+const (
+	// horizonMillis is how far a timer may fire beyond the lease time of the latest round.
+	horizonMillis = 1000
+	repeatAfter   = 500 * time.Millisecond
+)
+
+// timers has the deadlines of the ledger (§9), in a standby too. A timer is not removed when its lease or
+// session changes. It is checked against the ledger when it comes up, or when there are too many and
+// the sweep passes it.
+type timers struct {
+	ledger *Ledger
+	// leaseTime is that of the latest round, which was applied at appliedAt.
+	leaseTime uint64
+	appliedAt time.Duration
+
+	// waiting has every timer that has yet to fire.
+	waiting heap
+	sweep   int
+	// owed has those of them that their own decision has ended.
+	owed map[variant.Timer]bool
+	// repeats has the timers that have fired, by when they fire again. fired has the same as a set.
+	repeats []repeat
+	fired   map[variant.Timer]bool
+}
+
+type repeat struct {
+	timer variant.Timer
+	at    time.Duration
+}
+
+func newTimers(l *Ledger) *timers {
+	return &timers{ledger: l, owed: map[variant.Timer]bool{}, fired: map[variant.Timer]bool{}}
+}
+
+// setClock says what the lease time is at a reading of the executor's clock.
+func (ts *timers) setClock(leaseTime uint64, now time.Duration) {
+	ts.leaseTime = leaseTime
+	ts.appliedAt = now
+}
+
+// dropLapsed does in a standby what firing does in a machine, lest a new machine find the heap full of ended timers.
+func (ts *timers) dropLapsed() {
+	for ts.waiting.len() > 0 && !ts.isCurrent(ts.waiting.at(0)) {
+		ts.waiting.remove(0)
+	}
+}
+
+func (ts *timers) liveBound() int { return ts.ledger.leases.rows.count + ts.ledger.sessions.rows.count }
+
+func (ts *timers) isOfLease(timer variant.Timer) bool {
+	l := ts.ledger.leases.rows.get(timer.ID)
+	return l.mode != 0 && l.deadline == timer.Deadline
+}
+
+func (ts *timers) isOfSession(timer variant.Timer) bool {
+	s := ts.ledger.sessions.rows.get(timer.ID)
+	return s.hasTimer() && s.deadline == timer.Deadline
+}
+
+func (ts *timers) isCurrent(timer variant.Timer) bool {
+	return ts.isOfLease(timer) || ts.isOfSession(timer)
+}
+
+// arm is called once the ledger has the timer. It sweeps a little, so that a client who
+// keeps renewing an hour's lease can neither fill the memory nor cause a long pause.
+func (ts *timers) arm(timer variant.Timer) {
+	const slack, sweepSteps = 1 << 16, 4
+	ts.waiting.push(timer)
+	for step := 0; step < sweepSteps && ts.waiting.len() > 2*ts.liveBound()+slack; step++ {
+		ts.sweep = (ts.sweep + 1) % ts.waiting.len()
+		met := ts.waiting.at(ts.sweep)
+		if !ts.isCurrent(met) && !ts.owed[met] {
+			ts.waiting.remove(ts.sweep)
+		}
+	}
+}
+
+// decide has the effect of a decision, and reports whether it had one.
+func (ts *timers) decide(timer variant.Timer) bool {
+	switch {
+	case ts.isOfLease(timer):
+		ts.ledger.setLease(timer.ID, lease{})
+	case ts.isOfSession(timer):
+		ts.ledger.endSession(timer.ID)
+	default:
+		return false
+	}
+	if ts.fired[timer] {
+		delete(ts.fired, timer)
+	} else {
+		ts.owed[timer] = true
+	}
+	return true
+}
+
+func (ts *timers) fire(now time.Duration, limit int, dst []variant.Timer) []variant.Timer {
+	limit += len(dst)
+	reached := ts.leaseTime + uint64(min(max(now-ts.appliedAt, 0).Milliseconds(), horizonMillis))
+	for len(dst) < limit && ts.waiting.hasDue(reached) {
+		due := make([]variant.Timer, 0, warmBatch)
+		for len(due) < min(limit-len(dst), warmBatch) && ts.waiting.hasDue(reached) {
+			due = append(due, ts.waiting.at(0))
+			ts.waiting.remove(0)
+		}
+		ts.ledger.warmTimers(due)
+		for _, timer := range due {
+			dst = ts.fireFirst(timer, now, dst)
+		}
+	}
+	for len(dst) < limit && len(ts.repeats) > 0 && ts.repeats[0].at <= now {
+		timer := ts.repeats[0].timer
+		ts.repeats = ts.repeats[1:]
+		if ts.fired[timer] && ts.isCurrent(timer) {
+			ts.repeats = append(ts.repeats, repeat{timer, now + repeatAfter})
+			dst = append(dst, timer)
+		} else {
+			delete(ts.fired, timer)
+		}
+	}
+	return dst
+}
+
+// fireFirst appends a timer that has left the heap, unless it is no longer to fire.
+func (ts *timers) fireFirst(timer variant.Timer, now time.Duration, dst []variant.Timer) []variant.Timer {
+	switch {
+	case ts.owed[timer]:
+		delete(ts.owed, timer)
+	case ts.isCurrent(timer) && !ts.fired[timer]:
+		ts.fired[timer] = true
+		ts.repeats = append(ts.repeats, repeat{timer, now + repeatAfter})
+	default:
+		return dst
+	}
+	return append(dst, timer)
+}
+
+// A heap has the earliest deadline first. Each timer has eight children, whose deadlines take one cache line or two.
+type heap struct{ deadlines, ids []uint64 }
+
+const heapArity = 8
+
+func (h *heap) len() int { return len(h.ids) }
+
+func (h *heap) at(i int) variant.Timer { return variant.Timer{ID: h.ids[i], Deadline: h.deadlines[i]} }
+
+func (h *heap) set(i int, timer variant.Timer) {
+	h.ids[i] = timer.ID
+	h.deadlines[i] = timer.Deadline
+}
+
+func (h *heap) hasDue(leaseTime uint64) bool { return h.len() > 0 && h.deadlines[0] <= leaseTime }
+
+func (h *heap) push(timer variant.Timer) {
+	h.ids = append(h.ids, 0)
+	h.deadlines = append(h.deadlines, 0)
+	h.set(h.rise(h.len()-1, timer.Deadline), timer)
+}
+
+func (h *heap) remove(i int) {
+	last := h.len() - 1
+	moved := h.at(last)
+	h.ids = h.ids[:last]
+	h.deadlines = h.deadlines[:last]
+	if i < last {
+		h.set(h.rise(h.sink(i, moved.Deadline), moved.Deadline), moved)
+	}
+}
+
+// rise moves a vacant position up as far as a deadline belongs, and returns it.
+func (h *heap) rise(i int, deadline uint64) int {
+	for i > 0 && h.deadlines[(i-1)/heapArity] > deadline {
+		parent := (i - 1) / heapArity
+		h.set(i, h.at(parent))
+		i = parent
+	}
+	return i
+}
+
+// sink is rise, but down. It finds the earliest child without a branch, which the processor would often guess wrong.
+func (h *heap) sink(i int, deadline uint64) int {
+	for first := heapArity*i + 1; first < h.len(); first = heapArity*i + 1 {
+		earliest := uint64(math.MaxUint64)
+		for child, due := range h.deadlines[first:min(first+heapArity, h.len())] {
+			earliest = min(earliest, min(due, math.MaxUint64/heapArity)*heapArity+uint64(child))
+		}
+		child := first + int(earliest%heapArity)
+		if h.deadlines[child] >= deadline {
+			break
+		}
+		h.set(i, h.at(child))
+		i = child
+	}
+	return i
+}

@@ -1,0 +1,174 @@
+package rules
+
+import (
+	"ledgerline/internal/core/record"
+	"ledgerline/internal/variant"
+	"ledgerline/meta"
+)
+
+// The functions here read memory that the serial stage is about to use, and have no other effect. Run one
+// by one, each write would wait for a dozen cache misses in a row. Here the loads of one loop do not depend
+// on each other, so the processor has them in flight together, and each loop goes one pointer deeper.
+
+// warmBatch is how many writes or timers are warmed at a time: enough to fill the processor's queue of loads.
+const warmBatch = 32
+
+// A touch is what some change to the ledger is likely to use. A part that it does not use is 0.
+type touch struct {
+	session uint64
+	// inode is that of a lease.
+	inode           uint64
+	leases, handles bool
+	// retry is the slot of a retry record, plus one.
+	retry int
+}
+
+// warmSessions goes from the rows of sessions and claims, which the caller has warmed, to what they hold.
+func (l *Ledger) warmSessions(touches []touch) {
+	var held [warmBatch]*holdings
+	var crowds [warmBatch]*crowd
+	for i, t := range touches {
+		held[i] = l.sessions.rows.get(t.session).holdings
+		if t.leases {
+			crowds[i] = l.claims.rows.get(t.inode).others
+		}
+	}
+	for i := range touches {
+		l.warmth += held[i].warm()
+		if crowds[i] != nil {
+			l.warmth += bit(1, crowds[i][0].IsEmpty()) + bit(1, crowds[i][1].IsEmpty())
+		}
+	}
+	// Clients take the lowest free slot, so that is mostly the position of the retry record too.
+	var replies [warmBatch][]byte
+	for i, t := range touches {
+		if held[i] == nil {
+			continue
+		}
+		if t.retry > 0 && t.retry <= len(held[i].retries) {
+			replies[i] = held[i].retries[t.retry-1].reply
+		}
+		if t.leases {
+			l.warmth += held[i].leases.Lowest()
+		}
+		if crowds[i] != nil {
+			l.warmth += crowds[i][0].Lowest()
+		}
+		if t.handles {
+			l.warmth += held[i].handles.Lowest()
+		}
+	}
+	for _, reply := range replies[:len(touches)] {
+		if len(reply) > 0 {
+			l.warmth += uint64(reply[0] + reply[len(reply)-1])
+		}
+	}
+}
+
+// warmWrites is given the number of the first write.
+func (l *Ledger) warmWrites(writes []meta.Call, stocks []stock, number uint64) {
+	var touches [warmBatch]touch
+	for i := range writes {
+		w := &writes[i]
+		l.warmth += l.sessions.rows.warm(w.Session) + stocks[i].warm()
+		l.warmth += l.warmRows(w, stocks[i].inode, number+uint64(i))
+		touches[i] = touch{
+			session: w.Session,
+			inode:   stocks[i].inode,
+			leases:  w.LeaseMode != 0 || w.Lease != 0,
+			handles: w.Op == meta.OpOpen || w.Op == meta.OpClose,
+			retry:   1 + int(slotOf(w)),
+		}
+	}
+	l.warmSessions(touches[:len(writes)])
+}
+
+func (s *stock) warm() (sum uint64) {
+	for i := range s.starts {
+		w := s.starts[i].way
+		sum += w[min(1, len(w)-1)].number + w[max(len(w)-2, 0)].number + uint64(w.last().mode)
+		sum += uint64(s.starts[i].path[s.starts[i].restStart])
+	}
+	for i := range s.records {
+		r := &s.records[i]
+		sum += uint64(r.key[len(r.key)-1]) + uint64(r.tray.edited)
+		if len(r.value) > 0 {
+			sum += uint64(r.value[len(r.value)-1])
+		}
+	}
+	return sum
+}
+
+func (l *Ledger) warmRows(write *meta.Call, inode, number uint64) (sum uint64) {
+	if write.LeaseMode != 0 {
+		sum += l.claims.rows.warm(inode) + l.leases.rows.warm(number)
+	}
+	if write.Lease != 0 {
+		sum += l.leases.rows.warm(write.Lease) + l.claims.rows.warm(inode)
+	}
+	switch write.Op {
+	case meta.OpOpen, meta.OpUnlink:
+		sum += l.openings.rows.warm(inode)
+	case meta.OpClose:
+		sum += l.openings.rows.warm(inode) + l.handles.rows.warm(handleKey{write.Session, write.Handle})
+	}
+	return sum
+}
+
+func (h *holdings) warm() uint64 {
+	if h == nil {
+		return 0
+	}
+	return uint64(h.use[leaseQuota]) + bit(1, h.leases.IsEmpty()) + uint64(len(h.retries))
+}
+
+func (l *Ledger) warmTimers(timers []variant.Timer) {
+	for _, timer := range timers {
+		l.warmth += l.leases.rows.warm(timer.ID)
+	}
+}
+
+func (l *Ledger) warmDecisions(decisions []variant.Timer) {
+	l.warmTimers(decisions)
+	var touches [warmBatch]touch
+	for i, timer := range decisions {
+		touches[i] = l.warmLease(l.leases.rows.get(timer.ID))
+	}
+	l.warmSessions(touches[:len(decisions)])
+}
+
+func (l *Ledger) warmLease(held lease) touch {
+	l.warmth += l.sessions.rows.warm(held.session) + l.claims.rows.warm(held.inode)
+	return touch{session: held.session, inode: held.inode, leases: true}
+}
+
+// warmChanges does for a standby what the others do for a machine.
+func (l *Ledger) warmChanges(changes []record.Change) {
+	for _, change := range changes {
+		key := decoder{change.Key}
+		switch key.byte() {
+		case leaseTable:
+			l.warmth += l.leases.rows.warm(key.be64())
+		case handleTable:
+			handle := handleKey{key.be64(), key.be64()}
+			l.warmth += l.handles.rows.warm(handle) + l.sessions.rows.warm(handle.session)
+		case retryTable, sessionTable:
+			l.warmth += l.sessions.rows.warm(key.be64())
+		}
+	}
+	var touches [warmBatch]touch
+	for i, change := range changes {
+		key := decoder{change.Key}
+		switch table := key.byte(); {
+		case table == leaseTable && change.Deleted:
+			touches[i] = l.warmLease(l.leases.rows.get(key.be64()))
+		case table == leaseTable:
+			touches[i] = l.warmLease(row(change, decodeLease))
+		case table == handleTable:
+			touches[i] = touch{session: key.be64(), handles: true}
+		case table == retryTable:
+			touches[i] = touch{session: key.be64(), retry: 1 + int(key.be16())}
+		}
+	}
+	l.warmSessions(touches[:len(changes)])
+}

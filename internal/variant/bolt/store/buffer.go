@@ -1,0 +1,190 @@
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+	"sort"
+
+	"ledgerline/internal/core/record"
+)
+
+// A buffer holds the changes that wait for one branch's leaves. It is a value that never changes.
+// Its successor shares the log and appends to it, so taking a change copies only the small order.
+type buffer struct {
+	// log has the changes as they came.
+	log record.Batch
+	// order has each key's latest change, ascending by key.
+	order []entry
+	// stem is a beginning that all the keys share.
+	stem []byte
+	// deadBytes is about how much of the log has been superseded.
+	deadBytes int
+	// deletions counts those in the order.
+	deletions int
+	// filter spares most lookups a search, in which each step waits for memory. Successors share it too.
+	filter growingFilter
+}
+
+// An entry repeats enough of its key that a search seldom looks in the log.
+type entry struct {
+	// lead is the four bytes after the stem, padded with zeros.
+	lead   uint32
+	offset uint32
+}
+
+func (b *buffer) leadOf(key []byte) uint32 {
+	rest := key[len(b.stem):]
+	if len(rest) < 4 {
+		var padded [4]byte
+		copy(padded[:], rest)
+		return binary.BigEndian.Uint32(padded[:])
+	}
+	return binary.BigEndian.Uint32(rest)
+}
+
+func (b *buffer) memory() int64 { return int64(cap(b.log) + 8*cap(b.order) + 8*len(b.filter)) }
+
+func (b *buffer) at(i int) record.Change {
+	change, _, _ := b.log[b.order[i].offset:].Next()
+	return change
+}
+
+// seek returns the first position, from a given one on, whose key is not below the wanted one.
+func (b *buffer) seek(from int, key []byte) (position int, exact bool) {
+	if !bytes.HasPrefix(key, b.stem) {
+		if bytes.Compare(key, b.stem) < 0 {
+			return from, false
+		}
+		return len(b.order), false
+	}
+	lead := b.leadOf(key)
+	position = from + sort.Search(len(b.order)-from, func(i int) bool {
+		if b.order[from+i].lead != lead {
+			return b.order[from+i].lead > lead
+		}
+		order := bytes.Compare(b.at(from+i).Key, key)
+		exact = exact || order == 0
+		return order >= 0
+	})
+	return position, exact
+}
+
+func deletionsIn(change record.Change) int {
+	if change.Deleted {
+		return 1
+	}
+	return 0
+}
+
+// measure returns how many changes a sorted batch has, and the beginning that all their keys share.
+func measure(changes record.Batch) (count int, stem []byte) {
+	first, _, _ := changes.Next()
+	var last []byte
+	for change := range changes.All() {
+		last = change.Key
+		count++
+	}
+	return count, first.Key[:sharedBytes(first.Key, last)]
+}
+
+// adopt returns a buffer whose log is a sorted batch itself.
+func adopt(changes record.Batch) buffer {
+	count, stem := measure(changes)
+	b := buffer{log: slices.Clip(changes), order: make([]entry, 0, count), stem: bytes.Clone(stem)}
+	for rest := changes; len(rest) > 0; {
+		change, after, _ := rest.Next()
+		b.order = append(b.order, entry{b.leadOf(change.Key), uint32(len(changes) - len(rest))})
+		b.deletions += deletionsIn(change)
+		rest = after
+	}
+	return b
+}
+
+// shortenStem gives a copy of a buffer leads that begin so much earlier.
+func (b *buffer) shortenStem(length int) {
+	dropped := len(b.stem) - length
+	whole := b.stem
+	b.stem = whole[:length]
+	front := b.leadOf(whole)
+	b.order = slices.Clone(b.order)
+	for i := range b.order {
+		b.order[i].lead = front | b.order[i].lead>>(8*dropped)
+	}
+}
+
+// with returns the buffer's successor, which has a sorted batch too. A buffer may have only one.
+func (b buffer) with(changes record.Batch, s secret) buffer {
+	count, stem := measure(changes)
+	shared := sharedBytes(b.stem, stem)
+	if len(b.order) == 0 {
+		b.stem = bytes.Clone(stem)
+	} else if shared < len(b.stem) {
+		b.shortenStem(shared)
+	}
+	next := b
+	next.order = make([]entry, 0, len(b.order)+count)
+	needed := len(b.log) + len(changes)
+	if needed > cap(b.log) {
+		// The usual doubling would leave a third of the budget for buffers unused.
+		next.log = append(make([]byte, 0, needed+len(b.log)/2), b.log...)
+	}
+	next.log = append(next.log, changes...)
+	copied := 0
+	for len(changes) > 0 {
+		change, rest, _ := changes.Next()
+		position, supersedes := b.seek(copied, change.Key)
+		next.order = append(next.order, b.order[copied:position]...)
+		next.order = append(next.order, entry{b.leadOf(change.Key), uint32(needed - len(changes))})
+		next.deletions += deletionsIn(change)
+		copied = position
+		if supersedes {
+			old := b.at(position)
+			next.deadBytes += len(old.Key) + len(old.Value) + 2
+			next.deletions -= deletionsIn(old)
+			copied++
+		}
+		changes = rest
+	}
+	next.order = append(next.order, b.order[copied:]...)
+	next.filterFrom(len(b.log), s)
+	return next
+}
+
+// filterFrom brings into the filter the changes that came after the log had a given length.
+func (b *buffer) filterFrom(logBytes int, s secret) {
+	if len(b.stem) > 0 && !isFiltered(b.stem) {
+		b.filter = nil
+		return
+	}
+	if !b.filter.hasRoomFor(len(b.order)) {
+		b.filter = newGrowingFilter(len(b.order))
+		logBytes = 0
+	}
+	for change := range b.log[logBytes:].All() {
+		b.filter.add(s.hash(change.Key))
+	}
+}
+
+// compacted returns the buffer without what has been superseded, and with room for as much again.
+func (b buffer) compacted() buffer {
+	next := b
+	next.log = make(record.Batch, 0, 2*(len(b.log)-b.deadBytes))
+	next.order = make([]entry, len(b.order))
+	next.deadBytes = 0
+	for i, e := range b.order {
+		next.order[i] = entry{e.lead, uint32(len(next.log))}
+		next.log.Add(b.at(i))
+	}
+	return next
+}
+
+// appendSince appends, as a sorted batch, the latest changes that came after the log had a given length.
+func (b *buffer) appendSince(dst record.Batch, logBytes int) record.Batch {
+	for i := 0; i < len(b.order) && logBytes < len(b.log); i++ {
+		if int(b.order[i].offset) >= logBytes {
+			dst.Add(b.at(i))
+		}
+	}
+	return dst
+}

@@ -1,0 +1,134 @@
+package store
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+)
+
+const (
+	// splitBlocks is the most that one extent's leaves may take. Smaller extents would need more
+	// requests of the disk, and larger ones would rewrite more cold leaves beside each hot one.
+	splitBlocks = 72
+	// cutBlocks is the size of the extents that a long run of records is cut into.
+	cutBlocks = 48
+)
+
+// A draft is a leaf that has not been written yet.
+type draft struct {
+	// fence is the shortest key that is above all those of the leaf before, and not above its own.
+	fence   []byte
+	records []byte
+	count   int
+	// hashes has those of its keys that belong in the filter.
+	hashes []uint64
+}
+
+func (d *draft) blocks() int { return blocksFor(len(d.records)) }
+
+var drafts = sync.Pool{New: func() any { return &draft{records: make([]byte, 0, blockBytes+512), hashes: make([]uint64, 0, 96)} }}
+
+// A packer turns ascending records into extents. It leaves no room in a leaf,
+// since none is ever changed in place.
+type packer struct {
+	tree    *Tree
+	lastKey []byte
+	last    fields
+	// waiting has the leaves that are in no extent yet, of which the last is still being filled.
+	waiting []*draft
+	// fullBlocks counts the blocks of all of those but the last.
+	fullBlocks int
+	written    []piece
+	err        error
+}
+
+// A piece is a new extent, with the lowest key that belongs to it.
+type piece struct {
+	low    []byte
+	extent *extent
+}
+
+func (p *packer) add(r *row) bool {
+	shared := sharedBytes(p.lastKey, r.key)
+	leaf := p.fit(r)
+	if leaf == nil {
+		leaf = p.beginLeaf(r.key[:shared+1])
+		p.last = fields{}
+		leaf.records = appendRow(leaf.records, nil, &p.last, r)
+	}
+	p.lastKey = append(p.lastKey[:0], r.key...)
+	leaf.count++
+	if isFiltered(r.key) {
+		leaf.hashes = append(leaf.hashes, p.tree.secret.hash(r.key))
+	}
+	return p.err == nil
+}
+
+// fit adds a record to the last leaf and returns that, unless it would take another block.
+func (p *packer) fit(r *row) *draft {
+	if len(p.waiting) == 0 {
+		return nil
+	}
+	leaf := p.waiting[len(p.waiting)-1]
+	longer := appendRow(leaf.records, p.lastKey, &p.last, r)
+	if blocksFor(len(longer)) > leaf.blocks() {
+		p.fullBlocks += leaf.blocks()
+		return nil
+	}
+	leaf.records = longer
+	return leaf
+}
+
+func (p *packer) beginLeaf(fence []byte) *draft {
+	// Enough is held back that the last extent is not a small one.
+	if p.fullBlocks >= 2*cutBlocks {
+		p.writeExtent(cutBlocks)
+	}
+	leaf := drafts.Get().(*draft)
+	*leaf = draft{fence: append(leaf.fence[:0], fence...), records: leaf.records[:0], hashes: leaf.hashes[:0]}
+	p.waiting = append(p.waiting, leaf)
+	return leaf
+}
+
+func (p *packer) finish() ([]piece, error) {
+	if p.fullBlocks >= splitBlocks {
+		p.writeExtent(p.fullBlocks / 2)
+	}
+	for len(p.waiting) > 0 {
+		p.writeExtent(2 * cutBlocks)
+	}
+	if len(p.written) > 0 {
+		p.written[len(p.written)-1].extent.lastKey = p.lastKey
+	}
+	return p.written, p.err
+}
+
+// writeExtent writes waiting leaves until it has so many blocks of them, or there are no more.
+func (p *packer) writeExtent(blocks int) {
+	e := &extent{serial: p.tree.serial.Add(1)}
+	count := 0
+	for count < len(p.waiting) && e.leafBlocks < blocks {
+		e.leafBlocks += p.waiting[count].blocks()
+		e.records += p.waiting[count].count
+		count++
+	}
+	leaves := p.waiting[:count]
+	e.setIndex(newIndex(leaves))
+	e.run = p.tree.space.allocate(int64(e.leafBlocks + blocksFor(len(e.index))))
+	p.written = append(p.written, piece{low: bytes.Clone(leaves[0].fence), extent: e})
+
+	image, release := p.tree.borrow(int(e.blocks))
+	defer release()
+	clear(image)
+	place := func(block int, payload []byte) { appendFrame(image[:block*blockBytes], e.salt(block), payload) }
+	for i, leaf := range leaves {
+		place(e.index.block(i), leaf.records)
+		drafts.Put(leaf)
+	}
+	place(e.leafBlocks, e.index)
+	p.waiting = slices.Delete(p.waiting, 0, count)
+	p.fullBlocks -= e.leafBlocks
+	if p.err == nil {
+		p.err = p.tree.disk.writeLeaves(image, e.start*blockBytes)
+	}
+}

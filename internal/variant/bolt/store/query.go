@@ -1,0 +1,245 @@
+package store
+
+import (
+	"bytes"
+	"slices"
+
+	"ledgerline/internal/core/record"
+)
+
+// The tables that the store treats in a way of their own (spec/SPEC.md §2).
+const (
+	directoryTable = 'd'
+	backlinkTable  = 'p'
+	parentTable    = 'q'
+)
+
+// isFiltered says whether a key is of a table in which single records are looked up. Those alone
+// are in the filters and the caches. The others are read by ranges, or only when the store is opened.
+func isFiltered(key []byte) bool {
+	switch key[0] {
+	case directoryTable, parentTable, 'e', 'j', 'n', 'o', 'x', 'y':
+		return true
+	}
+	return false
+}
+
+const (
+	// maxRangeBytes is where the answer to a query for a range is cut short.
+	maxRangeBytes = 96 << 10
+	// fetchBatch bounds the memory of one Fetch. The disk gets no faster with more reads in flight.
+	fetchBatch = 256
+)
+
+// A Query asks for the record of Key or, if it has an End, for the first records from Key on.
+type Query struct {
+	Key []byte
+	End []byte
+	// Limit is the most records of a range that are wanted. Fewer may come.
+	Limit int
+
+	// Value is the answer for one key. It is nil if there is no record.
+	Value []byte
+	// Records are all those from Key up to but not including Reached, which is above Key and at most End.
+	// They are put in the memory that Records has.
+	Records record.Batch
+	Reached []byte
+}
+
+// Peek returns a key's value, or nil if it has none, provided that this is known without the disk.
+// The value never changes.
+func (t *Tree) Peek(key []byte) (value []byte, known bool) {
+	if !isFiltered(key) {
+		w := t.windowAt(key)
+		return w.buffered(key, 0)
+	}
+	hash := t.secret.hash(key)
+	value, known = t.cacheOf(key).get(hash, key)
+	if known || key[0] == directoryTable && t.directories.isWhole() {
+		return value, true
+	}
+	c := t.level.Load().contentsAt(key)
+	value, known = c.buffered(key, hash)
+	return value, known || !c.extent.filter.mayHold(hash)
+}
+
+// buffered returns a key's value if the leaves have no say in it. The hash counts only for a filtered key.
+func (c *contents) buffered(key []byte, hash uint64) (value []byte, known bool) {
+	if isFiltered(key) && !c.buffer.filter.mayHold(hash) {
+		return nil, c.extent == nil
+	}
+	position, found := c.buffer.seek(0, key)
+	if !found {
+		return nil, c.extent == nil
+	}
+	return valueOf(c.buffer.at(position)), true
+}
+
+func valueOf(change record.Change) []byte {
+	if change.Deleted {
+		return nil
+	}
+	return change.Value
+}
+
+// windowAt returns a window on the one leaf that could hold a key.
+func (t *Tree) windowAt(key []byte) window {
+	w := window{contents: t.level.Load().contentsAt(key)}
+	if w.extent != nil {
+		w.first = w.extent.index.find(key)
+		w.end = w.first + 1
+	}
+	return w
+}
+
+// Fetch answers queries, with one read for each and all of them in flight together.
+func (t *Tree) Fetch(queries []*Query) error {
+	for len(queries) > 0 {
+		count := min(len(queries), fetchBatch)
+		unanswered, err := t.tryFetch(queries[:count])
+		if err != nil {
+			return err
+		}
+		queries = queries[count:]
+		if len(unanswered) > 0 {
+			queries = slices.Concat(unanswered, queries)
+		}
+	}
+	return nil
+}
+
+func (t *Tree) tryFetch(queries []*Query) (unanswered []*Query, err error) {
+	edition := t.edition.Load()
+	memory := make([]window, len(queries))
+	windows := make([]*window, len(queries))
+	for i, q := range queries {
+		if q.End == nil {
+			memory[i] = t.windowAt(q.Key)
+		} else {
+			memory[i] = t.windowFrom(q.Key, q.End, q.Limit)
+		}
+		windows[i] = &memory[i]
+	}
+	release, err := t.readWindows(windows)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	scratch := &row{key: make([]byte, 0, 64), scratch: make([]byte, 0, 128)}
+	for i, q := range queries {
+		switch {
+		case windows[i].isStale():
+			unanswered = append(unanswered, q)
+		case q.End == nil:
+			err = t.answerKey(q, windows[i], edition, scratch)
+		default:
+			err = q.answerRange(windows[i])
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return unanswered, nil
+}
+
+func (t *Tree) answerKey(q *Query, w *window, edition uint64, scratch *row) error {
+	hash := t.secret.hash(q.Key)
+	value, known := w.buffered(q.Key, hash)
+	if !known {
+		leaf, err := w.extent.leaf(w.blocks, w.first, w.first)
+		if err != nil {
+			return err
+		}
+		value = scratch.find(leaf, q.Key)
+	}
+	q.Value = bytes.Clone(value)
+	if isFiltered(q.Key) {
+		// A batch that has begun since the read may already have passed this key by.
+		isCurrent := func() bool { return edition%2 == 0 && t.edition.Load() == edition }
+		t.cacheOf(q.Key).putIf(isCurrent, hash, q.Key, value)
+	}
+	return nil
+}
+
+func (q *Query) answerRange(w *window) error {
+	q.Records = slices.Grow(q.Records[:0], min(128*q.Limit, 2*len(w.blocks)))
+	q.Reached = w.high
+	count := 0
+	return w.each(func(r *row) bool {
+		if count == q.Limit || len(q.Records) >= maxRangeBytes {
+			q.Reached = bytes.Clone(r.key)
+			return false
+		}
+		q.Records.Put(r.key, r.value())
+		count++
+		return true
+	})
+}
+
+// Scan yields the records from start up to but not including end (nil: no end) from the buffers
+// and the disk, past the caches. It reads more at a time the longer it goes on.
+func (t *Tree) Scan(start, end []byte, yield func(key, value []byte) bool) error {
+	const firstRecords, maxWindows = 256, 8
+	for step := 0; end == nil || bytes.Compare(start, end) < 0; step++ {
+		var windows []*window
+		low := start
+		for len(windows) < min(1+step/2, maxWindows) {
+			w := t.windowFrom(low, end, firstRecords<<min(4*step, 12))
+			windows = append(windows, &w)
+			low = w.high
+			if bytes.Equal(low, end) {
+				break
+			}
+		}
+		reached, more, err := t.scanWindows(windows, yield)
+		if err != nil || !more {
+			return err
+		}
+		start = reached
+	}
+	return nil
+}
+
+// scanWindows yields the records of adjacent windows, as far as the first that is stale.
+func (t *Tree) scanWindows(windows []*window, yield func(key, value []byte) bool) (reached []byte, more bool, err error) {
+	release, err := t.readWindows(windows)
+	if err != nil {
+		return nil, false, err
+	}
+	defer release()
+	more = true
+	for _, w := range windows {
+		if w.isStale() {
+			return w.low, true, nil
+		}
+		err = w.each(func(r *row) bool {
+			more = yield(r.key, r.value())
+			return more
+		})
+		if err != nil || !more {
+			return nil, false, err
+		}
+		reached = w.high
+	}
+	return reached, reached != nil, nil
+}
+
+func (t *Tree) cacheOf(key []byte) *cache {
+	if key[0] == directoryTable {
+		return t.directories
+	}
+	return t.others
+}
+
+// refreshCache keeps a cache true to a change that the buffers have taken.
+func (t *Tree) refreshCache(change record.Change) {
+	if !isFiltered(change.Key) || change.Key[0] != directoryTable && !t.others.isInUse.Load() {
+		return
+	}
+	hash := t.secret.hash(change.Key)
+	if change.Key[0] == directoryTable && t.directories.isWhole() {
+		t.directories.put(hash, change.Key, valueOf(change))
+	} else {
+		t.cacheOf(change.Key).update(hash, change.Key, valueOf(change))
+	}
+}

@@ -1,0 +1,83 @@
+package store
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+)
+
+// A run is consecutive blocks of the file of leaves.
+type run struct{ start, blocks int64 }
+
+func (r run) end() int64 { return r.start + r.blocks }
+
+func byStart(a, b run) int { return cmp.Compare(a.start, b.start) }
+
+// space knows which blocks are free. It is not stored, since the root file implies it.
+type space struct {
+	mu sync.Mutex
+	// holes are the free runs below end, ascending. Some may have been used up.
+	holes []run
+	end   int64
+}
+
+func (s *space) restore(extents []*extent) {
+	used := make([]run, len(extents))
+	for i, e := range extents {
+		used[i] = e.run
+	}
+	slices.SortFunc(used, byStart)
+	for _, r := range used {
+		if r.start > s.end {
+			s.holes = append(s.holes, run{s.end, r.start - s.end})
+		}
+		s.end = r.end()
+	}
+}
+
+func (s *space) fileBlocks() int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.end
+}
+
+// allocate takes the first hole that is large enough, so that the end of the file tends to empty.
+func (s *space) allocate(blocks int64) run {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for i, hole := range s.holes {
+		if hole.blocks >= blocks {
+			s.holes[i] = run{hole.start + blocks, hole.blocks - blocks}
+			return run{hole.start, blocks}
+		}
+	}
+	s.end += blocks
+	return run{s.end - blocks, blocks}
+}
+
+// reclaim frees extents that no root file names, and says where the file may be cut off.
+func (s *space) reclaim(extents []*extent, truncate func(size int64) error) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	free := slices.DeleteFunc(s.holes, func(hole run) bool { return hole.blocks == 0 })
+	for _, e := range extents {
+		e.reclaimed.Store(true)
+		free = append(free, e.run)
+	}
+	slices.SortFunc(free, byStart)
+	s.holes = free[:0]
+	for _, r := range free {
+		last := len(s.holes) - 1
+		if last >= 0 && s.holes[last].end() == r.start {
+			s.holes[last].blocks += r.blocks
+		} else {
+			s.holes = append(s.holes, r)
+		}
+	}
+	last := len(s.holes) - 1
+	if last >= 0 && s.holes[last].end() == s.end {
+		s.end = s.holes[last].start
+		s.holes = s.holes[:last]
+	}
+	return truncate(s.end * blockBytes)
+}

@@ -1,0 +1,211 @@
+// Package store keeps ordered records in a copy-on-write B+ tree behind a write buffer.
+//
+// Only the leaves are read from disk. The level above them is a list of branches in memory. A branch
+// has about sixty leaves, which lie side by side in one extent, with their fences, a filter, and a
+// buffer of the changes that have not reached them yet. To drain a branch is to read its extent, merge
+// the buffer in, and write full leaves somewhere else: one read and one write, however many changes.
+//
+// No change is synced as it comes, since the host keeps checkpoints until the mark has passed them. Every
+// few seconds a commit adds the buffers' news to the spool, and replaces the root file, which names the extents.
+package store
+
+import (
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/dchest/siphash"
+
+	"ledgerline/internal/core/record"
+	"ledgerline/internal/variant"
+)
+
+// Tree is an open store. Peek, Fetch and Scan may be called at any time from any goroutine.
+// They see each record as it was at some moment during the call.
+type Tree struct {
+	reader variant.Reader
+	// leaves is the file of extents, for reading. All writing goes through disk.
+	leaves variant.File
+	disk   disk
+	space  space
+	secret secret
+	// serial is the last number given to an extent.
+	serial atomic.Uint64
+	// scratch[i] lends 1<<i blocks of aligned memory.
+	scratch [32]sync.Pool
+
+	level atomic.Pointer[level]
+	// directories starts with the whole table, if that fits. others holds what has been asked for.
+	directories, others *cache
+	// edition is odd while a batch is being added, and rises with each.
+	edition atomic.Uint64
+
+	isClosing atomic.Bool
+
+	// committing is held for the whole of a commit, and is taken before mu.
+	committing sync.Mutex
+	// reels are the spool. Only a commit uses them.
+	reels []*extent
+
+	// mu guards the rest, and whatever changes the level or a branch.
+	mu sync.Mutex
+	// drained is signalled whenever a drain or a drainer ends.
+	drained sync.Cond
+	// applied is the checkpoint that the tree shows, and mark that of the root file.
+	applied, mark uint64
+	// bufferedBytes is the memory of all buffers, which drains hold near bufferLimit.
+	bufferedBytes, bufferLimit int64
+	// due lists the branches to drain, the most rewarding first.
+	due      []*branch
+	drainers int
+	// pacedUntil is when the drains that had no hurry will have been paid for.
+	pacedUntil time.Time
+	// retired holds the extents that have left the tree, but that a root file may still name.
+	retired       []*extent
+	retiredBlocks int64
+	// nextCommit is nil exactly when the last commit that began holds all that the tree does.
+	nextCommit *time.Timer
+	closed     bool
+	// failure is the first error of the background work, after which the files are left alone.
+	failure error
+}
+
+// Open opens or creates the store in a folder.
+func Open(options variant.Options) (*Tree, error) { return open(options, &folder{dir: options.Dir}) }
+
+func open(options variant.Options, d disk) (*Tree, error) {
+	saved, err := readRoot(options.Dir)
+	if errors.Is(err, errNoRoot) {
+		saved = newRoot()
+		err = d.replaceRoot(saved.write)
+	}
+	if err != nil {
+		return nil, err
+	}
+	t := &Tree{
+		reader:      options.Reader,
+		disk:        d,
+		secret:      saved.secret,
+		directories: newCache(options.MemoryBytes / 8),
+		others:      newCache(options.MemoryBytes / 16),
+		applied:     saved.mark,
+		mark:        saved.mark,
+		bufferLimit: options.MemoryBytes / 6,
+	}
+	t.drained.L = &t.mu
+	t.serial.Store(saved.serial)
+	err = d.openLeaves()
+	if err != nil {
+		return nil, err
+	}
+	t.leaves, err = options.Reader.Open(leavesName)
+	if err != nil {
+		return nil, errors.Join(err, d.close())
+	}
+	err = t.restore(saved)
+	if err != nil {
+		return nil, errors.Join(err, d.close(), t.leaves.Close())
+	}
+	return t, nil
+}
+
+// restore brings into memory all that a reader should find there.
+func (t *Tree) restore(saved *root) error {
+	err := t.unspool(saved)
+	if err != nil {
+		return err
+	}
+	t.reels = saved.reels
+	var branches []*branch
+	var extents []*extent
+	now := time.Now()
+	for _, s := range saved.branches {
+		b := newBranch(s.low, s.contents, now)
+		b.spooled = s.spooled
+		branches = append(branches, b)
+		t.bufferedBytes += s.buffer.memory()
+		if s.extent != nil {
+			extents = append(extents, s.extent)
+		}
+	}
+	t.level.Store(newLevel(branches))
+	t.space.restore(slices.Concat(extents, t.reels))
+	err = t.readLastFrames(extents, func(e *extent, payload []byte) { e.setIndex(slices.Clone(payload)) })
+	if err != nil {
+		return err
+	}
+	return t.Scan([]byte{directoryTable}, []byte{directoryTable + 1}, func(key, value []byte) bool {
+		t.directories.put(t.secret.hash(key), key, value)
+		return t.directories.isWhole()
+	})
+}
+
+// A secret keys the hash of the filters and the caches. It is as old as the store.
+type secret [2]uint64
+
+func (s secret) hash(key []byte) uint64 { return siphash.Hash(s[0], s[1], key) }
+
+// Mark returns the checkpoint that would survive a power cut.
+func (t *Tree) Mark() uint64 {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.mark
+}
+
+// Apply adds a sorted batch, and makes the tree that checkpoint.
+func (t *Tree) Apply(checkpoint uint64, changes record.Batch) error {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.add(changes)
+	t.applied = max(t.applied, checkpoint)
+	return t.makeRoom()
+}
+
+// Load adds a sorted batch that belongs to no checkpoint.
+func (t *Tree) Load(records record.Batch) error { return t.Apply(0, records) }
+
+func (t *Tree) add(changes record.Batch) {
+	t.edition.Add(1)
+	defer t.edition.Add(1)
+	now := time.Now()
+	for share := range t.level.Load().shares(changes) {
+		if len(share.changes) >= bulkBytes && share.branch.endsBefore(share.changes) {
+			t.graft(share.branch, share.changes)
+		} else {
+			t.bufferedBytes += share.branch.take(share.changes, t.secret, now)
+		}
+	}
+	for change := range changes.All() {
+		t.refreshCache(change)
+	}
+	t.commitWithin(commitDelay)
+}
+
+// graft gives records that lie beyond all those of a branch a new branch of their own. So the batches
+// of a resync are drained side by side, and none is copied from one buffer to the next meanwhile.
+func (t *Tree) graft(b *branch, records record.Batch) {
+	first, _, _ := records.Next()
+	grafted := newBranch(slices.Clone(first.Key), contents{buffer: adopt(records)}, time.Now())
+	t.bufferedBytes += grafted.contents.Load().buffer.memory()
+	t.level.Store(t.level.Load().replacing(b, newLevel([]*branch{b, grafted})))
+}
+
+// Close commits. It first drains what is cheap to drain, so that the next Open has less to
+// hold, and gives back the room that the file needed for rewriting.
+func (t *Tree) Close() error {
+	deadline := time.Now().Add(closingTime)
+	t.drainAll(t.planClosing, deadline)
+	err := t.Flush()
+	if err == nil {
+		t.drainAll(t.planShrinking, deadline)
+		err = t.Flush()
+	}
+	t.committing.Lock()
+	defer t.committing.Unlock()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.closed = true
+	return errors.Join(err, t.disk.close(), t.leaves.Close())
+}

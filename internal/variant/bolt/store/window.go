@@ -1,0 +1,173 @@
+package store
+
+import (
+	"bytes"
+	"math/bits"
+
+	"ledgerline/internal/variant"
+)
+
+// A window is some adjacent leaves of a branch, seen through its buffer.
+type window struct {
+	*contents
+	// It shows the keys from low up to but not including high, which is nil if there is no end.
+	low, high []byte
+	// Those are all in the leaves from first up to but not including end.
+	first, end int
+	// blocks has those leaves, once they have been read.
+	blocks []byte
+}
+
+// windowFrom returns a window that begins at low. It ends at high, at the end of the
+// branch or after about so many records, whichever comes first.
+func (t *Tree) windowFrom(low, high []byte, records int) window {
+	b, branchHigh := t.level.Load().find(low)
+	w := window{contents: b.contents.Load(), low: low, high: lesser(high, branchHigh)}
+	if w.extent == nil {
+		return w
+	}
+	index := w.extent.index
+	w.first = index.find(low)
+	w.end = index.leaves()
+	if w.high != nil {
+		w.end = max(index.find(w.high), w.first) + 1
+	}
+	// The first leaf may have nothing that is wanted, and the last is needed only in part.
+	enough := w.first + 2 + records*index.leaves()/w.extent.records
+	if enough < w.end {
+		w.end = enough
+		w.high = index.fence(enough)
+	}
+	return w
+}
+
+// lesser returns the lower of two ends, of which nil is the highest.
+func lesser(a, b []byte) []byte {
+	if a == nil || b != nil && bytes.Compare(b, a) < 0 {
+		return b
+	}
+	return a
+}
+
+// isStale says that the blocks may have been written again before they were read.
+func (w *window) isStale() bool { return w.extent != nil && w.extent.reclaimed.Load() }
+
+// each yields the window's records until yield returns false.
+func (w *window) each(yield func(*row) bool) error {
+	changes := w.changes()
+	r := &row{key: make([]byte, 0, 64)}
+	for i := w.first; i < w.end; i++ {
+		leaf, err := w.extent.leaf(w.blocks, w.first, i)
+		if err != nil {
+			return err
+		}
+		var low []byte
+		if i == w.first {
+			low = w.low
+		}
+		for rest, found := r.seek(leaf, low); found; rest, found = r.next(rest) {
+			if i == w.end-1 && w.high != nil && bytes.Compare(r.key, w.high) >= 0 {
+				break
+			}
+			superseded, more := changes.yieldThrough(r.key, yield)
+			if more && !superseded {
+				more = yield(r)
+			}
+			if !more {
+				return nil
+			}
+		}
+	}
+	changes.yieldThrough(nil, yield)
+	return nil
+}
+
+// pendingChanges is what is left of a window's part of the buffer.
+type pendingChanges struct {
+	buffer    *buffer
+	next, end int
+	// nextKey is the key at next, or nil if it has not been looked at.
+	nextKey []byte
+	row     row
+}
+
+func (w *window) changes() pendingChanges {
+	p := pendingChanges{buffer: &w.buffer, end: len(w.buffer.order)}
+	p.next, _ = w.buffer.seek(0, w.low)
+	if w.high != nil {
+		p.end, _ = w.buffer.seek(p.next, w.high)
+	}
+	return p
+}
+
+// yieldThrough yields the buffered records up to and including a key, or all if that is nil.
+func (p *pendingChanges) yieldThrough(key []byte, yield func(*row) bool) (hadKey, more bool) {
+	for p.next < p.end && !hadKey {
+		if p.nextKey == nil {
+			p.nextKey = p.buffer.at(p.next).Key
+		}
+		order := bytes.Compare(p.nextKey, key)
+		if key != nil && order > 0 {
+			break
+		}
+		hadKey = order == 0
+		change := p.buffer.at(p.next)
+		p.next++
+		p.nextKey = nil
+		p.row.key = change.Key
+		p.row.tail = change.Value
+		if !change.Deleted && !yield(&p.row) {
+			return hadKey, false
+		}
+	}
+	return hadKey, true
+}
+
+// readWindows reads the leaves of all the windows at once. Their memory is lent until release is called.
+func (t *Tree) readWindows(windows []*window) (release func(), err error) {
+	reads := make([]variant.Read, 0, len(windows))
+	readers := make([]*window, 0, len(windows))
+	sizes := make([]int, 0, len(windows))
+	for _, w := range windows {
+		if w.first < w.end {
+			offset, blocks := w.extent.read(w.first, w.end)
+			reads = append(reads, variant.Read{Offset: offset})
+			readers = append(readers, w)
+			sizes = append(sizes, blocks)
+		}
+	}
+	release, err = t.readAll(reads, func(i int) int { return sizes[i] })
+	for i, w := range readers {
+		w.blocks = reads[i].Into[:reads[i].Filled]
+	}
+	return release, err
+}
+
+// readAll makes reads that have only their offsets, into memory that is lent until release is called.
+func (t *Tree) readAll(reads []variant.Read, blocksOf func(i int) int) (release func(), err error) {
+	if len(reads) == 0 {
+		return func() {}, nil
+	}
+	total := 0
+	for i := range reads {
+		total += blocksOf(i)
+	}
+	memory, release := t.borrow(total)
+	for i := range reads {
+		length := blocksOf(i) * blockBytes
+		reads[i].File = t.leaves
+		reads[i].Into = memory[:length]
+		memory = memory[length:]
+	}
+	return release, t.reader.Read(reads)
+}
+
+// borrow lends aligned memory.
+func (t *Tree) borrow(blocks int) (memory []byte, release func()) {
+	class := bits.Len(uint(blocks - 1))
+	lent, _ := t.scratch[class].Get().(*[]byte)
+	if lent == nil {
+		lent = new(t.reader.Buffer(1 << class))
+	}
+	return (*lent)[:blocks*blockBytes], func() { t.scratch[class].Put(lent) }
+}

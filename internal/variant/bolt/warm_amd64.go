@@ -1,6 +1,0 @@
-package bolt
-
-import "unsafe"
-
-//go:noescape
-func warmBytes(from unsafe.Pointer, length uintptr)

@@ -1,7 +1,0 @@
-//go:build !amd64
-
-package bolt
-
-import "unsafe"
-
-func warmBytes(unsafe.Pointer, uintptr) {}

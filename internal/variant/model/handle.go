@@ -1,0 +1,96 @@
+package model
+
+import (
+	"encoding/binary"
+
+	"ledgerline/meta"
+)
+
+func (r *request) open() meta.Code {
+	subject, code := r.guarded()
+	if code != meta.OK {
+		return code
+	}
+	reads := r.Access&meta.Read != 0
+	writes := r.Access&meta.Write != 0
+	barred := reads && !r.may(readBit, subject) || writes && !r.may(writeBit, subject)
+	switch {
+	case barred && !(r.owns(subject) && r.flag(meta.Created)):
+		return meta.AccessDenied
+	case writes && subject.isDirectory():
+		return meta.IsDirectory
+	case writes && r.protectedFromChange(subject):
+		return meta.Retained
+	case r.isOutOf(handles):
+		return meta.NoSpace
+	case r.LeaseMode != 0 && r.checkGrantable(subject) != meta.OK:
+		return r.checkGrantable(subject)
+	}
+	r.replyAttr(subject)
+	r.giveHandle(subject)
+	return meta.OK
+}
+
+// giveHandle has the effects of Open, and adds the handle and any lease to the reply.
+func (r *request) giveHandle(i *inode) {
+	h := handle{inode: i.number, access: r.Access}
+	if i.member && r.Access&meta.Write != 0 {
+		h.access |= deposit
+	}
+	if !i.isDirectory() && !i.isOrphan() {
+		h.directory = i.directory.number
+		h.name = i.name
+	}
+	number := r.newHandleNumber()
+	r.put(key(handleTable, r.Session, number), h.encode())
+	r.reply = r.section(handleTag).be64(number)
+	if r.LeaseMode != 0 {
+		r.grant(lease{inode: i.number})
+	}
+}
+
+func (r *request) newHandleNumber() uint64 {
+	for k := uint32(0); ; k++ {
+		random := r.random(k)
+		number := binary.BigEndian.Uint64(random[:])
+		if number != 0 && !r.has(key(handleTable, r.Session, number)) {
+			return number
+		}
+	}
+}
+
+func (r *request) close() meta.Code {
+	k := key(handleTable, r.Session, r.Handle)
+	if !r.has(k) {
+		return meta.BadHandle
+	}
+	if r.flag(meta.AndSet) {
+		code := r.setAttr()
+		if code != meta.OK {
+			return code
+		}
+	}
+	unsettled := r.closeHandle(k)
+	if unsettled != nil {
+		r.stamp(unsettled, r.number)
+	}
+	if r.holdsLease() {
+		r.delete(key(leaseTable, r.Lease))
+	}
+	return meta.OK
+}
+
+// closeHandle closes a handle (§9), but returns the file that this stamps, or nil,
+// since a write and the purge come by the number differently.
+func (r *request) closeHandle(k string) *inode {
+	h := decodeHandle(decoder(r.need(k)))
+	r.delete(k)
+	i := r.inode(h.inode)
+	switch {
+	case i.isOrphan() && !r.isOpen(i.number):
+		r.destroy(i)
+	case !i.isOrphan() && h.access&deposit != 0 && i.state != fixed:
+		return i
+	}
+	return nil
+}

@@ -1,0 +1,156 @@
+package model
+
+import (
+	"slices"
+	"time"
+
+	"ledgerline/meta"
+)
+
+func seconds(n uint64) int64 { return int64(n) * int64(time.Second) }
+
+// enclosingVault returns the vault that a place is in, or nil.
+func (p place) enclosingVault() *inode {
+	for d := p.directory; d != nil; d = d.directory {
+		if d.isVault {
+			return d
+		}
+	}
+	return nil
+}
+
+func (p place) vaultNumber() uint64 {
+	v := p.enclosingVault()
+	if v == nil {
+		return 0
+	}
+	return v.number
+}
+
+func (r *request) makeVault() meta.Code {
+	subject, code := r.guarded()
+	switch {
+	case code != meta.OK:
+		return code
+	case !subject.isDirectory():
+		return meta.NotDirectory
+	case subject.isOrphan():
+		return meta.NotFound
+	case subject.isVault || subject.member:
+		return meta.Exists
+	case subject.number == meta.Root:
+		return meta.Invalid
+	case subject.hasEntries():
+		return meta.NotEmpty
+	case r.isLocked(subject):
+		return meta.Retained
+	}
+	n := subject.node
+	n.vault = vault{true, r.RetainMode, r.Period, uint64(r.TTL)}
+	n.retention = retention{}
+	n.inherited = defaultRetention{}
+	r.pin(subject.place, +1)
+	return r.change(subject, n)
+}
+
+func (s *state) pin(p place, change int) {
+	for _, d := range p.way() {
+		d = s.current(d)
+		d.pins += uint64(change)
+		s.save(d)
+	}
+}
+
+func (s *state) isOld(member *inode) bool {
+	return member.since+member.enclosingVault().settleMillis <= s.leaseTime
+}
+
+func (i *inode) isMemberFile() bool { return i.member && !i.isDirectory() }
+
+func (s *state) isSettled(file *inode) bool {
+	return file.state == fixed || file.state == plain && s.isOld(file) && s.indexed(key(writerIndex, file.number)) == 0
+}
+
+// retentionFrom is what a vault gives a file whose period starts at this time.
+func (v vault) retentionFrom(start int64) retention {
+	if v.vaultMode == 0 {
+		return retention{}
+	}
+	return retention{v.vaultMode, start + seconds(v.periodSeconds)}
+}
+
+func (s *state) effectiveRetention(i *inode) retention {
+	if !i.isMemberFile() || i.state == fixed || !s.isSettled(i) {
+		return i.retention
+	}
+	v := i.enclosingVault()
+	return v.retentionFrom(i.ctime + int64(v.settleMillis)*int64(time.Millisecond))
+}
+
+// dueRetention is the retention that an inode has in its node once it is fixed.
+func (s *state) dueRetention(i *inode) retention {
+	if i.isMemberFile() && !s.isSettled(i) {
+		return i.enclosingVault().retentionFrom(s.now)
+	}
+	return s.effectiveRetention(i)
+}
+
+// fix fixes the way of a member, and returns its node, fixed. Any other node stays as it is.
+func (s *state) fix(i *inode) node {
+	n := i.node
+	if !n.member {
+		return n
+	}
+	n.retention = s.dueRetention(i)
+	n.state = fixed
+	for d := i.directory; d.member; d = d.directory {
+		above := s.current(d)
+		above.state = fixed
+		s.save(above)
+	}
+	return n
+}
+
+func (i *inode) hasHold() bool { return len(i.holds) > 0 }
+
+func (i *inode) isUnderHold() bool { return slices.ContainsFunc(i.way(), (*inode).hasHold) }
+
+func (s *state) isFrozen(file *inode) bool {
+	covers := func(d *inode) bool { return d.hasHold() && d.holdNumber > file.number }
+	isEmpty := file.kind == meta.TypeFile && file.size == 0
+	return s.isSettled(file) || !isEmpty && slices.ContainsFunc(file.way(), covers)
+}
+
+func (r *request) protectedFromChange(i *inode) bool {
+	switch {
+	case i.isVault || i.member && i.isDirectory():
+		return false
+	case i.member:
+		return r.isFrozen(i)
+	}
+	return r.isLocked(i)
+}
+
+func (r *request) protectedFromMoving(i *inode) bool {
+	switch {
+	case i.isVault:
+		return true
+	case i.member && i.isDirectory():
+		return i.state == fixed || r.isOld(i) || i.isUnderHold()
+	case i.member:
+		return r.isFrozen(i)
+	}
+	return r.isLocked(i) || i.pins > 0
+}
+
+func (r *request) protectedFromRemoval(i *inode) bool {
+	switch {
+	case i.isVault:
+		return i.hasHold() || !r.isOperator() || r.Op == meta.OpRename
+	case i.member && i.isDirectory():
+		return i.hasHold() || i.isUnderHold()
+	case i.member:
+		return r.isLocked(i) || r.isFrozen(i) && i.isUnderHold()
+	}
+	return r.isLocked(i)
+}

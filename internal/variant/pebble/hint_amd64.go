@@ -1,6 +1,0 @@
-package pebble
-
-import "unsafe"
-
-//go:noescape
-func hintLines(first unsafe.Pointer, sizeBytes int)

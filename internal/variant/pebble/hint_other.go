@@ -1,7 +1,0 @@
-//go:build !amd64
-
-package pebble
-
-import "unsafe"
-
-func hintLines(unsafe.Pointer, int) {}

@@ -1,0 +1,191 @@
+// Package layout reads and writes the keys and values of spec/SPEC.md §2.
+//
+// Throughout this variant a value is a byte slice that nobody changes once it is made, and nil means that there is no record.
+package layout
+
+import (
+	"cmp"
+	"encoding/binary"
+	"math"
+	"strings"
+
+	"ledgerline/meta"
+)
+
+// Table is the first byte of a key.
+type Table byte
+
+// The tables of the specification.
+const (
+	Accounts    Table = 'a'
+	Events      Table = 'c'
+	Directories Table = 'd'
+	Entries     Table = 'e'
+	Globals     Table = 'g'
+	Handles     Table = 'h'
+	Jobs        Table = 'j'
+	Leases      Table = 'l'
+	SharedFiles Table = 'n'
+	Orphans     Table = 'o'
+	Backlinks   Table = 'p'
+	Parents     Table = 'q'
+	Retries     Table = 'r'
+	Sessions    Table = 's'
+	Shares      Table = 'u'
+	Watches     Table = 'w'
+	Xattrs      Table = 'x'
+	XattrValues Table = 'y'
+	EndedFeeds  Table = 'z'
+)
+
+// Derived tables sum up other records by inode, so that a read of an old round can ask about them. They are never stored or reported.
+const (
+	// Depositors has an empty record for a file in a vault that some handle may write.
+	Depositors Table = 'D'
+	// Locks has the numbers of an inode's locks, ascending, each as a be64.
+	Locks Table = 'L'
+)
+
+// format says which fields the keys of a table have, and how the table is used.
+type format struct {
+	major      bool
+	minorBytes int
+	live       bool
+	scanned    bool
+}
+
+var formats = [256]format{
+	Accounts:    {major: true, live: true},
+	Events:      {major: true, minorBytes: 8, scanned: true},
+	Directories: {major: true, scanned: true},
+	Entries:     {major: true, scanned: true},
+	Globals:     {live: true},
+	Handles:     {major: true, minorBytes: 8, live: true},
+	Jobs:        {major: true, live: true},
+	Leases:      {major: true, live: true},
+	SharedFiles: {major: true},
+	Orphans:     {major: true, live: true},
+	Backlinks:   {major: true, minorBytes: 8, scanned: true},
+	Parents:     {major: true},
+	Retries:     {major: true, minorBytes: 2, live: true},
+	Sessions:    {major: true, live: true},
+	Shares:      {live: true},
+	Watches:     {major: true, minorBytes: 1, live: true},
+	Xattrs:      {major: true, scanned: true},
+	XattrValues: {major: true},
+	EndedFeeds:  {major: true, live: true},
+	Depositors:  {major: true, live: true},
+	Locks:       {major: true, live: true},
+}
+
+// IsLive reports whether all the table's keys are kept in memory.
+func (t Table) IsLive() bool { return formats[t].live }
+
+// IsScanned reports whether the rules read ranges of the table from the store.
+func (t Table) IsScanned() bool { return formats[t].scanned }
+
+// HasMinor reports whether the table's keys have a second number.
+func (t Table) HasMinor() bool { return formats[t].minorBytes > 0 }
+
+// IsDerived reports whether the table is this variant's own.
+func (t Table) IsDerived() bool { return t == Depositors || t == Locks }
+
+// Key is a key taken apart, so that making one allocates nothing. Fields that its table lacks are zero.
+// The keys that share a table and a major number are a family, and no scan leaves its family.
+type Key struct {
+	Major uint64
+	Minor uint64
+	Name  string
+	Table Table
+}
+
+// FamilyBytes is the length of the encoded table and major number.
+const FamilyBytes = 9
+
+// MaxKeyBytes is the length of the longest encoded key.
+const MaxKeyBytes = 2*FamilyBytes + meta.MaxName
+
+// Record is a key with its value.
+type Record struct {
+	Key   Key
+	Value []byte
+}
+
+// Of returns the key that has only a number, which is also the lowest of that family.
+func (t Table) Of(major uint64) Key { return Key{Table: t, Major: major} }
+
+// Pair returns the key that has two numbers.
+func (t Table) Pair(major, minor uint64) Key { return Key{Table: t, Major: major, Minor: minor} }
+
+// Named returns the key that has a number and a name.
+func (t Table) Named(major uint64, name string) Key { return Key{Table: t, Major: major, Name: name} }
+
+// Backlink returns the key that leads from a file to a place.
+func Backlink(inode uint64, at Place) Key {
+	return Key{Table: Backlinks, Major: inode, Minor: at.Directory, Name: at.Name}
+}
+
+// Successor returns the lowest key above k.
+func (k Key) Successor() Key {
+	k.Name += "\x00"
+	return k
+}
+
+// SameFamily reports whether two keys share their table and major number.
+func (k Key) SameFamily(other Key) bool { return k.Table == other.Table && k.Major == other.Major }
+
+// NextFamily returns the lowest key above k's family. No number in use is the highest.
+func (k Key) NextFamily() Key { return k.Table.Of(k.Major + 1) }
+
+// FamilyEnd returns the lowest string above the encoding of every key in k's family.
+func (k Key) FamilyEnd() []byte {
+	if k.Major == math.MaxUint64 {
+		return []byte{byte(k.Table) + 1}
+	}
+	return binary.BigEndian.AppendUint64([]byte{byte(k.Table)}, k.Major+1)
+}
+
+// Compare orders keys as their encodings are ordered.
+func (k Key) Compare(other Key) int {
+	switch {
+	case k.Table != other.Table:
+		return cmp.Compare(k.Table, other.Table)
+	case k.Major != other.Major:
+		return cmp.Compare(k.Major, other.Major)
+	case k.Minor != other.Minor:
+		return cmp.Compare(k.Minor, other.Minor)
+	}
+	return strings.Compare(k.Name, other.Name)
+}
+
+// Append appends the key's encoding.
+func (k Key) Append(dst []byte) []byte {
+	format := &formats[k.Table]
+	dst = append(dst, byte(k.Table))
+	if format.major {
+		dst = binary.BigEndian.AppendUint64(dst, k.Major)
+	}
+	for i := format.minorBytes - 1; i >= 0; i-- {
+		dst = append(dst, byte(k.Minor>>(8*i)))
+	}
+	return append(dst, k.Name...)
+}
+
+// ParseKey takes an encoded key apart. The result shares no memory with it.
+func ParseKey(encoded []byte) Key {
+	key, name := SplitKey(encoded)
+	key.Name = string(name)
+	return key
+}
+
+// SplitKey is ParseKey for a caller who will copy the name itself.
+func SplitKey(encoded []byte) (key Key, name []byte) {
+	in := Reader{encoded}
+	key.Table = Table(in.Byte())
+	format := &formats[key.Table]
+	if format.major {
+		key.Major = in.be64()
+	}
+	key.Minor = in.bigEndian(format.minorBytes)
+	return key, in.Rest
+}

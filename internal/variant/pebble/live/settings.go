@@ -1,0 +1,122 @@
+package live
+
+import (
+	"bytes"
+
+	"github.com/tidwall/btree"
+
+	"ledgerline/internal/variant/pebble/layout"
+	"ledgerline/meta"
+)
+
+// Classes is the number of feeds that a directory can have.
+const Classes = 2
+
+// Settings are the parts that seldom change of records that change all the time: who watches, which directories have
+// accounts, and the longest term. A change replaces them, so one comparison of pointers checks all that a write learned here.
+type Settings struct {
+	watchers *btree.Map[uint64, [Classes]*meta.Caller]
+	accounts *btree.Set[uint64]
+	// LongestTerm is in seconds.
+	LongestTerm uint64
+}
+
+func newSettings() *Settings {
+	return &Settings{watchers: new(btree.Map[uint64, [Classes]*meta.Caller]), accounts: new(btree.Set[uint64])}
+}
+
+// Settings returns the present settings.
+func (t *Tables) Settings() *Settings { return t.settings.Load() }
+
+// HasAccount reports whether a directory has an account record.
+func (s *Settings) HasAccount(directory uint64) bool { return s.accounts.Contains(directory) }
+
+// HasWatchers reports whether there is any watch record.
+func (s *Settings) HasWatchers() bool { return s.watchers.Len() > 0 }
+
+// WatchersOf returns a directory's watcher of each class, or nil.
+func (s *Settings) WatchersOf(directory uint64) [Classes]*meta.Caller {
+	watchers, _ := s.watchers.Get(directory)
+	return watchers
+}
+
+// WatchesOf returns the keys of a name's first watch records.
+func (s *Settings) WatchesOf(name string, limit int) (keys []layout.Key) {
+	for directory, watchers := range s.watchers.Scan {
+		for class, watcher := range watchers {
+			if watcher != nil && watcher.Name == name && len(keys) < limit {
+				keys = append(keys, layout.Watches.Pair(directory, uint64(class)))
+			}
+		}
+	}
+	return keys
+}
+
+func (t *Tables) replaceSettings(change func(*Settings)) {
+	next := *t.Settings()
+	change(&next)
+	t.settings.Store(&next)
+}
+
+// follow keeps up what depends on a plain record.
+func (t *Tables) follow(key layout.Key, old, value []byte) {
+	switch key.Table {
+	case layout.Watches:
+		t.followWatch(key, old, value)
+	case layout.EndedFeeds:
+		t.followEndedFeed(key.Major, old, value)
+	case layout.Accounts:
+		if count(old) != count(value) {
+			t.replaceSettings(func(s *Settings) {
+				s.accounts = s.accounts.Copy()
+				include(s.accounts, key.Major, value != nil)
+			})
+		}
+	case layout.Globals:
+		term := layout.ParseGlobals(value).LongestTerm
+		if term != t.Settings().LongestTerm {
+			t.replaceSettings(func(s *Settings) { s.LongestTerm = term })
+		}
+	}
+}
+
+func (t *Tables) followWatch(key layout.Key, old, value []byte) {
+	is := layout.ParseWatch(value)
+	if bytes.Equal(layout.ParseWatch(old).Watcher, is.Watcher) {
+		return
+	}
+	watchers := t.Settings().WatchersOf(key.Major)
+	if old != nil {
+		t.countWatch(watchers[key.Minor].Name, -1)
+		watchers[key.Minor] = nil
+	}
+	if value != nil {
+		watchers[key.Minor] = new(is.Caller())
+		t.countWatch(watchers[key.Minor].Name, +1)
+	}
+	t.replaceSettings(func(s *Settings) {
+		s.watchers = s.watchers.Copy()
+		if watchers == [Classes]*meta.Caller{} {
+			s.watchers.Delete(key.Major)
+		} else {
+			s.watchers.Set(key.Major, watchers)
+		}
+	})
+}
+
+func (t *Tables) followEndedFeed(feed uint64, old, value []byte) {
+	if old != nil {
+		t.countWatch(layout.ParseEndedFeed(old).Name, -1)
+	}
+	if value != nil {
+		t.countWatch(layout.ParseEndedFeed(value).Name, +1)
+	}
+	include(&t.endedFeeds, feed, value != nil)
+}
+
+func (t *Tables) countWatch(text string, rise int) {
+	n := t.name(text)
+	n.use[Watches] += rise
+	t.total[Watches] += rise
+	t.dropIfIdle(n)
+}

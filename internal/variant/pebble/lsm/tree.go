@@ -1,0 +1,264 @@
+// Package lsm is a log-structured merge tree that is written a sorted batch at a time.
+//
+// A tree is a stack of sorted runs. Each checkpoint becomes a run in memory, a flush merges those into one on the
+// disk, and runs of like size are merged in the background. It has no log, since the host's journal is one.
+//
+// Every table's index and filter stay in memory. So a lookup reads one page, and a scan of a family reads only the runs that have some of it.
+package lsm
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"ledgerline/internal/core/record"
+)
+
+const (
+	// flushAfter is the longest that a checkpoint stays in memory only.
+	flushAfter = 15 * time.Second
+	// leastIngest is the smallest load that is worth a file of its own.
+	leastIngest = 256 << 10
+)
+
+// Options describe a tree.
+type Options struct {
+	Folder string
+	// FilterBits is the size of a key in the filters of the oldest run. With 0 that has none, and those of the others have only families.
+	FilterBits int
+	// HasNodes says that values are worth packing as nodes.
+	HasNodes bool
+	// The runs in memory are flushed at MemoryBytes, and a writer waits at twice that.
+	MemoryBytes int64
+	TableBytes  int64
+}
+
+// Tree is an ordered set of records. One goroutine at a time may write, and any number may read meanwhile.
+type Tree struct {
+	disk    *Disk
+	options Options
+	// seed keys the filters.
+	seed       uint64
+	lastNumber atomic.Uint64
+	current    atomic.Pointer[version]
+	// wasted counts the deletions that scans of families have stepped over since the last merge into the oldest run began.
+	wasted atomic.Int64
+
+	// mu guards changes of current, and the fields through failure. It is never held while the disk is waited for.
+	mu sync.Mutex
+	// The runs have every checkpoint through applied, the stored ones through flushed, and the manifest through synced.
+	applied, flushed uint64
+	synced           atomic.Uint64
+	// merges counts the merges of stored runs that are under way, and merged announces the end of each.
+	merges int
+	merged sync.Cond
+	// failure is the first error of a flush or merge. The tree takes no writes after it.
+	failure error
+
+	// tidying is held to merge or flush the runs in memory, and saving to write the manifest.
+	tidying, saving sync.Mutex
+
+	intake                   intake
+	flushBudget, mergeBudget budget
+	// awaited counts the calls of Flush that are under way.
+	awaited atomic.Int64
+
+	written    chan struct{}
+	closing    chan struct{}
+	background sync.WaitGroup
+}
+
+// Open opens or creates a tree. It starts no work until it is written to.
+func Open(disk *Disk, options Options) (*Tree, error) {
+	t := &Tree{disk: disk, options: options, written: make(chan struct{}, 1), closing: make(chan struct{})}
+	t.merged.L = &t.mu
+	t.current.Store(new(version))
+	t.current.Load().holders.Store(1)
+	err := t.restore()
+	if err != nil {
+		t.Close()
+		return nil, err
+	}
+	t.background.Go(t.tend)
+	return t, nil
+}
+
+// Close drops what has not been flushed. A merge that is under way keeps the tables that it has finished.
+func (t *Tree) Close() {
+	close(t.closing)
+	t.background.Wait()
+	for _, r := range t.current.Load().runs {
+		for _, table := range r.tables {
+			t.detach(table)
+		}
+	}
+}
+
+// Mark returns the last checkpoint that is durable.
+func (t *Tree) Mark() uint64 { return t.synced.Load() }
+
+// IsPast reports whether the tree has a later checkpoint. After a crash, one that is given again must be
+// left out: were it flushed without those that follow it, the disk would have old values under a later mark.
+func (t *Tree) IsPast(checkpoint uint64) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.applied > checkpoint
+}
+
+// Apply adds the sorted changes of a checkpoint, which the tree must not be past.
+func (t *Tree) Apply(checkpoint uint64, parts []record.Batch) error {
+	if t.current.Load().memoryBytes() > 2*t.options.MemoryBytes {
+		err := t.Flush()
+		if err != nil {
+			return err
+		}
+	}
+	tables, err := t.write(parts, target{inMemory: true})
+	if err != nil {
+		return err
+	}
+	for _, table := range tables {
+		t.intake.add(table.bytes())
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.install(0, 0, newRuns(tables, nil, false), nil)
+	t.applied = max(t.applied, checkpoint)
+	select {
+	case t.written <- struct{}{}:
+	default:
+	}
+	return t.failure
+}
+
+// write returns one table, or none if it would be empty.
+func (t *Tree) write(parts []record.Batch, to target) ([]*table, error) {
+	w := t.newWriter(to)
+	for _, part := range parts {
+		for change := range part.All() {
+			if change.Deleted {
+				w.add(change.Key, nil)
+			} else {
+				w.add(change.Key, change.Value)
+			}
+		}
+	}
+	return listOf(w.finish(nil))
+}
+
+func listOf(one *table, err error) ([]*table, error) {
+	if one == nil {
+		return nil, err
+	}
+	return []*table{one}, err
+}
+
+// Load adds sorted records that belong to no checkpoint. If the tree has nothing among their
+// keys, then their age does not matter, and they go straight to the oldest run that has a gap for them.
+func (t *Tree) Load(records record.Batch) error {
+	if len(records) < leastIngest {
+		return t.Apply(0, []record.Batch{records})
+	}
+	first, last := span(records)
+	vacant, err := t.isVacant(first, last)
+	if err != nil {
+		return err
+	}
+	if !vacant {
+		return t.Apply(0, []record.Batch{records})
+	}
+	tables, err := t.write([]record.Batch{records}, target{isOldest: true})
+	if len(tables) == 0 {
+		return err
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.ingest(tables[0])
+	t.startMerges()
+	return t.failure
+}
+
+func span(records record.Batch) (first, last []byte) {
+	for change := range records.All() {
+		if first == nil {
+			first = change.Key
+		}
+		last = change.Key
+	}
+	return first, last
+}
+
+func (t *Tree) ingest(loaded *table) {
+	v := t.current.Load()
+	for _, r := range slices.Backward(v.stored()) {
+		later := r.from(loaded.first())
+		hasGap := len(later) == 0 || bytes.Compare(loaded.last, later[0].first()) < 0
+		if hasGap && !r.merging && bytes.Compare(r.floor, loaded.first()) <= 0 {
+			tables := slices.Concat(r.tables[:len(r.tables)-len(later)], []*table{loaded}, later)
+			t.replace([]*run{r}, newRuns(tables, r.floor, false), nil)
+			return
+		}
+	}
+	t.install(v.inMemory, 0, newRuns([]*table{loaded}, nil, false), nil)
+}
+
+// tend merges and flushes the runs in memory.
+func (t *Tree) tend() {
+	var due <-chan time.Time
+	for {
+		select {
+		case <-t.closing:
+			return
+		case <-due:
+			due = nil
+			_ = t.flushInTurn()
+		case <-t.written:
+			if due == nil {
+				due = time.After(flushAfter)
+			}
+			if t.current.Load().memoryBytes() < t.options.MemoryBytes {
+				t.mergeInMemory()
+			} else {
+				due = nil
+				_ = t.flushInTurn()
+			}
+		}
+	}
+}
+
+// Flush makes all that was written durable. A failure also reaches every later write.
+func (t *Tree) Flush() error {
+	t.awaited.Add(1)
+	defer t.awaited.Add(-1)
+	return t.flushInTurn()
+}
+
+func (t *Tree) flushInTurn() error {
+	t.tidying.Lock()
+	defer t.tidying.Unlock()
+	err := t.flush()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.fail(err)
+	return t.failure
+}
+
+var errClosing = errors.New("the tree is being closed")
+
+func (t *Tree) fail(err error) {
+	if t.failure == nil {
+		t.failure = err
+	}
+}
+
+func (t *Tree) isClosing() bool {
+	select {
+	case <-t.closing:
+		return true
+	default:
+		return false
+	}
+}

@@ -1,0 +1,241 @@
+package rules
+
+import (
+	"slices"
+	"time"
+
+	"ledgerline/internal/variant/pebble/layout"
+	"ledgerline/meta"
+)
+
+// plusSeconds wraps, as wall time does.
+func plusSeconds(wallTime int64, seconds uint64) int64 {
+	return wallTime + int64(seconds)*int64(time.Second)
+}
+
+// isInVault reports whether the places in the way's last directory are in a vault.
+func (w way) isInVault() bool {
+	return len(w) > 0 && w.last().Parts&(layout.HasVault|layout.HasMember) != 0
+}
+
+// vault returns the number and terms of the vault on a way, or zeros.
+func (w way) vault() (uint64, layout.Vault) {
+	for i := range w {
+		if w[i].Parts&layout.HasVault != 0 {
+			return w[i].Inode, layout.ParseNode(w[i].Node).Vault
+		}
+	}
+	return 0, layout.Vault{}
+}
+
+func (w way) hasHold() bool {
+	return slices.ContainsFunc(w, func(a ancestor) bool { return a.Parts&layout.HasHolds != 0 })
+}
+
+func (w way) hasHoldAfter(number uint64) bool {
+	return slices.ContainsFunc(w, func(a ancestor) bool {
+		return a.Parts&layout.HasHolds != 0 && layout.ParseNode(a.Node).HoldNumber > number
+	})
+}
+
+// isUnfixedDeposit reports whether an inode is a file in a vault whose retention is not in its node.
+func (i *inode) isUnfixedDeposit() bool {
+	return i.IsMember && !i.IsDirectory() && i.State != layout.Fixed
+}
+
+func (r *request) isOld(member *inode) bool {
+	r.timed = true
+	_, terms := member.way.vault()
+	return member.Since+terms.SettleMillis <= r.LeaseTime
+}
+
+func (r *request) isSettled(file *inode) bool {
+	return file.State == layout.Fixed || file.State == layout.Plain && r.isOld(file) && r.Get(layout.Depositors.Of(file.Inode)) == nil
+}
+
+func (r *request) isFrozen(file *inode) bool {
+	isEmpty := file.Type == meta.TypeFile && file.Size == 0
+	return r.isSettled(file) || !isEmpty && file.way.hasHoldAfter(file.Inode)
+}
+
+// retentionFrom returns the retention that a vault gives from a wall time on.
+func retentionFrom(start int64, terms layout.Vault) layout.Retention {
+	if terms.Mode == 0 {
+		return layout.Retention{}
+	}
+	return layout.Retention{Mode: terms.Mode, Until: plusSeconds(start, terms.PeriodSeconds)}
+}
+
+func (r *request) effectiveRetention(i *inode) layout.Retention {
+	if !i.isUnfixedDeposit() || !r.isSettled(i) {
+		return i.Retention
+	}
+	_, terms := i.way.vault()
+	return retentionFrom(i.Ctime+int64(terms.SettleMillis)*int64(time.Millisecond), terms)
+}
+
+// dueRetention returns the retention that an inode would have in its node once it was fixed.
+func (r *request) dueRetention(i *inode) layout.Retention {
+	if !i.isUnfixedDeposit() || r.isSettled(i) {
+		return r.effectiveRetention(i)
+	}
+	_, terms := i.way.vault()
+	return retentionFrom(r.Now, terms)
+}
+
+func (r *request) isInForce(retention layout.Retention) bool {
+	overridden := retention.Mode == meta.Governance && r.isOperator() && r.has(meta.Override)
+	return retention.Mode != 0 && retention.Until > r.Now && !overridden
+}
+
+func (r *request) isLocked(i *inode) bool {
+	return i.Holds.Count > 0 || r.isInForce(r.effectiveRetention(i))
+}
+
+func (r *request) isProtectedFromChange(i *inode) bool {
+	if i.IsVault || i.IsMember {
+		return !i.IsDirectory() && r.isFrozen(i)
+	}
+	return r.isLocked(i)
+}
+
+func (r *request) isProtectedFromMoving(i *inode) bool {
+	switch {
+	case i.IsVault:
+		return true
+	case i.IsMember && i.IsDirectory():
+		return i.State == layout.Fixed || r.isOld(i) || i.way.hasHold()
+	case i.IsMember:
+		return r.isFrozen(i)
+	}
+	return r.isLocked(i) || i.Pins > 0
+}
+
+func (r *request) isProtectedFromRemoval(i *inode) bool {
+	switch {
+	case i.IsVault:
+		return i.Holds.Count > 0 || !r.isOperator() || r.Op == meta.OpRename
+	case i.IsMember && i.IsDirectory():
+		return i.Holds.Count > 0 || i.way.hasHold()
+	case i.IsMember:
+		return r.isLocked(i) || r.isFrozen(i) && i.way.hasHold()
+	}
+	return r.isLocked(i)
+}
+
+// fix fixes an inode if it is a member.
+func (r *request) fix(i *inode) {
+	if !i.IsMember {
+		return
+	}
+	i.Retention = r.dueRetention(i)
+	i.State = layout.Fixed
+	// Above a fixed member all are fixed.
+	for w := i.way; w.last().Parts&layout.HasMember != 0 && layout.ParseNode(w.last().Node).State != layout.Fixed; w = w[:len(w)-1] {
+		r.amend(w, func(directory *layout.Node) { directory.State = layout.Fixed })
+	}
+}
+
+func (r *request) seal(node *layout.Node) {
+	if len(node.Digest) == 0 || node.DefaultMode == 0 {
+		return
+	}
+	if node.Retention.Until <= r.Now {
+		node.Retention.Mode = 0
+	}
+	node.Retention.Mode = max(node.Retention.Mode, node.DefaultMode)
+	node.Retention.Until = max(node.Retention.Until, plusSeconds(r.Now, node.DefaultPeriod))
+	node.DefaultMode = 0
+	node.DefaultPeriod = 0
+}
+
+func (r *request) retain() {
+	subject := r.guardedSubject()
+	if subject == nil {
+		return
+	}
+	old := r.dueRetention(subject)
+	longest := r.Settings().LongestTerm
+	_, terms := subject.way.vault()
+	r.refuse(meta.NotPermitted, !r.owns(subject.Access))
+	r.refuse(meta.NotDirectory, r.has(meta.Default) && !subject.IsDirectory())
+	r.refuse(meta.Invalid, subject.IsVault || subject.IsMember && subject.IsDirectory())
+	if r.has(meta.Default) {
+		r.refuse(meta.NotPermitted, !r.isOperator() && r.Period > longest)
+	} else {
+		r.refuse(meta.Retained, r.isInForce(old) && (r.RetainMode < old.Mode || r.Until < old.Until))
+		r.refuse(meta.NotPermitted, !r.isOperator() && r.Until > plusSeconds(r.Now, longest+terms.PeriodSeconds))
+	}
+	if r.refused() {
+		return
+	}
+	if r.has(meta.Default) {
+		subject.DefaultMode = r.RetainMode
+		subject.DefaultPeriod = r.Period
+	} else {
+		r.fix(subject)
+		subject.Retention = layout.Retention{Mode: r.RetainMode, Until: r.Until}
+	}
+	r.saveAndReply(subject)
+}
+
+// changeHolds is Hold and Unhold.
+func (r *request) changeHolds() {
+	subject := r.guardedSubject()
+	if subject == nil {
+		return
+	}
+	adds := r.Op == meta.OpHold
+	names := subject.Holds.Names()
+	at, held := slices.BinarySearch(names, r.Name)
+	r.refuse(meta.NotPermitted, !r.isOperator())
+	r.refuse(meta.Exists, adds && held)
+	r.refuse(meta.NoSpace, adds && len(names) >= meta.MaxHolds)
+	r.refuse(meta.NotFound, !adds && !held)
+	if r.refused() {
+		return
+	}
+	if adds {
+		r.fix(subject)
+		subject.HoldNumber = r.number()
+		names = slices.Insert(names, at, r.Name)
+	} else {
+		names = slices.Delete(names, at, at+1)
+	}
+	subject.Holds = layout.ListOfNames(names)
+	r.saveAndReply(subject)
+}
+
+func (r *request) makeVault() {
+	r.refuse(meta.NotPermitted, !r.isOperator())
+	if r.refused() {
+		return
+	}
+	subject := r.guardedSubject()
+	if subject == nil {
+		return
+	}
+	r.refuse(meta.NotDirectory, !subject.IsDirectory())
+	r.refuse(meta.NotFound, subject.IsOrphan())
+	r.refuse(meta.Exists, subject.IsVault || subject.IsMember)
+	r.refuse(meta.Invalid, subject.Inode == meta.Root)
+	r.refuse(meta.NotEmpty, subject.Size > 0)
+	r.refuse(meta.Retained, r.isLocked(subject))
+	if r.refused() {
+		return
+	}
+	subject.IsVault = true
+	subject.Vault = layout.Vault{Mode: r.RetainMode, PeriodSeconds: r.Period, SettleMillis: uint64(r.TTL)}
+	subject.Retention = layout.Retention{}
+	subject.DefaultMode = 0
+	subject.DefaultPeriod = 0
+	r.pin(subject.way, +1)
+	r.saveAndReply(subject)
+}
+
+// pin adds to the pins of every directory of a way.
+func (r *request) pin(w way, pins int) {
+	for ; len(w) > 0; w = w[:len(w)-1] {
+		r.amend(w, func(directory *layout.Node) { directory.Pins += uint64(pins) })
+	}
+}

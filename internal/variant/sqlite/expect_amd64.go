@@ -1,6 +1,0 @@
-package sqlite
-
-import "unsafe"
-
-//go:noescape
-func expectBytes(first unsafe.Pointer, n int)

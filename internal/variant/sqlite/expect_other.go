@@ -1,7 +1,0 @@
-//go:build !amd64
-
-package sqlite
-
-import "unsafe"
-
-func expectBytes(unsafe.Pointer, int) {}

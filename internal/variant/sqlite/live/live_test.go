@@ -1,0 +1,77 @@
+package live
+
+import (
+	"cmp"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+)
+
+// churn adds mostly and then removes mostly, so that a structure grows and shrinks through all its sizes.
+func churn(keys uint64, add, remove func(key uint64), compare func()) {
+	random := rand.New(rand.NewPCG(1, 1))
+	for _, addsInHundred := range []int{90, 50, 1, 70, 0} {
+		for range 6 * keys {
+			key := random.Uint64N(keys)
+			if random.IntN(100) < addsInHundred {
+				add(key)
+			} else {
+				remove(key)
+			}
+		}
+		compare()
+	}
+}
+
+func TestIndexIsASortedSet(t *testing.T) {
+	var index Index
+	want := map[Pair]bool{}
+	pair := func(key uint64) Pair { return Pair{key % 97, key / 97} }
+	add := func(key uint64) {
+		index.Insert(pair(key))
+		want[pair(key)] = true
+	}
+	remove := func(key uint64) {
+		index.Delete(pair(key))
+		delete(want, pair(key))
+	}
+	churn(20_000, add, remove, func() {
+		sorted := slices.SortedFunc(maps.Keys(want), func(a, b Pair) int {
+			return cmp.Or(cmp.Compare(a.Major, b.Major), cmp.Compare(a.Minor, b.Minor))
+		})
+		for _, from := range []Pair{{}, {40, 100}, {96, 1 << 40}} {
+			rest := slices.DeleteFunc(slices.Clone(sorted), func(p Pair) bool { return p.Less(from) })
+			got := slices.Collect(index.From(from))
+			if !slices.Equal(got, rest) {
+				t.Fatalf("from %v: %d pairs that differ from the %d wanted", from, len(got), len(rest))
+			}
+		}
+		if len(index.chunks) > 2+len(want)/(chunkPairs/8) {
+			t.Errorf("%d chunks for %d pairs", len(index.chunks), len(want))
+		}
+	})
+}
+
+func TestHashedIsAMap(t *testing.T) {
+	const keys = 100_000
+	var got hashed[uint64, uint64]
+	want := map[uint64]uint64{}
+	add := func(key uint64) {
+		*got.at(key)++
+		want[key]++
+	}
+	remove := func(key uint64) {
+		if want[key] != 0 {
+			got.remove(key)
+			delete(want, key)
+		}
+	}
+	churn(keys, add, remove, func() {
+		for key := range uint64(keys) {
+			if got.get(key) != want[key] {
+				t.Fatalf("key %d has %d, want %d", key, got.get(key), want[key])
+			}
+		}
+	})
+}

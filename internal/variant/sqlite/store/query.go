@@ -1,0 +1,247 @@
+package store
+
+import (
+	"slices"
+
+	"ledgerline/internal/variant"
+)
+
+// slabBlocks is the size of the buffers that queries share, and the most that one reads ahead.
+const slabBlocks = 32
+
+// What the cache of rows knows of a key in an area is one of these, and then the value.
+const (
+	rowMissing = iota
+	rowDeleted
+	rowPresent
+)
+
+// Query reads the tables as they were when it began. One goroutine uses it at a time, and
+// what it returns is valid until End. Its zero value is ready to begin, as it is after End.
+//
+// It waits for the disk whenever it must, unless it is Deferring. Then it notes the pages that
+// it lacks and answers as if they were empty, so that one Fetch can read those of many requests.
+type Query struct {
+	Deferring bool
+	// Lacks counts the answers that may be wrong because a page was not there. It only rises.
+	Lacks int
+	// Fetches counts the runs of pages that were read from the disk.
+	Fetches int
+	// Err is the first failure. Answers mean nothing after it.
+	Err error
+
+	tables   *Tables
+	sections layout
+	// Either trunk is the query that this one branched from, or era keeps the sections' extents from being reused.
+	trunk *Query
+	era   era
+
+	// pages has a nil body for each page in wanted.
+	pages  map[pageID][]byte
+	wanted []run
+	reads  []variant.Read
+	// copies holds what came from the cache, and what was unpacked.
+	copies []byte
+	slabs  []*[]byte
+	spare  []byte
+	probes []probe
+}
+
+// Begin starts a query of the tables as they are now.
+func (q *Query) Begin(t *Tables) {
+	q.tables = t
+	q.era = t.file.space.enter()
+	q.sections = *t.layout.Load()
+}
+
+// Branch starts a query that has what another has read. The other is not used until its branches have ended.
+func (q *Query) Branch(trunk *Query) {
+	q.tables = trunk.tables
+	q.trunk = trunk
+	q.sections = trunk.sections
+}
+
+// End gives the query's memory back.
+func (q *Query) End() {
+	if q.trunk == nil {
+		q.tables.file.space.leave(q.era)
+	}
+	for _, slab := range q.slabs {
+		q.tables.slabs.Put(slab)
+	}
+	clear(q.slabs)
+	clear(q.pages)
+	*q = Query{pages: q.pages, wanted: q.wanted[:0], reads: q.reads, copies: q.copies[:0], slabs: q.slabs[:0], probes: q.probes}
+}
+
+// Get returns a row's value, or nil if there is none.
+func (q *Query) Get(key []byte) []byte {
+	s := &q.sections[q.sections.find(key)]
+	value, found := s.pending.find(key)
+	if found {
+		return value
+	}
+	hash := q.tables.secret.hash(key)
+	for _, a := range [...]*area{s.overflow, s.primary} {
+		if a == nil || !a.filter.admits(hash) {
+			continue
+		}
+		value, settled := q.search(a, key, hash)
+		if settled {
+			return value
+		}
+	}
+	return nil
+}
+
+// search is not settled if the area is known to say nothing of the key.
+func (q *Query) search(a *area, key []byte, hash uint64) (value []byte, settled bool) {
+	if a.resident == nil {
+		known := q.recall(a.id, key, hash)
+		if known != nil && known[0] == rowPresent {
+			return known[1:], true
+		}
+		if known != nil {
+			return nil, known[0] == rowDeleted
+		}
+	}
+	page := a.pageOf(key)
+	if page < 0 {
+		return nil, false
+	}
+	body := q.page(a, page, page, 0)
+	if body == nil {
+		return nil, true
+	}
+	if a.filtered {
+		value, settled = findRow(body, key)
+	} else {
+		value, settled = spellUpTo(body, key)
+	}
+	from := len(q.copies)
+	switch {
+	case value != nil:
+		q.copies = appendValue(append(q.copies, rowPresent), &a.form, body, value)
+		value = slices.Clip(q.copies[from+1:])
+	case settled:
+		q.copies = append(q.copies, rowDeleted)
+	default:
+		q.copies = append(q.copies, rowMissing)
+	}
+	if a.resident == nil {
+		q.tables.rowCache.put(a.id, key, hash, q.copies[from:])
+	}
+	return value, settled
+}
+
+func (q *Query) recall(id areaID, key []byte, hash uint64) []byte {
+	from := len(q.copies)
+	copies, found := q.tables.rowCache.get(q.copies, id, key, hash)
+	if !found {
+		return nil
+	}
+	q.copies = copies
+	return slices.Clip(copies[from:])
+}
+
+// Open sets a cursor before the rows from start up to but not including end, of which about so many will be visited.
+// The cursor keeps end, and shows deletions too, with a nil Value.
+func (q *Query) Open(c *Cursor, start, end []byte, expectedRows int) {
+	c.withDeletions = true
+	c.open(q, q.sections, start, end, expectedRows)
+}
+
+// Expect asks for the pages that such a cursor will probably want, without looking at their rows.
+func (q *Query) Expect(start, end []byte, expectedRows int) {
+	s := &q.sections[q.sections.find(start)]
+	for _, a := range [...]*area{s.overflow, s.primary} {
+		if a == nil {
+			continue
+		}
+		first, last, blocks := a.pagesOf(start, end, s.shareOf(a, expectedRows))
+		if first <= last {
+			q.page(a, first, last, blocks)
+		}
+	}
+}
+
+// page implements pager.
+func (q *Query) page(a *area, page, last, blocks int) []byte {
+	if a.resident != nil {
+		return pageBody(a.resident[a.firstBlock(page)*blockBytes:])
+	}
+	id := pageID{a.id, page}
+	if q.trunk != nil && q.trunk.pages[id] != nil {
+		return q.trunk.pages[id]
+	}
+	if q.pages == nil {
+		q.pages = map[pageID][]byte{}
+	}
+	body, asked := q.pages[id]
+	if body != nil {
+		return body
+	}
+	if !asked {
+		q.pages[id] = nil
+		q.want(a.runFrom(page, last, min(blocks, slabBlocks)))
+	}
+	if !q.Deferring {
+		q.Fetch()
+	}
+	if q.pages[id] == nil {
+		q.Lacks++
+	}
+	return q.pages[id]
+}
+
+func (q *Query) want(r run) {
+	r.buffer = q.buffer(r.blocks())
+	q.wanted = append(q.wanted, r)
+}
+
+func (q *Query) buffer(blocks int) []byte {
+	if blocks > slabBlocks {
+		return q.tables.file.reader.Buffer(blocks)
+	}
+	if len(q.spare) < blocks*blockBytes {
+		slab := q.tables.slabs.Get().(*[]byte)
+		q.slabs = append(q.slabs, slab)
+		q.spare = *slab
+	}
+	buffer := q.spare[:blocks*blockBytes]
+	q.spare = q.spare[len(buffer):]
+	return buffer
+}
+
+// Fetch reads every page that the query has lacked, in one batch.
+func (q *Query) Fetch() {
+	if q.Err == nil && len(q.wanted) > 0 {
+		q.Err = q.fetch()
+	}
+	clear(q.wanted)
+	clear(q.reads)
+	q.wanted = q.wanted[:0]
+	q.reads = q.reads[:0]
+}
+
+func (q *Query) fetch() error {
+	file := q.tables.file
+	for _, r := range q.wanted {
+		q.reads = file.appendReads(q.reads, r.area, r.area.firstBlock(r.first), r.buffer)
+	}
+	q.Fetches += len(q.wanted)
+	err := file.read(q.reads)
+	if err != nil {
+		return err
+	}
+	for _, r := range q.wanted {
+		for page := r.first; page <= r.last; page++ {
+			body, err := r.verify(page)
+			if err != nil {
+				return err
+			}
+			q.pages[pageID{r.area.id, page}] = body
+		}
+	}
+	return nil
+}

@@ -1,0 +1,143 @@
+package store
+
+import (
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"ledgerline/internal/core/record"
+)
+
+// A section's pending rows are made durable as copies, which are small areas that only Open reads. The host keeps
+// the checkpoints since the last save, so a row that is overwritten or reaches its pages before the next is never copied.
+const (
+	// saveEvery is also about how much the host has to apply again after a crash.
+	saveEvery = 10 * time.Second
+	// mostCopies is how many a section gathers before one replaces them all.
+	mostCopies = 8
+	// bundleBytes is about how much of copies is written together. They share extents, since most are far smaller than one.
+	bundleBytes = 1 << 20
+)
+
+// marks are two checkpoints. The disk has every change through oldest, and none after newest.
+type marks struct{ oldest, newest uint64 }
+
+func (t *Tables) saveUntilStopped() {
+	ticker := time.NewTicker(saveEvery)
+	defer ticker.Stop()
+	for t.err() == nil {
+		select {
+		case <-t.stop:
+			return
+		case <-ticker.C:
+			t.alone(t.save)
+		}
+	}
+}
+
+// save makes all that was appended durable.
+func (t *Tables) save() error {
+	t.mu.Lock()
+	sections := *t.layout.Load()
+	applied := t.applied
+	unchanged := t.durable.oldest == applied && !t.unsaved
+	t.unsaved = false
+	t.mu.Unlock()
+	if unchanged {
+		return nil
+	}
+	saved, replaced, err := t.writeCopies(sections)
+	if err != nil {
+		return err
+	}
+	t.installCopies(saved)
+	return t.commit(applied, replaced)
+}
+
+// writeCopies returns the sections that had rows to save, with their new lists of copies, and the copies that those leave out.
+func (t *Tables) writeCopies(sections layout) (saved []section, replaced []*area, err error) {
+	var b builder
+	var bundled []*area
+	var image []byte
+	for _, s := range sections {
+		if s.pending.savedBytes == len(s.pending.log) {
+			continue
+		}
+		if s.pending.savedBytes == 0 || len(s.copies) >= mostCopies {
+			replaced = append(replaced, s.copies...)
+			s.copies = nil
+			s.pending.savedBytes = 0
+		}
+		b.reset(t, &s)
+		for _, offset := range s.pending.order {
+			if int(offset) >= s.pending.savedBytes {
+				b.add(s.pending.rowAt(offset))
+			}
+		}
+		b.closePage()
+		a := b.cut(areaID(t.nextArea.Add(1)-1), len(b.pages))
+		a.outline = outline{}
+		s.copies = append(slices.Clip(s.copies), a)
+		saved = append(saved, s)
+		bundled = append(bundled, a)
+		image = append(image, b.image...)
+		if len(image) < bundleBytes {
+			continue
+		}
+		err = t.file.write(image, bundled...)
+		if err != nil {
+			return nil, nil, err
+		}
+		bundled = bundled[:0]
+		image = image[:0]
+	}
+	if len(saved) == 0 {
+		return nil, nil, nil
+	}
+	err = t.file.write(image, bundled...)
+	return saved, replaced, errors.Join(err, t.file.writing.Sync())
+}
+
+// installCopies relies on no section having been rewritten since it was saved.
+func (t *Tables) installCopies(saved []section) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	next := slices.Clone(*t.layout.Load())
+	for _, old := range saved {
+		s := &next[next.find(old.low)]
+		s.copies = old.copies
+		s.pending.savedBytes = s.pending.bytesIn(&old.pending)
+	}
+	t.layout.Store(&next)
+}
+
+// loadCopies gives a section that is not yet published its pending rows.
+func (t *Tables) loadCopies(s *section) error {
+	pages := sweep{file: t.file}
+	var changes record.Batch
+	for _, a := range s.copies {
+		image := t.file.reader.Buffer(a.blocks - a.pageBlocks)
+		err := t.file.read(t.file.appendReads(nil, a, a.pageBlocks, image))
+		if err != nil {
+			return err
+		}
+		err = t.loadOutline(s, a, image)
+		if err != nil {
+			return err
+		}
+		rows := Cursor{withDeletions: true}
+		rows.open(&pages, layout{{primary: a}}, s.low, nil, math.MaxInt32)
+		changes = changes[:0]
+		for rows.Next() {
+			changes.Add(record.Change{Key: rows.Key, Value: rows.Value, Deleted: rows.Value == nil})
+		}
+		if pages.err != nil {
+			return pages.err
+		}
+		s.pending = s.pending.with(changes)
+		a.outline = outline{}
+	}
+	s.pending.savedBytes = len(s.pending.log)
+	return nil
+}

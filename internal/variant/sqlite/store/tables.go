@@ -1,0 +1,341 @@
+// Package store keeps ordered tables of rows in pages, in the manner of an indexed sequential file.
+//
+// A table is divided into sections of a few megabytes. Each has a primary area, one overflow area with
+// the rows that have changed since, and pending rows in memory, which are saved now and then. Memory
+// also holds each area's outline, so a row costs one read, a missing row none, and a range two.
+//
+// A key's first byte is its table. The package knows nothing else of what rows mean.
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"ledgerline/internal/core/record"
+	"ledgerline/internal/variant"
+)
+
+// Schema says how tables are used. Its strings list the letters of tables.
+type Schema struct {
+	// Unfiltered tables are read only by range.
+	Unfiltered string
+	// Ranged tables are read by range for requests, which must not have to step over many deletions.
+	Ranged string
+	// Churning tables are small, and their rows are soon overwritten, so writing them to pages frees memory only for a moment.
+	Churning string
+	// Packed tables have values that begin with Columns. Like Unfiltered, these two are part of the format.
+	Packed  string
+	Columns []Column
+	// Resident tables are kept in memory, as far as each group's allowance goes.
+	Resident []Residence
+}
+
+// Residence is some tables, and the memory that their pages may take together.
+type Residence struct {
+	Tables string
+	Bytes  int
+}
+
+func among(tables string, s *section) bool {
+	return len(s.low) > 0 && strings.IndexByte(tables, s.low[0]) >= 0
+}
+
+// form says how a table's rows are written in pages.
+type form struct {
+	filtered bool
+	columns  []Column
+}
+
+func (s *Schema) formOf(of *section) form {
+	f := form{filtered: !among(s.Unfiltered, of)}
+	if among(s.Packed, of) {
+		f.columns = s.Columns
+	}
+	return f
+}
+
+// Tables is an open store. Append, Flush and Close are called one at a time. Queries and scans may run at any time before Close.
+type Tables struct {
+	schema Schema
+	secret secret
+	// pendingBytes is the memory for pending rows, and sectionBytes the usual size of a primary area.
+	pendingBytes int
+	sectionBytes int
+
+	folder    folder
+	file      *pageFile
+	rowCache  *cache
+	slabs     sync.Pool
+	nextArea  atomic.Uint64
+	residence allowances
+
+	// writing is held for a whole save or pass of rewrites, and is taken before mu.
+	writing sync.Mutex
+
+	// mu is held to publish a layout, and guards the fields after it.
+	mu     sync.Mutex
+	layout atomic.Pointer[layout]
+	// applied is the last checkpoint that layout has all of, and unsaved says that rows have come since the last save began.
+	applied uint64
+	unsaved bool
+	// durable is the marks of the catalog on disk.
+	durable marks
+	failure error
+	// room is signalled when pending rows have been written, or the store has failed.
+	room *sync.Cond
+
+	toRewrite chan struct{}
+	stop      chan struct{}
+	running   sync.WaitGroup
+}
+
+// Open opens the tables in a folder, or makes them if it is empty.
+func Open(options variant.Options, schema Schema) (*Tables, error) {
+	return openIn(diskFolder(options.Dir), options, schema)
+}
+
+func openIn(f folder, options variant.Options, schema Schema) (*Tables, error) {
+	c, err := findCatalog(f, options.Dir)
+	if err != nil {
+		return nil, err
+	}
+	pages, err := openPageFile(f, options.Reader)
+	if err != nil {
+		return nil, err
+	}
+	memoryBytes := int(options.MemoryBytes)
+	t := &Tables{
+		schema:       schema,
+		secret:       c.secret,
+		pendingBytes: min(memoryBytes/5, 448<<20),
+		sectionBytes: min(memoryBytes/512, 4<<20),
+		folder:       f,
+		file:         pages,
+		rowCache:     newCache(memoryBytes/32, 128),
+		residence:    allowances{left: slices.Clone(schema.Resident)},
+		applied:      c.marks.oldest,
+		durable:      c.marks,
+		toRewrite:    make(chan struct{}, 1),
+		stop:         make(chan struct{}),
+	}
+	t.room = sync.NewCond(&t.mu)
+	t.slabs.New = func() any { return new(options.Reader.Buffer(slabBlocks)) }
+	t.nextArea.Store(uint64(c.nextArea))
+	t.layout.Store(&c.sections)
+	err = t.recover(c)
+	if err != nil {
+		return nil, errors.Join(err, t.file.close())
+	}
+	t.running.Go(t.rewriteUntilStopped)
+	t.running.Go(t.saveUntilStopped)
+	wake(t.toRewrite)
+	return t, nil
+}
+
+func findCatalog(f folder, dir string) (*catalog, error) {
+	encoded, err := os.ReadFile(filepath.Join(dir, catalogName))
+	if err == nil {
+		return decodeCatalog(encoded)
+	}
+	if !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	entries, err := os.ReadDir(dir)
+	if err != nil {
+		return nil, err
+	}
+	entries = slices.DeleteFunc(entries, func(entry fs.DirEntry) bool { return entry.Name() == newCatalogName })
+	if slices.ContainsFunc(entries, func(entry fs.DirEntry) bool { return entry.Name() == pagesName }) {
+		return nil, fmt.Errorf("%w: the catalog is missing", variant.ErrCorrupt)
+	}
+	if len(entries) > 0 {
+		return nil, fmt.Errorf("%w: the folder holds %s, and no catalog", variant.ErrForeignFormat, entries[0].Name())
+	}
+	c := &catalog{secret: newSecret(), nextArea: 1, sections: newLayout()}
+	return c, c.save(f)
+}
+
+func (t *Tables) recover(c *catalog) error {
+	// This makes the name of a new file of pages durable, and that of a catalog whose writer was killed.
+	err := t.folder.sync()
+	if err != nil {
+		return err
+	}
+	return t.loadAreas(c.sections)
+}
+
+func (t *Tables) loadAreas(sections layout) error {
+	var used []extent
+	var buffer []byte
+	for i := range sections {
+		s := &sections[i]
+		for _, a := range []*area{s.primary, s.overflow} {
+			if a == nil {
+				continue
+			}
+			if len(buffer) < a.blocks*blockBytes {
+				buffer = t.file.reader.Buffer(2 * a.blocks)
+			}
+			err := t.loadArea(s, a, buffer[:a.blocks*blockBytes])
+			if err != nil {
+				return err
+			}
+			used = append(used, a.extents...)
+		}
+		err := t.loadCopies(s)
+		if err != nil {
+			return err
+		}
+		for _, a := range s.copies {
+			used = append(used, a.extents...)
+		}
+	}
+	t.file.space.occupy(used)
+	return nil
+}
+
+func (t *Tables) loadArea(s *section, a *area, image []byte) error {
+	resident := t.residence.claim(s, a.bytes())
+	first := a.pageBlocks
+	if resident {
+		first = 0
+	}
+	err := t.file.read(t.file.appendReads(nil, a, first, image[first*blockBytes:]))
+	if err != nil {
+		return err
+	}
+	err = t.loadOutline(s, a, image[a.bytes():])
+	if err != nil || !resident {
+		return err
+	}
+	a.resident = slices.Clone(image[:a.bytes()])
+	whole := run{area: a, last: a.pages() - 1, buffer: a.resident}
+	for page := 0; page <= whole.last && err == nil; page++ {
+		_, err = whole.verify(page)
+	}
+	return err
+}
+
+func (t *Tables) loadOutline(s *section, a *area, page []byte) error {
+	body, err := a.outlineID().verify(page)
+	if err != nil {
+		return err
+	}
+	a.outline = parseOutline(body)
+	a.form = t.schema.formOf(s)
+	return nil
+}
+
+// Append adds a sorted batch, and moves the tables to a checkpoint unless that is 0. It waits if memory is full.
+func (t *Tables) Append(checkpoint uint64, changes record.Batch) error {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for t.failure == nil && t.layout.Load().pendingBytes() > t.pendingBytes {
+		t.room.Wait()
+	}
+	if len(changes) > 0 {
+		next := t.add(slices.Clone(*t.layout.Load()), changes)
+		t.unsaved = true
+		t.layout.Store(&next)
+	}
+	t.applied = max(t.applied, checkpoint)
+	wake(t.toRewrite)
+	return t.failure
+}
+
+func wake(worker chan<- struct{}) {
+	select {
+	case worker <- struct{}{}:
+	default:
+	}
+}
+
+// Marks returns two checkpoints. A power cut would leave every change through oldest, and none after newest.
+func (t *Tables) Marks() (oldest, newest uint64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.durable.oldest, t.durable.newest
+}
+
+// Flush makes all that was appended durable.
+func (t *Tables) Flush() error {
+	t.alone(t.save)
+	return t.err()
+}
+
+// alone makes a save or a pass, unless one has failed: nothing is known of the disk after that.
+func (t *Tables) alone(write func() error) {
+	t.writing.Lock()
+	defer t.writing.Unlock()
+	if t.err() == nil {
+		t.fail(write())
+	}
+}
+
+// fail ignores nil.
+func (t *Tables) fail(err error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.failure == nil && err != nil {
+		t.failure = err
+		t.room.Broadcast()
+	}
+}
+
+func (t *Tables) err() error {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.failure
+}
+
+// Scan visits the rows from start up to but not including end, which may be nil. It reads past the cache of rows.
+func (t *Tables) Scan(start, end []byte, yield func(key, value []byte) bool) error {
+	const expectedRows = 256
+	entered := t.file.space.enter()
+	defer t.file.space.leave(entered)
+	pages := sweep{file: t.file}
+	var rows Cursor
+	rows.open(&pages, *t.layout.Load(), start, end, expectedRows)
+	for more := true; more; {
+		more = rows.Next() && yield(rows.Key, rows.Value)
+	}
+	return pages.err
+}
+
+// Close writes the pending rows to their pages, so that the next Open has none to load.
+func (t *Tables) Close() error {
+	close(t.stop)
+	t.running.Wait()
+	var writers [rewriters]writer
+	for t.err() == nil && t.layout.Load().pendingBytes() > 0 {
+		t.fail(t.rewriteSome(&writers, true))
+	}
+	return errors.Join(t.Flush(), t.file.close())
+}
+
+// allowances is the memory that is left for resident areas.
+type allowances struct {
+	mu   sync.Mutex
+	left []Residence
+}
+
+// claim reports whether so many bytes of a section may be resident. A negative number gives them back.
+func (a *allowances) claim(s *section, bytes int) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for i := range a.left {
+		group := &a.left[i]
+		if among(group.Tables, s) && bytes <= group.Bytes {
+			group.Bytes -= bytes
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,159 @@
+package varianttest
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"ledgerline/meta"
+)
+
+// coverage counts the situations that the generator has reached.
+type coverage struct {
+	mu               sync.Mutex // for add
+	counts           map[string]int
+	runs, operations int
+}
+
+func newCoverage() *coverage { return &coverage{counts: map[string]int{}} }
+
+// refusals lists the answers in each operation's own table, and in the last table of §6.
+// Every operation must also be seen to succeed. The limits that take
+// thousands of requests to reach, such as TOO_MANY_LINKS, are left to testLimits.
+var refusals = map[meta.Op]string{
+	meta.OpStat:           "NOT_FOUND NOT_DIRECTORY ACCESS_DENIED NAME_TOO_LONG LOOP NEEDS_HEAVY PLACE_NEEDED BAD_HANDLE SESSION_ENDED",
+	meta.OpReadlink:       "INVALID",
+	meta.OpList:           "NOT_DIRECTORY ACCESS_DENIED",
+	meta.OpGetXattr:       "ACCESS_DENIED NO_ATTRIBUTE NEEDS_HEAVY",
+	meta.OpGetLease:       "LEASE_LOST ACCESS_DENIED",
+	meta.OpChanges:        "NOT_PERMITTED INVALID ACCESS_DENIED CURSOR_EXPIRED",
+	meta.OpPlaces:         "NOT_PERMITTED",
+	meta.OpCreate:         "EXISTS ACCESS_DENIED INVALID VERSION_MISMATCH NO_SPACE NEEDS_HEAVY LOOP LEASE_LOST STALE_REQUEST SESSION_ENDED OVERLOADED",
+	meta.OpMkdir:          "EXISTS ACCESS_DENIED VERSION_MISMATCH NO_SPACE",
+	meta.OpMknod:          "EXISTS ACCESS_DENIED VERSION_MISMATCH NO_SPACE NOT_PERMITTED",
+	meta.OpSymlink:        "EXISTS ACCESS_DENIED VERSION_MISMATCH NO_SPACE",
+	meta.OpLink:           "VERSION_MISMATCH EXISTS ACCESS_DENIED NOT_PERMITTED NOT_FOUND CROSS_VOLUME RETAINED NO_SPACE",
+	meta.OpUnlink:         "NOT_FOUND VERSION_MISMATCH ACCESS_DENIED NOT_PERMITTED RETAINED IS_DIRECTORY NEEDS_HEAVY",
+	meta.OpRmdir:          "NOT_FOUND VERSION_MISMATCH ACCESS_DENIED NOT_PERMITTED RETAINED NOT_DIRECTORY NOT_EMPTY",
+	meta.OpRename:         "NOT_FOUND VERSION_MISMATCH EXISTS INVALID NOT_EMPTY CROSS_VOLUME ACCESS_DENIED NOT_PERMITTED RETAINED NOT_DIRECTORY IS_DIRECTORY NEEDS_HEAVY",
+	meta.OpSetAttr:        "VERSION_MISMATCH RETAINED IS_DIRECTORY INVALID ACCESS_DENIED NOT_PERMITTED NO_SPACE PLACE_NEEDED",
+	meta.OpSetXattr:       "VERSION_MISMATCH RETAINED NOT_PERMITTED ACCESS_DENIED EXISTS NO_ATTRIBUTE NO_SPACE",
+	meta.OpRemoveXattr:    "VERSION_MISMATCH RETAINED NOT_PERMITTED ACCESS_DENIED NO_ATTRIBUTE",
+	meta.OpRetain:         "VERSION_MISMATCH NOT_PERMITTED NOT_DIRECTORY INVALID RETAINED",
+	meta.OpHold:           "VERSION_MISMATCH NOT_PERMITTED EXISTS NO_SPACE",
+	meta.OpUnhold:         "VERSION_MISMATCH NOT_PERMITTED NOT_FOUND",
+	meta.OpWatch:          "NOT_DIRECTORY NOT_FOUND NOT_PERMITTED ACCESS_DENIED NO_SPACE",
+	meta.OpUnwatch:        "NOT_PERMITTED",
+	meta.OpOpenSession:    "NO_SPACE",
+	meta.OpKeepAlive:      "SESSION_ENDED ACCESS_DENIED",
+	meta.OpCloseSession:   "SESSION_ENDED ACCESS_DENIED",
+	meta.OpOpen:           "VERSION_MISMATCH ACCESS_DENIED IS_DIRECTORY RETAINED NO_SPACE CONFLICT",
+	meta.OpClose:          "BAD_HANDLE LEASE_LOST VERSION_MISMATCH RETAINED NO_SPACE NEEDS_HEAVY",
+	meta.OpAcquire:        "VERSION_MISMATCH ACCESS_DENIED CONFLICT NO_SPACE",
+	meta.OpRenew:          "LEASE_LOST",
+	meta.OpRelease:        "LEASE_LOST",
+	meta.OpMakeVault:      "NOT_PERMITTED VERSION_MISMATCH NOT_DIRECTORY NOT_FOUND EXISTS INVALID NOT_EMPTY RETAINED",
+	meta.OpSetQuota:       "NOT_PERMITTED INVALID",
+	meta.OpSetUsage:       "NOT_PERMITTED INVALID",
+	meta.OpSetShares:      "NOT_PERMITTED",
+	meta.OpSetLongestTerm: "NOT_PERMITTED",
+	meta.OpRevoke:         "NOT_PERMITTED",
+}
+
+// tables must each be seen to gain a record and, but for the globals, to lose one.
+const tables = "acdeghjlnopqrsuwxyz"
+
+// situation is a kind of success that the generator must reach.
+type situation func(call *meta.Call, reply *meta.Reply) bool
+
+func flagged(op meta.Op, flag meta.Flags) situation {
+	return func(c *meta.Call, _ *meta.Reply) bool { return c.Op == op && c.Flags&flag != 0 }
+}
+
+func partial(op meta.Op) situation {
+	return func(c *meta.Call, r *meta.Reply) bool { return c.Op == op && r.More }
+}
+
+var situations = map[string]situation{
+	"Follow":               flagged(meta.OpStat, meta.Follow),
+	"NoReplace":            flagged(meta.OpRename, meta.NoReplace),
+	"Exchange":             flagged(meta.OpRename, meta.Exchange),
+	"MustExist":            flagged(meta.OpSetXattr, meta.MustExist),
+	"Override":             flagged(meta.OpRetain, meta.Override),
+	"Default":              flagged(meta.OpRetain, meta.Default),
+	"Created":              flagged(meta.OpOpen, meta.Created),
+	"AndOpen":              flagged(meta.OpCreate, meta.AndOpen),
+	"AndSet":               flagged(meta.OpClose, meta.AndSet),
+	"WithXattrs":           flagged(meta.OpList, meta.WithXattrs),
+	"a partial listing":    partial(meta.OpList),
+	"a partial feed":       partial(meta.OpChanges),
+	"some of the places":   partial(meta.OpPlaces),
+	"a partial revocation": partial(meta.OpRevoke),
+	"a fenced write":       func(c *meta.Call, _ *meta.Reply) bool { return c.Op == meta.OpSetAttr && c.Lease != 0 },
+	"a guarded write":      func(c *meta.Call, _ *meta.Reply) bool { return c.Op == meta.OpSetAttr && c.IfVersion != 0 },
+	"a lock":               func(c *meta.Call, _ *meta.Reply) bool { return c.Op == meta.OpAcquire && c.Space != 0 },
+	"a conflicting lock":   func(_ *meta.Call, r *meta.Reply) bool { return r.Range.Length != 0 },
+	"an event's details":   func(_ *meta.Call, r *meta.Reply) bool { return len(r.Events) > 0 && r.Events[0].Detail.Op != 0 },
+	"an event's long path": func(_ *meta.Call, r *meta.Reply) bool {
+		return len(r.Events) > 0 && strings.HasPrefix(r.Events[0].Path, "/")
+	},
+	"an unlinked file":    func(_ *meta.Call, r *meta.Reply) bool { return r.Attr.Type == meta.TypeFile && r.Attr.Nlink == 0 },
+	"a removed directory": func(_ *meta.Call, r *meta.Reply) bool { return r.Attr.Type == meta.TypeDirectory && r.Attr.Nlink == 0 },
+	"a sealed file":       func(c *meta.Call, r *meta.Reply) bool { return c.Op == meta.OpCreate && r.Attr.RetainMode != 0 },
+	"a deposit":           func(c *meta.Call, r *meta.Reply) bool { return c.Op == meta.OpCreate && r.Vault.Inode != 0 },
+}
+
+func (seen *coverage) note(r *rig, s *step) {
+	replies := s.replies()
+	for i, call := range s.calls() {
+		reply := r.decode(replies[i])
+		seen.operations++
+		seen.counts[call.Op.String()+" "+reply.Code.String()]++
+		for name, reached := range situations {
+			if reply.Code == meta.OK && reached(&call, &reply) {
+				seen.counts[name]++
+			}
+		}
+	}
+	for change := range s.results.Changes.All() {
+		seen.counts[tableChange(change.Key[0], change.Deleted)]++
+	}
+	seen.counts["a void decision"] += len(s.results.Void)
+	seen.counts["a decision"] += len(s.round.Decisions) - len(s.results.Void)
+}
+
+func tableChange(table byte, deleted bool) string {
+	if deleted {
+		return "a deletion from table " + string(table)
+	}
+	return "a put in table " + string(table)
+}
+
+func (seen *coverage) add(run *coverage) {
+	seen.mu.Lock()
+	defer seen.mu.Unlock()
+	seen.runs++
+	seen.operations += run.operations
+	for name, count := range run.counts {
+		seen.counts[name] += count
+	}
+}
+
+func (seen *coverage) check(t *testing.T) {
+	wanted := append(slices.Sorted(maps.Keys(situations)), "a void decision", "a decision")
+	for op := meta.OpStat; op <= meta.LastOp; op++ {
+		for code := range strings.FieldsSeq("OK " + refusals[op]) {
+			wanted = append(wanted, op.String()+" "+code)
+		}
+	}
+	for _, table := range []byte(tables) {
+		wanted = append(wanted, tableChange(table, false), tableChange(table, table != 'g'))
+	}
+	for _, name := range wanted {
+		if seen.counts[name] == 0 {
+			t.Errorf("the generator never reached: %s", name)
+		}
+	}
+}

@@ -1,0 +1,146 @@
+package varianttest_test
+
+import (
+	"encoding/json"
+	"flag"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+var planted = flag.Bool("planted", false, "build a copy of the model with each planted bug, and see that the suite catches it")
+
+// bug is one replacement in a copy of the model, and the part of the suite that must fail because of it.
+type bug struct{ name, part, file, old, new string }
+
+var bugs = []bug{
+	// Plans, views and memory.
+	{"a path is trusted from the round's start", "random", "planning.go", "		p.Write(&call)",
+		"pin(&call, p.latest.Load().state); p.Write(&call)"},
+	{"a plan more than ten rounds old is trusted", "random", "planning.go", "		p.Write(&call)",
+		"if old, ok := given.(*plan); ok && old.applied+10 < p.latest.Load().applied { pin(&call, old.state) }; p.Write(&call)"},
+	{"a round that was never applied leaves a trace", "random", "planning.go", "	own := *round",
+		"own := *round; if purge, ok := p.purges.Load(round.Number); ok { own.Purge = purge.(bool) }"},
+	{"reads trust a plan that is newer than the view", "random", "planning.go", "	from := *v.state",
+		"from := *v.state; if newer, ok := given.(*plan); ok && newer.applied > v.applied { from = *newer.state }"},
+	{"a view settles files by the latest lease time", "random", "planning.go", "	from := *v.state",
+		"from := *v.state; from.leaseTime = v.machine.latest.Load().leaseTime"},
+	{"a view sees later handles and leases", "random", "planning.go", "	from := *v.state",
+		"from := *v.state; if call.Op == meta.OpGetLease { from = *v.machine.latest.Load().state }"},
+	{"a caller's name is kept without a clone", "random", "planning.go", "		p.Write(&call)",
+		"if call.Op == meta.OpKeepAlive { kept, _ := p.purges.LoadOrStore([2]any{call.Session, len(call.Caller.Name)}, call.Caller.Name); " +
+			"if kept.(string)[0] == '#' { call.Caller.Name = kept.(string) } }; p.Write(&call)"},
+
+	// Stores, restarts and timers.
+	{"a mark runs ahead of the disk", "store", "model_test.go", "{ return s.saved, s.saved }", "{ return s.Store.Marks() }"},
+	{"a restart forgets which sessions have ended", "random", "state.go", "		s.addToIndex(k, value, +1)",
+		"s.addToIndex(k, value, +1); if k[0] == sessionTable { s.index.Delete(key(endedIndex, numberIn(k, 0))) }"},
+	{"a decided timer does not fire", "timers", "timer.go", "	delete(m.timers.live, t)\n", "delete(m.timers.live, t); m.timers.waiting.Delete(orderOf(t))\n"},
+	{"a job does not hasten the purge", "schedule", "machine.go", " || m.hasAny(jobTable)", ""},
+	{"numbers keep 56 bits", "loaded", "machine.go", "uint64(m.written)\n	m.written++", "uint64(m.written); r.number &= 1<<56 - 1\n	m.written++"},
+
+	// Rules.
+	{"a refused write keeps its events", "random", "state.go", "		s.set(s.log[i].key,", "if s.log[i].key[0] == eventTable { continue }; s.set(s.log[i].key,"},
+	{"a large value that is set again is no change", "random", "state.go", " || first.key[0] == valueTable", ""},
+	{"a limit is reached one early", "random", "quota.go", "SetUint64(limit)) > 0", "SetUint64(limit)) >= 0"},
+	{"an exchange moves a directory with pins", "random", "rename.go", "exchanges && r.protectedFromMoving(t)", "exchanges && t.pins == 0 && r.protectedFromMoving(t)"},
+	{"a hold freezes later deposits at once", "random", "vault.go", " && d.holdNumber > file.number", ""},
+	{"an abandoned deposit settles", "random", "vault.go", "file.state == plain &&", ""},
+	{"a dead lock still conflicts", "random", "lease.go", " && !r.isDead(l) {\n			return number", " {\n			return number"},
+	{"a job misses a change in mid-pass", "random", "event.go", "j.again = 1", "j.again = 0"},
+	{"PLACE_NEEDED is kept", "random", "request.go", " && code != meta.PlaceNeeded", ""},
+	{"a crowded feed is served", "random", "event.go", "nearer >= meta.MaxFeeds", "nearer > meta.MaxFeeds"},
+	{"a ring holds one event too few", "limits", "event.go", "f.next-f.first > capacity", "f.next-f.first >= capacity"},
+	{"a page ends a byte late", "limits", "reply.go", ">= meta.PageBytes", "> meta.PageBytes"},
+}
+
+// copyOfModel returns the source of the model and its test, made to use plans, as a package of another name.
+func copyOfModel(t *testing.T) map[string]string {
+	paths, err := filepath.Glob("../model/*.go")
+	if err != nil {
+		t.Fatal(err)
+	}
+	files := map[string]string{}
+	for _, path := range append(paths, "testdata/planning.go.txt") {
+		text, err := os.ReadFile(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		files[strings.TrimSuffix(filepath.Base(path), ".txt")] = string(text)
+	}
+	replace(t, files, bug{file: "store.go", old: "return s.NewMachine(leaseTime, now), nil", new: "return NewPlanning(s.NewMachine(leaseTime, now)), nil"})
+	replace(t, files, bug{file: "model_test.go", old: `"ledgerline/internal/variant/model"`, new: `model "ledgerline/internal/variant/planted"`})
+	return files
+}
+
+func replace(t *testing.T, files map[string]string, b bug) {
+	count := strings.Count(files[b.file], b.old)
+	if count != 1 {
+		t.Fatalf("%s has %q %d times, and should have it once", b.file, b.old, count)
+	}
+	files[b.file] = strings.Replace(files[b.file], b.old, b.new, 1)
+}
+
+// runSuite builds the files and runs a part of the suite on them. It returns what failed, or nothing.
+func runSuite(t *testing.T, files map[string]string, part string) (failure string) {
+	dir := t.TempDir()
+	pkg, err := filepath.Abs("../planted")
+	overlay := map[string]string{}
+	write := func(name string, content []byte) string {
+		if err == nil {
+			err = os.WriteFile(filepath.Join(dir, name), content, 0o600)
+		}
+		return filepath.Join(dir, name)
+	}
+	for name, text := range files {
+		overlay[filepath.Join(pkg, name)] = write(name, []byte(text))
+	}
+	encoded, _ := json.Marshal(map[string]any{"Replace": overlay})
+	program := filepath.Join(dir, "planted.test")
+	out, buildErr := exec.Command("go", "test", "-c", "-vet=off", "-overlay", write("overlay.json", encoded), "-o", program, pkg).CombinedOutput()
+	if err != nil || buildErr != nil {
+		t.Fatalf("building the copy: %v %v\n%s", err, buildErr, out)
+	}
+	out, err = exec.Command(program, "-test.run=Conformance/"+part, "-test.failfast").CombinedOutput()
+	if err == nil {
+		return ""
+	}
+	// Only the suite's own complaints count, and not a crash of the copy.
+	failure = regexp.MustCompile(`(?m)--- FAIL: .*\n\s+\w+\.go:\d+: .{0,160}`).FindString(string(out))
+	if failure == "" || strings.Contains(string(out), "\npanic: ") {
+		t.Fatalf("the copy crashed: %v\n%.3000s", err, out)
+	}
+	return failure
+}
+
+func TestPlantedBugs(t *testing.T) {
+	for _, b := range bugs {
+		t.Run(b.name, func(t *testing.T) {
+			files := copyOfModel(t)
+			replace(t, files, b)
+			if !*planted {
+				return
+			}
+			t.Parallel()
+			failure := runSuite(t, files, b.part)
+			if failure == "" {
+				t.Fatalf("the part %q did not catch it", b.part)
+			}
+			t.Log(failure)
+		})
+	}
+}
+
+// Without this, the copy might fail for some other reason than its bug.
+func TestCopyWithoutBugs(t *testing.T) {
+	if !*planted {
+		t.Skip("needs -planted")
+	}
+	failure := runSuite(t, copyOfModel(t), ".")
+	if failure != "" {
+		t.Fatal(failure)
+	}
+}

@@ -1,0 +1,31 @@
+# What remains
+
+This page lists the known gaps at commit 85b44e3, with what has not been tried. [PROMISES.md](../docs/PROMISES.md) has the limits that are accepted.
+
+## Keeping the cell serving
+
+| Gap | What is known | Not tried |
+|---|---|---|
+| A healthy holder is sometimes overtaken | Once in a fill at 1.5 times the rating, on four cores ([seed 215](independent-checks.md)). Once on three machines of one core, 25 s after ten clean minutes of starvation, while the lab read the tree back. The brake takes over a second to engage. | Engaging it on the first debt; asking a challenger to prove its pace and not only its position. |
+| `judge` gives a starved deployment no verdict | Twice the clocks were measured over 100 ms apart. The measure includes the age of a status, which is long in a busy cell. | Measuring before the fill. |
+| A holder that is reopening its store is taken for hung | It is overtaken and restarted, which begins the opening again. After a power cut that took up to 5 s, below a million files. | Letting the host show progress to its warden. |
+| A returning cell can refuse | After 40 s without a leader, the saved-up load got `OVERLOADED` for a moment. | |
+| The judge is larger than the first, not half its size | [The figures](waiting-for-the-slowest.md#what-remains). | One mechanism for challengers, rivals and races. |
+| The monitor's log frees spare files at a fixed pace | The executors' journals did too, and a simulated seed failed for it. | The same cure. |
+
+## The second specification and its variants
+
+| Gap | What is known | Not tried |
+|---|---|---|
+| **One machine is slower than with the first variants** | [The figures](the-second-variants-in-a-cell.md). | Each read by two seats; no journal in the fourth variant; reads answered beside the journal's sync and not before it. |
+| The gate on drawn trees | Long names or many directories take up to 171 bytes of disk and 7.6 of memory a file. Most draws were run before the stores' last changes. | Compressing names; the gate on fresh draws, on the final stores. |
+| The gate at 200 million files | Promotion took under 10 ms in all four. Two variants did not hold the load, in one run each. | Any run with 4 GB for the process and its page cache together. |
+| The serial stage in a cell | It is under half busy in the gate, but up to 0.65 where nine executors share a machine. | |
+| The worst request | The first listing after very many deletions is unbounded, in the specification too. A light rename can make 16 events. | A bound on both in the rules. |
+| **`TestAHundredHostileUsersEjectNobody` fails at times** | It failed in one run of four of the whole suite. Just after the attack `pages`, during `handles`, the `pebble` holder stood at 1,709 MiB, fell behind and was overtaken with its data. The test is right, and is unchanged. | Profiling that holder. Its collector near the memory limit is the first suspect. |
+| Hostile users | [Five to eight attacks of 34](hostile-users.md) more than double a bystander's p99. A hundred names cost one holder its seat. | The full rating, and separate machines. |
+| A vault's file can settle early | Lease time gained 60 ms on true time after an election, and a longer stall of the leader might give 0.5 s. Leases end by proven time, and are not affected. | Settling by proven time. |
+| The differential test | 100 million operations passed, but only 8 million under the race detector. One process runs out of 32 GB after about 140 seeds, so use `SHARDS`. Stopped machines of two variants stay reachable. | Finding whether the test holds them, or the variants do. An executor that is often seated would then leak. |
+| Tests inside the variants | Their changes have had no second reader. The tables variant's power-cut test now replays from the oldest mark. | |
+| The upgrade test | Its change of the rules is made in the host, since the variants have only one version. | The next real version of the rules. |
+| After an import | Old contents are never collected. A compliance retention on the root itself blocks `store set`. | |

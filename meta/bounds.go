@@ -1,0 +1,57 @@
+package meta
+
+// The limits that spec/SPEC.md adds (§14). It shares the others with the first specification.
+const (
+	SmallXattrBytes = 256
+	OwnerEvents     = 1 << 14
+	SuperuserEvents = 1 << 20
+
+	MaxSteps        = 256
+	LightSteps      = 40
+	HeavySymlinks   = 16
+	LightSymlinks   = 1
+	LightValue      = 4 << 10
+	LightXattrs     = 8
+	LightEventBytes = 4 << 10
+	MaxEventPath    = 1024
+	MaxFeeds        = 4
+	MaxStubs        = 64
+	MaxPlaces       = 64
+	MaxDeadLeases   = 64
+	RevokeBatch     = 16
+
+	LongestTermSeconds = 366 * 24 * 3600
+
+	PurgeWork        = 512
+	PurgeRetryMillis = 20
+	PurgeRetries     = 2048
+	PurgeEvents      = 256
+	PurgeTurns       = 16
+	PurgeSteps       = 128
+)
+
+// The quotas of spec/SPEC.md §10. Each table has a figure for one share of a name, a total
+// at which all but operators are refused, and a total at which they are too. The last is
+// MaxSessions, MaxHandles, MaxLeases, MaxRetries or MaxWatches.
+const (
+	ShareSessions = 2048
+	UserSessions  = 150_000
+
+	ShareHandles = 16384
+	UserHandles  = 750_000
+
+	ShareLeases = 32768
+	UserLeases  = 1_500_000
+
+	// These count units. A retry record is one, and one more for each RetryUnitBytes of its reply.
+	ShareRetries   = 8192
+	UserRetries    = 750_000
+	RetryUnitBytes = 256
+
+	ShareWatches = 16
+	UserWatches  = 3072
+	MaxWatches   = 4096
+
+	// AdminShares is the fewest shares that an administrator has.
+	AdminShares = 32
+)
