@@ -142,7 +142,11 @@ func TestAWrongParentOfAFileWithSeveralLinksIsFound(t *testing.T) {
 			reply.Attr.Parent = meta.Root
 		}
 	})
-	r := offer(t, s, filled(t, s, w), w, misplacing)
+	ns := filled(t, s, w)
+	wantClean(t, offer(t, s, ns, w, defect{}))
+	// A parent is judged only while no write races for the file, and on a starved machine one always does.
+	w.Mix = workload.Mix{workload.Stat: 1}
+	r := offer(t, s, ns, w, misplacing)
 	if !strings.Contains(strings.Join(r.Violations, "\n"), "has parent 1,") {
 		t.Errorf("the violations are %q", r.Violations)
 	}
