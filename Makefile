@@ -12,7 +12,7 @@ DIR ?= cell
 
 export CGO_ENABLED = 0
 
-.PHONY: build run demo test compare gate differential fuzz model-check soak race lint generate simulate mutants trusted-lines
+.PHONY: build run demo test compare gate differential fuzz model-check soak race known known-long lint generate simulate mutants trusted-lines
 
 build:
 	go build -o bin/ ./cmd/...
@@ -33,6 +33,15 @@ test:
 	go test -tags faults -timeout 45m $(UNIT_TESTS)
 	go test -tags faults -timeout 45m -p 1 $(CELL_TESTS)
 	go -C peers/etcd test ./...
+
+# The tests of the README's known issues, which are expected to fail. BUGS is a pattern of their IDs.
+# The long ones need an idle machine, or over five minutes.
+BUGS ?= .*
+known: build
+	go run ./test/known -only '$(BUGS)'
+
+known-long: build
+	go run ./test/known -long -only '$(BUGS)'
 
 # The judge's model check, DEEPER moves beyond the one in `make test`, and the larger models of
 # monitors that come back. Each with the proof that it finds the error when a rule is weakened.
@@ -117,6 +126,7 @@ lint:
 	@unformatted="$$(gofmt -l .)"; test -z "$$unformatted" || { echo "gofmt would change: $$unformatted"; exit 1; }
 	go vet ./...
 	go vet -tags faults ./...
+	go vet -tags faults,known ./...
 	$(STATICCHECK) ./...
 	$(STATICCHECK) -tags faults ./...
 	cd peers/etcd && go vet ./... && $(STATICCHECK) ./...

@@ -1,0 +1,40 @@
+//go:build known
+
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"ledgerline/internal/core/node"
+)
+
+// One machine of three comes back on an old disk that has no room for second stores. Nobody lies,
+// and every variant has durable copies on the other machines. The cell must become whole again.
+func TestAMachinesExecutorsDoNotWaitForEachOther(t *testing.T) {
+	for name, cramped := range map[string]bool{"no room": true, "control": false} {
+		t.Run(name, func(t *testing.T) {
+			for seed := range uint64(6) {
+				w := newWorld(seed, nil)
+				w.deployed = true
+				_, err := w.simulate(staged(func(c cast) {
+					for _, e := range c.badDiskMachine.nodesOf(node.Executor) {
+						e.cramped = cramped
+					}
+					c.runUntil(c.now + 5*time.Second)
+					old := c.badDiskMachine.image()
+					c.runUntil(c.now + 25*time.Second)
+					c.replaceDisk(0, old)
+				}))
+				if err != nil {
+					t.Errorf("%.150s", err)
+					for _, e := range w.sitesOf(node.Executor) {
+						if e.waiting != "" {
+							t.Logf("%s on %s waits: %s", e.ID, e.machine.warden.ID, e.waiting)
+						}
+					}
+				}
+			}
+		})
+	}
+}

@@ -1,0 +1,52 @@
+package main
+
+import (
+	"errors"
+	"os"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+)
+
+func TestTheReadmeAndTheListNameTheSameTests(t *testing.T) {
+	issues, err := parse(list)
+	if err != nil {
+		t.Fatal(err)
+	}
+	readme, err := os.ReadFile("../../README.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, section, _ := strings.Cut(string(readme), "\n## Known issues\n")
+	for _, i := range issues {
+		if !strings.Contains(section, "`"+i.name+"`") {
+			t.Errorf("the README's known issues lack %s of %s", i.name, i.bug)
+		}
+	}
+	for _, named := range regexp.MustCompile("`(Test\\w+)`").FindAllStringSubmatch(section, -1) {
+		if !slices.ContainsFunc(issues, func(i issue) bool { return i.name == named[1] }) {
+			t.Errorf("issues.txt lacks %s", named[1])
+		}
+	}
+}
+
+func TestOnlyItsOwnReasonShowsABug(t *testing.T) {
+	i := issue{reason: regexp.MustCompile("was lost")}
+	failure := errors.New("exit status 1")
+	for _, c := range []struct {
+		printed string
+		err     error
+		want    verdict
+	}{
+		{"a write was lost", failure, shown},
+		{"the cell did not start", failure, unexplained},
+		{"nothing was lost", nil, passed},
+		{"--- SKIP: TestIt", nil, skipped},
+	} {
+		got := i.judge(c.printed, c.err)
+		if got != c.want {
+			t.Errorf("%q with %v: %s; want %s", c.printed, c.err, got, c.want)
+		}
+	}
+}

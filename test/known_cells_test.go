@@ -1,0 +1,224 @@
+//go:build known
+
+package test
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"ledgerline/client"
+	"ledgerline/meta"
+)
+
+// PROMISES.md: "A stale map gives no wrong answer". Each write here names the version that the
+// file has, or a lease on that very file, and nobody else changes it.
+func TestAConditionalWriteFindsItsCell(t *testing.T) {
+	c := startIdleCluster(t, "--cells", "2", "--gateways", "1")
+	stale, maker := c.join(c.admin), c.join(c.admin)
+	if _, err := stale.client.Stat(c.ctx, "/films"); !errors.Is(err, meta.NotFound) {
+		t.Fatal(err)
+	}
+	c.ok(maker.MakeVolume(c.ctx, "/films", 0o755, "cell-1"))
+	c.ok(maker.MakeVolume(c.ctx, "/index", 0o755, "cell-0"))
+	c.ok(maker.Symlink(c.ctx, "/films", "/index/films"))
+	reel, err := maker.Create(c.ctx, "/films/reel", 0o644, client.Content{})
+	c.must(err)
+
+	t.Run("with a stale map", func(t *testing.T) {
+		for range 3 {
+			if _, err = stale.Do(c.ctx, &meta.Request{Op: meta.OpSetAttr, Path: "/films/reel", IfVersion: reel.Version}); err == nil {
+				return
+			}
+		}
+		t.Errorf("three times, a write on the condition of the file's present version gave: %v", err)
+	})
+	t.Run("through a symlink", func(t *testing.T) {
+		const path = "/index/films/reel"
+		attr, err := maker.client.Stat(c.ctx, path)
+		c.must(err)
+		if _, err := maker.Do(c.ctx, &meta.Request{Op: meta.OpSetAttr, Path: path, IfVersion: attr.Version}); err != nil {
+			t.Errorf("a write on the condition of the version that Stat gave for the same path: %v", err)
+		}
+		lease, err := maker.Acquire(c.ctx, path, meta.Exclusive, time.Minute)
+		c.must(err)
+		if _, err := maker.Do(c.ctx, &meta.Request{Op: meta.OpSetAttr, Path: path, Lease: lease.ID}); err != nil {
+			t.Errorf("a write fenced by a lease that was taken on the same path: %v", err)
+		}
+		if printed, err := c.try(c.Config(), "hold", "-r", "case-1138", "/index/films"); err != nil {
+			t.Errorf("hold -r: %s", printed)
+		}
+	})
+}
+
+// DEPLOYMENT.md: "A client's copy of the map may be of any age", and "A cell that is down stops only its own volumes".
+func TestACellThatIsDownStopsOnlyItsOwnVolumes(t *testing.T) {
+	c := startIdleCluster(t, "--cells", "2", "--gateways", "1")
+	config, network := c.behind(c.admin, 0)
+	old, maker := c.join(config), c.join(c.admin)
+	if _, err := old.client.Stat(c.ctx, "/films"); !errors.Is(err, meta.NotFound) {
+		t.Fatal(err)
+	}
+	c.ok(maker.MakeVolume(c.ctx, "/films", 0o755, "cell-1"))
+	c.ok(maker.Create(c.ctx, "/films/reel", 0o644, client.Content{}))
+
+	network.vanished.Store(1)
+	c.ok(c.dial(config).Stat(c.ctx, "/films/reel")) // a new client finds it
+	for try := range 4 {
+		if _, err := old.client.Stat(c.ctx, "/films/reel"); err != nil {
+			t.Errorf("try %d: cell-0 is down, /films is in cell-1, and the older client gets: %v", try+1, err)
+		}
+	}
+}
+
+// PROMISES.md, P2: "an explicit error instead, within 5 s". Options.Patience is 4 s.
+func TestTopLevelMkdirsFailInTime(t *testing.T) {
+	c := startIdleCluster(t, "--cells", "2", "--gateways", "1")
+	config, network := c.behind(c.admin, 0)
+	maker := c.join(config)
+	network.vanished.Store(1)
+	waits := make([]time.Duration, 8)
+	var making sync.WaitGroup
+	for i := range waits {
+		making.Go(func() {
+			began := time.Now()
+			_, _ = maker.Mkdir(c.ctx, fmt.Sprint("/v", i), 0o755)
+			waits[i] = time.Since(began).Round(time.Second / 10)
+		})
+	}
+	making.Wait()
+	if slices.Sort(waits); slices.Max(waits) > 10*time.Second {
+		t.Errorf("with the first cell down, eight Mkdirs at once were answered after %v", waits)
+	}
+}
+
+// DEPLOYMENT.md: "The Go client, the commands and the mount see one tree", and a change to the
+// root's mode "goes to every cell in turn". Here the root is reached through a handle.
+func TestTheRootIsOneThroughAHandle(t *testing.T) {
+	c := startIdleCluster(t, "--cells", "2", "--gateways", "1")
+	admin, user := c.join(c.admin), c.join(c.load(c.issue("ada", 1000)))
+	c.ok(admin.MakeVolume(c.ctx, "/films", 0o755, "cell-1"))
+	c.must(admin.Rename(c.ctx, "/films", "/reels", 0))
+	root, err := admin.Open(c.ctx, "/", meta.Read)
+	c.must(err)
+
+	if reply, err := admin.Do(c.ctx, &meta.Request{Op: meta.OpList, Handle: root.ID}); err == nil {
+		var listed []string
+		for name, attr := range reply.Page.All() {
+			if attr.Type == meta.TypeSymlink {
+				name += " -> " + attr.Text
+			}
+			listed = append(listed, name)
+		}
+		if !slices.Equal(listed, []string{"reels"}) {
+			t.Errorf("the root holds only the directory reels, and lists as %q", listed)
+		}
+	}
+	if _, err := admin.Do(c.ctx, &meta.Request{Op: meta.OpSetAttr, Handle: root.ID, Set: meta.SetMode, Mode: 0o755}); err == nil {
+		if _, err := user.Mkdir(c.ctx, "/films", 0o755); err == nil {
+			t.Error("the root's mode was set to 755, and an ordinary user still made a volume")
+		}
+	}
+}
+
+// Ada's record is under compliance retention in her volume, to which nobody else may write.
+// Whatever Mallory does, its path must lead to it.
+func TestNobodyTakesOverAnothersVolume(t *testing.T) {
+	c := startIdleCluster(t, "--cells", "2", "--gateways", "1")
+	adaConfig, mallory := c.issue("ada", 1000), c.issue("mallory", 1001)
+	ada := c.join(c.load(adaConfig))
+	deposit := func(volume, cell string) {
+		c.ok(ada.MakeVolume(c.ctx, volume, 0o755, cell))
+		c.ok(ada.Create(c.ctx, volume+"/deed", 0o444, client.Content{Size: 1, Digest: meta.Digest{1}, Locator: "genuine"}))
+		c.ok(ada.Retain(c.ctx, volume+"/deed", meta.Compliance, time.Now().Add(24*time.Hour)))
+	}
+	// forge uses only the everyday commands. It may fail at any step.
+	forge := func(t *testing.T, dir string) {
+		for _, line := range []string{
+			"mkdir " + dir, "touch " + dir + "/deed", "point " + dir + "/deed --size 1 --locator forged --digest " + strings.Repeat("02", 32),
+		} {
+			if printed, err := c.try(mallory, strings.Fields(line)...); err != nil {
+				t.Logf("%s: %s", line, printed)
+			}
+		}
+	}
+	expect := func(t *testing.T, reader *client.Client, path string) {
+		t.Helper()
+		if attr, err := reader.Stat(c.ctx, path); err != nil {
+			t.Errorf("%s gives %v", path, err)
+		} else if attr.Locator != "genuine" {
+			t.Errorf("%s leads to a file of user %d with the locator %q", path, attr.UID, attr.Locator)
+		}
+	}
+	for _, cell := range []string{"cell-0", "cell-1"} {
+		c.run(mallory, "mkdir", "--cell", cell, "/in-"+cell)
+		c.run(mallory, "ln", "-s", "/", "/in-"+cell+"/root")
+	}
+
+	t.Run("by a forward that she left earlier", func(t *testing.T) {
+		c.run(mallory, "mkdir", "--cell", "cell-1", "/deeds")
+		c.run(mallory, "rmdir", "/deeds")
+		deposit("/deeds", "cell-1")
+		_, _ = c.try(mallory, "rm", "/in-cell-0/root/deeds")
+		forge(t, "/in-cell-0/root/deeds")
+		expect(t, c.dial(c.admin), "/deeds/deed")
+	})
+	t.Run("through Ada's own symlink, with no fault", func(t *testing.T) {
+		deposit("/wills", "cell-0")
+		c.ok(ada.MakeVolume(c.ctx, "/index", 0o755, "cell-1"))
+		c.ok(ada.Symlink(c.ctx, "/wills/deed", "/index/latest"))
+		expect(t, ada.client, "/index/latest")
+		forge(t, "/in-cell-1/root/wills")
+		expect(t, ada.client, "/index/latest")
+	})
+	t.Run("after one reply that takes 300 ms", func(t *testing.T) {
+		deposit("/maps", "cell-0")
+		forge(t, "/in-cell-1/root/maps")
+		config, network := c.behind(c.admin, 0)
+		reader := c.dial(config)
+		c.ok(reader.Stat(c.ctx, "/in-cell-0"))
+		network.replyDelay.Store(int64(300 * time.Millisecond))
+		c.ok(reader.Stat(c.ctx, "/maps"))
+		network.replyDelay.Store(0)
+		time.Sleep(2 * time.Second)
+		expect(t, reader, "/maps/deed")
+	})
+	t.Run("by an honest move through a symlink", func(t *testing.T) {
+		c.ok(ada.MakeVolume(c.ctx, "/inbox", 0o755, "cell-1"))
+		c.ok(ada.Symlink(c.ctx, "..", "/inbox/up"))
+		c.ok(ada.Create(c.ctx, "/inbox/letter", 0o644, client.Content{Locator: "genuine"}))
+		if _, err := c.try(adaConfig, "mv", "/inbox/letter", "/inbox/up"); err == nil {
+			expect(t, c.dial(c.admin), "/letter")
+		}
+	})
+}
+
+// In a cluster of several cells, a volume that is root's, held throughout, must not be replaceable by a user.
+func TestAHeldVolumeKeepsItsPath(t *testing.T) {
+	c := startCellOfUsers(t, append([]string{"--cells", "2", "--gateways", "1"}, smallCell...)...)
+	mallory := c.user("mallory", 1000)
+	c.admin.run("mkdir", "--cell", "cell-0", "/first")
+	mallory.run("mkdir", "--cell", "cell-1", "/deeds")
+	mallory.run("rmdir", "/deeds")
+
+	c.admin.run("mkdir", "/deeds")
+	deed := c.admin.do(fileRequest("deeds/1871", 1)).Attr
+	c.admin.run("hold", "-r", "case-1138", "/deeds")
+
+	for _, args := range [][]string{{"ln", "-s", "/", "/up"}, {"rm", "/up/deeds"}, {"mkdir", "--cell", "cell-0", "/deeds"}, {"touch", "/deeds/1871"}} {
+		if printed, err := runAs(mallory.config, args...); err != nil {
+			t.Logf("%v: %s", args, printed)
+		}
+	}
+	now, err := dialAs(t, c.Config(), 0).try(meta.Request{Op: meta.OpStat, Path: "deeds/1871"})
+	if err != nil {
+		t.Fatalf("an ordinary user made root's held file unreachable: %v", err)
+	}
+	if now.Attr.Inode != deed.Inode {
+		t.Errorf("/deeds/1871 was root's inode %d, under a hold like its directory; it is now inode %d of uid %d, with holds %q", deed.Inode, now.Attr.Inode, now.Attr.UID, now.Attr.Holds)
+	}
+}

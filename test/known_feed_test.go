@@ -1,0 +1,131 @@
+//go:build known
+
+package test
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"ledgerline/api"
+	"ledgerline/client"
+	"ledgerline/meta"
+)
+
+// cReadFeed reads until it meets the event of a name, or an error, or has waited three seconds.
+func cReadFeed(ctx context.Context, watcher *client.Watcher, until string) (paths []string, err error) {
+	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
+	defer cancel()
+	for {
+		event, err := watcher.Next(ctx)
+		if err != nil {
+			return paths, err
+		}
+		if paths = append(paths, event.Path); event.Path == until {
+			return paths, nil
+		}
+	}
+}
+
+// ledgerline.proto: Watch "starts recording the changes beneath a directory ... and streams them".
+func TestAGRPCWatchStaysWithItsDirectory(t *testing.T) {
+	c := startIdleCluster(t)
+	writer, gateway := c.join(c.admin), api.NewMetadataClient(c.grpc(c.admin, 0))
+	c.ok(writer.Mkdir(c.ctx, "/live", 0o755))
+	c.ok(writer.Mkdir(c.ctx, "/spare", 0o755))
+	c.ok(writer.client.Watch(c.ctx, "/spare", 0))
+
+	t.Run("by a handle", func(t *testing.T) {
+		handle, err := writer.Open(c.ctx, "/live", meta.Read)
+		c.must(err)
+		stream, err := gateway.Watch(t.Context(), &api.ChangesRequest{Handle: handle.ID, Session: writer.ID()})
+		c.must(err)
+		if _, err := stream.Recv(); err != nil {
+			t.Errorf("a Watch by a handle and its session gives: %v", err)
+		}
+	})
+	t.Run("through a rename", func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(c.ctx, 3*time.Second)
+		defer cancel()
+		stream, err := gateway.Watch(ctx, &api.ChangesRequest{Path: "/live"})
+		c.must(err)
+		c.ok(stream.Recv())
+		c.ok(writer.Create(c.ctx, "/spare/elsewhere", 0o644, client.Content{}))
+		c.ok(writer.Create(c.ctx, "/live/wanted", 0o644, client.Content{}))
+		c.must(writer.Rename(c.ctx, "/live", "/spare", meta.Exchange))
+		c.ok(writer.Create(c.ctx, "/live/elsewhere-too", 0o644, client.Content{}))
+		c.ok(writer.Create(c.ctx, "/spare/wanted-too", 0o644, client.Content{}))
+		var seen []string
+		for {
+			reply, err := stream.Recv()
+			if err != nil {
+				if ctx.Err() != nil && (len(seen) != 2 || seen[0] != "wanted" || seen[1] != "wanted-too") {
+					t.Errorf("with no error, the stream gave %q; the directory's changes were wanted and wanted-too", seen)
+				}
+				return
+			}
+			for _, event := range reply.Events {
+				seen = append(seen, event.Path)
+			}
+		}
+	})
+}
+
+// An administrator watches a user's directory. PROMISES.md: "The change feed loses and repeats
+// nothing"; Watcher.Next "loses nothing". Each change must be shown, or else the gap must be.
+func TestTheFeedHasNoSilentGap(t *testing.T) {
+	c := startIdleCluster(t)
+	auditor, owner := c.dial(c.admin), c.join(c.load(c.issue("mallory", 1001)))
+	watch := func(dir string) *client.Watcher {
+		c.ok(owner.Mkdir(c.ctx, dir, 0o755))
+		c.ok(owner.Create(c.ctx, dir+"/evidence", 0o644, client.Content{}))
+		watcher, err := auditor.Watch(c.ctx, dir, 0)
+		c.must(err)
+		return watcher
+	}
+
+	t.Run("the owner stops the recording for a moment", func(t *testing.T) {
+		watcher := watch("/a")
+		var reading sync.WaitGroup
+		var paths []string
+		var err error
+		reading.Go(func() { paths, err = cReadFeed(c.ctx, watcher, "after") })
+		time.Sleep(200 * time.Millisecond)
+		var writing sync.WaitGroup
+		for _, request := range []meta.Request{
+			{Op: meta.OpUnwatch, Path: "/a"}, {Op: meta.OpUnlink, Path: "/a/evidence"}, {Op: meta.OpWatch, Path: "/a"}, {Op: meta.OpCreate, Path: "/a/after"},
+		} {
+			writing.Add(1)
+			owner.Go(&request, func(*meta.Reply, error) { writing.Done() })
+		}
+		writing.Wait()
+		reading.Wait()
+		if _, gone := auditor.Stat(c.ctx, "/a/evidence"); errors.Is(gone, meta.NotFound) && err == nil && len(paths) == 1 {
+			t.Errorf("/a/evidence was removed; a watcher that was reading throughout saw only %q, and no error", paths)
+		}
+	})
+	t.Run("the change is 128 directories down", func(t *testing.T) {
+		watcher, deep := watch("/b"), "/b"+strings.Repeat("/d", 128)
+		c.ok(owner.MkdirAll(c.ctx, deep, 0o755))
+		if _, err := owner.Create(c.ctx, deep+"/hidden", 0o644, client.Content{}); err != nil {
+			return // a bound on the depth is a fix too
+		}
+		c.ok(owner.Create(c.ctx, "/b/after", 0o644, client.Content{}))
+		if paths, err := cReadFeed(c.ctx, watcher, "after"); err == nil && !strings.Contains(strings.Join(paths, " "), "hidden") {
+			t.Errorf("a file was made beneath the directory; the watcher saw %d other events, and no error", len(paths))
+		}
+	})
+	t.Run("the directory is removed", func(t *testing.T) {
+		watcher := watch("/c")
+		c.must(owner.Unlink(c.ctx, "/c/evidence"))
+		if owner.Rmdir(c.ctx, "/c") != nil {
+			return
+		}
+		if _, err := cReadFeed(c.ctx, watcher, "evidence"); err != nil && !errors.Is(err, meta.CursorExpired) {
+			t.Errorf("the removal of /c/evidence was recorded, but can never be read: %v", err)
+		}
+	})
+}

@@ -1,0 +1,162 @@
+//go:build known
+
+package test
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/netip"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+
+	"ledgerline/api"
+	"ledgerline/client"
+	"ledgerline/internal/daemon/pki"
+)
+
+// grpc connects the user to the first gateway with plain gRPC.
+func (u *cellUser) grpc() *grpc.ClientConn {
+	config, err := client.LoadConfig(u.config)
+	setUp(u.t, err)
+	own, err := pki.ReadCredentials(config.Authority, config.Certificate, config.Key)
+	setUp(u.t, err)
+	conn, err := grpc.NewClient("passthrough:///"+config.Cells[0].Gateways[0], grpc.WithTransportCredentials(credentials.NewTLS(own.ClientConfig(config.Cells[0].Name))))
+	setUp(u.t, err)
+	u.t.Cleanup(func() { conn.Close() })
+	return conn
+}
+
+// A stranger with no certificate opens TCP connections to the gateway and closes them, sending
+// nothing. SECURITY.md assumes "any client that sends anything"; honest clients must still get in.
+func TestStrangersLockNoClientOut(t *testing.T) {
+	t.Setenv("GOMAXPROCS", "2") // for the nodes: a gateway's ration is 500 connections a second for each core
+	c := startIdleCluster(t, "--gateways", "1")
+	address := c.admin.Cells[0].Gateways[0]
+	connected := c.dial(c.admin)
+	newcomers := func() (failed int, first error) {
+		var mu sync.Mutex
+		var all sync.WaitGroup
+		for range 20 {
+			all.Go(func() {
+				newcomer, err := client.Dial(c.ctx, c.admin, client.Options{})
+				if err == nil {
+					_, err = newcomer.Stat(c.ctx, "/")
+					newcomer.Close()
+				}
+				mu.Lock()
+				defer mu.Unlock()
+				if err != nil {
+					failed, first = failed+1, err
+				}
+			})
+			time.Sleep(250 * time.Millisecond)
+		}
+		all.Wait()
+		return failed, first
+	}
+	if failed, err := newcomers(); failed > 0 {
+		t.Fatalf("with no stranger, %d clients failed: %v", failed, err)
+	}
+
+	ctx, stop := context.WithTimeout(c.ctx, 30*time.Second)
+	var strangers sync.WaitGroup
+	defer strangers.Wait()
+	defer stop()
+	var opened atomic.Int64
+	began := time.Now()
+	for range 32 {
+		strangers.Go(func() {
+			for dialer := (net.Dialer{Timeout: 5 * time.Millisecond}); ctx.Err() == nil; time.Sleep(5 * time.Millisecond) {
+				if conn, err := dialer.Dial("tcp", address); err == nil {
+					opened.Add(1)
+					_ = conn.(*net.TCPConn).SetLinger(0)
+					conn.Close()
+				}
+			}
+		})
+	}
+	time.Sleep(5 * time.Second)
+	failed, err := newcomers()
+	asked := time.Now()
+	c.ok(connected.Stat(c.ctx, "/"))
+	t.Logf("the stranger opened %.0f connections a second; a client that was connected already was answered in %v",
+		float64(opened.Load())/time.Since(began).Seconds(), time.Since(asked))
+	if failed > 0 {
+		t.Errorf("%d of 20 honest clients could not connect: %v", failed, err)
+	}
+}
+
+// Somebody with no certificate must not be able to keep clients from every gateway.
+func TestEmptyConnectionsDelayNoCommand(t *testing.T) {
+	c := startCellOfUsers(t, smallCell...)
+	config, err := client.LoadConfig(c.Config())
+	setUp(t, err)
+	c.admin.run("ls", "/")
+	b := c.bystander()
+	ctx, stop := context.WithTimeout(context.Background(), 60*time.Second)
+	var flood sync.WaitGroup
+	defer flood.Wait()
+	defer stop()
+	var made atomic.Int64
+	began := time.Now()
+	flood.Go(func() {
+		for ctx.Err() == nil {
+			for _, gateway := range config.Cells[0].Gateways {
+				// A connection that is reset at once still takes its turn in the queue.
+				address := netip.MustParseAddrPort(gateway)
+				fd, _ := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
+				unix.SetsockoptLinger(fd, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1})
+				unix.Connect(fd, &unix.SockaddrInet4{Addr: address.Addr().As4(), Port: int(address.Port())})
+				unix.Close(fd)
+				made.Add(1)
+			}
+		}
+	})
+	time.Sleep(5 * time.Second)
+	var took []time.Duration
+	failed := 0
+	for range 5 {
+		tried := time.Now()
+		if _, err := runAs(c.Config(), "ls", "/"); err != nil {
+			failed++
+		}
+		took = append(took, time.Since(tried).Round(time.Millisecond))
+	}
+	if gap, _ := b.report(); failed > 0 || slices.Min(took) > time.Second {
+		t.Errorf("under %.0f empty connections a second to each gateway, `ls` took %v and failed %d times, while a client that was connected waited %v at most",
+			float64(made.Load())/3/time.Since(began).Seconds(), took, failed, gap)
+	}
+}
+
+// Each gateway "reads at most 32 MB a second from a user".
+func TestUnaryCallsAreRationed(t *testing.T) {
+	c := startCellOfUsers(t, smallCell...)
+	conn := c.user("mallory", 1000).grpc()
+	const seconds, size = 5, 250_000
+	ctx, stop := context.WithTimeout(context.Background(), seconds*time.Second)
+	defer stop()
+	var read atomic.Int64
+	var senders sync.WaitGroup
+	for range 8 {
+		senders.Go(func() {
+			for junk := (&api.PathRequest{Path: strings.Repeat("j", size)}); ctx.Err() == nil; {
+				if _, err := api.NewMetadataClient(conn).Stat(ctx, junk); strings.Contains(fmt.Sprint(err), "NAME_TOO_LONG") {
+					read.Add(size)
+				}
+			}
+		})
+	}
+	senders.Wait()
+	if rate := read.Load() / seconds / 1e6; rate > 40 {
+		t.Errorf("one gateway read and parsed %d MB a second of one user's junk", rate)
+	}
+}

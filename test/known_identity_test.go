@@ -1,0 +1,200 @@
+//go:build known
+
+package test
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"ledgerline/client"
+	"ledgerline/internal/fault"
+	"ledgerline/internal/lab/cell"
+	"ledgerline/internal/lab/workload"
+	"ledgerline/meta"
+)
+
+// Once `cert revoke` has said that a client is revoked, that client must be out.
+func TestARevocationBarsTheClient(t *testing.T) {
+	c := startCellOfUsers(t, smallCell...)
+	expectBarred := func(t *testing.T, u *cellUser, argument string) {
+		printed, err := runAs(c.Config(), "cert", "revoke", argument)
+		if err != nil {
+			return
+		}
+		time.Sleep(2 * time.Second)
+		if _, err := u.try(fileRequest(strings.ReplaceAll(t.Name(), "/", "-"), 1)); err == nil {
+			t.Errorf("the command printed %q, and the client, which did nothing special, still writes", printed)
+		}
+	}
+	certificateOf := func(u *cellUser) string { return filepath.Join(filepath.Dir(u.config), "certificate.pem") }
+	t.Run("control", func(t *testing.T) {
+		eve := c.user("eve", 1002)
+		expectBarred(t, eve, certificateOf(eve))
+	})
+	t.Run("after a renewal", func(t *testing.T) {
+		mallory := c.user("mallory", 1000)
+		c.issue("mallory", "--uid", "1000", "--gid", "1000")
+		expectBarred(t, mallory, certificateOf(mallory))
+	})
+	t.Run("by its name", func(t *testing.T) { expectBarred(t, c.user("ada", 1001), "ada") })
+}
+
+// "One that has just started passes on no request until it has the list." `admit` can lose confirmed writes.
+func TestARevokedAdministratorCannotAdmit(t *testing.T) {
+	c := startCellOfUsersWith(t, cell.Options{Machines: 3, Settings: "standbys = 0\nvariants = [\"pebble\", \"bolt\", \"sqlite\"]\n"})
+	former := c.issue("former", "--admin")
+	c.admin.run("cert", "revoke", filepath.Join(filepath.Dir(former), "certificate.pem"))
+	time.Sleep(time.Second)
+	if printed, err := runAs(former, "status"); err == nil {
+		t.Fatalf("the revocation has no effect: %s", printed)
+	}
+
+	// The power fails, and one machine does not boot.
+	var off []int
+	for _, machine := range []string{"a", "b", "c"} {
+		incident, err := c.Inject(patientContext(t), cell.OnMachine(cell.Kill, machine).Lasting(time.Hour))
+		setUp(t, err)
+		off = append(off, incident)
+	}
+	setUp(t, c.Heal(off[1]))
+	setUp(t, c.Heal(off[2]))
+	_, err := c.Await(patientContext(t), func(s cell.Status) bool {
+		return s.Stale && strings.Count(strings.Join(s.Alarms, " "), "`ledgerline admit`") >= 2
+	})
+	setUp(t, err)
+
+	printed, err := runAs(former, "admit")
+	if err == nil {
+		led := holdsWithin(10*time.Second, func() bool { return !c.Status().Stale })
+		t.Errorf("a revoked administrator's `ledgerline admit` was obeyed (%q); the monitors went on without the third machine: %v", printed, led)
+	}
+}
+
+// OPERATIONS.md says to revoke the administrator's certificate when it is misused. Keys must still be rotatable afterwards.
+func TestKeysRotateAfterTheAdministratorIsRevoked(t *testing.T) {
+	c := startCellOfUsers(t, smallCell...)
+	ops := dialAs(t, c.issue("ops", "--admin"), 0)
+	ops.run("cert", "revoke", filepath.Join(c.dir, "admin", "certificate.pem"))
+	ops.run("cert", "rotate", "--dir", c.dir)
+	if printed, err := runAs(ops.config, "cert", "progress", "--dir", c.dir, "--config", ops.config); err != nil {
+		t.Errorf("cert progress, and so cert retire, fails for another administrator: %s", printed)
+	}
+}
+
+// Renewing into a client's folder must write nothing outside it.
+func TestARenewalFollowsNoLink(t *testing.T) {
+	c := startCellOfUsers(t, smallCell...)
+	folder := filepath.Dir(c.issue("mallory", "--uid", "1000", "--gid", "1000"))
+	authority := filepath.Join(c.dir, "keys", "authority.pem")
+	before, err := os.ReadFile(authority)
+	setUp(t, err)
+	setUp(t, os.Symlink(authority, filepath.Join(folder, "key.pem.new"))) // the folder's owner can do that
+	runAs(c.Config(), "cert", "issue", "mallory", "--dir", c.dir, "--out", folder, "--uid", "1000", "--gid", "1000")
+	if after, _ := os.ReadFile(authority); string(after) != string(before) {
+		printed, _ := runAs(c.Config(), "cert", "issue", "ada", "--dir", c.dir, "--out", folder+"2", "--admin")
+		t.Errorf("the renewal overwrote the only copy of the authority's key; the next cert issue says: %s", printed)
+	}
+}
+
+// "That console shows an administrator's status, but no file's name."
+func TestTheConsoleShowsNoFileName(t *testing.T) {
+	c := startCellOfUsers(t)
+	printed, err := os.ReadFile(c.Log())
+	setUp(t, err)
+	address := regexp.MustCompile(`console: (\S+)`).FindSubmatch(printed)[1]
+	c.admin.mkdir("private", 0o700)
+	c.admin.do(fileRequest("private/f", 1))
+	setUp(t, sendPipelined(patientContext(t), c.admin.Go, 60_000, 256, func(i int) meta.Request {
+		return meta.Request{Op: meta.OpLink, Path: "private/f", ToPath: fmt.Sprintf("private/informant-%05d-%s", i, strings.Repeat("x", 200))}
+	}))
+	for i := range 4 {
+		f := cell.Of(fault.CorruptState, workload.Standby)
+		f.Inode = c.admin.do(fileRequest(fmt.Sprint("f", i), 1)).Attr.Inode
+		_, err = c.Inject(patientContext(t), f)
+		setUp(t, err)
+		_, err = c.Await(patientContext(t), func(s cell.Status) bool { return len(s.Ejections) > i && s.Whole() })
+		setUp(t, err)
+		time.Sleep(2 * time.Second)
+		request, _ := http.NewRequestWithContext(context.Background(), "GET", string(address)+"state.json", nil)
+		response, err := http.DefaultClient.Do(request)
+		setUp(t, err)
+		text, _ := io.ReadAll(response.Body)
+		var shown client.Status
+		setUp(t, json.Unmarshal(text, &shown))
+		for _, e := range shown.Cells[0].Ejections {
+			if at := slices.IndexFunc(e.Evidence, func(item client.Evidence) bool { return strings.Contains(string(item.Subject), "informant") }); at >= 0 {
+				t.Fatalf("with no password, the console shows a name from a 0700 directory: %.40q", e.Evidence[at].Subject)
+			}
+		}
+	}
+}
+
+// A user who has no rights to an inode must not be able to change its attributes, nor any user those that Linux keeps for root.
+func TestOnlyTheOwnerChangesASymlinksXattrs(t *testing.T) {
+	c := startCellOfUsers(t, smallCell...)
+	mallory := c.user("mallory", 1000)
+	c.admin.mkdir("etc", 0o755)
+	c.admin.do(meta.Request{Op: meta.OpSymlink, Path: "etc/current", Value: "v2"})
+	c.admin.do(meta.Request{Op: meta.OpSetXattr, Path: "etc/current", Name: "trusted.checked", Value: "yes"})
+	mallory.do(fileRequest("own", 1))
+	for what, request := range map[string]meta.Request{
+		"read root's trusted.* attribute":                {Op: meta.OpGetXattr, Path: "etc/current", Name: "trusted.checked"},
+		"overwrite it, on root's symlink":                {Op: meta.OpSetXattr, Path: "etc/current", Name: "trusted.checked", Value: "no"},
+		"add 64 KiB to root's symlink":                   {Op: meta.OpSetXattr, Path: "etc/current", Name: "user.junk", Value: strings.Repeat("j", meta.MaxXattrValue)},
+		"set a trusted.* attribute on a file of its own": {Op: meta.OpSetXattr, Path: "own", Name: "trusted.checked", Value: "yes"},
+	} {
+		if _, err := mallory.try(request); err == nil {
+			t.Errorf("an ordinary user could %s", what)
+		}
+	}
+}
+
+// A mere reader must not be able to keep a file's owner from every lease and lock, after the file is closed to it and its certificate revoked.
+func TestARevokedReaderHoldsNothing(t *testing.T) {
+	c := startCellOfUsers(t, smallCell...)
+	ada, mallory := c.user("ada", 1001), c.user("mallory", 1000)
+	ada.do(fileRequest("ledger", 1))
+	ctx := patientContext(t)
+	reader := mallory.session(time.Hour)
+	opened, err := reader.Do(ctx, &meta.Request{Op: meta.OpOpen, Path: "ledger", Access: meta.Read, LeaseMode: meta.Shared, TTL: meta.MaxTTLMillis})
+	setUp(t, err)
+	sendPipelined(ctx, reader.Go, meta.MaxLocks, 64, func(int) meta.Request {
+		return meta.Request{Op: meta.OpAcquire, Handle: opened.Handle, Space: meta.Fcntl, Start: 1 << 62, Length: 1, LeaseMode: meta.Shared, TTL: meta.MaxTTLMillis}
+	})
+	ada.do(meta.Request{Op: meta.OpSetAttr, Path: "ledger", Set: meta.SetMode, Mode: 0o600})
+	c.admin.run("cert", "revoke", strings.TrimSuffix(mallory.config, "client.toml")+"certificate.pem")
+	time.Sleep(3 * time.Second)
+
+	owner := ada.session(time.Minute)
+	if _, err := owner.Acquire(ctx, "ledger", meta.Exclusive, time.Minute); err != nil {
+		t.Errorf("the owner's exclusive lease: %v", err)
+	}
+	handle, err := owner.Open(ctx, "ledger", meta.Read|meta.Write)
+	setUp(t, err)
+	if _, err := handle.Lock(ctx, meta.Flock, meta.Range{}, meta.Shared, time.Minute); err != nil {
+		t.Errorf("the owner's shared flock, which conflicts with nothing: %v", err)
+	}
+}
+
+// A user must not be able to learn the contents of a file that it may not read.
+func TestStatHidesTheDigestOfAnUnreadableFile(t *testing.T) {
+	c := startCellOfUsers(t, smallCell...)
+	setUp(t, os.WriteFile(filepath.Join(c.mount(), "pin"), []byte("493817\n"), 0o600))
+	attr := c.user("mallory", 1000).do(meta.Request{Op: meta.OpStat, Path: "pin"}).Attr
+	for guess := range 1_000_000 {
+		if text := fmt.Sprintf("%06d\n", guess); sha256.Sum256([]byte(text)) == attr.Digest {
+			t.Errorf("from a Stat, an ordinary user knows that root's 0600 file holds %q", text)
+		}
+	}
+}

@@ -1,0 +1,252 @@
+//go:build known
+
+package test
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"ledgerline/internal/core/wal"
+	"ledgerline/internal/core/wire"
+	"ledgerline/internal/daemon/disk"
+	"ledgerline/internal/fault"
+	"ledgerline/internal/lab/cell"
+	"ledgerline/meta"
+)
+
+// rPadSignature does to an executor's own folder what a liar could. It lengthens the
+// signature of its last certificate but one, which is the one field that nothing proves.
+func rPadSignature(d *disaster, n cell.Node, padding int) {
+	const header = 1 + 8
+	var records [][]byte
+	var certificates []int
+	folder := disk.Dir(n.Dir)
+	d.must(wal.Read(folder, "checkpoints", func(_ wal.Location, record []byte) error {
+		if record[0] == 'C' {
+			certificates = append(certificates, len(records))
+		}
+		records = append(records, slices.Clone(record))
+		return nil
+	}))
+	at := certificates[len(certificates)-2]
+	certificate := new(wire.Certificate)
+	d.must(proto.Unmarshal(records[at][header:], certificate))
+	certificate.Signature = append(certificate.Signature, bytes.Repeat([]byte{1}, padding)...)
+	body, err := proto.Marshal(certificate)
+	d.must(err)
+	records[at] = slices.Concat(records[at][:header], body)
+	d.replaceLog(folder, "checkpoints", records)
+}
+
+func (r *backdooredRig) warden() int { return processField(r.Status().With("leader")[0].PID, "PPid") }
+
+func isSameEjection(a, b liarEjection) bool { return a.Serial == b.Serial }
+
+// A standby is away, and the monitors restart meanwhile. No executor lies.
+// With L_CONTROL=1 in the environment they do not restart, and the bound holds.
+func TestKeptCheckpointsStayWithinTheirBound(t *testing.T) {
+	const boundBytes = 512 << 20
+	r := startBackdoored(t, "--standbys", "1")
+	r.do(meta.Request{Op: meta.OpCreate, Path: "file", Mode: 0o600})
+	s := r.whole()
+	r.inject(cell.On(cell.Kill, s.With("standby")[0].ID).Lasting(untilHealed))
+	if os.Getenv("L_CONTROL") == "" {
+		r.inject(cell.OnMachine(cell.Kill, "local"))
+	}
+	s = r.await("a quiet while", func(now cell.Status) bool { return now.Voting == 3 && now.Checkpoint > s.Checkpoint+140 })
+	kept := func() (bytes float64) {
+		if response, err := http.Get("http://" + s.With("active")[0].MetricsAddress + "/metrics"); err == nil {
+			defer response.Body.Close()
+			page, _ := io.ReadAll(response.Body)
+			_, rest, _ := strings.Cut(string(page), "\nledgerline_executor_kept_bytes ")
+			fmt.Sscan(rest, &bytes)
+		}
+		return bytes
+	}
+	// The same 4 MiB are overwritten four times a second.
+	value, most := strings.Repeat("x", meta.MaxXattrValue), 0.0
+	for ticks, end := time.Tick(250*time.Millisecond), time.Now().Add(75*time.Second); time.Now().Before(end); <-ticks {
+		var writers sync.WaitGroup
+		for i := range 64 {
+			writers.Go(func() {
+				r.client.Do(context.Background(), &meta.Request{Op: meta.OpSetXattr, Path: "file", Name: fmt.Sprint("user.", i), Value: value})
+			})
+		}
+		writers.Wait()
+		if most = max(most, kept()); most > 1.5*boundBytes {
+			t.Fatalf("each executor keeps %.0f MiB of checkpoints, and rising, against a bound of %d", most/(1<<20), boundBytes>>20)
+		}
+	}
+	t.Logf("each executor kept %.0f MiB at most", most/(1<<20))
+}
+
+// Between two lies from a seat, the liar's standbys have themselves condemned a hundred times.
+func TestALiarCannotEraseItsStrikes(t *testing.T) {
+	r := startBackdoored(t)
+	r.bystand(r.client)
+	lie := func() {
+		liar, known := r.seatLiar(), r.Status().Ejections
+		r.inject(cell.On(fault.LieReads, liar.ID))
+		r.await("the liar's ejection", func(s cell.Status) bool {
+			return len(s.Ejections) > 0 && !slices.EqualFunc(s.Ejections, known, isSameEjection) && s.Node(liar.ID).Incarnation > liar.Incarnation
+		})
+	}
+	lie()
+	first := r.Status().Ejections[len(r.Status().Ejections)-1]
+	order, began := r.order(fault.Setting{Kind: "l_confess"}), time.Now()
+	r.comes(100*time.Second, func(s cell.Status) bool {
+		return s.Quarantined != "" || s.Ejections[len(s.Ejections)-1].Serial > first.Serial+100
+	})
+	r.must(r.Heal(order))
+	s := r.Status()
+	t.Logf("%d ejections in %v", s.Ejections[len(s.Ejections)-1].Serial-first.Serial, time.Since(began).Round(time.Second))
+	if !slices.ContainsFunc(s.Ejections, func(e liarEjection) bool { return isSameEjection(e, first) }) {
+		t.Error("the evidence of the lie from a seat is gone")
+	}
+	if s.Quarantined == "" {
+		lie()
+	}
+	if r.Status().Quarantined != backdooredVariant {
+		t.Errorf("%s was wrong twice from a seat, and is not quarantined", backdooredVariant)
+	}
+}
+
+// In a cell of three variants the liar signs no holding statement, and an honest standby is rebuilt twice.
+func TestALiarCannotBlockRebuilds(t *testing.T) {
+	r := startBackdoored(t, threeVariants...)
+	r.do(meta.Request{Op: meta.OpCreate, Path: "file", Mode: 0o600})
+	victim := pickNodes(r.whole(), "standby", false)[0]
+	r.order(fault.Setting{Kind: "l_no_holding"})
+	time.Sleep(time.Second)
+	for turn := 1; turn <= 2; turn++ {
+		var err error
+		old := r.Status().Node(victim.ID)
+		accepted := r.comes(30*time.Second, func(cell.Status) bool {
+			err = r.admin.Rebuild(r.within(time.Second), victim.ID)
+			return err == nil
+		})
+		if !accepted {
+			t.Fatalf("rebuild %d of %s was refused for 30 s, with all six honest copies durable: %v", turn, victim.ID, err)
+		}
+		r.await("the rebuild", func(s cell.Status) bool {
+			return s.Node(victim.ID).Incarnation > old.Incarnation && s.Node(victim.ID).Role == "standby"
+		})
+	}
+}
+
+// A number that the liar leaves in its folder outlasts its program, its folder and its key.
+func TestALiarsCountOfLivesRuinsNoExecutor(t *testing.T) {
+	r := startBackdoored(t)
+	r.unseatLiar()
+	copies := pickNodes(r.Status(), "standby", true)
+	order := r.order(fault.Setting{Kind: "l_life"})
+	time.Sleep(3 * time.Second)
+	if s := r.whole(); s.Node(copies[0].ID).PID != copies[0].PID {
+		t.Log("the liar was noticed before the restart")
+	}
+	// The machine restarts, and comes back with the mended program.
+	r.await("the number to be in place", func(cell.Status) bool {
+		text, _ := os.ReadFile(filepath.Join(copies[0].Dir, "life"))
+		return string(text) == "8796093022207"
+	})
+	off := r.inject(cell.OnMachine(cell.Kill, "local").Lasting(untilHealed))
+	r.must(r.Heal(order))
+	r.mend()
+	r.must(r.Heal(off))
+	victim := copies[0].ID
+	r.await("the cell to serve", func(s cell.Status) bool { return s.Voting == 3 && s.Node(victim).PID != copies[0].PID })
+	r.await("a rebuild to be accepted", func(cell.Status) bool { return r.admin.Rebuild(r.within(time.Second), victim) == nil })
+	r.await("the rebuild", func(s cell.Status) bool { return s.Node(victim).Incarnation > copies[0].Incarnation })
+	// A second restart does not help either.
+	r.inject(cell.OnMachine(cell.Kill, "local"))
+	time.Sleep(10 * time.Second)
+	lives := map[int]bool{}
+	r.comes(10*time.Second, func(s cell.Status) bool {
+		if pid := s.Node(victim).PID; pid != 0 {
+			lives[pid] = true
+		}
+		return false
+	})
+	if len(lives) != 1 {
+		t.Errorf("with a mended program, an empty folder, a new key and a new warden, %s had %d processes in 10 s", victim, len(lives))
+	}
+}
+
+// Nested folders keep the launcher busy, and the warden waits for it whatever happens.
+func TestNestedFoldersDoNotHangTheWarden(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("a folder is handed over only under root")
+	}
+	r := startBackdoored(t)
+	before := pickNodes(r.whole(), "standby", true)[0]
+	r.Cleanup(func() { exec.Command("rm", "-rf", filepath.Join(before.Dir, "l_nest")).Run() })
+	order := r.order(fault.Setting{Kind: "l_nest", Peers: []string{before.ID}, Records: 20_000})
+	r.await("the liar to exit", func(s cell.Status) bool { return s.Node(before.ID).PID != before.PID })
+	r.must(r.Heal(order))
+	r.mend()
+	r.must(r.admin.Rebuild(r.within(patience), before.ID))
+	if !r.comes(45*time.Second, func(s cell.Status) bool { return s.Node(before.ID).Incarnation > before.Incarnation }) {
+		t.Errorf("45 s after it was condemned, %s is %s with its old key and folder; alarms: %q", before.ID, r.Status().Node(before.ID).Role, r.Status().Alarms)
+	}
+	warden := r.warden()
+	r.must(syscall.Kill(warden, syscall.SIGTERM))
+	time.Sleep(10 * time.Second)
+	if processField(warden, "VmRSS") > 0 {
+		t.Error("10 s after SIGTERM the warden has ended its other nodes, and still holds the lock of its folder")
+	}
+}
+
+// The honest standbys stop two seconds before the rest, as machines do that are switched off in
+// turn. With CONTROL=1 the liar adds nothing.
+func TestALiarsFolderCutsNobodyOffARecoveredCell(t *testing.T) {
+	padding := wire.MaxMessageBytes
+	if os.Getenv("CONTROL") != "" {
+		padding = 0
+	}
+	r := start(t, setup{})
+	r.age()
+	before := r.awaitWhole()
+	r.abandon()
+	liar := before.Node("e1")
+	d := &disaster{rig: r, before: before}
+	var pauses []int
+	for _, n := range before.With("standby") {
+		if n.Variant != liar.Variant {
+			pauses = append(pauses, d.inject(cell.On(cell.Pause, n.ID).Lasting(untilHealed)))
+		}
+	}
+	left := d.Status().Checkpoint
+	d.await("the others to go ahead", func(s cell.Status) bool { return s.Checkpoint > left+8 })
+	d.switchOff()
+	d.heal(pauses...)
+	d.lose(d.monitors()...)
+	rPadSignature(d, liar, padding)
+
+	printed, err := d.command("recover", "--dir", d.Deployment())
+	if _, obstacles, _ := strings.Cut(printed, "What stands in the way"); err != nil && strings.Contains(obstacles, liar.ID) {
+		return // it names the liar's folder, so the operator knows what to leave out
+	}
+	d.must(err)
+	d.switchOn()
+	ctx, cancel := context.WithTimeout(context.Background(), 45*time.Second)
+	defer cancel()
+	_, err = d.Await(ctx, func(s cell.Status) bool { return s.Whole() && s.Node(s.Leader).PID != before.Node(s.Leader).PID })
+	if err != nil {
+		_, _ = d.command("status")
+		t.Error("recover found nothing wrong, and 45 s later honest executors are still cut off")
+	}
+}

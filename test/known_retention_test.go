@@ -1,0 +1,173 @@
+//go:build known
+
+package test
+
+import (
+	"errors"
+	"fmt"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+
+	"ledgerline/client"
+	"ledgerline/meta"
+)
+
+// "ledgerline hold --help": "With -r it is put on all that is beneath the directory now". The
+// owner renames a file once while the command runs, and the file never leaves the directory.
+func TestARecursiveHoldMissesNothing(t *testing.T) {
+	c := startIdleCluster(t)
+	owner := c.join(c.load(c.issue("mallory", 1001)))
+	c.ok(owner.Mkdir(c.ctx, "/case", 0o755))
+	c.ok(owner.Create(c.ctx, "/case/z-evidence", 0o644, client.Content{}))
+	for batch := range 30 {
+		var making sync.WaitGroup
+		for i := range 100 {
+			making.Add(1)
+			owner.Go(&meta.Request{Op: meta.OpCreate, Path: fmt.Sprintf("/case/m%02d%02d", batch, i)}, func(*meta.Reply, error) { making.Done() })
+		}
+		making.Wait()
+	}
+
+	var printed string
+	var failure error
+	var holding sync.WaitGroup
+	holding.Go(func() { printed, failure = c.try(c.Config(), "hold", "-r", "case-1138", "/case") })
+	for c.ctx.Err() == nil {
+		if attr, err := owner.client.Stat(c.ctx, "/case/m0000"); err == nil && len(attr.Holds) > 0 {
+			break
+		}
+	}
+	if err := owner.Rename(c.ctx, "/case/z-evidence", "/case/a-evidence", 0); err != nil {
+		holding.Wait()
+		t.Logf("the rename was refused: %v", err)
+		return
+	}
+	if holding.Wait(); failure != nil {
+		t.Logf("the command said that it was incomplete: %s", printed)
+		return
+	}
+	attr, err := owner.client.Stat(c.ctx, "/case/a-evidence")
+	c.must(err)
+	if !slices.Contains(attr.Holds, "case-1138") && owner.Unlink(c.ctx, "/case/a-evidence") == nil {
+		t.Errorf("hold -r succeeded and printed %q, yet a file that was in the directory throughout had no hold, and was removed", printed)
+	}
+}
+
+// The path of a file under a legal hold and compliance retention must go on leading to that file.
+func TestAHeldFileCannotBeReplacedAtItsPath(t *testing.T) {
+	c := startCellOfUsers(t, smallCell...)
+	mallory := c.user("mallory", 1000)
+	c.admin.mkdir("vault", 0o777)
+	c.admin.run("retain", "--default", "3650d", "--mode", "compliance", "/vault")
+	mallory.mkdir("vault/1962", 0o755)
+	deed := mallory.do(fileRequest("vault/1962/deed", 1)).Attr
+	c.admin.run("hold", "case-1138", "/vault/1962/deed")
+
+	_, err := mallory.try(meta.Request{Op: meta.OpRename, Path: "vault/1962", ToPath: "vault/.gone"})
+	if err != nil {
+		return
+	}
+	mallory.mkdir("vault/1962", 0o755)
+	mallory.do(fileRequest("vault/1962/deed", 2))
+	now := c.admin.do(meta.Request{Op: meta.OpStat, Path: "vault/1962/deed"}).Attr
+	if now.Digest != deed.Digest {
+		t.Errorf("an ordinary user replaced the held file: its path gives inode %d in place of %d, with other contents, under retention mode %d", now.Inode, deed.Inode, now.RetainMode)
+	}
+}
+
+// Whatever arrives beneath a directory with an administrator's default retention must be retained, or be refused.
+func TestNobodyEscapesADefaultRetention(t *testing.T) {
+	c := startCellOfUsers(t, smallCell...)
+	mallory := c.user("mallory", 1000)
+	c.admin.mkdir("vault", 0o777)
+	c.admin.run("retain", "--default", "3650d", "--mode", "compliance", "/vault")
+	mallory.mkdir("home", 0o755)
+	mallory.do(fileRequest("vault/control", 1))
+	if _, err := mallory.try(meta.Request{Op: meta.OpUnlink, Path: "vault/control"}); !errors.Is(err, meta.Retained) {
+		t.Fatalf("the control was not retained: %v", err)
+	}
+	for _, way := range []struct {
+		name, path string
+		steps      []meta.Request
+	}{
+		{"clearing a subdirectory's default", "vault/own/f", []meta.Request{
+			{Op: meta.OpMkdir, Path: "vault/own", Mode: 0o755}, {Op: meta.OpRetain, Path: "vault/own", Flags: meta.Default}, fileRequest("vault/own/f", 1)}},
+		{"moving a file in", "vault/moved", []meta.Request{fileRequest("home/a", 1), {Op: meta.OpRename, Path: "home/a", ToPath: "vault/moved"}}},
+		{"linking a file in", "vault/linked", []meta.Request{fileRequest("home/b", 1), {Op: meta.OpLink, Path: "home/b", ToPath: "vault/linked"}}},
+		{"moving a directory in", "vault/tree/f", []meta.Request{
+			{Op: meta.OpMkdir, Path: "home/tree", Mode: 0o755}, {Op: meta.OpRename, Path: "home/tree", ToPath: "vault/tree"}, fileRequest("vault/tree/f", 1)}},
+	} {
+		var err error
+		for _, step := range append(way.steps, meta.Request{Op: meta.OpUnlink, Path: way.path}) {
+			if _, err = mallory.try(step); err != nil {
+				break
+			}
+		}
+		if err == nil {
+			t.Errorf("by %s, an ordinary user deposited /%s and removed it again", way.name, way.path)
+		}
+	}
+}
+
+// "With -r they lock all that is beneath it at that time ... and list each path that they could not change."
+func TestARecursiveHoldCoversAFileThatIsRenamed(t *testing.T) {
+	c := startCellOfUsers(t, smallCell...)
+	mallory := c.user("mallory", 1000)
+	mallory.mkdir("case", 0o755)
+	setUp(t, sendPipelined(patientContext(t), mallory.Go, 3000, 256, func(i int) meta.Request { return fileRequest(fmt.Sprintf("case/m%04d", i), 1) }))
+	mallory.do(fileRequest("case/z-evidence", 1))
+
+	renamed := make(chan error, 1)
+	go func() {
+		for {
+			first, err := mallory.try(meta.Request{Op: meta.OpStat, Path: "case/m0000"})
+			if err == nil && len(first.Attr.Holds) == 0 {
+				continue
+			}
+			_, err = mallory.try(meta.Request{Op: meta.OpRename, Path: "case/z-evidence", ToPath: "case/a-evidence"})
+			renamed <- err
+			return
+		}
+	}()
+	printed, err := runAs(c.Config(), "hold", "-r", "case-1138", "/case")
+	if <-renamed != nil || err != nil {
+		return // the rename was refused, or the command owned up
+	}
+	if _, err := mallory.try(meta.Request{Op: meta.OpUnlink, Path: "case/a-evidence"}); err == nil {
+		t.Errorf("hold -r succeeded and printed %q, but a file that was beneath /case all along got no hold, and its owner removed it", printed)
+	}
+}
+
+// The memory that an administrator's hold -r and rm -r need must not grow with the square of a depth that any user chooses.
+func TestADeepTreeIsHeldAndRemovedInLittleMemory(t *testing.T) {
+	const levels = 3000
+	c := startCellOfUsers(t, smallCell...)
+	mallory := c.user("mallory", 1000)
+	mallory.mkdir("case", 0o755)
+	// Sixty chains of fifty levels are each put beneath the end of the next, so that no request starts deep.
+	name := strings.Repeat("n", meta.MaxName)
+	for chain := range levels / 50 {
+		at := mallory.mkdir(fmt.Sprint("case/", chain), 0o755)
+		for range 49 {
+			at = mallory.do(meta.Request{Op: meta.OpMkdir, At: at, Path: name, Mode: 0o755}).Attr.Inode
+		}
+		if _, err := mallory.try(meta.Request{Op: meta.OpRename, Path: fmt.Sprint("case/", chain-1), ToAt: at, ToPath: name}); err != nil && chain > 0 {
+			return
+		}
+	}
+	for _, args := range [][]string{{"hold", "-r", "case-1138", "/case"}, {"hold", "--lift", "-r", "case-1138", "/case"}, {"rm", "-r", "/case"}} {
+		command := exec.Command(filepath.Join(programs, "ledgerline"), append(args, "--config", c.Config())...)
+		printed, err := command.CombinedOutput()
+		if err != nil {
+			t.Errorf("%v could not be done: %v: %.200s", args, err, printed)
+		}
+		if used := command.ProcessState.SysUsage().(*syscall.Rusage).Maxrss >> 10; used > 500 {
+			t.Errorf("%v took %d MiB for %d directories", args, used, levels)
+		}
+	}
+}
