@@ -127,8 +127,11 @@ func (t *trip) replaceAtTop(ctx context.Context, from *cell, h home, r meta.Requ
 	switch {
 	case err != nil:
 		return nil, err
-	case source.Inode == h.entry.Inode:
-		return new(meta.Reply), nil
+	case source.Inode == h.entry.Inode && (source.Type != meta.TypeDirectory || r.Flags&meta.Exchange != 0):
+		if source.Version != h.entry.Version {
+			return nil, errAgain // it has changed between the two reads, and may have moved
+		}
+		return t.renameOntoItself(ctx, from, source, r)
 	case h.cell != from || source.Type != meta.TypeDirectory || r.Flags&meta.Exchange != 0:
 		return nil, meta.CrossVolume
 	case h.entry.Type != meta.TypeDirectory:
@@ -137,6 +140,25 @@ func (t *trip) replaceAtTop(ctx context.Context, from *cell, h home, r meta.Requ
 	r.IfInode = cmp.Or(r.IfInode, source.Inode)
 	reply, err := t.sendGuarded(ctx, from, r)
 	if err == meta.NotDirectory {
+		err = errAgain
+	}
+	return reply, err
+}
+
+// renameOntoItself sends a Rename whose source and target were both read as one
+// inode of one version. An inode gets a new version as it leaves a name, so with
+// that guard the Rename can only meet the target that was read, and never a forward.
+func (t *trip) renameOntoItself(ctx context.Context, from *cell, both *meta.Attr, r meta.Request) (*meta.Reply, error) {
+	if cmp.Or(r.IfInode, both.Inode) != both.Inode || cmp.Or(r.IfVersion, both.Version) != both.Version {
+		if r.IfInode != t.IfInode && r.IfInode != both.Inode {
+			return nil, errAgain // the guard is aim's, and the source has been replaced since
+		}
+		return nil, meta.VersionMismatch // as the voted read of the source shows
+	}
+	r.IfInode = both.Inode
+	r.IfVersion = both.Version
+	reply, err := t.send(ctx, from, r)
+	if err == meta.VersionMismatch {
 		err = errAgain
 	}
 	return reply, err
