@@ -68,6 +68,10 @@ type call struct {
 	slot    int
 	// repeatable says that running the request twice is as good as running it once.
 	repeatable bool
+	// router is not nil if the call took this cell for the only one (reroute.go).
+	router router
+	// withdrawn is the caller's request, once a probe has taken its place.
+	withdrawn *meta.Request
 
 	startedAt, sentAt, retryAt time.Duration
 	link                       *link
@@ -102,6 +106,11 @@ func newCell(client *Client, index int, to gateways) *cell {
 
 // start begins a call, in the given session if that is not nil, and returns its tag.
 func (c *cell) start(session *stay, request *meta.Request, done func(*meta.Reply, error)) uint64 {
+	return c.startWith(nil, session, request, done)
+}
+
+// startWith is start for a call that may need a router.
+func (c *cell) startWith(router router, session *stay, request *meta.Request, done func(*meta.Reply, error)) uint64 {
 	r := *request
 	if session != nil {
 		r.Session, r.ID = session.id, 1 // the real ID comes with a slot
@@ -119,18 +128,18 @@ func (c *cell) start(session *stay, request *meta.Request, done func(*meta.Reply
 	case (len(c.calls) >= maxCalls || c.callBytes >= maxCallBytes) && !r.Op.IsUrgent():
 		err = errBacklog
 	default:
-		return c.add(session, &r, done)
+		return c.add(router, session, &r, done)
 	}
 	go c.report(func() { c.ended = append(c.ended, ending{done: done, err: err}) })
 	return 0
 }
 
-func (c *cell) add(session *stay, r *meta.Request, done func(*meta.Reply, error)) uint64 {
+func (c *cell) add(router router, session *stay, r *meta.Request, done func(*meta.Reply, error)) uint64 {
 	c.newest++
 	k := spareCalls.Get().(*call)
 	*k = call{
 		tag: c.newest, op: r.Op, needs: r.Needs(), request: k.request[:0], done: done, session: session, slot: noSlot,
-		repeatable: r.Session != 0 || !r.Op.ChangesTree(), startedAt: now(),
+		repeatable: r.Session != 0 || !r.Op.ChangesTree(), router: router, startedAt: now(),
 	}
 	c.calls[k.tag] = k
 	ready := true
@@ -195,12 +204,16 @@ func (c *cell) report(change func()) {
 }
 
 // do is start with a wait.
-func (c *cell) do(ctx context.Context, session *stay, request *meta.Request) (reply *meta.Reply, err error) {
+func (c *cell) do(ctx context.Context, session *stay, request *meta.Request) (*meta.Reply, error) {
+	return c.doWith(ctx, nil, session, request)
+}
+
+func (c *cell) doWith(ctx context.Context, router router, session *stay, request *meta.Request) (reply *meta.Reply, err error) {
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
 	finished := make(chan struct{})
-	tag := c.start(session, request, func(r *meta.Reply, e error) {
+	tag := c.startWith(router, session, request, func(r *meta.Reply, e error) {
 		if err = e; e == nil {
 			reply = new(*r) // its strings lie in a frame that is never reused
 		}

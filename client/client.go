@@ -110,7 +110,10 @@ func (c *Client) Cluster() [sha256.Size]byte { return c.identity.Trust.Fingerpri
 // A write without a session is never sent again once it may have been ordered.
 func (c *Client) Do(ctx context.Context, request *meta.Request) (*meta.Reply, error) {
 	if cells := c.cells(); len(cells) == 1 {
-		return cells[0].do(ctx, nil, request)
+		reply, err := cells[0].doUnrouted(ctx, nil, request)
+		if err != errAgain {
+			return reply, err
+		}
 	}
 	return newTrip(c, nil, request).run(ctx)
 }
@@ -122,7 +125,7 @@ func (c *Client) Do(ctx context.Context, request *meta.Request) (*meta.Reply, er
 // call Go but must not wait for the client. The Reply is valid only during the call.
 func (c *Client) Go(request *meta.Request, done func(*meta.Reply, error)) {
 	if cells := c.cells(); len(cells) == 1 {
-		cells[0].start(nil, request, done)
+		cells[0].startWith((*Client).route, nil, request, done)
 		return
 	}
 	c.route(nil, request, done)

@@ -192,7 +192,11 @@ func (c *cell) fill(l *link) bool {
 	}
 	at, taken := now(), 0
 	for ; taken < min(len(c.unsent), api.MaxFrameItems) && len(l.frame) < api.MaxFrameBytes-meta.MaxRequestBytes; taken++ {
-		if k := c.calls[c.unsent[taken]]; k != nil {
+		switch k := c.calls[c.unsent[taken]]; {
+		case k == nil:
+		case c.isMisrouted(k):
+			c.resting = append(c.resting, k.tag) // only a sweep can end it
+		default:
 			l.frame = api.AppendItem(l.frame, k.tag, k.request)
 			k.link, k.sentAt = l, at
 			k.attempts++

@@ -54,7 +54,14 @@ func (c *cell) answered(k *call, reply string) {
 		c.end(k, reply, nil)
 	default:
 		c.credit = min(c.credit+1, maxCredit)
-		c.end(k, "", code)
+		switch {
+		case k.withdrawn != nil:
+			c.reroute(k, k.withdrawn)
+		case c.isMisrouted(k):
+			c.reroute(k, k.decoded()) // the error may be a forward's
+		default:
+			c.end(k, "", code)
+		}
 	}
 }
 
@@ -147,10 +154,16 @@ func (c *cell) sweep() {
 	}
 	c.resting = slices.DeleteFunc(c.resting, func(tag uint64) bool {
 		k := c.calls[tag]
-		if k != nil && at >= k.retryAt {
+		switch {
+		case k == nil:
+		case at < k.retryAt:
+			return false
+		case c.isMisrouted(k):
+			c.withdraw(k)
+		default:
 			c.send(k)
 		}
-		return k == nil || at >= k.retryAt
+		return true
 	})
 	for len(c.unsent) > 0 && c.unsent[0] <= c.oldest {
 		c.unsent = c.unsent[1:]

@@ -187,7 +187,8 @@ func (t *trip) atRoot(ctx context.Context) (*meta.Reply, error) {
 	// What new volumes inherit, and who may make them, must be alike everywhere.
 	r := t.Request
 	r.Session, r.IfVersion, r.Lease = 0, 0, 0
-	for _, cell := range cells[1:] {
+	for i := 1; i < len(t.client.cells()); i++ { // each answer may tell of more
+		cell := t.client.cells()[i]
 		if _, err := t.send(ctx, cell, r); err != nil {
 			return nil, fmt.Errorf("%w: the root has changed in some cells, but %s said: %v", meta.OutcomeUnknown, cell.gateways.cell, err)
 		}
@@ -200,9 +201,13 @@ func (t *trip) listRoot(ctx context.Context) (*meta.Reply, error) {
 	read := meta.Request{Op: meta.OpList, Flags: t.Flags & meta.WithXattrs, Name: t.Name, As: t.As}
 	limit := int(cmp.Or(t.Limit, meta.MaxList))
 	for {
+		asked := len(t.client.cells())
 		entries, end, err := t.client.mergeRoots(ctx, read)
 		if err != nil {
 			return nil, err
+		}
+		if len(t.client.cells()) > asked {
+			continue // the volumes of the cells that it has just learnt of are missing
 		}
 		if len(entries) > 0 || end == "" {
 			return &meta.Reply{Page: meta.PageOf(entries[:min(limit, len(entries))]), More: end != "" || len(entries) > limit}, nil

@@ -122,7 +122,10 @@ func (s *Session) ID() uint64 {
 // its turn while meta.RetrySlots others are outstanding.
 func (s *Session) Do(ctx context.Context, request *meta.Request) (*meta.Reply, error) {
 	if cells := s.client.cells(); len(cells) == 1 {
-		return cells[0].do(ctx, s.first.Load(), request)
+		reply, err := cells[0].doUnrouted(ctx, s.first.Load(), request)
+		if err != errAgain {
+			return reply, err
+		}
 	}
 	return newTrip(s.client, s.unlessNeedless(request), request).run(ctx)
 }
@@ -130,7 +133,7 @@ func (s *Session) Do(ctx context.Context, request *meta.Request) (*meta.Reply, e
 // Go is Client.Go with the session and a request ID filled in.
 func (s *Session) Go(request *meta.Request, done func(*meta.Reply, error)) {
 	if cells := s.client.cells(); len(cells) == 1 {
-		cells[0].start(s.first.Load(), request, done)
+		cells[0].startWith((*Client).route, s.first.Load(), request, done)
 		return
 	}
 	s.client.route(s.unlessNeedless(request), request, done)

@@ -1,0 +1,32 @@
+package client
+
+import "ledgerline/meta"
+
+// Learn tells a client of cells, as a gateway would.
+func Learn(c *Client, cells []CellConfig) { c.learn(cells) }
+
+// Readdress changes the address of a cell's first gateway.
+func Readdress(c *Client, cell int, address string) {
+	c.cells()[cell].gateways.addresses[0].Store(&address)
+}
+
+// AllSent reports whether no call awaits its sending to the first cell.
+func AllSent(c *Client) bool {
+	first := c.cells()[0]
+	first.mu.Lock()
+	defer first.mu.Unlock()
+	return len(first.unsent) == 0
+}
+
+// HasCall reports whether the first cell has a call of an operation.
+func HasCall(c *Client, op meta.Op) bool {
+	first := c.cells()[0]
+	first.mu.Lock()
+	defer first.mu.Unlock()
+	for _, k := range first.calls {
+		if k.op == op {
+			return true
+		}
+	}
+	return false
+}
