@@ -1,6 +1,10 @@
 package main
 
-import "github.com/spf13/cobra"
+import (
+	"strings"
+
+	"github.com/spf13/cobra"
+)
 
 func init() {
 	cmd := &cobra.Command{Use: "ln SOURCE... TARGET", Short: "Make hard or symbolic links", GroupID: namespaceGroup, Args: cobra.MinimumNArgs(2)}
@@ -10,6 +14,11 @@ func init() {
 		if *symbolic {
 			link = in.session.Symlink
 		}
-		return in.eachSource(false, func(from, to string) error { return in.changed(to)(link(in.ctx, from, to)) })
+		return in.eachSource(false, func(from, to string) error {
+			if strings.HasSuffix(to, "/") {
+				return errFinalSlash
+			}
+			return in.changed(to)(link(in.ctx, from, to))
+		})
 	}))
 }

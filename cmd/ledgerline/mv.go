@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"path"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -28,15 +29,76 @@ func init() {
 		if *exchange {
 			flags |= meta.Exchange
 		}
-		return in.eachSource(*exact || *exchange, func(from, to string) error {
-			if err := in.session.Rename(in.ctx, from, to, flags); errors.Is(err, meta.Invalid) {
-				return fmt.Errorf("%w: a directory cannot move into itself, and the root, . and .. cannot move", err)
-			} else if err != nil {
-				return err
-			}
-			return in.out.record(map[string]string{"from": from, "to": to}, "")
-		})
+		m := mover{invocation: in, flags: flags, made: map[string]bool{}}
+		return in.eachSource(*exact || *exchange, m.move)
 	}))
+}
+
+// mover is one run of mv.
+type mover struct {
+	*invocation
+	flags meta.Flags
+	// made has the names that it has moved something to.
+	made map[string]bool
+}
+
+func (m mover) move(from, to string) error {
+	if m.made[to] {
+		return fmt.Errorf("%w: another source has just been moved there", meta.Exists)
+	}
+	source, err := m.entry(from)
+	if err != nil {
+		return err
+	}
+	if err = m.checkTarget(from, source, to); err != nil {
+		return err
+	}
+	err = m.session.Rename(m.ctx, from, to, m.flags)
+	if errors.Is(err, meta.Invalid) {
+		return fmt.Errorf("%w: a directory cannot move into itself, and the root, . and .. cannot move", err)
+	} else if err != nil {
+		return err
+	}
+	m.made[to] = true
+	return m.out.record(map[string]string{"from": from, "to": to}, "")
+}
+
+// checkTarget refuses what a shell's mv does, and a bare rename would not.
+func (m mover) checkTarget(from string, source *meta.Attr, to string) error {
+	if m.flags&meta.Exchange != 0 {
+		_, err := m.entry(to)
+		return err
+	}
+	if strings.HasSuffix(to, "/") && source.Type != meta.TypeDirectory {
+		return errFinalSlash
+	}
+	if source.Type != meta.TypeSymlink {
+		return nil
+	}
+	// A symlink that replaced the file which it leads to would leave neither.
+	led, err := m.Stat(m.ctx, from)
+	var target *meta.Attr
+	if err == nil {
+		target, err = m.Lstat(m.ctx, to)
+	}
+	switch {
+	case isOutage(err):
+		return err
+	case err == nil && target.Inode == led.Inode:
+		return fmt.Errorf("%w: the source is a symlink to the target", meta.Exists)
+	}
+	return nil
+}
+
+var errFinalSlash = fmt.Errorf("%w: a path that ends in a slash must be a directory", meta.NotDirectory)
+
+// entry is Lstat, but heeds a final slash, which the cell ignores.
+func (in *invocation) entry(path string) (*meta.Attr, error) {
+	attr, err := in.Lstat(in.ctx, path)
+	if err == nil && strings.HasSuffix(path, "/") && attr.Type != meta.TypeDirectory {
+		return nil, errFinalSlash
+	}
+	return attr, err
 }
 
 // eachSource reads arguments as mv and ln do: the last is a directory for the

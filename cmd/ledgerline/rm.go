@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path"
+	"strings"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
@@ -29,7 +30,13 @@ func init() {
 	root.AddCommand(writing(cmd, func(in *invocation) error {
 		r := remover{in, override()}
 		return in.eachPath(in.args, func(path string) error {
-			err := r.remove(meta.OpUnlink, meta.Root, path)
+			var err error
+			if strings.HasSuffix(path, "/") {
+				_, err = in.entry(path)
+			}
+			if err == nil {
+				err = r.remove(meta.OpUnlink, meta.Root, path)
+			}
 			if *recursive && errors.Is(err, meta.IsDirectory) {
 				err = r.removeTree(meta.Root, path, path)
 			}
