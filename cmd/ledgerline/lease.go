@@ -24,8 +24,9 @@ func init() {
 
 The command finds the fencing token in LEDGERLINE_LEASE. It is killed as soon as
 the lease is lost or can no longer be vouched for.`,
-		Example: "  ledgerline lease hold /ingest/batch-7 -- ./ingest.sh",
-		Args:    cobra.MinimumNArgs(1),
+		Example:     "  ledgerline lease hold /ingest/batch-7 -- ./ingest.sh",
+		Args:        cobra.MinimumNArgs(1),
+		Annotations: map[string]string{dataFrom: "2"},
 	}
 	shared := hold.Flags().Bool("shared", false, "tolerate other shared leases")
 	ttl := hold.Flags().Duration("ttl", 10*time.Second, "how long the lease outlasts its last renewal")

@@ -23,6 +23,7 @@ locator in one step. The mount does this itself; this is for a store of your own
 	digest := flags.String("digest", "", "the contents' SHA-256, in hexadecimal")
 	flags.Uint64Var(&request.Size, "size", 0, "their size")
 	flags.StringVar(&request.Value, "locator", "", "where they are")
+	flags.SetAnnotation("locator", mayBeEmpty, []string{"an empty file is nowhere"})
 	for _, name := range []string{"size", "digest", "locator"} {
 		cmd.MarkFlagRequired(name)
 	}

@@ -11,7 +11,9 @@ func init() {
 	cmd.AddCommand(
 		reading(&cobra.Command{Use: "list PATH", Short: "Print the attributes' names", Args: cobra.ExactArgs(1)}, listXattrs),
 		reading(&cobra.Command{Use: "get PATH NAME", Short: "Print an attribute's value", Args: cobra.ExactArgs(2)}, getXattr),
-		writing(&cobra.Command{Use: "set PATH NAME VALUE", Short: "Set an attribute", Args: cobra.ExactArgs(3)}, func(in *invocation) error {
+		writing(&cobra.Command{
+			Use: "set PATH NAME VALUE", Short: "Set an attribute", Args: cobra.ExactArgs(3), Annotations: map[string]string{dataFrom: "2"},
+		}, func(in *invocation) error {
 			return in.changeEach(in.args[:1], meta.Request{Op: meta.OpSetXattr, Name: in.args[1], Value: in.args[2]})
 		}),
 		writing(&cobra.Command{Use: "rm PATH NAME", Short: "Remove an attribute", Args: cobra.ExactArgs(2)}, func(in *invocation) error {
