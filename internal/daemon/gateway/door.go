@@ -45,6 +45,8 @@ type door struct {
 	mu       sync.Mutex
 	accounts map[string]*account
 	porch    *porch
+
+	handshakes handshakes
 }
 
 // ServerHandshake implements credentials.TransportCredentials.
@@ -57,7 +59,10 @@ func (d *door) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, er
 	if err != nil {
 		return nil, nil, err
 	}
+	under.handshake = d.handshakes.begin(raw)
 	conn, info, err := d.TransportCredentials.ServerHandshake(under)
+	under.handshake.end()
+	under.handshake = nil
 	if err != nil {
 		return nil, nil, err
 	}

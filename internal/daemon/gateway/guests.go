@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -40,6 +41,9 @@ func (g *guests) objection(certificate *x509.Certificate) error {
 func (g *guests) guard(config *tls.Config) *tls.Config {
 	guarded := config.Clone()
 	guarded.VerifyPeerCertificate = func(shown [][]byte, _ [][]*x509.Certificate) error {
+		if slices.ContainsFunc(shown[1:], func(issuer []byte) bool { return len(issuer) > maxIssuerBytes }) {
+			return errLongHandshake
+		}
 		certificate, err := x509.ParseCertificate(shown[0])
 		if err != nil {
 			return err

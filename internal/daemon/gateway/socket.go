@@ -30,6 +30,8 @@ type socket struct {
 	net.Conn
 	raw    syscall.RawConn
 	polled bool
+	// handshake is nil once TLS is established.
+	handshake *handshake
 	// readable is what is left of this turn's bytes, and taken what it has read. They belong to the reader.
 	readable, taken int
 
@@ -56,6 +58,9 @@ func (s *socket) control(call func(fd int) error) (err error) {
 }
 
 func (s *socket) Read(p []byte) (n int, err error) {
+	if s.handshake != nil {
+		return s.handshake.read(s.Conn, p)
+	}
 	if !s.polled {
 		return s.Conn.Read(p)
 	} else if s.readable <= 0 {
@@ -81,6 +86,9 @@ func (s *socket) Read(p []byte) (n int, err error) {
 }
 
 func (s *socket) Write(p []byte) (int, error) {
+	if s.handshake != nil {
+		s.handshake.answer()
+	}
 	if !s.polled {
 		return s.Conn.Write(p)
 	}

@@ -12,6 +12,7 @@ import (
 
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/daemon/pki"
+	"ledgerline/internal/daemon/pki/pkitest"
 )
 
 func TestEachPassHasItsOwnRation(t *testing.T) {
@@ -54,6 +55,21 @@ func TestALongHelloIsNotRead(t *testing.T) {
 	if conn, err := tls.Dial("tcp", c.nodes[0].HostPort, config); err == nil {
 		conn.Close()
 		t.Error("it was granted a handshake")
+	}
+}
+
+// The chain is a peer's own, and would be accepted but for the padding in its last certificate.
+func TestALongHandshakeIsNotRead(t *testing.T) {
+	c := newCell(t)
+	for padding, accepted := range map[int]bool{0: true, 100_000: false} {
+		config := c.issue("e1", node.Executor, 1).NodeConfig("cell-0", func(pki.Node) error { return nil })
+		shown := &config.Certificates[0]
+		shown.Certificate = append(shown.Certificate, pkitest.PaddedAuthority(padding))
+		conn := tls.Client(must(net.Dial("tcp", c.nodes[0].HostPort)), config)
+		defer conn.Close()
+		if _, err := greet(conn); (err == nil) != accepted {
+			t.Errorf("with %d bytes of padding: %v", padding, err)
+		}
 	}
 }
 

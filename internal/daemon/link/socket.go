@@ -2,12 +2,20 @@ package link
 
 import (
 	"bufio"
+	"errors"
 	"net"
 	"sync"
 	"sync/atomic"
 )
 
-const readBytes = 64 << 10
+const (
+	readBytes = 64 << 10
+	// maxGreetingBytes is several times an honest handshake. Parsing a certificate can
+	// take 150 times its size, and comes before any signature is checked.
+	maxGreetingBytes = 16 << 10
+)
+
+var errLongGreeting = errors.New("the handshake is too long")
 
 // socket lies under TLS, which would otherwise make a system call for every
 // record of 16 KiB.
@@ -16,6 +24,9 @@ type socket struct {
 	in *bufio.Reader
 	// heard is set by any byte, so that a large frame on a slow path is not silence.
 	heard atomic.Bool
+	// greetingBytes counts what TLS has read until greeted is set. Both belong to the reader.
+	greetingBytes int
+	greeted       bool
 
 	mu  sync.Mutex // TLS writes its alerts from the reader's goroutine
 	out *bufio.Writer
@@ -29,8 +40,20 @@ func newSocket(raw net.Conn) *socket {
 }
 
 func (s *socket) Read(p []byte) (int, error) {
+	if !s.greeted {
+		return s.readGreeting(p)
+	}
 	n, err := s.in.Read(p)
 	s.heard.Store(true)
+	return n, err
+}
+
+func (s *socket) readGreeting(p []byte) (int, error) {
+	if s.greetingBytes == maxGreetingBytes {
+		return 0, errLongGreeting
+	}
+	n, err := s.in.Read(p[:min(len(p), maxGreetingBytes-s.greetingBytes)])
+	s.greetingBytes += n
 	return n, err
 }
 
