@@ -1,14 +1,10 @@
 package gateway
 
 import (
-	"context"
-	"fmt"
 	"sync/atomic"
 
 	"golang.org/x/time/rate"
-	"google.golang.org/grpc/tap"
 
-	"ledgerline/api"
 	"ledgerline/meta"
 )
 
@@ -67,23 +63,10 @@ func (a *account) admit(op meta.Op, bytes int) bool {
 	return true
 }
 
+// overdrawn reports whether the caller has too many replies unread.
+func (a *account) overdrawn() bool { return a.replyBytes.Load() > a.quota.replyBytes }
+
 func (a *account) settle(calls, bytes int) {
 	a.calls.Add(int64(-calls))
 	a.callBytes.Add(int64(-bytes))
-}
-
-// admitStream counts every gRPC call, before any of its bytes are held.
-func admitStream(ctx context.Context, _ *tap.Info) (context.Context, error) {
-	who := identityOf(ctx)
-	a := who.account
-	if who.hasCompany() {
-		// This holds up the connection's reader, so the calls that follow wait in the client.
-		a.effort.pay(callUnits)
-	}
-	if a.streams.Add(1) > a.quota.streams {
-		a.streams.Add(-1)
-		return nil, api.StatusError(fmt.Errorf("%w: %s has too many calls open", meta.Overloaded, a.name))
-	}
-	context.AfterFunc(ctx, func() { a.streams.Add(-1) })
-	return ctx, nil
 }

@@ -83,7 +83,11 @@ func (d *door) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, er
 		d.leave(a)
 		return nil, nil, err
 	}
-	conn = &countedConn{conn, sync.OnceFunc(func() { d.leave(a); d.gateway.guests.forget(who) })}
+	conn = &countedConn{conn, sync.OnceFunc(func() {
+		d.leave(a)
+		d.gateway.guests.forget(who)
+		who.disconnect()
+	})}
 	if secured.State.NegotiatedProtocol == api.BareProtocol {
 		d.gateway.serveBare(conn, under, who)
 		return nil, nil, credentials.ErrConnDispatched

@@ -38,8 +38,9 @@ import (
 
 const (
 	// The windows are fixed, because gRPC's own estimate costs a ping for each
-	// burst and lets a client grow them to 16 MiB.
-	streamWindowBytes     = 512 << 10
+	// burst and lets a client grow them to 16 MiB. Each of a caller's streams can hold
+	// a full window that nobody reads. gRPC widens it for a message that is being read.
+	streamWindowBytes     = 64 << 10
 	connectionWindowBytes = 2 << 20
 	// maxMessageBytes leaves room for the envelope of a full frame.
 	maxMessageBytes = api.MaxFrameBytes + 16
@@ -102,7 +103,8 @@ func New(env node.Env, post func(func()), listener net.Listener, config *tls.Con
 	config.NextProtos, config.DynamicRecordSizingDisabled = []string{api.BareProtocol}, true // gRPC adds its own
 	server := grpc.NewServer(
 		grpc.Creds(&door{TransportCredentials: credentials.NewTLS(config), gateway: g, accounts: map[string]*account{}, porch: newPorch()}),
-		grpc.InTapHandle(admitStream), grpc.ForceServerCodecV2(api.Codec),
+		grpc.InTapHandle(admitStream), grpc.UnaryInterceptor(serveUnary), grpc.StreamInterceptor(serveStream),
+		grpc.ForceServerCodecV2(parcelCodec{api.Codec}),
 		grpc.StaticStreamWindowSize(streamWindowBytes), grpc.StaticConnWindowSize(connectionWindowBytes),
 		grpc.ReadBufferSize(0), // TLS has a buffer already
 		grpc.MaxRecvMsgSize(maxMessageBytes), grpc.MaxHeaderListSize(maxHeaderBytes),

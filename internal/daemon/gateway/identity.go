@@ -21,6 +21,9 @@ type identity struct {
 	// encoded is the meta.Caller, which leads each of its calls.
 	encoded []byte
 	account *account
+	// connected ends with the connection.
+	connected  context.Context
+	disconnect context.CancelFunc
 	// barred is set once the certificate is revoked or has expired.
 	barred atomic.Bool
 
@@ -31,6 +34,7 @@ type identity struct {
 
 func newIdentity(g *gateway, caller meta.Caller, secured credentials.TLSInfo, a *account) *identity {
 	who := &identity{TLSInfo: secured, gateway: g, admin: caller.Admin, encoded: caller.Append(nil), account: a}
+	who.connected, who.disconnect = context.WithCancel(context.Background())
 	who.sizeWindow()
 	return who
 }

@@ -60,7 +60,7 @@ func (o *outbox) put(tag uint64, reply []byte, instead meta.Code) {
 	if o.owed--; o.closed {
 		return
 	}
-	if len(reply) > smallReplyBytes && o.overdrawn() {
+	if len(reply) > smallReplyBytes && o.account.overdrawn() {
 		reply = instead.Reply()
 	}
 	items := o.lastFrame()
@@ -90,14 +90,18 @@ func (o *outbox) count(bytes int) {
 	o.account.replyBytes.Add(int64(bytes))
 }
 
-func (o *outbox) overdrawn() bool { return o.account.replyBytes.Load() > o.account.quota.replyBytes }
-
-func (o *outbox) full() bool { return o.bytes > pauseBytes || o.bytes > 0 && o.overdrawn() }
+func (o *outbox) full() bool { return o.bytes > pauseBytes || o.bytes > 0 && o.account.overdrawn() }
 
 func (o *outbox) hasRoom() bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	return !o.full()
+}
+
+func (o *outbox) isClosed() bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.closed
 }
 
 // awaitRoom waits until the client has read enough, and reports whether the stream goes on.

@@ -35,6 +35,9 @@ type socket struct {
 	// readable is what is left of this turn's bytes, and taken what it has read. They belong to the reader.
 	readable, taken int
 
+	// clogged is held while a write waits for the client to read, unless the socket is polled.
+	clogged sync.Mutex
+
 	mu sync.Mutex
 	// held is nil unless there is something to flush.
 	held *[]byte
@@ -62,6 +65,7 @@ func (s *socket) Read(p []byte) (n int, err error) {
 		return s.handshake.read(s.Conn, p)
 	}
 	if !s.polled {
+		s.awaitWriter()
 		return s.Conn.Read(p)
 	} else if s.readable <= 0 {
 		return 0, os.ErrDeadlineExceeded
@@ -90,7 +94,7 @@ func (s *socket) Write(p []byte) (int, error) {
 		s.handshake.answer()
 	}
 	if !s.polled {
-		return s.Conn.Write(p)
+		return s.writeThrough(p)
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -102,6 +106,29 @@ func (s *socket) Write(p []byte) (int, error) {
 	}
 	*s.held = append(*s.held, p...)
 	return len(p), nil
+}
+
+// writeThrough stops the reading for as long as the client does not read. gRPC
+// would go on taking calls, and queue their headers and refusals, which no account sees.
+func (s *socket) writeThrough(p []byte) (int, error) {
+	var written int
+	_ = s.control(func(fd int) error { // the write below will meet the error again
+		n, err := unix.Write(fd, p)
+		written = max(n, 0)
+		return err
+	})
+	if written == len(p) {
+		return written, nil
+	}
+	s.clogged.Lock()
+	defer s.clogged.Unlock()
+	n, err := s.Conn.Write(p[written:])
+	return written + n, err
+}
+
+func (s *socket) awaitWriter() {
+	s.clogged.Lock()
+	defer s.clogged.Unlock()
 }
 
 // flushAtOnce writes what the kernel takes without a wait, and reports whether that was all.

@@ -54,6 +54,7 @@ func (s metadataService) do(ctx context.Context, request *meta.Request) (*meta.R
 		s.overQuota.Add(1)
 		return nil, api.StatusError(fmt.Errorf("%w: %s has too many requests outstanding", meta.Overloaded, who.account.name))
 	}
+	rpcOf(ctx).wrote = !request.Op.IsRead()
 	voted, err := await(ctx, s.gateway, func(answer func([]byte)) {
 		s.submit(who, voter.Request{Op: request.Op, Weight: weight, Call: call, To: recipient(func(reply []byte) {
 			who.account.settle(1, len(call))
