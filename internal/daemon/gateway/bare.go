@@ -75,7 +75,7 @@ func (b *bare) takeTurn() {
 	}
 	b.lane.ignore(b)
 	go func() {
-		if effort.rest(); b.outbox.awaitRoom() {
+		if b.awaitTurn(b.who.connected) {
 			b.listen()
 		}
 	}()

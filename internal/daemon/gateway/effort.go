@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -38,11 +39,17 @@ func (e effort) pay(units int) { time.Sleep(e.ration.ReserveN(time.Now(), units)
 
 func (e effort) spent() bool { return e.ration != nil && e.ration.Tokens() < 0 }
 
-// rest returns once the ration is no longer overdrawn.
-func (e effort) rest() {
-	for e.spent() {
-		time.Sleep(restTime)
+// awaitTurn waits until the pipeline may be read from, and reports whether it goes on.
+// It must not outlast the pipeline: a caller's debt can rise for ever, and so would the number of waiters.
+func (p *pipeline) awaitTurn(open context.Context) bool {
+	for p.who.account.effort.spent() {
+		select {
+		case <-time.After(restTime):
+		case <-open.Done():
+			return false
+		}
 	}
+	return p.outbox.awaitRoom()
 }
 
 // spendIdle charges for pings and refusals.

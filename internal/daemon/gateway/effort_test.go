@@ -1,11 +1,15 @@
 package gateway_test
 
 import (
+	"context"
+	"runtime"
+	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"ledgerline/api"
+	"ledgerline/internal/daemon/gateway"
 	"ledgerline/internal/daemon/gateway/gatewaytest"
 	"ledgerline/meta"
 )
@@ -38,4 +42,46 @@ func TestAUsersJunkIsReadNoFasterThanItsRation(t *testing.T) {
 	if took := time.Since(began); asked > atOnce+perSecond*took.Seconds() {
 		t.Errorf("%d requests were refused in %v", asked, took)
 	}
+}
+
+// goroutinesIn counts those that are in a function, or were started by it.
+func goroutinesIn(function string) (count int) {
+	stacks := make([]byte, 8<<20)
+	for stack := range strings.SplitSeq(string(stacks[:runtime.Stack(stacks, true)]), "\n\n") {
+		if strings.Contains(stack, function) {
+			count++
+		}
+	}
+	return count
+}
+
+func TestAPipelineThatWaitsForItsRationEndsWithItsStream(t *testing.T) {
+	const streams, reader = 20, "(*pipeline).readStream"
+	cell := gatewaytest.Start(t, 1)
+	m := api.NewMetadataClient(dial(t, cell, gatewaytest.User))
+	must(m.Stat(t.Context(), new(api.PathRequest)))
+	gateway.Indebt(cell.Gateways[0].Actor)
+	ctx, reset := context.WithCancel(t.Context())
+	defer reset()
+	for range streams {
+		must(0, must(m.Pipeline(ctx)).Send(repeated(meta.Request{Op: meta.OpStat}, 1)))
+	}
+	gatewaytest.Eventually(t, "each has a reader", func() bool { return goroutinesIn(reader) >= streams })
+	must(m.Stat(t.Context(), new(api.PathRequest))) // by now every frame has arrived
+	reset()
+	gatewaytest.Eventually(t, "the readers have ended", func() bool { return goroutinesIn(reader) == 0 })
+}
+
+func TestABarePipelineThatWaitsForItsRationEndsWithItsConnection(t *testing.T) {
+	const waiter = "(*bare).takeTurn"
+	cell := gatewaytest.Start(t, 1)
+	c, actor := dialBare(t, cell, gatewaytest.User), cell.Gateways[0].Actor
+	gateway.Indebt(actor)
+	gatewaytest.Eventually(t, "it waits", func() bool {
+		c.send(meta.Request{Op: meta.OpStat}, 1)
+		return goroutinesIn(waiter+".func") > 0
+	})
+	c.NetConn().Close()
+	cell.Gateways[0].Kill()
+	gatewaytest.Eventually(t, "the waiter has ended", func() bool { return goroutinesIn(waiter) == 0 })
 }

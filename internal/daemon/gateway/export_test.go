@@ -18,3 +18,13 @@ func Silences(actor node.Actor) (counts []int64) {
 	}
 	return counts
 }
+
+// Indebt overdraws the ration of every user who is connected, for longer than any test.
+func Indebt(actor node.Actor) {
+	g := actor.(*gateway).guests
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for who := range g.present {
+		who.account.effort.spend(3600 * userUnitsPerSecond)
+	}
+}

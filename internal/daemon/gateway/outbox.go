@@ -98,12 +98,6 @@ func (o *outbox) hasRoom() bool {
 	return !o.full()
 }
 
-func (o *outbox) isClosed() bool {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	return o.closed
-}
-
 // awaitRoom waits until the client has read enough, and reports whether the stream goes on.
 func (o *outbox) awaitRoom() bool {
 	o.mu.Lock()

@@ -16,7 +16,12 @@ func (s metadataService) Pipeline(stream api.Metadata_PipelineServer) error {
 	filled := make(chan struct{}, 1)
 	p := newPipeline(s.gateway, identityOf(stream.Context()), func() { signal(filled) })
 	defer p.outbox.close()
-	go func() { p.outbox.finish(p.readStream(stream)) }()
+	place := rpcOf(stream.Context())
+	place.hold()
+	go func() {
+		defer place.release()
+		p.outbox.finish(p.readStream(stream))
+	}()
 	var frame api.Frame
 	for {
 		select {
@@ -38,7 +43,7 @@ func (s metadataService) Pipeline(stream api.Metadata_PipelineServer) error {
 // readStream takes frames until the client has no more, or sends a bad one.
 func (p *pipeline) readStream(stream api.Metadata_PipelineServer) error {
 	var frame api.Frame
-	for p.outbox.awaitRoom() {
+	for p.awaitTurn(stream.Context()) {
 		if err := stream.RecvMsg(&frame); err == io.EOF {
 			break
 		} else if err != nil {
@@ -49,7 +54,6 @@ func (p *pipeline) readStream(stream api.Metadata_PipelineServer) error {
 		}
 		p.who.account.effort.spend(len(frame.Items) / unitBytes)
 		frame.Reset()
-		p.who.account.effort.rest()
 	}
-	return nil
+	return stream.Context().Err()
 }
