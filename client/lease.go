@@ -13,8 +13,9 @@ import (
 var (
 	// ErrUnvouched says that a lease's TTL, or its session's, passed on the
 	// holder's own clock without a renewal. Another may hold the file by now.
-	ErrUnvouched = fmt.Errorf("%w: it could not be renewed in time", meta.LeaseLost)
-	errReleased  = fmt.Errorf("%w: it was released", meta.LeaseLost)
+	ErrUnvouched   = fmt.Errorf("%w: it could not be renewed in time", meta.LeaseLost)
+	errSessionLost = fmt.Errorf("%w: its session has ended", meta.LeaseLost)
+	errReleased    = fmt.Errorf("%w: it was released", meta.LeaseLost)
 )
 
 // Lease is a lease that renews itself, at a third of its TTL, until it is
@@ -48,7 +49,7 @@ func (s *Session) acquire(ctx context.Context, request meta.Request, ttl time.Du
 		return nil, err
 	}
 	l := &Lease{Lease: reply.Lease, session: s, stay: s.stayIn(s.client.cells()[meta.CellOf(reply.Lease.ID)]), ttl: ttl}
-	l.held, l.end = context.WithCancelCause(context.Background())
+	l.held, l.end = context.WithCancelCause(s.live)
 	l.renewedAt.Store(int64(sentAt))
 	go l.keep()
 	return l, nil
@@ -60,9 +61,7 @@ func (l *Lease) Lost() <-chan struct{} { return l.held.Done() }
 // Err is nil while the lease is held, and then says why it is not. It reads the
 // clock, so it is right even just after the process has been paused.
 func (l *Lease) Err() error {
-	if l.session.isLost() {
-		l.end(fmt.Errorf("%w: its session has ended", meta.LeaseLost))
-	} else if l.remaining() <= 0 {
+	if l.remaining() <= 0 {
 		l.end(ErrUnvouched)
 	}
 	return context.Cause(l.held)
@@ -89,7 +88,6 @@ func (l *Lease) keep() {
 		case <-renewals.C:
 			l.renew()
 		case <-time.After(l.remaining()):
-		case <-l.session.lost:
 		case <-l.held.Done():
 		}
 	}

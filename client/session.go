@@ -19,8 +19,9 @@ import (
 type Session struct {
 	client *Client
 	ttl    time.Duration
-	lost   chan struct{}
-	losing sync.Once
+	// live ends when the session is lost, and its leases end with it, in the same step.
+	live context.Context
+	end  context.CancelCauseFunc
 	// forget undoes the watch on the client's closing, which a session with no stay needs.
 	forget func() bool
 	// first is the stay that was opened first. With one cell it is the only one.
@@ -38,7 +39,8 @@ type Session struct {
 
 // OpenSession opens a session that a cell ends once it has not heard from it for ttl.
 func (c *Client) OpenSession(ctx context.Context, ttl time.Duration) (*Session, error) {
-	s := &Session{client: c, ttl: ttl, lost: make(chan struct{}), stays: map[*cell]*stay{}}
+	s := &Session{client: c, ttl: ttl, stays: map[*cell]*stay{}}
+	s.live, s.end = context.WithCancelCause(context.Background())
 	err := (&meta.Request{Op: meta.OpOpenSession, TTL: millis(ttl)}).Check()
 	if cells := c.cells(); len(cells) == 1 {
 		_, err = s.enter(ctx, cells[0])
@@ -150,12 +152,12 @@ func (s *Session) unlessNeedless(r *meta.Request) *Session {
 // Lost is closed once a cell has said that the session has ended, or it or its
 // client was closed. A cell that cannot be reached says nothing, so a holder of
 // a lease must watch Lease.Lost instead.
-func (s *Session) Lost() <-chan struct{} { return s.lost }
+func (s *Session) Lost() <-chan struct{} { return s.live.Done() }
 
 // Close ends the session, which releases all that it holds. If that fails, the
-// session expires.
+// session expires. Its leases are lost at once, since the cell frees them before it answers.
 func (s *Session) Close(ctx context.Context) error {
-	defer s.lose()
+	s.lose()
 	s.Abandon()
 	stays := s.allStays()
 	errs := make([]error, len(stays))
@@ -187,16 +189,9 @@ func (s *Session) allStays() (stays []*stay) {
 	return stays
 }
 
-func (s *Session) lose() { s.losing.Do(func() { close(s.lost) }) }
+func (s *Session) lose() { s.end(errSessionLost) }
 
-func (s *Session) isLost() bool {
-	select {
-	case <-s.lost:
-		return true
-	default:
-		return false
-	}
-}
+func (s *Session) isLost() bool { return s.live.Err() != nil }
 
 // noteHandle learns from an answer which cell a handle is in. The session may be nil.
 func (s *Session) noteHandle(r *meta.Request, in *cell, reply *meta.Reply, err error) {

@@ -57,6 +57,24 @@ func TestSessionsAndLeasesLastUntilAbandoned(t *testing.T) {
 	<-rival.Lost()
 }
 
+func TestALeaseIsLostBeforeTheCellHearsOfItsSessionsClose(t *testing.T) {
+	ctx, cell := t.Context(), gatewaytest.Start(t, 1)
+	holder := must(dial(t, cell, ample).OpenSession(ctx, time.Hour))
+	lease := must(holder.Acquire(ctx, "/", meta.Exclusive, time.Hour))
+	cell.Decide(func(_ int, calls []meta.Call) gatewaytest.Fate {
+		if calls[0].Op == meta.OpCloseSession {
+			select {
+			case <-lease.Lost():
+			default:
+				t.Error("the cell frees a lease that its holder believes in")
+			}
+		}
+		return gatewaytest.Answered
+	})
+	expect(t, holder.Close(ctx), meta.OK)
+	expect(t, lease.Err(), meta.LeaseLost)
+}
+
 func TestLocksConflictOnlyBetweenSessions(t *testing.T) {
 	t.Parallel()
 	ctx, cell := t.Context(), gatewaytest.Start(t, 1)
