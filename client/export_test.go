@@ -1,6 +1,21 @@
 package client
 
-import "ledgerline/meta"
+import (
+	"sync/atomic"
+	"time"
+
+	"ledgerline/meta"
+)
+
+var pretendedSuspension atomic.Int64
+
+func init() {
+	real := leaseClock
+	leaseClock = func() time.Duration { return real() + time.Duration(pretendedSuspension.Load()) }
+}
+
+// Suspend does to the clocks what a suspension of the machine does. It is not for parallel tests.
+func Suspend(d time.Duration) { pretendedSuspension.Add(int64(d)) }
 
 // Learn tells a client of cells, as a gateway would.
 func Learn(c *Client, cells []CellConfig) { c.learn(cells) }

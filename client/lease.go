@@ -43,7 +43,7 @@ func (s *Session) Acquire(ctx context.Context, path string, mode meta.LeaseMode,
 func (s *Session) acquire(ctx context.Context, request meta.Request, ttl time.Duration) (*Lease, error) {
 	request.Op = meta.OpAcquire
 	request.TTL = millis(ttl)
-	sentAt := now()
+	sentAt := leaseClock()
 	reply, err := s.Do(ctx, &request)
 	if err != nil {
 		return nil, err
@@ -59,7 +59,7 @@ func (s *Session) acquire(ctx context.Context, request meta.Request, ttl time.Du
 func (l *Lease) Lost() <-chan struct{} { return l.held.Done() }
 
 // Err is nil while the lease is held, and then says why it is not. It reads the
-// clock, so it is right even just after the process has been paused.
+// clock, so it is right even just after the process has been paused, or its machine suspended.
 func (l *Lease) Err() error {
 	if l.remaining() <= 0 {
 		l.end(ErrUnvouched)
@@ -77,14 +77,21 @@ func (l *Lease) remaining() time.Duration {
 	s := l.stay
 	s.cell.mu.Lock()
 	defer s.cell.mu.Unlock()
-	return min(time.Duration(l.renewedAt.Load())+l.ttl, s.vouchedUntil) - now()
+	return min(time.Duration(l.renewedAt.Load())+l.ttl, s.vouchedUntil) - leaseClock()
 }
 
 func (l *Lease) keep() {
 	renewals := time.NewTicker(l.ttl / 3)
 	defer renewals.Stop()
-	for l.Err() == nil {
+	suspensions.join()
+	defer suspensions.leave()
+	for woken := suspensions.next(); l.Err() == nil; {
 		select {
+		case <-woken:
+			woken = suspensions.next()
+			if l.Err() == nil {
+				l.renew() // the ticker is late by as much
+			}
 		case <-renewals.C:
 			l.renew()
 		case <-time.After(l.remaining()):
@@ -94,7 +101,7 @@ func (l *Lease) keep() {
 }
 
 func (l *Lease) renew() {
-	sentAt := int64(now())
+	sentAt := int64(leaseClock())
 	l.session.Go(&meta.Request{Op: meta.OpRenew, Lease: l.ID, TTL: millis(l.ttl)}, func(_ *meta.Reply, err error) {
 		if err == nil {
 			l.renewedAt.Store(max(sentAt, l.renewedAt.Load()))

@@ -75,6 +75,26 @@ func TestALeaseIsLostBeforeTheCellHearsOfItsSessionsClose(t *testing.T) {
 	expect(t, lease.Err(), meta.LeaseLost)
 }
 
+func TestAHolderThatWasSuspendedGivesUpItsLease(t *testing.T) {
+	for name, ttl := range map[string]struct{ session, lease time.Duration }{"lease": {time.Hour, 30 * time.Minute}, "session": {30 * time.Minute, time.Hour}} {
+		t.Run(name, func(t *testing.T) {
+			ctx, cell := t.Context(), gatewaytest.Start(t, 1)
+			holder := must(dial(t, cell, ample).OpenSession(ctx, ttl.session))
+			asked, watched := must(holder.Acquire(ctx, "/", meta.Shared, ttl.lease)), must(holder.Acquire(ctx, "/", meta.Shared, ttl.lease))
+			cell.Decide(func(int, []meta.Call) gatewaytest.Fate { return gatewaytest.NoMajority })
+			client.Suspend(45 * time.Minute)
+			if err := asked.Err(); !errors.Is(err, client.ErrUnvouched) {
+				t.Fatalf("the holder believes %v", err)
+			}
+			select {
+			case <-watched.Lost():
+			case <-time.After(ample):
+				t.Error("Lost is still open")
+			}
+		})
+	}
+}
+
 func TestLocksConflictOnlyBetweenSessions(t *testing.T) {
 	t.Parallel()
 	ctx, cell := t.Context(), gatewaytest.Start(t, 1)

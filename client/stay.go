@@ -23,12 +23,12 @@ type stay struct {
 	ended bool
 	// keeper sends the keepalives, and is nil once they have stopped.
 	keeper *time.Timer
-	// vouchedUntil is the TTL after the last keepalive that succeeded was sent.
+	// vouchedUntil is the TTL after the last keepalive that succeeded was sent, by leaseClock.
 	vouchedUntil time.Duration
 }
 
 func (c *cell) openStay(ctx context.Context, session *Session) (*stay, error) {
-	sentAt, ttl := now(), session.ttl
+	sentAt, ttl := leaseClock(), session.ttl
 	reply, err := c.do(ctx, nil, &meta.Request{Op: meta.OpOpenSession, TTL: millis(ttl)})
 	if err != nil {
 		return nil, err
@@ -74,7 +74,7 @@ func (s *stay) lose() {
 
 // keepAlive sends a keepalive. The next is due whether or not this one is answered.
 func (s *stay) keepAlive() {
-	sentAt := now()
+	sentAt := leaseClock()
 	s.cell.mu.Lock()
 	if s.session.isLost() || s.session.abandoned.Load() {
 		s.stopKeeping()
@@ -91,7 +91,7 @@ func (s *stay) keepAlive() {
 			s.vouchedUntil = max(s.vouchedUntil, sentAt+s.ttl)
 		case errors.Is(err, ErrClosed):
 			s.lose()
-		case s.ttl/3 > now()-sentAt+longestRest:
+		case s.ttl/3 > leaseClock()-sentAt+longestRest:
 			s.keepAliveIn(longestRest)
 		}
 	})

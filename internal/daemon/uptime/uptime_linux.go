@@ -1,0 +1,16 @@
+package uptime
+
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// Now returns the time since the machine started. All its processes read the same.
+func Now() time.Duration {
+	var now unix.Timespec
+	if err := unix.ClockGettime(unix.CLOCK_BOOTTIME, &now); err != nil {
+		panic(err) // every kernel that Go supports has this clock
+	}
+	return time.Duration(now.Nano())
+}
