@@ -67,6 +67,14 @@ func (l *Lease) Err() error {
 	return context.Cause(l.held)
 }
 
+// Remaining is how much longer the holder can vouch for the lease without another renewal.
+func (l *Lease) Remaining() time.Duration {
+	if l.Err() != nil {
+		return 0
+	}
+	return max(l.remaining(), 0)
+}
+
 // Release gives the lease up. If that fails, it expires.
 func (l *Lease) Release(ctx context.Context) error {
 	l.end(errReleased)

@@ -3,27 +3,29 @@ package main
 import (
 	"context"
 	"fmt"
-	"os"
-	"os/exec"
 	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"ledgerline/client"
+	"ledgerline/internal/tools/supervisor"
 	"ledgerline/meta"
 )
 
 var leaseModeNames = map[meta.LeaseMode]string{meta.Shared: "shared", meta.Exclusive: "exclusive"}
 
 func init() {
+	supervisor.TakeOver()
 	hold := &cobra.Command{
 		Use:   "hold PATH [-- COMMAND...]",
 		Short: "Hold a lease until interrupted, or while a command runs",
 		Long: `Hold a lease until interrupted, or while a command runs, and then release it.
 
-The command finds the fencing token in LEDGERLINE_LEASE. It is killed as soon as
-the lease is lost or can no longer be vouched for.`,
+The command finds the fencing token in LEDGERLINE_LEASE. The lease is held until
+the command and every process that it started have ended. They are all killed as soon
+as the lease is lost or this program ends, and shortly before the lease can no longer
+be vouched for.`,
 		Example:     "  ledgerline lease hold /ingest/batch-7 -- ./ingest.sh",
 		Args:        cobra.MinimumNArgs(1),
 		Annotations: map[string]string{dataFrom: "2"},
@@ -39,7 +41,7 @@ the lease is lost or can no longer be vouched for.`,
 			}
 			lease, err := in.session.Acquire(in.ctx, in.args[0], mode, *ttl)
 			if err == nil {
-				err = holdLease(in, lease)
+				err = holdLease(in, lease, *ttl)
 			}
 			return about(in.args[0], err)
 		}),
@@ -51,21 +53,21 @@ the lease is lost or can no longer be vouched for.`,
 	root.AddCommand(family(cmd))
 }
 
-func holdLease(in *invocation, lease *client.Lease) error {
-	ctx, cancel := context.WithCancel(in.ctx)
-	defer cancel()
-	go func() {
-		<-lease.Lost()
-		cancel()
-	}()
+func holdLease(in *invocation, lease *client.Lease, ttl time.Duration) error {
 	var err error
 	if command := in.args[1:]; len(command) > 0 {
-		child := exec.CommandContext(ctx, command[0], command[1:]...)
-		child.Stdin, child.Stdout, child.Stderr = os.Stdin, os.Stdout, os.Stderr
-		child.Env = append(os.Environ(), fmt.Sprintf("LEDGERLINE_LEASE=%d", lease.ID))
-		err = child.Run()
+		// Killing takes a moment, and must be over before another can have the lease.
+		margin := min(ttl/5, time.Second)
+		remaining := func() time.Duration { return lease.Remaining() - margin }
+		err = supervisor.Run(in.ctx, command, []string{fmt.Sprintf("LEDGERLINE_LEASE=%d", lease.ID)}, remaining)
+		if err == supervisor.ErrExpired {
+			err = client.ErrUnvouched
+		}
 	} else if err = printLease(in, lease.Lease, in.session.ID()); err == nil {
-		<-ctx.Done()
+		select {
+		case <-lease.Lost():
+		case <-in.ctx.Done():
+		}
 	}
 	if lost := lease.Err(); lost != nil {
 		return lost

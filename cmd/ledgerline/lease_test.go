@@ -1,0 +1,104 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"ledgerline/client"
+	"ledgerline/internal/daemon/gateway/gatewaytest"
+	"ledgerline/meta"
+)
+
+// isWorking reports whether a process exists, and has not merely yet to be waited for.
+func isWorking(pid int) bool {
+	process, err := procfs.NewProc(pid)
+	if err != nil {
+		return false
+	}
+	stat, err := process.Stat()
+	return err == nil && stat.State != "Z" && stat.State != "X"
+}
+
+func TestNothingThatACommandStartedOutlivesItsLease(t *testing.T) {
+	program := filepath.Join(t.TempDir(), "ledgerline")
+	if printed, err := exec.Command("go", "build", "-o", program, ".").CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, printed)
+	}
+	type scene struct {
+		cell           *gatewaytest.Cell
+		holder, parent int
+	}
+	for name, harm := range map[string]func(scene){
+		"the holder is cut off": func(s scene) {
+			s.cell.Decide(func(_ int, calls []meta.Call) gatewaytest.Fate {
+				if calls[0].Op == meta.OpRenew {
+					return gatewaytest.NoMajority
+				}
+				return gatewaytest.Answered
+			})
+		},
+		"the holder is terminated":       func(s scene) { syscall.Kill(s.holder, syscall.SIGTERM) },
+		"the holder is killed":           func(s scene) { syscall.Kill(s.holder, syscall.SIGKILL) },
+		"the holder is stopped":          func(s scene) { syscall.Kill(s.holder, syscall.SIGSTOP) },
+		"its group is killed":            func(s scene) { syscall.Kill(-s.holder, syscall.SIGKILL) },
+		"its group is stopped":           func(s scene) { syscall.Kill(-s.holder, syscall.SIGSTOP) },
+		"the command's parent is killed": func(s scene) { syscall.Kill(s.parent, syscall.SIGKILL) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			ctx, cell := t.Context(), gatewaytest.Start(t, 1)
+			config, noted := cell.Config(gatewaytest.Admin), filepath.Join(t.TempDir(), "pids")
+			// The worker is an orphan, in a session of its own.
+			script := `(setsid sh -c 'echo $$ $1 >"$0"; exec sleep 120' "$0" $PPID &); sleep 120`
+			holder := exec.Command(program, "lease", "hold", "--config", config, "--ttl", "5s", "/", "--", "sh", "-c", script, noted)
+			holder.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+			must(0, holder.Start())
+			defer holder.Wait()
+			defer syscall.Kill(-holder.Process.Pid, syscall.SIGKILL)
+			var worker, parent int
+			gatewaytest.Eventually(t, "the worker runs", func() bool {
+				text, _ := os.ReadFile(noted)
+				_, err := fmt.Sscanf(string(text), "%d %d\n", &worker, &parent)
+				return err == nil
+			})
+			defer must(os.FindProcess(worker)).Kill()
+			gatewaytest.Eventually(t, "the command's parent is at its post", func() bool { return must(syscall.Getpgid(parent)) == parent })
+			harm(scene{cell, holder.Process.Pid, parent})
+
+			c := must(client.Dial(ctx, must(client.LoadConfig(config)), client.Options{Patience: time.Minute}))
+			defer c.Close()
+			rival := must(c.OpenSession(ctx, time.Hour))
+			gatewaytest.Eventually(t, "the rival has the lease", func() bool {
+				_, err := rival.Acquire(ctx, "/", meta.Exclusive, time.Hour)
+				return err == nil
+			})
+			if isWorking(worker) {
+				t.Error("the worker goes on while another has the lease")
+			}
+		})
+	}
+}
+
+func TestALeaseIsHeldUntilWhatItsCommandStartedHasFinished(t *testing.T) {
+	t.Setenv(configVariable, gatewaytest.Start(t, 1).Config(gatewaytest.Admin))
+	noted := filepath.Join(t.TempDir(), "token")
+	resetFlags(root)
+	root.SetArgs([]string{"lease", "hold", "--ttl", "1m", "/", "--", "sh", "-c", `(sleep 0.3; echo $LEDGERLINE_LEASE >"$0") & exit 3`, noted})
+	if err := root.ExecuteContext(t.Context()); err == nil || errors.Is(err, meta.LeaseLost) || !strings.Contains(err.Error(), "exit status 3") {
+		t.Errorf("got %v", err)
+	}
+	text, _ := os.ReadFile(noted)
+	if _, err := strconv.ParseUint(strings.TrimSpace(string(text)), 10, 64); err != nil {
+		t.Errorf("the work was not finished, or had no token: %q", text)
+	}
+}

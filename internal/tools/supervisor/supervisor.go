@@ -1,0 +1,118 @@
+package supervisor
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"os/signal"
+	"runtime"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"ledgerline/internal/daemon/uptime"
+)
+
+// name is the first argument of a program that is to be a supervisor.
+const name = "lease-supervisor"
+
+// The supervisor's files, after the standard three.
+const (
+	deadlinesFD = 3
+	verdictFD   = 4
+)
+
+// TakeOver does not return if Run started this process as its supervisor.
+func TakeOver() {
+	if len(os.Args) < 2 || os.Args[0] != name {
+		return
+	}
+	syscall.CloseOnExec(deadlinesFD)
+	syscall.CloseOnExec(verdictFD)
+	if err := supervise(os.Args[1:], os.NewFile(deadlinesFD, "deadlines")); err != nil {
+		_, _ = syscall.Write(verdictFD, []byte(err.Error())) // the holder may have gone
+	}
+	syscall.Exit(0)
+}
+
+func supervise(args []string, deadlines io.Reader) error {
+	runtime.LockOSThread() // the command's Pdeathsig goes by the thread that started it
+	stops := make(chan os.Signal, 1)
+	for _, stop := range []os.Signal{syscall.SIGHUP, syscall.SIGINT, syscall.SIGQUIT, syscall.SIGTERM} {
+		if !signal.Ignored(stop) { // as by nohup, which the command must inherit
+			signal.Notify(stops, stop)
+		}
+	}
+	if err := inheritOrphans(true); err != nil {
+		return err
+	}
+	var first time.Duration
+	if err := binary.Read(deadlines, binary.BigEndian, &first); err != nil {
+		return errors.New("the command was not started")
+	}
+	if uptime.Now() >= first {
+		return ErrExpired
+	}
+	deadline, abandoned := follow(first, deadlines)
+
+	command := exec.Command(args[0], args[1:]...)
+	command.Stdin, command.Stdout, command.Stderr = os.Stdin, os.Stdout, os.Stderr
+	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	if err := command.Start(); err != nil {
+		return err
+	}
+	// The command stays in the holder's group, and so keeps the terminal. The
+	// supervisor leaves, so that what stops or kills that group spares it.
+	_ = syscall.Setpgid(0, 0)
+	var outcome error
+	ended := reap(func(pid int, status syscall.WaitStatus) {
+		if pid == command.Process.Pid {
+			outcome = failureOf(status)
+		}
+	})
+	defer killDescendants(ended)
+	// No timer runs during a suspension, so the clock is read often.
+	for looks := time.Tick(tellEvery); uptime.Now() < time.Duration(deadline.Load()); {
+		select {
+		case <-looks:
+		case <-ended:
+			return outcome
+		case <-stops:
+			return errKilled
+		case <-abandoned:
+			if uptime.Now() < time.Duration(deadline.Load()) {
+				return errKilled
+			}
+		}
+	}
+	return ErrExpired
+}
+
+var errKilled = errors.New("the command was killed")
+
+// follow keeps the latest deadline, and closes abandoned when there will be no more.
+func follow(first time.Duration, deadlines io.Reader) (latest *atomic.Int64, abandoned <-chan struct{}) {
+	latest = new(atomic.Int64)
+	latest.Store(int64(first))
+	closed := make(chan struct{})
+	go func() {
+		defer close(closed)
+		for next := int64(0); binary.Read(deadlines, binary.BigEndian, &next) == nil; {
+			latest.Store(next)
+		}
+	}()
+	return latest, closed
+}
+
+func failureOf(status syscall.WaitStatus) error {
+	switch {
+	case status.Signaled():
+		return fmt.Errorf("signal: %v", status.Signal())
+	case status.ExitStatus() != 0:
+		return fmt.Errorf("exit status %d", status.ExitStatus())
+	}
+	return nil
+}

@@ -1,0 +1,24 @@
+# C8: `lease hold` left its command running after the lease had gone
+
+## How it showed
+
+The command was a script that ran one program. When the holder was cut off, or got SIGTERM or SIGKILL, the program went on working while another had the exclusive lease.
+
+## Cause
+
+The holder killed only its direct child, and nothing if it was killed or stopped itself.
+
+## Fix
+
+The command runs under a supervisor (`internal/tools/supervisor`), which inherits all its orphans and has a process group of its own. The holder keeps sending it the lease's deadline.
+The supervisor kills every descendant a fifth of the TTL, or at most a second, before that deadline, and at once when the holder goes. If the supervisor is killed, the holder kills them.
+The lease is released only when none is left. The command stays in the holder's process group, so it keeps the terminal.
+
+## Cost
+
+A command is killed that much sooner when renewals fail. `lease hold` now waits for what the command left in the background.
+Three things are beyond it, and only the fencing token protects against them: holder and supervisor killed together, which ends only the command's first process; a process that has become another user; and work handed to a daemon that the command did not start.
+
+## Test
+
+`TestNothingThatACommandStartedOutlivesItsLease`, in seven ways, and `TestALeaseIsHeldUntilWhatItsCommandStartedHasFinished`, in `cmd/ledgerline`. Both fail without the fix.
