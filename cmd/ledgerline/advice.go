@@ -64,16 +64,18 @@ func isOutage(err error) bool {
 
 // pathError names the path that an error is about.
 type pathError struct {
-	path string
+	path *treePath
 	error
 }
 
-func (e pathError) Error() string { return printable(e.path) + ": " + e.error.Error() }
+func (e pathError) Error() string { return printable(e.path.String()) + ": " + e.error.Error() }
 
 func (e pathError) Unwrap() error { return e.error }
 
 // about names a path in an error, unless that names one already.
-func about(path string, err error) error {
+func about(path string, err error) error { return (&treePath{name: path}).about(err) }
+
+func (path *treePath) about(err error) error {
 	if err == nil || errors.As(err, new(pathError)) {
 		return err
 	}

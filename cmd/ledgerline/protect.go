@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"path"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
@@ -64,11 +63,11 @@ func (p *protector) changeTrees(paths []string) error {
 	for _, name := range paths {
 		attr, err := p.Stat(p.ctx, name)
 		if err == nil {
-			top := &treeEntry{shown: name, attr: *attr}
+			top := &treeEntry{shown: &treePath{name: name}, attr: *attr}
 			top.err = p.change(top, 0, name, meta.Follow)
 			err = p.descend(top)
 		} else {
-			err = p.report(name, err)
+			err = p.report(&treePath{name: name}, err)
 		}
 		if err != nil {
 			return err
@@ -82,7 +81,7 @@ func (p *protector) changeTrees(paths []string) error {
 
 // treeEntry is an inode that a recursive run has met, and what became of it.
 type treeEntry struct {
-	shown string
+	shown *treePath
 	attr  meta.Attr
 	err   error
 }
@@ -112,10 +111,10 @@ func (p *protector) change(e *treeEntry, dir uint64, name string, flags meta.Fla
 // been locked by then, and so cannot be moved away while it is being listed.
 func (p *protector) descend(e *treeEntry) error {
 	var err error
-	if e.err == nil {
-		err = p.out.record(fileOf(e.shown, &e.attr), "")
-	} else {
+	if e.err != nil {
 		err = p.report(e.shown, e.err)
+	} else if p.out.json {
+		err = p.out.record(fileOf(e.shown.String(), &e.attr), "")
 	}
 	if err != nil || e.attr.Type != meta.TypeDirectory {
 		return err
@@ -149,7 +148,7 @@ func (p *protector) changePage(dir *treeEntry, page meta.Page) (entries []*treeE
 		if p.setsDefault() && attr.Type != meta.TypeDirectory {
 			continue
 		}
-		e := &treeEntry{shown: path.Join(dir.shown, name), attr: *attr}
+		e := &treeEntry{shown: dir.shown.child(name), attr: *attr}
 		entries = append(entries, e)
 		changes.Go(func() error {
 			e.err = p.change(e, dir.attr.Inode, name, 0)
@@ -164,8 +163,8 @@ func (p *protector) changePage(dir *treeEntry, page meta.Page) (entries []*treeE
 }
 
 // report prints a failure. It returns an error only if the run cannot go on.
-func (p *protector) report(name string, failure error) error {
-	named := about(name, failure)
+func (p *protector) report(name *treePath, failure error) error {
+	named := name.about(failure)
 	if isOutage(failure) || p.ctx.Err() != nil {
 		return named
 	}
@@ -173,5 +172,5 @@ func (p *protector) report(name string, failure error) error {
 		p.first = named
 	}
 	p.failed++
-	return p.out.record(map[string]string{"path": name, "error": failure.Error()}, "not changed: "+named.Error())
+	return p.out.record(map[string]string{"path": name.String(), "error": failure.Error()}, "not changed: "+named.Error())
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"path"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -38,7 +37,7 @@ func init() {
 				err = r.remove(meta.OpUnlink, meta.Root, path)
 			}
 			if *recursive && errors.Is(err, meta.IsDirectory) {
-				err = r.removeTree(meta.Root, path, path)
+				err = r.removeTree(meta.Root, path, &treePath{name: path})
 			}
 			switch {
 			case *force && errors.Is(err, meta.NotFound):
@@ -60,16 +59,16 @@ func (r remover) remove(op meta.Op, dir uint64, name string) error {
 
 // removeTree works from inode numbers, so that a symlink put in a directory's
 // place meanwhile cannot lead it elsewhere. Like rm, it removes all that it can.
-func (r remover) removeTree(parent uint64, name, shown string) error {
+func (r remover) removeTree(parent uint64, name string, shown *treePath) error {
 	found, err := r.Do(r.ctx, &meta.Request{Op: meta.OpStat, At: parent, Path: name})
 	if err != nil {
-		return about(shown, err)
+		return shown.about(err)
 	}
 	var first error
 	for list := (meta.Request{Op: meta.OpList, At: found.Attr.Inode}); ; {
 		reply, err := r.Do(r.ctx, &list)
 		if err != nil {
-			return about(shown, err)
+			return shown.about(err)
 		}
 		if err = r.removePage(list.At, reply.Page, shown); isOutage(err) {
 			return err
@@ -81,19 +80,19 @@ func (r remover) removeTree(parent uint64, name, shown string) error {
 	if first != nil {
 		return first
 	}
-	return about(shown, r.remove(meta.OpRmdir, parent, name))
+	return shown.about(r.remove(meta.OpRmdir, parent, name))
 }
 
 // removePage returns the failure of the first name that has one, or an outage at once.
-func (r remover) removePage(dir uint64, page meta.Page, shown string) error {
+func (r remover) removePage(dir uint64, page meta.Page, shown *treePath) error {
 	unlinks, outage := errgroup.WithContext(r.ctx)
 	unlinks.SetLimit(unlinksAtOnce)
 	failures, next := make([]error, page.Len), 0
 	for name, attr := range page.All() {
-		failure, shown := &failures[next], path.Join(shown, name)
+		failure, shown := &failures[next], shown.child(name)
 		next++
 		note := func(err error) error {
-			if err = about(shown, err); isOutage(err) {
+			if err = shown.about(err); isOutage(err) {
 				return err
 			}
 			if !errors.Is(err, meta.NotFound) {

@@ -1,0 +1,29 @@
+package main
+
+import (
+	"path"
+	"slices"
+	"strings"
+)
+
+// treePath is a path that a walk has reached. It is spelt out only to be printed:
+// a string for each level of a deep tree would take the square of its depth.
+type treePath struct {
+	parent *treePath
+	name   string
+}
+
+// child copies the name, which would keep its whole page in memory.
+func (p *treePath) child(name string) *treePath { return &treePath{p, strings.Clone(name)} }
+
+func (p *treePath) String() string {
+	if p.parent == nil {
+		return p.name
+	}
+	var names []string
+	for ; p != nil; p = p.parent {
+		names = append(names, p.name)
+	}
+	slices.Reverse(names)
+	return path.Join(names...)
+}

@@ -1,0 +1,56 @@
+package main
+
+import (
+	"io"
+	"runtime"
+	"strings"
+	"testing"
+	"time"
+
+	"ledgerline/client"
+	"ledgerline/internal/daemon/gateway/gatewaytest"
+	"ledgerline/meta"
+)
+
+// startWithSession starts a cell for the commands of this process, and opens an administrator's session.
+func startWithSession(t *testing.T) (*gatewaytest.Cell, *client.Client, *client.Session) {
+	cell := gatewaytest.Start(t, 1)
+	config := cell.Config(gatewaytest.Admin)
+	t.Setenv(configVariable, config)
+	c := must(client.Dial(t.Context(), must(client.LoadConfig(config)), client.Options{Patience: time.Minute}))
+	t.Cleanup(c.Close)
+	return cell, c, must(c.OpenSession(t.Context(), time.Hour))
+}
+
+func liveBytes() int {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.GC() // pools outlast one
+	runtime.ReadMemStats(&stats)
+	return int(stats.HeapAlloc)
+}
+
+// A path for each level would take 8 MB by the time that the walk reaches the bottom.
+func TestADeepTreeCostsAWalkLittleMemory(t *testing.T) {
+	const levels, mostBytes = 250, 4 << 20
+	cell, _, s := startWithSession(t)
+	bottom := must(s.Mkdir(t.Context(), "/deep", 0o755)).Inode
+	for range levels {
+		mkdir := meta.Request{Op: meta.OpMkdir, At: bottom, Path: strings.Repeat("n", meta.MaxName), Mode: 0o755}
+		bottom = must(s.Do(t.Context(), &mkdir)).Attr.Inode
+	}
+	for _, line := range []string{"retain -r --mode none /deep", "rm -r /deep"} {
+		before, atBottom := liveBytes(), 0
+		cell.Decide(func(_ int, calls []meta.Call) gatewaytest.Fate {
+			if calls[0].Op == meta.OpList && calls[0].At == bottom {
+				atBottom = liveBytes()
+			}
+			return gatewaytest.Answered
+		})
+		err := runLine(t, io.Discard, line)
+		cell.Decide(nil)
+		if err != nil || atBottom == 0 || atBottom-before > mostBytes {
+			t.Errorf("%s took %d bytes: %.200v", line, atBottom-before, err)
+		}
+	}
+}
