@@ -1,9 +1,12 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
@@ -11,8 +14,14 @@ import (
 	"ledgerline/meta"
 )
 
-// changesAtOnce is how many entries of one directory are being changed at a time.
-const changesAtOnce = 128
+const (
+	// changesAtOnce is how many entries of one directory are being changed at a time.
+	changesAtOnce = 128
+	// maxPasses is how often a recursive run goes back to directories that have changed.
+	maxPasses = 8
+)
+
+var errUnsettled = errors.New("its entries keep changing, so some may have been missed; stop whoever writes there, and run the command again")
 
 // protectFlag adds -r to hold or retain, and returns the way to send their request for some paths.
 func protectFlag(cmd *cobra.Command) func(in *invocation, paths []string, request meta.Request) error {
@@ -34,6 +43,19 @@ type protector struct {
 	// failed counts the paths that a recursive run could not change, and first says why one could not.
 	failed int
 	first  error
+
+	// listed has the directories of the tree in hand, by inode, and refused the inodes that could not be changed.
+	listed  map[uint64]*listing
+	refused map[uint64]bool
+}
+
+// listing is a directory whose every entry has been dealt with, if it still has that version.
+type listing struct {
+	shown   *treePath
+	inode   uint64
+	version uint64
+	// done says that there is no going back to it, and stale that there must be.
+	done, stale bool
 }
 
 func (p *protector) setsDefault() bool { return p.request.Flags&meta.Default != 0 }
@@ -65,7 +87,7 @@ func (p *protector) changeTrees(paths []string) error {
 		if err == nil {
 			top := &treeEntry{shown: &treePath{name: name}, attr: *attr}
 			top.err = p.change(top, 0, name, meta.Follow)
-			err = p.descend(top)
+			err = p.changeTree(top)
 		} else {
 			err = p.report(&treePath{name: name}, err)
 		}
@@ -77,6 +99,93 @@ func (p *protector) changeTrees(paths []string) error {
 		return fmt.Errorf("%w (the first of %d paths that failed)", p.first, p.failed)
 	}
 	return p.first
+}
+
+// changeTree goes on until no directory has changed since before it was listed.
+// There was then a moment at which the tree held only what the run has dealt with.
+// One pass is not enough: even a locked directory's entries can be renamed, to where the walk has been.
+func (p *protector) changeTree(top *treeEntry) error {
+	p.listed, p.refused = map[uint64]*listing{}, map[uint64]bool{}
+	if err := p.descend(top); err != nil {
+		return err
+	}
+	for pass := 0; ; pass++ {
+		stale, err := p.staleListings()
+		if err != nil || len(stale) == 0 {
+			return err
+		}
+		for _, dir := range stale {
+			if pass < maxPasses {
+				err = p.list(dir, true)
+			} else {
+				err = p.report(dir.shown, errUnsettled)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		if pass == maxPasses {
+			return nil
+		}
+	}
+}
+
+// staleListings returns those whose directories have changed, with their new versions.
+func (p *protector) staleListings() (stale []*listing, err error) {
+	dirs := slices.SortedFunc(maps.Values(p.listed), func(a, b *listing) int { return cmp.Compare(a.inode, b.inode) })
+	dirs = slices.DeleteFunc(dirs, func(dir *listing) bool { return dir.done })
+	failures := make([]error, len(dirs))
+	reads, ctx := errgroup.WithContext(p.ctx)
+	reads.SetLimit(changesAtOnce)
+	for i, dir := range dirs {
+		reads.Go(func() error {
+			reply, err := p.Do(ctx, &meta.Request{Op: meta.OpStat, At: dir.inode})
+			if isOutage(err) {
+				return dir.shown.about(err)
+			}
+			if failures[i] = err; err == nil && reply.Attr.Version != dir.version {
+				dir.version, dir.stale = reply.Attr.Version, true
+			}
+			return nil
+		})
+	}
+	if err := reads.Wait(); err != nil {
+		return nil, err
+	}
+	for i, dir := range dirs {
+		if failures[i] != nil {
+			err = p.giveUp(dir, failures[i])
+		} else if dir.stale {
+			stale = append(stale, dir)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return stale, nil
+}
+
+// giveUp reports a directory that cannot be read, unless it has been removed, and so was empty.
+func (p *protector) giveUp(dir *listing, failure error) error {
+	dir.done = true
+	if errors.Is(failure, meta.NotFound) {
+		return nil
+	}
+	return p.report(dir.shown, failure)
+}
+
+// isDealtWith reports whether a later pass can leave an entry alone.
+func (p *protector) isDealtWith(attr *meta.Attr) bool {
+	r := &p.request
+	switch {
+	case attr.Type == meta.TypeDirectory:
+		return p.listed[attr.Inode] != nil
+	case p.refused[attr.Inode]:
+		return true
+	case r.Op == meta.OpRetain:
+		return attr.RetainMode == r.RetainMode && attr.RetainUntil == r.Until
+	}
+	return slices.Contains(attr.Holds, r.Name) == (r.Op == meta.OpHold)
 }
 
 // treeEntry is an inode that a recursive run has met, and what became of it.
@@ -100,34 +209,43 @@ func (p *protector) change(e *treeEntry, dir uint64, name string, flags meta.Fla
 	case err == nil:
 		e.attr = reply.Attr
 	case request.Op == meta.OpHold && errors.Is(err, meta.Exists):
-	case request.Op == meta.OpUnhold && errors.Is(err, meta.NotFound):
+	case request.Op == meta.OpUnhold && errors.Is(err, meta.NotFound): // or it has moved, which a later pass finds
 	default:
 		return err
 	}
 	return nil
 }
 
-// descend reports on an entry, and changes what is beneath it. A directory has
-// been locked by then, and so cannot be moved away while it is being listed.
+// descend reports on an entry, and changes what is beneath it.
 func (p *protector) descend(e *treeEntry) error {
 	var err error
 	if e.err != nil {
+		p.refused[e.attr.Inode] = true
 		err = p.report(e.shown, e.err)
 	} else if p.out.json {
 		err = p.out.record(fileOf(e.shown.String(), &e.attr), "")
 	}
-	if err != nil || e.attr.Type != meta.TypeDirectory {
+	if err != nil || e.attr.Type != meta.TypeDirectory || p.listed[e.attr.Inode] != nil {
 		return err
 	}
-	list := meta.Request{Op: meta.OpList, At: e.attr.Inode}
+	dir := &listing{shown: e.shown, inode: e.attr.Inode, version: e.attr.Version}
+	p.listed[dir.inode] = dir
+	return p.list(dir, false)
+}
+
+// list changes a directory's entries, or if it has been listed before, those that are left.
+func (p *protector) list(dir *listing, again bool) error {
+	dir.stale = false
+	list := meta.Request{Op: meta.OpList, At: dir.inode}
 	for {
 		reply, err := p.Do(p.ctx, &list)
 		if err != nil {
-			return p.report(e.shown, err)
+			return p.giveUp(dir, err)
 		}
-		for _, child := range p.changePage(e, reply.Page) {
-			err = p.descend(child)
-			if err != nil {
+		for _, child := range p.changePage(dir, reply.Page, again) {
+			if errors.Is(child.err, meta.NotFound) || errors.Is(child.err, meta.VersionMismatch) {
+				dir.stale = true // it has left its name since it was listed
+			} else if err = p.descend(child); err != nil {
 				return err
 			}
 		}
@@ -138,20 +256,20 @@ func (p *protector) descend(e *treeEntry) error {
 	}
 }
 
-func (p *protector) changePage(dir *treeEntry, page meta.Page) (entries []*treeEntry) {
+func (p *protector) changePage(dir *listing, page meta.Page, again bool) (entries []*treeEntry) {
 	changes, outage := errgroup.WithContext(p.ctx)
 	changes.SetLimit(changesAtOnce)
 	for name, attr := range page.All() {
 		if outage.Err() != nil {
 			break
 		}
-		if p.setsDefault() && attr.Type != meta.TypeDirectory {
+		if p.setsDefault() && attr.Type != meta.TypeDirectory || again && p.isDealtWith(attr) {
 			continue
 		}
 		e := &treeEntry{shown: dir.shown.child(name), attr: *attr}
 		entries = append(entries, e)
 		changes.Go(func() error {
-			e.err = p.change(e, dir.attr.Inode, name, 0)
+			e.err = p.change(e, dir.inode, name, 0)
 			if isOutage(e.err) {
 				return e.err
 			}

@@ -1,0 +1,61 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"testing"
+
+	"ledgerline/client"
+	"ledgerline/internal/daemon/gateway/gatewaytest"
+	"ledgerline/meta"
+)
+
+func TestARecursiveLockCoversAFileThatMovesToWhereItHasBeen(t *testing.T) {
+	for line, covers := range map[string]func(*meta.Attr) bool{
+		"hold -r c9 /case":                             func(a *meta.Attr) bool { return slices.Contains(a.Holds, "c9") },
+		"hold --lift -r old /case":                     func(a *meta.Attr) bool { return len(a.Holds) == 0 },
+		"retain -r --until 2200-01-01T00:00:00Z /case": func(a *meta.Attr) bool { return a.RetainMode == meta.Governance },
+	} {
+		t.Run(line, func(t *testing.T) {
+			cell, c, s := startWithSession(t)
+			ctx := t.Context()
+			must(s.MkdirAll(ctx, "/case/a", 0o755))
+			last := must(s.MkdirAll(ctx, "/case/z", 0o755))
+			must(s.Mkdir(ctx, "/case/z/box", 0o755))
+			must(s.Create(ctx, "/case/z/box/evidence", 0o644, client.Content{}))
+			must(s.Do(ctx, &meta.Request{Op: meta.OpHold, Path: "/case/z/box/evidence", Name: "old"}))
+			cell.Decide(func(_ int, calls []meta.Call) gatewaytest.Fate {
+				if calls[0].Op == meta.OpList && calls[0].At == last.Inode {
+					cell.Interpose(meta.Call{Caller: gatewaytest.Admin, Request: meta.Request{Op: meta.OpRename, Path: "/case/z/box", ToPath: "/case/a/box"}})
+				}
+				return gatewaytest.Answered
+			})
+			if err := runLine(t, io.Discard, line); err != nil {
+				t.Fatal(err)
+			}
+			if attr := must(c.Stat(ctx, "/case/a/box/evidence")); !covers(attr) {
+				t.Errorf("the file was missed: %+v", attr)
+			}
+		})
+	}
+}
+
+func TestARecursiveLockFailsIfAFileKeepsEscapingIt(t *testing.T) {
+	cell, _, s := startWithSession(t)
+	must(s.Mkdir(t.Context(), "/case", 0o755))
+	file := must(s.Create(t.Context(), "/case/0", 0o644, client.Content{}))
+	moves := 0
+	cell.Decide(func(_ int, calls []meta.Call) gatewaytest.Fate {
+		if calls[0].IfInode == file.Inode {
+			rename := meta.Request{Op: meta.OpRename, Path: fmt.Sprint("/case/", moves), ToPath: fmt.Sprint("/case/", moves+1)}
+			cell.Interpose(meta.Call{Caller: gatewaytest.Admin, Request: rename})
+			moves++
+		}
+		return gatewaytest.Answered
+	})
+	if err := runLine(t, io.Discard, "hold -r c9 /case"); !errors.Is(err, errUnsettled) {
+		t.Errorf("got %v", err)
+	}
+}
