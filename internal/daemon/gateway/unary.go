@@ -85,14 +85,8 @@ func (s metadataService) Watch(in *api.ChangesRequest, stream api.Metadata_Watch
 	if err != nil {
 		return api.StatusError(err)
 	}
-	if request.Cursor == 0 {
-		start := *request
-		start.Op, start.Session = meta.OpWatch, 0 // it can be repeated, so it needs no request ID
-		reply, err := s.do(ctx, &start)
-		if err != nil {
-			return err
-		}
-		request.Cursor = reply.Cursor
+	if err = s.beginWatch(ctx, request); err != nil {
+		return err
 	}
 	for first := true; ; first = false {
 		reply, err := s.do(ctx, request)
@@ -111,6 +105,27 @@ func (s metadataService) Watch(in *api.ChangesRequest, stream api.Metadata_Watch
 			return status.FromContextError(ctx.Err()).Err()
 		}
 	}
+}
+
+// beginWatch gives a request for changes its cursor, and names its directory by
+// number, since the path may lead to another by the next poll.
+func (s metadataService) beginWatch(ctx context.Context, changes *meta.Request) error {
+	find := *changes
+	find.Op = meta.OpStat
+	found, err := s.do(ctx, &find)
+	if err != nil {
+		return err
+	}
+	changes.At, changes.Path = found.Attr.Inode, ""
+	if changes.Cursor != 0 {
+		return nil
+	}
+	// It can be repeated, so it needs no session and no request ID.
+	started, err := s.do(ctx, &meta.Request{Op: meta.OpWatch, At: changes.At, As: changes.As})
+	if err == nil {
+		changes.Cursor = started.Cursor
+	}
+	return err
 }
 
 func (s metadataService) Stat(ctx context.Context, in *api.PathRequest) (*api.Attr, error) {
