@@ -73,7 +73,7 @@ func connect(ctx context.Context) (*client.Client, error) {
 }
 
 func jsonFlag(cmd *cobra.Command) *bool {
-	return cmd.Flags().Bool("json", false, "print JSON, one object a line")
+	return cmd.Flags().Bool("json", false, `print JSON, one object a line; a field that is not UTF-8 comes again as "NAME_base64"`)
 }
 
 // reading makes cmd a client command, with --json, that completes paths.

@@ -3,7 +3,6 @@ package main
 import (
 	"bufio"
 	"encoding/hex"
-	"encoding/json"
 	"fmt"
 	"io"
 	"os"
@@ -37,7 +36,7 @@ func newPrinter(w io.Writer, asJSON bool) *printer {
 // record prints a value as JSON if that was asked for, and otherwise its text, if it has any.
 func (p *printer) record(value any, text string) (err error) {
 	if p.json {
-		return json.NewEncoder(p).Encode(value)
+		return encodeExactly(p, value)
 	}
 	if text != "" {
 		_, err = fmt.Fprintln(p, text)
