@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"testing"
+	"time"
 
 	"ledgerline/client"
 	"ledgerline/internal/daemon/gateway/gatewaytest"
@@ -56,4 +57,30 @@ func TestARenameOfAnInodeOntoItselfIsAnsweredByTheCell(t *testing.T) {
 		return gatewaytest.Answered
 	})
 	expect(t, u.Rename(ctx, "/v/file", "/file", 0), meta.CrossVolume)
+}
+
+func TestAConditionalWriteFindsItsCell(t *testing.T) {
+	cells, maker := threeCells(t)
+	ctx, stale := t.Context(), join(t, cells[0], gatewaytest.Admin, ample)
+	expect(t, errorOf(stale.client.Stat(ctx, "/films")), meta.NotFound)
+	must(maker.MakeVolume(ctx, "/films", 0o755, "cell-1"))
+	must(maker.MakeVolume(ctx, "/index", 0o755, "cell-0"))
+	must(maker.Symlink(ctx, "/films", "/index/films"))
+	reel := must(maker.Create(ctx, "/films/reel", 0o644, client.Content{}))
+	lease := must(maker.Acquire(ctx, "/films/reel", meta.Exclusive, time.Hour))
+	for _, c := range []struct {
+		by   user
+		r    meta.Request
+		want meta.Code
+	}{
+		{stale, meta.Request{Path: "/films/reel", IfVersion: reel.Version}, meta.OK},
+		{maker, meta.Request{Path: "/index/films/reel", IfInode: reel.Inode}, meta.OK},
+		{maker, meta.Request{Path: "/index/films/reel", Lease: lease.ID}, meta.OK},
+		{maker, meta.Request{Path: "/index/films", Flags: meta.Follow, IfInode: reel.Parent}, meta.OK},
+		{maker, meta.Request{Path: "/index/films", IfInode: reel.Parent}, meta.VersionMismatch},
+		{maker, meta.Request{Path: "/index", IfInode: reel.Parent}, meta.VersionMismatch},
+	} {
+		c.r.Op = meta.OpSetAttr
+		expect(t, errorOf(c.by.Do(ctx, &c.r)), c.want)
+	}
 }

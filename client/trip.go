@@ -27,6 +27,8 @@ type trip struct {
 	races int
 	// detours counts down the symlinks and forwards that it may yet follow.
 	detours *int
+	// foreign says that the latest attempt was not sent, because it holds a number of another cell than it seemed to lead to.
+	foreign bool
 }
 
 func newTrip(c *Client, s *Session, request *meta.Request) *trip {
@@ -46,8 +48,9 @@ func (t *trip) run(ctx context.Context) (*meta.Reply, error) {
 		return nil, err
 	}
 	for deadline := time.Now().Add(t.client.patience); ; {
+		t.foreign = false
 		reply, err := t.attempt(ctx)
-		if mayBeAstray(err) {
+		if mayBeAstray(err) || t.foreign && err != errAgain {
 			err = t.explain(ctx, err)
 		}
 		if err == errNoEntry {
@@ -106,6 +109,7 @@ func (t *trip) cellOf(ctx context.Context, p place) (*cell, error) {
 // send sends the request, or a form of it, to one cell.
 func (t *trip) send(ctx context.Context, to *cell, r meta.Request) (*meta.Reply, error) {
 	if err := belongsIn(to.index, t.session, &r); err != nil {
+		t.foreign = true
 		return nil, err
 	}
 	stay, err := t.session.enter(ctx, to)
