@@ -71,12 +71,12 @@ func (v *treeView) ReadLink(name string) (string, error) {
 	return reply.Value, nil
 }
 
-// Open tries again for as long as the file changes under it, since the
-// contents that it left may have been collected.
+// Open tries again if the file changes under it, since the contents that it
+// left may have been collected. It does so only for as long as the client's patience.
 func (v *treeView) Open(name string) (fs.File, error) {
 	var tried uint64
 	var failure error
-	for {
+	for deadline := now() + v.client.patience; ; {
 		reply, err := v.ask(meta.OpStat, name, meta.Follow)
 		if err != nil {
 			return nil, viewError("open", name, err)
@@ -87,6 +87,9 @@ func (v *treeView) Open(name string) (fs.File, error) {
 		file, err := v.open(name, &viewInfo{path.Base(name), reply.Attr})
 		if err == nil {
 			return file, nil
+		}
+		if errors.Is(err, meta.AccessDenied) || now() > deadline {
+			return nil, viewError("open", name, err)
 		}
 		tried, failure = reply.Attr.Version, err
 	}
