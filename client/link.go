@@ -56,6 +56,8 @@ type link struct {
 	// silence is counted in sweeps, so that it skips the client's own stalls.
 	silence  time.Duration
 	wantPing bool
+	// asked says that a request has been sent since the last frame came. Its caller may have given up.
+	asked bool
 	// stopSearch is not nil while the link is in doubt.
 	stopSearch context.CancelFunc
 }
@@ -148,7 +150,7 @@ func (c *cell) doubt(l *link) {
 }
 
 func (c *cell) watchSilence(l *link) {
-	if l.inFlight == 0 && l.silence < pingAfter {
+	if l.inFlight == 0 && !l.asked && l.silence < pingAfter {
 		l.silence = 0
 		return
 	}
@@ -201,6 +203,7 @@ func (c *cell) fill(l *link) bool {
 			k.link, k.sentAt = l, at
 			k.attempts++
 			l.inFlight++
+			l.asked = true
 		}
 	}
 	c.unsent = c.unsent[:copy(c.unsent, c.unsent[taken:])]
@@ -238,6 +241,7 @@ func (c *cell) take(l *link, kind api.Kind, body []byte) {
 // heard takes a frame as a sign of life.
 func (c *cell) heard(l *link, cutOff bool) {
 	l.silence = 0
+	l.asked = false
 	if cutOff && l == c.link {
 		c.doubt(l)
 	} else if l.stopSearch != nil {

@@ -170,6 +170,19 @@ func TestSlowGatewaysAreNotLeftForEachOther(t *testing.T) {
 	expect(t, errorOf(c.Do(t.Context(), &meta.Request{Op: meta.OpMkdir, Path: "d"})), meta.OK)
 }
 
+func TestAClientWithShortDeadlinesLeavesASilentGateway(t *testing.T) {
+	t.Parallel()
+	cell := gatewaytest.Start(t, 2)
+	c := dial(t, cell, ample)
+	cell.Gateways[0].Hung.Store(true)
+	gatewaytest.Eventually(t, "it is served elsewhere", func() bool {
+		time.Sleep(50 * time.Millisecond)
+		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+		defer cancel()
+		return errorOf(c.Stat(ctx, "/")) == nil
+	})
+}
+
 func TestReturningToThePreferredGateway(t *testing.T) {
 	t.Parallel()
 	cell := gatewaytest.Start(t, 2)
