@@ -15,7 +15,7 @@ func (t *trip) atTop(ctx context.Context, p place) (*meta.Reply, error) {
 	name, _ := p.top()
 	switch {
 	case name == "":
-		return t.atRoot(ctx)
+		return t.atRoot(ctx, t.client.cells()[0])
 	case t.Op == meta.OpMkdir:
 		return t.makeVolume(ctx, name)
 	case creates(t.Op):
@@ -164,8 +164,20 @@ func (t *trip) renameOntoItself(ctx context.Context, from *cell, both *meta.Attr
 	return reply, err
 }
 
-// atRoot routes a request for the root itself, of which every cell has one.
-func (t *trip) atRoot(ctx context.Context) (*meta.Reply, error) {
+// byHandle routes a request whose handle may be on the root. A handle stays with its inode, so one read tells.
+func (t *trip) byHandle(ctx context.Context, in *cell) (*meta.Reply, error) {
+	subject, err := attrOf(t.send(ctx, in, meta.Request{Op: meta.OpStat, Handle: t.Handle, Session: t.Session, As: t.As}))
+	switch {
+	case err != nil:
+		return nil, err
+	case subject.Inode == meta.Root:
+		return t.atRoot(ctx, in)
+	}
+	return t.send(ctx, in, t.Request)
+}
+
+// atRoot routes a request for the root itself, of which every cell has one. A write goes first to the given cell.
+func (t *trip) atRoot(ctx context.Context, first *cell) (*meta.Reply, error) {
 	cells := t.client.cells()
 	switch t.Op {
 	case meta.OpList:
@@ -180,15 +192,19 @@ func (t *trip) atRoot(ctx context.Context) (*meta.Reply, error) {
 	case meta.OpWatch, meta.OpChanges:
 		return nil, fmt.Errorf("%w: each cell has its own feed, so watch the volumes", meta.CrossVolume)
 	}
-	reply, err := t.send(ctx, cells[0], t.Request)
+	reply, err := t.send(ctx, first, t.Request)
 	if err != nil || t.Op != meta.OpSetAttr && t.Op != meta.OpRetain {
 		return reply, err
 	}
 	// What new volumes inherit, and who may make them, must be alike everywhere.
 	r := t.Request
 	r.Session, r.IfVersion, r.Lease = 0, 0, 0
-	for i := 1; i < len(t.client.cells()); i++ { // each answer may tell of more
+	r.Handle, r.At, r.Path = 0, 0, ""
+	for i := 0; i < len(t.client.cells()); i++ { // each answer may tell of more
 		cell := t.client.cells()[i]
+		if cell == first {
+			continue
+		}
 		if _, err := t.send(ctx, cell, r); err != nil {
 			return nil, fmt.Errorf("%w: the root has changed in some cells, but %s said: %v", meta.OutcomeUnknown, cell.gateways.cell, err)
 		}

@@ -84,3 +84,19 @@ func TestAConditionalWriteFindsItsCell(t *testing.T) {
 		expect(t, errorOf(c.by.Do(ctx, &c.r)), c.want)
 	}
 }
+
+func TestTheRootIsOneThroughAHandle(t *testing.T) {
+	cells, admin := threeCells(t)
+	ctx, ada := t.Context(), join(t, cells[0], gatewaytest.User, ample)
+	must(admin.MakeVolume(ctx, "/films", 0o755, "cell-1"))
+	expect(t, admin.Rename(ctx, "/films", "/reels", 0), meta.OK)
+	must(admin.Create(ctx, "/reels/one", 0o644, client.Content{}))
+	for _, path := range []string{"/", "/reels"} {
+		handle := must(admin.Open(ctx, path, meta.Read))
+		if got, want := admin.outcome(meta.Request{Op: meta.OpList, Handle: handle.ID}), admin.outcome(meta.Request{Op: meta.OpList, Path: path}); got != want {
+			t.Errorf("%s lists as %s, and by its path as %s", path, got, want)
+		}
+		must(admin.Do(ctx, &meta.Request{Op: meta.OpSetAttr, Handle: handle.ID, Set: meta.SetMode, Mode: 0o755}))
+	}
+	expect(t, errorOf(ada.MakeVolume(ctx, "/films", 0o755, "cell-1")), meta.AccessDenied)
+}

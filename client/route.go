@@ -48,6 +48,17 @@ func locates(op meta.Op) bool {
 
 func usesHandle(r *meta.Request) bool { return r.Handle != 0 && !locates(r.Op) }
 
+// mayBeOnRoot reports whether a request names its subject by a handle, and would concern every cell if that were the root.
+func mayBeOnRoot(r *meta.Request) bool {
+	switch r.Op {
+	case meta.OpList, meta.OpRetain, meta.OpWatch, meta.OpChanges:
+		return usesHandle(r)
+	case meta.OpSetAttr:
+		return usesHandle(r) && r.Set&meta.SetContent == 0 // no directory has contents
+	}
+	return false
+}
+
 func (p place) startsAtRoot() bool { return *p.at <= meta.Root }
 
 // top splits the path into its first name and the rest.
@@ -86,6 +97,9 @@ func (c *Client) cellByNumber(s *Session, r *meta.Request) int {
 // guess returns the cell of a request whose way seems plain, or else nil. A
 // wrong guess is harmless: it meets a forward.
 func (c *Client) guess(s *Session, r *meta.Request) *cell {
+	if mayBeOnRoot(r) {
+		return nil
+	}
 	places, count := placesOf(r)
 	index := -1
 	if count == 0 || usesHandle(r) {

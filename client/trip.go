@@ -82,6 +82,9 @@ func (t *trip) attempt(ctx context.Context) (*meta.Reply, error) {
 		if err != nil {
 			return nil, err
 		}
+		if mayBeOnRoot(&t.Request) {
+			return t.byHandle(ctx, cell)
+		}
 		return t.send(ctx, cell, t.Request)
 	case places[0].topLevel():
 		return t.atTop(ctx, places[0])
