@@ -164,7 +164,7 @@ func markImported(layout *cluster.Layout, digest string, cells []backup.Report) 
 func (o *importOptions) fillLocal(cmd *cobra.Command, job backup.Job, file *io.SectionReader, digest string, cells []backup.Report, draft string) error {
 	o.shape.Cells = len(cells)
 	layoutPath := filepath.Join(draft, deploy.LocalLayoutName)
-	layout, err := o.layOut(layoutPath)
+	layout, err := o.layOut(cmd, layoutPath)
 	if err != nil {
 		return err
 	}

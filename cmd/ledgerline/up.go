@@ -49,7 +49,7 @@ It serves the console on loopback, and prints its address.
 DIR/client.toml is an administrator's configuration, and DIR/logs holds the logs.
 DIR/contents becomes the store of files' contents, unless the cluster names another.
 The same DIR again resumes the cluster, with the nodes and settings in DIR/cluster.toml;
-a higher --cells adds cells to it.`,
+a higher --cells adds cells to it. Its gateways keep their ports, and it waits 30 s for one that is taken.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return o.run(command) },
 	}
@@ -91,7 +91,7 @@ func (o *upOptions) run(command *cobra.Command) error {
 		return err
 	}
 	defer w.Close()
-	layout, err := o.layOut(filepath.Join(o.dir, deploy.LocalLayoutName))
+	layout, err := o.layOut(command, filepath.Join(o.dir, deploy.LocalLayoutName))
 	if err != nil {
 		return err
 	}
@@ -128,7 +128,7 @@ func (o *upOptions) serveConsole(command *cobra.Command) error {
 }
 
 // layOut makes or resumes the layout, and keeps it at path.
-func (o *upOptions) layOut(path string) (*cluster.Layout, error) {
+func (o *upOptions) layOut(command *cobra.Command, path string) (*cluster.Layout, error) {
 	layout, err := cluster.Read(path)
 	fresh := errors.Is(err, fs.ErrNotExist)
 	if fresh {
@@ -155,10 +155,30 @@ func (o *upOptions) layOut(path string) (*cluster.Layout, error) {
 			cell.RatedLoad = cmp.Or(o.ratedLoad, cluster.RatedLoadPerCore*runtime.GOMAXPROCS(0)/len(layout.Cells))
 		}
 	}
-	if err := layout.ChoosePorts(); err != nil {
+	err = awaitPorts(command, layout)
+	if err != nil {
 		return nil, err
 	}
 	return layout, layout.Write(path)
+}
+
+// portPatience is far longer than the gateways of an earlier start take to die.
+var portPatience = 30 * time.Second
+
+// awaitPorts chooses the layout's ports, and waits for any of its gateways' that is taken.
+func awaitPorts(command *cobra.Command, layout *cluster.Layout) error {
+	err := layout.ChoosePorts()
+	if errors.Is(err, cluster.ErrPortTaken) {
+		fmt.Fprintln(command.ErrOrStderr(), "waiting, since", cluster.ErrPortTaken)
+	}
+	for began := time.Now(); errors.Is(err, cluster.ErrPortTaken); err = layout.ChoosePorts() {
+		if time.Since(began) > portPatience || command.Context().Err() != nil {
+			return fmt.Errorf("%w; clients know that address, so end what holds it, such as a copy of this cluster, "+
+				"or else change it in %s and in every client's configuration", err, deploy.LocalLayoutName)
+		}
+		time.Sleep(100 * time.Millisecond)
+	}
+	return err
 }
 
 // checkShape refuses a flag that asks for other nodes than the cluster has.

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -123,4 +124,39 @@ func TestNoNodeGetsAPortThatAnOutgoingConnectionMayTake(t *testing.T) {
 	}
 	setRange("1024\t65535\n")
 	twoCells(t) // with no safe port, any is better than none
+}
+
+func TestAGatewayKeepsItsPortThoughItIsTaken(t *testing.T) {
+	l := twoCells(t)
+	before := l.Directory()
+	squatter, err := net.Listen("tcp", l.Cells[1].Gateways()[2])
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer squatter.Close()
+	err = l.ChoosePorts()
+	if err == nil || !reflect.DeepEqual(l.Directory(), before) {
+		t.Errorf("%q became %q, %v", before, l.Directory(), err)
+	}
+}
+
+// A stopped cluster neither listens nor claims, so only the notes keep its ports for it.
+func TestTheGatewaysPortsOfAStoppedClusterAreChosenLast(t *testing.T) {
+	usualNotes, usualFile := portNotes, outgoingPortsFile
+	defer func() { portNotes, outgoingPortsFile = usualNotes, usualFile }()
+	stopped := twoCells(t).gateways()
+	noted := notedPorts()
+	for _, address := range stopped {
+		if ownsPortNotes() && noted[portOf(address)].IsZero() {
+			t.Errorf("%s was not noted", address)
+		}
+	}
+	portNotes, outgoingPortsFile = t.TempDir(), os.DevNull
+	notePorts(stopped)
+	order := shuffledPorts()
+	for _, address := range stopped {
+		if !slices.Contains(order[len(order)-len(stopped):], portOf(address)) {
+			t.Errorf("%s may be chosen while other ports are free", address)
+		}
+	}
 }

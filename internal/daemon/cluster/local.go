@@ -4,12 +4,7 @@ import (
 	cryptorand "crypto/rand"
 	"errors"
 	"fmt"
-	"math/rand/v2"
-	"net"
-	"os"
 	"slices"
-
-	"golang.org/x/sys/unix"
 
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
@@ -77,91 +72,4 @@ func (l *Layout) Grow(cells int) {
 		}
 		l.Cells = append(l.Cells, c)
 	}
-}
-
-// Ports are drawn from below the range that Linux usually gives to outgoing connections.
-const (
-	firstPort = 10000
-	lastPort  = 32767
-)
-
-var outgoingPortsFile = "/proc/sys/net/ipv4/ip_local_port_range"
-
-// shuffledPorts puts last those that this kernel does give to outgoing
-// connections, since one of these may take a node's port while it restarts.
-func shuffledPorts() []int {
-	var firstOutgoing, lastOutgoing int
-	text, _ := os.ReadFile(outgoingPortsFile)
-	_, _ = fmt.Sscan(string(text), &firstOutgoing, &lastOutgoing) // if it is unknown, the range stays empty
-	var safe, risky []int
-	for _, offset := range rand.Perm(lastPort - firstPort + 1) {
-		port := firstPort + offset
-		if firstOutgoing <= port && port <= lastOutgoing {
-			risky = append(risky, port)
-		} else {
-			safe = append(safe, port)
-		}
-	}
-	return append(safe, risky...)
-}
-
-// ChoosePorts gives a free loopback port to every address that is missing or
-// taken. The others keep theirs, which clients may have noted.
-func (l *Layout) ChoosePorts() error {
-	var held []net.Listener
-	defer func() {
-		for _, listener := range held {
-			listener.Close()
-		}
-	}()
-	hold := func(address string) bool {
-		listener, err := net.Listen("tcp", address)
-		if err == nil {
-			held = append(held, listener)
-		}
-		return err == nil
-	}
-	var wanting []*string
-	for _, address := range l.listeners() {
-		if *address == "" || !hold(*address) {
-			wanting = append(wanting, address)
-		} else {
-			claim(*address)
-		}
-	}
-	for _, port := range shuffledPorts() {
-		if address := fmt.Sprintf("127.0.0.1:%d", port); len(wanting) > 0 && claim(address) && hold(address) {
-			*wanting[0], wanting = address, wanting[1:]
-		}
-	}
-	if len(wanting) > 0 {
-		return errors.New("too few loopback ports are free")
-	}
-	return nil
-}
-
-// claim reports whether no cluster on this machine has chosen an address, and
-// marks it as chosen until this process ends. A node listens only while it runs,
-// so its port looks free before it starts and whenever it is down.
-func claim(address string) bool {
-	mark, err := unix.Socket(unix.AF_UNIX, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
-	if err != nil {
-		return true // a cluster that cannot claim its ports may still use them
-	}
-	if err = unix.Bind(mark, &unix.SockaddrUnix{Name: "@ledgerline/" + address}); err != nil {
-		unix.Close(mark)
-	}
-	return err != unix.EADDRINUSE
-}
-
-func (l *Layout) listeners() (addresses []*string) {
-	for _, c := range l.Cells {
-		for i := range c.Nodes {
-			n := &c.Nodes[i]
-			if addresses = append(addresses, &n.Links, &n.Metrics); n.Kind == node.Gateway {
-				addresses = append(addresses, &n.Clients)
-			}
-		}
-	}
-	return addresses
 }
