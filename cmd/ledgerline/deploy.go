@@ -53,6 +53,10 @@ func (o *deployOptions) run(command *cobra.Command, path string) error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
+	err = folder.CheckIntact()
+	if err != nil {
+		return err
+	}
 	layout, moves, err := plan.Place(running)
 	if err != nil {
 		return err

@@ -86,6 +86,10 @@ func (o *upOptions) run(command *cobra.Command) error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
+	err = deploy.Folder(o.dir).CheckLocalIntact()
+	if err != nil {
+		return err
+	}
 	w, err := warden.Open(o.dir)
 	if err != nil {
 		return err

@@ -16,10 +16,17 @@ import (
 // ClientConfigName is the file that WriteClientConfig writes.
 const ClientConfigName = "client.toml"
 
+// The administrator's files, beside that one.
+const (
+	adminAuthority   = "admin/authority.pem"
+	adminCertificate = "admin/certificate.pem"
+	adminKey         = "admin/key.pem"
+)
+
 // WriteClientConfig writes an administrator's configuration. It keeps a
 // certificate that the authority signed, since running clients may be reading it.
 func WriteClientConfig(dir string, layout *cluster.Layout, authority *pki.Authority) error {
-	config := client.Config{Authority: "admin/authority.pem", Certificate: "admin/certificate.pem", Key: "admin/key.pem"}
+	config := client.Config{Authority: adminAuthority, Certificate: adminCertificate, Key: adminKey}
 	files := []string{filepath.Join(dir, config.Authority), filepath.Join(dir, config.Certificate), filepath.Join(dir, config.Key)}
 	if kept, err := pki.ReadCredentials(files...); err == nil && authority.Signed(kept.Certificate) {
 		if err := authority.Trust().Write(files[0]); err != nil {

@@ -49,8 +49,12 @@ func (f Folder) ClientConfig() string { return f.path(ClientConfigName) }
 func (f Folder) Layout() (*cluster.Layout, error) { return cluster.Read(f.path(layoutName)) }
 
 // Write writes every file for a layout. It keeps the authority and the
-// administrator's key if they are there.
+// administrator's key, and makes an authority only in a folder that has no cluster yet.
 func (f Folder) Write(layout *cluster.Layout) error {
+	err := f.CheckIntact()
+	if err != nil {
+		return err
+	}
 	authority, err := pki.OpenAuthority(f.path(authorityName))
 	if err != nil {
 		return err

@@ -60,6 +60,9 @@ func (f Folder) Issue(caller meta.Caller, expiry time.Time, dir string) (*x509.C
 	if _, err := Folder(dir).authority(); err == nil {
 		return nil, fmt.Errorf("%s holds an authority: a client needs a folder of its own", dir)
 	}
+	if Folder(dir).has(layoutName) || Folder(dir).has(LocalLayoutName) && Folder(dir).has("admin") {
+		return nil, fmt.Errorf("%s holds a cluster's layout: a client needs a folder of its own", dir)
+	}
 	issued, err := authority.IssueClientUntil(caller, expiry)
 	if err != nil {
 		return nil, err
