@@ -184,3 +184,17 @@ func TestTheClientsView(t *testing.T) {
 		t.Errorf("opening another user's file: %v", err)
 	}
 }
+
+// A restored file's locator names the cluster that was backed up.
+func TestARestoredFilesLocatorOpensNoOtherFile(t *testing.T) {
+	where := t.TempDir()
+	secret := newArchive(t, where).write("secret", "sealed")
+	restored := newArchive(t, where)
+	restored.holds(secret, "sealed")
+	thief := *secret
+	thief.Inode++
+	_, err := restored.Fetch(t.Context(), &thief)
+	if err == nil {
+		t.Error("a file's contents were read by giving its locator to another")
+	}
+}
