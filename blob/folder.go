@@ -9,7 +9,9 @@ import (
 	"io/fs"
 	"iter"
 	"os"
+	"path"
 	"path/filepath"
+	"strings"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -21,6 +23,9 @@ import (
 // Only prepare makes folders, so a path that leads nowhere is never mistaken for
 // a store. Permissions follow those of the top folder and nobody's umask, so
 // that every user who may write there can read what the others wrote.
+//
+// Those users can also plant symlinks, and the caller may be root. So no path
+// beneath the top folder is given to the kernel whole, and no link there is followed.
 type folder struct {
 	path string
 }
@@ -35,25 +40,104 @@ func permissionsBelow(mode fs.FileMode) (subfolder, blob fs.FileMode) {
 	return subfolder, 0o444
 }
 
+// open opens a name beneath the top folder, one component at a time.
+func (f *folder) open(name string, flags int, mode fs.FileMode) (*os.File, error) {
+	dir, err := f.parent(name)
+	if err != nil {
+		return nil, err
+	}
+	defer dir.Close()
+	return openIn(dir, path.Base(name), flags, mode)
+}
+
+// parent returns the folder that holds a name. That needs no right to list any folder.
+func (f *folder) parent(name string) (*os.File, error) {
+	const flags = unix.O_PATH | unix.O_DIRECTORY
+	dir, err := os.OpenFile(f.path, flags, 0)
+	components := strings.Split(name, "/")
+	for _, component := range components[:len(components)-1] {
+		if err != nil {
+			break
+		}
+		above := dir
+		dir, err = openIn(above, component, flags, 0)
+		above.Close()
+	}
+	return dir, err
+}
+
+func openIn(dir *os.File, name string, flags int, mode fs.FileMode) (*os.File, error) {
+	var fd int
+	err := callIn(dir, "open", name, func(at int) (err error) {
+		fd, err = unix.Openat(at, name, flags|unix.O_NOFOLLOW|unix.O_CLOEXEC, uint32(mode.Perm()))
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return os.NewFile(uintptr(fd), filepath.Join(dir.Name(), name)), nil
+}
+
+// callIn makes a system call for a name in a folder, again if it is interrupted, as package os does.
+func callIn(dir *os.File, op, name string, call func(at int) error) error {
+	err := call(int(dir.Fd()))
+	for err == unix.EINTR {
+		err = call(int(dir.Fd()))
+	}
+	if err != nil {
+		return &fs.PathError{Op: op, Path: filepath.Join(dir.Name(), name), Err: err}
+	}
+	return nil
+}
+
+func removeIn(dir *os.File, name string) error {
+	return callIn(dir, "remove", name, func(at int) error { return unix.Unlinkat(at, name, 0) })
+}
+
 // prepare makes every subfolder at once, so that none belongs to a user who happened to need it first.
-func (f *folder) prepare(_ context.Context, dir string) error {
+func (f *folder) prepare(_ context.Context, cluster string) error {
 	top, err := os.Stat(f.path)
 	if err != nil {
 		return err
 	}
 	mode, _ := permissionsBelow(top.Mode())
-	dir = filepath.Join(f.path, dir)
-	paths := []string{dir}
+	names := []string{cluster}
 	for shard := range shards {
-		paths = append(paths, filepath.Join(dir, fmt.Sprintf("%02x", shard)))
+		names = append(names, fmt.Sprintf("%s/%02x", cluster, shard))
 	}
-	for _, path := range paths {
-		err = MakeFolder(path, mode)
+	for _, name := range names {
+		err = f.makeSubfolder(name, mode)
 		if err != nil {
 			return err
 		}
 	}
-	return errors.Join(syncFolder(dir), syncFolder(f.path))
+	return errors.Join(syncFolder(f.open(cluster, unix.O_DIRECTORY, 0)), syncFolder(os.Open(f.path)))
+}
+
+// makeSubfolder is MakeFolder beneath the top folder. What exists there already must be a folder.
+func (f *folder) makeSubfolder(name string, mode fs.FileMode) error {
+	dir, err := f.parent(name)
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	name = path.Base(name)
+	err = callIn(dir, "mkdir", name, func(at int) error { return unix.Mkdirat(at, name, uint32(mode.Perm())) })
+	if errors.Is(err, fs.ErrExist) {
+		existing, err := openIn(dir, name, unix.O_PATH|unix.O_DIRECTORY, 0)
+		if err != nil {
+			return err
+		}
+		return existing.Close()
+	}
+	if err != nil {
+		return err
+	}
+	made, err := openIn(dir, name, unix.O_DIRECTORY, 0)
+	if err != nil {
+		return err
+	}
+	return errors.Join(made.Chmod(mode), made.Close())
 }
 
 // MakeFolder makes a folder with exactly that mode, and leaves alone one that exists.
@@ -74,31 +158,35 @@ func (f *folder) put(_ context.Context, locator string, data *io.SectionReader) 
 		return err
 	}
 	_, mode := permissionsBelow(top.Mode())
-	path := filepath.Join(f.path, locator)
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
+	dir, err := f.parent(locator)
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	file, err := openIn(dir, path.Base(locator), unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL, mode)
 	if err != nil {
 		return err
 	}
 	_, err = copySparse(file, data)
-	err = errors.Join(err, file.Truncate(data.Size()), file.Chmod(mode), file.Sync(), syncName(file), file.Close())
+	err = errors.Join(err, file.Truncate(data.Size()), file.Chmod(mode), file.Sync(), syncName(dir, file), file.Close())
 	if err != nil {
-		return errors.Join(err, os.Remove(path))
+		return errors.Join(err, removeIn(dir, path.Base(locator)))
 	}
 	return nil
 }
 
 // syncName makes a new file's name durable. A user who may not list its folder
 // cannot open that to sync it, and so syncs the whole file system.
-func syncName(file *os.File) error {
-	err := syncFolder(filepath.Dir(file.Name()))
+func syncName(dir, file *os.File) error {
+	err := syncFolder(openIn(dir, ".", unix.O_DIRECTORY, 0))
 	if errors.Is(err, fs.ErrPermission) {
 		return unix.Syncfs(int(file.Fd()))
 	}
 	return err
 }
 
-func syncFolder(path string) error {
-	dir, err := os.Open(path)
+// syncFolder takes the outcome of opening a folder.
+func syncFolder(dir *os.File, err error) error {
 	if err != nil {
 		return err
 	}
@@ -106,13 +194,16 @@ func syncFolder(path string) error {
 }
 
 func (f *folder) find(_ context.Context, locator string) error {
-	_, err := os.Lstat(filepath.Join(f.path, locator))
-	return err
+	file, err := f.open(locator, unix.O_PATH, 0)
+	if err != nil {
+		return err
+	}
+	return file.Close()
 }
 
-// get is not led elsewhere by a symlink, or held up by a FIFO, in a blob's place.
+// get is not held up by a FIFO in a blob's place.
 func (f *folder) get(_ context.Context, locator string) (io.ReadCloser, error) {
-	file, err := os.OpenFile(filepath.Join(f.path, locator), os.O_RDONLY|syscall.O_NOFOLLOW|syscall.O_NONBLOCK, 0)
+	file, err := f.open(locator, unix.O_RDONLY|unix.O_NONBLOCK, 0)
 	if err != nil {
 		return nil, err
 	}
@@ -124,24 +215,45 @@ func (f *folder) get(_ context.Context, locator string) (io.ReadCloser, error) {
 }
 
 func (f *folder) remove(_ context.Context, locator string) error {
-	if err := os.Remove(filepath.Join(f.path, locator)); !errors.Is(err, fs.ErrNotExist) {
-		return err
+	dir, err := f.parent(locator)
+	if err == nil {
+		err = removeIn(dir, path.Base(locator))
+		dir.Close()
 	}
-	return nil
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
 }
 
 func (f *folder) list(_ context.Context, dir string) iter.Seq2[string, error] {
-	return func(yield func(string, error) bool) {
-		err := fs.WalkDir(os.DirFS(f.path), dir, func(locator string, entry fs.DirEntry, err error) error {
-			if err == nil && !entry.IsDir() && !yield(locator, nil) {
-				return fs.SkipAll
-			}
-			return err
-		})
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			yield("", err)
+	return func(yield func(string, error) bool) { f.listBeneath(dir, yield) }
+}
+
+// listBeneath goes no deeper than blobs lie, and reports whether to go on.
+func (f *folder) listBeneath(name string, yield func(string, error) bool) bool {
+	var entries []fs.DirEntry
+	dir, err := f.open(name, unix.O_DIRECTORY, 0)
+	if err == nil {
+		entries, err = dir.ReadDir(-1)
+		dir.Close()
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		yield("", err)
+		return false
+	}
+	for _, entry := range entries {
+		more := true
+		if !entry.IsDir() {
+			more = yield(name+"/"+entry.Name(), nil)
+		} else if !strings.Contains(name, "/") {
+			more = f.listBeneath(name+"/"+entry.Name(), yield)
+		}
+		if !more {
+			return false
 		}
 	}
+	return true
 }
 
 func (f *folder) space() (totalBytes, freeBytes uint64, err error) {
