@@ -82,7 +82,10 @@ func (o *upOptions) run(command *cobra.Command) error {
 		return err
 	}
 	// A folder that this release cannot run must stay as it is, and a warden would write to it.
-	_, err = cluster.Read(filepath.Join(o.dir, deploy.LocalLayoutName))
+	kept, err := cluster.Read(filepath.Join(o.dir, deploy.LocalLayoutName))
+	if err == nil {
+		err = warden.CheckData(o.dir, kept)
+	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}

@@ -62,6 +62,10 @@ func (o *wardenOptions) run(command *cobra.Command) error {
 
 // obey runs a warden, and has it follow the folder that its orders are from.
 func obey(command *cobra.Command, w *warden.Warden, orders *deploy.Orders, programs warden.Programs, announcer *announcer) error {
+	err := w.NoteFoundingsIn(orders.Dir)
+	if err != nil {
+		fmt.Fprintln(command.ErrOrStderr(), "warning:", err)
+	}
 	go orders.Watch(command.Context(), func(next *deploy.Orders, err error) {
 		if err != nil {
 			fmt.Fprintln(command.ErrOrStderr(), "keeping the present layout and keys:", err)

@@ -251,6 +251,8 @@ func (j *joiner) waive() error {
 	switch {
 	case j.leaderless < alarmTicks:
 		return errors.New("the cell has a leader, or lost it only just now")
+	case j.gate.Bereft(j.m.replica.standing()):
+		return errors.New(j.obstacle())
 	case !j.hearsMajority() || !j.waits() || j.m.replica.contradiction != "":
 		return errors.New(j.obstacle())
 	}
@@ -273,6 +275,9 @@ func (j *joiner) obstacle() string {
 	switch {
 	case j.m.replica.contradiction != "":
 		return fmt.Sprintf("%s stays out and keeps its log, which contradicts the leader's (%s): see `ledgerline recover`", self, j.m.replica.contradiction)
+	case missing == "" && j.gate.Bereft(j.m.replica.standing()):
+		return self + " and every other monitor have empty logs, but the cell has begun before: mount their data folders, " +
+			"or run `ledgerline recover` if those are lost. If the cell is new, let each warden write in its machine's folder"
 	case !j.hearsMajority():
 		return fmt.Sprintf("%s hears no majority of the monitors, and waits for %s", self, missing)
 	case missing == "" && !j.gate.Admitted() && !j.gate.Repeats(j.m.replica.standing()):

@@ -128,7 +128,7 @@ func (r *replica) standing() rejoin.Standing {
 	untouched := r.folder.Last.Index == rejoin.GenesisIndex && r.folder.Term == r.folder.Last.Term && r.folder.Vote == rejoin.Nobody
 	return rejoin.Standing{
 		Term: rejoin.Term(r.term()), Last: r.tail.last, Change: r.roster().Last,
-		Used: r.tail.used, Blank: untouched && !r.m.joiner.gate.Admitted(),
+		Used: r.tail.used || r.m.cell.Founded, Blank: untouched && !r.m.joiner.gate.Admitted(),
 	}
 }
 

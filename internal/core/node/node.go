@@ -60,6 +60,8 @@ type Cell struct {
 	Imported bool
 	// FirstLeaseMillis is the lease time of that backup, by which its vaults tell the age of their files.
 	FirstLeaseMillis uint64
+	// Founded tells a monitor that the cell may have begun already, so that empty logs mean a loss.
+	Founded bool
 }
 
 // ImportedCheckpoint is the first of a cell that began from a backup. An empty

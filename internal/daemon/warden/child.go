@@ -37,6 +37,8 @@ func (sv *supervisor) spawn(cfg *config, p program, life uint64, output io.Write
 	}
 	addresses := []string{sv.node.Links, sv.node.Metrics} // in the order that package process expects
 	switch sv.node.Kind {
+	case node.Monitor:
+		first.Cell.Founded = sv.group.founding.past()
 	case node.Executor:
 		first.MemoryBytes = int64(cfg.cell.ExecutorMemory)
 	case node.Gateway:

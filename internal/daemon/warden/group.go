@@ -55,8 +55,9 @@ type cellGroup struct {
 	// changed holds a value when the monitors should hear of a process at once.
 	changed chan struct{}
 	// reports is replaced and never changed, since the supervisors read it.
-	reports atomic.Pointer[custody.Reports]
-	began   time.Time
+	reports  atomic.Pointer[custody.Reports]
+	began    time.Time
+	founding founding
 
 	// These belong to run.
 	supervisors []*supervisor
@@ -70,6 +71,7 @@ func (w *Warden) newCellGroup(cfg *config, programs Programs, observe func(*clus
 		warden: w, name: cfg.cell.Name, programs: programs, log: w.log.With("cell", cfg.cell.Name),
 		observe: observe, offers: make(chan *config), changed: make(chan struct{}, 1), began: time.Now(),
 	}
+	g.founding.dir, g.founding.cell = w.ordersDir, g.name
 	g.reports.Store(new(custody.Reports))
 	g.config.Store(cfg)
 	return g
@@ -192,6 +194,10 @@ func (g *cellGroup) Receive(from *node.Peer, m *wire.Message) {
 	view := m.GetView()
 	if view != nil && view.Supersedes(g.view) {
 		g.view, g.silence = view, 0
+		err := g.founding.note()
+		if err != nil {
+			g.log.Error("cannot note that the cell has begun", "error", err)
+		}
 		g.observe(g.config.Load().cell, view)
 	}
 }

@@ -40,6 +40,8 @@ type Warden struct {
 	authority atomic.Pointer[pki.Authority]
 	orders    chan orders
 	dir       string
+	// ordersDir is as in NoteFoundingsIn.
+	ordersDir string
 	lock      *os.File
 	log       *slog.Logger
 	logFile   io.Closer

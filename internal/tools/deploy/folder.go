@@ -9,6 +9,7 @@
 //	  layout.toml
 //	  deputy.pem           the authority for its own nodes
 //	  ledgerline.service   its systemd unit
+//	  founded/CELL         the warden's note, on the machine, that a cell has begun
 package deploy
 
 import (
@@ -79,6 +80,8 @@ func (f Folder) Write(layout *cluster.Layout) error {
 
 // Orders are what a machine's folder tells its warden.
 type Orders struct {
+	// Dir is the folder that they are from.
+	Dir     string
 	Layout  *cluster.Layout
 	Machine cluster.Machine
 	// Deputy is the authority itself, if the machine is the whole cluster.
@@ -107,12 +110,12 @@ func ReadOrders(dir string) (*Orders, error) {
 			return nil, fmt.Errorf("%s and %s in %s were not written together: %s of %s is in only one", layoutName, deputyName, dir, n.ID, n.Cell)
 		}
 	}
-	return &Orders{Layout: layout, Machine: machine, Deputy: deputy, reread: func() (*Orders, error) { return ReadOrders(dir) }}, nil
+	return &Orders{Dir: dir, Layout: layout, Machine: machine, Deputy: deputy, reread: func() (*Orders, error) { return ReadOrders(dir) }}, nil
 }
 
 // LocalOrders are those of `up`, in whose folder only the authority may change.
 func (f Folder) LocalOrders(layout *cluster.Layout, authority *pki.Authority) *Orders {
-	return &Orders{Layout: layout, Machine: layout.Machines[0], Deputy: authority, reread: func() (*Orders, error) {
+	return &Orders{Dir: string(f), Layout: layout, Machine: layout.Machines[0], Deputy: authority, reread: func() (*Orders, error) {
 		latest, err := f.authority()
 		return f.LocalOrders(layout, latest), err
 	}}

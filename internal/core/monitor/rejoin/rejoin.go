@@ -49,7 +49,7 @@ type Standing struct {
 	Last Position
 	// Change is the last change of membership in the log, committed or not.
 	Change Change
-	// Used says that the log holds more than the empty entries of elections.
+	// Used says that the log holds more than the empty entries of elections, or that the warden knows the cell to have begun.
 	Used bool
 	// Blank says that the disk has no entry, and no trace of an admission either.
 	Blank bool

@@ -1,0 +1,122 @@
+package warden
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"ledgerline/internal/daemon/cluster"
+	"ledgerline/internal/daemon/disk"
+)
+
+// A cell is founded once. Empty disks cannot show whether that has happened, since they may
+// only not be mounted. So a warden notes it away from the data, in the folder of its orders.
+
+// FoundedDir holds an empty file for each cell that has begun.
+const FoundedDir = "founded"
+
+// renoteEvery is how soon a note is back after a new copy of the machine's folder has replaced it.
+const renoteEvery = time.Second
+
+// NoteFoundingsIn names the folder of the warden's orders, and must be called before Run. If the notes
+// cannot be written there, it says so, and the warden's monitors will take no part in founding a cell.
+func (w *Warden) NoteFoundingsIn(dir string) error {
+	w.ordersDir = dir
+	err := canNoteIn(dir)
+	if err != nil {
+		return fmt.Errorf("no new cell can begin, since the warden cannot note that in %s: %w", dir, err)
+	}
+	return nil
+}
+
+func canNoteIn(dir string) error {
+	err := unix.Access(filepath.Join(dir, FoundedDir), unix.W_OK)
+	if errors.Is(err, fs.ErrNotExist) {
+		return unix.Access(dir, unix.W_OK)
+	}
+	return err
+}
+
+// founding is what a warden knows of one cell's beginning.
+type founding struct {
+	// dir is that of the orders, or empty if the warden keeps no notes.
+	dir, cell string
+	seen      atomic.Bool
+	// notedAt and failing belong to the caller of note.
+	notedAt time.Time
+	failing bool
+}
+
+func (f *founding) path() string { return filepath.Join(f.dir, FoundedDir, f.cell) }
+
+// past reports whether the cell may have begun. It is false only if a note would show that.
+func (f *founding) past() bool {
+	if f.dir == "" {
+		return false
+	}
+	_, err := os.Lstat(f.path())
+	return f.seen.Load() || !errors.Is(err, fs.ErrNotExist) || canNoteIn(f.dir) != nil
+}
+
+// note takes the news that the cell has a leader. Of several failures in a row it returns the first.
+func (f *founding) note() error {
+	if f.dir == "" || time.Since(f.notedAt) < renoteEvery {
+		return nil
+	}
+	f.seen.Store(true)
+	f.notedAt = time.Now()
+	err := f.write()
+	known := f.failing
+	f.failing = err != nil
+	if known {
+		return nil
+	}
+	return err
+}
+
+func (f *founding) write() error {
+	_, err := os.Lstat(f.path())
+	if !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	// A folder that is just being replaced must not be made again.
+	_, err = os.Stat(f.dir)
+	if err != nil {
+		return err
+	}
+	return disk.Replace(disk.Dir(f.dir), FoundedDir+"/"+f.cell, nil)
+}
+
+// CheckData refuses the folder of a whole cluster in which a cell that has begun has no data at all.
+func CheckData(dir string, layout *cluster.Layout) error {
+	for _, cell := range layout.Cells {
+		note := filepath.Join(dir, FoundedDir, cell.Name)
+		_, err := os.Lstat(note)
+		if err == nil && !hasData(dir, cell) {
+			return fmt.Errorf("the data of %s is missing from %s: mount its disk, or put the folder back. "+
+				"If it is lost, import a backup into a new folder; or remove %s, and the cell begins again, empty",
+				cell.Name, DataDir(dir, cell.Name, ""), note)
+		}
+	}
+	return nil
+}
+
+// hasData also counts a store that was set aside, which a recovery can use.
+func hasData(dir string, cell cluster.Cell) bool {
+	nodes, _ := os.ReadDir(DataDir(dir, cell.Name, ""))
+	for _, n := range nodes {
+		held, _ := os.ReadDir(DataDir(dir, cell.Name, n.Name()))
+		for _, entry := range held {
+			if entry.Name() != lifeName && entry.Name() != "lost+found" {
+				return true
+			}
+		}
+	}
+	return false
+}
