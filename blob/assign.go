@@ -4,16 +4,13 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
-	"encoding/hex"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"path/filepath"
-	"regexp"
+	"slices"
 	"strings"
-	"time"
 
 	"ledgerline/client"
 	"ledgerline/meta"
@@ -26,50 +23,21 @@ var (
 	ErrWrongStore = errors.New("is not the store of this cluster")
 	// ErrIncomplete says that a folder or bucket lacks a blob that a file points at.
 	ErrIncomplete = errors.New("lacks the contents of a file")
+	// ErrClosed says that an Assign is under way, or was killed.
+	ErrClosed = errors.New("the store of contents is being replaced")
+	// ErrMoved says that the cluster runs elsewhere than when it was given its store.
+	ErrMoved = errors.New("the cluster's folder has been copied or moved")
+	// ErrOtherLife says that a folder or bucket has blobs from a cell that was founded apart from this one, or came further.
+	ErrOtherLife = errors.New("holds contents that the cluster has forgotten")
+
+	errOvertaken = errors.New("another command has set the store meanwhile")
 )
 
-// assignTTL is how long an Assign that was killed leaves its session behind.
-const assignTTL = 15 * time.Second
-
-// assignment is what the cluster knows of its store. It is kept in the root's
-// meta.StoreXattr, so it is voted on, and only an administrator can change it.
-type assignment struct {
-	Where string `json:"where"`
-	// Cluster tells the cluster that made the assignment from one restored from
-	// its backup, which must not go on to use a store that the first one collects.
-	Cluster string `json:"cluster"`
-	// ID is new for each assignment, so that neither a former store nor a copy of one passes for the present one.
-	ID string `json:"id"`
-}
-
-var idForm = regexp.MustCompile(`^[A-Z2-7]+$`)
-
-func clusterOf(c *client.Client) string {
-	fingerprint := c.Cluster()
-	return hex.EncodeToString(fingerprint[:8])
-}
-
-func readAssignment(ctx context.Context, c *client.Client) (a assignment, err error) {
-	text, err := c.GetXattr(ctx, "/", meta.StoreXattr)
-	if errors.Is(err, meta.NoAttribute) {
-		return a, ErrNoStore
-	}
-	if err != nil {
-		return a, fmt.Errorf("asking the root for the cluster's store: %w", err)
-	}
-	err = json.Unmarshal([]byte(text), &a)
-	switch {
-	case err != nil || !idForm.MatchString(a.ID):
-		return a, fmt.Errorf("%w that this program can read", ErrNoStore)
-	case a.Cluster != clusterOf(c):
-		return a, fmt.Errorf("%w, since it was restored from a cluster whose store was %s", ErrNoStore, a.Where)
-	}
-	return a, nil
-}
+func markerOf(cluster, id string) string { return cluster + "/store-" + id }
 
 // reach returns the store as it would be at an address. It makes and checks nothing.
-func (a assignment) reach(ctx context.Context, where string) (s *Store, err error) {
-	s = &Store{cluster: a.Cluster, where: where, marker: a.Cluster + "/store-" + a.ID}
+func reach(ctx context.Context, c *client.Client, id, where string) (s *Store, err error) {
+	s = &Store{client: c, cluster: clusterOf(c), id: id, where: where}
 	if strings.Contains(where, "://") {
 		s.backend, err = openBucket(ctx, where)
 	} else {
@@ -82,20 +50,36 @@ func (a assignment) reach(ctx context.Context, where string) (s *Store, err erro
 	return s, nil
 }
 
+// presentAssignment returns the first cell's, which speaks for the cluster.
+func presentAssignment(ctx context.Context, c *client.Client) (assignment, error) {
+	a, err := readAssignment(ctx, c, 0)
+	if err == nil && a.ID == "" {
+		err = ErrNoStore // the first Assign did not finish
+	}
+	return a, err
+}
+
 // Where returns the address of the cluster's store.
 func Where(ctx context.Context, c *client.Client) (string, error) {
-	a, err := readAssignment(ctx, c)
+	a, err := presentAssignment(ctx, c)
 	return a.Where, err
 }
 
-// Open opens the store that the cluster names. If this machine reaches it at
-// another address than the cluster's, where gives that; otherwise it is empty.
+// Open opens the store that the cluster names. If this machine reaches it at another address than
+// the cluster's, where gives that; otherwise it is empty. The client must stay open while blobs are put.
 func Open(ctx context.Context, c *client.Client, where string) (*Store, error) {
-	a, err := readAssignment(ctx, c)
+	a, err := presentAssignment(ctx, c)
+	if err == nil {
+		err = a.checkOpen()
+	}
 	if err != nil {
 		return nil, err
 	}
-	s, err := a.reach(ctx, cmp.Or(where, a.Where))
+	return a.open(ctx, c, where)
+}
+
+func (a assignment) open(ctx context.Context, c *client.Client, where string) (*Store, error) {
+	s, err := reach(ctx, c, a.ID, cmp.Or(where, a.Where))
 	if err == nil {
 		err = s.checkMarker(ctx)
 	}
@@ -106,11 +90,27 @@ func Open(ctx context.Context, c *client.Client, where string) (*Store, error) {
 }
 
 func (s *Store) checkMarker(ctx context.Context) error {
-	err := s.find(ctx, s.marker)
+	marker := markerOf(s.cluster, s.id)
+	err := s.find(ctx, marker)
 	if errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("%s %w: it lacks the marker %s", s.where, ErrWrongStore, s.marker)
+		return fmt.Errorf("%s %w: it lacks the marker %s", s.where, ErrWrongStore, marker)
 	}
 	return err
+}
+
+// checkAssigned asks an inode's own cell whether this is still its store, so that a save needs no other cell.
+func (s *Store) checkAssigned(ctx context.Context, inode uint64) error {
+	a, err := assignmentOrNone(ctx, s.client, meta.CellOf(inode))
+	switch {
+	case errors.Is(err, meta.NotFound):
+		return nil // the client knows no such cell, so it can point no file there at the blob
+	case err != nil:
+		// The code is about the root, and must not pass for an answer about the file.
+		return errors.New(err.Error())
+	case a.ID != "" && a.ID != s.id: // a cell that was added has none until the next Assign
+		return fmt.Errorf("%s %w any longer, which is now %s", s.where, ErrWrongStore, a.Where)
+	}
+	return a.checkOpen()
 }
 
 // Requirement says what Assign asks of a store.
@@ -118,87 +118,194 @@ type Requirement int
 
 // The requirements.
 const (
-	// RequireContents refuses a store that lacks any blob that a file points at.
+	// RequireContents refuses a store that lacks any blob that a file points at, or has it damaged.
 	RequireContents Requirement = iota
 	// RequireNothing is for a cluster that has lost some contents for good.
 	RequireNothing
 )
 
-// Assign makes a folder that exists, or an S3 bucket named as
-// https://HOST/BUCKET[/PREFIX], the cluster's store. It is for administrators,
-// and copies nothing. If it can reach the former store it takes the marker from
-// that, so that whoever still has it open can write no more.
+// Assign makes a folder that exists, or an S3 bucket named as https://HOST/BUCKET[/PREFIX], the
+// cluster's store. It is for administrators, and copies nothing. It is also their word that a
+// cluster which has moved is the only one to use that store.
 func Assign(ctx context.Context, c *client.Client, where string, requirement Requirement) error {
-	// Setting the attribute would fail too, but only after the store had been touched.
-	_, err := c.Do(ctx, &meta.Request{Op: meta.OpStat, As: new(meta.User)})
+	cells, err := surveyCells(ctx, c)
 	if err != nil {
 		return err
 	}
-	next := assignment{Cluster: clusterOf(c), ID: rand.Text()}
-	s, err := next.reach(ctx, where)
-	if err != nil {
-		return err
-	}
-	next.Where = s.where
-	// Without a former store within reach, there is no marker to take.
-	former, _ := Open(ctx, c, "")
-	if former != nil && former.where == s.where {
-		return s.prepare(ctx, s.cluster)
-	}
-	err = s.check(ctx, c, requirement)
+	next, err := reach(ctx, c, rand.Text(), where)
 	if err == nil {
-		err = s.mark(ctx)
+		err = next.checkPast(ctx, c, cells)
 	}
-	if err == nil {
-		err = next.record(ctx, c)
-	}
-	if err != nil || former == nil {
+	if err != nil {
 		return err
 	}
-	// A copy of the former store has its marker too. Files may have been saved
-	// in the former store since the first check.
-	err = errors.Join(former.remove(ctx, former.marker), s.remove(ctx, former.marker), s.check(ctx, c, requirement))
+	// Without a former store within reach, there is no marker to take. That of a copy is the original's.
+	former, _ := cells[0].open(ctx, c, "")
+	if cells[0].ID == "" || slices.ContainsFunc(cells, (*cell).hasMoved) {
+		former = nil
+	}
+	if former != nil && former.where == next.where {
+		return former.enrol(ctx, cells)
+	}
+	in := &inspection{client: c, next: next, former: former, verified: map[string]bool{}}
+	err = in.replace(ctx, cells, requirement)
 	if err != nil {
-		return fmt.Errorf("the store is now %s and no longer %s, but: %w", s.where, former.where, err)
+		return err
+	}
+	// A copy of the former store has its marker too.
+	marker := markerOf(next.cluster, cells[0].ID)
+	err = next.remove(ctx, marker)
+	if former != nil {
+		err = errors.Join(err, former.remove(ctx, marker))
+	}
+	if err != nil {
+		return fmt.Errorf("the store is now %s and no longer %s, but: %w", next.where, cells[0].Where, err)
 	}
 	return nil
 }
 
-func (s *Store) check(ctx context.Context, c *client.Client, requirement Requirement) error {
-	if requirement == RequireNothing {
-		return nil
+// replace closes the former store, so that the next can be seen to lack nothing, and then records
+// that. The first cell is closed first and opened last, so a second Assign finds what a first has left.
+func (in *inspection) replace(ctx context.Context, cells []*cell, requirement Requirement) (err error) {
+	next := in.next
+	if requirement == RequireContents {
+		err = in.checkTree(ctx)
 	}
-	return walk(ctx, c, func(name string, file *meta.Attr) error {
-		_, isBlob := parseLocator(file.Locator)
-		if !isBlob {
+	if err == nil {
+		err = next.prepare(ctx, next.cluster)
+	}
+	if err != nil {
+		return err
+	}
+	err = in.close(ctx, cells)
+	if err == nil && requirement == RequireContents && cells[0].ID != "" {
+		err = in.checkTree(ctx)
+	}
+	if err == nil && requirement == RequireContents {
+		err = in.checkFormer(ctx, len(cells))
+	}
+	if err == nil && len(in.verified) > 0 {
+		err = next.sync()
+	}
+	if err == nil {
+		err = next.mark(ctx, markerOf(next.cluster, next.id))
+	}
+	if err != nil {
+		return errors.Join(err, in.reopen(context.WithoutCancel(ctx), cells))
+	}
+	for _, k := range slices.Backward(cells) {
+		err = next.record(ctx, k, func(a *assignment) bool { return a.Closing == next.id })
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (in *inspection) close(ctx context.Context, cells []*cell) error {
+	for _, k := range cells {
+		err := update(ctx, in.client, k.index, func(a *assignment) error {
+			if a.ID != k.ID {
+				return errOvertaken
+			}
+			a.Closing = in.next.id
+			a.Life = cmp.Or(a.Life, rand.Text())
 			return nil
+		})
+		if err != nil {
+			return err
 		}
-		err := s.find(ctx, file.Locator)
-		if errors.Is(err, fs.ErrNotExist) {
-			return fmt.Errorf("%s %w: %q, inode %d, points at %s", s.where, ErrIncomplete, name, file.Inode, file.Locator)
-		}
-		return err
-	})
+	}
+	return nil
 }
 
-func (s *Store) mark(ctx context.Context) error {
-	err := s.prepare(ctx, s.cluster)
-	if err != nil {
-		return err
+func (in *inspection) reopen(ctx context.Context, cells []*cell) (err error) {
+	for _, k := range slices.Backward(cells) {
+		err = errors.Join(err, update(ctx, in.client, k.index, func(a *assignment) error {
+			if a.Closing == in.next.id {
+				a.Closing = k.Closing
+			}
+			return nil
+		}))
 	}
-	return s.put(ctx, s.marker, io.NewSectionReader(strings.NewReader(""), 0, 0))
-}
-
-func (a assignment) record(ctx context.Context, c *client.Client) error {
-	text, err := json.Marshal(a)
-	if err != nil {
-		return err
-	}
-	session, err := c.OpenSession(ctx, assignTTL)
-	if err != nil {
-		return err
-	}
-	_, err = session.Do(ctx, &meta.Request{Op: meta.OpSetXattr, Name: meta.StoreXattr, Value: string(text), As: new(meta.User)})
-	_ = session.Close(ctx) // it expires otherwise
 	return err
+}
+
+// enrol records a store that the cluster has already in some of its cells, and disturbs no save.
+func (s *Store) enrol(ctx context.Context, cells []*cell) error {
+	err := s.prepare(ctx, s.cluster)
+	for _, k := range slices.Backward(cells) {
+		if err == nil {
+			err = s.record(ctx, k, func(a *assignment) bool { return a.ID == k.ID && a.Closing == k.Closing })
+		}
+	}
+	return err
+}
+
+// record gives a cell the store, if its assignment is as expected, and then has the store bear the cell's life.
+func (s *Store) record(ctx context.Context, k *cell, expected func(*assignment) bool) error {
+	var life string
+	err := update(ctx, s.client, k.index, func(a *assignment) error {
+		if !expected(a) {
+			return errOvertaken
+		}
+		life = cmp.Or(a.Life, rand.Text())
+		*a = assignment{Where: s.where, Cluster: s.cluster, ID: s.id, Life: life, Home: k.now}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return s.mark(ctx, s.lifeMarker(k.index, life))
+}
+
+// mark makes an empty blob, unless it exists.
+func (s *Store) mark(ctx context.Context, name string) error {
+	err := s.find(ctx, name)
+	if !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return s.put(ctx, name, io.NewSectionReader(strings.NewReader(""), 0, 0))
+}
+
+// Resume is for whoever has just started a cluster, as its administrator. If the cluster has moved, it closes the
+// store to every client and fails with ErrMoved. Otherwise it gives the store to the cells that do not know it yet.
+func Resume(ctx context.Context, c *client.Client) error {
+	_, err := presentAssignment(ctx, c)
+	if err != nil {
+		return err
+	}
+	cells, err := surveyCells(ctx, c)
+	if err != nil {
+		return err
+	}
+	moved := slices.ContainsFunc(cells, (*cell).hasMoved)
+	var unknown []*cell
+	for _, k := range cells {
+		if k.Life == "" || k.ID == "" {
+			unknown = append(unknown, k)
+		}
+		if k.Moved == moved {
+			continue
+		}
+		err = errors.Join(err, update(ctx, c, k.index, func(a *assignment) error {
+			a.Moved = moved
+			a.Life = cmp.Or(a.Life, rand.Text())
+			return nil
+		}))
+	}
+	if moved {
+		return errors.Join(fmt.Errorf("%w, so %s may be the original's", ErrMoved, cells[0].Where), err)
+	}
+	if err != nil || len(unknown) == 0 {
+		return err
+	}
+	s, err := Open(ctx, c, "")
+	if err == nil {
+		err = s.checkPast(ctx, c, cells)
+	}
+	if err != nil {
+		return err
+	}
+	return s.enrol(ctx, unknown)
 }

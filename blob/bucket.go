@@ -83,6 +83,8 @@ func (b *bucket) list(ctx context.Context, folder string) iter.Seq2[string, erro
 	}
 }
 
+func (b *bucket) sync() error { return nil }
+
 func (b *bucket) space() (totalBytes, freeBytes uint64, err error) {
 	return bucketBytes, bucketBytes, nil
 }

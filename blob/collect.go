@@ -28,8 +28,8 @@ type Collection struct {
 }
 
 // Collect removes the blobs that no file points at or ever can. It is safe
-// beside any other use of the store, depends on no clock, and needs a client
-// that may read every directory.
+// beside any other use of the store, depends on no clock, and needs an administrator's
+// client. It removes nothing unless every cell with blobs is the very one that made them.
 func (s *Store) Collect(ctx context.Context, c *client.Client, dryRun bool) (Collection, error) {
 	condemned, result, err := s.condemn(ctx, c)
 	if err == nil && len(condemned) > 0 {
@@ -50,11 +50,12 @@ func (s *Store) Collect(ctx context.Context, c *client.Client, dryRun bool) (Col
 // condemn finds the dead blobs. It passes over files that are not blobs, and the
 // blobs of a cell that the client has not heard of, whose inodes would all seem gone.
 func (s *Store) condemn(ctx context.Context, c *client.Client) (condemned map[string]bool, result Collection, err error) {
-	status, err := c.Status(ctx)
+	status, err := adminStatus(ctx, c)
 	if err != nil {
 		return nil, result, err
 	}
 	condemned = map[string]bool{}
+	cells := make([]*cell, len(status.Cells))
 	var mu sync.Mutex
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(collectWidth)
@@ -65,11 +66,16 @@ func (s *Store) condemn(ctx context.Context, c *client.Client) (condemned map[st
 		if err == nil {
 			err = ctx.Err()
 		}
+		o, ours := parseLocator(locator)
+		ours = ours && meta.CellOf(o.inode) < len(cells)
+		if err == nil && ours {
+			err = s.checkOrigin(ctx, c, status, cells, locator, o)
+		}
 		if err != nil || result.More {
 			group.Go(func() error { return err })
 			break
 		}
-		if o, ok := parseLocator(locator); ok && meta.CellOf(o.inode) < len(status.Cells) {
+		if ours {
 			result.Examined++
 			group.Go(func() error {
 				dead, err := isDead(ctx, c, locator, o)
@@ -83,6 +89,29 @@ func (s *Store) condemn(ctx context.Context, c *client.Client) (condemned map[st
 		}
 	}
 	return condemned, result, group.Wait()
+}
+
+// checkOrigin refuses a blob that its cell may not have made. It surveys a cell at its first blob.
+func (s *Store) checkOrigin(ctx context.Context, c *client.Client, status *client.Status, cells []*cell, locator string, o origin) (err error) {
+	index := meta.CellOf(o.inode)
+	if cells[index] == nil {
+		cells[index], err = surveyCell(ctx, c, status, index)
+		if err == nil {
+			err = s.checkCollectable(ctx, cells[index])
+		}
+		if err != nil {
+			return err
+		}
+	}
+	drawn, err := cells[index].hasDrawn(ctx, c, o)
+	if drawn || err != nil {
+		return err
+	}
+	err = update(ctx, c, index, func(a *assignment) error {
+		a.Undrawn = locator
+		return nil
+	})
+	return errors.Join(s.undrawnError(cells[index], locator), err)
 }
 
 // isDead asks about the blob's inode by number, which finds it whatever its

@@ -101,7 +101,7 @@ func (f *folder) prepare(_ context.Context, cluster string) error {
 		return err
 	}
 	mode, _ := permissionsBelow(top.Mode())
-	names := []string{cluster}
+	names := []string{cluster, livesDir(cluster)}
 	for shard := range shards {
 		names = append(names, fmt.Sprintf("%s/%02x", cluster, shard))
 	}
@@ -254,6 +254,14 @@ func (f *folder) listBeneath(name string, yield func(string, error) bool) bool {
 		}
 	}
 	return true
+}
+
+func (f *folder) sync() error {
+	top, err := os.Open(f.path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(os.NewSyscallError("syncfs", unix.Syncfs(int(top.Fd()))), top.Close())
 }
 
 func (f *folder) space() (totalBytes, freeBytes uint64, err error) {

@@ -35,6 +35,8 @@ type backend interface {
 	remove(ctx context.Context, locator string) error
 	// list yields the locators beneath a folder, and ends after an error.
 	list(ctx context.Context, folder string) iter.Seq2[string, error]
+	// sync makes blobs durable that something else has copied there.
+	sync() error
 	space() (totalBytes, freeBytes uint64, err error)
 }
 
@@ -42,17 +44,19 @@ type backend interface {
 // goroutines and machines may use it.
 type Store struct {
 	backend
+	client *client.Client
 	// cluster begins the locators that this store makes and may collect.
 	cluster string
 	// where is the address at which this machine reaches the store.
 	where string
-	// marker is the name of the empty blob that shows this to be the cluster's store.
-	marker string
+	// id is that of the assignment. An empty blob that is named after it shows this to be the cluster's store.
+	id string
 }
 
 // Put stores new contents for a file durably. The caller must point the file at
 // them with IfVersion set to file.Version, and Put them again if that fails with
 // meta.VersionMismatch: once the version has moved on, they may be collected.
+// The contents are saved once Confirm has succeeded after that.
 func (s *Store) Put(ctx context.Context, file *meta.Attr, data io.ReaderAt, size int64) (client.Content, error) {
 	hash := sha256.New()
 	if _, err := io.CopyN(hash, io.NewSectionReader(data, 0, size), size); err != nil {
@@ -61,13 +65,34 @@ func (s *Store) Put(ctx context.Context, file *meta.Attr, data io.ReaderAt, size
 	content := client.Content{Size: uint64(size), Digest: meta.Digest(hash.Sum(nil)), Locator: newLocator(s.cluster, file)}
 	err := s.put(ctx, content.Locator, io.NewSectionReader(data, 0, size))
 	if err == nil {
-		// The folder may have been unmounted, or the cluster given another store, since Open.
-		err = s.checkMarker(ctx)
+		err = s.checkOrRemove(ctx, file.Inode, content.Locator)
 	}
 	if err != nil {
 		return client.Content{}, fmt.Errorf("storing %s: %w", content.Locator, err)
 	}
 	return content, nil
+}
+
+// checkOrRemove takes a new blob back if the folder was unmounted, or the cluster given another store, since Open.
+func (s *Store) checkOrRemove(ctx context.Context, inode uint64, locator string) error {
+	err := s.checkMarker(ctx)
+	if err == nil {
+		err = s.checkAssigned(ctx, inode)
+	}
+	if err != nil {
+		_ = s.remove(ctx, locator) // it is collected otherwise
+	}
+	return err
+}
+
+// Confirm is called when a file has been pointed at what Put stored. It fails with
+// meta.OutcomeUnknown if the cluster may have been given a store without that meanwhile.
+func (s *Store) Confirm(ctx context.Context, inode uint64) error {
+	err := s.checkAssigned(ctx, inode)
+	if err != nil {
+		return fmt.Errorf("%w: %w", meta.OutcomeUnknown, err)
+	}
+	return nil
 }
 
 // Fetch returns a private, nameless copy of a file's contents, all of which has

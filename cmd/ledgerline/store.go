@@ -48,7 +48,7 @@ func setStoreCommand() *cobra.Command {
 		Long: `Name the store that every mount of the cluster must use, as an administrator.
 
 The folder or bucket must exist, and hold the contents of every file that the cluster
-has: nothing is copied. To move a store, end the mounts, copy it, and run this.`,
+has: nothing is copied, and all of it is read. To move a store, end the mounts, copy it, and run this.`,
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: cobra.FixedCompletions(nil, cobra.ShellCompDirectiveFilterDirs),
 	}
@@ -85,9 +85,9 @@ func provideStore(ctx context.Context, dir string) error {
 		return err
 	}
 	defer c.Close()
-	_, err = blob.Where(ctx, c)
+	err = blob.Resume(ctx, c)
 	if !errors.Is(err, blob.ErrNoStore) {
-		return err
+		return advise(err)
 	}
 	where := filepath.Join(dir, localStoreName)
 	err = errors.Join(blob.MakeFolder(where, localStoreMode), syncFolder(dir))

@@ -270,6 +270,9 @@ func (fs *filesystem) commitOnce(n *node, closing *handle) error {
 		Op: meta.OpSetAttr, Set: meta.SetContent | d.keep, IfVersion: attr.Version, As: d.author,
 		Size: content.Size, Digest: content.Digest, Value: content.Locator, Mode: attr.Mode, Mtime: d.mtime,
 	})
+	if err == nil && !d.blank {
+		err = fs.store.Confirm(context.Background(), n.inode)
+	}
 	if errors.Is(err, meta.OutcomeUnknown) {
 		n.edits.doubt(content)
 	}

@@ -60,6 +60,8 @@ type Cell struct {
 	term     uint64
 	fate     func(gateway int, calls []meta.Call) Fate
 	commands []*wire.Command
+	// process is that of its monitor.
+	process *wire.Process
 }
 
 // Start starts a cell with so many gateways.
@@ -89,6 +91,7 @@ func (c *Cell) Grow(more int) []*Cell {
 
 func start(t testing.TB, name string, authority *pki.Authority, gateways int) *Cell {
 	c := &Cell{t: t, name: name, authority: authority, began: time.Now(), rules: meta.Rules4, machine: model.New().NewMachine(0, 0)}
+	c.process = &wire.Process{Pid: 11, Dir: "/cell/m1"}
 	for index := range gateways {
 		g := &Gateway{cell: c, index: index, Address: "127.0.0.1:0"}
 		g.Start()
@@ -96,6 +99,20 @@ func start(t testing.TB, name string, authority *pki.Authority, gateways int) *C
 		c.Gateways = append(c.Gateways, g)
 	}
 	return c
+}
+
+// Empty makes the cell forget everything, as if it had been founded again.
+func (c *Cell) Empty() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.machine = model.New().NewMachine(0, 0)
+}
+
+// RunIn has the cell's later views say that its monitor runs in a warden's folder on a machine.
+func (c *Cell) RunIn(machine, dir string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.process = &wire.Process{Pid: 11, Machine: machine, Dir: filepath.Join(dir, "data", c.name, "m1")}
 }
 
 // Must panics on an error in setting a test up.
@@ -238,7 +255,7 @@ func (c *Cell) view() *wire.View {
 	defer c.mu.Unlock()
 	c.apply(nil)
 	members := []*wire.Member{
-		{Id: "m1", Role: wire.Member_LEADER, Process: &wire.Process{Pid: 11, Dir: "/cell/m1"}},
+		{Id: "m1", Role: wire.Member_LEADER, Process: c.process},
 		{Id: "g1"},
 		{Id: "e4", Role: wire.Member_REBUILDING, Variant: "bolt", Status: &wire.Status{
 			Progress: &wire.Progress{Share: 0.25, Bytes: 5e6, SecondsLeft: 90},

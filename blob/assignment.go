@@ -1,0 +1,132 @@
+package blob
+
+import (
+	"context"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"regexp"
+	"time"
+
+	"ledgerline/client"
+	"ledgerline/meta"
+)
+
+const (
+	// sessionTTL is how long a command that was killed leaves its session behind.
+	sessionTTL = 15 * time.Second
+	// guardedUpdates is how often an update gives way to another change of the root. Any
+	// user may make those without end, so the last try is not guarded.
+	guardedUpdates = 16
+)
+
+// assignment is what a cell knows of its store. It is kept in the meta.StoreXattr of
+// every cell's root, so it is voted on, and only an administrator can change it.
+type assignment struct {
+	Where string `json:"where"`
+	// Cluster tells the cluster that made the assignment from one restored from
+	// its backup, which must not go on to use a store that the first one collects.
+	Cluster string `json:"cluster"`
+	// ID is new for each assignment, so that neither a former store nor a copy of one passes for the present one.
+	ID string `json:"id"`
+	// Closing is the ID of the assignment that is about to replace this one. Nothing is saved meanwhile.
+	Closing string `json:"closing,omitempty"`
+
+	// Life is the cell's identity, which the store bears too. A cell that is founded again has none.
+	Life string `json:"life,omitempty"`
+	// Home is where the cell ran when it was given the store. A copy of it has the same Life, and runs elsewhere.
+	Home home `json:"home,omitzero"`
+	// Moved says that `up` has found itself elsewhere, which only an administrator can see.
+	Moved bool `json:"moved,omitempty"`
+	// Undrawn is a blob that had a number which the cell had not drawn. It is
+	// kept, since the cell will draw that number soon, and look innocent.
+	Undrawn string `json:"undrawn,omitempty"`
+}
+
+var idForm = regexp.MustCompile(`^[A-Z2-7]+$`)
+
+func clusterOf(c *client.Client) string {
+	fingerprint := c.Cluster()
+	return hex.EncodeToString(fingerprint[:8])
+}
+
+// rootOf returns a number that reaches one cell's own root. meta.InCell would leave it the first cell's.
+func rootOf(cell int) uint64 { return uint64(cell)*(meta.MaxNumber+1) | meta.Root }
+
+// readAssignment fails with ErrNoStore if a cell has none that this cluster made.
+func readAssignment(ctx context.Context, c *client.Client, cell int) (assignment, error) {
+	reply, err := c.Do(ctx, &meta.Request{Op: meta.OpGetXattr, At: rootOf(cell), Name: meta.StoreXattr})
+	if errors.Is(err, meta.NoAttribute) {
+		return assignment{}, ErrNoStore
+	}
+	if err != nil {
+		return assignment{}, fmt.Errorf("asking the root for the cluster's store: %w", err)
+	}
+	var a assignment
+	err = json.Unmarshal([]byte(reply.Value), &a)
+	switch {
+	case err != nil || !idForm.MatchString(a.ID+a.Life):
+		return assignment{}, fmt.Errorf("%w that this program can read", ErrNoStore)
+	case a.Cluster != clusterOf(c):
+		return assignment{}, fmt.Errorf("%w, since it was restored from a cluster whose store was %s", ErrNoStore, a.Where)
+	}
+	return a, nil
+}
+
+// assignmentOrNone is readAssignment, with the zero value for ErrNoStore.
+func assignmentOrNone(ctx context.Context, c *client.Client, cell int) (assignment, error) {
+	a, err := readAssignment(ctx, c, cell)
+	if errors.Is(err, ErrNoStore) {
+		return a, nil
+	}
+	return a, err
+}
+
+// checkOpen says why nothing may be saved under an assignment, if that is so.
+func (a assignment) checkOpen() error {
+	switch {
+	case a.Moved:
+		return fmt.Errorf("%w, so %s may be the original's", ErrMoved, a.Where)
+	case a.Closing != "":
+		return ErrClosed
+	}
+	return nil
+}
+
+// update changes a cell's assignment, unless change fails.
+func update(ctx context.Context, c *client.Client, cell int, change func(*assignment) error) error {
+	session, err := c.OpenSession(ctx, sessionTTL)
+	if err != nil {
+		return err
+	}
+	defer session.Close(ctx) // it expires otherwise
+	for range guardedUpdates {
+		root, err := c.Do(ctx, &meta.Request{Op: meta.OpStat, At: rootOf(cell)})
+		if err == nil {
+			err = updateOnce(ctx, c, session, cell, root.Attr.Version, change)
+		}
+		if !errors.Is(err, meta.VersionMismatch) {
+			return err
+		}
+	}
+	return updateOnce(ctx, c, session, cell, 0, change)
+}
+
+func updateOnce(ctx context.Context, c *client.Client, session *client.Session, cell int, version uint64, change func(*assignment) error) error {
+	a, err := assignmentOrNone(ctx, c, cell)
+	if err != nil {
+		return err
+	}
+	before, _ := json.Marshal(a) // it holds nothing that could fail
+	a.Cluster = clusterOf(c)
+	err = change(&a)
+	after, _ := json.Marshal(a)
+	if err != nil || string(after) == string(before) {
+		return err
+	}
+	_, err = session.Do(ctx, &meta.Request{
+		Op: meta.OpSetXattr, At: rootOf(cell), IfVersion: version, Name: meta.StoreXattr, Value: string(after), As: new(meta.User),
+	})
+	return err
+}

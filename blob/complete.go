@@ -1,0 +1,131 @@
+package blob
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"ledgerline/client"
+	"ledgerline/meta"
+)
+
+const (
+	// maxVerified bounds the locators that an inspection remembers. It reads the others again.
+	maxVerified = 4_000_000
+	// inspectWidth is how many blobs are read at a time.
+	inspectWidth = 16
+)
+
+// inspection finds out whether a store has all of a cluster's contents.
+type inspection struct {
+	client *client.Client
+	// former is the store that next is to replace, or nil if there is none within reach.
+	next, former *Store
+
+	mu       sync.Mutex
+	verified map[string]bool
+}
+
+// checkTree reads the blob of every file that a walk finds.
+func (in *inspection) checkTree(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(inspectWidth)
+	err := walk(ctx, in.client, func(name string, file *meta.Attr) error {
+		locator, inode, digest := file.Locator, file.Inode, file.Digest
+		o, isBlob := parseLocator(locator)
+		if isBlob && o.inode == inode && !in.isVerified(locator) {
+			group.Go(func() error {
+				return in.verify(ctx, locator, digest, fmt.Sprintf("%q, inode %d, points at", name, inode))
+			})
+		}
+		return ctx.Err()
+	})
+	return cmp.Or(group.Wait(), err)
+}
+
+// checkFormer demands every blob of the former store that is not dead, once no more can be saved there. A walk misses
+// those of files that are moving, too deep or without a name, and those that a request still on its way will point at.
+func (in *inspection) checkFormer(ctx context.Context, cells int) error {
+	if in.former == nil {
+		return nil
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(inspectWidth)
+	for locator, err := range in.former.list(ctx, in.former.cluster) {
+		err = cmp.Or(err, ctx.Err())
+		if err != nil {
+			return cmp.Or(group.Wait(), err)
+		}
+		o, isBlob := parseLocator(locator)
+		if !isBlob || meta.CellOf(o.inode) >= cells || in.isVerified(locator) {
+			continue
+		}
+		group.Go(func() error {
+			dead, err := isDead(ctx, in.client, locator, o)
+			if dead || err != nil {
+				return err
+			}
+			digest, err := in.former.digestOf(ctx, locator)
+			if errors.Is(err, fs.ErrNotExist) {
+				return nil // it has died since
+			}
+			if err != nil {
+				return err
+			}
+			return in.verify(ctx, locator, digest, "a file may point at")
+		})
+	}
+	return group.Wait()
+}
+
+// verify compares a blob of the next store with a digest. Any user can give a file a wrong one,
+// so it is enough if the blob is as it was in the former store.
+func (in *inspection) verify(ctx context.Context, locator string, want meta.Digest, whose string) error {
+	got, err := in.next.digestOf(ctx, locator)
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%s %w: %s %s", in.next.where, ErrIncomplete, whose, locator)
+	}
+	if err == nil && got != want && in.former != nil {
+		want, err = in.former.digestOf(ctx, locator)
+	}
+	if err != nil {
+		return err
+	}
+	if got != want {
+		return fmt.Errorf("%s %w: %s %s, which is cut short or altered", in.next.where, ErrIncomplete, whose, locator)
+	}
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if len(in.verified) < maxVerified {
+		in.verified[locator] = true
+	}
+	return nil
+}
+
+func (in *inspection) isVerified(locator string) bool {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return in.verified[locator]
+}
+
+func (s *Store) digestOf(ctx context.Context, locator string) (meta.Digest, error) {
+	err := s.find(ctx, locator)
+	if err != nil {
+		return meta.Digest{}, err
+	}
+	stored, err := s.get(ctx, locator)
+	if err != nil {
+		return meta.Digest{}, err
+	}
+	defer stored.Close()
+	hash := sha256.New()
+	_, err = io.Copy(hash, stored)
+	return meta.Digest(hash.Sum(nil)), err
+}
