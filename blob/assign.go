@@ -147,7 +147,7 @@ func Assign(ctx context.Context, c *client.Client, where string, requirement Req
 	if former != nil && former.where == next.where {
 		return former.enrol(ctx, cells)
 	}
-	in := &inspection{client: c, next: next, former: former, verified: map[string]bool{}}
+	in := &inspection{client: c, next: next, former: former, verified: map[string]bool{}, clusters: map[string]bool{next.cluster: true}}
 	err = in.replace(ctx, cells, requirement)
 	if err != nil {
 		return err

@@ -8,6 +8,9 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
+	"slices"
+	"strings"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -31,6 +34,8 @@ type inspection struct {
 
 	mu       sync.Mutex
 	verified map[string]bool
+	// clusters has this one, and those from whose backups it has blobs.
+	clusters map[string]bool
 }
 
 // checkTree reads the blob of every file that a walk finds.
@@ -56,9 +61,19 @@ func (in *inspection) checkFormer(ctx context.Context, cells int) error {
 	if in.former == nil {
 		return nil
 	}
+	for _, cluster := range slices.Sorted(maps.Keys(in.clusters)) {
+		err := in.checkBeneath(ctx, cluster, cells)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (in *inspection) checkBeneath(ctx context.Context, cluster string, cells int) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(inspectWidth)
-	for locator, err := range in.former.list(ctx, in.former.cluster) {
+	for locator, err := range in.former.list(ctx, cluster) {
 		err = cmp.Or(err, ctx.Err())
 		if err != nil {
 			return cmp.Or(group.Wait(), err)
@@ -103,6 +118,8 @@ func (in *inspection) verify(ctx context.Context, locator string, want meta.Dige
 	}
 	in.mu.Lock()
 	defer in.mu.Unlock()
+	cluster, _, _ := strings.Cut(locator, "/")
+	in.clusters[cluster] = true
 	if len(in.verified) < maxVerified {
 		in.verified[locator] = true
 	}
