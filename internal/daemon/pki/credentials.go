@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 )
 
 // Credentials are a key, its certificate, and whom its holder trusts.
@@ -101,7 +102,7 @@ func ReadCertificate(path string) (*x509.Certificate, error) {
 
 // WriteCertificate keeps the certificate alone.
 func (c *Credentials) WriteCertificate(path string) error {
-	return writePrivate(path, armour(certificateBlock, c.Certificate))
+	return WritePrivate(path, armour(certificateBlock, c.Certificate))
 }
 
 // renewed returns what the files hold now, or c while they are being replaced.
@@ -118,7 +119,7 @@ func (c *Credentials) Write(path string) error {
 	if err != nil {
 		return err
 	}
-	return writePrivate(path, text)
+	return WritePrivate(path, text)
 }
 
 // WriteApart keeps the credentials in three files, as other tools expect them.
@@ -128,16 +129,18 @@ func (c *Credentials) WriteApart(authority, certificate, key string) error {
 		return err
 	}
 	shown := append(armour(certificateBlock, c.Certificate), armour(certificateBlock, c.Chain...)...)
-	return errors.Join(c.Trust.Write(authority), writePrivate(certificate, shown), writePrivate(key, secret))
+	return errors.Join(c.Trust.Write(authority), WritePrivate(certificate, shown), WritePrivate(key, secret))
 }
 
-// writePrivate replaces a file with one that only its owner may read.
-func writePrivate(path string, data []byte) error {
+// WritePrivate replaces a file with one that only its owner may read, and follows no link in its folder.
+func WritePrivate(path string, data []byte) error {
 	dir := filepath.Dir(path)
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
-	draft, err := os.OpenFile(path+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	// A draft that is there may be a link, and is never opened. If it stays, creating the new one fails.
+	_ = syscall.Unlink(path + ".new")
+	draft, err := os.OpenFile(path+".new", os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return err
 	}

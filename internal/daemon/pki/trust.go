@@ -161,4 +161,4 @@ func ReadTrust(path string) (Trust, error) {
 }
 
 // Write keeps the trust in a file, all or nothing, durably.
-func (t Trust) Write(path string) error { return writePrivate(path, t.text()) }
+func (t Trust) Write(path string) error { return WritePrivate(path, t.text()) }

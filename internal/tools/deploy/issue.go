@@ -78,7 +78,7 @@ func (f Folder) Issue(caller meta.Caller, expiry time.Time, dir string) (*x509.C
 	if err := toml.NewEncoder(&text).Encode(config); err != nil {
 		return nil, err
 	}
-	return issued.Certificate, disk.Replace(disk.Dir(dir), ClientConfigName, text.Bytes())
+	return issued.Certificate, pki.WritePrivate(filepath.Join(dir, ClientConfigName), text.Bytes())
 }
 
 // Issued returns the certificates that Issue made, the soonest to expire first.
