@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,6 +16,7 @@ import (
 
 	"ledgerline/client"
 	"ledgerline/internal/daemon/cluster"
+	"ledgerline/internal/daemon/pki"
 	"ledgerline/internal/tools/deploy"
 )
 
@@ -78,7 +80,7 @@ func (o *deployOptions) run(command *cobra.Command, path string) error {
 
 // checkAffordable refuses to move a cell's nodes while it lacks any of the others.
 func (o *deployOptions) checkAffordable(ctx context.Context, running *cluster.Layout, moves []cluster.Move) error {
-	status, err := statusOf(ctx, deploy.Folder(o.dir).ClientConfig())
+	status, err := statusOfFolder(ctx, deploy.Folder(o.dir))
 	if err != nil {
 		return fmt.Errorf("nodes move only in a running cluster (to start afresh, use a new --dir): %w", err)
 	}
@@ -121,6 +123,32 @@ func checkReady(cell client.CellStatus, nodes []cluster.Node, moves []cluster.Mo
 		}
 	}
 	return nil
+}
+
+// statusOfFolder asks a folder's cluster, as its own administrator or as the one that --config names.
+// The environment is not heeded, since it may well name an ordinary user, or another cluster.
+func statusOfFolder(ctx context.Context, folder deploy.Folder) (*client.Status, error) {
+	trust, err := folder.Trust()
+	if err != nil {
+		return nil, err
+	}
+	path := cmp.Or(clientConfigPath, folder.ClientConfig())
+	config, err := client.LoadConfig(path)
+	if err != nil {
+		return nil, err
+	}
+	identity, err := pki.ReadCredentials(config.Authority, config.Certificate, config.Key)
+	if err != nil {
+		return nil, err
+	}
+	if !trust.SameCluster(identity.Trust) {
+		return nil, fmt.Errorf("%s is for another cluster than that of %s", path, folder)
+	}
+	status, err := statusOf(ctx, path)
+	if err != nil {
+		return nil, fmt.Errorf("with %s, in whose place --config may name another administrator's: %w", path, err)
+	}
+	return status, nil
 }
 
 func statusOf(ctx context.Context, path string) (*client.Status, error) {

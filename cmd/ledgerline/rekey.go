@@ -82,7 +82,7 @@ func progressCommand() *cobra.Command {
 }
 
 func rotationOf(ctx context.Context, folder deploy.Folder) (*deploy.Progress, error) {
-	status, err := statusOf(ctx, folder.ClientConfig())
+	status, err := statusOfFolder(ctx, folder)
 	if err != nil {
 		return nil, err
 	}

@@ -1,0 +1,23 @@
+# R15. Revoking the administrator's certificate disabled `deploy` and the rotation of keys
+
+S29 is the same bug.
+
+## How it showed
+
+After the revocation that OPERATIONS.md advises, `cert progress`, `cert retire` and every `deploy` that moves a node failed, even with another administrator's `--config`.
+
+## Cause
+
+They always used the folder's own `client.toml`.
+
+## Fix
+
+They obey `--config`, if it is for the same cluster, and their error names that way out.
+
+## Cost
+
+None. `cert list` still omits the first administrator's certificate, and a rotation still keeps it.
+
+## Test
+
+`TestAnotherAdministratorRotatesAndDeploysOnceTheFirstIsRevoked`, in `test/`.
