@@ -72,10 +72,30 @@ func (o *deployOptions) run(command *cobra.Command, path string) error {
 	}
 	if len(moves) > 0 {
 		if err := o.checkAffordable(command.Context(), running, moves); err != nil {
-			return err
+			return o.writeWithoutMoves(command, plan, running, err)
 		}
 	}
 	return folder.Write(layout)
+}
+
+// writeWithoutMoves writes what a node that is not ready may be waiting for: a corrected host,
+// or the folders that the last run did not get to. With nothing of the kind, the obstacle stands.
+func (o *deployOptions) writeWithoutMoves(command *cobra.Command, plan *cluster.Plan, running *cluster.Layout, obstacle error) error {
+	folder := deploy.Folder(o.dir)
+	layout, err := plan.Standstill(running)
+	sameNodes := func(a, b cluster.Cell) bool { return slices.Equal(a.Nodes, b.Nodes) }
+	if err != nil || slices.EqualFunc(layout.Cells, running.Cells, sameNodes) {
+		if folder.IsWritten(running) {
+			return obstacle
+		}
+		layout = running
+	}
+	err = folder.Write(layout)
+	if err != nil {
+		return err
+	}
+	fmt.Fprintln(command.OutOrStdout(), "The folders were written without those moves, which cannot be afforded yet. Copy them, and run this again.")
+	return nil
 }
 
 // checkAffordable refuses to move a cell's nodes while it lacks any of the others.

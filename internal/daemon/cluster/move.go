@@ -54,6 +54,20 @@ func (p *placer) inherit(running *Layout) error {
 	return nil
 }
 
+// Standstill returns the layout in which a running cluster has the plan's hosts and settings,
+// but no node moves and no cell is added. It fails if a machine with nodes is no longer listed.
+func (p *Plan) Standstill(running *Layout) (*Layout, error) {
+	pl, err := p.newPlacer(running)
+	if err == nil {
+		err = pl.inherit(running)
+	}
+	if err != nil {
+		return nil, err
+	}
+	pl.layout.Cells = pl.layout.Cells[:len(running.Cells)]
+	return pl.layout, pl.layout.Check()
+}
+
 func (p *placer) host(name string) *Host {
 	if i := slices.IndexFunc(p.Hosts, func(h Host) bool { return h.Name == name }); i >= 0 {
 		return &p.Hosts[i]

@@ -18,6 +18,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"ledgerline/internal/daemon/cluster"
 	"ledgerline/internal/daemon/pki"
@@ -76,6 +77,14 @@ func (f Folder) Write(layout *cluster.Layout) error {
 		}
 	}
 	return WriteClientConfig(string(f), layout, authority)
+}
+
+// IsWritten reports whether every machine's folder is that of a layout.
+func (f Folder) IsWritten(layout *cluster.Layout) bool {
+	return !slices.ContainsFunc(layout.Machines, func(m cluster.Machine) bool {
+		orders, err := ReadOrders(f.Machine(m.Name))
+		return err != nil || orders.Layout.Serial != layout.Serial
+	})
 }
 
 // Orders are what a machine's folder tells its warden.
