@@ -18,12 +18,17 @@ func (s *seat) startJournaling() {
 		return
 	}
 	var replies []signedReplies
+	bytes := 0
+	for _, step := range batch {
+		bytes += step.resultBytes()
+	}
 	s.journaling.Do(func() error {
 		err := s.record(batch)
 		replies = s.signReplies(batch)
 		return err
 	}, func() {
 		s.toJournal.busy = false
+		s.unjournaledBytes -= bytes
 		if s.next != 0 {
 			s.release(batch, replies)
 		}

@@ -15,6 +15,9 @@ const (
 	prepareLanes = 3
 	// prepareThreads is how many plans one lane makes at once. Each may have many reads in flight.
 	prepareThreads = 16
+	// maxPlannedWeight is four for each call that may be prepared. A plan holds all that its calls will
+	// read, so a seat that lagged behind listings would otherwise fill its heap, and so lag further.
+	maxPlannedWeight = 4 * variant.MaxPreparedCalls
 )
 
 // startPreparing gives a batch to every free lane, so that one slow fetch does
@@ -51,7 +54,7 @@ func (s *seat) takeToPrepare() (batch []*step, err error) {
 		return nil, nil
 	}
 	for _, step := range s.toPrepare[:batchLength(s.toPrepare)] {
-		if s.plannedCalls >= variant.MaxPreparedCalls {
+		if s.plannedCalls >= variant.MaxPreparedCalls || s.plannedWeight >= maxPlannedWeight {
 			break
 		}
 		err = step.unpack()
@@ -59,6 +62,7 @@ func (s *seat) takeToPrepare() (batch []*step, err error) {
 			return nil, err
 		}
 		s.plannedCalls += step.callCount
+		s.plannedWeight += step.weight
 		batch = append(batch, step)
 	}
 	s.toPrepare = slices.Delete(s.toPrepare, 0, len(batch))
@@ -69,7 +73,12 @@ func (s *seat) takeToPrepare() (batch []*step, err error) {
 // discard gives back all that a round holds of the machine. No worker has the round.
 func (s *seat) discard(step *step) {
 	step.release()
+	s.unplan(step)
+}
+
+func (s *seat) unplan(step *step) {
 	s.plannedCalls -= step.callCount
+	s.plannedWeight -= step.weight
 }
 
 // passPrepared passes on, in order, the rounds that are both prepared and committed.

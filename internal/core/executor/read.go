@@ -27,7 +27,8 @@ func (s *seat) startReading() {
 	s.reading.Do(func() error { return checkpoint.Blame(answerReads(batch)) }, func() {
 		s.toRead.busy = false
 		for _, step := range batch {
-			s.plannedCalls -= step.callCount
+			s.unplan(step)
+			s.unjournaledBytes += step.resultBytes()
 		}
 		s.views -= len(batch)
 		s.toJournal.waiting = append(s.toJournal.waiting, batch...)

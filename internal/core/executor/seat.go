@@ -10,6 +10,7 @@ import (
 	"ledgerline/internal/core/record"
 	"ledgerline/internal/core/wire"
 	"ledgerline/internal/variant"
+	"ledgerline/meta"
 )
 
 const (
@@ -23,8 +24,9 @@ const (
 	// aheadBytes bounds the rounds that are prepared and not yet executed: what is
 	// fetched much earlier has left the processor's caches by the time it is needed.
 	aheadBytes = 256 << 10
-	// maxUnjournaled stops execution while the journal is that many rounds behind.
-	maxUnjournaled = 512
+	// These stop execution while so many rounds, or so many bytes of their results, wait for the journal.
+	maxUnjournaled      = 512
+	maxUnjournaledBytes = 64 << 20
 	// maxBacklogBytes stops execution while the store is that far behind.
 	maxBacklogBytes = 256 << 20
 	// stuckTicks is how long a machine may take to stop. A holder that is overtaken keeps its
@@ -55,8 +57,11 @@ type seat struct {
 	toPrepare, preparing         []*step
 	laneBusy                     [prepareLanes]bool
 	toExecute, toRead, toJournal stage
-	// plannedCalls counts the calls of the rounds that a lane has been given, until they are released.
-	plannedCalls int
+	// These count the calls and the weight of the rounds that a lane has been given, until they are released.
+	plannedCalls  int
+	plannedWeight meta.Weight
+	// unjournaledBytes counts the results of the rounds that have been read, until they are journaled.
+	unjournaledBytes int
 	// views counts the rounds from the start of their execution until they are released. It is at most variant.MaxViews.
 	views int
 	// hash is that of the round before next.
@@ -182,7 +187,8 @@ func (s *seat) startExecuting() {
 		return
 	}
 	var batch []*step
-	if len(s.toExecute.waiting) > 0 && s.keeper.Backlog() < maxBacklogBytes && len(s.toJournal.waiting) < maxUnjournaled {
+	journalKeepsUp := len(s.toJournal.waiting) < maxUnjournaled && s.unjournaledBytes < maxUnjournaledBytes
+	if len(s.toExecute.waiting) > 0 && s.keeper.Backlog() < maxBacklogBytes && journalKeepsUp {
 		// Half at a time, so that one batch is executed while the last is read.
 		batch = s.toExecute.take(min(variant.MaxViews-s.views, variant.MaxViews/2))
 		s.views += len(batch)

@@ -24,7 +24,9 @@ type step struct {
 	// unpacked is set from unpack until decode. callCount is at least the length of calls.
 	unpacked  *wire.Round
 	callCount int
-	prepared  bool
+	// weight is that of its writes, and of the reads that came with it.
+	weight   meta.Weight
+	prepared bool
 	// dropped is set for a preview that was given up while a lane had it.
 	dropped bool
 	// entry is nil until the round is known to be committed.
@@ -75,7 +77,7 @@ func (s *step) readBundles() []*bundle { return s.bundles[s.firstRead:] }
 
 func (s *step) callsOf(b *bundle) []meta.Call { return (*s.calls)[b.first:b.end:b.end] }
 
-// unpack goes as far as is needed to count the round's calls.
+// unpack goes as far as is needed to count the round's calls and weight.
 func (s *step) unpack() error {
 	s.unpacked = new(wire.Round)
 	err := proto.Unmarshal(s.encoded, s.unpacked)
@@ -87,9 +89,13 @@ func (s *step) unpack() error {
 	}
 	for _, b := range s.unpacked.Writes {
 		s.callCount += countItems(b.Calls)
+		s.weight += meta.Weight(b.Cost)
 	}
-	for _, calls := range s.reads {
+	for i, calls := range s.reads {
 		s.callCount += countItems(calls)
+		if len(calls) > 0 && i < len(s.unpacked.Reads) {
+			s.weight += meta.Weight(s.unpacked.Reads[i].Cost)
+		}
 	}
 	return nil
 }
@@ -167,6 +173,15 @@ func (s *step) execute(machine variant.Machine, now time.Duration) (err error) {
 		return fmt.Errorf("the variant answered %d of round %d's %d writes", len(s.results.Ends), s.round.Number, writes)
 	}
 	return nil
+}
+
+// resultBytes is for a round whose reads have been answered, and that has not been sealed.
+func (s *step) resultBytes() int {
+	bytes := len(s.results.Replies) + len(s.results.Changes)
+	for _, b := range s.readBundles() {
+		bytes += len(b.replies)
+	}
+	return bytes
 }
 
 // release gives up the view and the plans of a round that has been prepared, and then the calls that they may point into.
