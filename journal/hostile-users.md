@@ -4,7 +4,7 @@
 but no ejection, and take no executor past its memory. `ledgerline-lab attack` tries that with 34 attacks.
 
 **Where it stands.** One user causes no error and no ejection. The bound on p99 is met by most attacks in each run, but no run met it for all.
-A hundred stay within the executors' memory, and still had one holder overtaken.
+A hundred stay within the executors' memory, and still had one holder overtaken. [The causes](bugs/F2-a-hundred-users.md) were found after the runs on this page.
 
 ## The problem
 

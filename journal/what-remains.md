@@ -22,8 +22,7 @@ This page lists the known gaps at commit 85b44e3, with what has not been tried. 
 | The gate at 200 million files | Promotion took under 10 ms in all four. Two variants did not hold the load, in one run each. | Any run with 4 GB for the process and its page cache together. |
 | The serial stage in a cell | It is under half busy in the gate, but up to 0.65 where nine executors share a machine. | |
 | The worst request | The first listing after very many deletions is unbounded, in the specification too. A light rename can make 16 events. | A bound on both in the rules. |
-| **`TestAHundredHostileUsersEjectNobody` fails at times** | It failed in one run of four of the whole suite. Just after the attack `pages`, during `handles`, the `pebble` holder stood at 1,709 MiB, fell behind and was overtaken with its data. The test is right, and is unchanged. | Profiling that holder. Its collector near the memory limit is the first suspect. |
-| Hostile users | [Five to eight attacks of 34](hostile-users.md) more than double a bystander's p99. A hundred names cost one holder its seat. | The full rating, and separate machines. |
+| Hostile users | [Five to eight attacks of 34](hostile-users.md) more than double a bystander's p99. A hundred names can cost a holder its seat, if they [outlast a loan](bugs/F2-a-hundred-users.md). | The full rating, and separate machines. |
 | A vault's file can settle early | Lease time gained 60 ms on true time after an election, and a longer stall of the leader might give 0.5 s. Leases end by proven time, and are not affected. | Settling by proven time. |
 | The differential test | 100 million operations passed, but only 8 million under the race detector. One process runs out of 32 GB after about 140 seeds, so use `SHARDS`. Stopped machines of two variants stay reachable. | Finding whether the test holds them, or the variants do. An executor that is often seated would then leak. |
 | Tests inside the variants | Their changes have had no second reader. The tables variant's power-cut test now replays from the oldest mark. | |

@@ -86,6 +86,8 @@ type waiter struct {
 	tag      uint64
 	resender Resender
 	inFlight *meta.Weight
+	shared   *meta.Weight
+	price    meta.Weight
 	// name has been charged weight for the request.
 	name   string
 	weight meta.Weight
@@ -127,7 +129,7 @@ func (b *box) add(r Request, charge uint32) {
 	b.callBytes += len(r.Call)
 	b.waiting = append(b.waiting, waiter{
 		to: r.To, tag: r.Tag, resender: r.Resender, inFlight: r.InFlight, name: r.Name, weight: r.Weight, op: r.Op,
-		start: int32(len(b.calls) - len(r.Call)), end: int32(len(b.calls)),
+		shared: r.Shared, price: r.Price, start: int32(len(b.calls) - len(r.Call)), end: int32(len(b.calls)),
 	})
 	b.replyBytes += mostReplyBytes(r.Op)
 	b.count++

@@ -56,6 +56,9 @@ type Request struct {
 	Resender Resender
 	// InFlight, unless nil, includes the request's Weight until the voter is done with it.
 	InFlight *meta.Weight
+	// Shared, unless nil, includes its Price for as long.
+	Shared *meta.Weight
+	Price  meta.Weight
 }
 
 // Resender takes back a request that had no effect, and must be sent in another form. So nobody
@@ -139,6 +142,9 @@ func (v *Voter) Submit(r Request) {
 	b.add(r, charge)
 	if r.InFlight != nil {
 		*r.InFlight += r.Weight
+	}
+	if r.Shared != nil {
+		*r.Shared += r.Price
 	}
 	v.pendingCalls++
 	v.pendingBytes += len(r.Call)
@@ -350,6 +356,9 @@ func (v *Voter) answer(b *box, replies [][]byte) {
 	for i, w := range b.waiting {
 		if w.inFlight != nil {
 			*w.inFlight -= w.weight
+		}
+		if w.shared != nil {
+			*w.shared -= w.price
 		}
 		if w.resender != nil && asksForResend(replies[i]) {
 			r := Request{Op: w.op, Name: w.name, Weight: w.weight, Call: b.calls[w.start:w.end], To: w.to, Tag: w.tag}

@@ -33,6 +33,7 @@ type company struct {
 	// allowance is what a user gets in the whole cell while it has company. It is zero until a view has come.
 	allowance allowance
 	crowd     crowd
+	line      line
 }
 
 // No name has one of these hashes, but by a chance that is too small to matter.
@@ -96,7 +97,7 @@ func (c *company) count() {
 
 func (c *company) see(view *wire.View, self string, now node.Ticks) {
 	c.allowance = allowanceIn(view)
-	c.crowd.see(view)
+	c.crowd.see(view, now)
 	for _, callers := range view.Callers {
 		if callers.Gateway == self {
 			continue

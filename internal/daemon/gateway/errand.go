@@ -25,6 +25,14 @@ type errands struct {
 	waiting []*errand
 }
 
+// waitingSince returns now if none waits.
+func (e *errands) waitingSince(now node.Ticks) node.Ticks {
+	if len(e.waiting) == 0 {
+		return now
+	}
+	return e.waiting[0].since
+}
+
 // errand is a request that is heavy, or that was answered NEEDS_HEAVY or
 // PLACE_NEEDED (spec/SPEC.md §17). It belongs to the actor.
 //

@@ -67,11 +67,13 @@ type pace struct {
 	credit   float64
 	creditAt time.Duration
 	inFlight meta.Weight
-	// Renewals, keepalives and the steps of errands wait in first, and other calls in second.
+	// Renewals and keepalives leave first, then the steps of errands, and then other calls.
 	// The caller's quota of calls bounds them.
-	first, second callQueue
-	// queuedAt is when both were last empty.
+	urgent, steps, others callQueue
+	// queuedAt is when all were last empty, or when the errand came that had then waited longest.
 	queuedAt node.Ticks
+	// place is where it stands in the line (line.go), before the price of its next call.
+	place float64
 }
 
 type pacedCall struct {
@@ -109,58 +111,94 @@ func (g *gateway) pace(call pacedCall) {
 	}
 	call.request.InFlight = &p.inFlight
 	if !p.waits() {
+		p.queuedAt = call.who.account.errands.waitingSince(g.ticks)
 		g.earn(p)
-		if g.mayPass(p) {
+		jumpsLine := g.inCrowd(p) && len(g.company.queued) > 0
+		if !jumpsLine && g.mayPass(p, &call) {
 			g.spend(p, call)
 			return
 		}
 		g.company.queued = append(g.company.queued, p)
-		p.queuedAt = g.ticks
+		p.place = g.company.line.front
 	}
 	call.since = g.ticks
 	call.request.Call = slices.Clone(call.request.Call) // or it would keep its whole frame in memory
-	if urgent || call.ofErrand {
-		p.first = append(p.first, call)
-	} else {
-		p.second = append(p.second, call)
+	switch {
+	case urgent:
+		p.urgent = append(p.urgent, call)
+	case call.ofErrand:
+		p.steps = append(p.steps, call)
+	default:
+		p.others = append(p.others, call)
 	}
 }
 
-func (p *pace) waits() bool { return len(p.first) > 0 || len(p.second) > 0 }
+func (p *pace) waiting() int { return len(p.urgent) + len(p.steps) + len(p.others) }
 
-func (g *gateway) inCrowd(p *pace) bool { return p.waits() && g.ticks-p.queuedAt > standingTicks }
+func (p *pace) waits() bool { return p.waiting() > 0 }
 
-// partsOf returns the number by which a user's allowance is divided at this gateway.
-func (g *gateway) partsOf(p *pace) float64 {
-	if g.inCrowd(p) && g.company.hasOthers(p) {
-		return max(float64(p.gateways), g.company.crowd.parts())
+// next returns the queue whose first call is to leave next.
+func (p *pace) next() *callQueue {
+	switch {
+	case len(p.urgent) > 0:
+		return &p.urgent
+	case len(p.steps) > 0:
+		return &p.steps
 	}
-	return float64(p.gateways)
+	return &p.others
+}
+
+func (g *gateway) inCrowd(p *pace) bool {
+	return g.ticks-p.queuedAt > standingTicks && g.binds(p)
+}
+
+// binds reports whether a user is held to an allowance. There is none until a view has come, or if the leader is of the last release.
+func (g *gateway) binds(p *pace) bool {
+	return g.company.allowance.perSecond > 0 && g.company.hasOthers(p)
 }
 
 func (g *gateway) earn(p *pace) {
 	allowed := g.company.allowance
 	now := g.now()
-	earned := allowed.perSecond * (now - p.creditAt).Seconds() / g.partsOf(p)
-	p.credit = min(p.credit+earned, allowed.burst/g.partsOf(p))
+	earned := allowed.perSecond * (now - p.creditAt).Seconds() / float64(p.gateways)
+	p.credit = min(p.credit+earned, allowed.burst/float64(p.gateways))
 	p.creditAt = now
 }
 
-func (g *gateway) mayPass(p *pace) bool {
+// needsRoom reports whether a call counts towards what all users may have in flight. Renewals and keepalives do not.
+// Nor does a call with which its user would have little in flight, if the user's other calls are of the same kind.
+func (p *pace) needsRoom(call *pacedCall) bool {
+	weight := float64(call.request.Weight)
+	return !call.request.Op.IsUrgent() && (float64(p.inFlight)+weight)*call.price() > modestPrice*weight
+}
+
+func (g *gateway) mayPass(p *pace, call *pacedCall) bool {
 	allowed := g.company.allowance
-	inFlight := float64(p.inFlight) * g.partsOf(p)
+	crowd := &g.company.crowd
+	inFlight := float64(p.inFlight) * float64(p.gateways)
 	switch {
-	case allowed.perSecond == 0: // no view has come, or the leader is of the last release
-		return true
-	case !g.company.hasOthers(p):
-		return inFlight < allowed.inFlightAlone
+	case !g.binds(p):
+		return allowed.perSecond == 0 || inFlight < allowed.inFlightAlone
+	case g.inCrowd(p) && crowd.credit <= 0:
+		return false
+	case p.needsRoom(call) && !crowd.hasRoom(allowed):
+		return false
 	}
 	return p.credit > 0 && inFlight < allowed.inFlight
 }
 
 func (g *gateway) spend(p *pace, call pacedCall) {
-	if g.company.allowance.perSecond > 0 && g.company.hasOthers(p) {
+	crowd := &g.company.crowd
+	if g.binds(p) {
 		p.credit -= call.price()
+	}
+	if g.binds(p) && p.needsRoom(&call) {
+		call.request.Shared = &crowd.inFlight
+		call.request.Price = meta.Weight(call.price())
+		crowd.filledAt = g.ticks
+	}
+	if g.inCrowd(p) {
+		crowd.credit -= call.price()
 	}
 	g.pass(call)
 }
@@ -175,38 +213,57 @@ func (g *gateway) pass(call pacedCall) {
 
 // releasePaced sends on the calls whose turn has come, and refuses those that have waited too long.
 func (g *gateway) releasePaced() {
-	standing := 0
-	for _, p := range g.company.queued {
+	c := &g.company
+	c.crowd.earn(c.allowance, g.now())
+	c.crowd.noteStandstill(c.allowance, g.ticks)
+	c.crowd.size = 0
+	for _, p := range c.queued {
 		if g.inCrowd(p) {
-			standing++
+			c.crowd.size++
 		}
 		g.earn(p)
-		g.expire(&p.first)
-		g.expire(&p.second)
-		if g.hasSavedUp(p) {
-			g.release(p, &p.first)
-			g.release(p, &p.second)
+		g.expire(&p.urgent)
+		g.expire(&p.steps)
+		g.expire(&p.others)
+		if g.hasSavedUp(p) && g.mayRelease(p) {
+			c.line.join(p)
 		}
 	}
-	g.company.crowd.size = standing
-	g.company.queued = slices.DeleteFunc(g.company.queued, func(p *pace) bool { return !p.waits() })
+	for p := c.line.take(); p != nil; p = c.line.take() {
+		if !g.mayRelease(p) {
+			continue // those before it have used up what they share
+		}
+		call := p.next().pop()
+		c.line.serve(p, call.price())
+		g.spend(p, call)
+		if p.waits() {
+			c.line.join(p)
+		}
+	}
+	c.queued = slices.DeleteFunc(c.queued, func(p *pace) bool { return !p.waits() })
 }
 
 // hasSavedUp has a long queue leave in helpings, since a round costs six syncs however little it holds.
 func (g *gateway) hasSavedUp(p *pace) bool {
-	helping := g.company.allowance.burst / 2 / g.partsOf(p)
-	return !g.company.hasOthers(p) || p.credit >= min(helping, float64(len(p.first)+len(p.second)))
+	allowed := g.company.allowance
+	if g.inCrowd(p) && !g.company.crowd.hasSavedUp(allowed) {
+		return false
+	}
+	helping := allowed.burst / 2 / float64(p.gateways)
+	return !g.company.hasOthers(p) || p.credit >= min(helping, float64(p.waiting()))
 }
 
-func (g *gateway) release(p *pace, queue *callQueue) {
-	for len(*queue) > 0 && g.mayPass(p) {
-		g.spend(p, queue.pop())
-	}
-}
+func (g *gateway) mayRelease(p *pace) bool { return p.waits() && g.mayPass(p, p.next().peek()) }
 
 func (g *gateway) expire(queue *callQueue) {
 	for len(*queue) > 0 && g.ticks-(*queue)[0].since > paceTicks {
 		call := queue.pop()
+		// What has waited for want of a majority must not be called an overload, which clients hardly retry.
+		if g.company.crowd.stoodStillAt > call.since {
+			g.turnedAway++
+			call.request.To.Deliver(call.request.Tag, meta.NoMajority.Reply())
+			continue
+		}
 		g.overQuota.Add(1)
 		call.who.spendIdle(1)
 		call.request.To.Deliver(call.request.Tag, meta.Overloaded.Reply())
@@ -215,6 +272,8 @@ func (g *gateway) expire(queue *callQueue) {
 
 // callQueue is oldest first.
 type callQueue []pacedCall
+
+func (q *callQueue) peek() *pacedCall { return &(*q)[0] }
 
 func (q *callQueue) pop() pacedCall {
 	call := (*q)[0]

@@ -22,9 +22,9 @@ const (
 type paced struct {
 	*stalled
 	clock time.Duration
-	// These are what the leader says: how long rounds take, how far a holder lags, and whether the cell is starved.
-	waitMS, lagMS uint32
-	starved       bool
+	// These are what the leader says: the rated load, how long rounds take, how far a holder lags, and whether the cell is starved.
+	rating, waitMS, lagMS uint32
+	starved               bool
 	// elsewhere are the names of which another gateway tells.
 	elsewhere []string
 	// ordered counts the requests that reached the cell, and urgent those of them that were.
@@ -32,7 +32,7 @@ type paced struct {
 }
 
 func newPaced(elsewhere ...string) *paced {
-	p := &paced{stalled: newStalled(), elsewhere: elsewhere}
+	p := &paced{stalled: newStalled(), rating: ratedLoad, elsewhere: elsewhere}
 	p.now = func() time.Duration { return p.clock }
 	p.run(node.Tenth, true, func() {})
 	return p
@@ -57,7 +57,7 @@ func (p *paced) run(ticks node.Ticks, answering bool, work func()) int {
 		for _, name := range p.elsewhere {
 			callers.Names = append(callers.Names, hashOf(name))
 		}
-		view := &wire.View{Leader: leader.ID, RatedLoad: ratedLoad, WaitMs: p.waitMS, Callers: []*wire.Callers{callers}}
+		view := &wire.View{Leader: leader.ID, RatedLoad: p.rating, WaitMs: p.waitMS, Callers: []*wire.Callers{callers}}
 		view.Members = []*wire.Member{{Role: wire.Member_SERVING}, {Role: wire.Member_ACTIVE, LagMs: p.lagMS}}
 		view.Starved = p.starved
 		p.Receive(leader, &wire.Message{Body: &wire.Message_View{View: view}})

@@ -1,0 +1,229 @@
+package gateway
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/voter"
+	"ledgerline/meta"
+)
+
+// viewTicks is how often a leader sends its view.
+const viewTicks = node.Second / 20
+
+// throng is a hundred users of one gateway.
+type throng struct {
+	*paced
+	users []*identity
+	// counted is how many of the unanswered bundles step has counted.
+	counted int
+}
+
+func newThrong() *throng {
+	t := &throng{paced: newPaced("bob")}
+	for i := range 100 {
+		t.users = append(t.users, t.caller(fmt.Sprint(i), false))
+	}
+	return t
+}
+
+func (t *throng) ask(who *identity, request meta.Request, count int) {
+	call := request.Append(append([]byte(nil), who.encoded...))
+	for range count {
+		t.submit(who, voter.Request{Op: request.Op, Weight: request.Weight(), Call: call, To: t})
+	}
+}
+
+// all has each user send a request so many times.
+func (t *throng) all(request meta.Request, count int) {
+	for _, who := range t.users {
+		t.ask(who, request, count)
+	}
+}
+
+// step lets a tick pass, and returns the weight that reached the cell. If it answers, it does so first.
+func (t *throng) step(answers bool) (weight int) {
+	if answers {
+		t.refuseAll()
+		t.counted = 0
+	}
+	if t.ticks%viewTicks == 0 {
+		t.run(1, false, func() {})
+	} else {
+		t.clock += node.Tick
+		t.Tick()
+		t.Flush()
+	}
+	for _, bundle := range t.env.bundles[t.counted:] {
+		weight += int(bundle.Cost)
+	}
+	t.counted = len(t.env.bundles)
+	return weight
+}
+
+// second returns the weight that reached the cell in a second, in every tenth of which each user sent a request so many times.
+func (t *throng) second(request meta.Request, count int) (weight int) {
+	for tick := range node.Second {
+		if tick%node.Tenth == 0 {
+			t.all(request, count)
+		}
+		weight += t.step(true)
+	}
+	return weight
+}
+
+var (
+	lightRename = meta.Request{Op: meta.OpRename, Path: "x", ToPath: "y"}
+	heavyRename = meta.Request{Op: meta.OpRename, Path: "x", ToPath: "y", Flags: meta.Heavy}
+	longListing = meta.Request{Op: meta.OpList}
+)
+
+func TestAHundredUsersHaveLittleMoreInFlightThanOne(t *testing.T) {
+	for what, request := range map[string]meta.Request{"light renames": lightRename, "heavy renames": heavyRename, "listings": longListing} {
+		c := newThrong()
+		c.all(request, 200)
+		sent := c.run(node.Second/2, false, func() {})
+		price := pacedCall{request: voter.Request{Op: request.Op, Weight: request.Weight()}, ofErrand: true}.price()
+		most := ratedLoad*loneTime.Seconds() + 100*modestPrice + price
+		if sent == 0 || float64(sent)*price > most {
+			t.Fatalf("%d %s were in flight, at a price of %.0f each; want %.0f in all at most", sent, what, price, most)
+		}
+		if c.run(1, false, func() { c.ask(c.caller("bystander", false), lightRename, 1) }) != 1 {
+			t.Errorf("a bystander had to wait for the %s", what)
+		}
+		// A user's own allowance holds back all its calls, so this is one who has only waited for the others.
+		waiter := c.users[slices.IndexFunc(c.users, func(who *identity) bool { return who.account.pace.inFlight < modestPrice })]
+		if c.run(1, false, func() { c.send(waiter, meta.OpKeepAlive, 1) }) != 1 {
+			t.Errorf("a keepalive had to wait for the %s", what)
+		}
+		c.run(3*paceTicks, true, func() {})
+		if answers := c.replies[meta.Overloaded] + c.replies[meta.NoMajority]; answers != 100*200+2 || c.company.crowd.inFlight != 0 {
+			t.Errorf("the %s were answered %v, and %d is still in flight", what, c.replies, c.company.crowd.inFlight)
+		}
+	}
+}
+
+// Their floods wait as errands. In a large cell a user's allowance covers the two that run, so its other queues are often empty.
+func TestUsersOfHeavyRequestsAreOfTheCrowd(t *testing.T) {
+	c := newThrong()
+	c.users = c.users[:10]
+	c.rating = 4 * ratedLoad
+	c.lagMS = 400
+	weight := 0
+	for tick := range 3 * node.Second {
+		if tick%node.Tenth == 0 {
+			c.all(heavyRename, 20)
+		}
+		if tick == 2*node.Second {
+			weight = 0
+		}
+		weight += c.step(tick%viewTicks == 0)
+	}
+	expectAbout(t, "in weight, while a holder lags far", weight, int(c.rating)/16)
+}
+
+// Clients retry NO_MAJORITY, and hardly retry OVERLOADED.
+func TestUsersWhoWaitedForRoomInAnOutageAreNotCalledAnOverloadAndAreThenServed(t *testing.T) {
+	c := newThrong()
+	for range 15 {
+		c.all(longListing, 1)
+		for range node.Tenth {
+			c.step(false)
+		}
+	}
+	if c.replies[meta.Overloaded] > 0 || c.replies[meta.NoMajority] == 0 {
+		t.Errorf("the replies were %v", c.replies)
+	}
+	// The cell is back, and a liar lags.
+	c.lagMS = 400
+	c.second(longListing, 0)
+	c.second(longListing, 0)
+	if got, want := c.second(longListing, 1), 1000*int(longListing.Weight()); got != want {
+		t.Errorf("afterwards a weight of %d reached the cell, of %d", got, want)
+	}
+}
+
+// slowSeat holds the weight that it has yet to do of each tick's orders, oldest first.
+type slowSeat []int
+
+func (s *slowSeat) work(weight int) {
+	for len(*s) > 0 && (*s)[0] <= weight {
+		weight -= (*s)[0]
+		*s = (*s)[1:]
+	}
+	if len(*s) > 0 {
+		(*s)[0] -= weight
+	}
+}
+
+// The two fastest seats do about the rating, so the leader sees no overload. The third does a third of it.
+func TestTheCrowdGivesWayToAHolderThatCannotDoItsRatedWeight(t *testing.T) {
+	const behindTicks, lateTicks = node.Second / 2, 2 * node.Second
+	for what, request := range map[string]meta.Request{"heavy renames": heavyRename, "listings": longListing} {
+		c := newThrong()
+		var third slowSeat
+		var behind node.Ticks
+		for tick := range 8 * node.Second {
+			if tick%node.Tenth == 0 {
+				c.all(request, 10)
+			}
+			third = append(third, c.step(tick%13 == 0))
+			third.work(ratedLoad / 3 / int(node.Second))
+			lag := node.Ticks(len(third))
+			c.lagMS = uint32(lag.Duration().Milliseconds())
+			if lag >= behindTicks {
+				behind++
+			}
+		}
+		if behindTicks+behind > lateTicks*3/4 {
+			t.Errorf("beside %s, it was behind for %v", what, behind.Duration())
+		}
+	}
+}
+
+func TestALiarHoldsTheCrowdBelowTheRatingOnlyOnALoan(t *testing.T) {
+	c := newThrong()
+	c.users = c.users[:10]
+	admin := c.caller("admin", true)
+	modest := c.caller("modest", false)
+	c.lagMS = 400
+	c.second(longListing, 20)
+	expectAbout(t, "in weight, at first", c.second(longListing, 20), ratedLoad/16)
+	passed := c.run(1, false, func() {
+		c.send(admin, meta.OpStat, 1000)
+		c.send(modest, meta.OpStat, 10)
+	})
+	if passed < 1010 {
+		t.Errorf("only %d requests of those outside the crowd reached the cell", passed)
+	}
+	for range 12 {
+		c.second(longListing, 20)
+	}
+	var later int
+	for range 10 {
+		later += c.second(longListing, 20)
+	}
+	if later < 10*ratedLoad*85/100 {
+		t.Errorf("later a weight of %d a second reached the cell, which is rated for %d", later/10, ratedLoad)
+	}
+}
+
+func TestTheCrowdIsServedEquallyByPrice(t *testing.T) {
+	c := newThrong()
+	c.users = c.users[:19]
+	cheap := c.caller("cheap", false)
+	c.lagMS = 200
+	c.second(heavyRename, 20)
+	c.all(heavyRename, 20)
+	c.send(cheap, meta.OpStat, 10_000)
+	waitingAfter := func(ticks node.Ticks) int {
+		for range ticks {
+			c.step(true)
+		}
+		return len(cheap.account.pace.others)
+	}
+	before := waitingAfter(standingTicks + node.Tenth)
+	expectAbout(t, "of one user in twenty, in half a second", before-waitingAfter(node.Second/2), ratedLoad/20/2)
+}
