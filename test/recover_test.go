@@ -325,7 +325,7 @@ func (d *disaster) forgetFirstCheckpoint(n cell.Node) {
 
 func (d *disaster) replaceLog(folder disk.FS, name string, records [][]byte) {
 	d.must(folder.Remove(name))
-	log, err := wal.Open(folder, name, 1, nil)
+	log, err := wal.Open(folder, name, nil)
 	d.must(err)
 	for _, record := range records {
 		_, err = log.Append(record)

@@ -84,7 +84,7 @@ func FuzzShelf(f *testing.F) {
 		k, found := newHermit(store), recovered{oldest: uint64(mark)}
 		unreadable := Read(folder, func(uint64, *wire.Certificate, record.Batch) error { return nil })
 		var err error
-		if k.shelf, found.certificates, err = openShelf(folder, 1); err != nil || unreadable != nil {
+		if k.shelf, found.certificates, err = openShelf(folder); err != nil || unreadable != nil {
 			if !waltest.Excused(err, records, kindChanges, kindCertificate) || !waltest.Excused(unreadable, records, kindChanges, kindCertificate) {
 				t.Fatalf("opening: %v; reading: %v", err, unreadable)
 			}

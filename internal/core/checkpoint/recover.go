@@ -30,7 +30,7 @@ func (k *Keeper) recover(imported bool) {
 	// The shelf is a job of its own, since a large store takes longer to open than a leader waits to be refuted.
 	var newest *wire.Certificate
 	k.onStore(func() (err error) {
-		k.shelf, found.certificates, err = openShelf(k.env.Disk(), k.env.Life())
+		k.shelf, found.certificates, err = openShelf(k.env.Disk())
 		newest = newestOf(found.certificates)
 		return err
 	}, func() {

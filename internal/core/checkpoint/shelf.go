@@ -32,11 +32,11 @@ type shelf struct {
 }
 
 // openShelf also returns the certificates that it holds.
-func openShelf(fs disk.FS, salt uint64) (*shelf, map[uint64]*wire.Certificate, error) {
+func openShelf(fs disk.FS) (*shelf, map[uint64]*wire.Certificate, error) {
 	s := &shelf{changes: map[uint64]wal.Location{}}
 	certificates := map[uint64]*wire.Certificate{}
 	var err error
-	s.log, err = wal.Open(fs, shelfDir, salt, func(at wal.Location, r []byte) error {
+	s.log, err = wal.Open(fs, shelfDir, func(at wal.Location, r []byte) error {
 		number, certificate, _, err := parseShelved(r)
 		if certificate != nil {
 			certificates[number] = certificate

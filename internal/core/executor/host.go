@@ -69,7 +69,7 @@ func New(env node.Env, cell *node.Cell, open func() (variant.Store, error)) (nod
 	h.stateFile = newStateFile(env)
 	journaled := newChain()
 	h.journaling.Do(func() (err error) {
-		h.journal, err = openJournal(env.Disk(), env.Life(), journaled)
+		h.journal, err = openJournal(env.Disk(), journaled)
 		return err
 	}, func() { h.chain = journaled })
 	return h, nil

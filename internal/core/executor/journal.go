@@ -26,9 +26,9 @@ type journal struct {
 type journalSegment struct{ number, lastRound uint64 }
 
 // openJournal adds the rounds that it finds to a chain.
-func openJournal(fs disk.FS, salt uint64, found *chain) (j *journal, err error) {
+func openJournal(fs disk.FS, found *chain) (j *journal, err error) {
 	j = new(journal)
-	j.log, err = wal.Open(fs, journalDir, salt, func(at wal.Location, record []byte) error {
+	j.log, err = wal.Open(fs, journalDir, func(at wal.Location, record []byte) error {
 		entry, err := parseEntry(record)
 		if err != nil {
 			return err

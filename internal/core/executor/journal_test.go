@@ -27,7 +27,7 @@ func FuzzJournal(f *testing.F) {
 			return nil
 		})
 		found := newChain()
-		j, err := openJournal(folder, 1, found)
+		j, err := openJournal(folder, found)
 		if err != nil || unreadable != nil {
 			if !errors.Is(err, node.ErrDamaged) || !errors.Is(unreadable, node.ErrDamaged) {
 				t.Fatalf("opening: %v; reading: %v", err, unreadable)

@@ -55,7 +55,7 @@ func New(env node.Env, cell *node.Cell, note Note) (node.Actor, error) {
 	if err != nil {
 		return nil, err
 	}
-	log, storage, err := raftlog.Open(env.Disk(), env.Life(), genesis)
+	log, storage, err := raftlog.Open(env.Disk(), genesis)
 	if err != nil {
 		return nil, err
 	}

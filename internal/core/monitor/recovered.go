@@ -39,7 +39,7 @@ func WriteRecovered(fs disk.FS, cell *node.Cell, first *wire.State, rounds [][]b
 		contents.Entries = append(contents.Entries, &raftpb.Entry{Term: new(term), Index: new(index), Data: round})
 	}
 	contents.Commit = new(index)
-	log, _, err := raftlog.Open(fs, term, snapshot)
+	log, _, err := raftlog.Open(fs, snapshot)
 	if err != nil {
 		return err
 	}

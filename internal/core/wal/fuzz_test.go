@@ -57,8 +57,7 @@ func FuzzSegments(f *testing.F) {
 				return nil
 			}
 		}
-		const freshSalt = 0x9d2c5680_6c078965
-		log, err := Open(folder, dir, freshSalt, collect(&want))
+		log, err := Open(folder, dir, collect(&want))
 		if err != nil {
 			return
 		}

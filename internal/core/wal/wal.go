@@ -5,6 +5,10 @@
 // instead of deleted: syncing an overwrite does not wait for the file system's
 // own journal, where it would queue behind every storage engine on the disk.
 //
+// A reused file is full of bytes that clients chose. They cannot pass for records,
+// because each segment's checksums begin from a secret salt, which is drawn after
+// those bytes were written and is kept nowhere but in the segment's header.
+//
 // Damage never yields a wrong record. At the end of the log it looks like
 // records that were never written, and elsewhere like a log trimmed too far.
 // Its user must be able to live with the first, and must notice the second.
@@ -39,9 +43,8 @@ func (l Location) Size() int { return l.size }
 
 // Log is an open log, for one goroutine at a time. After an error it is dead.
 type Log struct {
-	fs   disk.FS
-	dir  string
-	salt uint64
+	fs  disk.FS
+	dir string
 	// segments are the live ones and spares the trimmed, both oldest first.
 	segments []*segment
 	spares   []*segment
@@ -52,11 +55,9 @@ type Log struct {
 }
 
 // Open reads the log in dir, calls visit for each record, and readies the log
-// for appending. The record is valid only during the call. The salt must differ
-// from one Open to the next: it keeps old bytes in a reused file from passing
-// for records.
-func Open(fs disk.FS, dir string, salt uint64, visit func(Location, []byte) error) (*Log, error) {
-	l := &Log{fs: fs, dir: dir, salt: salt}
+// for appending. The record is valid only during the call.
+func Open(fs disk.FS, dir string, visit func(Location, []byte) error) (*Log, error) {
+	l := &Log{fs: fs, dir: dir}
 	err := l.load(visit)
 	// What has been read counts as durable from now on, and nothing is ever
 	// appended after a tail that may be torn.
@@ -189,7 +190,7 @@ func (l *Log) Close() (err error) {
 func (l *Log) last() *segment { return l.segments[len(l.segments)-1] }
 
 func (l *Log) startSegment() error {
-	next := header{number: 1, salt: l.salt}
+	next := header{number: 1, salt: l.fs.Salt()}
 	if len(l.segments) > 0 {
 		if err := l.Sync(); err != nil {
 			return err

@@ -41,7 +41,6 @@ type user struct {
 	t    *testing.T
 	disk *simdisk.Disk
 	log  *Log
-	life uint64
 	last int
 	// held are the records in the log as far as it knows, of which the first
 	// trimmed may be gone and the first synced must not be lost.
@@ -60,8 +59,7 @@ func newUser(t *testing.T) *user { return &user{t: t, disk: simdisk.New(testSegm
 func (u *user) open() (err error) {
 	u.t.Helper()
 	var found []entry
-	u.life++
-	u.log, err = Open(u.disk, dir, u.life, func(at Location, record []byte) error {
+	u.log, err = Open(u.disk, dir, func(at Location, record []byte) error {
 		found = append(found, entry{number(u.t, record), at})
 		return nil
 	})
@@ -319,7 +317,7 @@ func TestAnotherVersionIsRefused(t *testing.T) {
 	h[len(magic)]++
 	body := h[:headerBytes-4]
 	must(t, disk.Replace(fs, dir+"/0000.log", binary.BigEndian.AppendUint32(body, crc32.Checksum(body, castagnoli))))
-	if _, err := Open(fs, dir, 1, nil); !errors.Is(err, node.ErrForeign) || !strings.Contains(err.Error(), "format version") {
+	if _, err := Open(fs, dir, nil); !errors.Is(err, node.ErrForeign) || !strings.Contains(err.Error(), "format version") {
 		t.Errorf("got %v, want a complaint about the version", err)
 	}
 }

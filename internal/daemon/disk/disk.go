@@ -21,6 +21,8 @@ type FS interface {
 	Remove(name string) error
 	// SegmentBytes is how much of a log is best kept in one file.
 	SegmentBytes() int64
+	// Salt returns a new number that nobody can foresee, for the checksums of such a file.
+	Salt() uint64
 }
 
 // File is an open file.

@@ -2,6 +2,7 @@ package disk
 
 import (
 	"crypto/rand"
+	"encoding/binary"
 	"errors"
 	"io/fs"
 	"os"
@@ -117,6 +118,13 @@ func depthOf(path string) int { return strings.Count(path, "/") }
 
 // SegmentBytes implements FS.
 func (Dir) SegmentBytes() int64 { return 16 << 20 }
+
+// Salt implements FS.
+func (Dir) Salt() uint64 {
+	var salt [8]byte
+	rand.Read(salt[:])
+	return binary.BigEndian.Uint64(salt[:])
+}
 
 func syncParent(path string) error {
 	parent, err := os.Open(filepath.Dir(path))

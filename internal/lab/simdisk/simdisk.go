@@ -38,6 +38,8 @@ type Disk struct {
 
 	segmentBytes int64
 	files        map[string]*file
+	// salts are the same in every run, so that a seed replays.
+	salts rand.PCG
 }
 
 // New returns an empty disk, on which logs are cut into segments of that size.
@@ -101,6 +103,9 @@ func (d *Disk) Remove(name string) error {
 // SegmentBytes implements disk.FS.
 func (d *Disk) SegmentBytes() int64 { return d.segmentBytes }
 
+// Salt implements disk.FS.
+func (d *Disk) Salt() uint64 { return d.salts.Uint64() }
+
 func within(path, name string) bool {
 	rest, ok := strings.CutPrefix(path, name)
 	return ok && (rest == "" || rest[0] == '/')
@@ -133,6 +138,7 @@ func (d *Disk) CutPower(random *rand.Rand) {
 // Backup returns a disk that holds what has been synced to this one.
 func (d *Disk) Backup() *Disk {
 	backup := New(d.segmentBytes)
+	backup.salts = d.salts
 	for name, f := range d.files {
 		backup.files[name] = &file{disk: backup, name: name, cached: bytes.Clone(f.durable), durable: bytes.Clone(f.durable)}
 	}

@@ -83,6 +83,7 @@ func (r *readOnly) List(dir string) ([]string, error) {
 func (*readOnly) Rename(_, _ string) error { return errReadOnly }
 func (*readOnly) Remove(string) error      { return errReadOnly }
 func (*readOnly) SegmentBytes() int64      { return 0 }
+func (*readOnly) Salt() uint64             { return 0 }
 
 // readOnlyFile has no file if it stands for one that is missing.
 type readOnlyFile struct {

@@ -25,7 +25,7 @@ func FuzzOpen(f *testing.F) {
 	f.Add(waltest.Pack(entry(2, 1), record(kindInstalled, snapshot(7, 2)), entry(8, 2), hard))
 
 	f.Fuzz(func(t *testing.T, records []byte) {
-		_, storage, err := Open(waltest.Write(t, dir, records), 1, snapshot(1, 1))
+		_, storage, err := Open(waltest.Write(t, dir, records), snapshot(1, 1))
 		if err != nil {
 			if !waltest.Excused(err, records, kindEntry, kindHardState, kindCompacted, kindInstalled) {
 				t.Fatalf("a failure that is called neither damage nor, rightly, foreign: %v", err)
@@ -47,7 +47,7 @@ func FuzzOpen(f *testing.F) {
 }
 
 func TestARecordOfAnUnknownKindIsForeign(t *testing.T) {
-	_, _, err := Open(waltest.Write(t, dir, waltest.Pack([]byte("? of a later release"))), 1, snapshot(1, 1))
+	_, _, err := Open(waltest.Write(t, dir, waltest.Pack([]byte("? of a later release"))), snapshot(1, 1))
 	if !errors.Is(err, node.ErrForeign) || errors.Is(err, node.ErrDamaged) {
 		t.Errorf("got %v", err)
 	}

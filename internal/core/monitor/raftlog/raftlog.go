@@ -35,11 +35,11 @@ type Log struct {
 type span struct{ segment, lastIndex uint64 }
 
 // Open reads the log into memory. An empty one starts from genesis.
-func Open(fs disk.FS, salt uint64, genesis *raftpb.Snapshot) (*Log, *raft.MemoryStorage, error) {
+func Open(fs disk.FS, genesis *raftpb.Snapshot) (*Log, *raft.MemoryStorage, error) {
 	l := &Log{hard: new(raftpb.HardState)}
 	r := &recovery{log: l, snapshot: genesis}
 	var err error
-	if l.wal, err = wal.Open(fs, dir, salt, r.visit); err != nil {
+	if l.wal, err = wal.Open(fs, dir, r.visit); err != nil {
 		return nil, nil, err
 	}
 	storage, err := r.storage()

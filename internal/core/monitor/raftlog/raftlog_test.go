@@ -116,9 +116,9 @@ func (p picture) between(before, after picture) bool {
 		p.commit >= max(before.commit, p.snapshot) && p.commit <= min(after.commit, p.last())
 }
 
-func open(t *testing.T, d *simdisk.Disk, salt uint64) (*Log, *raft.MemoryStorage) {
+func open(t *testing.T, d *simdisk.Disk) (*Log, *raft.MemoryStorage) {
 	t.Helper()
-	l, storage, err := Open(d, salt, snapshot(1, 1))
+	l, storage, err := Open(d, snapshot(1, 1))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -131,7 +131,7 @@ func TestEveryCrashPoint(t *testing.T) {
 		steps := history(random, 40)
 		for point, done := 0, 0; done < len(steps); point++ {
 			d, left := simdisk.New(segmentBytes), point
-			l, _ := open(t, d, 1)
+			l, _ := open(t, d)
 			d.Before = func(simdisk.Op, string) error {
 				if left--; left < 0 {
 					return errCrashed
@@ -144,7 +144,7 @@ func TestEveryCrashPoint(t *testing.T) {
 			d.Before = nil
 			d.CutPower(random)
 			before, after := steps[done-1].after, steps[min(done, len(steps)-1)].after
-			_, storage := open(t, d, 2)
+			_, storage := open(t, d)
 			if found := look(t, storage, after); !found.between(before, after) {
 				t.Fatalf("seed %d, crash point %d: found\n%+v, which is not between\n%+v and\n%+v", seed, point, found, before, after)
 			}
@@ -155,14 +155,14 @@ func TestEveryCrashPoint(t *testing.T) {
 func TestEveryStepSurvivesARestartInBoundedSpace(t *testing.T) {
 	for seed := range uint64(10) {
 		random, d := rand.New(rand.NewPCG(seed, 1)), simdisk.New(segmentBytes)
-		l, _ := open(t, d, 0)
+		l, _ := open(t, d)
 		for i, s := range history(random, 400) {
 			if err := s.do(l); err != nil {
 				t.Fatal(err)
 			}
 			d.CutPower(random)
 			var storage *raft.MemoryStorage
-			l, storage = open(t, d, uint64(i+1))
+			l, storage = open(t, d)
 			if found := look(t, storage, s.after); !found.between(s.after, s.after) {
 				t.Fatalf("seed %d, step %d: found\n%+v, want\n%+v", seed, i, found, s.after)
 			}
@@ -179,7 +179,7 @@ func TestDamageIsReportedOrLooksLikeAShorterLog(t *testing.T) {
 	reported := 0
 	for seed := range uint64(2000) {
 		random, d := rand.New(rand.NewPCG(seed, 2)), simdisk.New(segmentBytes)
-		l, _ := open(t, d, 1)
+		l, _ := open(t, d)
 		steps := history(random, 12)
 		for _, s := range steps {
 			if err := s.do(l); err != nil {
@@ -187,7 +187,7 @@ func TestDamageIsReportedOrLooksLikeAShorterLog(t *testing.T) {
 			}
 		}
 		d.Corrupt(random)
-		_, storage, err := Open(d, 2, snapshot(1, 1))
+		_, storage, err := Open(d, snapshot(1, 1))
 		if errors.Is(err, node.ErrDamaged) {
 			reported++
 			continue
@@ -214,7 +214,7 @@ func TestDamageIsReportedOrLooksLikeAShorterLog(t *testing.T) {
 func TestASnapshotOfAnySizeOutlastsWhatItReplaces(t *testing.T) {
 	for size := range 2 * segmentBytes {
 		d := simdisk.New(segmentBytes)
-		l, _ := open(t, d, 1)
+		l, _ := open(t, d)
 		p := picture{terms: []uint64{0, 1}, term: 1}
 		save := func() error {
 			entries := p.grow(30)

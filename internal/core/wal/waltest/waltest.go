@@ -28,7 +28,7 @@ func Pack(records ...[]byte) (packed []byte) {
 // Write returns a disk with a sound log of the packed records in dir.
 func Write(t testing.TB, dir string, packed []byte) disk.FS {
 	folder := simdisk.New(segmentBytes)
-	log, err := wal.Open(folder, dir, 0, nil)
+	log, err := wal.Open(folder, dir, nil)
 	for record := range wire.Items(packed) {
 		if err == nil && len(record) > 0 {
 			_, err = log.Append(record)

@@ -1,0 +1,63 @@
+package wal
+
+import (
+	"bytes"
+	"encoding/binary"
+	"testing"
+
+	"ledgerline/internal/daemon/disk"
+)
+
+// smallSegments is a real folder whose files are soon reused.
+type smallSegments struct{ disk.Dir }
+
+func (smallSegments) SegmentBytes() int64 { return testSegmentBytes }
+
+// The attacker knows the salt of the segment that it writes to, as an executor does of its own
+// logs. It fills a record with frames for the segment that will next use the same file.
+func TestBytesLeftInAReusedFileNeverPassForARecord(t *testing.T) {
+	folder := smallSegments{disk.Dir(t.TempDir())}
+	log, err := Open(folder, dir, nil)
+	must(t, err)
+	defer log.Close()
+	honest, forged := []byte("honest"), []byte("forged")
+	planted := log.last()
+	future := header{number: planted.number + 2, salt: planted.salt}
+
+	bait := bytes.Clone(honest)
+	bait = binary.BigEndian.AppendUint32(bait, uint32(len(forged)))
+	bait = binary.BigEndian.AppendUint32(bait, future.checksum(headerBytes+frameBytes+int64(len(honest)), forged))
+	filler := make([]byte, testSegmentBytes)
+	_, first := log.Append(bait, forged, filler)
+	at, second := log.Append(filler)
+	must(t, first, second, log.Sync(), log.Trim(at.Segment))
+	_, err = log.Append(honest)
+	must(t, err, log.Sync())
+	if log.last() != planted || planted.number != future.number {
+		t.Fatal("the file was not reused")
+	}
+
+	must(t, Read(folder, dir, func(_ Location, record []byte) error {
+		if bytes.Equal(record, forged) {
+			t.Error("a part of an old record was read as a record")
+		}
+		return nil
+	}))
+}
+
+func TestNoTwoSegmentsShareASalt(t *testing.T) {
+	seen := map[uint64]bool{}
+	for range 2 {
+		log, err := Open(smallSegments{disk.Dir(t.TempDir())}, dir, nil)
+		must(t, err)
+		for range 3 {
+			_, err = log.Append(make([]byte, testSegmentBytes))
+			must(t, err)
+			if seen[log.last().salt] {
+				t.Errorf("the salt %x is used again", log.last().salt)
+			}
+			seen[log.last().salt] = true
+		}
+		must(t, log.Close())
+	}
+}
