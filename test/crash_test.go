@@ -100,6 +100,22 @@ func TestEveryDiskFailsAtOnce(t *testing.T) {
 	}
 }
 
+// After a failed sync, what it was to save can still be read, until the machine boots.
+func TestAFailedSyncAndALaterPowerLossLoseNothing(t *testing.T) {
+	r := start(t, setup{volumes: true})
+	var incidents []int
+	for _, n := range r.awaitWhole().Nodes {
+		if n.Kind == "monitor" || n.Kind == "executor" {
+			incidents = append(incidents, r.inject(cell.On(fault.FailSyncs, n.ID)))
+		}
+	}
+	time.Sleep(time.Second)
+	r.heal(incidents...)
+	r.serve()
+	r.inject(cell.Of(cell.PowerLoss, cell.EveryMachine))
+	r.serve()
+}
+
 var (
 	withDisk = []workload.Target{workload.Active, workload.Standby, workload.MonitorLeader, workload.MonitorFollower}
 	anyNode  = append([]workload.Target{workload.Gateway}, withDisk...)

@@ -40,17 +40,40 @@ func (d folder) Open(name string) (disk.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return file{f, d.in}, nil
+	if _, simulated := f.(forgetful); simulated {
+		return file{f, d.in, nil}, nil
+	}
+	losses, err := lossesOf(d.FS, name)
+	if err != nil {
+		return nil, errors.Join(err, f.Close())
+	}
+	return file{f, d.in, losses}, nil
 }
+
+// Remove takes a real file's list of losses with it.
+func (d folder) Remove(name string) error {
+	if _, real := d.FS.(disk.Dir); real {
+		return errors.Join(d.FS.Remove(listOf(name)), d.FS.Remove(name))
+	}
+	return d.FS.Remove(name)
+}
+
+// forgetful is a simulated file, which can lose the pages of a failed sync by itself.
+type forgetful interface{ LoseUnsynced() }
 
 type file struct {
 	disk.File
 	in *Injector
+	// losses is nil for a forgetful file.
+	losses *losses
 }
 
 // WriteAt on a full disk leaves half of the write behind.
 func (f file) WriteAt(p []byte, offset int64) (int, error) {
 	f.awaitDisk()
+	if f.losses != nil {
+		f.losses.beforeWrite(f.File, p, offset, f.in.find(FailSyncs) != nil)
+	}
 	if !f.in.strikes(FullDisk) {
 		return f.File.WriteAt(p, offset)
 	}
@@ -67,10 +90,22 @@ func (f file) awaitDisk() {
 func (f file) Sync() error {
 	f.awaitDisk()
 	if f.in.strikes(FailSyncs) {
-		return os.NewSyscallError("fdatasync", syscall.EIO)
+		return errors.Join(os.NewSyscallError("fdatasync", syscall.EIO), f.loseUnsynced())
 	}
 	if s := f.in.find(SlowSyncs); f.in.Sleep != nil && f.in.strike(s) {
 		f.in.Sleep(s.Span)
 	}
-	return f.File.Sync()
+	err := f.File.Sync()
+	if err != nil || f.losses == nil {
+		return err
+	}
+	return f.losses.synced()
+}
+
+func (f file) loseUnsynced() error {
+	if f.losses != nil {
+		return f.losses.syncFailed()
+	}
+	f.File.(forgetful).LoseUnsynced()
+	return nil
 }

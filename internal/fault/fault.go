@@ -120,6 +120,7 @@ const (
 	// ClockRate runs both clocks at Rate times their speed.
 	ClockRate Kind = "clock_rate"
 	FullDisk  Kind = "full_disk"
+	// FailSyncs fails each sync. What it was to save can be read until the power is cut, and is then gone.
 	FailSyncs Kind = "fail_syncs"
 	// SlowSyncs makes each sync take Span longer.
 	SlowSyncs Kind = "slow_syncs"

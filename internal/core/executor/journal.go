@@ -1,6 +1,7 @@
 package executor
 
 import (
+	"cmp"
 	"fmt"
 
 	"google.golang.org/protobuf/proto"
@@ -20,7 +21,9 @@ type journal struct {
 	log *wal.Log
 	// segments holds the last round in each, oldest first.
 	segments []journalSegment
-	scratch  []byte
+	// firstRound is the first that this life has found or appended.
+	firstRound uint64
+	scratch    []byte
 }
 
 type journalSegment struct{ number, lastRound uint64 }
@@ -77,6 +80,7 @@ func (j *journal) flush(sync bool) error {
 }
 
 func (j *journal) note(at wal.Location, round uint64) {
+	j.firstRound = cmp.Or(j.firstRound, round)
 	if n := len(j.segments); n == 0 || j.segments[n-1].number != at.Segment {
 		j.segments = append(j.segments, journalSegment{number: at.Segment})
 	}
@@ -86,6 +90,10 @@ func (j *journal) note(at wal.Location, round uint64) {
 
 // trim gives up the rounds through the given one, but never the last segment that holds any.
 func (j *journal) trim(round uint64) error {
+	// Files that damage has cut off may hold the rounds in between, and a trim would let them go.
+	if round+1 < j.firstRound {
+		return nil
+	}
 	for len(j.segments) > 1 && j.segments[0].lastRound <= round {
 		j.segments = j.segments[1:]
 	}

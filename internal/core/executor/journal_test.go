@@ -2,6 +2,7 @@ package executor
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -9,6 +10,7 @@ import (
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wal/waltest"
 	"ledgerline/internal/core/wire"
+	"ledgerline/internal/lab/simdisk"
 )
 
 // FuzzJournal demands of any records either a verdict of damage, or a journal
@@ -41,4 +43,33 @@ func FuzzJournal(f *testing.F) {
 			t.Fatal(err)
 		}
 	})
+}
+
+func TestRoundsThatDamageCutsOffAreKeptWhileTheyAreNeeded(t *testing.T) {
+	folder := simdisk.New(100)
+	marked := func(round uint64) []byte { return fmt.Appendf(nil, "round %-100d", round) }
+	life := func(trimmed, from, through uint64) {
+		j, err := openJournal(folder, newChain())
+		if err != nil {
+			t.Fatal(err)
+		}
+		for round := from; round <= through; round++ {
+			err = errors.Join(err, j.trim(trimmed), j.append(&wire.JournalEntry{Number: round, Round: marked(round)}), j.flush(true))
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	life(0, 1, 5)
+	third, _ := folder.Open(journalDir + "/0002.log")
+	third.WriteAt([]byte("a hole"), 60)
+
+	life(1, 6, 9)
+	if !folder.Holds(journalDir, marked(2)) {
+		t.Error("round 2 was overwritten while the monitors had trimmed only round 1")
+	}
+	life(5, 10, 15)
+	if folder.Holds(journalDir, marked(2)) {
+		t.Error("round 2 is kept although it is no longer needed")
+	}
 }

@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"fmt"
@@ -38,6 +39,8 @@ type segment struct {
 	name string
 	file disk.File
 	size int64
+	// empty says that the file was found too short to hold any record.
+	empty bool
 }
 
 func (h header) append(dst []byte) []byte {
@@ -51,7 +54,8 @@ func (h header) append(dst []byte) []byte {
 
 func (s *segment) readHeader() error {
 	size, err := s.file.Size()
-	if err != nil || size < headerBytes {
+	s.empty = size < headerBytes
+	if err != nil || s.empty {
 		return err
 	}
 	b := make([]byte, headerBytes)
@@ -90,14 +94,19 @@ func (h header) unframe(offset int64, framed []byte) (record []byte, ok bool) {
 }
 
 // scan visits the valid records that begin before limit, and sets the segment's size.
-func (s *segment) scan(limit int64, visit func(Location, []byte) error) error {
+// It returns the segment's bytes up to there.
+func (s *segment) scan(limit int64, visit func(Location, []byte) error) ([]byte, error) {
 	size, err := s.file.Size()
 	if err != nil {
-		return err
+		return nil, err
 	}
-	data := make([]byte, size)
+	data := make([]byte, max(size, headerBytes))
 	if _, err := s.file.ReadAt(data, 0); err != nil {
-		return err
+		return nil, err
+	}
+	// Pages that were never written may leave the cache at any time, the header's among them.
+	if !bytes.HasPrefix(data, s.header.append(nil)) {
+		return nil, s.changed()
 	}
 	for s.size = headerBytes; s.size < limit; {
 		record, ok := s.unframe(s.size, data[s.size:])
@@ -105,18 +114,20 @@ func (s *segment) scan(limit int64, visit func(Location, []byte) error) error {
 			break
 		}
 		if err := visit(Location{Segment: s.number, offset: s.size, size: len(record)}, record); err != nil {
-			return err
+			return nil, err
 		}
 		s.size += int64(frameBytes + len(record))
 	}
-	return nil
+	return data[:s.size], nil
 }
 
+func (s *segment) changed() error { return fmt.Errorf("%s changed while it was read", s.name) }
+
 // load finds the longest unbroken run of segments that ends with the newest,
-// and visits their records. All other files become spares.
-func (l *Log) load(visit func(Location, []byte) error) error {
+// and visits their records. All other files become spares. It returns the bytes of the newest.
+func (l *Log) load(visit func(Location, []byte) error) (tail []byte, err error) {
 	if err := l.openFiles(); err != nil {
-		return err
+		return nil, err
 	}
 	for limit := int64(1 << 62); len(l.spares) > 0; {
 		s := l.spares[len(l.spares)-1]
@@ -124,8 +135,8 @@ func (l *Log) load(visit func(Location, []byte) error) error {
 		if s.number == 0 || !newest && s.number+1 != l.segments[0].number {
 			break
 		}
-		if err := s.scan(limit, func(Location, []byte) error { return nil }); err != nil {
-			return err
+		if _, err := s.scan(limit, func(Location, []byte) error { return nil }); err != nil {
+			return nil, err
 		}
 		if !newest && s.size != limit {
 			break
@@ -134,11 +145,11 @@ func (l *Log) load(visit func(Location, []byte) error) error {
 		limit = s.previousSize
 	}
 	for _, s := range l.segments {
-		if err := s.scan(s.size, visit); err != nil {
-			return err
+		if tail, err = s.scan(s.size, visit); err != nil {
+			return nil, err
 		}
 	}
-	return nil
+	return tail, nil
 }
 
 func (l *Log) openFiles() error {

@@ -11,7 +11,8 @@
 //
 // Damage never yields a wrong record. At the end of the log it looks like
 // records that were never written, and elsewhere like a log trimmed too far.
-// Its user must be able to live with the first, and must notice the second.
+// Its user must be able to live with the first, and must notice the second. The
+// files before such a gap are left as they are until the user next trims.
 package wal
 
 import (
@@ -50,31 +51,42 @@ type Log struct {
 	spares   []*segment
 	// buffer holds the last segment's bytes that are not yet written.
 	buffer []byte
-	// trimmed is set by the first Trim.
+	// trimmed is set by the first Trim. Until then a spare may hold records that
+	// are still needed, and that only damage has cut off from the rest.
 	trimmed bool
+	// failure is that of a write or a sync. No later sync would make up for it.
+	failure error
 }
 
 // Open reads the log in dir, calls visit for each record, and readies the log
 // for appending. The record is valid only during the call.
 func Open(fs disk.FS, dir string, visit func(Location, []byte) error) (*Log, error) {
 	l := &Log{fs: fs, dir: dir}
-	err := l.load(visit)
-	// What has been read counts as durable from now on, and nothing is ever
+	tail, err := l.load(visit)
+	// What has been read counts as durable from now on. It may be only in the page
+	// cache, where a failed sync leaves pages that no sync writes unless they are written
+	// again. Earlier segments were synced before the last one began. Nothing is ever
 	// appended after a tail that may be torn.
 	if err == nil {
+		l.buffer = tail
 		err = l.startSegment()
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("opening log %s: %w", dir, err), l.Close())
 	}
+	l.buffer = slices.Clone(l.buffer) // it would keep the whole tail in memory
 	return l, nil
 }
 
 // Read calls visit for each record of the log in dir, and changes nothing.
 func Read(fs disk.FS, dir string, visit func(Location, []byte) error) error {
 	l := &Log{fs: fs, dir: dir}
-	return errors.Join(l.load(visit), l.Close())
+	_, err := l.load(visit)
+	return errors.Join(err, l.Close())
 }
+
+// FirstSegment is the oldest that the log has. It is 1 unless the log was trimmed or damaged.
+func (l *Log) FirstSegment() uint64 { return l.segments[0].number }
 
 // Append adds a record made of the parts. It is durable after Sync.
 func (l *Log) Append(parts ...[]byte) (Location, error) {
@@ -98,13 +110,13 @@ func (l *Log) Append(parts ...[]byte) (Location, error) {
 
 // Write hands the appended records to the operating system.
 func (l *Log) Write() error {
-	if len(l.buffer) == 0 {
-		return nil
+	if l.failure != nil || len(l.buffer) == 0 {
+		return l.failure
 	}
 	s := l.last()
-	_, err := s.file.WriteAt(l.buffer, s.size-int64(len(l.buffer)))
+	_, l.failure = s.file.WriteAt(l.buffer, s.size-int64(len(l.buffer)))
 	l.buffer = l.buffer[:0]
-	return err
+	return l.failure
 }
 
 // Sync makes the appended records durable.
@@ -112,7 +124,8 @@ func (l *Log) Sync() error {
 	if err := l.Write(); err != nil {
 		return err
 	}
-	return l.last().file.Sync()
+	l.failure = l.last().file.Sync()
+	return l.failure
 }
 
 // ErrGone is the error for a record that has been trimmed or damaged.
@@ -156,7 +169,12 @@ func (l *Log) Trim(before uint64) error {
 }
 
 // Surplus is the number of files that Shrink has yet to remove.
-func (l *Log) Surplus() int { return max(0, len(l.spares)-maxSpares) }
+func (l *Log) Surplus() int {
+	if !l.trimmed {
+		return 0
+	}
+	return max(0, len(l.spares)-maxSpares)
+}
 
 // Shrink takes one step in removing the spare files that are too many. Every Trim does too.
 func (l *Log) Shrink() error {
@@ -211,21 +229,28 @@ func (l *Log) startSegment() error {
 }
 
 func (l *Log) takeFile() (*segment, error) {
-	if len(l.spares) > 0 {
-		// The oldest is left to Shrink, which would otherwise never finish with any file of a busy log.
-		i := 0
-		if l.Surplus() > 0 {
-			i = 1
-		}
+	if i := l.reusable(); i >= 0 {
 		s := l.spares[i]
 		l.spares = slices.Delete(l.spares, i, i+1)
 		return s, nil
 	}
 	for slot := 0; ; slot++ {
 		name := path.Join(l.dir, fmt.Sprintf("%04d.log", slot))
-		if !slices.ContainsFunc(l.segments, func(s *segment) bool { return s.name == name }) {
+		if !slices.ContainsFunc(slices.Concat(l.spares, l.segments), func(s *segment) bool { return s.name == name }) {
 			file, err := l.fs.Open(name)
 			return &segment{name: name, file: file}, err
 		}
 	}
+}
+
+// reusable returns the index of the spare to use next, or -1.
+func (l *Log) reusable() int {
+	switch {
+	case !l.trimmed:
+		return slices.IndexFunc(l.spares, func(s *segment) bool { return s.empty })
+	case l.Surplus() > 0:
+		// The oldest is left to Shrink, which would otherwise never finish with any file of a busy log.
+		return 1
+	}
+	return min(len(l.spares)-1, 0)
 }

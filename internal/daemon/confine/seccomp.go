@@ -8,6 +8,8 @@ import (
 	seccomp "github.com/elastic/go-seccomp-bpf"
 	"github.com/elastic/go-seccomp-bpf/arch"
 	"golang.org/x/sys/unix"
+
+	"ledgerline/internal/daemon/disk"
 )
 
 // allowedCalls are what the Go runtime, the C library's loader, the host and a
@@ -15,7 +17,7 @@ import (
 // govern, such as chmod, chown, utimes and setxattr, and those that would hold
 // memory outside the process, such as memfd_create and shmget.
 const allowedCalls = `
-	read write readv writev pread64 pwrite64 preadv preadv2 pwritev lseek close dup dup2 dup3 fcntl flock
+	read write readv writev pread64 pwrite64 preadv preadv2 pwritev lseek close dup dup2 dup3 fcntl flock ioctl
 	open openat stat lstat fstat newfstatat fstatat statx statfs fstatfs access faccessat faccessat2
 	getcwd getdents64 readlink readlinkat mkdir mkdirat rmdir unlink unlinkat
 	rename renameat renameat2 link linkat truncate ftruncate
@@ -50,6 +52,8 @@ func refusals(self uint64) []refusal {
 		// F_SETOWN, among those left out, has the kernel send signals.
 		{"fcntl", cases{noneOf(1, unix.F_GETFD, unix.F_SETFD, unix.F_GETFL, unix.F_SETFL, unix.F_DUPFD_CLOEXEC,
 			unix.F_GETLK, unix.F_SETLK, unix.F_SETLKW, unix.F_OFD_GETLK, unix.F_OFD_SETLK, unix.F_OFD_SETLKW)}},
+		// The host asks which blocks of its store a failed sync has left unwritten.
+		{"ioctl", cases{noneOf(1, disk.Fiemap)}},
 		// Landlock's rules on ports do not cover other protocols, such as multipath TCP.
 		{"socket", cases{noneOf(0, unix.AF_INET, unix.AF_INET6), noneOf(2, 0, unix.IPPROTO_TCP), {has(1, unix.SOCK_RDM)}}},
 		{"mkdir", closedFolder(1)},

@@ -6,6 +6,7 @@ import (
 
 	"ledgerline/internal/core/executor"
 	"ledgerline/internal/core/node"
+	"ledgerline/internal/daemon/disk"
 	"ledgerline/internal/daemon/pagecache"
 	"ledgerline/internal/variant"
 )
@@ -16,12 +17,19 @@ func MainExecutor(open variant.Open) { exit(run(&Kit{Open: open}, buildExecutor)
 func buildExecutor(kit *Kit) (node.Actor, error) {
 	dir := filepath.Join(kit.Config.Dir, "store")
 	options := variant.Options{Dir: dir, MemoryBytes: kit.Config.MemoryBytes, Reader: pagecache.New(dir)}
-	return executor.New(kit.Env, &kit.Config.Cell, func() (variant.Store, error) {
-		if err := makeDurableDir(options.Dir); err != nil {
-			return nil, err
-		}
-		return kit.Open(options)
-	})
+	return executor.New(kit.Env, &kit.Config.Cell, func() (variant.Store, error) { return openSettled(options, kit.Open) })
+}
+
+// openSettled shows an engine only what a power cut would leave. It takes whatever it can
+// read for durable, and its marks then let the kept checkpoints go.
+func openSettled(options variant.Options, open variant.Open) (variant.Store, error) {
+	if err := makeDurableDir(options.Dir); err != nil {
+		return nil, err
+	}
+	if err := disk.Dir(options.Dir).Settle(); err != nil {
+		return nil, err
+	}
+	return open(options)
 }
 
 // makeDurableDir syncs the parent, which a variant knows nothing of.

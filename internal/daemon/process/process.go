@@ -134,6 +134,11 @@ func run(kit *Kit, build Build) error {
 	limitThreads()
 	tuneCollector(config.MemoryBytes)
 
+	// An earlier life may have ended between making a file and syncing its folder.
+	if err := disk.Dir(config.Dir).SyncNames(); err != nil {
+		return err
+	}
+
 	mesh, err := link.Start(context.Background(), config.Credentials, links, config.Nodes, slog.Default())
 	if err != nil {
 		return err

@@ -9,6 +9,8 @@ import (
 	"slices"
 
 	"golang.org/x/sys/unix"
+
+	"ledgerline/internal/fault"
 )
 
 // ErrNoVolumes says that this machine cannot show a power loss.
@@ -158,7 +160,7 @@ func cutPower(volumes ...*volume) (err error) {
 		err = errors.Join(err, v.shutDown())
 	}
 	for _, v := range volumes {
-		err = errors.Join(err, v.unplug(), v.unmount(), v.mount())
+		err = errors.Join(err, v.unplug(), v.unmount(), v.mount(), fault.Reboot(v.dir))
 	}
 	return err
 }

@@ -1,5 +1,6 @@
 // Package simdisk is a disk in memory that keeps the promises of disk.FS and no
-// others: a power cut forgets or tears whatever was not synced.
+// others: a power cut forgets or tears whatever was not synced, and no later sync
+// makes up for one that failed.
 package simdisk
 
 import (
@@ -179,7 +180,7 @@ func (d *Disk) Holds(dir string, data []byte) bool {
 }
 
 // file is its contents as readers see them, and as a power cut would leave them.
-// The two differ only in the unsynced extents.
+// The two differ only in the unsynced extents, and where a sync has failed.
 type file struct {
 	disk            *Disk
 	name            string
@@ -213,6 +214,7 @@ func (f *file) WriteAt(p []byte, offset int64) (int, error) {
 
 func (f *file) Sync() error {
 	if err := f.disk.before(Sync, f.name); err != nil {
+		f.LoseUnsynced()
 		return err
 	}
 	for _, e := range f.unsynced {
@@ -222,12 +224,16 @@ func (f *file) Sync() error {
 	return nil
 }
 
+// LoseUnsynced does what Linux does when a sync fails: readers still see the bytes,
+// but they reach the disk only if they are written again.
+func (f *file) LoseUnsynced() { f.unsynced = f.unsynced[:0] }
+
 // Truncate is durable at once, which is as harsh as a real disk can be.
 func (f *file) Truncate(size int64) error {
 	if err := f.Sync(); err != nil {
 		return err
 	}
-	f.cached, f.durable = f.cached[:size], f.durable[:size]
+	f.cached, f.durable = f.cached[:size], f.durable[:min(size, int64(len(f.durable)))]
 	return nil
 }
 

@@ -3,6 +3,7 @@ package simdisk
 import (
 	"bytes"
 	"math/rand/v2"
+	"syscall"
 	"testing"
 
 	"ledgerline/internal/daemon/disk"
@@ -43,5 +44,23 @@ func TestRemoveTakesAFolderAndNotItsNamesakes(t *testing.T) {
 	}
 	if d.Remove("store"); d.Holds("store", []byte("x")) || !d.Holds("stores", []byte("x")) {
 		t.Error("the wrong files were removed")
+	}
+}
+
+func TestNoSyncMakesUpForOneThatFailed(t *testing.T) {
+	d := New(1 << 10)
+	f, _ := d.Open("a/b")
+	f.WriteAt([]byte("lost"), 0)
+	d.Before = func(Op, string) error { return syscall.EIO }
+	f.Sync()
+	d.Before = nil
+	f.WriteAt([]byte("kept"), 4)
+	f.Sync()
+	if data, _ := disk.ReadFile(d, "a/b"); string(data) != "lostkept" {
+		t.Errorf("before the power cut it holds %q", data)
+	}
+	d.CutPower(rand.New(rand.NewPCG(1, 0)))
+	if data, _ := disk.ReadFile(d, "a/b"); string(data) != "\x00\x00\x00\x00kept" {
+		t.Errorf("after the power cut it holds %q", data)
 	}
 }

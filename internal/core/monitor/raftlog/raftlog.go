@@ -42,6 +42,9 @@ func Open(fs disk.FS, genesis *raftpb.Snapshot) (*Log, *raft.MemoryStorage, erro
 	if l.wal, err = wal.Open(fs, dir, r.visit); err != nil {
 		return nil, nil, err
 	}
+	if first := l.wal.FirstSegment(); first > 1 && !r.compacted {
+		return nil, nil, fmt.Errorf("%w: the log has lost all before its segment %d", node.ErrDamaged, first)
+	}
 	storage, err := r.storage()
 	return l, storage, err
 }
@@ -126,6 +129,8 @@ type recovery struct {
 	log      *Log
 	snapshot *raftpb.Snapshot
 	entries  []*raftpb.Entry
+	// compacted says that the log has a snapshot of its own. No segment is given up before it does.
+	compacted bool
 }
 
 func (r *recovery) visit(at wal.Location, record []byte) (err error) {
@@ -144,6 +149,7 @@ func (r *recovery) visit(at wal.Location, record []byte) (err error) {
 		if index = snapshot.GetMetadata().GetIndex(); index > r.snapshot.GetMetadata().GetIndex() {
 			r.snapshot = snapshot
 		}
+		r.compacted = true
 		if kind == kindInstalled {
 			r.entries = nil
 		}

@@ -237,3 +237,22 @@ func TestASnapshotOfAnySizeOutlastsWhatItReplaces(t *testing.T) {
 		}
 	}
 }
+
+// What follows the gap may be too little to contradict itself: here it is only a vote.
+func TestALogThatHasLostItsBeginningIsDamaged(t *testing.T) {
+	d := simdisk.New(segmentBytes)
+	p := picture{terms: []uint64{0, 1}, term: 1}
+	for _, entries := range [][]*raftpb.Entry{p.grow(2), nil} {
+		l, _ := open(t, d)
+		err := l.Save([]*raftpb.Message{{Entries: entries, Term: new(p.term), Commit: new(uint64(1))}})
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	first, _ := d.Open(dir + "/0000.log")
+	first.WriteAt([]byte("a hole"), 60)
+	_, _, err := Open(d, snapshot(1, 1))
+	if !errors.Is(err, node.ErrDamaged) {
+		t.Errorf("opening ends with %v", err)
+	}
+}

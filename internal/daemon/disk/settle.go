@@ -1,0 +1,84 @@
+package disk
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+)
+
+// A process that was killed, or whose sync failed, leaves things in the kernel's caches that are not on the
+// disk. Its successor would take them for durable and build on them, and the next boot would take them away.
+
+// SyncNames makes durable the names in the folder, and in all the folders below it.
+func (d Dir) SyncNames() error { return d.settle(false) }
+
+// Settle leaves readers of the folder only what would survive a power cut. What can be synced is, and the rest
+// is dropped from the page cache: after a failed sync Linux keeps the pages as clean ones, and never writes them.
+// Nobody may have the files mapped.
+func (d Dir) Settle() error { return d.settle(true) }
+
+func (d Dir) settle(files bool) error {
+	return fs.WalkDir(os.DirFS(string(d)), ".", func(name string, entry fs.DirEntry, err error) error {
+		if err == nil && (entry.IsDir() || files && entry.Type().IsRegular()) {
+			err = settleOne(filepath.Join(string(d), name), !entry.IsDir())
+		}
+		// What a node may not open, such as a mount point's lost+found, is none of its data.
+		if errors.Is(err, fs.ErrPermission) {
+			return nil
+		}
+		return err
+	})
+}
+
+func settleOne(path string, uncache bool) error {
+	f, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	err = f.Sync()
+	if err != nil || !uncache {
+		return err
+	}
+	err = writeAgain(path, unwritten(f))
+	if err != nil {
+		return err
+	}
+	return os.NewSyscallError("fadvise", unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED))
+}
+
+// writeAgain takes to the disk the parts of a file whose first write failed. Merely dropping
+// them would do, but some kernels then refuse to read them until the next boot.
+func writeAgain(path string, parts [][2]int64) error {
+	if len(parts) == 0 {
+		return nil
+	}
+	f, err := os.OpenFile(path, os.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	size, err := osFile{f}.Size()
+	if err != nil {
+		return err
+	}
+	pageBytes := int64(os.Getpagesize())
+	buffer := make([]byte, pageBytes)
+	for _, part := range parts {
+		for at, end := part[0], min(part[1], size); at < end; at += pageBytes {
+			page := buffer[:min(pageBytes, end-at)]
+			_, err = f.ReadAt(page, at)
+			if err != nil {
+				clear(page) // it has left the cache, and a boot would show zeros
+			}
+			_, err = f.WriteAt(page, at)
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return f.Sync()
+}
