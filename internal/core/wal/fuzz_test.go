@@ -20,6 +20,9 @@ func reseal(file []byte) []byte {
 	binary.BigEndian.PutUint32(file[headerBytes-4:], crc32.Checksum(file[:headerBytes-4], castagnoli))
 	fields := file[len(magic)+1:]
 	h := header{number: binary.BigEndian.Uint64(fields), salt: binary.BigEndian.Uint64(fields[8:])}
+	if file[len(magic)] == Format {
+		h = h.keyed()
+	}
 	for at := headerBytes; at+frameBytes <= int64(len(file)); {
 		end := at + frameBytes + int64(binary.BigEndian.Uint32(file[at:]))
 		if end > int64(len(file)) {
@@ -37,6 +40,7 @@ func FuzzSegments(f *testing.F) {
 	const record = "\x00\x00\x00\x03sum!abc"
 	first := append(header{number: 1}.append(nil), record+record...)
 	f.Add(first, append(header{number: 2, previousSize: int64(len(first))}.append(nil), record...), true)
+	f.Add(append(header{number: 1}.keyed().append(nil), record...), first, true)
 	f.Add(reseal(first), []byte(magic), false)
 	f.Add(header{number: 1<<64 - 2}.append(nil), header{number: 1<<64 - 3}.append(nil), true)
 

@@ -22,7 +22,7 @@ func TestBytesLeftInAReusedFileNeverPassForARecord(t *testing.T) {
 	defer log.Close()
 	honest, forged := []byte("honest"), []byte("forged")
 	planted := log.last()
-	future := header{number: planted.number + 2, salt: planted.salt}
+	future := header{number: planted.number + 2, salt: planted.salt}.keyed()
 
 	bait := bytes.Clone(honest)
 	bait = binary.BigEndian.AppendUint32(bait, uint32(len(forged)))
@@ -60,4 +60,24 @@ func TestNoTwoSegmentsShareASalt(t *testing.T) {
 		}
 		must(t, log.Close())
 	}
+}
+
+// A write that is cut short leaves a record's frame before the old bytes of the file. The attacker has chosen
+// both those and the record, so that they differ by a multiple of the CRC's polynomial. That needs no salt.
+func TestATornRecordNeverPassesForAnother(t *testing.T) {
+	folder := disk.Dir(t.TempDir())
+	log, err := Open(folder, dir, nil)
+	must(t, err)
+	defer log.Close()
+	record := make([]byte, 100)
+	at, err := log.Append(record)
+	must(t, err, log.Sync())
+	castagnoliPolynomial := []byte{0xf1, 0x76, 0xec, 0x05, 0x01}
+	_, err = log.last().file.WriteAt(castagnoliPolynomial, at.offset+frameBytes+90)
+	must(t, err)
+
+	must(t, Read(folder, dir, func(_ Location, found []byte) error {
+		t.Errorf("read a record that was never written: %x", found)
+		return nil
+	}))
 }

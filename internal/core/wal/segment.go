@@ -3,6 +3,9 @@ package wal
 import (
 	"bytes"
 	"cmp"
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
@@ -16,7 +19,10 @@ import (
 // Format is the version of a segment and of the records in it, whichever log it is part
 // of. Every format keeps the header as it is, so that a later one is never taken for a
 // torn file, and overwritten.
-const Format = 1
+const Format = 2
+
+// crcFormat checked its records with a salted CRC. It is still read.
+const crcFormat = 1
 
 // A segment is a header and then records, each framed by its length and checksum.
 const (
@@ -32,6 +38,24 @@ type header struct {
 	salt   uint64
 	// previousSize tells a damaged segment from one that simply ends.
 	previousSize int64
+	// mac checks the records. It is nil in crcFormat.
+	mac cipher.AEAD
+}
+
+// keyed returns the header of a segment in this program's format.
+func (h header) keyed() header {
+	key := sha256.Sum256(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, h.salt), h.number))
+	// Neither can fail with a key of this size.
+	block, _ := aes.NewCipher(key[:])
+	h.mac, _ = cipher.NewGCM(block)
+	return h
+}
+
+func (h header) format() byte {
+	if h.mac == nil {
+		return crcFormat
+	}
+	return Format
 }
 
 type segment struct {
@@ -45,7 +69,7 @@ type segment struct {
 
 func (h header) append(dst []byte) []byte {
 	start := len(dst)
-	dst = append(append(dst, magic...), Format)
+	dst = append(append(dst, magic...), h.format())
 	dst = binary.BigEndian.AppendUint64(dst, h.number)
 	dst = binary.BigEndian.AppendUint64(dst, h.salt)
 	dst = binary.BigEndian.AppendUint64(dst, uint64(h.previousSize))
@@ -66,17 +90,33 @@ func (s *segment) readHeader() error {
 	if string(body[:len(magic)]) != magic || crc32.Checksum(body, castagnoli) != sum {
 		return nil
 	}
-	if found := body[len(magic)]; found != Format {
+	found := body[len(magic)]
+	if found != Format && found != crcFormat {
 		return fmt.Errorf("%w: %s has format version %d, but this program reads version %d", node.ErrForeign, s.name, found, Format)
 	}
 	fields := body[len(magic)+1:]
 	s.number, s.salt = binary.BigEndian.Uint64(fields), binary.BigEndian.Uint64(fields[8:])
 	s.previousSize = int64(binary.BigEndian.Uint64(fields[16:]))
+	if found == Format {
+		s.header = s.keyed()
+	}
 	return nil
 }
 
-// checksum binds a record to its place, in this use of the file.
+// checksum binds a record to its place, in this use of the file. A CRC would not do,
+// whatever its salt: anybody can choose two records with the same one, and a torn write mixes a
+// new record with old bytes. The tag is hashed because a part of it alone is weak for long records.
 func (h header) checksum(offset int64, record []byte) uint32 {
+	if h.mac == nil {
+		return h.crc(offset, record)
+	}
+	var nonce [12]byte
+	binary.BigEndian.PutUint64(nonce[:], uint64(offset))
+	sum := sha256.Sum256(h.mac.Seal(nil, nonce[:], nil, record))
+	return binary.BigEndian.Uint32(sum[:])
+}
+
+func (h header) crc(offset int64, record []byte) uint32 {
 	place := (h.salt*0x9e3779b97f4a7c15+h.number)*0x9e3779b97f4a7c15 + uint64(offset)
 	return crc32.Update(uint32(place>>32)^uint32(place), castagnoli, record)
 }

@@ -6,7 +6,7 @@
 // own journal, where it would queue behind every storage engine on the disk.
 //
 // A reused file is full of bytes that clients chose. They cannot pass for records,
-// because each segment's checksums begin from a secret salt, which is drawn after
+// because each segment's checksums are keyed by a secret salt, which is drawn after
 // those bytes were written and is kept nowhere but in the segment's header.
 //
 // Damage never yields a wrong record. At the end of the log it looks like
@@ -222,9 +222,9 @@ func (l *Log) startSegment() error {
 	if err != nil {
 		return err
 	}
-	s.header, s.size = next, headerBytes
+	s.header, s.size = next.keyed(), headerBytes
 	l.segments = append(l.segments, s)
-	l.buffer = next.append(l.buffer)
+	l.buffer = s.header.append(l.buffer)
 	return nil
 }
 

@@ -3,6 +3,7 @@ package wal
 import (
 	"bytes"
 	"encoding/binary"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -313,11 +314,29 @@ func TestReadChangesNothing(t *testing.T) {
 
 func TestAnotherVersionIsRefused(t *testing.T) {
 	fs := simdisk.New(testSegmentBytes)
-	h := header{number: 1}.append(nil)
+	h := header{number: 1}.keyed().append(nil)
 	h[len(magic)]++
 	body := h[:headerBytes-4]
 	must(t, disk.Replace(fs, dir+"/0000.log", binary.BigEndian.AppendUint32(body, crc32.Checksum(body, castagnoli))))
 	if _, err := Open(fs, dir, nil); !errors.Is(err, node.ErrForeign) || !strings.Contains(err.Error(), "format version") {
 		t.Errorf("got %v, want a complaint about the version", err)
+	}
+}
+
+func TestALogOfTheFirstFormatIsReadAndContinued(t *testing.T) {
+	fs := simdisk.New(testSegmentBytes)
+	segment, err := hex.DecodeString("4c4c57414c01000000000000000138ffff682123e08a000000000000000096f4d67a000000031d1d066b6f6c64")
+	must(t, err, disk.Replace(fs, dir+"/0000.log", segment))
+	log, err := Open(fs, dir, func(Location, []byte) error { return nil })
+	must(t, err)
+	_, err = log.Append([]byte("new"))
+	must(t, err, log.Sync())
+	var found []string
+	must(t, Read(fs, dir, func(_ Location, record []byte) error {
+		found = append(found, string(record))
+		return nil
+	}))
+	if !slices.Equal(found, []string{"old", "new"}) {
+		t.Errorf("found %q", found)
 	}
 }
