@@ -26,6 +26,8 @@ type Cell struct {
 	Executors []Executor
 	// Identify returns the node of this cell that a certificate names, if the cluster's authority vouches for it.
 	Identify func(certificate []byte) (*node.Peer, error)
+	// Formerly is Identify for what was signed long ago, perhaps with a key that has since been rotated.
+	Formerly func(certificate []byte) (*node.Peer, error)
 }
 
 // Executor is an executor's place in the layout.

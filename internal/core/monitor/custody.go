@@ -15,7 +15,7 @@ import (
 const recentCheckpoints = 12
 
 func (m *Monitor) answerWarden(warden string, asked *wire.Processes) {
-	report := &wire.Custody{AskedAt: asked.AskedAt, Sentences: m.sentences()}
+	report := &wire.Custody{AskedAt: asked.AskedAt, Sentences: m.sentences(), Reach: m.reach()}
 	wantsToDelete := func(p *wire.Process) bool { return p.SetAside != "" || p.Waiting != "" }
 	if slices.ContainsFunc(asked.Processes, wantsToDelete) {
 		report.Holdings = m.holdings()
@@ -28,10 +28,14 @@ func (m *Monitor) announceSentences(c *wire.Control) {
 	if len(c.GetEjections()) == 0 && c.GetRetire() == "" {
 		return
 	}
-	message := &wire.Message{Body: &wire.Message_Custody{Custody: &wire.Custody{Sentences: m.sentences()}}}
+	message := &wire.Message{Body: &wire.Message_Custody{Custody: &wire.Custody{Sentences: m.sentences(), Reach: m.reach()}}}
 	for _, warden := range m.wardens {
 		m.env.Send(warden, message)
 	}
+}
+
+func (m *Monitor) reach() *wire.Reach {
+	return &wire.Reach{Certified: m.state.Certified, RecoveredAt: m.state.RecoveredAt}
 }
 
 // sentences are copied, since the state changes its own in place.

@@ -3,6 +3,7 @@ package monitor
 import (
 	"slices"
 
+	"ledgerline/internal/core/custody"
 	"ledgerline/internal/core/monitor/rejoin"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
@@ -27,7 +28,7 @@ func (l *leader) announce(withHistory bool) {
 	if l.refusing() {
 		// What the judge makes of a log in doubt would only mislead.
 		view.Voting = 0
-		view.Alarms = []string{l.check.Alarm(l.state.Round)}
+		view.Alarms = append([]string{l.check.Alarm(l.state.Round)}, l.keptStores()...)
 	}
 	l.describeRules(view)
 	l.describePace(view)
@@ -48,6 +49,16 @@ func (l *leader) announce(withHistory bool) {
 	for _, other := range slices.Concat(l.wardens, l.peers()) {
 		l.env.Send(other, viewed)
 	}
+}
+
+// keptStores names the executors whose wardens will not give them up for this log.
+func (l *leader) keptStores() (alarms []string) {
+	for _, executor := range l.cell.Executors {
+		if l.census.Of(executor.ID).Process.GetWaiting() == custody.Ahead {
+			alarms = append(alarms, "the rebuild of "+executor.ID+" waits: "+custody.Ahead)
+		}
+	}
+	return alarms
 }
 
 func (l *leader) monitors() (members []*wire.Member) {

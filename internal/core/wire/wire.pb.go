@@ -359,7 +359,7 @@ func (x Member_Role) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Member_Role.Descriptor instead.
 func (Member_Role) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{57, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{58, 0}
 }
 
 type Command_Kind int32
@@ -427,7 +427,7 @@ func (x Command_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Command_Kind.Descriptor instead.
 func (Command_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{59, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{60, 0}
 }
 
 // Message is one frame on a link. node.Admit says who may send what to whom.
@@ -2904,6 +2904,8 @@ type Sentence struct {
 	// The round that condemned that incarnation, and whether it was for a lie: WRONG or EARLY.
 	Round uint64 `protobuf:"varint,70,opt,name=round,proto3" json:"round,omitempty"`
 	Wrong bool   `protobuf:"varint,71,opt,name=wrong,proto3" json:"wrong,omitempty"`
+	// That of that round.
+	WallTime int64 `protobuf:"varint,210,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
 	// Lives up to this one were ejected; the warden restarts them.
 	Dismissed     uint64 `protobuf:"varint,3,opt,name=dismissed,proto3" json:"dismissed,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2966,6 +2968,13 @@ func (x *Sentence) GetWrong() bool {
 		return x.Wrong
 	}
 	return false
+}
+
+func (x *Sentence) GetWallTime() int64 {
+	if x != nil {
+		return x.WallTime
+	}
+	return 0
 }
 
 func (x *Sentence) GetDismissed() uint64 {
@@ -5059,6 +5068,7 @@ type Custody struct {
 	// The HOLDING statements that the monitor now hears, on its own latest checkpoints.
 	// Only a warden that has something to delete is sent them.
 	Holdings      []*Evidence `protobuf:"bytes,3,rep,name=holdings,proto3" json:"holdings,omitempty"`
+	Reach         *Reach      `protobuf:"bytes,210,opt,name=reach,proto3" json:"reach,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5114,6 +5124,66 @@ func (x *Custody) GetHoldings() []*Evidence {
 	return nil
 }
 
+func (x *Custody) GetReach() *Reach {
+	if x != nil {
+		return x.Reach
+	}
+	return nil
+}
+
+// Reach says how far a monitor's log has come, as its State does.
+type Reach struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Certified     uint64                 `protobuf:"varint,1,opt,name=certified,proto3" json:"certified,omitempty"`
+	RecoveredAt   uint64                 `protobuf:"varint,2,opt,name=recovered_at,json=recoveredAt,proto3" json:"recovered_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reach) Reset() {
+	*x = Reach{}
+	mi := &file_internal_core_wire_wire_proto_msgTypes[55]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reach) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reach) ProtoMessage() {}
+
+func (x *Reach) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_wire_wire_proto_msgTypes[55]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reach.ProtoReflect.Descriptor instead.
+func (*Reach) Descriptor() ([]byte, []int) {
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{55}
+}
+
+func (x *Reach) GetCertified() uint64 {
+	if x != nil {
+		return x.Certified
+	}
+	return 0
+}
+
+func (x *Reach) GetRecoveredAt() uint64 {
+	if x != nil {
+		return x.RecoveredAt
+	}
+	return 0
+}
+
 type Process struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Id      string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -5156,7 +5226,7 @@ type Process struct {
 
 func (x *Process) Reset() {
 	*x = Process{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[55]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5168,7 +5238,7 @@ func (x *Process) String() string {
 func (*Process) ProtoMessage() {}
 
 func (x *Process) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[55]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5181,7 +5251,7 @@ func (x *Process) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Process.ProtoReflect.Descriptor instead.
 func (*Process) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{55}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Process) GetId() string {
@@ -5364,7 +5434,7 @@ type View struct {
 
 func (x *View) Reset() {
 	*x = View{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[56]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5376,7 +5446,7 @@ func (x *View) String() string {
 func (*View) ProtoMessage() {}
 
 func (x *View) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[56]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5389,7 +5459,7 @@ func (x *View) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use View.ProtoReflect.Descriptor instead.
 func (*View) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{56}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *View) GetTerm() uint64 {
@@ -5575,7 +5645,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[57]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5587,7 +5657,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[57]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5600,7 +5670,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{57}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Member) GetId() string {
@@ -5685,7 +5755,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[58]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5697,7 +5767,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[58]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5710,7 +5780,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{58}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *History) GetEjections() []*Ejection {
@@ -5745,7 +5815,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[59]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5757,7 +5827,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[59]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5770,7 +5840,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{59}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Command) GetId() uint64 {
@@ -5826,7 +5896,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[60]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5838,7 +5908,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[60]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5851,7 +5921,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{60}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Outcome) GetId() uint64 {
@@ -5887,7 +5957,7 @@ type JournalEntry struct {
 
 func (x *JournalEntry) Reset() {
 	*x = JournalEntry{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[61]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5899,7 +5969,7 @@ func (x *JournalEntry) String() string {
 func (*JournalEntry) ProtoMessage() {}
 
 func (x *JournalEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[61]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5912,7 +5982,7 @@ func (x *JournalEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JournalEntry.ProtoReflect.Descriptor instead.
 func (*JournalEntry) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{61}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *JournalEntry) GetNumber() uint64 {
@@ -6198,12 +6268,13 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\"W\n" +
 	"\tKeptState\x12.\n" +
 	"\x04copy\x18\x01 \x01(\v2\x1a.ledgerline.wire.StateCopyR\x04copy\x12\x1a\n" +
-	"\bmonitors\x18\x02 \x03(\fR\bmonitors\"\x82\x01\n" +
+	"\bmonitors\x18\x02 \x03(\fR\bmonitors\"\xa0\x01\n" +
 	"\bSentence\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1c\n" +
 	"\tcondemned\x18\x02 \x01(\x04R\tcondemned\x12\x14\n" +
 	"\x05round\x18F \x01(\x04R\x05round\x12\x14\n" +
 	"\x05wrong\x18G \x01(\bR\x05wrong\x12\x1c\n" +
+	"\twall_time\x18\xd2\x01 \x01(\x03R\bwallTime\x12\x1c\n" +
 	"\tdismissed\x18\x03 \x01(\x04R\tdismissed\"\xa8\x01\n" +
 	"\bCounters\x12\x14\n" +
 	"\x05reads\x18\x01 \x01(\x04R\x05reads\x12\x16\n" +
@@ -6387,11 +6458,15 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x06MARKER\x10\x02\"^\n" +
 	"\tProcesses\x126\n" +
 	"\tprocesses\x18\x01 \x03(\v2\x18.ledgerline.wire.ProcessR\tprocesses\x12\x19\n" +
-	"\basked_at\x18F \x01(\x03R\aaskedAt\"\x94\x01\n" +
+	"\basked_at\x18F \x01(\x03R\aaskedAt\"\xc3\x01\n" +
 	"\aCustody\x12\x19\n" +
 	"\basked_at\x18\x01 \x01(\x03R\aaskedAt\x127\n" +
 	"\tsentences\x18\x02 \x03(\v2\x19.ledgerline.wire.SentenceR\tsentences\x125\n" +
-	"\bholdings\x18\x03 \x03(\v2\x19.ledgerline.wire.EvidenceR\bholdings\"\x9c\x04\n" +
+	"\bholdings\x18\x03 \x03(\v2\x19.ledgerline.wire.EvidenceR\bholdings\x12-\n" +
+	"\x05reach\x18\xd2\x01 \x01(\v2\x16.ledgerline.wire.ReachR\x05reach\"H\n" +
+	"\x05Reach\x12\x1c\n" +
+	"\tcertified\x18\x01 \x01(\x04R\tcertified\x12!\n" +
+	"\frecovered_at\x18\x02 \x01(\x04R\vrecoveredAt\"\x9c\x04\n" +
 	"\aProcess\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\amachine\x18\x02 \x01(\tR\amachine\x12\x10\n" +
@@ -6516,7 +6591,7 @@ func file_internal_core_wire_wire_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_wire_wire_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_internal_core_wire_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 62)
+var file_internal_core_wire_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 63)
 var file_internal_core_wire_wire_proto_goTypes = []any{
 	(Refusal_Reason)(0),       // 0: ledgerline.wire.Refusal.Reason
 	(Ejection_Reason)(0),      // 1: ledgerline.wire.Ejection.Reason
@@ -6580,13 +6655,14 @@ var file_internal_core_wire_wire_proto_goTypes = []any{
 	(*Membership)(nil),        // 59: ledgerline.wire.Membership
 	(*Processes)(nil),         // 60: ledgerline.wire.Processes
 	(*Custody)(nil),           // 61: ledgerline.wire.Custody
-	(*Process)(nil),           // 62: ledgerline.wire.Process
-	(*View)(nil),              // 63: ledgerline.wire.View
-	(*Member)(nil),            // 64: ledgerline.wire.Member
-	(*History)(nil),           // 65: ledgerline.wire.History
-	(*Command)(nil),           // 66: ledgerline.wire.Command
-	(*Outcome)(nil),           // 67: ledgerline.wire.Outcome
-	(*JournalEntry)(nil),      // 68: ledgerline.wire.JournalEntry
+	(*Reach)(nil),             // 62: ledgerline.wire.Reach
+	(*Process)(nil),           // 63: ledgerline.wire.Process
+	(*View)(nil),              // 64: ledgerline.wire.View
+	(*Member)(nil),            // 65: ledgerline.wire.Member
+	(*History)(nil),           // 66: ledgerline.wire.History
+	(*Command)(nil),           // 67: ledgerline.wire.Command
+	(*Outcome)(nil),           // 68: ledgerline.wire.Outcome
+	(*JournalEntry)(nil),      // 69: ledgerline.wire.JournalEntry
 }
 var file_internal_core_wire_wire_proto_depIdxs = []int32{
 	52, // 0: ledgerline.wire.Message.clock_probe:type_name -> ledgerline.wire.ClockProbe
@@ -6595,12 +6671,12 @@ var file_internal_core_wire_wire_proto_depIdxs = []int32{
 	58, // 3: ledgerline.wire.Message.standing:type_name -> ledgerline.wire.Standing
 	9,  // 4: ledgerline.wire.Message.submission:type_name -> ledgerline.wire.Submission
 	39, // 5: ledgerline.wire.Message.dispute:type_name -> ledgerline.wire.Dispute
-	66, // 6: ledgerline.wire.Message.command:type_name -> ledgerline.wire.Command
-	63, // 7: ledgerline.wire.Message.view:type_name -> ledgerline.wire.View
-	65, // 8: ledgerline.wire.Message.history:type_name -> ledgerline.wire.History
+	67, // 6: ledgerline.wire.Message.command:type_name -> ledgerline.wire.Command
+	64, // 7: ledgerline.wire.Message.view:type_name -> ledgerline.wire.View
+	66, // 8: ledgerline.wire.Message.history:type_name -> ledgerline.wire.History
 	15, // 9: ledgerline.wire.Message.refusal:type_name -> ledgerline.wire.Refusal
 	38, // 10: ledgerline.wire.Message.relay:type_name -> ledgerline.wire.Relay
-	67, // 11: ledgerline.wire.Message.outcome:type_name -> ledgerline.wire.Outcome
+	68, // 11: ledgerline.wire.Message.outcome:type_name -> ledgerline.wire.Outcome
 	34, // 12: ledgerline.wire.Message.deliveries:type_name -> ledgerline.wire.Deliveries
 	22, // 13: ledgerline.wire.Message.certificates:type_name -> ledgerline.wire.Certificates
 	28, // 14: ledgerline.wire.Message.state_copy:type_name -> ledgerline.wire.StateCopy
@@ -6672,24 +6748,25 @@ var file_internal_core_wire_wire_proto_depIdxs = []int32{
 	35, // 80: ledgerline.wire.Standing.last:type_name -> ledgerline.wire.Position
 	59, // 81: ledgerline.wire.Standing.change:type_name -> ledgerline.wire.Membership
 	4,  // 82: ledgerline.wire.Membership.step:type_name -> ledgerline.wire.Membership.Step
-	62, // 83: ledgerline.wire.Processes.processes:type_name -> ledgerline.wire.Process
+	63, // 83: ledgerline.wire.Processes.processes:type_name -> ledgerline.wire.Process
 	30, // 84: ledgerline.wire.Custody.sentences:type_name -> ledgerline.wire.Sentence
 	25, // 85: ledgerline.wire.Custody.holdings:type_name -> ledgerline.wire.Evidence
-	20, // 86: ledgerline.wire.View.seats:type_name -> ledgerline.wire.Seat
-	64, // 87: ledgerline.wire.View.members:type_name -> ledgerline.wire.Member
-	31, // 88: ledgerline.wire.View.counters:type_name -> ledgerline.wire.Counters
-	10, // 89: ledgerline.wire.View.callers:type_name -> ledgerline.wire.Callers
-	5,  // 90: ledgerline.wire.Member.role:type_name -> ledgerline.wire.Member.Role
-	62, // 91: ledgerline.wire.Member.process:type_name -> ledgerline.wire.Process
-	44, // 92: ledgerline.wire.Member.status:type_name -> ledgerline.wire.Status
-	24, // 93: ledgerline.wire.History.ejections:type_name -> ledgerline.wire.Ejection
-	6,  // 94: ledgerline.wire.Command.kind:type_name -> ledgerline.wire.Command.Kind
-	35, // 95: ledgerline.wire.JournalEntry.position:type_name -> ledgerline.wire.Position
-	96, // [96:96] is the sub-list for method output_type
-	96, // [96:96] is the sub-list for method input_type
-	96, // [96:96] is the sub-list for extension type_name
-	96, // [96:96] is the sub-list for extension extendee
-	0,  // [0:96] is the sub-list for field type_name
+	62, // 86: ledgerline.wire.Custody.reach:type_name -> ledgerline.wire.Reach
+	20, // 87: ledgerline.wire.View.seats:type_name -> ledgerline.wire.Seat
+	65, // 88: ledgerline.wire.View.members:type_name -> ledgerline.wire.Member
+	31, // 89: ledgerline.wire.View.counters:type_name -> ledgerline.wire.Counters
+	10, // 90: ledgerline.wire.View.callers:type_name -> ledgerline.wire.Callers
+	5,  // 91: ledgerline.wire.Member.role:type_name -> ledgerline.wire.Member.Role
+	63, // 92: ledgerline.wire.Member.process:type_name -> ledgerline.wire.Process
+	44, // 93: ledgerline.wire.Member.status:type_name -> ledgerline.wire.Status
+	24, // 94: ledgerline.wire.History.ejections:type_name -> ledgerline.wire.Ejection
+	6,  // 95: ledgerline.wire.Command.kind:type_name -> ledgerline.wire.Command.Kind
+	35, // 96: ledgerline.wire.JournalEntry.position:type_name -> ledgerline.wire.Position
+	97, // [97:97] is the sub-list for method output_type
+	97, // [97:97] is the sub-list for method input_type
+	97, // [97:97] is the sub-list for extension type_name
+	97, // [97:97] is the sub-list for extension extendee
+	0,  // [0:97] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_wire_wire_proto_init() }
@@ -6741,7 +6818,7 @@ func file_internal_core_wire_wire_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_wire_wire_proto_rawDesc), len(file_internal_core_wire_wire_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   62,
+			NumMessages:   63,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

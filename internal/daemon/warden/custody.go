@@ -4,14 +4,18 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"maps"
+	"os"
 	"time"
 
 	"ledgerline/internal/core/custody"
+	"ledgerline/internal/core/executor"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
 	"ledgerline/internal/daemon/cluster"
+	"ledgerline/internal/daemon/disk"
 	"ledgerline/internal/daemon/pki"
 )
 
@@ -21,16 +25,24 @@ import (
 // disposeEvery is how often a supervisor asks whether a store may go.
 const disposeEvery = 250 * time.Millisecond
 
+const (
+	// examineEvery spaces the readings of a store that stays, since each reads all its kept checkpoints.
+	examineEvery = 5 * time.Second
+	// lagTries raises no alarm for a store that is only a moment ahead of the followers' last reports.
+	lagTries = 4
+)
+
 // custodyOf describes a cell for the rule, from nothing but the layout and the authority.
 func custodyOf(cell *cluster.Cell, trust pki.Trust) *custody.Cell {
 	described := &custody.Cell{
 		Monitors: cell.Describe().Monitors,
 		Identify: func(certificate []byte) (*node.Peer, error) { return identify(trust, cell.Name, certificate) },
+		Formerly: func(certificate []byte) (*node.Peer, error) { return identify(trust.Ever(), cell.Name, certificate) },
 	}
 	for _, n := range cell.Nodes {
 		if n.Kind == node.Executor {
-			executor := custody.Executor{ID: n.ID, Variant: n.Variant, Machine: n.Machine, FirstIncarnation: n.Identity(cell.Name).Incarnation}
-			described.Executors = append(described.Executors, executor)
+			place := custody.Executor{ID: n.ID, Variant: n.Variant, Machine: n.Machine, FirstIncarnation: n.Identity(cell.Name).Incarnation}
+			described.Executors = append(described.Executors, place)
 		}
 	}
 	return described
@@ -81,25 +93,73 @@ func (sv *supervisor) mayDelete(incarnation uint64) bool {
 // can neither set the old data aside nor delete it.
 func (sv *supervisor) vacate(ctx context.Context, incarnation uint64) error {
 	defer sv.update(func(s *state) { s.waiting = "" })
-	for {
-		err := sv.setAside(incarnation)
+	var store examined
+	for tries := 0; ; tries++ {
+		err := sv.setAsideUnlessAhead(&store, incarnation)
 		if err == nil {
 			return nil
 		}
-		if sv.mayDelete(incarnation) {
+		if err != errAhead && sv.mayDelete(incarnation) {
 			sv.log.Warn("deleting the store in place", "incarnation", incarnation, "because", err)
 			return sv.folder.wipe()
 		}
-		if sv.read().waiting == "" {
-			sv.log.Warn("the rebuild waits", "incarnation", incarnation, "because", err)
+		if err != errAhead {
+			sv.wait(incarnation, custody.Waiting(err))
+		} else if tries >= lagTries {
+			sv.wait(incarnation, custody.Ahead)
 		}
-		sv.update(func(s *state) { s.waiting = custody.Waiting(err) })
 		select {
 		case <-time.After(disposeEvery):
 		case <-ctx.Done():
 			return ctx.Err()
 		}
 	}
+}
+
+func (sv *supervisor) wait(incarnation uint64, reason string) {
+	if sv.read().waiting != reason {
+		sv.log.Warn("the rebuild waits", "incarnation", incarnation, "because", reason)
+	}
+	sv.update(func(s *state) { s.waiting = reason })
+}
+
+var errAhead = errors.New(custody.Ahead)
+
+// setAsideUnlessAhead leaves a store that is ahead in place, and so its executor down.
+// Empty successors would let a cell serve that has forgotten everything.
+func (sv *supervisor) setAsideUnlessAhead(store *examined, incarnation uint64) error {
+	if sv.isAhead(store, string(sv.folder), incarnation) {
+		return errAhead
+	}
+	return sv.setAside(incarnation)
+}
+
+// examined is what was last found in the folder of an incarnation that has ended.
+type examined struct {
+	incarnation uint64
+	newest      *wire.Certificate
+	at          time.Time
+}
+
+// isAhead reports whether the store in a folder holds a checkpoint that the monitors' history lacks.
+// An incarnation that has ended gains none, but an operator may take its data away.
+func (sv *supervisor) isAhead(store *examined, dir string, incarnation uint64) bool {
+	g := sv.group
+	config := g.config.Load()
+	if store.incarnation != incarnation || time.Since(store.at) > examineEvery {
+		newest := newestProvenIn(dir, config.custody.Formerly)
+		*store = examined{incarnation, newest, time.Now()}
+	}
+	return g.reports.Load().Lack(config.custody, sv.node.ID, store.newest)
+}
+
+func newestProvenIn(dir string, identify func([]byte) (*node.Peer, error)) *wire.Certificate {
+	root, err := os.OpenRoot(dir)
+	if err != nil {
+		return nil
+	}
+	defer root.Close()
+	return executor.NewestProven(disk.ReadOnly(root), identify)
 }
 
 func (sv *supervisor) setAside(incarnation uint64) error {
@@ -140,7 +200,7 @@ func (sv *supervisor) deleteOldStore() error {
 	sv.moving.Lock()
 	defer sv.moving.Unlock()
 	old := sv.noteOldStore()
-	if old.path == "" || !sv.mayDelete(old.incarnation) {
+	if old.path == "" || !sv.mayDelete(old.incarnation) || sv.isAhead(&sv.aside, old.path, old.incarnation) {
 		return nil
 	}
 	sv.log.Info("deleting the store that was set aside", "incarnation", old.incarnation)

@@ -31,6 +31,11 @@ var spreadCell = &cluster.Cell{Name: "cell-0", Nodes: []cluster.Node{
 // deletes reports whether a warden deletes the store of a2 that it has set aside,
 // when all the monitors show some executors' copies in reports of an age.
 func deletes(t *testing.T, age time.Duration, durable map[string]bool) bool {
+	return deletesPrepared(t, age, durable, func(string, *pki.Authority) {})
+}
+
+// deletesPrepared is deletes for a store in whose folder something was left.
+func deletesPrepared(t *testing.T, age time.Duration, durable map[string]bool, prepare func(string, *pki.Authority)) bool {
 	check := (&machine{t: t}).check
 	authority, err := pki.NewAuthority()
 	check(err)
@@ -39,6 +44,7 @@ func deletes(t *testing.T, age time.Duration, durable map[string]bool) bool {
 	g.config.Store(&config{custody: custodyOf(spreadCell, authority.Trust())})
 	sv := &supervisor{group: g, node: cluster.Node{ID: "a2"}, folder: folder(filepath.Join(t.TempDir(), "a2")), log: slog.New(slog.DiscardHandler)}
 	check(sv.folder.prepare(1))
+	prepare(string(sv.folder), authority)
 	check(sv.setAside(1))
 
 	var holdings []*wire.Evidence
@@ -54,7 +60,7 @@ func deletes(t *testing.T, age time.Duration, durable map[string]bool) bool {
 	}
 	// Reports come again and again, so a stall of this test does not make them all old.
 	for range 5 {
-		report := &wire.Custody{AskedAt: int64(g.now() - age), Sentences: []*wire.Sentence{{Id: "a2", Condemned: 1}}, Holdings: holdings}
+		report := &wire.Custody{AskedAt: int64(g.now() - age), Sentences: []*wire.Sentence{{Id: "a2", Condemned: 1}}, Holdings: holdings, Reach: new(wire.Reach)}
 		for _, monitor := range spreadCell.Describe().Monitors {
 			g.hear(monitor, report)
 		}

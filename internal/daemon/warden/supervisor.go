@@ -55,6 +55,8 @@ type supervisor struct {
 
 	// moving is held while a store is being set aside, or one that was is being deleted.
 	moving sync.Mutex
+	// aside is what was found in the store that is set aside. It belongs to dispose.
+	aside examined
 
 	mu    sync.Mutex
 	state state

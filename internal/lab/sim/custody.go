@@ -8,6 +8,7 @@ import (
 
 	shelf "ledgerline/internal/core/checkpoint"
 	"ledgerline/internal/core/custody"
+	"ledgerline/internal/core/executor"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/record"
 	"ledgerline/internal/core/wire"
@@ -45,7 +46,7 @@ func (w *world) custodyCell() *custody.Cell {
 }
 
 func (w *world) identify(certificate []byte) (*node.Peer, error) {
-	for _, s := range w.sitesOf(node.Executor) {
+	for _, s := range slices.Concat(w.sitesOf(node.Executor), w.sitesOf(node.Monitor)) {
 		if slices.Equal(s.Certificate, certificate) {
 			return s.Peer, nil
 		}
@@ -55,6 +56,10 @@ func (w *world) identify(certificate []byte) (*node.Peer, error) {
 
 // vacate reports whether a condemned executor now has an empty folder.
 func (d *warden) vacate(s *site) bool {
+	if d.isAhead(s, s.disk) {
+		s.waiting = custody.Ahead
+		return false
+	}
 	var obstacle error
 	if s.cramped {
 		obstacle = errCramped
@@ -81,7 +86,7 @@ func (d *warden) vacate(s *site) bool {
 
 func (d *warden) deleteOldStores() {
 	for _, s := range d.nodes {
-		if s.aside != nil && d.mayDelete(s, s.aside.incarnation) {
+		if s.aside != nil && d.mayDelete(s, s.aside.incarnation) && !d.isAhead(s, s.aside.disk) {
 			d.w.count("stores deleted")
 			d.w.oracle.deleted(s, s.aside.incarnation)
 			s.aside = nil
@@ -91,6 +96,15 @@ func (d *warden) deleteOldStores() {
 
 func (d *warden) mayDelete(s *site, incarnation uint64) bool {
 	return d.site.reports.MayDelete(d.w.custodyCell(), s.ID, incarnation, d.Now())
+}
+
+func (d *warden) isAhead(s *site, folder *simdisk.Disk) bool {
+	newest := executor.NewestProven(folder.Backup(), d.w.identify)
+	ahead := d.site.reports.Lack(d.w.custodyCell(), s.ID, newest)
+	if ahead {
+		d.w.count("stores found ahead")
+	}
+	return ahead
 }
 
 // condemnation is a committed sentence, as the oracle reads it from the rounds.

@@ -106,9 +106,9 @@ func (g *Gathered) add(m Machine, n cluster.Node, name, path string) {
 	}
 	defer root.Close()
 	if n.Kind == node.Monitor {
-		err = f.readMonitor(&readOnly{root: root}, new(m.Cell.Describe()))
+		err = f.readMonitor(disk.ReadOnly(root), new(m.Cell.Describe()))
 	} else {
-		err = f.readExecutor(&readOnly{root: root})
+		err = f.readExecutor(disk.ReadOnly(root))
 	}
 	if err != nil {
 		f.Trouble = err.Error()

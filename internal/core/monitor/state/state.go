@@ -190,6 +190,7 @@ func (s *State) condemn(sentence *wire.Sentence, incarnation uint64, wrong bool)
 	}
 	sentence.Condemned = incarnation
 	sentence.Round = s.Round
+	sentence.WallTime = s.WallTime
 	sentence.Wrong = wrong
 }
 

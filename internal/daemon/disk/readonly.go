@@ -1,4 +1,4 @@
-package recovery
+package disk
 
 import (
 	"errors"
@@ -8,8 +8,6 @@ import (
 	"os"
 	"slices"
 	"syscall"
-
-	"ledgerline/internal/daemon/disk"
 )
 
 // These bounds are above what an honest node leaves, outside its store.
@@ -19,7 +17,7 @@ const (
 	maxNames       = 4096
 )
 
-var errReadOnly = errors.New("a recovery changes no folder that it reads")
+var errReadOnly = errors.New("the folder may only be read")
 
 // readOnly is a folder that a liar may have prepared for a reader with an operator's
 // rights. It follows no link out of the folder, waits for no pipe, and reads a bounded amount.
@@ -29,8 +27,11 @@ type readOnly struct {
 	opened int64
 }
 
-// Open implements disk.FS. A file that is missing reads as an empty one.
-func (r *readOnly) Open(name string) (disk.File, error) {
+// ReadOnly returns a node's folder for a reader who must not trust it.
+func ReadOnly(root *os.Root) FS { return &readOnly{root: root} }
+
+// Open implements FS. A file that is missing reads as an empty one.
+func (r *readOnly) Open(name string) (File, error) {
 	file, err := r.root.OpenFile(name, os.O_RDONLY|syscall.O_NONBLOCK, 0)
 	if errors.Is(err, fs.ErrNotExist) {
 		return readOnlyFile{}, nil
@@ -59,7 +60,7 @@ func (r *readOnly) admit(file *os.File) (size int64, err error) {
 	return info.Size(), nil
 }
 
-// List implements disk.FS.
+// List implements FS.
 func (r *readOnly) List(dir string) ([]string, error) {
 	folder, err := r.root.OpenFile(dir, os.O_RDONLY|syscall.O_DIRECTORY, 0)
 	if errors.Is(err, fs.ErrNotExist) {

@@ -1,0 +1,97 @@
+package warden
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"ledgerline/internal/core/custody"
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/wal"
+	"ledgerline/internal/core/wire"
+	"ledgerline/internal/daemon/cluster"
+	"ledgerline/internal/daemon/disk"
+	"ledgerline/internal/daemon/pki"
+)
+
+// claimCheckpoint leaves in an executor's folder a certificate that somebody has signed, and that signer's key.
+func claimCheckpoint(check func(error), dir string, signer *pki.Credentials) {
+	c := &wire.Certificate{Number: 50, Round: 500}
+	c.Signature = ed25519.Sign(signer.Key, c.Signed())
+	encoded, err := proto.Marshal(c)
+	check(err)
+	shelf, err := wal.Open(disk.Dir(dir), "checkpoints", nil)
+	check(err)
+	_, err = shelf.Append([]byte("C"), wire.Number(c.Number), encoded)
+	check(errors.Join(err, shelf.Sync(), shelf.Close()))
+
+	kept, err := proto.MarshalOptions{}.MarshalAppend([]byte{1}, &wire.KeptState{Monitors: [][]byte{signer.Certificate.Raw}})
+	check(err)
+	digest := wire.Hash(kept)
+	check(disk.Replace(disk.Dir(dir), "monitor-state", slices.Concat(digest[:], kept)))
+}
+
+func TestOnlyAMonitorsSignatureKeepsAStoreThatIsAhead(t *testing.T) {
+	check := (&machine{t: t}).check
+	own, err := pki.NewAuthority()
+	check(err)
+	foreign, err := pki.NewAuthority()
+	check(err)
+	signedBy := func(authority *pki.Authority, kind node.Kind) func(string) {
+		signer, err := authority.IssueNode(pki.Node{Cell: spreadCell.Name, ID: "n1", Kind: string(kind), Incarnation: 1})
+		check(err)
+		return func(dir string) { claimCheckpoint(check, dir, signer) }
+	}
+	for name, c := range map[string]struct {
+		prepare func(dir string)
+		kept    bool
+	}{
+		"a monitor's signature":       {signedBy(own, node.Monitor), true},
+		"an executor's":               {signedBy(own, node.Executor), false},
+		"another cluster's monitor's": {signedBy(foreign, node.Monitor), false},
+		"a pipe and a huge file": {func(dir string) {
+			huge := filepath.Join(dir, "checkpoints", "0000.log")
+			check(syscall.Mkfifo(filepath.Join(dir, "monitor-state"), 0o600))
+			check(errors.Join(os.Mkdir(filepath.Dir(huge), 0o700), os.WriteFile(huge, nil, 0o600), os.Truncate(huge, 1<<40)))
+		}, false},
+	} {
+		g := &cellGroup{began: time.Now()}
+		g.reports.Store(new(custody.Reports))
+		g.config.Store(&config{custody: custodyOf(spreadCell, own.Trust())})
+		for _, monitor := range spreadCell.Describe().Monitors {
+			g.hear(monitor, &wire.Custody{Sentences: []*wire.Sentence{{Id: "a2", Condemned: 1}}, Reach: new(wire.Reach)})
+		}
+		sv := &supervisor{group: g, node: cluster.Node{ID: "a2"}, folder: folder(filepath.Join(t.TempDir(), "a2")), log: slog.New(slog.DiscardHandler)}
+		check(sv.folder.prepare(1))
+		c.prepare(string(sv.folder))
+
+		ended, cancel := context.WithCancel(t.Context())
+		cancel()
+		_ = sv.vacate(ended, 1)
+		if kept := sv.folder.oldStore().path == ""; kept != c.kept {
+			t.Errorf("with %s, the store stays in place: %v", name, kept)
+		}
+	}
+}
+
+func TestAStoreThatWasSetAsideIsNotDeletedWhileItIsAhead(t *testing.T) {
+	spread := map[string]bool{"a1": true, "b2": true, "c2": true}
+	deleted := deletesPrepared(t, 0, spread, func(dir string, authority *pki.Authority) {
+		check := (&machine{t: t}).check
+		signer, err := authority.IssueNode(spreadCell.Nodes[0].Identity(spreadCell.Name))
+		check(err)
+		claimCheckpoint(check, dir, signer)
+	})
+	if deleted {
+		t.Error("it was deleted for copies of an empty history")
+	}
+}
