@@ -97,7 +97,19 @@ func (c *Cell) allows(report *wire.Custody, executor string, incarnation uint64)
 		}
 	}
 	machines := spread(durable, needed, nil)
-	return machines > 0 && machines >= spread(eligible, needed, nil)
+	return machines > 0 && (machines >= spread(eligible, needed, nil) || outlastAnyMachine(durable, needed-1))
+}
+
+// outlastAnyMachine reports whether so many variants have a copy whichever machine is lost. That is all
+// that one copy on each of several machines gives, and it does not wait for a machine whose stores are all condemned.
+func outlastAnyMachine(copies []Executor, variants int) bool {
+	for _, lost := range copies {
+		left := slices.DeleteFunc(slices.Clone(copies), func(e Executor) bool { return e.Machine == lost.Machine })
+		if spread(left, variants, nil) == 0 {
+			return false
+		}
+	}
+	return true
 }
 
 // proves reports whether a statement shows that an executor, which the report

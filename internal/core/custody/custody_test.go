@@ -128,6 +128,8 @@ func TestEachClauseOfTheRuleForDeleting(t *testing.T) {
 		{"three machines", threeMachines, "a2 b2 c2", nil, true},
 		{"two machines of three", threeMachines, "a2 b1 c1", nil, false},
 		{"three machines, but not by three variants", "a1@x a2@x b1@x b2@y c1@y c2@z", "a2 b1 c1 c2", nil, false},
+		{"two machines of three, with two variants on each", threeMachines + " a3@z", "a2 b1 b2 c1", nil, true},
+		{"two machines of three, with one variant on one", threeMachines + " a3@z", "a2 a3 b2 c1", nil, false},
 		{"a liar, and two machines", threeMachines, "b1 c1", wrong, true},
 		{"a liar, and one machine", threeMachines, "b2 c1", wrong, false},
 		{"both of two machines", twoMachines, "a2 b1 c1", nil, true},
