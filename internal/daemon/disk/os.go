@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -145,7 +146,17 @@ func (f osFile) Size() (int64, error) {
 }
 
 // Sync skips the timestamps, so that overwriting a file does not wait for the
-// file system's journal.
+// file system's journal. It fails for a file that has lost its name, which no restart would find.
 func (f osFile) Sync() error {
-	return os.NewSyscallError("fdatasync", unix.Fdatasync(int(f.Fd())))
+	err := unix.Fdatasync(int(f.Fd()))
+	if err != nil {
+		return os.NewSyscallError("fdatasync", err)
+	}
+	// Asking for the timestamps too would make the kernel keep finer ones, at a cost to each write.
+	var stat unix.Statx_t
+	err = unix.Statx(int(f.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_NLINK, &stat)
+	if err == nil && stat.Mask&unix.STATX_NLINK != 0 && stat.Nlink == 0 {
+		return fmt.Errorf("%s was deleted while it was in use", f.Name())
+	}
+	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"path"
 	"path/filepath"
 	"strconv"
+	"syscall"
 
 	"ledgerline/internal/daemon/disk"
 )
@@ -52,6 +53,16 @@ func (f folder) lastLife() uint64 {
 
 // lifeBits holds the milliseconds of a few centuries. A larger number is junk.
 const lifeBits = 43
+
+// leastRoomBytes is about what an engine writes to one file, which it may remove again when that fails.
+const leastRoomBytes = 64 << 20
+
+// isFull reports whether the folder's disk has too little room left for a node to work in.
+func (f folder) isFull() bool {
+	var space syscall.Statfs_t
+	err := syscall.Statfs(string(f), &space)
+	return err == nil && (space.Bavail*uint64(space.Bsize) < leastRoomBytes || space.Files > 0 && space.Ffree == 0)
+}
 
 func (f folder) wipe() error { return disk.Dir(f).Wipe() }
 

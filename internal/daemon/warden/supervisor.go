@@ -274,7 +274,8 @@ func (sv *supervisor) recordExit(c *child, life uint64, reason error) error {
 		sv.update(func(s *state) { s.versions.stopped = s.build.program })
 	} else if !c.wasKilled() || diskFailed {
 		sv.failures++
-		if !diskFailed || sv.failures >= diskFailuresForDamage {
+		// An engine may hide the system's error, or panic on it.
+		if !diskFailed && !sv.folder.isFull() || sv.failures >= diskFailuresForDamage {
 			sv.crashes++
 		}
 	}

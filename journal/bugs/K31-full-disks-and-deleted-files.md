@@ -1,0 +1,25 @@
+# K31: a full disk was taken for a crash, and a node synced deleted files
+
+## How it showed
+
+Both were known from reading. An engine that panics on a full disk, or hides the error, had its store reported as damaged after three starts.
+A node whose log files were deleted under it went on acknowledging what it synced to them.
+
+## Cause
+
+The warden knew of a full disk only from the node's exit status. It noticed a deletion only if that took its own file too.
+
+## Fix
+
+A crash with under 64 MiB or no inodes left counts as a failure of the disk, and so gets about a minute to heal. A sync of a log fails once its file has no name.
+
+This is only a part of K31. A deletion of an engine's files, or of a log's older segments, still goes unseen until the next start. Damage to a
+variant's format marker is a matter for that variant.
+
+## Cost
+
+One `statx` after each sync of a log.
+
+## Test
+
+`warden.TestCrashesOnAFullDiskAreNotDamage` and `disk.TestASyncOfADeletedFileFails`. Both fail without the fix.
