@@ -26,7 +26,8 @@ const (
 	maxPipeline = 4
 	// cachedCheckpoints is how many applied checkpoints stay in memory for peers.
 	cachedCheckpoints = 6
-	maxCertificates   = 8192
+	// maxCertificates bounds those ahead of the store. The monitors bound those behind it, by what they let be forgotten.
+	maxCertificates = 8192
 )
 
 // Keeper is the part of an executor's actor that owns the store.
@@ -59,6 +60,7 @@ type Keeper struct {
 	// The checkpoints after keptAfter, through shelved, are all held.
 	keptAfter                uint64
 	shelved, queued, applied uint64
+	kept                     keptSum
 
 	// foundOnShelf is the newest certificate that the shelf held at the start, or nil. It is known once shelfRead is set.
 	foundOnShelf *wire.Certificate
@@ -91,6 +93,11 @@ type Keeper struct {
 }
 
 type machineNumber uint64
+
+// keptSum is the size of the checkpoints after one and through another.
+type keptSum struct {
+	after, through, bytes uint64
+}
 
 // held is one checkpoint's changes.
 type held struct {
@@ -149,9 +156,7 @@ func (k *Keeper) Describe(s *wire.Status) {
 	for k.certificates[s.WantedCertificate] != nil {
 		s.WantedCertificate++
 	}
-	for number := max(k.keptAfter, k.view.GetForgotten()) + 1; number <= k.applied; number++ {
-		s.KeptBytes += uint64(k.held[number].size)
-	}
+	s.KeptBytes = k.keptBytes()
 	switch {
 	case !k.ready:
 		s.WantedCertificate = k.view.GetCertified() + 1
@@ -161,6 +166,19 @@ func (k *Keeper) Describe(s *wire.Status) {
 	case k.resync != nil:
 		s.Phase, s.Progress = wire.Status_REBUILDING, k.resync.progress(k.ticks)
 	}
+}
+
+// keptBytes goes on from its last sum, since there are many checkpoints while none can be forgotten.
+func (k *Keeper) keptBytes() uint64 {
+	after := max(k.keptAfter, k.view.GetForgotten())
+	if k.kept.after != after {
+		k.kept = keptSum{after: after, through: after}
+	}
+	for k.kept.through < k.applied {
+		k.kept.through++
+		k.kept.bytes += uint64(k.held[k.kept.through].size)
+	}
+	return k.kept.bytes
 }
 
 // See takes the leader's latest view.
@@ -231,7 +249,7 @@ func (k *Keeper) certify(certificates []*wire.Certificate) {
 		if c.Number > k.certified {
 			k.certified, k.certifiedAt = c.Number, k.ticks
 		}
-		if c.Number >= k.shelved && len(k.certificates) < maxCertificates {
+		if c.Number >= k.shelved && c.Number-k.shelved < maxCertificates {
 			k.certificates[c.Number] = c
 		}
 	}

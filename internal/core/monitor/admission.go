@@ -30,7 +30,11 @@ func (l *leader) lacksMajority() bool {
 	case l.judge.Seated() < 2 || l.judge.Stalled() > admission.HeavyWait:
 		return true
 	}
-	return l.past.size() > maxLogBytes
+	return l.logIsFull()
+}
+
+func (l *leader) logIsFull() bool {
+	return l.past.size() > maxLogBytes || l.control.Certifier.Full()
 }
 
 // backlogs is what the gate goes by.

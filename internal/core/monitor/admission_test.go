@@ -1,8 +1,11 @@
 package monitor_test
 
 import (
+	"slices"
+	"strings"
 	"testing"
 
+	"ledgerline/internal/core/monitor"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
 )
@@ -32,5 +35,22 @@ func expectNoOverloadOnceCutOff(t *testing.T, c *cell) {
 		if refusal.Reason == wire.Refusal_OVERLOADED {
 			t.Errorf("refused: %v", refusal)
 		}
+	}
+}
+
+func TestAFullLogSaysSoAndTakesNoIdleRounds(t *testing.T) {
+	c := newCell(t)
+	for _, m := range c.monitors {
+		m.Actor.(*monitor.Monitor).FillLog()
+	}
+	c.run(node.Second)
+	before := c.view.Round
+	c.run(5 * node.Second)
+	// Four checkpoints a second take two rounds each, until they reach their own bound.
+	if rounds := c.view.Round - before; rounds > 5*4*2 {
+		t.Errorf("the log took %d rounds in 5 s", rounds)
+	}
+	if !slices.ContainsFunc(c.view.Alarms, func(alarm string) bool { return strings.Contains(alarm, "for the log to be trimmed") }) {
+		t.Errorf("the alarms are %q", c.view.Alarms)
 	}
 }

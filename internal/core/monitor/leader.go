@@ -20,6 +20,8 @@ const (
 
 	// idleTicks is the longest time between rounds, and between views.
 	idleTicks = node.Tenth / 2
+	// fullIdleTicks is that time between rounds while the log is full. They only keep its wall time near the clocks'.
+	fullIdleTicks = 60 * node.Second
 	// stallTicks is how long a commit may take, beyond its round trip, before the leader stops judging.
 	stallTicks = 2 * node.Tenth
 	// waitTicks is the time over which waits are averaged.
@@ -162,7 +164,7 @@ func (l *leader) tick() {
 	if !l.stalled() && l.check.Passed() {
 		l.control.Tick(l.duties, judge.Strain{Waits: l.gate.Waits(), Starved: l.gate.Starved()})
 	}
-	l.roundDue = l.roundDue || l.ticks-l.proposedAt >= idleTicks
+	l.roundDue = l.roundDue || l.ticks-l.proposedAt >= l.idleGap()
 	l.tickTimers()
 	l.duties.Tick()
 	l.reads.tick(l.ticks)
@@ -172,6 +174,13 @@ func (l *leader) tick() {
 	if l.ticks%idleTicks == 0 {
 		l.announce(false)
 	}
+}
+
+func (l *leader) idleGap() node.Ticks {
+	if l.logIsFull() {
+		return fullIdleTicks
+	}
+	return idleTicks
 }
 
 func (l *leader) tickTimers() {

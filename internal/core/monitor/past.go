@@ -15,6 +15,9 @@ const snapshotEvery = 8
 // maxCuts bounds those places.
 const maxCuts = 16
 
+// roundMemoryBytes is about what a round takes in a monitor's memory beside its encoding. An idle cell's rounds are little else.
+const roundMemoryBytes = 512
+
 // past is the committed rounds that a seat may still ask for.
 type past struct {
 	rounds []pastRound
@@ -63,12 +66,12 @@ func (p *past) round(number uint64) *pastRound {
 	return &p.rounds[number-p.rounds[0].Number]
 }
 
-// size is the bytes of the rounds that are held.
+// size is the memory of the rounds that are held.
 func (p *past) size() uint64 {
 	if len(p.rounds) == 0 {
 		return 0
 	}
-	return p.bytes - p.rounds[0].bytesBefore
+	return p.bytes - p.rounds[0].bytesBefore + uint64(len(p.rounds))*roundMemoryBytes
 }
 
 // trim drops the rounds through the latest cut at or before a checkpoint, and returns that cut.

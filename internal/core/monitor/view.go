@@ -20,7 +20,7 @@ func (l *leader) announce(withHistory bool) {
 	if change := decodeChange(l.state.Membership); change.Step == rejoin.Marker {
 		view.Alarms = append(view.Alarms, l.describe(change.Monitor)+" is demoted until it returns: the cell needs both other monitors")
 	}
-	if l.past.size() > maxLogBytes {
+	if l.logIsFull() {
 		view.Alarms = append(view.Alarms, "too few executors hold a checkpoint for the log to be trimmed: requests are refused")
 	}
 	view.Alarms = append(view.Alarms, l.clockAlarms()...)

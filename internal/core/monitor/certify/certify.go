@@ -20,15 +20,6 @@ import (
 	"ledgerline/internal/core/wire"
 )
 
-const (
-	// cutTicks is the time between checkpoints. While the cell waits for a store it does little, and the time
-	// is slowCutTicks. The store would otherwise leave the pool for checkpoints that hold next to nothing.
-	cutTicks     = node.Second / 4
-	slowCutTicks = 2 * node.Second
-	// maxUncertified stops the cutting of checkpoints that nobody certifies.
-	maxUncertified = 4
-)
-
 // Certifier looks after one leader's checkpoints.
 type Certifier struct {
 	cell   *node.Cell
@@ -74,12 +65,7 @@ func (c *Certifier) Committed(entry *wire.Control) {
 // Decide adds the next certificate to an entry whose seatings are decided, and a cut if one is due.
 func (c *Certifier) Decide(entry *wire.Control) {
 	entry.Certify = c.certificate()
-	gap := cutTicks
-	if c.judge.AwaitsStore() {
-		gap = slowCutTicks
-	}
-	due := c.judge.Now()-c.cutAt >= gap && c.state.LastCut()-c.state.Certified < maxUncertified
-	if entry.Cut || due {
+	if entry.Cut || c.cutIsDue() {
 		entry.Cut = true
 		entry.Audit = c.nextAudit()
 		c.trim(entry)

@@ -1,0 +1,77 @@
+package control
+
+import (
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"ledgerline/internal/core/node"
+)
+
+// cellLongWithoutAnExecutor has no standbys, and has cut some checkpoints since c1 went down, none of which it could trim.
+func cellLongWithoutAnExecutor(checkpoints int) *cell {
+	c := newCell([]string{"a1", "b1", "c1"})
+	c.run(node.Second)
+	c.puppet("c1").down = true
+	c.announce(c.puppet("c1"))
+	for c.run(node.Second); c.state.LastCut() != c.state.Certified; {
+		c.run(1)
+	}
+	for range checkpoints {
+		next := proto.CloneOf(c.state.Checkpoint(c.state.Certified))
+		next.Number++
+		next.Audit = nil
+		c.state.Checkpoints = append(c.state.Checkpoints, next)
+		c.state.Certified++
+	}
+	for _, id := range []string{"a1", "b1"} {
+		c.puppet(id).attested = c.state.Certified
+		c.work(c.puppet(id), "honest")
+	}
+	c.run(node.Second)
+	return c
+}
+
+func (c *cell) cutsIn(ticks node.Ticks) uint64 {
+	before := c.state.LastCut()
+	c.run(ticks)
+	return c.state.LastCut() - before
+}
+
+func TestCheckpointsThatCannotBeTrimmedAreCutSeldomUnlessAStoreIsCatchingUp(t *testing.T) {
+	c := cellLongWithoutAnExecutor(9000)
+	if cuts := c.cutsIn(10 * node.Second); cuts < 9 || cuts > 10 || c.control.Certifier.Full() {
+		t.Errorf("it cut %d checkpoints in 10 s; full: %v", cuts, c.control.Certifier.Full())
+	}
+	c.restart(c.puppet("c1"))
+	c.puppet("c1").feigns = true
+	if cuts := c.cutsIn(10 * node.Second); cuts < 35 {
+		t.Errorf("during a resync it cut %d checkpoints in 10 s", cuts)
+	}
+}
+
+func TestAFullCellCutsNoCheckpointsUntilTheAbsentExecutorReturns(t *testing.T) {
+	c := cellLongWithoutAnExecutor(32768)
+	if cuts := c.cutsIn(10 * node.Second); cuts != 0 || !c.control.Certifier.Full() {
+		t.Errorf("it cut %d checkpoints in 10 s; full: %v", cuts, c.control.Certifier.Full())
+	}
+	returned := c.puppet("c1")
+	c.restart(returned)
+	returned.flushing = true
+	if c.cutsIn(node.Second) == 0 {
+		t.Error("it cut no checkpoint with which the new copy could become durable")
+	}
+	returned.flushing = false
+	c.run(5 * node.Second)
+	if c.control.Certifier.Full() || len(c.state.Checkpoints) > 100 || c.judge.Voting() != 3 {
+		t.Errorf("it keeps %d checkpoints: %s", len(c.state.Checkpoints), c.status())
+	}
+}
+
+func TestALiarCannotKeepAFullCellCuttingAtTheUsualPace(t *testing.T) {
+	c := cellLongWithoutAnExecutor(32768 + 6*1024)
+	c.puppet("a1").flushing = true
+	if cuts := c.cutsIn(20 * node.Second); cuts > 2 {
+		t.Errorf("it cut %d checkpoints in 20 s", cuts)
+	}
+}
