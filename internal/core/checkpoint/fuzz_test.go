@@ -170,7 +170,7 @@ func FuzzParts(f *testing.F) {
 func FuzzRange(f *testing.F) {
 	request := &wire.RangeRequest{Checkpoint: 1, Start: []byte{backlinkTable}, End: []byte{backlinkTable + 1}, LimitBytes: 40}
 	truth := &wire.Range{Request: request, Records: genuine, Next: numberedKey(backlinkTable, 4)}
-	truth.Statement = &wire.Statement{Kind: wire.Statement_RANGE, Number: 1, Subject: rangeSubject(request), Digests: truth.Digest()}
+	truth.Statement = &wire.Statement{Kind: wire.Statement_RANGE, Number: 1, Subject: request.Subject(), Digests: truth.Digest()}
 	f.Add(encode(truth), true, true)
 	f.Add(encode(truth), false, false)
 

@@ -63,7 +63,7 @@ func (b *bench) passCheckpoint(lie func(*node.Peer, *wire.Range) *wire.Range) {
 	for _, l := range b.sent {
 		if request := l.GetRangeRequest(); request != nil {
 			answer := &wire.Range{Request: request}
-			answer.Statement = &wire.Statement{Kind: wire.Statement_RANGE, Number: request.Checkpoint, Subject: rangeSubject(request), Digests: answer.Digest()}
+			answer.Statement = &wire.Statement{Kind: wire.Statement_RANGE, Number: request.Checkpoint, Subject: request.Subject(), Digests: answer.Digest()}
 			if l.to[0] == 'c' {
 				answer = lie(&node.Peer{ID: l.to}, answer)
 			}
@@ -75,17 +75,17 @@ func (b *bench) passCheckpoint(lie func(*node.Peer, *wire.Range) *wire.Range) {
 	b.sent = nil
 }
 
-// After one disagreement every range has three sources, and so one of the liar's.
+// Every range has three sources, and so one of the liar's.
 func TestALiarCannotStopADoubtedResync(t *testing.T) {
 	for name, lie := range map[string]func(*node.Peer, *wire.Range) *wire.Range{
 		"refusing": func(_ *node.Peer, r *wire.Range) *wire.Range { return &wire.Range{Request: r.Request} },
 		"silent":   func(*node.Peer, *wire.Range) *wire.Range { return nil },
+		"forging, and refusing once it is suspected": forgeOnce(),
 		"garbling": func(_ *node.Peer, r *wire.Range) *wire.Range { r.Statement.Number++; return r },
 	} {
 		t.Run(name, func(t *testing.T) {
 			b := newBench("a1", "a2", "b1", "b2", "b3", "c1", "c2", "c3")
 			b.keeper.resync = newResync(wholeSpans(), 0, false)
-			b.keeper.resync.doubted = true
 			for !b.keeper.resync.copied && b.keeper.ticks < 30*node.Second {
 				b.passCheckpoint(lie)
 			}
@@ -93,6 +93,20 @@ func TestALiarCannotStopADoubtedResync(t *testing.T) {
 				t.Errorf("%d spans are still missing, though two variants served every range", len(left))
 			}
 		})
+	}
+}
+
+// forgeOnce signs a false digest for each range the first time that it is asked, and refuses it from then on.
+func forgeOnce() func(*node.Peer, *wire.Range) *wire.Range {
+	forged := map[string]bool{}
+	return func(_ *node.Peer, r *wire.Range) *wire.Range {
+		if forged[string(r.Request.Start)] {
+			return &wire.Range{Request: r.Request}
+		}
+		forged[string(r.Request.Start)] = true
+		r.Records = []byte("forged")
+		r.Statement.Digests = r.Digest()
+		return r
 	}
 }
 
@@ -144,7 +158,7 @@ func TestASenderOfNoRecordsIsAccusedUnlessItWasOnceAskedForNone(t *testing.T) {
 		for _, l := range b.sent {
 			request := l.GetRangeRequest()
 			answer := &wire.Range{Request: &wire.RangeRequest{DigestOnly: digestOnly || request.DigestOnly}}
-			answer.Statement = &wire.Statement{Kind: wire.Statement_RANGE, Subject: rangeSubject(request), Digests: (&wire.Range{Records: []byte("true")}).Digest()}
+			answer.Statement = &wire.Statement{Kind: wire.Statement_RANGE, Subject: request.Subject(), Digests: (&wire.Range{Records: []byte("true")}).Digest()}
 			k.receiveRange(&node.Peer{ID: l.to}, answer)
 		}
 		if k.stepResync(); b.accused() == digestOnly {

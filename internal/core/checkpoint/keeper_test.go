@@ -315,6 +315,45 @@ func TestOneVariantCannotMisleadAResync(t *testing.T) {
 	}
 }
 
+// The cell fails the test if the newcomer is ever whole with the altered records.
+func TestARottenCopyAndALiarCannotMisleadAResync(t *testing.T) {
+	for name, refuses := range map[string]string{"all serve": "", "a sound copy refuses": "b1"} {
+		t.Run(name, func(t *testing.T) {
+			for newcomer := range 10 {
+				c := newCell(t, "a1", "a2", "b1", "b2", "c1", "c2", "d1", "e1")
+				c.forgetThePast()
+				for _, e := range c.executors {
+					id := e.env.Self().ID
+					if id == "a1" || id[0] == 'c' {
+						for _, table := range []byte(tables) {
+							alter(t, e, key(table, numbers))
+						}
+					}
+					e.env.OnSend = func(letter nodetest.Letter) {
+						if id == refuses && letter.GetRange() != nil {
+							letter.GetRange().Statement = nil
+						}
+					}
+				}
+				c.awaitCurrent(c.add(fmt.Sprint("f", newcomer), habit{flushEvery: 1}))
+			}
+		})
+	}
+}
+
+func TestAResyncWaitsWhileTheCopiesAreTied(t *testing.T) {
+	c := newCell(t, "a1", "a2", "b1", "b2", "c1", "c2")
+	c.forgetThePast()
+	rotten := c.executors[0]
+	for _, e := range []*executor{rotten, c.executors[4], c.executors[5]} {
+		alter(t, e, key(tables[0], numbers))
+	}
+	newcomer := c.add("b3", habit{flushEvery: 1})
+	c.churn(100)
+	rotten.away = true
+	c.awaitCurrent(newcomer)
+}
+
 func TestANewLeaderIsSentTheLatestAuditsAgain(t *testing.T) {
 	const keptAudits = 32
 	c := newCell(t, "a1", "b1")

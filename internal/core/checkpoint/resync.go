@@ -39,8 +39,6 @@ type resync struct {
 	lanes []*lane
 	// resumed says that an earlier life may have left records in the lanes.
 	resumed bool
-	// doubted is set once sources have disagreed. Every range then has three, if it can.
-	doubted bool
 	// askedFor is the last checkpoint for which ranges were named.
 	askedFor uint64
 	askedAt  node.Ticks
@@ -60,9 +58,19 @@ type lane struct {
 	deadline node.Ticks
 	// sources[0] sends the records, and the others only digests.
 	sources []*source
-	// suspect sent records that another variant contradicted. It is asked once
-	// more, beside two others, which shows who lied.
-	suspect string
+	// dropped are the peers that were asked for it, and gave no answer.
+	dropped []*source
+	// doubt is nil unless the range's last sources disagreed.
+	doubt *doubt
+}
+
+// doubt has a range asked of every copy, since two that agree may be a rotten one and a liar.
+type doubt struct {
+	// suspect is to send the records again, which shows whether it lied. It is the
+	// source that two others outvoted, if outvoted is set, and else the last sender.
+	suspect  string
+	outvoted bool
+	attempts int
 }
 
 // watermark is what was still missing at a checkpoint. It is written down once
@@ -214,14 +222,17 @@ func rangesFor(waitMs uint32) int {
 }
 
 func (k *Keeper) askForRange(l *lane, checkpoint uint64) {
-	variants := 2
-	if k.resync.doubted {
-		variants = 3
+	if l.doubt == nil {
+		l.sources = k.pickSources(k.wholePeers(0), wire.SeatCount, "")
+	} else {
+		l.doubt.attempts++
+		l.sources = k.everySource(l.doubt)
 	}
-	if l.sources = k.pickSources(k.wholePeers(0), variants, l.suspect); l.sources == nil {
+	if l.sources == nil {
 		return
 	}
 	l.deadline = k.ticks + rangeTicks
+	l.dropped = nil
 	for i, s := range l.sources {
 		request := &wire.RangeRequest{Checkpoint: checkpoint, Start: l.start, End: l.end, LimitBytes: uint32(k.rangeBytes), DigestOnly: i > 0}
 		k.env.Send(s.id, &wire.Message{Body: &wire.Message_RangeRequest{RangeRequest: request}})

@@ -45,7 +45,7 @@ func TestATrustedCopyServesAloneUntilThreeVariantsCan(t *testing.T) {
 
 	k = newBench("a1", "a2", "b1", "c1").keeper
 	k.view.Trusted, k.resync = "a2", newResync(wholeSpans(), 0, false)
-	if k.askForRanges(); len(k.resync.lanes[0].sources) != 2 {
+	if k.askForRanges(); len(k.resync.lanes[0].sources) != 3 {
 		t.Error("a range was not to be checked, though three variants hold the state")
 	}
 }

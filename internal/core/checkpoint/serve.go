@@ -130,14 +130,9 @@ func (k *Keeper) serveRanges() {
 func (k *Keeper) scanRange(answer *wire.Range) (err error) {
 	request := answer.Request
 	answer.Records, answer.Next, err = scan(k.store, span{request.Start, request.End}, int(request.LimitBytes))
-	answer.Statement = node.State(k.env, wire.Statement_RANGE, request.Checkpoint, rangeSubject(request), answer.Digest())
+	answer.Statement = node.State(k.env, wire.Statement_RANGE, request.Checkpoint, request.Subject(), answer.Digest())
 	if request.DigestOnly {
 		answer.Records = nil
 	}
 	return err
-}
-
-func rangeSubject(r *wire.RangeRequest) []byte {
-	sum := wire.Hash(r.Start, r.End, wire.Number(uint64(r.LimitBytes)))
-	return sum[:]
 }

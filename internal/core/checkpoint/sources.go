@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/quorum"
 	"ledgerline/internal/core/wire"
 )
 
@@ -14,6 +15,9 @@ const (
 	dawdleTicks   = node.Second
 	dawdlePenalty = 16
 )
+
+// A suspect is asked for the records suspectAttempts times. It may refuse for being busy, but must not have a veto.
+const suspectAttempts = 4
 
 // source is a peer that has been asked for a lane's range.
 type source struct {
@@ -69,6 +73,26 @@ func (k *Keeper) pickSources(peers []*wire.Member, variants int, first string) (
 	return sources
 }
 
+// everySource returns one copy of each variant, and all others that have not lately failed this executor; or as pickSources does.
+func (k *Keeper) everySource(d *doubt) []*source {
+	first := d.suspect
+	if d.attempts > suspectAttempts || k.shunned(first) > shunTicks {
+		first = ""
+	}
+	peers := k.wholePeers(0)
+	sources := k.pickSources(peers, len(peers), first)
+	if len(sources) < 2 {
+		return sources
+	}
+	for _, m := range peers {
+		picked := slices.ContainsFunc(sources, func(s *source) bool { return s.id == m.Id })
+		if !picked && k.shunned(m.Id) <= shunTicks {
+			sources = append(sources, &source{id: m.Id, variant: m.Variant})
+		}
+	}
+	return sources
+}
+
 func (k *Keeper) receiveRange(from *node.Peer, answer *wire.Range) {
 	if k.resync == nil {
 		return
@@ -84,13 +108,14 @@ func (k *Keeper) receiveRange(from *node.Peer, answer *wire.Range) {
 		switch {
 		case s == nil:
 			k.shun(from.ID, node.Second/2)
-		case s.Kind != wire.Statement_RANGE || s.Number != l.request.Checkpoint || !bytes.Equal(s.Subject, rangeSubject(l.request)):
+		case s.Kind != wire.Statement_RANGE || s.Number != l.request.Checkpoint || !bytes.Equal(s.Subject, l.request.Subject()):
 			k.shun(from.ID, cheatTicks)
 		default:
 			l.sources[i].answer, l.sources[i].answeredAt = answer, k.ticks
 			return
 		}
 		l.doWithout(from.ID)
+		k.replaceThird(l)
 		return
 	}
 }
@@ -105,36 +130,65 @@ func (k *Keeper) shunIfDawdling(l *lane, peer string) {
 	}
 }
 
-// attested reports whether the records of a lane's range bear the digests of
-// two variants, and has the monitor judge any source that dissents.
+// attested reports whether the records of a lane's range may be believed: all its sources
+// vouch for them or, after a dissent, the verdict of every copy does. The monitor is shown any dissent.
 func (k *Keeper) attested(l *lane) bool {
-	sender, retried := l.sources[0], l.suspect
-	l.suspect = ""
-	digest := sender.answer.Digest()
-	if !bytes.Equal(digest, sender.answer.Statement.Digests) {
+	sender := l.sources[0]
+	if !bytes.Equal(sender.answer.Digest(), sender.answer.Statement.Digests) {
 		k.accuse(sender.id, sender.answer.Statement)
 		return false
 	}
-	agreeing, statements := 0, []*wire.Statement(nil)
+	var poll quorum.Poll[struct{}]
+	complaint := &wire.Complaint{Range: l.request}
 	for _, s := range l.sources {
-		statements = append(statements, s.answer.Statement)
-		if bytes.Equal(s.answer.Statement.Digests, digest) {
-			agreeing++
-		}
+		poll.Add(quorum.Claim[struct{}]{Executor: s.id, Variant: s.variant, Answer: s.answer.Statement.Digests})
+		complaint.Statements = append(complaint.Statements, s.answer.Statement)
 	}
-	if agreeing < len(l.sources) {
-		k.resync.doubted = true
+	if !poll.Unanimous() {
 		k.env.Log().Warn("sources disagree on a range", "checkpoint", l.request.Checkpoint, "sender", sender.id)
-		k.complain(statements...)
+		k.tellLeader(&wire.Message{Body: &wire.Message_Complaint{Complaint: complaint}})
 	}
-	if agreeing < min(2, len(l.sources)) {
-		if len(l.sources) == 2 && retried == "" {
-			l.suspect = sender.id
+	switch {
+	case l.doubt != nil && len(l.sources) > 1:
+		return k.settleDoubt(l, &poll)
+	case poll.Unanimous():
+		l.doubt = nil
+		return true
+	}
+	l.doubt = doubtOf(&poll)
+	return false
+}
+
+func doubtOf(poll *quorum.Poll[struct{}]) *doubt {
+	agreed, _, found := poll.Majority()
+	for _, claim := range poll.Claims() {
+		if found && !claim.Agrees(agreed) {
+			return &doubt{suspect: claim.Executor, outvoted: true}
 		}
-		k.shun(sender.id, shunTicks)
+	}
+	return &doubt{suspect: poll.Claims()[0].Executor}
+}
+
+// settleDoubt reports whether every copy's answers have a verdict, and the sender's agrees with it. Without one, the range waits.
+func (k *Keeper) settleDoubt(l *lane, poll *quorum.Poll[struct{}]) bool {
+	var absent []string
+	for _, s := range l.dropped {
+		absent = append(absent, s.variant)
+	}
+	verdict, _, found := poll.Verdict(absent)
+	if !found {
 		return false
 	}
-	return true
+	for _, claim := range poll.Claims() {
+		if !claim.Agrees(verdict) {
+			k.shun(claim.Executor, cheatTicks)
+		}
+	}
+	if poll.Unanimous() && l.doubt.outvoted {
+		k.shun(l.doubt.suspect, cheatTicks) // or it could have every range asked twice
+	}
+	l.doubt = nil
+	return poll.Claims()[0].Agrees(verdict)
 }
 
 // awaited returns the index of a peer whose answer the lane waits for, or -1.
@@ -147,13 +201,31 @@ func (l *lane) awaited(peer string) int {
 func (l *lane) doWithout(peer string) {
 	switch i := l.awaited(peer); {
 	case i > 0 && len(l.sources) > 2:
+		l.dropped = append(l.dropped, l.sources[i])
 		l.sources = slices.Delete(l.sources, i, i+1)
 	case i >= 0:
-		l.request, l.sources, l.suspect = nil, nil, ""
+		l.request, l.sources = nil, nil
 	}
 }
 
-// giveUpOnSilent does without the sources that have let a lane's deadline pass.
+// replaceThird asks another peer in place of one that has dropped out, while the range's checkpoint is still to come.
+func (k *Keeper) replaceThird(l *lane) {
+	if l.doubt != nil || len(l.sources) != 2 || l.request.Checkpoint <= k.certified {
+		return
+	}
+	for _, m := range k.wholePeers(0) {
+		asked := slices.ContainsFunc(l.dropped, func(s *source) bool { return s.id == m.Id })
+		represented := m.Variant == l.sources[0].variant || m.Variant == l.sources[1].variant
+		if !asked && !represented && k.shunned(m.Id) <= shunTicks {
+			l.sources = append(l.sources, &source{id: m.Id, variant: m.Variant})
+			k.env.Send(m.Id, &wire.Message{Body: &wire.Message_RangeRequest{RangeRequest: l.request}})
+			return
+		}
+	}
+}
+
+// giveUpOnSilent does without the sources that have let a lane's deadline pass. They are
+// not asked again for a long time, so a range that is not in doubt can afford to start afresh.
 func (k *Keeper) giveUpOnSilent(l *lane) {
 	due := l.request.Checkpoint <= k.certified
 	for _, s := range slices.Clone(l.sources) {
@@ -161,6 +233,9 @@ func (k *Keeper) giveUpOnSilent(l *lane) {
 			k.shun(s.id, cheatTicks)
 		}
 		l.doWithout(s.id)
+	}
+	if l.doubt == nil {
+		l.request, l.sources = nil, nil
 	}
 }
 
@@ -174,6 +249,7 @@ func (k *Keeper) abandonRanges(peer string) {
 			k.shun(peer, shunTicks)
 			k.shunIfDawdling(l, peer)
 			l.doWithout(peer)
+			k.replaceThird(l)
 		}
 	}
 }

@@ -44,6 +44,11 @@ func TestAWardenIsShownOnlyLiveCopiesOfThisLog(t *testing.T) {
 	if !slices.Equal(shown, []string{"current"}) {
 		t.Errorf("the warden is shown %v", shown)
 	}
+
+	m.state.Apply(&wire.Round{Control: &wire.Control{Tie: &wire.Tie{Checkpoint: 1}}}, nil)
+	if len(m.holdings()) > 0 {
+		t.Error("during a tie, the warden is shown copies for which it could delete a store")
+	}
 }
 
 func TestASentenceRecordsItsRoundAndWhetherALieWasProven(t *testing.T) {

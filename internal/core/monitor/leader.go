@@ -138,7 +138,7 @@ func (l *leader) receive(from *node.Peer, message *wire.Message) {
 	case *wire.Message_Dispute:
 		l.judge.Dispute(from.ID, body.Dispute)
 	case *wire.Message_Complaint:
-		l.judge.Complaint(from.ID, body.Complaint)
+		l.control.Certifier.Complaint(from.ID, body.Complaint)
 	case *wire.Message_Command:
 		l.conclude(from.ID, body.Command, l.obey(body.Command))
 	}

@@ -50,3 +50,59 @@ func (p *Poll[E]) Majority() (first, second Claim[E], found bool) {
 	}
 	return Claim[E]{}, Claim[E]{}, false
 }
+
+// Unanimous reports whether all claims agree.
+func (p *Poll[E]) Unanimous() bool {
+	return !slices.ContainsFunc(p.claims, func(c Claim[E]) bool { return !c.Agrees(p.claims[0]) })
+}
+
+// Verdict is the rule for what stores hold, where two that agree are no proof against the rest: one may
+// have rotted, and the other be a liar's. A variant counts for an answer only if all its copies give it.
+// The verdict is the one answer for which two variants count, whatever the copies that are still awaited
+// may say. Awaited lists their variants. The two claims returned are of two variants that count.
+func (p *Poll[E]) Verdict(awaited []string) (first, second Claim[E], found bool) {
+	var counting []Claim[E]
+	var complete Poll[E]
+	for _, claim := range p.ofEachVariant() {
+		differs := func(other Claim[E]) bool { return other.Variant == claim.Variant && !other.Agrees(claim) }
+		if slices.ContainsFunc(p.claims, differs) {
+			continue
+		}
+		counting = append(counting, claim)
+		if !slices.Contains(awaited, claim.Variant) {
+			complete.Add(claim)
+		}
+	}
+	first, second, found = complete.Majority()
+	rivals := Poll[E]{claims: slices.DeleteFunc(counting, first.Agrees)}
+	_, _, tied := rivals.Majority()
+	unheard := p.unheard(awaited)
+	if !found || tied || unheard >= 2 || unheard == 1 && len(rivals.claims) > 0 {
+		return Claim[E]{}, Claim[E]{}, false
+	}
+	return first, second, true
+}
+
+// Variants is the number that have answered.
+func (p *Poll[E]) Variants() int { return len(p.ofEachVariant()) }
+
+// ofEachVariant returns every variant's first claim.
+func (p *Poll[E]) ofEachVariant() (firsts []Claim[E]) {
+	for _, claim := range p.claims {
+		if !slices.ContainsFunc(firsts, func(c Claim[E]) bool { return c.Variant == claim.Variant }) {
+			firsts = append(firsts, claim)
+		}
+	}
+	return firsts
+}
+
+// unheard counts the different variants in a list of which no copy has answered.
+func (p *Poll[E]) unheard(variants []string) (count int) {
+	for i, variant := range variants {
+		heard := slices.ContainsFunc(p.claims, func(c Claim[E]) bool { return c.Variant == variant })
+		if !heard && !slices.Contains(variants[:i], variant) {
+			count++
+		}
+	}
+	return count
+}

@@ -53,3 +53,9 @@ func (s *State) Before(other *State) bool {
 	}
 	return s.GetRound() < other.GetRound()
 }
+
+// Subject returns that of the statements which answer r.
+func (r *RangeRequest) Subject() []byte {
+	sum := Hash(r.Start, r.End, Number(uint64(r.LimitBytes)))
+	return sum[:]
+}

@@ -134,7 +134,7 @@ func (x Ejection_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Ejection_Reason.Descriptor instead.
 func (Ejection_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{17, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{18, 0}
 }
 
 type Statement_Kind int32
@@ -199,7 +199,7 @@ func (x Statement_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Statement_Kind.Descriptor instead.
 func (Statement_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{33, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{34, 0}
 }
 
 type Status_Phase int32
@@ -249,7 +249,7 @@ func (x Status_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Status_Phase.Descriptor instead.
 func (Status_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{37, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{38, 0}
 }
 
 type Membership_Step int32
@@ -298,7 +298,7 @@ func (x Membership_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Membership_Step.Descriptor instead.
 func (Membership_Step) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{52, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{53, 0}
 }
 
 type Member_Role int32
@@ -359,7 +359,7 @@ func (x Member_Role) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Member_Role.Descriptor instead.
 func (Member_Role) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{58, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{59, 0}
 }
 
 type Command_Kind int32
@@ -427,7 +427,7 @@ func (x Command_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Command_Kind.Descriptor instead.
 func (Command_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{60, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{61, 0}
 }
 
 // Message is one frame on a link. node.Admit says who may send what to whom.
@@ -1724,7 +1724,10 @@ type Control struct {
 	// Only from rules 3 on.
 	Promotions []*Promotion `protobuf:"bytes,150,rep,name=promotions,proto3" json:"promotions,omitempty"`
 	// The one that is relieved is not even restarted. Only from rules 3 on.
-	KeepsProcess  bool `protobuf:"varint,159,opt,name=keeps_process,json=keepsProcess,proto3" json:"keeps_process,omitempty"`
+	KeepsProcess bool `protobuf:"varint,159,opt,name=keeps_process,json=keepsProcess,proto3" json:"keeps_process,omitempty"`
+	Tie          *Tie `protobuf:"bytes,230,opt,name=tie,proto3" json:"tie,omitempty"`
+	// The checkpoint of a tie that no longer stands.
+	Untie         uint64 `protobuf:"varint,231,opt,name=untie,proto3" json:"untie,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1862,6 +1865,20 @@ func (x *Control) GetKeepsProcess() bool {
 		return x.KeepsProcess
 	}
 	return false
+}
+
+func (x *Control) GetTie() *Tie {
+	if x != nil {
+		return x.Tie
+	}
+	return nil
+}
+
+func (x *Control) GetUntie() uint64 {
+	if x != nil {
+		return x.Untie
+	}
+	return 0
 }
 
 // Promotion moves a challenger into a vacant seat. Its tenure, and so its machine, runs on.
@@ -2260,9 +2277,11 @@ func (x *Certificates) GetCertificates() []*Certificate {
 
 // Audit names two ranges to digest at a checkpoint: the next of a sweep, and one drawn from a seed.
 type Audit struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Start         []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
-	Seed          uint64                 `protobuf:"varint,2,opt,name=seed,proto3" json:"seed,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Start []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	Seed  uint64                 `protobuf:"varint,2,opt,name=seed,proto3" json:"seed,omitempty"`
+	// It is no part of the sweep, but looks where copies were said to differ.
+	Ordered       bool `protobuf:"varint,230,opt,name=ordered,proto3" json:"ordered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2311,6 +2330,74 @@ func (x *Audit) GetSeed() uint64 {
 	return 0
 }
 
+func (x *Audit) GetOrdered() bool {
+	if x != nil {
+		return x.Ordered
+	}
+	return false
+}
+
+// Tie is an audit that the copies answered in several ways, of which none prevailed.
+type Tie struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Checkpoint    uint64                 `protobuf:"varint,1,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	Start         []byte                 `protobuf:"bytes,2,opt,name=start,proto3" json:"start,omitempty"`
+	Claims        []*Tie_Claim           `protobuf:"bytes,3,rep,name=claims,proto3" json:"claims,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Tie) Reset() {
+	*x = Tie{}
+	mi := &file_internal_core_wire_wire_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Tie) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Tie) ProtoMessage() {}
+
+func (x *Tie) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_wire_wire_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Tie.ProtoReflect.Descriptor instead.
+func (*Tie) Descriptor() ([]byte, []int) {
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Tie) GetCheckpoint() uint64 {
+	if x != nil {
+		return x.Checkpoint
+	}
+	return 0
+}
+
+func (x *Tie) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *Tie) GetClaims() []*Tie_Claim {
+	if x != nil {
+		return x.Claims
+	}
+	return nil
+}
+
 type Ejection struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Executor    string                 `protobuf:"bytes,1,opt,name=executor,proto3" json:"executor,omitempty"`
@@ -2336,7 +2423,7 @@ type Ejection struct {
 
 func (x *Ejection) Reset() {
 	*x = Ejection{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[17]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2348,7 +2435,7 @@ func (x *Ejection) String() string {
 func (*Ejection) ProtoMessage() {}
 
 func (x *Ejection) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[17]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2361,7 +2448,7 @@ func (x *Ejection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ejection.ProtoReflect.Descriptor instead.
 func (*Ejection) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{17}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Ejection) GetExecutor() string {
@@ -2467,7 +2554,7 @@ type Evidence struct {
 
 func (x *Evidence) Reset() {
 	*x = Evidence{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[18]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2479,7 +2566,7 @@ func (x *Evidence) String() string {
 func (*Evidence) ProtoMessage() {}
 
 func (x *Evidence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[18]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2492,7 +2579,7 @@ func (x *Evidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evidence.ProtoReflect.Descriptor instead.
 func (*Evidence) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{18}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Evidence) GetStatement() *Statement {
@@ -2519,7 +2606,7 @@ type Restoration struct {
 
 func (x *Restoration) Reset() {
 	*x = Restoration{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[19]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2531,7 +2618,7 @@ func (x *Restoration) String() string {
 func (*Restoration) ProtoMessage() {}
 
 func (x *Restoration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[19]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2544,7 +2631,7 @@ func (x *Restoration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restoration.ProtoReflect.Descriptor instead.
 func (*Restoration) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{19}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Restoration) GetSerial() uint64 {
@@ -2596,14 +2683,16 @@ type State struct {
 	// The last round that the recovery took from those folders.
 	RecoveredThrough uint64 `protobuf:"varint,91,opt,name=recovered_through,json=recoveredThrough,proto3" json:"recovered_through,omitempty"`
 	// That of the last round.
-	UnprovenMs    uint32 `protobuf:"varint,170,opt,name=unproven_ms,json=unprovenMs,proto3" json:"unproven_ms,omitempty"`
+	UnprovenMs uint32 `protobuf:"varint,170,opt,name=unproven_ms,json=unprovenMs,proto3" json:"unproven_ms,omitempty"`
+	// While there is one, no store is deleted.
+	Ties          []*Tie `protobuf:"bytes,230,rep,name=ties,proto3" json:"ties,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
 	*x = State{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[20]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2615,7 +2704,7 @@ func (x *State) String() string {
 func (*State) ProtoMessage() {}
 
 func (x *State) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[20]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2628,7 +2717,7 @@ func (x *State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{20}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *State) GetRound() uint64 {
@@ -2785,6 +2874,13 @@ func (x *State) GetUnprovenMs() uint32 {
 	return 0
 }
 
+func (x *State) GetTies() []*Tie {
+	if x != nil {
+		return x.Ties
+	}
+	return nil
+}
+
 // StateCopy is the part of the monitors' state that no checkpoint or journal
 // holds. Executors keep it, so that it outlives the monitors' disks.
 type StateCopy struct {
@@ -2799,7 +2895,7 @@ type StateCopy struct {
 
 func (x *StateCopy) Reset() {
 	*x = StateCopy{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[21]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2811,7 +2907,7 @@ func (x *StateCopy) String() string {
 func (*StateCopy) ProtoMessage() {}
 
 func (x *StateCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[21]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2824,7 +2920,7 @@ func (x *StateCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateCopy.ProtoReflect.Descriptor instead.
 func (*StateCopy) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{21}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *StateCopy) GetState() []byte {
@@ -2853,7 +2949,7 @@ type KeptState struct {
 
 func (x *KeptState) Reset() {
 	*x = KeptState{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[22]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2865,7 +2961,7 @@ func (x *KeptState) String() string {
 func (*KeptState) ProtoMessage() {}
 
 func (x *KeptState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[22]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2878,7 +2974,7 @@ func (x *KeptState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptState.ProtoReflect.Descriptor instead.
 func (*KeptState) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{22}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *KeptState) GetCopy() *StateCopy {
@@ -2914,7 +3010,7 @@ type Sentence struct {
 
 func (x *Sentence) Reset() {
 	*x = Sentence{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[23]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2926,7 +3022,7 @@ func (x *Sentence) String() string {
 func (*Sentence) ProtoMessage() {}
 
 func (x *Sentence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[23]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2939,7 +3035,7 @@ func (x *Sentence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sentence.ProtoReflect.Descriptor instead.
 func (*Sentence) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{23}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Sentence) GetId() string {
@@ -3001,7 +3097,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[24]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3013,7 +3109,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[24]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3026,7 +3122,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{24}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Counters) GetReads() uint64 {
@@ -3092,7 +3188,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[25]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3104,7 +3200,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[25]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3117,7 +3213,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{25}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Delivery) GetNumber() uint64 {
@@ -3189,7 +3285,7 @@ type Preview struct {
 
 func (x *Preview) Reset() {
 	*x = Preview{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[26]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3201,7 +3297,7 @@ func (x *Preview) String() string {
 func (*Preview) ProtoMessage() {}
 
 func (x *Preview) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[26]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3214,7 +3310,7 @@ func (x *Preview) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Preview.ProtoReflect.Descriptor instead.
 func (*Preview) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{26}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Preview) GetNumber() uint64 {
@@ -3252,7 +3348,7 @@ type Deliveries struct {
 
 func (x *Deliveries) Reset() {
 	*x = Deliveries{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[27]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3264,7 +3360,7 @@ func (x *Deliveries) String() string {
 func (*Deliveries) ProtoMessage() {}
 
 func (x *Deliveries) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[27]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3277,7 +3373,7 @@ func (x *Deliveries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deliveries.ProtoReflect.Descriptor instead.
 func (*Deliveries) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{27}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Deliveries) GetDeliveries() []*Delivery {
@@ -3319,7 +3415,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[28]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3331,7 +3427,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[28]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3344,7 +3440,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{28}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Position) GetTerm() uint64 {
@@ -3375,7 +3471,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[29]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3387,7 +3483,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[29]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3400,7 +3496,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{29}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Reply) GetBundle() uint64 {
@@ -3443,7 +3539,7 @@ type Replies struct {
 
 func (x *Replies) Reset() {
 	*x = Replies{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[30]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3455,7 +3551,7 @@ func (x *Replies) String() string {
 func (*Replies) ProtoMessage() {}
 
 func (x *Replies) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[30]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3468,7 +3564,7 @@ func (x *Replies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replies.ProtoReflect.Descriptor instead.
 func (*Replies) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{30}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Replies) GetGateway() string {
@@ -3505,7 +3601,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[31]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3517,7 +3613,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[31]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3530,7 +3626,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{31}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Relay) GetExecutor() string {
@@ -3574,7 +3670,7 @@ type Dispute struct {
 
 func (x *Dispute) Reset() {
 	*x = Dispute{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[32]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3586,7 +3682,7 @@ func (x *Dispute) String() string {
 func (*Dispute) ProtoMessage() {}
 
 func (x *Dispute) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[32]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3599,7 +3695,7 @@ func (x *Dispute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dispute.ProtoReflect.Descriptor instead.
 func (*Dispute) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{32}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Dispute) GetRound() uint64 {
@@ -3640,7 +3736,7 @@ type Statement struct {
 
 func (x *Statement) Reset() {
 	*x = Statement{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[33]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3652,7 +3748,7 @@ func (x *Statement) String() string {
 func (*Statement) ProtoMessage() {}
 
 func (x *Statement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[33]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3665,7 +3761,7 @@ func (x *Statement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Statement.ProtoReflect.Descriptor instead.
 func (*Statement) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{33}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Statement) GetKind() Statement_Kind {
@@ -3729,7 +3825,7 @@ type Vote struct {
 
 func (x *Vote) Reset() {
 	*x = Vote{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[34]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3741,7 +3837,7 @@ func (x *Vote) String() string {
 func (*Vote) ProtoMessage() {}
 
 func (x *Vote) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[34]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3754,7 +3850,7 @@ func (x *Vote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vote.ProtoReflect.Descriptor instead.
 func (*Vote) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{34}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Vote) GetStatement() *Statement {
@@ -3787,7 +3883,7 @@ type Reports struct {
 
 func (x *Reports) Reset() {
 	*x = Reports{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[35]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3799,7 +3895,7 @@ func (x *Reports) String() string {
 func (*Reports) ProtoMessage() {}
 
 func (x *Reports) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[35]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3812,7 +3908,7 @@ func (x *Reports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reports.ProtoReflect.Descriptor instead.
 func (*Reports) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{35}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Reports) GetTimers() []uint64 {
@@ -3848,14 +3944,16 @@ type Complaint struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Statements []*Statement           `protobuf:"bytes,1,rep,name=statements,proto3" json:"statements,omitempty"`
 	// A statement that its signer sent with bytes that do not have its digest.
-	Belied        *Statement `protobuf:"bytes,2,opt,name=belied,proto3" json:"belied,omitempty"`
+	Belied *Statement `protobuf:"bytes,2,opt,name=belied,proto3" json:"belied,omitempty"`
+	// The question that the statements of kind RANGE answer.
+	Range         *RangeRequest `protobuf:"bytes,230,opt,name=range,proto3" json:"range,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Complaint) Reset() {
 	*x = Complaint{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[36]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3867,7 +3965,7 @@ func (x *Complaint) String() string {
 func (*Complaint) ProtoMessage() {}
 
 func (x *Complaint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[36]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3880,7 +3978,7 @@ func (x *Complaint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Complaint.ProtoReflect.Descriptor instead.
 func (*Complaint) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{36}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Complaint) GetStatements() []*Statement {
@@ -3893,6 +3991,13 @@ func (x *Complaint) GetStatements() []*Statement {
 func (x *Complaint) GetBelied() *Statement {
 	if x != nil {
 		return x.Belied
+	}
+	return nil
+}
+
+func (x *Complaint) GetRange() *RangeRequest {
+	if x != nil {
+		return x.Range
 	}
 	return nil
 }
@@ -3926,7 +4031,7 @@ type Status struct {
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[37]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3938,7 +4043,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[37]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3951,7 +4056,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{37}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Status) GetPhase() Status_Phase {
@@ -4058,7 +4163,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[38]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4070,7 +4175,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[38]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4083,7 +4188,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{38}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Progress) GetShare() float64 {
@@ -4124,7 +4229,7 @@ type CheckpointRequest struct {
 
 func (x *CheckpointRequest) Reset() {
 	*x = CheckpointRequest{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[39]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4136,7 +4241,7 @@ func (x *CheckpointRequest) String() string {
 func (*CheckpointRequest) ProtoMessage() {}
 
 func (x *CheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[39]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4149,7 +4254,7 @@ func (x *CheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointRequest.ProtoReflect.Descriptor instead.
 func (*CheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{39}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *CheckpointRequest) GetNumber() uint64 {
@@ -4180,7 +4285,7 @@ type CheckpointPart struct {
 
 func (x *CheckpointPart) Reset() {
 	*x = CheckpointPart{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[40]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4192,7 +4297,7 @@ func (x *CheckpointPart) String() string {
 func (*CheckpointPart) ProtoMessage() {}
 
 func (x *CheckpointPart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[40]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4205,7 +4310,7 @@ func (x *CheckpointPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointPart.ProtoReflect.Descriptor instead.
 func (*CheckpointPart) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{40}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *CheckpointPart) GetNumber() uint64 {
@@ -4258,7 +4363,7 @@ type RangeRequest struct {
 
 func (x *RangeRequest) Reset() {
 	*x = RangeRequest{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[41]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4270,7 +4375,7 @@ func (x *RangeRequest) String() string {
 func (*RangeRequest) ProtoMessage() {}
 
 func (x *RangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[41]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4283,7 +4388,7 @@ func (x *RangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeRequest.ProtoReflect.Descriptor instead.
 func (*RangeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{41}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *RangeRequest) GetCheckpoint() uint64 {
@@ -4335,7 +4440,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[42]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4347,7 +4452,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[42]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4360,7 +4465,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{42}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Range) GetRequest() *RangeRequest {
@@ -4401,7 +4506,7 @@ type HeadRequest struct {
 
 func (x *HeadRequest) Reset() {
 	*x = HeadRequest{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[43]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4413,7 +4518,7 @@ func (x *HeadRequest) String() string {
 func (*HeadRequest) ProtoMessage() {}
 
 func (x *HeadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[43]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4426,7 +4531,7 @@ func (x *HeadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadRequest.ProtoReflect.Descriptor instead.
 func (*HeadRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{43}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *HeadRequest) GetNonce() uint64 {
@@ -4450,7 +4555,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[44]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4462,7 +4567,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[44]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4475,7 +4580,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{44}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Head) GetNonce() uint64 {
@@ -4520,7 +4625,7 @@ type ClockProbe struct {
 
 func (x *ClockProbe) Reset() {
 	*x = ClockProbe{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[45]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4532,7 +4637,7 @@ func (x *ClockProbe) String() string {
 func (*ClockProbe) ProtoMessage() {}
 
 func (x *ClockProbe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[45]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4545,7 +4650,7 @@ func (x *ClockProbe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockProbe.ProtoReflect.Descriptor instead.
 func (*ClockProbe) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{45}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ClockProbe) GetSerial() uint64 {
@@ -4582,7 +4687,7 @@ type Reading struct {
 
 func (x *Reading) Reset() {
 	*x = Reading{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[46]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4594,7 +4699,7 @@ func (x *Reading) String() string {
 func (*Reading) ProtoMessage() {}
 
 func (x *Reading) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[46]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4607,7 +4712,7 @@ func (x *Reading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reading.ProtoReflect.Descriptor instead.
 func (*Reading) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{46}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Reading) GetSerial() uint64 {
@@ -4651,7 +4756,7 @@ type Ping struct {
 
 func (x *Ping) Reset() {
 	*x = Ping{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[47]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4663,7 +4768,7 @@ func (x *Ping) String() string {
 func (*Ping) ProtoMessage() {}
 
 func (x *Ping) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[47]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4676,7 +4781,7 @@ func (x *Ping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ping.ProtoReflect.Descriptor instead.
 func (*Ping) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{47}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Ping) GetSentAt() int64 {
@@ -4703,7 +4808,7 @@ type Echo struct {
 
 func (x *Echo) Reset() {
 	*x = Echo{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[48]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4715,7 +4820,7 @@ func (x *Echo) String() string {
 func (*Echo) ProtoMessage() {}
 
 func (x *Echo) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[48]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4728,7 +4833,7 @@ func (x *Echo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Echo.ProtoReflect.Descriptor instead.
 func (*Echo) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{48}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Echo) GetSentAt() int64 {
@@ -4751,7 +4856,7 @@ type Fitness struct {
 
 func (x *Fitness) Reset() {
 	*x = Fitness{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[49]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4763,7 +4868,7 @@ func (x *Fitness) String() string {
 func (*Fitness) ProtoMessage() {}
 
 func (x *Fitness) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[49]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4776,7 +4881,7 @@ func (x *Fitness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fitness.ProtoReflect.Descriptor instead.
 func (*Fitness) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{49}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Fitness) GetReaches() []string {
@@ -4808,7 +4913,7 @@ type Inquiry struct {
 
 func (x *Inquiry) Reset() {
 	*x = Inquiry{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[50]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4820,7 +4925,7 @@ func (x *Inquiry) String() string {
 func (*Inquiry) ProtoMessage() {}
 
 func (x *Inquiry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[50]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4833,7 +4938,7 @@ func (x *Inquiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inquiry.ProtoReflect.Descriptor instead.
 func (*Inquiry) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{50}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Inquiry) GetLife() uint64 {
@@ -4874,7 +4979,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[51]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4886,7 +4991,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[51]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4899,7 +5004,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{51}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Standing) GetLife() uint64 {
@@ -4963,7 +5068,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[52]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4975,7 +5080,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[52]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4988,7 +5093,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{52}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Membership) GetStep() Membership_Step {
@@ -5017,7 +5122,7 @@ type Processes struct {
 
 func (x *Processes) Reset() {
 	*x = Processes{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[53]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5029,7 +5134,7 @@ func (x *Processes) String() string {
 func (*Processes) ProtoMessage() {}
 
 func (x *Processes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[53]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5042,7 +5147,7 @@ func (x *Processes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Processes.ProtoReflect.Descriptor instead.
 func (*Processes) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{53}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Processes) GetProcesses() []*Process {
@@ -5075,7 +5180,7 @@ type Custody struct {
 
 func (x *Custody) Reset() {
 	*x = Custody{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[54]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5087,7 +5192,7 @@ func (x *Custody) String() string {
 func (*Custody) ProtoMessage() {}
 
 func (x *Custody) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[54]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5100,7 +5205,7 @@ func (x *Custody) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Custody.ProtoReflect.Descriptor instead.
 func (*Custody) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{54}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Custody) GetAskedAt() int64 {
@@ -5142,7 +5247,7 @@ type Reach struct {
 
 func (x *Reach) Reset() {
 	*x = Reach{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[55]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5154,7 +5259,7 @@ func (x *Reach) String() string {
 func (*Reach) ProtoMessage() {}
 
 func (x *Reach) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[55]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5167,7 +5272,7 @@ func (x *Reach) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reach.ProtoReflect.Descriptor instead.
 func (*Reach) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{55}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Reach) GetCertified() uint64 {
@@ -5226,7 +5331,7 @@ type Process struct {
 
 func (x *Process) Reset() {
 	*x = Process{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[56]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5238,7 +5343,7 @@ func (x *Process) String() string {
 func (*Process) ProtoMessage() {}
 
 func (x *Process) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[56]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5251,7 +5356,7 @@ func (x *Process) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Process.ProtoReflect.Descriptor instead.
 func (*Process) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{56}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Process) GetId() string {
@@ -5434,7 +5539,7 @@ type View struct {
 
 func (x *View) Reset() {
 	*x = View{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[57]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5446,7 +5551,7 @@ func (x *View) String() string {
 func (*View) ProtoMessage() {}
 
 func (x *View) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[57]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5459,7 +5564,7 @@ func (x *View) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use View.ProtoReflect.Descriptor instead.
 func (*View) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{57}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *View) GetTerm() uint64 {
@@ -5645,7 +5750,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[58]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5657,7 +5762,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[58]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5670,7 +5775,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{58}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Member) GetId() string {
@@ -5755,7 +5860,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[59]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5767,7 +5872,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[59]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5780,7 +5885,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{59}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *History) GetEjections() []*Ejection {
@@ -5815,7 +5920,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[60]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5827,7 +5932,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[60]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5840,7 +5945,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{60}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Command) GetId() uint64 {
@@ -5896,7 +6001,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[61]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5908,7 +6013,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[61]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5921,7 +6026,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{61}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Outcome) GetId() uint64 {
@@ -5957,7 +6062,7 @@ type JournalEntry struct {
 
 func (x *JournalEntry) Reset() {
 	*x = JournalEntry{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[62]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5969,7 +6074,7 @@ func (x *JournalEntry) String() string {
 func (*JournalEntry) ProtoMessage() {}
 
 func (x *JournalEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[62]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5982,7 +6087,7 @@ func (x *JournalEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JournalEntry.ProtoReflect.Descriptor instead.
 func (*JournalEntry) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{62}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *JournalEntry) GetNumber() uint64 {
@@ -6030,6 +6135,66 @@ func (x *JournalEntry) GetReplies() []byte {
 func (x *JournalEntry) GetSignature() []byte {
 	if x != nil {
 		return x.Signature
+	}
+	return nil
+}
+
+type Tie_Claim struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Executor      string                 `protobuf:"bytes,1,opt,name=executor,proto3" json:"executor,omitempty"`
+	Incarnation   uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Answer        []byte                 `protobuf:"bytes,3,opt,name=answer,proto3" json:"answer,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Tie_Claim) Reset() {
+	*x = Tie_Claim{}
+	mi := &file_internal_core_wire_wire_proto_msgTypes[64]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Tie_Claim) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Tie_Claim) ProtoMessage() {}
+
+func (x *Tie_Claim) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_wire_wire_proto_msgTypes[64]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Tie_Claim.ProtoReflect.Descriptor instead.
+func (*Tie_Claim) Descriptor() ([]byte, []int) {
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{17, 0}
+}
+
+func (x *Tie_Claim) GetExecutor() string {
+	if x != nil {
+		return x.Executor
+	}
+	return ""
+}
+
+func (x *Tie_Claim) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *Tie_Claim) GetAnswer() []byte {
+	if x != nil {
+		return x.Answer
 	}
 	return nil
 }
@@ -6141,7 +6306,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x06voided\x18\t \x01(\x04R\x06voided\x12\x14\n" +
 	"\x05rules\x18P \x01(\rR\x05rules\x12 \n" +
 	"\vunproven_ms\x18\xaa\x01 \x01(\rR\n" +
-	"unprovenMs\"\xeb\x04\n" +
+	"unprovenMs\"\xab\x05\n" +
 	"\aControl\x126\n" +
 	"\acertify\x18\x01 \x01(\v2\x1c.ledgerline.wire.CertificateR\acertify\x127\n" +
 	"\tejections\x18\x02 \x03(\v2\x19.ledgerline.wire.EjectionR\tejections\x12\x10\n" +
@@ -6160,7 +6325,9 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\n" +
 	"promotions\x18\x96\x01 \x03(\v2\x1a.ledgerline.wire.PromotionR\n" +
 	"promotions\x12$\n" +
-	"\rkeeps_process\x18\x9f\x01 \x01(\bR\fkeepsProcessB\n" +
+	"\rkeeps_process\x18\x9f\x01 \x01(\bR\fkeepsProcess\x12'\n" +
+	"\x03tie\x18\xe6\x01 \x01(\v2\x14.ledgerline.wire.TieR\x03tie\x12\x15\n" +
+	"\x05untie\x18\xe7\x01 \x01(\x04R\x05untieB\n" +
 	"\n" +
 	"\b_trustedB\x0e\n" +
 	"\f_quarantined\";\n" +
@@ -6197,10 +6364,21 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x05rules\x18P \x01(\rR\x05rules\x12\x1c\n" +
 	"\tsignature\x18Z \x01(\fR\tsignature\"P\n" +
 	"\fCertificates\x12@\n" +
-	"\fcertificates\x18\x01 \x03(\v2\x1c.ledgerline.wire.CertificateR\fcertificates\"1\n" +
+	"\fcertificates\x18\x01 \x03(\v2\x1c.ledgerline.wire.CertificateR\fcertificates\"L\n" +
 	"\x05Audit\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x12\n" +
-	"\x04seed\x18\x02 \x01(\x04R\x04seed\"\xa7\x04\n" +
+	"\x04seed\x18\x02 \x01(\x04R\x04seed\x12\x19\n" +
+	"\aordered\x18\xe6\x01 \x01(\bR\aordered\"\xce\x01\n" +
+	"\x03Tie\x12\x1e\n" +
+	"\n" +
+	"checkpoint\x18\x01 \x01(\x04R\n" +
+	"checkpoint\x12\x14\n" +
+	"\x05start\x18\x02 \x01(\fR\x05start\x122\n" +
+	"\x06claims\x18\x03 \x03(\v2\x1a.ledgerline.wire.Tie.ClaimR\x06claims\x1a]\n" +
+	"\x05Claim\x12\x1a\n" +
+	"\bexecutor\x18\x01 \x01(\tR\bexecutor\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x16\n" +
+	"\x06answer\x18\x03 \x01(\fR\x06answer\"\xa7\x04\n" +
 	"\bEjection\x12\x1a\n" +
 	"\bexecutor\x18\x01 \x01(\tR\bexecutor\x12\x18\n" +
 	"\avariant\x18\x02 \x01(\tR\avariant\x12 \n" +
@@ -6234,7 +6412,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\vRestoration\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x1f\n" +
 	"\vrestored_ms\x18\x02 \x01(\rR\n" +
-	"restoredMs\"\xab\x06\n" +
+	"restoredMs\"\xd6\x06\n" +
 	"\x05State\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x1b\n" +
@@ -6262,7 +6440,8 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\frecovered_at\x18Z \x01(\x04R\vrecoveredAt\x12+\n" +
 	"\x11recovered_through\x18[ \x01(\x04R\x10recoveredThrough\x12 \n" +
 	"\vunproven_ms\x18\xaa\x01 \x01(\rR\n" +
-	"unprovenMs\"?\n" +
+	"unprovenMs\x12)\n" +
+	"\x04ties\x18\xe6\x01 \x03(\v2\x14.ledgerline.wire.TieR\x04ties\"?\n" +
 	"\tStateCopy\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\fR\x05state\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\"W\n" +
@@ -6350,12 +6529,13 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\vwants_purge\x18\x02 \x01(\bR\n" +
 	"wantsPurge\x12\x18\n" +
 	"\aentropy\x18\x03 \x01(\fR\aentropy\x12*\n" +
-	"\x10reported_through\x18\xa0\x01 \x01(\x04R\x0freportedThrough\"{\n" +
+	"\x10reported_through\x18\xa0\x01 \x01(\x04R\x0freportedThrough\"\xb1\x01\n" +
 	"\tComplaint\x12:\n" +
 	"\n" +
 	"statements\x18\x01 \x03(\v2\x1a.ledgerline.wire.StatementR\n" +
 	"statements\x122\n" +
-	"\x06belied\x18\x02 \x01(\v2\x1a.ledgerline.wire.StatementR\x06belied\"\xb3\x04\n" +
+	"\x06belied\x18\x02 \x01(\v2\x1a.ledgerline.wire.StatementR\x06belied\x124\n" +
+	"\x05range\x18\xe6\x01 \x01(\v2\x1d.ledgerline.wire.RangeRequestR\x05range\"\xb3\x04\n" +
 	"\x06Status\x123\n" +
 	"\x05phase\x18\x01 \x01(\x0e2\x1d.ledgerline.wire.Status.PhaseR\x05phase\x12\x18\n" +
 	"\aapplied\x18\x02 \x01(\x04R\aapplied\x124\n" +
@@ -6591,7 +6771,7 @@ func file_internal_core_wire_wire_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_wire_wire_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_internal_core_wire_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 63)
+var file_internal_core_wire_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 65)
 var file_internal_core_wire_wire_proto_goTypes = []any{
 	(Refusal_Reason)(0),       // 0: ledgerline.wire.Refusal.Reason
 	(Ejection_Reason)(0),      // 1: ledgerline.wire.Ejection.Reason
@@ -6617,156 +6797,162 @@ var file_internal_core_wire_wire_proto_goTypes = []any{
 	(*Certificate)(nil),       // 21: ledgerline.wire.Certificate
 	(*Certificates)(nil),      // 22: ledgerline.wire.Certificates
 	(*Audit)(nil),             // 23: ledgerline.wire.Audit
-	(*Ejection)(nil),          // 24: ledgerline.wire.Ejection
-	(*Evidence)(nil),          // 25: ledgerline.wire.Evidence
-	(*Restoration)(nil),       // 26: ledgerline.wire.Restoration
-	(*State)(nil),             // 27: ledgerline.wire.State
-	(*StateCopy)(nil),         // 28: ledgerline.wire.StateCopy
-	(*KeptState)(nil),         // 29: ledgerline.wire.KeptState
-	(*Sentence)(nil),          // 30: ledgerline.wire.Sentence
-	(*Counters)(nil),          // 31: ledgerline.wire.Counters
-	(*Delivery)(nil),          // 32: ledgerline.wire.Delivery
-	(*Preview)(nil),           // 33: ledgerline.wire.Preview
-	(*Deliveries)(nil),        // 34: ledgerline.wire.Deliveries
-	(*Position)(nil),          // 35: ledgerline.wire.Position
-	(*Reply)(nil),             // 36: ledgerline.wire.Reply
-	(*Replies)(nil),           // 37: ledgerline.wire.Replies
-	(*Relay)(nil),             // 38: ledgerline.wire.Relay
-	(*Dispute)(nil),           // 39: ledgerline.wire.Dispute
-	(*Statement)(nil),         // 40: ledgerline.wire.Statement
-	(*Vote)(nil),              // 41: ledgerline.wire.Vote
-	(*Reports)(nil),           // 42: ledgerline.wire.Reports
-	(*Complaint)(nil),         // 43: ledgerline.wire.Complaint
-	(*Status)(nil),            // 44: ledgerline.wire.Status
-	(*Progress)(nil),          // 45: ledgerline.wire.Progress
-	(*CheckpointRequest)(nil), // 46: ledgerline.wire.CheckpointRequest
-	(*CheckpointPart)(nil),    // 47: ledgerline.wire.CheckpointPart
-	(*RangeRequest)(nil),      // 48: ledgerline.wire.RangeRequest
-	(*Range)(nil),             // 49: ledgerline.wire.Range
-	(*HeadRequest)(nil),       // 50: ledgerline.wire.HeadRequest
-	(*Head)(nil),              // 51: ledgerline.wire.Head
-	(*ClockProbe)(nil),        // 52: ledgerline.wire.ClockProbe
-	(*Reading)(nil),           // 53: ledgerline.wire.Reading
-	(*Ping)(nil),              // 54: ledgerline.wire.Ping
-	(*Echo)(nil),              // 55: ledgerline.wire.Echo
-	(*Fitness)(nil),           // 56: ledgerline.wire.Fitness
-	(*Inquiry)(nil),           // 57: ledgerline.wire.Inquiry
-	(*Standing)(nil),          // 58: ledgerline.wire.Standing
-	(*Membership)(nil),        // 59: ledgerline.wire.Membership
-	(*Processes)(nil),         // 60: ledgerline.wire.Processes
-	(*Custody)(nil),           // 61: ledgerline.wire.Custody
-	(*Reach)(nil),             // 62: ledgerline.wire.Reach
-	(*Process)(nil),           // 63: ledgerline.wire.Process
-	(*View)(nil),              // 64: ledgerline.wire.View
-	(*Member)(nil),            // 65: ledgerline.wire.Member
-	(*History)(nil),           // 66: ledgerline.wire.History
-	(*Command)(nil),           // 67: ledgerline.wire.Command
-	(*Outcome)(nil),           // 68: ledgerline.wire.Outcome
-	(*JournalEntry)(nil),      // 69: ledgerline.wire.JournalEntry
+	(*Tie)(nil),               // 24: ledgerline.wire.Tie
+	(*Ejection)(nil),          // 25: ledgerline.wire.Ejection
+	(*Evidence)(nil),          // 26: ledgerline.wire.Evidence
+	(*Restoration)(nil),       // 27: ledgerline.wire.Restoration
+	(*State)(nil),             // 28: ledgerline.wire.State
+	(*StateCopy)(nil),         // 29: ledgerline.wire.StateCopy
+	(*KeptState)(nil),         // 30: ledgerline.wire.KeptState
+	(*Sentence)(nil),          // 31: ledgerline.wire.Sentence
+	(*Counters)(nil),          // 32: ledgerline.wire.Counters
+	(*Delivery)(nil),          // 33: ledgerline.wire.Delivery
+	(*Preview)(nil),           // 34: ledgerline.wire.Preview
+	(*Deliveries)(nil),        // 35: ledgerline.wire.Deliveries
+	(*Position)(nil),          // 36: ledgerline.wire.Position
+	(*Reply)(nil),             // 37: ledgerline.wire.Reply
+	(*Replies)(nil),           // 38: ledgerline.wire.Replies
+	(*Relay)(nil),             // 39: ledgerline.wire.Relay
+	(*Dispute)(nil),           // 40: ledgerline.wire.Dispute
+	(*Statement)(nil),         // 41: ledgerline.wire.Statement
+	(*Vote)(nil),              // 42: ledgerline.wire.Vote
+	(*Reports)(nil),           // 43: ledgerline.wire.Reports
+	(*Complaint)(nil),         // 44: ledgerline.wire.Complaint
+	(*Status)(nil),            // 45: ledgerline.wire.Status
+	(*Progress)(nil),          // 46: ledgerline.wire.Progress
+	(*CheckpointRequest)(nil), // 47: ledgerline.wire.CheckpointRequest
+	(*CheckpointPart)(nil),    // 48: ledgerline.wire.CheckpointPart
+	(*RangeRequest)(nil),      // 49: ledgerline.wire.RangeRequest
+	(*Range)(nil),             // 50: ledgerline.wire.Range
+	(*HeadRequest)(nil),       // 51: ledgerline.wire.HeadRequest
+	(*Head)(nil),              // 52: ledgerline.wire.Head
+	(*ClockProbe)(nil),        // 53: ledgerline.wire.ClockProbe
+	(*Reading)(nil),           // 54: ledgerline.wire.Reading
+	(*Ping)(nil),              // 55: ledgerline.wire.Ping
+	(*Echo)(nil),              // 56: ledgerline.wire.Echo
+	(*Fitness)(nil),           // 57: ledgerline.wire.Fitness
+	(*Inquiry)(nil),           // 58: ledgerline.wire.Inquiry
+	(*Standing)(nil),          // 59: ledgerline.wire.Standing
+	(*Membership)(nil),        // 60: ledgerline.wire.Membership
+	(*Processes)(nil),         // 61: ledgerline.wire.Processes
+	(*Custody)(nil),           // 62: ledgerline.wire.Custody
+	(*Reach)(nil),             // 63: ledgerline.wire.Reach
+	(*Process)(nil),           // 64: ledgerline.wire.Process
+	(*View)(nil),              // 65: ledgerline.wire.View
+	(*Member)(nil),            // 66: ledgerline.wire.Member
+	(*History)(nil),           // 67: ledgerline.wire.History
+	(*Command)(nil),           // 68: ledgerline.wire.Command
+	(*Outcome)(nil),           // 69: ledgerline.wire.Outcome
+	(*JournalEntry)(nil),      // 70: ledgerline.wire.JournalEntry
+	(*Tie_Claim)(nil),         // 71: ledgerline.wire.Tie.Claim
 }
 var file_internal_core_wire_wire_proto_depIdxs = []int32{
-	52, // 0: ledgerline.wire.Message.clock_probe:type_name -> ledgerline.wire.ClockProbe
-	53, // 1: ledgerline.wire.Message.reading:type_name -> ledgerline.wire.Reading
-	57, // 2: ledgerline.wire.Message.inquiry:type_name -> ledgerline.wire.Inquiry
-	58, // 3: ledgerline.wire.Message.standing:type_name -> ledgerline.wire.Standing
-	9,  // 4: ledgerline.wire.Message.submission:type_name -> ledgerline.wire.Submission
-	39, // 5: ledgerline.wire.Message.dispute:type_name -> ledgerline.wire.Dispute
-	67, // 6: ledgerline.wire.Message.command:type_name -> ledgerline.wire.Command
-	64, // 7: ledgerline.wire.Message.view:type_name -> ledgerline.wire.View
-	66, // 8: ledgerline.wire.Message.history:type_name -> ledgerline.wire.History
-	15, // 9: ledgerline.wire.Message.refusal:type_name -> ledgerline.wire.Refusal
-	38, // 10: ledgerline.wire.Message.relay:type_name -> ledgerline.wire.Relay
-	68, // 11: ledgerline.wire.Message.outcome:type_name -> ledgerline.wire.Outcome
-	34, // 12: ledgerline.wire.Message.deliveries:type_name -> ledgerline.wire.Deliveries
-	22, // 13: ledgerline.wire.Message.certificates:type_name -> ledgerline.wire.Certificates
-	28, // 14: ledgerline.wire.Message.state_copy:type_name -> ledgerline.wire.StateCopy
-	14, // 15: ledgerline.wire.Message.spared:type_name -> ledgerline.wire.Spared
-	44, // 16: ledgerline.wire.Message.status:type_name -> ledgerline.wire.Status
-	41, // 17: ledgerline.wire.Message.vote:type_name -> ledgerline.wire.Vote
-	40, // 18: ledgerline.wire.Message.statement:type_name -> ledgerline.wire.Statement
-	42, // 19: ledgerline.wire.Message.reports:type_name -> ledgerline.wire.Reports
-	43, // 20: ledgerline.wire.Message.complaint:type_name -> ledgerline.wire.Complaint
-	37, // 21: ledgerline.wire.Message.replies:type_name -> ledgerline.wire.Replies
-	46, // 22: ledgerline.wire.Message.checkpoint_request:type_name -> ledgerline.wire.CheckpointRequest
-	47, // 23: ledgerline.wire.Message.checkpoint_part:type_name -> ledgerline.wire.CheckpointPart
-	48, // 24: ledgerline.wire.Message.range_request:type_name -> ledgerline.wire.RangeRequest
-	49, // 25: ledgerline.wire.Message.range:type_name -> ledgerline.wire.Range
-	60, // 26: ledgerline.wire.Message.processes:type_name -> ledgerline.wire.Processes
-	61, // 27: ledgerline.wire.Message.custody:type_name -> ledgerline.wire.Custody
-	50, // 28: ledgerline.wire.Message.head_request:type_name -> ledgerline.wire.HeadRequest
-	51, // 29: ledgerline.wire.Message.head:type_name -> ledgerline.wire.Head
-	54, // 30: ledgerline.wire.Message.ping:type_name -> ledgerline.wire.Ping
-	55, // 31: ledgerline.wire.Message.echo:type_name -> ledgerline.wire.Echo
-	8,  // 32: ledgerline.wire.Submission.bundles:type_name -> ledgerline.wire.Bundle
-	11, // 33: ledgerline.wire.Submission.receipt:type_name -> ledgerline.wire.Receipt
-	10, // 34: ledgerline.wire.Submission.callers:type_name -> ledgerline.wire.Callers
-	12, // 35: ledgerline.wire.Receipt.debts:type_name -> ledgerline.wire.Debt
-	0,  // 36: ledgerline.wire.Refusal.reason:type_name -> ledgerline.wire.Refusal.Reason
-	8,  // 37: ledgerline.wire.Round.writes:type_name -> ledgerline.wire.Bundle
-	8,  // 38: ledgerline.wire.Round.reads:type_name -> ledgerline.wire.Bundle
-	17, // 39: ledgerline.wire.Round.control:type_name -> ledgerline.wire.Control
-	21, // 40: ledgerline.wire.Control.certify:type_name -> ledgerline.wire.Certificate
-	24, // 41: ledgerline.wire.Control.ejections:type_name -> ledgerline.wire.Ejection
-	23, // 42: ledgerline.wire.Control.audit:type_name -> ledgerline.wire.Audit
-	19, // 43: ledgerline.wire.Control.seatings:type_name -> ledgerline.wire.Seating
-	26, // 44: ledgerline.wire.Control.restorations:type_name -> ledgerline.wire.Restoration
-	18, // 45: ledgerline.wire.Control.promotions:type_name -> ledgerline.wire.Promotion
-	20, // 46: ledgerline.wire.Seating.seat:type_name -> ledgerline.wire.Seat
-	23, // 47: ledgerline.wire.Certificate.audit:type_name -> ledgerline.wire.Audit
-	21, // 48: ledgerline.wire.Certificates.certificates:type_name -> ledgerline.wire.Certificate
-	1,  // 49: ledgerline.wire.Ejection.reason:type_name -> ledgerline.wire.Ejection.Reason
-	25, // 50: ledgerline.wire.Ejection.evidence:type_name -> ledgerline.wire.Evidence
-	40, // 51: ledgerline.wire.Evidence.statement:type_name -> ledgerline.wire.Statement
-	20, // 52: ledgerline.wire.State.seats:type_name -> ledgerline.wire.Seat
-	30, // 53: ledgerline.wire.State.sentences:type_name -> ledgerline.wire.Sentence
-	21, // 54: ledgerline.wire.State.checkpoints:type_name -> ledgerline.wire.Certificate
-	24, // 55: ledgerline.wire.State.ejections:type_name -> ledgerline.wire.Ejection
-	31, // 56: ledgerline.wire.State.counters:type_name -> ledgerline.wire.Counters
-	59, // 57: ledgerline.wire.State.membership:type_name -> ledgerline.wire.Membership
-	28, // 58: ledgerline.wire.KeptState.copy:type_name -> ledgerline.wire.StateCopy
-	35, // 59: ledgerline.wire.Delivery.position:type_name -> ledgerline.wire.Position
-	32, // 60: ledgerline.wire.Deliveries.deliveries:type_name -> ledgerline.wire.Delivery
-	33, // 61: ledgerline.wire.Deliveries.preview:type_name -> ledgerline.wire.Preview
-	13, // 62: ledgerline.wire.Deliveries.resend:type_name -> ledgerline.wire.Resend
-	36, // 63: ledgerline.wire.Replies.replies:type_name -> ledgerline.wire.Reply
-	40, // 64: ledgerline.wire.Replies.statement:type_name -> ledgerline.wire.Statement
-	36, // 65: ledgerline.wire.Relay.replies:type_name -> ledgerline.wire.Reply
-	40, // 66: ledgerline.wire.Relay.statement:type_name -> ledgerline.wire.Statement
-	40, // 67: ledgerline.wire.Dispute.ballots:type_name -> ledgerline.wire.Statement
-	2,  // 68: ledgerline.wire.Statement.kind:type_name -> ledgerline.wire.Statement.Kind
-	40, // 69: ledgerline.wire.Vote.statement:type_name -> ledgerline.wire.Statement
-	40, // 70: ledgerline.wire.Complaint.statements:type_name -> ledgerline.wire.Statement
-	40, // 71: ledgerline.wire.Complaint.belied:type_name -> ledgerline.wire.Statement
-	3,  // 72: ledgerline.wire.Status.phase:type_name -> ledgerline.wire.Status.Phase
-	40, // 73: ledgerline.wire.Status.holding:type_name -> ledgerline.wire.Statement
-	45, // 74: ledgerline.wire.Status.progress:type_name -> ledgerline.wire.Progress
-	40, // 75: ledgerline.wire.CheckpointPart.statement:type_name -> ledgerline.wire.Statement
-	48, // 76: ledgerline.wire.Range.request:type_name -> ledgerline.wire.RangeRequest
-	40, // 77: ledgerline.wire.Range.statement:type_name -> ledgerline.wire.Statement
-	56, // 78: ledgerline.wire.Ping.fitness:type_name -> ledgerline.wire.Fitness
-	35, // 79: ledgerline.wire.Inquiry.last:type_name -> ledgerline.wire.Position
-	35, // 80: ledgerline.wire.Standing.last:type_name -> ledgerline.wire.Position
-	59, // 81: ledgerline.wire.Standing.change:type_name -> ledgerline.wire.Membership
-	4,  // 82: ledgerline.wire.Membership.step:type_name -> ledgerline.wire.Membership.Step
-	63, // 83: ledgerline.wire.Processes.processes:type_name -> ledgerline.wire.Process
-	30, // 84: ledgerline.wire.Custody.sentences:type_name -> ledgerline.wire.Sentence
-	25, // 85: ledgerline.wire.Custody.holdings:type_name -> ledgerline.wire.Evidence
-	62, // 86: ledgerline.wire.Custody.reach:type_name -> ledgerline.wire.Reach
-	20, // 87: ledgerline.wire.View.seats:type_name -> ledgerline.wire.Seat
-	65, // 88: ledgerline.wire.View.members:type_name -> ledgerline.wire.Member
-	31, // 89: ledgerline.wire.View.counters:type_name -> ledgerline.wire.Counters
-	10, // 90: ledgerline.wire.View.callers:type_name -> ledgerline.wire.Callers
-	5,  // 91: ledgerline.wire.Member.role:type_name -> ledgerline.wire.Member.Role
-	63, // 92: ledgerline.wire.Member.process:type_name -> ledgerline.wire.Process
-	44, // 93: ledgerline.wire.Member.status:type_name -> ledgerline.wire.Status
-	24, // 94: ledgerline.wire.History.ejections:type_name -> ledgerline.wire.Ejection
-	6,  // 95: ledgerline.wire.Command.kind:type_name -> ledgerline.wire.Command.Kind
-	35, // 96: ledgerline.wire.JournalEntry.position:type_name -> ledgerline.wire.Position
-	97, // [97:97] is the sub-list for method output_type
-	97, // [97:97] is the sub-list for method input_type
-	97, // [97:97] is the sub-list for extension type_name
-	97, // [97:97] is the sub-list for extension extendee
-	0,  // [0:97] is the sub-list for field type_name
+	53,  // 0: ledgerline.wire.Message.clock_probe:type_name -> ledgerline.wire.ClockProbe
+	54,  // 1: ledgerline.wire.Message.reading:type_name -> ledgerline.wire.Reading
+	58,  // 2: ledgerline.wire.Message.inquiry:type_name -> ledgerline.wire.Inquiry
+	59,  // 3: ledgerline.wire.Message.standing:type_name -> ledgerline.wire.Standing
+	9,   // 4: ledgerline.wire.Message.submission:type_name -> ledgerline.wire.Submission
+	40,  // 5: ledgerline.wire.Message.dispute:type_name -> ledgerline.wire.Dispute
+	68,  // 6: ledgerline.wire.Message.command:type_name -> ledgerline.wire.Command
+	65,  // 7: ledgerline.wire.Message.view:type_name -> ledgerline.wire.View
+	67,  // 8: ledgerline.wire.Message.history:type_name -> ledgerline.wire.History
+	15,  // 9: ledgerline.wire.Message.refusal:type_name -> ledgerline.wire.Refusal
+	39,  // 10: ledgerline.wire.Message.relay:type_name -> ledgerline.wire.Relay
+	69,  // 11: ledgerline.wire.Message.outcome:type_name -> ledgerline.wire.Outcome
+	35,  // 12: ledgerline.wire.Message.deliveries:type_name -> ledgerline.wire.Deliveries
+	22,  // 13: ledgerline.wire.Message.certificates:type_name -> ledgerline.wire.Certificates
+	29,  // 14: ledgerline.wire.Message.state_copy:type_name -> ledgerline.wire.StateCopy
+	14,  // 15: ledgerline.wire.Message.spared:type_name -> ledgerline.wire.Spared
+	45,  // 16: ledgerline.wire.Message.status:type_name -> ledgerline.wire.Status
+	42,  // 17: ledgerline.wire.Message.vote:type_name -> ledgerline.wire.Vote
+	41,  // 18: ledgerline.wire.Message.statement:type_name -> ledgerline.wire.Statement
+	43,  // 19: ledgerline.wire.Message.reports:type_name -> ledgerline.wire.Reports
+	44,  // 20: ledgerline.wire.Message.complaint:type_name -> ledgerline.wire.Complaint
+	38,  // 21: ledgerline.wire.Message.replies:type_name -> ledgerline.wire.Replies
+	47,  // 22: ledgerline.wire.Message.checkpoint_request:type_name -> ledgerline.wire.CheckpointRequest
+	48,  // 23: ledgerline.wire.Message.checkpoint_part:type_name -> ledgerline.wire.CheckpointPart
+	49,  // 24: ledgerline.wire.Message.range_request:type_name -> ledgerline.wire.RangeRequest
+	50,  // 25: ledgerline.wire.Message.range:type_name -> ledgerline.wire.Range
+	61,  // 26: ledgerline.wire.Message.processes:type_name -> ledgerline.wire.Processes
+	62,  // 27: ledgerline.wire.Message.custody:type_name -> ledgerline.wire.Custody
+	51,  // 28: ledgerline.wire.Message.head_request:type_name -> ledgerline.wire.HeadRequest
+	52,  // 29: ledgerline.wire.Message.head:type_name -> ledgerline.wire.Head
+	55,  // 30: ledgerline.wire.Message.ping:type_name -> ledgerline.wire.Ping
+	56,  // 31: ledgerline.wire.Message.echo:type_name -> ledgerline.wire.Echo
+	8,   // 32: ledgerline.wire.Submission.bundles:type_name -> ledgerline.wire.Bundle
+	11,  // 33: ledgerline.wire.Submission.receipt:type_name -> ledgerline.wire.Receipt
+	10,  // 34: ledgerline.wire.Submission.callers:type_name -> ledgerline.wire.Callers
+	12,  // 35: ledgerline.wire.Receipt.debts:type_name -> ledgerline.wire.Debt
+	0,   // 36: ledgerline.wire.Refusal.reason:type_name -> ledgerline.wire.Refusal.Reason
+	8,   // 37: ledgerline.wire.Round.writes:type_name -> ledgerline.wire.Bundle
+	8,   // 38: ledgerline.wire.Round.reads:type_name -> ledgerline.wire.Bundle
+	17,  // 39: ledgerline.wire.Round.control:type_name -> ledgerline.wire.Control
+	21,  // 40: ledgerline.wire.Control.certify:type_name -> ledgerline.wire.Certificate
+	25,  // 41: ledgerline.wire.Control.ejections:type_name -> ledgerline.wire.Ejection
+	23,  // 42: ledgerline.wire.Control.audit:type_name -> ledgerline.wire.Audit
+	19,  // 43: ledgerline.wire.Control.seatings:type_name -> ledgerline.wire.Seating
+	27,  // 44: ledgerline.wire.Control.restorations:type_name -> ledgerline.wire.Restoration
+	18,  // 45: ledgerline.wire.Control.promotions:type_name -> ledgerline.wire.Promotion
+	24,  // 46: ledgerline.wire.Control.tie:type_name -> ledgerline.wire.Tie
+	20,  // 47: ledgerline.wire.Seating.seat:type_name -> ledgerline.wire.Seat
+	23,  // 48: ledgerline.wire.Certificate.audit:type_name -> ledgerline.wire.Audit
+	21,  // 49: ledgerline.wire.Certificates.certificates:type_name -> ledgerline.wire.Certificate
+	71,  // 50: ledgerline.wire.Tie.claims:type_name -> ledgerline.wire.Tie.Claim
+	1,   // 51: ledgerline.wire.Ejection.reason:type_name -> ledgerline.wire.Ejection.Reason
+	26,  // 52: ledgerline.wire.Ejection.evidence:type_name -> ledgerline.wire.Evidence
+	41,  // 53: ledgerline.wire.Evidence.statement:type_name -> ledgerline.wire.Statement
+	20,  // 54: ledgerline.wire.State.seats:type_name -> ledgerline.wire.Seat
+	31,  // 55: ledgerline.wire.State.sentences:type_name -> ledgerline.wire.Sentence
+	21,  // 56: ledgerline.wire.State.checkpoints:type_name -> ledgerline.wire.Certificate
+	25,  // 57: ledgerline.wire.State.ejections:type_name -> ledgerline.wire.Ejection
+	32,  // 58: ledgerline.wire.State.counters:type_name -> ledgerline.wire.Counters
+	60,  // 59: ledgerline.wire.State.membership:type_name -> ledgerline.wire.Membership
+	24,  // 60: ledgerline.wire.State.ties:type_name -> ledgerline.wire.Tie
+	29,  // 61: ledgerline.wire.KeptState.copy:type_name -> ledgerline.wire.StateCopy
+	36,  // 62: ledgerline.wire.Delivery.position:type_name -> ledgerline.wire.Position
+	33,  // 63: ledgerline.wire.Deliveries.deliveries:type_name -> ledgerline.wire.Delivery
+	34,  // 64: ledgerline.wire.Deliveries.preview:type_name -> ledgerline.wire.Preview
+	13,  // 65: ledgerline.wire.Deliveries.resend:type_name -> ledgerline.wire.Resend
+	37,  // 66: ledgerline.wire.Replies.replies:type_name -> ledgerline.wire.Reply
+	41,  // 67: ledgerline.wire.Replies.statement:type_name -> ledgerline.wire.Statement
+	37,  // 68: ledgerline.wire.Relay.replies:type_name -> ledgerline.wire.Reply
+	41,  // 69: ledgerline.wire.Relay.statement:type_name -> ledgerline.wire.Statement
+	41,  // 70: ledgerline.wire.Dispute.ballots:type_name -> ledgerline.wire.Statement
+	2,   // 71: ledgerline.wire.Statement.kind:type_name -> ledgerline.wire.Statement.Kind
+	41,  // 72: ledgerline.wire.Vote.statement:type_name -> ledgerline.wire.Statement
+	41,  // 73: ledgerline.wire.Complaint.statements:type_name -> ledgerline.wire.Statement
+	41,  // 74: ledgerline.wire.Complaint.belied:type_name -> ledgerline.wire.Statement
+	49,  // 75: ledgerline.wire.Complaint.range:type_name -> ledgerline.wire.RangeRequest
+	3,   // 76: ledgerline.wire.Status.phase:type_name -> ledgerline.wire.Status.Phase
+	41,  // 77: ledgerline.wire.Status.holding:type_name -> ledgerline.wire.Statement
+	46,  // 78: ledgerline.wire.Status.progress:type_name -> ledgerline.wire.Progress
+	41,  // 79: ledgerline.wire.CheckpointPart.statement:type_name -> ledgerline.wire.Statement
+	49,  // 80: ledgerline.wire.Range.request:type_name -> ledgerline.wire.RangeRequest
+	41,  // 81: ledgerline.wire.Range.statement:type_name -> ledgerline.wire.Statement
+	57,  // 82: ledgerline.wire.Ping.fitness:type_name -> ledgerline.wire.Fitness
+	36,  // 83: ledgerline.wire.Inquiry.last:type_name -> ledgerline.wire.Position
+	36,  // 84: ledgerline.wire.Standing.last:type_name -> ledgerline.wire.Position
+	60,  // 85: ledgerline.wire.Standing.change:type_name -> ledgerline.wire.Membership
+	4,   // 86: ledgerline.wire.Membership.step:type_name -> ledgerline.wire.Membership.Step
+	64,  // 87: ledgerline.wire.Processes.processes:type_name -> ledgerline.wire.Process
+	31,  // 88: ledgerline.wire.Custody.sentences:type_name -> ledgerline.wire.Sentence
+	26,  // 89: ledgerline.wire.Custody.holdings:type_name -> ledgerline.wire.Evidence
+	63,  // 90: ledgerline.wire.Custody.reach:type_name -> ledgerline.wire.Reach
+	20,  // 91: ledgerline.wire.View.seats:type_name -> ledgerline.wire.Seat
+	66,  // 92: ledgerline.wire.View.members:type_name -> ledgerline.wire.Member
+	32,  // 93: ledgerline.wire.View.counters:type_name -> ledgerline.wire.Counters
+	10,  // 94: ledgerline.wire.View.callers:type_name -> ledgerline.wire.Callers
+	5,   // 95: ledgerline.wire.Member.role:type_name -> ledgerline.wire.Member.Role
+	64,  // 96: ledgerline.wire.Member.process:type_name -> ledgerline.wire.Process
+	45,  // 97: ledgerline.wire.Member.status:type_name -> ledgerline.wire.Status
+	25,  // 98: ledgerline.wire.History.ejections:type_name -> ledgerline.wire.Ejection
+	6,   // 99: ledgerline.wire.Command.kind:type_name -> ledgerline.wire.Command.Kind
+	36,  // 100: ledgerline.wire.JournalEntry.position:type_name -> ledgerline.wire.Position
+	101, // [101:101] is the sub-list for method output_type
+	101, // [101:101] is the sub-list for method input_type
+	101, // [101:101] is the sub-list for extension type_name
+	101, // [101:101] is the sub-list for extension extendee
+	0,   // [0:101] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_wire_wire_proto_init() }
@@ -6811,14 +6997,14 @@ func file_internal_core_wire_wire_proto_init() {
 		(*Message_Echo)(nil),
 	}
 	file_internal_core_wire_wire_proto_msgTypes[10].OneofWrappers = []any{}
-	file_internal_core_wire_wire_proto_msgTypes[17].OneofWrappers = []any{}
+	file_internal_core_wire_wire_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_wire_wire_proto_rawDesc), len(file_internal_core_wire_wire_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   63,
+			NumMessages:   65,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -28,11 +28,26 @@ type audits struct {
 	open     []*audit
 	// missed counts, for each executor, the audits that found it current since it last answered one.
 	missed map[string]int
+	// orders take turns with each other, and together with the sweep.
+	orders []*order
+	// dispute is the last audit that ended, at disputedAt, in dissent and no verdict.
+	dispute    *wire.Tie
+	disputedAt node.Ticks
+	// ties wait to be committed.
+	ties []*wire.Tie
 }
 
 type audit struct {
+	*wire.Audit
 	checkpoint uint64
-	poll       judge.Statements
+	openedAt   node.Ticks
+	// order is nil for an audit of the sweep.
+	order *order
+	poll  judge.Statements
+	// expected are the executors that were current at the cut.
+	expected []string
+	// pending is set while there is dissent, and copies are awaited for a verdict.
+	pending bool
 	// decided is set, at decidedAt, when two variants agree.
 	decided   bool
 	decidedAt node.Ticks
@@ -57,11 +72,17 @@ func (c *Certifier) nextAudit() *wire.Audit {
 	if c.judge.Now()-a.openedAt < wait {
 		return nil
 	}
+	if len(a.orders) > 0 && (len(a.open) == 0 || !a.open[len(a.open)-1].Ordered) {
+		return &wire.Audit{Start: a.orders[0].cursor, Seed: c.draw(), Ordered: true}
+	}
 	return &wire.Audit{Start: a.cursor, Seed: c.draw()}
 }
 
-func (c *Certifier) openAudit() {
-	opened := &audit{checkpoint: c.state.LastCut()}
+func (c *Certifier) openAudit(question *wire.Audit) {
+	opened := &audit{Audit: question, checkpoint: c.state.LastCut(), openedAt: c.judge.Now()}
+	if question.Ordered {
+		opened.order = c.audits.takeTurn()
+	}
 	for _, seat := range c.state.Seats {
 		if c.judge.Standing(seat).Ready() {
 			opened.owing = append(opened.owing, c.auditor(seat))
@@ -71,6 +92,7 @@ func (c *Certifier) openAudit() {
 	for _, member := range c.cell.Executors {
 		if c.judge.Current(member.ID) {
 			a.missed[member.ID]++
+			opened.expected = append(opened.expected, member.ID)
 		}
 	}
 	a.open = append(a.open[max(len(a.open)+1-maxAudits, 0):], opened)
@@ -87,17 +109,47 @@ func (c *Certifier) audited(from *node.Peer, s *wire.Statement) {
 		return
 	}
 	a := c.audits.open[i]
-	if !a.poll.Has(from.ID) {
-		c.audits.missed[from.ID] = 0
-	}
 	a.owing = slices.DeleteFunc(a.owing, func(o auditor) bool { return o.seat.Executor == from.ID })
-	c.judge.Weigh(&a.poll, from, s, wire.AuditDigest)
+	if a.poll.Has(from.ID) {
+		return
+	}
+	c.audits.missed[from.ID] = 0
+	judge.Enter(&a.poll, from, s)
+	a.pending = !a.poll.Unanimous()
+	c.weigh(a)
 	agreed, _, found := a.poll.Majority()
 	if found && !a.decided {
 		a.decided = true
 		a.decidedAt = c.judge.Now()
-		c.audits.cursor = agreed.Evidence.Subject
+		c.audits.goOn(a, agreed.Evidence.Subject)
 	}
+}
+
+// weigh judges an audit's dissent, once the copies that have not answered can no longer change the verdict.
+func (c *Certifier) weigh(a *audit) {
+	if !a.pending {
+		return
+	}
+	awaited := c.awaited(a)
+	judged := c.judge.WeighStores(&a.poll, awaited, wire.AuditDigest)
+	a.pending = !judged && len(awaited) > 0
+	if !judged && !a.pending {
+		c.noteDispute(a)
+	}
+}
+
+// awaited returns the variants of the copies that an audit could reach, and that have not answered.
+func (c *Certifier) awaited(a *audit) (variants []string) {
+	if c.judge.Now()-a.openedAt >= storeTicks {
+		return nil
+	}
+	for _, member := range c.cell.Executors {
+		reachable := slices.Contains(a.expected, member.ID) || c.judge.Replayable(member.ID)
+		if reachable && !a.poll.Has(member.ID) {
+			variants = append(variants, member.Variant)
+		}
+	}
+	return variants
 }
 
 // Audits is part of judge.Duties. What an executor says of itself can only hasten its debt:

@@ -56,9 +56,12 @@ func New(cell *node.Cell, s *state.State, heard *census.Census, j *judge.Judge, 
 func (c *Certifier) Committed(entry *wire.Control) {
 	if entry.GetCut() {
 		c.cutAt = c.judge.Now()
+		for _, open := range c.audits.open {
+			c.weigh(open) // its time may be up
+		}
 	}
 	if entry.GetAudit() != nil {
-		c.openAudit()
+		c.openAudit(entry.Audit)
 	}
 }
 
@@ -69,6 +72,7 @@ func (c *Certifier) Decide(entry *wire.Control) {
 		entry.Cut = true
 		entry.Audit = c.nextAudit()
 		c.trim(entry)
+		c.decideTies(entry)
 	}
 }
 
@@ -130,7 +134,7 @@ func (c *Certifier) Digests(seat *wire.Seat) (paid, due uint64) {
 	return max(c.attested[seat.Executor], seat.Base, c.inherited), c.state.Certified
 }
 
-// Alarms names the executors that lack kept checkpoints, or answer no audits.
+// Alarms names the executors that lack kept checkpoints, answer no audits, or answer them differently.
 func (c *Certifier) Alarms() (alarms []string) {
 	if c.judge.Now() < c.stragglerUntil {
 		alarms = append(alarms, c.straggler+" fell behind the kept checkpoints and must resync")
@@ -140,5 +144,5 @@ func (c *Certifier) Alarms() (alarms []string) {
 			alarms = append(alarms, fmt.Sprintf("%s answers no audits, so its copy is unchecked: `ledgerline rebuild %[1]s` replaces it", member.ID))
 		}
 	}
-	return alarms
+	return append(alarms, c.tieAlarms()...)
 }

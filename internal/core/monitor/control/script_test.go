@@ -232,7 +232,7 @@ func (c *cell) complain(by *puppet, kind string, statements []string) {
 		s.Signature = testKey(signer.id).sign(s.Signed())
 		complaint.Statements = append(complaint.Statements, s)
 	}
-	c.judge.Complaint(by.id, complaint)
+	c.control.Certifier.Complaint(by.id, complaint)
 }
 
 // testKey signs by prefixing its name.

@@ -49,7 +49,7 @@ func TestAComplaintComparesOnlyAnswersToOneQuestion(t *testing.T) {
 		for _, order := range seatOrders {
 			c := runningCell(t)
 			complaint := new(wire.Complaint)
-			for _, id := range order {
+			for _, id := range slices.Concat(order, []string{"b2", "b3", "c3"}) {
 				s := c.puppet(id).says(wire.Statement_RANGE, c.state.Certified, digest(1, false))
 				if id == "a1" {
 					s.Digests = digest(2, false)

@@ -14,6 +14,8 @@ const (
 	// is heard once every complaintTicks, and can save up for maxComplaints.
 	complaintTicks = node.Tenth / 4
 	maxComplaints  = 16
+	// A complaint of a range is heard for staleCheckpoints, so that none can be saved for a time when witnesses are few.
+	staleCheckpoints = 40
 )
 
 // admitComplaint charges a node for one complaint or dispute, and reports whether it could pay.
@@ -27,18 +29,18 @@ func (j *Judge) admitComplaint(from string) bool {
 }
 
 // Complaint weighs the statements that one executor was given by others. The
-// complainer may be the liar, so only signatures count.
-func (j *Judge) Complaint(from string, complaint *wire.Complaint) {
+// complainer may be the liar, so only signatures count. It returns a range on which variants differ, if any, for all to be audited on.
+func (j *Judge) Complaint(from string, complaint *wire.Complaint) (disputed *wire.RangeRequest) {
 	admitted := j.admitComplaint(from)
 	if !admitted || len(complaint.Statements) > len(j.cell.Executors) {
-		return
+		return nil
 	}
 	j.weighAccusation(from, complaint.Belied)
 	ranges := new(Statements)
 	var question *wire.Statement
 	for _, s := range complaint.Statements {
 		if j.VariantOf(s.Executor) == "" {
-			return
+			return nil
 		}
 		signer := j.census.Of(s.Executor).Peer
 		if signer == nil || !signer.Signed(s) {
@@ -51,9 +53,29 @@ func (j *Judge) Complaint(from string, complaint *wire.Complaint) {
 			question = s
 		}
 		if s.Kind == wire.Statement_RANGE && s.Number == question.Number && bytes.Equal(s.Subject, question.Subject) {
-			j.Weigh(ranges, signer, s, "range")
+			Enter(ranges, signer, s)
 		}
 	}
+	if ranges.Unanimous() || ranges.Variants() < 2 || question.Number+staleCheckpoints < j.state.Certified {
+		return nil
+	}
+	j.WeighStores(ranges, j.omitted(ranges, from), "range")
+	if complaint.Range == nil || !bytes.Equal(complaint.Range.Subject(), question.Subject) {
+		return nil
+	}
+	return complaint.Range
+}
+
+// omitted returns the variants of the copies that a complaint leaves out. The complainer
+// chose whom to show, so any of those may contradict it, even one that is now away.
+func (j *Judge) omitted(shown *Statements, complainer string) (variants []string) {
+	for _, member := range j.cell.Executors {
+		rebuilding := j.Present(member.ID) && j.census.Of(member.ID).Status.Phase == wire.Status_REBUILDING
+		if member.ID != complainer && !rebuilding && !shown.Has(member.ID) {
+			variants = append(variants, member.Variant)
+		}
+	}
+	return variants
 }
 
 // Dispute weighs the three statements that a gateway shows on one reply. The

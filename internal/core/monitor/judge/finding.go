@@ -16,15 +16,36 @@ const rewipeAfter = 10 * time.Second
 // Statements is a poll of signed statements on one question.
 type Statements = quorum.Poll[*wire.Statement]
 
-// Weigh adds a statement to a poll, and finds wrong every one there that two other variants contradict.
-func (j *Judge) Weigh(poll *Statements, from *node.Peer, s *wire.Statement, what string) {
+// Enter adds a statement to a poll.
+func Enter(poll *Statements, from *node.Peer, s *wire.Statement) {
 	answer := wire.Hash(s.Digests, s.Subject)
 	poll.Add(quorum.Claim[*wire.Statement]{Executor: from.ID, Variant: from.Variant, Answer: answer[:], Evidence: s})
+}
+
+// Weigh adds a statement on what the seats have executed to a poll, and finds wrong every one there that two other variants contradict.
+func (j *Judge) Weigh(poll *Statements, from *node.Peer, s *wire.Statement, what string) {
+	Enter(poll, from, s)
 	first, second, found := poll.Majority()
+	if found {
+		j.condemnDissent(poll, first, second, what)
+	}
+}
+
+// WeighStores finds wrong every copy that dissents from the verdict on what the stores
+// hold, and reports whether there is one. Awaited has the variants of the copies that have not answered.
+func (j *Judge) WeighStores(poll *Statements, awaited []string, what string) bool {
+	first, second, found := poll.Verdict(awaited)
+	if found {
+		j.condemnDissent(poll, first, second, what)
+	}
+	return found
+}
+
+func (j *Judge) condemnDissent(poll *Statements, first, second quorum.Claim[*wire.Statement], what string) {
 	for _, claim := range poll.Claims() {
-		if found && !claim.Agrees(first) {
+		if !claim.Agrees(first) {
 			j.Condemn(claim.Executor, claim.Evidence.Incarnation, wire.Ejection_WRONG,
-				fmt.Sprintf("its %s at checkpoint %d contradicts %s and %s", what, s.Number, first.Executor, second.Executor),
+				fmt.Sprintf("its %s at checkpoint %d contradicts %s and %s", what, claim.Evidence.Number, first.Executor, second.Executor),
 				claim.Evidence, first.Evidence, second.Evidence)
 		}
 	}

@@ -151,6 +151,7 @@ func (s *State) control(c *wire.Control) {
 	if c.Quarantined != nil {
 		s.Quarantined, s.Pardoned = *c.Quarantined, s.lastSerial()
 	}
+	s.noteTies(c)
 	s.Revoked = append(s.Revoked, c.Revoke...)
 	if c.Retire != "" {
 		s.retire(c)
@@ -159,6 +160,16 @@ func (s *State) control(c *wire.Control) {
 		place := s.SeatOf(promotion.Executor)
 		s.Seats[promotion.Seat] = s.Seats[place]
 		s.Seats[place] = new(wire.Seat)
+	}
+}
+
+func (s *State) noteTies(c *wire.Control) {
+	// After a recovery, the state may have the new tie already.
+	s.Ties = slices.DeleteFunc(s.Ties, func(tie *wire.Tie) bool {
+		return tie.Checkpoint == c.Untie || tie.Checkpoint == c.Tie.GetCheckpoint()
+	})
+	if c.Tie != nil {
+		s.Ties = append(s.Ties, c.Tie)
 	}
 }
 
@@ -208,7 +219,7 @@ func (s *State) cut(audit *wire.Audit) {
 		Number: s.LastCut() + 1, Round: s.Round, Hash: s.Hash, PreviousHash: s.Checkpoint(s.LastCut()).Hash,
 		WallTime: s.WallTime, LeaseTime: s.LeaseTime, Audit: audit, Rules: s.Rules,
 	})
-	if audit != nil {
+	if audit != nil && !audit.Ordered {
 		s.AuditCursor = audit.Start
 	}
 }
