@@ -31,6 +31,8 @@ type fetcher struct {
 	shunnedUntil map[string]node.Ticks
 	// sourcedAt is when the next checkpoint last had a peer that holds it.
 	sourcedAt node.Ticks
+	// timedOut is the newest checkpoint for which a source has been too slow.
+	timedOut uint64
 }
 
 type download struct {
@@ -38,7 +40,9 @@ type download struct {
 	source   string
 	patience node.Ticks
 	deadline node.Ticks
-	data     []byte
+	// slack is what is left of the time that its parts may take, all together, beyond the patience for each.
+	slack node.Ticks
+	data  []byte
 }
 
 func newFetcher() fetcher {
@@ -60,8 +64,9 @@ func (k *Keeper) shunned(peer string) node.Ticks { return max(k.fetcher.shunnedU
 func (k *Keeper) fetch() {
 	f := &k.fetcher
 	f.pending = slices.DeleteFunc(f.pending, func(d *download) bool {
-		if k.ticks > d.deadline {
+		if k.ticks > d.deadline && d.source != "" {
 			k.shun(d.source, shunTicks)
+			f.timedOut = max(f.timedOut, d.number)
 		}
 		return k.ticks > d.deadline || d.number <= k.shelved
 	})
@@ -78,13 +83,17 @@ func (k *Keeper) fetch() {
 		}
 		// When even the best source has failed lately, it is this machine that is slow.
 		d := &download{number: number, source: source, patience: fetchTicks + k.shunned(source)/2}
+		if number <= f.timedOut {
+			// A source reads all of a checkpoint before it sends any, so no fixed patience would do for every size.
+			d.slack = fetchTicks * node.Ticks(k.certificates[number].Size/uint64(k.partBytes))
+		}
 		f.pending = append(f.pending, d)
 		k.askForPart(d)
 	}
 }
 
 func (k *Keeper) askForPart(d *download) {
-	d.deadline = k.ticks + min(d.patience, shunTicks)
+	d.deadline = k.ticks + min(d.patience, shunTicks) + d.slack
 	request := &wire.CheckpointRequest{Number: d.number, Offset: uint64(len(d.data))}
 	k.env.Send(d.source, &wire.Message{Body: &wire.Message_CheckpointRequest{CheckpointRequest: request}})
 }
@@ -126,6 +135,7 @@ func (k *Keeper) receivePart(from string, part *wire.CheckpointPart) {
 	switch verdict {
 	case partial:
 		f.sourcedAt = k.ticks
+		d.slack = min(d.slack, max(d.deadline-k.ticks, 0))
 		k.askForPart(d)
 		return
 	case lacking:

@@ -131,6 +131,38 @@ func TestASourceCannotDrawOutACheckpoint(t *testing.T) {
 	}
 }
 
+// A source reads and hashes all of a checkpoint before it sends the first part, and then waits for the credit that this took.
+func TestACheckpointIsFetchedHoweverLongItsSourcesTakeToReadIt(t *testing.T) {
+	const parts, readTicks = 500, 10 * node.Second
+	b := newBench("a1", "b1", "c1")
+	k := b.keeper
+	changes := make([]byte, parts*k.partBytes)
+	digest := sha256.Sum256(changes)
+	k.certify([]*wire.Certificate{{Rules: uint32(meta.OldestRules), Number: 1, Digest: digest[:], Size: uint64(len(changes))}})
+	due := map[node.Ticks][]letter{}
+	for ; k.held[1] == nil; k.ticks++ {
+		if k.ticks > 60*node.Second {
+			t.Fatal("after a minute it has not got the checkpoint")
+		}
+		k.fetch()
+		for _, l := range b.sent {
+			at := k.ticks + 1
+			if l.GetCheckpointRequest().Offset <= uint64(k.partBytes) {
+				at += readTicks
+			}
+			due[at] = append(due[at], l)
+		}
+		b.sent = nil
+		for _, l := range due[k.ticks] {
+			offset := l.GetCheckpointRequest().Offset
+			k.receivePart(l.to, &wire.CheckpointPart{
+				Number: 1, Offset: offset, Size: uint64(len(changes)), Data: make([]byte, k.partBytes),
+				Statement: &wire.Statement{Digests: digest[:]},
+			})
+		}
+	}
+}
+
 func (b *bench) accused() bool {
 	return slices.ContainsFunc(b.sent, func(l letter) bool { return l.GetComplaint().GetBelied() != nil })
 }
