@@ -5,15 +5,11 @@ package test
 import (
 	"bytes"
 	"context"
-	"fmt"
-	"io"
-	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -55,44 +51,6 @@ func rPadSignature(d *disaster, n cell.Node, padding int) {
 func (r *backdooredRig) warden() int { return processField(r.Status().With("leader")[0].PID, "PPid") }
 
 func isSameEjection(a, b liarEjection) bool { return a.Serial == b.Serial }
-
-// A standby is away, and the monitors restart meanwhile. No executor lies.
-// With L_CONTROL=1 in the environment they do not restart, and the bound holds.
-func TestKeptCheckpointsStayWithinTheirBound(t *testing.T) {
-	const boundBytes = 512 << 20
-	r := startBackdoored(t, "--standbys", "1")
-	r.do(meta.Request{Op: meta.OpCreate, Path: "file", Mode: 0o600})
-	s := r.whole()
-	r.inject(cell.On(cell.Kill, s.With("standby")[0].ID).Lasting(untilHealed))
-	if os.Getenv("L_CONTROL") == "" {
-		r.inject(cell.OnMachine(cell.Kill, "local"))
-	}
-	s = r.await("a quiet while", func(now cell.Status) bool { return now.Voting == 3 && now.Checkpoint > s.Checkpoint+140 })
-	kept := func() (bytes float64) {
-		if response, err := http.Get("http://" + s.With("active")[0].MetricsAddress + "/metrics"); err == nil {
-			defer response.Body.Close()
-			page, _ := io.ReadAll(response.Body)
-			_, rest, _ := strings.Cut(string(page), "\nledgerline_executor_kept_bytes ")
-			fmt.Sscan(rest, &bytes)
-		}
-		return bytes
-	}
-	// The same 4 MiB are overwritten four times a second.
-	value, most := strings.Repeat("x", meta.MaxXattrValue), 0.0
-	for ticks, end := time.Tick(250*time.Millisecond), time.Now().Add(75*time.Second); time.Now().Before(end); <-ticks {
-		var writers sync.WaitGroup
-		for i := range 64 {
-			writers.Go(func() {
-				r.client.Do(context.Background(), &meta.Request{Op: meta.OpSetXattr, Path: "file", Name: fmt.Sprint("user.", i), Value: value})
-			})
-		}
-		writers.Wait()
-		if most = max(most, kept()); most > 1.5*boundBytes {
-			t.Fatalf("each executor keeps %.0f MiB of checkpoints, and rising, against a bound of %d", most/(1<<20), boundBytes>>20)
-		}
-	}
-	t.Logf("each executor kept %.0f MiB at most", most/(1<<20))
-}
 
 // Between two lies from a seat, the liar's standbys have themselves condemned a hundred times.
 func TestALiarCannotEraseItsStrikes(t *testing.T) {

@@ -43,10 +43,12 @@ func (c *Certifier) trim(entry *wire.Control) {
 	entry.Trim = max(trim, c.state.Trimmed)
 
 	limit := min(entry.Trim, behind(minKept))
-	needed, straggler := c.oldestNeeded()
+	needed, straggler := c.oldestNeeded(c.state.Forgotten())
 	entry.Forget = min(needed, limit)
 	if needed < limit && (needed < behind(maxKept) || c.keptBytes() > maxKeptBytes) {
-		entry.Forget = needed + 1
+		// It gets no use from the checkpoints between those that it loses and those that another needs.
+		next, _ := c.oldestNeeded(max(needed+1, c.state.Forgotten()+c.excess()))
+		entry.Forget = min(next, limit)
 		c.straggler = straggler
 		c.stragglerUntil = c.judge.Now() + stragglerTicks
 	}
@@ -82,8 +84,8 @@ func (c *Certifier) survivingCheckpoint() uint64 {
 }
 
 // oldestNeeded returns the lowest checkpoint that an executor may yet want to
-// catch up from. One that is already beyond help holds nothing back.
-func (c *Certifier) oldestNeeded() (oldest uint64, by string) {
+// catch up from. One that needs any before the given one is beyond help, and holds nothing back.
+func (c *Certifier) oldestNeeded(from uint64) (oldest uint64, by string) {
 	oldest = c.state.Certified
 	for _, member := range c.cell.Executors {
 		applied := c.state.Forgotten()
@@ -93,11 +95,17 @@ func (c *Certifier) oldestNeeded() (oldest uint64, by string) {
 		if !c.census.Hears(member.ID) {
 			applied = max(applied, c.oldestInherited) // an earlier leader may have had later news of it
 		}
-		if applied >= c.state.Forgotten() && applied < oldest {
+		if applied >= from && applied < oldest {
 			oldest, by = applied, member.ID
 		}
 	}
 	return oldest, by
+}
+
+// excess guesses how many checkpoints are kept beyond the bound in bytes, taking them to be of one size.
+func (c *Certifier) excess() uint64 {
+	kept := max(c.keptBytes(), maxKeptBytes)
+	return (c.state.Certified - c.state.Forgotten()) * (kept - maxKeptBytes) / kept
 }
 
 // keptBytes is the second-highest of the seats' figures, which a liar cannot inflate.

@@ -75,3 +75,33 @@ func TestALiarCannotKeepAFullCellCuttingAtTheUsualPace(t *testing.T) {
 		t.Errorf("it cut %d checkpoints in 20 s", cuts)
 	}
 }
+
+// A leader that has never heard an executor cannot know which checkpoints it needs.
+func TestKeptCheckpointsReturnUnderTheirBoundAtOnceThoughAnExecutorWasNeverHeard(t *testing.T) {
+	c := runningCell(t, "c3: crash")
+	c.census.Of("c3").Status = nil
+	c.run(30 * node.Second)
+	if c.state.Forgotten() > 4 {
+		t.Fatalf("within the bound, checkpoints through %d were forgotten", c.state.Forgotten())
+	}
+	for _, p := range c.puppets {
+		p.keptBytes = 600 << 20
+	}
+	c.run(node.Second / 2)
+	if kept := c.state.Certified - c.state.Forgotten(); kept > 45 {
+		t.Errorf("past the bound in bytes, %d checkpoints are still kept", kept)
+	}
+}
+
+func TestStragglersThatKeepJustAheadOfWhatIsForgottenCannotHoldTheRest(t *testing.T) {
+	c := runningCell(t, "c2 c3: become stuck-store", "c2: claim 3", "c3: claim 4", "run 30s")
+	for _, p := range c.puppets {
+		p.keptBytes = 1024 << 20
+	}
+	for before := c.state.Forgotten(); c.state.Forgotten() == before; {
+		c.run(1)
+	}
+	if kept := c.state.Certified - c.state.Forgotten(); kept > 65 {
+		t.Errorf("at twice the bound in bytes, %d checkpoints of 120 are still kept", kept)
+	}
+}

@@ -67,6 +67,7 @@ type puppet struct {
 	setAside, waiting          string
 	// holds is the checkpoint on its disk, and claims the one that it says is.
 	holds, claims uint64
+	keptBytes     uint64
 
 	// The rest is its work in the seat that it took in this epoch.
 	epoch, voted, attested uint64
@@ -123,7 +124,7 @@ func (c *cell) announce(p *puppet) {
 	peer := p.peer()
 	c.census.Link(peer, !p.down)
 	if !p.down && p.habit != "hung" {
-		status := &wire.Status{Phase: wire.Status_WHOLE, Applied: p.claims, Life: p.life, Stranded: p.stranded}
+		status := &wire.Status{Phase: wire.Status_WHOLE, Applied: p.claims, Life: p.life, Stranded: p.stranded, KeptBytes: p.keptBytes}
 		if held := c.state.Checkpoint(p.claims); held != nil && !p.flushing {
 			status.Holding = p.says(wire.Statement_HOLDING, p.claims, held.Hash)
 			status.Holding.Subject = wire.Number(held.Round)
