@@ -21,9 +21,8 @@ loses the time in which nobody can renew, and regains that when the third monito
 
 **Two bad clocks are outside the faults covered, but their damage cannot be undone.** One wrong time server can set
 every machine's clock, and a cell on one machine has only one. So a step of more than a day waits for
-`ledgerline accept-clocks`, and time runs on meanwhile. A cell that was switched off must be able to catch up, so it may
-step by 30 days. A leader knows that the cell was off when no monitor that answers it has seen it serve. Its own memory
-would not do, since a leader that had just restarted would then excuse any step.
+`ledgerline accept-clocks`, and time runs on meanwhile. A cell that was switched off could at first step by 30 days,
+until [a restart was seen to end retention that way](bugs/O5-a-restart-takes-a-step.md). It now waits like any other.
 
 **A wrong guess.** The first draft let a new cell take the lower of two readings. A clock that read 1970 would have
 dated the first files, and the right time would then have needed an operator and ended their retention. A new cell now

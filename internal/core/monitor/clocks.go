@@ -13,7 +13,7 @@ import (
 // probeClocks advances lease time by the last readings, and asks for the next.
 func (l *leader) probeClocks() {
 	serial := l.clock.Tick(l.acceptsRenewals(), l.fitness.Distance().Furthest.Duration())
-	l.clock.Read(0, serial, clock.Reading{Monotonic: l.env.Now(), Wall: l.env.Wall().UnixNano(), SawService: l.proof.Proven()})
+	l.clock.Read(0, serial, clock.Reading{Monotonic: l.env.Now(), Wall: l.env.Wall().UnixNano()})
 	question := &wire.ClockProbe{Serial: serial, Refuted: l.check.Refuted()}
 	if l.check.Passed() {
 		question.CheckedRound = l.state.Round
@@ -59,7 +59,7 @@ func (l *leader) acceptsRenewals() bool {
 func (l *leader) takeReading(follower string, reading *wire.Reading) {
 	l.heardAt[follower] = l.ticks
 	l.clock.Read(1+slices.Index(l.peers(), follower), reading.Serial, clock.Reading{
-		Monotonic: time.Duration(reading.Monotonic), Wall: reading.WallTime, SawService: reading.Proven,
+		Monotonic: time.Duration(reading.Monotonic), Wall: reading.WallTime,
 	})
 	l.check.HearMonitor(follower, reading.Proven)
 	if l.relievedBy(follower) {

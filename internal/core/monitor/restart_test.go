@@ -252,8 +252,8 @@ func TestAWardenVouchesOnlyForAFolderWithEveryAcknowledgedEntry(t *testing.T) {
 	}
 }
 
-// It cannot know by itself whether the whole cell was switched off for that long.
-func TestANewLeaderTakesALongStepOnlyIfNoFollowerSawTheCellServe(t *testing.T) {
+// It cannot know whether the whole cell was switched off for that long, or the clocks have jumped.
+func TestANewLeaderTakesNoLongStepThoughEveryMonitorHasRestarted(t *testing.T) {
 	const day = 24 * time.Hour
 	for _, test := range []struct {
 		step          time.Duration
@@ -262,8 +262,9 @@ func TestANewLeaderTakesALongStepOnlyIfNoFollowerSawTheCellServe(t *testing.T) {
 		{step: day / 2, proven: true, taken: true},
 		{step: 2 * day, proven: true},
 		{step: 29 * day, proven: true},
-		{step: 2 * day, taken: true},
-		{step: 29 * day, taken: true},
+		{step: day / 2, taken: true},
+		{step: 2 * day},
+		{step: 29 * day},
 		{step: 31 * day},
 	} {
 		n := newNewcomer(t, 2)

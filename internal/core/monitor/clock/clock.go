@@ -77,8 +77,6 @@ type Stamps struct {
 type Reading struct {
 	Monotonic time.Duration
 	Wall      int64
-	// SawService says that the cell has served since this monitor started.
-	SawService bool
 }
 
 // probe is where lease time stood when one was sent.
@@ -111,6 +109,9 @@ func New(monitors int, nonce uint64, last Stamps) *Clock {
 		stamped:    last.WallTime,
 		serial:     nonce >> 1,
 	}
+	if last.WallTime == 0 {
+		c.wall.allowance = anyStep
+	}
 	c.sources = slices.Repeat([]source{{serial: c.serial, ceiling: c.proven, tally: c.proven}}, monitors)
 	return c
 }
@@ -137,7 +138,7 @@ func (c *Clock) WithheldStep() time.Duration { return c.wall.withheld }
 // AcceptStep lets wall time take the step that is withheld now. A clock that
 // jumps much further meanwhile is not covered by it.
 func (c *Clock) AcceptStep() {
-	c.wall.allowance = c.wall.withheld + min(maxRunningStep, anyStep-c.wall.withheld)
+	c.wall.allowance = c.wall.withheld + min(maxStep, anyStep-c.wall.withheld)
 }
 
 // Read records the answer of a monitor (0 is the leader) to a probe.
@@ -183,10 +184,7 @@ func (c *Clock) Tick(running bool, roundTrip time.Duration) (serial uint64) {
 
 // advance moves proven time and wall time, when two monitors or more have newly answered.
 func (c *Clock) advance(running bool, walls []int64) {
-	if !c.read {
-		c.read = true
-		c.wall.allowance = c.firstAllowance()
-	}
+	c.read = true
 	var tallies []time.Duration
 	for i := range c.sources {
 		s := &c.sources[i]
@@ -203,17 +201,6 @@ func (c *Clock) advance(running bool, walls []int64) {
 	if followed {
 		c.runsOnFrom = c.stamp
 	}
-}
-
-// firstAllowance is how much time may have passed since the last committed round.
-func (c *Clock) firstAllowance() time.Duration {
-	switch {
-	case c.wall.now == 0:
-		return anyStep
-	case slices.ContainsFunc(c.sources, func(s source) bool { return s.SawService }):
-		return 0
-	}
-	return maxStoppedStep
 }
 
 func lowMedian(values []time.Duration) time.Duration {

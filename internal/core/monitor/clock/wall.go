@@ -7,13 +7,11 @@ import (
 )
 
 const (
-	// maxRunningStep is the longest step that a running cell takes by itself.
-	// Retention and certificates end by wall time, which never goes back, so a
-	// longer one needs an operator even if every clock agrees.
-	maxRunningStep = 24 * time.Hour
-	// maxStoppedStep is how long the whole cell may have been switched off.
-	maxStoppedStep = 30 * maxRunningStep
-	anyStep        = time.Duration(math.MaxInt64)
+	// maxStep is the longest step that a cell takes by itself. Retention and certificates end
+	// by wall time, which never goes back, so a longer one needs an operator even if every clock
+	// agrees. That holds after a restart too: time switched off looks just like clocks that jumped.
+	maxStep = 24 * time.Hour
+	anyStep = time.Duration(math.MaxInt64)
 )
 
 // wall is the cell's time of day, in nanoseconds since 1970.
@@ -24,7 +22,7 @@ const (
 type wall struct {
 	// now is 0 until a new cell has read two clocks that agree.
 	now int64
-	// allowance is a step longer than maxRunningStep that may be taken. It lapses
+	// allowance is a step longer than maxStep that may be taken. It lapses
 	// as soon as two clocks agree, whether or not it was needed.
 	allowance time.Duration
 	// withheld is the step that the clocks call for and that is too long, or 0.
@@ -39,7 +37,7 @@ func (w *wall) advance(readings []int64, leaseStep time.Duration) (followed bool
 	highest := readings[0]
 	second := readings[1]
 
-	longest := maxRunningStep
+	longest := maxStep
 	switch {
 	case agreed(readings):
 		longest = max(longest, w.allowance)
@@ -66,8 +64,8 @@ func (w *wall) advance(readings []int64, leaseStep time.Duration) (followed bool
 // agreed reports whether the second of some descending readings is near another.
 // If it is not, it may be a bad clock that only looks second because a good one is silent.
 func agreed(readings []int64) bool {
-	nearHigher := since(readings[1], readings[0]) < maxRunningStep
-	nearLower := len(readings) > 2 && since(readings[2], readings[1]) < maxRunningStep
+	nearHigher := since(readings[1], readings[0]) < maxStep
+	nearLower := len(readings) > 2 && since(readings[2], readings[1]) < maxStep
 	return nearHigher || nearLower
 }
 

@@ -17,8 +17,7 @@ const (
 // cell runs a Clock whose monitors' monotonic clocks are all sound.
 type cell struct {
 	*Clock
-	now        time.Duration
-	sawService bool
+	now time.Duration
 }
 
 // run lets a second pass, in which each monitor's time of day is off by so much.
@@ -27,7 +26,7 @@ func (c *cell) run(errors ...time.Duration) {
 		c.now += tick
 		for monitor, offset := range errors {
 			if offset != away {
-				c.Read(monitor, c.serial, Reading{Monotonic: c.now, Wall: epoch + int64(c.now+offset), SawService: c.sawService})
+				c.Read(monitor, c.serial, Reading{Monotonic: c.now, Wall: epoch + int64(c.now+offset)})
 			}
 		}
 		c.Tick(true, 0)
@@ -42,7 +41,7 @@ func (c *cell) expectOffBy(t *testing.T, want time.Duration) {
 	}
 }
 
-func running() *cell { return &cell{Clock: New(3, 0, Stamps{WallTime: epoch}), sawService: true} }
+func running() *cell { return &cell{Clock: New(3, 0, Stamps{WallTime: epoch})} }
 
 func TestOneClockNeitherPushesNorStopsWallTime(t *testing.T) {
 	for _, offset := range []time.Duration{time.Hour, -time.Hour, 20 * year, -20 * year, -290 * year} {
@@ -88,17 +87,20 @@ func TestAnAcceptedStepCoversNoLongerOne(t *testing.T) {
 	c.expectOffBy(t, 0)
 }
 
-func TestACellThatWasSwitchedOffCatchesUpByAMonthAtMost(t *testing.T) {
+// Nothing tells a new leader whether the cell was switched off, or its clocks jumped.
+func TestNoRestartTakesAStepOfMoreThanADay(t *testing.T) {
 	c := &cell{Clock: New(3, 0, Stamps{WallTime: epoch})}
+	c.run(20*day, 20*day, 20*day)
+	c.expectOffBy(t, 0)
+
+	c.AcceptStep()
 	c.run(-year, 20*day, away) // the allowance outlasts a bad clock that answers first
 	c.run(-year, 20*day, 20*day)
 	c.expectOffBy(t, 20*day)
+}
 
-	c = &cell{Clock: New(3, 0, Stamps{WallTime: epoch})}
-	c.run(40*day, 40*day, 40*day)
-	c.expectOffBy(t, 0)
-
-	c = &cell{Clock: New(3, 0, Stamps{WallTime: epoch})}
+func TestOnlyANewCellsFirstStepIsOfAnyLength(t *testing.T) {
+	c := &cell{Clock: New(3, 0, Stamps{})}
 	c.run(0, 0, 0)
 	c.run(20*day, 20*day, 20*day)
 	c.expectOffBy(t, 0)
