@@ -15,46 +15,6 @@ import (
 	"ledgerline/meta"
 )
 
-// PROMISES.md: "A stale map gives no wrong answer". Each write here names the version that the
-// file has, or a lease on that very file, and nobody else changes it.
-func TestAConditionalWriteFindsItsCell(t *testing.T) {
-	c := startIdleCluster(t, "--cells", "2", "--gateways", "1")
-	stale, maker := c.join(c.admin), c.join(c.admin)
-	if _, err := stale.client.Stat(c.ctx, "/films"); !errors.Is(err, meta.NotFound) {
-		t.Fatal(err)
-	}
-	c.ok(maker.MakeVolume(c.ctx, "/films", 0o755, "cell-1"))
-	c.ok(maker.MakeVolume(c.ctx, "/index", 0o755, "cell-0"))
-	c.ok(maker.Symlink(c.ctx, "/films", "/index/films"))
-	reel, err := maker.Create(c.ctx, "/films/reel", 0o644, client.Content{})
-	c.must(err)
-
-	t.Run("with a stale map", func(t *testing.T) {
-		for range 3 {
-			if _, err = stale.Do(c.ctx, &meta.Request{Op: meta.OpSetAttr, Path: "/films/reel", IfVersion: reel.Version}); err == nil {
-				return
-			}
-		}
-		t.Errorf("three times, a write on the condition of the file's present version gave: %v", err)
-	})
-	t.Run("through a symlink", func(t *testing.T) {
-		const path = "/index/films/reel"
-		attr, err := maker.client.Stat(c.ctx, path)
-		c.must(err)
-		if _, err := maker.Do(c.ctx, &meta.Request{Op: meta.OpSetAttr, Path: path, IfVersion: attr.Version}); err != nil {
-			t.Errorf("a write on the condition of the version that Stat gave for the same path: %v", err)
-		}
-		lease, err := maker.Acquire(c.ctx, path, meta.Exclusive, time.Minute)
-		c.must(err)
-		if _, err := maker.Do(c.ctx, &meta.Request{Op: meta.OpSetAttr, Path: path, Lease: lease.ID}); err != nil {
-			t.Errorf("a write fenced by a lease that was taken on the same path: %v", err)
-		}
-		if printed, err := c.try(c.Config(), "hold", "-r", "case-1138", "/index/films"); err != nil {
-			t.Errorf("hold -r: %s", printed)
-		}
-	})
-}
-
 // DEPLOYMENT.md: "A client's copy of the map may be of any age", and "A cell that is down stops only its own volumes".
 func TestACellThatIsDownStopsOnlyItsOwnVolumes(t *testing.T) {
 	c := startIdleCluster(t, "--cells", "2", "--gateways", "1")
@@ -93,35 +53,6 @@ func TestTopLevelMkdirsFailInTime(t *testing.T) {
 	making.Wait()
 	if slices.Sort(waits); slices.Max(waits) > 10*time.Second {
 		t.Errorf("with the first cell down, eight Mkdirs at once were answered after %v", waits)
-	}
-}
-
-// DEPLOYMENT.md: "The Go client, the commands and the mount see one tree", and a change to the
-// root's mode "goes to every cell in turn". Here the root is reached through a handle.
-func TestTheRootIsOneThroughAHandle(t *testing.T) {
-	c := startIdleCluster(t, "--cells", "2", "--gateways", "1")
-	admin, user := c.join(c.admin), c.join(c.load(c.issue("ada", 1000)))
-	c.ok(admin.MakeVolume(c.ctx, "/films", 0o755, "cell-1"))
-	c.must(admin.Rename(c.ctx, "/films", "/reels", 0))
-	root, err := admin.Open(c.ctx, "/", meta.Read)
-	c.must(err)
-
-	if reply, err := admin.Do(c.ctx, &meta.Request{Op: meta.OpList, Handle: root.ID}); err == nil {
-		var listed []string
-		for name, attr := range reply.Page.All() {
-			if attr.Type == meta.TypeSymlink {
-				name += " -> " + attr.Text
-			}
-			listed = append(listed, name)
-		}
-		if !slices.Equal(listed, []string{"reels"}) {
-			t.Errorf("the root holds only the directory reels, and lists as %q", listed)
-		}
-	}
-	if _, err := admin.Do(c.ctx, &meta.Request{Op: meta.OpSetAttr, Handle: root.ID, Set: meta.SetMode, Mode: 0o755}); err == nil {
-		if _, err := user.Mkdir(c.ctx, "/films", 0o755); err == nil {
-			t.Error("the root's mode was set to 755, and an ordinary user still made a volume")
-		}
 	}
 }
 

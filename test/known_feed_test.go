@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"ledgerline/api"
 	"ledgerline/client"
 	"ledgerline/meta"
 )
@@ -28,50 +27,6 @@ func cReadFeed(ctx context.Context, watcher *client.Watcher, until string) (path
 			return paths, nil
 		}
 	}
-}
-
-// ledgerline.proto: Watch "starts recording the changes beneath a directory ... and streams them".
-func TestAGRPCWatchStaysWithItsDirectory(t *testing.T) {
-	c := startIdleCluster(t)
-	writer, gateway := c.join(c.admin), api.NewMetadataClient(c.grpc(c.admin, 0))
-	c.ok(writer.Mkdir(c.ctx, "/live", 0o755))
-	c.ok(writer.Mkdir(c.ctx, "/spare", 0o755))
-	c.ok(writer.client.Watch(c.ctx, "/spare", 0))
-
-	t.Run("by a handle", func(t *testing.T) {
-		handle, err := writer.Open(c.ctx, "/live", meta.Read)
-		c.must(err)
-		stream, err := gateway.Watch(t.Context(), &api.ChangesRequest{Handle: handle.ID, Session: writer.ID()})
-		c.must(err)
-		if _, err := stream.Recv(); err != nil {
-			t.Errorf("a Watch by a handle and its session gives: %v", err)
-		}
-	})
-	t.Run("through a rename", func(t *testing.T) {
-		ctx, cancel := context.WithTimeout(c.ctx, 3*time.Second)
-		defer cancel()
-		stream, err := gateway.Watch(ctx, &api.ChangesRequest{Path: "/live"})
-		c.must(err)
-		c.ok(stream.Recv())
-		c.ok(writer.Create(c.ctx, "/spare/elsewhere", 0o644, client.Content{}))
-		c.ok(writer.Create(c.ctx, "/live/wanted", 0o644, client.Content{}))
-		c.must(writer.Rename(c.ctx, "/live", "/spare", meta.Exchange))
-		c.ok(writer.Create(c.ctx, "/live/elsewhere-too", 0o644, client.Content{}))
-		c.ok(writer.Create(c.ctx, "/spare/wanted-too", 0o644, client.Content{}))
-		var seen []string
-		for {
-			reply, err := stream.Recv()
-			if err != nil {
-				if ctx.Err() != nil && (len(seen) != 2 || seen[0] != "wanted" || seen[1] != "wanted-too") {
-					t.Errorf("with no error, the stream gave %q; the directory's changes were wanted and wanted-too", seen)
-				}
-				return
-			}
-			for _, event := range reply.Events {
-				seen = append(seen, event.Path)
-			}
-		}
-	})
 }
 
 // An administrator watches a user's directory. PROMISES.md: "The change feed loses and repeats

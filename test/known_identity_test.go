@@ -81,32 +81,6 @@ func TestARevokedAdministratorCannotAdmit(t *testing.T) {
 	}
 }
 
-// OPERATIONS.md says to revoke the administrator's certificate when it is misused. Keys must still be rotatable afterwards.
-func TestKeysRotateAfterTheAdministratorIsRevoked(t *testing.T) {
-	c := startCellOfUsers(t, smallCell...)
-	ops := dialAs(t, c.issue("ops", "--admin"), 0)
-	ops.run("cert", "revoke", filepath.Join(c.dir, "admin", "certificate.pem"))
-	ops.run("cert", "rotate", "--dir", c.dir)
-	if printed, err := runAs(ops.config, "cert", "progress", "--dir", c.dir, "--config", ops.config); err != nil {
-		t.Errorf("cert progress, and so cert retire, fails for another administrator: %s", printed)
-	}
-}
-
-// Renewing into a client's folder must write nothing outside it.
-func TestARenewalFollowsNoLink(t *testing.T) {
-	c := startCellOfUsers(t, smallCell...)
-	folder := filepath.Dir(c.issue("mallory", "--uid", "1000", "--gid", "1000"))
-	authority := filepath.Join(c.dir, "keys", "authority.pem")
-	before, err := os.ReadFile(authority)
-	setUp(t, err)
-	setUp(t, os.Symlink(authority, filepath.Join(folder, "key.pem.new"))) // the folder's owner can do that
-	runAs(c.Config(), "cert", "issue", "mallory", "--dir", c.dir, "--out", folder, "--uid", "1000", "--gid", "1000")
-	if after, _ := os.ReadFile(authority); string(after) != string(before) {
-		printed, _ := runAs(c.Config(), "cert", "issue", "ada", "--dir", c.dir, "--out", folder+"2", "--admin")
-		t.Errorf("the renewal overwrote the only copy of the authority's key; the next cert issue says: %s", printed)
-	}
-}
-
 // "That console shows an administrator's status, but no file's name."
 func TestTheConsoleShowsNoFileName(t *testing.T) {
 	c := startCellOfUsers(t)

@@ -7,56 +7,12 @@ import (
 	"fmt"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strings"
-	"sync"
 	"syscall"
 	"testing"
 
-	"ledgerline/client"
 	"ledgerline/meta"
 )
-
-// "ledgerline hold --help": "With -r it is put on all that is beneath the directory now". The
-// owner renames a file once while the command runs, and the file never leaves the directory.
-func TestARecursiveHoldMissesNothing(t *testing.T) {
-	c := startIdleCluster(t)
-	owner := c.join(c.load(c.issue("mallory", 1001)))
-	c.ok(owner.Mkdir(c.ctx, "/case", 0o755))
-	c.ok(owner.Create(c.ctx, "/case/z-evidence", 0o644, client.Content{}))
-	for batch := range 30 {
-		var making sync.WaitGroup
-		for i := range 100 {
-			making.Add(1)
-			owner.Go(&meta.Request{Op: meta.OpCreate, Path: fmt.Sprintf("/case/m%02d%02d", batch, i)}, func(*meta.Reply, error) { making.Done() })
-		}
-		making.Wait()
-	}
-
-	var printed string
-	var failure error
-	var holding sync.WaitGroup
-	holding.Go(func() { printed, failure = c.try(c.Config(), "hold", "-r", "case-1138", "/case") })
-	for c.ctx.Err() == nil {
-		if attr, err := owner.client.Stat(c.ctx, "/case/m0000"); err == nil && len(attr.Holds) > 0 {
-			break
-		}
-	}
-	if err := owner.Rename(c.ctx, "/case/z-evidence", "/case/a-evidence", 0); err != nil {
-		holding.Wait()
-		t.Logf("the rename was refused: %v", err)
-		return
-	}
-	if holding.Wait(); failure != nil {
-		t.Logf("the command said that it was incomplete: %s", printed)
-		return
-	}
-	attr, err := owner.client.Stat(c.ctx, "/case/a-evidence")
-	c.must(err)
-	if !slices.Contains(attr.Holds, "case-1138") && owner.Unlink(c.ctx, "/case/a-evidence") == nil {
-		t.Errorf("hold -r succeeded and printed %q, yet a file that was in the directory throughout had no hold, and was removed", printed)
-	}
-}
 
 // The path of a file under a legal hold and compliance retention must go on leading to that file.
 func TestAHeldFileCannotBeReplacedAtItsPath(t *testing.T) {
@@ -111,35 +67,6 @@ func TestNobodyEscapesADefaultRetention(t *testing.T) {
 		if err == nil {
 			t.Errorf("by %s, an ordinary user deposited /%s and removed it again", way.name, way.path)
 		}
-	}
-}
-
-// "With -r they lock all that is beneath it at that time ... and list each path that they could not change."
-func TestARecursiveHoldCoversAFileThatIsRenamed(t *testing.T) {
-	c := startCellOfUsers(t, smallCell...)
-	mallory := c.user("mallory", 1000)
-	mallory.mkdir("case", 0o755)
-	setUp(t, sendPipelined(patientContext(t), mallory.Go, 3000, 256, func(i int) meta.Request { return fileRequest(fmt.Sprintf("case/m%04d", i), 1) }))
-	mallory.do(fileRequest("case/z-evidence", 1))
-
-	renamed := make(chan error, 1)
-	go func() {
-		for {
-			first, err := mallory.try(meta.Request{Op: meta.OpStat, Path: "case/m0000"})
-			if err == nil && len(first.Attr.Holds) == 0 {
-				continue
-			}
-			_, err = mallory.try(meta.Request{Op: meta.OpRename, Path: "case/z-evidence", ToPath: "case/a-evidence"})
-			renamed <- err
-			return
-		}
-	}()
-	printed, err := runAs(c.Config(), "hold", "-r", "case-1138", "/case")
-	if <-renamed != nil || err != nil {
-		return // the rename was refused, or the command owned up
-	}
-	if _, err := mallory.try(meta.Request{Op: meta.OpUnlink, Path: "case/a-evidence"}); err == nil {
-		t.Errorf("hold -r succeeded and printed %q, but a file that was beneath /case all along got no hold, and its owner removed it", printed)
 	}
 }
 

@@ -4,7 +4,6 @@ package test
 
 import (
 	"context"
-	"crypto/tls"
 	"fmt"
 	"net"
 	"os"
@@ -17,11 +16,7 @@ import (
 	"testing"
 	"time"
 
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials"
-
 	"ledgerline/client"
-	"ledgerline/internal/daemon/pki"
 	"ledgerline/internal/lab/cell"
 )
 
@@ -124,22 +119,6 @@ func (c *idleCluster) join(config *client.Config) joinedUser {
 	session, err := dialled.OpenSession(c.ctx, time.Minute)
 	c.must(err)
 	return joinedUser{session, dialled}
-}
-
-func (c *idleCluster) identity(config *client.Config, cell int) *tls.Config {
-	c.Helper()
-	identity, err := pki.ReadCredentials(config.Authority, config.Certificate, config.Key)
-	c.must(err)
-	return identity.ClientConfig(config.Cells[cell].Name)
-}
-
-// grpc connects to the first gateway of a cell.
-func (c *idleCluster) grpc(config *client.Config, cell int) *grpc.ClientConn {
-	c.Helper()
-	conn, err := grpc.NewClient(config.Cells[cell].Gateways[0], grpc.WithTransportCredentials(credentials.NewTLS(c.identity(config, cell))))
-	c.must(err)
-	c.Cleanup(func() { conn.Close() })
-	return conn
 }
 
 // clientNetwork stands between a client and one cell's gateways.
