@@ -64,7 +64,7 @@ Then start the cluster as usual. See docs/RECOVERY.md.`,
 	flags.StringSliceVar(&o.choices.Without, "without", nil, "leave out this `FOLDER`, and set it aside")
 	flags.StringSliceVar(&o.choices.Trust, "trust", nil, "take this `FOLDER`'s word alone; if it lies, its lies become the state")
 	flags.StringSliceVar(&o.choices.Restore, "restore", nil, "have its executor run again on this `FOLDER`, which was condemned or set aside")
-	flags.BoolVar(&o.choices.AcceptLoss, "accept-loss", false, "go on although the journal of one of the last seats is missing")
+	flags.BoolVar(&o.choices.AcceptLoss, "accept-loss", false, "go on although the folders do not show that every confirmed write is in them")
 	cmd.MarkFlagRequired("dir")
 	cmd.AddCommand(gatherCommand(), installCommand())
 	root.AddCommand(cmd)

@@ -20,7 +20,7 @@ type Choices struct {
 	Without, Trust []string
 	// Restore names folders that were condemned, and that their executors are to run on again.
 	Restore []string
-	// AcceptLoss lets the recovery go on although a journal that it needs is missing.
+	// AcceptLoss lets the recovery go on although the folders do not show that nothing is lost.
 	AcceptLoss bool
 }
 

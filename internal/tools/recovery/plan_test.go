@@ -112,8 +112,22 @@ func (p *past) machine(dir string) Machine {
 	return Machine{Name: "local", Dir: dir, Cell: p.cell, Trust: p.authority.Trust()}
 }
 
+// standbys returns a folder for each executor that has none. It never held a seat, and its store is being rebuilt.
+func (p *past) standbys(folders []*Folder) (others []*Folder) {
+	for _, n := range p.cell.Nodes {
+		if n.Variant != "" && !slices.ContainsFunc(folders, func(f *Folder) bool { return f.Node == n.ID }) {
+			others = append(others, &Folder{Name: n.ID, Node: n.ID, Variant: n.Variant, Incarnation: 1, Certificates: p.state.Checkpoints[:1]})
+		}
+	}
+	return others
+}
+
 // decide returns a nil log if there are obstacles.
 func (p *past) decide(choices Choices, folders ...*Folder) (log *Log, report string) {
+	return p.decideOnOnly(choices, slices.Concat(folders, p.standbys(folders))...)
+}
+
+func (p *past) decideOnOnly(choices Choices, folders ...*Folder) (log *Log, report string) {
 	gathered := &Gathered{Origin: p.machine("").origin(), Machine: "local", Folders: folders}
 	plan := must(Decide(p.cell, p.authority.Trust(), []*Gathered{gathered}, choices))
 	log, _ = plan.Log(time.Now())

@@ -158,40 +158,6 @@ func (p *Plan) outline() []string {
 	return lines
 }
 
-func (p *Plan) losses() (lines []string) {
-	const consequences = "Fencing tokens and inode numbers drawn in lost rounds will be drawn again, and renewals in them are undone, so restart the clients."
-	end := stamp(p.history.lastWallTime())
-	switch {
-	case p.kept == nil:
-		lines = append(lines,
-			fmt.Sprintf("No folder has a copy of the monitors' state, so it is not known who held the seats. Writes confirmed after %s may be lost.", end),
-			consequences, "Revocations may be lost. Repeat them with: ledgerline cert revoke")
-	case len(p.restored) > 0:
-		lines = append(lines,
-			fmt.Sprintf("The cell may have gone on after the restored folders were condemned. Writes confirmed after %s may be lost, and so may revocations.", end),
-			consequences)
-	case len(p.missingSeats) == 0:
-		lines = append(lines, fmt.Sprintf("Nothing. Every confirmed write is in the journals of two seats, and those of all the last seats (%s) are here.", list(p.seats)),
-			"That holds even if one of them lies. It does not if they are old copies, so check the time at which the log ends.")
-	case len(p.missingSeats) == 1:
-		lines = append(lines, fmt.Sprintf("The last seats were %s, and the journal of %s is missing or old. Every confirmed write is in two journals, so none is lost unless another of them hides it.",
-			list(p.seats), p.missingSeats[0]))
-	default:
-		lines = append(lines, fmt.Sprintf("The last seats were %s, and the journals of %s are missing or old. Writes confirmed after %s may be lost.",
-			list(p.seats), list(p.missingSeats), end), consequences)
-	}
-	for _, f := range p.folders {
-		if !p.leavesOut(f) {
-			continue
-		}
-		s := p.surplusOf(f)
-		if !s.none() {
-			lines = append(lines, fmt.Sprintf("%s is left out, with %s.", f.Name, s))
-		}
-	}
-	return lines
-}
-
 func (s surplus) String() string {
 	return fmt.Sprintf("%d rounds (%d writes) and %d certificates that the new log lacks", s.rounds, s.writes, s.certificates)
 }
@@ -230,7 +196,7 @@ func (p *Plan) obstacles() (lines []string) {
 		lines = append(lines, fmt.Sprintf("There are whole stores in folders that were condemned: %s. "+
 			"Put them back in use with --restore, but not those of a variant that lied.", list(restorable)))
 	}
-	if (p.kept == nil || len(p.missingSeats) > 0 || len(p.restored) > 0) && !p.choices.AcceptLoss {
+	if len(p.doubts()) > 0 && !p.choices.AcceptLoss {
 		lines = append(lines, "It is not certain that every confirmed write is here. Gather what is missing if it still exists, or go on with --accept-loss.")
 	}
 	return lines
