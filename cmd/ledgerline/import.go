@@ -152,9 +152,16 @@ func buildFolder(dir string, fill func(draft string) error) error {
 	return syncFolder(filepath.Dir(dir))
 }
 
+// awaitNextSecond returns a time that no earlier import was given, and that lies after all that an earlier cluster did.
+func awaitNextSecond() time.Time {
+	next := time.Now().Truncate(time.Second).Add(time.Second)
+	time.Sleep(time.Until(next))
+	return next
+}
+
 func markImported(layout *cluster.Layout, digest string, cells []backup.Report) {
 	layout.Backup = digest
-	layout.ImportedAt = time.Now().Unix()
+	layout.ImportedAt = awaitNextSecond().Unix()
 	for i, cell := range cells {
 		layout.Cells[i].Imported = true
 		layout.Cells[i].FirstLeaseMillis = cell.LeaseMillis

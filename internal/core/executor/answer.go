@@ -40,7 +40,7 @@ func (s *seat) record(batch []*step) error {
 	answersWrites := false
 	for _, step := range batch {
 		s.votes = step.seal(s.votes)
-		answersWrites = answersWrites || len(step.round.Writes) > 0 || len(step.results.Changes) > 0
+		answersWrites = answersWrites || step.revokes || len(step.round.Writes) > 0 || len(step.results.Changes) > 0
 		if err := s.journal.append(step.entry); err != nil {
 			return err
 		}

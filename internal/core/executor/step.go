@@ -32,6 +32,8 @@ type step struct {
 	// entry is nil until the round is known to be committed.
 	entry *wire.JournalEntry
 	cuts  uint64
+	// revokes is known from decode on.
+	revokes bool
 
 	// calls holds the writes and then the reads, from decode until release.
 	calls *[]meta.Call
@@ -116,6 +118,7 @@ func (s *step) decode() {
 	for _, b := range round.Writes {
 		s.addBundle(b, b.Calls, rules)
 	}
+	s.revokes = len(round.Control.GetRevoke()) > 0
 	s.firstRead = len(s.bundles)
 	writes := len(*s.calls)
 	for i, calls := range s.reads[:min(len(s.reads), len(round.Reads))] {

@@ -2,6 +2,8 @@ package gateway
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"time"
 
 	"google.golang.org/protobuf/types/known/emptypb"
@@ -47,7 +49,8 @@ func (s cellService) Admit(ctx context.Context, _ *emptypb.Empty) (*emptypb.Empt
 	return s.order(ctx, &wire.Command{Kind: wire.Command_ADMIT})
 }
 
-// Revoke returns only once the revocation is committed, which this gateway learns as the others do.
+// Revoke returns only once the revocation is committed, which this gateway learns as the others
+// do, and once two seats have journaled it, so that it outlives the monitors' disks as a write does.
 func (s cellService) Revoke(ctx context.Context, in *api.RevokeRequest) (*emptypb.Empty, error) {
 	serial, err := pki.ParseSerial(in.Serial)
 	if err != nil {
@@ -62,6 +65,11 @@ func (s cellService) Revoke(ctx context.Context, in *api.RevokeRequest) (*emptyp
 		case <-ctx.Done():
 			return nil, api.StatusError(meta.OutcomeUnknown)
 		}
+	}
+	// A seat answers a write only when every round up to it is on its disk. This one changes nothing, since no session has that number.
+	_, err = metadataService{gateway: s.gateway}.do(ctx, &meta.Request{Op: meta.OpKeepAlive, Session: meta.Root})
+	if !errors.Is(api.CodeError(err), meta.SessionEnded) {
+		return nil, api.StatusError(fmt.Errorf("%w: the certificate is barred, but a recovery could still undo that, so repeat this when the cell answers", meta.OutcomeUnknown))
 	}
 	return new(emptypb.Empty), nil
 }

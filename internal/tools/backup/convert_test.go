@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"ledgerline/internal/tools/backup/format"
 	"ledgerline/meta"
@@ -93,27 +92,3 @@ func TestConversionHidesNoDamage(t *testing.T) {
 }
 
 const leaseTable = 'l'
-
-func TestLeapPassesWhatCanHaveBeenDrawn(t *testing.T) {
-	const ratedLoad, day = 120_000, 24 * time.Hour
-	after := func(base uint64, age time.Duration) uint64 {
-		globals := &decoder{left: leap(&decoder{left: encoder{}.uint(base, 7)}, age)}
-		leapt := globals.uint()
-		if globals.uint() != 7 || !globals.done() {
-			t.Fatal("the other globals were altered")
-		}
-		return leapt
-	}
-	for _, age := range []time.Duration{0, time.Minute, 30 * day, 3650 * day} {
-		drawn := ratedLoad * uint64(age/time.Second)
-		if after(100, age-day/2) <= 100+drawn {
-			t.Errorf("after %v, with a slow clock, a number of the old cell is drawn again", age)
-		}
-		if after(100, day+age) < after(100, day)+drawn {
-			t.Errorf("after %v, a number of an earlier import is drawn again", age)
-		}
-	}
-	if after(100, 200*365*day) > 100+meta.MaxNumber/2 {
-		t.Error("a wild clock used up the numbers")
-	}
-}

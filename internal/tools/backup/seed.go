@@ -8,20 +8,13 @@ import (
 	"time"
 
 	"ledgerline/internal/core/checkpoint"
+	"ledgerline/internal/core/numbering"
 	"ledgerline/internal/daemon/disk"
 	"ledgerline/internal/tools/backup/format"
-	"ledgerline/meta"
 )
 
 // SeedDraft is a seed's name until the whole backup has proved to be the right one.
 const SeedDraft = checkpoint.SeedFile + ".partial"
-
-const (
-	// numbersPerSecond is over twice what a cell draws if every call of its rated load is a write.
-	numbersPerSecond = 1 << 18
-	// clockErrorSeconds is how far the importer's clock may be behind the exporter's.
-	clockErrorSeconds = 24 * 60 * 60
-)
 
 var errChanged = errors.New("it is not the backup that was checked when the cluster was made")
 
@@ -44,7 +37,7 @@ func (j Job) Seed(ctx context.Context, file *io.SectionReader, digest string, im
 		left = left[1:]
 		put := func(key, value []byte) error {
 			if key[0] == globalsTable {
-				value = leap(&decoder{left: value}, imported.Sub(cell.Taken))
+				value = numbering.Leap(value, cell.Taken, imported)
 			}
 			return s.Put(key, value)
 		}
@@ -61,16 +54,6 @@ func (j Job) Seed(ctx context.Context, file *io.SectionReader, digest string, im
 		err = errors.Join(err, disk.Dir(folder).Rename(SeedDraft, checkpoint.SeedFile))
 	}
 	return err
-}
-
-// leap raises the base in the globals past every number that can have been drawn since the backup, by
-// its own cell or by an earlier import of it. So no fencing token or inode number is used twice.
-// However wrong a clock is, half of the numbers that were left stay.
-func leap(globals *decoder, age time.Duration) encoder {
-	base := globals.uint()
-	seconds := uint64(max(age, 0)/time.Second) + clockErrorSeconds
-	left := meta.MaxNumber - min(base, meta.MaxNumber)
-	return encoder{}.uint(base + min(seconds*numbersPerSecond, left/2)).rest(globals.rest())
 }
 
 // seeds are the files of one cell, written together.

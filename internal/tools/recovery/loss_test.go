@@ -4,6 +4,10 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"ledgerline/internal/core/wire"
 )
 
 const saysNothing = "What may be lost:\n  - Nothing."
@@ -71,5 +75,18 @@ func TestRoundsThatAreLeftOutAreALoss(t *testing.T) {
 	log, report := p.decide(Choices{Without: []string{"e4"}}, append(p.seats(2, 24), gapped)...)
 	if log == nil || strings.Contains(report, saysNothing) {
 		t.Errorf("committed rounds were given up:\n%s", report)
+	}
+}
+
+// The copy of the monitors' state is older than the revocation, and the newest checkpoint is newer.
+func TestARevocationThatOnlyTheJournalsHoldIsKept(t *testing.T) {
+	p := newPast(t).runTo(12)
+	p.commit(&wire.Control{Revoke: []string{"mallory's"}})
+	p.runTo(25)
+	folders := p.seats(2, 25)
+	folders[0].Rounds[5].Round = must(proto.Marshal(&wire.Round{Control: &wire.Control{Revoke: []string{"the administrator's"}}}))
+	recovered := p.expectLog(25, Choices{}, folders...)
+	if !slices.Equal(recovered.Revoked, []string{"mallory's"}) {
+		t.Errorf("the new log revokes %q", recovered.Revoked)
 	}
 }

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"time"
@@ -165,7 +166,7 @@ func (p *Plan) staysInUse(f *Folder) bool {
 
 // takeCopies finds the newest signed copy of the monitors' state, and the revocations in all.
 func (p *Plan) takeCopies() {
-	for _, f := range p.executors {
+	for _, f := range p.folders {
 		stateCopy := f.Kept.GetCopy()
 		if stateCopy == nil || !p.prover.signed(f, stateCopy.Signed(), stateCopy.Signature) {
 			continue
@@ -176,7 +177,7 @@ func (p *Plan) takeCopies() {
 			continue
 		}
 		p.revoked = append(p.revoked, s.Revoked...)
-		if p.kept == nil || p.kept.Before(s) {
+		if !p.leavesOut(f) && (p.kept == nil || p.kept.Before(s)) {
 			p.kept = s
 		}
 	}
@@ -184,14 +185,34 @@ func (p *Plan) takeCopies() {
 
 // takeRevocations adds to those of the copies. One is for good, so it counts wherever a monitor has vouched for it.
 func (p *Plan) takeRevocations() {
-	for _, f := range p.monitors {
-		p.revoked = append(p.revoked, f.Revoked...)
+	for _, f := range p.folders {
+		p.revoked = slices.Concat(p.revoked, f.Revoked, p.journaledRevocations(f))
 	}
 	for _, round := range p.history.rounds {
 		p.revoked = append(p.revoked, round.decoded.Control.GetRevoke()...)
 	}
 	slices.Sort(p.revoked)
 	p.revoked = slices.Compact(p.revoked)
+}
+
+// journaledRevocations also finds those from before the new log begins, which may have reached no copy.
+func (p *Plan) journaledRevocations(f *Folder) (serials []string) {
+	hashes := map[uint64][]byte{}
+	for _, c := range slices.Concat(p.firstState().Checkpoints, f.Certificates) {
+		hashes[c.Round] = c.Hash
+	}
+	for _, r := range f.Rounds {
+		hashes[r.Number] = r.Hash
+		round := new(wire.Round)
+		err := proto.Unmarshal(r.Round, round)
+		if err != nil || len(round.Control.GetRevoke()) == 0 {
+			continue
+		}
+		if bytes.Equal(r.Hash, wire.RoundHash(hashes[r.Number-1], r.Number, r.Round)) && p.prover.provesRound(f, r) {
+			serials = append(serials, round.Control.Revoke...)
+		}
+	}
+	return serials
 }
 
 // findSeats lists all who may have held a seat after the history's last round. A write

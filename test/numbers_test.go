@@ -1,0 +1,84 @@
+package test
+
+import (
+	"fmt"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"ledgerline/client"
+	"ledgerline/internal/lab/cell"
+	"ledgerline/meta"
+)
+
+// drawNumbers returns the lowest and the highest of a new session, inode, version and fencing token.
+func (r *rig) drawNumbers(name string) (lowest, highest uint64) {
+	ctx := r.patiently()
+	session, err := r.client.OpenSession(ctx, time.Hour)
+	r.must(err)
+	file, err := session.Create(ctx, name, 0o644, client.Content{})
+	r.must(err)
+	lease, err := session.Acquire(ctx, name, meta.Exclusive, time.Hour)
+	r.must(err)
+	return min(session.ID(), file.Inode, file.Version, lease.ID), max(session.ID(), file.Inode, file.Version, lease.ID)
+}
+
+// restart switches the machines on, and waits until a new leader has made the cell whole.
+func (d *disaster) restart() {
+	d.switchOn()
+	d.outages = nil
+	d.before = d.await("the cell to be whole again", func(s cell.Status) bool {
+		return s.Whole() && s.Node(s.Leader).PID != d.before.Node(s.Leader).PID
+	})
+}
+
+// The operator restores an old backup, then finds a newer one, and then starts again with that.
+func TestEachImportDrawsHigherNumbersThanAllBefore(t *testing.T) {
+	r := start(t, noStandbys)
+	r.awaitWhole()
+	r.abandon()
+	older := filepath.Join(t.TempDir(), "older")
+	newer := filepath.Join(t.TempDir(), "newer")
+	r.mustCommand("export", older)
+	time.Sleep(5 * time.Second) // longer than the first restored cluster lives
+	r.mustCommand("export", newer)
+	_, drawn := r.drawNumbers("original")
+	for i, file := range []string{older, newer, newer} {
+		r.client.Close()
+		err := r.Stop()
+		r.Cell = nil
+		r.must(err)
+		dir := t.TempDir()
+		r.offline("import", file, "--dir", filepath.Join(dir, "cell"), "--standbys", "0")
+		r.boot(cell.Options{Dir: dir})
+		lowest, highest := r.drawNumbers(fmt.Sprint("restored-", i))
+		if lowest <= drawn {
+			t.Errorf("import %d drew %d, after %d had been drawn", i+1, lowest, drawn)
+		}
+		drawn = highest
+	}
+}
+
+// No executor can write while the order is given, and then every monitor's disk is lost.
+func TestARevocationIsConfirmedOnlyOnceARecoveryWouldKeepIt(t *testing.T) {
+	r := start(t, noStandbys)
+	d := &disaster{rig: r, before: r.awaitWhole()}
+	r.abandon()
+	config, serial := r.issue("mallory", "1h")
+	revoked := r.credentials(config.Authority, config.Certificate, config.Key)
+	var pauses []int
+	for _, n := range executorsOf(d.before) {
+		pauses = append(pauses, r.inject(cell.On(cell.Pause, n.ID).Lasting(untilHealed)))
+	}
+	err := r.client.Revoke(r.patiently(), serial)
+	if err != nil {
+		r.heal(pauses...)
+		r.drawNumbers("answering")
+		r.must(r.client.Revoke(r.patiently(), serial))
+	}
+	d.switchOff()
+	d.lose(d.monitors()...)
+	d.recover([]string{"--accept-loss"})
+	d.restart()
+	r.expectBarred("a certificate whose revocation was confirmed", revoked)
+}
