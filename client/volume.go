@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync"
 
+	forwards "ledgerline/internal/core/forward"
 	"ledgerline/meta"
 )
 
@@ -28,16 +29,13 @@ type forward struct {
 	obsoletes uint64
 }
 
-const forwardFormat = "moved-to-cell-%d/in-place-of-%d"
-
 func (f forward) target(name string) string {
-	return name + "/" + fmt.Sprintf(forwardFormat, f.cell, f.obsoletes)
+	return forwards.Target(name, f.cell, f.obsoletes)
 }
 
 func parseForward(target string) (f forward, ok bool) {
-	_, text, _ := strings.Cut(target, "/")
-	_, err := fmt.Sscanf(text, forwardFormat, &f.cell, &f.obsoletes)
-	return f, err == nil && f.cell >= 0
+	f.cell, f.obsoletes, ok = forwards.Parse(target)
+	return f, ok
 }
 
 func forwardIn(attr *meta.Attr) (forward, bool) {

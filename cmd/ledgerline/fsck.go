@@ -2,10 +2,13 @@ package main
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -46,15 +49,54 @@ link counts, sizes, backlinks, xattrs, vaults and feeds. It changes nothing, and
 }
 
 func checkCells(in *invocation, job backup.Job, cells []backup.Live) error {
-	var reports []backup.Report
-	for _, cell := range cells {
-		report, err := job.CheckLive(in.ctx, cell)
-		if err != nil {
-			return err
-		}
-		reports = append(reports, report)
+	reports, err := job.CheckLive(in.ctx, cells, in.isLost)
+	if err != nil {
+		return err
 	}
 	return printReports(in.out, reports)
+}
+
+// isLost implements backup.Lost. An inode that moves is stamped, so one that keeps its version was there throughout.
+func (in *invocation) isLost(name string, inode uint64) (bool, error) {
+	byNumber := &meta.Request{Op: meta.OpStat, At: inode, HintAt: meta.Root, HintName: name}
+	before, err := in.Do(in.ctx, byNumber)
+	if err != nil {
+		return false, unlessAbsent(err)
+	}
+	isThere, err := in.hasTopName(&before.Attr, name)
+	if !isThere {
+		return false, err
+	}
+	found, err := in.Lstat(in.ctx, "/"+name)
+	if err == nil && found.Inode == inode || unlessAbsent(err) != nil {
+		return false, err
+	}
+	after, err := in.Do(in.ctx, byNumber)
+	if err != nil {
+		return false, unlessAbsent(err)
+	}
+	return after.Attr.Version == before.Attr.Version, nil
+}
+
+func unlessAbsent(err error) error {
+	if errors.Is(err, meta.NotFound) || errors.Is(err, meta.Loop) {
+		return nil
+	}
+	return err
+}
+
+func (in *invocation) hasTopName(attr *meta.Attr, name string) (bool, error) {
+	if attr.Type == meta.TypeDirectory {
+		return attr.Parent == meta.Root && attr.Text == name, nil
+	}
+	reply, err := in.Do(in.ctx, &meta.Request{Op: meta.OpPlaces, At: attr.Inode})
+	if err != nil {
+		return false, err
+	}
+	return slices.ContainsFunc(reply.Places, func(p meta.Place) bool {
+		prefix, short := strings.CutSuffix(p.Name, "/")
+		return p.Directory == meta.Root && (p.Name == name || short && strings.HasPrefix(name, prefix))
+	}), nil
 }
 
 // printReports fails if any has a problem.
@@ -70,6 +112,7 @@ func printReports(out *printer, reports []backup.Report) error {
 		}
 		text += describeDirectories(r.Unwatched, "lose their watches and their events, and must be watched again")
 		text += describeDirectories(r.Deep, fmt.Sprintf("are %d or more deep, so their entries cannot be reached until a directory above is moved up", meta.MaxSteps))
+		text += describeStrays(r.Strays)
 		for _, problem := range r.Listed {
 			text += "\n  " + problem
 		}
@@ -91,6 +134,20 @@ func describeDirectories(directories backup.Directories, what string) (text stri
 	text = fmt.Sprintf("\n  %d directories %s:", directories.Count, what)
 	for _, d := range directories.Listed {
 		text += fmt.Sprintf("\n    inode %d, %s", d.Inode, printable(d.Path))
+	}
+	return text
+}
+
+func describeStrays(strays backup.Strays) (text string) {
+	if strays.Count == 0 {
+		return ""
+	}
+	text = fmt.Sprintf("\n  %d top-level entries cannot be reached as they were copied, which an import mends:", strays.Count)
+	for _, stray := range strays.Listed {
+		text += "\n    /" + printable(stray.Name)
+		if stray.RestoredAs != stray.Name {
+			text += " becomes /" + printable(stray.RestoredAs) + ", since another cell has that name too"
+		}
 	}
 	return text
 }

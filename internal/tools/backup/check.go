@@ -30,6 +30,8 @@ type Report struct {
 	Deep Directories `json:"deep,omitzero"`
 	// RootLocked says that the root has a hold or a retention. While that is in force, a restored cluster cannot name its store there.
 	RootLocked bool `json:"root_locked,omitempty"`
+	// Strays are the entries of a backup's root that no client would find, and that an import leads to.
+	Strays Strays `json:"strays,omitzero"`
 	// Problems counts all, and Listed describes the first of them.
 	Problems uint64   `json:"problems"`
 	Listed   []string `json:"listed,omitempty"`
@@ -67,8 +69,54 @@ func (d *Directories) add(inode uint64) {
 	}
 }
 
-// CheckLive checks the tree of a running cell, as of one checkpoint.
-func (j Job) CheckLive(ctx context.Context, cell Live) (Report, error) {
+// Strays counts some top-level entries, and describes the first of them.
+type Strays struct {
+	Count  uint64  `json:"count"`
+	Listed []Stray `json:"listed"`
+}
+
+// Stray is an entry that was made or moved while the cells were being copied.
+type Stray struct {
+	Name string `json:"name"`
+	// RestoredAs is another name only if an entry of another cell keeps this one.
+	RestoredAs string `json:"restored_as"`
+}
+
+func (s *Strays) add(stray Stray) {
+	s.Count++
+	if len(s.Listed) < maxListed {
+		s.Listed = append(s.Listed, stray)
+	}
+}
+
+// Lost reports whether a running cluster has an inode under a top-level name, by which a client does not find it.
+type Lost func(name string, inode uint64) (bool, error)
+
+// CheckLive checks the tree of each running cell, as of one checkpoint. Those are of
+// different moments, so an entry that seems to have no way to it is a problem only if lost says so.
+func (j Job) CheckLive(ctx context.Context, cells []Live, lost Lost) (reports []Report, err error) {
+	r := j.newRoots()
+	defer r.close()
+	for _, cell := range cells {
+		report, err := j.checkLiveCell(ctx, cell, r)
+		if err != nil {
+			return nil, err
+		}
+		reports = append(reports, report)
+	}
+	return reports, r.eachTangle(ctx, func(t tangle) error {
+		for _, e := range t.entries {
+			isLost, err := lost(t.name, e.number())
+			if err != nil {
+				return err
+			}
+			reports[e.cell].require(!isLost, "the root holds %.300q, but clients are not led to it; an export and an import would mend that", t.name)
+		}
+		return nil
+	})
+}
+
+func (j Job) checkLiveCell(ctx context.Context, cell Live, r *roots) (Report, error) {
 	s, err := j.snapshot(ctx, cell)
 	if err != nil {
 		return Report{}, err
@@ -81,7 +129,7 @@ func (j Job) CheckLive(ctx context.Context, cell Live) (Report, error) {
 	t := j.newTree(described)
 	t.live = true
 	defer t.close()
-	if err := s.each(ctx, "reading", t.add); err != nil {
+	if err := s.each(ctx, "reading", r.before(t.add)); err != nil {
 		return Report{}, err
 	}
 	s.close()
@@ -90,6 +138,8 @@ func (j Job) CheckLive(ctx context.Context, cell Live) (Report, error) {
 
 // CheckFile checks every checksum and every tree of a backup, and returns its SHA-256.
 func (j Job) CheckFile(ctx context.Context, file *io.SectionReader) (reports []Report, digest string, err error) {
+	r := j.newRoots()
+	defer r.close()
 	var t *tree
 	defer func() {
 		if t != nil {
@@ -98,14 +148,25 @@ func (j Job) CheckFile(ctx context.Context, file *io.SectionReader) (reports []R
 	}()
 	digest, err = j.readCells(ctx, file, "reading", func(cell format.Cell) (destination, error) {
 		t = j.newTree(cell)
-		return destination{report: &t.Report, put: t.add, end: func() error {
+		return destination{report: &t.Report, put: r.before(t.add), end: func() error {
 			defer t.close()
 			report, err := t.check(ctx)
 			reports = append(reports, report)
 			return err
 		}}, nil
 	})
-	return reports, digest, err
+	if err != nil {
+		return nil, "", err
+	}
+	return reports, digest, r.eachTangle(ctx, func(t tangle) error {
+		for _, e := range t.entries {
+			stray := Stray{Name: t.name, RestoredAs: t.restoredName(e, digest)}
+			if e != t.reached || stray.RestoredAs != t.name {
+				reports[e.cell].Strays.add(stray)
+			}
+		}
+		return nil
+	})
 }
 
 // destination takes the records of one cell, in order.

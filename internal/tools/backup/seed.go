@@ -23,6 +23,11 @@ var errChanged = errors.New("it is not the backup that was checked when the clus
 // it was checked. Every executor gets a copy of its own, since it can alter that.
 // All machines must give the same time of import, since the seeds depend on it.
 func (j Job) Seed(ctx context.Context, file *io.SectionReader, digest string, imported time.Time, folders [][]string) error {
+	m, err := j.newMender(ctx, file, digest, imported, len(folders))
+	if err != nil {
+		return err
+	}
+	defer m.close()
 	left := folders
 	s := new(seeds)
 	defer s.close()
@@ -34,15 +39,16 @@ func (j Job) Seed(ctx context.Context, file *io.SectionReader, digest string, im
 		if err != nil {
 			return destination{}, err
 		}
+		// The digest shows that the trees have been checked, so nobody reads this report.
+		to := m.before(len(folders)-len(left), destination{report: new(Report), put: s.Put, end: s.finish})
 		left = left[1:]
 		put := func(key, value []byte) error {
 			if key[0] == globalsTable {
 				value = numbering.Leap(value, cell.Taken, imported)
 			}
-			return s.Put(key, value)
+			return to.put(key, value)
 		}
-		// The digest shows that the trees have been checked, so nobody reads this report.
-		return destination{report: new(Report), put: put, end: s.finish}, nil
+		return destination{report: to.report, put: put, end: to.end}, nil
 	})
 	if err != nil {
 		return err

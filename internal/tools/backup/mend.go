@@ -1,0 +1,242 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"slices"
+	"time"
+
+	"ledgerline/internal/core/forward"
+	"ledgerline/internal/core/numbering"
+	"ledgerline/internal/core/record"
+	"ledgerline/internal/tools/backup/format"
+	"ledgerline/internal/tools/backup/spill"
+	"ledgerline/meta"
+)
+
+// keeper returns the entry that keeps the name, or nil if there are only forwards.
+// A vault's path is locked, so it comes first, and then what a client would have found.
+func (t tangle) keeper() *top {
+	vault := slices.IndexFunc(t.entries, func(e *top) bool { return e.isVault || e.pins > 0 })
+	switch {
+	case vault >= 0:
+		return t.entries[vault]
+	case t.reached != nil:
+		return t.reached
+	case len(t.entries) > 0:
+		return t.entries[0]
+	}
+	return nil
+}
+
+// restoredName is what an entry is called after an import. A new name depends on
+// the backup's digest, so that nobody can have taken it in that backup.
+func (t tangle) restoredName(e *top, digest string) string {
+	if e == t.keeper() {
+		return t.name
+	}
+	sum := sha256.Sum256([]byte(digest + t.name))
+	suffix := fmt.Sprintf(".cell-%d-%x", e.cell, sum[:6])
+	return t.name[:min(len(t.name), meta.MaxName-len(suffix))] + suffix
+}
+
+// mender makes the changes by which an import leads clients to every top-level entry.
+// Every client begins at the first cell, so no other needs a new forward.
+type mender struct {
+	digest   string
+	imported time.Time
+	// changes have their cell's index before their key.
+	changes *spill.Sorter
+	// base is the first cell's after its leap, and made counts the forwards that are numbered from there.
+	base, made uint64
+
+	// pull gives the changes in order. If more is set, next is the first that has not been applied.
+	pull    func() (record.Change, bool)
+	stop    func()
+	next    record.Change
+	more    bool
+	failure error
+}
+
+// newMender reads the whole backup, unless it has only one cell.
+func (j Job) newMender(ctx context.Context, file *io.SectionReader, digest string, imported time.Time, cells int) (m *mender, err error) {
+	m = &mender{digest: digest, imported: imported, changes: j.Scratch.Sorter()}
+	if cells > 1 {
+		err = j.planMends(ctx, file, m)
+	}
+	if err != nil {
+		m.changes.Close()
+		return nil, err
+	}
+	m.pull, m.stop = iter.Pull(m.all)
+	m.next, m.more = m.pull()
+	return m, nil
+}
+
+func (j Job) planMends(ctx context.Context, file *io.SectionReader, m *mender) error {
+	r := j.newRoots()
+	defer r.close()
+	_, err := j.readCells(ctx, file, "reading", func(cell format.Cell) (destination, error) {
+		put := r.before(func(key, value []byte) error {
+			if key[0] == globalsTable && r.cells == 1 {
+				m.base = (&decoder{left: numbering.Leap(value, cell.Taken, m.imported)}).uint()
+			}
+			return nil
+		})
+		return destination{report: new(Report), put: put, end: func() error { return nil }}, nil
+	})
+	if err != nil {
+		return err
+	}
+	return r.eachTangle(ctx, func(t tangle) error {
+		m.mend(t)
+		return nil
+	})
+}
+
+func (m *mender) close() {
+	m.stop()
+	m.changes.Close()
+}
+
+func (m *mender) mend(t tangle) {
+	keeper := t.keeper()
+	for _, e := range t.entries {
+		if e == keeper {
+			continue
+		}
+		name := t.restoredName(e, m.digest)
+		m.rename(e, t.name, name)
+		if e.cell != 0 {
+			m.addForward(name, e)
+		}
+	}
+	switch {
+	case keeper == nil:
+		// The name is free. This forward says of itself that it no longer counts.
+		m.redirect(t, forward.Target(t.name, 0, t.first.number()))
+	case keeper.cell == 0:
+	case t.first != nil && t.first.isForward():
+		m.redirect(t, forward.Target(t.name, keeper.cell, 0))
+	default:
+		m.addForward(t.name, keeper)
+	}
+}
+
+// put leaves a failure to the sorter, which keeps it for Each. So does remove.
+func (m *mender) put(cell int, key, value []byte) {
+	_ = m.changes.Put(keyInCell(cell, key), value)
+}
+
+func (m *mender) remove(cell int, key []byte) {
+	_ = m.changes.Add(record.Change{Key: keyInCell(cell, key), Deleted: true})
+}
+
+func keyInCell(cell int, key []byte) []byte { return append(encoder{}.be64(uint64(cell)), key...) }
+
+func inRoot(name string) meta.Place { return meta.Place{Directory: meta.Root, Name: name} }
+
+func (m *mender) rename(e *top, from, to string) {
+	value := e.value
+	backlink := from
+	if e.prefix != 0 {
+		backlink = from[:min(e.prefix, uint64(len(from)))] + "/"
+		whole := e.node
+		whole.prefix = 0
+		value = whole.encode()
+	}
+	m.remove(e.cell, encoder{e.table}.place(inRoot(from)))
+	m.put(e.cell, encoder{e.table}.place(inRoot(to)), value)
+	if e.isDirectory() {
+		m.put(e.cell, numberedKey(parentTable, e.Inode), encoder{}.uint(meta.Root).rest(to))
+		return
+	}
+	m.remove(e.cell, numberedKey(backlinkTable, e.Inode).place(inRoot(backlink)))
+	m.put(e.cell, numberedKey(backlinkTable, e.Inode).place(inRoot(to)), nil)
+}
+
+func (m *mender) redirect(t tangle, target string) {
+	n := t.first.node
+	n.Text = target
+	n.Size = uint64(len(target))
+	m.put(0, encoder{entryTable}.place(inRoot(t.name)), n.encode())
+}
+
+// addForward gives it the entry's owner, who may then move the name again.
+func (m *mender) addForward(name string, to *top) {
+	number := m.base + m.made
+	m.made++
+	target := forward.Target(name, to.cell, 0)
+	now := m.imported.UnixNano()
+	n := node{Attr: meta.Attr{
+		Inode: number, Version: number, Type: meta.TypeSymlink, Mode: 0o777, UID: to.UID, GID: to.GID,
+		Size: uint64(len(target)), Text: target, Ctime: now, Mtime: now, Atime: now,
+	}}
+	m.put(0, encoder{entryTable}.place(inRoot(name)), n.encode())
+	m.put(0, numberedKey(backlinkTable, number).place(inRoot(name)), nil)
+}
+
+var errUnwanted = errors.New("no more changes are wanted")
+
+func (m *mender) all(yield func(record.Change) bool) {
+	m.failure = m.changes.Each(func(c record.Change) error {
+		if !yield(c) {
+			return errUnwanted
+		}
+		return nil
+	})
+}
+
+// before returns the destination of a cell's records, which passes the mended ones on. Cells must come in order.
+func (m *mender) before(cell int, to destination) destination {
+	// passThrough applies the changes up to a key, and reports whether one was of that very key.
+	passThrough := func(last []byte) (replaced bool, err error) {
+		for err == nil && m.more && bytes.Compare(m.next.Key, last) <= 0 {
+			replaced = bytes.Equal(m.next.Key, last)
+			if !m.next.Deleted {
+				err = to.put(m.next.Key[len(keyInCell(cell, nil)):], m.next.Value)
+			}
+			m.next, m.more = m.pull()
+		}
+		return replaced, errors.Join(err, m.failure)
+	}
+	put := func(key, value []byte) error {
+		replaced, err := passThrough(keyInCell(cell, key))
+		if replaced || err != nil {
+			return err
+		}
+		if cell == 0 && m.made > 0 {
+			value = m.count(key, value)
+		}
+		return to.put(key, value)
+	}
+	end := func() error {
+		_, err := passThrough(keyInCell(cell+1, nil))
+		if err != nil {
+			return err
+		}
+		return to.end()
+	}
+	return destination{report: to.report, put: put, end: end}
+}
+
+// count adds the new forwards to a record of the first cell, if it is one that counts them.
+func (m *mender) count(key, value []byte) []byte {
+	d := &decoder{left: value}
+	switch {
+	case key[0] == globalsTable:
+		return encoder{}.uint(d.uint() + m.made).rest(d.rest())
+	case key[0] == accountTable && keyNumber(key) == meta.Root:
+		return encoder{}.int(d.int() + int64(m.made)).rest(d.rest())
+	case key[0] == directoryTable && keyNumber(key) == 0:
+		root := decodeNode(value)
+		root.Size += m.made
+		return root.encode()
+	}
+	return value
+}

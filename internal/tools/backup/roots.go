@@ -1,0 +1,137 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"ledgerline/internal/core/forward"
+	"ledgerline/internal/core/record"
+	"ledgerline/internal/tools/backup/spill"
+	"ledgerline/meta"
+)
+
+// roots compares the roots of a cluster's cells, one top-level name at a time.
+//
+// A client finds a name by following forwards from the first cell. The cells are copied at different
+// moments, so a name that was made or moved between them may lack its forward, or be in two cells.
+type roots struct {
+	// byName has a key for each entry: its name, a zero and its cell. The value is its table and its record.
+	byName *spill.Sorter
+	cells  int
+}
+
+// top is an entry in one cell's root.
+type top struct {
+	cell  int
+	table byte
+	value []byte
+	// node has only the number if the entry is a stub.
+	node
+}
+
+// tangle is a top-level name that a client cannot follow to its end, or to every entry that bears it.
+type tangle struct {
+	name string
+	// first is what the first cell has under the name, or nil.
+	first *top
+	// entries are those that are no forwards, and reached is the one that a client finds, or nil.
+	entries []*top
+	reached *top
+}
+
+func (j Job) newRoots() *roots { return &roots{byName: j.Scratch.Sorter()} }
+
+func (r *roots) close() { r.byName.Close() }
+
+// before returns a function for the next cell's records, which passes them on.
+func (r *roots) before(put func(key, value []byte) error) func(key, value []byte) error {
+	cell := uint64(r.cells)
+	r.cells++
+	return func(key, value []byte) error {
+		isEntry := key[0] == directoryTable || key[0] == entryTable
+		if isEntry && len(key) > numberedKeyBytes && keyNumber(key) == meta.Root {
+			// The sorter keeps a failure for Each.
+			_ = r.byName.Put(encoder(slices.Clone(key[numberedKeyBytes:])).byte(0).be64(cell), slices.Concat(key[:1], value))
+		}
+		return put(key, value)
+	}
+}
+
+// eachTangle follows the last cell's records. The clients of one cell follow no forwards.
+func (r *roots) eachTangle(ctx context.Context, visit func(tangle) error) error {
+	if r.cells == 1 {
+		return nil
+	}
+	var name []byte
+	var tops []*top
+	conclude := func() error {
+		t, sound := r.follow(string(name), tops)
+		tops = nil
+		if sound {
+			return ctx.Err()
+		}
+		return visit(t)
+	}
+	err := r.byName.Each(func(c record.Change) error {
+		end := len(c.Key) - numberedKeyBytes
+		var err error
+		if !bytes.Equal(c.Key[:end], name) {
+			err = conclude()
+			name = slices.Clone(c.Key[:end])
+		}
+		tops = append(tops, newTop(int(keyNumber(c.Key[end:])), c.Value[0], slices.Clone(c.Value[1:])))
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return conclude()
+}
+
+func newTop(cell int, table byte, value []byte) *top {
+	t := &top{cell: cell, table: table, value: value}
+	if isStub(value) {
+		t.Inode = (&decoder{left: value[1:]}).uint()
+	} else {
+		t.node = decodeNode(value)
+	}
+	return t
+}
+
+// number is the inode's as clients see it.
+func (t *top) number() uint64 { return meta.InCell(t.cell, t.Inode) }
+
+func (t *top) isForward() bool {
+	_, _, ok := forward.Parse(t.Text)
+	return ok
+}
+
+// follow goes as a client does.
+func (r *roots) follow(name string, tops []*top) (t tangle, sound bool) {
+	byCell := map[int]*top{}
+	for _, entry := range tops {
+		byCell[entry.cell] = entry
+		if !entry.isForward() {
+			t.entries = append(t.entries, entry)
+		}
+	}
+	t.name = name
+	t.first = byCell[0]
+	var cell int
+	var obsolete uint64
+	for range len(tops) + 2 {
+		here := byCell[cell]
+		switch {
+		case cell >= r.cells:
+			return t, false
+		case here != nil && !here.isForward():
+			t.reached = here
+			return t, len(t.entries) == 1
+		case here == nil || here.number() == obsolete:
+			return t, len(t.entries) == 0
+		}
+		cell, obsolete, _ = forward.Parse(here.Text)
+	}
+	return t, false
+}
