@@ -55,7 +55,9 @@ type CellStatus struct {
 	// The newest rules that every node's program has. The cell can be switched to them.
 	AttestedRules uint32 `protobuf:"varint,81,opt,name=attested_rules,json=attestedRules,proto3" json:"attested_rules,omitempty"`
 	// This gateway has had no voted reply for 0.7 s. If it has no clients, it asks for itself.
-	NotAnswering  bool `protobuf:"varint,170,opt,name=not_answering,json=notAnswering,proto3" json:"not_answering,omitempty"`
+	NotAnswering bool `protobuf:"varint,170,opt,name=not_answering,json=notAnswering,proto3" json:"not_answering,omitempty"`
+	// If a recovery may have lost writes, their versions and inodes were below this, in the cell's own numbers.
+	LostBelow     uint64 `protobuf:"varint,330,opt,name=lost_below,json=lostBelow,proto3" json:"lost_below,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -228,6 +230,13 @@ func (x *CellStatus) GetNotAnswering() bool {
 		return x.NotAnswering
 	}
 	return false
+}
+
+func (x *CellStatus) GetLostBelow() uint64 {
+	if x != nil {
+		return x.LostBelow
+	}
+	return 0
 }
 
 // Traffic counts the requests that one gateway has answered since it started.
@@ -1022,7 +1031,7 @@ var File_api_status_proto protoreflect.FileDescriptor
 
 const file_api_status_proto_rawDesc = "" +
 	"\n" +
-	"\x10api/status.proto\x12\rledgerline.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xbe\x05\n" +
+	"\x10api/status.proto\x12\rledgerline.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xde\x05\n" +
 	"\n" +
 	"CellStatus\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x14\n" +
@@ -1047,7 +1056,9 @@ const file_api_status_proto_rawDesc = "" +
 	"\atraffic\x18\x11 \x01(\v2\x16.ledgerline.v1.TrafficR\atraffic\x12\x14\n" +
 	"\x05rules\x18P \x01(\rR\x05rules\x12%\n" +
 	"\x0eattested_rules\x18Q \x01(\rR\rattestedRules\x12$\n" +
-	"\rnot_answering\x18\xaa\x01 \x01(\bR\fnotAnswering\"\xdd\x01\n" +
+	"\rnot_answering\x18\xaa\x01 \x01(\bR\fnotAnswering\x12\x1e\n" +
+	"\n" +
+	"lost_below\x18\xca\x02 \x01(\x04R\tlostBelow\"\xdd\x01\n" +
 	"\aTraffic\x122\n" +
 	"\n" +
 	"read_waits\x18\x01 \x03(\v2\x13.ledgerline.v1.WaitR\treadWaits\x124\n" +

@@ -75,7 +75,7 @@ func (s *Store) condemn(ctx context.Context, c *client.Client) (condemned map[st
 			group.Go(func() error { return err })
 			break
 		}
-		if ours {
+		if ours && !mayBeOfLostWrite(status, o) {
 			result.Examined++
 			group.Go(func() error {
 				dead, err := isDead(ctx, c, locator, o)

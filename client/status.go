@@ -40,6 +40,8 @@ type CellStatus struct {
 	// Ejections are the latest, oldest first.
 	Ejections []Ejection `json:"ejections"`
 	Counters  Counters   `json:"counters"`
+	// LostBelow is 0 unless a recovery may have lost writes. Their versions and inodes were below it, in the cell's own numbers.
+	LostBelow uint64 `json:"lost_below,omitempty"`
 	// Rules is the version of the specification that the cell follows. It is 0 until the first round, and never falls.
 	Rules meta.Rules `json:"rules"`
 	// AttestedRules is the newest that every node's program has. The cell can be switched to it.
@@ -147,7 +149,7 @@ func cellStatusOf(name string, s *api.CellStatus) CellStatus {
 	cell := CellStatus{
 		Name: name, Stale: s.Stale, NotAnswering: s.NotAnswering, Leader: s.Leader, Epoch: s.Epoch, Round: s.Round, Voting: int(s.Voting),
 		Checkpoint: s.Checkpoint, LeaseTimeMS: s.LeaseTimeMs, Alarms: append([]string{}, s.Alarms...),
-		Trusted: s.Trusted, Quarantined: s.Quarantined,
+		Trusted: s.Trusted, Quarantined: s.Quarantined, LostBelow: s.LostBelow,
 		Rules: meta.Rules(s.Rules), AttestedRules: meta.Rules(s.AttestedRules),
 		Nodes: each(s.Nodes, nodeOf), Ejections: each(s.Ejections, ejectionOf),
 		Counters: Counters{

@@ -112,5 +112,5 @@ Not rehearsed: a state of 200 GB, the rated load, and several cells.
 
 ## Left open
 
-- A recovery that lost rounds draws their fencing tokens and inode numbers again, and says so. Leaping the base in stores that exist would be a change of the rules.
+- A recovery that lost rounds drew their fencing tokens and inode numbers again, until [K30](bugs/K30-numbers-drawn-again.md) was fixed.
   An import [leaps](converting-backups.md).

@@ -2,10 +2,13 @@ package test
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
+	"ledgerline/blob"
 	"ledgerline/client"
 	"ledgerline/internal/lab/cell"
 	"ledgerline/meta"
@@ -21,6 +24,68 @@ func (r *rig) drawNumbers(name string) (lowest, highest uint64) {
 	lease, err := session.Acquire(ctx, name, meta.Exclusive, time.Hour)
 	r.must(err)
 	return min(session.ID(), file.Inode, file.Version, lease.ID), max(session.ID(), file.Inode, file.Version, lease.ID)
+}
+
+// Every folder is put back as it once was, so nothing shows what the lost rounds drew.
+func TestARecoveryDrawsNoNumberOfTheRoundsThatWereLost(t *testing.T) {
+	r := start(t, noStandbys)
+	d := &disaster{rig: r, before: r.awaitWhole()}
+	r.abandon()
+	r.drawNumbers("kept")
+	old := t.TempDir()
+	d.switchOff()
+	for _, n := range executorsOf(d.before) {
+		r.must(os.CopyFS(filepath.Join(old, n.ID), os.DirFS(n.Dir)))
+	}
+	d.restart()
+	deed := r.saveOwnName("deed")
+	_, lost := r.drawNumbers("lost")
+
+	d.switchOff()
+	d.lose(d.monitors()...)
+	for _, n := range executorsOf(d.before) {
+		d.lose(n)
+		r.must(os.CopyFS(n.Dir, os.DirFS(filepath.Join(old, n.ID))))
+	}
+	d.recover([]string{"--accept-loss"})
+	// The second log has the leap of the first, which was never executed, before its own.
+	d.recover([]string{"--accept-loss"})
+	d.restart()
+	r.do(meta.Request{Op: meta.OpStat, Path: "kept"})
+	next, _ := r.drawNumbers("next")
+	if next <= lost {
+		t.Errorf("the lost rounds drew numbers up to %d, and the recovered cell drew %d", lost, next)
+	}
+	r.mustCommand("fsck")
+
+	r.saveOwnName("removed")
+	r.do(meta.Request{Op: meta.OpUnlink, Path: "removed"})
+	store := r.reachContents()
+	collected, err := store.Collect(r.patiently(), r.client, false)
+	if err != nil || collected.Unreferenced != 1 {
+		t.Errorf("the collection of one file that was removed after the recovery: %+v, %v", collected, err)
+	}
+	r.expectContents(store, deed, "deed")
+}
+
+func (r *rig) reachContents() *blob.Store {
+	store, err := blob.Open(r.patiently(), r.client, "")
+	r.must(err)
+	return store
+}
+
+// saveOwnName makes a file that holds its own name.
+func (r *rig) saveOwnName(name string) *meta.Attr {
+	ctx := r.patiently()
+	session, err := r.client.OpenSession(ctx, time.Hour)
+	r.must(err)
+	file, err := session.Create(ctx, name, 0o644, client.Content{})
+	r.must(err)
+	content, err := r.reachContents().Put(ctx, file, strings.NewReader(name), int64(len(name)))
+	r.must(err)
+	file, err = session.SetContent(ctx, name, content)
+	r.must(err)
+	return file
 }
 
 // restart switches the machines on, and waits until a new leader has made the cell whole.

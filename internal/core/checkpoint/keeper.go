@@ -106,7 +106,7 @@ type held struct {
 	// changes is nil once they are only on the shelf; onShelf is false until they are.
 	changes record.Batch
 	onShelf bool
-	// madeBy is 0 for changes that were fetched or found.
+	// madeBy is 0 for changes that were fetched, found or altered.
 	madeBy machineNumber
 	// statement is this executor's word on them, made when first needed.
 	statement *wire.Statement

@@ -36,7 +36,21 @@ func (k *Keeper) Stopped() { k.executing = false }
 // Make merges the sorted changes of each round since the last checkpoint into
 // the next, syncs it, and attests it. The chain is the head of the vote chain.
 func (k *Keeper) Make(number uint64, rounds []record.Batch, chain []byte) {
-	h := &held{onShelf: true, madeBy: k.machines}
+	k.make(number, rounds, chain, k.machines)
+}
+
+// MakeAltered is Make for changes that are not quite the machine's own. The store takes them only once it has stopped.
+func (k *Keeper) MakeAltered(number uint64, rounds []record.Batch, chain []byte) {
+	k.make(number, rounds, chain, 0)
+}
+
+// HoldsCertified reports whether a checkpoint's changes and its certificate are both here. They may not match.
+func (k *Keeper) HoldsCertified(number uint64) bool {
+	return k.held[number] != nil && k.certificates[number] != nil
+}
+
+func (k *Keeper) make(number uint64, rounds []record.Batch, chain []byte, by machineNumber) {
+	h := &held{onShelf: true, madeBy: by}
 	k.shelving.Do(func() error {
 		h.changes = record.Merge(rounds...)
 		h.digest, h.size = sha256.Sum256(h.changes), len(h.changes)

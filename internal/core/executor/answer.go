@@ -66,7 +66,12 @@ func (s *seat) release(batch []*step, replies []signedReplies) {
 			s.vote()
 		}
 		s.changes = append(s.changes, step.results.Changes)
-		if step.cuts != 0 {
+		switch {
+		case step.leaps():
+			s.keeper.MakeAltered(step.cuts, s.changes, step.entry.Chain)
+			s.leapt = step.cuts
+			s.vote()
+		case step.cuts != 0:
 			s.keeper.Make(step.cuts, s.changes, step.entry.Chain)
 			s.changes = nil
 		}

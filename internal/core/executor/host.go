@@ -54,6 +54,8 @@ type Host struct {
 	seat         *seat
 	subscription uint64
 	statusDue    bool
+	// leastBase is the checkpoint of the last leap that a machine has made. The next starts no earlier.
+	leastBase uint64
 }
 
 // New returns a host that is opening its store and journal in the background.
@@ -230,9 +232,12 @@ func (h *Host) followSeat() {
 	switch {
 	case h.seat != nil && h.seat.epoch != given.GetEpoch():
 		h.seat.stop()
+	case h.seat != nil && h.seat.isSpent():
+		h.leastBase = h.seat.leapt
+		h.seat.stop()
 	case h.seat == nil && given != nil:
 		s := &seat{Host: h, epoch: given.Epoch}
-		if h.keeper.Start(given.Base, s.started) {
+		if h.keeper.Start(max(given.Base, h.leastBase), s.started) {
 			h.seat = s
 		}
 	}

@@ -83,7 +83,8 @@ func (s *seat) unplan(step *step) {
 
 // passPrepared passes on, in order, the rounds that are both prepared and committed.
 func (s *seat) passPrepared() {
-	for len(s.preparing) > 0 && s.preparing[0].prepared && !s.preparing[0].tentative() {
+	for !s.leaping && len(s.preparing) > 0 && s.preparing[0].prepared && !s.preparing[0].tentative() {
+		s.leaping = s.preparing[0].leaps()
 		s.toExecute.waiting = append(s.toExecute.waiting, s.preparing[0])
 		s.preparing[0] = nil
 		s.preparing = s.preparing[1:]

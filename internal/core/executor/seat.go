@@ -50,6 +50,9 @@ type seat struct {
 	stoppingFor node.Ticks
 	// next is the round that it needs, or 0 while no machine runs.
 	next uint64
+	// leaping is set once a leap has been passed on for execution, and leapt is its checkpoint once it has been journaled.
+	leaping bool
+	leapt   uint64
 
 	// previews are the rounds from next on that have been sent before their commit.
 	// They are among those to prepare, or preparing, and go no further.

@@ -32,7 +32,8 @@ type step struct {
 	// entry is nil until the round is known to be committed.
 	entry *wire.JournalEntry
 	cuts  uint64
-	// revokes is known from decode on.
+	// leapAt and revokes are known from decode on.
+	leapAt  int64
 	revokes bool
 
 	// calls holds the writes and then the reads, from decode until release.
@@ -99,6 +100,9 @@ func (s *step) unpack() error {
 			s.weight += meta.Weight(s.unpacked.Reads[i].Cost)
 		}
 	}
+	if s.unpacked.LeapAt != 0 {
+		s.callCount++
+	}
 	return nil
 }
 
@@ -119,6 +123,11 @@ func (s *step) decode() {
 		s.addBundle(b, b.Calls, rules)
 	}
 	s.revokes = len(round.Control.GetRevoke()) > 0
+	s.leapAt = round.LeapAt
+	if s.leaps() {
+		// Even this write draws a number, so the globals are among the changes.
+		*s.calls = append(*s.calls, invalidCall(false))
+	}
 	s.firstRead = len(s.bundles)
 	writes := len(*s.calls)
 	for i, calls := range s.reads[:min(len(s.reads), len(round.Reads))] {
@@ -226,6 +235,9 @@ func (s *step) seal(chain []byte) []byte {
 		s.void = append(s.void, s.round.Decisions[i].ID, s.round.Decisions[i].Deadline)
 	}
 	s.results.Changes = s.results.Changes.Sorted()
+	if s.leaps() {
+		s.raiseBase()
+	}
 	head := wire.Hash(chain, s.entry.Hash, replies, s.results.Changes, void)
 	s.entry.Chain, s.entry.Replies = head[:], replies
 	return head[:]

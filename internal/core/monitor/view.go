@@ -16,6 +16,7 @@ const maxFollowerLag = 2000
 func (l *leader) announce(withHistory bool) {
 	view := l.control.View()
 	view.Term, view.Leader, view.WaitMs = l.term, l.env.Self().ID, uint32(l.wait.Milliseconds())
+	view.LostBelow = l.state.LostBelow
 	view.Members = append(l.monitors(), view.Members...)
 	if change := decodeChange(l.state.Membership); change.Step == rejoin.Marker {
 		view.Alarms = append(view.Alarms, l.describe(change.Monitor)+" is demoted until it returns: the cell needs both other monitors")

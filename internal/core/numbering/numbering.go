@@ -35,7 +35,7 @@ func Leap(globals []byte, then, now time.Time) []byte {
 }
 
 func leap(base uint64, then, now time.Time) uint64 {
-	line := lineAt(now)
+	line := LineAt(now)
 	if line > base && !now.Before(then) {
 		return line
 	}
@@ -46,8 +46,8 @@ func leap(base uint64, then, now time.Time) uint64 {
 	return max(line, base+min(seconds*perSecond, left/2))
 }
 
-// lineAt is 0 for a time that the line does not reach.
-func lineAt(t time.Time) uint64 {
+// LineAt is above every number that was drawn before a time. It is 0 for a time that the line does not reach.
+func LineAt(t time.Time) uint64 {
 	millis := t.UnixMilli() - 1000*lineBegins
 	if millis < 0 || millis > 1000*lineLastsSeconds {
 		return 0

@@ -50,7 +50,7 @@ func TestAWrongClockNeitherLowersTheBaseNorUsesUpTheNumbers(t *testing.T) {
 }
 
 func TestTheOtherGlobalsAreKept(t *testing.T) {
-	want := append(binary.AppendUvarint(nil, lineAt(monday)), 7, 0)
+	want := append(binary.AppendUvarint(nil, LineAt(monday)), 7, 0)
 	if got := Leap([]byte{100, 7, 0}, monday, monday); !bytes.Equal(got, want) {
 		t.Errorf("got %v, want %v", got, want)
 	}

@@ -1588,7 +1588,10 @@ type Round struct {
 	// The version of the rules that govern it. It never falls. Read it with wire.RulesOf.
 	Rules uint32 `protobuf:"varint,80,opt,name=rules,proto3" json:"rules,omitempty"`
 	// How far its lease time is ahead of the time by which timers may be decided. See package clock.
-	UnprovenMs    uint32 `protobuf:"varint,170,opt,name=unproven_ms,json=unprovenMs,proto3" json:"unproven_ms,omitempty"`
+	UnprovenMs uint32 `protobuf:"varint,170,opt,name=unproven_ms,json=unprovenMs,proto3" json:"unproven_ms,omitempty"`
+	// Only in the round that a recovery adds: its time, in milliseconds since 1970. The base leaps to
+	// where package numbering puts it for that time. Such a round cuts a checkpoint, and does nothing else.
+	LeapAt        int64 `protobuf:"varint,330,opt,name=leap_at,json=leapAt,proto3" json:"leap_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1696,6 +1699,13 @@ func (x *Round) GetRules() uint32 {
 func (x *Round) GetUnprovenMs() uint32 {
 	if x != nil {
 		return x.UnprovenMs
+	}
+	return 0
+}
+
+func (x *Round) GetLeapAt() int64 {
+	if x != nil {
+		return x.LeapAt
 	}
 	return 0
 }
@@ -2682,6 +2692,8 @@ type State struct {
 	RecoveredAt uint64 `protobuf:"varint,90,opt,name=recovered_at,json=recoveredAt,proto3" json:"recovered_at,omitempty"`
 	// The last round that the recovery took from those folders.
 	RecoveredThrough uint64 `protobuf:"varint,91,opt,name=recovered_through,json=recoveredThrough,proto3" json:"recovered_through,omitempty"`
+	// Rounds that a recovery may have lost drew only numbers below this. It is 0 if none may have, and only rises.
+	LostBelow uint64 `protobuf:"varint,330,opt,name=lost_below,json=lostBelow,proto3" json:"lost_below,omitempty"`
 	// That of the last round.
 	UnprovenMs uint32 `protobuf:"varint,170,opt,name=unproven_ms,json=unprovenMs,proto3" json:"unproven_ms,omitempty"`
 	// While there is one, no store is deleted.
@@ -2863,6 +2875,13 @@ func (x *State) GetRecoveredAt() uint64 {
 func (x *State) GetRecoveredThrough() uint64 {
 	if x != nil {
 		return x.RecoveredThrough
+	}
+	return 0
+}
+
+func (x *State) GetLostBelow() uint64 {
+	if x != nil {
+		return x.LostBelow
 	}
 	return 0
 }
@@ -5532,7 +5551,9 @@ type View struct {
 	RatedLoad  uint32 `protobuf:"varint,291,opt,name=rated_load,json=ratedLoad,proto3" json:"rated_load,omitempty"`
 	DistanceMs uint32 `protobuf:"varint,292,opt,name=distance_ms,json=distanceMs,proto3" json:"distance_ms,omitempty"`
 	// The two fastest seats have lately shown that they cannot do the rated load.
-	Starved       bool `protobuf:"varint,293,opt,name=starved,proto3" json:"starved,omitempty"`
+	Starved bool `protobuf:"varint,293,opt,name=starved,proto3" json:"starved,omitempty"`
+	// As in State.
+	LostBelow     uint64 `protobuf:"varint,330,opt,name=lost_below,json=lostBelow,proto3" json:"lost_below,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5726,6 +5747,13 @@ func (x *View) GetStarved() bool {
 		return x.Starved
 	}
 	return false
+}
+
+func (x *View) GetLostBelow() uint64 {
+	if x != nil {
+		return x.LostBelow
+	}
+	return 0
 }
 
 type Member struct {
@@ -6292,7 +6320,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"NOT_LEADER\x10\x00\x12\x0e\n" +
 	"\n" +
 	"OVERLOADED\x10\x01\x12\x0f\n" +
-	"\vNO_MAJORITY\x10\x02\"\xef\x02\n" +
+	"\vNO_MAJORITY\x10\x02\"\x89\x03\n" +
 	"\x05Round\x12\x1b\n" +
 	"\twall_time\x18\x01 \x01(\x03R\bwallTime\x12\x1d\n" +
 	"\n" +
@@ -6306,7 +6334,8 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x06voided\x18\t \x01(\x04R\x06voided\x12\x14\n" +
 	"\x05rules\x18P \x01(\rR\x05rules\x12 \n" +
 	"\vunproven_ms\x18\xaa\x01 \x01(\rR\n" +
-	"unprovenMs\"\xab\x05\n" +
+	"unprovenMs\x12\x18\n" +
+	"\aleap_at\x18\xca\x02 \x01(\x03R\x06leapAt\"\xab\x05\n" +
 	"\aControl\x126\n" +
 	"\acertify\x18\x01 \x01(\v2\x1c.ledgerline.wire.CertificateR\acertify\x127\n" +
 	"\tejections\x18\x02 \x03(\v2\x19.ledgerline.wire.EjectionR\tejections\x12\x10\n" +
@@ -6412,7 +6441,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\vRestoration\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x1f\n" +
 	"\vrestored_ms\x18\x02 \x01(\rR\n" +
-	"restoredMs\"\xd6\x06\n" +
+	"restoredMs\"\xf6\x06\n" +
 	"\x05State\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x1b\n" +
@@ -6438,7 +6467,9 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"membership\x12\x14\n" +
 	"\x05rules\x18P \x01(\rR\x05rules\x12!\n" +
 	"\frecovered_at\x18Z \x01(\x04R\vrecoveredAt\x12+\n" +
-	"\x11recovered_through\x18[ \x01(\x04R\x10recoveredThrough\x12 \n" +
+	"\x11recovered_through\x18[ \x01(\x04R\x10recoveredThrough\x12\x1e\n" +
+	"\n" +
+	"lost_below\x18\xca\x02 \x01(\x04R\tlostBelow\x12 \n" +
 	"\vunproven_ms\x18\xaa\x01 \x01(\rR\n" +
 	"unprovenMs\x12)\n" +
 	"\x04ties\x18\xe6\x01 \x03(\v2\x14.ledgerline.wire.TieR\x04ties\"?\n" +
@@ -6671,7 +6702,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\awaiting\x18G \x01(\tR\awaiting\x12\x18\n" +
 	"\arelease\x18P \x01(\tR\arelease\x12!\n" +
 	"\fnewest_rules\x18Q \x01(\rR\vnewestRules\x12\x14\n" +
-	"\x05unfit\x18R \x01(\tR\x05unfit\"\xdb\x05\n" +
+	"\x05unfit\x18R \x01(\tR\x05unfit\"\xfb\x05\n" +
 	"\x04View\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x14\n" +
@@ -6699,7 +6730,9 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"rated_load\x18\xa3\x02 \x01(\rR\tratedLoad\x12 \n" +
 	"\vdistance_ms\x18\xa4\x02 \x01(\rR\n" +
 	"distanceMs\x12\x19\n" +
-	"\astarved\x18\xa5\x02 \x01(\bR\astarved\"\xb4\x03\n" +
+	"\astarved\x18\xa5\x02 \x01(\bR\astarved\x12\x1e\n" +
+	"\n" +
+	"lost_below\x18\xca\x02 \x01(\x04R\tlostBelow\"\xb4\x03\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x120\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x1c.ledgerline.wire.Member.RoleR\x04role\x122\n" +

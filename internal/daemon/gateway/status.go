@@ -62,6 +62,7 @@ func (p picture) describe(s *api.CellStatus, admin bool) {
 	s.Leader, s.Epoch, s.Round, s.Voting, s.Checkpoint = v.Leader, v.Epoch, v.Round, v.Voting, v.Certified
 	s.Alarms, s.Trusted, s.Quarantined = v.Alarms, v.Trusted, v.Quarantined
 	s.WallTime, s.LeaseTimeMs, s.Counters = timestamp(v.WallTime), v.LeaseTime, countersOf(v.Counters)
+	s.LostBelow = v.LostBelow
 	s.Rules = v.Rules
 	s.AttestedRules = v.AttestedRules
 	for _, member := range v.Members {

@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"time"
 
 	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/numbering"
 	"ledgerline/internal/core/wire"
 	"ledgerline/internal/daemon/warden"
 )
@@ -82,6 +84,14 @@ func (p *Plan) givenUp() (lines []string) {
 	return lines
 }
 
+// lostBelow is as in wire.State. Where there is any doubt, the operator has had to accept the loss.
+func (p *Plan) lostBelow(recoveredAt uint64) uint64 {
+	if !p.choices.AcceptLoss && len(p.givenUp()) == 0 {
+		return p.kept.GetLostBelow()
+	}
+	return max(p.kept.GetLostBelow(), numbering.LineAt(time.UnixMilli(int64(recoveredAt))))
+}
+
 func (p *Plan) losses() []string {
 	reasons := slices.Concat(p.doubts(), p.givenUp())
 	if len(reasons) == 0 {
@@ -93,5 +103,5 @@ func (p *Plan) losses() []string {
 	return append(reasons,
 		fmt.Sprintf("Writes confirmed after %s may be lost.", stamp(p.history.lastWallTime())),
 		"So may revocations. Repeat those since then with: ledgerline cert revoke",
-		"Fencing tokens and inode numbers drawn in lost rounds will be drawn again, and renewals in them are undone, so restart the clients.")
+		"Sessions, leases and renewals in lost rounds are undone, so restart the clients. No number of theirs is drawn again.")
 }

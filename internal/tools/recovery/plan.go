@@ -374,6 +374,7 @@ func (p *Plan) Log(now time.Time) (*Log, error) {
 	}
 	first := state.Recovered(kept, p.history.certificates, p.history.lastRound(), recoveredAt)
 	first.Revoked = p.revoked
+	first.LostBelow = p.lostBelow(recoveredAt)
 	p.pardonRestored(first)
 	encoded, err := proto.Marshal(first.State)
 	if err != nil {
@@ -383,6 +384,11 @@ func (p *Plan) Log(now time.Time) (*Log, error) {
 	for _, round := range p.history.rounds {
 		log.Rounds = append(log.Rounds, round.Round)
 	}
+	leap, err := proto.Marshal(p.history.leap(recoveredAt))
+	if err != nil {
+		return nil, err
+	}
+	log.Rounds = append(log.Rounds, leap)
 	return log, nil
 }
 

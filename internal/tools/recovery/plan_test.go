@@ -143,12 +143,15 @@ func (p *past) expectLog(lastRound uint64, choices Choices, folders ...*Folder) 
 	}
 	dir := p.t.TempDir()
 	_, err := Install(p.machine(dir), log)
-	recovered, _, readErr := monitor.ReadCommitted(disk.Dir(warden.DataDir(dir, p.cell.Name, "m2")), new(p.cell.Describe()))
+	recovered, rounds, readErr := monitor.ReadCommitted(disk.Dir(warden.DataDir(dir, p.cell.Name, "m2")), new(p.cell.Describe()))
 	if err != nil || readErr != nil {
 		p.t.Fatal(errors.Join(err, readErr))
 	}
-	if recovered.Round != lastRound || !slices.Equal(recovered.Hash, p.rounds[lastRound-1].Hash) {
-		p.t.Errorf("the log ends with round %d, and should with the cell's round %d\n%s", recovered.Round, lastRound, report)
+	leap := new(wire.Round)
+	last := rounds[len(rounds)-1]
+	err = proto.Unmarshal(last.Round, leap)
+	if err != nil || leap.LeapAt == 0 || recovered.Round != lastRound+1 || !slices.Equal(last.PreviousHash, p.rounds[lastRound-1].Hash) {
+		p.t.Errorf("the log ends with round %d, and should with a leap after the cell's round %d\n%s", recovered.Round, lastRound, report)
 	}
 	return recovered
 }
@@ -171,7 +174,7 @@ func TestTheOldLogsOrdersDoNotUpsetTheNew(t *testing.T) {
 	p.runTo(45)
 	p.expectObstacle("the journal of e5 is missing", Choices{}, p.folder("e1", 3, 34), p.folder("e2", 3, 45), p.folder("e3", 2, 40))
 	recovered := p.expectLog(45, Choices{}, p.folder("e5", 3, 44), p.folder("e2", 3, 45), p.folder("e3", 2, 40))
-	if recovered.Certified != 3 || recovered.LastCut() != 4 || !slices.Equal(recovered.Revoked, []string{"early", "late"}) {
+	if recovered.Certified != 3 || recovered.LastCut() != 5 || !slices.Equal(recovered.Revoked, []string{"early", "late"}) {
 		t.Errorf("the state is %v", recovered)
 	}
 }
