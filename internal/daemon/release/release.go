@@ -18,10 +18,12 @@ import (
 const Name = "0.3.0"
 
 // This release's nodes read, and its wardens write, these versions of
-// process.Config and of the descriptors that come with it.
+// process.Config and of the descriptors that come with it. Version 1 is that of the
+// releases of rules 1 to 3. A warden starts its nodes before it knows the cell's rules,
+// so only this keeps their programs out of this release's folders, and these out of theirs.
 const (
-	oldestConfig = 1
-	newestConfig = 1
+	oldestConfig = 2
+	newestConfig = 2
 )
 
 // Range is the versions from Oldest through Newest.

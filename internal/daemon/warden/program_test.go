@@ -93,3 +93,16 @@ func TestAProgramMustShareRulesAndAConfiguration(t *testing.T) {
 		}
 	}
 }
+
+// The cell's rules are not known when its nodes first start.
+func TestTheProgramsOfTheFirstSpecificationAndOfThisOneNeverStartEachOther(t *testing.T) {
+	old := program{stamp: release.Stamp{
+		Name: "0.2.0", Rules: release.Range[meta.Rules]{Oldest: 1, Newest: 2}, Configs: release.Range[release.ConfigVersion]{Oldest: 1, Newest: 1},
+	}}
+	if old.check(0) == nil {
+		t.Error("an old executor would be started on a new store")
+	}
+	if _, agreed := old.stamp.Configs.Agree(release.Own().Configs); agreed {
+		t.Error("an old warden would start a new executor on an old store")
+	}
+}
