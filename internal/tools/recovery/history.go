@@ -85,9 +85,14 @@ func provenCertificates(executors []*Folder, p *prover) (proven []held[*wire.Cer
 	for _, f := range executors {
 		for _, c := range f.Certificates {
 			if p.provesCertificate(f, c) {
-				proven = append(proven, held[*wire.Certificate]{c, f})
+				p.noteSignature(f, c)
+				proven = append(proven, held[*wire.Certificate]{proto.CloneOf(c), f})
 			}
 		}
+	}
+	// A claim leaves out the signature, so a liar may have put anything there.
+	for _, c := range proven {
+		c.item.Signature = p.signatures[certificateClaim(c.item)]
 	}
 	slices.SortStableFunc(proven, func(a, b held[*wire.Certificate]) int { return cmp.Compare(a.item.Number, b.item.Number) })
 	return proven

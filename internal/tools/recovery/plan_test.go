@@ -315,3 +315,15 @@ func TestALiarThatSkipsACheckpointIsNotTheOneToTrust(t *testing.T) {
 	liar.Rounds = nil
 	p.expectObstacle("Only the variant pebble", acceptLoss, liar, p.folder("e2", 2, 25), p.folder("e3", 2, 25))
 }
+
+func TestOnlyTrueSignaturesEnterTheNewLog(t *testing.T) {
+	p := newPast(t).runTo(25)
+	folders := p.seats(2, 25)
+	padded := proto.CloneOf(folders[0].Certificates[0])
+	padded.Signature = append(padded.Signature, make([]byte, 1000)...)
+	folders[0].Certificates[0] = padded
+	recovered := p.expectLog(25, Choices{}, folders...)
+	if !proto.Equal(recovered.Checkpoint(1), p.state.Checkpoint(1)) {
+		t.Errorf("the log has a signature of %d bytes", len(recovered.Checkpoint(1).Signature))
+	}
+}

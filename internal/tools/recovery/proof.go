@@ -31,10 +31,13 @@ type prover struct {
 	firstHolder     map[claim]string
 	proven          map[claim]bool
 	falseSignatures map[*Folder]int
+	// signatures has a true one for each certificate that has shown any.
+	signatures map[claim][]byte
 }
 
 func newProver(trust pki.Trust, cell string, executors []*Folder, trusted []string) *prover {
 	p := &prover{trusted: trusted, firstHolder: map[claim]string{}, proven: map[claim]bool{}, falseSignatures: map[*Folder]int{}}
+	p.signatures = map[claim][]byte{}
 	for _, f := range executors {
 		shown := f.Kept.GetMonitors()
 		for _, certificate := range shown[:min(len(shown), maxKeysTried)] {
@@ -83,6 +86,12 @@ func (p *prover) provesRound(f *Folder, r *wire.JournalEntry) bool {
 
 func (p *prover) provesCertificate(f *Folder, c *wire.Certificate) bool {
 	return p.proves(f, certificateClaim(c), c.Signed(), c.Signature)
+}
+
+func (p *prover) noteSignature(f *Folder, c *wire.Certificate) {
+	if p.signatures[certificateClaim(c)] == nil && p.signed(f, c.Signed(), c.Signature) {
+		p.signatures[certificateClaim(c)] = c.Signature
+	}
 }
 
 // proves reports whether a claim is true, which a folder holds with a signature of a message.
