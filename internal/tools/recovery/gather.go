@@ -2,9 +2,11 @@ package recovery
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"google.golang.org/protobuf/proto"
@@ -136,6 +138,35 @@ const maxGatheredBytes = 2 << 30
 // entryBytes is about what an entry takes in memory beside its contents.
 const entryBytes = 256
 
+// maxKeptBytes bounds the copy of the monitors' state, which can take thirty times its size once it is decoded.
+const maxKeptBytes = 4 << 20
+
+// smallFiles is a folder that opens no file above maxKeptBytes.
+type smallFiles struct{ disk.FS }
+
+func (s smallFiles) Open(name string) (disk.File, error) {
+	file, err := s.FS.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	size, err := file.Size()
+	if err == nil && size > maxKeptBytes {
+		err = fmt.Errorf("%s is larger than any that a node writes", name)
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
+func readKept(folder disk.FS) (*wire.KeptState, error) {
+	kept, err := executor.ReadKeptState(smallFiles{folder})
+	if len(kept.GetMonitors()) > maxKeysTried {
+		kept.Monitors = slices.Clone(kept.Monitors[:maxKeysTried])
+	}
+	return kept, err
+}
+
 // readExecutor reads each part although another is damaged.
 func (f *Folder) readExecutor(folder disk.FS) error {
 	gathered := 0
@@ -148,7 +179,7 @@ func (f *Folder) readExecutor(folder disk.FS) error {
 	}
 	var storeErr, keptErr error
 	f.HoldsStore, storeErr = checkpoint.HoldsStore(folder)
-	f.Kept, keptErr = executor.ReadKeptState(folder)
+	f.Kept, keptErr = readKept(folder)
 	shelfErr := checkpoint.Read(folder, func(_ uint64, c *wire.Certificate, _ record.Batch) error {
 		if c == nil {
 			return nil
