@@ -324,3 +324,16 @@ func TestUncaughtLiarCannotPoisonBackup(t *testing.T) {
 	a.restore(file)
 	a.expectRestored()
 }
+
+func TestAnImportFillsAnEmptyFolderWhereItIs(t *testing.T) {
+	r := prepare(t)
+	old := t.TempDir()
+	r.must(exec.Command("tar", "-xzf", filepath.Join("testdata", "old-backups", "rules-2.tgz"), "-C", old).Run())
+	disk := t.TempDir()
+	r.must(os.Mkdir(filepath.Join(disk, "lost+found"), 0o700))
+	dir := t.TempDir()
+	r.must(os.Symlink(disk, filepath.Join(dir, "cell")))
+	r.offline("import", filepath.Join(old, "backup.llb"), "--dir", filepath.Join(dir, "cell"), "--standbys", "0")
+	r.boot(cell.Options{Dir: dir})
+	r.do(meta.Request{Op: meta.OpStat, Path: "a/plain"})
+}

@@ -8,8 +8,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -17,6 +17,7 @@ import (
 	"ledgerline/internal/core/checkpoint"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/daemon/cluster"
+	"ledgerline/internal/daemon/disk"
 	"ledgerline/internal/daemon/warden"
 	"ledgerline/internal/tools/backup"
 	"ledgerline/internal/tools/deploy"
@@ -52,7 +53,7 @@ specification is converted, and loses its feeds. See docs/BACKUP.md.`,
 	}
 	o.upOptions.addFlags(cmd)
 	o.machineOptions.addFlags(cmd)
-	o.addScratch(cmd, "the one that holds DIR")
+	o.addScratch(cmd, "DIR, or the one that is to hold it")
 	cmd.Flags().StringVar(&o.clusterFile, "cluster", "", "make a deployment from this cluster `FILE`")
 	cmd.Flags().StringVar(&o.digest, "sha256", "", "refuse a file without this `DIGEST`, which export printed")
 	cmd.Flags().BoolVar(&o.asJSON, "json", false, "print JSON, one object a line")
@@ -79,17 +80,22 @@ func (o *importOptions) makeCluster(cmd *cobra.Command, out *printer, path strin
 		return err
 	}
 	held, err := os.ReadDir(dir)
-	if len(held) > 0 {
+	if slices.ContainsFunc(held, func(entry fs.DirEntry) bool { return entry.Name() != "lost+found" }) {
 		return fmt.Errorf("%s is not empty; a backup is only ever imported into a new folder", o.dir)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
+	// A folder that exists may be a disk of its own, or a symlink to one.
+	build, beside := fillFolder, dir
+	if err != nil {
+		build, beside = buildFolder, filepath.Dir(dir)
+	}
 	deployed, err := o.place()
 	if err != nil {
 		return err
 	}
-	job := o.job(cmd, filepath.Dir(dir))
+	job := o.job(cmd, beside)
 	return withBackup(path, func(file *io.SectionReader) error {
 		reports, digest, err := job.CheckFile(cmd.Context(), file)
 		if err != nil {
@@ -109,7 +115,7 @@ func (o *importOptions) makeCluster(cmd *cobra.Command, out *printer, path strin
 				"  ledgerline import " + filepath.Base(path) + " --machine DIR --data DIR"
 			fill = func(draft string) error { return fillDeployment(deployed, digest, reports, draft) }
 		}
-		err = buildFolder(dir, fill)
+		err = build(dir, fill)
 		if err != nil {
 			return err
 		}
@@ -144,12 +150,47 @@ func buildFolder(dir string, fill func(draft string) error) error {
 	if err != nil {
 		return err
 	}
-	// Unlike os.Rename, this replaces an empty folder.
-	err = syscall.Rename(draft, dir)
+	err = os.Rename(draft, dir)
 	if err != nil {
-		return &os.LinkError{Op: "rename", Old: draft, New: dir, Err: err}
+		return err
 	}
 	return syncFolder(filepath.Dir(dir))
+}
+
+// fillFolder is buildFolder within an empty folder. The layout comes last, since it is what makes that a cluster's.
+func fillFolder(dir string, fill func(draft string) error) error {
+	err := os.Chmod(dir, 0o700)
+	if err != nil {
+		return err
+	}
+	draft, err := os.MkdirTemp(dir, "import.partial-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(draft)
+	err = fill(draft)
+	if err != nil {
+		return err
+	}
+	made, err := os.ReadDir(draft)
+	if err != nil {
+		return err
+	}
+	var layouts, others []string
+	for _, entry := range made {
+		if filepath.Ext(entry.Name()) == filepath.Ext(deploy.LocalLayoutName) {
+			layouts = append(layouts, entry.Name())
+		} else {
+			others = append(others, entry.Name())
+		}
+	}
+	for _, name := range slices.Concat(others, layouts) {
+		err = disk.Dir(dir).Rename(filepath.Join(filepath.Base(draft), name), name)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // awaitNextSecond returns a time that no earlier import was given, and that lies after all that an earlier cluster did.
