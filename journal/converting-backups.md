@@ -49,6 +49,5 @@ It now starts at the longest prefix that a cell could resolve.
 
 - Blobs from before an import are never collected, since nothing proves that the old cluster has stopped. After an upgrade, removing an old file frees no room in the store.
 - The cluster takes no writes from the export until the new one is up. At the rates above that is hours for 2 billion files, which has not been tried.
-- A compliance retention on the root itself stops `store set` in the imported cluster until it ends. The check of the backup warns of it, and there is no way round.
 - A feed's cursors from after the backup are drawn again.
 - `store set` does not look for the blobs of files that are too deep to be reached.

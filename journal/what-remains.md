@@ -27,4 +27,4 @@ This page lists the known gaps at commit 85b44e3, with what has not been tried. 
 | The differential test | 100 million operations passed, but only 8 million under the race detector. One process runs out of 32 GB after about 140 seeds, so use `SHARDS`. Stopped machines of two variants stay reachable. | Finding whether the test holds them, or the variants do. An executor that is often seated would then leak. |
 | Tests inside the variants | Their changes have had no second reader. The tables variant's power-cut test now replays from the oldest mark. | |
 | The upgrade test | Its change of the rules is made in the host, since the variants have only one version. | The next real version of the rules. |
-| After an import | Old contents are never collected. A compliance retention on the root itself blocks `store set`. | |
+| After an import | Old contents are never collected. | |

@@ -53,9 +53,10 @@ func TestBackupsOfTheFirstSpecificationAreImported(t *testing.T) {
 	}
 }
 
-func upgradeFrom(t *testing.T, name string, machines int) *upgraded {
-	u := &upgraded{rig: prepare(t)}
-	old := t.TempDir()
+// unpackOld returns the folder that holds an archive's files.
+func unpackOld(t *testing.T, name string) (u *upgraded, old string) {
+	u = &upgraded{rig: prepare(t)}
+	old = t.TempDir()
 	u.must(exec.Command("tar", "-xzf", filepath.Join("testdata", "old-backups", name+".tgz"), "-C", old).Run())
 	described, err := os.ReadFile(filepath.Join(old, "entries.json"))
 	u.must(err)
@@ -64,7 +65,11 @@ func upgradeFrom(t *testing.T, name string, machines int) *upgraded {
 		u.must(json.Unmarshal(line, &e))
 		u.entries = append(u.entries, e)
 	}
+	return u, old
+}
 
+func upgradeFrom(t *testing.T, name string, machines int) *upgraded {
+	u, old := unpackOld(t, name)
 	file := filepath.Join(old, "backup.llb")
 	printed := u.offline("fsck", file)
 	for _, warning := range []string{"1 directories lose their watches", ", /a/watched\n", "46 directories are 256 or more deep", ", /a/deep" + strings.Repeat("/d", 254) + "\n"} {
@@ -77,12 +82,17 @@ func upgradeFrom(t *testing.T, name string, machines int) *upgraded {
 		u.offline("import", file, "--dir", filepath.Join(options.Dir, "cell"), "--standbys", "1")
 	}
 	u.boot(options)
+	u.takeContents(old)
+	return u
+}
+
+func (u *upgraded) takeContents(old string) {
 	u.mustCommand("store", "set", filepath.Join(old, "contents"))
+	var err error
 	u.store, err = blob.Open(u.patiently(), u.client, "")
 	u.must(err)
 	u.session, err = u.client.OpenSession(u.patiently(), time.Hour)
 	u.must(err)
-	return u
 }
 
 // offline runs a command that needs no cell.

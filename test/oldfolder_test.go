@@ -9,6 +9,10 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
+
+	"ledgerline/internal/lab/cell"
+	"ledgerline/meta"
 )
 
 // The folders are this release's, but for the version of their layouts, by which one of rules 1 to 3 is known.
@@ -44,6 +48,48 @@ func TestAFolderOfTheFirstSpecificationIsRefusedUntouched(t *testing.T) {
 			t.Fatalf("%s changed a folder", args[0])
 		}
 	}
+}
+
+// The folder is one that the programs of commit 01824be made and stopped, with two cells, a revocation,
+// files that were written through a mount, and a compliance retention on the root.
+func TestARealOldClusterIsRefusedUntouchedAndComesOverWhole(t *testing.T) {
+	u, old := unpackOld(t, "whole-cluster")
+	file := filepath.Join(old, "backup.llb")
+	before := u.describeFiles(old)
+	for _, args := range [][]string{{"up", "--dir", old}, {"recover", "--dir", old, "--cell", "cell-0"}, {"import", file, "--dir", old}} {
+		printed, err := exec.CommandContext(u.patiently(), filepath.Join(programs, "ledgerline"), args...).CombinedOutput()
+		if err == nil || !strings.Contains(string(printed), "into a new folder") || !maps.Equal(before, u.describeFiles(old)) {
+			t.Fatalf("%s changed the folder, or gave no advice. Its error was %v:\n%s", args[0], err, printed)
+		}
+	}
+
+	dir := t.TempDir()
+	u.offline("import", file, "--dir", filepath.Join(dir, "cell"), "--gateways", "1", "--standbys", "0")
+	u.boot(cell.Options{Dir: dir})
+	root := u.do(meta.Request{Op: meta.OpStat}).Attr
+	if root.RetainMode == 0 || time.Unix(0, root.RetainUntil).UTC().Year() != 2200 {
+		t.Errorf("the root has lost its retention: %+v", root)
+	}
+	u.mustCommand("retain", "--mode", "none", "--override", "/")
+	u.takeContents(old)
+	u.mustCommand("retain", "--mode", "compliance", "--until", "2200-01-01T00:00:00Z", "/")
+	for _, e := range u.entries {
+		u.expectEntry(e)
+	}
+	u.expectProtected()
+	for _, path := range []string{"c/sealing/deed", "c/held"} {
+		err := u.session.Unlink(u.patiently(), path)
+		if err != meta.Retained {
+			t.Errorf("removing %s: %v", path, err)
+		}
+	}
+	u.expectContentsGuarded()
+	// Even a client that trusts the new cluster is not let in.
+	mallory := filepath.Join(old, "mallory")
+	revoked := u.credentials(filepath.Join(mallory, "authority.pem"), filepath.Join(mallory, "certificate.pem"), filepath.Join(mallory, "key.pem"))
+	revoked.Trust = u.credentials(u.config.Authority, u.config.Certificate, u.config.Key).Trust
+	u.expectBarred("a certificate that the old cluster revoked", revoked)
+	u.mustCommand("fsck")
 }
 
 // describeFiles returns the time of change of everything in some folders.

@@ -11,6 +11,7 @@ import (
 	"ledgerline/internal/core/numbering"
 	"ledgerline/internal/daemon/disk"
 	"ledgerline/internal/tools/backup/format"
+	"ledgerline/meta"
 )
 
 // SeedDraft is a seed's name until the whole backup has proved to be the right one.
@@ -43,8 +44,11 @@ func (j Job) Seed(ctx context.Context, file *io.SectionReader, digest string, im
 		to := m.before(len(folders)-len(left), destination{report: new(Report), put: s.Put, end: s.finish})
 		left = left[1:]
 		put := func(key, value []byte) error {
-			if key[0] == globalsTable {
+			switch {
+			case key[0] == globalsTable:
 				value = numbering.Leap(value, cell.Taken, imported)
+			case key[0] == directoryTable && keyNumber(key) == 0:
+				value = loosenRoot(value)
 			}
 			return to.put(key, value)
 		}
@@ -60,6 +64,14 @@ func (j Job) Seed(ctx context.Context, file *io.SectionReader, digest string, im
 		err = errors.Join(err, disk.Dir(folder).Rename(SeedDraft, checkpoint.SeedFile))
 	}
 	return err
+}
+
+// loosenRoot turns the root's compliance retention into one that an administrator can lift and put back. It locks only
+// the root's own attributes, among which the new cluster must name its store before it can read the contents of any file.
+func loosenRoot(value []byte) []byte {
+	root := decodeNode(value)
+	root.RetainMode = min(root.RetainMode, meta.Governance)
+	return root.encode()
 }
 
 // seeds are the files of one cell, written together.

@@ -119,6 +119,9 @@ func main() {
 	describe = func(path string) {
 		e := entry{Path: []byte(path), Attr: *must(c.Lstat(ctx, path)), Xattrs: map[string][]byte{}}
 		e.Contents = contents[e.Attr.Inode]
+		if path[0] == 'c' && e.Attr.Type == meta.TypeFile {
+			e.Contents = string(must(os.ReadFile(os.Args[3] + "/" + path)))
+		}
 		for _, name := range must(s.Do(ctx, &meta.Request{Op: meta.OpListXattr, Path: path})).Names {
 			e.Xattrs[name] = []byte(must(c.GetXattr(ctx, path, name)))
 		}
@@ -132,4 +135,8 @@ func main() {
 	}
 	describe("a")
 	describe("b")
+	// The script has filled this one through a mount, which is then the third argument.
+	if len(os.Args) > 3 {
+		describe("c")
+	}
 }

@@ -1,0 +1,24 @@
+# A cluster whose root was retained lost its contents in the upgrade
+
+## How it showed
+
+A cluster of commit 01824be was given retention, defaults, holds, hard links, a revocation and files written through a mount. This release refused its folder and changed nothing,
+and the import brought every entry over. But the root had a compliance retention, so `store set` was refused, and no file could be read until the year 2200.
+
+## Cause
+
+A restored cluster must name its store in an attribute of the root, which a retention there locks.
+
+## Fix
+
+An import makes a compliance retention on the root itself one of governance, with the same end, and says so. It guards only the root's own mode, owner and attributes.
+An administrator lifts it, names the store, and puts it back.
+
+## Cost
+
+Until then an administrator could change the root's attributes. No other inode's retention is altered.
+The old cluster's blobs are still never collected. That loses nothing, and nothing shows that the old cluster has stopped.
+
+## Test
+
+`TestARealOldClusterIsRefusedUntouchedAndComesOverWhole` fails without the fix. Its archive holds the old cluster's folder, so it needs neither git nor a network.
