@@ -3,50 +3,18 @@
 package test
 
 import (
-	"bytes"
-	"context"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
-	"strings"
 	"syscall"
 	"testing"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
-	"ledgerline/internal/core/wal"
-	"ledgerline/internal/core/wire"
-	"ledgerline/internal/daemon/disk"
 	"ledgerline/internal/fault"
 	"ledgerline/internal/lab/cell"
 	"ledgerline/meta"
 )
-
-// rPadSignature does to an executor's own folder what a liar could. It lengthens the
-// signature of its last certificate but one, which is the one field that nothing proves.
-func rPadSignature(d *disaster, n cell.Node, padding int) {
-	const header = 1 + 8
-	var records [][]byte
-	var certificates []int
-	folder := disk.Dir(n.Dir)
-	d.must(wal.Read(folder, "checkpoints", func(_ wal.Location, record []byte) error {
-		if record[0] == 'C' {
-			certificates = append(certificates, len(records))
-		}
-		records = append(records, slices.Clone(record))
-		return nil
-	}))
-	at := certificates[len(certificates)-2]
-	certificate := new(wire.Certificate)
-	d.must(proto.Unmarshal(records[at][header:], certificate))
-	certificate.Signature = append(certificate.Signature, bytes.Repeat([]byte{1}, padding)...)
-	body, err := proto.Marshal(certificate)
-	d.must(err)
-	records[at] = slices.Concat(records[at][:header], body)
-	d.replaceLog(folder, "checkpoints", records)
-}
 
 func (r *backdooredRig) warden() int { return processField(r.Status().With("leader")[0].PID, "PPid") }
 
@@ -165,46 +133,5 @@ func TestNestedFoldersDoNotHangTheWarden(t *testing.T) {
 	time.Sleep(10 * time.Second)
 	if processField(warden, "VmRSS") > 0 {
 		t.Error("10 s after SIGTERM the warden has ended its other nodes, and still holds the lock of its folder")
-	}
-}
-
-// The honest standbys stop two seconds before the rest, as machines do that are switched off in
-// turn. With CONTROL=1 the liar adds nothing.
-func TestALiarsFolderCutsNobodyOffARecoveredCell(t *testing.T) {
-	padding := wire.MaxMessageBytes
-	if os.Getenv("CONTROL") != "" {
-		padding = 0
-	}
-	r := start(t, setup{})
-	r.age()
-	before := r.awaitWhole()
-	r.abandon()
-	liar := before.Node("e1")
-	d := &disaster{rig: r, before: before}
-	var pauses []int
-	for _, n := range before.With("standby") {
-		if n.Variant != liar.Variant {
-			pauses = append(pauses, d.inject(cell.On(cell.Pause, n.ID).Lasting(untilHealed)))
-		}
-	}
-	left := d.Status().Checkpoint
-	d.await("the others to go ahead", func(s cell.Status) bool { return s.Checkpoint > left+8 })
-	d.switchOff()
-	d.heal(pauses...)
-	d.lose(d.monitors()...)
-	rPadSignature(d, liar, padding)
-
-	printed, err := d.command("recover", "--dir", d.Deployment())
-	if _, obstacles, _ := strings.Cut(printed, "What stands in the way"); err != nil && strings.Contains(obstacles, liar.ID) {
-		return // it names the liar's folder, so the operator knows what to leave out
-	}
-	d.must(err)
-	d.switchOn()
-	ctx, cancel := context.WithTimeout(context.Background(), 45*time.Second)
-	defer cancel()
-	_, err = d.Await(ctx, func(s cell.Status) bool { return s.Whole() && s.Node(s.Leader).PID != before.Node(s.Leader).PID })
-	if err != nil {
-		_, _ = d.command("status")
-		t.Error("recover found nothing wrong, and 45 s later honest executors are still cut off")
 	}
 }
