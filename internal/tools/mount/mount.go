@@ -12,10 +12,12 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"sync/atomic"
 	"syscall"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 
 	"ledgerline/blob"
 	"ledgerline/client"
@@ -56,6 +58,8 @@ type filesystem struct {
 	// shared says that every user of the machine may use the mount, each as
 	// themselves. Otherwise only its owner may, as the certificate's user.
 	shared bool
+	// device is the number that the kernel gave this mount.
+	device uint64
 
 	nodes    nodes
 	handles  table[handle]
@@ -79,7 +83,9 @@ func Start(ctx context.Context, dir string, c *client.Client, store *blob.Store,
 	}
 	fs.shared = err == nil && os.Geteuid() == 0
 
-	if _, err := os.Stat(dir); errors.Is(err, syscall.ENOTCONN) {
+	// Unlike a stat, this is never answered from the kernel's cache.
+	err = syscall.Statfs(dir, new(syscall.Statfs_t))
+	if errors.Is(err, syscall.ENOTCONN) {
 		_ = syscall.Unmount(dir, syscall.MNT_DETACH) // a mount that was killed left it; a failure shows below
 	}
 	if info, err := os.Stat(dir); err != nil || !info.IsDir() {
@@ -91,6 +97,10 @@ func Start(ctx context.Context, dir string, c *client.Client, store *blob.Store,
 	}
 	go server.Serve()
 	if err := server.WaitMount(); err != nil {
+		return nil, errors.Join(err, server.Unmount())
+	}
+	fs.device, _, err = identify(dir)
+	if err != nil {
 		return nil, errors.Join(err, server.Unmount())
 	}
 	return &Mount{dir: dir, fs: fs}, nil
@@ -130,8 +140,15 @@ func (m *Mount) Run(ctx context.Context) error {
 	select {
 	case <-unmounted:
 	case <-ctx.Done():
-		if err := m.unmount(unmounted); err != nil {
-			return err
+		var busy atomic.Bool
+		go m.unmount(&busy)
+		select {
+		case <-unmounted:
+		case <-time.After(lingerTime):
+			if busy.Load() || len(m.fs.handles.all()) > 0 {
+				return fmt.Errorf("%s was still in use; what was written and neither closed nor synced is lost", m.dir)
+			}
+			return nil // another mount namespace has a copy, which nobody is using
 		}
 	}
 	// The kernel drops the releases that it had not yet sent.
@@ -142,17 +159,33 @@ func (m *Mount) Run(ctx context.Context) error {
 	return err
 }
 
-func (m *Mount) unmount(unmounted <-chan struct{}) error {
-	err := m.fs.server.Unmount()
-	if err == nil || syscall.Unmount(m.dir, syscall.MNT_DETACH) != nil {
-		return err
+// unmount takes the mount off its directory, and detaches it if it is busy. It may
+// not return while the kernel has any use for the mount, in any mount namespace.
+func (m *Mount) unmount(busy *atomic.Bool) {
+	if m.isOnItsDirectory() && m.fs.server.Unmount() == nil {
+		return
 	}
-	select {
-	case <-unmounted:
-		return nil
-	case <-time.After(lingerTime):
-		return fmt.Errorf("%s was unmounted while in use; what was written and neither closed nor synced is lost", m.dir)
+	busy.Store(true)
+	if !m.isOnItsDirectory() {
+		return
 	}
+	err := syscall.Unmount(m.dir, syscall.MNT_DETACH)
+	if err != nil {
+		m.fs.Log.Error("the mount is busy, and could not be detached", "error", err)
+	}
+}
+
+// isOnItsDirectory is false once the mount is detached or covered. Unmounting the path would then end another.
+func (m *Mount) isOnItsDirectory() bool {
+	device, _, err := identify(m.dir)
+	return err == nil && device == m.fs.device
+}
+
+// identify says which file a path leads to, without asking that file's server.
+func identify(path string) (device, inode uint64, err error) {
+	var stat unix.Statx_t
+	err = unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &stat)
+	return unix.Mkdev(stat.Dev_major, stat.Dev_minor), stat.Ino, err
 }
 
 func (fs *filesystem) Init(server *fuse.Server) { fs.server = server }

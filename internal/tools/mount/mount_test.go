@@ -1,0 +1,76 @@
+package mount
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/exec"
+	"syscall"
+	"testing"
+	"time"
+
+	"ledgerline/internal/daemon/gateway/gatewaytest"
+	"ledgerline/internal/tools/mount/mounttest"
+)
+
+// mountOn returns a mount, and a function that stops it as a signal does.
+func (r *rig) mountOn(dir string, cache time.Duration) (*Mount, func() error) {
+	m := must(Start(r.Context(), dir, r.dial(gatewaytest.Admin), r.store, Options{Cache: cache, Log: slog.New(slog.DiscardHandler)}))
+	ctx, stop := context.WithCancel(r.Context())
+	ended := make(chan error, 1)
+	go func() { ended <- m.Run(ctx) }()
+	return m, func() error {
+		stop()
+		select {
+		case err := <-ended:
+			return err
+		case <-time.After(10 * lingerTime):
+			r.Fatal("the mount did not end")
+			return nil
+		}
+	}
+}
+
+func TestAMountEndsThoughAnotherNamespaceHasACopy(t *testing.T) {
+	r := newRig(t)
+	_, stop := r.mountOn(mounttest.Dir(t), 0)
+	container := exec.Command("sleep", "600")
+	container.SysProcAttr = &syscall.SysProcAttr{Unshareflags: syscall.CLONE_NEWNS}
+	r.ok(container.Start())
+	defer container.Wait()
+	defer container.Process.Kill()
+	r.ok(stop())
+}
+
+func TestADetachedMountLeavesItsSuccessorAlone(t *testing.T) {
+	r := newRig(t)
+	old, stopOld := r.mountOn(mounttest.Dir(t), 0)
+	busy := must(os.Create(old.path("f")))
+	defer busy.Close()
+	r.ok(syscall.Unmount(old.dir, syscall.MNT_DETACH))
+	successor, stop := r.mountOn(old.dir, 0)
+	if stopOld() == nil {
+		t.Error("a mount that was in use ended without an error")
+	}
+	r.ok(successor.write("g", "text"))
+	r.holds(r.mount().path("g"), "text")
+	r.ok(stop())
+}
+
+func TestMountingClearsAKilledMountThatHadACache(t *testing.T) {
+	r := newRig(t)
+	killed, stopKilled := r.mountOn(mounttest.Dir(t), time.Hour)
+	var stat syscall.Stat_t
+	r.ok(syscall.Stat(killed.dir, &stat))
+	// Forcing a busy mount ends its connection and leaves it in place, as killing its server does.
+	busy := must(os.Open(killed.dir))
+	r.want(syscall.Unmount(killed.dir, syscall.MNT_FORCE), syscall.EBUSY)
+	busy.Close()
+	killed.fs.server.Wait()
+
+	m, stop := r.mountOn(killed.dir, 0)
+	r.ok(stopKilled())
+	r.shell(m, 0, fmt.Sprintf("grep -c ' %s ' /proc/self/mountinfo", m.dir), "1")
+	r.ok(stop())
+}
