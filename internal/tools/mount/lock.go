@@ -20,7 +20,8 @@ func (s span) contains(other span) bool { return s.start <= other.start && other
 const unlocked meta.LeaseMode = 0
 
 // lockOwner is a process for fcntl, and an open file for flock and for fcntl's
-// F_OFD locks. The kernel numbers them.
+// F_OFD locks. The kernel numbers them, and may give a closed file's number to
+// another before it has told the mount of the close.
 type lockOwner struct {
 	space meta.LockSpace
 	id    uint64
@@ -31,7 +32,7 @@ type lock struct {
 	owner lockOwner
 	span
 	mode meta.LeaseMode
-	// pid took it, through handle.
+	// pid took it, through handle. It ends when that handle is released, and no other.
 	pid    uint32
 	handle *handle
 	// lease keeps other machines out. It covers at least the span, in at least the mode.
@@ -39,7 +40,7 @@ type lock struct {
 }
 
 // locks are this machine's on one file. Those of one owner never overlap, and
-// do not touch if their mode is the same. No method changes the slice.
+// do not touch if their mode and handle are the same. No method changes the slice.
 type locks []lock
 
 func (held locks) matching(wanted func(lock) bool) locks {
@@ -70,12 +71,13 @@ func (held locks) weakenedBy(request lock) locks {
 func (held locks) after(request lock) (next locks) {
 	joined := request
 	for _, l := range held {
+		alike := l.mode == request.mode && l.handle == request.handle
 		switch {
 		case l.owner != request.owner || !l.touches(request.span):
 			next = append(next, l)
-		case l.mode == request.mode && l.contains(request.span):
+		case alike && l.contains(request.span):
 			return slices.Clone(held)
-		case l.mode == request.mode:
+		case alike:
 			joined.span = span{min(joined.start, l.start), max(joined.end, l.end)}
 		case !l.overlaps(request.span):
 			next = append(next, l)
@@ -120,6 +122,10 @@ func (held locks) leaseCovering(wanted lock) *lease {
 		}
 	}
 	return nil
+}
+
+func (held locks) anyExclusive() bool {
+	return slices.ContainsFunc(held, func(l lock) bool { return l.mode == meta.Exclusive })
 }
 
 func (held locks) anyLost() bool {

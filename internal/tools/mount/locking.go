@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"syscall"
 	"time"
 
@@ -134,9 +133,8 @@ func (fs *filesystem) unlockAll(h *handle, owner lockOwner) error {
 // setLock makes one try to take, change or give up a lock.
 func (fs *filesystem) setLock(request lock) error {
 	n := request.handle.node
-	weakened := n.heldLocks().weakenedBy(request)
-	if slices.ContainsFunc(weakened, func(l lock) bool { return l.mode == meta.Exclusive }) {
-		fs.server.InodeNotify(n.inode, 0, 0) // the kernel first hands over what was written through mappings
+	if n.heldLocks().weakenedBy(request).anyExclusive() {
+		fs.collectMappedWrites(n)
 	}
 	n.work.Lock()
 	err := fs.changeLocks(n, request)
@@ -218,11 +216,24 @@ func (fs *filesystem) commitOrAbandon(n *node) error {
 }
 
 // unlockHandle gives up the locks that were taken through a handle that is now closed.
-func (fs *filesystem) unlockHandle(h *handle) (err error) {
-	for _, l := range h.node.heldLocks() {
-		if l.handle == h {
-			err = cmp.Or(fs.unlockAll(h, l.owner), err)
-		}
+func (fs *filesystem) unlockHandle(h *handle) error {
+	n := h.node
+	isOwn := func(l lock) bool { return l.handle == h }
+	own := n.heldLocks().matching(isOwn)
+	if len(own) == 0 {
+		return nil
 	}
-	return err
+	if own.anyExclusive() {
+		fs.collectMappedWrites(n)
+	}
+	defer fs.dropOutdatedPages(n)
+	n.work.Lock()
+	defer n.work.Unlock()
+	unsaved := fs.commitOrAbandon(n)
+	held := n.locks
+	n.setLocks(held.matching(func(l lock) bool { return !isOwn(l) }))
+	if releaseUnused(held, n.locks) {
+		return cmp.Or(unsaved, errLockLost)
+	}
+	return unsaved
 }

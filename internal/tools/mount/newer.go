@@ -104,6 +104,11 @@ func (fs *filesystem) catchUp(n *node) (err error) {
 	return err
 }
 
+// collectMappedWrites has the kernel hand over what was written through mappings. The work lock must be free.
+func (fs *filesystem) collectMappedWrites(n *node) {
+	fs.server.InodeNotify(n.inode, 0, 0)
+}
+
 // dropOutdatedPages has the kernel forget pages of contents that the scratch copy
 // no longer holds. The kernel may read or write meanwhile, so the work lock must be free.
 func (fs *filesystem) dropOutdatedPages(n *node) {
