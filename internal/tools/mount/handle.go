@@ -225,11 +225,28 @@ func (fs *filesystem) Fsync(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
 	return fs.status(fs.sync(h, nil))
 }
 
+// Release answers at once. Nobody waits for its answer, but until then it holds one
+// of the few places for requests in the background, which reads and mappings need too.
 func (fs *filesystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
-	if h := fs.handles.take(in.Fh); h != nil {
-		if err := fs.release(h); err != nil {
+	h := fs.handles.take(in.Fh)
+	if h == nil {
+		return
+	}
+	done := make(chan struct{})
+	number := fs.releases.add(&done)
+	go func() {
+		defer close(done)
+		defer fs.releases.take(number)
+		err := fs.release(h)
+		if err != nil {
 			fs.Log.Error("a file was closed, and its changes could not be stored", "inode", h.node.inode, "error", err)
 		}
+	}()
+}
+
+func (fs *filesystem) finishReleases() {
+	for _, done := range fs.releases.all() {
+		<-*done
 	}
 }
 

@@ -66,6 +66,8 @@ type filesystem struct {
 	listings table[listing]
 	// pauses holds one entry for each handle that was closed with its save, until it is released or opened again.
 	pauses table[pause]
+	// releases holds a channel for each release that is under way, and so at most one for each file that was open.
+	releases table[chan struct{}]
 }
 
 // Start mounts the namespace at dir. It is shared if root mounts it with an
@@ -111,7 +113,7 @@ func (fs *filesystem) mountOptions() *fuse.MountOptions {
 		FsName: "ledgerline", Name: "ledgerline",
 		DirectMount: true, DirectMountStrict: os.Geteuid() == 0,
 		MaxWrite: maxTransferBytes,
-		// Releases travel in the background, and each waits for a round.
+		// Reads travel in the background, and each may wait for the store.
 		MaxBackground: 256,
 		// Without a cache the kernel would ask again for all that a listing told it.
 		DisableReadDirPlus: fs.Cache == 0,
@@ -132,6 +134,7 @@ func (fs *filesystem) mountOptions() *fuse.MountOptions {
 // Run serves until ctx ends or somebody unmounts the directory.
 func (m *Mount) Run(ctx context.Context) error {
 	defer m.fs.cell.close()
+	defer m.fs.finishReleases()
 	unmounted := make(chan struct{})
 	go func() {
 		m.fs.server.Wait()

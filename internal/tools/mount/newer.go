@@ -106,12 +106,16 @@ func (fs *filesystem) catchUp(n *node) (err error) {
 
 // collectMappedWrites has the kernel hand over what was written through mappings. The work lock must be free.
 func (fs *filesystem) collectMappedWrites(n *node) {
+	n.telling.Lock()
+	defer n.telling.Unlock()
 	fs.server.InodeNotify(n.inode, 0, 0)
 }
 
 // dropOutdatedPages has the kernel forget pages of contents that the scratch copy
 // no longer holds. The kernel may read or write meanwhile, so the work lock must be free.
 func (fs *filesystem) dropOutdatedPages(n *node) {
+	n.telling.Lock()
+	defer n.telling.Unlock()
 	n.work.Lock()
 	outdatings, needed := n.outdatings, n.hasOutdatedPages()
 	n.work.Unlock()

@@ -23,6 +23,8 @@ type node struct {
 	// depositor is the process that made the file in a vault, until it opens it again. Otherwise it is 0.
 	depositor atomic.Uint32
 
+	// telling is held, before work, to change the kernel's pages. That blocks a thread while a page is in use.
+	telling sync.Mutex
 	// work is held, before mu, for all that touches the contents, which may be slow.
 	work sync.Mutex
 	// scratch holds the draft if there is one, and otherwise the contents named by fetched.

@@ -40,7 +40,9 @@ func (r *rig) record() func() []meta.Request {
 }
 
 func (r *rig) awaitReleases(m *Mount) {
-	gatewaytest.Eventually(r.T, "every file is released", func() bool { return len(m.fs.handles.all())+len(m.fs.pauses.all()) == 0 })
+	gatewaytest.Eventually(r.T, "every file is released", func() bool {
+		return len(m.fs.handles.all())+len(m.fs.releases.all())+len(m.fs.pauses.all()) == 0
+	})
 }
 
 // closeCopy flushes a file and leaves it open, as a shell's redirection does.

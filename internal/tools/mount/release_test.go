@@ -3,8 +3,10 @@ package mount
 import (
 	"fmt"
 	"os"
+	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -47,5 +49,32 @@ func TestALateReleaseLeavesALaterLockAlone(t *testing.T) {
 			r.ok(here.fs.release(second))
 			r.ok(c.rival(rival))
 		})
+	}
+}
+
+func TestReleasesThatWaitStopNoRead(t *testing.T) {
+	r := newRig(t)
+	m := r.mount()
+	r.ok(m.write("bystander", strings.Repeat("x", 1<<20)))
+	n := m.nodeOf(r.open(m.path("f")))
+	var readers []*os.File
+	for range m.fs.mountOptions().MaxBackground + 1 {
+		readers = append(readers, must(os.Open(m.path("f"))))
+	}
+	n.work.Lock() // as a save does, for as long as the store or the cell takes
+	defer n.work.Unlock()
+	for _, reader := range readers {
+		r.ok(reader.Close())
+	}
+	read := make(chan error, 1)
+	go func() {
+		_, err := os.ReadFile(m.path("bystander"))
+		read <- err
+	}()
+	select {
+	case err := <-read:
+		r.ok(err)
+	case <-time.After(Patience):
+		t.Error("a read of another file waits for the releases")
 	}
 }
