@@ -61,7 +61,7 @@ func (fs *filesystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.A
 	if err := fs.refresh(n); err != nil && err != syscall.ESTALE {
 		return fs.status(err)
 	}
-	out.Attr = kernelAttr(n.visible())
+	out.Attr = n.show()
 	out.SetTimeout(fs.Cache)
 	return fuse.OK
 }
@@ -87,8 +87,11 @@ func (fs *filesystem) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.A
 			err = fs.truncate(n, in.Caller, int64(size))
 		}
 	}
-	out.Attr = kernelAttr(n.visible())
+	out.Attr = n.show()
 	out.SetTimeout(fs.Cache)
+	if resize && err == nil {
+		n.kernelGrows(out.Size)
+	}
 	return fs.status(err)
 }
 

@@ -59,30 +59,55 @@ func (fs *filesystem) Read(_ <-chan struct{}, in *fuse.ReadIn, buffer []byte) (f
 	if err != nil && err != io.EOF {
 		return nil, fs.status(err)
 	}
+	if err == io.EOF {
+		n.kernelShrinks(in.Offset + uint64(count))
+	}
 	return fuse.ReadResultData(buffer[:count]), fuse.OK
 }
 
 func (fs *filesystem) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
-	length := int64(len(data))
-	err := fs.edit(fs.handles.get(in.Fh), in.Offset+uint64(length), func(n *node, d *draft) error {
-		if in.WriteFlags&fuse.WRITE_CACHE != 0 && n.hasOutdatedPages() {
+	h := fs.handles.get(in.Fh)
+	offset := int64(in.Offset)
+	end := in.Offset + uint64(len(data))
+	mapped := in.WriteFlags&fuse.WRITE_CACHE != 0
+	var behind bool
+	err := fs.edit(h, end, func(n *node, d *draft) (err error) {
+		switch {
+		case mapped && n.hasOutdatedPages():
 			// A mapping writes whole pages, and so would put back what another client has replaced.
 			return fs.abandon(n, errConflict)
+		case in.Flags&syscall.O_APPEND != 0:
+			if offset != d.size {
+				n.outdatings++ // the kernel has the bytes at its own offset
+			}
+			err = appendTo(n, d, data)
+		case !mapped && offset < d.size && n.kernelEndsAt(in.Offset):
+			err = syscall.ESTALE // it may be an RWF_APPEND, which the kernel passes on as a plain write
+		default:
+			err = writeAt(n, d, data, offset)
 		}
-		d.blank = false
-		if in.Flags&syscall.O_APPEND != 0 {
-			return appendTo(n, d, data)
+		if err == nil {
+			d.blank = false
+			n.kernelGrows(end)
 		}
-		written := extent{int64(in.Offset), int64(in.Offset) + length}
-		err := n.edits.overwrite(n.scratch, d.size, written)
-		if err != nil {
-			return err
-		}
-		d.size = max(d.size, written.end)
-		_, err = n.scratch.WriteAt(data, written.start)
+		behind = n.hasOutdatedPages()
 		return err
 	})
-	return uint32(length), fs.status(err)
+	if !mapped && (behind || h.node.outgrewKernel()) {
+		fs.updateKernelInWrite(h.node)
+	}
+	return uint32(len(data)), fs.status(err)
+}
+
+func writeAt(n *node, d *draft, data []byte, offset int64) error {
+	written := extent{offset, offset + int64(len(data))}
+	err := n.edits.overwrite(n.scratch, d.size, written)
+	if err != nil {
+		return err
+	}
+	d.size = max(d.size, written.end)
+	_, err = n.scratch.WriteAt(data, offset)
+	return err
 }
 
 // appendTo ignores the kernel's idea of the end, which may be older than the open.
@@ -109,7 +134,11 @@ func (fs *filesystem) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.St
 			n.edits.resize(d.size, int64(end))
 			d.size = int64(end)
 		}
-		return unix.Fallocate(int(n.scratch.Fd()), in.Mode, int64(in.Offset), int64(in.Length))
+		err := unix.Fallocate(int(n.scratch.Fd()), in.Mode, int64(in.Offset), int64(in.Length))
+		if err == nil && in.Mode&unix.FALLOC_FL_KEEP_SIZE == 0 {
+			n.kernelGrows(end)
+		}
+		return err
 	}))
 }
 
@@ -117,6 +146,7 @@ func (fs *filesystem) resize(h *handle, size int64) error {
 	return fs.edit(h, uint64(size), func(n *node, d *draft) error {
 		n.edits.resize(d.size, size)
 		d.size = size
+		n.kernelShrinks(uint64(size))
 		if size == 0 {
 			d.blank = true
 			n.pagesDroppedAt = n.outdatings // the kernel truncates its own

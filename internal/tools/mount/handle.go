@@ -99,7 +99,7 @@ func (fs *filesystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut
 		h.node.work.Lock()
 		err = fs.catchUp(h.node)
 		h.node.work.Unlock()
-		fs.dropOutdatedPages(h.node)
+		fs.updateKernel(h.node)
 	}
 	if err != nil {
 		return fs.status(errors.Join(err, fs.release(h)))
@@ -213,7 +213,7 @@ func (fs *filesystem) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 	var err error
 	if h.writes() && (h.process == 0 || h.process == processOf(in.Caller)) {
 		err = fs.sync(h, h)
-		fs.dropOutdatedPages(h.node)
+		fs.updateKernel(h.node)
 	}
 	// Any close of a file ends the process's fcntl locks on it.
 	return fs.status(cmp.Or(err, fs.unlockAll(h, lockOwner{meta.Fcntl, in.LockOwner})))
@@ -221,7 +221,7 @@ func (fs *filesystem) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 
 func (fs *filesystem) Fsync(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
 	h := fs.handles.get(in.Fh)
-	defer fs.dropOutdatedPages(h.node)
+	defer fs.updateKernel(h.node)
 	return fs.status(fs.sync(h, nil))
 }
 
@@ -240,6 +240,9 @@ func (fs *filesystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 		err := fs.release(h)
 		if err != nil {
 			fs.Log.Error("a file was closed, and its changes could not be stored", "inode", h.node.inode, "error", err)
+		}
+		if len(h.node.openHandles()) > 0 {
+			fs.updateKernel(h.node)
 		}
 	}()
 }

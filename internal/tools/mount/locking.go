@@ -139,7 +139,7 @@ func (fs *filesystem) setLock(request lock) error {
 	n.work.Lock()
 	err := fs.changeLocks(n, request)
 	n.work.Unlock()
-	fs.dropOutdatedPages(n)
+	fs.updateKernel(n)
 	if err == nil && request.mode != unlocked && fs.Cache > 0 {
 		fs.server.InodeNotify(n.inode, -1, 0) // a cached size would cut the new contents short
 	}
@@ -226,7 +226,6 @@ func (fs *filesystem) unlockHandle(h *handle) error {
 	if own.anyExclusive() {
 		fs.collectMappedWrites(n)
 	}
-	defer fs.dropOutdatedPages(n)
 	n.work.Lock()
 	defer n.work.Unlock()
 	unsaved := fs.commitOrAbandon(n)

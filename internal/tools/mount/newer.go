@@ -8,8 +8,6 @@ import (
 	"slices"
 	"syscall"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
-
 	"ledgerline/client"
 	"ledgerline/meta"
 )
@@ -88,43 +86,23 @@ func (fs *filesystem) abandon(n *node, why error) error {
 }
 
 // catchUp makes what is read next start from the contents that the cell last showed,
-// once the kernel has dropped its outdated pages. It needs the work lock.
+// once updateKernel has followed. It needs the work lock.
 func (fs *filesystem) catchUp(n *node) (err error) {
 	attr := n.stored()
 	switch {
 	case n.draft != nil:
 		_, err = fs.rebase(n)
 		if n.draft == nil {
-			return nil // the failure is its writers'
+			err = nil // the failure is its writers'
 		}
 	case n.scratch != nil && n.fetched != contentOf(&attr):
 		n.discard()
 		n.outdatings++
 	}
-	return err
-}
-
-// collectMappedWrites has the kernel hand over what was written through mappings. The work lock must be free.
-func (fs *filesystem) collectMappedWrites(n *node) {
-	n.telling.Lock()
-	defer n.telling.Unlock()
-	fs.server.InodeNotify(n.inode, 0, 0)
-}
-
-// dropOutdatedPages has the kernel forget pages of contents that the scratch copy
-// no longer holds. The kernel may read or write meanwhile, so the work lock must be free.
-func (fs *filesystem) dropOutdatedPages(n *node) {
-	n.telling.Lock()
-	defer n.telling.Unlock()
-	n.work.Lock()
-	outdatings, needed := n.outdatings, n.hasOutdatedPages()
-	n.work.Unlock()
-	if !needed || fs.server.InodeNotify(n.inode, 0, 0) != fuse.OK {
-		return
+	if err == nil && n.outgrewKernel() {
+		return fs.load(n) // updateKernel will need the last byte, and cannot fail the call
 	}
-	n.work.Lock()
-	defer n.work.Unlock()
-	n.pagesDroppedAt = max(n.pagesDroppedAt, outdatings)
+	return err
 }
 
 // doubt takes note that a draft may have been saved. Laying it over contents

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"math"
 	"os"
 	"slices"
 	"strings"
@@ -23,7 +24,7 @@ type node struct {
 	// depositor is the process that made the file in a vault, until it opens it again. Otherwise it is 0.
 	depositor atomic.Uint32
 
-	// telling is held, before work, to change the kernel's pages. That blocks a thread while a page is in use.
+	// telling is held, before work, to change the kernel's pages or size. That blocks a thread while a page is in use.
 	telling sync.Mutex
 	// work is held, before mu, for all that touches the contents, which may be slow.
 	work sync.Mutex
@@ -42,6 +43,8 @@ type node struct {
 	mu sync.Mutex
 	// attr has the highest version that the cell has shown.
 	attr meta.Attr
+	// shownSize is the size that the kernel was last given, and kernelSize is at most the one that it goes by.
+	shownSize, kernelSize uint64
 	// linked says that it is no directory, and has or has had several links. It is never cleared.
 	linked bool
 	// arrivals has at most one lookup for each thread, the latest last. A directory needs none.
@@ -99,10 +102,8 @@ func (n *node) stored() meta.Attr {
 	return n.attr
 }
 
-// visible returns the attributes as this machine sees them, with its draft.
-func (n *node) visible() meta.Attr {
-	n.mu.Lock()
-	defer n.mu.Unlock()
+// withDraft returns the attributes as this machine sees them. It needs mu.
+func (n *node) withDraft() meta.Attr {
 	attr := n.attr
 	if d := n.draft; d != nil {
 		attr.Size, attr.Mtime, attr.Ctime = uint64(d.size), d.mtime, max(attr.Ctime, d.ctime)
@@ -134,6 +135,12 @@ func (n *node) setLocks(held locks) {
 	n.locks = held
 }
 
+func (n *node) openHandles() []*handle {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return slices.Clone(n.handles)
+}
+
 func (n *node) addHandle(h *handle) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -145,8 +152,6 @@ func (n *node) removeHandle(h *handle) {
 	defer n.mu.Unlock()
 	n.handles = slices.DeleteFunc(n.handles, func(other *handle) bool { return other == h })
 }
-
-func (n *node) hasOutdatedPages() bool { return n.pagesDroppedAt < n.outdatings }
 
 // endDraft forgets the draft, and leaves the scratch copy as it is.
 func (n *node) endDraft() {
@@ -181,7 +186,7 @@ func (t *nodes) remember(inode uint64) *node {
 	}
 	n := t.byInode[inode]
 	if n == nil {
-		n = &node{inode: inode}
+		n = &node{inode: inode, kernelSize: math.MaxUint64} // until the first reply shows it
 		t.byInode[inode] = n
 	}
 	n.lookups++

@@ -1,0 +1,86 @@
+package mount
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"syscall"
+	"testing"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	mapperVariable = "LEDGERLINE_TEST_MAPPER"
+	page           = 4096
+)
+
+func TestMain(m *testing.M) {
+	if os.Getenv(mapperVariable) != "" {
+		serveMapping()
+		return
+	}
+	m.Run()
+}
+
+// serveMapping obeys a mapper's orders on descriptor 3, and answers each with an errno.
+func serveMapping() {
+	var mapping []byte
+	orders := bufio.NewReader(os.Stdin)
+	for {
+		var order, text string
+		var number int
+		_, err := fmt.Fscanln(orders, &order, &number, &text)
+		if err != nil {
+			return
+		}
+		switch order {
+		case "map":
+			mapping, err = unix.Mmap(3, 0, number, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+		case "write":
+			copy(mapping[number:], text)
+		case "sync":
+			err = unix.Msync(mapping, unix.MS_SYNC)
+		}
+		errno, _ := err.(syscall.Errno)
+		fmt.Println(int(errno))
+	}
+}
+
+// mapper is a process that maps a file for a test, since one that serves a mount must not fault on it.
+// Starting it closes a copy of each of the test's descriptors, and so saves their files.
+type mapper struct {
+	orders  io.Writer
+	answers *bufio.Reader
+}
+
+func (r *rig) mapper(file *os.File) mapper {
+	cmd := exec.Command(must(os.Executable()))
+	cmd.Env = append(os.Environ(), mapperVariable+"=1", "GORACE=atexit_sleep_ms=0")
+	cmd.ExtraFiles = []*os.File{file}
+	orders := must(cmd.StdinPipe())
+	m := mapper{orders, bufio.NewReader(must(cmd.StdoutPipe()))}
+	r.ok(cmd.Start())
+	r.Cleanup(func() {
+		orders.Close()
+		r.ok(cmd.Wait())
+	})
+	r.ok(m.order("start", 0, "-"))
+	return m
+}
+
+func (m mapper) order(order string, number int, text string) error {
+	fmt.Fprintln(m.orders, order, number, text)
+	var errno syscall.Errno
+	_, err := fmt.Fscanln(m.answers, &errno)
+	if err == nil && errno != 0 {
+		return errno
+	}
+	return err
+}
+
+func (m mapper) mmap(length int) error               { return m.order("map", length, "-") }
+func (m mapper) write(offset int, text string) error { return m.order("write", offset, text) }
+func (m mapper) sync() error                         { return m.order("sync", 0, "-") }

@@ -1,0 +1,40 @@
+# M3 and M4: the size that the kernel remembers
+
+## How it showed
+
+Another mount made an open file longer, and this one then took a lock, or opened it with `--cache`.
+
+- M3: a mapping's write beyond the former end was lost, although `msync`, the unlock and `close` succeeded.
+- M4: an append was cached over the other mount's record, `RWF_APPEND` overwrote that record, and `sendfile` stopped short.
+
+## Cause
+
+The mount only marked the kernel's attributes as out of date. For appends, `sendfile` and writing back pages the kernel goes by the size that it has, without asking.
+
+## Fix
+
+`kernel.go` keeps a lower bound of the kernel's size. Whenever an open, a lock, a save or a write leaves the file longer than that, the mount puts
+the true last byte in the kernel's cache (`NOTIFY_STORE`), which raises the size. A reply with attributes never raises the bound, since the kernel
+ignores one that was overtaken.
+
+An append that lands elsewhere than the kernel thought has the pages dropped, and until then no mapping's write is accepted. A plain write at the end
+that the kernel was last shown gives `ESTALE` if the file has proved longer, since it may be an `RWF_APPEND`.
+
+## What remains
+
+No notification lowers the kernel's size: only a reply with attributes or a short read does, and a lock asks for neither. After another mount has made the
+file *shorter*, `RWF_APPEND` therefore writes at the former end and leaves a hole. It overwrites nothing. The request is the same as that of a `pwrite`, so
+it cannot be moved. The mount could `stat` the caller's descriptor through `/proc`, but a server that waits for itself cannot be killed; that was not built.
+`TestAnAppendByFlagFollowsAnotherMountsTruncation`, with the build tag `known`, shows it.
+
+The kernel's cache cannot be changed under the mount's own lock. If a mapping changes the file's last byte in the microseconds between the mount's
+reading and storing it, that change is undone. This is reasoned, and was not seen.
+
+## Cost
+
+An open or a lock that finds a longer file fetches it at once, and not at the first read, so it is that call which fails if the store does. A write that
+has the kernel's pages dropped waits for up to 20 ms. That is every append after another mount's truncation, until the next `stat`.
+
+## Test
+
+`kernel_test.go` in `internal/tools/mount`. Each of its tests fails without the fix.
