@@ -68,35 +68,60 @@ func (fs *filesystem) Read(_ <-chan struct{}, in *fuse.ReadIn, buffer []byte) (f
 func (fs *filesystem) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
 	h := fs.handles.get(in.Fh)
 	offset := int64(in.Offset)
+	if in.WriteFlags&fuse.WRITE_CACHE != 0 {
+		fs.writePages(h, data, offset)
+		return uint32(len(data)), fuse.OK
+	}
 	end := in.Offset + uint64(len(data))
-	mapped := in.WriteFlags&fuse.WRITE_CACHE != 0
 	var behind bool
 	err := fs.edit(h, end, func(n *node, d *draft) (err error) {
 		switch {
-		case mapped && n.hasOutdatedPages():
-			// A mapping writes whole pages, and so would put back what another client has replaced.
-			return fs.abandon(n, errConflict)
 		case in.Flags&syscall.O_APPEND != 0:
 			if offset != d.size {
 				n.outdatings++ // the kernel has the bytes at its own offset
 			}
 			err = appendTo(n, d, data)
-		case !mapped && offset < d.size && n.kernelEndsAt(in.Offset):
+		case offset < d.size && n.kernelEndsAt(in.Offset):
 			err = syscall.ESTALE // it may be an RWF_APPEND, which the kernel passes on as a plain write
 		default:
 			err = writeAt(n, d, data, offset)
 		}
 		if err == nil {
-			d.blank = false
 			n.kernelGrows(end)
 		}
 		behind = n.hasOutdatedPages()
 		return err
 	})
-	if !mapped && (behind || h.node.outgrewKernel()) {
+	if behind || h.node.outgrewKernel() {
 		fs.updateKernelInWrite(h.node)
 	}
 	return uint32(len(data)), fs.status(err)
+}
+
+// writePages takes what was written through mappings. The kernel sends it through any one
+// of their handles, so it counts as written by all that may have a mapping. A failure goes
+// to each of those, and not to the kernel, which would give it to whoever next closed the file.
+func (fs *filesystem) writePages(h *handle, data []byte, offset int64) {
+	n := h.node
+	n.work.Lock()
+	defer n.work.Unlock()
+	if n.draft == nil && n.scratch != nil {
+		n.edits = &edits{base: n.fetched} // the pages were read from this, whatever the cell has shown since
+	}
+	// A mapping writes whole pages, and so would put back what another client has replaced.
+	err := errConflict
+	if !n.hasOutdatedPages() {
+		err = fs.editLocked(h, uint64(offset)+uint64(len(data)), func(n *node, d *draft) error { return writeAt(n, d, data, offset) })
+	}
+	mappers := slices.DeleteFunc(n.openHandles(), func(h *handle) bool { return !h.mayMap })
+	if err == nil {
+		n.edits.addWriters(mappers...)
+		return
+	}
+	failure := fs.abandon(n, err)
+	for _, mapper := range mappers {
+		mapper.failure = cmp.Or(mapper.failure, failure)
+	}
 }
 
 func writeAt(n *node, d *draft, data []byte, offset int64) error {
@@ -106,6 +131,7 @@ func writeAt(n *node, d *draft, data []byte, offset int64) error {
 		return err
 	}
 	d.size = max(d.size, written.end)
+	d.blank = false
 	_, err = n.scratch.WriteAt(data, offset)
 	return err
 }
@@ -115,6 +141,7 @@ func appendTo(n *node, d *draft, data []byte) error {
 	_, err := n.scratch.WriteAt(data, d.size)
 	if err == nil {
 		d.size += int64(len(data))
+		d.blank = false
 		n.edits.appended += int64(len(data))
 	}
 	return err
@@ -169,13 +196,17 @@ func (fs *filesystem) truncate(n *node, caller fuse.Caller, size int64) error {
 
 // edit applies a change that reaches up to the offset end to the draft, which
 // it starts if need be. A change that ends at 0 needs none of the old contents.
-func (fs *filesystem) edit(h *handle, end uint64, change func(*node, *draft) error) (err error) {
+func (fs *filesystem) edit(h *handle, end uint64, change func(*node, *draft) error) error {
+	h.node.work.Lock()
+	defer h.node.work.Unlock()
+	return fs.editLocked(h, end, change)
+}
+
+func (fs *filesystem) editLocked(h *handle, end uint64, change func(*node, *draft) error) (err error) {
 	if end > maxFileBytes {
 		return syscall.EFBIG
 	}
 	n := h.node
-	n.work.Lock()
-	defer n.work.Unlock()
 	if h.failure != nil {
 		return h.failure
 	}
@@ -188,20 +219,20 @@ func (fs *filesystem) edit(h *handle, end uint64, change func(*node, *draft) err
 	}
 	now := time.Now().UnixNano()
 	d := draft{mtime: now, ctime: now, handle: h, author: h.user}
-	if n.draft == nil {
+	if n.edits == nil {
 		err = fs.beginEdits(n, end == 0)
 		if err != nil {
 			return err
 		}
+	}
+	if n.draft == nil {
 		d.size = int64(n.edits.base.Size)
 		d.blank = n.edits.base.Digest == meta.Digest{}
 	} else {
 		d.size = n.draft.size
 		d.blank = n.draft.blank
 	}
-	if !slices.Contains(n.edits.writers, h) {
-		n.edits.writers = append(n.edits.writers, h)
-	}
+	n.edits.addWriters(h)
 	err = change(n, &d)
 	if err == nil {
 		n.setDraft(&d)

@@ -44,6 +44,14 @@ type edits struct {
 	writers []*handle
 }
 
+func (e *edits) addWriters(handles ...*handle) {
+	for _, h := range handles {
+		if !slices.Contains(e.writers, h) {
+			e.writers = append(e.writers, h)
+		}
+	}
+}
+
 // overwrite is called before a range of a draft of some size is changed.
 func (e *edits) overwrite(draft *os.File, size int64, changed extent) error {
 	if e.whole || changed.start >= changed.end {

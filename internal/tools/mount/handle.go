@@ -38,6 +38,8 @@ type handle struct {
 	// is there from then until the file is released or opened again. The work lock guards both.
 	closesEarly bool
 	pause       *pause
+	// mayMap says that it is open for reading and writing, and that the kernel has it. The work lock guards it.
+	mayMap bool
 	// failure says why what was written through the handle is lost. The work lock guards it too.
 	failure error
 }
@@ -79,7 +81,7 @@ func (fs *filesystem) Create(_ <-chan struct{}, in *fuse.CreateIn, name string, 
 	// A file in a vault could settle while it had no handle, and a sealed one cannot be opened again.
 	h.closesEarly = !inVault && reply.Attr.DefaultMode == 0
 	h.attach(in.Caller)
-	out.Fh = fs.handles.add(h)
+	out.Fh = fs.handOver(h)
 	return fuse.OK
 }
 
@@ -104,8 +106,16 @@ func (fs *filesystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut
 	if err != nil {
 		return fs.status(errors.Join(err, fs.release(h)))
 	}
-	out.Fh = fs.handles.add(h)
+	out.Fh = fs.handOver(h)
 	return fuse.OK
+}
+
+// handOver returns the kernel's number for a handle.
+func (fs *filesystem) handOver(h *handle) uint64 {
+	h.node.work.Lock()
+	defer h.node.work.Unlock()
+	h.mayMap = h.access == meta.Read|meta.Write
+	return fs.handles.add(h)
 }
 
 func (fs *filesystem) open(n *node, caller fuse.Caller, access meta.Access) (*handle, error) {

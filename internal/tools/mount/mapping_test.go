@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -84,3 +85,48 @@ func (m mapper) order(order string, number int, text string) error {
 func (m mapper) mmap(length int) error               { return m.order("map", length, "-") }
 func (m mapper) write(offset int, text string) error { return m.order("write", offset, text) }
 func (m mapper) sync() error                         { return m.order("sync", 0, "-") }
+
+func TestEveryMappingIsToldThatItsChangesWereDropped(t *testing.T) {
+	for name, between := range map[string]func(*Mount){
+		"at the save": func(*Mount) {},
+		"at an open":  func(here *Mount) { must(os.Open(here.path("f"))).Close() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			here, there := r.mount(), r.mount()
+			r.ok(here.write("f", strings.Repeat(".", 2*page)))
+			files := []*os.File{r.open(here.path("f")), r.open(here.path("f"))}
+			mappings := []mapper{r.mapper(files[0]), r.mapper(files[1])}
+			for i, mapping := range mappings {
+				r.ok(mapping.mmap(2 * page))
+				r.ok(mapping.write(i*page, "mine"))
+			}
+			other := r.open(there.path("f"))
+			must(other.WriteAt([]byte("theirs"), page))
+			r.ok(other.Close())
+			between(here)
+
+			r.want(files[1].Sync(), syscall.ESTALE)
+			r.want(mappings[0].sync(), syscall.ESTALE)
+			r.want(files[0].Sync(), syscall.ESTALE)
+			r.want(files[0].Close(), syscall.ESTALE)
+		})
+	}
+}
+
+func TestAStatDropsNoMappedWrite(t *testing.T) {
+	r := newRig(t)
+	here, there := r.mount(), r.mount()
+	dots := strings.Repeat(".", page-4)
+	r.ok(here.write("f", strings.Repeat(".", 2*page)))
+	file, other := r.open(here.path("f")), r.open(there.path("f"))
+	mapping := r.mapper(file)
+	r.ok(lockRange(file, unix.F_WRLCK, 0, page))
+	r.ok(mapping.mmap(page))
+	r.ok(mapping.write(0, "mine"))
+	must(other.WriteAt([]byte("ours"), page))
+	r.ok(other.Close())
+	must(os.Stat(here.path("f")))
+	r.ok(lockRange(file, unix.F_UNLCK, 0, page))
+	r.holds(there.path("f"), "mine"+dots+"ours"+dots)
+}

@@ -74,11 +74,13 @@ func (fs *filesystem) rebase(n *node) (meta.Attr, error) {
 func (fs *filesystem) abandon(n *node, why error) error {
 	fs.Log.Error("changes to a file were dropped, and will not be saved", "inode", n.inode, "why", why)
 	failure := fmt.Errorf("the changes to inode %d were dropped: %v", n.inode, why)
-	if errors.Is(why, errConflict) {
+	if errors.Is(why, errConflict) || why == syscall.ESTALE {
 		failure = syscall.ESTALE
 	}
-	for _, h := range n.edits.writers {
-		h.failure = failure
+	if n.edits != nil {
+		for _, h := range n.edits.writers {
+			h.failure = failure
+		}
 	}
 	n.discard()
 	n.outdatings++
