@@ -42,6 +42,9 @@ type handle struct {
 	mayMap bool
 	// failure says why what was written through the handle is lost. The work lock guards it too.
 	failure error
+	// dropped says why changes were dropped under the locks that it has now, whoever wrote them.
+	// The work lock guards it as well.
+	dropped error
 }
 
 func accessOf(flags uint32) meta.Access {

@@ -39,6 +39,9 @@ type lock struct {
 	lease *lease
 }
 
+// guardsWrites is true of an exclusive lock even on a reader's handle, as flock(1) takes for a program that writes.
+func (l lock) guardsWrites() bool { return l.mode == meta.Exclusive || l.handle.writes() }
+
 // locks are this machine's on one file. Those of one owner never overlap, and
 // do not touch if their mode and handle are the same. No method changes the slice.
 type locks []lock
@@ -124,9 +127,7 @@ func (held locks) leaseCovering(wanted lock) *lease {
 	return nil
 }
 
-func (held locks) anyExclusive() bool {
-	return slices.ContainsFunc(held, func(l lock) bool { return l.mode == meta.Exclusive })
-}
+func (held locks) any(wanted func(lock) bool) bool { return slices.ContainsFunc(held, wanted) }
 
 func (held locks) anyLost() bool {
 	return slices.ContainsFunc(held, func(l lock) bool { return l.lease.lost.Load() })

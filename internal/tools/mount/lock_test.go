@@ -236,3 +236,41 @@ except OSError:
 	}
 	r.holds(there.path("f"), "Abc.")
 }
+
+func TestAnUnlockReportsChangesThatWereDroppedUnderIt(t *testing.T) {
+	for name, flags := range map[string]int{"a writer's lock": os.O_RDWR, "a lock as flock(1) takes it": os.O_RDONLY} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			here, there := r.mount(), r.mount()
+			r.ok(here.write("f", "...."))
+			holder, writer := r.openWith(here.path("f"), flags), r.open(here.path("f"))
+			r.ok(flock(holder, unix.LOCK_EX))
+			must(writer.WriteString("mine"))
+			r.ok(there.write("f", "ours"))
+			r.holds(here.path("f"), "ours") // this open finds the conflict
+			r.want(flock(holder, unix.LOCK_UN), syscall.ESTALE)
+			r.ok(flock(holder, unix.LOCK_EX))
+			r.ok(flock(holder, unix.LOCK_UN))
+		})
+	}
+}
+
+func TestAReadersUnlockDropsNothing(t *testing.T) {
+	for _, how := range []int{unix.LOCK_SH, unix.LOCK_EX} {
+		r := newRig(t)
+		here, there := r.mount(), r.mount()
+		r.ok(here.write("f", "...."))
+		reader, writer := r.openWith(here.path("f"), os.O_RDONLY), r.open(here.path("f"))
+		r.ok(flock(reader, how))
+		r.ok(lockRange(writer, unix.F_WRLCK, 0, 0))
+		must(writer.WriteString("mine"))
+		r.ok(os.Rename(r.storeDir, r.storeDir+".away"))
+		err := flock(reader, unix.LOCK_UN)
+		if (err != nil) != (how == unix.LOCK_EX) {
+			t.Errorf("with the store away, giving up a lock of kind %d gave %v", how, err)
+		}
+		r.ok(os.Rename(r.storeDir+".away", r.storeDir))
+		r.ok(lockRange(writer, unix.F_UNLCK, 0, 0))
+		r.holds(there.path("f"), "mine")
+	}
+}

@@ -133,7 +133,7 @@ func (fs *filesystem) unlockAll(h *handle, owner lockOwner) error {
 // setLock makes one try to take, change or give up a lock.
 func (fs *filesystem) setLock(request lock) error {
 	n := request.handle.node
-	if n.heldLocks().weakenedBy(request).anyExclusive() {
+	if n.heldLocks().weakenedBy(request).any(lock.guardsWrites) {
 		fs.collectMappedWrites(n)
 	}
 	n.work.Lock()
@@ -156,9 +156,13 @@ func (fs *filesystem) changeLocks(n *node, request lock) error {
 	if len(held.against(request)) > 0 {
 		return meta.Conflict
 	}
-	var unsaved error
-	if len(held.weakenedBy(request)) > 0 {
-		unsaved = fs.commitOrAbandon(n)
+	if !held.any(func(l lock) bool { return l.handle == request.handle }) {
+		request.handle.dropped = nil
+	}
+	weakened := held.weakenedBy(request)
+	unsaved := fs.saveUnder(n, weakened)
+	for _, l := range weakened {
+		unsaved = cmp.Or(unsaved, l.handle.dropped)
 	}
 	if unsaved != nil && request.mode != unlocked {
 		return unsaved
@@ -206,10 +210,15 @@ func (fs *filesystem) giveLeases(next, held locks) error {
 	return nil
 }
 
-// commitOrAbandon leaves no draft that could be saved later, outside the lock that it was written under.
-func (fs *filesystem) commitOrAbandon(n *node) error {
+// saveUnder saves the file before some locks are given up. A writer's lock leaves no draft that could
+// be saved later, outside the lock that it was written under. A reader has no right to drop one.
+func (fs *filesystem) saveUnder(n *node, ending locks) error {
+	if !ending.any(lock.guardsWrites) {
+		return nil
+	}
+	byWriter := ending.any(func(l lock) bool { return l.handle.writes() })
 	err := fs.commit(n, nil)
-	if err != nil && n.draft != nil {
+	if err != nil && n.draft != nil && byWriter {
 		return fs.abandon(n, fmt.Errorf("they could not be saved before a lock was given up: %v", err))
 	}
 	return err
@@ -223,12 +232,12 @@ func (fs *filesystem) unlockHandle(h *handle) error {
 	if len(own) == 0 {
 		return nil
 	}
-	if own.anyExclusive() {
+	if own.any(lock.guardsWrites) {
 		fs.collectMappedWrites(n)
 	}
 	n.work.Lock()
 	defer n.work.Unlock()
-	unsaved := fs.commitOrAbandon(n)
+	unsaved := fs.saveUnder(n, own)
 	held := n.locks
 	n.setLocks(held.matching(func(l lock) bool { return !isOwn(l) }))
 	if releaseUnused(held, n.locks) {

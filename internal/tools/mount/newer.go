@@ -82,6 +82,9 @@ func (fs *filesystem) abandon(n *node, why error) error {
 			h.failure = failure
 		}
 	}
+	for _, l := range n.locks.matching(lock.guardsWrites) {
+		l.handle.dropped = failure
+	}
 	n.discard()
 	n.outdatings++
 	return failure
