@@ -174,7 +174,7 @@ func (fs *filesystem) Access(_ <-chan struct{}, in *fuse.AccessIn) fuse.Status {
 		probes[0] = meta.Request{Op: meta.OpGetXattr, Name: "-"}
 	}
 	if in.Mask&unix.W_OK != 0 {
-		probes = append(probes, meta.Request{Op: meta.OpSetXattr, Name: "-", Flags: meta.NoReplace | meta.MustExist})
+		probes = append(probes, writeProbe)
 	}
 	for _, probe := range probes {
 		_, err := fs.ask(&in.InHeader, probe)

@@ -27,6 +27,7 @@ const (
 
 // load makes the scratch copy current, unless it holds a draft.
 func (fs *filesystem) load(n *node) error {
+	fs.dropIfLocked(n)
 	attr := n.stored()
 	if n.draft != nil || n.scratch != nil && n.fetched == contentOf(&attr) {
 		return nil
@@ -213,9 +214,9 @@ func (fs *filesystem) editLocked(h *handle, end uint64, change func(*node, *draf
 	if n.locks.anyLost() {
 		return errLockLost // any process may be working for the holder, as under flock(1)
 	}
-	// The cell decides when the draft is stored. This only tells the writer sooner.
-	if n.looksLocked() && fs.refresh(n) == nil && n.looksLocked() {
-		return meta.Retained
+	err = fs.refuseIfLocked(n)
+	if err != nil {
+		return err
 	}
 	now := time.Now().UnixNano()
 	d := draft{mtime: now, ctime: now, handle: h, author: h.user}
@@ -288,7 +289,10 @@ func (fs *filesystem) commit(n *node, closing *handle) error {
 		time.Sleep(rand.N(time.Duration(try) * time.Millisecond))
 		err = fs.commitOnce(n, closing)
 	}
-	if errors.Is(err, errLockLost) {
+	if errors.Is(err, meta.Retained) {
+		n.frozen.Store(true)
+	}
+	if errors.Is(err, errLockLost) || errors.Is(err, meta.Retained) {
 		return fs.abandon(n, err)
 	}
 	if isRefusal(err) {

@@ -24,6 +24,8 @@ type handle struct {
 	user   *meta.User
 	// owner is the file's first, if this handle made it.
 	owner uint32
+	// madeOutsideVaults says that it made the file, and not in a vault. No file can move into one.
+	madeOutsideVaults bool
 	// process opened it. It is known only if the first contents will seal the file.
 	process uint32
 	// place is the link that it was opened by.
@@ -78,6 +80,7 @@ func (fs *filesystem) Create(_ <-chan struct{}, in *fuse.CreateIn, name string, 
 	h.id = reply.Handle
 	h.owner = reply.Attr.UID
 	inVault := reply.Vault.Inode != 0
+	h.madeOutsideVaults = !inVault
 	if inVault {
 		h.node.depositor.Store(processOf(in.Caller))
 	}
@@ -98,9 +101,13 @@ func (fs *filesystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut
 	if fs.Cache > 0 {
 		fs.server.InodeNotify(in.NodeId, -1, 0) // a cached size would cut the new contents short
 	}
-	if in.Flags&syscall.O_TRUNC != 0 {
+	direct, err := fs.isLockedWithWriters(h)
+	if direct {
+		out.OpenFlags |= fuse.FOPEN_DIRECT_IO
+	}
+	if err == nil && in.Flags&syscall.O_TRUNC != 0 {
 		err = fs.resize(h, 0)
-	} else {
+	} else if err == nil {
 		h.node.work.Lock()
 		err = fs.catchUp(h.node)
 		h.node.work.Unlock()

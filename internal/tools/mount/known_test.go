@@ -23,3 +23,16 @@ func TestAnAppendByFlagFollowsAnotherMountsTruncation(t *testing.T) {
 	r.ok(file.Close())
 	r.holds(there.path("f"), "new mine")
 }
+
+// TestAMappingOfALockedFileShowsNoWritersPages is explained in journal/bugs/M16-a-held-file-that-read-forged.md.
+func TestAMappingOfALockedFileShowsNoWritersPages(t *testing.T) {
+	eachLock(t, func(r *rig, writer *os.File, lock func()) {
+		forger := r.mapper(writer)
+		r.ok(forger.mmap(page))
+		lock()
+		reader := r.mapper(r.openWith(writer.Name(), os.O_RDONLY))
+		r.ok(reader.mmap(page))
+		r.ok(forger.write(12, "Bob"))
+		r.ok(reader.order("expect", 12, "Ada"))
+	})
+}

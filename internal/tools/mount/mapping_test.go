@@ -40,8 +40,15 @@ func serveMapping() {
 		switch order {
 		case "map":
 			mapping, err = unix.Mmap(3, 0, number, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+			if err == syscall.EACCES {
+				mapping, err = unix.Mmap(3, 0, number, unix.PROT_READ, unix.MAP_SHARED)
+			}
 		case "write":
 			copy(mapping[number:], text)
+		case "expect":
+			if !strings.HasPrefix(string(mapping[number:]), text) {
+				err = syscall.EBADMSG
+			}
 		case "sync":
 			err = unix.Msync(mapping, unix.MS_SYNC)
 		}

@@ -74,8 +74,11 @@ func (fs *filesystem) rebase(n *node) (meta.Attr, error) {
 func (fs *filesystem) abandon(n *node, why error) error {
 	fs.Log.Error("changes to a file were dropped, and will not be saved", "inode", n.inode, "why", why)
 	failure := fmt.Errorf("the changes to inode %d were dropped: %v", n.inode, why)
-	if errors.Is(why, errConflict) || why == syscall.ESTALE {
+	switch {
+	case errors.Is(why, errConflict), why == syscall.ESTALE:
 		failure = syscall.ESTALE
+	case errors.Is(why, meta.Retained):
+		failure = meta.Retained
 	}
 	if n.edits != nil {
 		for _, h := range n.edits.writers {
@@ -93,6 +96,7 @@ func (fs *filesystem) abandon(n *node, why error) error {
 // catchUp makes what is read next start from the contents that the cell last showed,
 // once updateKernel has followed. It needs the work lock.
 func (fs *filesystem) catchUp(n *node) (err error) {
+	fs.dropIfLocked(n)
 	attr := n.stored()
 	switch {
 	case n.draft != nil:

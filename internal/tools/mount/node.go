@@ -7,7 +7,6 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"ledgerline/client"
 	"ledgerline/meta"
@@ -21,6 +20,8 @@ type node struct {
 	lookups uint64
 	// denied says that the cell has denied a request by number. It is never cleared.
 	denied atomic.Bool
+	// frozen says that the cell refused a change when it was last asked, whatever the attributes show.
+	frozen atomic.Bool
 	// depositor is the process that made the file in a vault, until it opens it again. Otherwise it is 0.
 	depositor atomic.Uint32
 
@@ -105,16 +106,10 @@ func (n *node) stored() meta.Attr {
 // withDraft returns the attributes as this machine sees them. It needs mu.
 func (n *node) withDraft() meta.Attr {
 	attr := n.attr
-	if d := n.draft; d != nil {
+	if d := n.draft; d != nil && !showsLock(&attr) {
 		attr.Size, attr.Mtime, attr.Ctime = uint64(d.size), d.mtime, max(attr.Ctime, d.ctime)
 	}
 	return attr
-}
-
-// looksLocked guesses, by this machine's clock, whether the cell would refuse a change.
-func (n *node) looksLocked() bool {
-	attr := n.stored()
-	return len(attr.Holds) > 0 || attr.RetainMode != 0 && attr.RetainUntil > time.Now().UnixNano()
 }
 
 func (n *node) setDraft(d *draft) {

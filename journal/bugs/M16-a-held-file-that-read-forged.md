@@ -1,0 +1,34 @@
+# M16 and S10: a held file read as its writer pleased
+
+## How it showed
+
+A user had a file open when a hold or a retention was placed, and wrote afterwards. Everybody who then opened it on that machine read his text.
+
+## Cause
+
+Every reader on a machine gets its draft, and the mount kept a draft that could never be saved.
+
+## Fix
+
+`held.go` drops the draft once the mount knows of a lock, and its writers get `EPERM`. Every open brings the attributes. They do not show a hold on a directory
+of a vault, so a reader's open of a file that has writers here also asks the cell, with a write that can have no effect. A save that is refused as `RETAINED` drops the draft too.
+
+A writer can also change the kernel's pages, through a mapping or in the moment before a `write` is refused. A descriptor that is opened on a locked
+file with writers therefore reads past them (`FOPEN_DIRECT_IO`).
+
+## What remains
+
+A descriptor that was open before the lock can read a draft until the mount learns of the lock, as it can any unsaved write.
+
+A reader who *maps* the file shares the writer's pages, since Linux has one set for an inode and cannot take a mapping away. A new generation number would
+give readers another inode, but makes every call of those who already had the file open fail with `EIO`; that was not built.
+`TestAMappingOfALockedFileShowsNoWritersPages`, with the build tag `known`, shows it.
+
+## Cost
+
+One more voted write for a reader's open of a file that is open for writing on its machine, unless the writer made it outside a vault. Unsaved changes
+are lost even if the hold is lifted before the close. Before Linux 6.6, a descriptor that reads past the pages cannot be mapped shared.
+
+## Test
+
+`held_test.go` in `internal/tools/mount`. Each of its tests fails without the fix.
