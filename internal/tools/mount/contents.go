@@ -190,7 +190,7 @@ func (fs *filesystem) truncate(n *node, caller fuse.Caller, size int64) error {
 		return err
 	}
 	if err = fs.resize(h, size); err == nil {
-		err = fs.sync(h, nil)
+		err = fs.saveAtClose(h, caller.Pid)
 	}
 	return cmp.Or(err, fs.release(h))
 }
@@ -263,19 +263,31 @@ func (fs *filesystem) beginEdits(n *node, emptying bool) error {
 	return nil
 }
 
-// sync stores the draft of a handle's file. Closing is the handle again if the kernel is closing it, and otherwise nil.
-func (fs *filesystem) sync(h, closing *handle) error {
+// sync stores the draft of a handle's file, but lets no reader seal it.
+func (fs *filesystem) sync(h *handle) error {
 	n := h.node
 	n.work.Lock()
 	defer n.work.Unlock()
-	if h.failure != nil {
+	if h.failure != nil || !h.writes() && n.saveWouldSeal() {
 		return h.failure
 	}
-	return fs.commit(n, closing)
+	return fs.commit(n, nil)
+}
+
+// saveAtClose stores the draft of a writer's file, unless that would seal it before another has finished.
+func (fs *filesystem) saveAtClose(h *handle, closer uint32) error {
+	n := h.node
+	n.work.Lock()
+	defer n.work.Unlock()
+	if h.failure != nil || n.saveWouldSeal() && fs.hasWritingDescriptor(n, closer) {
+		return h.failure
+	}
+	return fs.commit(n, h)
 }
 
 // commit stores the draft, if there is one. After most failures the draft stays and
 // may yet be stored, so a refusal by the cell is not reported as one.
+// Closing is the handle that the kernel is closing, if any.
 func (fs *filesystem) commit(n *node, closing *handle) error {
 	if n.draft == nil || n.draft.handle == nil {
 		return nil

@@ -26,8 +26,6 @@ type handle struct {
 	owner uint32
 	// madeOutsideVaults says that it made the file, and not in a vault. No file can move into one.
 	madeOutsideVaults bool
-	// process opened it. It is known only if the first contents will seal the file.
-	process uint32
 	// place is the link that it was opened by.
 	place place
 
@@ -86,7 +84,7 @@ func (fs *filesystem) Create(_ <-chan struct{}, in *fuse.CreateIn, name string, 
 	}
 	// A file in a vault could settle while it had no handle, and a sealed one cannot be opened again.
 	h.closesEarly = !inVault && reply.Attr.DefaultMode == 0
-	h.attach(in.Caller)
+	h.attach()
 	out.Fh = fs.handOver(h)
 	return fuse.OK
 }
@@ -146,7 +144,7 @@ func (fs *filesystem) open(n *node, caller fuse.Caller, access meta.Access) (*ha
 	} else if err != nil {
 		return nil, staleIfGone(err)
 	}
-	h.attach(caller)
+	h.attach()
 	return h, nil
 }
 
@@ -168,11 +166,8 @@ func (fs *filesystem) keepUnsettled(h *handle) {
 }
 
 // attach makes a handle one of its node's.
-func (h *handle) attach(caller fuse.Caller) {
+func (h *handle) attach() {
 	n := h.node
-	if h.writes() && n.stored().DefaultMode != 0 {
-		h.process = processOf(caller)
-	}
 	n.work.Lock()
 	defer n.work.Unlock()
 	n.addHandle(h)
@@ -226,13 +221,12 @@ func (fs *filesystem) through(h *handle, request meta.Request) (*meta.Reply, err
 	})
 }
 
-// Flush is called for every close, even of a descriptor that a child process
-// only inherited. Such a close must not seal a file that is half written.
+// Flush is called for every close, even of a copy of a descriptor or of one that a child process only inherited.
 func (fs *filesystem) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 	h := fs.handles.get(in.Fh)
 	var err error
-	if h.writes() && (h.process == 0 || h.process == processOf(in.Caller)) {
-		err = fs.sync(h, h)
+	if h.writes() {
+		err = fs.saveAtClose(h, in.Pid)
 		fs.updateKernel(h.node)
 	}
 	// Any close of a file ends the process's fcntl locks on it.
@@ -242,7 +236,7 @@ func (fs *filesystem) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 func (fs *filesystem) Fsync(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
 	h := fs.handles.get(in.Fh)
 	defer fs.updateKernel(h.node)
-	return fs.status(fs.sync(h, nil))
+	return fs.status(fs.sync(h))
 }
 
 // Release answers at once. Nobody waits for its answer, but until then it holds one
@@ -280,13 +274,14 @@ func (fs *filesystem) release(h *handle) error {
 }
 
 // detach stores what was written after the last close, as through a mapping.
-// If that fails, the draft passes to another writer or else is lost.
+// If that fails or would seal the file too soon, the draft passes to another writer or else is lost.
 func (fs *filesystem) detach(h *handle) (err error) {
 	n := h.node
 	n.work.Lock()
 	defer n.work.Unlock()
 	n.removeHandle(h)
-	if n.draft != nil && n.draft.handle == h {
+	heir := slices.IndexFunc(n.handles, (*handle).writes)
+	if n.draft != nil && n.draft.handle == h && (heir < 0 || !n.saveWouldSeal()) {
 		err = fs.commit(n, nil)
 	}
 	fs.endPause(h)
@@ -296,7 +291,7 @@ func (fs *filesystem) detach(h *handle) (err error) {
 	if n.draft != nil && n.draft.handle == h {
 		d := *n.draft
 		d.handle = nil
-		if heir := slices.IndexFunc(n.handles, (*handle).writes); heir >= 0 {
+		if heir >= 0 {
 			d.handle, err = n.handles[heir], nil
 		}
 		n.setDraft(&d)

@@ -211,12 +211,12 @@ func (fs *filesystem) giveLeases(next, held locks) error {
 }
 
 // saveUnder saves the file before some locks are given up. A writer's lock leaves no draft that could
-// be saved later, outside the lock that it was written under. A reader has no right to drop one.
+// be saved later, outside the lock that it was written under. A reader has no right to drop one, or to seal the file.
 func (fs *filesystem) saveUnder(n *node, ending locks) error {
-	if !ending.any(lock.guardsWrites) {
+	byWriter := ending.any(func(l lock) bool { return l.handle.writes() })
+	if !ending.any(lock.guardsWrites) || !byWriter && n.saveWouldSeal() {
 		return nil
 	}
-	byWriter := ending.any(func(l lock) bool { return l.handle.writes() })
 	err := fs.commit(n, nil)
 	if err != nil && n.draft != nil && byWriter {
 		return fs.abandon(n, fmt.Errorf("they could not be saved before a lock was given up: %v", err))
