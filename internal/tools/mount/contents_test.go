@@ -51,6 +51,21 @@ func TestACacheKeepsContentsCloseToOpen(t *testing.T) {
 	r.shell(cached, 0, "echo ' four' >> f; cat f", "one two three four")
 }
 
+func TestACachedNameLeadsNoWriterToARemovedFile(t *testing.T) {
+	r := newRig(t)
+	cached, there := r.mountAs(gatewaytest.Admin, time.Hour), r.mount()
+	r.ok(there.write("f", "old"))
+	keeper, reader := r.open(there.path("f")), r.openWith(cached.path("f"), os.O_RDONLY)
+	r.ok(os.Remove(keeper.Name()))
+	r.ok(cached.write("f", "new"))
+	r.holds(there.path("f"), "new")
+
+	// A way that needs no name still leads to it.
+	nameless := fmt.Sprint("/proc/self/fd/", reader.Fd())
+	must(r.openWith(nameless, os.O_WRONLY).WriteString("O"))
+	r.holds(nameless, "Old")
+}
+
 // TestRandomEdits compares a file with a model in memory, here after each edit
 // and on another mount and in the cell after each sync.
 func TestRandomEdits(t *testing.T) {

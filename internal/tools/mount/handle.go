@@ -144,6 +144,11 @@ func (fs *filesystem) open(n *node, caller fuse.Caller, access meta.Access) (*ha
 	} else if err != nil {
 		return nil, staleIfGone(err)
 	}
+	if h.writes() && fs.Cache > 0 && n.stored().Nlink == 0 && !n.triesAgain(caller.Pid) {
+		// Some handle keeps the file, but the name that the kernel remembers is gone.
+		closeHandle(h.session, n.inode, h.id)
+		return nil, syscall.ESTALE
+	}
 	h.attach()
 	return h, nil
 }

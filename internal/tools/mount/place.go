@@ -60,6 +60,20 @@ func (n *node) placeFor(thread uint32) (p place) {
 	return p
 }
 
+// triesAgain reports whether a thread's last call for a file with no name was turned back, and otherwise notes that this one is.
+// After ESTALE the kernel walks the path again without its cache, so a thread that returns came by no name, as through /proc.
+func (n *node) triesAgain(thread uint32) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	i := slices.Index(n.turnedBack, thread)
+	if i >= 0 {
+		n.turnedBack = slices.Delete(n.turnedBack, i, i+1)
+		return true
+	}
+	n.turnedBack = append(n.turnedBack[max(len(n.turnedBack)+1-maxArrivals, 0):], thread)
+	return false
+}
+
 func (n *node) isLinked() bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()

@@ -1,0 +1,22 @@
+# M30: with `--cache`, a write to a removed name stored nothing
+
+## How it showed
+
+Another machine removed a file that somebody still had open. A write to that name on a mount with `--cache` then succeeded, and no file had the name.
+
+## Cause
+
+The kernel opened the inode that it remembered. The mount turned a writer back only if the cell had destroyed the inode, and a handle kept it.
+
+## Fix
+
+With a cache, opening a file that has no link for writing gives `ESTALE`. The kernel then walks the path again without its cache, and makes or finds the
+right file. A thread that comes back to the same inode has come by no name, as through `/proc/self/fd`, and is let in.
+
+## Cost
+
+Such an open takes two more voted writes.
+
+## Test
+
+`TestACachedNameLeadsNoWriterToARemovedFile` in `internal/tools/mount`. It fails without the fix.
