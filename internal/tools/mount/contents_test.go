@@ -238,6 +238,26 @@ func TestANameThatIsRenamedOverAlwaysOpens(t *testing.T) {
 	}
 }
 
+// TestAStrangerFoilsNoSave has the stranger's request arrive just before each try to save.
+func TestAStrangerFoilsNoSave(t *testing.T) {
+	r := newRig(t)
+	m := r.mount()
+	r.makeVault("v")
+	for _, name := range []string{"private", "v/private"} {
+		file := must(os.OpenFile(m.path(name), os.O_WRONLY|os.O_CREATE, 0o600))
+		must(file.WriteString("text"))
+		r.cell.Decide(func(int, []meta.Call) gatewaytest.Fate {
+			r.cell.Interpose(meta.Call{Caller: gatewaytest.User, Request: meta.Request{Op: meta.OpSetAttr, Path: name}})
+			return gatewaytest.Answered
+		})
+		r.ok(file.Close())
+		r.holds(m.path(name), "text")
+	}
+	if copies := r.collect(); copies != 0 {
+		t.Errorf("the saves left %d copies in the store", copies)
+	}
+}
+
 func TestALostSession(t *testing.T) {
 	r := newRig(t)
 	m := r.mount()
