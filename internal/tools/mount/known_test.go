@@ -36,3 +36,13 @@ func TestAMappingOfALockedFileShowsNoWritersPages(t *testing.T) {
 		r.ok(reader.order("expect", 12, "Ada"))
 	})
 }
+
+// TestSyncfsSavesOpenFiles is explained in journal/bugs/M32-syncfs.md.
+func TestSyncfsSavesOpenFiles(t *testing.T) {
+	r := newRig(t)
+	here, there := r.mount(), r.mount()
+	file := r.open(here.path("f"))
+	must(file.WriteString("text"))
+	r.ok(unix.Syncfs(int(file.Fd())))
+	r.holds(there.path("f"), "text")
+}
