@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"syscall"
 	"time"
@@ -73,22 +74,22 @@ func (fs *filesystem) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (u
 		fs.writePages(h, data, offset)
 		return uint32(len(data)), fuse.OK
 	}
-	end := in.Offset + uint64(len(data))
+	var count int
 	var behind bool
-	err := fs.edit(h, end, func(n *node, d *draft) (err error) {
+	err := fs.edit(h, in.Offset+uint64(len(data)), func(n *node, d *draft) (err error) {
 		switch {
 		case in.Flags&syscall.O_APPEND != 0:
 			if offset != d.size {
 				n.outdatings++ // the kernel has the bytes at its own offset
 			}
-			err = appendTo(n, d, data)
+			count, err = appendTo(n, d, data)
 		case offset < d.size && n.kernelEndsAt(in.Offset):
 			err = syscall.ESTALE // it may be an RWF_APPEND, which the kernel passes on as a plain write
 		default:
-			err = writeAt(n, d, data, offset)
+			count, err = writeAt(n, d, data, offset)
 		}
 		if err == nil {
-			n.kernelGrows(end)
+			n.kernelGrows(in.Offset + uint64(count))
 		}
 		behind = n.hasOutdatedPages()
 		return err
@@ -96,7 +97,7 @@ func (fs *filesystem) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (u
 	if behind || h.node.outgrewKernel() {
 		fs.updateKernelInWrite(h.node)
 	}
-	return uint32(len(data)), fs.status(err)
+	return uint32(count), fs.status(err)
 }
 
 // writePages takes what was written through mappings. The kernel sends it through any one
@@ -112,7 +113,13 @@ func (fs *filesystem) writePages(h *handle, data []byte, offset int64) {
 	// A mapping writes whole pages, and so would put back what another client has replaced.
 	err := errConflict
 	if !n.hasOutdatedPages() {
-		err = fs.editLocked(h, uint64(offset)+uint64(len(data)), func(n *node, d *draft) error { return writeAt(n, d, data, offset) })
+		err = fs.editLocked(h, uint64(offset)+uint64(len(data)), func(n *node, d *draft) error {
+			count, err := writeAt(n, d, data, offset)
+			if err == nil && count < len(data) {
+				return io.ErrShortWrite
+			}
+			return err
+		})
 	}
 	mappers := slices.DeleteFunc(n.openHandles(), func(h *handle) bool { return !h.mayMap })
 	if err == nil {
@@ -125,53 +132,80 @@ func (fs *filesystem) writePages(h *handle, data []byte, offset int64) {
 	}
 }
 
-func writeAt(n *node, d *draft, data []byte, offset int64) error {
-	written := extent{offset, offset + int64(len(data))}
-	err := n.edits.overwrite(n.scratch, d.size, written)
+// writeAt changes nothing if it fails, and returns a short count if only a part had room.
+func writeAt(n *node, d *draft, data []byte, offset int64) (int, error) {
+	err := n.edits.prepare(n.scratch, extent{offset, offset + int64(len(data))})
 	if err != nil {
-		return err
+		return 0, err
 	}
+	count, err := writeOnce(n.scratch, data, offset)
+	if err != nil {
+		return 0, err
+	}
+	written := extent{offset, offset + int64(count)}
+	n.edits.overwrite(d.size, written)
 	d.size = max(d.size, written.end)
 	d.blank = false
-	_, err = n.scratch.WriteAt(data, offset)
-	return err
+	return count, nil
 }
 
 // appendTo ignores the kernel's idea of the end, which may be older than the open.
-func appendTo(n *node, d *draft, data []byte) error {
-	_, err := n.scratch.WriteAt(data, d.size)
-	if err == nil {
-		d.size += int64(len(data))
-		d.blank = false
-		n.edits.appended += int64(len(data))
+func appendTo(n *node, d *draft, data []byte) (int, error) {
+	count, err := writeOnce(n.scratch, data, d.size)
+	if err != nil {
+		return 0, err
 	}
-	return err
+	d.size += int64(count)
+	d.blank = false
+	n.edits.appended += int64(count)
+	return count, nil
+}
+
+// writeOnce is unlike os.File.WriteAt, which may fail after it has written a part.
+func writeOnce(file *os.File, data []byte, offset int64) (int, error) {
+	count, err := unix.Pwrite(int(file.Fd()), data, offset)
+	return count, os.NewSyscallError("writing to the scratch copy", err)
 }
 
 // Fallocate reserves room in the scratch copy, but not in the store.
 func (fs *filesystem) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
 	end := in.Offset + in.Length
 	return fs.status(fs.edit(fs.handles.get(in.Fh), end, func(n *node, d *draft) error {
+		var zeroed extent
 		if in.Mode&(unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_ZERO_RANGE) != 0 {
-			err := n.edits.overwrite(n.scratch, d.size, extent{int64(in.Offset), min(int64(end), d.size)})
-			if err != nil {
-				return err
+			zeroed = extent{int64(in.Offset), min(int64(end), d.size)}
+		}
+		err := n.edits.prepare(n.scratch, zeroed)
+		if err != nil {
+			return err
+		}
+		err = unix.Fallocate(int(n.scratch.Fd()), in.Mode, int64(in.Offset), int64(in.Length))
+		if err == syscall.EOPNOTSUPP || err == syscall.EINVAL {
+			return err
+		}
+		n.edits.overwrite(d.size, zeroed)
+		if err != nil {
+			// It may have got part of the way. Growth can be taken back, and zeros cannot.
+			if n.scratch.Truncate(d.size) != nil || zeroed.start < zeroed.end {
+				return fmt.Errorf("allocating in inode %d: %v", n.inode, err)
 			}
+			return err
 		}
 		if in.Mode&unix.FALLOC_FL_KEEP_SIZE == 0 && int64(end) > d.size {
 			n.edits.resize(d.size, int64(end))
 			d.size = int64(end)
-		}
-		err := unix.Fallocate(int(n.scratch.Fd()), in.Mode, int64(in.Offset), int64(in.Length))
-		if err == nil && in.Mode&unix.FALLOC_FL_KEEP_SIZE == 0 {
 			n.kernelGrows(end)
 		}
-		return err
+		return nil
 	}))
 }
 
 func (fs *filesystem) resize(h *handle, size int64) error {
 	return fs.edit(h, uint64(size), func(n *node, d *draft) error {
+		err := n.scratch.Truncate(size)
+		if err != nil {
+			return err
+		}
 		n.edits.resize(d.size, size)
 		d.size = size
 		n.kernelShrinks(uint64(size))
@@ -179,7 +213,7 @@ func (fs *filesystem) resize(h *handle, size int64) error {
 			d.blank = true
 			n.pagesDroppedAt = n.outdatings // the kernel truncates its own
 		}
-		return n.scratch.Truncate(size)
+		return nil
 	})
 }
 
@@ -189,10 +223,32 @@ func (fs *filesystem) truncate(n *node, caller fuse.Caller, size int64) error {
 	if err != nil {
 		return err
 	}
-	if err = fs.resize(h, size); err == nil {
+	err = fs.resize(h, size)
+	if err == nil {
 		err = fs.saveAtClose(h, caller.Pid)
+		if err != nil {
+			err = fs.withdraw(h, err)
+		}
 	}
 	return cmp.Or(err, fs.release(h))
+}
+
+// withdraw keeps a change that could not be saved from being saved later. If it cannot be
+// told apart from others' in the draft, the error that it returns says that it may take effect.
+func (fs *filesystem) withdraw(h *handle, why error) error {
+	n := h.node
+	n.work.Lock()
+	defer n.work.Unlock()
+	switch {
+	case h.failure != nil:
+		return why
+	case n.draft == nil || n.edits.changes > 1:
+		return fmt.Errorf("storing inode %d: %v", n.inode, why)
+	}
+	n.discard()
+	n.outdatings++
+	go fs.updateKernel(n) // the kernel writes back no page until a truncation is answered
+	return why
 }
 
 // edit applies a change that reaches up to the offset end to the draft, which
@@ -237,6 +293,7 @@ func (fs *filesystem) editLocked(h *handle, end uint64, change func(*node, *draf
 	err = change(n, &d)
 	if err == nil {
 		n.setDraft(&d)
+		n.edits.changes++
 	} else if n.draft == nil {
 		n.discard() // part of the change may be in the copy
 	}

@@ -40,6 +40,8 @@ type edits struct {
 	whole bool
 	// doubted are earlier states of this draft that may or may not have been saved.
 	doubted []client.Content
+	// changes counts the calls that have changed the draft.
+	changes int
 	// writers have written to the draft, and must be told if it is lost.
 	writers []*handle
 }
@@ -52,20 +54,24 @@ func (e *edits) addWriters(handles ...*handle) {
 	}
 }
 
-// overwrite is called before a range of a draft of some size is changed.
-func (e *edits) overwrite(draft *os.File, size int64, changed extent) error {
-	if e.whole || changed.start >= changed.end {
+// prepare is called before a range of a draft may be changed.
+func (e *edits) prepare(draft *os.File, changed extent) error {
+	if e.whole {
 		return nil
 	}
-	e.cover(size, changed.end)
-	err := e.keepBefore(draft, extent{changed.start, min(changed.end, int64(e.base.Size))})
-	if err == nil {
-		e.add(changed)
-	}
-	return err
+	return e.keepBefore(draft, extent{changed.start, min(changed.end, int64(e.base.Size))})
 }
 
-// resize is called before a draft's size is set. What is cut off takes with it
+// overwrite is called once a prepared range of a draft, which had some size, has been changed.
+func (e *edits) overwrite(size int64, changed extent) {
+	if e.whole || changed.start >= changed.end {
+		return
+	}
+	e.cover(size, changed.end)
+	e.add(changed)
+}
+
+// resize is called when a draft's size is set. What is cut off takes with it
 // whatever another client may have written there.
 func (e *edits) resize(size, newSize int64) {
 	if newSize < size {
