@@ -381,8 +381,8 @@ func (fs *filesystem) commitOnce(n *node, closing *handle) error {
 	if err != nil {
 		return err
 	}
-	if n.stored().Nlink == 0 {
-		return nil // nobody can open it again, so the draft need never leave this machine
+	if n.stored().Nlink == 0 && closing != nil {
+		return nil // nobody can open it again, and those who have it open elsewhere go by locks and syncs
 	}
 	attr, err := fs.rebase(n)
 	if err != nil {

@@ -158,9 +158,29 @@ func TestAnOpenFileOutlivesItsNameAndACollection(t *testing.T) {
 	}
 	must(file.WriteAt([]byte("er"), 3))
 	r.ok(file.Sync())
+	if removed := r.collect(); removed != 1 {
+		t.Fatalf("collected %d blobs, and not just the one that was replaced", removed)
+	}
 	r.holds(fmt.Sprint("/proc/self/fd/", file.Fd()), "older")
 	r.ok(file.Close())
 	gatewaytest.Eventually(t, "the blob is collected", func() bool { return r.collect() == 1 })
+}
+
+func TestAFileWithNoNameIsOneFileOnEveryMount(t *testing.T) {
+	r := newRig(t)
+	here, there := r.mount(), r.mount()
+	r.ok(here.write("f", "0"))
+	files := []*os.File{r.open(here.path("f")), r.open(there.path("f"))}
+	r.ok(os.Remove(here.path("f")))
+	for turn := range 6 {
+		file := files[turn%2]
+		r.ok(flock(file, unix.LOCK_EX))
+		if count := readAt(file, 0, 1); count != fmt.Sprint(turn) {
+			t.Fatalf("turn %d read %s", turn, count)
+		}
+		must(file.WriteAt(fmt.Append(nil, turn+1), 0))
+		r.ok(flock(file, unix.LOCK_UN))
+	}
 }
 
 // TestCollectionBesideWritersAndRenames has two mounts rewrite the same files

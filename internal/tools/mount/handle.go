@@ -287,7 +287,8 @@ func (fs *filesystem) detach(h *handle) (err error) {
 	n.removeHandle(h)
 	heir := slices.IndexFunc(n.handles, (*handle).writes)
 	if n.draft != nil && n.draft.handle == h && (heir < 0 || !n.saveWouldSeal()) {
-		err = fs.commit(n, nil)
+		h.closesEarly = false
+		err = fs.commit(n, h)
 	}
 	fs.endPause(h)
 	if n.edits != nil {
