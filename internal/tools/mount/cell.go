@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"ledgerline/client"
@@ -26,6 +27,9 @@ const (
 type cell struct {
 	client *client.Client
 	log    *slog.Logger
+	// afterLoss is called whenever a session has been lost. It must return once closed is set.
+	afterLoss func()
+	closed    atomic.Bool
 
 	mu      sync.Mutex
 	session *client.Session
@@ -81,7 +85,12 @@ func (c *cell) liveSession() (*client.Session, error) {
 	session := c.adopt(fresh)
 	if session != fresh {
 		fresh.Abandon()
+		return session, nil
 	}
+	go func() {
+		<-fresh.Lost()
+		c.afterLoss()
+	}()
 	return session, nil
 }
 
@@ -102,6 +111,7 @@ func (c *cell) adopt(fresh *client.Session) *client.Session {
 }
 
 func (c *cell) close() {
+	c.closed.Store(true)
 	if session := c.adopt(nil); session != nil {
 		ctx, cancel := context.WithTimeout(context.Background(), farewellTime)
 		defer cancel()

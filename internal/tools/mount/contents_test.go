@@ -293,6 +293,41 @@ func TestALostSession(t *testing.T) {
 	r.ok(os.Mkdir(m.path("after"), 0o755))
 }
 
+func TestAReaderKeepsItsFileThroughALostSession(t *testing.T) {
+	r := newRig(t)
+	m := r.mount()
+	r.ok(r.mount().write("f", "text"))
+	reader := r.openWith(m.path("f"), os.O_RDONLY)
+	before := m.nodeOf(reader).handleIDs()
+	must(r.client.Do(t.Context(), &meta.Request{Op: meta.OpCloseSession, Session: m.fs.cell.adopt(nil).ID()}))
+	r.ok(os.Mkdir(m.path("after"), 0o755)) // this finds the loss sooner than a keepalive would
+	gatewaytest.Eventually(t, "the file is opened again", func() bool { return !slices.Equal(m.nodeOf(reader).handleIDs(), before) })
+	r.ok(r.session.Unlink(t.Context(), "f"))
+	r.collect()
+	if text := readAt(reader, 0, 100); text != "text" {
+		t.Errorf("it reads %q", text)
+	}
+}
+
+func TestAFileThatIsRemovedAsItIsOpenedOutlivesACollection(t *testing.T) {
+	r := newRig(t)
+	here, there := r.mount(), r.mount()
+	r.ok(there.write("f", "text"))
+	r.awaitReleases(there)
+	r.cell.Decide(func(_ int, calls []meta.Call) gatewaytest.Fate {
+		if slices.ContainsFunc(calls, func(call meta.Call) bool { return call.Request.Op == meta.OpOpen }) {
+			r.cell.Interpose(meta.Call{Caller: gatewaytest.Admin, Request: meta.Request{Op: meta.OpUnlink, Path: "f"}})
+		}
+		return gatewaytest.Answered
+	})
+	reader := r.openWith(here.path("f"), os.O_RDONLY)
+	r.collect()
+	text, err := io.ReadAll(reader)
+	if string(text) != "text" {
+		t.Errorf("read %q, %v", text, err)
+	}
+}
+
 func TestCallsOutlastRefusalsAndLostReplies(t *testing.T) {
 	r := newRig(t)
 	m := r.mount()

@@ -108,6 +108,9 @@ func (fs *filesystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut
 	} else if err == nil {
 		h.node.work.Lock()
 		err = fs.catchUp(h.node)
+		if err == nil && h.session == nil {
+			err = fs.load(h.node) // no handle in the cell keeps its contents from being collected
+		}
 		h.node.work.Unlock()
 		fs.updateKernel(h.node)
 	}
@@ -210,6 +213,29 @@ func (fs *filesystem) ensureOpen(h *handle, session *client.Session) error {
 		request.As = fs.vetted() // it was closed early, and the kernel's handle has been open throughout
 	}
 	_, err := fs.openIn(h, session, request)
+	return err
+}
+
+// reopenAll gives every open file a handle in a new session, which keeps it if its name goes later.
+func (fs *filesystem) reopenAll() {
+	for refused := true; refused && !fs.cell.closed.Load(); {
+		refused = false
+		for _, h := range fs.handles.all() {
+			refused = isRefusal(fs.reopen(h)) || refused
+		}
+	}
+}
+
+func (fs *filesystem) reopen(h *handle) error {
+	n := h.node
+	n.work.Lock()
+	defer n.work.Unlock()
+	if h.session == nil || !slices.Contains(n.handles, h) || fs.cell.closed.Load() {
+		return nil
+	}
+	_, err := fs.cell.inSession(func(session *client.Session) (*meta.Reply, error) {
+		return nil, fs.ensureOpen(h, session)
+	})
 	return err
 }
 

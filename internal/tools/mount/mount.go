@@ -74,6 +74,7 @@ type filesystem struct {
 // administrator's certificate.
 func Start(ctx context.Context, dir string, c *client.Client, store *blob.Store, options Options) (*Mount, error) {
 	fs := &filesystem{RawFileSystem: fuse.NewDefaultRawFileSystem(), Options: options, cell: &cell{client: c, log: options.Log}, store: store}
+	fs.cell.afterLoss = fs.reopenAll
 	root, err := c.Stat(ctx, "/")
 	if err != nil {
 		return nil, err
