@@ -3,6 +3,7 @@ package mount
 import (
 	"errors"
 	"math"
+	"slices"
 	"syscall"
 	"time"
 
@@ -164,7 +165,7 @@ func (fs *filesystem) Access(_ <-chan struct{}, in *fuse.AccessIn) fuse.Status {
 	if attr.Type == meta.TypeDirectory {
 		return fs.status(staleIfGone(fs.accessDirectory(n, in.Mask)))
 	}
-	if in.Mask&unix.X_OK != 0 && attr.Mode&0o111 == 0 {
+	if in.Mask&unix.X_OK != 0 && !mayExecute(fs.cell.client.User(), attr) {
 		return fuse.EACCES
 	}
 	// These meet the same checks as an open, and have no effect. Opening a file
@@ -183,6 +184,19 @@ func (fs *filesystem) Access(_ <-chan struct{}, in *fuse.AccessIn) fuse.Status {
 		}
 	}
 	return fuse.OK
+}
+
+// mayExecute is for a mount that is not shared. The cell has no such check, and the kernel then accepts anybody's execute bit.
+func mayExecute(user meta.User, attr meta.Attr) bool {
+	switch {
+	case user.UID == 0:
+		return attr.Mode&0o111 != 0
+	case user.UID == attr.UID:
+		return attr.Mode&0o100 != 0
+	case user.GID == attr.GID || slices.Contains(user.Groups, attr.GID):
+		return attr.Mode&0o010 != 0
+	}
+	return attr.Mode&0o001 != 0
 }
 
 func (fs *filesystem) accessDirectory(n *node, mask uint32) error {

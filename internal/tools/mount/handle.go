@@ -96,6 +96,10 @@ func (fs *filesystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut
 	if err != nil {
 		return fs.status(err)
 	}
+	if in.Flags&openToExecute != 0 && !fs.shared && !mayExecute(fs.cell.client.User(), h.node.stored()) {
+		_ = fs.release(h) // it has written nothing
+		return fuse.EACCES
+	}
 	if fs.Cache > 0 {
 		fs.server.InodeNotify(in.NodeId, -1, 0) // a cached size would cut the new contents short
 	}

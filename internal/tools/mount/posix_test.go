@@ -97,6 +97,18 @@ func TestAPersonalMountActsAsItsCertificate(t *testing.T) {
 	r.ok(unix.Access(m.dir, unix.R_OK|unix.W_OK|unix.X_OK))
 }
 
+func TestAPersonalMountRunsOnlyWhatItsCertificateMay(t *testing.T) {
+	r := newRig(t)
+	shared, personal := r.mount(), r.mountAs(gatewaytest.User, 0)
+	r.shell(shared, 0, "cp $(type -P true) program; chmod 700 program", "")
+	r.shell(personal, 0, "./program", denied)
+	r.want(unix.Access(personal.path("program"), unix.X_OK), syscall.EACCES)
+	r.shell(shared, 0, "chmod 701 program", "")
+	r.shell(personal, 0, "./program", "")
+	r.shell(shared, 0, "chown 1000 program; chmod 611 program", "")
+	r.shell(personal, 0, "./program", denied)
+}
+
 func TestRenameFlagsAndXattrs(t *testing.T) {
 	r := newRig(t)
 	m := r.mount()
