@@ -23,9 +23,10 @@ const (
 // listing is an open directory. The kernel resumes by position and the cell by
 // name, so it remembers the names at the latest positions. Going back to one of
 // those is exact even while entries are removed; going further counts afresh.
+// A position keeps its name until then, so what is made between two marks is not listed.
 type listing struct {
 	mu sync.Mutex
-	// marks[i] is the name after which position first+i resumes. It is never empty.
+	// marks[i] is the name after which position first+i resumes. It is sorted, and never empty.
 	marks []string
 	first uint64
 	// ended says that no entry followed the last mark.
@@ -42,15 +43,15 @@ func (l *listing) mark(name string) {
 		l.marks, l.first = slices.Delete(l.marks, 0, maxMarks/2), l.first+maxMarks/2
 	}
 	l.marks = append(l.marks, strings.Clone(name))
+	l.ended = false
 }
 
-// backUp makes sure that the listing is at or before a position.
-func (l *listing) backUp(position uint64) {
-	if position <= dots || position < l.first {
+// backUp returns the name of the last mark that is at or before a position.
+func (l *listing) backUp(position uint64) string {
+	if position == 0 || max(position, dots) < l.first {
 		l.rewind()
-	} else if position < l.next() {
-		l.marks, l.ended = l.marks[:position-l.first+1], false
 	}
+	return l.marks[min(max(position, dots), l.next())-l.first]
 }
 
 func (fs *filesystem) OpenDir(_ <-chan struct{}, _ *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
@@ -82,7 +83,8 @@ func (fs *filesystem) list(in *fuse.ReadIn, entryBytes uint32, add func(fuse.Dir
 	l := fs.listings.get(in.Fh)
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.backUp(in.Offset)
+	position := max(in.Offset, dots)
+	after := l.backUp(in.Offset)
 	inodes := [dots]uint64{in.NodeId, fs.nodes.get(in.NodeId).stored().Parent}
 	for i := in.Offset; i < dots; i++ {
 		if !add(fuse.DirEntry{Name: ".."[:i+1], Ino: inodes[i], Mode: fuse.S_IFDIR, Off: i + 1}, nil) {
@@ -90,20 +92,33 @@ func (fs *filesystem) list(in *fuse.ReadIn, entryBytes uint32, add func(fuse.Dir
 		}
 	}
 	request := meta.Request{Op: meta.OpList, At: in.NodeId, As: fs.vetted(), Limit: min(in.Size/entryBytes, meta.MaxList)}
-	for !l.ended && l.next() <= max(in.Offset, dots) {
-		request.Name = l.marks[len(l.marks)-1]
+	request.Name = after
+	for added := false; !added && (!l.ended || position < l.next()); {
 		reply, err := fs.cell.do(&request)
 		if err != nil {
 			return err
 		}
 		for name, attr := range reply.Page.All() {
-			entry := fuse.DirEntry{Name: name, Ino: attr.Inode, Mode: typeBits[attr.Type], Off: l.next() + 1}
-			if l.next() >= in.Offset && !add(entry, attr) {
-				return nil
+			request.Name = name
+			i, marked := slices.BinarySearch(l.marks, name)
+			if !marked && i < len(l.marks) {
+				continue
 			}
-			l.mark(name)
+			entry := fuse.DirEntry{Name: name, Ino: attr.Inode, Mode: typeBits[attr.Type], Off: l.first + uint64(i)}
+			if entry.Off > position {
+				added = add(entry, attr)
+				if !added {
+					return nil
+				}
+			}
+			if !marked {
+				l.mark(name)
+			}
 		}
-		l.ended = !reply.More
+		if !reply.More {
+			l.ended = true
+			return nil
+		}
 	}
 	return nil
 }

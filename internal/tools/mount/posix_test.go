@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"encoding/binary"
 	"fmt"
 	"io"
 	"os"
@@ -109,6 +110,36 @@ func TestAPersonalMountRunsOnlyWhatItsCertificateMay(t *testing.T) {
 	r.shell(personal, 0, "./program", denied)
 }
 
+func TestAListingsPositionsOutlastRemovals(t *testing.T) {
+	r := newRig(t)
+	name := func(i int) string { return fmt.Sprintf("%04d", i) }
+	for i := range 400 {
+		must(r.session.Create(t.Context(), name(i), 0o644, client.Content{}))
+	}
+	dir := r.openWith(r.mount().dir, os.O_RDONLY)
+	// entryAt returns the entry at a position, and the position after it. The buffer has room for one.
+	entryAt := func(position int64) (string, int64) {
+		buffer := make([]byte, 24)
+		must(unix.Seek(int(dir.Fd()), position, io.SeekStart))
+		must(unix.Getdents(int(dir.Fd()), buffer))
+		return unix.ByteSliceToString(buffer[19:]), int64(binary.NativeEndian.Uint64(buffer[8:]))
+	}
+	positions := map[string]int64{}
+	for position := int64(0); positions[name(399)] == 0; {
+		entry, next := entryAt(position)
+		positions[entry] = position
+		position = next
+	}
+	for i := 20; i < 40; i++ {
+		r.ok(r.session.Unlink(t.Context(), name(i)))
+	}
+	for _, step := range [][2]int{{10, 10}, {300, 300}, {25, 40}, {399, 399}} {
+		if entry, _ := entryAt(positions[name(step[0])]); entry != name(step[1]) {
+			t.Errorf("the position of %d leads to %s", step[0], entry)
+		}
+	}
+}
+
 func TestRenameFlagsAndXattrs(t *testing.T) {
 	r := newRig(t)
 	m := r.mount()
@@ -167,8 +198,8 @@ func TestAListingKeepsABoundedNumberOfNames(t *testing.T) {
 		l.mark(fmt.Sprint(l.next() + 1))
 	}
 	recent := l.next() - maxMarks/4
-	if l.backUp(recent); len(l.marks) > maxMarks || l.next() != recent || l.marks[len(l.marks)-1] != fmt.Sprint(recent) {
-		t.Errorf("backing up to %d reached %d, with %d marks", recent, l.next(), len(l.marks))
+	if name := l.backUp(recent); len(l.marks) > maxMarks || name != fmt.Sprint(recent) {
+		t.Errorf("backing up to %d reached %s, with %d marks", recent, name, len(l.marks))
 	}
 	if l.backUp(10); l.next() != dots {
 		t.Errorf("backing up past the marks reached %d", l.next())
