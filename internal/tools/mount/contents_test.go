@@ -278,6 +278,28 @@ func TestAStrangerFoilsNoSave(t *testing.T) {
 	}
 }
 
+// TestCreatingOpensANameThatComesAndGoes has another client make the name before each create, and at first remove it before each lookup.
+func TestCreatingOpensANameThatComesAndGoes(t *testing.T) {
+	r := newRig(t)
+	m := r.mount()
+	creates := 0
+	r.cell.Decide(func(_ int, calls []meta.Call) gatewaytest.Fate {
+		for _, call := range calls {
+			rival := meta.Request{Op: meta.OpUnlink, Path: "f"}
+			if call.Request.Op == meta.OpCreate {
+				creates++
+				rival = meta.Request{Op: meta.OpCreate, Path: "f", Mode: 0o644}
+			}
+			if call.Request.Path == "f" && (creates < 5 || rival.Op == meta.OpCreate) {
+				r.cell.Interpose(meta.Call{Caller: gatewaytest.Admin, Request: rival})
+			}
+		}
+		return gatewaytest.Answered
+	})
+	r.ok(m.write("f", "text"))
+	r.holds(m.path("f"), "text")
+}
+
 func TestALostSession(t *testing.T) {
 	r := newRig(t)
 	m := r.mount()

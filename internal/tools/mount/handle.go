@@ -13,8 +13,12 @@ import (
 	"ledgerline/meta"
 )
 
-// openToExecute is the flag with which the kernel opens a program.
-const openToExecute = 0x20
+const (
+	// openToExecute is the flag with which the kernel opens a program.
+	openToExecute = 0x20
+	// maxCreates is how often a file is tried for whose name others keep making and removing.
+	maxCreates = 64
+)
 
 // handle is an open file. The cell's handle keeps the inode when its last name
 // goes, and lets its holder write whatever the mode becomes.
@@ -59,7 +63,49 @@ func accessOf(flags uint32) meta.Access {
 	return meta.Read | meta.Write
 }
 
+// Create opens the file if another client has just made it. The kernel would
+// do that too after ESTALE, but only once, and the name may keep coming and going.
 func (fs *filesystem) Create(_ <-chan struct{}, in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
+	for range maxCreates {
+		status := fs.create(in, name, out)
+		if status != fuse.Status(syscall.EEXIST) || in.Flags&syscall.O_EXCL != 0 {
+			return status
+		}
+		status = fs.openExisting(in, name, out)
+		if status != fuse.ENOENT {
+			return status
+		}
+	}
+	return fuse.Status(syscall.ESTALE)
+}
+
+// openExisting leaves to the kernel what it has rules of its own for: all but
+// regular files, and another user's file in a sticky directory.
+func (fs *filesystem) openExisting(in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
+	status := fs.Lookup(nil, &in.InHeader, name, &out.EntryOut)
+	if status != fuse.OK {
+		return status
+	}
+	n := fs.nodes.get(out.NodeId)
+	isForeign := fs.shared && out.Uid != in.Uid && fs.nodes.get(in.NodeId).stored().Mode&syscall.S_ISVTX != 0
+	status = fuse.Status(syscall.ESTALE)
+	if n.stored().Type == meta.TypeFile && !isForeign {
+		request := fuse.OpenIn{InHeader: in.InHeader, Flags: in.Flags}
+		request.NodeId = n.inode
+		status = fs.Open(nil, &request, &out.OpenOut)
+		if status == fuse.Status(syscall.ESTALE) {
+			status = fuse.ENOENT
+		}
+	}
+	if status != fuse.OK {
+		fs.Forget(n.inode, 1)
+		return status
+	}
+	out.Attr = n.show()
+	return fuse.OK
+}
+
+func (fs *filesystem) create(in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
 	h := &handle{access: accessOf(in.Flags), user: fs.as(in.Caller), place: place{in.NodeId, name}}
 	reply, err := fs.cell.inSession(func(session *client.Session) (*meta.Reply, error) {
 		h.session = session
@@ -68,9 +114,6 @@ func (fs *filesystem) Create(_ <-chan struct{}, in *fuse.CreateIn, name string, 
 			Mode: in.Mode & permissionBits, Access: h.access, As: h.user,
 		})
 	})
-	if errors.Is(err, meta.Exists) && in.Flags&syscall.O_EXCL == 0 {
-		err = syscall.ESTALE // another client came first, and the kernel will open its file
-	}
 	if err != nil {
 		return fs.status(err)
 	}
