@@ -33,10 +33,15 @@ func openBucket(ctx context.Context, where string) (*bucket, error) {
 	}
 	b := new(bucket)
 	b.name, b.prefix, _ = strings.Cut(strings.Trim(address.Path, "/")+"/", "/")
+	transport, err := watchfulTransport(address.Scheme == "https")
+	if err != nil {
+		return nil, err
+	}
 	b.s3, err = minio.New(address.Host, &minio.Options{
-		Secure: address.Scheme == "https",
-		Region: os.Getenv("AWS_REGION"),
-		Creds:  credentials.NewChainCredentials([]credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}}),
+		Transport: transport,
+		Secure:    address.Scheme == "https",
+		Region:    os.Getenv("AWS_REGION"),
+		Creds:     credentials.NewChainCredentials([]credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}}),
 	})
 	if err != nil {
 		return nil, err
