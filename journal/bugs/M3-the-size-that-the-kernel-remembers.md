@@ -37,4 +37,4 @@ has the kernel's pages dropped waits for up to 20 ms. That is every append after
 
 ## Test
 
-`kernel_test.go` in `internal/tools/mount`. Each of its tests fails without the fix.
+`kernel_test.go` in `internal/tools/mount`. Each of its tests fails without the fix. The last has three mounts mix mappings and both kinds of append under locks, beside readers.

@@ -1,9 +1,12 @@
 package mount
 
 import (
+	"errors"
 	"io"
 	"os"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -128,4 +131,59 @@ func TestAppendsAfterAnotherMountsTruncationLeaveNoFalsePages(t *testing.T) {
 	gatewaytest.Eventually(t, "the second record reads as it was written", func() bool { return readAt(file, page, 1) == "B" })
 	r.ok(file.Close())
 	r.holds(there.path("f"), records+"part of a page")
+}
+
+// TestLockedWritesOfEveryKindBesideOnlookers has three mounts take turns to append a record and
+// to mark the one before it through a mapping, while others on each mount keep looking at the file.
+func TestLockedWritesOfEveryKindBesideOnlookers(t *testing.T) {
+	const turns, recordBytes = 30, 1000
+	r := newRig(t)
+	mounts := []*Mount{r.mount(), r.mount(), r.mountAs(gatewaytest.Admin, time.Hour)}
+	record := strings.Repeat(".", recordBytes)
+	r.ok(mounts[0].write("f", record))
+	var writers, onlookers sync.WaitGroup
+	var done atomic.Bool
+	var records atomic.Int64
+	records.Store(1)
+	var files []*os.File
+	var mappings []mapper
+	for i, m := range mounts {
+		files = append(files, r.openWith(m.path("f"), os.O_RDWR))
+		mappings = append(mappings, r.mapper(files[i]))
+		r.ok(mappings[i].mmap((1 + len(mounts)*turns) * recordBytes))
+	}
+	for i, m := range mounts {
+		appender := r.openWith(m.path("f"), os.O_WRONLY|os.O_APPEND)
+		writers.Go(func() {
+			for turn := range turns {
+				err := flock(files[i], unix.LOCK_EX)
+				end := int(records.Add(1)-1) * recordBytes
+				err = errors.Join(err, mappings[i].write(end-1, "*"))
+				if turn%2 == 0 {
+					err = errors.Join(err, appendByFlag(files[i], record))
+				} else {
+					_, failure := appender.WriteString(record)
+					err = errors.Join(err, failure)
+				}
+				err = errors.Join(err, flock(files[i], unix.LOCK_UN))
+				if err != nil {
+					t.Errorf("mount %d, turn %d: %v", i, turn, err)
+					return
+				}
+			}
+		})
+		onlookers.Go(func() {
+			for !done.Load() {
+				_, err := os.ReadFile(m.path("f"))
+				if err != nil {
+					t.Error(err)
+					return
+				}
+			}
+		})
+	}
+	writers.Wait()
+	done.Store(true)
+	onlookers.Wait()
+	r.holds(r.mount().path("f"), strings.Repeat(record[1:]+"*", len(mounts)*turns)+record)
 }
