@@ -20,3 +20,4 @@ One voted write for each open file after a lost session. A file that is removed 
 ## Test
 
 `TestAReaderKeepsItsFileThroughALostSession` and `TestAFileThatIsRemovedAsItIsOpenedOutlivesACollection` in `internal/tools/mount`. Both fail without the fix.
+`TestAFileThatIsRemovedAndCollectedAsItIsOpenedIsNotFound` covers the open that comes too late.

@@ -336,18 +336,34 @@ func TestAFileThatIsRemovedAsItIsOpenedOutlivesACollection(t *testing.T) {
 	here, there := r.mount(), r.mount()
 	r.ok(there.write("f", "text"))
 	r.awaitReleases(there)
-	r.cell.Decide(func(_ int, calls []meta.Call) gatewaytest.Fate {
-		if slices.ContainsFunc(calls, func(call meta.Call) bool { return call.Request.Op == meta.OpOpen }) {
-			r.cell.Interpose(meta.Call{Caller: gatewaytest.Admin, Request: meta.Request{Op: meta.OpUnlink, Path: "f"}})
-		}
-		return gatewaytest.Answered
-	})
+	r.removeAtOpen("f")
 	reader := r.openWith(here.path("f"), os.O_RDONLY)
 	r.collect()
 	text, err := io.ReadAll(reader)
 	if string(text) != "text" {
 		t.Errorf("read %q, %v", text, err)
 	}
+}
+
+func TestAFileThatIsRemovedAndCollectedAsItIsOpenedIsNotFound(t *testing.T) {
+	r := newRig(t)
+	here, there := r.mount(), r.mount()
+	r.ok(there.write("f", "text"))
+	r.awaitReleases(there)
+	r.ok(os.Remove(filepath.Join(r.storeDir, must(r.client.Stat(t.Context(), "f")).Locator)))
+	r.removeAtOpen("f")
+	_, err := os.Open(here.path("f"))
+	r.want(err, syscall.ENOENT)
+}
+
+// removeAtOpen has another client remove a name just before the cell gets an open.
+func (r *rig) removeAtOpen(name string) {
+	r.cell.Decide(func(_ int, calls []meta.Call) gatewaytest.Fate {
+		if slices.ContainsFunc(calls, func(call meta.Call) bool { return call.Request.Op == meta.OpOpen }) {
+			r.cell.Interpose(meta.Call{Caller: gatewaytest.Admin, Request: meta.Request{Op: meta.OpUnlink, Path: name}})
+		}
+		return gatewaytest.Answered
+	})
 }
 
 func TestCallsOutlastRefusalsAndLostReplies(t *testing.T) {

@@ -162,7 +162,7 @@ func (fs *filesystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut
 		fs.updateKernel(h.node)
 	}
 	if err != nil {
-		return fs.status(errors.Join(err, fs.release(h)))
+		return fs.status(cmp.Or(err, fs.release(h)))
 	}
 	out.Fh = fs.handOver(h)
 	return fuse.OK
@@ -320,15 +320,15 @@ func (fs *filesystem) Fsync(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
 // Release answers at once. Nobody waits for its answer, but until then it holds one
 // of the few places for requests in the background, which reads and mappings need too.
 func (fs *filesystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
-	h := fs.handles.take(in.Fh)
-	if h == nil {
-		return
-	}
 	done := make(chan struct{})
-	number := fs.releases.add(&done)
+	number := fs.releases.add(&done) // first, so that the file is always in one table or the other
+	h := fs.handles.take(in.Fh)
 	go func() {
 		defer close(done)
 		defer fs.releases.take(number)
+		if h == nil {
+			return
+		}
 		err := fs.release(h)
 		if err != nil {
 			fs.Log.Error("a file was closed, and its changes could not be stored", "inode", h.node.inode, "error", err)
