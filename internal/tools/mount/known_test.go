@@ -4,6 +4,7 @@ package mount
 
 import (
 	"os"
+	"strings"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -45,4 +46,20 @@ func TestSyncfsSavesOpenFiles(t *testing.T) {
 	must(file.WriteString("text"))
 	r.ok(unix.Syncfs(int(file.Fd())))
 	r.holds(there.path("f"), "text")
+}
+
+// TestAnOpenReaderGetsOneVersion shows M31. The kernel has one set of pages for all of a file's
+// descriptors, and a stat must show the newer version, whose bytes a reader may then ask for.
+func TestAnOpenReaderGetsOneVersion(t *testing.T) {
+	const size = 8 << 20
+	r := newRig(t)
+	here, there := r.mount(), r.mount()
+	r.ok(there.write("f", strings.Repeat("o", size)))
+	reader := r.openWith(here.path("f"), os.O_RDONLY)
+	first := readAt(reader, 0, 1)
+	r.ok(there.write("f", strings.Repeat("n", size)))
+	must(os.Stat(here.path("f")))
+	if last := readAt(reader, size-1, 1); last != first {
+		t.Errorf("the file begins with %q and ends with %q", first, last)
+	}
 }
