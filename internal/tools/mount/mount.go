@@ -58,8 +58,8 @@ type filesystem struct {
 	// shared says that every user of the machine may use the mount, each as
 	// themselves. Otherwise only its owner may, as the certificate's user.
 	shared bool
-	// device is the number that the kernel gave this mount.
-	device uint64
+	// device is the number that the kernel gave this mount. It is known only once requests are being served.
+	device atomic.Uint64
 
 	nodes    nodes
 	handles  table[handle]
@@ -102,10 +102,11 @@ func Start(ctx context.Context, dir string, c *client.Client, store *blob.Store,
 	if err := server.WaitMount(); err != nil {
 		return nil, errors.Join(err, server.Unmount())
 	}
-	fs.device, _, err = identify(dir)
+	device, _, err := identify(dir)
 	if err != nil {
 		return nil, errors.Join(err, server.Unmount())
 	}
+	fs.device.Store(device)
 	return &Mount{dir: dir, fs: fs}, nil
 }
 
@@ -183,7 +184,7 @@ func (m *Mount) unmount(busy *atomic.Bool) {
 // isOnItsDirectory is false once the mount is detached or covered. Unmounting the path would then end another.
 func (m *Mount) isOnItsDirectory() bool {
 	device, _, err := identify(m.dir)
-	return err == nil && device == m.fs.device
+	return err == nil && device == m.fs.device.Load()
 }
 
 // identify says which file a path leads to, without asking that file's server.

@@ -58,7 +58,7 @@ func (fs *filesystem) processWrites(process string, n *node) bool {
 			continue // the link's mode is the descriptor's
 		}
 		device, inode, err := identify(path)
-		if err == nil && device == fs.device && inode == n.inode {
+		if err == nil && device == fs.device.Load() && inode == n.inode {
 			return true
 		}
 	}
