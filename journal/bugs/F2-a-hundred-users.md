@@ -19,7 +19,7 @@ The 1,528 MiB of `sqlite` were not the listings' doing. That attack's checkpoint
 - All users together have no more in flight than one who is alone (`gateway/crowd.go`). Renewals, keepalives and a user's first 32 of price are not counted. Those who wait for room are served equally (`line.go`).
   What waited while the cell stood still is answered `NO_MAJORITY`, which clients retry.
 - The crowd has one credit, so one call overdraws it and not one of each user's. A user whose flood waits as errands is of the crowd.
-- Once a holder lags by 0.25 s, the crowd may be held to a sixteenth of the rating, on a loan of 10 s.
+- Once a holder lags by 0.25 s, the crowd may be held to a sixteenth of the rating, on a loan of 10 s. Its renewals and keepalives may still use what is withheld.
 - The host prepares a weight of 32,768 at most, and executes nothing while 64 MiB of results await its journal.
 
 **Cost.** No format or message changed. Users together get 64 ms of the rating in price for each round trip, and a third of that at one gateway of three. Throughput was not measured.

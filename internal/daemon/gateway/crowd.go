@@ -56,6 +56,8 @@ type crowd struct {
 	// credit is what the crowd here had left at creditAt. One call may overdraw it, and not one of each user's.
 	credit   float64
 	creditAt time.Duration
+	// spare is the credit that is withheld below leastShares. Renewals and keepalives may still use it, or a liar could end leases.
+	spare float64
 	// lent is from 0 to mostLent, as of seenAt.
 	lent   float64
 	seenAt node.Ticks
@@ -126,8 +128,10 @@ func (c *crowd) noteStandstill(allowed allowance, now node.Ticks) {
 func (c *crowd) here() float64 { return c.shares / max(c.gateways, 1) }
 
 func (c *crowd) earn(allowed allowance, now time.Duration) {
-	earned := c.here() * allowed.perSecond * (now - c.creditAt).Seconds()
-	c.credit = min(c.credit+earned, c.here()*allowed.burst)
+	earned := allowed.perSecond * (now - c.creditAt).Seconds()
+	c.credit = min(c.credit+c.here()*earned, c.here()*allowed.burst)
+	withheld := max(leastShares-c.shares, 0) / max(c.gateways, 1)
+	c.spare = min(c.spare+withheld*earned, withheld*allowed.burst)
 	c.creditAt = now
 }
 

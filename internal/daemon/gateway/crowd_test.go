@@ -227,3 +227,65 @@ func TestTheCrowdIsServedEquallyByPrice(t *testing.T) {
 	before := waitingAfter(standingTicks + node.Tenth)
 	expectAbout(t, "of one user in twenty, in half a second", before-waitingAfter(node.Second/2), ratedLoad/20/2)
 }
+
+// tally counts the replies to some calls, apart from all others.
+type tally map[meta.Code]int
+
+func (t tally) Deliver(_ uint64, reply []byte) { t[meta.Code(reply[0])]++ }
+
+// A user with a bulk job is of the crowd. Its leases must outlast a holder that lags, be that a liar or a hung one.
+func TestTheLoanCostsTheCrowdNoRenewal(t *testing.T) {
+	for what, test := range map[string]struct {
+		rating   uint32
+		others   meta.Request
+		perTenth int
+	}{
+		"many renewals beside listings":     {ratedLoad, longListing, 50},
+		"few renewals beside heavy renames": {ratedLoad / 16, heavyRename, 1},
+	} {
+		c := newThrong()
+		c.users = c.users[:19]
+		c.rating = test.rating
+		c.lagMS = 400
+		ada := c.caller("ada", false)
+		renewals := tally{}
+		for range 50 {
+			c.all(test.others, 20)
+			c.send(ada, meta.OpStat, 1200)
+			for range test.perTenth {
+				c.submit(ada, voter.Request{Op: meta.OpRenew, Weight: 1, Call: []byte("call"), To: renewals})
+			}
+			for range node.Tenth {
+				c.step(true)
+			}
+		}
+		// The cell of these tests answers NO_MAJORITY to all that reaches it.
+		if sent := renewals[meta.NoMajority]; renewals[meta.Overloaded] > 0 || sent < 49*test.perTenth {
+			t.Errorf("%s: of %d, %d reached the cell and %d were refused", what, 50*test.perTenth, sent, renewals[meta.Overloaded])
+		}
+	}
+}
+
+func TestAFloodOfKeepalivesGetsNoMoreThanTheRatingAndStarvesNobody(t *testing.T) {
+	c := newThrong()
+	c.users = c.users[:19]
+	c.lagMS = 400
+	ada := c.caller("ada", false)
+	keepAlive := meta.Request{Op: meta.OpKeepAlive}
+	c.second(keepAlive, 1200)
+	stats := tally{}
+	weight := 0
+	for range 3 {
+		for range 1000 {
+			c.submit(ada, voter.Request{Op: meta.OpStat, Weight: 1, Call: []byte("call"), To: stats})
+		}
+		clear(stats)
+		weight = c.second(keepAlive, 1200)
+	}
+	if weight > ratedLoad*11/10 {
+		t.Errorf("a weight of %d a second reached the cell, which is rated for %d", weight, ratedLoad)
+	}
+	if share := ratedLoad / 16 / 20; stats[meta.NoMajority] < share*9/10 {
+		t.Errorf("another user of the crowd had %d requests sent in a second; want %d", stats[meta.NoMajority], share)
+	}
+}

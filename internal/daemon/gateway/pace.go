@@ -175,16 +175,21 @@ func (p *pace) needsRoom(call *pacedCall) bool {
 func (g *gateway) mayPass(p *pace, call *pacedCall) bool {
 	allowed := g.company.allowance
 	crowd := &g.company.crowd
-	inFlight := float64(p.inFlight) * float64(p.gateways)
 	switch {
 	case !g.binds(p):
-		return allowed.perSecond == 0 || inFlight < allowed.inFlightAlone
+		return allowed.perSecond == 0 || p.inFlightInCell() < allowed.inFlightAlone
 	case g.inCrowd(p) && crowd.credit <= 0:
 		return false
 	case p.needsRoom(call) && !crowd.hasRoom(allowed):
 		return false
 	}
-	return p.credit > 0 && inFlight < allowed.inFlight
+	return p.isWithin(allowed)
+}
+
+func (p *pace) inFlightInCell() float64 { return float64(p.inFlight) * float64(p.gateways) }
+
+func (p *pace) isWithin(allowed allowance) bool {
+	return p.credit > 0 && p.inFlightInCell() < allowed.inFlight
 }
 
 func (g *gateway) spend(p *pace, call pacedCall) {
@@ -225,6 +230,9 @@ func (g *gateway) releasePaced() {
 		g.expire(&p.urgent)
 		g.expire(&p.steps)
 		g.expire(&p.others)
+	}
+	g.releaseUrgent()
+	for _, p := range c.queued {
 		if g.hasSavedUp(p) && g.mayRelease(p) {
 			c.line.join(p)
 		}
@@ -241,6 +249,29 @@ func (g *gateway) releasePaced() {
 		}
 	}
 	c.queued = slices.DeleteFunc(c.queued, func(p *pace) bool { return !p.waits() })
+}
+
+// releaseUrgent spends the crowd's spare credit, on one call of each user at a time. It leaves
+// their places in the line alone, so that renewing does not put a user's other calls last.
+func (g *gateway) releaseUrgent() {
+	c := &g.company
+	for passed := true; passed && c.crowd.spare > 0; {
+		passed = false
+		for _, p := range c.queued {
+			if !g.maySpendSpare(p) {
+				continue
+			}
+			p.credit--
+			c.crowd.spare--
+			g.pass(p.urgent.pop())
+			passed = true
+		}
+	}
+}
+
+// maySpendSpare leaves out a call that has been padded, so that all turns cost the same.
+func (g *gateway) maySpendSpare(p *pace) bool {
+	return len(p.urgent) > 0 && p.urgent.peek().request.Weight == 1 && g.inCrowd(p) && p.isWithin(g.company.allowance)
 }
 
 // hasSavedUp has a long queue leave in helpings, since a round costs six syncs however little it holds.
