@@ -1,0 +1,112 @@
+//go:build known
+
+package test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"ledgerline/internal/fault"
+	"ledgerline/internal/lab/cell"
+	"ledgerline/meta"
+)
+
+// The slow holder can do two thirds of the rated price in these writes. That is far more than the crowd gets while its loan lasts.
+func TestALongFloodCostsASlowHolderNoSeat(t *testing.T) { floodSlowHolder(t, 350*time.Microsecond) }
+
+// This one can do a quarter, which is more than that too. But it is seconds behind before the flood has been slowed.
+func TestASuddenFloodCostsASlowHolderNoSeat(t *testing.T) { floodSlowHolder(t, time.Millisecond) }
+
+// floodSlowHolder has twelve users write as fast as they may, while each write takes one holder so much longer.
+func floodSlowHolder(t *testing.T, writeTime time.Duration) {
+	const (
+		rating    = 12_000
+		floodTime = time.Minute
+	)
+	c := startCellOfUsers(t, "--rated-load", fmt.Sprint(rating))
+	var users []*cellUser
+	for i := range 12 {
+		config := c.issue(fmt.Sprint("mallory", i), "--uid", "1000", "--gid", "1000")
+		users = append(users, dialAs(t, config, i%3))
+	}
+	users[0].do(fileRequest("f", 1))
+	status, err := c.Await(patientContext(t), cell.Status.Whole)
+	setUp(t, err)
+	slow := status.With("active")[0]
+	_, err = c.Inject(patientContext(t), cell.On(fault.SlowWrites, slow.ID).By(writeTime).Lasting(untilHealed))
+	setUp(t, err)
+
+	ctx, stop := context.WithTimeout(context.Background(), floodTime)
+	var flooding sync.WaitGroup
+	defer flooding.Wait()
+	defer stop()
+	began := time.Now()
+	for _, u := range users {
+		flooding.Go(func() {
+			sendPipelined(ctx, u.Go, 1<<30, 200, func(int) meta.Request {
+				return meta.Request{Op: meta.OpSetAttr, Path: "f", Set: meta.SetMtimeNow}
+			})
+		})
+	}
+	holdsWithin(floodTime, func() bool { return len(c.Account().Ejections) > 0 })
+	for _, e := range c.Account().Ejections {
+		if e.Node == slow.ID {
+			t.Errorf("the slow holder lost its seat after %v, as %s: %s", time.Since(began).Round(time.Second), e.Reason, e.Detail)
+		} else {
+			t.Errorf("%s was ejected as %s: %s", e.Node, e.Reason, e.Detail)
+		}
+	}
+}
+
+// A feed keeps the groups that its reader had when it began, even if she watches again without them.
+func TestAFeedHidesWhatItsReaderMayNoLongerList(t *testing.T) {
+	c := startCellOfUsers(t, smallCell...)
+	ada := dialAs(t, c.issue("ada", "--uid", "1000", "--gid", "1000", "--groups", "50"), 0)
+	ada.mkdir("home", 0o755)
+	ada.do(meta.Request{Op: meta.OpWatch, Path: "home"})
+	c.admin.mkdir("home/staff", 0o750)
+	c.admin.do(meta.Request{Op: meta.OpSetAttr, Path: "home/staff", Set: meta.SetGID, GID: 50})
+
+	ada.Close()
+	ada = c.user("ada", 1000)
+	cursor := ada.do(meta.Request{Op: meta.OpWatch, Path: "home"}).Cursor
+	if _, err := ada.try(meta.Request{Op: meta.OpList, Path: "home/staff"}); !errors.Is(err, meta.AccessDenied) {
+		t.Fatal("the test could not be set up: her listing gave ", err)
+	}
+	c.admin.do(fileRequest("home/staff/secret", 1))
+	for _, event := range ada.do(meta.Request{Op: meta.OpChanges, Path: "home", Cursor: cursor}).Events {
+		t.Errorf("her feed shows %s, in a directory that she may not list", event.Path)
+	}
+}
+
+// A gateway finds such a file by listing all the names that share its prefix, and a name has only 32 searches under way.
+// A collection asks about its blobs in just this way, 64 at a time, and ends at the first refusal.
+func TestShortBacklinksCannotFailAnAdministratorsCallsByNumber(t *testing.T) {
+	const files, width = 100_000, 64
+	c := startCellOfUsers(t, smallCell...)
+	mallory := c.user("mallory", 1000)
+	dir := mallory.mkdir("d", 0o700)
+	setUp(t, sendPipelined(patientContext(t), mallory.Go, files, 2000, func(i int) meta.Request {
+		return meta.Request{Op: meta.OpCreate, At: dir, Path: fmt.Sprintf("a%0200d", i)}
+	}))
+	var inodes []uint64
+	for i := range width {
+		inodes = append(inodes, mallory.do(meta.Request{Op: meta.OpCreate, At: dir, Path: fmt.Sprint("az", i), Prefix: 1}).Attr.Inode)
+	}
+	var asking errgroup.Group
+	for _, inode := range inodes {
+		asking.Go(func() error {
+			_, err := c.admin.try(meta.Request{Op: meta.OpStat, At: inode})
+			return err
+		})
+	}
+	if err := asking.Wait(); err != nil {
+		t.Errorf("an administrator's Stat by number gave %v", err)
+	}
+}
