@@ -44,7 +44,7 @@ A hundred names also made all 34 attacks once, in the short form, with no ejecti
 
 - The loan had honest users' renewals refused. That is [fixed](F2c-renewals-on-a-loan.md).
 - F2a, open: twelve users who outlasted the loan had a holder overtaken after 21 to 22 s, 3 times of 3. It could do two thirds of the rated price (`TestALongFloodCostsASlowHolderNoSeat`).
-- F2b, open: one that could do a quarter was overtaken after 2 s, within the loan, 2 times of 2 (`TestASuddenFloodCostsASlowHolderNoSeat`). By reading, the room goes by the two fast seats, so seconds of its work are ordered before anybody is of the crowd.
+- F2b, open: one that could do a quarter was overtaken after 2 s, within the loan, 3 times of 3 (`TestASuddenFloodCostsASlowHolderNoSeat`). By reading, the room goes by the two fast seats, so seconds of its work are ordered before anybody is of the crowd.
 
 Four of the gateway's new tests were run on the code before the fix, and failed. By reading, the room cannot leak: it is taken in `Submit` and given back in `answer`, which every bundle reaches, also when it is lost or its leader goes.
 By reading, the host's bounds cannot deadlock: rounds are prepared in order, one is always let through, a dropped preview gives its weight back, and the journal waits for no execution.

@@ -11,3 +11,5 @@
 **Test.** The limits "purge of sessions" and "share of handles" in each variant's `TestConformance`; `TestAUserWhoTakesAllSheCanLeavesOthersTheirSessionsAndBackups`.
 The reproductions of P2 and S17 now stop at the quota, and pass. That of S15 could not open its 28,000 files, so it was run once with four shares for its user, and more time to prepare.
 A bystander then waited 133 ms at most, on a busy machine, and nobody was ejected.
+
+**Attacked.** A second reader compared that port of S15 with the original. Only the shares and the time to prepare differ: the files, xattrs and limits are the same. It passed again, and the bystander waited 119 ms at most.
