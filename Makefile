@@ -12,7 +12,7 @@ DIR ?= cell
 
 export CGO_ENABLED = 0
 
-.PHONY: build run demo test compare gate differential fuzz model-check soak race known known-long lint generate simulate mutants trusted-lines
+.PHONY: build run demo test compare gate differential fuzz model-check soak race known known-long check-promises lint generate simulate mutants trusted-lines
 
 build:
 	go build -o bin/ ./cmd/...
@@ -42,6 +42,12 @@ known: build
 
 known-long: build
 	go run ./test/known -long -only '$(BUGS)'
+
+# The outside check of every promise: 20 minutes, as root, on an idle machine. test/blackbox/README.md lists the FLAGS.
+check-promises: build
+	go test ./test/blackbox
+	go build -o bin/ ./test/blackbox
+	test/blackbox/check-promises $(FLAGS)
 
 # The judge's model check, DEEPER moves beyond the one in `make test`, and the larger models of
 # monitors that come back. Each with the proof that it finds the error when a rule is weakened.

@@ -46,7 +46,7 @@ type pkg struct {
 // visitSources tells the test cache, which cannot see what go list reads, that
 // the result depends on every source folder.
 func visitSources(t *testing.T) {
-	for _, root := range []string{"../../cmd", "../../internal", "../../meta"} {
+	for _, root := range []string{"../../cmd", "../../internal", "../../meta", "../../test/blackbox"} {
 		if err := filepath.WalkDir(root, func(_ string, _ fs.DirEntry, err error) error { return err }); err != nil {
 			t.Fatal(err)
 		}
@@ -105,6 +105,20 @@ func TestImportGraph(t *testing.T) {
 			checkBlind(t, p, model)
 		case p.Name == "main" && within(p.ImportPath, "ledgerline/cmd"):
 			checkProgram(t, p, slices.Sorted(maps.Keys(variants)))
+		}
+	}
+}
+
+func TestTheOutsideCheckerUsesOnlyTheAPI(t *testing.T) {
+	visitSources(t)
+	// Only its own imports count, with those of its tests: what the API needs is the API's affair.
+	out, err := exec.Command("go", "list", "-f", `{{join .Imports " "}} {{join .TestImports " "}} {{join .XTestImports " "}}`, "ledgerline/test/blackbox").Output()
+	if err != nil {
+		t.Fatal("go list: ", err)
+	}
+	for dep := range strings.FieldsSeq(string(out)) {
+		if within(dep, "ledgerline") && dep != "ledgerline/api" {
+			t.Errorf("the outside checker imports %s: it would share a bug with what it checks", dep)
 		}
 	}
 }
