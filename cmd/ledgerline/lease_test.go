@@ -29,11 +29,25 @@ func isWorking(pid int) bool {
 	return err == nil && stat.State != "Z" && stat.State != "X"
 }
 
-func TestNothingThatACommandStartedOutlivesItsLease(t *testing.T) {
+func buildHolder(t *testing.T) string {
 	program := filepath.Join(t.TempDir(), "ledgerline")
 	if printed, err := exec.Command("go", "build", "-o", program, ".").CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, printed)
 	}
+	return program
+}
+
+func TestACommandUnderALeaseInheritsItsCallersFiles(t *testing.T) {
+	config, log := gatewaytest.Start(t, 1).Config(gatewaytest.Admin), filepath.Join(t.TempDir(), "log")
+	line := `"$0" lease hold --config "$1" --ttl 1m / -- sh -c 'echo three >&3; echo four >&4' 3>"$2" 4>&3`
+	printed, err := exec.Command("sh", "-c", line, buildHolder(t), config, log).CombinedOutput()
+	if text, _ := os.ReadFile(log); err != nil || string(text) != "three\nfour\n" {
+		t.Errorf("the command wrote %q: %v: %s", text, err, printed)
+	}
+}
+
+func TestNothingThatACommandStartedOutlivesItsLease(t *testing.T) {
+	program := buildHolder(t)
 	type scene struct {
 		cell           *gatewaytest.Cell
 		holder, parent int

@@ -15,8 +15,11 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"strconv"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"ledgerline/internal/daemon/uptime"
 )
@@ -48,8 +51,9 @@ func Run(ctx context.Context, command, environment []string, remaining func() ti
 	}
 	defer verdicts.Close()
 	supervisor := &exec.Cmd{
-		Path: "/proc/self/exe", Args: append([]string{name}, command...), Env: append(os.Environ(), environment...),
-		Stdin: os.Stdin, Stdout: os.Stdout, Stderr: os.Stderr, ExtraFiles: []*os.File{theirDeadlines, theirVerdicts},
+		Path: "/proc/self/exe", Env: append(os.Environ(), environment...),
+		Args:  append([]string{name, bequeath(theirDeadlines), bequeath(theirVerdicts)}, command...),
+		Stdin: os.Stdin, Stdout: os.Stdout, Stderr: os.Stderr,
 	}
 	err = supervisor.Start()
 	theirVerdicts.Close()
@@ -75,6 +79,14 @@ func Run(ctx context.Context, command, environment []string, remaining func() ti
 		return ErrExpired
 	}
 	return errors.New(string(verdict))
+}
+
+// bequeath leaves a file to the next child under its own number, and returns that.
+// exec.Cmd's ExtraFiles would take the places of files that the caller meant for the command.
+func bequeath(file *os.File) string {
+	fd := file.Fd()
+	_, _ = unix.FcntlInt(fd, unix.F_SETFD, 0) // it fails only for a file that is not open
+	return strconv.Itoa(int(fd))
 }
 
 // tell sends deadlines until one has passed. They are readings of a clock that

@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"os/signal"
 	"runtime"
+	"strconv"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -17,22 +18,19 @@ import (
 )
 
 // name is the first argument of a program that is to be a supervisor.
+// The numbers of its two files follow, and then the command.
 const name = "lease-supervisor"
-
-// The supervisor's files, after the standard three.
-const (
-	deadlinesFD = 3
-	verdictFD   = 4
-)
 
 // TakeOver does not return if Run started this process as its supervisor.
 func TakeOver() {
-	if len(os.Args) < 2 || os.Args[0] != name {
+	if len(os.Args) < 4 || os.Args[0] != name {
 		return
 	}
+	deadlinesFD, _ := strconv.Atoi(os.Args[1]) // Run wrote both
+	verdictFD, _ := strconv.Atoi(os.Args[2])
 	syscall.CloseOnExec(deadlinesFD)
 	syscall.CloseOnExec(verdictFD)
-	if err := supervise(os.Args[1:], os.NewFile(deadlinesFD, "deadlines")); err != nil {
+	if err := supervise(os.Args[3:], os.NewFile(uintptr(deadlinesFD), "deadlines")); err != nil {
 		_, _ = syscall.Write(verdictFD, []byte(err.Error())) // the holder may have gone
 	}
 	syscall.Exit(0)
