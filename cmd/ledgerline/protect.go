@@ -110,6 +110,9 @@ func (p *protector) changeTree(top *treeEntry) error {
 		return err
 	}
 	for pass := 0; ; pass++ {
+		if err := p.listRootAgain(); err != nil {
+			return err
+		}
 		stale, err := p.staleListings()
 		if err != nil || len(stale) == 0 {
 			return err
@@ -128,6 +131,18 @@ func (p *protector) changeTree(top *treeEntry) error {
 			return nil
 		}
 	}
+}
+
+// listRootAgain makes up for the root's version, which is one cell's and says nothing of the others' entries.
+func (p *protector) listRootAgain() error {
+	root, known := p.listed[meta.Root], len(p.listed)
+	if root == nil || root.done {
+		return nil
+	}
+	err := p.list(root, true)
+	// A file may have left a new directory for the root before that directory was listed.
+	root.stale = root.stale || len(p.listed) > known
+	return err
 }
 
 // staleListings returns those whose directories have changed, with their new versions.

@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 	"testing"
+	"time"
 
 	"ledgerline/client"
 	"ledgerline/internal/daemon/gateway/gatewaytest"
@@ -57,5 +58,32 @@ func TestARecursiveLockFailsIfAFileKeepsEscapingIt(t *testing.T) {
 	})
 	if err := runLine(t, io.Discard, "hold -r c9 /case"); !errors.Is(err, errUnsettled) {
 		t.Errorf("got %v", err)
+	}
+}
+
+// The first cell's root has a forward for the name already, so its version does not show the move.
+func TestARecursiveLockOfTheRootCoversAFileThatMovesToTheTopOfAnotherCell(t *testing.T) {
+	ctx, first := t.Context(), gatewaytest.Start(t, 1)
+	second := first.Grow(1)[1]
+	config := first.Config(gatewaytest.Admin)
+	t.Setenv(configVariable, config)
+	c := must(client.Dial(ctx, must(client.LoadConfig(config)), client.Options{Patience: time.Minute}))
+	defer c.Close()
+	s := must(c.OpenSession(ctx, time.Hour))
+	must(s.MakeVolume(ctx, "/a", 0o755, "cell-1"))
+	must(0, s.Rmdir(ctx, "/a"))
+	must(s.MakeVolume(ctx, "/z", 0o755, "cell-1"))
+	must(s.Create(ctx, "/z/evidence", 0o644, client.Content{}))
+	second.Decide(func(_ int, calls []meta.Call) gatewaytest.Fate {
+		if calls[0].Op == meta.OpHold {
+			second.Interpose(meta.Call{Caller: gatewaytest.Admin, Request: meta.Request{Op: meta.OpRename, Path: "/z/evidence", ToPath: "/a"}})
+		}
+		return gatewaytest.Answered
+	})
+	if err := runLine(t, io.Discard, "hold -r c9 /"); err != nil {
+		t.Fatal(err)
+	}
+	if attr := must(c.Stat(ctx, "/a")); !slices.Contains(attr.Holds, "c9") {
+		t.Errorf("the file was missed: %+v", attr)
 	}
 }

@@ -14,7 +14,7 @@ The walk notes each directory's version from before its listing, and reads them 
 
 ## Cost
 
-One more read for each directory, and memory for each. The command fails on a tree into which somebody writes without pause, though it has locked what it met. With several cells, `-r` on the root itself sees only the first cell's version of it.
+One more read for each directory, and memory for each. The command fails on a tree into which somebody writes without pause, though it has locked what it met. The root is listed again in every pass, since its version is only one cell's.
 
 ## Test
 
