@@ -46,7 +46,7 @@ type CellStatus struct {
 	Counters    *Counters              `protobuf:"bytes,13,opt,name=counters,proto3" json:"counters,omitempty"`
 	WallTime    *timestamppb.Timestamp `protobuf:"bytes,14,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
 	LeaseTimeMs uint64                 `protobuf:"varint,15,opt,name=lease_time_ms,json=leaseTimeMs,proto3" json:"lease_time_ms,omitempty"`
-	// How many of the cluster's cells every serving gateway tells its clients of.
+	// How many of the cluster's cells every gateway that has been heard from tells its clients of.
 	CellsAnnounced uint32 `protobuf:"varint,16,opt,name=cells_announced,json=cellsAnnounced,proto3" json:"cells_announced,omitempty"`
 	// This gateway's own, and so never stale.
 	Traffic *Traffic `protobuf:"bytes,17,opt,name=traffic,proto3" json:"traffic,omitempty"`
