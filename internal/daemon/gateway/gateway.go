@@ -102,7 +102,10 @@ func New(env node.Env, post func(func()), listener net.Listener, config *tls.Con
 	config = g.guests.guard(config)
 	config.NextProtos, config.DynamicRecordSizingDisabled = []string{api.BareProtocol}, true // gRPC adds its own
 	server := grpc.NewServer(
-		grpc.Creds(&door{TransportCredentials: credentials.NewTLS(config), gateway: g, accounts: map[string]*account{}, porch: newPorch()}),
+		grpc.Creds(&door{
+			TransportCredentials: credentials.NewTLS(config), gateway: g, accounts: map[string]*account{},
+			porch: newPorch(), handshakes: handshakes{turn: make(chan struct{}, 1)},
+		}),
 		grpc.InTapHandle(admitStream), grpc.UnaryInterceptor(serveUnary), grpc.StreamInterceptor(serveStream),
 		grpc.ForceServerCodecV2(parcelCodec{api.Codec}),
 		grpc.StaticStreamWindowSize(streamWindowBytes), grpc.StaticConnWindowSize(connectionWindowBytes),

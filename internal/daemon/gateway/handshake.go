@@ -15,6 +15,8 @@ const (
 	// maxIssuerBytes bounds each certificate after the client's own. One that is not
 	// needed is not verified, and yet is kept for as long as its connection.
 	maxIssuerBytes = 2 << 10
+	// shortProofBytes is about twice what an ordinary client sends once it has been answered.
+	shortProofBytes = 2 << 10
 	// maxHandshakes bounds those that have yet to say hello, and again those that have been answered.
 	maxHandshakes = 4096
 )
@@ -26,25 +28,38 @@ var errLongHandshake = errors.New("the handshake is too long")
 type handshakes struct {
 	mu               sync.Mutex
 	silent, answered list.List
+	// turn is held while TLS works on a long proof. Thousands that were parsed
+	// at once would take a gigabyte, and every core.
+	turn chan struct{}
 }
 
 // handshake is one of them. It belongs to its connection's goroutine.
 type handshake struct {
 	all       *handshakes
-	conn      io.Closer
 	queue     *list.List
 	place     *list.Element
 	bytesLeft int
+	// proofBytes have come since it was answered.
+	proofBytes int
+	hasTurn    bool
+	// pushedOut is closed when a newer one takes its place.
+	pushedOut chan struct{}
+	pushOut   func()
 }
 
 func (all *handshakes) begin(conn io.Closer) *handshake {
-	h := &handshake{all: all, conn: conn, bytesLeft: maxHandshakeBytes}
+	h := &handshake{all: all, bytesLeft: maxHandshakeBytes, pushedOut: make(chan struct{})}
+	h.pushOut = sync.OnceFunc(func() {
+		close(h.pushedOut)
+		_ = conn.Close()
+	})
 	h.join(&all.silent)
 	return h
 }
 
 // answer notes that the gateway is writing to the caller.
 func (h *handshake) answer() {
+	h.yield()
 	if h.queue == &h.all.silent {
 		h.end()
 		h.join(&h.all.answered)
@@ -52,30 +67,52 @@ func (h *handshake) answer() {
 }
 
 func (h *handshake) join(queue *list.List) {
-	var oldest io.Closer
+	var oldest *handshake
 	h.all.mu.Lock()
 	if queue.Len() >= maxHandshakes {
-		oldest = queue.Remove(queue.Front()).(io.Closer)
+		oldest = queue.Remove(queue.Front()).(*handshake)
 	}
 	h.queue = queue
-	h.place = queue.PushBack(h.conn)
+	h.place = queue.PushBack(h)
 	h.all.mu.Unlock()
 	if oldest != nil {
-		_ = oldest.Close()
+		oldest.pushOut()
 	}
 }
 
 func (h *handshake) end() {
+	h.yield()
 	h.all.mu.Lock()
 	defer h.all.mu.Unlock()
 	h.queue.Remove(h.place)
 }
 
 func (h *handshake) read(from net.Conn, p []byte) (int, error) {
+	h.yield()
 	if h.bytesLeft == 0 {
 		return 0, errLongHandshake
 	}
 	n, err := from.Read(p[:min(len(p), h.bytesLeft)])
 	h.bytesLeft -= n
-	return n, err
+	if h.queue == &h.all.answered {
+		h.proofBytes += n
+	}
+	if n == 0 || h.proofBytes <= shortProofBytes {
+		return n, err
+	}
+	select {
+	case h.all.turn <- struct{}{}:
+		h.hasTurn = true
+		return n, err
+	case <-h.pushedOut:
+		return 0, net.ErrClosed
+	}
+}
+
+// yield gives up the turn, which is never held through a wait for the caller.
+func (h *handshake) yield() {
+	if h.hasTurn {
+		h.hasTurn = false
+		<-h.all.turn
+	}
 }
