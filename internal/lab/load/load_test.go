@@ -305,6 +305,8 @@ func TestADefectIsCaught(t *testing.T) {
 			t.Parallel()
 			w, s := everything(), startService(t)
 			w.Rate[0].OpsPerS = 1000
+			// A starved pacer would send the whole run before any answer came, and races excuse most defects.
+			s.mostWaiting = 8
 			c.change(w)
 			found := strings.Join(offer(t, s, filled(t, s, w), w, c.defect).Violations, "\n")
 			if !strings.Contains(found, c.want) {

@@ -19,6 +19,8 @@ type modelService struct {
 	machine *model.Machine
 	began   time.Time
 	round   uint64
+	// mostWaiting, unless it is 0, is how many requests may wait for a round before a session's next is held up.
+	mostWaiting int
 
 	mu      sync.Mutex
 	waiting []*exchange
@@ -68,6 +70,12 @@ func (s *modelService) Go(request *meta.Request, done func(*meta.Reply, error)) 
 	defer s.mu.Unlock()
 	caller := meta.Caller{Name: "lab", User: meta.User{UID: 7, GID: 7}}
 	s.waiting = append(s.waiting, &exchange{call: meta.Call{Caller: caller, Request: *request}, done: done})
+}
+
+func (s *modelService) isFull() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.mostWaiting > 0 && len(s.waiting) >= s.mostWaiting
 }
 
 func (s *modelService) serveRound() {
@@ -162,6 +170,9 @@ type modelSession struct {
 }
 
 func (s *modelSession) Go(request *meta.Request, done func(*meta.Reply, error)) {
+	for s.service.isFull() {
+		time.Sleep(time.Millisecond)
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	numbered := *request
