@@ -20,3 +20,12 @@ A client whose handshake is slower than 4,096 later ones that stall is cut off, 
 ## Test
 
 `gateway.TestALongHandshakeIsNotRead` and `link.TestALongHandshakeIsNotRead`, which fail without the fix, and `gateway.TestAHandshakePushesOutOnlyTheOldestOfItsKind`.
+
+## Attacked
+
+The original reproduction passes, and the test fails with the fix taken out.
+
+Found: the same attack within the new limit, with 4,000 certificates of 14 KB at once, took the gateway to 1,110 MB on a busy machine, and a connected client got `NO_MAJORITY`.
+A handshake that sends more than 2 KiB after it was answered is now worked on only in its turn, one at a time. The attack then took 494 MB, against 222 MB with small certificates, and the client got no error.
+An honest client with so long a certificate waits behind such a flood. `gateway.TestLongProofsAreWorkedOnOneAtATime` fails without this.
+By arithmetic, not tried: somebody who has a client's certificate can add two of 2 KiB to it, and so have about 0.3 MB kept for each handshake or connection.

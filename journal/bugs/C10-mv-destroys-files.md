@@ -19,3 +19,7 @@ The command did not remember its targets, and left a final slash to the cell, wh
 ## Test
 
 The transcript `slips` of `TestCommands` in `cmd/ledgerline`, which fails without the fix.
+
+## Attacked
+
+The original reproduction passes, and the test fails with the fix taken out. Also tried: targets that end in `/.` or `//`, a relative symlink moved onto its file, directly and through a symlink to the directory, and `rm -r` of `link/`, `link/.`, `dir/.` and `dir/..`. Each was refused, and no file was lost.

@@ -19,3 +19,7 @@ A script that passed `--config ""` or another empty flag to mean the default mus
 ## Test
 
 `TestAnEmptyArgumentIsRefusedBeforeAnythingIsSent` in `cmd/ledgerline`, which fails without the check.
+
+## Attacked
+
+The original reproduction passes, and the test fails with the fix taken out. An empty second path and an empty name of a hold are refused too. By reading: no command has a hook of its own that would replace the check.

@@ -19,3 +19,10 @@ One more read for each directory, and memory for each. The command fails on a tr
 ## Test
 
 `TestARecursiveLockCoversAFileThatMovesToWhereItHasBeen` in `cmd/ledgerline`, which fails without the fix, and `TestARecursiveLockFailsIfAFileKeepsEscapingIt`.
+
+## Attacked
+
+The original reproduction passes, and the test fails with the fix taken out.
+
+Found and fixed: with several cells, `hold -r /` missed a file that moved to the top of another cell, under a name that had a forward already (`TestARecursiveLockOfTheRootCoversAFileThatMovesToTheTopOfAnotherCell`, which failed before).
+By reading: if the root takes more than one page, a file that keeps moving between such names could still be missed.

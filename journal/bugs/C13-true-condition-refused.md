@@ -19,3 +19,7 @@ Such a write takes a few reads more.
 ## Test
 
 `client.TestAConditionalWriteFindsItsCell`, which fails without the fix.
+
+## Attacked
+
+The original reproduction passes, and the test fails with the fix taken out. The rest was attacked only by reading, and nothing was found.

@@ -19,3 +19,7 @@ One more read as a stream begins.
 ## Test
 
 `gateway.TestAWatchStaysWithItsDirectory`, which fails without the fix.
+
+## Attacked
+
+The original reproduction passes, and the test fails with the fix taken out. The rest was attacked only by reading, and nothing was found.

@@ -22,3 +22,7 @@ Each gRPC message has a buffer of its own, of at least 1 KiB. A gRPC pipeline ha
 ## Test
 
 `gateway.TestUnreadUnaryRepliesAreCountedUntilTheyLeave` and `gateway.TestAGRPCClientThatDoesNotReadIsNotReadFrom`, which fail without the fix, and `gateway.TestAReplyThatWasReadGivesItsPlaceBack`.
+
+## Attacked
+
+The original reproduction passes, and the test of the count fails with the refusal taken out. The rest was attacked only by reading, and nothing was found.

@@ -19,3 +19,7 @@ Among several cells, `List`, `Retain`, `Watch`, `Changes` and a `SetAttr` withou
 ## Test
 
 `client.TestTheRootIsOneThroughAHandle`, which fails without the fix.
+
+## Attacked
+
+The original reproduction passes, and the test fails with the fix taken out. The rest was attacked only by reading, and nothing was found.

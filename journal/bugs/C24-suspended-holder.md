@@ -19,3 +19,7 @@ Reading that clock is a system call. `Lost` is closed up to 50 ms after the mach
 ## Test
 
 `client.TestAHolderThatWasSuspendedGivesUpItsLease` moves the clock as a suspension would, and fails if leases go by Go's clock. `uptime.TestTheClockCountsASuspension` runs in a time namespace, and fails with `CLOCK_MONOTONIC`.
+
+## Attacked
+
+The clock's test fails with `CLOCK_MONOTONIC`. By reading: no order of a suspension and a lease's start lets the watcher miss it. No machine was really suspended.

@@ -19,3 +19,7 @@ Renaming a file onto another of its own names at the top level now takes a round
 ## Test
 
 `client.TestARenameToTheTopThatIsConfirmedHasHappened` and `client.TestARenameOfAnInodeOntoItselfIsAnsweredByTheCell`. Both fail without the fix.
+
+## Attacked
+
+The original reproduction passes, and the test fails with the fix taken out. By reading: an inode is stamped whenever it leaves a name (SPEC §8), so the guard on its version also covers the target. Nothing was found.

@@ -21,3 +21,11 @@ Once in a client's life, when it learns of a second cell, its waiting calls take
 ## Test
 
 `client.TestCallsThatWaitWhileACellIsAddedAreRouted` and `client.TestARequestForTheRootReachesACellThatWasAddedMeanwhile`. Both fail without the fix.
+
+## Attacked
+
+The original reproduction passes, and the test fails with the fix taken out. By reading: the probe's refusal is kept as a retry record, so a delayed attempt cannot run after it.
+
+Found: a gateway that was cut off while the cell was added did not count as one that had yet to announce it. When it came back without a restart, its clients removed a forward.
+It now counts by what the leader last heard of it (`gateway.TestAGatewayThatIsDownHasAnnouncedOnlyWhatItWasLastHeardTo`, which fails without that). The cost is that a gateway which was down when a cell was added keeps names from moving to that cell until it is restarted or replaced.
+Still open (C5a): a leader that has never heard from that gateway does not count it. To count it would stop new volumes whenever a gateway is down after an election; the cure is to record the number in the monitors' log. `client.TestAGatewayThatMissedANewCellLosesNoVolume` shows it.

@@ -19,3 +19,7 @@ None.
 ## Test
 
 `client.TestALeaseIsLostBeforeTheCellHearsOfItsSessionsClose`, which fails without the fix.
+
+## Attacked
+
+The original reproduction passes, and the test fails with the fix taken out. By reading: a lease that is granted during the close is born lost. A program that sends `OpRelease` or `OpCloseSession` itself, through `Do`, does not tell its `Lease`.

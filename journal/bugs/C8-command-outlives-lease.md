@@ -22,3 +22,10 @@ Three things are beyond it, and only the fencing token protects against them: ho
 ## Test
 
 `TestNothingThatACommandStartedOutlivesItsLease`, in seven ways, and `TestALeaseIsHeldUntilWhatItsCommandStartedHasFinished`, in `cmd/ledgerline`. Both fail without the fix.
+
+## Attacked
+
+The original reproduction passes, and the test fails with the fix taken out. On a terminal the command can read, and Ctrl-C ends it.
+
+Found and fixed: the supervisor's pipes took descriptors 3 and 4, so `lease hold ... 3>log` no longer gave the command its file (`TestACommandUnderALeaseInheritsItsCallersFiles`).
+Still open (C8a): if holder and supervisor are killed together, what the command started goes on (`TestNothingOutlivesALeaseWhoseHolderAndSupervisorAreKilledTogether`).

@@ -19,3 +19,7 @@ None that is known.
 ## Test
 
 `gateway.TestAPipelineThatWaitsForItsRationEndsWithItsStream` and `gateway.TestABarePipelineThatWaitsForItsRationEndsWithItsConnection`. Both fail without the fix.
+
+## Attacked
+
+The original reproduction passes, and the test of a stream fails with the fix taken out. The rest was attacked only by reading, and nothing was found.

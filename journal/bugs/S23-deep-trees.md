@@ -22,3 +22,7 @@ None.
 ## Test
 
 `TestADeepTreeCostsAWalkLittleMemory` in `cmd/ledgerline`, which fails without the fix.
+
+## Attacked
+
+Only by reading, and nothing was found in the paths' memory. A tree deeper than 256 still gives `LOOP`.
