@@ -1,6 +1,7 @@
 package test
 
 import (
+	"context"
 	"slices"
 	"strconv"
 	"strings"
@@ -85,6 +86,43 @@ func TestAStepOfMoreThanADayWaitsForAnOperator(t *testing.T) {
 
 	r.must(admin.AcceptClocks(r.patiently()))
 	r.await("the alarm to end", func(s cell.Status) bool { return !hasAlarm(s, "accept-clocks") })
+	if ahead := time.Until(r.cellTime()); (ahead - step).Abs() > 10*time.Minute {
+		t.Errorf("once the step of %v was accepted, the cell was %v ahead", step, ahead)
+	}
+}
+
+// A retention that began before the step was accepted would be short by that step.
+func TestACellThatWasOffForDaysDatesNothingByItsOldTime(t *testing.T) {
+	const step = 60 * time.Hour
+	r := start(t, setup{})
+	admin, err := r.client.Admin("")
+	r.must(err)
+	r.do(meta.Request{Op: meta.OpCreate, Path: "before"})
+	monitors := slices.DeleteFunc(r.awaitWhole().Nodes, func(n cell.Node) bool { return n.Kind != "monitor" })
+	// Only a process that exists can have its clock set, so the monitors are paused for that.
+	var outages []int
+	for _, n := range monitors {
+		outages = append(outages, r.inject(cell.On(cell.Pause, n.ID).Lasting(untilHealed)))
+	}
+	for _, n := range monitors {
+		r.inject(cell.On(fault.ClockStep, n.ID).By(step))
+	}
+	for _, n := range monitors {
+		outages = append(outages, r.inject(cell.On(cell.Kill, n.ID).Lasting(untilHealed)))
+	}
+	r.heal(outages...)
+	r.awaitAlarm("writes are refused")
+
+	r.do(meta.Request{Op: meta.OpStat, Path: "before"})
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	reply, err := r.client.Do(ctx, &meta.Request{Op: meta.OpCreate, Path: "meanwhile"})
+	if err == nil {
+		t.Errorf("a file was dated %v, which is %v ago", time.Unix(0, reply.Attr.Ctime), step)
+	}
+	t.Logf("a write ends with: %v", err)
+
+	r.must(admin.AcceptClocks(r.patiently()))
 	if ahead := time.Until(r.cellTime()); (ahead - step).Abs() > 10*time.Minute {
 		t.Errorf("once the step of %v was accepted, the cell was %v ahead", step, ahead)
 	}

@@ -17,9 +17,21 @@ that from time spent switched off.
 
 ## Cost
 
-A cell that was off for more than a day comes back with an alarm. It serves, but at its old time, until an operator accepts the clocks. What is
-retained for a period in between is dated by the old time, and so its period is short by the step. Both were so before only after 30 days. No format or protocol changed.
+A cell that was off for more than a day comes back with an alarm. It serves reads and keepalives, and refuses other writes until an operator accepts
+the clocks. A round and the state have one new field, `clock_jump`. A monitor of the last release ignores it, and refuses nothing.
 
 ## Test
 
 `clock.TestNoRestartTakesAStepOfMoreThanADay` and `monitor.TestANewLeaderTakesNoLongStepThoughEveryMonitorHasRestarted`. They replace the two tests that demanded the allowance.
+
+## Attacked
+
+**The fix brought a new way to end retention early.** A cell that was off for a weekend took writes at Friday's time. A deposit in a vault, or a default
+retention, was then short by the step once an operator accepted it. Only the executors know which writes begin a retention, so the leader now refuses all but
+renewals and keepalives, with an alarm of its own, while it finds a step that no leader saw happen. A step that a leader did see is a jump of the clocks
+and not time that passed. The rounds record its size, and the cell serves through it as before, also after a restart.
+
+The tests are those of `monitor/clocks_test.go`, `clock.TestOnlyClocksThatAgreeEndTheDoubtAboutTimeSwitchedOff` and `TestACellThatWasOffForDaysDatesNothingByItsOldTime`.
+
+By reading, one case is as it always was. If a running leader sees a step that is true, as when its clock was wrong or its machine was suspended, it serves on,
+and accepting that step shortens what was retained for a period meanwhile.

@@ -16,11 +16,21 @@ func (l *leader) admit(bundles []*wire.Bundle) {
 	}
 	seats := l.backlogs()
 	for i, bundle := range bundles {
+		if l.mayMisdate(bundle) {
+			l.refuse(wire.Refusal_NO_MAJORITY, bundles[i:i+1])
+			continue
+		}
 		admitted := l.gate.Admit(bundle, seats)
 		if !admitted {
 			l.refuse(wire.Refusal_OVERLOADED, bundles[i:i+1])
 		}
 	}
+}
+
+// mayMisdate reports whether a bundle could begin a retention at a wall time that is days old.
+// Only the executors know which writes begin one, so all wait but renewals and keepalives.
+func (l *leader) mayMisdate(bundle *wire.Bundle) bool {
+	return l.clock.MayBeBehind() && !bundle.Reads && !bundle.Urgent
 }
 
 func (l *leader) lacksMajority() bool {

@@ -12,7 +12,12 @@ import (
 
 // probeClocks advances lease time by the last readings, and asks for the next.
 func (l *leader) probeClocks() {
+	doubted := l.clock.MayBeBehind()
 	serial := l.clock.Tick(l.acceptsRenewals(), l.fitness.Distance().Furthest.Duration())
+	if !doubted && l.clock.MayBeBehind() {
+		// These were admitted before the clocks were read.
+		l.refuse(wire.Refusal_NO_MAJORITY, l.gate.Drain())
+	}
 	l.clock.Read(0, serial, clock.Reading{Monotonic: l.env.Now(), Wall: l.env.Wall().UnixNano()})
 	question := &wire.ClockProbe{Serial: serial, Refuted: l.check.Refuted()}
 	if l.check.Passed() {
@@ -35,16 +40,19 @@ func (l *leader) acceptClocks() error {
 	return nil
 }
 
-func (l *leader) clockAlarms() []string {
-	step := l.clock.WithheldStep()
-	switch {
+func (l *leader) clockAlarms() (alarms []string) {
+	switch step := l.clock.WithheldStep(); {
 	case step == 0:
-		return nil
 	case l.state.WallTime == 0:
-		return []string{"no two monitors' clocks agree within a day, so this new cell does not know the time: set them"}
+		alarms = append(alarms, "no two monitors' clocks agree within a day, so this new cell does not know the time: set them")
+	default:
+		alarms = append(alarms, fmt.Sprintf("two monitors' clocks say %s, which is %d days ahead of the cell's time: set them right, or if they are right run `ledgerline accept-clocks`",
+			time.Unix(0, l.state.WallTime).Add(step).UTC().Format(time.DateOnly), step/(24*time.Hour)))
 	}
-	return []string{fmt.Sprintf("two monitors' clocks say %s, which is %d days ahead of the cell's time: set them right, or if they are right run `ledgerline accept-clocks`",
-		time.Unix(0, l.state.WallTime).Add(step).UTC().Format(time.DateOnly), step/(24*time.Hour))}
+	if l.clock.MayBeBehind() {
+		alarms = append(alarms, "the cell may have been switched off for days, and would date retention wrongly: writes are refused until its time follows the monitors' clocks")
+	}
+	return alarms
 }
 
 // acceptsRenewals reports whether a holder could renew its lease now. While

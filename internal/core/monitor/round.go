@@ -84,6 +84,7 @@ func (l *leader) propose(round *wire.Round) error {
 	number := l.state.Round + uint64(len(l.inFlight)) + 1
 	round.WallTime, round.Seed = l.clock.Stamp(), l.seed()
 	round.UnprovenMs = uint32(round.LeaseTime - l.clock.Decidable())
+	round.ClockJump = int64(l.clock.Jump())
 	round.Rules = uint32(l.rules)
 	round.Decisions = l.timers.Decide(l.clock.Decidable(), maxRoundDecisions)
 	l.duties.Decided(number, round.Decisions, l.timers.Reporters, func() uint64 { return node.Draw(l.env) })

@@ -1591,7 +1591,9 @@ type Round struct {
 	UnprovenMs uint32 `protobuf:"varint,170,opt,name=unproven_ms,json=unprovenMs,proto3" json:"unproven_ms,omitempty"`
 	// Only in the round that a recovery adds: its time, in milliseconds since 1970. The base leaps to
 	// where package numbering puts it for that time. Such a round cuts a checkpoint, and does nothing else.
-	LeapAt        int64 `protobuf:"varint,330,opt,name=leap_at,json=leapAt,proto3" json:"leap_at,omitempty"`
+	LeapAt int64 `protobuf:"varint,330,opt,name=leap_at,json=leapAt,proto3" json:"leap_at,omitempty"`
+	// How far the monitors' clocks were seen to jump ahead of its wall time while the cell ran, in nanoseconds.
+	ClockJump     int64 `protobuf:"varint,231,opt,name=clock_jump,json=clockJump,proto3" json:"clock_jump,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1706,6 +1708,13 @@ func (x *Round) GetUnprovenMs() uint32 {
 func (x *Round) GetLeapAt() int64 {
 	if x != nil {
 		return x.LeapAt
+	}
+	return 0
+}
+
+func (x *Round) GetClockJump() int64 {
+	if x != nil {
+		return x.ClockJump
 	}
 	return 0
 }
@@ -2697,7 +2706,9 @@ type State struct {
 	// That of the last round.
 	UnprovenMs uint32 `protobuf:"varint,170,opt,name=unproven_ms,json=unprovenMs,proto3" json:"unproven_ms,omitempty"`
 	// While there is one, no store is deleted.
-	Ties          []*Tie `protobuf:"bytes,230,rep,name=ties,proto3" json:"ties,omitempty"`
+	Ties []*Tie `protobuf:"bytes,230,rep,name=ties,proto3" json:"ties,omitempty"`
+	// That of the last round.
+	ClockJump     int64 `protobuf:"varint,231,opt,name=clock_jump,json=clockJump,proto3" json:"clock_jump,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2898,6 +2909,13 @@ func (x *State) GetTies() []*Tie {
 		return x.Ties
 	}
 	return nil
+}
+
+func (x *State) GetClockJump() int64 {
+	if x != nil {
+		return x.ClockJump
+	}
+	return 0
 }
 
 // StateCopy is the part of the monitors' state that no checkpoint or journal
@@ -6320,7 +6338,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"NOT_LEADER\x10\x00\x12\x0e\n" +
 	"\n" +
 	"OVERLOADED\x10\x01\x12\x0f\n" +
-	"\vNO_MAJORITY\x10\x02\"\x89\x03\n" +
+	"\vNO_MAJORITY\x10\x02\"\xa9\x03\n" +
 	"\x05Round\x12\x1b\n" +
 	"\twall_time\x18\x01 \x01(\x03R\bwallTime\x12\x1d\n" +
 	"\n" +
@@ -6335,7 +6353,9 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x05rules\x18P \x01(\rR\x05rules\x12 \n" +
 	"\vunproven_ms\x18\xaa\x01 \x01(\rR\n" +
 	"unprovenMs\x12\x18\n" +
-	"\aleap_at\x18\xca\x02 \x01(\x03R\x06leapAt\"\xab\x05\n" +
+	"\aleap_at\x18\xca\x02 \x01(\x03R\x06leapAt\x12\x1e\n" +
+	"\n" +
+	"clock_jump\x18\xe7\x01 \x01(\x03R\tclockJump\"\xab\x05\n" +
 	"\aControl\x126\n" +
 	"\acertify\x18\x01 \x01(\v2\x1c.ledgerline.wire.CertificateR\acertify\x127\n" +
 	"\tejections\x18\x02 \x03(\v2\x19.ledgerline.wire.EjectionR\tejections\x12\x10\n" +
@@ -6441,7 +6461,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\vRestoration\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x1f\n" +
 	"\vrestored_ms\x18\x02 \x01(\rR\n" +
-	"restoredMs\"\xf6\x06\n" +
+	"restoredMs\"\x96\a\n" +
 	"\x05State\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x1b\n" +
@@ -6472,7 +6492,9 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"lost_below\x18\xca\x02 \x01(\x04R\tlostBelow\x12 \n" +
 	"\vunproven_ms\x18\xaa\x01 \x01(\rR\n" +
 	"unprovenMs\x12)\n" +
-	"\x04ties\x18\xe6\x01 \x03(\v2\x14.ledgerline.wire.TieR\x04ties\"?\n" +
+	"\x04ties\x18\xe6\x01 \x03(\v2\x14.ledgerline.wire.TieR\x04ties\x12\x1e\n" +
+	"\n" +
+	"clock_jump\x18\xe7\x01 \x01(\x03R\tclockJump\"?\n" +
 	"\tStateCopy\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\fR\x05state\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\"W\n" +

@@ -71,6 +71,7 @@ type Stamps struct {
 	// UnprovenMillis is LeaseTime less Decidable.
 	UnprovenMillis uint32
 	WallTime       int64
+	Jump           time.Duration
 }
 
 // Reading is a monitor's answer to a probe.
@@ -104,7 +105,7 @@ func New(monitors int, nonce uint64, last Stamps) *Clock {
 	c := &Clock{
 		stamp:      stamp,
 		proven:     stamp - time.Duration(last.UnprovenMillis)*time.Millisecond - leeway,
-		wall:       wall{now: last.WallTime},
+		wall:       wall{now: last.WallTime, jump: last.Jump},
 		runsOnFrom: stamp,
 		stamped:    last.WallTime,
 		serial:     nonce >> 1,
@@ -134,6 +135,13 @@ func (c *Clock) Stamp() int64 {
 // WithheldStep returns how far two monitors' clocks are ahead of wall time, if
 // that is too far to follow without an operator, and otherwise 0.
 func (c *Clock) WithheldStep() time.Duration { return c.wall.withheld }
+
+// Jump is the stamp for a round that says how much of the withheld step was seen to happen while the cell ran.
+func (c *Clock) Jump() time.Duration { return c.wall.jump }
+
+// MayBeBehind reports whether the withheld step may be time for which the cell was
+// switched off. A period that began at this wall time would then be short by that step.
+func (c *Clock) MayBeBehind() bool { return c.wall.mayBeBehind }
 
 // AcceptStep lets wall time take the step that is withheld now. A clock that
 // jumps much further meanwhile is not covered by it.

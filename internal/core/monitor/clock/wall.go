@@ -27,6 +27,11 @@ type wall struct {
 	allowance time.Duration
 	// withheld is the step that the clocks call for and that is too long, or 0.
 	withheld time.Duration
+	// jump is the step that was withheld when a leader last knew that no such time had passed.
+	jump time.Duration
+	// watching is set once this leader has found the clocks where the last one left them, so that it sees
+	// any later step happen. Until then, mayBeBehind is set if it has found them days ahead, and somewhere else.
+	watching, mayBeBehind bool
 }
 
 // advance follows two or more readings, and the step that lease time has just taken.
@@ -48,10 +53,11 @@ func (w *wall) advance(readings []int64, leaseStep time.Duration) (followed bool
 	}
 	w.withheld = 0
 	step := since(w.now, second)
-	switch {
-	case step > longest:
+	if step > longest {
 		w.withheld = step
-	case step > 0:
+	}
+	w.explain(agreed(readings))
+	if w.withheld == 0 && step > 0 {
 		w.now = second
 		return true
 	}
@@ -59,6 +65,19 @@ func (w *wall) advance(readings []int64, leaseStep time.Duration) (followed bool
 		w.now += int64(min(leaseStep, since(w.now, highest)))
 	}
 	return false
+}
+
+// explain tells a jump of the clocks from a step that came while nobody watched.
+// Only clocks that agree end the doubt, since a bad one hides the step whenever a good one is silent.
+func (w *wall) explain(agreed bool) {
+	switch {
+	case !w.watching && w.now != 0 && w.withheld != 0 && (w.withheld-w.jump).Abs() > maxStep:
+		w.mayBeBehind = true
+	case agreed:
+		w.watching = true
+		w.mayBeBehind = false
+		w.jump = w.withheld
+	}
 }
 
 // agreed reports whether the second of some descending readings is near another.

@@ -187,3 +187,16 @@ func TestRunningOnNeverPassesTrueTime(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyClocksThatAgreeEndTheDoubtAboutTimeSwitchedOff(t *testing.T) {
+	c := running()
+	c.run(3*day, 3*day, -year)
+	c.run(3*day, away, -year)
+	if !c.MayBeBehind() {
+		t.Error("a bad clock beside a silent one ended it")
+	}
+	c.run(0, 0, -year)
+	if c.MayBeBehind() {
+		t.Error("it outlasts the setting of the clocks")
+	}
+}

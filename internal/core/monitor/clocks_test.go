@@ -1,0 +1,94 @@
+package monitor_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/wire"
+)
+
+const weekend = 60 * time.Hour
+
+func (c *cell) stepClocks(step time.Duration) {
+	for _, m := range c.monitors {
+		m.env.Clock += step
+	}
+}
+
+// orders reports whether the cell puts a bundle in a round. It must otherwise refuse it.
+func (c *cell) orders(bundle *wire.Bundle) bool {
+	c.t.Helper()
+	bundle.Gateway = gateway.ID
+	bundle.Cost = 1
+	bundle.Count = 1
+	c.refusals = nil
+	c.tellLeader(&wire.Message{Body: &wire.Message_Submission{Submission: &wire.Submission{Bundles: []*wire.Bundle{bundle}}}})
+	ordered := slices.ContainsFunc(c.roundsOf(node.Second), func(r *wire.Round) bool { return len(r.Reads)+len(r.Writes) > 0 })
+	if ordered == (len(c.refusals) > 0) {
+		c.t.Fatalf("a bundle was ordered: %v; the refusals are %v", ordered, c.refusals)
+	}
+	return ordered
+}
+
+func (c *cell) saysThatWritesAreRefused() bool {
+	return slices.ContainsFunc(c.view.Alarms, func(alarm string) bool { return strings.Contains(alarm, "writes are refused") })
+}
+
+// A retention that began at the old time would be short by the step that the operator then accepts.
+func TestACellThatWasOffForDaysTakesNoWriteUntilItsClocksAreAccepted(t *testing.T) {
+	c := newCell(t)
+	c.stepClocks(weekend)
+	for range 2 {
+		c.cutPower()
+		if c.orders(&wire.Bundle{Id: 1}) || !c.saysThatWritesAreRefused() {
+			t.Fatalf("a write was dated days ago, or refused without a word; the alarms are %q", c.view.Alarms)
+		}
+	}
+	if !c.orders(&wire.Bundle{Id: 2, Reads: true}) || !c.orders(&wire.Bundle{Id: 3, Urgent: true}) {
+		t.Error("a read or a keepalive was refused")
+	}
+
+	c.tellLeader(&wire.Message{Body: &wire.Message_Command{Command: &wire.Command{Kind: wire.Command_ACCEPT_CLOCKS}}})
+	c.run(node.Second)
+	if !c.orders(&wire.Bundle{Id: 4}) || c.saysThatWritesAreRefused() {
+		t.Errorf("writes are still refused; the alarms are %q", c.view.Alarms)
+	}
+}
+
+func TestAWriteThatComesBeforeTheClocksAreReadIsNotDatedDaysAgo(t *testing.T) {
+	c := newCell(t)
+	c.stepClocks(weekend)
+	for _, m := range c.monitors {
+		m.env = m.env.AfterPowerCut()
+	}
+	c.openMonitors()
+	for id := range uint64(3 * node.Second) {
+		bundle := &wire.Bundle{Gateway: gateway.ID, Id: id + 1, Cost: 1, Count: 1}
+		c.broadcast(gateway, &wire.Message{Body: &wire.Message_Submission{Submission: &wire.Submission{Bundles: []*wire.Bundle{bundle}}}})
+		c.run(1)
+	}
+	if writes := c.view.GetCounters().GetWrites(); writes > 0 || !c.saysThatWritesAreRefused() {
+		t.Errorf("%d writes were ordered; the alarms are %q", writes, c.view.Alarms)
+	}
+}
+
+func TestAJumpThatTheCellSawStopsNoWriteButExcusesNoLaterStep(t *testing.T) {
+	c := newCell(t)
+	c.stepClocks(10 * weekend)
+	c.run(node.Second)
+	c.cutPower()
+	if !c.orders(&wire.Bundle{Id: 1}) || c.saysThatWritesAreRefused() {
+		t.Errorf("after a restart, writes are refused; the alarms are %q", c.view.Alarms)
+	}
+	// In the second case the clocks have been set right meanwhile.
+	for _, step := range []time.Duration{weekend, -10 * weekend} {
+		c.stepClocks(step)
+		c.cutPower()
+		if c.orders(&wire.Bundle{Id: 2}) {
+			t.Errorf("after days switched off and a step of %v, a write was taken", step)
+		}
+	}
+}
