@@ -33,3 +33,8 @@ times as large and an export is slower. No format or protocol changed.
 
 `checkpoint.TestAStoreGoesOnHoweverManyCheckpointsAreKept`, the tests in `control/absence_test.go`, `monitor.TestEvenEmptyRoundsFillTheLog`
 and `monitor.TestAFullLogSaysSoAndTakesNoIdleRounds`.
+
+## Attacked
+
+`sim.TestAFullCellRefusesWithAnAlarmAndIsWholeAfterAnEmptyReturn` lowers the bound (`node.Cell.MaxUntrimmed`) and runs whole cells into it. They refuse with the
+alarm and stop growing, and serve with three seats again once one executor has returned with an empty disk. That held.

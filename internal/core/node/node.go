@@ -56,6 +56,9 @@ type Cell struct {
 	// RangeBytes is the size of a resync's ranges, and 0 for the usual one. The
 	// simulator makes it tiny, so that a small state travels in many pieces.
 	RangeBytes int
+	// MaxUntrimmed is how many checkpoints fill a log that cannot be trimmed, and 0 for
+	// the usual number. The simulator makes it small, since that takes hours to reach.
+	MaxUntrimmed uint64
 	// Imported says that the cell began from a backup, at ImportedCheckpoint.
 	Imported bool
 	// FirstLeaseMillis is the lease time of that backup, by which its vaults tell the age of their files.

@@ -1,6 +1,7 @@
 package certify
 
 import (
+	"cmp"
 	"slices"
 
 	"ledgerline/internal/core/node"
@@ -25,7 +26,9 @@ const (
 )
 
 // Full reports whether the cell keeps as many checkpoints as it can, and so must refuse requests.
-func (c *Certifier) Full() bool { return c.untrimmed() >= maxUntrimmed }
+func (c *Certifier) Full() bool { return c.untrimmed() >= c.bound() }
+
+func (c *Certifier) bound() uint64 { return cmp.Or(c.cell.MaxUntrimmed, maxUntrimmed) }
 
 func (c *Certifier) untrimmed() uint64 { return c.state.Certified - c.state.Trimmed }
 
@@ -36,12 +39,12 @@ func (c *Certifier) cutIsDue() bool {
 		return false
 	case waited < slowCutTicks && c.judge.AwaitsStore():
 		return false
-	case c.untrimmed() <= maxKept || c.survivingCheckpoint() > c.state.Trimmed:
+	case c.untrimmed() <= min(maxKept, c.bound()/2) || c.survivingCheckpoint() > c.state.Trimmed:
 		return true
 	case !c.Full():
 		return waited >= stuckCutTicks || c.anyPresentIsNot(c.judge.Current)
 	}
-	doublings := (c.untrimmed() - maxUntrimmed) / cutsPerDoubling
+	doublings := (c.untrimmed() - c.bound()) / cutsPerDoubling
 	return waited>>doublings >= cutTicks && c.anyPresentIsNot(c.judge.Durable)
 }
 
