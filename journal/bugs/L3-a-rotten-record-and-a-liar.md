@@ -35,3 +35,17 @@ The log has three new fields (`Control.tie`, `Control.untie`, `Audit.ordered`), 
 
 The tests in `control/tie_test.go`, `quorum.TestAVerdictIsTheOneAnswerThatTwoWholeVariantsGive`, `checkpoint.TestARottenCopyAndALiarCannotMisleadAResync`,
 `checkpoint.TestAResyncWaitsWhileTheCopiesAreTied` and `monitor.TestAWardenIsShownOnlyLiveCopiesOfThisLog`.
+
+## Attacked
+
+The first reproduction asks for a table that rules 4 no longer have. Asking for the entries' table, it fails before the fix (six sound stores wiped, and mode 602) and passes after it.
+
+**The same harm remains by way of the seats (L3a).** On real processes one record was altered in a seat and in every copy of a seated liar, and a client read it once a second.
+All twelve reads gave mode 602. Each of the first seven had the third seat condemned, so three sound executors were wiped, some more than once, and a sound variant was
+quarantined. A tie was then committed, which stops deletion but not the wrong answers. The rotten seat's own standbys stayed sound.
+
+There is no small fix. A vote does not say which records it rests on, so no audit can be ordered on them: standbys would have to run the disputed round before the
+sentence. With one copy of each of three variants there is none at all, since the monitors see just what they would if the third seat had lied.
+
+The tests that are expected to fail are `control.TestARottenSeatAndALiarGetNoSoundStoreDeleted` (L3a), `gateway.TestARottenCopyAndALiarCannotMisleadAnExport` (L3b)
+and `checkpoint.TestARottenCopyAndALiarCannotMisleadAResyncThatOnlyTwoVariantsServe` (L3c). No fix was tried for the last two.
