@@ -20,3 +20,8 @@ An executor that was never heard resyncs after such a burst, where it might by l
 ## Test
 
 `control.TestKeptCheckpointsReturnUnderTheirBoundAtOnceThoughAnExecutorWasNeverHeard` and `control.TestStragglersThatKeepJustAheadOfWhatIsForgottenCannotHoldTheRest`.
+
+## Attacked
+
+Both tests fail without the fix, and the first reproduction passes on real processes. But they feed the monitors a made-up figure, where the two-minute test that they replaced
+read the executors' own. Nothing checked that this falls when checkpoints are forgotten, so `checkpoint.TestTheBytesThatAreSaidToBeKeptAreThoseNotForgotten` now does.

@@ -22,3 +22,7 @@ A liar that is asked after such a failure can hold that download up for twice as
 ## Test
 
 `checkpoint.TestACheckpointIsFetchedHoweverLongItsSourcesTakeToReadIt`, beside `checkpoint.TestAStandbyFetchesLargeCheckpointsWhetherOrNotTheyAreStillInMemory`.
+
+## Attacked
+
+The test fails when the slack is taken out. Otherwise the fix was only read, and nothing was found.

@@ -371,3 +371,25 @@ func TestANewLeaderIsSentTheLatestAuditsAgain(t *testing.T) {
 		t.Errorf("it repeated %d audits, which are not the last %d", len(e.audits), keptAudits)
 	}
 }
+
+// The monitors' bound on kept checkpoints goes by this figure.
+func TestTheBytesThatAreSaidToBeKeptAreThoseNotForgotten(t *testing.T) {
+	c := newCell(t, "a1", "b1")
+	standby := c.add("c1", habit{flushEvery: 1})
+	c.awaitCurrent(standby)
+	for _, kept := range []uint64{25, 5, 20} {
+		c.churn(30)
+		c.forgotten = c.certified() - kept
+		c.churn(2)
+		for _, e := range c.executors {
+			status := e.status()
+			var want uint64
+			for _, certificate := range c.certificates[c.forgotten+1 : status.Applied+1] {
+				want += certificate.Size
+			}
+			if status.KeptBytes != want || status.KeptAfter != c.forgotten {
+				t.Errorf("%s keeps %d bytes after checkpoint %d, want %d after %d", e.env.Self().ID, status.KeptBytes, status.KeptAfter, want, c.forgotten)
+			}
+		}
+	}
+}
