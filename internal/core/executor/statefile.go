@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"ledgerline/internal/core/node"
@@ -19,6 +20,9 @@ const (
 
 	// maxMonitorKeys is enough for five monitors that have each had a new key twice.
 	maxMonitorKeys = 16
+
+	// maxStateFileBytes has room for the keys and for a copy, which came in one message.
+	maxStateFileBytes = wire.MaxMessageBytes + 1<<20
 )
 
 // stateFile keeps what a recovery needs beside the journal and the checkpoints.
@@ -105,7 +109,7 @@ func updateKept(fs disk.FS, news *wire.KeptState) error {
 // ReadKeptState returns what an executor's folder keeps of the monitors' state. A
 // damaged file counts as an empty one, since the leader sends all of it again.
 func ReadKeptState(fs disk.FS) (*wire.KeptState, error) {
-	data, err := disk.ReadFile(fs, stateFileName)
+	data, err := readStateFile(fs)
 	if err != nil {
 		return nil, err
 	}
@@ -118,6 +122,39 @@ func ReadKeptState(fs disk.FS) (*wire.KeptState, error) {
 	if body[0] != stateFileVersion {
 		return nil, fmt.Errorf("%w: %s has version %d, but this program reads version %d", node.ErrForeign, stateFileName, body[0], stateFileVersion)
 	}
+	if hasTooManyFields(body[1:]) {
+		return kept, nil
+	}
 	err = proto.Unmarshal(body[1:], kept)
 	return kept, err
+}
+
+// readStateFile returns nothing of a file that is longer than any honest one.
+func readStateFile(fs disk.FS) ([]byte, error) {
+	f, err := fs.Open(stateFileName)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	size, err := f.Size()
+	if err != nil || size == 0 || size > maxStateFileBytes {
+		return nil, err
+	}
+	data := make([]byte, size)
+	_, err = f.ReadAt(data, 0)
+	return data, err
+}
+
+// hasTooManyFields keeps a liar's empty keys from being decoded: each takes many times its length in memory.
+func hasTooManyFields(encoded []byte) bool {
+	// This is far more than an honest file has, and still costs little.
+	const maxFields = 4096
+	for range maxFields {
+		_, _, length := protowire.ConsumeField(encoded)
+		if length < 0 {
+			return false // the end, or an error that decoding reports
+		}
+		encoded = encoded[length:]
+	}
+	return true
 }
