@@ -20,17 +20,21 @@ func (d Dir) SyncNames() error { return d.settle(false) }
 // Nobody may have the files mapped.
 func (d Dir) Settle() error { return d.settle(true) }
 
+// settle goes on after a failure, and returns the first. The kernel tells an old failure of each
+// file once, and a node that stopped at the first would need as many starts as it has such files.
 func (d Dir) settle(files bool) error {
-	return fs.WalkDir(os.DirFS(string(d)), ".", func(name string, entry fs.DirEntry, err error) error {
+	var first error
+	_ = fs.WalkDir(os.DirFS(string(d)), ".", func(name string, entry fs.DirEntry, err error) error {
 		if err == nil && (entry.IsDir() || files && entry.Type().IsRegular()) {
 			err = settleOne(filepath.Join(string(d), name), !entry.IsDir())
 		}
 		// What a node may not open, such as a mount point's lost+found, is none of its data.
-		if errors.Is(err, fs.ErrPermission) {
-			return nil
+		if first == nil && !errors.Is(err, fs.ErrPermission) {
+			first = err
 		}
-		return err
+		return nil
 	})
+	return first
 }
 
 func settleOne(path string, uncache bool) error {

@@ -112,6 +112,30 @@ func TestAStoreIsOpenedOnlyOnWhatTheDiskHolds(t *testing.T) {
 	}
 }
 
+// The kernel keeps a failure of its own writing for each file, until somebody syncs that file.
+// If each cost a start, a disk that has long healed would get a sound store reported as damaged.
+func TestOldFailuresOfManyFilesCostOneStart(t *testing.T) {
+	d := newThinDisk(t)
+	dir, ballast := filepath.Join(d.dir, "store"), filepath.Join(d.pool, "ballast")
+	d.run("mkdir", dir)
+	d.run("sync", "--file-system", d.dir)
+	d.run("fstrim", d.dir)
+	_ = exec.Command("dd", "if=/dev/zero", "of="+ballast, "bs=1M", "count=40").Run() // it takes all that is left
+	for i := range 5 {
+		d.run("dd", "if=/dev/zero", "of="+filepath.Join(dir, strconv.Itoa(i)), "bs=256K", "count=1")
+	}
+	_ = exec.Command("sync", "--file-system", d.dir).Run() // it fails, and leaves the files' own failures untold
+	d.run("rm", ballast)
+
+	var err error
+	for range 2 {
+		_, err = openSettled(variant.Options{Dir: dir}, func(variant.Options) (variant.Store, error) { return nil, nil })
+	}
+	if err != nil {
+		t.Errorf("the second start on a healed disk fails too: %v", err)
+	}
+}
+
 // takeBack frees the pool's room for a file of zeros, which reads the same without it.
 func (d *thinDisk) takeBack(name string) {
 	const fibmap, blockBytes = 1, 4096
