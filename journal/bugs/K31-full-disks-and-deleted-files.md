@@ -23,3 +23,7 @@ One `statx` after each sync of a log.
 ## Test
 
 `warden.TestCrashesOnAFullDiskAreNotDamage` and `disk.TestASyncOfADeletedFileFails`. Both fail without the fix.
+
+## Attacked
+
+A second reader saw both tests fail without their fixes, and pass under the race detector on busy cores. By reading, nothing new was found.

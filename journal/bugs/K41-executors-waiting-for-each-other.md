@@ -20,3 +20,7 @@ None in safety against one liar and one lost machine. A cell with too few copies
 ## Test
 
 `sim.TestAMachinesExecutorsDoNotWaitForEachOther`, whose first two seeds were seen to fail without the fix, and two more cases in `custody.TestEachClauseOfTheRuleForDeleting`.
+
+## Attacked
+
+The reproduction passes, and the rule's own test fails without the new clause. By reading, the clause leaves two variants after the loss of any machine, as three machines did.

@@ -29,3 +29,8 @@ foreign, so there is no way back to one. The checksum took 0.26 µs for a record
 ## Test
 
 `wal.TestBytesLeftInAReusedFileNeverPassForARecord`, `TestNoTwoSegmentsShareASalt` and `TestATornRecordNeverPassesForAnother`. They fail without the fix.
+
+## Attacked
+
+A second reader took out the drawn salt, and then the keyed checksum, and the tests failed each time. The two mutants of the checksum are still killed.
+By reading, no way was found to plant a record. The last segment of a log in format 1 is still read with its known salt, at the first start after the upgrade.

@@ -35,3 +35,13 @@ A store that a recovery left ahead of the new log is rebuilt only when the log h
 
 `TestAForgedHistoryGetsNoStoreDeleted` on real processes, `warden.TestOnlyAMonitorsSignatureKeepsAStoreThatIsAhead`,
 `TestAStoreThatWasSetAsideIsNotDeletedWhileItIsAhead` and `custody.TestWhenAStoreIsAheadOfTheHistory`. They fail without the rule.
+
+## Attacked
+
+**Found and fixed.** The warden decoded whatever `monitor-state` a condemned liar had left, up to 512 MB. 8 MB of empty keys made it allocate 594 MB,
+and a warden that runs out of memory takes its machine's nodes with it. A file that is longer than one message, or has too many fields, now counts as damaged.
+The test is `executor.TestALiarsStateFileCostsItsReaderLittleMemory`, which fails without that.
+
+By reading, a liar's kept checkpoints can still cost the warden a few times 512 MB for a moment, and minutes of one core.
+No ordinary sequence of faults was found that keeps a sound executor down for good, since wall time always rises. One that an upgrade allows remains: a sentence in a snapshot of
+the last release has no time, so a store that was sent a checkpoint after it stays until its data is moved away.

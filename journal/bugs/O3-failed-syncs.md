@@ -32,10 +32,26 @@ Each variant must still end its process when one of its own writes or syncs fail
 ## Cost
 
 Opening a log writes up to one segment, about 16 MB. Every start of an executor finds its store out of the page cache, so it opens and first serves
-at the disk's speed. That was not measured on a large store. No format changes.
+at the disk's speed. With 1.6 GB in each variant's store, settling took 0.11 to 0.23 s, and the whole opening 0.30 to 0.40 s, where it took 0.03 to 0.22 s.
+The cost of the cold reads afterwards was not measured. No format changes.
 
 ## Test
 
 `wal.TestAFailedSyncARestartAndARebootLoseNothing`, `TestNoSyncSucceedsAfterOneHasFailed`, `TestFilesBeforeAGapAreKeptUntilTheLogIsTrimmed`,
 `raftlog.TestALogThatHasLostItsBeginningIsDamaged`, `executor.TestRoundsThatDamageCutsOffAreKeptWhileTheyAreNeeded`,
 `process.TestAStoreIsOpenedOnlyOnWhatTheDiskHolds` (on a real ext4) and `TestAFailedSyncAndALaterPowerLossLoseNothing` (on real processes). Each fails without its part of the fix.
+
+## Attacked
+
+Each of the four stores ran on a loop device that failed some writes of data, was mostly restarted, and then lost its power. Its marks and all its records were checked.
+That was done 160 times for each on ext4, 40 on XFS, and at least 25 on Btrfs; bolt had over 1,500 more. Not every trial met a failure. Nobody read a wrong record, and no mark fell.
+The same trials on ext4 also passed without the settling, so they show that it does no harm, and not that it is needed.
+Without root, settling left a sparse file of 100 GB sparse, and a preallocated one unchanged. It writes the unused part of that one once, which took 0.7 s for 512 MB.
+
+**Found and fixed.** The kernel tells an old failure once for each file, and settling stopped at the first. Each such file cost a start, and 35 would have had a sound
+store reported as damaged. It now goes through all the files. The test is `process.TestOldFailuresOfManyFilesCostOneStart`, which fails without that.
+
+**Found and open (O3a).** Two threads of the bolt store wait in `sync_file_range` on one descriptor. The kernel tells a failure to only one of them.
+A trace showed the other sync, hear nothing, and commit a root that names the lost blocks. The store was corrupt at the next start, and said so.
+That happened in 5 of some 800 trials on Btrfs, and in none of some 850 on ext4. Each waiter needs a descriptor of its own, or the waits must take turns and share their failure.
+`varianttest.TestAStoreNeverWaitsTwiceAtOnceOnOneDescriptor` shows the overlapping waits, and is expected to fail.
