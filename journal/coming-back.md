@@ -23,7 +23,7 @@ The third was built ([ARCHITECTURE.md](../docs/ARCHITECTURE.md#coming-back)). It
 **A demoted monitor is not a Raft learner.** Raft's changes of membership hold once they are applied, and a vouching peer needs the
 demotion to hold from the moment that it is in a log: the model loses an entry if it does not. Any two of three monitors
 are a majority whoever is demoted, so Raft's configuration need never change. A leader or candidate just does not count the demoted
-one. That also makes the operator's command a flag in memory, and not a forced change of configuration. The demoted monitor is promoted as soon
+one. The operator's command once made it count again, which [was wrong](bugs/O2-admit-and-a-lost-disk.md). The demoted monitor is promoted as soon
 as it answers, before it has caught up, which only shortens the time in which a second death needs an operator.
 
 **The peers are asked twice.** The model check found this after the rule had passed every test on real processes. A leader sends

@@ -194,18 +194,33 @@ func TestOnePeerAdmitsAMonitorWhileTheThirdIsDemoted(t *testing.T) {
 	r.heal(absence...)
 }
 
-func TestADemotedMonitorTakesAnothersPlaceOnlyOnAnOperatorsWord(t *testing.T) {
-	r := start(t, setup{machines: 3})
+// The absent monitor's log says that every commit is on it. Had the other two gone on, it would
+// admit the one that then loses its disk, and the cell would answer from the old history.
+func TestNoWordLetsADemotedMonitorTakeAnothersPlace(t *testing.T) {
+	r := start(t, setup{machines: 3, settings: `admit_after = "1s"`})
 	monitors := r.monitors()
 	first := r.switchOff(cell.Kill, monitors[2])
 	r.awaitDemotion(monitors[2])
 	second := r.switchOff(cell.Kill, monitors[0])
 	r.heal(first...)
-	r.awaitWaiting(2, monitors[0].Machine, "`ledgerline admit`")
+	r.awaitWaiting(2, monitors[0].Machine, "a demoted monitor cannot stand in")
+	printed, err := r.tryAdmit()
+	if err == nil {
+		t.Errorf("the monitors took the command: %s", printed)
+	}
 	r.expectNoLeader()
-	r.admit()
-	r.serve()
 	r.heal(second...)
+	r.serve()
+}
+
+// The monitor that stays up last heard its peers when their logs were empty.
+func TestTheSettingAdmitsMonitorsInACellsFirstLife(t *testing.T) {
+	r := start(t, setup{machines: 3, settings: `admit_after = "2s"`})
+	monitors := r.monitors()
+	off := r.switchOff(cell.Kill, monitors[:2]...)
+	r.heal(off[1])
+	r.serve()
+	r.heal(off[0])
 }
 
 // The leader is gone for good before anybody is demoted, so only the wardens can admit the others.

@@ -18,6 +18,8 @@ const (
 	// alarmTicks is how long a monitor is without a leader before it says why. It is
 	// also how long a peer's answer shows that the peer is there.
 	alarmTicks = node.Second
+	// refillingDir holds a file for as long as the monitor is refilling, as in rejoin.Standing.
+	refillingDir = "refilling"
 )
 
 // Note is a few bytes of memory that a warden keeps from one life of its monitor to
@@ -46,6 +48,7 @@ type joiner struct {
 	note Note
 	// vouchable is what the note says of this life's folder, once it has been admitted.
 	vouchable *rejoin.Note
+	refilling bool
 
 	ticks node.Ticks
 	// leaderless is how long this monitor has neither led nor followed.
@@ -71,20 +74,40 @@ func newJoiner(m *Monitor, note Note) *joiner {
 	}
 }
 
+// begin looks at what the folder and the warden say of earlier lives. A loss is
+// put on record before anything can be written that would hide it.
+func (j *joiner) begin() error {
+	refuted := j.takeWardensWord()
+	marks, err := j.m.env.Disk().List(refillingDir)
+	if err != nil {
+		return err
+	}
+	j.refilling = len(marks) > 0 || refuted || j.m.replica.folder.Last.Index == rejoin.GenesisIndex
+	if !j.refilling || len(marks) > 0 {
+		return nil
+	}
+	mark, err := j.m.env.Disk().Open(refillingDir + "/log")
+	if err != nil {
+		return err
+	}
+	return mark.Close()
+}
+
 // takeWardensWord starts Raft at once if the folder holds all that an earlier life noted.
-func (j *joiner) takeWardensWord() {
+// It reports whether the note shows that the folder does not.
+func (j *joiner) takeWardensWord() (refuted bool) {
 	if j.note == nil {
-		return
+		return false
 	}
 	var noted noted
 	reader := io.NewSectionReader(j.note, 0, int64(binary.Size(noted)))
 	err := binary.Read(reader, binary.BigEndian, &noted.Note)
 	if err != nil {
-		return // no life has been admitted since the warden started
+		return false // no life has been admitted since the warden started
 	}
 	if !j.gate.Vouch(noted.Note, j.m.replica.folder) {
 		j.m.env.Log().Warn("the folder is older than the warden's note", "folder", j.m.replica.folder, "noted", noted.Folder)
-		return
+		return true
 	}
 	j.m.env.Log().Info("admitted on the warden's word")
 	j.vouchable = &noted.Note
@@ -95,11 +118,16 @@ func (j *joiner) takeWardensWord() {
 		j.m.proof.Inherit()
 	}
 	j.m.replica.start(j.m.replica.folder.Term, j.m.replica.folder.Vote)
+	return false
 }
 
 // saved must be called before anything that is new in the folder is acknowledged.
 func (j *joiner) saved(folder rejoin.Folder) error {
 	j.vouchable = new(j.gate.Saved(folder))
+	if j.refilling && j.gate.Settled() {
+		j.refilling = false
+		j.m.replica.disk.Do(func() error { return j.m.env.Disk().Remove(refillingDir) }, nil)
+	}
 	return j.writeNote()
 }
 
@@ -144,7 +172,7 @@ func (j *joiner) tick() {
 		j.m.env.Send(gateway, alarm)
 	}
 	wait := j.m.cell.AdmitAfter
-	if wait > 0 && j.leaderless.Duration() >= wait && !j.gate.KnowsOfLoss(j.m.replica.standing()) {
+	if wait > 0 && j.leaderless.Duration() >= wait && !j.present().KnowsOfLoss(j.m.replica.standing()) {
 		_ = j.waive() // the alarm says the same as its error
 	}
 }
@@ -201,7 +229,7 @@ func (j *joiner) answer() {
 		own := j.m.replica.standing()
 		standing := &wire.Standing{
 			Life: peer.waiting.Life, Repeated: peer.waiting.Repeated, Term: uint64(own.Term), Last: encodePosition(own.Last),
-			Change: encodeChange(own.Change), Used: own.Used, Blank: own.Blank,
+			Change: encodeChange(own.Roster.Last), Pending: own.Roster.Pending, Used: own.Used, Blank: own.Blank, Refilling: own.Refilling,
 		}
 		peer.waiting = nil
 		peer.answering = true
@@ -218,8 +246,9 @@ func (j *joiner) hear(peer rejoin.ID, standing *wire.Standing) {
 	}
 	j.peers[peer].heardAt = j.ticks
 	j.gate.Hear(peer, rejoin.Standing{
-		Term: rejoin.Term(standing.Term), Last: positionOf(standing.Last), Change: decodeChange(standing.Change), Used: standing.Used,
-		Blank: standing.Blank,
+		Term: rejoin.Term(standing.Term), Last: positionOf(standing.Last),
+		Roster: rejoin.Roster{Last: decodeChange(standing.Change), Pending: standing.Pending},
+		Used:   standing.Used, Blank: standing.Blank, Refilling: standing.Refilling,
 	}, standing.Repeated)
 	through, admits := j.gate.Decide(j.m.replica.standing())
 	if admits {
@@ -239,29 +268,35 @@ func (j *joiner) missing() (peers []rejoin.ID) {
 	return peers
 }
 
-func (j *joiner) hearsMajority() bool { return 2*len(j.missing()) < len(j.m.cell.Monitors) }
+// present returns a copy of the gate without the old answers of peers that are gone.
+func (j *joiner) present() *rejoin.Gate {
+	gate := j.gate
+	for _, peer := range j.missing() {
+		gate.Forget(peer)
+	}
+	return &gate
+}
 
-// waits reports whether a rule of package rejoin keeps this monitor from electing a leader.
+// waits reports whether the gate keeps this monitor from electing a leader.
 func (j *joiner) waits() bool {
-	return !j.gate.Admitted() || !j.gate.MayStand(j.m.replica.folder.Last) || j.m.replica.demoted() != rejoin.Nobody
+	return !j.gate.Admitted() || !j.gate.MayStand(j.m.replica.folder.Last)
 }
 
 // waive goes on with the monitors that answer. It holds for this life alone.
 func (j *joiner) waive() error {
+	gate := j.present()
+	own := j.m.replica.standing()
 	switch {
 	case j.leaderless < alarmTicks:
 		return errors.New("the cell has a leader, or lost it only just now")
-	case j.gate.Bereft(j.m.replica.standing()):
+	case j.gate.Bereft(own):
 		return errors.New(j.obstacle())
-	case !j.hearsMajority() || !j.waits() || j.m.replica.contradiction != "":
+	case gate.Hindrance(own) != rejoin.NoHindrance || !j.waits() || j.m.replica.contradiction != "":
 		return errors.New(j.obstacle())
 	}
 	j.m.env.Log().Warn("going on without the monitors that do not answer", "missing", j.m.describe(j.missing()...))
-	for _, peer := range j.missing() {
-		j.gate.Forget(peer)
-	}
-	j.m.replica.waived = true
-	through, admits := j.gate.Waive(j.m.replica.standing())
+	j.gate = *gate
+	through, admits := j.gate.Waive(own)
 	if admits {
 		j.m.replica.start(through, j.m.self())
 	}
@@ -272,23 +307,28 @@ func (j *joiner) waive() error {
 func (j *joiner) obstacle() string {
 	self := j.m.describe(j.m.self())
 	missing := j.m.describe(j.missing()...)
+	own := j.m.replica.standing()
+	hindrance := j.present().Hindrance(own)
 	switch {
 	case j.m.replica.contradiction != "":
 		return fmt.Sprintf("%s stays out and keeps its log, which contradicts the leader's (%s): see `ledgerline recover`", self, j.m.replica.contradiction)
-	case missing == "" && j.gate.Bereft(j.m.replica.standing()):
+	case missing == "" && j.gate.Bereft(own):
 		return self + " and every other monitor have empty logs, but the cell has begun before: mount their data folders, " +
 			"or run `ledgerline recover` if those are lost. If the cell is new, let each warden write in its machine's folder"
-	case !j.hearsMajority():
+	case hindrance == rejoin.Minority:
 		return fmt.Sprintf("%s hears no majority of the monitors, and waits for %s", self, missing)
-	case missing == "" && !j.gate.Admitted() && !j.gate.Repeats(j.m.replica.standing()):
+	case missing == "" && !j.gate.Admitted() && !j.gate.Repeats(own):
 		// With enough witnesses it only waits for their second answers, and no log is empty.
 		return self + " has an empty log, and so has another monitor: run `ledgerline recover`, " +
 			"or `ledgerline admit` if the log that is left is known to be current"
+	case hindrance == rejoin.Demoted:
+		return fmt.Sprintf("%s waits for %s, which a demoted monitor cannot stand in for: "+
+			"if that machine is lost, replace it and run `ledgerline recover`", self, missing)
 	case missing == "" || !j.waits():
 		return self + " has no leader"
-	case j.gate.KnowsOfLoss(j.m.replica.standing()):
+	case hindrance == rejoin.Loss:
 		return fmt.Sprintf("%s waits for %s, which may hold the only copy of what a lost disk held: "+
-			"if that is lost too, run `ledgerline recover`, or `ledgerline admit` if the log that is left is known to be current", self, missing)
+			"if that machine is lost too, replace it and run `ledgerline recover`", self, missing)
 	}
 	return fmt.Sprintf("%s waits for %s: if no other monitor's disk was rolled back, `ledgerline admit` goes on without it", self, missing)
 }

@@ -119,23 +119,14 @@ func encodePosition(p rejoin.Position) *wire.Position {
 func (r *replica) roster() rejoin.Roster { return r.tail.roster(r.m.applied.Index) }
 
 // demoted returns the monitor that does not count now, if there is one.
-func (r *replica) demoted() rejoin.ID {
-	if r.waived {
-		return rejoin.Nobody
-	}
-	return r.roster().Demoted()
-}
+func (r *replica) demoted() rejoin.ID { return r.roster().Demoted() }
 
 // changeMembership has a leader demote a follower that is away, and promote it when it is back.
 func (r *replica) changeMembership() {
-	roster := r.roster()
-	if roster.Demoted() == rejoin.Nobody {
-		r.waived = false
-	}
 	if r.m.leader == nil {
 		return
 	}
-	change, due := roster.Next(len(r.m.cell.Monitors), r.absentee())
+	change, due := r.roster().Next(len(r.m.cell.Monitors), r.absentee())
 	if !due {
 		return
 	}
@@ -149,9 +140,6 @@ func (r *replica) changeMembership() {
 
 // absentee returns the follower that a leader should do without, if there is one.
 func (r *replica) absentee() rejoin.ID {
-	if r.waived {
-		return rejoin.Nobody
-	}
 	demoted := r.roster().Demoted()
 	absent := rejoin.Nobody
 	for id := range rejoin.ID(len(r.m.cell.Monitors)) + 1 {

@@ -72,7 +72,10 @@ func New(env node.Env, cell *node.Cell, note Note) (node.Actor, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", node.ErrDamaged, err)
 	}
-	m.joiner.takeWardensWord()
+	err = m.joiner.begin()
+	if err != nil {
+		return nil, err
+	}
 	return m, nil
 }
 

@@ -43,8 +43,6 @@ type replica struct {
 	// folder is what is durable, and tail is never behind it.
 	folder rejoin.Folder
 	tail   tail
-	// waived lets a demoted monitor count, until it is promoted or another monitor leads.
-	waived bool
 	// unanswered is how long ago each peer last answered this monitor as its leader.
 	// An answer from one whose disk hangs is none. unheard is since any of Raft's messages.
 	unanswered, unheard [rejoin.MaxMonitors + 1]node.Ticks
@@ -127,8 +125,8 @@ func (r *replica) standing() rejoin.Standing {
 	// An admission is saved as a vote, which only a later term takes away.
 	untouched := r.folder.Last.Index == rejoin.GenesisIndex && r.folder.Term == r.folder.Last.Term && r.folder.Vote == rejoin.Nobody
 	return rejoin.Standing{
-		Term: rejoin.Term(r.term()), Last: r.tail.last, Change: r.roster().Last,
-		Used: r.tail.used || r.m.cell.Founded, Blank: untouched && !r.m.joiner.gate.Admitted(),
+		Term: rejoin.Term(r.term()), Last: r.tail.last, Roster: r.roster(),
+		Used: r.tail.used || r.m.cell.Founded, Blank: untouched && !r.m.joiner.gate.Admitted(), Refilling: r.m.joiner.refilling,
 	}
 }
 
@@ -175,7 +173,6 @@ func (r *replica) receive(from rejoin.ID, data []byte) {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
 		if message.GetTerm() >= r.term() {
 			r.resetTimers()
-			r.waived = false
 		}
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
 		if !r.m.fitness.DiskHangs(r.m.nameOf(from)) {

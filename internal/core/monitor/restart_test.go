@@ -408,3 +408,24 @@ func TestAPowerCutRaisesNoAlarmOfAnEmptyLog(t *testing.T) {
 		}
 	}
 }
+
+// Half a log looks like one that merely lags, and the absent peer may have the only copy of the rest.
+func TestAnOperatorAdmitsAMonitorThatLostItsDiskOnlyOnceItHasCaughtUp(t *testing.T) {
+	const lastIndex = 4
+	for kept := uint64(2); kept <= lastIndex; kept++ {
+		n := newNewcomer(t, lastIndex)
+		for index := uint64(2); index <= kept; index++ {
+			n.replicate(index, new(raftpb.Entry))
+		}
+		n.answering = []string{"m3"}
+		n.peersLast.Index = 2
+		n.note = new(memoryNote)
+		n.start(n.env.AfterPowerCut())
+		n.run(2 * node.Second)
+		n.Receive(gateway, &wire.Message{Body: &wire.Message_Command{Command: &wire.Command{Kind: wire.Command_ADMIT}}})
+		n.run(node.Second)
+		if n.hasSaid(raftpb.MsgPreVote) != (kept == lastIndex) {
+			t.Errorf("with the entries through %d of %d, it said %v", kept, lastIndex, n.said)
+		}
+	}
+}

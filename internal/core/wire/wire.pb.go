@@ -5008,8 +5008,11 @@ type Standing struct {
 	Change *Membership            `protobuf:"bytes,4,opt,name=change,proto3" json:"change,omitempty"`
 	Used   bool                   `protobuf:"varint,5,opt,name=used,proto3" json:"used,omitempty"`
 	// As in the inquiry.
-	Repeated      bool `protobuf:"varint,6,opt,name=repeated,proto3" json:"repeated,omitempty"`
-	Blank         bool `protobuf:"varint,7,opt,name=blank,proto3" json:"blank,omitempty"`
+	Repeated bool `protobuf:"varint,6,opt,name=repeated,proto3" json:"repeated,omitempty"`
+	Blank    bool `protobuf:"varint,7,opt,name=blank,proto3" json:"blank,omitempty"`
+	// The change is not known to be committed.
+	Pending       bool `protobuf:"varint,8,opt,name=pending,proto3" json:"pending,omitempty"`
+	Refilling     bool `protobuf:"varint,9,opt,name=refilling,proto3" json:"refilling,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5089,6 +5092,20 @@ func (x *Standing) GetRepeated() bool {
 func (x *Standing) GetBlank() bool {
 	if x != nil {
 		return x.Blank
+	}
+	return false
+}
+
+func (x *Standing) GetPending() bool {
+	if x != nil {
+		return x.Pending
+	}
+	return false
+}
+
+func (x *Standing) GetRefilling() bool {
+	if x != nil {
+		return x.Refilling
 	}
 	return false
 }
@@ -6671,7 +6688,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\aInquiry\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x06R\x04life\x12-\n" +
 	"\x04last\x18\x02 \x01(\v2\x19.ledgerline.wire.PositionR\x04last\x12\x1a\n" +
-	"\brepeated\x18\x03 \x01(\bR\brepeated\"\xdc\x01\n" +
+	"\brepeated\x18\x03 \x01(\bR\brepeated\"\x94\x02\n" +
 	"\bStanding\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x06R\x04life\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12-\n" +
@@ -6679,7 +6696,9 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x06change\x18\x04 \x01(\v2\x1b.ledgerline.wire.MembershipR\x06change\x12\x12\n" +
 	"\x04used\x18\x05 \x01(\bR\x04used\x12\x1a\n" +
 	"\brepeated\x18\x06 \x01(\bR\brepeated\x12\x14\n" +
-	"\x05blank\x18\a \x01(\bR\x05blank\"\x8d\x01\n" +
+	"\x05blank\x18\a \x01(\bR\x05blank\x12\x18\n" +
+	"\apending\x18\b \x01(\bR\apending\x12\x1c\n" +
+	"\trefilling\x18\t \x01(\bR\trefilling\"\x8d\x01\n" +
 	"\n" +
 	"Membership\x124\n" +
 	"\x04step\x18\x01 \x01(\x0e2 .ledgerline.wire.Membership.StepR\x04step\x12\x18\n" +

@@ -71,9 +71,10 @@ type disk struct {
 	committed uint8
 	vote      ID
 	term      Term
+	refilling bool
 }
 
-var emptyDisk = disk{term: genesisTerm}
+var emptyDisk = disk{term: genesisTerm, refilling: true}
 
 type role uint8
 
@@ -111,6 +112,7 @@ func (m *monitor) folder() Folder {
 func (m *monitor) save() {
 	m.unsaved = false
 	m.note = m.gate.Saved(m.folder())
+	m.refilling = m.refilling && !m.gate.Settled()
 }
 
 func (m *monitor) roster() (r Roster) {
@@ -123,7 +125,7 @@ func (m *monitor) roster() (r Roster) {
 }
 
 func (m *monitor) standing() Standing {
-	s := Standing{Term: m.term, Last: m.log.last(), Change: m.roster().Last, Blank: m.disk == emptyDisk}
+	s := Standing{Term: m.term, Last: m.log.last(), Roster: m.roster(), Blank: m.disk == emptyDisk, Refilling: m.refilling}
 	for _, e := range m.log.entries[:m.log.length] {
 		s.Used = s.Used || e.kind != election
 	}
@@ -200,6 +202,9 @@ type budget struct {
 	// rollbacks counts the restarts of the forgetful monitor, on any disk, and crashes those of the others.
 	rollbacks, crashes uint8
 	backups            uint8
+	// admissions counts the monitors that take an operator's word, or the setting's. The word
+	// must be true, so such a model has no backups. Disks are still lost.
+	admissions uint8
 }
 
 // history is what an observer of the whole cell knows.
@@ -313,11 +318,33 @@ func (c *cell) inquire(asker, peer *monitor) {
 		c.commit(peer)
 	}
 	asker.gate.Hear(peer.id, peer.standing(), asker.gate.Repeats(asker.standing()))
-	through, admits := asker.gate.Decide(asker.standing())
+	asker.join(asker.gate.Decide(asker.standing()))
+}
+
+func (m *monitor) join(through Term, admits bool) {
 	if admits {
-		asker.term = through
-		asker.vote = asker.id
-		asker.save()
+		m.term = through
+		m.vote = m.id
+		m.save()
+	}
+}
+
+// admissions has a monitor that waits take an operator's word, with any one peer gone since it answered.
+func (c *cell) admissions(m *monitor, try func(string, func(*cell, *monitor))) {
+	if c.left.admissions == 0 || m.gate.Admitted() && m.gate.MayStand(m.log.last()) {
+		return
+	}
+	for gone := Nobody; int(gone) <= c.size; gone++ {
+		gate := m.gate
+		gate.Forget(gone)
+		if gate.Hindrance(m.standing()) != NoHindrance {
+			continue
+		}
+		try("takes an operator's word", func(next *cell, m *monitor) {
+			next.left.admissions--
+			m.gate = gate
+			m.join(m.gate.Waive(m.standing()))
+		})
 	}
 }
 
@@ -333,8 +360,10 @@ func (c *cell) restart(m *monitor, on *disk, wardenStays bool) {
 	}
 	if wardenStays && m.note != (Note{}) {
 		next.note = m.note
-		next.gate.Vouch(next.note, next.folder())
+		vouched := next.gate.Vouch(next.note, next.folder())
+		next.refilling = next.refilling || !vouched
 	}
+	next.refilling = next.refilling || next.log.length == 0
 	*m = next
 }
 
@@ -354,6 +383,7 @@ func (c *cell) moves(yield func(move, *cell)) {
 		}
 		c.raftMoves(c.monitors[by], alone)
 		c.faults(c.monitors[by], alone)
+		c.admissions(c.monitors[by], alone)
 		for with := ID(1); int(with) <= c.size; with++ {
 			if with == by {
 				continue
@@ -445,17 +475,20 @@ func (c *cell) faults(m *monitor, try func(string, func(*cell, *monitor))) {
 }
 
 // gainsByAsking reports whether another answer could allow more than the last. Others need not be explored.
-func (m *monitor) gainsByAsking(peer *monitor) bool {
+func (c *cell) gainsByAsking(m, peer *monitor) bool {
 	last := m.gate.answers[peer.id]
 	next := peer.standing()
 	repeats := !last.repeated && m.gate.Repeats(m.standing())
-	return repeats || next.Last.Before(last.Last) || next.Change != last.Change || next.Blank != last.Blank
+	if c.left.admissions > 0 && (next.Refilling != last.Refilling || next.Roster != last.Roster) {
+		return true
+	}
+	return repeats || next.Last.Before(last.Last) || next.Roster.Last != last.Roster.Last || next.Blank != last.Blank
 }
 
 func (s Starts) wouldLearn(from *monitor) bool { return s.Told(from.id, from.starts.Answered()) }
 
 func (c *cell) exchanges(m, peer *monitor, try func(string, func(*cell, *monitor, *monitor))) {
-	if !m.gate.Heard(peer.id) || m.gate.Asks(peer.id, m.log.last()) && m.gainsByAsking(peer) {
+	if !m.gate.Heard(peer.id) || m.gate.Asks(peer.id, m.log.last()) && c.gainsByAsking(m, peer) {
 		try("inquires of", (*cell).inquire)
 	}
 	// A lost answer differs from one that is never used only if it carries lives.

@@ -48,6 +48,7 @@ func (b code) disk(d *disk, names *naming) code {
 func (c *cell) own(b code, m *monitor, names *naming) code {
 	b = append(b, byte(m.role), byte(m.life)).disk(&m.disk, names).flag(m.unsaved)
 	b = b.flag(m.gate.admitted).position(m.gate.floor)
+	b = b.flag(m.refilling && c.left.admissions > 0)
 	if m.role == leader {
 		b = append(b, m.committed)
 	}
@@ -63,15 +64,18 @@ func (c *cell) about(b code, m, peer *monitor, names *naming) code {
 	a := m.gate.answers[peer.id]
 	b = append(b, m.matched[peer.id], m.votes>>peer.id&1, byte(m.starts.answered[peer.id])).flag(a.heard)
 	b = b.flag(a.Blank && m.log.length == 0)
+	if c.left.admissions > 0 && !m.gate.Settled() {
+		b = b.flag(a.Refilling).flag(a.Roster.Pending)
+	}
 	switch {
 	case !m.gate.admitted:
-		b = append(b, byte(a.Term)).flag(a.repeated).position(a.Last).change(a.Change, names).flag(a.Used)
+		b = append(b, byte(a.Term)).flag(a.repeated).position(a.Last).change(a.Roster.Last, names).flag(a.Used)
 	case !m.gate.Settled():
 		// Only an answer below the floor can lower it.
 		if m.gate.Fit(a.Last) {
 			a.Last = m.gate.floor
 		}
-		b = b.flag(a.repeated).position(a.Last).change(a.Change, names).flag(a.Used)
+		b = b.flag(a.repeated).position(a.Last).change(a.Roster.Last, names).flag(a.Used)
 	}
 	// The lives that a monitor was told of matter only if it can still lead.
 	if m.starts.Relays() && (m.role != follower || c.left.elections > 0) {
@@ -111,7 +115,7 @@ func (c *cell) encode(b code) code {
 			}
 		}
 	}
-	b = append(b, c.left.elections, c.left.writes, c.left.changes, c.left.rollbacks, c.left.crashes)
+	b = append(b, c.left.elections, c.left.writes, c.left.changes, c.left.rollbacks, c.left.crashes, c.left.admissions)
 	if c.left.rollbacks > 0 {
 		b = append(b, c.left.backups)
 		for i := range c.backups {

@@ -4,12 +4,12 @@ package rejoin
 //
 // Until it is admitted, the monitor takes no part in Raft. From then on it votes in no
 // term in which an earlier life may have voted, and helps to elect no log that lacks an
-// entry which an earlier life may have helped to commit. Only Waive breaks this.
+// entry which an earlier life may have helped to commit. Waive keeps this only if the
+// monitor's disk was not rolled back unnoticed.
 type Gate struct {
 	self     ID
 	monitors int
 	admitted bool
-	waived   bool
 	// floor stands in for the end of the log that this monitor may have lost. It never
 	// rises after admission, and is zero once the monitor's own log has reached it.
 	floor Position
@@ -48,7 +48,7 @@ func (g *Gate) MayStand(last Position) bool {
 			founders++
 		}
 	}
-	return g.Fit(last) && (last.Index > GenesisIndex || founders == g.monitors || g.waived)
+	return g.Fit(last) && (last.Index > GenesisIndex || founders == g.monitors)
 }
 
 // Asks reports whether an answer of a peer's may still be needed, by a monitor whose log ends at last.
@@ -122,7 +122,8 @@ func (g *Gate) enough(own Standing, counts func(answer) bool) bool {
 			continue
 		}
 		witnesses++
-		if a.Change.Step == Marker && a.Change.Monitor != g.self && a.Change.Monitor != ID(peer) {
+		change := a.Roster.Last
+		if change.Step == Marker && change.Monitor != g.self && change.Monitor != ID(peer) {
 			return true
 		}
 	}
@@ -147,10 +148,55 @@ func (g *Gate) furthest(own Standing) (term Term, last Position) {
 // Forget drops the answer of a peer that is gone, before a Waive.
 func (g *Gate) Forget(peer ID) { g.answers[peer] = answer{} }
 
-// Waive makes do with the answers that there are, on an operator's word that no
-// absent monitor alone holds anything committed. It returns as Decide does.
+// Hindrance is a reason why not even an operator's word lets monitors go on without those that are absent.
+type Hindrance uint8
+
+// The hindrances, the gravest first.
+const (
+	NoHindrance Hindrance = iota
+	// Minority is that too few monitors have answered.
+	Minority
+	// Loss is that a disk is known to have lost what only an absent monitor may still hold.
+	Loss
+	// Demoted is that the majority would need a demoted monitor. Were that one to count, the absent
+	// monitor's marker would be false, and would later admit a peer that had lost its disk to a stale log.
+	Demoted
+)
+
+// Hindrance returns what forbids a Waive with the answers that there are.
+func (g *Gate) Hindrance(own Standing) Hindrance {
+	present := 1
+	newest := own
+	for _, a := range g.answers {
+		if !a.heard {
+			continue
+		}
+		present++
+		if newest.Last.Before(a.Last) || newest.Last == a.Last && !a.Roster.Pending {
+			newest = a.Standing
+		}
+	}
+	demoted := newest.Roster.Demoted()
+	switch {
+	case present == g.monitors && !g.Repeats(own):
+		return NoHindrance // two disks are blank, and there is nobody left to wait for
+	case present < majority(g.monitors):
+		return Minority
+	case g.KnowsOfLoss(own):
+		return Loss
+	case present < g.monitors && (demoted == g.self || g.Heard(demoted)):
+		return Demoted
+	}
+	return NoHindrance
+}
+
+// Waive makes do with the answers that there are, on an operator's word that this monitor's disk was
+// not rolled back. That is what a warden's word says too, so it changes nothing about who counts.
+// It returns as Decide does.
 func (g *Gate) Waive(own Standing) (through Term, admits bool) {
-	g.waived = true
+	if g.Hindrance(own) != NoHindrance {
+		return 0, false
+	}
 	return g.admit(own)
 }
 
@@ -167,12 +213,12 @@ func (g *Gate) admit(own Standing) (through Term, admits bool) {
 	return through, true
 }
 
-// KnowsOfLoss reports whether this monitor or a peer that has answered has an empty log.
+// KnowsOfLoss reports whether this monitor or a peer that has answered is refilling.
 func (g *Gate) KnowsOfLoss(own Standing) bool {
 	for _, a := range g.answers {
-		if a.heard && a.Last.Index == GenesisIndex {
+		if a.Refilling {
 			return true
 		}
 	}
-	return own.Last.Index == GenesisIndex
+	return own.Refilling
 }

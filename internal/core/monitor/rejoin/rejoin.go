@@ -47,12 +47,15 @@ func (p Position) Before(q Position) bool {
 type Standing struct {
 	Term Term
 	Last Position
-	// Change is the last change of membership in the log, committed or not.
-	Change Change
+	// Roster is the membership as the log has it.
+	Roster Roster
 	// Used says that the log holds more than the empty entries of elections, or that the warden knows the cell to have begun.
 	Used bool
 	// Blank says that the disk has no entry, and no trace of an admission either.
 	Blank bool
+	// Refilling says that the disk is known to have lost something, and that no life since has been
+	// settled. It is kept on the disk, since half a log looks like one that merely lags.
+	Refilling bool
 }
 
 // Folder is what a monitor has on its disk.

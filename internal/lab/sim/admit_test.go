@@ -1,0 +1,96 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/wire"
+)
+
+// insistences are the two ways in which monitors are told to go on, as often as they will listen.
+var insistences = map[string]func(cast){
+	"admit":       func(c cast) { c.admitUntil(c.now + time.Minute) },
+	"admit_after": func(c cast) { c.cell.AdmitAfter = time.Second },
+}
+
+// admitUntil has an operator run the command through every gateway, again and again.
+func (c cast) admitUntil(end time.Duration) {
+	for _, s := range c.sitesOf(node.Gateway) {
+		gateway := s.running
+		if gateway != nil {
+			gateway.after(0, func() { gateway.voter.Command(&wire.Command{Kind: wire.Command_ADMIT}, func(error) {}) })
+		}
+	}
+	if c.now < end {
+		c.after(500*time.Millisecond, func() { c.admitUntil(end) })
+	}
+}
+
+// inSecondLives restarts the monitors, so that none remembers the empty logs with which the cell began.
+func (c cast) inSecondLives() cast {
+	for _, m := range c.sitesOf(node.Monitor) {
+		c.stop(m)
+	}
+	c.runUntil(c.now + 2*time.Second)
+	return castOf(c.world)
+}
+
+// The leader's marker says that every commit is on its own disk, and nobody can tell it otherwise.
+func TestALostDiskAfterAnAdmissionLosesNoWrite(t *testing.T) {
+	t.Parallel()
+	for name, insist := range insistences {
+		t.Run(name, func(t *testing.T) {
+			stage(t, func(c cast) {
+				const absence = 6 * time.Second
+				c = c.inSecondLives()
+				insist(c)
+				c.keepDown(demotionTakes+time.Second, c.stale)
+				c.runUntil(c.now + demotionTakes)
+				c.keepDown(absence, c.leader)
+				c.runUntil(c.now + absence - 100*time.Millisecond)
+				c.keepDown(absence, c.stale)
+				c.restart(c.forgetful, newDisk())
+				c.runUntil(c.now + absence)
+			})
+		})
+	}
+}
+
+// Half a log looks like one that merely lags.
+func TestAMonitorThatIsStillRefillingTakesNobodysWord(t *testing.T) {
+	t.Parallel()
+	for name, insist := range insistences {
+		t.Run(name, func(t *testing.T) {
+			stage(t, func(c cast) {
+				const absence = 8 * time.Second
+				c = c.inSecondLives()
+				c.commitUnseen()
+				c.trouble(absence, c.seats...)
+				c.intercept = withoutEntries
+				c.restart(c.forgetful, newDisk())
+				c.runUntil(c.now + time.Second)
+				c.keepDown(absence, c.leader)
+				c.intercept = nil
+				c.restart(c.forgetful, c.forgetful.disk)
+				insist(c)
+				c.expectRefusal(absence)
+			})
+		})
+	}
+}
+
+// withoutEntries empties Raft's appends, so that a follower gets no further than a snapshot.
+func withoutEntries(_ *process, m *wire.Message) *wire.Message {
+	message := new(raftpb.Message)
+	err := proto.Unmarshal(m.GetRaft(), message)
+	if err != nil || len(message.Entries) == 0 {
+		return m
+	}
+	message.Entries = nil
+	data, _ := proto.Marshal(message)
+	return &wire.Message{Body: &wire.Message_Raft{Raft: data}, Lives: m.Lives}
+}

@@ -1,0 +1,40 @@
+# O2: after a correct `admit`, one lost disk undid confirmed writes
+
+This also covers K28 and O10.
+
+## How it showed
+
+Machine C was demoted, A was cut off, C returned, and the operator admitted B and C, as `status` advised. They confirmed a write. C went
+down, B lost its disk, and A returned. The cell said that the file did not exist. `admit_after` did the same.
+
+## Cause
+
+A's log ended with C's marker, which says that every later commit is on A. `admit` made C count behind A's back, and A then admitted the blank B.
+
+The same search found a second way. A monitor that had lost its disk, fetched half the log and restarted looked like one that merely lagged,
+so `status` advised `admit`. Even for an empty log the command was accepted. And `admit_after` went by the answers of absent peers,
+so in a cell's first life it saw the empty logs of the first day, and did nothing (O10).
+
+## Fix
+
+- No word overrides a demotion. `admit` now says only what a warden's note does, that this disk has forgotten nothing, so it can falsify nothing on an absent disk.
+- A monitor that starts on an empty log, or on one that its warden's note refutes, first makes the folder `refilling`, and removes it once it has caught up.
+  While one is refilling and another is absent, both the command and the setting are refused.
+- Only the peers that answer now count for that.
+
+Retiring the absent monitor in `admit` would not do: a peer that loses its disk forgets the retirement too. Letting no marker admit anybody would have
+made every reboot need an operator while one machine is away.
+
+## Cost
+
+- Availability: if a second machine is lost for good while the first is demoted, or while another refills, the cell needs `ledgerline recover`, where `admit` used to do.
+  A new cell can no longer be begun by `admit` with a monitor missing.
+- Protocol and format: two more fields in a monitor's answer, and the folder `refilling`.
+
+What no monitor can see remains the operator's to vouch for: a disk that was rolled back while its warden was down, beside an absent peer.
+
+## Test
+
+`sim.TestALostDiskAfterAnAdmissionLosesNoWrite`, `sim.TestAMonitorThatIsStillRefillingTakesNobodysWord`,
+`monitor.TestAnOperatorAdmitsAMonitorThatLostItsDiskOnlyOnceItHasCaughtUp`, `TestNoWordLetsADemotedMonitorTakeAnothersPlace` and
+`TestTheSettingAdmitsMonitorsInACellsFirstLife`. The model check has the operator's word as a move, in the models named `admitting`.
