@@ -34,8 +34,8 @@ waits. With the seats rolled back too, the cell said that a confirmed file did n
 **A wrong economy.** Once a log had passed, the leader asked only twice a second. An independent check forked a cell with a
 mistaken `ledgerline admit`, and it answered for up to a second after the true copies had returned. They are now asked with every view.
 
-**What remains.** If two disks are rolled back, and every executor that holds the lost rounds stays away for the whole
-wait, the leader cannot tell, and goes on. Waiting for ever would let a liar and one dead machine stop the cell.
+**What remains.** If two disks are rolled back, and every executor that holds the lost rounds is the liar's or on one machine that stays away for the whole
+wait, the leader cannot tell, and goes on. For any other silence it [now waits](bugs/K29-silent-witnesses.md). Waiting for ever would let a liar and one dead machine stop the cell.
 
 ## Executors took what they were given
 

@@ -13,9 +13,10 @@ func init() {
 		Use:   "admit",
 		Short: "Go on without a monitor that the others are waiting for",
 		Long: `Go on without a monitor that the others are waiting for. Status names it and its machine.
-A majority of the monitors must be running.
+A majority of the monitors must be running, and none of them demoted or refilling a lost disk.
+A leader that waits for executors to confirm its log goes on without them too.
 
-This is your word that none of those has had its disk lost, restored or rolled back.
+This is your word that none of those monitors has had its disk lost, restored or rolled back.
 If one has, writes that only it and the absent monitor held can be lost.`,
 		Args:              cobra.NoArgs,
 		ValidArgsFunction: cobra.NoFileCompletions,

@@ -3,7 +3,9 @@ package monitor_test
 import (
 	"bytes"
 	"crypto/sha256"
+	"strings"
 	"testing"
+	"time"
 
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
@@ -115,6 +117,30 @@ func TestNothingIsServedWhileTwoVariantsContradictLeaseTime(t *testing.T) {
 		c.run(3 * node.Second)
 		if !c.serves() || !leaseTimeMoves() || len(c.history.GetEjections()) > 0 {
 			t.Errorf("the cell is not as it was once the seats %v stop; it ejected %v", seats, c.history.GetEjections())
+		}
+	}
+}
+
+// Two disks may have been rolled back, and those who are silent may hold the rounds that they lost.
+func TestALeaderWaitsForSilentWitnessesUntilAnOperatorsWord(t *testing.T) {
+	for _, silent := range [][]string{{"a1", "b1"}, {"a2", "b2"}} {
+		c := newCell(t)
+		for _, id := range silent {
+			c.executor(id).head = nil
+		}
+		for _, m := range c.monitors {
+			m.env = m.env.AfterPowerCut()
+		}
+		c.layout.AdmitAfter = time.Second
+		c.openMonitors()
+		c.run(15 * node.Second)
+		if c.serves() || !strings.Contains(strings.Join(c.view.Alarms, ""), "`ledgerline admit`") {
+			t.Fatalf("the cell does not wait for %v, or does not say so: %q", silent, c.view.Alarms)
+		}
+		c.tellLeader(&wire.Message{Body: &wire.Message_Command{Command: &wire.Command{Kind: wire.Command_ADMIT}}})
+		c.run(node.Second)
+		if !c.serves() {
+			t.Errorf("the cell does not go on without %v", silent)
 		}
 	}
 }

@@ -105,7 +105,7 @@ func newLeader(m *Monitor) *leader {
 	l.control = control.New(m.cell, m.state, m.census, func() uint64 { return node.Draw(m.env) })
 	l.judge = l.control.Judge
 	l.rules = firstRules(m.state)
-	l.check = logcheck.New(m.cell, node.Draw(m.env))
+	l.check = logcheck.New(m.cell, m.env.Self().ID, node.Draw(m.env))
 	l.check.HearMonitor(m.env.Self().ID, m.proof.Proven())
 	l.askForHeads()
 	l.gate = admission.NewGate(m.cell.RatedLoad)

@@ -208,7 +208,7 @@ func (m *Monitor) Receive(from *node.Peer, message *wire.Message) {
 		}
 	case *wire.Message_Command:
 		if body.Command.Kind == wire.Command_ADMIT {
-			m.conclude(from.ID, body.Command, m.joiner.waive())
+			m.conclude(from.ID, body.Command, m.waive())
 			return
 		}
 		if m.leader == nil {
@@ -218,6 +218,15 @@ func (m *Monitor) Receive(from *node.Peer, message *wire.Message) {
 	if m.leader != nil {
 		m.leader.receive(from, message)
 	}
+}
+
+// waive takes an operator's word to go on without those that this monitor waits for.
+func (m *Monitor) waive() error {
+	if m.leader != nil && m.leader.check.Waive() {
+		m.env.Log().Warn("going on without the executors that have not confirmed the log")
+		return nil
+	}
+	return m.joiner.waive()
 }
 
 func (m *Monitor) reading(serial uint64) *wire.Reading {

@@ -75,6 +75,8 @@ const ImportedCheckpoint = 1_000_000
 type Member struct {
 	ID      string
 	Variant string
+	// Machine is where the layout had it when this node started.
+	Machine string
 }
 
 // Actor is a node's logic. Its methods are called one at a time, and never block.

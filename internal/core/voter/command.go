@@ -33,7 +33,7 @@ func (v *Voter) Command(order *wire.Command, done func(error)) {
 	}
 }
 
-// addressees returns the leader, or for an admission the monitors that say that they have none.
+// addressees returns the leader, or for an admission without one the monitors that say that they have none.
 func (v *Voter) addressees(kind wire.Command_Kind) (monitors []string, err error) {
 	if kind != wire.Command_ADMIT {
 		if v.leader == "" {
@@ -41,8 +41,8 @@ func (v *Voter) addressees(kind wire.Command_Kind) (monitors []string, err error
 		}
 		return []string{v.leader}, nil
 	}
-	if _, _, fresh := v.View(); fresh {
-		return nil, errors.New("the cell has a leader")
+	if view, _, fresh := v.View(); fresh {
+		return []string{view.Leader}, nil // it may be waiting for executors
 	}
 	for _, a := range v.standingAlarms() {
 		monitors = append(monitors, a.monitor)

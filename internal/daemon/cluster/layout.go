@@ -132,7 +132,7 @@ func (c *Cell) Describe() node.Cell {
 		case node.Gateway:
 			described.Gateways = append(described.Gateways, n.ID)
 		case node.Executor:
-			described.Executors = append(described.Executors, node.Member{ID: n.ID, Variant: n.Variant})
+			described.Executors = append(described.Executors, node.Member{ID: n.ID, Variant: n.Variant, Machine: n.Machine})
 		}
 	}
 	return described

@@ -75,8 +75,11 @@ func (w *world) build() {
 		m.warden = w.addSite(node.Warden, i, "", m)
 	}
 	place := func(i int) *machine { return w.machines[i%len(w.machines)] }
+	w.cell.MonitorMachines = map[string]string{}
 	for i := range w.monitors {
-		w.cell.Monitors = append(w.cell.Monitors, w.addSite(node.Monitor, i, "", place(i)).ID)
+		s := w.addSite(node.Monitor, i, "", place(i))
+		w.cell.Monitors = append(w.cell.Monitors, s.ID)
+		w.cell.MonitorMachines[s.ID] = s.machine.warden.ID
 	}
 	for i := range gateways {
 		w.cell.Gateways = append(w.cell.Gateways, w.addSite(node.Gateway, i, "", place(i)).ID)
@@ -89,7 +92,7 @@ func (w *world) build() {
 	for i := range executorCount {
 		s := w.addSite(node.Executor, i, variants[i%len(variants)], placeExecutor(i))
 		s.cramped = (w.seed+uint64(i))%crampedOdds == 0
-		w.cell.Executors = append(w.cell.Executors, node.Member{ID: s.ID, Variant: s.Variant})
+		w.cell.Executors = append(w.cell.Executors, node.Member{ID: s.ID, Variant: s.Variant, Machine: s.machine.warden.ID})
 	}
 	w.note("", "%d machines, executors %v, rotation every %v, ranges of %d bytes, pace %v %v %v", len(w.machines),
 		w.cell.Executors, w.cell.RotateEvery, w.cell.RangeBytes, w.pace.message, w.pace.job, w.pace.sync)

@@ -19,8 +19,9 @@ import (
 )
 
 // A confirmed round is in the journals of two seats, of different variants. The
-// fewer answers rule such a pair out, the longer a leader waits for more. It does
-// not wait for ever, or one dead machine and a silent liar would stop the cell.
+// fewer answers rule such a pair out, the longer a leader waits for more. It
+// gives up only on a silence that one dead machine and a liar explain, since those
+// must not stop the cell. For any other it waits for ever, or for an operator.
 const (
 	// seatsTicks is the wait once two of the log's seats have confirmed it. A lost
 	// round may have replaced those seats, and their successors need time to link.
@@ -42,6 +43,8 @@ type Log interface {
 // Check is one leader's comparison. It is a state machine without I/O.
 type Check struct {
 	cell *node.Cell
+	// machine is the leader's own, which is not dead.
+	machine string
 	// nonce keeps out answers that were given before this leader's election.
 	nonce uint64
 	ticks node.Ticks
@@ -69,8 +72,11 @@ const (
 )
 
 // New returns a check that has heard nothing. The nonce must be random.
-func New(cell *node.Cell, nonce uint64) *Check {
-	return &Check{cell: cell, nonce: nonce, verdicts: map[string]verdict{}, answered: map[string]bool{}, proven: map[string]bool{}}
+func New(cell *node.Cell, leader string, nonce uint64) *Check {
+	return &Check{
+		cell: cell, machine: cell.MonitorMachines[leader], nonce: nonce,
+		verdicts: map[string]verdict{}, answered: map[string]bool{}, proven: map[string]bool{},
+	}
 }
 
 // Request is what every executor must be sent, again and again.
@@ -134,7 +140,34 @@ func (c *Check) Tick(seats []*wire.Seat) {
 	if c.variants(confirms) >= 2 {
 		c.ticks++
 	}
-	c.waited = c.ticks >= anyTicks || c.ticks >= seatsTicks && confirming >= 2
+	due := c.ticks >= anyTicks || c.ticks >= seatsTicks && confirming >= 2
+	c.waited = due && c.explained()
+}
+
+// explained reports whether all who have not confirmed the log are of one variant, or on one other machine.
+func (c *Check) explained() bool {
+	doubters := slices.DeleteFunc(slices.Clone(c.cell.Executors), func(e node.Member) bool { return c.verdicts[e.ID] == confirms })
+	for _, dead := range doubters {
+		rest := slices.DeleteFunc(slices.Clone(doubters), func(e node.Member) bool { return e.Machine == dead.Machine && e.Machine != c.machine })
+		if !slices.ContainsFunc(rest, func(e node.Member) bool { return e.Variant != rest[0].Variant }) {
+			return true
+		}
+	}
+	return false
+}
+
+// Waive ends the wait on an operator's word that at most one monitor's disk was lost or rolled
+// back. It reports whether it did, which it does only once waiting longer would not.
+func (c *Check) Waive() bool {
+	if !c.stuck() {
+		return false
+	}
+	c.waited = true
+	return true
+}
+
+func (c *Check) stuck() bool {
+	return !c.waited && !c.refuted && c.ticks >= seatsTicks && !c.explained()
 }
 
 // Alarm says why the check has not passed, and what to do.
@@ -143,8 +176,11 @@ func (c *Check) Alarm(lastRound uint64) string {
 		return fmt.Sprintf("the monitors' log, which ends at round %d, is stale: %s hold rounds that it lacks. "+
 			"Requests are refused and nothing is deleted. Stop the cell and run `ledgerline recover`", lastRound, c.list(claims, proves))
 	}
-	return fmt.Sprintf("most monitors have restarted, so their log is being compared with the executors' rounds: waiting for %s",
-		c.list(silent, claims))
+	alarm := "most monitors have restarted, so their log is being compared with the executors' rounds: waiting for " + c.list(silent, claims)
+	if c.stuck() {
+		alarm += ". If at most one monitor's disk was lost or rolled back, `ledgerline admit` goes on without them"
+	}
+	return alarm
 }
 
 // variants counts those that have an executor with one of some verdicts.

@@ -37,11 +37,12 @@ var (
 )
 
 func newCheck() *Check {
-	cell := &node.Cell{Monitors: []string{"m1", "m2", "m3"}}
-	for _, id := range strings.Fields("a1 b1 c1 a2 b2 c2") {
-		cell.Executors = append(cell.Executors, node.Member{ID: id, Variant: id[:1]})
+	cell := &node.Cell{Monitors: []string{"m1", "m2", "m3"}, MonitorMachines: map[string]string{"m1": "x"}}
+	machines := strings.Fields("x y z z x y")
+	for i, id := range strings.Fields("a1 b1 c1 a2 b2 c2") {
+		cell.Executors = append(cell.Executors, node.Member{ID: id, Variant: id[:1], Machine: machines[i]})
 	}
-	return New(cell, nonce)
+	return New(cell, "m1", nonce)
 }
 
 func hear(c *Check, executors string, head *wire.Head) {
@@ -66,16 +67,18 @@ func TestHowLongALeaderWaits(t *testing.T) {
 		heads heads
 		want  node.Ticks
 	}{
-		"all confirm":                      {heads{"a1 b1": current, "c1 a2": behind, "b2 c2": old}, 0},
-		"one variant is silent":            {heads{"a1 a2 b1 b2": current}, 0},
-		"one variant claims more":          {heads{"a1 a2 b1 b2": current, "c1 c2": ahead}, 0},
-		"a machine is away":                {heads{"a1 b1 b2 c2": current}, seatsTicks},
-		"a machine is away, beside a liar": {heads{"a1 a2 c2": current, "b1 b2": ahead}, anyTicks},
-		"only one variant answers":         {heads{"a1 a2": current}, never},
-		"the answers are to another":       {heads{"a1 b1 c1 a2 b2 c2": earlier}, never},
-		"two variants are ahead":           {heads{"a1 b1": ahead, "c1 a2 b2 c2": current}, never},
-		"one executor has a signed round":  {heads{"a1": signed, "b1 c1 a2 b2 c2": current}, never},
-		"two standbys are on a fork":       {heads{"a1 b1 c1 c2": current, "a2 b2": forked}, never},
+		"all confirm":                                  {heads{"a1 b1": current, "c1 a2": behind, "b2 c2": old}, 0},
+		"one variant is silent":                        {heads{"a1 a2 b1 b2": current}, 0},
+		"one variant claims more":                      {heads{"a1 a2 b1 b2": current, "c1 c2": ahead}, 0},
+		"a machine is away":                            {heads{"a1 b1 b2 c2": current}, seatsTicks},
+		"a machine is away, beside a liar":             {heads{"a1 a2 c2": current, "b1 b2": ahead}, anyTicks},
+		"two machines are away":                        {heads{"a1 b2": current}, never},
+		"three variants are silent, on three machines": {heads{"a1 b1 c1": current}, never},
+		"only one variant answers":                     {heads{"a1 a2": current}, never},
+		"the answers are to another":                   {heads{"a1 b1 c1 a2 b2 c2": earlier}, never},
+		"two variants are ahead":                       {heads{"a1 b1": ahead, "c1 a2 b2 c2": current}, never},
+		"one executor has a signed round":              {heads{"a1": signed, "b1 c1 a2 b2 c2": current}, never},
+		"two standbys are on a fork":                   {heads{"a1 b1 c1 c2": current, "a2 b2": forked}, never},
 	} {
 		check := newCheck()
 		for executors, head := range c.heads {

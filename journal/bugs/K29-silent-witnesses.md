@@ -1,0 +1,31 @@
+# K29: a stale log was served when its witnesses stayed away
+
+## How it showed
+
+By reading. With two monitors' disks rolled back, the leader compared its log with the executors' rounds, and went on after one second
+or ten, whoever was still silent. If those held the lost rounds, clients got stale answers.
+
+## Cause
+
+The wait had an end so that a liar and one dead machine could not stop the cell. But it also ended for silences that those two do not explain.
+
+## Fix
+
+The wait ends by itself only if all who have not confirmed the log are of one variant, or on one machine other than the leader's. Otherwise
+the leader refuses requests and names them, until they answer or an operator runs `ledgerline admit`. `admit_after` does not end this wait.
+
+## Cost
+
+Availability. After most monitors have restarted without their wardens' word, a cell with more executors down than that waits for them or for an
+operator. On one machine, that is two executors of different variants. A monitor goes by the layout with which it started.
+
+## What remains
+
+- Two disks rolled back, with every witness lying or on the one machine that is away. To the leader that is the same, message for message, as a power cut
+  after which one machine does not boot, through which the cell has promised to serve.
+- A machine whose memory is rolled back with its disk deceives its warden, and counts as one that has forgotten nothing.
+- An executor that contradicted the log forgets so if it restarts late. That was not worked on.
+
+## Test
+
+`monitor.TestALeaderWaitsForSilentWitnessesUntilAnOperatorsWord`, and two rows of `logcheck.TestHowLongALeaderWaits`.
