@@ -11,9 +11,11 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"ledgerline/client"
 	"ledgerline/internal/daemon/cluster"
+	"ledgerline/internal/daemon/pki"
 	"ledgerline/internal/lab/cell"
 	"ledgerline/internal/lab/celltest"
 	"ledgerline/internal/lab/drill"
@@ -303,4 +305,56 @@ func TestACellIsAddedAndOutlivesTheFirst(t *testing.T) {
 		t.Fatalf("without the first cell: %v: %s", err, printed)
 	}
 	f.do(meta.Request{Op: meta.OpStat, Path: "/new/x/y"})
+}
+
+// The machine keeps its name, as in a recovery, but the old one boots again with its folder and its disk.
+func TestAMachineThatGotANewHostIsNoLongerAMember(t *testing.T) {
+	f := startFleet(t, "", "a", "b", "c")
+	f.load()
+	f.lose("c")
+	f.must(os.CopyFS(f.path("deployment", "machines", "old"), os.DirFS(f.path("deployment", "machines", "c"))))
+	f.must(os.Rename(f.path("data", "c"), f.path("data", "old")))
+	f.rehost("c", 1)
+	f.deploy()
+	f.boot("c")
+	f.awaitSeatsApart()
+
+	f.boot("old")
+	for end := time.Now().Add(2 * lateness); time.Now().Before(end); time.Sleep(lateness / 20) {
+		for _, n := range f.Status().Nodes {
+			if strings.HasPrefix(n.Dir, f.path("data", "old")) {
+				t.Fatalf("%s is the old machine's", n.ID)
+			}
+		}
+	}
+	f.lose("a")
+	f.serve()
+	f.lose("old")
+	f.boot("a")
+}
+
+// Its nodes begin a new generation, on the folders that they have.
+func TestAMachineIsGivenANewAddress(t *testing.T) {
+	f := startFleet(t, "", "a", "b", "c")
+	f.load()
+	f.rehost("b", 1)
+	f.rehost("c", 2)
+	printed, err := f.tryDeploy()
+	if err == nil || !strings.Contains(printed, "one machine at a time") {
+		t.Fatalf("deploy replaced two monitors of three at once (%v):\n%s", err, printed)
+	}
+	f.list("b", "")
+	f.deploy()
+	f.await("the machine's nodes to begin a new generation", func(s cell.Status) bool {
+		return !slices.ContainsFunc(s.Nodes, func(n cell.Node) bool { return n.Machine == "c" && n.Incarnation < pki.Generation })
+	})
+	f.awaitSeatsApart()
+	f.lose("a")
+	f.serve()
+	f.boot("a")
+}
+
+// rehost gives a machine an address that no name has.
+func (f *fleet) rehost(name string, number int) {
+	f.machines[name] = fmt.Sprintf("[[machines]]\nname = %q\nhost = \"%s%d\"\ncores = 8\n", name, f.network, number)
 }

@@ -204,6 +204,9 @@ func TestNoWordLetsADemotedMonitorTakeAnothersPlace(t *testing.T) {
 	second := r.switchOff(cell.Kill, monitors[0])
 	r.heal(first...)
 	r.awaitWaiting(2, monitors[0].Machine, "a demoted monitor cannot stand in")
+	if status := r.Status(); hasAlarm(status, "lost disk") {
+		t.Errorf("no disk was lost, but the alarms are %q", status.Alarms)
+	}
 	printed, err := r.tryAdmit()
 	if err == nil {
 		t.Errorf("the monitors took the command: %s", printed)
@@ -211,16 +214,6 @@ func TestNoWordLetsADemotedMonitorTakeAnothersPlace(t *testing.T) {
 	r.expectNoLeader()
 	r.heal(second...)
 	r.serve()
-}
-
-// The monitor that stays up last heard its peers when their logs were empty.
-func TestTheSettingAdmitsMonitorsInACellsFirstLife(t *testing.T) {
-	r := start(t, setup{machines: 3, settings: `admit_after = "2s"`})
-	monitors := r.monitors()
-	off := r.switchOff(cell.Kill, monitors[:2]...)
-	r.heal(off[1])
-	r.serve()
-	r.heal(off[0])
 }
 
 // The leader is gone for good before anybody is demoted, so only the wardens can admit the others.

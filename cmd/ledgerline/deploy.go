@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"text/tabwriter"
@@ -70,12 +72,19 @@ func (o *deployOptions) run(command *cobra.Command, path string) error {
 	if o.dryRun {
 		return nil
 	}
-	if len(moves) > 0 {
-		if err := o.checkAffordable(command.Context(), running, moves); err != nil {
-			return o.writeWithoutMoves(command, plan, running, err)
-		}
+	if running != nil {
+		err = o.checkMajorities(running, layout)
 	}
-	return folder.Write(layout)
+	if err == nil && len(moves) > 0 {
+		err = o.checkAffordable(command.Context(), running, moves)
+	}
+	switch {
+	case err == nil:
+		return folder.Write(layout)
+	case len(moves) == 0:
+		return err
+	}
+	return o.writeWithoutMoves(command, plan, running, err)
 }
 
 // writeWithoutMoves writes what a node that is not ready may be waiting for: a corrected host,
@@ -83,6 +92,9 @@ func (o *deployOptions) run(command *cobra.Command, path string) error {
 func (o *deployOptions) writeWithoutMoves(command *cobra.Command, plan *cluster.Plan, running *cluster.Layout, obstacle error) error {
 	folder := deploy.Folder(o.dir)
 	layout, err := plan.Standstill(running)
+	if err == nil {
+		err = o.checkMajorities(running, layout)
+	}
 	sameNodes := func(a, b cluster.Cell) bool { return slices.Equal(a.Nodes, b.Nodes) }
 	if err != nil || slices.EqualFunc(layout.Cells, running.Cells, sameNodes) {
 		if folder.IsWritten(running) {
@@ -97,6 +109,22 @@ func (o *deployOptions) writeWithoutMoves(command *cobra.Command, plan *cluster.
 	fmt.Fprintln(command.OutOrStdout(), "The folders were written without those moves, which cannot be afforded yet. Copy them, and run this again.")
 	return nil
 }
+
+// checkMajorities refuses to replace more of a cell's monitors than the rest can record, unless it is to get a new log.
+func (o *deployOptions) checkMajorities(running, layout *cluster.Layout) error {
+	for i := range running.Cells {
+		cell := &layout.Cells[i]
+		_, err := os.Stat(recoveredPath(o.dir, cell.Name))
+		if err != nil && !cell.KeepsAMajority(&running.Cells[i]) {
+			return fmt.Errorf("nothing was written, because too many monitors of %s would get a new host at once: change one machine at a time while "+
+				"the cell is healthy, or run `ledgerline recover` first (for a cluster that has never run, use a new --dir)", cell.Name)
+		}
+	}
+	return nil
+}
+
+// recoveredPath is where `ledgerline recover` leaves a cell's new log.
+func recoveredPath(dir, cell string) string { return filepath.Join(dir, cell+".recovered") }
 
 // checkAffordable refuses to move a cell's nodes while it lacks any of the others.
 func (o *deployOptions) checkAffordable(ctx context.Context, running *cluster.Layout, moves []cluster.Move) error {

@@ -97,7 +97,7 @@ func (o *recoverOptions) run(out *printer, files []string) error {
 	if log == nil {
 		return err
 	}
-	path := filepath.Join(o.dir, cell.Name+".recovered")
+	path := recoveredPath(o.dir, cell.Name)
 	err = log.Write(path)
 	if err != nil {
 		return err

@@ -36,5 +36,5 @@ What no monitor can see remains the operator's to vouch for: a disk that was rol
 ## Test
 
 `sim.TestALostDiskAfterAnAdmissionLosesNoWrite`, `sim.TestAMonitorThatIsStillRefillingTakesNobodysWord`,
-`monitor.TestAnOperatorAdmitsAMonitorThatLostItsDiskOnlyOnceItHasCaughtUp`, `TestNoWordLetsADemotedMonitorTakeAnothersPlace` and
-`TestTheSettingAdmitsMonitorsInACellsFirstLife`. The model check has the operator's word as a move, in the models named `admitting`.
+`monitor.TestAnOperatorAdmitsAMonitorThatLostItsDiskOnlyOnceItHasCaughtUp` and `TestNoWordLetsADemotedMonitorTakeAnothersPlace`.
+ The model check has the operator's word as a move, in the models named `admitting`.

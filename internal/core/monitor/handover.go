@@ -41,13 +41,13 @@ func (m *Monitor) fitnessAlarms() (alarms []string) {
 // keepsUp reports whether a leader's follower counts, and lacks few of its entries.
 func (r *replica) keepsUp(follower rejoin.ID) bool {
 	matched := r.matched(follower)
-	return follower != r.roster().Demoted() && matched > 0 && matched+maxFollowerLag >= r.m.applied.Index
+	return r.counts(follower) && matched > 0 && matched+maxFollowerLag >= r.m.applied.Index
 }
 
-// handOver passes the lead to a follower, unless that one is demoted. It needs nothing of this monitor's disk.
+// handOver passes the lead to a follower, if that one counts. It needs nothing of this monitor's disk.
 func (r *replica) handOver(follower string) {
 	id := r.m.idOf(follower)
-	if id != r.roster().Demoted() {
+	if r.counts(id) {
 		r.raft.TransferLeader(uint64(id))
 	}
 }

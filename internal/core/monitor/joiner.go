@@ -70,7 +70,7 @@ func newJoiner(m *Monitor, note Note) *joiner {
 	monitors := len(m.cell.Monitors)
 	return &joiner{
 		m: m, note: note, life: rejoin.Nonce(node.Draw(m.env) | 1),
-		gate: rejoin.NewGate(m.self(), monitors), starts: rejoin.NewStarts(monitors),
+		gate: rejoin.NewGate(m.self(), generationOf(m.env.Self()), monitors), starts: rejoin.NewStarts(monitors),
 	}
 }
 
@@ -277,6 +277,18 @@ func (j *joiner) present() *rejoin.Gate {
 	return &gate
 }
 
+// outsiders returns the peers for which a copy answers that is not a member.
+func (j *joiner) outsiders() (peers []rejoin.ID) {
+	gate := j.present()
+	for _, name := range j.m.peers() {
+		peer := j.m.idOf(name)
+		if gate.Heard(peer) && !gate.Member(peer, j.m.replica.standing()) {
+			peers = append(peers, peer)
+		}
+	}
+	return peers
+}
+
 // waits reports whether the gate keeps this monitor from electing a leader.
 func (j *joiner) waits() bool {
 	return !j.gate.Admitted() || !j.gate.MayStand(j.m.replica.folder.Last)
@@ -306,15 +318,21 @@ func (j *joiner) waive() error {
 // obstacle tells an operator why this monitor has no leader, and what to do.
 func (j *joiner) obstacle() string {
 	self := j.m.describe(j.m.self())
-	missing := j.m.describe(j.missing()...)
 	own := j.m.replica.standing()
+	outsiders := j.outsiders()
+	missing := j.m.describe(append(j.missing(), outsiders...)...)
 	hindrance := j.present().Hindrance(own)
 	switch {
 	case j.m.replica.contradiction != "":
 		return fmt.Sprintf("%s stays out and keeps its log, which contradicts the leader's (%s): see `ledgerline recover`", self, j.m.replica.contradiction)
-	case missing == "" && j.gate.Bereft(own):
+	case j.missing() == nil && j.gate.Bereft(own):
 		return self + " and every other monitor have empty logs, but the cell has begun before: mount their data folders, " +
 			"or run `ledgerline recover` if those are lost. If the cell is new, let each warden write in its machine's folder"
+	case j.missing() == nil && !j.present().Member(j.m.self(), own):
+		return self + " has moved or been replaced, and counts only once a majority of the others has recorded it as the monitor"
+	case hindrance == rejoin.Minority && outsiders != nil:
+		return fmt.Sprintf("%s hears no majority of the monitors, and waits for %s: one that has moved counts only once a majority without it "+
+			"has recorded that, and if none can return, run `ledgerline recover`", self, missing)
 	case hindrance == rejoin.Minority:
 		return fmt.Sprintf("%s hears no majority of the monitors, and waits for %s", self, missing)
 	case missing == "" && !j.gate.Admitted() && !j.gate.Repeats(own):

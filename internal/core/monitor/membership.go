@@ -10,6 +10,7 @@ import (
 	"ledgerline/internal/core/monitor/rejoin"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
+	"ledgerline/internal/daemon/pki"
 )
 
 const (
@@ -36,15 +37,37 @@ func changeIn(entry *raftpb.Entry) (rejoin.Change, error) {
 	if step < 0 {
 		return rejoin.Change{}, fmt.Errorf("%w: a change of membership of type %v", node.ErrForeign, change.GetType())
 	}
-	return rejoin.Change{Step: rejoin.Step(step), Monitor: rejoin.ID(change.GetNodeId())}, nil
+	rest := new(wire.Membership)
+	err := proto.Unmarshal(change.Context, rest)
+	rest.Step = wire.Membership_Step(step)
+	rest.Monitor = uint32(change.GetNodeId())
+	return decodeChange(rest), err
+}
+
+// entryFor is the inverse of changeIn.
+func entryFor(change rejoin.Change) (*raftpb.ConfChange, error) {
+	rest, err := proto.Marshal(encodeChange(rejoin.Change{Succeeded: change.Succeeded, Generations: change.Generations}))
+	return &raftpb.ConfChange{Type: changeTypes[change.Step].Enum(), NodeId: new(uint64(change.Monitor)), Context: rest}, err
+}
+
+func generationOf(monitor *node.Peer) rejoin.Generation {
+	return rejoin.Generation(monitor.Incarnation / pki.Generation)
 }
 
 func encodeChange(change rejoin.Change) *wire.Membership {
-	return &wire.Membership{Step: wire.Membership_Step(change.Step), Monitor: uint32(change.Monitor)}
+	encoded := &wire.Membership{Step: wire.Membership_Step(change.Step), Monitor: uint32(change.Monitor), Succeeded: uint32(change.Succeeded)}
+	for _, generation := range change.Generations {
+		encoded.Generations = append(encoded.Generations, uint32(generation))
+	}
+	return encoded
 }
 
 func decodeChange(change *wire.Membership) rejoin.Change {
-	return rejoin.Change{Step: rejoin.Step(change.GetStep()), Monitor: rejoin.ID(change.GetMonitor())}
+	decoded := rejoin.Change{Step: rejoin.Step(change.GetStep()), Monitor: rejoin.ID(change.GetMonitor()), Succeeded: rejoin.ID(change.GetSucceeded())}
+	for id := range min(len(change.GetGenerations()), len(decoded.Generations)) {
+		decoded.Generations[id] = rejoin.Generation(change.Generations[id])
+	}
+	return decoded
 }
 
 // tail follows Raft's log as Raft hands it over to be saved, which is before any of it is
@@ -118,23 +141,47 @@ func encodePosition(p rejoin.Position) *wire.Position {
 
 func (r *replica) roster() rejoin.Roster { return r.tail.roster(r.m.applied.Index) }
 
-// demoted returns the monitor that does not count now, if there is one.
-func (r *replica) demoted() rejoin.ID { return r.roster().Demoted() }
+// counts reports whether a peer is neither demoted, nor another copy than the log names.
+func (r *replica) counts(peer rejoin.ID) bool { return r.m.joiner.gate.Counts(peer, r.roster()) }
 
-// changeMembership has a leader demote a follower that is away, and promote it when it is back.
+// meet reports whether a copy of a peer is the latest that is known. Nothing from another is heeded.
+func (r *replica) meet(peer *node.Peer) bool {
+	id := r.m.idOf(peer.ID)
+	generation := generationOf(peer)
+	if generation < decodeChange(r.m.state.Membership).Generations[id] {
+		return false
+	}
+	current, succeeds := r.m.joiner.gate.Meet(id, generation)
+	if succeeds && r.acknowledgedBy(id).Index > 0 {
+		r.startOver(id)
+	}
+	return current
+}
+
+// changeMembership has a leader demote a follower that is away, promote it when it is back,
+// and put a follower that has moved in the place of its old copy.
 func (r *replica) changeMembership() {
 	if r.m.leader == nil {
 		return
 	}
-	change, due := r.roster().Next(len(r.m.cell.Monitors), r.absentee())
+	change, due := r.roster().Next(len(r.m.cell.Monitors), r.absentee(), r.m.joiner.gate.Met())
 	if !due {
 		return
 	}
-	err := r.raft.ProposeConfChange(&raftpb.ConfChange{Type: changeTypes[change.Step].Enum(), NodeId: new(uint64(change.Monitor))})
+	entry, err := entryFor(change)
+	if err != nil {
+		r.m.env.Fail(err)
+		return
+	}
+	err = r.raft.ProposeConfChange(entry)
 	if err != nil {
 		return // the lead is being handed over
 	}
-	r.m.env.Log().Info("changing the membership", "step", encodeChange(change).Step, "monitor", r.m.nameOf(change.Monitor))
+	if change.Succeeded != rejoin.Nobody {
+		r.m.env.Log().Info("recording a move", "monitor", r.m.nameOf(change.Succeeded), "generation", change.Generations[change.Succeeded])
+	} else {
+		r.m.env.Log().Info("changing the membership", "step", encodeChange(change).Step, "monitor", r.m.nameOf(change.Monitor))
+	}
 	r.run()
 }
 

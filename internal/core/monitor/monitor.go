@@ -181,6 +181,9 @@ func (m *Monitor) logControl(c *wire.Control) {
 
 // Receive implements node.Actor.
 func (m *Monitor) Receive(from *node.Peer, message *wire.Message) {
+	if from.Kind == node.Monitor && !m.replica.meet(from) {
+		return
+	}
 	switch body := message.Body.(type) {
 	case *wire.Message_Raft:
 		m.joiner.told(m.idOf(from.ID), message.Lives)
@@ -258,6 +261,9 @@ func (m *Monitor) conclude(gateway string, command *wire.Command, err error) {
 
 // Link implements node.Actor.
 func (m *Monitor) Link(peer *node.Peer, up bool) {
+	if peer.Kind == node.Monitor && up {
+		m.replica.meet(peer) // before anything is sent to it
+	}
 	m.census.Link(peer, up)
 	switch {
 	case peer.Kind == node.Warden && !slices.Contains(m.wardens, peer.ID):

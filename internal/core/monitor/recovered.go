@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"ledgerline/internal/core/monitor/raftlog"
+	"ledgerline/internal/core/monitor/rejoin"
 	"ledgerline/internal/core/monitor/state"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
@@ -22,12 +23,22 @@ const indexesPerMilli = 1000
 // Its term and its indexes come from the time of the recovery, and so are above those
 // of every earlier log. A monitor that returns with one can win no vote against
 // this log, matches none of its entries, and is sent its snapshot.
+//
+// It names the generations of the layout, so that a machine that was replaced is no member. They add
+// to the term: a machine with an earlier layout gets an older log, and not another at the same place.
 func WriteRecovered(fs disk.FS, cell *node.Cell, first *wire.State, rounds [][]byte) error {
+	term := first.RecoveredAt
+	var roster rejoin.Change
+	for i, id := range cell.Monitors {
+		roster.Generations[i+1] = rejoin.Generation(cell.MonitorMoves[id])
+		term += cell.MonitorMoves[id]
+	}
+	first = proto.CloneOf(first)
+	first.Membership = encodeChange(roster)
 	encoded, err := proto.Marshal(first)
 	if err != nil {
 		return err
 	}
-	term := first.RecoveredAt
 	index := term * indexesPerMilli
 	snapshot := &raftpb.Snapshot{
 		Data:     encoded,

@@ -167,7 +167,7 @@ func (r *replica) receive(from rejoin.ID, data []byte) {
 			r.campaignAt = max(r.campaignAt, r.silence+r.backoff())
 		}
 	case raftpb.MsgTimeoutNow:
-		if !gate.Fit(r.folder.Last) {
+		if !gate.Fit(r.folder.Last) || !gate.Listed(r.roster()) {
 			return
 		}
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
@@ -179,7 +179,7 @@ func (r *replica) receive(from rejoin.ID, data []byte) {
 			r.unanswered[from] = 0
 		}
 	}
-	if raft.IsResponseMsg(message.GetType()) && from == r.demoted() {
+	if raft.IsResponseMsg(message.GetType()) && !r.counts(from) {
 		return
 	}
 	r.step(message)
@@ -263,7 +263,7 @@ func (r *replica) tick() {
 		r.campaignAt = max(r.campaignAt, r.silence+r.precedence())
 		_ = r.raft.ForgetLeader() // now its peer's pre-vote may be granted
 	}
-	if r.silence > silenceTicks && r.silence >= r.campaignAt && r.m.joiner.gate.MayStand(r.folder.Last) {
+	if r.silence > silenceTicks && r.silence >= r.campaignAt && r.m.joiner.gate.MayStand(r.folder.Last) && r.m.joiner.gate.Listed(r.roster()) {
 		_ = r.raft.Campaign()
 		r.campaigns++
 		r.campaignAt = r.silence + r.backoff()
@@ -292,7 +292,7 @@ func (r *replica) backoff() node.Ticks {
 func (r *replica) run() {
 	for r.raft != nil && r.raft.HasReady() {
 		ready := r.raft.Ready()
-		// A demotion must hold before any message that goes with it is sent.
+		// A demotion or a succession must hold before any message that goes with it is sent.
 		if err := r.tail.follow(ready.Snapshot, ready.Entries); err != nil {
 			r.m.env.Fail(err)
 			return
@@ -341,13 +341,13 @@ func (r *replica) route(messages ...*raftpb.Message) {
 	}
 }
 
-// withheld picks out the entries for a demoted monitor. Those of a term that has just
+// withheld picks out the entries for a monitor that does not count. Those of a term that has just
 // ended go too, since the log that they were taken from may have demoted another.
 func (r *replica) withheld(message *raftpb.Message) bool {
 	if message.GetType() != raftpb.MsgApp && message.GetType() != raftpb.MsgSnap {
 		return false
 	}
-	return rejoin.ID(message.GetTo()) == r.demoted() || message.GetTerm() != r.term()
+	return !r.counts(rejoin.ID(message.GetTo())) || message.GetTerm() != r.term()
 }
 
 // needless picks out most of the appends that only announce a commit. They are half

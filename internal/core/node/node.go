@@ -44,8 +44,10 @@ type Cell struct {
 	Monitors  []string // three to five; the order fixes their Raft IDs
 	Gateways  []string
 	Executors []Member
-	// MonitorMachines names each monitor's machine, for alarms.
+	// MonitorMachines names each monitor's machine.
 	MonitorMachines map[string]string
+	// MonitorMoves has each monitor's generation, for a recovery. A monitor that runs goes by its log.
+	MonitorMoves map[string]uint64
 	// AdmitAfter is how long monitors without a leader wait for one that is absent,
 	// before they go on as if an operator had told them to. 0 is for ever.
 	AdmitAfter time.Duration

@@ -5115,7 +5115,10 @@ type Membership struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Step  Membership_Step        `protobuf:"varint,1,opt,name=step,proto3,enum=ledgerline.wire.Membership_Step" json:"step,omitempty"`
 	// Its Raft ID.
-	Monitor       uint32 `protobuf:"varint,2,opt,name=monitor,proto3" json:"monitor,omitempty"`
+	Monitor uint32 `protobuf:"varint,2,opt,name=monitor,proto3" json:"monitor,omitempty"`
+	// By Raft ID. Those that are left out are 0.
+	Generations   []uint32 `protobuf:"varint,3,rep,packed,name=generations,proto3" json:"generations,omitempty"`
+	Succeeded     uint32   `protobuf:"varint,4,opt,name=succeeded,proto3" json:"succeeded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5160,6 +5163,20 @@ func (x *Membership) GetStep() Membership_Step {
 func (x *Membership) GetMonitor() uint32 {
 	if x != nil {
 		return x.Monitor
+	}
+	return 0
+}
+
+func (x *Membership) GetGenerations() []uint32 {
+	if x != nil {
+		return x.Generations
+	}
+	return nil
+}
+
+func (x *Membership) GetSucceeded() uint32 {
+	if x != nil {
+		return x.Succeeded
 	}
 	return 0
 }
@@ -6698,11 +6715,13 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\brepeated\x18\x06 \x01(\bR\brepeated\x12\x14\n" +
 	"\x05blank\x18\a \x01(\bR\x05blank\x12\x18\n" +
 	"\apending\x18\b \x01(\bR\apending\x12\x1c\n" +
-	"\trefilling\x18\t \x01(\bR\trefilling\"\x8d\x01\n" +
+	"\trefilling\x18\t \x01(\bR\trefilling\"\xcd\x01\n" +
 	"\n" +
 	"Membership\x124\n" +
 	"\x04step\x18\x01 \x01(\x0e2 .ledgerline.wire.Membership.StepR\x04step\x12\x18\n" +
-	"\amonitor\x18\x02 \x01(\rR\amonitor\"/\n" +
+	"\amonitor\x18\x02 \x01(\rR\amonitor\x12 \n" +
+	"\vgenerations\x18\x03 \x03(\rR\vgenerations\x12\x1c\n" +
+	"\tsucceeded\x18\x04 \x01(\rR\tsucceeded\"/\n" +
 	"\x04Step\x12\r\n" +
 	"\tPROMOTION\x10\x00\x12\f\n" +
 	"\bDEMOTION\x10\x01\x12\n" +

@@ -76,7 +76,7 @@ type Node struct {
 	Kind    node.Kind `toml:"kind"`
 	Variant string    `toml:"variant,omitempty"`
 	Machine string    `toml:"machine"`
-	// Moves is how often the node has changed machines.
+	// Moves is how often the node has changed machines, or its machine has changed hosts.
 	Moves uint64 `toml:"moves,omitzero"`
 	// Links is for other nodes, and Clients, which only gateways have, for clients.
 	Links   string `toml:"links"`
@@ -124,11 +124,13 @@ func (c *Cell) Describe() node.Cell {
 	described.AdmitAfter = c.AdmitAfter
 	described.FirstLeaseMillis = c.FirstLeaseMillis
 	described.MonitorMachines = map[string]string{}
+	described.MonitorMoves = map[string]uint64{}
 	for _, n := range c.Nodes {
 		switch n.Kind {
 		case node.Monitor:
 			described.Monitors = append(described.Monitors, n.ID)
 			described.MonitorMachines[n.ID] = n.Machine
+			described.MonitorMoves[n.ID] = n.Moves
 		case node.Gateway:
 			described.Gateways = append(described.Gateways, n.ID)
 		case node.Executor:

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"net"
 	"slices"
 	"strconv"
 
@@ -34,6 +35,11 @@ func (p *placer) inherit(running *Layout) error {
 	}
 	for _, h := range p.Hosts {
 		for _, n := range p.layout.nodesOn(h.Name) {
+			// Nothing tells a new address from a new machine, beside which the old one may run again.
+			host, _, _ := net.SplitHostPort(n.Links)
+			if host != h.Address {
+				n.Moves++
+			}
 			n.listenAt(h.Address, portOf(n.Links))
 		}
 	}
@@ -66,6 +72,16 @@ func (p *Plan) Standstill(running *Layout) (*Layout, error) {
 	}
 	pl.layout.Cells = pl.layout.Cells[:len(running.Cells)]
 	return pl.layout, pl.layout.Check()
+}
+
+// KeepsAMajority reports whether enough of a running cell's monitors stay as they are to record the moves of the rest.
+func (c *Cell) KeepsAMajority(running *Cell) bool {
+	before := running.Describe().MonitorMoves
+	moved := 0
+	for id, moves := range c.Describe().MonitorMoves {
+		moved += count(moves != before[id])
+	}
+	return moved <= minority(len(before))
 }
 
 func (p *placer) host(name string) *Host {

@@ -9,6 +9,7 @@ import (
 	"ledgerline/internal/core/custody"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
+	"ledgerline/internal/daemon/pki"
 	"ledgerline/internal/fault"
 	"ledgerline/internal/lab/simdisk"
 )
@@ -40,6 +41,8 @@ type site struct {
 	// keys counts those that it has been given.
 	keys    int
 	running *process
+	// successor is the next generation of a monitor that moves. It has the same ID.
+	successor *site
 	// faults hold for every life, until the storm lifts them.
 	faults []fault.Setting
 	// reports are those that a warden has from the monitors.
@@ -96,6 +99,9 @@ func (w *world) build() {
 	}
 	w.note("", "%d machines, executors %v, rotation every %v, ranges of %d bytes, pace %v %v %v", len(w.machines),
 		w.cell.Executors, w.cell.RotateEvery, w.cell.RangeBytes, w.pace.message, w.pace.job, w.pace.sync)
+	if w.moves {
+		w.addSuccessor(w.byID[pick(w, w.cell.Monitors...)])
+	}
 	w.startNetwork()
 	for _, m := range w.machines {
 		w.boot(m)
@@ -113,6 +119,19 @@ func (w *world) addSite(kind node.Kind, i int, variant string, m *machine) *site
 		m.nodes = append(m.nodes, s)
 	}
 	return s
+}
+
+// addSuccessor readies a monitor's next copy, which stays down until its outage is ended. It gets a
+// machine of its own, since deploy never lets one machine hold a majority of a cell that has several.
+func (w *world) addSuccessor(old *site) {
+	m := new(machine)
+	m.warden = w.addSite(node.Warden, len(w.machines), "", m)
+	w.machines = append(w.machines, m)
+	s := w.addSite(node.Monitor, slices.Index(w.cell.Monitors, old.ID), "", m)
+	s.rekey(pki.Generation + 1)
+	s.outages++
+	old.successor = s
+	w.byID[old.ID] = old
 }
 
 // segmentBytes is small, so that every run reuses its logs' files many times.

@@ -64,6 +64,8 @@ func (w *world) startNetwork() {
 
 func dials(from, to *site) bool {
 	switch {
+	case from.ID == to.ID:
+		return false
 	case from.Kind == to.Kind:
 		return (to.Kind == node.Monitor || to.Kind == node.Executor) && from.index > to.index
 	case to.Kind == node.Gateway:
@@ -94,16 +96,28 @@ func (w *world) dial(from, to *site) {
 	if old := from.running.ends[to.index]; old != nil && !old.closed || w.oneIn(3) {
 		return
 	}
+	if from.running.copyOf(to) != to || to.running.copyOf(from) != from {
+		return
+	}
 	near, far := &end{owner: from.running, heardAt: w.now}, &end{owner: to.running, heardAt: w.now}
 	near.far, far.far = far, near
 	for _, e := range []*end{near, far} {
-		slot := &e.owner.ends[e.far.owner.site.index]
-		if old := *slot; old != nil {
-			e.owner.handle(old.close)
+		for _, old := range e.owner.ends {
+			if old != nil && old.far.owner.self.ID == e.far.owner.self.ID {
+				e.owner.handle(old.close)
+			}
 		}
-		*slot = e
+		e.owner.ends[e.far.owner.site.index] = e
 		e.expect(frame{opens: true})
 	}
+}
+
+// copyOf returns a node's successor once this life has linked with it. No layout bars the old copy before that.
+func (p *process) copyOf(s *site) *site {
+	if s.successor != nil && p.ends[s.successor.index] != nil {
+		return s.successor
+	}
+	return s
 }
 
 func (e *end) inward() *path { return e.owner.w.network.path(e.far.owner.site, e.owner.site) }

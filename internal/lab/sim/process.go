@@ -173,6 +173,7 @@ func (p *process) Send(to string, m *wire.Message) {
 	if p.dead || far == nil {
 		return
 	}
+	far = p.copyOf(far)
 	if p.site.garbling > 0 {
 		m = p.garble(m)
 	}

@@ -69,6 +69,8 @@ type world struct {
 	seed uint64
 	// deployed says that the run is one of RunMachines.
 	deployed bool
+	// moves says that one monitor has a successor.
+	moves    bool
 	monitors int
 	random   *rand.Rand
 	trace    io.Writer

@@ -29,6 +29,8 @@ type storm struct {
 	badDisks []*site
 	backups  map[*site]*simdisk.Disk
 	settings int
+	// wipesOnly says that a disk is only ever lost whole, so that an operator's word is true.
+	wipesOnly bool
 
 	// These are set in a deployment (machines.go). images are what the bad disk has held.
 	badDiskMachine, badClockMachine *machine

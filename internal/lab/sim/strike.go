@@ -293,12 +293,12 @@ func (s *storm) harmDisk(target *site) {
 	target.diskHarmed = true
 	s.trouble(0, target)
 	switch {
-	case s.oneIn(3):
+	case !s.wipesOnly && s.oneIn(3):
 		s.announce(0, "corruption of %q on %v", target.disk.Corrupt(s.random), target)
 		if s.oneIn(2) {
 			s.stop(target)
 		}
-	case backup != nil && !s.oneIn(3):
+	case !s.wipesOnly && backup != nil && !s.oneIn(3):
 		s.announce(0, "rollback of %v", target)
 		s.stop(target)
 		target.disk = backup

@@ -177,7 +177,7 @@ func (m *monitor) receives(from *monitor) bool {
 
 // counts reports whether a peer's vote or acknowledgement in a term counts.
 func (m *monitor) counts(from *monitor, term Term) bool {
-	return m.receives(from) && m.term == term && from.id != m.roster().Demoted()
+	return m.receives(from) && m.term == term && m.gate.Counts(from.id, m.roster())
 }
 
 // grants is a monitor's answer to a candidate.
@@ -221,9 +221,44 @@ type history struct {
 // cell is one state of the model. States share the monitors that a move did not touch.
 type cell struct {
 	history
-	size      int
-	monitors  [MaxMonitors + 1]*monitor
+	size int
+	// monitors has the first copy of each by its ID, and then the successor of one that has moved.
+	monitors  [MaxMonitors + 2]*monitor
 	violation string
+}
+
+func (c *cell) moved() bool { return c.monitors[c.size+1] != nil }
+
+// all returns every copy. The old one of a monitor that has moved runs on, and anybody may meet either.
+func (c *cell) all() []*monitor {
+	if c.moved() {
+		return c.monitors[1 : c.size+2]
+	}
+	return c.monitors[1 : c.size+1]
+}
+
+func newMonitor(id ID, generation Generation, monitors int) *monitor {
+	return &monitor{disk: emptyDisk, id: id, life: 1 + 100*Nonce(generation), gate: NewGate(id, generation, monitors), starts: NewStarts(monitors)}
+}
+
+func (m *monitor) generation() Generation { return m.gate.met[m.id] }
+
+// heeds reports whether a peer is the latest copy that this life has met.
+func (m *monitor) heeds(peer *monitor) bool {
+	return peer.id != m.id && peer.generation() >= m.gate.met[peer.id]
+}
+
+func (m *monitor) meet(peer *monitor) {
+	_, succeeds := m.gate.Meet(peer.id, peer.generation())
+	if succeeds && m.matched[peer.id] > 0 {
+		m.startOver()
+	}
+}
+
+func (m *monitor) forgets() bool { return m.id == forgetful && m.generation() == 0 }
+
+func (m *monitor) mayStand() bool {
+	return m.gate.Admitted() && m.gate.MayStand(m.log.last()) && m.gate.Listed(m.roster())
 }
 
 // edit returns a monitor that may be changed.
@@ -245,7 +280,7 @@ func (c *cell) win(m *monitor) {
 }
 
 func (c *cell) checkLeaders() {
-	for _, m := range c.monitors[1 : c.size+1] {
+	for _, m := range c.all() {
 		lacked := m.log.shared(&c.chosen)
 		if m.role == leader && lacked < c.chosen.length && Term(c.chosenIn[lacked]) <= m.term {
 			c.violation = fmt.Sprintf("a committed entry is lost: m%d leads without entry %d", m.id, lacked+1)
@@ -262,7 +297,7 @@ func (c *cell) replicate(l, f *monitor, length uint8, answered bool) {
 	if shared < l.matched[f.id] {
 		c.violation = fmt.Sprintf("m%d counts on entries that m%d has forgotten", l.id, f.id)
 	}
-	if f.id == l.roster().Demoted() {
+	if !l.gate.Counts(f.id, l.roster()) {
 		return
 	}
 	f.follow(l.term)
@@ -354,7 +389,7 @@ func (c *cell) restart(m *monitor, on *disk, wardenStays bool) {
 		m.log.cut(m.log.length - 1)
 		m.committed = min(m.committed, m.log.length)
 	}
-	next := monitor{disk: m.disk, id: m.id, life: m.life + 1, gate: NewGate(m.id, c.size), starts: NewStarts(c.size)}
+	next := monitor{disk: m.disk, id: m.id, life: m.life + 1, gate: NewGate(m.id, m.generation(), c.size), starts: NewStarts(c.size)}
 	if on != nil {
 		next.disk = *on
 	}
@@ -375,7 +410,7 @@ type move struct {
 
 // moves yields every state that can follow.
 func (c *cell) moves(yield func(move, *cell)) {
-	for by := ID(1); int(by) <= c.size; by++ {
+	for by := ID(1); int(by) <= len(c.all()); by++ {
 		alone := func(what string, do func(next *cell, m *monitor)) {
 			next := *c
 			do(&next, next.edit(by))
@@ -384,11 +419,8 @@ func (c *cell) moves(yield func(move, *cell)) {
 		c.raftMoves(c.monitors[by], alone)
 		c.faults(c.monitors[by], alone)
 		c.admissions(c.monitors[by], alone)
-		for with := ID(1); int(with) <= c.size; with++ {
-			if with == by {
-				continue
-			}
-			c.exchanges(c.monitors[by], c.monitors[with], func(what string, do func(next *cell, m, peer *monitor)) {
+		for with := ID(1); int(with) <= len(c.all()); with++ {
+			c.dealings(c.monitors[by], c.monitors[with], func(what string, do func(next *cell, m, peer *monitor)) {
 				next := *c
 				do(&next, next.edit(by), next.edit(with))
 				yield(move{what, by, with}, &next)
@@ -398,7 +430,7 @@ func (c *cell) moves(yield func(move, *cell)) {
 }
 
 func (c *cell) raftMoves(m *monitor, try func(string, func(*cell, *monitor))) {
-	if c.left.elections > 0 && m.gate.Admitted() && m.gate.MayStand(m.log.last()) {
+	if c.left.elections > 0 && m.mayStand() {
 		try("campaigns", func(next *cell, m *monitor) {
 			next.left.elections--
 			m.campaign(m.term + 1)
@@ -424,9 +456,13 @@ func (c *cell) raftMoves(m *monitor, try func(string, func(*cell, *monitor))) {
 		})
 	}
 	for absent := Nobody; int(absent) <= c.size && c.left.changes > 0; absent++ {
-		change, due := m.roster().Next(c.size, absent)
+		change, due := m.roster().Next(c.size, absent, m.gate.Met())
 		if due && absent != m.id {
-			try(proposals[change.Step], func(next *cell, m *monitor) {
+			what := proposals[change.Step]
+			if change.Succeeded != Nobody {
+				what = "proposes a succession"
+			}
+			try(what, func(next *cell, m *monitor) {
 				next.left.changes--
 				m.propose(membership, change)
 				next.commit(m)
@@ -439,7 +475,7 @@ var proposals = []string{Promotion: "proposes a promotion", Demotion: "proposes 
 
 func (c *cell) faults(m *monitor, try func(string, func(*cell, *monitor))) {
 	left := func(c *cell) *uint8 {
-		if m.id == forgetful {
+		if m.forgets() {
 			return &c.left.rollbacks
 		}
 		return &c.left.crashes
@@ -456,7 +492,7 @@ func (c *cell) faults(m *monitor, try func(string, func(*cell, *monitor))) {
 		}
 	}
 	restart("restarts", nil)
-	if m.id != forgetful {
+	if !m.forgets() {
 		return
 	}
 	restart("restarts with an empty disk", &emptyDisk)
@@ -479,13 +515,24 @@ func (c *cell) gainsByAsking(m, peer *monitor) bool {
 	last := m.gate.answers[peer.id]
 	next := peer.standing()
 	repeats := !last.repeated && m.gate.Repeats(m.standing())
-	if c.left.admissions > 0 && (next.Refilling != last.Refilling || next.Roster != last.Roster) {
+	if (c.left.admissions > 0 || c.moved()) && (next.Refilling != last.Refilling || next.Roster != last.Roster) {
 		return true
 	}
 	return repeats || next.Last.Before(last.Last) || next.Roster.Last != last.Roster.Last || next.Blank != last.Blank
 }
 
 func (s Starts) wouldLearn(from *monitor) bool { return s.Told(from.id, from.starts.Answered()) }
+
+// dealings has two copies meet before they exchange anything.
+func (c *cell) dealings(m, peer *monitor, try func(string, func(*cell, *monitor, *monitor))) {
+	switch {
+	case !m.heeds(peer) || !peer.heeds(m):
+	case peer.generation() > m.gate.met[peer.id]:
+		try("meets", func(_ *cell, m, peer *monitor) { m.meet(peer) })
+	case m.generation() == peer.gate.met[m.id]:
+		c.exchanges(m, peer, try)
+	}
+}
 
 func (c *cell) exchanges(m, peer *monitor, try func(string, func(*cell, *monitor, *monitor))) {
 	if !m.gate.Heard(peer.id) || m.gate.Asks(peer.id, m.log.last()) && c.gainsByAsking(m, peer) {
@@ -526,10 +573,25 @@ func (c *cell) inquireOfAll() {
 }
 
 // canElect reports whether the monitors elect a leader without an operator, once all hear each other.
+// An old copy has then been stopped. A move is one absence, so with any other fault the cell may wait.
 func (c cell) canElect() bool {
+	if c.moved() {
+		for _, m := range c.all() {
+			if m.life%100 > 1 || m.roster().Last.Monitor != Nobody {
+				return true
+			}
+		}
+		successor := c.monitors[c.size+1]
+		c.monitors[successor.id] = successor
+	}
 	var all []*monitor
 	for id := ID(1); int(id) <= c.size; id++ {
 		all = append(all, c.edit(id))
+	}
+	for _, m := range all {
+		for _, peer := range all {
+			m.meet(peer)
+		}
 	}
 	c.inquireOfAll()
 	var term Term
@@ -538,7 +600,7 @@ func (c cell) canElect() bool {
 		term = max(term, m.term)
 	}
 	for _, m := range all {
-		if !m.gate.Admitted() || !m.gate.MayStand(m.log.last()) {
+		if !m.mayStand() {
 			continue
 		}
 		standing := *m
@@ -546,7 +608,7 @@ func (c cell) canElect() bool {
 		votes := 1
 		for _, peer := range all {
 			voter := *peer
-			if peer != m && peer.id != m.roster().Demoted() && voter.grants(&standing) {
+			if peer != m && m.gate.Counts(peer.id, m.roster()) && voter.grants(&standing) {
 				votes++
 			}
 		}

@@ -22,7 +22,8 @@ func (b code) position(p Position) code { return append(b, byte(p.Term), byte(p.
 type naming [MaxMonitors + 1]ID
 
 func (b code) change(c Change, names *naming) code {
-	return append(b, byte(c.Step), byte(names[c.Monitor]))
+	// One monitor moves at most, and once.
+	return append(b, byte(c.Step), byte(names[c.Monitor])).flag(c.Succeeded != Nobody).flag(c.Generations != Generations{})
 }
 
 func (b code) log(l *log, names *naming) code {
@@ -52,7 +53,7 @@ func (c *cell) own(b code, m *monitor, names *naming) code {
 	if m.role == leader {
 		b = append(b, m.committed)
 	}
-	if m.id == forgetful && c.left.rollbacks > 0 || m.id != forgetful && c.left.crashes > 0 {
+	if m.forgets() && c.left.rollbacks > 0 || !m.forgets() && c.left.crashes > 0 {
 		noted := m.note.Folder
 		b = append(b, byte(noted.Term), byte(names[noted.Vote])).position(noted.Last).position(m.note.Floor)
 	}
@@ -64,7 +65,8 @@ func (c *cell) about(b code, m, peer *monitor, names *naming) code {
 	a := m.gate.answers[peer.id]
 	b = append(b, m.matched[peer.id], m.votes>>peer.id&1, byte(m.starts.answered[peer.id])).flag(a.heard)
 	b = b.flag(a.Blank && m.log.length == 0)
-	if c.left.admissions > 0 && !m.gate.Settled() {
+	b = append(b, byte(m.gate.met[peer.id]))
+	if (c.left.admissions > 0 || c.moved()) && !m.gate.Settled() {
 		b = b.flag(a.Refilling).flag(a.Roster.Pending)
 	}
 	switch {
@@ -79,7 +81,7 @@ func (c *cell) about(b code, m, peer *monitor, names *naming) code {
 	}
 	// The lives that a monitor was told of matter only if it can still lead.
 	if m.starts.Relays() && (m.role != follower || c.left.elections > 0) {
-		for life := Nonce(1); life <= peer.life; life++ {
+		for life := peer.life/100*100 + 1; life <= peer.life; life++ {
 			b = b.flag(m.starts.knows(peer.id, life))
 		}
 	}
@@ -90,8 +92,8 @@ func (c *cell) about(b code, m, peer *monitor, names *naming) code {
 func (c *cell) encode(b code) code {
 	var unnamed naming
 	var looks [MaxMonitors + 1]code
-	var room [MaxMonitors + 1][96]byte
-	order := append(make([]*monitor, 0, MaxMonitors), c.monitors[1:c.size+1]...)
+	var room [MaxMonitors + 1][128]byte
+	order := append(make([]*monitor, 0, MaxMonitors+1), c.monitors[1:c.size+1]...)
 	for _, m := range order[1:] {
 		looks[m.id] = c.about(c.own(room[m.id][:0], m, &unnamed), order[0], m, &unnamed)
 		for _, peer := range order {
@@ -105,6 +107,11 @@ func (c *cell) encode(b code) code {
 	var names naming
 	for i, m := range order {
 		names[m.id] = ID(i + 1)
+	}
+	if c.moved() {
+		successor := c.monitors[c.size+1]
+		order = append(order, successor)
+		b = append(b, byte(names[successor.id]))
 	}
 
 	for _, m := range order {

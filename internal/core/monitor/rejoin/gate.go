@@ -15,6 +15,8 @@ type Gate struct {
 	floor Position
 	// answers has each peer's latest, all given after this life began.
 	answers [MaxMonitors + 1]answer
+	// met has this monitor's generation, and the latest of each peer that this life has met.
+	met Generations
 }
 
 type answer struct {
@@ -24,7 +26,50 @@ type answer struct {
 }
 
 // NewGate returns the gate of a monitor that has just started.
-func NewGate(self ID, monitors int) Gate { return Gate{self: self, monitors: monitors} }
+func NewGate(self ID, generation Generation, monitors int) Gate {
+	g := Gate{self: self, monitors: monitors}
+	g.met[self] = generation
+	return g
+}
+
+// Meet must come before anything else from a copy of a peer, which must be ignored unless it is
+// current. If it succeeds another, a leader that has counted that one's word must start over.
+func (g *Gate) Meet(peer ID, generation Generation) (current, succeeds bool) {
+	if generation <= g.met[peer] {
+		return generation == g.met[peer], false
+	}
+	g.met[peer] = generation
+	g.Forget(peer)
+	return true, true
+}
+
+// Met returns the generations of this monitor and of the copies that it deals with.
+func (g *Gate) Met() Generations { return g.met }
+
+// Counts reports whether a peer's votes and acknowledgements count, and it may be sent entries.
+func (g *Gate) Counts(peer ID, roster Roster) bool {
+	return peer != roster.Demoted() && roster.Lists(peer, g.met[peer])
+}
+
+// Listed reports whether this copy is the monitor, by its own log. Otherwise it must not stand.
+func (g *Gate) Listed(roster Roster) bool { return roster.Lists(g.self, g.met[g.self]) }
+
+// Member reports whether a copy is the monitor by all the logs that are known: one has committed
+// its generation, and none has a later one. An old copy knows nothing of what its successor has
+// helped to commit, and a successor that has yet to join knows nothing of what the old copy has.
+func (g *Gate) Member(id ID, own Standing) bool {
+	generation := g.met[id]
+	listed := own.Roster.Lists(id, generation)
+	latest := own.Roster.Last.Generations[id]
+	for i := range g.answers {
+		if g.answers[i].heard {
+			roster := &g.answers[i].Roster
+			listed = listed || roster.Lists(id, generation)
+			latest = max(latest, roster.Last.Generations[id])
+		}
+	}
+	return listed && latest == generation
+}
 
 // Admitted reports whether the monitor may take part in Raft.
 func (g *Gate) Admitted() bool { return g.admitted }
@@ -121,6 +166,9 @@ func (g *Gate) enough(own Standing, counts func(answer) bool) bool {
 		if own.Blank && a.Blank {
 			continue
 		}
+		if !g.Member(ID(peer), own) {
+			continue
+		}
 		witnesses++
 		change := a.Roster.Last
 		if change.Step == Marker && change.Monitor != g.self && change.Monitor != ID(peer) {
@@ -133,12 +181,12 @@ func (g *Gate) enough(own Standing, counts func(answer) bool) bool {
 	return isNew || witnesses >= needed
 }
 
-// furthest returns the highest term and the newest log that are known.
+// furthest returns the highest term and the newest log of a member that are known.
 func (g *Gate) furthest(own Standing) (term Term, last Position) {
 	term = own.Term
-	for _, a := range g.answers {
+	for peer, a := range g.answers {
 		term = max(term, a.Term)
-		if last.Before(a.Last) {
+		if last.Before(a.Last) && g.Member(ID(peer), own) {
 			last = a.Last
 		}
 	}
@@ -154,7 +202,7 @@ type Hindrance uint8
 // The hindrances, the gravest first.
 const (
 	NoHindrance Hindrance = iota
-	// Minority is that too few monitors have answered.
+	// Minority is that too few members have answered.
 	Minority
 	// Loss is that a disk is known to have lost what only an absent monitor may still hold.
 	Loss
@@ -167,8 +215,8 @@ const (
 func (g *Gate) Hindrance(own Standing) Hindrance {
 	present := 1
 	newest := own
-	for _, a := range g.answers {
-		if !a.heard {
+	for peer, a := range g.answers {
+		if !a.heard || !g.Member(ID(peer), own) {
 			continue
 		}
 		present++
@@ -184,7 +232,7 @@ func (g *Gate) Hindrance(own Standing) Hindrance {
 		return Minority
 	case g.KnowsOfLoss(own):
 		return Loss
-	case present < g.monitors && (demoted == g.self || g.Heard(demoted)):
+	case present < g.monitors && (demoted == g.self || g.Heard(demoted) && g.Member(demoted, own)):
 		return Demoted
 	}
 	return NoHindrance
@@ -213,10 +261,10 @@ func (g *Gate) admit(own Standing) (through Term, admits bool) {
 	return through, true
 }
 
-// KnowsOfLoss reports whether this monitor or a peer that has answered is refilling.
+// KnowsOfLoss reports whether this monitor or a member that has answered is refilling.
 func (g *Gate) KnowsOfLoss(own Standing) bool {
-	for _, a := range g.answers {
-		if a.Refilling {
+	for peer, a := range g.answers {
+		if a.Refilling && g.Member(ID(peer), own) {
 			return true
 		}
 	}

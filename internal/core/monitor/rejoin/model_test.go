@@ -38,6 +38,8 @@ var models = []model{
 	{"three-new", false, 3, nil, budget{elections: 1, writes: 1, rollbacks: 1, backups: 1}},
 	{"three-admitting", false, 3, serving, budget{elections: 1, writes: 1, rollbacks: 2, admissions: 2}},
 	{"three-admitting-after-a-demotion", false, 3, afterDemotion, budget{elections: 1, rollbacks: 1, crashes: 1, admissions: 2}},
+	{"three-moving", false, 3, duringMove, budget{elections: 1, writes: 1, changes: 1}},
+	{"three-after-a-move", false, 3, afterMove, budget{elections: 1, writes: 1, rollbacks: 1}},
 	{"four", false, 4, serving, budget{elections: 1, writes: 1, rollbacks: 1, backups: 1}},
 	{"five", false, 5, serving, budget{elections: 1, rollbacks: 1, backups: 1}},
 	{"five-after-a-crash", false, 5, afterForgetting, budget{elections: 1}},
@@ -49,8 +51,13 @@ var models = []model{
 	{"deep-three-demoting-and-promoting", true, 3, serving, budget{elections: 1, writes: 1, changes: 3, rollbacks: 1, backups: 1}},
 	{"deep-three-promoting", true, 3, afterDemotion, budget{elections: 1, writes: 1, changes: 1, rollbacks: 2, backups: 2}},
 	{"deep-three-new", true, 3, nil, budget{elections: 1, writes: 1, rollbacks: 1, crashes: 1, backups: 1}},
-	{"deep-three-admitting", true, 3, serving, budget{elections: 1, changes: 2, rollbacks: 1, crashes: 1, admissions: 2}},
 	{"deep-three-admitting-after-a-demotion", true, 3, afterDemotion, budget{elections: 2, rollbacks: 1, crashes: 1, admissions: 2}},
+	{"deep-three-moving", true, 3, moving(3, serving), budget{elections: 2, changes: 1}},
+	{"deep-three-moving-with-two-elections", true, 3, duringMove, budget{elections: 2, changes: 1}},
+	{"deep-three-moving-with-a-write", true, 3, moving(3, serving), budget{elections: 1, writes: 1, changes: 1}},
+	{"deep-three-moving-with-a-rollback", true, 3, beforeMove, budget{elections: 1, rollbacks: 1}},
+	{"deep-three-moving-after-a-demotion", true, 3, moving(3, afterDemotion), budget{elections: 1, changes: 2}},
+	{"deep-four-moving", true, 4, moving(3, serving), budget{elections: 1, changes: 1}},
 	{"deep-five-admitting", true, 5, serving, budget{elections: 1, rollbacks: 1, admissions: 1}},
 	{"deep-four", true, 4, serving, budget{elections: 2, rollbacks: 1, backups: 1}},
 	{"deep-four-with-two-rollbacks", true, 4, serving, budget{elections: 1, writes: 1, rollbacks: 2, backups: 1}},
@@ -70,10 +77,73 @@ func serving(c *cell, l *monitor) {
 func afterDemotion(c *cell, l *monitor) {
 	serving(c, l)
 	for range 2 {
-		change, _ := l.roster().Next(c.size, l.id%3+1)
+		change, _ := l.roster().Next(c.size, l.id%3+1, l.gate.Met())
 		l.propose(membership, change)
 		c.replicateToAll(l)
 	}
+}
+
+// moving begins as another model does, and then starts a successor beside a monitor.
+func moving(id ID, begin func(*cell, *monitor)) func(*cell, *monitor) {
+	return func(c *cell, l *monitor) {
+		begin(c, l)
+		c.monitors[c.size+1] = newMonitor(id, 1, c.size)
+	}
+}
+
+// duringMove has a successor admitted on a clone of the old copy's disk. The first monitor then
+// restarts, and so deals with the old copy again.
+func duringMove(c *cell, l *monitor) {
+	moving(3, serving)(c, l)
+	successor := c.monitors[c.size+1]
+	successor.disk = c.monitors[3].disk
+	for range 2 {
+		for _, peer := range c.monitors[1:3] {
+			peer.meet(successor)
+			c.inquire(successor, peer)
+			c.inquire(peer, successor)
+		}
+	}
+	c.restart(c.monitors[1], nil, true)
+}
+
+// beforeMove has the forgetful monitor backed up, and then one more write that the second monitor lacks if it follows.
+func beforeMove(c *cell, l *monitor) {
+	moving(3, serving)(c, l)
+	c.backups[0] = c.monitors[forgetful].disk
+	l.propose(write, Change{})
+	l.save()
+	for _, id := range []ID{forgetful, 3} {
+		if id != l.id {
+			c.replicate(l, c.monitors[id], l.log.length, true)
+		}
+	}
+}
+
+// afterMove goes on until the first two monitors have committed the third's succession, and the
+// successor has the log. A backup from before the move is at hand, and the old copy knows nothing.
+func afterMove(c *cell, l *monitor) {
+	if l.id == 3 {
+		l = c.monitors[1]
+	}
+	moving(3, serving)(c, l)
+	c.backups[0] = c.monitors[forgetful].disk
+	other := c.monitors[3-l.id]
+	successor := c.monitors[4]
+	l.meet(successor)
+	other.meet(successor)
+	l.campaign(l.term + 1)
+	c.win(l)
+	change, _ := l.roster().Next(c.size, Nobody, l.gate.Met())
+	l.propose(membership, change)
+	l.save()
+	for range 2 {
+		c.replicate(l, other, l.log.length, true)
+		c.inquire(successor, l)
+		c.inquire(successor, other)
+	}
+	c.inquire(l, successor)
+	c.replicate(l, successor, l.log.length, true)
 }
 
 // afterForgetting goes on until the forgetful monitor has lost a write that only it and the
@@ -89,7 +159,7 @@ func afterForgetting(c *cell, l *monitor) {
 	}
 	c.restart(m, &emptyDisk, false)
 	for range 2 {
-		for _, peer := range c.monitors[3:] {
+		for _, peer := range c.all()[2:] {
 			c.inquire(m, peer)
 		}
 	}
@@ -111,7 +181,7 @@ func (c *cell) replicateToAll(l *monitor) {
 func (m model) first(led ID) *cell {
 	c := &cell{size: m.size, history: history{left: m.budget}}
 	for id := ID(1); int(id) <= m.size; id++ {
-		c.monitors[id] = &monitor{disk: emptyDisk, id: id, life: 1, gate: NewGate(id, m.size), starts: NewStarts(m.size)}
+		c.monitors[id] = newMonitor(id, 0, m.size)
 	}
 	if m.begin == nil {
 		return c
@@ -134,9 +204,9 @@ func TestModel(t *testing.T) {
 		}
 		t.Run(m.name, func(t *testing.T) {
 			s := &search{seed: maphash.MakeSeed(), sought: regexp.MustCompile(*seek), idle: make(chan struct{}, runtime.GOMAXPROCS(0))}
-			// The monitors that keep their disks are alike, unless one begins demoted.
+			// The monitors that keep their disks are alike, unless one begins demoted or moves.
 			for led := ID(1); led <= 3; led++ {
-				if led == 3 && m.first(led).monitors[led].roster().Demoted() == Nobody {
+				if led == 3 && m.first(led).monitors[led].roster().Demoted() == Nobody && !m.first(led).moved() {
 					break
 				}
 				s.visit(&path{cell: m.first(led), move: move{"begins", led, Nobody}})

@@ -4,7 +4,8 @@
 // treated as that one.
 //
 // A Gate decides when a monitor that has started is admitted to Raft. A Roster is how
-// two monitors of three go on without the third, so that each can vouch for the other.
+// two monitors of three go on without the third, so that each can vouch for the other,
+// and how a monitor that has moved takes the place of the copy that it left behind.
 // Starts tells a leader or candidate when what it has counted may have been forgotten.
 //
 // All three are plain values without I/O, and model_test.go explores them exhaustively.
@@ -18,6 +19,13 @@ type ID uint8
 
 // Nobody is the ID of no monitor.
 const Nobody ID = 0
+
+// Generation tells a monitor's copies apart. It is 0 at first, rises each time that the
+// monitor is given another machine, and is stated by the copy's certificate.
+type Generation uint16
+
+// Generations has one for each monitor, by its ID.
+type Generations [MaxMonitors + 1]Generation
 
 // Term is one of Raft's terms.
 type Term uint64

@@ -13,10 +13,13 @@ const (
 	Marker
 )
 
-// Change is an entry of the log that changes the membership.
+// Change is an entry of the log that changes the membership. It states all of it.
 type Change struct {
 	Step    Step
 	Monitor ID
+	// Succeeded is set in a succession, which raises that monitor's generation and repeats the last step.
+	Succeeded   ID
+	Generations Generations
 }
 
 // Roster is the membership as one monitor's log has it.
@@ -24,6 +27,10 @@ type Change struct {
 // A demotion holds from the moment that it is in the log, and a promotion only once it
 // is committed. So both are committed by the two other monitors together, as is
 // everything between them. Every majority is still two of the same three monitors.
+//
+// In the same way, a succession shuts the old copy out from the moment that it is in the
+// log, and lets the new one in only once it is committed. A majority keeps its size. So one
+// without either copy commits it, and no majority with the old copy can form afterwards.
 type Roster struct {
 	// Last is the last change in the log, and Pending says that it is not known to be committed.
 	Last    Change
@@ -39,17 +46,38 @@ func (r Roster) Demoted() ID {
 	return r.Last.Monitor
 }
 
-// Next returns the change that a leader should propose, when one peer or Nobody is absent.
-// The leader must have committed an entry in its term.
-func (r Roster) Next(monitors int, absent ID) (change Change, due bool) {
+// Lists reports whether a copy is the monitor. No other may stand, count or be sent entries.
+func (r Roster) Lists(monitor ID, generation Generation) bool {
+	return r.Last.Generations[monitor] == generation && !(r.Pending && r.Last.Succeeded == monitor)
+}
+
+// Next returns the change that a leader should propose, when one peer or Nobody is absent and it
+// has met some generations. The leader must have committed an entry in its term.
+func (r Roster) Next(monitors int, absent ID, met Generations) (change Change, due bool) {
+	if r.Pending {
+		return Change{}, false
+	}
 	demoted := r.Demoted()
+	change = Change{Step: r.Last.Step, Monitor: demoted, Generations: r.Last.Generations}
+	for id, generation := range met {
+		// Beside another that is demoted, too few are left to commit a succession.
+		if generation > change.Generations[id] && (demoted == Nobody || demoted == ID(id)) {
+			change.Succeeded = ID(id)
+			change.Generations[id] = generation
+			return change, true
+		}
+	}
 	switch {
-	case monitors != 3 || r.Pending:
+	case monitors != 3:
 		return Change{}, false
 	case demoted == Nobody:
-		return Change{Demotion, absent}, absent != Nobody
+		change.Step = Demotion
+		change.Monitor = absent
+		return change, absent != Nobody
 	case demoted != absent:
-		return Change{Promotion, demoted}, true
+		change.Step = Promotion
+		return change, true
 	}
-	return Change{Marker, demoted}, r.Last.Step == Demotion
+	change.Step = Marker
+	return change, r.Last.Step == Demotion
 }

@@ -37,14 +37,18 @@ var weakenings = []struct{ name, file, rule, weaker, model, violation string }{
 	{"the warden ignores the vote", "gate.go", "!keptVote || ", "!keptVote && false || ", "three-with-two-elections", twoLeaders},
 	{"the warden drops the floor", "gate.go", "g.floor = note.Floor", "", "three", lost},
 	{"an operator's word outweighs a lost disk", "gate.go", "case g.KnowsOfLoss(own):", "case false:", "three-admitting", lost},
-	{"only an empty log shows a loss", "cell_test.go", "m.refilling && !m.gate.Settled()", "m.refilling && m.log.length == 0", "three-admitting", lost},
 	{"a promotion holds at once", "roster.go", "r.Last.Step == Promotion && !r.Pending", "r.Last.Step == Promotion", "three-promoting", lost},
 	{"a demotion holds once committed", "roster.go", "if r.Last.Step == Promotion && !r.Pending", "if r.Last.Step == Promotion && !r.Pending || r.Last.Step == Demotion && r.Pending", "deep-three-demoting", lost + "|" + twoLeaders},
+	{"any copy counts", "gate.go", " && roster.Lists(peer, g.met[peer])", "", "three-moving", lost + "|" + twoLeaders},
+	{"any copy stands", "gate.go", "return roster.Lists(g.self, g.met[g.self])", "return true", "three-moving", lost + "|" + twoLeaders},
+	{"a succession holds at once", "roster.go", " && !(r.Pending && r.Last.Succeeded == monitor)", "", "deep-three-moving-with-two-elections", lost + "|" + twoLeaders},
+	{"an old copy is a witness", "gate.go", "listed && latest == generation", "listed && latest >= generation", "three-after-a-move", lost},
+	{"a successor is a witness before it has joined", "gate.go", "return listed && latest == generation", "return listed || latest <= generation", "deep-three-moving-with-a-rollback", lost},
 	{"a leader keeps what was forgotten", "starts.go", "acknowledged.Index > 0 && last.Before(acknowledged)", "false", "three", forgotten},
 	{"five monitors pass on no lives", "starts.go", "return s.monitors == MaxMonitors", "return false", "deep-five", lost + "|" + twoLeaders},
 	{"a peer's start is no news", "starts.go", "news := s.Relays() &&", "news := false &&", "five-after-a-crash", lost + "|" + twoLeaders},
 	{"a peer that has not answered is heard", "cell_test.go", " && m.gate.Heard(from.id)", "", "four", forgotten},
-	{"a demoted monitor is sent entries", "cell_test.go", "if f.id == l.roster().Demoted() {", "if false {", "deep-three-demoting", lost + "|" + twoLeaders},
+	{"a demoted monitor is sent entries", "cell_test.go", "if !l.gate.Counts(f.id, l.roster()) {", "if false {", "deep-three-demoting", lost + "|" + twoLeaders},
 }
 
 // TestTheModelCheckFindsEachWeakenedRule lays each edit over the source, so the real one needs

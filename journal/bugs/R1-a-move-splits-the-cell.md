@@ -1,0 +1,45 @@
+# R1: a monitor that moved could split the cell in two
+
+This also covers R11.
+
+## How it showed
+
+A machine was drained, and the network split before every machine had its new folder. The old copy of the monitor and the new one each
+completed a majority, and both sides confirmed writes. And a machine that had been given a new `host` in a recovery was accepted beside its
+successor when it booted again (R11).
+
+## Cause
+
+Only each peer's own layout and memory fenced the old copy. The log never learned of a move. A new `host` began no new generation at all.
+
+## Fix
+
+- Every change of membership, and so every snapshot, states each monitor's generation. A leader or a candidate counts only the copy that its log names,
+  and only that copy stands.
+- A leader that meets a later generation proposes a succession. It shuts the old copy out as soon as it is in a log, and lets the new one in once
+  it is committed. A majority keeps its size, so a full one without either copy commits it.
+- Only a copy whose generation is committed, and not superseded in any log that is heard, is a witness for an admission.
+- `deploy` begins a new generation for every node of a machine whose `host` changes. `recover install` writes the layout's generations into the new log.
+
+An old copy may still tell wardens of its sentences, and a leader of its clock. It does so in the place of its successor and never beside it,
+and says only what a monitor that lags would.
+
+## Cost
+
+- Availability: a move is an absence until it is recorded, which takes an election at most. If the other monitors lose their power before that, they need `admit`.
+  Of three, if one that stays is demoted before the move is recorded and the old copy is then stopped, the cell needs `recover`.
+- Machines get new addresses one at a time. `deploy` refuses more than a minority of the monitors at once, except after `recover`. It does not notice
+  the same in several runs whose folders are copied together, and the cell then needs `recover`.
+- Format and protocol: the generations, in entries of membership, snapshots and monitors' answers.
+
+## What remains
+
+`recover` cannot retire a machine that it did not read, unless that is given a new `host`. If such a machine ran on, cut off, and returns with a marker in its old log, while
+the demoted monitor is down and the third has lost its disk, it admits the blank one to the old history. `monitor.TestALogFromBeforeARecoveryAdmitsNobody`
+shows that, with the build tag `known`.
+
+## Test
+
+`sim.TestAPartitionDuringAMoveGivesOneHistory`, with three, four and five monitors. `sim.TestOperatedSeeds` moves and admits monitors in storms.
+`TestAMachineThatGotANewHostIsNoLongerAMember`, `TestAMachineIsGivenANewAddress` and `monitor.TestARecoveredLogNamesTheMonitorsOfItsLayout`.
+The model check runs both copies in the models named `moving`, with three monitors and with four. With five it has too many states.
