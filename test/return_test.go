@@ -270,3 +270,23 @@ func TestFourOrFiveMonitorsServeWithAMachineAwayAndADiskRolledBack(t *testing.T)
 		})
 	}
 }
+
+// No gateway has heard a leader since the power cut, so none knows of the revocation.
+func TestARevokedAdministratorAdmitsNobody(t *testing.T) {
+	r := start(t, setup{machines: 3})
+	folder := filepath.Join(t.TempDir(), "former")
+	r.ledgerline("cert", "issue", "--dir", r.inCell(), "--admin", "--out", folder, "former")
+	former := filepath.Join(folder, "client.toml")
+	r.ledgerline("cert", "revoke", filepath.Join(folder, "certificate.pem"))
+	r.serve()
+	monitors := r.monitors()
+	off := r.switchOff(cell.Kill, monitors...)
+	r.heal(off[1:]...)
+	r.awaitWaiting(2, monitors[0].Machine, "`ledgerline admit`")
+	printed, err := exec.Command(filepath.Join(programs, "ledgerline"), "--config", former, "admit").CombinedOutput()
+	if err == nil || !strings.Contains(string(printed), "revoked") {
+		t.Errorf("the command ended with %v: %s", err, printed)
+	}
+	r.expectNoLeader()
+	r.heal(off[0])
+}

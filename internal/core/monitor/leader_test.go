@@ -147,3 +147,15 @@ func TestARevocationOutlastsLaterOnesAndAPowerCut(t *testing.T) {
 		t.Errorf("after a power cut the gateway is told %v, want %v", c.history.Revoked, revoked)
 	}
 }
+
+func TestAnOrderWithAnExpiredCertificateIsRefused(t *testing.T) {
+	c := newCell(t)
+	now := c.monitor(c.view.Leader).env.Wall().Unix()
+	for serial, expires := range map[string]int64{"by an expired one": now - 60, "by a valid one": now + 60} {
+		c.tellLeader(&wire.Message{Body: &wire.Message_Command{Command: &wire.Command{Kind: wire.Command_REVOKE, Serial: serial, IssuerExpires: expires}}})
+	}
+	c.run(node.Second)
+	if revoked := c.history.GetRevoked(); len(revoked) != 1 || revoked[0] != "by a valid one" {
+		t.Errorf("the revocations are %q", revoked)
+	}
+}

@@ -13,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -210,6 +211,10 @@ func (m *Monitor) Receive(from *node.Peer, message *wire.Message) {
 			m.refuse(wire.Refusal_NOT_LEADER, body.Submission.Bundles)
 		}
 	case *wire.Message_Command:
+		if m.bars(body.Command) {
+			m.conclude(from.ID, body.Command, errors.New("the administrator's certificate is revoked or has expired"))
+			return
+		}
 		if body.Command.Kind == wire.Command_ADMIT {
 			m.conclude(from.ID, body.Command, m.waive())
 			return
@@ -221,6 +226,12 @@ func (m *Monitor) Receive(from *node.Peer, message *wire.Message) {
 	if m.leader != nil {
 		m.leader.receive(from, message)
 	}
+}
+
+// bars reports whether this monitor's own log objects to the certificate with which an order was given.
+func (m *Monitor) bars(command *wire.Command) bool {
+	expired := command.IssuerExpires != 0 && time.Unix(0, m.state.WallTime).After(time.Unix(command.IssuerExpires, 0))
+	return expired || slices.Contains(m.state.Revoked, command.Issuer)
 }
 
 // waive takes an operator's word to go on without those that this monitor waits for.

@@ -5993,7 +5993,11 @@ type Command struct {
 	// The rules to switch to.
 	Rules uint32 `protobuf:"varint,80,opt,name=rules,proto3" json:"rules,omitempty"`
 	// With REBUILD: the operator takes the executor's variant for the one that lies.
-	Distrust      bool `protobuf:"varint,180,opt,name=distrust,proto3" json:"distrust,omitempty"`
+	Distrust bool `protobuf:"varint,180,opt,name=distrust,proto3" json:"distrust,omitempty"`
+	// The serial of the administrator's own certificate, and its expiry in seconds since 1970.
+	// A gateway that has heard no leader does not know who is barred.
+	Issuer        string `protobuf:"bytes,61,opt,name=issuer,proto3" json:"issuer,omitempty"`
+	IssuerExpires int64  `protobuf:"varint,62,opt,name=issuer_expires,json=issuerExpires,proto3" json:"issuer_expires,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6068,6 +6072,20 @@ func (x *Command) GetDistrust() bool {
 		return x.Distrust
 	}
 	return false
+}
+
+func (x *Command) GetIssuer() string {
+	if x != nil {
+		return x.Issuer
+	}
+	return ""
+}
+
+func (x *Command) GetIssuerExpires() int64 {
+	if x != nil {
+		return x.IssuerExpires
+	}
+	return 0
 }
 
 // Outcome answers a command. An empty error means that it was accepted.
@@ -6819,14 +6837,16 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"REBUILDING\x10\x06\"\\\n" +
 	"\aHistory\x127\n" +
 	"\tejections\x18\x01 \x03(\v2\x19.ledgerline.wire.EjectionR\tejections\x12\x18\n" +
-	"\arevoked\x18\x02 \x03(\tR\arevoked\"\xbd\x02\n" +
+	"\arevoked\x18\x02 \x03(\tR\arevoked\"\xfc\x02\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x121\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1d.ledgerline.wire.Command.KindR\x04kind\x12\x1a\n" +
 	"\bexecutor\x18\x03 \x01(\tR\bexecutor\x12\x16\n" +
 	"\x06serial\x18\x04 \x01(\tR\x06serial\x12\x14\n" +
 	"\x05rules\x18P \x01(\rR\x05rules\x12\x1b\n" +
-	"\bdistrust\x18\xb4\x01 \x01(\bR\bdistrust\"\x87\x01\n" +
+	"\bdistrust\x18\xb4\x01 \x01(\bR\bdistrust\x12\x16\n" +
+	"\x06issuer\x18= \x01(\tR\x06issuer\x12%\n" +
+	"\x0eissuer_expires\x18> \x01(\x03R\rissuerExpires\"\x87\x01\n" +
 	"\x04Kind\x12\t\n" +
 	"\x05EJECT\x10\x00\x12\v\n" +
 	"\aREBUILD\x10\x01\x12\t\n" +

@@ -96,6 +96,9 @@ func (s cellService) order(ctx context.Context, command *wire.Command) (*emptypb
 	if err := needAdmin(ctx, "steer the cell"); err != nil {
 		return nil, err
 	}
+	certificate := identityOf(ctx).certificate()
+	command.Issuer = pki.Serial(certificate)
+	command.IssuerExpires = certificate.NotAfter.Unix()
 	outcome, err := await(ctx, s.gateway, func(answer func(error)) { s.Command(command, answer) })
 	if outcome != nil {
 		err = api.StatusError(outcome)
