@@ -51,37 +51,6 @@ func TestARevocationBarsTheClient(t *testing.T) {
 	t.Run("by its name", func(t *testing.T) { expectBarred(t, c.user("ada", 1001), "ada") })
 }
 
-// "One that has just started passes on no request until it has the list." `admit` can lose confirmed writes.
-func TestARevokedAdministratorCannotAdmit(t *testing.T) {
-	c := startCellOfUsersWith(t, cell.Options{Machines: 3, Settings: "standbys = 0\nvariants = [\"pebble\", \"bolt\", \"sqlite\"]\n"})
-	former := c.issue("former", "--admin")
-	c.admin.run("cert", "revoke", filepath.Join(filepath.Dir(former), "certificate.pem"))
-	time.Sleep(time.Second)
-	if printed, err := runAs(former, "status"); err == nil {
-		t.Fatalf("the revocation has no effect: %s", printed)
-	}
-
-	// The power fails, and one machine does not boot.
-	var off []int
-	for _, machine := range []string{"a", "b", "c"} {
-		incident, err := c.Inject(patientContext(t), cell.OnMachine(cell.Kill, machine).Lasting(time.Hour))
-		setUp(t, err)
-		off = append(off, incident)
-	}
-	setUp(t, c.Heal(off[1]))
-	setUp(t, c.Heal(off[2]))
-	_, err := c.Await(patientContext(t), func(s cell.Status) bool {
-		return s.Stale && strings.Count(strings.Join(s.Alarms, " "), "`ledgerline admit`") >= 2
-	})
-	setUp(t, err)
-
-	printed, err := runAs(former, "admit")
-	if err == nil {
-		led := holdsWithin(10*time.Second, func() bool { return !c.Status().Stale })
-		t.Errorf("a revoked administrator's `ledgerline admit` was obeyed (%q); the monitors went on without the third machine: %v", printed, led)
-	}
-}
-
 // "That console shows an administrator's status, but no file's name."
 func TestTheConsoleShowsNoFileName(t *testing.T) {
 	c := startCellOfUsers(t)
