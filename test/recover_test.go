@@ -302,11 +302,8 @@ func TestRecoverFromOneStandbyOnTheOperatorsWord(t *testing.T) {
 		t.Error("a seat was filled on one variant's word")
 	}
 	d.mustCommand("trust", left.ID)
-	// It waits at the leap until another variant has caught up, so a rival may win its seat.
-	whole := d.awaitWhole()
-	if after := whole.Node(left.ID); after.Incarnation != left.Incarnation || after.Role != "active" && after.Role != "standby" {
-		t.Errorf("the one copy has become %+v", after)
-	}
+	d.await("the one copy to be seated", func(s cell.Status) bool { return s.Node(left.ID).Role == "active" })
+	d.awaitWhole()
 	d.expectBarred("a revoked certificate, after a recovery", d.revoked)
 	d.expectLeaseKept()
 	d.mustCommand("fsck")

@@ -29,6 +29,8 @@ const (
 	// headStartTicks is how long a challenger keeps those of less trusted variants from
 	// its seat. Without it a liar's own copy would succeed it whenever that was quicker.
 	headStartTicks = 25 * node.Tenth
+	// trustedTicks is how long a proved challenger waits for the copy that the operator has trusted.
+	trustedTicks = 5 * node.Second
 	// lingerTicks is how long challengers stay once their seat is in order, in case it lapses again.
 	lingerTicks = 10 * node.Second
 )
@@ -146,6 +148,22 @@ func (d *draft) heir(seat int) (heir *wire.Seat) {
 	}
 	for _, other := range d.heardChallengers(seat) {
 		if d.distrust(seat, other.Variant) < d.distrust(seat, heir.Variant) && d.now < d.contests[seat].headStartUntil {
+			return nil
+		}
+	}
+	return d.putTrustedFirst(seat, heir)
+}
+
+// putTrustedFirst keeps a vacant seat, for a while, for the copy that the operator has trusted. Its rivals are
+// only copies of it, and it is no further than they are, since it has had to wait for them at a recovery's leap.
+func (d *draft) putTrustedFirst(seat int, heir *wire.Seat) *wire.Seat {
+	for _, other := range d.heardChallengers(seat) {
+		switch {
+		case other.Executor != d.state.Trusted || !d.places[seat].Empty() || !d.allows(seat, other.Variant):
+		case d.distrust(seat, other.Variant) > d.distrust(seat, heir.Variant):
+		case d.ready(other):
+			return other
+		case d.now-d.judge.Standing(heir).ProvedAt < trustedTicks:
 			return nil
 		}
 	}
