@@ -40,7 +40,7 @@ type CellStatus struct {
 	// Ejections are the latest, oldest first.
 	Ejections []Ejection `json:"ejections"`
 	Counters  Counters   `json:"counters"`
-	// LostBelow is 0 unless a recovery may have lost writes. Their versions and inodes were below it, in the cell's own numbers.
+	// LostBelow is 0 until the cell is recovered. The versions and inodes of any writes that were lost were below it, in the cell's own numbers.
 	LostBelow uint64 `json:"lost_below,omitempty"`
 	// Rules is the version of the specification that the cell follows. It is 0 until the first round, and never falls.
 	Rules meta.Rules `json:"rules"`

@@ -26,10 +26,11 @@ func (r *rig) drawNumbers(name string) (lowest, highest uint64) {
 	return min(session.ID(), file.Inode, file.Version, lease.ID), max(session.ID(), file.Inode, file.Version, lease.ID)
 }
 
-// Every folder is put back as it once was, so nothing shows what the lost rounds drew.
-func TestARecoveryDrawsNoNumberOfTheRoundsThatWereLost(t *testing.T) {
+// rollBackAll leaves a cell switched off, without its monitors' disks, and with every other folder as it
+// once was. The rounds that are lost made the file "deed", and drew numbers up to the one that it returns.
+func rollBackAll(t *testing.T) (d *disaster, deed *meta.Attr, lost uint64) {
 	r := start(t, noStandbys)
-	d := &disaster{rig: r, before: r.awaitWhole()}
+	d = &disaster{rig: r, before: r.awaitWhole()}
 	r.abandon()
 	r.drawNumbers("kept")
 	old := t.TempDir()
@@ -38,8 +39,8 @@ func TestARecoveryDrawsNoNumberOfTheRoundsThatWereLost(t *testing.T) {
 		r.must(os.CopyFS(filepath.Join(old, n.ID), os.DirFS(n.Dir)))
 	}
 	d.restart()
-	deed := r.saveOwnName("deed")
-	_, lost := r.drawNumbers("lost")
+	deed = r.saveOwnName("deed")
+	_, lost = r.drawNumbers("lost")
 
 	d.switchOff()
 	d.lose(d.monitors()...)
@@ -47,6 +48,26 @@ func TestARecoveryDrawsNoNumberOfTheRoundsThatWereLost(t *testing.T) {
 		d.lose(n)
 		r.must(os.CopyFS(n.Dir, os.DirFS(filepath.Join(old, n.ID))))
 	}
+	return d, deed, lost
+}
+
+// Nothing shows that the folders are old, so the operator is not asked to accept a loss.
+func TestARecoveryThatSeesNoLossStillSparesTheContentsOfLostWrites(t *testing.T) {
+	d, deed, _ := rollBackAll(t)
+	d.recover(nil)
+	d.restart()
+	store := d.reachContents()
+	collected, err := store.Collect(d.patiently(), d.client, false)
+	if err != nil || collected.Unreferenced != 0 {
+		t.Errorf("the collection after the recovery: %+v, %v", collected, err)
+	}
+	d.expectContents(store, deed, "deed")
+}
+
+// Nothing shows what the lost rounds drew.
+func TestARecoveryDrawsNoNumberOfTheRoundsThatWereLost(t *testing.T) {
+	d, deed, lost := rollBackAll(t)
+	r := d.rig
 	d.recover([]string{"--accept-loss"})
 	// The second log has the leap of the first, which was never executed, before its own.
 	d.recover([]string{"--accept-loss"})

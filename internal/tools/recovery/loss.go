@@ -84,11 +84,9 @@ func (p *Plan) givenUp() (lines []string) {
 	return lines
 }
 
-// lostBelow is as in wire.State. Where there is any doubt, the operator has had to accept the loss.
+// lostBelow is as in wire.State. Every recovery raises it: folders that are all old copies
+// leave no doubt, and after the leap the contents of the writes that they lack look dead.
 func (p *Plan) lostBelow(recoveredAt uint64) uint64 {
-	if !p.choices.AcceptLoss && len(p.givenUp()) == 0 {
-		return p.kept.GetLostBelow()
-	}
 	return max(p.kept.GetLostBelow(), numbering.LineAt(time.UnixMilli(int64(recoveredAt))))
 }
 
