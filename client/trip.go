@@ -185,6 +185,9 @@ func (t *trip) parentOf(ctx context.Context, dir uint64) (uint64, error) {
 func (t *trip) explain(ctx context.Context, failure error) error {
 	places, count := placesOf(&t.Request)
 	verdict := failure
+	if failure == meta.Loop && count == 1 && t.isTooDeep(ctx, places[0]) {
+		return failure
+	}
 	if failure == meta.Loop {
 		verdict = errAgain // the forward may have gone since
 	}
@@ -200,6 +203,20 @@ func (t *trip) explain(ctx context.Context, failure error) error {
 		}
 	}
 	return verdict
+}
+
+// isTooDeep reports whether a place goes on below a directory that takes all the steps there are. No other try could then do better.
+func (t *trip) isTooDeep(ctx context.Context, p place) bool {
+	components := p.components()
+	if len(components) <= meta.MaxSteps || slices.Contains(components, "..") {
+		return false
+	}
+	cell, err := t.cellOf(ctx, p)
+	if err != nil {
+		return false
+	}
+	attr, err := t.lstat(ctx, cell, *p.at, strings.Join(components[:meta.MaxSteps], "/"))
+	return err == nil && attr.Type == meta.TypeDirectory
 }
 
 // mend finds the longest part of a place that its cell can resolve. If that ends
