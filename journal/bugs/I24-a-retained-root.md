@@ -22,3 +22,12 @@ The old cluster's blobs are still never collected. That loses nothing, and nothi
 ## Test
 
 `TestARealOldClusterIsRefusedUntouchedAndComesOverWhole` fails without the fix. Its archive holds the old cluster's folder, so it needs neither git nor a network.
+
+## Attacked
+
+**The fix shortens a compliance retention, and that is open** (`TestAnImportShortensNoComplianceRetention`). An administrator of the new cluster can lift the root's retention for good, and then change the root's own mode, owner, times and attributes.
+By the specification (§11) no entry beneath the root, and no default retention, depends on that lock. Without the fix no file's contents can be read, which is worse.
+Both can be had only by a new rule: a lock on the root does not refuse an operator's write of the store's attribute.
+
+`TestARealOldClusterIsRefusedUntouchedAndComesOverWhole` failed on a busy machine. With several cells, a client took every `LOOP` for a forward that had gone, and tried forty times, so a path that was too deep gave `OVERLOADED`.
+It now sees that the path is too deep. `TestAPathThatIsTooDeepIsNotTriedAgain` fails without that.

@@ -18,13 +18,13 @@ A revocation was confirmed once the monitors had it, and `recover` read none fro
 - All clusters share one line, of 2^18 numbers for each second since 2025 (`core/numbering`). An import or a recovery sets the base to where the line is now. An import waits for the next whole second, so two never get the same.
 - The rules have no step that raises the base, and stay as they are. `recover` ends its log with a round that cuts a checkpoint, and in which the host rewrites the base among the changes
   (`executor/leap.go`). Two variants certify that as any other. Each seat then drops its machine and starts another on the checkpoint. Every recovery does so, since old copies cannot be told from the true folders.
-- After the leap, the inodes of lost rounds would look deleted to `collect`. So a recovery that may have lost rounds notes the line in the monitors' state (`lost_below`), and `collect` spares every blob below it.
+- After the leap, the inodes of lost rounds would look deleted to `collect`. So every recovery notes the line in the monitors' state (`lost_below`), and `collect` spares every blob below it.
 - A gateway confirms a revocation only after a later write has been voted on, and a seat syncs a round that revokes. `recover` takes revocations from every proven round of every folder, and names them in each warning of a loss.
   An import has a new authority, so no old certificate is valid in it.
 
 ## Cost
 
-Rounds, the state, the view and the status have a new field each, which only a recovery sets. After a recovery with loss, as after an import, removing an older file frees no room in the store. A recovered cell waits for one more certificate before it answers. An import takes up to a second longer. Numbers take seven bytes afterwards.
+Rounds, the state, the view and the status have a new field each, which only a recovery sets. After a recovery, as after an import, removing an older file frees no room in the store. A recovered cell waits for one more certificate before it answers. An import takes up to a second longer. Numbers take seven bytes afterwards.
 
 `cert revoke` in a cell that has no majority of executors still bars the certificate, but answers `OUTCOME_UNKNOWN`, and must be repeated.
 
@@ -36,5 +36,15 @@ A feed's cursors are not among these numbers: its readers must still forget thei
 ## Test
 
 `TestARecoveryDrawsNoNumberOfTheRoundsThatWereLost`, `TestEachImportDrawsHigherNumbersThanAllBefore` and `TestARevocationIsConfirmedOnlyOnceARecoveryWouldKeepIt` fail without the fix.
-`TestRecoverFromOneStandbyOnTheOperatorsWord` demanded that the trusted copy win a seat. It has lost its head start, so a rival may; the test now demands that it keep its store, in a whole cell.
 `TestARevocationThatOnlyTheJournalsHoldIsKept` and the tests of `core/numbering` cover the parts. The last take over the demands of the old leap's test.
+
+## Attacked
+
+- **Held, on real processes:** a variant that lies in its changes, or withholds its digests, beside one honest variant at the leap (the cell waits, and goes on when the third is back); a variant that gets its rounds 3 s late; and every older test of `recover`.
+  See `TestALiarAtTheLeapOnlyMakesTheCellWait` and `TestALaggardReplaysAcrossTheLeap`. By reading: the leap round carries no reads, and its checkpoint is audited as any other.
+- **Broken, and fixed:** after a recovery from folders that were all old copies, which needs no `--accept-loss`, `collect` destroyed the contents of the lost writes. Before the leap it had refused, since their numbers were not drawn.
+  Every recovery now sets `lost_below`, so no blob from before one is ever collected. `TestARecoveryThatSeesNoLossStillSparesTheContentsOfLostWrites` fails without that.
+- **A test had been loosened, and is restored.** The leap took the trusted copy's head start, so a rival could win its seat, and `TestRecoverFromOneStandbyOnTheOperatorsWord` was changed to allow that. It then no longer showed that this copy's votes match.
+  Now a vacant seat is kept for the trusted copy, which may delay a rival by 5 s. Two transcripts in `control/testdata/operator.txt` show both.
+- **Open:** a feed's cursor from after the backup skips events in silence (`TestACursorFromBeforeAnImportSkipsNoEvent`). By reading, a recovery that lost rounds has the same fault.
+  A cluster that has leapt before draws numbers again if the importer's clock is slow (`TestASlowClockDrawsNoNumberAgain`). The old leap stood a day of that, and failed in other ways.

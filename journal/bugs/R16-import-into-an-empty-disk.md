@@ -19,3 +19,7 @@ A crash during those few moves leaves a folder without a layout, which must be e
 ## Test
 
 `TestAnImportFillsAnEmptyFolderWhereItIs` fails without the fix.
+
+## Attacked
+
+Its test was run again, and passed. By reading, an import that is killed leaves its draft in the folder, which the next refuses as not empty.

@@ -19,3 +19,7 @@ None.
 ## Test
 
 `TestALiarsCopyOfTheStateTakesBoundedMemory` fails without the fix.
+
+## Attacked
+
+Its test fails without the fix. By reading, journals and certificates are still bounded only at 2 GiB a folder.

@@ -26,3 +26,8 @@ A recovery without some standby's folder now needs `--accept-loss`. If every fol
 
 `TestAStandbyThatIsNotSeenMayHaveTakenOver`, `TestAMonitorsLaterRoundsAreNotDroppedInSilence` and `TestRoundsThatAreLeftOutAreALoss` fail without the fix.
 The older tests of plans left out the standbys' folders and expected no doubt, so their helper now adds them.
+
+## Attacked
+
+Its tests fail when the two new doubts are taken out, and the hunt's script holds. Folders that are all old copies still get "Nothing", with the caution that follows it, since nothing in them differs from a cell that stopped then.
+That no longer costs any contents: see [K30](K30-numbers-drawn-again.md).

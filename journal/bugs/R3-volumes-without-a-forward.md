@@ -29,3 +29,8 @@ A backup of several cells is read once more, on each machine that is seeded. No 
 
 `TestEveryVolumeIsReachedWhateverHappensDuringAnExport` and `TestFsckFindsAVolumeThatNoClientCanReach` fail without the fix.
 `TestAnImportLeadsToEveryTopLevelEntry` imports 120 combinations of what three cells hold under one name.
+
+## Attacked
+
+`TestAnImportLeadsToEveryTopLevelEntry` fails when the mending is taken out, and the hunt's script holds.
+**Open:** a vault that is made while the export runs is restored without its reserved forwards, until `ledgerline vault reserve` is run (`TestAVaultThatIsMadeDuringAnExportKeepsItsPath`).

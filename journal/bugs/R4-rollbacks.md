@@ -29,3 +29,7 @@ None beyond the break in upgrades that rules 4 made already.
 ## Test
 
 `TestTheProgramsOfTheFirstSpecificationAndOfThisOneNeverStartEachOther` fails without the fix. `TestARealOldClusterIsRefusedUntouchedAndComesOverWhole` has a folder that 01824be made.
+
+## Attacked
+
+Its test fails with the version put back. The mixtures of real programs were not tried again.

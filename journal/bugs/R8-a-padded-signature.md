@@ -19,3 +19,7 @@ One more check of a signature for each certificate.
 ## Test
 
 `TestOnlyTrueSignaturesEnterTheNewLog` fails without the fix.
+
+## Attacked
+
+Its test fails without the fix. By reading, padding in unknown fields changes the claim, and so is not proven, and the new log takes no signature of a round.
