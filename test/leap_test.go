@@ -15,8 +15,14 @@ func recoverThree(t *testing.T) (d *disaster, drawn uint64) {
 	r := start(t, setup{up: slices.Concat(threeVariants, noStandbys.up)})
 	d = &disaster{rig: r, before: r.awaitWhole()}
 	r.abandon()
+	// No checkpoint with this file is certified, so the rounds before the leap give a liar something to lie about.
+	withholding := []int{r.inject(cell.InEveryCopy(fault.WithholdDigests, "pebble")), r.inject(cell.InEveryCopy(fault.WithholdDigests, "sqlite"))}
+	for _, incident := range withholding {
+		r.awaitEffect(incident)
+	}
 	_, drawn = r.drawNumbers("kept")
 	d.switchOff()
+	r.heal(withholding...)
 	d.lose(d.monitors()...)
 	d.recover([]string{"--accept-loss"})
 	return d, drawn
