@@ -30,6 +30,8 @@ type cell struct {
 	// disksStalled holds every monitor's writes, and the monitor that is cutOff hears no other.
 	disksStalled bool
 	cutOff       string
+	// gatewayUnheard loses the gateway's echoes, though its links stay up.
+	gatewayUnheard bool
 
 	// These are what the gateway has been told.
 	view     *wire.View
@@ -143,6 +145,10 @@ func (c *cell) step() (busy bool) {
 func (c *cell) deliver(from *node.Peer, letter nodetest.Letter) {
 	switch {
 	case letter.To == warden.ID:
+	case letter.To == gateway.ID && letter.GetPing() != nil:
+		if !c.gatewayUnheard {
+			c.monitor(from.ID).Receive(gateway, letter.GetPing().Echo())
+		}
 	case letter.To == gateway.ID:
 		c.tellGateway(letter.Message)
 	case !slices.Contains(c.layout.Monitors, letter.To):

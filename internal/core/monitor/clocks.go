@@ -58,7 +58,8 @@ func (l *leader) clockAlarms() (alarms []string) {
 // acceptsRenewals reports whether a holder could renew its lease now. While
 // none can, lease time stands still.
 func (l *leader) acceptsRenewals() bool {
-	reachable := slices.ContainsFunc(l.cell.Gateways, func(id string) bool { return l.census.Of(id).Linked })
+	// A link can stay up while nothing passes.
+	reachable := slices.ContainsFunc(l.cell.Gateways, func(id string) bool { return l.census.Of(id).Linked && l.fitness.Answers(id) })
 	admitted := !l.lacksMajority() && l.gate.AdmitsRenewals(l.backlogs())
 	return reachable && admitted && !l.stalled() && l.check.Passed()
 }

@@ -92,3 +92,22 @@ func TestAJumpThatTheCellSawStopsNoWriteButExcusesNoLaterStep(t *testing.T) {
 		}
 	}
 }
+
+// No monitor hears the gateway, so none would be a better leader.
+func TestLeaseTimeStandsStillWhileNoGatewayIsHeard(t *testing.T) {
+	c := newCell(t)
+	millisIn := func(span node.Ticks) uint64 {
+		rounds := c.roundsOf(span)
+		return rounds[len(rounds)-1].LeaseTime - rounds[0].LeaseTime
+	}
+	c.gatewayUnheard = true
+	passed := millisIn(5 * node.Second)
+	if passed > 1100 {
+		t.Errorf("%d ms of lease time passed in 5 s in which nobody could renew", passed)
+	}
+	c.gatewayUnheard = false
+	passed = millisIn(2 * node.Second)
+	if passed < 1500 {
+		t.Errorf("only %d ms of lease time passed in the 2 s after the gateway's return", passed)
+	}
+}
