@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"ledgerline/internal/core/monitor/clock"
+	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
 )
 
@@ -61,7 +62,13 @@ func (l *leader) acceptsRenewals() bool {
 	// A link can stay up while nothing passes.
 	reachable := slices.ContainsFunc(l.cell.Gateways, func(id string) bool { return l.census.Of(id).Linked && l.fitness.Answers(id) })
 	admitted := !l.lacksMajority() && l.gate.AdmitsRenewals(l.backlogs())
-	return reachable && admitted && !l.stalled() && l.check.Passed()
+	return reachable && admitted && (!l.stalled() || l.plods()) && l.check.Passed()
+}
+
+// plods reports whether rounds go on being committed at the pace of a slow disk. They overlap, so
+// the oldest is then always old. If that disk hangs, the time of one more commit is charged to leases.
+func (l *leader) plods() bool {
+	return l.fitness.SomeDiskIsSlow() && l.ticks-l.committedAt <= stallTicks+min(l.commitTook, node.Second)
 }
 
 // takeReading takes a follower's clock, and hands over to it if this monitor must restart and it need not.

@@ -51,6 +51,8 @@ type leader struct {
 	proposedAt node.Ticks
 	// closedAt is the same moment on the monotonic clock.
 	closedAt time.Duration
+	// The last round was committed at committedAt, commitTook after its proposal.
+	committedAt, commitTook node.Ticks
 	// wait is how long rounds have lately taken from their proposal to a majority.
 	wait time.Duration
 	// roundDue asks for a round, even an empty one.
@@ -208,6 +210,8 @@ func (l *leader) stalled() bool {
 // committed follows the state past one of this leader's rounds.
 func (l *leader) committed(round *wire.Round, delivery *wire.Delivery) {
 	l.past.readBytes += uint64(l.reads.add(delivery, round.Reads, l.inFlight[0].reads, l.ticks))
+	l.committedAt = l.ticks
+	l.commitTook = l.ticks - l.inFlight[0].at
 	l.inFlight = slices.Delete(l.inFlight, 0, 1)
 	if len(round.Decisions) > 0 {
 		l.decided = append(l.decided, decisions{delivery.Number, round.Decisions})

@@ -252,6 +252,11 @@ func (t *Table) DiskHangs(id string) bool {
 	return node.Ticks(t.of(id).report.GetDiskWait()) >= hungTicks
 }
 
+// SomeDiskIsSlow reports whether any monitor says that its disk is slow, whatever the others' are.
+func (t *Table) SomeDiskIsSlow() bool {
+	return slices.ContainsFunc(t.monitors, func(m monitor) bool { return node.Ticks(m.report.GetDiskWait()) >= SlowTicks })
+}
+
 // Complaints says what is wrong with a monitor, for an operator.
 func (t *Table) Complaints(id string) (complaints []string) {
 	m := t.of(id)

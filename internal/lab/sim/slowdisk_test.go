@@ -1,0 +1,79 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/fault"
+)
+
+// expectExpiriesBeside slows the disks of some monitors, and demands that leases still end within 5 s of their terms.
+func (c cast) expectExpiriesBeside(slow ...*site) {
+	const span = 12 * time.Second
+	end := c.now + span
+	c.set(fault.Setting{Kind: fault.SlowSyncs, Span: 250 * time.Millisecond}, span, slow...)
+	c.expectService(2 * time.Second)
+	since := c.now
+	expiries := c.result.Counts["expiries"]
+	for c.broken == nil && c.now < end {
+		c.runUntil(c.now + lookEvery)
+		for lease := range c.oracle.deadlines {
+			term := c.oracle.terms[lease]
+			if term > since && c.now > term+5*time.Second {
+				c.violate(Timely, "lease %d has outlived its term by %v", lease, c.now-term)
+			}
+		}
+	}
+	if c.result.Counts["expiries"] == expiries {
+		c.violate(Timely, "no lease expired")
+	}
+}
+
+func TestLeasesExpireBesideALeadersSlowDisk(t *testing.T) {
+	stage(t, func(c cast) { c.expectExpiriesBeside(c.leader) })
+}
+
+// No monitor would be a better leader here, so the lead stays on a slow disk.
+func TestLeasesExpireThoughNoFasterMonitorCanLead(t *testing.T) {
+	t.Run("every disk is slow", func(t *testing.T) {
+		stage(t, func(c cast) { c.expectExpiriesBeside(c.sitesOf(node.Monitor)...) })
+	})
+	t.Run("a follower is away", func(t *testing.T) {
+		stage(t, func(c cast) {
+			c.keepDown(12*time.Second, c.stale)
+			c.expectExpiriesBeside(c.leader)
+		})
+	})
+}
+
+// expectServiceAfterAReturn cuts one follower off until it would be demoted. The other's disk hangs from some moment of that time.
+func (c cast) expectServiceAfterAReturn(hangsAfter time.Duration) {
+	const (
+		absence = 4 * time.Second
+		hang    = 15 * time.Second
+	)
+	returns := c.now + absence
+	c.part(absence, []*site{c.stale}, without(c.sites, c.stale))
+	c.runUntil(c.now + hangsAfter)
+	ends := c.now + hang
+	c.set(fault.Setting{Kind: fault.HungDisk}, hang, c.forgetful)
+	c.runUntil(returns)
+	c.expectService(2 * restoreLimit)
+	c.runUntil(ends)
+}
+
+func TestNoFollowerIsDemotedWhileTheOthersDiskHangs(t *testing.T) {
+	stage(t, func(c cast) { c.expectServiceAfterAReturn(0) })
+}
+
+// Neither seat is behind the other, so only a challenger can show that they are slow.
+func TestThreeVoteSoonAfterTwoSeatsDisksSlowDownTogether(t *testing.T) {
+	stage(t, func(c cast) {
+		ends := c.now + outageSpan
+		c.trouble(outageSpan+2*time.Second, c.seats[:2]...)
+		c.set(fault.Setting{Kind: fault.SlowSyncs, Span: 1500 * time.Millisecond}, outageSpan, c.seats[:2]...)
+		c.expectThreeVotes(c.seats[:2]...)
+		c.runUntil(ends)
+	})
+}
