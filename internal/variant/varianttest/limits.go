@@ -23,6 +23,7 @@ func testLimits(t *testing.T, v Variant) {
 		})
 	}
 	run("depth", testDepth)
+	run("deep feed", testDeepFeed)
 	run("pages", testPageLimits)
 	run("stubs", testStubs)
 	run("events", testEventLimits)
@@ -105,6 +106,22 @@ func testDepth(r *rig) {
 	r.expect(meta.Invalid, root, meta.Request{Op: meta.OpRename, Path: "d", ToAt: d[meta.MaxSteps-1], ToPath: "e", Flags: meta.Heavy})
 	// Closing counts no steps.
 	r.expect(meta.OK, root, meta.Request{Op: meta.OpClose, Session: session, ID: 2, Handle: handle})
+}
+
+// testDeepFeed has a change at the greatest depth, and none beyond it, where the feed could not follow.
+func testDeepFeed(r *rig) {
+	d := r.chain(meta.Root, meta.MaxSteps-1)
+	r.expect(meta.OK, root, meta.Request{Op: meta.OpMkdir, Path: "e", Mode: 0o777})
+	cursor := r.expect(meta.OK, root, meta.Request{Op: meta.OpWatch}).Cursor
+	create := meta.Request{Op: meta.OpCreate, At: d[meta.MaxSteps-1], Path: "f", Flags: meta.Heavy}
+	made := r.expect(meta.OK, alice, create).Attr.Inode
+	events := r.expect(meta.OK, root, meta.Request{Op: meta.OpChanges, Cursor: cursor}).Events
+	if len(events) != 1 || events[0].Inode != made {
+		r.t.Errorf("the feed has %v; want the creation of inode %d", events, made)
+	}
+	r.expect(meta.OK, root, meta.Request{Op: meta.OpRename, Path: "d", ToPath: "e/d"})
+	create.Path = "g"
+	r.expect(meta.Loop, alice, create)
 }
 
 func testPageLimits(r *rig) {
