@@ -51,7 +51,6 @@ Without root, settling left a sparse file of 100 GB sparse, and a preallocated o
 **Found and fixed.** The kernel tells an old failure once for each file, and settling stopped at the first. Each such file cost a start, and 35 would have had a sound
 store reported as damaged. It now goes through all the files. The test is `process.TestOldFailuresOfManyFilesCostOneStart`, which fails without that.
 
-**Found and open (O3a).** Two threads of the bolt store wait in `sync_file_range` on one descriptor. The kernel tells a failure to only one of them.
+**Found and fixed (O3a).** Two threads of the bolt store waited in `sync_file_range` on one descriptor. The kernel tells a failure to only one of them.
 A trace showed the other sync, hear nothing, and commit a root that names the lost blocks. The store was corrupt at the next start, and said so.
-That happened in 5 of some 800 trials on Btrfs, and in none of some 850 on ext4. Each waiter needs a descriptor of its own, or the waits must take turns and share their failure.
-`varianttest.TestAStoreNeverWaitsTwiceAtOnceOnOneDescriptor` shows the overlapping waits, and is expected to fail.
+That happened in 5 of some 800 trials on Btrfs, and in none of some 850 on ext4. The waits now take turns and share their failure: see [O3a](O3a-a-failure-told-to-another-thread.md).

@@ -5,6 +5,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"sync"
 )
 
 const (
@@ -24,6 +25,43 @@ type disk interface {
 	close() error
 }
 
+// A serialDisk makes one change at a time, and none after one has failed. The kernel tells of a lost write
+// once for each open file, to whoever waits first, and for whichever blocks. So a sync that succeeds
+// proves nothing unless every wait before it has ended, and has succeeded too.
+type serialDisk struct {
+	disk disk
+	// mu is held for the whole of a change, and no other lock is taken under it.
+	mu      sync.Mutex
+	failure error
+}
+
+func (s *serialDisk) change(do func() error) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.failure == nil {
+		s.failure = do()
+	}
+	return s.failure
+}
+
+func (s *serialDisk) openLeaves() error { return s.change(s.disk.openLeaves) }
+
+func (s *serialDisk) writeLeaves(blocks []byte, offset int64) error {
+	return s.change(func() error { return s.disk.writeLeaves(blocks, offset) })
+}
+
+func (s *serialDisk) truncateLeaves(size int64) error {
+	return s.change(func() error { return s.disk.truncateLeaves(size) })
+}
+
+func (s *serialDisk) syncLeaves() error { return s.change(s.disk.syncLeaves) }
+
+func (s *serialDisk) replaceRoot(write func(io.Writer) error) error {
+	return s.change(func() error { return s.disk.replaceRoot(write) })
+}
+
+func (s *serialDisk) close() error { return s.disk.close() }
+
 // folder is the real disk.
 type folder struct {
 	dir    string
@@ -38,7 +76,7 @@ func (f *folder) openLeaves() (err error) {
 	return f.syncNames()
 }
 
-// writeLeaves waits for the disk, so that others' syncs never queue behind more than one extent for each writer.
+// writeLeaves waits for the disk, so that others' syncs never queue behind more than one extent.
 func (f *folder) writeLeaves(blocks []byte, offset int64) error {
 	_, err := f.leaves.WriteAt(blocks, offset)
 	if err != nil {

@@ -76,6 +76,7 @@ type Tree struct {
 func Open(options variant.Options) (*Tree, error) { return open(options, &folder{dir: options.Dir}) }
 
 func open(options variant.Options, d disk) (*Tree, error) {
+	d = &serialDisk{disk: d}
 	saved, err := readRoot(options.Dir)
 	if errors.Is(err, errNoRoot) {
 		saved = newRoot()

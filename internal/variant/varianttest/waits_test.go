@@ -1,5 +1,3 @@
-//go:build known
-
 package varianttest
 
 import (
@@ -27,8 +25,8 @@ func TestAStoreNeverWaitsTwiceAtOnceOnOneDescriptor(t *testing.T) {
 		}
 		return
 	}
-	if _, err := exec.LookPath("strace"); err != nil {
-		t.Skip(err)
+	if err := exec.Command("strace", "true").Run(); err != nil {
+		t.Skip("strace is missing, or may not trace: ", err)
 	}
 	trace := filepath.Join(t.TempDir(), "trace")
 	child := exec.Command("strace", "-f", "-qq", "-o", trace, "-e", "signal=none", "-e", "trace=sync_file_range,fsync,fdatasync",

@@ -1,0 +1,82 @@
+package store
+
+import (
+	"errors"
+	"io"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"ledgerline/internal/core/record"
+)
+
+var errLostWrite = errors.New("a write was lost")
+
+// tellOnceDisk fails one write, and like the kernel, tells nobody but that write's caller.
+type tellOnceDisk struct {
+	folder
+	// The next write after isArmed is set closes entered, and fails once released is closed.
+	isArmed           atomic.Bool
+	entered, released chan struct{}
+	roots             atomic.Int64
+}
+
+func (d *tellOnceDisk) writeLeaves(blocks []byte, offset int64) error {
+	if !d.isArmed.Swap(false) {
+		return d.folder.writeLeaves(blocks, offset)
+	}
+	close(d.entered)
+	<-d.released
+	return errLostWrite
+}
+
+func (d *tellOnceDisk) replaceRoot(write func(io.Writer) error) error {
+	d.roots.Add(1)
+	return d.folder.replaceRoot(write)
+}
+
+// The failure that a drain hears may be that of the commit's blocks. So the commit must
+// hear it too, even if the drain has not yet had the time to tell the tree.
+func TestNoCommitOvertakesADrainThatHearsAFailure(t *testing.T) {
+	options := optionsFor(t, t.TempDir())
+	options.MemoryBytes = 1 << 30
+	disk := &tellOnceDisk{folder: folder{dir: options.Dir}, entered: make(chan struct{}), released: make(chan struct{})}
+	tree, err := open(options, disk)
+	check(t, err)
+	// So little is buffered that the tree starts no drain of its own.
+	var batch record.Batch
+	batch.Put(keyOf(1), []byte("value"))
+	check(t, tree.Apply(1, batch))
+	check(t, tree.Flush())
+
+	// No commit begins until the drain is in its write.
+	tree.committing.Lock()
+	roots := disk.roots.Load()
+	check(t, tree.Apply(2, nil))
+	disk.isArmed.Store(true)
+	drained := make(chan error)
+	go func() {
+		_, err := tree.rewrite(tree.level.Load().branches[0].contents.Load())
+		drained <- err
+	}()
+	<-disk.entered
+	tree.committing.Unlock()
+
+	// The delay only gives a wrong commit its chance. A sound one fails however long it is.
+	time.AfterFunc(300*time.Millisecond, func() { close(disk.released) })
+	err = tree.Flush()
+	if !errors.Is(err, errLostWrite) {
+		t.Errorf("Flush gave %v, want the drain's failure", err)
+	}
+	err = <-drained
+	if !errors.Is(err, errLostWrite) {
+		t.Errorf("the drain gave %v, want its failure", err)
+	}
+	err = tree.Close()
+	if !errors.Is(err, errLostWrite) {
+		t.Errorf("Close gave %v, want the drain's failure", err)
+	}
+	if tree.Mark() != 1 || disk.roots.Load() != roots {
+		t.Errorf("the mark went from 1 to %d, and %d roots were written", tree.Mark(), disk.roots.Load()-roots)
+	}
+}
