@@ -250,7 +250,10 @@ func (s *Store) record(ctx context.Context, k *cell, expected func(*assignment) 
 			return errOvertaken
 		}
 		life = cmp.Or(a.Life, rand.Text())
-		*a = assignment{Where: s.where, Cluster: s.cluster, ID: s.id, Life: life, Home: k.now}
+		if a.Undrawn != "" {
+			a.SpareBelow = max(a.SpareBelow, k.drawn)
+		}
+		*a = assignment{Where: s.where, Cluster: s.cluster, ID: s.id, Life: life, Home: k.now, SpareBelow: a.SpareBelow}
 		return nil
 	})
 	if err != nil {
@@ -270,6 +273,7 @@ func (s *Store) mark(ctx context.Context, name string) error {
 
 // Resume is for whoever has just started a cluster, as its administrator. If the cluster has moved, it closes the
 // store to every client and fails with ErrMoved. Otherwise it gives the store to the cells that do not know it yet.
+// It fails with ErrOtherLife if the store has blobs that a cell has forgotten.
 func Resume(ctx context.Context, c *client.Client) error {
 	_, err := presentAssignment(ctx, c)
 	if err != nil {
@@ -280,6 +284,7 @@ func Resume(ctx context.Context, c *client.Client) error {
 		return err
 	}
 	moved := slices.ContainsFunc(cells, (*cell).hasMoved)
+	err = checkAtStart(ctx, c, cells)
 	var unknown []*cell
 	for _, k := range cells {
 		if k.Life == "" || k.ID == "" {

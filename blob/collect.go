@@ -32,6 +32,11 @@ type Collection struct {
 // client. It removes nothing unless every cell with blobs is the very one that made them.
 func (s *Store) Collect(ctx context.Context, c *client.Client, dryRun bool) (Collection, error) {
 	condemned, result, err := s.condemn(ctx, c)
+	if errors.Is(err, ErrOtherLife) {
+		// The other cells may be behind too, and must note that before they catch up.
+		cells, _ := surveyCells(ctx, c)
+		_ = s.checkNumbers(ctx, c, cells) // there is a refusal already
+	}
 	if err == nil && len(condemned) > 0 {
 		err = reprieve(ctx, c, condemned)
 	}
@@ -75,7 +80,7 @@ func (s *Store) condemn(ctx context.Context, c *client.Client) (condemned map[st
 			group.Go(func() error { return err })
 			break
 		}
-		if ours && !mayBeOfLostWrite(status, o) {
+		if ours && !mayBeOfLostWrite(status, o) && !cells[meta.CellOf(o.inode)].spares(o) {
 			result.Examined++
 			group.Go(func() error {
 				dead, err := isDead(ctx, c, locator, o)
@@ -103,15 +108,7 @@ func (s *Store) checkOrigin(ctx context.Context, c *client.Client, status *clien
 			return err
 		}
 	}
-	drawn, err := cells[index].hasDrawn(ctx, c, o)
-	if drawn || err != nil {
-		return err
-	}
-	err = update(ctx, c, index, func(a *assignment) error {
-		a.Undrawn = locator
-		return nil
-	})
-	return errors.Join(s.undrawnError(cells[index], locator), err)
+	return s.checkDrawn(ctx, c, cells[index], locator, o)
 }
 
 // isDead asks about the blob's inode by number, which finds it whatever its

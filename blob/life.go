@@ -1,7 +1,9 @@
 package blob
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -30,6 +32,8 @@ const (
 	// statusPatience is far longer than a gateway that is busy, or has just started, takes to describe its cell.
 	statusPatience = 30 * time.Second
 	statusPause    = 100 * time.Millisecond
+	// startPatience is how long a start looks through the store.
+	startPatience = 30 * time.Second
 )
 
 func surveyCell(ctx context.Context, c *client.Client, status *client.Status, index int) (*cell, error) {
@@ -138,26 +142,70 @@ func (s *Store) checkPast(ctx context.Context, c *client.Client, cells []*cell) 
 			return err
 		}
 	}
+	if cells[0].Cluster == "" {
+		err := s.checkUnmarked(ctx, cells[0])
+		if err != nil {
+			return err
+		}
+	}
+	return s.checkNumbers(ctx, c, cells)
+}
+
+// checkUnmarked is for a store that is older than the lives' markers, and has only that of its assignment.
+func (s *Store) checkUnmarked(ctx context.Context, k *cell) error {
 	for name, err := range s.list(ctx, s.cluster) {
 		if err != nil {
 			return err
 		}
-		// A store that is older than the lives' markers has only this one.
-		if strings.HasPrefix(name, markerOf(s.cluster, "")) && cells[0].Cluster == "" {
-			return s.foreignError(cells[0], name)
+		if strings.HasPrefix(name, markerOf(s.cluster, "")) {
+			return s.foreignError(k, name)
+		}
+	}
+	return nil
+}
+
+// checkNumbers refuses a store with blobs of a later time. It goes on after the first, so that each cell notes one.
+func (s *Store) checkNumbers(ctx context.Context, c *client.Client, cells []*cell) error {
+	refusals := make([]error, len(cells))
+	for name, err := range s.list(ctx, s.cluster) {
+		err = cmp.Or(err, ctx.Err())
+		if err != nil {
+			return errors.Join(append(refusals, err)...)
 		}
 		o, isBlob := parseLocator(name)
-		if !isBlob || meta.CellOf(o.inode) >= len(cells) {
-			continue
+		index := meta.CellOf(o.inode)
+		if isBlob && index < len(cells) && refusals[index] == nil {
+			refusals[index] = s.checkDrawn(ctx, c, cells[index], name, o)
 		}
-		k := cells[meta.CellOf(o.inode)]
-		drawn, err := k.hasDrawn(ctx, c, o)
-		if err != nil {
-			return err
-		}
-		if !drawn {
-			return s.undrawnError(k, name)
-		}
+	}
+	return errors.Join(refusals...)
+}
+
+// checkDrawn refuses a blob with a number that its cell has not drawn, and has the cell note that.
+func (s *Store) checkDrawn(ctx context.Context, c *client.Client, k *cell, locator string, o origin) error {
+	drawn, err := k.hasDrawn(ctx, c, o)
+	if drawn || err != nil {
+		return err
+	}
+	err = update(ctx, c, k.index, func(a *assignment) error {
+		a.Undrawn = locator
+		a.Life = cmp.Or(a.Life, rand.Text())
+		return nil
+	})
+	return errors.Join(s.undrawnError(k, locator), err)
+}
+
+// checkAtStart looks for blobs of a later time, before the cells have caught up with them. A store that
+// cannot be reached or is too large must not hold up the start, and a collection looks again.
+func checkAtStart(ctx context.Context, c *client.Client, cells []*cell) error {
+	ctx, cancel := context.WithTimeout(ctx, startPatience)
+	defer cancel()
+	s, err := reach(ctx, c, cells[0].ID, cells[0].Where)
+	if err == nil {
+		err = s.checkNumbers(ctx, c, cells)
+	}
+	if errors.Is(err, ErrOtherLife) {
+		return err
 	}
 	return nil
 }

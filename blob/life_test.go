@@ -222,3 +222,56 @@ func TestAnAssignThatWasKilledIsFinishedOrUndoneByTheNext(t *testing.T) {
 		a.holds(a.write("f", "again"), "again")
 	}
 }
+
+// putForgotten stores contents for a file that the cell is yet to number.
+func (a *archive) putForgotten(number uint64) *meta.Attr {
+	file := &meta.Attr{Inode: number, Version: number}
+	content := must(a.Put(a.Context(), file, strings.NewReader("text"), 4))
+	file.Size, file.Digest, file.Locator = content.Size, content.Digest, content.Locator
+	return file
+}
+
+// The refusal names one blob. By the time that is moved away, the cell has passed the numbers of the others.
+func TestSettingTheStoreAgainGivesUpNothingThatTheCellForgot(t *testing.T) {
+	for what, notice := range map[string]func(a *archive, where string) error{
+		"collecting": func(a *archive, _ string) error {
+			_, err := a.Collect(a.Context(), a.client, true)
+			return err
+		},
+		"setting the store": (*archive).assign,
+		"starting":          func(a *archive, _ string) error { return blob.Resume(a.Context(), a.client) },
+	} {
+		t.Run(what, func(t *testing.T) {
+			where := t.TempDir()
+			a := newArchive(t, where)
+			forgotten := a.putForgotten(100)
+			a.fails(notice(a, where), blob.ErrOtherLife, what)
+			a.drawNumbers("/", 100)
+			a.refusesToCollect(blob.ErrOtherLife, forgotten, "once the cell has come so far")
+			for range 2 {
+				must(0, a.assign(where))
+				a.collects(0, "after the store was set again")
+			}
+			a.holds(forgotten, "text")
+			a.write("f", "first")
+			a.write("f", "second")
+			a.collects(1, "a later file")
+		})
+	}
+}
+
+// The copy shares a store that lies outside the folder, and is told that it may keep it.
+func TestACopyThatTakesTheStoreSparesWhatTheOriginalHadSaved(t *testing.T) {
+	where := t.TempDir()
+	a := newArchive(t, where)
+	a.runIn("local", t.TempDir())
+	must(0, a.assign(where))
+	originals := a.putForgotten(100)
+	a.runIn("local", t.TempDir())
+	a.fails(blob.Resume(t.Context(), a.client), blob.ErrMoved, "starting the copy")
+	a.drawNumbers("/", 100)
+	must(0, a.assign(where))
+	a.Store = must(blob.Open(t.Context(), a.client, ""))
+	a.collects(0, "in the copy")
+	a.holds(originals, "text")
+}
