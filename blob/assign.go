@@ -144,10 +144,18 @@ func Assign(ctx context.Context, c *client.Client, where string, requirement Req
 	if cells[0].ID == "" || slices.ContainsFunc(cells, (*cell).hasMoved) {
 		former = nil
 	}
+	in := &inspection{client: c, next: next, verified: map[string]bool{}, clusters: map[string]bool{next.cluster: true}}
 	if former != nil && former.where == next.where {
+		// It may be a copy that has been put in the former's place, marker and all.
+		if requirement == RequireContents {
+			err = in.checkTree(ctx)
+		}
+		if err != nil {
+			return err
+		}
 		return former.enrol(ctx, cells)
 	}
-	in := &inspection{client: c, next: next, former: former, verified: map[string]bool{}, clusters: map[string]bool{next.cluster: true}}
+	in.former = former
 	err = in.replace(ctx, cells, requirement)
 	if err != nil {
 		return err

@@ -275,3 +275,17 @@ func TestACopyThatTakesTheStoreSparesWhatTheOriginalHadSaved(t *testing.T) {
 	a.collects(0, "in the copy")
 	a.holds(originals, "text")
 }
+
+// The copy is on a new disk, which has been mounted in the old one's place.
+func TestAHalfCopiedStoreIsRefusedAtTheSameAddress(t *testing.T) {
+	where := t.TempDir()
+	a := newArchive(t, where)
+	path := filepath.Join(where, a.write("f", "text").Locator)
+	must(0, os.Remove(path))
+	a.fails(a.assign(where), blob.ErrIncomplete, "a missing blob")
+	must(0, os.WriteFile(path, nil, 0o600))
+	a.fails(a.assign(where), blob.ErrIncomplete, "an empty blob")
+	a.fails(blob.Assign(t.Context(), a.client, where, blob.RequireNothing), nil, "setting it though incomplete")
+	must(0, os.WriteFile(path, []byte("text"), 0o600))
+	a.fails(a.assign(where), nil, "a true copy")
+}
