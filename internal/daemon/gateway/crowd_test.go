@@ -289,3 +289,30 @@ func TestAFloodOfKeepalivesGetsNoMoreThanTheRatingAndStarvesNobody(t *testing.T)
 		t.Errorf("another user of the crowd had %d requests sent in a second; want %d", stats[meta.NoMajority], share)
 	}
 }
+
+// The flooders' queues have stood for longer, and each of them could use a quarter of what is withheld.
+func TestAFloodOfKeepalivesCostsALaterUserNoRenewal(t *testing.T) {
+	const users, rating = 40, ratedLoad / 16
+	const perTenth = rating / users / 10 / 2 // half of an equal share
+	c := newThrong()
+	c.users = c.users[:users-1]
+	c.rating = rating
+	c.lagMS = 400
+	keepAlive := meta.Request{Op: meta.OpKeepAlive}
+	c.second(keepAlive, 100)
+	ada := c.caller("ada", false)
+	renewals := tally{}
+	for range 50 {
+		c.all(keepAlive, 100)
+		c.send(ada, meta.OpStat, 100)
+		for range perTenth {
+			c.submit(ada, voter.Request{Op: meta.OpRenew, Weight: 1, Call: []byte("call"), To: renewals})
+		}
+		for range node.Tenth {
+			c.step(true)
+		}
+	}
+	if sent := renewals[meta.NoMajority]; renewals[meta.Overloaded] > 0 || sent < 49*perTenth {
+		t.Errorf("of %d, %d reached the cell and %d were refused", 50*perTenth, sent, renewals[meta.Overloaded])
+	}
+}
