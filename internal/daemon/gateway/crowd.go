@@ -58,6 +58,8 @@ type crowd struct {
 	creditAt time.Duration
 	// spare is the credit that is withheld below leastShares. Renewals and keepalives may still use it, or a liar could end leases.
 	spare float64
+	// starved is as in the last view.
+	starved bool
 	// lent is from 0 to mostLent, as of seenAt.
 	lent   float64
 	seenAt node.Ticks
@@ -76,6 +78,7 @@ func (c *crowd) see(view *wire.View, now node.Ticks) {
 	}
 	lag -= 2 * time.Duration(view.DistanceMs) * time.Millisecond
 	c.gateways = max(gateways, 1)
+	c.starved = view.Starved
 	c.reckonLoan(view.Starved, now)
 	switch {
 	case c.shares == 0:
@@ -131,6 +134,10 @@ func (c *crowd) earn(allowed allowance, now time.Duration) {
 	earned := allowed.perSecond * (now - c.creditAt).Seconds()
 	c.credit = min(c.credit+c.here()*earned, c.here()*allowed.burst)
 	withheld := max(leastShares-c.shares, 0) / max(c.gateways, 1)
+	if c.starved {
+		// The seats cannot do the rating, and no liar can make it seem so.
+		withheld = min(withheld, c.here())
+	}
 	c.spare = min(c.spare+withheld*earned, withheld*allowed.burst)
 	c.creditAt = now
 }

@@ -316,3 +316,17 @@ func TestAFloodOfKeepalivesCostsALaterUserNoRenewal(t *testing.T) {
 		t.Errorf("of %d, %d reached the cell and %d were refused", 50*perTenth, sent, renewals[meta.Overloaded])
 	}
 }
+
+// No liar can make a cell starved, and its rating is no measure of what its seats can do.
+func TestAStarvedCellHoldsAFloodOfKeepalivesDown(t *testing.T) {
+	c := newThrong()
+	c.users = c.users[:19]
+	c.lagMS = 400
+	c.starved = true
+	keepAlive := meta.Request{Op: meta.OpKeepAlive}
+	c.second(keepAlive, 1200)
+	weight := c.second(keepAlive, 1200)
+	if weight > ratedLoad/64 {
+		t.Errorf("a weight of %d a second reached a cell that cannot do its rating of %d", weight, ratedLoad)
+	}
+}
