@@ -25,3 +25,8 @@ Clusters of different Unix users do not see each other's notes.
 ## Test
 
 `cluster.TestAGatewayKeepsItsPortThoughItIsTaken`, `cluster.TestTheGatewaysPortsOfAStoppedClusterAreChosenLast` and `TestUpWaitsForAGatewaysPortAndThenRefuses`.
+
+## Attacked
+
+The test of the port fails without the refusal, and the reproduction passes. The rest is by reading. Another user who makes the notes' folder first only turns the notes off, and one who binds a
+claim's name does no more than one who listens on the port. A new cluster takes a stopped one's gateway port only if they belong to different Unix users, or if every other port has been noted since.

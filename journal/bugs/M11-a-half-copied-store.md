@@ -24,3 +24,7 @@ If the former store is out of reach, files that are too deep, nameless or moving
 
 In `blob`: `TestAHalfCopiedStoreIsRefused`, `TestAStoreIsNotReplacedWithoutABlobThatIsOnItsWay`, `TestNoSaveIsConfirmedIntoAStoreThatWasReplacedFromAfar` and
 `TestAnAssignThatWasKilledIsFinishedOrUndoneByTheNext`. In `mount`: `TestNoSaveIsConfirmedIntoAStoreThatWasReplacedMeanwhile`.
+
+## Attacked
+
+A second reader found [M11a](M11a-a-half-copy-at-the-same-address.md), which is fixed. The tests fail without the comparison of digests, and without the look at the former store. The reproduction passes.

@@ -22,3 +22,7 @@ None.
 ## Test
 
 `blob.TestARestoredFilesLocatorOpensNoOtherFile`, which fails with the old condition put back.
+
+## Attacked
+
+A second reader saw the test fail with the old condition, and the reproductions of M14 and R5 pass.

@@ -19,3 +19,7 @@ Three more `open` calls for each access to a blob. A store can no longer be spre
 ## Test
 
 `blob.TestNoLinkBeneathTheTopFolderIsFollowed`.
+
+## Attacked
+
+The test fails without `O_NOFOLLOW`, and the reproduction passes. By reading, every call beneath the top folder goes through `parent`, and a new blob is made with `O_EXCL`, so a hard link does not help either.

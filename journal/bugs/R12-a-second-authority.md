@@ -21,3 +21,7 @@ None.
 ## Test
 
 `TestNoAuthorityOrLayoutIsMadeInPlaceOfOneThatIsMissing`, whose six cases all fail without the fix.
+
+## Attacked
+
+A second reader saw the test fail with the commit undone, and the reproduction pass. An imported folder and a moved one still start.

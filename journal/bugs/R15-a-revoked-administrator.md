@@ -21,3 +21,7 @@ None. `cert list` still omits the first administrator's certificate, and a rotat
 ## Test
 
 `TestAnotherAdministratorRotatesAndDeploysOnceTheFirstIsRevoked`, in `test/`.
+
+## Attacked
+
+A second reader saw the reproductions of R15 and S29 pass.

@@ -27,10 +27,21 @@ The assignment is now in every cell's root, and says more. `collect` removes not
 `collect` needs an administrator's certificate. It needs one `store set` after a move, and after a deployment has gained a cell or come from an older release.
 That cannot be done while the root is locked. The store has a new folder, `cells`, which older programs ignore.
 
-A clone of whole disks at the same path, or a cell whose disks were all rolled back, goes unnoticed if it has passed all the blobs' numbers before its first `collect`, as a recovery makes it do at once.
+A clone of whole disks at the same path, or a cell whose disks were all rolled back, goes unnoticed if it has passed all the blobs' numbers before anything looks.
 A moved folder still serves its metadata, on the original's ports if they are free.
 
 ## Test
 
 In `blob`: `TestACopyOfAFolderLeavesTheOriginalsStoreAlone`, `TestWhatCountsAsAMove`, `TestNothingIsCollectedBesideANumberThatWasNotDrawn`, `TestACellThatBeganAgainIsNotGivenItsOldStore` and
 `TestASecondCellThatBeganAgainCollectsNothing`.
+
+## Attacked
+
+A second reader had `collect` destroy confirmed contents in three more ways. [A recovery from old copies](K30-numbers-drawn-again.md) and [R18b](R18b-a-refusal-that-was-forgotten.md) are fixed.
+
+R18c is open. A deployment's disks were all rolled back, and it passed the lost numbers before any `collect` or `store set` (`TestACellThatWasRolledBackCollectsNothingThatItForgot`).
+Its wardens do not reach the store, so nothing looks at its start. By reading, the same holds for a clone at the same path that shares a store with an original which goes on after the clone's start.
+A cure needs a blob's name to say in which history it was made, which changes the locators. That was not tried.
+
+On real processes nothing was refused in ordinary use: the README's mount, vault and `rsync`, a cell added with `up`, a start through a symlink, an import with its contents copied before or after
+the first start, and a drain under `deploy` with a collection at each step. A moved folder was refused until `store set`. The reproductions of R18 and M10 pass.

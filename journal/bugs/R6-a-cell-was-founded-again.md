@@ -28,3 +28,8 @@ The note is written when the warden hears the first view, so a cell could confir
 ## Test
 
 `TestADeployedCellIsNotFoundedAgainOnEmptyDisks` and `TestUpRefusesACellWhoseDataIsMissing`, in `test/`.
+
+## Attacked
+
+The reproductions of R6 and M1 pass. A second reader added a cell under `up`, imported a backup, drained a deployed machine, and put missing data back, and no cell waited wrongly.
+By reading, no further way to found a cell twice was found.

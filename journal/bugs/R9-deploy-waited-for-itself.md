@@ -19,3 +19,7 @@ None. A run that succeeds may now have made none of the moves that it lists, and
 ## Test
 
 `TestDeployWritesWhatNodesWaitForWhileNoneMayMove`.
+
+## Attacked
+
+A second reader saw the test fail with the commit undone, and the reproduction pass. A drain still went through.

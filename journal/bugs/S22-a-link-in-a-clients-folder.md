@@ -19,3 +19,7 @@ None. The path of the folder itself is still the administrator's to trust.
 ## Test
 
 `TestIssuingFollowsNoLinkInTheClientsFolder`.
+
+## Attacked
+
+A second reader saw the test fail with the commit undone, and the reproduction pass.
