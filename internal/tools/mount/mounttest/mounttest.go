@@ -6,7 +6,11 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
+	"time"
 )
+
+// abortTime is how long before the tests' time limit every call that still waits for a mount is made to fail.
+const abortTime = 5 * time.Second
 
 // Dir returns a directory to mount on, which every user can reach. It skips the
 // test where FUSE cannot be mounted.
@@ -27,5 +31,11 @@ func Dir(t *testing.T) string {
 	}
 	// Nothing stays mounted, even if the test kills its server.
 	t.Cleanup(func() { _ = syscall.Unmount(dir, syscall.MNT_DETACH) })
+	// A process that waits for a mount which it serves itself cannot end, even at the tests' time limit.
+	deadline, bounded := t.Deadline()
+	if bounded {
+		watchdog := time.AfterFunc(time.Until(deadline)-abortTime, func() { _ = syscall.Unmount(dir, syscall.MNT_FORCE) })
+		t.Cleanup(func() { watchdog.Stop() })
+	}
 	return dir
 }
