@@ -25,3 +25,8 @@ unmounted, and leaves its remains beneath that one.
 
 `TestAMountEndsThoughAnotherNamespaceHasACopy`, `TestADetachedMountLeavesItsSuccessorAlone` and `TestMountingClearsAKilledMountThatHadACache`
 in `internal/tools/mount`. Each fails without the fix.
+
+## Attacked
+
+The reproduction of M24 ends with a `close` on the old mount, which now gives `ENOTCONN`, since that mount ends three seconds after the signal. A copy that
+ignores this one error checks what the original did. The test of K8 copied every mount of the machine, and so held other tests' for three seconds. It now copies its own alone.

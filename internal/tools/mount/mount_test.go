@@ -5,10 +5,11 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
-	"os/exec"
 	"syscall"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"ledgerline/internal/daemon/gateway/gatewaytest"
 	"ledgerline/internal/tools/mount/mounttest"
@@ -34,12 +35,10 @@ func (r *rig) mountOn(dir string, cache time.Duration) (*Mount, func() error) {
 
 func TestAMountEndsThoughAnotherNamespaceHasACopy(t *testing.T) {
 	r := newRig(t)
-	_, stop := r.mountOn(mounttest.Dir(t), 0)
-	container := exec.Command("sleep", "600")
-	container.SysProcAttr = &syscall.SysProcAttr{Unshareflags: syscall.CLONE_NEWNS}
-	r.ok(container.Start())
-	defer container.Wait()
-	defer container.Process.Kill()
+	m, stop := r.mountOn(mounttest.Dir(t), 0)
+	// This namespace has a copy of the one mount. That of a container would hold other tests' mounts too.
+	tree := must(unix.OpenTree(unix.AT_FDCWD, m.dir, unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC))
+	defer unix.Close(tree)
 	r.ok(stop())
 }
 
