@@ -11,7 +11,7 @@ The kernel opened the inode that it remembered. The mount turned a writer back o
 ## Fix
 
 With a cache, opening a file that has no link for writing gives `ESTALE`. The kernel then walks the path again without its cache, and makes or finds the
-right file. A thread that comes back to the same inode has come by no name, as through `/proc/self/fd`, and is let in.
+right file. A thread that comes back to the same inode with no lookup between has come by no name, as through `/proc/self/fd`, and is let in.
 
 ## Cost
 
@@ -20,3 +20,8 @@ Such an open takes two more voted writes.
 ## Test
 
 `TestACachedNameLeadsNoWriterToARemovedFile` in `internal/tools/mount`. It fails without the fix.
+
+## Attacked
+
+Broken, and mended. After a rename the kernel can remember two names of one file. A thread that had been turned back from the first passed for one that
+tries again when it used the second, and that write was lost. A lookup by the thread now ends its second try. `TestASecondCachedNameLeadsNoWriterToARemovedFile` failed before.

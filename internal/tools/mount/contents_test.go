@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -64,6 +65,23 @@ func TestACachedNameLeadsNoWriterToARemovedFile(t *testing.T) {
 	nameless := fmt.Sprint("/proc/self/fd/", reader.Fd())
 	must(r.openWith(nameless, os.O_WRONLY).WriteString("O"))
 	r.holds(nameless, "Old")
+}
+
+func TestASecondCachedNameLeadsNoWriterToARemovedFile(t *testing.T) {
+	runtime.LockOSThread() // both writes come from one thread
+	defer runtime.UnlockOSThread()
+	r := newRig(t)
+	cached, there := r.mountAs(gatewaytest.Admin, time.Hour), r.mount()
+	r.ok(there.write("a", "old"))
+	r.open(there.path("a"))
+	must(os.Stat(cached.path("a")))
+	r.ok(os.Rename(there.path("a"), there.path("b")))
+	must(os.Stat(cached.path("b")))
+	r.ok(os.Remove(there.path("b")))
+	for _, name := range []string{"a", "b"} {
+		r.ok(cached.write(name, "new"))
+		r.holds(there.path(name), "new")
+	}
 }
 
 // TestRandomEdits compares a file with a model in memory, here after each edit

@@ -194,7 +194,7 @@ func (fs *filesystem) open(n *node, caller fuse.Caller, access meta.Access) (*ha
 	} else if err != nil {
 		return nil, staleIfGone(err)
 	}
-	if h.writes() && fs.Cache > 0 && n.stored().Nlink == 0 && !n.triesAgain(caller.Pid) {
+	if h.writes() && fs.Cache > 0 && n.stored().Nlink == 0 && !fs.turnedBack.triesAgain(refusedOpen{caller.Pid, n.inode}) {
 		// Some handle keeps the file, but the name that the kernel remembers is gone.
 		closeHandle(h.session, n.inode, h.id)
 		return nil, syscall.ESTALE

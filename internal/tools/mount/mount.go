@@ -61,6 +61,8 @@ type filesystem struct {
 	// device is the number that the kernel gave this mount. It is known only once requests are being served.
 	device atomic.Uint64
 
+	turnedBack turnedBack
+
 	nodes    nodes
 	handles  table[handle]
 	listings table[listing]

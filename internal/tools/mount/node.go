@@ -50,8 +50,6 @@ type node struct {
 	linked bool
 	// arrivals has at most one lookup for each thread, the latest last. A directory needs none.
 	arrivals []arrival
-	// turnedBack has the latest threads that were refused the file because it has no name.
-	turnedBack []uint32
 	// draft, locks and handles are changed under both work and mu, and so may be read under either.
 	draft *draft
 	locks locks

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"sync"
 
 	"ledgerline/client"
 	"ledgerline/meta"
@@ -17,6 +18,8 @@ import (
 const (
 	// maxArrivals bounds the threads whose places a node remembers.
 	maxArrivals = 16
+	// maxTurnedBack bounds the opens that a mount expects to be tried again.
+	maxTurnedBack = 256
 	// anyThread is no thread's number, and so gets a node's latest place.
 	anyThread = math.MaxUint32
 )
@@ -60,18 +63,36 @@ func (n *node) placeFor(thread uint32) (p place) {
 	return p
 }
 
-// triesAgain reports whether a thread's last call for a file with no name was turned back, and otherwise notes that this one is.
-// After ESTALE the kernel walks the path again without its cache, so a thread that returns came by no name, as through /proc.
-func (n *node) triesAgain(thread uint32) bool {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	i := slices.Index(n.turnedBack, thread)
+// turnedBack has the latest threads that were refused a file because it has no name. After ESTALE the kernel walks
+// the path again without its cache, so a thread that returns with no lookup between came by no name, as through /proc.
+type turnedBack struct {
+	mu    sync.Mutex
+	opens []refusedOpen
+}
+
+type refusedOpen struct {
+	thread uint32
+	inode  uint64
+}
+
+// triesAgain reports whether this open follows one that was turned back, and otherwise notes that it is.
+func (t *turnedBack) triesAgain(open refusedOpen) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	i := slices.Index(t.opens, open)
 	if i >= 0 {
-		n.turnedBack = slices.Delete(n.turnedBack, i, i+1)
+		t.opens = slices.Delete(t.opens, i, i+1)
 		return true
 	}
-	n.turnedBack = append(n.turnedBack[max(len(n.turnedBack)+1-maxArrivals, 0):], thread)
+	t.opens = append(t.opens[max(len(t.opens)+1-maxTurnedBack, 0):], open)
 	return false
+}
+
+// lookedUp takes note that a thread goes by names again.
+func (t *turnedBack) lookedUp(thread uint32) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.opens = slices.DeleteFunc(t.opens, func(open refusedOpen) bool { return open.thread == thread })
 }
 
 func (n *node) isLinked() bool {
