@@ -375,6 +375,9 @@ func (fs *filesystem) detach(h *handle) (err error) {
 		}
 		n.setDraft(&d)
 	}
+	if err != nil && n.draft != nil {
+		_ = fs.abandon(n, err) // no writer is left, but a reader's lock may have guarded it
+	}
 	if err != nil {
 		n.outdatings++
 	}

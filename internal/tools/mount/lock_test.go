@@ -274,3 +274,33 @@ func TestAReadersUnlockDropsNothing(t *testing.T) {
 		r.holds(there.path("f"), "mine")
 	}
 }
+
+func TestAnUnlockReportsChangesThatAReleaseDropped(t *testing.T) {
+	r := newRig(t)
+	m := r.mount()
+	r.ok(m.write("f", "...."))
+	r.awaitReleases(m)
+	holder, writer := r.openWith(m.path("f"), os.O_RDONLY), r.open(m.path("f"))
+	r.ok(flock(holder, unix.LOCK_EX))
+	must(writer.WriteString("mine"))
+	r.ok(os.Rename(r.storeDir, r.storeDir+".away"))
+	r.want(writer.Close(), syscall.EIO)
+	gatewaytest.Eventually(t, "the writer is released", func() bool { return len(m.fs.handles.all()) == 1 && len(m.fs.releases.all()) == 0 })
+	r.ok(os.Rename(r.storeDir+".away", r.storeDir))
+	r.want(flock(holder, unix.LOCK_UN), syscall.EIO)
+}
+
+func TestALockThatMovesToAnotherDescriptorStillReportsWhatWasDropped(t *testing.T) {
+	r := newRig(t)
+	here, there := r.mount(), r.mount()
+	r.ok(here.write("f", "...."))
+	first, second := r.open(here.path("f")), r.open(here.path("f"))
+	set := func(file *os.File, kind int16) error {
+		return unix.FcntlFlock(file.Fd(), unix.F_SETLK, &unix.Flock_t{Type: kind})
+	}
+	r.ok(set(first, unix.F_WRLCK))
+	must(first.WriteString("mine"))
+	r.ok(there.write("f", "ours"))
+	r.ok(set(second, unix.F_WRLCK)) // this finds the conflict
+	r.want(set(second, unix.F_UNLCK), syscall.ESTALE)
+}

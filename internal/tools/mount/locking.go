@@ -180,6 +180,12 @@ func (fs *filesystem) changeLocks(n *node, request lock) error {
 		return err
 	}
 	n.setLocks(next)
+	if request.mode != unlocked {
+		// The locks that this one takes the place of may have been another handle's.
+		for _, l := range held.of(request.owner).matching(func(l lock) bool { return l.overlaps(request.span) }) {
+			request.handle.dropped = cmp.Or(request.handle.dropped, l.handle.dropped)
+		}
+	}
 	lost := releaseUnused(held, next)
 	if !lost {
 		return unsaved
