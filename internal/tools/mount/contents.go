@@ -83,7 +83,7 @@ func (fs *filesystem) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (u
 				n.outdatings++ // the kernel has the bytes at its own offset
 			}
 			count, err = appendTo(n, d, data)
-		case offset < d.size && n.kernelEndsAt(in.Offset):
+		case offset < d.size && h.mayBeAppend(in.Offset):
 			err = syscall.ESTALE // it may be an RWF_APPEND, which the kernel passes on as a plain write
 		default:
 			count, err = writeAt(n, d, data, offset)
@@ -91,6 +91,7 @@ func (fs *filesystem) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (u
 		if err == nil {
 			n.kernelGrows(in.Offset + uint64(count))
 		}
+		n.forgetFormerEnds(n.handles...) // the kernel sends one write at a time
 		behind = n.hasOutdatedPages()
 		return err
 	})

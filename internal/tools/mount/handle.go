@@ -44,6 +44,8 @@ type handle struct {
 	pause       *pause
 	// mayMap says that it is open for reading and writing, and that the kernel has it. The work lock guards it.
 	mayMap bool
+	// formerEnds are the kernel's latest sizes from before another client made the file longer. The node's mu guards them.
+	formerEnds []uint64
 	// failure says why what was written through the handle is lost. The work lock guards it too.
 	failure error
 	// dropped says why changes were dropped under the locks that it has now, whoever wrote them.
@@ -159,6 +161,7 @@ func (fs *filesystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut
 			err = fs.load(h.node) // no handle in the cell keeps its contents from being collected
 		}
 		h.node.work.Unlock()
+		h.node.forgetFormerEnds(h)
 		fs.updateKernel(h.node)
 	}
 	if err != nil {
@@ -314,6 +317,7 @@ func (fs *filesystem) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 func (fs *filesystem) Fsync(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
 	h := fs.handles.get(in.Fh)
 	defer fs.updateKernel(h.node)
+	defer h.node.forgetFormerEnds(h)
 	return fs.status(fs.sync(h))
 }
 

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"slices"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -12,6 +13,9 @@ import (
 
 // pageTime is how long a write waits for the kernel to drop pages, one of which that write may hold.
 const pageTime = 20 * time.Millisecond
+
+// maxFormerEnds bounds the sizes that a handle remembers.
+const maxFormerEnds = 64
 
 // show returns the attributes for a reply. The kernel ignores a reply that
 // something has overtaken, so one can lower kernelSize, but never raise it.
@@ -38,10 +42,30 @@ func (n *node) kernelShrinks(size uint64) {
 	n.shownSize = min(n.shownSize, size)
 }
 
-func (n *node) kernelEndsAt(offset uint64) bool {
+// mayBeAppend reports whether the kernel may have taken an offset for the end of the file when a write began.
+func (h *handle) mayBeAppend(offset uint64) bool {
+	h.node.mu.Lock()
+	defer h.node.mu.Unlock()
+	return h.node.shownSize == offset || slices.Contains(h.formerEnds, offset)
+}
+
+// noteFormerEnd is called when another client proves to have made the file longer. Somebody's
+// stat or open may tell the kernel so while an append to the former end is on its way. It needs mu.
+func (n *node) noteFormerEnd() {
+	for _, h := range n.handles {
+		if !slices.Contains(h.formerEnds, n.shownSize) {
+			h.formerEnds = append(h.formerEnds[max(len(h.formerEnds)+1-maxFormerEnds, 0):], n.shownSize)
+		}
+	}
+}
+
+// forgetFormerEnds is for handles whose next write will begin after updateKernel.
+func (n *node) forgetFormerEnds(handles ...*handle) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return n.shownSize == offset
+	for _, h := range handles {
+		h.formerEnds = nil
+	}
 }
 
 // outgrewKernel reports whether the kernel may take the file for shorter than it is.

@@ -15,7 +15,7 @@ import (
 	"ledgerline/internal/daemon/gateway/gatewaytest"
 )
 
-// These tests never stat a file on the mount that they are about, since that would give the kernel its size.
+// These tests stat a file on the mount that they are about only where they say so, since that would give the kernel its size.
 
 func (r *rig) openWith(path string, flags int) *os.File {
 	file := os.NewFile(uintptr(must(unix.Open(path, flags|unix.O_CLOEXEC, 0))), path)
@@ -101,6 +101,24 @@ func TestAnAppendByFlagOverwritesNothingAfterACollection(t *testing.T) {
 	r.want(appendByFlag(file, "mine"), unix.ESTALE)
 	r.ok(file.Close())
 	r.holds(there.path("f"), "old theirs ")
+}
+
+// TestAStatLetsNoAppendByFlagOverwrite plays the kernel, which chose the append's offset before the stat was answered.
+func TestAStatLetsNoAppendByFlagOverwrite(t *testing.T) {
+	r := newRig(t)
+	here, there := r.mount(), r.mount()
+	r.ok(there.write("f", "old "))
+	file := r.openWith(here.path("f"), os.O_RDWR)
+	r.appendTo(there.path("f"), "theirs ")
+	must(file.Stat())
+	_, err := file.WriteAt([]byte("mine"), 4)
+	r.want(err, unix.ESTALE)
+	r.holds(there.path("f"), "old theirs ")
+
+	// A write that is meant for that place gets through when it is tried again.
+	must(file.WriteAt([]byte("T"), 4))
+	r.ok(file.Close())
+	r.holds(there.path("f"), "old Theirs ")
 }
 
 func TestSendfileSendsAllThatAnOpenFound(t *testing.T) {

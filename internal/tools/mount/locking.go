@@ -138,6 +138,9 @@ func (fs *filesystem) setLock(request lock) error {
 	}
 	n.work.Lock()
 	err := fs.changeLocks(n, request)
+	if err == nil && request.mode != unlocked {
+		n.forgetFormerEnds(n.handles...) // any of them may be working for the holder
+	}
 	n.work.Unlock()
 	fs.updateKernel(n)
 	if err == nil && request.mode != unlocked && fs.Cache > 0 {

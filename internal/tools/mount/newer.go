@@ -64,6 +64,11 @@ func (fs *filesystem) rebase(n *node) (meta.Attr, error) {
 	d.blank = d.blank && attr.Digest == meta.Digest{}
 	n.scratch.Close()
 	n.scratch = newer
+	if d.size > n.draft.size {
+		n.mu.Lock()
+		n.noteFormerEnd()
+		n.mu.Unlock()
+	}
 	n.setDraft(&d)
 	n.outdatings++
 	return attr, nil

@@ -83,6 +83,9 @@ func (n *node) observe(attr *meta.Attr) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.linked = n.linked || hasSeveralLinks(attr)
+	if attr.Version > n.attr.Version && attr.Size > n.attr.Size && n.draft == nil {
+		n.noteFormerEnd()
+	}
 	if attr.Version >= n.attr.Version {
 		n.attr = *attr
 		n.attr.Locator, n.attr.Text, n.attr.Holds = strings.Clone(attr.Locator), strings.Clone(attr.Text), make([]string, len(attr.Holds))
