@@ -32,3 +32,7 @@ are lost even if the hold is lifted before the close. Before Linux 6.6, a descri
 ## Test
 
 `held_test.go` in `internal/tools/mount`. Each of its tests fails without the fix.
+
+## Attacked
+
+A second reader ran the original reproduction, which passes, and found no other way to the same harm by reading.

@@ -21,3 +21,7 @@ One voted write for each open file after a lost session. A file that is removed 
 
 `TestAReaderKeepsItsFileThroughALostSession` and `TestAFileThatIsRemovedAsItIsOpenedOutlivesACollection` in `internal/tools/mount`. Both fail without the fix.
 `TestAFileThatIsRemovedAndCollectedAsItIsOpenedIsNotFound` covers the open that comes too late.
+
+## Attacked
+
+A second reader ran the original reproduction, which passes, and found no other way to the same harm by reading.

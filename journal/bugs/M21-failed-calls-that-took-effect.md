@@ -20,3 +20,7 @@ None was found.
 ## Test
 
 `full_test.go` in `internal/tools/mount`. Each of its tests fails without the fix.
+
+## Attacked
+
+A second reader ran the original reproduction, which passes, and found no other way to the same harm by reading.

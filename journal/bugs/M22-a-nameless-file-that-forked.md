@@ -19,3 +19,7 @@ A nameless temporary file that is synced now goes to the store, and that can fai
 ## Test
 
 `TestAFileWithNoNameIsOneFileOnEveryMount` in `internal/tools/mount`. It fails without the fix.
+
+## Attacked
+
+A second reader ran the original reproduction, which passes, and found no other way to the same harm by reading.

@@ -19,3 +19,7 @@ Such a mount checks the bit of its certificate's own class, when a program is op
 ## Test
 
 `TestAPersonalMountRunsOnlyWhatItsCertificateMay` in `internal/tools/mount`. It fails without the fix.
+
+## Attacked
+
+A second reader ran the original reproduction, which passes, and found no other way to the same harm by reading.

@@ -19,3 +19,7 @@ None was found. `seekdir` to 0 cannot be told from `rewinddir`, and still forget
 ## Test
 
 `TestAListingsPositionsOutlastRemovals` in `internal/tools/mount`. It fails without the fix.
+
+## Attacked
+
+A second reader ran the original reproduction, which passes, and found no other way to the same harm by reading.

@@ -20,3 +20,7 @@ The kernel takes such a file for one that it created, and tells inotify so.
 ## Test
 
 `TestCreatingOpensANameThatComesAndGoes` in `internal/tools/mount`. It fails without the fix.
+
+## Attacked
+
+A second reader ran the original reproduction, which passes, and found no other way to the same harm by reading.

@@ -30,3 +30,8 @@ None.
 ## Test
 
 `TestSyncfsSavesOpenFiles` in `internal/tools/mount`, with the build tag `known`, fails.
+
+## Attacked
+
+By reading, go-fuse 2.12.1 knows the request's number and name, and has no handler for it. That the kernel sends nothing was not traced again.
+It is shown that no fix exists with this kernel and library, short of saving at every write. A `fuseblk` mount with a changed library was not tried.

@@ -39,3 +39,9 @@ The last close of each new file beneath a default retention reads the descriptor
 ## Test
 
 `sealing_test.go` in `internal/tools/mount` runs each case beneath a default retention, where it fails without the fix, and in a vault.
+
+## Attacked
+
+The original reproductions pass. `TestEveryCloseStoresBeneathADefaultRetention` and `TestAWriterThatProcDoesNotShowIsNotSealedOut`, with the build tag `known`, show what remains.
+On a busy machine the search took 0.13 s, and 0.47 s with 15,000 more descriptors. So about 130,000, which any user may open, should make it run out of time;
+every last close then returns 0 before the file is stored. The test of a child's close gives the search a minute, so that other processes cannot make it fail.

@@ -24,3 +24,7 @@ A descriptor that is open for reading and writing is told of dropped pages even 
 ## Test
 
 `TestEveryMappingIsToldThatItsChangesWereDropped` and `TestAStatDropsNoMappedWrite` in `internal/tools/mount`. Both fail without the fix.
+
+## Attacked
+
+A second reader ran the original reproduction, which passes, and found no other way to the same harm by reading.

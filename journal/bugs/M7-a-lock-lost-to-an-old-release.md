@@ -22,3 +22,7 @@ different descriptors as two, where Linux shows one.
 ## Test
 
 `TestALateReleaseLeavesALaterLockAlone` in `internal/tools/mount`, for both kinds of lock. It fails without the fix.
+
+## Attacked
+
+A second reader ran the original reproduction, which passes, and found no other way to the same harm by reading.

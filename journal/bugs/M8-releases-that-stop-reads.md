@@ -22,3 +22,7 @@ None was found.
 ## Test
 
 `TestReleasesThatWaitStopNoRead` in `internal/tools/mount`. It fails without the fix.
+
+## Attacked
+
+A second reader ran the original reproduction, which passes, and found no other way to the same harm by reading.

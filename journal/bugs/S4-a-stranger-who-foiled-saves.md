@@ -20,3 +20,7 @@ A `chown` that names no owner and no group leaves the ctime, as POSIX allows.
 
 `TestAStrangerFoilsNoSave` in `internal/tools/mount` puts the stranger's request before every request of the save, in a plain directory and in a vault.
 Its plain case fails with `EIO` on the earlier rules.
+
+## Attacked
+
+A second reader ran the original reproduction, which passes, and found no other way to the same harm by reading.

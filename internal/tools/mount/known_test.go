@@ -6,8 +6,11 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
+
+	"ledgerline/meta"
 )
 
 // These tests show bugs that are still open, and are expected to fail.
@@ -36,6 +39,42 @@ func TestAMappingOfALockedFileShowsNoWritersPages(t *testing.T) {
 		r.ok(forger.write(12, "Bob"))
 		r.ok(reader.order("expect", 12, "Ada"))
 	})
+}
+
+func retainingMount(r *rig) *Mount {
+	must(r.session.Mkdir(r.Context(), "d", 0o777))
+	must(r.session.RetainByDefault(r.Context(), "d", meta.Compliance, time.Hour))
+	return r.mount()
+}
+
+// TestEveryCloseStoresBeneathADefaultRetention is explained in journal/bugs/M5-sealing-by-the-last-close.md.
+func TestEveryCloseStoresBeneathADefaultRetention(t *testing.T) {
+	r := newRig(t)
+	here := retainingMount(r)
+	r.open(here.path("d/f"))
+	r.appendTo(here.path("d/f"), "text")
+	r.holds(r.mount().path("d/f"), "text")
+}
+
+// TestAWriterThatProcDoesNotShowIsNotSealedOut is explained in the same file. Its descriptor is in a socket.
+func TestAWriterThatProcDoesNotShowIsNotSealedOut(t *testing.T) {
+	r := newRig(t)
+	file := r.open(retainingMount(r).path("d/f"))
+	must(file.WriteString("one "))
+	ends := must(unix.Socketpair(unix.AF_UNIX, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0))
+	defer unix.Close(ends[0])
+	defer unix.Close(ends[1])
+	r.ok(unix.Sendmsg(ends[0], []byte{0}, unix.UnixRights(int(file.Fd())), nil, 0))
+	r.ok(file.Close())
+	control := make([]byte, unix.CmsgSpace(4))
+	_, _, _, _, err := unix.Recvmsg(ends[1], make([]byte, 1), control, unix.MSG_CMSG_CLOEXEC)
+	r.ok(err)
+	received := must(unix.ParseUnixRights(&must(unix.ParseSocketControlMessage(control))[0]))[0]
+	defer unix.Close(received)
+	_, err = unix.Write(received, []byte("two"))
+	if err != nil {
+		t.Errorf("the file was sealed half written: %v", err)
+	}
 }
 
 // TestSyncfsSavesOpenFiles is explained in journal/bugs/M32-syncfs.md.

@@ -12,8 +12,8 @@ import (
 // every close, but says which was the last only after that has returned, too late to report a failure.
 
 // searchTime bounds a search for descriptors. Looking at one may wait
-// for a process that is starting a program, which may wait for this mount.
-const searchTime = 3 * time.Second
+// for a process that is starting a program, which may wait for this mount. Only tests change it.
+var searchTime = 3 * time.Second
 
 // saveWouldSeal needs the work lock.
 func (n *node) saveWouldSeal() bool {

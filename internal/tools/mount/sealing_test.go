@@ -59,6 +59,8 @@ func TestAReaderSealsNothing(t *testing.T) {
 }
 
 func TestAChildsLastCloseReportsAFailureToStore(t *testing.T) {
+	defer func(before time.Duration) { searchTime = before }(searchTime)
+	searchTime = time.Minute // the search takes as long as other processes make it
 	eachSealing(t, func(r *rig, m *Mount) {
 		file := must(os.Create(m.path("d/f")))
 		child := exec.Command("cat")
