@@ -33,6 +33,9 @@ func Dir(t *testing.T) string {
 	t.Cleanup(func() { _ = syscall.Unmount(dir, syscall.MNT_DETACH) })
 	// A process that waits for a mount which it serves itself cannot end, even at the tests' time limit.
 	deadline, bounded := t.Deadline()
+	if bounded && time.Until(deadline) < 2*abortTime {
+		t.Fatal("the tests' time is up") // a mount that came after the abort would be missed
+	}
 	if bounded {
 		watchdog := time.AfterFunc(time.Until(deadline)-abortTime, func() { _ = syscall.Unmount(dir, syscall.MNT_FORCE) })
 		t.Cleanup(func() { watchdog.Stop() })
