@@ -29,4 +29,5 @@ in `internal/tools/mount`. Each fails without the fix.
 ## Attacked
 
 The reproduction of M24 ends with a `close` on the old mount, which now gives `ENOTCONN`, since that mount ends three seconds after the signal. A copy that
-ignores this one error checks what the original did. The test of K8 copied every mount of the machine, and so held other tests' for three seconds. It now copies its own alone.
+ignores this one error checks what the original did: it fails without the fix, and passes with it.
+The test of K8 copied every mount of the machine, and so held other tests' for three seconds. It now copies its own alone.

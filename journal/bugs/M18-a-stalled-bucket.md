@@ -20,3 +20,7 @@ A folder on a share that hangs is not covered, since its system calls cannot be 
 ## Test
 
 `TestAnAnswerThatStallsFails` in `blob`. It fails without the fix.
+
+## Attacked
+
+The original reproduction gives no verdict now: `store set` lists the bucket, which its pretend server cannot do. A copy whose server answers with an empty list passes.

@@ -43,7 +43,7 @@ has the kernel's pages dropped waits for up to 20 ms. That is every append after
 
 Broken, and mended. With no lock, a `stat` that was answered while an `RWF_APPEND` was on its way hid the former end, and the append overwrote the other
 mount's record: 7 of 729 confirmed records were lost in four seconds. Each handle now remembers the last 64 such ends, until a write, a lock or its own `fsync`.
-The cost is that a `pwrite` at exactly such an end gives `ESTALE` once, even after a `stat`. `TestAStatLetsNoAppendByFlagOverwrite` shows it.
+The same run then lost none of 618. The cost is that a `pwrite` at exactly such an end gives `ESTALE` once, even after a `stat`. `TestAStatLetsNoAppendByFlagOverwrite` shows it.
 By reading, the race remains for an append with no lock while another process on its machine takes one.
 
-On one mount, 9,685 rounds of growing a file and changing its last byte through a mapping, beside stats and readers, lost nothing and did not hang.
+On one mount, some 8,600 rounds of growing a file and changing its last byte through a mapping, beside stats and readers, lost nothing and did not hang.
