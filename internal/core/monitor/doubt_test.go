@@ -144,3 +144,23 @@ func TestALeaderWaitsForSilentWitnessesUntilAnOperatorsWord(t *testing.T) {
 		}
 	}
 }
+
+// On one machine no silence of two variants is explained. The word that admitted the monitors already says more than the check asks for.
+func TestOneAdmissionIsEnoughForAbsentMonitorsAndExecutors(t *testing.T) {
+	c := newCell(t)
+	c.executor("a2").head = nil
+	c.executor("b2").head = nil
+	for _, m := range c.monitors {
+		m.env = m.env.AfterPowerCut()
+	}
+	c.cutOff = "m1"
+	c.openMonitors()
+	c.run(2 * node.Second)
+	for _, id := range []string{"m2", "m3"} {
+		c.monitor(id).Receive(gateway, &wire.Message{Body: &wire.Message_Command{Command: &wire.Command{Kind: wire.Command_ADMIT}}})
+	}
+	c.run(12 * node.Second)
+	if !c.serves() {
+		t.Errorf("the cell does not serve after the operator's word: %q", c.view.Alarms)
+	}
+}

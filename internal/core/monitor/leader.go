@@ -109,6 +109,9 @@ func newLeader(m *Monitor) *leader {
 	l.rules = firstRules(m.state)
 	l.check = logcheck.New(m.cell, m.env.Self().ID, node.Draw(m.env))
 	l.check.HearMonitor(m.env.Self().ID, m.proof.Proven())
+	if m.proof.Vouched() {
+		l.check.Vouch()
+	}
 	l.askForHeads()
 	l.gate = admission.NewGate(m.cell.RatedLoad)
 	l.announce(true)

@@ -240,7 +240,11 @@ func (m *Monitor) waive() error {
 		m.env.Log().Warn("going on without the executors that have not confirmed the log")
 		return nil
 	}
-	return m.joiner.waive()
+	err := m.joiner.waive()
+	if err == nil {
+		m.proof.Vouch()
+	}
+	return err
 }
 
 func (m *Monitor) reading(serial uint64) *wire.Reading {

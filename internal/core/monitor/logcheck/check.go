@@ -55,6 +55,8 @@ type Check struct {
 	answered map[string]bool
 	// proven has the monitors that say so of themselves.
 	proven map[string]bool
+	// vouched is set if an operator has already given the word that Waive asks for.
+	vouched bool
 	// waited is set once enough has been heard to begin, and stays set.
 	waited bool
 	// refuted is set while the verdicts show that the log is stale.
@@ -141,8 +143,11 @@ func (c *Check) Tick(seats []*wire.Seat) {
 		c.ticks++
 	}
 	due := c.ticks >= anyTicks || c.ticks >= seatsTicks && confirming >= 2
-	c.waited = due && c.explained()
+	c.waited = due && (c.vouched || c.explained())
 }
+
+// Vouch lets the wait end in its time, whoever is silent. It is for a leader whom an operator has just admitted.
+func (c *Check) Vouch() { c.vouched = true }
 
 // explained reports whether all who have not confirmed the log are of one variant, or on one other machine.
 func (c *Check) explained() bool {

@@ -9,6 +9,8 @@ type Proof struct {
 	// of, or 0. All that it acknowledged in earlier lives was committed by then, or never.
 	target uint64
 	proven bool
+	// vouched is an operator's word that no disk was rolled back. It holds until a log has been checked.
+	vouched bool
 }
 
 // Hear follows a leader's probe, given the last round that this monitor has applied.
@@ -21,7 +23,14 @@ func (p *Proof) Hear(probe *wire.ClockProbe, applied uint64) {
 		p.target = probe.CheckedRound
 	}
 	p.proven = p.target != 0 && applied >= p.target
+	p.vouched = p.vouched && p.target == 0
 }
+
+// Vouch takes the word with which an operator has admitted this monitor.
+func (p *Proof) Vouch() { p.vouched = true }
+
+// Vouched reports whether that word still holds.
+func (p *Proof) Vouched() bool { return p.vouched }
 
 // Inherit is for a monitor whose last life was proven, and whose folder holds all that it acknowledged.
 func (p *Proof) Inherit() { *p = Proof{target: 1, proven: true} }
