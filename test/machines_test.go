@@ -339,10 +339,16 @@ func TestAMachineIsGivenANewAddress(t *testing.T) {
 	f.load()
 	f.rehost("b", 1)
 	f.rehost("c", 2)
-	printed, err := f.tryDeploy()
-	if err == nil || !strings.Contains(printed, "one machine at a time") {
-		t.Fatalf("deploy replaced two monitors of three at once (%v):\n%s", err, printed)
+	expectRefusal := func() {
+		printed, err := f.tryDeploy()
+		if err == nil || !strings.Contains(printed, "one machine at a time") {
+			t.Fatalf("deploy replaced two monitors of three at once (%v):\n%s", err, printed)
+		}
 	}
+	expectRefusal()
+	// Nothing removes the file of a recovery that is long past.
+	f.must(os.WriteFile(f.path("deployment", f.Status().Name+".recovered"), nil, 0o600))
+	expectRefusal()
 	f.list("b", "")
 	f.deploy()
 	f.await("the machine's nodes to begin a new generation", func(s cell.Status) bool {

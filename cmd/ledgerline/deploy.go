@@ -73,7 +73,7 @@ func (o *deployOptions) run(command *cobra.Command, path string) error {
 		return nil
 	}
 	if running != nil {
-		err = o.checkMajorities(running, layout)
+		err = o.checkMajorities(command.Context(), running, layout)
 	}
 	if err == nil && len(moves) > 0 {
 		err = o.checkAffordable(command.Context(), running, moves)
@@ -93,7 +93,7 @@ func (o *deployOptions) writeWithoutMoves(command *cobra.Command, plan *cluster.
 	folder := deploy.Folder(o.dir)
 	layout, err := plan.Standstill(running)
 	if err == nil {
-		err = o.checkMajorities(running, layout)
+		err = o.checkMajorities(command.Context(), running, layout)
 	}
 	sameNodes := func(a, b cluster.Cell) bool { return slices.Equal(a.Nodes, b.Nodes) }
 	if err != nil || slices.EqualFunc(layout.Cells, running.Cells, sameNodes) {
@@ -111,16 +111,25 @@ func (o *deployOptions) writeWithoutMoves(command *cobra.Command, plan *cluster.
 }
 
 // checkMajorities refuses to replace more of a cell's monitors than the rest can record, unless it is to get a new log.
-func (o *deployOptions) checkMajorities(running, layout *cluster.Layout) error {
+func (o *deployOptions) checkMajorities(ctx context.Context, running, layout *cluster.Layout) error {
 	for i := range running.Cells {
 		cell := &layout.Cells[i]
-		_, err := os.Stat(recoveredPath(o.dir, cell.Name))
-		if err != nil && !cell.KeepsAMajority(&running.Cells[i]) {
+		if !cell.KeepsAMajority(&running.Cells[i]) && !o.isBeingRecovered(ctx, cell.Name) {
 			return fmt.Errorf("nothing was written, because too many monitors of %s would get a new host at once: change one machine at a time while "+
 				"the cell is healthy, or run `ledgerline recover` first (for a cluster that has never run, use a new --dir)", cell.Name)
 		}
 	}
 	return nil
+}
+
+// isBeingRecovered reports whether a cell has a new log to come. The file outlasts its recovery, so the cell must also be without a leader.
+func (o *deployOptions) isBeingRecovered(ctx context.Context, cell string) bool {
+	_, err := os.Stat(recoveredPath(o.dir, cell))
+	if err != nil {
+		return false
+	}
+	status, err := statusOfFolder(ctx, deploy.Folder(o.dir))
+	return err != nil || !slices.ContainsFunc(status.Cells, func(c client.CellStatus) bool { return c.Name == cell && !c.Stale })
 }
 
 // recoveredPath is where `ledgerline recover` leaves a cell's new log.
