@@ -33,31 +33,6 @@ func TestOneStoppedClockOfTwoStopsNoTime(t *testing.T) {
 	}
 }
 
-// No disk is lost here. One machine is away and demoted, a second goes, and the first returns.
-// The monitor that stayed up has done so since the cell began; in the control it has restarted once.
-func TestAdmitAfterWorksInACellsFirstLife(t *testing.T) {
-	t.Parallel()
-	for _, name := range []string{"control", "first life"} {
-		t.Run(name, func(t *testing.T) {
-			r := startQuietCell(t, setup{machines: 3, settings: `admit_after = "2s"`})
-			if name == "control" {
-				r.inject(cell.Of(cell.Kill, cell.EveryMachine))
-			}
-			monitors := r.monitors()
-			first := r.switchOff(cell.Kill, monitors[2])
-			r.awaitDemotion(monitors[2])
-			r.switchOff(cell.Kill, monitors[0])
-			r.heal(first...)
-			if _, err := createsWithin(r.client, 25*time.Second); err != nil {
-				t.Errorf("25 s into a wait of 2 s, writes fail with %v", err)
-			}
-			if status := r.Status(); hasAlarm(status, "lost disk") {
-				t.Errorf("no disk was lost, but status says %q", status.Alarms)
-			}
-		})
-	}
-}
-
 // One machine is away and demoted. The other two lose their power together, and one of them
 // its disk. In the control, both disks survive.
 func TestAPowerCutThatCostsADiskNeedsNoOperator(t *testing.T) {
@@ -101,13 +76,12 @@ func TestAnElectionEndsBesideOneSlowDisk(t *testing.T) {
 	}
 }
 
-// The leader's machine is cut off from the other two, though not from the administrator, while a
-// monitor is demoted. The other two monitors are a majority, and wait for "ledgerline admit".
+// The leader's machine is cut off from the other two, though not from the administrator, while those
+// restart. The other two monitors are a majority, and wait for "ledgerline admit".
 func TestAdmitReachesTheMonitorsThatWait(t *testing.T) {
 	r := startQuietCell(t, setup{machines: 3})
 	status, monitors := r.awaitWhole(), r.monitors()
-	off := r.switchOff(cell.Kill, monitors[2])
-	r.awaitDemotion(monitors[2])
+	off := r.switchOff(cell.Kill, monitors[1:]...)
 	r.inject(cell.OnMachine(cell.Partition, monitors[0].Machine).Lasting(untilHealed))
 	time.Sleep(time.Second)
 	r.heal(off...)

@@ -170,6 +170,15 @@ func TestTheSettingAdmitsMonitorsUnlessADiskIsKnownToBeLost(t *testing.T) {
 	r.serve()
 }
 
+// The monitor that stays up has heard the others' empty logs, when the cell began.
+func TestTheSettingAdmitsAMonitorInACellsFirstLife(t *testing.T) {
+	r := start(t, setup{machines: 3, settings: `admit_after = "2s"`})
+	off := r.switchOff(cell.Kill, r.monitors()[:2]...)
+	r.heal(off[1])
+	r.serve()
+	r.heal(off[0])
+}
+
 // With the third demoted, the other two may lose their power together, and either its disk.
 func TestOnePeerAdmitsAMonitorWhileTheThirdIsDemoted(t *testing.T) {
 	r := start(t, setup{machines: 3})

@@ -38,3 +38,20 @@ What no monitor can see remains the operator's to vouch for: a disk that was rol
 `sim.TestALostDiskAfterAnAdmissionLosesNoWrite`, `sim.TestAMonitorThatIsStillRefillingTakesNobodysWord`,
 `monitor.TestAnOperatorAdmitsAMonitorThatLostItsDiskOnlyOnceItHasCaughtUp` and `TestNoWordLetsADemotedMonitorTakeAnothersPlace`.
  The model check has the operator's word as a move, in the models named `admitting`.
+
+## Attacked
+
+The reproduction was played to its end on real processes, with `admit` and with `admit_after`. The monitors refused both, and named the machine to wait for.
+Then either that machine returned, or it was replaced in a `recover`. One machine went down and another lost its disk, and every confirmed file was still there.
+
+**O10 is closed.** `admit_after` works in a cell's first life while nobody is demoted (`TestTheSettingAdmitsAMonitorInACellsFirstLife`), and the false alarm is gone.
+The rest of its reproduction asks the setting to override a demotion, which is O2 itself.
+
+By reading, the rule that a cell is founded once agrees with `refilling`: a new cell is admitted whatever the marks say, and `admit` is refused while every log is empty.
+A new cell that lacks a machine speaks of a lost disk, though, where it only has to wait.
+
+Two cases are open, each with a test that has the build tag `known`.
+
+- O2a, `monitor.TestALogFromBeforeARecoveryAdmitsNobody`, is told in [R1](R1-a-move-splits-the-cell.md).
+- O2b, `sim.TestAnAdmissionAfterAnUnnoticedRollbackLosesNoWrite`. C is cut off, A and B confirm writes, the power fails, A stays away and B's machine is rolled back to the moment of the cut.
+  B and C then hold the very bytes that a power cut at that moment would have left. No rule can tell the two apart, so any that lets `admit` serve after the one loses writes after the other.

@@ -43,3 +43,14 @@ shows that, with the build tag `known`.
 `sim.TestAPartitionDuringAMoveGivesOneHistory`, with three, four and five monitors. `sim.TestOperatedSeeds` moves and admits monitors in storms.
 `TestAMachineThatGotANewHostIsNoLongerAMember`, `TestAMachineIsGivenANewAddress` and `monitor.TestARecoveredLogNamesTheMonitorsOfItsLayout`.
 The model check runs both copies in the models named `moving`, with three monitors and with four. With five it has too many states.
+
+## Attacked
+
+**One recovery lifted `deploy`'s guard for good.** Nothing removes `CELL.recovered`, so `deploy` would later give most monitors of a serving cell a new host at once, and that stops the cell.
+The file now counts only while the cell has no leader. `TestAMachineIsGivenANewAddress` failed without that. A stopped cell with an old file is still let through, and then needs `recover`.
+
+An early form of `sim.TestOperatedSeeds` put the successor on any machine, and seed 481 failed. It was the harness: the machine that a split cut off held two monitors of three, so it rightly ejected
+a seat on the other side, which the storm had not excused. `deploy` can place monitors so, by reading, but only if too few machines are left, and it warns. With the successor always beside another monitor, 120 seeds broke no rule.
+
+The 640 seeds of a machine with 32 cores passed. Of their 427 moves, each in a storm and with the old copy stopped for good at its end, 30 ended with an alarm that names `admit` and 55 with one that names `recover`.
+Those runs stop there, so they show that nothing was lost, and not that the command helps.

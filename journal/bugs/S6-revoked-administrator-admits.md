@@ -20,3 +20,7 @@ Two more fields in an order. A monitor goes by its own log, so one that lacks th
 ## Test
 
 `TestARevokedAdministratorAdmitsNobody`, and `monitor.TestAnOrderWithAnExpiredCertificateIsRefused`.
+
+## Attacked
+
+By reading only: the check comes before every order, and so also before the `admit` that ends a leader's wait for executors.

@@ -122,7 +122,7 @@ func (w *world) addSite(kind node.Kind, i int, variant string, m *machine) *site
 }
 
 // addSuccessor readies a monitor's next copy, which stays down until its outage is ended. It gets a
-// machine of its own, since deploy never lets one machine hold a majority of a cell that has several.
+// machine of its own, since the storm excuses only the side of a split that it takes for the minority.
 func (w *world) addSuccessor(old *site) {
 	m := new(machine)
 	m.warden = w.addSite(node.Warden, len(w.machines), "", m)

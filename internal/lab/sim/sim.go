@@ -69,6 +69,8 @@ type world struct {
 	seed uint64
 	// deployed says that the run is one of RunMachines.
 	deployed bool
+	// mayElectStale says that the faults go beyond the model. A stale log may then lead, but must not be continued.
+	mayElectStale bool
 	// moves says that one monitor has a successor.
 	moves    bool
 	monitors int

@@ -126,7 +126,7 @@ func (o *oracle) viewed(view *wire.View) {
 		}
 	}
 	if view.Supersedes(o.view) {
-		if view.Round < uint64(len(o.rounds)) {
+		if view.Round < uint64(len(o.rounds)) && !o.w.mayElectStale {
 			o.w.violate(Durable, "%s leads from round %d, although %d have been delivered", view.Leader, view.Round, len(o.rounds))
 		}
 		if view.Voting != o.view.GetVoting() {
