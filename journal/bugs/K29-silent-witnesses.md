@@ -33,7 +33,8 @@ operator. On one machine, that is two executors of different variants. A monitor
 ## Attacked
 
 **The fix asked for the operator's word twice.** On one machine, after a power cut with a monitor and executors of two variants away, `admit` let the monitors elect a leader, which then
-waited for another `admit`. The first word says more than the second, so it now holds until a log has been checked (`monitor.TestOneAdmissionIsEnoughForAbsentMonitorsAndExecutors`). `admit_after` still does not count.
+waited for another `admit`. The first word says more than the second, so it now holds until a log has been checked (`monitor.TestOneAdmissionIsEnoughForAbsentMonitorsAndExecutors`,
+`monitor.TestAnAdmissionAlsoCountsForAMonitorThatDidNotNeedIt`). `admit_after` still does not count.
 
 The first case that remains has a test with the build tag `known`, `sim.TestTwoRolledBackMachinesGiveNoStaleAnswerWhileTheThirdIsAway`. Two machines go back to a moment at which the third was demoted,
 and the third is away. They hold the very bytes of a power cut at that moment, after which the cell must serve with no operator, so no rule can refuse the one and serve the other.

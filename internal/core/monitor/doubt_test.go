@@ -3,10 +3,12 @@ package monitor_test
 import (
 	"bytes"
 	"crypto/sha256"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"ledgerline/internal/core/monitor"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
 	"ledgerline/internal/lab/nodetest"
@@ -162,5 +164,36 @@ func TestOneAdmissionIsEnoughForAbsentMonitorsAndExecutors(t *testing.T) {
 	c.run(12 * node.Second)
 	if !c.serves() {
 		t.Errorf("the cell does not serve after the operator's word: %q", c.view.Alarms)
+	}
+}
+
+// The monitor that waits has the shorter log, so the other leads.
+func TestAnAdmissionAlsoCountsForAMonitorThatDidNotNeedIt(t *testing.T) {
+	c := newCell(t)
+	c.executor("a2").head = nil
+	c.executor("b2").head = nil
+	earlier := map[*monitorNode]*nodetest.Env{}
+	for _, m := range c.monitors {
+		earlier[m] = m.env.AfterPowerCut()
+		m.env = m.env.AfterPowerCut()
+	}
+	c.openMonitors()
+	c.run(2 * node.Second)
+	c.cutOff = c.view.Leader
+	others := slices.DeleteFunc(slices.Clone(c.monitors), func(m *monitorNode) bool { return m == c.monitor(c.cutOff) })
+	lagging := others[0]
+	lagging.env = earlier[lagging]
+	var err error
+	lagging.Actor, err = monitor.New(lagging.env, c.layout, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	c.run(2 * node.Second)
+	for _, m := range others {
+		m.Receive(gateway, &wire.Message{Body: &wire.Message_Command{Command: &wire.Command{Kind: wire.Command_ADMIT}}})
+	}
+	c.run(12 * node.Second)
+	if !c.serves() {
+		t.Errorf("%s does not serve after the operator's word: %q", c.view.Leader, c.view.Alarms)
 	}
 }

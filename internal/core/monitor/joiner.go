@@ -294,6 +294,13 @@ func (j *joiner) waits() bool {
 	return !j.gate.Admitted() || !j.gate.MayStand(j.m.replica.folder.Last)
 }
 
+// mayWaive reports whether the monitors that answer have long had no leader, and could go on by themselves.
+func (j *joiner) mayWaive() bool {
+	own := j.m.replica.standing()
+	hindered := j.gate.Bereft(own) || j.present().Hindrance(own) != rejoin.NoHindrance || j.m.replica.contradiction != ""
+	return j.leaderless >= alarmTicks && !hindered
+}
+
 // waive goes on with the monitors that answer. It holds for this life alone.
 func (j *joiner) waive() error {
 	gate := j.present()
@@ -301,9 +308,7 @@ func (j *joiner) waive() error {
 	switch {
 	case j.leaderless < alarmTicks:
 		return errors.New("the cell has a leader, or lost it only just now")
-	case j.gate.Bereft(own):
-		return errors.New(j.obstacle())
-	case gate.Hindrance(own) != rejoin.NoHindrance || !j.waits() || j.m.replica.contradiction != "":
+	case !j.mayWaive() || !j.waits():
 		return errors.New(j.obstacle())
 	}
 	j.m.env.Log().Warn("going on without the monitors that do not answer", "missing", j.m.describe(j.missing()...))

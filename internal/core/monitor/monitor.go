@@ -240,11 +240,11 @@ func (m *Monitor) waive() error {
 		m.env.Log().Warn("going on without the executors that have not confirmed the log")
 		return nil
 	}
-	err := m.joiner.waive()
-	if err == nil {
+	// The word may be needed only by a peer, and this monitor then be the one that leads.
+	if m.joiner.mayWaive() {
 		m.proof.Vouch()
 	}
-	return err
+	return m.joiner.waive()
 }
 
 func (m *Monitor) reading(serial uint64) *wire.Reading {
