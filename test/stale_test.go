@@ -59,7 +59,7 @@ func TestOneExecutorsSignedRoundProvesALogStale(t *testing.T) {
 	outages := r.forgetConfirmed(before, 3, true)
 	r.inject(cell.On(cell.Kill, actives[1].ID).Lasting(untilHealed))
 	outages = append(outages, r.inject(cell.On(cell.Kill, actives[2].ID).Lasting(untilHealed)))
-	r.must(os.RemoveAll(actives[2].Dir))
+	r.must(r.BehindTheWardens(func() error { return os.RemoveAll(actives[2].Dir) }))
 	r.heal(outages...)
 	r.awaitAlarm("is stale: " + actives[0].ID + " hold")
 	r.expectRefusals()
@@ -133,8 +133,9 @@ func (r *rig) forgetConfirmed(status cell.Status, disks int, rolledBack bool) (o
 	}
 	r.await("the monitors to be gone", func(s cell.Status) bool { return s.Leader == "" })
 	for _, n := range monitors[:disks] {
-		r.must(os.RemoveAll(n.Dir))
-		r.must(os.CopyFS(n.Dir, os.DirFS(older[n.ID])))
+		r.must(r.BehindTheWardens(func() error {
+			return errors.Join(os.RemoveAll(n.Dir), os.CopyFS(n.Dir, os.DirFS(older[n.ID])))
+		}))
 	}
 	return outages
 }

@@ -199,6 +199,19 @@ func halt(pid int, all bool) {
 	}
 }
 
+// BehindTheWardens changes the folder of a node that is down. Its warden is stopped
+// meanwhile, since it writes there whenever it starts the node again.
+func (c *Cell) BehindTheWardens(change func() error) error {
+	for _, m := range c.machines {
+		warden := c.wardenOf(m)
+		if !warden.hasExited() {
+			halt(warden.process.Pid, true)
+			defer signal(syscall.SIGCONT, warden.process.Pid)
+		}
+	}
+	return change()
+}
+
 // freeze stops the whole family, and returns it. It looks twice, because a
 // warden may start a node during the first look.
 func (l *launcher) freeze() []int {
