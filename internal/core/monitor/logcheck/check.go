@@ -111,6 +111,7 @@ func (c *Check) HearExecutor(executor string, head *wire.Head, log Log) {
 	c.answered[executor] = true
 	c.verdicts[executor] = weigh(head, log)
 	c.refuted = c.variants(proves) > 0 || c.variants(claims) >= 2
+	c.vouched = c.vouched && !c.refuted // the word was false
 	c.waited = c.waited || c.variants(silent, claims, proves) < 2
 }
 

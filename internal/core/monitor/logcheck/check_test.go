@@ -118,6 +118,18 @@ func TestALogThatHasPassedCanStillBeRefuted(t *testing.T) {
 	}
 }
 
+// The only executor that showed the word to be false then loses its disk.
+func TestAnAdmissionThatWasRefutedEndsNoWait(t *testing.T) {
+	check := newCheck()
+	check.Vouch()
+	hear(check, "b1 c1", current)
+	hear(check, "a1", signed)
+	hear(check, "a1", old)
+	if ticksToPass(check) != never {
+		t.Error("a log that was shown to be stale passed without the silent executors")
+	}
+}
+
 func TestAMonitorIsProvenOnceItHasCaughtUpWithACheckedLog(t *testing.T) {
 	var proof Proof
 	for i, step := range []struct {
