@@ -29,3 +29,5 @@ Found: the same attack within the new limit, with 4,000 certificates of 14 KB at
 A handshake that sends more than 2 KiB after it was answered is now worked on only in its turn, one at a time. The attack then took 494 MB, against 222 MB with small certificates, and the client got no error.
 An honest client with so long a certificate waits behind such a flood. `gateway.TestLongProofsAreWorkedOnOneAtATime` fails without this.
 By arithmetic, not tried: somebody who has a client's certificate can add two of 2 KiB to it, and so have about 0.3 MB kept for each handshake or connection.
+
+A third reader read the later change, and by reading found nothing: with TLS 1.3 no certificate can come before the answer, so none is parsed out of turn.

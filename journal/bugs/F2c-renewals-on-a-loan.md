@@ -23,3 +23,5 @@ Forty users also sent keepalives to real processes on four busy cores for 8 s, o
 | Rated for 1,000,000, some sixty times the default | a healthy holder was overtaken and a bystander had errors, both before and after the change for starved cells | neither happened |
 
 Single runs do not show that the spare credit caused the last. By reading it can: until such a cell is seen to be starved, the loan no longer slows keepalives.
+
+A third reader read the later change. By reading, it holds. In a starved cell the crowd's renewals may be refused at a gateway while lease time runs.

@@ -19,3 +19,7 @@ Setting the same store again, as after a deployment has gained a cell, reads all
 ## Test
 
 `blob.TestAHalfCopiedStoreIsRefusedAtTheSameAddress`.
+
+## Attacked
+
+A third reader read the later change, and by reading found nothing.

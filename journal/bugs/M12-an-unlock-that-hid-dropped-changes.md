@@ -29,3 +29,5 @@ draft may be saved later outside that lock, though never over a write that it ha
 Broken in two ways, and mended. An unlock still returned 0 if the draft was dropped by its last writer's release, under a lock as `flock(1)` takes it.
 So it did if a process had taken its `fcntl` lock again through another descriptor. `TestAnUnlockReportsChangesThatAReleaseDropped` and
 `TestALockThatMovesToAnotherDescriptorStillReportsWhatWasDropped` failed before.
+
+A third reader read the later change, and by reading found nothing.

@@ -47,3 +47,5 @@ The same run then lost none of 618. The cost is that a `pwrite` at exactly such 
 By reading, the race remains for an append with no lock while another process on its machine takes one.
 
 On one mount, some 8,600 rounds of growing a file and changing its last byte through a mapping, beside stats and readers, lost nothing and did not hang.
+
+A third reader read the later change, and broke it (M4a). A refused write forgets the former ends, though the kernel learns the size only after that write is answered. An append behind it then overwrote the other mount's record in 29 of 300 rounds. `TestAnAppendByFlagBehindARefusedOneOverwritesNothing` shows it.

@@ -25,3 +25,5 @@ Such an open takes two more voted writes.
 
 Broken, and mended. After a rename the kernel can remember two names of one file. A thread that had been turned back from the first passed for one that
 tries again when it used the second, and that write was lost. A lookup by the thread now ends its second try. `TestASecondCachedNameLeadsNoWriterToARemovedFile` failed before.
+
+A third reader read the later change. By reading, callers outside the mount's namespace of processes all have the number 0, so one's open may pass for another's second try.

@@ -45,3 +45,5 @@ The last close of each new file beneath a default retention reads the descriptor
 The original reproductions pass. `TestEveryCloseStoresBeneathADefaultRetention` and `TestAWriterThatProcDoesNotShowIsNotSealedOut`, with the build tag `known`, show what remains.
 On a busy machine the search took 0.13 s, and 0.47 s with 15,000 more descriptors. So about 130,000, which any user may open, should make it run out of time;
 every last close then returns 0 before the file is stored. The test of a child's close gives the search a minute, so that other processes cannot make it fail.
+
+A third reader read that change to the test. By reading, it demands the same of a search that finishes, and no longer shows that one finishes in the time that a mount gives it.

@@ -34,3 +34,7 @@ A whole resync was not measured. No format changes.
 The trials on Btrfs were run again, and each met a failed write. With the fix none of 640 broke, and without it 1 of 320.
 That rate is too low for the trials to prove much alone. Earlier runs, outside a mount namespace of their own, are not counted, since their mounts
 often failed with or without the fix. They showed the corruption twice without the fix, and never with it.
+
+## Attacked
+
+A third reader read the later change, and by reading found nothing.

@@ -35,3 +35,5 @@ The tests are those of `monitor/clocks_test.go`, `clock.TestOnlyClocksThatAgreeE
 
 By reading, one case is as it always was. If a running leader sees a step that is true, as when its clock was wrong or its machine was suspended, it serves on,
 and accepting that step shortens what was retained for a period meanwhile.
+
+A third reader read the later change. By reading, writes are still dated by the old time while the only two clocks that answer disagree, as with one monitor away and one clock that stood still.

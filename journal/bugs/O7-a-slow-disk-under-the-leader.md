@@ -13,3 +13,5 @@
 
 **Still open.** The judge still stands still in those cases, so no checkpoint is made and, by reading, no late seat is replaced: `sim.TestCheckpointsAreMadeThoughEveryMonitorsDiskIsSlow` is expected to fail.
 The same exception could let it run. We did not try that, since a seat that shares the slow disk might then be ejected, and that needs runs under load.
+
+**Attacked.** A third reader read the later change. By reading, no lease ends before its TTL, since the tallies bound lease time whenever it runs.

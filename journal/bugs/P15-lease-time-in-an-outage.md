@@ -10,3 +10,5 @@ With all three deaf, a session of 5 s on a real cell still ended in an outage of
 **Cost.** None in format or protocol. Such an outage still takes up to a second from each lease. Leases last longer if no gateway's echo comes for a second.
 
 **Test.** `monitor.TestLeaseTimeStandsStillWhileNoGatewayIsHeard`, which fails without the fix. With it, the session on the real cell outlasted the outage.
+
+**Attacked.** A third reader read the later change. By reading, it only stops lease time more often, so no lease ends early.

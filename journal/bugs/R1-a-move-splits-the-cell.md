@@ -54,3 +54,5 @@ a seat on the other side, which the storm had not excused. `deploy` can place mo
 
 The 640 seeds of a machine with 32 cores passed. Of their 427 moves, each in a storm and with the old copy stopped for good at its end, 30 ended with an alarm that names `admit` and 55 with one that names `recover`.
 Those runs stop there, so they show that nothing was lost, and not that the command helps.
+
+A third reader read the later change. By reading, any failure to get the status lets an old file count, so a revoked or missing certificate lifts the guard for a cell that serves.

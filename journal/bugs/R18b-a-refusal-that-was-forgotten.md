@@ -24,3 +24,7 @@ The assignment has a new field, which older programs ignore.
 ## Test
 
 `blob.TestSettingTheStoreAgainGivesUpNothingThatTheCellForgot` and `TestACopyThatTakesTheStoreSparesWhatTheOriginalHadSaved`.
+
+## Attacked
+
+A third reader read the later change. By reading, forgotten blobs are not spared if they were out of the store at `store set`, and nothing notices a forgotten save whose numbers the cell had drawn before the rollback.
