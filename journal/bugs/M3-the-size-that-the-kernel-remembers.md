@@ -48,4 +48,5 @@ By reading, the race remains for an append with no lock while another process on
 
 On one mount, some 8,600 rounds of growing a file and changing its last byte through a mapping, beside stats and readers, lost nothing and did not hang.
 
-A third reader read the later change, and broke it (M4a). A refused write forgets the former ends, though the kernel learns the size only after that write is answered. An append behind it then overwrote the other mount's record in 29 of 300 rounds. `TestAnAppendByFlagBehindARefusedOneOverwritesNothing` shows it.
+A third reader read the later change, and broke it (M4a). A refused write forgets the former ends, though the kernel learns the size only after that write is answered. An append behind it then overwrote the other mount's record in 29 of 300 rounds. The ends are now kept until a write has seen the kernel told, and none of 300 lost one. `TestAnAppendByFlagBehindARefusedOneOverwritesNothing` fails without that.
+The cost is that a `pwrite` at such an end may give `ESTALE` more than once. `TestAStatLetsNoAppendByFlagOverwrite` demanded that its second try pass, which is what let the append through.

@@ -91,11 +91,10 @@ func (fs *filesystem) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (u
 		if err == nil {
 			n.kernelGrows(in.Offset + uint64(count))
 		}
-		n.forgetFormerEnds(n.handles...) // the kernel sends one write at a time
 		behind = n.hasOutdatedPages()
 		return err
 	})
-	if behind || h.node.outgrewKernel() {
+	if behind || h.node.outgrewKernel() || h.node.hasFormerEnds() {
 		fs.updateKernelInWrite(h.node)
 	}
 	return uint32(count), fs.status(err)

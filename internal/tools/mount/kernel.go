@@ -68,6 +68,25 @@ func (n *node) forgetFormerEnds(handles ...*handle) {
 	}
 }
 
+func (n *node) hasFormerEnds() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return slices.ContainsFunc(n.handles, func(h *handle) bool { return len(h.formerEnds) > 0 })
+}
+
+// settleEnds is for a write that has seen the kernel told the size. The kernel makes one write
+// at a time, so the next goes by that size. If it is told only later, the next may not.
+func (n *node) settleEnds() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.withDraft().Size > n.kernelSize {
+		return
+	}
+	for _, h := range n.handles {
+		h.formerEnds = nil
+	}
+}
+
 // outgrewKernel reports whether the kernel may take the file for shorter than it is.
 func (n *node) outgrewKernel() bool {
 	n.mu.Lock()
@@ -112,6 +131,7 @@ func (fs *filesystem) updateKernelInWrite(n *node) {
 	}()
 	select {
 	case <-done:
+		n.settleEnds()
 	case <-time.After(pageTime):
 	}
 }

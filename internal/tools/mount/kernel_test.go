@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"os"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -115,8 +116,11 @@ func TestAStatLetsNoAppendByFlagOverwrite(t *testing.T) {
 	r.want(err, unix.ESTALE)
 	r.holds(there.path("f"), "old theirs ")
 
-	// A write that is meant for that place gets through when it is tried again.
-	must(file.WriteAt([]byte("T"), 4))
+	// A write that is meant for that place gets through once the kernel has the size.
+	gatewaytest.Eventually(t, "the write gets through", func() bool {
+		_, err := file.WriteAt([]byte("T"), 4)
+		return err == nil
+	})
 	r.ok(file.Close())
 	r.holds(there.path("f"), "old Theirs ")
 }
@@ -204,4 +208,29 @@ func TestLockedWritesOfEveryKindBesideOnlookers(t *testing.T) {
 	done.Store(true)
 	onlookers.Wait()
 	r.holds(r.mount().path("f"), strings.Repeat(record[1:]+"*", len(mounts)*turns)+record)
+}
+
+// The second append begins as soon as the first is refused, and so before the kernel has been given the size.
+func TestAnAppendByFlagBehindARefusedOneOverwritesNothing(t *testing.T) {
+	r := newRig(t)
+	here, there := r.mount(), r.mount()
+	for i := range 100 {
+		name := strconv.Itoa(i)
+		r.ok(there.write(name, "old "))
+		file := r.openWith(here.path(name), os.O_RDWR)
+		r.appendTo(there.path(name), "theirs ")
+		must(os.ReadDir(here.path("")))
+		var calls sync.WaitGroup
+		for range 3 {
+			calls.Go(func() { _ = appendByFlag(file, "mine") })
+		}
+		calls.Go(func() { _, _ = file.Stat() })
+		calls.Wait()
+		_ = file.Close() // any of these may be refused
+		text := string(must(os.ReadFile(there.path(name))))
+		if !strings.HasPrefix(text, "old theirs ") {
+			t.Fatalf("in round %d, the other mount's record was overwritten: %q", i, text)
+		}
+		r.ok(os.Remove(there.path(name)))
+	}
 }

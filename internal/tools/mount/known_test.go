@@ -4,9 +4,7 @@ package mount
 
 import (
 	"os"
-	"strconv"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -102,30 +100,5 @@ func TestAnOpenReaderGetsOneVersion(t *testing.T) {
 	must(os.Stat(here.path("f")))
 	if last := readAt(reader, size-1, 1); last != first {
 		t.Errorf("the file begins with %q and ends with %q", first, last)
-	}
-}
-
-// The second append begins as soon as the first is refused, and so before the kernel has been given the size.
-func TestAnAppendByFlagBehindARefusedOneOverwritesNothing(t *testing.T) {
-	r := newRig(t)
-	here, there := r.mount(), r.mount()
-	for i := range 200 {
-		name := strconv.Itoa(i)
-		r.ok(there.write(name, "old "))
-		file := r.openWith(here.path(name), os.O_RDWR)
-		r.appendTo(there.path(name), "theirs ")
-		must(os.ReadDir(here.path("")))
-		var calls sync.WaitGroup
-		for range 3 {
-			calls.Go(func() { _ = appendByFlag(file, "mine") })
-		}
-		calls.Go(func() { _, _ = file.Stat() })
-		calls.Wait()
-		_ = file.Close() // any of these may be refused
-		text := string(must(os.ReadFile(there.path(name))))
-		if !strings.HasPrefix(text, "old theirs ") {
-			t.Fatalf("in round %d, the other mount's record was overwritten: %q", i, text)
-		}
-		r.ok(os.Remove(there.path(name)))
 	}
 }
