@@ -38,6 +38,8 @@ waited for another `admit`. The first word says more than the second, so it now 
 
 The first case that remains has a test with the build tag `known`, `sim.TestTwoRolledBackMachinesGiveNoStaleAnswerWhileTheThirdIsAway`. Two machines go back to a moment at which the third was demoted,
 and the third is away. They hold the very bytes of a power cut at that moment, after which the cell must serve with no operator, so no rule can refuse the one and serve the other.
-A machine whose memory goes back too is the same case. The executor that forgets a contradiction has no test.
+A machine whose memory goes back too is the same case.
+The executor that forgets a contradiction is K29b. `checkpoint.TestAStoreThatContradictedTheLogIsNotGivenUpAfterARestart`, with the same tag, shows that it then says it is stranded, for which the monitors condemn a store.
 
 A third reader read the later change: a word that an executor had refuted still ended the wait once that executor lost its disk. That is mended (`logcheck.TestAnAdmissionThatWasRefutedEndsNoWait`). By reading, an `admit` that every monitor refuses, since none waits, still counts for the next leader's check.
+That is K29a, and `monitor.TestAnAdmissionThatEveryMonitorRefusedEndsNoWait` shows it, with the build tag `known`.
