@@ -18,6 +18,16 @@ The figures are medians, with their ranges.
 So a cell takes about 37% more processor time than it did, nearly all of it for the second variants, and the p99 of writes is about half as long again.
 The worst windows vary too much to compare. The machine's host was busier during the second pair. The mount's speed was not measured.
 
+On a deep tree, the cell now refuses load to win its third vote back. `workloads/drawn-300549.json` ran in the same way, and these are all six runs.
+In the first and third of 4758468, the machine's host kept its processors waiting for 299 and 211 s in all, and for at most 77 s in any other.
+
+| Commit | Three votes again, s | False ejections | Refused, thousands |
+|---|---|---|---|
+| 01824be | 38.9, 50.1, 41.1 | 2, 2, 1 | 63, 197, 12 |
+| 4758468 | 2.8, 0.3, **5.6** | 0, 0, 0 | 871, 0, 617 |
+
+One run still missed the 5 s, so F1 stays open.
+
 ## Upgrades and formats
 
 - A cell of 01824be cannot be upgraded in place, which counts against the promise CELL2. It is refused untouched, and comes over by export and import.
