@@ -3,6 +3,7 @@ package executor
 import (
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"ledgerline/internal/core/checkpoint"
@@ -21,6 +22,9 @@ const (
 	// batchTime ends the execution of a batch early. A slow seat would otherwise
 	// answer in lumps so far apart that the leader took it for stalled.
 	batchTime = 20 * time.Millisecond
+	// strandedTicks is how long executed rounds wait for a slow one at the end of their batch. A challenger
+	// whose batch ended before that one delivers them, and would overtake a holder that is no slower.
+	strandedTicks = 2 * node.Tenth
 	// aheadBytes bounds the rounds that are prepared and not yet executed: what is
 	// fetched much earlier has left the processor's caches by the time it is needed.
 	aheadBytes = 256 << 10
@@ -60,6 +64,8 @@ type seat struct {
 	toPrepare, preparing         []*step
 	laneBusy                     [prepareLanes]bool
 	toExecute, toRead, toJournal stage
+	// running is the batch that the executing worker has, if any.
+	running *execution
 	// These count the calls and the weight of the rounds that a lane has been given, until they are released.
 	plannedCalls  int
 	plannedWeight meta.Weight
@@ -89,6 +95,16 @@ type seat struct {
 	lastFired []uint64
 	// firings is nil until the machine runs.
 	firings *firings
+}
+
+// execution is a batch on the executing worker.
+type execution struct {
+	batch []*step
+	began node.Ticks
+	// reached is the index of the round that the worker has begun. It is done with those before.
+	reached atomic.Int32
+	// passed counts those that have gone on to be read.
+	passed int
 }
 
 // stage holds the rounds that wait for a worker.
@@ -166,6 +182,9 @@ func (s *seat) tick() {
 	if s.stoppingFor == stuckTicks {
 		s.env.Fail(errStuck)
 	}
+	if s.running != nil && s.ticks-s.running.began >= strandedTicks {
+		s.passExecuted(int(s.running.reached.Load()))
+	}
 	s.pollDue = true
 	s.vote()
 	s.sent.tick(s.ticks)
@@ -203,40 +222,50 @@ func (s *seat) startExecuting() {
 	s.stored, s.pollDue, s.toExecute.busy = 0, false, true
 	var reports *wire.Reports
 	var polledAt time.Duration
-	var left []*step
-	s.executing.Do(func() error {
+	var executed int
+	running := &execution{batch: batch, began: s.ticks}
+	s.running = running
+	s.executing.Do(func() (err error) {
 		if stored != 0 {
 			s.machine.Stored(stored)
 		}
-		executed, err := s.executeSome(batch)
+		executed, err = s.executeSome(running)
 		if err != nil {
 			return checkpoint.Blame(err)
 		}
-		left = batch[executed:]
-		batch = batch[:executed]
 		if poll {
 			polledAt = s.env.Now()
 			reports = s.poll(polledAt)
 		}
 		return nil
 	}, func() {
+		left := batch[executed:]
 		s.toExecute.busy = false
 		s.toExecute.waiting = slices.Insert(s.toExecute.waiting, 0, left...)
 		s.views -= len(left)
-		s.toRead.waiting = append(s.toRead.waiting, batch...)
-		for _, step := range batch {
-			s.firings.applied(&step.round, step.results.Void)
-		}
+		s.passExecuted(executed)
+		s.running = nil
 		if reports != nil {
 			s.polled(reports, polledAt)
 		}
 	})
 }
 
+// passExecuted sends the first rounds of the running batch on to be read, unless they have gone.
+func (s *seat) passExecuted(count int) {
+	for _, step := range s.running.batch[s.running.passed:count] {
+		s.toRead.waiting = append(s.toRead.waiting, step)
+		s.firings.applied(&step.round, step.results.Void)
+	}
+	s.running.passed = count
+}
+
 // executeSome executes rounds until batchTime is up, and returns how many. It runs on the executing worker.
-func (s *seat) executeSome(batch []*step) (executed int, err error) {
+func (s *seat) executeSome(e *execution) (executed int, err error) {
+	batch := e.batch
 	began := s.env.Now()
 	for now := began; executed < len(batch) && now-began < batchTime; now = s.env.Now() {
+		e.reached.Store(int32(executed))
 		err = batch[executed].execute(s.machine, now)
 		if err != nil {
 			return executed, err
