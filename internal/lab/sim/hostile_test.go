@@ -250,6 +250,7 @@ func FuzzHostileExecutor(f *testing.F) {
 	}
 	f.Add(uint64(1), everything)
 	f.Fuzz(func(t *testing.T, seed uint64, script []byte) {
+		t.Parallel()
 		play := func(trace io.Writer) error {
 			_, err := simulate(seed, trace, func(w *world) { attack(w, parseMoves(script)) })
 			return err
