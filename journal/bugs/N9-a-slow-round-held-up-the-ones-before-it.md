@@ -24,3 +24,7 @@ One atomic store a round. It was not measured.
 ## Test
 
 `executor.TestASlowRoundHoldsUpNoVoteOnTheRoundsBeforeIt`, which fails without the fix. The test that showed the bug is unchanged.
+
+## Attacked
+
+A second reader found no race, and no fault in the counts of views, in stopping, or at a leap, all by reading. The last round of a batch still waits for a poll of the timers that stalls.
