@@ -150,33 +150,39 @@ func (r *rig) expectFullPoolDuring(work func()) {
 // No seat is ever empty, nobody is rebuilt, and the pool stays full.
 func TestACellThatCannotKeepUpStaysWhole(t *testing.T) {
 	t.Parallel()
+	duration := form(8*time.Second, 10*time.Minute)
 	for name, strain := range map[string]func(*rig) (writesPerSecond float64, end func()){
 		"twice_the_load": func(r *rig) (float64, func()) {
 			r.slowEveryVariant()
 			return 2 * float64(time.Second/slowWrite), func() {}
 		},
+		// One holder is half as fast as the others, and the variant in reserve is faster than any.
+		"unequal_seats": func(r *rig) (float64, func()) {
+			const write = slowWrite / 5
+			for i, holder := range r.actives() {
+				r.inject(cell.InEveryCopy(fault.SlowWrites, holder.Variant).By(write * time.Duration(max(i, 1))).Lasting(untilHealed))
+			}
+			return 2 * float64(time.Second/write), func() {}
+		},
 		"starved": func(r *rig) (float64, func()) { return starvedLoad, r.starve() },
 	} {
-		t.Run(name, func(t *testing.T) { staysWholeUnder(t, strain) })
+		t.Run(name, func(t *testing.T) {
+			r := start(t, setup{load: drill.Load{OpsPerS: 200, Sessions: 20}})
+			r.do(meta.Request{Op: meta.OpMkdir, Path: "offered", Mode: 0o777})
+			connection := r.administrator("heavy")
+			writesPerSecond, end := strain(r)
+			r.expectFullPoolDuring(func() {
+				sum := r.offer(connection, "heavy", writesPerSecond, duration)
+				if sum.refused == 0 || sum.done == 0 {
+					t.Error("want some writes done, and some refused")
+				}
+			})
+			end()
+			r.serve()
+			r.finish()
+			r.expectEjectedOnly()
+		})
 	}
-}
-
-func staysWholeUnder(t *testing.T, strain func(*rig) (writesPerSecond float64, end func())) {
-	duration := form(8*time.Second, 10*time.Minute)
-	r := start(t, setup{load: drill.Load{OpsPerS: 200, Sessions: 20}})
-	r.do(meta.Request{Op: meta.OpMkdir, Path: "offered", Mode: 0o777})
-	connection := r.administrator("heavy")
-	writesPerSecond, end := strain(r)
-	r.expectFullPoolDuring(func() {
-		sum := r.offer(connection, "heavy", writesPerSecond, duration)
-		if sum.refused == 0 || sum.done == 0 {
-			t.Error("want some writes done, and some refused")
-		}
-	})
-	end()
-	r.serve()
-	r.finish()
-	r.expectEjectedOnly()
 }
 
 // starvedLoad is more writes a second than fifteen processes can do on one core.

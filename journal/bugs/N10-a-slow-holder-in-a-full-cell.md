@@ -1,4 +1,4 @@
-# N10: a slow holder is sometimes overtaken in a full cell (open)
+# N10: a slow holder was sometimes overtaken in a full cell
 
 ## How it showed
 
@@ -7,9 +7,22 @@ Five seconds into the overload, the slowest holder "owed a vote", and was overta
 
 ## Cause
 
-It has not been traced, and no fix has been tried. [What remains](../what-remains.md) suspects that the brake engages too late.
-Three of the passing runs came before the fix of [N9](N9-a-slow-round-held-up-the-ones-before-it.md), so that is not ruled out as a cause.
+The gate's own model shows it without chance. The load was within the rating, so the brake engaged only when a queue had stood for a second, 1.2 s into the overload.
+By then the two fast seats had been given 1.9 s of work, which was 3.8 s for the third. A second later the brake's probe gave it more.
+It was behind for 2.5 s, which is just what the judge allows, so the least noise cost it the seat.
+
+## Fix
+
+- While one seat has much more in hand than the others, a queue need stand for only 0.4 s. A stall that all seats share is doubted as long as before.
+- A probe waits while a seat has owed something for 0.4 s, by 2 s at most in one shortfall.
+
+In the model that holder is now behind for 0.9 s. To keep the fast seats' queue short instead was tried, and gained nothing, since it shortens the slow one's allowance too.
+
+## Cost
+
+If both honest seats crawl for 0.6 s while a liar trails, heavy names are now refused, where that took 1.2 s. A liar can make a true shortfall last 2 s longer.
+A holder with a third of the others' pace is still behind for 2.7 s in the model, as is nearly so for half their pace when they can do over 70% of the rating (2.4 s). F2b covers those.
 
 ## Test
 
-The case is now `TestACellWithUnequalSeatsStaysWhole`, among the known issues, with the same load, timing, seed and demands. It goes back when the bug is fixed.
+`admission.TestTheStartOfAnOverloadLeavesASlowerSeatLittleBehind` fails without the fix. The case `unequal_seats` is back among the ordinary tests, unchanged.

@@ -17,6 +17,8 @@ const (
 	mostShortfall  = 10 * node.Second
 	// The brake is off for the last probeTicks of a shortfall. If the two fastest are as slow as before, they are at once busy again.
 	probeTicks = 2 * node.Tenth
+	// A probe would bury a seat that is still working off the start of an overload, so it waits for that, by mostPostponed in all.
+	mostPostponed = 2 * node.Second
 	// share is the part of the two fastest seats' pace that is the floor when they fall
 	// short of the rating. It is also the part of the floor that is left while the loan lasts.
 	share = 0.25
@@ -45,6 +47,8 @@ type brake struct {
 	shortPace          float64
 	// belief is the length of the latest shortfall. It fades once that has ended.
 	belief node.Ticks
+	// postponed is how long probes have been put off. It fades likewise.
+	postponed node.Ticks
 	// borrowed is from 0 to loanTicks.
 	borrowed float64
 	// credit is the cost that may still be ordered beside one that trails. Light names use it up too, but
@@ -100,8 +104,12 @@ func (b *brake) starve() {
 	b.shortfall = b.belief
 }
 
-// tick is told whether the brake is holding work back, and whether that is about to cause refusals or has.
-func (b *brake) tick(holding, hurts bool) {
+// tick is told whether the brake is holding work back, whether that is about to cause refusals or has, and whether a seat is deep in debt.
+func (b *brake) tick(holding, hurts, indebted bool) {
+	if b.shortfall == probeTicks+1 && indebted && b.postponed < mostPostponed {
+		b.postponed++
+		b.shortfall++
+	}
 	rated := b.rated()
 	b.excess = max(b.excess-rated, 0)
 	burst := costOf(rated, HeavyWait)
@@ -122,6 +130,7 @@ func (b *brake) tick(holding, hurts bool) {
 	}
 	if b.shortfall == 0 {
 		b.belief = max(b.belief-1, 0)
+		b.postponed = max(b.postponed-1, 0)
 	}
 
 	floor := b.floor()

@@ -37,6 +37,8 @@ const (
 	fullTicks    = node.Second
 	crowdedTicks = node.Second
 	starvedShare = 0.7
+	// unevenTicks takes the place of crowdedTicks while one seat has much more in hand than the others.
+	unevenTicks = 4 * node.Tenth
 
 	// The leader is starved of processor time while its ticks are on average starvedTick long,
 	// over about stretchTicks. None counts for more than longestTick, so that a pause is no starvation.
@@ -158,11 +160,11 @@ func (g *Gate) Tick(seats Seats, pool Pool) (refused []*wire.Bundle) {
 	switch {
 	case g.tickLength >= starvedTick, g.tickLength >= busyTick && g.Starved():
 		g.brake.starve()
-	case g.fallsShort():
+	case g.fallsShort(seats):
 		g.brake.fellShort(g.meter.pace)
 	}
 	hurts := holding && (g.calm < calmTicks || g.now-g.heavy.waiting[0].since >= HeavyWait/2)
-	g.brake.tick(holding, hurts)
+	g.brake.tick(holding, hurts, pool.OldestDebt > trailDebt*2)
 
 	for !g.heavy.empty() && (g.now-g.heavy.waiting[0].since > HeavyWait || g.expectsTooLong(seats)) {
 		refused = append(refused, g.heavy.pop())
@@ -172,10 +174,19 @@ func (g *Gate) Tick(seats Seats, pool Pool) (refused []*wire.Bundle) {
 }
 
 // fallsShort reports whether the two fastest seats are showing that they cannot do the rated load.
-func (g *Gate) fallsShort() bool {
+func (g *Gate) fallsShort(seats Seats) bool {
 	ofRating := g.meter.pace / g.brake.rated()
-	full := ofRating < 1 && g.calm < fullTicks || ofRating < starvedShare && g.crowded >= crowdedTicks
+	full := ofRating < 1 && g.calm < fullTicks || ofRating < starvedShare && g.crowded >= g.patience(seats)
 	return full && g.meter.busy() && !g.pool.Shorthanded
+}
+
+// patience is how long a queue must stand before it counts. A stall that all seats share harms none of them. But what
+// is ordered cannot be taken back, so each moment of doubt adds to the arrears of one that is far slower than the rest.
+func (g *Gate) patience(seats Seats) node.Ticks {
+	if g.pool.OldestDebt > 0 && float64(seats.SlowestCost) > float64(seats.Second.Cost)+costOf(g.meter.pace, trailWait) {
+		return unevenTicks
+	}
+	return crowdedTicks
 }
 
 // Admit reports whether a bundle may wait to be ordered, and if so keeps it.

@@ -250,6 +250,25 @@ func TestAFullCellGoesAtThePaceOfItsSlowestSeat(t *testing.T) {
 	}
 }
 
+// The judge lets a full cell overtake a holder that has been behind for 2.5 s. Real seats are less steady than these, so half of that must do.
+func TestTheStartOfAnOverloadLeavesASlowerSeatLittleBehind(t *testing.T) {
+	for _, seats := range []struct{ second, third, offered uint32 }{{333, 166, 666}, {333, 150, 666}, {600, 300, 1200}, {50, 25, 250}} {
+		c := newCell(seats.second)
+		c.thirdCapacity = seats.third
+		c.latency = 2
+		c.run(long, offer{"a", seats.third / 10})
+		var behind node.Ticks
+		for range long {
+			if c.run(1, offer{"a", seats.offered}).longestLag >= behindTicks {
+				behind++
+			}
+		}
+		if behind > 5*node.Second/4 {
+			t.Errorf("with %v, the slowest was behind for %v", seats, behind.Duration())
+		}
+	}
+}
+
 // The loan outlasts the race that then finds a faster variant.
 func TestASeatThatCannotDoTheRatingIsWaitedForAWhile(t *testing.T) {
 	c := newCell(1500)
