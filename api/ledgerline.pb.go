@@ -5750,9 +5750,10 @@ const file_api_ledgerline_proto_rawDesc = "" +
 	"\x05Renew\x12\x1b.ledgerline.v1.RenewRequest\x1a\x14.ledgerline.v1.Lease\x12@\n" +
 	"\aRelease\x12\x1d.ledgerline.v1.ReleaseRequest\x1a\x16.google.protobuf.Empty\x12H\n" +
 	"\bGetLease\x12\x1e.ledgerline.v1.GetLeaseRequest\x1a\x1c.ledgerline.v1.GetLeaseReply\x12:\n" +
-	"\bPipeline\x12\x14.ledgerline.v1.Frame\x1a\x14.ledgerline.v1.Frame(\x010\x012\xb0\x06\n" +
+	"\bPipeline\x12\x14.ledgerline.v1.Frame\x1a\x14.ledgerline.v1.Frame(\x010\x012\xf7\x06\n" +
 	"\x04Cell\x12;\n" +
-	"\x06Status\x12\x16.google.protobuf.Empty\x1a\x19.ledgerline.v1.CellStatus\x12?\n" +
+	"\x06Status\x12\x16.google.protobuf.Empty\x1a\x19.ledgerline.v1.CellStatus\x12E\n" +
+	"\aLineage\x12\x1d.ledgerline.v1.LineageRequest\x1a\x1b.ledgerline.v1.LineageReply\x12?\n" +
 	"\x05Eject\x12\x1e.ledgerline.v1.ExecutorRequest\x1a\x16.google.protobuf.Empty\x12A\n" +
 	"\aRebuild\x12\x1e.ledgerline.v1.ExecutorRequest\x1a\x16.google.protobuf.Empty\x12?\n" +
 	"\x05Trust\x12\x1e.ledgerline.v1.ExecutorRequest\x1a\x16.google.protobuf.Empty\x12@\n" +
@@ -5842,7 +5843,9 @@ var file_api_ledgerline_proto_goTypes = []any{
 	(*GetLeaseReply)(nil),         // 59: ledgerline.v1.GetLeaseReply
 	(*timestamppb.Timestamp)(nil), // 60: google.protobuf.Timestamp
 	(*emptypb.Empty)(nil),         // 61: google.protobuf.Empty
-	(*CellStatus)(nil),            // 62: ledgerline.v1.CellStatus
+	(*LineageRequest)(nil),        // 62: ledgerline.v1.LineageRequest
+	(*CellStatus)(nil),            // 63: ledgerline.v1.CellStatus
+	(*LineageReply)(nil),          // 64: ledgerline.v1.LineageReply
 }
 var file_api_ledgerline_proto_depIdxs = []int32{
 	0,   // 0: ledgerline.v1.Attr.type:type_name -> ledgerline.v1.Type
@@ -5940,73 +5943,75 @@ var file_api_ledgerline_proto_depIdxs = []int32{
 	58,  // 92: ledgerline.v1.Metadata.GetLease:input_type -> ledgerline.v1.GetLeaseRequest
 	5,   // 93: ledgerline.v1.Metadata.Pipeline:input_type -> ledgerline.v1.Frame
 	61,  // 94: ledgerline.v1.Cell.Status:input_type -> google.protobuf.Empty
-	6,   // 95: ledgerline.v1.Cell.Eject:input_type -> ledgerline.v1.ExecutorRequest
-	6,   // 96: ledgerline.v1.Cell.Rebuild:input_type -> ledgerline.v1.ExecutorRequest
-	6,   // 97: ledgerline.v1.Cell.Trust:input_type -> ledgerline.v1.ExecutorRequest
-	6,   // 98: ledgerline.v1.Cell.Rotate:input_type -> ledgerline.v1.ExecutorRequest
-	61,  // 99: ledgerline.v1.Cell.ClearQuarantine:input_type -> google.protobuf.Empty
-	61,  // 100: ledgerline.v1.Cell.AcceptClocks:input_type -> google.protobuf.Empty
-	61,  // 101: ledgerline.v1.Cell.Admit:input_type -> google.protobuf.Empty
-	7,   // 102: ledgerline.v1.Cell.Revoke:input_type -> ledgerline.v1.RevokeRequest
-	8,   // 103: ledgerline.v1.Cell.SwitchRules:input_type -> ledgerline.v1.SwitchRulesRequest
-	9,   // 104: ledgerline.v1.Cell.CopyRange:input_type -> ledgerline.v1.CopyRangeRequest
-	11,  // 105: ledgerline.v1.Cell.CopyChanges:input_type -> ledgerline.v1.CopyChangesRequest
-	14,  // 106: ledgerline.v1.Metadata.Stat:output_type -> ledgerline.v1.Attr
-	17,  // 107: ledgerline.v1.Metadata.Readlink:output_type -> ledgerline.v1.ReadlinkReply
-	19,  // 108: ledgerline.v1.Metadata.List:output_type -> ledgerline.v1.ListReply
-	23,  // 109: ledgerline.v1.Metadata.GetXattr:output_type -> ledgerline.v1.ValueReply
-	24,  // 110: ledgerline.v1.Metadata.ListXattr:output_type -> ledgerline.v1.ListXattrReply
-	14,  // 111: ledgerline.v1.Metadata.Create:output_type -> ledgerline.v1.Attr
-	14,  // 112: ledgerline.v1.Metadata.Mkdir:output_type -> ledgerline.v1.Attr
-	14,  // 113: ledgerline.v1.Metadata.Mknod:output_type -> ledgerline.v1.Attr
-	14,  // 114: ledgerline.v1.Metadata.Symlink:output_type -> ledgerline.v1.Attr
-	14,  // 115: ledgerline.v1.Metadata.Link:output_type -> ledgerline.v1.Attr
-	61,  // 116: ledgerline.v1.Metadata.Unlink:output_type -> google.protobuf.Empty
-	61,  // 117: ledgerline.v1.Metadata.Rmdir:output_type -> google.protobuf.Empty
-	61,  // 118: ledgerline.v1.Metadata.Rename:output_type -> google.protobuf.Empty
-	14,  // 119: ledgerline.v1.Metadata.SetAttr:output_type -> ledgerline.v1.Attr
-	14,  // 120: ledgerline.v1.Metadata.SetXattr:output_type -> ledgerline.v1.Attr
-	14,  // 121: ledgerline.v1.Metadata.RemoveXattr:output_type -> ledgerline.v1.Attr
-	14,  // 122: ledgerline.v1.Metadata.Retain:output_type -> ledgerline.v1.Attr
-	14,  // 123: ledgerline.v1.Metadata.Hold:output_type -> ledgerline.v1.Attr
-	14,  // 124: ledgerline.v1.Metadata.Unhold:output_type -> ledgerline.v1.Attr
-	39,  // 125: ledgerline.v1.Metadata.Usage:output_type -> ledgerline.v1.UsageReply
-	14,  // 126: ledgerline.v1.Metadata.MakeVault:output_type -> ledgerline.v1.Attr
-	61,  // 127: ledgerline.v1.Metadata.SetQuota:output_type -> google.protobuf.Empty
-	61,  // 128: ledgerline.v1.Metadata.SetUsage:output_type -> google.protobuf.Empty
-	61,  // 129: ledgerline.v1.Metadata.SetShares:output_type -> google.protobuf.Empty
-	61,  // 130: ledgerline.v1.Metadata.SetLongestTerm:output_type -> google.protobuf.Empty
-	46,  // 131: ledgerline.v1.Metadata.EndSessions:output_type -> ledgerline.v1.EndSessionsReply
-	37,  // 132: ledgerline.v1.Metadata.Watch:output_type -> ledgerline.v1.ChangesReply
-	37,  // 133: ledgerline.v1.Metadata.Changes:output_type -> ledgerline.v1.ChangesReply
-	61,  // 134: ledgerline.v1.Metadata.Unwatch:output_type -> google.protobuf.Empty
-	48,  // 135: ledgerline.v1.Metadata.OpenSession:output_type -> ledgerline.v1.OpenSessionReply
-	61,  // 136: ledgerline.v1.Metadata.KeepAlive:output_type -> google.protobuf.Empty
-	61,  // 137: ledgerline.v1.Metadata.CloseSession:output_type -> google.protobuf.Empty
-	51,  // 138: ledgerline.v1.Metadata.Open:output_type -> ledgerline.v1.OpenReply
-	61,  // 139: ledgerline.v1.Metadata.Close:output_type -> google.protobuf.Empty
-	51,  // 140: ledgerline.v1.Metadata.CreateOpen:output_type -> ledgerline.v1.OpenReply
-	14,  // 141: ledgerline.v1.Metadata.SetAttrClose:output_type -> ledgerline.v1.Attr
-	23,  // 142: ledgerline.v1.Metadata.Nonce:output_type -> ledgerline.v1.ValueReply
-	15,  // 143: ledgerline.v1.Metadata.Acquire:output_type -> ledgerline.v1.Lease
-	15,  // 144: ledgerline.v1.Metadata.Renew:output_type -> ledgerline.v1.Lease
-	61,  // 145: ledgerline.v1.Metadata.Release:output_type -> google.protobuf.Empty
-	59,  // 146: ledgerline.v1.Metadata.GetLease:output_type -> ledgerline.v1.GetLeaseReply
-	5,   // 147: ledgerline.v1.Metadata.Pipeline:output_type -> ledgerline.v1.Frame
-	62,  // 148: ledgerline.v1.Cell.Status:output_type -> ledgerline.v1.CellStatus
-	61,  // 149: ledgerline.v1.Cell.Eject:output_type -> google.protobuf.Empty
-	61,  // 150: ledgerline.v1.Cell.Rebuild:output_type -> google.protobuf.Empty
-	61,  // 151: ledgerline.v1.Cell.Trust:output_type -> google.protobuf.Empty
-	61,  // 152: ledgerline.v1.Cell.Rotate:output_type -> google.protobuf.Empty
-	61,  // 153: ledgerline.v1.Cell.ClearQuarantine:output_type -> google.protobuf.Empty
-	61,  // 154: ledgerline.v1.Cell.AcceptClocks:output_type -> google.protobuf.Empty
-	61,  // 155: ledgerline.v1.Cell.Admit:output_type -> google.protobuf.Empty
-	61,  // 156: ledgerline.v1.Cell.Revoke:output_type -> google.protobuf.Empty
-	61,  // 157: ledgerline.v1.Cell.SwitchRules:output_type -> google.protobuf.Empty
-	10,  // 158: ledgerline.v1.Cell.CopyRange:output_type -> ledgerline.v1.CopyRangeReply
-	12,  // 159: ledgerline.v1.Cell.CopyChanges:output_type -> ledgerline.v1.CopyChangesReply
-	106, // [106:160] is the sub-list for method output_type
-	52,  // [52:106] is the sub-list for method input_type
+	62,  // 95: ledgerline.v1.Cell.Lineage:input_type -> ledgerline.v1.LineageRequest
+	6,   // 96: ledgerline.v1.Cell.Eject:input_type -> ledgerline.v1.ExecutorRequest
+	6,   // 97: ledgerline.v1.Cell.Rebuild:input_type -> ledgerline.v1.ExecutorRequest
+	6,   // 98: ledgerline.v1.Cell.Trust:input_type -> ledgerline.v1.ExecutorRequest
+	6,   // 99: ledgerline.v1.Cell.Rotate:input_type -> ledgerline.v1.ExecutorRequest
+	61,  // 100: ledgerline.v1.Cell.ClearQuarantine:input_type -> google.protobuf.Empty
+	61,  // 101: ledgerline.v1.Cell.AcceptClocks:input_type -> google.protobuf.Empty
+	61,  // 102: ledgerline.v1.Cell.Admit:input_type -> google.protobuf.Empty
+	7,   // 103: ledgerline.v1.Cell.Revoke:input_type -> ledgerline.v1.RevokeRequest
+	8,   // 104: ledgerline.v1.Cell.SwitchRules:input_type -> ledgerline.v1.SwitchRulesRequest
+	9,   // 105: ledgerline.v1.Cell.CopyRange:input_type -> ledgerline.v1.CopyRangeRequest
+	11,  // 106: ledgerline.v1.Cell.CopyChanges:input_type -> ledgerline.v1.CopyChangesRequest
+	14,  // 107: ledgerline.v1.Metadata.Stat:output_type -> ledgerline.v1.Attr
+	17,  // 108: ledgerline.v1.Metadata.Readlink:output_type -> ledgerline.v1.ReadlinkReply
+	19,  // 109: ledgerline.v1.Metadata.List:output_type -> ledgerline.v1.ListReply
+	23,  // 110: ledgerline.v1.Metadata.GetXattr:output_type -> ledgerline.v1.ValueReply
+	24,  // 111: ledgerline.v1.Metadata.ListXattr:output_type -> ledgerline.v1.ListXattrReply
+	14,  // 112: ledgerline.v1.Metadata.Create:output_type -> ledgerline.v1.Attr
+	14,  // 113: ledgerline.v1.Metadata.Mkdir:output_type -> ledgerline.v1.Attr
+	14,  // 114: ledgerline.v1.Metadata.Mknod:output_type -> ledgerline.v1.Attr
+	14,  // 115: ledgerline.v1.Metadata.Symlink:output_type -> ledgerline.v1.Attr
+	14,  // 116: ledgerline.v1.Metadata.Link:output_type -> ledgerline.v1.Attr
+	61,  // 117: ledgerline.v1.Metadata.Unlink:output_type -> google.protobuf.Empty
+	61,  // 118: ledgerline.v1.Metadata.Rmdir:output_type -> google.protobuf.Empty
+	61,  // 119: ledgerline.v1.Metadata.Rename:output_type -> google.protobuf.Empty
+	14,  // 120: ledgerline.v1.Metadata.SetAttr:output_type -> ledgerline.v1.Attr
+	14,  // 121: ledgerline.v1.Metadata.SetXattr:output_type -> ledgerline.v1.Attr
+	14,  // 122: ledgerline.v1.Metadata.RemoveXattr:output_type -> ledgerline.v1.Attr
+	14,  // 123: ledgerline.v1.Metadata.Retain:output_type -> ledgerline.v1.Attr
+	14,  // 124: ledgerline.v1.Metadata.Hold:output_type -> ledgerline.v1.Attr
+	14,  // 125: ledgerline.v1.Metadata.Unhold:output_type -> ledgerline.v1.Attr
+	39,  // 126: ledgerline.v1.Metadata.Usage:output_type -> ledgerline.v1.UsageReply
+	14,  // 127: ledgerline.v1.Metadata.MakeVault:output_type -> ledgerline.v1.Attr
+	61,  // 128: ledgerline.v1.Metadata.SetQuota:output_type -> google.protobuf.Empty
+	61,  // 129: ledgerline.v1.Metadata.SetUsage:output_type -> google.protobuf.Empty
+	61,  // 130: ledgerline.v1.Metadata.SetShares:output_type -> google.protobuf.Empty
+	61,  // 131: ledgerline.v1.Metadata.SetLongestTerm:output_type -> google.protobuf.Empty
+	46,  // 132: ledgerline.v1.Metadata.EndSessions:output_type -> ledgerline.v1.EndSessionsReply
+	37,  // 133: ledgerline.v1.Metadata.Watch:output_type -> ledgerline.v1.ChangesReply
+	37,  // 134: ledgerline.v1.Metadata.Changes:output_type -> ledgerline.v1.ChangesReply
+	61,  // 135: ledgerline.v1.Metadata.Unwatch:output_type -> google.protobuf.Empty
+	48,  // 136: ledgerline.v1.Metadata.OpenSession:output_type -> ledgerline.v1.OpenSessionReply
+	61,  // 137: ledgerline.v1.Metadata.KeepAlive:output_type -> google.protobuf.Empty
+	61,  // 138: ledgerline.v1.Metadata.CloseSession:output_type -> google.protobuf.Empty
+	51,  // 139: ledgerline.v1.Metadata.Open:output_type -> ledgerline.v1.OpenReply
+	61,  // 140: ledgerline.v1.Metadata.Close:output_type -> google.protobuf.Empty
+	51,  // 141: ledgerline.v1.Metadata.CreateOpen:output_type -> ledgerline.v1.OpenReply
+	14,  // 142: ledgerline.v1.Metadata.SetAttrClose:output_type -> ledgerline.v1.Attr
+	23,  // 143: ledgerline.v1.Metadata.Nonce:output_type -> ledgerline.v1.ValueReply
+	15,  // 144: ledgerline.v1.Metadata.Acquire:output_type -> ledgerline.v1.Lease
+	15,  // 145: ledgerline.v1.Metadata.Renew:output_type -> ledgerline.v1.Lease
+	61,  // 146: ledgerline.v1.Metadata.Release:output_type -> google.protobuf.Empty
+	59,  // 147: ledgerline.v1.Metadata.GetLease:output_type -> ledgerline.v1.GetLeaseReply
+	5,   // 148: ledgerline.v1.Metadata.Pipeline:output_type -> ledgerline.v1.Frame
+	63,  // 149: ledgerline.v1.Cell.Status:output_type -> ledgerline.v1.CellStatus
+	64,  // 150: ledgerline.v1.Cell.Lineage:output_type -> ledgerline.v1.LineageReply
+	61,  // 151: ledgerline.v1.Cell.Eject:output_type -> google.protobuf.Empty
+	61,  // 152: ledgerline.v1.Cell.Rebuild:output_type -> google.protobuf.Empty
+	61,  // 153: ledgerline.v1.Cell.Trust:output_type -> google.protobuf.Empty
+	61,  // 154: ledgerline.v1.Cell.Rotate:output_type -> google.protobuf.Empty
+	61,  // 155: ledgerline.v1.Cell.ClearQuarantine:output_type -> google.protobuf.Empty
+	61,  // 156: ledgerline.v1.Cell.AcceptClocks:output_type -> google.protobuf.Empty
+	61,  // 157: ledgerline.v1.Cell.Admit:output_type -> google.protobuf.Empty
+	61,  // 158: ledgerline.v1.Cell.Revoke:output_type -> google.protobuf.Empty
+	61,  // 159: ledgerline.v1.Cell.SwitchRules:output_type -> google.protobuf.Empty
+	10,  // 160: ledgerline.v1.Cell.CopyRange:output_type -> ledgerline.v1.CopyRangeReply
+	12,  // 161: ledgerline.v1.Cell.CopyChanges:output_type -> ledgerline.v1.CopyChangesReply
+	107, // [107:162] is the sub-list for method output_type
+	52,  // [52:107] is the sub-list for method input_type
 	52,  // [52:52] is the sub-list for extension type_name
 	52,  // [52:52] is the sub-list for extension extendee
 	0,   // [0:52] is the sub-list for field type_name

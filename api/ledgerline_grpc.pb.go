@@ -1734,6 +1734,7 @@ var Metadata_ServiceDesc = grpc.ServiceDesc{
 
 const (
 	Cell_Status_FullMethodName          = "/ledgerline.v1.Cell/Status"
+	Cell_Lineage_FullMethodName         = "/ledgerline.v1.Cell/Lineage"
 	Cell_Eject_FullMethodName           = "/ledgerline.v1.Cell/Eject"
 	Cell_Rebuild_FullMethodName         = "/ledgerline.v1.Cell/Rebuild"
 	Cell_Trust_FullMethodName           = "/ledgerline.v1.Cell/Trust"
@@ -1751,9 +1752,11 @@ const (
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// Cell shows and steers the cell itself. All but Status is for administrators.
+// Cell shows and steers the cell itself. All but Status and Lineage is for administrators.
 type CellClient interface {
 	Status(ctx context.Context, in *emptypb.Empty, opts ...grpc.CallOption) (*CellStatus, error)
+	// Lineage tells this history of the cell from any other, such as a clone's (docs/MOUNT.md).
+	Lineage(ctx context.Context, in *LineageRequest, opts ...grpc.CallOption) (*LineageReply, error)
 	// Eject restarts an executor, which rejoins the pool with its data.
 	Eject(ctx context.Context, in *ExecutorRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
 	// Rebuild destroys an executor's key and data. It then resyncs.
@@ -1790,6 +1793,16 @@ func (c *cellClient) Status(ctx context.Context, in *emptypb.Empty, opts ...grpc
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(CellStatus)
 	err := c.cc.Invoke(ctx, Cell_Status_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *cellClient) Lineage(ctx context.Context, in *LineageRequest, opts ...grpc.CallOption) (*LineageReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(LineageReply)
+	err := c.cc.Invoke(ctx, Cell_Lineage_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -1910,9 +1923,11 @@ func (c *cellClient) CopyChanges(ctx context.Context, in *CopyChangesRequest, op
 // All implementations must embed UnimplementedCellServer
 // for forward compatibility.
 //
-// Cell shows and steers the cell itself. All but Status is for administrators.
+// Cell shows and steers the cell itself. All but Status and Lineage is for administrators.
 type CellServer interface {
 	Status(context.Context, *emptypb.Empty) (*CellStatus, error)
+	// Lineage tells this history of the cell from any other, such as a clone's (docs/MOUNT.md).
+	Lineage(context.Context, *LineageRequest) (*LineageReply, error)
 	// Eject restarts an executor, which rejoins the pool with its data.
 	Eject(context.Context, *ExecutorRequest) (*emptypb.Empty, error)
 	// Rebuild destroys an executor's key and data. It then resyncs.
@@ -1947,6 +1962,9 @@ type UnimplementedCellServer struct{}
 
 func (UnimplementedCellServer) Status(context.Context, *emptypb.Empty) (*CellStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method Status not implemented")
+}
+func (UnimplementedCellServer) Lineage(context.Context, *LineageRequest) (*LineageReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method Lineage not implemented")
 }
 func (UnimplementedCellServer) Eject(context.Context, *ExecutorRequest) (*emptypb.Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method Eject not implemented")
@@ -2016,6 +2034,24 @@ func _Cell_Status_Handler(srv interface{}, ctx context.Context, dec func(interfa
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(CellServer).Status(ctx, req.(*emptypb.Empty))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Cell_Lineage_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(LineageRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CellServer).Lineage(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Cell_Lineage_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CellServer).Lineage(ctx, req.(*LineageRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -2228,6 +2264,10 @@ var Cell_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Status",
 			Handler:    _Cell_Status_Handler,
+		},
+		{
+			MethodName: "Lineage",
+			Handler:    _Cell_Lineage_Handler,
 		},
 		{
 			MethodName: "Eject",

@@ -1027,6 +1027,167 @@ func (x *Bucket) GetCount() uint64 {
 	return 0
 }
 
+type LineageRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Give the earlier reigns too. This is for administrators.
+	Past          bool `protobuf:"varint,1,opt,name=past,proto3" json:"past,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LineageRequest) Reset() {
+	*x = LineageRequest{}
+	mi := &file_api_status_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LineageRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LineageRequest) ProtoMessage() {}
+
+func (x *LineageRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_status_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LineageRequest.ProtoReflect.Descriptor instead.
+func (*LineageRequest) Descriptor() ([]byte, []int) {
+	return file_api_status_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *LineageRequest) GetPast() bool {
+	if x != nil {
+		return x.Past
+	}
+	return false
+}
+
+type LineageReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The last round that the gateway has heard of.
+	Round uint64 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
+	// Oldest first, and so ending with the present one. Monitors of older releases keep none.
+	Reigns        []*Reign `protobuf:"bytes,2,rep,name=reigns,proto3" json:"reigns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LineageReply) Reset() {
+	*x = LineageReply{}
+	mi := &file_api_status_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LineageReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LineageReply) ProtoMessage() {}
+
+func (x *LineageReply) ProtoReflect() protoreflect.Message {
+	mi := &file_api_status_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LineageReply.ProtoReflect.Descriptor instead.
+func (*LineageReply) Descriptor() ([]byte, []int) {
+	return file_api_status_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *LineageReply) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *LineageReply) GetReigns() []*Reign {
+	if x != nil {
+		return x.Reigns
+	}
+	return nil
+}
+
+// Reign is the rounds that one leader of the monitors made.
+type Reign struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The cell's time at the first and the last of them, in nanoseconds since 1970. The present reign's end is 0.
+	Began         int64 `protobuf:"varint,2,opt,name=began,proto3" json:"began,omitempty"`
+	Ended         int64 `protobuf:"varint,3,opt,name=ended,proto3" json:"ended,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reign) Reset() {
+	*x = Reign{}
+	mi := &file_api_status_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reign) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reign) ProtoMessage() {}
+
+func (x *Reign) ProtoReflect() protoreflect.Message {
+	mi := &file_api_status_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reign.ProtoReflect.Descriptor instead.
+func (*Reign) Descriptor() ([]byte, []int) {
+	return file_api_status_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Reign) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Reign) GetBegan() int64 {
+	if x != nil {
+		return x.Began
+	}
+	return 0
+}
+
+func (x *Reign) GetEnded() int64 {
+	if x != nil {
+		return x.Ended
+	}
+	return 0
+}
+
 var File_api_status_proto protoreflect.FileDescriptor
 
 const file_api_status_proto_rawDesc = "" +
@@ -1142,7 +1303,16 @@ const file_api_status_proto_rawDesc = "" +
 	"\blateness\x18\x06 \x03(\v2\x15.ledgerline.v1.BucketR\blateness\"8\n" +
 	"\x06Bucket\x12\x18\n" +
 	"\bup_to_ms\x18\x01 \x01(\x04R\x06upToMs\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x04R\x05countB\x10Z\x0eledgerline/apib\x06proto3"
+	"\x05count\x18\x02 \x01(\x04R\x05count\"$\n" +
+	"\x0eLineageRequest\x12\x12\n" +
+	"\x04past\x18\x01 \x01(\bR\x04past\"R\n" +
+	"\fLineageReply\x12\x14\n" +
+	"\x05round\x18\x01 \x01(\x04R\x05round\x12,\n" +
+	"\x06reigns\x18\x02 \x03(\v2\x14.ledgerline.v1.ReignR\x06reigns\"C\n" +
+	"\x05Reign\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
+	"\x05began\x18\x02 \x01(\x03R\x05began\x12\x14\n" +
+	"\x05ended\x18\x03 \x01(\x03R\x05endedB\x10Z\x0eledgerline/apib\x06proto3"
 
 var (
 	file_api_status_proto_rawDescOnce sync.Once
@@ -1156,7 +1326,7 @@ func file_api_status_proto_rawDescGZIP() []byte {
 	return file_api_status_proto_rawDescData
 }
 
-var file_api_status_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_api_status_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_api_status_proto_goTypes = []any{
 	(*CellStatus)(nil),            // 0: ledgerline.v1.CellStatus
 	(*Traffic)(nil),               // 1: ledgerline.v1.Traffic
@@ -1167,25 +1337,29 @@ var file_api_status_proto_goTypes = []any{
 	(*Evidence)(nil),              // 6: ledgerline.v1.Evidence
 	(*Counters)(nil),              // 7: ledgerline.v1.Counters
 	(*Bucket)(nil),                // 8: ledgerline.v1.Bucket
-	(*timestamppb.Timestamp)(nil), // 9: google.protobuf.Timestamp
+	(*LineageRequest)(nil),        // 9: ledgerline.v1.LineageRequest
+	(*LineageReply)(nil),          // 10: ledgerline.v1.LineageReply
+	(*Reign)(nil),                 // 11: ledgerline.v1.Reign
+	(*timestamppb.Timestamp)(nil), // 12: google.protobuf.Timestamp
 }
 var file_api_status_proto_depIdxs = []int32{
 	3,  // 0: ledgerline.v1.CellStatus.nodes:type_name -> ledgerline.v1.Node
 	5,  // 1: ledgerline.v1.CellStatus.ejections:type_name -> ledgerline.v1.Ejection
 	7,  // 2: ledgerline.v1.CellStatus.counters:type_name -> ledgerline.v1.Counters
-	9,  // 3: ledgerline.v1.CellStatus.wall_time:type_name -> google.protobuf.Timestamp
+	12, // 3: ledgerline.v1.CellStatus.wall_time:type_name -> google.protobuf.Timestamp
 	1,  // 4: ledgerline.v1.CellStatus.traffic:type_name -> ledgerline.v1.Traffic
 	2,  // 5: ledgerline.v1.Traffic.read_waits:type_name -> ledgerline.v1.Wait
 	2,  // 6: ledgerline.v1.Traffic.write_waits:type_name -> ledgerline.v1.Wait
 	4,  // 7: ledgerline.v1.Node.resync:type_name -> ledgerline.v1.Resync
-	9,  // 8: ledgerline.v1.Ejection.at:type_name -> google.protobuf.Timestamp
+	12, // 8: ledgerline.v1.Ejection.at:type_name -> google.protobuf.Timestamp
 	6,  // 9: ledgerline.v1.Ejection.evidence:type_name -> ledgerline.v1.Evidence
 	8,  // 10: ledgerline.v1.Counters.lateness:type_name -> ledgerline.v1.Bucket
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	11, // 11: ledgerline.v1.LineageReply.reigns:type_name -> ledgerline.v1.Reign
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_api_status_proto_init() }
@@ -1200,7 +1374,7 @@ func file_api_status_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_status_proto_rawDesc), len(file_api_status_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -37,7 +37,7 @@ func markerOf(cluster, id string) string { return cluster + "/store-" + id }
 
 // reach returns the store as it would be at an address. It makes and checks nothing.
 func reach(ctx context.Context, c *client.Client, id, where string) (s *Store, err error) {
-	s = &Store{client: c, cluster: clusterOf(c), id: id, where: where}
+	s = &Store{client: c, cluster: clusterOf(c), id: id, where: where, reigns: map[int]reign{}, tracers: map[int]*tracer{}}
 	if strings.Contains(where, "://") {
 		s.backend, err = openBucket(ctx, where)
 	} else {
@@ -134,7 +134,7 @@ func Assign(ctx context.Context, c *client.Client, where string, requirement Req
 	}
 	next, err := reach(ctx, c, rand.Text(), where)
 	if err == nil {
-		err = next.checkPast(ctx, c, cells)
+		err = next.checkPast(ctx, cells)
 	}
 	if err != nil {
 		return err
@@ -153,7 +153,7 @@ func Assign(ctx context.Context, c *client.Client, where string, requirement Req
 		if err != nil {
 			return err
 		}
-		return former.enrol(ctx, cells)
+		return errors.Join(in.warnOriginals(ctx, cells), former.enrol(ctx, cells))
 	}
 	in.former = former
 	err = in.replace(ctx, cells, requirement)
@@ -194,6 +194,9 @@ func (in *inspection) replace(ctx context.Context, cells []*cell, requirement Re
 	}
 	if err == nil && len(in.verified) > 0 {
 		err = next.sync()
+	}
+	if err == nil {
+		err = in.warnOriginals(ctx, cells)
 	}
 	if err == nil {
 		err = next.mark(ctx, markerOf(next.cluster, next.id))
@@ -258,10 +261,7 @@ func (s *Store) record(ctx context.Context, k *cell, expected func(*assignment) 
 			return errOvertaken
 		}
 		life = cmp.Or(a.Life, rand.Text())
-		if a.Undrawn != "" {
-			a.SpareBelow = max(a.SpareBelow, k.drawn)
-		}
-		*a = assignment{Where: s.where, Cluster: s.cluster, ID: s.id, Life: life, Home: k.now, SpareBelow: a.SpareBelow}
+		*a = assignment{Where: s.where, Cluster: s.cluster, ID: s.id, Life: life, Home: k.now}
 		return nil
 	})
 	if err != nil {
@@ -276,12 +276,16 @@ func (s *Store) mark(ctx context.Context, name string) error {
 	if !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
+	return s.putEmpty(ctx, name)
+}
+
+func (s *Store) putEmpty(ctx context.Context, name string) error {
 	return s.put(ctx, name, io.NewSectionReader(strings.NewReader(""), 0, 0))
 }
 
 // Resume is for whoever has just started a cluster, as its administrator. If the cluster has moved, it closes the
 // store to every client and fails with ErrMoved. Otherwise it gives the store to the cells that do not know it yet.
-// It fails with ErrOtherLife if the store has blobs that a cell has forgotten.
+// It fails with ErrOtherLife if the latest save that the store knows of is one that a cell has forgotten.
 func Resume(ctx context.Context, c *client.Client) error {
 	_, err := presentAssignment(ctx, c)
 	if err != nil {
@@ -315,7 +319,7 @@ func Resume(ctx context.Context, c *client.Client) error {
 	}
 	s, err := Open(ctx, c, "")
 	if err == nil {
-		err = s.checkPast(ctx, c, cells)
+		err = s.checkPast(ctx, cells)
 	}
 	if err != nil {
 		return err

@@ -39,15 +39,7 @@ type assignment struct {
 	Home home `json:"home,omitzero"`
 	// Moved says that `up` has found itself elsewhere, which only an administrator can see.
 	Moved bool `json:"moved,omitempty"`
-	// Undrawn is a blob that had a number which the cell had not drawn. It is
-	// kept, since the cell will draw that number soon, and look innocent.
-	Undrawn string `json:"undrawn,omitempty"`
-	// SpareBelow takes the place of Undrawn when the store is set again. It is above the numbers of all the blobs there
-	// then, since nothing tells those that the cell has forgotten from the dead.
-	SpareBelow uint64 `json:"spare_below,omitempty"`
 }
-
-func (a assignment) spares(o origin) bool { return o.version&meta.MaxNumber < a.SpareBelow }
 
 var idForm = regexp.MustCompile(`^[A-Z2-7]+$`)
 

@@ -1,8 +1,11 @@
 package blob
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"maps"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -23,92 +26,164 @@ type Collection struct {
 	Examined int `json:"examined"`
 	// Unreferenced blobs were removed, except in a dry run.
 	Unreferenced int `json:"unreferenced"`
+	// Spared blobs are dead in this history of the cluster, but another may point at them.
+	Spared int `json:"spared,omitempty"`
+	// Stranger is a name in the store that another history has left, if there is one.
+	Stranger string `json:"stranger,omitempty"`
 	// More says that the run stopped at its bound, and another will find more.
 	More bool `json:"more,omitempty"`
 }
 
-// Collect removes the blobs that no file points at or ever can. It is safe
-// beside any other use of the store, depends on no clock, and needs an administrator's
-// client. It removes nothing unless every cell with blobs is the very one that made them.
+// collector is one run of Collect.
+type collector struct {
+	*Store
+	admin       *client.Client
+	dryRun      bool
+	acceptsLoss bool
+
+	status *client.Status
+	// seen and lineages are by cell. A cell that the client has not heard of, whose inodes would all seem gone, has no lineage.
+	seen     map[int]sightings
+	lineages map[int]*lineage
+
+	mu        sync.Mutex
+	result    Collection
+	condemned map[string]bool
+	// oldTraces say nothing that a later one does not.
+	oldTraces []string
+	// summaries take their place. The later one may be a user's, who could remove it.
+	summaries map[trace]bool
+}
+
+// Collect removes the blobs that no file points at or ever can, of those that were made in this history
+// of the cluster and are known to no other. It is safe beside any other use of the store, depends on no
+// clock of the caller's, and needs an administrator's client.
 func (s *Store) Collect(ctx context.Context, c *client.Client, dryRun bool) (Collection, error) {
-	condemned, result, err := s.condemn(ctx, c)
-	if errors.Is(err, ErrOtherLife) {
-		// The other cells may be behind too, and must note that before they catch up.
-		cells, _ := surveyCells(ctx, c)
-		_ = s.checkNumbers(ctx, c, cells) // there is a refusal already
-	}
-	if err == nil && len(condemned) > 0 {
-		err = reprieve(ctx, c, condemned)
-	}
-	result.Unreferenced = len(condemned)
-	if err != nil || dryRun {
-		return result, err
-	}
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(collectWidth)
-	for locator := range condemned {
-		group.Go(func() error { return s.remove(ctx, locator) })
-	}
-	return result, group.Wait()
+	return (&collector{Store: s, admin: c, dryRun: dryRun}).run(ctx)
 }
 
-// condemn finds the dead blobs. It passes over files that are not blobs, and the
-// blobs of a cell that the client has not heard of, whose inodes would all seem gone.
-func (s *Store) condemn(ctx context.Context, c *client.Client) (condemned map[string]bool, result Collection, err error) {
-	status, err := adminStatus(ctx, c)
-	if err != nil {
-		return nil, result, err
-	}
-	condemned = map[string]bool{}
-	cells := make([]*cell, len(status.Cells))
-	var mu sync.Mutex
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(collectWidth)
-	for locator, err := range s.list(ctx, s.cluster) {
-		mu.Lock()
-		result.More = len(condemned) >= maxCondemned
-		mu.Unlock()
-		if err == nil {
-			err = ctx.Err()
-		}
-		o, ours := parseLocator(locator)
-		ours = ours && meta.CellOf(o.inode) < len(cells)
-		if err == nil && ours {
-			err = s.checkOrigin(ctx, c, status, cells, locator, o)
-		}
-		if err != nil || result.More {
-			group.Go(func() error { return err })
-			break
-		}
-		if ours && !mayBeOfLostWrite(status, o) && !cells[meta.CellOf(o.inode)].spares(o) {
-			result.Examined++
-			group.Go(func() error {
-				dead, err := isDead(ctx, c, locator, o)
-				if dead {
-					mu.Lock()
-					defer mu.Unlock()
-					condemned[locator] = true
-				}
-				return err
-			})
-		}
-	}
-	return condemned, result, group.Wait()
+// CollectAcceptingLoss also removes what Collect spares. It is the administrator's word
+// that no clone uses the store, and that nobody wants the writes that a rollback undid.
+func (s *Store) CollectAcceptingLoss(ctx context.Context, c *client.Client, dryRun bool) (Collection, error) {
+	return (&collector{Store: s, admin: c, dryRun: dryRun, acceptsLoss: true}).run(ctx)
 }
 
-// checkOrigin refuses a blob that its cell may not have made. It surveys a cell at its first blob.
-func (s *Store) checkOrigin(ctx context.Context, c *client.Client, status *client.Status, cells []*cell, locator string, o origin) (err error) {
-	index := meta.CellOf(o.inode)
-	if cells[index] == nil {
-		cells[index], err = surveyCell(ctx, c, status, index)
-		if err == nil {
-			err = s.checkCollectable(ctx, cells[index])
-		}
+func (k *collector) run(ctx context.Context) (Collection, error) {
+	k.condemned = map[string]bool{}
+	k.summaries = map[trace]bool{}
+	err := k.survey(ctx)
+	if err == nil {
+		err = k.condemn(ctx)
+	}
+	if err == nil && k.acceptsLoss && len(k.condemned) > 0 {
+		err = reprieve(ctx, k.admin, k.condemned)
+	}
+	k.result.Unreferenced = len(k.condemned)
+	if err != nil || k.dryRun {
+		return k.result, err
+	}
+	for t := range k.summaries {
+		err = k.putEmpty(ctx, t.newName(k.cluster))
 		if err != nil {
-			return err
+			return k.result, err
 		}
 	}
-	return s.checkDrawn(ctx, c, cells[index], locator, o)
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(collectWidth)
+	for _, name := range slices.AppendSeq(k.oldTraces, maps.Keys(k.condemned)) {
+		group.Go(func() error { return k.remove(ctx, name) })
+	}
+	return k.result, group.Wait()
+}
+
+// survey asks the cells after it has listed the store, so that a reign which began meanwhile is not taken for a stranger.
+func (k *collector) survey(ctx context.Context) (err error) {
+	k.status, err = adminStatus(ctx, k.admin)
+	if err == nil {
+		k.seen, err = k.sight(ctx)
+	}
+	k.lineages = map[int]*lineage{}
+	for index := 0; err == nil && index < len(k.status.Cells); index++ {
+		if k.seen[index] != nil {
+			err = k.surveyCell(ctx, index)
+		}
+	}
+	return err
+}
+
+func (k *collector) surveyCell(ctx context.Context, index int) error {
+	surveyed, err := surveyCell(ctx, k.admin, k.status, index)
+	if err == nil {
+		err = k.checkCollectable(ctx, surveyed)
+	}
+	if err != nil {
+		return err
+	}
+	l, missing, err := k.traceLineage(ctx, k.admin, index)
+	for _, name := range missing {
+		if err == nil && !k.dryRun {
+			err = k.mark(ctx, name)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	l.compare(k.seen[index])
+	k.lineages[index] = l
+	k.result.Stranger = cmp.Or(k.result.Stranger, l.stranger)
+	return nil
+}
+
+// condemn finds the dead blobs, and the traces that can go.
+func (k *collector) condemn(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(collectWidth)
+	for name, err := range k.list(ctx, k.cluster) {
+		k.mu.Lock()
+		k.result.More = len(k.condemned)+len(k.oldTraces) >= maxCondemned
+		k.mu.Unlock()
+		err = cmp.Or(err, ctx.Err())
+		if err != nil || k.result.More {
+			return cmp.Or(group.Wait(), err)
+		}
+		if t, isTrace := parseTrace(name); isTrace {
+			k.examineTrace(name, t)
+		}
+		o, isBlob := parseLocator(name)
+		if isBlob && k.lineages[meta.CellOf(o.inode)] != nil {
+			k.result.Examined++
+			group.Go(func() error { return k.examine(ctx, name, o) })
+		}
+	}
+	return group.Wait()
+}
+
+func (k *collector) examineTrace(name string, t trace) {
+	l := k.lineages[t.cell]
+	last := k.seen[t.cell][t.reign]
+	switch {
+	case l == nil:
+	case !l.isOwn(t.reign, t.at) && k.acceptsLoss:
+		k.oldTraces = append(k.oldTraces, name)
+	case t.at < last.at && l.isOwn(t.reign, last.at):
+		k.oldTraces = append(k.oldTraces, name)
+		k.summaries[trace{t.cell, t.reign, last.at}] = true
+	}
+}
+
+func (k *collector) examine(ctx context.Context, name string, o origin) error {
+	dead, err := isDead(ctx, k.admin, name, o)
+	if !dead {
+		return err
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.acceptsLoss || k.lineages[meta.CellOf(o.inode)].isAloneWith(o.reign) && !mayBeOfLostWrite(k.status, o) {
+		k.condemned[name] = true
+	} else {
+		k.result.Spared++
+	}
+	return nil
 }
 
 // isDead asks about the blob's inode by number, which finds it whatever its
@@ -128,9 +203,8 @@ func isDead(ctx context.Context, c *client.Client, locator string, o origin) (bo
 	return err == nil && reply.Attr.Locator != locator && reply.Attr.Version > o.version, err
 }
 
-// reprieve spares every blob that a file in the tree points at. It finds none
-// unless locators were moved between inodes, as by a restore under the same
-// authority; but then it stands between a mistake and the loss of the archive.
+// reprieve spares every blob that a file in the tree points at, where no lineage vouches for the numbers. It finds none
+// unless locators were moved between inodes. It takes a round for each directory, so an ordinary collection does without.
 func reprieve(ctx context.Context, c *client.Client, condemned map[string]bool) error {
 	return walk(ctx, c, func(_ string, attr *meta.Attr) error {
 		delete(condemned, attr.Locator)

@@ -146,3 +146,24 @@ func (s *Store) digestOf(ctx context.Context, locator string) (meta.Digest, erro
 	_, err = io.Copy(hash, stored)
 	return meta.Digest(hash.Sum(nil)), err
 }
+
+// warnOriginals leaves a trace among the blobs of each cluster from whose backup this one has files. If that
+// still runs on the same store, it then sees another history, and spares what the two may share.
+func (in *inspection) warnOriginals(ctx context.Context, cells []*cell) error {
+	for cluster := range in.clusters {
+		if cluster == in.next.cluster {
+			continue
+		}
+		for _, k := range cells {
+			r := in.next.presentReign(ctx, k.index)
+			if r == "" {
+				continue
+			}
+			err := in.next.putEmpty(ctx, trace{k.index, r, r.began()}.newName(cluster))
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

@@ -1,12 +1,12 @@
 package blob
 
 import (
-	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -14,24 +14,23 @@ import (
 	"ledgerline/meta"
 )
 
-// That a cell knows nothing of a blob's inode shows the blob to be dead only if this very cell made it. One that was
-// founded again, a copy of it, and one whose disks were all rolled back know nothing of many that live.
-
 // cell is what an administrator learns of one cell.
 type cell struct {
 	index int
 	name  string
 	assignment
 	// now is where it runs.
-	now home
-	// drawn is a number that it has drawn, or 0 before the first question.
-	drawn uint64
+	now       home
+	recovered bool
 }
 
 const (
 	// statusPatience is far longer than a gateway that is busy, or has just started, takes to describe its cell.
 	statusPatience = 30 * time.Second
 	statusPause    = 100 * time.Millisecond
+	lineagePause   = 10 * time.Millisecond
+	// reignPatience is how long a save waits to hear the present reign.
+	reignPatience = 10 * time.Second
 	// startPatience is how long a start looks through the store.
 	startPatience = 30 * time.Second
 )
@@ -42,12 +41,13 @@ func surveyCell(ctx context.Context, c *client.Client, status *client.Status, in
 		return nil, err
 	}
 	for began := time.Now(); err == nil; status, err = adminStatus(ctx, c) {
-		now := homeOf(status.Cells[index])
+		shown := status.Cells[index]
+		now := homeOf(shown)
 		if len(now.Folders) > 0 {
-			return &cell{index: index, name: status.Cells[index].Name, assignment: a, now: now}, nil
+			return &cell{index: index, name: shown.Name, assignment: a, now: now, recovered: shown.LostBelow != 0}, nil
 		}
 		if time.Since(began) > statusPatience {
-			return nil, fmt.Errorf("the status does not say where %s runs", status.Cells[index].Name)
+			return nil, fmt.Errorf("the status does not say where %s runs", shown.Name)
 		}
 		time.Sleep(statusPause)
 	}
@@ -94,11 +94,8 @@ func (s *Store) lifeMarker(index int, life string) string {
 
 // checkCollectable says why a cell's word on the store's blobs cannot be taken, if that is so.
 func (s *Store) checkCollectable(ctx context.Context, k *cell) error {
-	switch {
-	case k.hasMoved():
+	if k.hasMoved() {
 		return fmt.Errorf("%w, so %s may be the original's", ErrMoved, s.where)
-	case k.Undrawn != "":
-		return s.undrawnError(k, k.Undrawn)
 	}
 	err := s.checkLife(ctx, k)
 	if err == nil {
@@ -130,12 +127,8 @@ func (s *Store) foreignError(k *cell, marker string) error {
 	return fmt.Errorf("%s %w: %s does not know its marker %s", s.where, ErrOtherLife, k.name, marker)
 }
 
-func (s *Store) undrawnError(k *cell, locator string) error {
-	return fmt.Errorf("%s %w: %s had not drawn the numbers of %s", s.where, ErrOtherLife, k.name, locator)
-}
-
-// checkPast refuses a store with the traces of any other life, or of a later time, of some cells.
-func (s *Store) checkPast(ctx context.Context, c *client.Client, cells []*cell) error {
+// checkPast refuses a store with the traces of any other life of some cells.
+func (s *Store) checkPast(ctx context.Context, cells []*cell) error {
 	for _, k := range cells {
 		err := s.checkLife(ctx, k)
 		if err != nil {
@@ -143,12 +136,9 @@ func (s *Store) checkPast(ctx context.Context, c *client.Client, cells []*cell) 
 		}
 	}
 	if cells[0].Cluster == "" {
-		err := s.checkUnmarked(ctx, cells[0])
-		if err != nil {
-			return err
-		}
+		return s.checkUnmarked(ctx, cells[0])
 	}
-	return s.checkNumbers(ctx, c, cells)
+	return nil
 }
 
 // checkUnmarked is for a store that is older than the lives' markers, and has only that of its assignment.
@@ -164,68 +154,27 @@ func (s *Store) checkUnmarked(ctx context.Context, k *cell) error {
 	return nil
 }
 
-// checkNumbers refuses a store with blobs of a later time. It goes on after the first, so that each cell notes one.
-func (s *Store) checkNumbers(ctx context.Context, c *client.Client, cells []*cell) error {
-	refusals := make([]error, len(cells))
-	for name, err := range s.list(ctx, s.cluster) {
-		err = cmp.Or(err, ctx.Err())
-		if err != nil {
-			return errors.Join(append(refusals, err)...)
-		}
-		o, isBlob := parseLocator(name)
-		index := meta.CellOf(o.inode)
-		if isBlob && index < len(cells) && refusals[index] == nil {
-			refusals[index] = s.checkDrawn(ctx, c, cells[index], name, o)
-		}
-	}
-	return errors.Join(refusals...)
-}
-
-// checkDrawn refuses a blob with a number that its cell has not drawn, and has the cell note that.
-func (s *Store) checkDrawn(ctx context.Context, c *client.Client, k *cell, locator string, o origin) error {
-	drawn, err := k.hasDrawn(ctx, c, o)
-	if drawn || err != nil {
-		return err
-	}
-	err = update(ctx, c, k.index, func(a *assignment) error {
-		a.Undrawn = locator
-		a.Life = cmp.Or(a.Life, rand.Text())
-		return nil
-	})
-	return errors.Join(s.undrawnError(k, locator), err)
-}
-
-// checkAtStart looks for blobs of a later time, before the cells have caught up with them. A store that
-// cannot be reached or is too large must not hold up the start, and a collection looks again.
+// checkAtStart tells of a rollback while the later data may still be found. It is only a
+// warning, so a store that cannot be reached or is too large does not hold up the start.
 func checkAtStart(ctx context.Context, c *client.Client, cells []*cell) error {
 	ctx, cancel := context.WithTimeout(ctx, startPatience)
 	defer cancel()
 	s, err := reach(ctx, c, cells[0].ID, cells[0].Where)
-	if err == nil {
-		err = s.checkNumbers(ctx, c, cells)
+	if err != nil {
+		return nil
 	}
-	if errors.Is(err, ErrOtherLife) {
-		return err
+	seen, _ := s.sight(ctx)
+	for _, k := range cells {
+		// A recovery forgets its reigns, and has told of its losses itself.
+		if len(seen[k.index]) == 0 || k.recovered {
+			continue
+		}
+		latest := slices.Max(slices.Collect(maps.Keys(seen[k.index])))
+		last := seen[k.index][latest]
+		l, _, err := s.traceLineage(ctx, c, k.index)
+		if err == nil && !l.isOwn(latest, last.at) {
+			return fmt.Errorf("%s %w: %s does not know of %s", s.where, ErrOtherLife, k.name, last.name)
+		}
 	}
 	return nil
-}
-
-// hasDrawn reports whether the cell has come as far as the numbers of a blob that exists already.
-func (k *cell) hasDrawn(ctx context.Context, c *client.Client, o origin) (bool, error) {
-	highest := max(o.inode&meta.MaxNumber, o.version&meta.MaxNumber)
-	if highest < k.drawn {
-		return true, nil
-	}
-	// A session takes the next number. Among several cells it is opened by its first write, and this one must fail.
-	session, err := c.OpenSession(ctx, sessionTTL)
-	if err != nil {
-		return false, err
-	}
-	defer session.Close(ctx) // it expires otherwise
-	_, err = session.Do(ctx, &meta.Request{Op: meta.OpSetAttr, At: rootOf(k.index), IfInode: meta.InCell(k.index, meta.MaxNumber)})
-	if session.ID() == 0 {
-		return false, err
-	}
-	k.drawn = session.ID() & meta.MaxNumber
-	return highest < k.drawn, nil
 }

@@ -75,25 +75,6 @@ func TestASecondCellThatBeganAgainCollectsNothing(t *testing.T) {
 	a.refusesToCollect(blob.ErrOtherLife, file, "in the new cell")
 }
 
-// The blob is one that the original of a copied cell stored later, or that a cell whose disks were rolled back has forgotten.
-func TestNothingIsCollectedBesideANumberThatWasNotDrawn(t *testing.T) {
-	where := t.TempDir()
-	a := newArchive(t, where)
-	later := &meta.Attr{Inode: 100, Version: 100}
-	content := must(a.Put(t.Context(), later, strings.NewReader("text"), 4))
-	later.Size, later.Digest, later.Locator = content.Size, content.Digest, content.Locator
-	a.refusesToCollect(blob.ErrOtherLife, later, "before the cell has come so far")
-	a.fails(a.assign(where), blob.ErrOtherLife, "setting the store again")
-	a.drawNumbers("/", 100)
-	a.refusesToCollect(blob.ErrOtherLife, later, "once it has")
-
-	must(0, os.Remove(filepath.Join(where, later.Locator)))
-	must(0, a.assign(where))
-	a.write("f", "first")
-	a.write("f", "second")
-	a.collects(1, "on the administrator's word")
-}
-
 func TestACopyOfAFolderLeavesTheOriginalsStoreAlone(t *testing.T) {
 	original, copied := t.TempDir(), t.TempDir()
 	where := filepath.Join(original, "contents")
@@ -184,7 +165,7 @@ func TestAStoreIsNotReplacedWithoutABlobThatIsOnItsWay(t *testing.T) {
 	a.fails(a.assign(next), blob.ErrIncomplete, "a copy from before a save began")
 	must(0, commit())
 	file := must(a.client.Stat(t.Context(), "f"))
-	a.fails(a.Confirm(t.Context(), file.Inode), nil, "confirming that save")
+	a.fails(a.Confirm(t.Context(), file), nil, "confirming that save")
 }
 
 // The administrator's machine does not reach the former store, so that keeps its marker.
@@ -198,7 +179,7 @@ func TestNoSaveIsConfirmedIntoAStoreThatWasReplacedFromAfar(t *testing.T) {
 	must(0, a.assign(next))
 	must(0, commit())
 	file := must(a.client.Stat(t.Context(), "f"))
-	a.fails(a.Confirm(t.Context(), file.Inode), meta.OutcomeUnknown, "confirming a save that was on its way")
+	a.fails(a.Confirm(t.Context(), file), meta.OutcomeUnknown, "confirming a save that was on its way")
 	_, err := a.Put(t.Context(), file, strings.NewReader("late"), 4)
 	a.fails(err, blob.ErrWrongStore, "beginning another")
 }
@@ -220,43 +201,6 @@ func TestAnAssignThatWasKilledIsFinishedOrUndoneByTheNext(t *testing.T) {
 		must(0, a.assign(next))
 		a.Store = must(blob.Open(t.Context(), a.client, ""))
 		a.holds(a.write("f", "again"), "again")
-	}
-}
-
-// putForgotten stores contents for a file that the cell is yet to number.
-func (a *archive) putForgotten(number uint64) *meta.Attr {
-	file := &meta.Attr{Inode: number, Version: number}
-	content := must(a.Put(a.Context(), file, strings.NewReader("text"), 4))
-	file.Size, file.Digest, file.Locator = content.Size, content.Digest, content.Locator
-	return file
-}
-
-// The refusal names one blob. By the time that is moved away, the cell has passed the numbers of the others.
-func TestSettingTheStoreAgainGivesUpNothingThatTheCellForgot(t *testing.T) {
-	for what, notice := range map[string]func(a *archive, where string) error{
-		"collecting": func(a *archive, _ string) error {
-			_, err := a.Collect(a.Context(), a.client, true)
-			return err
-		},
-		"setting the store": (*archive).assign,
-		"starting":          func(a *archive, _ string) error { return blob.Resume(a.Context(), a.client) },
-	} {
-		t.Run(what, func(t *testing.T) {
-			where := t.TempDir()
-			a := newArchive(t, where)
-			forgotten := a.putForgotten(100)
-			a.fails(notice(a, where), blob.ErrOtherLife, what)
-			a.drawNumbers("/", 100)
-			a.refusesToCollect(blob.ErrOtherLife, forgotten, "once the cell has come so far")
-			for range 2 {
-				must(0, a.assign(where))
-				a.collects(0, "after the store was set again")
-			}
-			a.holds(forgotten, "text")
-			a.write("f", "first")
-			a.write("f", "second")
-			a.collects(1, "a later file")
-		})
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 	"io"
 	"iter"
 	"os"
+	"sync"
 
 	"ledgerline/client"
 	"ledgerline/meta"
@@ -51,6 +52,11 @@ type Store struct {
 	where string
 	// id is that of the assignment. An empty blob that is named after it shows this to be the cluster's store.
 	id string
+
+	mu sync.Mutex
+	// reigns and tracers are by cell.
+	reigns  map[int]reign
+	tracers map[int]*tracer
 }
 
 // Put stores new contents for a file durably. The caller must point the file at
@@ -62,7 +68,8 @@ func (s *Store) Put(ctx context.Context, file *meta.Attr, data io.ReaderAt, size
 	if _, err := io.CopyN(hash, io.NewSectionReader(data, 0, size), size); err != nil {
 		return client.Content{}, err
 	}
-	content := client.Content{Size: uint64(size), Digest: meta.Digest(hash.Sum(nil)), Locator: newLocator(s.cluster, file)}
+	r := s.presentReign(ctx, meta.CellOf(file.Inode))
+	content := client.Content{Size: uint64(size), Digest: meta.Digest(hash.Sum(nil)), Locator: newLocator(s.cluster, file, r)}
 	err := s.put(ctx, content.Locator, io.NewSectionReader(data, 0, size))
 	if err == nil {
 		err = s.checkOrRemove(ctx, file.Inode, content.Locator)
@@ -85,10 +92,13 @@ func (s *Store) checkOrRemove(ctx context.Context, inode uint64, locator string)
 	return err
 }
 
-// Confirm is called when a file has been pointed at what Put stored. It fails with
-// meta.OutcomeUnknown if the cluster may have been given a store without that meanwhile.
-func (s *Store) Confirm(ctx context.Context, inode uint64) error {
-	err := s.checkAssigned(ctx, inode)
+// Confirm is called with the reply that pointed a file at what Put stored. It fails with meta.OutcomeUnknown
+// if the cluster may have been given a store without that meanwhile, or the store cannot take note of the save.
+func (s *Store) Confirm(ctx context.Context, file *meta.Attr) error {
+	err := s.checkAssigned(ctx, file.Inode)
+	if err == nil {
+		err = s.leaveTrace(ctx, file)
+	}
 	if err != nil {
 		return fmt.Errorf("%w: %w", meta.OutcomeUnknown, err)
 	}

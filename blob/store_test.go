@@ -158,7 +158,10 @@ func TestCollect(t *testing.T) {
 		must(a.session.Mkdir(ctx, "d", 0o755))
 		must(a.session.Create(ctx, "d/g", 0o644, client.Content{Size: original.Size, Digest: original.Digest, Locator: original.Locator}))
 		must(0, a.session.Unlink(ctx, "g"))
-		a.collects(0, "a locator that was moved to another inode")
+		if got := must(a.CollectAcceptingLoss(ctx, a.client, false)); got.Unreferenced != 0 {
+			t.Errorf("a locator that was moved to another inode, where no lineage vouches for the numbers: %+v", got)
+		}
+		a.collects(1, "a locator that was moved to an inode which cannot read it")
 	})
 }
 

@@ -10,7 +10,7 @@ and [PROMISES.md](../docs/PROMISES.md) has the limits that are accepted.
 | A healthy holder is sometimes overtaken | Once in a fill at 1.5 times the rating, on four cores ([seed 215](independent-checks.md)). Once on three machines of one core, 25 s after ten clean minutes of starvation, while the lab read the tree back. The brake now engages sooner ([N10](bugs/N10-a-slow-holder-in-a-full-cell.md)), and those runs have not been repeated. | Asking a challenger to prove its pace and not only its position. |
 | `judge` gives a starved deployment no verdict | Twice the clocks were measured over 100 ms apart. The measure includes the age of a status, which is long in a busy cell. | Measuring before the fill. |
 | A holder that is reopening its store is taken for hung | It is overtaken and restarted, which begins the opening again. After a power cut that took up to 5 s, below a million files. | Letting the host show progress to its warden. |
-| Tests fail on a machine that is ten times oversubscribed | At a load average of 300 to 440 on 32 cores, `TestActiveIsReplaced/withhold_replies` and the two cases of timers in `TestFaultsOfStoresAndTimersAreFoundInEveryVariant` saw refusals or unknown outcomes, and `TestCollectorNeverTakesMovedForGone` ran out of time, as it did again under the race detector at a load of 160. No answer was wrong. They pass, unchanged, when the suite has the machine to itself. | Tracing those refusals. |
+| Tests fail on a machine that is ten times oversubscribed | At a load average of 300 to 440 on 32 cores, `TestActiveIsReplaced/withhold_replies` and the two cases of timers in `TestFaultsOfStoresAndTimersAreFoundInEveryVariant` saw refusals or unknown outcomes. No answer was wrong. They pass, unchanged, when the suite has the machine to itself. | Tracing those refusals. |
 | A returning cell can refuse | After 40 s without a leader, the saved-up load got `OVERLOADED` for a moment. | |
 | The judge is larger than the first, not half its size | [The figures](waiting-for-the-slowest.md#what-remains). | One mechanism for challengers, rivals and races. |
 | The monitor's log frees spare files at a fixed pace | The executors' journals did too, and a simulated seed failed for it. | The same cure. |

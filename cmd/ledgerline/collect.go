@@ -13,24 +13,38 @@ func init() {
 		Long: `Remove the stored contents that no file points at.
 
 It is safe while files are being written, renamed or held open. A backup is not a
-reference: copy the store with it if you may want its contents back.`,
+reference: copy the store with it if you may want its contents back.
+
+It spares what a clone, or a write that a rollback undid, may point at, and what older
+releases stored, since nothing shows in which history that was.`,
 		GroupID: operatorGroup,
 		Args:    cobra.NoArgs,
 	}
 	openStore := storeFlag(cmd)
 	dryRun := cmd.Flags().Bool("dry-run", false, "count, and remove nothing")
+	acceptLoss := cmd.Flags().Bool("accept-loss", false, "also remove what is spared; a clone that uses the store, or writes that were rolled back, lose their contents")
 	root.AddCommand(reading(cmd, func(in *invocation) error {
 		store, err := openStore(in.ctx, in.Client)
 		if err != nil {
 			return err
 		}
-		result, err := store.Collect(in.ctx, in.Client, *dryRun)
+		collect := store.Collect
+		if *acceptLoss {
+			collect = store.CollectAcceptingLoss
+		}
+		result, err := collect(in.ctx, in.Client, *dryRun)
 		if err != nil {
 			return err
 		}
 		text := fmt.Sprintf("removed %d of %d blobs", result.Unreferenced, result.Examined)
 		if *dryRun {
 			text = fmt.Sprintf("would remove %d of %d blobs", result.Unreferenced, result.Examined)
+		}
+		if result.Spared > 0 {
+			text += fmt.Sprintf("; spared %d that another history of the cluster may point at (see --accept-loss)", result.Spared)
+		}
+		if result.Spared > 0 && result.Stranger != "" {
+			text += "; one has left " + result.Stranger
 		}
 		if result.More {
 			text += "; run it again for the rest"

@@ -45,3 +45,5 @@ A cure needs a blob's name to say in which history it was made, which changes th
 
 On real processes nothing was refused in ordinary use: the README's mount, vault and `rsync`, a cell added with `up`, a start through a symlink, an import with its contents copied before or after
 the first start, and a drain under `deploy` with a collection at each step. A moved folder was refused until `store set`. The reproductions of R18 and M10 pass.
+
+R18c was mended later, [by another mechanism](R18c-collect-in-another-history.md), which replaced the check of the numbers.

@@ -28,4 +28,4 @@ The assignment has a new field, which older programs ignore.
 ## Attacked
 
 A third reader read the later change. By reading, forgotten blobs are not spared if they were out of the store at `store set`, and nothing notices a forgotten save whose numbers the cell had drawn before the rollback.
-Those are R18e and R18d. `blob.TestAForgottenBlobThatIsPutBackIsSpared` and `TestAForgottenSaveOfAnOldFileIsNotCollected` show them, with the build tag `known`.
+Those are R18e and R18d. [Their fix](R18c-collect-in-another-history.md) replaced all of this one, and its first test.

@@ -224,11 +224,12 @@ func (l *leader) committed(round *wire.Round, delivery *wire.Delivery) {
 	l.control.Committed(round)
 	l.followHolders()
 	c := round.Control
+	began := !l.copied
 	if !l.copied || changesStateCopy(c) {
 		l.copied = true
 		l.sendStateCopy(l.cell.Executors...)
 	}
-	if changed := len(c.GetEjections())+len(c.GetRestorations())+len(c.GetRevoke()) > 0; changed || c.ChangesSeats() {
+	if changed := began || len(c.GetEjections())+len(c.GetRestorations())+len(c.GetRevoke()) > 0; changed || c.ChangesSeats() {
 		l.announce(changed)
 	}
 	if certificate := c.GetCertify(); certificate != nil {

@@ -17,6 +17,7 @@ func (l *leader) announce(withHistory bool) {
 	view := l.control.View()
 	view.Term, view.Leader, view.WaitMs = l.term, l.env.Self().ID, uint32(l.wait.Milliseconds())
 	view.LostBelow = l.state.LostBelow
+	view.Reign = l.state.Reign().GetId()
 	view.Members = append(l.monitors(), view.Members...)
 	if change := decodeChange(l.state.Membership); change.Step == rejoin.Marker {
 		view.Alarms = append(view.Alarms, l.describe(change.Monitor)+" is demoted until it returns: the cell needs both other monitors")
@@ -37,6 +38,9 @@ func (l *leader) announce(withHistory bool) {
 	history := &wire.Message{Body: &wire.Message_History{History: &wire.History{
 		Ejections: slices.Clone(l.state.Ejections), Revoked: slices.Clip(l.state.Revoked),
 	}}}
+	if withHistory {
+		history.GetHistory().Reigns = slices.Clone(l.state.Reigns)
+	}
 	for _, gateway := range l.cell.Gateways {
 		if withHistory {
 			l.env.Send(gateway, history)

@@ -199,7 +199,7 @@ func (x Statement_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Statement_Kind.Descriptor instead.
 func (Statement_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{34, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{35, 0}
 }
 
 type Status_Phase int32
@@ -249,7 +249,7 @@ func (x Status_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Status_Phase.Descriptor instead.
 func (Status_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{38, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{39, 0}
 }
 
 type Membership_Step int32
@@ -298,7 +298,7 @@ func (x Membership_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Membership_Step.Descriptor instead.
 func (Membership_Step) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{53, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{54, 0}
 }
 
 type Member_Role int32
@@ -359,7 +359,7 @@ func (x Member_Role) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Member_Role.Descriptor instead.
 func (Member_Role) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{59, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{60, 0}
 }
 
 type Command_Kind int32
@@ -427,7 +427,7 @@ func (x Command_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Command_Kind.Descriptor instead.
 func (Command_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{61, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{62, 0}
 }
 
 // Message is one frame on a link. node.Admit says who may send what to whom.
@@ -2708,7 +2708,9 @@ type State struct {
 	// While there is one, no store is deleted.
 	Ties []*Tie `protobuf:"bytes,230,rep,name=ties,proto3" json:"ties,omitempty"`
 	// That of the last round.
-	ClockJump     int64 `protobuf:"varint,231,opt,name=clock_jump,json=clockJump,proto3" json:"clock_jump,omitempty"`
+	ClockJump int64 `protobuf:"varint,231,opt,name=clock_jump,json=clockJump,proto3" json:"clock_jump,omitempty"`
+	// The latest, oldest first. Each began where the one before it ended.
+	Reigns        []*Reign `protobuf:"bytes,540,rep,name=reigns,proto3" json:"reigns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2918,6 +2920,85 @@ func (x *State) GetClockJump() int64 {
 	return 0
 }
 
+func (x *State) GetReigns() []*Reign {
+	if x != nil {
+		return x.Reigns
+	}
+	return nil
+}
+
+// Reign is the rounds that one leader made. A history can part from another only with an
+// election, as after a rollback or in a clone, so two that share a reign share all before it.
+type Reign struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	// It comes from the hash of the first round, and so from the leader's seed.
+	Id uint64 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
+	// The wall times of its first round, and of its last so far.
+	Began         int64 `protobuf:"varint,3,opt,name=began,proto3" json:"began,omitempty"`
+	Ended         int64 `protobuf:"varint,4,opt,name=ended,proto3" json:"ended,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reign) Reset() {
+	*x = Reign{}
+	mi := &file_internal_core_wire_wire_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reign) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reign) ProtoMessage() {}
+
+func (x *Reign) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_wire_wire_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reign.ProtoReflect.Descriptor instead.
+func (*Reign) Descriptor() ([]byte, []int) {
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *Reign) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Reign) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Reign) GetBegan() int64 {
+	if x != nil {
+		return x.Began
+	}
+	return 0
+}
+
+func (x *Reign) GetEnded() int64 {
+	if x != nil {
+		return x.Ended
+	}
+	return 0
+}
+
 // StateCopy is the part of the monitors' state that no checkpoint or journal
 // holds. Executors keep it, so that it outlives the monitors' disks.
 type StateCopy struct {
@@ -2932,7 +3013,7 @@ type StateCopy struct {
 
 func (x *StateCopy) Reset() {
 	*x = StateCopy{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[22]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2944,7 +3025,7 @@ func (x *StateCopy) String() string {
 func (*StateCopy) ProtoMessage() {}
 
 func (x *StateCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[22]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2957,7 +3038,7 @@ func (x *StateCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateCopy.ProtoReflect.Descriptor instead.
 func (*StateCopy) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{22}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *StateCopy) GetState() []byte {
@@ -2986,7 +3067,7 @@ type KeptState struct {
 
 func (x *KeptState) Reset() {
 	*x = KeptState{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[23]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2998,7 +3079,7 @@ func (x *KeptState) String() string {
 func (*KeptState) ProtoMessage() {}
 
 func (x *KeptState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[23]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3011,7 +3092,7 @@ func (x *KeptState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptState.ProtoReflect.Descriptor instead.
 func (*KeptState) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{23}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *KeptState) GetCopy() *StateCopy {
@@ -3047,7 +3128,7 @@ type Sentence struct {
 
 func (x *Sentence) Reset() {
 	*x = Sentence{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[24]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3059,7 +3140,7 @@ func (x *Sentence) String() string {
 func (*Sentence) ProtoMessage() {}
 
 func (x *Sentence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[24]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3072,7 +3153,7 @@ func (x *Sentence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sentence.ProtoReflect.Descriptor instead.
 func (*Sentence) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{24}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Sentence) GetId() string {
@@ -3134,7 +3215,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[25]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3146,7 +3227,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[25]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3159,7 +3240,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{25}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Counters) GetReads() uint64 {
@@ -3225,7 +3306,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[26]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3237,7 +3318,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[26]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3250,7 +3331,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{26}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Delivery) GetNumber() uint64 {
@@ -3322,7 +3403,7 @@ type Preview struct {
 
 func (x *Preview) Reset() {
 	*x = Preview{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[27]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3334,7 +3415,7 @@ func (x *Preview) String() string {
 func (*Preview) ProtoMessage() {}
 
 func (x *Preview) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[27]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3347,7 +3428,7 @@ func (x *Preview) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Preview.ProtoReflect.Descriptor instead.
 func (*Preview) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{27}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Preview) GetNumber() uint64 {
@@ -3385,7 +3466,7 @@ type Deliveries struct {
 
 func (x *Deliveries) Reset() {
 	*x = Deliveries{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[28]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3397,7 +3478,7 @@ func (x *Deliveries) String() string {
 func (*Deliveries) ProtoMessage() {}
 
 func (x *Deliveries) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[28]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3410,7 +3491,7 @@ func (x *Deliveries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deliveries.ProtoReflect.Descriptor instead.
 func (*Deliveries) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{28}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Deliveries) GetDeliveries() []*Delivery {
@@ -3452,7 +3533,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[29]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3464,7 +3545,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[29]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3477,7 +3558,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{29}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Position) GetTerm() uint64 {
@@ -3508,7 +3589,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[30]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3520,7 +3601,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[30]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3533,7 +3614,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{30}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Reply) GetBundle() uint64 {
@@ -3576,7 +3657,7 @@ type Replies struct {
 
 func (x *Replies) Reset() {
 	*x = Replies{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[31]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3588,7 +3669,7 @@ func (x *Replies) String() string {
 func (*Replies) ProtoMessage() {}
 
 func (x *Replies) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[31]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3601,7 +3682,7 @@ func (x *Replies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replies.ProtoReflect.Descriptor instead.
 func (*Replies) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{31}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Replies) GetGateway() string {
@@ -3638,7 +3719,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[32]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3650,7 +3731,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[32]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3663,7 +3744,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{32}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Relay) GetExecutor() string {
@@ -3707,7 +3788,7 @@ type Dispute struct {
 
 func (x *Dispute) Reset() {
 	*x = Dispute{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[33]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3719,7 +3800,7 @@ func (x *Dispute) String() string {
 func (*Dispute) ProtoMessage() {}
 
 func (x *Dispute) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[33]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3732,7 +3813,7 @@ func (x *Dispute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dispute.ProtoReflect.Descriptor instead.
 func (*Dispute) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{33}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Dispute) GetRound() uint64 {
@@ -3773,7 +3854,7 @@ type Statement struct {
 
 func (x *Statement) Reset() {
 	*x = Statement{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[34]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3785,7 +3866,7 @@ func (x *Statement) String() string {
 func (*Statement) ProtoMessage() {}
 
 func (x *Statement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[34]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3798,7 +3879,7 @@ func (x *Statement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Statement.ProtoReflect.Descriptor instead.
 func (*Statement) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{34}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Statement) GetKind() Statement_Kind {
@@ -3862,7 +3943,7 @@ type Vote struct {
 
 func (x *Vote) Reset() {
 	*x = Vote{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[35]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3874,7 +3955,7 @@ func (x *Vote) String() string {
 func (*Vote) ProtoMessage() {}
 
 func (x *Vote) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[35]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3887,7 +3968,7 @@ func (x *Vote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vote.ProtoReflect.Descriptor instead.
 func (*Vote) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{35}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Vote) GetStatement() *Statement {
@@ -3920,7 +4001,7 @@ type Reports struct {
 
 func (x *Reports) Reset() {
 	*x = Reports{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[36]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3932,7 +4013,7 @@ func (x *Reports) String() string {
 func (*Reports) ProtoMessage() {}
 
 func (x *Reports) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[36]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3945,7 +4026,7 @@ func (x *Reports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reports.ProtoReflect.Descriptor instead.
 func (*Reports) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{36}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Reports) GetTimers() []uint64 {
@@ -3990,7 +4071,7 @@ type Complaint struct {
 
 func (x *Complaint) Reset() {
 	*x = Complaint{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[37]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4002,7 +4083,7 @@ func (x *Complaint) String() string {
 func (*Complaint) ProtoMessage() {}
 
 func (x *Complaint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[37]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4015,7 +4096,7 @@ func (x *Complaint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Complaint.ProtoReflect.Descriptor instead.
 func (*Complaint) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{37}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Complaint) GetStatements() []*Statement {
@@ -4068,7 +4149,7 @@ type Status struct {
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[38]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4080,7 +4161,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[38]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4093,7 +4174,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{38}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Status) GetPhase() Status_Phase {
@@ -4200,7 +4281,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[39]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4212,7 +4293,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[39]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4225,7 +4306,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{39}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Progress) GetShare() float64 {
@@ -4266,7 +4347,7 @@ type CheckpointRequest struct {
 
 func (x *CheckpointRequest) Reset() {
 	*x = CheckpointRequest{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[40]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4278,7 +4359,7 @@ func (x *CheckpointRequest) String() string {
 func (*CheckpointRequest) ProtoMessage() {}
 
 func (x *CheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[40]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4291,7 +4372,7 @@ func (x *CheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointRequest.ProtoReflect.Descriptor instead.
 func (*CheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{40}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *CheckpointRequest) GetNumber() uint64 {
@@ -4322,7 +4403,7 @@ type CheckpointPart struct {
 
 func (x *CheckpointPart) Reset() {
 	*x = CheckpointPart{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[41]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4334,7 +4415,7 @@ func (x *CheckpointPart) String() string {
 func (*CheckpointPart) ProtoMessage() {}
 
 func (x *CheckpointPart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[41]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4347,7 +4428,7 @@ func (x *CheckpointPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointPart.ProtoReflect.Descriptor instead.
 func (*CheckpointPart) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{41}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *CheckpointPart) GetNumber() uint64 {
@@ -4400,7 +4481,7 @@ type RangeRequest struct {
 
 func (x *RangeRequest) Reset() {
 	*x = RangeRequest{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[42]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4412,7 +4493,7 @@ func (x *RangeRequest) String() string {
 func (*RangeRequest) ProtoMessage() {}
 
 func (x *RangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[42]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4425,7 +4506,7 @@ func (x *RangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeRequest.ProtoReflect.Descriptor instead.
 func (*RangeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{42}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *RangeRequest) GetCheckpoint() uint64 {
@@ -4477,7 +4558,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[43]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4489,7 +4570,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[43]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4502,7 +4583,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{43}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Range) GetRequest() *RangeRequest {
@@ -4543,7 +4624,7 @@ type HeadRequest struct {
 
 func (x *HeadRequest) Reset() {
 	*x = HeadRequest{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[44]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4555,7 +4636,7 @@ func (x *HeadRequest) String() string {
 func (*HeadRequest) ProtoMessage() {}
 
 func (x *HeadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[44]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4568,7 +4649,7 @@ func (x *HeadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadRequest.ProtoReflect.Descriptor instead.
 func (*HeadRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{44}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *HeadRequest) GetNonce() uint64 {
@@ -4592,7 +4673,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[45]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4604,7 +4685,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[45]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4617,7 +4698,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{45}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Head) GetNonce() uint64 {
@@ -4662,7 +4743,7 @@ type ClockProbe struct {
 
 func (x *ClockProbe) Reset() {
 	*x = ClockProbe{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[46]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4674,7 +4755,7 @@ func (x *ClockProbe) String() string {
 func (*ClockProbe) ProtoMessage() {}
 
 func (x *ClockProbe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[46]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4687,7 +4768,7 @@ func (x *ClockProbe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockProbe.ProtoReflect.Descriptor instead.
 func (*ClockProbe) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{46}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ClockProbe) GetSerial() uint64 {
@@ -4724,7 +4805,7 @@ type Reading struct {
 
 func (x *Reading) Reset() {
 	*x = Reading{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[47]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4736,7 +4817,7 @@ func (x *Reading) String() string {
 func (*Reading) ProtoMessage() {}
 
 func (x *Reading) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[47]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4749,7 +4830,7 @@ func (x *Reading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reading.ProtoReflect.Descriptor instead.
 func (*Reading) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{47}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Reading) GetSerial() uint64 {
@@ -4793,7 +4874,7 @@ type Ping struct {
 
 func (x *Ping) Reset() {
 	*x = Ping{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[48]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4805,7 +4886,7 @@ func (x *Ping) String() string {
 func (*Ping) ProtoMessage() {}
 
 func (x *Ping) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[48]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4818,7 +4899,7 @@ func (x *Ping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ping.ProtoReflect.Descriptor instead.
 func (*Ping) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{48}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Ping) GetSentAt() int64 {
@@ -4845,7 +4926,7 @@ type Echo struct {
 
 func (x *Echo) Reset() {
 	*x = Echo{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[49]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4857,7 +4938,7 @@ func (x *Echo) String() string {
 func (*Echo) ProtoMessage() {}
 
 func (x *Echo) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[49]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4870,7 +4951,7 @@ func (x *Echo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Echo.ProtoReflect.Descriptor instead.
 func (*Echo) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{49}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Echo) GetSentAt() int64 {
@@ -4893,7 +4974,7 @@ type Fitness struct {
 
 func (x *Fitness) Reset() {
 	*x = Fitness{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[50]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4905,7 +4986,7 @@ func (x *Fitness) String() string {
 func (*Fitness) ProtoMessage() {}
 
 func (x *Fitness) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[50]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4918,7 +4999,7 @@ func (x *Fitness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fitness.ProtoReflect.Descriptor instead.
 func (*Fitness) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{50}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Fitness) GetReaches() []string {
@@ -4950,7 +5031,7 @@ type Inquiry struct {
 
 func (x *Inquiry) Reset() {
 	*x = Inquiry{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[51]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4962,7 +5043,7 @@ func (x *Inquiry) String() string {
 func (*Inquiry) ProtoMessage() {}
 
 func (x *Inquiry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[51]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4975,7 +5056,7 @@ func (x *Inquiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inquiry.ProtoReflect.Descriptor instead.
 func (*Inquiry) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{51}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Inquiry) GetLife() uint64 {
@@ -5019,7 +5100,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[52]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5031,7 +5112,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[52]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5044,7 +5125,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{52}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Standing) GetLife() uint64 {
@@ -5125,7 +5206,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[53]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5137,7 +5218,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[53]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5150,7 +5231,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{53}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Membership) GetStep() Membership_Step {
@@ -5193,7 +5274,7 @@ type Processes struct {
 
 func (x *Processes) Reset() {
 	*x = Processes{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[54]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5205,7 +5286,7 @@ func (x *Processes) String() string {
 func (*Processes) ProtoMessage() {}
 
 func (x *Processes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[54]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5218,7 +5299,7 @@ func (x *Processes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Processes.ProtoReflect.Descriptor instead.
 func (*Processes) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{54}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Processes) GetProcesses() []*Process {
@@ -5251,7 +5332,7 @@ type Custody struct {
 
 func (x *Custody) Reset() {
 	*x = Custody{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[55]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5263,7 +5344,7 @@ func (x *Custody) String() string {
 func (*Custody) ProtoMessage() {}
 
 func (x *Custody) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[55]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5276,7 +5357,7 @@ func (x *Custody) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Custody.ProtoReflect.Descriptor instead.
 func (*Custody) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{55}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Custody) GetAskedAt() int64 {
@@ -5318,7 +5399,7 @@ type Reach struct {
 
 func (x *Reach) Reset() {
 	*x = Reach{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[56]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5330,7 +5411,7 @@ func (x *Reach) String() string {
 func (*Reach) ProtoMessage() {}
 
 func (x *Reach) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[56]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5343,7 +5424,7 @@ func (x *Reach) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reach.ProtoReflect.Descriptor instead.
 func (*Reach) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{56}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Reach) GetCertified() uint64 {
@@ -5402,7 +5483,7 @@ type Process struct {
 
 func (x *Process) Reset() {
 	*x = Process{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[57]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5414,7 +5495,7 @@ func (x *Process) String() string {
 func (*Process) ProtoMessage() {}
 
 func (x *Process) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[57]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5427,7 +5508,7 @@ func (x *Process) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Process.ProtoReflect.Descriptor instead.
 func (*Process) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{57}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Process) GetId() string {
@@ -5605,14 +5686,16 @@ type View struct {
 	// The two fastest seats have lately shown that they cannot do the rated load.
 	Starved bool `protobuf:"varint,293,opt,name=starved,proto3" json:"starved,omitempty"`
 	// As in State.
-	LostBelow     uint64 `protobuf:"varint,330,opt,name=lost_below,json=lostBelow,proto3" json:"lost_below,omitempty"`
+	LostBelow uint64 `protobuf:"varint,330,opt,name=lost_below,json=lostBelow,proto3" json:"lost_below,omitempty"`
+	// The id of the last round's reign.
+	Reign         uint64 `protobuf:"fixed64,540,opt,name=reign,proto3" json:"reign,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *View) Reset() {
 	*x = View{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[58]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5624,7 +5707,7 @@ func (x *View) String() string {
 func (*View) ProtoMessage() {}
 
 func (x *View) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[58]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5637,7 +5720,7 @@ func (x *View) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use View.ProtoReflect.Descriptor instead.
 func (*View) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{58}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *View) GetTerm() uint64 {
@@ -5808,6 +5891,13 @@ func (x *View) GetLostBelow() uint64 {
 	return 0
 }
 
+func (x *View) GetReign() uint64 {
+	if x != nil {
+		return x.Reign
+	}
+	return 0
+}
+
 type Member struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Id      string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -5830,7 +5920,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[59]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5842,7 +5932,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[59]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5855,7 +5945,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{59}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Member) GetId() string {
@@ -5933,14 +6023,16 @@ type History struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Ejections []*Ejection            `protobuf:"bytes,1,rep,name=ejections,proto3" json:"ejections,omitempty"`
 	// As in State. It precedes a gateway's first view.
-	Revoked       []string `protobuf:"bytes,2,rep,name=revoked,proto3" json:"revoked,omitempty"`
+	Revoked []string `protobuf:"bytes,2,rep,name=revoked,proto3" json:"revoked,omitempty"`
+	// As in State. It is sent again when one begins.
+	Reigns        []*Reign `protobuf:"bytes,540,rep,name=reigns,proto3" json:"reigns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[60]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5952,7 +6044,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[60]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5965,7 +6057,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{60}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *History) GetEjections() []*Ejection {
@@ -5978,6 +6070,13 @@ func (x *History) GetEjections() []*Ejection {
 func (x *History) GetRevoked() []string {
 	if x != nil {
 		return x.Revoked
+	}
+	return nil
+}
+
+func (x *History) GetReigns() []*Reign {
+	if x != nil {
+		return x.Reigns
 	}
 	return nil
 }
@@ -6004,7 +6103,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[61]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6016,7 +6115,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[61]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6029,7 +6128,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{61}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Command) GetId() uint64 {
@@ -6099,7 +6198,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[62]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6111,7 +6210,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[62]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6124,7 +6223,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{62}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Outcome) GetId() uint64 {
@@ -6160,7 +6259,7 @@ type JournalEntry struct {
 
 func (x *JournalEntry) Reset() {
 	*x = JournalEntry{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[63]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6172,7 +6271,7 @@ func (x *JournalEntry) String() string {
 func (*JournalEntry) ProtoMessage() {}
 
 func (x *JournalEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[63]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6185,7 +6284,7 @@ func (x *JournalEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JournalEntry.ProtoReflect.Descriptor instead.
 func (*JournalEntry) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{63}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *JournalEntry) GetNumber() uint64 {
@@ -6248,7 +6347,7 @@ type Tie_Claim struct {
 
 func (x *Tie_Claim) Reset() {
 	*x = Tie_Claim{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[64]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6260,7 +6359,7 @@ func (x *Tie_Claim) String() string {
 func (*Tie_Claim) ProtoMessage() {}
 
 func (x *Tie_Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[64]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6513,7 +6612,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\vRestoration\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x1f\n" +
 	"\vrestored_ms\x18\x02 \x01(\rR\n" +
-	"restoredMs\"\x96\a\n" +
+	"restoredMs\"\xc7\a\n" +
 	"\x05State\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x1b\n" +
@@ -6546,7 +6645,13 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"unprovenMs\x12)\n" +
 	"\x04ties\x18\xe6\x01 \x03(\v2\x14.ledgerline.wire.TieR\x04ties\x12\x1e\n" +
 	"\n" +
-	"clock_jump\x18\xe7\x01 \x01(\x03R\tclockJump\"?\n" +
+	"clock_jump\x18\xe7\x01 \x01(\x03R\tclockJump\x12/\n" +
+	"\x06reigns\x18\x9c\x04 \x03(\v2\x16.ledgerline.wire.ReignR\x06reigns\"W\n" +
+	"\x05Reign\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x14\n" +
+	"\x05began\x18\x03 \x01(\x03R\x05began\x12\x14\n" +
+	"\x05ended\x18\x04 \x01(\x03R\x05ended\"?\n" +
 	"\tStateCopy\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\fR\x05state\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\"W\n" +
@@ -6780,7 +6885,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\awaiting\x18G \x01(\tR\awaiting\x12\x18\n" +
 	"\arelease\x18P \x01(\tR\arelease\x12!\n" +
 	"\fnewest_rules\x18Q \x01(\rR\vnewestRules\x12\x14\n" +
-	"\x05unfit\x18R \x01(\tR\x05unfit\"\xfb\x05\n" +
+	"\x05unfit\x18R \x01(\tR\x05unfit\"\x92\x06\n" +
 	"\x04View\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x14\n" +
@@ -6810,7 +6915,8 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"distanceMs\x12\x19\n" +
 	"\astarved\x18\xa5\x02 \x01(\bR\astarved\x12\x1e\n" +
 	"\n" +
-	"lost_below\x18\xca\x02 \x01(\x04R\tlostBelow\"\xb4\x03\n" +
+	"lost_below\x18\xca\x02 \x01(\x04R\tlostBelow\x12\x15\n" +
+	"\x05reign\x18\x9c\x04 \x01(\x06R\x05reign\"\xb4\x03\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x120\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x1c.ledgerline.wire.Member.RoleR\x04role\x122\n" +
@@ -6834,10 +6940,11 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x06ACTIVE\x10\x04\x12\v\n" +
 	"\aSTANDBY\x10\x05\x12\x0e\n" +
 	"\n" +
-	"REBUILDING\x10\x06\"\\\n" +
+	"REBUILDING\x10\x06\"\x8d\x01\n" +
 	"\aHistory\x127\n" +
 	"\tejections\x18\x01 \x03(\v2\x19.ledgerline.wire.EjectionR\tejections\x12\x18\n" +
-	"\arevoked\x18\x02 \x03(\tR\arevoked\"\xfc\x02\n" +
+	"\arevoked\x18\x02 \x03(\tR\arevoked\x12/\n" +
+	"\x06reigns\x18\x9c\x04 \x03(\v2\x16.ledgerline.wire.ReignR\x06reigns\"\xfc\x02\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x121\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1d.ledgerline.wire.Command.KindR\x04kind\x12\x1a\n" +
@@ -6884,7 +6991,7 @@ func file_internal_core_wire_wire_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_wire_wire_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_internal_core_wire_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 65)
+var file_internal_core_wire_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 66)
 var file_internal_core_wire_wire_proto_goTypes = []any{
 	(Refusal_Reason)(0),       // 0: ledgerline.wire.Refusal.Reason
 	(Ejection_Reason)(0),      // 1: ledgerline.wire.Ejection.Reason
@@ -6915,83 +7022,84 @@ var file_internal_core_wire_wire_proto_goTypes = []any{
 	(*Evidence)(nil),          // 26: ledgerline.wire.Evidence
 	(*Restoration)(nil),       // 27: ledgerline.wire.Restoration
 	(*State)(nil),             // 28: ledgerline.wire.State
-	(*StateCopy)(nil),         // 29: ledgerline.wire.StateCopy
-	(*KeptState)(nil),         // 30: ledgerline.wire.KeptState
-	(*Sentence)(nil),          // 31: ledgerline.wire.Sentence
-	(*Counters)(nil),          // 32: ledgerline.wire.Counters
-	(*Delivery)(nil),          // 33: ledgerline.wire.Delivery
-	(*Preview)(nil),           // 34: ledgerline.wire.Preview
-	(*Deliveries)(nil),        // 35: ledgerline.wire.Deliveries
-	(*Position)(nil),          // 36: ledgerline.wire.Position
-	(*Reply)(nil),             // 37: ledgerline.wire.Reply
-	(*Replies)(nil),           // 38: ledgerline.wire.Replies
-	(*Relay)(nil),             // 39: ledgerline.wire.Relay
-	(*Dispute)(nil),           // 40: ledgerline.wire.Dispute
-	(*Statement)(nil),         // 41: ledgerline.wire.Statement
-	(*Vote)(nil),              // 42: ledgerline.wire.Vote
-	(*Reports)(nil),           // 43: ledgerline.wire.Reports
-	(*Complaint)(nil),         // 44: ledgerline.wire.Complaint
-	(*Status)(nil),            // 45: ledgerline.wire.Status
-	(*Progress)(nil),          // 46: ledgerline.wire.Progress
-	(*CheckpointRequest)(nil), // 47: ledgerline.wire.CheckpointRequest
-	(*CheckpointPart)(nil),    // 48: ledgerline.wire.CheckpointPart
-	(*RangeRequest)(nil),      // 49: ledgerline.wire.RangeRequest
-	(*Range)(nil),             // 50: ledgerline.wire.Range
-	(*HeadRequest)(nil),       // 51: ledgerline.wire.HeadRequest
-	(*Head)(nil),              // 52: ledgerline.wire.Head
-	(*ClockProbe)(nil),        // 53: ledgerline.wire.ClockProbe
-	(*Reading)(nil),           // 54: ledgerline.wire.Reading
-	(*Ping)(nil),              // 55: ledgerline.wire.Ping
-	(*Echo)(nil),              // 56: ledgerline.wire.Echo
-	(*Fitness)(nil),           // 57: ledgerline.wire.Fitness
-	(*Inquiry)(nil),           // 58: ledgerline.wire.Inquiry
-	(*Standing)(nil),          // 59: ledgerline.wire.Standing
-	(*Membership)(nil),        // 60: ledgerline.wire.Membership
-	(*Processes)(nil),         // 61: ledgerline.wire.Processes
-	(*Custody)(nil),           // 62: ledgerline.wire.Custody
-	(*Reach)(nil),             // 63: ledgerline.wire.Reach
-	(*Process)(nil),           // 64: ledgerline.wire.Process
-	(*View)(nil),              // 65: ledgerline.wire.View
-	(*Member)(nil),            // 66: ledgerline.wire.Member
-	(*History)(nil),           // 67: ledgerline.wire.History
-	(*Command)(nil),           // 68: ledgerline.wire.Command
-	(*Outcome)(nil),           // 69: ledgerline.wire.Outcome
-	(*JournalEntry)(nil),      // 70: ledgerline.wire.JournalEntry
-	(*Tie_Claim)(nil),         // 71: ledgerline.wire.Tie.Claim
+	(*Reign)(nil),             // 29: ledgerline.wire.Reign
+	(*StateCopy)(nil),         // 30: ledgerline.wire.StateCopy
+	(*KeptState)(nil),         // 31: ledgerline.wire.KeptState
+	(*Sentence)(nil),          // 32: ledgerline.wire.Sentence
+	(*Counters)(nil),          // 33: ledgerline.wire.Counters
+	(*Delivery)(nil),          // 34: ledgerline.wire.Delivery
+	(*Preview)(nil),           // 35: ledgerline.wire.Preview
+	(*Deliveries)(nil),        // 36: ledgerline.wire.Deliveries
+	(*Position)(nil),          // 37: ledgerline.wire.Position
+	(*Reply)(nil),             // 38: ledgerline.wire.Reply
+	(*Replies)(nil),           // 39: ledgerline.wire.Replies
+	(*Relay)(nil),             // 40: ledgerline.wire.Relay
+	(*Dispute)(nil),           // 41: ledgerline.wire.Dispute
+	(*Statement)(nil),         // 42: ledgerline.wire.Statement
+	(*Vote)(nil),              // 43: ledgerline.wire.Vote
+	(*Reports)(nil),           // 44: ledgerline.wire.Reports
+	(*Complaint)(nil),         // 45: ledgerline.wire.Complaint
+	(*Status)(nil),            // 46: ledgerline.wire.Status
+	(*Progress)(nil),          // 47: ledgerline.wire.Progress
+	(*CheckpointRequest)(nil), // 48: ledgerline.wire.CheckpointRequest
+	(*CheckpointPart)(nil),    // 49: ledgerline.wire.CheckpointPart
+	(*RangeRequest)(nil),      // 50: ledgerline.wire.RangeRequest
+	(*Range)(nil),             // 51: ledgerline.wire.Range
+	(*HeadRequest)(nil),       // 52: ledgerline.wire.HeadRequest
+	(*Head)(nil),              // 53: ledgerline.wire.Head
+	(*ClockProbe)(nil),        // 54: ledgerline.wire.ClockProbe
+	(*Reading)(nil),           // 55: ledgerline.wire.Reading
+	(*Ping)(nil),              // 56: ledgerline.wire.Ping
+	(*Echo)(nil),              // 57: ledgerline.wire.Echo
+	(*Fitness)(nil),           // 58: ledgerline.wire.Fitness
+	(*Inquiry)(nil),           // 59: ledgerline.wire.Inquiry
+	(*Standing)(nil),          // 60: ledgerline.wire.Standing
+	(*Membership)(nil),        // 61: ledgerline.wire.Membership
+	(*Processes)(nil),         // 62: ledgerline.wire.Processes
+	(*Custody)(nil),           // 63: ledgerline.wire.Custody
+	(*Reach)(nil),             // 64: ledgerline.wire.Reach
+	(*Process)(nil),           // 65: ledgerline.wire.Process
+	(*View)(nil),              // 66: ledgerline.wire.View
+	(*Member)(nil),            // 67: ledgerline.wire.Member
+	(*History)(nil),           // 68: ledgerline.wire.History
+	(*Command)(nil),           // 69: ledgerline.wire.Command
+	(*Outcome)(nil),           // 70: ledgerline.wire.Outcome
+	(*JournalEntry)(nil),      // 71: ledgerline.wire.JournalEntry
+	(*Tie_Claim)(nil),         // 72: ledgerline.wire.Tie.Claim
 }
 var file_internal_core_wire_wire_proto_depIdxs = []int32{
-	53,  // 0: ledgerline.wire.Message.clock_probe:type_name -> ledgerline.wire.ClockProbe
-	54,  // 1: ledgerline.wire.Message.reading:type_name -> ledgerline.wire.Reading
-	58,  // 2: ledgerline.wire.Message.inquiry:type_name -> ledgerline.wire.Inquiry
-	59,  // 3: ledgerline.wire.Message.standing:type_name -> ledgerline.wire.Standing
+	54,  // 0: ledgerline.wire.Message.clock_probe:type_name -> ledgerline.wire.ClockProbe
+	55,  // 1: ledgerline.wire.Message.reading:type_name -> ledgerline.wire.Reading
+	59,  // 2: ledgerline.wire.Message.inquiry:type_name -> ledgerline.wire.Inquiry
+	60,  // 3: ledgerline.wire.Message.standing:type_name -> ledgerline.wire.Standing
 	9,   // 4: ledgerline.wire.Message.submission:type_name -> ledgerline.wire.Submission
-	40,  // 5: ledgerline.wire.Message.dispute:type_name -> ledgerline.wire.Dispute
-	68,  // 6: ledgerline.wire.Message.command:type_name -> ledgerline.wire.Command
-	65,  // 7: ledgerline.wire.Message.view:type_name -> ledgerline.wire.View
-	67,  // 8: ledgerline.wire.Message.history:type_name -> ledgerline.wire.History
+	41,  // 5: ledgerline.wire.Message.dispute:type_name -> ledgerline.wire.Dispute
+	69,  // 6: ledgerline.wire.Message.command:type_name -> ledgerline.wire.Command
+	66,  // 7: ledgerline.wire.Message.view:type_name -> ledgerline.wire.View
+	68,  // 8: ledgerline.wire.Message.history:type_name -> ledgerline.wire.History
 	15,  // 9: ledgerline.wire.Message.refusal:type_name -> ledgerline.wire.Refusal
-	39,  // 10: ledgerline.wire.Message.relay:type_name -> ledgerline.wire.Relay
-	69,  // 11: ledgerline.wire.Message.outcome:type_name -> ledgerline.wire.Outcome
-	35,  // 12: ledgerline.wire.Message.deliveries:type_name -> ledgerline.wire.Deliveries
+	40,  // 10: ledgerline.wire.Message.relay:type_name -> ledgerline.wire.Relay
+	70,  // 11: ledgerline.wire.Message.outcome:type_name -> ledgerline.wire.Outcome
+	36,  // 12: ledgerline.wire.Message.deliveries:type_name -> ledgerline.wire.Deliveries
 	22,  // 13: ledgerline.wire.Message.certificates:type_name -> ledgerline.wire.Certificates
-	29,  // 14: ledgerline.wire.Message.state_copy:type_name -> ledgerline.wire.StateCopy
+	30,  // 14: ledgerline.wire.Message.state_copy:type_name -> ledgerline.wire.StateCopy
 	14,  // 15: ledgerline.wire.Message.spared:type_name -> ledgerline.wire.Spared
-	45,  // 16: ledgerline.wire.Message.status:type_name -> ledgerline.wire.Status
-	42,  // 17: ledgerline.wire.Message.vote:type_name -> ledgerline.wire.Vote
-	41,  // 18: ledgerline.wire.Message.statement:type_name -> ledgerline.wire.Statement
-	43,  // 19: ledgerline.wire.Message.reports:type_name -> ledgerline.wire.Reports
-	44,  // 20: ledgerline.wire.Message.complaint:type_name -> ledgerline.wire.Complaint
-	38,  // 21: ledgerline.wire.Message.replies:type_name -> ledgerline.wire.Replies
-	47,  // 22: ledgerline.wire.Message.checkpoint_request:type_name -> ledgerline.wire.CheckpointRequest
-	48,  // 23: ledgerline.wire.Message.checkpoint_part:type_name -> ledgerline.wire.CheckpointPart
-	49,  // 24: ledgerline.wire.Message.range_request:type_name -> ledgerline.wire.RangeRequest
-	50,  // 25: ledgerline.wire.Message.range:type_name -> ledgerline.wire.Range
-	61,  // 26: ledgerline.wire.Message.processes:type_name -> ledgerline.wire.Processes
-	62,  // 27: ledgerline.wire.Message.custody:type_name -> ledgerline.wire.Custody
-	51,  // 28: ledgerline.wire.Message.head_request:type_name -> ledgerline.wire.HeadRequest
-	52,  // 29: ledgerline.wire.Message.head:type_name -> ledgerline.wire.Head
-	55,  // 30: ledgerline.wire.Message.ping:type_name -> ledgerline.wire.Ping
-	56,  // 31: ledgerline.wire.Message.echo:type_name -> ledgerline.wire.Echo
+	46,  // 16: ledgerline.wire.Message.status:type_name -> ledgerline.wire.Status
+	43,  // 17: ledgerline.wire.Message.vote:type_name -> ledgerline.wire.Vote
+	42,  // 18: ledgerline.wire.Message.statement:type_name -> ledgerline.wire.Statement
+	44,  // 19: ledgerline.wire.Message.reports:type_name -> ledgerline.wire.Reports
+	45,  // 20: ledgerline.wire.Message.complaint:type_name -> ledgerline.wire.Complaint
+	39,  // 21: ledgerline.wire.Message.replies:type_name -> ledgerline.wire.Replies
+	48,  // 22: ledgerline.wire.Message.checkpoint_request:type_name -> ledgerline.wire.CheckpointRequest
+	49,  // 23: ledgerline.wire.Message.checkpoint_part:type_name -> ledgerline.wire.CheckpointPart
+	50,  // 24: ledgerline.wire.Message.range_request:type_name -> ledgerline.wire.RangeRequest
+	51,  // 25: ledgerline.wire.Message.range:type_name -> ledgerline.wire.Range
+	62,  // 26: ledgerline.wire.Message.processes:type_name -> ledgerline.wire.Processes
+	63,  // 27: ledgerline.wire.Message.custody:type_name -> ledgerline.wire.Custody
+	52,  // 28: ledgerline.wire.Message.head_request:type_name -> ledgerline.wire.HeadRequest
+	53,  // 29: ledgerline.wire.Message.head:type_name -> ledgerline.wire.Head
+	56,  // 30: ledgerline.wire.Message.ping:type_name -> ledgerline.wire.Ping
+	57,  // 31: ledgerline.wire.Message.echo:type_name -> ledgerline.wire.Echo
 	8,   // 32: ledgerline.wire.Submission.bundles:type_name -> ledgerline.wire.Bundle
 	11,  // 33: ledgerline.wire.Submission.receipt:type_name -> ledgerline.wire.Receipt
 	10,  // 34: ledgerline.wire.Submission.callers:type_name -> ledgerline.wire.Callers
@@ -7010,62 +7118,64 @@ var file_internal_core_wire_wire_proto_depIdxs = []int32{
 	20,  // 47: ledgerline.wire.Seating.seat:type_name -> ledgerline.wire.Seat
 	23,  // 48: ledgerline.wire.Certificate.audit:type_name -> ledgerline.wire.Audit
 	21,  // 49: ledgerline.wire.Certificates.certificates:type_name -> ledgerline.wire.Certificate
-	71,  // 50: ledgerline.wire.Tie.claims:type_name -> ledgerline.wire.Tie.Claim
+	72,  // 50: ledgerline.wire.Tie.claims:type_name -> ledgerline.wire.Tie.Claim
 	1,   // 51: ledgerline.wire.Ejection.reason:type_name -> ledgerline.wire.Ejection.Reason
 	26,  // 52: ledgerline.wire.Ejection.evidence:type_name -> ledgerline.wire.Evidence
-	41,  // 53: ledgerline.wire.Evidence.statement:type_name -> ledgerline.wire.Statement
+	42,  // 53: ledgerline.wire.Evidence.statement:type_name -> ledgerline.wire.Statement
 	20,  // 54: ledgerline.wire.State.seats:type_name -> ledgerline.wire.Seat
-	31,  // 55: ledgerline.wire.State.sentences:type_name -> ledgerline.wire.Sentence
+	32,  // 55: ledgerline.wire.State.sentences:type_name -> ledgerline.wire.Sentence
 	21,  // 56: ledgerline.wire.State.checkpoints:type_name -> ledgerline.wire.Certificate
 	25,  // 57: ledgerline.wire.State.ejections:type_name -> ledgerline.wire.Ejection
-	32,  // 58: ledgerline.wire.State.counters:type_name -> ledgerline.wire.Counters
-	60,  // 59: ledgerline.wire.State.membership:type_name -> ledgerline.wire.Membership
+	33,  // 58: ledgerline.wire.State.counters:type_name -> ledgerline.wire.Counters
+	61,  // 59: ledgerline.wire.State.membership:type_name -> ledgerline.wire.Membership
 	24,  // 60: ledgerline.wire.State.ties:type_name -> ledgerline.wire.Tie
-	29,  // 61: ledgerline.wire.KeptState.copy:type_name -> ledgerline.wire.StateCopy
-	36,  // 62: ledgerline.wire.Delivery.position:type_name -> ledgerline.wire.Position
-	33,  // 63: ledgerline.wire.Deliveries.deliveries:type_name -> ledgerline.wire.Delivery
-	34,  // 64: ledgerline.wire.Deliveries.preview:type_name -> ledgerline.wire.Preview
-	13,  // 65: ledgerline.wire.Deliveries.resend:type_name -> ledgerline.wire.Resend
-	37,  // 66: ledgerline.wire.Replies.replies:type_name -> ledgerline.wire.Reply
-	41,  // 67: ledgerline.wire.Replies.statement:type_name -> ledgerline.wire.Statement
-	37,  // 68: ledgerline.wire.Relay.replies:type_name -> ledgerline.wire.Reply
-	41,  // 69: ledgerline.wire.Relay.statement:type_name -> ledgerline.wire.Statement
-	41,  // 70: ledgerline.wire.Dispute.ballots:type_name -> ledgerline.wire.Statement
-	2,   // 71: ledgerline.wire.Statement.kind:type_name -> ledgerline.wire.Statement.Kind
-	41,  // 72: ledgerline.wire.Vote.statement:type_name -> ledgerline.wire.Statement
-	41,  // 73: ledgerline.wire.Complaint.statements:type_name -> ledgerline.wire.Statement
-	41,  // 74: ledgerline.wire.Complaint.belied:type_name -> ledgerline.wire.Statement
-	49,  // 75: ledgerline.wire.Complaint.range:type_name -> ledgerline.wire.RangeRequest
-	3,   // 76: ledgerline.wire.Status.phase:type_name -> ledgerline.wire.Status.Phase
-	41,  // 77: ledgerline.wire.Status.holding:type_name -> ledgerline.wire.Statement
-	46,  // 78: ledgerline.wire.Status.progress:type_name -> ledgerline.wire.Progress
-	41,  // 79: ledgerline.wire.CheckpointPart.statement:type_name -> ledgerline.wire.Statement
-	49,  // 80: ledgerline.wire.Range.request:type_name -> ledgerline.wire.RangeRequest
-	41,  // 81: ledgerline.wire.Range.statement:type_name -> ledgerline.wire.Statement
-	57,  // 82: ledgerline.wire.Ping.fitness:type_name -> ledgerline.wire.Fitness
-	36,  // 83: ledgerline.wire.Inquiry.last:type_name -> ledgerline.wire.Position
-	36,  // 84: ledgerline.wire.Standing.last:type_name -> ledgerline.wire.Position
-	60,  // 85: ledgerline.wire.Standing.change:type_name -> ledgerline.wire.Membership
-	4,   // 86: ledgerline.wire.Membership.step:type_name -> ledgerline.wire.Membership.Step
-	64,  // 87: ledgerline.wire.Processes.processes:type_name -> ledgerline.wire.Process
-	31,  // 88: ledgerline.wire.Custody.sentences:type_name -> ledgerline.wire.Sentence
-	26,  // 89: ledgerline.wire.Custody.holdings:type_name -> ledgerline.wire.Evidence
-	63,  // 90: ledgerline.wire.Custody.reach:type_name -> ledgerline.wire.Reach
-	20,  // 91: ledgerline.wire.View.seats:type_name -> ledgerline.wire.Seat
-	66,  // 92: ledgerline.wire.View.members:type_name -> ledgerline.wire.Member
-	32,  // 93: ledgerline.wire.View.counters:type_name -> ledgerline.wire.Counters
-	10,  // 94: ledgerline.wire.View.callers:type_name -> ledgerline.wire.Callers
-	5,   // 95: ledgerline.wire.Member.role:type_name -> ledgerline.wire.Member.Role
-	64,  // 96: ledgerline.wire.Member.process:type_name -> ledgerline.wire.Process
-	45,  // 97: ledgerline.wire.Member.status:type_name -> ledgerline.wire.Status
-	25,  // 98: ledgerline.wire.History.ejections:type_name -> ledgerline.wire.Ejection
-	6,   // 99: ledgerline.wire.Command.kind:type_name -> ledgerline.wire.Command.Kind
-	36,  // 100: ledgerline.wire.JournalEntry.position:type_name -> ledgerline.wire.Position
-	101, // [101:101] is the sub-list for method output_type
-	101, // [101:101] is the sub-list for method input_type
-	101, // [101:101] is the sub-list for extension type_name
-	101, // [101:101] is the sub-list for extension extendee
-	0,   // [0:101] is the sub-list for field type_name
+	29,  // 61: ledgerline.wire.State.reigns:type_name -> ledgerline.wire.Reign
+	30,  // 62: ledgerline.wire.KeptState.copy:type_name -> ledgerline.wire.StateCopy
+	37,  // 63: ledgerline.wire.Delivery.position:type_name -> ledgerline.wire.Position
+	34,  // 64: ledgerline.wire.Deliveries.deliveries:type_name -> ledgerline.wire.Delivery
+	35,  // 65: ledgerline.wire.Deliveries.preview:type_name -> ledgerline.wire.Preview
+	13,  // 66: ledgerline.wire.Deliveries.resend:type_name -> ledgerline.wire.Resend
+	38,  // 67: ledgerline.wire.Replies.replies:type_name -> ledgerline.wire.Reply
+	42,  // 68: ledgerline.wire.Replies.statement:type_name -> ledgerline.wire.Statement
+	38,  // 69: ledgerline.wire.Relay.replies:type_name -> ledgerline.wire.Reply
+	42,  // 70: ledgerline.wire.Relay.statement:type_name -> ledgerline.wire.Statement
+	42,  // 71: ledgerline.wire.Dispute.ballots:type_name -> ledgerline.wire.Statement
+	2,   // 72: ledgerline.wire.Statement.kind:type_name -> ledgerline.wire.Statement.Kind
+	42,  // 73: ledgerline.wire.Vote.statement:type_name -> ledgerline.wire.Statement
+	42,  // 74: ledgerline.wire.Complaint.statements:type_name -> ledgerline.wire.Statement
+	42,  // 75: ledgerline.wire.Complaint.belied:type_name -> ledgerline.wire.Statement
+	50,  // 76: ledgerline.wire.Complaint.range:type_name -> ledgerline.wire.RangeRequest
+	3,   // 77: ledgerline.wire.Status.phase:type_name -> ledgerline.wire.Status.Phase
+	42,  // 78: ledgerline.wire.Status.holding:type_name -> ledgerline.wire.Statement
+	47,  // 79: ledgerline.wire.Status.progress:type_name -> ledgerline.wire.Progress
+	42,  // 80: ledgerline.wire.CheckpointPart.statement:type_name -> ledgerline.wire.Statement
+	50,  // 81: ledgerline.wire.Range.request:type_name -> ledgerline.wire.RangeRequest
+	42,  // 82: ledgerline.wire.Range.statement:type_name -> ledgerline.wire.Statement
+	58,  // 83: ledgerline.wire.Ping.fitness:type_name -> ledgerline.wire.Fitness
+	37,  // 84: ledgerline.wire.Inquiry.last:type_name -> ledgerline.wire.Position
+	37,  // 85: ledgerline.wire.Standing.last:type_name -> ledgerline.wire.Position
+	61,  // 86: ledgerline.wire.Standing.change:type_name -> ledgerline.wire.Membership
+	4,   // 87: ledgerline.wire.Membership.step:type_name -> ledgerline.wire.Membership.Step
+	65,  // 88: ledgerline.wire.Processes.processes:type_name -> ledgerline.wire.Process
+	32,  // 89: ledgerline.wire.Custody.sentences:type_name -> ledgerline.wire.Sentence
+	26,  // 90: ledgerline.wire.Custody.holdings:type_name -> ledgerline.wire.Evidence
+	64,  // 91: ledgerline.wire.Custody.reach:type_name -> ledgerline.wire.Reach
+	20,  // 92: ledgerline.wire.View.seats:type_name -> ledgerline.wire.Seat
+	67,  // 93: ledgerline.wire.View.members:type_name -> ledgerline.wire.Member
+	33,  // 94: ledgerline.wire.View.counters:type_name -> ledgerline.wire.Counters
+	10,  // 95: ledgerline.wire.View.callers:type_name -> ledgerline.wire.Callers
+	5,   // 96: ledgerline.wire.Member.role:type_name -> ledgerline.wire.Member.Role
+	65,  // 97: ledgerline.wire.Member.process:type_name -> ledgerline.wire.Process
+	46,  // 98: ledgerline.wire.Member.status:type_name -> ledgerline.wire.Status
+	25,  // 99: ledgerline.wire.History.ejections:type_name -> ledgerline.wire.Ejection
+	29,  // 100: ledgerline.wire.History.reigns:type_name -> ledgerline.wire.Reign
+	6,   // 101: ledgerline.wire.Command.kind:type_name -> ledgerline.wire.Command.Kind
+	37,  // 102: ledgerline.wire.JournalEntry.position:type_name -> ledgerline.wire.Position
+	103, // [103:103] is the sub-list for method output_type
+	103, // [103:103] is the sub-list for method input_type
+	103, // [103:103] is the sub-list for extension type_name
+	103, // [103:103] is the sub-list for extension extendee
+	0,   // [0:103] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_wire_wire_proto_init() }
@@ -7117,7 +7227,7 @@ func file_internal_core_wire_wire_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_wire_wire_proto_rawDesc), len(file_internal_core_wire_wire_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   65,
+			NumMessages:   66,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -405,7 +405,7 @@ func (fs *filesystem) commitOnce(n *node, closing *handle) error {
 		Size: content.Size, Digest: content.Digest, Value: content.Locator, Mode: attr.Mode, Mtime: d.mtime,
 	})
 	if err == nil && !d.blank {
-		err = fs.store.Confirm(context.Background(), n.inode)
+		err = fs.store.Confirm(context.Background(), &reply.Attr)
 	}
 	if errors.Is(err, meta.OutcomeUnknown) {
 		n.edits.doubt(content)

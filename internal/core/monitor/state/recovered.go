@@ -16,6 +16,7 @@ func (s *State) Copy() *wire.State {
 	s.Checkpoints = nil
 	kept := proto.CloneOf(s.State)
 	s.Checkpoints = checkpoints
+	kept.Reigns = nil
 	for _, ejection := range kept.Ejections {
 		ejection.Evidence = nil
 	}
@@ -40,6 +41,7 @@ func Recovered(kept *wire.State, certificates []*wire.Certificate, through, reco
 	s.Trimmed = last.Number
 	s.Seats = Genesis().Seats
 	s.Trusted = ""
+	s.Reigns = nil // they may take in rounds that are lost
 	// No store is deleted on the word of a copy from before the recovery.
 	for _, sentence := range s.Sentences {
 		sentence.Round = through

@@ -6,6 +6,7 @@ package gatewaytest
 
 import (
 	"crypto/rand"
+	"encoding/binary"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -14,6 +15,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"ledgerline/internal/core/wire"
 	"ledgerline/internal/daemon/pki"
@@ -62,6 +65,8 @@ type Cell struct {
 	commands []*wire.Command
 	// process is that of its monitor.
 	process *wire.Process
+	// reigns is replaced and never changed.
+	reigns []*wire.Reign
 }
 
 // Start starts a cell with so many gateways.
@@ -92,6 +97,7 @@ func (c *Cell) Grow(more int) []*Cell {
 func start(t testing.TB, name string, authority *pki.Authority, gateways int) *Cell {
 	c := &Cell{t: t, name: name, authority: authority, began: time.Now(), rules: meta.Rules4, machine: model.New().NewMachine(0, 0)}
 	c.process = &wire.Process{Pid: 11, Dir: "/cell/m1"}
+	c.beginReign()
 	for index := range gateways {
 		g := &Gateway{cell: c, index: index, Address: "127.0.0.1:0"}
 		g.Start()
@@ -106,6 +112,34 @@ func (c *Cell) Empty() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.machine = model.New().NewMachine(0, 0)
+	c.reigns = nil
+	c.beginReign()
+}
+
+// Elect has the cell begin a reign, and returns the earlier ones.
+func (c *Cell) Elect() (past []*wire.Reign) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	last := c.reigns[len(c.reigns)-1]
+	past = slices.Clone(c.reigns)
+	past[len(past)-1] = &wire.Reign{Id: last.Id, Began: last.Began, Ended: time.Now().UnixNano()}
+	c.reigns = past
+	c.beginReign()
+	return past
+}
+
+// Descend has the cell begin a reign after some that Elect returned, and forget all others. Its files stay as they are.
+func (c *Cell) Descend(past []*wire.Reign) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.reigns = past
+	c.beginReign()
+}
+
+func (c *Cell) beginReign() {
+	var id [8]byte
+	_, _ = rand.Read(id[:])
+	c.reigns = append(slices.Clip(c.reigns), &wire.Reign{Id: binary.BigEndian.Uint64(id[:]), Began: time.Now().UnixNano()})
 }
 
 // RunIn has the cell's later views say that its monitor runs in a warden's folder on a machine.
@@ -250,7 +284,7 @@ var seats = []*wire.Seat{
 
 // view runs an empty round, so that timers fire, and describes a cell that has
 // ejected e4 and is rebuilding it.
-func (c *Cell) view() *wire.View {
+func (c *Cell) view() (*wire.View, *wire.History) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.apply(nil)
@@ -264,7 +298,11 @@ func (c *Cell) view() *wire.View {
 	for _, seat := range seats {
 		members = append(members, &wire.Member{Id: seat.Executor, Role: wire.Member_ACTIVE, Variant: seat.Variant, LagMs: 2})
 	}
-	return &wire.View{Term: c.term, Leader: "m1", Round: c.round, Epoch: 4, Seats: seats, Voting: 3, Members: members}
+	view := &wire.View{Term: c.term, Leader: "m1", Round: c.round, Epoch: 4, Seats: seats, Voting: 3, Members: members}
+	view.Reign = c.reigns[len(c.reigns)-1].Id
+	told := proto.CloneOf(history)
+	told.Reigns = c.reigns
+	return view, told
 }
 
 var history = &wire.History{Ejections: []*wire.Ejection{{

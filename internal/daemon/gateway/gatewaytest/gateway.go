@@ -107,7 +107,8 @@ func (l *life) run() {
 
 func (l *life) hearMonitor() {
 	if !l.Deaf.Load() {
-		l.actor.Receive(leader, &wire.Message{Body: &wire.Message_View{View: l.cell.view()}})
+		view, history := l.cell.view()
+		l.actor.Receive(leader, &wire.Message{Body: &wire.Message_View{View: view}})
 		l.actor.Receive(leader, &wire.Message{Body: &wire.Message_History{History: history}})
 	}
 }

@@ -1,5 +1,3 @@
-//go:build known
-
 package test
 
 import (
@@ -10,8 +8,45 @@ import (
 	"time"
 
 	"ledgerline/blob"
+	"ledgerline/internal/lab/cell"
 	"ledgerline/meta"
 )
+
+// forgetASave saves a file, and leaves the cell switched off with some nodes' folders as they were before that.
+func (d *disaster) forgetASave(name string, nodes []cell.Node) *meta.Attr {
+	d.drawNumbers("kept")
+	old := d.TempDir()
+	d.switchOff()
+	for _, n := range nodes {
+		d.must(os.CopyFS(filepath.Join(old, n.ID), os.DirFS(n.Dir)))
+	}
+	d.restart()
+	file := d.saveOwnName(name)
+	d.switchOff()
+	d.lose(nodes...)
+	for _, n := range nodes {
+		d.must(os.CopyFS(n.Dir, os.DirFS(filepath.Join(old, n.ID))))
+	}
+	return file
+}
+
+// A deployment's disks are all put back from snapshots, and its clients carry on. A clone that shares the store is the same to a collection.
+func TestACellThatWasRolledBackCollectsNothingThatItForgot(t *testing.T) {
+	r := start(t, setup{machines: 3, settings: "standbys = 0"})
+	d := &disaster{rig: r, before: r.awaitWhole()}
+	r.abandon()
+	r.must(blob.Assign(r.patiently(), r.client, t.TempDir(), blob.RequireContents))
+	deed := d.forgetASave("deed", append(executorsOf(d.before), d.monitors()...))
+	d.restart()
+	for drawn := uint64(0); drawn <= deed.Version; {
+		drawn = r.do(meta.Request{Op: meta.OpSetAttr, Path: "kept", Set: meta.SetMtimeNow}).Attr.Version
+	}
+	store := r.reachContents()
+	collected, err := store.Collect(r.patiently(), r.client, false)
+	if err == nil && collected.Unreferenced > 0 {
+		t.Error("the collection removed the contents of a confirmed write")
+	}
+}
 
 // A blob bears the numbers that its file had before the save, so none of this one's is new to the cell, however early it looks.
 func TestAForgottenSaveOfAnOldFileIsNotCollected(t *testing.T) {

@@ -1,0 +1,197 @@
+package blob
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"regexp"
+	"strconv"
+	"time"
+
+	"ledgerline/client"
+	"ledgerline/meta"
+)
+
+// That a cell knows nothing of a blob shows it to be dead only in the history that the cell remembers. A rollback
+// or a clone makes another, in which the same numbers are drawn. So each blob names the reign in which it was
+// stored, and a cell may give up only those that no other history can have heard of.
+
+// maxReignsInStore bounds the reigns that a collection holds in memory.
+const maxReignsInStore = 1 << 20
+
+// reign names the rounds of one leader, in any history: 16 digits of their first time, and 16 of chance.
+// Names therefore sort by age.
+type reign string
+
+const reignForm = `([0-9a-f]{32})`
+
+func reignOf(r client.Reign) reign { return reign(fmt.Sprintf("%016x%016x", uint64(r.Began), r.ID)) }
+
+func (r reign) began() int64 { return parseTime(string(r[:16])) }
+
+// parseTime takes hexadecimal digits, and gives the latest time for too large a number.
+func parseTime(digits string) int64 {
+	t, _ := strconv.ParseInt(digits, 16, 64)
+	return t
+}
+
+// askLineage waits for an answer that is as wanted.
+func askLineage(ctx context.Context, c *client.Client, cell int, past bool, wanted func(client.Lineage) bool) (client.Lineage, error) {
+	ctx, cancel := context.WithTimeout(ctx, statusPatience)
+	defer cancel()
+	for ; ; time.Sleep(lineagePause) {
+		l, err := c.Lineage(ctx, cell, past)
+		if err == nil && wanted(l) {
+			return l, nil
+		}
+		if ctx.Err() != nil {
+			return l, fmt.Errorf("asking for the cell's lineage: %w", cmp.Or(err, ctx.Err()))
+		}
+	}
+}
+
+// presentReign gives the last that was heard if no gateway tells in time, since a wrong
+// one only keeps blobs from being collected. A cell of an older release has none.
+func (s *Store) presentReign(ctx context.Context, cell int) reign {
+	ctx, cancel := context.WithTimeout(ctx, reignPatience)
+	defer cancel()
+	l, err := askLineage(ctx, s.client, cell, false, func(client.Lineage) bool { return true })
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err == nil && len(l.Reigns) == 0 {
+		delete(s.reigns, cell)
+	} else if err == nil {
+		s.reigns[cell] = reignOf(l.Reigns[0])
+	}
+	return s.reigns[cell]
+}
+
+// sighting is the latest sign in the store of one reign of one cell.
+type sighting struct {
+	at   int64
+	name string
+}
+
+// sightings has those of one cell.
+type sightings map[reign]sighting
+
+// sight lists the store, and returns what it shows of each cell that has blobs or traces.
+func (s *Store) sight(ctx context.Context) (map[int]sightings, error) {
+	byCell := map[int]sightings{}
+	count := 0
+	for name, err := range s.list(ctx, s.cluster) {
+		err = cmp.Or(err, ctx.Err())
+		if err != nil {
+			return nil, err
+		}
+		t, found := parseTrace(name)
+		if o, isBlob := parseLocator(name); isBlob {
+			t, found = trace{cell: meta.CellOf(o.inode), reign: o.reign}, true
+		}
+		if !found {
+			continue
+		}
+		if byCell[t.cell] == nil {
+			byCell[t.cell] = sightings{}
+		}
+		last, known := byCell[t.cell][t.reign]
+		if t.reign != "" && (!known || t.at > last.at) {
+			byCell[t.cell][t.reign] = sighting{t.at, name}
+		}
+		if !known && t.reign != "" {
+			count++
+		}
+		if count > maxReignsInStore {
+			return nil, fmt.Errorf("%s has blobs of too many reigns, such as %s", s.where, name)
+		}
+	}
+	return byCell, nil
+}
+
+// lineage is one history of a cell.
+type lineage struct {
+	// ended has each of its reigns, with the time of the last round. That is 0 for the present one.
+	ended map[reign]int64
+	// Another history may share all that began until parted, and stranger is the name in the store that shows it.
+	parted   int64
+	stranger string
+}
+
+// isOwn reports whether something that happened in a reign is part of this history.
+func (l *lineage) isOwn(r reign, at int64) bool {
+	ended, known := l.ended[r]
+	return known && (ended == 0 || at <= ended)
+}
+
+// isAloneWith reports whether a reign's blobs were made in this history, and are known to no other.
+func (l *lineage) isAloneWith(r reign) bool { return l.isOwn(r, 0) && r.began() > l.parted }
+
+// compare finds the latest time at which another history may have parted from this one.
+func (l *lineage) compare(seen sightings) {
+	for r, last := range seen {
+		parted := max(r.began(), l.ended[r])
+		if !l.isOwn(r, last.at) && parted > l.parted {
+			l.parted = parted
+			l.stranger = last.name
+		}
+	}
+}
+
+// link says where a reign's parent ended. That is true in every history, so the store can keep it after the monitors have let go.
+type link struct {
+	parent reign
+	ended  int64
+}
+
+var linkForm = regexp.MustCompile(`/reign-` + reignForm + `-after-` + reignForm + `-([0-9a-f]{16})$`)
+
+func (s *Store) linkName(child reign, l link) string {
+	return fmt.Sprintf("%s/reign-%s-after-%s-%016x", livesDir(s.cluster), child, l.parent, uint64(l.ended))
+}
+
+// traceLineage returns a cell's, as of a round after the call, and the names of the links that the store lacks.
+func (s *Store) traceLineage(ctx context.Context, c *client.Client, cell int) (l *lineage, missing []string, err error) {
+	// A gateway's first answer may be from before a rollback.
+	var first uint64
+	latest, err := askLineage(ctx, c, cell, true, func(l client.Lineage) bool {
+		first = cmp.Or(first, l.Round)
+		return l.Round != first || len(l.Reigns) == 0
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	links, err := s.readLinks(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	l = &lineage{ended: map[reign]int64{}}
+	var oldest reign
+	for i, r := range latest.Reigns {
+		name := reignOf(r)
+		l.ended[name] = r.Ended
+		oldest = cmp.Or(oldest, name)
+		if _, linked := links[name]; i > 0 && !linked {
+			parent := latest.Reigns[i-1]
+			missing = append(missing, s.linkName(name, link{reignOf(parent), parent.Ended}))
+		}
+	}
+	for up := links[oldest]; up.parent != "" && up.parent < oldest; up = links[oldest] {
+		oldest = up.parent
+		l.ended[oldest] = up.ended
+	}
+	return l, missing, nil
+}
+
+func (s *Store) readLinks(ctx context.Context) (map[reign]link, error) {
+	links := map[reign]link{}
+	for name, err := range s.list(ctx, livesDir(s.cluster)) {
+		if err != nil {
+			return nil, err
+		}
+		parts := linkForm.FindStringSubmatch(name)
+		if parts != nil && len(links) < maxReignsInStore {
+			links[reign(parts[1])] = link{reign(parts[2]), parseTime(parts[3])}
+		}
+	}
+	return links, nil
+}

@@ -1,0 +1,88 @@
+package blob
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"regexp"
+	"strconv"
+	"sync"
+	"sync/atomic"
+
+	"ledgerline/meta"
+)
+
+// trace says that a save took effect in a reign, at a time of the cell's. A blob's name cannot: it is
+// given before the save, and a snapshot may fall between the two. It is kept as an empty blob.
+type trace struct {
+	cell  int
+	reign reign
+	at    int64
+}
+
+var traceForm = regexp.MustCompile(`^[0-9a-f]{16}/saved-(\d{1,5})-` + reignForm + `-([0-9a-f]{16})-[A-Z2-7]{8}$`)
+
+func (t trace) newName(cluster string) string {
+	return fmt.Sprintf("%s/saved-%d-%s-%016x-%s", cluster, t.cell, t.reign, uint64(t.at), rand.Text()[:8])
+}
+
+func parseTrace(name string) (t trace, ok bool) {
+	parts := traceForm.FindStringSubmatch(name)
+	if parts == nil {
+		return t, false
+	}
+	cell, _ := strconv.Atoi(parts[1]) // it is five digits at most
+	return trace{cell, reign(parts[2]), parseTime(parts[3])}, true
+}
+
+// tracer keeps one writer's trace for one reign. Saves that wait for it share the next.
+type tracer struct {
+	reign reign
+	// wanted is the time of the latest save.
+	wanted atomic.Int64
+
+	mu sync.Mutex
+	at int64
+	// names are its two latest. With one alone, a listing could pass its successor's place and then find it gone.
+	names [2]string
+}
+
+// tracerOf returns that of a cell's present reign. An earlier reign's trace stays in the store.
+func (s *Store) tracerOf(cell int, r reign, at int64) *tracer {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	t := s.tracers[cell]
+	if t == nil || t.reign != r {
+		t = &tracer{reign: r}
+		s.tracers[cell] = t
+	}
+	t.wanted.Store(max(t.wanted.Load(), at))
+	return t
+}
+
+// leaveTrace returns once the store shows that this history came as far as a file's last change.
+func (s *Store) leaveTrace(ctx context.Context, file *meta.Attr) error {
+	cell := meta.CellOf(file.Inode)
+	r := s.presentReign(ctx, cell)
+	if r == "" {
+		return nil
+	}
+	t := s.tracerOf(cell, r, file.Ctime)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.at >= file.Ctime {
+		return nil
+	}
+	at := t.wanted.Load()
+	name := trace{cell, r, at}.newName(s.cluster)
+	err := s.putEmpty(ctx, name)
+	if err != nil {
+		return err
+	}
+	if t.names[0] != "" {
+		_ = s.remove(ctx, t.names[0]) // it is collected otherwise
+	}
+	t.at = at
+	t.names = [2]string{t.names[1], name}
+	return nil
+}

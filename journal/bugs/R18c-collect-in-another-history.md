@@ -1,0 +1,38 @@
+# R18c. `collect` removed the contents of writes that a rollback had undone, or that a clone had made
+
+R18d and R18e have the same cause.
+
+## How it showed
+
+All of a cell's disks were rolled back. It drew the lost numbers again before anything looked, and `collect` removed a confirmed write's blob (R18c).
+A forgotten save of an old file had no new number at all (R18d). A forgotten blob that was out of the store during `store set` escaped the note of it (R18e).
+
+## Cause
+
+`collect` took a blob for its cell's own unless it saw a reason for doubt, and [the reasons](R18b-a-refusal-that-was-forgotten.md) faded with time.
+
+## Fix
+
+It now needs evidence. Every fork begins with an election, so the monitors name each term's rounds after the time and hash of the first, which has the leader's random seed. That is a reign.
+A blob's name has its reign, and a confirmed save leaves a trace of its reign and time. A dead blob goes only if its reign is in this cell's lineage, and began after every
+parting of which the store has a sign, since the other history may point at anything older. A restored cluster leaves such a sign for its original.
+The drawing of numbers, `Undrawn`, `SpareBelow` and their refusals are gone.
+
+A writer that dies between its request and its trace has confirmed nothing to its user, and its blob is spared only if its name or another save shows the history.
+A planted blob or trace can only make `collect` spare more.
+
+No fix exists for a copy that has saved nothing since it was taken. The other history, with the store, is then bit for bit what it would be without the copy, so it must collect as usual.
+The same goes for a clone of running memory, which needs no election.
+
+## Cost
+
+- A save asks its gateway twice for the reign (after 10 s it takes the last that it heard), and writes and syncs one more empty file. A collection lists the store twice.
+- Locators are longer, and **a mount of an older release cannot read what a newer one saved**. Older blobs are read as before.
+- Blobs that name no reign, and all that is older than a fork, stay until `collect --accept-loss`.
+- The monitors' state, view and history have a new field, and gateways a new call. Older peers ignore them. The log is unchanged.
+- `Store.Confirm` takes the file's attributes, not its number.
+
+## Test
+
+`TestACellThatWasRolledBackCollectsNothingThatItForgot` and `TestAForgottenSaveOfAnOldFileIsNotCollected` on real processes, which were expected to fail until now.
+`blob/lineage_test.go` has R18e, a clone, a save on its way at a snapshot, a restored cluster, and elections that must spare nothing.
