@@ -2,6 +2,8 @@ package blob
 
 import (
 	"context"
+	"crypto/md5"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
@@ -15,8 +17,13 @@ import (
 	"github.com/minio/minio-go/v7/pkg/credentials"
 )
 
-// bucketBytes stands for the size of a bucket, which has none.
-const bucketBytes = 1 << 50
+const (
+	// bucketBytes stands for the size of a bucket, which has none.
+	bucketBytes = 1 << 50
+	// A large object goes in parts, of which S3 takes only so many.
+	minPartBytes = 16 << 20
+	maxParts     = 10_000
+)
 
 // bucket keeps each blob in an S3 object.
 type bucket struct {
@@ -47,6 +54,9 @@ func openBucket(ctx context.Context, where string) (*bucket, error) {
 		return nil, err
 	}
 	exists, err := b.s3.BucketExists(ctx, b.name)
+	if minio.ToErrorResponse(err).Code == minio.AccessDenied {
+		return b, nil // a user's keys need not list the bucket, and the marker is looked for next
+	}
 	if err == nil && !exists {
 		err = fmt.Errorf("%s has no bucket %q", address.Host, b.name)
 	}
@@ -54,6 +64,11 @@ func openBucket(ctx context.Context, where string) (*bucket, error) {
 }
 
 func (b *bucket) prepare(context.Context, string) error { return nil }
+
+// hidesNames cannot know what the bucket's policy lets a user's keys do.
+func (b *bucket) hidesNames() bool { return false }
+
+func (b *bucket) takeOver(string, string, func(*os.File) error) error { return nil }
 
 func (b *bucket) find(ctx context.Context, locator string) error {
 	_, err := b.s3.StatObject(ctx, b.name, b.prefix+locator, minio.StatObjectOptions{})
@@ -63,11 +78,53 @@ func (b *bucket) find(ctx context.Context, locator string) error {
 	return err
 }
 
-func (b *bucket) put(ctx context.Context, locator string, data *io.SectionReader) error {
+// put asks that no object be replaced, so that a policy can refuse every write that does not.
+func (b *bucket) put(ctx context.Context, locator string, data *io.SectionReader) (err error) {
 	// The MD5 has the server check what it received, and every S3 server knows it.
 	options := minio.PutObjectOptions{SendContentMd5: true, DisableContentSha256: true}
-	_, err := b.s3.PutObject(ctx, b.name, b.prefix+locator, data, data.Size(), options)
+	options.SetMatchETagExcept("*")
+	if data.Size() < minPartBytes {
+		_, err = b.s3.PutObject(ctx, b.name, b.prefix+locator, data, data.Size(), options)
+	} else {
+		err = b.putInParts(ctx, b.prefix+locator, data, options)
+	}
+	if minio.ToErrorResponse(err).Code == minio.PreconditionFailed {
+		return nil // nobody else knows a new name, so an earlier try arrived and its answer did not
+	}
 	return err
+}
+
+// putInParts does what PutObject would, except that it keeps the options for the step that makes the object.
+func (b *bucket) putInParts(ctx context.Context, object string, data *io.SectionReader, options minio.PutObjectOptions) error {
+	core := minio.Core{Client: b.s3}
+	upload, err := core.NewMultipartUpload(ctx, b.name, object, minio.PutObjectOptions{})
+	if err != nil {
+		return err
+	}
+	var parts []minio.CompletePart
+	partBytes := max(minPartBytes, data.Size()/maxParts+1)
+	for offset := int64(0); err == nil && offset < data.Size(); offset += partBytes {
+		var part minio.ObjectPart
+		part, err = b.putPart(ctx, object, upload, len(parts)+1, io.NewSectionReader(data, offset, min(partBytes, data.Size()-offset)))
+		parts = append(parts, minio.CompletePart{PartNumber: len(parts) + 1, ETag: part.ETag})
+	}
+	if err == nil {
+		_, err = core.CompleteMultipartUpload(ctx, b.name, object, upload, parts, options)
+	}
+	if err != nil {
+		_ = core.AbortMultipartUpload(ctx, b.name, object, upload) // the first failure says more
+	}
+	return err
+}
+
+func (b *bucket) putPart(ctx context.Context, object, upload string, number int, data *io.SectionReader) (minio.ObjectPart, error) {
+	hash := md5.New()
+	_, err := io.Copy(hash, io.NewSectionReader(data, 0, data.Size()))
+	if err != nil {
+		return minio.ObjectPart{}, err
+	}
+	options := minio.PutObjectPartOptions{Md5Base64: base64.StdEncoding.EncodeToString(hash.Sum(nil)), DisableContentSha256: true}
+	return minio.Core{Client: b.s3}.PutObjectPart(ctx, b.name, object, upload, number, data, data.Size(), options)
 }
 
 func (b *bucket) get(ctx context.Context, locator string) (io.ReadCloser, error) {

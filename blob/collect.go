@@ -3,8 +3,11 @@ package blob
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
+	"io"
 	"maps"
+	"os"
 	"slices"
 	"sync"
 
@@ -30,6 +33,8 @@ type Collection struct {
 	Spared int `json:"spared,omitempty"`
 	// Stranger is a name in the store that another history has left, if there is one.
 	Stranger string `json:"stranger,omitempty"`
+	// Unguarded blobs could not be taken from the Unix users who stored them.
+	Unguarded int `json:"unguarded,omitempty"`
 	// More says that the run stopped at its bound, and another will find more.
 	More bool `json:"more,omitempty"`
 }
@@ -99,6 +104,9 @@ func (k *collector) run(ctx context.Context) (Collection, error) {
 // survey asks the cells after it has listed the store, so that a reign which began meanwhile is not taken for a stranger.
 func (k *collector) survey(ctx context.Context) (err error) {
 	k.status, err = adminStatus(ctx, k.admin)
+	if err == nil && !k.dryRun {
+		err = k.prepare(ctx, k.cluster) // an older release left it open
+	}
 	if err == nil {
 		k.seen, err = k.sight(ctx)
 	}
@@ -149,10 +157,10 @@ func (k *collector) condemn(ctx context.Context) error {
 		if t, isTrace := parseTrace(name); isTrace {
 			k.examineTrace(name, t)
 		}
-		o, isBlob := parseLocator(name)
+		o, isBlob := parseName(name)
 		if isBlob && k.lineages[meta.CellOf(o.inode)] != nil {
 			k.result.Examined++
-			group.Go(func() error { return k.examine(ctx, name, o) })
+			group.Go(func() error { return k.examine(ctx, o) })
 		}
 	}
 	return group.Wait()
@@ -171,43 +179,85 @@ func (k *collector) examineTrace(name string, t trace) {
 	}
 }
 
-func (k *collector) examine(ctx context.Context, name string, o origin) error {
-	dead, err := isDead(ctx, k.admin, name, o)
+func (k *collector) examine(ctx context.Context, o origin) error {
+	file, dead, err := fateOf(ctx, k.admin, o)
+	if file != nil && !k.dryRun {
+		k.guard(ctx, file)
+	}
 	if !dead {
 		return err
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if k.acceptsLoss || k.lineages[meta.CellOf(o.inode)].isAloneWith(o.reign) && !mayBeOfLostWrite(k.status, o) {
-		k.condemned[name] = true
+		k.condemned[o.name] = true
 	} else {
 		k.result.Spared++
 	}
 	return nil
 }
 
-// isDead asks about the blob's inode by number, which finds it whatever its
-// names are, and also while it is open with none. A blob that is dead stays so:
+// guard takes a living blob from the user who stored it. She can make that fail, which must not stop a collection.
+func (k *collector) guard(ctx context.Context, file *meta.Attr) {
+	o, ok := parseLocator(file.Locator)
+	if !ok {
+		return
+	}
+	// A copy that a crash leaves behind is a dead blob.
+	spare := newName(k.cluster, &meta.Attr{Inode: o.inode}, o.reign)
+	err := k.takeOver(o.name, spare, func(to *os.File) error {
+		stored, err := k.get(ctx, o.name)
+		if err != nil {
+			return err
+		}
+		defer stored.Close()
+		// Nobody else can change the copy, so that is what is checked.
+		size, err := copySparse(to, io.LimitReader(stored, int64(file.Size)))
+		hash := sha256.New()
+		if err == nil {
+			err = to.Truncate(size)
+		}
+		if err == nil {
+			_, err = io.Copy(hash, o.key.decrypt(to))
+		}
+		if err == nil && meta.Digest(hash.Sum(nil)) != file.Digest {
+			return ErrCorrupt
+		}
+		return err
+	})
+	if err != nil {
+		k.mu.Lock()
+		defer k.mu.Unlock()
+		k.result.Unguarded++
+	}
+}
+
+// fateOf returns the file if that points at a blob. It asks about the inode by number, which finds it
+// whatever its names are, and also while it is open with none. A blob that is dead stays so:
 // inode numbers are never used again, and versions only rise.
 //
 // Only NotFound says that an inode is gone. Loop says that it exists, too deep to
 // be seen. Any user can move a file there, so that must not stop a collection.
-func isDead(ctx context.Context, c *client.Client, locator string, o origin) (bool, error) {
+func fateOf(ctx context.Context, c *client.Client, o origin) (file *meta.Attr, dead bool, err error) {
 	reply, err := c.Do(ctx, &meta.Request{Op: meta.OpStat, At: o.inode})
-	if errors.Is(err, meta.NotFound) {
-		return true, nil
+	switch {
+	case errors.Is(err, meta.NotFound):
+		return nil, true, nil
+	case errors.Is(err, meta.Loop):
+		return nil, false, nil
+	case err != nil:
+		return nil, false, err
+	case nameOf(reply.Attr.Locator) == o.name:
+		return &reply.Attr, false, nil
 	}
-	if errors.Is(err, meta.Loop) {
-		return false, nil
-	}
-	return err == nil && reply.Attr.Locator != locator && reply.Attr.Version > o.version, err
+	return nil, reply.Attr.Version > o.version, nil
 }
 
 // reprieve spares every blob that a file in the tree points at, where no lineage vouches for the numbers. It finds none
 // unless locators were moved between inodes. It takes a round for each directory, so an ordinary collection does without.
 func reprieve(ctx context.Context, c *client.Client, condemned map[string]bool) error {
 	return walk(ctx, c, func(_ string, attr *meta.Attr) error {
-		delete(condemned, attr.Locator)
+		delete(condemned, nameOf(attr.Locator))
 		return nil
 	})
 }

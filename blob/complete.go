@@ -10,7 +10,6 @@ import (
 	"io/fs"
 	"maps"
 	"slices"
-	"strings"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -43,11 +42,11 @@ func (in *inspection) checkTree(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(inspectWidth)
 	err := walk(ctx, in.client, func(name string, file *meta.Attr) error {
-		locator, inode, digest := file.Locator, file.Inode, file.Digest
-		o, isBlob := parseLocator(locator)
-		if isBlob && o.inode == inode && !in.isVerified(locator) {
+		inode, digest := file.Inode, file.Digest
+		o, isBlob := parseLocator(file.Locator)
+		if isBlob && o.inode == inode && !in.isVerified(o.name) {
 			group.Go(func() error {
-				return in.verify(ctx, locator, digest, fmt.Sprintf("%q, inode %d, points at", name, inode))
+				return in.verify(ctx, o, digest, fmt.Sprintf("%q, inode %d, points at", name, inode))
 			})
 		}
 		return ctx.Err()
@@ -78,23 +77,23 @@ func (in *inspection) checkBeneath(ctx context.Context, cluster string, cells in
 		if err != nil {
 			return cmp.Or(group.Wait(), err)
 		}
-		o, isBlob := parseLocator(locator)
+		o, isBlob := parseName(locator)
 		if !isBlob || meta.CellOf(o.inode) >= cells || in.isVerified(locator) {
 			continue
 		}
 		group.Go(func() error {
-			dead, err := isDead(ctx, in.client, locator, o)
+			_, dead, err := fateOf(ctx, in.client, o)
 			if dead || err != nil {
 				return err
 			}
-			digest, err := in.former.digestOf(ctx, locator)
+			digest, err := in.former.digestOf(ctx, o)
 			if errors.Is(err, fs.ErrNotExist) {
 				return nil // it has died since
 			}
 			if err != nil {
 				return err
 			}
-			return in.verify(ctx, locator, digest, "a file may point at")
+			return in.verify(ctx, o, digest, "a file may point at")
 		})
 	}
 	return group.Wait()
@@ -102,13 +101,14 @@ func (in *inspection) checkBeneath(ctx context.Context, cluster string, cells in
 
 // verify compares a blob of the next store with a digest. Any user can give a file a wrong one,
 // so it is enough if the blob is as it was in the former store.
-func (in *inspection) verify(ctx context.Context, locator string, want meta.Digest, whose string) error {
-	got, err := in.next.digestOf(ctx, locator)
+func (in *inspection) verify(ctx context.Context, o origin, want meta.Digest, whose string) error {
+	locator := o.name
+	got, err := in.next.digestOf(ctx, o)
 	if errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("%s %w: %s %s", in.next.where, ErrIncomplete, whose, locator)
 	}
 	if err == nil && got != want && in.former != nil {
-		want, err = in.former.digestOf(ctx, locator)
+		want, err = in.former.digestOf(ctx, o)
 	}
 	if err != nil {
 		return err
@@ -118,8 +118,7 @@ func (in *inspection) verify(ctx context.Context, locator string, want meta.Dige
 	}
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	cluster, _, _ := strings.Cut(locator, "/")
-	in.clusters[cluster] = true
+	in.clusters[o.cluster] = true
 	if len(in.verified) < maxVerified {
 		in.verified[locator] = true
 	}
@@ -132,18 +131,18 @@ func (in *inspection) isVerified(locator string) bool {
 	return in.verified[locator]
 }
 
-func (s *Store) digestOf(ctx context.Context, locator string) (meta.Digest, error) {
-	err := s.find(ctx, locator)
+func (s *Store) digestOf(ctx context.Context, o origin) (meta.Digest, error) {
+	err := s.find(ctx, o.name)
 	if err != nil {
 		return meta.Digest{}, err
 	}
-	stored, err := s.get(ctx, locator)
+	stored, err := s.get(ctx, o.name)
 	if err != nil {
 		return meta.Digest{}, err
 	}
 	defer stored.Close()
 	hash := sha256.New()
-	_, err = io.Copy(hash, stored)
+	_, err = io.Copy(hash, o.key.decrypt(stored))
 	return meta.Digest(hash.Sum(nil)), err
 }
 
@@ -153,6 +152,10 @@ func (in *inspection) warnOriginals(ctx context.Context, cells []*cell) error {
 	for cluster := range in.clusters {
 		if cluster == in.next.cluster {
 			continue
+		}
+		err := in.next.prepare(ctx, cluster)
+		if err != nil {
+			return err
 		}
 		for _, k := range cells {
 			r := in.next.presentReign(ctx, k.index)

@@ -85,7 +85,7 @@ func (s *Store) sight(ctx context.Context) (map[int]sightings, error) {
 			return nil, err
 		}
 		t, found := parseTrace(name)
-		if o, isBlob := parseLocator(name); isBlob {
+		if o, isBlob := parseName(name); isBlob {
 			t, found = trace{cell: meta.CellOf(o.inode), reign: o.reign}, true
 		}
 		if !found {

@@ -60,7 +60,7 @@ func TestWhatACellHasForgottenIsSparedWhoeverLooksAndWhen(t *testing.T) {
 		a.fails(blob.Resume(t.Context(), a.client), nil, "starting again")
 
 		got := must(a.Collect(t.Context(), a.client, false))
-		if got.Spared != 1 || got.Stranger != forgotten.Locator {
+		if got.Spared != 1 || got.Stranger == "" || !strings.HasPrefix(forgotten.Locator, got.Stranger) {
 			t.Errorf("the collection does not tell of %s: %+v", forgotten.Locator, got)
 		}
 		got = must(a.CollectAcceptingLoss(t.Context(), a.client, false))

@@ -25,8 +25,12 @@ var ErrCorrupt = errors.New("the stored contents do not match the voted size and
 
 // backend is a place for blobs, by locator.
 type backend interface {
-	// prepare makes all that put needs for the locators beneath a folder.
+	// prepare makes all that put needs for the locators beneath a folder, and keeps its users from each other's blobs.
 	prepare(ctx context.Context, folder string) error
+	// hidesNames reports whether a user can be kept from a blob by not knowing its name.
+	hidesNames() bool
+	// takeOver leaves a blob's writer no way to change it. If that takes a copy, it makes that under the spare name, with fill.
+	takeOver(locator, spare string, fill func(*os.File) error) error
 	// find fails with fs.ErrNotExist if there is no such blob.
 	find(ctx context.Context, locator string) error
 	// put returns once the blob is durable. A failure may leave part of it.
@@ -68,14 +72,19 @@ func (s *Store) Put(ctx context.Context, file *meta.Attr, data io.ReaderAt, size
 	if _, err := io.CopyN(hash, io.NewSectionReader(data, 0, size), size); err != nil {
 		return client.Content{}, err
 	}
-	r := s.presentReign(ctx, meta.CellOf(file.Inode))
-	content := client.Content{Size: uint64(size), Digest: meta.Digest(hash.Sum(nil)), Locator: newLocator(s.cluster, file, r)}
-	err := s.put(ctx, content.Locator, io.NewSectionReader(data, 0, size))
+	name := newName(s.cluster, file, s.presentReign(ctx, meta.CellOf(file.Inode)))
+	content := client.Content{Size: uint64(size), Digest: meta.Digest(hash.Sum(nil)), Locator: name}
+	if !s.hidesNames() {
+		k := newKey()
+		data = encrypted{k, data}
+		content.Locator += "+" + string(k)
+	}
+	err := s.put(ctx, name, io.NewSectionReader(data, 0, size))
 	if err == nil {
-		err = s.checkOrRemove(ctx, file.Inode, content.Locator)
+		err = s.checkOrRemove(ctx, file.Inode, name)
 	}
 	if err != nil {
-		return client.Content{}, fmt.Errorf("storing %s: %w", content.Locator, err)
+		return client.Content{}, fmt.Errorf("storing %s: %w", name, err)
 	}
 	return content, nil
 }
@@ -121,25 +130,25 @@ func (s *Store) Fetch(ctx context.Context, file *meta.Attr) (*os.File, error) {
 	}
 	if err != nil {
 		scratch.Close()
-		return nil, fmt.Errorf("the contents of inode %d, at %q: %w", file.Inode, file.Locator, err)
+		return nil, fmt.Errorf("the contents of inode %d, at %q: %w", file.Inode, nameOf(file.Locator), err)
 	}
 	return scratch, nil
 }
 
 func (s *Store) copyChecked(ctx context.Context, to *os.File, file *meta.Attr) error {
-	// Whoever may stat a file learns its locator, and must not read it by giving
-	// that to a file of their own. A restored file has another cluster's, but keeps its number.
+	// Whoever has learnt a locator must not have root's mount read it, by giving
+	// it to a file of their own. A restored file has another cluster's, but keeps its number.
 	o, ok := parseLocator(file.Locator)
 	if !ok || o.inode != file.Inode {
 		return errors.New("the locator was not made for this file")
 	}
-	stored, err := s.get(ctx, file.Locator)
+	stored, err := s.get(ctx, o.name)
 	if err != nil {
 		return err
 	}
 	defer stored.Close()
 	hash := sha256.New()
-	size, err := copySparse(to, io.TeeReader(io.LimitReader(stored, int64(file.Size)+1), hash))
+	size, err := copySparse(to, io.TeeReader(io.LimitReader(o.key.decrypt(stored), int64(file.Size)+1), hash))
 	if err == nil && (uint64(size) != file.Size || meta.Digest(hash.Sum(nil)) != file.Digest) {
 		return ErrCorrupt
 	}

@@ -46,6 +46,9 @@ releases stored, since nothing shows in which history that was.`,
 		if result.Spared > 0 && result.Stranger != "" {
 			text += "; one has left " + result.Stranger
 		}
+		if result.Unguarded > 0 {
+			text += fmt.Sprintf("; %d could not be taken from the users who stored them, and may be damaged", result.Unguarded)
+		}
 		if result.More {
 			text += "; run it again for the rest"
 		}
