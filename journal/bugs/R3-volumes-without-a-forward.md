@@ -33,4 +33,4 @@ A backup of several cells is read once more, on each machine that is seeded. No 
 ## Attacked
 
 `TestAnImportLeadsToEveryTopLevelEntry` fails when the mending is taken out, and the hunt's script holds.
-**Open:** a vault that is made while the export runs is restored without its reserved forwards, until `ledgerline vault reserve` is run (`TestAVaultThatIsMadeDuringAnExportKeepsItsPath`).
+A vault that was made while the export ran was restored without its reserved forwards: that is [R3a](R3a-a-vault-without-its-name.md).

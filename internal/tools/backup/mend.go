@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -46,14 +48,17 @@ func (t tangle) restoredName(e *top, digest string) string {
 }
 
 // mender makes the changes by which an import leads clients to every top-level entry.
-// Every client begins at the first cell, so no other needs a new forward.
+// Every client begins at the first cell, so another needs a new forward only to reserve the name above a vault.
 type mender struct {
 	digest   string
 	imported time.Time
 	// changes have their cell's index before their key.
 	changes *spill.Sorter
-	// base is the first cell's after its leap, and made counts the forwards that are numbered from there.
-	base, made uint64
+	// bases has each cell's after its leap, and made counts the forwards that are numbered from there.
+	bases, made []uint64
+	// pinned has the parent of each directory that is or may be above a vault, and vaulted those that are. The numbers are as clients see them.
+	pinned  map[uint64]uint64
+	vaulted map[uint64]bool
 
 	// pull gives the changes in order. If more is set, next is the first that has not been applied.
 	pull    func() (record.Change, bool)
@@ -66,6 +71,8 @@ type mender struct {
 // newMender reads the whole backup, unless it has only one cell.
 func (j Job) newMender(ctx context.Context, file *io.SectionReader, digest string, imported time.Time, cells int) (m *mender, err error) {
 	m = &mender{digest: digest, imported: imported, changes: j.Scratch.Sorter()}
+	m.bases, m.made = make([]uint64, cells), make([]uint64, cells)
+	m.pinned, m.vaulted = map[uint64]uint64{}, map[uint64]bool{}
 	if cells > 1 {
 		err = j.planMends(ctx, file, m)
 	}
@@ -82,9 +89,16 @@ func (j Job) planMends(ctx context.Context, file *io.SectionReader, m *mender) e
 	r := j.newRoots()
 	defer r.close()
 	_, err := j.readCells(ctx, file, "reading", func(cell format.Cell) (destination, error) {
+		index := r.cells
+		if index >= len(m.bases) {
+			return destination{}, errChanged
+		}
 		put := r.before(func(key, value []byte) error {
-			if key[0] == globalsTable && r.cells == 1 {
-				m.base = (&decoder{left: numbering.Leap(value, cell.Taken, m.imported)}).uint()
+			switch key[0] {
+			case globalsTable:
+				m.bases[index] = (&decoder{left: numbering.Leap(value, cell.Taken, m.imported)}).uint()
+			case directoryTable:
+				m.noteDirectory(index, keyNumber(key), decodeNode(value))
 			}
 			return nil
 		})
@@ -93,10 +107,34 @@ func (j Job) planMends(ctx context.Context, file *io.SectionReader, m *mender) e
 	if err != nil {
 		return err
 	}
-	return r.eachTangle(ctx, func(t tangle) error {
-		m.mend(t)
+	for _, dir := range slices.Collect(maps.Keys(m.vaulted)) {
+		for dir = m.pinned[dir]; dir != 0 && !m.vaulted[dir]; dir = m.pinned[dir] {
+			m.vaulted[dir] = true
+		}
+	}
+	return r.eachName(ctx, func(t tangle, sound bool) error {
+		keeper := t.keeper()
+		switch {
+		case keeper != nil && m.vaulted[keeper.number()]:
+			m.renameRivals(t)
+			m.reserve(t, keeper)
+		case !sound:
+			m.renameRivals(t)
+			m.leadTo(t, keeper)
+		}
 		return nil
 	})
+}
+
+func (m *mender) noteDirectory(cell int, parent uint64, n node) {
+	if n.Inode == meta.Root || !n.isVault && n.pins == 0 {
+		return
+	}
+	number := meta.InCell(cell, n.Inode)
+	m.pinned[number] = meta.InCell(cell, parent)
+	if n.isVault {
+		m.vaulted[number] = true
+	}
 }
 
 func (m *mender) close() {
@@ -104,7 +142,7 @@ func (m *mender) close() {
 	m.changes.Close()
 }
 
-func (m *mender) mend(t tangle) {
+func (m *mender) renameRivals(t tangle) {
 	keeper := t.keeper()
 	for _, e := range t.entries {
 		if e == keeper {
@@ -113,9 +151,12 @@ func (m *mender) mend(t tangle) {
 		name := t.restoredName(e, m.digest)
 		m.rename(e, t.name, name)
 		if e.cell != 0 {
-			m.addForward(name, e)
+			m.addForward(0, name, m.newForward(0, name, e))
 		}
 	}
+}
+
+func (m *mender) leadTo(t tangle, keeper *top) {
 	switch {
 	case keeper == nil:
 		// The name is free. This forward says of itself that it no longer counts.
@@ -124,8 +165,33 @@ func (m *mender) mend(t tangle) {
 	case t.first != nil && t.first.isForward():
 		m.redirect(t, forward.Target(t.name, keeper.cell, 0))
 	default:
-		m.addForward(t.name, keeper)
+		m.addForward(0, t.name, m.newForward(0, t.name, keeper))
 	}
+}
+
+// reserve does what client.ReserveTop does, which a cell that was copied before the vault was made has missed.
+func (m *mender) reserve(t tangle, keeper *top) {
+	for cell := range m.bases {
+		here := t.byCell[cell]
+		switch {
+		case cell == keeper.cell:
+		case here != nil && here.isForward():
+			n := retainedForGood(here.node)
+			if to, obsolete, _ := forward.Parse(n.Text); to != keeper.cell || obsolete == keeper.number() {
+				n.Text = forward.Target(t.name, keeper.cell, 0)
+				n.Size = uint64(len(n.Text))
+			}
+			m.put(cell, encoder{entryTable}.place(inRoot(t.name)), n.encode())
+		default:
+			m.addForward(cell, t.name, retainedForGood(m.newForward(cell, t.name, keeper)))
+		}
+	}
+}
+
+func retainedForGood(n node) node {
+	n.RetainMode = meta.Compliance
+	n.RetainUntil = math.MaxInt64
+	return n
 }
 
 // put leaves a failure to the sorter, which keeps it for Each. So does remove.
@@ -167,18 +233,21 @@ func (m *mender) redirect(t tangle, target string) {
 	m.put(0, encoder{entryTable}.place(inRoot(t.name)), n.encode())
 }
 
-// addForward gives it the entry's owner, who may then move the name again.
-func (m *mender) addForward(name string, to *top) {
-	number := m.base + m.made
-	m.made++
+// newForward gives it the entry's owner, who may then move the name again.
+func (m *mender) newForward(cell int, name string, to *top) node {
+	number := m.bases[cell] + m.made[cell]
+	m.made[cell]++
 	target := forward.Target(name, to.cell, 0)
 	now := m.imported.UnixNano()
-	n := node{Attr: meta.Attr{
+	return node{Attr: meta.Attr{
 		Inode: number, Version: number, Type: meta.TypeSymlink, Mode: 0o777, UID: to.UID, GID: to.GID,
 		Size: uint64(len(target)), Text: target, Ctime: now, Mtime: now, Atime: now,
 	}}
-	m.put(0, encoder{entryTable}.place(inRoot(name)), n.encode())
-	m.put(0, numberedKey(backlinkTable, number).place(inRoot(name)), nil)
+}
+
+func (m *mender) addForward(cell int, name string, n node) {
+	m.put(cell, encoder{entryTable}.place(inRoot(name)), n.encode())
+	m.put(cell, numberedKey(backlinkTable, n.Inode).place(inRoot(name)), nil)
 }
 
 var errUnwanted = errors.New("no more changes are wanted")
@@ -210,8 +279,8 @@ func (m *mender) before(cell int, to destination) destination {
 		if replaced || err != nil {
 			return err
 		}
-		if cell == 0 && m.made > 0 {
-			value = m.count(key, value)
+		if m.made[cell] > 0 {
+			value = countForwards(m.made[cell], key, value)
 		}
 		return to.put(key, value)
 	}
@@ -225,17 +294,17 @@ func (m *mender) before(cell int, to destination) destination {
 	return destination{report: to.report, put: put, end: end}
 }
 
-// count adds the new forwards to a record of the first cell, if it is one that counts them.
-func (m *mender) count(key, value []byte) []byte {
+// countForwards adds a cell's new ones to a record, if it is one that counts them.
+func countForwards(made uint64, key, value []byte) []byte {
 	d := &decoder{left: value}
 	switch {
 	case key[0] == globalsTable:
-		return encoder{}.uint(d.uint() + m.made).rest(d.rest())
+		return encoder{}.uint(d.uint() + made).rest(d.rest())
 	case key[0] == accountTable && keyNumber(key) == meta.Root:
-		return encoder{}.int(d.int() + int64(m.made)).rest(d.rest())
+		return encoder{}.int(d.int() + int64(made)).rest(d.rest())
 	case key[0] == directoryTable && keyNumber(key) == 0:
 		root := decodeNode(value)
-		root.Size += m.made
+		root.Size += made
 		return root.encode()
 	}
 	return value

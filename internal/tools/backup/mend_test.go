@@ -159,3 +159,32 @@ func TestAnImportLeadsToEveryTopLevelEntry(t *testing.T) {
 		}
 	}
 }
+
+// The first cell was copied before the vault was made, and the second after.
+func TestAVaultThatIsMadeDuringAnExportKeepsItsPath(t *testing.T) {
+	for _, first := range []string{"nothing", "forward"} {
+		_, restored := importOf(t, testJob(t), []state{rootWith("deeds", first, 0), rootWith("deeds", "vault", 1)})
+		link := decodeNode([]byte(restored[0][keyOf(entryTable, meta.Root, "deeds")]))
+		if link.RetainMode != meta.Compliance {
+			t.Errorf("with %s in the first cell, the forward to the vault is not reserved", first)
+		}
+	}
+}
+
+func TestAnImportReservesTheNameAboveAVaultInEveryCell(t *testing.T) {
+	above := rootWith("deeds", "vault", 1)
+	vault := decodeNode([]byte(above[keyOf(directoryTable, meta.Root, "deeds")]))
+	volume := vault
+	volume.isVault = false
+	volume.pins, volume.subdirectories, volume.Size = 1, 1, 1
+	vault.Inode++
+	above.put(meta.Root, "deeds", volume)
+	above.put(volume.Inode, "1962", vault)
+	_, restored := importOf(t, testJob(t), []state{rootWith("deeds", "forward", 0), above, rootWith("deeds", "nothing", 2)})
+	for _, cell := range []int{0, 2} {
+		link := decodeNode([]byte(restored[cell][keyOf(entryTable, meta.Root, "deeds")]))
+		if to, _, _ := forward.Parse(link.Text); to != 1 || link.RetainMode != meta.Compliance {
+			t.Errorf("cell %d does not reserve the name: %+v", cell, link.Attr)
+		}
+	}
+}

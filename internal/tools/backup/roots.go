@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
 
@@ -38,6 +39,8 @@ type tangle struct {
 	// entries are those that are no forwards, and reached is the one that a client finds, or nil.
 	entries []*top
 	reached *top
+	// byCell has the forwards too.
+	byCell map[int]*top
 }
 
 func (j Job) newRoots() *roots { return &roots{byName: j.Scratch.Sorter()} }
@@ -58,8 +61,18 @@ func (r *roots) before(put func(key, value []byte) error) func(key, value []byte
 	}
 }
 
-// eachTangle follows the last cell's records. The clients of one cell follow no forwards.
+// eachTangle follows the last cell's records.
 func (r *roots) eachTangle(ctx context.Context, visit func(tangle) error) error {
+	return r.eachName(ctx, func(t tangle, sound bool) error {
+		if sound {
+			return nil
+		}
+		return visit(t)
+	})
+}
+
+// eachName also visits those that are no tangles. The clients of one cell follow no forwards.
+func (r *roots) eachName(ctx context.Context, visit func(t tangle, sound bool) error) error {
 	if r.cells == 1 {
 		return nil
 	}
@@ -68,10 +81,7 @@ func (r *roots) eachTangle(ctx context.Context, visit func(tangle) error) error 
 	conclude := func() error {
 		t, sound := r.follow(string(name), tops)
 		tops = nil
-		if sound {
-			return ctx.Err()
-		}
-		return visit(t)
+		return cmp.Or(ctx.Err(), visit(t, sound))
 	}
 	err := r.byName.Each(func(c record.Change) error {
 		end := len(c.Key) - numberedKeyBytes
@@ -118,6 +128,7 @@ func (r *roots) follow(name string, tops []*top) (t tangle, sound bool) {
 	}
 	t.name = name
 	t.first = byCell[0]
+	t.byCell = byCell
 	var cell int
 	var obsolete uint64
 	for range len(tops) + 2 {
