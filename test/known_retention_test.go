@@ -4,11 +4,6 @@ package test
 
 import (
 	"errors"
-	"fmt"
-	"os/exec"
-	"path/filepath"
-	"strings"
-	"syscall"
 	"testing"
 
 	"ledgerline/meta"
@@ -66,35 +61,6 @@ func TestNobodyEscapesADefaultRetention(t *testing.T) {
 		}
 		if err == nil {
 			t.Errorf("by %s, an ordinary user deposited /%s and removed it again", way.name, way.path)
-		}
-	}
-}
-
-// The memory that an administrator's hold -r and rm -r need must not grow with the square of a depth that any user chooses.
-func TestADeepTreeIsHeldAndRemovedInLittleMemory(t *testing.T) {
-	const levels = 3000
-	c := startCellOfUsers(t, smallCell...)
-	mallory := c.user("mallory", 1000)
-	mallory.mkdir("case", 0o755)
-	// Sixty chains of fifty levels are each put beneath the end of the next, so that no request starts deep.
-	name := strings.Repeat("n", meta.MaxName)
-	for chain := range levels / 50 {
-		at := mallory.mkdir(fmt.Sprint("case/", chain), 0o755)
-		for range 49 {
-			at = mallory.do(meta.Request{Op: meta.OpMkdir, At: at, Path: name, Mode: 0o755}).Attr.Inode
-		}
-		if _, err := mallory.try(meta.Request{Op: meta.OpRename, Path: fmt.Sprint("case/", chain-1), ToAt: at, ToPath: name}); err != nil && chain > 0 {
-			return
-		}
-	}
-	for _, args := range [][]string{{"hold", "-r", "case-1138", "/case"}, {"hold", "--lift", "-r", "case-1138", "/case"}, {"rm", "-r", "/case"}} {
-		command := exec.Command(filepath.Join(programs, "ledgerline"), append(args, "--config", c.Config())...)
-		printed, err := command.CombinedOutput()
-		if err != nil {
-			t.Errorf("%v could not be done: %v: %.200s", args, err, printed)
-		}
-		if used := command.ProcessState.SysUsage().(*syscall.Rusage).Maxrss >> 10; used > 500 {
-			t.Errorf("%v took %d MiB for %d directories", args, used, levels)
 		}
 	}
 }

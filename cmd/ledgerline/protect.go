@@ -47,6 +47,8 @@ type protector struct {
 	// listed has the directories of the tree in hand, by inode, and refused the inodes that could not be changed.
 	listed  map[uint64]*listing
 	refused map[uint64]bool
+	// hoisted are directories that have been moved within reach, and are yet to be changed.
+	hoisted []*treeEntry
 }
 
 // listing is a directory whose every entry has been dealt with, if it still has that version.
@@ -85,7 +87,7 @@ func (p *protector) changeTrees(paths []string) error {
 	for _, name := range paths {
 		attr, err := p.Stat(p.ctx, name)
 		if err == nil {
-			top := &treeEntry{shown: &treePath{name: name}, attr: *attr}
+			top := &treeEntry{shown: &treePath{name: name, depth: p.depthOf(attr)}, attr: *attr}
 			top.err = p.change(top, 0, name, meta.Follow)
 			err = p.changeTree(top)
 		} else {
@@ -106,11 +108,15 @@ func (p *protector) changeTrees(paths []string) error {
 // One pass is not enough: even a locked directory's entries can be renamed, to where the walk has been.
 func (p *protector) changeTree(top *treeEntry) error {
 	p.listed, p.refused = map[uint64]*listing{}, map[uint64]bool{}
+	p.hoisted = nil
 	if err := p.descend(top); err != nil {
 		return err
 	}
 	for pass := 0; ; pass++ {
 		if err := p.listRootAgain(); err != nil {
+			return err
+		}
+		if err := p.changeHoisted(); err != nil {
 			return err
 		}
 		stale, err := p.staleListings()
@@ -131,6 +137,34 @@ func (p *protector) changeTree(top *treeEntry) error {
 			return nil
 		}
 	}
+}
+
+// changeHoisted comes after the walk that moved them, so that no more than meta.MaxSteps listings are ever in hand.
+func (p *protector) changeHoisted() error {
+	for len(p.hoisted) > 0 {
+		e := p.hoisted[0]
+		p.hoisted = p.hoisted[1:]
+		e.err = p.change(e, e.shown.parent.inode, e.shown.name, 0)
+		err := p.descend(e)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// hoistLater comes before a directory is changed, since one that is locked cannot be moved.
+func (p *protector) hoistLater(e *treeEntry) (moved bool) {
+	from := e.shown
+	to, err := p.hoist(from, &e.attr)
+	e.err = err
+	if to == nil {
+		return false
+	}
+	fmt.Fprintf(p.warnings, "warning: %s is now %s, since nothing in it could be reached at that depth\n", printable(from.String()), printable(to.String()))
+	e.shown = to
+	p.hoisted = append(p.hoisted, e)
+	return true
 }
 
 // listRootAgain makes up for the root's version, which is one cell's and says nothing of the others' entries.
@@ -154,7 +188,7 @@ func (p *protector) staleListings() (stale []*listing, err error) {
 	reads.SetLimit(changesAtOnce)
 	for i, dir := range dirs {
 		reads.Go(func() error {
-			reply, err := p.Do(ctx, &meta.Request{Op: meta.OpStat, At: dir.inode})
+			reply, err := p.Do(ctx, &meta.Request{Op: meta.OpStat, At: dir.inode, Flags: dir.shown.weight()})
 			if isOutage(err) {
 				return dir.shown.about(err)
 			}
@@ -218,7 +252,7 @@ func (p *protector) change(e *treeEntry, dir uint64, name string, flags meta.Fla
 	request.At = dir
 	request.Path = name
 	request.IfInode = e.attr.Inode
-	request.Flags |= flags
+	request.Flags |= flags | e.shown.weight()
 	reply, err := p.session.Do(p.ctx, &request)
 	switch {
 	case err == nil:
@@ -243,6 +277,7 @@ func (p *protector) descend(e *treeEntry) error {
 	if err != nil || e.attr.Type != meta.TypeDirectory || p.listed[e.attr.Inode] != nil {
 		return err
 	}
+	e.shown.inode = e.attr.Inode
 	dir := &listing{shown: e.shown, inode: e.attr.Inode, version: e.attr.Version}
 	p.listed[dir.inode] = dir
 	return p.list(dir, false)
@@ -251,7 +286,7 @@ func (p *protector) descend(e *treeEntry) error {
 // list changes a directory's entries, or if it has been listed before, those that are left.
 func (p *protector) list(dir *listing, again bool) error {
 	dir.stale = false
-	list := meta.Request{Op: meta.OpList, At: dir.inode}
+	list := meta.Request{Op: meta.OpList, At: dir.inode, Flags: dir.shown.weight()}
 	for {
 		reply, err := p.Do(p.ctx, &list)
 		if err != nil {
@@ -282,7 +317,13 @@ func (p *protector) changePage(dir *listing, page meta.Page, again bool) (entrie
 			continue
 		}
 		e := &treeEntry{shown: dir.shown.child(name), attr: *attr}
+		if p.hoistLater(e) {
+			continue
+		}
 		entries = append(entries, e)
+		if e.err != nil {
+			break
+		}
 		changes.Go(func() error {
 			e.err = p.change(e, dir.inode, name, 0)
 			if isOutage(e.err) {

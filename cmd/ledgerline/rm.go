@@ -60,27 +60,48 @@ func (r remover) remove(op meta.Op, dir uint64, name string) error {
 // removeTree works from inode numbers, so that a symlink put in a directory's
 // place meanwhile cannot lead it elsewhere. Like rm, it removes all that it can.
 func (r remover) removeTree(parent uint64, name string, shown *treePath) error {
-	found, err := r.Do(r.ctx, &meta.Request{Op: meta.OpStat, At: parent, Path: name})
+	found, err := r.Do(r.ctx, &meta.Request{Op: meta.OpStat, At: parent, Path: name, Flags: shown.weight()})
 	if err != nil {
 		return shown.about(err)
 	}
-	var first error
-	for list := (meta.Request{Op: meta.OpList, At: found.Attr.Inode}); ; {
+	shown.inode = found.Attr.Inode
+	if shown.parent == nil {
+		shown.depth = r.depthOf(&found.Attr)
+	}
+	err = r.empty(shown)
+	for shown.refilled && !isOutage(err) {
+		shown.refilled = false
+		err = r.empty(shown)
+	}
+	if err != nil {
+		return err
+	}
+	return shown.about(r.remove(meta.OpRmdir, parent, name))
+}
+
+// empty goes through a directory's entries once.
+func (r remover) empty(dir *treePath) (first error) {
+	for list := (meta.Request{Op: meta.OpList, At: dir.inode, Flags: dir.weight()}); ; {
 		reply, err := r.Do(r.ctx, &list)
 		if err != nil {
-			return shown.about(err)
+			return dir.about(err)
 		}
-		if err = r.removePage(list.At, reply.Page, shown); isOutage(err) {
+		if err = r.removePage(list.At, reply.Page, dir); isOutage(err) {
 			return err
 		}
 		if first, list.Name = cmp.Or(first, err), reply.Page.Last; !reply.More {
-			break
+			return first
 		}
 	}
-	if first != nil {
-		return first
+}
+
+// removeSubtree leaves one that it hoists to the directory that takes it.
+func (r remover) removeSubtree(entry *treePath, attr *meta.Attr) error {
+	moved, err := r.hoist(entry, attr)
+	if moved != nil || err != nil {
+		return err
 	}
-	return shown.about(r.remove(meta.OpRmdir, parent, name))
+	return r.removeTree(entry.parent.inode, entry.name, entry)
 }
 
 // removePage returns the failure of the first name that has one, or an outage at once.
@@ -104,7 +125,7 @@ func (r remover) removePage(dir uint64, page meta.Page, shown *treePath) error {
 			break
 		} else if attr.Type != meta.TypeDirectory {
 			unlinks.Go(func() error { return note(r.remove(meta.OpUnlink, dir, name)) })
-		} else if err := note(r.removeTree(dir, name, shown)); err != nil {
+		} else if err := note(r.removeSubtree(shown, attr)); err != nil {
 			return cmp.Or(unlinks.Wait(), err)
 		}
 	}

@@ -11,10 +11,17 @@ import (
 type treePath struct {
 	parent *treePath
 	name   string
+	// depth is as the cell counts it. inode is set for a directory once it is entered.
+	depth int
+	inode uint64
+	// refilled says that a directory has been hoisted into this one.
+	refilled bool
 }
 
 // child copies the name, which would keep its whole page in memory.
-func (p *treePath) child(name string) *treePath { return &treePath{p, strings.Clone(name)} }
+func (p *treePath) child(name string) *treePath {
+	return &treePath{parent: p, name: strings.Clone(name), depth: p.depth + 1}
+}
 
 func (p *treePath) String() string {
 	if p.parent == nil {

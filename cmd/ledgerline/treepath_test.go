@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"io"
 	"runtime"
 	"strings"
@@ -51,6 +52,29 @@ func TestADeepTreeCostsAWalkLittleMemory(t *testing.T) {
 		cell.Decide(nil)
 		if err != nil || atBottom == 0 || atBottom-before > mostBytes {
 			t.Errorf("%s took %d bytes: %.200v", line, atBottom-before, err)
+		}
+	}
+}
+
+func TestRecursiveCommandsGetThroughATreeOfAnyDepth(t *testing.T) {
+	for _, line := range []string{"hold -r case /a/b", "retain -r --mode governance --until 2100-01-01T00:00:00Z /a/b", "rm -r /a/b"} {
+		_, c, s := startWithSession(t)
+		chain := strings.Repeat("/d", 200)
+		must(s.MkdirAll(t.Context(), "/inner"+chain, 0o755))
+		deed := must(s.Create(t.Context(), "/inner"+chain+"/deed", 0o644, client.Content{}))
+		must(s.MkdirAll(t.Context(), "/middle"+chain, 0o755))
+		must(s.MkdirAll(t.Context(), "/a/b"+chain, 0o755))
+		must(0, s.Rename(t.Context(), "/inner", "/middle"+chain+"/inner", 0))
+		must(0, s.Rename(t.Context(), "/middle", "/a/b"+chain+"/middle", 0))
+
+		err := runLine(t, io.Discard, line)
+		if err != nil {
+			t.Fatalf("%s: %.200v", line, err)
+		}
+		reply, err := c.Do(t.Context(), &meta.Request{Op: meta.OpStat, At: deed.Inode})
+		locked := err == nil && (len(reply.Attr.Holds) > 0 || reply.Attr.RetainMode != 0)
+		if !locked && !errors.Is(err, meta.NotFound) {
+			t.Errorf("%s did not reach the deepest file: %v", line, err)
 		}
 	}
 }

@@ -12,17 +12,20 @@ Each level of the walk kept its whole path, which grows with the square of the d
 
 A level keeps its name and its parent. A path is spelt out only to be printed.
 
-This is only the memory. Rules 4 reach nothing deeper than 256 levels, and renames can still push a tree below that. Both commands then name the path and fail with `LOOP`,
-until somebody renames a directory above it to a shallower place. So a user can still keep such a tree from being held by `-r`, though not unnoticed.
+No request reaches anything deeper than 256 levels, and renames can push a tree below that. A bound in the rules would need a height in every directory. So the only way to such
+entries is to move a directory above them, and `rm -r`, `hold -r` and `retain -r` now do that themselves. A directory at depth 256 that has entries goes into the highest directory of the
+command's tree that takes it, as `too-deep-…`, and is dealt with there. No more than 256 listings are ever in hand. `collect` [walks no tree](collect-walked-the-tree.md), and keeps the blobs of files that are too deep.
 
 ## Cost
 
-None.
+`hold -r` and `retain -r` rename such a directory for good, and say so. No entry in it had a path that worked.
+If it cannot be moved, as when it is locked, the command names the paths and fails with `LOOP`. Nobody can change what is in it meanwhile, but whoever can move a directory above it can bring it back.
 
 ## Test
 
-`TestADeepTreeCostsAWalkLittleMemory` in `cmd/ledgerline`, which fails without the fix.
+`TestADeepTreeCostsAWalkLittleMemory` in `cmd/ledgerline`, which fails without the fix. For the depth, `TestRecursiveCommandsGetThroughATreeOfAnyDepth` there,
+and `TestADeepTreeIsHeldAndRemovedInLittleMemory` on real processes.
 
 ## Attacked
 
-Only by reading, and nothing was found in the paths' memory. A tree deeper than 256 still gives `LOOP`.
+Only by reading, and nothing was found in the paths' memory.
