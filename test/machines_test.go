@@ -364,3 +364,36 @@ func TestAMachineIsGivenANewAddress(t *testing.T) {
 func (f *fleet) rehost(name string, number int) {
 	f.machines[name] = fmt.Sprintf("[[machines]]\nname = %q\nhost = \"%s%d\"\ncores = 8\n", name, f.network, number)
 }
+
+// The machine that missed the recovery returns, beside one that has lost its disk since.
+func TestAMachineWithAnEmptyDiskStillKnowsOfARecovery(t *testing.T) {
+	f := startFleet(t, "", "a", "b", "c")
+	ledgerline := func(args ...string) {
+		printed, err := exec.Command(f.path("bin", "ledgerline"), args...).CombinedOutput()
+		if err != nil {
+			t.Fatalf("%v: %v: %s", args, err, printed)
+		}
+	}
+	_, err := f.client.Do(f.patiently(), &meta.Request{Op: meta.OpCreate, Path: "file"})
+	f.must(err)
+	decide := []string{"recover", "--dir", f.path("deployment"), "--accept-loss"}
+	for _, name := range []string{"a", "b", "c"} {
+		f.must(f.wardens[name].Process.Signal(syscall.SIGTERM))
+	}
+	for _, name := range []string{"a", "b", "c"} {
+		f.must(f.wardens[name].Wait())
+		delete(f.wardens, name)
+		ledgerline("recover", "gather", f.path(name), "--machine", f.path("deployment", "machines", name), "--data", f.path("data", name))
+		decide = append(decide, f.path(name))
+	}
+	ledgerline(decide...)
+
+	f.must(os.RemoveAll(f.path("data", "b")))
+	f.must(os.RemoveAll(f.path("deployment", "machines", "b")))
+	f.deploy()
+	f.boot("a")
+	f.boot("b")
+	f.await("the blank monitor to refuse the old log", func(s cell.Status) bool {
+		return hasAlarm(s, "on machine b hears only logs from before the cell's last recovery")
+	})
+}

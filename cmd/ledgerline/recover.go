@@ -97,6 +97,14 @@ func (o *recoverOptions) run(out *printer, files []string) error {
 	if log == nil {
 		return err
 	}
+	recoveredAt, err := log.RecoveredAt()
+	if err != nil {
+		return err
+	}
+	err = deploy.Folder(o.dir).NoteRecovery(layout, cell.Name, recoveredAt)
+	if err != nil {
+		return err
+	}
 	path := recoveredPath(o.dir, cell.Name)
 	err = log.Write(path)
 	if err != nil {
@@ -215,7 +223,7 @@ func (o *machineOptions) withCell(name string, use func(recovery.Machine) error)
 		return err
 	}
 	return withStoppedWarden(o.data, func(dir string) error {
-		return use(recovery.Machine{Name: orders.Machine.Name, Dir: dir, Cell: cell, Trust: orders.Deputy.Trust()})
+		return use(recovery.Machine{Name: orders.Machine.Name, Dir: dir, Orders: o.machine, Cell: cell, Trust: orders.Deputy.Trust()})
 	})
 }
 

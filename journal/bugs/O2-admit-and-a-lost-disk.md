@@ -50,8 +50,7 @@ The rest of its reproduction asks the setting to override a demotion, which is O
 By reading, the rule that a cell is founded once agrees with `refilling`: a new cell is admitted whatever the marks say, and `admit` is refused while every log is empty.
 A new cell that lacks a machine speaks of a lost disk, though, where it only has to wait.
 
-Two cases are open, each with a test that has the build tag `known`.
+[O2a](O2a-a-log-from-before-a-recovery.md) has been fixed since. One case is open, with a test that has the build tag `known`.
 
-- O2a, `monitor.TestALogFromBeforeARecoveryAdmitsNobody`, is told in [R1](R1-a-move-splits-the-cell.md).
 - O2b, `sim.TestAnAdmissionAfterAnUnnoticedRollbackLosesNoWrite`. C is cut off, A and B confirm writes, the power fails, A stays away and B's machine is rolled back to the moment of the cut.
   B and C then hold the very bytes that a power cut at that moment would have left. No rule can tell the two apart, so any that lets `admit` serve after the one loses writes after the other.

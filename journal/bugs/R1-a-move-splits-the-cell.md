@@ -34,9 +34,7 @@ and says only what a monitor that lags would.
 
 ## What remains
 
-`recover` cannot retire a machine that it did not read, unless that is given a new `host`. If such a machine ran on, cut off, and returns with a marker in its old log, while
-the demoted monitor is down and the third has lost its disk, it admits the blank one to the old history. `monitor.TestALogFromBeforeARecoveryAdmitsNobody`
-shows that, with the build tag `known`.
+`recover` cannot retire a machine that it did not read, unless that is given a new `host`. What such a machine could do on its return was [O2a](O2a-a-log-from-before-a-recovery.md).
 
 ## Test
 

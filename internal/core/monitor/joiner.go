@@ -77,6 +77,7 @@ func newJoiner(m *Monitor, note Note) *joiner {
 // begin looks at what the folder and the warden say of earlier lives. A loss is
 // put on record before anything can be written that would hide it.
 func (j *joiner) begin() error {
+	j.gate.KnowOfRecovery(rejoin.Term(j.m.cell.RecoveredAt))
 	refuted := j.takeWardensWord()
 	marks, err := j.m.env.Disk().List(refillingDir)
 	if err != nil {
@@ -340,6 +341,9 @@ func (j *joiner) obstacle() string {
 			"has recorded that, and if none can return, run `ledgerline recover`", self, missing)
 	case hindrance == rejoin.Minority:
 		return fmt.Sprintf("%s hears no majority of the monitors, and waits for %s", self, missing)
+	case hindrance == rejoin.Superseded && j.waits():
+		return fmt.Sprintf("%s hears only logs from before the cell's last recovery, and waits for a monitor with the new one: if none is left, run `ledgerline recover`. "+
+			"If that recovery was never installed, remove recovered/%s from the deployment's and the machines' folders, and restart the wardens", self, j.m.cell.Name)
 	case missing == "" && !j.gate.Admitted() && !j.gate.Repeats(own):
 		// With enough witnesses it only waits for their second answers, and no log is empty.
 		return self + " has an empty log, and so has another monitor: run `ledgerline recover`, " +

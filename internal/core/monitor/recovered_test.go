@@ -1,19 +1,24 @@
 package monitor_test
 
 import (
+	"slices"
+	"strings"
 	"testing"
 
 	"ledgerline/internal/core/monitor"
 	"ledgerline/internal/core/monitor/state"
 	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/wire"
 	"ledgerline/internal/daemon/pki"
 	"ledgerline/internal/lab/nodetest"
 )
 
+const recoveredAt = 1 << 40
+
 // recoverOnto gives some monitors a new log and an empty disk otherwise. It does not start them.
 func (c *cell) recoverOnto(monitors ...*monitorNode) {
 	first := state.First(c.layout).State
-	first.RecoveredAt = 1 << 40
+	first.RecoveredAt = recoveredAt
 	for _, m := range monitors {
 		m.env = nodetest.New(c.t, m.env.Self())
 		err := monitor.WriteRecovered(m.env.Disk(), c.layout, first, nil)
@@ -39,5 +44,73 @@ func TestARecoveredLogNamesTheMonitorsOfItsLayout(t *testing.T) {
 		if leads != replaced {
 			t.Errorf("with the keys of the new machines (%v), a monitor leads: %v", replaced, leads)
 		}
+	}
+}
+
+// The old leader ran on through the recovery, cut off, and its machine was not replaced. Its marker says that every commit is on it.
+func TestALogFromBeforeARecoveryAdmitsNobody(t *testing.T) {
+	c := newCell(t)
+	absent := c.monitor(c.view.Leader)
+	others := slices.DeleteFunc(slices.Clone(c.monitors), func(m *monitorNode) bool { return m == absent })
+	c.cutOff = others[0].env.Self().ID
+	c.run(3 * node.Second)
+
+	// The others are recovered and serve, out of its hearing. Then one is down, and one loses its disk.
+	c.recoverOnto(others...)
+	blank := others[1]
+	blank.env = nodetest.New(t, blank.env.Self()).AfterPowerCut() // a new life
+	told := *c.layout
+	told.RecoveredAt = recoveredAt // its warden has read that in the machine's folder
+	var err error
+	blank.Actor, err = monitor.New(blank.env, &told, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	last := c.view.Round
+	c.run(3 * node.Second)
+	if c.view.Round > last+2 {
+		t.Errorf("%s went on from round %d to %d, with the log from before the recovery", c.view.Leader, last, c.view.Round)
+	}
+}
+
+// Here the disk is not blank, but back to before the recovery, so no loss is known.
+func TestNoWordAdmitsAMonitorToALogFromBeforeARecovery(t *testing.T) {
+	c := newCell(t)
+	c.layout.RecoveredAt = recoveredAt
+	c.cutOff = "m1"
+	for _, m := range c.monitors {
+		m.env = m.env.AfterPowerCut()
+	}
+	c.openMonitors()
+	c.run(2 * node.Second)
+	c.broadcast(gateway, &wire.Message{Body: &wire.Message_Command{Command: &wire.Command{Kind: wire.Command_ADMIT}}})
+	c.run(3 * node.Second)
+	if c.view != nil || !strings.Contains(strings.Join(c.alarms, ""), "before the cell's last recovery") {
+		t.Fatalf("the cell does not wait, or does not say why: %v", c.view)
+	}
+
+	// A recovery that was decided and never installed stops no cell whose monitors are all there.
+	c.cutOff = ""
+	c.run(3 * node.Second)
+	if !c.serves() {
+		t.Error("the cell does not serve with every monitor back")
+	}
+}
+
+func TestAMarkerFromAfterARecoveryAdmitsAMonitor(t *testing.T) {
+	c := newCell(t)
+	c.layout.RecoveredAt = recoveredAt
+	c.recoverOnto(c.monitors...)
+	c.openMonitors()
+	c.run(3 * node.Second)
+	c.cutOff = "m1"
+	c.run(5 * node.Second)
+	for _, m := range c.monitors {
+		m.env = m.env.AfterPowerCut()
+	}
+	c.openMonitors()
+	c.run(3 * node.Second)
+	if c.view == nil {
+		t.Error("no monitor leads")
 	}
 }

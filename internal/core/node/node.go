@@ -67,6 +67,8 @@ type Cell struct {
 	FirstLeaseMillis uint64
 	// Founded tells a monitor that the cell may have begun already, so that empty logs mean a loss.
 	Founded bool
+	// RecoveredAt tells a monitor of the cell's last recovery, which its own disk may have forgotten. It is 0 if none is known.
+	RecoveredAt uint64
 }
 
 // ImportedCheckpoint is the first of a cell that began from a backup. An empty

@@ -39,6 +39,11 @@ func (sv *supervisor) spawn(cfg *config, p program, life uint64, output io.Write
 	switch sv.node.Kind {
 	case node.Monitor:
 		first.Cell.Founded = sv.group.founding.past()
+		recoveredAt, err := LastRecovery(sv.group.founding.dir, cfg.cell.Name)
+		if err != nil {
+			return nil, err
+		}
+		first.Cell.RecoveredAt = recoveredAt
 	case node.Executor:
 		first.MemoryBytes = int64(cfg.cell.ExecutorMemory)
 	case node.Gateway:

@@ -5,11 +5,13 @@
 //	authority.pem        the cluster's authority, which no machine needs
 //	layout.toml          where everything runs
 //	client.toml, admin/  an administrator's configuration and key
+//	recovered/CELL       the time of a cell's last recovery, if it has had one
 //	machines/NAME/       all that one machine needs:
 //	  layout.toml
 //	  deputy.pem           the authority for its own nodes
 //	  ledgerline.service   its systemd unit
 //	  founded/CELL         the warden's note, on the machine, that a cell has begun
+//	  recovered/CELL
 package deploy
 
 import (
@@ -22,6 +24,7 @@ import (
 
 	"ledgerline/internal/daemon/cluster"
 	"ledgerline/internal/daemon/pki"
+	"ledgerline/internal/daemon/warden"
 )
 
 const (
@@ -76,7 +79,33 @@ func (f Folder) Write(layout *cluster.Layout) error {
 			return err
 		}
 	}
+	err = f.passOnRecoveries(layout)
+	if err != nil {
+		return err
+	}
 	return WriteClientConfig(string(f), layout, authority)
+}
+
+// NoteRecovery notes a cell's recovery in every machine's folder, so that one which is set up anew knows of it.
+func (f Folder) NoteRecovery(layout *cluster.Layout, cell string, recoveredAt uint64) error {
+	err := warden.NoteRecovery(string(f), cell, recoveredAt)
+	if err != nil {
+		return err
+	}
+	return f.passOnRecoveries(layout)
+}
+
+func (f Folder) passOnRecoveries(layout *cluster.Layout) error {
+	for _, cell := range layout.Cells {
+		recoveredAt, err := warden.LastRecovery(string(f), cell.Name)
+		for _, m := range layout.Machines {
+			err = errors.Join(err, warden.NoteRecovery(f.Machine(m.Name), cell.Name, recoveredAt))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // IsWritten reports whether every machine's folder is that of a layout.

@@ -31,6 +31,13 @@ type Log struct {
 	Restored []string
 }
 
+// RecoveredAt returns the time of the recovery, which is the least term of the new log.
+func (l *Log) RecoveredAt() (uint64, error) {
+	first := new(wire.State)
+	err := proto.Unmarshal(l.State, first)
+	return first.RecoveredAt, err
+}
+
 const (
 	// What a recovery replaces goes to a folder with this name, followed by the time of the recovery.
 	asidePrefix = "before-recovery-"
@@ -56,6 +63,12 @@ func Install(m Machine, log *Log) (steps []string, err error) {
 			return steps, fmt.Errorf("%s has the log of a later recovery than this one", f.Name)
 		}
 		installed[f.Name] = f.RecoveredAt
+	}
+	if m.Orders != "" {
+		err = warden.NoteRecovery(m.Orders, m.Cell.Name, first.RecoveredAt)
+		if err != nil {
+			return steps, fmt.Errorf("noting the recovery: %w; let this user write in %s, or copy that folder from the deployment again", err, m.Orders)
+		}
 	}
 	aside := fmt.Sprint(asidePrefix, first.RecoveredAt)
 	for _, n := range m.Cell.Nodes {

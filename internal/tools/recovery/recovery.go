@@ -34,9 +34,11 @@ type Origin struct {
 type Machine struct {
 	Name string
 	// Dir is the warden's folder.
-	Dir   string
-	Cell  *cluster.Cell
-	Trust pki.Trust
+	Dir string
+	// Orders is the machine's folder, which `deploy` wrote. It is empty for a cluster on one machine, where no monitor can miss a recovery.
+	Orders string
+	Cell   *cluster.Cell
+	Trust  pki.Trust
 }
 
 func (m Machine) origin() Origin { return Origin{Cluster: m.Trust.Fingerprint(), Cell: m.Cell.Name} }

@@ -17,6 +17,8 @@ type Gate struct {
 	answers [MaxMonitors + 1]answer
 	// met has this monitor's generation, and the latest of each peer that this life has met.
 	met Generations
+	// recovery is the least term of the log that the last known recovery began.
+	recovery Term
 }
 
 type answer struct {
@@ -31,6 +33,12 @@ func NewGate(self ID, generation Generation, monitors int) Gate {
 	g.met[self] = generation
 	return g
 }
+
+// KnowOfRecovery says that a new log was begun, in a term above those of all earlier ones.
+// A monitor that missed that has a marker which says nothing of the new log's commits.
+func (g *Gate) KnowOfRecovery(term Term) { g.recovery = term }
+
+func (g *Gate) superseded(s Standing) bool { return s.Last.Term < g.recovery }
 
 // Meet must come before anything else from a copy of a peer, which must be ignored unless it is
 // current. If it succeeds another, a leader that has counted that one's word must start over.
@@ -171,7 +179,7 @@ func (g *Gate) enough(own Standing, counts func(answer) bool) bool {
 		}
 		witnesses++
 		change := a.Roster.Last
-		if change.Step == Marker && change.Monitor != g.self && change.Monitor != ID(peer) {
+		if change.Step == Marker && change.Monitor != g.self && change.Monitor != ID(peer) && !g.superseded(a.Standing) {
 			return true
 		}
 	}
@@ -204,6 +212,8 @@ const (
 	NoHindrance Hindrance = iota
 	// Minority is that too few members have answered.
 	Minority
+	// Superseded is that every log at hand is from before a recovery.
+	Superseded
 	// Loss is that a disk is known to have lost what only an absent monitor may still hold.
 	Loss
 	// Demoted is that the majority would need a demoted monitor. Were that one to count, the absent
@@ -226,6 +236,8 @@ func (g *Gate) Hindrance(own Standing) Hindrance {
 	}
 	demoted := newest.Roster.Demoted()
 	switch {
+	case present >= majority(g.monitors) && g.superseded(newest):
+		return Superseded
 	case present == g.monitors && !g.Repeats(own):
 		return NoHindrance // two disks are blank, and there is nobody left to wait for
 	case present < majority(g.monitors):
