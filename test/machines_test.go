@@ -397,3 +397,44 @@ func TestAMachineWithAnEmptyDiskStillKnowsOfARecovery(t *testing.T) {
 		return hasAlarm(s, "on machine b hears only logs from before the cell's last recovery")
 	})
 }
+
+// The file is from a recovery that is long past, and the administrator's certificate is kept elsewhere.
+func TestAnOldRecoveryAndAMissingCertificateLiftNoGuard(t *testing.T) {
+	f := startFleet(t, "", "a", "b", "c")
+	f.must(os.WriteFile(f.path("deployment", f.Status().Name+".recovered"), nil, 0o600))
+	f.rehost("b", 1)
+	f.rehost("c", 2)
+	printed, err := f.tryDeploy()
+	if err == nil || !strings.Contains(printed, "one machine at a time") {
+		t.Fatalf("the guard does not hold in the first place (%v):\n%s", err, printed)
+	}
+
+	config, err := client.LoadConfig(f.path("deployment", "client.toml"))
+	f.must(err)
+	f.must(os.Rename(config.Certificate, f.path("elsewhere")))
+	printed, err = f.tryDeploy()
+	f.must(os.Rename(f.path("elsewhere"), config.Certificate))
+	if err == nil {
+		t.Errorf("deploy replaced two monitors of a cell that serves:\n%s", printed)
+	}
+}
+
+// A cell that is out of the administrator's reach looks stopped, and may be serving.
+func TestOnlyAFreshRecoveryLiftsTheGuardOfACellThatIsNotReached(t *testing.T) {
+	f := startFleet(t, "", "a", "b", "c")
+	file := f.path("deployment", f.Status().Name+".recovered")
+	for _, name := range []string{"a", "b", "c"} {
+		f.must(errors.Join(f.wardens[name].Process.Signal(syscall.SIGTERM), f.wardens[name].Wait()))
+		delete(f.wardens, name)
+	}
+	f.rehost("b", 1)
+	f.rehost("c", 2)
+	f.must(os.WriteFile(file, nil, 0o600))
+	for _, age := range []time.Duration{48 * time.Hour, time.Hour} {
+		f.must(os.Chtimes(file, time.Time{}, time.Now().Add(-age)))
+		printed, err := f.tryDeploy()
+		if (err == nil) != (age == time.Hour) {
+			t.Fatalf("with a recovery of %v ago, deploy ended with %v:\n%s", age, err, printed)
+		}
+	}
+}

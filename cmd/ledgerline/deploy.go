@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -114,22 +115,43 @@ func (o *deployOptions) writeWithoutMoves(command *cobra.Command, plan *cluster.
 func (o *deployOptions) checkMajorities(ctx context.Context, running, layout *cluster.Layout) error {
 	for i := range running.Cells {
 		cell := &layout.Cells[i]
-		if !cell.KeepsAMajority(&running.Cells[i]) && !o.isBeingRecovered(ctx, cell.Name) {
+		if !cell.KeepsAMajority(&running.Cells[i]) && !o.isBeingRecovered(ctx, &running.Cells[i]) {
 			return fmt.Errorf("nothing was written, because too many monitors of %s would get a new host at once: change one machine at a time while "+
-				"the cell is healthy, or run `ledgerline recover` first (for a cluster that has never run, use a new --dir)", cell.Name)
+				"the cell is healthy, or stop its wardens and run `ledgerline recover` first, on the same day (for a cluster that has never run, use a new --dir)", cell.Name)
 		}
 	}
 	return nil
 }
 
-// isBeingRecovered reports whether a cell has a new log to come. The file outlasts its recovery, so the cell must also be without a leader.
-func (o *deployOptions) isBeingRecovered(ctx context.Context, cell string) bool {
-	_, err := os.Stat(recoveredPath(o.dir, cell))
-	if err != nil {
+const (
+	// recoveryLasts is how long after `ledgerline recover` its file shows that a recovery is under way.
+	recoveryLasts = 24 * time.Hour
+	// knockPatience is how long a gateway is given to accept a connection.
+	knockPatience = 2 * time.Second
+)
+
+// isBeingRecovered reports whether a cell has a new log to come. The file outlasts its recovery, so it must be
+// fresh, and the cell must be seen to have no leader or to be stopped. A status can fail for many other reasons.
+func (o *deployOptions) isBeingRecovered(ctx context.Context, cell *cluster.Cell) bool {
+	file, err := os.Stat(recoveredPath(o.dir, cell.Name))
+	if err != nil || time.Since(file.ModTime()).Abs() > recoveryLasts {
 		return false
 	}
 	status, err := statusOfFolder(ctx, deploy.Folder(o.dir))
-	return err != nil || !slices.ContainsFunc(status.Cells, func(c client.CellStatus) bool { return c.Name == cell && !c.Stale })
+	if err != nil {
+		return !slices.ContainsFunc(cell.Nodes, func(n cluster.Node) bool { return n.Clients != "" && listens(n.Clients) })
+	}
+	return !slices.ContainsFunc(status.Cells, func(c client.CellStatus) bool { return c.Name == cell.Name && !c.Stale })
+}
+
+// listens reports whether an address accepts a connection, which takes no certificate.
+func listens(address string) bool {
+	conn, err := net.DialTimeout("tcp", address, knockPatience)
+	if err != nil {
+		return false
+	}
+	conn.Close()
+	return true
 }
 
 // recoveredPath is where `ledgerline recover` leaves a cell's new log.

@@ -54,4 +54,4 @@ The 640 seeds of a machine with 32 cores passed. Of their 427 moves, each in a s
 Those runs stop there, so they show that nothing was lost, and not that the command helps.
 
 A third reader read the later change. By reading, any failure to get the status lets an old file count, so a revoked or missing certificate lifts the guard for a cell that serves.
-That is R11a, and `TestAnOldRecoveryAndAMissingCertificateLiftNoGuard` shows it for a missing certificate, with the build tag `known`.
+That was [R11a](R11a-an-old-recovery-lifted-the-guard.md).
