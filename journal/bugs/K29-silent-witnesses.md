@@ -42,4 +42,4 @@ A machine whose memory goes back too is the same case.
 The executor that forgets a contradiction is K29b. `checkpoint.TestAStoreThatContradictedTheLogIsNotGivenUpAfterARestart`, with the same tag, shows that it then says it is stranded, for which the monitors condemn a store.
 
 A third reader read the later change: a word that an executor had refuted still ended the wait once that executor lost its disk. That is mended (`logcheck.TestAnAdmissionThatWasRefutedEndsNoWait`). By reading, an `admit` that every monitor refuses, since none waits, still counts for the next leader's check.
-That is K29a, and `monitor.TestAnAdmissionThatEveryMonitorRefusedEndsNoWait` shows it, with the build tag `known`.
+That was [K29a](K29a-a-refused-admission.md).

@@ -78,6 +78,9 @@ func (l *leader) takeReading(follower string, reading *wire.Reading) {
 		Monotonic: time.Duration(reading.Monotonic), Wall: reading.WallTime,
 	})
 	l.check.HearMonitor(follower, reading.Proven)
+	if reading.Vouched {
+		l.check.Vouch()
+	}
 	if l.relievedBy(follower) {
 		l.replica.handOver(follower)
 	}

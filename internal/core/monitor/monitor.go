@@ -241,15 +241,20 @@ func (m *Monitor) waive() error {
 		m.env.Log().Warn("going on without the executors that have not confirmed the log")
 		return nil
 	}
-	// The word may be needed only by a peer, and this monitor then be the one that leads.
-	if m.joiner.mayWaive() {
-		m.proof.Vouch()
+	err := m.joiner.waive()
+	if err != nil {
+		return err
 	}
-	return m.joiner.waive()
+	// Another monitor may be the one that leads. It learns of the word from this one's readings.
+	m.proof.Vouch()
+	return nil
 }
 
 func (m *Monitor) reading(serial uint64) *wire.Reading {
-	return &wire.Reading{Serial: serial, Monotonic: int64(m.env.Now()), WallTime: m.env.Wall().UnixNano(), Proven: m.proof.Proven()}
+	return &wire.Reading{
+		Serial: serial, Monotonic: int64(m.env.Now()), WallTime: m.env.Wall().UnixNano(),
+		Proven: m.proof.Proven(), Vouched: m.proof.Vouched(),
+	}
 }
 
 // refuse tells the gateways that these bundles were not proposed.

@@ -4798,7 +4798,9 @@ type Reading struct {
 	Monotonic int64                  `protobuf:"varint,2,opt,name=monotonic,proto3" json:"monotonic,omitempty"`
 	WallTime  int64                  `protobuf:"varint,3,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
 	// Since it started, this monitor has caught up with a log that had passed the check.
-	Proven        bool `protobuf:"varint,100,opt,name=proven,proto3" json:"proven,omitempty"`
+	Proven bool `protobuf:"varint,100,opt,name=proven,proto3" json:"proven,omitempty"`
+	// It has accepted an operator's `admit`, and no log has been checked since.
+	Vouched       bool `protobuf:"varint,270,opt,name=vouched,proto3" json:"vouched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4857,6 +4859,13 @@ func (x *Reading) GetWallTime() int64 {
 func (x *Reading) GetProven() bool {
 	if x != nil {
 		return x.Proven
+	}
+	return false
+}
+
+func (x *Reading) GetVouched() bool {
+	if x != nil {
+		return x.Vouched
 	}
 	return false
 }
@@ -6811,12 +6820,13 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"ClockProbe\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12#\n" +
 	"\rchecked_round\x18d \x01(\x04R\fcheckedRound\x12\x18\n" +
-	"\arefuted\x18e \x01(\bR\arefuted\"z\n" +
+	"\arefuted\x18e \x01(\bR\arefuted\"\x95\x01\n" +
 	"\aReading\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x1c\n" +
 	"\tmonotonic\x18\x02 \x01(\x03R\tmonotonic\x12\x1b\n" +
 	"\twall_time\x18\x03 \x01(\x03R\bwallTime\x12\x16\n" +
-	"\x06proven\x18d \x01(\bR\x06provenJ\x04\b\x04\x10\x05\"S\n" +
+	"\x06proven\x18d \x01(\bR\x06proven\x12\x19\n" +
+	"\avouched\x18\x8e\x02 \x01(\bR\avouchedJ\x04\b\x04\x10\x05\"S\n" +
 	"\x04Ping\x12\x17\n" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\x122\n" +
 	"\afitness\x18\x02 \x01(\v2\x18.ledgerline.wire.FitnessR\afitness\"\x1f\n" +

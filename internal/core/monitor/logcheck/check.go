@@ -57,6 +57,8 @@ type Check struct {
 	proven map[string]bool
 	// vouched is set if an operator has already given the word that Waive asks for.
 	vouched bool
+	// belied is set once the log has been refuted. Such a word was then false, whoever repeats it.
+	belied bool
 	// waited is set once enough has been heard to begin, and stays set.
 	waited bool
 	// refuted is set while the verdicts show that the log is stale.
@@ -111,7 +113,7 @@ func (c *Check) HearExecutor(executor string, head *wire.Head, log Log) {
 	c.answered[executor] = true
 	c.verdicts[executor] = weigh(head, log)
 	c.refuted = c.variants(proves) > 0 || c.variants(claims) >= 2
-	c.vouched = c.vouched && !c.refuted // the word was false
+	c.belied = c.belied || c.refuted
 	c.waited = c.waited || c.variants(silent, claims, proves) < 2
 }
 
@@ -144,10 +146,10 @@ func (c *Check) Tick(seats []*wire.Seat) {
 		c.ticks++
 	}
 	due := c.ticks >= anyTicks || c.ticks >= seatsTicks && confirming >= 2
-	c.waited = due && (c.vouched || c.explained())
+	c.waited = due && (c.vouched && !c.belied || c.explained())
 }
 
-// Vouch lets the wait end in its time, whoever is silent. It is for a leader whom an operator has just admitted.
+// Vouch lets the wait end in its time, whoever is silent. It is for when an operator has just admitted a monitor.
 func (c *Check) Vouch() { c.vouched = true }
 
 // explained reports whether all who have not confirmed the log are of one variant, or on one other machine.

@@ -26,7 +26,7 @@ func (p *Proof) Hear(probe *wire.ClockProbe, applied uint64) {
 	p.vouched = p.vouched && p.target == 0
 }
 
-// Vouch takes the word with which an operator has admitted this monitor, or its peers.
+// Vouch takes the word with which an operator has admitted this monitor.
 func (p *Proof) Vouch() { p.vouched = true }
 
 // Vouched reports whether that word still holds.
