@@ -9,7 +9,7 @@ All are open. Each has a test in `test/known/issues.txt`, which was seen to fail
 | N3 | A user had pushed a directory deeper than 256. `quota set` ended with `LOOP`, and left the figures at zero. Removing a sparse file then gave the volume 1 PiB of room. | The count is a walk, which cannot go that deep. | A count from the records, or no figure below zero. |
 | N4 | A user's certificate was renewed without a group. Her feed went on showing names in a directory of that group, beneath her own. | A watch record keeps the groups that it began with, and a second `Watch` changes nothing (§12). | A rule: `Changes` and `Watch` end a feed whose groups are not the caller's. Until then, `ledgerline revoke NAME` ends it. |
 | N5 | A user made files with short backlinks behind 100,000 names of the same prefix. Of an administrator's 64 calls by number, some got `OVERLOADED`. By reading, that ends `collect`, which asks in the same way. | Each search lists all those names, and an errand that waits a second for its turn is refused. | A rule that bounds the names behind a short backlink. |
-| N6 | After a stall of 400 ms with a long round trip, the stamp gained 400 ms on true time, so a vault's file would settle that much early. | Files settle by the stamp. | Settling by proven time, which a round does not give a variant. |
+| N6 | After a stall of 400 ms with a long round trip, the stamp gained 400 ms on true time, so a vault's file would settle that much early. | Files settle by the stamp. | It has been [fixed](N6-a-stall-settled-files-early.md) in the clock. |
 | K23 | One user wrote 64 MiB of xattrs, and no limit applied. | A new cell has no quota, and none is for a user. | A rule, or a default that follows from the disks. |
 
 **Not shown.** The first listing after very many deletions: after 1.5 million it took 47 ms, and a flood of such listings from many cursors kept a bystander waiting 238 ms at most, with no ejection.

@@ -6,7 +6,7 @@
 
 **Fix.** [Probes overlap](../stamps-ahead-of-proof.md), every answer counts, and the stamp runs a round trip ahead of the proven time.
 
-**Cost.** A round carries how much of its stamp is unproven. A vault's file can settle up to half a second early (N6).
+**Cost.** A round carries how much of its stamp is unproven. A vault's file could settle up to half a second early ([N6](N6-a-stall-settled-files-early.md)).
 
 **Test.** `TestALeaseKeepsItsLengthWithMonitorsFarApart`, `sim.TestLeasesEndOnTimeWithMonitorsFarApart` and `clock.TestDistanceStretchesALeaseByLittleMoreThanARoundTrip`.
 

@@ -47,9 +47,7 @@ const (
 // Neither stamp nor proven ever falls, and neither proven nor any tally is past stamp.
 type Clock struct {
 	stamp, proven time.Duration
-	// sinceTick is the time that the leader's own clock has measured since the last Tick.
-	sinceTick time.Duration
-	wall      wall
+	wall          wall
 	// runsOnFrom is the proven time past which wall time runs on. Whenever that follows a reading it
 	// becomes the stamp, which proven time passes no faster than real time, though it may reach it in a step.
 	runsOnFrom time.Duration
@@ -157,9 +155,6 @@ func (c *Clock) Read(monitor int, serial uint64, reading Reading) {
 	}
 	asked := c.probes[serial%openProbes]
 	elapsed := min(max(reading.Monotonic-s.Monotonic, 0), maxLead)
-	if monitor == 0 {
-		c.sinceTick += elapsed
-	}
 	tally := min(s.tally+elapsed, s.ceiling)
 	*s = source{Reading: reading, serial: serial, ceiling: asked.ceiling, tally: max(tally, asked.proven), answered: true, fresh: true}
 }
@@ -179,12 +174,11 @@ func (c *Clock) Tick(running bool, roundTrip time.Duration) (serial uint64) {
 	sent := probe{proven: c.proven, ceiling: c.proven}
 	if running {
 		lead := min(max(tickLead+roundTrip*5/4, leeway), maxLead)
-		// A tick counts even if the leader's clock has stopped.
-		ranOn := c.stamp + max(c.sinceTick, node.Tick)
+		// Ticks that a stall missed are not made up, so the stamp cannot gain on true time by running on.
+		ranOn := c.stamp + node.Tick
 		c.stamp = max(c.stamp, c.proven+leeway, min(c.proven+lead, ranOn))
 		sent.ceiling = c.stamp
 	}
-	c.sinceTick = 0
 	c.serial++
 	c.probes[c.serial%openProbes] = sent
 	return c.serial

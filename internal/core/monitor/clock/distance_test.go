@@ -170,3 +170,58 @@ func TestAnAnswerToAnEarlierLeadersProbeIsIgnored(t *testing.T) {
 		t.Error("the clock took it")
 	}
 }
+
+// A vault's file settles once the stamp has passed its last change by the settling time. So between any
+// two rounds the stamp must gain no more on true time than the grace, which is all that leases are allowed.
+func TestAStallOfTheLeaderSettlesNoFileEarly(t *testing.T) {
+	const stall = 400 * time.Millisecond
+	w := newWorld(3, 0, sound, 1)
+	for range 100 {
+		w.pass(beat{length: tick})
+	}
+	// A write is dated as the leader comes back, before its first tick. The probe that waited tells of a long round trip.
+	w.now += stall
+	changedAt, since := w.now, w.lease()
+	for range 10 {
+		for monitor := range 3 {
+			w.clock.Read(monitor, w.serial, Reading{Monotonic: w.now, Wall: epoch + int64(w.now)})
+		}
+		w.serial = w.clock.Tick(true, stall)
+		w.now += tick
+	}
+	if gain := (w.lease() - since) - (w.now - changedAt); gain > grace {
+		t.Errorf("a file would settle %v early", gain)
+	}
+}
+
+func TestNoFileSettlesEarlyWhateverTheDelaysAndOneClockDo(t *testing.T) {
+	const ms = time.Millisecond
+	for name, f := range faults {
+		for seed := range uint64(200) {
+			s := newSpread(3+int(seed/mostMonitors%3), f, seed)
+			var greatestLag time.Duration
+			for range 8 {
+				usual := s.oneOf(0, 3*ms, 30*ms, 100*ms, 240*ms)
+				odd := s.oneOf(usual, usual, -1, 0, 700*ms)
+				s.delay = func() time.Duration { return s.oneOf(usual, usual, odd) }
+				s.roundTrip = s.oneOf(0, 2*usual, time.Hour)
+				if s.random.IntN(2) == 0 {
+					s.elect()
+				}
+				stall := s.oneOf(tick, 3*tick, 400*ms)
+				for range s.random.IntN(200) {
+					after := tick
+					if s.random.IntN(10) == 0 {
+						after = stall
+					}
+					greatestLag = max(greatestLag, s.now+after-time.Duration(s.clock.LeaseTime())*ms)
+					s.tick(after, s.random.IntN(50) > 0)
+					gain := greatestLag - (s.now - time.Duration(s.clock.LeaseTime())*ms)
+					if gain > grace {
+						t.Fatalf("clock %d %s, seed %d: at %v the stamp had gained %v on true time", s.bad, name, seed, s.now, gain)
+					}
+				}
+			}
+		}
+	}
+}
