@@ -33,8 +33,4 @@ and not time that passed. The rounds record its size, and the cell serves throug
 
 The tests are those of `monitor/clocks_test.go`, `clock.TestOnlyClocksThatAgreeEndTheDoubtAboutTimeSwitchedOff` and `TestACellThatWasOffForDaysDatesNothingByItsOldTime`.
 
-By reading, one case is as it always was. If a running leader sees a step that is true, as when its clock was wrong or its machine was suspended, it serves on,
-and accepting that step shortens what was retained for a period meanwhile. That is O5a, and `monitor.TestAWriteAfterATrueStepOfTheClocksIsNotDatedDaysAgo` shows the write's date, with the build tag `known`.
-To refuse such writes would fail `monitor.TestAJumpThatTheCellSawStopsNoWriteButExcusesNoLaterStep`, since a false step looks the same.
-
-A third reader read the later change. By reading, writes are still dated by the old time while the only two clocks that answer disagree, as with one monitor away and one clock that stood still.
+A true step under a running leader, and two clocks that disagree after time switched off, are in [O5a](O5a-a-true-step.md).

@@ -11,20 +11,52 @@ import (
 	"ledgerline/internal/core/wire"
 )
 
+// sleepLimit is how long a leader may not have run before it no longer knows the time of day.
+const sleepLimit = time.Minute
+
+// elapsed is the length of this life, with any time for which the machine was suspended.
+func (m *Monitor) elapsed() time.Duration { return m.env.Now() + m.env.Slept() }
+
+// answerProbe follows a leader's probe, which may be this monitor's own.
+func (m *Monitor) answerProbe(probe *wire.ClockProbe) *wire.Reading {
+	m.joiner.hearProbe(probe)
+	elapsed := m.elapsed()
+	m.witness.Hear(probe.OnTime, elapsed)
+	return &wire.Reading{
+		Serial: probe.Serial, Monotonic: int64(m.env.Now()), WallTime: m.env.Wall().UnixNano(),
+		Proven: m.proof.Proven(), Vouched: m.proof.Vouched(), Witness: m.witness.Vouches(elapsed),
+	}
+}
+
+func (l *leader) readClock(monitor int, reading *wire.Reading) {
+	l.clock.Read(monitor, reading.Serial, clock.Reading{
+		Monotonic: time.Duration(reading.Monotonic), Wall: reading.WallTime, Witness: reading.Witness,
+	})
+}
+
+// noticeSleep must come before the clock is used. A step of the clocks across a suspension is time that has truly passed.
+func (l *leader) noticeSleep() {
+	now := l.elapsed()
+	if now-l.awakeAt > sleepLimit {
+		l.clock.Wake()
+	}
+	l.awakeAt = now
+}
+
 // probeClocks advances lease time by the last readings, and asks for the next.
 func (l *leader) probeClocks() {
+	l.noticeSleep()
 	doubted := l.clock.MayBeBehind()
 	serial := l.clock.Tick(l.acceptsRenewals(), l.fitness.Distance().Furthest.Duration())
 	if !doubted && l.clock.MayBeBehind() {
 		// These were admitted before the clocks were read.
 		l.refuse(wire.Refusal_NO_MAJORITY, l.gate.Drain())
 	}
-	l.clock.Read(0, serial, clock.Reading{Monotonic: l.env.Now(), Wall: l.env.Wall().UnixNano()})
-	question := &wire.ClockProbe{Serial: serial, Refuted: l.check.Refuted()}
+	question := &wire.ClockProbe{Serial: serial, Refuted: l.check.Refuted(), OnTime: l.clock.Ready() && !l.clock.MayBeBehind()}
 	if l.check.Passed() {
 		question.CheckedRound = l.state.Round
 	}
-	l.joiner.hearProbe(question)
+	l.readClock(0, l.answerProbe(question))
 	probe := &wire.Message{Body: &wire.Message_ClockProbe{ClockProbe: question}}
 	for _, peer := range l.peers() {
 		l.env.Send(peer, probe)
@@ -43,6 +75,8 @@ func (l *leader) acceptClocks() error {
 
 func (l *leader) clockAlarms() (alarms []string) {
 	switch step := l.clock.WithheldStep(); {
+	case step == 0 && l.clock.MayBeBehind():
+		alarms = append(alarms, "one monitor's clock is days ahead of the cell's time, and no third clock says whether it is right: set the wrong one, or bring back the absent monitor")
 	case step == 0:
 	case l.state.WallTime == 0:
 		alarms = append(alarms, "no two monitors' clocks agree within a day, so this new cell does not know the time: set them")
@@ -74,9 +108,7 @@ func (l *leader) plods() bool {
 // takeReading takes a follower's clock, and hands over to it if this monitor must restart and it need not.
 func (l *leader) takeReading(follower string, reading *wire.Reading) {
 	l.heardAt[follower] = l.ticks
-	l.clock.Read(1+slices.Index(l.peers(), follower), reading.Serial, clock.Reading{
-		Monotonic: time.Duration(reading.Monotonic), Wall: reading.WallTime,
-	})
+	l.readClock(1+slices.Index(l.peers(), follower), reading)
 	l.check.HearMonitor(follower, reading.Proven)
 	if reading.Vouched {
 		l.check.Vouch()

@@ -18,6 +18,13 @@ func (c *cell) stepClocks(step time.Duration) {
 	}
 }
 
+// setClocks changes the time of day, and no time passes.
+func (c *cell) setClocks(step time.Duration) {
+	for _, m := range c.monitors {
+		m.env.WallStep += step
+	}
+}
+
 // orders reports whether the cell puts a bundle in a round. It must otherwise refuse it.
 func (c *cell) orders(bundle *wire.Bundle) bool {
 	c.t.Helper()
@@ -77,7 +84,7 @@ func TestAWriteThatComesBeforeTheClocksAreReadIsNotDatedDaysAgo(t *testing.T) {
 
 func TestAJumpThatTheCellSawStopsNoWriteButExcusesNoLaterStep(t *testing.T) {
 	c := newCell(t)
-	c.stepClocks(10 * weekend)
+	c.setClocks(10 * weekend)
 	c.run(node.Second)
 	c.cutPower()
 	if !c.orders(&wire.Bundle{Id: 1}) || c.saysThatWritesAreRefused() {
@@ -109,5 +116,78 @@ func TestLeaseTimeStandsStillWhileNoGatewayIsHeard(t *testing.T) {
 	passed = millisIn(2 * node.Second)
 	if passed < 1500 {
 		t.Errorf("only %d ms of lease time passed in the 2 s after the gateway's return", passed)
+	}
+}
+
+// The machine is suspended for a weekend. A retention for a period begins at the time of its round.
+func TestAWriteAfterATrueStepOfTheClocksIsNotDatedDaysAgo(t *testing.T) {
+	c := newCell(t)
+	c.stepClocks(weekend)
+	c.run(node.Second)
+	c.expectNoWriteDatedDaysAgo()
+}
+
+// Linux's monotonic clock leaves a suspension out. The write is the first thing that the leader sees afterwards.
+func TestAWriteThatComesAsTheMachineWakesIsNotDatedDaysAgo(t *testing.T) {
+	c := newCell(t)
+	for _, m := range c.monitors {
+		m.env.Suspended += weekend
+	}
+	c.expectNoWriteDatedDaysAgo()
+	if !c.orders(&wire.Bundle{Id: 2}) {
+		t.Error("writes are refused although the step was accepted")
+	}
+}
+
+// expectNoWriteDatedDaysAgo submits a write, and then accepts the step that is withheld.
+func (c *cell) expectNoWriteDatedDaysAgo() {
+	c.t.Helper()
+	bundle := &wire.Bundle{Gateway: gateway.ID, Id: 1, Cost: 1, Count: 1}
+	c.tellLeader(&wire.Message{Body: &wire.Message_Submission{Submission: &wire.Submission{Bundles: []*wire.Bundle{bundle}}}})
+	rounds := c.roundsOf(node.Second)
+
+	c.tellLeader(&wire.Message{Body: &wire.Message_Command{Command: &wire.Command{Kind: wire.Command_ACCEPT_CLOCKS}}})
+	c.run(node.Second)
+	now := c.roundsOf(node.Second)[0].WallTime
+	for _, round := range rounds {
+		age := time.Duration(now - round.WallTime)
+		if len(round.Writes) > 0 && age > time.Minute {
+			c.t.Errorf("a retention that began two seconds ago has already run for %v", age)
+		}
+	}
+}
+
+// One monitor is away, and the clock of another stood still while the cell was off.
+func TestTwoClocksThatDisagreeAfterAPowerCutDateNoWrite(t *testing.T) {
+	c := newCell(t)
+	c.cutOff = "m3"
+	c.run(5 * node.Second)
+	c.monitor("m1").env.WallStep += weekend
+	c.monitor("m3").env.WallStep += weekend
+	c.cutPower()
+	if c.orders(&wire.Bundle{Id: 1}) || !c.saysThatWritesAreRefused() {
+		t.Fatalf("a write was dated days ago, or refused without a word; the alarms are %q", c.view.Alarms)
+	}
+	if !c.orders(&wire.Bundle{Id: 2, Urgent: true}) {
+		t.Error("a keepalive was refused")
+	}
+	c.monitor("m1").env.WallStep -= weekend
+	c.run(node.Second)
+	if !c.orders(&wire.Bundle{Id: 3}) {
+		t.Error("writes are refused although the clocks agree with the cell")
+	}
+}
+
+// The two that are left have run all along, so they know that the cell was not off.
+func TestOneBadClockStopsNoWriteWhenTheLeaderIsLost(t *testing.T) {
+	for bad := range 3 {
+		c := newCell(t)
+		c.monitors[bad].env.WallStep += 10 * weekend
+		c.run(node.Second)
+		c.cutOff = c.view.Leader
+		c.run(3 * node.Second)
+		if c.view.Leader == c.cutOff || !c.orders(&wire.Bundle{Id: 1}) {
+			t.Errorf("with clock %d ahead, %s takes no write; the alarms are %q", bad, c.view.Leader, c.view.Alarms)
+		}
 	}
 }

@@ -20,6 +20,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"ledgerline/internal/core/monitor/census"
+	"ledgerline/internal/core/monitor/clock"
 	"ledgerline/internal/core/monitor/fitness"
 	"ledgerline/internal/core/monitor/logcheck"
 	"ledgerline/internal/core/monitor/raftlog"
@@ -44,6 +45,7 @@ type Monitor struct {
 	replica *replica
 	fitness *fitness.Table
 	proof   logcheck.Proof
+	witness clock.Witness
 	joiner  *joiner
 	// leader is set while this monitor leads and has applied all earlier terms' rounds.
 	leader *leader
@@ -195,8 +197,7 @@ func (m *Monitor) Receive(from *node.Peer, message *wire.Message) {
 	case *wire.Message_Standing:
 		m.joiner.hear(m.idOf(from.ID), body.Standing)
 	case *wire.Message_ClockProbe:
-		m.joiner.hearProbe(body.ClockProbe)
-		m.env.Send(from.ID, &wire.Message{Body: &wire.Message_Reading{Reading: m.reading(body.ClockProbe.Serial)}})
+		m.env.Send(from.ID, &wire.Message{Body: &wire.Message_Reading{Reading: m.answerProbe(body.ClockProbe)}})
 	case *wire.Message_Ping:
 		m.fitness.Hear(from.ID, body.Ping.Fitness)
 		m.env.Send(from.ID, body.Ping.Echo())
@@ -248,13 +249,6 @@ func (m *Monitor) waive() error {
 	// Another monitor may be the one that leads. It learns of the word from this one's readings.
 	m.proof.Vouch()
 	return nil
-}
-
-func (m *Monitor) reading(serial uint64) *wire.Reading {
-	return &wire.Reading{
-		Serial: serial, Monotonic: int64(m.env.Now()), WallTime: m.env.Wall().UnixNano(),
-		Proven: m.proof.Proven(), Vouched: m.proof.Vouched(),
-	}
 }
 
 // refuse tells the gateways that these bundles were not proposed.

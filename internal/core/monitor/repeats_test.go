@@ -24,11 +24,12 @@ type desk struct {
 	lastRound  uint64
 }
 
-func (*desk) Self() *node.Peer   { return &node.Peer{ID: "m1"} }
-func (*desk) Log() *slog.Logger  { return slog.New(slog.DiscardHandler) }
-func (*desk) Random([]byte)      {}
-func (*desk) Now() time.Duration { return 0 }
-func (*desk) Sign([]byte) []byte { return nil }
+func (*desk) Self() *node.Peer     { return &node.Peer{ID: "m1"} }
+func (*desk) Log() *slog.Logger    { return slog.New(slog.DiscardHandler) }
+func (*desk) Random([]byte)        {}
+func (*desk) Now() time.Duration   { return 0 }
+func (*desk) Slept() time.Duration { return 0 }
+func (*desk) Sign([]byte) []byte   { return nil }
 
 func (d *desk) Send(_ string, m *wire.Message) {
 	for _, delivery := range m.GetDeliveries().GetDeliveries() {

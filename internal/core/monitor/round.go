@@ -41,6 +41,7 @@ func (l *leader) flush() {
 		return
 	}
 	l.deliver()
+	l.noticeSleep()
 	for l.hasRoom() && l.clock.Ready() && !l.pacing() && !l.replica.handingOver() {
 		round := &wire.Round{LeaseTime: l.clock.LeaseTime(), Control: l.control.Decide(), Purge: l.purgeAgreed()}
 		if round.Control == nil && !round.Purge && l.gate.Next(l.backlogs()) == nil && !l.timers.Due(l.clock.Decidable()) && !l.roundDue {

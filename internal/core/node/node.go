@@ -108,6 +108,8 @@ type Env interface {
 	// Now is the monotonic clock, and Wall the time of day. Either may be wrong.
 	Now() time.Duration
 	Wall() time.Time
+	// Slept is how long the machine has been suspended in this life, which Now leaves out.
+	Slept() time.Duration
 	Random(p []byte)
 	Sign(message []byte) []byte
 	// Send queues a message, which must not be changed afterwards. If the link

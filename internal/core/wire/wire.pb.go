@@ -4736,7 +4736,9 @@ type ClockProbe struct {
 	// The leader's last round, once its log has passed the check against the executors; until then 0.
 	CheckedRound uint64 `protobuf:"varint,100,opt,name=checked_round,json=checkedRound,proto3" json:"checked_round,omitempty"`
 	// Executors have proved the leader's log stale.
-	Refuted       bool `protobuf:"varint,101,opt,name=refuted,proto3" json:"refuted,omitempty"`
+	Refuted bool `protobuf:"varint,101,opt,name=refuted,proto3" json:"refuted,omitempty"`
+	// The leader has read the clocks, and does not suspect that days have passed which the cell's time lacks.
+	OnTime        bool `protobuf:"varint,270,opt,name=on_time,json=onTime,proto3" json:"on_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4792,6 +4794,13 @@ func (x *ClockProbe) GetRefuted() bool {
 	return false
 }
 
+func (x *ClockProbe) GetOnTime() bool {
+	if x != nil {
+		return x.OnTime
+	}
+	return false
+}
+
 type Reading struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Serial    uint64                 `protobuf:"varint,1,opt,name=serial,proto3" json:"serial,omitempty"`
@@ -4800,7 +4809,9 @@ type Reading struct {
 	// Since it started, this monitor has caught up with a log that had passed the check.
 	Proven bool `protobuf:"varint,100,opt,name=proven,proto3" json:"proven,omitempty"`
 	// It has accepted an operator's `admit`, and no log has been checked since.
-	Vouched       bool `protobuf:"varint,270,opt,name=vouched,proto3" json:"vouched,omitempty"`
+	Vouched bool `protobuf:"varint,270,opt,name=vouched,proto3" json:"vouched,omitempty"`
+	// By its own count of elapsed time, it has heard a leader that was on time within the last day.
+	Witness       bool `protobuf:"varint,271,opt,name=witness,proto3" json:"witness,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4866,6 +4877,13 @@ func (x *Reading) GetProven() bool {
 func (x *Reading) GetVouched() bool {
 	if x != nil {
 		return x.Vouched
+	}
+	return false
+}
+
+func (x *Reading) GetWitness() bool {
+	if x != nil {
+		return x.Witness
 	}
 	return false
 }
@@ -6815,18 +6833,20 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x12\n" +
 	"\x04hash\x18\x03 \x01(\fR\x04hash\x12\x1c\n" +
-	"\tsignature\x18\x04 \x01(\fR\tsignature\"c\n" +
+	"\tsignature\x18\x04 \x01(\fR\tsignature\"}\n" +
 	"\n" +
 	"ClockProbe\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12#\n" +
 	"\rchecked_round\x18d \x01(\x04R\fcheckedRound\x12\x18\n" +
-	"\arefuted\x18e \x01(\bR\arefuted\"\x95\x01\n" +
+	"\arefuted\x18e \x01(\bR\arefuted\x12\x18\n" +
+	"\aon_time\x18\x8e\x02 \x01(\bR\x06onTime\"\xb0\x01\n" +
 	"\aReading\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x1c\n" +
 	"\tmonotonic\x18\x02 \x01(\x03R\tmonotonic\x12\x1b\n" +
 	"\twall_time\x18\x03 \x01(\x03R\bwallTime\x12\x16\n" +
 	"\x06proven\x18d \x01(\bR\x06proven\x12\x19\n" +
-	"\avouched\x18\x8e\x02 \x01(\bR\avouchedJ\x04\b\x04\x10\x05\"S\n" +
+	"\avouched\x18\x8e\x02 \x01(\bR\avouched\x12\x19\n" +
+	"\awitness\x18\x8f\x02 \x01(\bR\awitnessJ\x04\b\x04\x10\x05\"S\n" +
 	"\x04Ping\x12\x17\n" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\x122\n" +
 	"\afitness\x18\x02 \x01(\v2\x18.ledgerline.wire.FitnessR\afitness\"\x1f\n" +

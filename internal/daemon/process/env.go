@@ -12,6 +12,7 @@ import (
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
 	"ledgerline/internal/daemon/disk"
+	"ledgerline/internal/daemon/uptime"
 )
 
 // env is the real node.Env.
@@ -21,16 +22,19 @@ type env struct {
 	key    ed25519.PrivateKey
 	folder disk.FS
 	born   time.Time
+	// bornAt is the same moment by the clock that counts suspensions.
+	bornAt time.Duration
 }
 
 func newEnv(l *loop, life uint64, key ed25519.PrivateKey, folder disk.FS) node.Env {
-	return &env{loop: l, life: life, key: key, folder: folder, born: time.Now()}
+	return &env{loop: l, life: life, key: key, folder: folder, born: time.Now(), bornAt: uptime.Now()}
 }
 
 func (e *env) Self() *node.Peer                { return e.loop.mesh.Self() }
 func (e *env) Life() uint64                    { return e.life }
 func (e *env) Now() time.Duration              { return time.Since(e.born) }
 func (e *env) Wall() time.Time                 { return time.Now().Round(0) }
+func (e *env) Slept() time.Duration            { return uptime.Now() - e.bornAt - e.Now() }
 func (e *env) Random(p []byte)                 { rand.Read(p) }
 func (e *env) Sign(message []byte) []byte      { return ed25519.Sign(e.key, message) }
 func (e *env) Send(to string, m *wire.Message) { e.loop.send(to, m) }

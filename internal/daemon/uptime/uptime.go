@@ -1,3 +1,3 @@
-// Package uptime is the clock by which a holder vouches for a lease. Unlike
-// Go's monotonic clock, it runs on while the machine is suspended.
+// Package uptime is the clock by which a holder vouches for a lease, and a monitor
+// notices a suspension. Unlike Go's monotonic clock, it runs on while the machine is suspended.
 package uptime

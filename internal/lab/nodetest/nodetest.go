@@ -22,6 +22,8 @@ const segmentBytes = 512
 type Env struct {
 	// Clock is the monotonic clock, which the time of day follows.
 	Clock time.Duration
+	// Suspended moves Slept and Wall, and WallStep only Wall.
+	Suspended, WallStep time.Duration
 	// OnSend, unless nil, sees each message at the moment that it is sent.
 	OnSend func(Letter)
 
@@ -59,6 +61,7 @@ func begin(t testing.TB, self *node.Peer, life uint64, folder *simdisk.Disk) *En
 func (e *Env) AfterPowerCut() *Env {
 	next := begin(e.t, e.self, e.life+1, e.folder.Backup())
 	next.Clock = e.Clock
+	next.WallStep = e.WallStep + e.Suspended
 	return next
 }
 
@@ -113,8 +116,11 @@ func (e *Env) Now() time.Duration { return e.Clock }
 
 // Wall implements node.Env.
 func (e *Env) Wall() time.Time {
-	return time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC).Add(e.Clock)
+	return time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC).Add(e.Clock + e.Suspended + e.WallStep)
 }
+
+// Slept implements node.Env.
+func (e *Env) Slept() time.Duration { return e.Suspended }
 
 // Random implements node.Env.
 func (e *Env) Random(p []byte) { _, _ = e.random.Read(p) }

@@ -76,6 +76,8 @@ type Stamps struct {
 type Reading struct {
 	Monotonic time.Duration
 	Wall      int64
+	// Witness says that by this monitor's count of elapsed time, the cell's time was right less than a day ago.
+	Witness bool
 }
 
 // probe is where lease time stood when one was sent.
@@ -137,9 +139,21 @@ func (c *Clock) WithheldStep() time.Duration { return c.wall.withheld }
 // Jump is the stamp for a round that says how much of the withheld step was seen to happen while the cell ran.
 func (c *Clock) Jump() time.Duration { return c.wall.jump }
 
-// MayBeBehind reports whether the withheld step may be time for which the cell was
-// switched off. A period that began at this wall time would then be short by that step.
+// MayBeBehind reports whether a clock that is days ahead may show time for which the cell was
+// switched off or suspended. A period that began at this wall time would then be short by that step.
 func (c *Clock) MayBeBehind() bool { return c.wall.mayBeBehind }
+
+// Wake says that the leader has not run for long. The clocks must be read again, and a step that they
+// then show is not one that it saw happen. Answers to the probes that are open may be from before.
+func (c *Clock) Wake() {
+	c.read = false
+	c.wall.watching = false
+	c.wall.woke = true
+	for i := range c.sources {
+		c.sources[i].serial = c.serial
+		c.sources[i].fresh = false
+	}
+}
 
 // AcceptStep lets wall time take the step that is withheld now. A clock that
 // jumps much further meanwhile is not covered by it.
@@ -162,14 +176,14 @@ func (c *Clock) Read(monitor int, serial uint64, reading Reading) {
 // Tick follows the answers that have come, and returns the serial of a probe to send. Lease
 // time moves only if running is set. The round trip decides its pace, and never its safety.
 func (c *Clock) Tick(running bool, roundTrip time.Duration) (serial uint64) {
-	var walls []int64
+	var readings []Reading
 	for _, s := range c.sources {
 		if s.fresh {
-			walls = append(walls, s.Wall)
+			readings = append(readings, s.Reading)
 		}
 	}
-	if len(walls) >= 2 {
-		c.advance(running, walls)
+	if len(readings) >= 2 {
+		c.advance(running, readings)
 	}
 	sent := probe{proven: c.proven, ceiling: c.proven}
 	if running {
@@ -185,7 +199,7 @@ func (c *Clock) Tick(running bool, roundTrip time.Duration) (serial uint64) {
 }
 
 // advance moves proven time and wall time, when two monitors or more have newly answered.
-func (c *Clock) advance(running bool, walls []int64) {
+func (c *Clock) advance(running bool, readings []Reading) {
 	c.read = true
 	var tallies []time.Duration
 	for i := range c.sources {
@@ -198,7 +212,7 @@ func (c *Clock) advance(running bool, walls []int64) {
 	if running {
 		c.proven = max(c.proven, lowMedian(tallies))
 	}
-	followed := c.wall.advance(walls, max(c.proven-c.runsOnFrom, 0))
+	followed := c.wall.advance(readings, max(c.proven-c.runsOnFrom, 0))
 	c.runsOnFrom = max(c.runsOnFrom, c.proven)
 	if followed {
 		c.runsOnFrom = c.stamp

@@ -1,6 +1,7 @@
 package clock
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -32,15 +33,16 @@ type wall struct {
 	// watching is set once this leader has found the clocks where the last one left them, so that it sees
 	// any later step happen. Until then, mayBeBehind is set if it has found them days ahead, and somewhere else.
 	watching, mayBeBehind bool
+	// woke is set once this leader has slept. A witness may then have heard it only late.
+	woke bool
 }
 
 // advance follows two or more readings, and the step that lease time has just taken.
 // It reports whether it took a reading as it was.
-func (w *wall) advance(readings []int64, leaseStep time.Duration) (followed bool) {
-	slices.Sort(readings)
-	slices.Reverse(readings)
-	highest := readings[0]
-	second := readings[1]
+func (w *wall) advance(readings []Reading, leaseStep time.Duration) (followed bool) {
+	slices.SortStableFunc(readings, func(a, b Reading) int { return cmp.Compare(b.Wall, a.Wall) })
+	highest := readings[0].Wall
+	second := readings[1].Wall
 
 	longest := maxStep
 	switch {
@@ -56,7 +58,7 @@ func (w *wall) advance(readings []int64, leaseStep time.Duration) (followed bool
 	if step > longest {
 		w.withheld = step
 	}
-	w.explain(agreed(readings))
+	w.explain(agreed(readings), readings[0])
 	if w.withheld == 0 && step > 0 {
 		w.now = second
 		return true
@@ -69,9 +71,14 @@ func (w *wall) advance(readings []int64, leaseStep time.Duration) (followed bool
 
 // explain tells a jump of the clocks from a step that came while nobody watched.
 // Only clocks that agree end the doubt, since a bad one hides the step whenever a good one is silent.
-func (w *wall) explain(agreed bool) {
+// If the highest is a witness, no days have passed: either it is right about that, or it is the bad one.
+func (w *wall) explain(agreed bool, highest Reading) {
+	unseen := func(step time.Duration) bool {
+		return !w.watching && w.now != 0 && step > maxStep && (step-w.jump).Abs() > maxStep
+	}
+	witnessed := highest.Witness && !w.woke
 	switch {
-	case !w.watching && w.now != 0 && w.withheld != 0 && (w.withheld-w.jump).Abs() > maxStep:
+	case unseen(w.withheld), !agreed && !witnessed && unseen(since(w.now, highest.Wall)):
 		w.mayBeBehind = true
 	case agreed:
 		w.watching = true
@@ -82,9 +89,9 @@ func (w *wall) explain(agreed bool) {
 
 // agreed reports whether the second of some descending readings is near another.
 // If it is not, it may be a bad clock that only looks second because a good one is silent.
-func agreed(readings []int64) bool {
-	nearHigher := since(readings[1], readings[0]) < maxStep
-	nearLower := len(readings) > 2 && since(readings[2], readings[1]) < maxStep
+func agreed(readings []Reading) bool {
+	nearHigher := since(readings[1].Wall, readings[0].Wall) < maxStep
+	nearLower := len(readings) > 2 && since(readings[2].Wall, readings[1].Wall) < maxStep
 	return nearHigher || nearLower
 }
 
@@ -92,3 +99,20 @@ func agreed(readings []int64) bool {
 func since(from, to int64) time.Duration {
 	return max(time.Unix(0, to).Sub(time.Unix(0, from)), 0)
 }
+
+// Witness is one monitor's memory of when it last heard a leader whose wall time was not in doubt.
+// Its times are those that have elapsed in this life, suspensions included.
+type Witness struct {
+	heard   bool
+	heardAt time.Duration
+}
+
+// Hear takes what a leader's probe says of that.
+func (w *Witness) Hear(onTime bool, now time.Duration) {
+	if onTime {
+		*w = Witness{heard: true, heardAt: now}
+	}
+}
+
+// Vouches is what the monitor says in a Reading.
+func (w *Witness) Vouches(now time.Duration) bool { return w.heard && now-w.heardAt < maxStep }

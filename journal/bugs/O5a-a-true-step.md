@@ -1,0 +1,37 @@
+# O5a: writes were dated by the old time after a true step of the clocks
+
+## How it showed
+
+The monitors' machine was suspended for a weekend. The leader took the step for a jump of the clocks and served on, so a retention that began then was short by the step once it was accepted.
+By reading, the same held after a weekend switched off, if one monitor was away and the clock of another had stood still.
+
+## Cause
+
+Any step that a leader saw happen counted as false. And a step was suspected only if two clocks showed it.
+
+## Fix
+
+- A leader that has not run for a minute, by the clock that counts suspensions, proposes nothing until it has read the clocks again. A step that they show then is one that it did not see, so writes are refused until it is accepted.
+- A leader that has yet to find two clocks that agree also refuses writes if just one is over a day ahead. It does not if that very monitor has heard an undoubting leader within a day of its own elapsed time:
+  either that clock is good, and no days have passed, or it is the bad one. So one bad clock and a lost leader stop no write.
+
+Reads, renewals and keepalives are served throughout, and an alarm says what to do.
+
+## Cost
+
+Availability: with one monitor away, a machine that restarts with its clock over a day ahead stops writes, until that clock is set or the monitor returns. That is also what a weekend switched off looks like beside a clock that stood still.
+A probe and a reading have one more field each. A monitor of the last release sets neither, and so is no witness. The leader reads one more clock in each burst.
+
+## What remains: O5b
+
+A virtual machine that is paused with all its clocks, and then has the time of day set right, shows the monitors exactly what a false step does: the time of day leaps, and nothing else.
+`TestAStepOfMoreThanADayWaitsForAnOperator` demands that files are created, at the old time, while such a step is withheld. So the monitors cannot refuse the one and serve the other.
+They cannot refuse just the writes that begin a period either, since they do not read requests. That needs a rule: a round says that its time is in doubt, and a variant then refuses whatever would date a member of a vault or apply a default retention.
+
+Time switched off of under a day, beside a clock that stood still and an absent monitor, is not suspected either.
+
+## Test
+
+`monitor.TestAWriteAfterATrueStepOfTheClocksIsNotDatedDaysAgo`, `monitor.TestAWriteThatComesAsTheMachineWakesIsNotDatedDaysAgo` and `monitor.TestTwoClocksThatDisagreeAfterAPowerCutDateNoWrite`.
+`monitor.TestOneBadClockStopsNoWriteWhenTheLeaderIsLost` bounds the cost. No real machine was suspended.
+`monitor.TestAJumpThatTheCellSawStopsNoWriteButExcusesNoLaterStep` used to move the monotonic clock with its jump, which made it the same history as a suspension. It now moves only the time of day.
