@@ -179,6 +179,8 @@ func (r *replica) changeMembership() {
 	}
 	if change.Succeeded != rejoin.Nobody {
 		r.m.env.Log().Info("recording a move", "monitor", r.m.nameOf(change.Succeeded), "generation", change.Generations[change.Succeeded])
+	} else if change.Monitor == rejoin.Nobody {
+		r.m.env.Log().Info("withdrawing a demotion")
 	} else {
 		r.m.env.Log().Info("changing the membership", "step", encodeChange(change).Step, "monitor", r.m.nameOf(change.Monitor))
 	}

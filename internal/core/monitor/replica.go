@@ -90,7 +90,9 @@ func (r *replica) start(term rejoin.Term, vote rejoin.ID) {
 			HeartbeatTick: int(heartbeatTicks), ElectionTick: int(quorumTicks),
 			MaxSizePerMsg: 4 << 20, MaxInflightMsgs: 1024, MaxInflightBytes: 24 << 20,
 			CheckQuorum: true, PreVote: true, AsyncStorageWrites: true, DisableProposalForwarding: true,
-			Logger: &raft.DefaultLogger{Logger: slog.NewLogLogger(r.m.env.Log().Handler(), slog.LevelDebug)},
+			// A demotion is withdrawn while it is pending, and Raft applies no change of membership anyway.
+			DisableConfChangeValidation: true,
+			Logger:                      &raft.DefaultLogger{Logger: slog.NewLogLogger(r.m.env.Log().Handler(), slog.LevelDebug)},
 		})
 	}
 	if err != nil {

@@ -77,3 +77,21 @@ func TestThreeVoteSoonAfterTwoSeatsDisksSlowDownTogether(t *testing.T) {
 		c.runUntil(ends)
 	})
 }
+
+// A disk counts as hung after a second, and the demotion is proposed within that second.
+func TestADemotionThatCannotCommitShutsNobodyOut(t *testing.T) {
+	stage(t, func(c cast) { c.expectServiceAfterAReturn(1500 * time.Millisecond) })
+}
+
+func TestCheckpointsAreMadeThoughEveryMonitorsDiskIsSlow(t *testing.T) {
+	stage(t, func(c cast) {
+		const span = 10 * time.Second
+		c.set(fault.Setting{Kind: fault.SlowSyncs, Span: 250 * time.Millisecond}, span, c.sitesOf(node.Monitor)...)
+		c.expectService(2 * time.Second)
+		before := c.oracle.view.Certified
+		c.expectService(span - 2*time.Second)
+		if c.oracle.view.Certified == before {
+			c.violate(Serves, "writes were confirmed for 8 s, and no checkpoint was made")
+		}
+	})
+}

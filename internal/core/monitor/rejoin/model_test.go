@@ -35,6 +35,7 @@ var models = []model{
 	{"three-with-two-elections", false, 3, serving, budget{elections: 2, rollbacks: 1, backups: 1}},
 	{"three-demoting", false, 3, serving, budget{elections: 1, changes: 2, rollbacks: 1, backups: 1}},
 	{"three-promoting", false, 3, afterDemotion, budget{elections: 1, writes: 1, changes: 1, rollbacks: 1, backups: 1}},
+	{"three-withdrawing", false, 3, duringDemotion, budget{elections: 1, changes: 2, rollbacks: 1}},
 	{"three-new", false, 3, nil, budget{elections: 1, writes: 1, rollbacks: 1, backups: 1}},
 	{"three-admitting", false, 3, serving, budget{elections: 1, writes: 1, rollbacks: 2, admissions: 2}},
 	{"three-admitting-after-a-demotion", false, 3, afterDemotion, budget{elections: 1, rollbacks: 1, crashes: 1, admissions: 2}},
@@ -50,6 +51,9 @@ var models = []model{
 	{"deep-three-demoting-with-a-crash", true, 3, serving, budget{elections: 1, changes: 2, rollbacks: 1, crashes: 1, backups: 1}},
 	{"deep-three-demoting-and-promoting", true, 3, serving, budget{elections: 1, writes: 1, changes: 3, rollbacks: 1, backups: 1}},
 	{"deep-three-promoting", true, 3, afterDemotion, budget{elections: 1, writes: 1, changes: 1, rollbacks: 2, backups: 2}},
+	{"deep-three-withdrawing", true, 3, duringDemotion, budget{elections: 1, writes: 1, changes: 2, rollbacks: 1, backups: 1}},
+	{"deep-three-withdrawing-with-two-elections", true, 3, duringDemotion, budget{elections: 2, changes: 2, rollbacks: 1, backups: 1}},
+	{"deep-three-withdrawing-with-a-crash", true, 3, duringDemotion, budget{elections: 1, changes: 2, rollbacks: 1, crashes: 1, backups: 1}},
 	{"deep-three-new", true, 3, nil, budget{elections: 1, writes: 1, rollbacks: 1, crashes: 1, backups: 1}},
 	{"deep-three-admitting-after-a-demotion", true, 3, afterDemotion, budget{elections: 2, rollbacks: 1, crashes: 1, admissions: 2}},
 	{"deep-three-moving", true, 3, moving(3, serving), budget{elections: 2, changes: 1}},
@@ -81,6 +85,17 @@ func afterDemotion(c *cell, l *monitor) {
 		l.propose(membership, change)
 		c.replicateToAll(l)
 	}
+}
+
+// duringDemotion has the demotion on the disks of the two that count, and the leader not knowing that. So it can
+// be withdrawn behind the back of a follower that holds it, which may later lead and propose a marker.
+func duringDemotion(c *cell, l *monitor) {
+	serving(c, l)
+	demoted := l.id%3 + 1
+	change, _ := l.roster().Next(c.size, demoted, l.gate.Met())
+	l.propose(membership, change)
+	l.save()
+	c.replicate(l, c.monitors[demoted%3+1], l.log.length, false)
 }
 
 // moving begins as another model does, and then starts a successor beside a monitor.

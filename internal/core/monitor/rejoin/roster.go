@@ -28,6 +28,11 @@ type Change struct {
 // is committed. So both are committed by the two other monitors together, as is
 // everything between them. Every majority is still two of the same three monitors.
 //
+// Only the follower that counts can commit a demotion, and its disk may hang. So the leader that
+// proposed one may withdraw it while it is pending, by a promotion of Nobody, which holds at once.
+// That leader has proposed no marker. A later one whose log has the demotion without the withdrawal
+// needs this one's vote, and so has all that was committed with the demoted monitor's help.
+//
 // In the same way, a succession shuts the old copy out from the moment that it is in the
 // log, and lets the new one in only once it is committed. A majority keeps its size. So one
 // without either copy commits it, and no majority with the old copy can form afterwards.
@@ -52,12 +57,13 @@ func (r Roster) Lists(monitor ID, generation Generation) bool {
 }
 
 // Next returns the change that a leader should propose, when one peer or Nobody is absent and it
-// has met some generations. The leader must have committed an entry in its term.
+// has met some generations. The leader must have committed an entry in its term, so a pending change is its own.
 func (r Roster) Next(monitors int, absent ID, met Generations) (change Change, due bool) {
-	if r.Pending {
-		return Change{}, false
-	}
 	demoted := r.Demoted()
+	if r.Pending {
+		withdraws := r.Last.Step == Demotion && r.Last.Succeeded == Nobody && absent != demoted
+		return Change{Step: Promotion, Monitor: Nobody, Generations: r.Last.Generations}, withdraws
+	}
 	change = Change{Step: r.Last.Step, Monitor: demoted, Generations: r.Last.Generations}
 	for id, generation := range met {
 		// Beside another that is demoted, too few are left to commit a succession.

@@ -39,6 +39,7 @@ var weakenings = []struct{ name, file, rule, weaker, model, violation string }{
 	{"an operator's word outweighs a lost disk", "gate.go", "case g.KnowsOfLoss(own):", "case false:", "three-admitting", lost},
 	{"a promotion holds at once", "roster.go", "r.Last.Step == Promotion && !r.Pending", "r.Last.Step == Promotion", "three-promoting", lost},
 	{"a demotion holds once committed", "roster.go", "if r.Last.Step == Promotion && !r.Pending", "if r.Last.Step == Promotion && !r.Pending || r.Last.Step == Demotion && r.Pending", "deep-three-demoting", lost + "|" + twoLeaders},
+	{"a marker is withdrawn", "roster.go", "withdraws := r.Last.Step == Demotion", "withdraws := r.Last.Step != Promotion", "three-withdrawing", lost},
 	{"any copy counts", "gate.go", " && roster.Lists(peer, g.met[peer])", "", "three-moving", lost + "|" + twoLeaders},
 	{"any copy stands", "gate.go", "return roster.Lists(g.self, g.met[g.self])", "return true", "three-moving", lost + "|" + twoLeaders},
 	{"a succession holds at once", "roster.go", " && !(r.Pending && r.Last.Succeeded == monitor)", "", "deep-three-moving-with-two-elections", lost + "|" + twoLeaders},
