@@ -11,7 +11,7 @@
 
 **Test.** `sim.TestLeasesExpireThoughNoFasterMonitorCanLead` fails without the fix. `sim.TestLeasesExpireBesideALeadersSlowDisk` is the first case.
 
-**Still open.** The judge still stands still in those cases, so no checkpoint is made and, by reading, no late seat is replaced: `sim.TestCheckpointsAreMadeThoughEveryMonitorsDiskIsSlow` is expected to fail.
-The same exception could let it run. We did not try that, since a seat that shares the slow disk might then be ejected, and that needs runs under load.
+**The judge.** It stood still in those cases too, so no checkpoint was made and no late seat was replaced. It now runs whenever lease time does, which `sim.TestCheckpointsAreMadeThoughEveryMonitorsDiskIsSlow` demands.
+If a slow disk then hangs, up to a second more of that counts against a seat that shares it. That was tried in the simulator, and not under load on real processes.
 
 **Attacked.** A third reader read the later change. By reading, no lease ends before its TTL, since the tallies bound lease time whenever it runs.

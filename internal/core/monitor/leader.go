@@ -169,7 +169,7 @@ func (l *leader) link(peer *node.Peer, up bool) {
 func (l *leader) tick() {
 	l.ticks++
 	l.tickCheck()
-	if !l.stalled() && l.check.Passed() {
+	if (!l.stalled() || l.plods()) && l.check.Passed() {
 		l.control.Tick(l.duties, judge.Strain{Waits: l.gate.Waits(), Starved: l.gate.Starved()})
 	}
 	l.roundDue = l.roundDue || l.ticks-l.proposedAt >= l.idleGap()
