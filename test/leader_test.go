@@ -15,6 +15,7 @@ import (
 	"ledgerline/client"
 	"ledgerline/internal/fault"
 	"ledgerline/internal/lab/cell"
+	"ledgerline/internal/lab/drill"
 	"ledgerline/meta"
 )
 
@@ -395,4 +396,52 @@ func TestALeaseKeepsItsLengthWithMonitorsFarApart(t *testing.T) {
 	}
 	r.heal(delays...)
 	r.expectEjectedOnly()
+}
+
+// One follower's disk takes 0.85 s for a sync, which is just over the longest wait between two
+// campaigns. With the other follower gone the cell still serves (the control). It must also with the leader gone.
+func TestAnElectionEndsBesideOneSlowDisk(t *testing.T) {
+	t.Parallel()
+	for name, gone := range map[string]int{"control": 2, "leader": 0} {
+		t.Run(name, func(t *testing.T) {
+			r := startQuietCell(t, setup{})
+			monitors := r.monitors()
+			r.awaitEffect(r.inject(cell.On(fault.SlowSyncs, monitors[1].ID).By(850 * time.Millisecond)))
+			r.inject(cell.On(cell.Kill, monitors[gone].ID).Lasting(untilHealed))
+			time.Sleep(time.Second)
+			began := time.Now()
+			if _, err := createsWithin(r.client, 60*time.Second); err != nil {
+				t.Fatalf("for a minute every write failed, the last with %v\n%v", err, r.Status())
+			}
+			t.Logf("a write was confirmed after %v", time.Since(began))
+		})
+	}
+}
+
+// startQuietCell starts a whole cell, and takes the rig's load off it.
+func startQuietCell(t *testing.T, s setup) *rig {
+	s.load = drill.Load{Files: 50, Sessions: 2, OpsPerS: 20}
+	r := start(t, s)
+	r.awaitWhole()
+	r.abandon()
+	return r
+}
+
+// tryOnce sends one request, and waits no longer than a client would.
+func tryOnce(c *client.Client, request meta.Request) (*meta.Reply, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), 6*time.Second)
+	defer cancel()
+	return c.Do(ctx, &request)
+}
+
+// createsWithin creates files until one is confirmed or the time is up. It returns that file's
+// name, or else the last error.
+func createsWithin(c *client.Client, limit time.Duration) (path string, err error) {
+	for end := time.Now().Add(limit); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+		path = fmt.Sprint("o-", time.Now().UnixNano())
+		if _, err = tryOnce(c, meta.Request{Op: meta.OpCreate, Path: path}); err == nil {
+			return path, nil
+		}
+	}
+	return "", err
 }

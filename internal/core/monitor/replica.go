@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 	"google.golang.org/protobuf/proto"
 
+	"ledgerline/internal/core/monitor/fitness"
 	"ledgerline/internal/core/monitor/raftlog"
 	"ledgerline/internal/core/monitor/rejoin"
 	"ledgerline/internal/core/node"
@@ -24,6 +25,10 @@ const (
 	silenceTicks = 4 * node.Tenth
 	// quorumTicks is how long a leader stays without hearing a follower.
 	quorumTicks = 6 * node.Tenth
+	// An election takes under electionSyncs: the pre-vote and the vote each wait for the sync under way, and for their own.
+	// Each is allowed maxSyncTicks at most, or a disk that has hung and recovered would put it off for as long again.
+	electionSyncs = 5
+	maxSyncTicks  = 2 * node.Second
 	// shrinkTicks is the time between the steps in which the log's surplus files go.
 	shrinkTicks = node.Tenth / 2
 )
@@ -262,7 +267,7 @@ func (r *replica) tick() {
 		return
 	}
 	if r.silence++; r.silence == silenceTicks {
-		r.campaignAt = max(r.campaignAt, r.silence+r.precedence())
+		r.campaignAt = max(r.campaignAt, r.silence+r.precedence()+r.deference())
 		_ = r.raft.ForgetLeader() // now its peer's pre-vote may be granted
 	}
 	if r.silence > silenceTicks && r.silence >= r.campaignAt && r.m.joiner.gate.MayStand(r.folder.Last) && r.m.joiner.gate.Listed(r.roster()) {
@@ -285,9 +290,28 @@ func (r *replica) precedence() node.Ticks {
 
 func (r *replica) jitter() node.Ticks { return 1 + node.Ticks(node.Draw(r.m.env)%uint64(node.Tenth/2)) }
 
-// backoff allows for an election's two round trips. It grows, so that one can finish on slow disks too.
+// backoff allows for an election's two round trips and its syncs. It grows, since a disk may be slower than is known.
 func (r *replica) backoff() node.Ticks {
-	return 2*r.m.fitness.Distance().Majority + (node.Tenth/2+r.jitter())*node.Ticks(min(max(r.campaigns-1, 1), 8))
+	return 2*r.m.fitness.Distance().Majority + r.syncAllowance() + (node.Tenth/2+r.jitter())*node.Ticks(min(max(r.campaigns-1, 1), 8))
+}
+
+// syncAllowance is the time that slow disks add to an election. Two campaigns that begin within a sync
+// of each other split the votes, so the jitter grows with the syncs.
+func (r *replica) syncAllowance() node.Ticks {
+	sync := min(r.m.fitness.MajorityDiskWait(), maxSyncTicks)
+	if sync < fitness.SlowTicks {
+		return 0
+	}
+	jitter := node.Ticks(node.Draw(r.m.env) % uint64(3*sync))
+	return electionSyncs*sync + jitter + r.deference()
+}
+
+// deference is how long a monitor whose disk is slow leaves a faster one to ask for its vote.
+func (r *replica) deference() node.Ticks {
+	if !r.m.fitness.PeerIsFaster() {
+		return 0
+	}
+	return 3 * min(r.diskWait(), maxSyncTicks)
 }
 
 // run does all that Raft has ready.

@@ -95,3 +95,16 @@ func TestCheckpointsAreMadeThoughEveryMonitorsDiskIsSlow(t *testing.T) {
 		}
 	})
 }
+
+func TestALeaderIsElectedBesideOneSlowDisk(t *testing.T) {
+	stage(t, func(c cast) {
+		const span = 30 * time.Second
+		ends := c.now + span
+		c.set(fault.Setting{Kind: fault.SlowSyncs, Span: 850 * time.Millisecond}, span, c.forgetful)
+		c.runUntil(c.now + 2*time.Second)
+		c.part(ends-c.now, []*site{c.leader}, without(c.sites, c.leader))
+		c.runUntil(c.now + time.Second)
+		c.expectService(20 * time.Second)
+		c.runUntil(ends)
+	})
+}

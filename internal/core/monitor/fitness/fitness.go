@@ -252,6 +252,28 @@ func (t *Table) DiskHangs(id string) bool {
 	return node.Ticks(t.of(id).report.GetDiskWait()) >= hungTicks
 }
 
+// MajorityDiskWait is the wait of the slowest disk in the fastest majority that has reported, or 0 if none has.
+func (t *Table) MajorityDiskWait() node.Ticks {
+	var waits []node.Ticks
+	for _, m := range t.monitors {
+		if m.report != nil {
+			waits = append(waits, node.Ticks(m.report.DiskWait))
+		}
+	}
+	if 2*len(waits) <= len(t.monitors) {
+		return 0
+	}
+	slices.Sort(waits)
+	return waits[len(t.monitors)/2]
+}
+
+// PeerIsFaster reports whether this monitor's disk is slow beside that of some other.
+func (t *Table) PeerIsFaster() bool {
+	own := t.of(t.self).report.GetDiskWait()
+	faster := func(m monitor) bool { return m.report != nil && slowFactor*m.report.DiskWait < own }
+	return node.Ticks(own) >= SlowTicks && slices.ContainsFunc(t.monitors, faster)
+}
+
 // SomeDiskIsSlow reports whether any monitor says that its disk is slow, whatever the others' are.
 func (t *Table) SomeDiskIsSlow() bool {
 	return slices.ContainsFunc(t.monitors, func(m monitor) bool { return node.Ticks(m.report.GetDiskWait()) >= SlowTicks })
