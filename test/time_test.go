@@ -127,3 +127,29 @@ func TestACellThatWasOffForDaysDatesNothingByItsOldTime(t *testing.T) {
 		t.Errorf("once the step of %v was accepted, the cell was %v ahead", step, ahead)
 	}
 }
+
+// docs/PROMISES.md: "One bad clock can neither stop wall time nor push it ahead", and "Leases and sessions do expire."
+// One follower is away, and the clock of the other stands still.
+func TestOneStoppedClockOfTwoStopsNoTime(t *testing.T) { expectTimeToPassBesideAClock(t, 0) }
+
+func expectTimeToPassBesideAClock(t *testing.T, rate float64) {
+	const wait = 10 * time.Second
+	r := start(t, setup{})
+	defer r.abandon()
+	followers := r.awaitWhole().With("follower")
+	r.inject(cell.On(cell.Kill, followers[0].ID).Lasting(untilHealed))
+	r.serve()
+	slow := cell.On(fault.ClockRate, followers[1].ID)
+	slow.Rate = rate
+	r.inject(slow)
+	time.Sleep(time.Second)
+	session := r.do(meta.Request{Op: meta.OpOpenSession, TTL: 1000}).Session
+	first := r.cellTime()
+	time.Sleep(wait)
+	if passed := r.cellTime().Sub(first); passed < wait/2 {
+		t.Errorf("in %v, the cell's wall time moved by %v", wait, passed)
+	}
+	if _, err := r.client.Do(r.patiently(), &meta.Request{Op: meta.OpKeepAlive, Session: session}); err == nil {
+		t.Errorf("a session of 1 s is still alive after %v, in a cell that answers; the status: %v", wait, r.Status())
+	}
+}

@@ -11,8 +11,12 @@ import (
 	"ledgerline/internal/core/wire"
 )
 
-// sleepLimit is how long a leader may not have run before it no longer knows the time of day.
-const sleepLimit = time.Minute
+const (
+	// sleepLimit is how long a leader may not have run before it no longer knows the time of day.
+	sleepLimit = time.Minute
+	// discordLimit is how far apart the only two clocks may be before an operator is told.
+	discordLimit = 5 * time.Second
+)
 
 // elapsed is the length of this life, with any time for which the machine was suspended.
 func (m *Monitor) elapsed() time.Duration { return m.env.Now() + m.env.Slept() }
@@ -77,6 +81,8 @@ func (l *leader) clockAlarms() (alarms []string) {
 	switch step := l.clock.WithheldStep(); {
 	case step == 0 && l.clock.MayBeBehind():
 		alarms = append(alarms, "one monitor's clock is days ahead of the cell's time, and no third clock says whether it is right: set the wrong one, or bring back the absent monitor")
+	case step == 0 && l.clock.Discord() > discordLimit:
+		alarms = append(alarms, "only two monitors' clocks answer, and they disagree. If one runs slow, so does the cell's time, and leases last too long: mend it, or bring back the absent monitor")
 	case step == 0:
 	case l.state.WallTime == 0:
 		alarms = append(alarms, "no two monitors' clocks agree within a day, so this new cell does not know the time: set them")

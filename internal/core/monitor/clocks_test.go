@@ -191,3 +191,18 @@ func TestOneBadClockStopsNoWriteWhenTheLeaderIsLost(t *testing.T) {
 		}
 	}
 }
+
+func TestTheOnlyTwoClocksRaiseAnAlarmIfTheyDisagree(t *testing.T) {
+	c := newCell(t)
+	alarmed := func() bool { return strings.Contains(strings.Join(c.view.Alarms, ""), "they disagree") }
+	c.monitor(c.view.Leader).env.WallStep -= time.Minute
+	c.run(node.Second)
+	if alarmed() {
+		t.Error("there is an alarm while three clocks answer")
+	}
+	c.cutOff = c.layout.Monitors[slices.IndexFunc(c.layout.Monitors, func(id string) bool { return id != c.view.Leader })]
+	c.run(2 * node.Second)
+	if !alarmed() {
+		t.Errorf("the alarms are %q", c.view.Alarms)
+	}
+}

@@ -16,6 +16,8 @@
 // afterwards, or by being raised to an earlier proven time. And proven time
 // is no more than some good clock's tally. It therefore passes that stamp no
 // faster than real time does. In a stall, time beyond the stamp is lost for good.
+//
+// A clock that is seen to stand still has no tally. It is the bad one, so one that is left alone is good.
 package clock
 
 import (
@@ -40,6 +42,9 @@ const (
 
 	// openProbes is how many of the latest probes may still be answered.
 	openProbes = 256
+	// stillTrips is how many round trips, one after another, a clock must read the same to have stopped.
+	// They take far longer than the coarsest clock's step, however fast the leader's runs.
+	stillTrips = 200
 )
 
 // Clock is one leader's time. It is a state machine without I/O.
@@ -96,7 +101,12 @@ type source struct {
 	tally   time.Duration
 	// answered is set by the first reading, and fresh by each until it has been used.
 	answered, fresh bool
+	// still counts the round trips for which its reading has not changed. The next is that of a probe after stillAt.
+	still   int
+	stillAt uint64
 }
+
+func (s *source) stopped() bool { return s.still >= stillTrips }
 
 // New resumes from the stamps of the last committed round. The nonce must be
 // random, so that no answer to an earlier leader's probe fits one of this leader's.
@@ -170,7 +180,17 @@ func (c *Clock) Read(monitor int, serial uint64, reading Reading) {
 	asked := c.probes[serial%openProbes]
 	elapsed := min(max(reading.Monotonic-s.Monotonic, 0), maxLead)
 	tally := min(s.tally+elapsed, s.ceiling)
-	*s = source{Reading: reading, serial: serial, ceiling: asked.ceiling, tally: max(tally, asked.proven), answered: true, fresh: true}
+	next := source{Reading: reading, serial: serial, ceiling: asked.ceiling, tally: max(tally, asked.proven), answered: true, fresh: true}
+	next.stillAt = c.serial
+	switch {
+	case reading.Monotonic != s.Monotonic:
+	case serial > s.stillAt:
+		next.still = min(s.still+1, stillTrips)
+	default:
+		next.still = s.still
+		next.stillAt = s.stillAt
+	}
+	*s = next
 }
 
 // Tick follows the answers that have come, and returns the serial of a probe to send. Lease
@@ -204,12 +224,12 @@ func (c *Clock) advance(running bool, readings []Reading) {
 	var tallies []time.Duration
 	for i := range c.sources {
 		s := &c.sources[i]
-		if s.fresh || s.answered && c.serial-s.serial < openProbes {
+		if (s.fresh || c.hears(s)) && !s.stopped() {
 			tallies = append(tallies, s.tally)
 		}
 		s.fresh = false
 	}
-	if running {
+	if running && len(tallies) > 0 {
 		c.proven = max(c.proven, lowMedian(tallies))
 	}
 	followed := c.wall.advance(readings, max(c.proven-c.runsOnFrom, 0))
@@ -217,6 +237,22 @@ func (c *Clock) advance(running bool, readings []Reading) {
 	if followed {
 		c.runsOnFrom = c.stamp
 	}
+}
+
+func (c *Clock) hears(s *source) bool { return s.answered && c.serial-s.serial < openProbes }
+
+// Discord returns how far apart the times of day are if just two clocks answer, and otherwise 0.
+func (c *Clock) Discord() time.Duration {
+	var walls []int64
+	for i := range c.sources {
+		if c.hears(&c.sources[i]) {
+			walls = append(walls, c.sources[i].Wall)
+		}
+	}
+	if len(walls) != 2 {
+		return 0
+	}
+	return since(slices.Min(walls), slices.Max(walls))
 }
 
 func lowMedian(values []time.Duration) time.Duration {

@@ -158,3 +158,32 @@ func TestLeaseTimeStandsStillWhileNobodyCanRenew(t *testing.T) {
 		t.Errorf("lease time moved by %v", w.lease())
 	}
 }
+
+func TestTimeKeepsPaceBesideAStoppedClockWithAMonitorDown(t *testing.T) {
+	for bad := range 2 {
+		w := newWorld(3, bad, func(time.Duration, *rand.Rand) time.Duration { return 0 }, 1)
+		for w.now < time.Minute {
+			w.pass(beat{length: tick, readAt: [mostMonitors]time.Duration{0, 0, -1}})
+		}
+		lag := w.now - w.lease()
+		wallLag := w.now - time.Duration(w.clock.wall.now-epoch)
+		if lag > 2*time.Second || wallLag > 2*time.Second || wallLag < 0 {
+			t.Errorf("clock %d stopped: in a minute lease time fell %v behind, and wall time %v", bad, lag, wallLag)
+		}
+	}
+}
+
+// A follower that was paused answers many probes in one step of its clock. Beside it, a racing leader must not count alone.
+func TestAClockThatAnswersManyProbesAtOnceHasNotStopped(t *testing.T) {
+	c := New(3, 0, Stamps{WallTime: epoch})
+	var serials []uint64
+	for range openProbes - 1 {
+		serials = append(serials, c.Tick(true, 0))
+	}
+	for _, serial := range serials {
+		c.Read(1, serial, Reading{Monotonic: time.Second, Wall: epoch})
+	}
+	if c.sources[1].stopped() {
+		t.Error("it counts as stopped")
+	}
+}
