@@ -245,6 +245,7 @@ func gatherCommand() *cobra.Command {
 		}
 		return o.withCell(*cell, func(machine recovery.Machine) error {
 			gathered := recovery.Gather(machine)
+			gathered.At = time.Now()
 			err := gathered.Write(args[0])
 			if err != nil {
 				return err

@@ -47,6 +47,6 @@ A feed's cursors are not among these numbers: its readers must still forget thei
 - **A test had been loosened, and is restored.** The leap took the trusted copy's head start, so a rival could win its seat, and `TestRecoverFromOneStandbyOnTheOperatorsWord` was changed to allow that. It then no longer showed that this copy's votes match.
   Now a vacant seat is kept for the trusted copy, which may delay a rival by 5 s. Two transcripts in `control/testdata/operator.txt` show both.
 - **Open:** a feed's cursor from after the backup skips events in silence (`TestACursorFromBeforeAnImportSkipsNoEvent`). By reading, a recovery that lost rounds has the same fault.
-  A cluster that has leapt before draws numbers again if the importer's clock is slow (`TestASlowClockDrawsNoNumberAgain`). The old leap stood a day of that, and failed in other ways.
+  A cluster that has leapt before draws numbers again if the importer's clock is slow ([K30b](K30b-a-slow-clock.md)). The old leap stood a day of that, and failed in other ways.
 
 A third reader read the later change to `lost_below`, and by reading found nothing.

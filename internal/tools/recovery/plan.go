@@ -33,6 +33,8 @@ type Plan struct {
 	// folders is all that were gathered. Those that count are among executors or monitors.
 	folders, executors, monitors []*Folder
 	unheardMachines              []string
+	// stoppedAt is a time that two machines' clocks had reached when they were gathered, or zero.
+	stoppedAt time.Time
 	// restored holds, by executor, the folder that the operator has chosen for it.
 	restored map[string]*Folder
 
@@ -56,6 +58,7 @@ func Decide(cell *cluster.Cell, trust pki.Trust, gathered []*Gathered, choices C
 	if err != nil {
 		return nil, err
 	}
+	p.stoppedAt = secondLatest(gathered)
 	p.prover = newProver(trust, cell.Name, p.executors, choices.Trust)
 	certificates := provenCertificates(p.executors, p.prover)
 	p.fork = findFork(certificates)
@@ -70,6 +73,15 @@ func Decide(cell *cluster.Cell, trust pki.Trust, gathered []*Gathered, choices C
 	p.takeRevocations()
 	p.findSeats()
 	return p, nil
+}
+
+// secondLatest returns a time that no single clock can have pushed ahead.
+func secondLatest(gathered []*Gathered) time.Time {
+	if len(gathered) < 2 {
+		return time.Time{}
+	}
+	latestFirst := slices.SortedFunc(slices.Values(gathered), func(a, b *Gathered) int { return b.At.Compare(a.At) })
+	return latestFirst[1].At
 }
 
 func (p *Plan) traceHistory(certificates []held[*wire.Certificate]) {
@@ -368,7 +380,8 @@ func (p *Plan) Log(now time.Time) (*Log, error) {
 	if kept == nil {
 		kept = p.firstState().State
 	}
-	recoveredAt := max(uint64(max(now.UnixMilli(), 0)), kept.RecoveredAt+1)
+	// Numbers leap to this time, so a slow clock here would have some drawn again.
+	recoveredAt := max(uint64(max(now.UnixMilli(), p.stoppedAt.UnixMilli(), 0)), kept.RecoveredAt+1)
 	for _, f := range p.monitors {
 		recoveredAt = max(recoveredAt, f.RecoveredAt+1)
 	}

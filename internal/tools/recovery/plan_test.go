@@ -327,3 +327,20 @@ func TestOnlyTrueSignaturesEnterTheNewLog(t *testing.T) {
 		t.Errorf("the log has a signature of %d bytes", len(recovered.Checkpoint(1).Signature))
 	}
 }
+
+// One machine's clock is a year ahead, and that of the machine which decides is an hour slow.
+func TestARecoveryIsDatedNoEarlierThanTwoMachinesClocks(t *testing.T) {
+	p := newPast(t).runTo(3)
+	now := time.Now()
+	var gathered []*Gathered
+	for i, at := range []time.Time{now, now.AddDate(1, 0, 0), now} {
+		gathered = append(gathered, &Gathered{Origin: p.machine("").origin(), Machine: string(rune('a' + i)), At: at})
+	}
+	folders := []*Folder{p.folder("e1", 0, 3), p.folder("e2", 0, 3), p.folder("e3", 0, 3)}
+	gathered[0].Folders = slices.Concat(folders, p.standbys(folders))
+	plan := must(Decide(p.cell, p.authority.Trust(), gathered, Choices{AcceptLoss: true}))
+	recoveredAt := must(must(plan.Log(now.Add(-time.Hour))).RecoveredAt())
+	if got := time.UnixMilli(int64(recoveredAt)); now.Sub(got).Abs() > time.Second {
+		t.Errorf("the recovery at %v is dated %v", now, got)
+	}
+}
