@@ -37,7 +37,7 @@ waited for another `admit`. The first word says more than the second, so it now 
 `monitor.TestAnAdmissionAlsoCountsForAMonitorThatDidNotNeedIt`). `admit_after` still does not count.
 
 The first case that remains has a test with the build tag `known`, `sim.TestTwoRolledBackMachinesGiveNoStaleAnswerWhileTheThirdIsAway`. Two machines go back to a moment at which the third was demoted,
-and the third is away. They hold the very bytes of a power cut at that moment, after which the cell must serve with no operator, so no rule can refuse the one and serve the other.
+and the third is away. They hold the very bytes of a power cut at that moment, after which the cell must serve with no operator, so no rule can refuse the one and serve the other ([the argument, and an attempt](K29-what-a-power-cut-looks-like.md)).
 A machine whose memory goes back too is the same case.
 The executor that forgets a contradiction is K29b. `checkpoint.TestAStoreThatContradictedTheLogIsNotGivenUpAfterARestart`, with the same tag, shows that it then says it is stranded, for which the monitors condemn a store.
 

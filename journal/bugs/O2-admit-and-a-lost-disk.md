@@ -53,4 +53,4 @@ A new cell that lacks a machine speaks of a lost disk, though, where it only has
 [O2a](O2a-a-log-from-before-a-recovery.md) has been fixed since. One case is open, with a test that has the build tag `known`.
 
 - O2b, `sim.TestAnAdmissionAfterAnUnnoticedRollbackLosesNoWrite`. C is cut off, A and B confirm writes, the power fails, A stays away and B's machine is rolled back to the moment of the cut.
-  B and C then hold the very bytes that a power cut at that moment would have left. No rule can tell the two apart, so any that lets `admit` serve after the one loses writes after the other.
+  B and C then hold the very bytes that a power cut at that moment would have left. No rule can tell the two apart, so any that lets `admit` serve after the one loses writes after the other ([the argument](K29-what-a-power-cut-looks-like.md)).
