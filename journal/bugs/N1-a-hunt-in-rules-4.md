@@ -1,6 +1,6 @@
 # N1 to N6 and K23: what a fresh reader found in the rules 4
 
-All are open. Each has a test in `test/known/issues.txt`, which was seen to fail: N6's on the clock alone, and the others on real processes.
+N6 has been fixed, and the others are open. Each has a test, which was seen to fail: N6's on the clock alone, and the others on real processes.
 
 | ID | How it showed | Cause | What a fix needs |
 |---|---|---|---|
