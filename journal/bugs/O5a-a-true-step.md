@@ -11,7 +11,9 @@ Any step that a leader saw happen counted as false. And a step was suspected onl
 
 ## Fix
 
-- A leader that has not run for a minute, by the clock that counts suspensions, proposes nothing until it has read the clocks again. A step that they show then is one that it did not see, so writes are refused until it is accepted.
+This is only a part.
+
+- A leader whose kernel says that it was suspended for over a minute proposes nothing until it has read the clocks again. A step that they show then is one that it did not see, so writes are refused until it is accepted.
 - A leader that has yet to find two clocks that agree also refuses writes if just one is over a day ahead. It does not if that very monitor has heard an undoubting leader within a day of its own elapsed time:
   either that clock is good, and no days have passed, or it is the bad one. So one bad clock and a lost leader stop no write.
 
@@ -22,16 +24,16 @@ Reads, renewals and keepalives are served throughout, and an alarm says what to 
 Availability: with one monitor away, a machine that restarts with its clock over a day ahead stops writes, until that clock is set or the monitor returns. That is also what a weekend switched off looks like beside a clock that stood still.
 A probe and a reading have one more field each. A monitor of the last release sets neither, and so is no witness. The leader reads one more clock in each burst.
 
-## What remains: O5b
+## What remains
 
-A virtual machine that is paused with all its clocks, and then has the time of day set right, shows the monitors exactly what a false step does: the time of day leaps, and nothing else.
+A virtual machine that is paused from outside, or a clock that is set right, shows the monitors exactly what a false step does: the time of day leaps, with or without the monotonic clock.
 `TestAStepOfMoreThanADayWaitsForAnOperator` demands that files are created, at the old time, while such a step is withheld. So the monitors cannot refuse the one and serve the other.
+We tried taking a leap of the monotonic clock for time that had passed. `monitor.TestAWriteAfterATrueStepOfTheClocksIsNotDatedDaysAgo` then passed, and that test failed, so the first is still expected to fail.
 They cannot refuse just the writes that begin a period either, since they do not read requests. That needs a rule: a round says that its time is in doubt, and a variant then refuses whatever would date a member of a vault or apply a default retention.
 
 Time switched off of under a day, beside a clock that stood still and an absent monitor, is not suspected either.
 
 ## Test
 
-`monitor.TestAWriteAfterATrueStepOfTheClocksIsNotDatedDaysAgo`, `monitor.TestAWriteThatComesAsTheMachineWakesIsNotDatedDaysAgo` and `monitor.TestTwoClocksThatDisagreeAfterAPowerCutDateNoWrite`.
+`monitor.TestAWriteAfterASuspensionIsNotDatedDaysAgo`, `monitor.TestAWriteThatComesAsTheMachineWakesIsNotDatedDaysAgo` and `monitor.TestTwoClocksThatDisagreeAfterAPowerCutDateNoWrite`.
 `monitor.TestOneBadClockStopsNoWriteWhenTheLeaderIsLost` bounds the cost. No real machine was suspended.
-`monitor.TestAJumpThatTheCellSawStopsNoWriteButExcusesNoLaterStep` used to move the monotonic clock with its jump, which made it the same history as a suspension. It now moves only the time of day.

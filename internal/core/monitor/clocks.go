@@ -12,19 +12,16 @@ import (
 )
 
 const (
-	// sleepLimit is how long a leader may not have run before it no longer knows the time of day.
+	// sleepLimit is how long a leader may be suspended before it no longer knows the time of day.
 	sleepLimit = time.Minute
 	// discordLimit is how far apart the only two clocks may be before an operator is told.
 	discordLimit = 5 * time.Second
 )
 
-// elapsed is the length of this life, with any time for which the machine was suspended.
-func (m *Monitor) elapsed() time.Duration { return m.env.Now() + m.env.Slept() }
-
 // answerProbe follows a leader's probe, which may be this monitor's own.
 func (m *Monitor) answerProbe(probe *wire.ClockProbe) *wire.Reading {
 	m.joiner.hearProbe(probe)
-	elapsed := m.elapsed()
+	elapsed := m.env.Now() + m.env.Slept()
 	m.witness.Hear(probe.OnTime, elapsed)
 	return &wire.Reading{
 		Serial: probe.Serial, Monotonic: int64(m.env.Now()), WallTime: m.env.Wall().UnixNano(),
@@ -38,13 +35,14 @@ func (l *leader) readClock(monitor int, reading *wire.Reading) {
 	})
 }
 
-// noticeSleep must come before the clock is used. A step of the clocks across a suspension is time that has truly passed.
+// noticeSleep must come before the clock is used. A step of the clocks across a suspension is time that
+// has truly passed. A leap of the monotonic clock shows no such thing, since a bad clock leaps too.
 func (l *leader) noticeSleep() {
-	now := l.elapsed()
-	if now-l.awakeAt > sleepLimit {
+	slept := l.env.Slept()
+	if slept-l.slept > sleepLimit {
 		l.clock.Wake()
 	}
-	l.awakeAt = now
+	l.slept = slept
 }
 
 // probeClocks advances lease time by the last readings, and asks for the next.

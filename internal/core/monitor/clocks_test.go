@@ -18,13 +18,6 @@ func (c *cell) stepClocks(step time.Duration) {
 	}
 }
 
-// setClocks changes the time of day, and no time passes.
-func (c *cell) setClocks(step time.Duration) {
-	for _, m := range c.monitors {
-		m.env.WallStep += step
-	}
-}
-
 // orders reports whether the cell puts a bundle in a round. It must otherwise refuse it.
 func (c *cell) orders(bundle *wire.Bundle) bool {
 	c.t.Helper()
@@ -84,7 +77,7 @@ func TestAWriteThatComesBeforeTheClocksAreReadIsNotDatedDaysAgo(t *testing.T) {
 
 func TestAJumpThatTheCellSawStopsNoWriteButExcusesNoLaterStep(t *testing.T) {
 	c := newCell(t)
-	c.setClocks(10 * weekend)
+	c.stepClocks(10 * weekend)
 	c.run(node.Second)
 	c.cutPower()
 	if !c.orders(&wire.Bundle{Id: 1}) || c.saysThatWritesAreRefused() {
@@ -120,9 +113,11 @@ func TestLeaseTimeStandsStillWhileNoGatewayIsHeard(t *testing.T) {
 }
 
 // The machine is suspended for a weekend. A retention for a period begins at the time of its round.
-func TestAWriteAfterATrueStepOfTheClocksIsNotDatedDaysAgo(t *testing.T) {
+func TestAWriteAfterASuspensionIsNotDatedDaysAgo(t *testing.T) {
 	c := newCell(t)
-	c.stepClocks(weekend)
+	for _, m := range c.monitors {
+		m.env.Suspended += weekend
+	}
 	c.run(node.Second)
 	c.expectNoWriteDatedDaysAgo()
 }

@@ -8,10 +8,10 @@ import (
 	"ledgerline/internal/core/node"
 )
 
-// Virtual machines are paused for a weekend with all their clocks, and the time of day is then set right.
-func TestAWriteAfterATrueStepThatNoClockCountedIsNotDatedDaysAgo(t *testing.T) {
+// Virtual machines are paused for a weekend, which their kernels do not count as a suspension.
+func TestAWriteAfterATrueStepOfTheClocksIsNotDatedDaysAgo(t *testing.T) {
 	c := newCell(t)
-	c.setClocks(weekend)
+	c.stepClocks(weekend)
 	c.run(node.Second)
 	c.expectNoWriteDatedDaysAgo()
 }

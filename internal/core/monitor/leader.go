@@ -53,8 +53,8 @@ type leader struct {
 	closedAt time.Duration
 	// The last round was committed at committedAt, commitTook after its proposal.
 	committedAt, commitTook node.Ticks
-	// awakeAt is when this leader last ran, by Monitor.elapsed.
-	awakeAt time.Duration
+	// slept is what the Env said of that when this leader last ran.
+	slept time.Duration
 	// wait is how long rounds have lately taken from their proposal to a majority.
 	wait time.Duration
 	// roundDue asks for a round, even an empty one.
@@ -90,7 +90,7 @@ type decisions struct {
 
 func newLeader(m *Monitor) *leader {
 	l := &leader{
-		Monitor: m, term: m.applied.Term, awakeAt: m.elapsed(),
+		Monitor: m, term: m.applied.Term, slept: m.env.Slept(),
 		clock: clock.New(len(m.cell.Monitors), node.Draw(m.env), clock.Stamps{
 			LeaseMillis: m.state.LeaseTime, UnprovenMillis: m.state.UnprovenMs, WallTime: m.state.WallTime,
 			Jump: time.Duration(m.state.ClockJump),

@@ -153,7 +153,7 @@ func (c *Clock) Jump() time.Duration { return c.wall.jump }
 // switched off or suspended. A period that began at this wall time would then be short by that step.
 func (c *Clock) MayBeBehind() bool { return c.wall.mayBeBehind }
 
-// Wake says that the leader has not run for long. The clocks must be read again, and a step that they
+// Wake says that the leader has been suspended. The clocks must be read again, and a step that they
 // then show is not one that it saw happen. Answers to the probes that are open may be from before.
 func (c *Clock) Wake() {
 	c.read = false
