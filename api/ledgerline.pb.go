@@ -433,7 +433,12 @@ func (x *ExecutorRequest) GetDistrust() bool {
 type RevokeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The certificate's serial number, in hexadecimal.
-	Serial        string `protobuf:"bytes,1,opt,name=serial,proto3" json:"serial,omitempty"`
+	Serial string `protobuf:"bytes,1,opt,name=serial,proto3" json:"serial,omitempty"`
+	// In place of a serial: bar every certificate of this name that was issued up to issued_by, in nanoseconds since 1970.
+	Name     string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	IssuedBy int64  `protobuf:"varint,3,opt,name=issued_by,json=issuedBy,proto3" json:"issued_by,omitempty"`
+	// Unless 0: all that is barred has expired by this time, in seconds since 1970, so the cell may then forget it.
+	Expires       int64 `protobuf:"varint,4,opt,name=expires,proto3" json:"expires,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -473,6 +478,27 @@ func (x *RevokeRequest) GetSerial() string {
 		return x.Serial
 	}
 	return ""
+}
+
+func (x *RevokeRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *RevokeRequest) GetIssuedBy() int64 {
+	if x != nil {
+		return x.IssuedBy
+	}
+	return 0
+}
+
+func (x *RevokeRequest) GetExpires() int64 {
+	if x != nil {
+		return x.Expires
+	}
+	return 0
 }
 
 type SwitchRulesRequest struct {
@@ -5180,9 +5206,12 @@ const file_api_ledgerline_proto_rawDesc = "" +
 	"\acut_off\x18\x02 \x01(\bR\x06cutOff\"J\n" +
 	"\x0fExecutorRequest\x12\x1a\n" +
 	"\bexecutor\x18\x01 \x01(\tR\bexecutor\x12\x1b\n" +
-	"\bdistrust\x18\xb4\x01 \x01(\bR\bdistrust\"'\n" +
+	"\bdistrust\x18\xb4\x01 \x01(\bR\bdistrust\"r\n" +
 	"\rRevokeRequest\x12\x16\n" +
-	"\x06serial\x18\x01 \x01(\tR\x06serial\"*\n" +
+	"\x06serial\x18\x01 \x01(\tR\x06serial\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1b\n" +
+	"\tissued_by\x18\x03 \x01(\x03R\bissuedBy\x12\x18\n" +
+	"\aexpires\x18\x04 \x01(\x03R\aexpires\"*\n" +
 	"\x12SwitchRulesRequest\x12\x14\n" +
 	"\x05rules\x18\x01 \x01(\rR\x05rules\"_\n" +
 	"\x10CopyRangeRequest\x12\x14\n" +

@@ -196,11 +196,24 @@ func (a Admin) AcceptClocks(ctx context.Context) error {
 
 // Revoke bars the certificate with a serial number from every cell, and closes
 // its connections. It needs an administrator, and is safe to repeat after an error.
-func (c *Client) Revoke(ctx context.Context, serial string) (first error) {
-	for _, cell := range c.cells() {
-		err := Admin{cell}.order(ctx, func(ctx context.Context, to api.CellClient) (any, error) {
-			return to.Revoke(ctx, &api.RevokeRequest{Serial: serial})
-		})
+func (c *Client) Revoke(ctx context.Context, serial string) error {
+	return c.RevokeAll(ctx, &api.RevokeRequest{Serial: serial})
+}
+
+// RevokeAll is Revoke for any names and certificates. A cell that fails stops no other.
+func (c *Client) RevokeAll(ctx context.Context, requests ...*api.RevokeRequest) (first error) {
+	// A gateway may tell of more cells meanwhile.
+	for i := 0; i < len(c.cells()); i++ {
+		cell := c.cells()[i]
+		var err error
+		for _, request := range requests {
+			err = Admin{cell}.order(ctx, func(ctx context.Context, to api.CellClient) (any, error) {
+				return to.Revoke(ctx, request)
+			})
+			if err != nil {
+				break
+			}
+		}
 		if err != nil && first == nil {
 			first = fmt.Errorf("%s: %w", cell.gateways.cell, err)
 		}

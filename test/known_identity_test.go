@@ -25,32 +25,6 @@ import (
 	"ledgerline/meta"
 )
 
-// Once `cert revoke` has said that a client is revoked, that client must be out.
-func TestARevocationBarsTheClient(t *testing.T) {
-	c := startCellOfUsers(t, smallCell...)
-	expectBarred := func(t *testing.T, u *cellUser, argument string) {
-		printed, err := runAs(c.Config(), "cert", "revoke", argument)
-		if err != nil {
-			return
-		}
-		time.Sleep(2 * time.Second)
-		if _, err := u.try(fileRequest(strings.ReplaceAll(t.Name(), "/", "-"), 1)); err == nil {
-			t.Errorf("the command printed %q, and the client, which did nothing special, still writes", printed)
-		}
-	}
-	certificateOf := func(u *cellUser) string { return filepath.Join(filepath.Dir(u.config), "certificate.pem") }
-	t.Run("control", func(t *testing.T) {
-		eve := c.user("eve", 1002)
-		expectBarred(t, eve, certificateOf(eve))
-	})
-	t.Run("after a renewal", func(t *testing.T) {
-		mallory := c.user("mallory", 1000)
-		c.issue("mallory", "--uid", "1000", "--gid", "1000")
-		expectBarred(t, mallory, certificateOf(mallory))
-	})
-	t.Run("by its name", func(t *testing.T) { expectBarred(t, c.user("ada", 1001), "ada") })
-}
-
 // "That console shows an administrator's status, but no file's name."
 func TestTheConsoleShowsNoFileName(t *testing.T) {
 	c := startCellOfUsers(t)

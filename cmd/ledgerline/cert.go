@@ -5,7 +5,6 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"io/fs"
 	"math"
 	"path/filepath"
 	"text/tabwriter"
@@ -110,50 +109,4 @@ func listIssuedCommand() *cobra.Command {
 		return cmp.Or(out.Flush(), table.Flush())
 	}
 	return cmd
-}
-
-func revokeCommand() *cobra.Command {
-	cmd := &cobra.Command{
-		Use:   "revoke SERIAL|CERTIFICATE.pem",
-		Short: "Bar a certificate from every cell for good, and close its connections",
-		Long: `Bar a certificate from every cell for good, and close its connections.
-
-Given the certificate's file, it then ends the sessions and watches of the name in it, as
-"ledgerline revoke" does. A serial number does not say whose they are.`,
-		Args:              cobra.ExactArgs(1),
-		ValidArgsFunction: cobra.FixedCompletions(nil, cobra.ShellCompDirectiveDefault),
-	}
-	keep := cmd.Flags().Bool("keep-sessions", false, "leave the name's sessions and watches, for a client that has a newer certificate")
-	return reading(cmd, func(in *invocation) error {
-		serial, name, err := readSerial(in.args[0])
-		if err == nil {
-			err = in.Revoke(in.ctx, serial)
-		}
-		if err != nil {
-			return err
-		}
-		if name == "" || *keep {
-			return in.out.record(map[string]string{"revoked": serial}, "revoked "+serial)
-		}
-		err = in.EndSessions(in.ctx, name, 0)
-		if err != nil {
-			return fmt.Errorf("the certificate is revoked, but its sessions need `ledgerline revoke %s`: %w", printable(name), err)
-		}
-		text := fmt.Sprintf("revoked %s, and ended the sessions and watches of %s", serial, printable(name))
-		return in.out.record(map[string]string{"revoked": serial, "ended": name}, text)
-	})
-}
-
-// readSerial also returns the caller's name, if the argument is a certificate's file.
-func readSerial(argument string) (serial, name string, err error) {
-	certificate, err := pki.ReadCertificate(argument)
-	if errors.Is(err, fs.ErrNotExist) {
-		serial, err = pki.ParseSerial(argument)
-		return serial, "", err
-	}
-	if err != nil {
-		return "", "", err
-	}
-	caller, err := pki.CallerOf(certificate)
-	return pki.Serial(certificate), caller.Name, err
 }

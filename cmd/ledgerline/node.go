@@ -15,7 +15,8 @@ func init() {
 			return monitor.New(kit.Env, &kit.Config.Cell, kit.Note)
 		},
 		node.Gateway: func(kit *process.Kit) (node.Actor, error) {
-			return gateway.New(kit.Env, kit.Post, kit.Clients, kit.ClientTLS, kit.Config.Cells)
+			c := kit.Config
+			return gateway.New(kit.Env, kit.Post, kit.Clients, &gateway.Setting{Credentials: c.Credentials, Cell: c.Cell.Name, Cells: c.Cells, Added: c.Cell.Added})
 		},
 	}
 	root.AddCommand(&cobra.Command{

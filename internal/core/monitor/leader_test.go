@@ -2,12 +2,17 @@ package monitor_test
 
 import (
 	"bytes"
+	"fmt"
 	"math/bits"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/revocation"
 	"ledgerline/internal/core/wire"
+	"ledgerline/internal/lab/nodetest"
 )
 
 // Such a leader may have been replaced without knowing it.
@@ -157,5 +162,58 @@ func TestAnOrderWithAnExpiredCertificateIsRefused(t *testing.T) {
 	c.run(node.Second)
 	if revoked := c.history.GetRevoked(); len(revoked) != 1 || revoked[0] != "by a valid one" {
 		t.Errorf("the revocations are %q", revoked)
+	}
+}
+
+func (c *cell) orderRevoked(entries ...string) {
+	for _, entry := range entries {
+		c.tellLeader(&wire.Message{Body: &wire.Message_Command{Command: &wire.Command{Kind: wire.Command_REVOKE, Serial: entry}}})
+	}
+}
+
+// The power is cut as soon as the leader has committed, so the followers have the entry and do not know that it counts.
+func TestNoMonitorThatHoldsTheRevocationOfANameTakesItsAdmission(t *testing.T) {
+	c := newCell(t)
+	c.orderRevoked(revocation.OfName("former", 100))
+	for len(c.history.GetRevoked()) == 0 {
+		if !c.step() {
+			c.run(1)
+		}
+	}
+	for _, m := range c.monitors {
+		m.env = m.env.AfterPowerCut()
+	}
+	c.openMonitors()
+	for issued, want := range map[int64]bool{100: true, 101: false} {
+		refusals := 0
+		for _, m := range c.monitors {
+			m.env.OnSend = func(letter nodetest.Letter) {
+				if strings.Contains(letter.GetOutcome().GetError(), "revoked") {
+					refusals++
+				}
+			}
+			order := &wire.Command{Kind: wire.Command_ADMIT, Issuer: "11", IssuerName: "former", IssuerIssued: issued}
+			m.Receive(gateway, &wire.Message{Body: &wire.Message_Command{Command: order}})
+		}
+		if refusals >= 2 != want {
+			t.Errorf("%d monitors bar the certificate that was issued at %d", refusals, issued)
+		}
+	}
+}
+
+func TestRevocationsOfExpiredCertificatesMakeRoom(t *testing.T) {
+	c := newCell(t)
+	now := c.monitor(c.view.Leader).env.Wall()
+	c.orderRevoked("valid", revocation.Lapse("valid", now.Add(time.Hour)), "for good")
+	for i := range revocation.MaxEntries/4 + 1 {
+		serial := fmt.Sprint(i)
+		c.orderRevoked(serial, revocation.Lapse(serial, now.Add(-time.Hour)))
+	}
+	c.run(node.Second)
+	c.orderRevoked("last")
+	c.run(node.Second)
+	want := []string{"valid", revocation.Lapse("valid", now.Add(time.Hour)), "for good", "last"}
+	if got := c.history.Revoked; !slices.Equal(got, want) {
+		t.Errorf("the list has %d entries, want %q", len(got), want)
 	}
 }

@@ -12,6 +12,7 @@ package monitor
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -27,6 +28,7 @@ import (
 	"ledgerline/internal/core/monitor/rejoin"
 	"ledgerline/internal/core/monitor/state"
 	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/revocation"
 	"ledgerline/internal/core/wire"
 )
 
@@ -233,7 +235,31 @@ func (m *Monitor) Receive(from *node.Peer, message *wire.Message) {
 // bars reports whether this monitor's own log objects to the certificate with which an order was given.
 func (m *Monitor) bars(command *wire.Command) bool {
 	expired := command.IssuerExpires != 0 && time.Unix(0, m.state.WallTime).After(time.Unix(command.IssuerExpires, 0))
-	return expired || slices.Contains(m.state.Revoked, command.Issuer)
+	if command.Issuer == "" {
+		return expired // the order is a gateway's own
+	}
+	var revoked revocation.List
+	revoked.Add(m.state.Revoked...)
+	if m.leader == nil {
+		revoked.Add(m.unappliedRevocations()...)
+	}
+	return expired || revoked.Bars(revocation.Bearer{Serial: command.Issuer, Name: command.IssuerName, Issued: command.IssuerIssued})
+}
+
+// unappliedRevocations may have been confirmed: a power cut can come before a follower hears that they were committed.
+func (m *Monitor) unappliedRevocations() (revoked []string) {
+	last, _ := m.replica.storage.LastIndex()
+	if last <= m.applied.Index {
+		return nil
+	}
+	entries, _ := m.replica.storage.Entries(m.applied.Index+1, last+1, math.MaxUint64)
+	for _, entry := range entries {
+		round := new(wire.Round)
+		if entry.GetType() == raftpb.EntryNormal && proto.Unmarshal(entry.Data, round) == nil {
+			revoked = append(revoked, round.Control.GetRevoke()...)
+		}
+	}
+	return revoked
 }
 
 // waive takes an operator's word to go on without those that this monitor waits for.

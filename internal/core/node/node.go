@@ -65,6 +65,8 @@ type Cell struct {
 	Imported bool
 	// FirstLeaseMillis is the lease time of that backup, by which its vaults tell the age of their files.
 	FirstLeaseMillis uint64
+	// Added says that the cell joined a cluster that had begun, and so must copy its revocations before it serves.
+	Added bool
 	// Founded tells a monitor that the cell may have begun already, so that empty logs mean a loss.
 	Founded bool
 	// RecoveredAt tells a monitor of the cell's last recovery, which its own disk may have forgotten. It is 0 if none is known.

@@ -1738,7 +1738,7 @@ type Control struct {
 	Retire string `protobuf:"bytes,11,opt,name=retire,proto3" json:"retire,omitempty"`
 	// The one that retires is only restarted, and keeps its data.
 	Relief bool `protobuf:"varint,12,opt,name=relief,proto3" json:"relief,omitempty"`
-	// The serial numbers of clients' certificates to revoke.
+	// New entries of the list of revocations (package revocation).
 	Revoke []string `protobuf:"bytes,13,rep,name=revoke,proto3" json:"revoke,omitempty"`
 	// Only from rules 3 on.
 	Promotions []*Promotion `protobuf:"bytes,150,rep,name=promotions,proto3" json:"promotions,omitempty"`
@@ -2690,7 +2690,7 @@ type State struct {
 	Counters    *Counters   `protobuf:"bytes,15,opt,name=counters,proto3" json:"counters,omitempty"`
 	// Ejections up to this serial no longer count towards a quarantine.
 	Pardoned uint64 `protobuf:"varint,16,opt,name=pardoned,proto3" json:"pardoned,omitempty"`
-	// The serial numbers of the clients' certificates that are revoked. It only grows.
+	// The list of revocations (package revocation). An entry leaves it only when all that it bars has expired.
 	Revoked []string `protobuf:"bytes,17,rep,name=revoked,proto3" json:"revoked,omitempty"`
 	// The last change of the monitors' membership. It comes from an entry of its own, not from a round.
 	Membership *Membership `protobuf:"bytes,60,opt,name=membership,proto3" json:"membership,omitempty"`
@@ -6114,7 +6114,7 @@ type Command struct {
 	Id       uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Kind     Command_Kind           `protobuf:"varint,2,opt,name=kind,proto3,enum=ledgerline.wire.Command_Kind" json:"kind,omitempty"`
 	Executor string                 `protobuf:"bytes,3,opt,name=executor,proto3" json:"executor,omitempty"`
-	// The certificate to revoke.
+	// The entry to add to the list of revocations.
 	Serial string `protobuf:"bytes,4,opt,name=serial,proto3" json:"serial,omitempty"`
 	// The rules to switch to.
 	Rules uint32 `protobuf:"varint,80,opt,name=rules,proto3" json:"rules,omitempty"`
@@ -6124,6 +6124,9 @@ type Command struct {
 	// A gateway that has heard no leader does not know who is barred.
 	Issuer        string `protobuf:"bytes,61,opt,name=issuer,proto3" json:"issuer,omitempty"`
 	IssuerExpires int64  `protobuf:"varint,62,opt,name=issuer_expires,json=issuerExpires,proto3" json:"issuer_expires,omitempty"`
+	// The name in that certificate, and when it was issued, as in revocation.Bearer.
+	IssuerName    string `protobuf:"bytes,63,opt,name=issuer_name,json=issuerName,proto3" json:"issuer_name,omitempty"`
+	IssuerIssued  int64  `protobuf:"varint,64,opt,name=issuer_issued,json=issuerIssued,proto3" json:"issuer_issued,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6210,6 +6213,20 @@ func (x *Command) GetIssuer() string {
 func (x *Command) GetIssuerExpires() int64 {
 	if x != nil {
 		return x.IssuerExpires
+	}
+	return 0
+}
+
+func (x *Command) GetIssuerName() string {
+	if x != nil {
+		return x.IssuerName
+	}
+	return ""
+}
+
+func (x *Command) GetIssuerIssued() int64 {
+	if x != nil {
+		return x.IssuerIssued
 	}
 	return 0
 }
@@ -6974,7 +6991,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\aHistory\x127\n" +
 	"\tejections\x18\x01 \x03(\v2\x19.ledgerline.wire.EjectionR\tejections\x12\x18\n" +
 	"\arevoked\x18\x02 \x03(\tR\arevoked\x12/\n" +
-	"\x06reigns\x18\x9c\x04 \x03(\v2\x16.ledgerline.wire.ReignR\x06reigns\"\xfc\x02\n" +
+	"\x06reigns\x18\x9c\x04 \x03(\v2\x16.ledgerline.wire.ReignR\x06reigns\"\xc2\x03\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x121\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1d.ledgerline.wire.Command.KindR\x04kind\x12\x1a\n" +
@@ -6983,7 +7000,10 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x05rules\x18P \x01(\rR\x05rules\x12\x1b\n" +
 	"\bdistrust\x18\xb4\x01 \x01(\bR\bdistrust\x12\x16\n" +
 	"\x06issuer\x18= \x01(\tR\x06issuer\x12%\n" +
-	"\x0eissuer_expires\x18> \x01(\x03R\rissuerExpires\"\x87\x01\n" +
+	"\x0eissuer_expires\x18> \x01(\x03R\rissuerExpires\x12\x1f\n" +
+	"\vissuer_name\x18? \x01(\tR\n" +
+	"issuerName\x12#\n" +
+	"\rissuer_issued\x18@ \x01(\x03R\fissuerIssued\"\x87\x01\n" +
 	"\x04Kind\x12\t\n" +
 	"\x05EJECT\x10\x00\x12\v\n" +
 	"\aREBUILD\x10\x01\x12\t\n" +

@@ -63,6 +63,8 @@ type Cell struct {
 	RotateEvery    time.Duration `toml:"rotate_every"`
 	// AdmitAfter is as in node.Cell.
 	AdmitAfter time.Duration `toml:"admit_after,omitzero"`
+	// Added is as in node.Cell. It never changes.
+	Added bool `toml:"added,omitempty"`
 	// Imported says that the cell began from a backup. It never changes.
 	Imported bool `toml:"imported,omitempty"`
 	// FirstLeaseMillis is as in node.Cell, and never changes either.
@@ -121,6 +123,7 @@ func (l *Layout) Write(path string) error {
 // Describe returns what the cell's nodes are told of it.
 func (c *Cell) Describe() node.Cell {
 	described := node.Cell{Name: c.Name, RatedLoad: c.RatedLoad, RotateEvery: c.RotateEvery, Imported: c.Imported}
+	described.Added = c.Added
 	described.AdmitAfter = c.AdmitAfter
 	described.FirstLeaseMillis = c.FirstLeaseMillis
 	described.MonitorMachines = map[string]string{}

@@ -67,6 +67,7 @@ func (l *Layout) Grow(cells int) {
 		c := l.Cells[0]
 		c.Name, c.Nodes, c.Imported = cellName(len(l.Cells)), slices.Clone(c.Nodes), false
 		c.FirstLeaseMillis = 0
+		c.Added = true
 		for i := range c.Nodes {
 			c.Nodes[i].Links, c.Nodes[i].Clients, c.Nodes[i].Metrics = "", "", ""
 		}

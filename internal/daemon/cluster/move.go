@@ -25,6 +25,9 @@ func (p *placer) inherit(running *Layout) error {
 	p.layout.Serial, p.layout.Secret = running.Serial+1, cmp.Or(running.Secret, p.layout.Secret)
 	p.layout.Backup = running.Backup
 	p.layout.ImportedAt = running.ImportedAt
+	for i := range p.layout.Cells {
+		p.layout.Cells[i].Added = i >= len(running.Cells) || running.Cells[i].Added
+	}
 	for i, old := range running.Cells {
 		if !slices.EqualFunc(old.Nodes, p.layout.Cells[i].Nodes, func(a, b Node) bool { return a.ID == b.ID && a.Variant == b.Variant }) {
 			return errors.New("the gateways, standbys and variants of a running cluster cannot change")

@@ -10,10 +10,14 @@ import (
 
 	"ledgerline/api"
 	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/revocation"
 	"ledgerline/internal/core/wire"
 	"ledgerline/internal/daemon/pki"
 	"ledgerline/meta"
 )
+
+// shortestSerial is far below the 40 digits that are drawn for a certificate, so a shorter number would bar nobody.
+const shortestSerial = 24
 
 // cellService implements api.CellServer.
 type cellService struct {
@@ -49,21 +53,21 @@ func (s cellService) Admit(ctx context.Context, _ *emptypb.Empty) (*emptypb.Empt
 	return s.order(ctx, &wire.Command{Kind: wire.Command_ADMIT})
 }
 
-// Revoke returns only once the revocation is committed, which this gateway learns as the others
-// do, and once two seats have journaled it, so that it outlives the monitors' disks as a write does.
+// Revoke returns only once the revocation is committed, and once two seats have
+// journaled it, so that it outlives the monitors' disks as a write does.
 func (s cellService) Revoke(ctx context.Context, in *api.RevokeRequest) (*emptypb.Empty, error) {
-	serial, err := pki.ParseSerial(in.Serial)
+	entries, err := entriesOf(in)
 	if err != nil {
 		return nil, api.StatusError(err)
 	}
-	if _, err := s.order(ctx, &wire.Command{Kind: wire.Command_REVOKE, Serial: serial}); err != nil {
-		return nil, err
-	}
-	for !s.guests.isRevoked(serial) {
-		select {
-		case <-time.After(node.Tick):
-		case <-ctx.Done():
-			return nil, api.StatusError(meta.OutcomeUnknown)
+	for _, entry := range entries {
+		order := new(wire.Command)
+		err = s.authorize(ctx, order)
+		if err == nil {
+			err = s.revoke(ctx, order, entry)
+		}
+		if err != nil {
+			return nil, err
 		}
 	}
 	// A seat answers a write only when every round up to it is on its disk. This one changes nothing, since no session has that number.
@@ -72,6 +76,19 @@ func (s cellService) Revoke(ctx context.Context, in *api.RevokeRequest) (*emptyp
 		return nil, api.StatusError(fmt.Errorf("%w: the certificate is barred, but a recovery could still undo that, so repeat this when the cell answers", meta.OutcomeUnknown))
 	}
 	return new(emptypb.Empty), nil
+}
+
+func entriesOf(in *api.RevokeRequest) ([]string, error) {
+	entry, err := pki.ParseSerial(in.Serial)
+	if in.Serial == "" && in.Name != "" && in.IssuedBy > 0 {
+		entry, err = revocation.OfName(in.Name, in.IssuedBy), nil
+	} else if err == nil && (len(entry) < shortestSerial || in.Name != "") {
+		err = fmt.Errorf("%w: give either a name, or the whole serial number of a certificate", meta.Invalid)
+	}
+	if in.Expires == 0 {
+		return []string{entry}, err
+	}
+	return []string{entry, revocation.Lapse(entry, time.Unix(in.Expires, 0))}, err
 }
 
 // SwitchRules returns only once the switch is committed, which this gateway learns from a view.
@@ -93,15 +110,35 @@ func (s cellService) SwitchRules(ctx context.Context, in *api.SwitchRulesRequest
 }
 
 func (s cellService) order(ctx context.Context, command *wire.Command) (*emptypb.Empty, error) {
-	if err := needAdmin(ctx, "steer the cell"); err != nil {
-		return nil, err
-	}
-	certificate := identityOf(ctx).certificate()
-	command.Issuer = pki.Serial(certificate)
-	command.IssuerExpires = certificate.NotAfter.Unix()
-	outcome, err := await(ctx, s.gateway, func(answer func(error)) { s.Command(command, answer) })
-	if outcome != nil {
-		err = api.StatusError(outcome)
+	err := s.authorize(ctx, command)
+	if err == nil {
+		err = s.give(ctx, command)
 	}
 	return new(emptypb.Empty), err
+}
+
+// authorize puts the caller's certificate into an order, for the monitors to judge.
+func (s cellService) authorize(ctx context.Context, command *wire.Command) error {
+	if err := needAdmin(ctx, "steer the cell"); err != nil {
+		return err
+	}
+	// Without a leader a gateway cannot know whether the list has been copied, and only an admission may bring one.
+	if s.awaitsList.Load() && command.Kind != wire.Command_ADMIT {
+		return api.StatusError(fmt.Errorf("%w: %w", meta.NoMajority, errNotInherited))
+	}
+	certificate := identityOf(ctx).certificate()
+	bearer := bearerOf(certificate)
+	command.Issuer = bearer.Serial
+	command.IssuerName = bearer.Name
+	command.IssuerIssued = bearer.Issued
+	command.IssuerExpires = certificate.NotAfter.Unix()
+	return nil
+}
+
+func (g *gateway) give(ctx context.Context, command *wire.Command) error {
+	outcome, err := await(ctx, g, func(answer func(error)) { g.Command(command, answer) })
+	if outcome != nil {
+		return api.StatusError(outcome)
+	}
+	return err
 }

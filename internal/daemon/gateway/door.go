@@ -67,6 +67,10 @@ func (d *door) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, er
 		return nil, nil, err
 	}
 	secured := info.(credentials.TLSInfo)
+	if secured.State.NegotiatedProtocol == listProtocol {
+		go d.gateway.serveList(conn)
+		return nil, nil, credentials.ErrConnDispatched
+	}
 	caller, err := pki.CallerOf(secured.State.PeerCertificates[0])
 	if err != nil {
 		return nil, nil, err

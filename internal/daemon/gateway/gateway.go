@@ -18,6 +18,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -31,8 +32,10 @@ import (
 
 	"ledgerline/api"
 	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/revocation"
 	"ledgerline/internal/core/voter"
 	"ledgerline/internal/core/wire"
+	"ledgerline/internal/daemon/pki"
 	"ledgerline/meta"
 )
 
@@ -55,7 +58,7 @@ const (
 	cutOffTicks = node.Second
 )
 
-// gateway is the actor. Other goroutines use only post, cutOff, overQuota, guests, lanes and the constant id and cells.
+// gateway is the actor. Other goroutines use only post, cutOff, awaitsList, overQuota, guests, lanes and the constant id and cells.
 type gateway struct {
 	*voter.Voter
 	id     string
@@ -64,8 +67,10 @@ type gateway struct {
 	now    func() time.Duration
 	health *health.Server
 	cutOff atomic.Bool
-	guests *guests
-	lanes  *lanes
+	// awaitsList says that the cell was added, and is not known to have copied the first one's revocations.
+	awaitsList atomic.Bool
+	guests     *guests
+	lanes      *lanes
 	// overQuota and turnedAway count the requests that never reached the voter.
 	overQuota  atomic.Uint64
 	turnedAway uint64
@@ -85,22 +90,37 @@ type gateway struct {
 	copier
 }
 
+// Setting is where a gateway stands in its cluster.
+type Setting struct {
+	Credentials *pki.Credentials
+	Cell        string
+	// Cells are the values of api.CellsHeader.
+	Cells []string
+	// Added says that the cell is younger than the cluster, which may have revoked certificates before.
+	Added bool
+}
+
 // New returns a gateway's actor, and serves clients until the listener is closed.
-// post must run a function as one of the actor's events, and config must verify
-// the clients' certificates. cells are the values of api.CellsHeader.
-func New(env node.Env, post func(func()), listener net.Listener, config *tls.Config, cells []string) (node.Actor, error) {
-	if config.ClientAuth != tls.RequireAndVerifyClientCert && config.VerifyConnection == nil {
-		return nil, errors.New("the gateway's TLS configuration does not verify clients")
-	}
+// post must run a function as one of the actor's events.
+func New(env node.Env, post func(func()), listener net.Listener, setting *Setting) (node.Actor, error) {
 	lanes, err := openLanes()
 	if err != nil {
 		return nil, err
 	}
-	g := &gateway{Voter: voter.New(env), id: env.Self().ID, cells: cells, post: post, now: env.Now, health: health.NewServer(), guests: newGuests(), lanes: lanes}
+	g := &gateway{Voter: voter.New(env), id: env.Self().ID, cells: setting.Cells, post: post, now: env.Now, health: health.NewServer(), guests: newGuests(), lanes: lanes}
 	g.copier, g.window.places = copier{send: env.Send}, gatewayBulky
 	g.showHealth()
-	config = g.guests.guard(config)
+	g.awaitsList.Store(setting.Added)
+	config := g.guests.guard(setting.Credentials.GatewayConfig())
 	config.NextProtos, config.DynamicRecordSizingDisabled = []string{api.BareProtocol}, true // gRPC adds its own
+	sisters := g.guests.guard(setting.Credentials.SisterConfig())
+	sisters.NextProtos = []string{listProtocol}
+	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		if slices.Equal(hello.SupportedProtos, sisters.NextProtos) {
+			return sisters, nil
+		}
+		return nil, nil
+	}
 	server := grpc.NewServer(
 		grpc.Creds(&door{
 			TransportCredentials: credentials.NewTLS(config), gateway: g, accounts: map[string]*account{},
@@ -117,8 +137,11 @@ func New(env node.Env, post func(func()), listener net.Listener, config *tls.Con
 	api.RegisterCellServer(server, cellService{gateway: g})
 	grpc_health_v1.RegisterHealthServer(server, g.health)
 	reflection.Register(server)
+	serving, stop := context.WithCancel(context.Background())
+	go g.followFirstCell(serving, setting)
 	go func() {
 		err := server.Serve(newPacedListener(listener))
+		stop()
 		server.Stop()
 		g.lanes.close()
 		if !errors.Is(err, net.ErrClosed) {
@@ -137,7 +160,12 @@ func (g *gateway) Receive(from *node.Peer, m *wire.Message) {
 		g.guests.expire(time.Unix(0, view.WallTime))
 		g.company.see(view, g.id, g.ticks)
 	}
-	g.guests.revoke(m.GetHistory().GetRevoked())
+	if history := m.GetHistory(); history != nil {
+		g.guests.revoke(history.Revoked)
+		if g.guests.isRevoked(revocation.Inherited) {
+			g.awaitsList.Store(false)
+		}
+	}
 }
 
 // submit is the way in for every request of a client.
@@ -167,7 +195,7 @@ func (g *gateway) submitNow(who *identity, r voter.Request) {
 // vote refuses a request until the gateway knows who is barred. The voter
 // would hold it, and send it on at the very moment that the gateway found out.
 func (g *gateway) vote(who *identity, r voter.Request) {
-	if view, history, _ := g.View(); view == nil || history == nil || who.barred.Load() {
+	if !g.knowsWhoIsBarred() || who.barred.Load() {
 		g.turnedAway++
 		r.To.Deliver(r.Tag, meta.NoMajority.Reply())
 		return
@@ -186,7 +214,7 @@ func (g *gateway) Tick() {
 	g.tickCompany()
 	g.cutOff.Store(g.ticksSinceView > cutOffTicks)
 	view, _, fresh := g.View()
-	if serving := fresh && view.Voting >= 2; serving != g.serving {
+	if serving := fresh && view.Voting >= 2 && !g.awaitsList.Load(); serving != g.serving {
 		g.serving = serving
 		g.showHealth()
 	}

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"ledgerline/internal/core/revocation"
 	"ledgerline/internal/daemon/pki"
 )
 
@@ -17,21 +18,26 @@ type guests struct {
 	mu      sync.Mutex
 	present map[*identity]*socket
 	// revoked only grows, and now only rises, so a deposed leader undoes nothing.
-	revoked map[string]bool
+	revoked revocation.List
 	now     time.Time
 	// No present certificate expires before nextExpiry, unless that is zero.
 	nextExpiry time.Time
 }
 
 func newGuests() *guests {
-	return &guests{present: map[*identity]*socket{}, revoked: map[string]bool{}}
+	return &guests{present: map[*identity]*socket{}}
+}
+
+func bearerOf(certificate *x509.Certificate) revocation.Bearer {
+	caller, _ := pki.CallerOf(certificate) // one that is no client's is refused for that
+	return revocation.Bearer{Serial: pki.Serial(certificate), Name: caller.Name, Issued: pki.IssuedAt(certificate)}
 }
 
 func (g *guests) objection(certificate *x509.Certificate) error {
 	switch {
 	case g.now.After(certificate.NotAfter):
 		return errors.New("the certificate has expired")
-	case len(g.revoked) > 0 && g.revoked[pki.Serial(certificate)]:
+	case g.revoked.Bars(bearerOf(certificate)):
 		return errors.New("the certificate is revoked")
 	}
 	return nil
@@ -79,23 +85,22 @@ func (g *guests) forget(who *identity) {
 	delete(g.present, who)
 }
 
-func (g *guests) isRevoked(serial string) bool {
+func (g *guests) isRevoked(entry string) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return g.revoked[serial]
+	return g.revoked.Has(entry)
 }
 
-func (g *guests) revoke(serials []string) {
-	if len(serials) == 0 {
-		return
-	}
+func (g *guests) revocations() []string {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	known := len(g.revoked)
-	for _, serial := range serials {
-		g.revoked[serial] = true
-	}
-	if len(g.revoked) > known {
+	return g.revoked.Entries()
+}
+
+func (g *guests) revoke(entries []string) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.revoked.Add(entries...) {
 		g.sweep()
 	}
 }

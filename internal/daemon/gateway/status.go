@@ -50,6 +50,10 @@ func (s cellService) Status(ctx context.Context, _ *emptypb.Empty) (*api.CellSta
 	if identityOf(ctx).admin {
 		status.Alarms = append(heard.monitorAlarms, status.Alarms...)
 	}
+	if heard.fresh && s.awaitsList.Load() {
+		status.NotAnswering = true
+		status.Alarms = append(status.Alarms, errNotInherited.Error())
+	}
 	if !heard.fresh {
 		status.Leader, status.Voting = "", 0
 		status.Alarms = append([]string{"the monitor has no leader that gateway " + s.id + " can hear"}, status.Alarms...)

@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"net"
 	"net/url"
+	"strconv"
 	"time"
 
 	"ledgerline/meta"
@@ -88,10 +89,17 @@ func (a *Authority) IssueClient(c meta.Caller) (*Credentials, error) {
 
 // IssueClientUntil makes a key for a client, and a certificate that expires.
 func (a *Authority) IssueClientUntil(c meta.Caller, expiry time.Time) (*Credentials, error) {
+	return a.IssueClientAt(c, time.Now().UnixNano(), expiry)
+}
+
+// IssueClientAt is IssueClientUntil for a certificate whose IssuedAt is given.
+func (a *Authority) IssueClientAt(c meta.Caller, issued int64, expiry time.Time) (*Credentials, error) {
 	if err := checkCaller(c); err != nil {
 		return nil, err
 	}
-	template := leaf(c.Name, callerURI(c), x509.ExtKeyUsageClientAuth)
+	identity := callerURI(c)
+	identity.RawQuery += "&issued=" + strconv.FormatInt(issued, 10)
+	template := leaf(c.Name, identity, x509.ExtKeyUsageClientAuth)
 	template.NotAfter = expiry
 	return certify(template, a.own)
 }

@@ -5,7 +5,7 @@
 // The identity is the certificate's only URI, so that openssl can show it:
 //
 //	ledgerline://executor?cell=cell-0&id=e7&incarnation=3&variant=pebble
-//	ledgerline://client?admin=true&gid=0&group=4&group=27&name=ada&uid=0
+//	ledgerline://client?admin=true&gid=0&group=4&group=27&name=ada&uid=0&issued=1799161200000000000
 package pki
 
 import (
@@ -94,6 +94,14 @@ func CallerOf(certificate *x509.Certificate) (meta.Caller, error) {
 
 // Serial is the name by which a certificate is revoked.
 func Serial(certificate *x509.Certificate) string { return certificate.SerialNumber.Text(16) }
+
+// IssuedAt is when a client's certificate was made, in nanoseconds since 1970, or 0 for one of an earlier release.
+// A revocation of its name bars it unless that came first.
+func IssuedAt(certificate *x509.Certificate) int64 {
+	_, fields, _ := identityOf(certificate)
+	issued, _ := strconv.ParseInt(fields.Get("issued"), 10, 64)
+	return issued
+}
 
 // maxSerialBits is the bound of RFC 5280.
 const maxSerialBits = 160

@@ -14,6 +14,17 @@ func (c *Credentials) GatewayConfig() *tls.Config {
 	})
 }
 
+// SisterConfig is for those callers at a gateway's public listener who say that they are gateways too, of any cell.
+func (c *Credentials) SisterConfig() *tls.Config {
+	return c.config(c.unchanged, func(certificate *x509.Certificate) error {
+		peer, err := NodeOf(certificate)
+		if err == nil && peer.Kind != gatewayRole {
+			err = fmt.Errorf("%s is not a gateway: its kind is %s", peer.ID, peer.Kind)
+		}
+		return err
+	})
+}
+
 // ClientConfig is for a client. It accepts only the gateways of the named cell.
 // Credentials that came from files are read again for each connection, so a
 // running client takes up a renewed certificate, and a new authority.

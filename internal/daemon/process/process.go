@@ -7,7 +7,6 @@ package process
 
 import (
 	"context"
-	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -83,9 +82,8 @@ type Kit struct {
 		io.ReaderAt
 		io.WriterAt
 	}
-	// Clients and ClientTLS are a gateway's public side.
-	Clients   net.Listener
-	ClientTLS *tls.Config
+	// Clients is a gateway's public side.
+	Clients net.Listener
 }
 
 // Build makes a node's actor.
@@ -149,7 +147,6 @@ func run(kit *Kit, build Build) error {
 		if kit.Clients, err = inherit(clientsFD); err != nil {
 			return err
 		}
-		kit.ClientTLS = config.Credentials.GatewayConfig()
 	}
 	if config.Note {
 		kit.Note = os.NewFile(noteFD, "the warden's note")

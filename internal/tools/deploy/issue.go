@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/BurntSushi/toml"
@@ -19,7 +20,11 @@ import (
 	"ledgerline/meta"
 )
 
-const issuedDir = "issued"
+const (
+	issuedDir = "issued"
+	// revokedName holds the latest time of issue that a revocation has barred.
+	revokedName = "revoked-until"
+)
 
 // authorityPath is where a deployment's folder, or that of `up`, has its authority.
 func (f Folder) authorityPath() string {
@@ -46,6 +51,20 @@ func (f Folder) Trust() (pki.Trust, error) {
 	return authority.Trust(), nil
 }
 
+// IssueAfter has later certificates escape a revocation, even if this machine's clock is slower than the one that dated it.
+func (f Folder) IssueAfter(barred int64) error {
+	return disk.Replace(disk.Dir(f), revokedName, strconv.AppendInt(nil, max(barred, f.barred()), 10))
+}
+
+func (f Folder) barred() int64 {
+	text, _ := os.ReadFile(f.path(revokedName))
+	barred, _ := strconv.ParseInt(string(text), 10, 64)
+	return barred
+}
+
+// stamp is the pki.IssuedAt of a new certificate.
+func (f Folder) stamp() int64 { return max(time.Now().UnixNano(), f.barred()+1) }
+
 // Issue writes all that a client needs to a folder of its own. It first keeps a
 // copy of the certificate, so that none exists that an operator cannot revoke.
 func (f Folder) Issue(caller meta.Caller, expiry time.Time, dir string) (*x509.Certificate, error) {
@@ -63,7 +82,7 @@ func (f Folder) Issue(caller meta.Caller, expiry time.Time, dir string) (*x509.C
 	if Folder(dir).has(layoutName) || Folder(dir).has(LocalLayoutName) && Folder(dir).has("admin") {
 		return nil, fmt.Errorf("%s holds a cluster's layout: a client needs a folder of its own", dir)
 	}
-	issued, err := authority.IssueClientUntil(caller, expiry)
+	issued, err := authority.IssueClientAt(caller, f.stamp(), expiry)
 	if err != nil {
 		return nil, err
 	}
@@ -81,11 +100,15 @@ func (f Folder) Issue(caller meta.Caller, expiry time.Time, dir string) (*x509.C
 	return issued.Certificate, pki.WritePrivate(filepath.Join(dir, ClientConfigName), text.Bytes())
 }
 
-// Issued returns the certificates that Issue made, the soonest to expire first.
+// Issued returns the certificates that Issue made and the administrator's own, the soonest to expire first.
 func (f Folder) Issued() (issued []*x509.Certificate, err error) {
 	names, err := disk.Dir(f).List(issuedDir)
-	if err != nil {
+	admin, adminErr := pki.ReadCertificate(f.path(adminCertificate))
+	if err != nil && (adminErr != nil || !errors.Is(err, fs.ErrNotExist)) {
 		return nil, err
+	}
+	if adminErr == nil && !slices.Contains(names, pki.Serial(admin)+".pem") {
+		issued = append(issued, admin)
 	}
 	for _, name := range names {
 		certificate, err := pki.ReadCertificate(f.path(issuedDir, name))

@@ -9,6 +9,8 @@ import (
 	"strings"
 	"text/tabwriter"
 	"time"
+
+	"ledgerline/internal/core/revocation"
 )
 
 // ErrObstacles says that a plan needs a choice of the operator's, which its report names.
@@ -150,7 +152,7 @@ func (p *Plan) outline() []string {
 	lines := []string{
 		fmt.Sprintf("It begins at checkpoint %d. The seats then replay %d rounds, with %d writes.", h.base().Number, len(h.rounds), writes),
 		fmt.Sprintf("It ends with round %d, of %s.", h.lastRound(), stamp(h.lastWallTime())),
-		fmt.Sprintf("Sessions, leases and retry records go on from there. Certificates that stay revoked: %d.", len(p.revoked)),
+		fmt.Sprintf("Sessions, leases and retry records go on from there. Certificates that stay revoked: %d.", revocation.Certificates(p.revoked)),
 	}
 	if len(p.storeVariants()) == 1 && p.trustedStore() != "" {
 		lines = append(lines, fmt.Sprintf("Only one variant has a store. If the started cell asks for a copy to trust, run: ledgerline trust %s", p.trustedStore()))

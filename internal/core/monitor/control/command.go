@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/revocation"
 	"ledgerline/internal/core/wire"
 )
 
@@ -38,16 +39,14 @@ func (c *Control) Command(command *wire.Command) error {
 	return fmt.Errorf("unknown command %v", command.Kind)
 }
 
-// maxRevoked bounds a list that is part of every snapshot.
-const maxRevoked = 10_000
-
-func (c *Control) revoke(serial string) error {
+func (c *Control) revoke(entry string) error {
+	room := revocation.MaxEntries - len(c.next.Revoke)
 	switch {
-	case slices.Contains(c.state.Revoked, serial) || slices.Contains(c.next.Revoke, serial):
-	case len(c.state.Revoked)+len(c.next.Revoke) >= maxRevoked:
-		return fmt.Errorf("the cell has revoked %d certificates, which is the most it can", maxRevoked)
+	case slices.Contains(c.state.Revoked, entry) || slices.Contains(c.next.Revoke, entry):
+	case entry != revocation.Inherited && len(c.state.Revoked) >= room && len(c.state.StillRevoked()) >= room:
+		return fmt.Errorf("the cell's list of revocations is full, with %d entries for certificates that have yet to expire", revocation.MaxEntries)
 	default:
-		c.next.Revoke = append(c.next.Revoke, serial)
+		c.next.Revoke = append(c.next.Revoke, entry)
 	}
 	return nil
 }

@@ -6,10 +6,12 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/revocation"
 	"ledgerline/internal/core/wire"
 	"ledgerline/meta"
 )
@@ -48,6 +50,11 @@ func First(cell *node.Cell) *State {
 	s.LeaseTime = cell.FirstLeaseMillis
 	s.Checkpoints[0].LeaseTime = cell.FirstLeaseMillis
 	return s
+}
+
+// StillRevoked leaves out the revocations that can be forgotten.
+func (s *State) StillRevoked() []string {
+	return revocation.Forget(s.Revoked, time.Unix(0, s.WallTime))
 }
 
 // Forgotten is the oldest checkpoint that an executor can still catch up from.
@@ -153,6 +160,9 @@ func (s *State) control(c *wire.Control) {
 		s.Quarantined, s.Pardoned = *c.Quarantined, s.lastSerial()
 	}
 	s.noteTies(c)
+	if len(c.Revoke) > 0 {
+		s.Revoked = s.StillRevoked()
+	}
 	s.Revoked = append(s.Revoked, c.Revoke...)
 	if c.Retire != "" {
 		s.retire(c)

@@ -35,7 +35,7 @@ func (g *Gateway) Start() {
 	ctx, cancel := context.WithCancel(context.Background())
 	l := &life{Gateway: g, ctx: ctx, posts: make(chan func(), 4096)}
 	identity := Must(g.cell.authority.IssueNode(pki.Node{Cell: g.cell.name, ID: l.Self().ID, Kind: string(node.Gateway), Incarnation: 1}, "127.0.0.1"))
-	l.actor = Must(gateway.New(l, l.post, listener, identity.GatewayConfig(), g.cell.directory))
+	l.actor = Must(gateway.New(l, l.post, listener, &gateway.Setting{Credentials: identity, Cell: g.cell.name, Cells: g.cell.directory}))
 	g.Actor = l.actor
 	l.hearMonitor()
 	var running sync.WaitGroup

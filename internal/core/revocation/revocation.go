@@ -1,0 +1,125 @@
+// Package revocation reads and writes the entries of a cell's list of revocations.
+//
+//	SERIAL           bars one certificate
+//	name:HASH:STAMP  bars every certificate of a name that was issued up to a time
+//	ENTRY@TIME       says that all which ENTRY bars has expired by then, in seconds since 1970
+//	inherited        says that an added cell has copied the first cell's list
+//
+// An earlier release takes each for a serial number, and so keeps it.
+package revocation
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// Inherited is the last entry that an added cell needs before it serves.
+const Inherited = "inherited"
+
+// MaxEntries bounds a list that is part of every snapshot. A client takes about four, until its certificates expire.
+const MaxEntries = 40_000
+
+const namePrefix = "name:"
+
+// Bearer is what a certificate is judged by.
+type Bearer struct {
+	Serial, Name string
+	// Issued is by the issuer's clock, in nanoseconds since 1970. It is 0 if the certificate does not say.
+	Issued int64
+}
+
+// key is short however long the name is.
+func key(name string) string {
+	sum := sha256.Sum256([]byte(name))
+	return fmt.Sprintf("%s%x", namePrefix, sum[:16])
+}
+
+// OfName returns the entry that bars a name's certificates, but for those that are issued later.
+func OfName(name string, issuedBy int64) string { return fmt.Sprintf("%s:%d", key(name), issuedBy) }
+
+// Lapse returns the entry that lets another be forgotten.
+func Lapse(entry string, expiry time.Time) string { return fmt.Sprintf("%s@%d", entry, expiry.Unix()) }
+
+// Forget returns the entries that still matter at a cell's time, which never goes back.
+// It forgets only when room is getting short, since a time that is wrong can revive a certificate.
+func Forget(entries []string, now time.Time) []string {
+	if len(entries) < MaxEntries/2 {
+		return entries
+	}
+	lapsed := map[string]bool{}
+	for _, entry := range entries {
+		subject, expiry, isLapse := strings.Cut(entry, "@")
+		if !isLapse {
+			continue
+		}
+		seconds, err := strconv.ParseInt(expiry, 10, 64)
+		if err == nil && seconds < now.Unix() {
+			lapsed[subject] = true
+			lapsed[entry] = true
+		}
+	}
+	if len(lapsed) == 0 {
+		return entries
+	}
+	// Messages that are on their way may share the old list.
+	return slices.DeleteFunc(slices.Clone(entries), func(entry string) bool { return lapsed[entry] })
+}
+
+// Certificates counts those that are barred by their serial numbers.
+func Certificates(entries []string) (count int) {
+	for _, entry := range entries {
+		if entry != Inherited && !strings.ContainsAny(entry, ":@") {
+			count++
+		}
+	}
+	return count
+}
+
+// List only grows. Its zero value is empty.
+type List struct {
+	entries []string
+	has     map[string]bool
+	// issuedBy is the latest stamp that is barred, by the key of the name.
+	issuedBy map[string]int64
+}
+
+// Add reports whether any of the entries is new.
+func (l *List) Add(entries ...string) bool {
+	if l.has == nil {
+		l.has = map[string]bool{}
+		l.issuedBy = map[string]int64{}
+	}
+	known := len(l.entries)
+	for _, entry := range entries {
+		if l.has[entry] {
+			continue
+		}
+		l.has[entry] = true
+		l.entries = append(l.entries, entry)
+		if !strings.HasPrefix(entry, namePrefix) {
+			continue
+		}
+		at := strings.LastIndexByte(entry, ':')
+		stamp, err := strconv.ParseInt(entry[at+1:], 10, 64)
+		if err == nil {
+			l.issuedBy[entry[:at]] = max(l.issuedBy[entry[:at]], stamp)
+		}
+	}
+	return len(l.entries) > known
+}
+
+// Has reports whether an entry has been added.
+func (l *List) Has(entry string) bool { return l.has[entry] }
+
+// Entries are in the order in which they were added, and never change.
+func (l *List) Entries() []string { return slices.Clip(l.entries) }
+
+// Bars reports whether a certificate is revoked.
+func (l *List) Bars(b Bearer) bool {
+	issuedBy, named := l.issuedBy[key(b.Name)]
+	return l.has[b.Serial] || named && b.Issued <= issuedBy
+}
