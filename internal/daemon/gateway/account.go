@@ -40,6 +40,8 @@ type account struct {
 	errands                               errands
 	effort                                effort
 	pace                                  pace
+	// reading holds up its gRPC connections, whatever they carry.
+	reading effort
 	// handshakes is nil for an administrator.
 	handshakes *rate.Limiter
 }

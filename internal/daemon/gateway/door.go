@@ -1,11 +1,12 @@
 package gateway
 
 import (
+	"crypto/subtle"
+	"crypto/tls"
 	"fmt"
 	"net"
-	"runtime"
+	"slices"
 	"sync"
-	"time"
 
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc/credentials"
@@ -14,28 +15,6 @@ import (
 	"ledgerline/internal/daemon/pki"
 	"ledgerline/meta"
 )
-
-// A handshake costs about a millisecond. When another gateway dies and its clients
-// arrive all at once, these leave half of each core to those who are here already.
-const (
-	handshakesPerCoreSecond = 500
-	handshakeBurst          = 32
-)
-
-// pacedListener leaves connections in the kernel's queue until there is time for them.
-type pacedListener struct {
-	net.Listener
-	turns *rate.Limiter
-}
-
-func newPacedListener(listener net.Listener) net.Listener {
-	return pacedListener{listener, rate.NewLimiter(rate.Limit(handshakesPerCoreSecond*runtime.GOMAXPROCS(0)), handshakeBurst)}
-}
-
-func (l pacedListener) Accept() (net.Conn, error) {
-	time.Sleep(l.turns.Reserve().Delay())
-	return l.Listener.Accept()
-}
 
 // door shakes hands with clients, and keeps their accounts.
 type door struct {
@@ -47,14 +26,31 @@ type door struct {
 	porch    *porch
 
 	handshakes handshakes
+	// pass is what the cluster's own clients give as the server's name.
+	pass string
+	// sisters is for the gateways of other cells.
+	sisters *tls.Config
+}
+
+// hear returns once a caller who has said hello may cost the gateway any cryptography.
+func (d *door) hear(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+	h, address := hello.Conn.(*socket).handshake, hello.Conn.RemoteAddr()
+	h.end() // the turnstile bounds it meanwhile
+	h.hasPass = subtle.ConstantTimeCompare([]byte(hello.ServerName), []byte(d.pass)) == 1
+	err := d.gateway.turnstile.await(hostOf(address), h.hasPass)
+	if err != nil {
+		return nil, err
+	}
+	h.answer()
+	err = d.porch.await(address)
+	if slices.Equal(hello.SupportedProtos, d.sisters.NextProtos) {
+		return d.sisters, err
+	}
+	return nil, err
 }
 
 // ServerHandshake implements credentials.TransportCredentials.
 func (d *door) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	err := d.porch.await(raw.RemoteAddr())
-	if err != nil {
-		return nil, nil, err
-	}
 	under, err := newSocket(raw)
 	if err != nil {
 		return nil, nil, err
@@ -96,6 +92,7 @@ func (d *door) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, er
 		d.gateway.serveBare(conn, under, who)
 		return nil, nil, credentials.ErrConnDispatched
 	}
+	under.account = a
 	return conn, who, nil
 }
 
@@ -110,6 +107,7 @@ func (d *door) enter(caller meta.Caller) (_ *account, entered bool) {
 	if a == nil {
 		if a = newAccount(name, allowed); !caller.Admin {
 			a.effort = newUserEffort()
+			a.reading = newUserEffort()
 			a.handshakes = rate.NewLimiter(userHandshakesPerSecond, userHandshakeBurst)
 		}
 		d.accounts[name] = a

@@ -35,7 +35,19 @@ func (e effort) spend(units int) {
 }
 
 // pay spends, and waits until the ration has covered it.
-func (e effort) pay(units int) { time.Sleep(e.ration.ReserveN(time.Now(), units).Delay()) }
+func (e effort) pay(units int) {
+	if e.ration != nil {
+		time.Sleep(e.ration.ReserveN(time.Now(), units).Delay())
+	}
+}
+
+// payForReading charges for what a gRPC connection has read. Its reader waits only for the
+// bytes, and not for the caller's other debts, since it must still hear of streams that are reset.
+func (a *account) payForReading(bytes int) {
+	units := (bytes + unitBytes - 1) / unitBytes
+	a.effort.spend(units)
+	a.reading.pay(units)
+}
 
 func (e effort) spent() bool { return e.ration != nil && e.ration.Tokens() < 0 }
 

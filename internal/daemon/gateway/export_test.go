@@ -28,3 +28,6 @@ func Indebt(actor node.Actor) {
 		who.account.effort.spend(3600 * userUnitsPerSecond)
 	}
 }
+
+// SlowHandshakes cuts the ration to ten a second.
+func SlowHandshakes(actor node.Actor) { actor.(*gateway).turnstile.turns.SetLimit(10) }

@@ -14,11 +14,9 @@ package gateway
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -58,7 +56,7 @@ const (
 	cutOffTicks = node.Second
 )
 
-// gateway is the actor. Other goroutines use only post, cutOff, awaitsList, overQuota, guests, lanes and the constant id and cells.
+// gateway is the actor. Other goroutines use only post, cutOff, awaitsList, overQuota, guests, lanes, turnstile and the constant id and cells.
 type gateway struct {
 	*voter.Voter
 	id     string
@@ -71,6 +69,7 @@ type gateway struct {
 	awaitsList atomic.Bool
 	guests     *guests
 	lanes      *lanes
+	turnstile  *turnstile
 	// overQuota and turnedAway count the requests that never reached the voter.
 	overQuota  atomic.Uint64
 	turnedAway uint64
@@ -110,22 +109,19 @@ func New(env node.Env, post func(func()), listener net.Listener, setting *Settin
 	g := &gateway{Voter: voter.New(env), id: env.Self().ID, cells: setting.Cells, post: post, now: env.Now, health: health.NewServer(), guests: newGuests(), lanes: lanes}
 	g.copier, g.window.places = copier{send: env.Send}, gatewayBulky
 	g.showHealth()
+	g.turnstile = newTurnstile()
 	g.awaitsList.Store(setting.Added)
 	config := g.guests.guard(setting.Credentials.GatewayConfig())
 	config.NextProtos, config.DynamicRecordSizingDisabled = []string{api.BareProtocol}, true // gRPC adds its own
-	sisters := g.guests.guard(setting.Credentials.SisterConfig())
-	sisters.NextProtos = []string{listProtocol}
-	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		if slices.Equal(hello.SupportedProtos, sisters.NextProtos) {
-			return sisters, nil
-		}
-		return nil, nil
+	d := &door{
+		gateway: g, accounts: map[string]*account{}, porch: newPorch(), handshakes: handshakes{turn: make(chan struct{}, 1)},
+		pass: setting.Credentials.Trust.Pass(), sisters: g.guests.guard(setting.Credentials.SisterConfig()),
 	}
+	d.sisters.NextProtos = []string{listProtocol}
+	config.GetConfigForClient = d.hear
+	d.TransportCredentials = credentials.NewTLS(config)
 	server := grpc.NewServer(
-		grpc.Creds(&door{
-			TransportCredentials: credentials.NewTLS(config), gateway: g, accounts: map[string]*account{},
-			porch: newPorch(), handshakes: handshakes{turn: make(chan struct{}, 1)},
-		}),
+		grpc.Creds(d),
 		grpc.InTapHandle(admitStream), grpc.UnaryInterceptor(serveUnary), grpc.StreamInterceptor(serveStream),
 		grpc.ForceServerCodecV2(parcelCodec{api.Codec}),
 		grpc.StaticStreamWindowSize(streamWindowBytes), grpc.StaticConnWindowSize(connectionWindowBytes),
@@ -140,7 +136,7 @@ func New(env node.Env, post func(func()), listener net.Listener, setting *Settin
 	serving, stop := context.WithCancel(context.Background())
 	go g.followFirstCell(serving, setting)
 	go func() {
-		err := server.Serve(newPacedListener(listener))
+		err := server.Serve(listener)
 		stop()
 		server.Stop()
 		g.lanes.close()

@@ -17,7 +17,7 @@ const (
 	maxIssuerBytes = 2 << 10
 	// shortProofBytes is about twice what an ordinary client sends once it has been answered.
 	shortProofBytes = 2 << 10
-	// maxHandshakes bounds those that have yet to say hello, and again those that have been answered.
+	// maxHandshakes bounds those that have yet to say hello, and again those that have been answered, with the pass and without.
 	maxHandshakes = 4096
 )
 
@@ -26,8 +26,8 @@ var errLongHandshake = errors.New("the handshake is too long")
 // handshakes are those under way, oldest first. A new one pushes out the oldest of
 // its own kind, so callers who stall lock nobody out, and silent ones disturb nobody who has spoken.
 type handshakes struct {
-	mu               sync.Mutex
-	silent, answered list.List
+	mu                                 sync.Mutex
+	silent, answered, answeredWithPass list.List
 	// turn is held while TLS works on a long proof. Thousands that were parsed
 	// at once would take a gigabyte, and every core.
 	turn chan struct{}
@@ -42,6 +42,7 @@ type handshake struct {
 	// proofBytes have come since it was answered.
 	proofBytes int
 	hasTurn    bool
+	hasPass    bool
 	// pushedOut is closed when a newer one takes its place.
 	pushedOut chan struct{}
 	pushOut   func()
@@ -60,8 +61,13 @@ func (all *handshakes) begin(conn io.Closer) *handshake {
 // answer notes that the gateway is writing to the caller.
 func (h *handshake) answer() {
 	h.yield()
-	if h.queue == &h.all.silent {
-		h.end()
+	if h.queue != &h.all.silent {
+		return
+	}
+	h.end()
+	if h.hasPass {
+		h.join(&h.all.answeredWithPass)
+	} else {
 		h.join(&h.all.answered)
 	}
 }
@@ -94,7 +100,7 @@ func (h *handshake) read(from net.Conn, p []byte) (int, error) {
 	}
 	n, err := from.Read(p[:min(len(p), h.bytesLeft)])
 	h.bytesLeft -= n
-	if h.queue == &h.all.answered {
+	if h.queue != &h.all.silent {
 		h.proofBytes += n
 	}
 	if n == 0 || h.proofBytes <= shortProofBytes {

@@ -3,11 +3,13 @@ package gateway_test
 import (
 	"crypto/tls"
 	"math"
+	"net"
 	"slices"
 	"strings"
 	"testing"
 
 	"ledgerline/api"
+	"ledgerline/internal/daemon/gateway"
 	"ledgerline/internal/daemon/gateway/gatewaytest"
 	"ledgerline/internal/daemon/pki/pkitest"
 	"ledgerline/meta"
@@ -38,4 +40,21 @@ func TestALongHandshakeIsNotRead(t *testing.T) {
 			t.Errorf("%s: %v", c.name, err)
 		}
 	}
+}
+
+func TestAStrangersHellosLockNoClientOut(t *testing.T) {
+	cell := gatewaytest.Start(t, 1)
+	address := cell.Gateways[0].Address
+	gateway.SlowHandshakes(cell.Gateways[0].Actor)
+	near, far := net.Pipe()
+	defer far.Close()
+	go tls.Client(near, &tls.Config{ServerName: "stranger", MinVersion: tls.VersionTLS13}).Handshake()
+	hello := make([]byte, 16<<10)
+	hello = hello[:must(far.Read(hello))]
+	for range 500 {
+		conn := must(net.Dial("tcp", address))
+		defer conn.Close()
+		must(conn.Write(hello))
+	}
+	dialBare(t, cell, gatewaytest.User) // behind those it would outwait a handshake's time
 }

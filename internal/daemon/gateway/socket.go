@@ -32,6 +32,8 @@ type socket struct {
 	polled bool
 	// handshake is nil once TLS is established.
 	handshake *handshake
+	// account pays for what gRPC reads.
+	account *account
 	// readable is what is left of this turn's bytes, and taken what it has read. They belong to the reader.
 	readable, taken int
 
@@ -66,7 +68,11 @@ func (s *socket) Read(p []byte) (n int, err error) {
 	}
 	if !s.polled {
 		s.awaitWriter()
-		return s.Conn.Read(p)
+		n, err = s.Conn.Read(p)
+		if s.account != nil {
+			s.account.payForReading(n)
+		}
+		return n, err
 	} else if s.readable <= 0 {
 		return 0, os.ErrDeadlineExceeded
 	}

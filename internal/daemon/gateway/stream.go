@@ -52,7 +52,6 @@ func (p *pipeline) readStream(stream api.Metadata_PipelineServer) error {
 		if err := p.accept(frame.Items); err != nil {
 			return api.StatusError(err)
 		}
-		p.who.account.effort.spend(len(frame.Items) / unitBytes)
 		frame.Reset()
 	}
 	return stream.Context().Err()

@@ -35,6 +35,7 @@ func (c *Credentials) ClientConfig(cell string) *tls.Config {
 		}
 		return nil
 	}))
+	config.ServerName = c.Trust.Pass()
 	if c.files != nil {
 		config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
 			return new(c.renewed().shown()), nil

@@ -88,6 +88,13 @@ func (t Trust) Fingerprint() [sha256.Size]byte {
 	return sha256.Sum256(armour(certificateBlock, all[len(all)-1]))
 }
 
+// Pass is the server's name in a client's hello. Nobody learns it from a gateway, so strangers'
+// handshakes can be rationed apart from those of clients. It proves nothing else.
+func (t Trust) Pass() string {
+	sum := sha256.Sum256(fmt.Appendf(nil, "pass %x", t.Fingerprint()))
+	return fmt.Sprintf("%x.ledgerline", sum[:16])
+}
+
 // SameCluster reports whether two trusts are one cluster's, at any two times.
 func (t Trust) SameCluster(other Trust) bool { return t.Fingerprint() == other.Fingerprint() }
 

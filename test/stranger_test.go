@@ -1,5 +1,3 @@
-//go:build known
-
 package test
 
 import (
@@ -20,36 +18,37 @@ import (
 
 	"ledgerline/api"
 	"ledgerline/client"
-	"ledgerline/internal/daemon/pki"
+	"ledgerline/internal/lab/cell"
 )
 
-// grpc connects the user to the first gateway with plain gRPC.
-func (u *cellUser) grpc() *grpc.ClientConn {
-	config, err := client.LoadConfig(u.config)
-	setUp(u.t, err)
-	own, err := pki.ReadCredentials(config.Authority, config.Certificate, config.Key)
-	setUp(u.t, err)
-	conn, err := grpc.NewClient("passthrough:///"+config.Cells[0].Gateways[0], grpc.WithTransportCredentials(credentials.NewTLS(own.ClientConfig(config.Cells[0].Name))))
-	setUp(u.t, err)
-	u.t.Cleanup(func() { conn.Close() })
-	return conn
+// startAlone starts a small cell with no load, for a test that runs beside no other.
+func startAlone(t *testing.T, up ...string) *rig {
+	r := &rig{T: t}
+	r.must(build())
+	var err error
+	r.Cell, err = cell.Start(r.patiently(), cell.Options{Dir: t.TempDir(), Programs: programs, Args: slices.Concat(noStandbys.up, threeVariants, up)})
+	r.must(err)
+	t.Cleanup(func() { _ = r.Stop() })
+	r.config, err = client.LoadConfig(r.Config())
+	r.must(err)
+	return r
 }
 
 // A stranger with no certificate opens TCP connections to the gateway and closes them, sending
 // nothing. SECURITY.md assumes "any client that sends anything"; honest clients must still get in.
 func TestStrangersLockNoClientOut(t *testing.T) {
 	t.Setenv("GOMAXPROCS", "2") // for the nodes: a gateway's ration is 500 connections a second for each core
-	c := startIdleCluster(t, "--gateways", "1")
-	address := c.admin.Cells[0].Gateways[0]
-	connected := c.dial(c.admin)
+	c := startAlone(t, "--gateways", "1")
+	address := c.config.Cells[0].Gateways[0]
+	connected := c.dial(c.config)
 	newcomers := func() (failed int, first error) {
 		var mu sync.Mutex
 		var all sync.WaitGroup
 		for range 20 {
 			all.Go(func() {
-				newcomer, err := client.Dial(c.ctx, c.admin, client.Options{})
+				newcomer, err := client.Dial(c.patiently(), c.config, client.Options{})
 				if err == nil {
-					_, err = newcomer.Stat(c.ctx, "/")
+					_, err = newcomer.Stat(c.patiently(), "/")
 					newcomer.Close()
 				}
 				mu.Lock()
@@ -67,7 +66,7 @@ func TestStrangersLockNoClientOut(t *testing.T) {
 		t.Fatalf("with no stranger, %d clients failed: %v", failed, err)
 	}
 
-	ctx, stop := context.WithTimeout(c.ctx, 30*time.Second)
+	ctx, stop := context.WithTimeout(c.patiently(), 30*time.Second)
 	var strangers sync.WaitGroup
 	defer strangers.Wait()
 	defer stop()
@@ -87,7 +86,8 @@ func TestStrangersLockNoClientOut(t *testing.T) {
 	time.Sleep(5 * time.Second)
 	failed, err := newcomers()
 	asked := time.Now()
-	c.ok(connected.Stat(c.ctx, "/"))
+	_, statErr := connected.Stat(c.patiently(), "/")
+	c.must(statErr)
 	t.Logf("the stranger opened %.0f connections a second; a client that was connected already was answered in %v",
 		float64(opened.Load())/time.Since(began).Seconds(), time.Since(asked))
 	if failed > 0 {
@@ -97,11 +97,8 @@ func TestStrangersLockNoClientOut(t *testing.T) {
 
 // Somebody with no certificate must not be able to keep clients from every gateway.
 func TestEmptyConnectionsDelayNoCommand(t *testing.T) {
-	c := startCellOfUsers(t, smallCell...)
-	config, err := client.LoadConfig(c.Config())
-	setUp(t, err)
-	c.admin.run("ls", "/")
-	b := c.bystander()
+	c := startAlone(t)
+	c.mustCommand("ls", "/")
 	ctx, stop := context.WithTimeout(context.Background(), 60*time.Second)
 	var flood sync.WaitGroup
 	defer flood.Wait()
@@ -110,7 +107,7 @@ func TestEmptyConnectionsDelayNoCommand(t *testing.T) {
 	began := time.Now()
 	flood.Go(func() {
 		for ctx.Err() == nil {
-			for _, gateway := range config.Cells[0].Gateways {
+			for _, gateway := range c.config.Cells[0].Gateways {
 				// A connection that is reset at once still takes its turn in the queue.
 				address := netip.MustParseAddrPort(gateway)
 				fd, _ := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
@@ -126,21 +123,25 @@ func TestEmptyConnectionsDelayNoCommand(t *testing.T) {
 	failed := 0
 	for range 5 {
 		tried := time.Now()
-		if _, err := runAs(c.Config(), "ls", "/"); err != nil {
+		if _, err := c.command("ls", "/"); err != nil {
 			failed++
 		}
 		took = append(took, time.Since(tried).Round(time.Millisecond))
 	}
-	if gap, _ := b.report(); failed > 0 || slices.Min(took) > time.Second {
-		t.Errorf("under %.0f empty connections a second to each gateway, `ls` took %v and failed %d times, while a client that was connected waited %v at most",
-			float64(made.Load())/3/time.Since(began).Seconds(), took, failed, gap)
+	if failed > 0 || slices.Min(took) > time.Second {
+		t.Errorf("under %.0f empty connections a second to each gateway, `ls` took %v and failed %d times",
+			float64(made.Load())/3/time.Since(began).Seconds(), took, failed)
 	}
 }
 
 // Each gateway "reads at most 32 MB a second from a user".
 func TestUnaryCallsAreRationed(t *testing.T) {
-	c := startCellOfUsers(t, smallCell...)
-	conn := c.user("mallory", 1000).grpc()
+	c := startAlone(t)
+	config, _ := c.issue("mallory", "1h")
+	own := c.credentials(config.Authority, config.Certificate, config.Key).ClientConfig(config.Cells[0].Name)
+	conn, err := grpc.NewClient("passthrough:///"+config.Cells[0].Gateways[0], grpc.WithTransportCredentials(credentials.NewTLS(own)))
+	c.must(err)
+	defer conn.Close()
 	const seconds, size = 5, 250_000
 	ctx, stop := context.WithTimeout(context.Background(), seconds*time.Second)
 	defer stop()

@@ -1,0 +1,128 @@
+package gateway
+
+import (
+	"errors"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+// A handshake costs about a millisecond. When another gateway dies and its clients
+// arrive all at once, these leave half of each core to those who are here already.
+const (
+	handshakesPerCoreSecond = 500
+	handshakeBurst          = 32
+	// maxWaiting bounds each of a turnstile's two crowds.
+	maxWaiting = 2048
+)
+
+var errCrowded = errors.New("too many handshakes are waiting")
+
+// turnstile rations the handshakes of callers who have said hello, so one who sends nothing
+// uses up nothing. Turns alternate between those who showed the cluster's pass and those
+// who did not, and then go round their hosts. A flood thus waits behind itself.
+type turnstile struct {
+	turns *rate.Limiter
+
+	mu     sync.Mutex
+	crowds [2]hosts
+	// next is the crowd whose turn it is, and turning says that a goroutine gives turns.
+	next    int
+	turning bool
+}
+
+// hosts are the callers of one crowd. Each is told once whether it may go on.
+type hosts struct {
+	// order has the hosts that are in waiting, the next one first.
+	order   []string
+	waiting map[string][]chan<- bool
+	count   int
+}
+
+func newTurnstile() *turnstile {
+	t := &turnstile{turns: rate.NewLimiter(rate.Limit(handshakesPerCoreSecond*runtime.GOMAXPROCS(0)), handshakeBurst)}
+	for i := range t.crowds {
+		t.crowds[i].waiting = map[string][]chan<- bool{}
+	}
+	return t
+}
+
+// await returns when it is the caller's turn, or when it has lost its place.
+func (t *turnstile) await(host string, hasPass bool) error {
+	verdict := make(chan bool, 1)
+	crowd := &t.crowds[0]
+	if hasPass {
+		crowd = &t.crowds[1]
+	}
+	t.mu.Lock()
+	crowd.join(host, verdict)
+	if !t.turning {
+		t.turning = true
+		go t.turn()
+	}
+	t.mu.Unlock()
+	if !<-verdict {
+		return errCrowded
+	}
+	return nil
+}
+
+func (t *turnstile) turn() {
+	for more := true; more; {
+		time.Sleep(t.turns.Reserve().Delay())
+		t.mu.Lock()
+		if t.crowds[t.next].count == 0 {
+			t.next = 1 - t.next
+		}
+		t.crowds[t.next].admitNext()
+		t.next = 1 - t.next
+		more = t.crowds[0].count+t.crowds[1].count > 0
+		t.turning = more
+		t.mu.Unlock()
+	}
+}
+
+// join makes room at the cost of whichever host has most waiting.
+func (h *hosts) join(host string, verdict chan<- bool) {
+	if len(h.waiting[host]) == 0 {
+		h.order = append(h.order, host)
+	}
+	h.waiting[host] = append(h.waiting[host], verdict)
+	h.count++
+	if h.count <= maxWaiting {
+		return
+	}
+	greediest := len(h.order) - 1
+	for i, other := range h.order {
+		if len(h.waiting[other]) > len(h.waiting[h.order[greediest]]) {
+			greediest = i
+		}
+	}
+	if !h.tell(h.order[greediest], false) {
+		h.order = slices.Delete(h.order, greediest, greediest+1)
+	}
+}
+
+func (h *hosts) admitNext() {
+	host := h.order[0]
+	h.order = h.order[1:]
+	if h.tell(host, true) {
+		h.order = append(h.order, host)
+	}
+}
+
+// tell answers a host's oldest caller, and reports whether the host has more.
+func (h *hosts) tell(host string, goOn bool) bool {
+	callers := h.waiting[host]
+	callers[0] <- goOn
+	h.count--
+	if len(callers) == 1 {
+		delete(h.waiting, host)
+		return false
+	}
+	h.waiting[host] = callers[1:]
+	return true
+}

@@ -1,0 +1,45 @@
+package gateway
+
+import (
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+func TestAFloodOfHellosWaitsBehindItself(t *testing.T) {
+	for name, c := range map[string]struct {
+		hostOfFlood func(i int) string
+		hasPass     bool
+	}{
+		"from another host":         {func(int) string { return "stranger" }, false},
+		"from the same host":        {func(int) string { return "honest" }, true},
+		"from a great many of them": {func(i int) string { return fmt.Sprint(i) }, true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			const flood, gap = 3 * maxWaiting, time.Millisecond
+			door := newTurnstile()
+			door.turns = rate.NewLimiter(rate.Every(gap), 1)
+			var ended atomic.Int64
+			for i := range flood {
+				go func() {
+					_ = door.await(c.hostOfFlood(i), false)
+					ended.Add(1)
+				}()
+			}
+			synctest.Wait()
+			if waiting := flood - ended.Load(); waiting > maxWaiting || waiting < maxWaiting-1 {
+				t.Errorf("%s: %d callers wait", name, waiting)
+			}
+			began := time.Now()
+			err := door.await("honest", c.hasPass)
+			if err != nil || time.Since(began) > 3*gap {
+				t.Errorf("%s: an honest caller got %v after %v", name, err, time.Since(began))
+			}
+			time.Sleep(flood * gap)
+		})
+	}
+}
