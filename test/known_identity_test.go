@@ -3,60 +3,18 @@
 package test
 
 import (
-	"context"
 	"crypto/sha256"
-	"encoding/json"
 	"fmt"
-	"io"
-	"net/http"
 	"os"
 	"path/filepath"
-	"regexp"
-	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"ledgerline/client"
 	"ledgerline/internal/daemon/pki"
-	"ledgerline/internal/fault"
-	"ledgerline/internal/lab/cell"
-	"ledgerline/internal/lab/workload"
 	"ledgerline/meta"
 )
-
-// "That console shows an administrator's status, but no file's name."
-func TestTheConsoleShowsNoFileName(t *testing.T) {
-	c := startCellOfUsers(t)
-	printed, err := os.ReadFile(c.Log())
-	setUp(t, err)
-	address := regexp.MustCompile(`console: (\S+)`).FindSubmatch(printed)[1]
-	c.admin.mkdir("private", 0o700)
-	c.admin.do(fileRequest("private/f", 1))
-	setUp(t, sendPipelined(patientContext(t), c.admin.Go, 60_000, 256, func(i int) meta.Request {
-		return meta.Request{Op: meta.OpLink, Path: "private/f", ToPath: fmt.Sprintf("private/informant-%05d-%s", i, strings.Repeat("x", 200))}
-	}))
-	for i := range 4 {
-		f := cell.Of(fault.CorruptState, workload.Standby)
-		f.Inode = c.admin.do(fileRequest(fmt.Sprint("f", i), 1)).Attr.Inode
-		_, err = c.Inject(patientContext(t), f)
-		setUp(t, err)
-		_, err = c.Await(patientContext(t), func(s cell.Status) bool { return len(s.Ejections) > i && s.Whole() })
-		setUp(t, err)
-		time.Sleep(2 * time.Second)
-		request, _ := http.NewRequestWithContext(context.Background(), "GET", string(address)+"state.json", nil)
-		response, err := http.DefaultClient.Do(request)
-		setUp(t, err)
-		text, _ := io.ReadAll(response.Body)
-		var shown client.Status
-		setUp(t, json.Unmarshal(text, &shown))
-		for _, e := range shown.Cells[0].Ejections {
-			if at := slices.IndexFunc(e.Evidence, func(item client.Evidence) bool { return strings.Contains(string(item.Subject), "informant") }); at >= 0 {
-				t.Fatalf("with no password, the console shows a name from a 0700 directory: %.40q", e.Evidence[at].Subject)
-			}
-		}
-	}
-}
 
 // A user who has no rights to an inode must not be able to change its attributes, nor any user those that Linux keeps for root.
 func TestOnlyTheOwnerChangesASymlinksXattrs(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"encoding/json"
 	"io/fs"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -95,9 +96,24 @@ func (c *console) observe(now time.Time, status *client.Status, traffic []client
 		if c.histories[s.Name] == nil {
 			c.histories[s.Name] = newHistory()
 		}
+		s.Ejections = withoutSubjects(s.Ejections)
 		next.Cells = append(next.Cells, cell{s, c.histories[s.Name].add(now, s, traffic)})
 	}
 	c.state.Store(next)
+}
+
+// withoutSubjects leaves out what a statement was about. An audit's is a key of the
+// store, and so can be a file's name, while the console of `up` is open to every user of the machine.
+func withoutSubjects(ejections []client.Ejection) []client.Ejection {
+	ejections = slices.Clone(ejections)
+	for i := range ejections {
+		evidence := slices.Clone(ejections[i].Evidence)
+		for j := range evidence {
+			evidence[j].Subject = nil
+		}
+		ejections[i].Evidence = evidence
+	}
+	return ejections
 }
 
 func (c *console) handler() http.Handler {
