@@ -52,6 +52,7 @@ type Request struct {
 	// Prefix, unless 0, has Create keep only so many bytes of the name in the file's
 	// backlink. That saves room, but finding the file with no hint then takes a
 	// search through the directory's names that begin alike.
+	// Gateways pass it on only for an administrator.
 	Prefix uint8
 	// Files is a volume's limit or count of files, beside Size for its bytes.
 	Files uint64

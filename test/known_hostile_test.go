@@ -85,9 +85,8 @@ func TestAFeedHidesWhatItsReaderMayNoLongerList(t *testing.T) {
 	}
 }
 
-// A gateway finds such a file by listing all the names that share its prefix, and a name has only 32 searches under way.
-// A collection asks about its blobs in just this way, 64 at a time, and ends at the first refusal.
-func TestShortBacklinksCannotFailAnAdministratorsCallsByNumber(t *testing.T) {
+// A deposit gives files short backlinks where a user can add names, or the user made them under the last release.
+func TestNamesBesideShortBacklinksCannotFailAnAdministratorsCallsByNumber(t *testing.T) {
 	const files, width = 100_000, 64
 	c := startCellOfUsers(t, smallCell...)
 	mallory := c.user("mallory", 1000)
@@ -97,7 +96,7 @@ func TestShortBacklinksCannotFailAnAdministratorsCallsByNumber(t *testing.T) {
 	}))
 	var inodes []uint64
 	for i := range width {
-		inodes = append(inodes, mallory.do(meta.Request{Op: meta.OpCreate, At: dir, Path: fmt.Sprint("az", i), Prefix: 1}).Attr.Inode)
+		inodes = append(inodes, c.admin.do(meta.Request{Op: meta.OpCreate, At: dir, Path: fmt.Sprint("az", i), Prefix: 1}).Attr.Inode)
 	}
 	var asking errgroup.Group
 	for _, inode := range inodes {

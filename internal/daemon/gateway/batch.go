@@ -38,11 +38,21 @@ func (b *batch) add(tag uint64, request []byte) meta.Code {
 	}
 	who, start := b.pipeline.who, len(b.calls)
 	calls := append(append(b.calls, who.encoded...), request...)
-	op, weight, err := check(calls[start:])
+	var decoded meta.Call
+	err := checkInto(&decoded, calls[start:])
 	if err != nil {
 		code := meta.Invalid
 		errors.As(err, &code)
 		return code
+	}
+	op, weight := decoded.Op, decoded.Weight()
+	if decoded.Prefix != 0 && !who.admin {
+		// A short backlink has whoever names the file by its number list all names with
+		// that prefix, and nothing bounds those. No reply shows whether a backlink is short.
+		var whole meta.Request
+		_ = whole.Decode(string(request)) // it has passed the check
+		whole.Prefix = 0
+		calls = whole.Append(calls[:start+len(who.encoded)])
 	}
 	if !who.account.admit(op, len(calls)-start) {
 		b.pipeline.gateway.overQuota.Add(1)
@@ -55,13 +65,19 @@ func (b *batch) add(tag uint64, request []byte) meta.Code {
 
 // check decodes a call exactly as every executor will, and returns its operation and weight.
 func check(call []byte) (meta.Op, meta.Weight, error) {
-	var decoded meta.Call // it shares the call's memory, but does not outlive this function
+	var decoded meta.Call
+	err := checkInto(&decoded, call)
+	return decoded.Op, decoded.Weight(), err
+}
+
+// checkInto is check for a caller who wants the decoded call, which shares the call's memory.
+func checkInto(decoded *meta.Call, call []byte) error {
 	err := decoded.Decode(unsafe.String(unsafe.SliceData(call), len(call)))
 	if err == nil && decoded.Name == meta.StoreXattr && !decoded.Op.IsRead() && !decoded.Caller.Admin {
 		// The root's mode would protect it only for as long as nobody changed that.
 		err = fmt.Errorf("%w: only an administrator can name the store", meta.NotPermitted)
 	}
-	return decoded.Op, decoded.Weight(), err
+	return err
 }
 
 func (b *batch) submit() {

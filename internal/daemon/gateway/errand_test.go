@@ -72,15 +72,34 @@ func TestANameHasFewHeavyRequestsInFlight(t *testing.T) {
 	}
 }
 
+// deposit makes a user's file with a short backlink, which only an administrator can.
+func deposit(t *testing.T, admin *client.Session, at uint64, path string, prefix uint8) uint64 {
+	create := &meta.Request{Op: meta.OpCreate, At: at, Path: path, Prefix: prefix, As: &gatewaytest.User.User}
+	return must(admin.Do(t.Context(), create)).Attr.Inode
+}
+
+func TestAUsersPrefixIsDropped(t *testing.T) {
+	cell := gatewaytest.Start(t, 1)
+	admin := sessionOf(t, cell, gatewaytest.Admin)
+	for want, s := range map[string]*client.Session{"ad/": admin, "user": sessionOf(t, cell, gatewaytest.User)} {
+		name := strings.Replace(want, "/", "min", 1)
+		file := must(s.Do(t.Context(), &meta.Request{Op: meta.OpCreate, Path: name, Prefix: 2})).Attr.Inode
+		if places := must(admin.Do(t.Context(), &meta.Request{Op: meta.OpPlaces, At: file})).Places; places[0].Name != want {
+			t.Errorf("the backlink of %s holds %q", name, places[0].Name)
+		}
+	}
+}
+
 func TestAFileWithAShortBacklinkIsFoundByItsNumber(t *testing.T) {
 	ctx := t.Context()
 	cell := gatewaytest.Start(t, 1)
 	s := sessionOf(t, cell, gatewaytest.User)
+	admin := sessionOf(t, cell, gatewaytest.Admin)
 	// The second directory makes the search's own listings heavy.
 	for _, dir := range []uint64{must(s.Mkdir(ctx, "/unlistable", 0o300)).Inode, deepDirectory(t, s)} {
 		var last uint64
 		for i := range 200 {
-			last = must(s.Do(ctx, &meta.Request{Op: meta.OpCreate, At: dir, Path: fmt.Sprintf("same%03d", i), Prefix: 4})).Attr.Inode
+			last = deposit(t, admin, dir, fmt.Sprintf("same%03d", i), 4)
 		}
 		attr := must(s.Do(ctx, &meta.Request{Op: meta.OpSetAttr, At: last, Set: meta.SetMode, Mode: 0o640})).Attr
 		if attr.Inode != last || attr.Parent != dir || attr.Mode != 0o640 {
@@ -93,7 +112,7 @@ func TestASearchThatIsRefusedRefusesItsRequest(t *testing.T) {
 	ctx := t.Context()
 	cell := gatewaytest.Start(t, 1)
 	s := sessionOf(t, cell, gatewaytest.User)
-	file := must(s.Do(ctx, &meta.Request{Op: meta.OpCreate, Path: "/long name", Prefix: 2})).Attr.Inode
+	file := deposit(t, sessionOf(t, cell, gatewaytest.Admin), 0, "/long name", 2)
 	cell.Decide(func(_ int, calls []meta.Call) gatewaytest.Fate {
 		if calls[0].Op == meta.OpList {
 			return gatewaytest.Overloaded
@@ -138,7 +157,7 @@ func TestAFileThatMovesOrGoesDuringASearchIsAnsweredTruly(t *testing.T) {
 		for _, before := range []meta.Op{meta.OpPlaces, meta.OpList} {
 			cell := gatewaytest.Start(t, 1)
 			s := sessionOf(t, cell, gatewaytest.User)
-			file := must(s.Do(t.Context(), &meta.Request{Op: meta.OpCreate, Path: "/long name", Prefix: 2})).Attr.Inode
+			file := deposit(t, sessionOf(t, cell, gatewaytest.Admin), 0, "/long name", 2)
 			var once sync.Once
 			cell.Decide(func(_ int, calls []meta.Call) gatewaytest.Fate {
 				if calls[0].Op == before {
