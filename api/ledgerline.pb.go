@@ -327,7 +327,7 @@ type Frame struct {
 	// For each request or reply: a tag and a length as unsigned LEB128, then its
 	// bytes (spec/SPEC.md §15 and §6). At most 4096 requests and 256 KiB.
 	Items []byte `protobuf:"bytes,1,opt,name=items,proto3" json:"items,omitempty"`
-	// From a gateway: it has not heard the monitor for a second, so another may do better.
+	// From a gateway: for a second it has not heard the monitor, or has got no answer from a cell that votes, so another may do better.
 	CutOff        bool `protobuf:"varint,2,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

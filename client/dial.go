@@ -90,7 +90,7 @@ func (g gateways) link(ctx context.Context, index int, choosy bool) (*link, erro
 	if !stop() {
 		err = ctx.Err()
 	} else if choosy && cutOff {
-		err = errors.New("it cannot hear the monitor")
+		err = errors.New("it is cut off from the cell")
 	}
 	if err != nil {
 		l.cancel()

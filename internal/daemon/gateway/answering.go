@@ -14,6 +14,8 @@ const (
 	// trialTicks is the least time between two trials, and idleTicks without a request ends a run of them.
 	trialTicks = node.Tenth
 	idleTicks  = 2 * trialTicks
+	// retrialTicks is the time between the trials of a gateway that is not heard.
+	retrialTicks = 3 * trialTicks
 )
 
 // trial is the request that a gateway makes for itself: the root's attributes.
@@ -33,6 +35,8 @@ type answering struct {
 	askedFor node.Ticks
 	// idleFor is the time since the last request, and untriedFor since the last trial.
 	idleFor, untriedFor node.Ticks
+	// unheardFor is how long requests have waited, in a cell that votes, since the last voted reply or refusal by a leader.
+	unheardFor node.Ticks
 	// inquiries await a verdict. None waits for longer than answerTicks and a trial's pause.
 	inquiries []func(answers bool)
 }
@@ -54,6 +58,7 @@ func (a *answering) tick(t voter.Traffic, now time.Duration) {
 	}
 	if voted != a.voted {
 		a.votedAfter = a.tickedAt
+		a.unheardFor = 0
 	}
 	if voted != a.voted || a.idleFor > idleTicks {
 		a.askedFor = 0
@@ -66,6 +71,27 @@ func (a *answering) tick(t voter.Traffic, now time.Duration) {
 // answeredWithin reports whether there has surely been a voted reply so lately.
 func (a *answering) answeredWithin(span node.Ticks, now time.Duration) bool {
 	return a.voted > 0 && now-a.votedAfter < span.Duration()
+}
+
+func (g *gateway) makeTrial() {
+	g.answering.untriedFor = 0
+	g.Submit(voter.Request{Op: meta.OpStat, Weight: 1, Call: trial, To: &g.answering})
+}
+
+// tickUnheard reports whether the gateway gets nothing done although the cell votes. Its clients
+// then leave, so only its own trials can clear it, and until then it must not draw them back.
+func (g *gateway) tickUnheard(cellVotes bool) bool {
+	a := &g.answering
+	if !cellVotes {
+		a.unheardFor = 0
+	} else if g.Traffic().Pending > 0 {
+		a.unheardFor++
+	}
+	unheard := a.unheardFor > cutOffTicks
+	if unheard && a.untriedFor >= retrialTicks {
+		g.makeTrial()
+	}
+	return unheard
 }
 
 // whenKnown calls back once it is known whether the cell answers.
@@ -83,8 +109,7 @@ func (g *gateway) settleInquiries() {
 	possible := fresh && view.Voting >= 2
 	now := g.now()
 	if possible && !a.answeredWithin(idleTicks, now) && a.untriedFor >= trialTicks {
-		a.untriedFor = 0
-		g.Submit(voter.Request{Op: meta.OpStat, Weight: 1, Call: trial, To: a})
+		g.makeTrial()
 	}
 	answers := a.answeredWithin(answerTicks, now)
 	if possible && !answers && a.askedFor < answerTicks {

@@ -156,6 +156,9 @@ func (g *gateway) Receive(from *node.Peer, m *wire.Message) {
 		g.guests.expire(time.Unix(0, view.WallTime))
 		g.company.see(view, g.id, g.ticks)
 	}
+	if refusal := m.GetRefusal(); refusal != nil && refusal.Reason != wire.Refusal_NOT_LEADER {
+		g.answering.unheardFor = 0 // no other gateway would fare better
+	}
 	if history := m.GetHistory(); history != nil {
 		g.guests.revoke(history.Revoked)
 		if g.guests.isRevoked(revocation.Inherited) {
@@ -208,9 +211,11 @@ func (g *gateway) Tick() {
 	g.ticks++
 	g.ticksSinceView++
 	g.tickCompany()
-	g.cutOff.Store(g.ticksSinceView > cutOffTicks)
 	view, _, fresh := g.View()
-	if serving := fresh && view.Voting >= 2 && !g.awaitsList.Load(); serving != g.serving {
+	cellVotes := fresh && view.Voting >= 2
+	unheard := g.tickUnheard(cellVotes)
+	g.cutOff.Store(g.ticksSinceView > cutOffTicks || unheard)
+	if serving := cellVotes && !unheard && !g.awaitsList.Load(); serving != g.serving {
 		g.serving = serving
 		g.showHealth()
 	}
