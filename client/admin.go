@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -44,12 +45,14 @@ func (c *Client) Status(ctx context.Context) (*Status, error) {
 }
 
 // survey asks a cell's gateways in turn until one hears the monitor's leader.
-// It returns the newest status, and the gateway that gave it.
+// It returns the newest status, and the gateway that gave it. If none hears a leader,
+// each may hear other monitors, so the status has the alarms of all.
 func (c *cell) survey(ctx context.Context) (best *api.CellStatus, gateway int, err error) {
 	g, first := c.gateways, 0
 	if l := c.presentLink(); l != nil {
 		first = l.gateway
 	}
+	var alarms []string
 	for i := range g.addresses {
 		index := (first + i) % len(g.addresses)
 		var s *api.CellStatus
@@ -65,10 +68,16 @@ func (c *cell) survey(ctx context.Context) (best *api.CellStatus, gateway int, e
 		if err == nil && (best == nil || s.Round > best.Round) {
 			best, gateway = s, index
 		}
+		for _, alarm := range s.GetAlarms() {
+			if !slices.Contains(alarms, alarm) {
+				alarms = append(alarms, alarm)
+			}
+		}
 	}
 	if best == nil {
 		return nil, 0, fmt.Errorf("%w in %s (%s)", ErrUnreachable, g.cell, status.Convert(err).Message())
 	}
+	best.Alarms = alarms
 	return best, gateway, nil
 }
 
@@ -174,9 +183,29 @@ func (a Admin) ClearQuarantine(ctx context.Context) error {
 // Admit has monitors that wait for an absent one go on without it. It is the operator's
 // word that none of them has had its disk rolled back.
 func (a Admin) Admit(ctx context.Context) error {
-	return a.order(ctx, func(ctx context.Context, to api.CellClient) (any, error) {
-		return to.Admit(ctx, new(emptypb.Empty))
-	})
+	admit := func(ctx context.Context, to api.CellClient) (any, error) { return to.Admit(ctx, new(emptypb.Empty)) }
+	heard, first, err := a.cell.survey(ctx)
+	if err != nil {
+		return err
+	}
+	err = a.orderAt(ctx, first, admit)
+	if !heard.Stale {
+		return err
+	}
+	// The monitors that wait may be heard only by another gateway.
+	for gateway := range a.cell.gateways.addresses {
+		if err == nil || gateway == first {
+			continue
+		}
+		other := a.orderAt(ctx, gateway, admit)
+		switch {
+		case other == nil:
+			err = nil
+		case !strings.Contains(err.Error(), other.Error()):
+			err = fmt.Errorf("%w; through %s: %v", err, a.cell.gateways.address(gateway), other)
+		}
+	}
+	return err
 }
 
 // SwitchRules has the cell follow newer rules, which every node's program must have.
@@ -226,9 +255,13 @@ func (a Admin) order(ctx context.Context, call func(context.Context, api.CellCli
 	if err != nil {
 		return err
 	}
+	return a.orderAt(ctx, gateway, call)
+}
+
+func (a Admin) orderAt(ctx context.Context, gateway int, call func(context.Context, api.CellClient) (any, error)) error {
 	ctx, cancel := context.WithTimeout(ctx, a.cell.patience)
 	defer cancel()
-	err = a.cell.ask(gateway, func(to api.CellClient) error {
+	err := a.cell.ask(gateway, func(to api.CellClient) error {
 		_, err := call(ctx, to)
 		return err
 	})

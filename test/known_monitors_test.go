@@ -32,33 +32,5 @@ func TestAPowerCutThatCostsADiskNeedsNoOperator(t *testing.T) {
 	}
 }
 
-// The leader's machine is cut off from the other two, though not from the administrator, while those
-// restart. The other two monitors are a majority, and wait for "ledgerline admit".
-func TestAdmitReachesTheMonitorsThatWait(t *testing.T) {
-	r := startQuietCell(t, setup{machines: 3})
-	status, monitors := r.awaitWhole(), r.monitors()
-	off := r.switchOff(cell.Kill, monitors[1:]...)
-	r.inject(cell.OnMachine(cell.Partition, monitors[0].Machine).Lasting(untilHealed))
-	time.Sleep(time.Second)
-	r.heal(off...)
-	time.Sleep(5 * time.Second)
-	var printed string
-	var err error
-	for range 10 {
-		if printed, err = r.tryAdmit(); err == nil {
-			return
-		}
-		time.Sleep(time.Second)
-	}
-	shown, _ := r.command("status")
-
-	r.inject(cell.On(cell.Kill, gatewayOfMachine(status, monitors[0].Machine).ID).Lasting(untilHealed))
-	time.Sleep(time.Second)
-	if _, err := r.tryAdmit(); err != nil {
-		t.Skip("the cell takes no admission in this state at all")
-	}
-	t.Errorf("admit was refused ten times, and accepted once the cut-off gateway was stopped.\nadmit said: %sstatus said: %.400s", printed, shown)
-}
-
 // The clock that is left beside the leader's runs at a hundredth of its speed.
 func TestOneCrawlingClockOfTwoStopsNoTime(t *testing.T) { expectTimeToPassBesideAClock(t, 0.01) }

@@ -1,6 +1,7 @@
 package test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -41,4 +42,31 @@ func TestAClientLeavesAGatewayThatGetsNothingDone(t *testing.T) {
 	if failed > 1 || lease.Err() != nil {
 		t.Errorf("with two healthy gateways, in 20 s the client had %d answers and %d errors (%v); of its lease it says: %v", answered, failed, failure, lease.Err())
 	}
+}
+
+// The leader's machine is cut off from the other two, though not from the administrator, while those
+// restart. The other two monitors are a majority, and wait for "ledgerline admit".
+func TestAdmitReachesTheMonitorsThatWait(t *testing.T) {
+	r := start(t, setup{machines: 3})
+	r.awaitWhole()
+	r.abandon()
+	monitors := r.monitors()
+	off := r.switchOff(cell.Kill, monitors[1:]...)
+	r.inject(cell.OnMachine(cell.Partition, monitors[0].Machine).Lasting(untilHealed))
+	time.Sleep(time.Second)
+	r.heal(off...)
+	time.Sleep(5 * time.Second)
+	r.await("status to say what the majority waits for", func(cell.Status) bool {
+		shown, _ := r.command("status")
+		return strings.Contains(shown, "`ledgerline admit`")
+	})
+	var printed string
+	var err error
+	for range 10 {
+		if printed, err = r.tryAdmit(); err == nil {
+			return
+		}
+		time.Sleep(time.Second)
+	}
+	t.Errorf("admit was refused ten times: %s", printed)
 }
