@@ -11,8 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"ledgerline/client"
-	"ledgerline/internal/daemon/pki"
 	"ledgerline/meta"
 )
 
@@ -72,16 +70,5 @@ func TestStatHidesTheDigestOfAnUnreadableFile(t *testing.T) {
 		if text := fmt.Sprintf("%06d\n", guess); sha256.Sum256([]byte(text)) == attr.Digest {
 			t.Errorf("from a Stat, an ordinary user knows that root's 0600 file holds %q", text)
 		}
-	}
-}
-
-func TestTheFirstAdministratorsCertificateExpires(t *testing.T) {
-	c := startCellOfUsers(t, smallCell...)
-	config, err := client.LoadConfig(c.Config())
-	setUp(t, err)
-	identity, err := pki.ReadCredentials(config.Authority, config.Certificate, config.Key)
-	setUp(t, err)
-	if until := identity.Certificate.NotAfter; until.After(time.Now().AddDate(10, 0, 0)) {
-		t.Errorf("the administrator's certificate is good until %d", until.Year())
 	}
 }

@@ -5,8 +5,12 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
+	"ledgerline/internal/daemon/cluster"
+	"ledgerline/internal/daemon/pki"
 	"ledgerline/internal/tools/deploy"
+	"ledgerline/meta"
 )
 
 func TestAnotherAdministratorRotatesAndDeploysOnceTheFirstIsRevoked(t *testing.T) {
@@ -27,4 +31,47 @@ func TestAnotherAdministratorRotatesAndDeploysOnceTheFirstIsRevoked(t *testing.T
 	if !strings.Contains(printed, " moves ") || err != nil && !strings.Contains(printed, "nothing was written") {
 		t.Errorf("deploy: %v", err)
 	}
+}
+
+func TestTheFirstAdministratorsCertificateExpires(t *testing.T) {
+	r := start(t, noStandbys)
+	identity := r.credentials(r.config.Authority, r.config.Certificate, r.config.Key)
+	if until := identity.Certificate.NotAfter; until.After(time.Now().AddDate(10, 0, 0)) {
+		t.Errorf("the administrator's certificate is good until %d", until.Year())
+	}
+}
+
+func TestAnOperatorWhoseCertificateHasExpiredIsNotLockedOut(t *testing.T) {
+	r := start(t, noStandbys)
+	r.abandon()
+	authority, err := pki.ReadAuthority(r.inCell("keys", "authority.pem"))
+	r.must(err)
+	for _, expiry := range []time.Time{time.Now().Add(-time.Hour), time.Date(9999, time.December, 31, 23, 59, 59, 0, time.UTC)} {
+		old, err := authority.IssueClientAt(meta.Caller{Name: "admin", Admin: true}, 7, expiry)
+		r.must(err)
+		r.must(old.WriteApart(r.config.Authority, r.config.Certificate, r.config.Key))
+		r.mustCommand("cert", "progress", "--dir", r.inCell())
+		r.mustCommand("ls", "/")
+		renewed := r.credentials(r.config.Authority, r.config.Certificate, r.config.Key).Certificate
+		if pki.NeverExpires(renewed) || pki.IssuedAt(renewed) != 7 {
+			t.Errorf("the renewal lasts until %v, and escapes a revocation up to %d", renewed.NotAfter, pki.IssuedAt(renewed))
+		}
+		r.mustCommand("cert", "revoke", "--keep-sessions", pki.Serial(old.Certificate))
+		r.expectBarred("the certificate that was replaced", old)
+	}
+}
+
+func TestARotationOfKeysChangesTheLayoutsSecret(t *testing.T) {
+	r := start(t, noStandbys)
+	before := r.awaitWhole()
+	old, err := cluster.Read(r.inCell(deploy.LocalLayoutName))
+	r.must(err)
+	r.mustCommand("cert", "rotate", "--dir", r.inCell())
+	layout, err := cluster.Read(r.inCell(deploy.LocalLayoutName))
+	r.must(err)
+	if layout.Secret == old.Secret {
+		t.Error("the secret is the same")
+	}
+	r.awaitRestarts(before)
+	r.expectNoErrors()
 }

@@ -211,6 +211,7 @@ func statusOfFolder(ctx context.Context, folder deploy.Folder) (*client.Status, 
 	if err != nil {
 		return nil, err
 	}
+	_ = folder.RenewAdministrator(time.Now()) // if that was needed, the call below says so
 	path := cmp.Or(clientConfigPath, folder.ClientConfig())
 	config, err := client.LoadConfig(path)
 	if err != nil {

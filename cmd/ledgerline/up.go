@@ -109,10 +109,21 @@ func (o *upOptions) run(command *cobra.Command) error {
 	if err := o.serveConsole(command); err != nil {
 		return err
 	}
+	go renewAdministrator(command, deploy.Folder(o.dir))
 	announcer := &announcer{to: command.OutOrStdout(), warnings: command.ErrOrStderr(), line: "ready: export LEDGERLINE_CONFIG=" + filepath.Join(o.dir, deploy.ClientConfigName), cells: len(layout.Cells), whole: map[string]bool{}}
 	announcer.prepare = func() error { return provideStore(command.Context(), o.dir) }
 	programs := warden.Programs{Ledgerline: self, ExecutorDir: cmp.Or(o.programs, filepath.Dir(self)), EqualShares: o.equalShares}
 	return obey(command, w, deploy.Folder(o.dir).LocalOrders(layout, w.Authority()), programs, announcer)
+}
+
+// renewAdministrator keeps the folder's certificate good, however long the cluster runs.
+func renewAdministrator(command *cobra.Command, folder deploy.Folder) {
+	for now := range time.Tick(time.Hour) {
+		err := folder.RenewAdministrator(now)
+		if err != nil {
+			fmt.Fprintln(command.ErrOrStderr(), "warning: the administrator's certificate was not renewed:", err)
+		}
+	}
 }
 
 // serveConsole serves in the background. The cluster matters more, and outlives its failure.

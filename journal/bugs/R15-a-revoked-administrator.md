@@ -16,7 +16,7 @@ They obey `--config`, if it is for the same cluster, and their error names that 
 
 ## Cost
 
-None. `cert list` still omits the first administrator's certificate, and a rotation still keeps it.
+None. [K34](K34-keys-that-never-died.md) has since put the first administrator's certificate into `cert list`.
 
 ## Test
 

@@ -24,6 +24,11 @@ var (
 	validUntil = time.Date(9999, time.December, 31, 23, 59, 59, 0, time.UTC)
 )
 
+// NeverExpires is true of nodes' certificates, and of the administrator's that earlier releases wrote.
+func NeverExpires(certificate *x509.Certificate) bool {
+	return !certificate.NotAfter.Before(validUntil)
+}
+
 // Authority signs a cluster's certificates.
 type Authority struct {
 	own *Credentials

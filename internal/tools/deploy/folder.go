@@ -15,6 +15,7 @@
 package deploy
 
 import (
+	"cmp"
 	_ "embed"
 	"errors"
 	"fmt"
@@ -151,10 +152,14 @@ func ReadOrders(dir string) (*Orders, error) {
 	return &Orders{Dir: dir, Layout: layout, Machine: machine, Deputy: deputy, reread: func() (*Orders, error) { return ReadOrders(dir) }}, nil
 }
 
-// LocalOrders are those of `up`, in whose folder only the authority may change.
+// LocalOrders are those of `up`, in whose folder only the authority and the secret may change.
 func (f Folder) LocalOrders(layout *cluster.Layout, authority *pki.Authority) *Orders {
 	return &Orders{Dir: string(f), Layout: layout, Machine: layout.Machines[0], Deputy: authority, reread: func() (*Orders, error) {
 		latest, err := f.authority()
-		return f.LocalOrders(layout, latest), err
+		next := *layout
+		if written, err := cluster.Read(f.path(LocalLayoutName)); err == nil {
+			next.Secret = cmp.Or(written.Secret, next.Secret)
+		}
+		return f.LocalOrders(&next, latest), err
 	}}
 }

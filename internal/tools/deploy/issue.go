@@ -86,7 +86,7 @@ func (f Folder) Issue(caller meta.Caller, expiry time.Time, dir string) (*x509.C
 	if err != nil {
 		return nil, err
 	}
-	if err := issued.WriteCertificate(f.path(issuedDir, pki.Serial(issued.Certificate)+".pem")); err != nil {
+	if err := f.record(issued); err != nil {
 		return nil, err
 	}
 	config.Authority, config.Certificate, config.Key = "authority.pem", "certificate.pem", "key.pem"
@@ -98,6 +98,10 @@ func (f Folder) Issue(caller meta.Caller, expiry time.Time, dir string) (*x509.C
 		return nil, err
 	}
 	return issued.Certificate, pki.WritePrivate(filepath.Join(dir, ClientConfigName), text.Bytes())
+}
+
+func (f Folder) record(issued *pki.Credentials) error {
+	return issued.WriteCertificate(f.path(issuedDir, pki.Serial(issued.Certificate)+".pem"))
 }
 
 // Issued returns the certificates that Issue made and the administrator's own, the soonest to expire first.

@@ -1,6 +1,8 @@
 package deploy
 
 import (
+	"cmp"
+	"crypto/rand"
 	"errors"
 	"io/fs"
 	"slices"
@@ -15,19 +17,19 @@ import (
 const LocalLayoutName = "cluster.toml"
 
 // Rotate begins a new series of keys for every node, warden and deputy, and
-// perhaps a new authority. It cuts nobody off, whoever hears of it first.
+// perhaps a new authority. The layout gets a new secret. It cuts nobody off, whoever hears of it first.
 func (f Folder) Rotate(newAuthority bool) error {
 	authority, err := f.authority()
 	if err != nil {
 		return err
 	}
 	if !newAuthority {
-		return f.publish(authority.RotateKeys())
+		return f.publish(authority.RotateKeys(), rand.Text())
 	}
 	if authority, err = authority.RotateAuthority(); err != nil {
 		return err
 	}
-	return f.publish(authority)
+	return f.publish(authority, rand.Text())
 }
 
 // Retire ends a rotation. It cuts off whoever still has an old key.
@@ -36,11 +38,12 @@ func (f Folder) Retire() error {
 	if err != nil {
 		return err
 	}
-	return f.publish(authority.Retire())
+	return f.publish(authority.Retire(), "")
 }
 
 // publish keeps the authority first, so that nobody can hold what it has no record of.
-func (f Folder) publish(authority *pki.Authority) error {
+// An empty secret leaves the layout's as it is.
+func (f Folder) publish(authority *pki.Authority, secret string) error {
 	layout, local, err := f.anyLayout()
 	if err != nil {
 		return err
@@ -48,10 +51,15 @@ func (f Folder) publish(authority *pki.Authority) error {
 	if err := authority.Write(f.authorityPath()); err != nil {
 		return err
 	}
-	if local {
-		return WriteClientConfig(string(f), layout, authority)
+	layout.Secret = cmp.Or(secret, layout.Secret)
+	if !local {
+		return f.Write(layout)
 	}
-	return f.Write(layout)
+	err = layout.Write(f.path(LocalLayoutName))
+	if err != nil {
+		return err
+	}
+	return WriteClientConfig(string(f), layout, authority)
 }
 
 func (f Folder) anyLayout() (layout *cluster.Layout, local bool, err error) {

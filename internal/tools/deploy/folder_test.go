@@ -1,0 +1,34 @@
+package deploy
+
+import (
+	"testing"
+
+	"ledgerline/internal/daemon/cluster"
+	"ledgerline/internal/daemon/pki"
+)
+
+func TestARunningUpTakesUpANewSecret(t *testing.T) {
+	must := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	f := Folder(t.TempDir())
+	authority, err := pki.OpenAuthority(f.path("keys", authorityName))
+	must(err)
+	plan := cluster.DefaultPlan()
+	layout, err := cluster.Local(cluster.Shape{Cells: 1, Gateways: 1, Variants: plan.Variants})
+	must(err)
+	layout.Cells[0].RatedLoad = 1000
+	layout.Cells[0].ExecutorMemory = plan.ExecutorMemory
+	must(layout.ChoosePorts())
+	must(layout.Write(f.path(LocalLayoutName)))
+	orders := f.LocalOrders(layout, authority)
+	must(f.Rotate(false))
+	next, err := orders.reread()
+	must(err)
+	if next.Layout.Secret == layout.Secret {
+		t.Error("the nodes keep the old passes")
+	}
+}
