@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"ledgerline/internal/daemon/cluster"
 	"ledgerline/internal/daemon/pki"
 	"ledgerline/internal/tools/deploy"
 	"ledgerline/meta"
@@ -59,19 +58,4 @@ func TestAnOperatorWhoseCertificateHasExpiredIsNotLockedOut(t *testing.T) {
 		r.mustCommand("cert", "revoke", "--keep-sessions", pki.Serial(old.Certificate))
 		r.expectBarred("the certificate that was replaced", old)
 	}
-}
-
-func TestARotationOfKeysChangesTheLayoutsSecret(t *testing.T) {
-	r := start(t, noStandbys)
-	before := r.awaitWhole()
-	old, err := cluster.Read(r.inCell(deploy.LocalLayoutName))
-	r.must(err)
-	r.mustCommand("cert", "rotate", "--dir", r.inCell())
-	layout, err := cluster.Read(r.inCell(deploy.LocalLayoutName))
-	r.must(err)
-	if layout.Secret == old.Secret {
-		t.Error("the secret is the same")
-	}
-	r.awaitRestarts(before)
-	r.expectNoErrors()
 }

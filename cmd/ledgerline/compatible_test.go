@@ -159,7 +159,9 @@ func testFirstAPI(t *testing.T, config string) {
 	defer cancel()
 	_, session := openSessionWith(t, config)
 	top := must(session.Mkdir(ctx, "/first", 0o700)).Inode
-	prefixed := must(session.Do(ctx, &meta.Request{Op: meta.OpCreate, Path: "/first/prefixed", Prefix: 2})).Attr.Inode
+	_, admin := openSessionWith(t, os.Getenv(configVariable)) // only an administrator can give a prefix
+	deposit := &meta.Request{Op: meta.OpCreate, Path: "/first/prefixed", Prefix: 2, As: &meta.User{UID: 1000, GID: 1000}}
+	prefixed := must(admin.Do(ctx, deposit)).Attr.Inode
 	known := map[string]string{
 		"top": fmt.Sprint(top), "prefixed": fmt.Sprint(prefixed), "large": strings.Repeat("eHh4", meta.LightValue),
 		"tomorrow": time.Now().UTC().Add(24 * time.Hour).Format(time.RFC3339),

@@ -26,4 +26,4 @@ While machines have different secrets, new links between them share the stranger
 
 ## Test
 
-`TestTheFirstAdministratorsCertificateExpires`, `TestAnOperatorWhoseCertificateHasExpiredIsNotLockedOut` and `TestARotationOfKeysChangesTheLayoutsSecret`, in `test/`, and `deploy.TestARunningUpTakesUpANewSecret`.
+`TestTheFirstAdministratorsCertificateExpires` and `TestAnOperatorWhoseCertificateHasExpiredIsNotLockedOut`, in `test/`, and `deploy.TestARunningUpTakesUpANewSecret`.

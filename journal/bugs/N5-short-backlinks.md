@@ -26,4 +26,4 @@ A user's bulk deposit by the Go client keeps each name twice, as every file does
 ## Test
 
 `TestShortBacklinksCannotFailAnAdministratorsCallsByNumber`, in `test/`, and `gateway.TestAUsersPrefixIsDropped`.
-Three tests of the gateway's search now have an administrator make the user's file, so that they still search.
+Three tests of the gateway's search, and that of the first API, now have an administrator make the user's file, so that they still search.

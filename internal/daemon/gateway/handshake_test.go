@@ -58,3 +58,17 @@ func TestAStrangersHellosLockNoClientOut(t *testing.T) {
 	}
 	dialBare(t, cell, gatewaytest.User) // behind those it would outwait a handshake's time
 }
+
+func TestOnlyAGatewayIsGivenTheListOfRevocations(t *testing.T) {
+	cell := gatewaytest.Start(t, 1)
+	config := cell.Credentials(gatewaytest.Admin).ClientConfig(gatewaytest.Name)
+	config.NextProtos = []string{"ledgerline-revocations"}
+	conn, err := tls.Dial("tcp", cell.Gateways[0].Address, config)
+	if err == nil {
+		defer conn.Close()
+		_, err = conn.Read(make([]byte, 1))
+	}
+	if err == nil {
+		t.Error("a client was taken for a gateway")
+	}
+}

@@ -18,23 +18,25 @@ func (c *Credentials) GatewayConfig() *tls.Config {
 func (c *Credentials) SisterConfig() *tls.Config {
 	return c.config(c.unchanged, func(certificate *x509.Certificate) error {
 		peer, err := NodeOf(certificate)
-		if err == nil && peer.Kind != gatewayRole {
-			err = fmt.Errorf("%s is not a gateway: its kind is %s", peer.ID, peer.Kind)
+		if err != nil {
+			return err
 		}
-		return err
+		return checkGateway(peer)
 	})
+}
+
+func checkGateway(peer Node) error {
+	if peer.Kind != gatewayRole {
+		return fmt.Errorf("%s is not a gateway: its kind is %s", peer.ID, peer.Kind)
+	}
+	return nil
 }
 
 // ClientConfig is for a client. It accepts only the gateways of the named cell.
 // Credentials that came from files are read again for each connection, so a
 // running client takes up a renewed certificate, and a new authority.
 func (c *Credentials) ClientConfig(cell string) *tls.Config {
-	config := c.config(c.renewed, nodesOf(cell, func(peer Node) error {
-		if peer.Kind != gatewayRole {
-			return fmt.Errorf("%s is not a gateway: its kind is %s", peer.ID, peer.Kind)
-		}
-		return nil
-	}))
+	config := c.config(c.renewed, nodesOf(cell, checkGateway))
 	config.ServerName = c.Trust.Pass()
 	if c.files != nil {
 		config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
