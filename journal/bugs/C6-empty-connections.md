@@ -14,7 +14,7 @@ The gateway rationed `accept` itself, so junk filled the kernel's queue. Bytes w
 
 The gateway accepts at once, and rations a caller only after its hello (`turnstile.go`). A hello can be replayed for nothing, so turns alternate between
 those who show a pass, which is a hash of the cluster's first authority, and all others. Within each they go round the addresses, and when too many wait, the address with most makes room.
-A user's gRPC connection is charged at its socket, whatever it carries.
+A user's gRPC connection is charged at its socket, whatever it carries, and for each frame too.
 
 ## Cost
 
@@ -24,4 +24,4 @@ A client that shows no pass can still be kept out by a flood of hellos from its 
 ## Test
 
 `TestStrangersLockNoClientOut`, `TestEmptyConnectionsDelayNoCommand` and `TestUnaryCallsAreRationed`, in `test/`.
-`gateway.TestAStrangersHellosLockNoClientOut` and `gateway.TestAFloodOfHellosWaitsBehindItself`.
+`gateway.TestAUsersTinyFramesAreReadNoFasterThanItsRation`, `gateway.TestAStrangersHellosLockNoClientOut` and `gateway.TestAFloodOfHellosWaitsBehindItself`.

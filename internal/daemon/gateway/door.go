@@ -93,7 +93,7 @@ func (d *door) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, er
 		return nil, nil, credentials.ErrConnDispatched
 	}
 	under.account = a
-	return conn, who, nil
+	return &framedConn{Conn: conn, account: a}, who, nil
 }
 
 func (d *door) enter(caller meta.Caller) (_ *account, entered bool) {
@@ -123,6 +123,22 @@ func (d *door) leave(a *account) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	a.connections--
+}
+
+// framedConn charges a unit for each of gRPC's reads, which are two for a frame. By its bytes alone, a tiny frame would be nearly free.
+type framedConn struct {
+	net.Conn
+	account *account
+	reads   int
+}
+
+func (c *framedConn) Read(p []byte) (int, error) {
+	const chargeEvery = 64
+	c.reads++
+	if c.reads%chargeEvery == 0 {
+		c.account.payForReading(chargeEvery * unitBytes)
+	}
+	return c.Conn.Read(p)
 }
 
 type countedConn struct {

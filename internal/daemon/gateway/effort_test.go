@@ -2,6 +2,8 @@ package gateway_test
 
 import (
 	"context"
+	"crypto/tls"
+	"io"
 	"runtime"
 	"strings"
 	"sync"
@@ -84,4 +86,24 @@ func TestABarePipelineThatWaitsForItsRationEndsWithItsConnection(t *testing.T) {
 	c.NetConn().Close()
 	cell.Gateways[0].Kill()
 	gatewaytest.Eventually(t, "the waiter has ended", func() bool { return goroutinesIn(waiter) == 0 })
+}
+
+func TestAUsersTinyFramesAreReadNoFasterThanItsRation(t *testing.T) {
+	const frames, atOnce, perSecond = 500_000, 128 << 10, 500_000
+	const (
+		prefaceAndSettings = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + "\x00\x00\x00\x04\x00\x00\x00\x00\x00"
+		windowUpdate       = "\x00\x00\x04\x08\x00\x00\x00\x00\x00" + "\x00\x00\x00\x01"
+	)
+	cell := gatewaytest.Start(t, 1)
+	config := cell.Credentials(gatewaytest.User).ClientConfig(gatewaytest.Name)
+	config.NextProtos = []string{"h2"}
+	conn := must(tls.Dial("tcp", cell.Gateways[0].Address, config))
+	defer conn.Close()
+	began := time.Now()
+	must(io.WriteString(conn, prefaceAndSettings+strings.Repeat(windowUpdate, frames)))
+	must(0, conn.CloseWrite())
+	_, _ = io.Copy(io.Discard, conn) // the gateway hangs up when it has read them all
+	if took := time.Since(began); 2*frames > atOnce+perSecond*took.Seconds() {
+		t.Errorf("%d frames were read in %v", frames, took)
+	}
 }
