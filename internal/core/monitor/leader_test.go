@@ -174,6 +174,12 @@ func (c *cell) orderRevoked(entries ...string) {
 // The power is cut as soon as the leader has committed, so the followers have the entry and do not know that it counts.
 func TestNoMonitorThatHoldsTheRevocationOfANameTakesItsAdmission(t *testing.T) {
 	c := newCell(t)
+	leader := c.view.Leader
+	c.monitor(leader).env.OnSend = func(letter nodetest.Letter) {
+		if len(letter.GetHistory().GetRevoked()) > 0 {
+			c.cutOff = leader
+		}
+	}
 	c.orderRevoked(revocation.OfName("former", 100))
 	for len(c.history.GetRevoked()) == 0 {
 		if !c.step() {
