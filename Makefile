@@ -119,7 +119,7 @@ mutants:
 	go test ./internal/lab/mutants -count 1 -timeout 0 -v -run 'TestMutants|Applies' -mutants '$(MUTANTS)' -at-once $(AT_ONCE)
 
 # The rows of the table in docs/SECURITY.md: the files of a release build, less the generated ones.
-TRUSTED = 'core/monitor/... core/admission' 'daemon/gateway core/voter' 'daemon/warden core/custody daemon/confine daemon/cluster tools/deploy' \
+TRUSTED = 'core/monitor/... core/admission' 'daemon/gateway core/voter core/revocation' 'daemon/warden core/custody daemon/confine daemon/cluster tools/deploy' \
 	'core/executor core/checkpoint tools/backup/format' \
 	'daemon/process core/node daemon/link daemon/release daemon/pki core/wire core/wal daemon/disk core/record variant daemon/metric daemon/hugepage ../meta ../api'
 trusted-lines:
