@@ -4,10 +4,8 @@ package test
 
 import (
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
-	"syscall"
 	"testing"
 	"time"
 
@@ -15,8 +13,6 @@ import (
 	"ledgerline/internal/lab/cell"
 	"ledgerline/meta"
 )
-
-func (r *backdooredRig) warden() int { return processField(r.Status().With("leader")[0].PID, "PPid") }
 
 func isSameEjection(a, b liarEjection) bool { return a.Serial == b.Serial }
 
@@ -109,29 +105,5 @@ func TestALiarsCountOfLivesRuinsNoExecutor(t *testing.T) {
 	})
 	if len(lives) != 1 {
 		t.Errorf("with a mended program, an empty folder, a new key and a new warden, %s had %d processes in 10 s", victim, len(lives))
-	}
-}
-
-// Nested folders keep the launcher busy, and the warden waits for it whatever happens.
-func TestNestedFoldersDoNotHangTheWarden(t *testing.T) {
-	if os.Geteuid() != 0 {
-		t.Skip("a folder is handed over only under root")
-	}
-	r := startBackdoored(t)
-	before := pickNodes(r.whole(), "standby", true)[0]
-	r.Cleanup(func() { exec.Command("rm", "-rf", filepath.Join(before.Dir, "l_nest")).Run() })
-	order := r.order(fault.Setting{Kind: "l_nest", Peers: []string{before.ID}, Records: 20_000})
-	r.await("the liar to exit", func(s cell.Status) bool { return s.Node(before.ID).PID != before.PID })
-	r.must(r.Heal(order))
-	r.mend()
-	r.must(r.admin.Rebuild(r.within(patience), before.ID))
-	if !r.comes(45*time.Second, func(s cell.Status) bool { return s.Node(before.ID).Incarnation > before.Incarnation }) {
-		t.Errorf("45 s after it was condemned, %s is %s with its old key and folder; alarms: %q", before.ID, r.Status().Node(before.ID).Role, r.Status().Alarms)
-	}
-	warden := r.warden()
-	r.must(syscall.Kill(warden, syscall.SIGTERM))
-	time.Sleep(10 * time.Second)
-	if processField(warden, "VmRSS") > 0 {
-		t.Error("10 s after SIGTERM the warden has ended its other nodes, and still holds the lock of its folder")
 	}
 }

@@ -9,11 +9,11 @@ package confine
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
 	"os/exec"
 	"runtime"
@@ -22,6 +22,8 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"ledgerline/internal/daemon/disk"
 )
 
 // Policy is all that a confined program may reach.
@@ -36,6 +38,8 @@ type Policy struct {
 	MemoryBytes int64
 	// Variables name what it keeps of the environment, besides the Go runtime's settings.
 	Variables []string
+	// HadOwnUser forbids a launcher that is root to do without a separate user.
+	HadOwnUser bool
 }
 
 // The measures that a kernel or a user's rights may not allow, as an operator reads them.
@@ -65,9 +69,20 @@ type report struct {
 	Error   string
 }
 
+// failure gives back its identity to an error that the caller must tell from others.
+func (r report) failure() error {
+	for _, known := range []error{disk.ErrOvergrown, ErrWouldBeRoot, ErrNotHandedOver} {
+		rest, is := strings.CutPrefix(r.Error, known.Error())
+		if is {
+			return fmt.Errorf("%w%s", known, rest)
+		}
+	}
+	return errors.New(r.Error)
+}
+
 // Start has start start a command whose path is a launcher's, and returns once
 // that has become the policy's program. It lists the measures that could not be
-// applied. After an error the process, if it began, ends by itself.
+// applied. After an error the process, if it began, ends by itself. To give up, kill the process.
 func Start(command *exec.Cmd, p Policy, start func() error) (missing []string, err error) {
 	reports, reporter, err := os.Pipe()
 	if err != nil {
@@ -90,7 +105,7 @@ func Start(command *exec.Cmd, p Policy, start func() error) (missing []string, e
 	if err == io.EOF && last.Error == "" {
 		return last.Missing, nil
 	}
-	return nil, fmt.Errorf("confining %s: %s", p.Program, last.Error)
+	return nil, fmt.Errorf("confining %s: %w", p.Program, last.failure())
 }
 
 // Launch turns this process into the confined program. It returns only an error.
@@ -114,28 +129,34 @@ func Launch(argument string) error {
 
 // apply goes from the measures that need the most rights to those that leave the fewest.
 func (o *orders) apply() (missing []string, err error) {
-	var vanished error
-	try := func(measure string, err error) {
-		if errors.Is(err, fs.ErrNotExist) {
-			vanished = err // someone is replacing the folder, which is no reason to do without
-		} else if err != nil {
+	try := func(measure string, failure error) {
+		if isLack(failure) {
 			missing = append(missing, measure)
-			fmt.Fprintf(os.Stderr, "running without %s: %v\n", measure, err)
+			fmt.Fprintf(os.Stderr, "running without %s: %v\n", measure, failure)
+		} else {
+			err = cmp.Or(err, failure)
 		}
 	}
 	grants := o.grants()
-	try(limits, o.setLimits())
-	try(ownRoot, enterRoot(o.Folder, grants))
-	try(ownUser, o.becomeOwnUser())
-	try(noCapabilities, o.dropCapabilities())
-	if err := errors.Join(os.Chdir(o.Folder), o.dieWithParent(), unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0)); err != nil {
+	try(limits, lackIfRefused(o.setLimits()))
+	try(ownRoot, lackIfRefused(enterRoot(o.Folder, grants)))
+	if err == nil {
+		err = o.Survey(context.Background())
+	}
+	if err != nil {
 		return nil, err
 	}
-	version, err := restrict(grants, o.Ports)
-	try(fileRules, cmp.Or(err, atLeast(truncationVersion, version)))
-	try(portRules, cmp.Or(err, atLeast(portsVersion, version)))
+	try(ownUser, o.becomeOwnUser())
+	try(noCapabilities, o.dropCapabilities())
+	err = cmp.Or(err, os.Chdir(o.Folder), o.dieWithParent(), unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0))
+	if err != nil {
+		return nil, err
+	}
+	version, unrestricted := restrict(grants, o.Ports)
+	try(fileRules, cmp.Or(unrestricted, atLeast(truncationVersion, version)))
+	try(portRules, cmp.Or(unrestricted, atLeast(portsVersion, version)))
 	try(callFilter, filterCalls())
-	return missing, vanished
+	return missing, err
 }
 
 // dieWithParent asks again for the signal that a change of user cancels.

@@ -63,7 +63,7 @@ const dnsPort = 53
 // a second, for ports alone, would forbid every rename between folders.
 func restrict(grants []grant, ports []uint16) (version int, err error) {
 	if version, err = kernel.LandlockGetABIVersion(); err != nil {
-		return 0, err
+		return 0, lackIfRefused(err)
 	}
 	rules := []landlock.Rule{landlock.BindUDP(0), landlock.ConnectSendUDP(dnsPort)}
 	for _, port := range ports {
@@ -80,10 +80,10 @@ func restrict(grants []grant, ports []uint16) (version int, err error) {
 	}
 	ruleset, _, err := landlock.V10.BestEffort().NewRulesetFD(rules...)
 	if err != nil || ruleset < 0 {
-		return 0, err
+		return 0, lackIfRefused(err)
 	}
 	defer unix.Close(ruleset)
-	return version, kernel.LandlockRestrictSelf(ruleset, 0)
+	return version, lackIfRefused(kernel.LandlockRestrictSelf(ruleset, 0))
 }
 
 func (g grant) accessTo(info fs.FileInfo) landlock.AccessFSSet {
@@ -95,7 +95,7 @@ func (g grant) accessTo(info fs.FileInfo) landlock.AccessFSSet {
 
 func atLeast(wanted, version int) error {
 	if version < wanted {
-		return fmt.Errorf("the kernel has version %d of Landlock, and not %d", version, wanted)
+		return lack{fmt.Errorf("the kernel has version %d of Landlock, and not %d", version, wanted)}
 	}
 	return nil
 }

@@ -16,7 +16,9 @@ import (
 // It all happens in a mount namespace of the thread's own, so no other process
 // sees a mount, and there is nothing to clean up.
 func enterRoot(folder string, grants []grant) error {
-	if err := unix.Unshare(unix.CLONE_NEWNS); err != nil {
+	if err := unix.Unshare(unix.CLONE_NEWNS); err == unix.ENOSPC {
+		return lack{errors.New("no more mount namespaces are allowed")} // and no confined program can make one
+	} else if err != nil {
 		return os.NewSyscallError("unshare", err)
 	}
 	if err := unix.Mount("", "/", "", unix.MS_REC|unix.MS_PRIVATE, ""); err != nil {

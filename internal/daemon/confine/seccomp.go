@@ -81,7 +81,7 @@ func has(argument uint32, bit uint64) seccomp.Condition {
 func filterCalls() error {
 	machine, err := arch.GetInfo("")
 	if err != nil {
-		return err
+		return lack{err}
 	}
 	unknown := func(name string) bool { _, known := machine.SyscallNames[name]; return !known }
 	// Each refusal is a filter of its own. Within one, the library would go on to
@@ -107,5 +107,5 @@ func filterCalls() error {
 }
 
 func load(otherwise seccomp.Action, groups ...seccomp.SyscallGroup) error {
-	return seccomp.LoadFilter(seccomp.Filter{Policy: seccomp.Policy{DefaultAction: otherwise, Syscalls: groups}})
+	return lackIfRefused(seccomp.LoadFilter(seccomp.Filter{Policy: seccomp.Policy{DefaultAction: otherwise, Syscalls: groups}}))
 }

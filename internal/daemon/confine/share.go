@@ -1,6 +1,8 @@
 package confine
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -11,6 +13,8 @@ import (
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
+
+	"ledgerline/internal/daemon/disk"
 )
 
 const (
@@ -34,7 +38,11 @@ func (p *Policy) setLimits() error {
 	if os.Geteuid() == 0 {
 		err = errors.Join(err, lower(unix.RLIMIT_NPROC, maxThreads))
 	}
-	return errors.Join(err, os.WriteFile("/proc/self/oom_score_adj", []byte(oomScore), 0))
+	unscored := os.WriteFile("/proc/self/oom_score_adj", []byte(oomScore), 0)
+	if errors.Is(unscored, fs.ErrNotExist) {
+		unscored = lack{unscored}
+	}
+	return cmp.Or(err, unscored)
 }
 
 func lower(resource int, most uint64) error {
@@ -62,48 +70,61 @@ func (p *Policy) Excess(pid int) error {
 			return fmt.Errorf("it has %d threads", stat.NumThreads)
 		}
 	}
-	var disk unix.Statfs_t
-	if unix.Statfs(p.Folder, &disk) != nil {
-		return nil
+	if fillsDisk(p.Folder, pid) {
+		return ErrDiskShare
 	}
-	block := uint64(disk.Bsize)
-	allowed := space{diskReserve * disk.Bavail * block, diskReserve * disk.Ffree}
-	used := space{(disk.Blocks - disk.Bfree) * block, disk.Files - disk.Ffree}
-	if disk.Files == 0 { // the file system does not count them
+	return nil
+}
+
+// FillsDisk reports whether the folder of a program that is not running is beyond its share of the disk.
+func FillsDisk(folder string) bool { return fillsDisk(folder, 0) }
+
+func fillsDisk(folder string, pid int) bool {
+	var room unix.Statfs_t
+	if unix.Statfs(folder, &room) != nil {
+		return false
+	}
+	block := uint64(room.Bsize)
+	allowed := space{diskReserve * room.Bavail * block, diskReserve * room.Ffree}
+	used := space{(room.Blocks - room.Bfree) * block, room.Files - room.Ffree}
+	if room.Files == 0 { // the file system does not count them
 		allowed.files = 1<<64 - 1
 	}
-	if used.exceeds(allowed) && spaceOf(p.Folder, pid).exceeds(allowed) {
-		return ErrDiskShare
+	return used.exceeds(allowed) && spaceOf(folder, pid).exceeds(allowed)
+}
+
+// Survey returns disk.ErrOvergrown for a folder that would take too long to hand over or to measure.
+// It is dearer than Excess.
+func (p *Policy) Survey(ctx context.Context) error {
+	err := disk.Dir(p.Folder).Walk(ctx, func(*disk.Entry) error { return nil })
+	if errors.Is(err, disk.ErrOvergrown) {
+		return err
 	}
 	return nil
 }
 
 type space struct{ bytes, files uint64 }
 
+var endless = space{math.MaxUint64, math.MaxUint64}
+
+func (s *space) add(blocks int64) { s.bytes, s.files = s.bytes+512*uint64(blocks), s.files+1 }
+
 func (s space) exceeds(bound space) bool { return s.bytes > bound.bytes || s.files > bound.files }
 
 // spaceOf includes the files that the process has removed but holds open. A folder
-// that is too deep to be measured may hide anything, and counts as endless.
+// that is too deep or too full to be measured may hide anything, and counts as endless.
 func spaceOf(folder string, pid int) (s space) {
-	count := func(info fs.FileInfo) {
-		s.bytes, s.files = s.bytes+512*uint64(info.Sys().(*syscall.Stat_t).Blocks), s.files+1
-	}
-	tooDeep := filepath.Walk(folder+"/", func(_ string, info fs.FileInfo, err error) error {
-		if errors.Is(err, unix.ENAMETOOLONG) {
-			return err
-		}
-		if err == nil { // files come and go meanwhile
-			count(info)
-		}
+	err := disk.Dir(folder).Walk(context.Background(), func(entry *disk.Entry) error {
+		s.add(entry.Blocks)
 		return nil
 	})
-	if tooDeep != nil {
-		return space{math.MaxUint64, math.MaxUint64}
+	if errors.Is(err, disk.ErrOvergrown) {
+		return endless
 	}
 	descriptors, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", pid))
 	for _, descriptor := range descriptors {
 		if info, err := os.Stat(descriptor); err == nil && info.Sys().(*syscall.Stat_t).Nlink == 0 {
-			count(info)
+			s.add(info.Sys().(*syscall.Stat_t).Blocks)
 		}
 	}
 	return s

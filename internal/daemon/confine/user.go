@@ -1,14 +1,20 @@
 package confine
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"hash/fnv"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
+	"slices"
 
 	"golang.org/x/sys/unix"
+
+	"ledgerline/internal/daemon/disk"
 )
 
 // Separate users need no account. Their numbers lie above the ranges of
@@ -18,6 +24,13 @@ const (
 	userCount = 0x0ff0_0000
 )
 
+var (
+	// ErrWouldBeRoot refuses to start as root a program that has had a user of its own.
+	ErrWouldBeRoot = errors.New("it has had a user of its own, and would now run as root")
+	// ErrNotHandedOver says that something in the folder could not be read, or given to that user.
+	ErrNotHandedOver = errors.New("its folder cannot be handed over")
+)
+
 // user follows from the folder, so that a copy put back there has the right owner.
 func (p *Policy) user() int {
 	sum := fnv.New64a()
@@ -25,24 +38,65 @@ func (p *Policy) user() int {
 	return firstUser + int(sum.Sum64()%userCount)
 }
 
+// HasOwnUser reports whether a program that was started without the given measures has a user of its own.
+func HasOwnUser(missing []string) bool { return !slices.Contains(missing, ownUser) }
+
 // becomeOwnUser hands the folder over at every start, because anyone may have
 // restored it meanwhile. If the user could not work there, the launcher's keeps it.
+// Nothing that is in the folder has a say in that.
 func (p *Policy) becomeOwnUser() error {
 	if os.Geteuid() != 0 {
-		return errors.New("only root can change its user")
+		return lack{errors.New("only root can change its user")}
 	}
 	user := p.user()
-	err := errors.Join(openToAll(p.Program, 0o005), openToAll(filepath.Dir(p.Folder), 0o001))
+	err := cmp.Or(mayKeepUsers(), openToAll(p.Program, 0o005), openToAll(filepath.Dir(p.Folder), 0o001))
+	if err == nil {
+		err = lackIfRefused(canBecome(user))
+	}
+	if err == nil {
+		err = lackIfRefused(os.Chown(p.Folder, user, user))
+	}
 	if err == nil {
 		err = handOver(p.Folder, user)
+		if err != nil {
+			return fmt.Errorf("%w: %v", ErrNotHandedOver, err)
+		}
+		return setUser(user)
 	}
-	if err == nil {
-		err = setUser(user)
+	if !isLack(err) {
+		return err
 	}
-	if err != nil {
-		return errors.Join(err, handOver(p.Folder, 0))
+	if p.HadOwnUser {
+		return fmt.Errorf("%w: %v", ErrWouldBeRoot, err)
 	}
-	return nil
+	// What root may not take back it cannot have given away.
+	back := lackIfRefused(handOver(p.Folder, 0))
+	if back != nil && !isLack(back) {
+		return back
+	}
+	return err
+}
+
+// mayKeepUsers checks for the capabilities that it takes to make a separate user's process, to end it, and to look after its folder.
+func mayKeepUsers() error {
+	const needed = 1<<unix.CAP_CHOWN | 1<<unix.CAP_DAC_OVERRIDE | 1<<unix.CAP_KILL | 1<<unix.CAP_SETGID | 1<<unix.CAP_SETUID
+	var held [2]unix.CapUserData
+	err := unix.Capget(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &held[0])
+	if err == nil && held[0].Effective&needed != needed {
+		return lack{errors.New("root lacks one of the capabilities CHOWN, DAC_OVERRIDE, KILL, SETGID and SETUID")}
+	}
+	return lackIfRefused(err)
+}
+
+// canBecome tries the change on a thread that then ends, since there is no way back from it.
+// The change cancels only that thread's signal at the parent's death.
+func canBecome(user int) error {
+	tried := make(chan error)
+	go func() {
+		runtime.LockOSThread()
+		tried <- setUser(user)
+	}()
+	return <-tried
 }
 
 // openToAll checks that anyone can get to a path, and has the given permissions there.
@@ -53,24 +107,27 @@ func openToAll(path string, permissions fs.FileMode) error {
 			return err
 		}
 		if info.Mode()&permissions != permissions {
-			return fmt.Errorf("%s is closed to other users", path)
+			return lack{fmt.Errorf("%s is closed to other users", path)}
 		}
 	}
 	return nil
 }
 
-// handOver follows no link but the folder itself.
+// handOver follows no link but the folder itself. A file that also has a name outside the folder is not its to give.
 func handOver(folder string, user int) error {
-	root, err := os.OpenRoot(folder)
-	if err != nil {
-		return err
-	}
-	defer root.Close()
-	return fs.WalkDir(root.FS(), ".", func(name string, _ fs.DirEntry, err error) error {
-		if err != nil {
-			return err
+	names := map[[2]uint64]uint64{}
+	return disk.Dir(folder).Walk(context.Background(), func(entry *disk.Entry) error {
+		if int(entry.Uid) == user && int(entry.Gid) == user {
+			return nil
 		}
-		return root.Lchown(name, user, user)
+		if !entry.IsDir() && entry.Nlink > 1 {
+			file := [2]uint64{entry.Dev, entry.Ino}
+			names[file]++
+			if names[file] < uint64(entry.Nlink) {
+				return nil
+			}
+		}
+		return entry.Chown(user)
 	})
 }
 
@@ -92,16 +149,16 @@ func (p *Policy) dropCapabilities() error {
 	header := &unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}
 	var held, none [2]unix.CapUserData
 	if err := unix.Capget(header, &held[0]); err != nil {
-		return err
+		return lackIfRefused(err)
 	}
 	idle := [2]unix.CapUserData{{Permitted: held[0].Permitted}, {Permitted: held[1].Permitted}}
 	if err := unix.Capset(header, &idle[0]); err != nil {
-		return err
+		return lackIfRefused(err)
 	}
 	_, programErr := os.Stat(p.Program)
 	_, folderErr := os.Stat(p.Folder)
-	if err := errors.Join(programErr, folderErr); err != nil {
-		return errors.Join(err, unix.Capset(header, &held[0]))
+	if err := cmp.Or(programErr, folderErr); err != nil {
+		return cmp.Or(unix.Capset(header, &held[0]), lackIfRefused(err))
 	}
 	return unix.Capset(header, &none[0])
 }

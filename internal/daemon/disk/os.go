@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"context"
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
@@ -8,7 +9,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strings"
 
 	"golang.org/x/sys/unix"
 )
@@ -81,41 +81,26 @@ func (d Dir) Rename(from, to string) error {
 }
 
 // Remove implements FS.
-func (d Dir) Remove(name string) error {
+func (d Dir) Remove(name string) error { return d.RemoveUntil(context.Background(), name) }
+
+// RemoveUntil is Remove for what an executor may have made large. It gives up when ctx ends.
+func (d Dir) RemoveUntil(ctx context.Context, name string) error {
 	path := d.path(name)
-	if _, err := os.Lstat(path); errors.Is(err, fs.ErrNotExist) {
+	info, err := os.Lstat(path)
+	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	flatten(path)
-	if err := os.RemoveAll(path); err != nil {
+	if err == nil && info.IsDir() {
+		err = empty(ctx, path)
+	}
+	if err == nil {
+		err = os.Remove(path)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return syncParent(path)
 }
-
-// maxDepth is how deeply folders may nest for the longest names still to make a path.
-const maxDepth = 8
-
-// flatten moves deep folders up to the top of a tree that is to be removed. Removal holds a
-// descriptor for each level, and an executor can make more levels than there are descriptors.
-// Whatever fails here is left for the removal to report.
-func flatten(top string) {
-	for pending := []string{top}; len(pending) > 0; pending = pending[1:] {
-		_ = filepath.WalkDir(pending[0], func(path string, entry fs.DirEntry, err error) error {
-			if err != nil || !entry.IsDir() || depthOf(path)-depthOf(top) < maxDepth {
-				return nil
-			}
-			lifted := filepath.Join(top, rand.Text())
-			err = os.Rename(path, lifted)
-			if err == nil {
-				pending = append(pending, lifted)
-			}
-			return fs.SkipDir
-		})
-	}
-}
-
-func depthOf(path string) int { return strings.Count(path, "/") }
 
 // SegmentBytes implements FS.
 func (Dir) SegmentBytes() int64 { return 16 << 20 }

@@ -1,8 +1,7 @@
 package disk
 
 import (
-	"errors"
-	"io/fs"
+	"context"
 	"os"
 	"syscall"
 	"time"
@@ -22,39 +21,26 @@ const (
 
 // Wipe removes all that is in the folder. It leaves the folder itself, which may
 // be a disk's mount point, and goes on freeing blocks after it has returned.
-func (d Dir) Wipe() error {
-	held := holdLargeFiles(string(d))
+func (d Dir) Wipe() error { return d.WipeUntil(context.Background()) }
+
+// WipeUntil is Wipe, but gives up when ctx ends.
+func (d Dir) WipeUntil(ctx context.Context) error {
+	held := holdLargeFiles(ctx, string(d))
 	defer func() { go release(held) }()
-	names, err := d.List(".")
-	for _, name := range names {
-		err = errors.Join(err, d.Remove(name))
-	}
-	return err
+	return empty(ctx, string(d))
 }
 
 // holdLargeFiles opens the large files under dir, so that their blocks outlive
 // their names. The folder was a compromised executor's: nothing in it is followed
 // out of it, and whatever cannot be held is simply freed at once.
-func holdLargeFiles(dir string) (held []*os.File) {
-	root, err := os.OpenRoot(dir)
-	if err != nil {
-		return nil
-	}
-	defer root.Close()
-	_ = fs.WalkDir(root.FS(), ".", func(name string, entry fs.DirEntry, err error) error {
-		if len(held) == maxHeldFiles {
-			return fs.SkipAll
-		}
-		if err == nil && entry.IsDir() && depthOf(name) >= maxDepth {
-			return fs.SkipDir
-		}
-		if err != nil || !entry.Type().IsRegular() {
+func holdLargeFiles(ctx context.Context, dir string) (held []*os.File) {
+	_ = Dir(dir).Walk(ctx, func(entry *Entry) error {
+		if len(held) == maxHeldFiles || !entry.IsRegular() || entry.Size < leastHeldBytes {
 			return nil
 		}
-		if info, err := entry.Info(); err == nil && info.Size() >= leastHeldBytes {
-			if file, err := root.OpenFile(name, os.O_WRONLY|syscall.O_NOFOLLOW|syscall.O_NONBLOCK, 0); err == nil {
-				held = append(held, file)
-			}
+		file, err := entry.Open(os.O_WRONLY)
+		if err == nil {
+			held = append(held, file)
 		}
 		return nil
 	})

@@ -22,7 +22,7 @@ func TestReleaseShrinksOnlyFilesWithoutAName(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer witness.Close()
-	held := holdLargeFiles(dir)
+	held := holdLargeFiles(t.Context(), dir)
 	if err := os.RemoveAll(dir); err != nil {
 		t.Fatal(err)
 	}

@@ -1,10 +1,10 @@
 package disk
 
 import (
+	"context"
 	"errors"
 	"io/fs"
 	"os"
-	"path/filepath"
 
 	"golang.org/x/sys/unix"
 )
@@ -23,31 +23,30 @@ func (d Dir) Settle() error { return d.settle(true) }
 // settle goes on after a failure, and returns the first. The kernel tells an old failure of each
 // file once, and a node that stopped at the first would need as many starts as it has such files.
 func (d Dir) settle(files bool) error {
-	var first error
-	_ = fs.WalkDir(os.DirFS(string(d)), ".", func(name string, entry fs.DirEntry, err error) error {
-		if err == nil && (entry.IsDir() || files && entry.Type().IsRegular()) {
-			err = settleOne(filepath.Join(string(d), name), !entry.IsDir())
+	return d.Walk(context.Background(), func(entry *Entry) error {
+		if !entry.IsDir() && !(files && entry.IsRegular()) {
+			return nil
 		}
+		err := settleOne(entry)
 		// What a node may not open, such as a mount point's lost+found, is none of its data.
-		if first == nil && !errors.Is(err, fs.ErrPermission) {
-			first = err
+		if errors.Is(err, fs.ErrPermission) {
+			return nil
 		}
-		return nil
+		return err
 	})
-	return first
 }
 
-func settleOne(path string, uncache bool) error {
-	f, err := os.Open(path)
+func settleOne(entry *Entry) error {
+	f, err := entry.Open(os.O_RDONLY)
 	if err != nil {
 		return err
 	}
 	defer f.Close()
 	err = f.Sync()
-	if err != nil || !uncache {
+	if err != nil || entry.IsDir() {
 		return err
 	}
-	err = writeAgain(path, unwritten(f))
+	err = writeAgain(entry, unwritten(f))
 	if err != nil {
 		return err
 	}
@@ -56,11 +55,11 @@ func settleOne(path string, uncache bool) error {
 
 // writeAgain takes to the disk the parts of a file whose first write failed. Merely dropping
 // them would do, but some kernels then refuse to read them until the next boot.
-func writeAgain(path string, parts [][2]int64) error {
+func writeAgain(entry *Entry, parts [][2]int64) error {
 	if len(parts) == 0 {
 		return nil
 	}
-	f, err := os.OpenFile(path, os.O_RDWR, 0)
+	f, err := entry.Open(os.O_RDWR)
 	if err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package warden
 
 import (
 	"crypto/sha256"
+	"encoding/json"
 	"fmt"
 	"maps"
 	"net/http"
@@ -23,6 +24,9 @@ import (
 // TestMain lets the test's own program stand in for every node's.
 func TestMain(m *testing.M) {
 	if len(os.Args) > 2 && os.Args[1] == confine.LauncherCommand {
+		var policy confine.Policy
+		_ = json.Unmarshal([]byte(os.Args[2]), &policy) // Launch reports what is wrong with it
+		delayLaunch(policy.Folder)
 		panic(confine.Launch(os.Args[2]))
 	}
 	if strings.Contains(os.Args[0], "ledgerline-executor-") || len(os.Args) > 1 && os.Args[1] == "node" {

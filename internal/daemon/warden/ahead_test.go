@@ -71,7 +71,7 @@ func TestOnlyAMonitorsSignatureKeepsAStoreThatIsAhead(t *testing.T) {
 			g.hear(monitor, &wire.Custody{Sentences: []*wire.Sentence{{Id: "a2", Condemned: 1}}, Reach: new(wire.Reach)})
 		}
 		sv := &supervisor{group: g, node: cluster.Node{ID: "a2"}, folder: folder(filepath.Join(t.TempDir(), "a2")), log: slog.New(slog.DiscardHandler)}
-		check(sv.folder.prepare(1))
+		check(sv.folder.prepare(t.Context(), 1))
 		c.prepare(string(sv.folder))
 
 		ended, cancel := context.WithCancel(t.Context())

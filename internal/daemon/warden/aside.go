@@ -1,9 +1,9 @@
 package warden
 
 import (
+	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -120,12 +120,11 @@ func withoutPath(err error) error {
 }
 
 // hasRoomForAnother reports whether a folder's disk could take as much again, and a quarter more for an engine to work in.
+// Of one that is overgrown it counts a part, since that is no honest store.
 func hasRoomForAnother(dir string) bool {
 	var used uint64
-	_ = filepath.Walk(dir, func(_ string, info fs.FileInfo, err error) error {
-		if err == nil {
-			used += 512 * uint64(info.Sys().(*syscall.Stat_t).Blocks)
-		}
+	_ = disk.Dir(dir).Walk(context.Background(), func(entry *disk.Entry) error {
+		used += 512 * uint64(entry.Blocks)
 		return nil
 	})
 	var space syscall.Statfs_t
@@ -133,7 +132,7 @@ func hasRoomForAnother(dir string) bool {
 	return err == nil && space.Bavail*uint64(space.Bsize) >= used+used/4
 }
 
-func (o oldStore) delete() error {
+func (o oldStore) delete(ctx context.Context) error {
 	parent, name := filepath.Split(o.path)
-	return errors.Join(disk.Dir(o.path).Wipe(), disk.Dir(parent).Remove(name))
+	return errors.Join(disk.Dir(o.path).WipeUntil(ctx), disk.Dir(parent).RemoveUntil(ctx, name))
 }

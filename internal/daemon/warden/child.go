@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"sync"
 	"syscall"
 	"time"
 
@@ -30,7 +31,7 @@ type child struct {
 
 // spawn binds the node's sockets for it, so that a port that is taken is the
 // warden's failure and not a crash of the node.
-func (sv *supervisor) spawn(cfg *config, p program, life uint64, output io.Writer) (*child, error) {
+func (sv *supervisor) spawn(ctx context.Context, cfg *config, p program, life uint64, output io.Writer) (*child, error) {
 	version, _ := p.configVersion() // the program has passed its check
 	first := process.Config{
 		Version: version, Cell: cfg.described, Nodes: cfg.addressesFor(sv.node.ID), Credentials: sv.credentials, Life: life, Dir: string(sv.folder),
@@ -74,7 +75,7 @@ func (sv *supervisor) spawn(cfg *config, p program, life uint64, output io.Write
 	if err != nil {
 		return nil, err
 	}
-	c, err := sv.launch(command, cfg)
+	c, err := sv.launch(ctx, command, cfg)
 	if err == nil {
 		go sv.instruct(c, input, first, cfg)
 	}
@@ -82,17 +83,45 @@ func (sv *supervisor) spawn(cfg *config, p program, life uint64, output io.Write
 }
 
 // launch has the command become a monitor or a gateway, or else confine itself and become an executor.
-func (sv *supervisor) launch(command *exec.Cmd, cfg *config) (c *child, err error) {
+func (sv *supervisor) launch(ctx context.Context, command *exec.Cmd, cfg *config) (c *child, err error) {
 	c = &child{dead: make(chan struct{})}
 	if sv.node.Kind != node.Executor {
 		command.Args = append(command.Args, "node", string(sv.node.Kind))
 		return c, c.start(command)
 	}
-	if c.policy, err = sv.policy(cfg); err == nil {
-		c.unconfined, err = confine.Start(command, *c.policy, func() error { return c.start(command) })
-		c.unconfined = append(c.unconfined, confine.MissingShares(command.SysProcAttr.Setsid)...)
+	c.policy, err = sv.policy(cfg)
+	if err != nil {
+		return nil, err
 	}
+	launching, done := context.WithCancel(context.Background())
+	var minding sync.WaitGroup
+	c.unconfined, err = confine.Start(command, *c.policy, func() error {
+		err := c.start(command)
+		if err == nil {
+			minding.Go(func() { sv.mindLauncher(ctx, c, launching.Done()) })
+		}
+		return err
+	})
+	done()
+	minding.Wait()
+	if err != nil && c.process != nil {
+		c.kill() // so that it is out of the folder before the next attempt
+	}
+	c.unconfined = append(c.unconfined, confine.MissingShares(command.SysProcAttr.Setsid)...)
 	return c, err
+}
+
+// mindLauncher kills a launcher that is still going through the folder when the warden stops or the incarnation is condemned.
+func (sv *supervisor) mindLauncher(ctx context.Context, c *child, launched <-chan struct{}) {
+	for s := sv.read(); s.condemned < s.incarnation && ctx.Err() == nil; s = sv.read() {
+		select {
+		case <-sv.sentenced:
+		case <-ctx.Done():
+		case <-launched:
+			return
+		}
+	}
+	c.kill()
 }
 
 // instruct gives a node its configuration, and then the addresses of each later

@@ -101,7 +101,7 @@ func (sv *supervisor) vacate(ctx context.Context, incarnation uint64) error {
 		}
 		if err != errAhead && sv.mayDelete(incarnation) {
 			sv.log.Warn("deleting the store in place", "incarnation", incarnation, "because", err)
-			return sv.folder.wipe()
+			return sv.folder.wipe(ctx)
 		}
 		if err != errAhead {
 			sv.wait(incarnation, custody.Waiting(err))
@@ -184,8 +184,8 @@ func (sv *supervisor) dispose(ctx context.Context) {
 	ticker := time.NewTicker(disposeEvery)
 	defer ticker.Stop()
 	for {
-		err := sv.deleteOldStore()
-		if err != nil {
+		err := sv.deleteOldStore(ctx)
+		if err != nil && ctx.Err() == nil {
 			sv.log.Error("cannot delete the store that was set aside", "error", err)
 		}
 		select {
@@ -196,7 +196,7 @@ func (sv *supervisor) dispose(ctx context.Context) {
 	}
 }
 
-func (sv *supervisor) deleteOldStore() error {
+func (sv *supervisor) deleteOldStore(ctx context.Context) error {
 	sv.moving.Lock()
 	defer sv.moving.Unlock()
 	old := sv.noteOldStore()
@@ -204,5 +204,5 @@ func (sv *supervisor) deleteOldStore() error {
 		return nil
 	}
 	sv.log.Info("deleting the store that was set aside", "incarnation", old.incarnation)
-	return old.delete()
+	return old.delete(ctx)
 }

@@ -43,7 +43,7 @@ func deletesPrepared(t *testing.T, age time.Duration, durable map[string]bool, p
 	g.reports.Store(new(custody.Reports))
 	g.config.Store(&config{custody: custodyOf(spreadCell, authority.Trust())})
 	sv := &supervisor{group: g, node: cluster.Node{ID: "a2"}, folder: folder(filepath.Join(t.TempDir(), "a2")), log: slog.New(slog.DiscardHandler)}
-	check(sv.folder.prepare(1))
+	check(sv.folder.prepare(t.Context(), 1))
 	prepare(string(sv.folder), authority)
 	check(sv.setAside(1))
 
@@ -64,7 +64,7 @@ func deletesPrepared(t *testing.T, age time.Duration, durable map[string]bool, p
 		for _, monitor := range spreadCell.Describe().Monitors {
 			g.hear(monitor, report)
 		}
-		check(sv.deleteOldStore())
+		check(sv.deleteOldStore(t.Context()))
 	}
 	return sv.folder.oldStore().path == ""
 }

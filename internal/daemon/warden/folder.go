@@ -1,6 +1,7 @@
 package warden
 
 import (
+	"context"
 	"errors"
 	"io"
 	"os"
@@ -22,23 +23,25 @@ const lifeName = "life"
 func (f folder) lifeFile() string { return filepath.Join(string(f), lifeName) }
 
 // prepare creates the folder if it is gone, and marks it as the given life's.
-func (f folder) prepare(life uint64) error {
+func (f folder) prepare(ctx context.Context, life uint64) error {
 	// An executor may have left anything under that name.
-	if err := disk.Dir(f).Remove(lifeName); err != nil {
+	if err := disk.Dir(f).RemoveUntil(ctx, lifeName); err != nil {
 		return err
 	}
-	// Going through disk makes the folder itself durable.
-	file, err := disk.Dir(f).Open(lifeName)
+	if err := disk.MakeDir(string(f)); err != nil {
+		return err
+	}
+	file, err := os.OpenFile(f.lifeFile(), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return err
 	}
-	file.Close()
-	return os.WriteFile(f.lifeFile(), strconv.AppendUint(nil, life, 10), 0o600)
+	_, err = file.Write(strconv.AppendUint(nil, life, 10))
+	return errors.Join(err, file.Close())
 }
 
 // lastLife returns the life that the folder was last prepared for, or 0.
 func (f folder) lastLife() uint64 {
-	file, err := os.Open(f.lifeFile())
+	file, err := os.OpenFile(f.lifeFile(), os.O_RDONLY|syscall.O_NOFOLLOW|syscall.O_NONBLOCK, 0)
 	if err != nil {
 		return 0
 	}
@@ -64,7 +67,7 @@ func (f folder) isFull() bool {
 	return err == nil && (space.Bavail*uint64(space.Bsize) < leastRoomBytes || space.Files > 0 && space.Ffree == 0)
 }
 
-func (f folder) wipe() error { return disk.Dir(f).Wipe() }
+func (f folder) wipe(ctx context.Context) error { return disk.Dir(f).WipeUntil(ctx) }
 
 const asideDir = "damaged"
 

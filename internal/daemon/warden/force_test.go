@@ -67,7 +67,7 @@ func TestANodeWhoseFolderIsSwappedForACopyIsRestarted(t *testing.T) {
 	for _, id := range []string{"e1", "m2"} {
 		old, _ := m.leave(id, "data")
 		backup := folder(old.Dir + ".backup")
-		m.check(backup.prepare(old.Life - 1))
+		m.check(backup.prepare(t.Context(), old.Life-1))
 		// The folder is never missing, so only its age can give it away.
 		m.check(unix.Renameat2(unix.AT_FDCWD, string(backup), unix.AT_FDCWD, old.Dir, unix.RENAME_EXCHANGE))
 		next := m.after(id, old)

@@ -19,6 +19,7 @@ const (
 	maxAnswerBytes = 4 << 10
 
 	policeEvery = 250 * time.Millisecond
+	surveyEvery = 5 * time.Second
 )
 
 var (
@@ -74,6 +75,22 @@ func police(ctx context.Context, c *child) error {
 			return nil
 		}
 	}
+}
+
+// survey returns once an executor's folder is overgrown, or nil when ctx ends. It is
+// apart from police, which a large folder must not slow.
+func survey(ctx context.Context, c *child) (err error) {
+	for err == nil {
+		select {
+		case <-time.After(surveyEvery):
+		case <-ctx.Done():
+			return nil
+		}
+		if c.policy != nil {
+			err = c.policy.Survey(ctx)
+		}
+	}
+	return err
 }
 
 func answers(ctx context.Context, address string) bool {

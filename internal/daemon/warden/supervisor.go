@@ -13,6 +13,7 @@ import (
 	"ledgerline/internal/core/wire"
 	"ledgerline/internal/daemon/cluster"
 	"ledgerline/internal/daemon/confine"
+	"ledgerline/internal/daemon/disk"
 	"ledgerline/internal/daemon/pki"
 	"ledgerline/internal/daemon/process"
 )
@@ -156,9 +157,9 @@ func (sv *supervisor) run(ctx context.Context) {
 	defer output.Close()
 	defer sv.note.close()
 	for ctx.Err() == nil {
-		if err := sv.live(ctx, output); err != nil {
+		if err := sv.live(ctx, output); err != nil && ctx.Err() == nil {
 			sv.log.Error("cannot start the node", "error", err)
-			sv.failures++
+			sv.recordFailedStart(err)
 		}
 		if sv.failures > 1 {
 			select {
@@ -170,8 +171,7 @@ func (sv *supervisor) run(ctx context.Context) {
 	}
 }
 
-// live sees the node through one life. An error is the warden's own trouble,
-// and says nothing about the node's data.
+// live sees the node through one life. An error means that the life did not begin.
 func (sv *supervisor) live(ctx context.Context, output io.Writer) error {
 	if s := sv.read(); s.condemned >= s.incarnation {
 		if err := sv.rebuild(ctx, s.incarnation); err != nil {
@@ -180,7 +180,7 @@ func (sv *supervisor) live(ctx context.Context, output io.Writer) error {
 	}
 	s := sv.read()
 	life := max(s.life+1, s.dismissed+1, uint64(max(time.Now().UnixMilli(), 0)))
-	if err := sv.folder.prepare(life); err != nil {
+	if err := sv.folder.prepare(ctx, life); err != nil {
 		return err
 	}
 	config := sv.group.config.Load()
@@ -194,7 +194,7 @@ func (sv *supervisor) live(ctx context.Context, output io.Writer) error {
 	if err := build.program.check(s.versions.rules); err != nil {
 		return err
 	}
-	c, err := sv.spawn(config, build.program, life, output)
+	c, err := sv.spawn(ctx, config, build.program, life, output)
 	if err != nil {
 		return err
 	}
@@ -238,6 +238,7 @@ func (sv *supervisor) supervise(ctx context.Context, c *child, life uint64) erro
 	defer unwell(nil)
 	go func() { unwell(watch(ctx, sv.node.Metrics, sv.folder, life)) }()
 	go func() { unwell(police(ctx, c)) }()
+	go func() { unwell(survey(ctx, c)) }()
 	grown := time.After(minUptime)
 	for {
 		if s := sv.read(); s.condemned >= s.incarnation {
@@ -261,6 +262,19 @@ func (sv *supervisor) supervise(ctx context.Context, c *child, life uint64) erro
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
+	}
+}
+
+// recordFailedStart takes a failure for the warden's own trouble, which says nothing about the
+// node's data, unless an executor has left its folder so that no life can begin there.
+func (sv *supervisor) recordFailedStart(err error) {
+	sv.failures++
+	if sv.node.Kind != node.Executor {
+		return
+	}
+	lasts := sv.failures >= diskFailuresForDamage
+	if errors.Is(err, disk.ErrOvergrown) || lasts && (errors.Is(err, confine.ErrNotHandedOver) || confine.FillsDisk(string(sv.folder))) {
+		sv.update(func(s *state) { s.damaged = true })
 	}
 }
 

@@ -1,0 +1,150 @@
+package test
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"ledgerline/client"
+)
+
+// siege is `ledgerline up` with a hostile program in the place of bolt's.
+type siege struct {
+	*testing.T
+	top, dir string
+	user     *syscall.Credential
+	flags    []string
+	warden   *exec.Cmd
+}
+
+func besiege(t *testing.T, misdeed string, uid uint32, flags ...string) *siege {
+	if os.Geteuid() != 0 {
+		t.Skip("this test needs root")
+	}
+	turns <- struct{}{}
+	t.Cleanup(func() { <-turns })
+	setUp(t, build())
+	top, err := os.MkdirTemp("", "siege-")
+	setUp(t, err)
+	t.Cleanup(func() { os.RemoveAll(top) })
+	s := &siege{T: t, top: top, dir: filepath.Join(top, "cell"), flags: slices.Concat(smallCell, flags)}
+	for _, command := range [][]string{
+		{"cp", "-r", programs, filepath.Join(top, "bin")},
+		{"go", "build", "-ldflags", "-X main.misdeed=" + misdeed, "-o", filepath.Join(top, "bin", "ledgerline-executor-bolt"), "./testdata/hostile"},
+		{"chmod", "-R", "a+rX", top},
+	} {
+		if printed, err := exec.Command(command[0], command[1:]...).CombinedOutput(); err != nil {
+			t.Fatalf("%v: %v: %s", command, err, printed)
+		}
+	}
+	if uid != 0 {
+		s.user = &syscall.Credential{Uid: uid, Gid: uid}
+		setUp(t, os.Chown(top, int(uid), int(uid)))
+	}
+	var printed string
+	if s.warden, printed = s.up("ready"); !strings.Contains(printed, "ready") {
+		t.Fatalf("the cell did not start: %s", printed)
+	}
+	return s
+}
+
+// up starts a warden, and returns what it has printed once that holds a word, or it has ended.
+func (s *siege) up(word string) (warden *exec.Cmd, printed string) {
+	out, err := os.CreateTemp(s.top, "up-")
+	setUp(s.T, err)
+	defer out.Close()
+	warden = exec.Command(filepath.Join(s.top, "bin", "ledgerline"), append([]string{"up", "--dir", s.dir}, s.flags...)...)
+	warden.Dir, warden.Stdout, warden.Stderr = "/", out, out
+	warden.SysProcAttr = &syscall.SysProcAttr{Credential: s.user, Setpgid: true}
+	setUp(s.T, warden.Start())
+	ended := make(chan struct{})
+	go func() {
+		warden.Wait()
+		close(ended)
+	}()
+	s.Cleanup(func() {
+		syscall.Kill(-warden.Process.Pid, syscall.SIGKILL)
+		<-ended
+		holdsWithin(30*time.Second, func() bool { return syscall.Kill(-warden.Process.Pid, 0) != nil })
+	})
+	holdsWithin(40*time.Second, func() bool {
+		select {
+		case <-ended:
+			return true
+		default:
+			text, _ := os.ReadFile(out.Name())
+			return strings.Contains(string(text), word)
+		}
+	})
+	text, _ := os.ReadFile(out.Name())
+	return warden, strings.TrimSpace(string(text))
+}
+
+func (s *siege) config() string { return filepath.Join(s.dir, "client.toml") }
+
+// hostile is the hostile executor, as status shows it.
+func (s *siege) hostile(admin *cellUser) client.Node {
+	status, err := admin.Status(context.Background())
+	setUp(s.T, err)
+	nodes := status.Cells[0].Nodes
+	return nodes[slices.IndexFunc(nodes, func(n client.Node) bool { return n.Variant == "bolt" })]
+}
+
+func (s *siege) log(node string) string {
+	text, _ := os.ReadFile(filepath.Join(s.dir, "logs", "cell-0", node+".log"))
+	return string(text)
+}
+
+// strike has the hostile executor do its misdeed, and returns the first words of its log that match.
+func (s *siege) strike(n client.Node, pattern string, limit time.Duration) (said string) {
+	setUp(s.T, os.WriteFile(filepath.Join(n.Dir, "go"), nil, 0o644))
+	holdsWithin(limit, func() bool {
+		said = regexp.MustCompile("hostile: (" + pattern + ").*").FindString(s.log(n.ID))
+		return said != ""
+	})
+	return said
+}
+
+func uidOfProcess(pid int) string {
+	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
+	_, rest, _ := strings.Cut(string(text), "\nUid:\t")
+	uid, _, _ := strings.Cut(rest, "\t")
+	return uid
+}
+
+// An executor cannot "use the warden's rights", because of "a user of its own".
+func TestAnExecutorNeverBecomesRoot(t *testing.T) {
+	s := besiege(t, "odd-name", 0)
+	admin := dialAs(t, s.config(), 0)
+	before := s.hostile(admin)
+	uid := uidOfProcess(before.PID)
+	if uid == "0" {
+		t.Skipf("it has no user of its own to begin with: %q", before.Unconfined)
+	}
+	s.strike(before, "mkdir", 10*time.Second)
+	var after client.Node
+	holdsWithin(10*time.Second, func() bool {
+		after = s.hostile(admin)
+		return after.PID != 0 && after.PID != before.PID
+	})
+	if uidOfProcess(after.PID) == "0" {
+		t.Errorf("the executor ran as uid %s, made one folder and exited; it now runs as uid 0, without %q", uid, after.Unconfined)
+	}
+	// One that cannot start on that folder is not root either, but it is ruined.
+	works := holdsWithin(patience, func() bool {
+		after = s.hostile(admin)
+		return after.PID != 0 && after.PID != before.PID && after.Role == "active"
+	})
+	_, err := os.Stat(filepath.Join(before.Dir, "\xff"))
+	if !works || err != nil || uidOfProcess(after.PID) != uid {
+		t.Errorf("the executor is %s as uid %q, and of the folder that it made: %v", after.Role, uidOfProcess(after.PID), err)
+	}
+}
