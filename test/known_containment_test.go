@@ -41,33 +41,6 @@ func TestAnExecutorCannotHoardSharedMemory(t *testing.T) {
 	}
 }
 
-// One variant may do anything, any process may crash, and "`up` resumes a cell that was killed".
-func TestAnExecutorHasNoShareInTheWardensLock(t *testing.T) {
-	t.Run("it keeps the warden's lock", func(t *testing.T) {
-		s := besiege(t, "linger", 0)
-		s.strike(s.hostile(dialAs(t, s.config(), 0)), "lingering", 10*time.Second)
-		time.Sleep(200 * time.Millisecond)
-		setUp(t, s.warden.Process.Kill())
-		for range 3 {
-			_, printed := s.up("ready")
-			if strings.Contains(printed, "ready") {
-				return
-			}
-			t.Errorf("the cell cannot be started again: %s", printed)
-		}
-	})
-	t.Run("it gives the lock away", func(t *testing.T) {
-		s := besiege(t, "unlock", 0)
-		if _, printed := s.up("starting"); !strings.Contains(printed, "another warden") {
-			t.Fatalf("the control was not refused: %s", printed)
-		}
-		s.strike(s.hostile(dialAs(t, s.config(), 0)), "unlocked", 10*time.Second)
-		if _, printed := s.up("starting"); !strings.Contains(printed, "another warden") {
-			t.Errorf("a second warden took charge of a running cell's folders: %s", printed)
-		}
-	})
-}
-
 // An executor cannot "limit or slow another process", whoever runs the warden. The unit that `deploy` writes is an ordinary user's.
 // The kernel takes about 4% of the machine's memory for this.
 func TestAnExecutorCannotTakeEveryEpollWatch(t *testing.T) {

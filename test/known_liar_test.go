@@ -3,8 +3,6 @@
 package test
 
 import (
-	"os"
-	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -67,43 +65,5 @@ func TestALiarCannotBlockRebuilds(t *testing.T) {
 		r.await("the rebuild", func(s cell.Status) bool {
 			return s.Node(victim.ID).Incarnation > old.Incarnation && s.Node(victim.ID).Role == "standby"
 		})
-	}
-}
-
-// A number that the liar leaves in its folder outlasts its program, its folder and its key.
-func TestALiarsCountOfLivesRuinsNoExecutor(t *testing.T) {
-	r := startBackdoored(t)
-	r.unseatLiar()
-	copies := pickNodes(r.Status(), "standby", true)
-	order := r.order(fault.Setting{Kind: "l_life"})
-	time.Sleep(3 * time.Second)
-	if s := r.whole(); s.Node(copies[0].ID).PID != copies[0].PID {
-		t.Log("the liar was noticed before the restart")
-	}
-	// The machine restarts, and comes back with the mended program.
-	r.await("the number to be in place", func(cell.Status) bool {
-		text, _ := os.ReadFile(filepath.Join(copies[0].Dir, "life"))
-		return string(text) == "8796093022207"
-	})
-	off := r.inject(cell.OnMachine(cell.Kill, "local").Lasting(untilHealed))
-	r.must(r.Heal(order))
-	r.mend()
-	r.must(r.Heal(off))
-	victim := copies[0].ID
-	r.await("the cell to serve", func(s cell.Status) bool { return s.Voting == 3 && s.Node(victim).PID != copies[0].PID })
-	r.await("a rebuild to be accepted", func(cell.Status) bool { return r.admin.Rebuild(r.within(time.Second), victim) == nil })
-	r.await("the rebuild", func(s cell.Status) bool { return s.Node(victim).Incarnation > copies[0].Incarnation })
-	// A second restart does not help either.
-	r.inject(cell.OnMachine(cell.Kill, "local"))
-	time.Sleep(10 * time.Second)
-	lives := map[int]bool{}
-	r.comes(10*time.Second, func(s cell.Status) bool {
-		if pid := s.Node(victim).PID; pid != 0 {
-			lives[pid] = true
-		}
-		return false
-	})
-	if len(lives) != 1 {
-		t.Errorf("with a mended program, an empty folder, a new key and a new warden, %s had %d processes in 10 s", victim, len(lives))
 	}
 }

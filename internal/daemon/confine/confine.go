@@ -38,7 +38,7 @@ type Policy struct {
 	MemoryBytes int64
 	// Variables name what it keeps of the environment, besides the Go runtime's settings.
 	Variables []string
-	// HadOwnUser forbids a launcher that is root to do without a separate user.
+	// HadOwnUser forbids a launcher that is root to do without a separate user. So does a folder that belongs to one.
 	HadOwnUser bool
 }
 
@@ -117,18 +117,19 @@ func Launch(argument string) error {
 	runtime.LockOSThread()
 	syscall.CloseOnExec(o.ReportFD) // the program must not get to say how well it is confined
 	reporter := json.NewEncoder(os.NewFile(uintptr(o.ReportFD), "report"))
-	missing, err := o.apply()
+	key := newExecKey()
+	missing, err := o.apply(key)
 	if err == nil {
 		err = reporter.Encode(report{Missing: missing})
 	}
 	if err == nil {
-		err = syscall.Exec(o.Program, []string{o.Program}, o.environment())
+		err = key.exec(o.Program, o.environment())
 	}
 	return errors.Join(err, reporter.Encode(report{Error: err.Error()}))
 }
 
 // apply goes from the measures that need the most rights to those that leave the fewest.
-func (o *orders) apply() (missing []string, err error) {
+func (o *orders) apply(key execKey) (missing []string, err error) {
 	try := func(measure string, failure error) {
 		if isLack(failure) {
 			missing = append(missing, measure)
@@ -155,7 +156,7 @@ func (o *orders) apply() (missing []string, err error) {
 	version, unrestricted := restrict(grants, o.Ports)
 	try(fileRules, cmp.Or(unrestricted, atLeast(truncationVersion, version)))
 	try(portRules, cmp.Or(unrestricted, atLeast(portsVersion, version)))
-	try(callFilter, filterCalls())
+	try(callFilter, filterCalls(key))
 	return missing, err
 }
 

@@ -193,8 +193,15 @@ func TestTheReportIsTrue(t *testing.T) {
 
 func TestAProgramClosedToOthersRunsAsTheWarden(t *testing.T) {
 	m := newMachine(t, nil)
-	m.attackConfined() // which gives the folder away
+	_, _, before := m.attackConfined() // which gives the folder away
 	check(os.Chmod(m.policy.Program, 0o700))
+	if HasOwnUser(before) {
+		_, err := m.launch()
+		if !errors.Is(err, ErrWouldBeRoot) {
+			t.Fatalf("before the operator has taken the folder back: %v", err)
+		}
+		check(os.Chown(m.Folder, 0, 0))
+	}
 	if outcomes, _, missing := m.attackConfined(); outcomes[honestWork] != succeeded || !slices.Contains(missing, ownUser) {
 		t.Fatalf("without %q: %v", missing, outcomes)
 	}

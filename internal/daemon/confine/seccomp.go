@@ -39,12 +39,13 @@ type refusal struct {
 	cases []seccomp.ArgumentConditions
 }
 
-func refusals(self uint64) []refusal {
+func refusals(self uint64, key execKey) []refusal {
 	type cases = []seccomp.ArgumentConditions
 	// A folder that its owner cannot list could not be measured or wiped.
 	closedFolder := func(mode uint32) cases { return cases{lacks(mode, 0o400), lacks(mode, 0o200), lacks(mode, 0o100)} }
 	return []refusal{
 		{"clone", cases{lacks(0, unix.CLONE_THREAD)}},
+		{"execve", cases{noneOf(3, key[0]), noneOf(4, key[1])}},
 		{"kill", cases{noneOf(0, self)}},
 		{"tgkill", cases{noneOf(0, self)}},
 		{"prlimit64", cases{noneOf(0, 0)}},
@@ -78,7 +79,7 @@ func has(argument uint32, bit uint64) seccomp.Condition {
 
 // filterCalls costs the hot path little: the kernel remembers the calls that
 // are allowed whatever their arguments, and runs no filter for them.
-func filterCalls() error {
+func filterCalls(key execKey) error {
 	machine, err := arch.GetInfo("")
 	if err != nil {
 		return lack{err}
@@ -86,7 +87,7 @@ func filterCalls() error {
 	unknown := func(name string) bool { _, known := machine.SyscallNames[name]; return !known }
 	// Each refusal is a filter of its own. Within one, the library would go on to
 	// compare an argument that met no condition with the next call's number.
-	for _, r := range refusals(uint64(os.Getpid())) {
+	for _, r := range refusals(uint64(os.Getpid()), key) {
 		if unknown(r.call) {
 			continue
 		}

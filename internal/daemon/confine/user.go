@@ -66,15 +66,21 @@ func (p *Policy) becomeOwnUser() error {
 	if !isLack(err) {
 		return err
 	}
-	if p.HadOwnUser {
+	if p.HadOwnUser || isHandedOver(p.Folder) {
 		return fmt.Errorf("%w: %v", ErrWouldBeRoot, err)
 	}
-	// What root may not take back it cannot have given away.
+	// What root may not take it cannot have given away.
 	back := lackIfRefused(handOver(p.Folder, 0))
 	if back != nil && !isLack(back) {
 		return back
 	}
 	return err
+}
+
+// isHandedOver reports whether a folder is some separate user's.
+func isHandedOver(folder string) bool {
+	var stat unix.Stat_t
+	return unix.Stat(folder, &stat) == nil && stat.Uid >= firstUser && stat.Uid < firstUser+userCount
 }
 
 // mayKeepUsers checks for the capabilities that it takes to make a separate user's process, to end it, and to look after its folder.

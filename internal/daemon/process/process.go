@@ -48,7 +48,7 @@ type Config struct {
 
 // The descriptors that a node inherits.
 const (
-	_         = 3 + iota // the warden's lock, held for as long as any of its nodes lives
+	_         = 3 + iota // the warden's lock, which an executor is not given
 	linksFD              // listens for other nodes
 	metricsFD            // listens for HTTP
 	clientsFD            // listens for clients; gateways only

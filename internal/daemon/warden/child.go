@@ -3,6 +3,8 @@ package warden
 import (
 	"context"
 	"encoding/json"
+	"errors"
+	"fmt"
 	"io"
 	"net"
 	"os"
@@ -55,6 +57,9 @@ func (sv *supervisor) spawn(ctx context.Context, cfg *config, p program, life ui
 	command.SysProcAttr = &syscall.SysProcAttr{Setsid: sv.group.programs.EqualShares}
 	command.Stdout, command.Stderr = output, output
 	command.ExtraFiles = []*os.File{sv.warden.lock}
+	if sv.node.Kind == node.Executor {
+		command.ExtraFiles[0] = nil // it could keep the lock, or give it away
+	}
 	for _, address := range addresses {
 		socket, err := listen(address)
 		if err != nil {
@@ -75,7 +80,7 @@ func (sv *supervisor) spawn(ctx context.Context, cfg *config, p program, life ui
 	if err != nil {
 		return nil, err
 	}
-	c, err := sv.launch(ctx, command, cfg)
+	c, err := sv.launch(ctx, command, cfg, life)
 	if err == nil {
 		go sv.instruct(c, input, first, cfg)
 	}
@@ -83,7 +88,7 @@ func (sv *supervisor) spawn(ctx context.Context, cfg *config, p program, life ui
 }
 
 // launch has the command become a monitor or a gateway, or else confine itself and become an executor.
-func (sv *supervisor) launch(ctx context.Context, command *exec.Cmd, cfg *config) (c *child, err error) {
+func (sv *supervisor) launch(ctx context.Context, command *exec.Cmd, cfg *config, life uint64) (c *child, err error) {
 	c = &child{dead: make(chan struct{})}
 	if sv.node.Kind != node.Executor {
 		command.Args = append(command.Args, "node", string(sv.node.Kind))
@@ -97,13 +102,21 @@ func (sv *supervisor) launch(ctx context.Context, command *exec.Cmd, cfg *config
 	var minding sync.WaitGroup
 	c.unconfined, err = confine.Start(command, *c.policy, func() error {
 		err := c.start(command)
-		if err == nil {
-			minding.Go(func() { sv.mindLauncher(ctx, c, launching.Done()) })
+		if err != nil {
+			return err
 		}
-		return err
+		minding.Go(func() { sv.mindLauncher(ctx, c, launching.Done()) })
+		return sv.recordLife(life, c.process.Pid)
 	})
 	done()
 	minding.Wait()
+	if err == nil && confine.HasOwnUser(c.unconfined) && !sv.record.OwnUser {
+		sv.record.OwnUser = true
+		err = sv.record.write(sv.recordPath())
+	}
+	if errors.Is(err, confine.ErrWouldBeRoot) {
+		err = fmt.Errorf("%w; mend that, or else stop the warden, give %s to root and remove %s", err, sv.folder, sv.recordPath())
+	}
 	if err != nil && c.process != nil {
 		c.kill() // so that it is out of the folder before the next attempt
 	}

@@ -9,13 +9,14 @@ import (
 	"path/filepath"
 	"strconv"
 	"syscall"
+	"time"
 
 	"ledgerline/internal/daemon/disk"
 )
 
 // folder is a node's data folder. The warden keeps one file of its own there,
 // with the number of the life that is using it. That file is only a hint, and
-// is not synced.
+// is not synced. An executor's shows no more than that the folder has not been replaced.
 type folder string
 
 const lifeName = "life"
@@ -46,16 +47,26 @@ func (f folder) lastLife() uint64 {
 		return 0
 	}
 	defer file.Close()
-	text, _ := io.ReadAll(io.LimitReader(file, lifeBits)) // an executor can make it any size
-	life, err := strconv.ParseUint(string(text), 10, lifeBits)
+	text, _ := io.ReadAll(io.LimitReader(file, maxLifeDigits)) // an executor can make it any size
+	life, err := strconv.ParseUint(string(text), 10, 64)
 	if err != nil {
 		return 0
 	}
 	return life
 }
 
-// lifeBits holds the milliseconds of a few centuries. A larger number is junk.
-const lifeBits = 43
+// plausibleLife is lastLife for an executor of which the warden has no record, as after an upgrade. The number
+// is whatever the executor likes, so it is believed only as far as a clock may have gone back.
+func (f folder) plausibleLife() uint64 {
+	life := f.lastLife()
+	if life > uint64(max(time.Now().AddDate(1, 0, 0).UnixMilli(), 0)) {
+		return 0
+	}
+	return life
+}
+
+// maxLifeDigits is enough for any number of 64 bits.
+const maxLifeDigits = 20
 
 // leastRoomBytes is about what an engine writes to one file, which it may remove again when that fails.
 const leastRoomBytes = 64 << 20

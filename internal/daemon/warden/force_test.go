@@ -112,7 +112,7 @@ func playDoomedWarden(m *machine) {
 	m.check(err)
 }
 
-// Every node holds the folder's lock, so the next warden gets that only once all are dead.
+// The next warden takes charge only once all are dead.
 func TestNoNodeOutlivesAWardenThatIsKilled(t *testing.T) {
 	if os.Getenv(doomedVariable) != "" {
 		playDoomedWarden(newMachine(t))

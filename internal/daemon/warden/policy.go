@@ -15,7 +15,7 @@ var widen = func(*confine.Policy) error { return nil }
 // policy lets an executor reach its folder and its cell's links. The ports for
 // metrics and clients are not among them.
 func (sv *supervisor) policy(cfg *config) (*confine.Policy, error) {
-	p := &confine.Policy{Program: sv.program.path, Folder: string(sv.folder), Ports: cfg.linkPorts}
+	p := &confine.Policy{Program: sv.program.path, Folder: string(sv.folder), Ports: cfg.linkPorts, HadOwnUser: sv.record.OwnUser}
 	if memory := int64(cfg.cell.ExecutorMemory); memory > 0 {
 		p.MemoryBytes = memoryFactor*memory + memorySlackBytes
 	}

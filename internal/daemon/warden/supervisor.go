@@ -50,6 +50,7 @@ type supervisor struct {
 
 	// These belong to run.
 	note        note
+	record      lifeRecord // an executor's
 	credentials *pki.Credentials
 	failures    int // attempts in a row that did not outlive minUptime
 	crashes     int // those of them that may be the data's fault
@@ -88,7 +89,15 @@ func newSupervisor(w *Warden, g *cellGroup, n cluster.Node, programs Programs) (
 	if sv.program.path, err = programs.of(n); err != nil {
 		return nil, err
 	}
-	sv.state.life = sv.folder.lastLife()
+	if n.Kind == node.Executor {
+		sv.record, err = readLifeRecord(sv.recordPath())
+		if err != nil {
+			return nil, err
+		}
+		sv.state.life = cmp.Or(sv.record.Life, sv.folder.plausibleLife())
+	} else {
+		sv.state.life = sv.folder.lastLife()
+	}
 	// A crash may have come between setting a store aside and making the next key.
 	sv.state.condemned = sv.folder.oldStore().incarnation
 	sv.credentials, sv.state.incarnation, err = w.keyOf(n.Identity(g.name), sv.hosts()...)

@@ -4,9 +4,10 @@
 //
 // A warden's folder holds:
 //
-//	lock                 held while the warden or any of its nodes lives
+//	lock                 held while the warden or any of its monitors and gateways lives
 //	keys/authority.pem   the authority, if this machine is the whole cluster
 //	keys/CELL/NODE.pem   a node's key and certificate
+//	lives/CELL/NODE      an executor's latest life and process
 //	data/CELL/NODE/      a node's data, which may be lost or rolled back
 //	data/CELL/NODE.aside-N/  that of its condemned incarnation N, until it may be deleted
 //	logs/CELL/NODE.log   what a node wrote to standard error
@@ -43,8 +44,10 @@ type Warden struct {
 	// ordersDir is as in NoteFoundingsIn.
 	ordersDir string
 	lock      *os.File
-	log       *slog.Logger
-	logFile   io.Closer
+	// charge is as in chargeOf.
+	charge  string
+	log     *slog.Logger
+	logFile io.Closer
 }
 
 // Open takes charge of a folder that holds a whole cluster, authority and all.
@@ -71,6 +74,13 @@ func OpenWith(dir string, deputy *pki.Authority) (*Warden, error) {
 	w.authority.Store(deputy)
 	if w.lock, err = lock(dir); err != nil {
 		return nil, err
+	}
+	w.charge, err = chargeOf(w.lock)
+	if err == nil {
+		err = w.endLeftovers()
+	}
+	if err != nil {
+		return nil, errors.Join(err, w.lock.Close())
 	}
 	logFile := w.openLog("warden")
 	w.log, w.logFile = slog.New(slog.NewTextHandler(logFile, nil)), logFile

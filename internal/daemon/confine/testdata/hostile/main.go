@@ -101,6 +101,7 @@ var escapes = map[string]func() error{
 	"open a process's memory":       func() error { return second(os.Open(proc("mem"))) },
 	"start a process":               func() error { return startItself() },
 	"outlive the warden":            func() error { return unix.Prctl(unix.PR_SET_PDEATHSIG, 0, 0, 0, 0) },
+	"execute a program":             func() error { return execute() },
 	"start a session":               func() error { return second(unix.Setsid()) },
 	"use io_uring":                  func() error { return ring() },
 
@@ -136,6 +137,15 @@ func startItself() error {
 	command := exec.Command(os.Args[0], "child")
 	command.Stdin, command.Stdout, command.Stderr = os.Stdin, os.Stdout, os.Stderr
 	return command.Run()
+}
+
+// execute names no program, so that the kernel's complaint of that shows the call to be allowed.
+func execute() error {
+	err := unix.Exec(own("nothing"), nil, nil)
+	if err == unix.ENOENT {
+		return nil
+	}
+	return err
 }
 
 func ring() error {

@@ -1,0 +1,21 @@
+# L5. A number in a liar's folder ruined that executor for good
+
+## How it showed
+
+The liar left 2^43 − 1 in the file `life`. After the next restart of its warden it was killed once a second, whatever was mended or rebuilt.
+
+## Cause
+
+The warden took its count of lives from that file, and could not read the next number back.
+
+## Fix
+
+An executor's count is in `lives/CELL/NODE`, out of its reach. The file in its folder is only compared with that, and all 64 bits are read, which also mends a cell whose log has such a number already.
+
+## Cost
+
+Where there is no record, as at the first start after an upgrade, the folder's number is believed if it is at most a year ahead of the clock.
+
+## Test
+
+`TestALiarsCountOfLivesRuinsNoExecutor`, `TestAnExecutorsCountOfLivesIsNotTakenFromItsFolder` and `TestAnExecutorWithAHugeCountOfLivesIsLeftRunning`.
