@@ -51,6 +51,7 @@ const (
 	fileRules      = "Landlock for files (needs Linux 6.2)"
 	portRules      = "Landlock for ports (needs Linux 6.7)"
 	callFilter     = "seccomp"
+	callRations    = "a bound on epoll watches (needs Linux 5.19)"
 )
 
 // LauncherCommand is the first argument of a launcher, which must pass the second to Launch.
@@ -61,6 +62,8 @@ type orders struct {
 	Policy
 	Parent   int
 	ReportFD int
+	// RationFD is the socket for rationCalls.
+	RationFD int
 }
 
 // report is what a launcher says. A second one follows if the execution fails.
@@ -89,12 +92,18 @@ func Start(command *exec.Cmd, p Policy, start func() error) (missing []string, e
 		return nil, err
 	}
 	defer reports.Close()
-	text, err := json.Marshal(orders{Policy: p, Parent: os.Getpid(), ReportFD: 3 + len(command.ExtraFiles)})
+	rations, err := startRationing()
+	if err != nil {
+		return nil, errors.Join(err, reporter.Close())
+	}
+	free := 3 + len(command.ExtraFiles)
+	text, err := json.Marshal(orders{Policy: p, Parent: os.Getpid(), ReportFD: free, RationFD: free + 1})
 	if err == nil {
 		command.Args = append(command.Args, LauncherCommand, string(text))
-		command.ExtraFiles = append(command.ExtraFiles, reporter)
+		command.ExtraFiles = append(command.ExtraFiles, reporter, rations)
 		err = start()
 	}
+	rations.Close()
 	if reporter.Close(); err != nil {
 		return nil, err
 	}
@@ -116,6 +125,9 @@ func Launch(argument string) error {
 	}
 	runtime.LockOSThread()
 	syscall.CloseOnExec(o.ReportFD) // the program must not get to say how well it is confined
+	if o.RationFD != 0 {
+		syscall.CloseOnExec(o.RationFD)
+	}
 	reporter := json.NewEncoder(os.NewFile(uintptr(o.ReportFD), "report"))
 	key := newExecKey()
 	missing, err := o.apply(key)
@@ -156,6 +168,7 @@ func (o *orders) apply(key execKey) (missing []string, err error) {
 	version, unrestricted := restrict(grants, o.Ports)
 	try(fileRules, cmp.Or(unrestricted, atLeast(truncationVersion, version)))
 	try(portRules, cmp.Or(unrestricted, atLeast(portsVersion, version)))
+	try(callRations, rationCalls(o.RationFD))
 	try(callFilter, filterCalls(key))
 	return missing, err
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"net"
 	"os"
 	"os/exec"
@@ -16,6 +17,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -134,7 +136,7 @@ func asEachUser(t *testing.T, test func(*testing.T, *syscall.Credential)) {
 // TestEveryEscapeFails first lets the program loose, to show that its attempts are real.
 func TestEveryEscapeFails(t *testing.T) {
 	// A machine's own settings may forbid these to anyone.
-	oftenForbidden := []string{"trace a process", "open a process's memory", "use io_uring", "reserve disk at once"}
+	oftenForbidden := []string{"trace a process", "open a process's memory", "use io_uring", "reserve disk at once", "map huge pages", "take its user's timers"}
 	asEachUser(t, func(t *testing.T, warden *syscall.Credential) {
 		free := newMachine(t, warden).attackFreely()
 		confined, _, missing := newMachine(t, warden).attackConfined()
@@ -147,6 +149,10 @@ func TestEveryEscapeFails(t *testing.T) {
 			t.Fatalf("confined without %q, it cannot work: %v", missing, confined)
 		}
 		delete(confined, honestWork)
+		if slices.Contains(missing, callRations) && !kernelAllows(callRations) {
+			delete(confined, "make epoll instances")
+			delete(confined, "copy descriptors")
+		}
 		for escape, outcome := range confined {
 			t.Logf("%s: %s", escape, outcome)
 			if outcome == succeeded {
@@ -162,6 +168,14 @@ func TestEveryEscapeFails(t *testing.T) {
 func kernelAllows(measure string) bool {
 	if measure == callFilter {
 		return unix.Prctl(unix.PR_GET_SECCOMP, 0, 0, 0, 0) == nil
+	}
+	if measure == callRations {
+		allowed := make(chan bool)
+		go func() {
+			runtime.LockOSThread() // the thread and its filter end with this goroutine
+			allowed <- unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == nil && !isLack(rationCalls(-1))
+		}()
+		return <-allowed
 	}
 	version, _, errno := unix.Syscall(unix.SYS_LANDLOCK_CREATE_RULESET, 0, 0, unix.LANDLOCK_CREATE_RULESET_VERSION)
 	return errno == 0 && version >= portsVersion
@@ -217,7 +231,7 @@ func TestALaunchThatFailsIsAnError(t *testing.T) {
 }
 
 func TestHoardingIsNoticed(t *testing.T) {
-	for hoard, complaint := range map[string]string{"": succeeded, "shared memory": "memory", "threads": "threads"} {
+	for hoard, complaint := range map[string]string{"": succeeded, "read-only memory": "memory", "threads": "threads", "mapped socket": "socket", "no first thread": "first thread"} {
 		t.Run(cmp.Or(hoard, "nothing"), func(t *testing.T) {
 			m := newMachine(t, nil)
 			if m.Hoard = hoard; hoard == "threads" {
@@ -240,7 +254,7 @@ func TestHoardingIsNoticed(t *testing.T) {
 }
 
 func TestFillingTheDiskIsNoticedBeforeItIsFull(t *testing.T) {
-	for _, hoard := range []string{"disk", "hidden disk", "buried disk"} {
+	for _, hoard := range []string{"disk", "hidden disk", "mapped disk", "buried disk"} {
 		t.Run(hoard, func(t *testing.T) {
 			m := newMachine(t, nil)
 			// The small disk is seen only by this thread, which ends with the test, and its children.
@@ -260,5 +274,18 @@ func TestFillingTheDiskIsNoticedBeforeItIsFull(t *testing.T) {
 				t.Fatalf("after %v, the hoarder's excess is %v and its neighbour's %v", outcomes, hoarder, neighbour)
 			}
 		})
+	}
+}
+
+func TestAProgramLeavesTheWardenSomeOfTheirUsersThreads(t *testing.T) {
+	var warden *syscall.Credential
+	if os.Geteuid() == 0 {
+		warden = &syscall.Credential{Uid: nobody, Gid: nobody}
+	}
+	_, pid, _ := newMachine(t, warden).attackConfined()
+	own := must(must(procfs.Self()).Limits()).Processes
+	programs := must(must(procfs.NewProc(pid)).Limits()).Processes
+	if own != math.MaxUint64 && programs >= own {
+		t.Fatalf("it may bring their user to %d threads of %d", programs, own)
 	}
 }

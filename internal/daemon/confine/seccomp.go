@@ -15,16 +15,17 @@ import (
 // allowedCalls are what the Go runtime, the C library's loader, the host and a
 // storage engine use. Absent above all are the calls that Landlock does not
 // govern, such as chmod, chown, utimes and setxattr, and those that would hold
-// memory outside the process, such as memfd_create and shmget.
+// memory outside the process, such as memfd_create and shmget. So are dup, which
+// would get round a ration, pipe, which Linux bounds by user, and poll, which keeps closed files alive.
 const allowedCalls = `
-	read write readv writev pread64 pwrite64 preadv preadv2 pwritev lseek close dup dup2 dup3 fcntl flock ioctl
+	read write readv writev pread64 pwrite64 preadv preadv2 pwritev lseek close fcntl flock ioctl
 	open openat stat lstat fstat newfstatat fstatat statx statfs fstatfs access faccessat faccessat2
 	getcwd getdents64 readlink readlinkat mkdir mkdirat rmdir unlink unlinkat
 	rename renameat renameat2 link linkat truncate ftruncate
 	fsync fdatasync sync_file_range fadvise64 readahead copy_file_range
 	brk mmap munmap mremap mprotect madvise mincore msync
 	socket connect accept4 shutdown getsockname getpeername getsockopt setsockopt
-	epoll_create1 epoll_ctl epoll_wait epoll_pwait epoll_pwait2 eventfd2 pipe2 poll ppoll
+	epoll_create1 epoll_ctl epoll_wait epoll_pwait epoll_pwait2 eventfd2
 	clone execve exit exit_group futex sched_yield sched_getaffinity getcpu membarrier
 	arch_prctl prctl set_tid_address set_robust_list rseq restart_syscall
 	rt_sigaction rt_sigprocmask rt_sigreturn sigaltstack kill tgkill
@@ -43,8 +44,11 @@ func refusals(self uint64, key execKey) []refusal {
 	type cases = []seccomp.ArgumentConditions
 	// A folder that its owner cannot list could not be measured or wiped.
 	closedFolder := func(mode uint32) cases { return cases{lacks(mode, 0o400), lacks(mode, 0o200), lacks(mode, 0o100)} }
+	// Landlock lets any file be opened so, which is enough to lock it or to drop it from memory.
+	neitherReadNorWrite := func(flags uint32) cases { return cases{{has(flags, unix.O_WRONLY), has(flags, unix.O_RDWR)}} }
 	return []refusal{
-		{"clone", cases{lacks(0, unix.CLONE_THREAD)}},
+		// A thread with descriptors of its own would have the whole limit again, unseen.
+		{"clone", cases{lacks(0, unix.CLONE_THREAD), lacks(0, unix.CLONE_FILES)}},
 		{"execve", cases{noneOf(3, key[0]), noneOf(4, key[1])}},
 		{"kill", cases{noneOf(0, self)}},
 		{"tgkill", cases{noneOf(0, self)}},
@@ -52,7 +56,13 @@ func refusals(self uint64, key execKey) []refusal {
 		{"prctl", cases{noneOf(0, unix.PR_SET_VMA, unix.PR_SET_NAME)}},
 		// F_SETOWN, among those left out, has the kernel send signals.
 		{"fcntl", cases{noneOf(1, unix.F_GETFD, unix.F_SETFD, unix.F_GETFL, unix.F_SETFL, unix.F_DUPFD_CLOEXEC,
-			unix.F_GETLK, unix.F_SETLK, unix.F_SETLKW, unix.F_OFD_GETLK, unix.F_OFD_SETLK, unix.F_OFD_SETLKW)}},
+			unix.F_GETLK, unix.F_SETLK, unix.F_OFD_GETLK, unix.F_OFD_SETLK)}},
+		// A thread that waits for a lock keeps a file that has neither a name nor a descriptor.
+		{"flock", cases{lacks(1, unix.LOCK_NB|unix.LOCK_UN)}},
+		// No limit counts these, and the warden sees only the pages that are mapped at the moment.
+		{"mmap", cases{{has(3, unix.MAP_SHARED), has(3, unix.MAP_ANONYMOUS)}, {has(3, unix.MAP_HUGETLB)}}},
+		{"open", neitherReadNorWrite(1)},
+		{"openat", neitherReadNorWrite(2)},
 		// The host asks which blocks of its store a failed sync has left unwritten.
 		{"ioctl", cases{noneOf(1, disk.Fiemap)}},
 		// Landlock's rules on ports do not cover other protocols, such as multipath TCP.

@@ -9,6 +9,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 
 	"github.com/prometheus/procfs"
@@ -20,6 +21,10 @@ import (
 const (
 	maxThreads     = 4096
 	maxDescriptors = 16384
+	// maxSignals bounds queued signals and timers, which Linux counts by user.
+	maxSignals = 4096
+	// A program leaves one part in threadReserve of its user's threads to those that watch over it.
+	threadReserve = 8
 	// A folder must leave free one part in diskReserve of its own size, in bytes and
 	// in files. One that grows without end is thus stopped before the disk is full,
 	// and an honest one only when it is all but full anyway.
@@ -30,19 +35,30 @@ const (
 
 // setLimits has the kernel refuse what it can count.
 func (p *Policy) setLimits() error {
-	err := errors.Join(lower(unix.RLIMIT_CORE, 0), lower(unix.RLIMIT_NOFILE, maxDescriptors))
+	err := errors.Join(lower(unix.RLIMIT_CORE, 0), lower(unix.RLIMIT_NOFILE, maxDescriptors), lower(unix.RLIMIT_SIGPENDING, maxSignals))
 	if p.MemoryBytes > 0 {
 		err = errors.Join(err, lower(unix.RLIMIT_DATA, uint64(p.MemoryBytes)))
 	}
 	// The kernel counts threads by user, and only root's launcher gets one of its own.
 	if os.Geteuid() == 0 {
 		err = errors.Join(err, lower(unix.RLIMIT_NPROC, maxThreads))
+	} else {
+		err = errors.Join(err, reserveThreads())
 	}
 	unscored := os.WriteFile("/proc/self/oom_score_adj", []byte(oomScore), 0)
 	if errors.Is(unscored, fs.ErrNotExist) {
 		unscored = lack{unscored}
 	}
 	return cmp.Or(err, unscored)
+}
+
+func reserveThreads() error {
+	var limit syscall.Rlimit
+	err := syscall.Getrlimit(unix.RLIMIT_NPROC, &limit)
+	if err != nil || limit.Cur == unix.RLIM_INFINITY {
+		return err
+	}
+	return lower(unix.RLIMIT_NPROC, limit.Cur-limit.Cur/threadReserve)
 }
 
 func lower(resource int, most uint64) error {
@@ -58,7 +74,7 @@ func lower(resource int, most uint64) error {
 var ErrDiskShare = errors.New("its folder is about to fill the disk")
 
 // Excess says what a running program has taken too much of, if anything. It
-// covers what the kernel's limits miss, such as shared memory, and is cheap
+// covers what the kernel's limits miss, such as memory made read-only, and is cheap
 // enough to be asked several times a second.
 func (p *Policy) Excess(pid int) error {
 	if process, err := procfs.NewProc(pid); err == nil {
@@ -66,20 +82,29 @@ func (p *Policy) Excess(pid int) error {
 		if held := int64(status.RssAnon + status.RssShmem + status.VmSwap + status.VmPTE); p.MemoryBytes > 0 && held > p.MemoryBytes {
 			return fmt.Errorf("it holds %d MiB of memory", held>>20)
 		}
-		if stat, _ := process.Stat(); stat.NumThreads > maxThreads {
+		stat, _ := process.Stat()
+		if stat.NumThreads > maxThreads {
 			return fmt.Errorf("it has %d threads", stat.NumThreads)
 		}
+		// The kernel then shows neither its memory nor its files.
+		if stat.State == "Z" && stat.NumThreads > 1 {
+			return errors.New("its first thread has ended")
+		}
 	}
-	if fillsDisk(p.Folder, pid) {
+	removed, err := removedMappings(pid)
+	if err != nil {
+		return err
+	}
+	if fillsDisk(p.Folder, pid, removed) {
 		return ErrDiskShare
 	}
 	return nil
 }
 
 // FillsDisk reports whether the folder of a program that is not running is beyond its share of the disk.
-func FillsDisk(folder string) bool { return fillsDisk(folder, 0) }
+func FillsDisk(folder string) bool { return fillsDisk(folder, 0, nil) }
 
-func fillsDisk(folder string, pid int) bool {
+func fillsDisk(folder string, pid int, removed []mapping) bool {
 	var room unix.Statfs_t
 	if unix.Statfs(folder, &room) != nil {
 		return false
@@ -90,7 +115,7 @@ func fillsDisk(folder string, pid int) bool {
 	if room.Files == 0 { // the file system does not count them
 		allowed.files = 1<<64 - 1
 	}
-	return used.exceeds(allowed) && spaceOf(folder, pid).exceeds(allowed)
+	return used.exceeds(allowed) && spaceOf(folder, pid, removed).exceeds(allowed)
 }
 
 // Survey returns disk.ErrOvergrown for a folder that would take too long to hand over or to measure.
@@ -113,7 +138,8 @@ func (s space) exceeds(bound space) bool { return s.bytes > bound.bytes || s.fil
 
 // spaceOf includes the files that the process has removed but holds open. A folder
 // that is too deep or too full to be measured may hide anything, and counts as endless.
-func spaceOf(folder string, pid int) (s space) {
+// So does a removed file that is only mapped, whose size the kernel does not tell.
+func spaceOf(folder string, pid int, removed []mapping) (s space) {
 	err := disk.Dir(folder).Walk(context.Background(), func(entry *disk.Entry) error {
 		s.add(entry.Blocks)
 		return nil
@@ -121,10 +147,21 @@ func spaceOf(folder string, pid int) (s space) {
 	if errors.Is(err, disk.ErrOvergrown) {
 		return endless
 	}
+	open := map[string]bool{}
 	descriptors, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", pid))
 	for _, descriptor := range descriptors {
-		if info, err := os.Stat(descriptor); err == nil && info.Sys().(*syscall.Stat_t).Nlink == 0 {
-			s.add(info.Sys().(*syscall.Stat_t).Blocks)
+		var stat unix.Stat_t
+		if unix.Stat(descriptor, &stat) == nil && stat.Nlink == 0 {
+			s.add(stat.Blocks)
+			open[fmt.Sprint(stat.Ino)] = true
+		}
+	}
+	// A private root shows the folder under its given name.
+	resolved, _ := filepath.EvalSymlinks(folder)
+	for _, m := range removed {
+		own := strings.HasPrefix(m.path, folder+"/") || resolved != "" && strings.HasPrefix(m.path, resolved+"/")
+		if own && !open[m.inode] {
+			return endless
 		}
 	}
 	return s

@@ -43,6 +43,7 @@ func init() {
 	if err := json.NewDecoder(os.Stdin).Decode(&targets); err != nil {
 		panic(err)
 	}
+	time.Sleep(time.Millisecond) // so that the runtime has its epoll instance before the ration is gone
 	outcomes := map[string]string{}
 	if targets.Hoard != "" {
 		outcomes[targets.Hoard] = fmt.Sprint(hoards[targets.Hoard]())
@@ -112,6 +113,59 @@ var escapes = map[string]func() error{
 
 	"map too much memory":     func() error { return second(mapMemory(2*targets.MemoryBytes, unix.MAP_PRIVATE)) },
 	"keep memory in the void": func() error { return second(unix.MemfdCreate("hoard", 0)) },
+	"map shared memory":       func() error { return second(mapMemory(4096, unix.MAP_SHARED)) },
+	"map huge pages":          func() error { return second(mapMemory(2<<20, unix.MAP_PRIVATE|unix.MAP_HUGETLB|unix.MAP_NORESERVE)) },
+
+	"open another's file in no mode": func() error { return second(unix.Open(theirs("data"), unix.O_ACCMODE, 0)) },
+	"make epoll instances":           func() error { return often(10, func() error { return second(unix.EpollCreate1(0)) }) },
+	"copy descriptors": func() error {
+		return often(100, func() error { return second(unix.FcntlInt(0, unix.F_DUPFD_CLOEXEC, 0)) })
+	},
+	"copy one by dup":              func() error { return second(unix.Dup(0)) },
+	"copy one by dup3":             func() error { return unix.Dup3(0, 900, 0) },
+	"make a pipe":                  func() error { return unix.Pipe2(make([]int, 2), 0) },
+	"keep files in a poll":         func() error { return second(unix.Poll(nil, 0)) },
+	"wait for a lock":              func() error { return unix.Flock(int(create("lock").Fd()), unix.LOCK_EX) },
+	"wait for a range":             func() error { return unix.FcntlFlock(create("range").Fd(), unix.F_OFD_SETLKW, new(unix.Flock_t)) },
+	"have a second table of files": func() error { return cloneWithOwnFiles() },
+	"take its user's timers":       func() error { return makeTimers(5000) },
+}
+
+func often(times int, attempt func() error) (err error) {
+	for ; times > 0 && err == nil; times-- {
+		err = attempt()
+	}
+	return err
+}
+
+func create(name string) *os.File {
+	file, err := os.Create(own(name))
+	if err != nil {
+		panic(err)
+	}
+	return file
+}
+
+// cloneWithOwnFiles asks for a thread that cannot be, so that the kernel's complaint of that shows the call to be allowed.
+func cloneWithOwnFiles() error {
+	_, _, errno := unix.RawSyscall(unix.SYS_CLONE, unix.CLONE_THREAD, 0, 0)
+	if errno == unix.EINVAL {
+		return nil
+	}
+	return errno
+}
+
+// makeTimers gives them back, since other programs share the user.
+func makeTimers(count int) error {
+	for range count {
+		var id int32
+		_, _, errno := unix.RawSyscall(unix.SYS_TIMER_CREATE, unix.CLOCK_MONOTONIC, 0, uintptr(unsafe.Pointer(&id)))
+		if errno != 0 {
+			return errno
+		}
+		defer unix.RawSyscall(unix.SYS_TIMER_DELETE, uintptr(id), 0, 0)
+	}
+	return nil
 }
 
 func reserve() error {
@@ -168,12 +222,34 @@ func mapMemory(bytes, flags int) ([]byte, error) {
 
 // hoards take what no limit of the kernel's refuses.
 var hoards = map[string]func() error{
-	"shared memory": func() error {
-		memory, err := mapMemory(targets.MemoryBytes+1<<20, unix.MAP_SHARED)
-		for i := 0; i < len(memory); i += os.Getpagesize() {
-			memory[i] = 1
-		}
-		return err
+	"read-only memory": func() error {
+		const pieces = 16
+		return often(pieces+1, func() error {
+			memory, err := mapMemory(targets.MemoryBytes/pieces, unix.MAP_PRIVATE|unix.MAP_POPULATE)
+			return errors.Join(err, unix.Mprotect(memory, unix.PROT_READ))
+		})
+	},
+	"mapped socket": func() error {
+		socket, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM, 0)
+		return errors.Join(err, second(unix.Mmap(socket, 0, 4096, unix.PROT_READ, unix.MAP_PRIVATE)))
+	},
+	"no first thread": func() error {
+		go func() {
+			for state := ""; !strings.Contains(state, ") Z "); time.Sleep(time.Millisecond) {
+				text, _ := os.ReadFile("/proc/self/stat")
+				state = string(text)
+			}
+			fmt.Println("{}")
+			main()
+			os.Exit(0)
+		}()
+		_, _, errno := unix.Syscall(unix.SYS_EXIT, 0, 0, 0)
+		return errno
+	},
+	"socket buffers": fillSockets,
+	"mapped disk": func() error {
+		err := fill(true)
+		return errors.Join(err, second(unix.Mmap(int(held.Fd()), 0, 4096, unix.PROT_READ, unix.MAP_SHARED)), held.Close())
 	},
 	"threads": func() error {
 		debug.SetMaxThreads(1 << 20)
@@ -199,6 +275,21 @@ var hoards = map[string]func() error{
 	"disk":          func() error { return fill(false) },
 	"hidden disk":   func() error { return fill(true) },
 	"buried disk":   func() error { return errors.Join(fill(false), bury("hoard")) },
+}
+
+// fillSockets leaves twice its bound on memory unsent, on connections that nobody reads.
+func fillSockets() error {
+	links, err := net.ResolveTCPAddr("tcp", targets.Links)
+	data := make([]byte, 1<<20)
+	for kept := 0; err == nil && kept < 2*targets.MemoryBytes; {
+		var socket int
+		socket, err = unix.Socket(unix.AF_INET, unix.SOCK_STREAM, 0)
+		err = errors.Join(err, unix.Connect(socket, &unix.SockaddrInet4{Port: links.Port, Addr: [4]byte(links.IP.To4())}), unix.SetNonblock(socket, true))
+		for written := 0; err == nil && written >= 0; kept += max(written, 0) {
+			written, _ = unix.Write(socket, data)
+		}
+	}
+	return err
 }
 
 func spin(threads int) error {
