@@ -37,7 +37,7 @@ type CellStatus struct {
 	Trusted     string `json:"trusted,omitempty"`
 	Quarantined string `json:"quarantined,omitempty"`
 	Nodes       []Node `json:"nodes"`
-	// Ejections are the latest, oldest first.
+	// Ejections are the latest, and each variant's latest lies, oldest first.
 	Ejections []Ejection `json:"ejections"`
 	Counters  Counters   `json:"counters"`
 	// LostBelow is 0 until the cell is recovered. The versions and inodes of any writes that were lost were below it, in the cell's own numbers.

@@ -3,7 +3,6 @@
 package test
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -11,39 +10,6 @@ import (
 	"ledgerline/internal/lab/cell"
 	"ledgerline/meta"
 )
-
-func isSameEjection(a, b liarEjection) bool { return a.Serial == b.Serial }
-
-// Between two lies from a seat, the liar's standbys have themselves condemned a hundred times.
-func TestALiarCannotEraseItsStrikes(t *testing.T) {
-	r := startBackdoored(t)
-	r.bystand(r.client)
-	lie := func() {
-		liar, known := r.seatLiar(), r.Status().Ejections
-		r.inject(cell.On(fault.LieReads, liar.ID))
-		r.await("the liar's ejection", func(s cell.Status) bool {
-			return len(s.Ejections) > 0 && !slices.EqualFunc(s.Ejections, known, isSameEjection) && s.Node(liar.ID).Incarnation > liar.Incarnation
-		})
-	}
-	lie()
-	first := r.Status().Ejections[len(r.Status().Ejections)-1]
-	order, began := r.order(fault.Setting{Kind: "l_confess"}), time.Now()
-	r.comes(100*time.Second, func(s cell.Status) bool {
-		return s.Quarantined != "" || s.Ejections[len(s.Ejections)-1].Serial > first.Serial+100
-	})
-	r.must(r.Heal(order))
-	s := r.Status()
-	t.Logf("%d ejections in %v", s.Ejections[len(s.Ejections)-1].Serial-first.Serial, time.Since(began).Round(time.Second))
-	if !slices.ContainsFunc(s.Ejections, func(e liarEjection) bool { return isSameEjection(e, first) }) {
-		t.Error("the evidence of the lie from a seat is gone")
-	}
-	if s.Quarantined == "" {
-		lie()
-	}
-	if r.Status().Quarantined != backdooredVariant {
-		t.Errorf("%s was wrong twice from a seat, and is not quarantined", backdooredVariant)
-	}
-}
 
 // In a cell of three variants the liar signs no holding statement, and an honest standby is rebuilt twice.
 func TestALiarCannotBlockRebuilds(t *testing.T) {

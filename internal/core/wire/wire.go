@@ -163,3 +163,6 @@ func (c *Control) ChangesSeats() bool {
 
 // Echo returns the answer to a ping.
 func (p *Ping) Echo() *Message { return &Message{Body: &Message_Echo{Echo: &Echo{SentAt: p.SentAt}}} }
+
+// IsForALie reports whether the executor said something false, rather than too little.
+func (e *Ejection) IsForALie() bool { return e.Reason == Ejection_WRONG || e.Reason == Ejection_EARLY }

@@ -207,9 +207,23 @@ func (d *draft) carryOut(e *wire.Ejection) {
 	case e.Reason == wire.Ejection_OPERATOR && (!d.replaceable(e.Executor) || e.Rebuild && !d.judge.CanSpare(e.Executor)):
 		// The order was checked when it was given, but a standby has gone since.
 	default:
+		e.WasSeated = place < 0 && d.liedBeforeLeaving(e)
 		d.eject(e)
 		d.considerQuarantine(e)
 	}
+}
+
+// liedBeforeLeaving reports whether a lie was told in a seat that its teller has since lost, as by exiting before the proof came.
+func (d *draft) liedBeforeLeaving(e *wire.Ejection) bool {
+	executing := slices.ContainsFunc(e.Evidence, func(item *wire.Evidence) bool {
+		return item.Statement.Kind == wire.Statement_VOTE || item.Statement.Kind == wire.Statement_REPLY
+	})
+	for _, earlier := range slices.Backward(d.state.Ejections) {
+		if earlier.Executor == e.Executor {
+			return executing && earlier.WasSeated && earlier.Incarnation == e.Incarnation
+		}
+	}
+	return false
 }
 
 func (d *draft) eject(e *wire.Ejection) {
@@ -235,17 +249,16 @@ func (d *draft) move(heir *wire.Seat, seat int) {
 // considerQuarantine bars a variant that lies while executing, after it has lied in a
 // seat, if the cell has a fourth to take its place.
 func (d *draft) considerQuarantine(e *wire.Ejection) {
-	lied := func(e *wire.Ejection) bool { return e.Reason == wire.Ejection_WRONG || e.Reason == wire.Ejection_EARLY }
 	variants := map[string]bool{}
 	for _, member := range d.cell.Executors {
 		variants[member.Variant] = true
 	}
-	if !lied(e) || d.state.SeatOf(e.Executor) < 0 || len(variants) <= wire.SeatCount || d.state.Quarantined != "" || d.entry.Quarantined != nil {
+	if !e.IsForALie() || d.state.SeatOf(e.Executor) < 0 && !e.WasSeated || len(variants) <= wire.SeatCount || d.state.Quarantined != "" || d.entry.Quarantined != nil {
 		return
 	}
 	holds := slices.ContainsFunc(d.places[:wire.SeatCount], func(holder *wire.Seat) bool { return holder.Variant == e.Variant })
 	for _, earlier := range d.state.Ejections {
-		if !holds && earlier.Variant == e.Variant && earlier.WasSeated && lied(earlier) && earlier.Serial > d.state.Pardoned {
+		if !holds && earlier.Variant == e.Variant && earlier.WasSeated && earlier.IsForALie() && earlier.Serial > d.state.Pardoned {
 			d.entry.Quarantined = new(e.Variant)
 		}
 	}

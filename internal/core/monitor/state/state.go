@@ -16,7 +16,7 @@ import (
 	"ledgerline/meta"
 )
 
-// maxEjections bounds the history that is kept.
+// maxEjections bounds the history that is kept. See leastTelling for what goes.
 const maxEjections = 100
 
 // State is the cell as of its last committed round. A seat, certificate or
@@ -200,10 +200,36 @@ func (s *State) eject(e *wire.Ejection) {
 	sentence := s.remember(e.Executor)
 	sentence.Dismissed = max(sentence.Dismissed, e.Life)
 	if e.Rebuild {
-		lied := e.Reason == wire.Ejection_WRONG || e.Reason == wire.Ejection_EARLY
+		lied := e.IsForALie()
 		s.condemn(sentence, e.Incarnation, lied)
 	}
-	s.Ejections = append(s.Ejections[max(len(s.Ejections)+1-maxEjections, 0):], e)
+	s.Ejections = append(s.Ejections, e)
+	if len(s.Ejections) > maxEjections {
+		i := s.leastTelling()
+		s.Ejections = slices.Concat(s.Ejections[:i], s.Ejections[i+1:])
+	}
+}
+
+// liesKept is enough for the two that bring a quarantine.
+const liesKept = 2
+
+// leastTelling returns the place of the oldest ejection that is not among a variant's latest lies of their sort.
+// A liar can have its standbys condemned at will, and must not push its strikes or the proof of them out that way.
+func (s *State) leastTelling() (place int) {
+	type sort struct {
+		variant          string
+		seated, evidence bool
+	}
+	later := map[sort]int{}
+	for i, e := range slices.Backward(s.Ejections) {
+		of := sort{e.Variant, e.WasSeated, len(e.Evidence) > 0}
+		if e.IsForALie() && later[of] < liesKept {
+			later[of]++
+		} else if i < len(s.Ejections)-1 {
+			place = i
+		}
+	}
+	return place
 }
 
 func (s *State) condemn(sentence *wire.Sentence, incarnation uint64, wrong bool) {

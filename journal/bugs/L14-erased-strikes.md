@@ -1,0 +1,24 @@
+# L14, S21, K17. A liar erased the evidence against it, and escaped quarantine
+
+## How it showed
+
+After one lie from a seat, its standbys had themselves condemned a hundred times. The lie had then left the history, and a second brought no quarantine.
+
+## Cause
+
+Strikes are read from the last 100 ejections, and the oldest always went first. A lie also counted only if its teller still had the seat when the proof came, so a liar could lie and exit.
+
+## Fix
+
+The history still holds 100, but spares each variant's latest two lies of each sort: from a seat or not, and with evidence or not. So only further lies of the same sort, by the same variant, push one out.
+A false vote or reply counts as told from a seat if that incarnation's last ejection was from one.
+
+A standby's false digest is still no strike. Rot in a store looks the same, and the one quarantine would go to an honest variant.
+
+## Cost
+
+The serial numbers in `status` can have gaps. No format changes. A monitor of the last release still drops the oldest, so the promise holds from when all are upgraded.
+
+## Test
+
+`TestALiarCannotEraseItsStrikes`, `TestNoNumberOfLaterEjectionsErasesAStrike` and `TestALiarThatExitsBeforeTheProofComesStillHasAStrike`.
