@@ -33,3 +33,10 @@ func TestALiarCannotBlockRebuilds(t *testing.T) {
 		})
 	}
 }
+
+func (r *backdooredRig) do(request meta.Request) *meta.Reply {
+	r.Helper()
+	reply, err := r.client.Do(r.within(patience), &request)
+	r.must(err)
+	return reply
+}

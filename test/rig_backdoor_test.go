@@ -184,13 +184,6 @@ func (r *backdooredRig) unseatLiar() cell.Status {
 	return s
 }
 
-func (r *backdooredRig) do(request meta.Request) *meta.Reply {
-	r.Helper()
-	reply, err := r.client.Do(r.within(patience), &request)
-	r.must(err)
-	return reply
-}
-
 // bystanderWaits is how a bystander's requests fared.
 type bystanderWaits struct {
 	waits  []time.Duration
