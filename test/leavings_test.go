@@ -22,11 +22,11 @@ func TestNestedFoldersDoNotHangTheWarden(t *testing.T) {
 	}
 	r := startBackdoored(t)
 	before := pickNodes(r.whole(), "standby", true)[0]
-	nests := func() []string {
-		found, _ := filepath.Glob(filepath.Join(before.Dir+"*", "l_nest"))
-		return found
-	}
-	r.Cleanup(func() { exec.Command("rm", append([]string{"-rf"}, nests()...)...).Run() })
+	r.Cleanup(func() {
+		// The nest is too deep for the test's own removal, and a stop can leave it under any name.
+		nests, _ := filepath.Glob(before.Dir + ".aside-*")
+		exec.Command("rm", append([]string{"-rf", filepath.Join(before.Dir, "l_nest")}, nests...)...).Run()
+	})
 	order := r.order(fault.Setting{Kind: "l_nest", Peers: []string{before.ID}, Records: 20_000})
 	r.await("the liar to exit", func(s cell.Status) bool { return s.Node(before.ID).PID != before.PID })
 	r.must(r.Heal(order))

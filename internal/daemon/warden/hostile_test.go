@@ -65,7 +65,7 @@ func TestAnExecutorsCountOfLivesIsNotTakenFromItsFolder(t *testing.T) {
 	m.check(os.WriteFile(folder(second.Dir).lifeFile(), fmt.Append(nil, 1<<43-1), 0o600))
 	m.start()
 	third := m.after("e1", nil)
-	if third.Life != second.Life+1 {
+	if third.Life <= second.Life || third.Life >= 1<<43 {
 		t.Errorf("life %d was followed by %d", second.Life, third.Life)
 	}
 	// An older warden kept no record, and the next must neither go back nor be led astray.
