@@ -21,3 +21,4 @@ A `stat` of each of an executor's files every 5 s. An honest store of over a mil
 
 `TestNestedFoldersDoNotHangTheWarden`. Its order to rebuild may now be refused, because the cell has condemned the executor by itself; the new key is demanded as before.
 `TestAnOvergrownFolderIsDamage`, `TestASlowLauncherDelaysNeitherASentenceNorAStop`, `TestAnOvergrownFolderStopsTheLaunch`, `TestAWalkStaysWithinItsFolderAndItsBounds` and `TestAWipeOfManyFilesGivesUpWhenToldAndCanBeFinished`.
+The original reproduction stops at that refusal, and so gives no verdict on the hang. The test above is its port.
