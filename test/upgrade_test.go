@@ -17,44 +17,44 @@ import (
 )
 
 // nextRules are those of the release called next.
-const nextRules = meta.OldestRules + 1
+const nextRules = meta.NewestRules + 1
 
 func TestACellIsUpgradedAndRolledBackAcrossNewRulesLinksAndStores(t *testing.T) {
 	r := start(t, setup{machines: 3, release: previous, others: []release{next}})
 	expectNothingLost := r.holdStores()
 	witness := r.newWitness()
-	witness.expect(meta.OldestRules)
+	witness.expect(meta.NewestRules)
 
 	r.upgrade(witness)
 	r.awaitAttested(nextRules)
-	witness.expect(meta.OldestRules)
+	witness.expect(meta.NewestRules)
 	r.expectBothProtocolsSpoken()
 
 	// Every node still runs the new program, but would restart with the old.
 	r.install(previous)
-	r.awaitAttested(meta.OldestRules)
+	r.awaitAttested(meta.NewestRules)
 	r.expectSwitchRefused("m1")
 	r.awaitRelease(witness, "previous", r.Status().Nodes)
-	witness.expect(meta.OldestRules)
+	witness.expect(meta.NewestRules)
 
 	// One seat stays old, and must answer as the new ones do.
 	actives := r.actives()
 	laggard := actives[slices.IndexFunc(actives, func(n cell.Node) bool { return n.Variant != "bolt" })]
 	r.upgrade(witness, r.programsBut(laggard.Variant)...)
-	witness.expect(meta.OldestRules)
+	witness.expect(meta.NewestRules)
 	r.expectSwitchRefused(laggard.ID)
 	r.upgrade(witness, executorOf(laggard.Variant))
 	r.awaitAttested(nextRules)
-	if printed := r.ledgerline("status"); !strings.Contains(printed, "`ledgerline switch-rules 5`") {
+	if printed := r.ledgerline("status"); !strings.Contains(printed, "`ledgerline switch-rules 6`") {
 		t.Errorf("status does not offer the switch:\n%s", printed)
 	}
 
 	if slices.ContainsFunc(executorsOf(r.Status()), knowsOfTheSwitch) {
 		t.Error("a store was told of the switch before it")
 	}
-	r.mustCommand("switch-rules", "5")
+	r.mustCommand("switch-rules", "6")
 	witness.expect(nextRules)
-	if _, err := r.command("switch-rules", "4"); err == nil {
+	if _, err := r.command("switch-rules", "5"); err == nil {
 		t.Error("the cell took an order to go back")
 	}
 	r.convertStores("bolt")
@@ -124,7 +124,7 @@ func TestAnOldProgramAfterTheSwitchIsNotJudged(t *testing.T) {
 	putRightBack := r.bootOn(previous, next)
 	for _, n := range before.Nodes {
 		if n.Kind != "gateway" {
-			r.awaitLogged(n, "the cell follows rules 5", moreThanDamage)
+			r.awaitLogged(n, "the cell follows rules 6", moreThanDamage)
 		}
 	}
 
@@ -254,7 +254,7 @@ func (r *rig) awaitRelease(w *witness, name string, nodes []cell.Node) {
 	r.Helper()
 	for _, n := range nodes {
 		r.await(n.ID+" to run the release "+name, func(s cell.Status) bool {
-			w.expectLink(meta.OldestRules)
+			w.expectLink(meta.NewestRules)
 			return s.Node(n.ID).Release == name
 		})
 	}
@@ -268,8 +268,8 @@ func (r *rig) awaitAttested(rules meta.Rules) {
 
 func (r *rig) expectSwitchRefused(becauseOf string) {
 	r.Helper()
-	r.await("the old program of "+becauseOf+" to be seen", func(s cell.Status) bool { return s.Node(becauseOf).NewestRules == meta.OldestRules })
-	printed, err := r.command("switch-rules", "5")
+	r.await("the old program of "+becauseOf+" to be seen", func(s cell.Status) bool { return s.Node(becauseOf).NewestRules == meta.NewestRules })
+	printed, err := r.command("switch-rules", "6")
 	if err == nil || !strings.Contains(printed, becauseOf) {
 		r.Fatalf("the switch was not refused because of %s: %v: %s", becauseOf, err, printed)
 	}

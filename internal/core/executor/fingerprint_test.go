@@ -22,6 +22,7 @@ import (
 // would be judged a liar during an upgrade. docs/VERSIONS.md says what to do instead.
 var fingerprints = map[meta.Rules]string{
 	4: "a2b92977a09792a2656036e6",
+	5: "",
 }
 
 func TestNoRuleChangesWithoutANewVersion(t *testing.T) {

@@ -93,7 +93,7 @@ func (h *host) storeCheckpoint(rounds []record.Batch) {
 
 func (h *host) nextRound() *variant.Round {
 	h.Round++
-	round := &variant.Round{Number: h.Round, Rules: meta.Rules4, WallTime: time.Now().UnixNano(), LeaseTime: h.LeaseTime}
+	round := &variant.Round{Number: h.Round, Rules: meta.NewestRules, WallTime: time.Now().UnixNano(), LeaseTime: h.LeaseTime}
 	rand.Read(round.Seed[:])
 	return round
 }

@@ -107,7 +107,7 @@ func (s *modelService) serveRound() {
 func (s *modelService) execute(batch []*exchange) {
 	now := time.Since(s.began)
 	s.round++
-	round := &variant.Round{Number: s.round, Rules: meta.Rules4, WallTime: time.Now().UnixNano(), LeaseTime: uint64(now.Milliseconds()), Purge: s.machine.WantsPurge(now)}
+	round := &variant.Round{Number: s.round, Rules: meta.NewestRules, WallTime: time.Now().UnixNano(), LeaseTime: uint64(now.Milliseconds()), Purge: s.machine.WantsPurge(now)}
 	s.machine.Entropy(round.Seed[:])
 	round.Decisions = s.machine.Fired(now, 10_000, nil)
 	var writes []*exchange

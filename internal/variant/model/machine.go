@@ -43,6 +43,7 @@ func (m *Machine) Apply(round *variant.Round, _ variant.Plan, now time.Duration,
 
 // Begin does all that comes before a round's writes (§3).
 func (m *Machine) Begin(round *variant.Round, now time.Duration, out *variant.Results) {
+	m.rules = round.Rules
 	m.now = round.WallTime
 	m.leaseTime = round.LeaseTime
 	m.appliedAt = now

@@ -8,9 +8,10 @@ import (
 	"github.com/tidwall/btree"
 
 	"ledgerline/internal/core/record"
+	"ledgerline/meta"
 )
 
-// state is the records of §2, with the two times of the latest round.
+// state is the records of §2, with the rules and the two times of the latest round.
 //
 // The index holds nothing of its own: it is always the sum of what indexEntries
 // gives for each record, without the keys whose sum is 0. The log holds every put and
@@ -20,6 +21,7 @@ type state struct {
 	index   *btree.Map[string, int]
 	log     []former
 
+	rules     meta.Rules
 	now       int64
 	leaseTime uint64
 }
@@ -40,7 +42,7 @@ func newState(records *btree.Map[string, string]) *state {
 
 // snapshot returns a copy that later writes leave alone.
 func (s *state) snapshot() *state {
-	return &state{records: s.records.Copy(), index: s.index.Copy(), now: s.now, leaseTime: s.leaseTime}
+	return &state{records: s.records.Copy(), index: s.index.Copy(), rules: s.rules, now: s.now, leaseTime: s.leaseTime}
 }
 
 func (s *state) has(key string) bool {

@@ -22,11 +22,19 @@ import (
 // testCases runs the files of spec/cases, whose README explains the notation. Each runs three
 // times: with all of its state in the machine; with a machine started afresh from the store before
 // every command; and with every plan made before any round is applied, and every read made after all.
+// A file that names no rules runs under the newest, and a fourth time under the oldest.
 func testCases(t *testing.T, v Variant) {
 	for _, path := range caseFiles(t) {
-		for _, mode := range []string{"running", "restarting", "stale"} {
+		modes := []string{"running", "restarting", "stale"}
+		if !namesItsRules(t, path) {
+			modes = append(modes, "oldest")
+		}
+		for _, mode := range modes {
 			t.Run(filepath.Base(path)+"/"+mode, func(t *testing.T) {
 				s := &script{rig: newRig(t, v), known: map[string]uint64{}, counts: map[string]int{}}
+				if mode == "oldest" {
+					s.next.Rules = meta.OldestRules
+				}
 				if mode == "stale" {
 					s.hosts[0].ahead = math.MaxInt
 					s.hosts[0].behind = variant.MaxViews - 1
@@ -41,6 +49,12 @@ func testCases(t *testing.T, v Variant) {
 			})
 		}
 	}
+}
+
+func namesItsRules(t *testing.T, path string) bool {
+	text, err := os.ReadFile(path)
+	must(t, path, err)
+	return strings.Contains("\n"+string(text), "\nrules ")
 }
 
 // caseFiles looks upwards from the folder of the package under test.
@@ -71,6 +85,13 @@ func (s *script) command(d *datadriven.TestData) string {
 	switch d.Cmd {
 	case "wait":
 		s.wait(parsed(s, time.ParseDuration, d.CmdArgs[0].Key))
+		return ""
+	case "rules":
+		rules := meta.Rules(parsed(s, strconv.Atoi, d.CmdArgs[0].Key))
+		if rules < s.next.Rules && s.next.Number > 1 {
+			s.t.Fatal("the rules never fall")
+		}
+		s.next.Rules = rules
 		return ""
 	case "setup":
 		return s.setup(s.parseCalls(d.Input))

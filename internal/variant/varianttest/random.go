@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"testing"
+
+	"ledgerline/meta"
 )
 
 var (
@@ -62,7 +64,14 @@ func compare(t testing.TB, seed uint64, p *profile, variants []Variant) *coverag
 	}
 	g := newGenerator(r, rand.New(rand.NewPCG(seed, 0)), p)
 	seen := newCoverage()
+	// Every second seed of a profile begins under the oldest rules, and leaves their state to the newest.
+	if seed/uint64(len(profiles))%2 == 1 {
+		r.next.Rules = meta.OldestRules
+	}
 	for seen.operations < operationsPerSeed {
+		if seen.operations >= operationsPerSeed/2 {
+			r.next.Rules = meta.NewestRules
+		}
 		seen.note(r, g.step())
 		for _, h := range r.hosts {
 			h.bustle()

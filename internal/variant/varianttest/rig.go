@@ -46,7 +46,7 @@ func newRig(t testing.TB, variants ...Variant) *rig { return newLoadedRig(t, nil
 
 // newLoadedRig begins with a state that no variant made (§16).
 func newLoadedRig(t testing.TB, records record.Batch, leaseTime uint64, variants ...Variant) *rig {
-	r := &rig{t: t, auditedRecords: 3000, next: variant.Round{Number: 1, Rules: meta.Rules4, LeaseTime: leaseTime}, now: 7 * time.Second}
+	r := &rig{t: t, auditedRecords: 3000, next: variant.Round{Number: 1, Rules: meta.NewestRules, LeaseTime: leaseTime}, now: 7 * time.Second}
 	store := model.New()
 	must(t, "model", store.Load(records))
 	r.model = store.NewMachine(leaseTime, r.now)

@@ -95,7 +95,7 @@ func (c *Cell) Grow(more int) []*Cell {
 }
 
 func start(t testing.TB, name string, authority *pki.Authority, gateways int) *Cell {
-	c := &Cell{t: t, name: name, authority: authority, began: time.Now(), rules: meta.Rules4, machine: model.New().NewMachine(0, 0)}
+	c := &Cell{t: t, name: name, authority: authority, began: time.Now(), rules: meta.NewestRules, machine: model.New().NewMachine(0, 0)}
 	c.process = &wire.Process{Pid: 11, Dir: "/cell/m1"}
 	c.beginReign()
 	for index := range gateways {
