@@ -25,7 +25,11 @@ func (r *request) setAttr() meta.Code {
 	if code != meta.OK {
 		return code
 	}
-	return r.change(subject, r.withAttributes(subject.node))
+	n := r.withAttributes(subject.node)
+	if r.given(meta.SetContent) || r.rules >= meta.Rules5 && r.given(meta.SetSize) {
+		r.seal(&n, subject.place, r.accessByHandle(subject)&meta.Write != 0)
+	}
+	return r.change(subject, n)
 }
 
 // change saves the subject's new node, stamped, announces that, and replies with attr.
@@ -39,8 +43,8 @@ func (r *request) change(subject *inode, n node) meta.Code {
 }
 
 func (r *request) checkSetAttr(i *inode) meta.Code {
-	h, _ := r.handle(r.Session, r.Handle)
-	writable := r.may(writeBit, i) || h.access&meta.Write != 0
+	writable := r.may(writeBit, i) || r.accessByHandle(i)&meta.Write != 0
+	resizes := r.Set&setsContents == meta.SetSize && r.Size != 0 && r.Size != i.size
 	switch {
 	case r.protectedFromChange(i):
 		return meta.Retained
@@ -50,6 +54,8 @@ func (r *request) checkSetAttr(i *inode) meta.Code {
 		return meta.Invalid
 	case r.given(setsContents) && !writable:
 		return meta.AccessDenied
+	case r.rules >= meta.Rules5 && resizes && i.digest != meta.Digest{}:
+		return meta.Invalid
 	case r.given(meta.SetUID) && !r.isSuperuser() && !(r.owns(i) && r.UID == i.uid):
 		return meta.NotPermitted
 	case r.given(meta.SetGID) && !r.isSuperuser() && !(r.owns(i) && (r.GID == i.gid || inGroup(r.Caller.User, r.GID))):
@@ -74,7 +80,6 @@ func (r *request) withAttributes(n node) node {
 	case r.given(meta.SetContent):
 		n.digest = r.Digest
 		n.locator = r.Value
-		n.seal(r.now)
 	case r.given(meta.SetSize) && r.Size == 0:
 		n.digest = meta.Digest{}
 		n.locator = ""
@@ -130,9 +135,15 @@ func (r *request) setXattr() meta.Code {
 	}
 	sets := r.Op == meta.OpSetXattr
 	_, has := r.xattr(&subject.node, r.Name)
+	isNew := r.rules >= meta.Rules5
+	namesStore := isNew && r.isOperator() && subject.number == meta.Root && r.Name == meta.StoreXattr
 	switch {
-	case r.protectedFromChange(subject):
+	case r.protectedFromChange(subject) && !namesStore:
 		return meta.Retained
+	case isNew && subject.kind == meta.TypeSymlink && !r.owns(subject):
+		return meta.NotPermitted
+	case isNew && meta.IsPrivilegedXattr(r.Name) && !r.isSuperuser():
+		return meta.NotPermitted
 	case subject.isDirectory() && subject.mode&stickyBit != 0 && !r.owns(subject):
 		return meta.NotPermitted
 	case !r.may(writeBit, subject):

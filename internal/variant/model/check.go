@@ -8,7 +8,7 @@ import (
 )
 
 // Checker holds the successive states of one machine to the invariants of §16, and to
-// the purpose of a vault: while a file in one is under compliance, its path names it, unchanged.
+// the purpose of vaults and anchors: while a file beneath them is under compliance, its path names it, unchanged.
 type Checker struct {
 	// TrueAccounts says that every account's figures must be exact. They are while volumes
 	// are made of empty directories, and nobody sends SetUsage.
@@ -32,6 +32,7 @@ type audit struct {
 	expected map[string]bool
 	inodes   map[uint64]*inode
 	places   map[uint64]uint64 // how many each inode has
+	pinned   map[uint64]uint64 // how many inodes name each directory as their pinned one
 	figures  map[uint64]account
 	locked   map[string]lockedFile
 	problem  error // the first
@@ -43,6 +44,7 @@ func (c *Checker) Check(m *Machine) error {
 		state: m.state, base: m.globals().base, expected: map[string]bool{globalsKey: true},
 		inodes: map[uint64]*inode{}, places: map[uint64]uint64{}, figures: map[uint64]account{}, locked: map[string]lockedFile{},
 	}
+	a.countPinned()
 	a.walk(m.inode(meta.Root), "")
 	a.checkOrphans()
 	a.checkSessions()
@@ -81,32 +83,68 @@ func (a *audit) expect(k string) (value string) {
 	return value
 }
 
-// walk checks an inode that has a place and all beneath it, and returns the vaults among them.
-func (a *audit) walk(i *inode, path string) (vaults uint64) {
+// walk checks an inode that has a place and all beneath it, and returns the pins that they give its way.
+func (a *audit) walk(i *inode, path string) (pins uint64) {
 	a.expect(i.entryKey())
 	a.places[i.number]++
 	a.checkNode(i)
 	a.checkMember(i, path)
+	a.checkAnchor(i, path)
 	if i.number != meta.Root {
 		a.checkPlace(i)
 	}
 	if !i.isDirectory() {
 		return 0
 	}
+	pins = a.pinned[i.number]
 	var entries, subdirectories uint64
 	for child := a.entryAfter(i, ""); child != nil; child = a.entryAfter(i, child.name) {
 		entries++
 		if child.isDirectory() {
 			subdirectories++
 		}
-		vaults += a.walk(child, path+"/"+child.name)
+		pins += a.walk(child, path+"/"+child.name)
 	}
-	a.require(i.size == entries && i.subdirectories == subdirectories && i.pins == vaults,
-		"directory %q has %d entries, %d subdirectories and %d vaults, but the node %+v", path, entries, subdirectories, vaults, i.node)
+	a.require(i.size == entries && i.subdirectories == subdirectories && i.pins == pins,
+		"directory %q has %d entries, %d subdirectories and %d pins, but the node %+v", path, entries, subdirectories, pins, i.node)
 	if i.isVault {
-		vaults++
+		pins++
 	}
-	return vaults
+	return pins
+}
+
+func (a *audit) countPinned() {
+	a.pinned = map[uint64]uint64{}
+	for _, table := range []byte{directoryTable, entryTable, sharedTable} {
+		for _, value := range a.scan(key(table)) {
+			_, isStub := decodeStub(value)
+			if !isStub {
+				a.pinned[decodeNode(value).pinnedDirectory]++
+			}
+		}
+	}
+}
+
+func (a *audit) checkAnchor(i *inode, path string) {
+	a.require(!i.member || i.anchor == anchor{}, "the member %q has an anchor", path)
+	a.require(i.isDirectory() || i.governanceSecond == 0 && i.complianceSecond == 0, "the file %q has a directory's anchor", path)
+	a.require(!i.isDraft || i.kind == meta.TypeFile && i.inherited.mode != 0 && i.retention.mode != 0, "the draft %q lacks a retention or a default", path)
+	if i.pinnedDirectory != 0 {
+		hasPlaceThere := i.parent() == i.pinnedDirectory || len(a.keys(key(backlinkTable, i.number, i.pinnedDirectory), 1)) > 0
+		a.require(i.hasHold() && hasPlaceThere, "%q pins directory %d", path, i.pinnedDirectory)
+	}
+	t := a.effectiveRetention(i)
+	if i.member || i.isDirectory() || t.mode != meta.Compliance {
+		return
+	}
+	for _, d := range i.way()[1:] {
+		if d.complianceSecond <= secondOf(t.until) {
+			t.until = seconds(d.complianceSecond)
+		}
+	}
+	if t.until > a.now {
+		a.locked[path] = lockedFile{i.number, i.size, i.digest, i.locator, i.target, t.until}
+	}
 }
 
 func (a *audit) checkPlace(i *inode) {

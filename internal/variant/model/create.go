@@ -25,10 +25,11 @@ func (r *request) create() meta.Code {
 	made := r.enter(r.newNode(p), p)
 	r.addBytes(r.accountOf(p), made.charge(), 0)
 	r.announce(meta.EventCreated, made)
-	r.replyAttr(made)
 	if opens {
 		r.giveHandle(made)
 		r.replyVault(p)
+	} else {
+		r.replyAttr(made)
 	}
 	return meta.OK
 }
@@ -54,7 +55,7 @@ func (r *request) newNode(p place) node {
 		n.digest = r.Digest
 		n.locator = r.Value
 		n.inherited = p.directory.inherited
-		n.seal(r.now)
+		r.seal(&n, p, r.flag(meta.AndOpen) && r.Access&meta.Write != 0)
 		if int(r.Prefix) < len(p.name) {
 			n.prefix = uint64(r.Prefix)
 		}
@@ -103,7 +104,10 @@ func (r *request) link() meta.Code {
 		return meta.Retained
 	case !r.owns(subject):
 		return meta.NotPermitted
+	case subject.kind == meta.TypeFile && r.entersDefault(subject, p) && subject.inherited.isWeakerThan(p.directory.inherited):
+		return meta.CrossVolume
 	}
+	r.sealLinked(subject, p)
 	r.delete(subject.backKey())
 	subject.prefix = 0
 	subject.links = subject.nlink() + 1

@@ -26,12 +26,11 @@ func (r *request) open() meta.Code {
 	case r.LeaseMode != 0 && r.checkGrantable(subject) != meta.OK:
 		return r.checkGrantable(subject)
 	}
-	r.replyAttr(subject)
 	r.giveHandle(subject)
 	return meta.OK
 }
 
-// giveHandle has the effects of Open, and adds the handle and any lease to the reply.
+// giveHandle has the effects of Open, and replies with attr, the handle and any lease.
 func (r *request) giveHandle(i *inode) {
 	h := handle{inode: i.number, access: r.Access}
 	if i.member && r.Access&meta.Write != 0 {
@@ -43,10 +42,20 @@ func (r *request) giveHandle(i *inode) {
 	}
 	number := r.newHandleNumber()
 	r.put(key(handleTable, r.Session, number), h.encode())
+	r.replyAttr(i)
 	r.reply = r.section(handleTag).be64(number)
 	if r.LeaseMode != 0 {
 		r.grant(lease{inode: i.number})
 	}
+}
+
+// accessByHandle is the access of the handle by which the subject was found, or 0.
+func (r *request) accessByHandle(i *inode) meta.Access {
+	h, _ := r.handle(r.Session, r.Handle)
+	if h.inode != i.number {
+		return 0
+	}
+	return h.access
 }
 
 func (r *request) newHandleNumber() uint64 {

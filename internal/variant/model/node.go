@@ -26,6 +26,7 @@ type node struct {
 	account               uint64
 	membership
 	vault
+	anchor
 }
 
 type xattr struct{ name, value string }
@@ -79,6 +80,7 @@ const (
 	pinsPart
 	vaultPart
 	accountPart
+	anchorPart
 )
 
 func (n *node) isDirectory() bool  { return n.kind == meta.TypeDirectory }
@@ -181,6 +183,7 @@ func (n *node) encode() encoder {
 	parts.addNumber(pinsPart, n.pins)
 	parts.add(vaultPart, n.isVault, func(e encoder) encoder { return e.vault(n.vault) })
 	parts.addNumber(accountPart, n.account)
+	parts.add(anchorPart, n.anchor != anchor{}, func(e encoder) encoder { return e.anchor(n.anchor) })
 
 	e := make(encoder, 0, 64).byte(byte(n.kind)).uint(parts.bits).uint(n.number).uint(n.version - n.number)
 	e = e.id(n.mode).id(n.uid).id(n.gid).uint(n.size).times(n)
@@ -245,6 +248,8 @@ func (n *node) decodePart(part uint64, d *decoder) {
 		n.vault = vault{true, meta.RetainMode(d.byte()), d.uint(), d.uint()}
 	case accountPart:
 		n.account = d.uint()
+	case anchorPart:
+		n.anchor = anchor{d.uint(), d.uint(), d.uint(), d.byte() != 0}
 	}
 }
 

@@ -177,6 +177,8 @@ func (s *search) next() (component string, code meta.Code) {
 	switch {
 	case code != meta.OK:
 		return "", code
+	case s.rules >= meta.Rules5 && s.flag(meta.Direct) && s.symlinks > 0 && s.current.number == meta.Root:
+		return "", meta.Loop
 	case !s.current.isDirectory():
 		return "", meta.NotDirectory
 	case !s.may(searchBit, s.current):

@@ -56,6 +56,21 @@ func (r *request) checkTake(i *inode) meta.Code {
 		return meta.NotPermitted
 	case r.isVolume(i) && !r.isOperator():
 		return meta.NotPermitted
+	case r.rules >= meta.Rules5 && i.isForward() && !r.isOperator():
+		return meta.NotPermitted
 	}
 	return meta.OK
+}
+
+func (i *inode) isForward() bool {
+	return i.kind == meta.TypeSymlink && i.directory.number == meta.Root && meta.IsForwardTarget(i.target)
+}
+
+// seesContents reports whether attributes show the caller an inode's digest and locator (§19).
+func (r *request) seesContents(i *inode) bool {
+	return r.rules < meta.Rules5 || r.Caller.Admin || r.owns(i) || r.may(readBit, i) || r.accessByHandle(i)&meta.Read != 0
+}
+
+func (r *request) seesXattr(name string) bool {
+	return r.rules < meta.Rules5 || r.isSuperuser() || !meta.IsTrustedXattr(name)
 }

@@ -35,7 +35,7 @@ func (r *request) getXattr() meta.Code {
 	switch {
 	case !r.may(readBit, subject):
 		return meta.AccessDenied
-	case !has:
+	case !has || !r.seesXattr(r.Name):
 		return meta.NoAttribute
 	case r.isLight() && len(value) > meta.LightValue:
 		return meta.NeedsHeavy
@@ -56,6 +56,7 @@ func (r *request) listXattr() meta.Code {
 	for k := range r.scan(key(xattrTable, subject.number)) {
 		names = append(names, nameIn(k, 1))
 	}
+	names = slices.DeleteFunc(names, func(name string) bool { return !r.seesXattr(name) })
 	slices.Sort(names)
 	for _, name := range names {
 		r.reply = r.section(nameTag).bytes(name)
@@ -114,7 +115,9 @@ func (r *request) replyEntry(i *inode) {
 		return
 	}
 	for _, x := range i.small {
-		r.reply = r.section(xattrTag).bytes(x.name).bytes(x.value)
+		if r.seesXattr(x.name) {
+			r.reply = r.section(xattrTag).bytes(x.name).bytes(x.value)
+		}
 	}
 }
 

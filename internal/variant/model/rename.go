@@ -97,6 +97,8 @@ func (r *request) checkRename(s, t *inode, target place) meta.Code {
 		return meta.AccessDenied
 	case s.member && carries((*inode).isDirectory):
 		return meta.CrossVolume
+	case r.entersDefault(s, target) || exchanges && r.entersDefault(t, s.place):
+		return meta.CrossVolume
 	}
 	return meta.OK
 }

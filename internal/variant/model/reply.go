@@ -34,20 +34,24 @@ const (
 	watchedExtra
 )
 
-func (s *state) attributes(i *inode) string {
+func (r *request) attributes(i *inode) string {
 	text := i.target
 	if i.isDirectory() {
 		text = i.name
 	}
 	var extras optional
-	extras.addDigest(digestExtra, i.digest)
-	extras.addBytes(locatorExtra, i.locator)
+	if r.seesContents(i) {
+		extras.addDigest(digestExtra, i.digest)
+		extras.addBytes(locatorExtra, i.locator)
+	} else if i.digest != (meta.Digest{}) {
+		extras.addDigest(digestExtra, meta.HiddenDigest)
+	}
 	extras.addBytes(textExtra, text)
 	extras.addNumber(deviceExtra, i.device)
 	extras.addNumber(xattrsExtra, i.xattrCount())
-	extras.addRetention(retentionExtra, s.effectiveRetention(i), i.inherited)
+	extras.addRetention(retentionExtra, r.effectiveRetention(i), i.inherited)
 	extras.add(holdsExtra, len(i.holds) > 0, func(e encoder) encoder { return e.names(i.holds) })
-	if s.has(watchKey(i.number, superuserClass)) || s.has(watchKey(i.number, ownerClass)) {
+	if r.has(watchKey(i.number, superuserClass)) || r.has(watchKey(i.number, ownerClass)) {
 		extras.bits |= watchedExtra
 	}
 	e := make(encoder, 0, 64).byte(byte(i.kind)).id(i.mode).id(i.uid).id(i.gid).uint(i.nlink()).uint(i.size)

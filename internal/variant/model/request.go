@@ -19,6 +19,7 @@ type request struct {
 
 	// These measure the effects, for the last table of §6. No write touches two accounts.
 	destroyedXattrs    uint64
+	raisedAnchors      int
 	eventBytes         int
 	charged            uint64 // the account
 	fileRise, byteRise big.Int
@@ -141,6 +142,8 @@ func (r *request) attempt() []byte {
 
 func (r *request) checkEffects() meta.Code {
 	switch {
+	case r.isLight() && r.raisedAnchors > meta.LightAnchors:
+		return meta.NeedsHeavy
 	case r.isLight() && r.destroyedXattrs > meta.LightXattrs:
 		return meta.NeedsHeavy
 	case r.isLight() && r.eventBytes > meta.LightEventBytes:

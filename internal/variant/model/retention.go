@@ -6,8 +6,10 @@ import (
 	"ledgerline/meta"
 )
 
+func (r *request) overrides() bool { return r.isOperator() && r.flag(meta.Override) }
+
 func (r *request) inForce(t retention) bool {
-	overridden := t.mode == meta.Governance && r.isOperator() && r.flag(meta.Override)
+	overridden := t.mode == meta.Governance && r.overrides()
 	return t.mode != 0 && t.until > r.now && !overridden
 }
 
@@ -21,6 +23,7 @@ func (r *request) retain() meta.Code {
 		return code
 	}
 	setsDefault := r.flag(meta.Default)
+	wanted := defaultRetention{r.RetainMode, r.Period}
 	old := r.dueRetention(subject)
 	switch {
 	case !r.owns(subject):
@@ -33,12 +36,19 @@ func (r *request) retain() meta.Code {
 		return meta.Retained
 	case !r.isOperator() && r.termIsTooLong(subject):
 		return meta.NotPermitted
+	case r.rules >= meta.Rules5 && !r.isOperator() && setsDefault && wanted.isWeakerThan(subject.inherited):
+		return meta.NotPermitted
 	}
 	n := r.fix(subject)
 	if setsDefault {
-		n.inherited = defaultRetention{r.RetainMode, r.Period}
+		n.inherited = wanted
 	} else {
 		n.retention = retention{r.RetainMode, r.Until}
+		r.anchorWay(subject.place, n.retention)
+	}
+	if n.isDraft {
+		n.isDraft = false
+		n.inherited = defaultRetention{}
 	}
 	return r.change(subject, n)
 }
@@ -77,6 +87,7 @@ func (r *request) hold() meta.Code {
 	n.holds = append(slices.Clone(n.holds), r.Name)
 	slices.Sort(n.holds)
 	n.holdNumber = r.number
+	r.pinForHold(&n, subject.place)
 	return r.change(subject, n)
 }
 
@@ -92,17 +103,6 @@ func (r *request) unhold() meta.Code {
 	}
 	n := subject.node
 	n.holds = slices.DeleteFunc(slices.Clone(n.holds), func(name string) bool { return name == r.Name })
+	r.unpinAfterHolds(&n)
 	return r.change(subject, n)
-}
-
-func (n *node) seal(now int64) {
-	if n.digest == (meta.Digest{}) || n.inherited.mode == 0 {
-		return
-	}
-	if n.retention.until <= now {
-		n.retention.mode = 0
-	}
-	n.retention.mode = max(n.retention.mode, n.inherited.mode)
-	n.retention.until = max(n.retention.until, now+seconds(n.inherited.periodSeconds))
-	n.inherited = defaultRetention{}
 }

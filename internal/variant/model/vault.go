@@ -80,6 +80,9 @@ func (v vault) retentionFrom(start int64) retention {
 }
 
 func (s *state) effectiveRetention(i *inode) retention {
+	if s.isOpenDraft(i) {
+		return retention{}
+	}
 	if !i.isMemberFile() || i.state == fixed || !s.isSettled(i) {
 		return i.retention
 	}
@@ -89,7 +92,10 @@ func (s *state) effectiveRetention(i *inode) retention {
 
 // dueRetention is the retention that an inode has in its node once it is fixed.
 func (s *state) dueRetention(i *inode) retention {
-	if i.isMemberFile() && !s.isSettled(i) {
+	if !i.isMemberFile() {
+		return i.retention
+	}
+	if !s.isSettled(i) {
 		return i.enclosingVault().retentionFrom(s.now)
 	}
 	return s.effectiveRetention(i)
@@ -140,7 +146,7 @@ func (r *request) protectedFromMoving(i *inode) bool {
 	case i.member:
 		return r.isFrozen(i)
 	}
-	return r.isLocked(i) || i.pins > 0
+	return i.hasHold() || r.inForce(i.retention) || i.pins > 0 || r.isAnchored(i)
 }
 
 func (r *request) protectedFromRemoval(i *inode) bool {
@@ -152,5 +158,5 @@ func (r *request) protectedFromRemoval(i *inode) bool {
 	case i.member:
 		return r.isLocked(i) || r.isFrozen(i) && i.isUnderHold()
 	}
-	return r.isLocked(i)
+	return i.hasHold() || r.inForce(i.retention)
 }

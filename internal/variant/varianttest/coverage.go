@@ -41,7 +41,7 @@ var refusals = map[meta.Op]string{
 	meta.OpSetAttr:        "VERSION_MISMATCH RETAINED IS_DIRECTORY INVALID ACCESS_DENIED NOT_PERMITTED NO_SPACE PLACE_NEEDED",
 	meta.OpSetXattr:       "VERSION_MISMATCH RETAINED NOT_PERMITTED ACCESS_DENIED EXISTS NO_ATTRIBUTE NO_SPACE",
 	meta.OpRemoveXattr:    "VERSION_MISMATCH RETAINED NOT_PERMITTED ACCESS_DENIED NO_ATTRIBUTE",
-	meta.OpRetain:         "VERSION_MISMATCH NOT_PERMITTED NOT_DIRECTORY INVALID RETAINED",
+	meta.OpRetain:         "VERSION_MISMATCH NOT_PERMITTED NOT_DIRECTORY INVALID RETAINED NEEDS_HEAVY",
 	meta.OpHold:           "VERSION_MISMATCH NOT_PERMITTED EXISTS NO_SPACE",
 	meta.OpUnhold:         "VERSION_MISMATCH NOT_PERMITTED NOT_FOUND",
 	meta.OpWatch:          "NOT_DIRECTORY NOT_FOUND NOT_PERMITTED ACCESS_DENIED NO_SPACE",
@@ -102,7 +102,17 @@ var situations = map[string]situation{
 	"an unlinked file":    func(_ *meta.Call, r *meta.Reply) bool { return r.Attr.Type == meta.TypeFile && r.Attr.Nlink == 0 },
 	"a removed directory": func(_ *meta.Call, r *meta.Reply) bool { return r.Attr.Type == meta.TypeDirectory && r.Attr.Nlink == 0 },
 	"a sealed file":       func(c *meta.Call, r *meta.Reply) bool { return c.Op == meta.OpCreate && r.Attr.RetainMode != 0 },
-	"a deposit":           func(c *meta.Call, r *meta.Reply) bool { return c.Op == meta.OpCreate && r.Vault.Inode != 0 },
+	"a hidden digest":     func(_ *meta.Call, r *meta.Reply) bool { return r.Attr.Digest == meta.HiddenDigest },
+	"an open draft": func(c *meta.Call, r *meta.Reply) bool {
+		return c.Op == meta.OpSetAttr && r.Attr.Digest != meta.Digest{} && r.Attr.DefaultMode != 0
+	},
+	"a locked draft": func(_ *meta.Call, r *meta.Reply) bool {
+		return r.Attr.Digest != meta.Digest{} && r.Attr.DefaultMode != 0 && r.Attr.RetainMode != 0
+	},
+	"the store of a held root": func(c *meta.Call, r *meta.Reply) bool {
+		return c.Op == meta.OpSetXattr && len(r.Attr.Holds) > 0 && r.Attr.Inode == meta.Root
+	},
+	"a deposit": func(c *meta.Call, r *meta.Reply) bool { return c.Op == meta.OpCreate && r.Vault.Inode != 0 },
 }
 
 func (seen *coverage) note(r *rig, s *step) {

@@ -86,6 +86,9 @@ func (g *generator) step() *step {
 		if g.oneIn(g.storyEvery) {
 			pick(g, g.stories...)(g)
 		}
+		if g.oneIn(protectionEvery) {
+			pick(g, protectionStories...)(g)
+		}
 	}
 	s := g.rig.end()
 	g.deadlines.follow(s.results.Changes)

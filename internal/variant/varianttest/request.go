@@ -124,7 +124,7 @@ func (g *generator) chooseAttributes(r *meta.Request) {
 }
 
 func (g *generator) chooseArguments(r *meta.Request) {
-	r.Name = pick(g, "a", "b", g.name())
+	r.Name = g.xattrName(pick(g, "a", "b", g.name()))
 	r.Value = pick(g, "", "", "v", "\x00\xff", "blob:"+g.name(), strings.Repeat("l", pick(g, 100, 200, meta.MaxLocator)))
 	r.Access = meta.Access(g.IntN(4))
 	r.LeaseMode = pick(g, meta.Shared, meta.Shared, meta.Exclusive)

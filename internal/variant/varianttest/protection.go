@@ -1,0 +1,136 @@
+package varianttest
+
+import (
+	"strings"
+	"time"
+
+	"ledgerline/meta"
+)
+
+// These stories reach the rules of §19.
+
+// protectionStories are told in every profile, after one call in protectionEvery.
+var protectionStories = []func(*generator){draftTale, draftTale, heldByTwoLinks, deepAnchors, forwardTale, lockedRoot, closedReader}
+
+const protectionEvery = 150
+
+// xattrName is mostly a name that has no meaning to the rules.
+func (g *generator) xattrName(usual string) string {
+	if g.oneIn(5) {
+		return pick(g, "trusted.a", "trusted.a", "security.a", "trusted", meta.StoreXattr)
+	}
+	return usual
+}
+
+// about makes a few random calls whose subject is one file, by its place or by one of a client's handles.
+func (g *generator) about(c *client, directory uint64, name string, calls int) {
+	for range calls {
+		var call meta.Call
+		call.Op = pick(g, meta.OpSetAttr, meta.OpSetAttr, meta.OpSetAttr, meta.OpOpen, meta.OpClose, meta.OpLink, meta.OpRename, meta.OpUnlink, meta.OpRetain, meta.OpStat)
+		g.choosePlaces(&call.Request)
+		g.chooseFlags(&call.Request)
+		g.chooseAttributes(&call.Request)
+		g.chooseArguments(&call.Request)
+		call.At = directory
+		call.Path = name
+		call.Set |= pick(g, 0, meta.SetContent, meta.SetSize)
+		if call.Op == meta.OpClose || g.oneIn(2) {
+			call.Handle = pickRecent(g, c.handles)
+		}
+		g.in(c, call.Request)
+	}
+}
+
+// draftTale writes a file beneath a default retention, and leaves its handles to later rounds.
+func draftTale(g *generator) {
+	c := g.newClient(pick(g, alice, alice, root))
+	above := g.anyDirectory()
+	name := g.freshName()
+	directory := g.as(c.caller, meta.Request{Op: meta.OpMkdir, At: above, Path: name, Mode: 0o777}).Attr.Inode
+	if directory == 0 {
+		return
+	}
+	g.as(c.caller, meta.Request{Op: meta.OpRetain, At: directory, Flags: meta.Default, RetainMode: pick(g, meta.Governance, meta.Compliance), Period: pick[uint64](g, 1, 2)})
+	g.as(c.caller, meta.Request{Op: meta.OpMkdir, At: directory, Path: "sub", Mode: 0o777})
+	g.in(c, meta.Request{Op: meta.OpCreate, At: directory, Path: "a", Mode: 0o666, Size: pick[uint64](g, 0, 1), Flags: meta.AndOpen, Access: meta.Write})
+	g.about(c, directory, "a", g.IntN(3))
+	if g.oneIn(2) {
+		g.as(c.caller, meta.Request{Op: meta.OpLink, At: directory, Path: "a", ToAt: pick(g, directory, directory, above), ToPath: pick(g, "b", "sub/b")})
+	}
+	g.about(c, directory, "a", g.IntN(5))
+	if g.oneIn(2) {
+		g.in(c, meta.Request{Op: pick(g, meta.OpClose, meta.OpClose, meta.OpCloseSession), Handle: pickRecent(g, c.handles)})
+	}
+	g.in(c, meta.Request{Op: meta.OpOpen, Access: meta.Write, At: directory, Path: "a"})
+	g.as(root, meta.Request{Op: meta.OpRename, At: above, Path: name, ToAt: above, ToPath: g.freshName(), Flags: pick(g, 0, meta.Override)})
+}
+
+// heldByTwoLinks holds a file by one place, and lifts that by another.
+func heldByTwoLinks(g *generator) {
+	first := meta.Request{Op: meta.OpCreate, At: g.anyDirectory(), Path: g.freshName(), Name: "twice"}
+	second := meta.Request{Op: meta.OpUnhold, At: g.anyDirectory(), Path: g.freshName(), Name: "twice"}
+	g.as(root, first)
+	g.as(root, meta.Request{Op: meta.OpLink, At: first.At, Path: first.Path, ToAt: second.At, ToPath: second.Path})
+	first.Op = meta.OpHold
+	g.as(root, first)
+	for range 4 {
+		g.send(g.call())
+	}
+	g.as(root, second)
+	first.Op = meta.OpUnhold
+	g.as(root, first)
+}
+
+// deepAnchors retains a file beneath about as many directories as a light write may raise.
+func deepAnchors(g *generator) {
+	path := "anchored"
+	for range meta.LightAnchors + 2 {
+		g.rig.add(meta.Call{Caller: root, Request: meta.Request{Op: meta.OpMkdir, Path: path, Mode: 0o777}})
+		path += "/z"
+	}
+	for range 3 {
+		path = "anchored" + strings.Repeat("/z", meta.LightAnchors-1+g.IntN(3))
+		until := g.rig.next.WallTime + g.Int64N(int64(3*time.Second))
+		g.as(root, meta.Request{Op: meta.OpRetain, Path: path, RetainMode: pick(g, meta.Governance, meta.Compliance), Until: until})
+	}
+}
+
+// forwardTale makes a forward, or something like one, and has several callers try to take it.
+func forwardTale(g *generator) {
+	name := g.freshName()
+	target := pick(g, name+"/moved-to-cell-1/in-place-of-0", "/moved-to-cell-", "a/b/moved-to-cell-1", "moved-to-cell-1")
+	g.as(alice, meta.Request{Op: meta.OpSymlink, Path: name, Value: target})
+	other := g.place(&g.inodes, false)
+	for range 2 {
+		g.as(pick(g, alice, super), pick(g,
+			meta.Request{Op: meta.OpUnlink, Path: name},
+			meta.Request{Op: meta.OpRename, Path: name, ToPath: g.freshName()},
+			meta.Request{Op: meta.OpRename, At: other.At, Path: other.Path, ToPath: name, Flags: pick(g, 0, meta.Exchange)},
+		))
+	}
+	g.as(root, meta.Request{Op: meta.OpUnlink, Path: name})
+}
+
+// lockedRoot changes an xattr of the root while that is held.
+func lockedRoot(g *generator) {
+	g.as(root, meta.Request{Op: meta.OpHold, Name: "root"})
+	for range 3 {
+		g.as(pick(g, root, root, super), meta.Request{Op: pick(g, meta.OpSetXattr, meta.OpRemoveXattr), Name: pick(g, meta.StoreXattr, meta.StoreXattr, "a")})
+	}
+	g.as(root, meta.Request{Op: meta.OpUnhold, Name: "root"})
+}
+
+// closedReader takes the right to read from a caller who has a file open, and gives the file an xattr to hide.
+func closedReader(g *generator) {
+	c := g.newClient(carol)
+	directory := g.anyDirectory()
+	name := g.freshName()
+	g.as(root, meta.Request{Op: meta.OpCreate, At: directory, Path: name, Mode: 0o666, Size: 1, Digest: meta.Digest{1}, Value: "there"})
+	g.as(root, meta.Request{Op: meta.OpSetXattr, At: directory, Path: name, Name: "trusted.a", Value: strings.Repeat("v", pick(g, 1, meta.SmallXattrBytes))})
+	handle := g.in(c, meta.Request{Op: meta.OpOpen, At: directory, Path: name, Access: meta.Access(g.IntN(4))}).Handle
+	g.as(root, meta.Request{Op: meta.OpSetAttr, At: directory, Path: name, Set: meta.SetMode, Mode: pick[uint32](g, 0o002, 0o002, 0o004)})
+	for _, op := range []meta.Op{meta.OpSetAttr, meta.OpStat, meta.OpGetXattr, meta.OpListXattr} {
+		g.in(c, meta.Request{Op: op, Handle: handle, Set: meta.SetMtimeNow, Name: "trusted.a"})
+	}
+	g.as(carol, meta.Request{Op: meta.OpList, At: directory, Flags: meta.WithXattrs})
+}

@@ -1,0 +1,31 @@
+package meta
+
+import "strings"
+
+// This file has the constants and the tests of names that spec/SPEC.md §19 adds in Rules5.
+
+// Direct makes a path fail with Loop if it goes on from the root after a symlink. A client of
+// several cells sets it, since only that client knows which cell has a top-level name.
+// It is the bit of Relist, which Rules4 ignore, so it may be sent to any cell, but not with a Link.
+const Direct = Relist
+
+// LightAnchors is the most directories whose anchors a light write may raise.
+const LightAnchors = 16
+
+// HiddenDigest stands for the digest of a file that the caller may not read. It is
+// not zero, because a file without a digest is one that holds only zeros.
+var HiddenDigest = Digest([]byte(strings.Repeat("\xff", len(Digest{}))))
+
+// IsForwardTarget reports whether a symlink in the root that has this target is a forward.
+func IsForwardTarget(target string) bool {
+	_, rest, _ := strings.Cut(target, "/")
+	return strings.HasPrefix(rest, "moved-to-cell-")
+}
+
+// IsTrustedXattr reports whether only the superuser sees the xattr of this name.
+func IsTrustedXattr(name string) bool { return strings.HasPrefix(name, "trusted.") }
+
+// IsPrivilegedXattr reports whether only the superuser sets and removes the xattr of this name.
+func IsPrivilegedXattr(name string) bool {
+	return IsTrustedXattr(name) || strings.HasPrefix(name, "security.")
+}
