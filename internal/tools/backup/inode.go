@@ -58,7 +58,7 @@ func (t *tree) weigh(d *dossier, kind byte, fact *decoder) {
 	case childrenFact:
 		d.children.count += fact.uint()
 		d.children.subdirectories += fact.uint()
-		d.children.vaults += fact.uint()
+		d.children.pins += fact.uint()
 		d.children.members += fact.uint()
 		d.children.fixed += fact.uint()
 	case lengthFact:
@@ -115,6 +115,7 @@ func (t *tree) judge(d *dossier) {
 	t.judgePlaces(d)
 	t.judgeXattrs(d)
 	t.judgeMember(d)
+	t.judgeAnchor(d)
 	if d.isDirectory() {
 		t.judgeDirectory(d)
 		return
@@ -184,12 +185,21 @@ func (t *tree) judgeMember(d *dossier) {
 	t.require(d.sinceMillis <= t.LeaseMillis, "inode %d entered its vault at lease time %d, but that is only %d", d.number, d.sinceMillis, t.LeaseMillis)
 }
 
+func (t *tree) judgeAnchor(d *dossier) {
+	a := d.anchor
+	t.require(a == anchor{} || !d.member, "inode %d is in a vault, but has an anchor", d.number)
+	t.require(d.isDirectory() || a.governanceSecond == 0 && a.complianceSecond == 0, "inode %d is anchored, but is no directory", d.number)
+	t.require(a.draft == 0 || d.Type == meta.TypeFile && d.RetainMode != 0 && d.DefaultMode != 0, "inode %d is a draft, but is no regular file with a retention and a default", d.number)
+	isThere := slices.ContainsFunc(d.backlinks, func(p meta.Place) bool { return p.Directory == a.pinnedDirectory })
+	t.require(a.pinnedDirectory == 0 || len(d.Holds) > 0 && isThere, "inode %d pins directory %d, but has no hold or no place there", d.number, a.pinnedDirectory)
+}
+
 func (t *tree) judgeDirectory(d *dossier) {
 	t.Directories++
 	c := d.children
 	t.require(d.Size == c.count, "directory %d has %d entries, but a size of %d", d.number, c.count, d.Size)
 	t.require(d.subdirectories == c.subdirectories, "directory %d has %d subdirectories, but says %d", d.number, c.subdirectories, d.subdirectories)
-	t.require(d.pins == c.vaults, "directory %d has %d vaults beneath it, but says %d", d.number, c.vaults, d.pins)
+	t.require(d.pins == c.pins, "directory %d has %d holds or vaults beneath it, but says %d", d.number, c.pins, d.pins)
 	t.require(c.members == c.count*oneIf(d.isVault || d.member), "directory %d has %d entries, of which %d say that they are in a vault", d.number, c.count, c.members)
 	t.require(c.fixed == 0 || d.isVault || d.state == fixedState, "directory %d is not fixed, but has entries that are", d.number)
 	switch {

@@ -22,7 +22,7 @@ import (
 )
 
 // keeper returns the entry that keeps the name, or nil if there are only forwards.
-// A vault's path is locked, so it comes first, and then what a client would have found.
+// The path of a vault or a hold is locked, so it comes first, and then what a client would have found.
 func (t tangle) keeper() *top {
 	vault := slices.IndexFunc(t.entries, func(e *top) bool { return e.isVault || e.pins > 0 })
 	switch {

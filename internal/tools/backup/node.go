@@ -24,6 +24,7 @@ const (
 	pinsPart
 	vaultPart
 	accountPart
+	anchorPart
 )
 
 // The states of a vault's member, after plain.
@@ -46,6 +47,14 @@ type node struct {
 
 	isVault bool
 	vault   meta.Vault
+
+	anchor anchor
+}
+
+// anchor is the part that rules 5 add (spec/SPEC.md §19).
+type anchor struct {
+	governanceSecond, complianceSecond, pinnedDirectory uint64
+	draft                                               byte
 }
 
 func (n *node) isDirectory() bool { return n.Type == meta.TypeDirectory }
@@ -87,6 +96,7 @@ func (n *node) encode() encoder {
 	add(pinsPart, n.pins != 0, parts.uint(n.pins))
 	add(vaultPart, n.isVault, parts.byte(byte(n.vault.Mode)).uint(n.vault.PeriodSeconds, n.vault.SettleMillis))
 	add(accountPart, n.account != 0, parts.uint(n.account))
+	add(anchorPart, n.anchor != anchor{}, parts.uint(n.anchor.governanceSecond, n.anchor.complianceSecond, n.anchor.pinnedDirectory).byte(n.anchor.draft))
 
 	head := make(encoder, 0, 64+len(parts)).byte(byte(n.Type))
 	head = head.uint(bits, n.Inode, n.Version-n.Inode, uint64(n.Mode), uint64(n.UID), uint64(n.GID), n.Size)
@@ -109,7 +119,7 @@ func decodeNode(value []byte) (n node) {
 	n.Ctime = d.int()
 	n.Mtime = n.Ctime + d.int()
 	n.Atime = n.Ctime + d.int()
-	for bit := uint64(1); bit <= accountPart; bit <<= 1 {
+	for bit := uint64(1); bit <= anchorPart; bit <<= 1 {
 		n.decodePart(parts&bit, d)
 	}
 	return n
@@ -159,12 +169,14 @@ func (n *node) decodePart(part uint64, d *decoder) {
 		n.vault = meta.Vault{Mode: meta.RetainMode(d.byte()), PeriodSeconds: d.uint(), SettleMillis: d.uint()}
 	case accountPart:
 		n.account = d.uint()
+	case anchorPart:
+		n.anchor = anchor{d.uint(), d.uint(), d.uint(), d.byte()}
 	}
 }
 
 // inRange reports whether every field has a value that the rules allow it.
 func (n *node) inRange() bool {
-	known := n.Type >= meta.TypeFile && n.Type <= meta.TypeBlockDevice && n.state <= abandonedState &&
+	known := n.Type >= meta.TypeFile && n.Type <= meta.TypeBlockDevice && n.state <= abandonedState && n.anchor.draft <= 1 &&
 		max(n.RetainMode, n.DefaultMode, n.vault.Mode) <= meta.Compliance
 	bounded := n.Mode <= 0o7777 && n.Size <= math.MaxInt64 && len(n.Locator) <= meta.MaxLocator && len(n.Text) <= meta.MaxPath &&
 		n.links <= meta.MaxLinks && n.smallBytes() <= meta.SmallXattrBytes && n.largeCount <= uint64(meta.MaxXattrs-len(n.SmallXattrs))

@@ -60,8 +60,8 @@ type tree struct {
 
 // children sums up a directory's entries.
 type children struct {
-	directory                                     uint64
-	count, subdirectories, vaults, members, fixed uint64
+	directory                                   uint64
+	count, subdirectories, pins, members, fixed uint64
 }
 
 type events struct{ feed, count, first, last uint64 }
@@ -217,6 +217,9 @@ func (t *tree) fileNode(table byte, at meta.Place, value *decoder) (n node, soun
 		return n, false
 	}
 	t.note(n.Inode, nodeFact, append(encoder{table}.be64(at.Directory).bytes(at.Name), encoded...))
+	if n.anchor.pinnedDirectory != 0 {
+		t.note(n.anchor.pinnedDirectory, childrenFact, encoder{}.uint(0, 0, 1, 0, 0)) // a pin, and no entry
+	}
 	return n, true
 }
 
@@ -252,7 +255,7 @@ func (t *tree) countChild(directory uint64, child *node) {
 	c.directory = directory
 	c.count++
 	c.subdirectories += oneIf(child.isDirectory())
-	c.vaults += child.pins + oneIf(child.isVault)
+	c.pins += child.pins + oneIf(child.isVault)
 	c.members += oneIf(child.member)
 	c.fixed += oneIf(child.state == fixedState)
 }
@@ -267,7 +270,7 @@ func oneIf(holds bool) uint64 {
 func (t *tree) fileChildren() {
 	c := t.children
 	if c.count > 0 {
-		t.note(c.directory, childrenFact, encoder{}.uint(c.count, c.subdirectories, c.vaults, c.members, c.fixed))
+		t.note(c.directory, childrenFact, encoder{}.uint(c.count, c.subdirectories, c.pins, c.members, c.fixed))
 	}
 	t.children = children{}
 }
