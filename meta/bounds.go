@@ -30,6 +30,14 @@ const (
 	PurgeSteps       = 128
 )
 
+// The limits of Rules5 on feeds and locks (spec/SPEC.md §20).
+const (
+	MaxSpread    = 512
+	LightHolders = 64
+	ReaderLocks  = 768
+	NameLocks    = 128
+)
+
 // The quotas of spec/SPEC.md §10. Each table has a figure for one share of a name, a total
 // at which all but operators are refused, and a total at which they are too. The last is
 // MaxSessions, MaxHandles, MaxLeases, MaxRetries or MaxWatches.

@@ -51,6 +51,10 @@ type Lease struct {
 // Range is the bytes that a lock covers. Length 0 means all from Start on.
 type Range struct{ Start, Length uint64 }
 
+// Uncounted is the figure of an account that has lost count. Under Rules5 it stays
+// until SetUsage, and is above every limit. So is a figure below zero.
+const Uncounted = 1<<63 - 1
+
 // Event is one change beneath a watched directory.
 type Event struct {
 	Sequence uint64
@@ -65,10 +69,14 @@ type Event struct {
 	Detail EventDetail // only with the flag WithDetails
 }
 
+// Missed is a flag of events, and of no request. It says that the feed may lack
+// earlier changes of this file, or show this one twice (spec/SPEC.md §20).
+const Missed Flags = 1 << 15
+
 // EventDetail says what the write behind an event did.
 type EventDetail struct {
 	Op    Op
-	Flags Flags // only Override and Default
+	Flags Flags // only Override, Default and Missed
 	// Detail is the Set of a SetAttr, or the RetainMode of a Retain or MakeVault.
 	Detail uint64
 	// Term is the Until of a Retain, or the Period of a default or a vault.

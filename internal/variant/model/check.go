@@ -11,7 +11,7 @@ import (
 // the purpose of vaults and anchors: while a file beneath them is under compliance, its path names it, unchanged.
 type Checker struct {
 	// TrueAccounts says that every account's figures must be exact. They are while volumes
-	// are made of empty directories, and nobody sends SetUsage.
+	// are made of empty directories, nobody sends SetUsage, and no figure reaches 2^63 - 1.
 	TrueAccounts bool
 
 	locked map[string]lockedFile // by path, as of the last check
@@ -240,6 +240,7 @@ func (a *audit) checkSessions() {
 }
 
 func (a *audit) checkFeeds() {
+	a.require(a.globals().leap <= a.base, "the leap is above the base")
 	expectEvents := func(feed, first, next uint64) {
 		a.require(feed < a.base && first <= next, "feed %d runs from %d to %d", feed, first, next)
 		for sequence := first; sequence < next; sequence++ {

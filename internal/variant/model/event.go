@@ -10,28 +10,62 @@ import (
 // announce announces an event about an inode at its place (§12).
 func (r *request) announce(kind meta.EventKind, i *inode) { r.publish(r.body(kind, i), i) }
 
-// announceChange announces "changed", and leaves a job for the file's other links.
+// announceChange announces "changed", at the file's other links too, or leaves a job for those.
 func (r *request) announceChange(i *inode) {
 	if i.isOrphan() {
 		return
 	}
 	b := r.body(meta.EventChanged, i)
+	var others []*inode
 	if i.links > 1 && r.hasAny(watchTable) {
-		j, _ := read(r.state, key(jobTable, i.number), decodeJob)
-		j.again = 0
-		if j.position != (link{}) {
-			j.again = 1
+		if r.rules >= meta.Rules5 {
+			others, r.spread = r.otherPlaces(i)
 		}
-		j.origin = link{i.directory.number, i.name}
-		j.body = b
-		r.put(key(jobTable, i.number), j.encode())
+		if others == nil {
+			r.putJob(b, i)
+		}
 	}
+	r.told = map[uint64]bool{}
 	r.publish(b, i)
+	for _, other := range others {
+		r.publish(b, other)
+	}
+}
+
+// otherPlaces returns a shared file by each of its other places, or nil if it is wide (§20).
+// The spread of a wide file is just above MaxSpread.
+func (s *state) otherPlaces(i *inode) (others []*inode, spread int) {
+	for backlink := range s.scan(key(backlinkTable, i.number)) {
+		if backlink == i.backKey() {
+			continue
+		}
+		other := s.byBacklink(backlink)
+		spread += other.depth()
+		if spread > meta.MaxSpread || other.depth() > meta.MaxSteps {
+			return nil, meta.MaxSpread + 1
+		}
+		others = append(others, other)
+	}
+	return others, spread
+}
+
+func (s *state) putJob(b body, origin *inode) {
+	j, _ := read(s, key(jobTable, origin.number), decodeJob)
+	j.again = 0
+	if j.position != (link{}) {
+		j.again = 1
+	}
+	j.origin = link{origin.directory.number, origin.name}
+	j.body = b
+	s.put(key(jobTable, origin.number), j.encode())
 }
 
 func (r *request) body(kind meta.EventKind, i *inode) body {
 	b := body{kind: kind, time: r.now, caller: r.Caller.Name, uid: r.Caller.UID, inode: i.number, op: r.Op}
 	b.flags = uint64(r.Flags & (meta.Override | meta.Default))
+	if r.rules >= meta.Rules5 && r.has(key(jobTable, i.number)) {
+		b.flags |= uint64(meta.Missed)
+	}
 	switch r.Op {
 	case meta.OpSetAttr, meta.OpClose:
 		b.op = meta.OpSetAttr
@@ -66,7 +100,7 @@ func (r *request) publish(b body, i *inode) {
 			switch {
 			case nearer >= meta.MaxFeeds:
 				r.endFeed(watchKey(d.number, class))
-			case !slices.ContainsFunc(way[at:], closed):
+			case !slices.ContainsFunc(way[at:], closed) && !r.isStale(f) && !r.told[f.number]:
 				r.appendEvent(d, class, f, event{b, i.parent(), pathFrom(way[at:], i.name)})
 			}
 			nearer++
@@ -94,6 +128,9 @@ func pathFrom(directories []*inode, name string) string {
 func (r *request) appendEvent(directory *inode, class byte, f feed, e event) {
 	value := e.encode()
 	r.eventBytes += len(value)
+	if r.told != nil {
+		r.told[f.number] = true
+	}
 	r.put(key(eventTable, f.number, f.next), value)
 	f.next++
 	if f.next-f.first > capacity(class) {

@@ -1,6 +1,10 @@
 package model
 
-import "ledgerline/meta"
+import (
+	"slices"
+
+	"ledgerline/meta"
+)
 
 // The classes of feed.
 const (
@@ -29,6 +33,17 @@ func (r *request) callersFeed(i *inode) (f feed, found bool) {
 	return f, found && f.user.UID == r.Caller.UID
 }
 
+// isStale reports whether a feed began before the last import or recovery (§20).
+func (s *state) isStale(f feed) bool { return f.number < s.globals().leap }
+
+// isForeign reports whether the caller's feed was made for other groups than the caller's (§20).
+func (r *request) isForeign(f feed) bool {
+	covers := func(a, b meta.User) bool {
+		return inGroup(a, b.GID) && !slices.ContainsFunc(b.Groups, func(gid uint32) bool { return !inGroup(a, gid) })
+	}
+	return r.rules >= meta.Rules5 && !r.isSuperuser() && !(covers(f.user, r.Caller.User) && covers(r.Caller.User, f.user))
+}
+
 // endFeed ends the feed whose watch record has this key, if there is one.
 func (s *state) endFeed(k string) {
 	f, _ := read(s, k, decodeFeed)
@@ -50,6 +65,7 @@ func (r *request) watch() meta.Code {
 		return code
 	}
 	f, has := r.callersFeed(subject)
+	has = has && !r.isStale(f) && !r.isForeign(f)
 	above := 0
 	for _, d := range subject.way() {
 		if r.has(watchKey(d.number, r.class())) {
@@ -112,7 +128,7 @@ func (r *request) readChanges() meta.Code {
 		return meta.Invalid
 	case !r.may(readBit|searchBit, subject):
 		return meta.AccessDenied
-	case r.Cursor < f.first:
+	case r.Cursor < f.first || r.isForeign(f) || r.isStale(f) && r.Cursor >= f.next:
 		return meta.CursorExpired
 	case r.Cursor > f.next:
 		return meta.Invalid

@@ -2,6 +2,7 @@ package model
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"ledgerline/meta"
 )
@@ -102,4 +103,19 @@ func (r *request) closeHandle(k string) *inode {
 		return i
 	}
 	return nil
+}
+
+// checkHolders refuses to start at an orphan that only ended sessions hold (§20).
+func (r *request) checkHolders(i *inode) meta.Code {
+	if r.rules < meta.Rules5 || !i.isOrphan() {
+		return meta.OK
+	}
+	holders := slices.Collect(r.members(key(holderIndex, i.number)))
+	switch {
+	case r.isLight() && len(holders) > meta.LightHolders:
+		return meta.NeedsHeavy
+	case !slices.ContainsFunc(holders, func(number uint64) bool { return !r.session(number).isEnded() }):
+		return meta.NotFound
+	}
+	return meta.OK
 }

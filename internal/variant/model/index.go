@@ -13,6 +13,7 @@ const (
 	totalIndex        = 't' // quota
 	openIndex         = 'o' // inode: the handles that name it
 	writerIndex       = 'w' // inode: those of them with write access
+	holderIndex       = 'h' // inode, session: the session's handles that name it
 	sessionIndex      = 's' // name, session: those that are not ended
 	endedIndex        = 'e' // session
 	sessionLeaseIndex = 'l' // session, lease
@@ -44,6 +45,7 @@ func (s *state) indexEntries(k string, value decoder) map[string]int {
 		h := decodeHandle(value)
 		uses(handles, s.session(numberIn(k, 0)).name, 1)
 		entries[key(openIndex, h.inode)] = 1
+		entries[key(holderIndex, h.inode, numberIn(k, 0))] = 1
 		if h.access&meta.Write != 0 {
 			entries[key(writerIndex, h.inode)] = 1
 		}

@@ -81,9 +81,23 @@ func (r *request) lock(subject *inode) meta.Code {
 		return meta.Conflict
 	case len(locks) >= meta.MaxLocks || r.isOutOf(leases):
 		return meta.NoSpace
+	case r.rules >= meta.Rules5 && h.access&meta.Write == 0 && !r.owns(subject) && r.leavesNoRoomForReader(locks):
+		return meta.NoSpace
 	}
 	r.grant(lease{inode: subject.number, space: r.Space, start: r.Start, length: r.Length})
 	return meta.OK
+}
+
+// leavesNoRoomForReader reports whether the locks that an inode may still get are kept for others (§20).
+func (r *request) leavesNoRoomForReader(locks []uint64) bool {
+	own := 0
+	for _, number := range locks {
+		l, _ := r.lease(number)
+		if r.session(l.session).name == r.Caller.Name {
+			own++
+		}
+	}
+	return len(locks) >= meta.ReaderLocks || own >= meta.NameLocks && !r.Caller.Admin
 }
 
 func rangeEnd(start, length uint64) uint64 {

@@ -114,6 +114,16 @@ func Genesis(base uint64) record.Batch {
 	return s.Export()
 }
 
+// Leap returns all the records as an import or a recovery leaves them, which raises the base by so much (§20).
+func (m *Machine) Leap(rise uint64) record.Batch {
+	s := m.snapshot()
+	g := s.globals()
+	g.base += rise
+	g.leap = g.base
+	s.put(globalsKey, g.encode())
+	return s.Export()
+}
+
 // Records returns how many records the state has.
 func (m *Machine) Records() int { return m.records.Len() }
 

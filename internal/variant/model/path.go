@@ -143,6 +143,8 @@ func (s *search) start(at uint64) meta.Code {
 	switch {
 	case s.current == nil:
 		return meta.NotFound
+	case s.checkHolders(s.current) != meta.OK:
+		return s.checkHolders(s.current)
 	case !s.current.isDirectory() && len(s.remaining) > 0:
 		return meta.NotDirectory
 	case s.current.isOrphan() && !s.Caller.Admin && !s.owns(s.current):

@@ -84,7 +84,7 @@ func (r *request) addBytes(account, plus, minus uint64) {
 func (r *request) passesLimit() bool {
 	passes := func(figure int64, rise *big.Int, limit uint64) bool {
 		sum := new(big.Int).Add(big.NewInt(figure), rise)
-		return rise.Sign() > 0 && limit != 0 && sum.Cmp(new(big.Int).SetUint64(limit)) > 0
+		return rise.Sign() > 0 && limit != 0 && (r.isLost(figure) || sum.Cmp(new(big.Int).SetUint64(limit)) > 0)
 	}
 	a, _ := r.account(r.charged)
 	return passes(a.files, &r.fileRise, a.fileLimit) || passes(a.bytes, &r.byteRise, a.byteLimit)
@@ -94,10 +94,31 @@ func (r *request) passesLimit() bool {
 func (r *request) updateAccount() {
 	a, found := r.account(r.charged)
 	if found {
-		a.files += wrapped(&r.fileRise)
-		a.bytes += wrapped(&r.byteRise)
+		a.files = r.raised(a.files, &r.fileRise)
+		a.bytes = r.raised(a.bytes, &r.byteRise)
 		r.put(key(accountTable, r.charged), a.encode())
 	}
+}
+
+// isLost reports whether an account's figure no longer counts anything (§20).
+func (s *state) isLost(figure int64) bool {
+	return s.rules >= meta.Rules5 && (figure < 0 || figure == meta.Uncounted)
+}
+
+// raised returns an account's figure after a rise, which may be negative.
+func (s *state) raised(figure int64, rise *big.Int) int64 {
+	sum := new(big.Int).Add(big.NewInt(figure), rise)
+	switch {
+	case s.rules < meta.Rules5:
+		return wrapped(sum)
+	case s.isLost(figure):
+		return figure
+	case sum.Sign() < 0:
+		return 0
+	case !sum.IsInt64():
+		return meta.Uncounted
+	}
+	return sum.Int64()
 }
 
 func wrapped(n *big.Int) int64 {
@@ -147,12 +168,20 @@ func (r *request) setUsage() meta.Code {
 	}
 	if subject.number != meta.Root {
 		rest, _ := r.account(meta.Root)
-		rest.files -= int64(r.Files) - a.files
-		rest.bytes -= int64(r.Size) - a.bytes
+		rest.files = r.offset(rest.files, a.files, int64(r.Files))
+		rest.bytes = r.offset(rest.bytes, a.bytes, int64(r.Size))
 		r.put(key(accountTable, meta.Root), rest.encode())
 	}
 	a.files = int64(r.Files)
 	a.bytes = int64(r.Size)
 	r.put(key(accountTable, subject.number), a.encode())
 	return meta.OK
+}
+
+// offset returns a figure of account 1 after SetUsage has changed a volume's from one value to another.
+func (s *state) offset(figure, from, to int64) int64 {
+	if s.isLost(from) || s.isLost(to) {
+		return figure
+	}
+	return s.raised(figure, big.NewInt(from-to))
 }

@@ -44,15 +44,24 @@ type globals struct {
 	sessionCursor            uint64
 	retryCursor, retryTime   uint64
 	feedCursor, jobCursor    uint64
+	leap                     uint64 // 0 if it is absent
 }
 
 func decodeGlobals(d decoder) globals {
-	return globals{d.uint(), d.uint(), d.uint(), d.uint(), d.uint(), d.uint(), d.uint()}
+	g := globals{d.uint(), d.uint(), d.uint(), d.uint(), d.uint(), d.uint(), d.uint(), 0}
+	if d != "" {
+		g.leap = d.uint()
+	}
+	return g
 }
 
 func (g globals) encode() encoder {
 	e := encoder{}.uint(g.base).uint(g.longestTermSeconds).uint(g.sessionCursor)
-	return e.uint(g.retryCursor).uint(g.retryTime).uint(g.feedCursor).uint(g.jobCursor)
+	e = e.uint(g.retryCursor).uint(g.retryTime).uint(g.feedCursor).uint(g.jobCursor)
+	if g.leap == 0 {
+		return e
+	}
+	return e.uint(g.leap)
 }
 
 func (s *state) globals() globals { return decodeGlobals(decoder(s.need(globalsKey))) }

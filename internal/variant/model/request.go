@@ -16,11 +16,13 @@ type request struct {
 	seed     [32]byte
 	position uint32
 	reply    encoder
+	// told has the feeds that have this write's "changed", which each gets once. It is nil for other events.
+	told map[uint64]bool
 
 	// These measure the effects, for the last table of §6. No write touches two accounts.
 	destroyedXattrs    uint64
 	raisedAnchors      int
-	eventBytes         int
+	eventBytes, spread int
 	charged            uint64 // the account
 	fileRise, byteRise big.Int
 }
@@ -147,6 +149,8 @@ func (r *request) checkEffects() meta.Code {
 	case r.isLight() && r.destroyedXattrs > meta.LightXattrs:
 		return meta.NeedsHeavy
 	case r.isLight() && r.eventBytes > meta.LightEventBytes:
+		return meta.NeedsHeavy
+	case r.isLight() && r.spread > meta.LightSteps:
 		return meta.NeedsHeavy
 	case r.passesLimit():
 		return meta.NoSpace

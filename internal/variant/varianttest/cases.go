@@ -93,6 +93,9 @@ func (s *script) command(d *datadriven.TestData) string {
 		}
 		s.next.Rules = rules
 		return ""
+	case "leap":
+		s.leap(uint64(parsed(s, strconv.Atoi, d.CmdArgs[0].Key)))
+		return ""
 	case "setup":
 		return s.setup(s.parseCalls(d.Input))
 	case "round":
@@ -207,6 +210,9 @@ func (s *script) parseCall(caller string, args []datadriven.CmdArg) (call meta.C
 		call.Op++
 	}
 	for _, arg := range args[1:] {
+		if arg.Key == "+groups" {
+			call.Caller.GID, call.Caller.Groups = s.parseGroups(arg.Vals)
+		}
 		if strings.HasPrefix(arg.Key, "+") {
 			continue
 		}
@@ -221,6 +227,13 @@ func (s *script) parseCall(caller string, args []datadriven.CmdArg) (call meta.C
 		call.ID = s.lastID
 	}
 	return call
+}
+
+func (s *script) parseGroups(words []string) (gid uint32, further []uint32) {
+	for _, word := range words {
+		further = append(further, uint32(parsed(s, strconv.Atoi, word)))
+	}
+	return further[0], further[1:]
 }
 
 func (s *script) parseField(field reflect.Value, name, text string) {

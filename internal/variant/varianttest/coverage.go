@@ -38,7 +38,7 @@ var refusals = map[meta.Op]string{
 	meta.OpUnlink:         "NOT_FOUND VERSION_MISMATCH ACCESS_DENIED NOT_PERMITTED RETAINED IS_DIRECTORY NEEDS_HEAVY",
 	meta.OpRmdir:          "NOT_FOUND VERSION_MISMATCH ACCESS_DENIED NOT_PERMITTED RETAINED NOT_DIRECTORY NOT_EMPTY",
 	meta.OpRename:         "NOT_FOUND VERSION_MISMATCH EXISTS INVALID NOT_EMPTY CROSS_VOLUME ACCESS_DENIED NOT_PERMITTED RETAINED NOT_DIRECTORY IS_DIRECTORY NEEDS_HEAVY",
-	meta.OpSetAttr:        "VERSION_MISMATCH RETAINED IS_DIRECTORY INVALID ACCESS_DENIED NOT_PERMITTED NO_SPACE PLACE_NEEDED",
+	meta.OpSetAttr:        "VERSION_MISMATCH RETAINED IS_DIRECTORY INVALID ACCESS_DENIED NOT_PERMITTED NO_SPACE PLACE_NEEDED NEEDS_HEAVY",
 	meta.OpSetXattr:       "VERSION_MISMATCH RETAINED NOT_PERMITTED ACCESS_DENIED EXISTS NO_ATTRIBUTE NO_SPACE",
 	meta.OpRemoveXattr:    "VERSION_MISMATCH RETAINED NOT_PERMITTED ACCESS_DENIED NO_ATTRIBUTE",
 	meta.OpRetain:         "VERSION_MISMATCH NOT_PERMITTED NOT_DIRECTORY INVALID RETAINED NEEDS_HEAVY",
@@ -96,6 +96,10 @@ var situations = map[string]situation{
 	"a lock":               func(c *meta.Call, _ *meta.Reply) bool { return c.Op == meta.OpAcquire && c.Space != 0 },
 	"a conflicting lock":   func(_ *meta.Call, r *meta.Reply) bool { return r.Range.Length != 0 },
 	"an event's details":   func(_ *meta.Call, r *meta.Reply) bool { return len(r.Events) > 0 && r.Events[0].Detail.Op != 0 },
+	"a missed change": func(_ *meta.Call, r *meta.Reply) bool {
+		return slices.ContainsFunc(r.Events, func(e meta.Event) bool { return e.Detail.Flags&meta.Missed != 0 })
+	},
+	"an account that lost count": func(_ *meta.Call, r *meta.Reply) bool { return r.Usage.Bytes == meta.Uncounted },
 	"an event's long path": func(_ *meta.Call, r *meta.Reply) bool {
 		return len(r.Events) > 0 && strings.HasPrefix(r.Events[0].Path, "/")
 	},

@@ -59,6 +59,9 @@ func describeValue(field string, v reflect.Value) string {
 				set = append(set, name)
 			}
 		}
+		if v.Type() == reflect.TypeFor[meta.Flags]() && meta.Flags(v.Uint())&meta.Missed != 0 {
+			set = append(set, "Missed")
+		}
 		return strings.Join(set, "+")
 	}
 	switch value := v.Interface().(type) {

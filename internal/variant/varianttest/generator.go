@@ -26,6 +26,8 @@ type generator struct {
 	watched                    []uint64
 	paths                      []string    // from the root
 	sent                       []meta.Call // in sessions
+	// watchCursors has the cursor of each directory's latest Watch.
+	watchCursors map[uint64]uint64
 	// anchors are the directories that the profile made, and keeps coming back to.
 	anchors []uint64
 }
@@ -39,6 +41,7 @@ type client struct {
 
 func newGenerator(r *rig, random *rand.Rand, p *profile) *generator {
 	g := &generator{Rand: random, profile: p, rig: r, deadlines: deadlines{}, anchors: []uint64{meta.Root}}
+	g.watchCursors = map[uint64]uint64{}
 	for op, weight := range usualWeights {
 		own, isOwn := p.weights[meta.Op(op)]
 		if isOwn {
@@ -154,6 +157,9 @@ func (g *generator) learn(call *meta.Call, reply *meta.Reply) {
 	}
 	if attr.Type != meta.TypeDirectory && attr.Nlink > 1 {
 		remember(&g.links, attr.Inode, 10)
+	}
+	if call.Op == meta.OpWatch {
+		g.watchCursors[attr.Inode] = reply.Cursor
 	}
 	if attr.Watched {
 		remember(&g.watched, attr.Inode, 12)

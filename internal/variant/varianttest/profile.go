@@ -42,7 +42,7 @@ var profiles = []profile{
 		name:    "mixed",
 		weights: map[meta.Op]int{meta.OpSetQuota: 3, meta.OpSetUsage: 3},
 		setUp:   func(g *generator) { g.mkdirs("a", "b", "ab") },
-		stories: []func(*generator){manyXattrs, manyHolds, manyLinks, symlinkChain, orphanTale, lockFight, deposit, swapUnderPaths},
+		stories: []func(*generator){manyXattrs, manyHolds, manyLinks, symlinkChain, orphanTale, lockFight, deposit, swapUnderPaths, heldBeforeVault},
 
 		storyEvery: 150, longestRound: 100, breadth: 200, anchorEvery: 8, oddNameEvery: 15,
 	},
@@ -73,7 +73,7 @@ var profiles = []profile{
 		name:    "feeds",
 		weights: map[meta.Op]int{meta.OpWatch: 25, meta.OpUnwatch: 4, meta.OpChanges: 30, meta.OpLink: 30, meta.OpMakeVault: 0},
 		setUp:   makeWatchedChain,
-		stories: []func(*generator){watchUpwards, manyLinks, swapUnderPaths},
+		stories: []func(*generator){watchUpwards, manyLinks, wideFile, swapUnderPaths},
 
 		storyEvery: 120, longestRound: 60, breadth: 60, anchorEvery: 2, oddNameEvery: 5,
 	},
@@ -88,7 +88,7 @@ var profiles = []profile{
 	{
 		name:    "leases",
 		weights: map[meta.Op]int{meta.OpAcquire: 80, meta.OpGetLease: 40, meta.OpOpen: 50, meta.OpRenew: 30, meta.OpRelease: 40, meta.OpOpenSession: 8, meta.OpCloseSession: 4, meta.OpRevoke: 3},
-		stories: []func(*generator){lockFight, lockFight, deadLeases, manySessions, orphanTale},
+		stories: []func(*generator){lockFight, lockFight, deadLeases, manySessions, orphanTale, greedyReader, forsakenOrphan},
 
 		storyEvery: 80, longestRound: 150, breadth: 12, anchorEvery: 3, oddNameEvery: 50,
 	},

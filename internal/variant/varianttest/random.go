@@ -68,9 +68,14 @@ func compare(t testing.TB, seed uint64, p *profile, variants []Variant) *coverag
 	if seed/uint64(len(profiles))%2 == 1 {
 		r.next.Rules = meta.OldestRules
 	}
+	leapt := false
 	for seen.operations < operationsPerSeed {
 		if seen.operations >= operationsPerSeed/2 {
 			r.next.Rules = meta.NewestRules
+		}
+		if seen.operations >= operationsPerSeed*7/8 && !leapt {
+			r.leap(1 << 20)
+			leapt = true
 		}
 		seen.note(r, g.step())
 		for _, h := range r.hosts {

@@ -51,6 +51,11 @@ func (g *generator) chooseCaller(call *meta.Call, subject *meta.Attr) {
 		// An administrator who acts for a user has more shares than the name has otherwise.
 		call.Caller = meta.Caller{Name: pick(g, alice, root).Name, Admin: true, User: pick(g, callers...).User}
 	}
+	// A certificate that is renewed may have other groups, or the same in another order.
+	if (call.Op == meta.OpWatch || call.Op == meta.OpChanges) && g.oneIn(8) {
+		call.Caller.GID = pick[uint32](g, call.Caller.GID, 10)
+		call.Caller.Groups = pick(g, nil, []uint32{10}, []uint32{30, 20, 10})
+	}
 }
 
 func (g *generator) chooseSession(call *meta.Call) {
@@ -109,7 +114,11 @@ func (g *generator) chooseAttributes(r *meta.Request) {
 	r.Type = meta.TypeFIFO + meta.Type(g.IntN(4))
 	r.Size = pick(g, 0, 0, 1, g.Uint64N(100), g.Uint64N(1000))
 	if g.oneIn(15) {
-		r.Size = pick(g, g.Uint64N(1<<40), math.MaxInt64)
+		r.Size = g.Uint64N(1 << 40)
+	}
+	// Such a size makes an account lose count, and only SetUsage brings that back.
+	if g.oneIn(60) && !g.rig.checker.TrueAccounts {
+		r.Size = math.MaxInt64 - pick(g, 0, 1, g.Uint64N(1000))
 	}
 	r.Device = pick[uint64](g, 0, 259, math.MaxUint64)
 	r.Atime = pick(g, 0, -1, g.rig.next.WallTime, math.MinInt64, math.MaxInt64)
@@ -176,12 +185,12 @@ func (g *generator) fitArguments(call *meta.Call, subject *meta.Attr) {
 	case meta.OpSetLongestTerm:
 		r.Period = pick[uint64](g, 0, 1, 2, 5, meta.MaxPeriodSeconds)
 	case meta.OpChanges:
-		r.Cursor = g.cursorFor(call)
+		r.Cursor = g.cursorFor(call, subject)
 	}
 }
 
 // cursorFor returns a cursor near one end of the caller's feed, which it finds by bisection.
-func (g *generator) cursorFor(call *meta.Call) uint64 {
+func (g *generator) cursorFor(call *meta.Call, subject *meta.Attr) uint64 {
 	probe := *call
 	probe.Limit = 1
 	if meta.Code(g.rig.model.Ask(&probe)[0]) == meta.NotPermitted {
@@ -196,6 +205,11 @@ func (g *generator) cursorFor(call *meta.Call) uint64 {
 			}
 		}
 		return low
+	}
+	// A stale feed has expired at both ends, so bisection finds neither.
+	probe.Cursor = math.MaxUint64
+	if meta.Code(g.rig.model.Ask(&probe)[0]) == meta.CursorExpired {
+		return g.watchCursors[subject.Inode] + pick(g, 0, 0, 1, 2, g.Uint64N(300))
 	}
 	if g.oneIn(3) {
 		return bound(meta.OK) + g.Uint64N(3)

@@ -63,6 +63,24 @@ func (r *rig) join(v Variant) {
 	r.hosts = append(r.hosts, newHost(k, r.now))
 }
 
+// leap raises the base as an import or a recovery does (§20). Every variant goes on with a new store.
+func (r *rig) leap(rise uint64) {
+	r.finish()
+	store := model.New()
+	must(r.t, "model", store.Load(r.model.Leap(rise)))
+	r.model = store.NewMachine(r.next.LeaseTime, r.now)
+	former := r.hosts
+	r.hosts = nil
+	for _, old := range former {
+		old.stop()
+		r.join(old.variant)
+		h := r.hosts[len(r.hosts)-1]
+		h.random = old.random
+		h.ahead = old.ahead
+		h.behind = old.behind
+	}
+}
+
 // wait moves every clock on.
 func (r *rig) wait(d time.Duration) {
 	r.next.WallTime += d.Nanoseconds()

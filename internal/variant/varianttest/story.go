@@ -90,6 +90,33 @@ func manyLinks(g *generator) {
 	g.as(root, meta.Request{Op: meta.OpList, At: directory})
 }
 
+// wideFile spreads a file's links about as far as one write announces (§20). It then changes, moves and removes some.
+func wideFile(g *generator) {
+	const depth = 32
+	top := g.freshName()
+	name := g.freshName()
+	anchor := pick(g, g.anchors...)
+	g.as(root, meta.Request{Op: meta.OpCreate, At: anchor, Path: name, Mode: 0o666})
+	directory := g.as(root, meta.Request{Op: meta.OpMkdir, Path: top, Mode: 0o777}).Attr.Inode
+	cursor := g.as(root, meta.Request{Op: meta.OpWatch, Path: top}).Cursor
+	for range depth - 2 {
+		directory = g.as(root, meta.Request{Op: meta.OpMkdir, At: directory, Path: "d", Mode: 0o777}).Attr.Inode
+	}
+	for i := range meta.MaxSpread/depth + g.IntN(3) {
+		g.as(root, meta.Request{Op: meta.OpLink, At: anchor, Path: name, ToAt: directory, ToPath: fmt.Sprint(i)})
+	}
+	for range 5 {
+		g.as(root, pick(g,
+			meta.Request{Op: meta.OpSetAttr, At: anchor, Path: name, Set: meta.SetAtimeNow},
+			meta.Request{Op: meta.OpSetXattr, At: anchor, Path: name, Name: "x", Flags: meta.Heavy},
+			meta.Request{Op: meta.OpSetAttr, At: directory, Path: "0", Set: meta.SetAtimeNow, Flags: meta.Heavy},
+			meta.Request{Op: meta.OpRename, At: directory, Path: "1", ToAt: anchor, ToPath: g.name()},
+			meta.Request{Op: meta.OpUnlink, At: directory, Path: "2"},
+		))
+	}
+	g.as(root, meta.Request{Op: meta.OpChanges, Path: top, Cursor: cursor, Flags: meta.WithDetails})
+}
+
 // symlinkChain makes links that lead to one another, about as many as a request may follow.
 func symlinkChain(g *generator) {
 	directory := g.anyDirectory()
@@ -169,6 +196,41 @@ func lockFight(g *generator) {
 	}
 }
 
+// greedyReader takes about as many locks on a file as one name may, in two sessions, of which the first may have ended.
+func greedyReader(g *generator) {
+	name := g.freshName()
+	caller := pick(g, bob, bob, admin)
+	g.as(pick(g, alice, alice, bob), meta.Request{Op: meta.OpCreate, Path: name, Mode: 0o666})
+	for range 2 {
+		c := g.newClient(caller)
+		handle := g.in(c, meta.Request{Op: meta.OpOpen, Path: name, Access: pick(g, meta.Read, meta.Read, meta.Read|meta.Write)}).Handle
+		for range meta.NameLocks/2 + 1 {
+			g.in(c, meta.Request{Op: meta.OpAcquire, Handle: handle, Space: pick(g, meta.Flock, meta.Fcntl), LeaseMode: meta.Shared, TTL: 100})
+		}
+		g.in(c, meta.Request{Op: pick(g, meta.OpCloseSession, meta.OpKeepAlive)})
+	}
+}
+
+// forsakenOrphan ends the sessions that hold an orphan, and asks for it by number meanwhile.
+func forsakenOrphan(g *generator) {
+	name := g.freshName()
+	file := g.as(alice, meta.Request{Op: meta.OpCreate, Path: name, Mode: 0o666}).Attr.Inode
+	others := slices.Clone(g.clients)
+	var holders []*client
+	for range pick(g, 1, 1, 2, 2, 3, meta.LightHolders+g.IntN(2)) {
+		holders = append(holders, g.newClient(pick(g, alice, bob)))
+		g.in(holders[len(holders)-1], meta.Request{Op: meta.OpOpen, Path: name})
+	}
+	g.clients = others
+	g.as(alice, meta.Request{Op: meta.OpUnlink, Path: name})
+	for _, i := range g.Perm(len(holders))[g.IntN(2):] {
+		g.in(holders[i], meta.Request{Op: meta.OpCloseSession})
+	}
+	for _, op := range []meta.Op{meta.OpSetAttr, meta.OpStat} {
+		g.as(pick(g, alice, alice, bob, root), meta.Request{Op: op, At: file, Path: pick(g, "", "", "", "x"), Set: meta.SetAtimeNow})
+	}
+}
+
 // deadLeases leaves about as many dead leases on a file as an exclusive one may pass over.
 func deadLeases(g *generator) {
 	request := meta.Request{Op: meta.OpCreate, Path: g.freshName(), LeaseMode: meta.Shared, TTL: 500}
@@ -225,6 +287,14 @@ func briefVault(g *generator) {
 	}
 	place.Op = meta.OpRmdir
 	g.as(pick(g, root, root, super), place)
+}
+
+// heldBeforeVault tries to make a vault of a directory that has a hold.
+func heldBeforeVault(g *generator) {
+	place := meta.Request{At: g.anyDirectory(), Path: g.freshName(), Name: "brief", TTL: 20}
+	for _, place.Op = range []meta.Op{meta.OpMkdir, meta.OpHold, meta.OpMakeVault, meta.OpUnhold} {
+		g.as(root, place)
+	}
 }
 
 // tightenLimits leaves an account with just a little room, or none.

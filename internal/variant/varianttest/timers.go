@@ -287,10 +287,10 @@ func testPurgeSchedule(t *testing.T, v Variant) {
 	run("a job", 5*ms, 20*ms, func(r *rig) {
 		r.expect(meta.OK, root, meta.Request{Op: meta.OpWatch})
 		r.expect(meta.OK, root, meta.Request{Op: meta.OpCreate, Path: "f"})
-		r.repeat(meta.OK, root, 6*meta.PurgeTurns, func(i int) meta.Request {
+		r.repeat(meta.OK, root, meta.MaxSpread+1, func(i int) meta.Request {
 			return meta.Request{Op: meta.OpLink, Path: "f", ToPath: fmt.Sprint(i)}
 		})
-		r.expect(meta.OK, root, meta.Request{Op: meta.OpSetAttr, Path: "f", Set: meta.SetAtime})
+		r.expect(meta.OK, root, meta.Request{Op: meta.OpSetAttr, Path: "f", Set: meta.SetAtime, Flags: meta.Heavy})
 	})
 	run("many retry units", 20*ms, 60*ms, func(r *rig) {
 		const sessions = 12 // each reply below is five units

@@ -1,0 +1,117 @@
+package varianttest
+
+import "ledgerline/meta"
+
+// This file reaches the limits of §20, which are on files that have many links, holders or locks.
+
+// testSpread grows a file's spread a step at a time past both limits, and then sinks one place beyond MaxSteps.
+func testSpread(r *rig) {
+	d := r.chain(meta.Root, meta.MaxSteps-1)
+	cursor := r.expect(meta.OK, root, meta.Request{Op: meta.OpWatch, Path: "d"}).Cursor
+	link := func(file, name string, depth int) {
+		r.expect(meta.OK, root, meta.Request{Op: meta.OpLink, Path: file, ToAt: d[depth-1], ToPath: name, Flags: meta.Heavy})
+	}
+	// change expects so many events from the write itself.
+	change := func(code meta.Code, file string, flags meta.Flags, want int) {
+		r.t.Helper()
+		cursor = r.expect(meta.OK, root, meta.Request{Op: meta.OpChanges, Path: "d", Cursor: cursor}).Cursor
+		r.expect(code, root, meta.Request{Op: meta.OpSetAttr, Path: file, Set: meta.SetAtime, Flags: flags})
+		events := r.expect(meta.OK, root, meta.Request{Op: meta.OpChanges, Path: "d", Cursor: cursor}).Events
+		if len(events) != want {
+			r.t.Errorf("the model announces %v, want %d events", events, want)
+		}
+	}
+	r.expect(meta.OK, root, meta.Request{Op: meta.OpCreate, Path: "f"})
+	link("f", "1", meta.LightSteps)
+	change(meta.OK, "f", 0, 1)
+	link("f", "2", 1)
+	change(meta.NeedsHeavy, "f", 0, 0)
+	link("f", "3", meta.MaxSteps)
+	link("f", "4", meta.MaxSpread-meta.MaxSteps-meta.LightSteps-1)
+	r.restart()
+	change(meta.OK, "f", meta.Heavy, 1)
+	link("f", "5", 1)
+	change(meta.NeedsHeavy, "f", 0, 0)
+	change(meta.OK, "f", meta.Heavy, 0)
+	r.drain()
+
+	r.expect(meta.OK, root, meta.Request{Op: meta.OpCreate, Path: "g"})
+	link("g", "6", 2)
+	link("g", "7", meta.MaxSteps)
+	change(meta.OK, "g", meta.Heavy, 1)
+	r.expect(meta.OK, root, meta.Request{Op: meta.OpMkdir, Path: "d/e"})
+	r.expect(meta.OK, root, meta.Request{Op: meta.OpRename, Path: "d/d", ToPath: "d/e/d"})
+	change(meta.OK, "g", meta.Heavy, 0)
+	r.drain()
+}
+
+// testHolders has just LightHolders sessions hold an orphan, each by two handles, and then one more.
+func testHolders(r *rig) {
+	const holders = meta.LightHolders + 1
+	first := r.openSessions(root, holders)
+	file := r.expect(meta.OK, root, meta.Request{Op: meta.OpCreate, Path: "f"}).Attr.Inode
+	r.repeat(meta.OK, root, 2*meta.LightHolders, func(i int) meta.Request {
+		return meta.Request{Op: meta.OpOpen, Path: "f", Session: first + uint64(i/2), ID: uint64(1 + i)}
+	})
+	r.expect(meta.OK, root, meta.Request{Op: meta.OpUnlink, Path: "f"})
+	light := meta.Request{Op: meta.OpStat, At: file}
+	heavy := meta.Request{Op: meta.OpStat, At: file, Flags: meta.Heavy}
+	r.expect(meta.OK, root, meta.Request{Op: meta.OpOpen, At: file, Session: first + holders - 1, ID: 1})
+	r.refuse(meta.NeedsHeavy, alice, light)
+	r.repeat(meta.OK, root, holders-1, func(i int) meta.Request { return meta.Request{Op: meta.OpCloseSession, Session: first + uint64(i)} })
+	r.expect(meta.OK, root, heavy)
+	r.expect(meta.OK, root, meta.Request{Op: meta.OpCloseSession, Session: first + holders - 1})
+	r.expect(meta.NeedsHeavy, root, light)
+	r.refuse(meta.NotFound, root, heavy)
+	r.drain()
+	r.expect(meta.NotFound, root, light)
+}
+
+// testReaderLocks has one name take all the locks that it may, and then readers all that they may.
+func testReaderLocks(r *rig) {
+	r.expect(meta.OK, alice, meta.Request{Op: meta.OpCreate, Path: "f", Mode: 0o666})
+	locks := func(caller meta.Caller, access meta.Access) func(int) meta.Request {
+		request := meta.Request{Op: meta.OpOpen, Path: "f", Session: r.openSessions(caller, 1), ID: 1, Access: access}
+		request.Handle = r.expect(meta.OK, caller, request).Handle
+		request.Op = meta.OpAcquire
+		request.LeaseMode = meta.Shared
+		request.TTL = 1000
+		return func(i int) meta.Request {
+			request.ID += 2 * meta.RetrySlots // refuse uses the next as well
+			request.Space = []meta.LockSpace{meta.Flock, meta.Fcntl}[i%2]
+			return request
+		}
+	}
+	// Rules 4 let a name pass its limit.
+	r.next.Rules = meta.Rules4
+	early := locks(carol, meta.Read)
+	r.repeat(meta.OK, carol, meta.NameLocks+1, early)
+	r.next.Rules = meta.Rules5
+	r.expect(meta.NoSpace, carol, early(0))
+
+	// A name's locks count in all its sessions, dead ones too. A conflict comes first.
+	ended := locks(bob, meta.Read|meta.Write)
+	r.repeat(meta.OK, bob, meta.NameLocks-1, ended)
+	r.expect(meta.OK, bob, meta.Request{Op: meta.OpCloseSession, Session: ended(0).Session})
+	reader := locks(bob, meta.Read)
+	r.expect(meta.OK, bob, reader(0))
+	r.refuse(meta.NoSpace, bob, reader(0))
+	exclusive := reader(0)
+	exclusive.LeaseMode = meta.Exclusive
+	r.expect(meta.Conflict, bob, exclusive)
+
+	// An administrator meets only the limit of all readers.
+	mount := locks(admin, meta.Read)
+	r.repeat(meta.OK, admin, meta.ReaderLocks-2*meta.NameLocks-1, mount)
+	r.refuse(meta.NoSpace, admin, mount(0))
+	for i, caller := range []meta.Caller{alice, super, bob} {
+		access := []meta.Access{meta.Read, meta.Read, meta.Read | meta.Write}[i]
+		r.expect(meta.OK, caller, locks(caller, access)(0))
+	}
+	stranger := meta.Caller{Name: "stranger", User: bob.User}
+	late := locks(stranger, meta.Read)
+	r.expect(meta.NoSpace, stranger, late(0))
+	r.purge()
+	r.expect(meta.OK, stranger, late(0))
+	r.expect(meta.OK, bob, reader(0))
+}
