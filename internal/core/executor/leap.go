@@ -5,6 +5,7 @@ import (
 
 	"ledgerline/internal/core/numbering"
 	"ledgerline/internal/core/record"
+	"ledgerline/meta"
 )
 
 // A recovered log ends with a leap: a round that raises the base past all that lost rounds may have drawn.
@@ -19,6 +20,9 @@ func (s *step) raiseBase() {
 	for c := range s.results.Changes.All() {
 		if string(c.Key) == numbering.GlobalsKey {
 			c.Value = numbering.Leap(c.Value, time.Unix(0, s.round.WallTime), time.UnixMilli(s.leapAt))
+			if s.round.Rules >= meta.Rules5 {
+				c.Value = numbering.MarkLeap(c.Value)
+			}
 		}
 		changes.Add(c)
 	}

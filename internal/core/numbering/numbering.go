@@ -34,6 +34,19 @@ func Leap(globals []byte, then, now time.Time) []byte {
 	return append(binary.AppendUvarint(nil, leap(base, then, now)), globals[max(length, 0):]...)
 }
 
+// MarkLeap returns the globals with their base as the leap, so that no older feed goes on with
+// sequences that a reader may have had before (spec/SPEC.md §20). It needs meta.Rules5.
+func MarkLeap(globals []byte) []byte {
+	const numbersBeforeLeap = 7
+	base, _ := binary.Uvarint(globals)
+	end := 0
+	for range numbersBeforeLeap {
+		_, length := binary.Uvarint(globals[end:])
+		end += max(length, 0)
+	}
+	return binary.AppendUvarint(globals[:end:end], base)
+}
+
 func leap(base uint64, then, now time.Time) uint64 {
 	line := LineAt(now)
 	if line > base && !now.Before(then) {

@@ -46,7 +46,8 @@ func (j Job) Seed(ctx context.Context, file *io.SectionReader, digest string, im
 		put := func(key, value []byte) error {
 			switch {
 			case key[0] == globalsTable:
-				value = numbering.Leap(value, cell.Taken, imported)
+				// An imported cell has had no round, so it starts on the newest rules.
+				value = numbering.MarkLeap(numbering.Leap(value, cell.Taken, imported))
 			case key[0] == directoryTable && keyNumber(key) == 0:
 				value = loosenRoot(value)
 			}

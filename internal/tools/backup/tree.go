@@ -182,7 +182,11 @@ func skipJob(value *decoder) (sound bool) {
 func (t *tree) fileGlobals(value *decoder) (sound bool) {
 	base := value.uint()
 	skipNumbers(value, 6)
-	if value.done() && base <= maxBase {
+	leap := base
+	if len(value.left) > 0 {
+		leap = value.uint()
+	}
+	if value.done() && base <= maxBase && leap != 0 && leap <= base {
 		t.base = base
 	}
 	return t.base != 0
