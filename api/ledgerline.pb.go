@@ -3410,10 +3410,12 @@ type Event struct {
 	// For SetAttr, the specification's bits of Set.
 	Set uint32 `protobuf:"varint,224,opt,name=set,proto3" json:"set,omitempty"`
 	// For Retain and MakeVault. A default and a vault have a period in place of until.
-	RetainMode    RetainMode             `protobuf:"varint,225,opt,name=retain_mode,json=retainMode,proto3,enum=ledgerline.v1.RetainMode" json:"retain_mode,omitempty"`
-	Until         *timestamppb.Timestamp `protobuf:"bytes,226,opt,name=until,proto3" json:"until,omitempty"`
-	AsDefault     bool                   `protobuf:"varint,227,opt,name=as_default,json=asDefault,proto3" json:"as_default,omitempty"`
-	PeriodS       uint64                 `protobuf:"varint,228,opt,name=period_s,json=periodS,proto3" json:"period_s,omitempty"`
+	RetainMode RetainMode             `protobuf:"varint,225,opt,name=retain_mode,json=retainMode,proto3,enum=ledgerline.v1.RetainMode" json:"retain_mode,omitempty"`
+	Until      *timestamppb.Timestamp `protobuf:"bytes,226,opt,name=until,proto3" json:"until,omitempty"`
+	AsDefault  bool                   `protobuf:"varint,227,opt,name=as_default,json=asDefault,proto3" json:"as_default,omitempty"`
+	PeriodS    uint64                 `protobuf:"varint,228,opt,name=period_s,json=periodS,proto3" json:"period_s,omitempty"`
+	// The feed may lack earlier changes of this file, which has very many links, or show this one twice.
+	Missed        bool `protobuf:"varint,229,opt,name=missed,proto3" json:"missed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3558,6 +3560,13 @@ func (x *Event) GetPeriodS() uint64 {
 		return x.PeriodS
 	}
 	return 0
+}
+
+func (x *Event) GetMissed() bool {
+	if x != nil {
+		return x.Missed
+	}
+	return false
 }
 
 type UsageReply struct {
@@ -5518,7 +5527,7 @@ const file_api_ledgerline_proto_rawDesc = "" +
 	"\fChangesReply\x12,\n" +
 	"\x06events\x18\x01 \x03(\v2\x14.ledgerline.v1.EventR\x06events\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\x12\x12\n" +
-	"\x04more\x18\x03 \x01(\bR\x04more\"\xe8\x04\n" +
+	"\x04more\x18\x03 \x01(\bR\x04more\"\x81\x05\n" +
 	"\x05Event\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12-\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x19.ledgerline.v1.Event.KindR\x04kind\x12.\n" +
@@ -5537,7 +5546,8 @@ const file_api_ledgerline_proto_rawDesc = "" +
 	"\x05until\x18\xe2\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x05until\x12\x1e\n" +
 	"\n" +
 	"as_default\x18\xe3\x01 \x01(\bR\tasDefault\x12\x1a\n" +
-	"\bperiod_s\x18\xe4\x01 \x01(\x04R\aperiodS\"a\n" +
+	"\bperiod_s\x18\xe4\x01 \x01(\x04R\aperiodS\x12\x17\n" +
+	"\x06missed\x18\xe5\x01 \x01(\bR\x06missed\"a\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aCREATED\x10\x01\x12\v\n" +

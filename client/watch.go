@@ -2,6 +2,8 @@ package client
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"time"
 
 	"ledgerline/meta"
@@ -9,6 +11,10 @@ import (
 
 // watchPollEvery is how often a watcher that has caught up asks for changes.
 const watchPollEvery = 50 * time.Millisecond
+
+// ErrMissed says that the feed may lack earlier changes of the file that its next event is about, or repeat one.
+// That happens only to a file with hundreds of links. The watcher can go on.
+var ErrMissed = fmt.Errorf("%w: some changes of a file with very many links may be missing", meta.CursorExpired)
 
 // Watcher reads the changes beneath a directory, in order. It follows the
 // directory if that is renamed. One goroutine may use it at a time.
@@ -19,6 +25,8 @@ type Watcher struct {
 	events []meta.Event
 	cursor uint64
 	idle   bool
+	// warned says that ErrMissed has been returned for the first of the events.
+	warned bool
 }
 
 // Watch resumes at a cursor. With cursor 0 it starts now, and makes the cell
@@ -41,19 +49,29 @@ func (s *Session) Unwatch(ctx context.Context, path string) error {
 }
 
 // Next waits for the next change. After an error it may be called again, and
-// loses nothing; meta.CursorExpired says that the watcher fell too far behind.
+// loses nothing. An error that is meta.CursorExpired says that changes were missed: the watcher
+// fell too far behind, or its feed has ended. Unless it is ErrMissed, the caller must watch anew.
 func (w *Watcher) Next(ctx context.Context) (meta.Event, error) {
 	for len(w.events) == 0 {
 		if w.idle && !sleep(ctx, watchPollEvery) {
 			return meta.Event{}, ctx.Err()
 		}
 		reply, err := w.client.Do(ctx, &meta.Request{Op: meta.OpChanges, Flags: meta.WithDetails, At: w.dir, Cursor: w.cursor})
+		if errors.Is(err, meta.NotFound) || errors.Is(err, meta.Invalid) {
+			// The directory or its feed is gone, and with it the events that had not been read.
+			err = fmt.Errorf("%w (%w: any changes from cursor %d on were missed)", err, meta.CursorExpired, w.cursor)
+		}
 		if err != nil {
 			return meta.Event{}, err
 		}
 		w.events, w.cursor, w.idle = reply.Events, reply.Cursor, !reply.More
 	}
 	event := w.events[0]
+	if event.Detail.Flags&meta.Missed != 0 && !w.warned {
+		w.warned = true
+		return meta.Event{}, ErrMissed
+	}
+	w.warned = false
 	w.events = w.events[1:]
 	return event, nil
 }

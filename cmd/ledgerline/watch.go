@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"ledgerline/client"
 	"ledgerline/meta"
 )
 
@@ -32,6 +33,8 @@ type eventRecord struct {
 	Operation string `json:"operation"`
 	Detail    string `json:"detail,omitempty"`
 	Override  bool   `json:"override,omitempty"`
+	// Missed says that earlier changes of this file may be missing.
+	Missed bool `json:"missed,omitempty"`
 }
 
 // setNames are those of the bits of meta.Set.
@@ -78,6 +81,7 @@ func eventOf(dir string, event meta.Event) eventRecord {
 		Cursor: event.Sequence + 1, Time: utc(event.Time), Kind: eventNames[event.Kind],
 		Path: shown, Inode: event.Inode, Caller: event.Caller, UID: event.UID,
 		Operation: event.Detail.Op.String(), Detail: detailText(event.Detail), Override: event.Detail.Flags&meta.Override != 0,
+		Missed: event.Detail.Flags&meta.Missed != 0,
 	}
 }
 
@@ -88,6 +92,9 @@ func (e eventRecord) String() string {
 	}
 	if e.Override {
 		text += "  (with override)"
+	}
+	if e.Missed {
+		text += "  (earlier changes of this file may be missing)"
 	}
 	return text
 }
@@ -126,6 +133,8 @@ func watchChanges(in *invocation, dir string, cursor uint64) error {
 		switch {
 		case in.ctx.Err() != nil:
 			return nil
+		case errors.Is(err, client.ErrMissed):
+			continue // The next event's line says so.
 		case isOutage(err):
 			return fmt.Errorf("%w (resume with --cursor %d)", err, watcher.Cursor())
 		case errors.Is(err, meta.Invalid):

@@ -99,6 +99,7 @@ func eventOf(e meta.Event) *api.Event {
 		Sequence: e.Sequence, Kind: api.Event_Kind(e.Kind), Time: timestamp(e.Time),
 		Caller: text(e.Caller), Uid: e.UID, Inode: e.Inode, Path: text(e.Path),
 		Directory: detail.Directory, Operation: detail.Op.String(), Name: text(detail.Text), Override: detail.Flags&meta.Override != 0,
+		Missed: detail.Flags&meta.Missed != 0,
 	}
 	switch {
 	case detail.Op == meta.OpSetAttr:

@@ -1,0 +1,19 @@
+# P9 and K24: a feed above another link missed changes, and showed others late or twice
+
+**How it showed.** A feed above a file's second link showed 2 changes of 51, with no error. With 200 links a confirmed change was not there yet, and one came twice. [The earlier part](P9-other-links.md) has the history.
+
+**Cause.** Rules 4 left the other links to the purge, with one job for each file, which the next change overwrote.
+
+**Fix.** In rules 5 (§20) the write itself announces the change at every link, once in each feed. Its work is bounded by the sum of the links' depths: 40 for a light request, and 512 for a heavy one.
+A file beyond that still gets a job, and while it has one every event about it carries the flag `Missed`. `Watcher.Next` turns that into `ErrMissed`, `watch` prints it, and gRPC has `Event.missed`.
+The flag tells a reader only that a file which she sees was changed lately.
+
+Expiring the feeds instead would let a user wipe an auditor's. Refusing the write would let her dodge a hold by making links. A job for each change would be a queue without a bound.
+
+**Cost.** A change of the rules. While anything is watched, a change of a file with many links is a heavy request.
+A feed above two links of a file gets one event where it got two, so a reader that goes by paths must go by the inode there. An event for each would break the bound of four for each number, by which old cursors expire.
+
+**Test.** `spec/cases/20-links.txt`, `20-spread.txt`, `20-old-jobs.txt` and `20-last-link.txt`, the limit `spread`, and `client.TestAWatcherIsToldOfMissedChangesOfAWideFile`. `12-links.txt` shows the same story under rules 4.
+
+**What is left,** only for a file beyond 512: its changes come late. If a directory above a link leaves the feed before the purge reaches that link, the feed shows the move and not the change.
+A link deeper than `MaxSteps`, which no request can reach, announces nothing. A client from before this release ignores the flag.
