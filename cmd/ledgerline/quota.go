@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"os"
 	"strconv"
 	"strings"
 	"time"
@@ -55,7 +56,15 @@ func (in *invocation) showUsage(path string) error {
 	return in.out.record(usageRecord{path, u.Account, u.Files, u.Bytes, u.FileLimit, u.ByteLimit}, text)
 }
 
+func hasLostCount(figure int64) bool { return figure < 0 || figure == meta.Uncounted }
+
 func figureText(used int64, limit uint64, unit string) string {
+	if hasLostCount(used) && limit != 0 {
+		return fmt.Sprintf("uncounted %s, which fill the limit of %d", unit, limit)
+	}
+	if hasLostCount(used) {
+		return "uncounted " + unit
+	}
 	if limit == 0 {
 		return fmt.Sprintf("%d %s", used, unit)
 	}
@@ -136,8 +145,13 @@ func (in *invocation) setQuota(path string, change func(limits *meta.Usage)) err
 		return err
 	}
 	// A directory that was empty when its account was made is counted exactly, and a recount could only spoil that.
-	if isNew && !in.isEmptySince(path, dir) {
+	if isNew && !in.isEmptySince(path, dir) || hasLostCount(limits.Files) || hasLostCount(limits.Bytes) {
 		err = in.recount(path)
+	}
+	// The quota binds, just as one does that is below what the volume holds.
+	if errors.Is(err, errUncounted) {
+		fmt.Fprintf(os.Stderr, "warning: %s: %v\n", printable(path), err)
+		err = nil
 	}
 	if err != nil {
 		return fmt.Errorf("%w (the quota is set, but needs `ledgerline quota recount`)", err)
@@ -157,7 +171,10 @@ func recountCommand() *cobra.Command {
 		Long: `Count a volume's files and bytes afresh, by listing all of it.
 
 A change that is made meanwhile may be missed, and so are removed files that are still
-open. So the figures are exact only if nobody is using the volume.`,
+open. So the figures are exact only if nobody is using the volume.
+
+A volume that cannot be counted is full until it can: a part of it lies too deep, or one
+of its files has a hard link outside it. The root's count is of all that is in no volume.`,
 		Args: cobra.ExactArgs(1),
 	}, func(in *invocation) error {
 		path := in.args[0]
