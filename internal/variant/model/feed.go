@@ -41,7 +41,7 @@ func (r *request) isForeign(f feed) bool {
 	covers := func(a, b meta.User) bool {
 		return inGroup(a, b.GID) && !slices.ContainsFunc(b.Groups, func(gid uint32) bool { return !inGroup(a, gid) })
 	}
-	return r.rules >= meta.Rules5 && !r.isSuperuser() && !(covers(f.user, r.Caller.User) && covers(r.Caller.User, f.user))
+	return r.rules >= meta.Rules5 && !r.isSuperuser() && !(covers(r.Caller.User, f.user) && covers(f.user, r.Caller.User))
 }
 
 // endFeed ends the feed whose watch record has this key, if there is one.

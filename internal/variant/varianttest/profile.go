@@ -73,7 +73,7 @@ var profiles = []profile{
 		name:    "feeds",
 		weights: map[meta.Op]int{meta.OpWatch: 25, meta.OpUnwatch: 4, meta.OpChanges: 30, meta.OpLink: 30, meta.OpMakeVault: 0},
 		setUp:   makeWatchedChain,
-		stories: []func(*generator){watchUpwards, manyLinks, wideFile, swapUnderPaths},
+		stories: []func(*generator){watchUpwards, manyLinks, wideFile, longPath, swapUnderPaths},
 
 		storyEvery: 120, longestRound: 60, breadth: 60, anchorEvery: 2, oddNameEvery: 5,
 	},

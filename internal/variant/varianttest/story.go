@@ -332,6 +332,18 @@ func watchUpwards(g *generator) {
 	}
 }
 
+// longPath reads a change whose path is about as long as an event's may be.
+func longPath(g *generator) {
+	top := g.freshName()
+	directory := g.as(root, meta.Request{Op: meta.OpMkdir, Path: top, Mode: 0o777}).Attr.Inode
+	for range 4 {
+		directory = g.as(root, meta.Request{Op: meta.OpMkdir, At: directory, Path: strings.Repeat("l", 250), Mode: 0o777}).Attr.Inode
+	}
+	cursor := g.as(root, meta.Request{Op: meta.OpWatch, Path: top}).Cursor
+	g.as(root, meta.Request{Op: meta.OpCreate, At: directory, Path: strings.Repeat("l", meta.MaxEventPath-4*251+g.IntN(3)), Flags: meta.Heavy})
+	g.as(root, meta.Request{Op: meta.OpChanges, Path: top, Cursor: cursor})
+}
+
 // sinkAndRaise pushes all that is beneath a directory of the root one step deeper, for a few calls.
 func sinkAndRaise(g *generator) {
 	_, way := g.existing(&g.anchors)
