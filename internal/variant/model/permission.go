@@ -67,8 +67,10 @@ func (i *inode) isForward() bool {
 }
 
 // seesContents reports whether attributes show the caller an inode's digest and locator (§19).
+// Whoever may run a program needs them too.
 func (r *request) seesContents(i *inode) bool {
-	return r.rules < meta.Rules5 || r.Caller.Admin || r.owns(i) || r.may(readBit, i) || r.accessByHandle(i)&meta.Read != 0
+	mayLoad := r.may(readBit, i) || r.may(searchBit, i)
+	return r.rules < meta.Rules5 || r.Caller.Admin || r.owns(i) || mayLoad || r.accessByHandle(i)&meta.Read != 0
 }
 
 func (r *request) seesXattr(name string) bool {

@@ -128,7 +128,7 @@ func closedReader(g *generator) {
 	g.as(root, meta.Request{Op: meta.OpCreate, At: directory, Path: name, Mode: 0o666, Size: 1, Digest: meta.Digest{1}, Value: "there"})
 	g.as(root, meta.Request{Op: meta.OpSetXattr, At: directory, Path: name, Name: "trusted.a", Value: strings.Repeat("v", pick(g, 1, meta.SmallXattrBytes))})
 	handle := g.in(c, meta.Request{Op: meta.OpOpen, At: directory, Path: name, Access: meta.Access(g.IntN(4))}).Handle
-	g.as(root, meta.Request{Op: meta.OpSetAttr, At: directory, Path: name, Set: meta.SetMode, Mode: pick[uint32](g, 0o002, 0o002, 0o004)})
+	g.as(root, meta.Request{Op: meta.OpSetAttr, At: directory, Path: name, Set: meta.SetMode, Mode: pick[uint32](g, 0o002, 0o002, 0o003, 0o004)})
 	for _, op := range []meta.Op{meta.OpSetAttr, meta.OpStat, meta.OpGetXattr, meta.OpListXattr} {
 		g.in(c, meta.Request{Op: op, Handle: handle, Set: meta.SetMtimeNow, Name: "trusted.a"})
 	}
