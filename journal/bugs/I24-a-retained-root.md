@@ -31,3 +31,7 @@ Both can be had only by a new rule: a lock on the root does not refuse an operat
 
 `TestARealOldClusterIsRefusedUntouchedAndComesOverWhole` failed on a busy machine. With several cells, a client took every `LOOP` for a forward that had gone, and tried forty times, so a path that was too deep gave `OVERLOADED`.
 It now sees that the path is too deep. `TestAPathThatIsTooDeepIsNotTriedAgain` fails without that.
+
+## Rules 5 (I24a)
+
+A lock on the root no longer refuses an operator's write of the store's attribute (SPEC §19.5; `spec/cases/19-attributes.txt`). An import that starts on those rules need not loosen the root.

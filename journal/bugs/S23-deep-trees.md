@@ -29,3 +29,8 @@ and `TestADeepTreeIsHeldAndRemovedInLittleMemory` on real processes.
 ## Attacked
 
 Only by reading, and nothing was found in the paths' memory.
+
+## Why rules 5 do not bound the depth
+
+To refuse the rename, a cell must know the height of the directory that moves. Every `Mkdir` and `Rename` would have to keep that in each directory above, and it is unknown for the trees that exist.
+A limit on the target's depth alone bounds nothing, since a tree can be sunk one level at a time at its top.

@@ -1,0 +1,32 @@
+# M5a, M13a, M23 and K38: a save sealed a file that was still being written
+
+## How it showed
+
+Beneath a default retention a `close` that was not the last stored nothing, and a writer that `/proc` did not show had its file sealed half written ([M5](M5-sealing-by-the-last-close.md)).
+A file that was all holes was never sealed, and `cp -a` could not make a second link (M23).
+
+## Cause
+
+The first save locked the file, so the mount had to guess which close was the last. Only a digest counted as contents.
+
+## Fix
+
+Rules 5 (SPEC §19.1). A save through a write handle puts the retention in the node as before, but makes the file a *draft*, which can be changed while any write handle names it.
+When the last one goes, by a close or with its session, the file is locked. That takes no write, so neither `Close` nor the purge has changed. A size above 0 now counts as contents.
+
+A draft allows less than a vault does. It cannot be moved or removed even while it is open, and each save begins the period again, so whatever is stored last stays for the whole period.
+Emptying it, changing its owner or linking it leaves the retention in place. A hold locks it at once, and `Retain` ends the draft. As in a vault, whoever may write the file can keep it open, and its attributes then claim no retention.
+
+## Cost
+
+A draft keeps its default, so a save after its retention has run out seals it again. `truncate -s 9 f` now seals `f` as it closes it: no cell can tell that from a copy of a file of holes.
+
+## What remains
+
+**`cp -a` still cannot make a second link to a file that it has closed** (M23), and `rsync` and `git` cannot rename one (K38). A file is sealed once its writers have finished, and a retained file cannot be linked or renamed: both are promised, and together they forbid it.
+A flag that let the owner link a locked draft was written into the model, and taken out because it broke the second promise.
+A mount that kept each file open until `cp` ended would break the first, and run out of handles. A vault's settling time is the way for `rsync` and `git`.
+
+## Test
+
+`spec/cases/19-drafts.txt`, and the story `draftTale` of the random runs.
