@@ -43,9 +43,9 @@ func (in *invocation) recount(path string) error {
 	}
 	c := &counter{invocation: in, account: dir.Inode, unseen: map[uint64]int64{}}
 	err = c.countAll(dir)
-	// Older rules would go on counting from the highest figure, and take it from the root's.
+	// Rules 4 would go on counting from the highest figure, and take it from the root's.
 	index := meta.CellOf(dir.Inode)
-	canLose := index < len(status.Cells) && status.Cells[index].Rules >= meta.Rules5
+	canLose := index < len(status.Cells) && status.Cells[index].Error == "" && status.Cells[index].Rules != meta.Rules4
 	switch {
 	case errors.Is(err, meta.Loop) && canLose:
 		c.files = meta.Uncounted

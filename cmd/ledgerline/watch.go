@@ -138,7 +138,7 @@ func watchChanges(in *invocation, dir string, cursor uint64) error {
 		case isOutage(err):
 			return fmt.Errorf("%w (resume with --cursor %d)", err, watcher.Cursor())
 		case errors.Is(err, meta.Invalid):
-			return fmt.Errorf("%w: its changes are not being recorded, or the cursor lies ahead of them", err)
+			return fmt.Errorf("%w: its changes are not being recorded, or the cursor lies ahead of them", meta.Invalid)
 		case err != nil:
 			return err
 		}

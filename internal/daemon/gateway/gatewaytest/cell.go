@@ -298,7 +298,7 @@ func (c *Cell) view() (*wire.View, *wire.History) {
 	for _, seat := range seats {
 		members = append(members, &wire.Member{Id: seat.Executor, Role: wire.Member_ACTIVE, Variant: seat.Variant, LagMs: 2})
 	}
-	view := &wire.View{Term: c.term, Leader: "m1", Round: c.round, Rules: uint32(c.rules), Epoch: 4, Seats: seats, Voting: 3, Members: members}
+	view := &wire.View{Term: c.term, Leader: "m1", Round: c.round, Epoch: 4, Seats: seats, Voting: 3, Members: members}
 	view.Reign = c.reigns[len(c.reigns)-1].Id
 	told := proto.CloneOf(history)
 	told.Reigns = c.reigns
