@@ -42,6 +42,14 @@ var bugs = []bug{
 	{"a job does not hasten the purge", "schedule", "machine.go", " || m.hasAny(jobTable)", ""},
 	{"numbers keep 56 bits", "loaded", "machine.go", "uint64(m.written)\n	m.written++", "uint64(m.written); r.number &= 1<<56 - 1\n	m.written++"},
 
+	// The rules of §19.
+	{"a reader keeps a draft open", "random", "anchor.go", "key(writerIndex,", "key(openIndex,"},
+	{"a link anchors only its new way", "random", "anchor.go", "r.anchorWay(i.place, i.retention)", ""},
+	{"a light write raises one anchor too few", "random", "request.go", "> meta.LightAnchors", ">= meta.LightAnchors"},
+	{"an anchor lasts a second longer", "random", "anchor.go", "i.complianceSecond > now", "i.complianceSecond >= now"},
+	{"an exchange brings a file beneath a default", "random", "rename.go", " || exchanges && r.entersDefault(t, s.place)", ""},
+	{"a handle that reads shows no digest", "random", "permission.go", " || r.accessByHandle(i)&meta.Read != 0", ""},
+
 	// Rules.
 	{"a refused write keeps its events", "random", "state.go", "		s.set(s.log[i].key,", "if s.log[i].key[0] == eventTable { continue }; s.set(s.log[i].key,"},
 	{"a large value that is set again is no change", "random", "state.go", " || first.key[0] == valueTable", ""},
