@@ -80,6 +80,16 @@ So a promotion only relinks the wheel.
 | A listing stepped over every deleted entry, 7 ms for 100,000, and any user could repeat that. | A view notes each *gap* that it crosses, and a new key splits its gap: 4 to 15 µs from the second listing on. |
 | A link whose source was still being renamed left its target for the serial stage to fetch, 2.7 times in 1,000 writes on one draw. | A guess looks at its second path even after a refusal. |
 
+## Rules 5
+
+Nothing in the store's files changed. The figures below are from before these rules, and the gate was not run again.
+
+- A read is guessed before its view is known, so under the rules of the latest round. A view of other rules runs it again.
+- An anchor is part of a directory's shape. A write reads the whole node, and so conflicts with its neighbours, only when it has to raise it.
+- A view must know whether a draft was open, and who held an orphan, in its own round. Both are derived records in the history. The holders form a chain, so that a handle
+  changes two records however many there are, and ending a session changes none. The price is an ordered index of all handles by inode and session, which every `Open` and `Close` keeps up.
+- A guess that meets a draft, an orphan's holders or a shared file's job waits for the round that is being applied, as one that meets a settling file does.
+
 ## The gate at 100 million files
 
 | | Measured | Limit |

@@ -3,6 +3,7 @@ package pebble
 import (
 	cryptorand "crypto/rand"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"ledgerline/internal/variant"
@@ -12,11 +13,13 @@ import (
 	"ledgerline/internal/variant/pebble/txn"
 )
 
-// machine implements variant.Machine. Planning uses only the first three fields, and the rest belong to the serial stage.
+// machine implements variant.Machine. Planning uses only the first four fields, and the rest belong to the serial stage.
 type machine struct {
 	history  *txn.History
 	forecast forecast
 	crew     *crew
+	// latestRules is the meta.Rules of the last round, or 0 before the first.
+	latestRules atomic.Uint32
 
 	// spare runs whatever has no guess.
 	spare     guess
@@ -46,7 +49,7 @@ func (m *machine) Apply(round *variant.Round, handed variant.Plan, now time.Dura
 		defer p.Release()
 	}
 	stage := serialStage{
-		Round: m.history.Begin(round.Number, round.WallTime, len(round.Writes), p.pin),
+		Round: m.history.Begin(round.Number, round.Rules, round.WallTime, len(round.Writes), p.pin),
 		round: round, plan: p, spare: &m.spare, live: m.history.Live(), out: out,
 	}
 	err := stage.run()
@@ -55,6 +58,7 @@ func (m *machine) Apply(round *variant.Round, handed variant.Plan, now time.Dura
 	if err != nil {
 		return nil, err
 	}
+	m.latestRules.Store(uint32(round.Rules))
 	m.leaseTime = round.LeaseTime
 	m.appliedAt = now
 	if round.Purge {

@@ -1,6 +1,7 @@
 package pebble
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 
@@ -41,6 +42,8 @@ type plan struct {
 	pin     txn.Pin
 	guesses []*guess
 
+	// readRules are those that the reads were guessed under. A view of others must run them again.
+	readRules meta.Rules
 	// base is the one that the writes were numbered from.
 	base uint64
 	// replies is a copy of the writes' replies, back to back, which the serial stage reads far faster. Reply i lies between bounds i and i+1.
@@ -157,10 +160,11 @@ func (m *machine) guessStrays(p *plan, round *variant.Round) error {
 
 func (m *machine) PrepareReads(calls []meta.Call) (variant.Plan, error) {
 	p := m.newPlan(len(calls))
+	p.readRules = cmp.Or(meta.Rules(m.latestRules.Load()), meta.NewestRules)
 	return p, m.crew.each(len(calls), func(i int, source lsm.Source) error {
 		g := p.guesses[i]
 		g.tx.Guess(p.pin, source)
 		// The view's times are not known yet, and a read that looks at them is run again.
-		return g.read(rules.Clock{}, &calls[i])
+		return g.read(rules.Clock{Rules: p.readRules}, &calls[i])
 	})
 }

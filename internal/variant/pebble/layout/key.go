@@ -40,8 +40,11 @@ const (
 
 // Derived tables sum up other records by inode, so that a read of an old round can ask about them. They are never stored or reported.
 const (
-	// Depositors has an empty record for a file in a vault that some handle may write.
-	Depositors Table = 'D'
+	// Writers has an empty record for a file that some handle may write.
+	Writers Table = 'W'
+	// Holders chains the sessions that have a handle on an inode, ascending. Under the inode and 0 or one of them is the
+	// next of them, if there is one, as a uint. It may be read only for an orphan, since the history has no other changes of it.
+	Holders Table = 'H'
 	// Locks has the numbers of an inode's locks, ascending, each as a be64.
 	Locks Table = 'L'
 )
@@ -74,7 +77,8 @@ var formats = [256]format{
 	Xattrs:      {major: true, scanned: true},
 	XattrValues: {major: true},
 	EndedFeeds:  {major: true, live: true},
-	Depositors:  {major: true, live: true},
+	Writers:     {major: true, live: true},
+	Holders:     {major: true, minorBytes: 8, live: true},
 	Locks:       {major: true, live: true},
 }
 
@@ -88,7 +92,7 @@ func (t Table) IsScanned() bool { return formats[t].scanned }
 func (t Table) HasMinor() bool { return formats[t].minorBytes > 0 }
 
 // IsDerived reports whether the table is this variant's own.
-func (t Table) IsDerived() bool { return t == Depositors || t == Locks }
+func (t Table) IsDerived() bool { return t == Writers || t == Holders || t == Locks }
 
 // Key is a key taken apart, so that making one allocates nothing. Fields that its table lacks are zero.
 // The keys that share a table and a major number are a family, and no scan leaves its family.

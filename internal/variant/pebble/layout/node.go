@@ -27,6 +27,7 @@ const (
 	HasPins
 	HasVault
 	HasAccount
+	HasAnchor
 )
 
 // Access is what decides who may use an inode.
@@ -93,6 +94,18 @@ type Node struct {
 	IsVault  bool
 	Since    uint64
 	Vault    Vault
+
+	// These four are the part that §19 calls the anchor.
+	GovernanceSecond, ComplianceSecond, PinnedDirectory uint64
+	IsDraft                                             bool
+}
+
+// SecondFor returns the field that says until when a directory is anchored in a mode other than 0.
+func (n *Node) SecondFor(mode meta.RetainMode) *uint64 {
+	if mode == meta.Governance {
+		return &n.GovernanceSecond
+	}
+	return &n.ComplianceSecond
 }
 
 // IsDirectory reports whether the inode is a directory.
@@ -232,6 +245,11 @@ func (n *Node) parsePart(part Parts, in *Reader) {
 		n.Vault = Vault{meta.RetainMode(in.Byte()), in.Uint(), in.Uint()}
 	case HasAccount:
 		n.Account = in.Uint()
+	case HasAnchor:
+		n.GovernanceSecond = in.Uint()
+		n.ComplianceSecond = in.Uint()
+		n.PinnedDirectory = in.Uint()
+		n.IsDraft = in.Byte() != 0
 	}
 }
 
@@ -266,7 +284,8 @@ func (n *Node) parts() Parts {
 		HasHolds.when(n.Holds.Count != 0) |
 		HasPins.when(n.Pins != 0) |
 		HasVault.when(n.IsVault) |
-		HasAccount.when(n.Account != 0)
+		HasAccount.when(n.Account != 0) |
+		HasAnchor.when(n.GovernanceSecond|n.ComplianceSecond|n.PinnedDirectory != 0 || n.IsDraft)
 }
 
 // Encode returns the node as a new value.
@@ -313,6 +332,8 @@ func (n *Node) appendPart(part Parts, out Writer) Writer {
 		return out.Uint(n.Pins)
 	case HasVault:
 		return out.Byte(byte(n.Vault.Mode)).Uint(n.Vault.PeriodSeconds).Uint(n.Vault.SettleMillis)
+	case HasAnchor:
+		return out.Uint(n.GovernanceSecond).Uint(n.ComplianceSecond).Uint(n.PinnedDirectory).Bool(n.IsDraft)
 	}
 	return out.Uint(n.Account)
 }

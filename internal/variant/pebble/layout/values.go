@@ -35,22 +35,42 @@ func (a Account) Encode() []byte {
 	return NewWriter(16).Int(a.Files).Int(a.Bytes).Uint(a.FileLimit).Uint(a.ByteLimit)
 }
 
+// IsLost reports whether a figure has lost count, under rules 5 (§20).
+func IsLost(figure int64) bool { return figure < 0 || figure == meta.Uncounted }
+
+// Moved returns a figure that has been moved by the difference of two amounts, under rules 5.
+func Moved(figure int64, up, down uint64) int64 {
+	switch {
+	case IsLost(figure):
+		return figure
+	case up < down:
+		return figure - int64(min(down-up, uint64(figure)))
+	}
+	return figure + int64(min(up-down, uint64(meta.Uncounted-figure)))
+}
+
 // GlobalValues is the globals record.
 type GlobalValues struct {
 	Base, LongestTerm                                            uint64
 	SessionCursor, RetryCursor, RetryTime, FeedCursor, JobCursor uint64
+	// Leap is 0 if the record has none.
+	Leap uint64
 }
 
 // ParseGlobals reads the globals. Before genesis they are all zeros.
 func ParseGlobals(value []byte) GlobalValues {
 	in := Reader{value}
-	return GlobalValues{in.Uint(), in.Uint(), in.Uint(), in.Uint(), in.Uint(), in.Uint(), in.Uint()}
+	return GlobalValues{in.Uint(), in.Uint(), in.Uint(), in.Uint(), in.Uint(), in.Uint(), in.Uint(), in.Uint()}
 }
 
 // Encode returns the record.
 func (g GlobalValues) Encode() []byte {
 	out := NewWriter(32).Uint(g.Base).Uint(g.LongestTerm).Uint(g.SessionCursor)
-	return out.Uint(g.RetryCursor).Uint(g.RetryTime).Uint(g.FeedCursor).Uint(g.JobCursor)
+	out = out.Uint(g.RetryCursor).Uint(g.RetryTime).Uint(g.FeedCursor).Uint(g.JobCursor)
+	if g.Leap != 0 {
+		out = out.Uint(g.Leap)
+	}
+	return out
 }
 
 // Depositing is the bit in a handle's access that says that it may write a file in a vault.
@@ -246,10 +266,7 @@ func ParseJob(value []byte) (j Job) {
 
 // Encode returns the record.
 func (j Job) Encode() []byte {
-	out := Writer{0}
-	if j.Again {
-		out[0] = 1
-	}
+	out := Writer(nil).Bool(j.Again)
 	return out.Uint(j.Position.Directory).String(j.Position.Name).Uint(j.Origin.Directory).String(j.Origin.Name).Raw(j.Body)
 }
 

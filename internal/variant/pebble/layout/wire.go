@@ -93,6 +93,14 @@ func NewWriter(room int) Writer { return make(Writer, 0, room) }
 // Byte appends a byte.
 func (w Writer) Byte(b byte) Writer { return append(w, b) }
 
+// Bool appends a byte that is 1 or 0.
+func (w Writer) Bool(isSet bool) Writer {
+	if isSet {
+		return w.Byte(1)
+	}
+	return w.Byte(0)
+}
+
 // Uint appends a uint.
 func (w Writer) Uint(n uint64) Writer {
 	if n < 0x80 {

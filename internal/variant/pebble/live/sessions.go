@@ -111,8 +111,8 @@ func retryUnits(value []byte) int {
 func (t *Tables) setHandle(number, handle uint64, value []byte) {
 	s := t.session(number)
 	old := exchange(&s.handles, handle, value)
-	t.countHandle(old, -1)
-	t.countHandle(value, +1)
+	t.countHandle(number, old, -1)
+	t.countHandle(number, value, +1)
 	t.charge(number, s, Handles, count(value)-count(old))
 }
 

@@ -12,17 +12,25 @@ import (
 // Classes is the number of feeds that a directory can have.
 const Classes = 2
 
+// Watcher is what never changes of a watch record.
+type Watcher struct {
+	meta.Caller
+	Feed uint64
+}
+
 // Settings are the parts that seldom change of records that change all the time: who watches, which directories have
-// accounts, and the longest term. A change replaces them, so one comparison of pointers checks all that a write learned here.
+// accounts, the longest term and the leap. A change replaces them, so one comparison of pointers checks all that a write learned here.
 type Settings struct {
-	watchers *btree.Map[uint64, [Classes]*meta.Caller]
+	watchers *btree.Map[uint64, [Classes]*Watcher]
 	accounts *btree.Set[uint64]
 	// LongestTerm is in seconds.
 	LongestTerm uint64
+	// Leap is the same in every round of a machine, so reads may use it too.
+	Leap uint64
 }
 
 func newSettings() *Settings {
-	return &Settings{watchers: new(btree.Map[uint64, [Classes]*meta.Caller]), accounts: new(btree.Set[uint64])}
+	return &Settings{watchers: new(btree.Map[uint64, [Classes]*Watcher]), accounts: new(btree.Set[uint64])}
 }
 
 // Settings returns the present settings.
@@ -35,7 +43,7 @@ func (s *Settings) HasAccount(directory uint64) bool { return s.accounts.Contain
 func (s *Settings) HasWatchers() bool { return s.watchers.Len() > 0 }
 
 // WatchersOf returns a directory's watcher of each class, or nil.
-func (s *Settings) WatchersOf(directory uint64) [Classes]*meta.Caller {
+func (s *Settings) WatchersOf(directory uint64) [Classes]*Watcher {
 	watchers, _ := s.watchers.Get(directory)
 	return watchers
 }
@@ -73,16 +81,20 @@ func (t *Tables) follow(key layout.Key, old, value []byte) {
 			})
 		}
 	case layout.Globals:
-		term := layout.ParseGlobals(value).LongestTerm
-		if term != t.Settings().LongestTerm {
-			t.replaceSettings(func(s *Settings) { s.LongestTerm = term })
+		globals := layout.ParseGlobals(value)
+		if globals.LongestTerm != t.Settings().LongestTerm || globals.Leap != t.Settings().Leap {
+			t.replaceSettings(func(s *Settings) {
+				s.LongestTerm = globals.LongestTerm
+				s.Leap = globals.Leap
+			})
 		}
 	}
 }
 
 func (t *Tables) followWatch(key layout.Key, old, value []byte) {
+	was := layout.ParseWatch(old)
 	is := layout.ParseWatch(value)
-	if bytes.Equal(layout.ParseWatch(old).Watcher, is.Watcher) {
+	if was.Number == is.Number && bytes.Equal(was.Watcher, is.Watcher) {
 		return
 	}
 	watchers := t.Settings().WatchersOf(key.Major)
@@ -91,12 +103,12 @@ func (t *Tables) followWatch(key layout.Key, old, value []byte) {
 		watchers[key.Minor] = nil
 	}
 	if value != nil {
-		watchers[key.Minor] = new(is.Caller())
+		watchers[key.Minor] = &Watcher{is.Caller(), is.Number}
 		t.countWatch(watchers[key.Minor].Name, +1)
 	}
 	t.replaceSettings(func(s *Settings) {
 		s.watchers = s.watchers.Copy()
-		if watchers == [Classes]*meta.Caller{} {
+		if watchers == [Classes]*Watcher{} {
 			s.watchers.Delete(key.Major)
 		} else {
 			s.watchers.Set(key.Major, watchers)

@@ -14,6 +14,7 @@ import (
 	"github.com/tidwall/btree"
 
 	"ledgerline/internal/variant/pebble/layout"
+	"ledgerline/meta"
 )
 
 // Tables is the live records. Everything else in it follows from them, whatever the order in which they
@@ -30,9 +31,10 @@ type Tables struct {
 	settings atomic.Pointer[Settings]
 
 	// locks has each inode's locks, ascending by number.
-	locks map[uint64][]lock
-	names map[string]*name
-	total use
+	locks    map[uint64][]lock
+	holdings holdings
+	names    map[string]*name
+	total    use
 
 	allSessions, endedSessions, endedFeeds btree.Set[uint64]
 	// Jobs can be large, so only their numbers are here.
@@ -60,7 +62,7 @@ func plainKeyOf(key layout.Key) plainKey { return plainKey{uint64(key.Table), ke
 
 // New returns empty tables.
 func New() *Tables {
-	t := &Tables{Wheel: newWheel(), locks: map[uint64][]lock{}, names: map[string]*name{}}
+	t := &Tables{Wheel: newWheel(), locks: map[uint64][]lock{}, holdings: newHoldings(), names: map[string]*name{}}
 	for i := range t.stripes {
 		t.stripes[i] = stripe{plain: map[plainKey][]byte{}}
 	}
@@ -105,8 +107,10 @@ func (t *Tables) Get(key layout.Key) []byte {
 		return t.nameOrBlank(key.Name).shares
 	case layout.Jobs:
 		return emptyIf(t.jobs.Contains(key.Major))
-	case layout.Depositors:
-		return emptyIf(t.tenantsOf(key.Major).depositors > 0)
+	case layout.Writers:
+		return emptyIf(t.tenantsOf(key.Major).writers > 0)
+	case layout.Holders:
+		return t.holdings.link(key.Major, key.Minor)
 	case layout.Locks:
 		numbers := slices.Grow([]byte(nil), 8*len(t.locks[key.Major]))
 		for _, held := range t.locks[key.Major] {
@@ -160,17 +164,29 @@ func (s *stripe) setPlain(key layout.Key, value []byte) {
 	}
 }
 
-// DerivedFrom returns the derived record that a record with this value counts towards, if there is one.
-func DerivedFrom(table layout.Table, value []byte) (derived layout.Key, exists bool) {
-	switch table {
+// MostDerived is the most keys that AppendDerived appends.
+const MostDerived = 3
+
+// AppendDerived appends the derived records that making or deleting a record with this value may change.
+//
+// It leaves out the holders of an inode that has a place. Whoever reads an orphan's misses nothing by that, since it stays one until its last handle has gone.
+func (t *Tables) AppendDerived(derived []layout.Key, key layout.Key, value []byte) []layout.Key {
+	switch key.Table {
 	case layout.Handles:
 		inode, access := layout.ParseHandleHead(value)
-		return layout.Depositors.Of(inode), access&layout.Depositing != 0
+		if access&meta.Write != 0 {
+			derived = append(derived, layout.Writers.Of(inode))
+		}
+		if t.Get(layout.Orphans.Of(inode)) != nil {
+			derived = append(derived, layout.Holders.Pair(inode, key.Major), layout.Holders.Pair(inode, t.holdings.before(inode, key.Major)))
+		}
 	case layout.Leases:
 		lease := layout.ParseLease(value)
-		return layout.Locks.Of(lease.Inode), lease.Space != 0
+		if lease.Space != 0 {
+			derived = append(derived, layout.Locks.Of(lease.Inode))
+		}
 	}
-	return layout.Key{}, false
+	return derived
 }
 
 // Next returns the lowest ended session, ended feed or job above a cursor, or else the lowest of all, or else 0 (§13).

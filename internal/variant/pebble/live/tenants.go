@@ -10,7 +10,7 @@ import (
 
 // tenants are the handles and the ordinary leases on one inode. They are in the table while there is any.
 type tenants struct {
-	handles, depositors, leases int32
+	handles, writers, leases int32
 	// chains has the first lease of each mode, or 0. The others follow in no order.
 	chains [meta.Exclusive]uint64
 }
@@ -47,17 +47,18 @@ func (t *Tables) setTenants(inode uint64, on tenants) {
 	}
 }
 
-func (t *Tables) countHandle(value []byte, rise int32) {
+func (t *Tables) countHandle(session uint64, value []byte, rise int32) {
 	if value == nil {
 		return
 	}
 	inode, access := layout.ParseHandleHead(value)
 	on := t.tenantsOf(inode)
 	on.handles += rise
-	if access&layout.Depositing != 0 {
-		on.depositors += rise
+	if access&meta.Write != 0 {
+		on.writers += rise
 	}
 	t.setTenants(inode, on)
+	t.holdings.add(inode, session, rise)
 }
 
 func (t *Tables) setLease(number uint64, value []byte) {
@@ -166,6 +167,17 @@ func (t *Tables) isAlive(l layout.Lease) bool {
 
 // LocksOn returns how many locks an inode has.
 func (t *Tables) LocksOn(inode uint64) int { return len(t.locks[inode]) }
+
+// LocksOfName returns how many of an inode's locks belong to the sessions of a name.
+func (t *Tables) LocksOfName(inode uint64, text string) (count int) {
+	owner := t.nameOrBlank(text)
+	for _, held := range t.locks[inode] {
+		if t.sessionOrBlank(held.Session).owner == owner {
+			count++
+		}
+	}
+	return count
+}
 
 // HasRival reports whether any lock conflicts with one that is wanted.
 func (t *Tables) HasRival(wanted layout.Lease) bool {

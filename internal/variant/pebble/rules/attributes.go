@@ -27,6 +27,7 @@ func (r *request) setAttr() {
 	r.refuse(meta.IsDirectory, r.gives(resizing) && subject.IsDirectory())
 	r.refuse(meta.Invalid, r.gives(resizing) && subject.Type != meta.TypeFile)
 	r.refuse(meta.AccessDenied, r.gives(resizing) && !writable)
+	r.refuse(meta.Invalid, r.hasRules5() && r.beliesDigest(&subject.Node))
 	r.refuse(meta.NotPermitted, r.gives(meta.SetUID) && !r.isSuperuser() && !(owner && r.UID == subject.UID))
 	r.refuse(meta.NotPermitted, r.gives(meta.SetGID) && !(owner && (r.GID == subject.GID || r.maySetgid(r.GID))))
 	r.refuse(meta.NotPermitted, r.gives(meta.SetMode) && !owner)
@@ -38,10 +39,18 @@ func (r *request) setAttr() {
 	}
 	before := subject.Charge()
 	r.setSize(&subject.Node)
+	if r.gives(meta.SetContent) || r.gives(meta.SetSize) && r.hasRules5() {
+		r.seal(subject, subject.handle&meta.Write != 0)
+	}
 	r.setAccess(&subject.Node)
 	r.setTimes(&subject.Node)
 	r.recharge(subject, before)
 	r.saveAndReply(subject)
+}
+
+// beliesDigest reports whether the request would give a file another size, and leave it the digest of the old one.
+func (r *request) beliesDigest(node *layout.Node) bool {
+	return r.Set&resizing == meta.SetSize && len(node.Digest) != 0 && r.Size != 0 && r.Size != node.Size
 }
 
 func (r *request) setContent(node *layout.Node) {
@@ -57,7 +66,6 @@ func (r *request) setSize(node *layout.Node) {
 	switch {
 	case r.gives(meta.SetContent):
 		r.setContent(node)
-		r.seal(node)
 	case r.gives(meta.SetSize) && r.Size == 0:
 		node.Size = 0
 		node.Digest = nil
@@ -113,6 +121,11 @@ func (r *request) findXattr(node *layout.Node) (small, large []byte) {
 	return nil, r.Get(layout.Xattrs.Named(node.Inode, r.Name))
 }
 
+// hidesXattr reports whether reads keep an xattr from the caller.
+func (r *request) hidesXattr(name string) bool {
+	return r.hasRules5() && !r.isSuperuser() && meta.IsTrustedXattr(name)
+}
+
 func (r *request) getXattr() {
 	subject := r.subject()
 	if subject == nil {
@@ -120,7 +133,7 @@ func (r *request) getXattr() {
 	}
 	value, large := r.findXattr(&subject.Node)
 	r.refuse(meta.AccessDenied, !r.may(toRead, subject.Access))
-	r.refuse(meta.NoAttribute, value == nil && large == nil)
+	r.refuse(meta.NoAttribute, value == nil && large == nil || r.hidesXattr(r.Name))
 	r.refuse(meta.NeedsHeavy, !r.heavy && layout.ParseUint(large) > meta.LightValue)
 	if r.refused() {
 		return
@@ -143,11 +156,15 @@ func (r *request) listXattr() {
 	for large := r.scanSome(layout.Xattrs.Of(subject.Inode), subject.LargeXattrs); large.Valid(); large.Next() {
 		names = append(names, large.Key.Name)
 	}
+	names = slices.DeleteFunc(names, r.hidesXattr)
 	slices.Sort(names)
 	for _, name := range names {
 		r.reply = r.reply.Byte(nameTag).String(name)
 	}
 }
+
+// storeXattr is the xattr of the root that an operator may change whatever locks it has (§19.5).
+const storeXattr = "system.ledgerline.store"
 
 // changeXattr is SetXattr and RemoveXattr.
 func (r *request) changeXattr() {
@@ -158,7 +175,12 @@ func (r *request) changeXattr() {
 	sets := r.Op == meta.OpSetXattr
 	small, large := r.findXattr(&subject.Node)
 	exists := small != nil || large != nil
-	r.refuse(meta.Retained, r.isProtectedFromChange(subject))
+	isExempt := r.hasRules5() && subject.Inode == meta.Root && r.Name == storeXattr && r.isOperator()
+	r.refuse(meta.Retained, !isExempt && r.isProtectedFromChange(subject))
+	if r.hasRules5() {
+		r.refuse(meta.NotPermitted, subject.Type == meta.TypeSymlink && !r.owns(subject.Access))
+		r.refuse(meta.NotPermitted, meta.IsPrivilegedXattr(r.Name) && !r.isSuperuser())
+	}
 	r.refuse(meta.NotPermitted, subject.IsDirectory() && subject.Mode&sticky != 0 && !r.owns(subject.Access))
 	r.refuse(meta.AccessDenied, !r.may(toWrite, subject.Access))
 	r.refuse(meta.Exists, exists && sets && r.has(meta.NoReplace))

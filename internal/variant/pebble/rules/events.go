@@ -9,31 +9,87 @@ import (
 )
 
 // announce announces that an entry was made, removed or moved.
-func (r *request) announce(kind meta.EventKind, about uint64, at place) {
+func (r *request) announce(kind meta.EventKind, about *inode, at place) {
 	if r.Settings().HasWatchers() {
 		r.broadcast(r.eventBody(kind, about), at, 0)
 	}
 }
 
-// announceChange announces that an inode changed, and leaves its other links to a job.
+// announceChange announces that an inode changed, at its other links too unless it leaves those to a job.
 func (r *request) announceChange(i *inode) {
 	if i.IsOrphan() || !r.Settings().HasWatchers() {
 		return
 	}
-	body := r.eventBody(meta.EventChanged, i.Inode)
+	body := r.eventBody(meta.EventChanged, i)
 	if i.IsDirectory() {
 		r.broadcast(body, i.place, i.Inode)
 		return
 	}
 	r.broadcast(body, i.place, 0)
-	if i.Links > 1 {
-		key := layout.Jobs.Of(i.Inode)
-		position := layout.ParseJob(r.Get(key)).Position
-		r.Put(key, layout.Job{Again: position != layout.Place{}, Position: position, Origin: i.plain(), Body: body}.Encode())
+	switch {
+	case i.Links <= 1:
+	case r.hasRules5():
+		r.announceElsewhere(i, body)
+	default:
+		r.putJob(i, body)
 	}
 }
 
-func (r *request) eventBody(kind meta.EventKind, about uint64) []byte {
+func (r *request) putJob(file *inode, body []byte) {
+	key := layout.Jobs.Of(file.Inode)
+	position := layout.ParseJob(r.Get(key)).Position
+	r.Put(key, layout.Job{Again: position != layout.Place{}, Position: position, Origin: file.plain(), Body: body}.Encode())
+}
+
+// announceElsewhere is "A change at a file's other links" (§20).
+func (r *request) announceElsewhere(file *inode, body []byte) {
+	spread := meta.LightSteps
+	if r.heavy {
+		spread = meta.MaxSpread
+	}
+	others, fit := r.otherPlaces(file, spread)
+	switch {
+	case fit:
+		r.repeating = true
+		for _, at := range others {
+			r.broadcast(body, at, 0)
+		}
+	case r.heavy:
+		r.putJob(file, body)
+	default:
+		r.overworked = true
+	}
+}
+
+// otherPlaces returns a shared file's other places, unless one is too deep or their depths total more than spread.
+func (r *request) otherPlaces(file *inode, spread int) (others []place, fit bool) {
+	// Every depth is at least 1.
+	if file.Links-1 > uint64(spread) {
+		return nil, false
+	}
+	own := layout.Backlink(file.Inode, file.plain())
+	var w way
+	for backlink := r.scanSome(layout.Backlinks.Of(file.Inode), file.Links); backlink.Valid(); backlink.Next() {
+		if backlink.Key == own {
+			continue
+		}
+		if w.directory() != backlink.Key.Minor {
+			w = r.wayInto(backlink.Key.Minor, min(spread, meta.MaxSteps))
+		}
+		spread -= len(w)
+		if w == nil || spread < 0 {
+			return nil, false
+		}
+		others = append(others, place{w, backlink.Key.Name})
+	}
+	return others, true
+}
+
+func (r *request) eventBody(kind meta.EventKind, about *inode) []byte {
+	flags := r.Flags & (meta.Override | meta.Default)
+	if r.hasRules5() && about.IsShared() && r.Get(layout.Jobs.Of(about.Inode)) != nil {
+		flags |= meta.Missed
+	}
 	operation := r.Op
 	var detail uint64
 	var term int64
@@ -51,8 +107,8 @@ func (r *request) eventBody(kind meta.EventKind, about uint64) []byte {
 		detail = uint64(r.RetainMode)
 		term = int64(r.Period)
 	}
-	body := layout.NewWriter(64).Byte(byte(kind)).Int(r.Now).String(r.Caller.Name).Uint(uint64(r.Caller.UID)).Uint(about)
-	return body.Byte(byte(operation)).Uint(uint64(r.Flags & (meta.Override | meta.Default))).Uint(detail).Int(term).String(text)
+	body := layout.NewWriter(64).Byte(byte(kind)).Int(r.Now).String(r.Caller.Name).Uint(uint64(r.Caller.UID)).Uint(about.Inode)
+	return body.Byte(byte(operation)).Uint(uint64(flags)).Uint(detail).Int(term).String(text)
 }
 
 // broadcast offers an event to the feeds on the way to its place, and then to those of changed, if that is a directory and not 0.
@@ -69,7 +125,7 @@ func (r *request) broadcast(body []byte, at place, changed uint64) {
 				r.endFeed(key)
 			default:
 				served[class]++
-				r.post(key, &watcher.User, body, at, beneath)
+				r.post(key, watcher, body, at, beneath)
 			}
 			isWatched = true
 		}
@@ -100,10 +156,13 @@ func (r *request) eventPath(at place, beneath way, length int) []byte {
 
 // post puts an event in a served feed, if that sees it. Beneath leads from the feed's directory
 // to that of the place, and is empty for a change of the feed's own.
-func (r *request) post(watch layout.Key, watcher *meta.User, body []byte, at place, beneath way) {
+func (r *request) post(watch layout.Key, watcher *live.Watcher, body []byte, at place, beneath way) {
+	if r.isStale(watcher.Feed) || r.repeating && r.HasPosted(watch) {
+		return
+	}
 	pathBytes := len(at.name)
 	for i := range beneath {
-		if !permits(beneath[i].Access, watcher, toRead|toSearch) {
+		if !permits(beneath[i].Access, &watcher.User, toRead|toSearch) {
 			return
 		}
 		if i > 0 {

@@ -1,6 +1,8 @@
 package rules
 
 import (
+	"slices"
+
 	"ledgerline/internal/variant/pebble/layout"
 	"ledgerline/internal/variant/pebble/live"
 	"ledgerline/meta"
@@ -27,13 +29,23 @@ func (r *request) isWatched(directory uint64) bool {
 }
 
 // ownFeed returns the caller's feed on an inode, whose number is 0 if there is none.
-func (r *request) ownFeed(i *inode) layout.Feed {
+func (r *request) ownFeed(i *inode) (feed layout.Feed, isForeign bool) {
 	watch := layout.ParseWatch(r.Get(layout.Watches.Pair(i.Inode, r.class())))
-	if watch.Caller().UID != r.Caller.UID {
-		return layout.Feed{}
+	watcher := watch.Caller().User
+	if watcher.UID != r.Caller.UID {
+		return layout.Feed{}, false
 	}
-	return watch.Feed
+	sameGroups := hasGroupsOf(&watcher, &r.Caller.User) && hasGroupsOf(&r.Caller.User, &watcher)
+	return watch.Feed, r.hasRules5() && r.class() == ownerClass && !sameGroups
 }
+
+// hasGroupsOf reports whether a user is in every group of another.
+func hasGroupsOf(user, other *meta.User) bool {
+	return inGroup(user, other.GID) && !slices.ContainsFunc(other.Groups, func(gid uint32) bool { return !inGroup(user, gid) })
+}
+
+// isStale reports whether a feed is older than the last import or recovery (§20).
+func (r *request) isStale(feed uint64) bool { return r.hasRules5() && feed < r.Settings().Leap }
 
 // endFeed ends the feed of a watch record, if there is one.
 func (r *request) endFeed(key layout.Key) {
@@ -58,7 +70,10 @@ func (r *request) watch() {
 	if subject == nil {
 		return
 	}
-	feed := r.ownFeed(subject)
+	feed, isForeign := r.ownFeed(subject)
+	if isForeign || r.isStale(feed.Number) {
+		feed = layout.Feed{}
+	}
 	r.refuse(meta.NotDirectory, !subject.IsDirectory())
 	r.refuse(meta.NotFound, subject.IsOrphan())
 	r.refuse(meta.NotPermitted, !r.owns(subject.Access))
@@ -109,11 +124,11 @@ func (r *request) changes() {
 	if subject == nil {
 		return
 	}
-	feed := r.ownFeed(subject)
+	feed, isForeign := r.ownFeed(subject)
 	r.refuse(meta.NotPermitted, !r.owns(subject.Access))
 	r.refuse(meta.Invalid, feed.Number == 0)
 	r.refuse(meta.AccessDenied, !r.may(toRead|toSearch, subject.Access))
-	r.refuse(meta.CursorExpired, r.Cursor < feed.First)
+	r.refuse(meta.CursorExpired, r.Cursor < feed.First || isForeign || r.isStale(feed.Number) && r.Cursor >= feed.Next)
 	r.refuse(meta.Invalid, r.Cursor > feed.Next)
 	if r.refused() {
 		return

@@ -132,18 +132,32 @@ func (r *request) nodeAt(b bearings) []byte {
 
 // climb makes the search's way the way into a directory, or refuses one that is too deep. Directory 0 has the empty way.
 func (s *search) climb(into uint64) {
+	reached := !s.refused() && s.tryClimb(into)
+	s.refuse(s.tooMuchWork(), !reached)
+}
+
+// wayInto returns the way into a directory, or nil if it is longer than a limit. It needs no permission, and refuses nothing.
+func (r *request) wayInto(directory uint64, limit int) way {
+	s := search{request: r, limit: limit}
+	reached := s.tryClimb(directory)
+	if !reached {
+		return nil
+	}
+	return s.way
+}
+
+func (s *search) tryClimb(into uint64) (reached bool) {
 	if into == 0 {
-		return
+		return true
 	}
 	trail := s.Trail(into, "")
 	if trail != nil && !s.isTooFar(trail.Len()) {
 		s.take(trail)
-		return
+		return true
 	}
 	for directory := into; directory != 0; {
-		s.refuse(s.tooMuchWork(), s.isTooFar(len(s.way)+1))
-		if s.refused() {
-			return
+		if s.isTooFar(len(s.way) + 1) {
+			return false
 		}
 		var at layout.Place
 		if directory != meta.Root {
@@ -155,6 +169,7 @@ func (s *search) climb(into uint64) {
 	slices.Reverse(s.way)
 	s.steps = len(s.way)
 	s.leaveTrail(into, "", 0)
+	return true
 }
 
 func (s *search) take(trail *txn.Trail) {
@@ -241,6 +256,7 @@ func (r *request) start(at uint64, hint layout.Place, path string) search {
 	}
 	if b.isOrphan {
 		s.standOn(b)
+		r.refuseUnheld(at)
 		r.refuse(meta.NotDirectory, hasComponent(path) && !s.leaf.IsDirectory())
 		r.refuse(meta.AccessDenied, !r.Caller.Admin && !r.owns(s.leaf.Access))
 		return s
@@ -263,6 +279,23 @@ func (r *request) start(at uint64, hint layout.Place, path string) search {
 	return s
 }
 
+// refuseUnheld has the rows of the start that are about an orphan's holders (§20).
+func (r *request) refuseUnheld(orphan uint64) {
+	if !r.hasRules5() {
+		return
+	}
+	next := func(holder uint64) uint64 { return layout.ParseUint(r.Get(layout.Holders.Pair(orphan, holder))) }
+	allEnded := true
+	holders := 0
+	// A light request has to count them, and a heavy one only to find one that has not ended.
+	for holder := next(0); holder != 0 && !r.refused() && (allEnded || !r.heavy); holder = next(holder) {
+		holders++
+		r.refuse(meta.NeedsHeavy, !r.heavy && holders > meta.LightHolders)
+		allEnded = allEnded && r.hasEnded(holder)
+	}
+	r.refuse(meta.NotFound, allEnded)
+}
+
 // resume starts the search in a directory, if a trail leads there and nothing would be refused.
 func (s *search) resume(directory uint64) (resumed bool) {
 	trail := s.Trail(directory, "")
@@ -279,11 +312,12 @@ func (s *search) resume(directory uint64) (resumed bool) {
 	return false
 }
 
-// approach has the first four refusals of a step.
+// approach has the refusals of a step that come before its entry is looked for.
 func (s *search) approach(component string) {
 	s.steps++
 	s.refuse(s.tooMuchWork(), s.isTooFar(s.steps))
 	if s.leaf == nil {
+		s.refuse(meta.Loop, s.symlinks > 0 && len(s.way) == 1 && s.has(meta.Direct) && s.hasRules5())
 		s.refuse(meta.AccessDenied, !s.may(toSearch, s.way.last().Access))
 	} else {
 		s.refuse(meta.NotDirectory, !s.leaf.IsDirectory())

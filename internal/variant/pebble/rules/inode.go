@@ -36,6 +36,14 @@ func (a *ancestor) hadNoFiles() bool {
 	return node.Size == node.Subdirectories
 }
 
+// part returns the directory's node if it has a part, and otherwise the zero node. A trail may not have kept such a one.
+func (a *ancestor) part(wanted layout.Parts) layout.Node {
+	if a.Parts&wanted == 0 {
+		return layout.Node{}
+	}
+	return layout.ParseNode(a.Node)
+}
+
 // way is directories from the root down (§4).
 type way []ancestor
 
@@ -77,6 +85,8 @@ type inode struct {
 	place
 	// handle is the access of the handle by which it was found, if any.
 	handle meta.Access
+	// gainsWriter says that the request opens it for writing.
+	gainsWriter bool
 }
 
 // newInode returns an inode that lasts as long as the request.
@@ -90,6 +100,7 @@ func (r *request) newInode(node []byte, at place) (i *inode) {
 	i.Parse(node)
 	i.place = at
 	i.handle = 0
+	i.gainsWriter = false
 	return i
 }
 
@@ -242,7 +253,7 @@ func (r *request) isOpenMoreThan(handles int, number uint64) bool {
 // destroyXattrs finishes the destruction of an inode whose node has been deleted.
 func (r *request) destroyXattrs(node *layout.Node) {
 	r.charge.Lost += node.Charge()
-	r.overworked = !r.heavy && node.LargeXattrs > meta.LightXattrs
+	r.overworked = r.overworked || !r.heavy && node.LargeXattrs > meta.LightXattrs
 	if r.overworked {
 		return
 	}

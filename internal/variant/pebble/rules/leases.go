@@ -17,8 +17,10 @@ func (r *request) lease(number uint64) layout.Lease {
 func (r *request) holdsLease() bool { return r.Session != 0 && r.lease(r.Lease).Session == r.Session }
 
 // isDead is also true of a lease that does not exist.
-func (r *request) isDead(lease layout.Lease) bool {
-	return layout.ParseSession(r.Get(layout.Sessions.Of(lease.Session))).IsEnded()
+func (r *request) isDead(lease layout.Lease) bool { return r.hasEnded(lease.Session) }
+
+func (r *request) hasEnded(session uint64) bool {
+	return layout.ParseSession(r.Get(layout.Sessions.Of(session))).IsEnded()
 }
 
 func (r *request) refuseUngrantable(i *inode) {
@@ -50,6 +52,7 @@ func (r *request) acquire() {
 	} else {
 		lease = r.wantedLock(subject)
 		r.refuseLock(lease, subject.handle)
+		r.refuseReadersLock(subject)
 	}
 	if !r.refused() {
 		r.grant(lease)
@@ -72,6 +75,18 @@ func (r *request) refuseLock(wanted layout.Lease, access meta.Access) {
 	r.refuse(meta.Conflict, r.Unusually(func(t *live.Tables) bool { return t.HasRival(wanted) }))
 	r.refuse(meta.NoSpace, r.Unusually(func(t *live.Tables) bool { return t.LocksOn(wanted.Inode) >= meta.MaxLocks }))
 	r.refuse(meta.NoSpace, r.isOutOf(live.Leases))
+}
+
+// refuseReadersLock keeps some of an inode's locks for its owner and its writers (§20).
+func (r *request) refuseReadersLock(i *inode) {
+	if !r.hasRules5() || i.handle&meta.Write != 0 || r.owns(i.Access) {
+		return
+	}
+	number := i.Inode
+	claimant := live.ClaimantOf(&r.Caller)
+	r.refuse(meta.NoSpace, r.Unusually(func(t *live.Tables) bool {
+		return t.LocksOn(number) >= meta.ReaderLocks || !claimant.Admin && t.LocksOfName(number, claimant.Name) >= meta.NameLocks
+	}))
 }
 
 // firstRival returns, to a read, the lowest lock that conflicts with one, or 0.

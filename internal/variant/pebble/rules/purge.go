@@ -208,13 +208,11 @@ func (p *purge) advance(key layout.Key, job layout.Job) (steps int) {
 	if job.Position == job.Origin {
 		return 0
 	}
-	s := p.newSearch("")
-	s.climb(job.Position.Directory)
-	if p.refused() {
-		p.code = meta.OK
+	w := p.wayInto(job.Position.Directory, meta.MaxSteps)
+	if w == nil {
 		return meta.MaxSteps
 	}
 	p.draw()
-	p.broadcast(job.Body, place{s.way, job.Position.Name}, 0)
-	return len(s.way)
+	p.broadcast(job.Body, place{w, job.Position.Name}, 0)
+	return len(w)
 }

@@ -80,7 +80,9 @@ func (r *request) replyEntry(entry *inode) {
 	r.appendAttributes(entry)
 	if r.has(meta.WithXattrs) && r.may(toRead, entry.Access) {
 		for name, value := range entry.SmallXattrs.Pairs() {
-			r.reply = r.reply.Byte(xattrTag).Bytes(name).Bytes(value)
+			if !r.hidesXattr(string(name)) {
+				r.reply = r.reply.Byte(xattrTag).Bytes(name).Bytes(value)
+			}
 		}
 	}
 }

@@ -72,13 +72,14 @@ func (r *request) appendExtras(out layout.Writer, i *inode) layout.Writer {
 	extrasAt := len(out)
 	out = out.Byte(0)
 	var extras byte
-	if len(i.Digest) != 0 {
+	digest, locator := r.shownContents(i)
+	if len(digest) != 0 {
 		extras |= extraDigest
-		out = out.Raw(i.Digest)
+		out = out.Raw(digest)
 	}
-	if len(i.Locator) != 0 {
+	if len(locator) != 0 {
 		extras |= extraLocator
-		out = out.Bytes(i.Locator)
+		out = out.Bytes(locator)
 	}
 	if i.Type == meta.TypeSymlink {
 		extras |= extraText
@@ -111,6 +112,19 @@ func (r *request) appendExtras(out layout.Writer, i *inode) layout.Writer {
 	}
 	out[extrasAt] = extras
 	return out
+}
+
+// shownContents returns an inode's digest and locator as the caller may see them (§19.5).
+func (r *request) shownContents(i *inode) (digest, locator []byte) {
+	switch {
+	case !r.hasRules5() || r.Caller.Admin || r.owns(i.Access) || i.handle&meta.Read != 0:
+		return i.Digest, i.Locator
+	case r.may(toRead, i.Access) || r.may(toSearch, i.Access):
+		return i.Digest, i.Locator
+	case len(i.Digest) != 0:
+		return meta.HiddenDigest[:], nil
+	}
+	return nil, nil
 }
 
 func (r *request) replyValue(value []byte) { r.reply = r.reply.Byte(valueTag).Bytes(value) }

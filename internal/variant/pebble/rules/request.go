@@ -15,14 +15,18 @@ import (
 	"ledgerline/meta"
 )
 
-// Clock is the two times of a round.
+// Clock is the two times of a round, and the rules that it follows.
 type Clock struct {
 	Now       int64
 	LeaseTime uint64
+	Rules     meta.Rules
 }
 
-// ClockOf returns a round's times.
-func ClockOf(round *variant.Round) Clock { return Clock{round.WallTime, round.LeaseTime} }
+// ClockOf returns a round's clock.
+func ClockOf(round *variant.Round) Clock { return Clock{round.WallTime, round.LeaseTime, round.Rules} }
+
+// hasRules5 reports whether §19 and §20 apply. What only they can put in a node is heeded without asking.
+func (c Clock) hasRules5() bool { return c.Rules >= meta.Rules5 }
 
 // Outcome is the result of one run of a call, beside the effects in its transaction.
 type Outcome struct {
@@ -51,8 +55,12 @@ type request struct {
 	numbered   bool
 	charge     txn.Charge
 	eventBytes int
-	// overworked says that a light write would destroy too much.
+	// raised counts the directories whose anchors it has raised.
+	raised int
+	// overworked says that a light write would destroy, raise or climb too much.
 	overworked bool
+	// repeating says that its one event is being announced at further places.
+	repeating bool
 
 	spare *spare
 }

@@ -50,7 +50,12 @@ func (r *request) isOld(member *inode) bool {
 }
 
 func (r *request) isSettled(file *inode) bool {
-	return file.State == layout.Fixed || file.State == layout.Plain && r.isOld(file) && r.Get(layout.Depositors.Of(file.Inode)) == nil
+	return file.State == layout.Fixed || file.State == layout.Plain && r.isOld(file) && !r.hasWriter(file)
+}
+
+// hasWriter counts a handle that the request makes, and also one that it closes.
+func (r *request) hasWriter(file *inode) bool {
+	return file.gainsWriter || r.Get(layout.Writers.Of(file.Inode)) != nil
 }
 
 func (r *request) isFrozen(file *inode) bool {
@@ -67,6 +72,9 @@ func retentionFrom(start int64, terms layout.Vault) layout.Retention {
 }
 
 func (r *request) effectiveRetention(i *inode) layout.Retention {
+	if i.IsDraft && r.hasWriter(i) {
+		return layout.Retention{}
+	}
 	if !i.isUnfixedDeposit() || !r.isSettled(i) {
 		return i.Retention
 	}
@@ -76,7 +84,10 @@ func (r *request) effectiveRetention(i *inode) layout.Retention {
 
 // dueRetention returns the retention that an inode would have in its node once it was fixed.
 func (r *request) dueRetention(i *inode) layout.Retention {
-	if !i.isUnfixedDeposit() || r.isSettled(i) {
+	if !i.isUnfixedDeposit() {
+		return i.Retention
+	}
+	if r.isSettled(i) {
 		return r.effectiveRetention(i)
 	}
 	_, terms := i.way.vault()
@@ -84,9 +95,14 @@ func (r *request) dueRetention(i *inode) layout.Retention {
 }
 
 func (r *request) isInForce(retention layout.Retention) bool {
-	overridden := retention.Mode == meta.Governance && r.isOperator() && r.has(meta.Override)
+	overridden := retention.Mode == meta.Governance && r.overrides()
 	return retention.Mode != 0 && retention.Until > r.Now && !overridden
 }
+
+func (r *request) overrides() bool { return r.isOperator() && r.has(meta.Override) }
+
+// isLockedInNode is isLocked for an inode outside vaults, but also true of an open draft that will be locked once it is closed.
+func (r *request) isLockedInNode(i *inode) bool { return i.Holds.Count > 0 || r.isInForce(i.Retention) }
 
 func (r *request) isLocked(i *inode) bool {
 	return i.Holds.Count > 0 || r.isInForce(r.effectiveRetention(i))
@@ -108,7 +124,7 @@ func (r *request) isProtectedFromMoving(i *inode) bool {
 	case i.IsMember:
 		return r.isFrozen(i)
 	}
-	return r.isLocked(i) || i.Pins > 0
+	return r.isLockedInNode(i) || i.Pins > 0 || r.isAnchored(&i.Node)
 }
 
 func (r *request) isProtectedFromRemoval(i *inode) bool {
@@ -120,7 +136,7 @@ func (r *request) isProtectedFromRemoval(i *inode) bool {
 	case i.IsMember:
 		return r.isLocked(i) || r.isFrozen(i) && i.way.hasHold()
 	}
-	return r.isLocked(i)
+	return r.isLockedInNode(i)
 }
 
 // fix fixes an inode if it is a member.
@@ -136,19 +152,6 @@ func (r *request) fix(i *inode) {
 	}
 }
 
-func (r *request) seal(node *layout.Node) {
-	if len(node.Digest) == 0 || node.DefaultMode == 0 {
-		return
-	}
-	if node.Retention.Until <= r.Now {
-		node.Retention.Mode = 0
-	}
-	node.Retention.Mode = max(node.Retention.Mode, node.DefaultMode)
-	node.Retention.Until = max(node.Retention.Until, plusSeconds(r.Now, node.DefaultPeriod))
-	node.DefaultMode = 0
-	node.DefaultPeriod = 0
-}
-
 func (r *request) retain() {
 	subject := r.guardedSubject()
 	if subject == nil {
@@ -162,6 +165,7 @@ func (r *request) retain() {
 	r.refuse(meta.Invalid, subject.IsVault || subject.IsMember && subject.IsDirectory())
 	if r.has(meta.Default) {
 		r.refuse(meta.NotPermitted, !r.isOperator() && r.Period > longest)
+		r.refuse(meta.NotPermitted, r.hasRules5() && !r.isOperator() && defaultRetention{r.RetainMode, r.Period}.isWeakerThan(defaultOf(&subject.Node)))
 	} else {
 		r.refuse(meta.Retained, r.isInForce(old) && (r.RetainMode < old.Mode || r.Until < old.Until))
 		r.refuse(meta.NotPermitted, !r.isOperator() && r.Until > plusSeconds(r.Now, longest+terms.PeriodSeconds))
@@ -175,6 +179,10 @@ func (r *request) retain() {
 	} else {
 		r.fix(subject)
 		subject.Retention = layout.Retention{Mode: r.RetainMode, Until: r.Until}
+		if subject.IsDraft {
+			endDefault(&subject.Node)
+		}
+		r.anchor(subject, subject.way)
 	}
 	r.saveAndReply(subject)
 }
@@ -203,6 +211,11 @@ func (r *request) changeHolds() {
 		names = slices.Delete(names, at, at+1)
 	}
 	subject.Holds = layout.ListOfNames(names)
+	if adds {
+		r.pinPath(subject)
+	} else if len(names) == 0 {
+		r.unpinPath(subject)
+	}
 	r.saveAndReply(subject)
 }
 

@@ -72,6 +72,7 @@ func (r *request) open() {
 	if r.refused() {
 		return
 	}
+	subject.gainsWriter = writes
 	r.replyAttr(subject)
 	r.grantHandle(subject)
 }

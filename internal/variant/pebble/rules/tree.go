@@ -24,11 +24,14 @@ func (r *request) makeInode() {
 	if r.refused() {
 		return
 	}
-	made := &inode{Node: r.newNode(at), place: at}
+	made := &inode{Node: r.newNode(at), place: at, gainsWriter: opens && r.Access&meta.Write != 0}
+	if r.Op == meta.OpCreate {
+		r.seal(made, made.gainsWriter)
+	}
 	r.charge.Account = r.accountAt(at.way)
 	r.charge.Gained = made.Charge()
 	r.attach(&made.Node, at)
-	r.announce(meta.EventCreated, made.Inode, at)
+	r.announce(meta.EventCreated, made, at)
 	r.replyAttr(made)
 	if opens {
 		r.grantHandle(made)
@@ -79,7 +82,6 @@ func (r *request) newNode(at place) layout.Node {
 		node.Size = uint64(len(r.Value))
 	}
 	r.inherit(&node, at.way)
-	r.seal(&node)
 	return node
 }
 
@@ -133,8 +135,15 @@ func (r *request) link() {
 	r.refuse(meta.TooManyLinks, file.Nlink() >= meta.MaxLinks)
 	r.refuse(meta.Retained, r.isProtectedFromChange(file))
 	r.refuse(meta.NotPermitted, !r.owns(file.Access))
+	entered := r.defaultEntered(file, to)
+	r.refuse(meta.CrossVolume, file.Type == meta.TypeFile && entered.mode != 0 && defaultOf(&file.Node).isWeakerThan(entered))
 	if r.refused() {
 		return
+	}
+	if r.hasRules5() && file.DefaultMode != 0 && (!file.IsDraft || entered.mode != 0) {
+		r.startDefault(&file.Node, true)
+		r.anchor(file, file.way)
+		r.anchor(file, to.way)
 	}
 	if file.Prefix != 0 {
 		r.Drop(backlinkKey(&file.Node, file.plain()))
@@ -148,7 +157,7 @@ func (r *request) link() {
 	file.Links = file.Nlink() + 1
 	r.save(file)
 	r.attach(&file.Node, to)
-	r.announce(meta.EventCreated, file.Inode, to)
+	r.announce(meta.EventCreated, file, to)
 	r.replyAttr(file)
 }
 
@@ -158,6 +167,11 @@ func (r *request) refuseTaking(i *inode) {
 	r.refuse(meta.AccessDenied, !r.may(toWrite, directory))
 	r.refuse(meta.NotPermitted, directory.Mode&sticky != 0 && !r.owns(directory) && !r.owns(i.Access))
 	r.refuse(meta.NotPermitted, !r.isOperator() && r.isVolume(i))
+	r.refuse(meta.NotPermitted, r.hasRules5() && !r.isOperator() && i.isForward())
+}
+
+func (i *inode) isForward() bool {
+	return i.Type == meta.TypeSymlink && len(i.way) == 1 && meta.IsForwardTarget(string(i.Target))
 }
 
 // refuseMismatch has the refusals of removing an inode as if it were a directory, or as if it were not.
@@ -182,7 +196,7 @@ func (r *request) remove() {
 		return
 	}
 	r.charge.Account = r.accountAt(doomed.way)
-	r.announce(meta.EventRemoved, doomed.Inode, doomed.place)
+	r.announce(meta.EventRemoved, doomed, doomed.place)
 	r.removeEntry(doomed)
 }
 
@@ -215,12 +229,12 @@ func (r *request) rename() {
 		return
 	}
 	if target != nil && !r.has(meta.Exchange) {
-		r.announce(meta.EventRemoved, target.Inode, to)
+		r.announce(meta.EventRemoved, target, to)
 		r.removeEntry(target)
 	}
 	for _, m := range moves {
-		r.announce(meta.EventMovedFrom, m.Inode, m.place)
-		r.announce(meta.EventMovedTo, m.Inode, m.to)
+		r.announce(meta.EventMovedFrom, m.inode, m.place)
+		r.announce(meta.EventMovedTo, m.inode, m.to)
 		r.detach(m.inode)
 	}
 	for _, m := range moves {
@@ -268,4 +282,5 @@ func (r *request) refuseRename(moves []move, target *inode) {
 	}
 	r.refuse(meta.AccessDenied, crossing(func(m move) bool { return m.IsDirectory() && !r.may(toWrite, m.Access) }))
 	r.refuse(meta.CrossVolume, sourceVault != 0 && crossing(func(m move) bool { return m.IsDirectory() }))
+	r.refuse(meta.CrossVolume, crossing(func(m move) bool { return r.defaultEntered(m.inode, m.to).mode != 0 }))
 }

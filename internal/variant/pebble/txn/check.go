@@ -101,7 +101,7 @@ func (r *Round) Holds(tx *Tx) bool {
 			return false
 		}
 	}
-	return tx.assumed.hold(h.live) && !tx.charge.exceedsLimit(h.live)
+	return tx.assumed.hold(h.live) && !r.exceedsLimit(tx.charge)
 }
 
 // HoldsAt reports whether a guess of a read saw what it would have seen in a snapshot, be that earlier or later than its own.

@@ -6,6 +6,7 @@ import (
 	"ledgerline/internal/core/record"
 	"ledgerline/internal/variant/pebble/layout"
 	"ledgerline/internal/variant/pebble/live"
+	"ledgerline/meta"
 )
 
 // Round is the serial stage at work on one round. It holds the lock of the live tables, and no other reader sees its changes until End.
@@ -13,6 +14,7 @@ type Round struct {
 	round
 	history  *History
 	pin      Pin
+	rules    meta.Rules
 	wallTime int64
 	// sorted is how many of its changes a scan can already find.
 	sorted int
@@ -23,10 +25,10 @@ type Round struct {
 }
 
 // Begin opens the next round. Its transactions read the store under the given pin, which is the one that their guesses had.
-func (h *History) Begin(number uint64, wallTime int64, writes int, pin Pin) *Round {
+func (h *History) Begin(number uint64, rules meta.Rules, wallTime int64, writes int, pin Pin) *Round {
 	const usualChangesInWrite = 4
 	h.live.Lock()
-	r := &Round{history: h, pin: pin, wallTime: wallTime}
+	r := &Round{history: h, pin: pin, rules: rules, wallTime: wallTime}
 	r.Snapshot = Snapshot{Tick: h.Latest().Tick + 1, Round: number}
 	r.changes = make([]*change, 0, usualChangesInWrite*writes)
 	return r
@@ -97,16 +99,16 @@ func (r *Round) apply(c *change) {
 	if either == nil {
 		either = present
 	}
-	derived, affected := live.DerivedFrom(c.key.Table, either)
-	var before []byte
-	if affected {
-		before = tables.Get(derived)
+	derived := tables.AppendDerived(make([]layout.Key, 0, live.MostDerived), c.key, either)
+	var before [live.MostDerived][]byte
+	for i, key := range derived {
+		before[i] = tables.Get(key)
 	}
 	r.note(c)
 	tables.Set(c.key, c.value)
-	// Derived records are read under the tables' lock, so nobody sees this one early.
-	if affected {
-		r.note(r.history.newChange(derived, before, tables.Get(derived)))
+	// Derived records are read under the tables' lock, so nobody sees these early.
+	for i, key := range derived {
+		r.note(r.history.newChange(key, before[i], tables.Get(key)))
 	}
 }
 

@@ -52,24 +52,26 @@ func (tx *Tx) Charge(charge Charge) (allowed bool) {
 		return true
 	}
 	tx.charge = charge
-	return tx.guessing || !charge.exceedsLimit(tx.pin.history.live)
+	return tx.guessing || !tx.serial.exceedsLimit(charge)
 }
 
-func (c Charge) exceedsLimit(tables *live.Tables) bool {
+func (r *Round) exceedsLimit(c Charge) bool {
 	if c.Account == 0 {
 		return false
 	}
-	account := layout.ParseAccount(tables.Get(layout.Accounts.Of(c.Account)))
-	return c.Files > 0 && exceeds(account.Files, uint64(c.Files), account.FileLimit) ||
-		c.Gained > c.Lost && exceeds(account.Bytes, c.Gained-c.Lost, account.ByteLimit)
+	account := layout.ParseAccount(r.history.live.Get(layout.Accounts.Of(c.Account)))
+	return c.Files > 0 && r.exceeds(account.Files, uint64(c.Files), account.FileLimit) ||
+		c.Gained > c.Lost && r.exceeds(account.Bytes, c.Gained-c.Lost, account.ByteLimit)
 }
 
-// exceeds reports whether figure + rise, without wrapping, is above a limit other than 0.
-func exceeds(figure int64, rise, limit uint64) bool {
+// exceeds reports whether figure + rise, without wrapping, is above a limit other than 0. Under rules 5 a lost figure is above them all.
+func (r *Round) exceeds(figure int64, rise, limit uint64) bool {
 	sum, carry := bits.Add64(uint64(figure), rise, 0)
 	switch {
 	case limit == 0:
 		return false
+	case r.rules >= meta.Rules5 && layout.IsLost(figure):
+		return true
 	case figure < 0:
 		return carry != 0 && sum > limit
 	}
@@ -83,8 +85,13 @@ func (r *Round) applyCharge(charge Charge) {
 		return
 	}
 	account := layout.ParseAccount(value)
-	account.Files += charge.Files
-	account.Bytes += int64(charge.Gained - charge.Lost)
+	if r.rules >= meta.Rules5 {
+		account.Files = layout.Moved(account.Files, uint64(max(charge.Files, 0)), uint64(max(-charge.Files, 0)))
+		account.Bytes = layout.Moved(account.Bytes, charge.Gained, charge.Lost)
+	} else {
+		account.Files += charge.Files
+		account.Bytes += int64(charge.Gained - charge.Lost)
+	}
 	r.put(key, nil, account.Encode())
 }
 
@@ -103,6 +110,11 @@ func (tx *Tx) Post(watch layout.Key, parts ...[]byte) (length int) {
 	}
 	tx.posts = append(tx.posts, post{watch, start, len(tx.events)})
 	return len(tx.events) - start
+}
+
+// HasPosted reports whether the transaction has an event for a feed.
+func (tx *Tx) HasPosted(watch layout.Key) bool {
+	return slices.ContainsFunc(tx.posts, func(p post) bool { return p.watch == watch })
 }
 
 var feedCapacity = [live.Classes]uint64{meta.SuperuserEvents, meta.OwnerEvents}
