@@ -127,6 +127,15 @@ Drawn workloads rename directories, and use the new path without waiting for the
 A machine takes over the standby's sessions, handles, leases and timer heap, and keeps undo records for its views. So `Start` takes under a millisecond with every table
 at its limit. Building the heap at `Start` took 290 ms there.
 
+## Rules 5
+
+A moment carries its rules, so a view answers by those of its round. The store's files are unchanged.
+
+- **Sealing waits for its turn.** It raises directories that belong to other lanes, so no write to a file with a default, or in a directory with one, runs ahead.
+- **An inode's holders are a linked list of rows** in the ledger, which a view can walk as of its round. Counts alone would make the end of a session visit all its handles.
+  That costs a further row for each session that has an inode open, under rules 4 too. Its cost in time was not measured.
+- A plan fetches the ways that a write may anchor or pin, and a shared file's other places if anybody watches. It goes by the rules of the latest round, so Apply may fetch a little at the switch.
+
 ## What went wrong
 
 The suite passed at the first run, and the gate then made a listing panic. A fence between two directories can be shorter than a key's number,

@@ -8,9 +8,12 @@ type bill struct {
 	account                uint64
 	files                  int64
 	addedBytes, freedBytes uint64
-	// isLaborious says that an inode with many large xattrs is destroyed.
+	// isLaborious says that an inode with many large xattrs is destroyed, or that a file's links lie far apart.
 	isLaborious bool
 	events      []event
+	// raised has the way into each directory that is to be anchored for the retention anchored.
+	raised   []way
+	anchored retention
 }
 
 func (b *bill) destroy(n *node) {
@@ -38,11 +41,12 @@ func (t *task) accountOfInode(i *inode) uint64 {
 }
 
 // approve meets the last refusals of every write. If there is none it announces the events,
-// since they are about the feeds and directories as they were before the write.
+// since they are about the feeds and directories as they were before the write. It also raises
+// the anchors, so the node of a raised directory must be read again before it is saved.
 func (t *task) approve(account uint64) meta.Code {
 	b := &t.bill
 	b.account = account
-	if t.isLight() && b.isLaborious {
+	if t.isLight() && (b.isLaborious || len(b.raised) > meta.LightAnchors) {
 		return meta.NeedsHeavy
 	}
 	post := t.address(b.events, t.eventBody)
@@ -50,20 +54,23 @@ func (t *task) approve(account uint64) meta.Code {
 		return meta.NeedsHeavy
 	}
 	a := t.account(account)
-	if b.files > 0 && exceeds(a.files, uint64(b.files), a.fileLimit) {
+	if b.files > 0 && t.exceeds(a.files, uint64(b.files), a.fileLimit) {
 		return meta.NoSpace
 	}
-	if b.addedBytes > b.freedBytes && exceeds(a.bytes, b.addedBytes-b.freedBytes, a.byteLimit) {
+	if b.addedBytes > b.freedBytes && t.exceeds(a.bytes, b.addedBytes-b.freedBytes, a.byteLimit) {
 		return meta.NoSpace
 	}
 	t.deliver(post)
+	t.raiseAnchors()
 	return meta.OK
 }
 
-func exceeds(figure int64, rise, limit uint64) bool {
+func (t *task) exceeds(figure int64, rise, limit uint64) bool {
 	switch {
 	case limit == 0:
 		return false
+	case t.isSince5() && isUncounted(figure):
+		return true
 	case figure < 0:
 		return rise > limit+uint64(-figure)
 	}
@@ -77,22 +84,46 @@ func (t *task) approveChange(i *inode) meta.Code {
 	if anybodyWatches && !i.isOrphan() {
 		t.bill.events = append(t.bill.events, changeOf(i))
 	}
+	needsJob := anybodyWatches && i.links > 1
+	if needsJob && t.isSince5() {
+		echoes, inReach := t.echoesOf(i)
+		t.bill.events = append(t.bill.events, echoes...)
+		t.bill.isLaborious = t.bill.isLaborious || !inReach
+		needsJob = !inReach
+	}
 	code := t.approve(t.accountOfInode(i))
-	if code == meta.OK && anybodyWatches && i.links > 1 {
+	if code == meta.OK && needsJob {
 		t.putJob(i)
 	}
 	return code
 }
 
-// pay brings an approved bill into its account. Sums commute, so this may come later than the write.
-func (l *Ledger) pay(b *bill) {
+// pay brings an approved bill into its account. This may come later than the write, but bills
+// must be paid in the order of their writes, since sums that stop at a bound do not commute.
+func (t *task) pay(b *bill) {
 	if b.files == 0 && b.addedBytes == b.freedBytes {
 		return
 	}
-	a := l.accounts.rows.get(b.account)
+	a := t.account(b.account)
 	if a.exists {
-		a.files += b.files
-		a.bytes += int64(b.addedBytes - b.freedBytes)
-		l.setAccount(b.account, a)
+		a.files = t.moved(a.files, uint64(max(b.files, 0)), uint64(max(-b.files, 0)))
+		a.bytes = t.moved(a.bytes, b.addedBytes, b.freedBytes)
+		t.ledger.setAccount(b.account, a)
 	}
+}
+
+// isUncounted says that a figure is lost (§20).
+func isUncounted(figure int64) bool { return figure < 0 || figure == meta.Uncounted }
+
+// moved returns a figure of an account after it has risen by one amount and fallen by another, both at once.
+func (t *task) moved(figure int64, rise, fall uint64) int64 {
+	switch {
+	case !t.isSince5():
+		return figure + int64(rise-fall)
+	case isUncounted(figure):
+		return figure
+	case rise >= fall:
+		return figure + int64(min(rise-fall, uint64(meta.Uncounted-figure)))
+	}
+	return figure - int64(min(fall-rise, uint64(figure)))
 }

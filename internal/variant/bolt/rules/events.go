@@ -12,10 +12,38 @@ type event struct {
 	name  string
 	// isOfDirectory says that it is a change of a directory, which concerns that one's own feeds too.
 	isOfDirectory bool
+	// isEcho says that it repeats the event before at another link, for the feeds that have not seen that.
+	isEcho bool
 }
 
 func changeOf(i *inode) event {
 	return event{kind: meta.EventChanged, inode: i.number, way: i.way, name: i.name, isOfDirectory: i.isDirectory()}
+}
+
+// echoesOf returns a shared file's change at each of its other places (§20). It returns none,
+// and false, if the file is wide or its spread is too much for a light write.
+func (t *task) echoesOf(file *inode) (echoes []event, inReach bool) {
+	steps := meta.MaxSpread
+	if t.isLight() {
+		steps = meta.LightSteps
+	}
+	// Each other place is at least one step away.
+	if file.links-1 > uint64(steps) {
+		return nil, false
+	}
+	for c := t.scan(t.key(backlinkTable, file.number, ""), int(file.links)); !c.isDone(); c.advance() {
+		directory, name := c.place()
+		if directory == file.directory && name == file.name {
+			continue
+		}
+		w := t.wayInto(directory, min(steps, meta.MaxSteps))
+		if w == nil {
+			return nil, false
+		}
+		steps -= len(w)
+		echoes = append(echoes, event{kind: meta.EventChanged, inode: file.number, way: w, name: name, isEcho: true})
+	}
+	return echoes, true
 }
 
 // appendPath appends the event's path in the feed of the directory at some depth.
@@ -56,8 +84,12 @@ func (t *task) eventBody(e encoder, ev *event) encoder {
 			term = t.Until
 		}
 	}
+	flags := t.Flags & (meta.Override | meta.Default)
+	if t.isSince5() && t.ledger.jobs.Has(ev.inode) {
+		flags |= meta.Missed
+	}
 	e = e.byte(byte(ev.kind)).int(t.now).string(t.Caller.Name).id(t.Caller.UID).uint(ev.inode)
-	return e.byte(byte(op)).uint(uint64(t.Flags & (meta.Override | meta.Default))).uint(detail).int(term).string(text)
+	return e.byte(byte(op)).uint(uint64(flags)).uint(detail).int(term).string(text)
 }
 
 // A post is what announcing some events will do.
@@ -89,6 +121,11 @@ func (t *task) address(events []event, appendBody func(encoder, *event) encoder)
 	if t.ledger.watches.rows.count == 0 {
 		return p
 	}
+	// told has the feeds that have seen the change, if there are echoes.
+	var told map[uint64]bool
+	if len(events) > 1 && events[1].isEcho {
+		told = map[uint64]bool{}
+	}
 	for i := range events {
 		ev := &events[i]
 		home := meta.Root
@@ -108,10 +145,13 @@ func (t *task) address(events []event, appendBody func(encoder, *event) encoder)
 				concerned[class]++
 				if concerned[class] > meta.MaxFeeds {
 					p.letters = append(p.letters, letter{directory, class, nil})
-				} else if ev.way[depth:].allows(&w.user, mayRead|maySearch) {
+				} else if !t.isStale(w) && !told[w.feed] && ev.way[depth:].allows(&w.user, mayRead|maySearch) {
 					record := t.claim(ev.appendPath(appendBody(t.room(), ev).uint(home), depth))
 					p.letters = append(p.letters, letter{directory, class, record})
 					p.bytes += len(record)
+					if told != nil {
+						told[w.feed] = true
+					}
 				}
 			}
 		}

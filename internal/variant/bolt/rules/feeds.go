@@ -21,6 +21,19 @@ func (t *task) callersFeed(directory uint64) (w watch, exists bool) {
 	return w, w.watcher != nil && w.user.UID == t.Caller.UID
 }
 
+// isStale says that rounds which were lost may have given out a feed's next sequences (§20).
+func (t *task) isStale(w watch) bool { return t.isSince5() && w.feed < t.globals.leap }
+
+// isForeign says that the caller's feed was begun with other groups than the caller has now.
+func (t *task) isForeign(w watch) bool {
+	caller := &t.Caller.User
+	return t.isSince5() && t.callersClass() == ownerClass && !(hasGroupsOf(caller, &w.user) && hasGroupsOf(&w.user, caller))
+}
+
+func hasGroupsOf(user, other *meta.User) bool {
+	return isInGroup(user, other.GID) && !slices.ContainsFunc(other.Groups, func(gid uint32) bool { return !isInGroup(user, gid) })
+}
+
 type startWatch struct{ aloneOnSubject }
 
 func (op startWatch) run(t *task) meta.Code {
@@ -38,7 +51,7 @@ func (op startWatch) run(t *task) meta.Code {
 		return meta.AccessDenied
 	}
 	w, exists := t.callersFeed(i.number)
-	if !exists {
+	if !exists || t.isStale(w) || t.isForeign(w) {
 		if t.isOutOf(watchQuota) || op.feedsAbove(t, i) >= meta.MaxFeeds {
 			return meta.NoSpace
 		}
@@ -99,7 +112,7 @@ func (changes) open(t *task) (watch, cursor, meta.Code) {
 		code = meta.Invalid
 	case !t.may(&i.ownership, mayRead|maySearch):
 		code = meta.AccessDenied
-	case t.Cursor < w.first:
+	case t.Cursor < w.first || t.isForeign(w) || t.isStale(w) && t.Cursor >= w.next:
 		code = meta.CursorExpired
 	case t.Cursor > w.next:
 		code = meta.Invalid

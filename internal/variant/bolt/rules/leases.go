@@ -98,7 +98,7 @@ func (op acquire) run(t *task) meta.Code {
 	return code
 }
 
-func (acquire) lock(t *task, i *inode) meta.Code {
+func (op acquire) lock(t *task, i *inode) meta.Code {
 	enough := meta.Read | meta.Write
 	if t.Space == meta.Fcntl && t.LeaseMode == meta.Shared {
 		enough = meta.Read
@@ -113,9 +113,30 @@ func (acquire) lock(t *task, i *inode) meta.Code {
 		return meta.Conflict
 	case len(t.locksOn(i.number)) >= meta.MaxLocks || t.isOutOf(leaseQuota):
 		return meta.NoSpace
+	case t.isSince5() && !t.cameByHandle(meta.Write) && !t.owns(&i.ownership) && op.isClosedToReader(t, i):
+		return meta.NoSpace
 	}
 	t.grant(wanted)
 	return meta.OK
+}
+
+// isClosedToReader reports whether the room for locks that an inode has left is kept for others (§20).
+func (acquire) isClosedToReader(t *task, i *inode) bool {
+	locks := t.locksOn(i.number)
+	if len(locks) >= meta.ReaderLocks {
+		return true
+	}
+	if t.Caller.Admin || len(locks) < meta.NameLocks {
+		return false
+	}
+	callers := t.session(t.Session).client
+	own := 0
+	for _, number := range locks {
+		if t.session(t.lease(number).session).client == callers {
+			own++
+		}
+	}
+	return own >= meta.NameLocks
 }
 
 type renew struct{ ofLedger }

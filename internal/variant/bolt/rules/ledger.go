@@ -32,6 +32,7 @@ type Ledger struct {
 	locks    table[uint64, []uint64]
 	orphans  table[uint64, bool]
 	claims   claims
+	holders  table[holderKey, holder]
 
 	timers  *timers
 	clients map[string]*client
@@ -53,6 +54,8 @@ type globals struct {
 	sessionCursor, retryCursor uint64
 	retryTime                  uint64
 	feedCursor, jobCursor      uint64
+	// leap is 0 unless the state comes from an import or a recovery under rules 5.
+	leap uint64
 }
 
 // A session has a record exactly if it has a client. It has holdings if it has a record or any is held.
@@ -101,8 +104,12 @@ type handle struct {
 	name      string
 }
 
-// openings counts an inode's handles, and those of them that have write access.
-type openings struct{ handles, writers int32 }
+// openings counts an inode's handles, those of them that have write access, and the sessions that have any.
+type openings struct {
+	handles, writers, holders int32
+	// firstHolder is the session at the head of the inode's list of holders.
+	firstHolder uint64
+}
 
 type lease struct {
 	inode, session, deadline uint64
@@ -168,6 +175,7 @@ func NewLedger() *Ledger {
 	l.orphans.rows.hash = byNumber
 	l.claims.rows.hash = byNumber
 	l.handles.rows.hash = func(key handleKey) uint64 { return byNumber(byNumber(key.session) ^ key.number) }
+	l.holders.rows.hash = func(key holderKey) uint64 { return byNumber(byNumber(key.inode) ^ key.session) }
 	l.shares.rows.hash = func(name string) uint64 { return siphash.Hash(secret[0], secret[1], []byte(name)) }
 	l.timers = newTimers(l)
 	return l
@@ -265,6 +273,7 @@ func (l *Ledger) countHandle(key handleKey, h handle, sign int32) {
 	if h.access&meta.Write != 0 {
 		counts.writers += sign
 	}
+	l.countHolder(holderKey{h.inode, key.session}, &counts, sign)
 	l.openings.set(h.inode, counts, counts.handles > 0)
 	held := l.hold(key.session, handleQuota, int64(sign))
 	l.backlog.Lock()
@@ -404,6 +413,7 @@ type history struct {
 	openings *undo[uint64, openings]
 	locks    *undo[uint64, []uint64]
 	orphans  *undo[uint64, bool]
+	holders  *undo[holderKey, holder]
 }
 
 func (l *Ledger) endRound() history {
@@ -418,5 +428,6 @@ func (l *Ledger) endRound() history {
 		openings: l.openings.endRound(),
 		locks:    l.locks.endRound(),
 		orphans:  l.orphans.endRound(),
+		holders:  l.holders.endRound(),
 	}
 }

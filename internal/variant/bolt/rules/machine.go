@@ -65,7 +65,8 @@ func NewMachine(tree *store.Tree, ledger *Ledger, config Config, leaseTime uint6
 	m.forecast.secret = [2]uint64{g.word(), g.word()}
 	m.forecast.planning = map[chan struct{}]uint64{}
 	m.desk.secret = [2]uint64{g.word(), g.word()}
-	m.desk.open(&m.overlay, &view{moment: moment{globals: ledger.globals, leaseTime: leaseTime, history: ledger.endRound()}})
+	// Only plans see this moment, and the newest rules make them fetch the most.
+	m.desk.open(&m.overlay, &view{moment: moment{rules: meta.NewestRules, globals: ledger.globals, leaseTime: leaseTime, history: ledger.endRound()}})
 	m.schedule = schedule{clerk: m.newTask(applying), minAhead: config.MinAhead}
 	for range config.Lanes {
 		m.schedule.lanes = append(m.schedule.lanes, &lane{task: m.newTask(applying)})
@@ -128,7 +129,8 @@ func (m *Machine) Apply(round *variant.Round, given variant.Plan, now time.Durat
 		}
 	}
 	// While the round runs, the ledger is read as it stands and any number may be an inode's.
-	during := &moment{tick: tick(round.Number + 1), globals: globals{base: math.MaxUint64}, now: round.WallTime, leaseTime: round.LeaseTime}
+	during := &moment{tick: tick(round.Number + 1), rules: round.Rules, now: round.WallTime, leaseTime: round.LeaseTime}
+	during.globals = globals{base: math.MaxUint64, leap: m.ledger.globals.leap}
 	m.schedule.eachTask(func(t *task) { t.moment = during })
 	m.seed = round.Seed
 	m.timers.setClock(round.LeaseTime, now)

@@ -73,16 +73,27 @@ func (t *task) bear(b birth) meta.Code {
 	if code != meta.OK {
 		return code
 	}
+	if len(t.bill.raised) > 0 {
+		b.parent = t.directoryAt(b.way)
+	}
 	t.attach(b.child, b.way, b.name)
 	t.recount(b.parent, tallyOf(b.child))
-	t.replyAttr(b.child)
+	if t.Op == meta.OpCreate && t.has(meta.AndOpen) {
+		t.open(b.child)
+		t.replyVault(b.way)
+	} else {
+		t.replyAttr(b.child)
+	}
 	return meta.OK
 }
 
 type create struct{}
 
 func (create) declare(f footprint) {
-	f.onPlace(f.At, f.Path)
+	p := f.onPlace(f.At, f.Path)
+	if p.way != nil && p.directory().hasDefaultMode && f.isSince5() {
+		f.onWay(p.way)
+	}
 	if f.has(meta.AndOpen) {
 		f.slowTo(inTurn)
 	}
@@ -98,16 +109,11 @@ func (create) run(t *task) meta.Code {
 		return meta.NoSpace
 	}
 	b.child.setContent(&t.Request)
-	t.seal(b.child)
+	t.seal(b.child, b.way, opens && t.Access&meta.Write != 0)
 	if int(t.Prefix) < len(b.name) {
 		b.child.prefix = uint64(t.Prefix)
 	}
-	code = t.bear(b)
-	if code == meta.OK && opens {
-		t.open(b.child)
-		t.replyVault(b.way)
-	}
-	return code
+	return t.bear(b)
 }
 
 type mkdir struct{}
@@ -165,12 +171,16 @@ func (symlink) run(t *task) meta.Code {
 type link struct{}
 
 func (link) declare(f footprint) {
-	f.onSubject()
-	f.onPlace(f.ToAt, f.ToPath)
+	i := f.onSubject()
+	p := f.onPlace(f.ToAt, f.ToPath)
+	if i != nil && i.defaultMode != 0 && f.isSince5() {
+		f.onWay(i.way)
+		f.onWay(p.way)
+	}
 	f.slowTo(byItself)
 }
 
-func (link) run(t *task) meta.Code {
+func (op link) run(t *task) meta.Code {
 	i, code := t.guardedSubject()
 	if code != meta.OK {
 		return code
@@ -194,6 +204,12 @@ func (link) run(t *task) meta.Code {
 	case !t.owns(&i.ownership):
 		return meta.NotPermitted
 	}
+	if t.isSince5() {
+		code = op.applyDefault(t, i, p)
+		if code != meta.OK {
+			return code
+		}
+	}
 	t.bill.files = 1
 	t.bill.announce(meta.EventCreated, i.number, p.way, p.name)
 	code = t.approve(t.accountOf(p.way))
@@ -210,5 +226,18 @@ func (link) run(t *task) meta.Code {
 	t.replyAttr(i)
 	t.attach(i, p.way, p.name)
 	t.recount(t.directoryAt(p.way), tallyOf(i))
+	return meta.OK
+}
+
+// applyDefault keeps a file from escaping a default by way of a further place (§19.3).
+func (link) applyDefault(t *task, i *inode, to place) meta.Code {
+	enters := i.entersDefault(to)
+	if enters && i.isRegular() && isWeakerDefault(i.defaultMode, i.defaultPeriod, &t.directoryAt(to.way).node) {
+		return meta.CrossVolume
+	}
+	if i.defaultMode != 0 && (enters || !i.isDraft) {
+		t.startDefault(i, true)
+		t.billAnchors(i, i.retention, i.way, to.way)
+	}
 	return meta.OK
 }

@@ -10,6 +10,10 @@ import (
 
 func (t *task) isVolume(i *inode) bool { return len(i.way) == 1 && t.account(i.number).exists }
 
+func (t *task) isForward(i *inode) bool {
+	return t.isSince5() && i.kind == meta.TypeSymlink && i.directory == meta.Root && meta.IsForwardTarget(string(i.target))
+}
+
 // mayTake returns why the caller may not take the entry by which an inode came.
 func (t *task) mayTake(i *inode) meta.Code {
 	directory := &i.way.last().ownership
@@ -18,7 +22,7 @@ func (t *task) mayTake(i *inode) meta.Code {
 		return meta.AccessDenied
 	case directory.mode&sticky != 0 && !t.owns(directory) && !t.owns(&i.ownership):
 		return meta.NotPermitted
-	case t.isVolume(i) && !t.isOperator():
+	case (t.isVolume(i) || t.isForward(i)) && !t.isOperator():
 		return meta.NotPermitted
 	}
 	return meta.OK
@@ -82,7 +86,7 @@ func (rmdir) declare(f footprint) {
 	i := f.onPlace(f.At, f.Path).entry
 	f.onLargeXattrs(i)
 	if i != nil && i.isVault {
-		f.onWay(i)
+		f.onWay(i.way)
 	}
 }
 
@@ -200,6 +204,8 @@ func (m move) checkCrossing() meta.Code {
 	case m.anyMover(func(i *inode) bool { return i.isDirectory() && !m.may(&i.ownership, mayWrite) }):
 		return meta.AccessDenied
 	case m.anyMover(func(i *inode) bool { return i.isDirectory() && i.isMember }):
+		return meta.CrossVolume
+	case m.isSince5() && (m.source.entry.entersDefault(m.target) || m.swapped != nil && m.swapped.entersDefault(m.source)):
 		return meta.CrossVolume
 	}
 	return meta.OK

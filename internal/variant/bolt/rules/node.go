@@ -23,6 +23,7 @@ const (
 	partPins
 	partVault
 	partAccount
+	partAnchor
 )
 
 const (
@@ -55,6 +56,16 @@ type node struct {
 	defaultPeriod uint64
 	isVault       bool
 	vault         vaultTerms
+	anchor
+}
+
+// An anchor is the part that rules 5 add (§19).
+type anchor struct {
+	// A directory cannot move before these seconds, for the sake of a retention of that mode beneath it.
+	governanceSecond, complianceSecond uint64
+	// pinnedDirectory is the one in which the inode's holds count as a pin.
+	pinnedDirectory uint64
+	isDraft         bool
 }
 
 type ownership struct{ mode, uid, gid uint32 }
@@ -247,6 +258,8 @@ func (n *node) decodePart(part uint64, d *decoder) {
 		n.vault.settleMillis = d.uint()
 	case partAccount:
 		n.account = d.uint()
+	case partAnchor:
+		n.anchor = anchor{d.uint(), d.uint(), d.uint(), d.byte() != 0}
 	default:
 		panic(inconsistent("inode %d has the unknown part %#x", n.number, part))
 	}
@@ -275,7 +288,8 @@ func (n *node) parts() uint64 {
 		bit(partHolds, n.holds.count > 0) |
 		bit(partPins, n.pins != 0) |
 		bit(partVault, n.isVault) |
-		bit(partAccount, n.isOrphan())
+		bit(partAccount, n.isOrphan()) |
+		bit(partAnchor, n.anchor != anchor{})
 }
 
 func (n *node) hasDefault() bool { return n.defaultMode != 0 || n.defaultPeriod != 0 }
@@ -332,6 +346,8 @@ func (e encoder) part(part uint64, n *node) encoder {
 		return e.uint(n.pins)
 	case partVault:
 		return e.vaultTerms(n.vault)
+	case partAnchor:
+		return e.uint(n.governanceSecond).uint(n.complianceSecond).uint(n.pinnedDirectory).byte(byte(bit(1, n.isDraft)))
 	}
 	return e.uint(n.account)
 }

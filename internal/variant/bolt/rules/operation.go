@@ -101,6 +101,11 @@ func (f footprint) touch(w way, i *inode) {
 		f.slowTo(byItself)
 		return
 	}
+	// Sealing raises directories that belong to other lanes. That commutes with all that runs ahead in them.
+	// Any write to a file with a default waits, since a rename could otherwise bring it before one that seals.
+	if f.isSince5() && (w.last().hasDefaultMode || i != nil && i.defaultMode != 0) {
+		f.slowTo(inTurn)
+	}
 	// A plan only guesses the pace, which is not worth the ledger's locks.
 	if f.stage == preparing {
 		f.stock.directory = w.last().number
@@ -128,8 +133,12 @@ func (f footprint) onSubject() *inode {
 // onChange is onSubject for a write that announces a change.
 func (f footprint) onChange() *inode {
 	i := f.onSubject()
-	if i != nil && i.links > 1 {
-		f.get(f.key(jobTable, i.number, ""))
+	if i == nil || i.links <= 1 {
+		return i
+	}
+	f.get(f.key(jobTable, i.number, ""))
+	if f.stage == preparing && f.isSince5() && !f.ledger.watches.isEmpty() {
+		f.echoesOf(i)
 	}
 	return i
 }
@@ -158,10 +167,18 @@ func (f footprint) onLargeXattrs(i *inode) {
 	}
 }
 
-// onWay declares the nodes of all the directories above an inode.
-func (f footprint) onWay(i *inode) {
-	for depth := range i.way {
-		f.directoryAt(i.way[:depth+1])
+// onWay declares the nodes of all the directories of a way.
+func (f footprint) onWay(w way) {
+	for depth := 0; depth < len(w) && f.stage == preparing; depth++ {
+		f.get(f.key(directoryTable, w[:depth+1].parentOfLast(), w[depth].name))
+	}
+}
+
+// onSetAttr is onChange for a write that may seal its subject.
+func (f footprint) onSetAttr() {
+	i := f.onChange()
+	if i != nil && i.defaultMode != 0 && f.isSince5() && f.sets(meta.SetContent|meta.SetSize) {
+		f.onWay(i.way)
 	}
 }
 

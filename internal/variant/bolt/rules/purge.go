@@ -71,7 +71,7 @@ func (t *task) purgeHandle(key handleKey) (cost int) {
 	t.close(c)
 	if c.doomed != nil {
 		cost += int(c.doomed.largeCount)
-		t.ledger.pay(&bill{account: c.doomed.account, freedBytes: c.doomed.charge()})
+		t.pay(&bill{account: c.doomed.account, freedBytes: c.doomed.charge()})
 	}
 	if c.deposit != nil {
 		t.drawNumber()

@@ -99,7 +99,7 @@ func (setQuota) run(t *task) meta.Code {
 
 type setUsage struct{ aloneOnSubject }
 
-func (setUsage) run(t *task) meta.Code {
+func (op setUsage) run(t *task) meta.Code {
 	i, code := t.operatorsSubject()
 	if code != meta.OK {
 		return code
@@ -110,14 +110,22 @@ func (setUsage) run(t *task) meta.Code {
 	}
 	if i.number != meta.Root {
 		rest := t.account(meta.Root)
-		rest.files -= int64(t.Files) - a.files
-		rest.bytes -= int64(t.Size) - a.bytes
+		rest.files = op.remainder(t, rest.files, a.files, int64(t.Files))
+		rest.bytes = op.remainder(t, rest.bytes, a.bytes, int64(t.Size))
 		t.ledger.setAccount(meta.Root, rest)
 	}
 	a.files = int64(t.Files)
 	a.bytes = int64(t.Size)
 	t.ledger.setAccount(i.number, a)
 	return meta.OK
+}
+
+// remainder returns a figure of the root's account once that of a volume has been counted anew.
+func (setUsage) remainder(t *task, figure, old, counted int64) int64 {
+	if t.isSince5() && (isUncounted(old) || isUncounted(counted)) {
+		return figure
+	}
+	return t.moved(figure, uint64(old), uint64(counted))
 }
 
 type setShares struct{ alone }

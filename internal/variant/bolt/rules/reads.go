@@ -130,7 +130,9 @@ func (op list) run(t *task) meta.Code {
 		page.sections++
 		if t.has(meta.WithXattrs) && t.may(&entry.ownership, mayRead) {
 			for name, value := range entry.small.pairs() {
-				t.reply = t.reply.byte(xattrSection).bytes(name).bytes(value)
+				if !t.hidesXattr(string(name)) {
+					t.reply = t.reply.byte(xattrSection).bytes(name).bytes(value)
+				}
 			}
 		}
 		c.advance()

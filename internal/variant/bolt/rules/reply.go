@@ -73,15 +73,30 @@ func (t *task) replyInode(i *inode, listedName []byte) {
 	t.reply = e
 }
 
+// shownContents returns an inode's digest and locator as the caller may see them (§19.5).
+func (t *task) shownContents(i *inode, isSubject bool) (digest, locator []byte) {
+	o := &i.ownership
+	switch {
+	case !t.isSince5() || t.Caller.Admin || t.owns(o) || t.may(o, mayRead) || t.may(o, maySearch):
+		return i.digest, i.locator
+	case isSubject && t.cameByHandle(meta.Read):
+		return i.digest, i.locator
+	case len(i.digest) > 0:
+		return meta.HiddenDigest[:], nil
+	}
+	return nil, nil
+}
+
 func (t *task) appendAttributes(e encoder, i *inode, listedName []byte) encoder {
 	parent := i.directory
 	if i.number == meta.Root {
 		parent = meta.Root
 	}
 	effective := t.effectiveRetention(i)
+	digest, locator := t.shownContents(i, listedName == nil)
 	xattrs := i.small.count + i.largeCount
-	extras := bit(extraDigest, len(i.digest) > 0) |
-		bit(extraLocator, len(i.locator) > 0) |
+	extras := bit(extraDigest, len(digest) > 0) |
+		bit(extraLocator, len(locator) > 0) |
 		bit(extraText, i.kind == meta.TypeSymlink || i.isDirectory() && i.directory != 0) |
 		bit(extraDevice, i.device != 0) |
 		bit(extraXattrs, xattrs != 0) |
@@ -90,9 +105,9 @@ func (t *task) appendAttributes(e encoder, i *inode, listedName []byte) encoder 
 		bit(extraWatched, i.isDirectory() && t.feedsOf(i.number) != feeds{})
 
 	e = e.byte(byte(i.kind)).id(i.mode).id(i.uid).id(i.gid).uint(i.nlink()).uint(i.size)
-	e = e.uint(parent).uint(i.version - i.number).times(&i.node).byte(byte(extras)).raw(i.digest)
+	e = e.uint(parent).uint(i.version - i.number).times(&i.node).byte(byte(extras)).raw(digest)
 	if extras&extraLocator != 0 {
-		e = e.bytes(i.locator)
+		e = e.bytes(locator)
 	}
 	switch {
 	case extras&extraText == 0:

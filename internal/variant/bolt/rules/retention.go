@@ -54,6 +54,9 @@ func (t *task) isSettled(file *inode) bool {
 }
 
 func (t *task) effectiveRetention(i *inode) retention {
+	if i.isDraft && t.opened(i.number).writers > 0 {
+		return retention{}
+	}
 	if !i.isLooseFile() || !t.isSettled(i) {
 		return i.retention
 	}
@@ -63,20 +66,28 @@ func (t *task) effectiveRetention(i *inode) retention {
 
 // dueRetention returns the retention that an inode has in its node once it is fixed, or now if it cannot be.
 func (t *task) dueRetention(i *inode) retention {
-	if i.isLooseFile() && !t.isSettled(i) {
+	switch {
+	case !i.isLooseFile():
+		return i.retention
+	case !t.isSettled(i):
 		return i.terms().from(t.now)
 	}
 	return t.effectiveRetention(i)
 }
 
+func (t *task) overridesGovernance() bool { return t.isOperator() && t.has(meta.Override) }
+
 func (t *task) isInForce(r retention) bool {
-	isOverridden := r.mode == meta.Governance && t.isOperator() && t.has(meta.Override)
+	isOverridden := r.mode == meta.Governance && t.overridesGovernance()
 	return r.mode != 0 && r.until > t.now && !isOverridden
 }
 
 func (t *task) isLocked(i *inode) bool {
 	return i.holds.count > 0 || t.isInForce(t.effectiveRetention(i))
 }
+
+// isLockedInPlace is isLocked outside vaults, except that an open draft is no freer than any other file.
+func (t *task) isLockedInPlace(i *inode) bool { return i.holds.count > 0 || t.isInForce(i.retention) }
 
 func (i *inode) isUnderHold() bool {
 	return slices.ContainsFunc(i.way, func(s stop) bool { return s.ward != nil && s.ward.isHeld })
@@ -109,7 +120,7 @@ func (t *task) isProtectedFromMoving(i *inode) bool {
 	case i.isMember:
 		return t.isFrozen(i)
 	}
-	return t.isLocked(i) || i.pins > 0
+	return t.isLockedInPlace(i) || i.pins > 0 || t.isAnchored(i)
 }
 
 func (t *task) isProtectedFromRemoval(i *inode) bool {
@@ -121,7 +132,7 @@ func (t *task) isProtectedFromRemoval(i *inode) bool {
 	case i.isMember:
 		return t.isLocked(i) || t.isFrozen(i) && i.isUnderHold()
 	}
-	return t.isLocked(i)
+	return t.isLockedInPlace(i)
 }
 
 // fix fixes an inode if it is a member. The caller saves it.
@@ -134,18 +145,43 @@ func (t *task) fix(i *inode) {
 	t.alterWay(i.way, i.way.vaultDepth()+1, func(directory *inode) { directory.state = fixed })
 }
 
-func (t *task) seal(file *inode) {
-	if file.digest == nil || file.defaultMode == 0 {
-		return
+// seal is given the file's way, which a new one does not have yet. Rules 4 have no drafts and no anchors.
+func (t *task) seal(file *inode, w way, asDraft bool) {
+	switch {
+	case file.defaultMode == 0:
+	case t.isSince5() && (file.digest != nil || file.size != 0):
+		t.startDefault(file, asDraft)
+		t.billAnchors(file, file.retention, w)
+	case file.digest != nil:
+		t.startDefault(file, false)
 	}
+}
+
+func (t *task) startDefault(file *inode, asDraft bool) {
 	if file.retention.until > t.now {
 		file.retention.mode = max(file.retention.mode, file.defaultMode)
 	} else {
 		file.retention.mode = file.defaultMode
 	}
 	file.retention.until = max(file.retention.until, t.now+seconds(file.defaultPeriod))
-	file.defaultMode = 0
-	file.defaultPeriod = 0
+	file.isDraft = asDraft
+	if !asDraft {
+		file.dropDefault()
+	}
+}
+
+func (n *node) dropDefault() {
+	n.defaultMode = 0
+	n.defaultPeriod = 0
+	n.isDraft = false
+}
+
+func (i *inode) entersDefault(to place) bool {
+	return to.directory().hasDefaultMode && to.directory().number != i.directory
+}
+
+func isWeakerDefault(mode meta.RetainMode, periodSeconds uint64, than *node) bool {
+	return mode < than.defaultMode || periodSeconds < than.defaultPeriod
 }
 
 // ofProtection is the declaration of the writes here, which may change the directories above their subject.
@@ -154,8 +190,14 @@ type ofProtection struct{}
 func (ofProtection) declare(f footprint) {
 	f.slowTo(byItself)
 	i := f.onChange()
-	if i != nil && (i.isMember || f.Op == meta.OpMakeVault) {
-		f.onWay(i)
+	if i == nil {
+		return
+	}
+	if i.isMember || f.Op == meta.OpMakeVault || f.isSince5() {
+		f.onWay(i.way)
+	}
+	if f.Op == meta.OpUnhold && i.pinnedDirectory != 0 {
+		f.onWay(f.wayInto(i.pinnedDirectory, meta.MaxSteps))
 	}
 }
 
@@ -199,8 +241,7 @@ func (makeVault) run(t *task) meta.Code {
 		i.isVault = true
 		i.vault = vaultTerms{mode: t.RetainMode, periodSeconds: t.Period, settleMillis: uint64(t.TTL)}
 		i.retention = retention{}
-		i.defaultMode = 0
-		i.defaultPeriod = 0
+		i.dropDefault()
 		t.alterWay(i.way, 0, func(directory *inode) { directory.pins++ })
 	})
 }
@@ -232,14 +273,22 @@ func (op retain) run(t *task) meta.Code {
 	case !t.isOperator() && t.Until > latest:
 		return meta.NotPermitted
 	}
+	wanted := retention{t.RetainMode, t.Until}
+	if t.isSince5() {
+		t.billAnchors(i, wanted, i.way)
+	}
 	return t.protect(i, func() {
 		t.fix(i)
-		i.retention = retention{t.RetainMode, t.Until}
+		i.retention = wanted
+		if i.isDraft {
+			i.dropDefault()
+		}
 	})
 }
 
 func (retain) setDefault(t *task, directory *inode) meta.Code {
-	if !t.isOperator() && t.Period > t.ledger.globals.longestTermSeconds {
+	weakens := t.isSince5() && isWeakerDefault(t.RetainMode, t.Period, &directory.node)
+	if !t.isOperator() && (weakens || t.Period > t.ledger.globals.longestTermSeconds) {
 		return meta.NotPermitted
 	}
 	return t.protect(directory, func() {
@@ -279,6 +328,9 @@ func (hold) run(t *task) meta.Code {
 		t.fix(i)
 		i.holds = i.holds.with(t.Name, encoder(nil).string(t.Name), 1)
 		i.holdNumber = t.number
+		if t.isSince5() {
+			t.pin(i)
+		}
 	})
 }
 
@@ -292,5 +344,10 @@ func (unhold) run(t *task) meta.Code {
 	case !isHeld:
 		return meta.NotFound
 	}
-	return t.protect(i, func() { i.holds = i.holds.with(t.Name, nil, 1) })
+	return t.protect(i, func() {
+		i.holds = i.holds.with(t.Name, nil, 1)
+		if i.holds.count == 0 {
+			t.unpin(i)
+		}
+	})
 }

@@ -17,6 +17,7 @@ type stop struct {
 	number uint64
 	name   string
 	ownership
+	hasDefaultMode bool
 	// ward is nil unless the directory is a vault or has a hold.
 	ward *ward
 }
@@ -30,7 +31,7 @@ type ward struct {
 }
 
 func stopOf(n *node, name string) stop {
-	s := stop{number: n.number, name: name, ownership: n.ownership}
+	s := stop{number: n.number, name: name, ownership: n.ownership, hasDefaultMode: n.defaultMode != 0}
 	if n.isVault || n.holds.count > 0 {
 		s.ward = &ward{isVault: n.isVault, vault: n.vault, isHeld: n.holds.count > 0, holdNumber: n.holdNumber}
 	}

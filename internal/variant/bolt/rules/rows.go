@@ -115,12 +115,20 @@ func (e encoder) account(a account) encoder {
 }
 
 func decodeGlobals(d decoder) globals {
-	return globals{d.uint(), d.uint(), d.uint(), d.uint(), d.uint(), d.uint(), d.uint()}
+	g := globals{d.uint(), d.uint(), d.uint(), d.uint(), d.uint(), d.uint(), d.uint(), 0}
+	if len(d.rest) > 0 {
+		g.leap = d.uint()
+	}
+	return g
 }
 
 func (e encoder) globals(g globals) encoder {
 	e = e.uint(g.base).uint(g.longestTermSeconds).uint(g.sessionCursor).uint(g.retryCursor)
-	return e.uint(g.retryTime).uint(g.feedCursor).uint(g.jobCursor)
+	e = e.uint(g.retryTime).uint(g.feedCursor).uint(g.jobCursor)
+	if g.leap == 0 {
+		return e
+	}
+	return e.uint(g.leap)
 }
 
 func decodeHandle(d decoder) handle {

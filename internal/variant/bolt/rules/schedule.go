@@ -223,7 +223,7 @@ func (s *schedule) takeTurn(position int) {
 		done.reply = t.reply
 		done.bill = t.bill
 	}
-	t.ledger.pay(&done.bill)
+	t.pay(&done.bill)
 	code := meta.Code(done.reply[0])
 	if isRetried(t.Call) && code != meta.NeedsHeavy && code != meta.PlaceNeeded {
 		kept := retry{slot: slotOf(t.Call), id: t.ID, leaseTime: t.leaseTime, reply: done.reply}

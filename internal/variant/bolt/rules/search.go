@@ -209,9 +209,16 @@ func (t *task) addWay(i *inode, limit int) bool {
 func (t *task) start(at uint64, components int) (*inode, meta.Code) {
 	t.wandered = true
 	i, how := t.byNumber(max(at, meta.Root), t.HintAt, t.HintName)
-	switch {
-	case how == noInode:
+	if how == noInode {
 		return nil, meta.NotFound
+	}
+	if i.isOrphan() && t.isSince5() {
+		code := t.checkHolders(i.number)
+		if code != meta.OK {
+			return nil, code
+		}
+	}
+	switch {
 	case components > 0 && !i.isDirectory():
 		return nil, meta.NotDirectory
 	case i.isOrphan() && !t.Caller.Admin && !t.owns(&i.ownership):
@@ -315,7 +322,7 @@ func (t *task) beginSearch(at uint64, path string) (search, meta.Code) {
 	return s, meta.OK
 }
 
-// takeComponent removes the next component, and meets the first four refusals of a step.
+// takeComponent removes the next component, and meets the refusals of a step that need no entry.
 func (s *search) takeComponent() (string, meta.Code) {
 	name, rest, _ := strings.Cut(s.rest, "/")
 	s.rest = strings.TrimLeft(rest, "/")
@@ -325,6 +332,8 @@ func (s *search) takeComponent() (string, meta.Code) {
 		return "", s.task.tooFar()
 	case s.isInFile:
 		return "", meta.NotDirectory
+	case s.symlinks > 0 && s.way.last().number == meta.Root && s.task.has(meta.Direct) && s.task.isSince5():
+		return "", meta.Loop
 	case !s.task.may(&s.way.last().ownership, maySearch):
 		return "", meta.AccessDenied
 	case len(name) > meta.MaxName:
@@ -449,6 +458,11 @@ func (t *task) checkSession(s session) meta.Code {
 
 // ownHandle returns the request's handle, which is zero if there is none.
 func (t *task) ownHandle() handle { return t.handle(handleKey{t.Session, t.Handle}) }
+
+// cameByHandle reports whether the subject was found by a handle that has some access.
+func (t *task) cameByHandle(access meta.Access) bool {
+	return t.Handle != 0 && t.ownHandle().access&access != 0
+}
 
 // inodeOf returns a handle's inode, without its way.
 func (t *task) inodeOf(h handle) *inode {

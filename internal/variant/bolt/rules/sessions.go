@@ -137,13 +137,13 @@ func (open) run(t *task) meta.Code {
 		code = t.mayGrant(i)
 	}
 	if code == meta.OK {
-		t.replyAttr(i)
 		t.open(i)
 	}
 	return code
 }
 
-// open gives the session a handle, and a lease if it asks for one, and appends them to the reply.
+// open gives the session a handle, and a lease if it asks for one, and appends
+// them to the reply after the inode's attributes. Those count the handle, which may open a draft.
 func (t *task) open(i *inode) {
 	key := handleKey{session: t.Session}
 	for k := uint32(0); key.number == 0 || t.handle(key).inode != 0; k++ {
@@ -159,6 +159,7 @@ func (t *task) open(i *inode) {
 		h.name = strings.Clone(i.name)
 	}
 	t.ledger.setHandle(key, h)
+	t.replyAttr(i)
 	t.reply = t.reply.byte(handleSection).be64(key.number)
 	if t.LeaseMode != 0 {
 		t.grant(lease{inode: i.number})
@@ -211,7 +212,9 @@ func (closeHandle) declare(f footprint) {
 		f.slowTo(byItself)
 	case f.isOrphan(h.inode):
 		f.onLargeXattrs(f.orphan(h.inode))
-	case f.has(meta.AndSet) || h.access&inVault != 0:
+	case f.has(meta.AndSet):
+		f.onSetAttr()
+	case h.access&inVault != 0:
 		f.onChange()
 	}
 }

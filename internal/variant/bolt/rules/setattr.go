@@ -4,7 +4,7 @@ import "ledgerline/meta"
 
 type setAttr struct{}
 
-func (setAttr) declare(f footprint) { f.onChange() }
+func (setAttr) declare(f footprint) { f.onSetAttr() }
 
 func (op setAttr) run(t *task) meta.Code {
 	i, code := t.guardedSubject()
@@ -48,7 +48,7 @@ func (op setAttr) change(t *task, i *inode, isDoomed bool) meta.Code {
 func (t *task) sets(fields meta.Set) bool { return t.Set&fields != 0 }
 
 func (setAttr) check(t *task, i *inode) meta.Code {
-	isWritable := t.may(&i.ownership, mayWrite) || t.Handle != 0 && t.ownHandle().access&meta.Write != 0
+	isWritable := t.may(&i.ownership, mayWrite) || t.cameByHandle(meta.Write)
 	owns := t.owns(&i.ownership)
 	resizes := t.sets(meta.SetContent | meta.SetSize)
 	switch {
@@ -60,6 +60,8 @@ func (setAttr) check(t *task, i *inode) meta.Code {
 		return meta.Invalid
 	case resizes && !isWritable:
 		return meta.AccessDenied
+	case t.isSince5() && resizes && !t.sets(meta.SetContent) && i.digest != nil && t.Size != 0 && t.Size != i.size:
+		return meta.Invalid
 	case t.sets(meta.SetUID) && !t.isSuperuser() && !(owns && t.UID == i.uid):
 		return meta.NotPermitted
 	case t.sets(meta.SetGID) && !t.isSuperuser() && !(owns && (t.GID == i.gid || isInGroup(&t.Caller.User, t.GID))):
@@ -79,13 +81,15 @@ func (setAttr) check(t *task, i *inode) meta.Code {
 func (op setAttr) assign(t *task, i *inode) {
 	if t.sets(meta.SetContent) {
 		i.setContent(&t.Request)
-		t.seal(i)
 	} else if t.sets(meta.SetSize) {
 		i.size = t.Size
 		if t.Size == 0 {
 			i.digest = nil
 			i.locator = nil
 		}
+	}
+	if t.sets(meta.SetContent) || t.sets(meta.SetSize) && t.isSince5() {
+		t.seal(i, i.way, t.cameByHandle(meta.Write))
 	}
 	if t.sets(meta.SetUID) {
 		i.uid = t.UID

@@ -52,6 +52,13 @@ func (t *table[K, V]) before(u *undo[K, V], key K) V {
 	return t.rows.get(key)
 }
 
+// isEmpty goes by the latest state, and may be called from any goroutine.
+func (t *table[K, V]) isEmpty() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.rows.count == 0
+}
+
 // endRound returns the undo by which the table can be read as it is now, whatever happens to it later.
 func (t *table[K, V]) endRound() *undo[K, V] {
 	if t.open == nil {

@@ -7,13 +7,17 @@ import (
 
 // A moment is a state that can be read, with its times. It never changes.
 type moment struct {
-	tick tick
+	tick  tick
+	rules meta.Rules
 	// globals has a base above the number of every inode that exists.
 	globals   globals
 	now       int64
 	leaseTime uint64
 	history
 }
+
+// isSince5 says that §19 and §20 apply. What only they can have put in a record needs no such test.
+func (m *moment) isSince5() bool { return m.rules >= meta.Rules5 }
 
 type stage int
 

@@ -27,6 +27,11 @@ func (t *task) namedXattr(i *inode) xattr {
 	return xattr{exists: true, length: d.uint(), large: record}
 }
 
+// hidesXattr reports whether reads treat an xattr as if it were not there (§19.5).
+func (t *task) hidesXattr(name string) bool {
+	return t.isSince5() && !t.isSuperuser() && meta.IsTrustedXattr(name)
+}
+
 type getXattr struct{}
 
 func (op getXattr) declare(f footprint) { op.value(f.task) }
@@ -41,7 +46,7 @@ func (getXattr) value(t *task) ([]byte, meta.Code) {
 	}
 	x := t.namedXattr(i)
 	switch {
-	case !x.exists:
+	case !x.exists || t.hidesXattr(t.Name):
 		return nil, meta.NoAttribute
 	case t.isLight() && x.length > meta.LightValue:
 		return nil, meta.NeedsHeavy
@@ -66,15 +71,20 @@ func (listXattr) run(t *task) meta.Code {
 	if code != meta.OK {
 		return code
 	}
+	show := func(name []byte) {
+		if !t.hidesXattr(string(name)) {
+			t.reply = t.reply.byte(nameSection).bytes(name)
+		}
+	}
 	large := t.largeXattrs(i)
 	for name := range i.small.pairs() {
 		for ; !large.isDone() && string(large.name) < string(name); large.advance() {
-			t.reply = t.reply.byte(nameSection).bytes(large.name)
+			show(large.name)
 		}
-		t.reply = t.reply.byte(nameSection).bytes(name)
+		show(name)
 	}
 	for ; !large.isDone(); large.advance() {
-		t.reply = t.reply.byte(nameSection).bytes(large.name)
+		show(large.name)
 	}
 	return meta.OK
 }
@@ -89,13 +99,25 @@ func (ofXattr) declare(f footprint) {
 	}
 }
 
-func (ofXattr) find(t *task) (*inode, xattr, meta.Code) {
+// isExempt lets an operator name the store of contents even if the root is locked.
+func (ofXattr) isExempt(t *task, i *inode) bool {
+	return t.isSince5() && i.number == meta.Root && t.Name == meta.StoreXattr && t.isOperator()
+}
+
+func (ofXattr) isReserved(t *task, i *inode) bool {
+	isAnothersSymlink := i.kind == meta.TypeSymlink && !t.owns(&i.ownership)
+	return t.isSince5() && (isAnothersSymlink || meta.IsPrivilegedXattr(t.Name) && !t.isSuperuser())
+}
+
+func (op ofXattr) find(t *task) (*inode, xattr, meta.Code) {
 	i, code := t.guardedSubject()
 	switch {
 	case code != meta.OK:
 		return nil, xattr{}, code
-	case t.isProtectedFromChange(i):
+	case t.isProtectedFromChange(i) && !op.isExempt(t, i):
 		return nil, xattr{}, meta.Retained
+	case op.isReserved(t, i):
+		return nil, xattr{}, meta.NotPermitted
 	case i.isDirectory() && i.mode&sticky != 0 && !t.owns(&i.ownership):
 		return nil, xattr{}, meta.NotPermitted
 	case !t.may(&i.ownership, mayWrite):

@@ -12,6 +12,12 @@ type Numbers struct{ list List[uint64] }
 // IsEmpty reports whether the set has no number.
 func (s *Numbers) IsEmpty() bool { return s.list.IsEmpty() }
 
+// Has reports whether a number is in the set.
+func (s *Numbers) Has(number uint64) bool {
+	_, found := s.find(number)
+	return found
+}
+
 // Set adds a number or removes it.
 func (s *Numbers) Set(number uint64, present bool) {
 	position, had := s.find(number)
