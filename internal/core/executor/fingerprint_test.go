@@ -22,7 +22,7 @@ import (
 // would be judged a liar during an upgrade. docs/VERSIONS.md says what to do instead.
 var fingerprints = map[meta.Rules]string{
 	4: "a2b92977a09792a2656036e6",
-	5: "",
+	5: "2b56b12ee4727f73f93895b9",
 }
 
 func TestNoRuleChangesWithoutANewVersion(t *testing.T) {
@@ -35,8 +35,8 @@ func TestNoRuleChangesWithoutANewVersion(t *testing.T) {
 }
 
 // limitsOf lists the bounds that a short run does not reach.
-func limitsOf(meta.Rules) []int64 {
-	return []int64{
+func limitsOf(rules meta.Rules) []int64 {
+	limits := []int64{
 		meta.MaxName, meta.MaxPath, meta.MaxLocator, meta.MaxXattrValue, meta.MaxXattrs, meta.SmallXattrBytes, meta.MaxHoldName, meta.MaxHolds,
 		meta.MaxGroups, meta.MaxLinks, meta.MaxLocks, meta.MaxList, meta.PageBytes, meta.RetrySlots, meta.OwnerEvents, meta.SuperuserEvents,
 		meta.MaxSteps, meta.LightSteps, meta.HeavySymlinks, meta.LightSymlinks, meta.LightValue, meta.LightXattrs, meta.LightEventBytes,
@@ -48,6 +48,10 @@ func limitsOf(meta.Rules) []int64 {
 		meta.ShareWatches, meta.UserWatches, meta.MaxWatches, meta.AdminShares,
 		wire.MaxReadReplyBytes,
 	}
+	if rules >= meta.Rules5 {
+		limits = append(limits, meta.LightAnchors, meta.MaxSpread, meta.LightHolders, meta.ReaderLocks, meta.NameLocks)
+	}
+	return limits
 }
 
 // fingerprint runs fixed rounds through the host and the model, which the conformance
