@@ -50,9 +50,6 @@ func (w Watched) Any(directory uint64) bool {
 	return at < len(w) && w[at].Directory == directory
 }
 
-// Openers counts the handles that name an inode, and those of them that may write.
-type Openers struct{ All, Writers int32 }
-
 // Numbers is a set that can be compared: each number takes eight bytes, in ascending order.
 type Numbers string
 
@@ -250,20 +247,8 @@ func (t *Tables) handleChanged(key HandleKey, before, after Handle) {
 		t.HandlesBySession.Insert(pair)
 	}
 	t.chargeSession(key.Session, HandleQuota, count(after.Exists())-count(before.Exists()))
-	t.countOpener(before, -1)
-	t.countOpener(after, +1)
-}
-
-func (t *Tables) countOpener(h Handle, change int32) {
-	if !h.Exists() {
-		return
-	}
-	openers := t.Openers.Get(h.Inode)
-	openers.All += change
-	if h.Access&meta.Write != 0 {
-		openers.Writers += change
-	}
-	t.Openers.set(h.Inode, openers)
+	t.countOpener(key.Session, before, -1)
+	t.countOpener(key.Session, after, +1)
 }
 
 func (t *Tables) leaseChanged(id uint64, before, after Lease) {

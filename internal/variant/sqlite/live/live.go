@@ -13,7 +13,7 @@ import (
 // Letters lists the live tables.
 const Letters = "aghlrsuwz"
 
-// Tables has one writer at a time. Others may only call Table.At, and Upcoming.
+// Tables has one writer at a time. Others may only call Table.At, Holders and Upcoming.
 //
 // Indexes and counts are always those of the rows, even where these break the specification's invariants.
 type Tables struct {
@@ -27,9 +27,10 @@ type Tables struct {
 	Watches    Table[WatchKey, Watch]
 	EndedFeeds Table[uint64, EndedFeed]
 
-	// Openers and Locks are derived, by inode. They are tables because views read them.
-	Openers Table[uint64, Openers]
-	Locks   Table[uint64, Numbers]
+	// These are derived, by inode. They are tables because views read them.
+	Openers  Table[uint64, Openers]
+	Locks    Table[uint64, Numbers]
+	holdings Table[holdingKey, holding]
 
 	indexes
 	census
@@ -58,6 +59,7 @@ func New() *Tables {
 	define(t, &t.EndedFeeds, endedFeedForm, t.endedFeedChanged)
 	t.Openers.latch = &t.latch
 	t.Locks.latch = &t.latch
+	t.holdings.latch = &t.latch
 	return t
 }
 
@@ -108,6 +110,7 @@ func (t *Tables) Forget(through Epoch) {
 	}
 	t.Openers.forget(through)
 	t.Locks.forget(through)
+	t.holdings.forget(through)
 }
 
 // Abandon ends the keeping of history. It returns, as a sorted batch of

@@ -75,3 +75,40 @@ func TestHashedIsAMap(t *testing.T) {
 		}
 	})
 }
+
+func TestHoldersAreThoseOfTheHandlesAtEveryEpoch(t *testing.T) {
+	const inodes, sessions, handles, rounds = 4, 5, 2, 3000
+	random := rand.New(rand.NewPCG(1, 1))
+	tables := New()
+	for epoch := Epoch(1); epoch <= rounds; epoch++ {
+		tables.BeginRound(epoch)
+		for range 3 {
+			key := HandleKey{1 + random.Uint64N(sessions), random.Uint64N(handles)}
+			// Inode 0 deletes the handle.
+			tables.Handles.Set(key, Handle{Inode: random.Uint64N(inodes + 1)})
+		}
+		oldest := max(epoch, 5) - 4
+		tables.Forget(oldest)
+		at := min(epoch, oldest+Epoch(random.Uint64N(5)))
+		want := map[uint64][]uint64{}
+		for i := range uint64(sessions * handles) {
+			key := HandleKey{1 + i/handles, i % handles}
+			inode := tables.Handles.At(at, key).Inode
+			want[inode] = slices.Compact(append(want[inode], key.Session))
+		}
+		for inode := uint64(1); inode <= inodes; inode++ {
+			got := slices.Sorted(tables.Holders(at, inode))
+			if !slices.Equal(got, want[inode]) {
+				t.Fatalf("inode %d had the holders %v at epoch %d, want %v", inode, got, at, want[inode])
+			}
+		}
+	}
+	for i := range uint64(sessions * handles) {
+		tables.Handles.Delete(HandleKey{1 + i/handles, i % handles})
+	}
+	for _, shard := range tables.holdings.rows.shards {
+		if shard.used != 0 {
+			t.Fatal("a holding has outlived its handles")
+		}
+	}
+}

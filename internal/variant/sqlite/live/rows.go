@@ -15,6 +15,8 @@ type Globals struct {
 	SessionCursor            uint64
 	RetryCursor, RetryTime   uint64
 	FeedCursor, JobCursor    uint64
+	// Leap is 0 if the record has none.
+	Leap uint64
 }
 
 var globalsForm = form[struct{}, Globals]{
@@ -25,9 +27,12 @@ var globalsForm = form[struct{}, Globals]{
 		for _, n := range [...]uint64{g.Base, g.LongestTermSeconds, g.SessionCursor, g.RetryCursor, g.RetryTime, g.FeedCursor, g.JobCursor} {
 			w.Uint(n)
 		}
+		if g.Leap != 0 {
+			w.Uint(g.Leap)
+		}
 	},
 	readValue: func(r *field.Reader) Globals {
-		return Globals{r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint()}
+		return Globals{r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint()}
 	},
 }
 

@@ -14,7 +14,6 @@ func draftContent(r *request) {
 	f.size = r.call.Size
 	f.setDigest(&r.call.Digest)
 	f.locator = r.bytesOf(r.call.Value)
-	f.seal(r.now)
 }
 
 // settings gives each attribute its new value. A later row overrides an earlier one.

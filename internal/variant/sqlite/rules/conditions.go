@@ -5,6 +5,10 @@ import (
 	"ledgerline/meta"
 )
 
+// Of the round.
+
+func underRules5(r *request, _ *found) bool { return r.rules >= meta.Rules5 }
+
 // Of the request.
 
 func flag(flags meta.Flags) condition { return func(r *request, _ *found) bool { return r.has(flags) } }
@@ -22,7 +26,8 @@ func wants(mode meta.LeaseMode) condition {
 }
 
 func wantsLease(r *request, _ *found) bool { return r.call.LeaseMode != 0 }
-func opensToo(r *request, _ *found) bool   { return r.call.Op == meta.OpCreate && r.has(meta.AndOpen) }
+func creates(r *request, _ *found) bool    { return r.call.Op == meta.OpCreate }
+func opensToo(r *request, f *found) bool   { return creates(r, f) && r.has(meta.AndOpen) }
 
 func makesDevice(r *request, _ *found) bool {
 	return r.call.Type == meta.TypeCharDevice || r.call.Type == meta.TypeBlockDevice
@@ -49,6 +54,28 @@ func isWritable(r *request, f *found) bool {
 	return r.handle.Access&meta.Write != 0 || f.grants(r.user(), toWrite)
 }
 
+// accessTo returns that of the handle by which an inode was found, or 0.
+func (r *request) accessTo(f *found) meta.Access {
+	if f != &r.subject {
+		return 0
+	}
+	return r.handle.Access
+}
+
+// hidesContents reports whether the caller needs a handle to see the digest and the locator (§19.5).
+func (r *request) hidesContents(o ownership) bool {
+	if !underRules5(r, nil) || byAdministrator(r, nil) {
+		return false
+	}
+	return !o.ownedBy(r.user()) && !o.grants(r.user(), toRead) && !o.grants(r.user(), toSearch)
+}
+
+func (r *request) hidesXattr(name []byte) bool {
+	return hidesTrusted(r, nil) && meta.IsTrustedXattr(string(name))
+}
+
+func hidesTrusted(r *request, f *found) bool { return underRules5(r, f) && !bySuperuser(r, f) }
+
 // Of an inode.
 
 func is(kind meta.Type) condition { return func(_ *request, f *found) bool { return f.kind == kind } }
@@ -67,6 +94,19 @@ func failsGuard(r *request, f *found) bool {
 
 func hasXattr(r *request, _ *found) bool    { return r.xattr.isSmall || r.xattr.length != nil }
 func xattrIsLong(r *request, _ *found) bool { return r.xattr.largeBytes() > meta.LightValue }
+
+func xattrIsTrusted(r *request, _ *found) bool    { return meta.IsTrustedXattr(r.call.Name) }
+func xattrIsPrivileged(r *request, _ *found) bool { return meta.IsPrivilegedXattr(r.call.Name) }
+func xattrNamesStore(r *request, _ *found) bool   { return r.call.Name == meta.StoreXattr }
+
+// resizesContents says that the new size would not be that of the contents which the digest names.
+func resizesContents(r *request, f *found) bool {
+	return r.call.Set&meta.SetContent == 0 && f.digest != nil && r.call.Size != 0 && r.call.Size != f.size
+}
+
+func isForward(_ *request, f *found) bool {
+	return f.kind == meta.TypeSymlink && f.parent == meta.Root && meta.IsForwardTarget(string(f.target))
+}
 
 func hasMostXattrs(_ *request, f *found) bool {
 	return f.smallXattrs.count+f.largeXattrs >= meta.MaxXattrs
@@ -156,6 +196,24 @@ func handleAllowsLock(r *request, _ *found) bool {
 	return r.handle.Access&enough != 0
 }
 
+func hasMostReaderLocks(r *request, f *found) bool {
+	return r.live.Locks.Get(f.inode).Len() >= meta.ReaderLocks
+}
+
+func nameHasMostLocks(r *request, f *found) bool {
+	locks := r.live.Locks.Get(f.inode)
+	if locks.Len() < meta.NameLocks {
+		return false
+	}
+	named := 0
+	for i := range locks.Len() {
+		if r.live.Sessions.Get(r.live.Leases.Get(locks.At(i)).Session).Name == r.call.Caller.Name {
+			named++
+		}
+	}
+	return named >= meta.NameLocks
+}
+
 func leaseConflicts(r *request, f *found) bool {
 	exclusive := r.call.LeaseMode == meta.Exclusive
 	dead := 0
@@ -175,7 +233,8 @@ func leaseConflicts(r *request, f *found) bool {
 
 func isTooMuchForLight(r *request, _ *found) bool {
 	destroysMuch := r.draft.doomed != nil && r.draft.doomed.largeXattrs > meta.LightXattrs
-	return !r.has(meta.Heavy) && (destroysMuch || r.draft.eventBytes > meta.LightEventBytes)
+	reachesFar := len(r.draft.raised) > meta.LightAnchors || r.draft.spread > meta.LightSteps
+	return !r.has(meta.Heavy) && (destroysMuch || reachesFar || r.draft.eventBytes > meta.LightEventBytes)
 }
 
 func leavesMore(r *request, _ *found) bool { return r.draft.leavesMore }

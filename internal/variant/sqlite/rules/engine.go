@@ -59,6 +59,7 @@ func (e *Engine) Execute(round *variant.Round, given variant.Plan, out *variant.
 		p.owe(len(round.Writes), round.Purge)
 	}
 	fetched := p.query.Fetches
+	p.rules = round.Rules
 	p.complete(round.Writes, 1)
 	epoch := epochOf(round.Number)
 	e.recent.BeginRound(epoch)
@@ -72,6 +73,8 @@ func (e *Engine) Execute(round *variant.Round, given variant.Plan, out *variant.
 		return nil, p.query.Err
 	}
 	v := &view{engine: e, epoch: epoch, generation: e.recent.Current(), now: round.WallTime, leaseTime: round.LeaseTime, watched: e.live.Watched}
+	v.rules = round.Rules
+	v.leap = e.worker.leap
 	e.latest.Store(v)
 	return v, nil
 }
@@ -112,6 +115,8 @@ type plan struct {
 	oldest *recent.Generation
 	// begun is the latest view when the plan was begun. No note is of a row that had been written by then.
 	begun *view
+	// rules is a guess at those of the calls.
+	rules meta.Rules
 	query store.Query
 	notes notes
 	// calls has one for each call, and a last for the purge.
@@ -155,16 +160,17 @@ func (r *request) use(p *plan, query *store.Query, epoch live.Epoch) {
 
 // Prepare implements variant.Machine.
 func (e *Engine) Prepare(round *variant.Round) (variant.Plan, error) {
-	return e.prepare(round.Writes, round.Purge)
+	return e.prepare(round.Rules, round.Writes, round.Purge)
 }
 
 // PrepareReads implements variant.Machine.
 func (e *Engine) PrepareReads(calls []meta.Call) (variant.Plan, error) {
-	return e.prepare(calls, false)
+	return e.prepare(e.latest.Load().rules, calls, false)
 }
 
-func (e *Engine) prepare(calls []meta.Call, purge bool) (variant.Plan, error) {
+func (e *Engine) prepare(rules meta.Rules, calls []meta.Call, purge bool) (variant.Plan, error) {
 	p := e.newPlan(len(calls))
+	p.rules = rules
 	p.owe(len(calls), purge)
 	// By the second pass, the plans of earlier rounds have probably said which directories will move.
 	p.complete(calls, 2)
@@ -196,6 +202,7 @@ func (p *plan) complete(calls []meta.Call, leastPasses int) {
 	r := p.engine.reader(p, &p.query, p.engine.latest.Load())
 	defer p.engine.putBack(r)
 	r.planning = true
+	r.rules = p.rules
 	lacking := false
 	for pass := 1; (pass <= leastPasses || lacking) && p.query.Err == nil; pass++ {
 		lacks := p.query.Lacks
@@ -240,7 +247,7 @@ func (e *Engine) reader(p *plan, query *store.Query, v *view) *reader {
 		query.Branch(&p.query)
 	}
 	r.use(p, query, v.epoch)
-	r.moment = moment{v.now, v.leaseTime, &v.watched}
+	r.moment = moment{v.rules, v.now, v.leaseTime, &v.watched, v.leap}
 	r.planning = false
 	return r
 }
@@ -259,9 +266,11 @@ type view struct {
 	epoch  live.Epoch
 	// generation is no later than that of any later round.
 	generation *recent.Generation
+	rules      meta.Rules
 	now        int64
 	leaseTime  uint64
 	watched    live.Watched
+	leap       uint64
 }
 
 // mostReadPasses is low because each pass starts the read afresh. The last waits for its pages one by one.

@@ -27,11 +27,38 @@ func feedIsCallers(r *request, _ *found) bool {
 	return r.watch.Exists() && r.watch.UID == r.call.Caller.UID
 }
 
+// predatesLeap says that lost rounds may have given out a feed's next sequences (§20).
+func (r *request) predatesLeap(watch *live.Watch) bool {
+	return underRules5(r, nil) && watch.Feed < r.leap
+}
+
+func feedIsStale(r *request, _ *found) bool { return r.predatesLeap(&r.watch) }
+
+// feedIsForeign says that the feed sees what the caller's groups once were allowed to.
+func feedIsForeign(r *request, f *found) bool {
+	if !underRules5(r, f) || bySuperuser(r, f) {
+		return false
+	}
+	var buffer [meta.MaxGroups]uint32
+	watcher := watcherOf(&r.watch, buffer[:0])
+	return !inGroupsOf(&watcher, r.user()) || !inGroupsOf(r.user(), &watcher)
+}
+
+func inGroupsOf(user, other *meta.User) bool {
+	return inGroup(user, other.GID) && !slices.ContainsFunc(other.Groups, func(gid uint32) bool { return !inGroup(user, gid) })
+}
+
+// feedGoesOn says that a Watch has no need to begin one.
+func feedGoesOn(r *request, f *found) bool {
+	return feedIsCallers(r, f) && !feedIsStale(r, f) && !feedIsForeign(r, f)
+}
+
 func feedHasAnotherName(r *request, _ *found) bool {
 	return r.watch.Exists() && r.watch.Name != r.call.Caller.Name
 }
 
 func cursorIsBehind(r *request, _ *found) bool { return r.call.Cursor < r.watch.First }
+func cursorIsAtEnd(r *request, _ *found) bool  { return r.call.Cursor >= r.watch.Next }
 func cursorIsAhead(r *request, _ *found) bool  { return r.call.Cursor > r.watch.Next }
 
 func wayHasMostFeeds(r *request, f *found) bool {
@@ -101,6 +128,8 @@ type delivery struct {
 type event struct {
 	body []byte
 	at   place
+	// isRepeat says that the write has announced this body at another place.
+	isRepeat bool
 	// served counts, by class, the feeds that it has concerned so far.
 	served [len(feedCapacity)]int
 }
@@ -108,7 +137,7 @@ type event struct {
 // announce drafts an event about one inode at another's place.
 func (r *request) announce(kind meta.EventKind, about, at *found) {
 	if len(r.live.Watched) > 0 {
-		r.address(&event{body: r.eventBody(kind, about.inode), at: at.place}, at.way)
+		r.address(&event{body: r.eventBody(kind, about), at: at.place}, at.way)
 	}
 }
 
@@ -117,16 +146,69 @@ func announceChange(r *request) {
 	if len(r.live.Watched) == 0 || f.isOrphan() {
 		return
 	}
-	e := &event{body: r.eventBody(meta.EventChanged, f.inode), at: f.place}
+	e := &event{body: r.eventBody(meta.EventChanged, f), at: f.place}
 	e.at.parent = max(e.at.parent, meta.Root)
 	r.address(e, f.way)
 	r.offer(e, f.inode, nil)
-	if f.links > 1 {
+	if f.links <= 1 {
+		return
+	}
+	if !underRules5(r, f) {
 		r.draft.jobBody = e.body
+		return
+	}
+	others, spread := r.otherPlaces(f)
+	r.draft.spread = spread
+	if spread > meta.MaxSpread {
+		r.draft.jobBody = e.body
+		return
+	}
+	for _, other := range others {
+		r.address(&event{body: e.body, at: other.place, isRepeat: true}, other.way)
 	}
 }
 
-func (r *request) eventBody(kind meta.EventKind, inode uint64) []byte {
+// link is one of a shared file's places.
+type link struct {
+	place
+	way *directory
+}
+
+// otherPlaces returns them with their spread (§20), which for a wide file is some number above MaxSpread.
+// It stops once the spread is more than the write can announce at.
+func (r *request) otherPlaces(f *found) (others []link, spread int) {
+	most := meta.LightSteps
+	if r.has(meta.Heavy) {
+		most = meta.MaxSpread
+	}
+	s := r.scanFrom(0, r.longKey(field.Backlinks, f.inode, 0, ""), false, min(int(f.links), most+2))
+	for ; s.key != nil && spread <= most; s.advance() {
+		tail := s.tail()
+		at := place{tail.Be64(), tail.Rest()}
+		if at == f.place {
+			continue
+		}
+		way, tooDeep := r.directoryByNumber(at.parent)
+		switch {
+		case tooDeep || way != nil && way.depth >= meta.MaxSteps:
+			return nil, meta.MaxSpread + 1
+		case way == nil:
+			// A plan has yet to fetch it.
+			spread++
+		default:
+			spread += way.depth + 1
+			others = append(others, link{at, way})
+		}
+	}
+	return others, spread
+}
+
+// hasJob is for an inode that has a place, of which only a shared file can.
+func (r *request) hasJob(f *found) bool {
+	return f.home == field.Shared && r.get(r.key(field.Jobs, f.inode, "")) != nil
+}
+
+func (r *request) eventBody(kind meta.EventKind, about *found) []byte {
 	call := r.call
 	d := meta.EventDetail{Op: call.Op, Flags: call.Flags & (meta.Override | meta.Default)}
 	switch call.Op {
@@ -142,13 +224,16 @@ func (r *request) eventBody(kind meta.EventKind, inode uint64) []byte {
 	if call.Op == meta.OpRetain && !r.has(meta.Default) {
 		d.Term = call.Until
 	}
+	if underRules5(r, about) && r.hasJobs && r.hasJob(about) {
+		d.Flags |= meta.Missed
+	}
 	w := &r.arena
 	from := len(*w)
 	w.Byte(byte(kind))
 	w.Int(r.now)
 	w.String(call.Caller.Name)
 	w.Uint(uint64(call.Caller.UID))
-	w.Uint(inode)
+	w.Uint(about.inode)
 	w.Byte(byte(d.Op))
 	w.Uint(uint64(d.Flags))
 	w.Uint(d.Detail)
@@ -182,9 +267,12 @@ func (r *request) offer(e *event, watched uint64, chain []*directory) {
 			continue
 		}
 		e.served[class]++
+		if e.isRepeat && slices.ContainsFunc(r.draft.deliveries, func(d delivery) bool { return d.feed == key }) {
+			continue
+		}
 		if e.served[class] > meta.MaxFeeds {
 			r.draft.deliveries = append(r.draft.deliveries, delivery{feed: key})
-		} else if sees(&watch, chain) {
+		} else if !r.predatesLeap(&watch) && sees(&watch, chain) {
 			record := r.eventRecord(e, chain)
 			r.draft.deliveries = append(r.draft.deliveries, delivery{key, record})
 			r.draft.eventBytes += len(record)
@@ -192,13 +280,18 @@ func (r *request) offer(e *event, watched uint64, chain []*directory) {
 	}
 }
 
-func sees(watch *live.Watch, chain []*directory) bool {
-	var buffer [meta.MaxGroups]uint32
-	watcher := meta.User{UID: watch.UID, GID: watch.GID, Groups: buffer[:0]}
+// watcherOf appends the groups to an empty buffer.
+func watcherOf(watch *live.Watch, buffer []uint32) meta.User {
 	groups := field.Reader(watch.Groups)
 	for range groups.Uint() {
-		watcher.Groups = append(watcher.Groups, uint32(groups.Uint()))
+		buffer = append(buffer, uint32(groups.Uint()))
 	}
+	return meta.User{UID: watch.UID, GID: watch.GID, Groups: buffer}
+}
+
+func sees(watch *live.Watch, chain []*directory) bool {
+	var buffer [meta.MaxGroups]uint32
+	watcher := watcherOf(watch, buffer[:0])
 	return !slices.ContainsFunc(chain, func(d *directory) bool { return !d.grants(&watcher, toRead|toSearch) })
 }
 
@@ -287,8 +380,16 @@ func (r *request) putJob() {
 	r.hasJobs = true
 }
 
-func fetchJob(r *request) {
-	if r.subject.links > 1 {
-		r.get(r.key(field.Jobs, r.subject.inode, ""))
+func fetchJobs(r *request) {
+	r.hasJob(&r.subject)
+	r.hasJob(&r.target)
+}
+
+// fetchAudience is for a write that announces a change of its subject.
+func fetchAudience(r *request) {
+	f := &r.subject
+	r.hasJob(f)
+	if underRules5(r, f) && f.links > 1 && len(*r.watched) > 0 {
+		r.otherPlaces(f)
 	}
 }

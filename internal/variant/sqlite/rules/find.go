@@ -182,6 +182,10 @@ func (s *search) start(inode uint64, hint place, hasPath bool) meta.Code {
 
 func (s *search) startAtOrphan(hasPath bool) meta.Code {
 	f := s.into
+	code := s.stillHeld(f.inode)
+	if code != meta.OK {
+		return code
+	}
 	if hasPath && !f.isDirectory() {
 		return meta.NotDirectory
 	}
@@ -192,6 +196,23 @@ func (s *search) startAtOrphan(hasPath bool) meta.Code {
 		s.in = &directory{traits: f.traits(), isOrphan: true}
 	}
 	return meta.OK
+}
+
+// stillHeld refuses an orphan that only waits for the purge (§20).
+func (s *search) stillHeld(orphan uint64) meta.Code {
+	// Holders are all in memory, so a plan has nothing to fetch for them.
+	if !underRules5(s.request, nil) || s.planning {
+		return meta.OK
+	}
+	if !s.has(meta.Heavy) && s.live.Openers.At(s.epoch, orphan).Holders > meta.LightHolders {
+		return meta.NeedsHeavy
+	}
+	for session := range s.live.Holders(s.epoch, orphan) {
+		if !s.live.Sessions.At(s.epoch, session).Ended() {
+			return meta.OK
+		}
+	}
+	return meta.NotFound
 }
 
 // climb finds the way of the place that into has.
@@ -297,6 +318,8 @@ func (s *search) mayStep(name string) meta.Code {
 	switch {
 	case code != meta.OK:
 		return code
+	case s.symlinks > 0 && s.in.inode == meta.Root && s.has(meta.Direct) && underRules5(s.request, nil):
+		return meta.Loop
 	case !s.in.grants(s.user(), toSearch):
 		return meta.AccessDenied
 	case len(name) > meta.MaxName:

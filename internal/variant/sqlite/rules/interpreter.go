@@ -71,9 +71,12 @@ type request struct {
 
 // moment is what a request knows of its round.
 type moment struct {
+	rules     meta.Rules
 	now       int64
 	leaseTime uint64
 	watched   *live.Watched
+	// leap is the number below which feeds are stale (§20).
+	leap uint64
 }
 
 // findings is what the column find leaves for the others.

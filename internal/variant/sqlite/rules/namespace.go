@@ -284,8 +284,11 @@ func (r *request) fetchDirectory(d *directory) {
 	r.get(r.key(field.Directories, at.parent, at.name))
 }
 
-func fetchWay(r *request) {
-	for d := r.subject.way; d != nil; d = d.up {
+func fetchWay(r *request)        { r.fetchDirectories(r.subject.way) }
+func fetchTargetsWay(r *request) { r.fetchDirectories(r.target.way) }
+
+func (r *request) fetchDirectories(way *directory) {
+	for d := way; d != nil; d = d.up {
 		r.fetchDirectory(d)
 	}
 }

@@ -48,6 +48,14 @@ type node struct {
 	terms   vaultTerms
 	// account is 0 unless the inode is an orphan.
 	account uint64
+	anchor  anchor
+}
+
+// anchor is all zeros until the rules are those of §19.
+type anchor struct {
+	governanceSecond, complianceSecond uint64
+	pinnedDirectory                    uint64
+	isDraft                            bool
 }
 
 type memberState uint8
@@ -91,6 +99,7 @@ const (
 	pinsPart
 	vaultPart
 	accountPart
+	anchorPart
 )
 
 func (n *node) isDirectory() bool { return n.kind == meta.TypeDirectory }
@@ -116,7 +125,7 @@ func (n *node) decode(r field.Reader) {
 	parts := r.Uint()
 	n.inode = r.Uint()
 	n.version = n.inode + r.Uint()
-	n.ownership = ownership{uint32(r.Uint()), uint32(r.Uint()), uint32(r.Uint())}
+	n.ownership = readOwnership(&r)
 	n.size = r.Uint()
 	n.ctime = r.Int()
 	n.mtime = n.ctime + r.Int()
@@ -164,6 +173,8 @@ func (n *node) decodePart(part uint64, r *field.Reader) {
 		n.terms = vaultTerms{meta.RetainMode(r.Byte()), r.Uint(), r.Uint()}
 	case accountPart:
 		n.account = r.Uint()
+	case anchorPart:
+		n.anchor = anchor{r.Uint(), r.Uint(), r.Uint(), r.Byte() != 0}
 	}
 }
 
@@ -189,7 +200,8 @@ func (n *node) parts() uint64 {
 		bit(holdsPart, n.holds.count > 0) |
 		bit(pinsPart, n.pins != 0) |
 		bit(vaultPart, n.isVault) |
-		bit(accountPart, n.account != 0)
+		bit(accountPart, n.account != 0) |
+		bit(anchorPart, n.anchor != anchor{})
 }
 
 func (n *node) encode(w *field.Writer) {
@@ -247,6 +259,11 @@ func (n *node) encodePart(part uint64, w *field.Writer) {
 		n.terms.encode(w)
 	case accountPart:
 		w.Uint(n.account)
+	case anchorPart:
+		w.Uint(n.anchor.governanceSecond)
+		w.Uint(n.anchor.complianceSecond)
+		w.Uint(n.anchor.pinnedDirectory)
+		w.Byte(byte(bit(1, n.anchor.isDraft)))
 	}
 }
 

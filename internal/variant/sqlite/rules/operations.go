@@ -38,7 +38,7 @@ var (
 		{isTooMuchForLight, meta.NeedsHeavy},
 		{overrunsAccount, meta.NoSpace},
 	}
-	afterEveryWrite = steps{chargeAccount, deliverEvents}
+	afterEveryWrite = steps{raiseAnchors, chargeAccount, deliverEvents}
 )
 
 // Clauses that several rows share.
@@ -53,6 +53,7 @@ var (
 		{directoryIsClosed, meta.AccessDenied},
 		{isStuck, meta.NotPermitted},
 		{all(isVolume, not(byOperator)), meta.NotPermitted},
+		{all(underRules5, isForward, not(byOperator)), meta.NotPermitted},
 	}
 	notGrantable = clauses{
 		{all(wants(meta.Shared), not(may(toRead))), meta.AccessDenied},
@@ -75,6 +76,7 @@ var (
 		{is(meta.TypeDirectory), meta.IsDirectory},
 		{not(is(meta.TypeFile)), meta.Invalid},
 		{not(isWritable), meta.AccessDenied},
+		{all(underRules5, resizesContents), meta.Invalid},
 	}), clauses{
 		{all(sets(meta.SetUID), not(bySuperuser), not(all(isOwned, keepsUID))), meta.NotPermitted},
 		{all(sets(meta.SetGID), not(bySuperuser), not(all(isOwned, gidIsAllowed))), meta.NotPermitted},
@@ -84,10 +86,19 @@ var (
 		{all(sets(meta.SetAtimeNow|meta.SetMtimeNow), not(isOwned), not(isWritable)), meta.AccessDenied},
 	})
 	xattrsAreClosed = join(fenced, subject, guard, clauses{
-		{protectedFromChange, meta.Retained},
+		{all(protectedFromChange, not(all(underRules5, isRoot, xattrNamesStore, byOperator))), meta.Retained},
+		{all(underRules5, is(meta.TypeSymlink), not(isOwned)), meta.NotPermitted},
+		{all(underRules5, xattrIsPrivileged, not(bySuperuser)), meta.NotPermitted},
 		{all(isStickyDirectory, not(isOwned)), meta.NotPermitted},
 		{not(may(toWrite)), meta.AccessDenied},
 	})
+)
+
+// Steps that SetAttr shares with Close.
+var (
+	setsContents = sets(meta.SetContent | meta.SetSize)
+	draftSetting = changing(draftAttributes, only(setsContents, seal))
+	fetchSetting = steps{fetchAudience, only(all(underRules5, hasDefault, setsContents), fetchWay)}
 )
 
 // making is the row of an operation that makes an inode.
@@ -98,7 +109,7 @@ func making(further clauses, particulars ...step) operation {
 		draft:   slices.Concat(steps{draftInode}, particulars, steps{draftNewEntry}),
 		effects: steps{enterSubject, only(opensToo, openSubject, only(wantsLease, grantLease))},
 		reply:   steps{attrSection, only(opensToo, handleSection, only(wantsLease, leaseSection), only(isMember, vaultSection))},
-		ahead:   steps{fetchParents},
+		ahead:   steps{fetchParents, only(all(directoryHasDefault, creates, underRules5), fetchWay)},
 	}
 }
 
@@ -114,7 +125,7 @@ func removing(further clauses) operation {
 		refuse:  join(notRemovable, further),
 		draft:   steps{draftRemoval},
 		effects: steps{removeSubject},
-		ahead:   steps{fetchParents, fetchBelongings},
+		ahead:   steps{fetchParents, fetchBelongings, only(underRules5, fetchJobs)},
 	}
 }
 
@@ -135,7 +146,7 @@ var operations = [meta.LastOp + 1]operation{
 		find: steps{theSubject, theXattr},
 		refuse: join(subject, clauses{
 			{not(may(toRead)), meta.AccessDenied},
-			{not(hasXattr), meta.NoAttribute},
+			{either(not(hasXattr), all(xattrIsTrusted, hidesTrusted)), meta.NoAttribute},
 			{all(not(flag(meta.Heavy)), xattrIsLong), meta.NeedsHeavy},
 		}),
 		reply: steps{xattrValueSection},
@@ -167,7 +178,7 @@ var operations = [meta.LastOp + 1]operation{
 	meta.OpCreate: making(where(opensToo, clauses{
 		{outOf(live.HandleQuota), meta.NoSpace},
 		{all(wantsLease, outOf(live.LeaseQuota)), meta.NoSpace},
-	}), inheritDefaults, draftContent, draftPrefix),
+	}), inheritDefaults, draftContent, seal, draftPrefix),
 	meta.OpMkdir:   making(nil, inheritDefaults),
 	meta.OpMknod:   making(clauses{{all(makesDevice, not(bySuperuser)), meta.NotPermitted}}, only(makesDevice, draftDevice)),
 	meta.OpSymlink: making(nil, draftSymlink),
@@ -183,11 +194,12 @@ var operations = [meta.LastOp + 1]operation{
 			{hasMostLinks, meta.TooManyLinks},
 			{protectedFromChange, meta.Retained},
 			{not(isOwned), meta.NotPermitted},
+			{all(underRules5, is(meta.TypeFile), entersDefault, hasWeakerDefault), meta.CrossVolume},
 		}),
-		draft:   steps{draftLink},
+		draft:   steps{only(linkStartsDefault, startLinkedDefault), draftLink},
 		effects: steps{shareSubject, linkSubject},
 		reply:   steps{attrSection},
-		ahead:   steps{fetchParents},
+		ahead:   steps{fetchParents, only(underRules5, fetchJobs), only(linkStartsDefault, fetchWay, fetchTargetsWay)},
 	},
 	meta.OpUnlink: removing(clauses{{is(meta.TypeDirectory), meta.IsDirectory}}),
 	meta.OpRmdir: removing(clauses{
@@ -218,18 +230,20 @@ var operations = [meta.LastOp + 1]operation{
 		}), where(crosses, clauses{
 			{aMover(all(is(meta.TypeDirectory), not(may(toWrite)))), meta.AccessDenied},
 			{all(placeIsInVault, aMover(is(meta.TypeDirectory))), meta.CrossVolume},
+			{all(underRules5, entersDefault), meta.CrossVolume},
+			{all(underRules5, flag(meta.Exchange), directoryHasDefault), meta.CrossVolume},
 		})),
 		draft:   steps{only(replaces, draftReplacement), announceMoves},
 		effects: steps{only(replaces, removeTarget), move},
-		ahead:   steps{expectMove, fetchParents, fetchBelongings},
+		ahead:   steps{expectMove, fetchParents, fetchBelongings, only(underRules5, fetchJobs)},
 	},
 	meta.OpSetAttr: {
 		find:    steps{theSubject},
 		refuse:  notSettable,
-		draft:   changing(draftAttributes),
+		draft:   draftSetting,
 		effects: steps{saveSubject},
 		reply:   steps{attrSection},
-		ahead:   steps{fetchJob},
+		ahead:   fetchSetting,
 	},
 	meta.OpSetXattr: {
 		find: steps{theSubject, theXattr},
@@ -241,7 +255,7 @@ var operations = [meta.LastOp + 1]operation{
 		draft:   changing(dropXattr, addXattr),
 		effects: steps{saveSubject, saveLargeXattr},
 		reply:   steps{attrSection},
-		ahead:   steps{fetchJob},
+		ahead:   steps{fetchAudience},
 	},
 	meta.OpRemoveXattr: {
 		find:    steps{theSubject, theXattr},
@@ -249,7 +263,7 @@ var operations = [meta.LastOp + 1]operation{
 		draft:   changing(dropXattr),
 		effects: steps{saveSubject, saveLargeXattr},
 		reply:   steps{attrSection},
-		ahead:   steps{fetchJob},
+		ahead:   steps{fetchAudience},
 	},
 
 	// Sessions, handles and leases (§9).
@@ -355,11 +369,12 @@ var operations = [meta.LastOp + 1]operation{
 			{all(is(meta.TypeDirectory), either(isVault, isMember)), meta.Invalid},
 			{all(not(flag(meta.Default)), weakensRetention), meta.Retained},
 			{all(not(byOperator), exceedsLongestTerm), meta.NotPermitted},
+			{all(underRules5, flag(meta.Default), not(byOperator), weakensDefault), meta.NotPermitted},
 		}),
 		draft:   changing(only(isMember, fixSubject), draftRetention),
 		effects: steps{saveSubject, only(isMember, fixWay)},
 		reply:   steps{attrSection},
-		ahead:   steps{fetchJob, only(isMember, fetchWay)},
+		ahead:   steps{fetchAudience, only(either(isMember, underRules5), fetchWay)},
 	},
 	meta.OpHold: {
 		find: steps{theSubject},
@@ -367,18 +382,18 @@ var operations = [meta.LastOp + 1]operation{
 			{hasHold, meta.Exists},
 			{hasMostHolds, meta.NoSpace},
 		}),
-		draft:   changing(only(isMember, fixSubject), addHold),
-		effects: steps{saveSubject, only(isMember, fixWay)},
+		draft:   changing(only(isMember, fixSubject), addHold, only(needsPin, draftPin)),
+		effects: steps{saveSubject, only(isMember, fixWay), changePins},
 		reply:   steps{attrSection},
-		ahead:   steps{fetchJob, only(isMember, fetchWay)},
+		ahead:   steps{fetchAudience, only(either(isMember, underRules5), fetchWay)},
 	},
 	meta.OpUnhold: {
 		find:    steps{theSubject},
 		refuse:  join(fenced, subject, guard, operator, clauses{{not(hasHold), meta.NotFound}}),
-		draft:   changing(dropHold),
-		effects: steps{saveSubject},
+		draft:   changing(dropHold, only(not(isHeld), draftUnpin)),
+		effects: steps{saveSubject, changePins},
 		reply:   steps{attrSection},
-		ahead:   steps{fetchJob},
+		ahead:   steps{fetchAudience, fetchPinnedWay},
 	},
 
 	// Feeds (§12).
@@ -390,9 +405,9 @@ var operations = [meta.LastOp + 1]operation{
 			{isOrphan, meta.NotFound},
 			{not(isOwned), meta.NotPermitted},
 			{not(may(toRead | toSearch)), meta.AccessDenied},
-			{all(not(feedIsCallers), either(outOf(live.WatchQuota), wayHasMostFeeds)), meta.NoSpace},
+			{all(not(feedGoesOn), either(outOf(live.WatchQuota), wayHasMostFeeds)), meta.NoSpace},
 		}),
-		effects: steps{only(not(feedIsCallers), endOwnFeed, beginFeed)},
+		effects: steps{only(not(feedGoesOn), endOwnFeed, beginFeed)},
 		reply:   steps{attrSection, nextCursorSection},
 	},
 	meta.OpUnwatch: {
@@ -401,7 +416,7 @@ var operations = [meta.LastOp + 1]operation{
 			{not(isOwned), meta.NotPermitted},
 			{all(bySuperuser, not(byOperator), feedHasAnotherName), meta.NotPermitted},
 		}),
-		effects: steps{endOwnFeed, only(all(byOperator, flag(meta.Override)), endBothFeeds)},
+		effects: steps{endOwnFeed, only(overrides, endBothFeeds)},
 	},
 	meta.OpChanges: {
 		find: steps{theSubject, theFeed},
@@ -409,7 +424,8 @@ var operations = [meta.LastOp + 1]operation{
 			{not(isOwned), meta.NotPermitted},
 			{not(feedIsCallers), meta.Invalid},
 			{not(may(toRead | toSearch)), meta.AccessDenied},
-			{cursorIsBehind, meta.CursorExpired},
+			{either(cursorIsBehind, feedIsForeign), meta.CursorExpired},
+			{all(feedIsStale, cursorIsAtEnd), meta.CursorExpired},
 			{cursorIsAhead, meta.Invalid},
 		}),
 		reply: steps{eventSections},
@@ -425,7 +441,10 @@ var (
 			{not(handleAllowsLock), meta.AccessDenied},
 			{leaseExists, meta.Conflict},
 			{either(hasMostLocks, outOf(live.LeaseQuota)), meta.NoSpace},
-		}),
+		}, where(all(underRules5, not(handleMay(meta.Write)), not(isOwned)), clauses{
+			{hasMostReaderLocks, meta.NoSpace},
+			{all(not(byAdministrator), nameHasMostLocks), meta.NoSpace},
+		})),
 		effects: steps{grantLock},
 		reply:   steps{leaseSection},
 	}
@@ -437,9 +456,9 @@ var (
 	setAndClose = operation{
 		find:    steps{theSubject, theLease},
 		refuse:  notSettable,
-		draft:   append(changing(draftAttributes), draftClosing),
+		draft:   slices.Concat(draftSetting, steps{draftClosing}),
 		effects: steps{saveSubject, closeHandle, only(leaseIsHeld, releaseLease)},
 		reply:   steps{attrSection},
-		ahead:   steps{fetchJob, only(isOrphan, fetchBelongings)},
+		ahead:   slices.Concat(fetchSetting, steps{only(isOrphan, fetchBelongings)}),
 	}
 )

@@ -21,6 +21,10 @@ const (
 
 const superuser = 0
 
+func readOwnership(r *field.Reader) ownership {
+	return ownership{uint32(r.Uint()), uint32(r.Uint()), uint32(r.Uint())}
+}
+
 func (o ownership) encode(w *field.Writer) {
 	w.Uint(uint64(o.mode))
 	w.Uint(uint64(o.uid))

@@ -67,13 +67,14 @@ func (r *request) attributes(f *found, listedName []byte) []byte {
 	extrasAt := len(*w)
 	w.Byte(0)
 	extra := func(mask byte) { (*w)[extrasAt] |= mask }
-	if len(f.digest) > 0 {
+	digest, locator := r.shownContents(f)
+	if len(digest) > 0 {
 		extra(digestExtra)
-		w.Raw(f.digest)
+		w.Raw(digest)
 	}
-	if len(f.locator) > 0 {
+	if len(locator) > 0 {
 		extra(locatorExtra)
-		w.Bytes(f.locator)
+		w.Bytes(locator)
 	}
 	if f.kind == meta.TypeSymlink {
 		extra(textExtra)
@@ -107,6 +108,16 @@ func (r *request) attributes(f *found, listedName []byte) []byte {
 		extra(watchedExtra)
 	}
 	return *w
+}
+
+func (r *request) shownContents(f *found) (digest, locator []byte) {
+	switch {
+	case r.accessTo(f)&meta.Read != 0 || !r.hidesContents(f.ownership):
+		return f.digest, f.locator
+	case len(f.digest) > 0:
+		return meta.HiddenDigest[:], nil
+	}
+	return nil, nil
 }
 
 func moreSection(r *request)       { r.section(moreTag) }
@@ -164,15 +175,21 @@ func xattrNameSections(r *request) {
 	next, _ := withValues.item(&small)
 	smallBelow := func(end []byte) {
 		for len(next) > 0 && (end == nil || bytes.Compare(next, end) < 0) {
-			r.section(nameTag).Bytes(next)
+			r.xattrNameSection(next)
 			next, _ = withValues.item(&small)
 		}
 	}
 	for name := range r.largeXattrsOf(&r.subject) {
 		smallBelow(name)
-		r.section(nameTag).Bytes(name)
+		r.xattrNameSection(name)
 	}
 	smallBelow(nil)
+}
+
+func (r *request) xattrNameSection(name []byte) {
+	if !r.hidesXattr(name) {
+		r.section(nameTag).Bytes(name)
+	}
 }
 
 func placeSections(r *request) {
@@ -269,8 +286,10 @@ func entrySections(r *request) {
 			continue
 		}
 		for name, value := range entry.smallXattrs.all(withValues) {
-			r.section(xattrTag).Bytes(name)
-			w.Bytes(value)
+			if !r.hidesXattr(name) {
+				r.section(xattrTag).Bytes(name)
+				w.Bytes(value)
+			}
 		}
 	}
 }
@@ -284,12 +303,16 @@ func (r *request) copyPlainEntry(name []byte, node field.Reader) bool {
 	}
 	inode := node.Numbers(1)
 	version := node.Numbers(1)
-	ownership := node.Numbers(3)
+	owners := node.Numbers(3)
+	unread := field.Reader(owners)
+	if r.hidesContents(readOwnership(&unread)) {
+		return false
+	}
 	size := node.Numbers(1)
 	times := node.Numbers(3)
 	w := &r.scratch
 	*w = append((*w)[:0], kind)
-	w.Raw(ownership)
+	w.Raw(owners)
 	w.Uint(1) // nlink
 	w.Raw(size)
 	w.Uint(r.subject.inode)

@@ -26,9 +26,11 @@ func (t *vaultTerms) retentionFrom(start int64) retention {
 }
 
 func (r *request) inForce(term retention) bool {
-	overridden := term.mode == meta.Governance && r.has(meta.Override) && byOperator(r, nil)
+	overridden := term.mode == meta.Governance && overrides(r, nil)
 	return term.mode != 0 && term.until > r.now && !overridden
 }
+
+func overrides(r *request, f *found) bool { return r.has(meta.Override) && byOperator(r, f) }
 
 func isVault(_ *request, f *found) bool  { return f.isVault }
 func isMember(_ *request, f *found) bool { return f.isMember }
@@ -48,6 +50,9 @@ func isFrozen(r *request, f *found) bool {
 func (f *found) isLoose() bool { return f.isMember && !f.isDirectory() && f.state != fixed }
 
 func (r *request) effectiveRetention(f *found) retention {
+	if isOpenDraft(r, f) {
+		return retention{}
+	}
 	if !f.isLoose() || !isSettled(r, f) {
 		return f.retention
 	}
@@ -57,13 +62,19 @@ func (r *request) effectiveRetention(f *found) retention {
 
 // dueRetention is what an inode has in its node once it is fixed.
 func (r *request) dueRetention(f *found) retention {
-	if f.isLoose() && !isSettled(r, f) {
+	if !f.isLoose() {
+		return f.retention
+	}
+	if !isSettled(r, f) {
 		return f.vault().retentionFrom(r.now)
 	}
 	return r.effectiveRetention(f)
 }
 
 func isLocked(r *request, f *found) bool { return isHeld(r, f) || r.inForce(r.effectiveRetention(f)) }
+
+// isKept differs from isLocked, outside vaults, only for an open draft.
+func isKept(r *request, f *found) bool { return isHeld(r, f) || r.inForce(f.retention) }
 
 func isHeld(_ *request, f *found) bool      { return f.holds.count > 0 }
 func isUnderHold(_ *request, f *found) bool { return f.way.held }
@@ -80,7 +91,7 @@ var (
 	ofVault            = protection{never, always, either(isHeld, either(not(byOperator), inRename))}
 	ofDirectoryInVault = protection{never, either(either(isFixed, isOld), isUnderHold), either(isHeld, isUnderHold)}
 	ofFileInVault      = protection{isFrozen, isFrozen, either(isLocked, all(isFrozen, isUnderHold))}
-	ofAnythingElse     = protection{isLocked, either(isLocked, isPinned), isLocked}
+	ofAnythingElse     = protection{isLocked, either(isKept, either(isPinned, isAnchored)), isKept}
 )
 
 func protectionOf(f *found) *protection {
@@ -131,10 +142,17 @@ func draftVault(r *request) {
 }
 
 func draftRetention(r *request) {
+	f := &r.subject
 	if r.has(meta.Default) {
-		r.subject.defaults = defaults{r.call.RetainMode, r.call.Period}
-	} else {
-		r.subject.retention = retention{r.call.RetainMode, r.call.Until}
+		f.defaults = defaults{r.call.RetainMode, r.call.Period}
+		return
+	}
+	f.retention = retention{r.call.RetainMode, r.call.Until}
+	if f.anchor.isDraft {
+		f.endDraft()
+	}
+	if underRules5(r, f) {
+		anchorWay(r)
 	}
 }
 
@@ -175,15 +193,70 @@ func (r *request) pin(way *directory, change int64) {
 	}
 }
 
-// seal starts an inherited retention, once a file has contents.
-func (n *node) seal(now int64) {
-	if n.digest == nil || n.defaults.mode == 0 {
-		return
+// seal starts the default of a file that the write has given contents.
+func seal(r *request) {
+	f := &r.subject
+	switch {
+	case f.defaults.mode == 0:
+	case !underRules5(r, f):
+		if f.digest != nil && (creates(r, f) || r.call.Set&meta.SetContent != 0) {
+			f.startDefault(r.now, false)
+		}
+	case f.digest != nil || f.size != 0:
+		opensToWrite := opensToo(r, f) && r.call.Access&meta.Write != 0
+		f.startDefault(r.now, opensToWrite || r.handle.Access&meta.Write != 0)
+		anchorWay(r)
 	}
+}
+
+// startDefault turns an inherited retention into the file's own. A draft keeps the default, for its next save.
+func (n *node) startDefault(now int64, asDraft bool) {
 	if n.retention.until <= now {
 		n.retention.mode = 0
 	}
 	n.retention.mode = max(n.retention.mode, n.defaults.mode)
 	n.retention.until = max(n.retention.until, now+seconds(n.defaults.periodSeconds))
+	n.anchor.isDraft = true
+	if !asDraft {
+		n.endDraft()
+	}
+}
+
+func (n *node) endDraft() {
+	n.anchor.isDraft = false
 	n.defaults = defaults{}
+}
+
+// isOpenDraft counts the handle by which the subject was found, even once the write has closed it.
+func isOpenDraft(r *request, f *found) bool {
+	return f.anchor.isDraft && (r.accessTo(f)&meta.Write != 0 || r.live.Openers.At(r.epoch, f.inode).Writers > 0)
+}
+
+// Defaults (§19.3).
+
+func (d defaults) isWeakerThan(other defaults) bool {
+	return d.mode < other.mode || d.periodSeconds < other.periodSeconds
+}
+
+func hasDefault(_ *request, f *found) bool          { return f.defaults.mode != 0 }
+func directoryHasDefault(_ *request, f *found) bool { return f.way != nil && f.way.defaults.mode != 0 }
+func entersDefault(r *request, f *found) bool {
+	return crosses(r, f) && directoryHasDefault(r, &r.target)
+}
+func hasWeakerDefault(r *request, f *found) bool {
+	return f.defaults.isWeakerThan(r.target.way.defaults)
+}
+
+func weakensDefault(r *request, f *found) bool {
+	return defaults{r.call.RetainMode, r.call.Period}.isWeakerThan(f.defaults)
+}
+
+func linkStartsDefault(r *request, f *found) bool {
+	return underRules5(r, f) && hasDefault(r, f) && (!f.anchor.isDraft || entersDefault(r, f))
+}
+
+func startLinkedDefault(r *request) {
+	r.subject.startDefault(r.now, true)
+	anchorWay(r)
+	r.anchorBelow(r.target.way, r.subject.way)
 }

@@ -50,13 +50,20 @@ type draft struct {
 	eventBytes     int
 	jobBody        []byte
 	addsLargeXattr bool
+	// spread is that of the file whose change it announces, as far as it was counted.
+	spread int
+	// raised lists the directories whose anchors it raises to the subject's retention.
+	raised []*directory
+	// pinWay has its pins changed by pinChange.
+	pinWay    *directory
+	pinChange int64
 
 	// The effects leave these for the reply.
 	newHandle  uint64
 	leavesMore bool
 }
 
-func (d *draft) reset() { *d = draft{deliveries: d.deliveries[:0]} }
+func (d *draft) reset() { *d = draft{deliveries: d.deliveries[:0], raised: d.raised[:0]} }
 
 func (w *writer) bytesOf(s string) []byte {
 	w.arena.Rest(s)
@@ -65,6 +72,7 @@ func (w *writer) bytesOf(s string) []byte {
 
 // apply executes a round (§3).
 func (r *request) apply(round *variant.Round, p *plan, out *variant.Results) {
+	r.rules = round.Rules
 	r.now = round.WallTime
 	r.leaseTime = round.LeaseTime
 	r.seed = round.Seed
@@ -74,6 +82,7 @@ func (r *request) apply(round *variant.Round, p *plan, out *variant.Results) {
 	if r.globals.Base == 0 {
 		r.genesis()
 	}
+	r.leap = r.globals.Leap
 	for i, timer := range round.Decisions {
 		if i%warmAtOnce == 0 {
 			r.warmDecisions(round.Decisions[i:min(i+warmAtOnce, len(round.Decisions))])
