@@ -154,3 +154,10 @@ new row out of the gaps before anybody can see it. The same listing takes 25 µs
   more than 32 scattered names between listings can bring that scan about again.
 - A path through 256 cold directories reads them one after another.
 - With every live table at its limit and every name at its longest, I count about 2.2 GB of 4. That is arithmetic, and was not measured. Neither was memory over hours.
+
+## Rules 5
+
+They are further clauses and steps in the same rows, behind the condition `underRules5`. The store's files are as they were. The gate's figures above are those of rules 4, and were not measured again.
+
+Views must know an orphan's holders (§20), so `live` now keeps, for each inode that several sessions have open, a ring with a row for each of those sessions. Counting the holders that have not ended
+would have been simpler, but then ending a session would have had to visit all its handles. By the sizes of the structures, this costs 16 bytes for each open inode and 48 for each row, before the tables' slack, under either rules.
