@@ -125,3 +125,11 @@ Draw 103 first missed, with 1.47 fetches and a p99 of 510 ms. It was run again o
 - The live tables are whole in memory, outside the shares of `MemoryBytes`. Memory with all at their limits has not been measured, nor over hours.
 - The gate's p99 is 5 to 70 ms, and what causes it has not been looked into.
 - The first scan over fresh deletions still passes them all. Only the later ones leap.
+
+## Rules 5
+
+A view must now know who has an inode open, for a draft's retention and for an orphan's holders. So the derived table that listed only the handles of deposits lists every handle,
+by inode, write access and session. It is kept under rules 4 too, since a handle may outlast the switch. That costs an entry in memory for each handle, and a further change in the history for
+each opening and closing. Neither cost has been measured, and the figures above are from before it. The store's files are as they were.
+
+Anchors and a change's other places are worked out when a write is emitted, like accounts and feeds, so the runs are cut as before.

@@ -147,7 +147,13 @@ func (w *writer) checkLink(c *meta.Call, f, to *found) meta.Code {
 		refuse(w.accountAt(f.way) != w.accountAt(to.way), meta.CrossVolume),
 		refuse(f.nlink() >= meta.MaxLinks, meta.TooManyLinks),
 		w.refuseChange(c, f),
-		refuse(!f.ownedBy(&c.Caller.User), meta.NotPermitted))
+		refuse(!f.ownedBy(&c.Caller.User), meta.NotPermitted),
+		refuse(w.mended() && f.kind == meta.TypeFile && entersDefault(f, to) && f.inherited.isWeakerThan(to.way.last().inherited()), meta.CrossVolume))
+}
+
+// isForward is for an inode that has a place (§19.4).
+func (f *found) isForward() bool {
+	return f.kind == meta.TypeSymlink && f.place.directory == meta.Root && meta.IsForwardTarget(f.target)
 }
 
 // refuseTaking is for a caller who wants to take an entry from its directory.
@@ -157,7 +163,7 @@ func (w *writer) refuseTaking(c *meta.Call, f *found) meta.Code {
 	return cmp.Or(
 		refuseEntry(c, f),
 		refuse(parent.mode&sticky != 0 && !parent.ownedBy(user) && !f.ownedBy(user), meta.NotPermitted),
-		refuse(w.isVolume(f) && !isOperator(&c.Caller), meta.NotPermitted))
+		refuse((w.isVolume(f) || w.mended() && f.isForward()) && !isOperator(&c.Caller), meta.NotPermitted))
 }
 
 // refuseKind is for an entry that is removed by something that wants a directory there, or does not.
@@ -204,7 +210,8 @@ func (w *writer) checkRename(c *meta.Call, from, to *found) meta.Code {
 		w.refuseMove(c, from),
 		w.refuseTarget(c, from, to),
 		refuse(carries(func(f *found) bool { return !f.allow(&c.Caller.User, mayWrite) }), meta.AccessDenied),
-		refuse(carries(func(*found) bool { return fromVault != 0 }), meta.CrossVolume))
+		refuse(carries(func(*found) bool { return fromVault != 0 }), meta.CrossVolume),
+		refuse(w.mended() && (entersDefault(from, to) || exchanges && entersDefault(to, from)), meta.CrossVolume))
 }
 
 func (w *writer) refuseTarget(c *meta.Call, from, to *found) meta.Code {
@@ -226,11 +233,13 @@ func (w *writer) checkSetAttr(c *meta.Call, f *found) meta.Code {
 	rewrites := given(meta.SetContent | meta.SetSize)
 	owns := f.ownedBy(user)
 	writable := f.allow(user, mayWrite) || f.access&meta.Write != 0
+	beliesDigest := given(meta.SetSize) && !given(meta.SetContent) && f.digest != "" && c.Size != 0 && c.Size != f.size
 	return cmp.Or(
 		w.refuseChange(c, f),
 		refuse(rewrites && f.isDirectory(), meta.IsDirectory),
 		refuse(rewrites && f.kind != meta.TypeFile, meta.Invalid),
 		refuse(rewrites && !writable, meta.AccessDenied),
+		refuse(w.mended() && beliesDigest, meta.Invalid),
 		refuse(given(meta.SetUID) && user.UID != 0 && !(owns && c.UID == f.uid), meta.NotPermitted),
 		refuse(given(meta.SetGID) && user.UID != 0 && !(owns && (c.GID == f.gid || inGroup(user, c.GID))), meta.NotPermitted),
 		refuse(given(meta.SetMode) && !owns, meta.NotPermitted),
@@ -239,13 +248,19 @@ func (w *writer) checkSetAttr(c *meta.Call, f *found) meta.Code {
 		refuse(given(meta.SetAtimeNow|meta.SetMtimeNow) && !owns && !writable, meta.AccessDenied))
 }
 
+// storeXattr is the one xattr that no lock on the root keeps from operators (§19.5).
+const storeXattr = "system.ledgerline.store"
+
 func (w *writer) checkXattr(c *meta.Call, f *found) meta.Code {
 	_, isSmall := f.smallXattrs.find(c.Name, xattrWidth)
 	_, isLarge := w.largeXattr(&f.node, c.Name)
 	has := isSmall || isLarge
 	removes := c.Op == meta.OpRemoveXattr
+	exempt := w.mended() && f.inode == meta.Root && c.Name == storeXattr && isOperator(&c.Caller)
+	reserved := f.kind == meta.TypeSymlink && !f.ownedBy(&c.Caller.User) || meta.IsPrivilegedXattr(c.Name) && c.Caller.UID != 0
 	return cmp.Or(
-		w.refuseChange(c, f),
+		refuse(!exempt && w.refuseChange(c, f) != meta.OK, meta.Retained),
+		refuse(w.mended() && reserved, meta.NotPermitted),
 		refuse(f.isDirectory() && f.mode&sticky != 0 && !f.ownedBy(&c.Caller.User), meta.NotPermitted),
 		refuse(!f.allow(&c.Caller.User, mayWrite), meta.AccessDenied),
 		refuse(has && !removes && c.Flags&meta.NoReplace != 0, meta.Exists),
@@ -261,12 +276,13 @@ func (w *writer) checkRetain(c *meta.Call, f *found) meta.Code {
 	if byDefault {
 		tooLong = c.Period > w.globals.longestTermSeconds
 	}
+	weakens := w.mended() && byDefault && term{c.RetainMode, c.Period}.isWeakerThan(f.inherited)
 	return cmp.Or(
 		refuse(!f.ownedBy(&c.Caller.User), meta.NotPermitted),
 		refuse(byDefault && !f.isDirectory(), meta.NotDirectory),
 		refuse(f.isVault() || f.isDirectory() && f.membership != outside, meta.Invalid),
 		refuse(!byDefault && w.isInForce(c, old) && (c.RetainMode < old.mode || c.Until < old.until), meta.Retained),
-		refuse(tooLong && !isOperator(&c.Caller), meta.NotPermitted))
+		refuse((tooLong || weakens) && !isOperator(&c.Caller), meta.NotPermitted))
 }
 
 func checkHold(c *meta.Call, f *found) meta.Code {
@@ -318,7 +334,28 @@ func (w *writer) checkAcquire(c *meta.Call, f *found, a *allowance) meta.Code {
 	return cmp.Or(
 		refuse(f.access&enough == 0, meta.AccessDenied),
 		refuse(conflicting != 0, meta.Conflict),
-		refuse(count >= meta.MaxLocks || a.outOf(leaseQuota), meta.NoSpace))
+		refuse(count >= meta.MaxLocks || a.outOf(leaseQuota) || w.crowdsLocks(c, f, count), meta.NoSpace))
+}
+
+// crowdsLocks reports whether a mere reader would take a lock that is kept for others (§20), of an inode that has so many.
+func (w *writer) crowdsLocks(c *meta.Call, f *found, count int) bool {
+	switch {
+	case !w.mended() || f.access&meta.Write != 0 || f.ownedBy(&c.Caller.User):
+		return false
+	case count >= meta.ReaderLocks:
+		return true
+	case c.Caller.Admin || count < meta.NameLocks:
+		return false
+	}
+	held := 0
+	start, end := w.under(locks, f.inode)
+	w.scan(start, end, count, func(_, value string) bool {
+		if w.session(readLease(value).session).name == c.Caller.Name {
+			held++
+		}
+		return held < meta.NameLocks
+	})
+	return held >= meta.NameLocks
 }
 
 func (w *writer) checkLease(c *meta.Call, f *found, a *allowance) meta.Code {
@@ -351,7 +388,7 @@ func (w *writer) hasRival(inode uint64, exclusive bool) bool {
 }
 
 func (w *writer) checkWatch(c *meta.Call, f *found, a *allowance) meta.Code {
-	_, has := w.callersFeed(c, f.inode)
+	_, has := w.soundFeed(c, f.inode)
 	above := slices.DeleteFunc(slices.Clone(f.way), func(d *directory) bool { return !w.watched[d.inode].has(classOf(c)) })
 	return cmp.Or(
 		refuse(!f.isDirectory(), meta.NotDirectory),

@@ -33,6 +33,14 @@ type directoryTerms struct {
 	holdNumber uint64
 }
 
+// inherited returns the directory's default retention.
+func (d *directory) inherited() term {
+	if d.terms == nil {
+		return term{}
+	}
+	return d.terms.inherited
+}
+
 // way is directories from the root down (§4). It is never changed once found.
 type way []*directory
 

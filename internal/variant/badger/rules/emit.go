@@ -23,6 +23,7 @@ func (w *writer) emitAll(out *variant.Results) {
 		} else if refusal == meta.OK {
 			w.consult(r.notes[i])
 			w.post.reset()
+			w.raising.reset()
 			out.Replies, refusal = w.emit(append(out.Replies, byte(meta.OK)), i)
 		}
 		if refusal != meta.OK {
@@ -99,10 +100,10 @@ func (w *writer) emit(dst []byte, i int) ([]byte, meta.Code) {
 	return dst, meta.OK
 }
 
-// settle is the last table of §6. If that refuses nothing, it pays the toll and sends the post.
-// So it comes after a write's events have been announced, and before its other effects.
+// settle is the last table of §6. If that refuses nothing, it pays the toll, sends the post and raises the anchors.
+// So it comes after a write's events have been announced and its ways anchored, and before its other effects.
 func (w *writer) settle(c *meta.Call, t toll, destroyedXattrs uint64) meta.Code {
-	if isLight(c) && (destroyedXattrs > meta.LightXattrs || w.post.bytes > meta.LightEventBytes) {
+	if isLight(c) && (len(w.raising.directories) > meta.LightAnchors || destroyedXattrs > meta.LightXattrs || w.post.bytes > meta.LightEventBytes) {
 		return meta.NeedsHeavy
 	}
 	paid := w.pay(t)
@@ -110,6 +111,7 @@ func (w *writer) settle(c *meta.Call, t toll, destroyedXattrs uint64) meta.Code 
 		return meta.NoSpace
 	}
 	w.sendPost()
+	w.raise()
 	return meta.OK
 }
 
@@ -125,7 +127,10 @@ func (w *writer) emitMake(dst []byte, i int) ([]byte, meta.Code) {
 	f := &w.run.subjects[i]
 	number := w.run.number(i)
 	f.node = w.newborn(c, f.way, f.place.name, number)
-	w.announce(c, meta.EventCreated, number, f)
+	if c.Op == meta.OpCreate {
+		w.seal(c, &f.node, f.way, meta.Access(bit(uint64(c.Access), c.Flags&meta.AndOpen != 0)))
+	}
+	w.announce(c, meta.EventCreated, &f.node, f)
 	refusal := w.settle(c, toll{account: w.accountAt(f.way), files: 1, addedBytes: f.charge()}, 0)
 	if refusal != meta.OK {
 		return dst, refusal
@@ -135,11 +140,16 @@ func (w *writer) emitMake(dst []byte, i int) ([]byte, meta.Code) {
 	if c.Op == meta.OpCreate && c.Flags&meta.AndOpen != 0 {
 		return appendVault(w.emitOpen(dst, i), f.way), meta.OK
 	}
-	return w.appendAttr(dst, f), meta.OK
+	return w.appendAttr(dst, c, f), meta.OK
 }
 
 func (w *writer) emitLink(dst []byte, c *meta.Call, f, to *found, number uint64) ([]byte, meta.Code) {
-	w.announce(c, meta.EventCreated, f.inode, to)
+	if w.mended() && f.inherited.mode != 0 && (!f.anchor.draft || entersDefault(f, to)) {
+		f.startDefault(w.now, true)
+		w.anchorWay(&f.node, f.way)
+		w.anchorWay(&f.node, to.way)
+	}
+	w.announce(c, meta.EventCreated, &f.node, to)
 	refusal := w.settle(c, toll{account: w.accountAt(to.way), files: 1}, 0)
 	if refusal != meta.OK {
 		return dst, refusal
@@ -157,11 +167,11 @@ func (w *writer) emitLink(dst []byte, c *meta.Call, f, to *found, number uint64)
 	to.node = f.node
 	w.attach(to)
 	w.grow(to.way.last(), growth{entries: 1}, number)
-	return w.appendAttr(dst, f), meta.OK
+	return w.appendAttr(dst, c, f), meta.OK
 }
 
 func (w *writer) emitRemove(c *meta.Call, f *found, number uint64) meta.Code {
-	w.announce(c, meta.EventRemoved, f.inode, f)
+	w.announce(c, meta.EventRemoved, &f.node, f)
 	destroys, refusal := w.settleRemoval(c, f)
 	if refusal == meta.OK {
 		w.remove(f, destroys, number)
@@ -177,13 +187,13 @@ func (w *writer) emitRename(c *meta.Call, from, to *found, number uint64) meta.C
 	exchanges := c.Flags&meta.Exchange != 0
 	replaces := to.exists() && !exchanges
 	if replaces {
-		w.announce(c, meta.EventRemoved, to.inode, to)
+		w.announce(c, meta.EventRemoved, &to.node, to)
 	}
-	w.announce(c, meta.EventMovedFrom, from.inode, from)
-	w.announce(c, meta.EventMovedTo, from.inode, to)
+	w.announce(c, meta.EventMovedFrom, &from.node, from)
+	w.announce(c, meta.EventMovedTo, &from.node, to)
 	if exchanges {
-		w.announce(c, meta.EventMovedFrom, to.inode, to)
-		w.announce(c, meta.EventMovedTo, to.inode, from)
+		w.announce(c, meta.EventMovedFrom, &to.node, to)
+		w.announce(c, meta.EventMovedTo, &to.node, from)
 	}
 	var destroys bool
 	var refusal meta.Code
@@ -228,20 +238,21 @@ func (w *writer) move(f *found, to place, number uint64) {
 // emitChange is for the writes that announce a change of their subject. The last handle of an orphan may be about to close.
 func (w *writer) emitChange(dst []byte, c *meta.Call, f *found, number uint64, destroys bool) ([]byte, meta.Code) {
 	if c.Op == meta.OpSetAttr && c.Set == 0 {
-		return w.appendAttr(dst, f), meta.OK
+		return w.appendAttr(dst, c, f), meta.OK
 	}
 	changed := w.changedNode(c, f, number)
 	var t toll
 	if destroys || changed.charge() != f.charge() {
 		t = toll{account: w.accountOf(f), addedBytes: bit(changed.charge(), !destroys), removedBytes: f.charge()}
 	}
-	hasJob := len(w.watched) > 0 && f.links > 1
-	w.announce(c, meta.EventChanged, f.inode, f)
-	refusal := w.settle(c, t, bit(f.largeXattrs, destroys))
+	needsJob, refusal := w.announceChange(c, f)
+	if refusal == meta.OK {
+		refusal = w.settle(c, t, bit(f.largeXattrs, destroys))
+	}
 	if refusal != meta.OK {
 		return dst, refusal
 	}
-	if hasJob {
+	if needsJob {
 		w.putJob(c, f)
 	}
 	switch {
@@ -249,15 +260,21 @@ func (w *writer) emitChange(dst []byte, c *meta.Call, f *found, number uint64, d
 		w.writeLargeXattr(c, &f.node, &changed)
 	case c.Op == meta.OpMakeVault:
 		w.pin(f.way, 1)
+	case changed.anchor.pinned != f.anchor.pinned && c.Op == meta.OpHold:
+		w.pin(f.way, 1)
+	case changed.anchor.pinned != f.anchor.pinned:
+		// A shared file may have been held by another place than this.
+		w.climb(w.directoryNumbered(f.anchor.pinned), meta.MaxSteps)
+		w.pin(w.path, -1)
 	case changed.membership == fixed && f.membership != fixed:
 		w.fixWay(f.way)
 	}
 	f.node = changed
 	w.save(f)
-	return w.appendAttr(dst, f), meta.OK
+	return w.appendAttr(dst, c, f), meta.OK
 }
 
-// changedNode returns the subject's node as a write leaves it.
+// changedNode returns the subject's node as a write leaves it, and notes the anchors that this would raise.
 func (w *writer) changedNode(c *meta.Call, f *found, number uint64) node {
 	n := f.node
 	fixes := c.Op == meta.OpHold || c.Op == meta.OpRetain
@@ -268,6 +285,7 @@ func (w *writer) changedNode(c *meta.Call, f *found, number uint64) node {
 	switch c.Op {
 	case meta.OpSetAttr, meta.OpClose:
 		n.setAttributes(c, w.now)
+		w.seal(c, &n, f.way, f.access)
 	case meta.OpSetXattr, meta.OpRemoveXattr:
 		w.changeXattr(c, &n)
 	case meta.OpRetain:
@@ -275,12 +293,18 @@ func (w *writer) changedNode(c *meta.Call, f *found, number uint64) node {
 			n.inherited = term{c.RetainMode, c.Period}
 		} else {
 			n.retention = retention{c.RetainMode, c.Until}
+			n.endDraft()
+			w.anchorWay(&n, f.way)
 		}
 	case meta.OpHold:
 		n.holds = w.edited(n.holds, holdWidth, c.Name, c.Name)
 		n.holdNumber = number
+		if w.mended() && n.membership == outside && len(f.way) > 0 && n.anchor.pinned == 0 {
+			n.anchor.pinned = f.place.directory
+		}
 	case meta.OpUnhold:
 		n.holds = w.edited(n.holds, holdWidth, c.Name)
+		n.anchor.pinned = bit(n.anchor.pinned, n.holds != "")
 	case meta.OpMakeVault:
 		n.vault = vault{term{c.RetainMode, c.Period}, uint64(c.TTL)}
 		n.retention = retention{}
@@ -364,7 +388,7 @@ func (w *writer) emitOpen(dst []byte, i int) []byte {
 	}
 	w.set(w.key(handles, c.Session, id), "", encode(&w.scribe, h))
 	w.census.count(c.Caller.Name, handleQuota, 1)
-	dst = binary.BigEndian.AppendUint64(append(w.appendAttr(dst, f), tagHandle), id)
+	dst = binary.BigEndian.AppendUint64(append(w.appendAttr(dst, c, f), tagHandle), id)
 	if c.LeaseMode == 0 {
 		return dst
 	}
@@ -410,7 +434,7 @@ func (w *writer) emitClose(dst []byte, i int) ([]byte, meta.Code) {
 }
 
 func (w *writer) emitWatch(dst []byte, c *meta.Call, f *found, number uint64) []byte {
-	feed, has := w.callersFeed(c, f.inode)
+	feed, has := w.soundFeed(c, f.inode)
 	if !has {
 		id := feedID{f.inode, classOf(c)}
 		w.endFeed(id)
@@ -419,7 +443,7 @@ func (w *writer) emitWatch(dst []byte, c *meta.Call, f *found, number uint64) []
 		w.noteWatch(id)
 		w.census.count(feed.name, watchQuota, 1)
 	}
-	return appendNumber(w.appendAttr(dst, f), tagCursor, feed.next)
+	return appendNumber(w.appendAttr(dst, c, f), tagCursor, feed.next)
 }
 
 // emitSetting is for the writes by which an operator sets a figure.
@@ -433,8 +457,8 @@ func (w *writer) emitSetting(c *meta.Call, f *found) {
 	case meta.OpSetUsage:
 		old := readAccount(w.value(w.key(accounts, f.inode)))
 		w.amendAccount(meta.Root, func(a *account) {
-			a.files -= int64(c.Files) - old.files
-			a.bytes -= int64(c.Size) - old.bytes
+			a.files = w.rebalanced(a.files, old.files, int64(c.Files))
+			a.bytes = w.rebalanced(a.bytes, old.bytes, int64(c.Size))
 		})
 		w.amendAccount(f.inode, func(a *account) {
 			a.files = int64(c.Files)

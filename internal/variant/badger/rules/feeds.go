@@ -45,6 +45,24 @@ func (r *reader) callersFeed(c *meta.Call, directory uint64) (watch, bool) {
 	return feed, record != "" && feed.user.UID == c.Caller.UID
 }
 
+func (m *moment) isStale(feed *watch) bool { return feed.feed < m.staleBelow }
+
+// isForeign reports whether the caller's feed was made with other groups than the caller has now (§20).
+func (m *moment) isForeign(c *meta.Call, feed *watch) bool {
+	user := &c.Caller.User
+	return m.mended() && classOf(c) == ownerClass && !(hasGroupsOf(user, &feed.user) && hasGroupsOf(&feed.user, user))
+}
+
+func hasGroupsOf(u, other *meta.User) bool {
+	return inGroup(u, other.GID) && !slices.ContainsFunc(other.Groups, func(gid uint32) bool { return !inGroup(u, gid) })
+}
+
+// soundFeed is callersFeed for Watch, which replaces one that is stale or foreign.
+func (r *reader) soundFeed(c *meta.Call, directory uint64) (watch, bool) {
+	feed, ok := r.callersFeed(c, directory)
+	return feed, ok && !r.isStale(&feed) && !r.isForeign(c, &feed)
+}
+
 // classSet has a bit for each class of which a directory has a feed.
 type classSet byte
 
@@ -86,6 +104,8 @@ type post struct {
 	bytes   int
 	// unserved are the feeds that end because too many are nearer the root.
 	unserved []feedID
+	// told has the feeds that have seen a change which is announced at several places. It is nil for any other post.
+	told map[feedID]bool
 }
 
 type letter struct {
@@ -97,9 +117,10 @@ func (p *post) reset() {
 	p.letters = slices.Delete(p.letters, 0, len(p.letters))
 	p.unserved = p.unserved[:0]
 	p.bytes = 0
+	p.told = nil
 }
 
-func (w *writer) eventBody(c *meta.Call, kind meta.EventKind, inode uint64) string {
+func (w *writer) eventBody(c *meta.Call, kind meta.EventKind, about *node) string {
 	op := c.Op
 	var detail uint64
 	var term int64
@@ -117,14 +138,18 @@ func (w *writer) eventBody(c *meta.Call, kind meta.EventKind, inode uint64) stri
 	if op == meta.OpRetain && c.Flags&meta.Default == 0 {
 		term = c.Until
 	}
+	flags := c.Flags & (meta.Override | meta.Default)
+	if w.mended() && w.hasJobs && about.isShared() && w.value(w.key(jobs, about.inode)) != "" {
+		flags |= meta.Missed
+	}
 	body := text.AppendInt(append(w.Begin(), byte(kind)), w.now)
-	body = appendUints(text.AppendString(body, c.Caller.Name), uint64(c.Caller.UID), inode)
-	body = appendUints(append(body, byte(op)), uint64(c.Flags&(meta.Override|meta.Default)), detail)
+	body = appendUints(text.AppendString(body, c.Caller.Name), uint64(c.Caller.UID), about.inode)
+	body = appendUints(append(body, byte(op)), uint64(flags), detail)
 	return w.End(text.AppendString(text.AppendInt(body, term), name))
 }
 
 // announce adds to the post an event about an inode at the place of f.
-func (w *writer) announce(c *meta.Call, kind meta.EventKind, inode uint64, f *found) {
+func (w *writer) announce(c *meta.Call, kind meta.EventKind, about *node, f *found) {
 	if len(w.watched) == 0 || f.isOrphan() {
 		return
 	}
@@ -132,7 +157,64 @@ func (w *writer) announce(c *meta.Call, kind meta.EventKind, inode uint64, f *fo
 	if kind == meta.EventChanged && f.isDirectory() {
 		itself = f.inode
 	}
-	w.address(w.eventBody(c, kind, inode), f.way, f.place, itself)
+	w.address(w.eventBody(c, kind, about), f.way, f.place, itself)
+}
+
+// announceChange adds a change of the subject to the post, and reports whether its other places are left to a job.
+func (w *writer) announceChange(c *meta.Call, f *found) (needsJob bool, refusal meta.Code) {
+	needsJob = len(w.watched) > 0 && f.links > 1
+	var others []site
+	if needsJob && w.mended() {
+		others = w.otherSites(f, spreadLimit(c))
+		if others == nil && isLight(c) {
+			return false, meta.NeedsHeavy
+		}
+	}
+	if others == nil {
+		w.announce(c, meta.EventChanged, &f.node, f)
+		return needsJob, meta.OK
+	}
+	body := w.eventBody(c, meta.EventChanged, &f.node)
+	w.post.told = map[feedID]bool{}
+	w.address(body, f.way, f.place, 0)
+	for _, other := range others {
+		w.address(body, other.way, other.place, 0)
+	}
+	return false, meta.OK
+}
+
+// site is a place, and the way into its directory.
+type site struct {
+	way   way
+	place place
+}
+
+// spreadLimit is the greatest spread at which a write announces a change everywhere by itself.
+func spreadLimit(c *meta.Call) int {
+	if isLight(c) {
+		return meta.LightSteps
+	}
+	return meta.MaxSpread
+}
+
+// otherSites returns a file's other places (§20), or nil if one is too deep or their depths come to more than is left.
+func (w *writer) otherSites(f *found, left int) (others []site) {
+	if f.links-1 > uint64(left) {
+		return nil
+	}
+	for _, backlink := range w.backlinksAfter(f.inode, place{}, int(f.links)) {
+		p := placeIn(backlink.Key)
+		if p == f.place {
+			continue
+		}
+		reached := w.climb(w.directoryNumbered(p.directory), min(left, meta.MaxSteps))
+		if !reached {
+			return nil
+		}
+		left -= len(w.path)
+		others = append(others, site{w.keep(w.path), p})
+	}
+	return others
 }
 
 // address adds an event to the post for each feed that sees it. Unless itself is 0, it is a change of that directory.
@@ -160,10 +242,13 @@ func (w *writer) address(body string, way way, p place, itself uint64) {
 
 // addressTo is given the directories from the feed's own down to that of the place.
 func (w *writer) addressTo(id feedID, body string, down way, p place) {
-	watcher := readWatch(w.watchRecord(id)).user
+	feed := readWatch(w.watchRecord(id))
+	if w.isStale(&feed) || w.post.told[id] {
+		return
+	}
 	pathBytes := len(p.name)
 	for i, d := range down {
-		if !d.allow(&watcher, mayRead|maySearch) {
+		if !d.allow(&feed.user, mayRead|maySearch) {
 			return
 		}
 		if i > 0 {
@@ -183,6 +268,9 @@ func (w *writer) addressTo(id feedID, body string, down way, p place) {
 	}
 	w.post.letters = append(w.post.letters, letter{id, w.End(event)})
 	w.post.bytes += len(event)
+	if w.post.told != nil {
+		w.post.told[id] = true
+	}
 }
 
 func (w *writer) sendPost() {
@@ -211,7 +299,7 @@ func (w *writer) putJob(c *meta.Call, f *found) {
 		j.again = 1
 	}
 	j.origin = f.place
-	j.body = w.eventBody(c, meta.EventChanged, f.inode)
+	j.body = w.eventBody(c, meta.EventChanged, &f.node)
 	w.set(key, before, encode(&w.scribe, j))
 	w.hasJobs = true
 }

@@ -209,6 +209,13 @@ func (s *search) reach(d *directory, isFile bool) bool {
 func (s *search) start(f *found, at uint64, hint place) meta.Code {
 	caller := &s.call.Caller
 	how, d := s.findNumbered(f, max(at, meta.Root), hint)
+	// A plan need not ask, since handles and sessions are never on disk.
+	if how == asOrphan && s.mended() && !s.planning {
+		refusal := s.refuseOrphan(s.call, f.inode)
+		if refusal != meta.OK {
+			return refusal
+		}
+	}
 	switch {
 	case how == nowhere:
 		return meta.NotFound
@@ -263,12 +270,19 @@ func (s *search) permit(from permissions, component string) meta.Code {
 	switch {
 	case !s.allows(s.steps):
 		return tooFar(s.call)
+	case s.isDiverted():
+		return meta.Loop
 	case !from.allow(&s.call.Caller.User, maySearch):
 		return meta.AccessDenied
 	case len(component) > meta.MaxName:
 		return meta.NameTooLong
 	}
 	return meta.OK
+}
+
+// isDiverted reports whether a path that must be direct is at the root after a symlink (§19.4).
+func (s *search) isDiverted() bool {
+	return s.symlinks > 0 && s.call.Flags&meta.Direct != 0 && s.mended() && s.path.last().inode == meta.Root
 }
 
 func isDots(component string) bool { return component == "." || component == ".." }
@@ -415,7 +429,7 @@ func (s *search) hurry() {
 		if !likely[i] || d.place != p {
 			d = s.cachedAt(s.cache.setAt(hashes[i]), p)
 		}
-		if d == nil || !s.allows(s.steps+1) || !from.allow(&s.call.Caller.User, maySearch) {
+		if d == nil || !s.allows(s.steps+1) || s.isDiverted() || !from.allow(&s.call.Caller.User, maySearch) {
 			return
 		}
 		s.steps++

@@ -33,7 +33,7 @@ const (
 const (
 	// These are read and written like any record, and a Resident stores them.
 	locks   = 'K' // inode, lease: the lease's record with deadline 0
-	writers = 'W' // inode, session, handle: a handle that keeps a file from settling
+	openers = 'O' // inode, a byte that is the handle's write access, session, handle
 
 	// These are among the serial stage's indexes.
 	sessionsOfName = 'N' // name as bytes, standing, session. Ended ones are not among them.
@@ -54,7 +54,7 @@ const (
 	// indexedTables are those from which others are derived.
 	indexedTables = "hls"
 	// scannedTables are those that are read in order.
-	scannedTables = "cdehjprswxzKW"
+	scannedTables = "cdehjprswxzKO"
 )
 
 var (

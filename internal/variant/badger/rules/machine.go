@@ -101,7 +101,7 @@ func (m *machine) returnReader(r *reader) error {
 
 func (m *machine) Prepare(round *variant.Round) (variant.Plan, error) {
 	writes, decisions := len(round.Writes), len(round.Decisions)
-	return m.makePlan(writes+decisions+1, func(r *reader, index int) {
+	return m.makePlan(round.Rules, writes+decisions+1, func(r *reader, index int) {
 		switch {
 		case index < writes:
 			r.rehearseWrite(round, index)
@@ -115,7 +115,8 @@ func (m *machine) Prepare(round *variant.Round) (variant.Plan, error) {
 
 func (m *machine) PrepareReads(calls []meta.Call) (variant.Plan, error) {
 	var discarded []byte
-	return m.makePlan(len(calls), func(r *reader, index int) { discarded = r.answer(discarded[:0], &calls[index]) })
+	// The view's rules are not known yet. Later rules only refuse or hide more, so a read needs no more of the disk under them.
+	return m.makePlan(meta.OldestRules, len(calls), func(r *reader, index int) { discarded = r.answer(discarded[:0], &calls[index]) })
 }
 
 func (m *machine) Apply(round *variant.Round, prepared variant.Plan, now time.Duration, out *variant.Results) (variant.View, error) {

@@ -24,6 +24,7 @@ const (
 	partPins
 	partVault
 	partAccount
+	partAnchor
 )
 
 const (
@@ -38,6 +39,10 @@ const (
 
 // permissions say who may do what with an inode.
 type permissions struct{ mode, uid, gid uint32 }
+
+func readPermissions(f *text.Fields) permissions {
+	return permissions{uint32(f.Uint()), uint32(f.Uint()), uint32(f.Uint())}
+}
 
 func (p permissions) ownedBy(u *meta.User) bool { return u.UID == 0 || u.UID == p.uid }
 
@@ -54,6 +59,11 @@ func (p permissions) allow(u *meta.User, rights uint32) bool {
 	return p.mode&rights == rights
 }
 
+// showContentsTo reports whether a caller sees an inode's digest and locator without a handle (§19.5).
+func (p permissions) showContentsTo(c *meta.Caller) bool {
+	return c.Admin || p.ownedBy(&c.User) || p.allow(&c.User, mayRead) || p.allow(&c.User, maySearch)
+}
+
 func inGroup(u *meta.User, gid uint32) bool { return u.GID == gid || slices.Contains(u.Groups, gid) }
 
 func isOperator(c *meta.Caller) bool { return c.Admin && c.UID == 0 }
@@ -67,6 +77,10 @@ type retention struct {
 type term struct {
 	mode          meta.RetainMode
 	periodSeconds uint64
+}
+
+func (t term) isWeakerThan(other term) bool {
+	return t.mode < other.mode || t.periodSeconds < other.periodSeconds
 }
 
 // vault is zero for a directory that is none: a settling time never is.
@@ -103,6 +117,7 @@ type node struct {
 	retention retention
 	inherited term
 	vault     vault
+	anchor    anchor
 }
 
 func (n *node) isDirectory() bool { return n.kind == meta.TypeDirectory }
@@ -140,7 +155,7 @@ func (n *node) read(value string) {
 	parts := f.Uint()
 	n.inode = f.Uint()
 	n.version = n.inode + f.Uint()
-	n.permissions = permissions{uint32(f.Uint()), uint32(f.Uint()), uint32(f.Uint())}
+	n.permissions = readPermissions(&f)
 	n.size = f.Uint()
 	n.ctime = f.Int()
 	n.mtime = n.ctime + f.Int()
@@ -186,6 +201,8 @@ func (n *node) readPart(part uint64, f *text.Fields) {
 		n.vault = vault{term{meta.RetainMode(f.Byte()), f.Uint()}, f.Uint()}
 	case partAccount:
 		n.account = f.Uint()
+	case partAnchor:
+		n.anchor = anchor{f.Uint(), f.Uint(), f.Uint(), f.Byte() != 0}
 	}
 }
 
@@ -212,7 +229,8 @@ func (n *node) parts() uint64 {
 		bit(partHolds, n.holds != "") |
 		bit(partPins, n.pins != 0) |
 		bit(partVault, n.isVault()) |
-		bit(partAccount, n.isOrphan())
+		bit(partAccount, n.isOrphan()) |
+		bit(partAnchor, n.anchor != anchor{})
 }
 
 func (s *scribe) encodeNode(n *node) string {
@@ -262,6 +280,8 @@ func (n *node) appendPart(dst []byte, part uint64) []byte {
 		return text.AppendUint(dst, n.pins)
 	case partVault:
 		return n.vault.appendTo(dst)
+	case partAnchor:
+		return n.anchor.appendTo(dst)
 	}
 	return text.AppendUint(dst, n.account)
 }

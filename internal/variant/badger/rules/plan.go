@@ -62,9 +62,9 @@ func (p *plan) notesFor(index int) *notes {
 
 // makePlan rehearses each of some requests without looking up any record but a directory's, looks up
 // all that they asked for together, and does so again with those that asked for anything.
-func (m *machine) makePlan(count int, rehearse func(r *reader, index int)) (variant.Plan, error) {
+func (m *machine) makePlan(rules meta.Rules, count int, rehearse func(r *reader, index int)) (variant.Plan, error) {
 	p := m.newPlan(count)
-	r := m.borrowReader(moment{version: newest, last: sequence(m.history.last.Load())})
+	r := m.borrowReader(moment{version: newest, last: sequence(m.history.last.Load()), rules: rules})
 	r.whole = version(m.history.whole.Load())
 	r.planning = true
 	r.Arena, p.strings = p.strings, r.Arena
@@ -163,10 +163,12 @@ func (r *reader) rehearseWrite(round *variant.Round, position int) {
 	case aPlace, twoPlaces, subjectAndPlace:
 		r.rehearseEntry(&subject)
 		r.rehearseEntry(&target)
+		r.rehearseAnchors(c, &subject, &target)
 	case aClosingHandle:
 		r.largeXattrsOf(&subject.node)
 	case aSubject:
 		r.rehearseChange(c, &subject)
+		r.rehearseAnchors(c, &subject, &target)
 	}
 }
 
@@ -198,6 +200,9 @@ func (r *reader) rehearseEntry(f *found) {
 	if f.isVault() {
 		r.rehearseWay(f.way)
 	}
+	if r.mended() && f.isShared() {
+		r.value(r.key(jobs, f.inode))
+	}
 }
 
 func (r *reader) rehearseChange(c *meta.Call, f *found) {
@@ -208,12 +213,54 @@ func (r *reader) rehearseChange(c *meta.Call, f *found) {
 		r.largeXattr(&f.node, c.Name)
 	case meta.OpRetain, meta.OpHold, meta.OpMakeVault:
 		r.rehearseWay(f.way)
+	case meta.OpUnhold:
+		if f.anchor.pinned != 0 && r.climb(r.directoryNumbered(f.anchor.pinned), meta.MaxSteps) {
+			r.rehearseWay(r.path)
+		}
 	case meta.OpClose:
 		r.largeXattrsOf(&f.node)
 	}
-	if f.links > 1 {
+	if f.links > 1 || r.mended() && f.isShared() {
 		r.value(r.key(jobs, f.inode))
 	}
+	if f.links > 1 && r.mended() {
+		r.rehearseSpread(c, f)
+	}
+}
+
+// rehearseAnchors is for a write that may start a file's default.
+func (r *reader) rehearseAnchors(c *meta.Call, subject, target *found) {
+	starts := false
+	switch c.Op {
+	case meta.OpCreate:
+		starts = len(subject.way) > 0 && subject.way.last().inherited().mode != 0
+	case meta.OpLink, meta.OpSetAttr, meta.OpClose:
+		starts = subject.inherited.mode != 0
+	}
+	if starts && r.mended() {
+		r.rehearseWay(subject.way)
+		r.rehearseWay(target.way)
+	}
+}
+
+// rehearseSpread brings the directories above a file's places into the cache. It takes no notes, which would be too many to search.
+func (r *reader) rehearseSpread(c *meta.Call, f *found) {
+	left := spreadLimit(c)
+	if f.links-1 > uint64(left) || r.first(startOf(watches), endOf(watches)).Key == "" {
+		return
+	}
+	notes := r.notes
+	r.planning = false
+	r.consult(nil)
+	for _, backlink := range r.backlinksAfter(f.inode, place{}, int(f.links)) {
+		p := placeIn(backlink.Key)
+		if p != f.place && left > 0 {
+			r.climb(r.directoryNumbered(p.directory), min(left, meta.MaxSteps))
+			left -= len(r.path)
+		}
+	}
+	r.consult(notes)
+	r.planning = true
 }
 
 // rehearseWay reads the records of directories that a write may amend.

@@ -134,14 +134,40 @@ func (a *allowance) isSafeFrom(writes int) bool {
 }
 
 // exceeds reports whether a rise would take an account's figure over its limit.
-func exceeds(figure int64, rise, limit uint64) bool {
+func (m *moment) exceeds(figure int64, rise, limit uint64) bool {
 	switch {
 	case limit == 0 || rise == 0:
 		return false
+	case m.mended() && isLost(figure):
+		return true
 	case figure < 0:
 		return rise > limit+uint64(-figure)
 	}
 	return uint64(figure)+rise > limit
+}
+
+// isLost reports whether a figure has lost count (§20).
+func isLost(figure int64) bool { return figure < 0 || figure == meta.Uncounted }
+
+// moved returns a figure with one amount added and another taken away.
+func (m *moment) moved(figure int64, added, removed uint64) int64 {
+	switch {
+	case !m.mended():
+		return figure + int64(added-removed)
+	case isLost(figure):
+		return figure
+	case added >= removed:
+		return figure + int64(min(added-removed, uint64(meta.Uncounted-figure)))
+	}
+	return figure - int64(min(removed-added, uint64(figure)))
+}
+
+// rebalanced returns a figure of account 1 once SetUsage has changed that of a volume.
+func (m *moment) rebalanced(figure, before, after int64) int64 {
+	if m.mended() && (isLost(before) || isLost(after)) {
+		return figure
+	}
+	return m.moved(figure, uint64(before), uint64(after))
 }
 
 // accountAt returns the account of the places at the end of a way.
@@ -183,11 +209,12 @@ func (w *writer) pay(t toll) bool {
 		return true
 	}
 	a := readAccount(before)
-	if exceeds(a.files, uint64(max(t.files, 0)), a.fileLimit) || exceeds(a.bytes, t.addedBytes-min(t.addedBytes, t.removedBytes), a.byteLimit) {
+	addedFiles, removedFiles := uint64(max(t.files, 0)), uint64(max(-t.files, 0))
+	if w.exceeds(a.files, addedFiles, a.fileLimit) || w.exceeds(a.bytes, t.addedBytes-min(t.addedBytes, t.removedBytes), a.byteLimit) {
 		return false
 	}
-	a.files += t.files
-	a.bytes += int64(t.addedBytes - t.removedBytes)
+	a.files = w.moved(a.files, addedFiles, removedFiles)
+	a.bytes = w.moved(a.bytes, t.addedBytes, t.removedBytes)
 	w.set(key, before, encode(&w.scribe, a))
 	return true
 }

@@ -4,16 +4,23 @@ import (
 	"ledgerline/internal/variant/badger/shelf"
 	"ledgerline/internal/variant/badger/store"
 	"ledgerline/internal/variant/badger/text"
+	"ledgerline/meta"
 )
 
-// moment is a round's place in history, and its two times.
+// moment is a round's place in history, its two times and its rules.
 type moment struct {
 	version version
 	// last is the last of the history's changes that it takes in.
 	last      sequence
 	now       int64
 	leaseTime uint64
+	rules     meta.Rules
+	// staleBelow is the leap of §20, or 0.
+	staleBelow uint64
 }
+
+// mended reports whether §19 and §20 apply.
+func (m *moment) mended() bool { return m.rules >= meta.Rules5 }
 
 // reader reads the state for one goroutine: as of a view, as of the write in hand, or for a plan.
 // A plan's reader sees rounds pass, and may be told that a record is absent when it is only not at hand.

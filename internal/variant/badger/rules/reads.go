@@ -36,13 +36,13 @@ func (r *reader) read(dst []byte, c *meta.Call) ([]byte, meta.Code) {
 	}
 	switch c.Op {
 	case meta.OpStat:
-		return r.appendAttr(dst, &f), meta.OK
+		return r.appendAttr(dst, c, &f), meta.OK
 	case meta.OpReadlink:
 		return appendText(dst, tagValue, f.target), refuse(f.kind != meta.TypeSymlink, meta.Invalid)
 	case meta.OpGetXattr:
 		return r.getXattr(dst, c, &f)
 	case meta.OpListXattr:
-		return r.listXattrs(dst, &f), meta.OK
+		return r.listXattrs(dst, c, &f), meta.OK
 	case meta.OpList:
 		return r.list(dst, c, &f)
 	case meta.OpGetLease:
@@ -80,9 +80,17 @@ func (r *reader) largeXattrsOf(n *node) []shelf.Entry {
 	return r.collect(nil, start, end, int(n.largeXattrs))
 }
 
+// hidesXattr reports whether reads act as if there were no xattr of a name (§19.5).
+func (m *moment) hidesXattr(c *meta.Call, name string) bool {
+	return m.mended() && c.Caller.UID != 0 && meta.IsTrustedXattr(name)
+}
+
 func (r *reader) getXattr(dst []byte, c *meta.Call, f *found) ([]byte, meta.Code) {
 	if !f.allow(&c.Caller.User, mayRead) {
 		return nil, meta.AccessDenied
+	}
+	if r.hidesXattr(c, c.Name) {
+		return nil, meta.NoAttribute
 	}
 	value, ok := f.smallXattrs.find(c.Name, xattrWidth)
 	if ok {
@@ -98,7 +106,7 @@ func (r *reader) getXattr(dst []byte, c *meta.Call, f *found) ([]byte, meta.Code
 	return appendText(dst, tagValue, r.value(r.named(xattrValues, c.Name, f.inode))), meta.OK
 }
 
-func (r *reader) listXattrs(dst []byte, f *found) []byte {
+func (r *reader) listXattrs(dst []byte, c *meta.Call, f *found) []byte {
 	var names []string
 	for xattr := range slices.Chunk(f.smallXattrs.items(xattrWidth), xattrWidth) {
 		names = append(names, xattr[0])
@@ -106,6 +114,7 @@ func (r *reader) listXattrs(dst []byte, f *found) []byte {
 	for _, large := range r.largeXattrsOf(&f.node) {
 		names = append(names, nameIn(large.Key, 1))
 	}
+	names = slices.DeleteFunc(names, func(name string) bool { return r.hidesXattr(c, name) })
 	slices.Sort(names)
 	for _, name := range names {
 		dst = appendText(dst, tagName, name)
@@ -172,7 +181,7 @@ func (r *reader) list(dst []byte, c *meta.Call, f *found) ([]byte, meta.Code) {
 		dst = appendText(dst, tagEntry, entry.place.name)
 		var isPlain bool
 		if c.Flags&meta.WithXattrs == 0 {
-			dst, isPlain = appendPlainInode(dst, next.Value, parent)
+			dst, isPlain = r.appendPlainInode(dst, c, next.Value, parent)
 		}
 		if isPlain {
 			continue
@@ -204,12 +213,13 @@ func (r *reader) gather(half int, table byte, directory uint64, after string, li
 	}
 	gathered := r.listed[half][:0]
 	start, end := r.entriesAfter(table, directory, after)
-	// replyBytes is no more than what their sections take. Of a node, only the small xattrs and a few numbers are not shown.
+	// replyBytes is no more than what their sections take. Of a node, only the small xattrs, a few numbers and a hidden locator are not shown.
 	replyBytes := 0
+	unshown := 4*meta.SmallXattrBytes + int(bit(meta.MaxLocator, r.mended()))
 	r.scan(start, end, limit, func(key, value string) bool {
 		gathered = append(gathered, shelf.Entry{Key: key, Value: value})
 		wasFull := replyBytes >= meta.PageBytes
-		replyBytes += len(nameIn(key, 1)) + max(len(value)-4*meta.SmallXattrBytes, 0)
+		replyBytes += len(nameIn(key, 1)) + max(len(value)-unshown, 0)
 		return len(gathered) < limit && !wasFull
 	})
 	r.listed[half] = gathered
@@ -233,14 +243,16 @@ func (r *reader) fetchStubs(files []shelf.Entry) {
 
 // appendEntry appends what follows an entry's name.
 func (r *reader) appendEntry(dst []byte, c *meta.Call, entry *found) []byte {
-	dst = r.appendInode(dst, entry)
+	dst = r.appendInode(dst, c, entry)
 	if c.Flags&meta.WithXattrs == 0 || !entry.allow(&c.Caller.User, mayRead) {
 		return dst
 	}
 	xattrs := text.Fields(entry.smallXattrs)
 	for range xattrs.Uint() {
-		dst = appendText(dst, tagXattr, xattrs.Text())
-		dst = text.AppendString(dst, xattrs.Text())
+		name, value := xattrs.Text(), xattrs.Text()
+		if !r.hidesXattr(c, name) {
+			dst = text.AppendString(appendText(dst, tagXattr, name), value)
+		}
 	}
 	return dst
 }
@@ -325,7 +337,7 @@ func (r *reader) changes(dst []byte, c *meta.Call, f *found) ([]byte, meta.Code)
 		refuse(!f.ownedBy(&c.Caller.User), meta.NotPermitted),
 		refuse(!ok, meta.Invalid),
 		refuse(!f.allow(&c.Caller.User, mayRead|maySearch), meta.AccessDenied),
-		refuse(c.Cursor < feed.first, meta.CursorExpired),
+		refuse(c.Cursor < feed.first || r.isForeign(c, &feed) || r.isStale(&feed) && c.Cursor >= feed.next, meta.CursorExpired),
 		refuse(c.Cursor > feed.next, meta.Invalid))
 	if refusal != meta.OK {
 		return nil, refusal

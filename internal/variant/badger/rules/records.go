@@ -43,15 +43,21 @@ func (a account) appendTo(dst []byte) []byte {
 type globals struct {
 	base, longestTermSeconds                                     uint64
 	sessionCursor, retryCursor, retryTime, feedCursor, jobCursor uint64
+	// leap is on record only if it is not 0.
+	leap uint64
 }
 
 func readGlobals(value string) globals {
 	f := text.Fields(value)
-	return globals{f.Uint(), f.Uint(), f.Uint(), f.Uint(), f.Uint(), f.Uint(), f.Uint()}
+	return globals{f.Uint(), f.Uint(), f.Uint(), f.Uint(), f.Uint(), f.Uint(), f.Uint(), f.Uint()}
 }
 
 func (g globals) appendTo(dst []byte) []byte {
-	return appendUints(dst, g.base, g.longestTermSeconds, g.sessionCursor, g.retryCursor, g.retryTime, g.feedCursor, g.jobCursor)
+	dst = appendUints(dst, g.base, g.longestTermSeconds, g.sessionCursor, g.retryCursor, g.retryTime, g.feedCursor, g.jobCursor)
+	if g.leap == 0 {
+		return dst
+	}
+	return text.AppendUint(dst, g.leap)
 }
 
 type handle struct {

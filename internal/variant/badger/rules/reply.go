@@ -40,15 +40,17 @@ const (
 	extraWatched
 )
 
-func (r *reader) appendAttr(dst []byte, f *found) []byte {
-	return r.appendInode(append(dst, tagAttr), f)
+var hiddenDigest = string(meta.HiddenDigest[:])
+
+func (r *reader) appendAttr(dst []byte, c *meta.Call, f *found) []byte {
+	return r.appendInode(append(dst, tagAttr), c, f)
 }
 
 // appendInode appends an inode's number and its attributes, with their length.
-func (r *reader) appendInode(dst []byte, f *found) []byte {
+func (r *reader) appendInode(dst []byte, c *meta.Call, f *found) []byte {
 	dst = append(text.AppendUint(dst, f.inode), 0)
 	start := len(dst)
-	dst = r.appendAttributes(dst, f)
+	dst = r.appendAttributes(dst, c, f)
 	length := len(dst) - start
 	if length < 0x80 {
 		dst[start-1] = byte(length)
@@ -60,7 +62,7 @@ func (r *reader) appendInode(dst []byte, f *found) []byte {
 
 // appendPlainInode is appendInode for the record of a regular file that has no more than contents and small xattrs, which is nearly every
 // entry of a listing. It copies the numbers as they are written, in a third of the time. For any other record it appends nothing.
-func appendPlainInode(dst []byte, record string, parent string) ([]byte, bool) {
+func (r *reader) appendPlainInode(dst []byte, c *meta.Call, record string, parent string) ([]byte, bool) {
 	const plainParts = partDigest | partSmallXattrs | partPrefix
 	if meta.Type(record[0]) != meta.TypeFile || record[1]&^plainParts != 0 {
 		return dst, false
@@ -71,12 +73,17 @@ func appendPlainInode(dst []byte, record string, parent string) ([]byte, bool) {
 	start := len(dst) - 1
 	version := f.Skip(1)
 	const nlink = 1
+	owners := f
 	dst = append(append(dst, f.Skip(3)...), nlink)      // mode, uid, gid
 	dst = append(append(dst, f.Skip(1)...), parent...)  // size
 	dst = append(append(dst, version...), f.Skip(3)...) // times
 	dst = append(dst, byte(bit(extraDigest, parts&partDigest != 0)|bit(extraXattrs, parts&partSmallXattrs != 0)))
 	if parts&partDigest != 0 {
-		dst = append(dst, f.Take(uint64(len(meta.Digest{})))...)
+		digest := f.Take(uint64(len(meta.Digest{})))
+		if r.mended() && !readPermissions(&owners).showContentsTo(&c.Caller) {
+			digest = hiddenDigest
+		}
+		dst = append(dst, digest...)
 	}
 	if parts&partSmallXattrs != 0 {
 		dst = append(dst, f.Skip(1)...)
@@ -85,7 +92,7 @@ func appendPlainInode(dst []byte, record string, parent string) ([]byte, bool) {
 	return dst, true
 }
 
-func (r *reader) appendAttributes(dst []byte, f *found) []byte {
+func (r *reader) appendAttributes(dst []byte, c *meta.Call, f *found) []byte {
 	parent := max(f.place.directory, meta.Root)
 	if f.isOrphan() {
 		parent = 0
@@ -96,15 +103,20 @@ func (r *reader) appendAttributes(dst []byte, f *found) []byte {
 
 	isPlacedDirectory := f.isDirectory() && !f.isOrphan()
 	effective := r.effectiveRetention(f)
-	extras := bit(extraDigest, f.digest != "") |
-		bit(extraLocator, f.locator != "") |
+	hidden := r.mended() && f.access&meta.Read == 0 && !f.showContentsTo(&c.Caller)
+	digest := f.digest
+	if hidden && digest != "" {
+		digest = hiddenDigest
+	}
+	extras := bit(extraDigest, digest != "") |
+		bit(extraLocator, f.locator != "" && !hidden) |
 		bit(extraText, f.kind == meta.TypeSymlink || isPlacedDirectory && f.inode != meta.Root) |
 		bit(extraDevice, f.device != 0) |
 		bit(extraXattrs, f.xattrs() != 0) |
 		bit(extraRetention, effective != retention{} || f.inherited != term{}) |
 		bit(extraHolds, f.holds != "") |
 		bit(extraWatched, isPlacedDirectory && r.isWatched(f.inode))
-	dst = append(append(dst, byte(extras)), f.digest...)
+	dst = append(append(dst, byte(extras)), digest...)
 	if extras&extraLocator != 0 {
 		dst = text.AppendString(dst, f.locator)
 	}

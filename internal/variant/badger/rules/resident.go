@@ -121,10 +121,8 @@ func (r *Resident) concerns(key, after string) bool {
 		return isIndexed[key[0]]
 	case key[0] == leases:
 		return !r.derived[locks].IsEmpty() || readLease(after).space != 0
-	case key[0] == handles:
-		return !r.derived[writers].IsEmpty() || readHandle(after).access&depositing != 0
 	}
-	return false
+	return key[0] == handles
 }
 
 // followAll makes some changes. No indexed record is empty, so here and below an empty value stands for none.
@@ -212,7 +210,7 @@ func (s *scribe) derive(key, before, after string, set func(key, value string)) 
 	case leases:
 		s.rederive(asLock, key, before, after, set)
 	case handles:
-		s.rederive(asWriter, key, before, after, set)
+		s.rederive(asOpener, key, before, after, set)
 	}
 }
 
@@ -225,12 +223,10 @@ func asLock(s *scribe, key, value string) (string, string) {
 	return s.key(locks, l.inode, numberIn(key, 0)), encode(s, l)
 }
 
-func asWriter(s *scribe, key, value string) (string, string) {
+// asOpener is kept under any rules, since a handle may outlast the switch.
+func asOpener(s *scribe, key, value string) (string, string) {
 	h := readHandle(value)
-	if h.access&depositing == 0 {
-		return "", ""
-	}
-	return s.named(writers, key[1:], h.inode), present
+	return s.End(append(appendOpenerBound(s.Begin(), h.inode, h.access&meta.Write), key[1:]...)), present
 }
 
 func asListedSession(s *scribe, key, value string) (string, string) {

@@ -17,7 +17,7 @@ func (r *reader) isOld(f *found) bool {
 
 // isSettled is for a file in a vault.
 func (r *reader) isSettled(f *found) bool {
-	return f.membership == fixed || f.membership == plain && r.isOld(f) && r.first(r.under(writers, f.inode)).Key == ""
+	return f.membership == fixed || f.membership == plain && r.isOld(f) && !r.hasWriter(f.inode)
 }
 
 // isUnfixed reports whether an inode is a file whose retention still comes from its vault.
@@ -26,6 +26,9 @@ func (n *node) isUnfixed() bool {
 }
 
 func (r *reader) effectiveRetention(f *found) retention {
+	if f.anchor.draft && r.hasWriter(f.inode) {
+		return retention{}
+	}
 	if !f.isUnfixed() || !r.isSettled(f) {
 		return f.retention
 	}
@@ -43,20 +46,32 @@ func (v vault) from(t int64) retention {
 
 // dueRetention returns what a node's retention is once the inode has been fixed, or if it need not be.
 func (r *reader) dueRetention(f *found) retention {
-	if !f.isUnfixed() || r.isSettled(f) {
+	if !f.isUnfixed() {
+		return f.retention
+	}
+	if r.isSettled(f) {
 		return r.effectiveRetention(f)
 	}
 	_, v := f.way.vault()
 	return v.from(r.now)
 }
 
+func overridesGovernance(c *meta.Call) bool {
+	return isOperator(&c.Caller) && c.Flags&meta.Override != 0
+}
+
 func (r *reader) isInForce(c *meta.Call, kept retention) bool {
-	overridden := kept.mode == meta.Governance && isOperator(&c.Caller) && c.Flags&meta.Override != 0
+	overridden := kept.mode == meta.Governance && overridesGovernance(c)
 	return kept.mode != 0 && kept.until > r.now && !overridden
 }
 
 func (r *reader) isLocked(c *meta.Call, f *found) bool {
 	return f.holds != "" || r.isInForce(c, r.effectiveRetention(f))
+}
+
+// staysPut is isLocked for an inode outside vaults, but holds of an open draft too.
+func (r *reader) staysPut(c *meta.Call, f *found) bool {
+	return f.holds != "" || r.isInForce(c, f.retention)
 }
 
 func (r *reader) isFrozen(f *found) bool {
@@ -80,7 +95,7 @@ func (r *reader) refuseMove(c *meta.Call, f *found) meta.Code {
 	case f.isVault():
 		return meta.Retained
 	case f.membership == outside:
-		return refuse(f.pins != 0 || r.isLocked(c, f), meta.Retained)
+		return refuse(f.pins != 0 || r.staysPut(c, f) || f.anchor.holdsAt(r.now, c), meta.Retained)
 	case f.isDirectory():
 		underHold, _ := f.way.holds()
 		return refuse(f.membership == fixed || r.isOld(f) || underHold, meta.Retained)
@@ -93,7 +108,7 @@ func (r *reader) refuseRemoval(c *meta.Call, f *found) meta.Code {
 	case f.isVault():
 		return refuse(f.holds != "" || !isOperator(&c.Caller) || c.Op == meta.OpRename, meta.Retained)
 	case f.membership == outside:
-		return refuse(r.isLocked(c, f), meta.Retained)
+		return refuse(r.staysPut(c, f), meta.Retained)
 	}
 	underHold, _ := f.way.holds()
 	if f.isDirectory() {
@@ -102,15 +117,40 @@ func (r *reader) refuseRemoval(c *meta.Call, f *found) meta.Code {
 	return refuse(r.isLocked(c, f) || underHold && r.isFrozen(f), meta.Retained)
 }
 
-// seal starts a file's inherited retention once it has contents.
-func (n *node) seal(now int64) {
-	if n.digest == "" || n.inherited.mode == 0 {
-		return
+// seal starts a file's inherited retention once it has contents. It is given the node as a Create or a SetAttr leaves it,
+// and the access of the handle through which that writes.
+func (w *writer) seal(c *meta.Call, n *node, way way, access meta.Access) {
+	given := func(set meta.Set) bool { return c.Op == meta.OpCreate || c.Set&set != 0 }
+	switch {
+	case n.inherited.mode == 0:
+	case !w.mended() && given(meta.SetContent) && n.digest != "":
+		n.startDefault(w.now, false)
+	case w.mended() && given(meta.SetContent|meta.SetSize) && (n.digest != "" || n.size != 0):
+		n.startDefault(w.now, access&meta.Write != 0)
+		w.anchorWay(n, way)
 	}
+}
+
+// entersDefault reports whether an inode that comes by one place would enter a default at another (§19.3).
+func entersDefault(from, to *found) bool {
+	return from.place.directory != to.place.directory && to.way.last().inherited().mode != 0
+}
+
+func (n *node) startDefault(now int64, asDraft bool) {
 	if n.retention.until <= now {
 		n.retention.mode = 0
 	}
 	n.retention.mode = max(n.retention.mode, n.inherited.mode)
 	n.retention.until = max(n.retention.until, later(now, n.inherited.periodSeconds))
-	n.inherited = term{}
+	n.anchor.draft = asDraft
+	if !asDraft {
+		n.inherited = term{}
+	}
+}
+
+func (n *node) endDraft() {
+	if n.anchor.draft {
+		n.anchor.draft = false
+		n.inherited = term{}
+	}
 }

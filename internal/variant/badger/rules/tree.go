@@ -211,8 +211,8 @@ func (w *writer) newborn(c *meta.Call, way way, name string, number uint64) node
 		n.membership = plain
 		n.since = w.leaseTime
 	}
-	if parent.terms != nil && (c.Op == meta.OpCreate || c.Op == meta.OpMkdir) {
-		n.inherited = parent.terms.inherited
+	if c.Op == meta.OpCreate || c.Op == meta.OpMkdir {
+		n.inherited = parent.inherited()
 	}
 	switch c.Op {
 	case meta.OpMkdir:
@@ -222,7 +222,6 @@ func (w *writer) newborn(c *meta.Call, way way, name string, number uint64) node
 	case meta.OpCreate:
 		n.kind = meta.TypeFile
 		n.setContent(c)
-		n.seal(w.now)
 		n.prefix = bit(uint64(c.Prefix), int(c.Prefix) < len(name))
 	case meta.OpMknod:
 		n.kind = c.Type
@@ -263,7 +262,6 @@ func (n *node) setAttributes(c *meta.Call, now int64) {
 	}
 	if given(meta.SetContent) {
 		n.setContent(c)
-		n.seal(now)
 	} else if rewritten && c.Size == 0 {
 		n.digest = ""
 		n.locator = ""

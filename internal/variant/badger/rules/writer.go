@@ -23,9 +23,10 @@ type writer struct {
 	// lastPurged is the latest of those. Plans read it.
 	lastPurged atomic.Pointer[string]
 
-	seed [32]byte
-	run  run
-	post post
+	seed    [32]byte
+	run     run
+	post    post
+	raising raising
 	// prefetched is how many of the round's writes prefetchWrites has seen.
 	prefetched int
 }
@@ -65,7 +66,8 @@ const usualReplyBytes = 80
 // apply executes a round.
 func (w *writer) apply(round *variant.Round, p *plan, out *variant.Results) {
 	w.whole = w.version // the round before
-	w.moment = moment{versionOf(round.Number), w.last, round.WallTime, round.LeaseTime}
+	w.moment = moment{version: versionOf(round.Number), last: w.last, now: round.WallTime, leaseTime: round.LeaseTime, rules: round.Rules}
+	w.staleBelow = bit(w.globals.leap, w.mended())
 	w.seed = round.Seed
 	w.prefetched = 0
 	w.disk.Waits = 0

@@ -1,0 +1,59 @@
+package rules
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"ledgerline/meta"
+)
+
+// What the handles that name an inode say of it. Views ask too, so this comes from a derived table that keeps a history.
+
+// appendOpenerBound appends the start of an inode's handles that have write access, or of those that lack it.
+func appendOpenerBound(dst []byte, inode uint64, writes meta.Access) []byte {
+	return append(binary.BigEndian.AppendUint64(append(dst, openers), inode), byte(writes))
+}
+
+// nextOpener returns the lowest session above one that has such a handle, or 0.
+func (r *reader) nextOpener(inode uint64, writes meta.Access, after uint64) (session uint64) {
+	start := r.End(binary.BigEndian.AppendUint64(appendOpenerBound(r.Begin(), inode, writes), after+1))
+	end := r.End(appendOpenerBound(r.Begin(), inode, writes+1))
+	key := r.first(start, end).Key
+	if key == "" {
+		return 0
+	}
+	return lastNumberIn(key[:len(start)])
+}
+
+func (r *reader) hasWriter(inode uint64) bool { return r.nextOpener(inode, meta.Write, 0) != 0 }
+
+// holders yields the sessions that have an inode open. One that has handles of both kinds comes twice.
+func (r *reader) holders(inode uint64, yield func(session uint64) bool) {
+	for _, writes := range [...]meta.Access{0, meta.Write} {
+		for session := r.nextOpener(inode, writes, 0); session != 0; session = r.nextOpener(inode, writes, session) {
+			if !yield(session) {
+				return
+			}
+		}
+	}
+}
+
+// refuseOrphan is the two rows that §20 adds to the start of a search.
+func (r *reader) refuseOrphan(c *meta.Call, inode uint64) meta.Code {
+	held := false
+	var counted []uint64
+	r.holders(inode, func(session uint64) bool {
+		held = held || !r.isDead(session)
+		if !isLight(c) {
+			return !held
+		}
+		if !slices.Contains(counted, session) {
+			counted = append(counted, session)
+		}
+		return len(counted) <= meta.LightHolders
+	})
+	if len(counted) > meta.LightHolders {
+		return meta.NeedsHeavy
+	}
+	return refuse(!held, meta.NotFound)
+}
