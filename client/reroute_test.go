@@ -1,11 +1,13 @@
 package client_test
 
 import (
+	"context"
 	"io"
 	"net"
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"ledgerline/client"
 	"ledgerline/internal/daemon/gateway/gatewaytest"
@@ -119,4 +121,27 @@ func TestARequestForTheRootReachesACellThatWasAddedMeanwhile(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The monitor's view has a gateway that is down. It is not restarted when the cell is added, and then serves again.
+func TestAGatewayThatMissedANewCellLosesNoVolume(t *testing.T) {
+	ctx, first := t.Context(), gatewaytest.Start(t, 2)
+	both := first.Gateways
+	first.Gateways = both[1:]
+	old := join(t, first, gatewaytest.Admin, ample)
+
+	both[1].Hung.Store(true)
+	first.Gateways = both[:1]
+	first.Grow(1)
+	maker := join(t, first, gatewaytest.Admin, ample)
+	must(maker.MakeVolume(ctx, "/films", 0o755, "cell-1"))
+	must(maker.Create(ctx, "/films/reel", 0o644, client.Content{}))
+	both[1].Hung.Store(false)
+
+	brief, cancel := context.WithTimeout(ctx, time.Second) // its only gateway is not served
+	defer cancel()
+	if err := old.Unlink(brief, "/films"); err == nil {
+		t.Error("the volume's forward was removed")
+	}
+	expect(t, errorOf(join(t, first, gatewaytest.Admin, ample).client.Stat(ctx, "/films/reel")), meta.OK)
 }

@@ -28,4 +28,4 @@ The original reproduction passes, and the test fails with the fix taken out. By 
 
 Found: a gateway that was cut off while the cell was added did not count as one that had yet to announce it. When it came back without a restart, its clients removed a forward.
 It now counts by what the leader last heard of it (`gateway.TestAGatewayThatIsDownHasAnnouncedOnlyWhatItWasLastHeardTo`, which fails without that). The cost is that a gateway which was down when a cell was added keeps names from moving to that cell until it is restarted or replaced.
-Still open (C5a): a leader that has never heard from that gateway does not count it. To count it would stop new volumes whenever a gateway is down after an election; the cure is to record the number in the monitors' log. `client.TestAGatewayThatMissedANewCellLosesNoVolume` shows it.
+A leader that had never heard from that gateway did not count it. That was [C5a](C5a-a-gateway-that-missed-a-cell.md).

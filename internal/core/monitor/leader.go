@@ -45,6 +45,8 @@ type leader struct {
 	check   *logcheck.Check
 	// rules are those of the next round. They are never older than the state's.
 	rules meta.Rules
+	// cells is how many a gateway must tell of, as of the next round. It is 0 in a cluster of one.
+	cells uint32
 
 	// inFlight are the rounds not yet committed.
 	inFlight   []proposal
@@ -109,6 +111,7 @@ func newLeader(m *Monitor) *leader {
 	l.control = control.New(m.cell, m.state, m.census, func() uint64 { return node.Draw(m.env) })
 	l.judge = l.control.Judge
 	l.rules = firstRules(m.state)
+	l.cells = m.state.Cells
 	l.check = logcheck.New(m.cell, m.env.Self().ID, node.Draw(m.env))
 	l.check.HearMonitor(m.env.Self().ID, m.proof.Proven())
 	if m.proof.Vouched() {
@@ -128,7 +131,7 @@ func (l *leader) receive(from *node.Peer, message *wire.Message) {
 	case *wire.Message_Submission:
 		l.takeReceipt(from.ID, body.Submission)
 		l.noteCallers(body.Submission.Callers)
-		l.admit(body.Submission.Bundles)
+		l.admitFrom(from.ID, body.Submission.Bundles)
 	case *wire.Message_Vote:
 		l.voted(from, body.Vote)
 	case *wire.Message_Reports:
@@ -176,6 +179,7 @@ func (l *leader) tick() {
 	l.tickTimers()
 	l.duties.Tick()
 	l.reads.tick(l.ticks)
+	l.countCells()
 	l.tickGate()
 	l.noteWait()
 	l.probeClocks()

@@ -87,6 +87,7 @@ func (l *leader) propose(round *wire.Round) error {
 	round.UnprovenMs = uint32(round.LeaseTime - l.clock.Decidable())
 	round.ClockJump = int64(l.clock.Jump())
 	round.Rules = uint32(l.rules)
+	round.Cells = l.cells
 	round.Decisions = l.timers.Decide(l.clock.Decidable(), maxRoundDecisions)
 	l.duties.Decided(number, round.Decisions, l.timers.Reporters, func() uint64 { return node.Draw(l.env) })
 	if seats := uint64(l.judge.Seated()); seats > 0 {

@@ -32,6 +32,7 @@ func (l *leader) announce(withHistory bool) {
 		view.Voting = 0
 		view.Alarms = append([]string{l.check.Alarm(l.state.Round)}, l.keptStores()...)
 	}
+	l.describeCells(view)
 	l.describeRules(view)
 	l.describePace(view)
 	viewed := &wire.Message{Body: &wire.Message_View{View: view}}

@@ -1592,6 +1592,8 @@ type Round struct {
 	// Only in the round that a recovery adds: its time, in milliseconds since 1970. The base leaps to
 	// where package numbering puts it for that time. Such a round cuts a checkpoint, and does nothing else.
 	LeapAt int64 `protobuf:"varint,330,opt,name=leap_at,json=leapAt,proto3" json:"leap_at,omitempty"`
+	// How many of the cluster's cells a gateway must tell its clients of, to be served. It never falls.
+	Cells uint32 `protobuf:"varint,480,opt,name=cells,proto3" json:"cells,omitempty"`
 	// How far the monitors' clocks were seen to jump ahead of its wall time while the cell ran, in nanoseconds.
 	ClockJump     int64 `protobuf:"varint,231,opt,name=clock_jump,json=clockJump,proto3" json:"clock_jump,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1708,6 +1710,13 @@ func (x *Round) GetUnprovenMs() uint32 {
 func (x *Round) GetLeapAt() int64 {
 	if x != nil {
 		return x.LeapAt
+	}
+	return 0
+}
+
+func (x *Round) GetCells() uint32 {
+	if x != nil {
+		return x.Cells
 	}
 	return 0
 }
@@ -2703,6 +2712,8 @@ type State struct {
 	RecoveredThrough uint64 `protobuf:"varint,91,opt,name=recovered_through,json=recoveredThrough,proto3" json:"recovered_through,omitempty"`
 	// Rounds that a recovery may have lost drew only numbers below this. It is 0 if none may have, and only rises.
 	LostBelow uint64 `protobuf:"varint,330,opt,name=lost_below,json=lostBelow,proto3" json:"lost_below,omitempty"`
+	// The most that any round has named.
+	Cells uint32 `protobuf:"varint,480,opt,name=cells,proto3" json:"cells,omitempty"`
 	// That of the last round.
 	UnprovenMs uint32 `protobuf:"varint,170,opt,name=unproven_ms,json=unprovenMs,proto3" json:"unproven_ms,omitempty"`
 	// While there is one, no store is deleted.
@@ -2895,6 +2906,13 @@ func (x *State) GetRecoveredThrough() uint64 {
 func (x *State) GetLostBelow() uint64 {
 	if x != nil {
 		return x.LostBelow
+	}
+	return 0
+}
+
+func (x *State) GetCells() uint32 {
+	if x != nil {
+		return x.Cells
 	}
 	return 0
 }
@@ -5705,6 +5723,8 @@ type View struct {
 	// As in State; and the newest that the wardens attest for every node's program.
 	Rules         uint32 `protobuf:"varint,80,opt,name=rules,proto3" json:"rules,omitempty"`
 	AttestedRules uint32 `protobuf:"varint,81,opt,name=attested_rules,json=attestedRules,proto3" json:"attested_rules,omitempty"`
+	// As in State, and at least 1. The last release's leader sends 0.
+	Cells uint32 `protobuf:"varint,480,opt,name=cells,proto3" json:"cells,omitempty"`
 	// What gateways have told of their callers since the last view.
 	Callers []*Callers `protobuf:"bytes,290,rep,name=callers,proto3" json:"callers,omitempty"`
 	// The cell's rated operations a second, and the round trip that a commit takes for distance alone.
@@ -5879,6 +5899,13 @@ func (x *View) GetRules() uint32 {
 func (x *View) GetAttestedRules() uint32 {
 	if x != nil {
 		return x.AttestedRules
+	}
+	return 0
+}
+
+func (x *View) GetCells() uint32 {
+	if x != nil {
+		return x.Cells
 	}
 	return 0
 }
@@ -6533,7 +6560,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"NOT_LEADER\x10\x00\x12\x0e\n" +
 	"\n" +
 	"OVERLOADED\x10\x01\x12\x0f\n" +
-	"\vNO_MAJORITY\x10\x02\"\xa9\x03\n" +
+	"\vNO_MAJORITY\x10\x02\"\xc0\x03\n" +
 	"\x05Round\x12\x1b\n" +
 	"\twall_time\x18\x01 \x01(\x03R\bwallTime\x12\x1d\n" +
 	"\n" +
@@ -6548,7 +6575,8 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x05rules\x18P \x01(\rR\x05rules\x12 \n" +
 	"\vunproven_ms\x18\xaa\x01 \x01(\rR\n" +
 	"unprovenMs\x12\x18\n" +
-	"\aleap_at\x18\xca\x02 \x01(\x03R\x06leapAt\x12\x1e\n" +
+	"\aleap_at\x18\xca\x02 \x01(\x03R\x06leapAt\x12\x15\n" +
+	"\x05cells\x18\xe0\x03 \x01(\rR\x05cells\x12\x1e\n" +
 	"\n" +
 	"clock_jump\x18\xe7\x01 \x01(\x03R\tclockJump\"\xab\x05\n" +
 	"\aControl\x126\n" +
@@ -6656,7 +6684,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\vRestoration\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x1f\n" +
 	"\vrestored_ms\x18\x02 \x01(\rR\n" +
-	"restoredMs\"\xc7\a\n" +
+	"restoredMs\"\xde\a\n" +
 	"\x05State\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x1b\n" +
@@ -6684,7 +6712,8 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\frecovered_at\x18Z \x01(\x04R\vrecoveredAt\x12+\n" +
 	"\x11recovered_through\x18[ \x01(\x04R\x10recoveredThrough\x12\x1e\n" +
 	"\n" +
-	"lost_below\x18\xca\x02 \x01(\x04R\tlostBelow\x12 \n" +
+	"lost_below\x18\xca\x02 \x01(\x04R\tlostBelow\x12\x15\n" +
+	"\x05cells\x18\xe0\x03 \x01(\rR\x05cells\x12 \n" +
 	"\vunproven_ms\x18\xaa\x01 \x01(\rR\n" +
 	"unprovenMs\x12)\n" +
 	"\x04ties\x18\xe6\x01 \x03(\v2\x14.ledgerline.wire.TieR\x04ties\x12\x1e\n" +
@@ -6932,7 +6961,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\awaiting\x18G \x01(\tR\awaiting\x12\x18\n" +
 	"\arelease\x18P \x01(\tR\arelease\x12!\n" +
 	"\fnewest_rules\x18Q \x01(\rR\vnewestRules\x12\x14\n" +
-	"\x05unfit\x18R \x01(\tR\x05unfit\"\x92\x06\n" +
+	"\x05unfit\x18R \x01(\tR\x05unfit\"\xa9\x06\n" +
 	"\x04View\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x14\n" +
@@ -6954,7 +6983,8 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"lease_time\x18\x10 \x01(\x04R\tleaseTime\x12\x17\n" +
 	"\await_ms\x18\x11 \x01(\rR\x06waitMs\x12\x14\n" +
 	"\x05rules\x18P \x01(\rR\x05rules\x12%\n" +
-	"\x0eattested_rules\x18Q \x01(\rR\rattestedRules\x123\n" +
+	"\x0eattested_rules\x18Q \x01(\rR\rattestedRules\x12\x15\n" +
+	"\x05cells\x18\xe0\x03 \x01(\rR\x05cells\x123\n" +
 	"\acallers\x18\xa2\x02 \x03(\v2\x18.ledgerline.wire.CallersR\acallers\x12\x1e\n" +
 	"\n" +
 	"rated_load\x18\xa3\x02 \x01(\rR\tratedLoad\x12 \n" +

@@ -194,7 +194,7 @@ func (g *gateway) submitNow(who *identity, r voter.Request) {
 // vote refuses a request until the gateway knows who is barred. The voter
 // would hold it, and send it on at the very moment that the gateway found out.
 func (g *gateway) vote(who *identity, r voter.Request) {
-	if !g.knowsWhoIsBarred() || who.barred.Load() {
+	if !g.knowsWhoIsBarred() || who.barred.Load() || g.missesCells() {
 		g.turnedAway++
 		r.To.Deliver(r.Tag, meta.NoMajority.Reply())
 		return
@@ -213,12 +213,18 @@ func (g *gateway) Tick() {
 	g.tickCompany()
 	view, _, fresh := g.View()
 	cellVotes := fresh && view.Voting >= 2
-	unheard := g.tickUnheard(cellVotes)
+	unheard := g.tickUnheard(cellVotes) || g.missesCells()
 	g.cutOff.Store(g.ticksSinceView > cutOffTicks || unheard)
 	if serving := cellVotes && !unheard && !g.awaitsList.Load(); serving != g.serving {
 		g.serving = serving
 		g.showHealth()
 	}
+}
+
+// missesCells reports whether the cell may hold forwards that this gateway's clients could not follow. The leader refuses it then.
+func (g *gateway) missesCells() bool {
+	view, _, _ := g.View()
+	return int(view.GetCells()) > max(len(g.cells), 1)
 }
 
 func (g *gateway) showHealth() {

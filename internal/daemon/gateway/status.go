@@ -76,6 +76,9 @@ func (p picture) describe(s *api.CellStatus, admin bool) {
 			s.CellsAnnounced = min(s.CellsAnnounced, member.Process.GetCells())
 		}
 	}
+	if v.Cells > 0 {
+		s.CellsAnnounced = min(s.CellsAnnounced, v.Cells) // only then is a gateway that nobody has heard shut out
+	}
 	for _, ejection := range p.history.GetEjections() {
 		s.Ejections = append(s.Ejections, ejectionOf(ejection, admin))
 	}

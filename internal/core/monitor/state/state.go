@@ -109,6 +109,7 @@ func (s *State) Apply(round *wire.Round, data []byte) {
 	s.UnprovenMs = round.UnprovenMs
 	s.ClockJump = round.ClockJump
 	s.Rules = round.Rules
+	s.Cells = max(s.Cells, round.Cells)
 	s.count(round)
 	if round.Control != nil {
 		s.control(s.inForce(round.Control))

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -53,6 +54,8 @@ type Cell struct {
 	name     string
 	// directory is what its gateways say of the cluster.
 	directory []string
+	// cells is how many its monitor has recorded that a gateway must tell of.
+	cells     atomic.Uint32
 	authority *pki.Authority
 	began     time.Time
 
@@ -90,6 +93,7 @@ func (c *Cell) Grow(more int) []*Cell {
 			g.Kill()
 			g.Start()
 		}
+		cell.cells.Store(uint32(len(cells)))
 	}
 	return cells
 }
@@ -300,6 +304,7 @@ func (c *Cell) view() (*wire.View, *wire.History) {
 	}
 	view := &wire.View{Term: c.term, Leader: "m1", Round: c.round, Epoch: 4, Seats: seats, Voting: 3, Members: members}
 	view.Reign = c.reigns[len(c.reigns)-1].Id
+	view.Cells = c.cells.Load()
 	told := proto.CloneOf(history)
 	told.Reigns = c.reigns
 	return view, told

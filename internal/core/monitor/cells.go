@@ -1,0 +1,47 @@
+package monitor
+
+import (
+	"fmt"
+	"slices"
+
+	"ledgerline/internal/core/wire"
+)
+
+// A client that has not been told of a cell takes a forward to it for a plain symlink, and may remove it. So the log
+// records how many cells a gateway must tell of, and clients make forwards only to those (client/volume.go).
+
+// countCells raises that number once every gateway that the leader knows of tells of more.
+func (l *leader) countCells() {
+	var told []uint32
+	for _, id := range l.cell.Gateways {
+		gateway := l.census.Of(id)
+		if gateway.Linked || gateway.Process.GetCells() > 0 {
+			told = append(told, gateway.Process.GetCells())
+		}
+	}
+	if len(told) == 0 || slices.Min(told) <= max(l.cells, 1) {
+		return
+	}
+	l.cells = slices.Min(told)
+	l.roundDue = true
+	l.refuse(wire.Refusal_NO_MAJORITY, l.gate.Drain()) // they were admitted by the lower number
+}
+
+// admitFrom goes by the word of the gateway's warden, which can be out of date only by being too low.
+func (l *leader) admitFrom(gateway string, bundles []*wire.Bundle) {
+	if l.census.Of(gateway).Process.GetCells() < l.cells {
+		l.refuse(wire.Refusal_NO_MAJORITY, bundles)
+		return
+	}
+	l.admit(bundles)
+}
+
+func (l *leader) describeCells(view *wire.View) {
+	view.Cells = max(l.state.Cells, 1)
+	for _, id := range l.cell.Gateways {
+		told := l.census.Of(id).Process.GetCells()
+		if told > 0 && told < view.Cells {
+			view.Alarms = append(view.Alarms, fmt.Sprintf("%s knows of only %d of %d cells, and is not served until it has the new layout", id, told, view.Cells))
+		}
+	}
+}

@@ -1,0 +1,24 @@
+# C5a: a gateway that missed a new cell lost a volume
+
+## How it showed
+
+A gateway was cut off while a cell was added, and the monitors' leader had never heard from it. When it returned, its clients knew of one cell, took a volume's forward for a symlink, and removed it.
+
+## Cause
+
+Whether all gateways tell of a cell was the leader's soft knowledge, and nothing held a gateway to it afterwards.
+
+## Fix
+
+Each round names how many cells a gateway must tell of (`internal/core/monitor/cells.go`). The leader raises that when all the gateways that it knows of tell of more, and from then on
+refuses the bundles of any whose warden has not shown as many. A client makes a forward only to a cell that the committed number covers. A gateway that sees a higher
+number in a view calls itself cut off, so that its clients leave, and `status` has an alarm for it.
+
+## Cost
+
+A new field in `Round`, `State` and `View`, which the last release ignores. While a monitor of that release leads, the hole is as it was.
+With several cells, a monitor that has just started serves a gateway only once it has heard that gateway's warden. The bundles that wait at the moment when the number rises are refused once.
+
+## Test
+
+`monitor.TestAGatewayThatTellsOfTooFewCellsIsNotServed` has real monitors, through a power cut. `client.TestAGatewayThatMissedANewCellLosesNoVolume` has real gateways and clients, and a pretend monitor that keeps the same rule.
