@@ -185,6 +185,9 @@ func (t *trip) parentOf(ctx context.Context, dir uint64) (uint64, error) {
 func (t *trip) explain(ctx context.Context, failure error) error {
 	places, count := placesOf(&t.Request)
 	verdict := failure
+	if failure == meta.Loop && t.Path == "" && t.ToPath == "" {
+		return failure // with no path, it can have met no forward
+	}
 	if failure == meta.Loop && count == 1 && t.isTooDeep(ctx, places[0]) {
 		return failure
 	}
@@ -192,7 +195,7 @@ func (t *trip) explain(ctx context.Context, failure error) error {
 		verdict = errAgain // the forward may have gone since
 	}
 	for _, p := range places[:count] {
-		if err := t.mend(ctx, p); err != nil {
+		if err := t.mend(ctx, p, failure == meta.Loop); err != nil {
 			verdict = err
 			break
 		}
@@ -220,14 +223,19 @@ func (t *trip) isTooDeep(ctx context.Context, p place) bool {
 }
 
 // mend finds the longest part of a place that its cell can resolve. If that ends
-// in a symlink, it rewrites the place and returns errAgain.
-func (t *trip) mend(ctx context.Context, p place) error {
+// in a symlink, or in a directory from which the next step is too far, it rewrites
+// the place and returns errAgain. Looped says that the request gave meta.Loop.
+func (t *trip) mend(ctx context.Context, p place, looped bool) error {
 	components := p.components()
 	followed := len(components)
 	if !p.follow {
 		followed--
 	}
-	if followed <= 0 || slices.Contains(components, "..") {
+	longest := followed
+	if looped {
+		longest = len(components) // the last step may be the one too many
+	}
+	if longest <= 0 || slices.Contains(components, "..") {
 		return nil // climb itself failed, if there is a ".."
 	}
 	cell, err := t.cellOf(ctx, p)
@@ -235,12 +243,19 @@ func (t *trip) mend(ctx context.Context, p place) error {
 		return err
 	}
 	// No cell resolves more than MaxSteps components.
-	for n := min(followed, meta.MaxSteps); n > 0; n-- {
+	tooFar := looped && longest > meta.MaxSteps
+	for n := min(longest, meta.MaxSteps); n > 0; n-- {
 		attr, err := t.lstat(ctx, cell, *p.at, strings.Join(components[:n], "/"))
 		switch {
+		case err == meta.Loop && n == 1:
+			return err // one step follows no symlink, so no forward can have caused it
 		case mayBeAstray(err):
+			tooFar = err == meta.Loop
 			continue
-		case isVoted(err), err == nil && attr.Type != meta.TypeSymlink:
+		case err == nil && attr.Type == meta.TypeDirectory && tooFar:
+			*p.at, *p.path = attr.Inode, strings.Join(components[n:], "/")
+			return errAgain
+		case isVoted(err), err == nil && (attr.Type != meta.TypeSymlink || n > followed):
 			return nil
 		case err != nil:
 			return err

@@ -11,16 +11,13 @@ once for each of the forty symlinks that it may follow, and that outlasted its p
 
 ## Fix
 
-Partly. If a request has one path, and its first 256 components lead to a directory, the client gives `LOOP` at once.
+If a request has one path, and its first 256 components lead to a directory, the client gives `LOOP` at once.
+In any other case it finds the last directory that the path reaches, and goes on from there by number. A single step follows no symlink, so its `LOOP` is final.
 
 ## Cost
 
-One more read, for a path of over 256 components that gives `LOOP`.
+One more read, for a path of over 256 components that gives `LOOP`, and for one that meets a forward.
 
 ## Test
 
-`client.TestAPathThatIsTooDeepIsNotTriedAgain`.
-
-## What remains
-
-A rename, a link and a short path from a deep directory are still tried forty times. `client.TestNoRequestThatIsTooDeepIsTriedAgain` counts the tries, with the build tag `known`.
+`client.TestAPathThatIsTooDeepIsNotTriedAgain`, and `client.TestNoRequestThatIsTooDeepIsTriedAgain` for a rename, a link and a short path from a deep directory.
