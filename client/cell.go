@@ -223,7 +223,12 @@ func (c *cell) doWith(ctx context.Context, router router, session *stay, request
 	case <-finished:
 	case <-ctx.Done():
 		c.report(func() {
-			if k := c.calls[tag]; k != nil {
+			k := c.calls[tag]
+			switch {
+			case k == nil:
+			case context.Cause(ctx) == errTripOver:
+				c.fail(k, c.excuse(k))
+			default:
 				c.fail(k, ctx.Err())
 			}
 		})

@@ -149,32 +149,39 @@ func (c *Client) route(s *Session, request *meta.Request, done func(*meta.Reply,
 	cell := c.guess(s, &t.Request)
 	stay := s.stayIn(cell)
 	if cell == nil || s != nil && stay == nil {
-		t.detach(done, t.run)
+		t.detach(done, nil, t.travel)
 		return
 	}
 	cell.start(stay, &t.Request, func(reply *meta.Reply, err error) {
-		if s.noteHandle(&t.Request, cell, reply, err); !mayBeAstray(err) {
+		if s.noteHandle(&t.Request, cell, reply, err); !mayBeAstray(err) && !mayBeDown(err) {
 			done(reply, err)
 			return
 		}
-		t.detach(done, func(ctx context.Context) (*meta.Reply, error) {
-			if err := t.explain(ctx, err); err != errAgain {
+		t.guessed = cell
+		examine := t.explain
+		if mayBeDown(err) {
+			examine = t.lookElsewhere
+		}
+		t.detach(done, err, func(ctx context.Context) (*meta.Reply, error) {
+			if err := examine(ctx, err); err != errAgain {
 				return nil, err
 			}
-			return t.run(ctx)
+			return t.travel(ctx)
 		})
 	})
 }
 
-// detach finishes a trip on a goroutine of its own.
-func (t *trip) detach(done func(*meta.Reply, error), finish func(context.Context) (*meta.Reply, error)) {
+// detach finishes a trip on a goroutine of its own. Failure is that of its first attempt, if it has had one.
+func (t *trip) detach(done func(*meta.Reply, error), failure error, finish func(context.Context) (*meta.Reply, error)) {
 	c := t.client
 	crowded := c.trips.Add(1) > maxTrips && !t.Op.IsUrgent()
 	go func() {
 		defer c.trips.Add(-1)
 		reply, err := (*meta.Reply)(nil), errBacklog
 		if !crowded {
-			reply, err = finish(context.Background())
+			reply, err = t.inTime(context.Background(), finish)
+		} else if mayBeDown(failure) {
+			err = failure // which may say that it has taken effect
 		}
 		c.reporting.Lock()
 		defer c.reporting.Unlock()
@@ -184,6 +191,11 @@ func (t *trip) detach(done func(*meta.Reply, error), finish func(context.Context
 
 // mayBeAstray reports whether an error may mean that a path leads out of the cell that gave it.
 func mayBeAstray(err error) bool { return err == meta.NotFound || err == meta.Loop }
+
+// mayBeDown reports whether an error may mean that the cell which gave it is down.
+func mayBeDown(err error) bool {
+	return err != nil && (errors.Is(err, meta.NoMajority) || errors.Is(err, meta.OutcomeUnknown))
+}
 
 func isRefusal(err error) bool {
 	return errors.Is(err, meta.NoMajority) || errors.Is(err, meta.Overloaded)

@@ -14,6 +14,13 @@ import (
 // errAgain says that a request did not take effect, and that its way is now better known.
 var errAgain = errors.New("the request must be routed again")
 
+// errTripOver is why a trip's context ends when its time is up.
+var errTripOver = errors.New("the trip's time is up")
+
+// tripGrace is how much longer than the patience a trip may take. A first call
+// that runs out of patience then gives its own error, and another cell can still be asked.
+const tripGrace = 500 * time.Millisecond
+
 // trip is one request on its way through a tree that spans several cells. It is
 // rewritten as its symlinks are followed, and sent again only after an answer
 // that says that it took no effect.
@@ -21,6 +28,10 @@ type trip struct {
 	meta.Request
 	client  *Client
 	session *Session // or nil
+	// began is when the caller made the request. It is zero in a side trip, whose time is its context's.
+	began time.Time
+	// guessed is the cell to which the latest attempt went by what the client remembers, or nil.
+	guessed *cell
 	// wanted is the cell that was named for a new volume, or nil.
 	wanted *cell
 	// races counts its tries to make a volume.
@@ -32,14 +43,27 @@ type trip struct {
 }
 
 func newTrip(c *Client, s *Session, request *meta.Request) *trip {
-	t := &trip{Request: *request, client: c, session: s}
+	t := &trip{Request: *request, client: c, session: s, began: time.Now()}
 	if t.As != nil {
 		t.As = &meta.User{UID: t.As.UID, GID: t.As.GID, Groups: slices.Clone(t.As.Groups)}
 	}
 	return t
 }
 
-func (t *trip) run(ctx context.Context) (*meta.Reply, error) {
+func (t *trip) run(ctx context.Context) (*meta.Reply, error) { return t.inTime(ctx, t.travel) }
+
+// inTime gives all of a trip's waits one deadline.
+func (t *trip) inTime(ctx context.Context, finish func(context.Context) (*meta.Reply, error)) (*meta.Reply, error) {
+	limited, cancel := context.WithDeadlineCause(ctx, t.began.Add(t.client.patience+tripGrace), errTripOver)
+	defer cancel()
+	reply, err := finish(limited)
+	if errors.Is(err, context.DeadlineExceeded) && context.Cause(limited) == errTripOver {
+		err = errSilence // a call that was under way has given another error
+	}
+	return reply, err
+}
+
+func (t *trip) travel(ctx context.Context) (*meta.Reply, error) {
 	checked := t.Request
 	if t.session != nil {
 		checked.Session, checked.ID = 1, 1
@@ -47,18 +71,21 @@ func (t *trip) run(ctx context.Context) (*meta.Reply, error) {
 	if err := checked.Check(); err != nil {
 		return nil, err
 	}
-	for deadline := time.Now().Add(t.client.patience); ; {
+	for {
 		t.foreign = false
+		t.guessed = nil
 		reply, err := t.attempt(ctx)
 		if mayBeAstray(err) || t.foreign && err != errAgain {
 			err = t.explain(ctx, err)
+		} else if mayBeDown(err) {
+			err = t.lookElsewhere(ctx, err)
 		}
 		if err == errNoEntry {
 			return nil, meta.NotFound
 		} else if err != errAgain {
 			return reply, err
 		}
-		if time.Now().After(deadline) {
+		if context.Cause(ctx) == errTripOver {
 			return nil, fmt.Errorf("%w: the top of the tree keeps changing", meta.Overloaded)
 		}
 	}
@@ -66,6 +93,7 @@ func (t *trip) run(ctx context.Context) (*meta.Reply, error) {
 
 func (t *trip) attempt(ctx context.Context) (*meta.Reply, error) {
 	if cell := t.client.guess(t.session, &t.Request); cell != nil {
+		t.guessed = cell
 		return t.send(ctx, cell, t.Request)
 	}
 	places, count := placesOf(&t.Request)
@@ -93,7 +121,28 @@ func (t *trip) attempt(ctx context.Context) (*meta.Reply, error) {
 	if err != nil {
 		return nil, err
 	}
+	t.guessed = cell
 	return t.send(ctx, cell, t.Request)
+}
+
+// lookElsewhere is for a request whose cell did not answer. It returns errAgain
+// if the request had no effect, and its volume proves to be in another cell.
+func (t *trip) lookElsewhere(ctx context.Context, failure error) error {
+	places, count := placesOf(&t.Request)
+	for _, p := range places[:count] {
+		name, _ := p.top()
+		if t.guessed == nil || !p.startsAtRoot() || name == "" {
+			continue
+		}
+		select {
+		case <-t.client.search(name, t.guessed, t.As):
+		case <-ctx.Done():
+		}
+		if now := t.client.homes.of(name); now >= 0 && now != t.guessed.index && isRefusal(failure) {
+			return errAgain
+		}
+	}
+	return failure
 }
 
 // cellOf returns the cell in which a place starts, as far as the client knows.
@@ -136,7 +185,7 @@ func (t *trip) directory(ctx context.Context, at uint64, components []string) (u
 	}
 	path := strings.Join(components, "/") + "/."
 	side := &trip{Request: meta.Request{Op: meta.OpStat, At: at, Path: path, As: t.As}, client: t.client, detours: t.budget()}
-	attr, err := attrOf(side.run(ctx))
+	attr, err := attrOf(side.travel(ctx))
 	if err != nil {
 		return 0, err
 	}
@@ -320,7 +369,7 @@ func (t *trip) source(ctx context.Context, r *meta.Request) (*cell, error) {
 	}
 	if r.Op == meta.OpLink && r.Flags&meta.Follow != 0 {
 		side := &trip{Request: meta.Request{Op: meta.OpStat, At: r.At, Path: r.Path, Flags: meta.Follow, As: r.As}, client: t.client}
-		attr, err := attrOf(side.run(ctx))
+		attr, err := attrOf(side.travel(ctx))
 		if err != nil {
 			return nil, err
 		}

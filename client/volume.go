@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"strings"
-	"sync"
 
 	forwards "ledgerline/internal/core/forward"
 	"ledgerline/meta"
@@ -45,34 +43,6 @@ func forwardIn(attr *meta.Attr) (forward, bool) {
 	return parseForward(attr.Text)
 }
 
-// maxHomes bounds the names that a client remembers.
-const maxHomes = 1 << 16
-
-// homes remembers, for top-level names, a cell that is or was their home.
-type homes struct {
-	mu    sync.RWMutex
-	cells map[string]int
-}
-
-// of returns the cell's index, or -1.
-func (h *homes) of(name string) int {
-	h.mu.RLock()
-	defer h.mu.RUnlock()
-	if index, ok := h.cells[name]; ok {
-		return index
-	}
-	return -1
-}
-
-func (h *homes) note(name string, index int) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	if h.cells == nil || len(h.cells) >= maxHomes {
-		h.cells = map[string]int{}
-	}
-	h.cells[strings.Clone(name)] = index
-}
-
 // home is a name's home at some moment during a call of find.
 type home struct {
 	cell *cell
@@ -93,7 +63,6 @@ func (t *trip) find(ctx context.Context, name string) (home, error) {
 	if found.err != nil && found.err != meta.NotFound {
 		return home{}, found.err
 	}
-	c.homes.note(name, found.cell.index)
 	h := home{cell: found.cell}
 	if found.err == nil {
 		if _, isForward := forwardIn(&found.reply.Attr); isForward {
@@ -102,12 +71,13 @@ func (t *trip) find(ctx context.Context, name string) (home, error) {
 			h.entry = &found.reply.Attr
 		}
 	}
+	c.homes.note(name, memory{cell: found.cell.index, taken: h.entry != nil})
 	return h, nil
 }
 
 // followForwards returns the first answer that is not a forward which counts.
 func (c *Client) followForwards(ctx context.Context, read *meta.Request) (a answer) {
-	next := forward{cell: max(c.homes.of(read.Path), 0)}
+	next := forward{cell: c.homes.recall(read.Path).cell}
 	// Only a name that keeps moving, or a forgery, leads through a cell twice.
 	for range meta.MaxSymlinks + len(c.cells()) {
 		if a.cell, a.err = c.cell(next.cell); a.err == nil {
@@ -184,7 +154,7 @@ func (t *trip) move(ctx context.Context, name string, from, to *cell) error {
 	} else if err != nil {
 		return preliminary(err)
 	}
-	t.client.homes.note(name, to.index)
+	t.client.homes.note(name, memory{cell: to.index, taken: true})
 	return t.clear(ctx, next, name)
 }
 

@@ -287,3 +287,16 @@ func TestARunningClientLearnsOfNewCells(t *testing.T) {
 		t.Errorf("the volumes are in %s and %s", before, after)
 	}
 }
+
+// The client has used the volume in a cell that it has since left, and which is now down.
+func TestAVolumeThatHasLeftACellOutlivesIt(t *testing.T) {
+	ctx, cells := t.Context(), gatewaytest.Start(t, 1).Grow(1)
+	maker, old := join(t, cells[0], gatewaytest.Admin, ample), join(t, cells[0], gatewaytest.Admin, time.Second)
+	must(maker.MakeVolume(ctx, "/films", 0o755, "cell-0"))
+	gatewaytest.Eventually(t, "the client has seen the volume", func() bool { return errorOf(old.client.Stat(ctx, "/films")) == nil })
+	expect(t, maker.Rmdir(ctx, "/films"), meta.OK)
+	must(maker.MakeVolume(ctx, "/films", 0o755, "cell-1"))
+	must(maker.Create(ctx, "/films/reel", 0o644, client.Content{}))
+	cells[0].Gateways[0].Kill()
+	gatewaytest.Eventually(t, "the client finds the volume", func() bool { return errorOf(old.client.Stat(ctx, "/films/reel")) == nil })
+}
