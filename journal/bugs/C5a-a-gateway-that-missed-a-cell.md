@@ -10,14 +10,15 @@ Whether all gateways tell of a cell was the leader's soft knowledge, and nothing
 
 ## Fix
 
-Each round names how many cells a gateway must tell of (`internal/core/monitor/cells.go`). The leader raises that when all the gateways that it knows of tell of more, and from then on
-refuses the bundles of any whose warden has not shown as many. A client makes a forward only to a cell that the committed number covers. A gateway that sees a higher
+Each round names how many cells a gateway must tell of (`internal/core/monitor/cells.go`). The leader raises that when all the gateways that serve tell of more, and from then on
+refuses the bundles of any that tells of fewer. A log with no such record, as after an upgrade, begins with the most that any gateway tells of.
+A client makes a forward only to a cell that the committed number covers. A gateway that sees a higher
 number in a view calls itself cut off, so that its clients leave, and `status` has an alarm for it.
 
 ## Cost
 
-A new field in `Round`, `State` and `View`, which the last release ignores. While a monitor of that release leads, the hole is as it was.
-With several cells, a monitor that has just started serves a gateway only once it has heard that gateway's warden. The bundles that wait at the moment when the number rises are refused once.
+A new field in `Submission`, `Round`, `State` and `View`, which the last release ignores. While a monitor of that release leads, the hole is as it was.
+The bundles that wait at the moment when the number rises are refused once. A gateway that was down when a cell was added no longer keeps names from moving there.
 
 ## Test
 

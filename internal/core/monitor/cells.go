@@ -1,6 +1,7 @@
 package monitor
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -10,30 +11,39 @@ import (
 // A client that has not been told of a cell takes a forward to it for a plain symlink, and may remove it. So the log
 // records how many cells a gateway must tell of, and clients make forwards only to those (client/volume.go).
 
-// countCells raises that number once every gateway that the leader knows of tells of more.
+// countCells raises that number once all the gateways that serve now tell of more.
 func (l *leader) countCells() {
 	var told []uint32
 	for _, id := range l.cell.Gateways {
 		gateway := l.census.Of(id)
-		if gateway.Linked || gateway.Process.GetCells() > 0 {
+		if gateway.Linked && gateway.Process.GetCells() > 0 {
 			told = append(told, gateway.Process.GetCells())
 		}
 	}
-	if len(told) == 0 || slices.Min(told) <= max(l.cells, 1) {
+	if len(told) == 0 {
 		return
 	}
-	l.cells = slices.Min(told)
+	cells := slices.Min(told)
+	if l.cells == 0 {
+		cells = slices.Max(told) // the last release made forwards, and kept no record
+	}
+	if cells <= l.cells {
+		return
+	}
+	l.cells = cells
 	l.roundDue = true
-	l.refuse(wire.Refusal_NO_MAJORITY, l.gate.Drain()) // they were admitted by the lower number
+	if cells > 1 {
+		l.refuse(wire.Refusal_NO_MAJORITY, l.gate.Drain()) // they were admitted by the lower number
+	}
 }
 
-// admitFrom goes by the word of the gateway's warden, which can be out of date only by being too low.
-func (l *leader) admitFrom(gateway string, bundles []*wire.Bundle) {
-	if l.census.Of(gateway).Process.GetCells() < l.cells {
-		l.refuse(wire.Refusal_NO_MAJORITY, bundles)
+// admitFrom goes by the warden's word for a gateway of the last release. That can be out of date only by being too low.
+func (l *leader) admitFrom(gateway string, submission *wire.Submission) {
+	if cmp.Or(submission.Cells, l.census.Of(gateway).Process.GetCells(), 1) < l.cells {
+		l.refuse(wire.Refusal_NO_MAJORITY, submission.Bundles)
 		return
 	}
-	l.admit(bundles)
+	l.admit(submission.Bundles)
 }
 
 func (l *leader) describeCells(view *wire.View) {

@@ -45,7 +45,7 @@ type leader struct {
 	check   *logcheck.Check
 	// rules are those of the next round. They are never older than the state's.
 	rules meta.Rules
-	// cells is how many a gateway must tell of, as of the next round. It is 0 in a cluster of one.
+	// cells is how many a gateway must tell of, as of the next round. It is 0 until a warden has been heard.
 	cells uint32
 
 	// inFlight are the rounds not yet committed.
@@ -131,7 +131,7 @@ func (l *leader) receive(from *node.Peer, message *wire.Message) {
 	case *wire.Message_Submission:
 		l.takeReceipt(from.ID, body.Submission)
 		l.noteCallers(body.Submission.Callers)
-		l.admitFrom(from.ID, body.Submission.Bundles)
+		l.admitFrom(from.ID, body.Submission)
 	case *wire.Message_Vote:
 		l.voted(from, body.Vote)
 	case *wire.Message_Reports:

@@ -76,6 +76,9 @@ type Recipient interface {
 
 // Voter is a gateway's actor. All its methods are events of that actor.
 type Voter struct {
+	// Cells is how many its gateway tells clients of. The leader serves none that tells of too few.
+	Cells uint32
+
 	env     node.Env
 	ticks   node.Ticks
 	view    *wire.View
@@ -188,6 +191,7 @@ func (v *Voter) submit(submission *wire.Submission) {
 		v.answeredBelow++
 	}
 	submission.AnsweredBelow = v.answeredBelow
+	submission.Cells = v.Cells
 	v.env.Send(v.leader, &wire.Message{Body: &wire.Message_Submission{Submission: submission}})
 }
 

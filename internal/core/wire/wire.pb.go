@@ -1173,6 +1173,8 @@ type Submission struct {
 	AnsweredBelow uint64   `protobuf:"varint,160,opt,name=answered_below,json=answeredBelow,proto3" json:"answered_below,omitempty"`
 	Receipt       *Receipt `protobuf:"bytes,161,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	Callers       *Callers `protobuf:"bytes,290,opt,name=callers,proto3" json:"callers,omitempty"`
+	// How many cells the gateway tells its clients of. The last release's sends 0.
+	Cells         uint32 `protobuf:"varint,480,opt,name=cells,proto3" json:"cells,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1233,6 +1235,13 @@ func (x *Submission) GetCallers() *Callers {
 		return x.Callers
 	}
 	return nil
+}
+
+func (x *Submission) GetCells() uint32 {
+	if x != nil {
+		return x.Cells
+	}
+	return 0
 }
 
 // Callers are the names that have asked most of a gateway since it last told of any, each as a hash.
@@ -6526,13 +6535,14 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x05relay\x18\a \x01(\bR\x05relay\x12\x12\n" +
 	"\x04cost\x18\b \x01(\rR\x04cost\x12\x14\n" +
 	"\x05count\x18\t \x01(\rR\x05count\x12\x17\n" +
-	"\x06charge\x18\xb4\x01 \x01(\rR\x06charge\"\xd1\x01\n" +
+	"\x06charge\x18\xb4\x01 \x01(\rR\x06charge\"\xe8\x01\n" +
 	"\n" +
 	"Submission\x121\n" +
 	"\abundles\x18\x01 \x03(\v2\x17.ledgerline.wire.BundleR\abundles\x12&\n" +
 	"\x0eanswered_below\x18\xa0\x01 \x01(\x04R\ransweredBelow\x123\n" +
 	"\areceipt\x18\xa1\x01 \x01(\v2\x18.ledgerline.wire.ReceiptR\areceipt\x123\n" +
-	"\acallers\x18\xa2\x02 \x01(\v2\x18.ledgerline.wire.CallersR\acallers\"9\n" +
+	"\acallers\x18\xa2\x02 \x01(\v2\x18.ledgerline.wire.CallersR\acallers\x12\x15\n" +
+	"\x05cells\x18\xe0\x03 \x01(\rR\x05cells\"9\n" +
 	"\aCallers\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x14\n" +
 	"\x05names\x18\x02 \x03(\x06R\x05names\"6\n" +

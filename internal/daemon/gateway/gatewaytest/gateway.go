@@ -33,7 +33,7 @@ func (g *Gateway) Start() {
 	listener := Must(net.Listen("tcp", g.Address))
 	g.Address = listener.Addr().String()
 	ctx, cancel := context.WithCancel(context.Background())
-	l := &life{Gateway: g, ctx: ctx, cells: len(g.cell.directory), posts: make(chan func(), 4096)}
+	l := &life{Gateway: g, ctx: ctx, posts: make(chan func(), 4096)}
 	identity := Must(g.cell.authority.IssueNode(pki.Node{Cell: g.cell.name, ID: l.Self().ID, Kind: string(node.Gateway), Incarnation: 1}, "127.0.0.1"))
 	l.actor = Must(gateway.New(l, l.post, listener, &gateway.Setting{Credentials: identity, Cell: g.cell.name, Cells: g.cell.directory}))
 	g.Actor = l.actor
@@ -54,9 +54,7 @@ func (g *Gateway) Kill() { g.kill() }
 type life struct {
 	node.Env
 	*Gateway
-	ctx context.Context
-	// cells is how many it tells its clients of.
-	cells int
+	ctx   context.Context
 	actor node.Actor
 	posts chan func()
 	sent  []*wire.Message
@@ -120,7 +118,7 @@ func (l *life) handle(m *wire.Message) {
 		l.actor.Receive(leader, &wire.Message{Body: &wire.Message_Outcome{Outcome: l.cell.obey(command)}})
 	}
 	for _, bundle := range m.GetSubmission().GetBundles() {
-		if l.cells < int(l.cell.cells.Load()) {
+		if m.GetSubmission().Cells < l.cell.cells.Load() {
 			l.refuse(bundle, wire.Refusal_NO_MAJORITY)
 			continue
 		}
