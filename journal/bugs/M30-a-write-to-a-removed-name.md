@@ -27,4 +27,5 @@ Broken, and mended. After a rename the kernel can remember two names of one file
 tries again when it used the second, and that write was lost. A lookup by the thread now ends its second try. `TestASecondCachedNameLeadsNoWriterToARemovedFile` failed before.
 
 A third reader read the later change. By reading, callers outside the mount's namespace of processes all have the number 0, so one's open may pass for another's second try.
-That is M30a. `TestACallerWithoutAPIDCannotUseAnothersSecondTry` shows it, with the build tag `known`. It plays the kernel's two opens, and uses no real namespace.
+That is M30a. `TestACallerWithoutAPIDCannotUseAnothersSecondTry` failed. It plays the kernel's two opens, and uses no real namespace.
+Such a caller is now never let in on a second try. The cost is that, with `--cache`, it gets `ESTALE` if it opens a file that has no name for writing through `/proc`.

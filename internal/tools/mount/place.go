@@ -76,7 +76,11 @@ type refusedOpen struct {
 }
 
 // triesAgain reports whether this open follows one that was turned back, and otherwise notes that it is.
+// Callers outside the mount's PID namespace all have the number 0, so none of them can prove that.
 func (t *turnedBack) triesAgain(open refusedOpen) bool {
+	if open.thread == 0 {
+		return false
+	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	i := slices.Index(t.opens, open)
