@@ -22,10 +22,7 @@ that the kernel was last shown gives `ESTALE` if the file has proved longer, sin
 
 ## What remains
 
-No notification lowers the kernel's size: only a reply with attributes or a short read does, and a lock asks for neither. After another mount has made the
-file *shorter*, `RWF_APPEND` therefore writes at the former end and leaves a hole. It overwrites nothing. The request is the same as that of a `pwrite`, so
-it cannot be moved. The mount could `stat` the caller's descriptor through `/proc`, but a server that waits for itself cannot be killed; that was not built.
-`TestAnAppendByFlagFollowsAnotherMountsTruncation`, with the build tag `known`, shows it.
+No notification lowers the kernel's size. [M4](M4-an-append-after-a-truncation.md) tells how an append by flag is put right all the same.
 
 The kernel's cache cannot be changed under the mount's own lock. If a mapping changes the file's last byte in the microseconds between the mount's
 reading and storing it, that change is undone. This is reasoned, and was not seen.

@@ -77,15 +77,22 @@ func (fs *filesystem) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (u
 	var count int
 	var behind bool
 	err := fs.edit(h, in.Offset+uint64(len(data)), func(n *node, d *draft) (err error) {
+		meant := atEnd
+		if in.Flags&syscall.O_APPEND == 0 {
+			meant = n.intentOf(in.Pid, d, offset)
+		}
 		switch {
-		case in.Flags&syscall.O_APPEND != 0:
+		case meant == atEnd:
 			if offset != d.size {
 				n.outdatings++ // the kernel has the bytes at its own offset
 			}
 			count, err = appendTo(n, d, data)
 		case offset < d.size && h.mayBeAppend(in.Offset):
 			err = syscall.ESTALE // it may be an RWF_APPEND, which the kernel passes on as a plain write
+		case offset > d.size && meant == unknown && h.mayBeAppend(in.Offset):
+			err = syscall.ESTALE // so may this, after another client has made the file shorter
 		default:
+			n.edits.mayAppend = n.edits.mayAppend || meant == unknown && offset == d.size
 			count, err = writeAt(n, d, data, offset)
 		}
 		if err == nil {

@@ -38,6 +38,8 @@ type edits struct {
 	appended int64
 	// whole says that the draft can replace base, and no other contents.
 	whole bool
+	// mayAppend says that a write at the end of base may have been meant for the end, wherever that is.
+	mayAppend bool
 	// doubted are earlier states of this draft that may or may not have been saved.
 	doubted []client.Content
 	// changes counts the calls that have changed the draft.
@@ -136,7 +138,7 @@ func (e *edits) keepBefore(draft *os.File, wanted extent) (err error) {
 // that it then has. It fails with errConflict if they differ from base anywhere
 // that the draft was written. Bytes beyond the end of either count as zeros.
 func (e *edits) layOver(newer *os.File, content client.Content, draft *os.File, size int64) (int64, error) {
-	if e.whole {
+	if e.whole || e.mayAppend && content.Size < e.base.Size {
 		return 0, errConflict
 	}
 	for _, written := range e.written {

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"ledgerline/internal/daemon/gateway/gatewaytest"
@@ -233,4 +234,61 @@ func TestAnAppendByFlagBehindARefusedOneOverwritesNothing(t *testing.T) {
 		}
 		r.ok(os.Remove(there.path(name)))
 	}
+}
+
+func TestAnAppendByFlagFollowsAnotherMountsTruncation(t *testing.T) {
+	r := newRig(t)
+	here, there := r.mount(), r.mount()
+	r.ok(here.write("f", "old and long"))
+	file := r.openWith(here.path("f"), os.O_RDWR)
+	r.ok(there.write("f", "new "))
+	r.ok(flock(file, unix.LOCK_EX))
+	r.ok(appendByFlag(file, "mine"))
+	r.ok(file.Close())
+	r.holds(there.path("f"), "new mine")
+}
+
+func TestAnAppendByFlagFollowsATruncationThatItsMountHasNotSeen(t *testing.T) {
+	r := newRig(t)
+	here, there := r.mount(), r.mount()
+	r.ok(here.write("f", "old and long"))
+	file := r.openWith(here.path("f"), os.O_RDWR)
+	r.ok(there.write("f", "new "))
+	r.ok(appendByFlag(file, "mine"))
+	r.ok(appendByFlag(file, " too"))
+	r.ok(file.Close())
+	r.holds(there.path("f"), "new mine too")
+}
+
+func TestAPlainWriteAtAFormerEndStaysThere(t *testing.T) {
+	r := newRig(t)
+	here, there := r.mount(), r.mount()
+	r.ok(here.write("f", "longer"))
+	file := r.openWith(here.path("f"), os.O_RDWR)
+	r.ok(there.write("f", "new"))
+	r.ok(flock(file, unix.LOCK_EX))
+	// The test plays the kernel for a caller that /proc does not show.
+	_, status := here.fs.Write(nil, &fuse.WriteIn{Fh: here.lastHandle(), Offset: 6}, []byte("whose"))
+	r.want(unix.Errno(status), unix.ESTALE)
+	must(file.WriteAt([]byte("mine"), 6))
+	r.ok(file.Close())
+	r.holds(there.path("f"), "new\x00\x00\x00mine")
+}
+
+// The test plays the kernel for a caller that /proc does not show.
+func TestAWriteThatMayBeAnAppendLeavesNoHole(t *testing.T) {
+	r := newRig(t)
+	here, there := r.mount(), r.mount()
+	r.ok(here.write("f", "longer"))
+	file := r.openWith(here.path("f"), os.O_RDWR)
+	r.ok(there.write("f", "new"))
+	here.fs.Write(nil, &fuse.WriteIn{Fh: here.lastHandle(), Offset: 6}, []byte("whose"))
+	r.want(file.Close(), unix.ESTALE)
+	r.holds(there.path("f"), "new")
+}
+
+func (m *Mount) lastHandle() uint64 {
+	m.fs.handles.mu.Lock()
+	defer m.fs.handles.mu.Unlock()
+	return m.fs.handles.last
 }

@@ -15,19 +15,6 @@ import (
 
 // These tests show bugs that are still open, and are expected to fail.
 
-// TestAnAppendByFlagFollowsAnotherMountsTruncation is explained in journal/bugs/M3-the-size-that-the-kernel-remembers.md.
-func TestAnAppendByFlagFollowsAnotherMountsTruncation(t *testing.T) {
-	r := newRig(t)
-	here, there := r.mount(), r.mount()
-	r.ok(here.write("f", "old and long"))
-	file := r.openWith(here.path("f"), os.O_RDWR)
-	r.ok(there.write("f", "new "))
-	r.ok(flock(file, unix.LOCK_EX))
-	r.ok(appendByFlag(file, "mine"))
-	r.ok(file.Close())
-	r.holds(there.path("f"), "new mine")
-}
-
 // TestAMappingOfALockedFileShowsNoWritersPages is explained in journal/bugs/M16-a-held-file-that-read-forged.md.
 func TestAMappingOfALockedFileShowsNoWritersPages(t *testing.T) {
 	eachLock(t, func(r *rig, writer *os.File, lock func()) {
