@@ -38,7 +38,7 @@ func (fs *filesystem) load(n *node) error {
 		return err
 	}
 	if n.scratch != nil {
-		n.outdatings++
+		n.retire()
 	}
 	n.discard()
 	n.scratch = scratch
@@ -53,6 +53,11 @@ func (fs *filesystem) Read(_ <-chan struct{}, in *fuse.ReadIn, buffer []byte) (f
 	defer n.work.Unlock()
 	if n.locks.matching(func(l lock) bool { return l.handle == h }).anyLost() {
 		return nil, fs.status(errLockLost)
+	}
+	// The kernel names an owner only for a read that is not into its pages.
+	if !h.writes() && in.ReadFlags&fuse.READ_LOCKOWNER != 0 {
+		count, err := fs.readOneVersion(h, buffer[:in.Size], int64(in.Offset))
+		return fuse.ReadResultData(buffer[:count]), fs.status(err)
 	}
 	if err := fs.load(n); err != nil {
 		return nil, fs.status(err)
@@ -301,6 +306,7 @@ func (fs *filesystem) editLocked(h *handle, end uint64, change func(*node, *draf
 	if err == nil {
 		n.setDraft(&d)
 		n.edits.changes++
+		n.refreshReaders()
 	} else if n.draft == nil {
 		n.discard() // part of the change may be in the copy
 	}

@@ -44,6 +44,7 @@ type handle struct {
 	pause       *pause
 	// mayMap says that it is open for reading and writing, and that the kernel has it. The work lock guards it.
 	mayMap bool
+	reader reader
 	// formerEnds are the kernel's latest sizes from before another client made the file longer. The node's mu guards them.
 	formerEnds []uint64
 	// failure says why what was written through the handle is lost. The work lock guards it too.
@@ -149,7 +150,7 @@ func (fs *filesystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut
 		fs.server.InodeNotify(in.NodeId, -1, 0) // a cached size would cut the new contents short
 	}
 	direct, err := fs.isLockedWithWriters(h)
-	if direct {
+	if direct || fs.readsPastPages(h) {
 		out.OpenFlags |= fuse.FOPEN_DIRECT_IO
 	}
 	if err == nil && in.Flags&syscall.O_TRUNC != 0 {
@@ -362,6 +363,7 @@ func (fs *filesystem) detach(h *handle) (err error) {
 	n.work.Lock()
 	defer n.work.Unlock()
 	n.removeHandle(h)
+	h.reader.beginAnew()
 	heir := slices.IndexFunc(n.handles, (*handle).writes)
 	if n.draft != nil && n.draft.handle == h && (heir < 0 || !n.saveWouldSeal()) {
 		h.closesEarly = false

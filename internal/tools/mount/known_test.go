@@ -74,18 +74,28 @@ func TestSyncfsSavesOpenFiles(t *testing.T) {
 	r.holds(there.path("f"), "text")
 }
 
-// TestAnOpenReaderGetsOneVersion shows M31. The kernel has one set of pages for all of a file's
-// descriptors, and a stat must show the newer version, whose bytes a reader may then ask for.
-func TestAnOpenReaderGetsOneVersion(t *testing.T) {
+// TestADescriptorThatMayWriteReadsOneVersion is explained in journal/bugs/M31-a-reader-of-two-versions.md.
+func TestADescriptorThatMayWriteReadsOneVersion(t *testing.T) {
 	const size = 8 << 20
 	r := newRig(t)
 	here, there := r.mount(), r.mount()
 	r.ok(there.write("f", strings.Repeat("o", size)))
-	reader := r.openWith(here.path("f"), os.O_RDONLY)
-	first := readAt(reader, 0, 1)
+	file := r.openWith(here.path("f"), os.O_RDWR)
+	first := readAt(file, 0, 1)
 	r.ok(there.write("f", strings.Repeat("n", size)))
 	must(os.Stat(here.path("f")))
-	if last := readAt(reader, size-1, 1); last != first {
+	if last := readAt(file, size-1, 1); last != first {
 		t.Errorf("the file begins with %q and ends with %q", first, last)
+	}
+}
+
+// TestALockOnADirectoryHoldsAcrossMounts is explained in journal/bugs/K37-locks-on-directories.md.
+func TestALockOnADirectoryHoldsAcrossMounts(t *testing.T) {
+	r := newRig(t)
+	here, there := r.mount(), r.mount()
+	r.ok(os.Mkdir(here.path("d"), 0o755))
+	r.ok(flock(r.openWith(here.path("d"), os.O_RDONLY), unix.LOCK_EX))
+	if flock(r.openWith(there.path("d"), os.O_RDONLY), unix.LOCK_EX|unix.LOCK_NB) == nil {
+		t.Error("both mounts have the exclusive lock")
 	}
 }

@@ -140,6 +140,7 @@ func (fs *filesystem) setLock(request lock) error {
 	err := fs.changeLocks(n, request)
 	if err == nil && request.mode != unlocked {
 		n.forgetFormerEnds(n.handles...) // any of them may be working for the holder
+		n.refreshReaders()
 	}
 	n.work.Unlock()
 	fs.updateKernel(n)

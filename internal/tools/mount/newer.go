@@ -110,8 +110,7 @@ func (fs *filesystem) catchUp(n *node) (err error) {
 			err = nil // the failure is its writers'
 		}
 	case n.scratch != nil && n.fetched != contentOf(&attr):
-		n.discard()
-		n.outdatings++
+		n.retire()
 	}
 	if err == nil && n.outgrewKernel() {
 		return fs.load(n) // updateKernel will need the last byte, and cannot fail the call
