@@ -16,18 +16,21 @@ of a vault, so a reader's open of a file that has writers here also asks the cel
 A writer can also change the kernel's pages, through a mapping or in the moment before a `write` is refused. A descriptor that is opened on a locked
 file with writers therefore reads past them (`FOPEN_DIRECT_IO`).
 
+A mapping cannot read past them, and Linux has one set of pages for an inode. So while a locked file has writers, its names lead to a second node ID, which the
+kernel takes for another inode with the same number. A reader who comes by the first gets `ESTALE`, upon which the kernel looks the name up again, and so does a writer who comes by the second.
+
 ## What remains
 
 A descriptor that was open before the lock can read a draft until the mount learns of the lock, as it can any unsaved write.
 
-A reader who *maps* the file shares the writer's pages, since Linux has one set for an inode and cannot take a mapping away. A new generation number would
-give readers another inode, but makes every call of those who already had the file open fail with `EIO`; that was not built.
-`TestAMappingOfALockedFileShowsNoWritersPages`, with the build tag `known`, shows it.
+So can one that was opened through `/proc/PID/fd`, if it maps the file.
 
 ## Cost
 
 One more voted write for a reader's open of a file that is open for writing on its machine, unless the writer made it outside a vault. Unsaved changes
 are lost even if the hold is lifted before the close. Before Linux 6.6, a descriptor that reads past the pages cannot be mapped shared.
+The change of ID drops the kernel's entry for the name, so `/proc` shows earlier descriptors as deleted, and a bind mount on that file is detached.
+Once the hold is lifted, a mapping that was made meanwhile sees later writes only after a lock.
 
 ## Test
 

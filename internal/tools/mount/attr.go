@@ -62,7 +62,10 @@ func (fs *filesystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.A
 	if err := fs.refresh(n); err != nil && err != syscall.ESTALE {
 		return fs.status(err)
 	}
-	out.Attr = n.show()
+	if n.hasMoved() {
+		fs.followMove(n)
+	}
+	out.Attr = n.showAs(in.NodeId)
 	out.SetTimeout(fs.Cache)
 	return fuse.OK
 }
@@ -74,6 +77,9 @@ func (fs *filesystem) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.A
 	}
 	request := setAttrRequest(in)
 	size, resize := in.GetSize()
+	if resize && isAside(in.NodeId) && !n.looksLocked() {
+		return fuse.Status(syscall.ESTALE) // the kernel then looks the name up again
+	}
 	var err error
 	if resize {
 		request.Set &^= meta.SetMtimeNow // the new contents bring their own
@@ -88,7 +94,7 @@ func (fs *filesystem) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.A
 			err = fs.truncate(n, in.Caller, int64(size))
 		}
 	}
-	out.Attr = n.show()
+	out.Attr = n.showAs(in.NodeId)
 	out.SetTimeout(fs.Cache)
 	if resize && err == nil {
 		n.kernelGrows(out.Size)

@@ -94,7 +94,7 @@ func (fs *filesystem) openExisting(in *fuse.CreateIn, name string, out *fuse.Cre
 	status = fuse.Status(syscall.ESTALE)
 	if n.stored().Type == meta.TypeFile && !isForeign {
 		request := fuse.OpenIn{InHeader: in.InHeader, Flags: in.Flags}
-		request.NodeId = n.inode
+		request.NodeId = out.NodeId
 		status = fs.Open(nil, &request, &out.OpenOut)
 		if status == fuse.Status(syscall.ESTALE) {
 			status = fuse.ENOENT
@@ -104,7 +104,7 @@ func (fs *filesystem) openExisting(in *fuse.CreateIn, name string, out *fuse.Cre
 		fs.Forget(n.inode, 1)
 		return status
 	}
-	out.Attr = n.show()
+	out.Attr = n.showAs(out.NodeId)
 	return fuse.OK
 }
 
@@ -150,6 +150,9 @@ func (fs *filesystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut
 		fs.server.InodeNotify(in.NodeId, -1, 0) // a cached size would cut the new contents short
 	}
 	direct, err := fs.isLockedWithWriters(h)
+	if err == nil && fs.cameByWrongID(in, h, direct) {
+		err = syscall.ESTALE
+	}
 	if direct || fs.readsPastPages(h) {
 		out.OpenFlags |= fuse.FOPEN_DIRECT_IO
 	}

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"ledgerline/internal/daemon/gateway/gatewaytest"
 	"ledgerline/meta"
 )
 
@@ -69,4 +70,38 @@ func TestALockedFileIsNotReadFromAWritersMapping(t *testing.T) {
 		}
 		r.want(mapping.sync(), syscall.EPERM)
 	})
+}
+
+func TestAMappingOfALockedFileShowsNoWritersPages(t *testing.T) {
+	eachLock(t, func(r *rig, writer *os.File, lock func()) {
+		forger := r.mapper(writer)
+		r.ok(forger.mmap(page))
+		lock()
+		reader := r.mapper(r.openWith(writer.Name(), os.O_RDONLY))
+		r.ok(reader.mmap(page))
+		r.ok(forger.write(12, "Bob"))
+		r.ok(reader.order("expect", 12, "Ada"))
+	})
+}
+
+func TestAFileWhoseHoldIsLiftedCanBeWrittenAgain(t *testing.T) {
+	for _, cache := range []time.Duration{0, time.Hour} {
+		r := newRig(t)
+		m := r.mountAs(gatewaytest.Admin, cache)
+		r.ok(m.write("deed", deed))
+		writer := r.open(m.path("deed"))
+		must(r.session.Hold(t.Context(), "deed", "inquiry"))
+		reader := r.openWith(m.path("deed"), os.O_RDONLY)
+		if !os.SameFile(must(reader.Stat()), must(writer.Stat())) {
+			t.Error("the held file has another identity")
+		}
+		r.ok(flock(writer, syscall.LOCK_SH))
+		r.want(flock(reader, syscall.LOCK_EX|syscall.LOCK_NB), syscall.EAGAIN)
+		r.want(m.write("deed", "forged"), syscall.EPERM)
+		must(r.session.Unhold(t.Context(), "deed", "inquiry"))
+		r.ok(m.write("deed", "sold"))
+		if text := readAt(reader, 0, 100); text != "sold" {
+			t.Errorf("it reads %q", text)
+		}
+	}
 }

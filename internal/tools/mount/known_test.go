@@ -3,6 +3,7 @@
 package mount
 
 import (
+	"fmt"
 	"os"
 	"strings"
 	"testing"
@@ -10,23 +11,11 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"ledgerline/internal/daemon/gateway/gatewaytest"
 	"ledgerline/meta"
 )
 
 // These tests show bugs that are still open, and are expected to fail.
-
-// TestAMappingOfALockedFileShowsNoWritersPages is explained in journal/bugs/M16-a-held-file-that-read-forged.md.
-func TestAMappingOfALockedFileShowsNoWritersPages(t *testing.T) {
-	eachLock(t, func(r *rig, writer *os.File, lock func()) {
-		forger := r.mapper(writer)
-		r.ok(forger.mmap(page))
-		lock()
-		reader := r.mapper(r.openWith(writer.Name(), os.O_RDONLY))
-		r.ok(reader.mmap(page))
-		r.ok(forger.write(12, "Bob"))
-		r.ok(reader.order("expect", 12, "Ada"))
-	})
-}
 
 func retainingMount(r *rig) *Mount {
 	must(r.session.Mkdir(r.Context(), "d", 0o777))
@@ -98,4 +87,18 @@ func TestALockOnADirectoryHoldsAcrossMounts(t *testing.T) {
 	if flock(r.openWith(there.path("d"), os.O_RDONLY), unix.LOCK_EX|unix.LOCK_NB) == nil {
 		t.Error("both mounts have the exclusive lock")
 	}
+}
+
+// TestAParentFollowsAMoveOnAMountThatIsNotShared is explained in journal/bugs/M25-a-stale-parent.md.
+func TestAParentFollowsAMoveOnAMountThatIsNotShared(t *testing.T) {
+	r := newRig(t)
+	here, there := r.mountAs(gatewaytest.User, 0), r.mount()
+	for _, parent := range []string{"old", "new"} {
+		r.ok(os.Mkdir(there.path(parent), 0o755))
+		r.ok(there.write(parent+"/f", parent))
+	}
+	r.ok(os.MkdirAll(there.path("old/work/below"), 0o755))
+	below := r.openWith(here.path("old/work/below"), os.O_RDONLY)
+	r.ok(os.Rename(there.path("old/work"), there.path("new/work")))
+	r.holds(fmt.Sprintf("/proc/self/fd/%d/../../f", below.Fd()), "new")
 }

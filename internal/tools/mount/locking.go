@@ -144,6 +144,7 @@ func (fs *filesystem) setLock(request lock) error {
 	}
 	n.work.Unlock()
 	fs.updateKernel(n)
+	fs.dropAsidePages(n)
 	if err == nil && request.mode != unlocked && fs.Cache > 0 {
 		fs.server.InodeNotify(n.inode, -1, 0) // a cached size would cut the new contents short
 	}

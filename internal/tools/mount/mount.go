@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -58,6 +59,10 @@ type filesystem struct {
 	// shared says that every user of the machine may use the mount, each as
 	// themselves. Otherwise only its owner may, as the certificate's user.
 	shared bool
+	// dir is the absolute path that it was mounted on.
+	dir string
+	// moving holds a value while the kernel is being shown where a directory has gone.
+	moving chan struct{}
 	// device is the number that the kernel gave this mount. It is known only once requests are being served.
 	device atomic.Uint64
 
@@ -77,7 +82,12 @@ type filesystem struct {
 func Start(ctx context.Context, dir string, c *client.Client, store *blob.Store, options Options) (*Mount, error) {
 	fs := &filesystem{RawFileSystem: fuse.NewDefaultRawFileSystem(), Options: options, cell: &cell{client: c, log: options.Log}, store: store}
 	fs.cell.afterLoss = fs.reopenAll
+	fs.moving = make(chan struct{}, 1)
 	root, err := c.Stat(ctx, "/")
+	if err != nil {
+		return nil, err
+	}
+	fs.dir, err = filepath.Abs(dir)
 	if err != nil {
 		return nil, err
 	}
@@ -170,11 +180,11 @@ func (m *Mount) Run(ctx context.Context) error {
 // unmount takes the mount off its directory, and detaches it if it is busy. It may
 // not return while the kernel has any use for the mount, in any mount namespace.
 func (m *Mount) unmount(busy *atomic.Bool) {
-	if m.isOnItsDirectory() && m.fs.server.Unmount() == nil {
+	if m.fs.isOnItsDirectory() && m.fs.server.Unmount() == nil {
 		return
 	}
 	busy.Store(true)
-	if !m.isOnItsDirectory() {
+	if !m.fs.isOnItsDirectory() {
 		return
 	}
 	err := syscall.Unmount(m.dir, syscall.MNT_DETACH)
@@ -184,9 +194,9 @@ func (m *Mount) unmount(busy *atomic.Bool) {
 }
 
 // isOnItsDirectory is false once the mount is detached or covered. Unmounting the path would then end another.
-func (m *Mount) isOnItsDirectory() bool {
-	device, _, err := identify(m.dir)
-	return err == nil && device == m.fs.device.Load()
+func (fs *filesystem) isOnItsDirectory() bool {
+	device, _, err := identify(fs.dir)
+	return err == nil && device == fs.device.Load()
 }
 
 // identify says which file a path leads to, without asking that file's server.

@@ -40,7 +40,8 @@ func (fs *filesystem) enter(attr *meta.Attr, header *fuse.InHeader, name string,
 	n := fs.nodes.remember(attr.Inode)
 	n.observe(attr)
 	n.arrive(arrival{header.Pid, place{header.NodeId, name}})
-	out.NodeId, out.Attr = n.inode, n.show()
+	out.NodeId = n.kernelID()
+	out.Attr = n.showAs(out.NodeId)
 	// Only a lookup tells which of several links a call came by, so the kernel must keep none of them.
 	if !hasSeveralLinks(attr) {
 		out.SetEntryTimeout(fs.Cache)

@@ -22,6 +22,8 @@ type node struct {
 	denied atomic.Bool
 	// frozen says that the cell refused a change when it was last asked, whatever the attributes show.
 	frozen atomic.Bool
+	// setAside says that the kernel has been given its second ID. It is never cleared.
+	setAside atomic.Bool
 	// depositor is the process that made the file in a vault, until it opens it again. Otherwise it is 0.
 	depositor atomic.Uint32
 
@@ -46,6 +48,8 @@ type node struct {
 	attr meta.Attr
 	// shownSize is the size that the kernel was last given, and kernelSize is at most the one that it goes by.
 	shownSize, kernelSize uint64
+	// kernelParent is the directory in which the kernel last found a directory, or 0.
+	kernelParent uint64
 	// linked says that it is no directory, and has or has had several links. It is never cleared.
 	linked bool
 	// arrivals has at most one lookup for each thread, the latest last. A directory needs none.
@@ -191,13 +195,14 @@ func (t *nodes) remember(inode uint64) *node {
 	return n
 }
 
-func (t *nodes) get(inode uint64) *node {
+func (t *nodes) get(id uint64) *node {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.byInode[inode]
+	return t.byInode[id&^asideBit]
 }
 
-func (fs *filesystem) Forget(inode, lookups uint64) {
+func (fs *filesystem) Forget(id, lookups uint64) {
+	inode := id &^ asideBit
 	t := &fs.nodes
 	t.mu.Lock()
 	defer t.mu.Unlock()

@@ -1,0 +1,69 @@
+package mount
+
+import (
+	"context"
+	"os/exec"
+	"slices"
+	"time"
+
+	"ledgerline/meta"
+)
+
+// This file is about a directory that another client has moved. The kernel follows ".." in its own tree without
+// asking, and moves a directory there only when it finds it under its new name. But on a shared mount it first asks
+// for the directory's attributes, to check the caller's rights. That answer waits until the new name has been looked up.
+
+// moveTime bounds that wait, since the caller may hold a lock of the kernel's that the lookup needs.
+const moveTime = 5 * time.Second
+
+// walk is a script that enters each of its arguments in turn.
+const walk = `for step; do cd -P -- "$step" || exit; done`
+
+// hasMoved reports whether the kernel last found a directory under another parent than it has now.
+func (n *node) hasMoved() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.attr.Type == meta.TypeDirectory && n.attr.Nlink > 0 && n.kernelParent != 0 && n.kernelParent != n.attr.Parent
+}
+
+// followMove leaves the lookups to another process. One that waited for its own mount could not be killed.
+// If they fail, the next request for the attributes tries again.
+func (fs *filesystem) followMove(n *node) {
+	ctx, cancel := context.WithTimeout(context.Background(), moveTime)
+	defer cancel()
+	select {
+	case fs.moving <- struct{}{}:
+		defer func() { <-fs.moving }()
+	case <-ctx.Done():
+		return
+	}
+	if !n.hasMoved() || !fs.isOnItsDirectory() {
+		return
+	}
+	steps, err := fs.stepsTo(n.inode)
+	if err != nil {
+		return
+	}
+	walker := exec.CommandContext(ctx, "/bin/sh", slices.Concat([]string{"-c", walk, "sh", fs.dir}, steps)...)
+	walker.Env = []string{}
+	ended := make(chan error, 1)
+	go func() { ended <- walker.Run() }()
+	select {
+	case <-ended:
+	case <-ctx.Done():
+	}
+}
+
+// stepsTo returns the relative paths that lead from the root to a directory, one component each.
+func (fs *filesystem) stepsTo(directory uint64) (steps []string, err error) {
+	for directory > meta.Root && len(steps) < meta.MaxSteps {
+		reply, err := fs.cell.do(&meta.Request{Op: meta.OpStat, At: directory, As: fs.vetted()})
+		if err != nil {
+			return nil, err
+		}
+		steps = append(steps, "./"+reply.Attr.Text)
+		directory = reply.Attr.Parent
+	}
+	slices.Reverse(steps)
+	return steps, nil
+}

@@ -1,0 +1,28 @@
+# M25: `..` led to the old parent of a directory that had been moved
+
+## How it showed
+
+From within `old/work`, which another mount had moved to `new/work`, `../f` opened `old/f`.
+
+## Cause
+
+The kernel follows `..` in its own tree, and no notification moves a directory there. Only a lookup that finds it under its new name does.
+
+## Fix
+
+On a shared mount the kernel asks for a directory's attributes before each step from it, `..` included. If they show another parent than the kernel last found it under,
+the mount has a shell walk the new path before it answers (`parent.go`). It must be another process, since one that waits for its own mount cannot be killed.
+
+## Cost
+
+The first such request after a move takes a read for each level, and starts `/bin/sh`. If the caller holds a lock of the kernel's that the walk needs, it waits for 5 s and goes on without.
+
+## What remains
+
+M25a: on a mount that is not shared, the kernel checks no rights, and a trace shows no request before it takes `..`. What follows is a lookup in the old parent like any other.
+The kernel's checks cannot be turned on there, since they would judge the local user and not the certificate's. Polling every directory that the kernel holds would only shorten the time.
+`TestAParentFollowsAMoveOnAMountThatIsNotShared`, with the build tag `known`, shows it. The walk is also left out once the mount has been detached or covered.
+
+## Test
+
+`TestAParentFollowsAnotherMountsMove` in `internal/tools/mount`.
