@@ -1,37 +1,33 @@
-# M32: `syncfs` succeeds and saves no open file
-
-This bug is open, because Linux does not tell the mount of the call.
+# M32: `syncfs` succeeded and saved no open file
 
 ## How it showed
 
-After a `write` and a `syncfs`, another mount reads the old contents.
+After a `write` and a `syncfs`, another mount read the old contents.
 
 ## Cause
 
-Linux sends `FUSE_SYNCFS` only to virtiofs and to `fuseblk` mounts, which need a block device. For any other FUSE mount it writes back dirty pages and returns 0.
-
-## What was tried
-
-With go-fuse's trace on, Linux 7.3 (protocol 7.46) sent no request at all between the start and the end of a `syncfs` on a file with unsaved writes. So the mount can
-neither save nor make the call fail. A later protocol has a flag, `FUSE_HAS_SYNCFS`, by which root's mount can ask for the request. This kernel does not offer it,
-and asking for it all the same (bit 43) changed nothing. go-fuse 2.12.1 also has no way to hand that request to a file system, which rules out `fuseblk` too.
-
-Saving at every `write` would leave nothing for `syncfs` to do. But each write would store the whole file, others would see files half written, and a default
-retention would seal a file at its first write.
+Linux sends `FUSE_SYNCFS` only to virtiofs and to `fuseblk` mounts, which need a block device. For any other FUSE mount it returns 0.
+go-fuse 2.12.1 has no handler for the request either, and its `ENOSYS` would turn the request off.
 
 ## Fix
 
-None. The document now says that `sync` and `syncfs` save nothing. Once the kernel and go-fuse pass the request on, it should call `commit` for each node with a draft.
+Root's mount is now a `fuseblk` on an empty loop device. It takes the kernel's requests itself (`server.go`), answers that one, and gives the others to go-fuse's `ProtocolServer`.
+`syncfs` saves every open file, mapped pages included, and returns the first failure. It gives `EBUSY` for a file that the save would seal, since its writer may not have finished.
+
+The last unmount of a `fuseblk` waits for the server, and cannot be killed. So the mount unmounts in another process. It also holds its mount namespace open: without that,
+a mount that was killed as the last process of its namespace waited for itself for ever, in three runs of three.
 
 ## Cost
 
-None.
+A loop device for each mount, and the type `fuseblk.ledgerline` in place of `fuse.ledgerline`. Anybody's `sync` on the machine now saves files that are half written, and waits for a mount that is
+paused or cut off with unsaved changes. `umount` waits for a paused mount too. go-fuse calls `ProtocolServer` experimental. The speed was not measured.
+
+## What remains
+
+M32a: only root may mount a `fuseblk`. On any other mount, and where there are no loop devices, Linux 7.3 (protocol 7.46) sends no request at all during a `syncfs`, as a trace showed.
+So the mount can neither save nor make the call fail. Asking for `FUSE_HAS_SYNCFS` (bit 43), which this kernel does not offer, changed nothing. Saving at every `write` would store the
+whole file each time, and show others files half written. `TestSyncfsSavesOpenFilesWithoutALoopDevice`, with the build tag `known`, shows it.
 
 ## Test
 
-`TestSyncfsSavesOpenFiles` in `internal/tools/mount`, with the build tag `known`, fails.
-
-## Attacked
-
-By reading, go-fuse 2.12.1 knows the request's number and name, and has no handler for it. That the kernel sends nothing was not traced again.
-It is shown that no fix exists with this kernel and library, short of saving at every write. A `fuseblk` mount with a changed library was not tried.
+`syncfs_test.go` in `internal/tools/mount`.

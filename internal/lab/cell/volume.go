@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -105,7 +106,19 @@ func (v *volume) mount() error {
 	}
 }
 
-func attach(image *os.File) (*os.File, error) {
+// attach tries again if another program takes the free device first.
+func attach(image *os.File) (device *os.File, err error) {
+	for range 100 {
+		device, err = attachOnce(image)
+		if !errors.Is(err, unix.EBUSY) && !errors.Is(err, unix.ENXIO) {
+			break
+		}
+		time.Sleep(time.Millisecond)
+	}
+	return device, err
+}
+
+func attachOnce(image *os.File) (*os.File, error) {
 	control, err := os.Open("/dev/loop-control")
 	if err != nil {
 		return nil, err

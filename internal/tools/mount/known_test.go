@@ -53,16 +53,6 @@ func TestAWriterThatProcDoesNotShowIsNotSealedOut(t *testing.T) {
 	}
 }
 
-// TestSyncfsSavesOpenFiles is explained in journal/bugs/M32-syncfs.md.
-func TestSyncfsSavesOpenFiles(t *testing.T) {
-	r := newRig(t)
-	here, there := r.mount(), r.mount()
-	file := r.open(here.path("f"))
-	must(file.WriteString("text"))
-	r.ok(unix.Syncfs(int(file.Fd())))
-	r.holds(there.path("f"), "text")
-}
-
 // TestADescriptorThatMayWriteReadsOneVersion is explained in journal/bugs/M31-a-reader-of-two-versions.md.
 func TestADescriptorThatMayWriteReadsOneVersion(t *testing.T) {
 	const size = 8 << 20
@@ -101,4 +91,16 @@ func TestAParentFollowsAMoveOnAMountThatIsNotShared(t *testing.T) {
 	below := r.openWith(here.path("old/work/below"), os.O_RDONLY)
 	r.ok(os.Rename(there.path("old/work"), there.path("new/work")))
 	r.holds(fmt.Sprintf("/proc/self/fd/%d/../../f", below.Fd()), "new")
+}
+
+// TestSyncfsSavesOpenFilesWithoutALoopDevice is explained in journal/bugs/M32-syncfs.md. Only root's mount can have one.
+func TestSyncfsSavesOpenFilesWithoutALoopDevice(t *testing.T) {
+	r := newRig(t)
+	there := r.mount()
+	defer func(path string) { loopControl = path }(loopControl)
+	loopControl = "/dev/absent"
+	file := r.open(r.mount().path("f"))
+	must(file.WriteString("text"))
+	r.ok(unix.Syncfs(int(file.Fd())))
+	r.holds(there.path("f"), "text")
 }

@@ -53,7 +53,7 @@ type Mount struct {
 type filesystem struct {
 	fuse.RawFileSystem // refuses what is not implemented
 	Options
-	server *fuse.Server
+	server server
 	cell   *cell
 	store  *blob.Store
 	// shared says that every user of the machine may use the mount, each as
@@ -106,10 +106,11 @@ func Start(ctx context.Context, dir string, c *client.Client, store *blob.Store,
 	if info, err := os.Stat(dir); err != nil || !info.IsDir() {
 		return nil, fmt.Errorf("%s is not a directory to mount on", dir)
 	}
-	server, err := fuse.NewServer(fs, dir, fs.mountOptions())
+	server, err := fs.connect()
 	if err != nil {
 		return nil, fmt.Errorf("mounting needs /dev/fuse, and either root or fusermount3: %w", err)
 	}
+	fs.server = server
 	go server.Serve()
 	if err := server.WaitMount(); err != nil {
 		return nil, errors.Join(err, server.Unmount())
@@ -120,6 +121,18 @@ func Start(ctx context.Context, dir string, c *client.Client, store *blob.Store,
 	}
 	fs.device.Store(device)
 	return &Mount{dir: dir, fs: fs}, nil
+}
+
+// connect mounts the file system, in the way that hears of syncfs if it can.
+func (fs *filesystem) connect() (server, error) {
+	if os.Geteuid() == 0 {
+		block, err := newBlockServer(fs, fs.mountOptions())
+		if err == nil {
+			return block, nil
+		}
+		fs.Log.Warn("the mount has no loop device, so sync and syncfs will save no open file", "error", err)
+	}
+	return fuse.NewServer(fs, fs.dir, fs.mountOptions())
 }
 
 func (fs *filesystem) mountOptions() *fuse.MountOptions {
@@ -187,7 +200,7 @@ func (m *Mount) unmount(busy *atomic.Bool) {
 	if !m.fs.isOnItsDirectory() {
 		return
 	}
-	err := syscall.Unmount(m.dir, syscall.MNT_DETACH)
+	err := unmountApart(m.fs.dir, "lazily")
 	if err != nil {
 		m.fs.Log.Error("the mount is busy, and could not be detached", "error", err)
 	}
@@ -205,7 +218,5 @@ func identify(path string) (device, inode uint64, err error) {
 	err = unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &stat)
 	return unix.Mkdev(stat.Dev_major, stat.Dev_minor), stat.Ino, err
 }
-
-func (fs *filesystem) Init(server *fuse.Server) { fs.server = server }
 
 func (fs *filesystem) String() string { return "ledgerline" }

@@ -1,0 +1,254 @@
+package mount
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+)
+
+// server is the connection to the kernel: a fuse.Server, or a blockServer.
+type server interface {
+	Serve()
+	WaitMount() error
+	Wait()
+	Unmount() error
+	KernelSettings() *fuse.InitIn
+	InodeNotify(id uint64, offset, length int64) fuse.Status
+	InodeNotifyStoreCache(id uint64, offset int64, data []byte) fuse.Status
+}
+
+// These are of the kernel's protocol.
+const (
+	opSetLkw = 33
+	opSyncfs = 50
+
+	notifyInvalidate = 2
+	notifyStore      = 4
+)
+
+const (
+	// frameBytes holds any request or reply.
+	frameBytes = maxTransferBytes + 8<<10
+	// unmounter is the first argument of a program that is only to unmount. The directory and "now" or "lazily" follow.
+	unmounter = "ledgerline-unmount"
+)
+
+// loopControl hands out loop devices. Only tests change it.
+var loopControl = "/dev/loop-control"
+
+var frames = sync.Pool{New: func() any { return new([frameBytes]byte) }}
+
+// blockServer serves a mount of the type fuseblk, which is the only one that Linux tells of syncfs. That type needs root,
+// and a block device that is never read. fuse.Server has no handler for the request, so this takes the requests itself.
+type blockServer struct {
+	fs     *filesystem
+	device *os.File
+	// namespace is held open so that it cannot end with this process while the device is open.
+	// The dying process would then wait for ever for its own answer to the unmount.
+	namespace *os.File
+	protocol  *fuse.ProtocolServer
+	settings  fuse.InitIn
+	working   sync.WaitGroup
+}
+
+func newBlockServer(fs *filesystem, options *fuse.MountOptions) (*blockServer, error) {
+	disk, err := emptyDisk()
+	if err != nil {
+		return nil, err
+	}
+	defer disk.Close()
+	namespace, err := os.Open("/proc/self/ns/mnt")
+	if err != nil {
+		return nil, err
+	}
+	fd, err := unix.Open("/dev/fuse", unix.O_RDWR|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return nil, errors.Join(err, namespace.Close())
+	}
+	s := &blockServer{fs: fs, namespace: namespace, device: os.NewFile(uintptr(fd), "/dev/fuse"), protocol: fuse.NewProtocolServer(fs, options)}
+	data := append([]string{fmt.Sprintf("fd=%d,rootmode=40000,user_id=0,group_id=%d,max_read=%d", fd, os.Getegid(), options.MaxWrite)}, options.Options...)
+	if options.AllowOther {
+		data = append(data, "allow_other")
+	}
+	err = unix.Mount(disk.Name(), fs.dir, "fuseblk."+options.Name, unix.MS_NOSUID|unix.MS_NODEV, strings.Join(data, ","))
+	if err != nil {
+		return nil, errors.Join(err, s.close())
+	}
+	first := make([]byte, frameBytes)
+	length, err := s.device.Read(first)
+	if err == nil {
+		_, err = binary.Decode(first, binary.NativeEndian, &s.settings)
+	}
+	if err != nil {
+		return nil, errors.Join(err, s.close(), unix.Unmount(fs.dir, unix.MNT_DETACH))
+	}
+	s.answer(first[:length])
+	s.working.Add(1)
+	return s, nil
+}
+
+func (s *blockServer) close() error { return errors.Join(s.device.Close(), s.namespace.Close()) }
+
+// emptyDisk returns a loop device, which frees itself once nothing uses it.
+func emptyDisk() (*os.File, error) {
+	control, err := os.Open(loopControl)
+	if err != nil {
+		return nil, err
+	}
+	defer control.Close()
+	backing, err := unix.MemfdCreate("ledgerline", unix.MFD_CLOEXEC)
+	if err != nil {
+		return nil, err
+	}
+	defer unix.Close(backing)
+	config := &unix.LoopConfig{Fd: uint32(backing), Info: unix.LoopInfo64{Flags: unix.LO_FLAGS_AUTOCLEAR}}
+	const tries = 100 // another program may take the device first
+	for range tries {
+		var number int
+		var disk *os.File
+		number, err = unix.IoctlRetInt(int(control.Fd()), unix.LOOP_CTL_GET_FREE)
+		if err == nil {
+			disk, err = os.OpenFile(fmt.Sprint("/dev/loop", number), os.O_RDWR, 0)
+		}
+		if err == nil {
+			err = unix.IoctlLoopConfigure(int(disk.Fd()), config)
+			if err == nil {
+				return disk, nil
+			}
+			disk.Close()
+		}
+		if !errors.Is(err, unix.EBUSY) && !errors.Is(err, unix.ENXIO) {
+			break
+		}
+		time.Sleep(time.Millisecond)
+	}
+	return nil, err
+}
+
+// Serve takes one request, and leaves the next to another goroutine. The kernel
+// bounds their number by its callers and MaxBackground.
+func (s *blockServer) Serve() {
+	frame := frames.Get().(*[frameBytes]byte)
+	defer frames.Put(frame)
+	length, err := s.device.Read(frame[:])
+	for errors.Is(err, unix.ENOENT) { // the request was withdrawn
+		length, err = s.device.Read(frame[:])
+	}
+	if err != nil {
+		s.close()
+		s.working.Done()
+		return
+	}
+	if opcodeOf(frame[:]) != opSetLkw { // a wait for a lock may never end, and must not hold up the mount's
+		s.working.Add(1)
+		defer s.working.Done()
+	}
+	go s.Serve()
+	s.answer(frame[:length])
+}
+
+func opcodeOf(request []byte) uint32 { return binary.NativeEndian.Uint32(request[4:]) }
+
+func (s *blockServer) answer(request []byte) {
+	var status fuse.Status
+	if opcodeOf(request) == opSyncfs {
+		status = s.fs.status(s.fs.syncAll())
+	} else {
+		frame := frames.Get().(*[frameBytes]byte)
+		defer frames.Put(frame)
+		var length int
+		length, status = s.protocol.HandleRequest([][]byte{request}, [][]byte{frame[:]})
+		if status == fuse.OK {
+			if length > 0 {
+				_, _ = s.device.Write(frame[:length]) // it fails if the caller or the mount has gone
+			}
+			return
+		}
+	}
+	s.send(-int32(status), binary.NativeEndian.Uint64(request[8:]), nil)
+}
+
+// send writes a reply, or with the number 0 a notification.
+func (s *blockServer) send(code int32, number uint64, body []byte) fuse.Status {
+	header := fuse.OutHeader{Status: code, Unique: number}
+	header.Length = uint32(binary.Size(header) + len(body))
+	_, err := s.device.Write(append(encoded(header), body...))
+	if errors.Is(err, os.ErrClosed) {
+		return fuse.ENODEV
+	}
+	return fuse.ToStatus(err)
+}
+
+func encoded(fixedSize any) []byte {
+	data, _ := binary.Append(nil, binary.NativeEndian, fixedSize)
+	return data
+}
+
+func (s *blockServer) InodeNotify(id uint64, offset, length int64) fuse.Status {
+	return s.send(notifyInvalidate, 0, encoded(fuse.NotifyInvalInodeOut{Ino: id, Off: offset, Length: length}))
+}
+
+func (s *blockServer) InodeNotifyStoreCache(id uint64, offset int64, data []byte) fuse.Status {
+	return s.send(notifyStore, 0, append(encoded(fuse.NotifyStoreOut{Nodeid: id, Offset: uint64(offset), Size: uint32(len(data))}), data...))
+}
+
+func (s *blockServer) KernelSettings() *fuse.InitIn { return &s.settings }
+
+// WaitMount has the kernel learn that files cannot be polled, as fuse.Server does and by
+// its file for that. Go could not answer the first such request if this process had caused it.
+func (s *blockServer) WaitMount() error {
+	fd, err := unix.Open(filepath.Join(s.fs.dir, ".go-fuse-epoll-hack"), unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if errors.Is(err, unix.EACCES) || errors.Is(err, unix.EPERM) {
+		return nil // then this process opens no file here
+	} else if err != nil {
+		return err
+	}
+	_, _ = unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 0)
+	return unix.Close(fd)
+}
+
+func (s *blockServer) Wait() { s.working.Wait() }
+
+// Unmount tries a few times, since a file that was just closed can keep the mount busy.
+func (s *blockServer) Unmount() (err error) {
+	for rest := 5 * time.Millisecond; rest < 100*time.Millisecond; rest *= 2 {
+		err = unmountApart(s.fs.dir, "now")
+		if err == nil {
+			return nil
+		}
+		time.Sleep(rest)
+	}
+	return err
+}
+
+// unmountApart unmounts in another process. The last unmount of a block device waits
+// for its server, and a process that waited for itself could never end or be killed.
+func unmountApart(dir, when string) error {
+	printed, err := (&exec.Cmd{Path: "/proc/self/exe", Args: []string{unmounter, dir, when}}).CombinedOutput()
+	if err != nil {
+		return fmt.Errorf("unmounting %s: %w: %s", dir, err, printed)
+	}
+	return nil
+}
+
+func init() {
+	if len(os.Args) != 3 || os.Args[0] != unmounter {
+		return
+	}
+	flags := map[string]int{"lazily": unix.MNT_DETACH}[os.Args[2]]
+	if err := unix.Unmount(os.Args[1], flags); err != nil {
+		fmt.Print(err)
+		syscall.Exit(1)
+	}
+	syscall.Exit(0)
+}
