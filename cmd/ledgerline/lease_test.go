@@ -116,3 +116,51 @@ func TestALeaseIsHeldUntilWhatItsCommandStartedHasFinished(t *testing.T) {
 		t.Errorf("the work was not finished, or had no token: %q", text)
 	}
 }
+
+func TestNothingOutlivesALeaseWhoseHolderAndSupervisorAreKilledTogether(t *testing.T) {
+	ctx, config := t.Context(), gatewaytest.Start(t, 1).Config(gatewaytest.Admin)
+	noted := filepath.Join(t.TempDir(), "pids")
+	holder := exec.Command(buildHolder(t), "lease", "hold", "--config", config, "--ttl", "5s", "/", "--", "sh", "-c", `sleep 120 & echo $! $PPID >"$0"; wait`, noted)
+	must(0, holder.Start())
+	defer holder.Wait()
+	defer holder.Process.Kill()
+	var worker, parent int
+	gatewaytest.Eventually(t, "the worker runs", func() bool {
+		text, _ := os.ReadFile(noted)
+		_, err := fmt.Sscanf(string(text), "%d %d\n", &worker, &parent)
+		return err == nil
+	})
+	defer must(os.FindProcess(worker)).Kill()
+	for _, signal := range []syscall.Signal{syscall.SIGSTOP, syscall.SIGKILL} {
+		syscall.Kill(parent, signal)
+		syscall.Kill(holder.Process.Pid, signal)
+	}
+
+	c := must(client.Dial(ctx, must(client.LoadConfig(config)), client.Options{Patience: time.Minute}))
+	defer c.Close()
+	rival := must(c.OpenSession(ctx, time.Hour))
+	gatewaytest.Eventually(t, "the rival has the lease", func() bool {
+		_, err := rival.Acquire(ctx, "/", meta.Exclusive, time.Hour)
+		return err == nil
+	})
+	if isWorking(worker) {
+		t.Error("the worker goes on while another has the lease")
+	}
+}
+
+// The command is traced, which it must not notice. It may itself hold a lease, though that holder cannot trace.
+func TestACommandUnderALeaseKeepsItsSignalsAndJobControl(t *testing.T) {
+	program, config := buildHolder(t), gatewaytest.Start(t, 1).Config(gatewaytest.Admin)
+	hold := []string{program, "lease", "hold", "--config", config, "--shared", "--ttl", "1m", "/", "--"}
+	script := `
+		trap 'echo trapped' USR1; kill -USR1 $$
+		sh -c 'kill -STOP $$; echo continued' &
+		until grep -q '^State:.[tT]' /proc/$!/status; do sleep 0.01; done
+		sleep 0.2; echo stopped
+		while kill -CONT $! 2>/dev/null; do sleep 0.05; done
+		"$@" echo nested`
+	printed, err := exec.Command(program, append(append(hold[1:len(hold):len(hold)], "sh", "-c", script, "sh"), hold...)...).CombinedOutput()
+	if want := "trapped\nstopped\ncontinued\nnested\n"; err != nil || string(printed) != want {
+		t.Errorf("it printed %q, and ended with %v", printed, err)
+	}
+}

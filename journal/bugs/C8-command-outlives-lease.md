@@ -17,7 +17,7 @@ The lease is released only when none is left. The command stays in the holder's 
 ## Cost
 
 A command is killed that much sooner when renewals fail. `lease hold` now waits for what the command left in the background.
-Three things are beyond it, and only the fencing token protects against them: holder and supervisor killed together, which ends only the command's first process; a process that has become another user; and work handed to a daemon that the command did not start.
+Only the fencing token protects against work handed to a daemon that the command did not start.
 
 ## Test
 
@@ -28,4 +28,4 @@ Three things are beyond it, and only the fencing token protects against them: ho
 The original reproduction passes, and the test fails with the fix taken out. On a terminal the command can read, and Ctrl-C ends it.
 
 Found and fixed: the supervisor's pipes took descriptors 3 and 4, so `lease hold ... 3>log` no longer gave the command its file (`TestACommandUnderALeaseInheritsItsCallersFiles`).
-Still open (C8a): if holder and supervisor are killed together, what the command started goes on (`TestNothingOutlivesALeaseWhoseHolderAndSupervisorAreKilledTogether`).
+If holder and supervisor were killed together, what the command started went on. That was [C8a](C8a-holder-and-supervisor-killed-together.md).

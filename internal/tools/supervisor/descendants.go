@@ -20,16 +20,13 @@ func inheritOrphans(on bool) error {
 
 // reap waits for every child, and closes the channel once there is none. A
 // process that inherits orphans then has no descendant either.
-func reap(note func(pid int, status syscall.WaitStatus)) <-chan struct{} {
+func reap() <-chan struct{} {
 	ended := make(chan struct{})
 	go func() {
 		defer close(ended)
 		for {
-			var status syscall.WaitStatus
-			pid, err := syscall.Wait4(-1, &status, syscall.WALL, nil)
-			if err == nil {
-				note(pid, status)
-			} else if err != syscall.EINTR {
+			_, err := syscall.Wait4(-1, nil, syscall.WALL, nil)
+			if err != nil && err != syscall.EINTR {
 				return
 			}
 		}

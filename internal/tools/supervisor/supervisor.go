@@ -6,9 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"os/exec"
 	"os/signal"
-	"runtime"
 	"strconv"
 	"sync/atomic"
 	"syscall"
@@ -37,7 +35,6 @@ func TakeOver() {
 }
 
 func supervise(args []string, deadlines io.Reader) error {
-	runtime.LockOSThread() // the command's Pdeathsig goes by the thread that started it
 	stops := make(chan os.Signal, 1)
 	for _, stop := range []os.Signal{syscall.SIGHUP, syscall.SIGINT, syscall.SIGQUIT, syscall.SIGTERM} {
 		if !signal.Ignored(stop) { // as by nohup, which the command must inherit
@@ -56,21 +53,14 @@ func supervise(args []string, deadlines io.Reader) error {
 	}
 	deadline, abandoned := follow(first, deadlines)
 
-	command := exec.Command(args[0], args[1:]...)
-	command.Stdin, command.Stdout, command.Stderr = os.Stdin, os.Stdout, os.Stderr
-	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	if err := command.Start(); err != nil {
+	var outcome error
+	ended, err := launch(args, &outcome)
+	if err != nil {
 		return err
 	}
 	// The command stays in the holder's group, and so keeps the terminal. The
 	// supervisor leaves, so that what stops or kills that group spares it.
 	_ = syscall.Setpgid(0, 0)
-	var outcome error
-	ended := reap(func(pid int, status syscall.WaitStatus) {
-		if pid == command.Process.Pid {
-			outcome = failureOf(status)
-		}
-	})
 	defer killDescendants(ended)
 	// No timer runs during a suspension, so the clock is read often.
 	for looks := time.Tick(tellEvery); uptime.Now() < time.Duration(deadline.Load()); {

@@ -1,0 +1,96 @@
+package supervisor
+
+import (
+	"os"
+	"os/exec"
+	"runtime"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// The supervisor traces the command and all that it starts, only so that the kernel
+// kills them if the supervisor dies. Nothing else could, if the holder died with it.
+const traceOptions = unix.PTRACE_O_EXITKILL | unix.PTRACE_O_TRACEFORK | unix.PTRACE_O_TRACEVFORK | unix.PTRACE_O_TRACECLONE
+
+// launch starts a command, and closes ended once it and all its descendants have. Outcome may be read then.
+func launch(args []string, outcome *error) (ended <-chan struct{}, err error) {
+	started, done := make(chan error), make(chan struct{})
+	go func() {
+		defer close(done)
+		runtime.LockOSThread() // a tracer is a thread, and so is the parent that Pdeathsig goes by
+		first, err := start(args, true)
+		seizing := err == nil
+		if !seizing {
+			first, err = start(args, false) // tracing may be forbidden, or another is tracing already
+		}
+		started <- err
+		if err == nil {
+			*outcome = attend(first, seizing)
+		}
+	}()
+	return done, <-started
+}
+
+func start(args []string, traced bool) (pid int, err error) {
+	command := exec.Command(args[0], args[1:]...)
+	command.Stdin, command.Stdout, command.Stderr = os.Stdin, os.Stdout, os.Stderr
+	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Ptrace: traced}
+	if err := command.Start(); err != nil {
+		return 0, err
+	}
+	return command.Process.Pid, nil
+}
+
+// attend lets every traced process go on as if it were not, until none is left. It returns the first one's failure.
+//
+// Go can start a process only under the old kind of tracing, which breaks job control. So the
+// first is let go with a SIGSTOP before its program has run at all, and is then seized.
+func attend(first int, seizing bool) (outcome error) {
+	for {
+		var status syscall.WaitStatus
+		options := syscall.WALL
+		if seizing {
+			options |= syscall.WUNTRACED
+		}
+		pid, err := syscall.Wait4(-1, &status, options, nil)
+		switch {
+		case err == syscall.EINTR:
+		case err != nil:
+			return outcome
+		case !status.Stopped():
+			if pid == first {
+				outcome = failureOf(status)
+				first = 0 // the number may be used again
+				seizing = false
+			}
+		case !seizing:
+			resume(pid, status)
+		case pid != first:
+		case status.StopSignal() == syscall.SIGTRAP:
+			ptrace(unix.PTRACE_DETACH, pid, uintptr(syscall.SIGSTOP))
+		case !ptrace(unix.PTRACE_CONT, pid, uintptr(status.StopSignal())): // it is no longer traced
+			ptrace(unix.PTRACE_SEIZE, pid, traceOptions)
+			_ = syscall.Kill(pid, syscall.SIGCONT)
+			seizing = false
+		}
+	}
+}
+
+// resume ends a stop that tracing caused, and leaves in place one that job control did.
+func resume(pid int, status syscall.WaitStatus) {
+	switch event := int(status >> 16); {
+	case event == 0:
+		ptrace(unix.PTRACE_CONT, pid, uintptr(status.StopSignal()))
+	case event == unix.PTRACE_EVENT_STOP && status.StopSignal() != syscall.SIGTRAP:
+		ptrace(unix.PTRACE_LISTEN, pid, 0)
+	default:
+		ptrace(unix.PTRACE_CONT, pid, 0)
+	}
+}
+
+// ptrace fails for a process that has been killed meanwhile, or may not be traced.
+func ptrace(request, pid int, data uintptr) (ok bool) {
+	_, _, errno := syscall.Syscall6(unix.SYS_PTRACE, uintptr(request), uintptr(pid), 0, data, 0, 0)
+	return errno == 0
+}
