@@ -22,6 +22,7 @@ func TestACellThatIsDownStopsOnlyItsOwnVolumes(t *testing.T) {
 	}
 	c.ok(maker.MakeVolume(c.ctx, "/films", 0o755, "cell-1"))
 	c.ok(maker.Create(c.ctx, "/films/reel", 0o644, client.Content{}))
+	c.run(c.issue("ada", 1000), "stat", "/films/reel") // anybody sees it while both cells are up
 
 	network.vanished.Store(1)
 	c.ok(c.dial(config).Stat(c.ctx, "/films/reel")) // a new client finds it
