@@ -170,7 +170,7 @@ func (s *blockServer) answer(request []byte) {
 		length, status = s.protocol.HandleRequest([][]byte{request}, [][]byte{frame[:]})
 		if status == fuse.OK {
 			if length > 0 {
-				_, _ = s.device.Write(frame[:length]) // it fails if the caller or the mount has gone
+				s.write(frame[:length]) // it fails if the caller or the mount has gone
 			}
 			return
 		}
@@ -182,11 +182,20 @@ func (s *blockServer) answer(request []byte) {
 func (s *blockServer) send(code int32, number uint64, body []byte) fuse.Status {
 	header := fuse.OutHeader{Status: code, Unique: number}
 	header.Length = uint32(binary.Size(header) + len(body))
-	_, err := s.device.Write(append(encoded(header), body...))
-	if errors.Is(err, os.ErrClosed) {
-		return fuse.ENODEV
+	return s.write(append(encoded(header), body...))
+}
+
+// write is unlike os.File.Write, whose callers take turns. A notification may wait for a page that only a reply can free.
+func (s *blockServer) write(message []byte) fuse.Status {
+	status := fuse.ENODEV
+	raw, err := s.device.SyscallConn()
+	if err == nil {
+		_ = raw.Control(func(fd uintptr) { // it fails once the device is closed
+			_, err := unix.Write(int(fd), message)
+			status = fuse.ToStatus(err)
+		})
 	}
-	return fuse.ToStatus(err)
+	return status
 }
 
 func encoded(fixedSize any) []byte {
