@@ -228,17 +228,7 @@ func (s *blockServer) WaitMount() error {
 
 func (s *blockServer) Wait() { s.working.Wait() }
 
-// Unmount tries a few times, since a file that was just closed can keep the mount busy.
-func (s *blockServer) Unmount() (err error) {
-	for rest := 5 * time.Millisecond; rest < 100*time.Millisecond; rest *= 2 {
-		err = unmountApart(s.fs.dir, "now")
-		if err == nil {
-			return nil
-		}
-		time.Sleep(rest)
-	}
-	return err
-}
+func (s *blockServer) Unmount() error { return unmountApart(s.fs.dir, "now") }
 
 // unmountApart unmounts in another process. The last unmount of a block device waits
 // for its server, and a process that waited for itself could never end or be killed.
@@ -255,7 +245,12 @@ func init() {
 		return
 	}
 	flags := map[string]int{"lazily": unix.MNT_DETACH}[os.Args[2]]
-	if err := unix.Unmount(os.Args[1], flags); err != nil {
+	err := unix.Unmount(os.Args[1], flags)
+	for rest := 5 * time.Millisecond; err == unix.EBUSY && rest < 100*time.Millisecond; rest *= 2 {
+		time.Sleep(rest) // a file that was just closed can keep the mount busy
+		err = unix.Unmount(os.Args[1], flags)
+	}
+	if err != nil {
 		fmt.Print(err)
 		syscall.Exit(1)
 	}
