@@ -15,7 +15,8 @@ the mount has a shell walk the new path before it answers (`parent.go`). It must
 
 ## Cost
 
-The first such request after a move takes a read for each level, and starts `/bin/sh`. If the caller holds a lock of the kernel's that the walk needs, it waits for 5 s and goes on without.
+The first such request after a move takes a read for each level, and starts `/bin/sh`. A directory that never comes to rest costs that for each call, and its `..` may be one move behind.
+If the caller holds a lock of the kernel's that the walk needs, it waits for 5 s and goes on without.
 
 ## What remains
 

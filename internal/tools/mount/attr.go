@@ -63,7 +63,7 @@ func (fs *filesystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.A
 		return fs.status(err)
 	}
 	if n.hasMoved() {
-		fs.followMove(n)
+		fs.followMove(n, in.Pid)
 	}
 	out.Attr = n.showAs(in.NodeId)
 	out.SetTimeout(fs.Cache)

@@ -63,6 +63,8 @@ type filesystem struct {
 	dir string
 	// moving holds a value while the kernel is being shown where a directory has gone.
 	moving chan struct{}
+	// walker is the process that does so, or 0.
+	walker atomic.Uint32
 	// device is the number that the kernel gave this mount. It is known only once requests are being served.
 	device atomic.Uint64
 

@@ -16,8 +16,8 @@ import (
 // moveTime bounds that wait, since the caller may hold a lock of the kernel's that the lookup needs.
 const moveTime = 5 * time.Second
 
-// walk is a script that enters each of its arguments in turn.
-const walk = `for step; do cd -P -- "$step" || exit; done`
+// walk is a script that enters each of its arguments in turn, once its input has ended.
+const walk = `read -r go; for step; do cd -P -- "$step" || exit; done`
 
 // hasMoved reports whether the kernel last found a directory under another parent than it has now.
 func (n *node) hasMoved() bool {
@@ -28,7 +28,10 @@ func (n *node) hasMoved() bool {
 
 // followMove leaves the lookups to another process. One that waited for its own mount could not be killed.
 // If they fail, the next request for the attributes tries again.
-func (fs *filesystem) followMove(n *node) {
+func (fs *filesystem) followMove(n *node, caller uint32) {
+	if caller != 0 && caller == fs.walker.Load() {
+		return // the directory has moved again, and the walk must not wait for itself
+	}
 	ctx, cancel := context.WithTimeout(context.Background(), moveTime)
 	defer cancel()
 	select {
@@ -46,8 +49,18 @@ func (fs *filesystem) followMove(n *node) {
 	}
 	walker := exec.CommandContext(ctx, "/bin/sh", slices.Concat([]string{"-c", walk, "sh", fs.dir}, steps)...)
 	walker.Env = []string{}
+	input, err := walker.StdinPipe()
+	if err != nil {
+		return
+	}
+	if walker.Start() != nil {
+		return
+	}
+	fs.walker.Store(uint32(walker.Process.Pid))
+	defer fs.walker.Store(0)
+	input.Close()
 	ended := make(chan error, 1)
-	go func() { ended <- walker.Run() }()
+	go func() { ended <- walker.Wait() }()
 	select {
 	case <-ended:
 	case <-ctx.Done():
