@@ -2,6 +2,7 @@ package mount
 
 import (
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"syscall"
@@ -59,7 +60,12 @@ func (fs *filesystem) refresh(n *node) error {
 // open FIFO or a working directory, for which the cell holds no handle.
 func (fs *filesystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
 	n := fs.nodes.get(in.NodeId)
-	if err := fs.refresh(n); err != nil && err != syscall.ESTALE {
+	err := fs.refresh(n)
+	if isRefusal(err) && slices.ContainsFunc(n.openHandles(), func(h *handle) bool { return h.made }) {
+		// The kernel asks within the open that made the file, and EAGAIN would say that this had changed nothing.
+		err = fmt.Errorf("inode %d was made, and then: %v", n.inode, err)
+	}
+	if err != nil && err != syscall.ESTALE {
 		return fs.status(err)
 	}
 	if n.hasMoved() {

@@ -56,10 +56,13 @@ func (c *cell) inSession(attempt func(*client.Session) (*meta.Reply, error)) (*m
 	})
 }
 
+// haste is taken off Patience. Only tests change it.
+var haste atomic.Int64
+
 // persist repeats an attempt for as long as it is known to have had no effect,
 // up to Patience.
 func persist(attempt func() (*meta.Reply, error)) (*meta.Reply, error) {
-	for deadline := time.Now().Add(Patience); ; time.Sleep(rand.N(longestRest)) {
+	for deadline := time.Now().Add(Patience - time.Duration(haste.Load())); ; time.Sleep(rand.N(longestRest)) {
 		reply, err := attempt()
 		if !isRefusal(err) || time.Now().After(deadline) {
 			return reply, err

@@ -26,6 +26,8 @@ type handle struct {
 	node   *node
 	access meta.Access
 	user   *meta.User
+	// made says that it made the file.
+	made bool
 	// owner is the file's first, if this handle made it.
 	owner uint32
 	// madeOutsideVaults says that it made the file, and not in a vault. No file can move into one.
@@ -122,6 +124,7 @@ func (fs *filesystem) create(in *fuse.CreateIn, name string, out *fuse.CreateOut
 	}
 	h.node = fs.enter(&reply.Attr, &in.InHeader, name, &out.EntryOut)
 	h.id = reply.Handle
+	h.made = true
 	h.owner = reply.Attr.UID
 	inVault := reply.Vault.Inode != 0
 	h.madeOutsideVaults = !inVault
