@@ -108,7 +108,7 @@ func New(env node.Env, post func(func()), listener net.Listener, setting *Settin
 	}
 	g := &gateway{Voter: voter.New(env), id: env.Self().ID, cells: setting.Cells, post: post, now: env.Now, health: health.NewServer(), guests: newGuests(), lanes: lanes}
 	g.copier, g.window.places = copier{send: env.Send}, gatewayBulky
-	g.Cells = uint32(len(cells))
+	g.Cells = uint32(len(g.cells))
 	g.showHealth()
 	g.turnstile = newTurnstile()
 	g.awaitsList.Store(setting.Added)
