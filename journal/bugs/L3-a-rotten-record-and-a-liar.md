@@ -19,9 +19,7 @@ A complaint that shows everybody's answers still condemns. Otherwise a source th
 A tie is not lifted by asking again, because an audit's spot check moves as the state grows. It is lifted when the answers of the stores
 that have not been condemned since no longer tie, and a new audit then judges them.
 
-**What remains.** Seats are outvoted by two of three. If the rotten copy and the liar both hold seats, and a client touches that record, the
-client gets the wrong answer and the third seat is condemned. An export also believes two variants. A resync goes on with two
-when no copy of a third variant serves the range, or when the third hangs up at the last moment, since a liar could otherwise stop it.
+**What remained** has files of its own: [seats](L3a-a-rotten-seat.md), and [exports and resyncs](L3b-two-copies-of-two-variants.md).
 
 ## Cost
 
@@ -43,9 +41,3 @@ The first reproduction asks for a table that rules 4 no longer have. Asking for 
 **The same harm remains by way of the seats (L3a).** On real processes one record was altered in a seat and in every copy of a seated liar, and a client read it once a second.
 All twelve reads gave mode 602. Each of the first seven had the third seat condemned, so three sound executors were wiped, some more than once, and a sound variant was
 quarantined. A tie was then committed, which stops deletion but not the wrong answers. The rotten seat's own standbys stayed sound.
-
-There is no small fix. A vote does not say which records it rests on, so no audit can be ordered on them: standbys would have to run the disputed round before the
-sentence. With one copy of each of three variants there is none at all, since the monitors see just what they would if the third seat had lied.
-
-The tests that are expected to fail are `control.TestARottenSeatAndALiarGetNoSoundStoreDeleted` (L3a), `gateway.TestARottenCopyAndALiarCannotMisleadAnExport` (L3b)
-and `checkpoint.TestARottenCopyAndALiarCannotMisleadAResyncThatOnlyTwoVariantsServe` (L3c). No fix was tried for the last two.

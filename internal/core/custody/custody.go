@@ -78,7 +78,7 @@ func (r Reports) MayDelete(cell *Cell, executor string, incarnation uint64, now 
 func (c *Cell) allows(report *wire.Custody, executor string, incarnation uint64) bool {
 	sentence := sentenceIn(report, executor)
 	condemned, known := c.executor(executor)
-	if !known || sentence.GetCondemned() < incarnation {
+	if !known || sentence.GetCondemned() < incarnation || sentence.GetKept() {
 		return false
 	}
 	// Of three variants one may lie, which leaves two to rebuild from. If the liar
@@ -171,3 +171,7 @@ func Waiting(obstacle error) string {
 	return fmt.Sprintf("%v, and too few other copies are durable to delete its store; "+
 		"bring them back, or move its old data to another disk", obstacle)
 }
+
+// Kept is that reason for an executor whose sentence keeps its stores.
+const Kept = "its store may be sound, and stays until the copies that outvoted it have been audited; " +
+	"bring those back if they are down, or move its old data to another disk"

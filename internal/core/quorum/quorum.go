@@ -36,6 +36,11 @@ func (p *Poll[E]) Has(executor string) bool {
 	return slices.ContainsFunc(p.claims, func(c Claim[E]) bool { return c.Executor == executor })
 }
 
+// Gave reports whether an executor's answer is that of a claim.
+func (p *Poll[E]) Gave(executor string, claim Claim[E]) bool {
+	return slices.ContainsFunc(p.claims, func(c Claim[E]) bool { return c.Executor == executor && c.Agrees(claim) })
+}
+
 // Claims returns them in the order in which they came.
 func (p *Poll[E]) Claims() []Claim[E] { return p.claims }
 
@@ -49,6 +54,11 @@ func (p *Poll[E]) Majority() (first, second Claim[E], found bool) {
 		}
 	}
 	return Claim[E]{}, Claim[E]{}, false
+}
+
+// Dissent returns the claims that differ from one.
+func (p *Poll[E]) Dissent(from Claim[E]) []Claim[E] {
+	return slices.DeleteFunc(slices.Clone(p.claims), from.Agrees)
 }
 
 // Unanimous reports whether all claims agree.

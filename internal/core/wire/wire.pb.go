@@ -134,7 +134,7 @@ func (x Ejection_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Ejection_Reason.Descriptor instead.
 func (Ejection_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{18, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{20, 0}
 }
 
 type Statement_Kind int32
@@ -199,7 +199,7 @@ func (x Statement_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Statement_Kind.Descriptor instead.
 func (Statement_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{35, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{37, 0}
 }
 
 type Status_Phase int32
@@ -249,7 +249,7 @@ func (x Status_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Status_Phase.Descriptor instead.
 func (Status_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{39, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{41, 0}
 }
 
 type Membership_Step int32
@@ -298,7 +298,7 @@ func (x Membership_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Membership_Step.Descriptor instead.
 func (Membership_Step) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{54, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{56, 0}
 }
 
 type Member_Role int32
@@ -359,7 +359,7 @@ func (x Member_Role) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Member_Role.Descriptor instead.
 func (Member_Role) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{60, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{62, 0}
 }
 
 type Command_Kind int32
@@ -427,7 +427,7 @@ func (x Command_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Command_Kind.Descriptor instead.
 func (Command_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{62, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{64, 0}
 }
 
 // Message is one frame on a link. node.Admit says who may send what to whom.
@@ -1764,7 +1764,11 @@ type Control struct {
 	KeepsProcess bool `protobuf:"varint,159,opt,name=keeps_process,json=keepsProcess,proto3" json:"keeps_process,omitempty"`
 	Tie          *Tie `protobuf:"bytes,230,opt,name=tie,proto3" json:"tie,omitempty"`
 	// The checkpoint of a tie that no longer stands.
-	Untie         uint64 `protobuf:"varint,231,opt,name=untie,proto3" json:"untie,omitempty"`
+	Untie uint64 `protobuf:"varint,231,opt,name=untie,proto3" json:"untie,omitempty"`
+	// The suspects that audits have borne out.
+	Cleared []string `protobuf:"bytes,360,rep,name=cleared,proto3" json:"cleared,omitempty"`
+	// Those that an administrator has given. Each is answered once this entry is committed.
+	Orders        []*Order `protobuf:"bytes,361,rep,name=orders,proto3" json:"orders,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1916,6 +1920,20 @@ func (x *Control) GetUntie() uint64 {
 		return x.Untie
 	}
 	return 0
+}
+
+func (x *Control) GetCleared() []string {
+	if x != nil {
+		return x.Cleared
+	}
+	return nil
+}
+
+func (x *Control) GetOrders() []*Order {
+	if x != nil {
+		return x.Orders
+	}
+	return nil
 }
 
 // Promotion moves a challenger into a vacant seat. Its tenure, and so its machine, runs on.
@@ -2435,6 +2453,146 @@ func (x *Tie) GetClaims() []*Tie_Claim {
 	return nil
 }
 
+// Suspect is a copy that has outvoted an executor, and has not been audited in full since. It may have rotted.
+type Suspect struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Executor      string                 `protobuf:"bytes,1,opt,name=executor,proto3" json:"executor,omitempty"`
+	Incarnation   uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Outvotes      uint32                 `protobuf:"varint,3,opt,name=outvotes,proto3" json:"outvotes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Suspect) Reset() {
+	*x = Suspect{}
+	mi := &file_internal_core_wire_wire_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Suspect) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Suspect) ProtoMessage() {}
+
+func (x *Suspect) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_wire_wire_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Suspect.ProtoReflect.Descriptor instead.
+func (*Suspect) Descriptor() ([]byte, []int) {
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *Suspect) GetExecutor() string {
+	if x != nil {
+		return x.Executor
+	}
+	return ""
+}
+
+func (x *Suspect) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *Suspect) GetOutvotes() uint32 {
+	if x != nil {
+		return x.Outvotes
+	}
+	return 0
+}
+
+// Order is an administrator's, for a tenure or a store to end.
+type Order struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Kind        Command_Kind           `protobuf:"varint,1,opt,name=kind,proto3,enum=ledgerline.wire.Command_Kind" json:"kind,omitempty"`
+	Executor    string                 `protobuf:"bytes,2,opt,name=executor,proto3" json:"executor,omitempty"`
+	Incarnation uint64                 `protobuf:"varint,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// That of its tenure, unless the order is to rebuild.
+	Epoch uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// Filled in when the round is applied.
+	WallTime      int64 `protobuf:"varint,5,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Order) Reset() {
+	*x = Order{}
+	mi := &file_internal_core_wire_wire_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Order) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Order) ProtoMessage() {}
+
+func (x *Order) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_wire_wire_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Order.ProtoReflect.Descriptor instead.
+func (*Order) Descriptor() ([]byte, []int) {
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *Order) GetKind() Command_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return Command_EJECT
+}
+
+func (x *Order) GetExecutor() string {
+	if x != nil {
+		return x.Executor
+	}
+	return ""
+}
+
+func (x *Order) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *Order) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Order) GetWallTime() int64 {
+	if x != nil {
+		return x.WallTime
+	}
+	return 0
+}
+
 type Ejection struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Executor    string                 `protobuf:"bytes,1,opt,name=executor,proto3" json:"executor,omitempty"`
@@ -2453,14 +2611,16 @@ type Ejection struct {
 	// From its first debt, or else from the ejection, to three-way voting; absent until then.
 	RestoredMs *uint32 `protobuf:"varint,12,opt,name=restored_ms,json=restoredMs,proto3,oneof" json:"restored_ms,omitempty"`
 	// From its first debt to the ejection.
-	OwedMs        uint32 `protobuf:"varint,150,opt,name=owed_ms,json=owedMs,proto3" json:"owed_ms,omitempty"`
+	OwedMs uint32 `protobuf:"varint,150,opt,name=owed_ms,json=owedMs,proto3" json:"owed_ms,omitempty"`
+	// Those that outvoted it.
+	Witnesses     []*Suspect `protobuf:"bytes,360,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Ejection) Reset() {
 	*x = Ejection{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[18]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2472,7 +2632,7 @@ func (x *Ejection) String() string {
 func (*Ejection) ProtoMessage() {}
 
 func (x *Ejection) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[18]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2485,7 +2645,7 @@ func (x *Ejection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ejection.ProtoReflect.Descriptor instead.
 func (*Ejection) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{18}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Ejection) GetExecutor() string {
@@ -2579,6 +2739,13 @@ func (x *Ejection) GetOwedMs() uint32 {
 	return 0
 }
 
+func (x *Ejection) GetWitnesses() []*Suspect {
+	if x != nil {
+		return x.Witnesses
+	}
+	return nil
+}
+
 // Evidence is a statement with the certificate of the key that signed it.
 type Evidence struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -2591,7 +2758,7 @@ type Evidence struct {
 
 func (x *Evidence) Reset() {
 	*x = Evidence{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[19]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2603,7 +2770,7 @@ func (x *Evidence) String() string {
 func (*Evidence) ProtoMessage() {}
 
 func (x *Evidence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[19]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2616,7 +2783,7 @@ func (x *Evidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evidence.ProtoReflect.Descriptor instead.
 func (*Evidence) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{19}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Evidence) GetStatement() *Statement {
@@ -2643,7 +2810,7 @@ type Restoration struct {
 
 func (x *Restoration) Reset() {
 	*x = Restoration{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[20]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2655,7 +2822,7 @@ func (x *Restoration) String() string {
 func (*Restoration) ProtoMessage() {}
 
 func (x *Restoration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[20]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2668,7 +2835,7 @@ func (x *Restoration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restoration.ProtoReflect.Descriptor instead.
 func (*Restoration) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{20}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Restoration) GetSerial() uint64 {
@@ -2727,6 +2894,10 @@ type State struct {
 	UnprovenMs uint32 `protobuf:"varint,170,opt,name=unproven_ms,json=unprovenMs,proto3" json:"unproven_ms,omitempty"`
 	// While there is one, no store is deleted.
 	Ties []*Tie `protobuf:"bytes,230,rep,name=ties,proto3" json:"ties,omitempty"`
+	// One for each executor at most.
+	Suspects []*Suspect `protobuf:"bytes,360,rep,name=suspects,proto3" json:"suspects,omitempty"`
+	// Those that have not been carried out, one for each executor at most.
+	Orders []*Order `protobuf:"bytes,361,rep,name=orders,proto3" json:"orders,omitempty"`
 	// That of the last round.
 	ClockJump int64 `protobuf:"varint,231,opt,name=clock_jump,json=clockJump,proto3" json:"clock_jump,omitempty"`
 	// The latest, oldest first. Each began where the one before it ended.
@@ -2737,7 +2908,7 @@ type State struct {
 
 func (x *State) Reset() {
 	*x = State{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[21]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2749,7 +2920,7 @@ func (x *State) String() string {
 func (*State) ProtoMessage() {}
 
 func (x *State) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[21]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2762,7 +2933,7 @@ func (x *State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{21}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *State) GetRound() uint64 {
@@ -2940,6 +3111,20 @@ func (x *State) GetTies() []*Tie {
 	return nil
 }
 
+func (x *State) GetSuspects() []*Suspect {
+	if x != nil {
+		return x.Suspects
+	}
+	return nil
+}
+
+func (x *State) GetOrders() []*Order {
+	if x != nil {
+		return x.Orders
+	}
+	return nil
+}
+
 func (x *State) GetClockJump() int64 {
 	if x != nil {
 		return x.ClockJump
@@ -2970,7 +3155,7 @@ type Reign struct {
 
 func (x *Reign) Reset() {
 	*x = Reign{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[22]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2982,7 +3167,7 @@ func (x *Reign) String() string {
 func (*Reign) ProtoMessage() {}
 
 func (x *Reign) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[22]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2995,7 +3180,7 @@ func (x *Reign) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reign.ProtoReflect.Descriptor instead.
 func (*Reign) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{22}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Reign) GetTerm() uint64 {
@@ -3040,7 +3225,7 @@ type StateCopy struct {
 
 func (x *StateCopy) Reset() {
 	*x = StateCopy{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[23]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3052,7 +3237,7 @@ func (x *StateCopy) String() string {
 func (*StateCopy) ProtoMessage() {}
 
 func (x *StateCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[23]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3065,7 +3250,7 @@ func (x *StateCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateCopy.ProtoReflect.Descriptor instead.
 func (*StateCopy) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{23}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *StateCopy) GetState() []byte {
@@ -3094,7 +3279,7 @@ type KeptState struct {
 
 func (x *KeptState) Reset() {
 	*x = KeptState{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[24]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3106,7 +3291,7 @@ func (x *KeptState) String() string {
 func (*KeptState) ProtoMessage() {}
 
 func (x *KeptState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[24]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3119,7 +3304,7 @@ func (x *KeptState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptState.ProtoReflect.Descriptor instead.
 func (*KeptState) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{24}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *KeptState) GetCopy() *StateCopy {
@@ -3145,6 +3330,8 @@ type Sentence struct {
 	// The round that condemned that incarnation, and whether it was for a lie: WRONG or EARLY.
 	Round uint64 `protobuf:"varint,70,opt,name=round,proto3" json:"round,omitempty"`
 	Wrong bool   `protobuf:"varint,71,opt,name=wrong,proto3" json:"wrong,omitempty"`
+	// It was found wrong while there were suspects, so no store of it is deleted until there are none.
+	Kept bool `protobuf:"varint,360,opt,name=kept,proto3" json:"kept,omitempty"`
 	// That of that round.
 	WallTime int64 `protobuf:"varint,210,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
 	// Lives up to this one were ejected; the warden restarts them.
@@ -3155,7 +3342,7 @@ type Sentence struct {
 
 func (x *Sentence) Reset() {
 	*x = Sentence{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[25]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3167,7 +3354,7 @@ func (x *Sentence) String() string {
 func (*Sentence) ProtoMessage() {}
 
 func (x *Sentence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[25]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3180,7 +3367,7 @@ func (x *Sentence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sentence.ProtoReflect.Descriptor instead.
 func (*Sentence) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{25}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Sentence) GetId() string {
@@ -3207,6 +3394,13 @@ func (x *Sentence) GetRound() uint64 {
 func (x *Sentence) GetWrong() bool {
 	if x != nil {
 		return x.Wrong
+	}
+	return false
+}
+
+func (x *Sentence) GetKept() bool {
+	if x != nil {
+		return x.Kept
 	}
 	return false
 }
@@ -3242,7 +3436,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[26]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3254,7 +3448,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[26]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3267,7 +3461,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{26}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Counters) GetReads() uint64 {
@@ -3333,7 +3527,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[27]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3345,7 +3539,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[27]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3358,7 +3552,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{27}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Delivery) GetNumber() uint64 {
@@ -3430,7 +3624,7 @@ type Preview struct {
 
 func (x *Preview) Reset() {
 	*x = Preview{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[28]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3442,7 +3636,7 @@ func (x *Preview) String() string {
 func (*Preview) ProtoMessage() {}
 
 func (x *Preview) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[28]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3455,7 +3649,7 @@ func (x *Preview) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Preview.ProtoReflect.Descriptor instead.
 func (*Preview) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{28}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Preview) GetNumber() uint64 {
@@ -3493,7 +3687,7 @@ type Deliveries struct {
 
 func (x *Deliveries) Reset() {
 	*x = Deliveries{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[29]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3505,7 +3699,7 @@ func (x *Deliveries) String() string {
 func (*Deliveries) ProtoMessage() {}
 
 func (x *Deliveries) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[29]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3518,7 +3712,7 @@ func (x *Deliveries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deliveries.ProtoReflect.Descriptor instead.
 func (*Deliveries) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{29}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Deliveries) GetDeliveries() []*Delivery {
@@ -3560,7 +3754,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[30]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3572,7 +3766,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[30]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3585,7 +3779,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{30}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Position) GetTerm() uint64 {
@@ -3616,7 +3810,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[31]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3628,7 +3822,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[31]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3641,7 +3835,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{31}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Reply) GetBundle() uint64 {
@@ -3684,7 +3878,7 @@ type Replies struct {
 
 func (x *Replies) Reset() {
 	*x = Replies{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[32]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3696,7 +3890,7 @@ func (x *Replies) String() string {
 func (*Replies) ProtoMessage() {}
 
 func (x *Replies) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[32]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3709,7 +3903,7 @@ func (x *Replies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replies.ProtoReflect.Descriptor instead.
 func (*Replies) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{32}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Replies) GetGateway() string {
@@ -3746,7 +3940,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[33]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3758,7 +3952,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[33]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3771,7 +3965,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{33}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Relay) GetExecutor() string {
@@ -3815,7 +4009,7 @@ type Dispute struct {
 
 func (x *Dispute) Reset() {
 	*x = Dispute{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[34]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3827,7 +4021,7 @@ func (x *Dispute) String() string {
 func (*Dispute) ProtoMessage() {}
 
 func (x *Dispute) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[34]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3840,7 +4034,7 @@ func (x *Dispute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dispute.ProtoReflect.Descriptor instead.
 func (*Dispute) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{34}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Dispute) GetRound() uint64 {
@@ -3881,7 +4075,7 @@ type Statement struct {
 
 func (x *Statement) Reset() {
 	*x = Statement{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[35]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3893,7 +4087,7 @@ func (x *Statement) String() string {
 func (*Statement) ProtoMessage() {}
 
 func (x *Statement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[35]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3906,7 +4100,7 @@ func (x *Statement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Statement.ProtoReflect.Descriptor instead.
 func (*Statement) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{35}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Statement) GetKind() Statement_Kind {
@@ -3970,7 +4164,7 @@ type Vote struct {
 
 func (x *Vote) Reset() {
 	*x = Vote{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[36]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3982,7 +4176,7 @@ func (x *Vote) String() string {
 func (*Vote) ProtoMessage() {}
 
 func (x *Vote) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[36]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3995,7 +4189,7 @@ func (x *Vote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vote.ProtoReflect.Descriptor instead.
 func (*Vote) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{36}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Vote) GetStatement() *Statement {
@@ -4028,7 +4222,7 @@ type Reports struct {
 
 func (x *Reports) Reset() {
 	*x = Reports{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[37]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4040,7 +4234,7 @@ func (x *Reports) String() string {
 func (*Reports) ProtoMessage() {}
 
 func (x *Reports) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[37]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4053,7 +4247,7 @@ func (x *Reports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reports.ProtoReflect.Descriptor instead.
 func (*Reports) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{37}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Reports) GetTimers() []uint64 {
@@ -4098,7 +4292,7 @@ type Complaint struct {
 
 func (x *Complaint) Reset() {
 	*x = Complaint{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[38]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4110,7 +4304,7 @@ func (x *Complaint) String() string {
 func (*Complaint) ProtoMessage() {}
 
 func (x *Complaint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[38]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4123,7 +4317,7 @@ func (x *Complaint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Complaint.ProtoReflect.Descriptor instead.
 func (*Complaint) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{38}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Complaint) GetStatements() []*Statement {
@@ -4158,6 +4352,8 @@ type Status struct {
 	Stranded bool `protobuf:"varint,71,opt,name=stranded,proto3" json:"stranded,omitempty"`
 	// It holds a round that the certificates contradict, and may be the only one to.
 	OffChain bool `protobuf:"varint,72,opt,name=off_chain,json=offChain,proto3" json:"off_chain,omitempty"`
+	// Its resync waits for another copy of its variant, since too few vouch for a range.
+	AwaitsFellow bool `protobuf:"varint,360,opt,name=awaits_fellow,json=awaitsFellow,proto3" json:"awaits_fellow,omitempty"`
 	// It can serve the checkpoints after this one.
 	KeptAfter uint64 `protobuf:"varint,4,opt,name=kept_after,json=keptAfter,proto3" json:"kept_after,omitempty"`
 	// The size of those that the monitor has not yet said to forget.
@@ -4176,7 +4372,7 @@ type Status struct {
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[39]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4188,7 +4384,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[39]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4201,7 +4397,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{39}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Status) GetPhase() Status_Phase {
@@ -4235,6 +4431,13 @@ func (x *Status) GetStranded() bool {
 func (x *Status) GetOffChain() bool {
 	if x != nil {
 		return x.OffChain
+	}
+	return false
+}
+
+func (x *Status) GetAwaitsFellow() bool {
+	if x != nil {
+		return x.AwaitsFellow
 	}
 	return false
 }
@@ -4308,7 +4511,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[40]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4320,7 +4523,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[40]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4333,7 +4536,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{40}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Progress) GetShare() float64 {
@@ -4374,7 +4577,7 @@ type CheckpointRequest struct {
 
 func (x *CheckpointRequest) Reset() {
 	*x = CheckpointRequest{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[41]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4386,7 +4589,7 @@ func (x *CheckpointRequest) String() string {
 func (*CheckpointRequest) ProtoMessage() {}
 
 func (x *CheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[41]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4399,7 +4602,7 @@ func (x *CheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointRequest.ProtoReflect.Descriptor instead.
 func (*CheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{41}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *CheckpointRequest) GetNumber() uint64 {
@@ -4430,7 +4633,7 @@ type CheckpointPart struct {
 
 func (x *CheckpointPart) Reset() {
 	*x = CheckpointPart{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[42]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4442,7 +4645,7 @@ func (x *CheckpointPart) String() string {
 func (*CheckpointPart) ProtoMessage() {}
 
 func (x *CheckpointPart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[42]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4455,7 +4658,7 @@ func (x *CheckpointPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointPart.ProtoReflect.Descriptor instead.
 func (*CheckpointPart) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{42}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *CheckpointPart) GetNumber() uint64 {
@@ -4508,7 +4711,7 @@ type RangeRequest struct {
 
 func (x *RangeRequest) Reset() {
 	*x = RangeRequest{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[43]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4520,7 +4723,7 @@ func (x *RangeRequest) String() string {
 func (*RangeRequest) ProtoMessage() {}
 
 func (x *RangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[43]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4533,7 +4736,7 @@ func (x *RangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeRequest.ProtoReflect.Descriptor instead.
 func (*RangeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{43}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *RangeRequest) GetCheckpoint() uint64 {
@@ -4585,7 +4788,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[44]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4597,7 +4800,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[44]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4610,7 +4813,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{44}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Range) GetRequest() *RangeRequest {
@@ -4651,7 +4854,7 @@ type HeadRequest struct {
 
 func (x *HeadRequest) Reset() {
 	*x = HeadRequest{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[45]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4663,7 +4866,7 @@ func (x *HeadRequest) String() string {
 func (*HeadRequest) ProtoMessage() {}
 
 func (x *HeadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[45]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4676,7 +4879,7 @@ func (x *HeadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadRequest.ProtoReflect.Descriptor instead.
 func (*HeadRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{45}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *HeadRequest) GetNonce() uint64 {
@@ -4700,7 +4903,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[46]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4712,7 +4915,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[46]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4725,7 +4928,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{46}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Head) GetNonce() uint64 {
@@ -4772,7 +4975,7 @@ type ClockProbe struct {
 
 func (x *ClockProbe) Reset() {
 	*x = ClockProbe{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[47]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4784,7 +4987,7 @@ func (x *ClockProbe) String() string {
 func (*ClockProbe) ProtoMessage() {}
 
 func (x *ClockProbe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[47]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4797,7 +5000,7 @@ func (x *ClockProbe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockProbe.ProtoReflect.Descriptor instead.
 func (*ClockProbe) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{47}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ClockProbe) GetSerial() uint64 {
@@ -4845,7 +5048,7 @@ type Reading struct {
 
 func (x *Reading) Reset() {
 	*x = Reading{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[48]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4857,7 +5060,7 @@ func (x *Reading) String() string {
 func (*Reading) ProtoMessage() {}
 
 func (x *Reading) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[48]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4870,7 +5073,7 @@ func (x *Reading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reading.ProtoReflect.Descriptor instead.
 func (*Reading) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{48}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Reading) GetSerial() uint64 {
@@ -4928,7 +5131,7 @@ type Ping struct {
 
 func (x *Ping) Reset() {
 	*x = Ping{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[49]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4940,7 +5143,7 @@ func (x *Ping) String() string {
 func (*Ping) ProtoMessage() {}
 
 func (x *Ping) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[49]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4953,7 +5156,7 @@ func (x *Ping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ping.ProtoReflect.Descriptor instead.
 func (*Ping) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{49}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Ping) GetSentAt() int64 {
@@ -4980,7 +5183,7 @@ type Echo struct {
 
 func (x *Echo) Reset() {
 	*x = Echo{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[50]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4992,7 +5195,7 @@ func (x *Echo) String() string {
 func (*Echo) ProtoMessage() {}
 
 func (x *Echo) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[50]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5005,7 +5208,7 @@ func (x *Echo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Echo.ProtoReflect.Descriptor instead.
 func (*Echo) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{50}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Echo) GetSentAt() int64 {
@@ -5028,7 +5231,7 @@ type Fitness struct {
 
 func (x *Fitness) Reset() {
 	*x = Fitness{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[51]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5040,7 +5243,7 @@ func (x *Fitness) String() string {
 func (*Fitness) ProtoMessage() {}
 
 func (x *Fitness) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[51]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5053,7 +5256,7 @@ func (x *Fitness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fitness.ProtoReflect.Descriptor instead.
 func (*Fitness) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{51}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Fitness) GetReaches() []string {
@@ -5085,7 +5288,7 @@ type Inquiry struct {
 
 func (x *Inquiry) Reset() {
 	*x = Inquiry{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[52]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5097,7 +5300,7 @@ func (x *Inquiry) String() string {
 func (*Inquiry) ProtoMessage() {}
 
 func (x *Inquiry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[52]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5110,7 +5313,7 @@ func (x *Inquiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inquiry.ProtoReflect.Descriptor instead.
 func (*Inquiry) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{52}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Inquiry) GetLife() uint64 {
@@ -5154,7 +5357,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[53]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5166,7 +5369,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[53]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5179,7 +5382,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{53}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Standing) GetLife() uint64 {
@@ -5260,7 +5463,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[54]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5272,7 +5475,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[54]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5285,7 +5488,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{54}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Membership) GetStep() Membership_Step {
@@ -5328,7 +5531,7 @@ type Processes struct {
 
 func (x *Processes) Reset() {
 	*x = Processes{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[55]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5340,7 +5543,7 @@ func (x *Processes) String() string {
 func (*Processes) ProtoMessage() {}
 
 func (x *Processes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[55]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5353,7 +5556,7 @@ func (x *Processes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Processes.ProtoReflect.Descriptor instead.
 func (*Processes) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{55}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Processes) GetProcesses() []*Process {
@@ -5386,7 +5589,7 @@ type Custody struct {
 
 func (x *Custody) Reset() {
 	*x = Custody{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[56]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5398,7 +5601,7 @@ func (x *Custody) String() string {
 func (*Custody) ProtoMessage() {}
 
 func (x *Custody) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[56]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5411,7 +5614,7 @@ func (x *Custody) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Custody.ProtoReflect.Descriptor instead.
 func (*Custody) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{56}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Custody) GetAskedAt() int64 {
@@ -5453,7 +5656,7 @@ type Reach struct {
 
 func (x *Reach) Reset() {
 	*x = Reach{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[57]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5465,7 +5668,7 @@ func (x *Reach) String() string {
 func (*Reach) ProtoMessage() {}
 
 func (x *Reach) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[57]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5478,7 +5681,7 @@ func (x *Reach) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reach.ProtoReflect.Descriptor instead.
 func (*Reach) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{57}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Reach) GetCertified() uint64 {
@@ -5537,7 +5740,7 @@ type Process struct {
 
 func (x *Process) Reset() {
 	*x = Process{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[58]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5549,7 +5752,7 @@ func (x *Process) String() string {
 func (*Process) ProtoMessage() {}
 
 func (x *Process) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[58]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5562,7 +5765,7 @@ func (x *Process) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Process.ProtoReflect.Descriptor instead.
 func (*Process) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{58}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Process) GetId() string {
@@ -5751,7 +5954,7 @@ type View struct {
 
 func (x *View) Reset() {
 	*x = View{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[59]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5763,7 +5966,7 @@ func (x *View) String() string {
 func (*View) ProtoMessage() {}
 
 func (x *View) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[59]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5776,7 +5979,7 @@ func (x *View) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use View.ProtoReflect.Descriptor instead.
 func (*View) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{59}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *View) GetTerm() uint64 {
@@ -5983,7 +6186,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[60]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5995,7 +6198,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[60]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6008,7 +6211,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{60}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Member) GetId() string {
@@ -6095,7 +6298,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[61]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6107,7 +6310,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[61]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6120,7 +6323,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{61}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *History) GetEjections() []*Ejection {
@@ -6169,7 +6372,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[62]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6181,7 +6384,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[62]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6194,7 +6397,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{62}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *Command) GetId() uint64 {
@@ -6278,7 +6481,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[63]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6290,7 +6493,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[63]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6303,7 +6506,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{63}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *Outcome) GetId() uint64 {
@@ -6339,7 +6542,7 @@ type JournalEntry struct {
 
 func (x *JournalEntry) Reset() {
 	*x = JournalEntry{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[64]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6351,7 +6554,7 @@ func (x *JournalEntry) String() string {
 func (*JournalEntry) ProtoMessage() {}
 
 func (x *JournalEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[64]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6364,7 +6567,7 @@ func (x *JournalEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JournalEntry.ProtoReflect.Descriptor instead.
 func (*JournalEntry) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{64}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *JournalEntry) GetNumber() uint64 {
@@ -6427,7 +6630,7 @@ type Tie_Claim struct {
 
 func (x *Tie_Claim) Reset() {
 	*x = Tie_Claim{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[65]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6439,7 +6642,7 @@ func (x *Tie_Claim) String() string {
 func (*Tie_Claim) ProtoMessage() {}
 
 func (x *Tie_Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[65]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6588,7 +6791,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\aleap_at\x18\xca\x02 \x01(\x03R\x06leapAt\x12\x15\n" +
 	"\x05cells\x18\xe0\x03 \x01(\rR\x05cells\x12\x1e\n" +
 	"\n" +
-	"clock_jump\x18\xe7\x01 \x01(\x03R\tclockJump\"\xab\x05\n" +
+	"clock_jump\x18\xe7\x01 \x01(\x03R\tclockJump\"\xf7\x05\n" +
 	"\aControl\x126\n" +
 	"\acertify\x18\x01 \x01(\v2\x1c.ledgerline.wire.CertificateR\acertify\x127\n" +
 	"\tejections\x18\x02 \x03(\v2\x19.ledgerline.wire.EjectionR\tejections\x12\x10\n" +
@@ -6609,7 +6812,9 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"promotions\x12$\n" +
 	"\rkeeps_process\x18\x9f\x01 \x01(\bR\fkeepsProcess\x12'\n" +
 	"\x03tie\x18\xe6\x01 \x01(\v2\x14.ledgerline.wire.TieR\x03tie\x12\x15\n" +
-	"\x05untie\x18\xe7\x01 \x01(\x04R\x05untieB\n" +
+	"\x05untie\x18\xe7\x01 \x01(\x04R\x05untie\x12\x19\n" +
+	"\acleared\x18\xe8\x02 \x03(\tR\acleared\x12/\n" +
+	"\x06orders\x18\xe9\x02 \x03(\v2\x16.ledgerline.wire.OrderR\x06ordersB\n" +
 	"\n" +
 	"\b_trustedB\x0e\n" +
 	"\f_quarantined\";\n" +
@@ -6660,7 +6865,17 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x05Claim\x12\x1a\n" +
 	"\bexecutor\x18\x01 \x01(\tR\bexecutor\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x16\n" +
-	"\x06answer\x18\x03 \x01(\fR\x06answer\"\xa7\x04\n" +
+	"\x06answer\x18\x03 \x01(\fR\x06answer\"c\n" +
+	"\aSuspect\x12\x1a\n" +
+	"\bexecutor\x18\x01 \x01(\tR\bexecutor\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x1a\n" +
+	"\boutvotes\x18\x03 \x01(\rR\boutvotes\"\xab\x01\n" +
+	"\x05Order\x121\n" +
+	"\x04kind\x18\x01 \x01(\x0e2\x1d.ledgerline.wire.Command.KindR\x04kind\x12\x1a\n" +
+	"\bexecutor\x18\x02 \x01(\tR\bexecutor\x12 \n" +
+	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\x12\x14\n" +
+	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x1b\n" +
+	"\twall_time\x18\x05 \x01(\x03R\bwallTime\"\xe0\x04\n" +
 	"\bEjection\x12\x1a\n" +
 	"\bexecutor\x18\x01 \x01(\tR\bexecutor\x12\x18\n" +
 	"\avariant\x18\x02 \x01(\tR\avariant\x12 \n" +
@@ -6677,7 +6892,8 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"was_seated\x18\v \x01(\bR\twasSeated\x12$\n" +
 	"\vrestored_ms\x18\f \x01(\rH\x00R\n" +
 	"restoredMs\x88\x01\x01\x12\x18\n" +
-	"\aowed_ms\x18\x96\x01 \x01(\rR\x06owedMs\"h\n" +
+	"\aowed_ms\x18\x96\x01 \x01(\rR\x06owedMs\x127\n" +
+	"\twitnesses\x18\xe8\x02 \x03(\v2\x18.ledgerline.wire.SuspectR\twitnesses\"h\n" +
 	"\x06Reason\x12\t\n" +
 	"\x05WRONG\x10\x00\x12\b\n" +
 	"\x04DEAD\x10\x01\x12\b\n" +
@@ -6694,7 +6910,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\vRestoration\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x1f\n" +
 	"\vrestored_ms\x18\x02 \x01(\rR\n" +
-	"restoredMs\"\xde\a\n" +
+	"restoredMs\"\xc6\b\n" +
 	"\x05State\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x1b\n" +
@@ -6726,7 +6942,9 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x05cells\x18\xe0\x03 \x01(\rR\x05cells\x12 \n" +
 	"\vunproven_ms\x18\xaa\x01 \x01(\rR\n" +
 	"unprovenMs\x12)\n" +
-	"\x04ties\x18\xe6\x01 \x03(\v2\x14.ledgerline.wire.TieR\x04ties\x12\x1e\n" +
+	"\x04ties\x18\xe6\x01 \x03(\v2\x14.ledgerline.wire.TieR\x04ties\x125\n" +
+	"\bsuspects\x18\xe8\x02 \x03(\v2\x18.ledgerline.wire.SuspectR\bsuspects\x12/\n" +
+	"\x06orders\x18\xe9\x02 \x03(\v2\x16.ledgerline.wire.OrderR\x06orders\x12\x1e\n" +
 	"\n" +
 	"clock_jump\x18\xe7\x01 \x01(\x03R\tclockJump\x12/\n" +
 	"\x06reigns\x18\x9c\x04 \x03(\v2\x16.ledgerline.wire.ReignR\x06reigns\"W\n" +
@@ -6740,12 +6958,13 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\"W\n" +
 	"\tKeptState\x12.\n" +
 	"\x04copy\x18\x01 \x01(\v2\x1a.ledgerline.wire.StateCopyR\x04copy\x12\x1a\n" +
-	"\bmonitors\x18\x02 \x03(\fR\bmonitors\"\xa0\x01\n" +
+	"\bmonitors\x18\x02 \x03(\fR\bmonitors\"\xb5\x01\n" +
 	"\bSentence\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1c\n" +
 	"\tcondemned\x18\x02 \x01(\x04R\tcondemned\x12\x14\n" +
 	"\x05round\x18F \x01(\x04R\x05round\x12\x14\n" +
-	"\x05wrong\x18G \x01(\bR\x05wrong\x12\x1c\n" +
+	"\x05wrong\x18G \x01(\bR\x05wrong\x12\x13\n" +
+	"\x04kept\x18\xe8\x02 \x01(\bR\x04kept\x12\x1c\n" +
 	"\twall_time\x18\xd2\x01 \x01(\x03R\bwallTime\x12\x1c\n" +
 	"\tdismissed\x18\x03 \x01(\x04R\tdismissed\"\xa8\x01\n" +
 	"\bCounters\x12\x14\n" +
@@ -6828,13 +7047,14 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"statements\x18\x01 \x03(\v2\x1a.ledgerline.wire.StatementR\n" +
 	"statements\x122\n" +
 	"\x06belied\x18\x02 \x01(\v2\x1a.ledgerline.wire.StatementR\x06belied\x124\n" +
-	"\x05range\x18\xe6\x01 \x01(\v2\x1d.ledgerline.wire.RangeRequestR\x05range\"\xb3\x04\n" +
+	"\x05range\x18\xe6\x01 \x01(\v2\x1d.ledgerline.wire.RangeRequestR\x05range\"\xd9\x04\n" +
 	"\x06Status\x123\n" +
 	"\x05phase\x18\x01 \x01(\x0e2\x1d.ledgerline.wire.Status.PhaseR\x05phase\x12\x18\n" +
 	"\aapplied\x18\x02 \x01(\x04R\aapplied\x124\n" +
 	"\aholding\x18F \x01(\v2\x1a.ledgerline.wire.StatementR\aholding\x12\x1a\n" +
 	"\bstranded\x18G \x01(\bR\bstranded\x12\x1b\n" +
-	"\toff_chain\x18H \x01(\bR\boffChain\x12\x1d\n" +
+	"\toff_chain\x18H \x01(\bR\boffChain\x12$\n" +
+	"\rawaits_fellow\x18\xe8\x02 \x01(\bR\fawaitsFellow\x12\x1d\n" +
 	"\n" +
 	"kept_after\x18\x04 \x01(\x04R\tkeptAfter\x12\x1d\n" +
 	"\n" +
@@ -7081,7 +7301,7 @@ func file_internal_core_wire_wire_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_wire_wire_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_internal_core_wire_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 66)
+var file_internal_core_wire_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 68)
 var file_internal_core_wire_wire_proto_goTypes = []any{
 	(Refusal_Reason)(0),       // 0: ledgerline.wire.Refusal.Reason
 	(Ejection_Reason)(0),      // 1: ledgerline.wire.Ejection.Reason
@@ -7108,88 +7328,90 @@ var file_internal_core_wire_wire_proto_goTypes = []any{
 	(*Certificates)(nil),      // 22: ledgerline.wire.Certificates
 	(*Audit)(nil),             // 23: ledgerline.wire.Audit
 	(*Tie)(nil),               // 24: ledgerline.wire.Tie
-	(*Ejection)(nil),          // 25: ledgerline.wire.Ejection
-	(*Evidence)(nil),          // 26: ledgerline.wire.Evidence
-	(*Restoration)(nil),       // 27: ledgerline.wire.Restoration
-	(*State)(nil),             // 28: ledgerline.wire.State
-	(*Reign)(nil),             // 29: ledgerline.wire.Reign
-	(*StateCopy)(nil),         // 30: ledgerline.wire.StateCopy
-	(*KeptState)(nil),         // 31: ledgerline.wire.KeptState
-	(*Sentence)(nil),          // 32: ledgerline.wire.Sentence
-	(*Counters)(nil),          // 33: ledgerline.wire.Counters
-	(*Delivery)(nil),          // 34: ledgerline.wire.Delivery
-	(*Preview)(nil),           // 35: ledgerline.wire.Preview
-	(*Deliveries)(nil),        // 36: ledgerline.wire.Deliveries
-	(*Position)(nil),          // 37: ledgerline.wire.Position
-	(*Reply)(nil),             // 38: ledgerline.wire.Reply
-	(*Replies)(nil),           // 39: ledgerline.wire.Replies
-	(*Relay)(nil),             // 40: ledgerline.wire.Relay
-	(*Dispute)(nil),           // 41: ledgerline.wire.Dispute
-	(*Statement)(nil),         // 42: ledgerline.wire.Statement
-	(*Vote)(nil),              // 43: ledgerline.wire.Vote
-	(*Reports)(nil),           // 44: ledgerline.wire.Reports
-	(*Complaint)(nil),         // 45: ledgerline.wire.Complaint
-	(*Status)(nil),            // 46: ledgerline.wire.Status
-	(*Progress)(nil),          // 47: ledgerline.wire.Progress
-	(*CheckpointRequest)(nil), // 48: ledgerline.wire.CheckpointRequest
-	(*CheckpointPart)(nil),    // 49: ledgerline.wire.CheckpointPart
-	(*RangeRequest)(nil),      // 50: ledgerline.wire.RangeRequest
-	(*Range)(nil),             // 51: ledgerline.wire.Range
-	(*HeadRequest)(nil),       // 52: ledgerline.wire.HeadRequest
-	(*Head)(nil),              // 53: ledgerline.wire.Head
-	(*ClockProbe)(nil),        // 54: ledgerline.wire.ClockProbe
-	(*Reading)(nil),           // 55: ledgerline.wire.Reading
-	(*Ping)(nil),              // 56: ledgerline.wire.Ping
-	(*Echo)(nil),              // 57: ledgerline.wire.Echo
-	(*Fitness)(nil),           // 58: ledgerline.wire.Fitness
-	(*Inquiry)(nil),           // 59: ledgerline.wire.Inquiry
-	(*Standing)(nil),          // 60: ledgerline.wire.Standing
-	(*Membership)(nil),        // 61: ledgerline.wire.Membership
-	(*Processes)(nil),         // 62: ledgerline.wire.Processes
-	(*Custody)(nil),           // 63: ledgerline.wire.Custody
-	(*Reach)(nil),             // 64: ledgerline.wire.Reach
-	(*Process)(nil),           // 65: ledgerline.wire.Process
-	(*View)(nil),              // 66: ledgerline.wire.View
-	(*Member)(nil),            // 67: ledgerline.wire.Member
-	(*History)(nil),           // 68: ledgerline.wire.History
-	(*Command)(nil),           // 69: ledgerline.wire.Command
-	(*Outcome)(nil),           // 70: ledgerline.wire.Outcome
-	(*JournalEntry)(nil),      // 71: ledgerline.wire.JournalEntry
-	(*Tie_Claim)(nil),         // 72: ledgerline.wire.Tie.Claim
+	(*Suspect)(nil),           // 25: ledgerline.wire.Suspect
+	(*Order)(nil),             // 26: ledgerline.wire.Order
+	(*Ejection)(nil),          // 27: ledgerline.wire.Ejection
+	(*Evidence)(nil),          // 28: ledgerline.wire.Evidence
+	(*Restoration)(nil),       // 29: ledgerline.wire.Restoration
+	(*State)(nil),             // 30: ledgerline.wire.State
+	(*Reign)(nil),             // 31: ledgerline.wire.Reign
+	(*StateCopy)(nil),         // 32: ledgerline.wire.StateCopy
+	(*KeptState)(nil),         // 33: ledgerline.wire.KeptState
+	(*Sentence)(nil),          // 34: ledgerline.wire.Sentence
+	(*Counters)(nil),          // 35: ledgerline.wire.Counters
+	(*Delivery)(nil),          // 36: ledgerline.wire.Delivery
+	(*Preview)(nil),           // 37: ledgerline.wire.Preview
+	(*Deliveries)(nil),        // 38: ledgerline.wire.Deliveries
+	(*Position)(nil),          // 39: ledgerline.wire.Position
+	(*Reply)(nil),             // 40: ledgerline.wire.Reply
+	(*Replies)(nil),           // 41: ledgerline.wire.Replies
+	(*Relay)(nil),             // 42: ledgerline.wire.Relay
+	(*Dispute)(nil),           // 43: ledgerline.wire.Dispute
+	(*Statement)(nil),         // 44: ledgerline.wire.Statement
+	(*Vote)(nil),              // 45: ledgerline.wire.Vote
+	(*Reports)(nil),           // 46: ledgerline.wire.Reports
+	(*Complaint)(nil),         // 47: ledgerline.wire.Complaint
+	(*Status)(nil),            // 48: ledgerline.wire.Status
+	(*Progress)(nil),          // 49: ledgerline.wire.Progress
+	(*CheckpointRequest)(nil), // 50: ledgerline.wire.CheckpointRequest
+	(*CheckpointPart)(nil),    // 51: ledgerline.wire.CheckpointPart
+	(*RangeRequest)(nil),      // 52: ledgerline.wire.RangeRequest
+	(*Range)(nil),             // 53: ledgerline.wire.Range
+	(*HeadRequest)(nil),       // 54: ledgerline.wire.HeadRequest
+	(*Head)(nil),              // 55: ledgerline.wire.Head
+	(*ClockProbe)(nil),        // 56: ledgerline.wire.ClockProbe
+	(*Reading)(nil),           // 57: ledgerline.wire.Reading
+	(*Ping)(nil),              // 58: ledgerline.wire.Ping
+	(*Echo)(nil),              // 59: ledgerline.wire.Echo
+	(*Fitness)(nil),           // 60: ledgerline.wire.Fitness
+	(*Inquiry)(nil),           // 61: ledgerline.wire.Inquiry
+	(*Standing)(nil),          // 62: ledgerline.wire.Standing
+	(*Membership)(nil),        // 63: ledgerline.wire.Membership
+	(*Processes)(nil),         // 64: ledgerline.wire.Processes
+	(*Custody)(nil),           // 65: ledgerline.wire.Custody
+	(*Reach)(nil),             // 66: ledgerline.wire.Reach
+	(*Process)(nil),           // 67: ledgerline.wire.Process
+	(*View)(nil),              // 68: ledgerline.wire.View
+	(*Member)(nil),            // 69: ledgerline.wire.Member
+	(*History)(nil),           // 70: ledgerline.wire.History
+	(*Command)(nil),           // 71: ledgerline.wire.Command
+	(*Outcome)(nil),           // 72: ledgerline.wire.Outcome
+	(*JournalEntry)(nil),      // 73: ledgerline.wire.JournalEntry
+	(*Tie_Claim)(nil),         // 74: ledgerline.wire.Tie.Claim
 }
 var file_internal_core_wire_wire_proto_depIdxs = []int32{
-	54,  // 0: ledgerline.wire.Message.clock_probe:type_name -> ledgerline.wire.ClockProbe
-	55,  // 1: ledgerline.wire.Message.reading:type_name -> ledgerline.wire.Reading
-	59,  // 2: ledgerline.wire.Message.inquiry:type_name -> ledgerline.wire.Inquiry
-	60,  // 3: ledgerline.wire.Message.standing:type_name -> ledgerline.wire.Standing
+	56,  // 0: ledgerline.wire.Message.clock_probe:type_name -> ledgerline.wire.ClockProbe
+	57,  // 1: ledgerline.wire.Message.reading:type_name -> ledgerline.wire.Reading
+	61,  // 2: ledgerline.wire.Message.inquiry:type_name -> ledgerline.wire.Inquiry
+	62,  // 3: ledgerline.wire.Message.standing:type_name -> ledgerline.wire.Standing
 	9,   // 4: ledgerline.wire.Message.submission:type_name -> ledgerline.wire.Submission
-	41,  // 5: ledgerline.wire.Message.dispute:type_name -> ledgerline.wire.Dispute
-	69,  // 6: ledgerline.wire.Message.command:type_name -> ledgerline.wire.Command
-	66,  // 7: ledgerline.wire.Message.view:type_name -> ledgerline.wire.View
-	68,  // 8: ledgerline.wire.Message.history:type_name -> ledgerline.wire.History
+	43,  // 5: ledgerline.wire.Message.dispute:type_name -> ledgerline.wire.Dispute
+	71,  // 6: ledgerline.wire.Message.command:type_name -> ledgerline.wire.Command
+	68,  // 7: ledgerline.wire.Message.view:type_name -> ledgerline.wire.View
+	70,  // 8: ledgerline.wire.Message.history:type_name -> ledgerline.wire.History
 	15,  // 9: ledgerline.wire.Message.refusal:type_name -> ledgerline.wire.Refusal
-	40,  // 10: ledgerline.wire.Message.relay:type_name -> ledgerline.wire.Relay
-	70,  // 11: ledgerline.wire.Message.outcome:type_name -> ledgerline.wire.Outcome
-	36,  // 12: ledgerline.wire.Message.deliveries:type_name -> ledgerline.wire.Deliveries
+	42,  // 10: ledgerline.wire.Message.relay:type_name -> ledgerline.wire.Relay
+	72,  // 11: ledgerline.wire.Message.outcome:type_name -> ledgerline.wire.Outcome
+	38,  // 12: ledgerline.wire.Message.deliveries:type_name -> ledgerline.wire.Deliveries
 	22,  // 13: ledgerline.wire.Message.certificates:type_name -> ledgerline.wire.Certificates
-	30,  // 14: ledgerline.wire.Message.state_copy:type_name -> ledgerline.wire.StateCopy
+	32,  // 14: ledgerline.wire.Message.state_copy:type_name -> ledgerline.wire.StateCopy
 	14,  // 15: ledgerline.wire.Message.spared:type_name -> ledgerline.wire.Spared
-	46,  // 16: ledgerline.wire.Message.status:type_name -> ledgerline.wire.Status
-	43,  // 17: ledgerline.wire.Message.vote:type_name -> ledgerline.wire.Vote
-	42,  // 18: ledgerline.wire.Message.statement:type_name -> ledgerline.wire.Statement
-	44,  // 19: ledgerline.wire.Message.reports:type_name -> ledgerline.wire.Reports
-	45,  // 20: ledgerline.wire.Message.complaint:type_name -> ledgerline.wire.Complaint
-	39,  // 21: ledgerline.wire.Message.replies:type_name -> ledgerline.wire.Replies
-	48,  // 22: ledgerline.wire.Message.checkpoint_request:type_name -> ledgerline.wire.CheckpointRequest
-	49,  // 23: ledgerline.wire.Message.checkpoint_part:type_name -> ledgerline.wire.CheckpointPart
-	50,  // 24: ledgerline.wire.Message.range_request:type_name -> ledgerline.wire.RangeRequest
-	51,  // 25: ledgerline.wire.Message.range:type_name -> ledgerline.wire.Range
-	62,  // 26: ledgerline.wire.Message.processes:type_name -> ledgerline.wire.Processes
-	63,  // 27: ledgerline.wire.Message.custody:type_name -> ledgerline.wire.Custody
-	52,  // 28: ledgerline.wire.Message.head_request:type_name -> ledgerline.wire.HeadRequest
-	53,  // 29: ledgerline.wire.Message.head:type_name -> ledgerline.wire.Head
-	56,  // 30: ledgerline.wire.Message.ping:type_name -> ledgerline.wire.Ping
-	57,  // 31: ledgerline.wire.Message.echo:type_name -> ledgerline.wire.Echo
+	48,  // 16: ledgerline.wire.Message.status:type_name -> ledgerline.wire.Status
+	45,  // 17: ledgerline.wire.Message.vote:type_name -> ledgerline.wire.Vote
+	44,  // 18: ledgerline.wire.Message.statement:type_name -> ledgerline.wire.Statement
+	46,  // 19: ledgerline.wire.Message.reports:type_name -> ledgerline.wire.Reports
+	47,  // 20: ledgerline.wire.Message.complaint:type_name -> ledgerline.wire.Complaint
+	41,  // 21: ledgerline.wire.Message.replies:type_name -> ledgerline.wire.Replies
+	50,  // 22: ledgerline.wire.Message.checkpoint_request:type_name -> ledgerline.wire.CheckpointRequest
+	51,  // 23: ledgerline.wire.Message.checkpoint_part:type_name -> ledgerline.wire.CheckpointPart
+	52,  // 24: ledgerline.wire.Message.range_request:type_name -> ledgerline.wire.RangeRequest
+	53,  // 25: ledgerline.wire.Message.range:type_name -> ledgerline.wire.Range
+	64,  // 26: ledgerline.wire.Message.processes:type_name -> ledgerline.wire.Processes
+	65,  // 27: ledgerline.wire.Message.custody:type_name -> ledgerline.wire.Custody
+	54,  // 28: ledgerline.wire.Message.head_request:type_name -> ledgerline.wire.HeadRequest
+	55,  // 29: ledgerline.wire.Message.head:type_name -> ledgerline.wire.Head
+	58,  // 30: ledgerline.wire.Message.ping:type_name -> ledgerline.wire.Ping
+	59,  // 31: ledgerline.wire.Message.echo:type_name -> ledgerline.wire.Echo
 	8,   // 32: ledgerline.wire.Submission.bundles:type_name -> ledgerline.wire.Bundle
 	11,  // 33: ledgerline.wire.Submission.receipt:type_name -> ledgerline.wire.Receipt
 	10,  // 34: ledgerline.wire.Submission.callers:type_name -> ledgerline.wire.Callers
@@ -7199,73 +7421,78 @@ var file_internal_core_wire_wire_proto_depIdxs = []int32{
 	8,   // 38: ledgerline.wire.Round.reads:type_name -> ledgerline.wire.Bundle
 	17,  // 39: ledgerline.wire.Round.control:type_name -> ledgerline.wire.Control
 	21,  // 40: ledgerline.wire.Control.certify:type_name -> ledgerline.wire.Certificate
-	25,  // 41: ledgerline.wire.Control.ejections:type_name -> ledgerline.wire.Ejection
+	27,  // 41: ledgerline.wire.Control.ejections:type_name -> ledgerline.wire.Ejection
 	23,  // 42: ledgerline.wire.Control.audit:type_name -> ledgerline.wire.Audit
 	19,  // 43: ledgerline.wire.Control.seatings:type_name -> ledgerline.wire.Seating
-	27,  // 44: ledgerline.wire.Control.restorations:type_name -> ledgerline.wire.Restoration
+	29,  // 44: ledgerline.wire.Control.restorations:type_name -> ledgerline.wire.Restoration
 	18,  // 45: ledgerline.wire.Control.promotions:type_name -> ledgerline.wire.Promotion
 	24,  // 46: ledgerline.wire.Control.tie:type_name -> ledgerline.wire.Tie
-	20,  // 47: ledgerline.wire.Seating.seat:type_name -> ledgerline.wire.Seat
-	23,  // 48: ledgerline.wire.Certificate.audit:type_name -> ledgerline.wire.Audit
-	21,  // 49: ledgerline.wire.Certificates.certificates:type_name -> ledgerline.wire.Certificate
-	72,  // 50: ledgerline.wire.Tie.claims:type_name -> ledgerline.wire.Tie.Claim
-	1,   // 51: ledgerline.wire.Ejection.reason:type_name -> ledgerline.wire.Ejection.Reason
-	26,  // 52: ledgerline.wire.Ejection.evidence:type_name -> ledgerline.wire.Evidence
-	42,  // 53: ledgerline.wire.Evidence.statement:type_name -> ledgerline.wire.Statement
-	20,  // 54: ledgerline.wire.State.seats:type_name -> ledgerline.wire.Seat
-	32,  // 55: ledgerline.wire.State.sentences:type_name -> ledgerline.wire.Sentence
-	21,  // 56: ledgerline.wire.State.checkpoints:type_name -> ledgerline.wire.Certificate
-	25,  // 57: ledgerline.wire.State.ejections:type_name -> ledgerline.wire.Ejection
-	33,  // 58: ledgerline.wire.State.counters:type_name -> ledgerline.wire.Counters
-	61,  // 59: ledgerline.wire.State.membership:type_name -> ledgerline.wire.Membership
-	24,  // 60: ledgerline.wire.State.ties:type_name -> ledgerline.wire.Tie
-	29,  // 61: ledgerline.wire.State.reigns:type_name -> ledgerline.wire.Reign
-	30,  // 62: ledgerline.wire.KeptState.copy:type_name -> ledgerline.wire.StateCopy
-	37,  // 63: ledgerline.wire.Delivery.position:type_name -> ledgerline.wire.Position
-	34,  // 64: ledgerline.wire.Deliveries.deliveries:type_name -> ledgerline.wire.Delivery
-	35,  // 65: ledgerline.wire.Deliveries.preview:type_name -> ledgerline.wire.Preview
-	13,  // 66: ledgerline.wire.Deliveries.resend:type_name -> ledgerline.wire.Resend
-	38,  // 67: ledgerline.wire.Replies.replies:type_name -> ledgerline.wire.Reply
-	42,  // 68: ledgerline.wire.Replies.statement:type_name -> ledgerline.wire.Statement
-	38,  // 69: ledgerline.wire.Relay.replies:type_name -> ledgerline.wire.Reply
-	42,  // 70: ledgerline.wire.Relay.statement:type_name -> ledgerline.wire.Statement
-	42,  // 71: ledgerline.wire.Dispute.ballots:type_name -> ledgerline.wire.Statement
-	2,   // 72: ledgerline.wire.Statement.kind:type_name -> ledgerline.wire.Statement.Kind
-	42,  // 73: ledgerline.wire.Vote.statement:type_name -> ledgerline.wire.Statement
-	42,  // 74: ledgerline.wire.Complaint.statements:type_name -> ledgerline.wire.Statement
-	42,  // 75: ledgerline.wire.Complaint.belied:type_name -> ledgerline.wire.Statement
-	50,  // 76: ledgerline.wire.Complaint.range:type_name -> ledgerline.wire.RangeRequest
-	3,   // 77: ledgerline.wire.Status.phase:type_name -> ledgerline.wire.Status.Phase
-	42,  // 78: ledgerline.wire.Status.holding:type_name -> ledgerline.wire.Statement
-	47,  // 79: ledgerline.wire.Status.progress:type_name -> ledgerline.wire.Progress
-	42,  // 80: ledgerline.wire.CheckpointPart.statement:type_name -> ledgerline.wire.Statement
-	50,  // 81: ledgerline.wire.Range.request:type_name -> ledgerline.wire.RangeRequest
-	42,  // 82: ledgerline.wire.Range.statement:type_name -> ledgerline.wire.Statement
-	58,  // 83: ledgerline.wire.Ping.fitness:type_name -> ledgerline.wire.Fitness
-	37,  // 84: ledgerline.wire.Inquiry.last:type_name -> ledgerline.wire.Position
-	37,  // 85: ledgerline.wire.Standing.last:type_name -> ledgerline.wire.Position
-	61,  // 86: ledgerline.wire.Standing.change:type_name -> ledgerline.wire.Membership
-	4,   // 87: ledgerline.wire.Membership.step:type_name -> ledgerline.wire.Membership.Step
-	65,  // 88: ledgerline.wire.Processes.processes:type_name -> ledgerline.wire.Process
-	32,  // 89: ledgerline.wire.Custody.sentences:type_name -> ledgerline.wire.Sentence
-	26,  // 90: ledgerline.wire.Custody.holdings:type_name -> ledgerline.wire.Evidence
-	64,  // 91: ledgerline.wire.Custody.reach:type_name -> ledgerline.wire.Reach
-	20,  // 92: ledgerline.wire.View.seats:type_name -> ledgerline.wire.Seat
-	67,  // 93: ledgerline.wire.View.members:type_name -> ledgerline.wire.Member
-	33,  // 94: ledgerline.wire.View.counters:type_name -> ledgerline.wire.Counters
-	10,  // 95: ledgerline.wire.View.callers:type_name -> ledgerline.wire.Callers
-	5,   // 96: ledgerline.wire.Member.role:type_name -> ledgerline.wire.Member.Role
-	65,  // 97: ledgerline.wire.Member.process:type_name -> ledgerline.wire.Process
-	46,  // 98: ledgerline.wire.Member.status:type_name -> ledgerline.wire.Status
-	25,  // 99: ledgerline.wire.History.ejections:type_name -> ledgerline.wire.Ejection
-	29,  // 100: ledgerline.wire.History.reigns:type_name -> ledgerline.wire.Reign
-	6,   // 101: ledgerline.wire.Command.kind:type_name -> ledgerline.wire.Command.Kind
-	37,  // 102: ledgerline.wire.JournalEntry.position:type_name -> ledgerline.wire.Position
-	103, // [103:103] is the sub-list for method output_type
-	103, // [103:103] is the sub-list for method input_type
-	103, // [103:103] is the sub-list for extension type_name
-	103, // [103:103] is the sub-list for extension extendee
-	0,   // [0:103] is the sub-list for field type_name
+	26,  // 47: ledgerline.wire.Control.orders:type_name -> ledgerline.wire.Order
+	20,  // 48: ledgerline.wire.Seating.seat:type_name -> ledgerline.wire.Seat
+	23,  // 49: ledgerline.wire.Certificate.audit:type_name -> ledgerline.wire.Audit
+	21,  // 50: ledgerline.wire.Certificates.certificates:type_name -> ledgerline.wire.Certificate
+	74,  // 51: ledgerline.wire.Tie.claims:type_name -> ledgerline.wire.Tie.Claim
+	6,   // 52: ledgerline.wire.Order.kind:type_name -> ledgerline.wire.Command.Kind
+	1,   // 53: ledgerline.wire.Ejection.reason:type_name -> ledgerline.wire.Ejection.Reason
+	28,  // 54: ledgerline.wire.Ejection.evidence:type_name -> ledgerline.wire.Evidence
+	25,  // 55: ledgerline.wire.Ejection.witnesses:type_name -> ledgerline.wire.Suspect
+	44,  // 56: ledgerline.wire.Evidence.statement:type_name -> ledgerline.wire.Statement
+	20,  // 57: ledgerline.wire.State.seats:type_name -> ledgerline.wire.Seat
+	34,  // 58: ledgerline.wire.State.sentences:type_name -> ledgerline.wire.Sentence
+	21,  // 59: ledgerline.wire.State.checkpoints:type_name -> ledgerline.wire.Certificate
+	27,  // 60: ledgerline.wire.State.ejections:type_name -> ledgerline.wire.Ejection
+	35,  // 61: ledgerline.wire.State.counters:type_name -> ledgerline.wire.Counters
+	63,  // 62: ledgerline.wire.State.membership:type_name -> ledgerline.wire.Membership
+	24,  // 63: ledgerline.wire.State.ties:type_name -> ledgerline.wire.Tie
+	25,  // 64: ledgerline.wire.State.suspects:type_name -> ledgerline.wire.Suspect
+	26,  // 65: ledgerline.wire.State.orders:type_name -> ledgerline.wire.Order
+	31,  // 66: ledgerline.wire.State.reigns:type_name -> ledgerline.wire.Reign
+	32,  // 67: ledgerline.wire.KeptState.copy:type_name -> ledgerline.wire.StateCopy
+	39,  // 68: ledgerline.wire.Delivery.position:type_name -> ledgerline.wire.Position
+	36,  // 69: ledgerline.wire.Deliveries.deliveries:type_name -> ledgerline.wire.Delivery
+	37,  // 70: ledgerline.wire.Deliveries.preview:type_name -> ledgerline.wire.Preview
+	13,  // 71: ledgerline.wire.Deliveries.resend:type_name -> ledgerline.wire.Resend
+	40,  // 72: ledgerline.wire.Replies.replies:type_name -> ledgerline.wire.Reply
+	44,  // 73: ledgerline.wire.Replies.statement:type_name -> ledgerline.wire.Statement
+	40,  // 74: ledgerline.wire.Relay.replies:type_name -> ledgerline.wire.Reply
+	44,  // 75: ledgerline.wire.Relay.statement:type_name -> ledgerline.wire.Statement
+	44,  // 76: ledgerline.wire.Dispute.ballots:type_name -> ledgerline.wire.Statement
+	2,   // 77: ledgerline.wire.Statement.kind:type_name -> ledgerline.wire.Statement.Kind
+	44,  // 78: ledgerline.wire.Vote.statement:type_name -> ledgerline.wire.Statement
+	44,  // 79: ledgerline.wire.Complaint.statements:type_name -> ledgerline.wire.Statement
+	44,  // 80: ledgerline.wire.Complaint.belied:type_name -> ledgerline.wire.Statement
+	52,  // 81: ledgerline.wire.Complaint.range:type_name -> ledgerline.wire.RangeRequest
+	3,   // 82: ledgerline.wire.Status.phase:type_name -> ledgerline.wire.Status.Phase
+	44,  // 83: ledgerline.wire.Status.holding:type_name -> ledgerline.wire.Statement
+	49,  // 84: ledgerline.wire.Status.progress:type_name -> ledgerline.wire.Progress
+	44,  // 85: ledgerline.wire.CheckpointPart.statement:type_name -> ledgerline.wire.Statement
+	52,  // 86: ledgerline.wire.Range.request:type_name -> ledgerline.wire.RangeRequest
+	44,  // 87: ledgerline.wire.Range.statement:type_name -> ledgerline.wire.Statement
+	60,  // 88: ledgerline.wire.Ping.fitness:type_name -> ledgerline.wire.Fitness
+	39,  // 89: ledgerline.wire.Inquiry.last:type_name -> ledgerline.wire.Position
+	39,  // 90: ledgerline.wire.Standing.last:type_name -> ledgerline.wire.Position
+	63,  // 91: ledgerline.wire.Standing.change:type_name -> ledgerline.wire.Membership
+	4,   // 92: ledgerline.wire.Membership.step:type_name -> ledgerline.wire.Membership.Step
+	67,  // 93: ledgerline.wire.Processes.processes:type_name -> ledgerline.wire.Process
+	34,  // 94: ledgerline.wire.Custody.sentences:type_name -> ledgerline.wire.Sentence
+	28,  // 95: ledgerline.wire.Custody.holdings:type_name -> ledgerline.wire.Evidence
+	66,  // 96: ledgerline.wire.Custody.reach:type_name -> ledgerline.wire.Reach
+	20,  // 97: ledgerline.wire.View.seats:type_name -> ledgerline.wire.Seat
+	69,  // 98: ledgerline.wire.View.members:type_name -> ledgerline.wire.Member
+	35,  // 99: ledgerline.wire.View.counters:type_name -> ledgerline.wire.Counters
+	10,  // 100: ledgerline.wire.View.callers:type_name -> ledgerline.wire.Callers
+	5,   // 101: ledgerline.wire.Member.role:type_name -> ledgerline.wire.Member.Role
+	67,  // 102: ledgerline.wire.Member.process:type_name -> ledgerline.wire.Process
+	48,  // 103: ledgerline.wire.Member.status:type_name -> ledgerline.wire.Status
+	27,  // 104: ledgerline.wire.History.ejections:type_name -> ledgerline.wire.Ejection
+	31,  // 105: ledgerline.wire.History.reigns:type_name -> ledgerline.wire.Reign
+	6,   // 106: ledgerline.wire.Command.kind:type_name -> ledgerline.wire.Command.Kind
+	39,  // 107: ledgerline.wire.JournalEntry.position:type_name -> ledgerline.wire.Position
+	108, // [108:108] is the sub-list for method output_type
+	108, // [108:108] is the sub-list for method input_type
+	108, // [108:108] is the sub-list for extension type_name
+	108, // [108:108] is the sub-list for extension extendee
+	0,   // [0:108] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_wire_wire_proto_init() }
@@ -7310,14 +7537,14 @@ func file_internal_core_wire_wire_proto_init() {
 		(*Message_Echo)(nil),
 	}
 	file_internal_core_wire_wire_proto_msgTypes[10].OneofWrappers = []any{}
-	file_internal_core_wire_wire_proto_msgTypes[18].OneofWrappers = []any{}
+	file_internal_core_wire_wire_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_wire_wire_proto_rawDesc), len(file_internal_core_wire_wire_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   66,
+			NumMessages:   68,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

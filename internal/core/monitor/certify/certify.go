@@ -10,6 +10,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"maps"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -38,6 +39,8 @@ type Certifier struct {
 	// oldestInherited is the oldest that earlier leaders had kept.
 	oldestInherited uint64
 	audits          audits
+	// covered is by executor, and counts only while that is a suspect.
+	covered map[string]*coverage
 
 	straggler      string
 	stragglerUntil node.Ticks
@@ -48,12 +51,13 @@ func New(cell *node.Cell, s *state.State, heard *census.Census, j *judge.Judge, 
 	return &Certifier{
 		cell: cell, state: s, census: heard, judge: j, draw: draw,
 		polls: map[uint64]*judge.Statements{}, attested: map[string]uint64{}, inherited: s.Certified, oldestInherited: s.Forgotten(),
-		audits: audits{cursor: s.AuditCursor, missed: map[string]int{}},
+		audits: audits{cursor: s.AuditCursor, missed: map[string]int{}}, covered: map[string]*coverage{},
 	}
 }
 
 // Committed follows a control entry, which may be nil, that the state has just applied.
 func (c *Certifier) Committed(entry *wire.Control) {
+	c.noteOutvotes(entry)
 	if entry.GetCut() {
 		c.cutAt = c.judge.Now()
 		for _, open := range c.audits.open {
@@ -73,6 +77,7 @@ func (c *Certifier) Decide(entry *wire.Control) {
 		entry.Audit = c.nextAudit()
 		c.trim(entry)
 		c.decideTies(entry)
+		c.clearSuspects(entry)
 	}
 }
 
@@ -144,5 +149,5 @@ func (c *Certifier) Alarms() (alarms []string) {
 			alarms = append(alarms, fmt.Sprintf("%s answers no audits, so its copy is unchecked: `ledgerline rebuild %[1]s` replaces it", member.ID))
 		}
 	}
-	return append(alarms, c.tieAlarms()...)
+	return slices.Concat(alarms, c.tieAlarms(), c.suspectAlarms())
 }

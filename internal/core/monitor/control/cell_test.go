@@ -43,6 +43,8 @@ type cell struct {
 	// askNext puts a request in the next round, and asking one in every round.
 	askNext, asking bool
 	strain          judge.Strain
+	// The sweep takes lastRange+1 audits.
+	lastRange byte
 	// writes are in every round.
 	writes []*wire.Bundle
 	// onCommit sees each control entry once it has been applied, with the seats before it.
@@ -65,6 +67,8 @@ type puppet struct {
 	// The copy of one that is flushing is not durable, and that of one that is forked is from another log.
 	flushing, forked, stranded bool
 	setAside, waiting          string
+	// rotsLast has its store differ in the sweep's last range.
+	rotsLast bool
 	// holds is the checkpoint on its disk, and claims the one that it says is.
 	holds, claims uint64
 	keptBytes     uint64
@@ -314,10 +318,22 @@ func (c *cell) report(p *puppet, pairs []uint64) {
 func (c *cell) store(p *puppet, habit string) {
 	for ; p.holds < c.state.Certified; p.holds++ {
 		if next := c.state.Checkpoint(p.holds + 1); next.GetAudit() != nil && habit != "no-audits" {
-			c.control.Certifier.Statement(p.peer(), p.says(wire.Statement_AUDIT, next.Number, digest(next.Number, habit == "rotten")))
+			goesOn := c.rangeAfter(next.Audit.Start)
+			s := p.says(wire.Statement_AUDIT, next.Number, digest(next.Number, habit == "rotten" || p.rotsLast && goesOn == nil))
+			s.Subject = goesOn
+			c.control.Certifier.Statement(p.peer(), s)
 		}
 	}
 	p.claims = p.holds
+}
+
+// rangeAfter returns nil for the last.
+func (c *cell) rangeAfter(start []byte) []byte {
+	number := append(slices.Clip(start), 0)[0]
+	if number >= c.lastRange {
+		return nil
+	}
+	return []byte{number + 1}
 }
 
 // executing reports whether a puppet has a seat and the checkpoint to start from.

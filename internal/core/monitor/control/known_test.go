@@ -4,7 +4,7 @@ package control
 
 import "testing"
 
-// One record has rotted in the seat a1, a client touches it, and the seat c1 sides with a1.
+// One record has rotted in the seat a1, a client's write replaces it, and the seat c1 sides with a1. No audit then differs.
 // Without a tie, the warden deletes a condemned store as soon as those two variants hold a later checkpoint.
 func TestARottenSeatAndALiarGetNoSoundStoreDeleted(t *testing.T) {
 	for _, executors := range []string{threeVariants, fourVariants} {

@@ -80,6 +80,9 @@ func (c *Control) alarmsRaised() (raised []string) {
 		if unusable && c.Judge.KeepsOldStore(executor.ID) && !c.Judge.Current(executor.ID) {
 			waiting = custody.Waiting(custody.ErrOneIsAside)
 		}
+		if waiting != "" && waiting != custody.Ahead && c.state.SentenceOf(executor.ID).GetKept() {
+			waiting = custody.Kept
+		}
 		raise(waiting != "", "the rebuild of %s waits: %s", executor.ID, waiting)
 		raise(c.Judge.Present(executor.ID) && c.census.Of(executor.ID).Status.OffChain,
 			"%s holds a round that contradicts the log, and may be right: keep its folder, and read docs/OPERATIONS.md before you rebuild it", executor.ID)

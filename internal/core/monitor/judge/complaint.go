@@ -107,9 +107,8 @@ func (j *Judge) Dispute(gateway string, d *wire.Dispute) {
 	if bytes.Equal(answers[0], answers[1]) || !bytes.Equal(answers[1], answers[2]) {
 		return
 	}
-	j.Condemn(d.Ballots[0].Executor, d.Ballots[0].Incarnation, wire.Ejection_WRONG,
-		fmt.Sprintf("%s saw its reply in round %d contradict %s and %s", gateway, d.Round, d.Ballots[1].Executor, d.Ballots[2].Executor),
-		d.Ballots...)
+	j.outvote(fmt.Sprintf("%s saw its reply in round %d contradict %s and %s", gateway, d.Round, d.Ballots[1].Executor, d.Ballots[2].Executor),
+		d.Ballots[0], d.Ballots[1:]...)
 }
 
 // CheckAgainstCertificate finds an executor wrong if its digest of a checkpoint is not the certified one.
@@ -118,8 +117,7 @@ func (j *Judge) CheckAgainstCertificate(s *wire.Statement, witnesses ...*wire.St
 	if certificate == nil || s.Number > j.state.Certified || bytes.Equal(s.Digests, slices.Concat(certificate.Chain, certificate.Digest)) {
 		return
 	}
-	j.Condemn(s.Executor, s.Incarnation, wire.Ejection_WRONG,
-		fmt.Sprintf("its digest of checkpoint %d contradicts the certificate", s.Number), append([]*wire.Statement{s}, witnesses...)...)
+	j.outvote(fmt.Sprintf("its digest of checkpoint %d contradicts the certificate", s.Number), s, witnesses...)
 }
 
 // accusation is one executor's word that another sent it corrupt bytes.

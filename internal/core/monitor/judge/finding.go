@@ -27,7 +27,9 @@ func (j *Judge) Weigh(poll *Statements, from *node.Peer, s *wire.Statement, what
 	Enter(poll, from, s)
 	first, second, found := poll.Majority()
 	if found {
-		j.condemnDissent(poll, first, second, what)
+		for _, claim := range poll.Dissent(first) {
+			j.outvote(contradiction(claim, first, second, what), claim.Evidence, first.Evidence, second.Evidence)
+		}
 	}
 }
 
@@ -36,26 +38,48 @@ func (j *Judge) Weigh(poll *Statements, from *node.Peer, s *wire.Statement, what
 func (j *Judge) WeighStores(poll *Statements, awaited []string, what string) bool {
 	first, second, found := poll.Verdict(awaited)
 	if found {
-		j.condemnDissent(poll, first, second, what)
+		for _, claim := range poll.Dissent(first) {
+			j.Condemn(claim.Executor, claim.Evidence.Incarnation, wire.Ejection_WRONG,
+				contradiction(claim, first, second, what), claim.Evidence, first.Evidence, second.Evidence)
+		}
 	}
 	return found
 }
 
-func (j *Judge) condemnDissent(poll *Statements, first, second quorum.Claim[*wire.Statement], what string) {
-	for _, claim := range poll.Claims() {
-		if !claim.Agrees(first) {
-			j.Condemn(claim.Executor, claim.Evidence.Incarnation, wire.Ejection_WRONG,
-				fmt.Sprintf("its %s at checkpoint %d contradicts %s and %s", what, claim.Evidence.Number, first.Executor, second.Executor),
-				claim.Evidence, first.Evidence, second.Evidence)
+func contradiction(claim, first, second quorum.Claim[*wire.Statement], what string) string {
+	return fmt.Sprintf("its %s at checkpoint %d contradicts %s and %s", what, claim.Evidence.Number, first.Executor, second.Executor)
+}
+
+// outvote finds wrong the signer of a statement on what the seats have executed. Its witnesses become suspects.
+// If one of them is doubted already, the signer loses its place and keeps its data: each successor would meet the same fate.
+func (j *Judge) outvote(detail string, dissent *wire.Statement, witnesses ...*wire.Statement) {
+	if dissent.Incarnation <= j.state.SentenceOf(dissent.Executor).GetCondemned() {
+		return
+	}
+	e := j.condemnation(dissent.Executor, dissent.Incarnation, wire.Ejection_WRONG, detail, append([]*wire.Statement{dissent}, witnesses...))
+	for _, s := range witnesses {
+		e.Witnesses = append(e.Witnesses, &wire.Suspect{Executor: s.Executor, Incarnation: s.Incarnation})
+	}
+	if len(witnesses) == 0 && j.state.SeatOf(e.Executor) >= 0 {
+		// A certificate does not say who agreed on it.
+		for _, t := range j.holders() {
+			if t != nil && t.Executor != e.Executor {
+				e.Witnesses = append(e.Witnesses, &wire.Suspect{Executor: t.Executor, Incarnation: t.Incarnation})
+			}
 		}
 	}
+	e.Rebuild = !slices.ContainsFunc(e.Witnesses, func(witness *wire.Suspect) bool { return j.state.Doubts(witness.Executor) })
+	j.Find(e)
 }
 
 // Condemn finds that an executor is to be ejected, re-keyed and rebuilt.
 func (j *Judge) Condemn(executor string, incarnation uint64, reason wire.Ejection_Reason, detail string, evidence ...*wire.Statement) {
-	if incarnation <= j.state.SentenceOf(executor).GetCondemned() {
-		return
+	if incarnation > j.state.SentenceOf(executor).GetCondemned() {
+		j.Find(j.condemnation(executor, incarnation, reason, detail, evidence))
 	}
+}
+
+func (j *Judge) condemnation(executor string, incarnation uint64, reason wire.Ejection_Reason, detail string, evidence []*wire.Statement) *wire.Ejection {
 	e := j.Ejection(executor, reason, detail)
 	e.Incarnation = incarnation
 	e.Rebuild = true
@@ -68,7 +92,7 @@ func (j *Judge) Condemn(executor string, incarnation uint64, reason wire.Ejectio
 		}
 		e.Evidence = append(e.Evidence, item)
 	}
-	j.Find(e)
+	return e
 }
 
 // Ejection returns one that has an executor restarted with its data.

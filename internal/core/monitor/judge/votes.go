@@ -139,8 +139,7 @@ func (j *Judge) count(number uint64, r *round) {
 	for _, claim := range r.poll.Claims() {
 		t := claim.Evidence.by
 		if !claim.Agrees(first) {
-			j.Condemn(t.Executor, t.Incarnation, wire.Ejection_WRONG,
-				fmt.Sprintf("its vote on round %d contradicts %s and %s", number, first.Executor, second.Executor),
+			j.outvote(fmt.Sprintf("its vote on round %d contradicts %s and %s", number, first.Executor, second.Executor),
 				claim.Evidence.statement, first.Evidence.statement, second.Evidence.statement)
 			continue
 		}

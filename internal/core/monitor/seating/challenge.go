@@ -22,7 +22,10 @@ const (
 	heardTicks = node.Second / 4
 )
 
-func (d *draft) wants(seat int) bool { return d.inTrouble(seat) || d.orders.concerns(d.places[seat]) }
+func (d *draft) wants(seat int) bool {
+	holder := d.places[seat]
+	return d.inTrouble(seat) || d.orders.concerns(holder) || d.state.Doubts(holder.Executor)
+}
 
 func (d *draft) ready(challenger *wire.Seat) bool { return d.judge.Standing(challenger).Ready() }
 
@@ -207,6 +210,7 @@ func (d *draft) drawbacks(candidate *wire.Seat) []uint64 {
 		oneIf(!d.judge.Current(candidate.Executor)),
 		oneIf(slices.ContainsFunc(named, sameVariant)),
 		d.distrust(seat, candidate.Variant),
+		oneIf(d.state.Doubts(candidate.Executor)),
 		uint64(d.exposure(candidate.Executor, d.likelyHolders(), seat)),
 		d.state.Certified - candidate.Base,
 	}

@@ -51,8 +51,12 @@ func (o *orders) concerns(holder *wire.Seat) bool { return holder == o.leaving }
 
 // relieves reports whether an executor may take a seat from a holder that is not late. The
 // challenger of an outdated holder may do so even after the order has moved on to another seat.
+// A doubted holder needs no order, since one that waited its turn would give wrong answers meanwhile.
 func (d *draft) relieves(seat int, executor string) bool {
 	holder := d.places[seat]
+	if d.state.Doubts(holder.Executor) && !d.state.Doubts(executor) && d.judge.VariantOf(executor) == holder.Variant {
+		return true
+	}
 	if d.orders.concerns(holder) && d.orders.successor != "" {
 		return executor == d.orders.successor
 	}
@@ -222,7 +226,7 @@ func (d *draft) drag(seat int) time.Duration { return d.judge.Standing(d.places[
 // succeeds reports whether a ready challenger may now take a seat by an order. To win
 // a race it must have had under half the holder's drag over the same rounds.
 func (d *draft) succeeds(seat int, heir *wire.Seat) bool {
-	if !d.orders.concerns(d.places[seat]) || d.orders.purpose != race {
+	if !d.orders.concerns(d.places[seat]) || d.orders.purpose != race || d.state.Doubts(d.places[seat].Executor) {
 		return d.relieves(seat, heir.Executor)
 	}
 	standing := d.judge.Standing(heir)

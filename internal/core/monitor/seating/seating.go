@@ -253,12 +253,12 @@ func (d *draft) considerQuarantine(e *wire.Ejection) {
 	for _, member := range d.cell.Executors {
 		variants[member.Variant] = true
 	}
-	if !e.IsForALie() || d.state.SeatOf(e.Executor) < 0 && !e.WasSeated || len(variants) <= wire.SeatCount || d.state.Quarantined != "" || d.entry.Quarantined != nil {
+	if !e.IsForALie() || !e.Rebuild || d.state.SeatOf(e.Executor) < 0 && !e.WasSeated || len(variants) <= wire.SeatCount || d.state.Quarantined != "" || d.entry.Quarantined != nil {
 		return
 	}
 	holds := slices.ContainsFunc(d.places[:wire.SeatCount], func(holder *wire.Seat) bool { return holder.Variant == e.Variant })
 	for _, earlier := range d.state.Ejections {
-		if !holds && earlier.Variant == e.Variant && earlier.WasSeated && earlier.IsForALie() && earlier.Serial > d.state.Pardoned {
+		if !holds && earlier.Variant == e.Variant && earlier.WasSeated && earlier.IsForALie() && earlier.Rebuild && earlier.Serial > d.state.Pardoned {
 			d.entry.Quarantined = new(e.Variant)
 		}
 	}

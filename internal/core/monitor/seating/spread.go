@@ -15,7 +15,7 @@ func (d *draft) safestSeating(seats []*wire.Seat, i int) []*wire.Seat {
 	}
 	best := d.safestSeating(seats, i+1)
 	for _, member := range d.cell.Executors {
-		if member.Variant != seats[i].Variant || !d.judge.Current(member.ID) || !d.eligible(i, member) {
+		if member.Variant != seats[i].Variant || !d.judge.Current(member.ID) || d.state.Doubts(member.ID) || !d.eligible(i, member) {
 			continue
 		}
 		other := slices.Clone(seats)

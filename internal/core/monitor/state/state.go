@@ -173,6 +173,7 @@ func (s *State) control(c *wire.Control) {
 		s.Seats[promotion.Seat] = s.Seats[place]
 		s.Seats[place] = new(wire.Seat)
 	}
+	s.noteSuspects(c)
 }
 
 func (s *State) noteTies(c *wire.Control) {

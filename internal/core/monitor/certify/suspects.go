@@ -1,0 +1,85 @@
+package certify
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"ledgerline/internal/core/wire"
+)
+
+// maxSpans bounds the pieces of a coverage. One that is dropped is audited again by the next sweep.
+const maxSpans = 64
+
+// coverage is the part of a suspect's store that audits have borne out.
+type coverage struct {
+	// after is the last checkpoint whose audit is too old to count.
+	after uint64
+	// spans are in key order, and do not touch.
+	spans []span
+}
+
+// span has no end if that is empty.
+type span struct{ start, end []byte }
+
+func (s span) reaches(key []byte) bool { return len(s.end) == 0 || bytes.Compare(s.end, key) >= 0 }
+
+func (c *coverage) add(added span) {
+	all := append(c.spans, added)
+	slices.SortFunc(all, func(a, b span) int { return bytes.Compare(a.start, b.start) })
+	merged := all[:1]
+	for _, s := range all[1:] {
+		last := &merged[len(merged)-1]
+		switch {
+		case !last.reaches(s.start):
+			merged = append(merged, s)
+		case len(last.end) > 0 && s.reaches(last.end):
+			last.end = s.end
+		}
+	}
+	c.spans = merged[:min(len(merged), maxSpans)]
+}
+
+func (c *coverage) complete() bool {
+	return len(c.spans) == 1 && len(c.spans[0].start) == 0 && len(c.spans[0].end) == 0
+}
+
+// noteOutvotes starts the witnesses' audits afresh, since a record may have rotted behind the sweep.
+func (c *Certifier) noteOutvotes(entry *wire.Control) {
+	for _, e := range entry.GetEjections() {
+		for _, witness := range e.Witnesses {
+			c.covered[witness.Executor] = &coverage{after: c.state.LastCut()}
+		}
+	}
+}
+
+// clearSuspects adds to an entry those whose every record has agreed with a verdict.
+func (c *Certifier) clearSuspects(entry *wire.Control) {
+	for _, suspect := range c.state.Suspects {
+		if c.covered[suspect.Executor] == nil {
+			c.covered[suspect.Executor] = new(coverage)
+		}
+		covered := c.covered[suspect.Executor]
+		for _, a := range c.audits.open {
+			if a.checkpoint <= covered.after || !a.poll.Has(suspect.Executor) {
+				continue
+			}
+			verdict, _, found := a.poll.Verdict(c.awaited(a))
+			if found && a.poll.Gave(suspect.Executor, verdict) {
+				covered.add(span{a.Start, verdict.Evidence.Subject})
+			}
+		}
+		if covered.complete() {
+			entry.Cleared = append(entry.Cleared, suspect.Executor)
+		}
+	}
+}
+
+func (c *Certifier) suspectAlarms() (alarms []string) {
+	for _, suspect := range c.state.Suspects {
+		if c.state.Doubts(suspect.Executor) {
+			alarms = append(alarms, fmt.Sprintf("%s has outvoted others twice, so it gives way to another copy until it has been audited", suspect.Executor))
+		}
+	}
+	return alarms
+}

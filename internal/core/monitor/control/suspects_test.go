@@ -1,0 +1,128 @@
+package control
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"ledgerline/internal/core/custody"
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/wire"
+)
+
+// slowSweep returns a cell whose sweep has just begun, and takes 20 s. The copies named differ in its last range.
+func slowSweep(t *testing.T, executors string, rotten ...string) *cell {
+	c := cellOf(t, executors)
+	c.lastRange = 39
+	for _, p := range c.named(rotten) {
+		p.rotsLast = true
+	}
+	return c
+}
+
+// mayDelete asks the wardens' own rule about an executor's first store, with every copy's holding on show unless there is a tie.
+func (c *cell) mayDelete(executor string) bool {
+	layout := &custody.Cell{Monitors: []string{"m1"}, Identify: func(id []byte) (*node.Peer, error) { return c.puppet(string(id)).peer(), nil }}
+	report := &wire.Custody{Sentences: c.state.Sentences}
+	for _, p := range c.puppets {
+		layout.Executors = append(layout.Executors, custody.Executor{ID: p.id, Variant: p.variant})
+		holding := c.census.Of(p.id).Status.GetHolding()
+		if holding != nil && len(c.state.Ties) == 0 {
+			holding.Signature = testKey(p.id).sign(holding.Signed())
+			report.Holdings = append(report.Holdings, &wire.Evidence{Statement: holding, Certificate: []byte(p.id)})
+		}
+	}
+	return custody.Reports{"m1": report}.MayDelete(layout, executor, 1, 0)
+}
+
+func TestASeatThatARottenOneAndALiarOutvoteKeepsItsStoreUntilTheRotIsFound(t *testing.T) {
+	for name, outvote := range map[string][]string{
+		"a read":  {"b1: dissent a1 c1"},
+		"a write": {"a1 c1: become lying", "run 100ms", "a1 c1: become honest"},
+	} {
+		for _, executors := range []string{threeVariants, fourVariants} {
+			t.Run(name+" among "+executors, func(t *testing.T) {
+				c := slowSweep(t, executors, "a1", "c")
+				c.obey(t, outvote...)
+				c.obey(t, "run 1s", "elect")
+				for len(c.state.Ties) == 0 && c.state.SentenceOf("a1").GetCondemned() == 0 {
+					if c.mayDelete("b1") || c.now > 30*node.Second {
+						t.Fatalf("after %v the rot is not found, and the sound store may go: %v", c.now.Duration(), c.mayDelete("b1"))
+					}
+					c.run(node.Tenth)
+				}
+				if len(c.state.Ties) == 0 && c.state.SentenceOf("b1").GetWrong() {
+					t.Error("b1 still counts as a liar")
+				}
+			})
+		}
+	}
+}
+
+func TestALiarsStoreGoesOnceThoseThatOutvotedItAreAudited(t *testing.T) {
+	c := slowSweep(t, threeVariants)
+	c.obey(t, "run 5s", "c1: dissent a1 b1", "c: become no-audits", "round")
+	c.expectCondemned(t, "c1")
+	c.obey(t, "run 18s")
+	if c.mayDelete("c1") {
+		t.Error("it may go, though the first ranges were audited only before the vote")
+	}
+	c.obey(t, "run 4s")
+	if !c.mayDelete("c1") || len(c.state.Suspects) > 0 {
+		t.Errorf("it is kept after a whole sweep, for %v", c.state.Suspects)
+	}
+}
+
+func TestARangeThatASuspectMissedIsAuditedAgain(t *testing.T) {
+	c := slowSweep(t, "a1 c1 b1 a2 b2")
+	c.obey(t, "c1: dissent a1 b1", "run 5s", "a1: become no-audits", "run 500ms", "a1: become honest", "run 18s")
+	if c.mayDelete("c1") {
+		t.Error("it may go, though a1 missed a range")
+	}
+	c.obey(t, "run 5s")
+	if !c.mayDelete("c1") {
+		t.Errorf("it is kept after the next sweep has reached that range, for %v", c.state.Suspects)
+	}
+}
+
+// A client reads the rotten record ten times a second, and the liar's other copies never catch up.
+func TestARottenSeatThatGoesOnOutvotingSoonLosesItsSeat(t *testing.T) {
+	for _, executors := range []string{threeVariants, fourVariants} {
+		c := slowSweep(t, executors, "a1", "c")
+		c.obey(t, "c2 c3: become mute")
+		for began := c.now; c.state.Holds("a1"); c.run(node.Tenth) {
+			if c.now-began > node.Second {
+				t.Fatalf("among %s, the rotten copy still answers: %s", executors, c.status())
+			}
+			for _, seat := range c.state.Seats {
+				if !seat.Empty() && !strings.Contains("ac", seat.Variant) {
+					c.obey(t, seat.Executor+": dissent a1 c1")
+				}
+			}
+		}
+		spared := slices.DeleteFunc(slices.Clone(c.puppets), func(p *puppet) bool { return c.state.SentenceOf(p.id).GetCondemned() > 0 })
+		if len(spared) < len(c.puppets)-2 || c.state.Quarantined != "" {
+			t.Errorf("among %s, only %d stores are in use: %s", executors, len(spared), c.status())
+		}
+		c.obey(t, "b d: restart", "run 5s")
+		if c.state.Holds("a1") || c.judge.Voting() < wire.SeatCount {
+			t.Errorf("among %s, afterwards: %s", executors, c.status())
+		}
+	}
+}
+
+// Neither witness has another copy to give way to.
+func TestALiarThatIsOutvotedByDoubtedSeatsLosesItsSeatAtOnce(t *testing.T) {
+	c := slowSweep(t, "a1 c1 b1 c2 c3")
+	for _, liar := range []string{"c1", "c2", "c3"} {
+		if !c.state.Holds(liar) {
+			t.Fatalf("%s has no seat: %s", liar, c.status())
+		}
+		c.obey(t, liar+": dissent a1 b1", "round")
+		if c.state.Holds(liar) {
+			t.Errorf("%s keeps its seat", liar)
+		}
+		c.obey(t, "run 1s")
+	}
+	c.expectCondemned(t, "c1 c2")
+}

@@ -1,0 +1,69 @@
+package state
+
+import (
+	"slices"
+
+	"ledgerline/internal/core/wire"
+)
+
+// Two seats that outvote a third may be a rotten one and a liar. So both are suspects
+// until audits have covered all that they hold, and meanwhile the third's store is kept.
+
+// doubtedOutvotes is how often a suspect outvotes others before it has to leave its seat.
+// After the first time that would cost two changes of seat for every plain lie.
+const doubtedOutvotes = 2
+
+// Doubts reports whether an executor has outvoted so many, since it was last audited, that it may be the one that is wrong.
+func (s *State) Doubts(executor string) bool {
+	return s.suspect(executor).GetOutvotes() >= doubtedOutvotes
+}
+
+func (s *State) suspect(executor string) *wire.Suspect {
+	i := slices.IndexFunc(s.Suspects, func(suspect *wire.Suspect) bool { return suspect.Executor == executor })
+	if i < 0 {
+		return nil
+	}
+	return s.Suspects[i]
+}
+
+// noteSuspects follows an entry whose sentences have been passed.
+func (s *State) noteSuspects(c *wire.Control) {
+	s.dropSuspects(func(suspect *wire.Suspect) bool { return slices.Contains(c.Cleared, suspect.Executor) })
+	for _, e := range c.Ejections {
+		if e.Reason != wire.Ejection_WRONG {
+			continue
+		}
+		if e.Rebuild {
+			s.unproveLies(e)
+		}
+		for _, witness := range e.Witnesses {
+			outvotes := min(s.suspect(witness.Executor).GetOutvotes()+1, doubtedOutvotes)
+			s.dropSuspects(func(suspect *wire.Suspect) bool { return suspect.Executor == witness.Executor })
+			s.Suspects = append(s.Suspects, &wire.Suspect{Executor: witness.Executor, Incarnation: witness.Incarnation, Outvotes: outvotes})
+		}
+		sentence := s.SentenceOf(e.Executor)
+		sentence.Kept = sentence.Kept || e.Rebuild
+	}
+	s.dropSuspects(func(suspect *wire.Suspect) bool { return suspect.Incarnation <= s.SentenceOf(suspect.Executor).GetCondemned() })
+	for _, sentence := range s.Sentences {
+		sentence.Kept = sentence.Kept && len(s.Suspects) > 0
+	}
+}
+
+func (s *State) dropSuspects(drop func(*wire.Suspect) bool) {
+	s.Suspects = slices.DeleteFunc(s.Suspects, drop)
+}
+
+// unproveLies is for a witness that is found wrong itself. The other variants that it outvoted
+// may be honest, so their stores are deleted only as honest ones are.
+func (s *State) unproveLies(wrong *wire.Ejection) {
+	isIt := func(witness *wire.Suspect) bool {
+		return witness.Executor == wrong.Executor && witness.Incarnation == wrong.Incarnation
+	}
+	for _, earlier := range s.Ejections {
+		sentence := s.SentenceOf(earlier.Executor)
+		if sentence.GetKept() && earlier.Variant != wrong.Variant && slices.ContainsFunc(earlier.Witnesses, isIt) {
+			sentence.Wrong = false
+		}
+	}
+}
