@@ -23,7 +23,7 @@ Once there is one, the executor calls `Flush`. How long that holds up a store of
 
 **Only a store that is no copy is discarded by its executor.** An empty or half-built store starts again in place.
 A whole one that cannot catch up says so, and the judge condemns it if it also sees that it is behind. One that holds a round
-which the log contradicts does not ask. It forgets that if it restarts after the monitors have forgotten that checkpoint.
+which the log contradicts does not ask. Its folder keeps that across restarts.
 
 **Trimming counts machines.** It used to ask for two honest copies, which could be on one disk. The price is that a
 cell on two machines trims nothing while one is away.

@@ -24,7 +24,6 @@ operator. On one machine, that is two executors of different variants. A monitor
 - Two disks rolled back, with every witness lying or on the one machine that is away. To the leader that is the same, message for message, as a power cut
   after which one machine does not boot, through which the cell has promised to serve.
 - A machine whose memory is rolled back with its disk deceives its warden, and counts as one that has forgotten nothing.
-- An executor that contradicted the log forgets so if it restarts late. That was not worked on.
 
 ## Test
 
@@ -39,7 +38,7 @@ waited for another `admit`. The first word says more than the second, so it now 
 The first case that remains has a test with the build tag `known`, `sim.TestTwoRolledBackMachinesGiveNoStaleAnswerWhileTheThirdIsAway`. Two machines go back to a moment at which the third was demoted,
 and the third is away. They hold the very bytes of a power cut at that moment, after which the cell must serve with no operator, so no rule can refuse the one and serve the other ([the argument, and an attempt](K29-what-a-power-cut-looks-like.md)).
 A machine whose memory goes back too is the same case.
-The executor that forgets a contradiction is K29b. `checkpoint.TestAStoreThatContradictedTheLogIsNotGivenUpAfterARestart`, with the same tag, shows that it then says it is stranded, for which the monitors condemn a store.
+An executor that forgot a contradiction was [K29b](K29b-a-forgotten-contradiction.md).
 
 A third reader read the later change: a word that an executor had refuted still ended the wait once that executor lost its disk. That is mended (`logcheck.TestAnAdmissionThatWasRefutedEndsNoWait`). By reading, an `admit` that every monitor refuses, since none waits, still counts for the next leader's check.
 That was [K29a](K29a-a-refused-admission.md).

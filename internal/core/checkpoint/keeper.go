@@ -18,6 +18,7 @@ import (
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/record"
 	"ledgerline/internal/core/wire"
+	"ledgerline/internal/daemon/disk"
 	"ledgerline/internal/variant"
 )
 
@@ -84,7 +85,7 @@ type Keeper struct {
 	resync   *resync
 	// stranded is set while the store waits for its warden to set it aside.
 	stranded bool
-	// offChain is set from the refusal of a certificate until a checkpoint is next applied.
+	// offChain is set from the refusal of a certificate until a checkpoint is next applied. The folder keeps it in offChainFile.
 	offChain bool
 	// holding is the last HOLDING statement that was signed.
 	holding *wire.Statement
@@ -257,7 +258,22 @@ func (k *Keeper) certify(certificates []*wire.Certificate) {
 
 // NoteOffChain says that a certificate contradicts what this executor holds. Only
 // an operator may then have it rebuilt, since it may be the log that is wrong.
-func (k *Keeper) NoteOffChain() { k.offChain = true }
+func (k *Keeper) NoteOffChain() { k.setOffChain(true) }
+
+// offChainFile is not empty while offChain is set. After a restart the monitors may have forgotten the certificate that showed it.
+const offChainFile = "off-chain"
+
+func (k *Keeper) setOffChain(off bool) {
+	if k.offChain == off {
+		return
+	}
+	k.offChain = off
+	var text []byte
+	if off {
+		text = []byte("This store holds a round that the monitors' log contradicts.\n")
+	}
+	k.onStore(func() error { return disk.Replace(k.env.Disk(), offChainFile, text) }, nil)
+}
 
 // contradicted reports whether a certificate is from another history than those that are known.
 func (k *Keeper) contradicted(c *wire.Certificate) bool {
@@ -362,7 +378,7 @@ func (k *Keeper) apply(c *wire.Certificate, changes record.Batch) {
 			k.auditAfter = k.certified
 		}
 		k.applied, k.oldest = c.Number, oldest
-		k.offChain = false
+		k.setOffChain(false)
 		if old := k.held[c.Number-cachedCheckpoints]; old != nil {
 			old.changes = nil
 		}

@@ -7,6 +7,7 @@ import (
 
 	"ledgerline/internal/core/wal"
 	"ledgerline/internal/core/wire"
+	"ledgerline/internal/daemon/disk"
 )
 
 // recovered is what an executor finds on its disk.
@@ -17,6 +18,7 @@ type recovered struct {
 	oldest, newest uint64
 	keptAfter      uint64
 	applied        uint64
+	offChain       []byte
 }
 
 // recover opens the store and mends it. Its files may each be at a different
@@ -44,6 +46,10 @@ func (k *Keeper) recover(imported bool) {
 		if found.missing, err = readMissing(k.env.Disk()); err != nil {
 			return err
 		}
+		found.offChain, err = disk.ReadFile(k.env.Disk(), offChainFile)
+		if err != nil {
+			return err
+		}
 		if k.store, err = k.open(); err != nil {
 			return err
 		}
@@ -53,6 +59,7 @@ func (k *Keeper) recover(imported bool) {
 		k.certificates, k.held, k.keptAfter = found.certificates, found.held, found.keptAfter
 		k.oldest, k.tornUntil, k.auditAfter = found.oldest, found.newest, k.view.GetCertified()
 		k.shelved, k.queued, k.applied, k.ready = found.applied, found.applied, found.applied, true
+		k.offChain = k.offChain || len(found.offChain) > 0
 		if len(found.missing) > 0 {
 			k.resync = newResync(found.missing, k.ticks, true)
 		}

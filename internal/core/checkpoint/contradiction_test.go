@@ -1,5 +1,3 @@
-//go:build known
-
 package checkpoint_test
 
 import "testing"
@@ -23,5 +21,17 @@ func TestAStoreThatContradictedTheLogIsNotGivenUpAfterARestart(t *testing.T) {
 	c.churn(20)
 	if witness.status().Stranded {
 		t.Error("the store that contradicted the log asks to be rebuilt")
+	}
+}
+
+func TestAStoreThatFollowsTheLogAgainForgetsTheContradiction(t *testing.T) {
+	c := newCell(t, "a1", "b1", "c1")
+	witness := c.add("a2", habit{flushEvery: 1})
+	c.awaitCurrent(witness)
+	witness.NoteOffChain()
+	c.churn(5)
+	c.cutPower(witness)
+	if witness.status().OffChain {
+		t.Error("it has applied later checkpoints, and still says that it contradicts the log")
 	}
 }
