@@ -550,7 +550,7 @@ type CopyRangeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Start []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
 	End   []byte                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
-	// Ask every variant, and not just two. That outvotes one that lies or is silent.
+	// Ask every copy, and not just three variants. That outvotes one that lies or is silent.
 	EveryVariant  bool `protobuf:"varint,3,opt,name=every_variant,json=everyVariant,proto3" json:"every_variant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

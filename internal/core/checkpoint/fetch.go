@@ -29,6 +29,8 @@ type fetcher struct {
 	linked  map[string]bool
 	// shunnedUntil orders the peers: the one whose time is earliest is asked first.
 	shunnedUntil map[string]node.Ticks
+	// doubted are those that are shunned only for a dissent that did not recur. They may be the sound ones.
+	doubted map[string]bool
 	// sourcedAt is when the next checkpoint last had a peer that holds it.
 	sourcedAt node.Ticks
 	// timedOut is the newest checkpoint for which a source has been too slow.
@@ -46,7 +48,7 @@ type download struct {
 }
 
 func newFetcher() fetcher {
-	return fetcher{linked: map[string]bool{}, shunnedUntil: map[string]node.Ticks{}}
+	return fetcher{linked: map[string]bool{}, shunnedUntil: map[string]node.Ticks{}, doubted: map[string]bool{}}
 }
 
 // abandon drops the downloads from one peer, or from all.
@@ -56,6 +58,14 @@ func (f *fetcher) abandon(source string) {
 
 func (k *Keeper) shun(peer string, ticks node.Ticks) {
 	k.fetcher.shunnedUntil[peer] = max(k.fetcher.shunnedUntil[peer], k.ticks+ticks)
+	if ticks > shunTicks {
+		delete(k.fetcher.doubted, peer)
+	}
+}
+
+// failed reports whether a peer has lately cheated, or kept a range waiting, so that not even a doubt is worth asking it.
+func (k *Keeper) failed(peer string) bool {
+	return k.shunned(peer) > shunTicks && !k.fetcher.doubted[peer]
 }
 
 // shunned is for how much longer a peer is asked last.

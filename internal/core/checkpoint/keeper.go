@@ -14,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/record"
@@ -37,6 +38,7 @@ const (
 // queued (on their way to the store) and applied.
 type Keeper struct {
 	env   node.Env
+	self  node.Member
 	ticks node.Ticks
 	view  *wire.View
 	// Applied is called each time the store reaches a checkpoint.
@@ -116,7 +118,8 @@ type held struct {
 // New returns a keeper that is opening its store in the background.
 func New(env node.Env, cell *node.Cell, open func() (variant.Store, error)) *Keeper {
 	k := &Keeper{
-		env: env, open: open, storing: env.NewWorker("store"), shelving: env.NewWorker("shelf"),
+		self: node.Member{ID: env.Self().ID, Variant: env.Self().Variant},
+		env:  env, open: open, storing: env.NewWorker("store"), shelving: env.NewWorker("shelf"),
 		certificates: map[uint64]*wire.Certificate{}, held: map[uint64]*held{},
 		fetcher: newFetcher(), server: newServer(), turn: turnOf(env.Self().ID, cell),
 	}
@@ -166,6 +169,7 @@ func (k *Keeper) Describe(s *wire.Status) {
 		s.Holding = k.stateHolding()
 	case k.resync != nil:
 		s.Phase, s.Progress = wire.Status_REBUILDING, k.resync.progress(k.ticks)
+		s.AwaitsFellow = slices.ContainsFunc(k.resync.lanes, func(l *lane) bool { return l.doubt != nil && l.doubt.awaitsFellow })
 	}
 }
 

@@ -60,7 +60,7 @@ type lane struct {
 	sources []*source
 	// dropped are the peers that were asked for it, and gave no answer.
 	dropped []*source
-	// doubt is nil unless the range's last sources disagreed.
+	// doubt is nil unless the range's last sources disagreed, or were too few.
 	doubt *doubt
 }
 
@@ -71,6 +71,8 @@ type doubt struct {
 	suspect  string
 	outvoted bool
 	attempts int
+	// awaitsFellow is set if the last attempt lacked only a copy of this executor's own variant that is away.
+	awaitsFellow bool
 }
 
 // watermark is what was still missing at a checkpoint. It is written down once
@@ -238,6 +240,7 @@ func (k *Keeper) askForRange(l *lane, checkpoint uint64) {
 		k.env.Send(s.id, &wire.Message{Body: &wire.Message_RangeRequest{RangeRequest: request}})
 		l.request = request
 	}
+	k.addWitnesses(l)
 }
 
 // load puts a lane's range in the store, which is at the range's checkpoint.

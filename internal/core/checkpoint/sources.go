@@ -2,6 +2,7 @@ package checkpoint
 
 import (
 	"bytes"
+	"math"
 	"slices"
 
 	"ledgerline/internal/core/node"
@@ -86,7 +87,7 @@ func (k *Keeper) everySource(d *doubt) []*source {
 	}
 	for _, m := range peers {
 		picked := slices.ContainsFunc(sources, func(s *source) bool { return s.id == m.Id })
-		if !picked && k.shunned(m.Id) <= shunTicks {
+		if !picked && !k.failed(m.Id) {
 			sources = append(sources, &source{id: m.Id, variant: m.Variant})
 		}
 	}
@@ -115,7 +116,7 @@ func (k *Keeper) receiveRange(from *node.Peer, answer *wire.Range) {
 			return
 		}
 		l.doWithout(from.ID)
-		k.replaceThird(l)
+		k.replaceWitness(l)
 		return
 	}
 }
@@ -153,7 +154,10 @@ func (k *Keeper) attested(l *lane) bool {
 		return k.settleDoubt(l, &poll)
 	case poll.Unanimous():
 		l.doubt = nil
-		return true
+		if len(l.sources) > 1 && !k.corroborated(l) && (len(l.dropped) > 0 || k.nextWitness(l) != nil || k.fellowCouldTell(l)) {
+			l.doubt = new(doubt)
+		}
+		return l.doubt == nil
 	}
 	l.doubt = doubtOf(&poll)
 	return false
@@ -176,7 +180,12 @@ func (k *Keeper) settleDoubt(l *lane, poll *quorum.Poll[struct{}]) bool {
 		absent = append(absent, s.variant)
 	}
 	verdict, _, found := poll.Verdict(absent)
+	l.doubt.awaitsFellow = false
 	if !found {
+		return false
+	}
+	if poll.Unanimous() && !k.corroborated(l) && k.fellowCouldTell(l) {
+		l.doubt.awaitsFellow = slices.ContainsFunc(k.view.Members, k.isAbsentFellow)
 		return false
 	}
 	for _, claim := range poll.Claims() {
@@ -184,8 +193,9 @@ func (k *Keeper) settleDoubt(l *lane, poll *quorum.Poll[struct{}]) bool {
 			k.shun(claim.Executor, cheatTicks)
 		}
 	}
-	if poll.Unanimous() && l.doubt.outvoted {
+	if poll.Unanimous() && l.doubt.outvoted && !k.failed(l.doubt.suspect) {
 		k.shun(l.doubt.suspect, cheatTicks) // or it could have every range asked twice
+		k.fetcher.doubted[l.doubt.suspect] = true
 	}
 	l.doubt = nil
 	return poll.Claims()[0].Agrees(verdict)
@@ -196,11 +206,12 @@ func (l *lane) awaited(peer string) int {
 	return slices.IndexFunc(l.sources, func(s *source) bool { return s.id == peer && s.answer == nil })
 }
 
-// doWithout stops waiting for a peer. The range goes on if its sender and one
-// other are left: a third source may be the liar, who must not have a veto.
+// doWithout stops waiting for a peer. The range goes on if its sender and another
+// variant are left: a third may be the liar, who must not have a veto.
 func (l *lane) doWithout(peer string) {
+	seconds := func(s *source) bool { return s.id != peer && s.variant != l.sources[0].variant }
 	switch i := l.awaited(peer); {
-	case i > 0 && len(l.sources) > 2:
+	case i > 0 && slices.ContainsFunc(l.sources, seconds):
 		l.dropped = append(l.dropped, l.sources[i])
 		l.sources = slices.Delete(l.sources, i, i+1)
 	case i >= 0:
@@ -208,19 +219,73 @@ func (l *lane) doWithout(peer string) {
 	}
 }
 
-// replaceThird asks another peer in place of one that has dropped out, while the range's checkpoint is still to come.
-func (k *Keeper) replaceThird(l *lane) {
-	if l.doubt != nil || len(l.sources) != 2 || l.request.Checkpoint <= k.certified {
-		return
+func (l *lane) variants() (variants []string) {
+	for _, s := range l.sources {
+		variants = append(variants, s.variant)
 	}
+	return variants
+}
+
+// corroborated reports whether a lane's sources, if they agree, cannot be just a rotten copy and a liar.
+// This executor's own variant counts as honest, since a liar's resync is worth nothing anyway.
+func (k *Keeper) corroborated(l *lane) bool { return quorum.Corroborated(l.variants(), k.self.Variant) }
+
+// fellowCouldTell reports whether a copy of this executor's own variant may hold the state, and is not among
+// a lane's sources. No liar can keep that one from answering, so to wait for it gives none a veto.
+func (k *Keeper) fellowCouldTell(l *lane) bool {
+	unheard := func(m *wire.Member) bool {
+		return m.Variant == k.self.Variant && !includes(l.sources, m.Id) && !k.failed(m.Id)
+	}
+	return slices.ContainsFunc(k.view.Members, k.isAbsentFellow) || slices.ContainsFunc(k.wholePeers(0), unheard)
+}
+
+// isAbsentFellow leaves out those that will come back with nothing.
+func (k *Keeper) isAbsentFellow(m *wire.Member) bool {
+	lost := m.Process.GetDamaged() || m.Condemned > 0 && m.Process.GetIncarnation() <= m.Condemned
+	return m.Variant == k.self.Variant && m.Id != k.self.ID && m.Status == nil && !lost
+}
+
+func includes(sources []*source, peer string) bool {
+	return slices.ContainsFunc(sources, func(s *source) bool { return s.id == peer })
+}
+
+// nextWitness returns a peer that a lane has not asked, of a third variant or else of one that has a single source; or nil.
+func (k *Keeper) nextWitness(l *lane) (witness *wire.Member) {
+	const enough = 2
+	best := math.MaxInt
 	for _, m := range k.wholePeers(0) {
-		asked := slices.ContainsFunc(l.dropped, func(s *source) bool { return s.id == m.Id })
-		represented := m.Variant == l.sources[0].variant || m.Variant == l.sources[1].variant
-		if !asked && !represented && k.shunned(m.Id) <= shunTicks {
-			l.sources = append(l.sources, &source{id: m.Id, variant: m.Variant})
-			k.env.Send(m.Id, &wire.Message{Body: &wire.Message_RangeRequest{RangeRequest: l.request}})
+		fellows := len(slices.DeleteFunc(l.variants(), func(variant string) bool { return variant != m.Variant }))
+		if fellows >= enough || includes(l.sources, m.Id) || includes(l.dropped, m.Id) || k.failed(m.Id) {
+			continue
+		}
+		rank := fellows
+		if k.shunned(m.Id) > shunTicks {
+			rank += enough
+		}
+		if rank < best {
+			witness = m
+			best = rank
+		}
+	}
+	return witness
+}
+
+// addWitnesses asks more peers for a range's digest, until they would corroborate it.
+func (k *Keeper) addWitnesses(l *lane) {
+	for l.doubt == nil && len(l.sources) > 1 && !k.corroborated(l) {
+		m := k.nextWitness(l)
+		if m == nil {
 			return
 		}
+		l.sources = append(l.sources, &source{id: m.Id, variant: m.Variant})
+		k.env.Send(m.Id, &wire.Message{Body: &wire.Message_RangeRequest{RangeRequest: l.request}})
+	}
+}
+
+// replaceWitness makes up for a peer that has dropped out, while the range's checkpoint is still to come.
+func (k *Keeper) replaceWitness(l *lane) {
+	if l.request.GetCheckpoint() > k.certified {
+		k.addWitnesses(l)
 	}
 }
 
@@ -249,7 +314,7 @@ func (k *Keeper) abandonRanges(peer string) {
 			k.shun(peer, shunTicks)
 			k.shunIfDawdling(l, peer)
 			l.doWithout(peer)
-			k.replaceThird(l)
+			k.replaceWitness(l)
 		}
 	}
 }

@@ -93,6 +93,16 @@ func (p *Poll[E]) Verdict(awaited []string) (first, second Claim[E], found bool)
 	return first, second, true
 }
 
+// Vouching returns the variant of each claim that agrees with one.
+func (p *Poll[E]) Vouching(claim Claim[E]) (variants []string) {
+	for _, other := range p.claims {
+		if other.Agrees(claim) {
+			variants = append(variants, other.Variant)
+		}
+	}
+	return variants
+}
+
 // Variants is the number that have answered.
 func (p *Poll[E]) Variants() int { return len(p.ofEachVariant()) }
 
@@ -115,4 +125,21 @@ func (p *Poll[E]) unheard(variants []string) (count int) {
 		}
 	}
 	return count
+}
+
+// Corroborated reports whether copies that agree, given by their variants, include a sound one though one variant lies
+// and one more copy has rotted. That takes three variants, or two copies each of two. Honest, unless empty, is known not to lie.
+func Corroborated(variants []string, honest string) bool {
+	suspected := false
+	for _, liar := range variants {
+		if liar == honest {
+			continue
+		}
+		suspected = true
+		others := slices.DeleteFunc(slices.Clone(variants), func(variant string) bool { return variant == liar })
+		if len(others) < 2 {
+			return false
+		}
+	}
+	return suspected
 }

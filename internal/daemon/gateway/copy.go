@@ -10,6 +10,7 @@ import (
 
 	"ledgerline/api"
 	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/quorum"
 	"ledgerline/internal/core/wire"
 	"ledgerline/meta"
 )
@@ -23,6 +24,8 @@ const (
 	copyLag = 8
 	// copyTime bounds one call, so that its caller can try again while checkpoints are kept.
 	copyTime = 3 * time.Second
+	// witnessTime is how long a range that two variants agree on waits for the copies that could corroborate it.
+	witnessTime = 500 * time.Millisecond
 	// maxInquiries bounds the pieces under way at one gateway, for all administrators.
 	maxInquiries = 32
 )
@@ -34,13 +37,26 @@ type copier struct {
 	inquiries []*inquiry
 }
 
-// inquiry is one question, put to one executor each of several variants.
+// inquiry is one question, put to executors of several variants.
 type inquiry struct {
+	proof proof
 	// questions are by executor, and each is deleted once it is answered.
 	questions map[string]*wire.Message
 	// answers has room for all.
 	answers chan testimony
 }
+
+// proof is what an answer needs. Two variants that agree on a store's records may be a rotten copy and a liar.
+type proof int
+
+const (
+	// With everyCopy asked, an answer that none can corroborate needs their verdict.
+	everyCopy proof = iota
+	// Of fewCopies, only a corroborated answer will do.
+	fewCopies
+	// For changes twoVariants are enough, since an honest copy checks them against their certificate.
+	twoVariants
+)
 
 type testimony struct {
 	variant string
@@ -78,35 +94,61 @@ func (t testimony) claim() (digest []byte, backed bool) {
 	return nil, false
 }
 
-// verdict waits for an answer that two variants vouch for.
+// verdict waits for an answer that has the inquiry's proof.
 func (q *inquiry) verdict(ctx context.Context, asked int) (*wire.Message, error) {
-	vouching, backing := map[string][]string{}, map[string]*wire.Message{}
-	for ; asked > 0 && ctx.Err() == nil; asked-- {
-		select {
-		case <-ctx.Done():
-		case t := <-q.answers:
-			digest, backed := t.claim()
-			key := string(digest)
-			if backed {
-				backing[key] = t.Message
-			}
-			if !slices.Contains(vouching[key], t.variant) {
-				vouching[key] = append(vouching[key], t.variant)
-			}
-			if len(vouching[key]) >= 2 && backing[key] != nil {
-				return backing[key], nil
-			}
+	var poll quorum.Poll[struct{}]
+	backing := map[string]*wire.Message{}
+	var overdue <-chan time.Time
+	for ; asked > 0; asked-- {
+		t, heard := q.next(ctx, overdue)
+		if !heard {
+			break
+		}
+		digest, backed := t.claim()
+		if digest == nil {
+			continue
+		}
+		if backed {
+			backing[string(digest)] = t.Message
+		}
+		// Each executor is heard once, so a number will do for its name.
+		claim := quorum.Claim[struct{}]{Executor: fmt.Sprint(asked), Variant: t.variant, Answer: digest}
+		poll.Add(claim)
+		vouching := poll.Vouching(claim)
+		seconded := slices.ContainsFunc(vouching, func(variant string) bool { return variant != t.variant })
+		answer := backing[string(digest)]
+		switch {
+		case answer == nil || !seconded:
+		case q.proof == twoVariants || quorum.Corroborated(vouching, ""):
+			return answer, nil
+		case overdue == nil:
+			overdue = time.After(witnessTime)
 		}
 	}
-	return nil, fmt.Errorf("%w: no two variants served the same records", meta.Overloaded)
+	verdict, _, found := poll.Verdict(nil)
+	answer := backing[string(verdict.Answer)]
+	if q.proof != everyCopy || !found || answer == nil {
+		return nil, fmt.Errorf("%w: too few variants served the same records", meta.Overloaded)
+	}
+	return answer, nil
 }
 
-func (s cellService) inquire(ctx context.Context, questions map[string]*wire.Message) (*wire.Message, error) {
+func (q *inquiry) next(ctx context.Context, overdue <-chan time.Time) (t testimony, heard bool) {
+	select {
+	case t = <-q.answers:
+		return t, true
+	case <-ctx.Done():
+	case <-overdue:
+	}
+	return t, false
+}
+
+func (s cellService) inquire(ctx context.Context, questions map[string]*wire.Message, needed proof) (*wire.Message, error) {
 	asked := len(questions)
 	if asked < 2 {
 		return nil, fmt.Errorf("%w: fewer than two variants can serve the records", meta.NoMajority)
 	}
-	q := &inquiry{questions: questions, answers: make(chan testimony, asked)}
+	q := &inquiry{proof: needed, questions: questions, answers: make(chan testimony, asked)}
 	defer s.post(func() { s.inquiries = slices.DeleteFunc(s.inquiries, func(other *inquiry) bool { return other == q }) })
 	opened, _ := await(ctx, s.gateway, func(answer func(bool)) {
 		room := len(s.inquiries) < maxInquiries
@@ -141,18 +183,23 @@ func (s cellService) viewAt(ctx context.Context, checkpoint uint64) (*wire.View,
 	return nil, fmt.Errorf("%w: gateway %s hears of no new checkpoints", meta.NoMajority, s.id)
 }
 
-// sources draws one fit executor of each variant. Standbys come first, so that a copy takes nothing from the seats.
-func sources(view *wire.View, fit func(*wire.Status) bool) (executors []string) {
+// sources draws one fit executor of each variant, and returns the other fit ones too. Standbys come first, so that a copy takes nothing from the seats.
+func sources(view *wire.View, fit func(*wire.Status) bool) (firsts, others []string) {
 	members, variants := slices.Clone(view.Members), map[string]bool{}
 	rand.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
 	for _, role := range []wire.Member_Role{wire.Member_STANDBY, wire.Member_ACTIVE} {
 		for _, m := range members {
-			if m.Role == role && !variants[m.Variant] && m.Status.GetPhase() == wire.Status_WHOLE && fit(m.Status) {
-				executors, variants[m.Variant] = append(executors, m.Id), true
+			switch {
+			case m.Role != role || m.Status.GetPhase() != wire.Status_WHOLE || !fit(m.Status):
+			case variants[m.Variant]:
+				others = append(others, m.Id)
+			default:
+				firsts = append(firsts, m.Id)
+				variants[m.Variant] = true
 			}
 		}
 	}
-	return executors
+	return firsts, others
 }
 
 func (s cellService) CopyRange(ctx context.Context, in *api.CopyRangeRequest) (*api.CopyRangeReply, error) {
@@ -166,14 +213,17 @@ func (s cellService) CopyRange(ctx context.Context, in *api.CopyRangeRequest) (*
 		return nil, api.StatusError(err)
 	}
 	checkpoint, questions := view.Certified+copyLead, map[string]*wire.Message{}
-	for i, executor := range sources(view, func(status *wire.Status) bool { return status.Applied+copyLag >= view.Certified }) {
-		if i < 2 || in.EveryVariant {
-			questions[executor] = &wire.Message{Body: &wire.Message_RangeRequest{RangeRequest: &wire.RangeRequest{
-				Checkpoint: checkpoint, Start: in.Start, End: in.End, LimitBytes: copyRangeBytes, DigestOnly: i > 0 && !in.EveryVariant,
-			}}}
-		}
+	firsts, others := sources(view, func(status *wire.Status) bool { return status.Applied+copyLag >= view.Certified })
+	asked, senders, needed := slices.Concat(firsts, others), len(firsts), everyCopy
+	if !in.EveryVariant && len(firsts) >= wire.SeatCount {
+		asked, senders, needed = firsts[:wire.SeatCount], 1, fewCopies
 	}
-	answer, err := s.inquire(ctx, questions)
+	for i, executor := range asked {
+		questions[executor] = &wire.Message{Body: &wire.Message_RangeRequest{RangeRequest: &wire.RangeRequest{
+			Checkpoint: checkpoint, Start: in.Start, End: in.End, LimitBytes: copyRangeBytes, DigestOnly: i >= senders,
+		}}}
+	}
+	answer, err := s.inquire(ctx, questions, needed)
 	if err != nil {
 		return nil, api.StatusError(err)
 	}
@@ -192,15 +242,16 @@ func (s cellService) CopyChanges(ctx context.Context, in *api.CopyChangesRequest
 		return nil, api.StatusError(err)
 	}
 	questions := map[string]*wire.Message{}
-	for _, executor := range sources(view, func(status *wire.Status) bool {
+	firsts, _ := sources(view, func(status *wire.Status) bool {
 		return status.KeptAfter < in.Checkpoint && in.Checkpoint <= status.Applied
-	}) {
+	})
+	for _, executor := range firsts {
 		questions[executor] = &wire.Message{Body: &wire.Message_CheckpointRequest{CheckpointRequest: &wire.CheckpointRequest{Number: in.Checkpoint, Offset: in.Offset}}}
 	}
 	if len(questions) < 2 && in.Checkpoint <= view.Forgotten {
 		return nil, api.StatusError(fmt.Errorf("%w: checkpoint %d is no longer kept", meta.CursorExpired, in.Checkpoint))
 	}
-	answer, err := s.inquire(ctx, questions)
+	answer, err := s.inquire(ctx, questions, twoVariants)
 	if err != nil {
 		return nil, api.StatusError(err)
 	}

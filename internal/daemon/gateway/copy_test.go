@@ -1,7 +1,10 @@
 package gateway
 
 import (
+	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"ledgerline/internal/core/wire"
 )
@@ -40,5 +43,53 @@ func TestCopyNeedsTwoVariantsAndTheirBytes(t *testing.T) {
 		if got := string(m.GetRange().GetRecords()) + string(m.GetCheckpointPart().GetData()); got != c.want || (err == nil) != (c.want != "") {
 			t.Errorf("%s: released %q (%v); want %q", name, got, err, c.want)
 		}
+	}
+}
+
+// A copy of a has rotted, c sides with it, and both answer first.
+func TestARottenCopyAndALiarCannotMisleadAnExport(t *testing.T) {
+	served := []struct{ variant, records string }{{"a", "rotten"}, {"c", "rotten"}, {"b", "sound"}, {"d", "sound"}}
+	q := &inquiry{answers: make(chan testimony, len(served))}
+	for _, s := range served {
+		r := &wire.Range{Records: []byte(s.records)}
+		r.Statement = &wire.Statement{Digests: r.Digest()}
+		q.answers <- testimony{s.variant, &wire.Message{Body: &wire.Message_Range{Range: r}}}
+	}
+	answer, err := q.verdict(t.Context(), len(served))
+	if err == nil && string(answer.GetRange().GetRecords()) != "sound" {
+		t.Error("the backup takes the rotten records, though two variants contradict them")
+	}
+}
+
+// An answer such as "a=x" is variant a's, with the records x. The others that were asked stay silent.
+func TestHowManyCopiesAnExportNeeds(t *testing.T) {
+	for _, c := range []struct {
+		proof       proof
+		heard, want string
+		waits       bool
+	}{
+		{fewCopies, "a=rotten c=rotten b=sound", "", true},
+		{fewCopies, "a=rotten c=rotten", "", true},
+		{fewCopies, "a=sound c=sound b=sound", "sound", false},
+		{everyCopy, "a=rotten c=rotten c=rotten b=sound a=sound", "", true},
+		{everyCopy, "a=rotten c=rotten b=sound a=sound b=sound a=sound", "sound", false},
+		{everyCopy, "a=sound b=sound a=sound b=sound", "sound", false},
+		{everyCopy, "a=sound b=sound", "sound", true},
+		{twoVariants, "a=sound b=sound", "sound", false},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			const asked = 9
+			q := &inquiry{proof: c.proof, answers: make(chan testimony, asked)}
+			for answer := range strings.FieldsSeq(c.heard) {
+				r := &wire.Range{Records: []byte(answer[len("a="):])}
+				r.Statement = &wire.Statement{Digests: r.Digest()}
+				q.answers <- testimony{answer[:1], &wire.Message{Body: &wire.Message_Range{Range: r}}}
+			}
+			began := time.Now()
+			m, _ := q.verdict(t.Context(), asked)
+			if got := string(m.GetRange().GetRecords()); got != c.want || (time.Since(began) > 0) != c.waits {
+				t.Errorf("of %s, it took %q after %v", c.heard, got, time.Since(began))
+			}
+		})
 	}
 }

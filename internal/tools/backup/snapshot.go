@@ -32,7 +32,7 @@ const (
 	// One piece is tried every retryGap, for patience.
 	retryGap = 100 * time.Millisecond
 	patience = time.Minute
-	// After a range that took slowRange, every variant is asked for waryFor, so that two can do without the third.
+	// After a range that failed or took slowRange, every variant is asked for waryFor, so that two can do without the third.
 	slowRange = 1500 * time.Millisecond
 	waryFor   = 30 * time.Second
 )
@@ -211,7 +211,7 @@ func (s *snapshot) fetchRange(ctx context.Context, keys span) (reply *api.CopyRa
 		began := time.Now()
 		everyVariant := again || began.UnixNano() < s.waryUntil.Load()
 		reply, err = s.Range(ctx, &api.CopyRangeRequest{Start: keys.start, End: keys.end, EveryVariant: everyVariant})
-		if !everyVariant && time.Since(began) >= slowRange {
+		if !everyVariant && (err != nil || time.Since(began) >= slowRange) {
 			s.waryUntil.Store(time.Now().Add(waryFor).UnixNano())
 		}
 		if err == nil && reply.Checkpoint < s.first {

@@ -44,7 +44,9 @@ func (s *State) noteSuspects(c *wire.Control) {
 		sentence := s.SentenceOf(e.Executor)
 		sentence.Kept = sentence.Kept || e.Rebuild
 	}
-	s.dropSuspects(func(suspect *wire.Suspect) bool { return suspect.Incarnation <= s.SentenceOf(suspect.Executor).GetCondemned() })
+	s.dropSuspects(func(suspect *wire.Suspect) bool {
+		return suspect.Incarnation <= s.SentenceOf(suspect.Executor).GetCondemned()
+	})
 	for _, sentence := range s.Sentences {
 		sentence.Kept = sentence.Kept && len(s.Suspects) > 0
 	}
