@@ -16,7 +16,7 @@ The outvoted executor loses its seat as quickly as before. The two that outvoted
 - A suspect is cleared when audits cut after the vote have borne it out over every key (`certify/suspects.go`), or when it is condemned. So rot that is in
   its store is found first: it is condemned, or there is a tie. Those whom it outvoted then no longer count as liars when their stores are to be deleted.
 - A suspect that outvotes a second time is *doubted*. It gives way at once to another copy of its variant, and keeps its data and its process. Until then
-  those whom it outvotes lose their places, but keep their stores and get no strike.
+  those whom it outvotes lose their places, but keep their stores and get no strike. They get both once the audits have borne it out, and more lies do not restart those.
 
 So a client that keeps reading the record has two sound stores set aside, none deleted, and wrong answers for as long as two changes of seat take, however large the state is.
 
@@ -35,8 +35,9 @@ If both sound stores that are set aside are of one variant, it may be quarantine
 ## Cost
 
 A liar's store stays for one sweep, which is about a day at 200 GB, and a new leader starts the count again. Meanwhile that executor stays down if it is condemned again, or has no room for two stores.
-A liar that is outvoted twice within a sweep has two healthy seats handed over, and a third lie before that is done costs it the seat but not its key.
-The log has two new fields and the state two. A warden of the last release ignores them, and deletes as before.
+A liar that is outvoted twice within a sweep has two healthy seats handed over, and a third lie before that is done costs it the seat at once, and its key only after a sweep or two.
+A suspect that is down keeps those stores until it returns or is rebuilt. Only an executor that was found wrong waits for that.
+The log has three new fields and the state two. Monitors and wardens of the last release ignore them, and delete as they did before, and no more.
 
 ## Test
 

@@ -1767,6 +1767,8 @@ type Control struct {
 	Untie uint64 `protobuf:"varint,231,opt,name=untie,proto3" json:"untie,omitempty"`
 	// The suspects that audits have borne out.
 	Cleared []string `protobuf:"bytes,360,rep,name=cleared,proto3" json:"cleared,omitempty"`
+	// Those that audits have borne out, but that have outvoted another meanwhile. They stay suspects, and are no longer doubted.
+	Eased []string `protobuf:"bytes,362,rep,name=eased,proto3" json:"eased,omitempty"`
 	// Those that an administrator has given. Each is answered once this entry is committed.
 	Orders        []*Order `protobuf:"bytes,361,rep,name=orders,proto3" json:"orders,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1925,6 +1927,13 @@ func (x *Control) GetUntie() uint64 {
 func (x *Control) GetCleared() []string {
 	if x != nil {
 		return x.Cleared
+	}
+	return nil
+}
+
+func (x *Control) GetEased() []string {
+	if x != nil {
+		return x.Eased
 	}
 	return nil
 }
@@ -3332,6 +3341,8 @@ type Sentence struct {
 	Wrong bool   `protobuf:"varint,71,opt,name=wrong,proto3" json:"wrong,omitempty"`
 	// It was found wrong while there were suspects, so no store of it is deleted until there are none.
 	Kept bool `protobuf:"varint,360,opt,name=kept,proto3" json:"kept,omitempty"`
+	// That incarnation could not use its store: DAMAGED or STRANDED.
+	Useless bool `protobuf:"varint,361,opt,name=useless,proto3" json:"useless,omitempty"`
 	// That of that round.
 	WallTime int64 `protobuf:"varint,210,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
 	// Lives up to this one were ejected; the warden restarts them.
@@ -3401,6 +3412,13 @@ func (x *Sentence) GetWrong() bool {
 func (x *Sentence) GetKept() bool {
 	if x != nil {
 		return x.Kept
+	}
+	return false
+}
+
+func (x *Sentence) GetUseless() bool {
+	if x != nil {
+		return x.Useless
 	}
 	return false
 }
@@ -6791,7 +6809,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\aleap_at\x18\xca\x02 \x01(\x03R\x06leapAt\x12\x15\n" +
 	"\x05cells\x18\xe0\x03 \x01(\rR\x05cells\x12\x1e\n" +
 	"\n" +
-	"clock_jump\x18\xe7\x01 \x01(\x03R\tclockJump\"\xf7\x05\n" +
+	"clock_jump\x18\xe7\x01 \x01(\x03R\tclockJump\"\x8e\x06\n" +
 	"\aControl\x126\n" +
 	"\acertify\x18\x01 \x01(\v2\x1c.ledgerline.wire.CertificateR\acertify\x127\n" +
 	"\tejections\x18\x02 \x03(\v2\x19.ledgerline.wire.EjectionR\tejections\x12\x10\n" +
@@ -6813,7 +6831,8 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\rkeeps_process\x18\x9f\x01 \x01(\bR\fkeepsProcess\x12'\n" +
 	"\x03tie\x18\xe6\x01 \x01(\v2\x14.ledgerline.wire.TieR\x03tie\x12\x15\n" +
 	"\x05untie\x18\xe7\x01 \x01(\x04R\x05untie\x12\x19\n" +
-	"\acleared\x18\xe8\x02 \x03(\tR\acleared\x12/\n" +
+	"\acleared\x18\xe8\x02 \x03(\tR\acleared\x12\x15\n" +
+	"\x05eased\x18\xea\x02 \x03(\tR\x05eased\x12/\n" +
 	"\x06orders\x18\xe9\x02 \x03(\v2\x16.ledgerline.wire.OrderR\x06ordersB\n" +
 	"\n" +
 	"\b_trustedB\x0e\n" +
@@ -6958,13 +6977,14 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\"W\n" +
 	"\tKeptState\x12.\n" +
 	"\x04copy\x18\x01 \x01(\v2\x1a.ledgerline.wire.StateCopyR\x04copy\x12\x1a\n" +
-	"\bmonitors\x18\x02 \x03(\fR\bmonitors\"\xb5\x01\n" +
+	"\bmonitors\x18\x02 \x03(\fR\bmonitors\"\xd0\x01\n" +
 	"\bSentence\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1c\n" +
 	"\tcondemned\x18\x02 \x01(\x04R\tcondemned\x12\x14\n" +
 	"\x05round\x18F \x01(\x04R\x05round\x12\x14\n" +
 	"\x05wrong\x18G \x01(\bR\x05wrong\x12\x13\n" +
-	"\x04kept\x18\xe8\x02 \x01(\bR\x04kept\x12\x1c\n" +
+	"\x04kept\x18\xe8\x02 \x01(\bR\x04kept\x12\x19\n" +
+	"\auseless\x18\xe9\x02 \x01(\bR\auseless\x12\x1c\n" +
 	"\twall_time\x18\xd2\x01 \x01(\x03R\bwallTime\x12\x1c\n" +
 	"\tdismissed\x18\x03 \x01(\x04R\tdismissed\"\xa8\x01\n" +
 	"\bCounters\x12\x14\n" +

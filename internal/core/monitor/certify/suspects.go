@@ -3,6 +3,7 @@ package certify
 import (
 	"bytes"
 	"fmt"
+	"maps"
 	"slices"
 
 	"ledgerline/internal/core/wire"
@@ -15,6 +16,8 @@ const maxSpans = 64
 type coverage struct {
 	// after is the last checkpoint whose audit is too old to count.
 	after uint64
+	// overtaken is set if the suspect has outvoted another since the coverage began.
+	overtaken bool
 	// spans are in key order, and do not touch.
 	spans []span
 }
@@ -45,9 +48,22 @@ func (c *coverage) complete() bool {
 }
 
 // noteOutvotes starts the witnesses' audits afresh, since a record may have rotted behind the sweep.
+// A doubted witness's go on, or a liar that kept lying would never be condemned.
 func (c *Certifier) noteOutvotes(entry *wire.Control) {
-	for _, e := range entry.GetEjections() {
+	if entry == nil {
+		return
+	}
+	maps.DeleteFunc(c.covered, func(executor string, _ *coverage) bool { return !c.state.Suspected(executor) })
+	for _, executor := range slices.Concat(entry.Cleared, entry.Eased) {
+		c.covered[executor] = &coverage{after: c.state.LastCut()}
+	}
+	for _, e := range entry.Ejections {
 		for _, witness := range e.Witnesses {
+			covered := c.covered[witness.Executor]
+			if !e.Rebuild && covered != nil && len(covered.spans) > 0 && c.state.Doubts(witness.Executor) {
+				covered.overtaken = true
+				continue
+			}
 			c.covered[witness.Executor] = &coverage{after: c.state.LastCut()}
 		}
 	}
@@ -69,7 +85,11 @@ func (c *Certifier) clearSuspects(entry *wire.Control) {
 				covered.add(span{a.Start, verdict.Evidence.Subject})
 			}
 		}
-		if covered.complete() {
+		switch {
+		case !covered.complete():
+		case covered.overtaken:
+			entry.Eased = append(entry.Eased, suspect.Executor)
+		default:
 			entry.Cleared = append(entry.Cleared, suspect.Executor)
 		}
 	}

@@ -72,6 +72,7 @@ func (c *Control) Decide() *wire.Control {
 	}
 	entry := c.next
 	c.Judge.FindDead()
+	c.Judge.FindUpheld()
 	c.Seating.Decide(entry)
 	c.Certifier.Decide(entry)
 	if proto.Size(entry) == 0 {

@@ -125,4 +125,19 @@ func TestALiarThatIsOutvotedByDoubtedSeatsLosesItsSeatAtOnce(t *testing.T) {
 		c.obey(t, "run 1s")
 	}
 	c.expectCondemned(t, "c1 c2")
+	c.obey(t, "run 45s")
+	c.expectCondemned(t, "c1 c2 c3")
+}
+
+func TestALiarThatKeepsLyingCannotPutOffItsSentence(t *testing.T) {
+	c := slowSweep(t, "a1 c1 b1 c2 c3")
+	c.obey(t, "c1: dissent a1 b1", "run 1s", "c2: dissent a1 b1", "run 1s")
+	for range 25 {
+		c.obey(t, "c3: dissent a1 b1", "round")
+		if c.state.SentenceOf("c3").GetCondemned() > 0 {
+			return
+		}
+		c.obey(t, "c3: restart", "run 1s")
+	}
+	t.Errorf("after a whole sweep it has its key: %s", c.status())
 }

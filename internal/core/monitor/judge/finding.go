@@ -72,6 +72,18 @@ func (j *Judge) outvote(detail string, dissent *wire.Statement, witnesses ...*wi
 	j.Find(e)
 }
 
+// FindUpheld condemns those that doubted witnesses had only had dismissed, once audits have borne the witnesses out.
+func (j *Judge) FindUpheld() {
+	for _, e := range j.state.Ejections {
+		if e.Reason != wire.Ejection_WRONG || e.Rebuild || e.Incarnation <= j.state.SentenceOf(e.Executor).GetCondemned() || !j.state.Upheld(e) {
+			continue
+		}
+		upheld := j.condemnation(e.Executor, e.Incarnation, e.Reason, e.Detail, nil)
+		upheld.Evidence = e.Evidence
+		j.Find(upheld)
+	}
+}
+
 // Condemn finds that an executor is to be ejected, re-keyed and rebuilt.
 func (j *Judge) Condemn(executor string, incarnation uint64, reason wire.Ejection_Reason, detail string, evidence ...*wire.Statement) {
 	if incarnation > j.state.SentenceOf(executor).GetCondemned() {

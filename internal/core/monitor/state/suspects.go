@@ -18,6 +18,9 @@ func (s *State) Doubts(executor string) bool {
 	return s.suspect(executor).GetOutvotes() >= doubtedOutvotes
 }
 
+// Suspected reports whether an executor has outvoted another since it was last audited.
+func (s *State) Suspected(executor string) bool { return s.suspect(executor) != nil }
+
 func (s *State) suspect(executor string) *wire.Suspect {
 	i := slices.IndexFunc(s.Suspects, func(suspect *wire.Suspect) bool { return suspect.Executor == executor })
 	if i < 0 {
@@ -29,6 +32,11 @@ func (s *State) suspect(executor string) *wire.Suspect {
 // noteSuspects follows an entry whose sentences have been passed.
 func (s *State) noteSuspects(c *wire.Control) {
 	s.dropSuspects(func(suspect *wire.Suspect) bool { return slices.Contains(c.Cleared, suspect.Executor) })
+	for _, suspect := range s.Suspects {
+		if slices.Contains(c.Eased, suspect.Executor) {
+			suspect.Outvotes = 1
+		}
+	}
 	for _, e := range c.Ejections {
 		if e.Reason != wire.Ejection_WRONG {
 			continue
@@ -68,4 +76,12 @@ func (s *State) unproveLies(wrong *wire.Ejection) {
 			sentence.Wrong = false
 		}
 	}
+}
+
+// Upheld reports whether audits have borne out all who outvoted an ejected executor.
+func (s *State) Upheld(e *wire.Ejection) bool {
+	unproven := func(witness *wire.Suspect) bool {
+		return s.Suspected(witness.Executor) || witness.Incarnation <= s.SentenceOf(witness.Executor).GetCondemned()
+	}
+	return len(e.Witnesses) > 0 && len(s.Ties) == 0 && !slices.ContainsFunc(e.Witnesses, unproven)
 }
