@@ -38,7 +38,7 @@ variant may have to be the condemned one. If all its copies are condemned twice 
   against several variants condemn nobody, so one that stands has the other two variants against it.
 - A waiting rebuild also leaves its variant short for long. In one seed an operator rebuilt a second copy meanwhile, and the
   third lost its disk beside a liar. That order is now refused.
-- What is left needs an operator, and raises an alarm: every copy of a variant is unusable, and none has a place for
+- What was left needed an operator ([since narrowed](bugs/L15-a-liar-blocked-rebuilds.md)): every copy of a variant is unusable, and none has a place for
   its store. Deleting a second store on weaker grounds, or keeping any number, would each have ended that, at the price of
   the rule or of the disk.
 
@@ -55,5 +55,4 @@ A symlink to a folder on the disk works.
   executor serves no checkpoints, so the recovered cell never started. Only whole stores now choose the beginning.
 - An executor could nest folders more deeply than its warden has descriptors. Its store could then never be deleted, so it
   was never rebuilt again. Deep folders are now moved up before they are removed. The same trick hid a file from the measure of its share of the disk.
-- Left as it is: a liar that withholds its holding statements in every copy keeps honest stores from being deleted, in a cell of
-  three variants. Each executor can then be rebuilt once, and after that an operator must move its old store. `status` names the folder.
+- A liar that withheld its holding statements kept honest stores from being deleted. That was [mended later](bugs/L15-a-liar-blocked-rebuilds.md).

@@ -105,6 +105,25 @@ func TestAStoreIsKeptUntilThreeVariantsAreDurable(t *testing.T) {
 	}
 }
 
+// In a cell of three variants the liar signs no holding statement, and an honest standby is rebuilt twice.
+func TestALiarCannotBlockRebuilds(t *testing.T) {
+	r := start(t, setup{up: threeVariants})
+	victim := r.awaitWhole().With("standby")[0]
+	liar := r.actives()[slices.IndexFunc(r.actives(), func(n cell.Node) bool { return n.Variant != victim.Variant })]
+	silence := r.inject(cell.InEveryCopy(fault.ClaimLess, liar.Variant))
+	r.await("the liar to have no standby", func(s cell.Status) bool { return !hasVariant(s.With("standby"), liar.Variant) })
+	admin, err := r.client.Admin("")
+	r.must(err)
+	for range 2 {
+		old := r.Status().Node(victim.ID)
+		r.await("a rebuild to be accepted", func(cell.Status) bool { return admin.Rebuild(r.patiently(), victim.ID) == nil })
+		r.await("the rebuild", func(s cell.Status) bool {
+			return s.Node(victim.ID).Incarnation > old.Incarnation && s.Node(victim.ID).Role == "standby"
+		})
+	}
+	r.heal(silence)
+}
+
 func (r *rig) awaitEjected(id string) {
 	r.Helper()
 	r.await(id+" to be ejected", func(s cell.Status) bool { return s.Node(id).Role == "down" })

@@ -89,15 +89,40 @@ func (c *Cell) allows(report *wire.Custody, executor string, incarnation uint64)
 		eligible = slices.DeleteFunc(slices.Clone(eligible), func(e Executor) bool { return e.Variant == condemned.Variant })
 		needed--
 	}
-	var durable []Executor
-	for _, e := range eligible {
+	var all []Executor
+	for _, e := range c.Executors {
 		proves := func(holding *wire.Evidence) bool { return c.proves(holding, e, report, sentence.GetRound()) }
 		if slices.ContainsFunc(report.GetHoldings(), proves) {
-			durable = append(durable, e)
+			all = append(all, e)
 		}
 	}
+	if c.addsNothing(condemned, sentence.GetUseless() && sentence.Condemned == incarnation, all) {
+		return true
+	}
+	durable := slices.DeleteFunc(all, func(e Executor) bool { return !slices.Contains(eligible, e) })
 	machines := spread(durable, needed, nil)
 	return machines > 0 && (machines >= spread(eligible, needed, nil) || outlastAnyMachine(durable, needed-1))
+}
+
+// addsNothing reports whether a store may go though a third variant gives no word, which a liar never need. Two variants must each
+// have copies on two disks, so that a sound one outlasts a liar and a lost disk, or a liar and a rotten record.
+//
+// If the store's own variant is one of them, it is either a liar's or has been replaced. Otherwise it must be
+// useless, and its variant must keep another: they could all be waiting for each other to be rebuilt.
+func (c *Cell) addsNothing(condemned Executor, useless bool, durable []Executor) bool {
+	oneMachine := !slices.ContainsFunc(c.Executors, func(e Executor) bool { return e.Machine != condemned.Machine })
+	twice := map[string]bool{}
+	for _, e := range durable {
+		apart := func(other Executor) bool {
+			return other.Variant == e.Variant && other != e && (oneMachine || other.Machine != e.Machine)
+		}
+		if slices.ContainsFunc(durable, apart) {
+			twice[e.Variant] = true
+		}
+	}
+	later := c.Executors[slices.Index(c.Executors, condemned)+1:]
+	anotherStays := slices.ContainsFunc(later, func(e Executor) bool { return e.Variant == condemned.Variant })
+	return len(twice) >= variantsNeeded && (twice[condemned.Variant] || useless && anotherStays)
 }
 
 // outlastAnyMachine reports whether so many variants have a copy whichever machine is lost. That is all

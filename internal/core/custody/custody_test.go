@@ -76,6 +76,8 @@ func TestEachClauseOfTheRuleForDeleting(t *testing.T) {
 	)
 	type change func(*Cell, *wire.Custody)
 	wrong := func(_ *Cell, r *wire.Custody) { r.Sentences[0].Wrong = true }
+	useless := func(_ *Cell, r *wire.Custody) { r.Sentences[0].Useless = true }
+	kept := func(_ *Cell, r *wire.Custody) { r.Sentences[0].Kept = true }
 	first := func(with *wire.Evidence) change { return func(_ *Cell, r *wire.Custody) { r.Holdings[0] = with } }
 	certified := func(certificate string) change {
 		return first(signed(holding("a2", 1, sentencedIn+1).Statement, certificate))
@@ -92,6 +94,16 @@ func TestEachClauseOfTheRuleForDeleting(t *testing.T) {
 		{"four copies of two variants", oneMachine, "b1 b2 c1 c2", nil, false},
 		{"its own successor", oneMachine, "a2 b1 c1", first(holding("a1", 2, sentencedIn+1)), true},
 		{"its own condemned copy", oneMachine, "a1 b1 c1", nil, false},
+
+		{"its own variant and another, twice each", oneMachine + " a3", "a2 a3 b1 b2", nil, true},
+		{"its own variant twice, and another once", oneMachine + " a3", "a2 a3 b1", nil, false},
+		{"its own variant once, and another twice", oneMachine, "a2 b1 b2", nil, false},
+		{"twice each, on two machines each", threeMachines + " a3@z", "a2 a3 b1 b2", nil, true},
+		{"twice each, but one on one machine", threeMachines + " a3@y", "a2 a3 b1 b2", nil, false},
+		{"a useless store, and two other variants twice each", oneMachine, "b1 b2 c1 c2", useless, true},
+		{"a useless store, and another variant once", oneMachine, "b1 b2 c1", useless, false},
+		{"the last useless store of its variant", "a2 a1 b1 b2 c1 c2", "b1 b2 c1 c2", useless, false},
+		{"its witnesses are suspects", oneMachine, "a2 b1 b2 c1 c2 d1", kept, false},
 
 		{"a liar, and two others", oneMachine, "b1 c1", wrong, true},
 		{"a liar, its own variant and one other", oneMachine, "a2 b1", wrong, false},

@@ -111,7 +111,7 @@ func (d *warden) isAhead(s *site, folder *simdisk.Disk) bool {
 type condemnation struct {
 	executor           string
 	incarnation, round uint64
-	wrong              bool
+	wrong, useless     bool
 }
 
 // noteCondemnations follows a round's ejections, and the seats that a rotation may retire.
@@ -119,14 +119,15 @@ func (t *truth) noteCondemnations(round uint64, c *wire.Control) {
 	for _, e := range c.GetEjections() {
 		if e.Rebuild {
 			lied := e.Reason == wire.Ejection_WRONG || e.Reason == wire.Ejection_EARLY
-			t.condemnations = append(t.condemnations, condemnation{e.Executor, e.Incarnation, round, lied})
+			useless := e.Reason == wire.Ejection_DAMAGED || e.Reason == wire.Ejection_STRANDED
+			t.condemnations = append(t.condemnations, condemnation{e.Executor, e.Incarnation, round, lied, useless})
 		}
 	}
 	for _, seating := range c.GetSeatings() {
 		t.seatedAs[seating.Seat.GetExecutor()] = seating.Seat.GetIncarnation()
 	}
 	if c.GetRetire() != "" && !c.Relief {
-		t.condemnations = append(t.condemnations, condemnation{c.Retire, t.seatedAs[c.Retire], round, false})
+		t.condemnations = append(t.condemnations, condemnation{c.Retire, t.seatedAs[c.Retire], round, false, false})
 	}
 }
 
@@ -148,11 +149,19 @@ func (o *oracle) deleted(s *site, incarnation uint64) {
 		return
 	}
 	needed := wire.SeatCount
-	variants := map[string]bool{}
+	variants := map[string]int{}
+	var twice []string
 	for _, other := range o.w.sitesOf(node.Executor) {
-		if o.outlasts(other, sentence.round) {
-			variants[other.Variant] = true
+		if !o.outlasts(other, sentence.round) {
+			continue
 		}
+		variants[other.Variant]++
+		if variants[other.Variant] == 2 {
+			twice = append(twice, other.Variant)
+		}
+	}
+	if len(twice) >= 2 && (sentence.useless || slices.Contains(twice, s.Variant)) {
+		return
 	}
 	if sentence.wrong {
 		needed--

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"ledgerline/internal/core/node"
-	"ledgerline/internal/core/wire"
 	"ledgerline/internal/daemon/cluster"
 	"ledgerline/internal/fault"
 	"ledgerline/internal/lab/simdisk"
@@ -249,23 +248,4 @@ func (s *storm) loseMachine() {
 	default:
 		s.cutOff(m, span)
 	}
-}
-
-// operatorComesAfter is how long a cell in the calm waits for its operator.
-const operatorComesAfter = 15 * time.Second
-
-// makeRoom plays the operator in the one case that the design leaves to one. If a cell
-// has only three variants and every copy of the liar is condemned, though not for a proven
-// lie, no store may be deleted. Those without room for another wait, and say so.
-func (w *world) makeRoom() {
-	liars := w.storm.liars
-	threeVariants := w.cell.Executors[wire.SeatCount].Variant == w.cell.Executors[0].Variant
-	rebuilds := func(s *site) bool { return s.waiting == "" }
-	if !threeVariants || slices.ContainsFunc(liars, rebuilds) || w.now < w.storm.ends+operatorComesAfter {
-		return
-	}
-	w.note(liars[0].ID, "has its old data moved to another disk")
-	w.count("an operator made room")
-	liars[0].aside = nil
-	liars[0].cramped = false
 }

@@ -105,10 +105,6 @@ func (l *liar) Send(to string, m *wire.Message) {
 		status := proto.CloneOf(m.GetStatus())
 		status.Phase, status.Holding = wire.Status_REBUILDING, nil
 		m = &wire.Message{Body: &wire.Message_Status{Status: status}}
-	case m.GetStatus() != nil && l.does("l_no_holding"):
-		status := proto.CloneOf(m.GetStatus())
-		status.Holding = nil
-		m = &wire.Message{Body: &wire.Message_Status{Status: status}}
 	case m.GetReports() != nil && l.does("l_no_reports"):
 		return
 	case m.GetReplies() != nil && toGateway && l.does("l_only_probes"):

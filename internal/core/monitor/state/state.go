@@ -202,8 +202,7 @@ func (s *State) eject(e *wire.Ejection) {
 	sentence := s.remember(e.Executor)
 	sentence.Dismissed = max(sentence.Dismissed, e.Life)
 	if e.Rebuild {
-		lied := e.IsForALie()
-		s.condemn(sentence, e.Incarnation, lied)
+		s.condemn(sentence, e.Incarnation, e.Reason)
 	}
 	s.Ejections = append(s.Ejections, e)
 	if len(s.Ejections) > maxEjections {
@@ -234,14 +233,15 @@ func (s *State) leastTelling() (place int) {
 	return place
 }
 
-func (s *State) condemn(sentence *wire.Sentence, incarnation uint64, wrong bool) {
+func (s *State) condemn(sentence *wire.Sentence, incarnation uint64, reason wire.Ejection_Reason) {
 	if incarnation <= sentence.Condemned {
 		return
 	}
 	sentence.Condemned = incarnation
 	sentence.Round = s.Round
 	sentence.WallTime = s.WallTime
-	sentence.Wrong = wrong
+	sentence.Wrong = reason == wire.Ejection_WRONG || reason == wire.Ejection_EARLY
+	sentence.Useless = reason == wire.Ejection_DAMAGED || reason == wire.Ejection_STRANDED
 }
 
 func (s *State) remember(executor string) *wire.Sentence {
@@ -289,7 +289,7 @@ func (s *State) retire(c *wire.Control) {
 	sentence := s.remember(c.Retire)
 	switch {
 	case !c.Relief:
-		s.condemn(sentence, s.Seats[i].Incarnation, false)
+		s.condemn(sentence, s.Seats[i].Incarnation, wire.Ejection_OPERATOR)
 	case !c.KeepsProcess:
 		sentence.Dismissed = max(sentence.Dismissed, s.Seats[i].Life)
 	}
