@@ -40,9 +40,11 @@ type leader struct {
 	timers  *timers.Tally
 	duties  *duty.Book
 	control *control.Control
-	judge   *judge.Judge
-	gate    *admission.Gate
-	check   *logcheck.Check
+	// orders are those of the control entry in flight, and then those of the next.
+	orders []unanswered
+	judge  *judge.Judge
+	gate   *admission.Gate
+	check  *logcheck.Check
 	// rules are those of the next round. They are never older than the state's.
 	rules meta.Rules
 	// cells is how many a gateway must tell of, as of the next round. It is 0 until a warden has been heard.
@@ -151,8 +153,33 @@ func (l *leader) receive(from *node.Peer, message *wire.Message) {
 	case *wire.Message_Complaint:
 		l.control.Certifier.Complaint(from.ID, body.Complaint)
 	case *wire.Message_Command:
-		l.conclude(from.ID, body.Command, l.obey(body.Command))
+		l.command(from.ID, body.Command)
 	}
+}
+
+// unanswered is an order that is on its way into the log.
+type unanswered struct {
+	gateway string
+	command *wire.Command
+}
+
+// command answers at once, unless the order is one that the log records. If this monitor
+// stops leading first, the gateway tells the administrator that the outcome is unknown.
+func (l *leader) command(gateway string, command *wire.Command) {
+	waiting := l.control.WaitingOrders()
+	err := l.obey(command)
+	if l.control.WaitingOrders() > waiting {
+		l.orders = append(l.orders, unanswered{gateway, command})
+		return
+	}
+	l.conclude(gateway, command, err)
+}
+
+func (l *leader) answerOrders(committed int) {
+	for _, order := range l.orders[:committed] {
+		l.conclude(order.gateway, order.command, nil)
+	}
+	l.orders = slices.Delete(l.orders, 0, committed)
 }
 
 func (l *leader) link(peer *node.Peer, up bool) {
@@ -231,6 +258,7 @@ func (l *leader) committed(round *wire.Round, delivery *wire.Delivery) {
 	l.followHolders()
 	c := round.Control
 	began := !l.copied
+	l.answerOrders(len(c.GetOrders()))
 	if !l.copied || changesStateCopy(c) {
 		l.copied = true
 		l.sendStateCopy(l.cell.Executors...)

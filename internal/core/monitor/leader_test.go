@@ -2,6 +2,7 @@ package monitor_test
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"math/bits"
 	"slices"
@@ -150,6 +151,28 @@ func TestARevocationOutlastsLaterOnesAndAPowerCut(t *testing.T) {
 	c.cutPower()
 	if !slices.Equal(c.history.Revoked, revoked) {
 		t.Errorf("after a power cut the gateway is told %v, want %v", c.history.Revoked, revoked)
+	}
+}
+
+// A leader that answered sooner could take the order with it.
+func TestAnOrderIsAnsweredOnlyOnceItIsCommitted(t *testing.T) {
+	c := newCell(t)
+	leader, holder := c.monitor(c.view.Leader), c.view.Seats[0].Executor
+	var outcome *wire.Outcome
+	passOn := leader.env.OnSend
+	leader.env.OnSend = func(letter nodetest.Letter) {
+		outcome = cmp.Or(outcome, letter.GetOutcome())
+		if passOn != nil {
+			passOn(letter)
+		}
+	}
+	c.tellLeader(&wire.Message{Body: &wire.Message_Command{Command: &wire.Command{Kind: wire.Command_EJECT, Executor: holder}}})
+	if outcome != nil {
+		t.Fatalf("it was answered with %q while only the leader knew of it", outcome.Error)
+	}
+	c.run(node.Tenth)
+	if outcome == nil || outcome.Error != "" {
+		t.Errorf("the answer is %v", outcome)
 	}
 }
 

@@ -5,11 +5,18 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/revocation"
 	"ledgerline/internal/core/wire"
 )
+
+// maxWaitingOrders bounds those that wait for one entry.
+const maxWaitingOrders = 64
+
+// WaitingOrders is the number that the next entry will record. They are accepted only once it is committed.
+func (c *Control) WaitingOrders() int { return len(c.next.Orders) }
 
 // Command carries out an administrator's order, or says why not.
 func (c *Control) Command(command *wire.Command) error {
@@ -26,17 +33,51 @@ func (c *Control) Command(command *wire.Command) error {
 	if c.Judge.VariantOf(command.Executor) == "" && (command.Kind != wire.Command_ROTATE || command.Executor != "") {
 		return fmt.Errorf("the cell has no executor %q", command.Executor)
 	}
+	if command.Kind == wire.Command_TRUST {
+		return c.trustOnOrder(command.Executor)
+	}
+	if c.WaitingOrders() >= maxWaitingOrders {
+		return errors.New("too many orders are waiting; try again")
+	}
+	executor := command.Executor
+	var err error
 	switch command.Kind {
 	case wire.Command_EJECT:
-		return c.ejectOnOrder(command.Executor)
+		err = c.ejectOnOrder(executor)
 	case wire.Command_REBUILD:
-		return c.rebuildOnOrder(command.Executor, command.Distrust)
-	case wire.Command_TRUST:
-		return c.trustOnOrder(command.Executor)
+		err = c.rebuildOnOrder(executor, command.Distrust)
 	case wire.Command_ROTATE:
-		return c.Seating.Rotate(command.Executor)
+		err = c.Seating.Rotate(executor)
+		executor = c.Seating.Leaving()
+	default:
+		err = fmt.Errorf("unknown command %v", command.Kind)
 	}
-	return fmt.Errorf("unknown command %v", command.Kind)
+	if err == nil {
+		c.record(command.Kind, executor)
+	}
+	return err
+}
+
+// record puts an order in the log, so that every later leader can tell if it has lapsed.
+func (c *Control) record(kind wire.Command_Kind, executor string) {
+	order := &wire.Order{Kind: kind, Executor: executor, Incarnation: c.census.Of(executor).Process.GetIncarnation()}
+	place := c.state.SeatOf(executor)
+	if place >= 0 {
+		order.Epoch = c.state.Seats[place].Epoch
+	}
+	c.next.Orders = append(c.next.Orders, order)
+}
+
+// lapsedOrders words those that were accepted, and that nobody is carrying out.
+func (c *Control) lapsedOrders() (alarms []string) {
+	for _, order := range c.state.Orders {
+		underWay := order.Executor == c.Seating.Leaving() || order.Executor == c.Judge.Proposed().GetRetire()
+		if order.Kind != wire.Command_ROTATE || !underWay {
+			alarms = append(alarms, fmt.Sprintf("the order to %s %s has lapsed, since a standby or the leader went away: give it again",
+				strings.ToLower(order.Kind.String()), order.Executor))
+		}
+	}
+	return alarms
 }
 
 func (c *Control) revoke(entry string) error {

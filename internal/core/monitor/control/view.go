@@ -69,7 +69,7 @@ func (c *Control) alarmsRaised() (raised []string) {
 	}
 	raise(c.Judge.Stalled() >= judge.LateTicks, "no two variants agree on round %d: requests are refused", c.Judge.Settled()+1)
 	raise(c.Judge.DoubtsLeaseTime(), "several variants' timers are ahead of the monitors' lease time, so nobody is blamed and requests are refused: if this lasts, stop the cell and run `ledgerline recover`")
-	raised = slices.Concat(raised, c.Seating.Alarms(), c.Certifier.Alarms())
+	raised = slices.Concat(raised, c.Seating.Alarms(), c.Certifier.Alarms(), c.lapsedOrders())
 	raise(c.Judge.Now() > judge.LateTicks && len(c.Judge.AttestingVariants("")) == 1,
 		"only one variant holds the current state: if no other returns, name the copy to trust")
 	raise(c.state.Quarantined != "", "variant %s is quarantined", c.state.Quarantined)

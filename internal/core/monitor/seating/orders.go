@@ -141,6 +141,9 @@ func (d *draft) holdsUpAnotherSeat() bool {
 // Rotate orders a holder to leave and be rebuilt, or says why not. If none is named, it is the longest seated.
 func (s *Seating) Rotate(executor string) error { return s.draft(nil).rotate(executor) }
 
+// Leaving returns the holder that is under an order to leave, or "".
+func (s *Seating) Leaving() string { return s.orders.leaving.GetExecutor() }
+
 func (d *draft) rotate(executor string) error {
 	switch {
 	case d.judge.Voting() < wire.SeatCount || d.orders.leaving != nil:

@@ -66,6 +66,7 @@ func (s *State) inForce(c *wire.Control) *wire.Control {
 	c = proto.CloneOf(c)
 	c.Certify = nil
 	c.Ejections = nil
+	c.Orders = nil
 	c.Seatings = nil
 	c.Promotions = nil
 	c.Trim = 0

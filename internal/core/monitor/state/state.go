@@ -174,6 +174,7 @@ func (s *State) control(c *wire.Control) {
 		s.Seats[place] = new(wire.Seat)
 	}
 	s.noteSuspects(c)
+	s.noteOrders(c)
 }
 
 func (s *State) noteTies(c *wire.Control) {

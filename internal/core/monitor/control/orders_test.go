@@ -1,5 +1,3 @@
-//go:build known
-
 package control
 
 import (
@@ -9,10 +7,11 @@ import (
 )
 
 // Each order is accepted, and then loses the standby or the leader that it counted on.
+// The leader says that it is accepted only when the next entry is committed, so a new leader comes after that.
 func TestAnAcceptedOrderIsCarriedOutOrReported(t *testing.T) {
 	for name, story := range map[string]struct{ executors, script string }{
 		"rebuild": {"a1 b1 c1 a2", "b1: become hung; run 500ms; a1: rebuild; a2: crash; b1: crash; run 500ms"},
-		"rotate":  {"a1 b1 c1 a2 b2 c2 a3 b3 c3", "a1: rotate; elect; run 30s"},
+		"rotate":  {"a1 b1 c1 a2 b2 c2 a3 b3 c3", "a1: rotate; round; elect; run 30s"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newCell(strings.Fields(story.executors))
@@ -27,5 +26,20 @@ func TestAnAcceptedOrderIsCarriedOutOrReported(t *testing.T) {
 				t.Errorf("the order lapsed in silence: %s", c.status())
 			}
 		})
+	}
+}
+
+func TestAnOrderThatIsCarriedOutRaisesNoAlarm(t *testing.T) {
+	for _, order := range []string{"a1: rotate", "a1: eject", "a1: rebuild", "a2: rebuild"} {
+		c := cellOf(t, threeVariants, order)
+		for range 40 {
+			c.obey(t, "run 50ms")
+			if strings.Contains(c.status(), "lapsed") {
+				t.Fatalf("after %q: %s", order, c.status())
+			}
+		}
+		if len(c.state.Orders) > 0 {
+			t.Errorf("%q is still in the state", order)
+		}
 	}
 }
