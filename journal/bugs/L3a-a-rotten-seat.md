@@ -42,3 +42,6 @@ The log has three new fields and the state two. Monitors and wardens of the last
 ## Test
 
 The tests of `control/suspects_test.go`. Two transcripts changed: `quarantine.txt` shows the two seats handed over, and in `tie-break.txt` the third copy is wiped later.
+
+One run on real processes, with 50,000 files and ten reads a second, gave two wrong answers, 0.1 s apart. Two sound executors were set aside, both witnesses were replaced
+within 0.2 s, and the rotten copy and the liar were condemned 2 s after the first read. It is not kept as a test, since the audit often finds the record before a client does.
