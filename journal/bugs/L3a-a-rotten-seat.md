@@ -20,6 +20,9 @@ The outvoted executor loses its seat as quickly as before. The two that outvoted
 
 So a client that keeps reading the record has two sound stores set aside, none deleted, and wrong answers for as long as two changes of seat take, however large the state is.
 
+Kept stores leave a liar's executors down for longer, and the simulator then found a leader that waited for one of them to confirm its log, while that one waited for a leader (seed 59, with five monitors).
+An incarnation that the log has condemned was sent no later round, so it is no longer awaited (`logcheck.TestALeaderDoesNotWaitForACondemnedExecutorThatWaitsForIt`).
+
 ## What remains
 
 **The first wrong answers cannot be prevented.** When a and c have agreed and b has not answered, the gateway has the very messages that it would have if b were a

@@ -3,6 +3,7 @@ package monitor
 import (
 	"slices"
 
+	"ledgerline/internal/core/custody"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
 )
@@ -52,6 +53,9 @@ func (l *leader) askForHeads() {
 }
 
 func (l *leader) tickCheck() {
+	if !l.check.Passed() {
+		l.excuseCondemned()
+	}
 	l.check.Tick(l.state.Seats[:wire.SeatCount])
 	if l.ticks%idleTicks == 0 {
 		l.askForHeads()
@@ -64,4 +68,13 @@ func (l *leader) tickCheck() {
 // refusing reports whether the log is in too much doubt for requests to wait.
 func (l *leader) refusing() bool {
 	return l.check.Refuted() || !l.check.Passed() && l.ticks >= checkTicks
+}
+
+// excuseCondemned goes by the wardens. One that finds a store ahead of the log keeps that executor as a witness.
+func (l *leader) excuseCondemned() {
+	for _, executor := range l.cell.Executors {
+		process := l.census.Of(executor.ID).Process
+		waits := process.GetWaiting() != "" && process.GetWaiting() != custody.Ahead
+		l.check.Excuse(executor.ID, waits && process.Incarnation == l.state.SentenceOf(executor.ID).GetCondemned())
+	}
 }

@@ -53,6 +53,8 @@ type Check struct {
 	// answered has those that have answered the last request. Checking a signature
 	// takes the leader's time, so nobody is heard twice.
 	answered map[string]bool
+	// excused has those that can hold no round which the log lacks.
+	excused map[string]bool
 	// proven has the monitors that say so of themselves.
 	proven map[string]bool
 	// vouched is set if an operator has already given the word that Waive asks for.
@@ -79,7 +81,7 @@ const (
 func New(cell *node.Cell, leader string, nonce uint64) *Check {
 	return &Check{
 		cell: cell, machine: cell.MonitorMachines[leader], nonce: nonce,
-		verdicts: map[string]verdict{}, answered: map[string]bool{}, proven: map[string]bool{},
+		verdicts: map[string]verdict{}, answered: map[string]bool{}, proven: map[string]bool{}, excused: map[string]bool{},
 	}
 }
 
@@ -149,19 +151,25 @@ func (c *Check) Tick(seats []*wire.Seat) {
 	c.waited = due && (c.vouched && !c.belied || c.explained())
 }
 
+// Excuse says whether an executor is still the incarnation that this log has condemned. It was sent
+// no later round, and stays down until a leader lets its store go, so its silence needs no explanation.
+func (c *Check) Excuse(executor string, excused bool) { c.excused[executor] = excused }
+
 // Vouch lets the wait end in its time, whoever is silent. It is for when an operator has just admitted a monitor.
 func (c *Check) Vouch() { c.vouched = true }
 
 // explained reports whether all who have not confirmed the log are of one variant, or on one other machine.
 func (c *Check) explained() bool {
-	doubters := slices.DeleteFunc(slices.Clone(c.cell.Executors), func(e node.Member) bool { return c.verdicts[e.ID] == confirms })
+	doubters := slices.DeleteFunc(slices.Clone(c.cell.Executors), func(e node.Member) bool {
+		return c.verdicts[e.ID] == confirms || c.verdicts[e.ID] == silent && c.excused[e.ID]
+	})
 	for _, dead := range doubters {
 		rest := slices.DeleteFunc(slices.Clone(doubters), func(e node.Member) bool { return e.Machine == dead.Machine && e.Machine != c.machine })
 		if !slices.ContainsFunc(rest, func(e node.Member) bool { return e.Variant != rest[0].Variant }) {
 			return true
 		}
 	}
-	return false
+	return len(doubters) == 0
 }
 
 // Waive ends the wait on an operator's word that at most one monitor's disk was lost or rolled
