@@ -12,6 +12,15 @@ import (
 func TestAFullCellRefusesWithAnAlarmAndIsWholeAfterAnEmptyReturn(t *testing.T) {
 	const bound, filling, refusing, mending = 16, 16 * time.Second, 3 * time.Second, 20 * time.Second
 	stage(t, func(c cast) {
+		// The first seats may share a machine for a moment. With only those, the log rightly stays untrimmed for good.
+		for range 10 {
+			a, b, d := c.seats[0].machine, c.seats[1].machine, c.seats[2].machine
+			if len(c.machines) < len(c.seats) || a != b && b != d && a != d {
+				break
+			}
+			c.runUntil(c.now + time.Second)
+			c = castOf(c.world)
+		}
 		full := func() bool {
 			return slices.ContainsFunc(c.oracle.view.Alarms, func(alarm string) bool { return strings.Contains(alarm, "for the log to be trimmed") })
 		}
