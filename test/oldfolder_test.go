@@ -67,12 +67,10 @@ func TestARealOldClusterIsRefusedUntouchedAndComesOverWhole(t *testing.T) {
 	u.offline("import", file, "--dir", filepath.Join(dir, "cell"), "--gateways", "1", "--standbys", "0")
 	u.boot(cell.Options{Dir: dir})
 	root := u.do(meta.Request{Op: meta.OpStat}).Attr
-	if root.RetainMode == 0 || time.Unix(0, root.RetainUntil).UTC().Year() != 2200 {
+	if root.RetainMode != meta.Compliance || time.Unix(0, root.RetainUntil).UTC().Year() != 2200 {
 		t.Errorf("the root has lost its retention: %+v", root)
 	}
-	u.mustCommand("retain", "--mode", "none", "--override", "/")
 	u.takeContents(old)
-	u.mustCommand("retain", "--mode", "compliance", "--until", "2200-01-01T00:00:00Z", "/")
 	for _, e := range u.entries {
 		u.expectEntry(e)
 	}

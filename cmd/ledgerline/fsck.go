@@ -107,10 +107,6 @@ func printReports(out *printer, reports []backup.Report) error {
 		if r.Converted {
 			text += "\n  it is of the first specification, which an import converts"
 		}
-		if r.RootLocked {
-			text += "\n  the root has a hold or a retention; while that is in force, `ledgerline store set` is refused, and an imported cluster needs it to reach any contents" +
-				"\n  so an import makes a compliance retention on the root itself one of governance: lift it for that step, and put it back"
-		}
 		text += describeDirectories(r.Unwatched, "lose their watches and their events, and must be watched again")
 		text += describeDirectories(r.Deep, fmt.Sprintf("are %d or more deep, so their entries cannot be reached until a directory above is moved up", meta.MaxSteps))
 		text += describeStrays(r.Strays)

@@ -28,8 +28,6 @@ type Report struct {
 	Unwatched Directories `json:"unwatched,omitzero"`
 	// Deep are the directories whose entries no request can reach. They are no problem.
 	Deep Directories `json:"deep,omitzero"`
-	// RootLocked says that the root has a hold or a retention. While that is in force, a restored cluster cannot name its store there.
-	RootLocked bool `json:"root_locked,omitempty"`
 	// Strays are the entries of a backup's root that no client would find, and that an import leads to.
 	Strays Strays `json:"strays,omitzero"`
 	// Problems counts all, and Listed describes the first of them.

@@ -205,7 +205,6 @@ func (t *tree) judgeDirectory(d *dossier) {
 	switch {
 	case d.number == meta.Root:
 		t.hasRoot = true
-		t.RootLocked = len(d.Holds) > 0 || d.RetainMode != 0
 		t.require(d.table == directoryTable && d.at == meta.Place{} && !d.isVault, "the root is inside a directory, or is a vault")
 	case d.table == directoryTable:
 		t.keep(t.ancestry.add(d.number, d.at.Directory))

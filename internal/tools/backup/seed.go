@@ -29,6 +29,11 @@ func (j Job) Seed(ctx context.Context, file *io.SectionReader, digest string, im
 		return err
 	}
 	defer m.close()
+	a, err := j.newAnchors(ctx, file, imported)
+	if err != nil {
+		return err
+	}
+	defer a.close()
 	left := folders
 	s := new(seeds)
 	defer s.close()
@@ -36,20 +41,20 @@ func (j Job) Seed(ctx context.Context, file *io.SectionReader, digest string, im
 		if len(left) == 0 {
 			return destination{}, errChanged
 		}
+		// The leap and the anchors are of rules 5, so a program without those must refuse the seed.
+		cell.Rules = max(cell.Rules, meta.Rules5)
 		err := s.begin(cell, left[0])
 		if err != nil {
 			return destination{}, err
 		}
 		// The digest shows that the trees have been checked, so nobody reads this report.
-		to := m.before(len(folders)-len(left), destination{report: new(Report), put: s.Put, end: s.finish})
+		index := len(folders) - len(left)
+		to := m.before(index, a.before(index, destination{report: new(Report), put: s.Put, end: s.finish}))
 		left = left[1:]
 		put := func(key, value []byte) error {
-			switch {
-			case key[0] == globalsTable:
+			if key[0] == globalsTable {
 				// An imported cell has had no round, so it starts on the newest rules.
 				value = numbering.MarkLeap(numbering.Leap(value, cell.Taken, imported))
-			case key[0] == directoryTable && keyNumber(key) == 0:
-				value = loosenRoot(value)
 			}
 			return to.put(key, value)
 		}
@@ -65,14 +70,6 @@ func (j Job) Seed(ctx context.Context, file *io.SectionReader, digest string, im
 		err = errors.Join(err, disk.Dir(folder).Rename(SeedDraft, checkpoint.SeedFile))
 	}
 	return err
-}
-
-// loosenRoot turns the root's compliance retention into one that an administrator can lift and put back. It locks only
-// the root's own attributes, among which the new cluster must name its store before it can read the contents of any file.
-func loosenRoot(value []byte) []byte {
-	root := decodeNode(value)
-	root.RetainMode = min(root.RetainMode, meta.Governance)
-	return root.encode()
 }
 
 // seeds are the files of one cell, written together.

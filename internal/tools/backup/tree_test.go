@@ -147,17 +147,6 @@ func TestSoundTreePasses(t *testing.T) {
 	}
 }
 
-func TestALockedRootIsReported(t *testing.T) {
-	for _, lock := range []meta.Attr{{}, {Holds: []string{"h"}}, {RetainMode: meta.Compliance, RetainUntil: 1}} {
-		s := soundState()
-		s.alter(meta.Root, func(n *node) { n.Holds, n.RetainMode, n.RetainUntil = lock.Holds, lock.RetainMode, lock.RetainUntil })
-		r := s.check(t)
-		if r.Problems > 0 || r.RootLocked != (lock.Holds != nil || lock.RetainMode != 0) {
-			t.Errorf("with %+v: %+v", lock, r)
-		}
-	}
-}
-
 func TestEachDamageIsFound(t *testing.T) {
 	altered := func(inode uint64, change func(*node)) func(state) { return func(s state) { s.alter(inode, change) } }
 	without := func(key string) func(state) { return func(s state) { delete(s, key) } }

@@ -1,0 +1,369 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"iter"
+	"time"
+
+	"ledgerline/internal/core/record"
+	"ledgerline/internal/tools/backup/format"
+	"ledgerline/internal/tools/backup/spill"
+	"ledgerline/meta"
+)
+
+// A lock that was made before rules 5 protects no path, and a later one only the path that was named
+// (spec/SPEC.md §19.2). An import sees the whole tree, so it anchors every way of each retention,
+// and one way of each hold. What lies too deep is left alone, since it must be moved up to be reached.
+
+// claim is what some locks ask of each directory above them.
+type claim struct{ governanceSecond, complianceSecond, pins uint64 }
+
+func (c claim) plus(other claim) claim {
+	return claim{max(c.governanceSecond, other.governanceSecond), max(c.complianceSecond, other.complianceSecond), c.pins + other.pins}
+}
+
+func (e encoder) claim(c claim) encoder {
+	return e.uint(c.governanceSecond, c.complianceSecond, c.pins)
+}
+
+func (d *decoder) claim() claim { return claim{d.uint(), d.uint(), d.uint()} }
+
+func claimOf(n *node, now time.Time) (c claim) {
+	if n.member {
+		return c
+	}
+	c.pins = oneIf(len(n.Holds) > 0 && n.anchor.pinnedDirectory == 0)
+	if n.RetainUntil > now.UnixNano() {
+		second := uint64(n.RetainUntil)/uint64(time.Second) + 1
+		c.governanceSecond = second * oneIf(n.RetainMode == meta.Governance)
+		c.complianceSecond = second * oneIf(n.RetainMode == meta.Compliance)
+	}
+	return c
+}
+
+// anchors are the changes of nodes that an import makes for that.
+type anchors struct {
+	// edits has those of each node under its editKey and a serial.
+	edits *spill.Sorter
+	// atTop has the edits of the root's entries by inode, as clients number it, since the mender may rename those.
+	atTop map[uint64]edit
+
+	pull    func() (record.Change, bool)
+	stop    func()
+	next    record.Change
+	more    bool
+	failure error
+}
+
+type edit struct {
+	claim
+	pinnedDirectory uint64
+}
+
+func (e edit) plus(other edit) edit {
+	return edit{e.claim.plus(other.claim), max(e.pinnedDirectory, other.pinnedDirectory)}
+}
+
+// newAnchors reads the whole backup.
+func (j Job) newAnchors(ctx context.Context, file *io.SectionReader, imported time.Time) (*anchors, error) {
+	a := &anchors{edits: j.Scratch.Sorter(), atTop: map[uint64]edit{}}
+	var p *anchorPlan
+	defer func() { p.close() }()
+	cells := 0
+	_, err := j.readCells(ctx, file, "reading", func(format.Cell) (destination, error) {
+		p.close()
+		p = newAnchorPlan(j.Scratch, a, cells, imported)
+		cells++
+		return destination{report: new(Report), put: p.add, end: func() error { return p.finish(ctx) }}, nil
+	})
+	if err != nil {
+		a.edits.Close()
+		return nil, err
+	}
+	a.pull, a.stop = iter.Pull(func(yield func(record.Change) bool) {
+		a.failure = a.edits.Each(func(c record.Change) error {
+			if !yield(c) {
+				return errUnwanted
+			}
+			return nil
+		})
+	})
+	a.next, a.more = a.pull()
+	return a, nil
+}
+
+func (a *anchors) close() {
+	a.stop()
+	a.edits.Close()
+}
+
+func isAtTop(key []byte) bool {
+	return (key[0] == directoryTable || key[0] == entryTable) && keyNumber(key) == meta.Root
+}
+
+// editKey sorts as the records' keys do, since no name holds a zero byte.
+func editKey(cell int, key []byte) encoder { return encoder(keyInCell(cell, key)).byte(0) }
+
+// before returns the destination of a cell's records, which passes them on with their anchors. Cells must come in order.
+func (a *anchors) before(cell int, to destination) destination {
+	put := func(key, value []byte) error {
+		if key[0] != directoryTable && key[0] != entryTable && key[0] != sharedTable || isStub(value) {
+			return to.put(key, value)
+		}
+		var e edit
+		if isAtTop(key) {
+			e = a.atTop[meta.InCell(cell, decodeNode(value).Inode)]
+		}
+		for prefix := editKey(cell, key); a.more && bytes.HasPrefix(a.next.Key, prefix); a.next, a.more = a.pull() {
+			d := &decoder{left: a.next.Value}
+			e = e.plus(edit{d.claim(), d.uint()})
+		}
+		if e != (edit{}) {
+			value = e.apply(decodeNode(value))
+		}
+		return errors.Join(a.failure, to.put(key, value))
+	}
+	return destination{report: to.report, put: put, end: to.end}
+}
+
+func (e edit) apply(n node) []byte {
+	n.pins += e.pins
+	n.anchor.pinnedDirectory = max(n.anchor.pinnedDirectory, e.pinnedDirectory)
+	if n.Inode != meta.Root {
+		n.anchor.governanceSecond = max(n.anchor.governanceSecond, e.governanceSecond)
+		n.anchor.complianceSecond = max(n.anchor.complianceSecond, e.complianceSecond)
+	}
+	return n.encode()
+}
+
+// The kinds of row in a plan's sorters. A row's key is a number, its kind and a serial, so they come in this order.
+const (
+	aboutRow = iota // what the rows that follow need to know of their number
+	ownRow
+	childRow
+)
+
+// anchorPlan works out one cell's anchors, in sorters, since a tree need not fit in memory.
+type anchorPlan struct {
+	*anchors
+	scratch spill.Scratch
+	cell    int
+	now     time.Time
+	serial  uint64
+	locks   uint64
+
+	ancestry *ancestry
+	// shared has each locked shared file's claim, and the directories of all stubs.
+	shared *spill.Sorter
+	// claims has a mark for each directory that is too deep, and the claims of each one's entries.
+	claims *spill.Sorter
+	// sums has an ancestor of each directory, and the claims from less far beneath it than that is above.
+	sums *spill.Sorter
+	// keys has each directory's key, and in the end its claims.
+	keys *spill.Sorter
+}
+
+func newAnchorPlan(s spill.Scratch, a *anchors, cell int, now time.Time) *anchorPlan {
+	return &anchorPlan{
+		anchors: a, scratch: s, cell: cell, now: now,
+		ancestry: newAncestry(s), shared: s.Sorter(), claims: s.Sorter(), sums: s.Sorter(), keys: s.Sorter(),
+	}
+}
+
+func (p *anchorPlan) close() {
+	if p == nil {
+		return
+	}
+	p.ancestry.close()
+	for _, s := range []*spill.Sorter{p.shared, p.claims, p.sums, p.keys} {
+		s.Close()
+	}
+}
+
+// row leaves a failure to the sorter, which keeps it for Each.
+func (p *anchorPlan) row(in *spill.Sorter, number uint64, kind byte, value encoder) {
+	p.serial++
+	_ = in.Put(numberedKey(0, number).byte(kind).be64(p.serial), value)
+}
+
+// eachRow gives each row but an aboutRow the value of its number's, which is nil if there is none.
+func eachRow(ctx context.Context, rows *spill.Sorter, visit func(number uint64, kind byte, about []byte, value *decoder)) error {
+	var about []byte
+	var of uint64
+	return rows.Each(func(c record.Change) error {
+		number, kind := keyNumber(c.Key), c.Key[numberedKeyBytes]
+		if number != of {
+			of, about = number, nil
+		}
+		if kind == aboutRow {
+			about = bytes.Clone(c.Value)
+		} else {
+			visit(number, kind, about, &decoder{left: c.Value})
+		}
+		return ctx.Err()
+	})
+}
+
+func (p *anchorPlan) add(key, value []byte) error {
+	table := key[0]
+	if table != directoryTable && table != entryTable && table != sharedTable {
+		return nil
+	}
+	above := keyNumber(key)
+	if isStub(value) {
+		p.row(p.shared, (&decoder{left: value[1:]}).uint(), ownRow, encoder{}.uint(above))
+		return nil
+	}
+	n := decodeNode(value)
+	if c := claimOf(&n, p.now); c != (claim{}) && n.Inode != meta.Root {
+		p.locks++
+		if table == sharedTable {
+			p.row(p.shared, n.Inode, aboutRow, encoder{}.claim(c))
+		} else {
+			p.row(p.claims, above, ownRow, append(encoder{}.claim(c).uint(n.Inode), key...))
+		}
+	}
+	if table != directoryTable {
+		return nil
+	}
+	p.row(p.keys, n.Inode, aboutRow, key)
+	if n.Inode == meta.Root {
+		return nil
+	}
+	p.row(p.sums, n.Inode, aboutRow, encoder{}.uint(above))
+	p.row(p.sums, n.Inode, ownRow, encoder{}.claim(claim{}))
+	return p.ancestry.add(n.Inode, above)
+}
+
+func (p *anchorPlan) finish(ctx context.Context) error {
+	if p.locks == 0 {
+		return nil
+	}
+	for _, step := range []func(context.Context) error{p.markDeep, p.claimShared, p.acceptClaims, p.sumUp, p.editDirectories} {
+		err := step(ctx)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p *anchorPlan) markDeep(ctx context.Context) error {
+	mark := func(directory uint64) { p.row(p.claims, directory, aboutRow, encoder{1}) }
+	return p.ancestry.climb(ctx, mark, mark)
+}
+
+// claimShared claims every place of a shared file, but pins only the first, since a node records one.
+func (p *anchorPlan) claimShared(ctx context.Context) error {
+	var last uint64
+	return eachRow(ctx, p.shared, func(inode uint64, _ byte, about []byte, stub *decoder) {
+		c := (&decoder{left: about}).claim()
+		if inode == last {
+			c.pins = 0
+		}
+		last = inode
+		if c != (claim{}) {
+			p.row(p.claims, stub.uint(), ownRow, append(encoder{}.claim(c).uint(inode), numberedKey(sharedTable, inode)...))
+		}
+	})
+}
+
+func (p *anchorPlan) acceptClaims(ctx context.Context) error {
+	return eachRow(ctx, p.claims, func(directory uint64, _ byte, tooDeep []byte, value *decoder) {
+		if tooDeep != nil {
+			return
+		}
+		c := value.claim()
+		inode := value.uint()
+		p.row(p.sums, directory, ownRow, encoder{}.claim(c))
+		if c.pins > 0 {
+			p.edit(inode, value.left, edit{pinnedDirectory: directory})
+		}
+	})
+}
+
+// sumUp doubles the distance to each directory's ancestor until no claim can come from further down.
+func (p *anchorPlan) sumUp(ctx context.Context) error {
+	for reach := 1; reach <= meta.MaxSteps; reach *= 2 {
+		sent, err := p.sendUp(ctx)
+		if err != nil || !sent {
+			return err
+		}
+		err = p.receive(ctx)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// sendUp adds up each directory's claims, and gives the sum to its ancestor as well.
+func (p *anchorPlan) sendUp(ctx context.Context) (sent bool, err error) {
+	old := p.sums
+	defer old.Close()
+	p.sums = p.scratch.Sorter()
+	var directory, ancestor uint64
+	var sum claim
+	flush := func() {
+		if directory == 0 {
+			return
+		}
+		p.row(p.sums, directory, ownRow, encoder{}.claim(sum))
+		if ancestor != 0 {
+			sent = true
+			p.row(p.sums, directory, aboutRow, encoder{}.uint(ancestor))
+			p.row(p.sums, ancestor, childRow, encoder{}.claim(sum).uint(directory))
+		}
+	}
+	err = eachRow(ctx, old, func(number uint64, _ byte, about []byte, value *decoder) {
+		if number != directory {
+			flush()
+			directory, ancestor, sum = number, (&decoder{left: about}).uint(), claim{}
+		}
+		sum = sum.plus(value.claim())
+	})
+	flush()
+	return sent, err
+}
+
+// receive makes the claims that were sent up their receivers' own, and gives each sender its ancestor's ancestor.
+func (p *anchorPlan) receive(ctx context.Context) error {
+	old := p.sums
+	defer old.Close()
+	p.sums = p.scratch.Sorter()
+	return eachRow(ctx, old, func(directory uint64, kind byte, ancestor []byte, value *decoder) {
+		p.row(p.sums, directory, ownRow, encoder{}.claim(value.claim()))
+		if kind == childRow && ancestor != nil {
+			p.row(p.sums, value.uint(), aboutRow, ancestor)
+		}
+	})
+}
+
+func (p *anchorPlan) editDirectories(ctx context.Context) error {
+	err := eachRow(ctx, p.sums, func(directory uint64, _ byte, _ []byte, value *decoder) {
+		if c := value.claim(); c != (claim{}) {
+			p.row(p.keys, directory, ownRow, encoder{}.claim(c))
+		}
+	})
+	if err != nil {
+		return err
+	}
+	return eachRow(ctx, p.keys, func(directory uint64, _ byte, key []byte, value *decoder) {
+		if key != nil {
+			p.edit(directory, key, edit{claim: value.claim()})
+		}
+	})
+}
+
+func (p *anchorPlan) edit(inode uint64, key []byte, e edit) {
+	if isAtTop(key) {
+		number := meta.InCell(p.cell, inode)
+		p.atTop[number] = p.atTop[number].plus(e)
+		return
+	}
+	p.serial++
+	_ = p.edits.Put(editKey(p.cell, key).be64(p.serial), encoder{}.claim(e.claim).uint(e.pinnedDirectory))
+}

@@ -1,0 +1,92 @@
+package backup
+
+import (
+	"math"
+	"strings"
+	"testing"
+	"time"
+
+	"ledgerline/meta"
+)
+
+func nodesOf(s state) map[uint64]node {
+	nodes := map[uint64]node{}
+	for key, value := range s {
+		if (key[0] == directoryTable || key[0] == entryTable || key[0] == sharedTable) && !isStub([]byte(value)) {
+			n := decodeNode([]byte(value))
+			nodes[n.Inode] = n
+		}
+	}
+	return nodes
+}
+
+func TestAnImportKeepsTheRootsRetention(t *testing.T) {
+	s := soundState()
+	s.alter(meta.Root, func(n *node) { n.Holds, n.RetainMode, n.RetainUntil = []string{"h"}, meta.Compliance, math.MaxInt64 })
+	_, restored := importOf(t, testJob(t), []state{s})
+	if root := nodesOf(restored[0])[meta.Root]; root.RetainMode != meta.Compliance || root.anchor != (anchor{}) {
+		t.Errorf("the root is %+v", root)
+	}
+}
+
+// Directory i is in directory i-1, down to beyond reach. Directory 5 has a twig beside that trunk.
+func TestAnImportAnchorsTheWaysOfOlderLocks(t *testing.T) {
+	const last, twig, file = meta.MaxSteps + 1, meta.MaxSteps + 2, meta.MaxSteps + 3
+	until := time.Now().Add(time.Hour)
+	second := uint64(until.Unix()) + 1
+	s := state{"g": numbers(file+10, 0, 0, 0, 0, 0, 0), keyOf(accountTable, meta.Root, ""): numbers(0, 0, 0, 0)}
+	directories := map[uint64]*node{}
+	for i := uint64(meta.Root); i <= twig; i++ {
+		n := newNode(i, meta.TypeDirectory)
+		n.Size = oneIf(i < last) + oneIf(i == 5)
+		n.subdirectories = n.Size
+		directories[i] = &n
+	}
+	locked := func(inode uint64, mode meta.RetainMode, holds ...string) node {
+		n := newNode(inode, meta.TypeFile)
+		n.RetainMode, n.RetainUntil, n.Holds = mode, until.UnixNano(), holds
+		return n
+	}
+	put := func(directory uint64, n node) {
+		s.put(directory, "f", n)
+		directories[directory].Size++
+	}
+	put(meta.Root, locked(file, meta.Governance, "at the top"))
+	put(last-1, locked(file+1, meta.Governance, "just within reach"))
+	put(last, locked(file+2, meta.Compliance, "too deep"))
+	linked := locked(file+3, meta.Compliance, "linked")
+	linked.links = 2
+	s[keyOf(sharedTable, linked.Inode, "")] = string(linked.encode())
+	for _, directory := range []uint64{9, twig} {
+		s[keyOf(entryTable, directory, "link")] = numbers(0, linked.Inode)
+		s[pairKey(backlinkTable, linked.Inode, directory, "link")] = ""
+		directories[directory].Size++
+	}
+	directories[twig].Holds = []string{"a directory"}
+	s[keyOf(directoryTable, 0, "")] = string(directories[meta.Root].encode())
+	s.put(5, "twig", *directories[twig])
+	for i := uint64(2); i <= last; i++ {
+		s.put(i-1, "d", *directories[i])
+	}
+
+	// The second import finds all of it done.
+	for range 2 {
+		reports, restored := importOf(t, testJob(t), []state{s})
+		s = restored[0]
+		if problems := append(reports[0].Listed, s.check(t).Listed...); len(problems) > 0 {
+			t.Fatal(strings.Join(problems, "\n"))
+		}
+		nodes := nodesOf(s)
+		for i := uint64(meta.Root); i <= twig; i++ {
+			want := claim{
+				governanceSecond: second * oneIf(i > meta.Root && i < last),
+				complianceSecond: second * oneIf(i > meta.Root && i <= 9 || i == twig),
+				pins:             oneIf(i == meta.Root) + oneIf(i <= 5) + oneIf(i <= 9) + oneIf(i < last),
+			}
+			n := nodes[i]
+			if got := (claim{n.anchor.governanceSecond, n.anchor.complianceSecond, n.pins}); got != want {
+				t.Fatalf("directory %d has %+v; want %+v", i, got, want)
+			}
+		}
+	}
+}
