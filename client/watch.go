@@ -31,6 +31,9 @@ type Watcher struct {
 
 // Watch resumes at a cursor. With cursor 0 it starts now, and makes the cell
 // record the directory's changes until Unwatch. Only its owner may watch it.
+//
+// A cursor does not say which directory it is of, so if another that is watched has been
+// renamed to the path, that one's changes may be read in silence. Resume has no such fault.
 func (c *Client) Watch(ctx context.Context, path string, cursor uint64) (*Watcher, error) {
 	request := &meta.Request{Op: meta.OpStat, Path: path, Flags: meta.Follow}
 	if cursor == 0 {
@@ -42,6 +45,14 @@ func (c *Client) Watch(ctx context.Context, path string, cursor uint64) (*Watche
 	}
 	return &Watcher{client: c, dir: reply.Attr.Inode, cursor: max(cursor, reply.Cursor)}, nil
 }
+
+// Resume goes on from a watcher's Directory and Cursor, wherever that directory is now.
+func (c *Client) Resume(directory, cursor uint64) *Watcher {
+	return &Watcher{client: c, dir: directory, cursor: cursor}
+}
+
+// Directory is the inode whose changes the watcher reads.
+func (w *Watcher) Directory() uint64 { return w.dir }
 
 // Unwatch stops the recording of a directory's changes.
 func (s *Session) Unwatch(ctx context.Context, path string) error {

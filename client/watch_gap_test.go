@@ -61,3 +61,30 @@ func TestAWatcherIsToldOfMissedChangesOfAWideFile(t *testing.T) {
 		t.Errorf("after the error the watcher went on at %+v", event)
 	}
 }
+
+// swappedFeeds reads one change of /a, and puts another watched directory at that path, whose feed has the reader's cursor too.
+func swappedFeeds(t *testing.T) (*client.Client, *client.Watcher) {
+	ctx := t.Context()
+	c := dial(t, gatewaytest.Start(t, 1), ample)
+	s := must(c.OpenSession(ctx, ample))
+	must(s.Mkdir(ctx, "/a", 0o755))
+	must(s.Mkdir(ctx, "/b", 0o755))
+	other := must(c.Watch(ctx, "/b", 0))
+	watcher := must(c.Watch(ctx, "/a", 0))
+	for i := range watcher.Cursor() - other.Cursor() + 2 {
+		must(s.Create(ctx, fmt.Sprint("/b/", i), 0o644, client.Content{}))
+	}
+	must(s.Create(ctx, "/a/read", 0o644, client.Content{}))
+	must(s.Create(ctx, "/a/unread", 0o644, client.Content{}))
+	must(watcher.Next(ctx))
+	expect(t, s.Rename(ctx, "/a", "/b", meta.Exchange), meta.OK)
+	return c, watcher
+}
+
+func TestAResumedWatcherKeepsToItsDirectory(t *testing.T) {
+	c, watcher := swappedFeeds(t)
+	event := must(c.Resume(watcher.Directory(), watcher.Cursor()).Next(t.Context()))
+	if event.Path != "unread" {
+		t.Errorf("the watcher went on at %q", event.Path)
+	}
+}

@@ -106,11 +106,15 @@ func init() {
 		Long: `Print each change beneath a directory, in order, until interrupted. Only its owner may, or uid 0.
 
 Each line begins with the cursor that resumes after it. From the first watch on,
-the cell records the directory's changes, watched or not, until --stop.`,
+the cell records the directory's changes, watched or not, until --stop.
+
+A cursor does not say which directory it is of. Resume with --inode as well, which
+"ledgerline stat" shows, if another directory may have been renamed to the path.`,
 		GroupID: archiveGroup,
 		Args:    cobra.ExactArgs(1),
 	}
 	cursor := cmd.Flags().Uint64("cursor", 0, "resume from this cursor, and not from now")
+	inode := cmd.Flags().Uint64("inode", 0, "with --cursor, the directory that was watched, wherever it is now")
 	stop := cmd.Flags().Bool("stop", false, "stop recording the directory's changes")
 	cmd.MarkFlagsMutuallyExclusive("cursor", "stop")
 	root.AddCommand(reading(cmd, func(in *invocation) error {
@@ -119,15 +123,21 @@ the cell records the directory's changes, watched or not, until --stop.`,
 			_, err := in.Do(in.ctx, &meta.Request{Op: meta.OpUnwatch, Path: dir, Flags: meta.Follow})
 			return about(dir, err)
 		}
-		return about(dir, watchChanges(in, dir, *cursor))
+		if *inode != 0 && *cursor == 0 {
+			return fmt.Errorf("%w: --inode needs --cursor", meta.Invalid)
+		}
+		if *inode != 0 {
+			return about(dir, watchChanges(in, dir, in.Resume(*inode, *cursor)))
+		}
+		watcher, err := in.Watch(in.ctx, dir, *cursor)
+		if err != nil {
+			return about(dir, err)
+		}
+		return about(dir, watchChanges(in, dir, watcher))
 	}))
 }
 
-func watchChanges(in *invocation, dir string, cursor uint64) error {
-	watcher, err := in.Watch(in.ctx, dir, cursor)
-	if err != nil {
-		return err
-	}
+func watchChanges(in *invocation, dir string, watcher *client.Watcher) error {
 	for {
 		event, err := watcher.Next(in.ctx)
 		switch {
@@ -136,7 +146,7 @@ func watchChanges(in *invocation, dir string, cursor uint64) error {
 		case errors.Is(err, client.ErrMissed):
 			continue // The next event's line says so.
 		case isOutage(err):
-			return fmt.Errorf("%w (resume with --cursor %d)", err, watcher.Cursor())
+			return fmt.Errorf("%w (resume with --cursor %d --inode %d)", err, watcher.Cursor(), watcher.Directory())
 		case errors.Is(err, meta.Invalid):
 			return fmt.Errorf("%w: its changes are not being recorded, or the cursor lies ahead of them", meta.Invalid)
 		case err != nil:
