@@ -118,6 +118,9 @@ func (s *Store) Confirm(ctx context.Context, file *meta.Attr) error {
 // been checked against its digest. A file with no digest holds only zeros.
 // Contents that the file has left behind since may be gone.
 func (s *Store) Fetch(ctx context.Context, file *meta.Attr) (*os.File, error) {
+	if file.Digest == meta.HiddenDigest {
+		return nil, fmt.Errorf("%w: the caller may not see the contents of inode %d", meta.AccessDenied, file.Inode)
+	}
 	scratch, err := os.CreateTemp("", "ledgerline-")
 	if err != nil {
 		return nil, err

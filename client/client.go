@@ -55,6 +55,7 @@ type Options struct {
 type Client struct {
 	identity  *pki.Credentials
 	uid       uint32
+	admin     bool
 	preferred int
 	patience  time.Duration
 	// linked holds a value once any cell has had a link.
@@ -84,7 +85,7 @@ func Dial(ctx context.Context, config *Config, options Options) (*Client, error)
 	}
 	caller, _ := pki.CallerOf(identity.Certificate) // a gateway has the better error
 	c := &Client{
-		identity: identity, uid: caller.UID, preferred: options.Gateway, patience: cmp.Or(options.Patience, defaultPatience),
+		identity: identity, uid: caller.UID, admin: caller.Admin, preferred: options.Gateway, patience: cmp.Or(options.Patience, defaultPatience),
 		linked: make(chan struct{}, 1), making: make(chan struct{}, 1),
 	}
 	c.known.Store(new([]*cell))

@@ -95,7 +95,7 @@ func (c *Client) askOthers(name string, silent *cell, as *meta.User) {
 			if err != nil {
 				return
 			}
-			if _, isForward := forwardIn(entry); !isForward {
+			if other.showsHome(ctx, entry) {
 				c.homes.note(name, memory{cell: other.index, taken: true})
 				cancel()
 			}

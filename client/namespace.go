@@ -24,6 +24,8 @@ type Content struct {
 	Locator string
 }
 
+var errHiddenDigest = fmt.Errorf("%w: that digest only stands for one that the caller may not see", meta.Invalid)
+
 func attrOf(reply *meta.Reply, err error) (*meta.Attr, error) {
 	if err != nil {
 		return nil, err

@@ -225,6 +225,10 @@ func (t *trip) listRoot(ctx context.Context) (*meta.Reply, error) {
 		if len(t.client.cells()) > asked {
 			continue // the volumes of the cells that it has just learnt of are missing
 		}
+		entries, err = t.settleRivals(ctx, entries)
+		if err != nil {
+			return nil, err
+		}
 		if len(entries) > 0 || end == "" {
 			return &meta.Reply{Page: meta.PageOf(entries[:min(limit, len(entries))]), More: end != "" || len(entries) > limit}, nil
 		}
@@ -250,6 +254,27 @@ func (c *Client) mergeRoots(ctx context.Context, read meta.Request) (entries []m
 	}
 	entries = slices.DeleteFunc(entries, func(e meta.Entry) bool { return end != "" && e.Name > end })
 	slices.SortFunc(entries, func(a, b meta.Entry) int { return cmp.Compare(a.Name, b.Name) })
-	// A name that moves between two of the answers is in both.
-	return slices.CompactFunc(entries, func(a, b meta.Entry) bool { return a.Name == b.Name }), end, nil
+	return entries, end, nil
+}
+
+// settleRivals keeps only the home's entry of a name that several cells have listed.
+// The others are strays, or the name has moved between two of the answers.
+func (t *trip) settleRivals(ctx context.Context, sorted []meta.Entry) (kept []meta.Entry, err error) {
+	for len(sorted) > 0 {
+		count := 1
+		for count < len(sorted) && sorted[count].Name == sorted[0].Name {
+			count++
+		}
+		rivals := sorted[:count]
+		sorted = sorted[count:]
+		if count > 1 {
+			h, err := t.find(ctx, rivals[0].Name)
+			if err != nil {
+				return nil, err
+			}
+			rivals = slices.DeleteFunc(rivals, func(e meta.Entry) bool { return meta.CellOf(e.Attr.Inode) != h.cell.index })
+		}
+		kept = append(kept, rivals...)
+	}
+	return kept, nil
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"time"
 
 	forwards "ledgerline/internal/core/forward"
 	"ledgerline/meta"
@@ -16,14 +17,17 @@ import (
 //
 //   - Every cell that was once a name's home, and is no longer, holds a forward.
 //   - Forwards lead from any such cell to the home.
-//   - A cell that holds anything else under the name is its home.
+//   - The home is the first cell on that way that holds no forward.
+//
+// A cell knows nothing of the others, so it lets any user make a name whose home is
+// elsewhere. No forward leads to such a stray, and only an operator can remove a forward.
 //
 // A forward is a symlink that leads through itself, so a request that a stale
 // client sends to a former home fails with meta.Loop, and takes no effect.
 type forward struct {
 	cell int
 	// obsoletes is the inode of the forward that this cell held from an earlier
-	// stay, or 0. That one no longer counts, and anybody may remove it.
+	// stay, or 0. That one no longer counts, and any operator may remove it.
 	obsoletes uint64
 }
 
@@ -52,13 +56,12 @@ type home struct {
 	obsolete uint64
 }
 
-// find follows a name's forwards. If a cell on the way is down, an entry in any
-// other shows the home just as well.
+// find follows a name's forwards. If a cell on the way is down, an entry in
+// another shows the home just as well, unless it may be a stray.
 func (t *trip) find(ctx context.Context, name string) (home, error) {
 	c, read := t.client, &meta.Request{Op: meta.OpStat, Path: name, As: t.As}
 	found := c.hedge(ctx, func(ctx context.Context) answer { return c.followForwards(ctx, read) }, read, func(a answer) bool {
-		_, isForward := forwardIn(&a.reply.Attr)
-		return !isForward
+		return a.cell.showsHome(ctx, &a.reply.Attr)
 	})
 	if found.err != nil && found.err != meta.NotFound {
 		return home{}, found.err
@@ -73,6 +76,26 @@ func (t *trip) find(ctx context.Context, name string) (home, error) {
 	}
 	c.homes.note(name, memory{cell: found.cell.index, taken: h.entry != nil})
 	return h, nil
+}
+
+// showsHome reports whether an entry of this cell's root can be believed though no forward was seen to lead
+// to it. That is so if no other user can have made it, nor moved it there, which takes the right to write it.
+func (c *cell) showsHome(ctx context.Context, entry *meta.Attr) bool {
+	if _, isForward := forwardIn(entry); isForward {
+		return false
+	}
+	if c.client.isClosedToOthers(entry) {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	root, err := attrOf(c.do(ctx, nil, &meta.Request{Op: meta.OpStat}))
+	return err == nil && c.client.isClosedToOthers(root)
+}
+
+// isClosedToOthers goes by the client's own user, since all for whom it acts share what it remembers.
+func (c *Client) isClosedToOthers(dir *meta.Attr) bool {
+	return dir.Type == meta.TypeDirectory && dir.Mode&0o022 == 0 && (dir.UID == 0 || dir.UID == c.uid)
 }
 
 // followForwards returns the first answer that is not a forward which counts.
@@ -116,7 +139,7 @@ func (t *trip) clear(ctx context.Context, h home, name string) error {
 	case meta.NotFound, meta.VersionMismatch:
 		return nil // somebody else did
 	case meta.NotPermitted:
-		return fmt.Errorf("%w: the name is kept in %s for the user who last had it there", err, h.cell.gateways.cell)
+		return fmt.Errorf("%w: an operator has yet to finish bringing the name back to %s, by making it", err, h.cell.gateways.cell)
 	}
 	return preliminary(err)
 }
@@ -141,7 +164,7 @@ func (t *trip) move(ctx context.Context, name string, from, to *cell) error {
 		if _, ok := forwardIn(old); !ok {
 			return errAgain
 		}
-		if next.obsolete = old.Inode; !t.owns(old) || old.RetainMode != 0 {
+		if next.obsolete = old.Inode; !t.isOperator() || old.RetainMode != 0 {
 			return errKept
 		}
 	} else if err != meta.NotFound {
@@ -159,7 +182,7 @@ func (t *trip) move(ctx context.Context, name string, from, to *cell) error {
 }
 
 var (
-	errKept        = fmt.Errorf("%w: the name is kept in that cell for the user who last had it there, or a vault has reserved it", meta.NotPermitted)
+	errKept        = fmt.Errorf("%w: only an operator can bring a name back to a cell that it has left, and nobody one that a vault has reserved", meta.NotPermitted)
 	errUnannounced = fmt.Errorf("%w: some gateways have yet to tell their clients of that cell", meta.NoMajority)
 )
 
@@ -180,13 +203,13 @@ func (c *cell) checkAnnounced(ctx context.Context, to *cell) error {
 	return nil
 }
 
-// owns reports whether the sticky root would let the request's user remove an entry.
-func (t *trip) owns(entry *meta.Attr) bool {
+// isOperator reports whether the request's user may remove a forward.
+func (t *trip) isOperator() bool {
 	uid := t.client.uid
 	if t.As != nil {
 		uid = t.As.UID
 	}
-	return uid == 0 || uid == entry.UID
+	return t.client.admin && uid == 0
 }
 
 // maxRaces is how often other clients' volumes may foil a new one's, before it

@@ -111,7 +111,11 @@ func fileOf(path string, a *meta.Attr) fileRecord {
 		Locator: a.Locator, Device: a.Device, Xattrs: a.Xattrs, RetainMode: retainModeNames[a.RetainMode],
 		DefaultMode: retainModeNames[a.DefaultMode], DefaultPeriodS: a.DefaultPeriod, Holds: a.Holds, Watched: a.Watched,
 	}
-	if a.Digest != (meta.Digest{}) {
+	switch a.Digest {
+	case meta.Digest{}:
+	case meta.HiddenDigest:
+		f.Digest = "hidden"
+	default:
 		f.Digest = hex.EncodeToString(a.Digest[:])
 	}
 	if a.Type == meta.TypeSymlink {

@@ -1,5 +1,3 @@
-//go:build known
-
 package client_test
 
 import (

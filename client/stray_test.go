@@ -1,0 +1,85 @@
+package client_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"ledgerline/client"
+	"ledgerline/internal/daemon/gateway/gatewaytest"
+	"ledgerline/meta"
+)
+
+var mallory = meta.Caller{Name: "mallory", User: meta.User{UID: 1666, GID: 1666}}
+
+// withStray gives /maps/deed to the first cell. In the second, Mallory forges it by requests that no client routes.
+func withStray(t *testing.T) ([]*gatewaytest.Cell, user) {
+	cells, admin := threeCells(t)
+	must(admin.MakeVolume(t.Context(), "/maps", 0o755, "cell-0"))
+	must(admin.Create(t.Context(), "/maps/deed", 0o666, client.Content{Locator: "genuine"}))
+	cells[1].Interpose(meta.Call{Caller: mallory, Request: meta.Request{Op: meta.OpMkdir, Path: "maps", Mode: 0o755}})
+	cells[1].Interpose(meta.Call{Caller: mallory, Request: meta.Request{Op: meta.OpCreate, Path: "maps/deed", Mode: 0o666, Value: "forged"}})
+	return cells, admin
+}
+
+func TestNoSymlinkLeadsToAStray(t *testing.T) {
+	_, u := withStray(t)
+	ctx := t.Context()
+	must(u.MakeVolume(ctx, "/index", 0o755, "cell-1"))
+	for name, target := range map[string]string{"/index/absolute": "/maps", "/index/relative": "../maps"} {
+		must(u.Symlink(ctx, target, name))
+		if deed := must(u.client.Stat(ctx, name+"/deed")); deed.Locator != "genuine" {
+			t.Errorf("%s leads to the deed that is %s", name, deed.Locator)
+		}
+		expect(t, errorOf(u.Link(ctx, name+"/deed", name+"-link")), meta.CrossVolume)
+	}
+}
+
+func TestTheRootListsNoStrayInAVolumesPlace(t *testing.T) {
+	_, u := withStray(t)
+	for range 20 {
+		for entry, err := range u.client.List(t.Context(), "/") {
+			if must(entry, err).Attr.UID == mallory.UID {
+				t.Fatal("the root lists the stray")
+			}
+		}
+	}
+}
+
+func TestAStrayMisleadsNobodyWhileTheFirstCellIsDown(t *testing.T) {
+	cells, old := withStray(t)
+	ctx := t.Context()
+	// She may also move up a directory of root's that she can write.
+	must(old.MakeVolume(ctx, "/wills", 0o755, "cell-0"))
+	must(old.MakeVolume(ctx, "/inbox", 0o777, "cell-1"))
+	must(old.Mkdir(ctx, "/inbox/open", 0o777))
+	cells[1].Interpose(meta.Call{Caller: mallory, Request: meta.Request{Op: meta.OpRename, Path: "inbox/open", ToPath: "wills"}})
+	cells[0].Gateways[0].Kill()
+	u := join(t, cells[0], gatewaytest.Admin, time.Second)
+	for _, request := range []meta.Request{{Path: "/maps", As: &mallory.User}, {Path: "/maps/deed"}, {Path: "/wills"}} {
+		request.Op = meta.OpStat
+		reply, err := u.client.Do(ctx, &request)
+		if !errors.Is(err, meta.NoMajority) {
+			t.Errorf("%s gives %+v, %v", request.Path, reply, err)
+		}
+	}
+}
+
+func TestAUsersVolumeServesWithoutTheFirstCellIfNobodyCanHaveForgedIt(t *testing.T) {
+	for _, rootIsClosed := range []bool{false, true} {
+		cells, admin := threeCells(t)
+		must(join(t, cells[0], gatewaytest.User, ample).MakeVolume(t.Context(), "/films", 0o755, "cell-1"))
+		reader := gatewaytest.User
+		if rootIsClosed {
+			must(admin.Chmod(t.Context(), "/", 0o755))
+			reader = mallory
+		}
+		cells[0].Gateways[0].Kill()
+		must(join(t, cells[0], reader, ample).client.Stat(t.Context(), "/films"))
+	}
+}
+
+func TestAHiddenDigestCannotBeSet(t *testing.T) {
+	u := join(t, gatewaytest.Start(t, 1), gatewaytest.Admin, ample)
+	expect(t, errorOf(u.Create(t.Context(), "/copy", 0o644, client.Content{Size: 1, Digest: meta.HiddenDigest})), meta.Invalid)
+}
