@@ -30,7 +30,7 @@ var advice = map[meta.Code]string{
 	meta.LeaseLost:       "stop relying on the lease, and acquire a new one",
 	meta.Retained:        "retention or a legal hold locks it; `ledgerline stat` shows which, and until when",
 	meta.CursorExpired:   "those changes are no longer kept; list the directory afresh, and watch without --cursor",
-	meta.CrossVolume:     "it would cross the edge of a cell, a vault or a quota; copy instead",
+	meta.CrossVolume:     "it would cross the edge of a cell, a vault or a quota, or enter a default retention; copy instead",
 	meta.SessionEnded:    "the command was cut off for too long, and this request changed nothing; run it again",
 	meta.StaleRequest:    "this request changed nothing; run the command again",
 	meta.Overloaded:      "the cell is too busy, and this request changed nothing; retry in a moment",

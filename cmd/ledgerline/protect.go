@@ -7,6 +7,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"sync"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
@@ -28,7 +29,8 @@ func protectFlag(cmd *cobra.Command) func(in *invocation, paths []string, reques
 	recursive := cmd.Flags().BoolP("recursive", "r", false, "also change all that is now beneath a directory, following no symlink there")
 	return func(in *invocation, paths []string, request meta.Request) error {
 		p := &protector{invocation: in, request: request, warnings: cmd.ErrOrStderr()}
-		if *recursive {
+		p.spreading = !*recursive && p.setsDefault() && request.RetainMode != 0
+		if *recursive || p.spreading || p.repeats() {
 			return p.changeTrees(paths)
 		}
 		return in.eachPath(paths, p.changeAlone)
@@ -40,6 +42,12 @@ type protector struct {
 	*invocation
 	request  meta.Request
 	warnings io.Writer
+	warning  sync.Mutex
+	// spreading says that a default goes to the subdirectories unasked, and so weakens none of theirs.
+	spreading bool
+	// covered has the files whose every link has been retained. linked is held while the locks of a file with several are repeated.
+	covered sync.Map
+	linked  sync.Mutex
 	// failed counts the paths that a recursive run could not change, and first says why one could not.
 	failed int
 	first  error
@@ -62,11 +70,17 @@ type listing struct {
 
 func (p *protector) setsDefault() bool { return p.request.Flags&meta.Default != 0 }
 
+// repeats says that there is no request, and that each entry's own locks are made again.
+func (p *protector) repeats() bool { return p.request.Op == 0 }
+
 func (p *protector) changeAlone(name string) error {
 	request := p.request
 	request.Path = name
 	request.Flags |= meta.Follow
 	reply, err := p.session.Do(p.ctx, &request)
+	if err == nil {
+		err = p.coverLinks(name, &reply.Attr)
+	}
 	if err != nil {
 		return err
 	}
@@ -89,7 +103,12 @@ func (p *protector) changeTrees(paths []string) error {
 		if err == nil {
 			top := &treeEntry{shown: &treePath{name: name, depth: p.depthOf(attr)}, attr: *attr}
 			top.err = p.change(top, 0, name, meta.Follow)
+			if p.spreading && top.err != nil {
+				return about(name, top.err)
+			}
 			err = p.changeTree(top)
+		} else if p.spreading {
+			err = about(name, err)
 		} else {
 			err = p.report(&treePath{name: name}, err)
 		}
@@ -231,6 +250,8 @@ func (p *protector) isDealtWith(attr *meta.Attr) bool {
 		return p.listed[attr.Inode] != nil
 	case p.refused[attr.Inode]:
 		return true
+	case p.repeats():
+		return attr.RetainMode == 0 && len(attr.Holds) == 0
 	case r.Op == meta.OpRetain:
 		return attr.RetainMode == r.RetainMode && attr.RetainUntil == r.Until
 	}
@@ -242,6 +263,8 @@ type treeEntry struct {
 	shown *treePath
 	attr  meta.Attr
 	err   error
+	// vault says that there is no need to go beneath it.
+	vault bool
 }
 
 // change acts only on the inode that was listed, so that nothing put in its
@@ -253,10 +276,26 @@ func (p *protector) change(e *treeEntry, dir uint64, name string, flags meta.Fla
 	request.Path = name
 	request.IfInode = e.attr.Inode
 	request.Flags |= flags | e.shown.weight()
+	if p.repeats() {
+		return p.repeatInTurn(e, request)
+	}
+	unasked := p.spreading && e.shown.parent != nil
+	if unasked {
+		request.RetainMode = max(request.RetainMode, e.attr.DefaultMode)
+		request.Period = max(request.Period, e.attr.DefaultPeriod)
+		if request.RetainMode == e.attr.DefaultMode && request.Period == e.attr.DefaultPeriod {
+			return nil
+		}
+	}
 	reply, err := p.session.Do(p.ctx, &request)
 	switch {
 	case err == nil:
 		e.attr = reply.Attr
+		if isLinked(&e.attr) {
+			return p.coverLinks(e.shown.String(), &e.attr)
+		}
+	case unasked && errors.Is(err, meta.Invalid):
+		e.vault = true // which has its own terms
 	case request.Op == meta.OpHold && errors.Is(err, meta.Exists):
 	case request.Op == meta.OpUnhold && errors.Is(err, meta.NotFound): // or it has moved, which a later pass finds
 	default:
@@ -271,10 +310,10 @@ func (p *protector) descend(e *treeEntry) error {
 	if e.err != nil {
 		p.refused[e.attr.Inode] = true
 		err = p.report(e.shown, e.err)
-	} else if p.out.json {
+	} else if p.out.json && (!p.spreading || e.shown.parent == nil) {
 		err = p.out.record(fileOf(e.shown.String(), &e.attr), "")
 	}
-	if err != nil || e.attr.Type != meta.TypeDirectory || p.listed[e.attr.Inode] != nil {
+	if err != nil || e.vault || e.attr.Type != meta.TypeDirectory || p.listed[e.attr.Inode] != nil {
 		return err
 	}
 	e.shown.inode = e.attr.Inode

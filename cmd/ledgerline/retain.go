@@ -23,11 +23,15 @@ func init() {
 
 An administrator can --override governance mode. Compliance mode can only be
 extended, by anyone, ever. With --default, a directory's new files are locked for
-that long from when they first have contents. --mode none clears either.
+that long from when they first have contents. Its subdirectories get that default too,
+where their own is weaker. --mode none clears either.
 
 A retention on a directory locks only the directory itself. With -r it is put on all
 that is beneath the directory now, and with -r --default on every directory there.
-A user may ask for at most 366 days, until "ledgerline quota longest-term" changes that.`,
+A user may ask for at most 366 days, until "ledgerline quota longest-term" changes that.
+
+A lock also keeps the directories above it from being renamed, unless it was made before
+rules 5. --repeat makes every retention and hold at and beneath a path again, as it stands.`,
 		Example: "  ledgerline retain --until 2040-01-01T00:00:00Z --mode compliance /deeds/1871.tiff\n" +
 			"  ledgerline retain --default 3650d --mode governance /deeds",
 		GroupID: archiveGroup,
@@ -36,11 +40,16 @@ A user may ask for at most 366 days, until "ledgerline quota longest-term" chang
 	mode := cmd.Flags().String("mode", "governance", "governance, compliance or none")
 	until := cmd.Flags().String("until", "", "the end of the retention, as an `RFC3339` time")
 	period := cmd.Flags().String("default", "", "the `PERIOD` that a directory's new files inherit, such as 30d or 12h")
-	cmd.MarkFlagsMutuallyExclusive("until", "default")
+	repeat := cmd.Flags().Bool("repeat", false, "repeat the locks that are there, so that they protect their paths")
+	cmd.MarkFlagsMutuallyExclusive("until", "default", "repeat")
+	cmd.MarkFlagsMutuallyExclusive("mode", "repeat")
 	_ = cmd.RegisterFlagCompletionFunc("mode", completeRetainMode)
 	override := overrideFlag(cmd)
 	protect := protectFlag(cmd)
 	root.AddCommand(writing(cmd, func(in *invocation) error {
+		if *repeat {
+			return protect(in, in.args, meta.Request{})
+		}
 		request, err := parseRetention(*mode, *until, *period)
 		if err != nil {
 			return fmt.Errorf("%w: %v", meta.Invalid, err)

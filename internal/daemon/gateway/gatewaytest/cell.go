@@ -205,6 +205,13 @@ func (c *Cell) Decide(fate func(gateway int, calls []meta.Call) Fate) {
 	c.fate = fate
 }
 
+// Follow sets the rules of the rounds to come.
+func (c *Cell) Follow(rules meta.Rules) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.rules = rules
+}
+
 // Interpose runs a write just before the bundle whose fate is being decided. Only the function given to Decide may call it.
 func (c *Cell) Interpose(write meta.Call) { c.apply([]meta.Call{write}) }
 
