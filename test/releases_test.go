@@ -18,10 +18,11 @@ type release func() (string, error)
 
 // All but current are this tree with the edits in testdata/releases.
 var (
-	current  release = func() (string, error) { return programs, build() }
-	previous         = edited("previous")
-	next             = edited("next")
-	stranger         = edited("stranger")
+	current    release = func() (string, error) { return programs, build() }
+	previous           = edited("previous")
+	onlyRules4         = edited("rules-4")
+	next               = edited("next")
+	stranger           = edited("stranger")
 )
 
 // edits is how a release differs from this tree. Its paths start at the tree's root.
