@@ -1,5 +1,3 @@
-//go:build known
-
 package test
 
 import (
@@ -14,8 +12,8 @@ import (
 	"ledgerline/meta"
 )
 
-// cReadFeed reads until it meets the event of a name, or an error, or has waited three seconds.
-func cReadFeed(ctx context.Context, watcher *client.Watcher, until string) (paths []string, err error) {
+// readFeedUntil reads until it meets the event of a name, or an error, or has waited three seconds.
+func readFeedUntil(ctx context.Context, watcher *client.Watcher, until string) (paths []string, err error) {
 	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
 	defer cancel()
 	for {
@@ -47,7 +45,7 @@ func TestTheFeedHasNoSilentGap(t *testing.T) {
 		var reading sync.WaitGroup
 		var paths []string
 		var err error
-		reading.Go(func() { paths, err = cReadFeed(c.ctx, watcher, "after") })
+		reading.Go(func() { paths, err = readFeedUntil(c.ctx, watcher, "after") })
 		time.Sleep(200 * time.Millisecond)
 		var writing sync.WaitGroup
 		for _, request := range []meta.Request{
@@ -69,7 +67,7 @@ func TestTheFeedHasNoSilentGap(t *testing.T) {
 			return // a bound on the depth is a fix too
 		}
 		c.ok(owner.Create(c.ctx, "/b/after", 0o644, client.Content{}))
-		if paths, err := cReadFeed(c.ctx, watcher, "after"); err == nil && !strings.Contains(strings.Join(paths, " "), "hidden") {
+		if paths, err := readFeedUntil(c.ctx, watcher, "after"); err == nil && !strings.Contains(strings.Join(paths, " "), "hidden") {
 			t.Errorf("a file was made beneath the directory; the watcher saw %d other events, and no error", len(paths))
 		}
 	})
@@ -79,8 +77,29 @@ func TestTheFeedHasNoSilentGap(t *testing.T) {
 		if owner.Rmdir(c.ctx, "/c") != nil {
 			return
 		}
-		if _, err := cReadFeed(c.ctx, watcher, "evidence"); err != nil && !errors.Is(err, meta.CursorExpired) {
+		if _, err := readFeedUntil(c.ctx, watcher, "evidence"); err != nil && !errors.Is(err, meta.CursorExpired) {
 			t.Errorf("the removal of /c/evidence was recorded, but can never be read: %v", err)
 		}
 	})
+}
+
+// A feed keeps the groups that its reader had when it began, even if she watches again without them.
+func TestAFeedHidesWhatItsReaderMayNoLongerList(t *testing.T) {
+	c := startCellOfUsers(t, smallCell...)
+	ada := dialAs(t, c.issue("ada", "--uid", "1000", "--gid", "1000", "--groups", "50"), 0)
+	ada.mkdir("home", 0o755)
+	ada.do(meta.Request{Op: meta.OpWatch, Path: "home"})
+	c.admin.mkdir("home/staff", 0o750)
+	c.admin.do(meta.Request{Op: meta.OpSetAttr, Path: "home/staff", Set: meta.SetGID, GID: 50})
+
+	ada.Close()
+	ada = c.user("ada", 1000)
+	cursor := ada.do(meta.Request{Op: meta.OpWatch, Path: "home"}).Cursor
+	if _, err := ada.try(meta.Request{Op: meta.OpList, Path: "home/staff"}); !errors.Is(err, meta.AccessDenied) {
+		t.Fatal("the test could not be set up: her listing gave ", err)
+	}
+	c.admin.do(fileRequest("home/staff/secret", 1))
+	for _, event := range ada.do(meta.Request{Op: meta.OpChanges, Path: "home", Cursor: cursor}).Events {
+		t.Errorf("her feed shows %s, in a directory that she may not list", event.Path)
+	}
 }

@@ -4,7 +4,6 @@ package test
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"sync"
 	"testing"
@@ -61,27 +60,6 @@ func floodSlowHolder(t *testing.T, writeTime time.Duration) {
 		} else {
 			t.Errorf("%s was ejected as %s: %s", e.Node, e.Reason, e.Detail)
 		}
-	}
-}
-
-// A feed keeps the groups that its reader had when it began, even if she watches again without them.
-func TestAFeedHidesWhatItsReaderMayNoLongerList(t *testing.T) {
-	c := startCellOfUsers(t, smallCell...)
-	ada := dialAs(t, c.issue("ada", "--uid", "1000", "--gid", "1000", "--groups", "50"), 0)
-	ada.mkdir("home", 0o755)
-	ada.do(meta.Request{Op: meta.OpWatch, Path: "home"})
-	c.admin.mkdir("home/staff", 0o750)
-	c.admin.do(meta.Request{Op: meta.OpSetAttr, Path: "home/staff", Set: meta.SetGID, GID: 50})
-
-	ada.Close()
-	ada = c.user("ada", 1000)
-	cursor := ada.do(meta.Request{Op: meta.OpWatch, Path: "home"}).Cursor
-	if _, err := ada.try(meta.Request{Op: meta.OpList, Path: "home/staff"}); !errors.Is(err, meta.AccessDenied) {
-		t.Fatal("the test could not be set up: her listing gave ", err)
-	}
-	c.admin.do(fileRequest("home/staff/secret", 1))
-	for _, event := range ada.do(meta.Request{Op: meta.OpChanges, Path: "home", Cursor: cursor}).Events {
-		t.Errorf("her feed shows %s, in a directory that she may not list", event.Path)
 	}
 }
 

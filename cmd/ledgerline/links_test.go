@@ -110,7 +110,7 @@ func testEveryLinkCounts(t *testing.T, alice *client.Client, owner *client.Sessi
 }
 
 // testRotation keeps the last 4 of 20 snapshots, and writes through one of them in the owner's mount.
-// The write shows first at its own link, and then at each of the others.
+// The write shows at once in every feed above a link, and once in each.
 func testRotation(t *testing.T, owner *client.Session, mounted string) {
 	ctx := t.Context()
 	rotate := exec.Command("bash", "-ec", `mkdir -p rotation/s1; cd rotation; echo old >s1/f
@@ -119,13 +119,23 @@ func testRotation(t *testing.T, owner *client.Session, mounted string) {
 	rotate.Stderr = os.Stderr
 	must(rotate.Output())
 	cursor := must(owner.Do(ctx, &meta.Request{Op: meta.OpWatch, Path: "/rotation"})).Cursor
+	cursors := map[string]uint64{}
+	for _, dir := range []string{"/rotation/s17", "/rotation/s18", "/rotation/s19"} {
+		cursors[dir] = must(owner.Do(ctx, &meta.Request{Op: meta.OpWatch, Path: dir})).Cursor
+	}
 	file := must(os.OpenFile(filepath.Join(mounted, "rotation/s20/f"), os.O_WRONLY, 0))
 	defer file.Close()
 	must(file.WriteString("new"))
 	err := file.Sync()
-	events := awaitEvents(t, owner, "/rotation", cursor, 4)
-	if err != nil || len(events) != 4 || events[0].Path != "s20/f" {
+	events := must(owner.Do(ctx, &meta.Request{Op: meta.OpChanges, Path: "/rotation", Cursor: cursor})).Events
+	if err != nil || len(events) != 1 || events[0].Path != "s20/f" {
 		t.Errorf("after a save (%v), the owner's feed holds %+v", err, events)
+	}
+	for dir, cursor := range cursors {
+		events = must(owner.Do(ctx, &meta.Request{Op: meta.OpChanges, Path: dir, Cursor: cursor})).Events
+		if len(events) != 1 || events[0].Path != "f" {
+			t.Errorf("after a save, the feed of %s holds %+v", dir, events)
+		}
 	}
 
 	must(owner.Do(ctx, &meta.Request{Op: meta.OpUnlink, Path: "/rotation/s20/f"}))

@@ -14,14 +14,22 @@ Forwards were ordinary symlinks, and a cell resolved a symlink's way through its
 Rules 5 (SPEC §19.4). A cell cannot check what another holds, so it cannot know when a forward is obsolete. Only an operator may therefore take one from the root, and a user's move of a name is one write that is never undone.
 With the flag `Direct`, a path that goes on from the root after a symlink is `LOOP`, so the client routes it by the map. The flag is a bit that rules 4 ignore, so no client need ask for a cell's version.
 
+The client sets `Direct` whenever it knows of several cells, and lets no cell follow a symlink for a `Link`. It refuses a user's move back before it writes anything (C22), and lists only the home's entry of a name that two cells have.
+
+A cell still lets a user make a stray: a name whose home is elsewhere. A client that could not follow the forwards within 250 ms believed any cell's entry, and remembered it.
+It now believes one only if no other user can have put it there: a directory of root's or its own user's that nobody else may write, or anything in a root that is closed.
+
 ## Cost
 
-Only an operator can bring a name back to a cell that it has left. With several cells, an absolute symlink costs further reads.
+Only an operator can bring a name back to a cell that it has left. With several cells, an absolute symlink and a `Link` by path cost further reads.
+**C4a:** while the first cell is down, a client that does not remember a volume's home waits for that cell, if the volume might be a stray. `chmod 755 /` avoids that.
 
 ## What remains
 
-A cell still lets a user make a name whose home is elsewhere, unless it holds a forward for it. An operator who dies while bringing a name back leaves a forward that only an operator can remove.
+A stray and a real volume look alike in their cell, and only the first cell's forward tells them apart. We considered a forward for every name in every other cell, which leaves no room for strays.
+It would not cover older volumes or a cell that is added later, and no volume could be made while any cell is down. So the client waits (`TestANewClientFindsAnotherUsersVolumeWithoutTheFirstCell`).
+A stray that was made before the root was closed is believed; `fsck` reports it. An operator who dies while bringing a name back leaves a forward that only an operator can remove.
 
 ## Test
 
-`spec/cases/19-forwards.txt`.
+`spec/cases/19-forwards.txt`, `client/stray_test.go`, `TestAMakerThatDiesLeavesTheNameFreeForOthers`, and on real cells `TestNobodyTakesOverAnothersVolume` and `TestAHeldVolumeKeepsItsPath`.

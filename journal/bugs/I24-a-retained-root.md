@@ -25,7 +25,7 @@ The old cluster's blobs are still never collected. That loses nothing, and nothi
 
 ## Attacked
 
-**The fix shortens a compliance retention, and that is open** (`TestAnImportShortensNoComplianceRetention`). An administrator of the new cluster can lift the root's retention for good, and then change the root's own mode, owner, times and attributes.
+**That fix shortened a compliance retention, until rules 5** (`TestAnImportShortensNoComplianceRetention`). An administrator of the new cluster can lift the root's retention for good, and then change the root's own mode, owner, times and attributes.
 By the specification (§11) no entry beneath the root, and no default retention, depends on that lock. Without the fix no file's contents can be read, which is worse.
 Both can be had only by a new rule: a lock on the root does not refuse an operator's write of the store's attribute.
 
@@ -34,4 +34,5 @@ It now sees that the path is too deep. `TestAPathThatIsTooDeepIsNotTriedAgain` f
 
 ## Rules 5 (I24a)
 
-A lock on the root no longer refuses an operator's write of the store's attribute (SPEC §19.5; `spec/cases/19-attributes.txt`). An import that starts on those rules need not loosen the root.
+A lock on the root no longer refuses an operator's write of the store's attribute (SPEC §19.5; `spec/cases/19-attributes.txt`). An import starts on those rules, and now leaves the root as it is.
+`TestAnImportShortensNoComplianceRetention` and `backup.TestAnImportKeepsTheRootsRetention` show that.

@@ -46,7 +46,7 @@ A feed's cursors are not among these numbers: its readers must still forget thei
   Every recovery now sets `lost_below`, so no blob from before one is ever collected. `TestARecoveryThatSeesNoLossStillSparesTheContentsOfLostWrites` fails without that.
 - **A test had been loosened, and is restored.** The leap took the trusted copy's head start, so a rival could win its seat, and `TestRecoverFromOneStandbyOnTheOperatorsWord` was changed to allow that. It then no longer showed that this copy's votes match.
   Now a vacant seat is kept for the trusted copy, which may delay a rival by 5 s. Two transcripts in `control/testdata/operator.txt` show both.
-- **Open:** a feed's cursor from after the backup skips events in silence (`TestACursorFromBeforeAnImportSkipsNoEvent`). By reading, a recovery that lost rounds has the same fault.
+- A feed's cursor from after the backup skipped events in silence (`TestACursorFromBeforeAnImportSkipsNoEvent`). Rules 5 mend that (K30a).
   A cluster that has leapt before draws numbers again if the importer's clock is slow ([K30b](K30b-a-slow-clock.md)). The old leap stood a day of that, and failed in other ways.
 
 A third reader read the later change to `lost_below`, and by reading found nothing.

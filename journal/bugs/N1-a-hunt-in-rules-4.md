@@ -1,5 +1,7 @@
 # N1 to N6 and K23: what a fresh reader found in the rules 4
 
+Rules 5 mend [N1 to N3](N1a-quota-escapes.md) and [N4](N4-a-feeds-old-groups.md), whose tests are now ordinary ones. A file that moves behind a running count is still missed (N3a, `TestAFileThatMovesBehindACountIsCounted`).
+
 N6 has been fixed, and the others are open. Each has a test, which was seen to fail: N6's on the clock alone, and the others on real processes.
 
 | ID | How it showed | Cause | What a fix needs |

@@ -10,7 +10,7 @@
 
 **Test.** `spec/cases/05-many-links.txt`, `12-every-link.txt` and `12-jobs.txt`, for every variant.
 
-**Still open.** These tests are expected to fail. Each shows what the specification prescribes, so a fix changes the rules and all four variants, and we did not try one.
+**[Rules 5](P9a-a-change-at-every-link.md) mend these**, but for a file with hundreds of links (P9b, `TestAWideFilesChangeIsAboveEveryLinkOnceThatIsConfirmed`). Each shows what rules 4 prescribe.
 
 | Test | What it saw on a real cell | What a fix needs |
 |---|---|---|

@@ -26,3 +26,8 @@ A personal mount cannot append to another user's file that it may write but not 
 ## Test
 
 `spec/cases/19-attributes.txt`. `19-upgrade.txt` shows the old answers under rules 4.
+
+## The tools
+
+The client refuses to set the digest that stands for a hidden one, `blob.Fetch` answers `ACCESS_DENIED` for it, and `stat` prints `hidden` (`TestAHiddenDigestCannotBeSet`, `TestAHiddenDigestIsShownAsSuch`).
+On a real cell: `TestStatHidesTheDigestOfAnUnreadableFile`, `TestOnlyTheOwnerChangesASymlinksXattrs` and `TestAFileCanBeReadAfterItsSizeIsSet`.

@@ -16,3 +16,5 @@
 **Cost.** The change of rules, as for [P1](P1-one-burst.md).
 
 **Test.** `gateway.TestAnOperatorCanEndTheLeasesAndLocksOfAReader` and `spec/cases/10-revoke.txt` show the part that is fixed.
+
+**Rules 5** mend the second point: readers' locks are rationed (`TestAReaderCannotUseUpAFilesLocks`). The first stays open (`TestARevokedReaderHoldsNothing`).
