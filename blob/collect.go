@@ -80,8 +80,8 @@ func (k *collector) run(ctx context.Context) (Collection, error) {
 	if err == nil {
 		err = k.condemn(ctx)
 	}
-	if err == nil && k.acceptsLoss && len(k.condemned) > 0 {
-		err = reprieve(ctx, k.admin, k.condemned)
+	if err == nil && len(k.condemned) > 0 {
+		err = k.reconsider(ctx)
 	}
 	k.result.Unreferenced = len(k.condemned)
 	if err != nil || k.dryRun {
@@ -116,7 +116,41 @@ func (k *collector) survey(ctx context.Context) (err error) {
 			err = k.surveyCell(ctx, index)
 		}
 	}
+	// A clone has a copy of every cell, in whichever it has saved.
+	var parted int64
+	for _, l := range k.lineages {
+		parted = max(parted, l.parted)
+	}
+	for _, l := range k.lineages {
+		l.parted = parted
+	}
 	return err
+}
+
+// reconsider comes after the last question about a file. A cell that was rolled
+// back since the survey has answered for a history that the survey did not see.
+func (k *collector) reconsider(ctx context.Context) error {
+	if k.acceptsLoss {
+		return reprieve(ctx, k.admin, k.condemned)
+	}
+	err := k.survey(ctx)
+	if err != nil {
+		return err
+	}
+	for name := range k.condemned {
+		o, _ := parseName(name)
+		if !k.isOursAlone(o) {
+			delete(k.condemned, name)
+			k.result.Spared++
+		}
+	}
+	return nil
+}
+
+// isOursAlone reports whether no other history can point at a blob.
+func (k *collector) isOursAlone(o origin) bool {
+	l := k.lineages[meta.CellOf(o.inode)]
+	return l != nil && l.isAloneWith(o.reign) && !mayBeOfLostWrite(k.status, o)
 }
 
 func (k *collector) surveyCell(ctx context.Context, index int) error {
@@ -189,7 +223,7 @@ func (k *collector) examine(ctx context.Context, o origin) error {
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if k.acceptsLoss || k.lineages[meta.CellOf(o.inode)].isAloneWith(o.reign) && !mayBeOfLostWrite(k.status, o) {
+	if k.acceptsLoss || k.isOursAlone(o) {
 		k.condemned[o.name] = true
 	} else {
 		k.result.Spared++

@@ -3,8 +3,13 @@ package blob_test
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"ledgerline/blob"
 	"ledgerline/client"
@@ -176,4 +181,50 @@ func TestWhatARestoredClusterPointsAtIsSparedByTheOriginal(t *testing.T) {
 
 	must(0, original.session.Unlink(t.Context(), "f"))
 	original.collects(0, "in the original")
+}
+
+// The clone has saved only in its first cell, and its second still has the file.
+func TestACloneThatShowsInOneCellIsSparedInAll(t *testing.T) {
+	a := newArchive(t, t.TempDir())
+	a.cell.Grow(1)
+	a.client = a.dial(gatewaytest.Admin)
+	a.session = must(a.client.OpenSession(t.Context(), time.Minute))
+	must(0, blob.Resume(t.Context(), a.client))
+	a.Store = must(blob.Open(t.Context(), a.client, ""))
+	must(a.session.MakeVolume(t.Context(), "v", 0o755, "cell-1"))
+	shared := a.save("v/shared", "text")
+	a.putForgotten(100)
+	must(0, a.session.Unlink(t.Context(), "v/shared"))
+	a.collects(0, "beside a clone")
+	a.holds(shared, "text")
+}
+
+// The collection has the lineage of one history, and hears from the other that the file is gone.
+func TestARollbackDuringACollectionCostsNoBlob(t *testing.T) {
+	a := newArchive(t, t.TempDir())
+	past := a.elect()
+	file := a.save("f", "text")
+	must(0, a.session.Unlink(t.Context(), "f"))
+	var asked, rolledBack atomic.Bool
+	a.cell.Decide(func(_ int, calls []meta.Call) gatewaytest.Fate {
+		if !rolledBack.Load() && slices.ContainsFunc(calls, func(call meta.Call) bool { return call.At == file.Inode }) {
+			asked.Store(true)
+			return gatewaytest.Overloaded
+		}
+		return gatewaytest.Answered
+	})
+	var got blob.Collection
+	var collection errgroup.Group
+	collection.Go(func() (err error) {
+		got, err = a.Collect(t.Context(), a.client, false)
+		return err
+	})
+	gatewaytest.Eventually(t, "the collection asks for the file", asked.Load)
+	a.rollBackTo(past)
+	rolledBack.Store(true)
+	must(0, collection.Wait())
+	if got.Unreferenced != 0 || got.Spared != 1 {
+		t.Fatalf("collected %+v", got)
+	}
+	a.holds(file, "text")
 }

@@ -26,7 +26,7 @@ The same goes for a clone of running memory, which needs no election.
 
 ## Cost
 
-- A save asks its gateway twice for the reign (after 10 s it takes the last that it heard), and writes and syncs one more empty file. A collection lists the store twice.
+- A save asks its gateway twice for the reign (after 10 s it takes the last that it heard), and writes and syncs one more empty file. A collection lists the store twice, and a third time if it has anything to remove.
 - Locators are longer, and **a mount of an older release cannot read what a newer one saved**. Older blobs are read as before.
 - Blobs that name no reign, and all that is older than a fork, stay until `collect --accept-loss`.
 - The monitors' state, view and history have a new field, and gateways a new call. Older peers ignore them. The log is unchanged.
@@ -36,3 +36,14 @@ The same goes for a clone of running memory, which needs no election.
 
 `TestACellThatWasRolledBackCollectsNothingThatItForgot` and `TestAForgottenSaveOfAnOldFileIsNotCollected` on real processes, which were expected to fail until now.
 `blob/lineage_test.go` has R18e, a clone, a save on its way at a snapshot, a restored cluster, and elections that must spare nothing.
+
+## Attacked
+
+A second reader had `collect` remove confirmed contents in two more ways, on a pretend cell. Both are fixed.
+
+- A clone that had saved in one cell lost what it shared in the others, since each cell was judged alone. The latest parting now counts for all (`TestACloneThatShowsInOneCellIsSparedInAll`).
+  So after one cell's recovery the others spare too, until their next election. The times compared are different cells', so an election within their clocks' difference of a fork can be misjudged.
+- A cell that was rolled back during a collection was judged by the lineage from before. The survey is now repeated before anything is removed (`TestARollbackDuringACollectionCostsNoBlob`).
+
+The reproductions of R18, M1 and M10 pass. By reading: the former release's `collect` passes over names with a reign, and this one spares those without. Monitors that are upgraded
+at different rounds may name a reign differently, which only spares. A history in which only older mounts have saved leaves no sign, like one that has saved nothing, and so does a restored cluster after `store set --incomplete`.
