@@ -33,8 +33,8 @@ func (in *invocation) hoist(entry *treePath, attr *meta.Attr) (*treePath, error)
 		return nil, nil
 	}
 	var above []*treePath
-	for dir := entry.parent.parent; dir != nil && dir.inode != meta.Root; dir = dir.parent {
-		above = append(above, dir)
+	for dir := entry.parent; dir.parent != nil && dir.parent.inode != meta.Root && !dir.shields(attr); dir = dir.parent {
+		above = append(above, dir.parent)
 	}
 	for _, dir := range slices.Backward(above) {
 		to := dir.child(fmt.Sprintf("too-deep-%d-%.8s", attr.Inode, rand.Text()))
@@ -50,6 +50,13 @@ func (in *invocation) hoist(entry *treePath, attr *meta.Attr) (*treePath, error)
 		}
 	}
 	return nil, nil
+}
+
+// shields reports whether somebody may be kept from a directory only by this one above it.
+func (p *treePath) shields(beneath *meta.Attr) bool {
+	isOpen := p.mode&0o055 == 0o055
+	isAsPrivate := beneath.Mode&0o077 == 0 && beneath.UID == p.uid
+	return !isOpen && !isAsPrivate
 }
 
 // weight spares a request for something deep the round in which it would be found too light.

@@ -316,7 +316,7 @@ func (p *protector) descend(e *treeEntry) error {
 	if err != nil || e.vault || e.attr.Type != meta.TypeDirectory || p.listed[e.attr.Inode] != nil {
 		return err
 	}
-	e.shown.inode = e.attr.Inode
+	e.shown.enter(&e.attr)
 	dir := &listing{shown: e.shown, inode: e.attr.Inode, version: e.attr.Version}
 	p.listed[dir.inode] = dir
 	return p.list(dir, false)

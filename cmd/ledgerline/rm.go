@@ -64,7 +64,7 @@ func (r remover) removeTree(parent uint64, name string, shown *treePath) error {
 	if err != nil {
 		return shown.about(err)
 	}
-	shown.inode = found.Attr.Inode
+	shown.enter(&found.Attr)
 	if shown.parent == nil {
 		shown.depth = r.depthOf(&found.Attr)
 	}

@@ -4,6 +4,8 @@ import (
 	"path"
 	"slices"
 	"strings"
+
+	"ledgerline/meta"
 )
 
 // treePath is a path that a walk has reached. It is spelt out only to be printed:
@@ -11,9 +13,10 @@ import (
 type treePath struct {
 	parent *treePath
 	name   string
-	// depth is as the cell counts it. inode is set for a directory once it is entered.
-	depth int
-	inode uint64
+	// depth is as the cell counts it. The rest is set for a directory once it is entered.
+	depth     int
+	inode     uint64
+	mode, uid uint32
 	// refilled says that a directory has been hoisted into this one.
 	refilled bool
 }
@@ -22,6 +25,8 @@ type treePath struct {
 func (p *treePath) child(name string) *treePath {
 	return &treePath{parent: p, name: strings.Clone(name), depth: p.depth + 1}
 }
+
+func (p *treePath) enter(dir *meta.Attr) { p.inode, p.mode, p.uid = dir.Inode, dir.Mode, dir.UID }
 
 func (p *treePath) String() string {
 	if p.parent == nil {

@@ -4,7 +4,9 @@ import (
 	"errors"
 	"io"
 	"runtime"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -77,4 +79,43 @@ func TestRecursiveCommandsGetThroughATreeOfAnyDepth(t *testing.T) {
 			t.Errorf("%s did not reach the deepest file: %v", line, err)
 		}
 	}
+}
+
+// Whoever can move a directory above a private one chooses the depth at which that lies.
+func TestARecursiveCommandTakesNothingOutOfAPrivateDirectory(t *testing.T) {
+	for _, line := range []string{"hold -r case /a", "rm -r /a"} {
+		cell, _, s := startWithSession(t)
+		letters := sinkTree(t, s, 0o700)
+		var exposed atomic.Bool
+		cell.Decide(func(_ int, calls []meta.Call) gatewaytest.Fate {
+			if slices.ContainsFunc(calls, func(call meta.Call) bool { return call.Op == meta.OpRename && call.IfInode == letters.Inode }) {
+				exposed.Store(true)
+			}
+			return gatewaytest.Answered
+		})
+		err := runLine(t, io.Discard, line)
+		if exposed.Load() || !errors.Is(err, meta.Loop) {
+			t.Errorf("%s gave %.200v, and moved a directory to where everybody can read it: %v", line, err, exposed.Load())
+		}
+	}
+}
+
+func TestATreeThatIsPrivateThroughoutIsRemovedAtAnyDepth(t *testing.T) {
+	_, _, s := startWithSession(t)
+	sinkTree(t, s, 0o700)
+	must(s.Do(t.Context(), &meta.Request{Op: meta.OpSetAttr, Path: "/a" + sunk + "/own/letters", Set: meta.SetMode, Mode: 0o700}))
+	must(0, runLine(t, io.Discard, "rm -r /a"))
+}
+
+// sunk leads from a top-level directory to one at depth 254.
+var sunk = strings.Repeat("/d", meta.MaxSteps-3)
+
+// sinkTree returns a directory beneath /a whose file is too deep to be reached. The one above it has the mode.
+func sinkTree(t *testing.T, s *client.Session, mode uint32) (letters *meta.Attr) {
+	must(s.Mkdir(t.Context(), "/own", mode))
+	letters = must(s.Mkdir(t.Context(), "/own/letters", 0o755))
+	must(s.Create(t.Context(), "/own/letters/deed", 0o644, client.Content{}))
+	must(s.MkdirAll(t.Context(), "/a"+sunk, 0o755))
+	must(0, s.Rename(t.Context(), "/own", "/a"+sunk+"/own", 0))
+	return letters
 }

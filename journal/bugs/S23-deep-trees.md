@@ -28,7 +28,12 @@ and `TestADeepTreeIsHeldAndRemovedInLittleMemory` on real processes.
 
 ## Attacked
 
-Only by reading, and nothing was found in the paths' memory.
+The reproduction passes. It demands that `hold -r` succeed, which nothing but the move can bring about.
+
+The move took a directory out of a private one above it, to where everybody could read it. Whoever can rename a directory above both chooses the depth, and so could have an administrator do that.
+It now stops beneath any directory that shields it (`TestARecursiveCommandTakesNothingOutOfAPrivateDirectory`).
+
+**Open:** a hold moves evidence (S23a, `TestAHoldMovesNothing`). Where the directory cannot be moved, since it is shielded or locked, the commands fail with `LOOP` (S23b, `TestAHoldReachesADeepTreeInAPrivateDirectory`).
 
 ## Why rules 5 do not bound the depth
 
