@@ -5,8 +5,8 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
-	"syscall"
 	"testing"
+	"time"
 
 	"ledgerline/meta"
 )
@@ -34,12 +34,33 @@ func TestADeepTreeIsHeldAndRemovedInLittleMemory(t *testing.T) {
 	}
 	for _, args := range [][]string{{"hold", "-r", "case-1138", "/case"}, {"hold", "--lift", "-r", "case-1138", "/case"}, {"rm", "-r", "/case"}} {
 		command := exec.Command(filepath.Join(programs, "ledgerline"), append(args, "--config", c.Config())...)
-		printed, err := command.CombinedOutput()
+		var printed strings.Builder
+		command.Stdout, command.Stderr = &printed, &printed
+		used, err := runMeasured(command)
 		if err != nil {
-			t.Errorf("%v could not be done: %v: %.200s", args, err, printed)
+			t.Errorf("%v could not be done: %v: %.200s", args, err, &printed)
 		}
-		if used := command.ProcessState.SysUsage().(*syscall.Rusage).Maxrss >> 10; used > 500 {
+		if used == 0 || used > 500 {
 			t.Errorf("%v took %d MiB for %d directories", args, used, levels)
+		}
+	}
+}
+
+// runMeasured returns the most memory that a command had, in MiB. The figure
+// that comes with its exit will not do, since Linux starts that at this process's own peak.
+func runMeasured(command *exec.Cmd) (peak int, err error) {
+	err = command.Start()
+	if err != nil {
+		return 0, err
+	}
+	ended := make(chan error)
+	go func() { ended <- command.Wait() }()
+	for {
+		peak = max(peak, processField(command.Process.Pid, "VmHWM")>>10)
+		select {
+		case err = <-ended:
+			return peak, err
+		case <-time.After(10 * time.Millisecond):
 		}
 	}
 }
