@@ -130,10 +130,11 @@ func (k *collector) survey(ctx context.Context) (err error) {
 // reconsider comes after the last question about a file. A cell that was rolled
 // back since the survey has answered for a history that the survey did not see.
 func (k *collector) reconsider(ctx context.Context) error {
-	if k.acceptsLoss {
-		return reprieve(ctx, k.admin, k.condemned)
+	err := reprieve(ctx, k.admin, k.condemned)
+	if err != nil || k.acceptsLoss {
+		return err
 	}
-	err := k.survey(ctx)
+	err = k.survey(ctx)
 	if err != nil {
 		return err
 	}
@@ -287,8 +288,7 @@ func fateOf(ctx context.Context, c *client.Client, o origin) (file *meta.Attr, d
 	return nil, reply.Attr.Version > o.version, nil
 }
 
-// reprieve spares every blob that a file in the tree points at, where no lineage vouches for the numbers. It finds none
-// unless locators were moved between inodes. It takes a round for each directory, so an ordinary collection does without.
+// reprieve spares every blob that a file in the tree points at. It finds none unless a locator was given to another inode than its own.
 func reprieve(ctx context.Context, c *client.Client, condemned map[string]bool) error {
 	return walk(ctx, c, func(_ string, attr *meta.Attr) error {
 		delete(condemned, nameOf(attr.Locator))
@@ -298,10 +298,17 @@ func reprieve(ctx context.Context, c *client.Client, condemned map[string]bool) 
 
 // walk visits every entry in the tree that is not too deep to be listed, until a visit fails.
 func walk(ctx context.Context, c *client.Client, visit func(name string, attr *meta.Attr) error) error {
-	for lists := []meta.Request{{Op: meta.OpList, At: meta.Root}}; len(lists) > 0; {
+	type listing struct {
+		meta.Request
+		depth int
+	}
+	for lists := []listing{{Request: meta.Request{Op: meta.OpList, At: meta.Root}}}; len(lists) > 0; {
 		list := lists[len(lists)-1]
 		lists = lists[:len(lists)-1]
-		reply, err := c.Do(ctx, &list)
+		if list.depth > meta.LightSteps {
+			list.Flags = meta.Heavy // it would otherwise be sent twice
+		}
+		reply, err := c.Do(ctx, &list.Request)
 		if errors.Is(err, meta.NotFound) || errors.Is(err, meta.Loop) {
 			continue
 		}
@@ -318,7 +325,7 @@ func walk(ctx context.Context, c *client.Client, visit func(name string, attr *m
 				return err
 			}
 			if attr.Type == meta.TypeDirectory {
-				lists = append(lists, meta.Request{Op: meta.OpList, At: attr.Inode})
+				lists = append(lists, listing{meta.Request{Op: meta.OpList, At: attr.Inode}, list.depth + 1})
 			}
 		}
 	}

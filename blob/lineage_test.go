@@ -154,22 +154,6 @@ func TestABlobOfAnOlderReleaseIsReadAndGoesOnlyOnTheAdministratorsWord(t *testin
 	}
 }
 
-// A walk takes a round for each directory, one after another.
-func TestACollectionWalksNoTree(t *testing.T) {
-	a := newArchive(t, t.TempDir())
-	a.write("f", "first")
-	a.write("f", "second")
-	a.cell.Decide(func(_ int, calls []meta.Call) gatewaytest.Fate {
-		for _, call := range calls {
-			if call.Op == meta.OpList {
-				t.Errorf("a collection listed directory %d", call.At)
-			}
-		}
-		return gatewaytest.Answered
-	})
-	a.collects(1, "replaced contents")
-}
-
 func TestWhatARestoredClusterPointsAtIsSparedByTheOriginal(t *testing.T) {
 	where := t.TempDir()
 	original := newArchive(t, where)

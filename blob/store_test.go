@@ -161,7 +161,7 @@ func TestCollect(t *testing.T) {
 		if got := must(a.CollectAcceptingLoss(ctx, a.client, false)); got.Unreferenced != 0 {
 			t.Errorf("a locator that was moved to another inode, where no lineage vouches for the numbers: %+v", got)
 		}
-		a.collects(1, "a locator that was moved to an inode which cannot read it")
+		a.collects(0, "a locator that was moved to another inode")
 	})
 }
 

@@ -34,3 +34,8 @@ A bucket's new blobs cannot be salvaged without their locators, as after a rollb
 ## Test
 
 `blob/sharing_test.go`. `blob.TestAUserCannotDestroyHerOwnRetainedDeposit` shows M17a, with the build tag `known`.
+
+## Attacked
+
+On real processes under rules 5, a member with her own certificate sought the locators of root's files of modes 0600 and 0622: by `stat`, `ls`, `touch`, `ln`, `mv`, `status`, `export` and `fsck`,
+by listing the store, and by inotify on a subfolder. She found only that of a file which she may read. The reproduction passes. By reading, events have no locators, and `collect` always sees them, since it insists on an administrator.

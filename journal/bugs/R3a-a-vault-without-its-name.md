@@ -19,3 +19,7 @@ An import of several cells keeps the numbers of the pinned directories in memory
 ## Test
 
 `backup.TestAVaultThatIsMadeDuringAnExportKeepsItsPath`, which was expected to fail until now, and `backup.TestAnImportReservesTheNameAboveAVaultInEveryCell`.
+
+## Attacked
+
+Only by reading, and nothing was found. The reproduction of R3 passes.

@@ -14,7 +14,7 @@ A level keeps its name and its parent. A path is spelt out only to be printed.
 
 No request reaches anything deeper than 256 levels, and renames can push a tree below that. A bound in the rules would need a height in every directory. So the only way to such
 entries is to move a directory above them, and `rm -r`, `hold -r` and `retain -r` now do that themselves. A directory at depth 256 that has entries goes into the highest directory of the
-command's tree that takes it, as `too-deep-…`, and is dealt with there. No more than 256 listings are ever in hand. `collect` [walks no tree](collect-walked-the-tree.md), and keeps the blobs of files that are too deep.
+command's tree that takes it, as `too-deep-…`, and is dealt with there. No more than 256 listings are ever in hand. `collect` keeps the blobs of files that are too deep.
 
 ## Cost
 

@@ -11,12 +11,17 @@ The walk spared a blob whose locator some other inode had, in case a restore had
 
 ## Fix
 
-[The lineage](R18c-collect-in-another-history.md) vouches for the numbers, and no other inode can read such a blob. So only `collect --accept-loss` still walks.
+The walk sends a deep listing as heavy at once, and so only once.
 
 ## Cost
 
-A locator that was copied to another file, where it was never readable, no longer keeps its blob. `blob.TestCollect` demanded that, and now does so of `--accept-loss`.
+None. A collection that has anything to remove still takes a round for each directory.
 
 ## Test
 
-`blob.TestACollectionWalksNoTree`.
+`blob.TestCollect` demands the walk.
+
+## Attacked
+
+The first fix did without the walk, since no mount reads a blob through another inode. But `ledgerline point` can give a file such a locator, and `collect` then removed a blob that a file pointed at.
+So the walk is back. With it, the first six collections of that test took 8 to 20 s of their 90, on four cores that another cell shared, at a load of about 120.
