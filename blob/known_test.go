@@ -6,6 +6,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"regexp"
 	"testing"
 
 	"ledgerline/meta"
@@ -23,4 +24,13 @@ func TestAUserCannotDestroyHerOwnRetainedDeposit(t *testing.T) {
 			t.Error("its writer destroyed a file under compliance retention")
 		}
 	})
+}
+
+// A mount may be upgraded later than its cell, or be rolled back with it.
+func TestTheLastReleaseCanReadWhatThisOneSaves(t *testing.T) {
+	understood := regexp.MustCompile(`^[0-9a-f]{16}/[0-9a-f]{2}/\d{1,20}-\d{1,20}-[A-Z2-7]{16}$`)
+	file := newArchive(t, t.TempDir()).save("f", "text")
+	if !understood.MatchString(file.Locator) {
+		t.Errorf("an older mount refuses the locator %s", file.Locator)
+	}
 }
