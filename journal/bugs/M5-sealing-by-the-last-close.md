@@ -1,5 +1,7 @@
 # M5 and M13: a default retention sealed a file too soon, or a close stored nothing
 
+Rules 5 have replaced this fix, and cured what it left: see [M5a](M5a-drafts.md).
+
 ## How it showed
 
 Beneath a default retention:

@@ -17,16 +17,20 @@ When the last one goes, by a close or with its session, the file is locked. That
 A draft allows less than a vault does. It cannot be moved or removed even while it is open, and each save begins the period again, so whatever is stored last stays for the whole period.
 Emptying it, changing its owner or linking it leaves the retention in place. A hold locks it at once, and `Retain` ends the draft. As in a vault, whoever may write the file can keep it open, and its attributes then claim no retention.
 
+The mount saves at every close and `fsync`, through a writer's handle, and no longer looks for writers in `/proc`. Under rules 4 a writer's first close with contents therefore seals the file,
+and later writes give `EPERM`. There a reader's `fsync` still stores nothing; the mount learns the rules from the cell's status. [M5b](M5b-the-release-comes-after-the-close.md) is about the moment of sealing.
+
 ## Cost
 
 A draft keeps its default, so a save after its retention has run out seals it again. `truncate -s 9 f` now seals `f` as it closes it: no cell can tell that from a copy of a file of holes.
 
 ## What remains
 
-**`cp -a` still cannot make a second link to a file that it has closed** (M23), and `rsync` and `git` cannot rename one (K38). A file is sealed once its writers have finished, and a retained file cannot be linked or renamed: both are promised, and together they forbid it.
+**`cp -a` still cannot make a second link to a file that it has closed** (M23a), and `rsync` and `git` cannot rename one (K38). A file is sealed once its writers have finished, and a retained file cannot be linked or renamed: both are promised, and together they forbid it.
 A flag that let the owner link a locked draft was written into the model, and taken out because it broke the second promise.
 A mount that kept each file open until `cp` ended would break the first, and run out of handles. A vault's settling time is the way for `rsync` and `git`.
 
 ## Test
 
 `spec/cases/19-drafts.txt`, and the story `draftTale` of the random runs.
+For the mount, `sealing_test.go` in `internal/tools/mount`. `TestACopyIntoRetentionKeepsItsHardLinks`, with the build tag `known`, shows what remains.

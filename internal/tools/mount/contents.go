@@ -237,7 +237,7 @@ func (fs *filesystem) truncate(n *node, caller fuse.Caller, size int64) error {
 	}
 	err = fs.resize(h, size)
 	if err == nil {
-		err = fs.saveAtClose(h, caller.Pid)
+		err = fs.saveAtClose(h)
 		if err != nil {
 			err = fs.withdraw(h, err)
 		}
@@ -338,18 +338,18 @@ func (fs *filesystem) sync(h *handle) error {
 	n := h.node
 	n.work.Lock()
 	defer n.work.Unlock()
-	if h.failure != nil || !h.writes() && n.saveWouldSeal() {
+	if h.failure != nil || !h.writes() && fs.saveWouldSeal(n) {
 		return h.failure
 	}
 	return fs.commit(n, nil)
 }
 
-// saveAtClose stores the draft of a writer's file, unless that would seal it before another has finished.
-func (fs *filesystem) saveAtClose(h *handle, closer uint32) error {
+// saveAtClose stores the draft of a writer's file.
+func (fs *filesystem) saveAtClose(h *handle) error {
 	n := h.node
 	n.work.Lock()
 	defer n.work.Unlock()
-	if h.failure != nil || n.saveWouldSeal() && fs.hasWritingDescriptor(n, closer) {
+	if h.failure != nil {
 		return h.failure
 	}
 	return fs.commit(n, h)

@@ -424,7 +424,7 @@ func TestRetention(t *testing.T) {
 	must(r.session.RetainByDefault(t.Context(), "vault", meta.Compliance, time.Hour))
 	r.shell(m, 0, "cp -a x vault/x && stat -c '%u %a %Y' vault/x", "1 640 1000")
 	r.shell(m, 1, "{ cat x; cat deed; } > vault/both; cat vault/both", "x\ndeed")
-	r.shell(m, 1, "truncate -s 9 vault/sized; cat x > vault/sized", "")
+	r.shell(m, 1, "{ truncate -s 9 vault/sized; cat x; } > vault/sized", "")
 	for _, name := range []string{"x", "both", "sized"} {
 		r.shell(m, 0, "rm -f vault/"+name, forbidden)
 	}

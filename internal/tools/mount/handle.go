@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -54,6 +55,8 @@ type handle struct {
 	// dropped says why changes were dropped under the locks that it has now, whoever wrote them.
 	// The work lock guards it as well.
 	dropped error
+	// flushed says that a descriptor of it has been closed, which may have been the last, and released that one was.
+	flushed, released atomic.Bool
 }
 
 func accessOf(flags uint32) meta.Access {
@@ -188,6 +191,9 @@ func (fs *filesystem) handOver(h *handle) uint64 {
 
 func (fs *filesystem) open(n *node, caller fuse.Caller, access meta.Access) (*handle, error) {
 	h := &handle{node: n, access: access, user: fs.as(caller), place: n.placeFor(caller.Pid)}
+	if h.writes() {
+		n.awaitSealing()
+	}
 	depositing := n.returnsToDeposit(caller) && !h.writes()
 	_, err := fs.cell.inSession(func(session *client.Session) (*meta.Reply, error) {
 		reply, err := fs.openIn(h, session, meta.Request{Access: access, As: h.user})
@@ -314,7 +320,8 @@ func (fs *filesystem) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 	h := fs.handles.get(in.Fh)
 	var err error
 	if h.writes() {
-		err = fs.saveAtClose(h, in.Pid)
+		h.flushed.Store(true)
+		err = fs.saveAtClose(h)
 		fs.updateKernel(h.node)
 	}
 	// Any close of a file ends the process's fcntl locks on it.
@@ -334,13 +341,19 @@ func (fs *filesystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 	done := make(chan struct{})
 	number := fs.releases.add(&done) // first, so that the file is always in one table or the other
 	h := fs.handles.take(in.Fh)
+	finish := func() {
+		fs.releases.take(number)
+		close(done)
+	}
+	if h == nil {
+		finish()
+		return
+	}
+	left := h.leave()
 	go func() {
-		defer close(done)
-		defer fs.releases.take(number)
-		if h == nil {
-			return
-		}
+		defer finish()
 		err := fs.release(h)
+		left()
 		if err != nil {
 			fs.Log.Error("a file was closed, and its changes could not be stored", "inode", h.node.inode, "error", err)
 		}
@@ -371,7 +384,7 @@ func (fs *filesystem) detach(h *handle) (err error) {
 	n.removeHandle(h)
 	h.reader.beginAnew()
 	heir := slices.IndexFunc(n.handles, (*handle).writes)
-	if n.draft != nil && n.draft.handle == h && (heir < 0 || !n.saveWouldSeal()) {
+	if n.draft != nil && n.draft.handle == h && (heir < 0 || !fs.saveWouldSeal(n)) {
 		h.closesEarly = false
 		err = fs.commit(n, h)
 	}

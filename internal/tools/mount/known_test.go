@@ -12,45 +12,25 @@ import (
 	"golang.org/x/sys/unix"
 
 	"ledgerline/internal/daemon/gateway/gatewaytest"
-	"ledgerline/meta"
 )
 
 // These tests show bugs that are still open, and are expected to fail.
 
-func retainingMount(r *rig) *Mount {
-	must(r.session.Mkdir(r.Context(), "d", 0o777))
-	must(r.session.RetainByDefault(r.Context(), "d", meta.Compliance, time.Hour))
-	return r.mount()
-}
-
-// TestEveryCloseStoresBeneathADefaultRetention is explained in journal/bugs/M5-sealing-by-the-last-close.md.
-func TestEveryCloseStoresBeneathADefaultRetention(t *testing.T) {
+// TestAnotherMountFindsAFileSealedOnceItsCloseHasReturned is explained in journal/bugs/M5b-the-release-comes-after-the-close.md.
+func TestAnotherMountFindsAFileSealedOnceItsCloseHasReturned(t *testing.T) {
 	r := newRig(t)
-	here := retainingMount(r)
-	r.open(here.path("d/f"))
-	r.appendTo(here.path("d/f"), "text")
-	r.holds(r.mount().path("d/f"), "text")
-}
-
-// TestAWriterThatProcDoesNotShowIsNotSealedOut is explained in the same file. Its descriptor is in a socket.
-func TestAWriterThatProcDoesNotShowIsNotSealedOut(t *testing.T) {
-	r := newRig(t)
-	file := r.open(retainingMount(r).path("d/f"))
-	must(file.WriteString("one "))
-	ends := must(unix.Socketpair(unix.AF_UNIX, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0))
-	defer unix.Close(ends[0])
-	defer unix.Close(ends[1])
-	r.ok(unix.Sendmsg(ends[0], []byte{0}, unix.UnixRights(int(file.Fd())), nil, 0))
-	r.ok(file.Close())
-	control := make([]byte, unix.CmsgSpace(4))
-	_, _, _, _, err := unix.Recvmsg(ends[1], make([]byte, 1), control, unix.MSG_CMSG_CLOEXEC)
-	r.ok(err)
-	received := must(unix.ParseUnixRights(&must(unix.ParseSocketControlMessage(control))[0]))[0]
-	defer unix.Close(received)
-	_, err = unix.Write(received, []byte("two"))
-	if err != nil {
-		t.Errorf("the file was sealed half written: %v", err)
+	here, there := retainingMount(r), r.mount()
+	defer r.delayCloses(time.Minute)()
+	r.ok(here.write("d/f", "text"))
+	if os.Chmod(there.path("d/f"), 0o600) == nil {
+		t.Error("the file was changed after its last close")
 	}
+}
+
+// TestACopyIntoRetentionKeepsItsHardLinks is explained in the journal's file for M5a.
+func TestACopyIntoRetentionKeepsItsHardLinks(t *testing.T) {
+	r := newRig(t)
+	r.shell(retainingMount(r), 1, "mkdir tree; echo text > tree/a; ln tree/a tree/b; cp -a tree d/tree && stat -c %h d/tree/b", "2")
 }
 
 // TestADescriptorThatMayWriteReadsOneVersion is explained in journal/bugs/M31-a-reader-of-two-versions.md.

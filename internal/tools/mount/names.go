@@ -77,6 +77,7 @@ func (fs *filesystem) Symlink(_ <-chan struct{}, header *fuse.InHeader, target, 
 }
 
 func (fs *filesystem) Link(_ <-chan struct{}, in *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {
+	fs.nodes.get(in.Oldnodeid).awaitSealing()
 	return fs.askForEntry(&in.InHeader, meta.Request{Op: meta.OpLink, At: in.Oldnodeid, ToAt: in.NodeId, ToPath: name}, out)
 }
 

@@ -26,6 +26,8 @@ type node struct {
 	setAside atomic.Bool
 	// depositor is the process that made the file in a vault, until it opens it again. Otherwise it is 0.
 	depositor atomic.Uint32
+	// leaving holds a channel for each of its writers whose release is under way.
+	leaving table[chan struct{}]
 
 	// telling is held, before work, to change the kernel's pages or size. That blocks a thread while a page is in use.
 	telling sync.Mutex

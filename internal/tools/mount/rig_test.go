@@ -31,8 +31,10 @@ type rig struct {
 
 func must[T any](value T, err error) T { return gatewaytest.Must(value, err) }
 
-func newRig(t *testing.T) *rig {
-	r := &rig{T: t, cell: gatewaytest.Start(t, 1), storeDir: t.TempDir()}
+func newRig(t *testing.T) *rig { return newRigUnder(t, meta.NewestRules) }
+
+func newRigUnder(t *testing.T, rules meta.Rules) *rig {
+	r := &rig{T: t, cell: gatewaytest.StartUnder(t, 1, rules), storeDir: t.TempDir()}
 	r.client = r.dial(gatewaytest.Admin)
 	r.session = must(r.client.OpenSession(t.Context(), time.Minute))
 	r.ok(blob.Assign(t.Context(), r.client, r.storeDir, blob.RequireContents))

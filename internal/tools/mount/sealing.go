@@ -2,76 +2,67 @@ package mount
 
 import (
 	"context"
-	"fmt"
-	"os"
+	"slices"
 	"time"
+
+	"ledgerline/meta"
 )
 
-// This file is about the first contents of a file beneath a default retention. The cell seals
-// the file as they are saved, so that must wait for the last of its writers. The kernel tells a mount of
-// every close, but says which was the last only after that has returned, too late to report a failure.
+// This file is about a file beneath a default retention. Every save goes through a writer's handle, so the
+// cell locks the file only once the last such handle is closed (spec/SPEC.md §19.1). That is done at the release.
 
-// searchTime bounds a search for descriptors. Looking at one may wait
-// for a process that is starting a program, which may wait for this mount. Only tests change it.
-var searchTime = 3 * time.Second
+// statusTime bounds the wait for a cell to say which rules it follows. Without an answer the file is saved.
+const statusTime = 3 * time.Second
 
-// saveWouldSeal needs the work lock.
-func (n *node) saveWouldSeal() bool {
-	return n.draft != nil && !n.draft.blank && n.stored().DefaultMode != 0
-}
-
-// hasWritingDescriptor reports whether any process still has a file open for writing. It
-// says yes if it cannot tell in time: the release then saves the file, which is not sealed too soon.
-//
-// It needs the work lock, which keeps every other close of the file from returning. A descriptor
-// that moves to another number or process behind the first pass is therefore found by the second.
-func (fs *filesystem) hasWritingDescriptor(n *node, closer uint32) bool {
-	ctx, cancel := context.WithTimeout(context.Background(), searchTime)
+// saveWouldSeal is true only under rules 4, where the first save locks the file
+// and its writers get EPERM from then on. It needs the work lock.
+func (fs *filesystem) saveWouldSeal(n *node) bool {
+	attr := n.stored()
+	// Under rules 4 no file has both a default and a digest.
+	if n.draft == nil || n.draft.blank || attr.DefaultMode == 0 || attr.Digest != (meta.Digest{}) {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), statusTime)
 	defer cancel()
-	found := make(chan bool, 1)
-	go func() {
-		found <- fs.processWrites(fmt.Sprint(closer), n) || fs.anyProcessWrites(ctx, n) || fs.anyProcessWrites(ctx, n)
-	}()
-	select {
-	case answer := <-found:
-		return answer
-	case <-ctx.Done():
-		return true
+	status, err := fs.cell.client.Status(ctx)
+	cell := int(meta.CellOf(n.inode))
+	return err == nil && cell < len(status.Cells) && status.Cells[cell].Rules == meta.Rules4
+}
+
+// awaitSealing comes before a call that the cell must refuse if the file's last writer has closed it.
+// That close returns before its release has been served, or even handed to the file system.
+//
+// It waits for no release while a writer stays, whose dirty pages that release might need written.
+func (n *node) awaitSealing() {
+	attr := n.stored()
+	if attr.Type != meta.TypeFile || attr.DefaultMode == 0 {
+		return
+	}
+	for deadline := time.Now().Add(closingTime); ; time.Sleep(time.Millisecond) {
+		late := time.Now().After(deadline)
+		staying := slices.DeleteFunc(n.openHandles(), func(h *handle) bool { return !h.writes() || h.released.Load() })
+		if len(staying) == 0 {
+			break
+		}
+		if late || slices.ContainsFunc(staying, func(h *handle) bool { return !h.flushed.Load() }) {
+			return
+		}
+	}
+	for _, done := range n.leaving.all() {
+		<-*done
 	}
 }
 
-func (fs *filesystem) anyProcessWrites(ctx context.Context, n *node) bool {
-	for _, name := range namesIn("/proc") {
-		isProcess := name[0] >= '0' && name[0] <= '9'
-		if ctx.Err() != nil || isProcess && fs.processWrites(name, n) {
-			return true
-		}
+// leave notes that the kernel has released a handle. The result is to be called once the cell has closed it.
+func (h *handle) leave() (left func()) {
+	if !h.writes() {
+		return func() {}
 	}
-	return false
-}
-
-func (fs *filesystem) processWrites(process string, n *node) bool {
-	for _, number := range namesIn("/proc/" + process + "/fd") {
-		path := "/proc/" + process + "/fd/" + number
-		link, err := os.Lstat(path)
-		if err != nil || link.Mode()&0o200 == 0 {
-			continue // the link's mode is the descriptor's
-		}
-		device, inode, err := identify(path)
-		if err == nil && device == fs.device.Load() && inode == n.inode {
-			return true
-		}
+	done := make(chan struct{})
+	number := h.node.leaving.add(&done)
+	h.released.Store(true)
+	return func() {
+		h.node.leaving.take(number)
+		close(done)
 	}
-	return false
-}
-
-// namesIn finds none for a process that has ended, or that the mount may not look at.
-func namesIn(path string) []string {
-	dir, err := os.Open(path)
-	if err != nil {
-		return nil
-	}
-	defer dir.Close()
-	names, _ := dir.Readdirnames(0)
-	return names
 }

@@ -29,8 +29,9 @@ type server interface {
 
 // These are of the kernel's protocol.
 const (
-	opSetLkw = 33
-	opSyncfs = 50
+	opRelease = 18
+	opSetLkw  = 33
+	opSyncfs  = 50
 
 	notifyInvalidate = 2
 	notifyStore      = 4
@@ -152,6 +153,15 @@ func (s *blockServer) Serve() {
 	if opcodeOf(frame[:]) != opSetLkw { // a wait for a lock may never end, and must not hold up the mount's
 		s.working.Add(1)
 		defer s.working.Done()
+	}
+	if opcodeOf(frame[:]) == opRelease {
+		var release fuse.ReleaseIn
+		// The kernel queues this before the close returns, so no later call may overtake it.
+		_, _ = binary.Decode(frame[:], binary.NativeEndian, &release) // a frame is longer than that
+		s.fs.Release(nil, &release)
+		go s.Serve()
+		s.send(0, release.Unique, nil)
+		return
 	}
 	go s.Serve()
 	s.answer(frame[:length])

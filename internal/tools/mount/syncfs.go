@@ -30,7 +30,7 @@ func (fs *filesystem) syncOpen(h *handle) error {
 	switch {
 	case h.failure != nil:
 		return h.failure
-	case n.saveWouldSeal():
+	case fs.saveWouldSeal(n):
 		return syscall.EBUSY
 	}
 	return fs.commit(n, nil)

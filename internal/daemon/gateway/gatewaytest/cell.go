@@ -73,15 +73,18 @@ type Cell struct {
 }
 
 // Start starts a cell with so many gateways.
-func Start(t testing.TB, gateways int) *Cell {
-	return start(t, Name, Must(pki.NewAuthority()), gateways)
+func Start(t testing.TB, gateways int) *Cell { return StartUnder(t, gateways, meta.NewestRules) }
+
+// StartUnder starts a cell that follows some version of the rules.
+func StartUnder(t testing.TB, gateways int, rules meta.Rules) *Cell {
+	return start(t, Name, Must(pki.NewAuthority()), gateways, rules)
 }
 
 // Grow adds cells to a cell's cluster, and restarts every gateway to announce them.
 func (c *Cell) Grow(more int) []*Cell {
 	cells := []*Cell{c}
 	for i := range more {
-		cells = append(cells, start(c.t, fmt.Sprint("cell-", i+1), c.authority, 1))
+		cells = append(cells, start(c.t, fmt.Sprint("cell-", i+1), c.authority, 1, c.rules))
 	}
 	var directory []string
 	for _, cell := range cells {
@@ -98,8 +101,8 @@ func (c *Cell) Grow(more int) []*Cell {
 	return cells
 }
 
-func start(t testing.TB, name string, authority *pki.Authority, gateways int) *Cell {
-	c := &Cell{t: t, name: name, authority: authority, began: time.Now(), rules: meta.NewestRules, machine: model.New().NewMachine(0, 0)}
+func start(t testing.TB, name string, authority *pki.Authority, gateways int, rules meta.Rules) *Cell {
+	c := &Cell{t: t, name: name, authority: authority, began: time.Now(), rules: rules, machine: model.New().NewMachine(0, 0)}
 	c.process = &wire.Process{Pid: 11, Dir: "/cell/m1"}
 	c.beginReign()
 	for index := range gateways {
@@ -312,6 +315,7 @@ func (c *Cell) view() (*wire.View, *wire.History) {
 	view := &wire.View{Term: c.term, Leader: "m1", Round: c.round, Epoch: 4, Seats: seats, Voting: 3, Members: members}
 	view.Reign = c.reigns[len(c.reigns)-1].Id
 	view.Cells = c.cells.Load()
+	view.Rules = uint32(c.rules)
 	told := proto.CloneOf(history)
 	told.Reigns = c.reigns
 	return view, told
