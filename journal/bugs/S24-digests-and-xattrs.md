@@ -19,13 +19,16 @@ Rules 5 (SPEC §19.5).
 - A symlink's xattrs are its owner's. Only the superuser writes `trusted.` and `security.` ones, and sees the former.
 - A new size without new contents is `INVALID` for a file that has a digest, unless it is 0. To drop the digest would lose the contents.
 
+A personal mount asks for hidden contents through a handle that reads the file, if it has one. Otherwise it tells them apart by the inode's version, so that it
+replaces nothing that it has not seen, and remembers what it saved itself. A write that needs the old contents gives `EACCES`.
+
 ## Cost
 
 A personal mount cannot append to another user's file that it may write but not read: it cannot fetch the old contents. Whoever may run a program still learns its digest, since such a mount must load it.
 
 ## Test
 
-`spec/cases/19-attributes.txt`. `19-upgrade.txt` shows the old answers under rules 4.
+`spec/cases/19-attributes.txt`. `19-upgrade.txt` shows the old answers under rules 4. For the mount, `hidden_test.go` in `internal/tools/mount`.
 
 ## The tools
 

@@ -29,9 +29,12 @@ const (
 // load makes the scratch copy current, unless it holds a draft.
 func (fs *filesystem) load(n *node) error {
 	fs.dropIfLocked(n)
-	attr := n.stored()
-	if n.draft != nil || n.scratch != nil && n.fetched == contentOf(&attr) {
+	if n.draft != nil {
 		return nil
+	}
+	attr, err := fs.unveiled(n)
+	if err != nil || n.scratch != nil && n.fetched == contentOf(&attr) {
+		return err
 	}
 	scratch, attr, err := fs.fetchLatest(n)
 	if err != nil {
@@ -322,11 +325,14 @@ func (fs *filesystem) beginEdits(n *node, emptying bool) error {
 		}
 		return err
 	}
+	attr, err := fs.unveiled(n)
+	if err != nil {
+		return err
+	}
 	scratch, err := namelessFile()
 	if err != nil {
 		return err
 	}
-	attr := n.stored()
 	n.discard()
 	n.scratch = scratch
 	n.edits = &edits{base: contentOf(&attr)}
@@ -426,6 +432,8 @@ func (fs *filesystem) commitOnce(n *node, closing *handle) error {
 	if err != nil {
 		return err
 	}
+	reply.Attr.Digest = content.Digest // a writer that may not read is shown neither
+	reply.Attr.Locator = content.Locator
 	n.observe(&reply.Attr)
 	n.fetched = content
 	n.endDraft()

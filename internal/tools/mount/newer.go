@@ -19,12 +19,18 @@ import (
 // and collected, so it tries again if the file has moved on.
 func (fs *filesystem) fetchLatest(n *node) (*os.File, meta.Attr, error) {
 	for {
-		attr := n.stored()
+		attr, err := fs.unveiled(n)
+		if err != nil {
+			return nil, attr, err
+		}
+		if isHidden(&attr) {
+			return nil, attr, meta.AccessDenied
+		}
 		scratch, failure := fs.store.Fetch(context.Background(), &attr)
 		if failure == nil {
 			return scratch, attr, nil
 		}
-		err := fs.refresh(n)
+		err = fs.refresh(n)
 		if err != nil {
 			return nil, attr, err
 		}
@@ -38,7 +44,10 @@ func (fs *filesystem) fetchLatest(n *node) (*os.File, meta.Attr, error) {
 // rebase lays the draft over the contents that the cell last showed, and returns
 // the attributes that name those. If that would undo a write, the draft is lost.
 func (fs *filesystem) rebase(n *node) (meta.Attr, error) {
-	attr := n.stored()
+	attr, err := fs.unveiled(n)
+	if err != nil {
+		return attr, err
+	}
 	if slices.Contains(n.edits.doubted, contentOf(&attr)) {
 		n.edits.base = contentOf(&attr)
 	}

@@ -4,6 +4,7 @@ import (
 	"math"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -78,7 +79,11 @@ type draft struct {
 	keep meta.Set
 }
 
+// contentOf tells hidden contents apart by the inode's version, since nothing else shows that they have changed.
 func contentOf(attr *meta.Attr) client.Content {
+	if isHidden(attr) {
+		return client.Content{Size: attr.Size, Digest: attr.Digest, Locator: strconv.FormatUint(attr.Version, 10)}
+	}
 	return client.Content{Size: attr.Size, Digest: attr.Digest, Locator: attr.Locator}
 }
 
@@ -91,6 +96,12 @@ func (n *node) observe(attr *meta.Attr) {
 	n.linked = n.linked || hasSeveralLinks(attr)
 	if attr.Version > n.attr.Version && attr.Size > n.attr.Size && n.draft == nil {
 		n.noteFormerEnd()
+	}
+	if attr.Version == n.attr.Version && isHidden(attr) {
+		known := *attr
+		known.Digest = n.attr.Digest
+		known.Locator = n.attr.Locator
+		attr = &known
 	}
 	if attr.Version >= n.attr.Version {
 		n.attr = *attr
