@@ -38,6 +38,12 @@ func serveMapping() {
 			return
 		}
 		switch order {
+		case "open": // in place of descriptor 3, after a "close"
+			err = openAsThird(text)
+		case "close":
+			_ = unix.Munmap(mapping) // there may be none
+			mapping = nil
+			err = unix.Close(3)
 		case "map":
 			mapping, err = unix.Mmap(3, 0, number, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 			if err == syscall.EACCES {
@@ -55,6 +61,15 @@ func serveMapping() {
 		errno, _ := err.(syscall.Errno)
 		fmt.Println(int(errno))
 	}
+}
+
+func openAsThird(path string) error {
+	fd, err := unix.Open(path, unix.O_RDWR, 0)
+	if err != nil || fd == 3 {
+		return err
+	}
+	defer unix.Close(fd)
+	return unix.Dup3(fd, 3, 0)
 }
 
 // mapper is a process that maps a file for a test, since one that serves a mount must not fault on it.
