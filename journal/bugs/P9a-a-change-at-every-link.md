@@ -16,4 +16,7 @@ A feed above two links of a file gets one event where it got two, so a reader th
 **Test.** `spec/cases/20-links.txt`, `20-spread.txt`, `20-old-jobs.txt` and `20-last-link.txt`, the limit `spread`, and `client.TestAWatcherIsToldOfMissedChangesOfAWideFile`. `12-links.txt` shows the same story under rules 4.
 
 **What is left,** only for a file beyond 512: its changes come late. If a directory above a link leaves the feed before the purge reaches that link, the feed shows the move and not the change.
-A link deeper than `MaxSteps`, which no request can reach, announces nothing. A client from before this release ignores the flag.
+A feed more than `MaxSteps` directories above a link hears nothing of it but the moves that took it there and back. A client from before this release ignores the flag.
+
+**Attacked.** A second reader found a silent gap that took only two links. The purge skipped a link deeper than `MaxSteps`, and a directory's own move is not in its feed.
+So a user could move a watched directory to the end of a long chain, change the file by its other link, and move the directory back. The purge now announces at such a link in the nearest `MaxSteps` directories. The limit `sunken feed` shows it.

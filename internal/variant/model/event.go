@@ -85,6 +85,7 @@ func (r *request) body(kind meta.EventKind, i *inode) body {
 // publish puts an event in the feeds that see it, and ends those that are not served.
 func (r *request) publish(b body, i *inode) {
 	way := i.way()
+	way = way[max(0, len(way)-meta.MaxSteps):] // only the purge comes by a longer one (§20)
 	directories := way
 	if b.kind == meta.EventChanged && i.isDirectory() {
 		directories = append(slices.Clone(way), i)

@@ -166,7 +166,7 @@ func (p *purge) turn(file uint64) (steps int) {
 		return 0
 	}
 	i := p.byBacklink(backlink)
-	if i.depth() <= meta.MaxSteps {
+	if i.depth() <= meta.MaxSteps || p.rules >= meta.Rules5 {
 		p.draw()
 		(&request{state: p.state}).publish(j.body, i)
 	}

@@ -31,6 +31,7 @@ func testLimits(t *testing.T, v Variant) {
 	run("readers' locks", testReaderLocks)
 	run("holders", testHolders)
 	run("spread", testSpread)
+	run("sunken feed", testSunkenFeed)
 	run("collision", testHandleCollision)
 	run("purge of sessions", testPurgeWork)
 	run("purge of retries", testPurgeRetries)

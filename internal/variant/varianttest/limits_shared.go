@@ -45,6 +45,41 @@ func testSpread(r *rig) {
 	r.drain()
 }
 
+// testSunkenFeed carries watched directories so deep that a file's link in them is beyond MaxSteps, changes it by another link, and brings them back.
+func testSunkenFeed(r *rig) {
+	d := r.chain(meta.Root, meta.MaxSteps-1)
+	heavy := func(request meta.Request) meta.Reply {
+		r.t.Helper()
+		request.Flags |= meta.Heavy
+		return r.expect(meta.OK, root, request)
+	}
+	inner := heavy(meta.Request{Op: meta.OpMkdir, Path: "w"}).Attr.Inode
+	heavy(meta.Request{Op: meta.OpCreate, Path: "f"})
+	heavy(meta.Request{Op: meta.OpLink, Path: "f", ToPath: "w/g"})
+	cursors := map[uint64]uint64{}
+	// The feed in w is the fifth, and is served only because the root is not among the last MaxSteps directories.
+	for _, directory := range []uint64{meta.Root, d[1], d[2], d[3], inner} {
+		cursors[directory] = heavy(meta.Request{Op: meta.OpWatch, At: directory}).Cursor
+	}
+	sink := meta.Request{Op: meta.OpRename, Path: "w", ToAt: d[meta.MaxSteps-1], ToPath: "w"}
+	heavy(sink)
+	heavy(meta.Request{Op: meta.OpSetAttr, Path: "f", Set: meta.SetAtime})
+	r.restart()
+	r.drain()
+	heavy(meta.Request{Op: meta.OpRename, At: sink.ToAt, Path: "w", ToPath: "w"})
+	for _, directory := range []uint64{meta.Root, d[1], inner} {
+		var changed []string
+		for _, event := range heavy(meta.Request{Op: meta.OpChanges, At: directory, Cursor: cursors[directory]}).Events {
+			if event.Kind == meta.EventChanged {
+				changed = append(changed, event.Path)
+			}
+		}
+		if len(changed) != 1 {
+			r.t.Errorf("the feed of directory %d shows changes of %q, want one", directory, changed)
+		}
+	}
+}
+
 // testHolders has just LightHolders sessions hold an orphan, each by two handles, and then one more.
 func testHolders(r *rig) {
 	const holders = meta.LightHolders + 1
