@@ -30,6 +30,11 @@ A draft keeps its default, so a save after its retention has run out seals it ag
 A flag that let the owner link a locked draft was written into the model, and taken out because it broke the second promise.
 A mount that kept each file open until `cp` ended would break the first, and run out of handles. A vault's settling time is the way for `rsync` and `git`.
 
+## Attacked
+
+A second reader found that a save which is part of a `Close` (`Handle.Commit`) made a draft too. Another writer who had the file open could then replace what had been confirmed, at any later time, which rules 4 refused.
+Such a save now seals finally (`spec/cases/19-commits.txt`). The mount does not send one beneath a default, so a file that it saves stays open to a second writer, as in a vault.
+
 ## Test
 
 `spec/cases/19-drafts.txt`, and the story `draftTale` of the random runs.

@@ -27,7 +27,7 @@ func (r *request) setAttr() meta.Code {
 	}
 	n := r.withAttributes(subject.node)
 	if r.given(meta.SetContent) || r.rules >= meta.Rules5 && r.given(meta.SetSize) {
-		r.seal(&n, subject.place, r.accessByHandle(subject)&meta.Write != 0)
+		r.seal(&n, subject.place, r.Op == meta.OpSetAttr && r.accessByHandle(subject)&meta.Write != 0)
 	}
 	return r.change(subject, n)
 }
