@@ -40,7 +40,8 @@ func (r *request) setAttr() {
 	before := subject.Charge()
 	r.setSize(&subject.Node)
 	if r.gives(meta.SetContent) || r.gives(meta.SetSize) && r.hasRules5() {
-		r.seal(subject, subject.handle&meta.Write != 0)
+		// The writer that closes has finished, and no other may change what it stored.
+		r.seal(subject, r.Op != meta.OpClose && subject.handle&meta.Write != 0)
 	}
 	r.setAccess(&subject.Node)
 	r.setTimes(&subject.Node)

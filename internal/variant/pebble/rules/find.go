@@ -146,6 +146,18 @@ func (r *request) wayInto(directory uint64, limit int) way {
 	return s.way
 }
 
+// endOfWayInto returns the last MaxSteps directories of a way that is longer (§20). It leaves no trail, since it does not reach the root.
+func (r *request) endOfWayInto(directory uint64) way {
+	s := search{request: r}
+	for range meta.MaxSteps {
+		at := layout.ParsePlace(s.Must(layout.Parents.Of(directory)))
+		s.descend(at)
+		directory = at.Directory
+	}
+	slices.Reverse(s.way)
+	return s.way
+}
+
 func (s *search) tryClimb(into uint64) (reached bool) {
 	if into == 0 {
 		return true

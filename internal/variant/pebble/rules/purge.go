@@ -209,6 +209,9 @@ func (p *purge) advance(key layout.Key, job layout.Job) (steps int) {
 		return 0
 	}
 	w := p.wayInto(job.Position.Directory, meta.MaxSteps)
+	if w == nil && p.hasRules5() {
+		w = p.endOfWayInto(job.Position.Directory)
+	}
 	if w == nil {
 		return meta.MaxSteps
 	}
