@@ -187,8 +187,8 @@ func (t *task) nearestRoute(start uint64, path string, maxStops int) *route {
 			path = strings.TrimRight(path[:max(strings.LastIndexByte(path, '/'), 0)], "/")
 		}
 	}
-	w := t.climb(start, maxStops)
-	if w == nil {
+	w, isWhole := t.climb(start, maxStops)
+	if !isWhole {
 		return nil
 	}
 	r := &route{start: start, startDepth: len(w) - 1, sighting: sighting{seen: t.tick}}
@@ -252,13 +252,13 @@ func (t *task) remember(r *route) {
 	chosen.hash.Store(hash)
 }
 
-// climb returns the way into a directory by its parent records, or nil if it is no directory or is too deep.
-func (t *task) climb(directory uint64, maxStops int) way {
-	var w way
-	for directory != 0 {
+// climb returns at most the last maxStops of the way into a directory, by its parent records, or nil if it is no directory.
+// What is not whole does not begin at the root, so it must never become a route.
+func (t *task) climb(directory uint64, maxStops int) (w way, isWhole bool) {
+	for directory != 0 && len(w) < maxStops {
 		parent, name, found := t.placeOfDirectory(directory)
-		if !found || len(w) == maxStops {
-			return nil
+		if !found {
+			return nil, false
 		}
 		var n node
 		n.decode(t.get(t.key(directoryTable, parent, name)))
@@ -266,7 +266,7 @@ func (t *task) climb(directory uint64, maxStops int) way {
 		directory = parent
 	}
 	slices.Reverse(w)
-	return slices.Clip(w)
+	return slices.Clip(w), directory == 0
 }
 
 func (t *task) placeOfDirectory(directory uint64) (parent uint64, name string, found bool) {

@@ -89,7 +89,8 @@ func (op setAttr) assign(t *task, i *inode) {
 		}
 	}
 	if t.sets(meta.SetContent) || t.sets(meta.SetSize) && t.isSince5() {
-		t.seal(i, i.way, t.cameByHandle(meta.Write))
+		// The writer who closes has finished, and no other may change what it stored.
+		t.seal(i, i.way, t.Op != meta.OpClose && t.cameByHandle(meta.Write))
 	}
 	if t.sets(meta.SetUID) {
 		i.uid = t.UID
