@@ -348,3 +348,31 @@ func (r *request) directoryByNumber(inode uint64) (d *directory, tooDeep bool) {
 	}
 	return d, false
 }
+
+// endOfWay returns the last MaxSteps directories of a longer way, as if the first of them were the root (§20).
+// That is no true way, so it stays out of the atlas. A plan gets nil until it has fetched them all.
+func (r *request) endOfWay(inode uint64) (d *directory) {
+	places := make([]place, meta.MaxSteps)
+	for i := range places {
+		places[i] = r.placeOf(inode)
+		inode = places[i].parent
+		if inode == 0 {
+			return nil
+		}
+	}
+	isWhole := true
+	for _, at := range slices.Backward(places) {
+		value := r.get(r.key(field.Directories, at.parent, at.name))
+		if value == nil {
+			isWhole = false
+			continue
+		}
+		var n node
+		n.decode(value)
+		d = describe(d, at.name, n.traits())
+	}
+	if !isWhole {
+		return nil
+	}
+	return d
+}

@@ -172,8 +172,8 @@ func (r *request) turn(j *job) int {
 	if isOver || j.position == j.origin {
 		return 0
 	}
-	way, _ := r.directoryByNumber(j.position.parent)
-	if way == nil || way.depth >= meta.MaxSteps {
+	way := r.announcedWay(j.position)
+	if way == nil {
 		return meta.MaxSteps
 	}
 	r.drawNumber()
@@ -181,6 +181,18 @@ func (r *request) turn(j *job) int {
 	r.address(&event{body: j.body, at: j.position}, way)
 	deliverEvents(r)
 	return way.depth + 1
+}
+
+// announcedWay returns the directories whose feeds a job concerns at a place, or nil if it skips the place.
+func (r *request) announcedWay(at place) *directory {
+	way, tooDeep := r.directoryByNumber(at.parent)
+	switch {
+	case !tooDeep && (way == nil || way.depth < meta.MaxSteps):
+		return way
+	case underRules5(r, nil):
+		return r.endOfWay(at.parent)
+	}
+	return nil
 }
 
 // foreseePurge fetches what the purge would read if it ran now.
@@ -206,6 +218,6 @@ func (r *request) foreseePurge() {
 			position = j.position
 		}
 		positions[j.inode] = r.backlinkAfter(j.inode, position)
-		r.directoryByNumber(positions[j.inode].parent)
+		r.announcedWay(positions[j.inode])
 	}
 }

@@ -204,7 +204,8 @@ func seal(r *request) {
 		}
 	case f.digest != nil || f.size != 0:
 		opensToWrite := opensToo(r, f) && r.call.Access&meta.Write != 0
-		f.startDefault(r.now, opensToWrite || r.handle.Access&meta.Write != 0)
+		goesOnWriting := r.handle.Access&meta.Write != 0 && r.call.Op != meta.OpClose
+		f.startDefault(r.now, opensToWrite || goesOnWriting)
 		anchorWay(r)
 	}
 }
