@@ -108,7 +108,7 @@ func (r *reader) findNumbered(f *found, inode uint64, hint place) (whereabouts, 
 
 func placeIn(backlink string) place { return place{numberIn(backlink, 1), nameIn(backlink, 2)} }
 
-// climb sets the path to the way into a directory. It returns false if that is longer than the limit.
+// climb sets the path to the way into a directory. If that is longer than the limit, it keeps only so many of the last directories and returns false.
 func (r *reader) climb(d *directory, limit int) bool {
 	r.path = r.path[:0]
 	for d != nil && len(r.path) < limit {
@@ -119,6 +119,7 @@ func (r *reader) climb(d *directory, limit int) bool {
 		}
 		d = r.directoryNumbered(d.place.directory)
 	}
+	slices.Reverse(r.path)
 	return false
 }
 

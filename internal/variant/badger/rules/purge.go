@@ -209,7 +209,7 @@ func (w *writer) takeTurn(record shelf.Entry) (steps int) {
 		return 0
 	}
 	reached := w.climb(w.directoryNumbered(j.position.directory), meta.MaxSteps)
-	if !reached {
+	if !reached && !w.mended() {
 		return meta.MaxSteps
 	}
 	w.draw()

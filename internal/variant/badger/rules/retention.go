@@ -118,7 +118,7 @@ func (r *reader) refuseRemoval(c *meta.Call, f *found) meta.Code {
 }
 
 // seal starts a file's inherited retention once it has contents. It is given the node as a Create or a SetAttr leaves it,
-// and the access of the handle through which that writes.
+// and the access of the handle through which that writes. A Close leaves no draft, or another writer could replace what it stored.
 func (w *writer) seal(c *meta.Call, n *node, way way, access meta.Access) {
 	given := func(set meta.Set) bool { return c.Op == meta.OpCreate || c.Set&set != 0 }
 	switch {
@@ -126,7 +126,7 @@ func (w *writer) seal(c *meta.Call, n *node, way way, access meta.Access) {
 	case !w.mended() && given(meta.SetContent) && n.digest != "":
 		n.startDefault(w.now, false)
 	case w.mended() && given(meta.SetContent|meta.SetSize) && (n.digest != "" || n.size != 0):
-		n.startDefault(w.now, access&meta.Write != 0)
+		n.startDefault(w.now, access&meta.Write != 0 && c.Op != meta.OpClose)
 		w.anchorWay(n, way)
 	}
 }
