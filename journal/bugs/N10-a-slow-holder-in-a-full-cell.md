@@ -20,9 +20,17 @@ In the model that holder is now behind for 0.9 s. To keep the fast seats' queue 
 
 ## Cost
 
-If both honest seats crawl for 0.6 s while a liar trails, heavy names are now refused, where that took 1.2 s. A liar can make a true shortfall last 2 s longer.
+A liar can make a true shortfall last 2 s longer.
 A holder with a third of the others' pace is still behind for 2.7 s in the model, as is nearly so for half their pace when they can do over 70% of the rating (2.4 s). F2b covers those.
 
 ## Test
 
 `admission.TestTheStartOfAnOverloadLeavesASlowerSeatLittleBehind` fails without the fix. The case `unequal_seats` is back among the ordinary tests, unchanged.
+
+## Attacked
+
+A second reader swept stalls of 0.3 to 1.2 s in the gate's model, at the rated load and at half of it, beside an honest seat, a liar that trails and one that hangs.
+The fix gave a liar a throttle: if the honest seats crawled at a fifth of the rating for 0.5 s, it had the rated load refused, where that had taken 0.9 s.
+So the shorter patience now holds only for seats that do no less than they lately did (`admission.TestALiarCannotHaveTheRatedLoadRefusedForAShortStall`, which fails without that).
+In the sweep, refusals still begin up to 0.4 s sooner than before the fix, but never for a stall of under 0.7 s, and a cell without a liar saw no change.
+Seats that all slow down under a steady load are doubted for longer again, up to the old second.

@@ -39,6 +39,8 @@ const (
 	starvedShare = 0.7
 	// unevenTicks takes the place of crowdedTicks while one seat has much more in hand than the others.
 	unevenTicks = 4 * node.Tenth
+	// stallFactor is by how much more than their pace the seats must lately have done to count as stalling.
+	stallFactor = 1.2
 
 	// The leader is starved of processor time while its ticks are on average starvedTick long,
 	// over about stretchTicks. None counts for more than longestTick, so that a pause is no starvation.
@@ -183,7 +185,10 @@ func (g *Gate) fallsShort(seats Seats) bool {
 // patience is how long a queue must stand before it counts. A stall that all seats share harms none of them. But what
 // is ordered cannot be taken back, so each moment of doubt adds to the arrears of one that is far slower than the rest.
 func (g *Gate) patience(seats Seats) node.Ticks {
-	if g.pool.OldestDebt > 0 && float64(seats.SlowestCost) > float64(seats.Second.Cost)+costOf(g.meter.pace, trailWait) {
+	uneven := g.pool.OldestDebt > 0 && float64(seats.SlowestCost) > float64(seats.Second.Cost)+costOf(g.meter.pace, trailWait)
+	// Seats that do less than they lately did may only be stalling. Any liar can trail then, and must not have that load refused.
+	stalling := g.meter.lately/float64(HeavyWait) > stallFactor*g.meter.pace
+	if uneven && !stalling {
 		return unevenTicks
 	}
 	return crowdedTicks

@@ -528,6 +528,23 @@ func TestAShortStallAtTheRatedLoadRefusesNothing(t *testing.T) {
 	expectNoRefusals(t, c.run(long, rated))
 }
 
+// The seats that crawl have shown that they can do the load, so a liar's arrears are no reason to doubt that sooner.
+func TestALiarCannotHaveTheRatedLoadRefusedForAShortStall(t *testing.T) {
+	for stall := 3 * node.Tenth; stall <= 8*node.Tenth; stall += node.Tenth {
+		c := newCell(1500)
+		c.latency = 2
+		c.thirdCapacity = 1200
+		rated := offer{"load", 1000}
+		c.run(long, rated)
+		c.capacity = 200
+		c.thirdCapacity = 1
+		expectNoRefusals(t, c.run(stall, rated))
+		c.capacity = 1500
+		c.thirdCapacity = 1000
+		expectNoRefusals(t, c.run(long, rated))
+	}
+}
+
 // A longer stall is rightly refused for, and leaves the pace at a tenth of the truth.
 func TestRefusalsEndWithTheStallThatCausedThem(t *testing.T) {
 	c := newCell(1500)
