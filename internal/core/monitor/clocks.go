@@ -49,6 +49,7 @@ func (l *leader) noticeSleep() {
 func (l *leader) probeClocks() {
 	l.noticeSleep()
 	doubted := l.clock.MayBeBehind()
+	l.clock.Miss(l.env.Missed())
 	serial := l.clock.Tick(l.acceptsRenewals(), l.fitness.Distance().Furthest.Duration())
 	if !doubted && l.clock.MayBeBehind() {
 		// These were admitted before the clocks were read.

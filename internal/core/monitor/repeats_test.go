@@ -29,6 +29,7 @@ func (*desk) Log() *slog.Logger    { return slog.New(slog.DiscardHandler) }
 func (*desk) Random([]byte)        {}
 func (*desk) Now() time.Duration   { return 0 }
 func (*desk) Slept() time.Duration { return 0 }
+func (*desk) Missed() node.Ticks   { return 0 }
 func (*desk) Sign([]byte) []byte   { return nil }
 
 func (d *desk) Send(_ string, m *wire.Message) {

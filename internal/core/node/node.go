@@ -112,6 +112,8 @@ type Env interface {
 	Wall() time.Time
 	// Slept is how long the machine has been suspended in this life, which Now leaves out.
 	Slept() time.Duration
+	// Missed is how many ticks were left out just before the latest.
+	Missed() Ticks
 	Random(p []byte)
 	Sign(message []byte) []byte
 	// Send queues a message, which must not be changed afterwards. If the link

@@ -28,6 +28,9 @@ type loop struct {
 	stalls    stalls
 	tickedAt  time.Time
 	overheard *overheard
+	// Ticks are due at whole multiples after tickingSince. missed is how many came to nothing before the latest.
+	tickingSince time.Time
+	missed       node.Ticks
 }
 
 func newLoop(mesh *link.Mesh) *loop {
@@ -39,6 +42,7 @@ func newLoop(mesh *link.Mesh) *loop {
 // run returns the error that ended the node.
 func (l *loop) run(actor node.Actor) error {
 	l.actor, l.tickedAt = actor, time.Now()
+	l.tickingSince = l.tickedAt
 	l.running.Store(true)
 	ticker := time.NewTicker(node.Tick)
 	defer ticker.Stop()
@@ -72,6 +76,8 @@ func (l *loop) tick() {
 	if gap := now.Sub(l.tickedAt); gap > 10*node.Tick {
 		slog.Warn("stall", "stage", "process", "took", gap.Round(time.Millisecond))
 	}
+	due := now.Sub(l.tickingSince)/node.Tick - l.tickedAt.Sub(l.tickingSince)/node.Tick
+	l.missed = node.Ticks(max(due-1, 0))
 	l.tickedAt = now
 	l.actor.Tick()
 }

@@ -122,6 +122,9 @@ func (e *Env) Wall() time.Time {
 // Slept implements node.Env.
 func (e *Env) Slept() time.Duration { return e.Suspended }
 
+// Missed implements node.Env.
+func (e *Env) Missed() node.Ticks { return 0 }
+
 // Random implements node.Env.
 func (e *Env) Random(p []byte) { _, _ = e.random.Read(p) }
 

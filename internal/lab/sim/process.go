@@ -198,6 +198,7 @@ func (p *process) Life() uint64               { return p.life }
 func (p *process) Now() time.Duration         { return p.w.now - p.bornAt }
 func (p *process) Wall() time.Time            { return epoch.Add(p.w.now) }
 func (p *process) Slept() time.Duration       { return 0 }
+func (p *process) Missed() node.Ticks         { return 0 }
 func (p *process) Sign(message []byte) []byte { return p.self.Key.(key).sign(message) }
 func (p *process) Disk() disk.FS              { return p.site.disk }
 func (p *process) Log() *slog.Logger          { return p.log }

@@ -37,6 +37,10 @@ const (
 	tickLead = 20 * time.Millisecond
 	maxLead  = 500 * time.Millisecond
 
+	// maxMadeUp is the most that the stamp makes up for ticks that were missed in a row. So
+	// it gains no more than leeway on a write that was dated meanwhile, as it may anyway.
+	maxMadeUp = leeway - node.Tick
+
 	// MaxUnprovenMillis is the most that LeaseTime is ahead of Decidable.
 	MaxUnprovenMillis = uint32((maxLead - leeway) / time.Millisecond)
 
@@ -52,7 +56,9 @@ const (
 // Neither stamp nor proven ever falls, and neither proven nor any tally is past stamp.
 type Clock struct {
 	stamp, proven time.Duration
-	wall          wall
+	// madeUp is what the next Tick adds for those that were missed.
+	madeUp time.Duration
+	wall   wall
 	// runsOnFrom is the proven time past which wall time runs on. Whenever that follows a reading it
 	// becomes the stamp, which proven time passes no faster than real time, though it may reach it in a step.
 	runsOnFrom time.Duration
@@ -193,6 +199,10 @@ func (c *Clock) Read(monitor int, serial uint64, reading Reading) {
 	*s = next
 }
 
+// Miss says how many ticks were left out before the next. A busy leader misses a few all the time, which would
+// stretch leases where monitors are far apart. A stall is not made up, or files in vaults would settle early.
+func (c *Clock) Miss(ticks node.Ticks) { c.madeUp = min(ticks.Duration(), maxMadeUp) }
+
 // Tick follows the answers that have come, and returns the serial of a probe to send. Lease
 // time moves only if running is set. The round trip decides its pace, and never its safety.
 func (c *Clock) Tick(running bool, roundTrip time.Duration) (serial uint64) {
@@ -208,11 +218,11 @@ func (c *Clock) Tick(running bool, roundTrip time.Duration) (serial uint64) {
 	sent := probe{proven: c.proven, ceiling: c.proven}
 	if running {
 		lead := min(max(tickLead+roundTrip*5/4, leeway), maxLead)
-		// Ticks that a stall missed are not made up, so the stamp cannot gain on true time by running on.
-		ranOn := c.stamp + node.Tick
+		ranOn := c.stamp + node.Tick + c.madeUp
 		c.stamp = max(c.stamp, c.proven+leeway, min(c.proven+lead, ranOn))
 		sent.ceiling = c.stamp
 	}
+	c.madeUp = 0
 	c.serial++
 	c.probes[c.serial%openProbes] = sent
 	return c.serial

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"ledgerline/internal/core/node"
 )
 
 // spread runs one leader after another against true time, among monitors that are far apart.
@@ -54,6 +56,7 @@ func (s *spread) tick(after time.Duration, running bool) {
 		}
 		return a.arrivesAt <= s.now
 	})
+	s.clock.Miss(node.Ticks(s.now/tick - (s.now-after)/tick - 1))
 	serial := s.clock.Tick(running, s.roundTrip)
 	for monitor := range s.monitors {
 		var out, back time.Duration
@@ -138,6 +141,26 @@ func TestDistanceStretchesALeaseByLittleMoreThanARoundTrip(t *testing.T) {
 	}
 }
 
+// The leader is short of processor time, and misses half of its ticks in runs.
+func TestABusyLeaderStretchesNoLeaseWithMonitorsFarApart(t *testing.T) {
+	const ttl, oneWay = 2 * time.Second, 100 * time.Millisecond
+	s := newSpread(3, sound, 0)
+	s.delay = func() time.Duration { return oneWay }
+	s.roundTrip = 2 * oneWay
+	busyTick := func() { s.tick(s.oneOf(tick, tick, 2*tick, 4*tick), true) }
+	for s.now < time.Second {
+		busyTick()
+	}
+	dated := s.now
+	deadline := s.clock.LeaseTime() + uint64((ttl + grace).Milliseconds())
+	for s.clock.Decidable() < deadline && s.now < time.Minute {
+		busyTick()
+	}
+	if lasted := s.now - dated; lasted < ttl || lasted > ttl*5/4 {
+		t.Errorf("a lease of %v lasted %v", ttl, lasted)
+	}
+}
+
 // A file in a vault settles by the stamp. A monitor that wakes from a pause reports a very long round trip.
 func TestALongerRoundTripDoesNotMakeTheStampLeap(t *testing.T) {
 	for _, oneWay := range []time.Duration{0, 100 * time.Millisecond} {
@@ -182,6 +205,7 @@ func TestAStallOfTheLeaderSettlesNoFileEarly(t *testing.T) {
 	// A write is dated as the leader comes back, before its first tick. The probe that waited tells of a long round trip.
 	w.now += stall
 	changedAt, since := w.now, w.lease()
+	w.clock.Miss(node.Ticks(stall / tick))
 	for range 10 {
 		for monitor := range 3 {
 			w.clock.Read(monitor, w.serial, Reading{Monotonic: w.now, Wall: epoch + int64(w.now)})
