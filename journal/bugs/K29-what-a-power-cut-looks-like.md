@@ -38,3 +38,7 @@ So the cell waits, with an alarm that names the absent machine and `recover`, an
 ## What would end them
 
 A witness that is not rolled back with the machines, and is there after a power cut. A cell of four or five monitors has that for one machine away and one rolled back.
+
+## Attacked
+
+A second reader found no gap in the fact, by reading. For K29 and O2b it shows that two promises conflict. For O11 it shows a choice: a cell could serve there, and would be wrong only after two disks had failed, as in K29. It waits because one of those failures is known.

@@ -10,7 +10,7 @@ The base leaps to where the line of numbers is now, and one clock said when that
 
 ## Fix
 
-This is only a part. Each machine of a deployment records its time when it is gathered, after its warden has stopped. A recovery is dated no earlier than the second latest of those, so no one clock can set it back, and no gatherer's can push it ahead.
+This is only a part. Each machine of a deployment records its time when it is gathered, after its warden has stopped. A recovery is dated no earlier than the second latest of those, so among three machines no one clock can set it back, and no gatherer's can push it ahead.
 
 ## Cost
 
@@ -30,3 +30,8 @@ A random base would make a collision unlikely, but fencing tokens must rise. A r
 ## Test
 
 `recovery.TestARecoveryIsDatedNoEarlierThanTwoMachinesClocks`. `numbering.TestASlowClockDrawsNoNumberAgain` is expected to fail.
+
+## Attacked
+
+By reading, the fix needs two right clocks among those gathered. If one machine of three is lost, and the recovery is decided on a survivor whose clock is slow, the second latest time is that slow one.
+To take the latest instead would let one fast clock use up the numbers, so this stays part of K30b.

@@ -28,3 +28,8 @@ It does not cover a recovery by an earlier release, a machine that is set up fro
 
 `monitor.TestALogFromBeforeARecoveryAdmitsNobody`, whose blank monitor is now told what its warden would tell it, and `monitor.TestNoWordAdmitsAMonitorToALogFromBeforeARecovery`.
 `TestAMachineWithAnEmptyDiskStillKnowsOfARecovery` follows the note from the command to the monitor, on real processes.
+
+## Attacked
+
+The test as it first stood, with a monitor that is told nothing, still fails, and is what an older copy of the folder gives. It is kept as O2c, `monitor.TestALogFromBeforeARecoveryAdmitsNobodyWhoHasNoNote`, and is expected to fail.
+By reading, a note that is too late only makes monitors wait, and the last release ignores the file.

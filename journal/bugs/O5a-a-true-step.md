@@ -37,3 +37,8 @@ Time switched off of under a day, beside a clock that stood still and an absent 
 
 `monitor.TestAWriteAfterASuspensionIsNotDatedDaysAgo`, `monitor.TestAWriteThatComesAsTheMachineWakesIsNotDatedDaysAgo` and `monitor.TestTwoClocksThatDisagreeAfterAPowerCutDateNoWrite`.
 `monitor.TestOneBadClockStopsNoWriteWhenTheLeaderIsLost` bounds the cost. No real machine was suspended.
+
+## Attacked
+
+The time off of under a day is O5b: `monitor.TestAWriteAfterANightBesideAStoppedClockIsNotDatedHoursAgo` is expected to fail, and shows a write that is dated 12 hours back.
+A shorter limit would end it, and would stop writes for every clock that comes up in the wrong time zone while a monitor is away. That was not tried.

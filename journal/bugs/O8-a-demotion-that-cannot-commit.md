@@ -16,3 +16,8 @@ But it does not count the demoted monitor, so it needs the first leader's vote, 
 and lose an entry if a marker may be withdrawn too.
 
 **What remains.** A disk that hangs after the demotion is committed stops the cell, as the loss of that monitor would. So does the loss of the leader's term before it has withdrawn.
+
+**Attacked.** A second reader went through the logs that a withdrawal can leave, by reading. One is new: the demoted monitor can now hold its own demotion without the withdrawal, and be elected.
+It then proposes its promotion and never a marker, since it is never absent to itself, and every majority is still two of three.
+The code that reads, applies and shows a change is that of the last release, to which a promotion of nobody is the state of a new log. No cell of mixed releases was run through a withdrawal.
+The loss of the term is O8a, and `sim.TestADemotionThatOutlivesItsTermShutsNobodyOut` is expected to fail. A later term cannot simply withdraw, since the slow follower may have led in between and proposed a marker.
