@@ -20,4 +20,4 @@ and lose an entry if a marker may be withdrawn too.
 **Attacked.** A second reader went through the logs that a withdrawal can leave, by reading. One is new: the demoted monitor can now hold its own demotion without the withdrawal, and be elected.
 It then proposes its promotion and never a marker, since it is never absent to itself, and every majority is still two of three.
 The code that reads, applies and shows a change is that of the last release, to which a promotion of nobody is the state of a new log. No cell of mixed releases was run through a withdrawal.
-The loss of the term is O8a, and `sim.TestADemotionThatOutlivesItsTermShutsNobodyOut` is expected to fail. A later term cannot simply withdraw, since the slow follower may have led in between and proposed a marker.
+The loss of the term is O8a, and `sim.TestADemotionThatOutlivesItsTermShutsNobodyOut` is expected to fail. The restarted leader does not count the demoted monitor, so it cannot be elected to withdraw anything. No fix was tried.
