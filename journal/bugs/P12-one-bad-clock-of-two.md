@@ -35,3 +35,5 @@ Gateways share the monitors' machines, and an executor may lie. A least time for
 
 By reading, a good clock cannot be taken for stopped: each of the 200 readings answers a probe that was sent after the last had come, and a monitor reads its clock afresh for each.
 A stopped clock that moves again counts again at once. Two bad clocks, one stopped and one racing, now end leases early while the third monitor is away, where they only stopped time. That is beyond the promise.
+
+The first reproduction still fails, since its clock runs at a hundredth of its speed. The fix helps only a clock that stands exactly still.
