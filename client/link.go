@@ -20,7 +20,7 @@ const (
 	doubtAfter = 500 * time.Millisecond
 	// homeEvery is the mean time between tries to return to the preferred gateway.
 	homeEvery = 5 * time.Second
-	// drainTime is how long a link that was left for that one may take over its last replies.
+	// drainTime is how long a link that was left may take over its last replies.
 	drainTime = 3 * time.Second
 
 	// While busyCalls await their replies, frames are paceGap apart: a frame costs
@@ -58,6 +58,8 @@ type link struct {
 	wantPing bool
 	// asked says that a request has been sent since the last frame came. Its caller may have given up.
 	asked bool
+	// cutOff is what the gateway said in its last frame.
+	cutOff bool
 	// stopSearch is not nil while the link is in doubt.
 	stopSearch context.CancelFunc
 }
@@ -97,7 +99,9 @@ func (c *cell) run() {
 		var next *link
 		select {
 		case next = <-l.rivals:
-			l.cancel()
+			c.desert(l, next)
+			l = next
+			continue
 		case next = <-home:
 			time.AfterFunc(drainTime, l.cancel)
 		case <-l.ctx.Done():
@@ -121,6 +125,20 @@ func (c *cell) adopt(l *link) {
 		c.wakeSender(l)
 		go c.receive(l)
 	}
+}
+
+// desert leaves a link that is in doubt for its rival. A gateway that says it is cut off may only
+// be waiting for a stall of the whole cell, so the calls that cannot be sent again still await its answers.
+func (c *cell) desert(l, rival *link) {
+	c.adopt(rival)
+	c.report(func() {
+		if !l.cutOff {
+			l.cancel()
+			return
+		}
+		c.recallIf(l, func(k *call) bool { return k.repeatable })
+		time.AfterFunc(drainTime, l.cancel)
+	})
 }
 
 // seekHome offers a link to the preferred gateway once that is back, so that
@@ -242,6 +260,7 @@ func (c *cell) take(l *link, kind api.Kind, body []byte) {
 func (c *cell) heard(l *link, cutOff bool) {
 	l.silence = 0
 	l.asked = false
+	l.cutOff = cutOff
 	if cutOff && l == c.link {
 		c.doubt(l)
 	} else if l.stopSearch != nil {

@@ -106,10 +106,12 @@ func (c *cell) fail(k *call, why error) {
 }
 
 // recall takes back the attempts on a link that has ended, to send them again at once.
-func (c *cell) recall(l *link) {
-	for tag := c.oldest + 1; l.inFlight > 0; tag++ {
+func (c *cell) recall(l *link) { c.recallIf(l, func(*call) bool { return true }) }
+
+func (c *cell) recallIf(l *link, chosen func(*call) bool) {
+	for tag := c.oldest + 1; l.inFlight > 0 && tag <= c.newest; tag++ {
 		k := c.calls[tag]
-		if k == nil || k.link != l {
+		if k == nil || k.link != l || !chosen(k) {
 			continue
 		}
 		l.inFlight--

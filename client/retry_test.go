@@ -170,6 +170,33 @@ func TestSlowGatewaysAreNotLeftForEachOther(t *testing.T) {
 	expect(t, errorOf(c.Do(t.Context(), &meta.Request{Op: meta.OpMkdir, Path: "d"})), meta.OK)
 }
 
+// The busy gateway says that it is cut off, and the idle one does not, although the stall is the whole cell's.
+func TestAStallThatMovesAClientCostsNoWriteItsAnswer(t *testing.T) {
+	t.Parallel()
+	// A gateway waits for 2 s, so a try that a busy machine has delayed for that long shows nothing.
+	const inTime = 1900 * time.Millisecond
+	gatewaytest.Eventually(t, "a try is in time", func() bool {
+		cell := gatewaytest.Start(t, 2)
+		c := dial(t, cell, ample)
+		cell.Decide(func(gateway int, _ []meta.Call) gatewaytest.Fate {
+			if gateway == 0 {
+				return gatewaytest.Held
+			}
+			return gatewaytest.Answered
+		})
+		began := time.Now()
+		result := make(chan error, 1)
+		c.Go(&meta.Request{Op: meta.OpMkdir, Path: "d"}, func(_ *meta.Reply, err error) { result <- err })
+		must(c.Stat(t.Context(), "/")) // only the other gateway answers
+		cell.Gateways[0].Release()
+		err := <-result
+		if err != nil && time.Since(began) < inTime {
+			t.Fatal(err)
+		}
+		return err == nil
+	})
+}
+
 func TestAClientWithShortDeadlinesLeavesASilentGateway(t *testing.T) {
 	t.Parallel()
 	cell := gatewaytest.Start(t, 2)

@@ -45,6 +45,7 @@ const (
 	NoMajority      // refused
 	Unanswered      // executed, and its replies lost
 	Doubted         // executed, and its replies lost in an election
+	Held            // executed, and its replies kept until its gateway's Release
 )
 
 // Cell is the pretend cell. Its test stops it.

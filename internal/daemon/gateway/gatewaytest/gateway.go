@@ -26,6 +26,24 @@ type Gateway struct {
 	cell  *Cell
 	index int
 	kill  func()
+	post  func(func())
+	// held belongs to the actor.
+	held []*wire.Reply
+}
+
+// Release delivers the replies that were held.
+func (g *Gateway) Release() {
+	g.post(func() {
+		g.answer(g.held...)
+		g.held = nil
+	})
+}
+
+func (g *Gateway) answer(replies ...*wire.Reply) {
+	m := &wire.Message{Body: &wire.Message_Replies{Replies: &wire.Replies{Replies: replies}}}
+	for _, seat := range seats {
+		g.Actor.Receive(&node.Peer{ID: seat.Executor, Kind: node.Executor, Incarnation: seat.Incarnation}, m)
+	}
 }
 
 // Start starts a gateway that was killed, at the same address.
@@ -37,6 +55,7 @@ func (g *Gateway) Start() {
 	identity := Must(g.cell.authority.IssueNode(pki.Node{Cell: g.cell.name, ID: l.Self().ID, Kind: string(node.Gateway), Incarnation: 1}, "127.0.0.1"))
 	l.actor = Must(gateway.New(l, l.post, listener, &gateway.Setting{Credentials: identity, Cell: g.cell.name, Cells: g.cell.directory}))
 	g.Actor = l.actor
+	g.post = l.post
 	l.hearMonitor()
 	var running sync.WaitGroup
 	running.Go(l.run)
@@ -128,10 +147,9 @@ func (l *life) handle(m *wire.Message) {
 		case NoMajority:
 			l.refuse(bundle, wire.Refusal_NO_MAJORITY)
 		case Answered:
-			replies := &wire.Message{Body: &wire.Message_Replies{Replies: &wire.Replies{Replies: []*wire.Reply{reply}}}}
-			for _, seat := range seats {
-				l.actor.Receive(&node.Peer{ID: seat.Executor, Kind: node.Executor, Incarnation: seat.Incarnation}, replies)
-			}
+			l.answer(reply)
+		case Held:
+			l.held = append(l.held, reply)
 		}
 	}
 }
