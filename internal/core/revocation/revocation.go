@@ -50,23 +50,28 @@ func Forget(entries []string, now time.Time) []string {
 	if len(entries) < MaxEntries/2 {
 		return entries
 	}
-	lapsed := map[string]bool{}
+	// Of an entry's times the latest counts, or whoever revoked it again with an early one would undo the revocation.
+	latest := map[string]int64{}
 	for _, entry := range entries {
 		subject, expiry, isLapse := strings.Cut(entry, "@")
 		if !isLapse {
 			continue
 		}
 		seconds, err := strconv.ParseInt(expiry, 10, 64)
-		if err == nil && seconds < now.Unix() {
-			lapsed[subject] = true
-			lapsed[entry] = true
+		if err == nil {
+			latest[subject] = max(latest[subject], seconds)
 		}
 	}
-	if len(lapsed) == 0 {
+	lapsed := func(entry string) bool {
+		subject, _, _ := strings.Cut(entry, "@")
+		seconds, lapses := latest[subject]
+		return lapses && seconds < now.Unix()
+	}
+	if !slices.ContainsFunc(entries, lapsed) {
 		return entries
 	}
 	// Messages that are on their way may share the old list.
-	return slices.DeleteFunc(slices.Clone(entries), func(entry string) bool { return lapsed[entry] })
+	return slices.DeleteFunc(slices.Clone(entries), lapsed)
 }
 
 // Certificates counts those that are barred by their serial numbers.
