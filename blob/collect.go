@@ -35,6 +35,8 @@ type Collection struct {
 	Stranger string `json:"stranger,omitempty"`
 	// Unguarded blobs could not be taken from the Unix users who stored them.
 	Unguarded int `json:"unguarded,omitempty"`
+	// Unchecked blobs were kept, since the cell was too busy to find their files.
+	Unchecked int `json:"unchecked,omitempty"`
 	// More says that the run stopped at its bound, and another will find more.
 	More bool `json:"more,omitempty"`
 }
@@ -216,6 +218,13 @@ func (k *collector) examineTrace(name string, t trace) {
 
 func (k *collector) examine(ctx context.Context, o origin) error {
 	file, dead, err := fateOf(ctx, k.admin, o)
+	if errors.Is(err, meta.Overloaded) {
+		// A user can make the search for a file long, or keep moving it, which must not stop a collection.
+		k.mu.Lock()
+		defer k.mu.Unlock()
+		k.result.Unchecked++
+		return nil
+	}
 	if file != nil && !k.dryRun {
 		k.guard(ctx, file)
 	}

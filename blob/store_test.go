@@ -201,3 +201,23 @@ func TestARestoredFilesLocatorOpensNoOtherFile(t *testing.T) {
 		t.Error("a file's contents were read by giving its locator to another")
 	}
 }
+
+// The gateway gives up on a search that a user has made long, or that her file keeps outrunning.
+func TestAFileThatCannotBeFoundStopsNoCollection(t *testing.T) {
+	a := newArchive(t, t.TempDir())
+	a.write("f", "first")
+	a.write("f", "second")
+	kept := a.write("kept", "text")
+	a.cell.Decide(func(_ int, calls []meta.Call) gatewaytest.Fate {
+		if calls[0].Op == meta.OpPlaces {
+			return gatewaytest.Overloaded
+		}
+		return gatewaytest.Answered
+	})
+	short := must(a.client.Do(t.Context(), &meta.Request{Op: meta.OpCreate, Path: "short backlink", Prefix: 1})).Attr
+	must(a.Put(t.Context(), &short, strings.NewReader("x"), 1))
+	if got := must(a.Collect(t.Context(), a.client, false)); got != (blob.Collection{Examined: 4, Unreferenced: 1, Unchecked: 1}) {
+		t.Errorf("collected %+v", got)
+	}
+	a.holds(kept, "text")
+}

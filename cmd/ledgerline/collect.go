@@ -49,6 +49,9 @@ releases stored, since nothing shows in which history that was.`,
 		if result.Unguarded > 0 {
 			text += fmt.Sprintf("; %d could not be taken from the users who stored them, and may be damaged", result.Unguarded)
 		}
+		if result.Unchecked > 0 {
+			text += fmt.Sprintf("; kept %d whose files the cell was too busy to find", result.Unchecked)
+		}
 		if result.More {
 			text += "; run it again for the rest"
 		}
