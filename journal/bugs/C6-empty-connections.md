@@ -18,7 +18,7 @@ A user's gRPC connection is charged at its socket, whatever it carries, and for 
 
 ## Cost
 
-A client's hello has a server's name, which the last release ignores. When over 2,048 clients wait at one gateway, some are turned away and dial again, where the kernel used to queue them.
+A client's hello has a server's name, which the last release ignores. When over 2,500 clients for each core, or 8,192, wait at one gateway, some are turned away and dial again, where the kernel used to queue them.
 A client that shows no pass can still be kept out by a flood of hellos from its own address or from thousands. Administrators have no ration of time, as before.
 
 ## Test

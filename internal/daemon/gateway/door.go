@@ -37,7 +37,7 @@ func (d *door) hear(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 	h, address := hello.Conn.(*socket).handshake, hello.Conn.RemoteAddr()
 	h.end() // the turnstile bounds it meanwhile
 	h.hasPass = subtle.ConstantTimeCompare([]byte(hello.ServerName), []byte(d.pass)) == 1
-	err := d.gateway.turnstile.await(hostOf(address), h.hasPass)
+	err := d.gateway.turnstile.await(hostOf(address), h.hasPass, maxHandshakeBytes-h.bytesLeft)
 	if err != nil {
 		return nil, err
 	}

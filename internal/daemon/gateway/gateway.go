@@ -17,6 +17,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -110,7 +111,7 @@ func New(env node.Env, post func(func()), listener net.Listener, setting *Settin
 	g.copier, g.window.places = copier{send: env.Send}, gatewayBulky
 	g.Cells = uint32(len(g.cells))
 	g.showHealth()
-	g.turnstile = newTurnstile()
+	g.turnstile = newTurnstile(runtime.GOMAXPROCS(0))
 	g.awaitsList.Store(setting.Added)
 	config := g.guests.guard(setting.Credentials.GatewayConfig())
 	config.NextProtos, config.DynamicRecordSizingDisabled = []string{api.BareProtocol}, true // gRPC adds its own

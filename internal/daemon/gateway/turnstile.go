@@ -2,8 +2,6 @@ package gateway
 
 import (
 	"errors"
-	"runtime"
-	"slices"
 	"sync"
 	"time"
 
@@ -15,8 +13,12 @@ import (
 const (
 	handshakesPerCoreSecond = 500
 	handshakeBurst          = 32
-	// maxWaiting bounds each of a turnstile's two crowds.
-	maxWaiting = 2048
+	// Each of a turnstile's two crowds holds as many as can have their turns in waitingSeconds, up to maxWaiting.
+	waitingSeconds = 5
+	maxWaiting     = 8192
+	// A hello of more than shortHelloBytes takes several times the memory, and may join only a crowd of under maxWaitingLong.
+	shortHelloBytes = 4 << 10
+	maxWaitingLong  = 2048
 )
 
 var errCrowded = errors.New("too many handshakes are waiting")
@@ -40,24 +42,33 @@ type hosts struct {
 	order   []string
 	waiting map[string][]chan<- bool
 	count   int
+	room    int
+	// greediest had at least as many waiting as the host that joined last.
+	greediest string
 }
 
-func newTurnstile() *turnstile {
-	t := &turnstile{turns: rate.NewLimiter(rate.Limit(handshakesPerCoreSecond*runtime.GOMAXPROCS(0)), handshakeBurst)}
+func newTurnstile(cores int) *turnstile {
+	perSecond := handshakesPerCoreSecond * cores
+	t := &turnstile{turns: rate.NewLimiter(rate.Limit(perSecond), handshakeBurst)}
 	for i := range t.crowds {
+		t.crowds[i].room = min(waitingSeconds*perSecond, maxWaiting)
 		t.crowds[i].waiting = map[string][]chan<- bool{}
 	}
 	return t
 }
 
 // await returns when it is the caller's turn, or when it has lost its place.
-func (t *turnstile) await(host string, hasPass bool) error {
+func (t *turnstile) await(host string, hasPass bool, helloBytes int) error {
 	verdict := make(chan bool, 1)
 	crowd := &t.crowds[0]
 	if hasPass {
 		crowd = &t.crowds[1]
 	}
 	t.mu.Lock()
+	if helloBytes > shortHelloBytes && crowd.count >= maxWaitingLong {
+		t.mu.Unlock()
+		return errCrowded
+	}
 	crowd.join(host, verdict)
 	if !t.turning {
 		t.turning = true
@@ -85,24 +96,18 @@ func (t *turnstile) turn() {
 	}
 }
 
-// join makes room at the cost of whichever host has most waiting.
+// join makes room at the cost of a host that has at least as many waiting as the newcomer's.
 func (h *hosts) join(host string, verdict chan<- bool) {
 	if len(h.waiting[host]) == 0 {
 		h.order = append(h.order, host)
 	}
 	h.waiting[host] = append(h.waiting[host], verdict)
 	h.count++
-	if h.count <= maxWaiting {
-		return
+	if len(h.waiting[host]) >= len(h.waiting[h.greediest]) {
+		h.greediest = host
 	}
-	greediest := len(h.order) - 1
-	for i, other := range h.order {
-		if len(h.waiting[other]) > len(h.waiting[h.order[greediest]]) {
-			greediest = i
-		}
-	}
-	if !h.tell(h.order[greediest], false) {
-		h.order = slices.Delete(h.order, greediest, greediest+1)
+	if h.count > h.room && !h.tell(h.greediest, false) {
+		h.order = h.order[:len(h.order)-1] // a host that had only one is the newcomer
 	}
 }
 

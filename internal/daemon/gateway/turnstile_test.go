@@ -21,12 +21,12 @@ func TestAFloodOfHellosWaitsBehindItself(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			const flood, gap = 3 * maxWaiting, time.Millisecond
-			door := newTurnstile()
+			door := newTurnstile(4)
 			door.turns = rate.NewLimiter(rate.Every(gap), 1)
 			var ended atomic.Int64
 			for i := range flood {
 				go func() {
-					_ = door.await(c.hostOfFlood(i), false)
+					_ = door.await(c.hostOfFlood(i), false, 0)
 					ended.Add(1)
 				}()
 			}
@@ -35,11 +35,34 @@ func TestAFloodOfHellosWaitsBehindItself(t *testing.T) {
 				t.Errorf("%s: %d callers wait", name, waiting)
 			}
 			began := time.Now()
-			err := door.await("honest", c.hasPass)
+			err := door.await("honest", c.hasPass, 0)
 			if err != nil || time.Since(began) > 3*gap {
 				t.Errorf("%s: an honest caller got %v after %v", name, err, time.Since(began))
 			}
 			time.Sleep(flood * gap)
+		})
+	}
+}
+
+// They come so when another gateway has died, or this one has stalled. A generated client would not dial again.
+func TestThousandsOfHonestHellosAtOnceAllGetTheirTurns(t *testing.T) {
+	const crowd, ordinaryBytes = 4096, 1800
+	for helloBytes, want := range map[int]int64{ordinaryBytes: crowd, maxHandshakeBytes: maxWaitingLong} {
+		synctest.Test(t, func(t *testing.T) {
+			door := newTurnstile(2)
+			door.turns.ReserveN(time.Now(), handshakeBurst)
+			var admitted atomic.Int64
+			for range crowd {
+				go func() {
+					if door.await("honest", false, helloBytes) == nil {
+						admitted.Add(1)
+					}
+				}()
+			}
+			time.Sleep(handshakeTime)
+			if admitted.Load() != want {
+				t.Errorf("of hellos of %d bytes, %d had their turns, want %d", helloBytes, admitted.Load(), want)
+			}
 		})
 	}
 }
