@@ -27,3 +27,8 @@ While machines have different secrets, new links between them share the stranger
 ## Test
 
 `TestTheFirstAdministratorsCertificateExpires` and `TestAnOperatorWhoseCertificateHasExpiredIsNotLockedOut`, in `test/`, and `deploy.TestARunningUpTakesUpANewSecret`.
+
+## Attacked
+
+A second reader upgraded a folder of the last release. The certificate was renewed, a rotation began, and the last release ran on the folder again and served the new certificate.
+The tests fail with the expiry, or the new secret, taken out. Copies of the old certificate are open as K34a.

@@ -27,3 +27,8 @@ A user's bulk deposit by the Go client keeps each name twice, as every file does
 
 `TestShortBacklinksCannotFailAnAdministratorsCallsByNumber`, in `test/`, and `gateway.TestAUsersPrefixIsDropped`.
 Three tests of the gateway's search, and that of the first API, now have an administrator make the user's file, so that they still search.
+
+## Attacked
+
+By reading, no route lets a user's `Prefix` through. But a file that keeps moving ends a search with `OVERLOADED` too, and one such answer ended a whole collection.
+`collect` now keeps that file's blobs, counts them, and goes on (`blob.TestAFileThatCannotBeFoundStopsNoCollection`). The calls by number themselves still fail, so N5a stays open.

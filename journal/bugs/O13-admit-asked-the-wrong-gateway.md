@@ -19,3 +19,7 @@ An `admit` that is refused takes one call for each gateway, and up to 4 s for ea
 ## Test
 
 `TestAdmitReachesTheMonitorsThatWait`, in `test/`.
+
+## Attacked
+
+The test fails with the fix taken out. By reading, each gateway's monitors judge an `admit` as before, so trying all gives an administrator nothing new.

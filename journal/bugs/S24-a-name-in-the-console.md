@@ -21,3 +21,7 @@ It leaves out every statement's subject. The page never used them.
 ## Test
 
 `TestTheConsoleShowsNoFileName`, in `test/`, and `console.TestNoStatementsSubjectIsPublished`.
+
+## Attacked
+
+The console's own test fails with the fix taken out. By reading, the details that the judge writes for an ejection hold no key of the store.

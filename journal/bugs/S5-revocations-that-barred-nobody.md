@@ -30,3 +30,13 @@ A backup has no revocations, and needs none: an import makes a new authority, wh
 
 `TestARevocationBarsTheClient`, `TestARevocationThatWouldBarNobodyOrItsAuthorIsAnError` and `TestARevocationHoldsInACellThatIsAddedLater`, in `test/`.
 `monitor.TestNoMonitorThatHoldsTheRevocationOfANameTakesItsAdmission` and `monitor.TestRevocationsOfExpiredCertificatesMakeRoom`.
+
+## Attacked
+
+A second reader ran two cells under the last release, upgraded them, revoked a renewed client by name, and rolled back. Those revoked by either release stayed out, and the others stayed in.
+A revocation straight after `up` had added a cell was confirmed and held, six times of six. The tests fail with the names' entries, or the wait of an added cell, taken out.
+
+**Found and mended:** an administrator could undo the revocation of a serial number by giving it again with an expiry in the past, and filling half the list.
+The latest expiry now counts (`revocation.TestRevokingAgainWithAnEarlyExpiryUndoesNothing`).
+
+**Open:** a certificate that was dated ahead escapes a command without the authority's folder (S5a). By reading, an administrator can still give an expiry to a serial number that has none, or fill the list.
