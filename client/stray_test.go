@@ -17,8 +17,8 @@ func withStray(t *testing.T) ([]*gatewaytest.Cell, user) {
 	cells, admin := threeCells(t)
 	must(admin.MakeVolume(t.Context(), "/maps", 0o755, "cell-0"))
 	must(admin.Create(t.Context(), "/maps/deed", 0o666, client.Content{Locator: "genuine"}))
-	cells[1].Interpose(meta.Call{Caller: mallory, Request: meta.Request{Op: meta.OpMkdir, Path: "maps", Mode: 0o755}})
-	cells[1].Interpose(meta.Call{Caller: mallory, Request: meta.Request{Op: meta.OpCreate, Path: "maps/deed", Mode: 0o666, Value: "forged"}})
+	cells[1].Plant(meta.Call{Caller: mallory, Request: meta.Request{Op: meta.OpMkdir, Path: "maps", Mode: 0o755}})
+	cells[1].Plant(meta.Call{Caller: mallory, Request: meta.Request{Op: meta.OpCreate, Path: "maps/deed", Mode: 0o666, Value: "forged"}})
 	return cells, admin
 }
 
@@ -53,7 +53,7 @@ func TestAStrayMisleadsNobodyWhileTheFirstCellIsDown(t *testing.T) {
 	must(old.MakeVolume(ctx, "/wills", 0o755, "cell-0"))
 	must(old.MakeVolume(ctx, "/inbox", 0o777, "cell-1"))
 	must(old.Mkdir(ctx, "/inbox/open", 0o777))
-	cells[1].Interpose(meta.Call{Caller: mallory, Request: meta.Request{Op: meta.OpRename, Path: "inbox/open", ToPath: "wills"}})
+	cells[1].Plant(meta.Call{Caller: mallory, Request: meta.Request{Op: meta.OpRename, Path: "inbox/open", ToPath: "wills"}})
 	cells[0].Gateways[0].Kill()
 	u := join(t, cells[0], gatewaytest.Admin, time.Second)
 	for _, request := range []meta.Request{{Path: "/maps", As: &mallory.User}, {Path: "/maps/deed"}, {Path: "/wills"}} {

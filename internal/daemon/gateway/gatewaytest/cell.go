@@ -219,6 +219,13 @@ func (c *Cell) Follow(rules meta.Rules) {
 // Interpose runs a write just before the bundle whose fate is being decided. Only the function given to Decide may call it.
 func (c *Cell) Interpose(write meta.Call) { c.apply([]meta.Call{write}) }
 
+// Plant runs a write that passes no gateway. It is for any caller but the function given to Decide.
+func (c *Cell) Plant(write meta.Call) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.Interpose(write)
+}
+
 // Commands returns the orders that have been accepted: those about e1, or about nobody.
 func (c *Cell) Commands() []*wire.Command {
 	c.mu.Lock()
