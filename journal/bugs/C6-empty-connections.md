@@ -29,7 +29,7 @@ A client that shows no pass can still be kept out by a flood of hellos from its 
 ## Attacked
 
 **Found and mended:** 4,000 honest gRPC clients dialled a gateway of two cores while it was paused for 4 s, and 1,428 got a TLS error, since only 2,048 could wait.
-Five seconds' worth may now wait, up to 8,192. Long hellos keep the old bound, for their memory (`gateway.TestThousandsOfHonestHellosAtOnceAllGetTheirTurns`).
+Five seconds' worth may now wait, up to 8,192. All 4,000 then got in. Long hellos keep the old bound, for their memory (`gateway.TestThousandsOfHonestHellosAtOnceAllGetTheirTurns`).
 
 With no pause, 5,000 at once all got in. A user's 500 unary callers on one connection got no error in 3 s, at about 10,000 calls a second on a busy machine.
 

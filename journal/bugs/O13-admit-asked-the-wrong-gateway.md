@@ -23,3 +23,4 @@ An `admit` that is refused takes one call for each gateway, and up to 4 s for ea
 ## Attacked
 
 The test fails with the fix taken out. By reading, each gateway's monitors judge an `admit` as before, so trying all gives an administrator nothing new.
+The first reproduction gives no verdict, since its monitors now elect a leader, and none waits for an admission.
