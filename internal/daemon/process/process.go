@@ -183,5 +183,5 @@ func inherit(fd uintptr) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	return listener, file.Close()
+	return newPatientListener(listener), file.Close()
 }
