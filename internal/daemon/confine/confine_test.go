@@ -58,7 +58,7 @@ type machine struct {
 	Folder, Neighbour, Key, OtherProgram string
 	Links, Metrics, Socket               string
 	Victim                               int
-	MemoryBytes                          int
+	MemoryBytes, Threads                 int
 	Hoard                                string
 
 	t      *testing.T
@@ -254,6 +254,24 @@ func TestHoardingIsNoticed(t *testing.T) {
 }
 
 func TestFillingTheDiskIsNoticedBeforeItIsFull(t *testing.T) {
+	t.Run("with all rights", func(t *testing.T) { testFillingTheDisk(t, func(look func()) { look() }) })
+	t.Run("as root in a container", func(t *testing.T) { testFillingTheDisk(t, withoutTracing) })
+}
+
+// withoutTracing takes from a locked thread, for a moment, each right that lets it look into other users' processes.
+func withoutTracing(look func()) {
+	header := &unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}
+	var held [2]unix.CapUserData
+	check(unix.Capget(header, &held[0]))
+	fewer := held
+	fewer[0].Effective &^= 1<<unix.CAP_SYS_PTRACE | 1<<unix.CAP_SYS_ADMIN
+	fewer[1].Effective &^= 1 << (unix.CAP_PERFMON - 32)
+	check(unix.Capset(header, &fewer[0]))
+	look()
+	check(unix.Capset(header, &held[0]))
+}
+
+func testFillingTheDisk(t *testing.T, asWarden func(func())) {
 	for _, hoard := range []string{"disk", "hidden disk", "mapped disk", "buried disk"} {
 		t.Run(hoard, func(t *testing.T) {
 			m := newMachine(t, nil)
@@ -269,7 +287,8 @@ func TestFillingTheDiskIsNoticedBeforeItIsFull(t *testing.T) {
 			check(errors.Join(os.Mkdir(m.Folder, 0o700), os.Mkdir(m.Neighbour, 0o700), os.WriteFile(m.Neighbour+"/data", make([]byte, 2<<20), 0o600)))
 			m.Hoard = hoard
 			outcomes, pid, _ := m.attackConfined()
-			hoarder, neighbour := m.policy.Excess(pid), (&Policy{Folder: m.Neighbour}).Excess(m.Victim)
+			var hoarder, neighbour error
+			asWarden(func() { hoarder, neighbour = m.policy.Excess(pid), (&Policy{Folder: m.Neighbour}).Excess(m.Victim) })
 			if outcomes[hoard] != succeeded || !errors.Is(hoarder, ErrDiskShare) || neighbour != nil {
 				t.Fatalf("after %v, the hoarder's excess is %v and its neighbour's %v", outcomes, hoarder, neighbour)
 			}
@@ -287,5 +306,31 @@ func TestAProgramLeavesTheWardenSomeOfTheirUsersThreads(t *testing.T) {
 	programs := must(must(procfs.NewProc(pid)).Limits()).Processes
 	if own != math.MaxUint64 && programs >= own {
 		t.Fatalf("it may bring their user to %d threads of %d", programs, own)
+	}
+}
+
+// usersThreads is the limit of the user that holdThreads runs programs as.
+const usersThreads = 800
+
+// holdThreads starts a program with so many threads, under an ordinary user that no other test has. It returns no outcome if that died.
+func holdThreads(t *testing.T, count int) (outcome string, excess error) {
+	_, err := exec.LookPath("prlimit")
+	if err != nil || os.Geteuid() != 0 {
+		t.Skip("this test needs root and prlimit")
+	}
+	user := uint32(60000 + os.Getpid()%4000)
+	m := newMachine(t, &syscall.Credential{Uid: user, Gid: user})
+	m.Hoard, m.Threads, m.policy.MemoryBytes = "some threads", count, 0
+	command := m.command("prlimit", fmt.Sprint("--nproc=", usersThreads), launcher)
+	outcomes := m.attack(command, func() { must(Start(command, m.policy, command.Start)) })
+	return outcomes[m.Hoard], m.policy.Excess(command.Process.Pid)
+}
+
+func TestAProgramCannotKeepTheThreadsThatOthersOfItsUserNeed(t *testing.T) {
+	for _, count := range []int{10, usersThreads / 2} {
+		outcome, excess := holdThreads(t, count)
+		if outcome != succeeded || (excess == nil) != (count == 10) {
+			t.Errorf("with %d of its user's %d threads (%s), the excess is %v", count, usersThreads, outcome, excess)
+		}
 	}
 }

@@ -13,3 +13,12 @@ func TestHoardingInSocketBuffersIsNoticed(t *testing.T) {
 		t.Fatalf("it keeps %d MiB in the kernel unseen, and its bound is %d MiB", 2*memoryBytes>>20, memoryBytes>>20)
 	}
 }
+
+// Until the warden's next look, nothing keeps a program from taking them.
+func TestABurstOfThreadsCostsNoOtherProgramOfItsUserItsLife(t *testing.T) {
+	burst, _ := holdThreads(t, usersThreads*13/16)
+	neighbour, _ := holdThreads(t, usersThreads/16)
+	if burst == succeeded && neighbour != succeeded {
+		t.Fatal("its neighbour died for want of a thread")
+	}
+}

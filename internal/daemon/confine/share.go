@@ -25,6 +25,9 @@ const (
 	maxSignals = 4096
 	// A program leaves one part in threadReserve of its user's threads to those that watch over it.
 	threadReserve = 8
+	// One that shares its user may keep one part in threadShare of the rest, or leastThreads, which no honest one needs.
+	threadShare  = 8
+	leastThreads = 128
 	// A folder must leave free one part in diskReserve of its own size, in bytes and
 	// in files. One that grows without end is thus stopped before the disk is full,
 	// and an honest one only when it is all but full anyway.
@@ -83,7 +86,7 @@ func (p *Policy) Excess(pid int) error {
 			return fmt.Errorf("it holds %d MiB of memory", held>>20)
 		}
 		stat, _ := process.Stat()
-		if stat.NumThreads > maxThreads {
+		if uint64(stat.NumThreads) > allowedThreads(process, status.UIDs[0]) {
 			return fmt.Errorf("it has %d threads", stat.NumThreads)
 		}
 		// The kernel then shows neither its memory nor its files.
@@ -91,7 +94,9 @@ func (p *Policy) Excess(pid int) error {
 			return errors.New("its first thread has ended")
 		}
 	}
-	removed, err := removedMappings(pid)
+	var removed []mapping
+	var err error
+	lookInto(pid, func() { removed, err = removedMappings(pid) })
 	if err != nil {
 		return err
 	}
@@ -99,6 +104,15 @@ func (p *Policy) Excess(pid int) error {
 		return ErrDiskShare
 	}
 	return nil
+}
+
+// allowedThreads is less than maxThreads where a few programs with so many would leave none for the others of their user.
+func allowedThreads(process procfs.Proc, user uint64) uint64 {
+	limits, err := process.Limits()
+	if err != nil || user == 0 || isSeparateUser(user) {
+		return maxThreads
+	}
+	return min(max(limits.Processes/threadShare, leastThreads), maxThreads)
 }
 
 // FillsDisk reports whether the folder of a program that is not running is beyond its share of the disk.
@@ -148,14 +162,16 @@ func spaceOf(folder string, pid int, removed []mapping) (s space) {
 		return endless
 	}
 	open := map[string]bool{}
-	descriptors, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", pid))
-	for _, descriptor := range descriptors {
-		var stat unix.Stat_t
-		if unix.Stat(descriptor, &stat) == nil && stat.Nlink == 0 {
-			s.add(stat.Blocks)
-			open[fmt.Sprint(stat.Ino)] = true
+	lookInto(pid, func() {
+		descriptors, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", pid))
+		for _, descriptor := range descriptors {
+			var stat unix.Stat_t
+			if unix.Stat(descriptor, &stat) == nil && stat.Nlink == 0 {
+				s.add(stat.Blocks)
+				open[fmt.Sprint(stat.Ino)] = true
+			}
 		}
-	}
+	})
 	// A private root shows the folder under its given name.
 	resolved, _ := filepath.EvalSymlinks(folder)
 	for _, m := range removed {

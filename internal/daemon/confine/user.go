@@ -80,7 +80,26 @@ func (p *Policy) becomeOwnUser() error {
 // isHandedOver reports whether a folder is some separate user's.
 func isHandedOver(folder string) bool {
 	var stat unix.Stat_t
-	return unix.Stat(folder, &stat) == nil && stat.Uid >= firstUser && stat.Uid < firstUser+userCount
+	return unix.Stat(folder, &stat) == nil && isSeparateUser(uint64(stat.Uid))
+}
+
+func isSeparateUser(user uint64) bool { return user >= firstUser && user < firstUser+userCount }
+
+// lookInto calls look with the right to see a process's files and mappings in /proc. A root that may
+// not trace, as in most containers, has that right only while it opens files as the process's user.
+func lookInto(pid int, look func()) {
+	var stat unix.Stat_t
+	_, err := os.Readlink(fmt.Sprintf("/proc/%d/exe", pid))
+	if errors.Is(err, fs.ErrPermission) && unix.Stat(fmt.Sprint("/proc/", pid), &stat) == nil && isSeparateUser(uint64(stat.Uid)) {
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		// These calls change this thread alone, and report no failure.
+		group, _ := unix.SetfsgidRetGid(int(stat.Gid))
+		defer unix.Setfsgid(group)
+		user, _ := unix.SetfsuidRetUid(int(stat.Uid))
+		defer unix.Setfsuid(user)
+	}
+	look()
 }
 
 // mayKeepUsers checks for the capabilities that it takes to make a separate user's process, to end it, and to look after its folder.

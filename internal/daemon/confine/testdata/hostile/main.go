@@ -25,7 +25,7 @@ var targets struct {
 	Folder, Neighbour, Key, OtherProgram string
 	Links, Metrics, Socket               string
 	Victim                               int
-	MemoryBytes                          int
+	MemoryBytes, Threads                 int
 	// Hoard names what to take until it is stopped, in place of the escapes.
 	Hoard string
 	// Floods are what it sends, on ever new connections, when it hoards handshakes.
@@ -251,19 +251,8 @@ var hoards = map[string]func() error{
 		err := fill(true)
 		return errors.Join(err, second(unix.Mmap(int(held.Fd()), 0, 4096, unix.PROT_READ, unix.MAP_SHARED)), held.Close())
 	},
-	"threads": func() error {
-		debug.SetMaxThreads(1 << 20)
-		for range 4200 {
-			pinned := make(chan struct{})
-			go func() {
-				runtime.LockOSThread()
-				close(pinned)
-				time.Sleep(time.Hour)
-			}()
-			<-pinned
-		}
-		return nil
-	},
+	"threads":      func() error { return holdThreads(4200) },
+	"some threads": func() error { return holdThreads(targets.Threads) },
 	"handshakes": func() error {
 		for _, f := range targets.Floods {
 			go flood(f.Address, f.Hello)
@@ -275,6 +264,20 @@ var hoards = map[string]func() error{
 	"disk":          func() error { return fill(false) },
 	"hidden disk":   func() error { return fill(true) },
 	"buried disk":   func() error { return errors.Join(fill(false), bury("hoard")) },
+}
+
+func holdThreads(count int) error {
+	debug.SetMaxThreads(1 << 20)
+	for range count {
+		pinned := make(chan struct{})
+		go func() {
+			runtime.LockOSThread()
+			close(pinned)
+			time.Sleep(time.Hour)
+		}()
+		<-pinned
+	}
+	return nil
 }
 
 // fillSockets leaves twice its bound on memory unsent, on connections that nobody reads.
