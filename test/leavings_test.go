@@ -31,10 +31,8 @@ func TestNestedFoldersDoNotHangTheWarden(t *testing.T) {
 	r.await("the liar to exit", func(s cell.Status) bool { return s.Node(before.ID).PID != before.PID })
 	r.must(r.Heal(order))
 	r.mend()
-	// The cell may be ahead of the operator, since the warden reports the folder as damaged.
-	if err := r.admin.Rebuild(r.within(patience), before.ID); err != nil {
-		t.Log("the order to rebuild was refused: ", err)
-	}
+	// The cell may be ahead of the operator, and on a busy machine may have had to set the nest aside for a while.
+	r.await("a rebuild to be accepted", func(cell.Status) bool { return r.admin.Rebuild(r.within(patience), before.ID) == nil })
 	if !r.comes(45*time.Second, func(s cell.Status) bool { return s.Node(before.ID).Incarnation > before.Incarnation }) {
 		t.Errorf("45 s after it was condemned, %s is %s with its old key and folder; alarms: %q", before.ID, r.Status().Node(before.ID).Role, r.Status().Alarms)
 	}

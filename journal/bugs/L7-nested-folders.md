@@ -19,6 +19,14 @@ A `stat` of each of an executor's files every 5 s. An honest store of over a mil
 
 ## Test
 
-`TestNestedFoldersDoNotHangTheWarden`. Its order to rebuild may now be refused, because the cell has condemned the executor by itself; the new key is demanded as before.
+`TestNestedFoldersDoNotHangTheWarden`. It repeats its order to rebuild until that is accepted, since the cell may have condemned the executor by itself and set the nest aside.
 `TestAnOvergrownFolderIsDamage`, `TestASlowLauncherDelaysNeitherASentenceNorAStop`, `TestAnOvergrownFolderStopsTheLaunch`, `TestAWalkStaysWithinItsFolderAndItsBounds` and `TestAWipeOfManyFilesGivesUpWhenToldAndCanBeFinished`.
-The original reproduction stops at that refusal, and so gives no verdict on the hang. The test above is its port.
+
+## Attacked
+
+The original reproduction still failed, though nothing hung. The cell condemned the executor first and set the nest aside, so the operator's order was refused, or the nest was still there after the stop.
+To answer that order with success would have been false, since the new key had been in use. But a folder that cannot be measured may leave no room beside it. So the warden now deletes an overgrown store in place,
+by the custody rule, and sets it aside only after 10 s without leave (`TestAnOvergrownStoreIsSetAsideOnlyIfItMayNotBeDeleted`). The rebuild shows as waiting meanwhile. The unchanged reproduction then passed.
+
+By reading: a survey takes only depth and count for damage, so neither compaction nor a failing disk is; a nest under the name `life` is removed in linear time; and no executor can make a folder that its user cannot list.
+The warden's reading of a condemned store's checkpoints is bounded at 8 GiB, but heeds no stop.

@@ -30,6 +30,8 @@ const (
 	examineEvery = 5 * time.Second
 	// lagTries raises no alarm for a store that is only a moment ahead of the followers' last reports.
 	lagTries = 4
+	// overgrownTries is how long an overgrown store waits for leave to be deleted, which a healthy cell gives sooner.
+	overgrownTries = 40
 )
 
 // custodyOf describes a cell for the rule, from nothing but the layout and the authority.
@@ -94,8 +96,10 @@ func (sv *supervisor) mayDelete(incarnation uint64) bool {
 func (sv *supervisor) vacate(ctx context.Context, incarnation uint64) error {
 	defer sv.update(func(s *state) { s.waiting = "" })
 	var store examined
+	// Such a store cannot be measured, so there may be no room for another beside it.
+	overgrown := errors.Is(disk.Dir(sv.folder).Walk(ctx, func(*disk.Entry) error { return nil }), disk.ErrOvergrown)
 	for tries := 0; ; tries++ {
-		err := sv.setAsideUnlessAhead(&store, incarnation)
+		err := sv.setAsideUnlessAhead(&store, incarnation, overgrown && tries < overgrownTries)
 		if err == nil {
 			return nil
 		}
@@ -127,9 +131,12 @@ var errAhead = errors.New(custody.Ahead)
 
 // setAsideUnlessAhead leaves a store that is ahead in place, and so its executor down.
 // Empty successors would let a cell serve that has forgotten everything.
-func (sv *supervisor) setAsideUnlessAhead(store *examined, incarnation uint64) error {
+func (sv *supervisor) setAsideUnlessAhead(store *examined, incarnation uint64, overgrown bool) error {
 	if sv.isAhead(store, string(sv.folder), incarnation) {
 		return errAhead
+	}
+	if overgrown {
+		return disk.ErrOvergrown
 	}
 	return sv.setAside(incarnation)
 }

@@ -4,7 +4,9 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"log/slog"
+	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -37,6 +39,19 @@ func deletes(t *testing.T, age time.Duration, durable map[string]bool) bool {
 // deletesPrepared is deletes for a store in whose folder something was left.
 func deletesPrepared(t *testing.T, age time.Duration, durable map[string]bool, prepare func(string, *pki.Authority)) bool {
 	check := (&machine{t: t}).check
+	sv, report := condemnedSupervisor(t, age, durable, prepare)
+	check(sv.setAside(1))
+	// Reports come again and again, so a stall of this test does not make them all old.
+	for range 5 {
+		report()
+		check(sv.deleteOldStore(t.Context()))
+	}
+	return sv.folder.oldStore().path == ""
+}
+
+// condemnedSupervisor returns that of a2, and a function that has every monitor report to it.
+func condemnedSupervisor(t *testing.T, age time.Duration, durable map[string]bool, prepare func(string, *pki.Authority)) (*supervisor, func()) {
+	check := (&machine{t: t}).check
 	authority, err := pki.NewAuthority()
 	check(err)
 	g := &cellGroup{began: time.Now().Add(-time.Hour)}
@@ -45,7 +60,6 @@ func deletesPrepared(t *testing.T, age time.Duration, durable map[string]bool, p
 	sv := &supervisor{group: g, node: cluster.Node{ID: "a2"}, folder: folder(filepath.Join(t.TempDir(), "a2")), log: slog.New(slog.DiscardHandler)}
 	check(sv.folder.prepare(t.Context(), 1))
 	prepare(string(sv.folder), authority)
-	check(sv.setAside(1))
 
 	var holdings []*wire.Evidence
 	for _, n := range spreadCell.Nodes {
@@ -58,15 +72,30 @@ func deletesPrepared(t *testing.T, age time.Duration, durable map[string]bool, p
 		s.Signature = ed25519.Sign(credentials.Key, s.Signed())
 		holdings = append(holdings, &wire.Evidence{Statement: s, Certificate: credentials.Certificate.Raw})
 	}
-	// Reports come again and again, so a stall of this test does not make them all old.
-	for range 5 {
+	return sv, func() {
 		report := &wire.Custody{AskedAt: int64(g.now() - age), Sentences: []*wire.Sentence{{Id: "a2", Condemned: 1}}, Holdings: holdings, Reach: new(wire.Reach)}
 		for _, monitor := range spreadCell.Describe().Monitors {
 			g.hear(monitor, report)
 		}
-		check(sv.deleteOldStore(t.Context()))
 	}
-	return sv.folder.oldStore().path == ""
+}
+
+func TestAnOvergrownStoreIsSetAsideOnlyIfItMayNotBeDeleted(t *testing.T) {
+	t.Parallel()
+	check := (&machine{t: t}).check
+	for _, needed := range []bool{false, true} {
+		durable := map[string]bool{"a1": !needed, "b2": !needed, "c2": true}
+		// Reports from the future stay fresh however this test stalls.
+		sv, report := condemnedSupervisor(t, -time.Hour, durable, func(dir string, _ *pki.Authority) {
+			check(os.MkdirAll(dir+strings.Repeat("/d", 100), 0o700))
+		})
+		report()
+		check(sv.vacate(t.Context(), 1))
+		aside := sv.folder.oldStore().path
+		if exists(string(sv.folder), "d") || (aside != "") != needed {
+			t.Errorf("it may be needed: %v; it is set aside as %q", needed, aside)
+		}
+	}
 }
 
 func TestAStoreGoesOnlyOnFreshWordOfCopiesThatAreSpread(t *testing.T) {
