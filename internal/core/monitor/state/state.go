@@ -219,12 +219,12 @@ const liesKept = 2
 // A liar can have its standbys condemned at will, and must not push its strikes or the proof of them out that way.
 func (s *State) leastTelling() (place int) {
 	type sort struct {
-		variant          string
-		seated, evidence bool
+		variant                     string
+		seated, evidence, condemned bool
 	}
 	later := map[sort]int{}
 	for i, e := range slices.Backward(s.Ejections) {
-		of := sort{e.Variant, e.WasSeated, len(e.Evidence) > 0}
+		of := sort{e.Variant, e.WasSeated, len(e.Evidence) > 0, e.Rebuild}
 		if e.IsForALie() && later[of] < liesKept {
 			later[of]++
 		} else if i < len(s.Ejections)-1 {
