@@ -22,3 +22,12 @@ The serial numbers in `status` can have gaps. No format changes. A monitor of th
 ## Test
 
 `TestALiarCannotEraseItsStrikes`, `TestNoNumberOfLaterEjectionsErasesAStrike` and `TestALiarThatExitsBeforeTheProofComesStillHasAStrike`.
+
+## Attacked
+
+Two ways round were found. A lie that doubted seats outvote brings only a dismissal, which is no strike, yet two such took a strike's protected place.
+They are now a sort of their own (`TestNoLieThatIsNoStrikePushesAStrikeOut`).
+
+**L14a is open.** A seat that says with its lie that it is stranded is condemned for that, and the proof is then dropped as out of date (`TestALiarThatGivesUpItsStoreBeforeTheProofComesStillHasAStrike`).
+By reading, exiting as damaged does the same. The lie gets no wrong answer out, and costs the liar its seat, key and store. A fix must check a proof against a key that has been replaced,
+and record it without ejecting the next incarnation. That has not been tried.

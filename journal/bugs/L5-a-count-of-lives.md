@@ -19,3 +19,8 @@ Where there is no record, as at the first start after an upgrade, the folder's n
 ## Test
 
 `TestALiarsCountOfLivesRuinsNoExecutor`, `TestAnExecutorsCountOfLivesIsNotTakenFromItsFolder` and `TestAnExecutorWithAHugeCountOfLivesIsLeftRunning`.
+
+## Attacked
+
+A cell of the last release was upgraded, had its warden killed, was rolled back and upgraded again, under root and under an ordinary user. It served each time, with all its data. 
+By reading, the monitors take no count from an executor, and a record that is torn, lost or left stale by a rollback falls back on the clock and on the lives that the log has dismissed.

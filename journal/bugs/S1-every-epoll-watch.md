@@ -25,3 +25,14 @@ as it is when a warden of the last release starts the new launcher. A burst of t
 ## Test
 
 `TestAnExecutorCannotTakeEveryEpollWatch`, which now also demands that the attempt ends. New attempts in `TestEveryEscapeFails` and `TestHoardingIsNoticed`, and `TestAProgramLeavesTheWardenSomeOfTheirUsersThreads`.
+
+## Attacked
+
+A gateway still ended if `accept` failed for want of a watch, whoever had taken them, and any node did so at its metrics port. Every node's listeners now wait and go on (`TestAShortageOfEpollWatchesEndsNoServer`).
+
+Where a shared user may have few threads, as with the common limit of 4,096, an executor could keep all that its neighbours needed for good, since the warden's bound was higher than the kernel's.
+The warden now kills one that has over an eighth of them, or 128 if that is more (`TestAProgramCannotKeepTheThreadsThatOthersOfItsUserNeed`).
+**S1a is open:** a burst before the warden's next look (`TestABurstOfThreadsCostsNoOtherProgramOfItsUserItsLife`). Putting `clone` to the warden would stall honest executors whenever it is frozen.
+
+With the warden frozen, executors of all four variants gave a processor profile, a trace, a heap profile and their metrics on 80 connections each, and the cell took a write, under root and under an ordinary user.
+By reading, no other allowed call makes an epoll instance or a copy of a descriptor.

@@ -21,3 +21,8 @@ A new folder, `lives/`, which an older warden ignores. An executor is not starte
 ## Test
 
 `TestAnExecutorHasNoShareInTheWardensLock`, `TestAWardenEndsTheExecutorsOfTheLastAndNoOtherProcess`, and "execute a program" in `TestEveryEscapeFails`.
+
+## Attacked
+
+No way round was found. By reading: Landlock keeps an executor from opening the lock; no allowed call clears the signal at its parent's death, which outlasts the first thread; and a record from before a power cut kills nothing, since it names the boot.
+A warden of the last release resumed a cell whose newer warden had been killed.

@@ -25,3 +25,7 @@ An executor whose folder holds something that root cannot give away, such as an 
 `TestAnExecutorNeverBecomesRoot`, which now also demands that the executor works again, with its user and its folder. `TestNoNameInItsFolderCostsAProgramItsUser`, `TestAFolderThatCannotBeHandedOverStopsTheLaunch`,
 `TestAnExecutorThatHasHadItsOwnUserIsNeverStartedAsRoot`, `TestAFileWithANameElsewhereIsNotHandedOver`, `TestAShortageLeavesNoMeasureOut` and `TestNoNameKeepsANodeFromSettlingItsFolder`.
 `TestAProgramClosedToOthersRunsAsTheWarden` now demands a refusal until the operator has taken the folder back.
+
+## Attacked
+
+No way round was found. By reading, nothing that an executor can change has a say in whether a separate user is possible, and it can neither remove nor give away its folder, whose owner stands in for a note that a power cut has lost.

@@ -23,3 +23,9 @@ The warden reads each executor's list of mappings four times a second.
 
 `TestAnExecutorCannotHoardSharedMemory` and `TestAnExecutorCannotEvictItsNeighboursPages`. New attempts in `TestEveryEscapeFails`, `TestHoardingIsNoticed` and `TestFillingTheDiskIsNoticedBeforeItIsFull`.
 `TestHoardingIsNoticed` hoards read-only memory in place of shared memory, which is now refused. `TestHoardingInSocketBuffersIsNoticed` is expected to fail.
+
+## Attacked
+
+Under a root that may not trace, as in most containers, the warden saw none of an executor's descriptors, so a removed file filled the disk unseen. It now looks as the executor's user there
+(`TestFillingTheDiskIsNoticedBeforeItIsFull/as_root_in_a_container`). By reading, an executor cannot hide from `/proc` by `prctl`, and `O_PATH` allows neither a lock nor `fadvise`.
+On a disk that is over 95% full, an honest engine that unmaps and closes a removed file in the middle of a look may be restarted for it; that was not seen.

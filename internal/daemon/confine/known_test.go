@@ -16,8 +16,8 @@ func TestHoardingInSocketBuffersIsNoticed(t *testing.T) {
 
 // Until the warden's next look, nothing keeps a program from taking them.
 func TestABurstOfThreadsCostsNoOtherProgramOfItsUserItsLife(t *testing.T) {
-	burst, _ := holdThreads(t, usersThreads*13/16)
-	neighbour, _ := holdThreads(t, usersThreads/16)
+	burst, _ := holdThreads(t, usersThreads*3/4)
+	neighbour, _ := holdThreads(t, usersThreads/7)
 	if burst == succeeded && neighbour != succeeded {
 		t.Fatal("its neighbour died for want of a thread")
 	}
