@@ -70,21 +70,13 @@ func TestALiarsCountOfLivesRuinsNoExecutor(t *testing.T) {
 	r.inject(cell.OnMachine(cell.Kill, "local"))
 	time.Sleep(10 * time.Second)
 	lives := map[int]bool{}
-	began := time.Now()
 	r.comes(10*time.Second, func(s cell.Status) bool {
 		if pid := s.Node(victim).PID; pid != 0 {
 			lives[pid] = true
 		}
 		return false
 	})
-	// On a busy machine the monitors may restart it for being late, which is none of the warden's doing.
-	restarts := 0
-	for _, e := range r.Status().Ejections {
-		if e.Node == victim && (e.Reason == "late" || e.Reason == "silent") && e.At.After(began.Add(-time.Second)) {
-			restarts++
-		}
-	}
-	if len(lives) == 0 || len(lives) > 1+restarts {
+	if len(lives) != 1 {
 		t.Errorf("with a mended program, an empty folder, a new key and a new warden, %s had %d processes in 10 s", victim, len(lives))
 	}
 }
