@@ -12,6 +12,7 @@ import (
 	"ledgerline/internal/variant"
 	"ledgerline/internal/variant/badger"
 	"ledgerline/internal/variant/bolt"
+	"ledgerline/internal/variant/pebble"
 	"ledgerline/internal/variant/sqlite"
 	"ledgerline/meta"
 )
@@ -75,7 +76,10 @@ func expectNeverForeign(t *testing.T, open variant.Open) {
 	}
 }
 
-// Pebble has a test of its own among the known issues.
+func TestOneDamagedByteMakesNoPebbleStoreForeign(t *testing.T) {
+	expectNeverForeign(t, pebble.Open)
+}
+
 func TestOneDamagedByteMakesNoStoreForeign(t *testing.T) {
 	for name, open := range map[string]variant.Open{"badger": badger.Open, "bolt": bolt.Open, "sqlite": sqlite.Open} {
 		t.Run(name, func(t *testing.T) { expectNeverForeign(t, open) })

@@ -16,7 +16,7 @@ A crash with under 64 MiB or no inodes left counts as a failure of the disk, and
 This is only a part of K31. A deletion of an engine's files, or of a log's older segments, still goes unseen until the next start.
 
 Damage to a format marker is cured in three variants: `variant.TestOneDamagedByteMakesNoStoreForeign` flips a bit in each of the first 32 bytes of every file of a small store.
-Pebble still takes 21 of the 22 bytes of its file `FORMAT` for another format, so `variant.TestOneDamagedByteMakesNoPebbleStoreForeign` is expected to fail. That file needs a checksum.
+Pebble was [cured later](K31-pebbles-format-file.md).
 
 ## Cost
 

@@ -19,6 +19,12 @@ const (
 	draftName    = "manifest.new"
 )
 
+// HasManifest reports whether a tree was ever begun in a folder.
+func HasManifest(folder string) bool {
+	_, err := os.Stat(filepath.Join(folder, manifestName))
+	return err == nil
+}
+
 // save makes the present stored runs durable, with their mark.
 func (t *Tree) save() error {
 	t.saving.Lock()

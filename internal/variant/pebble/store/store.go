@@ -5,10 +5,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"io/fs"
 	"iter"
-	"os"
-	"path/filepath"
 	"slices"
 	"sync"
 
@@ -83,37 +80,6 @@ func (s *Store) preload() error {
 		return s.directories.preload(layout.ParseKey(key), value)
 	})
 	return errors.Join(liveErr, directoriesErr)
-}
-
-const (
-	formatFile = "FORMAT"
-	format     = "ledgerline pebble 2.3\n"
-)
-
-// claimFolder writes the format's name in an empty folder, and checks it in any other.
-func claimFolder(dir string) error {
-	path := filepath.Join(dir, formatFile)
-	found, err := os.ReadFile(path)
-	if string(found) == format {
-		return nil
-	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	others, err := os.ReadDir(dir)
-	if err != nil {
-		return err
-	}
-	others = slices.DeleteFunc(others, func(entry fs.DirEntry) bool { return entry.Name() == formatFile })
-	// Every format's name is a line of plain text, so anything else is no other release's work.
-	if bytes.ContainsFunc(bytes.TrimSuffix(found, []byte("\n")), func(r rune) bool { return r < ' ' || r > '~' }) {
-		return fmt.Errorf("%w: %s holds %q", variant.ErrCorrupt, path, found)
-	}
-	// A crash while the folder was being claimed leaves at most the beginning of the name.
-	if len(others) > 0 || !bytes.HasPrefix([]byte(format), found) {
-		return fmt.Errorf("%w: %s holds %q", variant.ErrForeignFormat, path, found)
-	}
-	return errors.Join(os.WriteFile(path, []byte(format), 0o600), lsm.Sync(path), lsm.Sync(dir))
 }
 
 // Marks implements variant.Store.
