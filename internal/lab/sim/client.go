@@ -35,6 +35,8 @@ type client struct {
 	waiting  *attempt
 	// silent is the gateway that left its last attempt unanswered for attemptLimit, or nil.
 	silent *site
+	// script, unless it is nil, has the writes that it has yet to send. It draws none then.
+	script []meta.Request
 }
 
 // request is one operation, over all its attempts.
@@ -63,7 +65,20 @@ func (w *world) startClients() {
 	}
 }
 
-func (c *client) next() { c.send(&request{Request: c.draw()}) }
+func (c *client) next() {
+	switch {
+	case c.script == nil:
+		c.send(&request{Request: c.draw()})
+	case len(c.script) > 0:
+		r := c.script[0]
+		c.script = c.script[1:]
+		if r.Op.NeedsID() {
+			c.lastID += idStride
+			r.Session, r.ID = c.session, c.lastID
+		}
+		c.send(&request{Request: r})
+	}
+}
 
 func (c *client) draw() meta.Request {
 	w := c.w

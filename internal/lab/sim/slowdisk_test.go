@@ -6,7 +6,20 @@ import (
 
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/fault"
+	"ledgerline/meta"
 )
+
+// abandonLease adds a client that takes a lease, and never renews it. Its session outlasts the lease by far.
+// The others send so few requests to a slow cell that they may find no file to lease.
+func (c cast) abandonLease() *client {
+	holder := &client{w: c.world, caller: meta.Caller{Name: "holder"}, script: []meta.Request{
+		{Op: meta.OpOpenSession, TTL: 30_000},
+		{Op: meta.OpCreate, Path: "/leased", Mode: 0o666},
+		{Op: meta.OpAcquire, Path: "/leased", LeaseMode: meta.Exclusive, TTL: 1500},
+	}}
+	holder.next()
+	return holder
+}
 
 // expectExpiriesBeside slows the disks of some monitors, and demands that leases still end within 5 s of their terms.
 func (c cast) expectExpiriesBeside(slow ...*site) {
@@ -16,6 +29,7 @@ func (c cast) expectExpiriesBeside(slow ...*site) {
 	c.expectService(2 * time.Second)
 	since := c.now
 	expiries := c.result.Counts["expiries"]
+	holder := c.abandonLease()
 	for c.broken == nil && c.now < end {
 		c.runUntil(c.now + lookEvery)
 		for lease := range c.oracle.deadlines {
@@ -27,6 +41,9 @@ func (c cast) expectExpiriesBeside(slow ...*site) {
 	}
 	if c.result.Counts["expiries"] == expiries {
 		c.violate(Timely, "no lease expired")
+	}
+	if _, lives := c.oracle.deadlines[holder.lease]; lives || holder.lease == 0 {
+		c.violate(Timely, "the abandoned lease %d was not granted, or has not ended", holder.lease)
 	}
 }
 
