@@ -78,14 +78,14 @@ func (r Reports) MayDelete(cell *Cell, executor string, incarnation uint64, now 
 func (c *Cell) allows(report *wire.Custody, executor string, incarnation uint64) bool {
 	sentence := sentenceIn(report, executor)
 	condemned, known := c.executor(executor)
-	if !known || sentence.GetCondemned() < incarnation || sentence.GetKept() {
+	if !known || sentence.GetCondemned() < incarnation || sentence.GetKept() == incarnation {
 		return false
 	}
 	// Of three variants one may lie, which leaves two to rebuild from. If the liar
-	// is known, two others are as good.
+	// is known, two others are as good. It is not known while its witnesses are suspects.
 	eligible := c.Executors
 	needed := wire.SeatCount
-	if sentence.GetWrong() && sentence.Condemned == incarnation {
+	if sentence.GetWrong() && sentence.Condemned == incarnation && sentence.Kept == 0 {
 		eligible = slices.DeleteFunc(slices.Clone(eligible), func(e Executor) bool { return e.Variant == condemned.Variant })
 		needed--
 	}
@@ -197,6 +197,6 @@ func Waiting(obstacle error) string {
 		"bring them back, or move its old data to another disk", obstacle)
 }
 
-// Kept is that reason for an executor whose sentence keeps its stores.
+// Kept is that reason for an executor whose sentence keeps the store that it is to give up.
 const Kept = "its store may be sound, and stays until the copies that outvoted it have been audited; " +
 	"bring those back if they are down, or move its old data to another disk"

@@ -77,7 +77,8 @@ func TestEachClauseOfTheRuleForDeleting(t *testing.T) {
 	type change func(*Cell, *wire.Custody)
 	wrong := func(_ *Cell, r *wire.Custody) { r.Sentences[0].Wrong = true }
 	useless := func(_ *Cell, r *wire.Custody) { r.Sentences[0].Useless = true }
-	kept := func(_ *Cell, r *wire.Custody) { r.Sentences[0].Kept = true }
+	kept := func(_ *Cell, r *wire.Custody) { r.Sentences[0].Kept = 1 }
+	laterKept := func(_ *Cell, r *wire.Custody) { r.Sentences[0].Condemned, r.Sentences[0].Kept = 2, 2 }
 	first := func(with *wire.Evidence) change { return func(_ *Cell, r *wire.Custody) { r.Holdings[0] = with } }
 	certified := func(certificate string) change {
 		return first(signed(holding("a2", 1, sentencedIn+1).Statement, certificate))
@@ -104,6 +105,7 @@ func TestEachClauseOfTheRuleForDeleting(t *testing.T) {
 		{"a useless store, and another variant once", oneMachine, "b1 b2 c1", useless, false},
 		{"the last useless store of its variant", "a2 a1 b1 b2 c1 c2", "b1 b2 c1 c2", useless, false},
 		{"its witnesses are suspects", oneMachine, "a2 b1 b2 c1 c2 d1", kept, false},
+		{"a later incarnation's witnesses are suspects", oneMachine, "a2 b1 c1", laterKept, true},
 
 		{"a liar, and two others", oneMachine, "b1 c1", wrong, true},
 		{"a liar, its own variant and one other", oneMachine, "a2 b1", wrong, false},

@@ -3339,8 +3339,8 @@ type Sentence struct {
 	// The round that condemned that incarnation, and whether it was for a lie: WRONG or EARLY.
 	Round uint64 `protobuf:"varint,70,opt,name=round,proto3" json:"round,omitempty"`
 	Wrong bool   `protobuf:"varint,71,opt,name=wrong,proto3" json:"wrong,omitempty"`
-	// It was found wrong while there were suspects, so no store of it is deleted until there are none.
-	Kept bool `protobuf:"varint,360,opt,name=kept,proto3" json:"kept,omitempty"`
+	// The first incarnation that was outvoted since there were no suspects, or 0. Its store stays until there are none again.
+	Kept uint64 `protobuf:"varint,360,opt,name=kept,proto3" json:"kept,omitempty"`
 	// That incarnation could not use its store: DAMAGED or STRANDED.
 	Useless bool `protobuf:"varint,361,opt,name=useless,proto3" json:"useless,omitempty"`
 	// That of that round.
@@ -3409,11 +3409,11 @@ func (x *Sentence) GetWrong() bool {
 	return false
 }
 
-func (x *Sentence) GetKept() bool {
+func (x *Sentence) GetKept() uint64 {
 	if x != nil {
 		return x.Kept
 	}
-	return false
+	return 0
 }
 
 func (x *Sentence) GetUseless() bool {
@@ -6983,7 +6983,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\tcondemned\x18\x02 \x01(\x04R\tcondemned\x12\x14\n" +
 	"\x05round\x18F \x01(\x04R\x05round\x12\x14\n" +
 	"\x05wrong\x18G \x01(\bR\x05wrong\x12\x13\n" +
-	"\x04kept\x18\xe8\x02 \x01(\bR\x04kept\x12\x19\n" +
+	"\x04kept\x18\xe8\x02 \x01(\x04R\x04kept\x12\x19\n" +
 	"\auseless\x18\xe9\x02 \x01(\bR\auseless\x12\x1c\n" +
 	"\twall_time\x18\xd2\x01 \x01(\x03R\bwallTime\x12\x1c\n" +
 	"\tdismissed\x18\x03 \x01(\x04R\tdismissed\"\xa8\x01\n" +

@@ -95,9 +95,10 @@ func (c *Certifier) clearSuspects(entry *wire.Control) {
 	}
 }
 
+// suspectAlarms names the doubted that still answer. As a standby, one is no less fit than any that awaits the sweep.
 func (c *Certifier) suspectAlarms() (alarms []string) {
 	for _, suspect := range c.state.Suspects {
-		if c.state.Doubts(suspect.Executor) {
+		if c.state.Doubts(suspect.Executor) && c.state.Holds(suspect.Executor) {
 			alarms = append(alarms, fmt.Sprintf("%s has outvoted others twice, so it gives way to another copy until it has been audited", suspect.Executor))
 		}
 	}

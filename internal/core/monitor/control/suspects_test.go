@@ -21,7 +21,9 @@ func slowSweep(t *testing.T, executors string, rotten ...string) *cell {
 }
 
 // mayDelete asks the wardens' own rule about an executor's first store, with every copy's holding on show unless there is a tie.
-func (c *cell) mayDelete(executor string) bool {
+func (c *cell) mayDelete(executor string) bool { return c.mayDeleteIncarnation(executor, 1) }
+
+func (c *cell) mayDeleteIncarnation(executor string, incarnation uint64) bool {
 	layout := &custody.Cell{Monitors: []string{"m1"}, Identify: func(id []byte) (*node.Peer, error) { return c.puppet(string(id)).peer(), nil }}
 	report := &wire.Custody{Sentences: c.state.Sentences}
 	for _, p := range c.puppets {
@@ -32,7 +34,7 @@ func (c *cell) mayDelete(executor string) bool {
 			report.Holdings = append(report.Holdings, &wire.Evidence{Statement: holding, Certificate: []byte(p.id)})
 		}
 	}
-	return custody.Reports{"m1": report}.MayDelete(layout, executor, 1, 0)
+	return custody.Reports{"m1": report}.MayDelete(layout, executor, incarnation, 0)
 }
 
 func TestASeatThatARottenOneAndALiarOutvoteKeepsItsStoreUntilTheRotIsFound(t *testing.T) {
@@ -140,4 +142,46 @@ func TestALiarThatKeepsLyingCannotPutOffItsSentence(t *testing.T) {
 		c.obey(t, "c3: restart", "run 1s")
 	}
 	t.Errorf("after a whole sweep it has its key: %s", c.status())
+}
+
+// A warden has room for one store aside, so the executor would be down for a sweep.
+func TestAKeptStoreDoesNotHoldUpItsExecutorsNextRebuild(t *testing.T) {
+	for name, befalls := range map[string][]string{
+		"it lies again":     {"c1: dissent a1 b1"},
+		"it rots":           {"c1: become rotten", "run 2s"},
+		"it cannot start":   {"c1: crash", "c1: damaged"},
+		"it is stranded":    {"c1: become frozen", "run 4s", "c1: stranded"},
+		"an order is given": {"c1: rebuild"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := slowSweep(t, threeVariants)
+			c.obey(t, "c1: dissent a1 b1", "run 1s", "c1: restart", "c1: set-aside", "run 1s")
+			c.obey(t, befalls...)
+			c.obey(t, "run 1s")
+			if c.state.SentenceOf("c1").GetCondemned() != 2 || !c.mayDeleteIncarnation("c1", 2) {
+				t.Errorf("its second store stays: %v", c.state.SentenceOf("c1"))
+			}
+			if c.mayDelete("c1") {
+				t.Error("its first store may go")
+			}
+		})
+	}
+}
+
+// Its disk may have no room for two stores, and a liar can keep up the suspicion for many sweeps.
+func TestAnotherExecutorsLieDoesNotKeepAStoreThatAnAuditFoundRotten(t *testing.T) {
+	c := slowSweep(t, threeVariants)
+	c.obey(t, "c1: dissent a1 b1", "run 1s", "b3: become rotten", "run 2s")
+	c.expectCondemned(t, "b3 c1")
+	if !c.mayDelete("b3") {
+		t.Errorf("it is kept for %v", c.state.Suspects)
+	}
+}
+
+func TestTwoLiesLeaveNoAlarmOnceTheirWitnessesHaveGivenWay(t *testing.T) {
+	c := slowSweep(t, threeVariants)
+	c.obey(t, "c1: dissent a1 b1", "run 1s", "c2: dissent a1 b1", "run 1s", "c1 c2: restart", "run 1s")
+	if alarms := c.control.View().Alarms; len(alarms) > 0 || !c.state.Doubts("a1") {
+		t.Errorf("with the suspects %v: %s", c.state.Suspects, c.status())
+	}
 }

@@ -80,7 +80,7 @@ func (c *Control) alarmsRaised() (raised []string) {
 		if unusable && c.Judge.KeepsOldStore(executor.ID) && !c.Judge.Current(executor.ID) {
 			waiting = custody.Waiting(custody.ErrOneIsAside)
 		}
-		if waiting != "" && waiting != custody.Ahead && c.state.SentenceOf(executor.ID).GetKept() {
+		if waiting != "" && waiting != custody.Ahead && c.state.SentenceOf(executor.ID).GetKept() == process.GetIncarnation() {
 			waiting = custody.Kept
 		}
 		raise(waiting != "", "the rebuild of %s waits: %s", executor.ID, waiting)

@@ -54,8 +54,12 @@ func (j *Judge) CanSpare(executor string) bool {
 
 // KeepsOldStore reports whether an executor's warden has no place for another
 // store to be set aside. Condemning it now could leave it down.
+//
+// A store that is kept for its suspects is not waited for, since that takes a sweep. The
+// warden deletes the present one in place, if three variants are durable without it.
 func (j *Judge) KeepsOldStore(executor string) bool {
-	return j.census.Of(executor).Process.GetSetAside() != ""
+	replaceable := j.state.SentenceOf(executor).GetKept() != 0 && len(j.AttestingVariants(executor)) >= wire.SeatCount
+	return j.census.Of(executor).Process.GetSetAside() != "" && !replaceable
 }
 
 // CheckGivingUp says why an order or a rotation may not condemn an executor now.

@@ -49,14 +49,19 @@ func (s *State) noteSuspects(c *wire.Control) {
 			s.dropSuspects(func(suspect *wire.Suspect) bool { return suspect.Executor == witness.Executor })
 			s.Suspects = append(s.Suspects, &wire.Suspect{Executor: witness.Executor, Incarnation: witness.Incarnation, Outvotes: outvotes})
 		}
+		// A warden has room for one store aside. If the next were kept too, that executor would be down for a sweep.
 		sentence := s.SentenceOf(e.Executor)
-		sentence.Kept = sentence.Kept || e.Rebuild
+		if e.Rebuild && len(e.Witnesses) > 0 && sentence.Kept == 0 {
+			sentence.Kept = e.Incarnation
+		}
 	}
 	s.dropSuspects(func(suspect *wire.Suspect) bool {
 		return suspect.Incarnation <= s.SentenceOf(suspect.Executor).GetCondemned()
 	})
-	for _, sentence := range s.Sentences {
-		sentence.Kept = sentence.Kept && len(s.Suspects) > 0
+	if len(s.Suspects) == 0 {
+		for _, sentence := range s.Sentences {
+			sentence.Kept = 0
+		}
 	}
 }
 
@@ -72,7 +77,7 @@ func (s *State) unproveLies(wrong *wire.Ejection) {
 	}
 	for _, earlier := range s.Ejections {
 		sentence := s.SentenceOf(earlier.Executor)
-		if sentence.GetKept() && earlier.Variant != wrong.Variant && slices.ContainsFunc(earlier.Witnesses, isIt) {
+		if sentence.GetKept() != 0 && earlier.Variant != wrong.Variant && slices.ContainsFunc(earlier.Witnesses, isIt) {
 			sentence.Wrong = false
 		}
 	}
