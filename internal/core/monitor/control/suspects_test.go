@@ -185,3 +185,20 @@ func TestTwoLiesLeaveNoAlarmOnceTheirWitnessesHaveGivenWay(t *testing.T) {
 		t.Errorf("with the suspects %v: %s", c.state.Suspects, c.status())
 	}
 }
+
+// After six lies every copy of the other two variants is doubted.
+func TestAVariantThatDifferentCopiesOutvoteIsRebuiltAfterEveryLie(t *testing.T) {
+	c := slowSweep(t, threeVariants)
+	for lie := range 10 {
+		seats := c.state.Seats[:wire.SeatCount]
+		holder := func(variant string) string {
+			return seats[slices.IndexFunc(seats, func(s *wire.Seat) bool { return s.Variant == variant })].Executor
+		}
+		liar := c.puppet(holder("c"))
+		c.obey(t, liar.id+": dissent "+holder("a")+" "+holder("b"), "round")
+		if c.state.SentenceOf(liar.id).GetCondemned() != liar.incarnation {
+			t.Fatalf("after lie %d, %s has its key: %s", lie+1, liar.id, c.status())
+		}
+		c.obey(t, liar.id+": restart", "run 1s")
+	}
+}

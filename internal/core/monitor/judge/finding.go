@@ -52,6 +52,7 @@ func contradiction(claim, first, second quorum.Claim[*wire.Statement], what stri
 
 // outvote finds wrong the signer of a statement on what the seats have executed. Its witnesses become suspects.
 // If one of them is doubted already, the signer loses its place and keeps its data: each successor would meet the same fate.
+// That doubt ends when other copies have outvoted its variant too.
 func (j *Judge) outvote(detail string, dissent *wire.Statement, witnesses ...*wire.Statement) {
 	if dissent.Incarnation <= j.state.SentenceOf(dissent.Executor).GetCondemned() {
 		return
@@ -68,7 +69,8 @@ func (j *Judge) outvote(detail string, dissent *wire.Statement, witnesses ...*wi
 			}
 		}
 	}
-	e.Rebuild = !slices.ContainsFunc(e.Witnesses, func(witness *wire.Suspect) bool { return j.state.Doubts(witness.Executor) })
+	doubted := slices.ContainsFunc(e.Witnesses, func(witness *wire.Suspect) bool { return j.state.Doubts(witness.Executor) })
+	e.Rebuild = !doubted || j.state.OutvotedByOthers(e)
 	j.Find(e)
 }
 

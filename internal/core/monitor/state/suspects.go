@@ -90,3 +90,15 @@ func (s *State) Upheld(e *wire.Ejection) bool {
 	}
 	return len(e.Witnesses) > 0 && len(s.Ties) == 0 && !slices.ContainsFunc(e.Witnesses, unproven)
 }
+
+// OutvotedByOthers reports whether an ejected executor's variant has lately been outvoted by two copies that
+// are not among this ejection's witnesses. One rotten copy cannot explain both, so that variant lies.
+func (s *State) OutvotedByOthers(e *wire.Ejection) bool {
+	unfit := func(witness *wire.Suspect) bool {
+		again := slices.ContainsFunc(e.Witnesses, func(other *wire.Suspect) bool { return other.Executor == witness.Executor })
+		return again || s.suspect(witness.Executor).GetIncarnation() != witness.Incarnation
+	}
+	return slices.ContainsFunc(s.Ejections, func(earlier *wire.Ejection) bool {
+		return earlier.Variant == e.Variant && len(earlier.Witnesses) >= wire.SeatCount-1 && !slices.ContainsFunc(earlier.Witnesses, unfit)
+	})
+}
