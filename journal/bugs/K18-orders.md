@@ -14,3 +14,7 @@ An order that is in the log, and that nobody is carrying out, raises an alarm fo
 **Test.** `TestOrdersToRebuildLeaveEnoughForALiarAndALostMachine` and `custody.TestAnOrderIsAcceptedExactlyIfTheCellStillSurvives`;
 `control.TestAnAcceptedOrderIsCarriedOutOrReported`, which was expected to fail before, and `monitor.TestAnOrderIsAnsweredOnlyOnceItIsCommitted`.
 The first of these two changed its leader before the order was committed, which is now before it is accepted, so it commits one round first.
+
+## Attacked
+
+The tests fail when the alarm is taken out, and when the leader answers before the commit. A second reader found nothing more, by reading.

@@ -9,3 +9,7 @@
 **Cost.** One more file, which the last release ignores. After a `recover`, such a store that is also too far behind waits for `ledgerline rebuild`, with its alarm.
 
 **Test.** `checkpoint.TestAStoreThatContradictedTheLogIsNotGivenUpAfterARestart`, which was expected to fail before, and `checkpoint.TestAStoreThatFollowsTheLogAgainForgetsTheContradiction`.
+
+## Attacked
+
+The test fails when the file is not read back. A second reader found nothing more, by reading.

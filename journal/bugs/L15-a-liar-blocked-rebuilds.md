@@ -31,3 +31,7 @@ After such a deletion a liar leaves one honest variant with a copy, but it did b
 ## Test
 
 `TestALiarCannotBlockRebuilds` on real processes, `sim.TestAVariantsExecutorsDoNotWaitForEachOther`, and eight cases of `custody.TestEachClauseOfTheRuleForDeleting`.
+
+## Attacked
+
+The rule's test and the simulator's fail without the new clause. The simulator's oracle counts copies for that clause, and not machines, so only the rule's own test checks those. A second reader found nothing more, by reading.

@@ -33,3 +33,7 @@ A resync in such a pool waits, with an alarm, for a machine that holds its fello
 
 `gateway.TestARottenCopyAndALiarCannotMisleadAnExport` and `checkpoint.TestARottenCopyAndALiarCannotMisleadAResyncThatOnlyTwoVariantsServe`, which were expected to fail before;
 `gateway.TestHowManyCopiesAnExportNeeds`, and the others in `checkpoint/corroboration_test.go`.
+
+## Attacked
+
+The tests of the export and of the resync fail when two single copies count as corroboration. By reading, a second reader found no veto for a liar, and nothing beyond what is said to remain.
