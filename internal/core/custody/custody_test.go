@@ -211,3 +211,14 @@ func TestASentenceIsAsHighAsAMajoritySays(t *testing.T) {
 		}
 	}
 }
+
+// Its witnesses may be a rotten copy and a liar, so their two variants are not enough.
+func TestAStoreThatFollowsAKeptOneNeedsThreeVariants(t *testing.T) {
+	for durable, want := range map[string]bool{"b1 c1": false, "a2 b1 c1": true} {
+		report := reportOf(durable)
+		report.Sentences[0] = &wire.Sentence{Id: "a1", Condemned: 2, Round: sentencedIn, Wrong: true, Kept: 1}
+		if (Reports{"m1": report, "m2": report}).MayDelete(cellOf("a1 a2 b1 c1"), "a1", 2, now) != want {
+			t.Errorf("with %s durable, deleted is not %v", durable, want)
+		}
+	}
+}
