@@ -96,7 +96,10 @@ func startCellOfUsersWith(t *testing.T, options cell.Options) *cellOfUsers {
 	turns <- struct{}{}
 	t.Cleanup(func() { <-turns })
 	setUp(t, build())
-	options.Dir, options.Programs, options.Seed = t.TempDir(), programs, 1
+	if options.Dir == "" {
+		options.Dir = t.TempDir()
+	}
+	options.Programs, options.Seed = programs, 1
 	started, err := cell.Start(patientContext(t), options)
 	setUp(t, err)
 	t.Cleanup(func() { started.Stop() })

@@ -1,10 +1,42 @@
-# K23: until an operator sets quotas, one user can fill the disks
+# K23: until an operator set quotas, one user could fill the disks
 
-**This is open.** `TestOneUserCannotFillTheDisks` shows it. These rules were weighed for version 5, and none is sound.
+## How it showed
 
-- **A default limit on the root.** Bytes count holes, so one sparse file would reach it, and all users share it. One user would stop the others with a single request, where she now has to fill a disk.
-- **A default limit for each user.** The rated load is ten million files, which one user may load. An entry can take over 4 KiB, as a symlink does. So any limit that admits that load admits 40 GB, and protects no smaller disk.
-  It also needs a new table, which nothing could fill for the files that exist.
+One user wrote extended attributes, and nothing refused her before the executors' disks were full, which stops the cell.
 
-The bound has to follow from the disks, which the rules cannot see, since executors must agree to the byte. So it belongs before the vote: wardens report their free space,
-and while the executors' is short, gateways answer `NO_SPACE` to writes that add records, unless the caller is an operator. That is not built.
+## Cause
+
+No bound followed from the disks. The rules cannot see them, since executors must agree to the byte, and no default quota is sound:
+
+- **A default limit on the root.** Bytes count holes, so one sparse file would reach it, and all users share it.
+- **A default limit for each user.** One user may load ten million files, and an entry can take over 4 KiB. Any limit that admits that admits 40 GB, and protects no smaller disk.
+
+## Fix
+
+The bound comes before the vote.
+
+- A warden reports an executor's disk as short below 512 MiB, or a quarter of a smaller disk, plus a tenth of that store. The last part keeps it ahead of confinement,
+  which ends an executor whose folder is twenty times the free space. What one other variant holds beyond four times all the rest counts as free, so a liar's folder does not count.
+- If executors of two variants are short, on two machines where there are several, the view has an alarm. Gateways then refuse `Create`, `Mkdir`, `Mknod`, `Symlink`, `Link`
+  and `SetXattr` to users, and to administrators who act for one.
+- The refusal is `OVERLOADED`, which clients know to say nothing of earlier attempts. `NO_SPACE` would be false for the retry of a write that has taken effect.
+
+## Cost
+
+- Availability: the reserve cannot be used by users. A caller sees an overload, and only `status` names the cause.
+- Protocol: `Process.short_of_space`. The last release neither sets nor heeds it, so the reserve holds once wardens and gateways are upgraded.
+- A `statfs` for each executor ten times a second, and on a disk that is nearly full a walk of the folders every five seconds.
+
+## What remains
+
+All of this is by reading.
+
+- Without quotas, one user can still use up the room that all share. Engines may keep the room of removed files, so the refusal can outlast a removal.
+- Renames, locators and events are not refused. Each is bounded for a file or a watch, but together they can exceed the reserve.
+- A liar can bring the refusal about with files that it has removed and keeps open, or where the disk is small beside the honest stores, or if another machine's disk is short too.
+- Monitors' disks are not gauged.
+
+## Test
+
+`TestOneUserCannotFillTheDisks` runs a cell on a disk of 640 MiB, and lets one user write for as long as anything is accepted. It replaces a test of the same name that
+wrote 64 MiB and then asked for a default quota, which is rejected above. `warden.TestWhenADiskIsShortOfSpace` and `wire.TestNoOneMachineOrVariantMakesACellShortOfSpace` have the thresholds.

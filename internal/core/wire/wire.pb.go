@@ -5751,7 +5751,9 @@ type Process struct {
 	// The newest rules that both its running program, if any, and its installed one have. 0 is none.
 	NewestRules uint32 `protobuf:"varint,81,opt,name=newest_rules,json=newestRules,proto3" json:"newest_rules,omitempty"`
 	// Why its installed program cannot be started, although nothing is damaged.
-	Unfit         string `protobuf:"bytes,82,opt,name=unfit,proto3" json:"unfit,omitempty"`
+	Unfit string `protobuf:"bytes,82,opt,name=unfit,proto3" json:"unfit,omitempty"`
+	// An executor's disk has no more than its reserve left.
+	ShortOfSpace  bool `protobuf:"varint,623,opt,name=short_of_space,json=shortOfSpace,proto3" json:"short_of_space,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5924,6 +5926,13 @@ func (x *Process) GetUnfit() string {
 		return x.Unfit
 	}
 	return ""
+}
+
+func (x *Process) GetShortOfSpace() bool {
+	if x != nil {
+		return x.ShortOfSpace
+	}
+	return false
 }
 
 // View is the leader's picture of the cell. Its seats are committed state.
@@ -7186,7 +7195,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x05reach\x18\xd2\x01 \x01(\v2\x16.ledgerline.wire.ReachR\x05reach\"H\n" +
 	"\x05Reach\x12\x1c\n" +
 	"\tcertified\x18\x01 \x01(\x04R\tcertified\x12!\n" +
-	"\frecovered_at\x18\x02 \x01(\x04R\vrecoveredAt\"\x9c\x04\n" +
+	"\frecovered_at\x18\x02 \x01(\x04R\vrecoveredAt\"\xc3\x04\n" +
 	"\aProcess\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\amachine\x18\x02 \x01(\tR\amachine\x12\x10\n" +
@@ -7211,7 +7220,8 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\awaiting\x18G \x01(\tR\awaiting\x12\x18\n" +
 	"\arelease\x18P \x01(\tR\arelease\x12!\n" +
 	"\fnewest_rules\x18Q \x01(\rR\vnewestRules\x12\x14\n" +
-	"\x05unfit\x18R \x01(\tR\x05unfit\"\xa9\x06\n" +
+	"\x05unfit\x18R \x01(\tR\x05unfit\x12%\n" +
+	"\x0eshort_of_space\x18\xef\x04 \x01(\bR\fshortOfSpace\"\xa9\x06\n" +
 	"\x04View\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x14\n" +

@@ -79,6 +79,8 @@ type gateway struct {
 	ticksSinceView node.Ticks
 	serving        bool
 	answering      answering
+	// shortOfSpace is what the last view said of the executors' disks.
+	shortOfSpace bool
 	// stirred are the pipelines that have been given something since the last flush.
 	stirred []*pipeline
 	window  window
@@ -155,6 +157,7 @@ func (g *gateway) Receive(from *node.Peer, m *wire.Message) {
 	g.copier.hear(from, m)
 	if view, _, _ := g.View(); view != nil && view == m.GetView() {
 		g.ticksSinceView = 0
+		g.shortOfSpace = len(view.ShortOfSpace()) > 0
 		g.guests.expire(time.Unix(0, view.WallTime))
 		g.company.see(view, g.id, g.ticks)
 	}
@@ -171,6 +174,12 @@ func (g *gateway) Receive(from *node.Peer, m *wire.Message) {
 
 // submit is the way in for every request of a client.
 func (g *gateway) submit(who *identity, r voter.Request) {
+	if g.shortOfSpace && growsTheTree(who, r) {
+		// NO_SPACE would be a voted answer, and false for the retry of a write that has taken effect.
+		g.overQuota.Add(1)
+		r.To.Deliver(r.Tag, meta.Overloaded.Reply())
+		return
+	}
 	g.pace(pacedCall{who: who, request: r})
 }
 

@@ -120,13 +120,8 @@ func withoutPath(err error) error {
 }
 
 // hasRoomForAnother reports whether a folder's disk could take as much again, and a quarter more for an engine to work in.
-// Of one that is overgrown it counts a part, since that is no honest store.
 func hasRoomForAnother(dir string) bool {
-	var used uint64
-	_ = disk.Dir(dir).Walk(context.Background(), func(entry *disk.Entry) error {
-		used += 512 * uint64(entry.Blocks)
-		return nil
-	})
+	used := sizeOf(context.Background(), dir)
 	var space syscall.Statfs_t
 	err := syscall.Statfs(dir, &space)
 	return err == nil && space.Bavail*uint64(space.Bsize) >= used+used/4

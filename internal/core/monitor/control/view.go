@@ -3,6 +3,7 @@ package control
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -30,6 +31,10 @@ func (c *Control) View() *wire.View {
 	}
 	for _, executor := range c.cell.Executors {
 		view.Members = append(view.Members, c.member(executor))
+	}
+	if short := view.ShortOfSpace(); len(short) > 0 {
+		view.Alarms = append(view.Alarms, "the disks of "+strings.Join(short, ", ")+
+			" are short of space, so users' new files and attributes are refused as OVERLOADED: make room, and set quotas")
 	}
 	return view
 }

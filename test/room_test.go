@@ -1,0 +1,71 @@
+package test
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"ledgerline/internal/lab/cell"
+	"ledgerline/meta"
+)
+
+func TestOneUserCannotFillTheDisks(t *testing.T) {
+	const diskBytes = 640 << 20
+	disk := t.TempDir()
+	if err := syscall.Mount("small", disk, "tmpfs", 0, fmt.Sprint("mode=755,size=", diskBytes)); err != nil {
+		t.Skip("this test needs the right to mount: ", err)
+	}
+	t.Cleanup(func() { syscall.Unmount(disk, syscall.MNT_DETACH) })
+	c := startCellOfUsersWith(t, cell.Options{Dir: disk, Args: smallCell})
+	mallory := c.user("mallory", 1000)
+	session := mallory.session(time.Minute)
+	alarmed := func(s cell.Status) bool {
+		return slices.ContainsFunc(s.Alarms, func(alarm string) bool { return strings.Contains(alarm, "short of space") })
+	}
+
+	// She goes on for as long as anything is accepted, from her or from an administrator who acts for her, as a shared mount does.
+	began := time.Now()
+	value := make([]byte, meta.MaxXattrValue)
+	for i, tries, acceptedAt := 0, 0, began; time.Since(acceptedAt) < 3*time.Second || !alarmed(c.Status()); tries++ {
+		rand.Read(value)
+		file := fmt.Sprint(i / meta.MaxXattrs)
+		request := meta.Request{Op: meta.OpSetXattr, Path: file, Name: fmt.Sprint("user.", i), Value: string(value)}
+		if i%meta.MaxXattrs == 0 {
+			request = fileRequest(file, 1)
+		}
+		sender := mallory
+		if tries%2 == 1 {
+			sender = c.admin
+			request.As = &meta.User{UID: 1000, GID: 1000}
+		}
+		if _, err := sender.try(request); err == nil || errors.Is(err, meta.Exists) {
+			i++
+			acceptedAt = time.Now()
+		} else {
+			time.Sleep(10 * time.Millisecond)
+		}
+		var space syscall.Statfs_t
+		setUp(t, syscall.Statfs(disk, &space))
+		if free := space.Bavail * uint64(space.Bsize); free < diskBytes/50 || time.Since(began) > 5*time.Minute {
+			t.Fatalf("nothing stopped one user, who has left %d MiB free after %d writes", free>>20, i)
+		}
+	}
+
+	c.admin.mkdir("operator", 0o755)
+	mallory.do(meta.Request{Op: meta.OpKeepAlive, Session: session.ID()})
+	mallory.do(meta.Request{Op: meta.OpUnlink, Path: "0"})
+
+	setUp(t, syscall.Mount("small", disk, "tmpfs", syscall.MS_REMOUNT, fmt.Sprint("size=", 2*diskBytes)))
+	recovered := holdsWithin(time.Minute, func() bool {
+		_, err := mallory.try(fileRequest("more", 1))
+		return (err == nil || errors.Is(err, meta.Exists)) && !alarmed(c.Status()) && c.Status().Whole()
+	})
+	if !recovered {
+		t.Error("the cell still refuses or is not whole, although it has room again")
+	}
+}
