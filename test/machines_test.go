@@ -200,6 +200,35 @@ func TestALostMachineIsReplaced(t *testing.T) {
 	f.serve()
 }
 
+func TestTwoLostMachinesOfFiveAreReplaced(t *testing.T) {
+	f := startFleet(t, "gateways = 3", "a", "b", "c", "d", "e")
+	f.load()
+	f.lose("a")
+	f.lose("b")
+	f.await("three seats to vote without the machines", func(s cell.Status) bool {
+		seated := machinesOf(s.With("active"))
+		return s.Voting == 3 && !slices.Contains(seated, "a") && !slices.Contains(seated, "b")
+	})
+	f.serve()
+
+	delete(f.machines, "a")
+	delete(f.machines, "b")
+	f.list("f", "")
+	f.list("g", "")
+	f.deploy()
+	f.boot("f")
+	f.boot("g")
+	f.awaitSeatsApart()
+	f.serve()
+
+	// Only the successors' votes can make a majority now.
+	f.lose("c")
+	f.lose("d")
+	f.serve()
+	f.boot("c")
+	f.boot("d")
+}
+
 // The other machines start again before they have demoted the lost one's monitor, and so wait for it.
 func TestALostMachineIsReplacedInACellWithNoLeader(t *testing.T) {
 	f := startFleet(t, "", "a", "b", "c")

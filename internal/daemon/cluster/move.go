@@ -12,7 +12,7 @@ import (
 )
 
 // A node that moves starts empty, so a running cell can afford only so many
-// moves at once: those of one machine, or else one node of each kind.
+// moves at once: those of lost machines or of one other, or else one node of each kind.
 
 // Move is one node's change of machine.
 type Move struct{ Cell, Node, From, To string }
@@ -21,6 +21,10 @@ type Move struct{ Cell, Node, From, To string }
 func (p *placer) inherit(running *Layout) error {
 	if len(running.Cells) > len(p.layout.Cells) {
 		return errors.New("a cell cannot be removed, since its volumes cannot move")
+	}
+	// Confinement lets a running executor reach only the ports that were foreseen when it started.
+	if running.FirstPort != 0 && running.FirstPort != p.FirstPort {
+		return fmt.Errorf("the first_port of a running cluster cannot change: set it to %d again", running.FirstPort)
 	}
 	p.layout.Serial, p.layout.Secret = running.Serial+1, cmp.Or(running.Secret, p.layout.Secret)
 	p.layout.Backup = running.Backup
@@ -138,7 +142,8 @@ func (p *placer) leaving(c *Cell) ([]*Node, error) {
 			unwanted = append(unwanted, n)
 		}
 	}
-	if lostMonitors > 1 || len(keptVariants) < 2 {
+	// The monitors that stay must be a majority, since they record each successor before it counts.
+	if lostMonitors > max(1, minority(len(c.Describe().Monitors))) || len(keptVariants) < 2 {
 		return nil, fmt.Errorf("the machines that are no longer listed hold too much of %s: list them with drain = true", c.Name)
 	}
 	if len(lost) > 0 {

@@ -223,6 +223,29 @@ func TestHarmfulChangesAreRefused(t *testing.T) {
 	}
 }
 
+func TestNoNodeMovesToAPortThatExecutorsMayNotReach(t *testing.T) {
+	running, _ := arrive(t, planOf(3, 0, 1), nil)
+	p := planOf(4, 0, 1)
+	p.FirstPort += 1000
+	if _, _, err := p.Place(running); err == nil || !strings.Contains(err.Error(), "first_port") {
+		t.Errorf("a change of first_port gave %v", err)
+	}
+}
+
+func TestLostMachinesAreReplacedOnlyWhileAMajorityOfMonitorsStays(t *testing.T) {
+	for _, c := range []struct {
+		machines, lost int
+		replaced       bool
+	}{{5, 2, true}, {5, 3, false}, {4, 2, false}, {3, 2, false}} {
+		running, _ := arrive(t, planOf(c.machines, 0, 1), nil)
+		p := planOf(c.machines+c.lost, 0, 1)
+		p.Hosts = p.Hosts[c.lost:]
+		if _, _, err := p.Place(running); (err == nil) != c.replaced {
+			t.Errorf("with %d of %d machines lost: %v", c.lost, c.machines, err)
+		}
+	}
+}
+
 func TestMistakesInAClusterFileAreNamed(t *testing.T) {
 	const machine = "[[machines]]\nhost = '10.0.0.1'\ncores = 4\n"
 	for text, want := range map[string]string{

@@ -1,0 +1,22 @@
+# R14: after a change of `first_port`, executors could not reach nodes that moved
+
+## How it showed
+
+The next drain put nodes on ports that the running executors' confinement bars, and never ended.
+
+## Cause
+
+An executor may connect only to the ports that were foreseen when it started, and `deploy` accepted a change that reached no running executor.
+
+## Fix
+
+`deploy` refuses to change the `first_port` of a running cluster, and names the value to put back. To restart the executors instead would not be enough:
+`deploy` cannot see which layout a warden has, so a move could still overtake the restarts.
+
+## Cost
+
+The setting is fixed at the first `deploy`. A change never moved any existing node's port.
+
+## Test
+
+`cluster.TestNoNodeMovesToAPortThatExecutorsMayNotReach`.
