@@ -4,6 +4,8 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -14,14 +16,43 @@ import (
 	"ledgerline/meta"
 )
 
-func TestOneUserCannotFillTheDisks(t *testing.T) {
-	const diskBytes = 640 << 20
-	disk := t.TempDir()
-	if err := syscall.Mount("small", disk, "tmpfs", 0, fmt.Sprint("mode=755,size=", diskBytes)); err != nil {
+const smallDiskBytes = 640 << 20
+
+func startCellOnASmallDisk(t *testing.T) (c *cellOfUsers, disk string) {
+	disk = t.TempDir()
+	if err := syscall.Mount("small", disk, "tmpfs", 0, fmt.Sprint("mode=755,size=", smallDiskBytes)); err != nil {
 		t.Skip("this test needs the right to mount: ", err)
 	}
 	t.Cleanup(func() { syscall.Unmount(disk, syscall.MNT_DETACH) })
-	c := startCellOfUsersWith(t, cell.Options{Dir: disk, Args: smallCell})
+	return startCellOfUsersWith(t, cell.Options{Dir: disk, Args: smallCell}), disk
+}
+
+func freeBytesOf(t *testing.T, disk string) int64 {
+	var space syscall.Statfs_t
+	setUp(t, syscall.Statfs(disk, &space))
+	return int64(space.Bavail) * int64(space.Bsize)
+}
+
+func TestALiarsFolderMakesNoCellShortOfSpace(t *testing.T) {
+	c, disk := startCellOnASmallDisk(t)
+	user := c.user("ada", 1000)
+	junk, err := os.Create(filepath.Join(c.Status().Node("e1").Dir, "junk"))
+	setUp(t, err)
+	defer junk.Close()
+	// That is within the reserve, and too much room for confinement to end the liar.
+	setUp(t, syscall.Fallocate(int(junk.Fd()), 0, 0, freeBytesOf(t, disk)-smallDiskBytes/6))
+	time.Sleep(2 * time.Second)
+	accepted := holdsWithin(20*time.Second, func() bool {
+		_, err := user.try(fileRequest("new", 1))
+		return err == nil || errors.Is(err, meta.Exists)
+	})
+	if !accepted {
+		t.Errorf("a user is refused: %v", c.Status().Alarms)
+	}
+}
+
+func TestOneUserCannotFillTheDisks(t *testing.T) {
+	c, disk := startCellOnASmallDisk(t)
 	mallory := c.user("mallory", 1000)
 	session := mallory.session(time.Minute)
 	alarmed := func(s cell.Status) bool {
@@ -49,9 +80,7 @@ func TestOneUserCannotFillTheDisks(t *testing.T) {
 		} else {
 			time.Sleep(10 * time.Millisecond)
 		}
-		var space syscall.Statfs_t
-		setUp(t, syscall.Statfs(disk, &space))
-		if free := space.Bavail * uint64(space.Bsize); free < diskBytes/50 || time.Since(began) > 5*time.Minute {
+		if free := freeBytesOf(t, disk); free < smallDiskBytes/50 || time.Since(began) > 5*time.Minute {
 			t.Fatalf("nothing stopped one user, who has left %d MiB free after %d writes", free>>20, i)
 		}
 	}
@@ -60,7 +89,7 @@ func TestOneUserCannotFillTheDisks(t *testing.T) {
 	mallory.do(meta.Request{Op: meta.OpKeepAlive, Session: session.ID()})
 	mallory.do(meta.Request{Op: meta.OpUnlink, Path: "0"})
 
-	setUp(t, syscall.Mount("small", disk, "tmpfs", syscall.MS_REMOUNT, fmt.Sprint("size=", 2*diskBytes)))
+	setUp(t, syscall.Mount("small", disk, "tmpfs", syscall.MS_REMOUNT, fmt.Sprint("size=", 2*smallDiskBytes)))
 	recovered := holdsWithin(time.Minute, func() bool {
 		_, err := mallory.try(fileRequest("more", 1))
 		return (err == nil || errors.Is(err, meta.Exists)) && !alarmed(c.Status()) && c.Status().Whole()

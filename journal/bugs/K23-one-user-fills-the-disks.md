@@ -39,4 +39,5 @@ All of this is by reading.
 ## Test
 
 `TestOneUserCannotFillTheDisks` runs a cell on a disk of 640 MiB, and lets one user write for as long as anything is accepted. It replaces a test of the same name that
-wrote 64 MiB and then asked for a default quota, which is rejected above. `warden.TestWhenADiskIsShortOfSpace` and `wire.TestNoOneMachineOrVariantMakesACellShortOfSpace` have the thresholds.
+wrote 64 MiB and then asked for a default quota, which is rejected above. `TestALiarsFolderMakesNoCellShortOfSpace` fills that disk from one executor's folder.
+`warden.TestWhenADiskIsShortOfSpace` and `wire.TestNoOneMachineOrVariantMakesACellShortOfSpace` have the thresholds.
