@@ -95,7 +95,7 @@ func (c *Client) askOthers(name string, silent *cell, as *meta.User) {
 			if err != nil {
 				return
 			}
-			if other.showsHome(ctx, entry) {
+			if other.showsHome(ctx, name, entry) {
 				c.homes.note(name, memory{cell: other.index, taken: true})
 				cancel()
 			}

@@ -34,7 +34,11 @@ func (t *trip) atTop(ctx context.Context, p place) (*meta.Reply, error) {
 	if err != nil {
 		return nil, err
 	}
-	return t.sendGuarded(ctx, cell, r)
+	reply, err := t.sendGuarded(ctx, cell, r)
+	if err == nil && r.Op == meta.OpSetAttr && r.Set&(meta.SetMode|meta.SetUID) != 0 {
+		t.client.vouch(ctx, name, &reply.Attr)
+	}
+	return reply, err
 }
 
 // errNoEntry is the meta.NotFound that needs no explaining.

@@ -79,6 +79,34 @@ func TestAUsersVolumeServesWithoutTheFirstCellIfNobodyCanHaveForgedIt(t *testing
 	}
 }
 
+func TestAnOpenVolumeThatAnAdministratorMadeServesWithoutTheFirstCell(t *testing.T) {
+	cells, admin := withStray(t)
+	ctx := t.Context()
+	old := join(t, cells[0], gatewaytest.User, ample)
+	expect(t, errorOf(old.client.Stat(ctx, "/open")), meta.NotFound)
+	must(admin.MakeVolume(ctx, "/open", 0o777, "cell-1"))
+	must(admin.MakeVolume(ctx, "/opened", 0o755, "cell-1"))
+	must(admin.Chmod(ctx, "/opened", 0o775))
+	must(admin.MakeVolume(ctx, "/given", 0o755, "cell-2"))
+	must(admin.Do(ctx, &meta.Request{Op: meta.OpSetAttr, Path: "/given", Set: meta.SetUID, UID: mallory.UID}))
+	// What was vouched for under one name is a stray under another.
+	must(admin.MakeVolume(ctx, "/wills", 0o755, "cell-0"))
+	must(admin.MakeVolume(ctx, "/lent", 0o755, "cell-2"))
+	must(admin.Do(ctx, &meta.Request{Op: meta.OpSetAttr, Path: "/lent", Set: meta.SetUID, UID: mallory.UID}))
+	cells[2].Plant(meta.Call{Caller: mallory, Request: meta.Request{Op: meta.OpRename, Path: "lent", ToPath: "wills"}})
+	cells[0].Gateways[0].Kill()
+
+	u := join(t, cells[0], gatewaytest.User, ample)
+	for _, path := range []string{"/open", "/opened", "/given"} {
+		must(u.client.Stat(ctx, path))
+	}
+	must(old.client.Stat(ctx, "/open"))
+	u = join(t, cells[0], gatewaytest.User, time.Second)
+	for _, stray := range []string{"/maps", "/wills"} {
+		expect(t, errorOf(u.client.Stat(ctx, stray)), meta.NoMajority)
+	}
+}
+
 func TestAHiddenDigestCannotBeSet(t *testing.T) {
 	u := join(t, gatewaytest.Start(t, 1), gatewaytest.Admin, ample)
 	expect(t, errorOf(u.Create(t.Context(), "/copy", 0o644, client.Content{Size: 1, Digest: meta.HiddenDigest})), meta.Invalid)

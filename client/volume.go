@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"time"
 
 	forwards "ledgerline/internal/core/forward"
 	"ledgerline/meta"
@@ -61,7 +60,7 @@ type home struct {
 func (t *trip) find(ctx context.Context, name string) (home, error) {
 	c, read := t.client, &meta.Request{Op: meta.OpStat, Path: name, As: t.As}
 	found := c.hedge(ctx, func(ctx context.Context) answer { return c.followForwards(ctx, read) }, read, func(a answer) bool {
-		return a.cell.showsHome(ctx, &a.reply.Attr)
+		return a.cell.showsHome(ctx, name, &a.reply.Attr)
 	})
 	if found.err != nil && found.err != meta.NotFound {
 		return home{}, found.err
@@ -76,26 +75,6 @@ func (t *trip) find(ctx context.Context, name string) (home, error) {
 	}
 	c.homes.note(name, memory{cell: found.cell.index, taken: h.entry != nil})
 	return h, nil
-}
-
-// showsHome reports whether an entry of this cell's root can be believed though no forward was seen to lead
-// to it. That is so if no other user can have made it, nor moved it there, which takes the right to write it.
-func (c *cell) showsHome(ctx context.Context, entry *meta.Attr) bool {
-	if _, isForward := forwardIn(entry); isForward {
-		return false
-	}
-	if c.client.isClosedToOthers(entry) {
-		return true
-	}
-	ctx, cancel := context.WithTimeout(ctx, time.Second)
-	defer cancel()
-	root, err := attrOf(c.do(ctx, nil, &meta.Request{Op: meta.OpStat}))
-	return err == nil && c.client.isClosedToOthers(root)
-}
-
-// isClosedToOthers goes by the client's own user, since all for whom it acts share what it remembers.
-func (c *Client) isClosedToOthers(dir *meta.Attr) bool {
-	return dir.Type == meta.TypeDirectory && dir.Mode&0o022 == 0 && (dir.UID == 0 || dir.UID == c.uid)
 }
 
 // followForwards returns the first answer that is not a forward which counts.
@@ -253,6 +232,9 @@ func (t *trip) makeVolume(ctx context.Context, name string) (*meta.Reply, error)
 		return nil, err
 	}
 	reply, err := t.send(ctx, to, r)
+	if err == nil {
+		t.client.vouch(ctx, name, &reply.Attr)
+	}
 	if err == meta.Exists || err == meta.VersionMismatch && r.IfInode <= meta.Root {
 		err = errAgain // it may have met a forward, or the cell is no longer the emptiest
 	}

@@ -33,3 +33,14 @@ A stray that was made before the root was closed is believed; `fsck` reports it.
 ## Test
 
 `spec/cases/19-forwards.txt`, `client/stray_test.go`, `TestAMakerThatDiesLeavesTheNameFreeForOthers`, and on real cells `TestNobodyTakesOverAnothersVolume` and `TestAHeldVolumeKeepsItsPath`.
+
+## Attacked
+
+**The fix broke "a cell that is down stops only its own volumes" in ordinary use.** With the first cell down, no new client found a volume that an administrator had made with mode 0777 or had given to a user,
+nor did an older client that had once seen the name free (C14). Both can be had for those. An administrator's client that makes such a volume, or sets its mode or owner by path, now *vouches* for it: it adds a digest of the inode and
+the name to the attribute `system.ledgerline.homes` of that cell's root. The root is sticky, so under rules 4 too only root can write that. A vouched directory that its owner renames is a stray like any other.
+It costs up to two reads and a write for each such volume, and no new rule. If the write fails, or the client dies before it, the volume is as in C4a.
+`TestAnOpenVolumeThatAnAdministratorMadeServesWithoutTheFirstCell` fails without it.
+
+C4a remains for a volume that a user made herself, since her word is just what a forger has. It also remains for an open one that is older, was renamed, or was opened through a mount, until an administrator repeats its `chmod`.
+By reading, no user can bring a directory that is closed to her to the top, by a rename or an exchange, and only an operator can hold a stray so that an import prefers it.
