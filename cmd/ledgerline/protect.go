@@ -174,6 +174,9 @@ func (p *protector) changeHoisted() error {
 
 // hoistLater comes before a directory is changed, since one that is locked cannot be moved.
 func (p *protector) hoistLater(e *treeEntry) (moved bool) {
+	if p.repeats() || p.spreading {
+		return false // only -r asks for everything to be reached
+	}
 	from := e.shown
 	to, err := p.hoist(from, &e.attr)
 	e.err = err

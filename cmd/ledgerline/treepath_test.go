@@ -119,3 +119,13 @@ func sinkTree(t *testing.T, s *client.Session, mode uint32) (letters *meta.Attr)
 	must(0, s.Rename(t.Context(), "/own", "/a"+sunk+"/own", 0))
 	return letters
 }
+
+func TestRepeatingLocksMovesNothing(t *testing.T) {
+	_, c, s := startWithSession(t)
+	letters := sinkTree(t, s, 0o755)
+	err := runLine(t, io.Discard, "retain --repeat /a")
+	t.Logf("%.200v", err)
+	if must(c.Do(t.Context(), &meta.Request{Op: meta.OpStat, At: letters.Inode})).Attr.Parent != letters.Parent {
+		t.Error("it moved a directory for good")
+	}
+}
