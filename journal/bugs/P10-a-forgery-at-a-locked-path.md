@@ -34,3 +34,10 @@ Whoever can retain a file beneath a directory keeps its owner from renaming it, 
 
 `spec/cases/19-paths.txt` and `19-upgrade.txt`. In the random runs, the model's checker demands that an anchored path of a file under compliance goes on naming it.
 `TestAHeldFileCannotBeReplacedAtItsPath` runs on a real cell. The tools have `TestAnImportAnchorsTheWaysOfOlderLocks`, `TestRepeatingOlderLocksProtectsTheirPaths` and `TestARetentionProtectsThePathOfEveryLink`.
+
+## The tools, attacked
+
+An import of 300 pairs of random cells, with holds, retentions, links and rival names at the top, gave the anchors that a plain walk gives, and sound states. `TestAnImportAnchorsRandomTreesOfTwoCells` keeps ten of them.
+By reading, a held file whose first link lies too deep gets no pin, though another link could take it.
+
+`retain --repeat`, which operators are told to run on `/`, moved a user's tree that was too deep up for good, as `hold -r` does (S23a). Only `-r` moves anything now. `TestRepeatingLocksMovesNothing` fails without that.

@@ -1,7 +1,10 @@
 package backup
 
 import (
+	"cmp"
 	"math"
+	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -86,6 +89,82 @@ func TestAnImportAnchorsTheWaysOfOlderLocks(t *testing.T) {
 			n := nodes[i]
 			if got := (claim{n.anchor.governanceSecond, n.anchor.complianceSecond, n.pins}); got != want {
 				t.Fatalf("directory %d has %+v; want %+v", i, got, want)
+			}
+		}
+	}
+}
+
+// randomLocks has names that begin with each other. Two such cells share some at the top, which an import then changes.
+func randomLocks(random *rand.Rand, until time.Time) (s state, want map[uint64]claim) {
+	const count = 60
+	s = state{"g": numbers(count+10, 0, 0, 0, 0, 0, 0), keyOf(accountTable, meta.Root, ""): numbers(0, 0, 0, 0)}
+	want = map[uint64]claim{}
+	root := newNode(meta.Root, meta.TypeDirectory)
+	nodes := map[uint64]*node{meta.Root: &root}
+	places := map[uint64][]meta.Place{}
+	directories := []uint64{meta.Root}
+	for inode := uint64(2); inode <= count; inode++ {
+		n := newNode(inode, []meta.Type{meta.TypeFile, meta.TypeDirectory}[random.IntN(2)])
+		links := 1
+		if !n.isDirectory() {
+			links += random.IntN(3)
+		}
+		for range links {
+			above := nodes[directories[random.IntN(len(directories))]]
+			above.Size++
+			above.subdirectories += oneIf(n.isDirectory())
+			places[inode] = append(places[inode], meta.Place{Directory: above.Inode, Name: strings.Repeat("n", int(above.Size))})
+		}
+		if n.isDirectory() {
+			directories = append(directories, inode)
+		}
+		if random.IntN(4) == 0 {
+			n.Holds = []string{"case"}
+		}
+		if n.RetainMode = meta.RetainMode(random.IntN(3)); n.RetainMode != 0 {
+			n.RetainUntil = until.Add(time.Duration(inode) * time.Second).UnixNano()
+		}
+		nodes[inode] = &n
+	}
+	s[keyOf(directoryTable, 0, "")] = string(root.encode())
+	for inode, all := range places {
+		n := *nodes[inode]
+		slices.SortFunc(all, func(a, b meta.Place) int { return cmp.Compare(a.Directory, b.Directory) })
+		second := uint64(n.RetainUntil)/uint64(time.Second) + 1
+		for i, p := range all {
+			c := claim{second * oneIf(n.RetainMode == meta.Governance), second * oneIf(n.RetainMode == meta.Compliance), oneIf(i == 0 && n.Holds != nil)}
+			for dir := p.Directory; dir != meta.Root; dir = places[dir][0].Directory {
+				want[dir] = want[dir].plus(c)
+			}
+			want[meta.Root] = want[meta.Root].plus(claim{pins: c.pins})
+			if len(all) == 1 {
+				s.put(p.Directory, p.Name, n)
+				continue
+			}
+			n.links = uint64(len(all))
+			s[keyOf(sharedTable, inode, "")] = string(n.encode())
+			s[keyOf(entryTable, p.Directory, p.Name)] = numbers(0, inode)
+			s[pairKey(backlinkTable, inode, p.Directory, p.Name)] = ""
+		}
+	}
+	return s, want
+}
+
+func TestAnImportAnchorsRandomTreesOfTwoCells(t *testing.T) {
+	until := time.Now().Add(time.Hour)
+	for seed := range uint64(10) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		first, wantFirst := randomLocks(random, until)
+		second, wantSecond := randomLocks(random, until)
+		_, restored := importOf(t, testJob(t), []state{first, second})
+		for cell, want := range []map[uint64]claim{wantFirst, wantSecond} {
+			if problems := restored[cell].check(t).Listed; len(problems) > 0 {
+				t.Fatalf("seed %d, cell %d: %s", seed, cell, strings.Join(problems, "\n"))
+			}
+			for inode, n := range nodesOf(restored[cell]) {
+				if got := (claim{n.anchor.governanceSecond, n.anchor.complianceSecond, n.pins}); got != want[inode] {
+					t.Fatalf("seed %d, cell %d: inode %d has %+v; want %+v", seed, cell, inode, got, want[inode])
+				}
 			}
 		}
 	}
