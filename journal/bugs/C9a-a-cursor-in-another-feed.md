@@ -26,3 +26,7 @@ and script takes for a sequence, and needs new rules (`TestACursorAndAPathGiveNo
 ## Test
 
 `TestAResumedWatcherKeepsToItsDirectory`.
+
+## Attacked
+
+By reading only: `Resume`, `ErrMissed` and the end of a feed lose no event without an error. A cursor of the last release read on after an upgrade ([the drill](../moving-to-rules-5.md)).
