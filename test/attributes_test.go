@@ -13,6 +13,7 @@ import (
 
 // A user who has no rights to an inode must not be able to change its attributes, nor any user those that Linux keeps for root.
 func TestOnlyTheOwnerChangesASymlinksXattrs(t *testing.T) {
+	t.Parallel()
 	c := startCellOfUsers(t, smallCell...)
 	mallory := c.user("mallory", 1000)
 	c.admin.mkdir("etc", 0o755)
@@ -33,6 +34,7 @@ func TestOnlyTheOwnerChangesASymlinksXattrs(t *testing.T) {
 
 // A user must not be able to learn the contents of a file that it may not read.
 func TestStatHidesTheDigestOfAnUnreadableFile(t *testing.T) {
+	t.Parallel()
 	c := startCellOfUsers(t, smallCell...)
 	setUp(t, os.WriteFile(filepath.Join(c.mount(), "pin"), []byte("493817\n"), 0o600))
 	attr := c.user("mallory", 1000).do(meta.Request{Op: meta.OpStat, Path: "pin"}).Attr

@@ -30,6 +30,7 @@ func readFeedUntil(ctx context.Context, watcher *client.Watcher, until string) (
 // An administrator watches a user's directory. PROMISES.md: "The change feed loses and repeats
 // nothing"; Watcher.Next "loses nothing". Each change must be shown, or else the gap must be.
 func TestTheFeedHasNoSilentGap(t *testing.T) {
+	t.Parallel()
 	c := startIdleCluster(t)
 	auditor, owner := c.dial(c.admin), c.join(c.load(c.issue("mallory", 1001)))
 	watch := func(dir string) *client.Watcher {
@@ -85,6 +86,7 @@ func TestTheFeedHasNoSilentGap(t *testing.T) {
 
 // A feed keeps the groups that its reader had when it began, even if she watches again without them.
 func TestAFeedHidesWhatItsReaderMayNoLongerList(t *testing.T) {
+	t.Parallel()
 	c := startCellOfUsers(t, smallCell...)
 	ada := dialAs(t, c.issue("ada", "--uid", "1000", "--gid", "1000", "--groups", "50"), 0)
 	ada.mkdir("home", 0o755)

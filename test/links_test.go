@@ -52,6 +52,7 @@ func (f *linkedFile) awaitShown(link int, name string) {
 }
 
 func TestAFeedAboveAnotherLinkMissesNoChange(t *testing.T) {
+	t.Parallel()
 	const changes = 50
 	f := newLinkedFile(t, 2)
 	setUp(t, sendPipelined(patientContext(t), f.Go, changes, changes, func(i int) meta.Request { return xattrChange(fmt.Sprint("user.", i)) }))
@@ -67,6 +68,7 @@ func TestAFeedAboveAnotherLinkMissesNoChange(t *testing.T) {
 const manyLinks = 200
 
 func TestAFeedAboveAnotherLinkHasAChangeOnceThatIsConfirmed(t *testing.T) {
+	t.Parallel()
 	f := newLinkedFile(t, manyLinks)
 	for i := range 20 {
 		name := fmt.Sprint("user.", i)
@@ -78,6 +80,7 @@ func TestAFeedAboveAnotherLinkHasAChangeOnceThatIsConfirmed(t *testing.T) {
 }
 
 func TestAFeedAboveAnotherLinkRepeatsNoChange(t *testing.T) {
+	t.Parallel()
 	f := newLinkedFile(t, manyLinks)
 	for i := range 20 {
 		first := fmt.Sprint("user.a", i)
@@ -99,6 +102,7 @@ func TestAFeedAboveAnotherLinkRepeatsNoChange(t *testing.T) {
 }
 
 func TestAnEndedSessionKeepsNoNamelessFile(t *testing.T) {
+	t.Parallel()
 	u := startCellOfUsers(t, smallCell...).admin
 	ctx := patientContext(t)
 	for range 20 {

@@ -22,6 +22,7 @@ func (u *cellUser) expectFull(path string) {
 
 // An account's figures wrap, and one that is below zero reaches no limit.
 func TestAQuotaBindsAUserWhoMadeHugeFilesBeforeIt(t *testing.T) {
+	t.Parallel()
 	c := startCellOfUsers(t, smallCell...)
 	mallory := c.user("mallory", 1000)
 	mallory.do(meta.Request{Op: meta.OpCreate, Path: "a", Size: math.MaxInt64})
@@ -32,6 +33,7 @@ func TestAQuotaBindsAUserWhoMadeHugeFilesBeforeIt(t *testing.T) {
 
 // A file with a link on either side of a volume's edge is charged to the side by which each write comes.
 func TestAQuotaBindsAUserWhoLinkedAFileOutBeforeIt(t *testing.T) {
+	t.Parallel()
 	c := startCellOfUsers(t, smallCell...)
 	mallory := c.user("mallory", 1000)
 	mallory.mkdir("v", 0o755)
@@ -45,6 +47,7 @@ func TestAQuotaBindsAUserWhoLinkedAFileOutBeforeIt(t *testing.T) {
 
 // The count stops at the first directory that is too deep. What it would have found is then taken off a figure of zero.
 func TestAQuotaBindsAUserWhoMadeADeepTreeBeforeIt(t *testing.T) {
+	t.Parallel()
 	c := startCellOfUsers(t, smallCell...)
 	mallory := c.user("mallory", 1000)
 	volume := mallory.mkdir("v", 0o755)

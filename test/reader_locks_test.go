@@ -29,6 +29,7 @@ func ownerAfterAGreedyReader(t *testing.T) *client.Session {
 }
 
 func TestAReaderCannotUseUpAFilesLocks(t *testing.T) {
+	t.Parallel()
 	owner := ownerAfterAGreedyReader(t)
 	ctx := patientContext(t)
 	handle, err := owner.Open(ctx, "ledger", meta.Read|meta.Write)

@@ -9,6 +9,7 @@ import (
 
 // The path of a file under a legal hold and compliance retention must go on leading to that file.
 func TestAHeldFileCannotBeReplacedAtItsPath(t *testing.T) {
+	t.Parallel()
 	c := startCellOfUsers(t, smallCell...)
 	mallory := c.user("mallory", 1000)
 	c.admin.mkdir("vault", 0o777)
@@ -31,6 +32,7 @@ func TestAHeldFileCannotBeReplacedAtItsPath(t *testing.T) {
 
 // Whatever arrives beneath a directory with an administrator's default retention must be retained, or be refused.
 func TestNobodyEscapesADefaultRetention(t *testing.T) {
+	t.Parallel()
 	c := startCellOfUsers(t, smallCell...)
 	mallory := c.user("mallory", 1000)
 	c.admin.mkdir("vault", 0o777)

@@ -30,6 +30,8 @@ type idleCluster struct {
 // startIdleCluster runs "ledgerline up" with some further arguments.
 func startIdleCluster(t *testing.T, args ...string) *idleCluster {
 	t.Helper()
+	turns <- struct{}{}
+	t.Cleanup(func() { <-turns })
 	if err := build(); err != nil {
 		t.Fatal(err)
 	}

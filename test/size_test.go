@@ -10,6 +10,7 @@ import (
 
 // A change of the size may be refused, but one that is confirmed must leave a file that can be read.
 func TestAFileCanBeReadAfterItsSizeIsSet(t *testing.T) {
+	t.Parallel()
 	c := startCellOfUsers(t, smallCell...)
 	path := filepath.Join(c.mount(), "deed")
 	setUp(t, os.WriteFile(path, []byte("the land is Ada's"), 0o644))

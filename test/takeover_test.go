@@ -12,6 +12,7 @@ import (
 // Ada's record is under compliance retention in her volume, to which nobody else may write.
 // Whatever Mallory does, its path must lead to it.
 func TestNobodyTakesOverAnothersVolume(t *testing.T) {
+	t.Parallel()
 	c := startIdleCluster(t, "--cells", "2", "--gateways", "1")
 	adaConfig, mallory := c.issue("ada", 1000), c.issue("mallory", 1001)
 	ada := c.join(c.load(adaConfig))
@@ -83,6 +84,7 @@ func TestNobodyTakesOverAnothersVolume(t *testing.T) {
 
 // In a cluster of several cells, a volume that is root's, held throughout, must not be replaceable by a user.
 func TestAHeldVolumeKeepsItsPath(t *testing.T) {
+	t.Parallel()
 	c := startCellOfUsers(t, append([]string{"--cells", "2", "--gateways", "1"}, smallCell...)...)
 	mallory := c.user("mallory", 1000)
 	c.admin.run("mkdir", "--cell", "cell-0", "/first")
