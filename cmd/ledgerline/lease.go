@@ -25,8 +25,8 @@ func init() {
 The command finds the fencing token in LEDGERLINE_LEASE. The lease is held until
 the command and every process that it started have ended. They are all killed as soon
 as the lease is lost or this program ends, and shortly before the lease can no longer
-be vouched for. To that end they are traced, so a debugger cannot attach to them,
-and setuid programs gain no rights unless root holds the lease.`,
+be vouched for. To that end they are traced, so debuggers and strace do not work
+on them. A setuid program is not traced, unless root holds the lease.`,
 		Example:     "  ledgerline lease hold /ingest/batch-7 -- ./ingest.sh",
 		Args:        cobra.MinimumNArgs(1),
 		Annotations: map[string]string{dataFrom: "2"},

@@ -15,9 +15,23 @@ A PID namespace would need root or a user namespace, and would change the number
 
 ## Cost
 
-Each signal, fork and new thread waits for the supervisor. A debugger cannot attach. Unless the holder is root, setuid programs such as `sudo` gain no rights under the command; the supervisor could not have killed those.
+Each signal, fork and new thread waits for the supervisor. A debugger cannot attach.
 Where tracing is forbidden, or the holder is itself traced with its children, as under another `lease hold`, the command runs untraced as before. Holder and supervisor that are both *stopped* kill nothing.
 
 ## Test
 
 `TestNothingOutlivesALeaseWhoseHolderAndSupervisorAreKilledTogether` and `TestACommandUnderALeaseKeepsItsSignalsAndJobControl` in `cmd/ledgerline`.
+
+## Attacked
+
+A second reader ran Java, Go, a pipeline of 500 processes, an exec from a second thread, an exit status and a SIGSEGV under a lease on a real cell. All behaved as they do untraced.
+
+Found and fixed: under a holder who was not root, setuid and setgid programs ran without their rights, and nothing said so. The supervisor now sees that at the exec, turns the program's first system call into the same `execve`,
+and lets go of it (`rights.go`; `TestASetuidProgramUnderALeaseHasItsRights`). File capabilities are treated alike, which was not run. Where that cannot be done it says so on the standard error: off amd64, for a 32-bit program,
+for a file that may be run but not read, and for one that was not started by its own path.
+
+Still open:
+
+- C8b: such a program is not traced, so it and its children outlive a holder and supervisor that are killed together, as all did before (`TestASetuidProgramDiesWithHolderAndSupervisor`).
+- C8c: the command cannot trace its own children, since a process has one tracer. `strace` failed with `EPERM`; by reading, debuggers and LeakSanitizer do too (`TestACommandUnderALeaseCanTrace`).
+  The fix stays, since that is a plain refusal, and the old bug let two programs work under one exclusive lease.

@@ -11,7 +11,11 @@ import (
 
 // The supervisor traces the command and all that it starts, only so that the kernel
 // kills them if the supervisor dies. Nothing else could, if the holder died with it.
-const traceOptions = unix.PTRACE_O_EXITKILL | unix.PTRACE_O_TRACEFORK | unix.PTRACE_O_TRACEVFORK | unix.PTRACE_O_TRACECLONE
+const traceOptions = unix.PTRACE_O_EXITKILL | unix.PTRACE_O_TRACEFORK | unix.PTRACE_O_TRACEVFORK | unix.PTRACE_O_TRACECLONE |
+	unix.PTRACE_O_TRACEEXEC | unix.PTRACE_O_TRACESYSGOOD
+
+// callStop is the signal of a stop at a system call.
+const callStop = syscall.SIGTRAP | 0x80
 
 // launch starts a command, and closes ended once it and all its descendants have. Outcome may be read then.
 func launch(args []string, outcome *error) (ended <-chan struct{}, err error) {
@@ -47,6 +51,7 @@ func start(args []string, traced bool) (pid int, err error) {
 // Go can start a process only under the old kind of tracing, which breaks job control. So the
 // first is let go with a SIGSTOP before its program has run at all, and is then seized.
 func attend(first int, seizing bool) (outcome error) {
+	pending := restarts{}
 	for {
 		var status syscall.WaitStatus
 		options := syscall.WALL
@@ -59,15 +64,17 @@ func attend(first int, seizing bool) (outcome error) {
 		case err != nil:
 			return outcome
 		case !status.Stopped():
+			delete(pending, pid)
 			if pid == first {
 				outcome = failureOf(status)
 				first = 0 // the number may be used again
 				seizing = false
 			}
 		case !seizing:
-			resume(pid, status)
+			pending.resume(pid, status)
 		case pid != first:
 		case status.StopSignal() == syscall.SIGTRAP:
+			pending.noteProgram(pid)
 			ptrace(unix.PTRACE_DETACH, pid, uintptr(syscall.SIGSTOP))
 		case !ptrace(unix.PTRACE_CONT, pid, uintptr(status.StopSignal())): // it is no longer traced
 			ptrace(unix.PTRACE_SEIZE, pid, traceOptions)
@@ -78,15 +85,28 @@ func attend(first int, seizing bool) (outcome error) {
 }
 
 // resume ends a stop that tracing caused, and leaves in place one that job control did.
-func resume(pid int, status syscall.WaitStatus) {
+func (pending restarts) resume(pid int, status syscall.WaitStatus) {
+	signal := status.StopSignal()
 	switch event := int(status >> 16); {
-	case event == 0:
-		ptrace(unix.PTRACE_CONT, pid, uintptr(status.StopSignal()))
-	case event == unix.PTRACE_EVENT_STOP && status.StopSignal() != syscall.SIGTRAP:
+	case signal == callStop:
+		if pending.restart(pid) {
+			return
+		}
+		signal = 0
+	case event == unix.PTRACE_EVENT_STOP && signal != syscall.SIGTRAP:
 		ptrace(unix.PTRACE_LISTEN, pid, 0)
-	default:
-		ptrace(unix.PTRACE_CONT, pid, 0)
+		return
+	case event == unix.PTRACE_EVENT_EXEC:
+		pending.noteProgram(pid)
+		signal = 0
+	case event != 0:
+		signal = 0
 	}
+	request := unix.PTRACE_CONT
+	if pending[pid] != 0 {
+		request = unix.PTRACE_SYSCALL
+	}
+	ptrace(request, pid, uintptr(signal))
 }
 
 // ptrace fails for a process that has been killed meanwhile, or may not be traced.

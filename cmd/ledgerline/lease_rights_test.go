@@ -1,0 +1,63 @@
+package main
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"syscall"
+	"testing"
+
+	"ledgerline/internal/daemon/gateway/gatewaytest"
+)
+
+// setuidScene has copies of some programs that belong to user and group 1234, for a holder who is not root.
+type setuidScene struct {
+	*testing.T
+	dir  string
+	hold []string
+}
+
+func newSetuidScene(t *testing.T) *setuidScene {
+	if os.Geteuid() != 0 || runtime.GOARCH != "amd64" {
+		t.Skip("this test needs root, on amd64")
+	}
+	s := &setuidScene{T: t, dir: t.TempDir()}
+	config := gatewaytest.Start(t, 1).Config(gatewaytest.Admin)
+	s.hold = []string{buildHolder(t), "lease", "hold", "--config", config, "--ttl", "1m", "/", "--"}
+	script := `
+		chmod 755 "$0"; chown -R 1000 "$0"/*
+		copy() { cp "$(command -v $1)" $2; chown 1234:1234 $2; chmod $3 $2; }
+		copy id setuid 4755; copy id setgid 2755; copy env env 4755; copy sleep sleep 2755`
+	prepare := exec.Command("sh", "-ec", script, filepath.Dir(s.dir))
+	prepare.Dir = s.dir
+	must(prepare.CombinedOutput())
+	if printed, _ := s.command("./setuid", "-u").Output(); string(printed) != "1234\n" {
+		t.Skip("this test needs a temporary directory in which setuid programs work")
+	}
+	return s
+}
+
+func (s *setuidScene) command(args ...string) *exec.Cmd {
+	command := exec.Command(args[0], args[1:]...)
+	command.Dir = s.dir
+	command.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: 1000, Gid: 1000}}
+	return command
+}
+
+func (s *setuidScene) holding(args ...string) *exec.Cmd {
+	return s.command(append(s.hold[:len(s.hold):len(s.hold)], args...)...)
+}
+
+func TestASetuidProgramUnderALeaseHasItsRights(t *testing.T) {
+	s := newSetuidScene(t)
+	for want, args := range map[string][]string{
+		"1234\n":             {"./setuid", "-u"},
+		"1234\n1234\n1000\n": {"sh", "-c", `"$PWD"/setuid -u; ./setgid -g; id -u`},
+		"a b\n1234\n1\n":     {"sh", "-c", `X='a b' ./env printenv X; ./env id -u; ./env false; echo $?`},
+	} {
+		if printed, err := s.holding(args...).CombinedOutput(); err != nil || string(printed) != want {
+			t.Errorf("%q printed %q, and ended with %v; want %q", args, printed, err, want)
+		}
+	}
+}
