@@ -31,3 +31,14 @@ whole file each time, and show others files half written. `TestSyncfsSavesOpenFi
 ## Test
 
 `syncfs_test.go` in `internal/tools/mount`.
+
+## Attacked
+
+A second reader used real mounts. `fusermount3 -u` ends one and frees its loop device. After a SIGKILL the device stays until the dead mount is unmounted, and is free then.
+A `syncfs` waits for a paused mount, and can be killed. By reading, the machine's `sync` does the same, so a paused mount holds that up until it goes on, is killed, or gets `umount -f`.
+The fix stays, since that is a wait, and the old bug confirmed data that was not stored. A deposit in a vault does not settle half written after a `syncfs` (`TestSyncfsSealsNothingHalfWritten`).
+
+Found and fixed:
+
+- Under rules 5, anybody's `syncfs` put a half-written file under its directory's default retention. Its writer could no longer remove it. That save is now left out, with `EBUSY` (`TestSyncfsPutsNoUnfinishedFileUnderRetention`).
+- The files were saved one after another, so while the cell was down a `sync` waited 30 s for each. Now 64 wait at once (`TestSyncfsWaitsForItsFilesSideBySide`).

@@ -1,24 +1,31 @@
 package mount
 
 import (
-	"cmp"
 	"syscall"
+
+	"golang.org/x/sync/errgroup"
 
 	"ledgerline/meta"
 )
 
+// maxSyncs bounds the files that one syncAll saves at once. While the cell is down, each waits for the whole patience.
+const maxSyncs = 64
+
 // syncAll saves every open file, for syncfs and sync. Only a blockServer hears of those.
-func (fs *filesystem) syncAll() (err error) {
+func (fs *filesystem) syncAll() error {
+	var saves errgroup.Group
+	saves.SetLimit(maxSyncs)
 	for _, h := range fs.handles.all() {
 		if h.writes() {
-			err = cmp.Or(err, fs.syncOpen(h))
+			saves.Go(func() error { return fs.syncOpen(h) })
 		}
 	}
+	err := saves.Wait()
 	fs.finishReleases() // they save what was mapped
 	return err
 }
 
-// syncOpen does not seal a file, since it was not its writer who asked.
+// syncOpen neither seals a file nor begins its retention, since it may not be its writer who asked.
 func (fs *filesystem) syncOpen(h *handle) error {
 	n := h.node
 	if h.access&meta.Read != 0 {
@@ -30,8 +37,14 @@ func (fs *filesystem) syncOpen(h *handle) error {
 	switch {
 	case h.failure != nil:
 		return h.failure
-	case fs.saveWouldSeal(n):
+	case n.saveWouldRetain() || fs.saveWouldSeal(n):
 		return syscall.EBUSY
 	}
 	return fs.commit(n, nil)
+}
+
+// saveWouldRetain reports whether the draft is the first contents beneath a default retention. It needs the work lock.
+func (n *node) saveWouldRetain() bool {
+	attr := n.stored()
+	return n.draft != nil && n.draft.size > 0 && attr.Size == 0 && attr.DefaultMode != 0
 }

@@ -12,6 +12,7 @@ import (
 
 	"ledgerline/internal/daemon/gateway/gatewaytest"
 	"ledgerline/internal/tools/mount/mounttest"
+	"ledgerline/meta"
 )
 
 func (r *rig) needLoopDevices() {
@@ -69,4 +70,58 @@ func TestAMountThatIsAloneInItsNamespaceCanBeKilled(t *testing.T) {
 	if err := *ended.Load(); err == nil || !strings.Contains(err.Error(), "killed") {
 		t.Errorf("it ended with %v", err)
 	}
+}
+
+// One after another, each file would keep anybody's sync waiting for the whole patience while the cell is down.
+func TestSyncfsWaitsForItsFilesSideBySide(t *testing.T) {
+	r := newRig(t)
+	r.needLoopDevices()
+	here := r.mount()
+	var file *os.File
+	unasked := map[uint64]bool{}
+	for _, name := range []string{"a", "b", "c"} {
+		file = r.open(here.path(name))
+		must(file.WriteString("text"))
+		unasked[must(r.client.Stat(t.Context(), name)).Inode] = true
+	}
+	r.cell.Decide(func(_ int, calls []meta.Call) gatewaytest.Fate {
+		for _, call := range calls {
+			delete(unasked, call.At)
+		}
+		if len(unasked) > 0 {
+			return gatewaytest.Overloaded
+		}
+		return gatewaytest.Answered
+	})
+	r.ok(unix.Syncfs(int(file.Fd())))
+}
+
+func TestSyncfsSealsNothingHalfWritten(t *testing.T) {
+	r := newRig(t)
+	r.needLoopDevices()
+	r.makeVault("v")
+	here := retainingMount(r)
+	files := []*os.File{r.open(here.path("v/f")), r.open(here.path("d/f"))}
+	for _, file := range files {
+		must(file.WriteString("one"))
+	}
+	_ = unix.Syncfs(int(files[0].Fd())) // it fails if it leaves a file unsaved
+	r.awaitSettlingTime("v/witness")
+	for _, file := range files {
+		must(file.WriteString("two"))
+		r.ok(file.Close())
+		r.holds(file.Name(), "onetwo")
+	}
+}
+
+// The first contents could never be taken back, and would be sealed as they were if the mount then died.
+func TestSyncfsPutsNoUnfinishedFileUnderRetention(t *testing.T) {
+	r := newRig(t)
+	r.needLoopDevices()
+	here := retainingMount(r)
+	file := r.open(here.path("d/f"))
+	must(file.WriteString("half"))
+	err := unix.Syncfs(int(file.Fd()))
+	r.ok(os.Remove(file.Name()))
+	r.want(err, syscall.EBUSY)
 }
