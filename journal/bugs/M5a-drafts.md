@@ -17,8 +17,8 @@ When the last one goes, by a close or with its session, the file is locked. That
 A draft allows less than a vault does. It cannot be moved or removed even while it is open, and each save begins the period again, so whatever is stored last stays for the whole period.
 Emptying it, changing its owner or linking it leaves the retention in place. A hold locks it at once, and `Retain` ends the draft. As in a vault, whoever may write the file can keep it open, and its attributes then claim no retention.
 
-The mount saves at every close and `fsync`, through a writer's handle, and no longer looks for writers in `/proc`. Under rules 4 a writer's first close with contents therefore seals the file,
-and later writes give `EPERM`. There a reader's `fsync` still stores nothing; the mount learns the rules from the cell's status. [M5b](M5b-the-release-comes-after-the-close.md) is about the moment of sealing.
+The mount saves at every close and `fsync`, through a writer's handle. Only under rules 4 does it still look for other writers in `/proc` (`rules4.go`), so M5a and M13a remain there
+until the switch (M5c, `TestUnderRules4EveryCloseStoresBeneathADefaultRetention`). There a reader's `fsync` still stores nothing; the mount learns the rules from the cell's status. [M5b](M5b-the-release-comes-after-the-close.md) is about the moment of sealing.
 
 ## Cost
 
@@ -34,6 +34,10 @@ A mount that kept each file open until `cp` ended would break the first, and run
 
 A second reader found that a save which is part of a `Close` (`Handle.Commit`) made a draft too. Another writer who had the file open could then replace what had been confirmed, at any later time, which rules 4 refused.
 Such a save now seals finally (`spec/cases/19-commits.txt`). The mount does not send one beneath a default, so a file that it saves stays open to a second writer, as in a vault.
+
+Another reader found that the mount had at first dropped its search of `/proc` under rules 4 too. In a cell that was upgraded and not yet switched, any close of a copied descriptor then sealed a file half written,
+which was M5 again. The search is back for those cells (`TestUnderRules4OnlyTheLastCloseSeals`, which replaces a test that demanded the early seal).
+A `syncfs` by anybody also began a file's retention: see [M32](M32-syncfs.md).
 
 ## Test
 

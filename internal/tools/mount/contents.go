@@ -240,7 +240,7 @@ func (fs *filesystem) truncate(n *node, caller fuse.Caller, size int64) error {
 	}
 	err = fs.resize(h, size)
 	if err == nil {
-		err = fs.saveAtClose(h)
+		err = fs.saveAtClose(h, caller.Pid)
 		if err != nil {
 			err = fs.withdraw(h, err)
 		}
@@ -350,12 +350,12 @@ func (fs *filesystem) sync(h *handle) error {
 	return fs.commit(n, nil)
 }
 
-// saveAtClose stores the draft of a writer's file.
-func (fs *filesystem) saveAtClose(h *handle) error {
+// saveAtClose stores the draft of a writer's file, unless that would seal it before another has finished.
+func (fs *filesystem) saveAtClose(h *handle, closer uint32) error {
 	n := h.node
 	n.work.Lock()
 	defer n.work.Unlock()
-	if h.failure != nil {
+	if h.failure != nil || fs.saveWouldSeal(n) && fs.hasWritingDescriptor(n, closer) {
 		return h.failure
 	}
 	return fs.commit(n, h)

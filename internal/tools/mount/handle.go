@@ -321,7 +321,7 @@ func (fs *filesystem) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 	var err error
 	if h.writes() {
 		h.flushed.Store(true)
-		err = fs.saveAtClose(h)
+		err = fs.saveAtClose(h, in.Pid)
 		fs.updateKernel(h.node)
 	}
 	// Any close of a file ends the process's fcntl locks on it.

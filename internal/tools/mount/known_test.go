@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"ledgerline/internal/daemon/gateway/gatewaytest"
+	"ledgerline/meta"
 )
 
 // These tests show bugs that are still open, and are expected to fail.
@@ -83,4 +84,13 @@ func TestSyncfsSavesOpenFilesWithoutALoopDevice(t *testing.T) {
 	must(file.WriteString("text"))
 	r.ok(unix.Syncfs(int(file.Fd())))
 	r.holds(there.path("f"), "text")
+}
+
+// TestUnderRules4EveryCloseStoresBeneathADefaultRetention is explained in the journal's file for M5a.
+func TestUnderRules4EveryCloseStoresBeneathADefaultRetention(t *testing.T) {
+	r := newRigUnder(t, meta.Rules4)
+	here := retainingMount(r)
+	r.open(here.path("d/f"))
+	r.appendTo(here.path("d/f"), "text")
+	r.holds(r.mount().path("d/f"), "text")
 }

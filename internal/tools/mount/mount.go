@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -69,6 +70,8 @@ type filesystem struct {
 	device atomic.Uint64
 
 	turnedBack turnedBack
+	// switched has the index of each cell that is known to have left rules 4.
+	switched sync.Map
 
 	nodes    nodes
 	handles  table[handle]

@@ -1,7 +1,6 @@
 package mount
 
 import (
-	"context"
 	"slices"
 	"time"
 
@@ -10,24 +9,6 @@ import (
 
 // This file is about a file beneath a default retention. Every save goes through a writer's handle, so the
 // cell locks the file only once the last such handle is closed (spec/SPEC.md §19.1). That is done at the release.
-
-// statusTime bounds the wait for a cell to say which rules it follows. Without an answer the file is saved.
-const statusTime = 3 * time.Second
-
-// saveWouldSeal is true only under rules 4, where the first save locks the file
-// and its writers get EPERM from then on. It needs the work lock.
-func (fs *filesystem) saveWouldSeal(n *node) bool {
-	attr := n.stored()
-	// Under rules 4 no file has both a default and a digest.
-	if n.draft == nil || n.draft.blank || attr.DefaultMode == 0 || attr.Digest != (meta.Digest{}) {
-		return false
-	}
-	ctx, cancel := context.WithTimeout(context.Background(), statusTime)
-	defer cancel()
-	status, err := fs.cell.client.Status(ctx)
-	cell := int(meta.CellOf(n.inode))
-	return err == nil && cell < len(status.Cells) && status.Cells[cell].Rules == meta.Rules4
-}
 
 // awaitSealing comes before a call that the cell must refuse if the file's last writer has closed it.
 // That close returns before its release has been served, or even handed to the file system.

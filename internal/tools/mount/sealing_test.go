@@ -175,15 +175,34 @@ func TestACopiedFileOfHolesIsSealed(t *testing.T) {
 	r.want(m.write("d/holes", "forged"), syscall.EPERM)
 }
 
-func TestUnderRules4AWriterIsToldThatAnEarlierCloseSealedItsFile(t *testing.T) {
+// There the first save seals, so a close that is not the last must not save.
+func TestUnderRules4OnlyTheLastCloseSeals(t *testing.T) {
+	defer func(before time.Duration) { searchTime = before }(searchTime)
+	searchTime = time.Minute // the search takes as long as other processes make it
 	r := newRigUnder(t, meta.Rules4)
 	m := retainingMount(r)
 	writer := r.open(m.path("d/f"))
 	must(writer.WriteString("one "))
-	r.ok(r.openWith(m.path("d/f"), os.O_RDONLY).Sync())
-	must(writer.WriteString("two"))
+	r.ok(useFile(m.path("d/f"), os.O_RDONLY, (*os.File).Sync))
+	must(writer.WriteString("two "))
 	r.ok(closeCopy(writer))
-	_, err := writer.WriteString("three")
+	must(writer.WriteString("three"))
+	r.ok(writer.Close())
+	r.holds(r.mount().path("d/f"), "one two three")
+	r.want(m.write("d/f", "forged"), syscall.EPERM)
+
+	r.shell(m, 1, "{ /bin/echo one; /bin/echo two; } > d/child", "")
+	r.awaitReleases(m)
+	r.holds(m.path("d/child"), "one\ntwo\n")
+}
+
+// An fsync must store the file, and so seals it.
+func TestUnderRules4AWriterIsToldThatItsFsyncSealedItsFile(t *testing.T) {
+	r := newRigUnder(t, meta.Rules4)
+	writer := r.open(retainingMount(r).path("d/f"))
+	must(writer.WriteString("one"))
+	r.ok(writer.Sync())
+	_, err := writer.WriteString("two")
 	r.want(err, syscall.EPERM)
-	r.holds(r.mount().path("d/f"), "one two")
+	r.holds(r.mount().path("d/f"), "one")
 }
