@@ -20,3 +20,7 @@ A path beneath a top-level name that does not exist takes more reads. If a volum
 ## Test
 
 `test.TestACellThatIsDownStopsOnlyItsOwnVolumes` and `client.TestAVolumeThatHasLeftACellOutlivesIt`.
+
+## Attacked
+
+A second reader ran the original reproduction, which passes, and found no other way to the same harm by reading.

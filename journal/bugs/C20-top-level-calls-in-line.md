@@ -19,3 +19,7 @@ A request of many steps in a slow cluster, or one of very many `Mkdir`s at the t
 ## Test
 
 `test.TestTopLevelMkdirsFailInTime`.
+
+## Attacked
+
+A second reader ran the original reproduction, which passes, and found no other way to the same harm by reading.

@@ -23,3 +23,7 @@ The bundles that wait at the moment when the number rises are refused once. A ga
 ## Test
 
 `monitor.TestAGatewayThatTellsOfTooFewCellsIsNotServed` has real monitors, through a power cut. `client.TestAGatewayThatMissedANewCellLosesNoVolume` has real gateways and clients, and a pretend monitor that keeps the same rule.
+
+## Attacked
+
+A second reader ran the original reproduction of C5, which passes, and found no other way to the same harm by reading.

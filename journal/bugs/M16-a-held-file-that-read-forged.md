@@ -39,3 +39,5 @@ Once the hold is lifted, a mapping that was made meanwhile sees later writes onl
 ## Attacked
 
 A second reader ran the original reproduction, which passes, and found no other way to the same harm by reading.
+
+A reader of the last change ran the original reproduction, which passes, and the new tests twelve times under the race detector on busy cores.

@@ -19,3 +19,7 @@ A `stat` of such a file gives `EIO` for `EAGAIN` in an outage.
 ## Test
 
 `TestAnOpenThatMadeItsFileDoesNotSayThatItChangedNothing` in `internal/tools/mount`.
+
+## Attacked
+
+A reader of the last change ran the original reproduction of M21, which passes, and the new tests twelve times under the race detector on busy cores.

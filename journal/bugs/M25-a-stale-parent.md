@@ -27,3 +27,9 @@ The kernel's checks cannot be turned on there, since they would judge the local 
 ## Test
 
 `TestAParentFollowsAnotherMountsMove` in `internal/tools/mount`.
+
+## Attacked
+
+A second reader moved a directory beneath names such as `$(touch x)`, `-P`, `-`, `~` and one with a newline, swapped a parent with its child, and moved one 6,000 bytes deep. The kernel followed each, and no name was run.
+By reading, a user who swaps a symlink into the path during the walk can make root's shell enter another directory, where it does nothing.
+With `--cache`, after the mount's own move of a directory, each request for its attributes runs the shell in vain (about 1 ms) until the cached name expires.

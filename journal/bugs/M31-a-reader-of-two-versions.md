@@ -28,3 +28,8 @@ Before Linux 6.6 such a descriptor could not be mapped shared, so there the fix 
 ## Test
 
 `reader_test.go` in `internal/tools/mount`.
+
+## Attacked
+
+A second reader ran a program and a script from the mount, loaded a library, mapped a read-only descriptor shared and private, and used `sendfile` on 20 MB. All worked, and a reader saw a mapped write of its own machine at once.
+Each `read` is now a request: 100,000 reads of one byte and a shell's `read` loop took 7 s on busy cores. By reading, a descriptor keeps at most one old copy, in `$TMPDIR` and not in memory.

@@ -22,3 +22,7 @@ If the mount learns of the truncation only at the save, it is the save that give
 ## Test
 
 `TestAnAppendByFlagFollowsAnotherMountsTruncation`, `TestAnAppendByFlagFollowsATruncationThatItsMountHasNotSeen`, `TestAPlainWriteAtAFormerEndStaysThere` and `TestAWriteThatMayBeAnAppendLeavesNoHole` in `internal/tools/mount`.
+
+## Attacked
+
+A reader of the last change ran the original reproduction, which passes, and the new tests twelve times under the race detector on busy cores.

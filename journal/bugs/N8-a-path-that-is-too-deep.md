@@ -21,3 +21,7 @@ One more read, for a path of over 256 components that gives `LOOP`, and for one 
 ## Test
 
 `client.TestAPathThatIsTooDeepIsNotTriedAgain`, and `client.TestNoRequestThatIsTooDeepIsTriedAgain` for a rename, a link and a short path from a deep directory.
+
+## Attacked
+
+A second reader found its test unchanged from the one that was expected to fail, and tried nothing further.
