@@ -35,3 +35,8 @@ Still open:
 - C8b: such a program is not traced, so it and its children outlive a holder and supervisor that are killed together, as all did before (`TestASetuidProgramDiesWithHolderAndSupervisor`).
 - C8c: the command cannot trace its own children, since a process has one tracer. `strace` failed with `EPERM`; by reading, debuggers and LeakSanitizer do too (`TestACommandUnderALeaseCanTrace`).
   The fix stays, since that is a plain refusal, and the old bug let two programs work under one exclusive lease.
+
+A third reader broke the restart. To learn of a program's rights, the supervisor asked its file system. If that was served by a process of the command, as a mount or an AppImage is,
+and the server got a signal or began a thread meanwhile, each waited for the other. The supervisor now first looks, without asking the file system, whether the mount is `nosuid`, as those of FUSE are by default.
+`TestACommandUnderALeaseRunsAProgramFromItsOwnMount` hung without that. It costs a reading of `mountinfo` at each exec.
+By reading, the wait remains on a mount of FUSE that root has made with `suid`, and before Linux 5.8. Under `no_new_privs` a setuid program is let go though it gains nothing, and so is one with file capabilities that a root holder's command runs as another user.

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"syscall"
 
 	"github.com/prometheus/procfs"
@@ -19,9 +20,15 @@ import (
 // atExecFn marks the entry of a new program's auxiliary vector that points to its path.
 const atExecFn = 31
 
+// mountOptions is the place of those among the fields of a line of mountinfo.
+const mountOptions = 5
+
 // lacksRights reports whether a process that has just started a program did not get the rights that the file confers.
 func lacksRights(pid int) (bool, error) {
 	program := fmt.Sprintf("/proc/%d/exe", pid)
+	if confersNothing(pid, program) {
+		return false, nil
+	}
 	var file unix.Stat_t
 	if err := unix.Stat(program, &file); err != nil {
 		return false, err
@@ -43,6 +50,25 @@ func lacksRights(pid int) (bool, error) {
 	lacksUser := file.Mode&unix.S_ISUID != 0 && user != uint64(file.Uid)
 	lacksGroup := file.Mode&unix.S_ISGID != 0 && group != uint64(file.Gid)
 	return lacksUser || lacksGroup || capable && user != 0, nil
+}
+
+// confersNothing reports whether a program is on a nosuid mount, as those of FUSE are. It does not
+// ask the file system, whose server may be among the traced, and so be waiting for the supervisor.
+func confersNothing(pid int, program string) bool {
+	var file unix.Statx_t
+	err := unix.Statx(unix.AT_FDCWD, program, unix.AT_STATX_DONT_SYNC, 0, &file)
+	if err != nil || file.Mask&unix.STATX_MNT_ID == 0 {
+		return false
+	}
+	mounts, _ := os.ReadFile(fmt.Sprintf("/proc/%d/mountinfo", pid))
+	id := fmt.Sprint(file.Mnt_id, " ")
+	for line := range strings.Lines(string(mounts)) {
+		if strings.HasPrefix(line, id) {
+			fields := strings.Split(line, " ")
+			return len(fields) > mountOptions && strings.Contains(fields[mountOptions], "nosuid")
+		}
+	}
+	return false
 }
 
 // restarts holds each process that lacks rights, with the top of its new program's stack, until its first system call.
