@@ -39,6 +39,10 @@ Another reader found that the mount had at first dropped its search of `/proc` u
 which was M5 again. The search is back for those cells (`TestUnderRules4OnlyTheLastCloseSeals`, which replaces a test that demanded the early seal).
 A `syncfs` by anybody also began a file's retention: see [M32](M32-syncfs.md).
 
+A third reader found the replacement as strict: a reader's `fsync` still must not seal, the `EPERM` after a seal is demanded of a writer's `fsync`, and the one demand that went was the bug.
+But a mount that got no status for 30 s took the cell to follow rules 5, and so did one whose gateway had no view yet. If the save then got through, it sealed the file half written.
+A close that is not the last now fails with `EIO` after those 30 s, and the draft stays (`TestUnderRules4ACloseAfterASilenceSealsNothingHalfWritten`, which shortens the wait to nothing, and fails without the fix).
+
 ## Test
 
 `spec/cases/19-drafts.txt`, and the story `draftTale` of the random runs.

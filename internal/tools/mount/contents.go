@@ -344,8 +344,13 @@ func (fs *filesystem) sync(h *handle) error {
 	n := h.node
 	n.work.Lock()
 	defer n.work.Unlock()
-	if h.failure != nil || !h.writes() && fs.saveWouldSeal(n) {
+	if h.failure != nil {
 		return h.failure
+	}
+	if !h.writes() {
+		if seals, err := fs.saveWouldSeal(n); seals {
+			return err
+		}
 	}
 	return fs.commit(n, nil)
 }
@@ -355,8 +360,11 @@ func (fs *filesystem) saveAtClose(h *handle, closer uint32) error {
 	n := h.node
 	n.work.Lock()
 	defer n.work.Unlock()
-	if h.failure != nil || fs.saveWouldSeal(n) && fs.hasWritingDescriptor(n, closer) {
+	if h.failure != nil {
 		return h.failure
+	}
+	if seals, err := fs.saveWouldSeal(n); seals && fs.hasWritingDescriptor(n, closer) {
+		return err
 	}
 	return fs.commit(n, h)
 }

@@ -384,7 +384,7 @@ func (fs *filesystem) detach(h *handle) (err error) {
 	n.removeHandle(h)
 	h.reader.beginAnew()
 	heir := slices.IndexFunc(n.handles, (*handle).writes)
-	if n.draft != nil && n.draft.handle == h && (heir < 0 || !fs.saveWouldSeal(n)) {
+	if n.draft != nil && n.draft.handle == h && (heir < 0 || !fs.saveMaySeal(n)) {
 		h.closesEarly = false
 		err = fs.commit(n, h)
 	}

@@ -225,8 +225,13 @@ func (fs *filesystem) giveLeases(next, held locks) error {
 // be saved later, outside the lock that it was written under. A reader has no right to drop one, or to seal the file.
 func (fs *filesystem) saveUnder(n *node, ending locks) error {
 	byWriter := ending.any(func(l lock) bool { return l.handle.writes() })
-	if !ending.any(lock.guardsWrites) || !byWriter && fs.saveWouldSeal(n) {
+	if !ending.any(lock.guardsWrites) {
 		return nil
+	}
+	if !byWriter {
+		if seals, err := fs.saveWouldSeal(n); seals {
+			return err
+		}
 	}
 	err := fs.commit(n, nil)
 	if err != nil && n.draft != nil && byWriter {

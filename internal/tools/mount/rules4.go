@@ -2,6 +2,7 @@ package mount
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"time"
@@ -20,35 +21,46 @@ var searchTime = 3 * time.Second
 // statusTime bounds one wait for the cells to say which rules they follow.
 const statusTime = 3 * time.Second
 
-// saveWouldSeal is true only under rules 4, where the first save locks the file. It needs the work lock.
-func (fs *filesystem) saveWouldSeal(n *node) bool {
+// rulesTime bounds all of those waits together. Only tests change it.
+var rulesTime = Patience
+
+var errRulesUnknown = errors.New("the cell does not say which rules it follows, so a save might seal the file half written")
+
+// saveWouldSeal is true under rules 4, where the first save locks the file, and
+// with an error if the cell may follow those. It needs the work lock.
+func (fs *filesystem) saveWouldSeal(n *node) (bool, error) {
 	attr := n.stored()
 	// Under rules 4 no file has both a default and a digest.
 	if n.draft == nil || n.draft.blank || attr.DefaultMode == 0 || attr.Digest != (meta.Digest{}) {
-		return false
+		return false, nil
 	}
 	return fs.followsRules4(int(meta.CellOf(n.inode)))
 }
 
-// followsRules4 says no for a cell that stays silent, so that the save is tried and reports the failure.
-func (fs *filesystem) followsRules4(cell int) bool {
+// saveMaySeal is for those who need not report a doubt.
+func (fs *filesystem) saveMaySeal(n *node) bool {
+	seals, _ := fs.saveWouldSeal(n)
+	return seals
+}
+
+func (fs *filesystem) followsRules4(cell int) (bool, error) {
 	if _, known := fs.switched.Load(cell); known {
-		return false
+		return false, nil
 	}
-	for deadline := time.Now().Add(Patience); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
+	for deadline := time.Now().Add(rulesTime); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
 		ctx, cancel := context.WithTimeout(context.Background(), statusTime)
 		status, err := fs.cell.client.Status(ctx)
 		cancel()
-		if err != nil || cell >= len(status.Cells) || status.Cells[cell].Error != "" {
+		if err != nil || cell >= len(status.Cells) || status.Cells[cell].Rules == 0 {
 			continue
 		}
 		rules := status.Cells[cell].Rules
 		if rules > meta.Rules4 {
 			fs.switched.Store(cell, true)
 		}
-		return rules == meta.Rules4
+		return rules == meta.Rules4, nil
 	}
-	return false
+	return true, errRulesUnknown
 }
 
 // hasWritingDescriptor reports whether any process still has a file open for writing. It

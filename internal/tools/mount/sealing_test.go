@@ -196,6 +196,19 @@ func TestUnderRules4OnlyTheLastCloseSeals(t *testing.T) {
 	r.holds(m.path("d/child"), "one\ntwo\n")
 }
 
+// The cell comes back, as it were, just when the mount has given up asking for its rules.
+func TestUnderRules4ACloseAfterASilenceSealsNothingHalfWritten(t *testing.T) {
+	defer func(before time.Duration) { rulesTime = before }(rulesTime)
+	rulesTime = 0
+	r := newRigUnder(t, meta.Rules4)
+	writer := r.open(retainingMount(r).path("d/f"))
+	must(writer.WriteString("one "))
+	r.want(closeCopy(writer), syscall.EIO)
+	must(writer.WriteString("two"))
+	r.ok(writer.Sync())
+	r.holds(r.mount().path("d/f"), "one two")
+}
+
 // An fsync must store the file, and so seals it.
 func TestUnderRules4AWriterIsToldThatItsFsyncSealedItsFile(t *testing.T) {
 	r := newRigUnder(t, meta.Rules4)

@@ -37,7 +37,7 @@ func (fs *filesystem) syncOpen(h *handle) error {
 	switch {
 	case h.failure != nil:
 		return h.failure
-	case n.saveWouldRetain() || fs.saveWouldSeal(n):
+	case n.saveWouldRetain() || fs.saveMaySeal(n):
 		return syscall.EBUSY
 	}
 	return fs.commit(n, nil)
