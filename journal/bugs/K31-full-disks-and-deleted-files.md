@@ -14,6 +14,7 @@ The warden knew of a full disk only from the node's exit status. It noticed a de
 A crash with under 64 MiB or no inodes left counts as a failure of the disk, and so gets about a minute to heal. A sync of a log fails once its file has no name.
 
 This is only a part of K31. A deletion of an engine's files, or of a log's older segments, still goes unseen until the next start.
+That is K31a. `wal.TestNoSyncSucceedsOnceAnOlderSegmentIsDeleted` shows it for a log, and is expected to fail. For the engines it is known by reading.
 
 Damage to a format marker is cured in three variants: `variant.TestOneDamagedByteMakesNoStoreForeign` flips a bit in each of the first 32 bytes of every file of a small store.
 Pebble was [cured later](K31-pebbles-format-file.md).

@@ -68,3 +68,6 @@ A second reader had one variant lie again and again, on real processes with 100,
 - After six lies every honest copy was doubted, and the seventh liar still had its key 40 s later (`control.TestAVariantThatDifferentCopiesOutvoteIsRebuiltAfterEveryLie`).
 
 The first tests fail when the kept store or the doubt is taken out. The handover was not tried at full load.
+
+A third reader read the change that keeps only the first store. If an executor has lost one to a vote, and a rotten seat and a liar outvote its next before the suspects are cleared, that sound store is not kept,
+and those two count among the three variants that let it go. The other copies of its variant remain. This was not run.

@@ -30,3 +30,5 @@ by the custody rule, and sets it aside only after 10 s without leave (`TestAnOve
 
 By reading: a survey takes only depth and count for damage, so neither compaction nor a failing disk is; a nest under the name `life` is removed in linear time; and no executor can make a folder that its user cannot list.
 The warden's reading of a condemned store's checkpoints is bounded at 8 GiB, but heeds no stop.
+
+A third reader read the deletion in place. It comes after the same check that the store is not ahead, and needs the same leave for the same incarnation, as that of a store which was set aside. A kept store gets no leave, and is set aside after the 10 s.

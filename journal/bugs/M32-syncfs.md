@@ -42,3 +42,5 @@ Found and fixed:
 
 - Under rules 5, anybody's `syncfs` put a half-written file under its directory's default retention. Its writer could no longer remove it. That save is now left out, with `EBUSY` (`TestSyncfsPutsNoUnfinishedFileUnderRetention`).
 - The files were saved one after another, so while the cell was down a `sync` waited 30 s for each. Now 64 wait at once (`TestSyncfsWaitsForItsFilesSideBySide`).
+
+The wait for a paused mount is M32b, and `TestSyncfsDoesNotWaitForAPausedMount` is expected to fail. It calls `syncfs` on that mount alone. A third reader read the two changes above, ran their tests under the race detector, and found nothing more.

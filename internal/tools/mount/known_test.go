@@ -4,7 +4,9 @@ package mount
 
 import (
 	"fmt"
+	"io"
 	"os"
+	"os/exec"
 	"strings"
 	"testing"
 	"time"
@@ -12,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"ledgerline/internal/daemon/gateway/gatewaytest"
+	"ledgerline/internal/tools/mount/mounttest"
 	"ledgerline/meta"
 )
 
@@ -93,4 +96,36 @@ func TestUnderRules4EveryCloseStoresBeneathADefaultRetention(t *testing.T) {
 	r.open(here.path("d/f"))
 	r.appendTo(here.path("d/f"), "text")
 	r.holds(r.mount().path("d/f"), "text")
+}
+
+// TestSyncfsDoesNotWaitForAPausedMount is explained in journal/bugs/M32-syncfs.md.
+// The pause is short, since it holds up any sync of the whole machine too.
+func TestSyncfsDoesNotWaitForAPausedMount(t *testing.T) {
+	const variable = "LEDGERLINE_TEST_SERVER"
+	r := newRig(t)
+	if os.Getenv(variable) != "" {
+		fmt.Println(r.mount().dir)
+		must(io.ReadAll(os.Stdin))
+		return
+	}
+	r.needLoopDevices()
+	server := exec.Command(must(os.Executable()), "-test.run=^"+t.Name()+"$")
+	server.Env = append(os.Environ(), variable+"=1", "TMPDIR="+mounttest.Dir(t))
+	stay, printed := must(server.StdinPipe()), must(server.StdoutPipe())
+	r.ok(server.Start())
+	defer server.Wait()
+	defer stay.Close()
+	var dir string
+	must(fmt.Fscanln(printed, &dir))
+	root := must(os.Open(dir))
+	defer root.Close()
+
+	r.ok(server.Process.Signal(unix.SIGSTOP))
+	must(unix.Wait4(server.Process.Pid, nil, unix.WUNTRACED, nil))
+	resumption := time.AfterFunc(2*time.Second, func() { _ = server.Process.Signal(unix.SIGCONT) })
+	_ = unix.Syncfs(int(root.Fd())) // an error would do
+	if !resumption.Stop() {
+		t.Error("syncfs waited until the mount went on")
+	}
+	r.ok(server.Process.Signal(unix.SIGCONT))
 }
