@@ -20,3 +20,8 @@ The setting is fixed at the first `deploy`. A change never moved any existing no
 ## Test
 
 `cluster.TestNoNodeMovesToAPortThatExecutorsMayNotReach`.
+
+## Attacked
+
+The test fails without the fix, and the first reproduction holds. By reading, `deploy` places every running cluster through the function that refuses.
+A cluster whose `first_port` was changed under the last release keeps the new value, and its executors are mended by the restarts of the upgrade.

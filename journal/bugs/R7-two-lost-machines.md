@@ -20,4 +20,10 @@ None. A lost machine that is still listed, drained or not, still holds up the re
 ## Test
 
 `TestTwoLostMachinesOfFiveAreReplaced` replaces two under load, and then serves without two of the others. `cluster.TestLostMachinesAreReplacedOnlyWhileAMajorityOfMonitorsStays` has the limit.
-No test splits the network while two monitors move.
+
+## Attacked
+
+The machines that are called lost may only be cut off. `sim.TestPartitionsWhileTwoMonitorsOfFiveMoveGiveOneHistory` lets both old copies run on, and gives them a third monitor that has forgotten the successors.
+It broke no rule in 60 seeds. With `Roster.Lists` made to accept every copy, two seeds of six lose a confirmed write. By reading, a leader proposes no succession while another is pending, so each majority meets the next.
+
+`TestTwoLostMachinesOfFiveAreReplaced` passed twice under the race detector on busy cores, and the first reproduction holds. The test of the limit fails without the fix.

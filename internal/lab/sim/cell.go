@@ -102,6 +102,10 @@ func (w *world) build() {
 	if w.moves {
 		w.addSuccessor(w.byID[pick(w, w.cell.Monitors...)])
 	}
+	if w.movesTwo {
+		w.addSuccessor(w.byID[w.cell.Monitors[0]])
+		w.addSuccessor(w.byID[w.cell.Monitors[1]])
+	}
 	w.startNetwork()
 	for _, m := range w.machines {
 		w.boot(m)

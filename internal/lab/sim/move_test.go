@@ -123,3 +123,46 @@ func (c cast) partDuringMove() {
 	c.runUntil(c.now + span)
 	c.endMove()
 }
+
+// The machines that deploy was told are lost may only be cut off, so both old copies run on.
+func TestPartitionsWhileTwoMonitorsOfFiveMoveGiveOneHistory(t *testing.T) {
+	t.Parallel()
+	for seed := range *plotSeeds {
+		w := newWorld(seed, plotTrace(t))
+		w.monitors = 5
+		w.movesTwo = true
+		_, err := w.simulate(staged(cast.partDuringTwoMoves))
+		if err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+func (c cast) partDuringTwoMoves() {
+	const span = 2500 * time.Millisecond
+	monitors := c.sitesOf(node.Monitor)
+	old, staying, successors := monitors[:2], monitors[2:5], monitors[5:]
+	c.trouble(4*span, c.sites...)
+	c.part(3*span, old, successors)
+	// Entries are held back meanwhile, so that it depends on the seed how far the log gets.
+	if c.seed%2 == 0 {
+		c.intercept = withoutEntries
+	}
+	for _, successor := range successors {
+		successor.outages--
+		c.runUntil(c.now + c.between(span/10, span/4))
+	}
+	c.intercept = nil
+	// One that stays forgets the successors and joins the old copies, so that each side has three monitors or more.
+	for _, late := range staying[:2] {
+		others := slices.DeleteFunc(slices.Clone(staying), func(m *site) bool { return m == late })
+		c.part(span, append([]*site{late}, old...), slices.Concat(others, successors))
+		c.stop(late)
+		c.runUntil(c.now + span)
+	}
+	for _, m := range old {
+		m.outages++
+		c.stop(m)
+		c.byID[m.ID] = m.successor
+	}
+}

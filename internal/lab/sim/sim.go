@@ -72,7 +72,9 @@ type world struct {
 	// mayElectStale says that the faults go beyond the model. A stale log may then lead, but must not be continued.
 	mayElectStale bool
 	// moves says that one monitor has a successor.
-	moves    bool
+	moves bool
+	// movesTwo gives the first two monitors one each instead.
+	movesTwo bool
 	monitors int
 	random   *rand.Rand
 	trace    io.Writer
