@@ -33,14 +33,22 @@ func freeBytesOf(t *testing.T, disk string) int64 {
 	return int64(space.Bavail) * int64(space.Bsize)
 }
 
+func occupy(t *testing.T, path string, bytes int64) {
+	file, err := os.Create(path)
+	setUp(t, err)
+	defer file.Close()
+	setUp(t, syscall.Fallocate(int(file.Fd()), 0, 0, bytes))
+}
+
+func isShortOfSpace(s cell.Status) bool {
+	return slices.ContainsFunc(s.Alarms, func(alarm string) bool { return strings.Contains(alarm, "short of space") })
+}
+
 func TestALiarsFolderMakesNoCellShortOfSpace(t *testing.T) {
 	c, disk := startCellOnASmallDisk(t)
 	user := c.user("ada", 1000)
-	junk, err := os.Create(filepath.Join(c.Status().Node("e1").Dir, "junk"))
-	setUp(t, err)
-	defer junk.Close()
 	// That is within the reserve, and too much room for confinement to end the liar.
-	setUp(t, syscall.Fallocate(int(junk.Fd()), 0, 0, freeBytesOf(t, disk)-smallDiskBytes/6))
+	occupy(t, filepath.Join(c.Status().Node("e1").Dir, "junk"), freeBytesOf(t, disk)-smallDiskBytes/6)
 	time.Sleep(2 * time.Second)
 	accepted := holdsWithin(20*time.Second, func() bool {
 		_, err := user.try(fileRequest("new", 1))
@@ -55,14 +63,11 @@ func TestOneUserCannotFillTheDisks(t *testing.T) {
 	c, disk := startCellOnASmallDisk(t)
 	mallory := c.user("mallory", 1000)
 	session := mallory.session(time.Minute)
-	alarmed := func(s cell.Status) bool {
-		return slices.ContainsFunc(s.Alarms, func(alarm string) bool { return strings.Contains(alarm, "short of space") })
-	}
 
 	// She goes on for as long as anything is accepted, from her or from an administrator who acts for her, as a shared mount does.
 	began := time.Now()
 	value := make([]byte, meta.MaxXattrValue)
-	for i, tries, acceptedAt := 0, 0, began; time.Since(acceptedAt) < 3*time.Second || !alarmed(c.Status()); tries++ {
+	for i, tries, acceptedAt := 0, 0, began; time.Since(acceptedAt) < 3*time.Second || !isShortOfSpace(c.Status()); tries++ {
 		rand.Read(value)
 		file := fmt.Sprint(i / meta.MaxXattrs)
 		request := meta.Request{Op: meta.OpSetXattr, Path: file, Name: fmt.Sprint("user.", i), Value: string(value)}
@@ -92,7 +97,7 @@ func TestOneUserCannotFillTheDisks(t *testing.T) {
 	setUp(t, syscall.Mount("small", disk, "tmpfs", syscall.MS_REMOUNT, fmt.Sprint("size=", 2*smallDiskBytes)))
 	recovered := holdsWithin(time.Minute, func() bool {
 		_, err := mallory.try(fileRequest("more", 1))
-		return (err == nil || errors.Is(err, meta.Exists)) && !alarmed(c.Status()) && c.Status().Whole()
+		return (err == nil || errors.Is(err, meta.Exists)) && !isShortOfSpace(c.Status()) && c.Status().Whole()
 	})
 	if !recovered {
 		t.Error("the cell still refuses or is not whole, although it has room again")

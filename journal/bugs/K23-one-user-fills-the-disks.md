@@ -29,11 +29,9 @@ The bound comes before the vote.
 
 ## What remains
 
-All of this is by reading.
-
-- Without quotas, one user can still use up the room that all share. Engines may keep the room of removed files, so the refusal can outlast a removal.
-- Renames, locators and events are not refused. Each is bounded for a file or a watch, but together they can exceed the reserve.
-- A liar can bring the refusal about with files that it has removed and keeps open, or where the disk is small beside the honest stores, or if another machine's disk is short too.
+- **K23a.** Without quotas, one user can still use up the room that all share. Engines may keep the room of removed files, so the refusal can outlast a removal.
+- **K23b.** Renames, locators and events are not refused. Each is bounded for a file or a watch, but together they can exceed the reserve.
+- **K23c.** A liar can bring the refusal about with files that it has removed and keeps open, or where the disk is small beside the honest stores, or if another machine's disk is short too.
 - Monitors' disks are not gauged.
 
 ## Test
@@ -41,3 +39,16 @@ All of this is by reading.
 `TestOneUserCannotFillTheDisks` runs a cell on a disk of 640 MiB, and lets one user write for as long as anything is accepted. It replaces a test of the same name that
 wrote 64 MiB and then asked for a default quota, which is rejected above. `TestALiarsFolderMakesNoCellShortOfSpace` fills that disk from one executor's folder.
 `warden.TestWhenADiskIsShortOfSpace` and `wire.TestNoOneMachineOrVariantMakesACellShortOfSpace` have the thresholds.
+
+## Attacked
+
+Each of the two tests on a small disk fails with its part of the fix taken out. Both passed six runs of six on four busy cores, four of them under the race detector.
+In those four the user left 168 MiB or more, where the test demands 12.
+
+The new `TestOneUserCannotFillTheDisks` is stricter than the old in that it fills a real disk. But the old one asked for a limit on the *user*, which would leave room for the others.
+`TestOneUserCannotUseUpTheRoomOfAll` (K23a) keeps that demand, and fails. `TestLocatorsCannotUseUpTheReserve` (K23b) shows that locators are accepted while the alarm is on; it does not go on until the disk is full.
+
+**The fix gives a liar a veto that it did not have (K23c).** With two honest folders of a tenth of the disk each, one executor's junk set off the alarm, far below the share at which confinement ends it
+(`TestALiarBesideLargeStoresMakesNoCellShortOfSpace`). The fix stays, since that takes a cell on one machine or a second short disk, leaves reads and renewals alone, and has an alarm, where before any user could stop any cell.
+
+By reading: removed files that a liar keeps open do the same; the other tests' volumes have 8 GiB or more, and so are short only when filled on purpose; and monitors' disks need no gauge against a user, since their logs are bounded.
