@@ -44,3 +44,8 @@ It costs up to two reads and a write for each such volume, and no new rule. If t
 
 C4a remains for a volume that a user made herself, since her word is just what a forger has. It also remains for an open one that is older, was renamed, or was opened through a mount, until an administrator repeats its `chmod`.
 By reading, no user can bring a directory that is closed to her to the top, by a rename or an exchange, and only an operator can hold a stray so that an import prefers it.
+
+A third reader attacked the vouching, on pretend cells. A user renamed her vouched volume away, let the name move to another cell, and tried to bring hers back by a rename, an exchange and an unlink.
+No client then believed her stale record, since the forward stays. Nor did her own write of the attribute do harm. With 300 records the first and the last volume were found, and `/` lists no such attribute, since the first cell has none.
+**A root that is held takes no record.** The `mkdir` or `chmod` succeeds, and the volume is as in C4a. By reading, a user of a shared mount can push the others' records out by making 4,096 volumes,
+and one can write her own record if an administrator takes the sticky bit from the root, which is believed once that is put back.
