@@ -20,7 +20,7 @@ func (s *step) raiseBase() {
 	for c := range s.results.Changes.All() {
 		if string(c.Key) == numbering.GlobalsKey {
 			c.Value = numbering.Leap(c.Value, time.Unix(0, s.round.WallTime), time.UnixMilli(s.leapAt))
-			if s.round.Rules >= meta.Rules5 {
+			if s.round.Rules >= meta.Rules5 && !s.lostNothing {
 				c.Value = numbering.MarkLeap(c.Value)
 			}
 		}

@@ -1601,6 +1601,8 @@ type Round struct {
 	// Only in the round that a recovery adds: its time, in milliseconds since 1970. The base leaps to
 	// where package numbering puts it for that time. Such a round cuts a checkpoint, and does nothing else.
 	LeapAt int64 `protobuf:"varint,330,opt,name=leap_at,json=leapAt,proto3" json:"leap_at,omitempty"`
+	// With leap_at: the recovery found every round that may have been answered, so the feeds go on.
+	LostNothing bool `protobuf:"varint,331,opt,name=lost_nothing,json=lostNothing,proto3" json:"lost_nothing,omitempty"`
 	// How many of the cluster's cells a gateway must tell its clients of, to be served. It never falls.
 	Cells uint32 `protobuf:"varint,480,opt,name=cells,proto3" json:"cells,omitempty"`
 	// How far the monitors' clocks were seen to jump ahead of its wall time while the cell ran, in nanoseconds.
@@ -1721,6 +1723,13 @@ func (x *Round) GetLeapAt() int64 {
 		return x.LeapAt
 	}
 	return 0
+}
+
+func (x *Round) GetLostNothing() bool {
+	if x != nil {
+		return x.LostNothing
+	}
+	return false
 }
 
 func (x *Round) GetCells() uint32 {
@@ -6800,7 +6809,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"NOT_LEADER\x10\x00\x12\x0e\n" +
 	"\n" +
 	"OVERLOADED\x10\x01\x12\x0f\n" +
-	"\vNO_MAJORITY\x10\x02\"\xc0\x03\n" +
+	"\vNO_MAJORITY\x10\x02\"\xe4\x03\n" +
 	"\x05Round\x12\x1b\n" +
 	"\twall_time\x18\x01 \x01(\x03R\bwallTime\x12\x1d\n" +
 	"\n" +
@@ -6815,7 +6824,8 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x05rules\x18P \x01(\rR\x05rules\x12 \n" +
 	"\vunproven_ms\x18\xaa\x01 \x01(\rR\n" +
 	"unprovenMs\x12\x18\n" +
-	"\aleap_at\x18\xca\x02 \x01(\x03R\x06leapAt\x12\x15\n" +
+	"\aleap_at\x18\xca\x02 \x01(\x03R\x06leapAt\x12\"\n" +
+	"\flost_nothing\x18\xcb\x02 \x01(\bR\vlostNothing\x12\x15\n" +
 	"\x05cells\x18\xe0\x03 \x01(\rR\x05cells\x12\x1e\n" +
 	"\n" +
 	"clock_jump\x18\xe7\x01 \x01(\x03R\tclockJump\"\x8e\x06\n" +

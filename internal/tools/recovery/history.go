@@ -47,14 +47,14 @@ func (h *history) lastWallTime() int64 {
 
 // leap returns the round that takes the numbers past those of any rounds that were lost. Every
 // recovery has one, since folders that are all old copies look just like the true ones.
-func (h *history) leap(recoveredAt uint64) *wire.Round {
+func (h *history) leap(recoveredAt uint64, lostNothing bool) *wire.Round {
 	last := &wire.Round{WallTime: h.base().WallTime, LeaseTime: h.base().LeaseTime, Rules: h.base().Rules, UnprovenMs: clock.MaxUnprovenMillis}
 	if len(h.rounds) > 0 {
 		last = h.rounds[len(h.rounds)-1].decoded
 	}
 	return &wire.Round{
 		WallTime: last.WallTime, LeaseTime: last.LeaseTime, Rules: last.Rules, UnprovenMs: last.UnprovenMs,
-		LeapAt: int64(recoveredAt), Control: &wire.Control{Cut: true},
+		LeapAt: int64(recoveredAt), LostNothing: lostNothing, Control: &wire.Control{Cut: true},
 	}
 }
 

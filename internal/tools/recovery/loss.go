@@ -90,8 +90,10 @@ func (p *Plan) lostBelow(recoveredAt uint64) uint64 {
 	return max(p.kept.GetLostBelow(), numbering.LineAt(time.UnixMilli(int64(recoveredAt))))
 }
 
+func (p *Plan) reasonsForLoss() []string { return slices.Concat(p.doubts(), p.givenUp()) }
+
 func (p *Plan) losses() []string {
-	reasons := slices.Concat(p.doubts(), p.givenUp())
+	reasons := p.reasonsForLoss()
 	if len(reasons) == 0 {
 		return []string{
 			fmt.Sprintf("Nothing. Every confirmed write is in the journals of two seats. Those of all the last seats (%s) are here, and the other executors' folders show that none of them took over.", list(p.seats)),
