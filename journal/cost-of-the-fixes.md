@@ -18,6 +18,15 @@ The figures are medians, with their ranges.
 So a cell takes about 37% more processor time than it did, nearly all of it for the second variants, and the p99 of writes is about half as long again.
 The worst windows vary too much to compare. The machine's host was busier during the second pair. The mount's speed was not measured.
 
+With rules 5, containment and revocation (0ee539c), the runs were shorter: `--seed 7 --duration 35 --no-verify`. Again none had a refusal, a violation or a false ejection.
+
+| Commit | Cores | p99 of writes, ms | Worst window's p99, ms | Three votes again, s |
+|---|---|---|---|---|
+| 01824be | 16.6, 16.0, 14.8 | 17.7, 16.9, 15.7 | 21, 20, 19 | 0.40, 0.23, 0.32 |
+| 0ee539c | 20.7, 20.8, 20.8 | 25.6, 23.6, **98.8** | 34, 27, **145** | 0.35, 0.33, 0.44 |
+
+The third run's tail has not been explained, and the host was quiet then.
+
 On a deep tree, the cell now refuses load to win its third vote back. `workloads/drawn-300549.json` ran in the same way, and these are all six runs.
 In the first and third of 4758468, the machine's host kept its processors waiting for 299 and 211 s in all, and for at most 77 s in any other.
 
@@ -32,6 +41,18 @@ One run still missed the 5 s, so F1 stays open.
 
 - A cell of 01824be cannot be upgraded in place, which counts against the promise CELL2. It is refused untouched, and comes over by export and import.
 - Logs are written in format 2, and a node's configuration in version 2. No older program reads them.
+- Rules 5 are beside rules 4, so a cell of aefa0c8 [upgrades in place](moving-to-rules-5.md). It keeps the holes that they close until `switch-rules 5`.
+- A mount of aefa0c8 cannot read what a newer one has saved (R18f).
+
+## What ordinary use now meets
+
+| Change | For |
+|---|---|
+| A directory above a locked file cannot be renamed, and a rename into a default retention gives `EXDEV`. | [P10](bugs/P10-a-forgery-at-a-locked-path.md), [P11](bugs/P11-escapes-from-a-default.md) |
+| A file that is saved through an open handle is locked when its last writer closes, and not at its first contents. | [M5a](bugs/M5a-drafts.md) |
+| Root's mount is of the type `fuseblk`, and the machine's `sync` waits for it. | [M32](bugs/M32-syncfs.md) |
+| The command of `lease hold` is traced, so it cannot use a debugger. | [C8a](bugs/C8a-holder-and-supervisor-killed-together.md) |
+| An import, or a recovery that may have lost rounds, stops every feed until its reader watches again. | [K30a](bugs/K30a-an-old-cursor.md) |
 
 ## Where the cell now waits for an operator
 
@@ -44,4 +65,4 @@ One run still missed the 5 s, so F1 stays open.
 | The folder of `up` was moved or copied. Mounts and `collect` refuse. | `store set` |
 | Two answers about a record each have supporters, and neither wins. | `rebuild` of one side |
 
-Contents from before a recovery or an import are never collected.
+Contents from before a recovery, an import, a rollback or this upgrade are collected only with `--accept-loss`.

@@ -25,9 +25,6 @@ and [PROMISES.md](../docs/PROMISES.md) has the limits that are accepted.
 | The serial stage in a cell | It is under half busy in the gate, but up to 0.65 where nine executors share a machine. | |
 | The worst request | The first listing after very many deletions is unbounded, in the specification too. A light rename can make 16 events. | A bound on both in the rules. |
 | Hostile users | [Five to eight attacks of 34](hostile-users.md) more than double a bystander's p99. A hundred names can cost a holder its seat, if they [outlast a loan](bugs/F2-a-hundred-users.md). | The full rating, and separate machines. |
-| Quotas can be escaped, and a feed keeps old groups | [Six findings](bugs/N1-a-hunt-in-rules-4.md), each with a test. | All need a change of the rules. |
-| A vault's file can settle early | Lease time gained 60 ms on true time after an election, and a longer stall of the leader might give 0.5 s. Leases end by proven time, and are not affected. | Settling by proven time. |
 | The differential test | 100 million operations passed, but only 8 million under the race detector. One process runs out of 32 GB after about 140 seeds, so use `SHARDS`. Stopped machines of two variants stay reachable. | Finding whether the test holds them, or the variants do. An executor that is often seated would then leak. |
 | Tests inside the variants | Their changes have had no second reader. The tables variant's power-cut test now replays from the oldest mark. | |
-| The upgrade test | Its change of the rules is made in the host, since the variants have only one version. | The next real version of the rules. |
-| After an import | Old contents are never collected. | |
+| After an import | Old contents are collected only with `--accept-loss`. | |
