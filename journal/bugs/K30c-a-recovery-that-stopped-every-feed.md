@@ -10,3 +10,6 @@
 A cell that is rolled back whole does the same with no `recover` at all. To have both, a feed would need a gap in its sequences, which is a change of the rules.
 
 **Test.** `TestAFeedOutlivesARecoveryThatLosesNothing`, and `TestAReaderIsToldOfARecoveryThatMayHaveLostEvents` for the other side.
+
+**Attacked,** by reading. A second recovery, before any seat had journaled the first one's leap, forgot what the first had lost. It now stops the feeds if a folder knows of the first (`recovery.TestFeedsGoOnOnlyOnceAnEarlierRecoveryHasEnded`).
+K30d needs no more than two seats' folders to be a little old, or one and a liar, if the third seat lagged. Several cells were not looked at.

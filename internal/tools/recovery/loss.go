@@ -92,6 +92,13 @@ func (p *Plan) lostBelow(recoveredAt uint64) uint64 {
 
 func (p *Plan) reasonsForLoss() []string { return slices.Concat(p.doubts(), p.givenUp()) }
 
+// feedsGoOn reports whether no reader can hold a cursor from a round that the new log lacks. Only its
+// leap says what an earlier recovery lost, so that is in doubt until the history has gone past it.
+func (p *Plan) feedsGoOn() bool {
+	unfinished := p.kept.GetRecoveredAt() != 0 && p.kept.GetRecoveredThrough() >= p.history.lastRound()
+	return len(p.reasonsForLoss()) == 0 && !unfinished
+}
+
 func (p *Plan) losses() []string {
 	reasons := p.reasonsForLoss()
 	if len(reasons) == 0 {

@@ -397,7 +397,7 @@ func (p *Plan) Log(now time.Time) (*Log, error) {
 	for _, round := range p.history.rounds {
 		log.Rounds = append(log.Rounds, round.Round)
 	}
-	leap, err := proto.Marshal(p.history.leap(recoveredAt, len(p.reasonsForLoss()) == 0))
+	leap, err := proto.Marshal(p.history.leap(recoveredAt, p.feedsGoOn()))
 	if err != nil {
 		return nil, err
 	}

@@ -184,6 +184,20 @@ func TestACellWithNoCheckpointYetIsRecovered(t *testing.T) {
 	p.expectLog(5, Choices{}, p.folder("e1", 0, 5), p.folder("e2", 0, 4), p.folder("e3", 0, 4))
 }
 
+func TestFeedsGoOnOnlyOnceAnEarlierRecoveryHasEnded(t *testing.T) {
+	p := newPast(t).runTo(5)
+	folders := []*Folder{p.folder("e1", 0, 5), p.folder("e2", 0, 5), p.folder("e3", 0, 5)}
+	gathered := &Gathered{Origin: p.machine("").origin(), Machine: "local", Folders: slices.Concat(folders, p.standbys(folders))}
+	plan := must(Decide(p.cell, p.authority.Trust(), []*Gathered{gathered}, Choices{}))
+	plan.kept.RecoveredAt = 1
+	for through, want := range map[uint64]bool{4: true, 6: false} {
+		plan.kept.RecoveredThrough = through
+		if plan.feedsGoOn() != want {
+			t.Errorf("after a recovery through round %d, that the feeds go on is %v", through, !want)
+		}
+	}
+}
+
 func TestAnExecutorsKeySignsNoRound(t *testing.T) {
 	p := newPast(t).runTo(25)
 	forger := p.branch()
