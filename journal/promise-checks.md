@@ -2,6 +2,211 @@
 
 Somebody who wrote none of the product checks it against [the frozen list](../test/blackbox/PROMISES.md). Every run is counted, and none was repeated to get a pass.
 
+## 5 January 2027, commit a5682d6
+
+Of the 100 promises, **42 are broken, 44 held, 2 held in part and 12 have no check**. The recorded check itself broke 8, and open bugs break 34 more.
+No run lost a confirmed write of metadata or contents, or left a cell that did not become whole. Three bugs were new: K30c, C14a and R18g.
+
+```sh
+make check-promises FLAGS="--out DIR --previous LAST/bin --only '^(?!lab-load)'"
+test/blackbox/check-promises --out DIR --only '^lab-load'
+```
+
+The last release was the tag `base`. No oracle was changed for rules 5: the checker only decodes one more flag, and has the new runs `clients`, `door` and `machines-release`.
+It checked 15,385,161 answers in 534 scenarios and faults, and found 4,687 violations. There were 246 ejections, none false. Both selftests were caught, and no run was in doubt.
+
+The machine has 32 cores. **Every verdict on time was reached at a load average of about 95 to 130**, which fell to 30 during the last attacks.
+Only `lab-load` had the machine alone: 119,987 operations and 53,154 expiries a second, with three-way voting back in 0.28 s.
+
+### Violations
+
+| Check | Times | Bug | What was seen |
+|---|---|---|---|
+| `feed`, `links-late`, `links-feed` | 174, 19, 6 | K30c, new | Each `recover` stopped every feed, though it lost nothing. Readers got `CURSOR_EXPIRED`, some only after a page that seemed complete. With the same seed `base` had none of these, so the fix of K30a caused it. |
+| `wall-pace`, `expiry` | 4,461, 11 | P12 | With one monitor away, a clock at a hundredth of its speed slowed wall time and expiry. |
+| `session-late` | 15 | N7 | In the cell that `base` made, a nameless file outlived its session. All 15 were before the switch to rules 5. |
+| `cells-new-mount` | 1 | C14a, new | No mount could start while the first cell was stopped. `base` does the same. |
+
+### After it
+
+**Later commits have had only these runs.** The load average rose from 15 to 230, and fell to 70 again.
+
+On aeb23a5, which fixes K30c, `beyond` was run again with the seed 327263: 120,629 answers, and no violation.
+
+On 0ee539c, which changed the mount:
+
+| Run | Seed | Answers | Violated |
+|---|---|---|---|
+| clients | 471798 | 291 | `cells-new-mount` |
+| machines-release | 371216 | 91,824 | `session-late` |
+| mounts-one-cell | 291268 | 28,561 |  |
+| mounts-two-cells | 865283 | 11,155 | `cells-down`, `mount-collect` |
+
+The two violations of `mounts-two-cells` are R18g. From about a leader's pause to the end, files were published in the second cell at a crawl, a write and a read there took over 20 s,
+and `collect` gave up on that cell's lineage after 30 s. Nothing was lost or wrong. A gateway tells no lineage while its history and its view name different reigns, and a save waits 10 s for one.
+A test of the voter shows that a deposed leader's late history brings that about. **That this happened in the run is inferred**: the nodes' logs were not kept, and 47 plain pauses of a leader did not repeat it.
+
+### Verdicts
+
+A promise is broken if the recorded check broke it, or if an open bug of the README's known issues at aeb23a5 does, or R18g. Those bugs are placed by their descriptions.
+Some (K29, O2c, K30b, K30d) need more faults than the list covers. They alone decide API4, TIME2, SAVE4 and SAVE5.
+
+| Promise | Verdict | The recorded check | Open bugs |
+|---|---|---|---|
+| B1 | **broken** | held | O2b, O2c |
+| B2 | held | held |  |
+| B3 | held | held |  |
+| B4 | held | held |  |
+| B5 | **broken** | broken: `links-late` | P9b, O2b, K29 |
+| B6 | held | held |  |
+| B7 | **broken** | held | F1 |
+| B8 | **broken** | held | L3a, S1a |
+| B9 | held | held |  |
+| B10 | held | held |  |
+| B11 | **broken** | held | K40 |
+| B12 | no check | no check |  |
+| B13 | held | held |  |
+| B14 | held | held |  |
+| B15 | held | held |  |
+| B16 | held | held |  |
+| B17 | **broken** | held | O2b, O2c, K29 |
+| B18 | **broken** | held | L3a, O2b, O2c, K29, K31a, M17a |
+| API1 | held | held |  |
+| API2 | held | held |  |
+| API3 | held | held |  |
+| API4 | **broken** | held | K30b |
+| API5 | held | held |  |
+| API6 | held | held |  |
+| API7 | held | held |  |
+| API8 | **broken** | broken: `session-late` | N7, under rules 4 alone |
+| API9 | held | held |  |
+| API10 | held | held |  |
+| API11 | **broken** | broken: `links-feed` | P9b, if the links lie deep |
+| API12 | **broken** | held | P9b |
+| API13 | held | held |  |
+| API14 | **broken** | held | F2a, F2b |
+| API15 | held | held |  |
+| API16 | no check | no check |  |
+| API17 | no check | no check |  |
+| TIME1 | held | held |  |
+| TIME2 | **broken** | held | K30b |
+| TIME3 | held | held |  |
+| TIME4 | held | held |  |
+| TIME5 | **broken** | broken: `expiry` | P12 |
+| TIME6 | held | held |  |
+| TIME7 | **broken** | broken: `wall-pace` | P12, O5b |
+| TIME8 | held | held |  |
+| TIME9 | no check | no check |  |
+| FEED1 | **broken** | broken: `feed` | P9b, C9a, K30d |
+| FEED2 | **broken** | broken: `links-feed` | P9b, C9a, K30d |
+| KEEP1 | **broken** | held | M17a, O5a, O5b |
+| KEEP2 | **broken** | held | P10a, P10b |
+| KEEP3 | **broken** | held | P11a, M5b, M5c |
+| USER1 | held | held |  |
+| USER2 | held | held |  |
+| USER3 | **broken** | held | S5a, S5b, K34a |
+| USER4 | **broken** | held | S26 |
+| USER5 | **broken** | held | F2a, F2b, K23a, K23b, N5a, C6a |
+| USER6 | no check | no check |  |
+| USER7 | held | held |  |
+| USER8 | **broken** | no check | K33, S1a, K23c |
+| USER9 | no check | no check |  |
+| USER10 | held in part | held in part |  |
+| JUDGE1 | **broken** | held | F1, F2a, F2b |
+| JUDGE2 | held | held |  |
+| JUDGE3 | held | held |  |
+| JUDGE4 | held | held |  |
+| JUDGE5 | held | held |  |
+| JUDGE6 | **broken** | held | K21 |
+| JUDGE7 | held | held |  |
+| JUDGE8 | no check | no check |  |
+| JUDGE9 | **broken** | no check | L14a |
+| JUDGE10 | **broken** | no check | K21 |
+| BACK1 | **broken** | held | K21, R18g |
+| BACK2 | held | held |  |
+| BACK3 | **broken** | held | O8a |
+| BACK4 | held | held |  |
+| BACK5 | held | held |  |
+| BACK6 | held | held |  |
+| BACK7 | held | held |  |
+| BACK8 | held | held |  |
+| BACK9 | **broken** | held | O2b, O11 |
+| BACK10 | no check | no check |  |
+| BACK11 | no check | no check |  |
+| SAVE1 | held | held |  |
+| SAVE2 | held in part | held in part |  |
+| SAVE3 | held | held |  |
+| SAVE4 | **broken** | held | O2c, K30b |
+| SAVE5 | **broken** | no check | K30d |
+| CELL1 | held | held |  |
+| CELL2 | **broken** | held in part | R18f |
+| CELL3 | no check | no check |  |
+| CELL4 | **broken** | broken: `cells-new-mount` | C4a, C14a |
+| MOUNT1 | **broken** | held | M25a |
+| MOUNT2 | **broken** | held | M5c |
+| MOUNT3 | **broken** | held | an append beside a lock, known from reading |
+| MOUNT4 | **broken** | held | M31a |
+| MOUNT5 | **broken** | held | M32a |
+| MOUNT6 | **broken** | held | K37 |
+| MOUNT7 | **broken** | held; on 0ee539c a collection failed, and removed nothing | a copied locator, known from reading |
+| MOUNT8 | no check | no check |  |
+| OPS1 | held | held |  |
+| OPS2 | held | held |  |
+| OPS3 | no check | no check |  |
+
+### The runs
+
+| Run | Seed | Answers | Violated |
+|---|---|---|---|
+| aimed | 510918 | 151,117 | `expiry`, `wall-pace` |
+| attack-exchanges | 186288 | 2,186 |  |
+| attack-feed | 86806 | 15,591 |  |
+| attack-handles | 624276 | 1,806 |  |
+| attack-retries | 94506 | 10,574 |  |
+| attack-sessions | 22365 | 1,234 |  |
+| attack-symlinks | 1328 | 1,285 |  |
+| backups | 803334 | 262 |  |
+| beyond | 327263 | 83,638 | `feed`, `links-feed`, `links-late` |
+| clients | 53735 | 291 | `cells-new-mount` |
+| door | 625890 | 69,463 |  |
+| grey | 493884 | 829,169 |  |
+| lab-faults | 470441 | 459,874 |  |
+| lab-faults-machines | 557293 | 471,026 |  |
+| lab-faults-machines-power | 520046 | 430,844 |  |
+| lab-faults-machines-power-remote | 520046 | 165,658 |  |
+| lab-faults-machines-remote | 557293 | 211,132 |  |
+| lab-faults-power | 958314 | 474,935 |  |
+| lab-load | 629322 | 9,174,210 |  |
+| large-checkpoints | 773550 | 34,774 |  |
+| large-checkpoints-and-a-kill | 704694 | 146,392 |  |
+| long | 722172 | 272,897 |  |
+| machines-keys | 39081 | 96,040 |  |
+| machines-moves | 609761 | 90,861 |  |
+| machines-release | 24063 | 148,216 | `session-late` |
+| machines-upgrade | 421178 | 92,918 |  |
+| many-leases | 427129 | 126,655 |  |
+| mounts-one-cell | 96338 | 24,337 |  |
+| mounts-two-cells | 900089 | 32,107 |  |
+| random | 100463 | 689,272 |  |
+| random-power | 721174 | 543,945 |  |
+| random-three-variants | 626070 | 532,452 |  |
+| selftest-all-lie | 972455 | 25,868 | caught, as it must be |
+| selftest-roll-all-back | 300570 | 55,711 | caught, as it must be |
+
+### The reproductions of the hunt on 01824be
+
+They ran on 0ee539c, at a load average of up to 230. Of 166, 151 passed, 8 failed and 7 gave no verdict. The logs of those that passed were not read.
+Those of F1 and K40, which need an idle machine, and of K8 and S1, which disturb its other users, were left out.
+
+| Bugs | Result | Why |
+|---|---|---|
+| M23, O11, P12, S26 | failed | They are the open bugs M23a, O11, P12 and S26. |
+| O10 | failed | It asks `admit_after` to override a demotion, which [the fix of O2](bugs/O2-admit-and-a-lost-disk.md) refuses. It fails on `base` too. |
+| P5, P9, S15 | failed | As in the check before: certificates that name no rules, watches that are refused, and a scene that was not set in time. |
+| M18, M24, O2, R4 | no verdict | As in the check before. No copies were run this time. |
+| O13 | no verdict | Its monitors take no admission in that state. |
+| R3, R5 | no verdict | Rules 5 refuse the rename that the one needs, and hide the locator that the other copies. Neither scene was ported. |
+
 ## 5 January 2027, commit 9c17b38
 
 Of the 100 promises, **49 are broken, 35 held, 2 held in part and 14 have no check**. The recorded check itself broke 10, and open bugs break 39 more.
