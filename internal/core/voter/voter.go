@@ -83,7 +83,9 @@ type Voter struct {
 	ticks   node.Ticks
 	view    *wire.View
 	history *wire.History
-	viewAt  node.Ticks
+	// told is each monitor's latest history. A new leader's comes before its view, and a deposed one's may come after.
+	told   map[string]*wire.History
+	viewAt node.Ticks
 	// leader is where bundles go; empty while the view's leader cannot be reached.
 	leader string
 	links  map[string]*link
@@ -117,7 +119,7 @@ type Voter struct {
 // New returns a voter that knows no leader yet.
 func New(env node.Env) *Voter {
 	// Bundle IDs start at random, so that no reply meant for an earlier life fits.
-	v := &Voter{env: env, nextID: node.Draw(env) >> 1, boxes: map[uint64]*box{}, links: map[string]*link{}}
+	v := &Voter{env: env, nextID: node.Draw(env) >> 1, boxes: map[uint64]*box{}, links: map[string]*link{}, told: map[string]*wire.History{}}
 	v.answeredBelow = v.nextID + 1
 	return v
 }
@@ -224,7 +226,8 @@ func (v *Voter) Receive(from *node.Peer, m *wire.Message) {
 	case *wire.Message_View:
 		v.see(body.View)
 	case *wire.Message_History:
-		v.history = body.History
+		v.told[from.ID] = body.History
+		v.adoptHistory()
 	case *wire.Message_Refusal:
 		v.refused(from.ID, body.Refusal)
 	case *wire.Message_Ping:
@@ -253,6 +256,7 @@ func (v *Voter) see(view *wire.View) {
 		v.doubtLinks()
 	}
 	v.view, v.viewAt, v.leader = view, v.ticks, view.Leader
+	v.adoptHistory()
 	if old != nil && view.Term != old.Term {
 		v.doubtSent(orphanTicks)
 		v.forgiveDebts()
@@ -261,6 +265,13 @@ func (v *Voter) see(view *wire.View) {
 		for _, b := range v.byAge {
 			v.count(b)
 		}
+	}
+}
+
+// adoptHistory takes the history of the monitor whose view this gateway goes by, once that has told one.
+func (v *Voter) adoptHistory() {
+	if history := v.told[v.view.GetLeader()]; history != nil {
+		v.history = history
 	}
 }
 

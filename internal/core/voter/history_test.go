@@ -1,5 +1,3 @@
-//go:build known
-
 package voter
 
 import (
