@@ -1,6 +1,8 @@
 package test
 
 import (
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -110,8 +112,8 @@ func TestEveryCopyOfAVariantLies(t *testing.T) {
 	}
 }
 
-// seat makes a standby active, by killing the other copies of its variant. That
-// takes a cell of three variants.
+// seat makes a copy active, by killing the other copies of its variant. That takes a cell of three
+// variants. It may hold the seat already, since a holder that has outvoted two liars gives way to another copy.
 func (r *rig) seat(standby cell.Node) {
 	r.Helper()
 	var absences []int
@@ -122,8 +124,13 @@ func (r *rig) seat(standby cell.Node) {
 			r.await(id+" to be down", func(s cell.Status) bool { return s.Node(id).Role != "standby" })
 		}
 	}
-	absences = append(absences, r.inject(cell.On(cell.Kill, active.ID).Lasting(untilHealed)))
-	r.await(standby.ID+" to vote", func(s cell.Status) bool { return s.Voting == 3 && s.Node(standby.ID).Role == "active" })
+	if active.ID != standby.ID {
+		absences = append(absences, r.inject(cell.On(cell.Kill, active.ID).Lasting(untilHealed)))
+	}
+	givesWay := func(alarm string) bool { return strings.HasPrefix(alarm, standby.ID+" has outvoted others twice") }
+	r.await(standby.ID+" to vote, and to be in no doubt", func(s cell.Status) bool {
+		return s.Voting == 3 && s.Node(standby.ID).Role == "active" && !slices.ContainsFunc(s.Alarms, givesWay)
+	})
 	r.heal(absences...)
 }
 

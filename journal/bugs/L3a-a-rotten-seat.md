@@ -71,3 +71,8 @@ The first tests fail when the kept store or the doubt is taken out. The handover
 
 A third reader read the change that keeps only the first store. If an executor has lost one to a vote, and a rotten seat and a liar outvote its next before the suspects are cleared, that sound store is not kept,
 and those two count among the three variants that let it go. The other copies of its variant remain. This was not run.
+
+## A test that the fix made wrong
+
+`TestEveryCopyOfAVariantLies` failed once, with no wrong answer or refusal. Its holders had outvoted two liars and given way, so the standby that it meant to seat held the seat already, and the test killed it with the other copies.
+It now kills only the others. The copy must still vote through the final reading and keep its seat.

@@ -32,7 +32,7 @@ A moved folder still serves its metadata, on the original's ports if they are fr
 
 ## Test
 
-In `blob`: `TestACopyOfAFolderLeavesTheOriginalsStoreAlone`, `TestWhatCountsAsAMove`, `TestNothingIsCollectedBesideANumberThatWasNotDrawn`, `TestACellThatBeganAgainIsNotGivenItsOldStore` and
+In `blob`: `TestACopyOfAFolderLeavesTheOriginalsStoreAlone`, `TestWhatCountsAsAMove`, `TestWhatACellHasForgottenIsSparedWhoeverLooksAndWhen`, `TestACellThatBeganAgainIsNotGivenItsOldStore` and
 `TestASecondCellThatBeganAgainCollectsNothing`.
 
 ## Attacked

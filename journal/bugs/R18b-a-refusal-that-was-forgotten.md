@@ -23,7 +23,7 @@ The assignment has a new field, which older programs ignore.
 
 ## Test
 
-`blob.TestSettingTheStoreAgainGivesUpNothingThatTheCellForgot` and `TestACopyThatTakesTheStoreSparesWhatTheOriginalHadSaved`.
+`blob.TestAForgottenBlobThatIsPutBackIsSpared` and `TestACopyThatTakesTheStoreSparesWhatTheOriginalHadSaved`.
 
 ## Attacked
 

@@ -190,7 +190,7 @@ func TestFeedsGoOnOnlyOnceAnEarlierRecoveryHasEnded(t *testing.T) {
 	gathered := &Gathered{Origin: p.machine("").origin(), Machine: "local", Folders: slices.Concat(folders, p.standbys(folders))}
 	plan := must(Decide(p.cell, p.authority.Trust(), []*Gathered{gathered}, Choices{}))
 	plan.kept.RecoveredAt = 1
-	for through, want := range map[uint64]bool{4: true, 6: false} {
+	for through, want := range map[uint64]bool{4: true, 5: false, 6: false} {
 		plan.kept.RecoveredThrough = through
 		if plan.feedsGoOn() != want {
 			t.Errorf("after a recovery through round %d, that the feeds go on is %v", through, !want)
