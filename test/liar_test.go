@@ -1,8 +1,6 @@
 package test
 
 import (
-	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -110,6 +108,11 @@ func TestEveryCopyOfAVariantLies(t *testing.T) {
 	if r.Status().Node(wiped.ID).Role != "active" {
 		t.Errorf("%s did not keep its seat", wiped.ID)
 	}
+	for _, e := range r.Account().Ejections {
+		if e.Node == wiped.ID {
+			t.Errorf("%s was ejected as %s: %s", e.Node, e.Reason, e.Detail)
+		}
+	}
 }
 
 // seat makes a copy active, by killing the other copies of its variant. That takes a cell of three
@@ -127,9 +130,8 @@ func (r *rig) seat(standby cell.Node) {
 	if active.ID != standby.ID {
 		absences = append(absences, r.inject(cell.On(cell.Kill, active.ID).Lasting(untilHealed)))
 	}
-	givesWay := func(alarm string) bool { return strings.HasPrefix(alarm, standby.ID+" has outvoted others twice") }
 	r.await(standby.ID+" to vote, and to be in no doubt", func(s cell.Status) bool {
-		return s.Voting == 3 && s.Node(standby.ID).Role == "active" && !slices.ContainsFunc(s.Alarms, givesWay)
+		return s.Voting == 3 && s.Node(standby.ID).Role == "active" && !givesWay(s)
 	})
 	r.heal(absences...)
 }

@@ -185,7 +185,14 @@ func (r *rig) await(what string, condition func(cell.Status) bool) cell.Status {
 
 func (r *rig) awaitWhole() cell.Status {
 	r.Helper()
-	return r.await("the cell to be whole", cell.Status.Whole)
+	return r.await("the cell to be whole", isSettled)
+}
+
+// isSettled reports whether a cell is whole, and no holder is about to give way for having outvoted two liars.
+func isSettled(s cell.Status) bool { return s.Whole() && !givesWay(s) }
+
+func givesWay(s cell.Status) bool {
+	return slices.ContainsFunc(s.Alarms, func(alarm string) bool { return strings.Contains(alarm, "has outvoted others twice") })
 }
 
 func (r *rig) awaitEffect(incident int) {
@@ -224,7 +231,7 @@ func (r *rig) replace(f cell.Fault, reasons ...string) {
 func (r *rig) awaitRestart(incident int) cell.Status {
 	r.Helper()
 	victim := r.incident(incident).Victim
-	return r.await(victim.ID+" to return", func(s cell.Status) bool { return s.Whole() && s.Node(victim.ID).PID != victim.PID })
+	return r.await(victim.ID+" to return", func(s cell.Status) bool { return isSettled(s) && s.Node(victim.ID).PID != victim.PID })
 }
 
 // age waits until the cell has forgotten its first checkpoints. Until then an

@@ -76,3 +76,4 @@ and those two count among the three variants that let it go. The other copies of
 
 `TestEveryCopyOfAVariantLies` failed once, with no wrong answer or refusal. Its holders had outvoted two liars and given way, so the standby that it meant to seat held the seat already, and the test killed it with the other copies.
 It now kills only the others. The copy must still vote through the final reading and keep its seat.
+A second reader found, by reading, that other tests with several lies could pick a holder that was about to give way. So the rig's wait for a whole cell now lasts until none is. No demand changed.
