@@ -8,7 +8,7 @@ type Rules uint32
 // This release executes every version from OldestRules through NewestRules.
 const (
 	OldestRules Rules = 4
-	NewestRules Rules = 5
+	NewestRules Rules = 6
 )
 
 // Needs returns the oldest rules that know every operation, field and flag that
@@ -29,6 +29,9 @@ const Rules4 Rules = 4
 
 // Rules5 closes holes in retention, quotas and feeds. The last sections of spec/SPEC.md list its changes.
 const Rules5 Rules = 5
+
+// Rules6 is the version after Rules5.
+const Rules6 Rules = 6
 
 // LastOp returns the highest operation that these rules know.
 func (r Rules) LastOp() Op {

@@ -34,7 +34,7 @@ func TestACellOfRules4IsUpgradedAndSwitchedTo5UnderLoad(t *testing.T) {
 	r.await("every node to run this release", func(s cell.Status) bool {
 		return s.Whole() && !slices.ContainsFunc(s.Nodes, func(n cell.Node) bool { return n.Release == "rules-4" || n.Release == "" })
 	})
-	r.awaitAttested(meta.Rules5)
+	r.awaitAttested(meta.NewestRules)
 	expect(meta.Rules4)
 
 	r.mustCommand("switch-rules", "5")

@@ -23,6 +23,7 @@ import (
 var fingerprints = map[meta.Rules]string{
 	4: "a2b92977a09792a2656036e6",
 	5: "2b56b12ee4727f73f93895b9",
+	6: "2b56b12ee4727f73f93895b9",
 }
 
 func TestNoRuleChangesWithoutANewVersion(t *testing.T) {
