@@ -145,6 +145,12 @@ func Assign(ctx context.Context, c *client.Client, where string, requirement Req
 		former = nil
 	}
 	in := &inspection{client: c, next: next, verified: map[string]bool{}, clusters: map[string]bool{next.cluster: true}}
+	if requirement == RequireNothing {
+		err = in.findOriginals(ctx)
+	}
+	if err != nil {
+		return err
+	}
 	if former != nil && former.where == next.where {
 		// It may be a copy that has been put in the former's place, marker and all.
 		if requirement == RequireContents {

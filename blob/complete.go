@@ -146,6 +146,22 @@ func (s *Store) digestOf(ctx context.Context, o origin) (meta.Digest, error) {
 	return meta.Digest(hash.Sum(nil)), err
 }
 
+// findOriginals notes the clusters whose blobs the next store has for this one, as checkTree would, but demands none.
+func (in *inspection) findOriginals(ctx context.Context) error {
+	return walk(ctx, in.client, func(_ string, file *meta.Attr) error {
+		o, isBlob := parseLocator(file.Locator)
+		if !isBlob || o.inode != file.Inode || in.clusters[o.cluster] {
+			return nil
+		}
+		err := in.next.find(ctx, o.name)
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil
+		}
+		in.clusters[o.cluster] = true
+		return err
+	})
+}
+
 // warnOriginals leaves a trace among the blobs of each cluster from whose backup this one has files. If that
 // still runs on the same store, it then sees another history, and spares what the two may share.
 func (in *inspection) warnOriginals(ctx context.Context, cells []*cell) error {
@@ -158,11 +174,13 @@ func (in *inspection) warnOriginals(ctx context.Context, cells []*cell) error {
 			return err
 		}
 		for _, k := range cells {
-			r := in.next.presentReign(ctx, k.index)
-			if r == "" {
-				continue
+			// A save may make do with the last reign that it heard of, but here no trace means no protection.
+			l, err := askLineage(ctx, in.client, k.index, false, func(l client.Lineage) bool { return len(l.Reigns) > 0 })
+			if err != nil {
+				return err
 			}
-			err := in.next.putEmpty(ctx, trace{k.index, r, r.began()}.newName(cluster))
+			r := reignOf(l.Reigns[0])
+			err = in.next.putEmpty(ctx, trace{k.index, r, r.began()}.newName(cluster))
 			if err != nil {
 				return err
 			}

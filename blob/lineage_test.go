@@ -154,19 +154,6 @@ func TestABlobOfAnOlderReleaseIsReadAndGoesOnlyOnTheAdministratorsWord(t *testin
 	}
 }
 
-func TestWhatARestoredClusterPointsAtIsSparedByTheOriginal(t *testing.T) {
-	where := t.TempDir()
-	original := newArchive(t, where)
-	file := original.save("f", "text")
-	restored := newArchive(t, t.TempDir())
-	restored.write("f", "other")
-	must(restored.session.SetContent(t.Context(), "f", client.Content{Size: file.Size, Digest: file.Digest, Locator: file.Locator}))
-	must(0, restored.assign(where))
-
-	must(0, original.session.Unlink(t.Context(), "f"))
-	original.collects(0, "in the original")
-}
-
 // The clone has saved only in its first cell, and its second still has the file.
 func TestACloneThatShowsInOneCellIsSparedInAll(t *testing.T) {
 	a := newArchive(t, t.TempDir())

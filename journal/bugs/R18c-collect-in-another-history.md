@@ -50,3 +50,10 @@ at different rounds may name a reign differently, which only spares. A history i
 
 A real cell of the former release was upgraded, rolled back and upgraded again, with saves and a collection at each step, and nothing was lost. **Open (R18f):** while it was rolled back, its mount
 gave `EIO` for the newer file, against [the rule for upgrades](../../docs/VERSIONS.md) (`TestTheLastReleaseCanReadWhatThisOneSaves`). To name no reign until the switch would keep all those blobs from being collected.
+
+## A restored cluster that left no trace
+
+`store set` succeeded without a trace in two cases, and the original then collected what the restored cluster pointed at. With `--incomplete` it skipped the walk that finds the originals (8 of 8 runs lost the blob).
+After 10 s without a gateway it took the cell for one without reigns (3 of 3). Now it always walks, and fails if it cannot learn the reign. `blob/restored_test.go` has both.
+
+The former test failed in 6 of 240 runs by its own fault. It assumed that two cells give their first file one number, but a session's first keepalive draws a number at a random time.
