@@ -128,7 +128,11 @@ func (b *bucket) putPart(ctx context.Context, object, upload string, number int,
 }
 
 func (b *bucket) get(ctx context.Context, locator string) (io.ReadCloser, error) {
-	return b.s3.GetObject(ctx, b.name, b.prefix+locator, minio.GetObjectOptions{})
+	body, _, _, err := minio.Core{Client: b.s3}.GetObject(ctx, b.name, b.prefix+locator, minio.GetObjectOptions{})
+	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+		return nil, fs.ErrNotExist
+	}
+	return body, err
 }
 
 func (b *bucket) remove(ctx context.Context, locator string) error {

@@ -33,12 +33,39 @@ type Collection struct {
 	Spared int `json:"spared,omitempty"`
 	// Stranger is a name in the store that another history has left, if there is one.
 	Stranger string `json:"stranger,omitempty"`
+	// Marked tells of the dead blobs that were kept for backups, if there are any.
+	Marked *Marked `json:"marked,omitempty"`
 	// Unguarded blobs could not be taken from the Unix users who stored them.
 	Unguarded int `json:"unguarded,omitempty"`
 	// Unchecked blobs were kept, since the cell was too busy to find their files.
 	Unchecked int `json:"unchecked,omitempty"`
 	// More says that the run stopped at its bound, and another will find more.
 	More bool `json:"more,omitempty"`
+}
+
+// Marked says what the marks of backups have kept from a collection.
+type Marked struct {
+	// Blobs counts each once, however many marks spare it.
+	Blobs int       `json:"blobs"`
+	By    []Sparing `json:"by"`
+}
+
+// Sparing is one mark's part in that.
+type Sparing struct {
+	Mark
+	Spared int `json:"spared"`
+	// Damaged says that the mark's list of blobs is, so that it spares all.
+	Damaged bool `json:"damaged,omitempty"`
+}
+
+func (m *Marked) add(s Sparing) {
+	i := slices.IndexFunc(m.By, func(other Sparing) bool { return other.ID == s.ID })
+	if i < 0 {
+		m.By = append(m.By, s)
+		return
+	}
+	s.Spared += m.By[i].Spared
+	m.By[i] = s
 }
 
 // collector is one run of Collect.
@@ -63,13 +90,13 @@ type collector struct {
 }
 
 // Collect removes the blobs that no file points at or ever can, of those that were made in this history
-// of the cluster and are known to no other. It is safe beside any other use of the store, depends on no
+// of the cluster and are known to no other, nor to a backup with a mark. It is safe beside any other use of the store, depends on no
 // clock of the caller's, and needs an administrator's client.
 func (s *Store) Collect(ctx context.Context, c *client.Client, dryRun bool) (Collection, error) {
 	return (&collector{Store: s, admin: c, dryRun: dryRun}).run(ctx)
 }
 
-// CollectAcceptingLoss also removes what Collect spares. It is the administrator's word
+// CollectAcceptingLoss also removes what Collect spares for other histories. It is the administrator's word
 // that no clone uses the store, and that nobody wants the writes that a rollback undid.
 func (s *Store) CollectAcceptingLoss(ctx context.Context, c *client.Client, dryRun bool) (Collection, error) {
 	return (&collector{Store: s, admin: c, dryRun: dryRun, acceptsLoss: true}).run(ctx)
@@ -84,6 +111,10 @@ func (k *collector) run(ctx context.Context) (Collection, error) {
 	}
 	if err == nil && len(k.condemned) > 0 {
 		err = k.reconsider(ctx)
+	}
+	if err == nil && len(k.condemned) > 0 {
+		// A mark that this misses was made after these blobs had died, so its backup names none of them.
+		err = k.spareMarked(ctx)
 	}
 	k.result.Unreferenced = len(k.condemned)
 	if err != nil || k.dryRun {
@@ -150,6 +181,51 @@ func (k *collector) reconsider(ctx context.Context) error {
 	return nil
 }
 
+// spareMarked takes from the condemned blobs those that a backup may name.
+func (k *collector) spareMarked(ctx context.Context) error {
+	marks, err := k.markRecords(ctx)
+	if err != nil || len(marks) == 0 {
+		return err
+	}
+	all, kept := map[nameHash]bool{}, map[nameHash]bool{}
+	for name := range k.condemned {
+		all[hashName(name)] = true
+	}
+	for _, m := range marks {
+		named, err := k.namedBy(ctx, m, all)
+		unknown := errors.Is(err, ErrCorrupt)
+		if unknown {
+			named = all
+		} else if err != nil {
+			return err
+		}
+		if len(named) > 0 {
+			maps.Copy(kept, named)
+			k.result.Marked = cmp.Or(k.result.Marked, new(Marked))
+			k.result.Marked.add(Sparing{Mark: m.Mark, Spared: len(named), Damaged: unknown && m.IsFinished()})
+		}
+	}
+	for name := range k.condemned {
+		if kept[hashName(name)] {
+			delete(k.condemned, name)
+			k.result.Marked.Blobs++
+		}
+	}
+	return nil
+}
+
+// checkRoom sets More once the run has all that it can hold. Marked blobs do not count, or they could fill every run.
+func (k *collector) checkRoom(ctx context.Context) error {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if len(k.condemned)+len(k.oldTraces) < maxCondemned {
+		return ctx.Err()
+	}
+	err := k.spareMarked(ctx)
+	k.result.More = len(k.condemned)+len(k.oldTraces) >= maxCondemned/2
+	return err
+}
+
 // isOursAlone reports whether no other history can point at a blob.
 func (k *collector) isOursAlone(o origin) bool {
 	l := k.lineages[meta.CellOf(o.inode)]
@@ -184,10 +260,9 @@ func (k *collector) condemn(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(collectWidth)
 	for name, err := range k.list(ctx, k.cluster) {
-		k.mu.Lock()
-		k.result.More = len(k.condemned)+len(k.oldTraces) >= maxCondemned
-		k.mu.Unlock()
-		err = cmp.Or(err, ctx.Err())
+		if err == nil {
+			err = k.checkRoom(ctx)
+		}
 		if err != nil || k.result.More {
 			return cmp.Or(group.Wait(), err)
 		}

@@ -66,6 +66,25 @@ func (in *inspection) checkFormer(ctx context.Context, cells int) error {
 			return err
 		}
 	}
+	return in.checkMarks(ctx)
+}
+
+// checkMarks demands the former store's marks, without which a collection would remove what their backups name.
+func (in *inspection) checkMarks(ctx context.Context) error {
+	marks, err := in.former.Marks(ctx)
+	if err != nil {
+		return err
+	}
+	for _, m := range marks {
+		name := in.next.markStart(0, m.ID)
+		err = in.next.find(ctx, name)
+		if errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("%s %w: a backup has the mark %s", in.next.where, ErrIncomplete, name)
+		}
+		if err != nil {
+			return err
+		}
+	}
 	return nil
 }
 

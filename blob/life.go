@@ -54,9 +54,15 @@ func surveyCell(ctx context.Context, c *client.Client, status *client.Status, in
 	return nil, err
 }
 
+// checkAdmin asks for something that only an administrator may.
+func checkAdmin(ctx context.Context, c *client.Client) error {
+	_, err := c.Do(ctx, &meta.Request{Op: meta.OpStat, As: new(meta.User)})
+	return err
+}
+
 // adminStatus fails for any other caller, to whom it would not say where the cells run.
 func adminStatus(ctx context.Context, c *client.Client) (*client.Status, error) {
-	_, err := c.Do(ctx, &meta.Request{Op: meta.OpStat, As: new(meta.User)})
+	err := checkAdmin(ctx, c)
 	if err != nil {
 		return nil, err
 	}
@@ -116,7 +122,7 @@ func (s *Store) checkLife(ctx context.Context, k *cell) error {
 		if err != nil {
 			return err
 		}
-		if strings.HasPrefix(name, s.lifeMarker(k.index, "")) && name != s.lifeMarker(k.index, k.Life) {
+		if strings.HasPrefix(name, s.lifeMarker(k.index, "")) && name != s.lifeMarker(k.index, k.Life) && !markPartForm.MatchString(name) {
 			return s.foreignError(k, name)
 		}
 	}

@@ -121,11 +121,11 @@ func (s *Store) Fetch(ctx context.Context, file *meta.Attr) (*os.File, error) {
 	if file.Digest == meta.HiddenDigest {
 		return nil, fmt.Errorf("%w: the caller may not see the contents of inode %d", meta.AccessDenied, file.Inode)
 	}
-	scratch, err := os.CreateTemp("", "ledgerline-")
+	scratch, err := newScratch()
 	if err != nil {
 		return nil, err
 	}
-	if err = os.Remove(scratch.Name()); err == nil && file.Digest != (meta.Digest{}) {
+	if file.Digest != (meta.Digest{}) {
 		err = s.copyChecked(ctx, scratch, file)
 	}
 	if err == nil {
@@ -134,6 +134,19 @@ func (s *Store) Fetch(ctx context.Context, file *meta.Attr) (*os.File, error) {
 	if err != nil {
 		scratch.Close()
 		return nil, fmt.Errorf("the contents of inode %d, at %q: %w", file.Inode, nameOf(file.Locator), err)
+	}
+	return scratch, nil
+}
+
+// newScratch returns an empty file with no name.
+func newScratch() (*os.File, error) {
+	scratch, err := os.CreateTemp("", "ledgerline-")
+	if err != nil {
+		return nil, err
+	}
+	err = os.Remove(scratch.Name())
+	if err != nil {
+		return nil, errors.Join(err, scratch.Close())
 	}
 	return scratch, nil
 }

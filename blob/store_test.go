@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"net/http/httptest"
+	"reflect"
 	"strings"
 	"testing"
 	"testing/fstest"
@@ -95,7 +96,7 @@ func (a *archive) holds(file *meta.Attr, want string) {
 func (a *archive) collects(want int, why string) {
 	a.Helper()
 	dry := must(a.Collect(a.Context(), a.client, true))
-	if got := must(a.Collect(a.Context(), a.client, false)); got != dry || got.Unreferenced != want {
+	if got := must(a.Collect(a.Context(), a.client, false)); !reflect.DeepEqual(got, dry) || got.Unreferenced != want {
 		a.Fatalf("%s: collected %+v after a dry run's %+v, want %d", why, got, dry, want)
 	}
 }

@@ -12,17 +12,17 @@ func init() {
 		Short: "Remove the stored contents that no file points at",
 		Long: `Remove the stored contents that no file points at.
 
-It is safe while files are being written, renamed or held open. A backup is not a
-reference: copy the store with it if you may want its contents back.
+It is safe while files are being written, renamed or held open. It spares what a backup
+names until that backup's mark is released (see "ledgerline store marks").
 
-It spares what a clone, or a write that a rollback undid, may point at, and what older
+It also spares what a clone, or a write that a rollback undid, may point at, and what older
 releases stored, since nothing shows in which history that was.`,
 		GroupID: operatorGroup,
 		Args:    cobra.NoArgs,
 	}
 	openStore := storeFlag(cmd)
 	dryRun := cmd.Flags().Bool("dry-run", false, "count, and remove nothing")
-	acceptLoss := cmd.Flags().Bool("accept-loss", false, "also remove what is spared; a clone that uses the store, or writes that were rolled back, lose their contents")
+	acceptLoss := cmd.Flags().Bool("accept-loss", false, "also remove what is spared for other histories; a clone that uses the store, or writes that were rolled back, lose their contents")
 	root.AddCommand(reading(cmd, func(in *invocation) error {
 		store, err := openStore(in.ctx, in.Client)
 		if err != nil {
@@ -54,6 +54,12 @@ releases stored, since nothing shows in which history that was.`,
 		}
 		if result.More {
 			text += "; run it again for the rest"
+		}
+		if result.Marked != nil {
+			text += fmt.Sprintf("; kept %d for backups (see `ledgerline store release`)", result.Marked.Blobs)
+			for _, sparing := range result.Marked.By {
+				text += "\n" + describeSparing(sparing)
+			}
 		}
 		return in.out.record(result, text)
 	}))

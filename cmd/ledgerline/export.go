@@ -20,19 +20,25 @@ func init() {
 that existed, holds every write acknowledged before the command began, and is attested
 by two variants. FILE appears, or is replaced, only once it is complete.
 
-The contents of files are not in it: copy the blob store too. See docs/BACKUP.md.`,
+The contents of files are not in it: copy the blob store too. A mark in the store
+keeps them from collection until "ledgerline store release". See docs/BACKUP.md.`,
 		Args: cobra.ExactArgs(1),
 	}
 	o.addScratch(cmd, "FILE's")
 	o.addRate(cmd)
+	beginMark := markFlags(cmd)
 	root.AddCommand(reading(cmd, func(in *invocation) error {
 		return o.withCells(in, func(cells []backup.Live) error {
-			return export(in, o.job(cmd, filepath.Dir(in.args[0])), cells, in.args[0])
+			mark, err := beginMark(in, in.args[0])
+			if err != nil {
+				return err
+			}
+			return mark.settle(in.ctx, export(in, o.job(cmd, filepath.Dir(in.args[0])), cells, in.args[0], mark))
 		})
 	}))
 }
 
-func export(in *invocation, job backup.Job, cells []backup.Live, path string) error {
+func export(in *invocation, job backup.Job, cells []backup.Live, path string, mark *exportMark) error {
 	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
 		return about(path, errors.New("it is not a regular file; name one"))
 	}
@@ -45,12 +51,17 @@ func export(in *invocation, job backup.Job, cells []backup.Live, path string) er
 	if err := errors.Join(err, draft.Sync(), draft.Close()); err != nil {
 		return err
 	}
-	if err := errors.Join(os.Rename(draft.Name(), path), syncFolder(filepath.Dir(path))); err != nil {
+	err = mark.finish(in.ctx, job, draft.Name(), digest)
+	if err == nil {
+		err = os.Rename(draft.Name(), path)
+	}
+	mark.kept = err == nil
+	if err := errors.Join(err, syncFolder(filepath.Dir(path))); err != nil {
 		return err
 	}
 	text := ""
 	for _, part := range parts {
 		text += fmt.Sprintf("%s: %d inodes in %d records, as of checkpoint %d\n", part.Name, part.Inodes, part.Records, part.Checkpoint)
 	}
-	return in.out.record(map[string]any{"file": path, "sha256": digest, "cells": parts}, text+"sha256 "+digest)
+	return in.out.record(map[string]any{"file": path, "sha256": digest, "cells": parts, "mark": mark.ID}, text+mark.line()+"sha256 "+digest)
 }

@@ -27,9 +27,9 @@ const (
 )
 
 func init() {
-	store := family(&cobra.Command{Use: "store", Short: "Show or set where the cluster keeps files' contents", GroupID: operatorGroup})
+	store := family(&cobra.Command{Use: "store", Short: "Show or set where the cluster keeps files' contents, and the marks of backups there", GroupID: operatorGroup})
 	show := &cobra.Command{Use: "show", Short: "Print the address of the cluster's store", Args: cobra.NoArgs}
-	store.AddCommand(reading(show, showStore), setStoreCommand())
+	store.AddCommand(reading(show, showStore), setStoreCommand(), listMarksCommand(), releaseMarksCommand())
 	root.AddCommand(store)
 }
 

@@ -1,0 +1,30 @@
+package backup
+
+import (
+	"context"
+	"io"
+
+	"ledgerline/internal/core/record"
+	"ledgerline/internal/tools/backup/format"
+)
+
+// Locators visits the locator of every file in a backup that Export has written.
+func (j Job) Locators(ctx context.Context, file *io.SectionReader, visit func(locator string)) error {
+	_, err := j.read(ctx, file, "marking", func(_ *format.Cell, records record.Batch) error {
+		for c := range records.All() {
+			if !holdsNode(c.Key[0], c.Value) {
+				continue
+			}
+			locator := decodeNode(c.Value).Locator
+			if locator != "" {
+				visit(locator)
+			}
+		}
+		return nil
+	})
+	return err
+}
+
+func holdsNode(table byte, value []byte) bool {
+	return table == sharedTable || table == orphanTable || table == entryTable && !isStub(value)
+}
