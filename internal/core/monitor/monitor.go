@@ -12,7 +12,6 @@ package monitor
 import (
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -248,14 +247,10 @@ func (m *Monitor) bars(command *wire.Command) bool {
 
 // unappliedRevocations may have been confirmed: a power cut can come before a follower hears that they were committed.
 func (m *Monitor) unappliedRevocations() (revoked []string) {
-	last, _ := m.replica.storage.LastIndex()
-	if last <= m.applied.Index {
-		return nil
-	}
-	entries, _ := m.replica.storage.Entries(m.applied.Index+1, last+1, math.MaxUint64)
-	for _, entry := range entries {
+	for _, encoded := range roundsAfter(m.replica.storage, m.applied.Index) {
 		round := new(wire.Round)
-		if entry.GetType() == raftpb.EntryNormal && proto.Unmarshal(entry.Data, round) == nil {
+		err := proto.Unmarshal(encoded, round)
+		if err == nil {
 			revoked = append(revoked, round.Control.GetRevoke()...)
 		}
 	}

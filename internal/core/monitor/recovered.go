@@ -58,25 +58,45 @@ func WriteRecovered(fs disk.FS, cell *node.Cell, first *wire.State, rounds [][]b
 	return errors.Join(err, log.Close())
 }
 
-// ReadCommitted returns the state after the last round that a monitor's folder knows
-// to be committed, and the rounds that it still holds. It changes nothing.
-func ReadCommitted(fs disk.FS, cell *node.Cell) (*state.State, []*wire.Delivery, error) {
+// Log is what a monitor's folder holds.
+type Log struct {
+	// State is that after the last round which the folder knows to be committed.
+	State *state.State
+	// Committed are the rounds through that one, as far as they are kept.
+	Committed []*wire.Delivery
+	// Accepted are the rounds that follow. Any of them may have been committed and answered, since
+	// a follower saves a round before it is committed, and saves that it was only with a later one.
+	Accepted []*wire.Delivery
+	// Last is the end of the log, and Term the highest that the monitor has known.
+	Last rejoin.Position
+	Term uint64
+}
+
+// ReadLog reads a monitor's folder, and changes nothing.
+func ReadLog(fs disk.FS, cell *node.Cell) (*Log, error) {
 	genesis, err := genesisOf(cell)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	storage, err := raftlog.Read(fs, genesis)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	m := &Monitor{cell: cell}
 	err = m.replay(storage)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	var rounds []*wire.Delivery
+	hard, _, _ := storage.InitialState()
+	log := &Log{State: m.state, Last: lastIn(storage), Term: hard.GetTerm()}
 	for _, round := range m.past.rounds {
-		rounds = append(rounds, round.Delivery)
+		log.Committed = append(log.Committed, round.Delivery)
 	}
-	return m.state, rounds, nil
+	last := &wire.Delivery{Number: m.state.Round, Hash: m.state.Hash}
+	for _, round := range roundsAfter(storage, m.applied.Index) {
+		number := last.Number + 1
+		last = &wire.Delivery{Number: number, PreviousHash: last.Hash, Hash: wire.RoundHash(last.Hash, number, round), Round: round}
+		log.Accepted = append(log.Accepted, last)
+	}
+	return log, nil
 }

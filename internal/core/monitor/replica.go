@@ -75,7 +75,7 @@ func newReplica(m *Monitor, log *raftlog.Log, storage *raft.MemoryStorage) (*rep
 		r.unanswered[id] = presentTicks
 	}
 	hard, _, _ := storage.InitialState()
-	r.folder = rejoin.Folder{Term: rejoin.Term(hard.GetTerm()), Vote: rejoin.ID(hard.GetVote()), Last: r.lastSaved()}
+	r.folder = rejoin.Folder{Term: rejoin.Term(hard.GetTerm()), Vote: rejoin.ID(hard.GetVote()), Last: lastIn(storage)}
 	snapshot, _ := storage.Snapshot()
 	first := snapshot.GetMetadata().GetIndex() + 1
 	// The error says that the log has no entries.
@@ -122,10 +122,25 @@ func (r *replica) term() uint64 {
 	return uint64(r.folder.Term)
 }
 
-func (r *replica) lastSaved() rejoin.Position {
-	index, _ := r.storage.LastIndex()
-	term, _ := r.storage.Term(index)
+func lastIn(storage *raft.MemoryStorage) rejoin.Position {
+	index, _ := storage.LastIndex()
+	term, _ := storage.Term(index)
 	return rejoin.Position{Term: rejoin.Term(term), Index: rejoin.Index(index)}
+}
+
+// roundsAfter returns the encoded rounds that a log holds after an index.
+func roundsAfter(storage *raft.MemoryStorage, index uint64) (rounds [][]byte) {
+	last, _ := storage.LastIndex()
+	if last <= index {
+		return nil
+	}
+	entries, _ := storage.Entries(index+1, last+1, math.MaxUint64)
+	for _, entry := range entries {
+		if entry.GetType() == raftpb.EntryNormal && len(entry.Data) > 0 {
+			rounds = append(rounds, entry.Data)
+		}
+	}
+	return rounds
 }
 
 func (r *replica) standing() rejoin.Standing {
@@ -452,7 +467,7 @@ func (r *replica) saved(batch []*raftpb.Message) error {
 			r.folder.Vote = rejoin.ID(message.GetVote())
 		}
 	}
-	r.folder.Last = r.lastSaved()
+	r.folder.Last = lastIn(r.storage)
 	if err := r.m.joiner.saved(r.folder); err != nil {
 		return err
 	}

@@ -15,6 +15,7 @@ import (
 	"ledgerline/internal/core/checkpoint"
 	"ledgerline/internal/core/executor"
 	"ledgerline/internal/core/monitor"
+	"ledgerline/internal/core/monitor/rejoin"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/record"
 	"ledgerline/internal/core/wire"
@@ -58,6 +59,10 @@ type Folder struct {
 	LastRound   uint64
 	RecoveredAt uint64
 	Revoked     []string
+	// These are as in monitor.Log.
+	Accepted []*wire.JournalEntry
+	Last     rejoin.Position
+	Term     uint64
 }
 
 func (f *Folder) isMonitors() bool { return f.Variant == "" }
@@ -121,17 +126,25 @@ func (g *Gathered) add(m Machine, n cluster.Node, name, path string) {
 }
 
 func (f *Folder) readMonitor(folder disk.FS, cell *node.Cell) error {
-	last, rounds, err := monitor.ReadCommitted(folder, cell)
+	log, err := monitor.ReadLog(folder, cell)
 	if err != nil {
 		return err
 	}
-	f.LastRound = last.Round
-	f.RecoveredAt = last.RecoveredAt
-	f.Revoked = last.Revoked
-	for _, round := range rounds {
-		f.Rounds = append(f.Rounds, &wire.JournalEntry{Number: round.Number, Hash: round.Hash, Round: round.Round})
-	}
+	f.LastRound = log.State.Round
+	f.RecoveredAt = log.State.RecoveredAt
+	f.Revoked = log.State.Revoked
+	f.Rounds = entriesOf(log.Committed)
+	f.Accepted = entriesOf(log.Accepted)
+	f.Last = log.Last
+	f.Term = log.Term
 	return nil
+}
+
+func entriesOf(rounds []*wire.Delivery) (entries []*wire.JournalEntry) {
+	for _, round := range rounds {
+		entries = append(entries, &wire.JournalEntry{Number: round.Number, Hash: round.Hash, Round: round.Round})
+	}
+	return entries
 }
 
 // maxGatheredBytes bounds what is taken from one executor. A cell refuses requests

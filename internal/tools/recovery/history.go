@@ -21,6 +21,10 @@ type history struct {
 	certificates []*wire.Certificate
 	// rounds are consecutive, and follow the base.
 	rounds []provenRound
+	// accepted follow those. A monitor had saved them, and no folder shows whether they were committed.
+	// If they were, clients may have been answered from them. If not, no client was told that they had no
+	// effect. So the new log takes them, but they prove nothing about the seats or about other folders.
+	accepted []provenRound
 }
 
 type provenRound struct {
@@ -31,12 +35,29 @@ type provenRound struct {
 func (h *history) base() *wire.Certificate { return h.certificates[len(h.certificates)-1] }
 func (h *history) lastRound() uint64       { return h.base().Round + uint64(len(h.rounds)) }
 
-func (h *history) lastHash() []byte {
-	if len(h.rounds) == 0 {
-		return h.base().Hash
-	}
-	return h.rounds[len(h.rounds)-1].Hash
+// replayed returns every round of the new log.
+func (h *history) replayed() []provenRound { return slices.Concat(h.rounds, h.accepted) }
+
+// end returns the number and the hash of the new log's last round.
+func (h *history) end() (number uint64, hash []byte) {
+	number = h.lastRound() + uint64(len(h.accepted))
+	return number, h.hashOf(number)
 }
+
+// hashOf returns that of a round of the new log, from the base's on, and nil past its end.
+func (h *history) hashOf(round uint64) []byte {
+	switch {
+	case round == h.base().Round:
+		return h.base().Hash
+	case round <= h.lastRound():
+		return h.rounds[round-h.base().Round-1].Hash
+	case round-h.lastRound() <= uint64(len(h.accepted)):
+		return h.accepted[round-h.lastRound()-1].Hash
+	}
+	return nil
+}
+
+func (h *history) lastHash() []byte { return h.hashOf(h.lastRound()) }
 
 func (h *history) lastWallTime() int64 {
 	if len(h.rounds) == 0 {
@@ -49,8 +70,8 @@ func (h *history) lastWallTime() int64 {
 // recovery has one, since folders that are all old copies look just like the true ones.
 func (h *history) leap(recoveredAt uint64, lostNothing bool) *wire.Round {
 	last := &wire.Round{WallTime: h.base().WallTime, LeaseTime: h.base().LeaseTime, Rules: h.base().Rules, UnprovenMs: clock.MaxUnprovenMillis}
-	if len(h.rounds) > 0 {
-		last = h.rounds[len(h.rounds)-1].decoded
+	for _, round := range h.replayed() {
+		last = round.decoded
 	}
 	return &wire.Round{
 		WallTime: last.WallTime, LeaseTime: last.LeaseTime, Rules: last.Rules, UnprovenMs: last.UnprovenMs,
@@ -66,8 +87,8 @@ func (h *history) contradicts(c *wire.Certificate) bool {
 
 // lacks reports whether a round comes after the base, and is not the history's own.
 func (h *history) lacks(r *wire.JournalEntry) bool {
-	first := h.base().Round + 1
-	return r.Number > h.lastRound() || r.Number >= first && !bytes.Equal(r.Hash, h.rounds[r.Number-first].Hash)
+	end, _ := h.end()
+	return r.Number > end || r.Number > h.base().Round && !bytes.Equal(r.Hash, h.hashOf(r.Number))
 }
 
 // fork is two folders whose contents are proven, and cannot both be the cell's past. The
@@ -135,19 +156,33 @@ func newHistory(first *wire.Certificate, proven []held[*wire.Certificate]) *hist
 	return &history{certificates: run[max(len(run)-maxCertificates, 0):]}
 }
 
-// extend adds every proven round that follows. A monitor's log may have gone on
-// while it was stale, so its rounds only fill in where no executor has one.
+// byNumber has the rounds of some folders, each number's in the order of those.
+type byNumber map[uint64][]held[*wire.JournalEntry]
+
+func (b byNumber) add(f *Folder, rounds []*wire.JournalEntry) {
+	for _, r := range rounds {
+		b[r.Number] = append(b[r.Number], held[*wire.JournalEntry]{r, f})
+	}
+}
+
+// extend adds every round that follows. A monitor's log may have gone on while it was stale, so its rounds
+// only fill in where no executor has one. Those that it had only accepted come last, and of those the
+// newest log's first: as in an election, that one holds all that was committed with the others' help.
 func (h *history) extend(executors, monitors []*Folder, p *prover) *fork {
-	candidates := map[uint64][]held[*wire.JournalEntry]{}
+	committed, accepted := byNumber{}, byNumber{}
 	for _, f := range slices.Concat(executors, monitors) {
-		for _, r := range f.Rounds {
-			if r.Number > h.base().Round {
-				candidates[r.Number] = append(candidates[r.Number], held[*wire.JournalEntry]{r, f})
-			}
-		}
+		committed.add(f, f.Rounds)
+	}
+	for _, f := range slices.SortedStableFunc(slices.Values(monitors), newestFirst) {
+		accepted.add(f, f.Accepted)
 	}
 	for {
-		next, forked := h.next(candidates[h.lastRound()+1], p)
+		end, _ := h.end()
+		next, forked := h.next(committed[end+1], p)
+		certain := next != nil
+		if !certain {
+			next, _ = h.next(accepted[end+1], p)
+		}
 		if next == nil || forked != nil {
 			return forked
 		}
@@ -156,17 +191,26 @@ func (h *history) extend(executors, monitors []*Folder, p *prover) *fork {
 		if err != nil {
 			return nil // no monitor's, so its folder is reported for holding it
 		}
-		h.rounds = append(h.rounds, provenRound{next, decoded})
+		h.accepted = append(h.accepted, provenRound{next, decoded})
+		if certain { // and so is every round that leads to it
+			h.rounds = append(h.rounds, h.accepted...)
+			h.accepted = nil
+		}
 	}
+}
+
+func newestFirst(a, b *Folder) int {
+	return cmp.Or(cmp.Compare(b.Last.Term, a.Last.Term), cmp.Compare(b.Last.Index, a.Last.Index))
 }
 
 // next picks the round that follows the last from candidates, among which the executors' come first.
 func (h *history) next(candidates []held[*wire.JournalEntry], p *prover) (*wire.JournalEntry, *fork) {
 	var found held[*wire.JournalEntry]
+	_, previous := h.end()
 	for _, c := range candidates {
 		r := c.item
 		switch {
-		case !bytes.Equal(r.Hash, wire.RoundHash(h.lastHash(), r.Number, r.Round)):
+		case !bytes.Equal(r.Hash, wire.RoundHash(previous, r.Number, r.Round)):
 		case c.folder.isMonitors():
 			return cmp.Or(found.item, r), nil
 		case !p.provesRound(c.folder, r):

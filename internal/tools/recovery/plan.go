@@ -385,7 +385,8 @@ func (p *Plan) Log(now time.Time) (*Log, error) {
 	for _, f := range p.monitors {
 		recoveredAt = max(recoveredAt, f.RecoveredAt+1)
 	}
-	first := state.Recovered(kept, p.history.certificates, p.history.lastRound(), recoveredAt)
+	end, _ := p.history.end()
+	first := state.Recovered(kept, p.history.certificates, end, recoveredAt)
 	first.Revoked = p.revoked
 	first.LostBelow = p.lostBelow(recoveredAt)
 	p.pardonRestored(first)
@@ -394,7 +395,7 @@ func (p *Plan) Log(now time.Time) (*Log, error) {
 		return nil, err
 	}
 	log := &Log{Origin: p.origin, State: encoded, LeftOut: p.choices.Without, Restored: p.choices.Restore}
-	for _, round := range p.history.rounds {
+	for _, round := range p.history.replayed() {
 		log.Rounds = append(log.Rounds, round.Round)
 	}
 	leap, err := proto.Marshal(p.history.leap(recoveredAt, p.feedsGoOn()))

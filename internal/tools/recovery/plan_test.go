@@ -143,10 +143,11 @@ func (p *past) expectLog(lastRound uint64, choices Choices, folders ...*Folder) 
 	}
 	dir := p.t.TempDir()
 	_, err := Install(p.machine(dir), log)
-	recovered, rounds, readErr := monitor.ReadCommitted(disk.Dir(warden.DataDir(dir, p.cell.Name, "m2")), new(p.cell.Describe()))
+	installed, readErr := monitor.ReadLog(disk.Dir(warden.DataDir(dir, p.cell.Name, "m2")), new(p.cell.Describe()))
 	if err != nil || readErr != nil {
 		p.t.Fatal(errors.Join(err, readErr))
 	}
+	recovered, rounds := installed.State, installed.Committed
 	leap := new(wire.Round)
 	last := rounds[len(rounds)-1]
 	err = proto.Unmarshal(last.Round, leap)

@@ -46,7 +46,7 @@ func (m Machine) origin() Origin { return Origin{Cluster: m.Trust.Fingerprint(),
 // A file that travels between machines is one of these lines, a value in gob's
 // encoding, and the SHA-256 of both.
 const (
-	gatheredHeading = "ledgerline gathered folders, version 1\n"
+	gatheredHeading = "ledgerline gathered folders, version 2\n"
 	logHeading      = "ledgerline recovered log, version 1\n"
 )
 
@@ -78,7 +78,7 @@ func readFile[T any](path, heading string) (*T, error) {
 		return nil, err
 	}
 	if !bytes.HasPrefix(data, []byte(heading)) {
-		return nil, fmt.Errorf("%s is not the file that this step needs, which begins %q", path, heading)
+		return nil, fmt.Errorf("%s is not the file that this step needs, which begins %q: run every step with the same release", path, heading)
 	}
 	contents := data[:max(len(data)-sha256.Size, len(heading))]
 	sum := sha256.Sum256(contents)

@@ -146,12 +146,16 @@ func (p *Plan) unread() (lines []string) {
 func (p *Plan) outline() []string {
 	h := p.history
 	writes := 0
-	for _, round := range h.rounds {
+	rounds := h.replayed()
+	end, _ := h.end()
+	endedAt := h.base().WallTime
+	for _, round := range rounds {
 		writes += writesIn(round.Round)
+		endedAt = round.decoded.WallTime
 	}
 	lines := []string{
-		fmt.Sprintf("It begins at checkpoint %d. The seats then replay %d rounds, with %d writes.", h.base().Number, len(h.rounds), writes),
-		fmt.Sprintf("It ends with round %d, of %s.", h.lastRound(), stamp(h.lastWallTime())),
+		fmt.Sprintf("It begins at checkpoint %d. The seats then replay %d rounds, with %d writes.", h.base().Number, len(rounds), writes),
+		fmt.Sprintf("It ends with round %d, of %s.", end, stamp(endedAt)),
 		fmt.Sprintf("Sessions, leases and retry records go on from there. Certificates that stay revoked: %d.", revocation.Certificates(p.revoked)),
 	}
 	if len(p.storeVariants()) == 1 && p.trustedStore() != "" {
