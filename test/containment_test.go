@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"ledgerline/client"
+	"ledgerline/internal/lab/celltest"
 )
 
 // siege is `ledgerline up` with a hostile program in the place of bolt's.
@@ -28,20 +29,28 @@ type siege struct {
 	warden   *exec.Cmd
 }
 
+// misdeeds are those of testdata/hostile that are built before any cell starts.
+var misdeeds = []string{"odd-name", "linger", "unlock", "plain-hoard", "hoard", "watches", "evict"}
+
+func buildHostile(misdeed string) (string, error) {
+	return celltest.Build("hostile-"+misdeed, "-ldflags", "-X main.misdeed="+misdeed, "./testdata/hostile")
+}
+
 func besiege(t *testing.T, misdeed string, uid uint32, flags ...string) *siege {
 	if os.Geteuid() != 0 {
 		t.Skip("this test needs root")
 	}
-	turns <- struct{}{}
-	t.Cleanup(func() { <-turns })
-	setUp(t, build())
+	takeTurn(t)
+	hostile, err := buildHostile(misdeed)
+	setUp(t, err)
 	top, err := os.MkdirTemp("", "siege-")
 	setUp(t, err)
 	t.Cleanup(func() { os.RemoveAll(top) })
+	t.Cleanup(func() { celltest.KeepLogs(t, top) })
 	s := &siege{T: t, top: top, dir: filepath.Join(top, "cell"), flags: slices.Concat(smallCell, flags)}
 	for _, command := range [][]string{
 		{"cp", "-r", programs, filepath.Join(top, "bin")},
-		{"go", "build", "-ldflags", "-X main.misdeed=" + misdeed, "-o", filepath.Join(top, "bin", "ledgerline-executor-bolt"), "./testdata/hostile"},
+		{"cp", filepath.Join(hostile, "hostile"), filepath.Join(top, "bin", "ledgerline-executor-bolt")},
 		{"chmod", "-R", "a+rX", top},
 	} {
 		if printed, err := exec.Command(command[0], command[1:]...).CombinedOutput(); err != nil {

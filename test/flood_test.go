@@ -19,6 +19,7 @@ import (
 	"ledgerline/internal/daemon/confine"
 	"ledgerline/internal/daemon/link"
 	"ledgerline/internal/lab/cell"
+	"ledgerline/internal/lab/celltest"
 )
 
 // flood is one stream of connections from the hostile executor.
@@ -46,12 +47,15 @@ func (r *rig) floodsOf(layout *cluster.Layout, attacker, victim, impersonated st
 	return []flood{{at.HostPort, nil}, {at.HostPort, r.helloWith(attacker + "." + at.Pass)}, {at.HostPort, r.helloWith(impersonated + "." + at.Pass)}}
 }
 
+func buildFlooder() (string, error) {
+	return celltest.Build("flooder", "../internal/daemon/confine/testdata/hostile")
+}
+
 // unleash runs the hostile executor, confined as any other, until stop is called.
 func (r *rig) unleash(floods []flood) (stop func()) {
-	policy := confine.Policy{Program: filepath.Join(r.TempDir(), "hostile"), Folder: r.TempDir(), MemoryBytes: 4 << 30}
-	if printed, err := exec.Command("go", "build", "-o", policy.Program, "../internal/daemon/confine/testdata/hostile").CombinedOutput(); err != nil {
-		r.Fatalf("%v: %s", err, printed)
-	}
+	dir, err := buildFlooder()
+	r.must(err)
+	policy := confine.Policy{Program: filepath.Join(dir, "hostile"), Folder: r.TempDir(), MemoryBytes: 4 << 30}
 	for _, f := range floods {
 		policy.Ports = append(policy.Ports, netip.MustParseAddrPort(f.Address).Port())
 	}

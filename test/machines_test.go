@@ -37,13 +37,11 @@ type fleet struct {
 // startFleet starts a machine for each name.
 func startFleet(t *testing.T, settings string, names ...string) *fleet {
 	t.Parallel()
-	turns <- struct{}{}
-	t.Cleanup(func() { <-turns })
+	takeTurn(t)
 	f := &fleet{
 		rig: &rig{T: t}, dir: t.TempDir(), network: fmt.Sprintf("127.%d.%d.", 1+rand.N(250), rand.N(250)),
 		settings: settings, machines: map[string]string{}, wardens: map[string]*exec.Cmd{},
 	}
-	f.must(build())
 	f.install()
 	for _, name := range names {
 		f.list(name, "")

@@ -8,16 +8,17 @@
 package test
 
 import (
-	"errors"
+	"context"
 	"flag"
-	"fmt"
-	"io/fs"
-	"os"
-	"os/exec"
 	"path/filepath"
 	"runtime"
-	"sync"
 	"testing"
+
+	"golang.org/x/sync/errgroup"
+
+	"ledgerline/internal/lab/cell"
+	"ledgerline/internal/lab/celltest"
+	"ledgerline/internal/lab/lane"
 )
 
 var (
@@ -26,10 +27,8 @@ var (
 	seed     = flag.Int64("seed", 1, "the seed of loads, targets and random faults")
 )
 
-// coresPerCell keeps the cells of parallel tests from starving each other.
-const coresPerCell = 4
-
 var (
+	// programs is the folder that build fills.
 	programs string
 	// turns holds a value for each cell that is running.
 	turns chan struct{}
@@ -37,14 +36,11 @@ var (
 
 func TestMain(m *testing.M) {
 	flag.Parse()
-	turns = make(chan struct{}, form(max(1, runtime.GOMAXPROCS(0)/coresPerCell), 1))
-	var err error
-	if programs, err = os.MkdirTemp("", "ledgerline-programs-"); err != nil {
-		fmt.Println(err)
-		os.Exit(1)
-	}
-	defer os.RemoveAll(programs)
-	m.Run()
+	turns = make(chan struct{}, form(max(1, runtime.GOMAXPROCS(0)/lane.Width), 1))
+	celltest.WithPrograms(func() int {
+		programs = celltest.Dir(celltest.Faults)
+		return m.Run()
+	})
 }
 
 // form chooses between the short form and the long.
@@ -55,17 +51,50 @@ func form[T any](short, long T) T {
 	return short
 }
 
-// build makes the programs. It first looks at their sources, because "go test"
-// would otherwise keep a cached result when they change.
-var build = sync.OnceValue(func() error {
-	for _, dir := range []string{"../cmd", "../internal"} {
-		if err := filepath.WalkDir(dir, func(_ string, _ fs.DirEntry, err error) error { return err }); err != nil {
+func build() error {
+	_, err := celltest.BuildFaults()
+	return err
+}
+
+// The runner runs this test before any other, so that the compiler starves no cell.
+func TestTheProgramsBuild(t *testing.T) {
+	all := []func() (string, error){current, buildBackdoor, buildFlooder}
+	releases, err := filepath.Glob("testdata/releases/*/edits.toml")
+	setUp(t, err)
+	for _, edits := range releases {
+		all = append(all, edited(filepath.Base(filepath.Dir(edits))))
+	}
+	for _, misdeed := range misdeeds {
+		all = append(all, func() (string, error) { return buildHostile(misdeed) })
+	}
+	var building errgroup.Group
+	for _, each := range all {
+		building.Go(func() error {
+			_, err := each()
 			return err
-		}
+		})
 	}
-	printed, err := exec.Command("go", "build", "-tags", "faults", "-o", programs+"/", "../cmd/...").CombinedOutput()
-	if err != nil {
-		return errors.Join(err, errors.New(string(printed)))
+	setUp(t, building.Wait())
+}
+
+// takeTurn waits until there are cores for a cell, and its programs. The turn ends with the test.
+func takeTurn(t *testing.T) {
+	t.Helper()
+	turns <- struct{}{}
+	t.Cleanup(func() { <-turns })
+	setUp(t, build())
+}
+
+// startCell starts a cell of the usual programs, until the test ends. Its logs are kept if the test fails.
+func startCell(ctx context.Context, t *testing.T, options cell.Options) *cell.Cell {
+	t.Helper()
+	if options.Dir == "" {
+		options.Dir = t.TempDir()
 	}
-	return nil
-})
+	options.Programs = programs
+	t.Cleanup(func() { celltest.KeepLogs(t, cell.Logs(options.Dir)) })
+	started, err := cell.Start(ctx, options)
+	setUp(t, err)
+	t.Cleanup(func() { _ = started.Stop() })
+	return started
+}

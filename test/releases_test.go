@@ -8,7 +8,8 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
-	"sync"
+
+	"ledgerline/internal/lab/celltest"
 
 	"github.com/BurntSushi/toml"
 )
@@ -18,7 +19,7 @@ type release func() (string, error)
 
 // All but current are this tree with the edits in testdata/releases.
 var (
-	current    release = func() (string, error) { return programs, build() }
+	current    release = celltest.BuildFaults
 	previous           = edited("previous")
 	onlyRules4         = edited("rules-4")
 	next               = edited("next")
@@ -33,30 +34,20 @@ type edits struct {
 }
 
 func edited(name string) release {
-	return sync.OnceValues(func() (string, error) {
-		dir := filepath.Join(programs, "releases", name)
-		overlay, err := writeOverlay(filepath.Join("testdata", "releases", name), filepath.Join(dir, "sources"))
-		if err != nil {
-			return "", fmt.Errorf("editing the release %s: %w", name, err)
-		}
-		printed, err := exec.Command("go", "build", "-tags", "faults", "-overlay", overlay, "-o", dir+"/",
-			"../cmd/ledgerline", "../cmd/ledgerline-executor-...").CombinedOutput()
-		if err != nil {
-			return "", fmt.Errorf("building the release %s: %w\n%s", name, err, printed)
-		}
-		return dir, nil
-	})
+	return func() (string, error) {
+		return celltest.BuildWith("release-"+name, func(scratch string) ([]string, error) {
+			sources, err := editSources(filepath.Join("testdata", "releases", name))
+			if err != nil {
+				return nil, err
+			}
+			overlay, err := writeOverlay(sources, scratch)
+			return []string{"-tags", "faults", "-overlay", overlay, "../cmd/ledgerline", "../cmd/ledgerline-executor-..."}, err
+		})
+	}
 }
 
-// writeOverlay puts the edited files in a folder, and returns the file that shows them to the compiler.
-func writeOverlay(from, to string) (string, error) {
-	sources, err := editSources(from)
-	if err != nil {
-		return "", err
-	}
-	if err := os.MkdirAll(to, 0o755); err != nil {
-		return "", err
-	}
+// writeOverlay puts some files' new sources in a folder, and returns the file that shows them to the compiler.
+func writeOverlay(sources map[string][]byte, to string) (string, error) {
 	replacements := map[string]string{}
 	for path, source := range sources {
 		replacements[path] = filepath.Join(to, fmt.Sprint(len(replacements), ".go"))

@@ -2,7 +2,6 @@ package test
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"os"
 	"os/exec"
@@ -23,20 +22,19 @@ import (
 // backdooredVariant is the compromised one. Its program has testdata/backdoor/backdoor.go built in, and no other has.
 const backdooredVariant = "bolt"
 
-var buildBackdoor = sync.OnceValues(func() (string, error) {
-	source, _ := filepath.Abs("testdata/backdoor/backdoor.go")
-	place, _ := filepath.Abs("../internal/daemon/process/zz_liar.go")
-	text, _ := json.Marshal(map[string]any{"Replace": map[string]string{place: source}})
-	overlay, program := filepath.Join(programs, "liar.json"), filepath.Join(programs, "liar")
-	if err := os.WriteFile(overlay, text, 0o600); err != nil {
-		return "", err
-	}
-	printed, err := exec.Command("go", "build", "-tags", "faults", "-overlay", overlay, "-o", program, "../cmd/"+executorOf(backdooredVariant)).CombinedOutput()
-	if err != nil {
-		return "", fmt.Errorf("building the liar: %w\n%s", err, printed)
-	}
-	return program, nil
-})
+// buildBackdoor returns the path of the compromised program.
+func buildBackdoor() (string, error) {
+	name := executorOf(backdooredVariant)
+	dir, err := celltest.BuildWith("backdoor", func(scratch string) ([]string, error) {
+		source, err := os.ReadFile("testdata/backdoor/backdoor.go")
+		if err != nil {
+			return nil, err
+		}
+		overlay, err := writeOverlay(map[string][]byte{"../internal/daemon/process/zz_liar.go": source}, scratch)
+		return []string{"-tags", "faults", "-overlay", overlay, "../cmd/" + name}, err
+	})
+	return filepath.Join(dir, name), err
+}
 
 // backdooredRig is a cell with a liar that has no orders yet, and no load.
 type backdooredRig struct {
@@ -59,10 +57,8 @@ func startBackdoored(t *testing.T, up ...string) *backdooredRig {
 // startBackdooredWith installs the usual programs, and then lets the caller replace some.
 func startBackdooredWith(t *testing.T, options cell.Options, replace func(*backdooredRig)) *backdooredRig {
 	t.Parallel()
-	turns <- struct{}{}
-	t.Cleanup(func() { <-turns })
+	takeTurn(t)
 	r := &backdooredRig{T: t, installed: t.TempDir()}
-	r.must(build())
 	honest, _ := filepath.Glob(filepath.Join(programs, "ledgerline*"))
 	for _, path := range honest {
 		r.install(path, filepath.Base(path))

@@ -30,18 +30,10 @@ type idleCluster struct {
 // startIdleCluster runs "ledgerline up" with some further arguments.
 func startIdleCluster(t *testing.T, args ...string) *idleCluster {
 	t.Helper()
-	turns <- struct{}{}
-	t.Cleanup(func() { <-turns })
-	if err := build(); err != nil {
-		t.Fatal(err)
-	}
+	takeTurn(t)
 	ctx, cancel := context.WithTimeout(context.Background(), 170*time.Second)
 	t.Cleanup(cancel)
-	started, err := cell.Start(ctx, cell.Options{Dir: t.TempDir(), Programs: programs, Args: append([]string{"--standbys", "0"}, args...)})
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { _ = started.Stop() })
+	started := startCell(ctx, t, cell.Options{Args: append([]string{"--standbys", "0"}, args...)})
 	c := &idleCluster{T: t, Cell: started, ctx: ctx}
 	c.admin = c.load(c.Config())
 	return c

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -67,11 +68,7 @@ var (
 // prepare waits for the test's turn, and returns a rig that has no cell yet.
 func prepare(t *testing.T) *rig {
 	t.Parallel()
-	turns <- struct{}{}
-	t.Cleanup(func() { <-turns })
-	if err := build(); err != nil {
-		t.Fatal(err)
-	}
+	takeTurn(t)
 	return &rig{T: t}
 }
 
@@ -133,7 +130,7 @@ func (r *rig) finish() drill.Result {
 // conclude is finish for a cell that need not be whole.
 func (r *rig) conclude() drill.Result {
 	r.result = new(r.drill.Finish(r.patiently()))
-	r.Logf("%d answers checked, %d refused, %d unknown; the checker's share: %v", r.result.Checked, r.result.Refused, r.result.Unknown, r.result.Checker)
+	fmt.Fprintf(r.Output(), "%d answers checked, %d refused, %d unknown; the checker's share: %v\n", r.result.Checked, r.result.Refused, r.result.Unknown, r.result.Checker)
 	for _, violation := range r.result.Violations {
 		r.Error(violation)
 	}
@@ -281,11 +278,12 @@ func (r *rig) serve() {
 // within enforces a limit on time in the long form.
 func (r *rig) within(limit, took time.Duration, what string) {
 	r.Helper()
-	report := r.Logf
+	text := fmt.Sprintf("%s: %v (the limit is %v)", what, took.Round(time.Millisecond), limit)
 	if took > limit && *soak {
-		report = r.Errorf
+		r.Error(text)
+		return
 	}
-	report("%s: %v (the limit is %v)", what, took.Round(time.Millisecond), limit)
+	fmt.Fprintln(r.Output(), text)
 }
 
 // expectNoErrors ends the drill, in which every request must have been answered.

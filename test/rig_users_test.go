@@ -93,16 +93,9 @@ func startCellOfUsers(t *testing.T, up ...string) *cellOfUsers {
 }
 
 func startCellOfUsersWith(t *testing.T, options cell.Options) *cellOfUsers {
-	turns <- struct{}{}
-	t.Cleanup(func() { <-turns })
-	setUp(t, build())
-	if options.Dir == "" {
-		options.Dir = t.TempDir()
-	}
-	options.Programs, options.Seed = programs, 1
-	started, err := cell.Start(patientContext(t), options)
-	setUp(t, err)
-	t.Cleanup(func() { started.Stop() })
+	takeTurn(t)
+	options.Seed = 1
+	started := startCell(patientContext(t), t, options)
 	c := &cellOfUsers{T: t, Cell: started, dir: filepath.Dir(started.Config())}
 	c.admin = dialAs(t, c.Config(), 0)
 	return c

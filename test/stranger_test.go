@@ -25,10 +25,8 @@ import (
 func startAlone(t *testing.T, up ...string) *rig {
 	r := &rig{T: t}
 	r.must(build())
+	r.Cell = startCell(r.patiently(), t, cell.Options{Args: slices.Concat(noStandbys.up, threeVariants, up)})
 	var err error
-	r.Cell, err = cell.Start(r.patiently(), cell.Options{Dir: t.TempDir(), Programs: programs, Args: slices.Concat(noStandbys.up, threeVariants, up)})
-	r.must(err)
-	t.Cleanup(func() { _ = r.Stop() })
 	r.config, err = client.LoadConfig(r.Config())
 	r.must(err)
 	return r

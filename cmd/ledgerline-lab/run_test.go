@@ -13,14 +13,15 @@ import (
 	"ledgerline/internal/lab/report"
 )
 
+func TestMain(m *testing.M) { celltest.WithPrograms(m.Run) }
+
 // build returns the folder of the programs, with a slash at its end.
 func build(t *testing.T) string {
-	bin := filepath.Join(t.TempDir(), "faults") + "/"
-	printed, err := exec.Command("go", "build", "-tags", "faults", "-o", bin, "ledgerline/cmd/...").CombinedOutput()
+	bin, err := celltest.BuildFaults()
 	if err != nil {
-		t.Fatalf("%v\n%s", err, printed)
+		t.Fatal(err)
 	}
-	return bin
+	return bin + "/"
 }
 
 // The run fails because its report cannot be written.

@@ -16,6 +16,7 @@ import (
 
 	"ledgerline/client"
 	"ledgerline/internal/daemon/gateway/gatewaytest"
+	"ledgerline/internal/lab/celltest"
 	"ledgerline/meta"
 )
 
@@ -31,7 +32,7 @@ func isWorking(pid int) bool {
 
 func buildHolder(t *testing.T) string {
 	program := filepath.Join(t.TempDir(), "ledgerline")
-	if printed, err := exec.Command("go", "build", "-o", program, ".").CombinedOutput(); err != nil {
+	if printed, err := exec.Command("cp", filepath.Join(celltest.Released(t), "ledgerline"), program).CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, printed)
 	}
 	return program

@@ -14,6 +14,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"ledgerline/internal/lab/celltest"
 )
 
 const (
@@ -23,13 +25,12 @@ const (
 
 // TestWatchingARealCell runs the examples, and then looks for their traces in the metrics and the console.
 func TestWatchingARealCell(t *testing.T) {
-	bin, dir := t.TempDir(), t.TempDir()
-	output(t, "go", "build", "-o", bin, ".", "ledgerline/cmd/ledgerline-executor-...", "ledgerline/examples/go")
+	bin, dir := celltest.Released(t), t.TempDir()
 	program, consoleAddress := filepath.Join(bin, "ledgerline"), freeAddress(t)
 	t.Setenv(configVariable, filepath.Join(dir, "client.toml"))
 	startUp(t, program, "--dir", dir, "--gateways", "2", "--standbys", "0", "--executor-memory", "256MiB", "--console", consoleAddress)
 	runExample := func(t *testing.T) {
-		mustHold(t, output(t, filepath.Join(bin, "go")), "the feed says that admin made deed-")
+		mustHold(t, output(t, buildExample(t)), "the feed says that admin made deed-")
 	}
 
 	t.Run("the Go example", runExample)

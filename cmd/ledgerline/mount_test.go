@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"testing"
 
+	"ledgerline/internal/lab/celltest"
 	"ledgerline/internal/tools/mount/mounttest"
 )
 
@@ -64,10 +65,7 @@ func TestVaultsAndQuotasOnARealCell(t *testing.T) {
 
 // startArchive builds the programs, starts a cell, and points the environment at both. It returns the cell's folder.
 func startArchive(t *testing.T, flags ...string) string {
-	bin, dir := t.TempDir(), filepath.Join(t.TempDir(), "cluster")
-	if printed, err := exec.Command("go", "build", "-o", bin, ".", "ledgerline/cmd/ledgerline-executor-...").CombinedOutput(); err != nil {
-		t.Fatalf("%v: %s", err, printed)
-	}
+	bin, dir := celltest.Released(t), filepath.Join(t.TempDir(), "cluster")
 	t.Setenv("PATH", bin+":"+os.Getenv("PATH"))
 	t.Setenv(configVariable, filepath.Join(dir, "client.toml"))
 	t.Setenv(storeVariable, "")

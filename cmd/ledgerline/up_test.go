@@ -17,10 +17,7 @@ import (
 // TestUpResumesAfterBeingKilled runs the real programs. The second start can
 // take the folder's lock only if every node died with the first warden.
 func TestUpResumesAfterBeingKilled(t *testing.T) {
-	bin, dir := t.TempDir(), t.TempDir()
-	if printed, err := exec.Command("go", "build", "-o", bin, ".", "ledgerline/cmd/ledgerline-executor-...").CombinedOutput(); err != nil {
-		t.Fatalf("%v: %s", err, printed)
-	}
+	bin, dir := celltest.Released(t), t.TempDir()
 	program := filepath.Join(bin, "ledgerline")
 	ledgerline := func(args ...string) (string, error) {
 		printed, err := exec.Command(program, append(args, "--config", filepath.Join(dir, "client.toml"))...).CombinedOutput()

@@ -1,9 +1,10 @@
-// Package celltest keeps the logs of a test on real processes that has failed.
+// Package celltest builds the programs that tests on real processes run, and keeps the logs of such a test if it fails.
 package celltest
 
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -12,8 +13,13 @@ import (
 )
 
 // Variable is the environment variable that names the folder for the logs of
-// failed tests. Without it they go to ledgerline-failures in the temporary folder.
+// failed tests. Without it they go to ledgerline-failures-UID in the temporary folder.
 const Variable = "LEDGERLINE_FAILURES"
+
+// Failures returns the folder for the logs of failed tests, which may not exist yet.
+func Failures() string {
+	return cmp.Or(os.Getenv(Variable), filepath.Join(os.TempDir(), fmt.Sprint("ledgerline-failures-", os.Geteuid())))
+}
 
 // KeepLogs does nothing unless the test has failed. Then it copies all that lies in
 // a folder named "logs", be that dir or any below it, to a new folder that it names.
@@ -30,7 +36,7 @@ func KeepLogs(t testing.TB, dir string) {
 }
 
 func copyLogs(dir, name string) (kept string, err error) {
-	failures := cmp.Or(os.Getenv(Variable), filepath.Join(os.TempDir(), "ledgerline-failures"))
+	failures := Failures()
 	err = os.MkdirAll(failures, 0o777)
 	if err != nil {
 		return "", err
