@@ -3,7 +3,7 @@
 They run as root, from the product's root, after `make build`. Exit status 1 means that the bug is there,
 and 2 that the script could not tell. Every mount is made in a private mount namespace.
 """
-import ctypes, errno, json, os, re, shutil, signal, socket, subprocess, sys, tempfile, threading, time, traceback
+import ctypes, errno, json, os, re, shutil, signal, socket, subprocess, tempfile, threading, time, traceback
 from pathlib import Path
 
 PROGRAM = str(Path("bin/ledgerline").resolve())
