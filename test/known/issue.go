@@ -12,19 +12,25 @@ var list string
 
 var row = regexp.MustCompile(`^(\S+) +(?:(\S+):)?(\S+) +(beside|alone|long) +(\S.*)$`)
 
-// issue is one test of an open bug.
+// limitsHeading is the line of the list after which the tests are those of proven limits.
+const limitsHeading = "[limits]"
+
+// issue is one test of an open bug, or of a limit that no program could overcome.
 type issue struct {
 	bug string
 	// pkg is empty if name is a script's.
 	pkg, name string
 	manner    string
 	reason    *regexp.Regexp
+	isLimit   bool
 }
 
 func parse(text string) (issues []issue, err error) {
+	var inLimits bool
 	for line := range strings.Lines(text) {
 		line = strings.TrimSpace(line)
-		if line == "" || strings.HasPrefix(line, "#") {
+		inLimits = inLimits || line == limitsHeading
+		if line == "" || line == limitsHeading || strings.HasPrefix(line, "#") {
 			continue
 		}
 		fields := row.FindStringSubmatch(line)
@@ -35,7 +41,7 @@ func parse(text string) (issues []issue, err error) {
 		if err != nil {
 			return nil, err
 		}
-		issues = append(issues, issue{bug: fields[1], pkg: fields[2], name: fields[3], manner: fields[4], reason: reason})
+		issues = append(issues, issue{bug: fields[1], pkg: fields[2], name: fields[3], manner: fields[4], reason: reason, isLimit: inLimits})
 	}
 	return issues, nil
 }
@@ -46,6 +52,7 @@ type verdict string
 
 const (
 	shown       verdict = "failed as expected"
+	limited     verdict = "met a proven limit"
 	passed      verdict = "PASSED UNEXPECTEDLY"
 	skipped     verdict = "lacked a tool or a right"
 	unexplained verdict = "FAILED FOR ANOTHER REASON"
@@ -58,6 +65,8 @@ func (i issue) judge(printed string, err error) verdict {
 		return skipped
 	case err == nil:
 		return passed
+	case i.reason.MatchString(printed) && i.isLimit:
+		return limited
 	case i.reason.MatchString(printed):
 		return shown
 	}

@@ -18,9 +18,16 @@ func TestTheReadmeAndTheListNameTheSameTests(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	promises, err := os.ReadFile("../../docs/PROMISES.md")
+	if err != nil {
+		t.Fatal(err)
+	}
 	_, section, _ := strings.Cut(string(readme), "\n## Known issues\n")
 	for _, i := range issues {
-		if !strings.Contains(section, "`"+i.name+"`") {
+		if i.isLimit && !strings.Contains(string(readme)+string(promises), "`"+i.name+"`") {
+			t.Errorf("neither the README nor docs/PROMISES.md names %s of the limit %s", i.name, i.bug)
+		}
+		if !i.isLimit && !strings.Contains(section, "`"+i.name+"`") {
 			t.Errorf("the README's known issues lack %s of %s", i.name, i.bug)
 		}
 	}
@@ -48,5 +55,16 @@ func TestOnlyItsOwnReasonShowsABug(t *testing.T) {
 		if got != c.want {
 			t.Errorf("%q with %v: %s; want %s", c.printed, c.err, got, c.want)
 		}
+	}
+}
+
+func TestLimitsAreCountedApartFromBugs(t *testing.T) {
+	issues, err := parse("A1 ./a:TestBug beside lost\n[limits]\nA2 ./a:TestLimit beside lost\n")
+	var got []verdict
+	for _, i := range issues {
+		got = append(got, i.judge("it was lost", errors.New("exit status 1")))
+	}
+	if err != nil || !slices.Equal(got, []verdict{shown, limited}) {
+		t.Errorf("the verdicts are %q (%v)", got, err)
 	}
 }

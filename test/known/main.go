@@ -1,7 +1,7 @@
-// Command known runs the tests of the open bugs, which issues.txt lists and which are expected to fail.
+// Command known runs the tests of the open bugs and the proven limits, which issues.txt lists and which are expected to fail.
 //
-// Run it from the top of the repository after `make build`. It reports a test that passes, or that fails for
-// another reason than its bug's. It fails itself only if a test is missing or cannot be built.
+// Run it from the top of the repository after `make build`. It fails if a test passes, fails for
+// another reason than the listed one, is missing, or cannot be built.
 package main
 
 import (
@@ -11,20 +11,20 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"os/signal"
 	"path/filepath"
 	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 	"syscall"
 	"time"
 
-	"golang.org/x/sys/unix"
+	"ledgerline/internal/lab/celltest"
+	"ledgerline/internal/lab/lane"
 )
 
 const (
-	coresPerTest = 4
 	// limit and longLimit end a test that hangs.
 	limit     = 6 * time.Minute
 	longLimit = time.Hour
@@ -35,15 +35,16 @@ const (
 func main() {
 	long := flag.Bool("long", false, "run the long tests, and not the others")
 	only := flag.String("only", ".*", "a `pattern` of the bugs whose tests to run")
+	exist := flag.Bool("exist", false, "run nothing, but see that every test builds and is there")
 	flag.Parse()
-	err := runAll(*only, *long)
+	err := runAll(*only, *long, *exist)
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "known:", err)
 		os.Exit(1)
 	}
 }
 
-func runAll(only string, long bool) error {
+func runAll(only string, long, exist bool) error {
 	wanted, err := regexp.Compile("^(" + only + ")$")
 	if err != nil {
 		return err
@@ -52,47 +53,37 @@ func runAll(only string, long bool) error {
 	if err != nil {
 		return err
 	}
-	issues = slices.DeleteFunc(issues, func(i issue) bool { return !wanted.MatchString(i.bug) || (i.manner == "long") != long })
-	dir, err := os.MkdirTemp("", "known-")
+	issues = slices.DeleteFunc(issues, func(i issue) bool { return !wanted.MatchString(i.bug) || !exist && (i.manner == "long") != long })
+	dir, err := lane.TempDir()
 	if err != nil {
 		return err
 	}
-	defer remove(dir)
+	defer lane.Remove(dir)
 	r := &runner{dir: dir, counts: map[verdict]int{}}
-	// Executors run as other users.
-	err = errors.Join(os.Chmod(dir, 0o755), r.build(issues))
+	err = r.build(issues)
+	if err != nil || exist {
+		return err
+	}
+	cores, err := lane.Usable()
 	if err != nil {
 		return err
 	}
-	cores, err := usableCores()
-	if err != nil {
-		return err
-	}
-	r.runSideBySide(slices.DeleteFunc(slices.Clone(issues), func(i issue) bool { return i.manner != "beside" }), cores)
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	r.runSideBySide(ctx, slices.DeleteFunc(slices.Clone(issues), func(i issue) bool { return i.manner != "beside" }), cores)
 	for _, i := range issues {
 		if i.manner != "beside" {
-			r.run(i, cores)
+			r.run(ctx, i, cores)
 		}
 	}
-	for _, v := range []verdict{shown, passed, skipped, unexplained} {
+	for _, v := range []verdict{shown, limited, passed, skipped, unexplained} {
 		fmt.Printf("known issues: %d %s\n", r.counts[v], v)
 	}
-	return nil
-}
-
-func usableCores() (cores []string, err error) {
-	var set unix.CPUSet
-	err = unix.SchedGetaffinity(0, &set)
-	for core := 0; len(cores) < set.Count(); core++ {
-		if set.IsSet(core) {
-			cores = append(cores, strconv.Itoa(core))
-		}
+	if r.counts[passed]+r.counts[unexplained] > 0 {
+		return errors.New("not every test did what issues.txt expects")
 	}
-	return cores, err
+	return context.Cause(ctx)
 }
-
-// remove stays out of any mount that a test has left behind, which might not answer.
-func remove(dir string) { _ = exec.Command("rm", "-rf", "--one-file-system", dir).Run() }
 
 type runner struct {
 	dir string
@@ -137,71 +128,48 @@ func (r *runner) build(issues []issue) error {
 }
 
 // runSideBySide gives each test cores of its own, so that a hostile one starves no other.
-func (r *runner) runSideBySide(issues []issue, cores []string) {
+func (r *runner) runSideBySide(ctx context.Context, issues []issue, cores lane.Lane) {
 	waiting := make(chan issue, len(issues))
 	for _, i := range issues {
 		waiting <- i
 	}
 	close(waiting)
 	var running sync.WaitGroup
-	lanes := max(1, len(cores)/coresPerTest)
-	for lane := range lanes {
+	for _, own := range cores.Split(lane.Width) {
 		running.Go(func() {
 			for i := range waiting {
-				r.run(i, cores[lane*len(cores)/lanes:(lane+1)*len(cores)/lanes])
+				r.run(ctx, i, own)
 			}
 		})
 	}
 	running.Wait()
 }
 
-func (r *runner) run(i issue, cores []string) {
-	began := time.Now()
-	printed, err := r.execute(i, cores)
-	v := i.judge(printed, err)
+func (r *runner) run(ctx context.Context, i issue, cores lane.Lane) {
+	exit := cores.Run(ctx, r.process(i))
+	if ctx.Err() != nil {
+		return
+	}
+	v := i.judge(exit.Printed, exit.Err)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.counts[v]++
-	fmt.Printf("%-4s %4.0f s  %s: %s\n", i.bug, time.Since(began).Seconds(), i.name, v)
+	fmt.Printf("%-4s %4.0f s  %s: %s\n", i.bug, exit.Took.Seconds(), i.name, v)
 	if v == unexplained {
-		lines := strings.Split(strings.TrimSpace(printed), "\n")
-		for _, line := range append(lines[max(0, len(lines)-lastLines):], err.Error()) {
+		lines := strings.Split(strings.TrimSpace(exit.Printed), "\n")
+		for _, line := range append(lines[max(0, len(lines)-lastLines):], exit.Err.Error()) {
 			fmt.Printf("           | %.300s\n", line)
 		}
 	}
 }
 
-func (r *runner) execute(i issue, cores []string) (printed string, err error) {
-	scratch, err := os.MkdirTemp(r.dir, "")
-	if err != nil {
-		return "", err
-	}
-	defer remove(scratch)
-	// A file and not a pipe, so that a process which outlives the test holds nothing up.
-	output, err := os.Create(scratch + ".log")
-	if err != nil {
-		return "", err
-	}
-	defer output.Close()
-	words := []string{"-c", strings.Join(cores, ","), i.script()}
+func (r *runner) process(i issue) lane.Process {
+	p := lane.Process{Words: []string{i.script()}, Dir: i.pkg, Env: []string{celltest.ProgramsVariable + "=" + r.dir}, Limit: limit}
 	if i.pkg != "" {
-		words = append(words[:2], r.program(i), "-test.v", "-test.run", "^"+i.name+"$")
+		p.Words = []string{r.program(i), "-test.v", "-test.run", "^" + i.name + "$"}
 	}
-	patience := limit
 	if i.manner == "long" {
-		patience = longLimit
+		p.Limit = longLimit
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), patience)
-	defer cancel()
-	test := exec.CommandContext(ctx, "taskset", words...)
-	test.Dir = i.pkg
-	test.Env = append(os.Environ(), "TMPDIR="+scratch)
-	test.Stdout = output
-	test.Stderr = output
-	test.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-	test.Cancel = func() error { return syscall.Kill(-test.Process.Pid, syscall.SIGTERM) }
-	test.WaitDelay = 20 * time.Second
-	err = errors.Join(os.Chmod(scratch, 0o755), test.Run())
-	text, _ := os.ReadFile(output.Name())
-	return string(text), err
+	return p
 }
