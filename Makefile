@@ -12,7 +12,7 @@ DIR ?= cell
 
 export CGO_ENABLED = 0
 
-.PHONY: build run demo test compare gate differential fuzz model-check soak race known known-long check-promises lint generate simulate mutants trusted-lines
+.PHONY: build run demo test quick hunt compare gate differential fuzz model-check soak known known-long known-exist check-promises lint lint-go lint-scripts generate simulate mutants trusted-lines
 
 build:
 	go build -o bin/ ./cmd/...
@@ -25,14 +25,23 @@ run: build
 demo: build
 	@bin/ledgerline-lab demo
 
-# The tests on real processes run last and by themselves, so that the others do not starve their cells.
-CELL_TESTS = ./cmd/... ./test
-UNIT_TESTS = $$(go list ./... | grep -v -e /cmd/ -e '/test$$')
+# docs/LAB.md describes these three. TESTS is a pattern of names, and PACKAGES a list such as "./client ./test".
+# RACE=1 adds the race detector, which needs gcc.
+TESTS ?= .
+SEED ?= 1
+RUN = go run ./test/run -tests '$(value TESTS)' -seed $(SEED) $(if $(RACE),-race) $(if $(CORES),-cores $(CORES)) $(FLAGS)
 
 test:
-	go test -tags faults -timeout 45m $(UNIT_TESTS)
-	go test -tags faults -timeout 45m -p 1 $(CELL_TESTS)
-	go -C peers/etcd test ./...
+	@$(RUN) $(PACKAGES)
+
+quick:
+	@$(RUN) -quick $(PACKAGES)
+
+# Repeats tests until one fails. FOR is a time, or a count such as 30x.
+FOR ?= 10m
+hunt: RACE ?= 1
+hunt:
+	@$(RUN) -hunt $(FOR) $(PACKAGES)
 
 # The tests of the README's known issues, which are expected to fail. BUGS is a pattern of their IDs.
 # The long ones need an idle machine, or over five minutes.
@@ -42,6 +51,9 @@ known: build
 
 known-long: build
 	go run ./test/known -long -only '$(BUGS)'
+
+known-exist:
+	go run ./test/known -exist
 
 # The outside check of every promise: 20 minutes, as root, on an idle machine. test/blackbox/README.md lists the FLAGS.
 check-promises: build
@@ -58,9 +70,7 @@ model-check:
 
 # The long forms of the tests on real processes, which enforce the limits on time and so
 # want an idle machine. TESTS is a pattern, and RATE the operations a second.
-TESTS ?= .
 RATE ?= 10000
-SEED ?= 1
 soak:
 	go test ./client -count 1 -run SeveralCellsAnswerAsOneDoes -seeds 4 -steps 1500
 	go test ./test -v -count 1 -timeout 4h -run '$(TESTS)' -soak -rate $(RATE) -seed $(SEED)
@@ -96,13 +106,6 @@ fuzz:
 		go test -tags faults -run '^$$' -fuzz "^$$target$$" -fuzztime $(FUZZTIME) -fuzzminimizetime 20x $$package || exit 1; \
 	done
 
-# The race detector needs cgo, although no program does. It cannot see into a cell's
-# processes, but it does see the client library and the checker while those fail. One test
-# is left to `make test`, since a client that it has slowed cannot overload a cell.
-race:
-	CGO_ENABLED=1 go test -tags faults -race -timeout 45m $(UNIT_TESTS)
-	CGO_ENABLED=1 go test -tags faults -race -timeout 45m -p 1 -skip TestOverloadIsRefusedAndEjectsNobody $(CELL_TESTS)
-
 # `ledgerline-lab simulate --seed N` prints the trace of a seed that fails.
 SEEDS ?= 20000
 simulate:
@@ -128,7 +131,13 @@ trusted-lines:
 		echo "$$(cat $$(grep -L '^// Code generated' $$files) | wc -l) $$row"; \
 	done | awk '{ print; total += $$1 } END { print total, "in all" }'
 
-lint:
+lint: lint-go lint-scripts
+
+# It needs shellcheck, pyflakes3 and Node.
+lint-scripts:
+	test/lint-scripts
+
+lint-go:
 	@unformatted="$$(gofmt -l .)"; test -z "$$unformatted" || { echo "gofmt would change: $$unformatted"; exit 1; }
 	go vet ./...
 	go vet -tags faults ./...

@@ -1,0 +1,129 @@
+package main
+
+import (
+	"fmt"
+	"regexp"
+	"strings"
+	"time"
+)
+
+// This file says how each test is run. The patterns match the whole of PACKAGE:TEST.
+// A test that none of them names is run all the same, and as if it had deadlines.
+
+// class is what a test needs of the machine.
+type class string
+
+const (
+	// builds is the class of the tests that build the others' programs, before any cell starts.
+	builds class = "builds"
+	// A cell has a lane to itself.
+	cell class = "cell"
+	// A timed test may have deadlines in real time. It shares a lane with others of its class, one for each core.
+	timed class = "timed"
+	// A test that computes has no deadline, and gets the processor time that the lanes leave.
+	computes class = "computes"
+	// A hostile test uses up something that processes share. These run last, one at a time.
+	hostile class = "hostile"
+)
+
+var classes = []struct {
+	class class
+	tests *regexp.Regexp
+}{
+	{builds, anyOf(`.*:TestTheProgramsBuild`)},
+	{hostile, anyOf(
+		`internal/daemon/confine:Test(Hoarding|FillingTheDisk|.*Threads).*`,
+		`test:TestAnExecutorCannot(HoardSharedMemory|TakeEveryEpollWatch|EvictItsNeighboursPages)`,
+	)},
+	{cell, anyOf(`(test|cmd/.*|peers/etcd):.*`)},
+	{computes, anyOf(
+		`internal/lab/sim:.*`,
+		`internal/variant:.*`,
+		`internal/variant/.*:TestConformance.*`,
+		`internal/core/monitor/(rejoin|control|clock):.*`,
+		`internal/tools/backup:Test(StatesThatTheRulesMakeAreSound|AnImportAnchorsRandomTreesOfTwoCells)`,
+	)},
+}
+
+var (
+	// With -race, each test runs both with the detector and without it, but for these three lists.
+	//
+	// A cell's own processes never have the detector, so a second run would do the same to the same programs.
+	onlyWithDetector = anyOf(`test:.*`)
+	// These press a cell as hard as their client can, and the detector slows that.
+	alsoWithoutDetector = anyOf(`test:Test(.*(Flood|Overload|Strangers|Rationed|Heaviest|CannotKeepUp|TakesAllSheCan).*|EmptyConnections.*)`)
+	neverWithDetector   = anyOf(
+		// A client that the detector has slowed cannot overload a cell.
+		`test:TestOverloadIsRefusedAndEjectsNobody`,
+		// The code under these long tests starts no goroutine, so the detector has nothing to find.
+		`internal/core/monitor/(rejoin|control):TestModel`,
+	)
+
+	// sweeps would choose their number of seeds by the number of cores.
+	sweeps = anyOf(`internal/lab/sim:.*`)
+	// seeded tests take the runner's seed. The others have their seeds in their source.
+	seeded = anyOf(`test:.*`)
+
+	// quickCells are the long tests that `make quick` runs all the same.
+	quickCells = anyOf(`test:TestEachKindOfLieIsFound`, `cmd/ledgerline:TestUpResumesAfterBeingKilled`)
+
+	// mayBeSkipped are the tests and subtests that are skipped even for root on a machine with every tool.
+	mayBeSkipped = anyOf(
+		`internal/lab/mutants:TestMutants`, // `make mutants` runs it.
+	)
+)
+
+const (
+	// sweepSeeds is how many seeds each sweep of the simulator runs, without the detector and with it.
+	sweepSeeds, raceSweepSeeds = 640, 32
+	// quickLimit is the longest that a test of `make quick` is expected to take.
+	quickLimit = 2 * time.Second
+)
+
+func anyOf(patterns ...string) *regexp.Regexp {
+	return regexp.MustCompile("^(?:" + strings.Join(patterns, "|") + ")$")
+}
+
+func classOf(id string) class {
+	for _, c := range classes {
+		if c.tests.MatchString(id) {
+			return c.class
+		}
+	}
+	return timed
+}
+
+// limit is when a test is taken to hang. One that computes may have to wait for the cores.
+func (c class) limit() time.Duration {
+	if c == computes {
+		return time.Hour
+	}
+	return 10 * time.Minute
+}
+
+// wants reports whether the options ask for a job whose name they match.
+func (o options) wants(j job) bool {
+	id := j.id()
+	switch {
+	case o.quick && !quickCells.MatchString(id) && (j.class == builds || j.class == hostile || j.expected > quickLimit):
+		return false
+	case neverWithDetector.MatchString(id):
+		return !j.race
+	case o.race && onlyWithDetector.MatchString(id):
+		return j.race || alsoWithoutDetector.MatchString(id)
+	}
+	return true
+}
+
+// flags returns a job's flags, other than those of package testing.
+func (o options) flags(j job) []string {
+	switch {
+	case seeded.MatchString(j.id()):
+		return []string{fmt.Sprint("-seed=", o.seed)}
+	case sweeps.MatchString(j.id()) && j.race:
+		return []string{fmt.Sprint("-seeds=", raceSweepSeeds)}
+	case sweeps.MatchString(j.id()):
+		return []string{fmt.Sprint("-seeds=", sweepSeeds)}
+	}
+	return nil
+}
