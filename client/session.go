@@ -154,6 +154,19 @@ func (s *Session) unlessNeedless(r *meta.Request) *Session {
 // a lease must watch Lease.Lost instead.
 func (s *Session) Lost() <-chan struct{} { return s.live.Done() }
 
+// KeptAlive reports whether the cell of an index, as from meta.CellOf, cannot yet have let
+// the session expire: it answered a keepalive that was sent less than the TTL ago.
+func (s *Session) KeptAlive(index int) bool {
+	for _, stay := range s.allStays() {
+		if stay.cell.index == index {
+			stay.cell.mu.Lock()
+			defer stay.cell.mu.Unlock()
+			return !s.isLost() && leaseClock() < stay.vouchedUntil
+		}
+	}
+	return false
+}
+
 // Close ends the session, which releases all that it holds. If that fails, the
 // session expires. Its leases are lost at once, since the cell frees them before it answers.
 func (s *Session) Close(ctx context.Context) error {

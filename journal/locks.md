@@ -31,11 +31,29 @@ would save leases, but every change would have to work out the union again.
 | For a dead mount's locks to end | |
 |---|---|
 | With the session | One keepalive serves all, but others wait a minute. A shorter session would destroy nameless open files sooner. |
-| Leases of 15 s | Chosen. Each costs a write every 3 s. |
+| Leases of 15 s | Chosen at first, and wrong: see below. Each cost a write every 3 s. |
 
-A write can name only one lease. With several, the mount renews the others just before the save and holds back the named
+That first design went as follows. A write can name only one lease. With several, the mount renews the others just before the save and holds back the named
 one's renewal, so that one ends first. That costs one more round. A lease is lost only when the cell says so: judging by
 the mount's clock, as `client.Lease` does, would end every lock in an outage of 15 s, and the fence makes that needless.
 
 Widening a lock replaces its lease, which would hide that the old one had expired. The release of the old one shows it.
 A lost lock stops every writer of that file on the machine, since under `flock(1)` the writer is a child with its own descriptor.
+
+## Locks end with the session
+
+We had guessed that a lock need only fence its own file. SQLite showed otherwise. A's locks ended inside a transaction, B began its own, A woke and
+rolled back, which removed B's journal, and B was killed. 172 of 200 rows kept an update that never committed, and `integrity_check` said `ok`.
+There were two causes: an `unlink` named no lease, and a mount whose session had ended quietly opened another.
+
+| Considered | Result |
+|---|---|
+| Name a lease in every write | A write names one, so each would first renew all the others. |
+| Give a lock the longest TTL, and the session 15 s | Chosen. The round that frees the locks refuses the session's writes. Renewals fall from one in 3 s to one a minute, and a save under several locks takes a round less. Nameless files die after 15 s of silence, not 60. |
+| Open no new session while a lost lock is held | One idle holder would stop a shared mount, reads included, since an open needs a session. So only changes are barred, and only the holder's user's, or everybody's if that is root. |
+| Refuse the holder's drafts when they come to be saved | Until then the next holder on that machine would read them. So giving up a lost lock first drops them, mapped pages included. |
+
+A lease of an hour cannot be left to expire. So an `Acquire` whose outcome is unknown, and a `Release` that fails, end the session.
+
+A session has a separate life in each cell, so one cell may free a lock while another still takes writes. The mount therefore holds a holder's changes back while its own clock says
+that the lock may have ended. That loses nothing if it was only an outage. A mount that is paused between that look and the sending can still make one change in another cell.

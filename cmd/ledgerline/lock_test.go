@@ -36,7 +36,7 @@ func testLocks(t *testing.T) {
 	t.Setenv("HERE", here)
 	t.Setenv("THERE", there)
 
-	// One lock is held through all that follows, and so for longer than its lease.
+	// One lock is held through all that follows, and so for longer than its session's TTL.
 	kept := openIn(t, here, "kept")
 	must(0, flock(kept, unix.LOCK_EX))
 	t.Run("locks", func(t *testing.T) { runScript(t, "locks") })
@@ -142,7 +142,7 @@ func testSilentHolders(t *testing.T, there string) {
 	for i, signal := range signals {
 		file := openIn(t, dirs[i], signal.String())
 		must(0, flock(file, unix.LOCK_EX))
-		// Nothing else is written here, so only the lease can keep this from being saved.
+		// Nothing else is written here, so only the session's end can keep this from being saved.
 		must(file.WriteAt([]byte("stale"), 100))
 		must(0, holders[i].Signal(signal))
 		files = append(files, file)
@@ -160,6 +160,10 @@ func testSilentHolders(t *testing.T, there string) {
 	err := files[1].Sync()
 	if !errors.Is(err, syscall.EIO) {
 		t.Errorf("saving under a lock that has expired: %v", err)
+	}
+	err = os.Remove(filepath.Join(dirs[1], signals[0].String()))
+	if !errors.Is(err, syscall.EIO) {
+		t.Errorf("removing another file under a lock that has expired: %v", err)
 	}
 	files[1].Close()
 	for _, signal := range signals {

@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// sessionTTL is how long the cell keeps the open files of a mount that is cut off.
-	sessionTTL = time.Minute
+	// sessionTTL is how long the cell keeps the locks and open files of a mount that is dead, paused or cut off.
+	sessionTTL = 15 * time.Second
 	// longestRest bounds the wait before a refused request is sent again.
 	longestRest = 200 * time.Millisecond
 	// farewellTime is how long an unmount waits to close its session.
@@ -30,6 +30,7 @@ type cell struct {
 	// afterLoss is called whenever a session has been lost. It must return once closed is set.
 	afterLoss func()
 	closed    atomic.Bool
+	leases    leases
 
 	mu      sync.Mutex
 	session *client.Session
@@ -41,8 +42,19 @@ func (c *cell) do(request *meta.Request) (*meta.Reply, error) {
 		return persist(func() (*meta.Reply, error) { return c.client.Do(context.Background(), request) })
 	}
 	return c.inSession(func(session *client.Session) (*meta.Reply, error) {
+		if isChange(request) {
+			err := c.leases.permit(request.As)
+			if err != nil {
+				return nil, err
+			}
+		}
 		return session.Do(context.Background(), request)
 	})
+}
+
+func isChange(request *meta.Request) bool {
+	isProbe := request.Op == writeProbe.Op && request.Flags == writeProbe.Flags
+	return !request.Op.IsRead() && !isProbe
 }
 
 // inSession calls attempt with a live session until it is not refused.
@@ -104,13 +116,33 @@ func (c *cell) adopt(fresh *client.Session) *client.Session {
 	if c.session != nil {
 		select {
 		case <-c.session.Lost():
-			c.log.Warn("the session was lost; open files that have no name are gone")
+			c.log.Warn("the session was lost; its locks have ended, and open files that have no name are gone")
 		default:
 			return c.session
 		}
 	}
 	c.session = fresh
 	return fresh
+}
+
+// giveUp ends a session in which a lock could not be taken, renewed or released for certain.
+// Nothing else would free a lock that the cell may hold and the mount does not.
+func (c *cell) giveUp(session *client.Session, why error) {
+	if isClosed(session.Lost()) {
+		return
+	}
+	c.log.Error("the mount gives up its session, since it cannot tell whether it holds a lock", "error", why)
+	go session.Close(context.Background()) // it expires otherwise
+	<-session.Lost()
+}
+
+func isClosed(c <-chan struct{}) bool {
+	select {
+	case <-c:
+		return true
+	default:
+		return false
+	}
 }
 
 func (c *cell) close() {

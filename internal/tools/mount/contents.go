@@ -282,7 +282,7 @@ func (fs *filesystem) editLocked(h *handle, end uint64, change func(*node, *draf
 	if h.failure != nil {
 		return h.failure
 	}
-	if n.locks.anyLost() {
+	if n.locks.anyLost() || fs.cell.leases.permit(h.user) == errLockLost {
 		return errLockLost // any process may be working for the holder, as under flock(1)
 	}
 	err = fs.refuseIfLocked(n)
@@ -423,7 +423,7 @@ func (fs *filesystem) commitOnce(n *node, closing *handle) error {
 			return err
 		}
 	}
-	save := fs.fenced
+	save := fs.through
 	if d.handle == closing && fs.mayCloseEarly(closing) {
 		save = fs.saveAndClose
 	}

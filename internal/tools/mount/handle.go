@@ -116,6 +116,10 @@ func (fs *filesystem) openExisting(in *fuse.CreateIn, name string, out *fuse.Cre
 func (fs *filesystem) create(in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
 	h := &handle{access: accessOf(in.Flags), user: fs.as(in.Caller), place: place{in.NodeId, name}}
 	reply, err := fs.cell.inSession(func(session *client.Session) (*meta.Reply, error) {
+		err := fs.cell.leases.permit(h.user)
+		if err != nil {
+			return nil, err
+		}
 		h.session = session
 		return session.Do(context.Background(), &meta.Request{
 			Op: meta.OpCreate, Flags: meta.AndOpen, At: in.NodeId, Path: name,
@@ -306,6 +310,9 @@ func (fs *filesystem) reopen(h *handle) error {
 func (fs *filesystem) through(h *handle, request meta.Request) (*meta.Reply, error) {
 	return fs.cell.inSession(func(session *client.Session) (*meta.Reply, error) {
 		err := fs.ensureOpen(h, session)
+		if err == nil && request.Set != 0 {
+			err = fs.cell.leases.permit(h.node.authors()...)
+		}
 		if err != nil {
 			return nil, err
 		}

@@ -6,31 +6,39 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"ledgerline/client"
+	"ledgerline/internal/daemon/uptime"
 	"ledgerline/meta"
 )
 
 const (
-	// lockTTL is how long the cell keeps the locks of a mount that is dead or cut off.
-	lockTTL = 15 * time.Second
-	// renewEvery leaves time to move to another gateway, several times over.
-	renewEvery = lockTTL / 5
+	// lockTTL is the longest that the cell allows, so that a lock ends only with its session.
+	lockTTL = meta.MaxTTLMillis * time.Millisecond
+	// renewEvery leaves time for many renewals to fail.
+	renewEvery = time.Minute
 )
 
-var errLockLost = errors.New("a lock on the file has expired, and another machine may have held it since")
+var errLockLost = errors.New("a lock has ended with the mount's session, and another machine may have held it since; unlock or close its file")
 
-// lease is the cell's side of a lock. It renews itself until it is released or lost.
-//
-// Only the cell's word makes it lost, and not this machine's clock as with a
-// client.Lease. The cell checks it at each save, so a lock can safely outlast an outage.
+// lease is the cell's side of a lock. It ends with its session, and so in the very round from
+// which the cell refuses all of the session's writes. That fences every file, and not only the locked one.
 type lease struct {
-	id       uint64
-	session  *client.Session
+	id      uint64
+	session *client.Session
+	// holders are the user who took the lock and the one who opened its file.
+	holders  []*meta.User
 	released chan struct{}
-	// lost is never cleared.
-	lost atomic.Bool
+	// renewedAt is when the grant, or the last renewal that succeeded, was sent, by uptime.Now.
+	renewedAt atomic.Int64
+}
+
+func (l *lease) isLost() bool     { return isClosed(l.session.Lost()) }
+func (l *lease) isReleased() bool { return isClosed(l.released) }
+
+// mayHaveEnded goes by this machine's clock. Another cell would take the session's writes after
+// the lease's own had ended it. Lease time stands still in an outage, so the doubt may pass.
+func (l *lease) mayHaveEnded() bool {
+	return !l.session.KeptAlive(meta.CellOf(l.id)) || uptime.Now() >= time.Duration(l.renewedAt.Load())+lockTTL
 }
 
 // lockRequest asks the cell to take a lock, or to look for one in its way.
@@ -40,64 +48,63 @@ func lockRequest(op meta.Op, l lock) meta.Request {
 		request.Length = l.end - l.start
 	}
 	if op == meta.OpAcquire {
-		request.TTL = uint32(lockTTL.Milliseconds())
+		request.TTL = meta.MaxTTLMillis
 	}
 	return request
 }
 
-// acquire takes a lease for a lock. One whose outcome is unknown expires by itself.
+// acquire takes a lease for a lock.
 func (fs *filesystem) acquire(l lock) (*lease, error) {
+	sentAt := uptime.Now()
 	reply, err := fs.through(l.handle, lockRequest(meta.OpAcquire, l))
+	if errors.Is(err, meta.OutcomeUnknown) {
+		fs.cell.giveUp(l.handle.session, err)
+	}
 	if err != nil {
 		return nil, err
 	}
-	taken := &lease{id: reply.Lease.ID, session: l.handle.session, released: make(chan struct{})}
-	go fs.keep(l.handle.node, taken)
+	taken := &lease{id: reply.Lease.ID, session: l.handle.session, holders: []*meta.User{l.user, l.handle.user}, released: make(chan struct{})}
+	taken.renewedAt.Store(int64(sentAt))
+	fs.cell.leases.add(taken)
+	go fs.keep(taken)
 	return taken, nil
 }
 
-func (fs *filesystem) keep(n *node, l *lease) {
-	renewals := time.NewTicker(renewEvery)
-	defer renewals.Stop()
-	for !l.lost.Load() {
+// keep renews a lease until it is released or lost.
+func (fs *filesystem) keep(l *lease) {
+	for rest := renewEvery; ; {
 		select {
 		case <-l.released:
 			return
-		case <-renewals.C:
+		case <-l.session.Lost():
+			return
+		case <-time.After(rest):
 		}
-		n.renewing.RLock()
+		sentAt := uptime.Now()
 		err := l.send(meta.OpRenew)
-		n.renewing.RUnlock()
-		select {
-		case <-l.released:
-			return
-		default:
-		}
-		if isLoss(err) {
-			fs.lose(n, l)
+		rest = longestRest
+		if err == nil {
+			l.renewedAt.Store(int64(sentAt))
+			rest = renewEvery
+		} else if errors.Is(err, meta.LeaseLost) && !l.isReleased() {
+			fs.cell.giveUp(l.session, err)
 		}
 	}
 }
 
 func (l *lease) send(op meta.Op) error {
-	_, err := l.session.Do(context.Background(), &meta.Request{Op: op, Lease: l.id, TTL: uint32(lockTTL.Milliseconds())})
+	_, err := persist(func() (*meta.Reply, error) {
+		if l.isLost() {
+			return nil, errLockLost
+		}
+		return l.session.Do(context.Background(), &meta.Request{Op: op, Lease: l.id, TTL: meta.MaxTTLMillis})
+	})
 	return err
 }
 
-func isLoss(err error) bool {
-	return errors.Is(err, meta.LeaseLost) || errors.Is(err, meta.SessionEnded)
-}
-
-func (fs *filesystem) lose(n *node, l *lease) {
-	wasLost := l.lost.Swap(true)
-	if !wasLost {
-		fs.Log.Error("a lock was lost; this machine cannot write to the file until its holder unlocks or closes it", "inode", n.inode)
-	}
-}
-
-// releaseUnused releases those leases of some locks that no lock in use has, and
-// reports whether any had been lost. One that cannot be released expires.
-func releaseUnused(candidates, inUse locks) (lost bool) {
+// releaseUnused releases those leases of some locks that no lock in use has, and reports
+// whether any may have been lost. If so, forgetLostLeases must follow.
+func (fs *filesystem) releaseUnused(candidates, inUse locks) (lost bool) {
 	used := map[*lease]bool{}
 	for _, l := range inUse {
 		used[l.lease] = true
@@ -108,50 +115,12 @@ func releaseUnused(candidates, inUse locks) (lost bool) {
 		}
 		close(l.released)
 		err := l.send(meta.OpRelease)
-		lost = lost || l.lost.Load() || isLoss(err)
+		if err != nil {
+			fs.cell.giveUp(l.session, err)
+			lost = true
+			continue
+		}
+		fs.cell.leases.remove(l)
 	}
 	return lost
-}
-
-// fenced sends a write that the cell refuses unless all of the file's locks still hold.
-//
-// A write names only one lease. So the others are renewed first, and that one
-// is not renewed meanwhile: it then ends no later than any of them.
-func (fs *filesystem) fenced(h *handle, request meta.Request) (*meta.Reply, error) {
-	n := h.node
-	leases := n.locks.leases()
-	if len(leases) == 0 {
-		return fs.through(h, request)
-	}
-	if len(leases) > 1 {
-		n.renewing.Lock()
-		defer n.renewing.Unlock()
-	}
-	var renewals errgroup.Group
-	for _, l := range leases[1:] {
-		renewals.Go(func() error { return fs.confirm(n, l) })
-	}
-	err := renewals.Wait()
-	if err != nil {
-		return nil, err
-	}
-	request.Lease = leases[0].id
-	reply, err := fs.through(h, request)
-	if errors.Is(err, meta.LeaseLost) {
-		fs.lose(n, leases[0])
-		return nil, errLockLost
-	}
-	return reply, err
-}
-
-func (fs *filesystem) confirm(n *node, l *lease) error {
-	err := l.send(meta.OpRenew)
-	if isLoss(err) {
-		fs.lose(n, l)
-		return errLockLost
-	}
-	if err != nil {
-		return meta.NoMajority // whatever became of the renewal, the write is not sent
-	}
-	return nil
 }

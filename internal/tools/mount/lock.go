@@ -32,8 +32,9 @@ type lock struct {
 	owner lockOwner
 	span
 	mode meta.LeaseMode
-	// pid took it, through handle. It ends when that handle is released, and no other.
+	// pid took it, as user and through handle. It ends when that handle is released, and no other.
 	pid    uint32
+	user   *meta.User
 	handle *handle
 	// lease keeps other machines out. It covers at least the span, in at least the mode.
 	lease *lease
@@ -130,5 +131,5 @@ func (held locks) leaseCovering(wanted lock) *lease {
 func (held locks) any(wanted func(lock) bool) bool { return slices.ContainsFunc(held, wanted) }
 
 func (held locks) anyLost() bool {
-	return slices.ContainsFunc(held, func(l lock) bool { return l.lease.lost.Load() })
+	return slices.ContainsFunc(held, func(l lock) bool { return l.lease.isLost() })
 }

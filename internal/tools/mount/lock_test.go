@@ -140,7 +140,7 @@ func TestTwoThatShareAnFlockCanBothAskForMore(t *testing.T) {
 	r.ok(errors.Join(<-done, <-done))
 }
 
-// TestNothingIsSavedUnderALostLock ends one of three leases behind the mount's
+// TestNothingIsSavedUnderALostLock ends the session of three locks behind the mount's
 // back, as an expiry does, and has the mount find out in each way that it can.
 func TestNothingIsSavedUnderALostLock(t *testing.T) {
 	r := newRig(t)
@@ -154,20 +154,17 @@ func TestNothingIsSavedUnderALostLock(t *testing.T) {
 			return file.Sync()
 		},
 	} {
-		for lost := range 3 {
-			name := fmt.Sprint(name, lost)
-			r.ok(here.write(name, "old"))
-			file := r.open(here.path(name))
-			for start := range int64(3) {
-				r.ok(lockRange(file, unix.F_WRLCK, 2*start, 1))
-			}
-			must(file.WriteString("new"))
-			r.ok(here.leases(file)[lost].send(meta.OpRelease))
-			r.want(save(file), syscall.EIO)
-			file.Close()
-			r.holds(there.path(name), "old")
-			gatewaytest.Eventually(t, "the file can be written again", func() bool { return here.write(name, "later") == nil })
+		r.ok(here.write(name, "old"))
+		file := r.open(here.path(name))
+		for start := range int64(3) {
+			r.ok(lockRange(file, unix.F_WRLCK, 2*start, 1))
 		}
+		must(file.WriteString("new"))
+		r.endSession(here)
+		r.want(save(file), syscall.EIO)
+		file.Close()
+		r.holds(there.path(name), "old")
+		gatewaytest.Eventually(t, "the file can be written again", func() bool { return here.write(name, "later") == nil })
 	}
 }
 
@@ -178,7 +175,7 @@ func TestALostLockStopsTheHoldersChildrenToo(t *testing.T) {
 	r.ok(flock(file, unix.LOCK_EX))
 	l := m.leases(file)[0]
 	must(r.client.Do(t.Context(), &meta.Request{Op: meta.OpCloseSession, Session: l.session.ID()}))
-	gatewaytest.Eventually(t, "a renewal finds the lock lost", l.lost.Load)
+	gatewaytest.Eventually(t, "a keepalive finds the lock lost", l.isLost)
 	r.shell(m, 0, "echo text >> f", "Input/output error")
 	r.want(flock(file, unix.LOCK_UN), syscall.EIO)
 	r.ok(flock(file, unix.LOCK_EX))

@@ -29,7 +29,7 @@ var (
 func (fs *filesystem) lockOf(in *fuse.LkIn) lock {
 	request := lock{
 		owner: lockOwner{meta.Fcntl, in.Owner}, span: span{in.Lk.Start, in.Lk.End + 1},
-		mode: lockModes[in.Lk.Typ], pid: in.Lk.Pid, handle: fs.handles.get(in.Fh),
+		mode: lockModes[in.Lk.Typ], pid: in.Lk.Pid, user: fs.as(in.Caller), handle: fs.handles.get(in.Fh),
 	}
 	if in.LkFlags&fuse.LK_FLOCK != 0 {
 		request.owner.space = meta.Flock
@@ -143,6 +143,9 @@ func (fs *filesystem) setLock(request lock) error {
 		n.refreshReaders()
 	}
 	n.work.Unlock()
+	if err != nil {
+		fs.forgetLostLeases()
+	}
 	fs.updateKernel(n)
 	fs.dropAsidePages(n)
 	if err == nil && request.mode != unlocked && fs.Cache > 0 {
@@ -181,7 +184,7 @@ func (fs *filesystem) changeLocks(n *node, request lock) error {
 		}
 	}
 	if err != nil {
-		releaseUnused(next, held)
+		fs.releaseUnused(next, held)
 		return err
 	}
 	n.setLocks(next)
@@ -191,15 +194,11 @@ func (fs *filesystem) changeLocks(n *node, request lock) error {
 			request.handle.dropped = cmp.Or(request.handle.dropped, l.handle.dropped)
 		}
 	}
-	lost := releaseUnused(held, next)
-	if !lost {
-		return unsaved
+	lost := fs.releaseUnused(held, next)
+	if lost || next.of(request.owner).anyLost() {
+		return cmp.Or(unsaved, errLockLost)
 	}
-	// The new leases must not hide that there was a gap.
-	for _, l := range next.of(request.owner).leases() {
-		fs.lose(n, l)
-	}
-	return cmp.Or(unsaved, errLockLost)
+	return unsaved
 }
 
 // giveLeases gives a lease to each lock that lacks one. What remains of a
@@ -209,7 +208,7 @@ func (fs *filesystem) giveLeases(next, held locks) error {
 		if l.lease != nil {
 			continue
 		}
-		taken, err := fs.acquire(l)
+		taken, err := fs.acquireBeside(held.of(l.owner), l)
 		if err != nil {
 			taken = held.leaseCovering(l)
 		}
@@ -219,6 +218,19 @@ func (fs *filesystem) giveLeases(next, held locks) error {
 		next[i].lease = taken
 	}
 	return nil
+}
+
+// acquireBeside takes no lease for an owner who has lost one, since that would hide that there was a gap.
+func (fs *filesystem) acquireBeside(own locks, l lock) (*lease, error) {
+	if own.anyLost() {
+		return nil, errLockLost
+	}
+	taken, err := fs.acquire(l)
+	if err == nil && own.anyLost() {
+		fs.releaseUnused(locks{{lease: taken}}, nil)
+		return nil, errLockLost
+	}
+	return taken, err
 }
 
 // saveUnder saves the file before some locks are given up. A writer's lock leaves no draft that could
@@ -251,12 +263,13 @@ func (fs *filesystem) unlockHandle(h *handle) error {
 	if own.any(lock.guardsWrites) {
 		fs.collectMappedWrites(n)
 	}
+	defer fs.forgetLostLeases()
 	n.work.Lock()
 	defer n.work.Unlock()
 	unsaved := fs.saveUnder(n, own)
 	held := n.locks
 	n.setLocks(held.matching(func(l lock) bool { return !isOwn(l) }))
-	if releaseUnused(held, n.locks) {
+	if fs.releaseUnused(held, n.locks) {
 		return cmp.Or(unsaved, errLockLost)
 	}
 	return unsaved

@@ -43,9 +43,6 @@ type node struct {
 	// back, and pagesDroppedAt is that count as of when the kernel last forgot its pages.
 	outdatings, pagesDroppedAt uint64
 
-	// renewing is shared by the renewals of leases, and held alone by a save that needs them to stand still.
-	renewing sync.RWMutex
-
 	mu sync.Mutex
 	// attr has the highest version that the cell has shown.
 	attr meta.Attr

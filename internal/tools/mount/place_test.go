@@ -158,10 +158,12 @@ func TestASaveUnderALockIsFencedAndGuarded(t *testing.T) {
 		}
 		return fate
 	})
+	var holder uint64
 	save := func(name string, meanwhile func()) meta.Request {
 		file := must(os.Create(m.path(name)))
 		defer file.Close()
 		r.ok(unix.Flock(int(file.Fd()), syscall.LOCK_EX))
+		holder = m.leases(file)[0].session.ID()
 		meanwhile()
 		must(file.WriteString("new"))
 		r.ok(file.Close())
@@ -171,13 +173,13 @@ func TestASaveUnderALockIsFencedAndGuarded(t *testing.T) {
 		return <-sent
 	}
 	linked := save("s17/f", func() {})
-	if linked.Handle == 0 || linked.IfVersion == 0 || linked.Lease == 0 {
+	if linked.Handle == 0 || linked.IfVersion == 0 || linked.Session != holder {
 		t.Errorf("a file with many links was saved by %+v", linked)
 	}
 	single := save("s1/single", func() {
 		must(r.session.Do(t.Context(), &meta.Request{Op: meta.OpRename, Path: "s1/single", ToPath: "s2/single"}))
 	})
-	if single.Handle == 0 || single.IfVersion == 0 || single.Lease == 0 {
+	if single.Handle == 0 || single.IfVersion == 0 || single.Session != holder {
 		t.Errorf("a file with one link was saved by %+v", single)
 	}
 }

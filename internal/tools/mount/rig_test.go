@@ -51,7 +51,11 @@ func (r *rig) dial(caller meta.Caller) *client.Client {
 func (r *rig) mount() *Mount { return r.mountAs(gatewaytest.Admin, 0) }
 
 func (r *rig) mountAs(caller meta.Caller, cache time.Duration) *Mount {
-	m := must(Start(r.Context(), mounttest.Dir(r.T), r.dial(caller), r.store, Options{Cache: cache, Log: slog.New(slog.NewTextHandler(r.Output(), nil))}))
+	return r.mountWith(r.dial(caller), cache)
+}
+
+func (r *rig) mountWith(c *client.Client, cache time.Duration) *Mount {
+	m := must(Start(r.Context(), mounttest.Dir(r.T), c, r.store, Options{Cache: cache, Log: slog.New(slog.NewTextHandler(r.Output(), nil))}))
 	ctx, stop := context.WithCancel(context.Background())
 	ended := make(chan error)
 	go func() { ended <- m.Run(ctx) }()
