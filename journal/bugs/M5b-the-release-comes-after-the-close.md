@@ -29,3 +29,8 @@ Those calls wait 100 ms for an unsealed file whose writers have each closed one 
 ## Test
 
 `TestAFileIsSealedOnceItsLastCloseHasReturned`. `TestAnotherMountFindsAFileSealedOnceItsCloseHasReturned`, with the build tag `known`, shows what remains.
+
+## Closed by deleting default retention
+
+M5b, M5c, M23a and K38 all follow from locking a file at its last close, which Linux reports only afterwards. A vault locks after a settling time, and has none of them.
+So the mount now refuses writes beneath a default retention, and `sealing.go` and `rules4.go` are gone. The tests that nothing is locked half written now run in a vault (`deposit_test.go`).

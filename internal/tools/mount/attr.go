@@ -138,7 +138,6 @@ func setAttrRequest(in *fuse.SetAttrIn) meta.Request {
 // setAttr does not store a draft first. Under rules 4 that could seal the file, and programs
 // that copy set its owner, mode and times between the last write and the close.
 func (fs *filesystem) setAttr(n *node, header *fuse.InHeader, request meta.Request) error {
-	n.awaitSealing()
 	n.work.Lock()
 	defer n.work.Unlock()
 	request.As = fs.as(header.Caller)
@@ -188,7 +187,6 @@ func (fs *filesystem) Access(_ <-chan struct{}, in *fuse.AccessIn) fuse.Status {
 		probes[0] = meta.Request{Op: meta.OpGetXattr, Name: "-"}
 	}
 	if in.Mask&unix.W_OK != 0 {
-		n.awaitSealing()
 		probes = append(probes, writeProbe)
 	}
 	for _, probe := range probes {

@@ -240,7 +240,7 @@ func (fs *filesystem) truncate(n *node, caller fuse.Caller, size int64) error {
 	}
 	err = fs.resize(h, size)
 	if err == nil {
-		err = fs.saveAtClose(h, caller.Pid)
+		err = fs.save(h, h)
 		if err != nil {
 			err = fs.withdraw(h, err)
 		}
@@ -339,34 +339,15 @@ func (fs *filesystem) beginEdits(n *node, emptying bool) error {
 	return nil
 }
 
-// sync stores the draft of a handle's file, but lets no reader seal it.
-func (fs *filesystem) sync(h *handle) error {
+// save stores the draft of a handle's file. Closing is that handle if the kernel is closing it, and otherwise nil.
+func (fs *filesystem) save(h, closing *handle) error {
 	n := h.node
 	n.work.Lock()
 	defer n.work.Unlock()
 	if h.failure != nil {
 		return h.failure
 	}
-	if !h.writes() {
-		if seals, err := fs.saveWouldSeal(n); seals {
-			return err
-		}
-	}
-	return fs.commit(n, nil)
-}
-
-// saveAtClose stores the draft of a writer's file, unless that would seal it before another has finished.
-func (fs *filesystem) saveAtClose(h *handle, closer uint32) error {
-	n := h.node
-	n.work.Lock()
-	defer n.work.Unlock()
-	if h.failure != nil {
-		return h.failure
-	}
-	if seals, err := fs.saveWouldSeal(n); seals && fs.hasWritingDescriptor(n, closer) {
-		return err
-	}
-	return fs.commit(n, h)
+	return fs.commit(n, closing)
 }
 
 // commit stores the draft, if there is one. After most failures the draft stays and

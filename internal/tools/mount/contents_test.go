@@ -410,7 +410,7 @@ func TestErrnosSayWhetherACallTookEffect(t *testing.T) {
 func TestRetention(t *testing.T) {
 	r := newRig(t)
 	m := r.mount()
-	r.shell(m, 1, "echo deed > deed; echo x > x; mkdir vault; touch -d @1000 x; chmod 640 x", "")
+	r.shell(m, 1, "echo deed > deed; echo x > x; touch -d @1000 x; chmod 640 x", "")
 	file := must(os.OpenFile(m.path("deed"), os.O_WRONLY, 0))
 	must(file.WriteString("late"))
 	must(r.session.Retain(t.Context(), "deed", meta.Compliance, time.Now().Add(time.Hour)))
@@ -421,11 +421,12 @@ func TestRetention(t *testing.T) {
 	gatewaytest.Eventually(t, "the refused draft is dropped", func() bool { return !m.hasScratch("deed") })
 	r.holds(m.path("deed"), "deed\n")
 
-	must(r.session.RetainByDefault(t.Context(), "vault", meta.Compliance, time.Hour))
+	r.makeVault("vault")
 	r.shell(m, 0, "cp -a x vault/x && stat -c '%u %a %Y' vault/x", "1 640 1000")
 	r.shell(m, 1, "{ cat x; cat deed; } > vault/both; cat vault/both", "x\ndeed")
 	r.shell(m, 1, "{ truncate -s 9 vault/sized; cat x; } > vault/sized", "")
 	for _, name := range []string{"x", "both", "sized"} {
+		r.awaitLock("vault/" + name)
 		r.shell(m, 0, "rm -f vault/"+name, forbidden)
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync/atomic"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -55,8 +54,6 @@ type handle struct {
 	// dropped says why changes were dropped under the locks that it has now, whoever wrote them.
 	// The work lock guards it as well.
 	dropped error
-	// flushed says that a descriptor of it has been closed, which may have been the last, and released that one was.
-	flushed, released atomic.Bool
 }
 
 func accessOf(flags uint32) meta.Access {
@@ -114,6 +111,10 @@ func (fs *filesystem) openExisting(in *fuse.CreateIn, name string, out *fuse.Cre
 }
 
 func (fs *filesystem) create(in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
+	err := fs.refuseDefaultRetention(fs.nodes.get(in.NodeId))
+	if err != nil {
+		return fs.status(err)
+	}
 	h := &handle{access: accessOf(in.Flags), user: fs.as(in.Caller), place: place{in.NodeId, name}}
 	reply, err := fs.cell.inSession(func(session *client.Session) (*meta.Reply, error) {
 		err := fs.cell.leases.permit(h.user)
@@ -138,8 +139,8 @@ func (fs *filesystem) create(in *fuse.CreateIn, name string, out *fuse.CreateOut
 	if inVault {
 		h.node.depositor.Store(processOf(in.Caller))
 	}
-	// A file in a vault could settle while it had no handle, and a sealed one cannot be opened again.
-	h.closesEarly = !inVault && reply.Attr.DefaultMode == 0
+	// A file in a vault could settle while it had no handle.
+	h.closesEarly = !inVault
 	h.attach()
 	out.Fh = fs.handOver(h)
 	return fuse.OK
@@ -196,7 +197,10 @@ func (fs *filesystem) handOver(h *handle) uint64 {
 func (fs *filesystem) open(n *node, caller fuse.Caller, access meta.Access) (*handle, error) {
 	h := &handle{node: n, access: access, user: fs.as(caller), place: n.placeFor(caller.Pid)}
 	if h.writes() {
-		n.awaitSealing()
+		err := fs.refuseDefaultRetention(n)
+		if err != nil {
+			return nil, err
+		}
 	}
 	depositing := n.returnsToDeposit(caller) && !h.writes()
 	_, err := fs.cell.inSession(func(session *client.Session) (*meta.Reply, error) {
@@ -327,8 +331,7 @@ func (fs *filesystem) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 	h := fs.handles.get(in.Fh)
 	var err error
 	if h.writes() {
-		h.flushed.Store(true)
-		err = fs.saveAtClose(h, in.Pid)
+		err = fs.save(h, h)
 		fs.updateKernel(h.node)
 	}
 	// Any close of a file ends the process's fcntl locks on it.
@@ -339,7 +342,7 @@ func (fs *filesystem) Fsync(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
 	h := fs.handles.get(in.Fh)
 	defer fs.updateKernel(h.node)
 	defer h.node.forgetFormerEnds(h)
-	return fs.status(fs.sync(h))
+	return fs.status(fs.save(h, nil))
 }
 
 // Release answers at once. Nobody waits for its answer, but until then it holds one
@@ -356,11 +359,9 @@ func (fs *filesystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 		finish()
 		return
 	}
-	left := h.leave()
 	go func() {
 		defer finish()
 		err := fs.release(h)
-		left()
 		if err != nil {
 			fs.Log.Error("a file was closed, and its changes could not be stored", "inode", h.node.inode, "error", err)
 		}
@@ -383,7 +384,7 @@ func (fs *filesystem) release(h *handle) error {
 }
 
 // detach stores what was written after the last close, as through a mapping.
-// If that fails or would seal the file too soon, the draft passes to another writer or else is lost.
+// If that fails, the draft passes to another writer or else is lost.
 func (fs *filesystem) detach(h *handle) (err error) {
 	n := h.node
 	n.work.Lock()
@@ -391,7 +392,7 @@ func (fs *filesystem) detach(h *handle) (err error) {
 	n.removeHandle(h)
 	h.reader.beginAnew()
 	heir := slices.IndexFunc(n.handles, (*handle).writes)
-	if n.draft != nil && n.draft.handle == h && (heir < 0 || !fs.saveMaySeal(n)) {
+	if n.draft != nil && n.draft.handle == h {
 		h.closesEarly = false
 		err = fs.commit(n, h)
 	}

@@ -15,27 +15,9 @@ import (
 
 	"ledgerline/internal/daemon/gateway/gatewaytest"
 	"ledgerline/internal/tools/mount/mounttest"
-	"ledgerline/meta"
 )
 
 // These tests show bugs that are still open, and are expected to fail.
-
-// TestAnotherMountFindsAFileSealedOnceItsCloseHasReturned is explained in journal/bugs/M5b-the-release-comes-after-the-close.md.
-func TestAnotherMountFindsAFileSealedOnceItsCloseHasReturned(t *testing.T) {
-	r := newRig(t)
-	here, there := retainingMount(r), r.mount()
-	defer r.delayCloses(time.Minute)()
-	r.ok(here.write("d/f", "text"))
-	if os.Chmod(there.path("d/f"), 0o600) == nil {
-		t.Error("the file was changed after its last close")
-	}
-}
-
-// TestACopyIntoRetentionKeepsItsHardLinks is explained in the journal's file for M5a.
-func TestACopyIntoRetentionKeepsItsHardLinks(t *testing.T) {
-	r := newRig(t)
-	r.shell(retainingMount(r), 1, "mkdir tree; echo text > tree/a; ln tree/a tree/b; cp -a tree d/tree && stat -c %h d/tree/b", "2")
-}
 
 // TestADescriptorThatMayWriteReadsOneVersion is explained in journal/bugs/M31-a-reader-of-two-versions.md.
 func TestADescriptorThatMayWriteReadsOneVersion(t *testing.T) {
@@ -87,15 +69,6 @@ func TestSyncfsSavesOpenFilesWithoutALoopDevice(t *testing.T) {
 	must(file.WriteString("text"))
 	r.ok(unix.Syncfs(int(file.Fd())))
 	r.holds(there.path("f"), "text")
-}
-
-// TestUnderRules4EveryCloseStoresBeneathADefaultRetention is explained in the journal's file for M5a.
-func TestUnderRules4EveryCloseStoresBeneathADefaultRetention(t *testing.T) {
-	r := newRigUnder(t, meta.Rules4)
-	here := retainingMount(r)
-	r.open(here.path("d/f"))
-	r.appendTo(here.path("d/f"), "text")
-	r.holds(r.mount().path("d/f"), "text")
 }
 
 // TestSyncfsDoesNotWaitForAPausedMount is explained in journal/bugs/M32-syncfs.md.

@@ -234,16 +234,11 @@ func (fs *filesystem) acquireBeside(own locks, l lock) (*lease, error) {
 }
 
 // saveUnder saves the file before some locks are given up. A writer's lock leaves no draft that could
-// be saved later, outside the lock that it was written under. A reader has no right to drop one, or to seal the file.
+// be saved later, outside the lock that it was written under. A reader has no right to drop one.
 func (fs *filesystem) saveUnder(n *node, ending locks) error {
 	byWriter := ending.any(func(l lock) bool { return l.handle.writes() })
 	if !ending.any(lock.guardsWrites) {
 		return nil
-	}
-	if !byWriter {
-		if seals, err := fs.saveWouldSeal(n); seals {
-			return err
-		}
 	}
 	err := fs.commit(n, nil)
 	if err != nil && n.draft != nil && byWriter {

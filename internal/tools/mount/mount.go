@@ -13,7 +13,6 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -70,8 +69,6 @@ type filesystem struct {
 	device atomic.Uint64
 
 	turnedBack turnedBack
-	// switched has the index of each cell that is known to have left rules 4.
-	switched sync.Map
 
 	nodes    nodes
 	handles  table[handle]

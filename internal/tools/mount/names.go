@@ -28,6 +28,12 @@ func (fs *filesystem) ask(header *fuse.InHeader, request meta.Request) (*meta.Re
 
 // askForEntry sends a request whose reply gives the kernel a node.
 func (fs *filesystem) askForEntry(header *fuse.InHeader, request meta.Request, out *fuse.EntryOut) fuse.Status {
+	if !request.Op.IsRead() {
+		err := fs.refuseDefaultRetention(fs.nodes.get(header.NodeId))
+		if err != nil {
+			return fs.status(err)
+		}
+	}
 	reply, err := fs.ask(header, request)
 	if err == nil {
 		fs.enter(&reply.Attr, header, cmp.Or(request.ToPath, request.Path), out)
@@ -77,7 +83,6 @@ func (fs *filesystem) Symlink(_ <-chan struct{}, header *fuse.InHeader, target, 
 }
 
 func (fs *filesystem) Link(_ <-chan struct{}, in *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {
-	fs.nodes.get(in.Oldnodeid).awaitSealing()
 	return fs.askForEntry(&in.InHeader, meta.Request{Op: meta.OpLink, At: in.Oldnodeid, ToAt: in.NodeId, ToPath: name}, out)
 }
 

@@ -1,8 +1,6 @@
 package mount
 
 import (
-	"syscall"
-
 	"golang.org/x/sync/errgroup"
 
 	"ledgerline/meta"
@@ -25,26 +23,11 @@ func (fs *filesystem) syncAll() error {
 	return err
 }
 
-// syncOpen neither seals a file nor begins its retention, since it may not be its writer who asked.
 func (fs *filesystem) syncOpen(h *handle) error {
 	n := h.node
 	if h.access&meta.Read != 0 {
 		fs.collectMappedWrites(n) // the kernel does not wait for them
 	}
 	defer fs.updateKernel(n)
-	n.work.Lock()
-	defer n.work.Unlock()
-	switch {
-	case h.failure != nil:
-		return h.failure
-	case n.saveWouldRetain() || fs.saveMaySeal(n):
-		return syscall.EBUSY
-	}
-	return fs.commit(n, nil)
-}
-
-// saveWouldRetain reports whether the draft is the first contents beneath a default retention. It needs the work lock.
-func (n *node) saveWouldRetain() bool {
-	attr := n.stored()
-	return n.draft != nil && n.draft.size > 0 && attr.Size == 0 && attr.DefaultMode != 0
+	return fs.save(h, nil)
 }

@@ -96,32 +96,15 @@ func TestSyncfsWaitsForItsFilesSideBySide(t *testing.T) {
 	r.ok(unix.Syncfs(int(file.Fd())))
 }
 
-func TestSyncfsSealsNothingHalfWritten(t *testing.T) {
+func TestSyncfsLocksNothingHalfWritten(t *testing.T) {
 	r := newRig(t)
 	r.needLoopDevices()
 	r.makeVault("v")
-	here := retainingMount(r)
-	files := []*os.File{r.open(here.path("v/f")), r.open(here.path("d/f"))}
-	for _, file := range files {
-		must(file.WriteString("one"))
-	}
-	_ = unix.Syncfs(int(files[0].Fd())) // it fails if it leaves a file unsaved
+	file := r.open(r.mount().path("v/f"))
+	must(file.WriteString("one"))
+	r.ok(unix.Syncfs(int(file.Fd())))
 	r.awaitSettlingTime("v/witness")
-	for _, file := range files {
-		must(file.WriteString("two"))
-		r.ok(file.Close())
-		r.holds(file.Name(), "onetwo")
-	}
-}
-
-// The first contents could never be taken back, and would be sealed as they were if the mount then died.
-func TestSyncfsPutsNoUnfinishedFileUnderRetention(t *testing.T) {
-	r := newRig(t)
-	r.needLoopDevices()
-	here := retainingMount(r)
-	file := r.open(here.path("d/f"))
-	must(file.WriteString("half"))
-	err := unix.Syncfs(int(file.Fd()))
-	r.ok(os.Remove(file.Name()))
-	r.want(err, syscall.EBUSY)
+	must(file.WriteString("two"))
+	r.ok(file.Close())
+	r.holds(file.Name(), "onetwo")
 }

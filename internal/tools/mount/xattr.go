@@ -67,7 +67,6 @@ func (fs *filesystem) changeXattr(header *fuse.InHeader, request meta.Request) f
 	if !isSupported(request.Name) {
 		return fuse.ENOTSUP
 	}
-	fs.nodes.get(header.NodeId).awaitSealing()
 	_, err := fs.ask(header, request)
 	return fs.status(staleIfGone(err))
 }
