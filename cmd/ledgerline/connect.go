@@ -105,19 +105,22 @@ func reading(cmd *cobra.Command, run func(*invocation) error) *cobra.Command {
 
 // writing is reading with a session, so that each write takes effect once.
 func writing(cmd *cobra.Command, run func(*invocation) error) *cobra.Command {
-	return reading(cmd, func(in *invocation) (err error) {
-		if in.session, err = in.OpenSession(in.ctx, commandTTL); errors.Is(err, meta.OutcomeUnknown) {
-			return meta.NoMajority // the command's own writes were never sent
-		} else if err != nil {
-			return err
-		}
-		if err = run(in); !isOutage(err) {
-			ctx, cancel := context.WithTimeout(context.WithoutCancel(in.ctx), farewellTime)
-			defer cancel()
-			_ = in.session.Close(ctx) // it expires otherwise
-		}
+	return reading(cmd, func(in *invocation) error { return in.inSession(commandTTL, run) })
+}
+
+// inSession runs a command in a session that lasts for ttl after the command falls silent.
+func (in *invocation) inSession(ttl time.Duration, run func(*invocation) error) (err error) {
+	if in.session, err = in.OpenSession(in.ctx, ttl); errors.Is(err, meta.OutcomeUnknown) {
+		return meta.NoMajority // the command's own writes were never sent
+	} else if err != nil {
 		return err
-	})
+	}
+	if err = run(in); !isOutage(err) {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(in.ctx), farewellTime)
+		defer cancel()
+		_ = in.session.Close(ctx) // it expires otherwise
+	}
+	return err
 }
 
 // eachPath does what a shell command does with several paths: it goes on after

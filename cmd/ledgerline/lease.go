@@ -35,16 +35,18 @@ on them. A setuid program is not traced, unless root holds the lease.`,
 	ttl := hold.Flags().Duration("ttl", 10*time.Second, "how long the lease outlasts its last renewal")
 	cmd := &cobra.Command{Use: "lease", Short: "Hold a lease, or look one up", GroupID: archiveGroup}
 	cmd.AddCommand(
-		writing(hold, func(in *invocation) error {
+		reading(hold, func(in *invocation) error {
 			mode := meta.Exclusive
 			if *shared {
 				mode = meta.Shared
 			}
-			lease, err := in.session.Acquire(in.ctx, in.args[0], mode, *ttl)
-			if err == nil {
-				err = holdLease(in, lease, *ttl)
-			}
-			return about(in.args[0], err)
+			return in.inSession(sessionTTLFor(*ttl), func(in *invocation) error {
+				lease, err := in.session.Acquire(in.ctx, in.args[0], mode, *ttl)
+				if err == nil {
+					err = holdLease(in, lease, *ttl)
+				}
+				return about(in.args[0], err)
+			})
 		}),
 		reading(&cobra.Command{
 			Use: "show TOKEN", Short: "Check that a fencing token is still held",
@@ -52,6 +54,12 @@ on them. A setuid program is not traced, unless root holds the lease.`,
 		}, showLease),
 	)
 	root.AddCommand(family(cmd))
+}
+
+// sessionTTLFor is the TTL of a session that outlasts a lease. The last keepalive may be
+// a third of it older than the lease's last renewal.
+func sessionTTLFor(leaseTTL time.Duration) time.Duration {
+	return min(max(2*leaseTTL, commandTTL), meta.MaxTTLMillis*time.Millisecond)
 }
 
 func holdLease(in *invocation, lease *client.Lease, ttl time.Duration) error {
