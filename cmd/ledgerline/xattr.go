@@ -12,7 +12,7 @@ func init() {
 		reading(&cobra.Command{Use: "list PATH", Short: "Print the attributes' names", Args: cobra.ExactArgs(1)}, listXattrs),
 		reading(&cobra.Command{Use: "get PATH NAME", Short: "Print an attribute's value", Args: cobra.ExactArgs(2)}, getXattr),
 		writing(&cobra.Command{
-			Use: "set PATH NAME VALUE", Short: "Set an attribute", Args: cobra.ExactArgs(3), Annotations: map[string]string{dataFrom: "2"},
+			Use: "set PATH NAME VALUE", Short: "Set an attribute; name it user.NAME for mounts to list it", Args: cobra.ExactArgs(3), Annotations: map[string]string{dataFrom: "2"},
 		}, func(in *invocation) error {
 			return in.changeEach(in.args[:1], meta.Request{Op: meta.OpSetXattr, Name: in.args[1], Value: in.args[2]})
 		}),

@@ -15,6 +15,19 @@ func isSupported(name string) bool {
 	return !strings.HasPrefix(name, "system.") && name != "security.capability"
 }
 
+// isPortable reports whether a local file system would take an attribute on a file of some type. The cell takes
+// any name, but programs copy all that are listed, and fail on the others. Those can still be read and removed by name.
+func isPortable(name string, on meta.Type) bool {
+	namespace, rest, _ := strings.Cut(name, ".")
+	if rest == "" || !isSupported(name) {
+		return false
+	}
+	if namespace == "user" {
+		return on == meta.TypeFile || on == meta.TypeDirectory
+	}
+	return namespace == "trusted" || namespace == "security"
+}
+
 // fit copies a value into the caller's buffer, or says how large that must be.
 func fit(buffer []byte, value string) (uint32, fuse.Status) {
 	if copy(buffer, value) < len(value) {
@@ -39,9 +52,10 @@ func (fs *filesystem) ListXAttr(_ <-chan struct{}, header *fuse.InHeader, buffer
 	if err != nil {
 		return 0, fs.status(staleIfGone(err))
 	}
+	kind := fs.nodes.get(header.NodeId).stored().Type
 	var names strings.Builder
 	for _, name := range reply.Names {
-		if isSupported(name) && (header.Uid == 0 || !strings.HasPrefix(name, "trusted.")) {
+		if isPortable(name, kind) && (header.Uid == 0 || !strings.HasPrefix(name, "trusted.")) {
 			names.WriteString(name + "\x00")
 		}
 	}
@@ -49,6 +63,9 @@ func (fs *filesystem) ListXAttr(_ <-chan struct{}, header *fuse.InHeader, buffer
 }
 
 func (fs *filesystem) SetXAttr(_ <-chan struct{}, in *fuse.SetXAttrIn, name string, value []byte) fuse.Status {
+	if !isPortable(name, fs.nodes.get(in.NodeId).stored().Type) {
+		return fuse.ENOTSUP
+	}
 	request := meta.Request{Op: meta.OpSetXattr, Name: name, Value: string(value)}
 	if in.Flags&unix.XATTR_CREATE != 0 {
 		request.Flags |= meta.NoReplace
