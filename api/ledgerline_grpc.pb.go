@@ -1746,6 +1746,8 @@ const (
 	Cell_SwitchRules_FullMethodName     = "/ledgerline.v1.Cell/SwitchRules"
 	Cell_CopyRange_FullMethodName       = "/ledgerline.v1.Cell/CopyRange"
 	Cell_CopyChanges_FullMethodName     = "/ledgerline.v1.Cell/CopyChanges"
+	Cell_PauseWrites_FullMethodName     = "/ledgerline.v1.Cell/PauseWrites"
+	Cell_ResumeWrites_FullMethodName    = "/ledgerline.v1.Cell/ResumeWrites"
 )
 
 // CellClient is the client API for Cell service.
@@ -1779,6 +1781,12 @@ type CellClient interface {
 	// (docs/BACKUP.md). Executors of two variants have vouched for each reply.
 	CopyRange(ctx context.Context, in *CopyRangeRequest, opts ...grpc.CallOption) (*CopyRangeReply, error)
 	CopyChanges(ctx context.Context, in *CopyChangesRequest, opts ...grpc.CallOption) (*CopyChangesReply, error)
+	// PauseWrites cuts a checkpoint, and returns once that is committed. Later writes, but for
+	// renewals and keepalives, wait until ResumeWrites or until the limit has passed.
+	PauseWrites(ctx context.Context, in *PauseWritesRequest, opts ...grpc.CallOption) (*Pause, error)
+	// ResumeWrites succeeds only if the pause has lasted until this call. So if a backup pauses
+	// every cell before it resumes any, their checkpoints are of one moment.
+	ResumeWrites(ctx context.Context, in *Pause, opts ...grpc.CallOption) (*emptypb.Empty, error)
 }
 
 type cellClient struct {
@@ -1919,6 +1927,26 @@ func (c *cellClient) CopyChanges(ctx context.Context, in *CopyChangesRequest, op
 	return out, nil
 }
 
+func (c *cellClient) PauseWrites(ctx context.Context, in *PauseWritesRequest, opts ...grpc.CallOption) (*Pause, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Pause)
+	err := c.cc.Invoke(ctx, Cell_PauseWrites_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *cellClient) ResumeWrites(ctx context.Context, in *Pause, opts ...grpc.CallOption) (*emptypb.Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(emptypb.Empty)
+	err := c.cc.Invoke(ctx, Cell_ResumeWrites_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // CellServer is the server API for Cell service.
 // All implementations must embed UnimplementedCellServer
 // for forward compatibility.
@@ -1950,6 +1978,12 @@ type CellServer interface {
 	// (docs/BACKUP.md). Executors of two variants have vouched for each reply.
 	CopyRange(context.Context, *CopyRangeRequest) (*CopyRangeReply, error)
 	CopyChanges(context.Context, *CopyChangesRequest) (*CopyChangesReply, error)
+	// PauseWrites cuts a checkpoint, and returns once that is committed. Later writes, but for
+	// renewals and keepalives, wait until ResumeWrites or until the limit has passed.
+	PauseWrites(context.Context, *PauseWritesRequest) (*Pause, error)
+	// ResumeWrites succeeds only if the pause has lasted until this call. So if a backup pauses
+	// every cell before it resumes any, their checkpoints are of one moment.
+	ResumeWrites(context.Context, *Pause) (*emptypb.Empty, error)
 	mustEmbedUnimplementedCellServer()
 }
 
@@ -1998,6 +2032,12 @@ func (UnimplementedCellServer) CopyRange(context.Context, *CopyRangeRequest) (*C
 }
 func (UnimplementedCellServer) CopyChanges(context.Context, *CopyChangesRequest) (*CopyChangesReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method CopyChanges not implemented")
+}
+func (UnimplementedCellServer) PauseWrites(context.Context, *PauseWritesRequest) (*Pause, error) {
+	return nil, status.Error(codes.Unimplemented, "method PauseWrites not implemented")
+}
+func (UnimplementedCellServer) ResumeWrites(context.Context, *Pause) (*emptypb.Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method ResumeWrites not implemented")
 }
 func (UnimplementedCellServer) mustEmbedUnimplementedCellServer() {}
 func (UnimplementedCellServer) testEmbeddedByValue()              {}
@@ -2254,6 +2294,42 @@ func _Cell_CopyChanges_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Cell_PauseWrites_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(PauseWritesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CellServer).PauseWrites(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Cell_PauseWrites_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CellServer).PauseWrites(ctx, req.(*PauseWritesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Cell_ResumeWrites_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Pause)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CellServer).ResumeWrites(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Cell_ResumeWrites_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CellServer).ResumeWrites(ctx, req.(*Pause))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Cell_ServiceDesc is the grpc.ServiceDesc for Cell service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -2312,6 +2388,14 @@ var Cell_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "CopyChanges",
 			Handler:    _Cell_CopyChanges_Handler,
+		},
+		{
+			MethodName: "PauseWrites",
+			Handler:    _Cell_PauseWrites_Handler,
+		},
+		{
+			MethodName: "ResumeWrites",
+			Handler:    _Cell_ResumeWrites_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

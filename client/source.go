@@ -69,15 +69,26 @@ func (s *Source) Draw(ctx context.Context) (uint64, error) {
 
 // Standing returns the rules and the lease time that the cell had at a certified checkpoint, or later ones.
 func (s *Source) Standing(ctx context.Context, checkpoint uint64) (rules meta.Rules, leaseMillis uint64, err error) {
+	heard, err := s.statusAfter(ctx, checkpoint)
+	return meta.Rules(heard.GetRules()), heard.GetLeaseTimeMs(), err
+}
+
+// Announced returns how many of the cluster's cells this one led clients to, at a certified checkpoint or later.
+func (s *Source) Announced(ctx context.Context, checkpoint uint64) (cells int, err error) {
+	heard, err := s.statusAfter(ctx, checkpoint)
+	return int(heard.GetCellsAnnounced()), err
+}
+
+func (s *Source) statusAfter(ctx context.Context, checkpoint uint64) (*api.CellStatus, error) {
 	for {
 		heard, _, _ := s.cell.survey(ctx) // the copy is made, and is worth waiting for a gateway
 		if heard != nil && heard.Checkpoint >= checkpoint {
-			return meta.Rules(heard.Rules), heard.LeaseTimeMs, nil
+			return heard, nil
 		}
 		select {
 		case <-time.After(longestRest):
 		case <-ctx.Done():
-			return 0, 0, ctx.Err()
+			return nil, ctx.Err()
 		}
 	}
 }
@@ -90,6 +101,18 @@ func (s *Source) Range(ctx context.Context, request *api.CopyRangeRequest) (*api
 // Changes returns a piece of one checkpoint's changes.
 func (s *Source) Changes(ctx context.Context, request *api.CopyChangesRequest) (*api.CopyChangesReply, error) {
 	return attempt(ctx, s, api.CellClient.CopyChanges, request)
+}
+
+// PauseWrites cuts a checkpoint, and has later writes wait until ResumeWrites or until the limit has passed.
+func (s *Source) PauseWrites(ctx context.Context, limit time.Duration) (checkpoint uint64, err error) {
+	pause, err := attempt(ctx, s, api.CellClient.PauseWrites, &api.PauseWritesRequest{LimitMs: uint32(limit.Milliseconds())})
+	return pause.GetCheckpoint(), err
+}
+
+// ResumeWrites ends the pause that began at a checkpoint. It fails unless that has lasted until now.
+func (s *Source) ResumeWrites(ctx context.Context, checkpoint uint64) error {
+	_, err := attempt(ctx, s, api.CellClient.ResumeWrites, &api.Pause{Checkpoint: checkpoint})
+	return err
 }
 
 func attempt[In, Out any](ctx context.Context, s *Source, call func(api.CellClient, context.Context, In, ...grpc.CallOption) (Out, error), in In) (Out, error) {

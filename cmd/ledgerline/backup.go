@@ -41,13 +41,14 @@ func (o *backupOptions) job(cmd *cobra.Command, usualScratch string) backup.Job 
 		o.scratch = usualScratch
 	}
 	asJSON, _ := cmd.Flags().GetBool("json")
-	var shown backup.Progress
-	var shownAt time.Time
+	shownAt := map[backup.Progress]time.Time{}
 	return backup.Job{Scratch: spill.Scratch{Dir: o.scratch}, BytesPerSecond: int(o.rate), Progress: func(p backup.Progress) {
-		if p.Cell == shown.Cell && p.Stage == shown.Stage && time.Since(shownAt) < progressGap {
+		stage := backup.Progress{Cell: p.Cell, Stage: p.Stage}
+		if time.Since(shownAt[stage]) < progressGap {
 			return
 		}
-		if shown, shownAt = p, time.Now(); asJSON {
+		shownAt[stage] = time.Now()
+		if asJSON {
 			json.NewEncoder(cmd.ErrOrStderr()).Encode(p)
 		} else {
 			fmt.Fprintf(cmd.ErrOrStderr(), "%s: %s, %.0f%%, %d records\n", printable(p.Cell), p.Stage, 100*p.Share, p.Records)

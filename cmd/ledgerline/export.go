@@ -16,9 +16,10 @@ func init() {
 	cmd := &cobra.Command{
 		Use:   "export FILE",
 		Short: "Write a backup of the running cluster",
-		Long: `Write a backup of the running cluster, as an administrator. Each cell's copy is a state
-that existed, holds every write acknowledged before the command began, and is attested
-by two variants. FILE appears, or is replaced, only once it is complete.
+		Long: `Write a backup of the running cluster, as an administrator. It is the state of all cells
+at one moment, holds every write acknowledged before the command began, and is attested
+by two variants. If there are several cells, their writes wait briefly at that moment.
+FILE appears, or is replaced, only once it is complete.
 
 The contents of files are not in it: copy the blob store too. A mark in the store
 keeps them from collection until "ledgerline store release". See docs/BACKUP.md.`,

@@ -92,6 +92,8 @@ type Gate struct {
 	now node.Ticks
 	// The bundles of the heaviest names wait behind all others.
 	heavy, others queue
+	// While paused is set, the writes that are not urgent are kept aside, where they neither age nor count as a queue.
+	paused bool
 	// ordered is all the cost so far, of which uncommitted is not yet in a committed round.
 	ordered, uncommitted uint64
 	meter                meter
@@ -110,6 +112,8 @@ type Gate struct {
 type queue struct {
 	waiting []waiting
 	cost    uint64
+	// aside are those that wait for the end of a pause.
+	aside []*wire.Bundle
 }
 
 type waiting struct {
@@ -202,14 +206,18 @@ func (g *Gate) Admit(bundle *wire.Bundle, seats Seats) bool {
 	if !bundle.Urgent {
 		g.brake.offer(bundle.Count, bundle.Cost)
 	}
+	to := &g.others
+	if heavy {
+		to = &g.heavy
+	}
 	switch {
 	case g.refuses(bundle, heavy, seats):
 		g.calm = 0
 		return false
-	case heavy:
-		g.heavy.push(bundle, g.now)
+	case g.paused && pausable(bundle):
+		to.aside = append(to.aside, bundle)
 	default:
-		g.others.push(bundle, g.now)
+		to.push(bundle, g.now)
 	}
 	if !heavy && g.counts(bundle) && g.braked(seats) {
 		g.brake.lightCredit -= float64(bundle.Cost)
@@ -291,6 +299,8 @@ func (g *Gate) Drain() (bundles []*wire.Bundle) {
 		for !q.empty() {
 			bundles = append(bundles, q.pop())
 		}
+		bundles = append(bundles, q.aside...)
+		q.aside = nil
 	}
 	return bundles
 }

@@ -38,6 +38,7 @@ type cell struct {
 	history  *wire.History
 	refusals []*wire.Refusal
 	alarms   []string
+	outcomes []*wire.Outcome
 }
 
 type monitorNode struct {
@@ -166,6 +167,8 @@ func (c *cell) tellGateway(m *wire.Message) {
 		c.history = body.History
 	case *wire.Message_Refusal:
 		c.refusals = append(c.refusals, body.Refusal)
+	case *wire.Message_Outcome:
+		c.outcomes = append(c.outcomes, body.Outcome)
 	case *wire.Message_Alarm:
 		c.alarms = append(c.alarms, body.Alarm)
 	}

@@ -49,6 +49,9 @@ type leader struct {
 	rules meta.Rules
 	// cells is how many a gateway must tell of, as of the next round. It is 0 until a warden has been heard.
 	cells uint32
+	// pause is a backup's. No other is taken before nextPauseAt.
+	pause       pause
+	nextPauseAt node.Ticks
 
 	// inFlight are the rounds not yet committed.
 	inFlight   []proposal
@@ -166,13 +169,16 @@ type unanswered struct {
 // command answers at once, unless the order is one that the log records. If this monitor
 // stops leading first, the gateway tells the administrator that the outcome is unknown.
 func (l *leader) command(gateway string, command *wire.Command) {
+	order := unanswered{gateway, command}
 	waiting := l.control.WaitingOrders()
-	err := l.obey(command)
-	if l.control.WaitingOrders() > waiting {
-		l.orders = append(l.orders, unanswered{gateway, command})
-		return
+	err := l.obey(order)
+	switch {
+	case l.pause.order == order: // confirmPause answers it
+	case l.control.WaitingOrders() > waiting:
+		l.orders = append(l.orders, order)
+	default:
+		l.conclude(gateway, command, err)
 	}
-	l.conclude(gateway, command, err)
 }
 
 func (l *leader) answerOrders(committed int) {
@@ -207,6 +213,7 @@ func (l *leader) tick() {
 	l.duties.Tick()
 	l.reads.tick(l.ticks)
 	l.countCells()
+	l.tickPause()
 	l.tickGate()
 	l.noteWait()
 	l.probeClocks()
@@ -255,6 +262,7 @@ func (l *leader) committed(round *wire.Round, delivery *wire.Delivery) {
 	l.gate.Release(round.Reads)
 	l.gate.Release(round.Writes)
 	l.control.Committed(round)
+	l.confirmPause(delivery)
 	l.followHolders()
 	c := round.Control
 	began := !l.copied

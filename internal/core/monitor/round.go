@@ -67,6 +67,9 @@ func (l *leader) pacing() bool {
 }
 
 func (l *leader) purgeAgreed() bool {
+	if l.gate.Paused() {
+		return false
+	}
 	asking := 0
 	for _, wants := range l.wantsPurge {
 		if wants {
@@ -81,8 +84,10 @@ func (l *leader) purgeAgreed() bool {
 	return true
 }
 
+func (l *leader) nextRound() uint64 { return l.state.Round + uint64(len(l.inFlight)) + 1 }
+
 func (l *leader) propose(round *wire.Round) error {
-	number := l.state.Round + uint64(len(l.inFlight)) + 1
+	number := l.nextRound()
 	round.WallTime, round.Seed = l.clock.Stamp(), l.seed()
 	round.UnprovenMs = uint32(round.LeaseTime - l.clock.Decidable())
 	round.ClockJump = int64(l.clock.Jump())
@@ -95,6 +100,7 @@ func (l *leader) propose(round *wire.Round) error {
 	}
 	l.signCertificate(round.Control.GetCertify())
 	proposed := proposal{at: l.ticks, reads: l.fill(round)}
+	l.pauseAfter(number, round)
 	data, err := proto.Marshal(round)
 	if err != nil {
 		return err

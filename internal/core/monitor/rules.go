@@ -22,7 +22,8 @@ func firstRules(s *state.State) meta.Rules {
 }
 
 // obey carries out an administrator's order, or says why not.
-func (l *leader) obey(command *wire.Command) error {
+func (l *leader) obey(order unanswered) error {
+	command := order.command
 	switch {
 	case l.refusing():
 		return errors.New("the monitors' log is in doubt, so it can record no order; see `ledgerline status`")
@@ -30,6 +31,10 @@ func (l *leader) obey(command *wire.Command) error {
 		return l.switchRules(meta.Rules(command.Rules))
 	case command.Kind == wire.Command_ACCEPT_CLOCKS:
 		return l.acceptClocks()
+	case command.Kind == wire.Command_PAUSE_WRITES:
+		return l.pauseWrites(order)
+	case command.Kind == wire.Command_RESUME_WRITES:
+		return l.resumeWrites(order)
 	}
 	return l.control.Command(command)
 }

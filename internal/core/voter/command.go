@@ -15,14 +15,19 @@ type command struct {
 	deadline node.Ticks
 	// awaited counts the monitors that have yet to answer. One that accepts is enough.
 	awaited int
-	done    func(error)
+	done    func(*wire.Outcome, error)
 }
 
 // Command passes an administrator's order to the monitors that it is for, and calls done once.
 func (v *Voter) Command(order *wire.Command, done func(error)) {
+	v.Ask(order, func(_ *wire.Outcome, err error) { done(err) })
+}
+
+// Ask is Command for an order whose outcome says more than that it was accepted.
+func (v *Voter) Ask(order *wire.Command, done func(*wire.Outcome, error)) {
 	monitors, err := v.addressees(order.Kind)
 	if err != nil {
-		done(err)
+		done(nil, err)
 		return
 	}
 	v.nextID++
@@ -65,9 +70,9 @@ func (v *Voter) concluded(outcome *wire.Outcome) {
 	done := v.commands[i].done
 	v.commands = slices.Delete(v.commands, i, i+1)
 	if outcome.Error != "" {
-		done(errors.New(outcome.Error))
+		done(nil, errors.New(outcome.Error))
 	} else {
-		done(nil)
+		done(outcome, nil)
 	}
 }
 
@@ -76,7 +81,7 @@ func (v *Voter) expireCommands() {
 		if v.ticks < c.deadline {
 			return false
 		}
-		c.done(meta.OutcomeUnknown)
+		c.done(nil, meta.OutcomeUnknown)
 		return true
 	})
 }

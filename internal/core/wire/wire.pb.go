@@ -375,6 +375,9 @@ const (
 	// This one goes to every monitor, since it is for a cell without a leader.
 	Command_ADMIT        Command_Kind = 60
 	Command_SWITCH_RULES Command_Kind = 80
+	// The last release's leader answers these two with an error.
+	Command_PAUSE_WRITES  Command_Kind = 710
+	Command_RESUME_WRITES Command_Kind = 711
 )
 
 // Enum value maps for Command_Kind.
@@ -389,6 +392,8 @@ var (
 		100: "ACCEPT_CLOCKS",
 		60:  "ADMIT",
 		80:  "SWITCH_RULES",
+		710: "PAUSE_WRITES",
+		711: "RESUME_WRITES",
 	}
 	Command_Kind_value = map[string]int32{
 		"EJECT":            0,
@@ -400,6 +405,8 @@ var (
 		"ACCEPT_CLOCKS":    100,
 		"ADMIT":            60,
 		"SWITCH_RULES":     80,
+		"PAUSE_WRITES":     710,
+		"RESUME_WRITES":    711,
 	}
 )
 
@@ -6400,8 +6407,12 @@ type Command struct {
 	Issuer        string `protobuf:"bytes,61,opt,name=issuer,proto3" json:"issuer,omitempty"`
 	IssuerExpires int64  `protobuf:"varint,62,opt,name=issuer_expires,json=issuerExpires,proto3" json:"issuer_expires,omitempty"`
 	// The name in that certificate, and when it was issued, as in revocation.Bearer.
-	IssuerName    string `protobuf:"bytes,63,opt,name=issuer_name,json=issuerName,proto3" json:"issuer_name,omitempty"`
-	IssuerIssued  int64  `protobuf:"varint,64,opt,name=issuer_issued,json=issuerIssued,proto3" json:"issuer_issued,omitempty"`
+	IssuerName   string `protobuf:"bytes,63,opt,name=issuer_name,json=issuerName,proto3" json:"issuer_name,omitempty"`
+	IssuerIssued int64  `protobuf:"varint,64,opt,name=issuer_issued,json=issuerIssued,proto3" json:"issuer_issued,omitempty"`
+	// With PAUSE_WRITES: the longest that the pause may last.
+	LimitMs uint32 `protobuf:"varint,710,opt,name=limit_ms,json=limitMs,proto3" json:"limit_ms,omitempty"`
+	// With RESUME_WRITES: the one at which the pause began.
+	Checkpoint    uint64 `protobuf:"varint,711,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6506,11 +6517,27 @@ func (x *Command) GetIssuerIssued() int64 {
 	return 0
 }
 
+func (x *Command) GetLimitMs() uint32 {
+	if x != nil {
+		return x.LimitMs
+	}
+	return 0
+}
+
+func (x *Command) GetCheckpoint() uint64 {
+	if x != nil {
+		return x.Checkpoint
+	}
+	return 0
+}
+
 // Outcome answers a command. An empty error means that it was accepted.
 type Outcome struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Error         string                 `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Error string                 `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
+	// For PAUSE_WRITES: the one at which the pause began.
+	Checkpoint    uint64 `protobuf:"varint,710,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6557,6 +6584,13 @@ func (x *Outcome) GetError() string {
 		return x.Error
 	}
 	return ""
+}
+
+func (x *Outcome) GetCheckpoint() uint64 {
+	if x != nil {
+		return x.Checkpoint
+	}
+	return 0
 }
 
 // JournalEntry is what an active makes durable before it answers a round.
@@ -7291,7 +7325,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\aHistory\x127\n" +
 	"\tejections\x18\x01 \x03(\v2\x19.ledgerline.wire.EjectionR\tejections\x12\x18\n" +
 	"\arevoked\x18\x02 \x03(\tR\arevoked\x12/\n" +
-	"\x06reigns\x18\x9c\x04 \x03(\v2\x16.ledgerline.wire.ReignR\x06reigns\"\xc2\x03\n" +
+	"\x06reigns\x18\x9c\x04 \x03(\v2\x16.ledgerline.wire.ReignR\x06reigns\"\xa6\x04\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x121\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1d.ledgerline.wire.Command.KindR\x04kind\x12\x1a\n" +
@@ -7303,7 +7337,11 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x0eissuer_expires\x18> \x01(\x03R\rissuerExpires\x12\x1f\n" +
 	"\vissuer_name\x18? \x01(\tR\n" +
 	"issuerName\x12#\n" +
-	"\rissuer_issued\x18@ \x01(\x03R\fissuerIssued\"\x87\x01\n" +
+	"\rissuer_issued\x18@ \x01(\x03R\fissuerIssued\x12\x1a\n" +
+	"\blimit_ms\x18\xc6\x05 \x01(\rR\alimitMs\x12\x1f\n" +
+	"\n" +
+	"checkpoint\x18\xc7\x05 \x01(\x04R\n" +
+	"checkpoint\"\xae\x01\n" +
 	"\x04Kind\x12\t\n" +
 	"\x05EJECT\x10\x00\x12\v\n" +
 	"\aREBUILD\x10\x01\x12\t\n" +
@@ -7315,10 +7353,15 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x06REVOKE\x10\x05\x12\x11\n" +
 	"\rACCEPT_CLOCKS\x10d\x12\t\n" +
 	"\x05ADMIT\x10<\x12\x10\n" +
-	"\fSWITCH_RULES\x10P\"/\n" +
+	"\fSWITCH_RULES\x10P\x12\x11\n" +
+	"\fPAUSE_WRITES\x10\xc6\x05\x12\x12\n" +
+	"\rRESUME_WRITES\x10\xc7\x05\"P\n" +
 	"\aOutcome\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
-	"\x05error\x18\x02 \x01(\tR\x05error\"\xd5\x01\n" +
+	"\x05error\x18\x02 \x01(\tR\x05error\x12\x1f\n" +
+	"\n" +
+	"checkpoint\x18\xc6\x05 \x01(\x04R\n" +
+	"checkpoint\"\xd5\x01\n" +
 	"\fJournalEntry\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x125\n" +
 	"\bposition\x18\x02 \x01(\v2\x19.ledgerline.wire.PositionR\bposition\x12\x12\n" +

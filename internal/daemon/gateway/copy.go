@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/types/known/emptypb"
+
 	"ledgerline/api"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/quorum"
@@ -256,4 +258,26 @@ func (s cellService) CopyChanges(ctx context.Context, in *api.CopyChangesRequest
 		return nil, api.StatusError(err)
 	}
 	return &api.CopyChangesReply{Piece: answer.GetCheckpointPart().GetData(), Size: answer.GetCheckpointPart().GetSize()}, nil
+}
+
+func (s cellService) PauseWrites(ctx context.Context, in *api.PauseWritesRequest) (*api.Pause, error) {
+	command := &wire.Command{Kind: wire.Command_PAUSE_WRITES, LimitMs: in.LimitMs}
+	if err := s.authorize(ctx, command); err != nil {
+		return nil, err
+	}
+	type result struct {
+		checkpoint uint64
+		err        error
+	}
+	paused, err := await(ctx, s.gateway, func(answer func(result)) {
+		s.Ask(command, func(outcome *wire.Outcome, err error) { answer(result{outcome.GetCheckpoint(), err}) })
+	})
+	if paused.err != nil {
+		return nil, api.StatusError(paused.err)
+	}
+	return &api.Pause{Checkpoint: paused.checkpoint}, err
+}
+
+func (s cellService) ResumeWrites(ctx context.Context, in *api.Pause) (*emptypb.Empty, error) {
+	return s.order(ctx, &wire.Command{Kind: wire.Command_RESUME_WRITES, Checkpoint: in.Checkpoint})
 }

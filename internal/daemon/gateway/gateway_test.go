@@ -329,6 +329,8 @@ func TestStreamsAreCountedAndGivenBack(t *testing.T) {
 func TestOnlyAdministratorsSteerAndSeeProcesses(t *testing.T) {
 	ctx, cell := t.Context(), gatewaytest.Start(t, 1)
 	admin, user := api.NewCellClient(dial(t, cell, gatewaytest.Admin)), api.NewCellClient(dial(t, cell, gatewaytest.User))
+	expect(t, errorOf(user.PauseWrites(ctx, &api.PauseWritesRequest{LimitMs: 1})), meta.NotPermitted)
+	expect(t, errorOf(user.ResumeWrites(ctx, &api.Pause{Checkpoint: 1})), meta.NotPermitted)
 	expect(t, errorOf(user.Eject(ctx, &api.ExecutorRequest{Executor: "e1"})), meta.NotPermitted)
 	expect(t, errorOf(admin.Eject(ctx, &api.ExecutorRequest{Executor: "e99"})), meta.Invalid)
 	must(admin.Rebuild(ctx, &api.ExecutorRequest{Executor: "e1"}))

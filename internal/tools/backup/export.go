@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"fmt"
 	"io"
 
 	"ledgerline/internal/tools/backup/format"
@@ -14,11 +15,27 @@ type Exported struct {
 	Inodes  uint64 `json:"inodes"`
 }
 
-// Export writes a backup of the cells, one after another, and returns its SHA-256.
+// Export writes a backup of the cells as of one moment, and returns its SHA-256.
 func (j Job) Export(ctx context.Context, cells []Live, to io.Writer) (parts []Exported, digest string, err error) {
+	all, err := j.snapshots(ctx, cells)
+	if err != nil {
+		return nil, "", err
+	}
+	defer closeAll(all)
+	// Writing takes long, and the cells' lease times should be those of the cut.
+	described := make([]format.Cell, len(all))
+	for i, s := range all {
+		described[i], err = s.describe(ctx)
+		if err == nil {
+			err = s.checkCells(ctx, len(all))
+		}
+		if err != nil {
+			return nil, "", err
+		}
+	}
 	w := format.NewWriter(to)
-	for _, cell := range cells {
-		part, err := j.exportCell(ctx, cell, w)
+	for i, s := range all {
+		part, err := s.export(ctx, described[i], w)
 		if err != nil {
 			return nil, "", err
 		}
@@ -28,18 +45,20 @@ func (j Job) Export(ctx context.Context, cells []Live, to io.Writer) (parts []Ex
 	return parts, digest, err
 }
 
-// exportCell ends every session. Their handles stay, for the restored cell's purge to
+// checkCells fails if files may have moved to a cell that is not being copied.
+func (s *snapshot) checkCells(ctx context.Context, copied int) error {
+	announced, err := s.Announced(ctx, s.last)
+	if announced > copied {
+		return fmt.Errorf("the cluster now has %d cells, and the export began with %d; run it again", announced, copied)
+	}
+	return err
+}
+
+// export ends every session. Their handles stay, for the restored cell's purge to
 // close: only that keeps a vault from locking a deposit that was still under way.
-func (j Job) exportCell(ctx context.Context, cell Live, w *format.Writer) (part Exported, err error) {
-	s, err := j.snapshot(ctx, cell)
-	if err != nil {
-		return part, err
-	}
+func (s *snapshot) export(ctx context.Context, cell format.Cell, w *format.Writer) (part Exported, err error) {
 	defer s.close()
-	part.Cell, err = s.describe(ctx)
-	if err != nil {
-		return part, err
-	}
+	part.Cell = cell
 	w.Begin(part.Cell)
 	err = s.each(ctx, "writing", func(key, value []byte) error {
 		switch key[0] {

@@ -41,8 +41,11 @@ const (
 type Source interface {
 	Draw(context.Context) (uint64, error)
 	Standing(ctx context.Context, checkpoint uint64) (rules meta.Rules, leaseMillis uint64, err error)
+	Announced(ctx context.Context, checkpoint uint64) (cells int, err error)
 	Range(context.Context, *api.CopyRangeRequest) (*api.CopyRangeReply, error)
 	Changes(context.Context, *api.CopyChangesRequest) (*api.CopyChangesReply, error)
+	PauseWrites(ctx context.Context, limit time.Duration) (checkpoint uint64, err error)
+	ResumeWrites(ctx context.Context, checkpoint uint64) error
 }
 
 // Live is a cell to copy.
@@ -62,7 +65,9 @@ type snapshot struct {
 	job      Job
 	throttle *rate.Limiter
 	first    uint64
+	// changes has those of the checkpoints through followed.
 	changes  *spill.Sorter
+	followed uint64
 	// waryUntil is in Unix nanoseconds.
 	waryUntil atomic.Int64
 
@@ -96,22 +101,54 @@ func isCopied(table byte) bool {
 	return table == globalsTable || slices.ContainsFunc(afterGlobals, func(s span) bool { return s.start[0] <= table && table < s.end[0] })
 }
 
-// snapshot copies a cell. The result must be closed, unless there is an error.
+// snapshot copies one cell. The result must be closed, unless there is an error.
 func (j Job) snapshot(ctx context.Context, cell Live) (*snapshot, error) {
-	s := &snapshot{
-		Live: cell, job: j, throttle: rate.NewLimiter(rate.Limit(j.BytesPerSecond), maxRangeBytes),
-		ranges: j.Scratch.Sorter(), changes: j.Scratch.Sorter(),
+	all, err := j.snapshots(ctx, []Live{cell})
+	if err != nil {
+		return nil, err
 	}
-	err := s.take(ctx)
-	s.changes.Underlay(s.ranges)
+	return all[0], nil
+}
+
+// snapshots copies cells as of one moment. The results must be closed, unless there is an error.
+func (j Job) snapshots(ctx context.Context, cells []Live) (all []*snapshot, err error) {
+	var reporting sync.Mutex
+	report := j.Progress
+	j.Progress = func(p Progress) {
+		reporting.Lock()
+		defer reporting.Unlock()
+		report(p)
+	}
+	throttle := rate.NewLimiter(rate.Limit(j.BytesPerSecond), maxRangeBytes)
+	for _, cell := range cells {
+		all = append(all, &snapshot{Live: cell, job: j, throttle: throttle, ranges: j.Scratch.Sorter(), changes: j.Scratch.Sorter()})
+	}
+	err = take(ctx, all)
+	for _, s := range all {
+		s.changes.Underlay(s.ranges)
+	}
+	if err != nil {
+		closeAll(all)
+		return nil, err
+	}
+	return all, nil
+}
+
+// explain names the cell in an error, which may be nil.
+func (s *snapshot) explain(err error) error {
+	if err == nil {
+		return nil
+	}
 	if errors.Is(err, meta.CursorExpired) {
 		err = errors.New("the copy fell behind the checkpoints that the cell keeps; run it again, on a faster machine or link if this recurs")
 	}
-	if err != nil {
+	return fmt.Errorf("copying %s: %w", s.Name, err)
+}
+
+func closeAll(all []*snapshot) {
+	for _, s := range all {
 		s.close()
-		return nil, fmt.Errorf("copying %s: %w", cell.Name, err)
 	}
-	return s, nil
 }
 
 func (s *snapshot) close() { s.changes.Close() }
@@ -133,13 +170,42 @@ func (s *snapshot) each(ctx context.Context, stage string, visit func(key, value
 	})
 }
 
-func (s *snapshot) take(ctx context.Context) error {
-	if err := s.begin(ctx); err != nil {
+// take copies every cell's ranges, and follows every cell's changes until a cut that comes after them all.
+func take(ctx context.Context, all []*snapshot) error {
+	var end cut
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		copying, copyCtx := errgroup.WithContext(ctx)
+		for _, s := range all {
+			copying.Go(func() error {
+				if err := s.begin(copyCtx); err != nil {
+					return s.explain(err)
+				}
+				group.Go(func() error { return s.explain(s.follow(ctx, &end)) })
+				return s.explain(s.copyRanges(copyCtx))
+			})
+		}
+		if err := copying.Wait(); err != nil {
+			return err
+		}
+		return end.choose(ctx, all)
+	})
+	if err := group.Wait(); err != nil {
 		return err
 	}
+	for _, s := range all {
+		// A lone cell's copy may end at any checkpoint after its ranges.
+		if s.followed < s.last || len(all) > 1 && s.followed != end.ends[s] {
+			return s.explain(errors.New("its checkpoints went back, as after a recovery; run it again"))
+		}
+		s.last = s.followed
+	}
+	return nil
+}
+
+func (s *snapshot) copyRanges(ctx context.Context) error {
 	s.spans = len(afterGlobals)
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return s.follow(ctx) })
 	for _, keys := range afterGlobals {
 		group.Go(func() error { return s.copySpan(ctx, group, keys) })
 	}
@@ -237,10 +303,13 @@ func (s *snapshot) keepRange(asked span, reply *api.CopyRangeReply) error {
 }
 
 // follow keeps the changes of each checkpoint as it comes, since the cell soon
-// forgets them, until it has passed every range.
-func (s *snapshot) follow(ctx context.Context) error {
-	for number := s.first; !s.endsAt(number); number++ {
-		changes, err := s.fetchChanges(ctx, number+1)
+// forgets them, until it has reached the cut.
+func (s *snapshot) follow(ctx context.Context, end *cut) error {
+	for s.followed = s.first; !end.endsBy(s, s.followed); s.followed++ {
+		changes, err := s.fetchChanges(ctx, s.followed+1)
+		if end.endsBy(s, s.followed) {
+			return nil // it was chosen meanwhile
+		}
 		if err != nil {
 			return err
 		}
@@ -253,17 +322,6 @@ func (s *snapshot) follow(ctx context.Context) error {
 		}
 	}
 	return nil
-}
-
-// endsAt makes a checkpoint the snapshot's own, if no range is or will be later.
-func (s *snapshot) endsAt(checkpoint uint64) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.spans > 0 || checkpoint < s.last {
-		return false
-	}
-	s.last = checkpoint
-	return true
 }
 
 func (s *snapshot) fetchChanges(ctx context.Context, checkpoint uint64) (changes record.Batch, err error) {

@@ -20,6 +20,8 @@ import (
 // churningCell passes a checkpoint of random changes with every range that it
 // serves, serves in tiny pieces, and sometimes refuses.
 type churningCell struct {
+	Source // a lone cell is never paused
+
 	mu        sync.Mutex
 	random    *rand.Rand
 	states    []state

@@ -65,6 +65,9 @@ func (c *Control) Tick(ledger Ledger, strain judge.Strain) {
 	}
 }
 
+// Cut has the next entry cut a checkpoint, whether or not one is due.
+func (c *Control) Cut() { c.next.Cut = true }
+
 // Decide returns the control entry for the next round, or nil.
 func (c *Control) Decide() *wire.Control {
 	if c.Judge.Proposed() != nil {
