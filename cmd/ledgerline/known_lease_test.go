@@ -3,12 +3,10 @@
 package main
 
 import (
-	"fmt"
 	"os"
 	"os/exec"
 	"syscall"
 	"testing"
-	"time"
 
 	"ledgerline/internal/daemon/gateway/gatewaytest"
 )
@@ -30,24 +28,5 @@ func TestACommandUnderALeaseCanTrace(t *testing.T) {
 	holder.Env = append(os.Environ(), variable+"=1")
 	if printed, err := holder.CombinedOutput(); err != nil {
 		t.Errorf("%v: %s", err, printed)
-	}
-}
-
-// TestASetuidProgramDiesWithHolderAndSupervisor is explained in the same file.
-func TestASetuidProgramDiesWithHolderAndSupervisor(t *testing.T) {
-	holder := newSetuidScene(t).holding("sh", "-c", `./sleep 60 & until grep -q '^Gid:.*1234' /proc/$!/status; do sleep 0.01; done; echo $! $PPID; wait`)
-	printed := must(holder.StdoutPipe())
-	must(0, holder.Start())
-	var worker, parent int
-	must(fmt.Fscan(printed, &worker, &parent))
-	defer must(os.FindProcess(worker)).Kill()
-	for _, signal := range []syscall.Signal{syscall.SIGSTOP, syscall.SIGKILL} {
-		syscall.Kill(parent, signal)
-		syscall.Kill(holder.Process.Pid, signal)
-	}
-	holder.Wait()
-	time.Sleep(2 * time.Second)
-	if isWorking(worker) {
-		t.Error("the worker goes on without a holder")
 	}
 }

@@ -36,7 +36,8 @@ func TestACommandUnderALeaseRunsAProgramFromItsOwnMount(t *testing.T) {
 		source := t.TempDir()
 		must(exec.Command("cp", must(exec.LookPath("true")), source).Output())
 		root := must(fs.NewLoopbackRoot(source))
-		server := must(fuse.NewServer(signalledServer{fs.NewNodeFS(root, &fs.Options{})}, dir, &fuse.MountOptions{DirectMount: true}))
+		// Root's mount is not nosuid, so its programs could confer rights.
+		server := must(fuse.NewServer(signalledServer{fs.NewNodeFS(root, &fs.Options{})}, dir, &fuse.MountOptions{DirectMount: true, DirectMountFlags: syscall.MS_NODEV}))
 		go server.Serve()
 		must(0, server.WaitMount())
 		// A Go program that starts one from its own mount can wait for itself.

@@ -1,10 +1,11 @@
 package main
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -19,8 +20,8 @@ type setuidScene struct {
 }
 
 func newSetuidScene(t *testing.T) *setuidScene {
-	if os.Geteuid() != 0 || runtime.GOARCH != "amd64" {
-		t.Skip("this test needs root, on amd64")
+	if os.Geteuid() != 0 {
+		t.Skip("this test needs root")
 	}
 	s := &setuidScene{T: t, dir: t.TempDir()}
 	config := gatewaytest.Start(t, 1).Config(gatewaytest.Admin)
@@ -49,15 +50,61 @@ func (s *setuidScene) holding(args ...string) *exec.Cmd {
 	return s.command(append(s.hold[:len(s.hold):len(s.hold)], args...)...)
 }
 
-func TestASetuidProgramUnderALeaseHasItsRights(t *testing.T) {
+// rootHolding has root hold the lease for a command that runs as user 1000.
+func (s *setuidScene) rootHolding(args ...string) *exec.Cmd {
+	_, err := exec.LookPath("setpriv")
+	if err != nil {
+		s.Skip("this test needs setpriv")
+	}
+	holder := s.holding(append([]string{"setpriv", "--reuid=1000", "--regid=1000", "--clear-groups"}, args...)...)
+	holder.SysProcAttr = nil
+	return holder
+}
+
+func TestASetuidProgramUnderRootsLeaseHasItsRights(t *testing.T) {
 	s := newSetuidScene(t)
 	for want, args := range map[string][]string{
 		"1234\n":             {"./setuid", "-u"},
 		"1234\n1234\n1000\n": {"sh", "-c", `"$PWD"/setuid -u; ./setgid -g; id -u`},
 		"a b\n1234\n1\n":     {"sh", "-c", `X='a b' ./env printenv X; ./env id -u; ./env false; echo $?`},
 	} {
-		if printed, err := s.holding(args...).CombinedOutput(); err != nil || string(printed) != want {
+		if printed, err := s.rootHolding(args...).CombinedOutput(); err != nil || string(printed) != want {
 			t.Errorf("%q printed %q, and ended with %v; want %q", args, printed, err, want)
 		}
 	}
+}
+
+func TestASetuidProgramEndsAnyOtherHoldersCommand(t *testing.T) {
+	s := newSetuidScene(t)
+	for _, args := range [][]string{
+		{"./env", "echo", "went on"},
+		{"sh", "-c", "sleep 600 & ./env echo went on; echo went on"},
+		{"sh", "-c", "./sleep 600; echo went on"},
+	} {
+		printed, err := s.holding(args...).CombinedOutput()
+		if err == nil || strings.Contains(string(printed), "went on") || !strings.Contains(string(printed), "setgid program "+s.dir) {
+			t.Errorf("%q printed %q, and ended with %v", args, printed, err)
+		}
+	}
+	printed, err := s.holding("grep", "NoNewPrivs", "/proc/self/status").CombinedOutput()
+	if err != nil || string(printed) != "NoNewPrivs:\t1\n" {
+		t.Errorf("an ordinary program printed %q, and ended with %v", printed, err)
+	}
+}
+
+func TestASetuidProgramDiesWithHolderAndSupervisor(t *testing.T) {
+	s := newSetuidScene(t)
+	args := []string{"sh", "-c", `./sleep 600 & until grep -q '^Gid:.*1234' /proc/$!/status; do sleep 0.01; done; echo $! $PPID; wait`}
+	holder := s.rootHolding(args...)
+	printed := must(holder.StdoutPipe())
+	must(0, holder.Start())
+	var worker, parent int
+	must(fmt.Fscan(printed, &worker, &parent))
+	defer must(os.FindProcess(worker)).Kill()
+	for _, signal := range []syscall.Signal{syscall.SIGSTOP, syscall.SIGKILL} {
+		syscall.Kill(parent, signal)
+		syscall.Kill(holder.Process.Pid, signal)
+	}
+	holder.Wait()
+	gatewaytest.Eventually(t, "the worker has died", func() bool { return !isWorking(worker) })
 }

@@ -30,7 +30,7 @@ Found and fixed: under a holder who was not root, setuid and setgid programs ran
 and lets go of it (`rights.go`; `TestASetuidProgramUnderALeaseHasItsRights`). File capabilities are treated alike, which was not run. Where that cannot be done it says so on the standard error: off amd64, for a 32-bit program,
 for a file that may be run but not read, and for one that was not started by its own path.
 
-Still open:
+Open after that:
 
 - C8b: such a program is not traced, so it and its children outlive a holder and supervisor that are killed together, as all did before (`TestASetuidProgramDiesWithHolderAndSupervisor`).
 - C8c: the command cannot trace its own children, since a process has one tracer. `strace` failed with `EPERM`; by reading, debuggers and LeakSanitizer do too (`TestACommandUnderALeaseCanTrace`).
@@ -40,3 +40,17 @@ A third reader broke the restart. To learn of a program's rights, the supervisor
 and the server got a signal or began a thread meanwhile, each waited for the other. The supervisor now first looks, without asking the file system, whether the mount is `nosuid`, as those of FUSE are by default.
 `TestACommandUnderALeaseRunsAProgramFromItsOwnMount` hung without that. It costs a reading of `mountinfo` at each exec.
 By reading, the wait remains on a mount of FUSE that root has made with `suid`, and before Linux 5.8. Under `no_new_privs` a setuid program is let go though it gains nothing, and so is one with file capabilities that a root holder's command runs as another user.
+
+## C8b: the restart is gone
+
+Letting a setuid program go was the cause of C8b, of the hang, and of the programs that were let go in vain. One that had changed its real user could not even be killed by a live supervisor.
+
+| Considered | Result |
+|---|---|
+| Keep it traced, and say nothing | It runs as the wrong user, which is how the restart came about. |
+| Drop the tracer | C8a returns. |
+| `no_new_privs`, and end the command when it starts such a program | Chosen. The program never runs an instruction, and the message says to hold the lease as root, under whom it has its rights and stays traced. |
+
+The supervisor reads the program's mode from the kernel's cache, and so waits for no file system. File capabilities are not cached, so it does not look for them: such a program runs without, and gets `EPERM`.
+Nor can it see the mode of a program that may not be read, which runs without rights after a warning. Both stay traced. Under root it looks at no program at all.
+`TestASetuidProgramEndsAnyOtherHoldersCommand`, `TestASetuidProgramUnderRootsLeaseHasItsRights` and `TestASetuidProgramDiesWithHolderAndSupervisor` check this, and the test of the hang now mounts without `nosuid`.

@@ -12,10 +12,7 @@ import (
 // The supervisor traces the command and all that it starts, only so that the kernel
 // kills them if the supervisor dies. Nothing else could, if the holder died with it.
 const traceOptions = unix.PTRACE_O_EXITKILL | unix.PTRACE_O_TRACEFORK | unix.PTRACE_O_TRACEVFORK | unix.PTRACE_O_TRACECLONE |
-	unix.PTRACE_O_TRACEEXEC | unix.PTRACE_O_TRACESYSGOOD
-
-// callStop is the signal of a stop at a system call.
-const callStop = syscall.SIGTRAP | 0x80
+	unix.PTRACE_O_TRACEEXEC
 
 // launch starts a command, and closes ended once it and all its descendants have. Outcome may be read then.
 func launch(args []string, outcome *error) (ended <-chan struct{}, err error) {
@@ -23,6 +20,11 @@ func launch(args []string, outcome *error) (ended <-chan struct{}, err error) {
 	go func() {
 		defer close(done)
 		runtime.LockOSThread() // a tracer is a thread, and so is the parent that Pdeathsig goes by
+		forgone, err := forgoNewRights()
+		if err != nil {
+			started <- err
+			return
+		}
 		first, err := start(args, true)
 		seizing := err == nil
 		if !seizing {
@@ -30,7 +32,8 @@ func launch(args []string, outcome *error) (ended <-chan struct{}, err error) {
 		}
 		started <- err
 		if err == nil {
-			*outcome = attend(first, seizing)
+			*outcome = attend(first, seizing, forgone)
+			killDescendants(reap())
 		}
 	}()
 	return done, <-started
@@ -47,11 +50,11 @@ func start(args []string, traced bool) (pid int, err error) {
 }
 
 // attend lets every traced process go on as if it were not, until none is left. It returns the first one's failure.
+// If new rights were forgone, it returns as soon as a process would have had some, and leaves that one stopped.
 //
 // Go can start a process only under the old kind of tracing, which breaks job control. So the
 // first is let go with a SIGSTOP before its program has run at all, and is then seized.
-func attend(first int, seizing bool) (outcome error) {
-	pending := restarts{}
+func attend(first int, seizing, forgone bool) (outcome error) {
 	for {
 		var status syscall.WaitStatus
 		options := syscall.WALL
@@ -59,22 +62,27 @@ func attend(first int, seizing bool) (outcome error) {
 			options |= syscall.WUNTRACED
 		}
 		pid, err := syscall.Wait4(-1, &status, options, nil)
+		startedProgram := status.StopSignal() == syscall.SIGTRAP && (seizing || status.TrapCause() == unix.PTRACE_EVENT_EXEC)
+		if forgone && startedProgram {
+			refusal := checkRights(pid)
+			if refusal != nil {
+				return refusal
+			}
+		}
 		switch {
 		case err == syscall.EINTR:
 		case err != nil:
 			return outcome
 		case !status.Stopped():
-			delete(pending, pid)
 			if pid == first {
 				outcome = failureOf(status)
 				first = 0 // the number may be used again
 				seizing = false
 			}
 		case !seizing:
-			pending.resume(pid, status)
+			resume(pid, status)
 		case pid != first:
 		case status.StopSignal() == syscall.SIGTRAP:
-			pending.noteProgram(pid)
 			ptrace(unix.PTRACE_DETACH, pid, uintptr(syscall.SIGSTOP))
 		case !ptrace(unix.PTRACE_CONT, pid, uintptr(status.StopSignal())): // it is no longer traced
 			ptrace(unix.PTRACE_SEIZE, pid, traceOptions)
@@ -85,28 +93,16 @@ func attend(first int, seizing bool) (outcome error) {
 }
 
 // resume ends a stop that tracing caused, and leaves in place one that job control did.
-func (pending restarts) resume(pid int, status syscall.WaitStatus) {
+func resume(pid int, status syscall.WaitStatus) {
 	signal := status.StopSignal()
 	switch event := int(status >> 16); {
-	case signal == callStop:
-		if pending.restart(pid) {
-			return
-		}
-		signal = 0
 	case event == unix.PTRACE_EVENT_STOP && signal != syscall.SIGTRAP:
 		ptrace(unix.PTRACE_LISTEN, pid, 0)
 		return
-	case event == unix.PTRACE_EVENT_EXEC:
-		pending.noteProgram(pid)
-		signal = 0
 	case event != 0:
 		signal = 0
 	}
-	request := unix.PTRACE_CONT
-	if pending[pid] != 0 {
-		request = unix.PTRACE_SYSCALL
-	}
-	ptrace(request, pid, uintptr(signal))
+	ptrace(unix.PTRACE_CONT, pid, uintptr(signal))
 }
 
 // ptrace fails for a process that has been killed meanwhile, or may not be traced.
