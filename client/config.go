@@ -6,9 +6,8 @@ import (
 	"path/filepath"
 	"sync/atomic"
 
-	"github.com/BurntSushi/toml"
-
 	"ledgerline/internal/daemon/pki"
+	"ledgerline/internal/input"
 )
 
 // Config says where the service is and who the client is. It is the client.toml
@@ -32,8 +31,8 @@ type CellConfig struct {
 // LoadConfig reads a configuration. The paths in it are relative to the file.
 func LoadConfig(path string) (*Config, error) {
 	config := new(Config)
-	if _, err := toml.DecodeFile(path, config); err != nil {
-		return nil, fmt.Errorf("reading the client's configuration: %w", err)
+	if _, err := input.ReadTOML(path, config); err != nil {
+		return nil, fmt.Errorf("reading the client's configuration %s: %w", path, err)
 	}
 	for _, file := range []*string{&config.Authority, &config.Certificate, &config.Key} {
 		if *file == "" {

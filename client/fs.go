@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path"
+	"strings"
 	"time"
 
 	"ledgerline/meta"
@@ -46,7 +47,8 @@ func viewError(op, name string, err error) error {
 }
 
 func (v *treeView) ask(op meta.Op, name string, flags meta.Flags) (*meta.Reply, error) {
-	if !fs.ValidPath(name) {
+	// A name in the archive may be any bytes, and whatever ReadDir lists must open.
+	if !fs.ValidPath(strings.ToValidUTF8(name, "?")) {
 		return nil, meta.Invalid
 	}
 	return v.client.Do(v.ctx, &meta.Request{Op: op, Path: name, Flags: flags})

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -40,5 +41,18 @@ func TestOpeningWhatKeepsChangingEndsWithItsError(t *testing.T) {
 		if _, err := view.Open(name); !errors.Is(err, want) {
 			t.Errorf("%s: %v", name, err)
 		}
+	}
+}
+
+func TestAWalkOpensANameThatIsNotUTF8(t *testing.T) {
+	u := join(t, gatewaytest.Start(t, 1), gatewaytest.Admin, ample)
+	must(u.MkdirAll(t.Context(), "/caf\xe9/menus", 0o755))
+	var paths []string
+	err := fs.WalkDir(u.client.FS(t.Context(), nil), ".", func(path string, _ fs.DirEntry, err error) error {
+		paths = append(paths, path)
+		return err
+	})
+	if err != nil || !slices.Equal(paths, []string{".", "caf\xe9", "caf\xe9/menus"}) {
+		t.Errorf("the walk gave %q, %v", paths, err)
 	}
 }

@@ -197,10 +197,21 @@ func (t *trip) atRoot(ctx context.Context, first *cell) (*meta.Reply, error) {
 		return nil, fmt.Errorf("%w: each cell has its own feed, so watch the volumes", meta.CrossVolume)
 	}
 	reply, err := t.send(ctx, first, t.Request)
-	if err != nil || t.Op != meta.OpSetAttr && t.Op != meta.OpRetain {
+	// A hold that one cell has as wanted may be missing in another, after a failure or a new cell.
+	var asWanted error
+	switch t.Op {
+	case meta.OpHold:
+		asWanted = meta.Exists
+	case meta.OpUnhold:
+		asWanted = meta.NotFound
+	case meta.OpSetAttr, meta.OpRetain:
+	default:
 		return reply, err
 	}
-	// What new volumes inherit, and who may make them, must be alike everywhere.
+	if err != nil && err != asWanted {
+		return nil, err
+	}
+	// What volumes inherit, and who may make them, must be alike everywhere.
 	r := t.Request
 	r.Session, r.IfVersion, r.Lease = 0, 0, 0
 	r.Handle, r.At, r.Path = 0, 0, ""
@@ -209,11 +220,15 @@ func (t *trip) atRoot(ctx context.Context, first *cell) (*meta.Reply, error) {
 		if cell == first {
 			continue
 		}
-		if _, err := t.send(ctx, cell, r); err != nil {
-			return nil, fmt.Errorf("%w: the root has changed in some cells, but %s said: %v", meta.OutcomeUnknown, cell.gateways.cell, err)
+		other, failure := t.send(ctx, cell, r)
+		switch {
+		case failure != nil && failure != asWanted:
+			return nil, fmt.Errorf("%w: the root has changed in some cells, but %s said: %v", meta.OutcomeUnknown, cell.gateways.cell, failure)
+		case failure == nil && err != nil:
+			reply, err = other, nil
 		}
 	}
-	return reply, nil
+	return reply, err
 }
 
 // listRoot merges a page of every cell's root, and leaves out the forwards.

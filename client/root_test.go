@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -99,4 +100,26 @@ func TestTheRootIsOneThroughAHandle(t *testing.T) {
 		must(admin.Do(ctx, &meta.Request{Op: meta.OpSetAttr, Handle: handle.ID, Set: meta.SetMode, Mode: 0o755}))
 	}
 	expect(t, errorOf(ada.MakeVolume(ctx, "/films", 0o755, "cell-1")), meta.AccessDenied)
+}
+
+func TestAHoldOnTheRootCoversTheVaultsOfEveryCell(t *testing.T) {
+	cells, u := threeCells(t)
+	ctx := t.Context()
+	must(u.MakeVolume(ctx, "/deeds", 0o755, "cell-2"))
+	must(u.MakeVault(ctx, "/deeds", 0, 0, time.Hour))
+	will := must(u.Create(ctx, "/deeds/will", 0o644, client.Content{Size: 1}))
+	// An earlier try reached only the first cell.
+	cells[0].Interpose(meta.Call{Caller: gatewaytest.Admin, Request: meta.Request{Op: meta.OpHold, Name: "inquiry"}})
+	if holds := must(u.client.InheritedHolds(ctx, will)); len(holds) != 0 {
+		t.Errorf("another cell's hold is shown: %v", holds)
+	}
+	must(u.Hold(ctx, "/", "inquiry"))
+	if holds := must(u.client.InheritedHolds(ctx, will)); !slices.Equal(holds, []client.InheritedHold{{Name: "inquiry", From: "/"}}) {
+		t.Errorf("it inherits %v", holds)
+	}
+	expect(t, u.Unlink(ctx, "/deeds/will"), meta.Retained)
+	expect(t, errorOf(u.Hold(ctx, "/", "inquiry")), meta.Exists)
+	must(u.Unhold(ctx, "/", "inquiry"))
+	expect(t, errorOf(u.Unhold(ctx, "/", "inquiry")), meta.NotFound)
+	expect(t, u.Unlink(ctx, "/deeds/will"), meta.OK)
 }

@@ -21,6 +21,9 @@ var ErrMissed = fmt.Errorf("%w: some changes of a file with very many links may 
 type Watcher struct {
 	client *Client
 	dir    uint64
+	// path is where the directory was last seen, and pathChecked says that this was since the events were read.
+	path        string
+	pathChecked bool
 	// events come before cursor, and have yet to be returned.
 	events []meta.Event
 	cursor uint64
@@ -43,7 +46,7 @@ func (c *Client) Watch(ctx context.Context, path string, cursor uint64) (*Watche
 	if err != nil {
 		return nil, err
 	}
-	return &Watcher{client: c, dir: reply.Attr.Inode, cursor: max(cursor, reply.Cursor)}, nil
+	return &Watcher{client: c, dir: reply.Attr.Inode, path: path, cursor: max(cursor, reply.Cursor)}, nil
 }
 
 // Resume goes on from a watcher's Directory and Cursor, wherever that directory is now.
@@ -53,6 +56,22 @@ func (c *Client) Resume(directory, cursor uint64) *Watcher {
 
 // Directory is the inode whose changes the watcher reads.
 func (w *Watcher) Directory() uint64 { return w.dir }
+
+// Path returns a path that has led to the watched directory since Next last read changes from the cell.
+// The paths in events lead on from it. It is the one given to Watch for as long as that is right.
+func (w *Watcher) Path(ctx context.Context) (string, error) {
+	if !w.pathChecked && w.path != "" {
+		attr, err := w.client.Stat(ctx, w.path)
+		w.pathChecked = err == nil && attr.Inode == w.dir
+	}
+	if w.pathChecked {
+		return w.path, nil
+	}
+	var err error
+	w.path, err = w.client.PathOf(ctx, w.dir)
+	w.pathChecked = err == nil
+	return w.path, err
+}
 
 // Unwatch stops the recording of a directory's changes.
 func (s *Session) Unwatch(ctx context.Context, path string) error {
@@ -76,6 +95,7 @@ func (w *Watcher) Next(ctx context.Context) (meta.Event, error) {
 			return meta.Event{}, err
 		}
 		w.events, w.cursor, w.idle = reply.Events, reply.Cursor, !reply.More
+		w.pathChecked = false
 	}
 	event := w.events[0]
 	if event.Detail.Flags&meta.Missed != 0 && !w.warned {

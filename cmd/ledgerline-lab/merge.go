@@ -3,10 +3,10 @@ package main
 import (
 	"encoding/json"
 	"fmt"
-	"os"
 
 	"github.com/spf13/cobra"
 
+	"ledgerline/internal/input"
 	"ledgerline/internal/lab/report"
 )
 
@@ -19,7 +19,7 @@ func init() {
 		RunE: func(_ *cobra.Command, paths []string) error {
 			parts := make([]*report.Report, len(paths))
 			for i, path := range paths {
-				data, err := os.ReadFile(path)
+				data, err := input.ReadText(path)
 				if err != nil {
 					return err
 				}

@@ -1,13 +1,14 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"os"
 	"time"
 
+	"ledgerline/internal/input"
 	"ledgerline/internal/lab/cell"
 	"ledgerline/internal/lab/drill"
 	"ledgerline/internal/lab/report"
@@ -51,13 +52,13 @@ func writeJSON(path string, v any) error {
 
 // readJSON refuses unknown fields, so that neither a misspelling nor the wrong file can change a verdict.
 func readJSON(path string, v any) error {
-	file, err := os.Open(path)
+	text, err := input.ReadText(path)
 	if err != nil {
 		return err
 	}
-	decoder := json.NewDecoder(file)
+	decoder := json.NewDecoder(bytes.NewReader(text))
 	decoder.DisallowUnknownFields()
-	err = errors.Join(decoder.Decode(v), file.Close())
+	err = decoder.Decode(v)
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}

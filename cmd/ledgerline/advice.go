@@ -10,13 +10,13 @@ import (
 	"ledgerline/meta"
 )
 
-// advice says what an error means, and what to do next.
+// advice says what an error means, and what to do next. Any command may show it, so it must not name one that destroys anything.
 var advice = map[meta.Code]string{
 	meta.NotFound:        "it does not exist; `ledgerline ls` shows what does",
-	meta.Exists:          "the name is taken; choose another, or remove it first",
+	meta.Exists:          "the name is taken; `ledgerline stat` shows by what",
 	meta.NotDirectory:    "a part of the path is not a directory; check it with `ledgerline stat`",
-	meta.IsDirectory:     "it is a directory; `ledgerline rm -r` removes those",
-	meta.NotEmpty:        "the directory has entries; `ledgerline rm -r` removes them too",
+	meta.IsDirectory:     "it is a directory, and this needs a file",
+	meta.NotEmpty:        "the directory has entries; `ledgerline ls` shows them",
 	meta.AccessDenied:    "its permissions, or a parent's, forbid this; `ledgerline stat` shows them",
 	meta.NotPermitted:    "use the owner's or an administrator's certificate",
 	meta.Invalid:         "see the command's --help",
@@ -38,10 +38,17 @@ var advice = map[meta.Code]string{
 	meta.OutcomeUnknown:  "see `ledgerline status`, and check the result before you retry",
 }
 
+// advised is an error that says what to do, where the usual advice for its code would mislead.
+type advised struct{ error }
+
+func (e advised) Unwrap() error { return e.error }
+
 // advise adds the advice for an error's code, on the same line.
 func advise(err error) error {
 	var code meta.Code
 	switch {
+	case errors.As(err, new(advised)):
+		return err
 	case errors.Is(err, blob.ErrMoved):
 		return fmt.Errorf("%w; give this one a store of its own, such as its copy of the contents, with `ledgerline store set`", err)
 	case errors.Is(err, blob.ErrClosed):

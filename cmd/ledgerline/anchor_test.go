@@ -76,7 +76,7 @@ func TestADefaultReachesOlderSubdirectoriesAndWeakensNone(t *testing.T) {
 	must(s.Do(ctx, &meta.Request{Op: meta.OpRetain, Path: "/deeds/strong", Flags: meta.Default, RetainMode: meta.Compliance, Period: 1}))
 	must(0, runLine(t, io.Discard, "retain --default 1d /deeds"))
 	for path, mode := range map[string]meta.RetainMode{"/deeds/plain/old": meta.Governance, "/deeds/strong": meta.Compliance, "/deeds/strong/old": meta.Governance} {
-		if dir := must(c.Stat(ctx, path)); dir.DefaultMode != mode || dir.DefaultPeriod != daySeconds {
+		if dir := must(c.Stat(ctx, path)); dir.DefaultMode != mode || dir.DefaultPeriod != 24*3600 {
 			t.Errorf("%s has the default mode %d, for %d s", path, dir.DefaultMode, dir.DefaultPeriod)
 		}
 	}

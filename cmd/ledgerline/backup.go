@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"ledgerline/internal/daemon/cluster"
+	"ledgerline/internal/input"
 	"ledgerline/internal/tools/backup"
 	"ledgerline/internal/tools/backup/spill"
 )
@@ -21,7 +21,7 @@ const progressGap = 2 * time.Second
 // backupOptions are what export, import and fsck share.
 type backupOptions struct {
 	scratch string
-	rate    cluster.Bytes
+	rate    input.Bytes
 }
 
 func (o *backupOptions) addScratch(cmd *cobra.Command, usual string) {

@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"ledgerline/internal/daemon/pki"
+	"ledgerline/internal/input"
 	"ledgerline/internal/tools/deploy"
 	"ledgerline/meta"
 )
@@ -44,7 +45,8 @@ name to the same --out: a running client takes it up, and keeps its sessions.`,
 	dir, flags := authorityFlag(cmd), cmd.Flags()
 	out := flags.String("out", "", "the client's folder")
 	groups := flags.UintSlice("groups", nil, "further groups")
-	validFor := flags.Duration("valid-for", 90*24*time.Hour, "the time until it expires")
+	validFor := new(90 * 24 * time.Hour)
+	flags.Var((*input.Period)(validFor), "valid-for", "the time until it expires")
 	flags.Uint32Var(&caller.UID, "uid", 0, "the user")
 	flags.Uint32Var(&caller.GID, "gid", 0, "the group")
 	flags.BoolVar(&caller.Admin, "admin", false, "make an administrator, who may act as any user and steer the cell")

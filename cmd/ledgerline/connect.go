@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"ledgerline/client"
+	"ledgerline/internal/input"
 	"ledgerline/meta"
 )
 
@@ -74,6 +75,12 @@ func connect(ctx context.Context) (*client.Client, error) {
 
 func jsonFlag(cmd *cobra.Command) *bool {
 	return cmd.Flags().Bool("json", false, `print JSON, one object a line; a field that is not UTF-8 comes again as "NAME_base64"`)
+}
+
+// durationFlag adds a flag that takes the same units as all others.
+func durationFlag(cmd *cobra.Command, name string, value time.Duration, usage string) *time.Duration {
+	cmd.Flags().Var((*input.Duration)(&value), name, usage)
+	return &value
 }
 
 // reading makes cmd a client command, with --json, that completes paths.

@@ -3,11 +3,11 @@ package main
 import (
 	"crypto/tls"
 	"fmt"
-	"os"
 	"strings"
 
 	"github.com/spf13/cobra"
 
+	"ledgerline/internal/input"
 	"ledgerline/internal/tools/console"
 )
 
@@ -59,10 +59,18 @@ func (o *consoleOptions) lock() (*console.Lock, error) {
 	if o.passwordFile == "" {
 		return nil, nil
 	}
-	password, err := os.ReadFile(o.passwordFile)
+	password, err := input.ReadText(o.passwordFile)
 	if err != nil {
 		return nil, err
 	}
-	certificate, err := tls.LoadX509KeyPair(o.certificate, o.key)
+	chain, err := input.ReadText(o.certificate)
+	if err != nil {
+		return nil, err
+	}
+	key, err := input.ReadText(o.key)
+	if err != nil {
+		return nil, err
+	}
+	certificate, err := tls.X509KeyPair(chain, key)
 	return &console.Lock{Certificate: certificate, Password: strings.TrimSpace(string(password))}, err
 }

@@ -5,12 +5,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
 
 	"github.com/spf13/cobra"
 
 	"ledgerline/client"
 	"ledgerline/internal/daemon/pki"
+	"ledgerline/internal/input"
 	"ledgerline/internal/tools/evidence"
 )
 
@@ -31,7 +31,7 @@ Each is proven, not provable (it rests on a trusted node's word), or FALSE, whic
 		if err != nil {
 			return err
 		}
-		text, err := os.ReadFile(args[0])
+		text, err := input.ReadText(args[0])
 		if err != nil {
 			return err
 		}

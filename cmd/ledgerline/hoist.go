@@ -12,18 +12,12 @@ import (
 // to them is to move a directory above them up again, so a recursive command does that.
 
 // depthOf takes a directory for shallower than it is if its way cannot be read. Its tree's LOOP is then reported.
-func (in *invocation) depthOf(dir *meta.Attr) (depth int) {
-	for ; dir.Inode != meta.Root && dir.Parent != 0 && depth < meta.MaxSteps; depth++ {
-		if dir.Parent == meta.Root {
-			return depth + 1
-		}
-		reply, err := in.Do(in.ctx, &meta.Request{Op: meta.OpStat, At: dir.Parent})
-		if err != nil {
-			break
-		}
-		dir = &reply.Attr
+func (in *invocation) depthOf(dir *meta.Attr) int {
+	if dir.Inode == meta.Root || dir.Parent == 0 {
+		return 0
 	}
-	return depth
+	way, _ := in.Way(in.ctx, dir.Parent)
+	return len(way) + 1
 }
 
 // hoist moves a directory whose entries lie too deep into the highest directory of the

@@ -33,7 +33,7 @@ a setuid or setgid one kills them all.`,
 		Annotations: map[string]string{dataFrom: "2"},
 	}
 	shared := hold.Flags().Bool("shared", false, "tolerate other shared leases")
-	ttl := hold.Flags().Duration("ttl", 10*time.Second, "how long the lease outlasts its last renewal")
+	ttl := durationFlag(hold, "ttl", 10*time.Second, "how long the lease outlasts its last renewal")
 	cmd := &cobra.Command{Use: "lease", Short: "Hold a lease, or look one up", GroupID: archiveGroup}
 	cmd.AddCommand(
 		reading(hold, func(in *invocation) error {

@@ -26,7 +26,7 @@ not start unless it can reach that store.`,
 		Args:    cobra.ExactArgs(1),
 	}
 	openStore := storeFlag(cmd)
-	cache := cmd.Flags().Duration("cache", 0, "reuse names and attributes for this long, and so miss other clients' latest changes")
+	cache := durationFlag(cmd, "cache", 0, "reuse names and attributes for this long, and so miss other clients' latest changes")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		ctx, dir := cmd.Context(), args[0]
 		config, _, err := loadConfig()

@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/term"
 
+	"ledgerline/client"
 	"ledgerline/meta"
 )
 
@@ -93,6 +94,8 @@ type fileRecord struct {
 	DefaultPeriodS uint64    `json:"default_period_s,omitempty"`
 	Holds          []string  `json:"holds,omitempty"`
 	Watched        bool      `json:"watched,omitempty"`
+	// InheritedHolds come only with stat.
+	InheritedHolds []client.InheritedHold `json:"inherited_holds,omitempty"`
 	// SmallXattrs come only with a listing that asks for them. They are all there if they are as many as Xattrs.
 	SmallXattrs []xattrRecord `json:"small_xattrs,omitempty"`
 }

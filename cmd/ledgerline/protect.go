@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
@@ -48,6 +49,8 @@ type protector struct {
 	// covered has the files whose every link has been retained. linked is held while the locks of a file with several are repeated.
 	covered sync.Map
 	linked  sync.Mutex
+	// changed says that some request of a recursive run has taken effect.
+	changed atomic.Bool
 	// failed counts the paths that a recursive run could not change, and first says why one could not.
 	failed int
 	first  error
@@ -80,6 +83,9 @@ func (p *protector) changeAlone(name string) error {
 	reply, err := p.session.Do(p.ctx, &request)
 	if err == nil {
 		err = p.coverLinks(name, &reply.Attr)
+	}
+	if request.Op == meta.OpUnhold && errors.Is(err, meta.NotFound) {
+		return p.noSuchHold()
 	}
 	if err != nil {
 		return err
@@ -119,7 +125,14 @@ func (p *protector) changeTrees(paths []string) error {
 	if p.failed > 1 {
 		return fmt.Errorf("%w (the first of %d paths that failed)", p.first, p.failed)
 	}
+	if p.first == nil && p.request.Op == meta.OpUnhold && !p.changed.Load() {
+		return p.noSuchHold()
+	}
 	return p.first
+}
+
+func (p *protector) noSuchHold() error {
+	return advised{fmt.Errorf("%w: nothing there has the hold %s; `ledgerline stat` shows holds, and where each was placed", meta.NotFound, printable(p.request.Name))}
 }
 
 // changeTree goes on until no directory has changed since before it was listed.
@@ -293,6 +306,7 @@ func (p *protector) change(e *treeEntry, dir uint64, name string, flags meta.Fla
 	reply, err := p.session.Do(p.ctx, &request)
 	switch {
 	case err == nil:
+		p.changed.Store(true)
 		e.attr = reply.Attr
 		if isLinked(&e.attr) {
 			return p.coverLinks(e.shown.String(), &e.attr)

@@ -3,14 +3,14 @@ package main
 import (
 	"errors"
 	"fmt"
-	"math"
 	"os"
+	"path/filepath"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"ledgerline/internal/input"
 	"ledgerline/meta"
 )
 
@@ -36,7 +36,9 @@ counted with its root. Each change needs an administrator with uid 0.`,
 
 // usageRecord is an account as --json shows it. A limit of 0 is none.
 type usageRecord struct {
-	Path      string `json:"path"`
+	Path string `json:"path"`
+	// Volume is the directory that the figures are for.
+	Volume    string `json:"volume"`
 	Account   uint64 `json:"account"`
 	Files     int64  `json:"files"`
 	Bytes     int64  `json:"bytes"`
@@ -49,11 +51,19 @@ func (in *invocation) showUsage(path string) error {
 	if err != nil {
 		return err
 	}
-	text := fmt.Sprintf("%s: %s, %s", printable(path), figureText(u.Files, u.FileLimit, "files"), figureText(u.Bytes, u.ByteLimit, "bytes"))
+	volume, err := in.PathOf(in.ctx, u.Account)
+	if err != nil {
+		return err
+	}
+	subject := printable(volume)
+	if filepath.Join("/", path) != volume {
+		subject = printable(path) + " is counted with " + subject
+	}
+	text := fmt.Sprintf("%s: %s, %s", subject, figureText(u.Files, u.FileLimit, "files"), figureText(u.Bytes, u.ByteLimit, "bytes"))
 	if u.Account == meta.Root {
 		text += " (all that is in no volume)"
 	}
-	return in.out.record(usageRecord{path, u.Account, u.Files, u.Bytes, u.FileLimit, u.ByteLimit}, text)
+	return in.out.record(usageRecord{path, volume, u.Account, u.Files, u.Bytes, u.FileLimit, u.ByteLimit}, text)
 }
 
 func hasLostCount(figure int64) bool { return figure < 0 || figure == meta.Uncounted }
@@ -71,31 +81,6 @@ func figureText(used int64, limit uint64, unit string) string {
 	return fmt.Sprintf("%d of %d %s", used, limit, unit)
 }
 
-// amount is a flag's number, which may end in K, M, G, T or P for a power of 1,024.
-type amount uint64
-
-func (a *amount) Set(text string) error {
-	shift := 0
-	for i, unit := range []string{"K", "M", "G", "T", "P"} {
-		number, found := strings.CutSuffix(text, unit)
-		if found {
-			text = number
-			shift = 10 * (i + 1)
-			break
-		}
-	}
-	number, err := strconv.ParseUint(text, 10, 63)
-	if err != nil || number > math.MaxInt64>>shift {
-		return errors.New("it is a whole number below 2^63, such as 500 or 20G")
-	}
-	*a = amount(number << shift)
-	return nil
-}
-
-func (a *amount) String() string { return strconv.FormatUint(uint64(*a), 10) }
-
-func (*amount) Type() string { return "N" }
-
 func setQuotaCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "set DIRECTORY",
@@ -106,9 +91,9 @@ can then be renamed or linked across its edge. What it holds by then is counted 
 		Example: "  ledgerline quota set /scans --files 1000000 --bytes 20T",
 		Args:    cobra.ExactArgs(1),
 	}
-	var files, bytes amount
-	cmd.Flags().Var(&files, "files", "the most entries of any kind")
-	cmd.Flags().Var(&bytes, "bytes", "the most bytes, with K, M, G, T or P for a power of 1,024")
+	var files, bytes input.Bytes
+	cmd.Flags().Var(&files, "files", "the greatest `number` of entries of any kind")
+	cmd.Flags().Var(&bytes, "bytes", "the most bytes; 1K and 1KiB are 1,024, and 1KB is 1,000")
 	cmd.MarkFlagsOneRequired("files", "bytes")
 	return writing(cmd, func(in *invocation) error {
 		change := func(limits *meta.Usage) {
@@ -170,11 +155,11 @@ func recountCommand() *cobra.Command {
 		Short: "Count a volume's files and bytes afresh",
 		Long: `Count a volume's files and bytes afresh, by listing all of it.
 
-A change that is made meanwhile may be missed, and so are removed files that are still
-open. So the figures are exact only if nobody is using the volume.
+Changes that are made meanwhile are counted too. Removed files that are still open are not.
 
-A volume that cannot be counted is full until it can: a part of it lies too deep, or one
-of its files has a hard link outside it. The root's count is of all that is in no volume.`,
+A volume that cannot be counted is full until it can: its writers never pause, a part of it
+lies too deep, or one of its files has a hard link outside it.
+The root's count is of all that is in no volume.`,
 		Args: cobra.ExactArgs(1),
 	}, func(in *invocation) error {
 		path := in.args[0]
@@ -225,6 +210,6 @@ func longestTermCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return in.out.record(map[string]uint64{"longest_term_s": seconds}, "")
+		return in.out.record(map[string]uint64{"longest_term_s": seconds}, "a user may ask for a retention of up to "+periodText(seconds))
 	})
 }

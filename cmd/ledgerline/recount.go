@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -13,14 +14,37 @@ import (
 // left something out would give its owner that much room once she removed it.
 var errUncounted = errors.New("so it counts as full until that is mended and `ledgerline quota recount` is run")
 
-// counter adds up one account as spec/SPEC.md §10 does.
+// errChanging ends a count that writers kept outrunning.
+var errChanging = errors.New("it kept changing while it was counted, so it counts as full; run `ledgerline quota recount` when its writers have stopped")
+
+// maxCounts is how often a count goes back to the directories that have changed meanwhile.
+const maxCounts = 200
+
+// counter adds up one account as spec/SPEC.md §10 does. A walk alone would miss what moves
+// behind it, so the counter reads the volume's feed, and lists again what that names.
 type counter struct {
 	*invocation
-	account      uint64
+	account uint64
+	// cursor is where the feed's unread events begin.
+	cursor uint64
+	// listed has the directories, and linked the charges of the files with several links, by inode.
+	listed map[uint64]*subtotal
+	linked map[uint64]linkedFile
+
+	// The rest is the result of the latest pass.
 	files, bytes uint64
-	// unseen has the files with several links whose bytes have been counted, and how many of their links have not been met.
-	unseen map[uint64]int64
+	met          map[uint64]uint64
 }
+
+// subtotal is what one directory held when it was last listed.
+type subtotal struct {
+	stale        bool
+	files, bytes uint64
+	// Bytes leaves out the files that have several links.
+	links, subdirectories []uint64
+}
+
+type linkedFile struct{ nlink, bytes uint64 }
 
 func (in *invocation) recount(path string) error {
 	dir, err := in.Stat(in.ctx, path)
@@ -41,43 +65,194 @@ func (in *invocation) recount(path string) error {
 	if dir.Inode == meta.Root && len(status.Cells) > 1 {
 		return fmt.Errorf("%w: the root of several cells cannot be recounted", meta.CrossVolume)
 	}
-	c := &counter{invocation: in, account: dir.Inode, unseen: map[uint64]int64{}}
-	err = c.countAll(dir)
-	// Rules 4 would go on counting from the highest figure, and take it from the root's.
-	index := meta.CellOf(dir.Inode)
-	canLose := index < len(status.Cells) && status.Cells[index].Error == "" && status.Cells[index].Rules != meta.Rules4
-	switch {
-	case errors.Is(err, meta.Loop) && canLose:
-		c.files = meta.Uncounted
-		c.bytes = meta.Uncounted
-		err = fmt.Errorf("%w: a part of it lies too deep to be counted, %w", err, errUncounted)
-	case errors.Is(err, meta.CrossVolume) && canLose:
-		c.bytes = meta.Uncounted
-		err = fmt.Errorf("%w, %w", err, errUncounted)
-	case err != nil && !errors.Is(err, meta.CrossVolume):
+	c := &counter{invocation: in, account: dir.Inode, listed: map[uint64]*subtotal{}, linked: map[uint64]linkedFile{}}
+	unwatch, err := c.watch()
+	if err != nil {
 		return err
 	}
-	_, failure := in.session.Do(in.ctx, &meta.Request{Op: meta.OpSetUsage, At: dir.Inode, Files: c.files, Size: c.bytes})
-	return cmp.Or(failure, err)
+	defer unwatch()
+	err = c.countUntilQuiet()
+	switch {
+	case errors.Is(err, errChanging):
+		c.files = meta.Uncounted
+	case errors.Is(err, meta.Loop):
+		c.files = meta.Uncounted
+		err = fmt.Errorf("%w: a part of it lies too deep to be counted, %w", err, errUncounted)
+	case errors.Is(err, meta.CrossVolume):
+		err = fmt.Errorf("%w, %w", err, errUncounted)
+	default:
+		return err
+	}
+	c.bytes = meta.Uncounted
+	return cmp.Or(c.setUsage(), err)
 }
 
-func (c *counter) countAll(dir *meta.Attr) error {
-	err := c.countEntries(dir.Inode)
-	if err == nil && dir.Inode == meta.Root {
-		// All of its own count as large, since no listing shows which are small.
-		err = c.chargeLargeXattrs(meta.Place{Directory: meta.Root}, dir)
+// watch returns the way to end the feed, which leaves alone one that was there before.
+func (c *counter) watch() (unwatch func(), err error) {
+	_, err = c.Do(c.ctx, &meta.Request{Op: meta.OpChanges, At: c.account})
+	isNew := errors.Is(err, meta.Invalid)
+	reply, err := c.Do(c.ctx, &meta.Request{Op: meta.OpWatch, At: c.account})
+	if err != nil {
+		return nil, err
 	}
-	for inode, unseen := range c.unseen {
-		if err == nil && unseen != 0 {
-			err = c.checkLinks(inode)
+	c.cursor = reply.Cursor
+	return func() {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(c.ctx), commandTTL)
+		defer cancel()
+		if isNew {
+			_, _ = c.Do(ctx, &meta.Request{Op: meta.OpUnwatch, At: c.account}) // a feed is bounded, so one that is left does little harm
+		}
+	}, nil
+}
+
+// countUntilQuiet accepts a count only if the feed is still empty once that has been set.
+func (c *counter) countUntilQuiet() error {
+	for range maxCounts {
+		err := c.countAll()
+		if err == nil {
+			err = c.setUsage()
+		}
+		if err != nil {
+			return err
+		}
+		changed, err := c.readFeed()
+		if err != nil || !changed {
+			return err
 		}
 	}
+	return errChanging
+}
+
+func (c *counter) setUsage() error {
+	_, err := c.session.Do(c.ctx, &meta.Request{Op: meta.OpSetUsage, At: c.account, Files: c.files, Size: c.bytes})
 	return err
+}
+
+// readFeed marks what has changed as stale. The root's feed also has the volumes' changes, which do not count.
+func (c *counter) readFeed() (changed bool, err error) {
+	for {
+		reply, err := c.Do(c.ctx, &meta.Request{Op: meta.OpChanges, Flags: meta.WithDetails, At: c.account, Cursor: c.cursor})
+		if errors.Is(err, meta.CursorExpired) || errors.Is(err, meta.Invalid) {
+			return true, errChanging
+		}
+		if err != nil {
+			return changed, err
+		}
+		for _, event := range reply.Events {
+			dir := c.listed[event.Detail.Directory]
+			if dir == nil {
+				continue // whatever brought it into the account has an event too
+			}
+			changed = true
+			dir.stale = true
+			if event.Kind != meta.EventChanged {
+				c.forget(event.Inode) // it may change unseen while it is elsewhere
+			}
+			if event.Detail.Op == meta.OpLink {
+				err = c.noteLink(event.Inode)
+			}
+			if err != nil {
+				return changed, err
+			}
+		}
+		c.cursor = reply.Cursor
+		if !reply.More {
+			return changed, nil
+		}
+	}
+}
+
+func (c *counter) forget(inode uint64) {
+	dir := c.listed[inode]
+	if dir == nil {
+		return
+	}
+	delete(c.listed, inode)
+	for _, beneath := range dir.subdirectories {
+		c.forget(beneath)
+	}
+}
+
+// countAll is one pass.
+func (c *counter) countAll() error {
+	c.files = 0
+	c.bytes = 0
+	c.met = map[uint64]uint64{}
+	err := c.countTree(c.account)
+	if err != nil {
+		return err
+	}
+	for inode, file := range c.linked {
+		met := c.met[inode]
+		if met == 0 {
+			continue
+		}
+		c.bytes = addBytes(c.bytes, file.bytes)
+		if met != file.nlink {
+			err = c.checkLinks(inode)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *counter) countTree(inode uint64) error {
+	c.met[inode]++
+	if c.met[inode] > 1 {
+		return nil // it has moved during the walk
+	}
+	dir := c.listed[inode]
+	if dir == nil || dir.stale {
+		dir = new(subtotal)
+		c.listed[inode] = dir
+		err := c.list(inode, dir)
+		if err != nil && !errors.Is(err, meta.NotFound) { // or it has gone meanwhile
+			return err
+		}
+	}
+	c.files += dir.files
+	c.bytes = addBytes(c.bytes, dir.bytes)
+	for _, file := range dir.links {
+		c.met[file]++
+	}
+	for _, beneath := range dir.subdirectories {
+		err := c.countTree(beneath)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // checkLinks fails with meta.CrossVolume if a file has a link in another account. Each write is
 // charged to the side by which it comes, so its owner could grow it by one and shrink it by the other.
 func (c *counter) checkLinks(inode uint64) error {
+	return c.eachPlace(inode, func(place meta.Place) error {
+		account, err := c.accountIn(place.Directory)
+		switch {
+		case errors.Is(err, meta.NotFound):
+			return nil // it has gone meanwhile
+		case err == nil && account != c.account:
+			return fmt.Errorf("%w: its file %d has a link outside it, %s in directory %d", meta.CrossVolume, inode, printable(place.Name), place.Directory)
+		}
+		return err
+	})
+}
+
+// noteLink takes a file that has gained a link out of its first directory's subtotal, where it would count again.
+func (c *counter) noteLink(inode uint64) error {
+	return c.eachPlace(inode, func(place meta.Place) error {
+		dir := c.listed[place.Directory]
+		if dir != nil {
+			dir.stale = true
+		}
+		return nil
+	})
+}
+
+func (c *counter) eachPlace(inode uint64, visit func(meta.Place) error) error {
 	places := meta.Request{Op: meta.OpPlaces, At: inode}
 	for {
 		reply, err := c.Do(c.ctx, &places)
@@ -85,13 +260,9 @@ func (c *counter) checkLinks(inode uint64) error {
 			return err
 		}
 		for _, place := range reply.Places {
-			account, err := c.accountIn(place.Directory)
-			switch {
-			case errors.Is(err, meta.NotFound): // It has gone meanwhile.
-			case err != nil:
+			err = visit(place)
+			if err != nil {
 				return err
-			case account != c.account:
-				return fmt.Errorf("%w: its file %d has a link outside it, %s in directory %d", meta.CrossVolume, inode, printable(place.Name), place.Directory)
 			}
 			places.HintAt = place.Directory
 			places.HintName = place.Name
@@ -111,15 +282,25 @@ func (c *counter) accountIn(dir uint64) (uint64, error) {
 	return reply.Usage.Account, nil
 }
 
-func (c *counter) countEntries(dir uint64) error {
-	list := meta.Request{Op: meta.OpList, Flags: meta.WithXattrs, At: dir}
+func (c *counter) list(inode uint64, dir *subtotal) error {
+	if inode == meta.Root {
+		// All of its own count as large, since no listing shows which are small.
+		attr, err := c.Stat(c.ctx, "/")
+		if err == nil {
+			dir.bytes, err = c.chargeOf(meta.Place{Directory: meta.Root}, attr)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	list := meta.Request{Op: meta.OpList, Flags: meta.WithXattrs, At: inode}
 	for {
 		reply, err := c.Do(c.ctx, &list)
 		if err != nil {
 			return err
 		}
 		for name, attr := range reply.Page.All() {
-			err = c.count(meta.Place{Directory: dir, Name: name}, attr)
+			err = c.add(dir, meta.Place{Directory: inode, Name: name}, attr)
 			if err != nil && !errors.Is(err, meta.NotFound) { // or it has gone meanwhile
 				return err
 			}
@@ -131,22 +312,21 @@ func (c *counter) countEntries(dir uint64) error {
 	}
 }
 
-func (c *counter) count(place meta.Place, attr *meta.Attr) error {
-	c.files++
-	_, charged := c.unseen[attr.Inode]
-	if charged {
-		c.unseen[attr.Inode]--
+func (c *counter) add(dir *subtotal, place meta.Place, attr *meta.Attr) error {
+	dir.files++
+	bytes, err := c.chargeOf(place, attr)
+	if err != nil {
+		return err
+	}
+	_, wasLinked := c.linked[attr.Inode]
+	if wasLinked || isLinked(attr) {
+		c.linked[attr.Inode] = linkedFile{attr.Nlink, bytes}
+		dir.links = append(dir.links, attr.Inode)
 		return nil
 	}
-	if attr.Type != meta.TypeDirectory && attr.Nlink > 1 {
-		c.unseen[attr.Inode] = int64(attr.Nlink) - 1
-	}
-	if attr.Type == meta.TypeFile {
-		c.charge(attr.Size)
-	}
-	err := c.chargeLargeXattrs(place, attr)
-	if err != nil || attr.Type != meta.TypeDirectory {
-		return err
+	dir.bytes = addBytes(dir.bytes, bytes)
+	if attr.Type != meta.TypeDirectory {
+		return nil
 	}
 	if place.Directory == meta.Root {
 		account, err := c.accountIn(attr.Inode)
@@ -154,19 +334,24 @@ func (c *counter) count(place meta.Place, attr *meta.Attr) error {
 			return err
 		}
 	}
-	return c.countEntries(attr.Inode)
+	dir.subdirectories = append(dir.subdirectories, attr.Inode)
+	return nil
 }
 
-// charge stops at the highest figure, so that sparse files cannot make a volume seem empty.
-func (c *counter) charge(bytes uint64) { c.bytes = min(c.bytes+bytes, meta.Uncounted) }
+// addBytes stops at the highest figure, so that sparse files cannot make a volume seem empty.
+func addBytes(a, b uint64) uint64 { return min(a+b, meta.Uncounted) }
 
-func (c *counter) chargeLargeXattrs(place meta.Place, attr *meta.Attr) error {
+// chargeOf adds a file's size and its large xattrs.
+func (c *counter) chargeOf(place meta.Place, attr *meta.Attr) (bytes uint64, err error) {
+	if attr.Type == meta.TypeFile {
+		bytes = attr.Size
+	}
 	if int(attr.Xattrs) == len(attr.SmallXattrs) {
-		return nil
+		return bytes, nil
 	}
 	listed, err := c.Do(c.ctx, &meta.Request{Op: meta.OpListXattr, At: place.Directory, Path: place.Name})
 	if err != nil {
-		return err
+		return 0, err
 	}
 	for _, name := range listed.Names {
 		if slices.ContainsFunc(attr.SmallXattrs, func(small meta.Xattr) bool { return small.Name == name }) {
@@ -175,10 +360,10 @@ func (c *counter) chargeLargeXattrs(place meta.Place, attr *meta.Attr) error {
 		reply, err := c.Do(c.ctx, &meta.Request{Op: meta.OpGetXattr, At: place.Directory, Path: place.Name, Name: name})
 		switch {
 		case err == nil:
-			c.charge(uint64(len(name) + len(reply.Value)))
+			bytes = addBytes(bytes, uint64(len(name)+len(reply.Value)))
 		case !errors.Is(err, meta.NoAttribute):
-			return err
+			return 0, err
 		}
 	}
-	return nil
+	return bytes, nil
 }

@@ -1,11 +1,14 @@
 package main
 
 import (
+	"crypto/rand"
 	"errors"
 	"io"
 	"math"
+	"sync"
 	"testing"
 
+	"ledgerline/client"
 	"ledgerline/internal/daemon/gateway/gatewaytest"
 	"ledgerline/meta"
 )
@@ -100,4 +103,66 @@ func TestAVolumeIsFullWhileAPartOfItIsTooDeepToCount(t *testing.T) {
 	r.expectRoom("/v", 0)
 	r.write(meta.Request{Op: meta.OpRename, At: bottom, Path: "a", ToPath: "v/a"})
 	r.expectRecounted("/v", 1000)
+}
+
+func TestWhatChangesBehindACountIsCounted(t *testing.T) {
+	for name, c := range map[string]struct {
+		change       meta.Request
+		files, bytes int64
+	}{
+		"a file moves":         {meta.Request{Op: meta.OpRename, Path: "/v/z/d/large", ToPath: "/v/large"}, 5, 1010},
+		"a directory moves":    {meta.Request{Op: meta.OpRename, Path: "/v/z/d", ToPath: "/v/a/d"}, 5, 1010},
+		"a counted file moves": {meta.Request{Op: meta.OpRename, Path: "/v/a/small", ToPath: "/v/z/small"}, 5, 1010},
+		"a counted tree moves": {meta.Request{Op: meta.OpRename, Path: "/v/a", ToPath: "/v/z/a"}, 5, 1010},
+		"a file grows":         {meta.Request{Op: meta.OpSetAttr, Path: "/v/a/small", Set: meta.SetSize, Size: 30}, 5, 1030},
+		"a file goes":          {meta.Request{Op: meta.OpUnlink, Path: "/v/a/small"}, 4, 1000},
+		"a file gains a link":  {meta.Request{Op: meta.OpLink, Path: "/v/a/small", ToPath: "/v/z/link"}, 6, 1010},
+	} {
+		t.Run(name, func(t *testing.T) {
+			cell, reader, s := startWithSession(t)
+			ctx := t.Context()
+			must(s.MkdirAll(ctx, "/v/a", 0o755))
+			must(s.MkdirAll(ctx, "/v/z/d", 0o755))
+			last := must(reader.Stat(ctx, "/v/z"))
+			must(s.Create(ctx, "/v/a/small", 0o644, client.Content{Size: 10}))
+			must(s.Create(ctx, "/v/z/d/large", 0o644, client.Content{Size: 1000}))
+			change := sync.OnceFunc(func() { cell.Interpose(meta.Call{Caller: gatewaytest.Admin, Request: c.change}) })
+			cell.Decide(func(_ int, calls []meta.Call) gatewaytest.Fate {
+				if calls[0].Op == meta.OpList && calls[0].At == last.Inode {
+					change()
+				}
+				return gatewaytest.Answered
+			})
+			err := runLine(t, io.Discard, "quota set /v --bytes 1M")
+			usage := must(s.Do(ctx, &meta.Request{Op: meta.OpUsage, Path: "/v"})).Usage
+			if err != nil || usage.Files != c.files || usage.Bytes != c.bytes {
+				t.Errorf("got %+v, %v; want %d files and %d bytes", usage, err, c.files, c.bytes)
+			}
+			if must(reader.Stat(ctx, "/v")).Watched {
+				t.Error("the count left its feed behind")
+			}
+		})
+	}
+}
+
+func TestAVolumeThatKeepsChangingIsLeftFull(t *testing.T) {
+	cell, c, s := startWithSession(t)
+	ctx := t.Context()
+	must(s.MkdirAll(ctx, "/v/d", 0o755))
+	watcher := must(c.Watch(ctx, "/v", 0))
+	cell.Decide(func(_ int, calls []meta.Call) gatewaytest.Fate {
+		if calls[0].Op == meta.OpChanges {
+			cell.Interpose(meta.Call{Caller: gatewaytest.Admin, Request: meta.Request{Op: meta.OpCreate, Path: "/v/" + rand.Text()}})
+		}
+		return gatewaytest.Answered
+	})
+	err := runLine(t, io.Discard, "quota set /v --bytes 1M")
+	usage := must(s.Do(ctx, &meta.Request{Op: meta.OpUsage, Path: "/v"})).Usage
+	if !errors.Is(err, errChanging) || usage.Files != meta.Uncounted || usage.Bytes != meta.Uncounted {
+		t.Errorf("got %+v, %v", usage, err)
+	}
+	_, err = watcher.Next(ctx)
+	if err != nil {
+		t.Errorf("the count ended another's feed: %v", err)
+	}
 }

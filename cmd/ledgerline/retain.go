@@ -5,13 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"strconv"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"ledgerline/client"
+	"ledgerline/internal/input"
 	"ledgerline/meta"
 )
 
@@ -38,7 +37,7 @@ rules 5. --repeat makes every retention and hold at and beneath a path again, as
 		Args:    cobra.MinimumNArgs(1),
 	}
 	mode := cmd.Flags().String("mode", "governance", "governance, compliance or none")
-	until := cmd.Flags().String("until", "", "the end of the retention, as an `RFC3339` time")
+	until := cmd.Flags().String("until", "", "the end of the retention, as an `RFC3339` time, or a day for its start in UTC")
 	period := cmd.Flags().String("default", "", "the `PERIOD` that a directory's new files inherit, such as 30d or 12h")
 	repeat := cmd.Flags().Bool("repeat", false, "repeat the locks that are there, so that they protect their paths")
 	cmd.MarkFlagsMutuallyExclusive("until", "default", "repeat")
@@ -91,9 +90,12 @@ func parseRetention(mode, until, period string) (r meta.Request, err error) {
 }
 
 func parseUntil(text string) (int64, error) {
-	until, err := time.Parse(time.RFC3339, text)
+	until, err := input.Date(text)
 	if err != nil {
-		return 0, errors.New("--until is a time such as 2040-01-01T00:00:00Z")
+		return 0, fmt.Errorf("--until: %w", err)
+	}
+	if !until.After(time.Now()) {
+		return 0, fmt.Errorf("--until %s lies in the past, and would lock nothing", until.Format(time.RFC3339))
 	}
 	nanos, err := client.WallTime(until)
 	if err != nil {
@@ -102,28 +104,21 @@ func parseUntil(text string) (int64, error) {
 	return nanos, nil
 }
 
-const daySeconds = 24 * 3600
-
 // parsePeriod names what it was reading in its error.
 func parsePeriod(what, text string) (seconds uint64, err error) {
-	number, inDays := strings.CutSuffix(text, "d")
-	if inDays {
-		days, err := strconv.ParseUint(number, 10, 32)
-		if err == nil && days*daySeconds <= meta.MaxPeriodSeconds {
-			return days * daySeconds, nil
-		}
+	var period input.Period
+	err = period.Set(text)
+	if err != nil {
+		return 0, fmt.Errorf("%s: %w", what, err)
 	}
-	period, err := time.ParseDuration(text)
-	if err != nil || period < 0 || period.Seconds() > meta.MaxPeriodSeconds {
-		return 0, fmt.Errorf("%s is a period of up to a century, such as 30d or 12h", what)
+	seconds = uint64(math.Ceil(time.Duration(period).Seconds()))
+	if seconds > meta.MaxPeriodSeconds {
+		return 0, fmt.Errorf("%s is at most a century", what)
 	}
-	return uint64(math.Ceil(period.Seconds())), nil
+	return seconds, nil
 }
 
 // periodText undoes parsePeriod.
 func periodText(seconds uint64) string {
-	if seconds%daySeconds == 0 {
-		return fmt.Sprintf("%dd", seconds/daySeconds)
-	}
-	return (time.Duration(seconds) * time.Second).String()
+	return input.Period(time.Duration(seconds) * time.Second).String()
 }

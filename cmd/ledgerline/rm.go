@@ -44,6 +44,8 @@ func init() {
 				return nil
 			case errors.Is(err, meta.Invalid):
 				return fmt.Errorf("%w: the root, . and .. cannot be removed", meta.Invalid)
+			case !*recursive && errors.Is(err, meta.IsDirectory):
+				return advised{fmt.Errorf("%w; it is a directory; -r removes it with all that it holds", err)}
 			case err != nil:
 				return err
 			}

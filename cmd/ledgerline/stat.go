@@ -26,14 +26,18 @@ func init() {
 			if err != nil {
 				return err
 			}
-			return in.out.record(fileOf(path, attr), describeFile(path, attr))
+			f := fileOf(path, attr)
+			f.InheritedHolds, err = in.InheritedHolds(in.ctx, attr)
+			if err != nil {
+				return err
+			}
+			return in.out.record(f, describeFile(f, attr))
 		})
 	}))
 }
 
-func describeFile(path string, a *meta.Attr) string {
-	f := fileOf(path, a)
-	lines := []string{printable(path)}
+func describeFile(f fileRecord, a *meta.Attr) string {
+	lines := []string{printable(f.Path)}
 	add := func(present bool, label, format string, args ...any) {
 		if present {
 			lines = append(lines, fmt.Sprintf("  %-10s", label)+fmt.Sprintf(format, args...))
@@ -59,6 +63,11 @@ func describeFile(path string, a *meta.Attr) string {
 	for _, hold := range f.Holds {
 		add(true, "hold", "%s", printable(hold))
 	}
+	for _, hold := range f.InheritedHolds {
+		add(true, "hold", "%s (on %s)", printable(hold.Name), printable(hold.From))
+	}
+	unsettled := a.Type != meta.TypeDirectory && f.RetainMode == ""
+	add(unsettled && len(f.InheritedHolds) > 0, "", "a directory's hold covers a later or empty deposit once that has settled")
 	add(f.Watched, "watched", "yes")
 	return strings.Join(lines, "\n")
 }

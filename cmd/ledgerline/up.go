@@ -21,6 +21,7 @@ import (
 	"ledgerline/internal/core/wire"
 	"ledgerline/internal/daemon/cluster"
 	"ledgerline/internal/daemon/warden"
+	"ledgerline/internal/input"
 	"ledgerline/internal/tools/console"
 	"ledgerline/internal/tools/deploy"
 )
@@ -30,7 +31,7 @@ type upOptions struct {
 	console        string
 	equalShares    bool
 	shape          cluster.Shape
-	executorMemory cluster.Bytes
+	executorMemory input.Bytes
 	ratedLoad      int
 	rotateEvery    time.Duration
 	flags          *pflag.FlagSet
@@ -73,7 +74,8 @@ func (o *upOptions) addFlags(command *cobra.Command) {
 	o.flags.StringSliceVar(&o.shape.Variants, "variants", usual.Variants, "the variants, dealt to the executors in turn; three have a seat")
 	o.flags.Var(&o.executorMemory, "executor-memory", "the memory of each executor")
 	o.flags.IntVar(&o.ratedLoad, "rated-load", 0, "each cell's rated operations a second (default 4,000 a core, shared among the cells)")
-	o.flags.DurationVar(&o.rotateEvery, "rotate-every", usual.RotateEvery, "the mean time between rotations of a healthy active; 0 turns them off")
+	o.rotateEvery = time.Duration(usual.RotateEvery)
+	o.flags.Var((*input.Duration)(&o.rotateEvery), "rotate-every", "the mean time between rotations of a healthy active; 0 turns them off")
 }
 
 func (o *upOptions) run(command *cobra.Command) error {

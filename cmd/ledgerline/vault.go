@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"ledgerline/internal/input"
 	"ledgerline/meta"
 )
 
@@ -30,8 +31,8 @@ The mode and both times are for good. Use chmod and chown to say who may deposit
 		Args:    cobra.ExactArgs(1),
 	}
 	mode := cmd.Flags().String("mode", "", "governance, compliance, or none for files that may be removed at any time")
-	period := cmd.Flags().String("period", "0", "the `PERIOD` for which a settled file is kept, such as 30d or 12h")
-	settle := cmd.Flags().Duration("settle", time.Minute, "the settling time")
+	period := cmd.Flags().String("period", "0", "the `PERIOD` for which a settled file is kept, such as 12h, 30d or 10y")
+	settle := durationFlag(cmd, "settle", time.Minute, "the settling time")
 	_ = cmd.MarkFlagRequired("mode")
 	_ = cmd.RegisterFlagCompletionFunc("mode", completeRetainMode)
 	return writing(cmd, func(in *invocation) error {
@@ -51,7 +52,7 @@ The mode and both times are for good. Use chmod and chown to say who may deposit
 
 func parseVault(mode, period string, settle time.Duration) (r meta.Request, err error) {
 	r = meta.Request{Op: meta.OpMakeVault, Flags: meta.Follow, TTL: uint32(settle.Milliseconds())}
-	if settle < 0 || settle.Milliseconds() > math.MaxUint32 {
+	if settle.Milliseconds() > math.MaxUint32 {
 		return r, errors.New("--settle is at most 49 days")
 	}
 	r.RetainMode, err = parseRetainMode(mode)
@@ -78,7 +79,11 @@ func createVault(in *invocation, request meta.Request) error {
 		if err != nil {
 			return fmt.Errorf("%w (the vault is made, but needs `ledgerline vault reserve`)", err)
 		}
-		return in.changed(request.Path)(&reply.Attr, nil)
+		terms := meta.Vault{Mode: request.RetainMode, PeriodSeconds: request.Period, SettleMillis: uint64(request.TTL)}
+		return in.out.record(fileOf(request.Path, &reply.Attr), vaultRecordOf(request.Path, terms).String())
+	}
+	if errors.Is(err, meta.NotEmpty) {
+		return advised{fmt.Errorf("%w; only an empty directory can become a vault, so make a new one and copy these files into it", err)}
 	}
 	if made == nil {
 		return err
@@ -101,6 +106,15 @@ type vaultRecord struct {
 	SettleMs uint64 `json:"settle_ms"`
 }
 
+func vaultRecordOf(path string, vault meta.Vault) vaultRecord {
+	return vaultRecord{Path: path, Vault: vault.Inode, Mode: retainModeName(vault.Mode), PeriodS: vault.PeriodSeconds, SettleMs: vault.SettleMillis}
+}
+
+func (v vaultRecord) String() string {
+	settle := input.Duration(time.Duration(v.SettleMs) * time.Millisecond)
+	return fmt.Sprintf("%s: mode %s, period %s, settling time %v", printable(v.Path), v.Mode, periodText(v.PeriodS), settle)
+}
+
 func showVaultCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "show PATH...", Short: "Show the vault that each path is, or is in", Args: cobra.MinimumNArgs(1)}
 	return reading(cmd, func(in *invocation) error {
@@ -109,9 +123,8 @@ func showVaultCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			v := vaultRecord{Path: path, Vault: vault.Inode, Mode: retainModeName(vault.Mode), PeriodS: vault.PeriodSeconds, SettleMs: vault.SettleMillis}
-			settle := time.Duration(v.SettleMs) * time.Millisecond
-			return in.out.record(v, fmt.Sprintf("%s: mode %s, period %s, settling time %v", printable(path), v.Mode, periodText(v.PeriodS), settle))
+			v := vaultRecordOf(path, vault)
+			return in.out.record(v, v.String())
 		})
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"path"
 	"strings"
 	"time"
@@ -86,7 +87,12 @@ func eventOf(dir string, event meta.Event) eventRecord {
 }
 
 func (e eventRecord) String() string {
-	text := fmt.Sprintf("%d  %s  %s  %-10s  %s", e.Cursor, e.Time.Format(time.RFC3339), printable(e.Caller), e.Kind, printable(e.Path))
+	// The caller is a certificate's name. An administrator's, as on a shared mount, acts for many users.
+	who := printable(e.Caller)
+	if e.UID != 0 {
+		who = fmt.Sprintf("uid=%d,via=%s", e.UID, who)
+	}
+	text := fmt.Sprintf("%d  %s  %s  %-10s  %s", e.Cursor, e.Time.Format(time.RFC3339), who, e.Kind, printable(e.Path))
 	if e.Detail != "" {
 		text += "  (" + e.Detail + ")"
 	}
@@ -105,7 +111,9 @@ func init() {
 		Short: "Print each change beneath a directory, and who made it",
 		Long: `Print each change beneath a directory, in order, until interrupted. Only its owner may, or uid 0.
 
-Each line begins with the cursor that resumes after it. From the first watch on,
+Each line has the cursor that resumes after it, the time, the user and the certificate that
+acted for her, the change and the path. The watch follows the directory if that is renamed,
+and paths begin with the directory's present one. From the first watch on,
 the cell records the directory's changes, watched or not, until --stop.
 
 A cursor does not say which directory it is of. Resume with --inode as well, which
@@ -127,34 +135,50 @@ A cursor does not say which directory it is of. Resume with --inode as well, whi
 			return fmt.Errorf("%w: --inode needs --cursor", meta.Invalid)
 		}
 		if *inode != 0 {
-			return about(dir, watchChanges(in, dir, in.Resume(*inode, *cursor)))
+			return about(dir, watchChanges(in, cmd.ErrOrStderr(), dir, in.Resume(*inode, *cursor)))
 		}
 		watcher, err := in.Watch(in.ctx, dir, *cursor)
 		if err != nil {
 			return about(dir, err)
 		}
-		return about(dir, watchChanges(in, dir, watcher))
+		return about(dir, watchChanges(in, cmd.ErrOrStderr(), dir, watcher))
 	}))
 }
 
-func watchChanges(in *invocation, dir string, watcher *client.Watcher) error {
+func watchChanges(in *invocation, notes io.Writer, dir string, watcher *client.Watcher) error {
 	for {
+		cursor, was := watcher.Cursor(), dir
 		event, err := watcher.Next(in.ctx)
+		if err == nil {
+			dir, err = presentPath(in, watcher)
+		}
 		switch {
 		case in.ctx.Err() != nil:
 			return nil
 		case errors.Is(err, client.ErrMissed):
 			continue // The next event's line says so.
 		case isOutage(err):
-			return fmt.Errorf("%w (resume with --cursor %d --inode %d)", err, watcher.Cursor(), watcher.Directory())
+			return fmt.Errorf("%w (resume with --cursor %d --inode %d)", err, cursor, watcher.Directory())
 		case errors.Is(err, meta.Invalid):
 			return fmt.Errorf("%w: its changes are not being recorded, or the cursor lies ahead of them", meta.Invalid)
 		case err != nil:
 			return err
+		}
+		if dir != was {
+			fmt.Fprintf(notes, "the watched directory is no longer %s, but %s\n", printable(was), printable(dir))
 		}
 		e := eventOf(dir, event)
 		if err := cmp.Or(in.out.record(e, e.String()), in.out.Flush()); err != nil {
 			return err
 		}
 	}
+}
+
+// presentPath names a directory that has been removed by its number, since its last path may be another's by now.
+func presentPath(in *invocation, watcher *client.Watcher) (string, error) {
+	dir, err := watcher.Path(in.ctx)
+	if errors.Is(err, meta.NotFound) {
+		return fmt.Sprintf("<removed:%d>", watcher.Directory()), nil
+	}
+	return dir, err
 }

@@ -1,6 +1,8 @@
 package main
 
 import (
+	"context"
+	"io"
 	"strings"
 	"testing"
 	"time"
@@ -42,4 +44,42 @@ func TestAnEventSaysWhatHappened(t *testing.T) {
 			t.Errorf("got %q, want it to end in %q", got, want)
 		}
 	}
+}
+
+// lineWriter hands each line of a command's output to the test.
+type lineWriter chan string
+
+func (w lineWriter) Write(line []byte) (int, error) {
+	w <- strings.TrimSpace(string(line))
+	return len(line), nil
+}
+
+func TestAWatchNamesTheUserAndThePresentPath(t *testing.T) {
+	c, s := openSessionWith(t, gatewaytest.Start(t, 1).Config(gatewaytest.Admin))
+	ctx, cancel := context.WithCancel(t.Context())
+	must(s.MkdirAll(ctx, "/mail/inbox", 0o777))
+	watcher := must(c.Watch(ctx, "/mail/inbox", 0))
+	lines := make(lineWriter)
+	go func() {
+		defer close(lines)
+		err := watchChanges(&invocation{Client: c, ctx: ctx, out: newPrinter(lines, false)}, io.Discard, "/mail/inbox", watcher)
+		if err != nil {
+			t.Error(err)
+		}
+	}()
+	expectCreated := func(path string) {
+		must(s.Do(ctx, &meta.Request{Op: meta.OpCreate, Path: path, As: &meta.User{UID: 1001}}))
+		got := <-lines
+		if !strings.HasSuffix(got, "uid=1001,via=root  created     "+path) {
+			t.Errorf("%s was shown as %q", path, got)
+		}
+	}
+	expectCreated("/mail/inbox/first")
+	must(s.Do(ctx, &meta.Request{Op: meta.OpRename, Path: "/mail/inbox", ToPath: "/mail/done"}))
+	must(s.Mkdir(ctx, "/mail/inbox", 0o777))
+	expectCreated("/mail/done/second")
+	must(s.Do(ctx, &meta.Request{Op: meta.OpRename, Path: "/mail", ToPath: "/post"}))
+	expectCreated("/post/done/third")
+	cancel()
+	<-lines
 }

@@ -9,13 +9,14 @@ import (
 
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
+	"ledgerline/internal/input"
 	"ledgerline/meta"
 )
 
 const (
 	minMonitors       = 3
 	maxMonitors       = 5
-	minExecutorMemory = Bytes(64 << 20)
+	minExecutorMemory = input.Bytes(64 << 20)
 )
 
 // Names end up in paths and certificates.

@@ -14,13 +14,13 @@ import (
 	"time"
 
 	"github.com/BurntSushi/toml"
-	"github.com/dustin/go-humanize"
 
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/daemon/disk"
 	"ledgerline/internal/daemon/link"
 	"ledgerline/internal/daemon/pki"
 	"ledgerline/internal/daemon/release"
+	"ledgerline/internal/input"
 )
 
 // Versions are those of the layout's file that this release reads. It writes the
@@ -59,7 +59,7 @@ type Machine struct {
 type Cell struct {
 	Name           string        `toml:"name"`
 	RatedLoad      int           `toml:"rated_load"`
-	ExecutorMemory Bytes         `toml:"executor_memory"`
+	ExecutorMemory input.Bytes   `toml:"executor_memory"`
 	RotateEvery    time.Duration `toml:"rotate_every"`
 	// AdmitAfter is as in node.Cell.
 	AdmitAfter time.Duration `toml:"admit_after,omitzero"`
@@ -90,7 +90,7 @@ type Node struct {
 // Read reads and checks a layout.
 func Read(path string) (*Layout, error) {
 	l := new(Layout)
-	fields, err := toml.DecodeFile(path, l)
+	fields, err := input.ReadTOML(path, l)
 	switch {
 	case err != nil:
 	case l.Version == firstSpecification:
@@ -217,29 +217,3 @@ func (l *Layout) Identities(m Machine) (identities []pki.Node) {
 	}
 	return identities
 }
-
-// Bytes is a size, written like "2 GiB" in a file or a flag.
-type Bytes int64
-
-func (b Bytes) String() string {
-	if b%(1<<20) == 0 {
-		return fmt.Sprintf("%d MiB", b>>20)
-	}
-	return fmt.Sprintf("%d B", int64(b))
-}
-
-// MarshalText implements encoding.TextMarshaler.
-func (b Bytes) MarshalText() ([]byte, error) { return []byte(b.String()), nil }
-
-// UnmarshalText implements encoding.TextUnmarshaler.
-func (b *Bytes) UnmarshalText(text []byte) error { return b.Set(string(text)) }
-
-// Set implements pflag.Value.
-func (b *Bytes) Set(text string) error {
-	size, err := humanize.ParseBytes(text)
-	*b = Bytes(size)
-	return err
-}
-
-// Type implements pflag.Value.
-func (*Bytes) Type() string { return "size" }

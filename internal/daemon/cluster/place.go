@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"slices"
 	"strconv"
+	"time"
 
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
@@ -70,7 +71,7 @@ func (p *Plan) newPlacer(running *Layout) (*placer, error) {
 	}
 	for i := range layout.Cells {
 		c := &layout.Cells[i]
-		c.ExecutorMemory, c.RotateEvery, c.RatedLoad = p.ExecutorMemory, p.RotateEvery, cmp.Or(p.RatedLoad, RatedLoadPerCore*cores/p.Cells)
+		c.ExecutorMemory, c.RotateEvery, c.RatedLoad = p.ExecutorMemory, time.Duration(p.RotateEvery), cmp.Or(p.RatedLoad, RatedLoadPerCore*cores/p.Cells)
 		c.AdmitAfter = p.AdmitAfter
 		for j := range c.Nodes {
 			c.Nodes[j].Machine = ""

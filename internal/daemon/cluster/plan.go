@@ -8,19 +8,18 @@ import (
 	"strings"
 	"time"
 
-	"github.com/BurntSushi/toml"
-
 	"ledgerline/internal/core/node"
+	"ledgerline/internal/input"
 )
 
 // Plan is the cluster file: what an operator asks for. Place turns it into a Layout.
 type Plan struct {
 	Shape
-	ExecutorMemory Bytes `toml:"executor_memory"`
+	ExecutorMemory input.Bytes `toml:"executor_memory"`
 	// RatedLoad is each cell's. If 0, it follows from the cores that the cell gets.
-	RatedLoad   int           `toml:"rated_load"`
-	RotateEvery time.Duration `toml:"rotate_every"`
-	AdmitAfter  time.Duration `toml:"admit_after"`
+	RatedLoad   int            `toml:"rated_load"`
+	RotateEvery input.Duration `toml:"rotate_every"`
+	AdmitAfter  time.Duration  `toml:"admit_after"`
 	// FirstPort is where each machine's ports begin.
 	FirstPort int    `toml:"first_port"`
 	Hosts     []Host `toml:"machines"`
@@ -49,14 +48,14 @@ const RatedLoadPerCore = 4000
 func DefaultPlan() *Plan {
 	return &Plan{
 		Shape:          Shape{Cells: 1, Gateways: 3, Standbys: 6, Variants: []string{"pebble", "bolt", "sqlite", "badger"}},
-		ExecutorMemory: 2 << 30, RotateEvery: 24 * time.Hour, FirstPort: 7000,
+		ExecutorMemory: 2 << 30, RotateEvery: input.Duration(24 * time.Hour), FirstPort: 7000,
 	}
 }
 
 // ReadPlan reads and checks a cluster file.
 func ReadPlan(path string) (*Plan, error) {
 	p := DefaultPlan()
-	fields, err := toml.DecodeFile(path, p)
+	fields, err := input.ReadTOML(path, p)
 	switch {
 	case err != nil:
 	case len(fields.Undecoded()) > 0:

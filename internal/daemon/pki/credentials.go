@@ -10,6 +10,8 @@ import (
 	"path/filepath"
 	"slices"
 	"syscall"
+
+	"ledgerline/internal/input"
 )
 
 // Credentials are a key, its certificate, and whom its holder trusts.
@@ -74,7 +76,7 @@ func (c *Credentials) surround(trust, chain []*pem.Block) (err error) {
 func ReadCredentials(paths ...string) (*Credentials, error) {
 	var text []byte
 	for _, path := range paths {
-		part, err := os.ReadFile(path)
+		part, err := input.ReadText(path)
 		if err != nil {
 			return nil, err
 		}
@@ -89,7 +91,7 @@ func ReadCredentials(paths ...string) (*Credentials, error) {
 
 // ReadCertificate reads the first certificate in a file.
 func ReadCertificate(path string) (*x509.Certificate, error) {
-	text, err := os.ReadFile(path)
+	text, err := input.ReadText(path)
 	if err != nil {
 		return nil, err
 	}

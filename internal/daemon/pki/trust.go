@@ -8,9 +8,10 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"strconv"
+
+	"ledgerline/internal/input"
 )
 
 // Trust is whose word a holder of credentials takes. It holds no secret and no time.
@@ -156,7 +157,7 @@ func parseTrust(blocks []*pem.Block) (t Trust, err error) {
 
 // ReadTrust reads what Trust.Write wrote, or the beginning of any file of credentials.
 func ReadTrust(path string) (Trust, error) {
-	text, err := os.ReadFile(path)
+	text, err := input.ReadText(path)
 	if err != nil {
 		return Trust{}, err
 	}

@@ -11,9 +11,10 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"os"
 	"slices"
 	"time"
+
+	"ledgerline/internal/input"
 )
 
 // Workload describes one run. Its times count from the start of warm-up.
@@ -104,7 +105,7 @@ type Churn struct {
 
 // Load reads and checks the workload in a file.
 func Load(path string) (*Workload, error) {
-	data, err := os.ReadFile(path)
+	data, err := input.ReadText(path)
 	if err != nil {
 		return nil, err
 	}

@@ -19,10 +19,10 @@ as_alice mkdir -p "$deep"
 as_alice touch "$deep/bottom"
 eventually grep -q bottom feed
 diff <(grep -e deed -e bottom feed | tr -s ' ' | cut -d' ' -f3-) - <<END
-alice created /hers/deed
+uid=1000,via=alice created /hers/deed
 admin changed /hers/deed (hold case-1 placed)
 admin changed /hers/deed (hold case-1 lifted)
 admin changed /hers/deed (retained until 2200-01-01T00:00:00Z, mode governance)
 admin removed /hers/deed (with override)
-alice created $deep/bottom
+uid=1000,via=alice created $deep/bottom
 END
