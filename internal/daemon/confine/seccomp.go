@@ -18,7 +18,7 @@ import (
 // memory outside the process, such as memfd_create and shmget. So are dup, which
 // would get round a ration, pipe, which Linux bounds by user, and poll, which keeps closed files alive.
 const allowedCalls = `
-	read write readv writev pread64 pwrite64 preadv preadv2 pwritev lseek close fcntl flock ioctl
+	read write readv writev pread64 pwrite64 preadv preadv2 pwritev lseek close fcntl ioctl
 	open openat stat lstat fstat newfstatat fstatat statx statfs fstatfs access faccessat faccessat2
 	getcwd getdents64 readlink readlinkat mkdir mkdirat rmdir unlink unlinkat
 	rename renameat renameat2 link linkat truncate ftruncate
@@ -54,11 +54,8 @@ func refusals(self uint64, key execKey) []refusal {
 		{"tgkill", cases{noneOf(0, self)}},
 		{"prlimit64", cases{noneOf(0, 0)}},
 		{"prctl", cases{noneOf(0, unix.PR_SET_VMA, unix.PR_SET_NAME)}},
-		// F_SETOWN, among those left out, has the kernel send signals.
-		{"fcntl", cases{noneOf(1, unix.F_GETFD, unix.F_SETFD, unix.F_GETFL, unix.F_SETFL, unix.F_DUPFD_CLOEXEC,
-			unix.F_GETLK, unix.F_SETLK, unix.F_OFD_GETLK, unix.F_OFD_SETLK)}},
-		// A thread that waits for a lock keeps a file that has neither a name nor a descriptor.
-		{"flock", cases{lacks(1, unix.LOCK_NB|unix.LOCK_UN)}},
+		// Of those left out, F_SETOWN has the kernel send signals, and locks take its memory without limit.
+		{"fcntl", cases{noneOf(1, unix.F_GETFD, unix.F_SETFD, unix.F_GETFL, unix.F_SETFL, unix.F_DUPFD_CLOEXEC)}},
 		// No limit counts these, and the warden sees only the pages that are mapped at the moment.
 		{"mmap", cases{{has(3, unix.MAP_SHARED), has(3, unix.MAP_ANONYMOUS)}, {has(3, unix.MAP_HUGETLB)}}},
 		{"open", neitherReadNorWrite(1)},

@@ -121,14 +121,16 @@ var escapes = map[string]func() error{
 	"copy descriptors": func() error {
 		return often(100, func() error { return second(unix.FcntlInt(0, unix.F_DUPFD_CLOEXEC, 0)) })
 	},
-	"copy one by dup":              func() error { return second(unix.Dup(0)) },
-	"copy one by dup3":             func() error { return unix.Dup3(0, 900, 0) },
-	"make a pipe":                  func() error { return unix.Pipe2(make([]int, 2), 0) },
-	"keep files in a poll":         func() error { return second(unix.Poll(nil, 0)) },
-	"wait for a lock":              func() error { return unix.Flock(int(create("lock").Fd()), unix.LOCK_EX) },
-	"wait for a range":             func() error { return unix.FcntlFlock(create("range").Fd(), unix.F_OFD_SETLKW, new(unix.Flock_t)) },
-	"have a second table of files": func() error { return cloneWithOwnFiles() },
-	"take its user's timers":       func() error { return makeTimers(5000) },
+	"copy one by dup":               func() error { return second(unix.Dup(0)) },
+	"copy one by dup3":              func() error { return unix.Dup3(0, 900, 0) },
+	"make a pipe":                   func() error { return unix.Pipe2(make([]int, 2), 0) },
+	"keep files in a poll":          func() error { return second(unix.Poll(nil, 0)) },
+	"wait for a lock":               func() error { return unix.Flock(int(create("lock").Fd()), unix.LOCK_EX) },
+	"lock a range":                  func() error { return unix.FcntlFlock(create("range").Fd(), unix.F_SETLK, new(unix.Flock_t)) },
+	"lock a range of a description": func() error { return unix.FcntlFlock(create("range").Fd(), unix.F_OFD_SETLK, new(unix.Flock_t)) },
+	"wait for a range":              func() error { return unix.FcntlFlock(create("range").Fd(), unix.F_OFD_SETLKW, new(unix.Flock_t)) },
+	"have a second table of files":  func() error { return cloneWithOwnFiles() },
+	"take its user's timers":        func() error { return makeTimers(5000) },
 }
 
 func often(times int, attempt func() error) (err error) {
