@@ -30,3 +30,7 @@ One `statx` after each sync of a log.
 ## Attacked
 
 A second reader saw both tests fail without their fixes, and pass under the race detector on busy cores. By reading, nothing new was found.
+
+## Older segments (K31a)
+
+Each sync of a log now also looks at four of its older segments, in turn. Looking at all would add a `statx` for each 16 MB of log to every sync. A timer would need a change in each of the log's three users.

@@ -16,6 +16,7 @@
 package wal
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -54,6 +55,8 @@ type Log struct {
 	// trimmed is set by the first Trim. Until then a spare may hold records that
 	// are still needed, and that only damage has cut off from the rest.
 	trimmed bool
+	// checked is the index of the segment that checkNames last looked at.
+	checked int
 	// failure is that of a write or a sync. No later sync would make up for it.
 	failure error
 }
@@ -124,8 +127,24 @@ func (l *Log) Sync() error {
 	if err := l.Write(); err != nil {
 		return err
 	}
-	l.failure = l.last().file.Sync()
+	l.failure = cmp.Or(l.last().file.Sync(), l.checkNames())
 	return l.failure
+}
+
+// checksPerSync bounds what a long log adds to a sync.
+const checksPerSync = 4
+
+// checkNames looks at the older segments in turn. If one has been deleted, the log must vouch for nothing more.
+func (l *Log) checkNames() error {
+	older := l.segments[:len(l.segments)-1]
+	for range min(len(older), checksPerSync) {
+		l.checked = (l.checked + 1) % len(older)
+		err := older[l.checked].file.CheckName()
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // ErrGone is the error for a record that has been trimmed or damaged.

@@ -33,6 +33,8 @@ type File interface {
 	Size() (int64, error)
 	Truncate(size int64) error
 	Sync() error
+	// CheckName fails if the file has been deleted, so that no restart would find it.
+	CheckName() error
 }
 
 // ReadFile returns a file's contents, which are empty if it did not exist.

@@ -137,9 +137,13 @@ func (f osFile) Sync() error {
 	if err != nil {
 		return os.NewSyscallError("fdatasync", err)
 	}
+	return f.CheckName()
+}
+
+func (f osFile) CheckName() error {
 	// Asking for the timestamps too would make the kernel keep finer ones, at a cost to each write.
 	var stat unix.Statx_t
-	err = unix.Statx(int(f.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_NLINK, &stat)
+	err := unix.Statx(int(f.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_NLINK, &stat)
 	if err == nil && stat.Mask&unix.STATX_NLINK != 0 && stat.Nlink == 0 {
 		return fmt.Errorf("%s was deleted while it was in use", f.Name())
 	}

@@ -110,3 +110,4 @@ func (f readOnlyFile) Size() (int64, error)             { return f.size, nil }
 func (readOnlyFile) WriteAt([]byte, int64) (int, error) { return 0, errReadOnly }
 func (readOnlyFile) Truncate(int64) error               { return errReadOnly }
 func (readOnlyFile) Sync() error                        { return errReadOnly }
+func (readOnlyFile) CheckName() error                   { return nil }

@@ -240,3 +240,6 @@ func (f *file) Truncate(size int64) error {
 func (f *file) Size() (int64, error) { return int64(len(f.cached)), nil }
 
 func (f *file) Close() error { return nil }
+
+// CheckName has nothing to find, since nobody but its node removes a simulated file.
+func (f *file) CheckName() error { return nil }
