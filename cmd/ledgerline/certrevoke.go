@@ -147,11 +147,11 @@ func (r *register) revokeName(in *invocation, certificate *x509.Certificate) err
 	if err != nil {
 		return err
 	}
-	all, each := r.requestsFor(certificate, status, time.Now())
+	all := r.requestForName(certificate, status, time.Now())
 	if r.folder != "" {
 		_ = r.folder.IssueAfter(all.IssuedBy) // without it, a slow clock can only issue a certificate that is barred too
 	}
-	err = in.RevokeAll(in.ctx, append(each, all)...)
+	err = in.RevokeAll(in.ctx, all)
 	if err != nil {
 		return err
 	}
@@ -163,28 +163,23 @@ func (r *register) revokeName(in *invocation, certificate *x509.Certificate) err
 	return in.out.record(map[string]string{"revoked": pki.Serial(certificate), "ended": name}, text)
 }
 
-// requestsFor bars a name up to the latest time that anybody knows of, so that one slow clock spares no certificate.
-// It names the serial numbers too, since gateways of the last release know nothing else.
-func (r *register) requestsFor(certificate *x509.Certificate, status *client.Status, now time.Time) (all *api.RevokeRequest, each []*api.RevokeRequest) {
-	all = &api.RevokeRequest{Name: nameIn(certificate), IssuedBy: max(now.UnixNano(), pki.IssuedAt(certificate))}
+// requestForName bars a name up to the latest time that anybody knows of, so that one slow clock spares no certificate.
+func (r *register) requestForName(certificate *x509.Certificate, status *client.Status, now time.Time) *api.RevokeRequest {
+	all := &api.RevokeRequest{Name: nameIn(certificate), IssuedBy: max(now.UnixNano(), pki.IssuedAt(certificate))}
 	for _, cell := range status.Cells {
 		if cell.WallTime.After(now) {
 			all.IssuedBy = max(all.IssuedBy, cell.WallTime.UnixNano())
 		}
 	}
-	each = append(each, requestFor(certificate))
 	for _, other := range r.issued {
 		if nameIn(other) != all.Name {
 			continue
 		}
 		all.IssuedBy = max(all.IssuedBy, pki.IssuedAt(other))
 		all.Expires = max(all.Expires, other.NotAfter.Unix())
-		if other.NotAfter.After(now) && !other.Equal(certificate) {
-			each = append(each, requestFor(other))
-		}
 	}
 	if !slices.ContainsFunc(r.issued, certificate.Equal) {
 		all.Expires = 0 // nobody here knows what else the name holds
 	}
-	return all, each
+	return all
 }

@@ -41,3 +41,16 @@ The latest expiry now counts (`revocation.TestRevokingAgainWithAnEarlyExpiryUndo
 
 **Open:** a certificate that was dated ahead escapes a command without the authority's folder (S5a). By reading, an administrator can still give an expiry to a serial number that has none.
 An administrator can also fill the list with made-up serial numbers, after which nobody can be revoked (S5b, `monitor.TestAnAdministratorWhoFillsTheListCanStillBeRevoked`).
+
+## A share for each administrator (S5b)
+
+| Option | Why not |
+|---|---|
+| Take a serial number only with its signed certificate | `Client.Revoke` takes a serial number, so programs would break. Made-up names would need a ration all the same. |
+| Note the administrator only where it changes in the list | Later cells copy the list out of order, and a recovery merges several. |
+| A fixed total, with a reserve | A thief fills two cells at once, and the second then has no room for what it copies from the first. |
+
+So each revocation has a further entry that names its administrator, in a form that the last release keeps and forgets with the rest. A name may have 10,000, and 100 even in a full list.
+What is copied from the first cell is never refused. `cert revoke NAME` now sends one revocation and not one for each serial number, so the list holds as many clients as before.
+
+An expiry is now sent before its entry. One that comes for an entry which has none makes that entry last for good.

@@ -3,6 +3,7 @@
 //	SERIAL           bars one certificate
 //	name:HASH:STAMP  bars every certificate of a name that was issued up to a time
 //	ENTRY@TIME       says that all which ENTRY bars has expired by then, in seconds since 1970
+//	ENTRY@by:HASH    says which administrator added ENTRY, and is forgotten with it
 //	inherited        says that an added cell has copied the first cell's list
 //
 // An earlier release takes each for a serial number, and so keeps it.
@@ -20,7 +21,7 @@ import (
 // Inherited is the last entry that an added cell needs before it serves.
 const Inherited = "inherited"
 
-// MaxEntries bounds a list that is part of every snapshot. A client takes about four, until its certificates expire.
+// MaxEntries is the room in a list, which is part of every snapshot. A revocation takes three, until its certificates expire.
 const MaxEntries = 40_000
 
 const namePrefix = "name:"
@@ -74,10 +75,10 @@ func Forget(entries []string, now time.Time) []string {
 	return slices.DeleteFunc(slices.Clone(entries), lapsed)
 }
 
-// Certificates counts those that are barred by their serial numbers.
+// Certificates counts the serial numbers and names that are barred.
 func Certificates(entries []string) (count int) {
 	for _, entry := range entries {
-		if entry != Inherited && !strings.ContainsAny(entry, ":@") {
+		if entry != Inherited && !strings.Contains(entry, "@") {
 			count++
 		}
 	}

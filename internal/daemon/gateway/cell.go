@@ -85,10 +85,12 @@ func entriesOf(in *api.RevokeRequest) ([]string, error) {
 	} else if err == nil && (len(entry) < shortestSerial || in.Name != "") {
 		err = fmt.Errorf("%w: give either a name, or the whole serial number of a certificate", meta.Invalid)
 	}
-	if in.Expires == 0 {
-		return []string{entry}, err
+	expiry := revocation.Never
+	if in.Expires != 0 {
+		expiry = time.Unix(in.Expires, 0)
 	}
-	return []string{entry, revocation.Lapse(entry, time.Unix(in.Expires, 0))}, err
+	// The expiry comes first, since an entry that has none is kept for good.
+	return []string{revocation.Lapse(entry, expiry), entry}, err
 }
 
 // SwitchRules returns only once the switch is committed, which this gateway learns from a view.

@@ -21,7 +21,7 @@ func (c *Control) WaitingOrders() int { return len(c.next.Orders) }
 // Command carries out an administrator's order, or says why not.
 func (c *Control) Command(command *wire.Command) error {
 	if command.Kind == wire.Command_REVOKE {
-		return c.revoke(command.Serial)
+		return c.revoke(command)
 	}
 	if command.Kind == wire.Command_CLEAR_QUARANTINE {
 		if c.state.Quarantined == "" {
@@ -80,16 +80,14 @@ func (c *Control) lapsedOrders() (alarms []string) {
 	return alarms
 }
 
-func (c *Control) revoke(entry string) error {
-	room := revocation.MaxEntries - len(c.next.Revoke)
-	switch {
-	case slices.Contains(c.state.Revoked, entry) || slices.Contains(c.next.Revoke, entry):
-	case entry != revocation.Inherited && len(c.state.Revoked) >= room && len(c.state.StillRevoked()) >= room:
-		return fmt.Errorf("the cell's list of revocations is full, with %d entries for certificates that have yet to expire", revocation.MaxEntries)
-	default:
-		c.next.Revoke = append(c.next.Revoke, entry)
+func (c *Control) revoke(command *wire.Command) error {
+	added, err := revocation.Order(slices.Concat(c.state.Revoked, c.next.Revoke), command.Serial, command.IssuerName)
+	if err != nil {
+		// What has expired goes with the next entry, and takes no room.
+		added, err = revocation.Order(slices.Concat(c.state.StillRevoked(), c.next.Revoke), command.Serial, command.IssuerName)
 	}
-	return nil
+	c.next.Revoke = append(c.next.Revoke, added...)
+	return err
 }
 
 func (c *Control) ejectOnOrder(executor string) error {

@@ -1,0 +1,49 @@
+package revocation
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"strings"
+	"time"
+)
+
+// An administrator may have mostOrders revocations in a list, and leastOrders even in one that is full.
+// Only the authority makes administrators, so the list stays bounded, and no thief can keep another from revoking.
+const (
+	mostOrders  = MaxEntries / 4
+	leastOrders = 100
+)
+
+// Never is the expiry of what must not be forgotten.
+var Never = time.Unix(1<<40, 0)
+
+// Order returns the entries to add to a list when an administrator asks for one. With no
+// administrator, the entry is copied from the first cell, which has rationed it already.
+func Order(list []string, entry, administrator string) (added []string, err error) {
+	sum := sha256.Sum256([]byte(administrator))
+	mark := fmt.Sprintf("@by:%x", sum[:6])
+	subject, _, isLapse := strings.Cut(entry, "@")
+	var barred, lapses bool
+	orders := 0
+	for _, listed := range list {
+		if listed == entry {
+			return nil, nil
+		}
+		if strings.HasSuffix(listed, mark) {
+			orders++
+		}
+		rest, same := strings.CutPrefix(listed, subject)
+		barred = barred || same && rest == ""
+		lapses = lapses || same && strings.HasPrefix(rest, "@") && !strings.Contains(rest, "@by:")
+	}
+	switch {
+	case administrator == "", lapses && !isLapse: // which was charged with its expiry
+		return []string{entry}, nil
+	case orders >= mostOrders || orders >= leastOrders && len(list) >= MaxEntries:
+		return nil, fmt.Errorf("%s has %d revocations that have yet to expire, and may add no more: use an administrator of another name", administrator, orders)
+	case barred && !lapses:
+		// It was revoked for good, and the latest expiry counts.
+		added = append(added, Lapse(subject, Never))
+	}
+	return append(added, entry, entry+mark), nil
+}
