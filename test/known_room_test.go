@@ -7,17 +7,11 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
 	"ledgerline/meta"
 )
-
-// leaveFree fills the disk from a file in a folder.
-func leaveFree(t *testing.T, disk, folder string, bytes int64) {
-	occupy(t, filepath.Join(folder, "filler"), freeBytesOf(t, disk)-bytes)
-}
 
 func TestOneUserCannotUseUpTheRoomOfAll(t *testing.T) {
 	c, disk := startCellOnASmallDisk(t)
@@ -41,25 +35,6 @@ func TestOneUserCannotUseUpTheRoomOfAll(t *testing.T) {
 		if errors.Is(err, meta.NoSpace) {
 			return
 		}
-	}
-}
-
-// To use up the reserve so would take tens of thousands of files. So this asks whether anything refuses the first.
-func TestLocatorsCannotUseUpTheReserve(t *testing.T) {
-	const files = 1000
-	c, disk := startCellOnASmallDisk(t)
-	mallory := c.user("mallory", 1666)
-	setUp(t, sendPipelined(patientContext(t), mallory.Go, files, 8, func(i int) meta.Request { return fileRequest(fmt.Sprint(i), 1) }))
-	leaveFree(t, disk, disk, smallDiskBytes/8)
-	if !holdsWithin(time.Minute, func() bool { return isShortOfSpace(c.Status()) }) {
-		t.Fatal("the test could not be set up: the disk is never short")
-	}
-	locator := strings.Repeat("x", meta.MaxLocator)
-	err := sendPipelined(patientContext(t), mallory.Go, files, 8, func(i int) meta.Request {
-		return meta.Request{Op: meta.OpSetAttr, Path: fmt.Sprint(i), Set: meta.SetContent, Size: 1, Digest: meta.Digest{2}, Value: locator}
-	})
-	if err == nil {
-		t.Errorf("%d KiB of locators were taken from the reserve", files*meta.MaxLocator>>10)
 	}
 }
 

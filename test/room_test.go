@@ -103,3 +103,48 @@ func TestOneUserCannotFillTheDisks(t *testing.T) {
 		t.Error("the cell still refuses or is not whole, although it has room again")
 	}
 }
+
+// leaveFree fills the disk from a new file in a folder.
+func leaveFree(t *testing.T, disk, folder string, bytes int64) {
+	occupy(t, filepath.Join(folder, fmt.Sprint("filler-", bytes)), freeBytesOf(t, disk)-bytes)
+}
+
+// To use up the reserve would take tens of thousands of files. So this asks whether the first of each kind of write is refused.
+func TestNoWriteOfAUserUsesUpTheReserve(t *testing.T) {
+	c, disk := startCellOnASmallDisk(t)
+	mallory := c.user("mallory", 1666)
+	for _, name := range []string{"a", "b", "c"} {
+		mallory.do(fileRequest(name, 1))
+	}
+	awaitRefusal := func(harmless meta.Request, alarm string) {
+		refused := holdsWithin(time.Minute, func() bool {
+			_, err := mallory.try(harmless)
+			return errors.Is(err, meta.Overloaded) && strings.Contains(strings.Join(c.Status().Alarms, " "), alarm)
+		})
+		if !refused {
+			t.Fatalf("%v is not refused while the disks are %s", harmless.Op, alarm)
+		}
+	}
+
+	leaveFree(t, disk, disk, smallDiskBytes/5)
+	awaitRefusal(fileRequest("a", 1), "short of space")
+	session := mallory.session(time.Minute)
+	for _, request := range []meta.Request{
+		{Op: meta.OpSetAttr, Path: "a", Set: meta.SetContent, Size: 1, Digest: meta.Digest{2}, Value: strings.Repeat("x", meta.MaxLocator)},
+		{Op: meta.OpSetAttr, Path: "a", Set: meta.SetMode, Mode: 0o600},
+		{Op: meta.OpRename, Path: "a", ToPath: strings.Repeat("n", meta.MaxName)},
+		{Op: meta.OpWatch},
+	} {
+		_, err := mallory.try(request)
+		if !errors.Is(err, meta.Overloaded) {
+			t.Errorf("%v gave %v while the disks are short", request.Op, err)
+		}
+	}
+	mallory.do(meta.Request{Op: meta.OpUnlink, Path: "b"})
+
+	leaveFree(t, disk, disk, smallDiskBytes/9)
+	awaitRefusal(meta.Request{Op: meta.OpUnlink, Path: "b"}, "nearly full")
+	mallory.do(meta.Request{Op: meta.OpStat, Path: "c"})
+	mallory.do(meta.Request{Op: meta.OpKeepAlive, Session: session.ID()})
+	c.admin.do(meta.Request{Op: meta.OpUnlink, Path: "c"})
+}

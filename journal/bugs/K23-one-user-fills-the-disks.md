@@ -52,3 +52,9 @@ The new `TestOneUserCannotFillTheDisks` is stricter than the old in that it fill
 (`TestALiarBesideLargeStoresMakesNoCellShortOfSpace`). The fix stays, since that takes a cell on one machine or a second short disk, leaves reads and renewals alone, and has an alarm, where before any user could stop any cell.
 
 By reading: removed files that a liar keeps open do the same; the other tests' volumes have 8 GiB or more, and so are short only when filled on purpose; and monitors' disks need no gauge against a user, since their logs are bounded.
+
+## Listing what is allowed (K23b)
+
+The list of refused writes missed locators, renames and feeds, and would have missed each later kind too. It is now a list of what is allowed: reads, opening to read, closing, removals, and keeping or ending sessions and leases.
+A removal can add more bytes of events than it frees, so at half the reserve only administrators remove. Monitors are gauged like executors, and each counts as a variant does.
+`TestNoWriteOfAUserUsesUpTheReserve` replaces `TestLocatorsCannotUseUpTheReserve`, and tries the other kinds as well. There is no ballast file yet, so another program that fills two disks still stops the cell.

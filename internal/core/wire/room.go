@@ -1,21 +1,27 @@
 package wire
 
-// ShortOfSpace returns the executors whose disks are short of space, if the cell must stop growing for them.
-// It need not for one variant, which may be lying, nor for one machine of several.
-func (v *View) ShortOfSpace() (short []string) {
-	all, machines, variants := map[string]bool{}, map[string]bool{}, map[string]bool{}
+import "cmp"
+
+// ShortOfSpace returns the nodes whose disks are down to their reserve, if the cell must stop growing for them.
+func (v *View) ShortOfSpace() []string { return v.lacking((*Process).GetShortOfSpace) }
+
+// NearlyFull is ShortOfSpace for disks that are down to half their reserve.
+func (v *View) NearlyFull() []string { return v.lacking((*Process).GetNearlyFull) }
+
+// lacking returns nothing for what the cell can do without: one variant, which may be lying, one monitor, or one machine of several.
+func (v *View) lacking(lacks func(*Process) bool) (short []string) {
+	all, machines, parties := map[string]bool{}, map[string]bool{}, map[string]bool{}
 	for _, m := range v.GetMembers() {
-		if m.Variant == "" || m.Process == nil {
-			continue
+		if m.Variant != "" && m.Process != nil {
+			all[m.Process.Machine] = true
 		}
-		all[m.Process.Machine] = true
-		if m.Process.ShortOfSpace {
+		if lacks(m.Process) {
 			short = append(short, m.Id)
 			machines[m.Process.Machine] = true
-			variants[m.Variant] = true
+			parties[cmp.Or(m.Variant, m.Id)] = true
 		}
 	}
-	if len(variants) < 2 || len(machines) < min(2, len(all)) {
+	if len(parties) < 2 || len(machines) < min(2, len(all)) {
 		return nil
 	}
 	return short

@@ -23,3 +23,13 @@ func TestNoOneMachineOrVariantMakesACellShortOfSpace(t *testing.T) {
 		}
 	}
 }
+
+func TestTwoMonitorsMakeACellShortOfSpace(t *testing.T) {
+	view := new(View)
+	for i, machine := range []string{"a", "b"} {
+		view.Members = append(view.Members, &Member{Id: "m" + machine, Process: &Process{Machine: machine, ShortOfSpace: true}})
+		if short := view.ShortOfSpace(); len(short) != 2*i {
+			t.Errorf("with %d monitors short, the cell is short for %q", i+1, short)
+		}
+	}
+}

@@ -5768,8 +5768,9 @@ type Process struct {
 	NewestRules uint32 `protobuf:"varint,81,opt,name=newest_rules,json=newestRules,proto3" json:"newest_rules,omitempty"`
 	// Why its installed program cannot be started, although nothing is damaged.
 	Unfit string `protobuf:"bytes,82,opt,name=unfit,proto3" json:"unfit,omitempty"`
-	// An executor's disk has no more than its reserve left.
+	// An executor's or a monitor's disk has no more than its reserve left, or no more than half of that.
 	ShortOfSpace  bool `protobuf:"varint,623,opt,name=short_of_space,json=shortOfSpace,proto3" json:"short_of_space,omitempty"`
+	NearlyFull    bool `protobuf:"varint,624,opt,name=nearly_full,json=nearlyFull,proto3" json:"nearly_full,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5947,6 +5948,13 @@ func (x *Process) GetUnfit() string {
 func (x *Process) GetShortOfSpace() bool {
 	if x != nil {
 		return x.ShortOfSpace
+	}
+	return false
+}
+
+func (x *Process) GetNearlyFull() bool {
+	if x != nil {
+		return x.NearlyFull
 	}
 	return false
 }
@@ -7239,7 +7247,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x05reach\x18\xd2\x01 \x01(\v2\x16.ledgerline.wire.ReachR\x05reach\"H\n" +
 	"\x05Reach\x12\x1c\n" +
 	"\tcertified\x18\x01 \x01(\x04R\tcertified\x12!\n" +
-	"\frecovered_at\x18\x02 \x01(\x04R\vrecoveredAt\"\xc3\x04\n" +
+	"\frecovered_at\x18\x02 \x01(\x04R\vrecoveredAt\"\xe5\x04\n" +
 	"\aProcess\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\amachine\x18\x02 \x01(\tR\amachine\x12\x10\n" +
@@ -7265,7 +7273,9 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\arelease\x18P \x01(\tR\arelease\x12!\n" +
 	"\fnewest_rules\x18Q \x01(\rR\vnewestRules\x12\x14\n" +
 	"\x05unfit\x18R \x01(\tR\x05unfit\x12%\n" +
-	"\x0eshort_of_space\x18\xef\x04 \x01(\bR\fshortOfSpace\"\xa9\x06\n" +
+	"\x0eshort_of_space\x18\xef\x04 \x01(\bR\fshortOfSpace\x12 \n" +
+	"\vnearly_full\x18\xf0\x04 \x01(\bR\n" +
+	"nearlyFull\"\xa9\x06\n" +
 	"\x04View\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x14\n" +

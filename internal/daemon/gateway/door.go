@@ -93,6 +93,7 @@ func (d *door) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, er
 		return nil, nil, credentials.ErrConnDispatched
 	}
 	under.account = a
+	who.socket = under
 	return &framedConn{Conn: conn, account: a}, who, nil
 }
 

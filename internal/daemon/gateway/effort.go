@@ -34,11 +34,13 @@ func (e effort) spend(units int) {
 	}
 }
 
-// pay spends, and waits until the ration has covered it.
-func (e effort) pay(units int) {
-	if e.ration != nil {
-		time.Sleep(e.ration.ReserveN(time.Now(), units).Delay())
+// coveredAt spends, and returns the time at which the ration will have covered that.
+func (e effort) coveredAt(units int) time.Time {
+	if e.ration == nil {
+		return time.Time{}
 	}
+	now := time.Now()
+	return now.Add(e.ration.ReserveN(now, units).DelayFrom(now))
 }
 
 // payForReading charges for what a gRPC connection has read. Its reader waits only for the
@@ -46,7 +48,7 @@ func (e effort) pay(units int) {
 func (a *account) payForReading(bytes int) {
 	units := (bytes + unitBytes - 1) / unitBytes
 	a.effort.spend(units)
-	a.reading.pay(units)
+	time.Sleep(time.Until(a.reading.coveredAt(units)))
 }
 
 func (e effort) spent() bool { return e.ration != nil && e.ration.Tokens() < 0 }

@@ -52,6 +52,8 @@ const (
 	// probeTime how long it then has to answer.
 	quietTime = time.Minute
 	probeTime = 20 * time.Second
+	// leastPingTime is how often a client may probe in its turn. gRPC's default cuts off whoever does so within five minutes.
+	leastPingTime = 500 * time.Millisecond
 
 	// cutOffTicks without a view is longer than an election takes.
 	cutOffTicks = node.Second
@@ -79,8 +81,7 @@ type gateway struct {
 	ticksSinceView node.Ticks
 	serving        bool
 	answering      answering
-	// shortOfSpace is what the last view said of the executors' disks.
-	shortOfSpace bool
+	room           room
 	// stirred are the pipelines that have been given something since the last flush.
 	stirred []*pipeline
 	window  window
@@ -132,6 +133,7 @@ func New(env node.Env, post func(func()), listener net.Listener, setting *Settin
 		grpc.ReadBufferSize(0), // TLS has a buffer already
 		grpc.MaxRecvMsgSize(maxMessageBytes), grpc.MaxHeaderListSize(maxHeaderBytes),
 		grpc.ConnectionTimeout(handshakeTime), grpc.KeepaliveParams(keepalive.ServerParameters{Time: quietTime, Timeout: probeTime}),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: leastPingTime, PermitWithoutStream: true}),
 	)
 	api.RegisterMetadataServer(server, metadataService{gateway: g})
 	api.RegisterCellServer(server, cellService{gateway: g})
@@ -157,7 +159,7 @@ func (g *gateway) Receive(from *node.Peer, m *wire.Message) {
 	g.copier.hear(from, m)
 	if view, _, _ := g.View(); view != nil && view == m.GetView() {
 		g.ticksSinceView = 0
-		g.shortOfSpace = len(view.ShortOfSpace()) > 0
+		g.room = roomIn(view)
 		g.guests.expire(time.Unix(0, view.WallTime))
 		g.company.see(view, g.id, g.ticks)
 	}
@@ -174,7 +176,7 @@ func (g *gateway) Receive(from *node.Peer, m *wire.Message) {
 
 // submit is the way in for every request of a client.
 func (g *gateway) submit(who *identity, r voter.Request) {
-	if g.shortOfSpace && growsTheTree(who, r) {
+	if !g.room.allows(who, r) {
 		// NO_SPACE would be a voted answer, and false for the retry of a write that has taken effect.
 		g.overQuota.Add(1)
 		r.To.Deliver(r.Tag, meta.Overloaded.Reply())

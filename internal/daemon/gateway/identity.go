@@ -21,6 +21,7 @@ type identity struct {
 	// encoded is the meta.Caller, which leads each of its calls.
 	encoded []byte
 	account *account
+	socket  *socket
 	// connected ends with the connection.
 	connected  context.Context
 	disconnect context.CancelFunc

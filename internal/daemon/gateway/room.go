@@ -2,21 +2,38 @@ package gateway
 
 import (
 	"ledgerline/internal/core/voter"
+	"ledgerline/internal/core/wire"
 	"ledgerline/meta"
 )
 
-// growsTheTree reports whether a request adds a user's records that no bound on her name limits.
-// An administrator who acts for a user, as a shared mount does, counts as that user.
-func growsTheTree(who *identity, r voter.Request) bool {
-	switch r.Op {
-	case meta.OpCreate, meta.OpMkdir, meta.OpMknod, meta.OpSymlink, meta.OpLink, meta.OpSetXattr:
-	default:
-		return false
-	}
-	if !who.admin {
+// room is what the last view said of the cell's disks.
+type room struct{ short, nearlyFull bool }
+
+func roomIn(view *wire.View) room {
+	return room{short: len(view.ShortOfSpace()) > 0, nearlyFull: len(view.NearlyFull()) > 0}
+}
+
+// allows keeps users from the disks' reserve. It lists what they may do, so that a new kind of write is
+// refused until somebody has shown it to be bounded. An administrator who acts for a user, as a shared
+// mount does, counts as that user.
+func (room room) allows(who *identity, r voter.Request) bool {
+	if !room.short || r.Op.IsRead() {
 		return true
 	}
 	var request meta.Request
 	_ = request.Decode(string(r.Call[len(who.encoded):])) // it has passed the check
-	return request.As != nil && request.As.UID != 0
+	if who.admin && (request.As == nil || request.As.UID == 0) {
+		return true
+	}
+	switch r.Op {
+	case meta.OpOpenSession, meta.OpKeepAlive, meta.OpCloseSession, meta.OpRenew, meta.OpRelease, meta.OpUnwatch:
+		return true
+	case meta.OpOpen:
+		return request.Access&meta.Write == 0 // a mount reads through a handle
+	case meta.OpClose:
+		return request.Flags&meta.AndSet == 0
+	case meta.OpUnlink, meta.OpRmdir, meta.OpRemoveXattr:
+		return !room.nearlyFull // a removal's events can be larger than what it frees
+	}
+	return false
 }

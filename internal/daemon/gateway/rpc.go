@@ -40,8 +40,8 @@ func admitStream(ctx context.Context, _ *tap.Info) (context.Context, error) {
 	who := identityOf(ctx)
 	a := who.account
 	if who.hasCompany() {
-		// This holds up the connection's reader, so the calls that follow wait in the client.
-		a.effort.pay(callUnits)
+		// gRPC holds the connection's lock here, so the wait comes at its next read. The calls that follow wait in the client.
+		who.socket.restUntil = a.effort.coveredAt(callUnits)
 	}
 	r := &rpc{who: who}
 	r.holders.Store(1)

@@ -7,6 +7,7 @@ import (
 	"os"
 	"sync"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -34,6 +35,8 @@ type socket struct {
 	handshake *handshake
 	// account pays for what gRPC reads.
 	account *account
+	// restUntil is when the calls that gRPC has begun are paid for. It belongs to the reader.
+	restUntil time.Time
 	// readable is what is left of this turn's bytes, and taken what it has read. They belong to the reader.
 	readable, taken int
 
@@ -67,6 +70,7 @@ func (s *socket) Read(p []byte) (n int, err error) {
 		return s.handshake.read(s.Conn, p)
 	}
 	if !s.polled {
+		time.Sleep(time.Until(s.restUntil))
 		s.awaitWriter()
 		n, err = s.Conn.Read(p)
 		if s.account != nil {

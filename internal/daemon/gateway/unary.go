@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -14,8 +15,14 @@ import (
 	"ledgerline/meta"
 )
 
-// watchPollEvery is how often a Watch that has caught up asks for changes.
-const watchPollEvery = 50 * time.Millisecond
+const (
+	// watchPollEvery is how often a Watch that has caught up asks for changes.
+	watchPollEvery = 50 * time.Millisecond
+	// watchRetryEvery is how long it waits after a refusal.
+	watchRetryEvery = 250 * time.Millisecond
+	// maxWatchOutages in a row outlast an election. After that the client should try another gateway.
+	maxWatchOutages = 4
+)
 
 // metadataService implements api.MetadataServer.
 type metadataService struct {
@@ -89,7 +96,7 @@ func (s metadataService) Watch(in *api.ChangesRequest, stream api.Metadata_Watch
 		return err
 	}
 	for first := true; ; first = false {
-		reply, err := s.do(ctx, request)
+		reply, err := s.poll(ctx, request)
 		if err == nil && (first || reply.Cursor != request.Cursor) {
 			err = stream.Send(changesOf(reply))
 		}
@@ -99,11 +106,39 @@ func (s metadataService) Watch(in *api.ChangesRequest, stream api.Metadata_Watch
 		if request.Cursor = reply.Cursor; reply.More {
 			continue
 		}
-		select {
-		case <-time.After(watchPollEvery):
-		case <-ctx.Done():
-			return status.FromContextError(ctx.Err()).Err()
+		err = pause(ctx, watchPollEvery)
+		if err != nil {
+			return err
 		}
+	}
+}
+
+// poll is do for a read that the gateway repeats by itself, so that a passing refusal is no concern of the client's.
+func (s metadataService) poll(ctx context.Context, request *meta.Request) (*meta.Reply, error) {
+	for outages := 0; ; {
+		reply, err := s.do(ctx, request)
+		if err == nil {
+			return reply, nil
+		}
+		cause := api.CodeError(err)
+		if errors.Is(cause, meta.NoMajority) && outages < maxWatchOutages && !s.cutOff.Load() {
+			outages++
+		} else if !errors.Is(cause, meta.Overloaded) {
+			return nil, err
+		}
+		err = pause(ctx, watchRetryEvery)
+		if err != nil {
+			return nil, err
+		}
+	}
+}
+
+func pause(ctx context.Context, length time.Duration) error {
+	select {
+	case <-time.After(length):
+		return nil
+	case <-ctx.Done():
+		return status.FromContextError(ctx.Err()).Err()
 	}
 }
 

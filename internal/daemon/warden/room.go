@@ -23,7 +23,7 @@ const (
 	remeasureEvery = 5 * time.Second
 )
 
-// gauge tells the monitors whether an executor's disk is short of space, until ctx ends.
+// gauge tells the monitors whether a node's disk is short of space, until ctx ends.
 // It is apart from the group, which a disk that hangs must not stop.
 func (sv *supervisor) gauge(ctx context.Context) {
 	ticker := time.NewTicker(reportEvery)
@@ -50,9 +50,10 @@ func (sv *supervisor) gauge(ctx context.Context) {
 			measuredAt = time.Now()
 		}
 		short = short && taken.isShort(free, total)
-		if short != was {
+		nearlyFull := short && free+taken.hogged < taken.reserve(total)/2
+		if short != was || nearlyFull != sv.read().nearlyFull {
 			sv.log.Warn("the room on the disk has changed", "short", short, "free", free)
-			sv.update(func(s *state) { s.shortOfSpace = short })
+			sv.update(func(s *state) { s.shortOfSpace, s.nearlyFull = short, nearlyFull })
 		}
 	}
 }
@@ -62,7 +63,11 @@ type usage struct{ own, hogged uint64 }
 
 // isShort counts what is hogged as free, so that a liar cannot make the cell refuse by filling its own folders.
 func (u usage) isShort(free, total uint64) bool {
-	return free+u.hogged < min(reserveBytes, total/reserveParts)+u.own/storeParts
+	return free+u.hogged < u.reserve(total)
+}
+
+func (u usage) reserve(total uint64) uint64 {
+	return min(reserveBytes, total/reserveParts) + u.own/storeParts
 }
 
 func (sv *supervisor) measure(ctx context.Context) (u usage) {

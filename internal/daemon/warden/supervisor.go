@@ -68,7 +68,7 @@ type supervisor struct {
 type state struct {
 	pid                       int
 	life, exited, incarnation uint64
-	shortOfSpace              bool
+	shortOfSpace, nearlyFull  bool
 	damaged                   bool
 	condemned, dismissed      uint64
 	unconfined                []string
@@ -134,7 +134,7 @@ func (sv *supervisor) describe() *wire.Process {
 		Id: sv.node.ID, Machine: sv.node.Machine, Dir: string(sv.folder), MetricsAddress: sv.node.Metrics,
 		Pid: uint32(s.pid), Life: s.life, Exited: s.exited, Incarnation: s.incarnation, Damaged: s.damaged,
 		Site: sv.group.config.Load().machine.Site, Cells: uint32(s.cells), Outdated: s.outdated, Unconfined: s.unconfined,
-		SetAside: s.setAside, Waiting: s.waiting, ShortOfSpace: s.shortOfSpace,
+		SetAside: s.setAside, Waiting: s.waiting, ShortOfSpace: s.shortOfSpace, NearlyFull: s.nearlyFull,
 		KeySeries: series.Newest, OldestSeries: series.Oldest,
 		Release: s.build.program.stamp.Name, NewestRules: uint32(s.attestedRules()), Unfit: s.versions.unfit(),
 	}
@@ -155,6 +155,8 @@ func (sv *supervisor) begin(ctx context.Context) {
 	running.Go(func() { sv.run(ctx) })
 	if sv.node.Kind == node.Executor {
 		running.Go(func() { sv.dispose(ctx) })
+	}
+	if sv.node.Kind != node.Gateway {
 		running.Go(func() { sv.gauge(ctx) })
 	}
 	sv.end = func() {

@@ -34,7 +34,10 @@ func (c *Control) View() *wire.View {
 	}
 	if short := view.ShortOfSpace(); len(short) > 0 {
 		view.Alarms = append(view.Alarms, "the disks of "+strings.Join(short, ", ")+
-			" are short of space, so users' new files and attributes are refused as OVERLOADED: make room, and set quotas")
+			" are short of space, so users can only read and remove, and all else is refused as OVERLOADED: make room, and set quotas")
+	}
+	if full := view.NearlyFull(); len(full) > 0 {
+		view.Alarms = append(view.Alarms, "the disks of "+strings.Join(full, ", ")+" are nearly full, so only an administrator can remove files")
 	}
 	return view
 }
