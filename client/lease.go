@@ -162,6 +162,7 @@ func (h *Handle) Stat(ctx context.Context) (*meta.Attr, error) {
 
 // Lock takes a lock, which is a lease that conflicts only with other sessions'
 // locks in the same space. It outlives the handle. Only meta.Fcntl takes a range.
+// The longest TTL, meta.MaxTTLMillis, asks for a lock that ends with its session.
 func (h *Handle) Lock(ctx context.Context, space meta.LockSpace, bytes meta.Range, mode meta.LeaseMode, ttl time.Duration) (*Lease, error) {
 	request := meta.Request{Handle: h.ID, Space: space, Start: bytes.Start, Length: bytes.Length, LeaseMode: mode}
 	return h.session.acquire(ctx, request, ttl)

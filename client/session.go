@@ -38,6 +38,7 @@ type Session struct {
 }
 
 // OpenSession opens a session that a cell ends once it has not heard from it for ttl.
+// From rules 6 on, it also lasts until the TTL of each of its leases has passed.
 func (c *Client) OpenSession(ctx context.Context, ttl time.Duration) (*Session, error) {
 	s := &Session{client: c, ttl: ttl, stays: map[*cell]*stay{}}
 	s.live, s.end = context.WithCancelCause(context.Background())
@@ -157,14 +158,30 @@ func (s *Session) Lost() <-chan struct{} { return s.live.Done() }
 // KeptAlive reports whether the cell of an index, as from meta.CellOf, cannot yet have let
 // the session expire: it answered a keepalive that was sent less than the TTL ago.
 func (s *Session) KeptAlive(index int) bool {
-	for _, stay := range s.allStays() {
-		if stay.cell.index == index {
-			stay.cell.mu.Lock()
-			defer stay.cell.mu.Unlock()
-			return !s.isLost() && leaseClock() < stay.vouchedUntil
-		}
+	stay := s.stayAt(index)
+	if stay == nil {
+		return false
 	}
-	return false
+	stay.cell.mu.Lock()
+	defer stay.cell.mu.Unlock()
+	return !s.isLost() && leaseClock() < stay.vouchedUntil
+}
+
+// KeepAliveNow sends the cell of an index its next keepalive at once, if the session is open there. It waits for no answer.
+func (s *Session) KeepAliveNow(index int) {
+	stay := s.stayAt(index)
+	if stay != nil {
+		stay.keepAlive()
+	}
+}
+
+// stayAt is stayIn for a cell's index.
+func (s *Session) stayAt(index int) *stay {
+	cells := s.client.cells()
+	if index < 0 || index >= len(cells) {
+		return nil
+	}
+	return s.stayIn(cells[index])
 }
 
 // Close ends the session, which releases all that it holds. If that fails, the

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -171,4 +172,24 @@ func TestStatusCoversEveryCell(t *testing.T) {
 	}
 	expect(t, errorOf(c.Admin("")), meta.Invalid)
 	expect(t, must(c.Admin("cell-0")).Eject(ctx, "e99"), meta.Invalid)
+}
+
+func TestASessionCountsAsKeptAliveOnlyWhileKeepalivesAreAnswered(t *testing.T) {
+	t.Parallel()
+	cell := gatewaytest.Start(t, 1)
+	c := dial(t, cell, ample)
+	long, short := must(c.OpenSession(t.Context(), time.Hour)), must(c.OpenSession(t.Context(), brief))
+	var heard atomic.Bool
+	cell.Decide(func(_ int, calls []meta.Call) gatewaytest.Fate {
+		if slices.ContainsFunc(calls, func(call meta.Call) bool { return call.Session == long.ID() }) {
+			heard.Store(true)
+		}
+		return gatewaytest.NoMajority
+	})
+	long.KeepAliveNow(0)
+	gatewaytest.Eventually(t, "the keepalive is sent", heard.Load)
+	gatewaytest.Eventually(t, "the short session is in doubt", func() bool { return !short.KeptAlive(0) })
+	if !long.KeptAlive(0) || long.KeptAlive(1) {
+		t.Error("the long session must count as kept alive in its own cell, and in no other")
+	}
 }

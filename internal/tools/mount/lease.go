@@ -55,6 +55,9 @@ func lockRequest(op meta.Op, l lock) meta.Request {
 
 // acquire takes a lease for a lock.
 func (fs *filesystem) acquire(l lock) (*lease, error) {
+	if session := l.handle.session; session != nil {
+		session.KeepAliveNow(meta.CellOf(l.handle.node.inode)) // so that a new lock has the session's whole TTL
+	}
 	sentAt := uptime.Now()
 	reply, err := fs.through(l.handle, lockRequest(meta.OpAcquire, l))
 	if errors.Is(err, meta.OutcomeUnknown) {
