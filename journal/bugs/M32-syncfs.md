@@ -44,3 +44,10 @@ Found and fixed:
 - The files were saved one after another, so while the cell was down a `sync` waited 30 s for each. Now 64 wait at once (`TestSyncfsWaitsForItsFilesSideBySide`).
 
 The wait for a paused mount is M32b, and `TestSyncfsDoesNotWaitForAPausedMount` is expected to fail. It calls `syncfs` on that mount alone. A third reader read the two changes above, ran their tests under the race detector, and found nothing more.
+
+## Before Linux 6.18
+
+We had tried only Linux 7.3, and wrongly took its behaviour for every kernel's. A review found that `fuseblk` mounts get the request only since 6.18. On older kernels root's mount paid all the costs above, and promised a save that never came.
+The protocol has no flag for it, and a trial `syncfs` would mean mounting twice, so the mount goes by `uname`. A kernel with the change backported is treated as old. No older kernel was run.
+
+M32a is thus a limit of Linux: the mount gets the same requests whether or not a program calls `syncfs`. Every mount that it applies to now says so as it starts.

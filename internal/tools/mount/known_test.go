@@ -45,8 +45,8 @@ func TestALockOnADirectoryHoldsAcrossMounts(t *testing.T) {
 	}
 }
 
-// TestAParentFollowsAMoveOnAMountThatIsNotShared is explained in journal/bugs/M25-a-stale-parent.md.
-func TestAParentFollowsAMoveOnAMountThatIsNotShared(t *testing.T) {
+// TestAParentFollowsAMoveThroughAnotherProcess is explained in journal/bugs/M25-a-stale-parent.md.
+func TestAParentFollowsAMoveThroughAnotherProcess(t *testing.T) {
 	r := newRig(t)
 	here, there := r.mountAs(gatewaytest.User, 0), r.mount()
 	for _, parent := range []string{"old", "new"} {
@@ -56,7 +56,10 @@ func TestAParentFollowsAMoveOnAMountThatIsNotShared(t *testing.T) {
 	r.ok(os.MkdirAll(there.path("old/work/below"), 0o755))
 	below := r.openWith(here.path("old/work/below"), os.O_RDONLY)
 	r.ok(os.Rename(there.path("old/work"), there.path("new/work")))
-	r.holds(fmt.Sprintf("/proc/self/fd/%d/../../f", below.Fd()), "new")
+	text := must(exec.Command("cat", fmt.Sprintf("/proc/%d/fd/%d/../../f", os.Getpid(), below.Fd())).Output())
+	if string(text) != "new" {
+		t.Errorf("the file holds %q", text)
+	}
 }
 
 // TestSyncfsSavesOpenFilesWithoutALoopDevice is explained in journal/bugs/M32-syncfs.md. Only root's mount can have one.

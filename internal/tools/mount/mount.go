@@ -127,14 +127,16 @@ func Start(ctx context.Context, dir string, c *client.Client, store *blob.Store,
 
 // connect mounts the file system, in the way that hears of syncfs if it can.
 func (fs *filesystem) connect() (server, error) {
-	if os.Geteuid() == 0 {
-		block, err := newBlockServer(fs, fs.mountOptions())
-		if err == nil {
-			return block, nil
-		}
-		fs.Log.Warn("the mount has no loop device, so sync and syncfs will save no open file", "error", err)
+	var served fuse.RawFileSystem = fs
+	if !fs.shared {
+		served = &parentGuard{filesystem: fs}
 	}
-	return fuse.NewServer(fs, fs.dir, fs.mountOptions())
+	block, err := newBlockServer(fs, served, fs.mountOptions())
+	if err == nil {
+		return block, nil
+	}
+	fs.Log.Warn("Linux will not tell this mount of sync and syncfs, so only fsync and close save an open file", "why", err)
+	return fuse.NewServer(served, fs.dir, fs.mountOptions())
 }
 
 func (fs *filesystem) mountOptions() *fuse.MountOptions {

@@ -12,6 +12,7 @@ import (
 // This file is about a directory that another client has moved. The kernel follows ".." in its own tree without
 // asking, and moves a directory there only when it finds it under its new name. But on a shared mount it first asks
 // for the directory's attributes, to check the caller's rights. That answer waits until the new name has been looked up.
+// Any other mount has a parentGuard.
 
 // moveTime bounds that wait, since the caller may hold a lock of the kernel's that the lookup needs.
 const moveTime = 5 * time.Second
@@ -26,12 +27,17 @@ func (n *node) hasMoved() bool {
 	return n.attr.Type == meta.TypeDirectory && n.attr.Nlink > 0 && n.kernelParent != 0 && n.kernelParent != n.attr.Parent
 }
 
-// followMove leaves the lookups to another process. One that waited for its own mount could not be killed.
-// If they fail, the next request for the attributes tries again.
+// followMove may fail, and then the next request for the attributes tries again.
 func (fs *filesystem) followMove(n *node, caller uint32) {
 	if caller != 0 && caller == fs.walker.Load() {
 		return // the directory has moved again, and the walk must not wait for itself
 	}
+	fs.showPlace(n.inode, n.hasMoved)
+}
+
+// showPlace has the kernel look a directory up where it is now, if that is still needed once its turn has come.
+// It leaves the lookups to another process. One that waited for its own mount could not be killed.
+func (fs *filesystem) showPlace(directory uint64, isNeeded func() bool) {
 	ctx, cancel := context.WithTimeout(context.Background(), moveTime)
 	defer cancel()
 	select {
@@ -40,10 +46,10 @@ func (fs *filesystem) followMove(n *node, caller uint32) {
 	case <-ctx.Done():
 		return
 	}
-	if !n.hasMoved() || !fs.isOnItsDirectory() {
+	if !isNeeded() || !fs.isOnItsDirectory() {
 		return
 	}
-	steps, err := fs.stepsTo(n.inode)
+	steps, err := fs.stepsTo(directory)
 	if err != nil {
 		return
 	}

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"os"
 	"testing"
+
+	"ledgerline/internal/daemon/gateway/gatewaytest"
 )
 
 func TestAParentFollowsAnotherMountsMove(t *testing.T) {
@@ -17,4 +19,40 @@ func TestAParentFollowsAnotherMountsMove(t *testing.T) {
 	below := r.openWith(here.path("old/work/below"), os.O_RDONLY)
 	r.ok(os.Rename(there.path("old/work"), there.path("new/work")))
 	r.holds(fmt.Sprintf("/proc/self/fd/%d/../../f", below.Fd()), "new")
+}
+
+func TestAParentFollowsAMoveOnAMountThatIsNotShared(t *testing.T) {
+	r := newRig(t)
+	here, there := r.mountAs(gatewaytest.User, 0), r.mount()
+	for _, parent := range []string{"old", "new"} {
+		r.ok(os.Mkdir(there.path(parent), 0o755))
+		r.ok(there.write(parent+"/f", parent))
+	}
+	r.ok(os.MkdirAll(there.path("old/work/below"), 0o755))
+	below := r.openWith(here.path("old/work/below"), os.O_RDONLY)
+	r.ok(os.Rename(there.path("old/work"), there.path("new/work")))
+	r.holds(fmt.Sprintf("/proc/self/fd/%d/../../f", below.Fd()), "new")
+}
+
+func TestNoCallGoesToTheOldParentOnAMountThatIsNotShared(t *testing.T) {
+	r := newRig(t)
+	here, there := r.mountAs(gatewaytest.User, 0), r.mount()
+	for i, c := range []struct{ before, after, want string }{
+		{":", "cat ../f", "new"},
+		{"test -e ../f", "cat ../f", "new"},
+		{":", "cat ../only", "only"},
+		{":", "cat ../../f", "deeper"},
+		{":", "echo $(ls ..)", "f only work"},
+		{":", "stat -c %a ..", "1777"},
+		{":", "env -C .. cat f", "new"},
+		{":", "cat $top/old/f", "old"},
+		{"test -e ../f", "cat $top/old/f", "old"},
+		// A call that locks the old parent may be refused, and so is made twice.
+		{":", "mkdir ../made; ls ..; mkdir ../made; cd $top; echo */made */*/made", "*/made deeper/new/made"},
+	} {
+		r.shell(there, 0, fmt.Sprintf(`mkdir %d; cd $_; mkdir -m 777 old old/work deeper; mkdir -m 1777 deeper/new
+			echo old > old/f; echo deeper > deeper/f; echo new > deeper/new/f; echo only > deeper/new/only`, i), "")
+		r.shell(here, 0, fmt.Sprintf("top=$PWD/%d; cd $top/old/work; %s; (cd %s/%[1]d; mv old/work deeper/new); %[4]s",
+			i, c.before, there.dir, c.after), c.want)
+	}
 }

@@ -47,6 +47,21 @@ const (
 // loopControl hands out loop devices. Only tests change it.
 var loopControl = "/dev/loop-control"
 
+// kernelRelease is as from uname. Only tests change it.
+var kernelRelease = func() string {
+	var name unix.Utsname
+	_ = unix.Uname(&name) // it fails only for a bad address
+	return unix.ByteSliceToString(name.Release[:])
+}()
+
+// passesOnSyncfs reports whether a release of Linux tells a fuseblk mount of syncfs. The protocol has no flag
+// for it. Without that, the type would only cost a loop device, and an unmount that waits for its server.
+func passesOnSyncfs(release string) bool {
+	var major, minor int
+	_, _ = fmt.Sscanf(release, "%d.%d", &major, &minor) // any other form counts as old
+	return major > 6 || major == 6 && minor >= 18
+}
+
 var frames = sync.Pool{New: func() any { return new([frameBytes]byte) }}
 
 // blockServer serves a mount of the type fuseblk, which is the only one that Linux tells of syncfs. That type needs root,
@@ -62,7 +77,13 @@ type blockServer struct {
 	working   sync.WaitGroup
 }
 
-func newBlockServer(fs *filesystem, options *fuse.MountOptions) (*blockServer, error) {
+func newBlockServer(fs *filesystem, served fuse.RawFileSystem, options *fuse.MountOptions) (*blockServer, error) {
+	if os.Geteuid() != 0 {
+		return nil, errors.New("the mount is not root's")
+	}
+	if !passesOnSyncfs(kernelRelease) {
+		return nil, fmt.Errorf("the kernel is %s, and older than 6.18", kernelRelease)
+	}
 	disk, err := emptyDisk()
 	if err != nil {
 		return nil, err
@@ -76,7 +97,7 @@ func newBlockServer(fs *filesystem, options *fuse.MountOptions) (*blockServer, e
 	if err != nil {
 		return nil, errors.Join(err, namespace.Close())
 	}
-	s := &blockServer{fs: fs, namespace: namespace, device: os.NewFile(uintptr(fd), "/dev/fuse"), protocol: fuse.NewProtocolServer(fs, options)}
+	s := &blockServer{fs: fs, namespace: namespace, device: os.NewFile(uintptr(fd), "/dev/fuse"), protocol: fuse.NewProtocolServer(served, options)}
 	data := append([]string{fmt.Sprintf("fd=%d,rootmode=40000,user_id=0,group_id=%d,max_read=%d", fd, os.Getegid(), options.MaxWrite)}, options.Options...)
 	if options.AllowOther {
 		data = append(data, "allow_other")

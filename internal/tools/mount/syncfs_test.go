@@ -16,6 +16,9 @@ import (
 )
 
 func (r *rig) needLoopDevices() {
+	if !passesOnSyncfs(kernelRelease) {
+		r.Skip("this test needs Linux 6.18")
+	}
 	disk, err := emptyDisk()
 	if err != nil {
 		r.Skipf("this test needs the right to use a loop device: %v", err)
@@ -31,6 +34,19 @@ func TestSyncfsSavesOpenFiles(t *testing.T) {
 	must(file.WriteString("text"))
 	r.ok(unix.Syncfs(int(file.Fd())))
 	r.holds(there.path("f"), "text")
+}
+
+func TestAMountTakesALoopDeviceOnlyIfItWillHearOfSyncfs(t *testing.T) {
+	r := newRig(t)
+	r.needLoopDevices()
+	defer func(release string) { kernelRelease = release }(kernelRelease)
+	for release, want := range map[string]string{"5.19.0-46-generic": "fuse", "6.17.13": "fuse", "6.18.0-rc1": "fuseblk", "7.0": "fuseblk"} {
+		kernelRelease = release
+		line := " " + r.mount().dir + " " + want + ".ledgerline "
+		if !strings.Contains(string(must(os.ReadFile("/proc/self/mounts"))), line) {
+			t.Errorf("on Linux %s the mount's type is not %s", release, want)
+		}
+	}
 }
 
 func TestSyncfsSavesMappingsAndReportsWhatIsLost(t *testing.T) {

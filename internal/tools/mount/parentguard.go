@@ -1,0 +1,201 @@
+package mount
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sync/errgroup"
+
+	"ledgerline/meta"
+)
+
+const (
+	// maxClimbChecks bounds the reads that one request waits for at once.
+	maxClimbChecks = 64
+	// retryTime is ample for the kernel to repeat a call that it was refused.
+	retryTime = 20 * time.Millisecond
+)
+
+// parentGuard serves a mount that is not shared, on which the kernel sends no request before it follows "..".
+// The first request comes afterwards, and is about a directory that ".." may no longer lead to.
+//
+// A path begins at its caller's working directory, or at one that the caller has open. If the kernel has the request's directory
+// above one of those where the cell has another, the guard shows the kernel the move and answers ESTALE. The kernel then walks the path again.
+type parentGuard struct {
+	*filesystem
+	// refused has a *place for each thread whose latest request was a lookup that met a move.
+	refused sync.Map
+	// showing has the false climbs that are being mended. A caller may have taken one just before it vanished.
+	showing table[climb]
+}
+
+// climb is a way up the kernel's tree.
+type climb struct {
+	from, to uint64
+	steps    int
+}
+
+// climbsTo returns the ways by which a thread could have come up to a directory. It causes no request.
+func (g *parentGuard) climbsTo(directory uint64, thread uint32, vanishing []*climb) (climbs []climb) {
+	process := fmt.Sprint("/proc/", thread)
+	starts := []string{process + "/cwd"}
+	descriptors, _ := os.ReadDir(process + "/fd") // the thread may be hidden from the mount
+	for _, descriptor := range descriptors {
+		starts = append(starts, process+"/fd/"+descriptor.Name())
+	}
+	seen := map[uint64]bool{0: true, directory: true}
+	for _, start := range starts {
+		from := g.inodeAt(start)
+		if seen[from] {
+			continue
+		}
+		seen[from] = true
+		for _, c := range vanishing {
+			if c.from == from && c.to == directory {
+				return []climb{*c}
+			}
+		}
+		steps := g.stepsUp(start, directory)
+		// Another thread may have given the descriptor's number to another file.
+		if steps > 0 && g.inodeAt(start) == from {
+			climbs = append(climbs, climb{from, directory, steps})
+		}
+	}
+	return climbs
+}
+
+// stepsUp returns how far above a path the kernel has a directory, or 0.
+func (g *parentGuard) stepsUp(path string, directory uint64) int {
+	for steps := 1; steps <= meta.MaxSteps; steps++ {
+		path += "/.."
+		switch g.inodeAt(path) {
+		case directory:
+			return steps
+		case 0, meta.Root:
+			return 0
+		}
+	}
+	return 0
+}
+
+// inodeAt returns 0 for a path that leads to no file of this mount.
+func (g *parentGuard) inodeAt(path string) uint64 {
+	device, inode, err := identify(path)
+	if err != nil || device != g.device.Load() {
+		return 0
+	}
+	return inode
+}
+
+// check fails with ESTALE if the request may be about the wrong directory.
+func (g *parentGuard) check(header *fuse.InHeader) error {
+	n, thread := g.nodes.get(header.NodeId), header.Pid
+	g.refused.Delete(thread)
+	if n.stored().Type != meta.TypeDirectory || thread == g.walker.Load() {
+		return nil
+	}
+	var checks errgroup.Group
+	checks.SetLimit(maxClimbChecks)
+	for _, c := range g.climbsTo(n.inode, thread, g.showing.all()) {
+		checks.Go(func() error {
+			reply, err := g.cell.do(&meta.Request{Op: meta.OpStat, At: c.from, Path: strings.Repeat("/..", c.steps)[1:]})
+			if isRefusal(err) {
+				return err
+			}
+			if err != nil || reply.Attr.Inode == n.inode {
+				return nil // one that is gone or shut away has no new place to show
+			}
+			g.show(c)
+			if slices.Contains(g.climbsTo(c.to, thread, nil), c) {
+				// A call that changes the old parent has it locked, and until it ends the kernel can move nothing out.
+				time.AfterFunc(retryTime, func() { g.show(c) })
+			}
+			return syscall.ESTALE
+		})
+	}
+	return checks.Wait()
+}
+
+// show has the kernel find the new place of the directory at which a false climb begins.
+func (g *parentGuard) show(c climb) {
+	defer g.showing.take(g.showing.add(&c))
+	g.showPlace(c.from, func() bool { return true })
+}
+
+// Lookup refuses twice. If the kernel was only confirming a name, it takes a refusal
+// to mean that the name has changed, and looks it up in the same directory.
+func (g *parentGuard) Lookup(cancel <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	sought, thread := &place{header.NodeId, name}, header.Pid
+	last, wasRefused := g.refused.LoadAndDelete(thread)
+	if wasRefused && *last.(*place) == *sought {
+		return g.status(syscall.ESTALE)
+	}
+	err := g.check(header)
+	if err == syscall.ESTALE {
+		g.refused.Store(thread, sought)
+		time.AfterFunc(moveTime, func() { g.refused.CompareAndDelete(thread, sought) }) // the thread may ask nothing more
+	}
+	if err != nil {
+		return g.status(err)
+	}
+	return g.filesystem.Lookup(cancel, header, name, out)
+}
+
+// guard answers a request unless check fails. The methods below are all that a path which ends in ".." can lead to.
+func (g *parentGuard) guard(header *fuse.InHeader, answer func() fuse.Status) fuse.Status {
+	err := g.check(header)
+	if err != nil {
+		return g.status(err)
+	}
+	return answer()
+}
+
+func (g *parentGuard) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
+	return g.guard(&in.InHeader, func() fuse.Status { return g.filesystem.GetAttr(cancel, in, out) })
+}
+
+func (g *parentGuard) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
+	return g.guard(&in.InHeader, func() fuse.Status { return g.filesystem.SetAttr(cancel, in, out) })
+}
+
+func (g *parentGuard) Access(cancel <-chan struct{}, in *fuse.AccessIn) fuse.Status {
+	return g.guard(&in.InHeader, func() fuse.Status { return g.filesystem.Access(cancel, in) })
+}
+
+func (g *parentGuard) OpenDir(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+	return g.guard(&in.InHeader, func() fuse.Status { return g.filesystem.OpenDir(cancel, in, out) })
+}
+
+func (g *parentGuard) StatFs(cancel <-chan struct{}, header *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
+	return g.guard(header, func() fuse.Status { return g.filesystem.StatFs(cancel, header, out) })
+}
+
+func (g *parentGuard) SetXAttr(cancel <-chan struct{}, in *fuse.SetXAttrIn, name string, value []byte) fuse.Status {
+	return g.guard(&in.InHeader, func() fuse.Status { return g.filesystem.SetXAttr(cancel, in, name, value) })
+}
+
+func (g *parentGuard) RemoveXAttr(cancel <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
+	return g.guard(header, func() fuse.Status { return g.filesystem.RemoveXAttr(cancel, header, name) })
+}
+
+func (g *parentGuard) GetXAttr(cancel <-chan struct{}, header *fuse.InHeader, name string, buffer []byte) (size uint32, status fuse.Status) {
+	status = g.guard(header, func() fuse.Status {
+		size, status = g.filesystem.GetXAttr(cancel, header, name, buffer)
+		return status
+	})
+	return size, status
+}
+
+func (g *parentGuard) ListXAttr(cancel <-chan struct{}, header *fuse.InHeader, buffer []byte) (size uint32, status fuse.Status) {
+	status = g.guard(header, func() fuse.Status {
+		size, status = g.filesystem.ListXAttr(cancel, header, buffer)
+		return status
+	})
+	return size, status
+}
