@@ -317,7 +317,7 @@ func (x Event_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Event_Kind.Descriptor instead.
 func (Event_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{35, 0}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{36, 0}
 }
 
 // Frame is one message of a Pipeline. A gateway answers an empty frame with
@@ -430,6 +430,50 @@ func (x *ExecutorRequest) GetDistrust() bool {
 	return false
 }
 
+type FollowClockRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Monitor       string                 `protobuf:"bytes,1,opt,name=monitor,proto3" json:"monitor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FollowClockRequest) Reset() {
+	*x = FollowClockRequest{}
+	mi := &file_api_ledgerline_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FollowClockRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FollowClockRequest) ProtoMessage() {}
+
+func (x *FollowClockRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_ledgerline_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FollowClockRequest.ProtoReflect.Descriptor instead.
+func (*FollowClockRequest) Descriptor() ([]byte, []int) {
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *FollowClockRequest) GetMonitor() string {
+	if x != nil {
+		return x.Monitor
+	}
+	return ""
+}
+
 type RevokeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The certificate's serial number, in hexadecimal.
@@ -445,7 +489,7 @@ type RevokeRequest struct {
 
 func (x *RevokeRequest) Reset() {
 	*x = RevokeRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[2]
+	mi := &file_api_ledgerline_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -457,7 +501,7 @@ func (x *RevokeRequest) String() string {
 func (*RevokeRequest) ProtoMessage() {}
 
 func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[2]
+	mi := &file_api_ledgerline_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -470,7 +514,7 @@ func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeRequest.ProtoReflect.Descriptor instead.
 func (*RevokeRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{2}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RevokeRequest) GetSerial() string {
@@ -510,7 +554,7 @@ type SwitchRulesRequest struct {
 
 func (x *SwitchRulesRequest) Reset() {
 	*x = SwitchRulesRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[3]
+	mi := &file_api_ledgerline_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -522,7 +566,7 @@ func (x *SwitchRulesRequest) String() string {
 func (*SwitchRulesRequest) ProtoMessage() {}
 
 func (x *SwitchRulesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[3]
+	mi := &file_api_ledgerline_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -535,7 +579,7 @@ func (x *SwitchRulesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwitchRulesRequest.ProtoReflect.Descriptor instead.
 func (*SwitchRulesRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{3}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SwitchRulesRequest) GetRules() uint32 {
@@ -558,7 +602,7 @@ type CopyRangeRequest struct {
 
 func (x *CopyRangeRequest) Reset() {
 	*x = CopyRangeRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[4]
+	mi := &file_api_ledgerline_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -570,7 +614,7 @@ func (x *CopyRangeRequest) String() string {
 func (*CopyRangeRequest) ProtoMessage() {}
 
 func (x *CopyRangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[4]
+	mi := &file_api_ledgerline_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -583,7 +627,7 @@ func (x *CopyRangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyRangeRequest.ProtoReflect.Descriptor instead.
 func (*CopyRangeRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{4}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CopyRangeRequest) GetStart() []byte {
@@ -620,7 +664,7 @@ type CopyRangeReply struct {
 
 func (x *CopyRangeReply) Reset() {
 	*x = CopyRangeReply{}
-	mi := &file_api_ledgerline_proto_msgTypes[5]
+	mi := &file_api_ledgerline_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -632,7 +676,7 @@ func (x *CopyRangeReply) String() string {
 func (*CopyRangeReply) ProtoMessage() {}
 
 func (x *CopyRangeReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[5]
+	mi := &file_api_ledgerline_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -645,7 +689,7 @@ func (x *CopyRangeReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyRangeReply.ProtoReflect.Descriptor instead.
 func (*CopyRangeReply) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{5}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CopyRangeReply) GetCheckpoint() uint64 {
@@ -680,7 +724,7 @@ type CopyChangesRequest struct {
 
 func (x *CopyChangesRequest) Reset() {
 	*x = CopyChangesRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[6]
+	mi := &file_api_ledgerline_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -692,7 +736,7 @@ func (x *CopyChangesRequest) String() string {
 func (*CopyChangesRequest) ProtoMessage() {}
 
 func (x *CopyChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[6]
+	mi := &file_api_ledgerline_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -705,7 +749,7 @@ func (x *CopyChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyChangesRequest.ProtoReflect.Descriptor instead.
 func (*CopyChangesRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{6}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CopyChangesRequest) GetCheckpoint() uint64 {
@@ -733,7 +777,7 @@ type CopyChangesReply struct {
 
 func (x *CopyChangesReply) Reset() {
 	*x = CopyChangesReply{}
-	mi := &file_api_ledgerline_proto_msgTypes[7]
+	mi := &file_api_ledgerline_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -745,7 +789,7 @@ func (x *CopyChangesReply) String() string {
 func (*CopyChangesReply) ProtoMessage() {}
 
 func (x *CopyChangesReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[7]
+	mi := &file_api_ledgerline_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -758,7 +802,7 @@ func (x *CopyChangesReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyChangesReply.ProtoReflect.Descriptor instead.
 func (*CopyChangesReply) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{7}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CopyChangesReply) GetPiece() []byte {
@@ -785,7 +829,7 @@ type PauseWritesRequest struct {
 
 func (x *PauseWritesRequest) Reset() {
 	*x = PauseWritesRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[8]
+	mi := &file_api_ledgerline_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -797,7 +841,7 @@ func (x *PauseWritesRequest) String() string {
 func (*PauseWritesRequest) ProtoMessage() {}
 
 func (x *PauseWritesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[8]
+	mi := &file_api_ledgerline_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -810,7 +854,7 @@ func (x *PauseWritesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseWritesRequest.ProtoReflect.Descriptor instead.
 func (*PauseWritesRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{8}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PauseWritesRequest) GetLimitMs() uint32 {
@@ -830,7 +874,7 @@ type Pause struct {
 
 func (x *Pause) Reset() {
 	*x = Pause{}
-	mi := &file_api_ledgerline_proto_msgTypes[9]
+	mi := &file_api_ledgerline_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -842,7 +886,7 @@ func (x *Pause) String() string {
 func (*Pause) ProtoMessage() {}
 
 func (x *Pause) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[9]
+	mi := &file_api_ledgerline_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -855,7 +899,7 @@ func (x *Pause) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pause.ProtoReflect.Descriptor instead.
 func (*Pause) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{9}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Pause) GetCheckpoint() uint64 {
@@ -876,7 +920,7 @@ type User struct {
 
 func (x *User) Reset() {
 	*x = User{}
-	mi := &file_api_ledgerline_proto_msgTypes[10]
+	mi := &file_api_ledgerline_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -888,7 +932,7 @@ func (x *User) String() string {
 func (*User) ProtoMessage() {}
 
 func (x *User) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[10]
+	mi := &file_api_ledgerline_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -901,7 +945,7 @@ func (x *User) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use User.ProtoReflect.Descriptor instead.
 func (*User) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{10}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *User) GetUid() uint32 {
@@ -959,7 +1003,7 @@ type Attr struct {
 
 func (x *Attr) Reset() {
 	*x = Attr{}
-	mi := &file_api_ledgerline_proto_msgTypes[11]
+	mi := &file_api_ledgerline_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -971,7 +1015,7 @@ func (x *Attr) String() string {
 func (*Attr) ProtoMessage() {}
 
 func (x *Attr) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[11]
+	mi := &file_api_ledgerline_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -984,7 +1028,7 @@ func (x *Attr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attr.ProtoReflect.Descriptor instead.
 func (*Attr) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{11}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Attr) GetInode() uint64 {
@@ -1162,7 +1206,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_api_ledgerline_proto_msgTypes[12]
+	mi := &file_api_ledgerline_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1174,7 +1218,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[12]
+	mi := &file_api_ledgerline_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1187,7 +1231,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{12}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Lease) GetLease() uint64 {
@@ -1232,7 +1276,7 @@ type PathRequest struct {
 
 func (x *PathRequest) Reset() {
 	*x = PathRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[13]
+	mi := &file_api_ledgerline_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1244,7 +1288,7 @@ func (x *PathRequest) String() string {
 func (*PathRequest) ProtoMessage() {}
 
 func (x *PathRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[13]
+	mi := &file_api_ledgerline_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1257,7 +1301,7 @@ func (x *PathRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathRequest.ProtoReflect.Descriptor instead.
 func (*PathRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{13}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PathRequest) GetPath() string {
@@ -1311,7 +1355,7 @@ type ReadlinkReply struct {
 
 func (x *ReadlinkReply) Reset() {
 	*x = ReadlinkReply{}
-	mi := &file_api_ledgerline_proto_msgTypes[14]
+	mi := &file_api_ledgerline_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1323,7 +1367,7 @@ func (x *ReadlinkReply) String() string {
 func (*ReadlinkReply) ProtoMessage() {}
 
 func (x *ReadlinkReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[14]
+	mi := &file_api_ledgerline_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1336,7 +1380,7 @@ func (x *ReadlinkReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadlinkReply.ProtoReflect.Descriptor instead.
 func (*ReadlinkReply) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{14}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReadlinkReply) GetTarget() string {
@@ -1366,7 +1410,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[15]
+	mi := &file_api_ledgerline_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1378,7 +1422,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[15]
+	mi := &file_api_ledgerline_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1391,7 +1435,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{15}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListRequest) GetPath() string {
@@ -1468,7 +1512,7 @@ type ListReply struct {
 
 func (x *ListReply) Reset() {
 	*x = ListReply{}
-	mi := &file_api_ledgerline_proto_msgTypes[16]
+	mi := &file_api_ledgerline_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1480,7 +1524,7 @@ func (x *ListReply) String() string {
 func (*ListReply) ProtoMessage() {}
 
 func (x *ListReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[16]
+	mi := &file_api_ledgerline_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1493,7 +1537,7 @@ func (x *ListReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReply.ProtoReflect.Descriptor instead.
 func (*ListReply) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{16}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListReply) GetEntries() []*Entry {
@@ -1522,7 +1566,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_api_ledgerline_proto_msgTypes[17]
+	mi := &file_api_ledgerline_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1534,7 +1578,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[17]
+	mi := &file_api_ledgerline_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1547,7 +1591,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{17}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Entry) GetName() string {
@@ -1581,7 +1625,7 @@ type Xattr struct {
 
 func (x *Xattr) Reset() {
 	*x = Xattr{}
-	mi := &file_api_ledgerline_proto_msgTypes[18]
+	mi := &file_api_ledgerline_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1593,7 +1637,7 @@ func (x *Xattr) String() string {
 func (*Xattr) ProtoMessage() {}
 
 func (x *Xattr) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[18]
+	mi := &file_api_ledgerline_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1606,7 +1650,7 @@ func (x *Xattr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Xattr.ProtoReflect.Descriptor instead.
 func (*Xattr) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{18}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Xattr) GetName() string {
@@ -1638,7 +1682,7 @@ type GetXattrRequest struct {
 
 func (x *GetXattrRequest) Reset() {
 	*x = GetXattrRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[19]
+	mi := &file_api_ledgerline_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1650,7 +1694,7 @@ func (x *GetXattrRequest) String() string {
 func (*GetXattrRequest) ProtoMessage() {}
 
 func (x *GetXattrRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[19]
+	mi := &file_api_ledgerline_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1663,7 +1707,7 @@ func (x *GetXattrRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetXattrRequest.ProtoReflect.Descriptor instead.
 func (*GetXattrRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{19}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetXattrRequest) GetPath() string {
@@ -1724,7 +1768,7 @@ type ValueReply struct {
 
 func (x *ValueReply) Reset() {
 	*x = ValueReply{}
-	mi := &file_api_ledgerline_proto_msgTypes[20]
+	mi := &file_api_ledgerline_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1736,7 +1780,7 @@ func (x *ValueReply) String() string {
 func (*ValueReply) ProtoMessage() {}
 
 func (x *ValueReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[20]
+	mi := &file_api_ledgerline_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1749,7 +1793,7 @@ func (x *ValueReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValueReply.ProtoReflect.Descriptor instead.
 func (*ValueReply) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{20}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ValueReply) GetValue() []byte {
@@ -1768,7 +1812,7 @@ type ListXattrReply struct {
 
 func (x *ListXattrReply) Reset() {
 	*x = ListXattrReply{}
-	mi := &file_api_ledgerline_proto_msgTypes[21]
+	mi := &file_api_ledgerline_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1780,7 +1824,7 @@ func (x *ListXattrReply) String() string {
 func (*ListXattrReply) ProtoMessage() {}
 
 func (x *ListXattrReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[21]
+	mi := &file_api_ledgerline_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1793,7 +1837,7 @@ func (x *ListXattrReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListXattrReply.ProtoReflect.Descriptor instead.
 func (*ListXattrReply) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{21}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListXattrReply) GetNames() []string {
@@ -1825,7 +1869,7 @@ type CreateRequest struct {
 
 func (x *CreateRequest) Reset() {
 	*x = CreateRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[22]
+	mi := &file_api_ledgerline_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1837,7 +1881,7 @@ func (x *CreateRequest) String() string {
 func (*CreateRequest) ProtoMessage() {}
 
 func (x *CreateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[22]
+	mi := &file_api_ledgerline_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1850,7 +1894,7 @@ func (x *CreateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateRequest.ProtoReflect.Descriptor instead.
 func (*CreateRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{22}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CreateRequest) GetPath() string {
@@ -1955,7 +1999,7 @@ type MkdirRequest struct {
 
 func (x *MkdirRequest) Reset() {
 	*x = MkdirRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[23]
+	mi := &file_api_ledgerline_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1967,7 +2011,7 @@ func (x *MkdirRequest) String() string {
 func (*MkdirRequest) ProtoMessage() {}
 
 func (x *MkdirRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[23]
+	mi := &file_api_ledgerline_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1980,7 +2024,7 @@ func (x *MkdirRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MkdirRequest.ProtoReflect.Descriptor instead.
 func (*MkdirRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{23}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *MkdirRequest) GetPath() string {
@@ -2066,7 +2110,7 @@ type MknodRequest struct {
 
 func (x *MknodRequest) Reset() {
 	*x = MknodRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[24]
+	mi := &file_api_ledgerline_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2078,7 +2122,7 @@ func (x *MknodRequest) String() string {
 func (*MknodRequest) ProtoMessage() {}
 
 func (x *MknodRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[24]
+	mi := &file_api_ledgerline_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2091,7 +2135,7 @@ func (x *MknodRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MknodRequest.ProtoReflect.Descriptor instead.
 func (*MknodRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{24}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *MknodRequest) GetPath() string {
@@ -2188,7 +2232,7 @@ type SymlinkRequest struct {
 
 func (x *SymlinkRequest) Reset() {
 	*x = SymlinkRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[25]
+	mi := &file_api_ledgerline_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2200,7 +2244,7 @@ func (x *SymlinkRequest) String() string {
 func (*SymlinkRequest) ProtoMessage() {}
 
 func (x *SymlinkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[25]
+	mi := &file_api_ledgerline_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2213,7 +2257,7 @@ func (x *SymlinkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SymlinkRequest.ProtoReflect.Descriptor instead.
 func (*SymlinkRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{25}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SymlinkRequest) GetPath() string {
@@ -2300,7 +2344,7 @@ type LinkRequest struct {
 
 func (x *LinkRequest) Reset() {
 	*x = LinkRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[26]
+	mi := &file_api_ledgerline_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2312,7 +2356,7 @@ func (x *LinkRequest) String() string {
 func (*LinkRequest) ProtoMessage() {}
 
 func (x *LinkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[26]
+	mi := &file_api_ledgerline_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2325,7 +2369,7 @@ func (x *LinkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkRequest.ProtoReflect.Descriptor instead.
 func (*LinkRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{26}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *LinkRequest) GetPath() string {
@@ -2436,7 +2480,7 @@ type RemoveRequest struct {
 
 func (x *RemoveRequest) Reset() {
 	*x = RemoveRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[27]
+	mi := &file_api_ledgerline_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2448,7 +2492,7 @@ func (x *RemoveRequest) String() string {
 func (*RemoveRequest) ProtoMessage() {}
 
 func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[27]
+	mi := &file_api_ledgerline_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2461,7 +2505,7 @@ func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveRequest.ProtoReflect.Descriptor instead.
 func (*RemoveRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{27}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RemoveRequest) GetPath() string {
@@ -2548,7 +2592,7 @@ type RenameRequest struct {
 
 func (x *RenameRequest) Reset() {
 	*x = RenameRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[28]
+	mi := &file_api_ledgerline_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2560,7 +2604,7 @@ func (x *RenameRequest) String() string {
 func (*RenameRequest) ProtoMessage() {}
 
 func (x *RenameRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[28]
+	mi := &file_api_ledgerline_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2573,7 +2617,7 @@ func (x *RenameRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenameRequest.ProtoReflect.Descriptor instead.
 func (*RenameRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{28}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RenameRequest) GetPath() string {
@@ -2698,7 +2742,7 @@ type SetAttrRequest struct {
 
 func (x *SetAttrRequest) Reset() {
 	*x = SetAttrRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[29]
+	mi := &file_api_ledgerline_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2710,7 +2754,7 @@ func (x *SetAttrRequest) String() string {
 func (*SetAttrRequest) ProtoMessage() {}
 
 func (x *SetAttrRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[29]
+	mi := &file_api_ledgerline_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2723,7 +2767,7 @@ func (x *SetAttrRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAttrRequest.ProtoReflect.Descriptor instead.
 func (*SetAttrRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{29}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SetAttrRequest) GetPath() string {
@@ -2896,7 +2940,7 @@ type SetXattrRequest struct {
 
 func (x *SetXattrRequest) Reset() {
 	*x = SetXattrRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[30]
+	mi := &file_api_ledgerline_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2908,7 +2952,7 @@ func (x *SetXattrRequest) String() string {
 func (*SetXattrRequest) ProtoMessage() {}
 
 func (x *SetXattrRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[30]
+	mi := &file_api_ledgerline_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2921,7 +2965,7 @@ func (x *SetXattrRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetXattrRequest.ProtoReflect.Descriptor instead.
 func (*SetXattrRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{30}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SetXattrRequest) GetPath() string {
@@ -3050,7 +3094,7 @@ type NameRequest struct {
 
 func (x *NameRequest) Reset() {
 	*x = NameRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[31]
+	mi := &file_api_ledgerline_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3062,7 +3106,7 @@ func (x *NameRequest) String() string {
 func (*NameRequest) ProtoMessage() {}
 
 func (x *NameRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[31]
+	mi := &file_api_ledgerline_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3075,7 +3119,7 @@ func (x *NameRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NameRequest.ProtoReflect.Descriptor instead.
 func (*NameRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{31}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *NameRequest) GetPath() string {
@@ -3186,7 +3230,7 @@ type RetainRequest struct {
 
 func (x *RetainRequest) Reset() {
 	*x = RetainRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[32]
+	mi := &file_api_ledgerline_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3198,7 +3242,7 @@ func (x *RetainRequest) String() string {
 func (*RetainRequest) ProtoMessage() {}
 
 func (x *RetainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[32]
+	mi := &file_api_ledgerline_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3211,7 +3255,7 @@ func (x *RetainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainRequest.ProtoReflect.Descriptor instead.
 func (*RetainRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{32}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RetainRequest) GetPath() string {
@@ -3335,7 +3379,7 @@ type ChangesRequest struct {
 
 func (x *ChangesRequest) Reset() {
 	*x = ChangesRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[33]
+	mi := &file_api_ledgerline_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3347,7 +3391,7 @@ func (x *ChangesRequest) String() string {
 func (*ChangesRequest) ProtoMessage() {}
 
 func (x *ChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[33]
+	mi := &file_api_ledgerline_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3360,7 +3404,7 @@ func (x *ChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangesRequest.ProtoReflect.Descriptor instead.
 func (*ChangesRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{33}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ChangesRequest) GetPath() string {
@@ -3431,7 +3475,7 @@ type ChangesReply struct {
 
 func (x *ChangesReply) Reset() {
 	*x = ChangesReply{}
-	mi := &file_api_ledgerline_proto_msgTypes[34]
+	mi := &file_api_ledgerline_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3443,7 +3487,7 @@ func (x *ChangesReply) String() string {
 func (*ChangesReply) ProtoMessage() {}
 
 func (x *ChangesReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[34]
+	mi := &file_api_ledgerline_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3456,7 +3500,7 @@ func (x *ChangesReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangesReply.ProtoReflect.Descriptor instead.
 func (*ChangesReply) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{34}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ChangesReply) GetEvents() []*Event {
@@ -3512,7 +3556,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_api_ledgerline_proto_msgTypes[35]
+	mi := &file_api_ledgerline_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3524,7 +3568,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[35]
+	mi := &file_api_ledgerline_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3537,7 +3581,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{35}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Event) GetSequence() uint64 {
@@ -3675,7 +3719,7 @@ type UsageReply struct {
 
 func (x *UsageReply) Reset() {
 	*x = UsageReply{}
-	mi := &file_api_ledgerline_proto_msgTypes[36]
+	mi := &file_api_ledgerline_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3687,7 +3731,7 @@ func (x *UsageReply) String() string {
 func (*UsageReply) ProtoMessage() {}
 
 func (x *UsageReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[36]
+	mi := &file_api_ledgerline_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3700,7 +3744,7 @@ func (x *UsageReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageReply.ProtoReflect.Descriptor instead.
 func (*UsageReply) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{36}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *UsageReply) GetAccount() uint64 {
@@ -3757,7 +3801,7 @@ type Vault struct {
 
 func (x *Vault) Reset() {
 	*x = Vault{}
-	mi := &file_api_ledgerline_proto_msgTypes[37]
+	mi := &file_api_ledgerline_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3769,7 +3813,7 @@ func (x *Vault) String() string {
 func (*Vault) ProtoMessage() {}
 
 func (x *Vault) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[37]
+	mi := &file_api_ledgerline_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3782,7 +3826,7 @@ func (x *Vault) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vault.ProtoReflect.Descriptor instead.
 func (*Vault) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{37}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Vault) GetInode() uint64 {
@@ -3834,7 +3878,7 @@ type MakeVaultRequest struct {
 
 func (x *MakeVaultRequest) Reset() {
 	*x = MakeVaultRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[38]
+	mi := &file_api_ledgerline_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3846,7 +3890,7 @@ func (x *MakeVaultRequest) String() string {
 func (*MakeVaultRequest) ProtoMessage() {}
 
 func (x *MakeVaultRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[38]
+	mi := &file_api_ledgerline_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3859,7 +3903,7 @@ func (x *MakeVaultRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MakeVaultRequest.ProtoReflect.Descriptor instead.
 func (*MakeVaultRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{38}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *MakeVaultRequest) GetPath() string {
@@ -3962,7 +4006,7 @@ type FiguresRequest struct {
 
 func (x *FiguresRequest) Reset() {
 	*x = FiguresRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[39]
+	mi := &file_api_ledgerline_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3974,7 +4018,7 @@ func (x *FiguresRequest) String() string {
 func (*FiguresRequest) ProtoMessage() {}
 
 func (x *FiguresRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[39]
+	mi := &file_api_ledgerline_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3987,7 +4031,7 @@ func (x *FiguresRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FiguresRequest.ProtoReflect.Descriptor instead.
 func (*FiguresRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{39}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *FiguresRequest) GetPath() string {
@@ -4050,7 +4094,7 @@ type SetSharesRequest struct {
 
 func (x *SetSharesRequest) Reset() {
 	*x = SetSharesRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[40]
+	mi := &file_api_ledgerline_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4062,7 +4106,7 @@ func (x *SetSharesRequest) String() string {
 func (*SetSharesRequest) ProtoMessage() {}
 
 func (x *SetSharesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[40]
+	mi := &file_api_ledgerline_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4075,7 +4119,7 @@ func (x *SetSharesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetSharesRequest.ProtoReflect.Descriptor instead.
 func (*SetSharesRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{40}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *SetSharesRequest) GetName() string {
@@ -4101,7 +4145,7 @@ type SetLongestTermRequest struct {
 
 func (x *SetLongestTermRequest) Reset() {
 	*x = SetLongestTermRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[41]
+	mi := &file_api_ledgerline_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4113,7 +4157,7 @@ func (x *SetLongestTermRequest) String() string {
 func (*SetLongestTermRequest) ProtoMessage() {}
 
 func (x *SetLongestTermRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[41]
+	mi := &file_api_ledgerline_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4126,7 +4170,7 @@ func (x *SetLongestTermRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLongestTermRequest.ProtoReflect.Descriptor instead.
 func (*SetLongestTermRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{41}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *SetLongestTermRequest) GetPeriodS() uint64 {
@@ -4148,7 +4192,7 @@ type EndSessionsRequest struct {
 
 func (x *EndSessionsRequest) Reset() {
 	*x = EndSessionsRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[42]
+	mi := &file_api_ledgerline_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4160,7 +4204,7 @@ func (x *EndSessionsRequest) String() string {
 func (*EndSessionsRequest) ProtoMessage() {}
 
 func (x *EndSessionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[42]
+	mi := &file_api_ledgerline_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4173,7 +4217,7 @@ func (x *EndSessionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndSessionsRequest.ProtoReflect.Descriptor instead.
 func (*EndSessionsRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{42}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *EndSessionsRequest) GetName() string {
@@ -4199,7 +4243,7 @@ type EndSessionsReply struct {
 
 func (x *EndSessionsReply) Reset() {
 	*x = EndSessionsReply{}
-	mi := &file_api_ledgerline_proto_msgTypes[43]
+	mi := &file_api_ledgerline_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4211,7 +4255,7 @@ func (x *EndSessionsReply) String() string {
 func (*EndSessionsReply) ProtoMessage() {}
 
 func (x *EndSessionsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[43]
+	mi := &file_api_ledgerline_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4224,7 +4268,7 @@ func (x *EndSessionsReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndSessionsReply.ProtoReflect.Descriptor instead.
 func (*EndSessionsReply) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{43}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *EndSessionsReply) GetMore() bool {
@@ -4243,7 +4287,7 @@ type OpenSessionRequest struct {
 
 func (x *OpenSessionRequest) Reset() {
 	*x = OpenSessionRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[44]
+	mi := &file_api_ledgerline_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4255,7 +4299,7 @@ func (x *OpenSessionRequest) String() string {
 func (*OpenSessionRequest) ProtoMessage() {}
 
 func (x *OpenSessionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[44]
+	mi := &file_api_ledgerline_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4268,7 +4312,7 @@ func (x *OpenSessionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSessionRequest.ProtoReflect.Descriptor instead.
 func (*OpenSessionRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{44}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *OpenSessionRequest) GetTtlMs() uint32 {
@@ -4287,7 +4331,7 @@ type OpenSessionReply struct {
 
 func (x *OpenSessionReply) Reset() {
 	*x = OpenSessionReply{}
-	mi := &file_api_ledgerline_proto_msgTypes[45]
+	mi := &file_api_ledgerline_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4299,7 +4343,7 @@ func (x *OpenSessionReply) String() string {
 func (*OpenSessionReply) ProtoMessage() {}
 
 func (x *OpenSessionReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[45]
+	mi := &file_api_ledgerline_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4312,7 +4356,7 @@ func (x *OpenSessionReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSessionReply.ProtoReflect.Descriptor instead.
 func (*OpenSessionReply) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{45}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *OpenSessionReply) GetSession() uint64 {
@@ -4331,7 +4375,7 @@ type SessionRequest struct {
 
 func (x *SessionRequest) Reset() {
 	*x = SessionRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[46]
+	mi := &file_api_ledgerline_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4343,7 +4387,7 @@ func (x *SessionRequest) String() string {
 func (*SessionRequest) ProtoMessage() {}
 
 func (x *SessionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[46]
+	mi := &file_api_ledgerline_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4356,7 +4400,7 @@ func (x *SessionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionRequest.ProtoReflect.Descriptor instead.
 func (*SessionRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{46}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *SessionRequest) GetSession() uint64 {
@@ -4390,7 +4434,7 @@ type OpenRequest struct {
 
 func (x *OpenRequest) Reset() {
 	*x = OpenRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[47]
+	mi := &file_api_ledgerline_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4402,7 +4446,7 @@ func (x *OpenRequest) String() string {
 func (*OpenRequest) ProtoMessage() {}
 
 func (x *OpenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[47]
+	mi := &file_api_ledgerline_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4415,7 +4459,7 @@ func (x *OpenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenRequest.ProtoReflect.Descriptor instead.
 func (*OpenRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{47}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *OpenRequest) GetPath() string {
@@ -4536,7 +4580,7 @@ type OpenReply struct {
 
 func (x *OpenReply) Reset() {
 	*x = OpenReply{}
-	mi := &file_api_ledgerline_proto_msgTypes[48]
+	mi := &file_api_ledgerline_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4548,7 +4592,7 @@ func (x *OpenReply) String() string {
 func (*OpenReply) ProtoMessage() {}
 
 func (x *OpenReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[48]
+	mi := &file_api_ledgerline_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4561,7 +4605,7 @@ func (x *OpenReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenReply.ProtoReflect.Descriptor instead.
 func (*OpenReply) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{48}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *OpenReply) GetAttr() *Attr {
@@ -4614,7 +4658,7 @@ type CreateOpenRequest struct {
 
 func (x *CreateOpenRequest) Reset() {
 	*x = CreateOpenRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[49]
+	mi := &file_api_ledgerline_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4626,7 +4670,7 @@ func (x *CreateOpenRequest) String() string {
 func (*CreateOpenRequest) ProtoMessage() {}
 
 func (x *CreateOpenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[49]
+	mi := &file_api_ledgerline_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4639,7 +4683,7 @@ func (x *CreateOpenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateOpenRequest.ProtoReflect.Descriptor instead.
 func (*CreateOpenRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{49}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *CreateOpenRequest) GetPath() string {
@@ -4746,7 +4790,7 @@ type CloseRequest struct {
 
 func (x *CloseRequest) Reset() {
 	*x = CloseRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[50]
+	mi := &file_api_ledgerline_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4758,7 +4802,7 @@ func (x *CloseRequest) String() string {
 func (*CloseRequest) ProtoMessage() {}
 
 func (x *CloseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[50]
+	mi := &file_api_ledgerline_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4771,7 +4815,7 @@ func (x *CloseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseRequest.ProtoReflect.Descriptor instead.
 func (*CloseRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{50}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *CloseRequest) GetHandle() uint64 {
@@ -4812,7 +4856,7 @@ type NonceRequest struct {
 
 func (x *NonceRequest) Reset() {
 	*x = NonceRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[51]
+	mi := &file_api_ledgerline_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4824,7 +4868,7 @@ func (x *NonceRequest) String() string {
 func (*NonceRequest) ProtoMessage() {}
 
 func (x *NonceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[51]
+	mi := &file_api_ledgerline_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4837,7 +4881,7 @@ func (x *NonceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NonceRequest.ProtoReflect.Descriptor instead.
 func (*NonceRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{51}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *NonceRequest) GetSession() uint64 {
@@ -4878,7 +4922,7 @@ type AcquireRequest struct {
 
 func (x *AcquireRequest) Reset() {
 	*x = AcquireRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[52]
+	mi := &file_api_ledgerline_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4890,7 +4934,7 @@ func (x *AcquireRequest) String() string {
 func (*AcquireRequest) ProtoMessage() {}
 
 func (x *AcquireRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[52]
+	mi := &file_api_ledgerline_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4903,7 +4947,7 @@ func (x *AcquireRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireRequest.ProtoReflect.Descriptor instead.
 func (*AcquireRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{52}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *AcquireRequest) GetPath() string {
@@ -5016,7 +5060,7 @@ type RenewRequest struct {
 
 func (x *RenewRequest) Reset() {
 	*x = RenewRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[53]
+	mi := &file_api_ledgerline_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5028,7 +5072,7 @@ func (x *RenewRequest) String() string {
 func (*RenewRequest) ProtoMessage() {}
 
 func (x *RenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[53]
+	mi := &file_api_ledgerline_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5041,7 +5085,7 @@ func (x *RenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
 func (*RenewRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{53}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *RenewRequest) GetLease() uint64 {
@@ -5083,7 +5127,7 @@ type ReleaseRequest struct {
 
 func (x *ReleaseRequest) Reset() {
 	*x = ReleaseRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[54]
+	mi := &file_api_ledgerline_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5095,7 +5139,7 @@ func (x *ReleaseRequest) String() string {
 func (*ReleaseRequest) ProtoMessage() {}
 
 func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[54]
+	mi := &file_api_ledgerline_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5108,7 +5152,7 @@ func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{54}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ReleaseRequest) GetLease() uint64 {
@@ -5149,7 +5193,7 @@ type GetLeaseRequest struct {
 
 func (x *GetLeaseRequest) Reset() {
 	*x = GetLeaseRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[55]
+	mi := &file_api_ledgerline_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5161,7 +5205,7 @@ func (x *GetLeaseRequest) String() string {
 func (*GetLeaseRequest) ProtoMessage() {}
 
 func (x *GetLeaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[55]
+	mi := &file_api_ledgerline_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5174,7 +5218,7 @@ func (x *GetLeaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLeaseRequest.ProtoReflect.Descriptor instead.
 func (*GetLeaseRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{55}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *GetLeaseRequest) GetLease() uint64 {
@@ -5239,7 +5283,7 @@ type GetLeaseReply struct {
 
 func (x *GetLeaseReply) Reset() {
 	*x = GetLeaseReply{}
-	mi := &file_api_ledgerline_proto_msgTypes[56]
+	mi := &file_api_ledgerline_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5251,7 +5295,7 @@ func (x *GetLeaseReply) String() string {
 func (*GetLeaseReply) ProtoMessage() {}
 
 func (x *GetLeaseReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[56]
+	mi := &file_api_ledgerline_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5264,7 +5308,7 @@ func (x *GetLeaseReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLeaseReply.ProtoReflect.Descriptor instead.
 func (*GetLeaseReply) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{56}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *GetLeaseReply) GetLease() *Lease {
@@ -5305,7 +5349,9 @@ const file_api_ledgerline_proto_rawDesc = "" +
 	"\acut_off\x18\x02 \x01(\bR\x06cutOff\"J\n" +
 	"\x0fExecutorRequest\x12\x1a\n" +
 	"\bexecutor\x18\x01 \x01(\tR\bexecutor\x12\x1b\n" +
-	"\bdistrust\x18\xb4\x01 \x01(\bR\bdistrust\"r\n" +
+	"\bdistrust\x18\xb4\x01 \x01(\bR\bdistrust\".\n" +
+	"\x12FollowClockRequest\x12\x18\n" +
+	"\amonitor\x18\x01 \x01(\tR\amonitor\"r\n" +
 	"\rRevokeRequest\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\tR\x06serial\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1b\n" +
@@ -5885,7 +5931,7 @@ const file_api_ledgerline_proto_rawDesc = "" +
 	"\x05Renew\x12\x1b.ledgerline.v1.RenewRequest\x1a\x14.ledgerline.v1.Lease\x12@\n" +
 	"\aRelease\x12\x1d.ledgerline.v1.ReleaseRequest\x1a\x16.google.protobuf.Empty\x12H\n" +
 	"\bGetLease\x12\x1e.ledgerline.v1.GetLeaseRequest\x1a\x1c.ledgerline.v1.GetLeaseReply\x12:\n" +
-	"\bPipeline\x12\x14.ledgerline.v1.Frame\x1a\x14.ledgerline.v1.Frame(\x010\x012\xfd\a\n" +
+	"\bPipeline\x12\x14.ledgerline.v1.Frame\x1a\x14.ledgerline.v1.Frame(\x010\x012\xc7\b\n" +
 	"\x04Cell\x12;\n" +
 	"\x06Status\x12\x16.google.protobuf.Empty\x1a\x19.ledgerline.v1.CellStatus\x12E\n" +
 	"\aLineage\x12\x1d.ledgerline.v1.LineageRequest\x1a\x1b.ledgerline.v1.LineageReply\x12?\n" +
@@ -5894,7 +5940,8 @@ const file_api_ledgerline_proto_rawDesc = "" +
 	"\x05Trust\x12\x1e.ledgerline.v1.ExecutorRequest\x1a\x16.google.protobuf.Empty\x12@\n" +
 	"\x06Rotate\x12\x1e.ledgerline.v1.ExecutorRequest\x1a\x16.google.protobuf.Empty\x12A\n" +
 	"\x0fClearQuarantine\x12\x16.google.protobuf.Empty\x1a\x16.google.protobuf.Empty\x12>\n" +
-	"\fAcceptClocks\x12\x16.google.protobuf.Empty\x1a\x16.google.protobuf.Empty\x127\n" +
+	"\fAcceptClocks\x12\x16.google.protobuf.Empty\x1a\x16.google.protobuf.Empty\x12H\n" +
+	"\vFollowClock\x12!.ledgerline.v1.FollowClockRequest\x1a\x16.google.protobuf.Empty\x127\n" +
 	"\x05Admit\x12\x16.google.protobuf.Empty\x1a\x16.google.protobuf.Empty\x12>\n" +
 	"\x06Revoke\x12\x1c.ledgerline.v1.RevokeRequest\x1a\x16.google.protobuf.Empty\x12H\n" +
 	"\vSwitchRules\x12!.ledgerline.v1.SwitchRulesRequest\x1a\x16.google.protobuf.Empty\x12K\n" +
@@ -5916,7 +5963,7 @@ func file_api_ledgerline_proto_rawDescGZIP() []byte {
 }
 
 var file_api_ledgerline_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_api_ledgerline_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
+var file_api_ledgerline_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
 var file_api_ledgerline_proto_goTypes = []any{
 	(Type)(0),                     // 0: ledgerline.v1.Type
 	(LeaseMode)(0),                // 1: ledgerline.v1.LeaseMode
@@ -5925,236 +5972,239 @@ var file_api_ledgerline_proto_goTypes = []any{
 	(Event_Kind)(0),               // 4: ledgerline.v1.Event.Kind
 	(*Frame)(nil),                 // 5: ledgerline.v1.Frame
 	(*ExecutorRequest)(nil),       // 6: ledgerline.v1.ExecutorRequest
-	(*RevokeRequest)(nil),         // 7: ledgerline.v1.RevokeRequest
-	(*SwitchRulesRequest)(nil),    // 8: ledgerline.v1.SwitchRulesRequest
-	(*CopyRangeRequest)(nil),      // 9: ledgerline.v1.CopyRangeRequest
-	(*CopyRangeReply)(nil),        // 10: ledgerline.v1.CopyRangeReply
-	(*CopyChangesRequest)(nil),    // 11: ledgerline.v1.CopyChangesRequest
-	(*CopyChangesReply)(nil),      // 12: ledgerline.v1.CopyChangesReply
-	(*PauseWritesRequest)(nil),    // 13: ledgerline.v1.PauseWritesRequest
-	(*Pause)(nil),                 // 14: ledgerline.v1.Pause
-	(*User)(nil),                  // 15: ledgerline.v1.User
-	(*Attr)(nil),                  // 16: ledgerline.v1.Attr
-	(*Lease)(nil),                 // 17: ledgerline.v1.Lease
-	(*PathRequest)(nil),           // 18: ledgerline.v1.PathRequest
-	(*ReadlinkReply)(nil),         // 19: ledgerline.v1.ReadlinkReply
-	(*ListRequest)(nil),           // 20: ledgerline.v1.ListRequest
-	(*ListReply)(nil),             // 21: ledgerline.v1.ListReply
-	(*Entry)(nil),                 // 22: ledgerline.v1.Entry
-	(*Xattr)(nil),                 // 23: ledgerline.v1.Xattr
-	(*GetXattrRequest)(nil),       // 24: ledgerline.v1.GetXattrRequest
-	(*ValueReply)(nil),            // 25: ledgerline.v1.ValueReply
-	(*ListXattrReply)(nil),        // 26: ledgerline.v1.ListXattrReply
-	(*CreateRequest)(nil),         // 27: ledgerline.v1.CreateRequest
-	(*MkdirRequest)(nil),          // 28: ledgerline.v1.MkdirRequest
-	(*MknodRequest)(nil),          // 29: ledgerline.v1.MknodRequest
-	(*SymlinkRequest)(nil),        // 30: ledgerline.v1.SymlinkRequest
-	(*LinkRequest)(nil),           // 31: ledgerline.v1.LinkRequest
-	(*RemoveRequest)(nil),         // 32: ledgerline.v1.RemoveRequest
-	(*RenameRequest)(nil),         // 33: ledgerline.v1.RenameRequest
-	(*SetAttrRequest)(nil),        // 34: ledgerline.v1.SetAttrRequest
-	(*SetXattrRequest)(nil),       // 35: ledgerline.v1.SetXattrRequest
-	(*NameRequest)(nil),           // 36: ledgerline.v1.NameRequest
-	(*RetainRequest)(nil),         // 37: ledgerline.v1.RetainRequest
-	(*ChangesRequest)(nil),        // 38: ledgerline.v1.ChangesRequest
-	(*ChangesReply)(nil),          // 39: ledgerline.v1.ChangesReply
-	(*Event)(nil),                 // 40: ledgerline.v1.Event
-	(*UsageReply)(nil),            // 41: ledgerline.v1.UsageReply
-	(*Vault)(nil),                 // 42: ledgerline.v1.Vault
-	(*MakeVaultRequest)(nil),      // 43: ledgerline.v1.MakeVaultRequest
-	(*FiguresRequest)(nil),        // 44: ledgerline.v1.FiguresRequest
-	(*SetSharesRequest)(nil),      // 45: ledgerline.v1.SetSharesRequest
-	(*SetLongestTermRequest)(nil), // 46: ledgerline.v1.SetLongestTermRequest
-	(*EndSessionsRequest)(nil),    // 47: ledgerline.v1.EndSessionsRequest
-	(*EndSessionsReply)(nil),      // 48: ledgerline.v1.EndSessionsReply
-	(*OpenSessionRequest)(nil),    // 49: ledgerline.v1.OpenSessionRequest
-	(*OpenSessionReply)(nil),      // 50: ledgerline.v1.OpenSessionReply
-	(*SessionRequest)(nil),        // 51: ledgerline.v1.SessionRequest
-	(*OpenRequest)(nil),           // 52: ledgerline.v1.OpenRequest
-	(*OpenReply)(nil),             // 53: ledgerline.v1.OpenReply
-	(*CreateOpenRequest)(nil),     // 54: ledgerline.v1.CreateOpenRequest
-	(*CloseRequest)(nil),          // 55: ledgerline.v1.CloseRequest
-	(*NonceRequest)(nil),          // 56: ledgerline.v1.NonceRequest
-	(*AcquireRequest)(nil),        // 57: ledgerline.v1.AcquireRequest
-	(*RenewRequest)(nil),          // 58: ledgerline.v1.RenewRequest
-	(*ReleaseRequest)(nil),        // 59: ledgerline.v1.ReleaseRequest
-	(*GetLeaseRequest)(nil),       // 60: ledgerline.v1.GetLeaseRequest
-	(*GetLeaseReply)(nil),         // 61: ledgerline.v1.GetLeaseReply
-	(*timestamppb.Timestamp)(nil), // 62: google.protobuf.Timestamp
-	(*emptypb.Empty)(nil),         // 63: google.protobuf.Empty
-	(*LineageRequest)(nil),        // 64: ledgerline.v1.LineageRequest
-	(*CellStatus)(nil),            // 65: ledgerline.v1.CellStatus
-	(*LineageReply)(nil),          // 66: ledgerline.v1.LineageReply
+	(*FollowClockRequest)(nil),    // 7: ledgerline.v1.FollowClockRequest
+	(*RevokeRequest)(nil),         // 8: ledgerline.v1.RevokeRequest
+	(*SwitchRulesRequest)(nil),    // 9: ledgerline.v1.SwitchRulesRequest
+	(*CopyRangeRequest)(nil),      // 10: ledgerline.v1.CopyRangeRequest
+	(*CopyRangeReply)(nil),        // 11: ledgerline.v1.CopyRangeReply
+	(*CopyChangesRequest)(nil),    // 12: ledgerline.v1.CopyChangesRequest
+	(*CopyChangesReply)(nil),      // 13: ledgerline.v1.CopyChangesReply
+	(*PauseWritesRequest)(nil),    // 14: ledgerline.v1.PauseWritesRequest
+	(*Pause)(nil),                 // 15: ledgerline.v1.Pause
+	(*User)(nil),                  // 16: ledgerline.v1.User
+	(*Attr)(nil),                  // 17: ledgerline.v1.Attr
+	(*Lease)(nil),                 // 18: ledgerline.v1.Lease
+	(*PathRequest)(nil),           // 19: ledgerline.v1.PathRequest
+	(*ReadlinkReply)(nil),         // 20: ledgerline.v1.ReadlinkReply
+	(*ListRequest)(nil),           // 21: ledgerline.v1.ListRequest
+	(*ListReply)(nil),             // 22: ledgerline.v1.ListReply
+	(*Entry)(nil),                 // 23: ledgerline.v1.Entry
+	(*Xattr)(nil),                 // 24: ledgerline.v1.Xattr
+	(*GetXattrRequest)(nil),       // 25: ledgerline.v1.GetXattrRequest
+	(*ValueReply)(nil),            // 26: ledgerline.v1.ValueReply
+	(*ListXattrReply)(nil),        // 27: ledgerline.v1.ListXattrReply
+	(*CreateRequest)(nil),         // 28: ledgerline.v1.CreateRequest
+	(*MkdirRequest)(nil),          // 29: ledgerline.v1.MkdirRequest
+	(*MknodRequest)(nil),          // 30: ledgerline.v1.MknodRequest
+	(*SymlinkRequest)(nil),        // 31: ledgerline.v1.SymlinkRequest
+	(*LinkRequest)(nil),           // 32: ledgerline.v1.LinkRequest
+	(*RemoveRequest)(nil),         // 33: ledgerline.v1.RemoveRequest
+	(*RenameRequest)(nil),         // 34: ledgerline.v1.RenameRequest
+	(*SetAttrRequest)(nil),        // 35: ledgerline.v1.SetAttrRequest
+	(*SetXattrRequest)(nil),       // 36: ledgerline.v1.SetXattrRequest
+	(*NameRequest)(nil),           // 37: ledgerline.v1.NameRequest
+	(*RetainRequest)(nil),         // 38: ledgerline.v1.RetainRequest
+	(*ChangesRequest)(nil),        // 39: ledgerline.v1.ChangesRequest
+	(*ChangesReply)(nil),          // 40: ledgerline.v1.ChangesReply
+	(*Event)(nil),                 // 41: ledgerline.v1.Event
+	(*UsageReply)(nil),            // 42: ledgerline.v1.UsageReply
+	(*Vault)(nil),                 // 43: ledgerline.v1.Vault
+	(*MakeVaultRequest)(nil),      // 44: ledgerline.v1.MakeVaultRequest
+	(*FiguresRequest)(nil),        // 45: ledgerline.v1.FiguresRequest
+	(*SetSharesRequest)(nil),      // 46: ledgerline.v1.SetSharesRequest
+	(*SetLongestTermRequest)(nil), // 47: ledgerline.v1.SetLongestTermRequest
+	(*EndSessionsRequest)(nil),    // 48: ledgerline.v1.EndSessionsRequest
+	(*EndSessionsReply)(nil),      // 49: ledgerline.v1.EndSessionsReply
+	(*OpenSessionRequest)(nil),    // 50: ledgerline.v1.OpenSessionRequest
+	(*OpenSessionReply)(nil),      // 51: ledgerline.v1.OpenSessionReply
+	(*SessionRequest)(nil),        // 52: ledgerline.v1.SessionRequest
+	(*OpenRequest)(nil),           // 53: ledgerline.v1.OpenRequest
+	(*OpenReply)(nil),             // 54: ledgerline.v1.OpenReply
+	(*CreateOpenRequest)(nil),     // 55: ledgerline.v1.CreateOpenRequest
+	(*CloseRequest)(nil),          // 56: ledgerline.v1.CloseRequest
+	(*NonceRequest)(nil),          // 57: ledgerline.v1.NonceRequest
+	(*AcquireRequest)(nil),        // 58: ledgerline.v1.AcquireRequest
+	(*RenewRequest)(nil),          // 59: ledgerline.v1.RenewRequest
+	(*ReleaseRequest)(nil),        // 60: ledgerline.v1.ReleaseRequest
+	(*GetLeaseRequest)(nil),       // 61: ledgerline.v1.GetLeaseRequest
+	(*GetLeaseReply)(nil),         // 62: ledgerline.v1.GetLeaseReply
+	(*timestamppb.Timestamp)(nil), // 63: google.protobuf.Timestamp
+	(*emptypb.Empty)(nil),         // 64: google.protobuf.Empty
+	(*LineageRequest)(nil),        // 65: ledgerline.v1.LineageRequest
+	(*CellStatus)(nil),            // 66: ledgerline.v1.CellStatus
+	(*LineageReply)(nil),          // 67: ledgerline.v1.LineageReply
 }
 var file_api_ledgerline_proto_depIdxs = []int32{
 	0,   // 0: ledgerline.v1.Attr.type:type_name -> ledgerline.v1.Type
-	62,  // 1: ledgerline.v1.Attr.atime:type_name -> google.protobuf.Timestamp
-	62,  // 2: ledgerline.v1.Attr.mtime:type_name -> google.protobuf.Timestamp
-	62,  // 3: ledgerline.v1.Attr.ctime:type_name -> google.protobuf.Timestamp
+	63,  // 1: ledgerline.v1.Attr.atime:type_name -> google.protobuf.Timestamp
+	63,  // 2: ledgerline.v1.Attr.mtime:type_name -> google.protobuf.Timestamp
+	63,  // 3: ledgerline.v1.Attr.ctime:type_name -> google.protobuf.Timestamp
 	3,   // 4: ledgerline.v1.Attr.retain_mode:type_name -> ledgerline.v1.RetainMode
-	62,  // 5: ledgerline.v1.Attr.retain_until:type_name -> google.protobuf.Timestamp
+	63,  // 5: ledgerline.v1.Attr.retain_until:type_name -> google.protobuf.Timestamp
 	3,   // 6: ledgerline.v1.Attr.default_mode:type_name -> ledgerline.v1.RetainMode
 	1,   // 7: ledgerline.v1.Lease.mode:type_name -> ledgerline.v1.LeaseMode
-	15,  // 8: ledgerline.v1.PathRequest.as:type_name -> ledgerline.v1.User
-	15,  // 9: ledgerline.v1.ListRequest.as:type_name -> ledgerline.v1.User
-	22,  // 10: ledgerline.v1.ListReply.entries:type_name -> ledgerline.v1.Entry
-	16,  // 11: ledgerline.v1.Entry.attr:type_name -> ledgerline.v1.Attr
-	23,  // 12: ledgerline.v1.Entry.xattrs:type_name -> ledgerline.v1.Xattr
-	15,  // 13: ledgerline.v1.GetXattrRequest.as:type_name -> ledgerline.v1.User
-	15,  // 14: ledgerline.v1.CreateRequest.as:type_name -> ledgerline.v1.User
-	15,  // 15: ledgerline.v1.MkdirRequest.as:type_name -> ledgerline.v1.User
+	16,  // 8: ledgerline.v1.PathRequest.as:type_name -> ledgerline.v1.User
+	16,  // 9: ledgerline.v1.ListRequest.as:type_name -> ledgerline.v1.User
+	23,  // 10: ledgerline.v1.ListReply.entries:type_name -> ledgerline.v1.Entry
+	17,  // 11: ledgerline.v1.Entry.attr:type_name -> ledgerline.v1.Attr
+	24,  // 12: ledgerline.v1.Entry.xattrs:type_name -> ledgerline.v1.Xattr
+	16,  // 13: ledgerline.v1.GetXattrRequest.as:type_name -> ledgerline.v1.User
+	16,  // 14: ledgerline.v1.CreateRequest.as:type_name -> ledgerline.v1.User
+	16,  // 15: ledgerline.v1.MkdirRequest.as:type_name -> ledgerline.v1.User
 	0,   // 16: ledgerline.v1.MknodRequest.type:type_name -> ledgerline.v1.Type
-	15,  // 17: ledgerline.v1.MknodRequest.as:type_name -> ledgerline.v1.User
-	15,  // 18: ledgerline.v1.SymlinkRequest.as:type_name -> ledgerline.v1.User
-	15,  // 19: ledgerline.v1.LinkRequest.as:type_name -> ledgerline.v1.User
-	15,  // 20: ledgerline.v1.RemoveRequest.as:type_name -> ledgerline.v1.User
-	15,  // 21: ledgerline.v1.RenameRequest.as:type_name -> ledgerline.v1.User
-	62,  // 22: ledgerline.v1.SetAttrRequest.atime:type_name -> google.protobuf.Timestamp
-	62,  // 23: ledgerline.v1.SetAttrRequest.mtime:type_name -> google.protobuf.Timestamp
-	15,  // 24: ledgerline.v1.SetAttrRequest.as:type_name -> ledgerline.v1.User
-	15,  // 25: ledgerline.v1.SetXattrRequest.as:type_name -> ledgerline.v1.User
-	15,  // 26: ledgerline.v1.NameRequest.as:type_name -> ledgerline.v1.User
+	16,  // 17: ledgerline.v1.MknodRequest.as:type_name -> ledgerline.v1.User
+	16,  // 18: ledgerline.v1.SymlinkRequest.as:type_name -> ledgerline.v1.User
+	16,  // 19: ledgerline.v1.LinkRequest.as:type_name -> ledgerline.v1.User
+	16,  // 20: ledgerline.v1.RemoveRequest.as:type_name -> ledgerline.v1.User
+	16,  // 21: ledgerline.v1.RenameRequest.as:type_name -> ledgerline.v1.User
+	63,  // 22: ledgerline.v1.SetAttrRequest.atime:type_name -> google.protobuf.Timestamp
+	63,  // 23: ledgerline.v1.SetAttrRequest.mtime:type_name -> google.protobuf.Timestamp
+	16,  // 24: ledgerline.v1.SetAttrRequest.as:type_name -> ledgerline.v1.User
+	16,  // 25: ledgerline.v1.SetXattrRequest.as:type_name -> ledgerline.v1.User
+	16,  // 26: ledgerline.v1.NameRequest.as:type_name -> ledgerline.v1.User
 	3,   // 27: ledgerline.v1.RetainRequest.retain_mode:type_name -> ledgerline.v1.RetainMode
-	62,  // 28: ledgerline.v1.RetainRequest.until:type_name -> google.protobuf.Timestamp
-	15,  // 29: ledgerline.v1.RetainRequest.as:type_name -> ledgerline.v1.User
-	15,  // 30: ledgerline.v1.ChangesRequest.as:type_name -> ledgerline.v1.User
-	40,  // 31: ledgerline.v1.ChangesReply.events:type_name -> ledgerline.v1.Event
+	63,  // 28: ledgerline.v1.RetainRequest.until:type_name -> google.protobuf.Timestamp
+	16,  // 29: ledgerline.v1.RetainRequest.as:type_name -> ledgerline.v1.User
+	16,  // 30: ledgerline.v1.ChangesRequest.as:type_name -> ledgerline.v1.User
+	41,  // 31: ledgerline.v1.ChangesReply.events:type_name -> ledgerline.v1.Event
 	4,   // 32: ledgerline.v1.Event.kind:type_name -> ledgerline.v1.Event.Kind
-	62,  // 33: ledgerline.v1.Event.time:type_name -> google.protobuf.Timestamp
+	63,  // 33: ledgerline.v1.Event.time:type_name -> google.protobuf.Timestamp
 	3,   // 34: ledgerline.v1.Event.retain_mode:type_name -> ledgerline.v1.RetainMode
-	62,  // 35: ledgerline.v1.Event.until:type_name -> google.protobuf.Timestamp
-	42,  // 36: ledgerline.v1.UsageReply.vault:type_name -> ledgerline.v1.Vault
+	63,  // 35: ledgerline.v1.Event.until:type_name -> google.protobuf.Timestamp
+	43,  // 36: ledgerline.v1.UsageReply.vault:type_name -> ledgerline.v1.Vault
 	3,   // 37: ledgerline.v1.Vault.retain_mode:type_name -> ledgerline.v1.RetainMode
 	3,   // 38: ledgerline.v1.MakeVaultRequest.retain_mode:type_name -> ledgerline.v1.RetainMode
 	1,   // 39: ledgerline.v1.OpenRequest.lease_mode:type_name -> ledgerline.v1.LeaseMode
-	15,  // 40: ledgerline.v1.OpenRequest.as:type_name -> ledgerline.v1.User
-	16,  // 41: ledgerline.v1.OpenReply.attr:type_name -> ledgerline.v1.Attr
-	17,  // 42: ledgerline.v1.OpenReply.lease:type_name -> ledgerline.v1.Lease
-	42,  // 43: ledgerline.v1.OpenReply.vault:type_name -> ledgerline.v1.Vault
+	16,  // 40: ledgerline.v1.OpenRequest.as:type_name -> ledgerline.v1.User
+	17,  // 41: ledgerline.v1.OpenReply.attr:type_name -> ledgerline.v1.Attr
+	18,  // 42: ledgerline.v1.OpenReply.lease:type_name -> ledgerline.v1.Lease
+	43,  // 43: ledgerline.v1.OpenReply.vault:type_name -> ledgerline.v1.Vault
 	1,   // 44: ledgerline.v1.CreateOpenRequest.lease_mode:type_name -> ledgerline.v1.LeaseMode
-	15,  // 45: ledgerline.v1.CreateOpenRequest.as:type_name -> ledgerline.v1.User
+	16,  // 45: ledgerline.v1.CreateOpenRequest.as:type_name -> ledgerline.v1.User
 	1,   // 46: ledgerline.v1.AcquireRequest.lease_mode:type_name -> ledgerline.v1.LeaseMode
-	15,  // 47: ledgerline.v1.AcquireRequest.as:type_name -> ledgerline.v1.User
+	16,  // 47: ledgerline.v1.AcquireRequest.as:type_name -> ledgerline.v1.User
 	2,   // 48: ledgerline.v1.AcquireRequest.lock_space:type_name -> ledgerline.v1.LockSpace
 	2,   // 49: ledgerline.v1.GetLeaseRequest.lock_space:type_name -> ledgerline.v1.LockSpace
 	1,   // 50: ledgerline.v1.GetLeaseRequest.lease_mode:type_name -> ledgerline.v1.LeaseMode
-	17,  // 51: ledgerline.v1.GetLeaseReply.lease:type_name -> ledgerline.v1.Lease
-	18,  // 52: ledgerline.v1.Metadata.Stat:input_type -> ledgerline.v1.PathRequest
-	18,  // 53: ledgerline.v1.Metadata.Readlink:input_type -> ledgerline.v1.PathRequest
-	20,  // 54: ledgerline.v1.Metadata.List:input_type -> ledgerline.v1.ListRequest
-	24,  // 55: ledgerline.v1.Metadata.GetXattr:input_type -> ledgerline.v1.GetXattrRequest
-	18,  // 56: ledgerline.v1.Metadata.ListXattr:input_type -> ledgerline.v1.PathRequest
-	27,  // 57: ledgerline.v1.Metadata.Create:input_type -> ledgerline.v1.CreateRequest
-	28,  // 58: ledgerline.v1.Metadata.Mkdir:input_type -> ledgerline.v1.MkdirRequest
-	29,  // 59: ledgerline.v1.Metadata.Mknod:input_type -> ledgerline.v1.MknodRequest
-	30,  // 60: ledgerline.v1.Metadata.Symlink:input_type -> ledgerline.v1.SymlinkRequest
-	31,  // 61: ledgerline.v1.Metadata.Link:input_type -> ledgerline.v1.LinkRequest
-	32,  // 62: ledgerline.v1.Metadata.Unlink:input_type -> ledgerline.v1.RemoveRequest
-	32,  // 63: ledgerline.v1.Metadata.Rmdir:input_type -> ledgerline.v1.RemoveRequest
-	33,  // 64: ledgerline.v1.Metadata.Rename:input_type -> ledgerline.v1.RenameRequest
-	34,  // 65: ledgerline.v1.Metadata.SetAttr:input_type -> ledgerline.v1.SetAttrRequest
-	35,  // 66: ledgerline.v1.Metadata.SetXattr:input_type -> ledgerline.v1.SetXattrRequest
-	36,  // 67: ledgerline.v1.Metadata.RemoveXattr:input_type -> ledgerline.v1.NameRequest
-	37,  // 68: ledgerline.v1.Metadata.Retain:input_type -> ledgerline.v1.RetainRequest
-	36,  // 69: ledgerline.v1.Metadata.Hold:input_type -> ledgerline.v1.NameRequest
-	36,  // 70: ledgerline.v1.Metadata.Unhold:input_type -> ledgerline.v1.NameRequest
-	18,  // 71: ledgerline.v1.Metadata.Usage:input_type -> ledgerline.v1.PathRequest
-	43,  // 72: ledgerline.v1.Metadata.MakeVault:input_type -> ledgerline.v1.MakeVaultRequest
-	44,  // 73: ledgerline.v1.Metadata.SetQuota:input_type -> ledgerline.v1.FiguresRequest
-	44,  // 74: ledgerline.v1.Metadata.SetUsage:input_type -> ledgerline.v1.FiguresRequest
-	45,  // 75: ledgerline.v1.Metadata.SetShares:input_type -> ledgerline.v1.SetSharesRequest
-	46,  // 76: ledgerline.v1.Metadata.SetLongestTerm:input_type -> ledgerline.v1.SetLongestTermRequest
-	47,  // 77: ledgerline.v1.Metadata.EndSessions:input_type -> ledgerline.v1.EndSessionsRequest
-	38,  // 78: ledgerline.v1.Metadata.Watch:input_type -> ledgerline.v1.ChangesRequest
-	38,  // 79: ledgerline.v1.Metadata.Changes:input_type -> ledgerline.v1.ChangesRequest
-	18,  // 80: ledgerline.v1.Metadata.Unwatch:input_type -> ledgerline.v1.PathRequest
-	49,  // 81: ledgerline.v1.Metadata.OpenSession:input_type -> ledgerline.v1.OpenSessionRequest
-	51,  // 82: ledgerline.v1.Metadata.KeepAlive:input_type -> ledgerline.v1.SessionRequest
-	51,  // 83: ledgerline.v1.Metadata.CloseSession:input_type -> ledgerline.v1.SessionRequest
-	52,  // 84: ledgerline.v1.Metadata.Open:input_type -> ledgerline.v1.OpenRequest
-	55,  // 85: ledgerline.v1.Metadata.Close:input_type -> ledgerline.v1.CloseRequest
-	54,  // 86: ledgerline.v1.Metadata.CreateOpen:input_type -> ledgerline.v1.CreateOpenRequest
-	34,  // 87: ledgerline.v1.Metadata.SetAttrClose:input_type -> ledgerline.v1.SetAttrRequest
-	56,  // 88: ledgerline.v1.Metadata.Nonce:input_type -> ledgerline.v1.NonceRequest
-	57,  // 89: ledgerline.v1.Metadata.Acquire:input_type -> ledgerline.v1.AcquireRequest
-	58,  // 90: ledgerline.v1.Metadata.Renew:input_type -> ledgerline.v1.RenewRequest
-	59,  // 91: ledgerline.v1.Metadata.Release:input_type -> ledgerline.v1.ReleaseRequest
-	60,  // 92: ledgerline.v1.Metadata.GetLease:input_type -> ledgerline.v1.GetLeaseRequest
+	18,  // 51: ledgerline.v1.GetLeaseReply.lease:type_name -> ledgerline.v1.Lease
+	19,  // 52: ledgerline.v1.Metadata.Stat:input_type -> ledgerline.v1.PathRequest
+	19,  // 53: ledgerline.v1.Metadata.Readlink:input_type -> ledgerline.v1.PathRequest
+	21,  // 54: ledgerline.v1.Metadata.List:input_type -> ledgerline.v1.ListRequest
+	25,  // 55: ledgerline.v1.Metadata.GetXattr:input_type -> ledgerline.v1.GetXattrRequest
+	19,  // 56: ledgerline.v1.Metadata.ListXattr:input_type -> ledgerline.v1.PathRequest
+	28,  // 57: ledgerline.v1.Metadata.Create:input_type -> ledgerline.v1.CreateRequest
+	29,  // 58: ledgerline.v1.Metadata.Mkdir:input_type -> ledgerline.v1.MkdirRequest
+	30,  // 59: ledgerline.v1.Metadata.Mknod:input_type -> ledgerline.v1.MknodRequest
+	31,  // 60: ledgerline.v1.Metadata.Symlink:input_type -> ledgerline.v1.SymlinkRequest
+	32,  // 61: ledgerline.v1.Metadata.Link:input_type -> ledgerline.v1.LinkRequest
+	33,  // 62: ledgerline.v1.Metadata.Unlink:input_type -> ledgerline.v1.RemoveRequest
+	33,  // 63: ledgerline.v1.Metadata.Rmdir:input_type -> ledgerline.v1.RemoveRequest
+	34,  // 64: ledgerline.v1.Metadata.Rename:input_type -> ledgerline.v1.RenameRequest
+	35,  // 65: ledgerline.v1.Metadata.SetAttr:input_type -> ledgerline.v1.SetAttrRequest
+	36,  // 66: ledgerline.v1.Metadata.SetXattr:input_type -> ledgerline.v1.SetXattrRequest
+	37,  // 67: ledgerline.v1.Metadata.RemoveXattr:input_type -> ledgerline.v1.NameRequest
+	38,  // 68: ledgerline.v1.Metadata.Retain:input_type -> ledgerline.v1.RetainRequest
+	37,  // 69: ledgerline.v1.Metadata.Hold:input_type -> ledgerline.v1.NameRequest
+	37,  // 70: ledgerline.v1.Metadata.Unhold:input_type -> ledgerline.v1.NameRequest
+	19,  // 71: ledgerline.v1.Metadata.Usage:input_type -> ledgerline.v1.PathRequest
+	44,  // 72: ledgerline.v1.Metadata.MakeVault:input_type -> ledgerline.v1.MakeVaultRequest
+	45,  // 73: ledgerline.v1.Metadata.SetQuota:input_type -> ledgerline.v1.FiguresRequest
+	45,  // 74: ledgerline.v1.Metadata.SetUsage:input_type -> ledgerline.v1.FiguresRequest
+	46,  // 75: ledgerline.v1.Metadata.SetShares:input_type -> ledgerline.v1.SetSharesRequest
+	47,  // 76: ledgerline.v1.Metadata.SetLongestTerm:input_type -> ledgerline.v1.SetLongestTermRequest
+	48,  // 77: ledgerline.v1.Metadata.EndSessions:input_type -> ledgerline.v1.EndSessionsRequest
+	39,  // 78: ledgerline.v1.Metadata.Watch:input_type -> ledgerline.v1.ChangesRequest
+	39,  // 79: ledgerline.v1.Metadata.Changes:input_type -> ledgerline.v1.ChangesRequest
+	19,  // 80: ledgerline.v1.Metadata.Unwatch:input_type -> ledgerline.v1.PathRequest
+	50,  // 81: ledgerline.v1.Metadata.OpenSession:input_type -> ledgerline.v1.OpenSessionRequest
+	52,  // 82: ledgerline.v1.Metadata.KeepAlive:input_type -> ledgerline.v1.SessionRequest
+	52,  // 83: ledgerline.v1.Metadata.CloseSession:input_type -> ledgerline.v1.SessionRequest
+	53,  // 84: ledgerline.v1.Metadata.Open:input_type -> ledgerline.v1.OpenRequest
+	56,  // 85: ledgerline.v1.Metadata.Close:input_type -> ledgerline.v1.CloseRequest
+	55,  // 86: ledgerline.v1.Metadata.CreateOpen:input_type -> ledgerline.v1.CreateOpenRequest
+	35,  // 87: ledgerline.v1.Metadata.SetAttrClose:input_type -> ledgerline.v1.SetAttrRequest
+	57,  // 88: ledgerline.v1.Metadata.Nonce:input_type -> ledgerline.v1.NonceRequest
+	58,  // 89: ledgerline.v1.Metadata.Acquire:input_type -> ledgerline.v1.AcquireRequest
+	59,  // 90: ledgerline.v1.Metadata.Renew:input_type -> ledgerline.v1.RenewRequest
+	60,  // 91: ledgerline.v1.Metadata.Release:input_type -> ledgerline.v1.ReleaseRequest
+	61,  // 92: ledgerline.v1.Metadata.GetLease:input_type -> ledgerline.v1.GetLeaseRequest
 	5,   // 93: ledgerline.v1.Metadata.Pipeline:input_type -> ledgerline.v1.Frame
-	63,  // 94: ledgerline.v1.Cell.Status:input_type -> google.protobuf.Empty
-	64,  // 95: ledgerline.v1.Cell.Lineage:input_type -> ledgerline.v1.LineageRequest
+	64,  // 94: ledgerline.v1.Cell.Status:input_type -> google.protobuf.Empty
+	65,  // 95: ledgerline.v1.Cell.Lineage:input_type -> ledgerline.v1.LineageRequest
 	6,   // 96: ledgerline.v1.Cell.Eject:input_type -> ledgerline.v1.ExecutorRequest
 	6,   // 97: ledgerline.v1.Cell.Rebuild:input_type -> ledgerline.v1.ExecutorRequest
 	6,   // 98: ledgerline.v1.Cell.Trust:input_type -> ledgerline.v1.ExecutorRequest
 	6,   // 99: ledgerline.v1.Cell.Rotate:input_type -> ledgerline.v1.ExecutorRequest
-	63,  // 100: ledgerline.v1.Cell.ClearQuarantine:input_type -> google.protobuf.Empty
-	63,  // 101: ledgerline.v1.Cell.AcceptClocks:input_type -> google.protobuf.Empty
-	63,  // 102: ledgerline.v1.Cell.Admit:input_type -> google.protobuf.Empty
-	7,   // 103: ledgerline.v1.Cell.Revoke:input_type -> ledgerline.v1.RevokeRequest
-	8,   // 104: ledgerline.v1.Cell.SwitchRules:input_type -> ledgerline.v1.SwitchRulesRequest
-	9,   // 105: ledgerline.v1.Cell.CopyRange:input_type -> ledgerline.v1.CopyRangeRequest
-	11,  // 106: ledgerline.v1.Cell.CopyChanges:input_type -> ledgerline.v1.CopyChangesRequest
-	13,  // 107: ledgerline.v1.Cell.PauseWrites:input_type -> ledgerline.v1.PauseWritesRequest
-	14,  // 108: ledgerline.v1.Cell.ResumeWrites:input_type -> ledgerline.v1.Pause
-	16,  // 109: ledgerline.v1.Metadata.Stat:output_type -> ledgerline.v1.Attr
-	19,  // 110: ledgerline.v1.Metadata.Readlink:output_type -> ledgerline.v1.ReadlinkReply
-	21,  // 111: ledgerline.v1.Metadata.List:output_type -> ledgerline.v1.ListReply
-	25,  // 112: ledgerline.v1.Metadata.GetXattr:output_type -> ledgerline.v1.ValueReply
-	26,  // 113: ledgerline.v1.Metadata.ListXattr:output_type -> ledgerline.v1.ListXattrReply
-	16,  // 114: ledgerline.v1.Metadata.Create:output_type -> ledgerline.v1.Attr
-	16,  // 115: ledgerline.v1.Metadata.Mkdir:output_type -> ledgerline.v1.Attr
-	16,  // 116: ledgerline.v1.Metadata.Mknod:output_type -> ledgerline.v1.Attr
-	16,  // 117: ledgerline.v1.Metadata.Symlink:output_type -> ledgerline.v1.Attr
-	16,  // 118: ledgerline.v1.Metadata.Link:output_type -> ledgerline.v1.Attr
-	63,  // 119: ledgerline.v1.Metadata.Unlink:output_type -> google.protobuf.Empty
-	63,  // 120: ledgerline.v1.Metadata.Rmdir:output_type -> google.protobuf.Empty
-	63,  // 121: ledgerline.v1.Metadata.Rename:output_type -> google.protobuf.Empty
-	16,  // 122: ledgerline.v1.Metadata.SetAttr:output_type -> ledgerline.v1.Attr
-	16,  // 123: ledgerline.v1.Metadata.SetXattr:output_type -> ledgerline.v1.Attr
-	16,  // 124: ledgerline.v1.Metadata.RemoveXattr:output_type -> ledgerline.v1.Attr
-	16,  // 125: ledgerline.v1.Metadata.Retain:output_type -> ledgerline.v1.Attr
-	16,  // 126: ledgerline.v1.Metadata.Hold:output_type -> ledgerline.v1.Attr
-	16,  // 127: ledgerline.v1.Metadata.Unhold:output_type -> ledgerline.v1.Attr
-	41,  // 128: ledgerline.v1.Metadata.Usage:output_type -> ledgerline.v1.UsageReply
-	16,  // 129: ledgerline.v1.Metadata.MakeVault:output_type -> ledgerline.v1.Attr
-	63,  // 130: ledgerline.v1.Metadata.SetQuota:output_type -> google.protobuf.Empty
-	63,  // 131: ledgerline.v1.Metadata.SetUsage:output_type -> google.protobuf.Empty
-	63,  // 132: ledgerline.v1.Metadata.SetShares:output_type -> google.protobuf.Empty
-	63,  // 133: ledgerline.v1.Metadata.SetLongestTerm:output_type -> google.protobuf.Empty
-	48,  // 134: ledgerline.v1.Metadata.EndSessions:output_type -> ledgerline.v1.EndSessionsReply
-	39,  // 135: ledgerline.v1.Metadata.Watch:output_type -> ledgerline.v1.ChangesReply
-	39,  // 136: ledgerline.v1.Metadata.Changes:output_type -> ledgerline.v1.ChangesReply
-	63,  // 137: ledgerline.v1.Metadata.Unwatch:output_type -> google.protobuf.Empty
-	50,  // 138: ledgerline.v1.Metadata.OpenSession:output_type -> ledgerline.v1.OpenSessionReply
-	63,  // 139: ledgerline.v1.Metadata.KeepAlive:output_type -> google.protobuf.Empty
-	63,  // 140: ledgerline.v1.Metadata.CloseSession:output_type -> google.protobuf.Empty
-	53,  // 141: ledgerline.v1.Metadata.Open:output_type -> ledgerline.v1.OpenReply
-	63,  // 142: ledgerline.v1.Metadata.Close:output_type -> google.protobuf.Empty
-	53,  // 143: ledgerline.v1.Metadata.CreateOpen:output_type -> ledgerline.v1.OpenReply
-	16,  // 144: ledgerline.v1.Metadata.SetAttrClose:output_type -> ledgerline.v1.Attr
-	25,  // 145: ledgerline.v1.Metadata.Nonce:output_type -> ledgerline.v1.ValueReply
-	17,  // 146: ledgerline.v1.Metadata.Acquire:output_type -> ledgerline.v1.Lease
-	17,  // 147: ledgerline.v1.Metadata.Renew:output_type -> ledgerline.v1.Lease
-	63,  // 148: ledgerline.v1.Metadata.Release:output_type -> google.protobuf.Empty
-	61,  // 149: ledgerline.v1.Metadata.GetLease:output_type -> ledgerline.v1.GetLeaseReply
-	5,   // 150: ledgerline.v1.Metadata.Pipeline:output_type -> ledgerline.v1.Frame
-	65,  // 151: ledgerline.v1.Cell.Status:output_type -> ledgerline.v1.CellStatus
-	66,  // 152: ledgerline.v1.Cell.Lineage:output_type -> ledgerline.v1.LineageReply
-	63,  // 153: ledgerline.v1.Cell.Eject:output_type -> google.protobuf.Empty
-	63,  // 154: ledgerline.v1.Cell.Rebuild:output_type -> google.protobuf.Empty
-	63,  // 155: ledgerline.v1.Cell.Trust:output_type -> google.protobuf.Empty
-	63,  // 156: ledgerline.v1.Cell.Rotate:output_type -> google.protobuf.Empty
-	63,  // 157: ledgerline.v1.Cell.ClearQuarantine:output_type -> google.protobuf.Empty
-	63,  // 158: ledgerline.v1.Cell.AcceptClocks:output_type -> google.protobuf.Empty
-	63,  // 159: ledgerline.v1.Cell.Admit:output_type -> google.protobuf.Empty
-	63,  // 160: ledgerline.v1.Cell.Revoke:output_type -> google.protobuf.Empty
-	63,  // 161: ledgerline.v1.Cell.SwitchRules:output_type -> google.protobuf.Empty
-	10,  // 162: ledgerline.v1.Cell.CopyRange:output_type -> ledgerline.v1.CopyRangeReply
-	12,  // 163: ledgerline.v1.Cell.CopyChanges:output_type -> ledgerline.v1.CopyChangesReply
-	14,  // 164: ledgerline.v1.Cell.PauseWrites:output_type -> ledgerline.v1.Pause
-	63,  // 165: ledgerline.v1.Cell.ResumeWrites:output_type -> google.protobuf.Empty
-	109, // [109:166] is the sub-list for method output_type
-	52,  // [52:109] is the sub-list for method input_type
+	64,  // 100: ledgerline.v1.Cell.ClearQuarantine:input_type -> google.protobuf.Empty
+	64,  // 101: ledgerline.v1.Cell.AcceptClocks:input_type -> google.protobuf.Empty
+	7,   // 102: ledgerline.v1.Cell.FollowClock:input_type -> ledgerline.v1.FollowClockRequest
+	64,  // 103: ledgerline.v1.Cell.Admit:input_type -> google.protobuf.Empty
+	8,   // 104: ledgerline.v1.Cell.Revoke:input_type -> ledgerline.v1.RevokeRequest
+	9,   // 105: ledgerline.v1.Cell.SwitchRules:input_type -> ledgerline.v1.SwitchRulesRequest
+	10,  // 106: ledgerline.v1.Cell.CopyRange:input_type -> ledgerline.v1.CopyRangeRequest
+	12,  // 107: ledgerline.v1.Cell.CopyChanges:input_type -> ledgerline.v1.CopyChangesRequest
+	14,  // 108: ledgerline.v1.Cell.PauseWrites:input_type -> ledgerline.v1.PauseWritesRequest
+	15,  // 109: ledgerline.v1.Cell.ResumeWrites:input_type -> ledgerline.v1.Pause
+	17,  // 110: ledgerline.v1.Metadata.Stat:output_type -> ledgerline.v1.Attr
+	20,  // 111: ledgerline.v1.Metadata.Readlink:output_type -> ledgerline.v1.ReadlinkReply
+	22,  // 112: ledgerline.v1.Metadata.List:output_type -> ledgerline.v1.ListReply
+	26,  // 113: ledgerline.v1.Metadata.GetXattr:output_type -> ledgerline.v1.ValueReply
+	27,  // 114: ledgerline.v1.Metadata.ListXattr:output_type -> ledgerline.v1.ListXattrReply
+	17,  // 115: ledgerline.v1.Metadata.Create:output_type -> ledgerline.v1.Attr
+	17,  // 116: ledgerline.v1.Metadata.Mkdir:output_type -> ledgerline.v1.Attr
+	17,  // 117: ledgerline.v1.Metadata.Mknod:output_type -> ledgerline.v1.Attr
+	17,  // 118: ledgerline.v1.Metadata.Symlink:output_type -> ledgerline.v1.Attr
+	17,  // 119: ledgerline.v1.Metadata.Link:output_type -> ledgerline.v1.Attr
+	64,  // 120: ledgerline.v1.Metadata.Unlink:output_type -> google.protobuf.Empty
+	64,  // 121: ledgerline.v1.Metadata.Rmdir:output_type -> google.protobuf.Empty
+	64,  // 122: ledgerline.v1.Metadata.Rename:output_type -> google.protobuf.Empty
+	17,  // 123: ledgerline.v1.Metadata.SetAttr:output_type -> ledgerline.v1.Attr
+	17,  // 124: ledgerline.v1.Metadata.SetXattr:output_type -> ledgerline.v1.Attr
+	17,  // 125: ledgerline.v1.Metadata.RemoveXattr:output_type -> ledgerline.v1.Attr
+	17,  // 126: ledgerline.v1.Metadata.Retain:output_type -> ledgerline.v1.Attr
+	17,  // 127: ledgerline.v1.Metadata.Hold:output_type -> ledgerline.v1.Attr
+	17,  // 128: ledgerline.v1.Metadata.Unhold:output_type -> ledgerline.v1.Attr
+	42,  // 129: ledgerline.v1.Metadata.Usage:output_type -> ledgerline.v1.UsageReply
+	17,  // 130: ledgerline.v1.Metadata.MakeVault:output_type -> ledgerline.v1.Attr
+	64,  // 131: ledgerline.v1.Metadata.SetQuota:output_type -> google.protobuf.Empty
+	64,  // 132: ledgerline.v1.Metadata.SetUsage:output_type -> google.protobuf.Empty
+	64,  // 133: ledgerline.v1.Metadata.SetShares:output_type -> google.protobuf.Empty
+	64,  // 134: ledgerline.v1.Metadata.SetLongestTerm:output_type -> google.protobuf.Empty
+	49,  // 135: ledgerline.v1.Metadata.EndSessions:output_type -> ledgerline.v1.EndSessionsReply
+	40,  // 136: ledgerline.v1.Metadata.Watch:output_type -> ledgerline.v1.ChangesReply
+	40,  // 137: ledgerline.v1.Metadata.Changes:output_type -> ledgerline.v1.ChangesReply
+	64,  // 138: ledgerline.v1.Metadata.Unwatch:output_type -> google.protobuf.Empty
+	51,  // 139: ledgerline.v1.Metadata.OpenSession:output_type -> ledgerline.v1.OpenSessionReply
+	64,  // 140: ledgerline.v1.Metadata.KeepAlive:output_type -> google.protobuf.Empty
+	64,  // 141: ledgerline.v1.Metadata.CloseSession:output_type -> google.protobuf.Empty
+	54,  // 142: ledgerline.v1.Metadata.Open:output_type -> ledgerline.v1.OpenReply
+	64,  // 143: ledgerline.v1.Metadata.Close:output_type -> google.protobuf.Empty
+	54,  // 144: ledgerline.v1.Metadata.CreateOpen:output_type -> ledgerline.v1.OpenReply
+	17,  // 145: ledgerline.v1.Metadata.SetAttrClose:output_type -> ledgerline.v1.Attr
+	26,  // 146: ledgerline.v1.Metadata.Nonce:output_type -> ledgerline.v1.ValueReply
+	18,  // 147: ledgerline.v1.Metadata.Acquire:output_type -> ledgerline.v1.Lease
+	18,  // 148: ledgerline.v1.Metadata.Renew:output_type -> ledgerline.v1.Lease
+	64,  // 149: ledgerline.v1.Metadata.Release:output_type -> google.protobuf.Empty
+	62,  // 150: ledgerline.v1.Metadata.GetLease:output_type -> ledgerline.v1.GetLeaseReply
+	5,   // 151: ledgerline.v1.Metadata.Pipeline:output_type -> ledgerline.v1.Frame
+	66,  // 152: ledgerline.v1.Cell.Status:output_type -> ledgerline.v1.CellStatus
+	67,  // 153: ledgerline.v1.Cell.Lineage:output_type -> ledgerline.v1.LineageReply
+	64,  // 154: ledgerline.v1.Cell.Eject:output_type -> google.protobuf.Empty
+	64,  // 155: ledgerline.v1.Cell.Rebuild:output_type -> google.protobuf.Empty
+	64,  // 156: ledgerline.v1.Cell.Trust:output_type -> google.protobuf.Empty
+	64,  // 157: ledgerline.v1.Cell.Rotate:output_type -> google.protobuf.Empty
+	64,  // 158: ledgerline.v1.Cell.ClearQuarantine:output_type -> google.protobuf.Empty
+	64,  // 159: ledgerline.v1.Cell.AcceptClocks:output_type -> google.protobuf.Empty
+	64,  // 160: ledgerline.v1.Cell.FollowClock:output_type -> google.protobuf.Empty
+	64,  // 161: ledgerline.v1.Cell.Admit:output_type -> google.protobuf.Empty
+	64,  // 162: ledgerline.v1.Cell.Revoke:output_type -> google.protobuf.Empty
+	64,  // 163: ledgerline.v1.Cell.SwitchRules:output_type -> google.protobuf.Empty
+	11,  // 164: ledgerline.v1.Cell.CopyRange:output_type -> ledgerline.v1.CopyRangeReply
+	13,  // 165: ledgerline.v1.Cell.CopyChanges:output_type -> ledgerline.v1.CopyChangesReply
+	15,  // 166: ledgerline.v1.Cell.PauseWrites:output_type -> ledgerline.v1.Pause
+	64,  // 167: ledgerline.v1.Cell.ResumeWrites:output_type -> google.protobuf.Empty
+	110, // [110:168] is the sub-list for method output_type
+	52,  // [52:110] is the sub-list for method input_type
 	52,  // [52:52] is the sub-list for extension type_name
 	52,  // [52:52] is the sub-list for extension extendee
 	0,   // [0:52] is the sub-list for field type_name
@@ -6166,18 +6216,18 @@ func file_api_ledgerline_proto_init() {
 		return
 	}
 	file_api_status_proto_init()
-	file_api_ledgerline_proto_msgTypes[22].OneofWrappers = []any{}
 	file_api_ledgerline_proto_msgTypes[23].OneofWrappers = []any{}
 	file_api_ledgerline_proto_msgTypes[24].OneofWrappers = []any{}
-	file_api_ledgerline_proto_msgTypes[29].OneofWrappers = []any{}
-	file_api_ledgerline_proto_msgTypes[49].OneofWrappers = []any{}
+	file_api_ledgerline_proto_msgTypes[25].OneofWrappers = []any{}
+	file_api_ledgerline_proto_msgTypes[30].OneofWrappers = []any{}
+	file_api_ledgerline_proto_msgTypes[50].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_ledgerline_proto_rawDesc), len(file_api_ledgerline_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   57,
+			NumMessages:   58,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -1741,6 +1741,7 @@ const (
 	Cell_Rotate_FullMethodName          = "/ledgerline.v1.Cell/Rotate"
 	Cell_ClearQuarantine_FullMethodName = "/ledgerline.v1.Cell/ClearQuarantine"
 	Cell_AcceptClocks_FullMethodName    = "/ledgerline.v1.Cell/AcceptClocks"
+	Cell_FollowClock_FullMethodName     = "/ledgerline.v1.Cell/FollowClock"
 	Cell_Admit_FullMethodName           = "/ledgerline.v1.Cell/Admit"
 	Cell_Revoke_FullMethodName          = "/ledgerline.v1.Cell/Revoke"
 	Cell_SwitchRules_FullMethodName     = "/ledgerline.v1.Cell/SwitchRules"
@@ -1771,6 +1772,8 @@ type CellClient interface {
 	ClearQuarantine(ctx context.Context, in *emptypb.Empty, opts ...grpc.CallOption) (*emptypb.Empty, error)
 	// AcceptClocks lets the cell's time of day follow the monitors' clocks through a step of more than a day.
 	AcceptClocks(ctx context.Context, in *emptypb.Empty, opts ...grpc.CallOption) (*emptypb.Empty, error)
+	// FollowClock names the monitor whose clock is right, while the cell refuses writes because its time is in doubt.
+	FollowClock(ctx context.Context, in *FollowClockRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
 	// Admit has monitors that wait for an absent one go on without it.
 	Admit(ctx context.Context, in *emptypb.Empty, opts ...grpc.CallOption) (*emptypb.Empty, error)
 	// Revoke bars a client's certificate from the cell for good, and closes its connections.
@@ -1877,6 +1880,16 @@ func (c *cellClient) AcceptClocks(ctx context.Context, in *emptypb.Empty, opts .
 	return out, nil
 }
 
+func (c *cellClient) FollowClock(ctx context.Context, in *FollowClockRequest, opts ...grpc.CallOption) (*emptypb.Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(emptypb.Empty)
+	err := c.cc.Invoke(ctx, Cell_FollowClock_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *cellClient) Admit(ctx context.Context, in *emptypb.Empty, opts ...grpc.CallOption) (*emptypb.Empty, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(emptypb.Empty)
@@ -1968,6 +1981,8 @@ type CellServer interface {
 	ClearQuarantine(context.Context, *emptypb.Empty) (*emptypb.Empty, error)
 	// AcceptClocks lets the cell's time of day follow the monitors' clocks through a step of more than a day.
 	AcceptClocks(context.Context, *emptypb.Empty) (*emptypb.Empty, error)
+	// FollowClock names the monitor whose clock is right, while the cell refuses writes because its time is in doubt.
+	FollowClock(context.Context, *FollowClockRequest) (*emptypb.Empty, error)
 	// Admit has monitors that wait for an absent one go on without it.
 	Admit(context.Context, *emptypb.Empty) (*emptypb.Empty, error)
 	// Revoke bars a client's certificate from the cell for good, and closes its connections.
@@ -2017,6 +2032,9 @@ func (UnimplementedCellServer) ClearQuarantine(context.Context, *emptypb.Empty) 
 }
 func (UnimplementedCellServer) AcceptClocks(context.Context, *emptypb.Empty) (*emptypb.Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method AcceptClocks not implemented")
+}
+func (UnimplementedCellServer) FollowClock(context.Context, *FollowClockRequest) (*emptypb.Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method FollowClock not implemented")
 }
 func (UnimplementedCellServer) Admit(context.Context, *emptypb.Empty) (*emptypb.Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method Admit not implemented")
@@ -2204,6 +2222,24 @@ func _Cell_AcceptClocks_Handler(srv interface{}, ctx context.Context, dec func(i
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Cell_FollowClock_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FollowClockRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CellServer).FollowClock(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Cell_FollowClock_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CellServer).FollowClock(ctx, req.(*FollowClockRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Cell_Admit_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(emptypb.Empty)
 	if err := dec(in); err != nil {
@@ -2368,6 +2404,10 @@ var Cell_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "AcceptClocks",
 			Handler:    _Cell_AcceptClocks_Handler,
+		},
+		{
+			MethodName: "FollowClock",
+			Handler:    _Cell_FollowClock_Handler,
 		},
 		{
 			MethodName: "Admit",

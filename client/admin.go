@@ -223,6 +223,14 @@ func (a Admin) AcceptClocks(ctx context.Context) error {
 	})
 }
 
+// FollowClock names the monitor whose clock is right, while the cell refuses
+// writes because its time is in doubt. A step forward cannot be taken back.
+func (a Admin) FollowClock(ctx context.Context, monitor string) error {
+	return a.order(ctx, func(ctx context.Context, to api.CellClient) (any, error) {
+		return to.FollowClock(ctx, &api.FollowClockRequest{Monitor: monitor})
+	})
+}
+
 // Revoke bars the certificate with a serial number from every cell, and closes
 // its connections. It needs an administrator, and is safe to repeat after an error.
 func (c *Client) Revoke(ctx context.Context, serial string) error {

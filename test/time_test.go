@@ -33,6 +33,22 @@ func (r *rig) expectTrueTime(when string) {
 	}
 }
 
+// expectTimeInDoubt is expectTrueTime for a cell that must answer reads, and date no write.
+func (r *rig) expectTimeInDoubt(when string) {
+	r.Helper()
+	r.do(meta.Request{Op: meta.OpStat, Path: "/"})
+	first := r.awaitAlarm("writes are refused").WallTime
+	ctx, cancel := context.WithTimeout(r.Context(), time.Second)
+	defer cancel()
+	if _, err := r.client.Do(ctx, &meta.Request{Op: meta.OpCreate, Path: when}); err == nil {
+		r.Fatalf("%s, a write was taken", when)
+	}
+	second := r.await("the cell's time to move", func(s cell.Status) bool { return s.WallTime.Sub(first) >= 10*time.Millisecond }).WallTime
+	if time.Since(second).Abs() > 10*time.Minute {
+		r.Fatalf("%s, at %v, the cell's time went from %v to %v", when, time.Now(), first, second)
+	}
+}
+
 func (r *rig) awaitAlarm(words string) cell.Status {
 	r.Helper()
 	return r.await("an alarm that says "+words, func(s cell.Status) bool { return hasAlarm(s, words) })
@@ -55,6 +71,11 @@ func TestALiarAndOneBadClockDoNotMoveTime(t *testing.T) {
 			r.inject(cell.On(fault.ClockStep, actives[0].ID).By(step))
 			r.inject(cell.InEveryCopy(fault.ClockStep, actives[1].Variant).By(step))
 			r.serve()
+			// Both good clocks must have been read since the step. One alone could not tell it from time that passed.
+			stepped := time.Now()
+			r.await("both followers to be heard", func(s cell.Status) bool {
+				return len(s.With("follower")) == 2 && s.WallTime.Sub(stepped) > 2*time.Second
+			})
 			away := r.inject(cell.On(cell.Pause, followers[1].ID).Lasting(untilHealed))
 			r.serve()
 			r.expectTrueTime("with one good clock and one bad")
@@ -78,17 +99,36 @@ func TestAStepOfMoreThanADayWaitsForAnOperator(t *testing.T) {
 		}
 	}
 	leader := r.awaitAlarm("ledgerline accept-clocks").With("leader")[0]
-	r.expectTrueTime("with every clock two days ahead")
+	r.expectTimeInDoubt("with every clock two days ahead")
 
 	r.awaitRestart(r.inject(cell.On(cell.Kill, leader.ID)))
 	r.awaitAlarm("ledgerline accept-clocks")
-	r.expectTrueTime("after an election")
+	r.expectTimeInDoubt("after an election")
 
 	r.must(admin.AcceptClocks(r.patiently()))
 	r.await("the alarm to end", func(s cell.Status) bool { return !hasAlarm(s, "accept-clocks") })
 	if ahead := time.Until(r.cellTime()); (ahead - step).Abs() > 10*time.Minute {
 		t.Errorf("once the step of %v was accepted, the cell was %v ahead", step, ahead)
 	}
+}
+
+// To the two monitors that are left, this is a pause of an hour through which the other's clock stood still.
+func TestAnOperatorNamesTheRightOfTwoClocks(t *testing.T) {
+	r := start(t, setup{})
+	monitors := slices.DeleteFunc(r.awaitWhole().Nodes, func(n cell.Node) bool { return n.Kind != "monitor" })
+	away := r.inject(cell.On(cell.Kill, monitors[0].ID).Lasting(untilHealed))
+	r.awaitEffect(away)
+	r.serve()
+	r.inject(cell.On(fault.ClockStep, monitors[1].ID).By(time.Hour))
+	r.awaitAlarm("ledgerline accept-clocks MONITOR")
+	r.expectTimeInDoubt("with two clocks an hour apart")
+	// An election would end the word, so it is given until it shows.
+	r.await("the cell to follow that clock", func(s cell.Status) bool {
+		_, _ = r.command("accept-clocks", monitors[2].ID)
+		return hasAlarm(s, "the clock of "+monitors[2].ID+" alone")
+	})
+	r.expectTrueTime("once the right clock is named")
+	r.heal(away)
 }
 
 // A retention that began before the step was accepted would be short by that step.

@@ -10,11 +10,17 @@ import (
 
 func init() {
 	root.AddCommand(ordering(&cobra.Command{
-		Use:   "accept-clocks",
-		Short: "Let the cell's time follow the monitors' clocks through a step of more than a day",
+		Use:   "accept-clocks [MONITOR]",
+		Short: "Say which clocks are right, when the cell doubts its time and refuses writes",
 		Long: "Let the cell's time of day follow the monitors' clocks through the step that `ledgerline status` reports.\n" +
+			"If the clocks disagree, name the MONITOR whose clock is right.\n" +
 			"Check the clocks first. The cell's time never goes back, and retention and certificates end by it.",
-		Args:              cobra.NoArgs,
+		Args:              cobra.MaximumNArgs(1),
 		ValidArgsFunction: cobra.NoFileCompletions,
-	}, func(admin client.Admin, ctx context.Context, _ string) error { return admin.AcceptClocks(ctx) }))
+	}, func(admin client.Admin, ctx context.Context, monitor string) error {
+		if monitor == "" {
+			return admin.AcceptClocks(ctx)
+		}
+		return admin.FollowClock(ctx, monitor)
+	}))
 }

@@ -34,7 +34,7 @@ var advice = map[meta.Code]string{
 	meta.SessionEnded:    "the command was cut off for too long, and this request changed nothing; run it again",
 	meta.StaleRequest:    "this request changed nothing; run the command again",
 	meta.Overloaded:      "the cell is too busy, and this request changed nothing; retry in a moment",
-	meta.NoMajority:      "the cell cannot vote now, and this request changed nothing; see `ledgerline status`",
+	meta.NoMajority:      "the cell cannot vote now or doubts its clocks, and this request changed nothing; see `ledgerline status` for why, and what to do",
 	meta.OutcomeUnknown:  "see `ledgerline status`, and check the result before you retry",
 }
 

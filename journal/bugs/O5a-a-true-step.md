@@ -42,3 +42,7 @@ Time switched off of under a day, beside a clock that stood still and an absent 
 
 The time off of under a day is O5b: `monitor.TestAWriteAfterANightBesideAStoppedClockIsNotDatedHoursAgo` is expected to fail, and shows a write that is dated 12 hours back.
 A shorter limit would end it, and would stop writes for every clock that comes up in the wrong time zone while a monitor is away. That was not tried.
+
+## Closed
+
+O5a and O5b were closed by [refusing writes whenever time is in doubt](../time-in-doubt.md).

@@ -37,3 +37,5 @@ By reading, a good clock cannot be taken for stopped: each of the 200 readings a
 A stopped clock that moves again counts again at once. Two bad clocks, one stopped and one racing, now end leases early while the third monitor is away, where they only stopped time. That is beyond the promise.
 
 The first reproduction still fails, since its clock runs at a hundredth of its speed. The fix helps only a clock that stands exactly still.
+
+Writes beside a crawling clock are [now refused](../time-in-doubt.md) once they would be dated a minute late. Leases still end late.

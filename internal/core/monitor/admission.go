@@ -27,7 +27,7 @@ func (l *leader) admit(bundles []*wire.Bundle) {
 	}
 }
 
-// mayMisdate reports whether a bundle could begin a retention at a wall time that is days old.
+// mayMisdate reports whether a bundle could begin a retention at a wall time that is in doubt.
 // Only the executors know which writes begin one, so all wait but renewals and keepalives.
 func (l *leader) mayMisdate(bundle *wire.Bundle) bool {
 	return l.clock.MayBeBehind() && !bundle.Reads && !bundle.Urgent

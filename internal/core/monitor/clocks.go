@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"ledgerline/internal/core/monitor/clock"
@@ -11,38 +12,33 @@ import (
 	"ledgerline/internal/core/wire"
 )
 
-const (
-	// sleepLimit is how long a leader may be suspended before it no longer knows the time of day.
-	sleepLimit = time.Minute
-	// discordLimit is how far apart the only two clocks may be before an operator is told.
-	discordLimit = 5 * time.Second
-)
-
 // answerProbe follows a leader's probe, which may be this monitor's own.
 func (m *Monitor) answerProbe(probe *wire.ClockProbe) *wire.Reading {
 	m.joiner.hearProbe(probe)
 	elapsed := m.env.Now() + m.env.Slept()
-	m.witness.Hear(probe.OnTime, elapsed)
+	confirmed := clock.Confirmation{Wall: probe.ConfirmedWallTime, Elapsed: time.Duration(probe.ConfirmedElapsed)}
 	return &wire.Reading{
 		Serial: probe.Serial, Monotonic: int64(m.env.Now()), WallTime: m.env.Wall().UnixNano(),
-		Proven: m.proof.Proven(), Vouched: m.proof.Vouched(), Witness: m.witness.Vouches(elapsed),
+		Proven: m.proof.Proven(), Vouched: m.proof.Vouched(),
+		Elapsed: int64(elapsed), Reckoned: m.reckoner.Reckon(confirmed, elapsed),
 	}
 }
 
 func (l *leader) readClock(monitor int, reading *wire.Reading) {
 	l.clock.Read(monitor, reading.Serial, clock.Reading{
-		Monotonic: time.Duration(reading.Monotonic), Wall: reading.WallTime, Witness: reading.Witness,
+		Monotonic: time.Duration(reading.Monotonic), Wall: reading.WallTime,
+		Elapsed: time.Duration(reading.Elapsed), Reckoned: reading.Reckoned,
 	})
 }
 
-// noticeSleep must come before the clock is used. A step of the clocks across a suspension is time that
-// has truly passed. A leap of the monotonic clock shows no such thing, since a bad clock leaps too.
+// noticeSleep must come before the clock is used.
 func (l *leader) noticeSleep() {
 	slept := l.env.Slept()
-	if slept-l.slept > sleepLimit {
+	if slept-l.slept > clock.Tolerance {
 		l.clock.Wake()
 	}
 	l.slept = slept
+	l.clock.Glance(l.env.Wall().UnixNano())
 }
 
 // probeClocks advances lease time by the last readings, and asks for the next.
@@ -55,44 +51,95 @@ func (l *leader) probeClocks() {
 		// These were admitted before the clocks were read.
 		l.refuse(wire.Refusal_NO_MAJORITY, l.gate.Drain())
 	}
-	question := &wire.ClockProbe{Serial: serial, Refuted: l.check.Refuted(), OnTime: l.clock.Ready() && !l.clock.MayBeBehind()}
-	if l.check.Passed() {
-		question.CheckedRound = l.state.Round
-	}
-	l.readClock(0, l.answerProbe(question))
-	probe := &wire.Message{Body: &wire.Message_ClockProbe{ClockProbe: question}}
-	for _, peer := range l.peers() {
-		l.env.Send(peer, probe)
+	l.readClock(0, l.answerProbe(l.probeFor(0, serial)))
+	for i, peer := range l.peers() {
+		l.env.Send(peer, &wire.Message{Body: &wire.Message_ClockProbe{ClockProbe: l.probeFor(1+i, serial)}})
 	}
 }
 
+func (l *leader) probeFor(monitor int, serial uint64) *wire.ClockProbe {
+	question := &wire.ClockProbe{Serial: serial, Refuted: l.check.Refuted()}
+	if l.check.Passed() {
+		question.CheckedRound = l.state.Round
+	}
+	confirmed := l.clock.Confirmation(monitor)
+	question.ConfirmedWallTime = confirmed.Wall
+	question.ConfirmedElapsed = int64(confirmed.Elapsed)
+	return question
+}
+
+// clockOwners returns the monitors in the order in which the clock numbers them.
+func (l *leader) clockOwners() []string { return append([]string{l.env.Self().ID}, l.peers()...) }
+
+var errOnTime = errors.New("the cell's time already follows the monitors' clocks")
+
 // acceptClocks is an operator's word that the monitors' clocks are right.
 func (l *leader) acceptClocks() error {
-	if l.clock.WithheldStep() == 0 {
-		return errors.New("the cell's time already follows the monitors' clocks")
+	switch {
+	case l.clock.WithheldStep() > 0:
+	case l.clock.MayBeBehind():
+		return fmt.Errorf("the clocks disagree, so name the monitor whose clock is right: %s", l.describeClocks())
+	default:
+		return errOnTime
 	}
 	l.env.Log().Warn("accepting a step of the clocks", "step", l.clock.WithheldStep())
 	l.clock.AcceptStep()
 	return nil
 }
 
-func (l *leader) clockAlarms() (alarms []string) {
+// followClock is an operator's word that one monitor's clock is right.
+func (l *leader) followClock(id string) error {
+	monitor := slices.Index(l.clockOwners(), id)
+	if monitor < 0 {
+		return fmt.Errorf("the cell has no monitor %q", id)
+	}
+	read, answers := l.clock.TimeOfDay(monitor)
+	switch {
+	case !answers:
+		return fmt.Errorf("%s does not answer, so its clock cannot be followed", id)
+	case !l.clock.MayBeBehind() && l.clock.WithheldStep() == 0:
+		return errOnTime
+	}
+	l.env.Log().Warn("following one clock", "monitor", id, "reads", read)
+	l.clock.Follow(monitor)
+	return nil
+}
+
+func toTheMinute(t time.Time) string { return t.UTC().Format("2006-01-02 15:04 UTC") }
+
+func (l *leader) describeClocks() string {
+	var parts []string
+	for monitor, id := range l.clockOwners() {
+		if read, answers := l.clock.TimeOfDay(monitor); answers {
+			parts = append(parts, id+" says "+toTheMinute(read))
+		} else {
+			parts = append(parts, id+" does not answer")
+		}
+	}
+	slices.Sort(parts)
+	return strings.Join(parts, ", ")
+}
+
+func (l *leader) clockAlarms() []string {
+	for monitor, id := range l.clockOwners() {
+		if l.clock.Follows(monitor) {
+			return []string{"the cell's time follows the clock of " + id + " alone, on an operator's word: set the others right, or bring back the absent monitor"}
+		}
+	}
+	remedy := "Set the wrong clock, bring back the absent monitor, or name the one whose clock is right with `ledgerline accept-clocks MONITOR`"
 	switch step := l.clock.WithheldStep(); {
-	case step == 0 && l.clock.MayBeBehind():
-		alarms = append(alarms, "one monitor's clock is days ahead of the cell's time, and no third clock says whether it is right: set the wrong one, or bring back the absent monitor")
-	case step == 0 && l.clock.Discord() > discordLimit:
-		alarms = append(alarms, "only two monitors' clocks answer, and they disagree. If one runs slow, so does the cell's time, and leases last too long: mend it, or bring back the absent monitor")
-	case step == 0:
-	case l.state.WallTime == 0:
-		alarms = append(alarms, "no two monitors' clocks agree within a day, so this new cell does not know the time: set them")
+	case step > 0 && l.state.WallTime == 0:
+		return []string{"no two monitors' clocks agree within a day, so this new cell does not know the time: set them"}
+	case step > 0:
+		remedy = "Set the clocks right, or if they are right run `ledgerline accept-clocks`, with a monitor's name if only that one's is"
+	case l.clock.MayBeBehind():
+	case l.clock.Discord() > clock.Accord:
+		return []string{"only two monitors' clocks answer, and they disagree. If one runs slow, so does the cell's time, and leases last too long: mend it, or bring back the absent monitor"}
 	default:
-		alarms = append(alarms, fmt.Sprintf("two monitors' clocks say %s, which is %d days ahead of the cell's time: set them right, or if they are right run `ledgerline accept-clocks`",
-			time.Unix(0, l.state.WallTime).Add(step).UTC().Format(time.DateOnly), step/(24*time.Hour)))
+		return nil
 	}
-	if l.clock.MayBeBehind() {
-		alarms = append(alarms, "the cell may have been switched off for days, and would date retention wrongly: writes are refused until its time follows the monitors' clocks")
-	}
-	return alarms
+	return []string{fmt.Sprintf("writes are refused, since the cell's time may be behind and would cut retention short: the cell says %s, %s. %s",
+		toTheMinute(time.Unix(0, l.state.WallTime)), l.describeClocks(), remedy)}
 }
 
 // acceptsRenewals reports whether a holder could renew its lease now. While

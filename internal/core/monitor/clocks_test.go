@@ -75,13 +75,13 @@ func TestAWriteThatComesBeforeTheClocksAreReadIsNotDatedDaysAgo(t *testing.T) {
 	}
 }
 
-func TestAJumpThatTheCellSawStopsNoWriteButExcusesNoLaterStep(t *testing.T) {
+func TestAJumpThatTheCellSawStopsWritesUntilTheClocksAreSetRight(t *testing.T) {
 	c := newCell(t)
 	c.stepClocks(10 * weekend)
 	c.run(node.Second)
 	c.cutPower()
-	if !c.orders(&wire.Bundle{Id: 1}) || c.saysThatWritesAreRefused() {
-		t.Errorf("after a restart, writes are refused; the alarms are %q", c.view.Alarms)
+	if c.orders(&wire.Bundle{Id: 1}) || !c.saysThatWritesAreRefused() {
+		t.Errorf("after a restart, a write was taken, or refused without a word; the alarms are %q", c.view.Alarms)
 	}
 	// In the second case the clocks have been set right meanwhile.
 	for _, step := range []time.Duration{weekend, -10 * weekend} {
@@ -91,6 +91,11 @@ func TestAJumpThatTheCellSawStopsNoWriteButExcusesNoLaterStep(t *testing.T) {
 			t.Errorf("after days switched off and a step of %v, a write was taken", step)
 		}
 	}
+	for _, m := range c.monitors {
+		m.env.WallStep -= weekend
+	}
+	c.run(node.Second)
+	c.expectWritesDatedBy("m1")
 }
 
 // No monitor hears the gateway, so none would be a better leader.
@@ -199,5 +204,137 @@ func TestTheOnlyTwoClocksRaiseAnAlarmIfTheyDisagree(t *testing.T) {
 	c.run(2 * node.Second)
 	if !alarmed() {
 		t.Errorf("the alarms are %q", c.view.Alarms)
+	}
+}
+
+// Virtual machines are paused for a weekend, which their kernels do not count as a suspension.
+func TestAWriteAfterATrueStepOfTheClocksIsNotDatedDaysAgo(t *testing.T) {
+	c := newCell(t)
+	c.stepClocks(weekend)
+	c.run(node.Second)
+	c.expectNoWriteDatedDaysAgo()
+}
+
+// The cell was off for a night, through which the clock of one monitor stood still. Another is away.
+func TestAWriteAfterANightBesideAStoppedClockIsNotDatedHoursAgo(t *testing.T) {
+	const night = 12 * time.Hour
+	c := newCell(t)
+	c.cutOff = "m3"
+	c.run(5 * node.Second)
+	c.monitor("m1").env.WallStep += night
+	c.monitor("m3").env.WallStep += night
+	c.cutPower()
+	taken := c.orders(&wire.Bundle{Id: 1})
+	age := c.monitor("m1").env.Wall().Sub(time.Unix(0, c.roundsOf(node.Second)[0].WallTime))
+	if taken && age > time.Minute {
+		t.Errorf("a retention that began just now has already run for %v", age)
+	}
+}
+
+func TestAWriteThatComesAsPausedMachinesGoOnIsNotDatedDaysAgo(t *testing.T) {
+	c := newCell(t)
+	c.stepClocks(weekend)
+	c.expectNoWriteDatedDaysAgo()
+}
+
+// loseAFollower returns the two monitors that are left, the leader first.
+func (c *cell) loseAFollower() [2]string {
+	followers := slices.DeleteFunc(slices.Clone(c.layout.Monitors), func(id string) bool { return id == c.view.Leader })
+	c.cutOff = followers[0]
+	c.run(5 * node.Second)
+	return [2]string{c.view.Leader, followers[1]}
+}
+
+func (c *cell) nameClock(monitor string) (refusal string) {
+	return c.outcomeOf(c.view.Leader, &wire.Command{Kind: wire.Command_FOLLOW_CLOCK, Monitor: monitor}).Error
+}
+
+func (c *cell) expectWritesDatedBy(monitor string) {
+	c.t.Helper()
+	taken := c.orders(&wire.Bundle{Id: 1})
+	off := c.monitor(monitor).env.Wall().Sub(time.Unix(0, c.view.WallTime))
+	if !taken || off.Abs() > time.Second {
+		c.t.Fatalf("a write was taken: %v; the cell is %v behind %s; the alarms are %q", taken, off, monitor, c.view.Alarms)
+	}
+}
+
+func TestACrawlingClockStopsWritesUntilTheOtherIsNamed(t *testing.T) {
+	for which := range 2 {
+		c := newCell(t)
+		right := c.loseAFollower()[which]
+		crawl := func() {
+			for range 140 {
+				c.monitor(right).env.Clock += time.Second / 2
+				c.run(1)
+			}
+		}
+		if c.nameClock(right) == "" {
+			t.Fatal("a clock was named while the time was not in doubt")
+		}
+		crawl()
+		if c.orders(&wire.Bundle{Id: 1}) || !strings.Contains(strings.Join(c.view.Alarms, ""), "accept-clocks MONITOR") {
+			t.Fatalf("a write was dated 70 s ago, or refused without advice; the alarms are %q", c.view.Alarms)
+		}
+		if c.nameClock(c.cutOff) == "" || c.nameClock("a1") == "" {
+			t.Fatal("a clock that cannot be read was named")
+		}
+		if refusal := c.nameClock(right); refusal != "" {
+			t.Fatal(refusal)
+		}
+		crawl()
+		c.expectWritesDatedBy(right)
+
+		before := c.view.WallTime
+		c.monitor(right).env.Clock += time.Hour
+		c.run(node.Second)
+		if c.orders(&wire.Bundle{Id: 1}) || time.Duration(c.view.WallTime-before) > time.Minute {
+			t.Error("the operator's word covered a later step of that clock")
+		}
+	}
+}
+
+func TestAnOperatorCanNameEitherOfTwoClocks(t *testing.T) {
+	for ahead := range 2 {
+		for right := range 2 {
+			c := newCell(t)
+			left := c.loseAFollower()
+			c.monitor(left[ahead]).env.Clock += weekend
+			c.run(node.Second)
+			if c.orders(&wire.Bundle{Id: 1}) {
+				t.Fatal("a write was taken, though a weekend may have passed")
+			}
+			if refusal := c.nameClock(left[right]); refusal != "" {
+				t.Fatal(refusal)
+			}
+			c.expectWritesDatedBy(left[right])
+		}
+	}
+}
+
+func TestAClockThatIsSetAheadStopsNoWriteWhileAMonitorIsAway(t *testing.T) {
+	for bad := range 2 {
+		c := newCell(t)
+		left := c.loseAFollower()
+		c.monitor(left[bad]).env.WallStep += weekend
+		c.expectWritesDatedBy(left[1-bad])
+		c.expectWritesDatedBy(left[1-bad])
+	}
+}
+
+func TestOneWrongClockOfThreeStopsNoWrite(t *testing.T) {
+	for bad := range 3 {
+		c := newCell(t)
+		good := c.layout.Monitors[(bad+1)%3]
+		for id := range uint64(2 * node.Second) {
+			c.monitors[bad].env.Clock += time.Hour
+			c.submitOne(&wire.Bundle{Id: id + 1})
+			c.run(1)
+		}
+		c.expectOrdered(0, uint64(2*node.Second))
+		c.cutPower()
+		c.expectWritesDatedBy(good)
+		c.monitors[bad].env.WallStep -= 100 * weekend
+		c.cutPower()
+		c.expectWritesDatedBy(good)
 	}
 }

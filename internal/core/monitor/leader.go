@@ -100,7 +100,6 @@ func newLeader(m *Monitor) *leader {
 		Monitor: m, term: m.applied.Term, slept: m.env.Slept(),
 		clock: clock.New(len(m.cell.Monitors), node.Draw(m.env), clock.Stamps{
 			LeaseMillis: m.state.LeaseTime, UnprovenMillis: m.state.UnprovenMs, WallTime: m.state.WallTime,
-			Jump: time.Duration(m.state.ClockJump),
 		}),
 		timers:  timers.New(),
 		duties:  duty.New(m.cell, m.state),

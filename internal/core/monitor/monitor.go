@@ -43,11 +43,11 @@ type Monitor struct {
 	past    past
 	applied *wire.Position
 
-	replica *replica
-	fitness *fitness.Table
-	proof   logcheck.Proof
-	witness clock.Witness
-	joiner  *joiner
+	replica  *replica
+	fitness  *fitness.Table
+	proof    logcheck.Proof
+	reckoner clock.Reckoner
+	joiner   *joiner
 	// leader is set while this monitor leads and has applied all earlier terms' rounds.
 	leader *leader
 }

@@ -90,7 +90,6 @@ func (l *leader) propose(round *wire.Round) error {
 	number := l.nextRound()
 	round.WallTime, round.Seed = l.clock.Stamp(), l.seed()
 	round.UnprovenMs = uint32(round.LeaseTime - l.clock.Decidable())
-	round.ClockJump = int64(l.clock.Jump())
 	round.Rules = uint32(l.rules)
 	round.Cells = l.cells
 	round.Decisions = l.timers.Decide(l.clock.Decidable(), maxRoundDecisions)

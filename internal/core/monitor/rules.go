@@ -31,6 +31,8 @@ func (l *leader) obey(order unanswered) error {
 		return l.switchRules(meta.Rules(command.Rules))
 	case command.Kind == wire.Command_ACCEPT_CLOCKS:
 		return l.acceptClocks()
+	case command.Kind == wire.Command_FOLLOW_CLOCK:
+		return l.followClock(command.Monitor)
 	case command.Kind == wire.Command_PAUSE_WRITES:
 		return l.pauseWrites(order)
 	case command.Kind == wire.Command_RESUME_WRITES:

@@ -375,9 +375,10 @@ const (
 	// This one goes to every monitor, since it is for a cell without a leader.
 	Command_ADMIT        Command_Kind = 60
 	Command_SWITCH_RULES Command_Kind = 80
-	// The last release's leader answers these two with an error.
+	// The last release's leader answers these three with an error.
 	Command_PAUSE_WRITES  Command_Kind = 710
 	Command_RESUME_WRITES Command_Kind = 711
+	Command_FOLLOW_CLOCK  Command_Kind = 712
 )
 
 // Enum value maps for Command_Kind.
@@ -394,6 +395,7 @@ var (
 		80:  "SWITCH_RULES",
 		710: "PAUSE_WRITES",
 		711: "RESUME_WRITES",
+		712: "FOLLOW_CLOCK",
 	}
 	Command_Kind_value = map[string]int32{
 		"EJECT":            0,
@@ -407,6 +409,7 @@ var (
 		"SWITCH_RULES":     80,
 		"PAUSE_WRITES":     710,
 		"RESUME_WRITES":    711,
+		"FOLLOW_CLOCK":     712,
 	}
 )
 
@@ -1611,9 +1614,7 @@ type Round struct {
 	// With leap_at: the recovery found every round that may have been answered, so the feeds go on.
 	LostNothing bool `protobuf:"varint,331,opt,name=lost_nothing,json=lostNothing,proto3" json:"lost_nothing,omitempty"`
 	// How many of the cluster's cells a gateway must tell its clients of, to be served. It never falls.
-	Cells uint32 `protobuf:"varint,480,opt,name=cells,proto3" json:"cells,omitempty"`
-	// How far the monitors' clocks were seen to jump ahead of its wall time while the cell ran, in nanoseconds.
-	ClockJump     int64 `protobuf:"varint,231,opt,name=clock_jump,json=clockJump,proto3" json:"clock_jump,omitempty"`
+	Cells         uint32 `protobuf:"varint,480,opt,name=cells,proto3" json:"cells,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1742,13 +1743,6 @@ func (x *Round) GetLostNothing() bool {
 func (x *Round) GetCells() uint32 {
 	if x != nil {
 		return x.Cells
-	}
-	return 0
-}
-
-func (x *Round) GetClockJump() int64 {
-	if x != nil {
-		return x.ClockJump
 	}
 	return 0
 }
@@ -2923,8 +2917,6 @@ type State struct {
 	Suspects []*Suspect `protobuf:"bytes,360,rep,name=suspects,proto3" json:"suspects,omitempty"`
 	// Those that have not been carried out, one for each executor at most.
 	Orders []*Order `protobuf:"bytes,361,rep,name=orders,proto3" json:"orders,omitempty"`
-	// That of the last round.
-	ClockJump int64 `protobuf:"varint,231,opt,name=clock_jump,json=clockJump,proto3" json:"clock_jump,omitempty"`
 	// The latest, oldest first. Each began where the one before it ended.
 	Reigns        []*Reign `protobuf:"bytes,540,rep,name=reigns,proto3" json:"reigns,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3148,13 +3140,6 @@ func (x *State) GetOrders() []*Order {
 		return x.Orders
 	}
 	return nil
-}
-
-func (x *State) GetClockJump() int64 {
-	if x != nil {
-		return x.ClockJump
-	}
-	return 0
 }
 
 func (x *State) GetReigns() []*Reign {
@@ -5001,10 +4986,11 @@ type ClockProbe struct {
 	CheckedRound uint64 `protobuf:"varint,100,opt,name=checked_round,json=checkedRound,proto3" json:"checked_round,omitempty"`
 	// Executors have proved the leader's log stale.
 	Refuted bool `protobuf:"varint,101,opt,name=refuted,proto3" json:"refuted,omitempty"`
-	// The leader has read the clocks, and does not suspect that days have passed which the cell's time lacks.
-	OnTime        bool `protobuf:"varint,270,opt,name=on_time,json=onTime,proto3" json:"on_time,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// A clock.Confirmation for the receiver, or zeros.
+	ConfirmedWallTime int64 `protobuf:"varint,710,opt,name=confirmed_wall_time,json=confirmedWallTime,proto3" json:"confirmed_wall_time,omitempty"`
+	ConfirmedElapsed  int64 `protobuf:"varint,711,opt,name=confirmed_elapsed,json=confirmedElapsed,proto3" json:"confirmed_elapsed,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ClockProbe) Reset() {
@@ -5058,11 +5044,18 @@ func (x *ClockProbe) GetRefuted() bool {
 	return false
 }
 
-func (x *ClockProbe) GetOnTime() bool {
+func (x *ClockProbe) GetConfirmedWallTime() int64 {
 	if x != nil {
-		return x.OnTime
+		return x.ConfirmedWallTime
 	}
-	return false
+	return 0
+}
+
+func (x *ClockProbe) GetConfirmedElapsed() int64 {
+	if x != nil {
+		return x.ConfirmedElapsed
+	}
+	return 0
 }
 
 type Reading struct {
@@ -5074,8 +5067,9 @@ type Reading struct {
 	Proven bool `protobuf:"varint,100,opt,name=proven,proto3" json:"proven,omitempty"`
 	// It has accepted an operator's `admit`, and no log has been checked since.
 	Vouched bool `protobuf:"varint,270,opt,name=vouched,proto3" json:"vouched,omitempty"`
-	// By its own count of elapsed time, it has heard a leader that was on time within the last day.
-	Witness       bool `protobuf:"varint,271,opt,name=witness,proto3" json:"witness,omitempty"`
+	// As in clock.Reading. The last release's monitor sends zeros.
+	Elapsed       int64 `protobuf:"varint,710,opt,name=elapsed,proto3" json:"elapsed,omitempty"`
+	Reckoned      int64 `protobuf:"varint,711,opt,name=reckoned,proto3" json:"reckoned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5145,11 +5139,18 @@ func (x *Reading) GetVouched() bool {
 	return false
 }
 
-func (x *Reading) GetWitness() bool {
+func (x *Reading) GetElapsed() int64 {
 	if x != nil {
-		return x.Witness
+		return x.Elapsed
 	}
-	return false
+	return 0
+}
+
+func (x *Reading) GetReckoned() int64 {
+	if x != nil {
+		return x.Reckoned
+	}
+	return 0
 }
 
 // Ping asks for an Echo, which shows a monitor that it reaches the peer.
@@ -6420,7 +6421,9 @@ type Command struct {
 	// With PAUSE_WRITES: the longest that the pause may last.
 	LimitMs uint32 `protobuf:"varint,710,opt,name=limit_ms,json=limitMs,proto3" json:"limit_ms,omitempty"`
 	// With RESUME_WRITES: the one at which the pause began.
-	Checkpoint    uint64 `protobuf:"varint,711,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	Checkpoint uint64 `protobuf:"varint,711,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	// With FOLLOW_CLOCK: the one whose clock is right.
+	Monitor       string `protobuf:"bytes,712,opt,name=monitor,proto3" json:"monitor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6537,6 +6540,13 @@ func (x *Command) GetCheckpoint() uint64 {
 		return x.Checkpoint
 	}
 	return 0
+}
+
+func (x *Command) GetMonitor() string {
+	if x != nil {
+		return x.Monitor
+	}
+	return ""
 }
 
 // Outcome answers a command. An empty error means that it was accepted.
@@ -6851,7 +6861,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"NOT_LEADER\x10\x00\x12\x0e\n" +
 	"\n" +
 	"OVERLOADED\x10\x01\x12\x0f\n" +
-	"\vNO_MAJORITY\x10\x02\"\xe4\x03\n" +
+	"\vNO_MAJORITY\x10\x02\"\xcc\x03\n" +
 	"\x05Round\x12\x1b\n" +
 	"\twall_time\x18\x01 \x01(\x03R\bwallTime\x12\x1d\n" +
 	"\n" +
@@ -6868,9 +6878,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"unprovenMs\x12\x18\n" +
 	"\aleap_at\x18\xca\x02 \x01(\x03R\x06leapAt\x12\"\n" +
 	"\flost_nothing\x18\xcb\x02 \x01(\bR\vlostNothing\x12\x15\n" +
-	"\x05cells\x18\xe0\x03 \x01(\rR\x05cells\x12\x1e\n" +
-	"\n" +
-	"clock_jump\x18\xe7\x01 \x01(\x03R\tclockJump\"\x8e\x06\n" +
+	"\x05cells\x18\xe0\x03 \x01(\rR\x05cellsJ\x06\b\xe7\x01\x10\xe8\x01\"\x8e\x06\n" +
 	"\aControl\x126\n" +
 	"\acertify\x18\x01 \x01(\v2\x1c.ledgerline.wire.CertificateR\acertify\x127\n" +
 	"\tejections\x18\x02 \x03(\v2\x19.ledgerline.wire.EjectionR\tejections\x12\x10\n" +
@@ -6990,7 +6998,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\vRestoration\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x1f\n" +
 	"\vrestored_ms\x18\x02 \x01(\rR\n" +
-	"restoredMs\"\xc6\b\n" +
+	"restoredMs\"\xae\b\n" +
 	"\x05State\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x1b\n" +
@@ -7024,10 +7032,8 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"unprovenMs\x12)\n" +
 	"\x04ties\x18\xe6\x01 \x03(\v2\x14.ledgerline.wire.TieR\x04ties\x125\n" +
 	"\bsuspects\x18\xe8\x02 \x03(\v2\x18.ledgerline.wire.SuspectR\bsuspects\x12/\n" +
-	"\x06orders\x18\xe9\x02 \x03(\v2\x16.ledgerline.wire.OrderR\x06orders\x12\x1e\n" +
-	"\n" +
-	"clock_jump\x18\xe7\x01 \x01(\x03R\tclockJump\x12/\n" +
-	"\x06reigns\x18\x9c\x04 \x03(\v2\x16.ledgerline.wire.ReignR\x06reigns\"W\n" +
+	"\x06orders\x18\xe9\x02 \x03(\v2\x16.ledgerline.wire.OrderR\x06orders\x12/\n" +
+	"\x06reigns\x18\x9c\x04 \x03(\v2\x16.ledgerline.wire.ReignR\x06reignsJ\x06\b\xe7\x01\x10\xe8\x01\"W\n" +
 	"\x05Reign\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x14\n" +
@@ -7190,20 +7196,22 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x12\n" +
 	"\x04hash\x18\x03 \x01(\fR\x04hash\x12\x1c\n" +
-	"\tsignature\x18\x04 \x01(\fR\tsignature\"}\n" +
+	"\tsignature\x18\x04 \x01(\fR\tsignature\"\xca\x01\n" +
 	"\n" +
 	"ClockProbe\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12#\n" +
 	"\rchecked_round\x18d \x01(\x04R\fcheckedRound\x12\x18\n" +
-	"\arefuted\x18e \x01(\bR\arefuted\x12\x18\n" +
-	"\aon_time\x18\x8e\x02 \x01(\bR\x06onTime\"\xb0\x01\n" +
+	"\arefuted\x18e \x01(\bR\arefuted\x12/\n" +
+	"\x13confirmed_wall_time\x18\xc6\x05 \x01(\x03R\x11confirmedWallTime\x12,\n" +
+	"\x11confirmed_elapsed\x18\xc7\x05 \x01(\x03R\x10confirmedElapsedJ\x06\b\x8e\x02\x10\x8f\x02\"\xd5\x01\n" +
 	"\aReading\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x1c\n" +
 	"\tmonotonic\x18\x02 \x01(\x03R\tmonotonic\x12\x1b\n" +
 	"\twall_time\x18\x03 \x01(\x03R\bwallTime\x12\x16\n" +
 	"\x06proven\x18d \x01(\bR\x06proven\x12\x19\n" +
 	"\avouched\x18\x8e\x02 \x01(\bR\avouched\x12\x19\n" +
-	"\awitness\x18\x8f\x02 \x01(\bR\awitnessJ\x04\b\x04\x10\x05\"S\n" +
+	"\aelapsed\x18\xc6\x05 \x01(\x03R\aelapsed\x12\x1b\n" +
+	"\breckoned\x18\xc7\x05 \x01(\x03R\breckonedJ\x04\b\x04\x10\x05J\x06\b\x8f\x02\x10\x90\x02\"S\n" +
 	"\x04Ping\x12\x17\n" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\x122\n" +
 	"\afitness\x18\x02 \x01(\v2\x18.ledgerline.wire.FitnessR\afitness\"\x1f\n" +
@@ -7335,7 +7343,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\aHistory\x127\n" +
 	"\tejections\x18\x01 \x03(\v2\x19.ledgerline.wire.EjectionR\tejections\x12\x18\n" +
 	"\arevoked\x18\x02 \x03(\tR\arevoked\x12/\n" +
-	"\x06reigns\x18\x9c\x04 \x03(\v2\x16.ledgerline.wire.ReignR\x06reigns\"\xa6\x04\n" +
+	"\x06reigns\x18\x9c\x04 \x03(\v2\x16.ledgerline.wire.ReignR\x06reigns\"\xd4\x04\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x121\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1d.ledgerline.wire.Command.KindR\x04kind\x12\x1a\n" +
@@ -7351,7 +7359,8 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\blimit_ms\x18\xc6\x05 \x01(\rR\alimitMs\x12\x1f\n" +
 	"\n" +
 	"checkpoint\x18\xc7\x05 \x01(\x04R\n" +
-	"checkpoint\"\xae\x01\n" +
+	"checkpoint\x12\x19\n" +
+	"\amonitor\x18\xc8\x05 \x01(\tR\amonitor\"\xc1\x01\n" +
 	"\x04Kind\x12\t\n" +
 	"\x05EJECT\x10\x00\x12\v\n" +
 	"\aREBUILD\x10\x01\x12\t\n" +
@@ -7365,7 +7374,8 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x05ADMIT\x10<\x12\x10\n" +
 	"\fSWITCH_RULES\x10P\x12\x11\n" +
 	"\fPAUSE_WRITES\x10\xc6\x05\x12\x12\n" +
-	"\rRESUME_WRITES\x10\xc7\x05\"P\n" +
+	"\rRESUME_WRITES\x10\xc7\x05\x12\x11\n" +
+	"\fFOLLOW_CLOCK\x10\xc8\x05\"P\n" +
 	"\aOutcome\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12\x1f\n" +

@@ -45,6 +45,10 @@ func (s cellService) AcceptClocks(ctx context.Context, _ *emptypb.Empty) (*empty
 	return s.order(ctx, &wire.Command{Kind: wire.Command_ACCEPT_CLOCKS})
 }
 
+func (s cellService) FollowClock(ctx context.Context, in *api.FollowClockRequest) (*emptypb.Empty, error) {
+	return s.order(ctx, &wire.Command{Kind: wire.Command_FOLLOW_CLOCK, Monitor: in.Monitor})
+}
+
 func (s cellService) ClearQuarantine(ctx context.Context, _ *emptypb.Empty) (*emptypb.Empty, error) {
 	return s.order(ctx, &wire.Command{Kind: wire.Command_CLEAR_QUARANTINE})
 }

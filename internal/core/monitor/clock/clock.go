@@ -72,6 +72,7 @@ type Clock struct {
 	probes [openProbes]probe
 	// sources has one entry for each monitor, the leader's own first.
 	sources []source
+	doubt   doubt
 }
 
 // Stamps are a round's times.
@@ -80,15 +81,16 @@ type Stamps struct {
 	// UnprovenMillis is LeaseTime less Decidable.
 	UnprovenMillis uint32
 	WallTime       int64
-	Jump           time.Duration
 }
 
 // Reading is a monitor's answer to a probe.
 type Reading struct {
 	Monotonic time.Duration
 	Wall      int64
-	// Witness says that by this monitor's count of elapsed time, the cell's time was right less than a day ago.
-	Witness bool
+	// Elapsed is the time since the monitor started, suspensions included.
+	Elapsed time.Duration
+	// Reckoned is what its Reckoner makes of that, or 0.
+	Reckoned int64
 }
 
 // probe is where lease time stood when one was sent.
@@ -105,7 +107,7 @@ type source struct {
 	serial  uint64
 	ceiling time.Duration
 	tally   time.Duration
-	// answered is set by the first reading, and fresh by each until it has been used.
+	// answered is set by the first reading since the leader began or woke, and fresh by each until it has been used.
 	answered, fresh bool
 	// still counts the round trips for which its reading has not changed. The next is that of a probe after stillAt.
 	still   int
@@ -121,11 +123,12 @@ func New(monitors int, nonce uint64, last Stamps) *Clock {
 	c := &Clock{
 		stamp:      stamp,
 		proven:     stamp - time.Duration(last.UnprovenMillis)*time.Millisecond - leeway,
-		wall:       wall{now: last.WallTime, jump: last.Jump},
+		wall:       wall{now: last.WallTime},
 		runsOnFrom: stamp,
 		stamped:    last.WallTime,
 		serial:     nonce >> 1,
 	}
+	c.doubt = doubt{askedAt: c.serial, surveyedAt: c.serial, surveyed: make([]time.Duration, monitors), confirmed: make([]Confirmation, monitors)}
 	if last.WallTime == 0 {
 		c.wall.allowance = anyStep
 	}
@@ -140,7 +143,7 @@ func (c *Clock) LeaseTime() uint64 { return uint64(c.stamp / time.Millisecond) }
 func (c *Clock) Decidable() uint64 { return uint64(min(c.stamp, c.proven+leeway) / time.Millisecond) }
 
 // Ready reports whether the clocks have been read, so that Stamp is the time of day.
-func (c *Clock) Ready() bool { return c.read && c.wall.now != 0 }
+func (c *Clock) Ready() bool { return c.read && c.wall.now != 0 && !c.awaitsClocks() }
 
 // Stamp returns the wall time for a round. It always rises.
 func (c *Clock) Stamp() int64 {
@@ -152,21 +155,14 @@ func (c *Clock) Stamp() int64 {
 // that is too far to follow without an operator, and otherwise 0.
 func (c *Clock) WithheldStep() time.Duration { return c.wall.withheld }
 
-// Jump is the stamp for a round that says how much of the withheld step was seen to happen while the cell ran.
-func (c *Clock) Jump() time.Duration { return c.wall.jump }
-
-// MayBeBehind reports whether a clock that is days ahead may show time for which the cell was
-// switched off or suspended. A period that began at this wall time would then be short by that step.
-func (c *Clock) MayBeBehind() bool { return c.wall.mayBeBehind }
-
-// Wake says that the leader has been suspended. The clocks must be read again, and a step that they
-// then show is not one that it saw happen. Answers to the probes that are open may be from before.
+// Wake says that much time may have passed unseen, so the clocks must be
+// read again. Answers to the probes that are open may be from before.
 func (c *Clock) Wake() {
 	c.read = false
-	c.wall.watching = false
-	c.wall.woke = true
+	c.doubt.askedAt = c.serial
 	for i := range c.sources {
 		c.sources[i].serial = c.serial
+		c.sources[i].answered = false
 		c.sources[i].fresh = false
 	}
 }
@@ -183,6 +179,7 @@ func (c *Clock) Read(monitor int, serial uint64, reading Reading) {
 	if serial <= s.serial || serial > c.serial || c.serial-serial >= openProbes {
 		return
 	}
+	leapt := s.Wall != 0 && since(s.Wall, reading.Wall) > Tolerance
 	asked := c.probes[serial%openProbes]
 	elapsed := min(max(reading.Monotonic-s.Monotonic, 0), maxLead)
 	tally := min(s.tally+elapsed, s.ceiling)
@@ -197,6 +194,9 @@ func (c *Clock) Read(monitor int, serial uint64, reading Reading) {
 		next.stillAt = s.stillAt
 	}
 	*s = next
+	if leapt {
+		c.noteLeap(s)
+	}
 }
 
 // Miss says how many ticks were left out before the next. A busy leader misses a few all the time, which would
@@ -206,6 +206,7 @@ func (c *Clock) Miss(ticks node.Ticks) { c.madeUp = min(ticks.Duration(), maxMad
 // Tick follows the answers that have come, and returns the serial of a probe to send. Lease
 // time moves only if running is set. The round trip decides its pace, and never its safety.
 func (c *Clock) Tick(running bool, roundTrip time.Duration) (serial uint64) {
+	clear(c.doubt.confirmed)
 	var readings []Reading
 	for _, s := range c.sources {
 		if s.fresh {
@@ -216,7 +217,7 @@ func (c *Clock) Tick(running bool, roundTrip time.Duration) (serial uint64) {
 		c.advance(running, readings)
 	}
 	sent := probe{proven: c.proven, ceiling: c.proven}
-	if running {
+	if running && !c.awaitsClocks() {
 		lead := min(max(tickLead+roundTrip*5/4, leeway), maxLead)
 		ranOn := c.stamp + node.Tick + c.madeUp
 		c.stamp = max(c.stamp, c.proven+leeway, min(c.proven+lead, ranOn))
@@ -242,11 +243,12 @@ func (c *Clock) advance(running bool, readings []Reading) {
 	if running && len(tallies) > 0 {
 		c.proven = max(c.proven, lowMedian(tallies))
 	}
-	followed := c.wall.advance(readings, max(c.proven-c.runsOnFrom, 0))
+	followed := c.wall.advance(c.believed(readings), max(c.proven-c.runsOnFrom, 0))
 	c.runsOnFrom = max(c.runsOnFrom, c.proven)
 	if followed {
 		c.runsOnFrom = c.stamp
 	}
+	c.weighDoubt()
 }
 
 func (c *Clock) hears(s *source) bool { return s.answered && c.serial-s.serial < openProbes }

@@ -28,13 +28,6 @@ type wall struct {
 	allowance time.Duration
 	// withheld is the step that the clocks call for and that is too long, or 0.
 	withheld time.Duration
-	// jump is the step that was withheld when a leader last knew that no such time had passed.
-	jump time.Duration
-	// watching is set once this leader has found the clocks where the last one left them, so that it sees
-	// any later step happen. Until then, mayBeBehind is set if it has found them days ahead, and somewhere else.
-	watching, mayBeBehind bool
-	// woke is set once this leader has slept. A witness may then have heard it only late.
-	woke bool
 }
 
 // advance follows two or more readings, and the step that lease time has just taken.
@@ -58,7 +51,6 @@ func (w *wall) advance(readings []Reading, leaseStep time.Duration) (followed bo
 	if step > longest {
 		w.withheld = step
 	}
-	w.explain(agreed(readings), readings[0])
 	if w.withheld == 0 && step > 0 {
 		w.now = second
 		return true
@@ -67,24 +59,6 @@ func (w *wall) advance(readings []Reading, leaseStep time.Duration) (followed bo
 		w.now += int64(min(leaseStep, since(w.now, highest)))
 	}
 	return false
-}
-
-// explain tells a jump of the clocks from a step that came while nobody watched.
-// Only clocks that agree end the doubt, since a bad one hides the step whenever a good one is silent.
-// If the highest is a witness, no days have passed: either it is right about that, or it is the bad one.
-func (w *wall) explain(agreed bool, highest Reading) {
-	unseen := func(step time.Duration) bool {
-		return !w.watching && w.now != 0 && step > maxStep && (step-w.jump).Abs() > maxStep
-	}
-	witnessed := highest.Witness && !w.woke
-	switch {
-	case unseen(w.withheld), !agreed && !witnessed && unseen(since(w.now, highest.Wall)):
-		w.mayBeBehind = true
-	case agreed:
-		w.watching = true
-		w.mayBeBehind = false
-		w.jump = w.withheld
-	}
 }
 
 // agreed reports whether the second of some descending readings is near another.
@@ -99,20 +73,3 @@ func agreed(readings []Reading) bool {
 func since(from, to int64) time.Duration {
 	return max(time.Unix(0, to).Sub(time.Unix(0, from)), 0)
 }
-
-// Witness is one monitor's memory of when it last heard a leader whose wall time was not in doubt.
-// Its times are those that have elapsed in this life, suspensions included.
-type Witness struct {
-	heard   bool
-	heardAt time.Duration
-}
-
-// Hear takes what a leader's probe says of that.
-func (w *Witness) Hear(onTime bool, now time.Duration) {
-	if onTime {
-		*w = Witness{heard: true, heardAt: now}
-	}
-}
-
-// Vouches is what the monitor says in a Reading.
-func (w *Witness) Vouches(now time.Duration) bool { return w.heard && now-w.heardAt < maxStep }

@@ -200,3 +200,29 @@ func TestOnlyClocksThatAgreeEndTheDoubtAboutTimeSwitchedOff(t *testing.T) {
 		t.Error("it outlasts the setting of the clocks")
 	}
 }
+
+func TestABadClockThatAnswersFirstOnlyDelaysWrites(t *testing.T) {
+	c := running()
+	for range 20 {
+		c.Read(0, c.serial, Reading{Wall: epoch})
+		c.Read(1, c.serial, Reading{Wall: epoch + int64(year)})
+		c.Tick(true, 0)
+		if c.Ready() || c.MayBeBehind() {
+			t.Fatal("writes are dated or refused before the third clock has had time to answer")
+		}
+	}
+	c.run(0, year, 0)
+	if !c.Ready() || c.MayBeBehind() {
+		t.Error("the third clock has not settled it")
+	}
+}
+
+func TestALateConfirmationHidesNoTime(t *testing.T) {
+	var r Reckoner
+	if got := r.Reckon(Confirmation{Wall: epoch, Elapsed: time.Hour}, time.Second); got != 0 {
+		t.Errorf("one for an earlier life gave %d", got)
+	}
+	if got := r.Reckon(Confirmation{Wall: epoch, Elapsed: time.Second}, day+time.Second); got != epoch+int64(day) {
+		t.Errorf("one that came a day late shows that %v has passed", time.Duration(got-epoch))
+	}
+}

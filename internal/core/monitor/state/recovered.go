@@ -34,7 +34,6 @@ func Recovered(kept *wire.State, certificates []*wire.Certificate, through, reco
 	s.WallTime = last.WallTime
 	s.LeaseTime = last.LeaseTime
 	s.UnprovenMs = clock.MaxUnprovenMillis // a certificate does not say
-	s.ClockJump = 0                        // the copy's may be long over
 	s.Rules = last.Rules
 	s.Checkpoints = slices.Clone(certificates)
 	s.Certified = last.Number

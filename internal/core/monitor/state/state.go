@@ -107,7 +107,6 @@ func (s *State) Apply(round *wire.Round, data []byte) {
 	s.Hash = wire.RoundHash(s.Hash, s.Round, data)
 	s.WallTime, s.LeaseTime = round.WallTime, round.LeaseTime
 	s.UnprovenMs = round.UnprovenMs
-	s.ClockJump = round.ClockJump
 	s.Rules = round.Rules
 	s.Cells = max(s.Cells, round.Cells)
 	s.count(round)

@@ -1,0 +1,46 @@
+# Writes are refused while time is in doubt
+
+**The problem.** A retention for a period begins at its round's wall time, so a write that is dated in the past is protected too briefly. That happened after a
+pause of virtual machines ([O5a](bugs/O5a-a-true-step.md), 60 hours in its test), after a night switched off beside a stopped clock and an absent monitor (O5b, 12 hours), and
+beside a crawling clock ([P12](bugs/P12-one-bad-clock-of-two.md), without bound). The leader tried to tell a false step from a true one by whether it had seen it happen, and no reading shows that.
+
+| Option | Verdict |
+|---|---|
+| Date by the latest clock | One that is 20 years fast locks files for 20 years more. |
+| Refuse only writes that begin a period | It needs new rules in every variant, and other dates stay wrong. |
+| Refuse whenever the only two clocks differ | Safe, but a clock that is known to be wrong then stops writes at each restart of another monitor. |
+| Trust a monitor that heard an undoubting leader in the last minute | A crawling clock never raises the doubt, so the leader and the monitor vouch for each other for ever. A probe that waited in a socket through a pause fools it too. |
+| Each monitor reckons the time from its last confirmation | Chosen. |
+
+## The rule
+
+A monitor *bears out* the cell's time if its time of day, or its reckoning, is at most a minute ahead of it. Writes other than renewals and keepalives are refused
+unless two monitors bear it out and no step is withheld. The rule has no memory, so it ends as soon as the clocks are set or the third monitor returns.
+
+A monitor's *reckoning* is the wall time of its last confirmation, plus its own elapsed time since, suspensions included. For a confirmation, the leader notes each monitor's elapsed time, and
+waits until two times of day that were read *afterwards* are at most 5 s ahead of the cell's. It then tells each monitor that wall time, with the elapsed time that it had noted.
+
+## Why it is safe
+
+At most one machine's clocks are wrong, so of any two monitors one is right.
+
+- A confirmation is true. A right clock was read after the noted moment, and was at most 5 s ahead. It names that moment, so no delay makes it false. One that reaches a later life of the monitor can only make the reckoning too late, which refuses.
+- So a right monitor's reckoning is at most 5 s behind the true time, apart from its oscillator's drift. Reckonings never confirm, so that error does not add up.
+- If two monitors bear the cell's time out, one is right, and the cell was at most 65 s behind when that one was read. A reading counts for 256 probes, or 1.3 s.
+- When a clock leaps by a minute, or the leader was suspended, all readings are dropped and no round is dated until two are new. The leader looks at its own clock before every round.
+
+With three monitors answering, wall time follows the second-highest clock, so two always bear it out, whatever the third does. If the wrong clock answers before a right one, writes wait up to 0.3 s for that one and are not refused.
+A clock that keeps leaping forces a new reading only once in 1.3 s. My first draft had no such bound, and that clock would have stopped the cell.
+
+## The operator's word
+
+`accept-clocks MONITOR` is taken only during a doubt. That clock then counts as two, and wall time follows it. A single step would not do, since a crawling clock would bring the refusal back each minute.
+The word ends when that clock leaps ahead, falls silent or agrees with another, and with the leader's term, so it cannot cover a later fault. It does not touch lease time, so a wrong word ends no lease early.
+
+## Costs and limits
+
+- A cell on one machine takes no writes while its clock is over a day ahead.
+- With a monitor away, writes stop if another restarts with its clock over a minute ahead, or if its monotonic clock gains a minute. Each looks exactly like time that passed while the other clock stood still. Setting the time of day of a running machine stops nothing.
+- If every machine is paused and the leader's own clocks all stand still, it dates writes by the old time until a follower's next reading arrives, which takes one round trip.
+- Leases still end late beside a crawling clock, for the reason that P12 gives.
+- The rounds no longer record a jump. A monitor of the last release has no reckoning and is sent no word that it could vouch by, so a mixed cell can only refuse more.
