@@ -38,3 +38,9 @@ overload and on a caller's unanswered calls apply. So the first limit is 250 ms,
 it grows to 1.5 s, which is under the 2 s that a gateway waits. After a pause a leader takes no other for as long, so that two exports cannot starve writes.
 
 Nothing new is in the log, so followers and executors of the last release need not know. Its leaders and gateways answer the orders with an error, and the export then fails. It never falls back to copies of different moments.
+
+## Measured
+
+Two cells and their load shared three busy cores, at 6,000 operations a second of the `ingest` mix, with exports back to back for 28 s. In two runs no export failed and no request was refused.
+The p99 of writes was 108 and 336 ms, against 313 ms in one run of the last release, so the machine's noise hides the pause. The rated load has not been tried.
+Against a cluster of the last release, the export failed after 44 s and left no file.
