@@ -1,6 +1,6 @@
 package meta
 
-// The limits that spec/SPEC.md adds (§14). It shares the others with the first specification.
+// The limits on work (spec/SPEC.md §14).
 const (
 	SmallXattrBytes = 256
 	OwnerEvents     = 1 << 14
@@ -30,7 +30,10 @@ const (
 	PurgeSteps       = 128
 )
 
-// The limits of Rules5 on feeds and locks (spec/SPEC.md §20).
+// SlotCursors is how many cursors a feed's slot has, so that no two feeds share one (spec/SPEC.md §12).
+const SlotCursors = 4 << numberBits
+
+// The limits on what one inode can cost through its links, holders and locks (spec/SPEC.md §14).
 const (
 	MaxSpread    = 512
 	LightHolders = 64

@@ -41,7 +41,7 @@ const (
 	// the same request ID gets the one true result.
 	OutcomeUnknown
 
-	// NeedsHeavy and PlaceNeeded are voted answers, under Rules4, to a request that
+	// NeedsHeavy and PlaceNeeded are voted answers to a request that
 	// had no effect and left no retry record. A gateway sends it again, with the
 	// flag Heavy or with a hint, so clients do not see them.
 	NeedsHeavy

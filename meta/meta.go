@@ -1,6 +1,6 @@
 // Package meta is the vocabulary of the metadata service: its operations,
 // requests, replies, error codes and limits, with their encodings. What the
-// operations mean is fixed by spec/SPEC.md and, from Rules4 on, by spec/SPEC.md;
+// operations mean is fixed by spec/SPEC.md;
 // none of that logic lives here.
 package meta
 
@@ -46,7 +46,6 @@ const (
 	OpRenew
 	OpRelease
 
-	// These need Rules4.
 	OpUsage
 	OpPlaces
 	OpMakeVault
@@ -55,9 +54,10 @@ const (
 	OpSetShares
 	OpSetLongestTerm
 	OpRevoke
+	OpPin // needs Rules6
 
 	// LastOp is the highest operation of any rules. Rules.LastOp gives that of one version.
-	LastOp = OpRevoke
+	LastOp = OpPin
 )
 
 var opNames = [...]string{
@@ -65,7 +65,7 @@ var opNames = [...]string{
 	"Create", "Mkdir", "Mknod", "Symlink", "Link", "Unlink", "Rmdir", "Rename", "SetAttr",
 	"SetXattr", "RemoveXattr", "Retain", "Hold", "Unhold", "Watch", "Unwatch",
 	"OpenSession", "KeepAlive", "CloseSession", "Open", "Close", "Nonce", "Acquire", "Renew", "Release",
-	"Usage", "Places", "MakeVault", "SetQuota", "SetUsage", "SetShares", "SetLongestTerm", "Revoke",
+	"Usage", "Places", "MakeVault", "SetQuota", "SetUsage", "SetShares", "SetLongestTerm", "Revoke", "Pin",
 }
 
 func (o Op) String() string {
@@ -127,18 +127,18 @@ const (
 	Exchange                    // Rename: swap the two entries
 	MustExist                   // SetXattr: fail unless the attribute exists
 	Override                    // an administrator overrides governance retention
-	Default                     // Retain: set a directory's default
+	Default                     // Retain: clear a default retention, or under Rules5 set one
 	Created                     // Open: the owner opens what it has just made, whatever its mode
 	Relist                      // Link: make no link, but give the subject its whole list of parents
 
-	// These need Rules4.
 	Heavy       // allow the request more work, at a greater weight
 	AndOpen     // Create: open the new file too
 	AndSet      // Close: first set attributes through the handle
 	WithXattrs  // List: add each entry's small xattrs
 	WithDetails // Changes: add what each event's write did
+	Abandon     // Close: the deposit failed, so a vault must not lock the file; needs Rules6
 
-	allFlags = WithDetails<<1 - 1
+	allFlags = Abandon<<1 - 1
 )
 
 // Set says which attributes a SetAttr gives.

@@ -2,11 +2,11 @@ package meta
 
 import "strings"
 
-// This file has the constants and the tests of names that spec/SPEC.md §19 adds in Rules5.
+// This file has the constants and the tests of names with which spec/SPEC.md protects paths and attributes.
 
 // Direct makes a path fail with Loop if it goes on from the root after a symlink. A client of
 // several cells sets it, since only that client knows which cell has a top-level name.
-// It is the bit of Relist, which Rules4 ignore, so it may be sent to any cell, but not with a Link.
+// It is the bit of Relist, so Check refuses it with a Link.
 const Direct = Relist
 
 // LightAnchors is the most directories whose anchors a light write may raise.

@@ -26,8 +26,8 @@ type Attr struct {
 
 	RetainMode    RetainMode
 	RetainUntil   int64
-	DefaultMode   RetainMode
-	DefaultPeriod uint64 // seconds
+	DefaultMode   RetainMode // a default retention, which only rules older than Rules6 set
+	DefaultPeriod uint64     // seconds
 	Holds         []string
 	Watched       bool
 
@@ -51,7 +51,7 @@ type Lease struct {
 // Range is the bytes that a lock covers. Length 0 means all from Start on.
 type Range struct{ Start, Length uint64 }
 
-// Uncounted is the figure of an account that has lost count. Under Rules5 it stays
+// Uncounted is the figure of an account that has lost count. It stays
 // until SetUsage, and is above every limit. So is a figure below zero.
 const Uncounted = 1<<63 - 1
 
@@ -63,14 +63,14 @@ type Event struct {
 	Caller   string
 	UID      uint32
 	Inode    uint64
-	// Path leads from the watched directory. Under Rules4, one that would be
+	// Path leads from the watched directory. One that would be
 	// longer than MaxEventPath is a slash and the last name.
 	Path   string
 	Detail EventDetail // only with the flag WithDetails
 }
 
 // Missed is a flag of events, and of no request. It says that the feed may lack
-// earlier changes of this file, or show this one twice (spec/SPEC.md §20).
+// earlier changes of this file or of files beneath this directory, or show this one twice (spec/SPEC.md §12).
 const Missed Flags = 1 << 15
 
 // EventDetail says what the write behind an event did.

@@ -70,7 +70,7 @@ type Request struct {
 	Start, Length uint64
 
 	Limit  uint32
-	Cursor uint64
+	Cursor uint64 // where Changes or Pin goes on
 
 	RetainMode RetainMode
 	Until      int64  // wall time

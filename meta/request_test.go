@@ -111,3 +111,11 @@ func TestNamesKeepUpWithConstants(t *testing.T) {
 		t.Errorf("%d names for operations up to %d, and %d for codes up to %d", len(opNames), LastOp, len(codeNames), LastCode)
 	}
 }
+
+func TestWhatTheLastReleaseCannotCheckNeedsRules6(t *testing.T) {
+	for request, want := range map[Request]Rules{{Op: OpRevoke, Flags: WithDetails}: Rules5, {Op: OpPin}: Rules6, {Op: OpStat, Flags: Abandon}: Rules6} {
+		if got := request.Needs(); got != want {
+			t.Errorf("%v with the flags %#x needs rules %d, want %d", request.Op, request.Flags, got, want)
+		}
+	}
+}

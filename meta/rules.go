@@ -5,9 +5,20 @@ package meta
 // behaviour at the same round, whenever each was upgraded.
 type Rules uint32
 
+// The versions that this release has to tell apart.
+const (
+	// Rules4 is the first version whose records are those of spec/SPEC.md. They stay valid,
+	// and its backups can be imported, but this release does not execute it.
+	Rules4 Rules = 4
+	// Rules5 is what an upgraded cell follows until it is switched (spec/SPEC.md §19).
+	Rules5 Rules = 5
+	// Rules6 is spec/SPEC.md.
+	Rules6 Rules = 6
+)
+
 // This release executes every version from OldestRules through NewestRules.
 const (
-	OldestRules Rules = 4
+	OldestRules Rules = 5
 	NewestRules Rules = 6
 )
 
@@ -15,28 +26,16 @@ const (
 // r uses. Under older ones it is answered Invalid and leaves no retry record,
 // just as a program that cannot decode it would answer.
 func (r *Request) Needs() Rules {
+	if r.Op > Rules5.LastOp() || r.Flags&Abandon != 0 {
+		return Rules6
+	}
 	return OldestRules
 }
 
-// Rules2 adds locks, and has an inode list the directories that hold its links.
-const Rules2 Rules = 2
-
-// Rules3 lists every link.
-const Rules3 Rules = 3
-
-// Rules4 is spec/SPEC.md.
-const Rules4 Rules = 4
-
-// Rules5 closes holes in retention, quotas and feeds. The last sections of spec/SPEC.md list its changes.
-const Rules5 Rules = 5
-
-// Rules6 is the version after Rules5.
-const Rules6 Rules = 6
-
 // LastOp returns the highest operation that these rules know.
 func (r Rules) LastOp() Op {
-	if r < Rules4 {
-		return OpRelease
+	if r < Rules6 {
+		return OpRevoke
 	}
 	return LastOp
 }

@@ -14,7 +14,7 @@ import (
 )
 
 // Authors of variants read the figures in the text and compile against the constants, so the two must not drift apart.
-func TestTheSecondSpecificationGivesTheseConstants(t *testing.T) {
+func TestTheSpecificationGivesTheseConstants(t *testing.T) {
 	text, err := os.ReadFile("../spec/SPEC.md")
 	if err != nil {
 		t.Fatal(err)

@@ -2,7 +2,7 @@ package meta
 
 import "strings"
 
-// Weight bounds the work that requests can cost an executor under Rules4
+// Weight bounds the work that requests can cost an executor
 // (spec/SPEC.md §17). A plain Stat or Create weighs 1.
 type Weight uint32
 
@@ -16,7 +16,7 @@ const (
 // Weight returns the weight of a request that has passed Check. It depends on
 // no state, so that a round can be bounded before anybody executes it.
 func (r *Request) Weight() Weight {
-	if r.Flags&Heavy != 0 || r.Op == OpRevoke {
+	if r.Flags&Heavy != 0 || r.Op == OpRevoke || r.Op == OpPin {
 		return HeavyWeight
 	}
 	isPage := r.Op == OpList || r.Op == OpChanges

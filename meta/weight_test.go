@@ -22,6 +22,7 @@ func TestWeight(t *testing.T) {
 		{Request{Op: OpGetLease, Space: Flock}, 8},
 		{Request{Op: OpStat, Flags: Heavy}, HeavyWeight},
 		{Request{Op: OpRevoke}, HeavyWeight},
+		{Request{Op: OpPin}, HeavyWeight},
 	} {
 		if got := c.request.Weight(); got != c.want {
 			t.Errorf("%v weighs %d, want %d", c.request.Op, got, c.want)

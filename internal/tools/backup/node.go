@@ -51,7 +51,7 @@ type node struct {
 	anchor anchor
 }
 
-// anchor is the part that rules 5 add (spec/SPEC.md §19).
+// anchor is the part that rules 5 add (spec/SPEC.md §11).
 type anchor struct {
 	governanceSecond, complianceSecond, pinnedDirectory uint64
 	draft                                               byte

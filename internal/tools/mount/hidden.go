@@ -8,7 +8,7 @@ import (
 )
 
 // This file is about a file whose digest and locator the cell hides, because the certificate's
-// user may not read it (spec/SPEC.md §19.5). A shared mount is an administrator's, and sees them all.
+// user may not read it (spec/SPEC.md §6). A shared mount is an administrator's, and sees them all.
 
 func isHidden(attr *meta.Attr) bool { return attr.Digest == meta.HiddenDigest }
 

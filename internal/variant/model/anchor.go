@@ -1,22 +1,23 @@
 package model
 
 import (
+	"cmp"
 	"time"
 
 	"ledgerline/meta"
 )
 
-// This file has what §19 adds to retention outside vaults: drafts, and the protection of paths.
+// This file has the protection of paths outside vaults (§11).
 
 // anchor is the part of that name.
 type anchor struct {
 	governanceSecond, complianceSecond uint64
-	pinnedDirectory                    uint64
+	firstPinned                        uint64
 	isDraft                            bool
 }
 
 func (e encoder) anchor(a anchor) encoder {
-	e = e.uint(a.governanceSecond).uint(a.complianceSecond).uint(a.pinnedDirectory)
+	e = e.uint(a.governanceSecond).uint(a.complianceSecond).uint(a.firstPinned)
 	if a.isDraft {
 		return e.byte(1)
 	}
@@ -35,11 +36,11 @@ func secondOf(wallTime int64) uint64 { return uint64(wallTime) / uint64(time.Sec
 
 // anchorWay keeps the directories above a place from moving while a retention lasts.
 func (r *request) anchorWay(p place, t retention) {
-	if r.rules < meta.Rules5 || t.mode == 0 || t.until <= r.now || p.enclosingVault() != nil {
+	if !r.lasts(t) || p.enclosingVault() != nil {
 		return
 	}
 	until := secondOf(t.until) + 1
-	for _, d := range p.way() {
+	for _, d := range p.nearWay() {
 		d = r.current(d)
 		if d.number != meta.Root && *d.second(t.mode) < until {
 			*d.second(t.mode) = until
@@ -54,63 +55,80 @@ func (r *request) isAnchored(i *inode) bool {
 	return i.complianceSecond > now || i.governanceSecond > now && !r.overrides()
 }
 
-// pinForHold pins the way of an inode that gets a hold, unless an earlier hold has.
+// pinForHold pins the way of an inode that has a hold, unless it pins a directory already.
 func (r *request) pinForHold(n *node, p place) {
-	if r.rules >= meta.Rules5 && !n.member && p.directory != nil && n.pinnedDirectory == 0 {
-		n.pinnedDirectory = p.directory.number
+	if len(n.holds) > 0 && !n.member && p.directory != nil && n.firstPinned == 0 {
+		n.firstPinned = p.directory.number
+		n.lastPinned = p.directory.number
 		r.pin(p, +1)
 	}
 }
 
-// unpinAfterHolds goes by the directory in the node, since a shared file may have come by another place.
-func (r *request) unpinAfterHolds(n *node) {
-	if len(n.holds) == 0 && n.pinnedDirectory != 0 {
-		r.pin(r.inode(n.pinnedDirectory).inside(), -1)
-		n.pinnedDirectory = 0
+// unpinFirst goes by the directory in the node, since a shared file may have come by another place.
+func (r *request) unpinFirst(n *node) {
+	r.pin(r.inode(n.firstPinned).inside(), -1)
+	if n.firstPinned == n.lastPinned {
+		n.firstPinned = 0
+		n.lastPinned = 0
+	} else {
+		n.firstPinned = r.parentAfter(n.number, n.firstPinned)
 	}
 }
 
-func (s *state) isOpenDraft(i *inode) bool {
-	return i.isDraft && s.indexed(key(writerIndex, i.number)) > 0
+// parentFrom returns the lowest directory, from a number on, in which a file has a place, or 0.
+func (s *state) parentFrom(file, lowest uint64) uint64 {
+	for backlink := range ascend(s.records, key(backlinkTable, file), key(backlinkTable, file, lowest)) {
+		return numberIn(backlink, 1)
+	}
+	return 0
 }
 
-// seal seals a regular file that comes by a place (§11 and §19).
-func (r *request) seal(n *node, p place, asDraft bool) {
-	isNew := r.rules >= meta.Rules5
-	hasContents := n.digest != meta.Digest{} || isNew && n.size != 0
-	if hasContents && n.inherited.mode != 0 {
-		r.startDefault(n, isNew && asDraft)
-		r.anchorWay(p, n.retention)
+// parentAfter returns the next directory in the ring of a file's parents.
+func (s *state) parentAfter(file, directory uint64) uint64 {
+	return cmp.Or(s.parentFrom(file, directory+1), s.parentFrom(file, 0))
+}
+
+// replyMoreLinks tells the gateway that a lock has further paths to protect.
+func (r *request) replyMoreLinks(i *inode) {
+	if !r.isVersion5() && i.links > 1 {
+		r.replyPinFrom(1)
 	}
 }
 
-// sealLinked seals a file that gets a further place. It does so even to an empty one, whose
-// owner could otherwise fill it by one link and leave the way of the other free to move.
-func (r *request) sealLinked(i *inode, to place) {
-	if r.rules >= meta.Rules5 && i.inherited.mode != 0 && (!i.isDraft || r.entersDefault(i, to)) {
-		r.startDefault(&i.node, true)
-		r.anchorWay(i.place, i.retention)
-		r.anchorWay(to, i.retention)
-	}
+func (r *request) replyPinFrom(cursor uint64) {
+	r.reply = r.section(moreTag)
+	r.reply = r.section(cursorTag).uint(cursor)
 }
 
-func (r *request) startDefault(n *node, asDraft bool) {
-	if n.retention.until <= r.now {
-		n.retention.mode = 0
+// pinPath is the operation Pin.
+func (r *request) pinPath() meta.Code {
+	if r.Cursor != 0 {
+		return r.pinNextParent()
 	}
-	n.retention.mode = max(n.retention.mode, n.inherited.mode)
-	n.retention.until = max(n.retention.until, r.now+seconds(n.inherited.periodSeconds))
-	n.isDraft = asDraft
-	if !asDraft {
-		n.inherited = defaultRetention{}
+	subject, code := r.guarded()
+	if code != meta.OK {
+		return code
 	}
+	r.anchorWay(subject.place, subject.retention)
+	r.pinForHold(&subject.node, subject.place)
+	r.save(subject)
+	r.replyMoreLinks(subject)
+	return meta.OK
 }
 
-func (d defaultRetention) isWeakerThan(other defaultRetention) bool {
-	return d.mode < other.mode || d.periodSeconds < other.periodSeconds
-}
-
-// entersDefault reports whether an inode would come from another directory into one with a default retention.
-func (r *request) entersDefault(i *inode, to place) bool {
-	return r.rules >= meta.Rules5 && to.directory.inherited.mode != 0 && to.directory.number != i.directory.number
+func (r *request) pinNextParent() meta.Code {
+	parent := r.parentFrom(r.At, r.Cursor)
+	if parent == 0 || !r.has(key(sharedTable, r.At)) {
+		return meta.OK
+	}
+	file := r.inode(r.At)
+	r.anchorWay(r.inode(parent).inside(), file.retention)
+	next := r.parentAfter(file.number, file.lastPinned)
+	if file.firstPinned != 0 && next != file.firstPinned {
+		r.pin(r.inode(next).inside(), +1)
+		file.lastPinned = next
+		r.save(file)
+	}
+	r.replyPinFrom(parent + 1)
+	return meta.OK
 }

@@ -25,21 +25,24 @@ func (r *request) setAttr() meta.Code {
 	if code != meta.OK {
 		return code
 	}
-	n := r.withAttributes(subject.node)
-	if r.given(meta.SetContent) || r.rules >= meta.Rules5 && r.given(meta.SetSize) {
+	n := r.withAttributes(subject)
+	if n.state == abandoned && (r.given(setsContents) || r.given(meta.SetMode) && subject.mode == 0) {
+		n.state = plain
+	}
+	if r.given(setsContents) {
 		r.seal(&n, subject.place, r.Op == meta.OpSetAttr && r.accessByHandle(subject)&meta.Write != 0)
 	}
-	return r.change(subject, n)
+	r.change(subject, n)
+	return meta.OK
 }
 
 // change saves the subject's new node, stamped, announces that, and replies with attr.
-func (r *request) change(subject *inode, n node) meta.Code {
+func (r *request) change(subject *inode, n node) {
 	changed := &inode{n, subject.place}
 	r.stamp(changed, r.number)
 	r.addBytes(r.accountOfInode(subject), changed.charge(), subject.charge())
 	r.announceChange(subject)
 	r.replyAttr(changed)
-	return meta.OK
 }
 
 func (r *request) checkSetAttr(i *inode) meta.Code {
@@ -54,7 +57,7 @@ func (r *request) checkSetAttr(i *inode) meta.Code {
 		return meta.Invalid
 	case r.given(setsContents) && !writable:
 		return meta.AccessDenied
-	case r.rules >= meta.Rules5 && resizes && i.digest != meta.Digest{}:
+	case resizes && i.digest != meta.Digest{}:
 		return meta.Invalid
 	case r.given(meta.SetUID) && !r.isSuperuser() && !(r.owns(i) && r.UID == i.uid):
 		return meta.NotPermitted
@@ -64,15 +67,20 @@ func (r *request) checkSetAttr(i *inode) meta.Code {
 		return meta.NotPermitted
 	case r.given(meta.SetMode) && i.kind == meta.TypeSymlink:
 		return meta.Invalid
-	case r.given(meta.SetAtime|meta.SetMtime) && !r.owns(i):
+	case r.given(meta.SetAtime) && !r.owns(i):
+		return meta.NotPermitted
+	case r.given(meta.SetMtime) && !r.owns(i) && (r.isVersion5() || !r.given(meta.SetContent)):
 		return meta.NotPermitted
 	case r.given(meta.SetAtimeNow|meta.SetMtimeNow) && !r.owns(i) && !writable:
 		return meta.AccessDenied
+	case r.given(setsContents) && r.hasLeftoverDefault(i):
+		return meta.Retained
 	}
 	return meta.OK
 }
 
-func (r *request) withAttributes(n node) node {
+func (r *request) withAttributes(i *inode) node {
+	n := i.node
 	if r.given(setsContents) {
 		n.size = r.Size
 	}
@@ -109,7 +117,7 @@ func (r *request) withAttributes(n node) node {
 	switch {
 	case r.given(meta.SetMtimeNow):
 		n.mtime = r.now
-	case r.given(meta.SetMtime):
+	case r.given(meta.SetMtime) && (r.owns(i) || i.mtime < r.Mtime && r.Mtime <= r.now):
 		n.mtime = r.Mtime
 	case r.given(setsContents):
 		n.mtime = r.now
@@ -135,14 +143,13 @@ func (r *request) setXattr() meta.Code {
 	}
 	sets := r.Op == meta.OpSetXattr
 	_, has := r.xattr(&subject.node, r.Name)
-	isNew := r.rules >= meta.Rules5
-	namesStore := isNew && r.isOperator() && subject.number == meta.Root && r.Name == meta.StoreXattr
+	namesStore := r.isOperator() && subject.number == meta.Root && r.Name == meta.StoreXattr
 	switch {
 	case r.protectedFromChange(subject) && !namesStore:
 		return meta.Retained
-	case isNew && subject.kind == meta.TypeSymlink && !r.owns(subject):
+	case subject.kind == meta.TypeSymlink && !r.owns(subject):
 		return meta.NotPermitted
-	case isNew && meta.IsPrivilegedXattr(r.Name) && !r.isSuperuser():
+	case meta.IsPrivilegedXattr(r.Name) && !r.isSuperuser():
 		return meta.NotPermitted
 	case subject.isDirectory() && subject.mode&stickyBit != 0 && !r.owns(subject):
 		return meta.NotPermitted
@@ -160,7 +167,8 @@ func (r *request) setXattr() meta.Code {
 	if sets {
 		r.addXattr(&n, xattr{r.Name, r.Value})
 	}
-	return r.change(subject, n)
+	r.change(subject, n)
+	return meta.OK
 }
 
 func (s *state) dropXattr(n *node, name string) {

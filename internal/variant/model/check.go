@@ -32,7 +32,7 @@ type audit struct {
 	expected map[string]bool
 	inodes   map[uint64]*inode
 	places   map[uint64]uint64 // how many each inode has
-	pinned   map[uint64]uint64 // how many inodes name each directory as their pinned one
+	pins     map[uint64]uint64 // how many each directory should have
 	figures  map[uint64]account
 	locked   map[string]lockedFile
 	problem  error // the first
@@ -44,7 +44,7 @@ func (c *Checker) Check(m *Machine) error {
 		state: m.state, base: m.globals().base, expected: map[string]bool{globalsKey: true},
 		inodes: map[uint64]*inode{}, places: map[uint64]uint64{}, figures: map[uint64]account{}, locked: map[string]lockedFile{},
 	}
-	a.countPinned()
+	a.countPins()
 	a.walk(m.inode(meta.Root), "")
 	a.checkOrphans()
 	a.checkSessions()
@@ -83,8 +83,8 @@ func (a *audit) expect(k string) (value string) {
 	return value
 }
 
-// walk checks an inode that has a place and all beneath it, and returns the pins that they give its way.
-func (a *audit) walk(i *inode, path string) (pins uint64) {
+// walk checks an inode that has a place and all beneath it.
+func (a *audit) walk(i *inode, path string) {
 	a.expect(i.entryKey())
 	a.places[i.number]++
 	a.checkNode(i)
@@ -94,44 +94,67 @@ func (a *audit) walk(i *inode, path string) (pins uint64) {
 		a.checkPlace(i)
 	}
 	if !i.isDirectory() {
-		return 0
+		return
 	}
-	pins = a.pinned[i.number]
+	pins := a.pins[i.number]
 	var entries, subdirectories uint64
 	for child := a.entryAfter(i, ""); child != nil; child = a.entryAfter(i, child.name) {
 		entries++
 		if child.isDirectory() {
 			subdirectories++
 		}
-		pins += a.walk(child, path+"/"+child.name)
+		a.walk(child, path+"/"+child.name)
 	}
 	a.require(i.size == entries && i.subdirectories == subdirectories && i.pins == pins,
 		"directory %q has %d entries, %d subdirectories and %d pins, but the node %+v", path, entries, subdirectories, pins, i.node)
-	if i.isVault {
-		pins++
-	}
-	return pins
 }
 
-func (a *audit) countPinned() {
-	a.pinned = map[uint64]uint64{}
+func (a *audit) countPins() {
+	a.pins = map[uint64]uint64{}
 	for _, table := range []byte{directoryTable, entryTable, sharedTable} {
 		for _, value := range a.scan(key(table)) {
 			_, isStub := decodeStub(value)
 			if !isStub {
-				a.pinned[decodeNode(value).pinnedDirectory]++
+				a.countPinsOf(decodeNode(value))
 			}
 		}
 	}
+}
+
+func (a *audit) countPinsOf(n node) {
+	var places []place
+	if n.isVault {
+		places = append(places, a.inode(n.number).place)
+	}
+	for _, directory := range a.pinnedBy(n) {
+		places = append(places, a.inode(directory).inside())
+	}
+	for _, p := range places {
+		for _, d := range p.nearWay() {
+			a.pins[d.number]++
+		}
+	}
+}
+
+// pinnedBy lists the directories that an inode pins.
+func (a *audit) pinnedBy(n node) (directories []uint64) {
+	for d := n.firstPinned; d != 0 && !slices.Contains(directories, d); d = a.parentAfter(n.number, d) {
+		directories = append(directories, d)
+		if d == n.lastPinned {
+			return directories
+		}
+	}
+	a.require(n.lastPinned == 0, "inode %d has no place in directory %d, which is its last pinned", n.number, n.lastPinned)
+	return nil
 }
 
 func (a *audit) checkAnchor(i *inode, path string) {
 	a.require(!i.member || i.anchor == anchor{}, "the member %q has an anchor", path)
 	a.require(i.isDirectory() || i.governanceSecond == 0 && i.complianceSecond == 0, "the file %q has a directory's anchor", path)
 	a.require(!i.isDraft || i.kind == meta.TypeFile && i.inherited.mode != 0 && i.retention.mode != 0, "the draft %q lacks a retention or a default", path)
-	if i.pinnedDirectory != 0 {
-		hasPlaceThere := i.parent() == i.pinnedDirectory || len(a.keys(key(backlinkTable, i.number, i.pinnedDirectory), 1)) > 0
-		a.require(i.hasHold() && hasPlaceThere, "%q pins directory %d", path, i.pinnedDirectory)
+	if i.firstPinned != 0 {
+		hasPlaceThere := i.parent() == i.firstPinned || len(a.keys(key(backlinkTable, i.number, i.firstPinned), 1)) > 0
+		a.require(i.hasHold() && hasPlaceThere, "%q pins directory %d", path, i.firstPinned)
 	}
 	t := a.effectiveRetention(i)
 	if i.member || i.isDirectory() || t.mode != meta.Compliance {
@@ -254,7 +277,7 @@ func (a *audit) checkFeeds() {
 		i := a.inodes[numberIn(k, 0)]
 		a.require(i != nil && i.isDirectory() && !i.isOrphan(), "watch %q has no directory", k)
 		a.require(f.next-f.first <= capacity(class) && (class == superuserClass) == (f.user.UID == 0), "watch %q does not fit its class", k)
-		a.require(f.next <= 4*a.base, "feed %d has cursors that a later feed could have too", f.number)
+		a.checkCursors(f)
 		expectEvents(f.number, f.first, f.next)
 	}
 	for k, value := range a.scan(key(endedFeedTable)) {
@@ -263,6 +286,16 @@ func (a *audit) checkFeeds() {
 		a.require(f.first < f.next, "the ended feed %q has no event", k)
 		expectEvents(numberIn(k, 0), f.first, f.next)
 	}
+}
+
+func (a *audit) checkCursors(f feed) {
+	a.require(f.cursorOf(f.next)-f.slot*meta.SlotCursors <= 4*a.base, "feed %d has cursors that a later feed could have too", f.number)
+	if f.slot == 0 {
+		a.require(a.rules < meta.Rules6, "feed %d has no slot", f.number)
+		return
+	}
+	a.require(f.slot <= meta.MaxWatches && a.indexed(key(slotIndex, f.slot)) == 1, "feed %d has the slot %d, which is not its own", f.number, f.slot)
+	a.require(f.formerGap <= f.gap && f.gap <= f.next && f.formerShift <= f.shift, "the cursors of feed %d fall: %+v", f.number, f.cursors)
 }
 
 func (a *audit) checkAccounts(exact bool) {

@@ -21,6 +21,8 @@ func (r *request) create() meta.Code {
 		return meta.NoSpace
 	case opens && r.LeaseMode != 0 && r.isOutOf(leases):
 		return meta.NoSpace
+	case r.hasLeftoverDefault(p.directory):
+		return meta.Retained
 	}
 	made := r.enter(r.newNode(p), p)
 	r.addBytes(r.accountOf(p), made.charge(), 0)
@@ -56,6 +58,10 @@ func (r *request) newNode(p place) node {
 		n.locator = r.Value
 		n.inherited = p.directory.inherited
 		r.seal(&n, p, r.flag(meta.AndOpen) && r.Access&meta.Write != 0)
+		// GNU tar makes such a file to stand in for a symlink, until all else is unpacked.
+		if !r.isVersion5() && n.member && r.Mode == 0 && r.Size == 0 && r.Digest == (meta.Digest{}) {
+			n.state = abandoned
+		}
 		if int(r.Prefix) < len(p.name) {
 			n.prefix = uint64(r.Prefix)
 		}
@@ -100,10 +106,12 @@ func (r *request) link() meta.Code {
 		return meta.CrossVolume
 	case subject.nlink() >= meta.MaxLinks:
 		return meta.TooManyLinks
-	case r.protectedFromChange(subject):
+	case r.protectedFromChange(subject) || !r.isVersion5() && r.lasts(subject.retention):
 		return meta.Retained
 	case !r.owns(subject):
 		return meta.NotPermitted
+	case r.hasLeftoverDefault(p.directory):
+		return meta.Retained
 	case subject.kind == meta.TypeFile && r.entersDefault(subject, p) && subject.inherited.isWeakerThan(p.directory.inherited):
 		return meta.CrossVolume
 	}

@@ -18,9 +18,7 @@ func (r *request) announceChange(i *inode) {
 	b := r.body(meta.EventChanged, i)
 	var others []*inode
 	if i.links > 1 && r.hasAny(watchTable) {
-		if r.rules >= meta.Rules5 {
-			others, r.spread = r.otherPlaces(i)
-		}
+		others, r.spread = r.otherPlaces(i)
 		if others == nil {
 			r.putJob(b, i)
 		}
@@ -32,7 +30,7 @@ func (r *request) announceChange(i *inode) {
 	}
 }
 
-// otherPlaces returns a shared file by each of its other places, or nil if it is wide (§20).
+// otherPlaces returns a shared file by each of its other places, or nil if it is wide.
 // The spread of a wide file is just above MaxSpread.
 func (s *state) otherPlaces(i *inode) (others []*inode, spread int) {
 	for backlink := range s.scan(key(backlinkTable, i.number)) {
@@ -63,7 +61,9 @@ func (s *state) putJob(b body, origin *inode) {
 func (r *request) body(kind meta.EventKind, i *inode) body {
 	b := body{kind: kind, time: r.now, caller: r.Caller.Name, uid: r.Caller.UID, inode: i.number, op: r.Op}
 	b.flags = uint64(r.Flags & (meta.Override | meta.Default))
-	if r.rules >= meta.Rules5 && r.has(key(jobTable, i.number)) {
+	// Nothing bounded can tell whether a directory holds a link that a job has yet to visit.
+	mayCarryLinks := !r.isVersion5() && kind == meta.EventMovedFrom && i.isDirectory()
+	if r.has(key(jobTable, i.number)) || mayCarryLinks && r.hasAny(jobTable) {
 		b.flags |= uint64(meta.Missed)
 	}
 	switch r.Op {
@@ -84,8 +84,7 @@ func (r *request) body(kind meta.EventKind, i *inode) body {
 
 // publish puts an event in the feeds that see it, and ends those that are not served.
 func (r *request) publish(b body, i *inode) {
-	way := i.way()
-	way = way[max(0, len(way)-meta.MaxSteps):] // only the purge comes by a longer one (§20)
+	way := i.nearWay()
 	directories := way
 	if b.kind == meta.EventChanged && i.isDirectory() {
 		directories = append(slices.Clone(way), i)
@@ -132,6 +131,7 @@ func (r *request) appendEvent(directory *inode, class byte, f feed, e event) {
 	if r.told != nil {
 		r.told[f.number] = true
 	}
+	f.jumpPast(r.globals().leap)
 	r.put(key(eventTable, f.number, f.next), value)
 	f.next++
 	if f.next-f.first > capacity(class) {

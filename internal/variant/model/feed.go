@@ -33,15 +33,15 @@ func (r *request) callersFeed(i *inode) (f feed, found bool) {
 	return f, found && f.user.UID == r.Caller.UID
 }
 
-// isStale reports whether a feed began before the last import or recovery (§20).
-func (s *state) isStale(f feed) bool { return f.number < s.globals().leap }
+// isStale reports whether a feed of version 5 began before the last leap (§19).
+func (s *state) isStale(f feed) bool { return f.slot == 0 && f.number < s.globals().leap }
 
-// isForeign reports whether the caller's feed was made for other groups than the caller's (§20).
+// isForeign reports whether the caller's feed was made for other groups than the caller's.
 func (r *request) isForeign(f feed) bool {
 	covers := func(a, b meta.User) bool {
 		return inGroup(a, b.GID) && !slices.ContainsFunc(b.Groups, func(gid uint32) bool { return !inGroup(a, gid) })
 	}
-	return r.rules >= meta.Rules5 && !r.isSuperuser() && !(covers(r.Caller.User, f.user) && covers(f.user, r.Caller.User))
+	return !r.isSuperuser() && !(covers(r.Caller.User, f.user) && covers(f.user, r.Caller.User))
 }
 
 // endFeed ends the feed whose watch record has this key, if there is one.
@@ -85,12 +85,12 @@ func (r *request) watch() meta.Code {
 		return meta.NoSpace
 	}
 	if !has {
-		f = feed{r.number, 4 * r.number, 4 * r.number, r.Caller.Name, r.Caller.User}
+		f = feed{r.number, 4 * r.number, 4 * r.number, r.Caller.Name, r.Caller.User, r.newCursors(4 * r.number)}
 		r.endFeed(watchKey(subject.number, r.class()))
 		r.put(watchKey(subject.number, r.class()), f.encode())
 	}
 	r.replyAttr(subject)
-	r.reply = r.section(cursorTag).uint(f.next)
+	r.reply = r.section(cursorTag).uint(f.cursorOf(f.next))
 	return meta.OK
 }
 
@@ -121,6 +121,7 @@ func (r *request) readChanges() meta.Code {
 		return code
 	}
 	f, has := r.callersFeed(subject)
+	start, isKnown := f.sequenceOf(r.Cursor)
 	switch {
 	case !r.owns(subject):
 		return meta.NotPermitted
@@ -128,23 +129,24 @@ func (r *request) readChanges() meta.Code {
 		return meta.Invalid
 	case !r.may(readBit|searchBit, subject):
 		return meta.AccessDenied
-	case r.Cursor < f.first || r.isForeign(f) || r.isStale(f) && r.Cursor >= f.next:
+	case r.isForeign(f) || r.isStale(f) && r.Cursor >= f.next:
 		return meta.CursorExpired
-	case r.Cursor > f.next:
+	case r.isVersion5() && r.Cursor > f.next:
 		return meta.Invalid
+	case !isKnown:
+		return meta.CursorExpired
 	}
-	sequence := r.Cursor
-	for ; sequence < f.next; sequence++ {
-		if r.isFull(int(sequence - r.Cursor)) {
-			r.reply = r.section(moreTag)
-			break
-		}
+	sequence := start
+	for ; sequence < f.next && !r.isFull(int(sequence-start)); sequence++ {
 		e := decodeEvent(decoder(r.need(key(eventTable, f.number, sequence))))
-		r.reply = r.section(eventTag).uint(sequence).summary(e.body).bytes(e.path)
+		r.reply = r.section(eventTag).uint(f.cursorOf(sequence)).summary(e.body).bytes(e.path)
 		if r.flag(meta.WithDetails) {
 			r.reply = r.section(detailTag).details(e.body).uint(e.directory)
 		}
 	}
-	r.reply = r.section(cursorTag).uint(sequence)
+	if sequence < f.next || !r.isVersion5() && r.hasAny(jobTable) {
+		r.reply = r.section(moreTag)
+	}
+	r.reply = r.section(cursorTag).uint(f.cursorOf(sequence))
 	return meta.OK
 }

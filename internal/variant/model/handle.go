@@ -84,6 +84,9 @@ func (r *request) close() meta.Code {
 	if unsettled != nil {
 		r.stamp(unsettled, r.number)
 	}
+	if unsettled != nil && r.flag(meta.Abandon) {
+		r.abandon(unsettled)
+	}
 	if r.holdsLease() {
 		r.delete(key(leaseTable, r.Lease))
 	}
@@ -105,9 +108,21 @@ func (r *request) closeHandle(k string) *inode {
 	return nil
 }
 
-// checkHolders refuses to start at an orphan that only ended sessions hold (§20).
+// abandon keeps a file from settling if its deposit broke off before it had contents.
+func (s *state) abandon(file *inode) {
+	isEmpty := file.digest == meta.Digest{}
+	if s.isVersion5() {
+		isEmpty = file.size == 0
+	}
+	if file.kind == meta.TypeFile && isEmpty {
+		file.state = abandoned
+		s.save(file)
+	}
+}
+
+// checkHolders refuses to start at an orphan that only ended sessions hold (§5).
 func (r *request) checkHolders(i *inode) meta.Code {
-	if r.rules < meta.Rules5 || !i.isOrphan() {
+	if !i.isOrphan() {
 		return meta.OK
 	}
 	holders := slices.Collect(r.members(key(holderIndex, i.number)))

@@ -20,6 +20,7 @@ const (
 	inodeLeaseIndex   = 'i' // inode, mode, lease: ordinary leases
 	lockIndex         = 'k' // inode, lease
 	watchIndex        = 'f' // name, key of the watch record
+	slotIndex         = 'c' // slot: those that feeds have
 )
 
 func named(table byte, name string) string { return string(encoder{table}.bytes(name)) }
@@ -61,9 +62,12 @@ func (s *state) indexEntries(k string, value decoder) map[string]int {
 	case retryTable:
 		uses(retryUnits, s.session(numberIn(k, 0)).name, 1+len(decodeRetry(value).reply)/meta.RetryUnitBytes)
 	case watchTable:
-		name := decodeFeed(value).name
-		uses(watches, name, 1)
-		entries[named(watchIndex, name)+k] = 1
+		f := decodeFeed(value)
+		uses(watches, f.name, 1)
+		entries[named(watchIndex, f.name)+k] = 1
+		if f.slot != 0 {
+			entries[key(slotIndex, f.slot)] = 1
+		}
 	case endedFeedTable:
 		uses(watches, decodeEndedFeed(value).name, 1)
 	}

@@ -49,7 +49,7 @@ func (s *state) stamp(i *inode, number uint64) {
 	i.ctime = s.now
 	if i.member && !i.isDirectory() {
 		i.since = s.leaseTime
-		if i.state == abandoned {
+		if s.isVersion5() && i.state == abandoned {
 			i.state = plain
 		}
 	}

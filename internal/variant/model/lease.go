@@ -45,8 +45,17 @@ func (r *request) grant(l lease) {
 	l.session = r.Session
 	l.mode = r.LeaseMode
 	l.deadline = r.deadlineFor(uint64(r.TTL))
-	r.put(key(leaseTable, r.number), l.encode())
-	r.replyLease(r.number, l)
+	r.saveLease(r.number, l)
+}
+
+// saveLease puts a lease and adds it to the reply. Its session must not end first, unless that was asked for.
+func (r *request) saveLease(number uint64, l lease) {
+	r.put(key(leaseTable, number), l.encode())
+	endsWithSession := l.space != 0 && r.TTL == meta.MaxTTLMillis
+	if !r.isVersion5() && !endsWithSession {
+		r.prolongSession(l.deadline)
+	}
+	r.replyLease(number, l)
 }
 
 func (r *request) acquire() meta.Code {
@@ -81,14 +90,14 @@ func (r *request) lock(subject *inode) meta.Code {
 		return meta.Conflict
 	case len(locks) >= meta.MaxLocks || r.isOutOf(leases):
 		return meta.NoSpace
-	case r.rules >= meta.Rules5 && h.access&meta.Write == 0 && !r.owns(subject) && r.leavesNoRoomForReader(locks):
+	case h.access&meta.Write == 0 && !r.owns(subject) && r.leavesNoRoomForReader(locks):
 		return meta.NoSpace
 	}
 	r.grant(lease{inode: subject.number, space: r.Space, start: r.Start, length: r.Length})
 	return meta.OK
 }
 
-// leavesNoRoomForReader reports whether the locks that an inode may still get are kept for others (§20).
+// leavesNoRoomForReader reports whether the locks that an inode may still get are kept for others (§9).
 func (r *request) leavesNoRoomForReader(locks []uint64) bool {
 	own := 0
 	for _, number := range locks {
@@ -158,8 +167,7 @@ func (r *request) renew() meta.Code {
 	}
 	l, _ := r.lease(r.Lease)
 	l.deadline = max(l.deadline, r.deadlineFor(uint64(r.TTL)))
-	r.put(key(leaseTable, r.Lease), l.encode())
-	r.replyLease(r.Lease, l)
+	r.saveLease(r.Lease, l)
 	return meta.OK
 }
 

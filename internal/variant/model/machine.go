@@ -53,6 +53,7 @@ func (m *Machine) Begin(round *variant.Round, now time.Duration, out *variant.Re
 	if !m.has(globalsKey) {
 		m.genesis(2)
 	}
+	m.giveSlots()
 	for i, decision := range round.Decisions {
 		if m.timers.live[decision] {
 			m.decide(decision)
@@ -114,7 +115,7 @@ func Genesis(base uint64) record.Batch {
 	return s.Export()
 }
 
-// Leap returns all the records as an import or a recovery leaves them, which raises the base by so much (§20).
+// Leap returns all the records as an import or a recovery leaves them, which raises the base by so much (§16).
 func (m *Machine) Leap(rise uint64) record.Batch {
 	s := m.snapshot()
 	g := s.globals()
@@ -122,6 +123,26 @@ func (m *Machine) Leap(rise uint64) record.Batch {
 	g.leap = g.base
 	s.put(globalsKey, g.encode())
 	return s.Export()
+}
+
+// Unanchored returns all the records as version 4 would have left them, whose locks protect no path (§16).
+func (m *Machine) Unanchored() record.Batch {
+	r := &request{state: m.snapshot()}
+	for _, table := range []byte{directoryTable, entryTable, sharedTable} {
+		for _, k := range r.keys(key(table), all) {
+			_, isStub := decodeStub(r.need(k))
+			if isStub {
+				continue
+			}
+			n := decodeNode(r.need(k))
+			for n.firstPinned != 0 {
+				r.unpinFirst(&n)
+			}
+			n.anchor = anchor{}
+			r.put(k, n.encode())
+		}
+	}
+	return r.Export()
 }
 
 // Records returns how many records the state has.

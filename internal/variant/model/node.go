@@ -24,6 +24,7 @@ type node struct {
 	holds                 []string
 	pins                  uint64
 	account               uint64
+	lastPinned            uint64 // equals firstPinned if its part is absent
 	membership
 	vault
 	anchor
@@ -81,6 +82,7 @@ const (
 	vaultPart
 	accountPart
 	anchorPart
+	lastPinnedPart
 )
 
 func (n *node) isDirectory() bool  { return n.kind == meta.TypeDirectory }
@@ -184,6 +186,7 @@ func (n *node) encode() encoder {
 	parts.add(vaultPart, n.isVault, func(e encoder) encoder { return e.vault(n.vault) })
 	parts.addNumber(accountPart, n.account)
 	parts.add(anchorPart, n.anchor != anchor{}, func(e encoder) encoder { return e.anchor(n.anchor) })
+	parts.add(lastPinnedPart, n.lastPinned != n.firstPinned, func(e encoder) encoder { return e.uint(n.lastPinned) })
 
 	e := make(encoder, 0, 64).byte(byte(n.kind)).uint(parts.bits).uint(n.number).uint(n.version - n.number)
 	e = e.id(n.mode).id(n.uid).id(n.gid).uint(n.size).times(n)
@@ -250,6 +253,9 @@ func (n *node) decodePart(part uint64, d *decoder) {
 		n.account = d.uint()
 	case anchorPart:
 		n.anchor = anchor{d.uint(), d.uint(), d.uint(), d.byte() != 0}
+		n.lastPinned = n.firstPinned
+	case lastPinnedPart:
+		n.lastPinned = d.uint()
 	}
 }
 

@@ -29,6 +29,12 @@ func (p place) way() (way []*inode) {
 	return way
 }
 
+// nearWay is the last MaxSteps directories of the way. Only the purge and Pin come by a longer one.
+func (p place) nearWay() []*inode {
+	way := p.way()
+	return way[max(0, len(way)-meta.MaxSteps):]
+}
+
 func (p place) depth() (depth int) {
 	for d := p.directory; d != nil; d = d.directory {
 		depth++
@@ -179,7 +185,7 @@ func (s *search) next() (component string, code meta.Code) {
 	switch {
 	case code != meta.OK:
 		return "", code
-	case s.rules >= meta.Rules5 && s.flag(meta.Direct) && s.symlinks > 0 && s.current.number == meta.Root:
+	case s.flag(meta.Direct) && s.symlinks > 0 && s.current.number == meta.Root:
 		return "", meta.Loop
 	case !s.current.isDirectory():
 		return "", meta.NotDirectory

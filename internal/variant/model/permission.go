@@ -56,7 +56,7 @@ func (r *request) checkTake(i *inode) meta.Code {
 		return meta.NotPermitted
 	case r.isVolume(i) && !r.isOperator():
 		return meta.NotPermitted
-	case r.rules >= meta.Rules5 && i.isForward() && !r.isOperator():
+	case i.isForward() && !r.isOperator():
 		return meta.NotPermitted
 	}
 	return meta.OK
@@ -66,13 +66,13 @@ func (i *inode) isForward() bool {
 	return i.kind == meta.TypeSymlink && i.directory.number == meta.Root && meta.IsForwardTarget(i.target)
 }
 
-// seesContents reports whether attributes show the caller an inode's digest and locator (§19).
+// seesContents reports whether attributes show the caller an inode's digest and locator (§6).
 // Whoever may run a program needs them too.
 func (r *request) seesContents(i *inode) bool {
 	mayLoad := r.may(readBit, i) || r.may(searchBit, i)
-	return r.rules < meta.Rules5 || r.Caller.Admin || r.owns(i) || mayLoad || r.accessByHandle(i)&meta.Read != 0
+	return r.Caller.Admin || r.owns(i) || mayLoad || r.accessByHandle(i)&meta.Read != 0
 }
 
 func (r *request) seesXattr(name string) bool {
-	return r.rules < meta.Rules5 || r.isSuperuser() || !meta.IsTrustedXattr(name)
+	return r.isSuperuser() || !meta.IsTrustedXattr(name)
 }

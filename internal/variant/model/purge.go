@@ -77,10 +77,7 @@ func (p *purge) closeHandle(k string) (cost int) {
 	r.updateAccount()
 	if file != nil {
 		p.stamp(file, p.draw())
-		if file.kind == meta.TypeFile && file.size == 0 {
-			file.state = abandoned
-			p.save(file)
-		}
+		p.abandon(file)
 	}
 	return cost + int(r.destroyedXattrs)
 }
@@ -166,9 +163,7 @@ func (p *purge) turn(file uint64) (steps int) {
 		return 0
 	}
 	i := p.byBacklink(backlink)
-	if i.depth() <= meta.MaxSteps || p.rules >= meta.Rules5 {
-		p.draw()
-		(&request{state: p.state}).publish(j.body, i)
-	}
+	p.draw()
+	(&request{state: p.state}).publish(j.body, i)
 	return min(i.depth(), meta.MaxSteps)
 }

@@ -100,17 +100,15 @@ func (r *request) updateAccount() {
 	}
 }
 
-// isLost reports whether an account's figure no longer counts anything (§20).
+// isLost reports whether an account's figure no longer counts anything (§10).
 func (s *state) isLost(figure int64) bool {
-	return s.rules >= meta.Rules5 && (figure < 0 || figure == meta.Uncounted)
+	return figure < 0 || figure == meta.Uncounted
 }
 
 // raised returns an account's figure after a rise, which may be negative.
 func (s *state) raised(figure int64, rise *big.Int) int64 {
 	sum := new(big.Int).Add(big.NewInt(figure), rise)
 	switch {
-	case s.rules < meta.Rules5:
-		return wrapped(sum)
 	case s.isLost(figure):
 		return figure
 	case sum.Sign() < 0:
@@ -119,10 +117,6 @@ func (s *state) raised(figure int64, rise *big.Int) int64 {
 		return meta.Uncounted
 	}
 	return sum.Int64()
-}
-
-func wrapped(n *big.Int) int64 {
-	return int64(new(big.Int).And(n, new(big.Int).SetUint64(1<<64-1)).Uint64())
 }
 
 func (r *request) usage() meta.Code {

@@ -171,6 +171,7 @@ type feed struct {
 	number, first, next uint64
 	name                string
 	user                meta.User
+	cursors
 }
 
 func watchKey(directory uint64, class byte) string {
@@ -178,9 +179,12 @@ func watchKey(directory uint64, class byte) string {
 }
 
 func decodeFeed(d decoder) feed {
-	f := feed{d.uint(), d.uint(), d.uint(), d.bytes(), meta.User{UID: d.id(), GID: d.id()}}
+	f := feed{d.uint(), d.uint(), d.uint(), d.bytes(), meta.User{UID: d.id(), GID: d.id()}, cursors{}}
 	for range d.uint() {
 		f.user.Groups = append(f.user.Groups, d.id())
+	}
+	if d != "" {
+		f.cursors = cursors{d.uint(), d.uint(), d.uint(), d.uint(), d.uint()}
 	}
 	return f
 }
@@ -191,7 +195,10 @@ func (f feed) encode() encoder {
 	for _, group := range f.user.Groups {
 		e = e.id(group)
 	}
-	return e
+	if f.slot == 0 {
+		return e
+	}
+	return e.uint(f.slot).uint(f.formerGap).uint(f.formerShift).uint(f.gap).uint(f.shift)
 }
 
 func (s *state) feed(directory uint64, class byte) (feed, bool) {

@@ -68,6 +68,7 @@ var operations = map[meta.Op]func(*request) meta.Code{
 	meta.OpSetShares:      forOperators((*request).setShares),
 	meta.OpSetLongestTerm: forOperators((*request).setLongestTerm),
 	meta.OpRevoke:         forOperators((*request).revoke),
+	meta.OpPin:            forOperators((*request).pinPath),
 }
 
 func forOperators(operation func(*request) meta.Code) func(*request) meta.Code {
@@ -80,7 +81,7 @@ func forOperators(operation func(*request) meta.Code) func(*request) meta.Code {
 }
 
 func (r *request) flag(flag meta.Flags) bool { return r.Flags&flag != 0 }
-func (r *request) isLight() bool             { return !r.flag(meta.Heavy) }
+func (r *request) isLight() bool             { return !r.flag(meta.Heavy) && r.Op != meta.OpPin }
 
 func (r *request) random(k uint32) [32]byte {
 	return sha256.Sum256(encoder{}.rest(string(r.seed[:])).be32(r.position).be32(k))

@@ -8,9 +8,12 @@ import (
 
 func (r *request) overrides() bool { return r.isOperator() && r.flag(meta.Override) }
 
+// lasts reports whether a retention is in force for a caller who does not override it.
+func (s *state) lasts(t retention) bool { return t.mode != 0 && t.until > s.now }
+
 func (r *request) inForce(t retention) bool {
 	overridden := t.mode == meta.Governance && r.overrides()
-	return t.mode != 0 && t.until > r.now && !overridden
+	return r.lasts(t) && !overridden
 }
 
 func (r *request) isLocked(i *inode) bool {
@@ -28,15 +31,19 @@ func (r *request) retain() meta.Code {
 	switch {
 	case !r.owns(subject):
 		return meta.NotPermitted
-	case setsDefault && !subject.isDirectory():
+	case setsDefault && r.isVersion5() && !subject.isDirectory():
 		return meta.NotDirectory
+	case setsDefault && !r.isVersion5() && (r.RetainMode != 0 || subject.member):
+		return meta.Invalid
 	case subject.isVault || subject.member && subject.isDirectory():
 		return meta.Invalid
 	case !setsDefault && r.inForce(old) && (r.RetainMode < old.mode || r.Until < old.until):
 		return meta.Retained
+	case !r.isVersion5() && r.RetainMode != 0 && r.Until <= r.now:
+		return meta.Invalid
 	case !r.isOperator() && r.termIsTooLong(subject):
 		return meta.NotPermitted
-	case r.rules >= meta.Rules5 && !r.isOperator() && setsDefault && wanted.isWeakerThan(subject.inherited):
+	case !r.isOperator() && setsDefault && wanted.isWeakerThan(subject.inherited):
 		return meta.NotPermitted
 	}
 	n := r.fix(subject)
@@ -50,7 +57,11 @@ func (r *request) retain() meta.Code {
 		n.isDraft = false
 		n.inherited = defaultRetention{}
 	}
-	return r.change(subject, n)
+	r.change(subject, n)
+	if r.RetainMode != 0 {
+		r.replyMoreLinks(subject)
+	}
+	return meta.OK
 }
 
 func (r *request) termIsTooLong(subject *inode) bool {
@@ -88,7 +99,9 @@ func (r *request) hold() meta.Code {
 	slices.Sort(n.holds)
 	n.holdNumber = r.number
 	r.pinForHold(&n, subject.place)
-	return r.change(subject, n)
+	r.change(subject, n)
+	r.replyMoreLinks(subject)
+	return meta.OK
 }
 
 func (r *request) unhold() meta.Code {
@@ -102,7 +115,17 @@ func (r *request) unhold() meta.Code {
 		return meta.NotFound
 	}
 	n := subject.node
+	if len(n.holds) == 1 && n.firstPinned != 0 {
+		r.unpinFirst(&n)
+	}
+	// The last hold stays while it has pins, since it is what keeps the file's links as they are.
+	if len(n.holds) == 1 && n.firstPinned != 0 {
+		r.save(&inode{n, subject.place})
+		r.replyAttr(subject)
+		r.reply = r.section(moreTag)
+		return meta.OK
+	}
 	n.holds = slices.DeleteFunc(slices.Clone(n.holds), func(name string) bool { return name == r.Name })
-	r.unpinAfterHolds(&n)
-	return r.change(subject, n)
+	r.change(subject, n)
+	return meta.OK
 }

@@ -30,10 +30,14 @@ func (r *request) openSession() meta.Code {
 }
 
 func (r *request) keepAlive() meta.Code {
-	s := r.session(r.Session)
-	s.deadline = r.deadlineFor(s.ttl)
-	r.saveSession(r.Session, s)
+	r.prolongSession(r.deadlineFor(r.session(r.Session).ttl))
 	return meta.OK
+}
+
+func (r *request) prolongSession(deadline uint64) {
+	s := r.session(r.Session)
+	s.deadline = max(s.deadline, deadline)
+	r.saveSession(r.Session, s)
 }
 
 func (r *request) closeSession() meta.Code {

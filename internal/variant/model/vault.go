@@ -50,11 +50,12 @@ func (r *request) makeVault() meta.Code {
 	n.retention = retention{}
 	n.inherited = defaultRetention{}
 	r.pin(subject.place, +1)
-	return r.change(subject, n)
+	r.change(subject, n)
+	return meta.OK
 }
 
 func (s *state) pin(p place, change int) {
-	for _, d := range p.way() {
+	for _, d := range p.nearWay() {
 		d = s.current(d)
 		d.pins += uint64(change)
 		s.save(d)

@@ -15,6 +15,7 @@ import (
 
 	"github.com/cockroachdb/datadriven"
 
+	"ledgerline/internal/core/record"
 	"ledgerline/internal/variant"
 	"ledgerline/meta"
 )
@@ -96,6 +97,12 @@ func (s *script) command(d *datadriven.TestData) string {
 	case "leap":
 		s.leap(uint64(parsed(s, strconv.Atoi, d.CmdArgs[0].Key)))
 		return ""
+	case "unanchor":
+		s.unanchor()
+		return ""
+	case "load":
+		s.reload(record.Merge(s.model.Export(), s.parseRecords(d.Input)))
+		return ""
 	case "setup":
 		return s.setup(s.parseCalls(d.Input))
 	case "round":
@@ -174,7 +181,7 @@ func (s *script) setup(calls []meta.Call) string {
 		case reply.Lease.ID != 0:
 			made = append(made, fmt.Sprint("lease=", reply.Lease.ID))
 		case op == meta.OpWatch:
-			made = append(made, fmt.Sprint("cursor=", reply.Cursor))
+			made = append(made, "cursor="+describeCursor(reply.Cursor))
 		}
 	}
 	return strings.Join(made, " ")
@@ -261,10 +268,29 @@ func (s *script) parseField(field reflect.Value, name, text string) {
 	default:
 		number, isKnown := s.known[text]
 		if !isKnown {
-			number = parsed(s, func(text string) (uint64, error) { return strconv.ParseUint(text, 0, field.Type().Bits()) }, text)
+			number = s.parseNumber(text, field.Type().Bits())
 		}
 		field.SetUint(number)
 	}
+}
+
+// parseNumber also takes a cursor as describeCursor prints it.
+func (s *script) parseNumber(text string, bits int) uint64 {
+	slot, rest, hasSlot := strings.Cut(text, ":")
+	if hasSlot {
+		return s.parseNumber(slot, bits)*meta.SlotCursors + s.parseNumber(rest, bits)
+	}
+	return parsed(s, func(text string) (uint64, error) { return strconv.ParseUint(text, 0, bits) }, text)
+}
+
+// parseRecords reads a key and a value a line, in hexadecimal. What follows a # only says what they are.
+func (s *script) parseRecords(lines string) (records record.Batch) {
+	for line := range strings.Lines(lines) {
+		line, _, _ = strings.Cut(line, "#")
+		key, value, _ := strings.Cut(strings.TrimSpace(line), " ")
+		records.Put(parsed(s, hex.DecodeString, key), parsed(s, hex.DecodeString, value))
+	}
+	return records
 }
 
 func parsed[T any](s *script, parse func(string) (T, error), text string) T {

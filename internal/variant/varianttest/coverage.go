@@ -30,8 +30,8 @@ var refusals = map[meta.Op]string{
 	meta.OpGetLease:       "LEASE_LOST ACCESS_DENIED",
 	meta.OpChanges:        "NOT_PERMITTED INVALID ACCESS_DENIED CURSOR_EXPIRED",
 	meta.OpPlaces:         "NOT_PERMITTED",
-	meta.OpCreate:         "EXISTS ACCESS_DENIED INVALID VERSION_MISMATCH NO_SPACE NEEDS_HEAVY LOOP LEASE_LOST STALE_REQUEST SESSION_ENDED OVERLOADED",
-	meta.OpMkdir:          "EXISTS ACCESS_DENIED VERSION_MISMATCH NO_SPACE",
+	meta.OpCreate:         "EXISTS ACCESS_DENIED INVALID VERSION_MISMATCH NO_SPACE NEEDS_HEAVY LOOP LEASE_LOST STALE_REQUEST SESSION_ENDED OVERLOADED RETAINED",
+	meta.OpMkdir:          "EXISTS ACCESS_DENIED VERSION_MISMATCH NO_SPACE RETAINED",
 	meta.OpMknod:          "EXISTS ACCESS_DENIED VERSION_MISMATCH NO_SPACE NOT_PERMITTED",
 	meta.OpSymlink:        "EXISTS ACCESS_DENIED VERSION_MISMATCH NO_SPACE",
 	meta.OpLink:           "VERSION_MISMATCH EXISTS ACCESS_DENIED NOT_PERMITTED NOT_FOUND CROSS_VOLUME RETAINED NO_SPACE",
@@ -60,6 +60,7 @@ var refusals = map[meta.Op]string{
 	meta.OpSetShares:      "NOT_PERMITTED",
 	meta.OpSetLongestTerm: "NOT_PERMITTED",
 	meta.OpRevoke:         "NOT_PERMITTED",
+	meta.OpPin:            "NOT_PERMITTED NOT_FOUND VERSION_MISMATCH",
 }
 
 // tables must each be seen to gain a record and, but for the globals, to lose one.
@@ -91,6 +92,11 @@ var situations = map[string]situation{
 	"a partial feed":       partial(meta.OpChanges),
 	"some of the places":   partial(meta.OpPlaces),
 	"a partial revocation": partial(meta.OpRevoke),
+	"Abandon":              flagged(meta.OpClose, meta.Abandon),
+	"a hold on links":      partial(meta.OpHold),
+	"a retention of links": partial(meta.OpRetain),
+	"a further pin":        partial(meta.OpPin),
+	"a hold that stays":    partial(meta.OpUnhold),
 	"a fenced write":       func(c *meta.Call, _ *meta.Reply) bool { return c.Op == meta.OpSetAttr && c.Lease != 0 },
 	"a guarded write":      func(c *meta.Call, _ *meta.Reply) bool { return c.Op == meta.OpSetAttr && c.IfVersion != 0 },
 	"a lock":               func(c *meta.Call, _ *meta.Reply) bool { return c.Op == meta.OpAcquire && c.Space != 0 },
@@ -98,6 +104,19 @@ var situations = map[string]situation{
 	"an event's details":   func(_ *meta.Call, r *meta.Reply) bool { return len(r.Events) > 0 && r.Events[0].Detail.Op != 0 },
 	"a missed change": func(_ *meta.Call, r *meta.Reply) bool {
 		return slices.ContainsFunc(r.Events, func(e meta.Event) bool { return e.Detail.Flags&meta.Missed != 0 })
+	},
+	"a directory that may have carried off a link": func(c *meta.Call, r *meta.Reply) bool {
+		return slices.ContainsFunc(r.Events, func(e meta.Event) bool { return e.Detail.Flags&meta.Missed != 0 && e.Path == "d" })
+	},
+	"pending events": func(c *meta.Call, r *meta.Reply) bool { return c.Op == meta.OpChanges && r.More && len(r.Events) == 0 },
+	"a page across the switch": func(c *meta.Call, r *meta.Reply) bool {
+		return c.Op == meta.OpChanges && c.Cursor < meta.SlotCursors && r.Cursor > meta.SlotCursors
+	},
+	"a page across a leap": func(c *meta.Call, r *meta.Reply) bool {
+		return c.Op == meta.OpChanges && c.Cursor > meta.SlotCursors && r.Cursor-c.Cursor > uint64(len(r.Events))
+	},
+	"a stranger's mtime": func(c *meta.Call, r *meta.Reply) bool {
+		return c.Op == meta.OpSetAttr && c.Set&meta.SetMtime != 0 && c.Caller.UID != 0 && c.Caller.UID != r.Attr.UID && r.Attr.Mtime < r.Attr.Ctime
 	},
 	"an account that lost count": func(_ *meta.Call, r *meta.Reply) bool { return r.Usage.Bytes == meta.Uncounted },
 	"an event's long path": func(_ *meta.Call, r *meta.Reply) bool {

@@ -17,7 +17,7 @@ import (
 // symbols names the values of the enumerations, from 1, or their bits, from
 // the lowest.
 var symbols = map[reflect.Type][]string{
-	reflect.TypeFor[meta.Flags]():      {"Follow", "NoReplace", "Exchange", "MustExist", "Override", "Default", "Created", "Direct", "Heavy", "AndOpen", "AndSet", "WithXattrs", "WithDetails"},
+	reflect.TypeFor[meta.Flags]():      {"Follow", "NoReplace", "Exchange", "MustExist", "Override", "Default", "Created", "Direct", "Heavy", "AndOpen", "AndSet", "WithXattrs", "WithDetails", "Abandon"},
 	reflect.TypeFor[meta.Set]():        {"Mode", "UID", "GID", "Size", "Content", "Atime", "Mtime", "AtimeNow", "MtimeNow"},
 	reflect.TypeFor[meta.Access]():     {"read", "write"},
 	reflect.TypeFor[meta.Type]():       {"file", "directory", "symlink", "fifo", "socket", "char", "block"},
@@ -80,10 +80,20 @@ func describeValue(field string, v reflect.Value) string {
 	switch field {
 	case "Mode":
 		return fmt.Sprintf("%#o", v.Uint())
+	case "Cursor", "Sequence":
+		return describeCursor(v.Uint())
 	case "Handle":
 		return fmt.Sprintf("%#x", v.Uint())
 	}
 	return fmt.Sprint(v.Interface())
+}
+
+// describeCursor sets a cursor's slot apart, if it has one.
+func describeCursor(cursor uint64) string {
+	if cursor < meta.SlotCursors {
+		return fmt.Sprint(cursor)
+	}
+	return fmt.Sprintf("%d:%d", cursor/meta.SlotCursors, cursor%meta.SlotCursors)
 }
 
 func describeString(s string) string {
@@ -129,7 +139,7 @@ func describeReply(encoded []byte) string {
 	add(r.Lease.ID != 0, "lease %s", describeFields(r.Lease))
 	add(r.Range != meta.Range{}, "range %s", describeFields(r.Range))
 	add(r.Value != "", "value %s", describeString(r.Value))
-	add(r.Cursor != 0, "cursor %d", r.Cursor)
+	add(r.Cursor != 0, "cursor %s", describeCursor(r.Cursor))
 	add(r.Usage.Account != 0, "usage %s", describeFields(r.Usage))
 	add(r.Vault.Inode != 0, "vault %s", describeFields(r.Vault))
 	return strings.Join(lines, "\n")

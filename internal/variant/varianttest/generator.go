@@ -19,15 +19,14 @@ type generator struct {
 	rig       *rig
 	ops       []meta.Op // each as often as its weight
 	deadlines deadlines
+	rules     meta.Rules // of the latest round
 
 	// These were seen lately, and may be gone.
 	clients                    []*client
 	inodes, directories, links []uint64
-	watched                    []uint64
+	watched, defaulted         []uint64
 	paths                      []string    // from the root
 	sent                       []meta.Call // in sessions
-	// watchCursors has the cursor of each directory's latest Watch.
-	watchCursors map[uint64]uint64
 	// anchors are the directories that the profile made, and keeps coming back to.
 	anchors []uint64
 }
@@ -41,7 +40,6 @@ type client struct {
 
 func newGenerator(r *rig, random *rand.Rand, p *profile) *generator {
 	g := &generator{Rand: random, profile: p, rig: r, deadlines: deadlines{}, anchors: []uint64{meta.Root}}
-	g.watchCursors = map[uint64]uint64{}
 	for op, weight := range usualWeights {
 		own, isOwn := p.weights[meta.Op(op)]
 		if isOwn {
@@ -84,6 +82,13 @@ func (g *generator) step() *step {
 	g.rig.next.Purge = g.oneIn(4)
 	g.rig.next.Number += pick[uint64](g, 0, 0, 0, 0, 1, 1000)
 	g.rig.begin()
+	if g.rules != g.rig.next.Rules {
+		g.rules = g.rig.next.Rules
+		// Chance alone clears or removes most defaults before it tries them.
+		for range g.defaulted {
+			leftoverDefault(g)
+		}
+	}
 	for range pick(g, 0, 1, 3, 8, 15, 30, 60, g.longestRound) {
 		g.send(g.call())
 		if g.oneIn(g.storyEvery) {
@@ -98,9 +103,9 @@ func (g *generator) step() *step {
 	return s
 }
 
-// send adds a call to the round, and learns from a write's reply. It drops a call that fails Check.
+// send adds a call to the round, and learns from a write's reply. It drops a call that the host would not pass on.
 func (g *generator) send(call meta.Call) (reply meta.Reply) {
-	if call.Check() != nil {
+	if call.Check() != nil || call.Needs() > g.rig.next.Rules {
 		return meta.Reply{Code: meta.Invalid}
 	}
 	encoded := g.rig.add(call)
@@ -158,8 +163,8 @@ func (g *generator) learn(call *meta.Call, reply *meta.Reply) {
 	if attr.Type != meta.TypeDirectory && attr.Nlink > 1 {
 		remember(&g.links, attr.Inode, 10)
 	}
-	if call.Op == meta.OpWatch {
-		g.watchCursors[attr.Inode] = reply.Cursor
+	if attr.DefaultMode != 0 {
+		remember(&g.defaulted, attr.Inode, 30)
 	}
 	if attr.Watched {
 		remember(&g.watched, attr.Inode, 12)

@@ -36,10 +36,7 @@ func testLimits(t *testing.T, v Variant) {
 	run("purge of sessions", testPurgeWork)
 	run("purge of retries", testPurgeRetries)
 	run("purge of jobs", testPurgeJobs)
-	run("purge of jobs under rules 4", func(r *rig) {
-		r.next.Rules = meta.Rules4
-		testPurgeJobs(r)
-	})
+	run("pins of deep links", testDeepPins)
 	run("retry units", testRetryUnits)
 	run("watches", testWatchQuota)
 	if !raceDetector {
@@ -338,11 +335,7 @@ func testPurgeJobs(r *rig) {
 	r.expect(meta.OK, root, meta.Request{Op: meta.OpWatch})
 	depths := []int{0, 0, 0, 0, 1, 6, meta.PurgeSteps/2 - 2, meta.PurgeSteps/2 - 2, meta.PurgeSteps - 2, meta.MaxSteps - 2, meta.MaxSteps - 1}
 	change := func(i int) meta.Request {
-		request := meta.Request{Op: meta.OpSetAttr, Path: fmt.Sprint("f", i), Set: meta.SetAtime}
-		if r.next.Rules >= meta.Rules5 {
-			request.Flags = meta.Heavy
-		}
-		return request
+		return meta.Request{Op: meta.OpSetAttr, Path: fmt.Sprint("f", i), Set: meta.SetAtime, Flags: meta.Heavy}
 	}
 	r.repeat(meta.OK, root, 3, func(i int) meta.Request { return meta.Request{Op: meta.OpCreate, Path: fmt.Sprint("f", i)} })
 	r.repeat(meta.OK, root, 9*len(depths), func(i int) meta.Request {

@@ -2,7 +2,7 @@ package varianttest
 
 import "ledgerline/meta"
 
-// This file reaches the limits of §20, which are on files that have many links, holders or locks.
+// This file reaches the limits on files that have many links, holders or locks.
 
 // testSpread grows a file's spread a step at a time past both limits, and then sinks one place beyond MaxSteps.
 func testSpread(r *rig) {
@@ -117,12 +117,9 @@ func testReaderLocks(r *rig) {
 			return request
 		}
 	}
-	// Rules 4 let a name pass its limit.
-	r.next.Rules = meta.Rules4
-	early := locks(carol, meta.Read)
-	r.repeat(meta.OK, carol, meta.NameLocks+1, early)
-	r.next.Rules = meta.Rules5
-	r.expect(meta.NoSpace, carol, early(0))
+	// A name can pass its limit through a handle that writes.
+	r.repeat(meta.OK, carol, meta.NameLocks+1, locks(carol, meta.Read|meta.Write))
+	r.expect(meta.NoSpace, carol, locks(carol, meta.Read)(0))
 
 	// A name's locks count in all its sessions, dead ones too. A conflict comes first.
 	ended := locks(bob, meta.Read|meta.Write)
@@ -149,4 +146,39 @@ func testReaderLocks(r *rig) {
 	r.purge()
 	r.expect(meta.OK, stranger, late(0))
 	r.expect(meta.OK, bob, reader(0))
+}
+
+// testDeepPins locks files that have a link too deep to reach. That link's near way is protected, so it stays out of reach.
+func testDeepPins(r *rig) {
+	d := r.chain(meta.Root, meta.MaxSteps-1)
+	for _, name := range []string{"held", "retained"} {
+		r.expect(meta.OK, root, meta.Request{Op: meta.OpCreate, Path: name})
+		r.expect(meta.OK, root, meta.Request{Op: meta.OpLink, Path: name, ToAt: d[meta.MaxSteps-1], ToPath: name, Flags: meta.Heavy})
+	}
+	r.expect(meta.OK, root, meta.Request{Op: meta.OpMkdir, Path: "far"})
+	r.expect(meta.OK, root, meta.Request{Op: meta.OpMkdir, Path: "far/near"})
+	rename := func(code meta.Code, from, to string) {
+		r.expect(code, root, meta.Request{Op: meta.OpRename, Path: from, ToPath: to})
+	}
+	lock := func(request meta.Request) {
+		reply := r.expect(meta.OK, root, request)
+		for file := reply.Attr.Inode; reply.More; {
+			reply = r.expect(meta.OK, root, meta.Request{Op: meta.OpPin, At: file, Cursor: reply.Cursor})
+		}
+	}
+	rename(meta.OK, "d", "far/near/d")
+
+	lock(meta.Request{Op: meta.OpHold, Path: "held", Name: "h"})
+	rename(meta.Retained, "far/near/d", "d")
+	rename(meta.Retained, "far/near", "near")
+	rename(meta.OK, "far", "moved")
+	r.restart()
+	for range 2 {
+		r.expect(meta.OK, root, meta.Request{Op: meta.OpUnhold, Path: "held", Name: "h"})
+	}
+	rename(meta.OK, "moved/near", "moved/free")
+
+	lock(meta.Request{Op: meta.OpRetain, Path: "retained", RetainMode: meta.Compliance, Until: r.next.WallTime + 1})
+	rename(meta.Retained, "moved/free", "free")
+	rename(meta.OK, "moved", "far")
 }

@@ -26,6 +26,9 @@ func testLoaded(t *testing.T, v Variant) {
 			for range aloneRounds {
 				g.step()
 			}
+			if i%3 != 1 {
+				r.unanchor()
+			}
 			r.join(v)
 			for done := 0; done < operations; {
 				done += len(g.step().calls())

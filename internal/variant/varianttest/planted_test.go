@@ -42,9 +42,30 @@ var bugs = []bug{
 	{"a job does not hasten the purge", "schedule", "machine.go", " || m.hasAny(jobTable)", ""},
 	{"numbers keep 56 bits", "loaded", "machine.go", "uint64(m.written)\n	m.written++", "uint64(m.written); r.number &= 1<<56 - 1\n	m.written++"},
 
-	// The rules of §19.
-	{"a reader keeps a draft open", "random", "anchor.go", "key(writerIndex,", "key(openIndex,"},
-	{"a link anchors only its new way", "random", "anchor.go", "r.anchorWay(i.place, i.retention)", ""},
+	// What version 6 changed.
+	{"a default that is left takes new entries", "random", "create.go", "meta.NoSpace\n	case r.hasLeftoverDefault(p.directory)", "meta.NoSpace\n	case false"},
+	{"a default that is left takes links", "random", "create.go", "meta.NotPermitted\n	case r.hasLeftoverDefault(p.directory)", "meta.NotPermitted\n	case false"},
+	{"a default that is left takes contents", "random", "attribute.go", "r.hasLeftoverDefault(i)", "false"},
+	{"a draft keeps its default", "random", "default.go", "i.isDraft && !s.isVersion5()", "false"},
+	{"a retention may end now", "random", "retention.go", "r.Until <= r.now", "r.Until < r.now"},
+	{"Override links a retained file", "random", "create.go", " || !r.isVersion5() && r.lasts(subject.retention)", ""},
+	{"Pin anchors no other link", "random", "anchor.go", "r.anchorWay(r.inode(parent).inside(), file.retention)", ""},
+	{"pins do not go round the ring", "random", "anchor.go", "next != file.firstPinned", "next > file.lastPinned && next != file.firstPinned"},
+	{"a deep link pins its whole way", "limits", "vault.go", "range p.nearWay()", "range p.way()"},
+	{"a directory is never Missed", "random", "event.go", "mayCarryLinks && r.hasAny(jobTable)", "mayCarryLinks && false"},
+	{"a slot is not used again", "random", "cursor.go", "			break\n", "slot = taken\n"},
+	{"the start of a gap has expired", "random", "cursor.go", "cursor <= f.gap+f.formerShift", "cursor < f.gap+f.formerShift"},
+	{"a cursor before the former gap is taken", "random", "cursor.go", "max(f.first, f.formerGap)", "f.first"},
+	{"a stale feed outlives the switch", "random", "cursor.go", "if s.isStale(f)", "if false"},
+	{"a stand-in settles", "random", "create.go", "n.state = abandoned", "n.state = plain"},
+	{"any chmod revives an abandoned file", "random", "attribute.go", " && subject.mode == 0", ""},
+	{"a file with a size is not abandoned", "random", "handle.go", "if s.isVersion5() {", "if true {"},
+	{"a stranger keeps an mtime", "random", "attribute.go", "i.mtime < r.Mtime", "i.mtime <= r.Mtime"},
+	{"every lock prolongs its session", "random", "lease.go", "l.space != 0 && r.TTL == meta.MaxTTLMillis", "false"},
+
+	// Paths, attributes and default retention.
+	{"a reader keeps a draft open", "random", "default.go", "key(writerIndex,", "key(openIndex,"},
+	{"a link anchors only its new way", "random", "default.go", "r.anchorWay(i.place, i.retention)", ""},
 	{"a light write raises one anchor too few", "random", "request.go", "> meta.LightAnchors", ">= meta.LightAnchors"},
 	{"an anchor lasts a second longer", "random", "anchor.go", "i.complianceSecond > now", "i.complianceSecond >= now"},
 	{"an exchange brings a file beneath a default", "random", "rename.go", " || exchanges && r.entersDefault(t, s.place)", ""},

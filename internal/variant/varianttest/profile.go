@@ -34,7 +34,7 @@ var usualWeights = [...]int{
 	meta.OpRemoveXattr: 6, meta.OpRetain: 8, meta.OpHold: 2, meta.OpUnhold: 8, meta.OpWatch: 3, meta.OpUnwatch: 4,
 	meta.OpOpenSession: 2, meta.OpKeepAlive: 5, meta.OpCloseSession: 1, meta.OpOpen: 20, meta.OpClose: 20,
 	meta.OpNonce: 2, meta.OpAcquire: 12, meta.OpRenew: 5, meta.OpRelease: 6,
-	meta.OpMakeVault: 1, meta.OpSetQuota: 0, meta.OpSetUsage: 0, meta.OpSetShares: 1, meta.OpSetLongestTerm: 1, meta.OpRevoke: 1,
+	meta.OpMakeVault: 1, meta.OpSetQuota: 0, meta.OpSetUsage: 0, meta.OpSetShares: 1, meta.OpSetLongestTerm: 1, meta.OpRevoke: 1, meta.OpPin: 4,
 }
 
 var profiles = []profile{
@@ -57,7 +57,7 @@ var profiles = []profile{
 		name:    "vaults",
 		weights: map[meta.Op]int{meta.OpRetain: 16, meta.OpHold: 6, meta.OpUnhold: 24, meta.OpMakeVault: 8, meta.OpCloseSession: 3, meta.OpClose: 30},
 		setUp:   makeVaults,
-		stories: []func(*generator){deposit, deposit, deposit, briefVault, briefHold, orphanTale},
+		stories: []func(*generator){deposit, deposit, deposit, failedDeposit, failedDeposit, briefVault, briefHold, orphanTale},
 
 		storyEvery: 25, longestRound: 80, breadth: 60, anchorEvery: 3, oddNameEvery: 4,
 	},

@@ -7,10 +7,10 @@ import (
 	"ledgerline/meta"
 )
 
-// These stories reach the rules of §19.
+// These stories reach the rules that protect paths and attributes, and default retention (§19).
 
 // protectionStories are told in every profile, after one call in protectionEvery.
-var protectionStories = []func(*generator){draftTale, draftTale, heldByTwoLinks, deepAnchors, forwardTale, lockedRoot, closedReader}
+var protectionStories = []func(*generator){draftTale, draftTale, heldByTwoLinks, lockedLinks, lockedLinks, leftoverDefault, strangersSave, deepAnchors, forwardTale, lockedRoot, closedReader}
 
 const protectionEvery = 150
 
@@ -52,6 +52,7 @@ func draftTale(g *generator) {
 	}
 	g.as(c.caller, meta.Request{Op: meta.OpRetain, At: directory, Flags: meta.Default, RetainMode: pick(g, meta.Governance, meta.Compliance), Period: pick[uint64](g, 1, 2)})
 	g.as(c.caller, meta.Request{Op: meta.OpMkdir, At: directory, Path: "sub", Mode: 0o777})
+	g.as(c.caller, meta.Request{Op: meta.OpCreate, At: directory, Path: "empty", Mode: 0o666})
 	g.in(c, meta.Request{Op: meta.OpCreate, At: directory, Path: "a", Mode: 0o666, Size: pick[uint64](g, 0, 1), Flags: meta.AndOpen, Access: meta.Write})
 	g.about(c, directory, "a", g.IntN(3))
 	if g.oneIn(2) {
@@ -79,6 +80,63 @@ func heldByTwoLinks(g *generator) {
 	g.as(root, second)
 	first.Op = meta.OpUnhold
 	g.as(root, first)
+}
+
+// lockedLinks locks a file that has links in a few directories. It pins and unpins them as gateways would that overlap, or break off.
+func lockedLinks(g *generator) {
+	above := g.anyDirectory()
+	var parents []uint64
+	for range 4 {
+		parents = append(parents, g.as(root, meta.Request{Op: meta.OpMkdir, At: pick(g, above, pick(g, parents...)), Path: g.freshName(), Mode: 0o777}).Attr.Inode)
+	}
+	name := g.freshName()
+	home := pick(g, parents...)
+	file := g.as(root, meta.Request{Op: meta.OpCreate, At: home, Path: name}).Attr.Inode
+	link := func() {
+		g.as(root, meta.Request{Op: meta.OpLink, At: home, Path: name, ToAt: pick(g, parents...), ToPath: g.freshName(), Flags: meta.Override})
+	}
+	for range 1 + g.IntN(5) {
+		link()
+	}
+	lock := meta.Request{At: home, Path: name, RetainMode: pick(g, meta.Governance, meta.Compliance), Until: g.rig.next.WallTime + 1}
+	for _, lock.Op = range []meta.Op{pick(g, meta.OpHold, meta.OpHold, meta.OpRetain), meta.OpUnhold, pick(g, meta.OpPin, meta.OpHold, meta.OpUnhold)} {
+		lock.Name = pick(g, "b", "b", "b", "a")
+		cursor := g.as(root, lock).Cursor
+		for pins := g.IntN(7); pins > 0 && cursor != 0; pins-- {
+			cursor = g.as(root, meta.Request{Op: meta.OpPin, At: file, Cursor: cursor}).Cursor
+		}
+	}
+	for range g.IntN(6) {
+		g.as(root, meta.Request{Op: meta.OpUnhold, At: file, Name: "b"})
+	}
+	link()
+}
+
+// leftoverDefault comes back to an inode that was seen to have a default, which after a switch is no longer applied.
+func leftoverDefault(g *generator) {
+	inode := pick(g, g.defaulted...)
+	for range 3 {
+		g.as(pick(g, root, root, super), pick(g,
+			meta.Request{Op: pick(g, meta.OpCreate, meta.OpMkdir, meta.OpMknod, meta.OpSymlink), At: inode, Path: g.name(), Type: meta.TypeFIFO, Value: "v"},
+			meta.Request{Op: meta.OpLink, At: pickRecent(g, g.links), ToAt: inode, ToPath: g.freshName()},
+			meta.Request{Op: meta.OpLink, At: inode, ToAt: g.anyDirectory(), ToPath: g.freshName()},
+			meta.Request{Op: meta.OpSetAttr, At: inode, Set: pick(g, meta.SetContent, meta.SetSize, meta.SetAtimeNow), Size: g.Uint64N(2)},
+		))
+	}
+	if g.oneIn(3) {
+		g.as(pick(g, root, super), meta.Request{Op: meta.OpRetain, At: inode, Flags: meta.Default})
+	}
+}
+
+// strangersSave saves a file with an mtime, for a caller who may write it but does not own it.
+func strangersSave(g *generator) {
+	save := meta.Request{Op: meta.OpCreate, At: g.anyDirectory(), Path: g.freshName(), Mode: 0o666, Set: meta.SetContent | meta.SetMtime}
+	g.as(alice, save)
+	save.Op = meta.OpSetAttr
+	for _, caller := range []meta.Caller{alice, bob} {
+		save.Mtime = g.rig.next.WallTime + 1 - g.Int64N(5)
+		g.as(caller, save)
+	}
 }
 
 // deepAnchors retains a file beneath about as many directories as a light write may raise.

@@ -62,20 +62,21 @@ func compare(t testing.TB, seed uint64, p *profile, variants []Variant) *coverag
 	for i, h := range r.hosts {
 		h.random = rand.New(rand.NewPCG(seed, uint64(1+i)))
 	}
-	g := newGenerator(r, rand.New(rand.NewPCG(seed, 0)), p)
-	seen := newCoverage()
 	// Every second seed of a profile begins under the oldest rules, and leaves their state to the newest.
 	if seed/uint64(len(profiles))%2 == 1 {
 		r.next.Rules = meta.OldestRules
 	}
-	leapt := false
+	g := newGenerator(r, rand.New(rand.NewPCG(seed, 0)), p)
+	seen := newCoverage()
+	// One leap comes before the switch, and two after it, so that a feed can outlive its former gap.
+	leapsAt := []int{operationsPerSeed * 3 / 8, operationsPerSeed * 6 / 8, operationsPerSeed * 7 / 8}
 	for seen.operations < operationsPerSeed {
 		if seen.operations >= operationsPerSeed/2 {
 			r.next.Rules = meta.NewestRules
 		}
-		if seen.operations >= operationsPerSeed*7/8 && !leapt {
+		if len(leapsAt) > 0 && seen.operations >= leapsAt[0] {
 			r.leap(1 << 20)
-			leapt = true
+			leapsAt = leapsAt[1:]
 		}
 		seen.note(r, g.step())
 		for _, h := range r.hosts {

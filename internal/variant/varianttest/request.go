@@ -95,6 +95,9 @@ func (g *generator) chooseFlags(r *meta.Request) {
 			r.Flags |= bit
 		}
 	}
+	if g.rig.next.Rules >= meta.Rules6 && g.oneIn(4) {
+		r.Flags |= meta.Abandon
+	}
 	if r.Op == meta.OpRename && r.Flags&meta.Exchange != 0 {
 		r.Flags &^= meta.NoReplace
 	}
@@ -122,7 +125,7 @@ func (g *generator) chooseAttributes(r *meta.Request) {
 	}
 	r.Device = pick[uint64](g, 0, 259, math.MaxUint64)
 	r.Atime = pick(g, 0, -1, g.rig.next.WallTime, math.MinInt64, math.MaxInt64)
-	r.Mtime = pick(g, 0, g.Int64(), math.MinInt64, math.MaxInt64)
+	r.Mtime = pick(g, 0, g.Int64(), g.rig.next.WallTime-1, g.rig.next.WallTime+1, math.MinInt64, math.MaxInt64)
 	if !g.oneIn(3) {
 		r.Digest[g.IntN(len(r.Digest))] = byte(g.Uint32())
 	}
@@ -186,34 +189,20 @@ func (g *generator) fitArguments(call *meta.Call, subject *meta.Attr) {
 		r.Period = pick[uint64](g, 0, 1, 2, 5, meta.MaxPeriodSeconds)
 	case meta.OpChanges:
 		r.Cursor = g.cursorFor(call, subject)
+	case meta.OpPin:
+		r.Cursor = pick(g, 0, 0, 0, 1, 1, subject.Parent, subject.Parent+1, math.MaxUint64)
+		if r.Cursor != 0 {
+			r.At = pick(g, r.At, subject.Inode, pickRecent(g, g.links))
+		}
 	}
 }
 
-// cursorFor returns a cursor near one end of the caller's feed, which it finds by bisection.
+// cursorFor returns a cursor near an end or a gap of the caller's feed, and now and then the same in another slot.
 func (g *generator) cursorFor(call *meta.Call, subject *meta.Attr) uint64 {
-	probe := *call
-	probe.Limit = 1
-	if meta.Code(g.rig.model.Ask(&probe)[0]) == meta.NotPermitted {
-		return 0
+	bounds := g.rig.model.CursorBounds(call.Caller, subject.Inode)
+	cursor := pick(g, bounds[0], bounds[len(bounds)-1], pick(g, bounds...), pick(g, bounds...))
+	if g.oneIn(15) {
+		cursor = cursor%meta.SlotCursors + g.Uint64N(4)*meta.SlotCursors
 	}
-	bound := func(above meta.Code) (low uint64) {
-		for step := uint64(1) << 63; step > 0; step /= 2 {
-			probe.Cursor = low + step
-			code := meta.Code(g.rig.model.Ask(&probe)[0])
-			if code != meta.Invalid && code != above {
-				low += step
-			}
-		}
-		return low
-	}
-	// A stale feed has expired at both ends, so bisection finds neither.
-	probe.Cursor = math.MaxUint64
-	if meta.Code(g.rig.model.Ask(&probe)[0]) == meta.CursorExpired {
-		return g.watchCursors[subject.Inode] + pick(g, 0, 0, 1, 2, g.Uint64N(300))
-	}
-	if g.oneIn(3) {
-		return bound(meta.OK) + g.Uint64N(3)
-	}
-	next := bound(meta.Invalid)
-	return next + 1 - min(next, pick(g, 0, 1, 2, 4, g.Uint64N(30)))
+	return cursor + 1 - pick(g, 0, 1, 1, 2, 4, g.Uint64N(30))
 }

@@ -63,11 +63,20 @@ func (r *rig) join(v Variant) {
 	r.hosts = append(r.hosts, newHost(k, r.now))
 }
 
-// leap raises the base as an import or a recovery does (§20). Every variant goes on with a new store.
-func (r *rig) leap(rise uint64) {
+// leap raises the base as an import or a recovery does (§16).
+func (r *rig) leap(rise uint64) { r.reload(r.model.Leap(rise)) }
+
+// unanchor takes the protection from every locked path outside vaults, so the checker must forget them.
+func (r *rig) unanchor() {
+	r.reload(r.model.Unanchored())
+	r.checker = model.Checker{TrueAccounts: r.checker.TrueAccounts}
+}
+
+// reload has the model and every variant go on with a new store, which has these records.
+func (r *rig) reload(records record.Batch) {
 	r.finish()
 	store := model.New()
-	must(r.t, "model", store.Load(r.model.Leap(rise)))
+	must(r.t, "model", store.Load(records))
 	r.model = store.NewMachine(r.next.LeaseTime, r.now)
 	former := r.hosts
 	r.hosts = nil
@@ -103,6 +112,9 @@ func (r *rig) add(call meta.Call) []byte {
 	err := call.Check()
 	if err != nil {
 		r.t.Fatalf("the test is wrong: %s: %v", describeCall(&call), err)
+	}
+	if call.Needs() > r.begun.round.Rules {
+		r.t.Fatalf("the test is wrong: %s needs newer rules", describeCall(&call))
 	}
 	if call.Op.IsRead() {
 		r.begun.reads = append(r.begun.reads, call)

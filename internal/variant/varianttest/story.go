@@ -90,7 +90,7 @@ func manyLinks(g *generator) {
 	g.as(root, meta.Request{Op: meta.OpList, At: directory})
 }
 
-// wideFile spreads a file's links about as far as one write announces (§20). It then changes, moves and removes some.
+// wideFile spreads a file's links about as far as one write announces (§12). It then changes, moves and removes some.
 func wideFile(g *generator) {
 	const depth = 32
 	top := g.freshName()
@@ -114,6 +114,8 @@ func wideFile(g *generator) {
 			meta.Request{Op: meta.OpUnlink, At: directory, Path: "2"},
 		))
 	}
+	g.as(root, meta.Request{Op: meta.OpMkdir, Path: top + "/e", Mode: 0o777})
+	g.as(root, meta.Request{Op: meta.OpRename, Path: top + "/d", ToPath: top + "/e", Flags: pick(g, 0, meta.Exchange)})
 	g.as(root, meta.Request{Op: meta.OpChanges, Path: top, Cursor: cursor, Flags: meta.WithDetails})
 }
 
@@ -274,6 +276,21 @@ func deposit(g *generator) {
 	if g.oneIn(2) {
 		g.in(c, meta.Request{Op: meta.OpCloseSession})
 	}
+}
+
+// failedDeposit leaves a file without contents, as a full quota or tar does, and then changes it.
+func failedDeposit(g *generator) {
+	c := g.newClient(pick(g, alice, root))
+	directory := g.anyDirectory()
+	name := g.freshName()
+	create := meta.Request{Op: meta.OpCreate, At: directory, Path: name, Flags: meta.AndOpen, Access: meta.Write}
+	create.Mode = pick[uint32](g, 0, 0, 0o2000, 0o666)
+	create.Size = pick[uint64](g, 0, 0, 3)
+	create.Digest[0] = pick[byte](g, 0, 0, 0, 1)
+	handle := g.in(c, create).Handle
+	g.in(c, meta.Request{Op: meta.OpClose, Handle: handle, Flags: pick(g, 0, meta.Abandon, meta.Abandon|meta.AndSet), Set: meta.SetSize})
+	g.in(c, meta.Request{Op: meta.OpSetAttr, At: directory, Path: name, Set: pick(g, 0, meta.SetMode, meta.SetMtimeNow), Mode: pick[uint32](g, 0, 0o644)})
+	g.about(c, directory, name, g.IntN(2))
 }
 
 // briefVault makes a vault deep in the tree, and tries to be rid of it.
