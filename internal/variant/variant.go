@@ -81,6 +81,9 @@ type Store interface {
 	// released. So the store needs no snapshots for the sake of views. The changes are
 	// then exactly those that this machine made, so the two may share tables. Once it
 	// has stopped they need not be, since it may have been outvoted.
+	//
+	// If somebody else deletes a file that Open would need, one of the next four
+	// calls fails with ErrCorrupt, so that the host stops vouching for the store.
 	Apply(checkpoint uint64, changes record.Batch) error
 
 	// Load adds a sorted batch of several megabytes during a resync or an import,
