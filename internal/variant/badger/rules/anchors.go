@@ -6,17 +6,17 @@ import (
 	"ledgerline/meta"
 )
 
-// anchor is the part of a node that §19 adds.
+// anchor is the parts of a node that protect paths outside vaults (§11).
 type anchor struct {
 	// A directory stays where it is until these seconds, for the sake of the retentions beneath it.
 	governance, compliance uint64
-	// pinned is the directory whose way a hold has pinned.
-	pinned uint64
-	draft  bool
+	// A hold has pinned the ring of parents from firstPinned round to lastPinned. Both are 0, or neither is.
+	firstPinned, lastPinned uint64
+	draft                   bool
 }
 
 func (a anchor) appendTo(dst []byte) []byte {
-	return append(appendUints(dst, a.governance, a.compliance, a.pinned), byte(bit(1, a.draft)))
+	return append(appendUints(dst, a.governance, a.compliance, a.firstPinned), byte(bit(1, a.draft)))
 }
 
 func secondOf(t int64) uint64 { return uint64(t) / uint64(time.Second) }
@@ -48,7 +48,7 @@ func (r *raising) reset() {
 // anchorWay adds a way to the raising, for a node as the write leaves it. A write anchors for one node only.
 // The seconds are read from the records, since ways do not know them and earlier writes of the run may have raised them.
 func (w *writer) anchorWay(n *node, along way) {
-	if !w.mended() || len(along) == 0 || n.membership != outside || n.retention.mode == 0 || n.retention.until <= w.now {
+	if n.membership != outside || n.retention.mode == 0 || n.retention.until <= w.now {
 		return
 	}
 	r := &w.raising
@@ -56,7 +56,10 @@ func (w *writer) anchorWay(n *node, along way) {
 	r.second = secondOf(n.retention.until) + 1
 	earlier := way(r.directories)
 	var above node
-	for _, d := range along[1:] {
+	for _, d := range along {
+		if d.inode == meta.Root {
+			continue
+		}
 		above.read(w.value(w.named(directories, d.place.name, d.place.directory)))
 		if *above.anchor.secondFor(r.mode) < r.second && !earlier.has(d.inode) {
 			r.directories = append(r.directories, d)

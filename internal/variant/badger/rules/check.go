@@ -87,6 +87,8 @@ func (w *writer) check(i int) meta.Code {
 		return cmp.Or(guard(c, &f.node), w.checkRetain(c, f))
 	case meta.OpHold, meta.OpUnhold:
 		return cmp.Or(guard(c, &f.node), checkHold(c, f))
+	case meta.OpPin:
+		return refuse(c.Cursor == 0, guard(c, &f.node))
 	case meta.OpMakeVault:
 		return cmp.Or(guard(c, &f.node), w.checkMakeVault(c, f))
 	case meta.OpOpen:
@@ -131,12 +133,17 @@ func (w *writer) checkMake(c *meta.Call, at *found, a *allowance) meta.Code {
 		refuseEntry(c, at),
 		guarded,
 		refuse(c.Op == meta.OpMknod && isDevice(c.Type) && c.Caller.UID != 0, meta.NotPermitted),
-		refuse(opens && (a.outOf(handleQuota) || c.LeaseMode != 0 && a.outOf(leaseQuota)), meta.NoSpace))
+		refuse(opens && (a.outOf(handleQuota) || c.LeaseMode != 0 && a.outOf(leaseQuota)), meta.NoSpace),
+		w.refuseDefault(at.way.last().inherited()))
 }
 
 func (w *writer) checkLink(c *meta.Call, f, to *found) meta.Code {
 	if to.refusal != meta.OK {
 		return to.refusal
+	}
+	heeded := *c
+	if !w.isVersion5() {
+		heeded.Flags &^= meta.Override
 	}
 	return cmp.Or(
 		refuse(to.exists(), meta.Exists),
@@ -146,12 +153,14 @@ func (w *writer) checkLink(c *meta.Call, f, to *found) meta.Code {
 		refuse(f.way.vaultIndex() >= 0 || to.way.vaultIndex() >= 0, meta.NotPermitted),
 		refuse(w.accountAt(f.way) != w.accountAt(to.way), meta.CrossVolume),
 		refuse(f.nlink() >= meta.MaxLinks, meta.TooManyLinks),
-		w.refuseChange(c, f),
+		w.refuseChange(&heeded, f),
 		refuse(!f.ownedBy(&c.Caller.User), meta.NotPermitted),
-		refuse(w.mended() && f.kind == meta.TypeFile && entersDefault(f, to) && f.inherited.isWeakerThan(to.way.last().inherited()), meta.CrossVolume))
+		w.refuseDefault(to.way.last().inherited()),
+		// Only version 5 comes this far with a default.
+		refuse(f.kind == meta.TypeFile && entersDefault(f, to) && f.inherited.isWeakerThan(to.way.last().inherited()), meta.CrossVolume))
 }
 
-// isForward is for an inode that has a place (§19.4).
+// isForward is for an inode that has a place (§8).
 func (f *found) isForward() bool {
 	return f.kind == meta.TypeSymlink && f.place.directory == meta.Root && meta.IsForwardTarget(f.target)
 }
@@ -163,7 +172,7 @@ func (w *writer) refuseTaking(c *meta.Call, f *found) meta.Code {
 	return cmp.Or(
 		refuseEntry(c, f),
 		refuse(parent.mode&sticky != 0 && !parent.ownedBy(user) && !f.ownedBy(user), meta.NotPermitted),
-		refuse((w.isVolume(f) || w.mended() && f.isForward()) && !isOperator(&c.Caller), meta.NotPermitted))
+		refuse((w.isVolume(f) || f.isForward()) && !isOperator(&c.Caller), meta.NotPermitted))
 }
 
 // refuseKind is for an entry that is removed by something that wants a directory there, or does not.
@@ -211,7 +220,7 @@ func (w *writer) checkRename(c *meta.Call, from, to *found) meta.Code {
 		w.refuseTarget(c, from, to),
 		refuse(carries(func(f *found) bool { return !f.allow(&c.Caller.User, mayWrite) }), meta.AccessDenied),
 		refuse(carries(func(*found) bool { return fromVault != 0 }), meta.CrossVolume),
-		refuse(w.mended() && (entersDefault(from, to) || exchanges && entersDefault(to, from)), meta.CrossVolume))
+		refuse((entersDefault(from, to) || exchanges && entersDefault(to, from)), meta.CrossVolume))
 }
 
 func (w *writer) refuseTarget(c *meta.Call, from, to *found) meta.Code {
@@ -233,22 +242,24 @@ func (w *writer) checkSetAttr(c *meta.Call, f *found) meta.Code {
 	rewrites := given(meta.SetContent | meta.SetSize)
 	owns := f.ownedBy(user)
 	writable := f.allow(user, mayWrite) || f.access&meta.Write != 0
+	datesContents := given(meta.SetContent) && !w.isVersion5()
 	beliesDigest := given(meta.SetSize) && !given(meta.SetContent) && f.digest != "" && c.Size != 0 && c.Size != f.size
 	return cmp.Or(
 		w.refuseChange(c, f),
 		refuse(rewrites && f.isDirectory(), meta.IsDirectory),
 		refuse(rewrites && f.kind != meta.TypeFile, meta.Invalid),
 		refuse(rewrites && !writable, meta.AccessDenied),
-		refuse(w.mended() && beliesDigest, meta.Invalid),
+		refuse(beliesDigest, meta.Invalid),
 		refuse(given(meta.SetUID) && user.UID != 0 && !(owns && c.UID == f.uid), meta.NotPermitted),
 		refuse(given(meta.SetGID) && user.UID != 0 && !(owns && (c.GID == f.gid || inGroup(user, c.GID))), meta.NotPermitted),
 		refuse(given(meta.SetMode) && !owns, meta.NotPermitted),
 		refuse(given(meta.SetMode) && f.kind == meta.TypeSymlink, meta.Invalid),
-		refuse(given(meta.SetAtime|meta.SetMtime) && !owns, meta.NotPermitted),
-		refuse(given(meta.SetAtimeNow|meta.SetMtimeNow) && !owns && !writable, meta.AccessDenied))
+		refuse((given(meta.SetAtime) || given(meta.SetMtime) && !datesContents) && !owns, meta.NotPermitted),
+		refuse(given(meta.SetAtimeNow|meta.SetMtimeNow) && !owns && !writable, meta.AccessDenied),
+		refuse(rewrites, w.refuseDefault(w.defaultOf(&f.node))))
 }
 
-// storeXattr is the one xattr that no lock on the root keeps from operators (§19.5).
+// storeXattr is the one xattr that no lock on the root keeps from operators (§8).
 const storeXattr = "system.ledgerline.store"
 
 func (w *writer) checkXattr(c *meta.Call, f *found) meta.Code {
@@ -256,11 +267,11 @@ func (w *writer) checkXattr(c *meta.Call, f *found) meta.Code {
 	_, isLarge := w.largeXattr(&f.node, c.Name)
 	has := isSmall || isLarge
 	removes := c.Op == meta.OpRemoveXattr
-	exempt := w.mended() && f.inode == meta.Root && c.Name == storeXattr && isOperator(&c.Caller)
+	exempt := f.inode == meta.Root && c.Name == storeXattr && isOperator(&c.Caller)
 	reserved := f.kind == meta.TypeSymlink && !f.ownedBy(&c.Caller.User) || meta.IsPrivilegedXattr(c.Name) && c.Caller.UID != 0
 	return cmp.Or(
 		refuse(!exempt && w.refuseChange(c, f) != meta.OK, meta.Retained),
-		refuse(w.mended() && reserved, meta.NotPermitted),
+		refuse(reserved, meta.NotPermitted),
 		refuse(f.isDirectory() && f.mode&sticky != 0 && !f.ownedBy(&c.Caller.User), meta.NotPermitted),
 		refuse(!f.allow(&c.Caller.User, mayWrite), meta.AccessDenied),
 		refuse(has && !removes && c.Flags&meta.NoReplace != 0, meta.Exists),
@@ -269,20 +280,35 @@ func (w *writer) checkXattr(c *meta.Call, f *found) meta.Code {
 }
 
 func (w *writer) checkRetain(c *meta.Call, f *found) meta.Code {
-	byDefault := c.Flags&meta.Default != 0
+	if !f.ownedBy(&c.Caller.User) {
+		return meta.NotPermitted
+	}
+	if c.Flags&meta.Default != 0 {
+		return w.checkDefault(c, f)
+	}
 	old := w.dueRetention(f)
 	_, v := f.way.vault()
 	tooLong := c.Until > later(w.now, w.globals.longestTermSeconds+v.periodSeconds)
-	if byDefault {
-		tooLong = c.Period > w.globals.longestTermSeconds
-	}
-	weakens := w.mended() && byDefault && term{c.RetainMode, c.Period}.isWeakerThan(f.inherited)
 	return cmp.Or(
-		refuse(!f.ownedBy(&c.Caller.User), meta.NotPermitted),
-		refuse(byDefault && !f.isDirectory(), meta.NotDirectory),
 		refuse(f.isVault() || f.isDirectory() && f.membership != outside, meta.Invalid),
-		refuse(!byDefault && w.isInForce(c, old) && (c.RetainMode < old.mode || c.Until < old.until), meta.Retained),
-		refuse((tooLong || weakens) && !isOperator(&c.Caller), meta.NotPermitted))
+		refuse(w.isInForce(c, old) && (c.RetainMode < old.mode || c.Until < old.until), meta.Retained),
+		refuse(c.RetainMode != 0 && c.Until <= w.now && !w.isVersion5(), meta.Invalid),
+		refuse(tooLong && !isOperator(&c.Caller), meta.NotPermitted))
+}
+
+// checkDefault is for an owner's Retain that clears a default, or under version 5 sets one.
+func (w *writer) checkDefault(c *meta.Call, f *found) meta.Code {
+	ofVault := f.isVault() || f.membership != outside
+	if !w.isVersion5() {
+		return cmp.Or(
+			refuse(c.RetainMode != 0 || ofVault, meta.Invalid),
+			refuse(f.inherited.mode != 0 && !isOperator(&c.Caller), meta.NotPermitted))
+	}
+	needsOperator := c.Period > w.globals.longestTermSeconds || term{c.RetainMode, c.Period}.isWeakerThan(f.inherited)
+	return cmp.Or(
+		refuse(!f.isDirectory(), meta.NotDirectory),
+		refuse(ofVault, meta.Invalid),
+		refuse(needsOperator && !isOperator(&c.Caller), meta.NotPermitted))
 }
 
 func checkHold(c *meta.Call, f *found) meta.Code {
@@ -337,10 +363,10 @@ func (w *writer) checkAcquire(c *meta.Call, f *found, a *allowance) meta.Code {
 		refuse(count >= meta.MaxLocks || a.outOf(leaseQuota) || w.crowdsLocks(c, f, count), meta.NoSpace))
 }
 
-// crowdsLocks reports whether a mere reader would take a lock that is kept for others (§20), of an inode that has so many.
+// crowdsLocks reports whether a mere reader would take a lock that is kept for others (§9), of an inode that has so many.
 func (w *writer) crowdsLocks(c *meta.Call, f *found, count int) bool {
 	switch {
-	case !w.mended() || f.access&meta.Write != 0 || f.ownedBy(&c.Caller.User):
+	case f.access&meta.Write != 0 || f.ownedBy(&c.Caller.User):
 		return false
 	case count >= meta.ReaderLocks:
 		return true

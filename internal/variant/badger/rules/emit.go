@@ -58,18 +58,25 @@ func (w *writer) emit(dst []byte, i int) ([]byte, meta.Code) {
 		return dst, w.emitRemove(c, f, number)
 	case meta.OpRename:
 		return dst, w.emitRename(c, f, &r.targets[i], number)
-	case meta.OpSetAttr, meta.OpSetXattr, meta.OpRemoveXattr, meta.OpRetain, meta.OpHold, meta.OpUnhold, meta.OpMakeVault:
+	case meta.OpSetAttr, meta.OpSetXattr, meta.OpRemoveXattr, meta.OpMakeVault:
 		return w.emitChange(dst, c, f, number, false)
+	case meta.OpRetain, meta.OpHold:
+		return w.emitLock(dst, c, f, number)
+	case meta.OpUnhold:
+		return w.emitUnhold(dst, c, f, number)
+	case meta.OpPin:
+		dst = w.emitPin(dst, c, f)
 	case meta.OpClose:
 		return w.emitClose(dst, i)
 	case meta.OpOpen:
 		dst = w.emitOpen(dst, i)
 	case meta.OpAcquire:
-		dst = w.grant(dst, c, number, lease{inode: f.inode, space: c.Space, start: c.Start, length: c.Length})
+		dst = w.grant(dst, i, lease{inode: f.inode, space: c.Space, start: c.Start, length: c.Length})
 	case meta.OpRenew:
 		l := readLease(r.leases[i])
 		l.deadline = max(l.deadline, w.deadlineFor(uint64(c.TTL)))
 		w.set(w.key(leases, c.Lease), r.leases[i], encode(&w.scribe, l))
+		w.prolongSession(i, l)
 		dst = appendLease(dst, c.Lease, l)
 	case meta.OpRelease:
 		w.deleteLease(c.Lease, r.leases[i], c.Caller.Name)
@@ -79,7 +86,7 @@ func (w *writer) emit(dst []byte, i int) ([]byte, meta.Code) {
 		w.census.count(opened.name, sessionQuota, 1)
 		dst = appendNumber(dst, tagSession, number)
 	case meta.OpKeepAlive:
-		w.amendSession(c.Session, func(s *session) { s.deadline = w.deadlineFor(s.ttlMillis) })
+		w.amendSession(c.Session, func(s *session) { s.deadline = max(bit(s.deadline, !w.isVersion5()), w.deadlineFor(s.ttlMillis)) })
 	case meta.OpCloseSession:
 		w.endSession(c.Session)
 	case meta.OpNonce:
@@ -144,7 +151,7 @@ func (w *writer) emitMake(dst []byte, i int) ([]byte, meta.Code) {
 }
 
 func (w *writer) emitLink(dst []byte, c *meta.Call, f, to *found, number uint64) ([]byte, meta.Code) {
-	if w.mended() && f.inherited.mode != 0 && (!f.anchor.draft || entersDefault(f, to)) {
+	if w.isVersion5() && f.inherited.mode != 0 && (!f.anchor.draft || entersDefault(f, to)) {
 		f.startDefault(w.now, true)
 		w.anchorWay(&f.node, f.way)
 		w.anchorWay(&f.node, to.way)
@@ -260,16 +267,16 @@ func (w *writer) emitChange(dst []byte, c *meta.Call, f *found, number uint64, d
 		w.writeLargeXattr(c, &f.node, &changed)
 	case c.Op == meta.OpMakeVault:
 		w.pin(f.way, 1)
-	case changed.anchor.pinned != f.anchor.pinned && c.Op == meta.OpHold:
-		w.pin(f.way, 1)
-	case changed.anchor.pinned != f.anchor.pinned:
-		// A shared file may have been held by another place than this.
-		w.climb(w.directoryNumbered(f.anchor.pinned), meta.MaxSteps)
-		w.pin(w.path, -1)
 	case changed.membership == fixed && f.membership != fixed:
 		w.fixWay(f.way)
 	}
 	f.node = changed
+	if c.Op == meta.OpHold {
+		w.beginPins(f)
+	}
+	if f.holds == "" && f.anchor.firstPinned != 0 {
+		w.unpinFirst(f)
+	}
 	w.save(f)
 	return w.appendAttr(dst, c, f), meta.OK
 }
@@ -289,22 +296,21 @@ func (w *writer) changedNode(c *meta.Call, f *found, number uint64) node {
 	case meta.OpSetXattr, meta.OpRemoveXattr:
 		w.changeXattr(c, &n)
 	case meta.OpRetain:
-		if c.Flags&meta.Default != 0 {
-			n.inherited = term{c.RetainMode, c.Period}
-		} else {
+		n.endDraft()
+		switch {
+		case c.Flags&meta.Default == 0:
 			n.retention = retention{c.RetainMode, c.Until}
-			n.endDraft()
 			w.anchorWay(&n, f.way)
+		case w.isVersion5():
+			n.inherited = term{c.RetainMode, c.Period}
+		default:
+			n.inherited = term{}
 		}
 	case meta.OpHold:
 		n.holds = w.edited(n.holds, holdWidth, c.Name, c.Name)
 		n.holdNumber = number
-		if w.mended() && n.membership == outside && len(f.way) > 0 && n.anchor.pinned == 0 {
-			n.anchor.pinned = f.place.directory
-		}
 	case meta.OpUnhold:
 		n.holds = w.edited(n.holds, holdWidth, c.Name)
-		n.anchor.pinned = bit(n.anchor.pinned, n.holds != "")
 	case meta.OpMakeVault:
 		n.vault = vault{term{c.RetainMode, c.Period}, uint64(c.TTL)}
 		n.retention = retention{}
@@ -392,17 +398,30 @@ func (w *writer) emitOpen(dst []byte, i int) []byte {
 	if c.LeaseMode == 0 {
 		return dst
 	}
-	return w.grant(dst, c, w.run.number(i), lease{inode: f.inode})
+	return w.grant(dst, i, lease{inode: f.inode})
 }
 
 // grant completes a lease from a request, and puts it.
-func (w *writer) grant(dst []byte, c *meta.Call, number uint64, l lease) []byte {
+func (w *writer) grant(dst []byte, i int, l lease) []byte {
+	c := &w.run.calls[i]
+	number := w.run.number(i)
 	l.session = c.Session
 	l.mode = c.LeaseMode
 	l.deadline = w.deadlineFor(uint64(c.TTL))
 	w.set(w.key(leases, number), "", encode(&w.scribe, l))
 	w.census.count(c.Caller.Name, leaseQuota, 1)
+	w.prolongSession(i, l)
 	return appendLease(dst, number, l)
+}
+
+// prolongSession makes a session last as long as the lease that a write has granted or renewed.
+func (w *writer) prolongSession(i int, l lease) {
+	endsWithSession := l.space != 0 && w.run.calls[i].TTL == meta.MaxTTLMillis
+	// Deadlines only rise within a run, so one that was late enough at its start spares a lookup.
+	if w.isVersion5() || endsWithSession || w.run.sessions[i].deadline >= l.deadline {
+		return
+	}
+	w.amendSession(l.session, func(s *session) { s.deadline = max(s.deadline, l.deadline) })
 }
 
 func (w *writer) emitClose(dst []byte, i int) ([]byte, meta.Code) {
@@ -424,8 +443,7 @@ func (w *writer) emitClose(dst []byte, i int) ([]byte, meta.Code) {
 		w.destroyOrphan(f)
 	}
 	if closingStamps(readHandle(r.handles[i]), f) {
-		w.stamp(&f.node, r.number(i))
-		w.save(f)
+		w.stampClosed(f, r.number(i), c.Flags&meta.Abandon != 0)
 	}
 	if r.leases[i] != "" {
 		w.deleteLease(c.Lease, r.leases[i], c.Caller.Name)
@@ -437,13 +455,18 @@ func (w *writer) emitWatch(dst []byte, c *meta.Call, f *found, number uint64) []
 	feed, has := w.soundFeed(c, f.inode)
 	if !has {
 		id := feedID{f.inode, classOf(c)}
+		feed = watch{feed: number, first: 4 * number, next: 4 * number, name: c.Caller.Name, user: c.Caller.User}
+		if !w.isVersion5() {
+			// The feed that this one replaces still has its slot.
+			w.giveSlot(&feed, w.slots.lowestFree())
+			feed.former = feed.current
+		}
 		w.endFeed(id)
-		feed = watch{number, 4 * number, 4 * number, c.Caller.Name, c.Caller.User}
 		w.set(w.watchKey(id), "", encode(&w.scribe, feed))
 		w.noteWatch(id)
 		w.census.count(feed.name, watchQuota, 1)
 	}
-	return appendNumber(w.appendAttr(dst, c, f), tagCursor, feed.next)
+	return appendNumber(w.appendAttr(dst, c, f), tagCursor, feed.cursorOf(feed.next))
 }
 
 // emitSetting is for the writes by which an operator sets a figure.
@@ -457,8 +480,8 @@ func (w *writer) emitSetting(c *meta.Call, f *found) {
 	case meta.OpSetUsage:
 		old := readAccount(w.value(w.key(accounts, f.inode)))
 		w.amendAccount(meta.Root, func(a *account) {
-			a.files = w.rebalanced(a.files, old.files, int64(c.Files))
-			a.bytes = w.rebalanced(a.bytes, old.bytes, int64(c.Size))
+			a.files = rebalanced(a.files, old.files, int64(c.Files))
+			a.bytes = rebalanced(a.bytes, old.bytes, int64(c.Size))
 		})
 		w.amendAccount(f.inode, func(a *account) {
 			a.files = int64(c.Files)

@@ -47,10 +47,10 @@ func (r *reader) callersFeed(c *meta.Call, directory uint64) (watch, bool) {
 
 func (m *moment) isStale(feed *watch) bool { return feed.feed < m.staleBelow }
 
-// isForeign reports whether the caller's feed was made with other groups than the caller has now (§20).
-func (m *moment) isForeign(c *meta.Call, feed *watch) bool {
+// isForeign reports whether the caller's feed was made with other groups than the caller has now (§12).
+func isForeign(c *meta.Call, feed *watch) bool {
 	user := &c.Caller.User
-	return m.mended() && classOf(c) == ownerClass && !(hasGroupsOf(user, &feed.user) && hasGroupsOf(&feed.user, user))
+	return classOf(c) == ownerClass && !(hasGroupsOf(user, &feed.user) && hasGroupsOf(&feed.user, user))
 }
 
 func hasGroupsOf(u, other *meta.User) bool {
@@ -60,7 +60,7 @@ func hasGroupsOf(u, other *meta.User) bool {
 // soundFeed is callersFeed for Watch, which replaces one that is stale or foreign.
 func (r *reader) soundFeed(c *meta.Call, directory uint64) (watch, bool) {
 	feed, ok := r.callersFeed(c, directory)
-	return feed, ok && !r.isStale(&feed) && !r.isForeign(c, &feed)
+	return feed, ok && !r.isStale(&feed) && !isForeign(c, &feed)
 }
 
 // classSet has a bit for each class of which a directory has a feed.
@@ -84,6 +84,7 @@ func (w *writer) endFeed(id feedID) {
 	feed := readWatch(record)
 	w.set(w.watchKey(id), record, "")
 	w.noteWatch(id)
+	w.slots.set(feed.slot, false)
 	if feed.first == feed.next {
 		w.census.count(feed.name, watchQuota, -1)
 		return
@@ -139,7 +140,8 @@ func (w *writer) eventBody(c *meta.Call, kind meta.EventKind, about *node) strin
 		term = c.Until
 	}
 	flags := c.Flags & (meta.Override | meta.Default)
-	if w.mended() && w.hasJobs && about.isShared() && w.value(w.key(jobs, about.inode)) != "" {
+	mayCarryLinks := kind == meta.EventMovedFrom && about.isDirectory()
+	if w.hasJobs && (mayCarryLinks && !w.isVersion5() || about.isShared() && w.value(w.key(jobs, about.inode)) != "") {
 		flags |= meta.Missed
 	}
 	body := text.AppendInt(append(w.Begin(), byte(kind)), w.now)
@@ -164,7 +166,7 @@ func (w *writer) announce(c *meta.Call, kind meta.EventKind, about *node, f *fou
 func (w *writer) announceChange(c *meta.Call, f *found) (needsJob bool, refusal meta.Code) {
 	needsJob = len(w.watched) > 0 && f.links > 1
 	var others []site
-	if needsJob && w.mended() {
+	if needsJob {
 		others = w.otherSites(f, spreadLimit(c))
 		if others == nil && isLight(c) {
 			return false, meta.NeedsHeavy
@@ -197,7 +199,7 @@ func spreadLimit(c *meta.Call) int {
 	return meta.MaxSpread
 }
 
-// otherSites returns a file's other places (§20), or nil if one is too deep or their depths come to more than is left.
+// otherSites returns a file's other places (§12), or nil if one is too deep or their depths come to more than is left.
 func (w *writer) otherSites(f *found, left int) (others []site) {
 	if f.links-1 > uint64(left) {
 		return nil
@@ -277,6 +279,7 @@ func (w *writer) sendPost() {
 	for _, l := range w.post.letters {
 		record := w.watchRecord(l.to)
 		feed := readWatch(record)
+		feed.jumpPast(w.globals.leap)
 		w.set(w.key(events, feed.feed, feed.next), "", l.event)
 		feed.next++
 		if feed.next-feed.first > feedCapacity[l.to.class] {

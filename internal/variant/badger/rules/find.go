@@ -152,7 +152,7 @@ type trail struct {
 	seen  version
 }
 
-func isLight(c *meta.Call) bool { return c.Flags&meta.Heavy == 0 }
+func isLight(c *meta.Call) bool { return c.Flags&meta.Heavy == 0 && c.Op != meta.OpPin }
 
 func tooFar(c *meta.Call) meta.Code {
 	if isLight(c) {
@@ -211,7 +211,7 @@ func (s *search) start(f *found, at uint64, hint place) meta.Code {
 	caller := &s.call.Caller
 	how, d := s.findNumbered(f, max(at, meta.Root), hint)
 	// A plan need not ask, since handles and sessions are never on disk.
-	if how == asOrphan && s.mended() && !s.planning {
+	if how == asOrphan && !s.planning {
 		refusal := s.refuseOrphan(s.call, f.inode)
 		if refusal != meta.OK {
 			return refusal
@@ -281,9 +281,9 @@ func (s *search) permit(from permissions, component string) meta.Code {
 	return meta.OK
 }
 
-// isDiverted reports whether a path that must be direct is at the root after a symlink (§19.4).
+// isDiverted reports whether a path that must be direct is at the root after a symlink (§5).
 func (s *search) isDiverted() bool {
-	return s.symlinks > 0 && s.call.Flags&meta.Direct != 0 && s.mended() && s.path.last().inode == meta.Root
+	return s.symlinks > 0 && s.call.Flags&meta.Direct != 0 && s.path.last().inode == meta.Root
 }
 
 func isDots(component string) bool { return component == "." || component == ".." }

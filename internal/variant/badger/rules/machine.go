@@ -56,10 +56,11 @@ func Start(disk *store.Store, resident *Resident, leaseTime uint64, now time.Dur
 	w.leaseTime = leaseTime
 	w.indexes, w.census = resident.handOver()
 	w.globals = readGlobals(w.value(startOf(globalTable)))
-	w.hasJobs = w.first(startOf(jobs), endOf(jobs)).Key != ""
+	w.hasJobs = w.findsJob()
 	w.purged = map[uint64]string{}
 	w.watched = map[uint64]classSet{}
-	w.scan(startOf(watches), endOf(watches), meta.MaxWatches, func(key, _ string) bool {
+	w.scan(startOf(watches), endOf(watches), meta.MaxWatches, func(key, value string) bool {
+		w.slots.set(readWatch(value).slot, true)
 		w.noteWatch(feedIn(key))
 		return true
 	})
@@ -115,8 +116,8 @@ func (m *machine) Prepare(round *variant.Round) (variant.Plan, error) {
 
 func (m *machine) PrepareReads(calls []meta.Call) (variant.Plan, error) {
 	var discarded []byte
-	// The view's rules are not known yet. Later rules only refuse or hide more, so a read needs no more of the disk under them.
-	return m.makePlan(meta.OldestRules, len(calls), func(r *reader, index int) { discarded = r.answer(discarded[:0], &calls[index]) })
+	// The view's rules are not known yet. A read needs no more of the disk under older rules than under the newest.
+	return m.makePlan(meta.NewestRules, len(calls), func(r *reader, index int) { discarded = r.answer(discarded[:0], &calls[index]) })
 }
 
 func (m *machine) Apply(round *variant.Round, prepared variant.Plan, now time.Duration, out *variant.Results) (variant.View, error) {

@@ -25,6 +25,7 @@ const (
 	partVault
 	partAccount
 	partAnchor
+	partLastPinned
 )
 
 const (
@@ -59,7 +60,7 @@ func (p permissions) allow(u *meta.User, rights uint32) bool {
 	return p.mode&rights == rights
 }
 
-// showContentsTo reports whether a caller sees an inode's digest and locator without a handle (§19.5).
+// showContentsTo reports whether a caller sees an inode's digest and locator without a handle (§6).
 func (p permissions) showContentsTo(c *meta.Caller) bool {
 	return c.Admin || p.ownedBy(&c.User) || p.allow(&c.User, mayRead) || p.allow(&c.User, maySearch)
 }
@@ -202,7 +203,10 @@ func (n *node) readPart(part uint64, f *text.Fields) {
 	case partAccount:
 		n.account = f.Uint()
 	case partAnchor:
-		n.anchor = anchor{f.Uint(), f.Uint(), f.Uint(), f.Byte() != 0}
+		n.anchor = anchor{governance: f.Uint(), compliance: f.Uint(), firstPinned: f.Uint(), draft: f.Byte() != 0}
+		n.anchor.lastPinned = n.anchor.firstPinned
+	case partLastPinned:
+		n.anchor.lastPinned = f.Uint()
 	}
 }
 
@@ -230,7 +234,8 @@ func (n *node) parts() uint64 {
 		bit(partPins, n.pins != 0) |
 		bit(partVault, n.isVault()) |
 		bit(partAccount, n.isOrphan()) |
-		bit(partAnchor, n.anchor != anchor{})
+		bit(partAnchor, n.anchor != anchor{}) |
+		bit(partLastPinned, n.anchor.lastPinned != n.anchor.firstPinned)
 }
 
 func (s *scribe) encodeNode(n *node) string {
@@ -282,6 +287,8 @@ func (n *node) appendPart(dst []byte, part uint64) []byte {
 		return n.vault.appendTo(dst)
 	case partAnchor:
 		return n.anchor.appendTo(dst)
+	case partLastPinned:
+		return text.AppendUint(dst, n.anchor.lastPinned)
 	}
 	return text.AppendUint(dst, n.account)
 }

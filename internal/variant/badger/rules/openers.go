@@ -38,7 +38,7 @@ func (r *reader) holders(inode uint64, yield func(session uint64) bool) {
 	}
 }
 
-// refuseOrphan is the two rows that §20 adds to the start of a search.
+// refuseOrphan is the two rows about holders at the start of a search (§5).
 func (r *reader) refuseOrphan(c *meta.Call, inode uint64) meta.Code {
 	held := false
 	var counted []uint64

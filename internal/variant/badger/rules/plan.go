@@ -156,6 +156,9 @@ func (r *reader) rehearseWrite(round *variant.Round, position int) {
 	if subject.refusal != meta.OK || target.refusal != meta.OK {
 		return
 	}
+	if c.Op == meta.OpPin && c.Cursor != 0 {
+		r.rehearsePin(c)
+	}
 	if c.Op == meta.OpRename {
 		r.guessMove(subject.place, target.place)
 	}
@@ -200,7 +203,7 @@ func (r *reader) rehearseEntry(f *found) {
 	if f.isVault() {
 		r.rehearseWay(f.way)
 	}
-	if r.mended() && f.isShared() {
+	if f.isShared() {
 		r.value(r.key(jobs, f.inode))
 	}
 }
@@ -211,20 +214,40 @@ func (r *reader) rehearseChange(c *meta.Call, f *found) {
 		return
 	case meta.OpSetXattr, meta.OpRemoveXattr:
 		r.largeXattr(&f.node, c.Name)
-	case meta.OpRetain, meta.OpHold, meta.OpMakeVault:
+	case meta.OpRetain, meta.OpHold, meta.OpMakeVault, meta.OpPin:
 		r.rehearseWay(f.way)
 	case meta.OpUnhold:
-		if f.anchor.pinned != 0 && r.climb(r.directoryNumbered(f.anchor.pinned), meta.MaxSteps) {
-			r.rehearseWay(r.path)
+		r.rehearseParent(f.anchor.firstPinned)
+		if f.anchor.firstPinned != f.anchor.lastPinned {
+			r.parentAfter(f.inode, f.anchor.firstPinned)
 		}
 	case meta.OpClose:
 		r.largeXattrsOf(&f.node)
 	}
-	if f.links > 1 || r.mended() && f.isShared() {
+	if f.isShared() {
 		r.value(r.key(jobs, f.inode))
 	}
-	if f.links > 1 && r.mended() {
+	if f.links > 1 {
 		r.rehearseSpread(c, f)
+	}
+}
+
+// rehearsePin is for a Pin that has a cursor.
+func (r *reader) rehearsePin(c *meta.Call) {
+	var f found
+	if !r.load(&f, r.key(sharedFiles, c.At)) {
+		return
+	}
+	r.rehearseParent(r.parentFrom(f.inode, c.Cursor))
+	if f.anchor.lastPinned != 0 {
+		r.rehearseParent(r.parentAfter(f.inode, f.anchor.lastPinned))
+	}
+}
+
+// rehearseParent is given 0 for none.
+func (r *reader) rehearseParent(parent uint64) {
+	if parent != 0 {
+		r.rehearseWay(r.nearWay(parent))
 	}
 }
 
@@ -237,7 +260,7 @@ func (r *reader) rehearseAnchors(c *meta.Call, subject, target *found) {
 	case meta.OpLink, meta.OpSetAttr, meta.OpClose:
 		starts = subject.inherited.mode != 0
 	}
-	if starts && r.mended() {
+	if starts && r.isVersion5() {
 		r.rehearseWay(subject.way)
 		r.rehearseWay(target.way)
 	}

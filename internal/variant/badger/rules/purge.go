@@ -86,7 +86,7 @@ func (w *writer) purgeHandles(session uint64, name string, left int) int {
 			left -= int(f.largeXattrs)
 		}
 		if closingStamps(h, &f) {
-			w.abandon(&f)
+			w.stampClosed(&f, w.draw(), true)
 		}
 		if h.access&depositing != 0 || f.isOrphan() {
 			left -= costlyHandle
@@ -100,14 +100,6 @@ func (w *writer) purgeHandles(session uint64, name string, left int) int {
 		}
 	}
 	return left
-}
-
-func (w *writer) abandon(f *found) {
-	w.stamp(&f.node, w.draw())
-	if f.kind == meta.TypeFile && f.size == 0 {
-		f.membership = abandoned
-	}
-	w.save(f)
 }
 
 func (w *writer) deleteRetry(kept shelf.Entry, holder string) {
@@ -208,13 +200,10 @@ func (w *writer) takeTurn(record shelf.Entry) (steps int) {
 	if len(following) == 0 || j.position == j.origin {
 		return 0
 	}
-	reached := w.climb(w.directoryNumbered(j.position.directory), meta.MaxSteps)
-	if !reached && !w.mended() {
-		return meta.MaxSteps
-	}
+	near := w.nearWay(j.position.directory)
 	w.draw()
 	w.post.reset()
-	w.address(j.body, w.path, j.position, 0)
+	w.address(j.body, near, j.position, 0)
 	w.sendPost()
-	return len(w.path)
+	return len(near)
 }

@@ -134,26 +134,22 @@ func (a *allowance) isSafeFrom(writes int) bool {
 }
 
 // exceeds reports whether a rise would take an account's figure over its limit.
-func (m *moment) exceeds(figure int64, rise, limit uint64) bool {
+func exceeds(figure int64, rise, limit uint64) bool {
 	switch {
 	case limit == 0 || rise == 0:
 		return false
-	case m.mended() && isLost(figure):
+	case isLost(figure):
 		return true
-	case figure < 0:
-		return rise > limit+uint64(-figure)
 	}
 	return uint64(figure)+rise > limit
 }
 
-// isLost reports whether a figure has lost count (§20).
+// isLost reports whether a figure has lost count (§10).
 func isLost(figure int64) bool { return figure < 0 || figure == meta.Uncounted }
 
 // moved returns a figure with one amount added and another taken away.
-func (m *moment) moved(figure int64, added, removed uint64) int64 {
+func moved(figure int64, added, removed uint64) int64 {
 	switch {
-	case !m.mended():
-		return figure + int64(added-removed)
 	case isLost(figure):
 		return figure
 	case added >= removed:
@@ -163,11 +159,11 @@ func (m *moment) moved(figure int64, added, removed uint64) int64 {
 }
 
 // rebalanced returns a figure of account 1 once SetUsage has changed that of a volume.
-func (m *moment) rebalanced(figure, before, after int64) int64 {
-	if m.mended() && (isLost(before) || isLost(after)) {
+func rebalanced(figure, before, after int64) int64 {
+	if isLost(before) || isLost(after) {
 		return figure
 	}
-	return m.moved(figure, uint64(before), uint64(after))
+	return moved(figure, uint64(before), uint64(after))
 }
 
 // accountAt returns the account of the places at the end of a way.
@@ -210,11 +206,11 @@ func (w *writer) pay(t toll) bool {
 	}
 	a := readAccount(before)
 	addedFiles, removedFiles := uint64(max(t.files, 0)), uint64(max(-t.files, 0))
-	if w.exceeds(a.files, addedFiles, a.fileLimit) || w.exceeds(a.bytes, t.addedBytes-min(t.addedBytes, t.removedBytes), a.byteLimit) {
+	if exceeds(a.files, addedFiles, a.fileLimit) || exceeds(a.bytes, t.addedBytes-min(t.addedBytes, t.removedBytes), a.byteLimit) {
 		return false
 	}
-	a.files = w.moved(a.files, addedFiles, removedFiles)
-	a.bytes = w.moved(a.bytes, t.addedBytes, t.removedBytes)
+	a.files = moved(a.files, addedFiles, removedFiles)
+	a.bytes = moved(a.bytes, t.addedBytes, t.removedBytes)
 	w.set(key, before, encode(&w.scribe, a))
 	return true
 }

@@ -15,12 +15,12 @@ type moment struct {
 	now       int64
 	leaseTime uint64
 	rules     meta.Rules
-	// staleBelow is the leap of §20, or 0.
+	// staleBelow is the leap under version 5, which alone has stale feeds (§19), and otherwise 0.
 	staleBelow uint64
 }
 
-// mended reports whether §19 and §20 apply.
-func (m *moment) mended() bool { return m.rules >= meta.Rules5 }
+// isVersion5 reports whether the differences of §19 apply.
+func (m *moment) isVersion5() bool { return m.rules < meta.Rules6 }
 
 // reader reads the state for one goroutine: as of a view, as of the write in hand, or for a plan.
 // A plan's reader sees rounds pass, and may be told that a record is absent when it is only not at hand.

@@ -80,16 +80,16 @@ func (r *reader) largeXattrsOf(n *node) []shelf.Entry {
 	return r.collect(nil, start, end, int(n.largeXattrs))
 }
 
-// hidesXattr reports whether reads act as if there were no xattr of a name (§19.5).
-func (m *moment) hidesXattr(c *meta.Call, name string) bool {
-	return m.mended() && c.Caller.UID != 0 && meta.IsTrustedXattr(name)
+// hidesXattr reports whether reads act as if there were no xattr of a name (§7).
+func hidesXattr(c *meta.Call, name string) bool {
+	return c.Caller.UID != 0 && meta.IsTrustedXattr(name)
 }
 
 func (r *reader) getXattr(dst []byte, c *meta.Call, f *found) ([]byte, meta.Code) {
 	if !f.allow(&c.Caller.User, mayRead) {
 		return nil, meta.AccessDenied
 	}
-	if r.hidesXattr(c, c.Name) {
+	if hidesXattr(c, c.Name) {
 		return nil, meta.NoAttribute
 	}
 	value, ok := f.smallXattrs.find(c.Name, xattrWidth)
@@ -114,7 +114,7 @@ func (r *reader) listXattrs(dst []byte, c *meta.Call, f *found) []byte {
 	for _, large := range r.largeXattrsOf(&f.node) {
 		names = append(names, nameIn(large.Key, 1))
 	}
-	names = slices.DeleteFunc(names, func(name string) bool { return r.hidesXattr(c, name) })
+	names = slices.DeleteFunc(names, func(name string) bool { return hidesXattr(c, name) })
 	slices.Sort(names)
 	for _, name := range names {
 		dst = appendText(dst, tagName, name)
@@ -215,7 +215,7 @@ func (r *reader) gather(half int, table byte, directory uint64, after string, li
 	start, end := r.entriesAfter(table, directory, after)
 	// replyBytes is no more than what their sections take. Of a node, only the small xattrs, a few numbers and a hidden locator are not shown.
 	replyBytes := 0
-	unshown := 4*meta.SmallXattrBytes + int(bit(meta.MaxLocator, r.mended()))
+	const unshown = 4*meta.SmallXattrBytes + meta.MaxLocator
 	r.scan(start, end, limit, func(key, value string) bool {
 		gathered = append(gathered, shelf.Entry{Key: key, Value: value})
 		wasFull := replyBytes >= meta.PageBytes
@@ -250,7 +250,7 @@ func (r *reader) appendEntry(dst []byte, c *meta.Call, entry *found) []byte {
 	xattrs := text.Fields(entry.smallXattrs)
 	for range xattrs.Uint() {
 		name, value := xattrs.Text(), xattrs.Text()
-		if !r.hidesXattr(c, name) {
+		if !hidesXattr(c, name) {
 			dst = text.AppendString(appendText(dst, tagXattr, name), value)
 		}
 	}
@@ -333,32 +333,35 @@ func rangeEnd(start, length uint64) uint64 {
 
 func (r *reader) changes(dst []byte, c *meta.Call, f *found) ([]byte, meta.Code) {
 	feed, ok := r.callersFeed(c, f.inode)
+	next, named := feed.sequenceOf(c.Cursor)
 	refusal := cmp.Or(
 		refuse(!f.ownedBy(&c.Caller.User), meta.NotPermitted),
 		refuse(!ok, meta.Invalid),
 		refuse(!f.allow(&c.Caller.User, mayRead|maySearch), meta.AccessDenied),
-		refuse(c.Cursor < feed.first || r.isForeign(c, &feed) || r.isStale(&feed) && c.Cursor >= feed.next, meta.CursorExpired),
-		refuse(c.Cursor > feed.next, meta.Invalid))
+		refuse(isForeign(c, &feed) || r.isStale(&feed) && c.Cursor >= feed.next, meta.CursorExpired),
+		refuse(r.isVersion5() && c.Cursor > feed.next, meta.Invalid),
+		refuse(!named, meta.CursorExpired))
 	if refusal != meta.OK {
 		return nil, refusal
 	}
 	pager := newPager(dst, c)
-	cursor := c.Cursor
-	count := min(feed.next-cursor, uint64(pager.left))
-	r.scan(r.key(events, feed.feed, cursor), r.key(events, feed.feed, cursor+count), int(count), func(_, value string) bool {
-		dst = appendEvent(dst, cursor, value, c.Flags&meta.WithDetails != 0)
-		cursor++
+	count := min(feed.next-next, uint64(pager.left))
+	r.scan(r.key(events, feed.feed, next), r.key(events, feed.feed, next+count), int(count), func(_, value string) bool {
+		dst = appendEvent(dst, feed.cursorOf(next), value, c.Flags&meta.WithDetails != 0)
+		next++
 		pager.left--
 		return !pager.isFull(dst)
 	})
-	if cursor < feed.next {
+	if next < feed.next || !r.isVersion5() && r.findsJob() {
 		dst = append(dst, tagMore)
 	}
-	return appendNumber(dst, tagCursor, cursor), meta.OK
+	return appendNumber(dst, tagCursor, feed.cursorOf(next)), meta.OK
 }
 
+func (r *reader) findsJob() bool { return r.first(startOf(jobs), endOf(jobs)).Key != "" }
+
 // appendEvent copies the sections of an event from its record, which has their fields in nearly the same order.
-func appendEvent(dst []byte, sequence uint64, record string, withDetail bool) []byte {
+func appendEvent(dst []byte, cursor uint64, record string, withDetail bool) []byte {
 	f := text.Fields(record)
 	f.Byte() // kind
 	f.Int()  // time
@@ -373,7 +376,7 @@ func appendEvent(dst []byte, sequence uint64, record string, withDetail bool) []
 	f.Text() // text
 	f.Uint() // directory
 	pathAt := len(record) - len(f)
-	dst = append(appendNumber(dst, tagEvent, sequence), record[:detailAt]...)
+	dst = append(appendNumber(dst, tagEvent, cursor), record[:detailAt]...)
 	dst = text.AppendString(dst, record[pathAt:])
 	if withDetail {
 		dst = append(append(dst, tagDetail), record[detailAt:pathAt]...)

@@ -167,6 +167,9 @@ type watch struct {
 	feed, first, next uint64
 	name              string
 	user              meta.User
+	// These are zero under version 5, which makes each cursor its sequence, and are then not on record.
+	slot            uint64
+	former, current numbering
 }
 
 func readWatch(value string) watch {
@@ -176,6 +179,9 @@ func readWatch(value string) watch {
 	for range f.Uint() {
 		w.user.Groups = append(w.user.Groups, uint32(f.Uint()))
 	}
+	w.slot = f.Uint()
+	w.former = numbering{f.Uint(), f.Uint()}
+	w.current = numbering{f.Uint(), f.Uint()}
 	return w
 }
 
@@ -194,7 +200,10 @@ func (w watch) appendTo(dst []byte) []byte {
 	for _, group := range w.user.Groups {
 		dst = text.AppendUint(dst, uint64(group))
 	}
-	return dst
+	if w.slot == 0 {
+		return dst
+	}
+	return appendUints(dst, w.slot, w.former.gap, w.former.shift, w.current.gap, w.current.shift)
 }
 
 type endedFeed struct {

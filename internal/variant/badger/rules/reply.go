@@ -80,7 +80,7 @@ func (r *reader) appendPlainInode(dst []byte, c *meta.Call, record string, paren
 	dst = append(dst, byte(bit(extraDigest, parts&partDigest != 0)|bit(extraXattrs, parts&partSmallXattrs != 0)))
 	if parts&partDigest != 0 {
 		digest := f.Take(uint64(len(meta.Digest{})))
-		if r.mended() && !readPermissions(&owners).showContentsTo(&c.Caller) {
+		if !readPermissions(&owners).showContentsTo(&c.Caller) {
 			digest = hiddenDigest
 		}
 		dst = append(dst, digest...)
@@ -103,7 +103,8 @@ func (r *reader) appendAttributes(dst []byte, c *meta.Call, f *found) []byte {
 
 	isPlacedDirectory := f.isDirectory() && !f.isOrphan()
 	effective := r.effectiveRetention(f)
-	hidden := r.mended() && f.access&meta.Read == 0 && !f.showContentsTo(&c.Caller)
+	inherited := r.defaultOf(&f.node)
+	hidden := f.access&meta.Read == 0 && !f.showContentsTo(&c.Caller)
 	digest := f.digest
 	if hidden && digest != "" {
 		digest = hiddenDigest
@@ -113,7 +114,7 @@ func (r *reader) appendAttributes(dst []byte, c *meta.Call, f *found) []byte {
 		bit(extraText, f.kind == meta.TypeSymlink || isPlacedDirectory && f.inode != meta.Root) |
 		bit(extraDevice, f.device != 0) |
 		bit(extraXattrs, f.xattrs() != 0) |
-		bit(extraRetention, effective != retention{} || f.inherited != term{}) |
+		bit(extraRetention, effective != retention{} || inherited != term{}) |
 		bit(extraHolds, f.holds != "") |
 		bit(extraWatched, isPlacedDirectory && r.isWatched(f.inode))
 	dst = append(append(dst, byte(extras)), digest...)
@@ -132,7 +133,7 @@ func (r *reader) appendAttributes(dst []byte, c *meta.Call, f *found) []byte {
 		dst = text.AppendUint(dst, f.xattrs())
 	}
 	if extras&extraRetention != 0 {
-		dst = f.inherited.appendTo(effective.appendTo(dst))
+		dst = inherited.appendTo(effective.appendTo(dst))
 	}
 	return append(dst, f.holds...)
 }

@@ -223,7 +223,6 @@ func asLock(s *scribe, key, value string) (string, string) {
 	return s.key(locks, l.inode, numberIn(key, 0)), encode(s, l)
 }
 
-// asOpener is kept under any rules, since a handle may outlast the switch.
 func asOpener(s *scribe, key, value string) (string, string) {
 	h := readHandle(value)
 	return s.End(append(appendOpenerBound(s.Begin(), h.inode, h.access&meta.Write), key[1:]...)), present

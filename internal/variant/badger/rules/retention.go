@@ -26,7 +26,7 @@ func (n *node) isUnfixed() bool {
 }
 
 func (r *reader) effectiveRetention(f *found) retention {
-	if f.anchor.draft && r.hasWriter(f.inode) {
+	if f.anchor.draft && r.isVersion5() && r.hasWriter(f.inode) {
 		return retention{}
 	}
 	if !f.isUnfixed() || !r.isSettled(f) {
@@ -117,21 +117,30 @@ func (r *reader) refuseRemoval(c *meta.Call, f *found) meta.Code {
 	return refuse(r.isLocked(c, f) || underHold && r.isFrozen(f), meta.Retained)
 }
 
-// seal starts a file's inherited retention once it has contents. It is given the node as a Create or a SetAttr leaves it,
+// seal starts a file's inherited retention once it has contents, under version 5. It is given the node as a Create or a SetAttr leaves it,
 // and the access of the handle through which that writes. A Close leaves no draft, or another writer could replace what it stored.
 func (w *writer) seal(c *meta.Call, n *node, way way, access meta.Access) {
 	given := func(set meta.Set) bool { return c.Op == meta.OpCreate || c.Set&set != 0 }
-	switch {
-	case n.inherited.mode == 0:
-	case !w.mended() && given(meta.SetContent) && n.digest != "":
-		n.startDefault(w.now, false)
-	case w.mended() && given(meta.SetContent|meta.SetSize) && (n.digest != "" || n.size != 0):
+	if w.isVersion5() && n.inherited.mode != 0 && given(meta.SetContent|meta.SetSize) && (n.digest != "" || n.size != 0) {
 		n.startDefault(w.now, access&meta.Write != 0 && c.Op != meta.OpClose)
 		w.anchorWay(n, way)
 	}
 }
 
-// entersDefault reports whether an inode that comes by one place would enter a default at another (§19.3).
+// defaultOf returns an inode's default. That of a draft has been applied, and only version 5 still heeds it.
+func (m *moment) defaultOf(n *node) term {
+	if n.anchor.draft && !m.isVersion5() {
+		return term{}
+	}
+	return n.inherited
+}
+
+// refuseDefault is for a write whose result a default was meant to lock, which only version 5 does.
+func (m *moment) refuseDefault(left term) meta.Code {
+	return refuse(left.mode != 0 && !m.isVersion5(), meta.Retained)
+}
+
+// entersDefault reports whether an inode that comes by one place would enter a default at another (§8).
 func entersDefault(from, to *found) bool {
 	return from.place.directory != to.place.directory && to.way.last().inherited().mode != 0
 }

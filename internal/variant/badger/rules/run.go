@@ -94,6 +94,10 @@ func shapeOf(c *meta.Call) shape {
 	case meta.OpOpenSession, meta.OpKeepAlive, meta.OpCloseSession, meta.OpNonce, meta.OpRenew, meta.OpRelease,
 		meta.OpSetShares, meta.OpSetLongestTerm, meta.OpRevoke:
 		return noPath
+	case meta.OpPin:
+		if c.Cursor != 0 {
+			return noPath
+		}
 	case meta.OpClose:
 		if c.Flags&meta.AndSet == 0 {
 			return aClosingHandle

@@ -14,7 +14,7 @@ func (w *writer) stamp(n *node, number uint64) {
 		return
 	}
 	n.since = w.leaseTime
-	if n.membership == abandoned {
+	if n.membership == abandoned && w.isVersion5() {
 		n.membership = plain
 	}
 }
@@ -188,6 +188,19 @@ func closingStamps(h handle, f *found) bool {
 	return h.access&depositing != 0 && !f.isOrphan() && f.membership != fixed
 }
 
+// stampClosed stamps a file whose handle is closed. If the deposit failed and left no contents, the file is abandoned (§9).
+func (w *writer) stampClosed(f *found, number uint64, failed bool) {
+	w.stamp(&f.node, number)
+	isEmpty := f.digest == ""
+	if w.isVersion5() {
+		isEmpty = f.size == 0
+	}
+	if failed && f.kind == meta.TypeFile && isEmpty {
+		f.membership = abandoned
+	}
+	w.save(f)
+}
+
 func (w *writer) deleteHandle(key, record, holder string) {
 	w.set(key, record, "")
 	w.census.count(holder, handleQuota, -1)
@@ -211,7 +224,7 @@ func (w *writer) newborn(c *meta.Call, way way, name string, number uint64) node
 		n.membership = plain
 		n.since = w.leaseTime
 	}
-	if c.Op == meta.OpCreate || c.Op == meta.OpMkdir {
+	if w.isVersion5() && (c.Op == meta.OpCreate || c.Op == meta.OpMkdir) {
 		n.inherited = parent.inherited()
 	}
 	switch c.Op {
@@ -223,6 +236,9 @@ func (w *writer) newborn(c *meta.Call, way way, name string, number uint64) node
 		n.kind = meta.TypeFile
 		n.setContent(c)
 		n.prefix = bit(uint64(c.Prefix), int(c.Prefix) < len(name))
+		if n.membership == plain && c.Mode == 0 && n.size == 0 && n.digest == "" && !w.isVersion5() {
+			n.membership = abandoned
+		}
 	case meta.OpMknod:
 		n.kind = c.Type
 		n.device = bit(c.Device, isDevice(c.Type))
@@ -256,6 +272,11 @@ func (n *node) limitSetGID(u *meta.User) {
 func (n *node) setAttributes(c *meta.Call, now int64) {
 	given := func(set meta.Set) bool { return c.Set&set != 0 }
 	rewritten := given(meta.SetContent | meta.SetSize)
+	// These two depend on the node as it was.
+	heedsMtime := n.ownedBy(&c.Caller.User) || n.mtime < c.Mtime && c.Mtime <= now
+	if n.membership == abandoned && (rewritten || given(meta.SetMode) && n.mode == 0) {
+		n.membership = plain
+	}
 	if rewritten {
 		n.size = c.Size
 		n.mtime = now
@@ -285,7 +306,7 @@ func (n *node) setAttributes(c *meta.Call, now int64) {
 	}
 	if given(meta.SetMtimeNow) {
 		n.mtime = now
-	} else if given(meta.SetMtime) {
+	} else if given(meta.SetMtime) && heedsMtime {
 		n.mtime = c.Mtime
 	}
 }

@@ -9,13 +9,16 @@ import (
 	"ledgerline/meta"
 )
 
-// writer is the serial stage. Between writes, its indexes, census, watched and hasJobs agree with the records.
+// writer is the serial stage. Between writes, its indexes, census, watched, slots and hasJobs agree with the records.
 type writer struct {
 	reader
 	indexes indexes
 	census  census
 	watched map[uint64]classSet
 	hasJobs bool
+	slots   slotSet
+	// slotsGiven says that every feed is known to have a slot.
+	slotsGiven bool
 	// globals run ahead of their record, which is put at the end of a round. The base is 0 before genesis.
 	globals globals
 	// purged is the key of the last handle that the purge deleted, for each session that it has begun.
@@ -67,12 +70,15 @@ const usualReplyBytes = 80
 func (w *writer) apply(round *variant.Round, p *plan, out *variant.Results) {
 	w.whole = w.version // the round before
 	w.moment = moment{version: versionOf(round.Number), last: w.last, now: round.WallTime, leaseTime: round.LeaseTime, rules: round.Rules}
-	w.staleBelow = bit(w.globals.leap, w.mended())
+	w.staleBelow = bit(w.globals.leap, w.isVersion5())
 	w.seed = round.Seed
 	w.prefetched = 0
 	w.disk.Waits = 0
 	if w.globals.base == 0 {
 		w.genesis()
+	}
+	if !w.slotsGiven && !w.isVersion5() {
+		w.giveSlots()
 	}
 	before := w.globals
 	for i, decision := range round.Decisions {

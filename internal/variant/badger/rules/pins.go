@@ -1,0 +1,119 @@
+package rules
+
+import "ledgerline/meta"
+
+// A hold pins the ways to an inode's parents (§11). A write pins or unpins at most one, which bounds its work.
+
+// nearWay returns the near way into a directory. It is valid until the next search or climb.
+func (r *reader) nearWay(directory uint64) way {
+	r.climb(r.directoryNumbered(directory), meta.MaxSteps)
+	return r.path
+}
+
+// parentFrom returns a file's lowest parent that is not below a number, or 0.
+func (r *reader) parentFrom(inode, lowest uint64) uint64 {
+	_, end := r.under(backlinks, inode)
+	backlink := r.first(r.key(backlinks, inode, lowest), end).Key
+	if backlink == "" {
+		return 0
+	}
+	return placeIn(backlink).directory
+}
+
+// parentAfter returns the next in the ring of a file's parents.
+func (r *reader) parentAfter(inode, parent uint64) uint64 {
+	next := r.parentFrom(inode, parent+1)
+	if next == 0 {
+		return r.parentFrom(inode, 0)
+	}
+	return next
+}
+
+// beginPins pins the parent by which a held inode was found, unless it has pinned one. Like pinNext and unpinFirst, it leaves the node to be saved.
+func (w *writer) beginPins(f *found) {
+	if f.holds == "" || len(f.way) == 0 || f.membership != outside || f.anchor.firstPinned != 0 {
+		return
+	}
+	w.pin(f.way, 1)
+	f.anchor.firstPinned = f.place.directory
+	f.anchor.lastPinned = f.place.directory
+}
+
+// pinNext pins one more parent, if the pins have begun and any is left.
+func (w *writer) pinNext(f *found) {
+	a := &f.anchor
+	if a.firstPinned == 0 {
+		return
+	}
+	next := w.parentAfter(f.inode, a.lastPinned)
+	if next != a.firstPinned {
+		w.pin(w.nearWay(next), 1)
+		a.lastPinned = next
+	}
+}
+
+func (w *writer) unpinFirst(f *found) {
+	a := &f.anchor
+	w.pin(w.nearWay(a.firstPinned), -1)
+	if a.firstPinned != a.lastPinned {
+		a.firstPinned = w.parentAfter(f.inode, a.firstPinned)
+		return
+	}
+	a.firstPinned = 0
+	a.lastPinned = 0
+}
+
+// appendPinFrom tells the gateway to go on with a Pin.
+func appendPinFrom(dst []byte, cursor uint64) []byte {
+	return appendNumber(append(dst, tagMore), tagCursor, cursor)
+}
+
+// emitLock is for Retain and Hold.
+func (w *writer) emitLock(dst []byte, c *meta.Call, f *found, number uint64) ([]byte, meta.Code) {
+	dst, refusal := w.emitChange(dst, c, f, number, false)
+	if refusal == meta.OK && f.links > 1 && (c.Op == meta.OpHold || c.RetainMode != 0) && !w.isVersion5() {
+		dst = appendPinFrom(dst, 1)
+	}
+	return dst, refusal
+}
+
+// emitUnhold keeps the only hold for as long as it pins more than one parent.
+func (w *writer) emitUnhold(dst []byte, c *meta.Call, f *found, number uint64) ([]byte, meta.Code) {
+	if f.holds.count() > 1 || f.anchor.firstPinned == f.anchor.lastPinned {
+		return w.emitChange(dst, c, f, number, false)
+	}
+	w.unpinFirst(f)
+	w.save(f)
+	return append(w.appendAttr(dst, c, f), tagMore), meta.OK
+}
+
+// emitPin need not settle, since a Pin is heavy and neither announces nor charges anything.
+func (w *writer) emitPin(dst []byte, c *meta.Call, f *found) []byte {
+	if c.Cursor != 0 {
+		return w.emitFurtherPin(dst, c)
+	}
+	w.anchorWay(&f.node, f.way)
+	w.raise()
+	w.beginPins(f)
+	w.save(f)
+	if f.links > 1 {
+		return appendPinFrom(dst, 1)
+	}
+	return dst
+}
+
+func (w *writer) emitFurtherPin(dst []byte, c *meta.Call) []byte {
+	var f found
+	if !w.load(&f, w.key(sharedFiles, c.At)) {
+		return dst
+	}
+	parent := w.parentFrom(f.inode, c.Cursor)
+	if parent == 0 {
+		return dst
+	}
+	w.anchorWay(&f.node, w.nearWay(parent))
+	w.raise()
+	w.pinNext(&f)
+	w.save(&f)
+	return appendPinFrom(dst, parent+1)
+}
