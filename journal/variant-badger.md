@@ -133,3 +133,16 @@ by inode, write access and session. It is kept under rules 4 too, since a handle
 each opening and closing. Neither cost has been measured, and the figures above are from before it. The store's files are as they were.
 
 Anchors and a change's other places are worked out when a write is emitted, like accounts and feeds, so the runs are cut as before.
+
+## Rules 6, and deleted files
+
+Rules 4 are gone, and `isVersion5` marks each difference of §19. The store's files are as they were: a page's template packs `parts` as a number of any width, and watch records are not packed.
+
+- A watch record without a slot reads as one whose shifts are 0, so one piece of code gives the cursors of both versions. A machine keeps a table of the slots that are taken, since otherwise each `Watch` would read up to 4,096 records.
+- A lease prolongs its session when it is emitted. That commutes, so runs are cut as before. It can cost a grant or a renewal one more changed record and a moved timer, which has not been measured.
+- Plans for reads now rehearse the newest rules, since `Changes` also looks for a job.
+
+The store works through open descriptors, so it never saw a file lose its name. Every fourth `Apply`, and any that fails, now lists the folder once. A `stat` of each file would be about 3,200 calls for 200 GB,
+and holding the log's lock would make a checkpoint wait for a lap's syncs. Instead a file counts as lost only if it was needed both before and after the listing, and cannot be opened.
+
+The test that all variants share passed before this change, because `Close` makes a lap and so writes a deleted journal's records again. A crash would have lost them. `TestADeletedFileIsNoticed` demands the error itself.

@@ -64,12 +64,13 @@ func BenchmarkStandby(b *testing.B) {
 	timed(&scanning, func() error { return s.Scan(nil, nil, func(_, _ []byte) bool { return true }) })
 	b.ReportMetric(float64(*filesFlag)/scanning.Seconds(), "scanned-files/s")
 
+	random := rand.New(rand.NewPCG(1, 1))
 	var applying, longest time.Duration
 	began := time.Now()
 	for checkpoint := range uint64(checkpoints) {
 		var batch record.Batch
 		for range checkpointWrites {
-			batch.Put(entry(rand.IntN(*filesFlag)), node)
+			batch.Put(entry(random.IntN(*filesFlag)), node)
 		}
 		batch = batch.Sorted()
 		longest = max(longest, timed(&applying, func() error { return s.Apply(checkpoint+1, batch) }))

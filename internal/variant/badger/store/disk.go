@@ -14,6 +14,7 @@ import (
 
 // Disk is the folder that a store writes. A test puts one in its place that forgets what was not synced.
 type Disk interface {
+	// List returns the names in ascending order.
 	List() ([]string, error)
 	Open(name string) (io.ReadCloser, error)
 	Create(name string) (Appender, error)

@@ -37,7 +37,7 @@ func (d *memoryDisk) afterPowerCut(random *rand.Rand) *memoryDisk {
 	after := newMemoryDisk()
 	either := maps.Clone(d.names)
 	maps.Copy(either, d.durable)
-	for name := range either {
+	for _, name := range slices.Sorted(maps.Keys(either)) {
 		file := []*memoryFile{d.names[name], d.durable[name]}[random.IntN(2)]
 		if file == nil {
 			continue

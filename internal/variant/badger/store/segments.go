@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -53,6 +54,16 @@ func (s *segments) remove(number fileNumber, closed func()) {
 	delete(s.open, number)
 	s.mu.Unlock()
 	s.release(file)
+}
+
+func (s *segments) names() (names []string) {
+	s.mu.Lock()
+	numbers := slices.Collect(maps.Keys(s.open))
+	s.mu.Unlock()
+	for _, number := range numbers {
+		names = append(names, number.name(segmentSuffix))
+	}
+	return names
 }
 
 func (s *segments) acquire(number fileNumber) *segmentFile {

@@ -56,6 +56,8 @@ type Store struct {
 
 	// replayed says that a journal from before Open may remain, and loaded that Load's pages may be in the open segment.
 	replayed, loaded bool
+	// applied counts the calls of Apply.
+	applied uint64
 
 	// logMu is held through one step of rewriting. It and the two locks below are taken in this order.
 	logMu sync.Mutex
@@ -95,8 +97,22 @@ type Store struct {
 // Mark returns the checkpoint that is durable.
 func (s *Store) Mark() uint64 { return s.mark.Load() }
 
-// Apply moves the store to a checkpoint.
+// Apply moves the store to a checkpoint. Every few times it checks that the files are still there, and after any failure, which their loss may have caused.
 func (s *Store) Apply(checkpoint uint64, changes record.Batch) error {
+	err := s.apply(checkpoint, changes)
+	s.applied++
+	if err == nil && s.applied%checkEvery != 0 {
+		return nil
+	}
+	missing := s.checkFiles()
+	if missing == nil {
+		return err
+	}
+	_ = s.fail(missing) // an earlier failure says less
+	return missing
+}
+
+func (s *Store) apply(checkpoint uint64, changes record.Batch) error {
 	err := s.sealLoads()
 	if err != nil {
 		return err

@@ -148,11 +148,12 @@ func TestReadsWhilePagesMove(t *testing.T) {
 	must(t, s.Load(steady))
 	var done atomic.Bool
 	var readers sync.WaitGroup
-	for range 3 {
+	for seed := range uint64(3) {
 		readers.Go(func() {
+			random := rand.New(rand.NewPCG(seed, 5))
 			r := s.NewReader(new(text.Arena))
 			for !done.Load() && !t.Failed() {
-				n := every * rand.IntN(keysInTable/every-10)
+				n := every * random.IntN(keysInTable/every-10)
 				value := r.Get(keyOf('e', n) + "!")
 				lookups := []Lookup{{Key: keyOf('e', n+5*every) + "!"}}
 				r.Fetch(lookups)
