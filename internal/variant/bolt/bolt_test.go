@@ -34,7 +34,7 @@ func must[T any](value T, err error) T {
 }
 
 func roundOf(number uint64, requests ...meta.Request) *variant.Round {
-	round := &variant.Round{Number: number, Rules: meta.Rules4}
+	round := &variant.Round{Number: number, Rules: meta.NewestRules}
 	for _, request := range requests {
 		round.Writes = append(round.Writes, meta.Call{Request: request})
 	}

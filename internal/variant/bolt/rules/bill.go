@@ -54,10 +54,10 @@ func (t *task) approve(account uint64) meta.Code {
 		return meta.NeedsHeavy
 	}
 	a := t.account(account)
-	if b.files > 0 && t.exceeds(a.files, uint64(b.files), a.fileLimit) {
+	if b.files > 0 && exceeds(a.files, uint64(b.files), a.fileLimit) {
 		return meta.NoSpace
 	}
-	if b.addedBytes > b.freedBytes && t.exceeds(a.bytes, b.addedBytes-b.freedBytes, a.byteLimit) {
+	if b.addedBytes > b.freedBytes && exceeds(a.bytes, b.addedBytes-b.freedBytes, a.byteLimit) {
 		return meta.NoSpace
 	}
 	t.deliver(post)
@@ -65,14 +65,12 @@ func (t *task) approve(account uint64) meta.Code {
 	return meta.OK
 }
 
-func (t *task) exceeds(figure int64, rise, limit uint64) bool {
+func exceeds(figure int64, rise, limit uint64) bool {
 	switch {
 	case limit == 0:
 		return false
-	case t.isSince5() && isUncounted(figure):
+	case isUncounted(figure):
 		return true
-	case figure < 0:
-		return rise > limit+uint64(-figure)
 	}
 	return uint64(figure)+rise > limit
 }
@@ -85,7 +83,7 @@ func (t *task) approveChange(i *inode) meta.Code {
 		t.bill.events = append(t.bill.events, changeOf(i))
 	}
 	needsJob := anybodyWatches && i.links > 1
-	if needsJob && t.isSince5() {
+	if needsJob {
 		echoes, inReach := t.echoesOf(i)
 		t.bill.events = append(t.bill.events, echoes...)
 		t.bill.isLaborious = t.bill.isLaborious || !inReach
@@ -106,20 +104,18 @@ func (t *task) pay(b *bill) {
 	}
 	a := t.account(b.account)
 	if a.exists {
-		a.files = t.moved(a.files, uint64(max(b.files, 0)), uint64(max(-b.files, 0)))
-		a.bytes = t.moved(a.bytes, b.addedBytes, b.freedBytes)
+		a.files = moved(a.files, uint64(max(b.files, 0)), uint64(max(-b.files, 0)))
+		a.bytes = moved(a.bytes, b.addedBytes, b.freedBytes)
 		t.ledger.setAccount(b.account, a)
 	}
 }
 
-// isUncounted says that a figure is lost (§20).
+// isUncounted says that a figure is lost (§10).
 func isUncounted(figure int64) bool { return figure < 0 || figure == meta.Uncounted }
 
 // moved returns a figure of an account after it has risen by one amount and fallen by another, both at once.
-func (t *task) moved(figure int64, rise, fall uint64) int64 {
+func moved(figure int64, rise, fall uint64) int64 {
 	switch {
-	case !t.isSince5():
-		return figure + int64(rise-fall)
 	case isUncounted(figure):
 		return figure
 	case rise >= fall:

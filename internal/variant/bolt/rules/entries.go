@@ -9,7 +9,7 @@ func (t *task) stamp(i *inode) {
 	i.ctime = t.now
 	if i.isMember && !i.isDirectory() {
 		i.since = t.leaseTime
-		if i.state == abandoned {
+		if i.state == abandoned && !t.isSince6() {
 			i.state = plain
 		}
 	}

@@ -14,13 +14,15 @@ type event struct {
 	isOfDirectory bool
 	// isEcho says that it repeats the event before at another link, for the feeds that have not seen that.
 	isEcho bool
+	// carriesTree says that it is the departure of a directory, with whatever links lie beneath that.
+	carriesTree bool
 }
 
 func changeOf(i *inode) event {
 	return event{kind: meta.EventChanged, inode: i.number, way: i.way, name: i.name, isOfDirectory: i.isDirectory()}
 }
 
-// echoesOf returns a shared file's change at each of its other places (§20). It returns none,
+// echoesOf returns a shared file's change at each of its other places (§12). It returns none,
 // and false, if the file is wide or its spread is too much for a light write.
 func (t *task) echoesOf(file *inode) (echoes []event, inReach bool) {
 	steps := meta.MaxSpread
@@ -85,7 +87,7 @@ func (t *task) eventBody(e encoder, ev *event) encoder {
 		}
 	}
 	flags := t.Flags & (meta.Override | meta.Default)
-	if t.isSince5() && t.ledger.jobs.Has(ev.inode) {
+	if t.ledger.jobs.Has(ev.inode) || ev.carriesTree && t.isSince6() && !t.ledger.jobs.IsEmpty() {
 		flags |= meta.Missed
 	}
 	e = e.byte(byte(ev.kind)).int(t.now).string(t.Caller.Name).id(t.Caller.UID).uint(ev.inode)
@@ -168,6 +170,7 @@ func (t *task) deliver(p post) {
 			continue
 		}
 		w := t.feedsOf(l.directory)[l.class]
+		w.jumpPast(t.globals.leap)
 		t.set(t.eventKey(w.feed, w.next), nil, l.record)
 		w.next++
 		if w.next-w.first > capacities[l.class] {

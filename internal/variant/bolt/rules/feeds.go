@@ -21,13 +21,13 @@ func (t *task) callersFeed(directory uint64) (w watch, exists bool) {
 	return w, w.watcher != nil && w.user.UID == t.Caller.UID
 }
 
-// isStale says that rounds which were lost may have given out a feed's next sequences (§20).
-func (t *task) isStale(w watch) bool { return t.isSince5() && w.feed < t.globals.leap }
+// isStale says that rounds which were lost may have given out a feed's next sequences (§19). One with a slot jumps instead.
+func (t *task) isStale(w watch) bool { return w.slot == 0 && w.feed < t.globals.leap }
 
 // isForeign says that the caller's feed was begun with other groups than the caller has now.
 func (t *task) isForeign(w watch) bool {
 	caller := &t.Caller.User
-	return t.isSince5() && t.callersClass() == ownerClass && !(hasGroupsOf(caller, &w.user) && hasGroupsOf(&w.user, caller))
+	return t.callersClass() == ownerClass && !(hasGroupsOf(caller, &w.user) && hasGroupsOf(&w.user, caller))
 }
 
 func hasGroupsOf(user, other *meta.User) bool {
@@ -56,13 +56,16 @@ func (op startWatch) run(t *task) meta.Code {
 			return meta.NoSpace
 		}
 		w = watch{feed: t.number, first: 4 * t.number, next: 4 * t.number}
+		if t.isSince6() {
+			w.numbering = newNumbering(t.ledger.freeSlot(), w.next)
+		}
 		w.watcher = &watcher{name: strings.Clone(t.Caller.Name), user: t.Caller.User}
 		w.user.Groups = slices.Clone(w.user.Groups)
 		t.endFeed(i.number, t.callersClass())
 		t.ledger.setWatch(i.number, t.callersClass(), w)
 	}
 	t.replyAttr(i)
-	t.reply = t.reply.byte(cursorSection).uint(w.next)
+	t.reply = t.reply.byte(cursorSection).uint(w.cursorOf(w.next))
 	return meta.OK
 }
 
@@ -105,6 +108,7 @@ func (changes) open(t *task) (watch, cursor, meta.Code) {
 		return watch{}, cursor{}, code
 	}
 	w, exists := t.callersFeed(i.number)
+	sequence, isNamed := w.sequenceAt(t.Cursor)
 	switch {
 	case !t.owns(&i.ownership):
 		code = meta.NotPermitted
@@ -112,13 +116,15 @@ func (changes) open(t *task) (watch, cursor, meta.Code) {
 		code = meta.Invalid
 	case !t.may(&i.ownership, mayRead|maySearch):
 		code = meta.AccessDenied
-	case t.Cursor < w.first || t.isForeign(w) || t.isStale(w) && t.Cursor >= w.next:
+	case t.isForeign(w) || t.isStale(w) && t.Cursor >= w.next:
 		code = meta.CursorExpired
-	case t.Cursor > w.next:
+	case w.slot == 0 && t.Cursor > w.next:
 		code = meta.Invalid
-	case t.Cursor < w.next:
-		wanted := min(w.next-t.Cursor, uint64(t.limit()))
-		return w, t.scan(t.eventKey(w.feed, t.Cursor), int(wanted)), meta.OK
+	case !isNamed:
+		code = meta.CursorExpired
+	case sequence < w.next:
+		wanted := min(w.next-sequence, uint64(t.limit()))
+		return w, t.scan(t.eventKey(w.feed, sequence), int(wanted)), meta.OK
 	}
 	return w, cursor{}, code
 }
@@ -129,24 +135,24 @@ func (op changes) run(t *task) meta.Code {
 		return code
 	}
 	page := t.newPager()
-	sequence := t.Cursor
+	sequence, _ := w.sequenceAt(t.Cursor)
 	for sequence < w.next && !page.isFull(t.reply) {
 		if page.sections > 0 {
 			events.advance()
 		}
-		op.replyEvent(t, sequence, events.value)
+		op.replyEvent(t, w.cursorOf(sequence), events.value)
 		page.sections++
 		sequence++
 	}
-	if sequence < w.next {
+	if sequence < w.next || t.hasJobs && t.isSince6() {
 		t.reply = t.reply.byte(moreSection)
 	}
-	t.reply = t.reply.byte(cursorSection).uint(sequence)
+	t.reply = t.reply.byte(cursorSection).uint(w.cursorOf(sequence))
 	return meta.OK
 }
 
 // replyEvent relies on a record being the start of the event section, the detail section, and the path.
-func (changes) replyEvent(t *task, sequence uint64, record []byte) {
+func (changes) replyEvent(t *task, position uint64, record []byte) {
 	d := decoder{record}
 	d.byte()  // kind
 	d.int()   // time
@@ -161,7 +167,7 @@ func (changes) replyEvent(t *task, sequence uint64, record []byte) {
 	d.bytes() // text
 	d.uint()  // directory
 	detail := record[len(summary) : len(record)-len(d.rest)]
-	t.reply = t.reply.byte(eventSection).uint(sequence).raw(summary).bytes(d.rest)
+	t.reply = t.reply.byte(eventSection).uint(position).raw(summary).bytes(d.rest)
 	if t.has(meta.WithDetails) {
 		t.reply = t.reply.byte(detailSection).raw(detail)
 	}

@@ -2,7 +2,7 @@ package rules
 
 import "ledgerline/meta"
 
-// This file knows which sessions have a handle on each inode, for the sake of orphans (§20).
+// This file knows which sessions have a handle on each inode, for the sake of orphans (§5).
 
 type holderKey struct{ inode, session uint64 }
 

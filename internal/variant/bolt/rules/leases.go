@@ -49,6 +49,10 @@ func (t *task) grant(l lease) {
 func (t *task) extendLease(number uint64, l lease) {
 	l.deadline = max(l.deadline, t.deadlineFor(uint64(t.TTL)))
 	t.ledger.setLease(number, l)
+	endsWithSession := l.space != 0 && t.TTL == meta.MaxTTLMillis
+	if t.isSince6() && !endsWithSession {
+		t.prolongSession(l.deadline)
+	}
 	t.replyLease(number, l)
 }
 
@@ -113,14 +117,14 @@ func (op acquire) lock(t *task, i *inode) meta.Code {
 		return meta.Conflict
 	case len(t.locksOn(i.number)) >= meta.MaxLocks || t.isOutOf(leaseQuota):
 		return meta.NoSpace
-	case t.isSince5() && !t.cameByHandle(meta.Write) && !t.owns(&i.ownership) && op.isClosedToReader(t, i):
+	case !t.cameByHandle(meta.Write) && !t.owns(&i.ownership) && op.isClosedToReader(t, i):
 		return meta.NoSpace
 	}
 	t.grant(wanted)
 	return meta.OK
 }
 
-// isClosedToReader reports whether the room for locks that an inode has left is kept for others (§20).
+// isClosedToReader reports whether the room for locks that an inode has left is kept for others (§9).
 func (acquire) isClosedToReader(t *task, i *inode) bool {
 	locks := t.locksOn(i.number)
 	if len(locks) >= meta.ReaderLocks {

@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"sync"
@@ -37,6 +38,8 @@ type Ledger struct {
 	timers  *timers
 	clients map[string]*client
 	total   use
+	// slotUse counts the watch records in each slot that Watch can give. During a resync two may share one.
+	slotUse [meta.MaxWatches + 1]int32
 	// allSessions and feedsToPurge have the keys of sessions and endedFeeds in order.
 	allSessions, feedsToPurge sorted.Numbers
 
@@ -54,7 +57,7 @@ type globals struct {
 	sessionCursor, retryCursor uint64
 	retryTime                  uint64
 	feedCursor, jobCursor      uint64
-	// leap is 0 unless the state comes from an import or a recovery under rules 5.
+	// leap is 0 unless the state has leapt (§16).
 	leap uint64
 }
 
@@ -131,6 +134,7 @@ type feeds [classes]watch
 // A watch exists exactly if it has a watcher.
 type watch struct {
 	feed, first, next uint64
+	numbering
 	*watcher
 }
 
@@ -362,6 +366,8 @@ func (l *Ledger) setWatch(directory uint64, class int, w watch) {
 	old := both[class]
 	both[class] = w
 	l.watches.set(directory, both, both != feeds{})
+	l.countSlot(old.slot, -1)
+	l.countSlot(w.slot, +1)
 	if old.watcher == w.watcher {
 		return
 	}
@@ -371,6 +377,24 @@ func (l *Ledger) setWatch(directory uint64, class int, w watch) {
 	if old.watcher != nil {
 		l.countWatch(old.name, -1)
 	}
+}
+
+type watchKey struct {
+	directory uint64
+	class     int
+}
+
+// findWatches returns, in order, the keys of the watch records that meet a condition.
+func (l *Ledger) findWatches(condition func(watch) bool) (keys []watchKey) {
+	for directory, both := range l.watches.rows.all() {
+		for class, w := range both {
+			if w.watcher != nil && condition(w) {
+				keys = append(keys, watchKey{directory, class})
+			}
+		}
+	}
+	slices.SortFunc(keys, func(a, b watchKey) int { return cmp.Or(cmp.Compare(a.directory, b.directory), a.class-b.class) })
+	return keys
 }
 
 // setEndedFeed puts an ended feed, or deletes it if that is zero.

@@ -45,6 +45,8 @@ type Machine struct {
 	generator  generator
 	purgedAt   time.Duration
 	wantsPurge bool
+	// gaveSlots says that a round of rules 6 has run, so every feed has a slot.
+	gaveSlots bool
 	// seed, report and fetches are those of the round in hand.
 	seed    [32]byte
 	report  report
@@ -65,8 +67,8 @@ func NewMachine(tree *store.Tree, ledger *Ledger, config Config, leaseTime uint6
 	m.forecast.secret = [2]uint64{g.word(), g.word()}
 	m.forecast.planning = map[chan struct{}]uint64{}
 	m.desk.secret = [2]uint64{g.word(), g.word()}
-	// Only plans see this moment, and the newest rules make them fetch the most.
-	m.desk.open(&m.overlay, &view{moment: moment{rules: meta.NewestRules, globals: ledger.globals, leaseTime: leaseTime, history: ledger.endRound()}})
+	// Only plans see this moment, and the oldest rules make them fetch the most.
+	m.desk.open(&m.overlay, &view{moment: moment{rules: meta.OldestRules, globals: ledger.globals, leaseTime: leaseTime, history: ledger.endRound()}})
 	m.schedule = schedule{clerk: m.newTask(applying), minAhead: config.MinAhead}
 	for range config.Lanes {
 		m.schedule.lanes = append(m.schedule.lanes, &lane{task: m.newTask(applying)})
@@ -151,6 +153,7 @@ func (m *Machine) Apply(round *variant.Round, given variant.Plan, now time.Durat
 // publish reports the edits of the round that has ended, has them filed, and returns its view.
 func (m *Machine) publish(end moment) *view {
 	end.globals = m.ledger.globals
+	end.hasJobs = !m.ledger.jobs.IsEmpty()
 	end.history = m.ledger.endRound()
 	v := &view{machine: m, moment: end}
 	m.schedule.eachTask(func(t *task) {
@@ -179,6 +182,10 @@ func (m *Machine) execute(round *variant.Round, p *plan, out *variant.Results) {
 	clerk := m.schedule.clerk
 	if m.ledger.globals.base == 0 {
 		clerk.genesis()
+	}
+	if clerk.isSince6() && !m.gaveSlots {
+		clerk.giveSlots()
+		m.gaveSlots = true
 	}
 	for i, decision := range round.Decisions {
 		if i%warmBatch == 0 {

@@ -51,7 +51,7 @@ func (t *task) conceive(kind meta.Type) (birth, meta.Code) {
 	} else if !t.mayKeepSetgid(child.gid) {
 		child.mode &^= setgid
 	}
-	if child.isDirectory() || child.isRegular() {
+	if !t.isSince6() && (child.isDirectory() || child.isRegular()) {
 		child.defaultMode = parent.defaultMode
 		child.defaultPeriod = parent.defaultPeriod
 	}
@@ -66,6 +66,9 @@ func (t *task) mayKeepSetgid(gid uint32) bool {
 }
 
 func (t *task) bear(b birth) meta.Code {
+	if t.isSince6() && b.directory().hasDefaultMode {
+		return meta.Retained
+	}
 	t.bill.files = 1
 	t.bill.addedBytes = b.child.charge()
 	t.bill.announce(meta.EventCreated, b.child.number, b.way, b.name)
@@ -91,7 +94,7 @@ type create struct{}
 
 func (create) declare(f footprint) {
 	p := f.onPlace(f.At, f.Path)
-	if p.way != nil && p.directory().hasDefaultMode && f.isSince5() {
+	if p.way != nil && p.directory().hasDefaultMode && !f.isSince6() {
 		f.onWay(p.way)
 	}
 	if f.has(meta.AndOpen) {
@@ -110,6 +113,9 @@ func (create) run(t *task) meta.Code {
 	}
 	b.child.setContent(&t.Request)
 	t.seal(b.child, b.way, opens && t.Access&meta.Write != 0)
+	if t.isSince6() && b.child.isMember && t.Mode == 0 && t.Size == 0 {
+		t.abandon(b.child)
+	}
 	if int(t.Prefix) < len(b.name) {
 		b.child.prefix = uint64(t.Prefix)
 	}
@@ -173,7 +179,7 @@ type link struct{}
 func (link) declare(f footprint) {
 	i := f.onSubject()
 	p := f.onPlace(f.ToAt, f.ToPath)
-	if i != nil && i.defaultMode != 0 && f.isSince5() {
+	if i != nil && i.defaultMode != 0 && !f.isSince6() {
 		f.onWay(i.way)
 		f.onWay(p.way)
 	}
@@ -199,12 +205,14 @@ func (op link) run(t *task) meta.Code {
 		return meta.CrossVolume
 	case i.nlink() >= meta.MaxLinks:
 		return meta.TooManyLinks
-	case t.isProtectedFromChange(i):
+	case t.isProtectedFromChange(i) || t.isSince6() && t.lasts(i.retention):
 		return meta.Retained
 	case !t.owns(&i.ownership):
 		return meta.NotPermitted
+	case t.isSince6() && p.directory().hasDefaultMode:
+		return meta.Retained
 	}
-	if t.isSince5() {
+	if !t.isSince6() {
 		code = op.applyDefault(t, i, p)
 		if code != meta.OK {
 			return code
@@ -229,7 +237,7 @@ func (op link) run(t *task) meta.Code {
 	return meta.OK
 }
 
-// applyDefault keeps a file from escaping a default by way of a further place (§19.3).
+// applyDefault keeps a file from escaping a default by way of a further place (§19).
 func (link) applyDefault(t *task, i *inode, to place) meta.Code {
 	enters := i.entersDefault(to)
 	if enters && i.isRegular() && isWeakerDefault(i.defaultMode, i.defaultPeriod, &t.directoryAt(to.way).node) {

@@ -11,7 +11,7 @@ import (
 func (t *task) isVolume(i *inode) bool { return len(i.way) == 1 && t.account(i.number).exists }
 
 func (t *task) isForward(i *inode) bool {
-	return t.isSince5() && i.kind == meta.TypeSymlink && i.directory == meta.Root && meta.IsForwardTarget(string(i.target))
+	return i.kind == meta.TypeSymlink && i.directory == meta.Root && meta.IsForwardTarget(string(i.target))
 }
 
 // mayTake returns why the caller may not take the entry by which an inode came.
@@ -205,7 +205,7 @@ func (m move) checkCrossing() meta.Code {
 		return meta.AccessDenied
 	case m.anyMover(func(i *inode) bool { return i.isDirectory() && i.isMember }):
 		return meta.CrossVolume
-	case m.isSince5() && (m.source.entry.entersDefault(m.target) || m.swapped != nil && m.swapped.entersDefault(m.source)):
+	case (m.source.entry.entersDefault(m.target) || m.swapped != nil && m.swapped.entersDefault(m.source)):
 		return meta.CrossVolume
 	}
 	return meta.OK
@@ -213,7 +213,8 @@ func (m move) checkCrossing() meta.Code {
 
 func (m move) approveBill() meta.Code {
 	announce := func(i *inode, to place) {
-		m.bill.announce(meta.EventMovedFrom, i.number, i.way, i.name)
+		departure := event{kind: meta.EventMovedFrom, inode: i.number, way: i.way, name: i.name, carriesTree: i.isDirectory()}
+		m.bill.events = append(m.bill.events, departure)
 		m.bill.announce(meta.EventMovedTo, i.number, to.way, to.name)
 	}
 	if m.replaced != nil {

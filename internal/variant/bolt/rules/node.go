@@ -24,6 +24,7 @@ const (
 	partVault
 	partAccount
 	partAnchor
+	partLastPinned
 )
 
 const (
@@ -57,15 +58,17 @@ type node struct {
 	isVault       bool
 	vault         vaultTerms
 	anchor
+	// lastPinned ends the run of parents that begins at firstPinned. Unlike other parts, it equals that when absent.
+	lastPinned uint64
 }
 
-// An anchor is the part that rules 5 add (§19).
+// An anchor is the part that protects paths outside vaults (§11).
 type anchor struct {
 	// A directory cannot move before these seconds, for the sake of a retention of that mode beneath it.
 	governanceSecond, complianceSecond uint64
-	// pinnedDirectory is the one in which the inode's holds count as a pin.
-	pinnedDirectory uint64
-	isDraft         bool
+	// firstPinned is the first of the parents in which the inode's holds count as a pin.
+	firstPinned uint64
+	isDraft     bool
 }
 
 type ownership struct{ mode, uid, gid uint32 }
@@ -260,6 +263,9 @@ func (n *node) decodePart(part uint64, d *decoder) {
 		n.account = d.uint()
 	case partAnchor:
 		n.anchor = anchor{d.uint(), d.uint(), d.uint(), d.byte() != 0}
+		n.lastPinned = n.firstPinned
+	case partLastPinned:
+		n.lastPinned = d.uint()
 	default:
 		panic(inconsistent("inode %d has the unknown part %#x", n.number, part))
 	}
@@ -289,7 +295,8 @@ func (n *node) parts() uint64 {
 		bit(partPins, n.pins != 0) |
 		bit(partVault, n.isVault) |
 		bit(partAccount, n.isOrphan()) |
-		bit(partAnchor, n.anchor != anchor{})
+		bit(partAnchor, n.anchor != anchor{}) |
+		bit(partLastPinned, n.lastPinned != n.firstPinned)
 }
 
 func (n *node) hasDefault() bool { return n.defaultMode != 0 || n.defaultPeriod != 0 }
@@ -308,8 +315,8 @@ func (e encoder) times(n *node) encoder {
 	return e.int(n.ctime).int(n.mtime - n.ctime).int(n.atime - n.ctime)
 }
 
-func (e encoder) retention(r retention, n *node) encoder {
-	return e.byte(byte(r.mode)).int(r.until).byte(byte(n.defaultMode)).uint(n.defaultPeriod)
+func (e encoder) retention(r retention, defaultMode meta.RetainMode, defaultPeriod uint64) encoder {
+	return e.byte(byte(r.mode)).int(r.until).byte(byte(defaultMode)).uint(defaultPeriod)
 }
 
 func (e encoder) vaultTerms(v vaultTerms) encoder {
@@ -339,7 +346,7 @@ func (e encoder) part(part uint64, n *node) encoder {
 	case partLargeXattrs:
 		return e.uint(n.largeCount).uint(n.largeBytes)
 	case partRetention:
-		return e.retention(n.retention, n)
+		return e.retention(n.retention, n.defaultMode, n.defaultPeriod)
 	case partHolds:
 		return e.uint(n.holdNumber).packed(n.holds)
 	case partPins:
@@ -347,7 +354,9 @@ func (e encoder) part(part uint64, n *node) encoder {
 	case partVault:
 		return e.vaultTerms(n.vault)
 	case partAnchor:
-		return e.uint(n.governanceSecond).uint(n.complianceSecond).uint(n.pinnedDirectory).byte(byte(bit(1, n.isDraft)))
+		return e.uint(n.governanceSecond).uint(n.complianceSecond).uint(n.firstPinned).byte(byte(bit(1, n.isDraft)))
+	case partLastPinned:
+		return e.uint(n.lastPinned)
 	}
 	return e.uint(n.account)
 }

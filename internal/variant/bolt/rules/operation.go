@@ -52,6 +52,7 @@ var operations = [meta.LastOp + 1]operation{
 	meta.OpSetShares:      setShares{},
 	meta.OpSetLongestTerm: setLongestTerm{},
 	meta.OpRevoke:         revoke{},
+	meta.OpPin:            pin{},
 }
 
 // A pace says how freely a write can be moved within its round.
@@ -103,7 +104,7 @@ func (f footprint) touch(w way, i *inode) {
 	}
 	// Sealing raises directories that belong to other lanes. That commutes with all that runs ahead in them.
 	// Any write to a file with a default waits, since a rename could otherwise bring it before one that seals.
-	if f.isSince5() && (w.last().hasDefaultMode || i != nil && i.defaultMode != 0) {
+	if !f.isSince6() && (w.last().hasDefaultMode || i != nil && i.defaultMode != 0) {
 		f.slowTo(inTurn)
 	}
 	// A plan only guesses the pace, which is not worth the ledger's locks.
@@ -137,7 +138,7 @@ func (f footprint) onChange() *inode {
 		return i
 	}
 	f.get(f.key(jobTable, i.number, ""))
-	if f.stage == preparing && f.isSince5() && !f.ledger.watches.isEmpty() {
+	if f.stage == preparing && !f.ledger.watches.isEmpty() {
 		f.echoesOf(i)
 	}
 	return i
@@ -152,7 +153,7 @@ func (f footprint) onPlace(at uint64, path string) place {
 	}
 	f.touch(p.way, p.entry)
 	if f.stage == preparing {
-		f.get(f.key(directoryTable, p.way.parentOfLast(), p.directory().name))
+		f.get(f.key(directoryTable, f.parentOfLast(p.way), p.directory().name))
 	}
 	return p
 }
@@ -170,14 +171,14 @@ func (f footprint) onLargeXattrs(i *inode) {
 // onWay declares the nodes of all the directories of a way.
 func (f footprint) onWay(w way) {
 	for depth := 0; depth < len(w) && f.stage == preparing; depth++ {
-		f.get(f.key(directoryTable, w[:depth+1].parentOfLast(), w[depth].name))
+		f.get(f.key(directoryTable, f.parentOfLast(w[:depth+1]), w[depth].name))
 	}
 }
 
 // onSetAttr is onChange for a write that may seal its subject.
 func (f footprint) onSetAttr() {
 	i := f.onChange()
-	if i != nil && i.defaultMode != 0 && f.isSince5() && f.sets(meta.SetContent|meta.SetSize) {
+	if i != nil && i.defaultMode != 0 && !f.isSince6() && f.sets(meta.SetContent|meta.SetSize) {
 		f.onWay(i.way)
 	}
 }

@@ -76,9 +76,7 @@ func (t *task) purgeHandle(key handleKey) (cost int) {
 	if c.deposit != nil {
 		t.drawNumber()
 		t.stamp(c.deposit)
-		if c.deposit.isRegular() && c.deposit.size == 0 {
-			c.deposit.state = abandoned
-		}
+		t.abandon(c.deposit)
 		t.save(c.deposit)
 	}
 	return cost
@@ -184,24 +182,11 @@ func (t *task) takeTurn(file uint64) (steps int) {
 	if j.position == j.origin {
 		return 0
 	}
-	w := t.wayForJob(j.position.directory)
-	if w == nil {
-		return meta.MaxSteps
-	}
+	w := t.nearWayInto(j.position.directory)
 	t.drawNumber()
 	repeated := []event{{inode: file, way: w, name: j.position.name}}
 	t.deliver(t.address(repeated, func(e encoder, _ *event) encoder { return e.raw(j.body) }))
 	return len(w)
-}
-
-// wayForJob returns the way by which a job is announced in a directory. Of one that is too deep,
-// that is its last MaxSteps directories (§20), or nil under rules 4, which skip it.
-func (t *task) wayForJob(directory uint64) way {
-	w := t.wayInto(directory, meta.MaxSteps)
-	if w == nil && t.isSince5() {
-		w, _ = t.climb(directory, meta.MaxSteps)
-	}
-	return w
 }
 
 // foreseePurge looks at the records of the tree that the next purge is likely to need.
@@ -235,8 +220,7 @@ func (t *task) foreseePurge() {
 		next := t.placesAfter(file, j)
 		for turn := 0; turn < meta.PurgeTurns/len(jobs) && !next.isDone() && steps < 2*meta.PurgeSteps; turn++ {
 			directory, _ := next.place()
-			w := t.wayForJob(directory)
-			steps += len(w) + int(bit(meta.MaxSteps, w == nil))
+			steps += len(t.nearWayInto(directory))
 			next.advance()
 		}
 	}

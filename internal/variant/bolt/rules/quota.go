@@ -1,8 +1,6 @@
 package rules
 
 import (
-	"cmp"
-	"slices"
 	"strings"
 
 	"ledgerline/meta"
@@ -110,8 +108,8 @@ func (op setUsage) run(t *task) meta.Code {
 	}
 	if i.number != meta.Root {
 		rest := t.account(meta.Root)
-		rest.files = op.remainder(t, rest.files, a.files, int64(t.Files))
-		rest.bytes = op.remainder(t, rest.bytes, a.bytes, int64(t.Size))
+		rest.files = op.remainder(rest.files, a.files, int64(t.Files))
+		rest.bytes = op.remainder(rest.bytes, a.bytes, int64(t.Size))
 		t.ledger.setAccount(meta.Root, rest)
 	}
 	a.files = int64(t.Files)
@@ -121,11 +119,11 @@ func (op setUsage) run(t *task) meta.Code {
 }
 
 // remainder returns a figure of the root's account once that of a volume has been counted anew.
-func (setUsage) remainder(t *task, figure, old, counted int64) int64 {
-	if t.isSince5() && (isUncounted(old) || isUncounted(counted)) {
+func (setUsage) remainder(figure, old, counted int64) int64 {
+	if isUncounted(old) || isUncounted(counted) {
 		return figure
 	}
-	return t.moved(figure, uint64(old), uint64(counted))
+	return moved(figure, uint64(old), uint64(counted))
 }
 
 type setShares struct{ alone }
@@ -191,19 +189,7 @@ func (revoke) sessions(t *task, c *client) (more bool) {
 }
 
 func (revoke) watches(t *task) (more bool) {
-	type key struct {
-		directory uint64
-		class     int
-	}
-	var keys []key
-	for directory, both := range t.ledger.watches.rows.all() {
-		for class, w := range both {
-			if w.watcher != nil && w.name == t.Name {
-				keys = append(keys, key{directory, class})
-			}
-		}
-	}
-	slices.SortFunc(keys, func(a, b key) int { return cmp.Or(cmp.Compare(a.directory, b.directory), a.class-b.class) })
+	keys := t.ledger.findWatches(func(w watch) bool { return w.name == t.Name })
 	for _, k := range keys[:min(len(keys), meta.RevokeBatch)] {
 		t.endFeed(k.directory, k.class)
 	}

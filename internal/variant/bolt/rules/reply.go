@@ -73,11 +73,11 @@ func (t *task) replyInode(i *inode, listedName []byte) {
 	t.reply = e
 }
 
-// shownContents returns an inode's digest and locator as the caller may see them (§19.5).
+// shownContents returns an inode's digest and locator as the caller may see them (§6).
 func (t *task) shownContents(i *inode, isSubject bool) (digest, locator []byte) {
 	o := &i.ownership
 	switch {
-	case !t.isSince5() || t.Caller.Admin || t.owns(o) || t.may(o, mayRead) || t.may(o, maySearch):
+	case t.Caller.Admin || t.owns(o) || t.may(o, mayRead) || t.may(o, maySearch):
 		return i.digest, i.locator
 	case isSubject && t.cameByHandle(meta.Read):
 		return i.digest, i.locator
@@ -94,13 +94,14 @@ func (t *task) appendAttributes(e encoder, i *inode, listedName []byte) encoder 
 	}
 	effective := t.effectiveRetention(i)
 	digest, locator := t.shownContents(i, listedName == nil)
+	showsDefault := i.hasDefault() && !(i.isDraft && t.isSince6())
 	xattrs := i.small.count + i.largeCount
 	extras := bit(extraDigest, len(digest) > 0) |
 		bit(extraLocator, len(locator) > 0) |
 		bit(extraText, i.kind == meta.TypeSymlink || i.isDirectory() && i.directory != 0) |
 		bit(extraDevice, i.device != 0) |
 		bit(extraXattrs, xattrs != 0) |
-		bit(extraRetention, effective != retention{} || i.hasDefault()) |
+		bit(extraRetention, effective != retention{} || showsDefault) |
 		bit(extraHolds, i.holds.count > 0) |
 		bit(extraWatched, i.isDirectory() && t.feedsOf(i.number) != feeds{})
 
@@ -124,8 +125,10 @@ func (t *task) appendAttributes(e encoder, i *inode, listedName []byte) encoder 
 	if extras&extraXattrs != 0 {
 		e = e.uint(xattrs)
 	}
-	if extras&extraRetention != 0 {
-		e = e.retention(effective, &i.node)
+	if showsDefault {
+		e = e.retention(effective, i.defaultMode, i.defaultPeriod)
+	} else if extras&extraRetention != 0 {
+		e = e.retention(effective, 0, 0)
 	}
 	if extras&extraHolds != 0 {
 		e = e.packed(i.holds)

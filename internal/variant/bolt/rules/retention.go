@@ -54,7 +54,7 @@ func (t *task) isSettled(file *inode) bool {
 }
 
 func (t *task) effectiveRetention(i *inode) retention {
-	if i.isDraft && t.opened(i.number).writers > 0 {
+	if i.isDraft && !t.isSince6() && t.opened(i.number).writers > 0 {
 		return retention{}
 	}
 	if !i.isLooseFile() || !t.isSettled(i) {
@@ -77,9 +77,11 @@ func (t *task) dueRetention(i *inode) retention {
 
 func (t *task) overridesGovernance() bool { return t.isOperator() && t.has(meta.Override) }
 
+func (t *task) lasts(r retention) bool { return r.mode != 0 && r.until > t.now }
+
 func (t *task) isInForce(r retention) bool {
 	isOverridden := r.mode == meta.Governance && t.overridesGovernance()
-	return r.mode != 0 && r.until > t.now && !isOverridden
+	return t.lasts(r) && !isOverridden
 }
 
 func (t *task) isLocked(i *inode) bool {
@@ -145,15 +147,22 @@ func (t *task) fix(i *inode) {
 	t.alterWay(i.way, i.way.vaultDepth()+1, func(directory *inode) { directory.state = fixed })
 }
 
-// seal is given the file's way, which a new one does not have yet. Rules 4 have no drafts and no anchors.
+// abandon keeps a file in a vault from settling, if it never got its contents. The caller saves it.
+func (t *task) abandon(file *inode) {
+	isEmpty := file.size == 0
+	if t.isSince6() {
+		isEmpty = file.digest == nil
+	}
+	if file.isRegular() && isEmpty {
+		file.state = abandoned
+	}
+}
+
+// seal applies a default, as only rules 5 do (§19). It is given the file's way, which a new one does not have yet.
 func (t *task) seal(file *inode, w way, asDraft bool) {
-	switch {
-	case file.defaultMode == 0:
-	case t.isSince5() && (file.digest != nil || file.size != 0):
+	if file.defaultMode != 0 && !t.isSince6() && (file.digest != nil || file.size != 0) {
 		t.startDefault(file, asDraft)
 		t.billAnchors(file, file.retention, w)
-	case file.digest != nil:
-		t.startDefault(file, false)
 	}
 }
 
@@ -193,11 +202,12 @@ func (ofProtection) declare(f footprint) {
 	if i == nil {
 		return
 	}
-	if i.isMember || f.Op == meta.OpMakeVault || f.isSince5() {
-		f.onWay(i.way)
-	}
-	if f.Op == meta.OpUnhold && i.pinnedDirectory != 0 {
-		f.onWay(f.wayInto(i.pinnedDirectory, meta.MaxSteps))
+	f.onWay(i.way)
+	if f.stage == preparing && f.Op == meta.OpUnhold && i.firstPinned != 0 {
+		f.onWay(f.nearWayInto(i.firstPinned))
+		if i.lastPinned != i.firstPinned {
+			f.parentAfter(i, i.firstPinned)
+		}
 	}
 }
 
@@ -255,6 +265,8 @@ func (op retain) run(t *task) meta.Code {
 		return code
 	case !t.owns(&i.ownership):
 		return meta.NotPermitted
+	case t.has(meta.Default) && t.isSince6():
+		return op.clearDefault(t, i)
 	case t.has(meta.Default) && !i.isDirectory():
 		return meta.NotDirectory
 	case i.isVault || i.isMember && i.isDirectory():
@@ -270,24 +282,39 @@ func (op retain) run(t *task) meta.Code {
 	switch {
 	case t.isInForce(old) && (t.RetainMode < old.mode || t.Until < old.until):
 		return meta.Retained
+	case t.isSince6() && t.RetainMode != 0 && t.Until <= t.now:
+		return meta.Invalid
 	case !t.isOperator() && t.Until > latest:
 		return meta.NotPermitted
 	}
 	wanted := retention{t.RetainMode, t.Until}
-	if t.isSince5() {
-		t.billAnchors(i, wanted, i.way)
-	}
-	return t.protect(i, func() {
+	t.billAnchors(i, wanted, i.way)
+	code = t.protect(i, func() {
 		t.fix(i)
 		i.retention = wanted
 		if i.isDraft {
 			i.dropDefault()
 		}
 	})
+	if code == meta.OK && wanted.mode != 0 {
+		t.askForPins(i)
+	}
+	return code
 }
 
+func (retain) clearDefault(t *task, i *inode) meta.Code {
+	switch {
+	case t.RetainMode != 0 || i.isMember || i.isVault:
+		return meta.Invalid
+	case i.defaultMode != 0 && !t.isOperator():
+		return meta.NotPermitted
+	}
+	return t.protect(i, i.dropDefault)
+}
+
+// setDefault is for rules 5 (§19).
 func (retain) setDefault(t *task, directory *inode) meta.Code {
-	weakens := t.isSince5() && isWeakerDefault(t.RetainMode, t.Period, &directory.node)
+	weakens := isWeakerDefault(t.RetainMode, t.Period, &directory.node)
 	if !t.isOperator() && (weakens || t.Period > t.ledger.globals.longestTermSeconds) {
 		return meta.NotPermitted
 	}
@@ -324,14 +351,16 @@ func (hold) run(t *task) meta.Code {
 	case i.holds.count >= meta.MaxHolds:
 		return meta.NoSpace
 	}
-	return t.protect(i, func() {
+	code = t.protect(i, func() {
 		t.fix(i)
 		i.holds = i.holds.with(t.Name, encoder(nil).string(t.Name), 1)
 		i.holdNumber = t.number
-		if t.isSince5() {
-			t.pin(i)
-		}
+		t.beginPins(i)
 	})
+	if code == meta.OK {
+		t.askForPins(i)
+	}
+	return code
 }
 
 type unhold struct{ ofProtection }
@@ -343,11 +372,18 @@ func (unhold) run(t *task) meta.Code {
 		return code
 	case !isHeld:
 		return meta.NotFound
+	case i.holds.count == 1 && i.firstPinned != i.lastPinned:
+		// The last hold outlasts its pins, so that the parents cannot change meanwhile.
+		t.unpinFirst(i)
+		t.save(i)
+		t.replyAttr(i)
+		t.reply = t.reply.byte(moreSection)
+		return meta.OK
 	}
 	return t.protect(i, func() {
 		i.holds = i.holds.with(t.Name, nil, 1)
 		if i.holds.count == 0 {
-			t.unpin(i)
+			t.unpinFirst(i)
 		}
 	})
 }

@@ -43,12 +43,13 @@ type way []stop
 
 func (w way) last() *stop { return &w[len(w)-1] }
 
-// parentOfLast is 0 for the way into the root.
-func (w way) parentOfLast() uint64 {
-	if len(w) == 1 {
-		return 0
+// parentOfLast is 0 for the way into the root. A near way may begin at another directory.
+func (t *task) parentOfLast(w way) uint64 {
+	if len(w) > 1 {
+		return w[len(w)-2].number
 	}
-	return w[len(w)-2].number
+	parent, _, _ := t.placeOfDirectory(w[0].number)
+	return parent
 }
 
 func (w way) into(s stop) way { return append(slices.Clip(w), s) }
@@ -170,6 +171,18 @@ func (t *task) wayInto(directory uint64, maxStops int) way {
 		return nil
 	}
 	return r.way
+}
+
+// nearWayInto returns at most the last MaxSteps directories of the way into one that exists (§11).
+func (t *task) nearWayInto(directory uint64) way {
+	w := t.wayInto(directory, meta.MaxSteps)
+	if w == nil {
+		w, _ = t.climb(directory, meta.MaxSteps)
+	}
+	if w == nil {
+		panic(inconsistent("directory %d cannot be found", directory))
+	}
+	return w
 }
 
 // nearestRoute returns the route of a path, or else of some beginning of it. The longer it

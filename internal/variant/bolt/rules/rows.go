@@ -181,6 +181,9 @@ func decodeWatch(d decoder) watch {
 	for range d.uint() {
 		w.user.Groups = append(w.user.Groups, d.id())
 	}
+	if len(d.rest) > 0 {
+		w.numbering = numbering{d.uint(), d.uint(), d.uint(), d.uint(), d.uint()}
+	}
 	return w
 }
 
@@ -190,7 +193,10 @@ func (e encoder) watch(w watch) encoder {
 	for _, group := range w.user.Groups {
 		e = e.id(group)
 	}
-	return e
+	if w.slot == 0 {
+		return e
+	}
+	return e.uint(w.slot).uint(w.formerGap).uint(w.formerShift).uint(w.gap).uint(w.shift)
 }
 
 func decodeEndedFeed(d decoder) endedFeed {

@@ -133,7 +133,7 @@ func (t *task) orphan(number uint64) *inode {
 
 // directoryAt returns the last directory of a way.
 func (t *task) directoryAt(w way) *inode {
-	i := t.mustInodeAt(directoryTable, w.parentOfLast(), w.last().name)
+	i := t.mustInodeAt(directoryTable, t.parentOfLast(w), w.last().name)
 	i.way = w[:len(w)-1]
 	return i
 }
@@ -212,7 +212,7 @@ func (t *task) start(at uint64, components int) (*inode, meta.Code) {
 	if how == noInode {
 		return nil, meta.NotFound
 	}
-	if i.isOrphan() && t.isSince5() {
+	if i.isOrphan() {
 		code := t.checkHolders(i.number)
 		if code != meta.OK {
 			return nil, code
@@ -332,7 +332,7 @@ func (s *search) takeComponent() (string, meta.Code) {
 		return "", s.task.tooFar()
 	case s.isInFile:
 		return "", meta.NotDirectory
-	case s.symlinks > 0 && s.way.last().number == meta.Root && s.task.has(meta.Direct) && s.task.isSince5():
+	case s.symlinks > 0 && s.way.last().number == meta.Root && s.task.has(meta.Direct):
 		return "", meta.Loop
 	case !s.task.may(&s.way.last().ownership, maySearch):
 		return "", meta.AccessDenied

@@ -70,20 +70,24 @@ func (openSession) run(t *task) meta.Code {
 	if t.isOutOf(sessionQuota) {
 		return meta.NoSpace
 	}
-	t.extendSession(t.number, session{client: t.ledger.client(t.Caller.Name), ttl: uint64(t.TTL)})
+	ttl := uint64(t.TTL)
+	t.ledger.setSession(t.number, session{client: t.ledger.client(t.Caller.Name), ttl: ttl, deadline: t.deadlineFor(ttl)})
 	t.reply = t.reply.byte(sessionSection).uint(t.number)
 	return meta.OK
 }
 
-func (t *task) extendSession(number uint64, s session) {
-	s.deadline = t.deadlineFor(s.ttl)
-	t.ledger.setSession(number, s)
+func (t *task) prolongSession(deadline uint64) {
+	s := t.session(t.Session)
+	if deadline > s.deadline {
+		s.deadline = deadline
+		t.ledger.setSession(t.Session, s)
+	}
 }
 
 type keepAlive struct{ ofLedger }
 
 func (keepAlive) run(t *task) meta.Code {
-	t.extendSession(t.Session, t.session(t.Session))
+	t.prolongSession(t.deadlineFor(t.session(t.Session).ttl))
 	return meta.OK
 }
 
@@ -228,6 +232,12 @@ func (op closeHandle) run(t *task) meta.Code {
 	code := op.changeInode(t, c)
 	if code != meta.OK {
 		return code
+	}
+	if c.deposit != nil && t.has(meta.Abandon) {
+		// It is read again, since AndSet may have given it contents.
+		file := t.inodeOf(h)
+		t.abandon(file)
+		t.save(file)
 	}
 	t.close(c)
 	if t.Lease != 0 && t.ownLease().mode != 0 {

@@ -60,7 +60,7 @@ func (setAttr) check(t *task, i *inode) meta.Code {
 		return meta.Invalid
 	case resizes && !isWritable:
 		return meta.AccessDenied
-	case t.isSince5() && resizes && !t.sets(meta.SetContent) && i.digest != nil && t.Size != 0 && t.Size != i.size:
+	case resizes && !t.sets(meta.SetContent) && i.digest != nil && t.Size != 0 && t.Size != i.size:
 		return meta.Invalid
 	case t.sets(meta.SetUID) && !t.isSuperuser() && !(owns && t.UID == i.uid):
 		return meta.NotPermitted
@@ -70,15 +70,23 @@ func (setAttr) check(t *task, i *inode) meta.Code {
 		return meta.NotPermitted
 	case t.sets(meta.SetMode) && i.kind == meta.TypeSymlink:
 		return meta.Invalid
-	case t.sets(meta.SetAtime|meta.SetMtime) && !owns:
+	case t.sets(meta.SetAtime) && !owns:
+		return meta.NotPermitted
+	case t.sets(meta.SetMtime) && !owns && !(t.isSince6() && t.sets(meta.SetContent)):
 		return meta.NotPermitted
 	case t.sets(meta.SetAtimeNow|meta.SetMtimeNow) && !owns && !isWritable:
 		return meta.AccessDenied
+	case resizes && i.defaultMode != 0 && !i.isDraft && t.isSince6():
+		return meta.Retained
 	}
 	return meta.OK
 }
 
 func (op setAttr) assign(t *task, i *inode) {
+	takesMtime := t.sets(meta.SetMtime) && (t.owns(&i.ownership) || i.mtime < t.Mtime && t.Mtime <= t.now)
+	if i.state == abandoned && (t.sets(meta.SetContent|meta.SetSize) || t.sets(meta.SetMode) && i.mode == 0) {
+		i.state = plain
+	}
 	if t.sets(meta.SetContent) {
 		i.setContent(&t.Request)
 	} else if t.sets(meta.SetSize) {
@@ -88,7 +96,7 @@ func (op setAttr) assign(t *task, i *inode) {
 			i.locator = nil
 		}
 	}
-	if t.sets(meta.SetContent) || t.sets(meta.SetSize) && t.isSince5() {
+	if t.sets(meta.SetContent | meta.SetSize) {
 		// The writer who closes has finished, and no other may change what it stored.
 		t.seal(i, i.way, t.Op != meta.OpClose && t.cameByHandle(meta.Write))
 	}
@@ -104,7 +112,7 @@ func (op setAttr) assign(t *task, i *inode) {
 	} else if t.sets(meta.SetAtime) {
 		i.atime = t.Atime
 	}
-	if t.sets(meta.SetMtime) && !t.sets(meta.SetMtimeNow) {
+	if takesMtime && !t.sets(meta.SetMtimeNow) {
 		i.mtime = t.Mtime
 	} else if t.sets(meta.SetMtimeNow | meta.SetContent | meta.SetSize) {
 		i.mtime = t.now

@@ -13,11 +13,13 @@ type moment struct {
 	globals   globals
 	now       int64
 	leaseTime uint64
+	// hasJobs is set only at the end of a round.
+	hasJobs bool
 	history
 }
 
-// isSince5 says that §19 and §20 apply. What only they can have put in a record needs no such test.
-func (m *moment) isSince5() bool { return m.rules >= meta.Rules5 }
+// isSince6 says that the differences of §19 no longer apply. What only one version can have put in a record needs no such test.
+func (m *moment) isSince6() bool { return m.rules >= meta.Rules6 }
 
 type stage int
 
@@ -79,7 +81,7 @@ func (t *task) newInode() *inode {
 
 func (t *task) has(flag meta.Flags) bool { return t.Flags&flag != 0 }
 
-func (t *task) isLight() bool { return !t.has(meta.Heavy) }
+func (t *task) isLight() bool { return !t.has(meta.Heavy) && t.Op != meta.OpPin }
 
 // These read the ledger as of the task's moment.
 

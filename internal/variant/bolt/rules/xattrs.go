@@ -27,9 +27,9 @@ func (t *task) namedXattr(i *inode) xattr {
 	return xattr{exists: true, length: d.uint(), large: record}
 }
 
-// hidesXattr reports whether reads treat an xattr as if it were not there (§19.5).
+// hidesXattr reports whether reads treat an xattr as if it were not there (§7).
 func (t *task) hidesXattr(name string) bool {
-	return t.isSince5() && !t.isSuperuser() && meta.IsTrustedXattr(name)
+	return !t.isSuperuser() && meta.IsTrustedXattr(name)
 }
 
 type getXattr struct{}
@@ -101,12 +101,12 @@ func (ofXattr) declare(f footprint) {
 
 // isExempt lets an operator name the store of contents even if the root is locked.
 func (ofXattr) isExempt(t *task, i *inode) bool {
-	return t.isSince5() && i.number == meta.Root && t.Name == meta.StoreXattr && t.isOperator()
+	return i.number == meta.Root && t.Name == meta.StoreXattr && t.isOperator()
 }
 
 func (ofXattr) isReserved(t *task, i *inode) bool {
 	isAnothersSymlink := i.kind == meta.TypeSymlink && !t.owns(&i.ownership)
-	return t.isSince5() && (isAnothersSymlink || meta.IsPrivilegedXattr(t.Name) && !t.isSuperuser())
+	return (isAnothersSymlink || meta.IsPrivilegedXattr(t.Name) && !t.isSuperuser())
 }
 
 func (op ofXattr) find(t *task) (*inode, xattr, meta.Code) {
