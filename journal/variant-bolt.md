@@ -136,6 +136,20 @@ A moment carries its rules, so a view answers by those of its round. The store's
   That costs a further row for each session that has an inode open, under rules 4 too. Its cost in time was not measured.
 - A plan fetches the ways that a write may anchor or pin, and a shared file's other places if anybody watches. It goes by the rules of the latest round, so Apply may fetch a little at the switch.
 
+## Rules 6, and deleted files
+
+Rules 4 are gone. The store's format is unchanged: a leaf keeps a node's parts as a whole number and a watch record as plain bytes. No speed was measured for these changes.
+
+- **A feed's record says how it is numbered.** All zeros give the cursors of rules 5, so only `Watch` and the giving of slots ask for the round's rules. A machine looks for feeds without slots once.
+- **The ledger counts the records in each slot.** A scan of all feeds would make a light `Watch` read about a megabyte. A bit for each slot would go wrong in a resync, when two records can share one.
+- **A near way is an ordinary way that does not begin at the root.** Its first directory is found by its parent record, so pins and anchors need no second walk.
+- **A view notes whether its round left a job**, since the set of jobs has no history.
+- A grant or a renewal writes its session and arms a timer only if the session's deadline rises.
+- **Each checkpoint looks up the store's two files by name**, which is three system calls at any size. The leaves must be the file that is open. The root need only exist, since a commit replaces it by an atomic rename.
+  The link count of the open leaves alone would miss the root, and a file that was moved away. A root that a commit has put back before the check is no loss.
+
+The first attempt gave `Missed` to a directory that moves under rules 5 too. One of sixteen random seeds caught that.
+
 ## What went wrong
 
 The suite passed at the first run, and the gate then made a listing panic. A fence between two directories can be shorter than a key's number,

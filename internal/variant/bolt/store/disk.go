@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"sync"
@@ -22,6 +23,8 @@ type disk interface {
 	syncLeaves() error
 	// replaceRoot is atomic, and durable when it returns.
 	replaceRoot(write func(io.Writer) error) error
+	// checkFiles fails with ErrCorrupt if somebody else has deleted a file. It may run beside any change.
+	checkFiles() error
 	close() error
 }
 
@@ -59,6 +62,8 @@ func (s *serialDisk) syncLeaves() error { return s.change(s.disk.syncLeaves) }
 func (s *serialDisk) replaceRoot(write func(io.Writer) error) error {
 	return s.change(func() error { return s.disk.replaceRoot(write) })
 }
+
+func (s *serialDisk) checkFiles() error { return s.disk.checkFiles() }
 
 func (s *serialDisk) close() error { return s.disk.close() }
 
@@ -107,6 +112,31 @@ func (f *folder) replaceRoot(write func(io.Writer) error) error {
 		return err
 	}
 	return f.syncNames()
+}
+
+// checkFiles asks only that there be a root, since a commit renames another over it at any time.
+func (f *folder) checkFiles() error {
+	_, err := f.stat(rootName)
+	if err != nil {
+		return err
+	}
+	named, err := f.stat(leavesName)
+	if err != nil {
+		return err
+	}
+	opened, err := f.leaves.Stat()
+	if err == nil && !os.SameFile(named, opened) {
+		return corrupt("the file %q has been replaced", leavesName)
+	}
+	return err
+}
+
+func (f *folder) stat(name string) (fs.FileInfo, error) {
+	info, err := os.Stat(filepath.Join(f.dir, name))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, corrupt("the file %q has been deleted", name)
+	}
+	return info, err
 }
 
 func (f *folder) syncNames() error {

@@ -3,11 +3,14 @@ package store
 import (
 	"errors"
 	"io"
+	"os"
+	"path/filepath"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"ledgerline/internal/core/record"
+	"ledgerline/internal/variant"
 )
 
 var errLostWrite = errors.New("a write was lost")
@@ -78,5 +81,34 @@ func TestNoCommitOvertakesADrainThatHearsAFailure(t *testing.T) {
 	}
 	if tree.Mark() != 1 || disk.roots.Load() != roots {
 		t.Errorf("the mark went from 1 to %d, and %d roots were written", tree.Mark(), disk.roots.Load()-roots)
+	}
+}
+
+func TestALostFileStopsTheStore(t *testing.T) {
+	for name, lose := range map[string]func(dir string) error{
+		"the root":   func(dir string) error { return os.Remove(filepath.Join(dir, rootName)) },
+		"the leaves": func(dir string) error { return os.Remove(filepath.Join(dir, leavesName)) },
+		"the folder": os.RemoveAll,
+		"other leaves": func(dir string) error {
+			path := filepath.Join(dir, leavesName)
+			return errors.Join(os.Remove(path), os.WriteFile(path, nil, 0o600))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			options := optionsFor(t, t.TempDir())
+			tree, err := Open(options)
+			check(t, err)
+			check(t, tree.Apply(1, nil))
+			check(t, tree.Flush())
+			check(t, lose(options.Dir))
+			for _, err := range []error{tree.Apply(2, nil), tree.Flush(), tree.Close()} {
+				if !errors.Is(err, variant.ErrCorrupt) {
+					t.Errorf("got %v, want ErrCorrupt", err)
+				}
+			}
+			if tree.Mark() != 1 {
+				t.Errorf("the mark went from 1 to %d", tree.Mark())
+			}
+		})
 	}
 }

@@ -68,7 +68,7 @@ type Tree struct {
 	// nextCommit is nil exactly when the last commit that began holds all that the tree does.
 	nextCommit *time.Timer
 	closed     bool
-	// failure is the first error of the background work, after which the files are left alone.
+	// failure is the first error of the background work, or the loss of a file, after which the files are left alone.
 	failure error
 }
 
@@ -157,8 +157,13 @@ func (t *Tree) Mark() uint64 {
 
 // Apply adds a sorted batch, and makes the tree that checkpoint.
 func (t *Tree) Apply(checkpoint uint64, changes record.Batch) error {
+	err := t.disk.checkFiles()
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	if err != nil {
+		t.failure = errors.Join(t.failure, err)
+		return t.failure
+	}
 	t.add(changes)
 	t.applied = max(t.applied, checkpoint)
 	return t.makeRoom()

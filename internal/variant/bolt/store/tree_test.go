@@ -93,8 +93,9 @@ func TestQueriesAgreeWithAMapWhileBranchesDrain(t *testing.T) {
 	var done atomic.Bool
 	var reading sync.WaitGroup
 	reading.Go(func() {
+		random := rand.New(rand.NewPCG(7, 7))
 		for !done.Load() {
-			_, err := lookUp(tree, keyOf(rand.IntN(keys)))
+			_, err := lookUp(tree, keyOf(random.IntN(keys)))
 			if err != nil {
 				t.Error(err)
 				return
