@@ -546,8 +546,10 @@ func (x *RevokeRequest) GetExpires() int64 {
 }
 
 type SwitchRulesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Rules         uint32                 `protobuf:"varint,1,opt,name=rules,proto3" json:"rules,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Rules uint32                 `protobuf:"varint,1,opt,name=rules,proto3" json:"rules,omitempty"`
+	// What an earlier switch to those rules left has been mended, so its alarm ends. "ledgerline switch-rules" does both.
+	Migrated      bool `protobuf:"varint,2,opt,name=migrated,proto3" json:"migrated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -587,6 +589,13 @@ func (x *SwitchRulesRequest) GetRules() uint32 {
 		return x.Rules
 	}
 	return 0
+}
+
+func (x *SwitchRulesRequest) GetMigrated() bool {
+	if x != nil {
+		return x.Migrated
+	}
+	return false
 }
 
 // CopyRangeRequest asks for the first 2 MiB or so of the records from start, before end.
@@ -5356,9 +5365,10 @@ const file_api_ledgerline_proto_rawDesc = "" +
 	"\x06serial\x18\x01 \x01(\tR\x06serial\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1b\n" +
 	"\tissued_by\x18\x03 \x01(\x03R\bissuedBy\x12\x18\n" +
-	"\aexpires\x18\x04 \x01(\x03R\aexpires\"*\n" +
+	"\aexpires\x18\x04 \x01(\x03R\aexpires\"F\n" +
 	"\x12SwitchRulesRequest\x12\x14\n" +
-	"\x05rules\x18\x01 \x01(\rR\x05rules\"_\n" +
+	"\x05rules\x18\x01 \x01(\rR\x05rules\x12\x1a\n" +
+	"\bmigrated\x18\x02 \x01(\bR\bmigrated\"_\n" +
 	"\x10CopyRangeRequest\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12#\n" +

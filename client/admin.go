@@ -216,6 +216,19 @@ func (a Admin) SwitchRules(ctx context.Context, rules meta.Rules) error {
 	})
 }
 
+// EndMigration records that what a switch to the given rules left to be mended has been, as "ledgerline switch-rules" does it.
+// Until then the cell has an alarm.
+func (a Admin) EndMigration(ctx context.Context, rules meta.Rules) error {
+	return a.order(ctx, func(ctx context.Context, to api.CellClient) (any, error) {
+		return to.SwitchRules(ctx, &api.SwitchRulesRequest{Rules: uint32(rules), Migrated: true})
+	})
+}
+
+// Do sends this very cell a request that has no session. Its numbers may be the cell's own, and the root is the cell's.
+func (a Admin) Do(ctx context.Context, request *meta.Request) (*meta.Reply, error) {
+	return a.cell.do(ctx, nil, request)
+}
+
 // AcceptClocks lets the cell's time of day follow the monitors' clocks through a step of more than a day.
 func (a Admin) AcceptClocks(ctx context.Context) error {
 	return a.order(ctx, func(ctx context.Context, to api.CellClient) (any, error) {

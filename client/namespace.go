@@ -211,11 +211,6 @@ func (s *Session) Retain(ctx context.Context, path string, mode meta.RetainMode,
 	return s.change(ctx, meta.OpRetain, path, meta.Request{RetainMode: mode, Until: nanos})
 }
 
-// RetainByDefault makes a directory's new files lock for a period once they have contents.
-func (s *Session) RetainByDefault(ctx context.Context, dir string, mode meta.RetainMode, period time.Duration) (*meta.Attr, error) {
-	return s.change(ctx, meta.OpRetain, dir, meta.Request{Flags: meta.Default, RetainMode: mode, Period: seconds(period)})
-}
-
 // seconds rounds a period up, so that nothing is kept for less than was asked.
 func seconds(period time.Duration) uint64 { return uint64((period + time.Second - 1) / time.Second) }
 

@@ -26,6 +26,8 @@ const (
 
 var errSilence = fmt.Errorf("%w: no answer came in time", meta.NoMajority)
 
+var errDefaultLeft = fmt.Errorf("%w: the directory has a default retention of an earlier release, and takes no entries until an operator clears that", meta.Retained)
+
 // answered handles the reply to a call's attempt.
 func (c *cell) answered(k *call, reply string) {
 	k.link.inFlight--
@@ -59,6 +61,8 @@ func (c *cell) answered(k *call, reply string) {
 			c.reroute(k, k.withdrawn)
 		case c.isMisrouted(k):
 			c.reroute(k, k.decoded()) // the error may be a forward's
+		case code == meta.Retained && creates(k.op): // no lock stops a directory from taking entries
+			c.end(k, "", errDefaultLeft)
 		default:
 			c.end(k, "", code)
 		}

@@ -33,7 +33,7 @@ func placesOf(r *meta.Request) (places [2]place, count int) {
 
 func hasPlace(op meta.Op) bool {
 	switch op {
-	case meta.OpOpen, meta.OpAcquire, meta.OpUsage, meta.OpPlaces, meta.OpMakeVault, meta.OpSetQuota, meta.OpSetUsage:
+	case meta.OpOpen, meta.OpAcquire, meta.OpUsage, meta.OpPlaces, meta.OpMakeVault, meta.OpSetQuota, meta.OpSetUsage, meta.OpPin:
 		return true
 	}
 	return op < meta.OpOpenSession && op != meta.OpGetLease

@@ -13,7 +13,7 @@ import (
 const watchPollEvery = 50 * time.Millisecond
 
 // ErrMissed says that the feed may lack earlier changes of the file that its next event is about, or repeat one.
-// That happens only to a file with hundreds of links. The watcher can go on.
+// That happens only to a file with hundreds of links, or to a directory that moves while such a file's change is being announced. The watcher can go on.
 var ErrMissed = fmt.Errorf("%w: some changes of a file with very many links may be missing", meta.CursorExpired)
 
 // Watcher reads the changes beneath a directory, in order. It follows the
@@ -35,8 +35,7 @@ type Watcher struct {
 // Watch resumes at a cursor. With cursor 0 it starts now, and makes the cell
 // record the directory's changes until Unwatch. Only its owner may watch it.
 //
-// A cursor does not say which directory it is of, so if another that is watched has been
-// renamed to the path, that one's changes may be read in silence. Resume has no such fault.
+// If another directory has been renamed to the path, Next fails with meta.CursorExpired. Resume follows the old one instead.
 func (c *Client) Watch(ctx context.Context, path string, cursor uint64) (*Watcher, error) {
 	request := &meta.Request{Op: meta.OpStat, Path: path, Flags: meta.Follow}
 	if cursor == 0 {
@@ -94,7 +93,7 @@ func (w *Watcher) Next(ctx context.Context) (meta.Event, error) {
 		if err != nil {
 			return meta.Event{}, err
 		}
-		w.events, w.cursor, w.idle = reply.Events, reply.Cursor, !reply.More
+		w.events, w.cursor, w.idle = reply.Events, reply.Cursor, !reply.More || len(reply.Events) == 0
 		w.pathChecked = false
 	}
 	event := w.events[0]

@@ -71,7 +71,7 @@ func swappedFeeds(t *testing.T) (*client.Client, *client.Watcher) {
 	must(s.Mkdir(ctx, "/b", 0o755))
 	other := must(c.Watch(ctx, "/b", 0))
 	watcher := must(c.Watch(ctx, "/a", 0))
-	for i := range watcher.Cursor() - other.Cursor() + 2 {
+	for i := range (watcher.Cursor()-other.Cursor())%meta.SlotCursors + 2 {
 		must(s.Create(ctx, fmt.Sprint("/b/", i), 0o644, client.Content{}))
 	}
 	must(s.Create(ctx, "/a/read", 0o644, client.Content{}))
@@ -86,5 +86,63 @@ func TestAResumedWatcherKeepsToItsDirectory(t *testing.T) {
 	event := must(c.Resume(watcher.Directory(), watcher.Cursor()).Next(t.Context()))
 	if event.Path != "unread" {
 		t.Errorf("the watcher went on at %q", event.Path)
+	}
+}
+
+func TestACursorAndAPathGiveNoOtherDirectorysChanges(t *testing.T) {
+	c, watcher := swappedFeeds(t)
+	_, err := must(c.Watch(t.Context(), "/a", watcher.Cursor())).Next(t.Context())
+	expect(t, err, meta.CursorExpired)
+}
+
+func TestAWideFilesChangeIsAboveEveryLinkOnceThatIsConfirmed(t *testing.T) {
+	u, ctx := join(t, gatewaytest.Start(t, 1), gatewaytest.Admin, ample), t.Context()
+	must(u.MkdirAll(ctx, "/a/b/c", 0o755))
+	must(u.Mkdir(ctx, "/last", 0o755))
+	must(u.Create(ctx, "/f", 0o644, client.Content{}))
+	for i := range meta.MaxSpread {
+		must(u.Link(ctx, "/f", fmt.Sprint("/a/b/c/", i)))
+	}
+	must(u.Link(ctx, "/f", "/last/f"))
+	watcher := must(u.client.Watch(ctx, "/last", 0))
+	must(u.Chmod(ctx, "/f", 0o600))
+	changes := must(u.Do(ctx, &meta.Request{Op: meta.OpChanges, Path: "/last", Cursor: watcher.Cursor()}))
+	if len(changes.Events) == 0 && !changes.More {
+		t.Error("the change was confirmed, and the feed above another link neither has it nor says that it is pending")
+	}
+	if event := must(watcher.Next(ctx)); event.Path != "f" {
+		t.Errorf("the watcher got %+v", event)
+	}
+}
+
+func TestACursorAndAPathGiveNoChangesOfAnotherCell(t *testing.T) {
+	cells, _ := threeCells(t)
+	u, ctx := join(t, cells[0], gatewaytest.Admin, ample), t.Context()
+	must(u.MakeVolume(ctx, "/one", 0o755, "cell-1"))
+	must(u.MakeVolume(ctx, "/two", 0o755, "cell-2"))
+	low, high := "/one", "/two"
+	cursors := map[string]uint64{low: must(u.client.Watch(ctx, low, 0)).Cursor(), high: must(u.client.Watch(ctx, high, 0)).Cursor()}
+	if cursors[low] > cursors[high] {
+		low, high = high, low
+	}
+	for i := range min(cursors[high]-cursors[low], 1000) + 2 {
+		must(u.Create(ctx, fmt.Sprint(low, "/", i), 0o644, client.Content{}))
+	}
+	expect(t, u.Rename(ctx, high, "/former", 0), meta.OK)
+	expect(t, u.Rename(ctx, low, high, 0), meta.OK)
+	event, err := must(u.client.Watch(ctx, high, cursors[high])).Next(ctx)
+	if !errors.Is(err, meta.CursorExpired) {
+		t.Errorf("the watcher went on in another directory's feed, at %q (%v)", event.Path, err)
+	}
+
+	// Its own feed takes the cursor, and so it does one more than an event's.
+	cursor := cursors[high]
+	for _, name := range []string{"a", "b"} {
+		must(u.Create(ctx, "/former/"+name, 0o644, client.Content{}))
+		event = must(must(u.client.Watch(ctx, "/former", cursor)).Next(ctx))
+		if event.Path != name {
+			t.Errorf("the watcher went on at %q; want %q", event.Path, name)
+		}
+		cursor = event.Sequence + 1
 	}
 }

@@ -193,6 +193,14 @@ func (r *reader) skipTag(tag byte) bool {
 }
 
 // xattrs reads the xattr sections that follow an entry.
+// AttrAlone cuts off what follows the attributes with which a successful reply begins.
+func AttrAlone(reply []byte) []byte {
+	r := reader{rest: string(reply)}
+	r.byte()
+	r.skipAttr()
+	return reply[:len(reply)-len(r.rest)]
+}
+
 func (r *reader) xattrs() []Xattr {
 	var xattrs []Xattr
 	for r.skipTag(tagXattr) {
@@ -202,6 +210,21 @@ func (r *reader) xattrs() []Xattr {
 }
 
 // detail reads the detail section that may follow an event.
+func (r *reader) skipAttr() {
+	if r.skipTag(tagAttr) {
+		r.u64()
+		r.str()
+	}
+}
+
+// event reads what follows an event's cursor.
+func (r *reader) event(cursor uint64) Event {
+	return Event{
+		Sequence: cursor, Kind: EventKind(r.byte()), Time: r.int(),
+		Caller: r.str(), UID: r.u32(), Inode: r.u64(), Path: r.str(), Detail: r.detail(),
+	}
+}
+
 func (r *reader) detail() EventDetail {
 	present := r.skipTag(tagDetail)
 	if !present {
@@ -248,10 +271,7 @@ func (p *Reply) Decode(src string) error {
 		case tagName:
 			p.Names = append(p.Names, r.str())
 		case tagEvent:
-			p.Events = append(p.Events, Event{
-				Sequence: r.u64(), Kind: EventKind(r.byte()), Time: r.int(),
-				Caller: r.str(), UID: r.u32(), Inode: r.u64(), Path: r.str(), Detail: r.detail(),
-			})
+			p.Events = append(p.Events, r.event(r.u64()))
 		case tagCursor:
 			p.Cursor = r.u64()
 		case tagRange:

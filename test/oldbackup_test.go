@@ -3,6 +3,7 @@ package test
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -72,7 +73,7 @@ func upgradeFrom(t *testing.T, name string, machines int) *upgraded {
 	u, old := unpackOld(t, name)
 	file := filepath.Join(old, "backup.llb")
 	printed := u.offline("fsck", file)
-	for _, warning := range []string{"1 directories lose their watches", ", /a/watched\n", "46 directories are 256 or more deep", ", /a/deep" + strings.Repeat("/d", 254) + "\n"} {
+	for _, warning := range []string{"1 directories lose their watches", ", /a/watched\n", ", /b/defaults/inherited\n", ", /b/defaults/unsealed\n", "46 directories are 256 or more deep", ", /a/deep" + strings.Repeat("/d", 254) + "\n"} {
 		if !strings.Contains(printed, warning) {
 			t.Errorf("the check of the backup did not say %q:\n%s", warning, printed)
 		}
@@ -164,7 +165,7 @@ func (r *rig) expectContents(store *blob.Store, file *meta.Attr, want string) {
 func (u *upgraded) expectProtected() {
 	ctx := u.patiently()
 	refused := func(what string, err error) {
-		if err != meta.Retained {
+		if !errors.Is(err, meta.Retained) {
 			u.Errorf("%s: %v", what, err)
 		}
 	}
@@ -177,15 +178,17 @@ func (u *upgraded) expectProtected() {
 	for _, path := range []string{"a/locked/held-directory", "a/locked/retained-directory"} {
 		refused("removing "+path, u.session.Rmdir(ctx, path))
 	}
-	// A default still takes effect, though it is longer than a user may now set.
+	// A default no longer locks anything, so nothing is deposited beneath it until it is cleared.
 	content := client.Content{Size: 1, Digest: meta.Digest{1}}
 	_, err := u.session.SetContent(ctx, "b/defaults/unsealed", content)
+	refused("filling a file that has a default", err)
+	_, err = u.session.Create(ctx, "b/defaults/inherited/new", 0o644, content)
+	refused("making a file beneath a default", err)
+	u.mustCommand("retain", "-r", "--default", "0", "--mode", "none", "/b/defaults")
+	_, err = u.session.SetContent(ctx, "b/defaults/unsealed", content)
 	u.must(err)
 	_, err = u.session.Create(ctx, "b/defaults/inherited/new", 0o644, content)
 	u.must(err)
-	for _, path := range []string{"b/defaults/unsealed", "b/defaults/inherited/new"} {
-		refused("removing "+path, u.session.Unlink(ctx, path))
-	}
 	_, err = u.session.Acquire(ctx, "a/plain", meta.Exclusive, time.Minute)
 	u.must(err)
 }

@@ -3,6 +3,8 @@ package test
 import (
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"ledgerline/client"
@@ -45,14 +47,44 @@ func TestAFeedOutlivesARecoveryThatLosesNothing(t *testing.T) {
 	}
 }
 
-func TestAReaderIsToldOfARecoveryThatMayHaveLostEvents(t *testing.T) {
+func TestOnlyAReaderWhoMayHaveHadLostEventsIsToldOfARecovery(t *testing.T) {
 	d, cursor := watchBeforeDisaster(t)
 	d.switchOff()
 	d.lose(d.monitors()...)
 	d.lose(d.before.With("active")[0])
 	d.recover([]string{"--accept-loss"})
 	d.restart()
-	if path, err := d.resumeAfterChanges(cursor); !errors.Is(err, meta.CursorExpired) {
-		t.Errorf("the reader went on at %q (%v)", path, err)
+	if path, err := d.resumeAfterChanges(cursor + 1); !errors.Is(err, meta.CursorExpired) {
+		t.Errorf("a reader who was ahead went on at %q (%v)", path, err)
+	}
+	if events := d.do(meta.Request{Op: meta.OpChanges, Path: "watched", Cursor: cursor}).Events; len(events) != 5 || events[0].Path != "new0" {
+		t.Errorf("a reader who was not got %+v", events)
+	}
+}
+
+func TestACursorFromRoundsThatARecoveryDidNotMissSkipsNoEvent(t *testing.T) {
+	d, cursor := watchBeforeDisaster(t)
+	old := t.TempDir()
+	d.switchOff()
+	for _, n := range executorsOf(d.before) {
+		d.must(os.CopyFS(filepath.Join(old, n.ID), os.DirFS(n.Dir)))
+	}
+	d.restart()
+	d.do(meta.Request{Op: meta.OpCreate, Path: "watched/lost"})
+	watcher, err := d.client.Watch(d.patiently(), "watched", cursor)
+	d.must(err)
+	_, err = watcher.Next(d.patiently())
+	d.must(err)
+
+	d.switchOff()
+	d.lose(d.monitors()...)
+	for _, n := range executorsOf(d.before) {
+		d.lose(n)
+		d.must(os.CopyFS(n.Dir, os.DirFS(filepath.Join(old, n.ID))))
+	}
+	d.recover(nil)
+	d.restart()
+	if path, err := d.resumeAfterChanges(watcher.Cursor()); !errors.Is(err, meta.CursorExpired) && path != "new0" {
+		t.Errorf("the reader went on at %q (%v), and was not told of the gap", path, err)
 	}
 }

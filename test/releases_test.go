@@ -19,12 +19,41 @@ type release func() (string, error)
 
 // All but current are this tree with the edits in testdata/releases.
 var (
-	current    release = celltest.BuildFaults
-	previous           = edited("previous")
-	onlyRules4         = edited("rules-4")
-	next               = edited("next")
-	stranger           = edited("stranger")
+	current  release = celltest.BuildFaults
+	previous         = edited("previous")
+	next             = edited("next")
+	stranger         = edited("stranger")
 )
+
+// lastCommit is the last release.
+const lastCommit = "95de1ea83774fe61ee40b2efce56860aaf11c3a8"
+
+// lastRelease is built from the repository's history, which a shallow clone lacks.
+func lastRelease() (string, error) {
+	return buildLast("last", func(string) error { return nil }, "./cmd/ledgerline", "./cmd/ledgerline-executor-...")
+}
+
+// lastOnRules4 has only the last release's "ledgerline", whose new cells start on rules 4, as those of the release before it did.
+func lastOnRules4() (string, error) {
+	_, err := lastRelease() // whose packages are then in the compiler's cache
+	if err != nil {
+		return "", err
+	}
+	return buildLast("last-on-rules-4", func(tree string) error {
+		return exec.Command("sed", "-i", "s/return meta.NewestRules/return meta.Rules4/", filepath.Join(tree, "internal/core/monitor/rules.go")).Run()
+	}, "./cmd/ledgerline")
+}
+
+func buildLast(name string, edit func(tree string) error, packages ...string) (string, error) {
+	return celltest.BuildWith("release-"+name, func(scratch string) ([]string, error) {
+		printed, err := exec.Command("bash", "-o", "pipefail", "-c", `git -C .. archive "$0" | tar -xC "$1"`, lastCommit, scratch).CombinedOutput()
+		if err != nil {
+			return nil, fmt.Errorf("unpacking commit %s: %w: %s", lastCommit, err, printed)
+		}
+		// Without -trimpath, the folder's name would keep the compiler from using its cache.
+		return append([]string{"-trimpath", "-buildvcs=false", "-tags", "faults"}, packages...), edit(scratch)
+	})
+}
 
 // edits is how a release differs from this tree. Its paths start at the tree's root.
 type edits struct {

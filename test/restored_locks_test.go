@@ -6,11 +6,10 @@ import (
 	"time"
 
 	"ledgerline/client"
-	"ledgerline/internal/lab/cell"
 	"ledgerline/meta"
 )
 
-func TestLocksAndFeedsOfRules5SurviveARestore(t *testing.T) {
+func TestLocksAndFeedsSurviveARestore(t *testing.T) {
 	a := &archive{rig: start(t, setup{})}
 	ctx := a.patiently()
 	check := func(_ *meta.Attr, err error) { t.Helper(); a.must(err) }
@@ -25,10 +24,9 @@ func TestLocksAndFeedsOfRules5SurviveARestore(t *testing.T) {
 	check(session.Link(ctx, "held/f", "other/f"))
 	cursor := a.do(meta.Request{Op: meta.OpWatch, Path: "other"}).Cursor
 	check(session.Hold(ctx, "held/f", "inquiry"))
-	check(session.RetainByDefault(ctx, "sealed", meta.Compliance, time.Hour))
-	_, err = session.Do(ctx, &meta.Request{Op: meta.OpCreate, Path: "sealed/draft", Size: 1, Flags: meta.AndOpen, Access: meta.Write})
-	a.must(err)
-	check(session.Link(ctx, "sealed/draft", "sealed/again"))
+	check(session.Create(ctx, "sealed/f", 0o644, client.Content{Size: 1}))
+	check(session.Link(ctx, "sealed/f", "sealed/again"))
+	check(session.Retain(ctx, "sealed/f", meta.Compliance, time.Now().Add(time.Hour)))
 
 	file := filepath.Join(t.TempDir(), "backup")
 	a.mustCommand("export", file)
@@ -38,26 +36,24 @@ func TestLocksAndFeedsOfRules5SurviveARestore(t *testing.T) {
 	ctx = a.patiently()
 	session, err = a.client.OpenSession(ctx, time.Hour)
 	a.must(err)
-	for _, dir := range []string{"held", "sealed"} {
+	for _, dir := range []string{"held", "other", "sealed"} {
 		err = session.Rename(ctx, dir, "moved", 0)
 		if err != meta.Retained {
 			t.Errorf("moving %s: %v", dir, err)
 		}
 	}
-	a.await("the draft to be locked", func(cell.Status) bool {
-		attr, err := a.client.Stat(ctx, "sealed/draft")
-		return err == nil && attr.RetainMode == meta.Compliance
-	})
 	usage, _, err := a.client.Usage(ctx, "sparse")
 	if err != nil || usage.Bytes != meta.Uncounted {
 		t.Errorf("the lost figure is now %+v, %v", usage, err)
 	}
 	old := a.do(meta.Request{Op: meta.OpChanges, Path: "other", Cursor: cursor})
-	_, err = a.client.Do(ctx, &meta.Request{Op: meta.OpChanges, Path: "other", Cursor: old.Cursor})
-	if len(old.Events) != 1 || err != meta.CursorExpired {
-		t.Errorf("the old feed has %+v, and then gives %v", old.Events, err)
-	}
 	check(session.Unhold(ctx, "other/f", "inquiry"))
+	later := a.do(meta.Request{Op: meta.OpChanges, Path: "other", Cursor: old.Cursor})
+	// The old cell could have given out the next cursor.
+	_, err = a.client.Do(ctx, &meta.Request{Op: meta.OpChanges, Path: "other", Cursor: old.Cursor + 1})
+	if len(old.Events) != 1 || len(later.Events) != 1 || err != meta.CursorExpired {
+		t.Errorf("the old feed has %+v and then %+v, and a cursor between them gives %v", old.Events, later.Events, err)
+	}
 	a.must(session.Rename(ctx, "held", "moved", 0))
 	a.mustCommand("fsck")
 	a.expectEjectedOnly()

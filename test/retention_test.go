@@ -13,9 +13,9 @@ func TestAHeldFileCannotBeReplacedAtItsPath(t *testing.T) {
 	c := startCellOfUsers(t, smallCell...)
 	mallory := c.user("mallory", 1000)
 	c.admin.mkdir("vault", 0o777)
-	c.admin.run("retain", "--default", "3650d", "--mode", "compliance", "/vault")
 	mallory.mkdir("vault/1962", 0o755)
 	deed := mallory.do(fileRequest("vault/1962/deed", 1)).Attr
+	c.admin.run("retain", "--until", "2200-01-01", "--mode", "compliance", "/vault/1962/deed")
 	c.admin.run("hold", "case-1138", "/vault/1962/deed")
 
 	_, err := mallory.try(meta.Request{Op: meta.OpRename, Path: "vault/1962", ToPath: "vault/.gone"})
@@ -30,17 +30,22 @@ func TestAHeldFileCannotBeReplacedAtItsPath(t *testing.T) {
 	}
 }
 
-// Whatever arrives beneath a directory with an administrator's default retention must be retained, or be refused.
-func TestNobodyEscapesADefaultRetention(t *testing.T) {
+// Whatever arrives in a vault must be retained, or be refused.
+func TestNobodyEscapesAVault(t *testing.T) {
 	t.Parallel()
 	c := startCellOfUsers(t, smallCell...)
 	mallory := c.user("mallory", 1000)
 	c.admin.mkdir("vault", 0o777)
-	c.admin.run("retain", "--default", "3650d", "--mode", "compliance", "/vault")
+	c.admin.run("vault", "create", "/vault", "--mode", "compliance", "--period", "3650d", "--settle", "1s")
+	isRetained := func(path string) bool {
+		holdsWithin(patience, func() bool { return c.admin.do(meta.Request{Op: meta.OpStat, Path: path}).Attr.RetainMode != 0 })
+		_, err := mallory.try(meta.Request{Op: meta.OpUnlink, Path: path})
+		return errors.Is(err, meta.Retained)
+	}
 	mallory.mkdir("home", 0o755)
 	mallory.do(fileRequest("vault/control", 1))
-	if _, err := mallory.try(meta.Request{Op: meta.OpUnlink, Path: "vault/control"}); !errors.Is(err, meta.Retained) {
-		t.Fatalf("the control was not retained: %v", err)
+	if !isRetained("vault/control") {
+		t.Fatal("the control was not retained")
 	}
 	for _, way := range []struct {
 		name, path string
@@ -54,12 +59,12 @@ func TestNobodyEscapesADefaultRetention(t *testing.T) {
 			{Op: meta.OpMkdir, Path: "home/tree", Mode: 0o755}, {Op: meta.OpRename, Path: "home/tree", ToPath: "vault/tree"}, fileRequest("vault/tree/f", 1)}},
 	} {
 		var err error
-		for _, step := range append(way.steps, meta.Request{Op: meta.OpUnlink, Path: way.path}) {
+		for _, step := range way.steps {
 			if _, err = mallory.try(step); err != nil {
 				break
 			}
 		}
-		if err == nil {
+		if err == nil && !isRetained(way.path) {
 			t.Errorf("by %s, an ordinary user deposited /%s and removed it again", way.name, way.path)
 		}
 	}

@@ -1,52 +1,185 @@
 package test
 
 import (
+	"crypto/sha256"
+	"io/fs"
+	"maps"
+	"math"
+	"os"
+	"os/exec"
+	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"ledgerline/internal/lab/cell"
 	"ledgerline/meta"
 )
 
-func TestACellOfRules4IsUpgradedAndSwitchedTo5UnderLoad(t *testing.T) {
-	r := start(t, setup{machines: 3, release: onlyRules4, others: []release{current}})
+// These tests run the last release's own programs.
+
+func TestACellOfTheLastReleaseIsUpgradedAndSwitchedUnderLoad(t *testing.T) {
+	r := start(t, setup{machines: 3, release: lastRelease})
 	expectNothingLost := r.holdStores()
-	w := r.newWitness()
-	hold := func(dir string) {
-		w.demand(meta.OK, meta.Request{Op: meta.OpMkdir, Path: dir, Mode: 0o755})
-		w.demand(meta.OK, meta.Request{Op: meta.OpCreate, Path: dir + "/deed", Mode: 0o644})
-		w.demand(meta.OK, meta.Request{Op: meta.OpHold, Path: dir + "/deed", Name: "case"})
-	}
-	expect := func(rules meta.Rules) {
-		t.Helper()
-		r.await("the status to show the rules", func(s cell.Status) bool { return s.Rules == rules })
-		answer := map[meta.Rules]meta.Code{meta.Rules4: meta.OK, meta.Rules5: meta.NotPermitted}[rules]
-		w.demand(answer, meta.Request{Op: meta.OpSetXattr, Path: "/witness/file", Name: "trusted.mark", As: &meta.User{UID: 1001}})
-	}
-	hold("/witness/before")
-	w.demand(meta.OK, meta.Request{Op: meta.OpRename, Path: "/witness/before", ToPath: "/witness/old"})
-	expect(meta.Rules4)
-	if _, err := r.command("switch-rules", "5"); err == nil {
-		t.Fatal("programs without rules 5 switched to them")
-	}
+	h := r.fillHoldings(r.Deployment())
+	h.addDefault()
+	h.expectRefusal("m1", "switch-rules", "6")
 
-	r.install(current)
-	r.await("every node to run this release", func(s cell.Status) bool {
-		return s.Whole() && !slices.ContainsFunc(s.Nodes, func(n cell.Node) bool { return n.Release == "rules-4" || n.Release == "" })
-	})
-	r.awaitAttested(meta.NewestRules)
-	expect(meta.Rules4)
+	// The folders are still young, and reach back to the cell's first round.
+	h.rollTo(current)
+	h.expectWhole()
+	h.rollTo(lastRelease)
+	h.expectWhole()
+	r.age()
+	h.rollTo(current)
+	r.awaitAttested(meta.Rules6)
 
-	r.mustCommand("switch-rules", "5")
-	expect(meta.Rules5)
-	hold("/witness/new")
-	r.mustCommand("retain", "--repeat", "/witness/old")
-	for _, dir := range []string{"/witness/new", "/witness/old"} {
-		w.demand(meta.Retained, meta.Request{Op: meta.OpRename, Path: dir, ToPath: "/witness/gone"})
-	}
+	h.expectRefusal(", /kept/default/sub\n", "switch-rules", "6")
+	r.mustCommand("retain", "-r", "--default", "0", "--mode", "none", "/kept/default")
+	h.expectRefusal(", /kept/default/draft\n", "switch-rules", "6")
+	h.demand(meta.OK, meta.Request{Op: meta.OpClose, Handle: h.draft})
+	h.described = h.describe()
+
+	// The last release's command only switches, just as this one's does if it is killed then.
+	h.old("switch-rules", "6")
+	r.await("an alarm for the migration", isMigrating)
+	h.expectWhole()
+	r.mustCommand("switch-rules", "6")
+	r.await("the alarm to end", func(s cell.Status) bool { return s.Whole() && !isMigrating(s) })
+	h.expectWhole()
+	h.expectPathsProtected()
+	h.demand(meta.Retained, meta.Request{Op: meta.OpUnlink, Path: "/kept/default/draft"})
+
 	r.serve()
 	r.mustCommand("fsck")
 	r.expectNoErrors()
 	r.expectEjectedOnly()
 	expectNothingLost()
+}
+
+func TestACellOfRules4IsRefusedUntilTheLastReleaseHasSwitchedIt(t *testing.T) {
+	r := prepare(t)
+	dir := t.TempDir()
+	r.installFirst(setup{release: lastRelease})
+	r.install(lastOnRules4, "ledgerline")
+	r.bootInstalled(dir)
+	h := r.fillHoldings(r.inCell())
+	// Rules 4 let a figure wrap, here to where it was, and rules 5 then stop it at 0.
+	h.old("quota", "set", "/limited", "--bytes", "0")
+	for name, size := range map[string]uint64{"a": math.MaxInt64, "b": math.MaxInt64, "c": 2} {
+		h.demand(meta.OK, meta.Request{Op: meta.OpCreate, Path: "/limited/" + name, Size: size})
+	}
+	r.await("a checkpoint of rules 4", func(s cell.Status) bool { return s.Rules == meta.Rules4 && s.Checkpoint > 2 })
+	r.halt()
+
+	before := digestsOf(t, filepath.Join(dir, "cell", "data"))
+	printed, err := exec.CommandContext(r.patiently(), filepath.Join(programs, "ledgerline"), "up", "--dir", filepath.Join(dir, "cell")).CombinedOutput()
+	if err == nil || !strings.Contains(string(printed), "`ledgerline switch-rules 5`") {
+		t.Fatalf("up gave %v: %s", err, printed)
+	}
+	if !maps.Equal(before, digestsOf(t, filepath.Join(dir, "cell", "data"))) {
+		t.Error("the refusal changed the nodes' folders")
+	}
+
+	r.bootInstalled(dir)
+	r.awaitAttested(meta.Rules5)
+	h.old("switch-rules", "5")
+	h.old("rm", "/limited/a", "/limited/b", "/limited/c")
+	h.old("quota", "set", "/limited", "--bytes", "1000")
+	h.old("fsck") // which lasts until checkpoints of rules 5 have been certified
+	r.halt()
+
+	// The logs and the kept checkpoints still begin under rules 4.
+	r.install(current)
+	r.bootInstalled(dir)
+	r.awaitAttested(meta.Rules6)
+	r.mustCommand("switch-rules", "6")
+	h.rejoin()
+	h.expectWhole()
+	h.expectPathsProtected()
+	r.mustCommand("fsck")
+}
+
+func TestABackupOfTheLastReleaseIsImported(t *testing.T) {
+	r := prepare(t)
+	r.installFirst(setup{release: lastRelease})
+	r.bootInstalled(t.TempDir())
+	h := r.fillHoldings(r.inCell())
+	h.addDefault()
+	file, dir := filepath.Join(t.TempDir(), "backup"), t.TempDir()
+	h.old("export", file)
+	h.demand(meta.OK, meta.Request{Op: meta.OpClose, Handle: h.draft})
+	h.described = h.describe()
+	r.halt()
+
+	printed := r.offline(append([]string{"import", file, "--dir", filepath.Join(dir, "cell")}, noStandbys.up...)...)
+	if !strings.Contains(printed, ", /kept/default/sub\n") {
+		t.Errorf("the import did not name a default:\n%s", printed)
+	}
+	r.boot(cell.Options{Dir: dir})
+	r.mustCommand("store", "set", h.store)
+	h.rejoin()
+	h.barred = "" // a new cluster has its own authority
+	h.expectWhole()
+	h.expectPathsProtected()
+	h.demand(meta.Retained, meta.Request{Op: meta.OpUnlink, Path: "/kept/default/draft"})
+	h.demand(meta.Retained, fileRequest("/kept/default/sub/new", 1))
+	r.mustCommand("fsck")
+	r.expectEjectedOnly()
+}
+
+func isMigrating(s cell.Status) bool {
+	return slices.ContainsFunc(s.Alarms, func(alarm string) bool { return strings.Contains(alarm, "not yet migrated") })
+}
+
+// rollTo installs a release, and waits while the nodes restart with it in turn. Meanwhile it
+// sends the writes whose rules have changed, which every mix of programs must answer alike.
+func (h *holdings) rollTo(to release) {
+	h.Helper()
+	former := h.awaitWhole().Nodes[0].Release
+	h.install(to)
+	for _, n := range h.Status().Nodes {
+		h.await(n.ID+" to run another release than "+former, func(s cell.Status) bool {
+			h.demand(meta.Exists, meta.Request{Op: meta.OpHold, Path: "/kept/held/f", Name: "case"})
+			h.demand(meta.OK, meta.Request{Op: meta.OpHold, Path: "/busy/f", Name: "passing"})
+			h.demand(meta.OK, meta.Request{Op: meta.OpUnhold, Path: "/busy/f", Name: "passing"})
+			h.demand(meta.OK, meta.Request{Op: meta.OpRetain, Path: "/busy/f", RetainMode: meta.Governance, Until: 1})
+			h.addEvent()
+			return s.Node(n.ID).Release != former && s.Node(n.ID).Release != ""
+		})
+	}
+	h.awaitWhole()
+}
+
+func (r *rig) expectRefusal(naming string, args ...string) {
+	r.Helper()
+	printed, err := r.command(args...)
+	if err == nil || !strings.Contains(printed, naming) {
+		r.Fatalf("ledgerline %s was not refused with %q: %v", args[0], naming, err)
+	}
+}
+
+// bootInstalled has "up" start or resume a small cell, with the programs that are installed.
+func (r *rig) bootInstalled(dir string) {
+	r.boot(cell.Options{Dir: dir, Programs: r.installed, Args: noStandbys.up})
+}
+
+func (r *rig) halt() {
+	r.client.Close()
+	err := r.Stop()
+	r.Cell = nil
+	r.must(err)
+}
+
+func digestsOf(t *testing.T, dir string) map[string][sha256.Size]byte {
+	digests := map[string][sha256.Size]byte{}
+	setUp(t, filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || !entry.Type().IsRegular() {
+			return err
+		}
+		data, err := os.ReadFile(path)
+		digests[path] = sha256.Sum256(data)
+		return err
+	}))
+	return digests
 }

@@ -26,7 +26,7 @@ func expectAnchored(t *testing.T, s *client.Session, dirs ...string) {
 func TestRepeatingOlderLocksProtectsTheirPaths(t *testing.T) {
 	cell, c, s := startWithSession(t)
 	ctx, until := t.Context(), time.Now().Add(time.Hour)
-	cell.Follow(meta.Rules4)
+	cell.Follow(meta.Rules5)
 	for _, dir := range []string{"/held", "/retained", "/free", "/vault"} {
 		must(s.Mkdir(ctx, dir, 0o755))
 		if dir == "/vault" {
@@ -37,13 +37,15 @@ func TestRepeatingOlderLocksProtectsTheirPaths(t *testing.T) {
 	must(s.Mkdir(ctx, "/linked", 0o755))
 	must(s.Link(ctx, "/retained/f", "/linked/f"))
 	must(s.Link(ctx, "/retained/f", "/linked/g"))
+	must(s.Mkdir(ctx, "/other", 0o755))
+	must(s.Link(ctx, "/held/f", "/other/f"))
 	must(s.Hold(ctx, "/held/f", "case"))
 	must(s.Retain(ctx, "/retained/f", meta.Compliance, until))
 	vault := must(s.Hold(ctx, "/vault", "case"))
-	cell.Follow(meta.Rules5)
+	cell.Follow(meta.Rules6)
 
 	must(0, runLine(t, io.Discard, "retain --repeat /"))
-	expectAnchored(t, s, "/held", "/retained", "/linked")
+	expectAnchored(t, s, "/held", "/other", "/retained", "/linked")
 	must(0, s.Rename(ctx, "/free", "/moved", 0))
 	held, retained := must(c.Stat(ctx, "/held/f")), must(c.Stat(ctx, "/retained/f"))
 	if !slices.Equal(held.Holds, []string{"case"}) || retained.RetainUntil != until.UnixNano() || must(c.Stat(ctx, "/vault")).Version != vault.Version {
@@ -65,20 +67,30 @@ func TestARetentionProtectsThePathOfEveryLink(t *testing.T) {
 	}
 }
 
-func TestADefaultReachesOlderSubdirectoriesAndWeakensNone(t *testing.T) {
-	_, c, s := startWithSession(t)
+func TestDefaultsAreClearedButNeverSet(t *testing.T) {
+	cell, c, s := startWithSession(t)
 	ctx := t.Context()
-	must(s.MkdirAll(ctx, "/deeds/strong/old", 0o755))
-	must(s.MkdirAll(ctx, "/deeds/plain/old", 0o755))
-	must(s.Mkdir(ctx, "/deeds/vault", 0o755))
-	must(s.MakeVault(ctx, "/deeds/vault", meta.Compliance, time.Hour, time.Hour))
-	must(s.Mkdir(ctx, "/deeds/vault/member", 0o755))
-	must(s.Do(ctx, &meta.Request{Op: meta.OpRetain, Path: "/deeds/strong", Flags: meta.Default, RetainMode: meta.Compliance, Period: 1}))
-	must(0, runLine(t, io.Discard, "retain --default 1d /deeds"))
-	for path, mode := range map[string]meta.RetainMode{"/deeds/plain/old": meta.Governance, "/deeds/strong": meta.Compliance, "/deeds/strong/old": meta.Governance} {
-		if dir := must(c.Stat(ctx, path)); dir.DefaultMode != mode || dir.DefaultPeriod != 24*3600 {
-			t.Errorf("%s has the default mode %d, for %d s", path, dir.DefaultMode, dir.DefaultPeriod)
+	cell.Follow(meta.Rules5)
+	must(s.Mkdir(ctx, "/deeds", 0o755))
+	err := runLine(t, io.Discard, "retain --default 1d /deeds")
+	if !errors.Is(err, meta.Invalid) || !strings.Contains(err.Error(), "vault create") {
+		t.Errorf("setting a default gave %v", err)
+	}
+	must(s.Do(ctx, &meta.Request{Op: meta.OpRetain, Path: "/deeds", Flags: meta.Default, RetainMode: meta.Compliance, Period: 3600}))
+	must(s.MkdirAll(ctx, "/deeds/a/b", 0o755))
+	must(s.Create(ctx, "/deeds/a/empty", 0o644, client.Content{}))
+	sealed := must(s.Create(ctx, "/deeds/a/sealed", 0o644, client.Content{Size: 1, Digest: meta.Digest{1}}))
+
+	// Only rules 6 can clear a file's.
+	for i, cleared := range []string{"/deeds/a/b", "/deeds/a/empty"} {
+		cell.Follow(meta.Rules5 + meta.Rules(i))
+		must(0, runLine(t, io.Discard, "retain -r --default 0 --mode none /"))
+		if must(c.Stat(ctx, cleared)).DefaultMode != 0 {
+			t.Errorf("%s keeps its default", cleared)
 		}
+	}
+	if must(c.Stat(ctx, "/deeds/a/sealed")).Version != sealed.Version {
+		t.Error("a file that its default had locked has changed")
 	}
 }
 

@@ -109,6 +109,7 @@ func printReports(out *printer, reports []backup.Report) error {
 		}
 		text += describeDirectories(r.Unwatched, "lose their watches and their events, and must be watched again")
 		text += describeDirectories(r.Deep, fmt.Sprintf("are %d or more deep, so their entries cannot be reached until a directory above is moved up", meta.MaxSteps))
+		text += describeDefaults(r.Defaults)
 		text += describeStrays(r.Strays)
 		for _, problem := range r.Listed {
 			text += "\n  " + problem
@@ -124,15 +125,24 @@ func printReports(out *printer, reports []backup.Report) error {
 	return nil
 }
 
-func describeDirectories(directories backup.Directories, what string) (text string) {
-	if directories.Count == 0 {
+func describeDirectories(directories backup.Inodes, what string) string {
+	return describeInodes(directories, "directories "+what)
+}
+
+func describeInodes(inodes backup.Inodes, what string) (text string) {
+	if inodes.Count == 0 {
 		return ""
 	}
-	text = fmt.Sprintf("\n  %d directories %s:", directories.Count, what)
-	for _, d := range directories.Listed {
+	text = fmt.Sprintf("\n  %d %s:", inodes.Count, what)
+	for _, d := range inodes.Listed {
 		text += fmt.Sprintf("\n    inode %d, %s", d.Inode, printable(d.Path))
 	}
 	return text
+}
+
+func describeDefaults(left backup.Defaults) string {
+	return describeDirectories(left.Directories, "have a default retention, and take no new entries under rules 6 until "+clearDefaults+" clears it") +
+		describeInodes(left.Files, "empty files have a default retention, and take no contents under rules 6 until "+clearDefaults+" clears it")
 }
 
 func describeStrays(strays backup.Strays) (text string) {

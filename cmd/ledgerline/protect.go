@@ -7,7 +7,6 @@ import (
 	"io"
 	"maps"
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"github.com/spf13/cobra"
@@ -30,8 +29,7 @@ func protectFlag(cmd *cobra.Command) func(in *invocation, paths []string, reques
 	recursive := cmd.Flags().BoolP("recursive", "r", false, "also change all that is now beneath a directory, following no symlink there")
 	return func(in *invocation, paths []string, request meta.Request) error {
 		p := &protector{invocation: in, request: request, warnings: cmd.ErrOrStderr()}
-		p.spreading = !*recursive && p.setsDefault() && request.RetainMode != 0
-		if *recursive || p.spreading || p.repeats() {
+		if *recursive || p.repeats() {
 			return p.changeTrees(paths)
 		}
 		return in.eachPath(paths, p.changeAlone)
@@ -43,12 +41,6 @@ type protector struct {
 	*invocation
 	request  meta.Request
 	warnings io.Writer
-	warning  sync.Mutex
-	// spreading says that a default goes to the subdirectories unasked, and so weakens none of theirs.
-	spreading bool
-	// covered has the files whose every link has been retained. linked is held while the locks of a file with several are repeated.
-	covered sync.Map
-	linked  sync.Mutex
 	// changed says that some request of a recursive run has taken effect.
 	changed atomic.Bool
 	// failed counts the paths that a recursive run could not change, and first says why one could not.
@@ -71,26 +63,28 @@ type listing struct {
 	done, stale bool
 }
 
-func (p *protector) setsDefault() bool { return p.request.Flags&meta.Default != 0 }
+func (p *protector) clearsDefault() bool { return p.request.Flags&meta.Default != 0 }
 
-// repeats says that there is no request, and that each entry's own locks are made again.
-func (p *protector) repeats() bool { return p.request.Op == 0 }
+// repeats says that the run makes no lock, and only protects the paths of those that are there.
+func (p *protector) repeats() bool { return p.request.Op == meta.OpPin }
+
+// leavesAlone reports whether an inode lacks what the run is about.
+func (p *protector) leavesAlone(attr *meta.Attr) bool {
+	return p.repeats() && attr.RetainMode == 0 && len(attr.Holds) == 0 || p.clearsDefault() && attr.DefaultMode == 0
+}
 
 func (p *protector) changeAlone(name string) error {
 	request := p.request
 	request.Path = name
 	request.Flags |= meta.Follow
 	reply, err := p.session.Do(p.ctx, &request)
-	if err == nil {
-		err = p.coverLinks(name, &reply.Attr)
-	}
 	if request.Op == meta.OpUnhold && errors.Is(err, meta.NotFound) {
 		return p.noSuchHold()
 	}
 	if err != nil {
 		return err
 	}
-	if reply.Attr.Type == meta.TypeDirectory && !p.setsDefault() && !p.isInVault(name) {
+	if reply.Attr.Type == meta.TypeDirectory && !p.clearsDefault() && !p.isInVault(name) {
 		fmt.Fprintf(p.warnings, "warning: %s is a directory: this changed the directory itself and not what is in it; add -r for that\n", printable(name))
 	}
 	return p.out.record(fileOf(name, &reply.Attr), "")
@@ -109,12 +103,7 @@ func (p *protector) changeTrees(paths []string) error {
 		if err == nil {
 			top := &treeEntry{shown: &treePath{name: name, depth: p.depthOf(attr)}, attr: *attr}
 			top.err = p.change(top, 0, name, meta.Follow)
-			if p.spreading && top.err != nil {
-				return about(name, top.err)
-			}
 			err = p.changeTree(top)
-		} else if p.spreading {
-			err = about(name, err)
 		} else {
 			err = p.report(&treePath{name: name}, err)
 		}
@@ -187,7 +176,7 @@ func (p *protector) changeHoisted() error {
 
 // hoistLater comes before a directory is changed, since one that is locked cannot be moved.
 func (p *protector) hoistLater(e *treeEntry) (moved bool) {
-	if p.repeats() || p.spreading {
+	if p.repeats() {
 		return false // only -r asks for everything to be reached
 	}
 	from := e.shown
@@ -266,8 +255,8 @@ func (p *protector) isDealtWith(attr *meta.Attr) bool {
 		return p.listed[attr.Inode] != nil
 	case p.refused[attr.Inode]:
 		return true
-	case p.repeats():
-		return attr.RetainMode == 0 && len(attr.Holds) == 0
+	case p.repeats() || p.clearsDefault():
+		return p.leavesAlone(attr)
 	case r.Op == meta.OpRetain:
 		return attr.RetainMode == r.RetainMode && attr.RetainUntil == r.Until
 	}
@@ -279,8 +268,6 @@ type treeEntry struct {
 	shown *treePath
 	attr  meta.Attr
 	err   error
-	// vault says that there is no need to go beneath it.
-	vault bool
 }
 
 // change acts only on the inode that was listed, so that nothing put in its
@@ -292,27 +279,16 @@ func (p *protector) change(e *treeEntry, dir uint64, name string, flags meta.Fla
 	request.Path = name
 	request.IfInode = e.attr.Inode
 	request.Flags |= flags | e.shown.weight()
-	if p.repeats() {
-		return p.repeatInTurn(e, request)
-	}
-	unasked := p.spreading && e.shown.parent != nil
-	if unasked {
-		request.RetainMode = max(request.RetainMode, e.attr.DefaultMode)
-		request.Period = max(request.Period, e.attr.DefaultPeriod)
-		if request.RetainMode == e.attr.DefaultMode && request.Period == e.attr.DefaultPeriod {
-			return nil
-		}
+	if p.leavesAlone(&e.attr) {
+		return nil
 	}
 	reply, err := p.session.Do(p.ctx, &request)
 	switch {
+	case err == nil && p.repeats(): // which has changed no attribute
 	case err == nil:
 		p.changed.Store(true)
 		e.attr = reply.Attr
-		if isLinked(&e.attr) {
-			return p.coverLinks(e.shown.String(), &e.attr)
-		}
-	case unasked && errors.Is(err, meta.Invalid):
-		e.vault = true // which has its own terms
+	case p.clearsDefault() && errors.Is(err, meta.NotDirectory): // rules 5 clear no file's
 	case request.Op == meta.OpHold && errors.Is(err, meta.Exists):
 	case request.Op == meta.OpUnhold && errors.Is(err, meta.NotFound): // or it has moved, which a later pass finds
 	default:
@@ -327,10 +303,10 @@ func (p *protector) descend(e *treeEntry) error {
 	if e.err != nil {
 		p.refused[e.attr.Inode] = true
 		err = p.report(e.shown, e.err)
-	} else if p.out.json && (!p.spreading || e.shown.parent == nil) {
+	} else if p.out.json {
 		err = p.out.record(fileOf(e.shown.String(), &e.attr), "")
 	}
-	if err != nil || e.vault || e.attr.Type != meta.TypeDirectory || p.listed[e.attr.Inode] != nil {
+	if err != nil || e.attr.Type != meta.TypeDirectory || p.listed[e.attr.Inode] != nil {
 		return err
 	}
 	e.shown.enter(&e.attr)
@@ -369,7 +345,7 @@ func (p *protector) changePage(dir *listing, page meta.Page, again bool) (entrie
 		if outage.Err() != nil {
 			break
 		}
-		if p.setsDefault() && attr.Type != meta.TypeDirectory || again && p.isDealtWith(attr) {
+		if p.clearsDefault() && p.leavesAlone(attr) && attr.Type != meta.TypeDirectory || again && p.isDealtWith(attr) {
 			continue
 		}
 		e := &treeEntry{shown: dir.shown.child(name), attr: *attr}

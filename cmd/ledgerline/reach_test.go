@@ -25,7 +25,7 @@ var tour = []struct {
 	{line: "mkdir /e"}, {line: "rmdir /e"}, {line: "nonce"},
 	{line: "point /d/f --size 1 --locator here --digest " + strings.Repeat("ab", 32)},
 	{line: "xattr set /d/f user.a b"}, {line: "xattr get /d/f user.a"}, {line: "xattr list /d/f"}, {line: "xattr rm /d/f user.a"},
-	{line: "hold case /d/f"}, {line: "hold --lift case /d/f"}, {line: "retain --default 1d /d"},
+	{line: "hold case /d/f"}, {line: "retain --repeat /d"}, {line: "hold --lift case /d/f"}, {line: "retain --mode none /d"},
 	{line: "lease hold --ttl 3s /d/f", until: meta.OpRenew}, {line: "lease show 1", until: meta.OpGetLease},
 	{line: "open /d/f"}, {line: "open /d/f", until: meta.OpKeepAlive},
 	{line: "watch /d", until: meta.OpChanges}, {line: "watch --stop /d"},

@@ -367,3 +367,5 @@ func (c *counter) chargeOf(place meta.Place, attr *meta.Attr) (bytes uint64, err
 	}
 	return bytes, nil
 }
+
+func isLinked(attr *meta.Attr) bool { return attr.Type != meta.TypeDirectory && attr.Nlink > 1 }

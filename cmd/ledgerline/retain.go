@@ -14,6 +14,9 @@ import (
 	"ledgerline/meta"
 )
 
+// clearDefaults is the command that an operator is told to run for a default retention that is left.
+const clearDefaults = "`ledgerline retain -r --default 0 --mode none PATH`"
+
 func init() {
 	cmd := &cobra.Command{
 		Use:   "retain PATH...",
@@ -21,24 +24,23 @@ func init() {
 		Long: `Lock files against change, renaming and removal until a date.
 
 An administrator can --override governance mode. Compliance mode can only be
-extended, by anyone, ever. With --default, a directory's new files are locked for
-that long from when they first have contents. Its subdirectories get that default too,
-where their own is weaker. --mode none clears either.
+extended, by anyone, ever. --mode none clears a retention. To have a directory's
+new files locked as they arrive, see "ledgerline vault".
 
 A retention on a directory locks only the directory itself. With -r it is put on all
-that is beneath the directory now, and with -r --default on every directory there.
+that is beneath the directory now. A lock also keeps the directories above each of a
+file's links from being renamed. --repeat sees to that again, for every retention and
+hold at and beneath a path, such as a directory that was moved with --override.
 A user may ask for at most 366 days, until "ledgerline quota longest-term" changes that.
 
-A lock also keeps the directories above it from being renamed, unless it was made before
-rules 5. --repeat makes every retention and hold at and beneath a path again, as it stands.`,
-		Example: "  ledgerline retain --until 2040-01-01T00:00:00Z --mode compliance /deeds/1871.tiff\n" +
-			"  ledgerline retain --default 3650d --mode governance /deeds",
+--default 0 --mode none clears a default retention that an earlier release set.`,
+		Example: "  ledgerline retain --until 2040-01-01T00:00:00Z --mode compliance /deeds/1871.tiff",
 		GroupID: archiveGroup,
 		Args:    cobra.MinimumNArgs(1),
 	}
 	mode := cmd.Flags().String("mode", "governance", "governance, compliance or none")
 	until := cmd.Flags().String("until", "", "the end of the retention, as an `RFC3339` time, or a day for its start in UTC")
-	period := cmd.Flags().String("default", "", "the `PERIOD` that a directory's new files inherit, such as 30d or 12h")
+	period := cmd.Flags().String("default", "", "with the `PERIOD` 0 and --mode none, clear a default retention")
 	repeat := cmd.Flags().Bool("repeat", false, "repeat the locks that are there, so that they protect their paths")
 	cmd.MarkFlagsMutuallyExclusive("until", "default", "repeat")
 	cmd.MarkFlagsMutuallyExclusive("mode", "repeat")
@@ -47,7 +49,7 @@ rules 5. --repeat makes every retention and hold at and beneath a path again, as
 	protect := protectFlag(cmd)
 	root.AddCommand(writing(cmd, func(in *invocation) error {
 		if *repeat {
-			return protect(in, in.args, meta.Request{})
+			return protect(in, in.args, meta.Request{Op: meta.OpPin})
 		}
 		request, err := parseRetention(*mode, *until, *period)
 		if err != nil {
@@ -78,13 +80,15 @@ func parseRetention(mode, until, period string) (r meta.Request, err error) {
 		return r, err
 	}
 	switch {
+	case period != "" && r.RetainMode != 0:
+		err = errors.New("a default retention can no longer be set; `ledgerline vault create` makes a directory that locks its new files")
 	case period != "":
 		r.Flags = meta.Default
 		r.Period, err = parsePeriod("--default", period)
 	case until != "":
 		r.Until, err = parseUntil(until)
 	case r.RetainMode != 0:
-		err = errors.New("a retention needs --until or --default")
+		err = errors.New("a retention needs --until")
 	}
 	return r, err
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -9,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"ledgerline/client"
+	"ledgerline/internal/tools/backup"
 	"ledgerline/meta"
 )
 
@@ -19,12 +21,19 @@ func init() {
 		Long: `Finish an upgrade: have a cell follow newer rules, and write newer formats.
 
 Until then the last release can be put back. Afterwards it cannot. The cell refuses
-unless every node's program has those rules; "ledgerline status" says when they do.`,
-		GroupID:           operatorGroup,
-		Args:              cobra.ExactArgs(1),
-		ValidArgsFunction: cobra.NoFileCompletions,
+unless every node's program has those rules; "ledgerline status" says when they do.
+
+The switch to rules 6 is refused while a directory has a default retention, or a file
+beneath one is still being written. Afterwards it protects the paths of older locks, and
+corrects the volumes' figures. For that it copies the cell twice, as fsck does, while
+clients go on. If it is interrupted, run it again: "status" has an alarm until it has ended.`,
+		Args: cobra.ExactArgs(1),
 	}
 	cell := command.Flags().String("cell", "", "the `NAME` of the cell, if there are several")
+	o := new(backupOptions)
+	o.addScratch(command, "$TMPDIR")
+	o.addRate(command)
+	command.ValidArgsFunction = cobra.NoFileCompletions
 	root.AddCommand(reading(command, func(in *invocation) error {
 		rules, err := strconv.ParseUint(in.args[0], 10, 32)
 		if err != nil {
@@ -34,7 +43,16 @@ unless every node's program has those rules; "ledgerline status" says when they 
 		if err != nil {
 			return err
 		}
-		if err := admin.SwitchRules(in.ctx, meta.Rules(rules)); err != nil {
+		if meta.Rules(rules) == meta.Rules6 {
+			err = o.withCells(in, func(cells []backup.Live) error {
+				index := max(slices.Index(in.Cells(), *cell), 0)
+				m := &migration{invocation: in, admin: admin, index: index, cell: cells[index], job: o.job(command, os.TempDir()), warnings: command.ErrOrStderr()}
+				return m.run()
+			})
+		} else {
+			err = admin.SwitchRules(in.ctx, meta.Rules(rules))
+		}
+		if err != nil {
 			return err
 		}
 		return in.out.record(map[string]uint64{"rules": rules}, fmt.Sprintf("the cell follows rules %d", rules))

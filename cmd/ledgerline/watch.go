@@ -22,14 +22,15 @@ var eventNames = map[meta.EventKind]string{
 
 // eventRecord is a change as --json shows it.
 type eventRecord struct {
-	// Cursor resumes after this change.
-	Cursor uint64    `json:"cursor"`
-	Time   time.Time `json:"time"`
-	Kind   string    `json:"kind"`
-	Path   string    `json:"path"`
-	Inode  uint64    `json:"inode"`
-	Caller string    `json:"caller"`
-	UID    uint32    `json:"uid"`
+	// Cursor resumes after this change. CursorText is the same, for readers that round numbers above 2^53.
+	Cursor     uint64    `json:"cursor"`
+	CursorText string    `json:"cursor_text"`
+	Time       time.Time `json:"time"`
+	Kind       string    `json:"kind"`
+	Path       string    `json:"path"`
+	Inode      uint64    `json:"inode"`
+	Caller     string    `json:"caller"`
+	UID        uint32    `json:"uid"`
 	// Operation is the write that made the change, and Detail says what a "changed" was.
 	Operation string `json:"operation"`
 	Detail    string `json:"detail,omitempty"`
@@ -62,6 +63,8 @@ func detailText(d meta.EventDetail) string {
 		return "hold " + printable(d.Text) + " lifted"
 	case d.Op == meta.OpMakeVault:
 		return fmt.Sprintf("vault made, mode %s, period %s", mode, periodText(uint64(d.Term)))
+	case d.Op == meta.OpRetain && d.Flags&meta.Default != 0 && d.Detail == 0:
+		return "default retention cleared"
 	case d.Op == meta.OpRetain && d.Flags&meta.Default != 0:
 		return fmt.Sprintf("default retention set, mode %s, period %s", mode, periodText(uint64(d.Term)))
 	case d.Op == meta.OpRetain && d.Term == 0:
@@ -79,7 +82,7 @@ func eventOf(dir string, event meta.Event) eventRecord {
 		shown = path.Join(dir, "...", event.Path)
 	}
 	return eventRecord{
-		Cursor: event.Sequence + 1, Time: utc(event.Time), Kind: eventNames[event.Kind],
+		Cursor: event.Sequence + 1, CursorText: fmt.Sprint(event.Sequence + 1), Time: utc(event.Time), Kind: eventNames[event.Kind],
 		Path: shown, Inode: event.Inode, Caller: event.Caller, UID: event.UID,
 		Operation: event.Detail.Op.String(), Detail: detailText(event.Detail), Override: event.Detail.Flags&meta.Override != 0,
 		Missed: event.Detail.Flags&meta.Missed != 0,
@@ -116,8 +119,9 @@ acted for her, the change and the path. The watch follows the directory if that 
 and paths begin with the directory's present one. From the first watch on,
 the cell records the directory's changes, watched or not, until --stop.
 
-A cursor does not say which directory it is of. Resume with --inode as well, which
-"ledgerline stat" shows, if another directory may have been renamed to the path.`,
+A cursor is refused if another directory has been renamed to the path. To go on with
+the one that was watched, give --inode as well, which "ledgerline stat" shows.
+With --json, resume from cursor_text, since many readers of JSON round a large number.`,
 		GroupID: archiveGroup,
 		Args:    cobra.ExactArgs(1),
 	}

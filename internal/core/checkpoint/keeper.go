@@ -247,7 +247,7 @@ func (k *Keeper) certify(certificates []*wire.Certificate) {
 			return
 		}
 		// A standby sees no rounds, so this is where it learns of a switch.
-		if err := node.CheckRules(wire.RulesOf(c)); err != nil {
+		if err := node.CheckRecords(wire.RulesOf(c)); err != nil {
 			k.env.Fail(err)
 			return
 		}

@@ -20,7 +20,8 @@ func (s *step) raiseBase() {
 	for c := range s.results.Changes.All() {
 		if string(c.Key) == numbering.GlobalsKey {
 			c.Value = numbering.Leap(c.Value, time.Unix(0, s.round.WallTime), time.UnixMilli(s.leapAt))
-			if s.round.Rules >= meta.Rules5 && !s.lostNothing {
+			// Under rules 5 a mark ends every feed, so it is spared where nothing seems to be lost.
+			if s.round.Rules >= meta.Rules6 || !s.lostNothing {
 				c.Value = numbering.MarkLeap(c.Value)
 			}
 		}

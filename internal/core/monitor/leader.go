@@ -47,6 +47,8 @@ type leader struct {
 	check  *logcheck.Check
 	// rules are those of the next round. They are never older than the state's.
 	rules meta.Rules
+	// migrated says that an administrator has reported the end of the migration.
+	migrated bool
 	// cells is how many a gateway must tell of, as of the next round. It is 0 until a warden has been heard.
 	cells uint32
 	// pause is a backup's. No other is taken before nextPauseAt.

@@ -98,13 +98,16 @@ func (m *Monitor) replay(storage *raft.MemoryStorage) error {
 	}
 	hard, _, _ := storage.InitialState()
 	if hard.GetCommit() == m.applied.Index {
-		return nil
+		return node.CheckLatest(m.state.Round, wire.RulesOf(m.state))
 	}
 	entries, err := storage.Entries(m.applied.Index+1, hard.GetCommit()+1, 1<<63)
+	if err == nil {
+		err = m.apply(entries)
+	}
 	if err != nil {
 		return err
 	}
-	return m.apply(entries)
+	return node.CheckLatest(m.state.Round, wire.RulesOf(m.state))
 }
 
 func (m *Monitor) install(snapshot *raftpb.Snapshot) error {
@@ -114,7 +117,7 @@ func (m *Monitor) install(snapshot *raftpb.Snapshot) error {
 	if err := proto.Unmarshal(snapshot.Data, m.state.State); err != nil {
 		return err
 	}
-	return node.CheckRules(wire.RulesOf(m.state))
+	return node.CheckRecords(wire.RulesOf(m.state))
 }
 
 // apply moves the state past committed entries.
@@ -140,7 +143,7 @@ func (m *Monitor) apply(entries []*raftpb.Entry) error {
 			return err
 		}
 		// Newer rules may change what a round does to the monitors' own state as well.
-		if err := node.CheckRules(wire.RulesOf(round)); err != nil {
+		if err := node.CheckRecords(wire.RulesOf(round)); err != nil {
 			return err
 		}
 		delivery := &wire.Delivery{Number: m.state.Round + 1, PreviousHash: m.state.Hash, Round: entry.Data, Position: m.applied}

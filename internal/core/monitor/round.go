@@ -91,6 +91,7 @@ func (l *leader) propose(round *wire.Round) error {
 	round.WallTime, round.Seed = l.clock.Stamp(), l.seed()
 	round.UnprovenMs = uint32(round.LeaseTime - l.clock.Decidable())
 	round.Rules = uint32(l.rules)
+	round.Migrated = l.migrated && l.state.Migrating
 	round.Cells = l.cells
 	round.Decisions = l.timers.Decide(l.clock.Decidable(), maxRoundDecisions)
 	l.duties.Decided(number, round.Decisions, l.timers.Reporters, func() uint64 { return node.Draw(l.env) })

@@ -35,7 +35,7 @@ func Leap(globals []byte, then, now time.Time) []byte {
 }
 
 // MarkLeap returns the globals with their base as the leap, so that no older feed goes on with
-// sequences that a reader may have had before (spec/SPEC.md §20). It needs meta.Rules5.
+// cursors that a reader may have had before (spec/SPEC.md §12).
 func MarkLeap(globals []byte) []byte {
 	const numbersBeforeLeap = 7
 	base, _ := binary.Uvarint(globals)

@@ -1606,6 +1606,8 @@ type Round struct {
 	Voided uint64 `protobuf:"varint,9,opt,name=voided,proto3" json:"voided,omitempty"`
 	// The version of the rules that govern it. It never falls. Read it with wire.RulesOf.
 	Rules uint32 `protobuf:"varint,80,opt,name=rules,proto3" json:"rules,omitempty"`
+	// It ends State.migrating.
+	Migrated bool `protobuf:"varint,82,opt,name=migrated,proto3" json:"migrated,omitempty"`
 	// How far its lease time is ahead of the time by which timers may be decided. See package clock.
 	UnprovenMs uint32 `protobuf:"varint,170,opt,name=unproven_ms,json=unprovenMs,proto3" json:"unproven_ms,omitempty"`
 	// Only in the round that a recovery adds: its time, in milliseconds since 1970. The base leaps to
@@ -1717,6 +1719,13 @@ func (x *Round) GetRules() uint32 {
 		return x.Rules
 	}
 	return 0
+}
+
+func (x *Round) GetMigrated() bool {
+	if x != nil {
+		return x.Migrated
+	}
+	return false
 }
 
 func (x *Round) GetUnprovenMs() uint32 {
@@ -2900,6 +2909,8 @@ type State struct {
 	Membership *Membership `protobuf:"bytes,60,opt,name=membership,proto3" json:"membership,omitempty"`
 	// Those of the last round.
 	Rules uint32 `protobuf:"varint,80,opt,name=rules,proto3" json:"rules,omitempty"`
+	// The cell has switched from rules 5, and its older locks and quotas are yet to be mended (spec/SPEC.md §19).
+	Migrating bool `protobuf:"varint,82,opt,name=migrating,proto3" json:"migrating,omitempty"`
 	// When an operator last made this log anew from the executors' folders, in
 	// milliseconds since 1970, or 0. It only rises.
 	RecoveredAt uint64 `protobuf:"varint,90,opt,name=recovered_at,json=recoveredAt,proto3" json:"recovered_at,omitempty"`
@@ -3084,6 +3095,13 @@ func (x *State) GetRules() uint32 {
 		return x.Rules
 	}
 	return 0
+}
+
+func (x *State) GetMigrating() bool {
+	if x != nil {
+		return x.Migrating
+	}
+	return false
 }
 
 func (x *State) GetRecoveredAt() uint64 {
@@ -5987,6 +6005,8 @@ type View struct {
 	// As in State; and the newest that the wardens attest for every node's program.
 	Rules         uint32 `protobuf:"varint,80,opt,name=rules,proto3" json:"rules,omitempty"`
 	AttestedRules uint32 `protobuf:"varint,81,opt,name=attested_rules,json=attestedRules,proto3" json:"attested_rules,omitempty"`
+	// As in State.
+	Migrating bool `protobuf:"varint,82,opt,name=migrating,proto3" json:"migrating,omitempty"`
 	// As in State, and at least 1. The last release's leader sends 0.
 	Cells uint32 `protobuf:"varint,480,opt,name=cells,proto3" json:"cells,omitempty"`
 	// What gateways have told of their callers since the last view.
@@ -6165,6 +6185,13 @@ func (x *View) GetAttestedRules() uint32 {
 		return x.AttestedRules
 	}
 	return 0
+}
+
+func (x *View) GetMigrating() bool {
+	if x != nil {
+		return x.Migrating
+	}
+	return false
 }
 
 func (x *View) GetCells() uint32 {
@@ -6407,8 +6434,9 @@ type Command struct {
 	Executor string                 `protobuf:"bytes,3,opt,name=executor,proto3" json:"executor,omitempty"`
 	// The entry to add to the list of revocations.
 	Serial string `protobuf:"bytes,4,opt,name=serial,proto3" json:"serial,omitempty"`
-	// The rules to switch to.
-	Rules uint32 `protobuf:"varint,80,opt,name=rules,proto3" json:"rules,omitempty"`
+	// The rules to switch to; and whether the migration that follows that switch has ended.
+	Rules    uint32 `protobuf:"varint,80,opt,name=rules,proto3" json:"rules,omitempty"`
+	Migrated bool   `protobuf:"varint,82,opt,name=migrated,proto3" json:"migrated,omitempty"`
 	// With REBUILD: the operator takes the executor's variant for the one that lies.
 	Distrust bool `protobuf:"varint,180,opt,name=distrust,proto3" json:"distrust,omitempty"`
 	// The serial of the administrator's own certificate, and its expiry in seconds since 1970.
@@ -6491,6 +6519,13 @@ func (x *Command) GetRules() uint32 {
 		return x.Rules
 	}
 	return 0
+}
+
+func (x *Command) GetMigrated() bool {
+	if x != nil {
+		return x.Migrated
+	}
+	return false
 }
 
 func (x *Command) GetDistrust() bool {
@@ -6861,7 +6896,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"NOT_LEADER\x10\x00\x12\x0e\n" +
 	"\n" +
 	"OVERLOADED\x10\x01\x12\x0f\n" +
-	"\vNO_MAJORITY\x10\x02\"\xcc\x03\n" +
+	"\vNO_MAJORITY\x10\x02\"\xe8\x03\n" +
 	"\x05Round\x12\x1b\n" +
 	"\twall_time\x18\x01 \x01(\x03R\bwallTime\x12\x1d\n" +
 	"\n" +
@@ -6873,7 +6908,8 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x05reads\x18\a \x03(\v2\x17.ledgerline.wire.BundleR\x05reads\x122\n" +
 	"\acontrol\x18\b \x01(\v2\x18.ledgerline.wire.ControlR\acontrol\x12\x16\n" +
 	"\x06voided\x18\t \x01(\x04R\x06voided\x12\x14\n" +
-	"\x05rules\x18P \x01(\rR\x05rules\x12 \n" +
+	"\x05rules\x18P \x01(\rR\x05rules\x12\x1a\n" +
+	"\bmigrated\x18R \x01(\bR\bmigrated\x12 \n" +
 	"\vunproven_ms\x18\xaa\x01 \x01(\rR\n" +
 	"unprovenMs\x12\x18\n" +
 	"\aleap_at\x18\xca\x02 \x01(\x03R\x06leapAt\x12\"\n" +
@@ -6998,7 +7034,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\vRestoration\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x1f\n" +
 	"\vrestored_ms\x18\x02 \x01(\rR\n" +
-	"restoredMs\"\xae\b\n" +
+	"restoredMs\"\xcc\b\n" +
 	"\x05State\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x1b\n" +
@@ -7022,7 +7058,8 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\n" +
 	"membership\x18< \x01(\v2\x1b.ledgerline.wire.MembershipR\n" +
 	"membership\x12\x14\n" +
-	"\x05rules\x18P \x01(\rR\x05rules\x12!\n" +
+	"\x05rules\x18P \x01(\rR\x05rules\x12\x1c\n" +
+	"\tmigrating\x18R \x01(\bR\tmigrating\x12!\n" +
 	"\frecovered_at\x18Z \x01(\x04R\vrecoveredAt\x12+\n" +
 	"\x11recovered_through\x18[ \x01(\x04R\x10recoveredThrough\x12\x1e\n" +
 	"\n" +
@@ -7283,7 +7320,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x05unfit\x18R \x01(\tR\x05unfit\x12%\n" +
 	"\x0eshort_of_space\x18\xef\x04 \x01(\bR\fshortOfSpace\x12 \n" +
 	"\vnearly_full\x18\xf0\x04 \x01(\bR\n" +
-	"nearlyFull\"\xa9\x06\n" +
+	"nearlyFull\"\xc7\x06\n" +
 	"\x04View\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x14\n" +
@@ -7305,7 +7342,8 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"lease_time\x18\x10 \x01(\x04R\tleaseTime\x12\x17\n" +
 	"\await_ms\x18\x11 \x01(\rR\x06waitMs\x12\x14\n" +
 	"\x05rules\x18P \x01(\rR\x05rules\x12%\n" +
-	"\x0eattested_rules\x18Q \x01(\rR\rattestedRules\x12\x15\n" +
+	"\x0eattested_rules\x18Q \x01(\rR\rattestedRules\x12\x1c\n" +
+	"\tmigrating\x18R \x01(\bR\tmigrating\x12\x15\n" +
 	"\x05cells\x18\xe0\x03 \x01(\rR\x05cells\x123\n" +
 	"\acallers\x18\xa2\x02 \x03(\v2\x18.ledgerline.wire.CallersR\acallers\x12\x1e\n" +
 	"\n" +
@@ -7343,13 +7381,14 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\aHistory\x127\n" +
 	"\tejections\x18\x01 \x03(\v2\x19.ledgerline.wire.EjectionR\tejections\x12\x18\n" +
 	"\arevoked\x18\x02 \x03(\tR\arevoked\x12/\n" +
-	"\x06reigns\x18\x9c\x04 \x03(\v2\x16.ledgerline.wire.ReignR\x06reigns\"\xd4\x04\n" +
+	"\x06reigns\x18\x9c\x04 \x03(\v2\x16.ledgerline.wire.ReignR\x06reigns\"\xf0\x04\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x121\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1d.ledgerline.wire.Command.KindR\x04kind\x12\x1a\n" +
 	"\bexecutor\x18\x03 \x01(\tR\bexecutor\x12\x16\n" +
 	"\x06serial\x18\x04 \x01(\tR\x06serial\x12\x14\n" +
-	"\x05rules\x18P \x01(\rR\x05rules\x12\x1b\n" +
+	"\x05rules\x18P \x01(\rR\x05rules\x12\x1a\n" +
+	"\bmigrated\x18R \x01(\bR\bmigrated\x12\x1b\n" +
 	"\bdistrust\x18\xb4\x01 \x01(\bR\bdistrust\x12\x16\n" +
 	"\x06issuer\x18= \x01(\tR\x06issuer\x12%\n" +
 	"\x0eissuer_expires\x18> \x01(\x03R\rissuerExpires\x12\x1f\n" +

@@ -50,6 +50,11 @@ type errand struct {
 	// next is run in a flush: when the errand's turn comes, and then after each reply.
 	next  func()
 	reply []byte
+	// answered, unless nil, takes the request's answer in place of the client.
+	answered func(*meta.Reply)
+	// tookEffect says that the errand finishes a write that has begun (pins.go), and steps how far it has come.
+	tookEffect bool
+	steps      int
 }
 
 func newErrand(who *identity, r voter.Request) *errand {
@@ -84,7 +89,7 @@ func (e *errand) enqueue() {
 func (g *gateway) startErrands(a *account) {
 	for len(a.errands.waiting) > 0 {
 		e := a.errands.waiting[0]
-		late := g.ticks-e.since > errandWaitTicks
+		late := g.ticks-e.since > errandWaitTicks && !e.tookEffect
 		if !late && a.errands.running >= a.quota.errands {
 			return
 		}
@@ -119,8 +124,19 @@ func (g *gateway) runErrands() {
 }
 
 func (e *errand) finish(reply []byte) {
+	if e.tookEffect && codeOf(reply).Refused() {
+		reply = meta.OutcomeUnknown.Reply()
+	}
 	e.who.account.errands.running--
 	e.to.Deliver(e.tag, reply)
+}
+
+// progress gives the errand its time afresh, once for each link that a file can have.
+func (e *errand) progress() {
+	e.steps++
+	if e.steps <= meta.MaxLinks {
+		e.since = e.who.gateway.ticks
+	}
 }
 
 // send submits a request for an encoded caller.
@@ -138,6 +154,19 @@ func (e *errand) send(caller []byte, request *meta.Request, next func()) {
 
 func (e *errand) sendRequest() { e.send(e.who.encoded, &e.request, e.heedAnswer) }
 
+// pursue is sendRequest for a request whose answer is not the client's.
+func (e *errand) pursue(then func(*meta.Reply)) {
+	e.answered = then
+	e.sendRequest()
+}
+
+func isByNumber(r *meta.Request) bool { return r.Path == "" && r.Handle == 0 }
+
+// mayTryOtherLinks reports whether a lock's file, whose first link lies too deep, should be looked for by another.
+func (e *errand) mayTryOtherLinks() bool {
+	return (e.tookEffect || e.request.Op == meta.OpPin) && isByNumber(&e.request) && e.searches == 0
+}
+
 // heedAnswer acts on an answer to the request itself.
 func (e *errand) heedAnswer() {
 	code := codeOf(e.reply)
@@ -145,35 +174,43 @@ func (e *errand) heedAnswer() {
 	case code == meta.NeedsHeavy && e.request.Flags&meta.Heavy == 0:
 		e.request.Flags |= meta.Heavy
 		e.sendRequest()
-	case code == meta.PlaceNeeded && e.searches < maxSearches:
+	case code == meta.PlaceNeeded && e.searches < maxSearches, code == meta.Loop && e.mayTryOtherLinks():
 		e.searches++
 		s := &search{errand: e}
 		s.askPlaces(meta.Place{})
 	case code == meta.NeedsHeavy || code == meta.PlaceNeeded:
 		e.finish(meta.Overloaded.Reply())
+	case e.answered != nil:
+		e.passOn(e.answered)
 	default:
 		e.finish(e.reply)
 	}
 }
 
-// read sends a read, as heavy if it proves to need that, and passes on the voted
-// reply. If there is none, it finishes the errand with a refusal.
-func (e *errand) read(caller []byte, request meta.Request, then func(*meta.Reply)) {
+// ask sends a read or a Pin, as heavy if it proves to need that, and passes on the voted reply.
+func (e *errand) ask(caller []byte, request meta.Request, then func(*meta.Reply)) {
 	e.send(caller, &request, func() {
-		var reply meta.Reply
-		err := reply.Decode(string(e.reply))
-		switch {
-		case err != nil:
-			e.finish(meta.NoMajority.Reply())
-		case reply.Code.Refused():
-			e.finish(e.reply)
-		case reply.Code == meta.NeedsHeavy && request.Flags&meta.Heavy == 0:
+		if codeOf(e.reply) == meta.NeedsHeavy && request.Flags&meta.Heavy == 0 {
 			request.Flags |= meta.Heavy
-			e.read(caller, request, then)
-		default:
-			then(&reply)
+			e.ask(caller, request, then)
+			return
 		}
+		e.passOn(then)
 	})
+}
+
+// passOn decodes the latest reply. If that is not a voted one, it finishes the errand instead.
+func (e *errand) passOn(then func(*meta.Reply)) {
+	var reply meta.Reply
+	err := reply.Decode(string(e.reply))
+	switch {
+	case err != nil:
+		e.finish(meta.NoMajority.Reply())
+	case reply.Code.Refused() || reply.Code == meta.OutcomeUnknown:
+		e.finish(e.reply)
+	default:
+		then(&reply)
+	}
 }
 
 func codeOf(reply []byte) meta.Code {

@@ -68,6 +68,8 @@ type gateway struct {
 	now    func() time.Duration
 	health *health.Server
 	cutOff atomic.Bool
+	// cellIndex is its own cell's among cells.
+	cellIndex int
 	// awaitsList says that the cell was added, and is not known to have copied the first one's revocations.
 	awaitsList atomic.Bool
 	guests     *guests
@@ -113,6 +115,7 @@ func New(env node.Env, post func(func()), listener net.Listener, setting *Settin
 	g := &gateway{Voter: voter.New(env), id: env.Self().ID, cells: setting.Cells, post: post, now: env.Now, health: health.NewServer(), guests: newGuests(), lanes: lanes}
 	g.copier, g.window.places = copier{send: env.Send}, gatewayBulky
 	g.Cells = uint32(len(g.cells))
+	g.cellIndex = setting.index()
 	g.showHealth()
 	g.turnstile = newTurnstile(runtime.GOMAXPROCS(0))
 	g.awaitsList.Store(setting.Added)
@@ -196,6 +199,8 @@ func (g *gateway) submitPaced(who *identity, r voter.Request) {
 
 // submitNow is submit for a request that needs no place in a window, or has them all.
 func (g *gateway) submitNow(who *identity, r voter.Request) {
+	r = g.withLocalCursors(who, r)
+	r.To = withPins(who, r)
 	if r.Weight == meta.HeavyWeight {
 		g.submitHeavy(who, r)
 		return

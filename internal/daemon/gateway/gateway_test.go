@@ -172,9 +172,9 @@ func TestTypedLimitsBindAUser(t *testing.T) {
 	must(0, watch(meta.ShareWatches+1))
 
 	must(operator.SetLongestTerm(ctx, &api.SetLongestTermRequest{PeriodS: 60}))
-	retain := &api.RetainRequest{Path: "d", AsDefault: true, RetainMode: api.RetainMode_GOVERNANCE, PeriodS: 61}
+	retain := &api.RetainRequest{Path: "d", RetainMode: api.RetainMode_GOVERNANCE, Until: timestamppb.New(time.Now().Add(time.Hour))}
 	expect(t, errorOf(user.Retain(ctx, retain)), meta.NotPermitted)
-	retain.PeriodS--
+	retain.Until = timestamppb.New(time.Now().Add(time.Minute))
 	must(user.Retain(ctx, retain))
 }
 

@@ -23,7 +23,7 @@ func TestAUserCannotRetainAFileForCenturies(t *testing.T) {
 	must(mallory.Mkdir(ctx, "/more", 0o755))
 	for _, request := range []meta.Request{
 		{Op: meta.OpRetain, Path: "deeds", RetainMode: meta.Compliance, Until: math.MaxInt64},
-		{Op: meta.OpRetain, Path: "more", RetainMode: meta.Compliance, Flags: meta.Default, Period: meta.MaxPeriodSeconds},
+		{Op: meta.OpRetain, Path: "more", RetainMode: meta.Compliance, Until: time.Now().AddDate(100, 0, 0).UnixNano()},
 	} {
 		_, err := mallory.Do(ctx, &request)
 		if !errors.Is(err, meta.NotPermitted) {

@@ -32,7 +32,7 @@ func (s *search) found(place meta.Place) {
 
 func (s *search) askPlaces(after meta.Place) {
 	places := meta.Request{Op: meta.OpPlaces, At: s.request.At, HintAt: after.Directory, HintName: after.Name}
-	s.read(operator, places, func(reply *meta.Reply) {
+	s.ask(operator, places, func(reply *meta.Reply) {
 		if len(reply.Places) == 1 && strings.HasSuffix(reply.Places[0].Name, "/") {
 			short := reply.Places[0]
 			prefix := strings.TrimSuffix(short.Name, "/")
@@ -45,7 +45,7 @@ func (s *search) askPlaces(after meta.Place) {
 
 // list completes a short backlink, from the names that begin with its prefix.
 func (s *search) list(page meta.Request, prefix string) {
-	s.read(operator, page, func(reply *meta.Reply) {
+	s.ask(operator, page, func(reply *meta.Reply) {
 		for name, attr := range reply.Page.All() {
 			if attr.Inode == s.request.At {
 				s.found(meta.Place{Directory: page.At, Name: name})
@@ -85,7 +85,7 @@ func (s *search) try(places []meta.Place, more bool) {
 		return
 	}
 	stat := meta.Request{Op: meta.OpStat, At: s.request.At, HintAt: place.Directory, HintName: place.Name, As: s.request.As}
-	s.read(s.who.encoded, stat, func(reply *meta.Reply) {
+	s.ask(s.who.encoded, stat, func(reply *meta.Reply) {
 		switch reply.Code {
 		case meta.OK, meta.NotFound:
 			s.found(place)

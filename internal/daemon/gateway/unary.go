@@ -103,7 +103,8 @@ func (s metadataService) Watch(in *api.ChangesRequest, stream api.Metadata_Watch
 		if err != nil {
 			return err
 		}
-		if request.Cursor = reply.Cursor; reply.More {
+		request.Cursor = reply.Cursor
+		if reply.More && len(reply.Events) > 0 { // without events, More says that some are yet to be announced
 			continue
 		}
 		err = pause(ctx, watchPollEvery)

@@ -154,10 +154,17 @@ func (p Programs) of(n cluster.Node) (string, error) {
 // are dead. It shows each cell's views to observe, which must not block, on a
 // goroutine for each cell.
 func (w *Warden) Run(ctx context.Context, layout *cluster.Layout, machine cluster.Machine, programs Programs, observe func(*cluster.Cell, *wire.View)) error {
+	first := orders{layout, machine, w.Authority()}
+	for i := range layout.Cells {
+		err := w.refuseOldRules(first.configOf(&layout.Cells[i]))
+		if err != nil {
+			return err
+		}
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
 		groups := map[string]*cellGroup{}
-		for next := (orders{layout, machine, w.Authority()}); ; {
+		for next := first; ; {
 			for i := range next.layout.Cells {
 				cfg := next.configOf(&next.layout.Cells[i])
 				if g := groups[cfg.cell.Name]; g != nil {

@@ -61,6 +61,7 @@ func Build(name string, args ...string) (string, error) {
 }
 
 // BuildWith is Build for arguments that need files, which prepare may write to the folder that it is given.
+// If it puts a module there, that is built in place of this one.
 func BuildWith(name string, prepare func(scratch string) (args []string, err error)) (string, error) {
 	if programs == "" {
 		return "", errors.New("this package's TestMain must call celltest.WithPrograms")
@@ -98,6 +99,9 @@ func compile(dir string, prepare func(string) ([]string, error)) error {
 	}
 	draft := filepath.Join(scratch, "bin")
 	build := exec.Command("go", append([]string{"build", "-o", draft + "/"}, args...)...)
+	if _, err := os.Stat(filepath.Join(scratch, "go.mod")); err == nil {
+		build.Dir = scratch
+	}
 	build.Env = append(os.Environ(), "CGO_ENABLED=0")
 	printed, err := build.CombinedOutput()
 	if err != nil {

@@ -36,7 +36,8 @@ func (a *ancestry) add(directory, ancestor uint64) error {
 }
 
 // climb reports every directory whose entries are deeper than meta.MaxSteps, and then every one from which the way up never ends.
-func (a *ancestry) climb(ctx context.Context, deep, cyclic func(directory uint64)) error {
+// Each deep one comes with its ancestor meta.MaxSteps above, which is the first beyond its near way (spec/SPEC.md §11).
+func (a *ancestry) climb(ctx context.Context, deep, cyclic func(directory, ancestor uint64)) error {
 	// The directories that are left have at least this depth, and none that has is gone. MaxSteps is a power of two.
 	depth := uint64(1)
 	for before := uint64(0); a.count != before && a.count > 0; {
@@ -53,10 +54,10 @@ func (a *ancestry) climb(ctx context.Context, deep, cyclic func(directory uint64
 	return a.each(ctx, cyclic)
 }
 
-func (a *ancestry) each(ctx context.Context, visit func(directory uint64)) error {
+func (a *ancestry) each(ctx context.Context, visit func(directory, ancestor uint64)) error {
 	return a.links.Each(func(link record.Change) error {
 		if len(link.Key) == numberedKeyBytes {
-			visit(keyNumber(link.Key))
+			visit(keyNumber(link.Key), binary.BigEndian.Uint64(link.Value))
 		}
 		return ctx.Err()
 	})

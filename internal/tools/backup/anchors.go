@@ -2,10 +2,12 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io"
 	"iter"
+	"slices"
 	"time"
 
 	"ledgerline/internal/core/record"
@@ -14,9 +16,8 @@ import (
 	"ledgerline/meta"
 )
 
-// A lock that was made before rules 5 protects no path, and a later one only the path that was named
-// (spec/SPEC.md §19.2). An import sees the whole tree, so it anchors every way of each retention,
-// and one way of each hold. What lies too deep is left alone, since it must be moved up to be reached.
+// A lock of rules 4 protects no path, and one of rules 5 perhaps only one (spec/SPEC.md §19). An import sees the whole
+// tree, so it protects them all. An inode that lies too deep is left alone, since it must be moved up to be reached.
 
 // claim is what some locks ask of each directory above them.
 type claim struct{ governanceSecond, complianceSecond, pins uint64 }
@@ -35,7 +36,7 @@ func claimOf(n *node, now time.Time) (c claim) {
 	if n.member {
 		return c
 	}
-	c.pins = oneIf(len(n.Holds) > 0 && n.anchor.pinnedDirectory == 0)
+	c.pins = oneIf(len(n.Holds) > 0)
 	if n.RetainUntil > now.UnixNano() {
 		second := uint64(n.RetainUntil)/uint64(time.Second) + 1
 		c.governanceSecond = second * oneIf(n.RetainMode == meta.Governance)
@@ -60,11 +61,11 @@ type anchors struct {
 
 type edit struct {
 	claim
-	pinnedDirectory uint64
+	pinned pinned
 }
 
 func (e edit) plus(other edit) edit {
-	return edit{e.claim.plus(other.claim), max(e.pinnedDirectory, other.pinnedDirectory)}
+	return edit{e.claim.plus(other.claim), cmp.Or(e.pinned, other.pinned)}
 }
 
 // newAnchors reads the whole backup.
@@ -119,7 +120,7 @@ func (a *anchors) before(cell int, to destination) destination {
 		}
 		for prefix := editKey(cell, key); a.more && bytes.HasPrefix(a.next.Key, prefix); a.next, a.more = a.pull() {
 			d := &decoder{left: a.next.Value}
-			e = e.plus(edit{d.claim(), d.uint()})
+			e = e.plus(edit{d.claim(), pinned{d.uint(), d.uint()}})
 		}
 		if e != (edit{}) {
 			value = e.apply(decodeNode(value))
@@ -131,7 +132,7 @@ func (a *anchors) before(cell int, to destination) destination {
 
 func (e edit) apply(n node) []byte {
 	n.pins += e.pins
-	n.anchor.pinnedDirectory = max(n.anchor.pinnedDirectory, e.pinnedDirectory)
+	n.anchor.pinned = cmp.Or(e.pinned, n.anchor.pinned)
 	if n.Inode != meta.Root {
 		n.anchor.governanceSecond = max(n.anchor.governanceSecond, e.governanceSecond)
 		n.anchor.complianceSecond = max(n.anchor.complianceSecond, e.complianceSecond)
@@ -139,27 +140,22 @@ func (e edit) apply(n node) []byte {
 	return n.encode()
 }
 
-// The kinds of row in a plan's sorters. A row's key is a number, its kind and a serial, so they come in this order.
-const (
-	aboutRow = iota // what the rows that follow need to know of their number
-	ownRow
-	childRow
-)
-
 // anchorPlan works out one cell's anchors, in sorters, since a tree need not fit in memory.
 type anchorPlan struct {
 	*anchors
+	rowWriter
 	scratch spill.Scratch
 	cell    int
 	now     time.Time
-	serial  uint64
 	locks   uint64
 
 	ancestry *ancestry
 	// shared has each locked shared file's claim, and the directories of all stubs.
 	shared *spill.Sorter
-	// claims has a mark for each directory that is too deep, and the claims of each one's entries.
+	// claims has the ancestor beyond the near way of each directory that is too deep, and the claims of each one's entries.
 	claims *spill.Sorter
+	// holds has each held inode's pins and key, and its parents in order.
+	holds *spill.Sorter
 	// sums has an ancestor of each directory, and the claims from less far beneath it than that is above.
 	sums *spill.Sorter
 	// keys has each directory's key, and in the end its claims.
@@ -169,7 +165,7 @@ type anchorPlan struct {
 func newAnchorPlan(s spill.Scratch, a *anchors, cell int, now time.Time) *anchorPlan {
 	return &anchorPlan{
 		anchors: a, scratch: s, cell: cell, now: now,
-		ancestry: newAncestry(s), shared: s.Sorter(), claims: s.Sorter(), sums: s.Sorter(), keys: s.Sorter(),
+		ancestry: newAncestry(s), shared: s.Sorter(), claims: s.Sorter(), holds: s.Sorter(), sums: s.Sorter(), keys: s.Sorter(),
 	}
 }
 
@@ -178,33 +174,9 @@ func (p *anchorPlan) close() {
 		return
 	}
 	p.ancestry.close()
-	for _, s := range []*spill.Sorter{p.shared, p.claims, p.sums, p.keys} {
+	for _, s := range []*spill.Sorter{p.shared, p.claims, p.holds, p.sums, p.keys} {
 		s.Close()
 	}
-}
-
-// row leaves a failure to the sorter, which keeps it for Each.
-func (p *anchorPlan) row(in *spill.Sorter, number uint64, kind byte, value encoder) {
-	p.serial++
-	_ = in.Put(numberedKey(0, number).byte(kind).be64(p.serial), value)
-}
-
-// eachRow gives each row but an aboutRow the value of its number's, which is nil if there is none.
-func eachRow(ctx context.Context, rows *spill.Sorter, visit func(number uint64, kind byte, about []byte, value *decoder)) error {
-	var about []byte
-	var of uint64
-	return rows.Each(func(c record.Change) error {
-		number, kind := keyNumber(c.Key), c.Key[numberedKeyBytes]
-		if number != of {
-			of, about = number, nil
-		}
-		if kind == aboutRow {
-			about = bytes.Clone(c.Value)
-		} else {
-			visit(number, kind, about, &decoder{left: c.Value})
-		}
-		return ctx.Err()
-	})
 }
 
 func (p *anchorPlan) add(key, value []byte) error {
@@ -220,10 +192,13 @@ func (p *anchorPlan) add(key, value []byte) error {
 	n := decodeNode(value)
 	if c := claimOf(&n, p.now); c != (claim{}) && n.Inode != meta.Root {
 		p.locks++
+		if c.pins > 0 {
+			p.row(p.holds, n.Inode, aboutRow, append(encoder{}.uint(n.anchor.pinned.first, n.anchor.pinned.last), key...))
+		}
 		if table == sharedTable {
 			p.row(p.shared, n.Inode, aboutRow, encoder{}.claim(c))
 		} else {
-			p.row(p.claims, above, ownRow, append(encoder{}.claim(c).uint(n.Inode), key...))
+			p.row(p.claims, above, ownRow, encoder{}.claim(c).uint(n.Inode))
 		}
 	}
 	if table != directoryTable {
@@ -242,7 +217,7 @@ func (p *anchorPlan) finish(ctx context.Context) error {
 	if p.locks == 0 {
 		return nil
 	}
-	for _, step := range []func(context.Context) error{p.markDeep, p.claimShared, p.acceptClaims, p.sumUp, p.editDirectories} {
+	for _, step := range []func(context.Context) error{p.markDeep, p.claimShared, p.acceptClaims, p.pinParents, p.sumUp, p.editDirectories} {
 		err := step(ctx)
 		if err != nil {
 			return err
@@ -252,42 +227,62 @@ func (p *anchorPlan) finish(ctx context.Context) error {
 }
 
 func (p *anchorPlan) markDeep(ctx context.Context) error {
-	mark := func(directory uint64) { p.row(p.claims, directory, aboutRow, encoder{1}) }
+	mark := func(directory, beyond uint64) { p.row(p.claims, directory, aboutRow, encoder{}.uint(beyond)) }
 	return p.ancestry.climb(ctx, mark, mark)
 }
 
-// claimShared claims every place of a shared file, but pins only the first, since a node records one.
+// claimShared claims every place of a shared file.
 func (p *anchorPlan) claimShared(ctx context.Context) error {
-	var last uint64
 	return eachRow(ctx, p.shared, func(inode uint64, _ byte, about []byte, stub *decoder) {
-		c := (&decoder{left: about}).claim()
-		if inode == last {
-			c.pins = 0
-		}
-		last = inode
-		if c != (claim{}) {
-			p.row(p.claims, stub.uint(), ownRow, append(encoder{}.claim(c).uint(inode), numberedKey(sharedTable, inode)...))
+		if about != nil {
+			p.row(p.claims, stub.uint(), ownRow, encoder(about).uint(inode))
 		}
 	})
 }
 
 func (p *anchorPlan) acceptClaims(ctx context.Context) error {
 	return eachRow(ctx, p.claims, func(directory uint64, _ byte, tooDeep []byte, value *decoder) {
-		if tooDeep != nil {
+		c := value.claim()
+		if c.pins > 0 {
+			p.row(p.holds, value.uint(), ownRow, encoder{}.uint(directory, (&decoder{left: tooDeep}).uint()))
+		}
+		c.pins = 0
+		if tooDeep == nil {
+			p.row(p.sums, directory, ownRow, encoder{}.claim(c))
+		}
+	})
+}
+
+// parent is a directory in which a held inode has a place. beyond is 0 unless that place is too deep.
+type parent struct{ directory, beyond uint64 }
+
+func (p *anchorPlan) pinParents(ctx context.Context) error {
+	return eachNumber(ctx, p.holds, func(inode uint64, about *decoder, rows []*decoder) {
+		had := pinned{about.uint(), about.uint()}
+		var parents []parent
+		for _, row := range rows {
+			parents = append(parents, parent{row.uint(), row.uint()})
+		}
+		if !slices.ContainsFunc(parents, func(above parent) bool { return above.beyond == 0 }) {
 			return
 		}
-		c := value.claim()
-		inode := value.uint()
-		p.row(p.sums, directory, ownRow, encoder{}.claim(c))
-		if c.pins > 0 {
-			p.edit(inode, value.left, edit{pinnedDirectory: directory})
+		p.edit(inode, about.left, edit{pinned: pinned{parents[0].directory, parents[len(parents)-1].directory}})
+		for _, above := range slices.Compact(parents) {
+			if had.has(above.directory) {
+				continue
+			}
+			p.row(p.sums, above.directory, ownRow, encoder{}.claim(claim{pins: 1}))
+			if above.beyond != 0 {
+				p.row(p.sums, above.beyond, ownRow, encoder{}.claim(claim{pins: minusOne}))
+			}
 		}
 	})
 }
 
 // sumUp doubles the distance to each directory's ancestor until no claim can come from further down.
+// The backup has been checked, so its tree has no cycle. The bound is for a file that has changed since.
 func (p *anchorPlan) sumUp(ctx context.Context) error {
-	for reach := 1; reach <= meta.MaxSteps; reach *= 2 {
+	for reach := uint64(1); reach <= meta.MaxNumber; reach *= 2 {
 		sent, err := p.sendUp(ctx)
 		if err != nil || !sent {
 			return err
@@ -365,5 +360,5 @@ func (p *anchorPlan) edit(inode uint64, key []byte, e edit) {
 		return
 	}
 	p.serial++
-	_ = p.edits.Put(editKey(p.cell, key).be64(p.serial), encoder{}.claim(e.claim).uint(e.pinnedDirectory))
+	_ = p.edits.Put(editKey(p.cell, key).be64(p.serial), encoder{}.claim(e.claim).uint(e.pinned.first, e.pinned.last))
 }

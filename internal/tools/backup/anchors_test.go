@@ -58,9 +58,9 @@ func TestAnImportAnchorsTheWaysOfOlderLocks(t *testing.T) {
 	put(last-1, locked(file+1, meta.Governance, "just within reach"))
 	put(last, locked(file+2, meta.Compliance, "too deep"))
 	linked := locked(file+3, meta.Compliance, "linked")
-	linked.links = 2
+	linked.links = 3
 	s[keyOf(sharedTable, linked.Inode, "")] = string(linked.encode())
-	for _, directory := range []uint64{9, twig} {
+	for _, directory := range []uint64{9, last, twig} {
 		s[keyOf(entryTable, directory, "link")] = numbers(0, linked.Inode)
 		s[pairKey(backlinkTable, linked.Inode, directory, "link")] = ""
 		directories[directory].Size++
@@ -81,10 +81,11 @@ func TestAnImportAnchorsTheWaysOfOlderLocks(t *testing.T) {
 		}
 		nodes := nodesOf(s)
 		for i := uint64(meta.Root); i <= twig; i++ {
+			ofLinks := oneIf(i <= 9) + oneIf(i > last-meta.MaxSteps && i <= last) + oneIf(i <= 5 || i == twig)
 			want := claim{
 				governanceSecond: second * oneIf(i > meta.Root && i < last),
 				complianceSecond: second * oneIf(i > meta.Root && i <= 9 || i == twig),
-				pins:             oneIf(i == meta.Root) + oneIf(i <= 5) + oneIf(i <= 9) + oneIf(i < last),
+				pins:             oneIf(i == meta.Root) + oneIf(i <= 5) + oneIf(i < last) + ofLinks,
 			}
 			n := nodes[i]
 			if got := (claim{n.anchor.governanceSecond, n.anchor.complianceSecond, n.pins}); got != want {
@@ -132,7 +133,8 @@ func randomLocks(random *rand.Rand, until time.Time) (s state, want map[uint64]c
 		slices.SortFunc(all, func(a, b meta.Place) int { return cmp.Compare(a.Directory, b.Directory) })
 		second := uint64(n.RetainUntil)/uint64(time.Second) + 1
 		for i, p := range all {
-			c := claim{second * oneIf(n.RetainMode == meta.Governance), second * oneIf(n.RetainMode == meta.Compliance), oneIf(i == 0 && n.Holds != nil)}
+			isNew := i == 0 || all[i-1].Directory != p.Directory
+			c := claim{second * oneIf(n.RetainMode == meta.Governance), second * oneIf(n.RetainMode == meta.Compliance), oneIf(isNew && n.Holds != nil)}
 			for dir := p.Directory; dir != meta.Root; dir = places[dir][0].Directory {
 				want[dir] = want[dir].plus(c)
 			}

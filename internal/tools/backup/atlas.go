@@ -84,10 +84,10 @@ func (a *atlas) place(directory uint64) (at meta.Place, failure error) {
 }
 
 // findPaths follows the last directory that is added.
-func (a *atlas) findPaths(ctx context.Context, lists ...[]Directory) error {
+func (a *atlas) findPaths(ctx context.Context, lists ...[]Inode) error {
 	for _, list := range lists {
 		for i := range list {
-			path, err := a.path(list[i].Inode)
+			path, err := a.path(list[i])
 			if err != nil {
 				return err
 			}
@@ -98,7 +98,11 @@ func (a *atlas) findPaths(ctx context.Context, lists ...[]Directory) error {
 }
 
 // path ends on a cycle too, since it gives up at meta.MaxPath.
-func (a *atlas) path(directory uint64) (path string, err error) {
+func (a *atlas) path(of Inode) (path string, err error) {
+	directory := of.Inode
+	if of.at.Directory != 0 {
+		directory, path = of.at.Directory, "/"+of.at.Name
+	}
 	for directory != meta.Root {
 		at, err := a.place(directory)
 		if err != nil || at.Directory == 0 || len(path) > meta.MaxPath {

@@ -25,9 +25,11 @@ type Report struct {
 	// Converted says that the cell followed the first specification. The report is of the state that an import makes of it.
 	Converted bool `json:"converted,omitempty"`
 	// Unwatched are the directories whose watches that conversion drops.
-	Unwatched Directories `json:"unwatched,omitzero"`
+	Unwatched Inodes `json:"unwatched,omitzero"`
 	// Deep are the directories whose entries no request can reach. They are no problem.
-	Deep Directories `json:"deep,omitzero"`
+	Deep Inodes `json:"deep,omitzero"`
+	// Defaults are no problem either.
+	Defaults Defaults `json:"defaults,omitzero"`
 	// Strays are the entries of a backup's root that no client would find, and that an import leads to.
 	Strays Strays `json:"strays,omitzero"`
 	// Problems counts all, and Listed describes the first of them.
@@ -47,23 +49,36 @@ func (r *Report) require(holds bool, format string, args ...any) {
 	}
 }
 
-// Directories counts some directories, and describes the first of them.
-type Directories struct {
-	Count  uint64      `json:"count"`
-	Listed []Directory `json:"listed"`
+// Defaults is what is left of default retention (spec/SPEC.md §19).
+type Defaults struct {
+	Directories Inodes `json:"directories,omitzero"`
+	// Files are empty, and have not had their default applied.
+	Files Inodes `json:"files,omitzero"`
+	// OpenDrafts are being written. Rules 6 would lock them as they are.
+	OpenDrafts Inodes `json:"open_drafts,omitzero"`
 }
 
-// Directory is one that an operator must attend to.
-type Directory struct {
+// Inodes counts some inodes, and describes the first of them.
+type Inodes struct {
+	Count  uint64  `json:"count"`
+	Listed []Inode `json:"listed"`
+}
+
+// Inode is one that an operator must attend to.
+type Inode struct {
 	Inode uint64 `json:"inode"`
 	// Path is from the cell's root. It begins with "..." if it is longer than a request's may be.
 	Path string `json:"path"`
+	// at is a place of a file, and zero for a directory.
+	at meta.Place
 }
 
-func (d *Directories) add(inode uint64) {
+func (d *Inodes) add(directory uint64) { d.addFile(directory, meta.Place{}) }
+
+func (d *Inodes) addFile(inode uint64, at meta.Place) {
 	d.Count++
 	if len(d.Listed) < maxListed {
-		d.Listed = append(d.Listed, Directory{Inode: inode})
+		d.Listed = append(d.Listed, Inode{Inode: inode, at: at})
 	}
 }
 
@@ -96,7 +111,7 @@ func (j Job) CheckLive(ctx context.Context, cells []Live, lost Lost) (reports []
 	r := j.newRoots()
 	defer r.close()
 	for _, cell := range cells {
-		report, err := j.checkLiveCell(ctx, cell, r)
+		report, err := j.checkLiveCell(ctx, cell, r.before)
 		if err != nil {
 			return nil, err
 		}
@@ -114,7 +129,15 @@ func (j Job) CheckLive(ctx context.Context, cells []Live, lost Lost) (reports []
 	})
 }
 
-func (j Job) checkLiveCell(ctx context.Context, cell Live, r *roots) (Report, error) {
+// CheckCell checks the tree of one running cell by itself.
+func (j Job) CheckCell(ctx context.Context, cell Live) (Report, error) {
+	return j.checkLiveCell(ctx, cell, func(add visitor) visitor { return add })
+}
+
+// visitor takes records in order.
+type visitor = func(key, value []byte) error
+
+func (j Job) checkLiveCell(ctx context.Context, cell Live, before func(visitor) visitor) (Report, error) {
 	s, err := j.snapshot(ctx, cell)
 	if err != nil {
 		return Report{}, err
@@ -127,7 +150,7 @@ func (j Job) checkLiveCell(ctx context.Context, cell Live, r *roots) (Report, er
 	t := j.newTree(described)
 	t.live = true
 	defer t.close()
-	if err := s.each(ctx, "reading", r.before(t.add)); err != nil {
+	if err := s.each(ctx, "reading", before(t.add)); err != nil {
 		return Report{}, err
 	}
 	s.close()

@@ -21,7 +21,7 @@ type dossier struct {
 	stubs, backlinks []meta.Place
 	children         children
 	lengths, values  []largeXattr
-	open             bool
+	open, written    bool
 
 	isSession, hasHandles bool
 	feeds                 uint64
@@ -89,6 +89,7 @@ func (t *tree) weigh(d *dossier, kind byte, fact *decoder) {
 }
 
 func (t *tree) judgeHandle(d *dossier, access meta.Access, at meta.Place) {
+	d.written = d.written || access&meta.Write != 0
 	if d.table == 0 || d.table == orphanTable {
 		return
 	}
@@ -116,6 +117,7 @@ func (t *tree) judge(d *dossier) {
 	t.judgeXattrs(d)
 	t.judgeMember(d)
 	t.judgeAnchor(d)
+	t.noteDefault(d)
 	if d.isDirectory() {
 		t.judgeDirectory(d)
 		return
@@ -190,8 +192,37 @@ func (t *tree) judgeAnchor(d *dossier) {
 	t.require(a == anchor{} || !d.member, "inode %d is in a vault, but has an anchor", d.number)
 	t.require(d.isDirectory() || a.governanceSecond == 0 && a.complianceSecond == 0, "inode %d is anchored, but is no directory", d.number)
 	t.require(a.draft == 0 || d.Type == meta.TypeFile && d.RetainMode != 0 && d.DefaultMode != 0, "inode %d is a draft, but is no regular file with a retention and a default", d.number)
-	isThere := slices.ContainsFunc(d.backlinks, func(p meta.Place) bool { return p.Directory == a.pinnedDirectory })
-	t.require(a.pinnedDirectory == 0 || len(d.Holds) > 0 && isThere, "inode %d pins directory %d, but has no hold or no place there", d.number, a.pinnedDirectory)
+	if a.pinned == (pinned{}) {
+		return
+	}
+	var parents []uint64
+	for _, p := range d.backlinks {
+		parents = append(parents, p.Directory)
+	}
+	for _, end := range slices.Compact([]uint64{a.pinned.first, a.pinned.last}) {
+		t.require(len(d.Holds) > 0 && slices.Contains(parents, end), "inode %d pins directory %d, but has no hold or no place there", d.number, end)
+	}
+	for _, parent := range slices.Compact(parents) {
+		if a.pinned.has(parent) {
+			t.pins.addPin(parent)
+		}
+	}
+}
+
+func (t *tree) noteDefault(d *dossier) {
+	at := d.at
+	if len(d.stubs) > 0 {
+		at = d.stubs[0]
+	}
+	switch {
+	case d.DefaultMode == 0 || d.table == orphanTable:
+	case d.isDirectory():
+		t.Defaults.Directories.add(d.number)
+	case d.anchor.draft == 0:
+		t.Defaults.Files.addFile(d.number, at)
+	case d.written && t.live:
+		t.Defaults.OpenDrafts.addFile(d.number, at)
+	}
 }
 
 func (t *tree) judgeDirectory(d *dossier) {
@@ -199,7 +230,7 @@ func (t *tree) judgeDirectory(d *dossier) {
 	c := d.children
 	t.require(d.Size == c.count, "directory %d has %d entries, but a size of %d", d.number, c.count, d.Size)
 	t.require(d.subdirectories == c.subdirectories, "directory %d has %d subdirectories, but says %d", d.number, c.subdirectories, d.subdirectories)
-	t.require(d.pins == c.pins, "directory %d has %d holds or vaults beneath it, but says %d", d.number, c.pins, d.pins)
+	t.pins.addDirectory(d.number, d.pins, c.pins)
 	t.require(c.members == c.count*oneIf(d.isVault || d.member), "directory %d has %d entries, of which %d say that they are in a vault", d.number, c.count, c.members)
 	t.require(c.fixed == 0 || d.isVault || d.state == fixedState, "directory %d is not fixed, but has entries that are", d.number)
 	switch {

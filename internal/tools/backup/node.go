@@ -25,6 +25,7 @@ const (
 	vaultPart
 	accountPart
 	anchorPart
+	lastPinnedPart
 )
 
 // The states of a vault's member, after plain.
@@ -51,10 +52,21 @@ type node struct {
 	anchor anchor
 }
 
-// anchor is the part that rules 5 add (spec/SPEC.md §11).
+// anchor has the parts by which locks protect their paths (spec/SPEC.md §11).
 type anchor struct {
-	governanceSecond, complianceSecond, pinnedDirectory uint64
-	draft                                               byte
+	governanceSecond, complianceSecond uint64
+	pinned                             pinned
+	draft                              byte
+}
+
+// pinned is the parents that a held inode has pinned: those from first round to last, or none if first is 0.
+type pinned struct{ first, last uint64 }
+
+func (p pinned) has(parent uint64) bool {
+	if p.first > p.last {
+		return parent >= p.first || parent <= p.last
+	}
+	return p.first <= parent && parent <= p.last
 }
 
 func (n *node) isDirectory() bool { return n.Type == meta.TypeDirectory }
@@ -96,7 +108,8 @@ func (n *node) encode() encoder {
 	add(pinsPart, n.pins != 0, parts.uint(n.pins))
 	add(vaultPart, n.isVault, parts.byte(byte(n.vault.Mode)).uint(n.vault.PeriodSeconds, n.vault.SettleMillis))
 	add(accountPart, n.account != 0, parts.uint(n.account))
-	add(anchorPart, n.anchor != anchor{}, parts.uint(n.anchor.governanceSecond, n.anchor.complianceSecond, n.anchor.pinnedDirectory).byte(n.anchor.draft))
+	add(anchorPart, n.anchor != anchor{}, parts.uint(n.anchor.governanceSecond, n.anchor.complianceSecond, n.anchor.pinned.first).byte(n.anchor.draft))
+	add(lastPinnedPart, n.anchor.pinned.last != n.anchor.pinned.first, parts.uint(n.anchor.pinned.last))
 
 	head := make(encoder, 0, 64+len(parts)).byte(byte(n.Type))
 	head = head.uint(bits, n.Inode, n.Version-n.Inode, uint64(n.Mode), uint64(n.UID), uint64(n.GID), n.Size)
@@ -119,7 +132,7 @@ func decodeNode(value []byte) (n node) {
 	n.Ctime = d.int()
 	n.Mtime = n.Ctime + d.int()
 	n.Atime = n.Ctime + d.int()
-	for bit := uint64(1); bit <= anchorPart; bit <<= 1 {
+	for bit := uint64(1); bit <= lastPinnedPart; bit <<= 1 {
 		n.decodePart(parts&bit, d)
 	}
 	return n
@@ -170,7 +183,10 @@ func (n *node) decodePart(part uint64, d *decoder) {
 	case accountPart:
 		n.account = d.uint()
 	case anchorPart:
-		n.anchor = anchor{d.uint(), d.uint(), d.uint(), d.byte()}
+		n.anchor = anchor{d.uint(), d.uint(), pinned{first: d.uint()}, d.byte()}
+		n.anchor.pinned.last = n.anchor.pinned.first
+	case lastPinnedPart:
+		n.anchor.pinned.last = d.uint()
 	}
 }
 

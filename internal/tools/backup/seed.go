@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"ledgerline/internal/core/checkpoint"
-	"ledgerline/internal/core/numbering"
 	"ledgerline/internal/daemon/disk"
 	"ledgerline/internal/tools/backup/format"
 	"ledgerline/meta"
@@ -41,8 +40,8 @@ func (j Job) Seed(ctx context.Context, file *io.SectionReader, digest string, im
 		if len(left) == 0 {
 			return destination{}, errChanged
 		}
-		// The leap and the anchors are of rules 5, so a program without those must refuse the seed.
-		cell.Rules = max(cell.Rules, meta.Rules5)
+		// The pins and the slots are of rules 6, so a program without those must refuse the seed.
+		cell.Rules = max(cell.Rules, meta.Rules6)
 		err := s.begin(cell, left[0])
 		if err != nil {
 			return destination{}, err
@@ -51,14 +50,7 @@ func (j Job) Seed(ctx context.Context, file *io.SectionReader, digest string, im
 		index := len(folders) - len(left)
 		to := m.before(index, a.before(index, destination{report: new(Report), put: s.Put, end: s.finish}))
 		left = left[1:]
-		put := func(key, value []byte) error {
-			if key[0] == globalsTable {
-				// An imported cell has had no round, so it starts on the newest rules.
-				value = numbering.MarkLeap(numbering.Leap(value, cell.Taken, imported))
-			}
-			return to.put(key, value)
-		}
-		return destination{report: to.report, put: put, end: to.end}, nil
+		return leapBefore(to, cell.Taken, imported), nil
 	})
 	if err != nil {
 		return err

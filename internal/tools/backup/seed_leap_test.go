@@ -5,7 +5,7 @@ import (
 	"testing"
 )
 
-func TestAnImportMakesEveryFeedStale(t *testing.T) {
+func TestAnImportMarksItsLeap(t *testing.T) {
 	cell := soundState()
 	// The second import is of a backup that has a leap already.
 	for range 2 {

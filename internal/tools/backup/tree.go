@@ -3,6 +3,7 @@ package backup
 import (
 	"bytes"
 	"context"
+	"math"
 	"strings"
 
 	"ledgerline/internal/core/record"
@@ -45,6 +46,9 @@ type tree struct {
 	factCount uint64
 	ancestry  *ancestry
 	atlas     *atlas
+	pins      *pinCheck
+	// slots has those of the feeds so far, and 0 if one has none.
+	slots map[uint64]bool
 	// places has a key for each entry, which ends with its table, so that two at one place come together.
 	places *spill.Sorter
 	// children and events count the records that have just come for one directory or feed.
@@ -68,7 +72,10 @@ type events struct{ feed, count, first, last uint64 }
 
 func (j Job) newTree(cell format.Cell) *tree {
 	report := Report{Cell: cell.Name, Checkpoint: cell.Checkpoint, LeaseMillis: cell.LeaseMillis}
-	return &tree{Report: report, job: j, facts: j.Scratch.Sorter(), places: j.Scratch.Sorter(), ancestry: newAncestry(j.Scratch), atlas: &atlas{scratch: j.Scratch}}
+	return &tree{
+		Report: report, job: j, facts: j.Scratch.Sorter(), places: j.Scratch.Sorter(), slots: map[uint64]bool{},
+		ancestry: newAncestry(j.Scratch), atlas: &atlas{scratch: j.Scratch}, pins: newPinCheck(j.Scratch),
+	}
 }
 
 func (t *tree) close() {
@@ -76,6 +83,7 @@ func (t *tree) close() {
 	t.places.Close()
 	t.ancestry.close()
 	t.atlas.close()
+	t.pins.close()
 }
 
 func (t *tree) keep(err error) {
@@ -221,9 +229,6 @@ func (t *tree) fileNode(table byte, at meta.Place, value *decoder) (n node, soun
 		return n, false
 	}
 	t.note(n.Inode, nodeFact, append(encoder{table}.be64(at.Directory).bytes(at.Name), encoded...))
-	if n.anchor.pinnedDirectory != 0 {
-		t.note(n.anchor.pinnedDirectory, childrenFact, encoder{}.uint(0, 0, 1, 0, 0)) // a pin, and no entry
-	}
 	return n, true
 }
 
@@ -237,18 +242,31 @@ func (t *tree) fileSession(number uint64, value *decoder) (sound bool) {
 }
 
 func (t *tree) fileWatch(directory uint64, class byte, value *decoder) (sound bool) {
-	feed := value.uint()
-	first := value.uint()
-	next := value.uint()
-	value.bytes()
-	uid := value.uint()
-	value.uint()
-	skipNumbers(value, int(min(value.uint(), meta.MaxGroups)))
+	w := value.watch()
+	first, next := w.first, w.next
 	t.note(directory, watchFact, nil)
-	t.note(feed, feedFact, encoder{}.uint(first, next))
-	fits := class == 0 && uid == 0 && next-first <= meta.SuperuserEvents || class == 1 && uid != 0 && next-first <= meta.OwnerEvents
+	t.note(w.feed, feedFact, encoder{}.uint(first, next))
+	fits := class == 0 && w.uid == 0 && next-first <= meta.SuperuserEvents || class == 1 && w.uid != 0 && next-first <= meta.OwnerEvents
 	// The globals come before the watches. A later feed begins at four times its number.
-	return fits && first <= next && next <= 4*t.base
+	return t.fileSlot(value, next) && fits && first <= next && next <= 4*t.base
+}
+
+// fileSlot takes the end of a watch record, which is empty in all those of rules 5 and in no other.
+func (t *tree) fileSlot(value *decoder, next uint64) (sound bool) {
+	if len(value.left) == 0 {
+		t.slots[0] = true
+		return len(t.slots) == 1
+	}
+	slot := value.uint()
+	formerGap := value.uint()
+	value.uint()
+	gap := value.uint()
+	value.uint()
+	if slot == 0 || slot > math.MaxUint64/meta.SlotCursors || t.slots[slot] || t.slots[0] {
+		return false
+	}
+	t.slots[slot] = true
+	return formerGap <= gap && gap <= next
 }
 
 func (t *tree) countChild(directory uint64, child *node) {
@@ -301,12 +319,19 @@ func (t *tree) check(ctx context.Context) (Report, error) {
 	t.fileEvents()
 	t.keep(t.findTwins(ctx))
 	t.keep(t.judgeNumbers(ctx))
-	t.keep(t.ancestry.climb(ctx, t.Deep.add, func(directory uint64) { t.problem("directory %d is in a cycle, or beneath one", directory) }))
-	t.keep(t.atlas.findPaths(ctx, t.Deep.Listed, t.Unwatched.Listed))
+	t.keep(t.ancestry.climb(ctx, t.noteDeep, func(directory, _ uint64) { t.problem("directory %d is in a cycle, or beneath one", directory) }))
+	t.keep(t.pins.check(ctx, &t.Report))
+	left := &t.Defaults
+	t.keep(t.atlas.findPaths(ctx, t.Deep.Listed, t.Unwatched.Listed, left.Directories.Listed, left.Files.Listed, left.OpenDrafts.Listed))
 	t.require(t.hasRoot, "the root is missing")
 	t.require(t.hasRootAccount, "the root has no account")
 	t.require(t.base != 0, "the globals are missing or malformed")
 	return t.Report, t.failure
+}
+
+func (t *tree) noteDeep(directory, ancestor uint64) {
+	t.Deep.add(directory)
+	t.pins.addDeep(directory, ancestor)
 }
 
 // findTwins reports each place that has an entry in both tables.

@@ -141,7 +141,7 @@ func TestSoundTreePasses(t *testing.T) {
 	if r.Problems > 0 || r.Inodes != orphan || r.Directories != deepest+1 {
 		t.Fatalf("%+v", r)
 	}
-	first := Directory{Inode: meta.MaxSteps + 1, Path: strings.Repeat("/d", meta.MaxSteps)}
+	first := Inode{Inode: meta.MaxSteps + 1, Path: strings.Repeat("/d", meta.MaxSteps)}
 	if r.Deep.Count != deepest-meta.MaxSteps || r.Deep.Listed[0] != first {
 		t.Errorf("the deep directories: %+v", r.Deep)
 	}
@@ -160,8 +160,8 @@ func TestEachDamageIsFound(t *testing.T) {
 		"but a size of 9":                altered(5, func(n *node) { n.Size = 9 }),
 		"1 subdirectories, but says 2":   altered(5, func(n *node) { n.subdirectories = 2 }),
 		"vaults beneath it, but says 0":  altered(meta.Root, func(n *node) { n.pins = 0 }),
-		"300 has 1 holds or vaults":      altered(shared, func(n *node) { n.Holds, n.anchor.pinnedDirectory = []string{"h"}, deepest }),
-		"301 pins directory 309":         altered(shared, func(n *node) { n.Holds, n.anchor.pinnedDirectory = []string{"h"}, spare }),
+		"300 has 1 holds or vaults":      altered(shared, func(n *node) { n.Holds, n.anchor.pinned = []string{"h"}, pinned{deepest, deepest} }),
+		"301 pins directory 309":         altered(shared, func(n *node) { n.Holds, n.anchor.pinned = []string{"h"}, pinned{spare, spare} }),
 		"but has an anchor":              altered(deposit, func(n *node) { n.anchor.draft = 1 }),
 		"302 is anchored":                altered(symlink, func(n *node) { n.anchor.complianceSecond = 1 }),
 		"303 is a draft":                 altered(short, func(n *node) { n.anchor.draft = 1 }),

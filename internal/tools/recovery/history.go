@@ -9,6 +9,7 @@ import (
 
 	"ledgerline/internal/core/monitor/clock"
 	"ledgerline/internal/core/wire"
+	"ledgerline/meta"
 )
 
 // maxCertificates is as many as a running cell keeps for a straggler.
@@ -69,7 +70,7 @@ func (h *history) lastWallTime() int64 {
 // leap returns the round that takes the numbers past those of any rounds that were lost. Every
 // recovery has one, since folders that are all old copies look just like the true ones.
 func (h *history) leap(recoveredAt uint64, lostNothing bool) *wire.Round {
-	last := &wire.Round{WallTime: h.base().WallTime, LeaseTime: h.base().LeaseTime, Rules: h.base().Rules, UnprovenMs: clock.MaxUnprovenMillis}
+	last := &wire.Round{WallTime: h.base().WallTime, LeaseTime: h.base().LeaseTime, Rules: max(h.base().Rules, uint32(meta.OldestRules)), UnprovenMs: clock.MaxUnprovenMillis}
 	for _, round := range h.replayed() {
 		last = round.decoded
 	}

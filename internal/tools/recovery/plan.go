@@ -387,6 +387,10 @@ func (p *Plan) Log(now time.Time) (*Log, error) {
 	}
 	end, _ := p.history.end()
 	first := state.Recovered(kept, p.history.certificates, end, recoveredAt)
+	err := node.CheckLatest(first.Round, wire.RulesOf(first))
+	if err != nil {
+		return nil, err
+	}
 	first.Revoked = p.revoked
 	first.LostBelow = p.lostBelow(recoveredAt)
 	p.pardonRestored(first)

@@ -63,4 +63,4 @@ rm -r "$THERE/evidence/case"
 
 # Outside vaults, a user cannot lock junk for centuries.
 fails NOT_PERMITTED as_alice retain --until 2200-01-01T00:00:00Z --mode compliance /above/loose/forged
-fails NOT_PERMITTED as_alice retain --default 3650d --mode compliance /above/loose
+fails INVALID as_alice retain --default 3650d --mode compliance /above/loose

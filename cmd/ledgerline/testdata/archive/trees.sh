@@ -21,8 +21,3 @@ ledgerline rm /case/sub/same
 ledgerline retain --until 2201-01-01T00:00:00Z --mode compliance /case/doc
 fails '/case/doc: RETAINED' ledgerline retain -r "${future[@]}" /case
 fails RETAINED ledgerline rm /case/sub/note
-
-ledgerline mkdir -p /elsewhere/a/b
-ledgerline touch /elsewhere/a/file
-ledgerline retain -r --default 1d /elsewhere
-ledgerline stat --json /elsewhere/a/b | grep '"default_period_s":86400'

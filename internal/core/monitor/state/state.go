@@ -25,13 +25,16 @@ type State struct {
 	*wire.State
 }
 
+// genesisRules govern no round. They never change, so that a blank monitor of any release begins as its peers did.
+const genesisRules = uint32(meta.Rules4)
+
 // Genesis is the state before round 1. Checkpoint 0 is the empty store.
 func Genesis() *State {
 	zero := make([]byte, sha256.Size)
 	s := &wire.State{
 		Hash:        zero,
-		Rules:       uint32(meta.OldestRules),
-		Checkpoints: []*wire.Certificate{{Hash: zero, Chain: zero, Rules: uint32(meta.OldestRules)}},
+		Rules:       genesisRules,
+		Checkpoints: []*wire.Certificate{{Hash: zero, Chain: zero, Rules: genesisRules}},
 		Counters:    &wire.Counters{Lateness: make([]uint64, wire.LatenessBuckets)},
 	}
 	for range wire.SeatCount + 1 {
@@ -101,13 +104,19 @@ func (s *State) SentenceOf(executor string) *wire.Sentence {
 	return nil
 }
 
+func (s *State) followRules(round *wire.Round) {
+	switches := wire.RulesOf(s) == meta.Rules5 && wire.RulesOf(round) > meta.Rules5
+	s.Migrating = (s.Migrating || switches) && !round.Migrated
+	s.Rules = round.Rules
+}
+
 // Apply moves the state past a committed round, whose encoding is data.
 func (s *State) Apply(round *wire.Round, data []byte) {
 	s.Round++
 	s.Hash = wire.RoundHash(s.Hash, s.Round, data)
 	s.WallTime, s.LeaseTime = round.WallTime, round.LeaseTime
 	s.UnprovenMs = round.UnprovenMs
-	s.Rules = round.Rules
+	s.followRules(round)
 	s.Cells = max(s.Cells, round.Cells)
 	s.count(round)
 	if round.Control != nil {

@@ -1,0 +1,162 @@
+package client_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"ledgerline/client"
+	"ledgerline/internal/daemon/gateway/gatewaytest"
+	"ledgerline/meta"
+)
+
+var linkedDirectories = []string{"/d0", "/d1", "/d2", "/d3"}
+
+// linkEverywhere makes a file called f, with a link in each of linkedDirectories.
+func linkEverywhere(t *testing.T, s *client.Session) {
+	for i, dir := range linkedDirectories {
+		must(s.Mkdir(t.Context(), dir, 0o755))
+		if i == 0 {
+			must(s.Create(t.Context(), "/d0/f", 0o644, client.Content{}))
+		} else {
+			must(s.Link(t.Context(), "/d0/f", dir+"/f"))
+		}
+	}
+}
+
+func expectMoves(t *testing.T, s *client.Session, code meta.Code) {
+	t.Helper()
+	for _, dir := range linkedDirectories {
+		expect(t, s.Rename(t.Context(), dir, dir+"-moved", 0), code)
+	}
+}
+
+// atNth decides the fate of the bundle with the nth request of an operation.
+func atNth(cell *gatewaytest.Cell, op meta.Op, n int, decide func() gatewaytest.Fate) {
+	cell.Decide(func(_ int, calls []meta.Call) gatewaytest.Fate {
+		for _, call := range calls {
+			if call.Op != op {
+				continue
+			}
+			n--
+			if n == 0 {
+				return decide()
+			}
+		}
+		return gatewaytest.Answered
+	})
+}
+
+func TestAHoldProtectsThePathOfEveryLink(t *testing.T) {
+	u, ctx := join(t, gatewaytest.Start(t, 1), gatewaytest.Admin, ample), t.Context()
+	linkEverywhere(t, u.Session)
+	watcher := must(u.client.Watch(ctx, "/", 0))
+	held := must(u.Do(ctx, &meta.Request{Op: meta.OpHold, Path: "/d2/f", Name: "case"}))
+	expectMoves(t, u.Session, meta.Retained)
+	lifted := must(u.Do(ctx, &meta.Request{Op: meta.OpUnhold, Path: "/d1/f", Name: "case"}))
+	expectMoves(t, u.Session, meta.OK)
+	if held.More || lifted.More || len(held.Attr.Holds) != 1 || len(lifted.Attr.Holds) != 0 {
+		t.Errorf("the replies are %+v and %+v", held, lifted)
+	}
+	for _, want := range []string{"Hold d2/f root", "Unhold d1/f root"} {
+		event := must(watcher.Next(ctx))
+		if got := fmt.Sprint(event.Detail.Op, " ", event.Path, " ", event.Caller); got != want {
+			t.Errorf("the feed has %q; want %q", got, want)
+		}
+	}
+}
+
+func TestAUsersRetentionProtectsThePathOfEveryLink(t *testing.T) {
+	u := join(t, gatewaytest.Start(t, 1), gatewaytest.User, ample)
+	linkEverywhere(t, u.Session)
+	must(u.Retain(t.Context(), "/d2/f", meta.Compliance, time.Now().Add(time.Hour)))
+	expectMoves(t, u.Session, meta.Retained)
+}
+
+func TestALockWhosePinsBreakOffIsFinishedBeforeItIsConfirmed(t *testing.T) {
+	for _, fate := range []gatewaytest.Fate{gatewaytest.Overloaded, gatewaytest.NoMajority, gatewaytest.Doubted} {
+		cell := gatewaytest.Start(t, 1)
+		u, ctx := join(t, cell, gatewaytest.Admin, ample), t.Context()
+		linkEverywhere(t, u.Session)
+		atNth(cell, meta.OpPin, 2, func() gatewaytest.Fate { return fate })
+		must(u.Hold(ctx, "/d0/f", "case"))
+		expectMoves(t, u.Session, meta.Retained)
+		atNth(cell, meta.OpUnhold, len(linkedDirectories), func() gatewaytest.Fate { return fate })
+		must(u.Unhold(ctx, "/d0/f", "case"))
+		expectMoves(t, u.Session, meta.OK)
+	}
+}
+
+func TestAHoldThatIsRepeatedWithoutASessionIsFinished(t *testing.T) {
+	cell := gatewaytest.Start(t, 1)
+	u, ctx := join(t, cell, gatewaytest.Admin, ample), t.Context()
+	linkEverywhere(t, u.Session)
+	atNth(cell, meta.OpPin, 1, func() gatewaytest.Fate { return gatewaytest.Overloaded })
+	for _, want := range []meta.Code{meta.OutcomeUnknown, meta.Exists} {
+		_, err := u.client.Do(ctx, &meta.Request{Op: meta.OpHold, Path: "/d0/f", Name: "case"})
+		expect(t, err, want)
+	}
+	expectMoves(t, u.Session, meta.Retained)
+}
+
+func TestAHoldThatIsPlacedWhileAnotherIsLiftedKeepsEveryPath(t *testing.T) {
+	cell := gatewaytest.Start(t, 1)
+	u, ctx := join(t, cell, gatewaytest.Admin, ample), t.Context()
+	linkEverywhere(t, u.Session)
+	must(u.Hold(ctx, "/d0/f", "case"))
+	atNth(cell, meta.OpUnhold, 3, func() gatewaytest.Fate {
+		cell.Interpose(meta.Call{Caller: gatewaytest.Admin, Request: meta.Request{Op: meta.OpHold, Path: "/d0/f", Name: "other"}})
+		return gatewaytest.Answered
+	})
+	_, err := u.client.Do(ctx, &meta.Request{Op: meta.OpUnhold, Path: "/d0/f", Name: "case"})
+	expect(t, err, meta.OutcomeUnknown)
+	expectMoves(t, u.Session, meta.Retained)
+}
+
+func TestAHeldLinkThatIsTooDeepCannotBeRaised(t *testing.T) {
+	u, ctx := join(t, gatewaytest.Start(t, 1), gatewaytest.Admin, ample), t.Context()
+	half := strings.Repeat("/d", meta.MaxSteps/2+2)
+	must(u.MkdirAll(ctx, "/upper"+half, 0o755))
+	must(u.MkdirAll(ctx, "/lower"+half, 0o755))
+	linkEverywhere(t, u.Session)
+	must(u.Link(ctx, "/d0/f", "/lower"+half+"/f"))
+	must(u.Symlink(ctx, "/d0/f", "/shortcut"))
+	expect(t, u.Rename(ctx, "/lower", "/upper"+half+"/lower", 0), meta.OK)
+
+	must(u.Hold(ctx, "/d0/f", "case"))
+	expectMoves(t, u.Session, meta.Retained)
+	expect(t, u.Rename(ctx, "/upper"+half+"/lower", "/lower", 0), meta.Retained)
+	// A symlink's name is no hint, so the gateway first tries the file's first link, which is the deep one.
+	must(u.Unhold(ctx, "/shortcut", "case"))
+	expect(t, u.Rename(ctx, "/upper"+half+"/lower", "/lower", 0), meta.OK)
+	expectMoves(t, u.Session, meta.OK)
+}
+
+func TestARetentionThatAnOperatorMovesProtectsItsNewPath(t *testing.T) {
+	u, ctx := join(t, gatewaytest.Start(t, 1), gatewaytest.Admin, ample), t.Context()
+	must(u.Mkdir(ctx, "/new", 0o755))
+	must(u.Create(ctx, "/f", 0o644, client.Content{}))
+	must(u.Retain(ctx, "/f", meta.Governance, time.Now().Add(time.Hour)))
+	expect(t, u.Rename(ctx, "/f", "/new/f", meta.Override), meta.OK)
+	expect(t, u.Rename(ctx, "/new", "/gone", 0), meta.Retained)
+}
+
+func TestNoDefaultRetentionIsSetAndOneThatIsLeftTakesNoDeposit(t *testing.T) {
+	cell := gatewaytest.StartUnder(t, 1, meta.Rules5)
+	admin, ada, ctx := join(t, cell, gatewaytest.Admin, ample), join(t, cell, gatewaytest.User, ample), t.Context()
+	must(ada.MkdirAll(ctx, "/home/deeds", 0o755))
+	set := meta.Request{Op: meta.OpRetain, Path: "/home/deeds", Flags: meta.Default, RetainMode: meta.Compliance, Period: 3600}
+	must(admin.client.Do(ctx, &set))
+	cell.Follow(meta.Rules6)
+	_, err := admin.client.Do(ctx, &set)
+	expect(t, err, meta.Invalid)
+	_, err = ada.Create(ctx, "/home/deeds/f", 0o644, client.Content{})
+	expect(t, err, meta.Retained)
+
+	// What takes its place cannot be renamed away, even while it is empty.
+	must(ada.Mkdir(ctx, "/home/vault", 0o755))
+	must(admin.MakeVault(ctx, "/home/vault", meta.Compliance, time.Hour, time.Minute))
+	expect(t, ada.Rename(ctx, "/home/vault", "/home/gone", 0), meta.Retained)
+	expect(t, ada.Rename(ctx, "/home", "/gone", 0), meta.Retained)
+}

@@ -1,0 +1,169 @@
+package gateway
+
+import (
+	"path"
+	"slices"
+
+	"ledgerline/internal/core/voter"
+	"ledgerline/meta"
+)
+
+// pinning holds back the answer to a write that changes a lock, until the paths of all the file's links
+// have followed. Each takes a request of its own (spec/SPEC.md §17). It belongs to the actor.
+//
+// Unlike other errands it starts after the write has had an effect, so it never ends with a refusal.
+type pinning struct {
+	*errand
+	// write is the client's request, and answer the reply that the client gets in the end.
+	write  meta.Request
+	answer []byte
+}
+
+// withPins returns the recipient of a request's answer.
+func withPins(who *identity, r voter.Request) voter.Recipient {
+	switch r.Op {
+	case meta.OpHold, meta.OpUnhold, meta.OpRetain, meta.OpPin:
+	case meta.OpRename:
+		if !who.admin || !overrides(r.Call) {
+			return r.To
+		}
+	default:
+		return r.To
+	}
+	e := newErrand(who, r)
+	e.tookEffect = true
+	return &pinning{errand: e, write: e.request}
+}
+
+func overrides(call []byte) bool {
+	var decoded meta.Call
+	_ = checkInto(&decoded, call) // it has passed before
+	return decoded.Flags&meta.Override != 0
+}
+
+// Deliver implements voter.Recipient, for the answer to the client's own write.
+func (p *pinning) Deliver(_ uint64, answer []byte) {
+	var reply meta.Reply
+	_ = reply.Decode(string(answer)) // the client reports one that is malformed
+	p.answer = answer
+	switch op := p.write.Op; {
+	case reply.More && op == meta.OpUnhold:
+		p.next = func() { p.unpin(&reply.Attr) }
+	case reply.More && op == meta.OpPin:
+		p.answer = meta.OK.Reply()
+		p.next = p.pinRest
+	case reply.More:
+		p.answer = meta.AttrAlone(answer)
+		p.next = func() { p.pinLinks(reply.Attr.Inode, reply.Cursor, p.confirm) }
+	case reply.Code == meta.Exists && op == meta.OpHold:
+		p.next = p.pinHeld
+	case reply.Code == meta.OK && op == meta.OpRename:
+		p.next = p.pinMoved
+	default:
+		p.to.Deliver(p.tag, answer)
+		return
+	}
+	p.since = p.who.gateway.ticks
+	p.enqueue()
+}
+
+func (p *pinning) confirm() { p.finish(p.answer) }
+
+// pinLinks ends, since a cursor only rises and a locked file gains no links.
+func (p *pinning) pinLinks(inode, cursor uint64, then func()) {
+	p.ask(operator, meta.Request{Op: meta.OpPin, At: inode, Cursor: cursor}, func(reply *meta.Reply) {
+		if !reply.More {
+			then()
+			return
+		}
+		p.progress()
+		p.pinLinks(inode, reply.Cursor, then)
+	})
+}
+
+// findSubject passes on the inode that the client's write named, when the answer does not show it.
+// If another has taken its place, only a repetition of the write can tell what is left to do.
+func (p *pinning) findSubject(then func(*meta.Attr)) {
+	w := &p.write
+	p.request = meta.Request{
+		Op: meta.OpStat, Flags: w.Flags & (meta.Follow | meta.Direct), Session: w.Session, As: w.As,
+		At: w.At, Path: w.Path, Handle: w.Handle, HintAt: w.HintAt, HintName: w.HintName,
+	}
+	p.pursue(func(reply *meta.Reply) {
+		if reply.Code != meta.OK || w.IfInode != 0 && w.IfInode != reply.Attr.Inode {
+			p.finish(meta.OutcomeUnknown.Reply())
+			return
+		}
+		then(&reply.Attr)
+	})
+}
+
+// pinRest follows a client's own Pin.
+func (p *pinning) pinRest() {
+	if p.write.Cursor != 0 || isByNumber(&p.write) {
+		p.pinLinks(p.write.At, 1, p.confirm)
+		return
+	}
+	p.findSubject(func(file *meta.Attr) { p.pinLinks(file.Inode, 1, p.confirm) })
+}
+
+// pinHeld follows a Hold that found its hold there. The gateway that placed it may have died before it was done.
+func (p *pinning) pinHeld() {
+	p.findSubject(func(file *meta.Attr) {
+		if file.Type == meta.TypeDirectory || file.Nlink <= 1 {
+			p.confirm()
+			return
+		}
+		p.pinLinks(file.Inode, 1, p.confirm)
+	})
+}
+
+// pinMoved protects the new path of whatever an operator has moved in spite of its retention.
+func (p *pinning) pinMoved() {
+	w := &p.write
+	p.ask(operator, meta.Request{Op: meta.OpPin, At: w.ToAt, Path: w.ToPath}, func(*meta.Reply) {
+		if w.Flags&meta.Exchange == 0 {
+			p.confirm()
+			return
+		}
+		p.ask(operator, meta.Request{Op: meta.OpPin, At: w.At, Path: w.Path}, func(*meta.Reply) { p.confirm() })
+	})
+}
+
+// unpin repeats an Unhold, as its caller, until the hold itself goes. The file is named by its
+// number, since its path can move once that is unpinned. The version keeps a later hold safe.
+func (p *pinning) unpin(file *meta.Attr) {
+	w := &p.write
+	p.request = meta.Request{
+		Op: meta.OpUnhold, Flags: w.Flags & meta.Override, Name: w.Name, As: w.As,
+		At: file.Inode, HintAt: file.Parent, HintName: w.HintName, IfVersion: file.Version,
+	}
+	if w.Path != "" {
+		p.request.HintName = path.Base(w.Path)
+	}
+	p.pursue(p.heedUnhold)
+}
+
+func (p *pinning) heedUnhold(reply *meta.Reply) {
+	switch {
+	case reply.More:
+		p.progress()
+		p.sendRequest()
+	case reply.Code == meta.OK:
+		p.finish(p.reply)
+	default:
+		p.request.Op, p.request.Name, p.request.IfVersion = meta.OpStat, "", 0
+		p.pursue(p.heedChanged)
+	}
+}
+
+// heedChanged takes the attributes of a file that another write changed while its hold was being lifted.
+func (p *pinning) heedChanged(reply *meta.Reply) {
+	if reply.Code == meta.OK && !slices.Contains(reply.Attr.Holds, p.write.Name) {
+		p.finish(p.reply)
+		return
+	}
+	// The hold has stayed, or has been lifted and placed again. Either way it needs its pins.
+	p.answer = meta.OutcomeUnknown.Reply()
+	p.pinLinks(p.request.At, 1, p.confirm)
+}

@@ -1,0 +1,52 @@
+package meta
+
+import (
+	"encoding/binary"
+	"math"
+)
+
+// cellCursors keeps the cursors of different cells apart, as slots do those of one cell's feeds (spec/SPEC.md §17).
+// It lies below the slot, so that the first slots of a cell stay below 2^53.
+const cellCursors = SlotCursors / MaxCells
+
+// CursorInCell turns a cell's own cursor into the one that clients see. One of rules 5 has no slot, and stays as it is.
+func CursorInCell(cell int, cursor uint64) uint64 {
+	if cursor < SlotCursors {
+		return cursor
+	}
+	return cursor + uint64(cell)*cellCursors
+}
+
+// LocalCursor undoes CursorInCell. For a number which that cannot give, it returns one that no feed has.
+func LocalCursor(cell int, cursor uint64) uint64 {
+	switch {
+	case cursor < SlotCursors:
+		return cursor
+	case cursor < CursorInCell(cell, SlotCursors):
+		return math.MaxUint64
+	}
+	return cursor - uint64(cell)*cellCursors
+}
+
+// WithCursorsInCell returns a copy of the reply to Watch or Changes, with CursorInCell applied throughout.
+func WithCursorsInCell(cell int, reply []byte) []byte {
+	src := string(reply)
+	r := reader{rest: src}
+	var out []byte
+	replaceCursor := func() {
+		out = append(out, src[:len(src)-len(r.rest)]...)
+		out = binary.AppendUvarint(out, CursorInCell(cell, r.u64()))
+		src = r.rest
+	}
+	r.byte()
+	r.skipAttr()
+	for r.skipTag(tagEvent) {
+		replaceCursor()
+		r.event(0)
+	}
+	r.skipTag(tagMore)
+	if r.skipTag(tagCursor) {
+		replaceCursor()
+	}
+	return append(out, src...)
+}
