@@ -87,7 +87,7 @@ func TestListingAmongManyDeletions(t *testing.T) {
 	var unstored record.Batch
 	for number := uint64(1); number <= 1200; number++ {
 		var results variant.Results
-		view, err := machine.Apply(&variant.Round{Number: number, Rules: meta.Rules4, Writes: toggle(random, present)}, nil, 0, &results)
+		view, err := machine.Apply(&variant.Round{Number: number, Rules: meta.NewestRules, Writes: toggle(random, present)}, nil, 0, &results)
 		check(t, err)
 		unstored = append(unstored, results.Changes...)
 		moments = append(moments, moment{view, slices.Clone(present)})

@@ -212,7 +212,13 @@ type Watch struct {
 	UID, GID          uint32
 	// Groups is their count and each of them, as the record has it.
 	Groups string
+	// Slot is 0 under rules 5, whose record ends after the groups.
+	Slot            uint64
+	Former, Present Stretch
 }
+
+// Stretch is a feed's sequences from Gap on, whose cursors are higher by Shift.
+type Stretch struct{ Gap, Shift uint64 }
 
 // Exists reports whether there is such a feed.
 func (w Watch) Exists() bool { return w.Groups != "" }
@@ -232,10 +238,28 @@ var watchForm = form[WatchKey, Watch]{
 		w.Uint(uint64(watch.UID))
 		w.Uint(uint64(watch.GID))
 		w.Rest(watch.Groups)
+		if watch.Slot == 0 {
+			return
+		}
+		for _, n := range [...]uint64{watch.Slot, watch.Former.Gap, watch.Former.Shift, watch.Present.Gap, watch.Present.Shift} {
+			w.Uint(n)
+		}
 	},
 	readValue: func(r *field.Reader) Watch {
-		return Watch{r.Uint(), r.Uint(), r.Uint(), string(r.Bytes()), uint32(r.Uint()), uint32(r.Uint()), r.Rest()}
+		return Watch{
+			Feed: r.Uint(), First: r.Uint(), Next: r.Uint(), Name: string(r.Bytes()),
+			UID: uint32(r.Uint()), GID: uint32(r.Uint()), Groups: readGroups(r),
+			Slot: r.Uint(), Former: Stretch{r.Uint(), r.Uint()}, Present: Stretch{r.Uint(), r.Uint()},
+		}
 	},
+}
+
+func readGroups(r *field.Reader) string {
+	from := *r
+	for left := r.Uint(); left > 0 && len(*r) > 0; left-- {
+		r.Uint()
+	}
+	return string(from[:len(from)-len(*r)])
 }
 
 // EndedFeed is the events that the purge has yet to delete.

@@ -3,10 +3,11 @@ package rules
 import (
 	"time"
 
+	"ledgerline/internal/variant/sqlite/field"
 	"ledgerline/meta"
 )
 
-// How a retention or a hold protects its path (§19.2).
+// How a retention or a hold protects its paths (§11).
 
 func secondOf(wallTime int64) uint64 { return uint64(wallTime) / uint64(time.Second) }
 
@@ -28,10 +29,10 @@ func anchorWay(r *request) { r.anchorBelow(r.subject.way, nil) }
 // It cannot stop at a directory that is high enough, since those above that one need not be.
 func (r *request) anchorBelow(way, done *directory) {
 	term := r.subject.retention
-	if r.subject.isMember || term.mode == 0 || term.until <= r.now {
+	if r.subject.isMember || !term.lasts(r.now) {
 		return
 	}
-	for d := way; d != nil && d.up != nil && !done.passes(d.inode); d = d.up {
+	for d := way; d != nil && d.inode != meta.Root && !done.passes(d.inode); d = d.up {
 		r.readDirectory(&r.spare, d)
 		if *r.spare.anchor.second(term.mode) <= secondOf(term.until) {
 			r.draft.raised = append(r.draft.raised, d)
@@ -48,30 +49,88 @@ func raiseAnchors(r *request) {
 	}
 }
 
+// parentFrom returns the subject's lowest parent that is not below a number, or 0.
+func (r *request) parentFrom(least uint64) uint64 {
+	return r.backlinkAfter(r.subject.inode, place{parent: least}).parent
+}
+
+// parentAfter goes round the ring of a shared subject's parents.
+func (r *request) parentAfter(parent uint64) uint64 {
+	next := r.parentFrom(parent + 1)
+	if next == 0 {
+		return r.parentFrom(0)
+	}
+	return next
+}
+
+// theNextParent finds the shared file At, with its lowest parent from Cursor on and the near way into that. It finds no name.
+func theNextParent(r *request) {
+	f := &r.subject
+	isShared := r.take(f, field.Shared, r.get(r.key(field.Shared, r.call.At, "")))
+	if isShared {
+		f.parent = r.parentFrom(r.call.Cursor)
+		f.way = r.nearWay(f.parent)
+	}
+}
+
+func pinsParents(_ *request, f *found) bool { return f.anchor.firstPinned != 0 }
+
 func needsPin(r *request, f *found) bool {
-	return underRules5(r, f) && !f.isMember && f.parent != 0 && f.anchor.pinnedDirectory == 0
+	return isHeld(r, f) && !f.isMember && hasPlace(r, f) && !pinsParents(r, f)
 }
 
 func draftPin(r *request) {
-	r.subject.anchor.pinnedDirectory = r.subject.parent
-	r.draft.pinWay = r.subject.way
+	f := &r.subject
+	f.anchor.firstPinned = f.parent
+	f.anchor.lastPinned = f.parent
+	r.draft.pinWay = f.way
 	r.draft.pinChange = +1
 }
 
-func draftUnpin(r *request) {
-	r.draft.pinWay = r.pinnedWay()
-	r.draft.pinChange = -1
-	r.subject.anchor.pinnedDirectory = 0
-}
-
-// pinnedWay returns nil if the subject pins nothing. A shared file may have come by another way.
-func (r *request) pinnedWay() *directory {
-	if r.subject.anchor.pinnedDirectory == 0 {
-		return nil
+// nextToPin returns 0 if the subject pins none of its parents, or all.
+func (r *request) nextToPin() uint64 {
+	a := &r.subject.anchor
+	if a.firstPinned == 0 {
+		return 0
 	}
-	way, _ := r.directoryByNumber(r.subject.anchor.pinnedDirectory)
-	return way
+	next := r.parentAfter(a.lastPinned)
+	if next == a.firstPinned {
+		return 0
+	}
+	return next
 }
 
-func changePins(r *request)     { r.pin(r.draft.pinWay, r.draft.pinChange) }
-func fetchPinnedWay(r *request) { r.fetchDirectories(r.pinnedWay()) }
+func draftFurtherPin(r *request) {
+	next := r.nextToPin()
+	if next != 0 {
+		r.subject.anchor.lastPinned = next
+		r.draft.pinWay = r.nearWay(next)
+		r.draft.pinChange = +1
+	}
+}
+
+// draftUnpin frees one parent, which need not be the one by which a shared file came.
+func draftUnpin(r *request) {
+	a := &r.subject.anchor
+	r.draft.pinWay = r.nearWay(a.firstPinned)
+	r.draft.pinChange = -1
+	r.draft.leavesMore = a.pinsSeveral()
+	if r.draft.leavesMore {
+		a.firstPinned = r.parentAfter(a.firstPinned)
+		return
+	}
+	a.firstPinned = 0
+	a.lastPinned = 0
+}
+
+func changePins(r *request) { r.pin(r.draft.pinWay, r.draft.pinChange) }
+
+func fetchFurtherPin(r *request) { r.fetchDirectories(r.nearWay(r.nextToPin())) }
+
+func fetchUnpin(r *request) {
+	a := &r.subject.anchor
+	r.fetchDirectories(r.nearWay(a.firstPinned))
+	if a.pinsSeveral() {
+		r.parentAfter(a.firstPinned)
+	}
+}

@@ -16,10 +16,11 @@ import (
 // directory is the way into a directory: what a request needs to know of it and of those above it.
 // Making and removing entries changes none of that, and nothing here changes once it is made.
 type directory struct {
-	// up is nil for the root and for an orphan.
-	up    *directory
-	name  string
-	depth int
+	// up is nil for the root, for an orphan, and where a near way is cut off. Only then is cutFrom the parent's number, and not 0.
+	up      *directory
+	cutFrom uint64
+	name    string
+	depth   int
 	traits
 	isOrphan bool
 
@@ -81,7 +82,7 @@ func describe(up *directory, name string, own traits) *directory {
 
 func (d *directory) place() place {
 	if d.up == nil {
-		return place{}
+		return place{d.cutFrom, d.name}
 	}
 	return place{d.up.inode, d.name}
 }
@@ -349,7 +350,19 @@ func (r *request) directoryByNumber(inode uint64) (d *directory, tooDeep bool) {
 	return d, false
 }
 
-// endOfWay returns the last MaxSteps directories of a longer way, as if the first of them were the root (§20).
+// nearWay returns the last MaxSteps directories of the way into one (§11), or nil for the number 0.
+func (r *request) nearWay(inode uint64) *directory {
+	if inode == 0 {
+		return nil
+	}
+	way, tooDeep := r.directoryByNumber(inode)
+	if tooDeep || way != nil && way.depth >= meta.MaxSteps {
+		return r.endOfWay(inode)
+	}
+	return way
+}
+
+// endOfWay returns the last MaxSteps directories of a longer way, as if the first of them were the root (§11).
 // That is no true way, so it stays out of the atlas. A plan gets nil until it has fetched them all.
 func (r *request) endOfWay(inode uint64) (d *directory) {
 	places := make([]place, meta.MaxSteps)
@@ -370,6 +383,9 @@ func (r *request) endOfWay(inode uint64) (d *directory) {
 		var n node
 		n.decode(value)
 		d = describe(d, at.name, n.traits())
+		if d.up == nil {
+			d.cutFrom = at.parent
+		}
 	}
 	if !isWhole {
 		return nil

@@ -21,6 +21,13 @@ var settings = []struct {
 	given meta.Set
 	apply func(*request, *found)
 }{
+	{meta.SetSize | meta.SetContent, func(_ *request, f *found) { f.resume() }},
+	{meta.SetMode, func(_ *request, f *found) {
+		if f.mode == 0 {
+			f.resume()
+		}
+	}},
+
 	{meta.SetSize, func(r *request, f *found) { f.resize(r.call.Size) }},
 	{meta.SetContent, func(r *request, _ *found) { draftContent(r) }},
 
@@ -38,9 +45,18 @@ var settings = []struct {
 	{meta.SetAtime, func(r *request, f *found) { f.atime = r.call.Atime }},
 	{meta.SetAtimeNow, func(r *request, f *found) { f.atime = r.now }},
 
-	{meta.SetSize | meta.SetContent, func(r *request, f *found) { f.mtime = r.now }},
-	{meta.SetMtime, func(r *request, f *found) { f.mtime = r.call.Mtime }},
+	{meta.SetSize | meta.SetContent | meta.SetMtime, func(r *request, f *found) { f.mtime = r.newMtime(f) }},
 	{meta.SetMtimeNow, func(r *request, f *found) { f.mtime = r.now }},
+}
+
+// newMtime lets a writer who is not the owner give only a time at which it could have written.
+// No write changes whether its caller owns the subject, so it does not matter that the uid is already the new one.
+func (r *request) newMtime(f *found) int64 {
+	given := r.call.Mtime
+	if r.call.Set&meta.SetMtime != 0 && (isOwned(r, f) || f.mtime < given && given <= r.now) {
+		return given
+	}
+	return r.now
 }
 
 func draftAttributes(r *request) {

@@ -7,7 +7,8 @@ import (
 
 // Of the round.
 
-func underRules5(r *request, _ *found) bool { return r.rules >= meta.Rules5 }
+func underRules5(r *request, _ *found) bool { return r.rules < meta.Rules6 }
+func underRules6(r *request, _ *found) bool { return r.rules >= meta.Rules6 }
 
 // Of the request.
 
@@ -31,6 +32,11 @@ func opensToo(r *request, f *found) bool   { return creates(r, f) && r.has(meta.
 
 func makesDevice(r *request, _ *found) bool {
 	return r.call.Type == meta.TypeCharDevice || r.call.Type == meta.TypeBlockDevice
+}
+
+// makesPlaceholder recognizes the file that GNU tar puts where a symlink will go.
+func makesPlaceholder(r *request, _ *found) bool {
+	return r.call.Mode == 0 && r.call.Size == 0 && r.call.Digest == meta.Digest{}
 }
 
 // Of the caller.
@@ -62,9 +68,9 @@ func (r *request) accessTo(f *found) meta.Access {
 	return r.handle.Access
 }
 
-// hidesContents reports whether the caller needs a handle to see the digest and the locator (§19.5).
+// hidesContents reports whether the caller needs a handle to see the digest and the locator (§6).
 func (r *request) hidesContents(o ownership) bool {
-	if !underRules5(r, nil) || byAdministrator(r, nil) {
+	if byAdministrator(r, nil) {
 		return false
 	}
 	return !o.ownedBy(r.user()) && !o.grants(r.user(), toRead) && !o.grants(r.user(), toSearch)
@@ -74,7 +80,7 @@ func (r *request) hidesXattr(name []byte) bool {
 	return hidesTrusted(r, nil) && meta.IsTrustedXattr(string(name))
 }
 
-func hidesTrusted(r *request, f *found) bool { return underRules5(r, f) && !bySuperuser(r, f) }
+func hidesTrusted(r *request, f *found) bool { return !bySuperuser(r, f) }
 
 // Of an inode.
 
@@ -85,6 +91,8 @@ func exists(_ *request, f *found) bool            { return f.exists() }
 func isOrphan(_ *request, f *found) bool          { return f.isOrphan() }
 func isRoot(_ *request, f *found) bool            { return f.inode == meta.Root }
 func hasEntries(_ *request, f *found) bool        { return f.isDirectory() && f.size > 0 }
+func hasPlace(_ *request, f *found) bool          { return f.parent != 0 }
+func hasOtherLinks(_ *request, f *found) bool     { return f.links > 1 }
 func hasMostLinks(_ *request, f *found) bool      { return f.links >= meta.MaxLinks }
 func isStickyDirectory(_ *request, f *found) bool { return f.isDirectory() && f.mode&sticky != 0 }
 
@@ -234,7 +242,7 @@ func leaseConflicts(r *request, f *found) bool {
 func isTooMuchForLight(r *request, _ *found) bool {
 	destroysMuch := r.draft.doomed != nil && r.draft.doomed.largeXattrs > meta.LightXattrs
 	reachesFar := len(r.draft.raised) > meta.LightAnchors || r.draft.spread > meta.LightSteps
-	return !r.has(meta.Heavy) && (destroysMuch || reachesFar || r.draft.eventBytes > meta.LightEventBytes)
+	return !r.isHeavy() && (destroysMuch || reachesFar || r.draft.eventBytes > meta.LightEventBytes)
 }
 
 func leavesMore(r *request, _ *found) bool { return r.draft.leavesMore }

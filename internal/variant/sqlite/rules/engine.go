@@ -75,6 +75,7 @@ func (e *Engine) Execute(round *variant.Round, given variant.Plan, out *variant.
 	v := &view{engine: e, epoch: epoch, generation: e.recent.Current(), now: round.WallTime, leaseTime: round.LeaseTime, watched: e.live.Watched}
 	v.rules = round.Rules
 	v.leap = e.worker.leap
+	v.hasJobs = e.worker.hasJobs
 	e.latest.Store(v)
 	return v, nil
 }
@@ -247,7 +248,7 @@ func (e *Engine) reader(p *plan, query *store.Query, v *view) *reader {
 		query.Branch(&p.query)
 	}
 	r.use(p, query, v.epoch)
-	r.moment = moment{v.rules, v.now, v.leaseTime, &v.watched, v.leap}
+	r.moment = moment{v.rules, v.now, v.leaseTime, &v.watched, v.leap, v.hasJobs}
 	r.planning = false
 	return r
 }
@@ -271,6 +272,7 @@ type view struct {
 	leaseTime  uint64
 	watched    live.Watched
 	leap       uint64
+	hasJobs    bool
 }
 
 // mostReadPasses is low because each pass starts the read afresh. The last waits for its pages one by one.

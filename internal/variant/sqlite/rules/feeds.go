@@ -27,16 +27,14 @@ func feedIsCallers(r *request, _ *found) bool {
 	return r.watch.Exists() && r.watch.UID == r.call.Caller.UID
 }
 
-// predatesLeap says that lost rounds may have given out a feed's next sequences (§20).
-func (r *request) predatesLeap(watch *live.Watch) bool {
-	return underRules5(r, nil) && watch.Feed < r.leap
-}
+// isStale says that lost rounds may have given out a feed's next cursors (§19). A feed with a slot jumps over those.
+func (r *request) isStale(watch *live.Watch) bool { return watch.Slot == 0 && watch.Feed < r.leap }
 
-func feedIsStale(r *request, _ *found) bool { return r.predatesLeap(&r.watch) }
+func feedIsStale(r *request, _ *found) bool { return r.isStale(&r.watch) }
 
 // feedIsForeign says that the feed sees what the caller's groups once were allowed to.
 func feedIsForeign(r *request, f *found) bool {
-	if !underRules5(r, f) || bySuperuser(r, f) {
+	if bySuperuser(r, f) {
 		return false
 	}
 	var buffer [meta.MaxGroups]uint32
@@ -57,10 +55,6 @@ func feedHasAnotherName(r *request, _ *found) bool {
 	return r.watch.Exists() && r.watch.Name != r.call.Caller.Name
 }
 
-func cursorIsBehind(r *request, _ *found) bool { return r.call.Cursor < r.watch.First }
-func cursorIsAtEnd(r *request, _ *found) bool  { return r.call.Cursor >= r.watch.Next }
-func cursorIsAhead(r *request, _ *found) bool  { return r.call.Cursor > r.watch.Next }
-
 func wayHasMostFeeds(r *request, f *found) bool {
 	key := r.watchKey()
 	feeds := 0
@@ -73,7 +67,10 @@ func wayHasMostFeeds(r *request, f *found) bool {
 	return feeds >= meta.MaxFeeds
 }
 
+// beginFeed replaces any feed of the caller's class, whose slot it must not reuse.
 func beginFeed(r *request) {
+	slot := r.freeSlot()
+	endOwnFeed(r)
 	caller := &r.call.Caller
 	var groups field.Writer
 	groups.Uint(uint64(len(caller.Groups)))
@@ -82,6 +79,11 @@ func beginFeed(r *request) {
 	}
 	first := mostEventsOfWrite * r.number
 	r.watch = live.Watch{Feed: r.number, First: first, Next: first, Name: keep(caller.Name), UID: caller.UID, GID: caller.GID, Groups: string(groups)}
+	if underRules6(r, nil) {
+		r.watch.Slot = slot
+		r.watch.Present = live.Stretch{Gap: first, Shift: slot * meta.SlotCursors}
+		r.watch.Former = r.watch.Present
+	}
 	r.live.Watches.Set(r.watchKey(), r.watch)
 }
 
@@ -153,10 +155,6 @@ func announceChange(r *request) {
 	if f.links <= 1 {
 		return
 	}
-	if !underRules5(r, f) {
-		r.draft.jobBody = e.body
-		return
-	}
 	others, spread := r.otherPlaces(f)
 	r.draft.spread = spread
 	if spread > meta.MaxSpread {
@@ -174,11 +172,11 @@ type link struct {
 	way *directory
 }
 
-// otherPlaces returns them with their spread (§20), which for a wide file is some number above MaxSpread.
+// otherPlaces returns them with their spread (§12), which for a wide file is some number above MaxSpread.
 // It stops once the spread is more than the write can announce at.
 func (r *request) otherPlaces(f *found) (others []link, spread int) {
 	most := meta.LightSteps
-	if r.has(meta.Heavy) {
+	if r.isHeavy() {
 		most = meta.MaxSpread
 	}
 	s := r.scanFrom(0, r.longKey(field.Backlinks, f.inode, 0, ""), false, min(int(f.links), most+2))
@@ -224,7 +222,8 @@ func (r *request) eventBody(kind meta.EventKind, about *found) []byte {
 	if call.Op == meta.OpRetain && !r.has(meta.Default) {
 		d.Term = call.Until
 	}
-	if underRules5(r, about) && r.hasJobs && r.hasJob(about) {
+	mayCarryLinks := kind == meta.EventMovedFrom && about.isDirectory() && underRules6(r, about)
+	if r.hasJobs && (mayCarryLinks || r.hasJob(about)) {
 		d.Flags |= meta.Missed
 	}
 	w := &r.arena
@@ -272,7 +271,7 @@ func (r *request) offer(e *event, watched uint64, chain []*directory) {
 		}
 		if e.served[class] > meta.MaxFeeds {
 			r.draft.deliveries = append(r.draft.deliveries, delivery{feed: key})
-		} else if !r.predatesLeap(&watch) && sees(&watch, chain) {
+		} else if !r.isStale(&watch) && sees(&watch, chain) {
 			record := r.eventRecord(e, chain)
 			r.draft.deliveries = append(r.draft.deliveries, delivery{key, record})
 			r.draft.eventBytes += len(record)
@@ -323,6 +322,7 @@ func deliverEvents(r *request) {
 			continue
 		}
 		watch := r.live.Watches.Get(d.feed)
+		r.jumpLeap(&watch)
 		r.changes.Write(r.longKey(field.Events, watch.Feed, watch.Next, ""), nil, d.record)
 		watch.Next++
 		if watch.Next-watch.First > feedCapacity[d.feed.Class] {
@@ -389,7 +389,7 @@ func fetchJobs(r *request) {
 func fetchAudience(r *request) {
 	f := &r.subject
 	r.hasJob(f)
-	if underRules5(r, f) && f.links > 1 && len(*r.watched) > 0 {
+	if f.links > 1 && len(*r.watched) > 0 {
 		r.otherPlaces(f)
 	}
 }

@@ -118,9 +118,9 @@ func (s *search) tooFar(steps int) meta.Code {
 	switch {
 	case steps <= meta.LightSteps:
 		return meta.OK
-	case s.has(meta.Heavy) && steps > meta.MaxSteps:
+	case s.isHeavy() && steps > meta.MaxSteps:
 		return meta.Loop
-	case s.has(meta.Heavy):
+	case s.isHeavy():
 		return meta.OK
 	case steps > meta.MaxSteps || !hasComponents(s.given, steps-meta.LightSteps):
 		return meta.NeedsHeavy
@@ -198,13 +198,13 @@ func (s *search) startAtOrphan(hasPath bool) meta.Code {
 	return meta.OK
 }
 
-// stillHeld refuses an orphan that only waits for the purge (§20).
+// stillHeld refuses an orphan that only waits for the purge (§5).
 func (s *search) stillHeld(orphan uint64) meta.Code {
 	// Holders are all in memory, so a plan has nothing to fetch for them.
-	if !underRules5(s.request, nil) || s.planning {
+	if s.planning {
 		return meta.OK
 	}
-	if !s.has(meta.Heavy) && s.live.Openers.At(s.epoch, orphan).Holders > meta.LightHolders {
+	if !s.isHeavy() && s.live.Openers.At(s.epoch, orphan).Holders > meta.LightHolders {
 		return meta.NeedsHeavy
 	}
 	for session := range s.live.Holders(s.epoch, orphan) {
@@ -318,7 +318,7 @@ func (s *search) mayStep(name string) meta.Code {
 	switch {
 	case code != meta.OK:
 		return code
-	case s.symlinks > 0 && s.in.inode == meta.Root && s.has(meta.Direct) && underRules5(s.request, nil):
+	case s.symlinks > 0 && s.in.inode == meta.Root && s.has(meta.Direct):
 		return meta.Loop
 	case !s.in.grants(s.user(), toSearch):
 		return meta.AccessDenied
@@ -390,7 +390,7 @@ func (s *search) anticipate(at place) meta.Code {
 }
 
 func (s *search) expand(target, rest string) (string, meta.Code) {
-	if !s.has(meta.Heavy) && s.symlinks == meta.LightSymlinks {
+	if !s.isHeavy() && s.symlinks == meta.LightSymlinks {
 		return "", meta.NeedsHeavy
 	}
 	if s.symlinks == meta.HeavySymlinks {

@@ -75,8 +75,10 @@ type moment struct {
 	now       int64
 	leaseTime uint64
 	watched   *live.Watched
-	// leap is the number below which feeds are stale (§20).
+	// leap is above every number that a lost round may have used (§16).
 	leap uint64
+	// hasJobs says whether the state has a job. The worker keeps it true to each write.
+	hasJobs bool
 }
 
 // findings is what the column find leaves for the others.
@@ -103,6 +105,8 @@ type xattr struct {
 }
 
 func (r *request) has(flags meta.Flags) bool { return r.call.Flags&flags != 0 }
+
+func (r *request) isHeavy() bool { return r.has(meta.Heavy) || r.call.Op == meta.OpPin }
 
 func (r *request) user() *meta.User { return &r.call.Caller.User }
 

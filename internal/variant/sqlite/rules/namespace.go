@@ -14,8 +14,8 @@ func (r *request) stamp(f *found) {
 		return
 	}
 	f.since = r.leaseTime
-	if f.state == abandoned {
-		f.state = plain
+	if underRules5(r, f) {
+		f.resume()
 	}
 }
 

@@ -51,12 +51,15 @@ type node struct {
 	anchor  anchor
 }
 
-// anchor is all zeros until the rules are those of §19.
+// anchor is what protects the paths of locks outside vaults (§11).
 type anchor struct {
 	governanceSecond, complianceSecond uint64
-	pinnedDirectory                    uint64
-	isDraft                            bool
+	// A held inode pins its parents from the first round to the last. Both are 0, or neither is.
+	firstPinned, lastPinned uint64
+	isDraft                 bool
 }
+
+func (a *anchor) pinsSeveral() bool { return a.lastPinned != a.firstPinned }
 
 type memberState uint8
 
@@ -100,6 +103,7 @@ const (
 	vaultPart
 	accountPart
 	anchorPart
+	lastPinnedPart
 )
 
 func (n *node) isDirectory() bool { return n.kind == meta.TypeDirectory }
@@ -174,7 +178,10 @@ func (n *node) decodePart(part uint64, r *field.Reader) {
 	case accountPart:
 		n.account = r.Uint()
 	case anchorPart:
-		n.anchor = anchor{r.Uint(), r.Uint(), r.Uint(), r.Byte() != 0}
+		n.anchor = anchor{governanceSecond: r.Uint(), complianceSecond: r.Uint(), firstPinned: r.Uint(), isDraft: r.Byte() != 0}
+		n.anchor.lastPinned = n.anchor.firstPinned
+	case lastPinnedPart:
+		n.anchor.lastPinned = r.Uint()
 	}
 }
 
@@ -201,7 +208,8 @@ func (n *node) parts() uint64 {
 		bit(pinsPart, n.pins != 0) |
 		bit(vaultPart, n.isVault) |
 		bit(accountPart, n.account != 0) |
-		bit(anchorPart, n.anchor != anchor{})
+		bit(anchorPart, n.anchor != anchor{}) |
+		bit(lastPinnedPart, n.anchor.pinsSeveral())
 }
 
 func (n *node) encode(w *field.Writer) {
@@ -262,8 +270,10 @@ func (n *node) encodePart(part uint64, w *field.Writer) {
 	case anchorPart:
 		w.Uint(n.anchor.governanceSecond)
 		w.Uint(n.anchor.complianceSecond)
-		w.Uint(n.anchor.pinnedDirectory)
+		w.Uint(n.anchor.firstPinned)
 		w.Byte(byte(bit(1, n.anchor.isDraft)))
+	case lastPinnedPart:
+		w.Uint(n.anchor.lastPinned)
 	}
 }
 

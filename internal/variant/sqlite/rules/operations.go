@@ -16,6 +16,8 @@ func operationOf(call *meta.Call) *operation {
 		return &testLock
 	case call.Op == meta.OpClose && call.Flags&meta.AndSet != 0:
 		return &setAndClose
+	case call.Op == meta.OpPin && call.Cursor != 0:
+		return &pinFurther
 	}
 	return &operations[call.Op]
 }
@@ -49,11 +51,13 @@ var (
 	guard    = clauses{{failsGuard, meta.VersionMismatch}}
 	operator = clauses{{not(byOperator), meta.NotPermitted}}
 
+	intoDefault = clauses{{all(directoryHasDefault, underRules6), meta.Retained}}
+
 	mayNotTake = clauses{
 		{directoryIsClosed, meta.AccessDenied},
 		{isStuck, meta.NotPermitted},
 		{all(isVolume, not(byOperator)), meta.NotPermitted},
-		{all(underRules5, isForward, not(byOperator)), meta.NotPermitted},
+		{all(isForward, not(byOperator)), meta.NotPermitted},
 	}
 	notGrantable = clauses{
 		{all(wants(meta.Shared), not(may(toRead))), meta.AccessDenied},
@@ -76,19 +80,21 @@ var (
 		{is(meta.TypeDirectory), meta.IsDirectory},
 		{not(is(meta.TypeFile)), meta.Invalid},
 		{not(isWritable), meta.AccessDenied},
-		{all(underRules5, resizesContents), meta.Invalid},
+		{resizesContents, meta.Invalid},
 	}), clauses{
 		{all(sets(meta.SetUID), not(bySuperuser), not(all(isOwned, keepsUID))), meta.NotPermitted},
 		{all(sets(meta.SetGID), not(bySuperuser), not(all(isOwned, gidIsAllowed))), meta.NotPermitted},
 		{all(sets(meta.SetMode), not(isOwned)), meta.NotPermitted},
 		{all(sets(meta.SetMode), is(meta.TypeSymlink)), meta.Invalid},
-		{all(sets(meta.SetAtime|meta.SetMtime), not(isOwned)), meta.NotPermitted},
+		{all(sets(meta.SetAtime), not(isOwned)), meta.NotPermitted},
+		{all(sets(meta.SetMtime), not(isOwned), either(underRules5, not(sets(meta.SetContent)))), meta.NotPermitted},
 		{all(sets(meta.SetAtimeNow|meta.SetMtimeNow), not(isOwned), not(isWritable)), meta.AccessDenied},
+		{all(hasDefault, underRules6, setsContents), meta.Retained},
 	})
 	xattrsAreClosed = join(fenced, subject, guard, clauses{
-		{all(protectedFromChange, not(all(underRules5, isRoot, xattrNamesStore, byOperator))), meta.Retained},
-		{all(underRules5, is(meta.TypeSymlink), not(isOwned)), meta.NotPermitted},
-		{all(underRules5, xattrIsPrivileged, not(bySuperuser)), meta.NotPermitted},
+		{all(protectedFromChange, not(all(isRoot, xattrNamesStore, byOperator))), meta.Retained},
+		{all(is(meta.TypeSymlink), not(isOwned)), meta.NotPermitted},
+		{all(xattrIsPrivileged, not(bySuperuser)), meta.NotPermitted},
 		{all(isStickyDirectory, not(isOwned)), meta.NotPermitted},
 		{not(may(toWrite)), meta.AccessDenied},
 	})
@@ -97,15 +103,18 @@ var (
 // Steps that SetAttr shares with Close.
 var (
 	setsContents = sets(meta.SetContent | meta.SetSize)
-	draftSetting = changing(draftAttributes, only(setsContents, seal))
+	draftSetting = changing(draftAttributes, only(all(underRules5, setsContents), seal))
 	fetchSetting = steps{fetchAudience, only(all(underRules5, hasDefault, setsContents), fetchWay)}
 )
+
+// askForPins ends the reply about a lock whose other paths Pin has yet to protect.
+var askForPins = only(all(underRules6, hasOtherLinks), moreSection, firstParentSection)
 
 // making is the row of an operation that makes an inode.
 func making(further clauses, particulars ...step) operation {
 	return operation{
 		find:    steps{thePlace},
-		refuse:  join(notMakeable, further),
+		refuse:  join(notMakeable, further, intoDefault),
 		draft:   slices.Concat(steps{draftInode}, particulars, steps{draftNewEntry}),
 		effects: steps{enterSubject, only(opensToo, openSubject, only(wantsLease, grantLease))},
 		reply:   steps{attrSection, only(opensToo, handleSection, only(wantsLease, leaseSection), only(isMember, vaultSection))},
@@ -125,7 +134,7 @@ func removing(further clauses) operation {
 		refuse:  join(notRemovable, further),
 		draft:   steps{draftRemoval},
 		effects: steps{removeSubject},
-		ahead:   steps{fetchParents, fetchBelongings, only(underRules5, fetchJobs)},
+		ahead:   steps{fetchParents, fetchBelongings, fetchJobs},
 	}
 }
 
@@ -178,8 +187,8 @@ var operations = [meta.LastOp + 1]operation{
 	meta.OpCreate: making(where(opensToo, clauses{
 		{outOf(live.HandleQuota), meta.NoSpace},
 		{all(wantsLease, outOf(live.LeaseQuota)), meta.NoSpace},
-	}), inheritDefaults, draftContent, seal, draftPrefix),
-	meta.OpMkdir:   making(nil, inheritDefaults),
+	}), draftContent, draftPrefix, only(underRules5, inheritDefaults, seal), only(all(isMember, underRules6, makesPlaceholder), abandon)),
+	meta.OpMkdir:   making(nil, only(underRules5, inheritDefaults)),
 	meta.OpMknod:   making(clauses{{all(makesDevice, not(bySuperuser)), meta.NotPermitted}}, only(makesDevice, draftDevice)),
 	meta.OpSymlink: making(nil, draftSymlink),
 	meta.OpLink: {
@@ -193,13 +202,14 @@ var operations = [meta.LastOp + 1]operation{
 			{accountsDiffer, meta.CrossVolume},
 			{hasMostLinks, meta.TooManyLinks},
 			{protectedFromChange, meta.Retained},
+			{all(underRules6, retentionLasts), meta.Retained},
 			{not(isOwned), meta.NotPermitted},
 			{all(underRules5, is(meta.TypeFile), entersDefault, hasWeakerDefault), meta.CrossVolume},
-		}),
+		}, aboutTarget(intoDefault)),
 		draft:   steps{only(linkStartsDefault, startLinkedDefault), draftLink},
 		effects: steps{shareSubject, linkSubject},
 		reply:   steps{attrSection},
-		ahead:   steps{fetchParents, only(underRules5, fetchJobs), only(linkStartsDefault, fetchWay, fetchTargetsWay)},
+		ahead:   steps{fetchParents, fetchJobs, only(linkStartsDefault, fetchWay, fetchTargetsWay)},
 	},
 	meta.OpUnlink: removing(clauses{{is(meta.TypeDirectory), meta.IsDirectory}}),
 	meta.OpRmdir: removing(clauses{
@@ -230,12 +240,12 @@ var operations = [meta.LastOp + 1]operation{
 		}), where(crosses, clauses{
 			{aMover(all(is(meta.TypeDirectory), not(may(toWrite)))), meta.AccessDenied},
 			{all(placeIsInVault, aMover(is(meta.TypeDirectory))), meta.CrossVolume},
-			{all(underRules5, entersDefault), meta.CrossVolume},
-			{all(underRules5, flag(meta.Exchange), directoryHasDefault), meta.CrossVolume},
+			{entersDefault, meta.CrossVolume},
+			{all(flag(meta.Exchange), directoryHasDefault), meta.CrossVolume},
 		})),
 		draft:   steps{only(replaces, draftReplacement), announceMoves},
 		effects: steps{only(replaces, removeTarget), move},
-		ahead:   steps{expectMove, fetchParents, fetchBelongings, only(underRules5, fetchJobs)},
+		ahead:   steps{expectMove, fetchParents, fetchBelongings, fetchJobs},
 	},
 	meta.OpSetAttr: {
 		find:    steps{theSubject},
@@ -365,16 +375,20 @@ var operations = [meta.LastOp + 1]operation{
 		find: steps{theSubject},
 		refuse: join(fenced, subject, guard, clauses{
 			{not(isOwned), meta.NotPermitted},
-			{all(flag(meta.Default), not(is(meta.TypeDirectory))), meta.NotDirectory},
+			{all(underRules5, flag(meta.Default), not(is(meta.TypeDirectory))), meta.NotDirectory},
+			{all(underRules6, flag(meta.Default), either(givesRetainMode, isMember)), meta.Invalid},
 			{all(is(meta.TypeDirectory), either(isVault, isMember)), meta.Invalid},
 			{all(not(flag(meta.Default)), weakensRetention), meta.Retained},
-			{all(not(byOperator), exceedsLongestTerm), meta.NotPermitted},
-			{all(underRules5, flag(meta.Default), not(byOperator), weakensDefault), meta.NotPermitted},
-		}),
+			{all(underRules6, givesRetainMode, untilHasPassed), meta.Invalid},
+		}, where(not(byOperator), clauses{
+			{all(not(flag(meta.Default)), exceedsLongestTerm), meta.NotPermitted},
+			{all(underRules5, flag(meta.Default), either(defaultIsTooLong, weakensDefault)), meta.NotPermitted},
+			{all(underRules6, flag(meta.Default), hasDefaultMode), meta.NotPermitted},
+		})),
 		draft:   changing(only(isMember, fixSubject), draftRetention),
 		effects: steps{saveSubject, only(isMember, fixWay)},
-		reply:   steps{attrSection},
-		ahead:   steps{fetchAudience, only(either(isMember, underRules5), fetchWay)},
+		reply:   steps{attrSection, only(givesRetainMode, askForPins)},
+		ahead:   steps{fetchAudience, fetchWay},
 	},
 	meta.OpHold: {
 		find: steps{theSubject},
@@ -384,16 +398,24 @@ var operations = [meta.LastOp + 1]operation{
 		}),
 		draft:   changing(only(isMember, fixSubject), addHold, only(needsPin, draftPin)),
 		effects: steps{saveSubject, only(isMember, fixWay), changePins},
-		reply:   steps{attrSection},
-		ahead:   steps{fetchAudience, only(either(isMember, underRules5), fetchWay)},
+		reply:   steps{attrSection, askForPins},
+		ahead:   steps{fetchAudience, fetchWay},
 	},
 	meta.OpUnhold: {
 		find:    steps{theSubject},
 		refuse:  join(fenced, subject, guard, operator, clauses{{not(hasHold), meta.NotFound}}),
-		draft:   changing(dropHold, only(not(isHeld), draftUnpin)),
+		draft:   steps{only(all(hasOneHold, pinsParents), draftUnpin), only(not(leavesMore), changing(dropHold)...)},
 		effects: steps{saveSubject, changePins},
-		reply:   steps{attrSection},
-		ahead:   steps{fetchAudience, fetchPinnedWay},
+		reply:   steps{attrSection, only(leavesMore, moreSection)},
+		ahead:   steps{fetchAudience, only(pinsParents, fetchUnpin)},
+	},
+	meta.OpPin: {
+		find:    steps{theSubject},
+		refuse:  join(operator, subject, guard),
+		draft:   steps{anchorWay, only(needsPin, draftPin)},
+		effects: steps{saveSubject, changePins},
+		reply:   steps{askForPins},
+		ahead:   steps{fetchWay},
 	},
 
 	// Feeds (§12).
@@ -407,7 +429,7 @@ var operations = [meta.LastOp + 1]operation{
 			{not(may(toRead | toSearch)), meta.AccessDenied},
 			{all(not(feedGoesOn), either(outOf(live.WatchQuota), wayHasMostFeeds)), meta.NoSpace},
 		}),
-		effects: steps{only(not(feedGoesOn), endOwnFeed, beginFeed)},
+		effects: steps{only(not(feedGoesOn), beginFeed)},
 		reply:   steps{attrSection, nextCursorSection},
 	},
 	meta.OpUnwatch: {
@@ -424,9 +446,9 @@ var operations = [meta.LastOp + 1]operation{
 			{not(isOwned), meta.NotPermitted},
 			{not(feedIsCallers), meta.Invalid},
 			{not(may(toRead | toSearch)), meta.AccessDenied},
-			{either(cursorIsBehind, feedIsForeign), meta.CursorExpired},
-			{all(feedIsStale, cursorIsAtEnd), meta.CursorExpired},
-			{cursorIsAhead, meta.Invalid},
+			{either(feedIsForeign, all(feedIsStale, cursorIsAtEnd)), meta.CursorExpired},
+			{all(underRules5, cursorIsAhead), meta.Invalid},
+			{not(cursorNamesSequence), meta.CursorExpired},
 		}),
 		reply: steps{eventSections},
 		ahead: steps{eventSections},
@@ -441,7 +463,7 @@ var (
 			{not(handleAllowsLock), meta.AccessDenied},
 			{leaseExists, meta.Conflict},
 			{either(hasMostLocks, outOf(live.LeaseQuota)), meta.NoSpace},
-		}, where(all(underRules5, not(handleMay(meta.Write)), not(isOwned)), clauses{
+		}, where(all(not(handleMay(meta.Write)), not(isOwned)), clauses{
 			{hasMostReaderLocks, meta.NoSpace},
 			{all(not(byAdministrator), nameHasMostLocks), meta.NoSpace},
 		})),
@@ -452,6 +474,14 @@ var (
 		find:   steps{theSubject, theRivalLock},
 		refuse: join(subject, clauses{{not(handleMay(meta.Read | meta.Write)), meta.AccessDenied}}),
 		reply:  steps{only(leaseExists, holderSection, leaseSection, rangeSection)},
+	}
+	pinFurther = operation{
+		find:    steps{theNextParent},
+		refuse:  operator,
+		draft:   steps{only(hasPlace, anchorWay, draftFurtherPin)},
+		effects: steps{only(hasPlace, saveSubject, changePins)},
+		reply:   steps{only(hasPlace, moreSection, nextParentSection)},
+		ahead:   steps{only(hasPlace, fetchWay, fetchFurtherPin)},
 	}
 	setAndClose = operation{
 		find:    steps{theSubject, theLease},

@@ -50,7 +50,7 @@ func (r *request) purgeRecord(session uint64) int {
 }
 
 func (r *request) purgeHandle(session, handle uint64) (cost int) {
-	r.ownCall = meta.Call{Request: meta.Request{Session: session, Handle: handle}}
+	r.ownCall = meta.Call{Request: meta.Request{Session: session, Handle: handle, Flags: meta.Abandon}}
 	r.begin(&r.ownCall, foresight{noted: r.noted})
 	r.draft.reset()
 	r.run(steps{theHandle, noteCharge, recharge, draftClosing})
@@ -62,15 +62,10 @@ func (r *request) purgeHandle(session, handle uint64) (cost int) {
 	if r.draft.doomed != nil {
 		cost += int(f.largeXattrs)
 	}
-	stamps := closingStamps(r, f)
-	if stamps {
+	if closingStamps(r, f) {
 		r.drawNumber()
 	}
 	r.run(steps{closeHandle, chargeAccount})
-	if stamps && f.kind == meta.TypeFile && f.size == 0 {
-		f.state = abandoned
-		r.save(f)
-	}
 	return cost
 }
 
@@ -172,7 +167,7 @@ func (r *request) turn(j *job) int {
 	if isOver || j.position == j.origin {
 		return 0
 	}
-	way := r.announcedWay(j.position)
+	way := r.nearWay(j.position.parent)
 	if way == nil {
 		return meta.MaxSteps
 	}
@@ -181,18 +176,6 @@ func (r *request) turn(j *job) int {
 	r.address(&event{body: j.body, at: j.position}, way)
 	deliverEvents(r)
 	return way.depth + 1
-}
-
-// announcedWay returns the directories whose feeds a job concerns at a place, or nil if it skips the place.
-func (r *request) announcedWay(at place) *directory {
-	way, tooDeep := r.directoryByNumber(at.parent)
-	switch {
-	case !tooDeep && (way == nil || way.depth < meta.MaxSteps):
-		return way
-	case underRules5(r, nil):
-		return r.endOfWay(at.parent)
-	}
-	return nil
 }
 
 // foreseePurge fetches what the purge would read if it ran now.
@@ -218,6 +201,6 @@ func (r *request) foreseePurge() {
 			position = j.position
 		}
 		positions[j.inode] = r.backlinkAfter(j.inode, position)
-		r.announcedWay(positions[j.inode])
+		r.nearWay(positions[j.inode].parent)
 	}
 }

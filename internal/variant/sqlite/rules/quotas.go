@@ -83,30 +83,22 @@ func overrunsAccount(r *request, _ *found) bool {
 		return false
 	}
 	_, account := r.billedAccount()
-	return b.files > 0 && r.passes(account.Files, uint64(b.files), account.FileLimit) ||
-		b.gained > b.lost && r.passes(account.Bytes, b.gained-b.lost, account.ByteLimit)
+	return b.files > 0 && passes(account.Files, uint64(b.files), account.FileLimit) ||
+		b.gained > b.lost && passes(account.Bytes, b.gained-b.lost, account.ByteLimit)
 }
 
-// passes reports whether a figure and a rise, added without wrapping, are above a limit other than 0.
-func (r *request) passes(figure int64, rise, limit uint64) bool {
-	if r.isLost(figure) {
-		return limit != 0
-	}
-	debt := -uint64(min(figure, 0))
-	return limit != 0 && rise > debt && uint64(max(figure, 0))+(rise-debt) > limit
+// passes reports whether a rise takes a figure above a limit other than 0.
+func passes(figure int64, rise, limit uint64) bool {
+	return limit != 0 && (isLost(figure) || uint64(figure)+rise > limit)
 }
 
-// isLost reports whether a figure has lost count (§20).
-func (r *request) isLost(figure int64) bool {
-	return underRules5(r, nil) && (figure < 0 || figure == meta.Uncounted)
-}
+// isLost reports whether a figure has lost count (§10).
+func isLost(figure int64) bool { return figure < 0 || figure == meta.Uncounted }
 
 // moved returns a figure after it has gained one amount and lost another.
-func (r *request) moved(figure int64, gained, lost uint64) int64 {
+func moved(figure int64, gained, lost uint64) int64 {
 	switch {
-	case !underRules5(r, nil):
-		return figure + int64(gained-lost)
-	case r.isLost(figure):
+	case isLost(figure):
 		return figure
 	case gained > lost:
 		return figure + int64(min(gained-lost, uint64(meta.Uncounted-figure)))
@@ -118,8 +110,8 @@ func chargeAccount(r *request) {
 	number, account := r.billedAccount()
 	if account.Exists {
 		b := &r.draft.bill
-		account.Files = r.moved(account.Files, uint64(max(b.files, 0)), uint64(max(-b.files, 0)))
-		account.Bytes = r.moved(account.Bytes, b.gained, b.lost)
+		account.Files = moved(account.Files, uint64(max(b.files, 0)), uint64(max(-b.files, 0)))
+		account.Bytes = moved(account.Bytes, b.gained, b.lost)
 		r.live.Accounts.Set(number, account)
 	}
 }
@@ -136,8 +128,8 @@ func setUsage(r *request) {
 	account := r.live.Accounts.Get(r.subject.inode)
 	if r.subject.inode != meta.Root {
 		rest := r.live.Accounts.Get(meta.Root)
-		rest.Files = r.recounted(rest.Files, account.Files, int64(r.call.Files))
-		rest.Bytes = r.recounted(rest.Bytes, account.Bytes, int64(r.call.Size))
+		rest.Files = recounted(rest.Files, account.Files, int64(r.call.Files))
+		rest.Bytes = recounted(rest.Bytes, account.Bytes, int64(r.call.Size))
 		r.live.Accounts.Set(meta.Root, rest)
 	}
 	account.Files = int64(r.call.Files)
@@ -146,11 +138,11 @@ func setUsage(r *request) {
 }
 
 // recounted returns a figure of account 1 after that of a volume has been set.
-func (r *request) recounted(rest, before, after int64) int64 {
-	if r.isLost(before) || r.isLost(after) {
+func recounted(rest, before, after int64) int64 {
+	if isLost(before) || isLost(after) {
 		return rest
 	}
-	return r.moved(rest, uint64(before), uint64(after))
+	return moved(rest, uint64(before), uint64(after))
 }
 
 func setShares(r *request) {

@@ -96,9 +96,10 @@ func (r *request) attributes(f *found, listedName []byte) []byte {
 		w.Uint(xattrs)
 	}
 	effective := r.effectiveRetention(f)
-	if effective != (retention{}) || f.defaults != (defaults{}) {
+	shownDefault := r.defaultOf(f)
+	if effective != (retention{}) || shownDefault != (defaults{}) {
 		extra(retentionExtra)
-		encodeRetention(w, effective, f.defaults)
+		encodeRetention(w, effective, shownDefault)
 	}
 	if f.holds.count > 0 {
 		extra(holdsExtra)
@@ -126,7 +127,12 @@ func holderSection(r *request)     { r.section(sessionTag, r.lease.Session) }
 func handleSection(r *request)     { r.section(handleTag).Be64(r.draft.newHandle) }
 func rangeSection(r *request)      { r.section(rangeTag, r.lease.Start, r.lease.Length) }
 func targetSection(r *request)     { r.section(valueTag).Bytes(r.subject.target) }
-func nextCursorSection(r *request) { r.section(cursorTag, r.watch.Next) }
+func nextCursorSection(r *request) { r.section(cursorTag, cursorOf(&r.watch, r.watch.Next)) }
+
+// The cursors of Pin.
+
+func firstParentSection(r *request) { r.section(cursorTag, 1) }
+func nextParentSection(r *request)  { r.section(cursorTag, r.subject.parent+1) }
 
 func leaseSection(r *request) {
 	w := r.section(leaseTag, r.lease.number, r.lease.Inode)
@@ -341,14 +347,14 @@ func fetchEntries(r *request) {
 }
 
 func eventSections(r *request) {
-	sequence := r.call.Cursor
+	sequence, _ := sequenceOf(&r.watch, r.call.Cursor)
 	if sequence < r.watch.Next {
 		sequence = r.eventsFrom(sequence)
 	}
-	if sequence < r.watch.Next {
+	if sequence < r.watch.Next || r.hasJobs && underRules6(r, nil) {
 		moreSection(r)
 	}
-	r.section(cursorTag, sequence)
+	r.section(cursorTag, cursorOf(&r.watch, sequence))
 }
 
 // eventsFrom returns the sequence after the last event that it shows.
@@ -356,7 +362,7 @@ func (r *request) eventsFrom(sequence uint64) uint64 {
 	s := r.scanFrom(0, r.longKey(field.Events, r.watch.Feed, sequence, ""), false, r.limit())
 	for shown := 0; s.key != nil && !r.isFull(shown); shown++ {
 		head, detail, path := splitEvent(s.value)
-		w := r.section(eventTag, sequence)
+		w := r.section(eventTag, cursorOf(&r.watch, sequence))
 		w.Raw(head)
 		w.Bytes(path)
 		if r.has(meta.WithDetails) {

@@ -25,9 +25,15 @@ func (t *vaultTerms) retentionFrom(start int64) retention {
 	return retention{t.mode, start + seconds(t.periodSeconds)}
 }
 
+func (t retention) lasts(now int64) bool { return t.mode != 0 && t.until > now }
+
+func retentionLasts(r *request, f *found) bool  { return f.retention.lasts(r.now) }
+func givesRetainMode(r *request, _ *found) bool { return r.call.RetainMode != 0 }
+func untilHasPassed(r *request, _ *found) bool  { return r.call.Until <= r.now }
+
 func (r *request) inForce(term retention) bool {
 	overridden := term.mode == meta.Governance && overrides(r, nil)
-	return term.mode != 0 && term.until > r.now && !overridden
+	return term.lasts(r.now) && !overridden
 }
 
 func overrides(r *request, f *found) bool { return r.has(meta.Override) && byOperator(r, f) }
@@ -117,9 +123,6 @@ func weakensRetention(r *request, f *found) bool {
 
 func exceedsLongestTerm(r *request, f *found) bool {
 	longest := r.globals.LongestTermSeconds
-	if r.has(meta.Default) {
-		return r.call.Period > longest
-	}
 	if f.isMember {
 		longest += f.vault().periodSeconds
 	}
@@ -131,6 +134,7 @@ func hasHold(r *request, f *found) bool {
 	return has
 }
 
+func hasOneHold(_ *request, f *found) bool   { return f.holds.count == 1 }
 func hasMostHolds(_ *request, f *found) bool { return f.holds.count >= meta.MaxHolds }
 
 func draftVault(r *request) {
@@ -143,16 +147,17 @@ func draftVault(r *request) {
 
 func draftRetention(r *request) {
 	f := &r.subject
-	if r.has(meta.Default) {
-		f.defaults = defaults{r.call.RetainMode, r.call.Period}
-		return
-	}
-	f.retention = retention{r.call.RetainMode, r.call.Until}
 	if f.anchor.isDraft {
 		f.endDraft()
 	}
-	if underRules5(r, f) {
+	switch {
+	case !r.has(meta.Default):
+		f.retention = retention{r.call.RetainMode, r.call.Until}
 		anchorWay(r)
+	case underRules5(r, f):
+		f.defaults = defaults{r.call.RetainMode, r.call.Period}
+	default:
+		f.defaults = defaults{}
 	}
 }
 
@@ -191,73 +196,4 @@ func (r *request) pin(way *directory, change int64) {
 		r.spare.pins += uint64(change)
 		r.save(&r.spare)
 	}
-}
-
-// seal starts the default of a file that the write has given contents.
-func seal(r *request) {
-	f := &r.subject
-	switch {
-	case f.defaults.mode == 0:
-	case !underRules5(r, f):
-		if f.digest != nil && (creates(r, f) || r.call.Set&meta.SetContent != 0) {
-			f.startDefault(r.now, false)
-		}
-	case f.digest != nil || f.size != 0:
-		opensToWrite := opensToo(r, f) && r.call.Access&meta.Write != 0
-		goesOnWriting := r.handle.Access&meta.Write != 0 && r.call.Op != meta.OpClose
-		f.startDefault(r.now, opensToWrite || goesOnWriting)
-		anchorWay(r)
-	}
-}
-
-// startDefault turns an inherited retention into the file's own. A draft keeps the default, for its next save.
-func (n *node) startDefault(now int64, asDraft bool) {
-	if n.retention.until <= now {
-		n.retention.mode = 0
-	}
-	n.retention.mode = max(n.retention.mode, n.defaults.mode)
-	n.retention.until = max(n.retention.until, now+seconds(n.defaults.periodSeconds))
-	n.anchor.isDraft = true
-	if !asDraft {
-		n.endDraft()
-	}
-}
-
-func (n *node) endDraft() {
-	n.anchor.isDraft = false
-	n.defaults = defaults{}
-}
-
-// isOpenDraft counts the handle by which the subject was found, even once the write has closed it.
-func isOpenDraft(r *request, f *found) bool {
-	return f.anchor.isDraft && (r.accessTo(f)&meta.Write != 0 || r.live.Openers.At(r.epoch, f.inode).Writers > 0)
-}
-
-// Defaults (§19.3).
-
-func (d defaults) isWeakerThan(other defaults) bool {
-	return d.mode < other.mode || d.periodSeconds < other.periodSeconds
-}
-
-func hasDefault(_ *request, f *found) bool          { return f.defaults.mode != 0 }
-func directoryHasDefault(_ *request, f *found) bool { return f.way != nil && f.way.defaults.mode != 0 }
-func entersDefault(r *request, f *found) bool {
-	return crosses(r, f) && directoryHasDefault(r, &r.target)
-}
-func hasWeakerDefault(r *request, f *found) bool {
-	return f.defaults.isWeakerThan(r.target.way.defaults)
-}
-
-func weakensDefault(r *request, f *found) bool {
-	return defaults{r.call.RetainMode, r.call.Period}.isWeakerThan(f.defaults)
-}
-
-func linkStartsDefault(r *request, f *found) bool {
-	return underRules5(r, f) && hasDefault(r, f) && (!f.anchor.isDraft || entersDefault(r, f))
-}
-
-func startLinkedDefault(r *request) {
-	r.subject.startDefault(r.now, true)
-	anchorWay(r)
-	r.anchorBelow(r.target.way, r.subject.way)
 }

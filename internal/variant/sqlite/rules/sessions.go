@@ -40,9 +40,13 @@ func openSession(r *request) {
 	r.live.Sessions.Set(r.number, live.Session{Exists: true, Name: r.live.Intern(r.call.Caller.Name), TTL: ttl, Deadline: r.deadlineFor(ttl)})
 }
 
-func keepAlive(r *request) {
-	r.session.Deadline = r.deadlineFor(r.session.TTL)
-	r.live.Sessions.Set(r.call.Session, r.session)
+func keepAlive(r *request) { r.prolongSession(r.deadlineFor(r.session.TTL)) }
+
+func (r *request) prolongSession(deadline uint64) {
+	if deadline > r.session.Deadline {
+		r.session.Deadline = deadline
+		r.live.Sessions.Set(r.call.Session, r.session)
+	}
 }
 
 func closeSession(r *request) { r.endSession(r.call.Session) }
@@ -118,6 +122,10 @@ func (r *request) grant(lease live.Lease) {
 func renewLease(r *request) {
 	r.lease.Deadline = max(r.lease.Deadline, r.deadlineFor(uint64(r.call.TTL)))
 	r.live.Leases.Set(r.lease.number, r.lease.Lease)
+	endsWithSession := r.lease.Space != 0 && r.call.TTL == meta.MaxTTLMillis
+	if underRules6(r, nil) && !endsWithSession {
+		r.prolongSession(r.lease.Deadline)
+	}
 }
 
 func releaseLease(r *request) { r.live.Leases.Delete(r.lease.number) }
@@ -156,8 +164,31 @@ func closeHandle(r *request) {
 		r.evict(f)
 		r.deleteLargeXattrs(f)
 	}
-	if closingStamps(r, f) {
-		r.stamp(f)
-		r.save(f)
+	if !closingStamps(r, f) {
+		return
+	}
+	r.stamp(f)
+	if r.has(meta.Abandon) {
+		abandon(r)
+	}
+	r.save(f)
+}
+
+// abandon keeps a member from settling if it is a regular file without contents.
+func abandon(r *request) {
+	f := &r.subject
+	lacksContents := f.digest == nil
+	if underRules5(r, f) {
+		lacksContents = f.size == 0
+	}
+	if f.kind == meta.TypeFile && lacksContents {
+		f.state = abandoned
+	}
+}
+
+// resume lets an abandoned file settle again.
+func (n *node) resume() {
+	if n.state == abandoned {
+		n.state = plain
 	}
 }

@@ -16,8 +16,6 @@ import (
 type writer struct {
 	changes *recent.Rows
 	wanted  warm.List
-	// hasJobs says whether the state has a job.
-	hasJobs bool
 
 	// These belong to the round. globals is saved at its end.
 	applying live.Epoch
@@ -83,6 +81,9 @@ func (r *request) apply(round *variant.Round, p *plan, out *variant.Results) {
 		r.genesis()
 	}
 	r.leap = r.globals.Leap
+	if underRules6(r, nil) {
+		r.giveSlots()
+	}
 	for i, timer := range round.Decisions {
 		if i%warmAtOnce == 0 {
 			r.warmDecisions(round.Decisions[i:min(i+warmAtOnce, len(round.Decisions))])
