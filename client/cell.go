@@ -118,8 +118,8 @@ func (c *cell) startWith(router router, session *stay, request *meta.Request, do
 	if c.index > 0 {
 		r.Localize()
 	}
-	if r.Op != meta.OpLink && (r.Path != "" || r.ToPath != "") && len(c.client.cells()) > 1 {
-		r.Flags |= meta.Direct // what this cell has under a top-level name may be a stray
+	if (r.Path != "" || r.ToPath != "") && len(c.client.cells()) > 1 {
+		r.MakeDirect() // what this cell has under a top-level name may be a stray
 	}
 	err := r.Check()
 	if r.Digest == meta.HiddenDigest {

@@ -123,3 +123,17 @@ func TestAHoldOnTheRootCoversTheVaultsOfEveryCell(t *testing.T) {
 	expect(t, errorOf(u.Unhold(ctx, "/", "inquiry")), meta.NotFound)
 	expect(t, u.Unlink(ctx, "/deeds/will"), meta.OK)
 }
+
+func TestALinkWithinACellIsOneStep(t *testing.T) {
+	cells, u := threeCells(t)
+	ctx := t.Context()
+	must(u.MakeVolume(ctx, "/v", 0o755, "cell-1"))
+	must(u.Mkdir(ctx, "/v/d", 0o755))
+	must(u.Create(ctx, "/v/d/file", 0o644, client.Content{}))
+	newcomer := join(t, cells[0], gatewaytest.Admin, ample)
+	expect(t, errorOf(newcomer.Link(ctx, "/v/d/missing", "/v/d/file/link")), meta.NotFound)
+
+	// Once the directory has left its path, no link can be made by that path.
+	interposeOnce(cells[1], func(call meta.Call) bool { return call.Op == meta.OpLink }, meta.Request{Op: meta.OpRename, Path: "/v/d", ToPath: "/v/e"})
+	expect(t, errorOf(u.Link(ctx, "/v/d/file", "/v/d/link")), meta.NotFound)
+}

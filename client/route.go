@@ -116,9 +116,6 @@ func (c *Client) guess(s *Session, r *meta.Request) *cell {
 		if index >= 0 && here != index || strings.Contains(*p.path, "..") {
 			return nil
 		}
-		if r.Op == meta.OpLink && (p.follow || len(p.components()) > 1) {
-			return nil // it cannot be meta.Direct, so no cell may follow a symlink for it
-		}
 		index = here
 	}
 	if cells := c.cells(); index < len(cells) && belongsIn(index, s, r) == nil {

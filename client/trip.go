@@ -344,6 +344,21 @@ func isVoted(err error) bool {
 
 // connect routes a Link or a Rename, whose two ends must be in one cell.
 func (t *trip) connect(ctx context.Context) (*meta.Reply, error) {
+	places, count := placesOf(&t.Request)
+	for _, p := range places[:count] {
+		if p.topLevel() {
+			continue
+		}
+		_, err := t.cellOf(ctx, p) // which the client then remembers
+		if err != nil {
+			return nil, err
+		}
+	}
+	cell := t.client.guess(t.session, &t.Request)
+	if cell != nil {
+		t.guessed = cell
+		return t.send(ctx, cell, t.Request)
+	}
 	r := t.Request
 	from, err := t.source(ctx, &r)
 	if err != nil {

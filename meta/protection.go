@@ -9,6 +9,14 @@ import "strings"
 // It is the bit of Relist, so Check refuses it with a Link.
 const Direct = Relist
 
+// MakeDirect sets the flag Direct. In a Link, Check takes that for Relist and wants a list of parents, which no rule reads.
+func (r *Request) MakeDirect() {
+	r.Flags |= Direct
+	if r.Op == OpLink {
+		r.Value = EncodeParents([]Parent{{Directory: Root, Links: 1}})
+	}
+}
+
 // LightAnchors is the most directories whose anchors a light write may raise.
 const LightAnchors = 16
 
