@@ -6,7 +6,7 @@ import "strings"
 
 // Direct makes a path fail with Loop if it goes on from the root after a symlink. A client of
 // several cells sets it, since only that client knows which cell has a top-level name.
-// It is the bit of Relist, so Check refuses it with a Link.
+// It is the bit of Relist.
 const Direct = Relist
 
 // MakeDirect sets the flag Direct. In a Link, Check takes that for Relist and wants a list of parents, which no rule reads.

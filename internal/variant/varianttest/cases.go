@@ -229,6 +229,9 @@ func (s *script) parseCall(caller string, args []datadriven.CmdArg) (call meta.C
 		}
 		s.parseField(field, arg.Key, arg.Vals[0])
 	}
+	if call.Flags&meta.Direct != 0 {
+		call.MakeDirect()
+	}
 	if call.Session != 0 && call.Op.NeedsID() && call.ID == 0 {
 		s.lastID++
 		call.ID = s.lastID

@@ -24,6 +24,9 @@ func (g *generator) call() meta.Call {
 	g.chooseAttributes(&call.Request)
 	g.chooseArguments(&call.Request)
 	g.fitArguments(&call, &subject)
+	if call.Flags&meta.Direct != 0 {
+		call.MakeDirect()
+	}
 	needsSession := call.Op >= meta.OpKeepAlive && call.Op <= meta.OpRelease || call.Op == meta.OpGetLease
 	if needsSession || call.Op == meta.OpCreate && call.Flags&meta.AndOpen != 0 || g.oneIn(3) {
 		g.chooseSession(&call)
@@ -100,9 +103,6 @@ func (g *generator) chooseFlags(r *meta.Request) {
 	}
 	if r.Op == meta.OpRename && r.Flags&meta.Exchange != 0 {
 		r.Flags &^= meta.NoReplace
-	}
-	if r.Op == meta.OpLink {
-		r.Flags &^= meta.Relist // Check would want a list of parents
 	}
 }
 
