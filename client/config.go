@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 
 	"ledgerline/internal/daemon/pki"
-	"ledgerline/internal/input"
+	"ledgerline/internal/input/settings"
 )
 
 // Config says where the service is and who the client is. It is the client.toml
@@ -31,7 +31,7 @@ type CellConfig struct {
 // LoadConfig reads a configuration. The paths in it are relative to the file.
 func LoadConfig(path string) (*Config, error) {
 	config := new(Config)
-	if _, err := input.ReadTOML(path, config); err != nil {
+	if _, err := settings.Read(path, config); err != nil {
 		return nil, fmt.Errorf("reading the client's configuration %s: %w", path, err)
 	}
 	for _, file := range []*string{&config.Authority, &config.Certificate, &config.Key} {

@@ -13,18 +13,18 @@ import (
 const (
 	// everyNode is what the executors' host links, and so what all variants share.
 	everyNode = `
-		google.golang.org/protobuf golang.org/x/sys golang.org/x/sync golang.org/x/time
+		google.golang.org/protobuf golang.org/x/sys golang.org/x/sync golang.org/x/time golang.org/x/text
 		github.com/prometheus/client_golang github.com/prometheus/client_model github.com/prometheus/common
 		github.com/prometheus/procfs github.com/beorn7/perks github.com/cespare/xxhash/v2 github.com/munnerz/goautoneg`
 	monitorOnly = ` go.etcd.io/raft/v3`
-	gatewayOnly = ` google.golang.org/grpc google.golang.org/genproto/googleapis/rpc golang.org/x/net golang.org/x/text`
+	gatewayOnly = ` google.golang.org/grpc google.golang.org/genproto/googleapis/rpc golang.org/x/net`
 	wardenOnly  = `
-		github.com/BurntSushi/toml github.com/dustin/go-humanize gopkg.in/natefinch/lumberjack.v2
+		github.com/BurntSushi/toml gopkg.in/natefinch/lumberjack.v2
 		github.com/landlock-lsm/go-landlock kernel.org/pub/linux/libs/security/libcap/psx
 		github.com/elastic/go-seccomp-bpf golang.org/x/net`
 	// commandsOnly serve the command line and the mount. No node calls them, but their init functions run.
 	commandsOnly = `
-		github.com/spf13/cobra github.com/spf13/pflag golang.org/x/term github.com/hanwen/go-fuse/v2
+		github.com/spf13/cobra github.com/spf13/pflag golang.org/x/term github.com/dustin/go-humanize github.com/hanwen/go-fuse/v2
 		github.com/minio/minio-go/v7 github.com/minio/crc64nvme github.com/minio/md5-simd github.com/google/uuid
 		github.com/klauspost/compress github.com/klauspost/cpuid/v2 github.com/klauspost/crc32
 		github.com/philhofer/fwd github.com/tinylib/msgp github.com/rs/xid github.com/zeebo/xxh3

@@ -21,6 +21,7 @@ import (
 	"ledgerline/internal/daemon/pki"
 	"ledgerline/internal/daemon/release"
 	"ledgerline/internal/input"
+	"ledgerline/internal/input/settings"
 )
 
 // Versions are those of the layout's file that this release reads. It writes the
@@ -90,7 +91,7 @@ type Node struct {
 // Read reads and checks a layout.
 func Read(path string) (*Layout, error) {
 	l := new(Layout)
-	fields, err := input.ReadTOML(path, l)
+	fields, err := settings.Read(path, l)
 	switch {
 	case err != nil:
 	case l.Version == firstSpecification:

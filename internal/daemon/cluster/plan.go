@@ -10,6 +10,7 @@ import (
 
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/input"
+	"ledgerline/internal/input/settings"
 )
 
 // Plan is the cluster file: what an operator asks for. Place turns it into a Layout.
@@ -55,7 +56,7 @@ func DefaultPlan() *Plan {
 // ReadPlan reads and checks a cluster file.
 func ReadPlan(path string) (*Plan, error) {
 	p := DefaultPlan()
-	fields, err := input.ReadTOML(path, p)
+	fields, err := settings.Read(path, p)
 	switch {
 	case err != nil:
 	case len(fields.Undecoded()) > 0:
