@@ -47,3 +47,5 @@ On one mount, some 8,600 rounds of growing a file and changing its last byte thr
 
 A third reader read the later change, and broke it (M4a). A refused write forgets the former ends, though the kernel learns the size only after that write is answered. An append behind it then overwrote the other mount's record in 29 of 300 rounds. The ends are now kept until a write has seen the kernel told, and none of 300 lost one. `TestAnAppendByFlagBehindARefusedOneOverwritesNothing` fails without that.
 The cost is that a `pwrite` at such an end may give `ESTALE` more than once. `TestAStatLetsNoAppendByFlagOverwrite` demanded that its second try pass, which is what let the append through.
+
+The race with a lock was closed with [one kernel inode for each version](../an-inode-for-each-version.md).

@@ -33,3 +33,7 @@ Before Linux 6.6 such a descriptor could not be mapped shared, so there the fix 
 
 A second reader ran a program and a script from the mount, loaded a library, mapped a read-only descriptor shared and private, and used `sendfile` on 20 MB. All worked, and a reader saw a mapped write of its own machine at once.
 Each `read` is now a request: 100,000 reads of one byte and a shell's `read` loop took 7 s on busy cores. By reading, a descriptor keeps at most one old copy, in `$TMPDIR` and not in memory.
+
+## Replaced
+
+This fix left out `sendfile`, `copy_file_range` and `SEEK_END`. [One kernel inode for each version](../an-inode-for-each-version.md) replaced it, and closed M31a.

@@ -1,57 +1,81 @@
 package mount
 
 import (
-	"fmt"
-	"os"
-	"strings"
-	"time"
+	"slices"
+	"syscall"
 
-	"golang.org/x/sys/unix"
+	"github.com/hanwen/go-fuse/v2/fuse"
 )
 
-// This file is about RWF_APPEND. The kernel passes that on as a plain write at the size that it remembers,
-// which a mount cannot lower. But the caller waits in its system call meanwhile, and /proc shows the flags of that.
+// This file is about RWF_APPEND. The kernel passes that on as a plain write at the size that it had when the call
+// began, which another client or another view may have changed. So a write at such an offset has its caller looked at.
 
-// sleepTime is how long a caller may take to fall asleep once its request has been sent.
-const sleepTime = time.Second
+// maxFormerEnds bounds the sizes that a view remembers.
+const maxFormerEnds = 64
 
-// intent is where a caller meant its write to go.
-type intent int
-
-const (
-	atOffset intent = iota
-	atEnd
-	// unknown is for a caller that /proc does not show, or whose call only carries others.
-	unknown
-)
-
-// intentOf looks at the caller only if the difference could leave a hole: beyond the
-// end, or at an end that another client may have cut off. It needs the work lock.
-func (n *node) intentOf(thread uint32, d *draft, offset int64) intent {
-	e := n.edits
+// isAppend reports whether a write was meant for the end of the draft, wherever that is.
+// It fails with ESTALE if that would make a difference, and it cannot tell. It needs the work lock.
+func (h *handle) isAppend(in *fuse.WriteIn, d *draft) (bool, error) {
+	if in.Flags&syscall.O_APPEND != 0 {
+		return true, nil
+	}
+	e := h.node.edits
+	offset := int64(in.Offset)
+	forView, forHandle := h.mayBeEnd(in.Offset)
 	atOthersEnd := offset == d.size && !e.whole && e.base.Size > 0 && d.size == int64(e.base.Size)+e.appended
-	if offset <= d.size && !atOthersEnd {
-		return atOffset
+	if offset < d.size && !forView || offset == d.size && !atOthersEnd {
+		return false, nil
 	}
-	for deadline := time.Now().Add(sleepTime); time.Now().Before(deadline); time.Sleep(50 * time.Microsecond) {
-		call, _ := os.ReadFile(fmt.Sprintf("/proc/%d/syscall", thread))
-		if !strings.HasPrefix(string(call), "running") {
-			return intentIn(string(call))
-		}
+	call := callOf(in.Pid)
+	switch {
+	case call.known:
+		return call.appends(), nil
+	case atOthersEnd:
+		e.mayAppend = true
+	case forHandle:
+		return false, syscall.ESTALE
 	}
-	return unknown
+	return false, nil
 }
 
-// intentIn reads the number of a system call, and its six arguments.
-func intentIn(call string) intent {
-	var number int
-	var other, flags uint64
-	_, err := fmt.Sscan(call, &number, &other, &other, &other, &other, &other, &flags)
-	switch {
-	case err != nil, number < 0, number == unix.SYS_IO_SUBMIT, number == unix.SYS_IO_URING_ENTER:
-		return unknown
-	case number == unix.SYS_PWRITEV2 && flags&unix.RWF_APPEND != 0:
-		return atEnd
+// mayBeEnd reports whether the kernel may have taken an offset for the end of the file: in any
+// write through the handle's view, and in one that began after the handle's last open, lock or fsync.
+func (h *handle) mayBeEnd(offset uint64) (forView, forHandle bool) {
+	h.node.mu.Lock()
+	defer h.node.mu.Unlock()
+	forView = h.view.shownSize == offset || slices.Contains(h.view.formerEnds, offset)
+	return forView, forView && offset >= h.leastEnd
+}
+
+// noteFormerEnd never drops the oldest, by which a write that is still on its way may have gone. It needs mu.
+func (v *view) noteFormerEnd(end uint64) {
+	if !v.has((*handle).writes) || slices.Contains(v.formerEnds, end) {
+		return
 	}
-	return atOffset
+	if len(v.formerEnds) == maxFormerEnds {
+		v.formerEnds = slices.Delete(v.formerEnds, maxFormerEnds/2, maxFormerEnds/2+1)
+	}
+	v.formerEnds = append(v.formerEnds, end)
+}
+
+// expectRest is for an append that went elsewhere than the kernel thought. If it was a long one, its next part comes at end.
+func (v *view) expectRest(end uint64) {
+	v.node.mu.Lock()
+	defer v.node.mu.Unlock()
+	v.noteFormerEnd(end)
+}
+
+// hasPassedEnds reports whether forgetEndsBelow may have anything to do.
+func (v *view) hasPassedEnds() bool {
+	v.node.mu.Lock()
+	defer v.node.mu.Unlock()
+	return slices.ContainsFunc(v.formerEnds, func(end uint64) bool { return end < v.kernelSize })
+}
+
+// forgetEndsBelow is for a change that has seen the kernel told a size. The kernel makes
+// one change at a time, so the next goes by that size.
+func (v *view) forgetEndsBelow(size uint64) {
+	v.node.mu.Lock()
+	defer v.node.mu.Unlock()
+	v.formerEnds = slices.DeleteFunc(v.formerEnds, func(end uint64) bool { return end < size })
 }

@@ -59,7 +59,8 @@ func (fs *filesystem) refresh(n *node) error {
 // GetAttr shows a destroyed inode as it last was, with no links: it may be an
 // open FIFO or a working directory, for which the cell holds no handle.
 func (fs *filesystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
-	n := fs.nodes.get(in.NodeId)
+	v := fs.nodes.view(in.NodeId)
+	n := v.node
 	err := fs.refresh(n)
 	if isRefusal(err) && slices.ContainsFunc(n.openHandles(), func(h *handle) bool { return h.made }) {
 		// The kernel asks within the open that made the file, and EAGAIN would say that this had changed nothing.
@@ -71,21 +72,26 @@ func (fs *filesystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.A
 	if n.hasMoved() {
 		fs.followMove(n, in.Pid)
 	}
-	out.Attr = n.showAs(in.NodeId)
+	fs.followAppends(v)
+	if h := fs.handles.get(in.Fh()); h != nil && in.Flags()&fuse.FUSE_GETATTR_FH != 0 {
+		fs.noteSizeRequest(h, in.Pid)
+	}
+	if v.isOutdated(everything) {
+		fs.updateView(v) // a larger size would show the zeros that follow the former end in its page
+	}
+	out.Attr = v.show()
 	out.SetTimeout(fs.Cache)
 	return fuse.OK
 }
 
 func (fs *filesystem) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
-	n := fs.nodes.get(in.NodeId)
+	v := fs.nodes.view(in.NodeId)
+	n := v.node
 	if n.stored().Type == meta.TypeDirectory {
 		fs.resumeAll() // its new mode may shut the way to a file that is open
 	}
 	request := setAttrRequest(in)
 	size, resize := in.GetSize()
-	if resize && isAside(in.NodeId) && !n.looksLocked() {
-		return fuse.Status(syscall.ESTALE) // the kernel then looks the name up again
-	}
 	var err error
 	if resize {
 		request.Set &^= meta.SetMtimeNow // the new contents bring their own
@@ -95,16 +101,17 @@ func (fs *filesystem) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.A
 	}
 	if resize && err == nil {
 		if number, isOpen := in.GetFh(); isOpen {
-			err = fs.resize(fs.handles.get(number), int64(size))
+			err = fs.resize(fs.handles.get(number), int64(size), byDescriptor)
 		} else {
-			err = fs.truncate(n, in.Caller, int64(size))
+			err = fs.truncate(v, in.Caller, int64(size))
 		}
 	}
-	out.Attr = n.showAs(in.NodeId)
-	out.SetTimeout(fs.Cache)
 	if resize && err == nil {
-		n.kernelGrows(out.Size)
+		out.Attr = v.showResized()
+	} else {
+		out.Attr = v.show()
 	}
+	out.SetTimeout(fs.Cache)
 	return fs.status(err)
 }
 

@@ -21,10 +21,10 @@ func TestACallerWithoutAPIDCannotUseAnothersSecondTry(t *testing.T) {
 	r.ok(os.Chmod(there.path("f"), 0o666))
 	r.open(there.path("f"))
 	reader := r.openWith(cached.path("f"), os.O_RDONLY)
-	n := cached.fs.nodes.get(must(reader.Stat()).Sys().(*syscall.Stat_t).Ino)
+	v := cached.fs.nodes.view(must(reader.Stat()).Sys().(*syscall.Stat_t).Ino)
 	r.ok(os.Remove(there.path("f")))
 	open := func(uid, pid uint32) error {
-		_, err := cached.fs.open(n, fuse.Caller{Owner: fuse.Owner{Uid: uid}, Pid: pid}, meta.Write)
+		_, err := cached.fs.open(v, fuse.Caller{Owner: fuse.Owner{Uid: uid}, Pid: pid}, meta.Write)
 		return err
 	}
 	r.want(open(1001, 1), syscall.ESTALE)

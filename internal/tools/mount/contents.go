@@ -40,10 +40,7 @@ func (fs *filesystem) load(n *node) error {
 	if err != nil {
 		return err
 	}
-	if n.scratch != nil {
-		n.retire()
-	}
-	n.discard()
+	n.retire()
 	n.scratch = scratch
 	n.fetched = contentOf(&attr)
 	return nil
@@ -57,20 +54,17 @@ func (fs *filesystem) Read(_ <-chan struct{}, in *fuse.ReadIn, buffer []byte) (f
 	if n.locks.matching(func(l lock) bool { return l.handle == h }).anyLost() {
 		return nil, fs.status(errLockLost)
 	}
-	// The kernel names an owner only for a read that is not into its pages.
-	if !h.writes() && in.ReadFlags&fuse.READ_LOCKOWNER != 0 {
-		count, err := fs.readOneVersion(h, buffer[:in.Size], int64(in.Offset))
-		return fuse.ReadResultData(buffer[:count]), fs.status(err)
-	}
-	if err := fs.load(n); err != nil {
+	fs.notePageRequest(h, in.Pid)
+	source, err := fs.sourceToRead(h.view, in.Pid)
+	if err != nil {
 		return nil, fs.status(err)
 	}
-	count, err := n.scratch.ReadAt(buffer[:in.Size], int64(in.Offset))
+	count, err := source.ReadAt(buffer[:in.Size], int64(in.Offset))
 	if err != nil && err != io.EOF {
 		return nil, fs.status(err)
 	}
 	if err == io.EOF {
-		n.kernelShrinks(in.Offset + uint64(count))
+		h.view.showEnd(in.Offset + uint64(count))
 	}
 	return fuse.ReadResultData(buffer[:count]), fuse.OK
 }
@@ -80,37 +74,30 @@ func (fs *filesystem) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (u
 	offset := int64(in.Offset)
 	if in.WriteFlags&fuse.WRITE_CACHE != 0 {
 		fs.writePages(h, data, offset)
+		if slices.ContainsFunc(h.node.viewsWith((*handle).reads), (*view).needsUpdate) {
+			go fs.updateKernel(h.node) // it may wait for these very pages
+		}
 		return uint32(len(data)), fuse.OK
 	}
 	var count int
-	var behind bool
-	err := fs.edit(h, in.Offset+uint64(len(data)), func(n *node, d *draft) (err error) {
-		meant := atEnd
-		if in.Flags&syscall.O_APPEND == 0 {
-			meant = n.intentOf(in.Pid, d, offset)
+	var displaced bool
+	err := fs.edit(h, in.Offset+uint64(len(data)), func(n *node, d *draft) (effect, error) {
+		appends, err := h.isAppend(in, d)
+		if err != nil {
+			return effect{}, err
 		}
-		switch {
-		case meant == atEnd:
-			if offset != d.size {
-				n.outdatings++ // the kernel has the bytes at its own offset
-			}
+		start := offset
+		if appends {
+			start = d.size
 			count, err = appendTo(n, d, data)
-		case offset < d.size && h.mayBeAppend(in.Offset):
-			err = syscall.ESTALE // it may be an RWF_APPEND, which the kernel passes on as a plain write
-		case offset > d.size && meant == unknown && h.mayBeAppend(in.Offset):
-			err = syscall.ESTALE // so may this, after another client has made the file shorter
-		default:
-			n.edits.mayAppend = n.edits.mayAppend || meant == unknown && offset == d.size
-			count, err = writeAt(n, d, data, offset)
+		} else {
+			count, err = fs.writeAt(h.view, d, data, offset)
 		}
-		if err == nil {
-			n.kernelGrows(in.Offset + uint64(count))
-		}
-		behind = n.hasOutdatedPages()
-		return err
+		displaced = start != offset
+		return effect{changed: extent{start, start + int64(count)}, end: in.Offset + uint64(count), displaced: displaced}, err
 	})
-	if behind || h.node.outgrewKernel() || h.node.hasFormerEnds() {
-		fs.updateKernelInWrite(h.node)
+	if displaced && in.Flags&syscall.O_APPEND == 0 {
+		h.view.expectRest(in.Offset + uint64(count))
 	}
 	return uint32(count), fs.status(err)
 }
@@ -119,24 +106,21 @@ func (fs *filesystem) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (u
 // of their handles, so it counts as written by all that may have a mapping. A failure goes
 // to each of those, and not to the kernel, which would give it to whoever next closed the file.
 func (fs *filesystem) writePages(h *handle, data []byte, offset int64) {
-	n := h.node
+	n, v := h.node, h.view
 	n.work.Lock()
 	defer n.work.Unlock()
-	if n.draft == nil && n.scratch != nil {
-		n.edits = &edits{base: n.fetched} // the pages were read from this, whatever the cell has shown since
-	}
-	// A mapping writes whole pages, and so would put back what another client has replaced.
-	err := errConflict
-	if !n.hasOutdatedPages() {
-		err = fs.editLocked(h, uint64(offset)+uint64(len(data)), func(n *node, d *draft) error {
-			count, err := writeAt(n, d, data, offset)
-			if err == nil && count < len(data) {
-				return io.ErrShortWrite
-			}
-			return err
-		})
-	}
-	mappers := slices.DeleteFunc(n.openHandles(), func(h *handle) bool { return !h.mayMap })
+	pages := extent{offset, offset + int64(len(data))}
+	err := fs.editLocked(h, uint64(pages.end), func(n *node, d *draft) (effect, error) {
+		if !h.view.mayWriteBack(pages) {
+			return effect{}, errConflict
+		}
+		count, err := fs.writeAt(h.view, d, data, offset)
+		if err == nil && count < len(data) {
+			err = io.ErrShortWrite
+		}
+		return effect{changed: pages}, err
+	})
+	mappers := slices.DeleteFunc(n.openHandles(), func(h *handle) bool { return !h.mayMap || h.view != v })
 	if err == nil {
 		n.edits.addWriters(mappers...)
 		return
@@ -147,9 +131,16 @@ func (fs *filesystem) writePages(h *handle, data []byte, offset int64) {
 	}
 }
 
+// mayWriteBack reports whether some pages were read from what the scratch copy still has there. A mapping
+// writes whole pages, and so would otherwise put back what somebody else has replaced. It needs the work lock.
+func (v *view) mayWriteBack(pages extent) bool {
+	return !v.isOutdated(pages) || v.left != nil && v.left.copy != nil && checkSame(v.left.copy, v.node.scratch, pages) == nil
+}
+
 // writeAt changes nothing if it fails, and returns a short count if only a part had room.
-func writeAt(n *node, d *draft, data []byte, offset int64) (int, error) {
-	err := n.edits.prepare(n.scratch, extent{offset, offset + int64(len(data))})
+func (fs *filesystem) writeAt(v *view, d *draft, data []byte, offset int64) (int, error) {
+	n := v.node
+	err := fs.prepare(v, extent{offset, offset + int64(len(data))})
 	if err != nil {
 		return 0, err
 	}
@@ -162,6 +153,15 @@ func writeAt(n *node, d *draft, data []byte, offset int64) (int, error) {
 	d.size = max(d.size, written.end)
 	d.blank = false
 	return count, nil
+}
+
+// prepare comes before some bytes of the draft are changed through a view.
+func (fs *filesystem) prepare(v *view, changed extent) error {
+	err := fs.checkSeen(v, changed)
+	if err != nil {
+		return err
+	}
+	return v.node.edits.prepare(v.node.scratch, changed)
 }
 
 // appendTo ignores the kernel's idea of the end, which may be older than the open.
@@ -185,60 +185,73 @@ func writeOnce(file *os.File, data []byte, offset int64) (int, error) {
 // Fallocate reserves room in the scratch copy, but not in the store.
 func (fs *filesystem) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
 	end := in.Offset + in.Length
-	return fs.status(fs.edit(fs.handles.get(in.Fh), end, func(n *node, d *draft) error {
+	h := fs.handles.get(in.Fh)
+	return fs.status(fs.edit(h, end, func(n *node, d *draft) (effect, error) {
 		var zeroed extent
 		if in.Mode&(unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_ZERO_RANGE) != 0 {
 			zeroed = extent{int64(in.Offset), min(int64(end), d.size)}
 		}
-		err := n.edits.prepare(n.scratch, zeroed)
+		err := fs.prepare(h.view, zeroed)
 		if err != nil {
-			return err
+			return effect{}, err
 		}
 		err = unix.Fallocate(int(n.scratch.Fd()), in.Mode, int64(in.Offset), int64(in.Length))
 		if err == syscall.EOPNOTSUPP || err == syscall.EINVAL {
-			return err
+			return effect{}, err
 		}
 		n.edits.overwrite(d.size, zeroed)
 		if err != nil {
 			// It may have got part of the way. Growth can be taken back, and zeros cannot.
 			if n.scratch.Truncate(d.size) != nil || zeroed.start < zeroed.end {
-				return fmt.Errorf("allocating in inode %d: %v", n.inode, err)
+				return effect{}, fmt.Errorf("allocating in inode %d: %v", n.inode, err)
 			}
-			return err
+			return effect{}, err
 		}
-		if in.Mode&unix.FALLOC_FL_KEEP_SIZE == 0 && int64(end) > d.size {
+		if in.Mode&unix.FALLOC_FL_KEEP_SIZE != 0 {
+			return effect{changed: zeroed}, nil
+		}
+		if int64(end) > d.size {
 			n.edits.resize(d.size, int64(end))
 			d.size = int64(end)
-			n.kernelGrows(end)
 		}
-		return nil
+		return effect{changed: zeroed, end: end}, nil
 	}))
 }
 
-func (fs *filesystem) resize(h *handle, size int64) error {
-	return fs.edit(h, uint64(size), func(n *node, d *draft) error {
+// origin is how a truncation came to its file.
+type origin int
+
+const (
+	// byName is for one that opened the file just now, and so means whatever that holds.
+	byName origin = iota
+	// byDescriptor is for one that means the version which its descriptor shows.
+	byDescriptor
+)
+
+func (fs *filesystem) resize(h *handle, size int64, from origin) error {
+	return fs.edit(h, uint64(size), func(n *node, d *draft) (effect, error) {
+		if from == byDescriptor && size < d.size && h.view.behindDraft() != nil {
+			return effect{}, syscall.ESTALE // it would cut off what it has not seen
+		}
 		err := n.scratch.Truncate(size)
 		if err != nil {
-			return err
+			return effect{}, err
 		}
+		changed := extent{min(size, d.size), max(size, d.size)}
 		n.edits.resize(d.size, size)
 		d.size = size
-		n.kernelShrinks(uint64(size))
-		if size == 0 {
-			d.blank = true
-			n.pagesDroppedAt = n.outdatings // the kernel truncates its own
-		}
-		return nil
+		d.blank = d.blank || size == 0
+		return effect{changed: changed, end: uint64(size), resized: true}, nil
 	})
 }
 
 // truncate resizes a file by name, and so stores it at once.
-func (fs *filesystem) truncate(n *node, caller fuse.Caller, size int64) error {
-	h, err := fs.open(n, caller, meta.Write)
+func (fs *filesystem) truncate(v *view, caller fuse.Caller, size int64) error {
+	h, err := fs.open(v, caller, meta.Write)
 	if err != nil {
 		return err
 	}
-	err = fs.resize(h, size)
+	err = fs.resize(h, size, byName)
 	if err == nil {
 		err = fs.save(h, h)
 		if err != nil {
@@ -261,20 +274,27 @@ func (fs *filesystem) withdraw(h *handle, why error) error {
 		return fmt.Errorf("storing inode %d: %v", n.inode, why)
 	}
 	n.discard()
-	n.outdatings++
+	n.outdate()
 	go fs.updateKernel(n) // the kernel writes back no page until a truncation is answered
 	return why
 }
 
+// change changes the scratch copy, and a draft to match.
+type change func(*node, *draft) (effect, error)
+
 // edit applies a change that reaches up to the offset end to the draft, which
 // it starts if need be. A change that ends at 0 needs none of the old contents.
-func (fs *filesystem) edit(h *handle, end uint64, change func(*node, *draft) error) error {
+func (fs *filesystem) edit(h *handle, end uint64, apply change) error {
+	h.view.changing.Add(1)
+	defer h.view.changing.Add(-1)
+	fs.collectBeside(h.node, h.view)
+	defer fs.updateKernelInChange(h.view)
 	h.node.work.Lock()
 	defer h.node.work.Unlock()
-	return fs.editLocked(h, end, change)
+	return fs.editLocked(h, end, apply)
 }
 
-func (fs *filesystem) editLocked(h *handle, end uint64, change func(*node, *draft) error) (err error) {
+func (fs *filesystem) editLocked(h *handle, end uint64, apply change) (err error) {
 	if end > maxFileBytes {
 		return syscall.EFBIG
 	}
@@ -305,11 +325,10 @@ func (fs *filesystem) editLocked(h *handle, end uint64, change func(*node, *draf
 		d.blank = n.draft.blank
 	}
 	n.edits.addWriters(h)
-	err = change(n, &d)
+	done, err := apply(n, &d)
 	if err == nil {
-		n.setDraft(&d)
+		h.view.publish(&d, done)
 		n.edits.changes++
-		n.refreshReaders()
 	} else if n.draft == nil {
 		n.discard() // part of the change may be in the copy
 	}
@@ -333,7 +352,7 @@ func (fs *filesystem) beginEdits(n *node, emptying bool) error {
 	if err != nil {
 		return err
 	}
-	n.discard()
+	n.retire()
 	n.scratch = scratch
 	n.edits = &edits{base: contentOf(&attr)}
 	return nil
@@ -423,8 +442,7 @@ func (fs *filesystem) commitOnce(n *node, closing *handle) error {
 	}
 	reply.Attr.Digest = content.Digest // a writer that may not read is shown neither
 	reply.Attr.Locator = content.Locator
-	n.observe(&reply.Attr)
 	n.fetched = content
-	n.endDraft()
+	n.endSavedDraft(&reply.Attr)
 	return nil
 }

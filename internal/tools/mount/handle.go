@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -24,6 +25,7 @@ const (
 // goes, and lets its holder write whatever the mode becomes.
 type handle struct {
 	node   *node
+	view   *view
 	access meta.Access
 	user   *meta.User
 	// made says that it made the file.
@@ -44,11 +46,12 @@ type handle struct {
 	// is there from then until the file is released or opened again. The work lock guards both.
 	closesEarly bool
 	pause       *pause
-	// mayMap says that it is open for reading and writing, and that the kernel has it. The work lock guards it.
+	// mayMap says that it is open for reading and writing, and that the kernel has it. It is changed as id is.
 	mayMap bool
-	reader reader
-	// formerEnds are the kernel's latest sizes from before another client made the file longer. The node's mu guards them.
-	formerEnds []uint64
+	// leastEnd is at most any size that the kernel has gone by since the handle's last open, lock or fsync. The node's mu guards it.
+	leastEnd uint64
+	// finished says that its last read was at the end, or was of the whole file, as far as the mount has heard.
+	finished atomic.Bool
 	// failure says why what was written through the handle is lost. The work lock guards it too.
 	failure error
 	// dropped says why changes were dropped under the locks that it has now, whoever wrote them.
@@ -91,10 +94,10 @@ func (fs *filesystem) openExisting(in *fuse.CreateIn, name string, out *fuse.Cre
 	if status != fuse.OK {
 		return status
 	}
-	n := fs.nodes.get(out.NodeId)
+	v := fs.nodes.view(out.NodeId)
 	isForeign := fs.shared && out.Uid != in.Uid && fs.nodes.get(in.NodeId).stored().Mode&syscall.S_ISVTX != 0
 	status = fuse.Status(syscall.ESTALE)
-	if n.stored().Type == meta.TypeFile && !isForeign {
+	if v.node.stored().Type == meta.TypeFile && !isForeign {
 		request := fuse.OpenIn{InHeader: in.InHeader, Flags: in.Flags}
 		request.NodeId = out.NodeId
 		status = fs.Open(nil, &request, &out.OpenOut)
@@ -103,10 +106,10 @@ func (fs *filesystem) openExisting(in *fuse.CreateIn, name string, out *fuse.Cre
 		}
 	}
 	if status != fuse.OK {
-		fs.Forget(n.inode, 1)
+		fs.Forget(v.id, 1)
 		return status
 	}
-	out.Attr = n.showAs(out.NodeId)
+	out.Attr = v.show()
 	return fuse.OK
 }
 
@@ -130,7 +133,8 @@ func (fs *filesystem) create(in *fuse.CreateIn, name string, out *fuse.CreateOut
 	if err != nil {
 		return fs.status(err)
 	}
-	h.node = fs.enter(&reply.Attr, &in.InHeader, name, &out.EntryOut)
+	h.view = fs.enter(&reply.Attr, &in.InHeader, name, &out.EntryOut)
+	h.node = h.view.node
 	h.id = reply.Handle
 	h.made = true
 	h.owner = reply.Attr.UID
@@ -149,7 +153,7 @@ func (fs *filesystem) create(in *fuse.CreateIn, name string, out *fuse.CreateOut
 // Open does not ask the kernel to keep its pages, and so starts from the
 // contents that the cell names now.
 func (fs *filesystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
-	h, err := fs.open(fs.nodes.get(in.NodeId), in.Caller, accessOf(in.Flags))
+	h, err := fs.open(fs.nodes.view(in.NodeId), in.Caller, accessOf(in.Flags))
 	if err != nil {
 		return fs.status(err)
 	}
@@ -157,27 +161,19 @@ func (fs *filesystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut
 		_ = fs.release(h) // it has written nothing
 		return fuse.EACCES
 	}
-	if fs.Cache > 0 {
-		fs.server.InodeNotify(in.NodeId, -1, 0) // a cached size would cut the new contents short
-	}
-	direct, err := fs.isLockedWithWriters(h)
-	if err == nil && fs.cameByWrongID(in, h, direct) {
-		err = syscall.ESTALE
-	}
-	if direct || fs.readsPastPages(h) {
+	fs.expireAttributes(h.view)
+	exposed, err := fs.sharesPagesWithWriters(h)
+	if exposed {
+		// The name now leads to another view. A reader that came by no name can only read past the pages.
 		out.OpenFlags |= fuse.FOPEN_DIRECT_IO
+		if !fs.turnedBack.triesAgain(refusedOpen{in.Pid, h.node.inode}) {
+			err = syscall.ESTALE
+		}
 	}
 	if err == nil && in.Flags&syscall.O_TRUNC != 0 {
-		err = fs.resize(h, 0)
+		err = fs.resize(h, 0, byName)
 	} else if err == nil {
-		h.node.work.Lock()
-		err = fs.catchUp(h.node)
-		if err == nil && h.session == nil {
-			err = fs.load(h.node) // no handle in the cell keeps its contents from being collected
-		}
-		h.node.work.Unlock()
-		h.node.forgetFormerEnds(h)
-		fs.updateKernel(h.node)
+		err = fs.startFromNewest(h, in.Pid)
 	}
 	if err != nil {
 		return fs.status(cmp.Or(err, fs.release(h)))
@@ -186,16 +182,36 @@ func (fs *filesystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut
 	return fuse.OK
 }
 
+// startFromNewest has a new handle see all that was saved, or written on this machine, before its open began.
+func (fs *filesystem) startFromNewest(h *handle, thread uint32) error {
+	n := h.node
+	fs.collectBeside(n, h.view)
+	defer fs.updateKernelFor(h)
+	n.work.Lock()
+	defer n.work.Unlock()
+	err := fs.admit(h.view, thread)
+	if err == nil {
+		err = fs.catchUp(h.view)
+	}
+	if err == nil && h.session == nil {
+		_, err = fs.source(h.view) // no handle in the cell keeps its contents from being collected
+	}
+	return err
+}
+
 // handOver returns the kernel's number for a handle.
 func (fs *filesystem) handOver(h *handle) uint64 {
 	h.node.work.Lock()
 	defer h.node.work.Unlock()
+	h.node.mu.Lock()
+	defer h.node.mu.Unlock()
 	h.mayMap = h.access == meta.Read|meta.Write
 	return fs.handles.add(h)
 }
 
-func (fs *filesystem) open(n *node, caller fuse.Caller, access meta.Access) (*handle, error) {
-	h := &handle{node: n, access: access, user: fs.as(caller), place: n.placeFor(caller.Pid)}
+func (fs *filesystem) open(v *view, caller fuse.Caller, access meta.Access) (*handle, error) {
+	n := v.node
+	h := &handle{node: n, view: v, access: access, user: fs.as(caller), place: n.placeFor(caller.Pid)}
 	if h.writes() {
 		err := fs.refuseDefaultRetention(n)
 		if err != nil {
@@ -253,6 +269,9 @@ func (h *handle) attach() {
 }
 
 func (h *handle) writes() bool { return h.access&meta.Write != 0 }
+
+// reads is also true of a program that is being run.
+func (h *handle) reads() bool { return h.access != meta.Write }
 
 func (h *handle) setID(session *client.Session, id uint64) {
 	h.node.mu.Lock()
@@ -340,8 +359,8 @@ func (fs *filesystem) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 
 func (fs *filesystem) Fsync(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
 	h := fs.handles.get(in.Fh)
-	defer fs.updateKernel(h.node)
-	defer h.node.forgetFormerEnds(h)
+	fs.collectBeside(h.node, h.view) // the kernel has sent those of this view
+	defer fs.updateKernelFor(h)
 	return fs.status(fs.save(h, nil))
 }
 
@@ -365,9 +384,7 @@ func (fs *filesystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 		if err != nil {
 			fs.Log.Error("a file was closed, and its changes could not be stored", "inode", h.node.inode, "error", err)
 		}
-		if len(h.node.openHandles()) > 0 {
-			fs.updateKernel(h.node)
-		}
+		fs.updateKernel(h.node)
 	}()
 }
 
@@ -390,7 +407,7 @@ func (fs *filesystem) detach(h *handle) (err error) {
 	n.work.Lock()
 	defer n.work.Unlock()
 	n.removeHandle(h)
-	h.reader.beginAnew()
+	h.view.restIfClosed()
 	heir := slices.IndexFunc(n.handles, (*handle).writes)
 	if n.draft != nil && n.draft.handle == h {
 		h.closesEarly = false
@@ -412,7 +429,7 @@ func (fs *filesystem) detach(h *handle) (err error) {
 		_ = fs.abandon(n, err) // no writer is left, but a reader's lock may have guarded it
 	}
 	if err != nil {
-		n.outdatings++
+		n.outdate()
 	}
 	if err != nil || len(n.handles) == 0 {
 		n.discard()

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
-
 	"ledgerline/meta"
 )
 
@@ -61,9 +59,9 @@ func (fs *filesystem) dropIfLocked(n *node) {
 	}
 }
 
-// isLockedWithWriters is asked for a handle that the cell has just opened. If so, it must read
-// past the kernel's pages, which those writers can change before the mount can refuse them.
-func (fs *filesystem) isLockedWithWriters(h *handle) (bool, error) {
+// sharesPagesWithWriters reports whether a handle that the cell has just opened is of a locked
+// file, and on a view whose pages a writer can change before the mount can refuse that.
+func (fs *filesystem) sharesPagesWithWriters(h *handle) (bool, error) {
 	n := h.node
 	if h.writes() {
 		n.frozen.Store(false) // the cell would have refused it
@@ -77,46 +75,5 @@ func (fs *filesystem) isLockedWithWriters(h *handle) (bool, error) {
 			return false, err
 		}
 	}
-	return len(writers) > 0 && n.looksLocked(), nil
-}
-
-// asideBit marks a second node ID for a file. To the kernel that is another inode, with pages of its own, which no
-// writer is given. Those who open a locked file get it while its writers can still change the first one's pages.
-const asideBit = 1 << 63
-
-func isAside(id uint64) bool { return id&asideBit != 0 }
-
-// kernelID returns the node ID to which a name leads now.
-func (n *node) kernelID() uint64 {
-	if n.looksLocked() && slices.ContainsFunc(n.openHandles(), (*handle).writes) {
-		n.setAside.Store(true)
-		return n.inode | asideBit
-	}
-	return n.inode
-}
-
-// showAs is show for either ID. The sizes that a node keeps track of are the first one's.
-func (n *node) showAs(id uint64) fuse.Attr {
-	if !isAside(id) {
-		return n.show()
-	}
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	return kernelAttr(n.withDraft())
-}
-
-// cameByWrongID reports whether an open must be refused with ESTALE, after which the kernel looks its name up again.
-// A reader that came by no name can only be let in.
-func (fs *filesystem) cameByWrongID(in *fuse.OpenIn, h *handle, lockedWithWriters bool) bool {
-	if isAside(in.NodeId) {
-		return h.writes()
-	}
-	return lockedWithWriters && !fs.turnedBack.triesAgain(refusedOpen{in.Pid, h.node.inode})
-}
-
-// dropAsidePages is for a lease on a file that may have changed since its hold or retention ended.
-func (fs *filesystem) dropAsidePages(n *node) {
-	if n.setAside.Load() {
-		fs.server.InodeNotify(n.inode|asideBit, 0, 0)
-	}
+	return slices.Contains(n.viewsWith((*handle).writes), h.view) && n.looksLocked(), nil
 }

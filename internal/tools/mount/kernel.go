@@ -1,169 +1,289 @@
 package mount
 
 import (
-	"slices"
+	"math"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 )
 
-// This file is about the pages and the size that the kernel keeps of an open file. It goes
+// This file is about the pages and the size that the kernel keeps of a view. It goes
 // by that size, without asking, for appends, sendfile and what it writes back from mappings.
 // While it is told of a change it may read or write, so the work lock must be free.
 
-// pageTime is how long a write waits for the kernel to drop pages, one of which that write may hold.
+// pageTime is how long a change waits for the kernel to drop pages, one of which a change may hold.
 const pageTime = 20 * time.Millisecond
 
-// maxFormerEnds bounds the sizes that a handle remembers.
-const maxFormerEnds = 64
+var everything = extent{0, math.MaxInt64}
 
 // show returns the attributes for a reply. The kernel ignores a reply that
 // something has overtaken, so one can lower kernelSize, but never raise it.
-func (n *node) show() fuse.Attr {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	attr := n.withDraft()
-	n.kernelSize = min(n.kernelSize, attr.Size)
-	n.shownSize = attr.Size
+func (v *view) show() fuse.Attr {
+	v.node.mu.Lock()
+	defer v.node.mu.Unlock()
+	attr := v.attr()
+	v.showSize(attr.Size)
 	return kernelAttr(attr)
 }
 
-func (n *node) kernelGrows(size uint64) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	n.kernelSize = max(n.kernelSize, size)
-	n.shownSize = max(n.shownSize, size)
-}
-
-func (n *node) kernelShrinks(size uint64) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	n.kernelSize = min(n.kernelSize, size)
-	n.shownSize = min(n.shownSize, size)
-}
-
-// mayBeAppend reports whether the kernel may have taken an offset for the end of the file when a write began.
-func (h *handle) mayBeAppend(offset uint64) bool {
-	h.node.mu.Lock()
-	defer h.node.mu.Unlock()
-	return h.node.shownSize == offset || slices.Contains(h.formerEnds, offset)
-}
-
-// noteFormerEnd is called when another client proves to have made the file longer. Somebody's
-// stat or open may tell the kernel so while an append to the former end is on its way. It needs mu.
-func (n *node) noteFormerEnd() {
-	for _, h := range n.handles {
-		if !slices.Contains(h.formerEnds, n.shownSize) {
-			h.formerEnds = append(h.formerEnds[max(len(h.formerEnds)+1-maxFormerEnds, 0):], n.shownSize)
+// showSize needs mu.
+func (v *view) showSize(size uint64) {
+	if size != v.shownSize {
+		v.noteFormerEnd(v.shownSize)
+	}
+	v.shownSize = size
+	v.kernelSize = min(v.kernelSize, size)
+	for _, h := range v.node.handles {
+		if h.view == v {
+			h.leastEnd = min(h.leastEnd, size)
 		}
 	}
 }
 
-// forgetFormerEnds is for handles whose next write will begin after updateKernel.
-func (n *node) forgetFormerEnds(handles ...*handle) {
+// showEnd is for a read that comes short, which lowers the kernel's size.
+func (v *view) showEnd(end uint64) {
+	v.node.mu.Lock()
+	defer v.node.mu.Unlock()
+	v.showSize(min(v.shownSize, end))
+}
+
+// outdate takes note that some bytes have changed behind the kernel's back. It needs mu.
+func (v *view) outdate(changed extent) {
+	if v.pagesDroppedAt < v.outdatings {
+		changed = extent{min(changed.start, v.outdated.start), max(changed.end, v.outdated.end)}
+	}
+	v.outdated = changed
+	v.outdatings++
+}
+
+// outdate takes note that the scratch copy has been replaced behind the kernel's back.
+func (n *node) outdate() {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	for _, h := range handles {
-		h.formerEnds = nil
+	for _, v := range n.views {
+		v.outdate(everything)
 	}
 }
 
-func (n *node) hasFormerEnds() bool {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	return slices.ContainsFunc(n.handles, func(h *handle) bool { return len(h.formerEnds) > 0 })
-}
-
-// settleEnds is for a write that has seen the kernel told the size. The kernel makes one write
-// at a time, so the next goes by that size. If it is told only later, the next may not.
-func (n *node) settleEnds() {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	if n.withDraft().Size > n.kernelSize {
-		return
-	}
-	for _, h := range n.handles {
-		h.formerEnds = nil
-	}
+// isOutdated reports whether the kernel may have pages with older contents in an extent.
+func (v *view) isOutdated(pages extent) bool {
+	v.node.mu.Lock()
+	defer v.node.mu.Unlock()
+	return v.pagesDroppedAt < v.outdatings && pages.start < v.outdated.end && v.outdated.start < pages.end
 }
 
 // outgrewKernel reports whether the kernel may take the file for shorter than it is.
-func (n *node) outgrewKernel() bool {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	return n.withDraft().Size > n.kernelSize
+func (v *view) outgrewKernel() bool {
+	v.node.mu.Lock()
+	defer v.node.mu.Unlock()
+	return v.attr().Size > v.kernelSize
 }
 
-func (n *node) hasOutdatedPages() bool { return n.pagesDroppedAt < n.outdatings }
+func (v *view) needsUpdate() bool { return v.isOutdated(everything) || v.outgrewKernel() }
+
+// expireAttributes keeps a cached size from cutting new contents short. It never blocks.
+func (fs *filesystem) expireAttributes(v *view) {
+	if fs.Cache > 0 {
+		fs.server.InodeNotify(v.id, -1, 0)
+	}
+}
 
 // collectMappedWrites has the kernel hand over what was written through mappings.
-func (fs *filesystem) collectMappedWrites(n *node) {
-	n.telling.Lock()
-	defer n.telling.Unlock()
-	fs.server.InodeNotify(n.inode, 0, 0)
+func (fs *filesystem) collectMappedWrites(n *node) { fs.collectBeside(n, nil) }
+
+// collectBeside is collectMappedWrites for all views but one.
+func (fs *filesystem) collectBeside(n *node, own *view) {
+	for _, v := range n.viewsWith(func(h *handle) bool { return h.mayMap && h.view != own }) {
+		v.await(own, func() { fs.dropPages(v) })
+	}
+}
+
+// dropPages has the kernel write back a view's pages, and forget them.
+func (fs *filesystem) dropPages(v *view) {
+	v.telling.Lock()
+	defer v.telling.Unlock()
+	fs.server.InodeNotify(v.id, 0, 0)
+}
+
+// await runs something that needs a view's pages, for a call on the view own, and reports whether it has ended.
+// The kernel may keep a page locked until a change is answered, so one change waits for another, or for itself, only for
+// pageTime. The kernel does not read from such a page, and the ones before it go first. Own is nil if the call is no change.
+func (v *view) await(own *view, tell func()) bool {
+	if own == nil {
+		tell()
+		return true
+	}
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		tell()
+	}()
+	for {
+		select {
+		case <-done:
+			return true
+		case <-time.After(pageTime):
+		}
+		if v.changing.Load() > 0 && own.changing.Load() > 0 {
+			return false
+		}
+	}
 }
 
 // updateKernel follows whatever may have changed the contents behind the kernel's back.
 func (fs *filesystem) updateKernel(n *node) {
-	n.telling.Lock()
-	defer n.telling.Unlock()
-	if n.outgrewKernel() {
-		fs.growKernel(n)
+	for _, v := range n.viewsWith(anyHandle) {
+		fs.updateView(v)
 	}
-	n.work.Lock()
-	outdatings, needed := n.outdatings, n.hasOutdatedPages()
-	n.work.Unlock()
-	if !needed || fs.server.InodeNotify(n.inode, 0, 0) != fuse.OK {
+}
+
+// updateKernelFor is updateKernel in a call after which a handle's writes go by the present size.
+func (fs *filesystem) updateKernelFor(h *handle) {
+	fs.updateKernel(h.node)
+	size := fs.updateView(h.view)
+	h.node.mu.Lock()
+	defer h.node.mu.Unlock()
+	h.leastEnd = min(size, h.view.kernelSize)
+}
+
+// updateKernelInChange is updateKernel in a call that has changed the file through a view, or was refused.
+// Other views that are only written through can wait for their own next write.
+func (fs *filesystem) updateKernelInChange(own *view) {
+	for _, v := range own.node.viewsWith((*handle).reads) {
+		if v != own && v.needsUpdate() {
+			v.await(own, func() { fs.updateView(v) })
+		}
+	}
+	if !own.needsUpdate() && !own.hasPassedEnds() {
+		return
+	}
+	var size uint64
+	told := own.await(own, func() { size = fs.updateView(own) })
+	if told {
+		own.forgetEndsBelow(size)
+	}
+}
+
+// updateView returns a size that the kernel's has reached.
+func (fs *filesystem) updateView(v *view) uint64 {
+	n := v.node
+	v.telling.Lock()
+	defer v.telling.Unlock()
+	if v.outgrewKernel() {
+		fs.growKernel(v)
+	}
+	fs.dropOutdatedPages(v)
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return v.kernelSize
+}
+
+// dropOutdatedPages needs telling.
+func (fs *filesystem) dropOutdatedPages(v *view) {
+	n := v.node
+	n.mu.Lock()
+	outdatings, needed := v.outdatings, v.pagesDroppedAt < v.outdatings
+	n.mu.Unlock()
+	if !needed || fs.server.InodeNotify(v.id, 0, 0) != fuse.OK {
 		return
 	}
 	n.work.Lock()
 	defer n.work.Unlock()
-	n.pagesDroppedAt = max(n.pagesDroppedAt, outdatings)
-}
-
-// updateKernelInWrite cannot wait for the end, since the kernel may keep a page locked until
-// the write is answered. It does not read from such a page, and the ones before it go first.
-func (fs *filesystem) updateKernelInWrite(n *node) {
-	done := make(chan struct{})
-	go func() {
-		defer close(done)
-		fs.updateKernel(n)
-	}()
-	select {
-	case <-done:
-		n.settleEnds()
-	case <-time.After(pageTime):
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	v.pagesDroppedAt = max(v.pagesDroppedAt, outdatings)
+	if v.pagesDroppedAt == v.outdatings {
+		v.left.close()
+		v.left = nil
 	}
 }
 
 // growKernel puts the file's last byte in the kernel's cache, which is the only way to give it a size unasked.
-func (fs *filesystem) growKernel(n *node) {
-	fs.server.InodeNotify(n.inode, 0, 0) // a mapping may have changed that byte
-	offset, last := fs.lastByte(n)
+func (fs *filesystem) growKernel(v *view) {
+	fs.server.InodeNotify(v.id, 0, 0) // a mapping may have changed that byte
+	offset, last := fs.lastByte(v)
 	if last == nil {
 		return
 	}
-	fs.server.InodeNotifyStoreCache(n.inode, offset, last)
-	fs.server.InodeNotify(n.inode, offset, 1) // a write may have changed it meanwhile
+	fs.server.InodeNotifyStoreCache(v.id, offset, last)
+	fs.server.InodeNotify(v.id, offset, 1) // a write may have changed it meanwhile
 }
 
 // lastByte counts the byte as given to the kernel, so that a later truncation can lower
 // that count. It returns nil if there is none, or if reads and writes would fail too.
-func (fs *filesystem) lastByte(n *node) (offset int64, last []byte) {
+func (fs *filesystem) lastByte(v *view) (offset int64, last []byte) {
+	n := v.node
 	n.work.Lock()
 	defer n.work.Unlock()
-	if len(n.handles) == 0 || fs.load(n) != nil {
+	if len(n.handles) == 0 {
 		return 0, nil
 	}
-	size := int64(n.fetched.Size)
-	if n.draft != nil {
-		size = n.draft.size
-	}
-	last = make([]byte, 1)
-	_, err := n.scratch.ReadAt(last, size-1)
+	source, err := fs.source(v)
 	if err != nil {
 		return 0, nil
 	}
-	n.kernelGrows(uint64(size))
-	return size - 1, last
+	info, err := source.Stat()
+	if err != nil {
+		return 0, nil
+	}
+	last = make([]byte, 1)
+	_, err = source.ReadAt(last, info.Size()-1)
+	if err != nil {
+		return 0, nil
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	v.showSize(max(v.shownSize, uint64(info.Size())))
+	v.kernelSize = max(v.kernelSize, uint64(info.Size()))
+	return info.Size() - 1, last
+}
+
+// effect is what a change did to a draft.
+type effect struct {
+	// changed covers the bytes that it changed, added or cut off.
+	changed extent
+	// end is a size that the kernel takes the file to have now: exactly if resized is set, and otherwise at least.
+	end     uint64
+	resized bool
+	// displaced says that the kernel has the new bytes at another offset.
+	displaced bool
+}
+
+// publish makes every view show a draft that was just changed through this one. It needs the work lock.
+func (v *view) publish(d *draft, e effect) {
+	n := v.node
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.draft = d
+	for _, other := range n.views {
+		other.followLocked()
+		if other != v {
+			other.outdate(e.changed)
+		}
+	}
+	if e.displaced {
+		v.outdate(everything)
+	}
+	if e.resized {
+		v.showSize(e.end)
+		v.formerEnds = nil
+	} else if v.kernelSize < e.end && e.end < v.shownSize {
+		v.noteFormerEnd(e.end)
+	}
+	if e.resized && e.end == 0 {
+		v.pagesDroppedAt = v.outdatings // the kernel truncates its own
+	}
+	v.shownSize = max(v.shownSize, e.end)
+	if !e.resized { // a truncation by name may yet fail
+		v.kernelSize = max(v.kernelSize, e.end)
+	}
+}
+
+// showResized is show for the reply to a truncation, which the kernel never ignores.
+func (v *view) showResized() fuse.Attr {
+	attr := v.show()
+	v.node.mu.Lock()
+	defer v.node.mu.Unlock()
+	v.kernelSize = attr.Size
+	return attr
 }

@@ -100,30 +100,54 @@ func TestAnAppendByFlagOverwritesNothingAfterACollection(t *testing.T) {
 	file := r.openWith(here.path("f"), os.O_RDWR)
 	r.appendTo(there.path("f"), "theirs ")
 	r.collect() // the write can then start only from the newer contents
-	r.want(appendByFlag(file, "mine"), unix.ESTALE)
+	r.ok(appendByFlag(file, "mine"))
 	r.ok(file.Close())
-	r.holds(there.path("f"), "old theirs ")
+	r.holds(there.path("f"), "old theirs mine")
 }
 
-// TestAStatLetsNoAppendByFlagOverwrite plays the kernel, which chose the append's offset before the stat was answered.
-func TestAStatLetsNoAppendByFlagOverwrite(t *testing.T) {
+// TestNoOtherCallLetsAnAppendByFlagOverwrite plays the kernel, which chose the offset of an append
+// before another call was answered, for a caller that /proc does not show.
+func TestNoOtherCallLetsAnAppendByFlagOverwrite(t *testing.T) {
 	r := newRig(t)
 	here, there := r.mount(), r.mount()
-	r.ok(there.write("f", "old "))
-	file := r.openWith(here.path("f"), os.O_RDWR)
-	r.appendTo(there.path("f"), "theirs ")
-	must(file.Stat())
-	_, err := file.WriteAt([]byte("mine"), 4)
-	r.want(err, unix.ESTALE)
-	r.holds(there.path("f"), "old theirs ")
+	for name, meanwhile := range map[string]func(path string){
+		"stat": func(path string) { must(os.Stat(path)) },
+		"open": func(path string) { r.open(path) },
+		"lock": func(path string) { r.ok(flock(r.open(path), unix.LOCK_SH)) },
+	} {
+		for _, access := range []int{os.O_WRONLY, os.O_RDWR} {
+			name := name + strconv.Itoa(access)
+			r.ok(there.write(name, "old "))
+			file := r.openWith(here.path(name), access)
+			appender := here.lastHandle()
+			r.appendTo(there.path(name), "theirs ")
+			meanwhile(file.Name())
+			_, status := here.fs.Write(nil, &fuse.WriteIn{Fh: appender, Offset: 4}, []byte("mine"))
+			r.want(unix.Errno(status), unix.ESTALE)
 
-	// A write that is meant for that place gets through once the kernel has the size.
-	gatewaytest.Eventually(t, "the write gets through", func() bool {
-		_, err := file.WriteAt([]byte("T"), 4)
-		return err == nil
-	})
+			// A write that is meant for that place gets through under a lock.
+			r.ok(flock(file, unix.LOCK_SH))
+			_, status = here.fs.Write(nil, &fuse.WriteIn{Fh: appender, Offset: 4}, []byte("T"))
+			r.want(unix.Errno(status), unix.Errno(0))
+			r.ok(file.Close())
+			r.holds(there.path(name), "old Theirs ")
+		}
+	}
+}
+
+func TestALongAppendByFlagStaysWhole(t *testing.T) {
+	r := newRig(t)
+	here, there := r.mount(), r.mount()
+	theirs, mine := strings.Repeat("T", 3*maxTransferBytes), strings.Repeat("M", 3*maxTransferBytes)
+	r.ok(there.write("f", "old"))
+	file := r.open(here.path("f"))
+	r.appendTo(there.path("f"), theirs)
+	must(os.Stat(file.Name()))
+	r.ok(appendByFlag(file, mine))
 	r.ok(file.Close())
-	r.holds(there.path("f"), "old Theirs ")
+	if got := string(must(os.ReadFile(there.path("f")))); got != "old"+theirs+mine {
+		t.Errorf("the file has %d bytes, %d of them the other mount's", len(got), strings.Count(got, "T"))
+	}
 }
 
 func TestSendfileSendsAllThatAnOpenFound(t *testing.T) {

@@ -7,7 +7,6 @@ import (
 	"io"
 	"os"
 	"os/exec"
-	"strings"
 	"testing"
 	"time"
 
@@ -18,21 +17,6 @@ import (
 )
 
 // These tests show bugs that are still open, and are expected to fail.
-
-// TestADescriptorThatMayWriteReadsOneVersion is explained in journal/bugs/M31-a-reader-of-two-versions.md.
-func TestADescriptorThatMayWriteReadsOneVersion(t *testing.T) {
-	const size = 8 << 20
-	r := newRig(t)
-	here, there := r.mount(), r.mount()
-	r.ok(there.write("f", strings.Repeat("o", size)))
-	file := r.openWith(here.path("f"), os.O_RDWR)
-	first := readAt(file, 0, 1)
-	r.ok(there.write("f", strings.Repeat("n", size)))
-	must(os.Stat(here.path("f")))
-	if last := readAt(file, size-1, 1); last != first {
-		t.Errorf("the file begins with %q and ends with %q", first, last)
-	}
-}
 
 // TestALockOnADirectoryHoldsAcrossMounts is explained in journal/bugs/K37-locks-on-directories.md.
 func TestALockOnADirectoryHoldsAcrossMounts(t *testing.T) {

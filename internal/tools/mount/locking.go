@@ -138,18 +138,13 @@ func (fs *filesystem) setLock(request lock) error {
 	}
 	n.work.Lock()
 	err := fs.changeLocks(n, request)
-	if err == nil && request.mode != unlocked {
-		n.forgetFormerEnds(n.handles...) // any of them may be working for the holder
-		n.refreshReaders()
-	}
 	n.work.Unlock()
 	if err != nil {
 		fs.forgetLostLeases()
 	}
-	fs.updateKernel(n)
-	fs.dropAsidePages(n)
-	if err == nil && request.mode != unlocked && fs.Cache > 0 {
-		fs.server.InodeNotify(n.inode, -1, 0) // a cached size would cut the new contents short
+	fs.updateKernelFor(request.handle)
+	if err == nil && request.mode != unlocked {
+		fs.expireAttributes(request.handle.view)
 	}
 	return err
 }
@@ -180,7 +175,8 @@ func (fs *filesystem) changeLocks(n *node, request lock) error {
 	if err == nil && request.mode != unlocked {
 		err = fs.refresh(n)
 		if err == nil {
-			err = fs.catchUp(n)
+			n.followEverywhere()
+			err = fs.catchUp(request.handle.view)
 		}
 	}
 	if err != nil {

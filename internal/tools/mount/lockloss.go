@@ -1,7 +1,6 @@
 package mount
 
 import (
-	"maps"
 	"slices"
 	"sync"
 
@@ -104,10 +103,4 @@ func (fs *filesystem) forgetLostLeases() {
 	for _, l := range lost {
 		fs.cell.leases.remove(l)
 	}
-}
-
-func (t *nodes) all() []*node {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return slices.Collect(maps.Values(t.byInode))
 }

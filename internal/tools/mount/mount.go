@@ -3,7 +3,8 @@
 // The kernel's node IDs are the cell's inode numbers, so nearly every call is
 // one request and the mount keeps no tree. What it does keep is the contents of
 // open files: a scratch copy each, stored as a whole when the file is closed or
-// synced. docs/MOUNT.md says what users may rely on.
+// synced. A file that another client saves meanwhile gets a further node ID
+// (see view). docs/MOUNT.md says what users may rely on.
 package mount
 
 import (
@@ -69,8 +70,10 @@ type filesystem struct {
 	device atomic.Uint64
 
 	turnedBack turnedBack
+	// outdatedOpens has the file's version for each open that admit has refused, until it is tried again.
+	outdatedOpens notes[refusedOpen, uint64]
 
-	nodes    nodes
+	nodes    *nodes
 	handles  table[handle]
 	listings table[listing]
 	// pauses holds one entry for each handle that was closed with its save, until it is released or opened again.
@@ -93,7 +96,8 @@ func Start(ctx context.Context, dir string, c *client.Client, store *blob.Store,
 	if err != nil {
 		return nil, err
 	}
-	fs.nodes.remember(root.Inode).observe(root)
+	fs.nodes = newNodes()
+	fs.nodes.remember(root)
 	_, err = c.Do(ctx, &meta.Request{Op: meta.OpStat, As: superuser})
 	if err != nil && !errors.Is(err, meta.NotPermitted) {
 		return nil, err

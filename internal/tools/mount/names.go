@@ -41,19 +41,18 @@ func (fs *filesystem) askForEntry(header *fuse.InHeader, request meta.Request, o
 	return fs.status(err)
 }
 
-// enter gives the kernel a node that has a name in the call's directory.
-func (fs *filesystem) enter(attr *meta.Attr, header *fuse.InHeader, name string, out *fuse.EntryOut) *node {
-	n := fs.nodes.remember(attr.Inode)
-	n.observe(attr)
-	n.arrive(arrival{header.Pid, place{header.NodeId, name}})
-	out.NodeId = n.kernelID()
-	out.Attr = n.showAs(out.NodeId)
+// enter gives the kernel a view that has a name in the call's directory.
+func (fs *filesystem) enter(attr *meta.Attr, header *fuse.InHeader, name string, out *fuse.EntryOut) *view {
+	v := fs.nodes.remember(attr)
+	v.node.arrive(arrival{header.Pid, place{header.NodeId, name}})
+	out.NodeId = v.id
+	out.Attr = v.show()
 	// Only a lookup tells which of several links a call came by, so the kernel must keep none of them.
 	if !hasSeveralLinks(attr) {
 		out.SetEntryTimeout(fs.Cache)
 	}
 	out.SetAttrTimeout(fs.Cache)
-	return n
+	return v
 }
 
 func (fs *filesystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
@@ -83,7 +82,7 @@ func (fs *filesystem) Symlink(_ <-chan struct{}, header *fuse.InHeader, target, 
 }
 
 func (fs *filesystem) Link(_ <-chan struct{}, in *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {
-	return fs.askForEntry(&in.InHeader, meta.Request{Op: meta.OpLink, At: in.Oldnodeid, ToAt: in.NodeId, ToPath: name}, out)
+	return fs.askForEntry(&in.InHeader, meta.Request{Op: meta.OpLink, At: fs.nodes.get(in.Oldnodeid).inode, ToAt: in.NodeId, ToPath: name}, out)
 }
 
 // Readlink needs no request, because a symlink's target never changes.

@@ -73,13 +73,8 @@ func (fs *filesystem) rebase(n *node) (meta.Attr, error) {
 	d.blank = d.blank && attr.Digest == meta.Digest{}
 	n.scratch.Close()
 	n.scratch = newer
-	if d.size > n.draft.size {
-		n.mu.Lock()
-		n.noteFormerEnd()
-		n.mu.Unlock()
-	}
 	n.setDraft(&d)
-	n.outdatings++
+	n.outdate()
 	return attr, nil
 }
 
@@ -103,25 +98,23 @@ func (fs *filesystem) abandon(n *node, why error) error {
 		l.handle.dropped = failure
 	}
 	n.discard()
-	n.outdatings++
+	n.outdate()
 	return failure
 }
 
-// catchUp makes what is read next start from the contents that the cell last showed,
-// once updateKernel has followed. It needs the work lock.
-func (fs *filesystem) catchUp(n *node) (err error) {
+// catchUp makes what is read next through a view that follows start from the contents that
+// the cell last showed, once updateKernel has followed. It needs the work lock.
+func (fs *filesystem) catchUp(v *view) (err error) {
+	n := v.node
 	fs.dropIfLocked(n)
-	attr := n.stored()
-	switch {
-	case n.draft != nil:
+	n.retireIfReplaced()
+	if n.draft != nil {
 		_, err = fs.rebase(n)
 		if n.draft == nil {
 			err = nil // the failure is its writers'
 		}
-	case n.scratch != nil && n.fetched != contentOf(&attr):
-		n.retire()
 	}
-	if err == nil && n.outgrewKernel() {
+	if err == nil && v.outgrewKernel() {
 		return fs.load(n) // updateKernel will need the last byte, and cannot fail the call
 	}
 	return err

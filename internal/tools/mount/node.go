@@ -1,7 +1,6 @@
 package mount
 
 import (
-	"math"
 	"os"
 	"slices"
 	"strconv"
@@ -23,15 +22,9 @@ type node struct {
 	denied atomic.Bool
 	// frozen says that the cell refused a change when it was last asked, whatever the attributes show.
 	frozen atomic.Bool
-	// setAside says that the kernel has been given its second ID. It is never cleared.
-	setAside atomic.Bool
 	// depositor is the process that made the file in a vault, until it opens it again. Otherwise it is 0.
 	depositor atomic.Uint32
-	// leaving holds a channel for each of its writers whose release is under way.
-	leaving table[chan struct{}]
 
-	// telling is held, before work, to change the kernel's pages or size. That blocks a thread while a page is in use.
-	telling sync.Mutex
 	// work is held, before mu, for all that touches the contents, which may be slow.
 	work sync.Mutex
 	// scratch holds the draft if there is one, and otherwise the contents named by fetched.
@@ -39,15 +32,12 @@ type node struct {
 	fetched client.Content
 	// edits is there exactly while there is a draft.
 	edits *edits
-	// outdatings counts the times that the scratch copy changed behind the kernel's
-	// back, and pagesDroppedAt is that count as of when the kernel last forgot its pages.
-	outdatings, pagesDroppedAt uint64
 
 	mu sync.Mutex
 	// attr has the highest version that the cell has shown.
 	attr meta.Attr
-	// shownSize is the size that the kernel was last given, and kernelSize is at most the one that it goes by.
-	shownSize, kernelSize uint64
+	// views are those that the kernel knows, the oldest first.
+	views []*view
 	// kernelParent is the directory in which the kernel last found a directory, or 0.
 	kernelParent uint64
 	// linked says that it is no directory, and has or has had several links. It is never cleared.
@@ -91,18 +81,20 @@ func (n *node) observe(attr *meta.Attr) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.linked = n.linked || hasSeveralLinks(attr)
-	if attr.Version > n.attr.Version && attr.Size > n.attr.Size && n.draft == nil {
-		n.noteFormerEnd()
-	}
 	if attr.Version == n.attr.Version && isHidden(attr) {
 		known := *attr
 		known.Digest = n.attr.Digest
 		known.Locator = n.attr.Locator
 		attr = &known
 	}
-	if attr.Version >= n.attr.Version {
-		n.attr = *attr
-		n.attr.Locator, n.attr.Text, n.attr.Holds = strings.Clone(attr.Locator), strings.Clone(attr.Text), make([]string, len(attr.Holds))
+	if attr.Version < n.attr.Version {
+		return
+	}
+	before := n.attr
+	n.attr = *attr
+	n.attr.Locator, n.attr.Text, n.attr.Holds = strings.Clone(attr.Locator), strings.Clone(attr.Text), make([]string, len(attr.Holds))
+	if n.draft == nil {
+		n.keep(&before)
 	}
 }
 
@@ -174,51 +166,21 @@ func (n *node) endDraft() {
 	}
 }
 
+// endSavedDraft is endDraft for one that the cell has saved, with some attributes.
+func (n *node) endSavedDraft(saved *meta.Attr) {
+	n.observe(saved)
+	n.mu.Lock()
+	n.draft = nil
+	n.keep(saved) // another client's save may have followed, and been seen first
+	n.mu.Unlock()
+	n.endDraft()
+}
+
 // discard forgets the scratch copy and any draft in it.
 func (n *node) discard() {
 	n.endDraft()
 	if n.scratch != nil {
 		n.scratch.Close()
 		n.scratch = nil
-	}
-}
-
-// nodes holds each node for as long as the kernel does, which bounds their number.
-type nodes struct {
-	mu      sync.Mutex
-	byInode map[uint64]*node
-}
-
-// remember counts one more lookup, which the kernel will forget.
-func (t *nodes) remember(inode uint64) *node {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if t.byInode == nil {
-		t.byInode = map[uint64]*node{}
-	}
-	n := t.byInode[inode]
-	if n == nil {
-		n = &node{inode: inode, kernelSize: math.MaxUint64} // until the first reply shows it
-		t.byInode[inode] = n
-	}
-	n.lookups++
-	return n
-}
-
-func (t *nodes) get(id uint64) *node {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return t.byInode[id&^asideBit]
-}
-
-func (fs *filesystem) Forget(id, lookups uint64) {
-	inode := id &^ asideBit
-	t := &fs.nodes
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if n := t.byInode[inode]; n != nil && inode != meta.Root {
-		if n.lookups -= lookups; n.lookups == 0 {
-			delete(t.byInode, inode)
-		}
 	}
 }

@@ -1,0 +1,62 @@
+package mount
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// sleepTime is how long a caller may take to fall asleep once its request has been sent.
+const sleepTime = time.Second
+
+// systemCall is the call in which a thread waits for the mount. The kernel's requests leave out some of what /proc shows of it.
+type systemCall struct {
+	// known is false for a thread that /proc does not show, and for a call that only carries others.
+	known  bool
+	number int
+	thread uint32
+	args   [6]uint64
+}
+
+func callOf(thread uint32) systemCall {
+	for deadline := time.Now().Add(sleepTime); time.Now().Before(deadline); time.Sleep(50 * time.Microsecond) {
+		line, _ := os.ReadFile(fmt.Sprintf("/proc/%d/syscall", thread))
+		if strings.HasPrefix(string(line), "running") {
+			continue
+		}
+		c := systemCall{thread: thread}
+		_, err := fmt.Sscan(string(line), &c.number, &c.args[0], &c.args[1], &c.args[2], &c.args[3], &c.args[4], &c.args[5])
+		c.known = err == nil && c.number >= 0 && c.number != unix.SYS_IO_SUBMIT && c.number != unix.SYS_IO_URING_ENTER
+		return c
+	}
+	return systemCall{}
+}
+
+func (c systemCall) appends() bool {
+	return c.known && c.number == unix.SYS_PWRITEV2 && c.args[5]&unix.RWF_APPEND != 0
+}
+
+func (c systemCall) isPlainRead() bool {
+	return c.known && slices.Contains([]int{unix.SYS_READ, unix.SYS_PREAD64, unix.SYS_READV, unix.SYS_PREADV, unix.SYS_PREADV2}, c.number)
+}
+
+// readOffset returns where a plain read begins, and -1 for any other call.
+func (c systemCall) readOffset() int64 {
+	if !c.isPlainRead() {
+		return -1
+	}
+	offset := int64(c.args[3])
+	if c.number != unix.SYS_READ && c.number != unix.SYS_READV && offset != -1 {
+		return offset
+	}
+	info, _ := os.ReadFile(fmt.Sprintf("/proc/%d/fdinfo/%d", c.thread, c.args[0]))
+	_, err := fmt.Sscanf(string(info), "pos: %d", &offset)
+	if err != nil {
+		return -1
+	}
+	return offset
+}

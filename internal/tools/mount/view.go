@@ -1,0 +1,310 @@
+package mount
+
+import (
+	"context"
+	"crypto/sha256"
+	"io"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"ledgerline/client"
+	"ledgerline/meta"
+)
+
+// view is one inode of the kernel's, which has one size and one set of pages for all of its descriptors.
+//
+// A view usually follows its node: it shows the draft, or else what the cell last showed. When another client
+// saves a file that is open for reading, the view keeps the version that it had, and the file's names lead to another
+// view with the same inode number. So no way of reading gets parts of two versions. It follows again once the file is written
+// or locked on this machine, proves only to have been appended to, or is read anew (rewind.go). While there is a draft, every view follows.
+type view struct {
+	node *node
+	// id is the kernel's node ID.
+	id uint64
+	// lookups is guarded by the lock of nodes.
+	lookups uint64
+	// telling is held, before the node's work lock, to change the kernel's pages or size. That blocks a thread while a page is in use.
+	telling sync.Mutex
+	// changing counts the calls that are changing the file through this view.
+	changing atomic.Int32
+	// emptied says that the kernel has read no page since all were dropped for a reader at the end.
+	emptied atomic.Bool
+	// begun says that the kernel has read from it since it was last closed. The node's work lock guards it.
+	begun bool
+
+	// The node's mu guards the rest.
+
+	// kept is nil while the view follows. It goes back to nil only under the work lock too.
+	kept *version
+	// left is the version that it kept, until the kernel has dropped the pages of that. It is changed under the work lock too.
+	left *version
+	// shownSize is the size that the kernel was last given, and kernelSize is at most the one that it goes by.
+	shownSize, kernelSize uint64
+	// formerEnds are the other sizes that the kernel may have gone by when its next write began.
+	formerEnds []uint64
+	// outdatings counts the times that the contents changed behind the kernel's back, and pagesDroppedAt is
+	// that count as of when the kernel last forgot its pages. While they differ, outdated covers those changes.
+	outdatings, pagesDroppedAt uint64
+	outdated                   extent
+}
+
+// version is contents that another client's save has replaced.
+type version struct {
+	// attr names them. It is never changed.
+	attr meta.Attr
+	// copy is nil until they are needed. The work lock guards it.
+	copy *os.File
+	// unlike are the latest contents that have proved not to begin with these. The work lock guards it too.
+	unlike client.Content
+}
+
+func (old *version) close() {
+	if old != nil && old.copy != nil {
+		old.copy.Close()
+	}
+}
+
+// has reports whether any handle that is open on the view is of some kind. It needs mu.
+func (v *view) has(wanted func(*handle) bool) bool {
+	return slices.ContainsFunc(v.node.handles, func(h *handle) bool { return h.view == v && wanted(h) })
+}
+
+func anyHandle(*handle) bool { return true }
+
+// viewsWith returns the views that have a handle of some kind.
+func (n *node) viewsWith(wanted func(*handle) bool) []*view {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return slices.DeleteFunc(slices.Clone(n.views), func(v *view) bool { return !v.has(wanted) })
+}
+
+// viewForNames returns nil if the node needs another view. It prefers one that is open, so that mappings share
+// their pages, unless the file is locked and a writer could change those pages. It needs mu.
+func (n *node) viewForNames() (idle *view) {
+	locked := n.frozen.Load() || showsLock(&n.attr)
+	for _, v := range n.views {
+		switch {
+		case v.kept != nil, locked && v.has((*handle).writes):
+		case v.has(anyHandle):
+			return v
+		case idle == nil:
+			idle = v
+		}
+	}
+	return idle
+}
+
+// keep leaves those who have the file open for reading with some contents, if the cell has since shown others. It needs mu.
+func (n *node) keep(shown *meta.Attr) {
+	if shown.Version == n.attr.Version || contentOf(shown) == contentOf(&n.attr) {
+		return
+	}
+	for _, h := range n.handles {
+		if h.reads() && h.view.kept == nil {
+			h.view.kept = &version{attr: *shown}
+		}
+	}
+}
+
+func (v *view) keptVersion() *version {
+	v.node.mu.Lock()
+	defer v.node.mu.Unlock()
+	return v.kept
+}
+
+// follow gives up the version that the view kept, if any. It needs the work lock, and updateKernel must come after it.
+func (v *view) follow() {
+	v.node.mu.Lock()
+	defer v.node.mu.Unlock()
+	v.followLocked()
+}
+
+func (v *view) followLocked() {
+	if v.kept == nil {
+		return
+	}
+	v.left.close()
+	v.left = v.kept
+	v.kept = nil
+	v.outdate(everything)
+}
+
+// followEverywhere is for a lock, since any descriptor on this machine may be working for its holder. It needs the work lock.
+func (n *node) followEverywhere() {
+	n.retireIfReplaced()
+	for _, v := range n.viewsWith(anyHandle) {
+		v.follow()
+	}
+}
+
+// restIfClosed frees what a view holds once it has no handle. It needs the work lock.
+func (v *view) restIfClosed() {
+	v.node.mu.Lock()
+	defer v.node.mu.Unlock()
+	if v.has(anyHandle) {
+		return
+	}
+	v.followLocked()
+	v.left.close()
+	v.left = nil
+	v.formerEnds = nil
+	v.begun = false
+}
+
+// attr returns the attributes as the view shows them. It needs mu.
+func (v *view) attr() meta.Attr {
+	attr := v.node.withDraft()
+	if v.kept != nil {
+		attr.Size = v.kept.attr.Size
+		attr.Mtime = v.kept.attr.Mtime
+	}
+	return attr
+}
+
+// retire gives up the scratch copy, which holds no draft, to the views that keep its contents. It needs the work lock.
+func (n *node) retire() {
+	for _, v := range n.viewsWith(anyHandle) {
+		kept := v.keptVersion()
+		if n.scratch == nil || kept == nil || kept.copy != nil || contentOf(&kept.attr) != n.fetched {
+			continue
+		}
+		fd, err := unix.FcntlInt(n.scratch.Fd(), unix.F_DUPFD_CLOEXEC, 0)
+		if err == nil { // otherwise they are fetched again
+			kept.copy = os.NewFile(uintptr(fd), n.scratch.Name())
+		}
+	}
+	n.discard()
+}
+
+// retireIfReplaced needs the work lock.
+func (n *node) retireIfReplaced() {
+	attr := n.stored()
+	if n.draft == nil && n.scratch != nil && n.fetched != contentOf(&attr) {
+		n.retire()
+	}
+}
+
+// source returns a copy of what a view shows. It needs the work lock.
+func (fs *filesystem) source(v *view) (_ *os.File, err error) {
+	n := v.node
+	if v.keptVersion() == nil {
+		err = fs.load(n)
+	}
+	kept := v.keptVersion() // the load may have found newer contents
+	if kept == nil {
+		return n.scratch, err
+	}
+	n.retireIfReplaced()
+	if kept.copy != nil {
+		return kept.copy, nil
+	}
+	kept.copy, err = fs.store.Fetch(context.Background(), &kept.attr)
+	return kept.copy, err
+}
+
+// sourceToRead is source, but goes on to newer contents if those that a view kept were collected before it read any.
+// The kernel then still has the former size. A plain read asks again once it gets there, but a mapping or a splice would end short.
+func (fs *filesystem) sourceToRead(v *view, thread uint32) (*os.File, error) {
+	for {
+		source, err := fs.source(v)
+		kept := v.keptVersion()
+		if err == nil || kept == nil {
+			v.begun = v.begun || err == nil
+			return source, err
+		}
+		if v.begun || kept.attr.Size != v.node.stored().Size && !callOf(thread).isPlainRead() {
+			fs.Log.Error("a file was replaced while it was open, and its former contents cannot be fetched", "inode", v.node.inode, "error", err)
+			return nil, syscall.ESTALE
+		}
+		v.follow()
+		fs.expireAttributes(v)
+	}
+}
+
+// followAppends has a view follow again if the newest contents begin with all that it kept, as a growing log's do.
+// If they cannot be fetched it keeps its version, which is still a right answer.
+func (fs *filesystem) followAppends(v *view) {
+	n := v.node
+	kept := v.keptVersion()
+	if kept == nil || n.stored().Size < kept.attr.Size {
+		return
+	}
+	n.work.Lock()
+	defer n.work.Unlock()
+	attr := n.stored()
+	if v.keptVersion() != kept || kept.unlike == contentOf(&attr) || fs.load(n) != nil {
+		return
+	}
+	if n.fetched.Size < kept.attr.Size || !beginsWith(n.scratch, &kept.attr) {
+		kept.unlike = n.fetched
+		return
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	v.followLocked()
+	// The file may have been saved again during the comparison.
+	attr.Size, attr.Digest, attr.Locator = n.fetched.Size, n.fetched.Digest, n.fetched.Locator
+	n.keep(&attr)
+}
+
+// beginsWith goes by the digest, since the older contents may be gone.
+func beginsWith(newer *os.File, older *meta.Attr) bool {
+	if older.Digest == (meta.Digest{}) {
+		return checkSame(nil, newer, extent{0, int64(older.Size)}) == nil
+	}
+	hash := sha256.New()
+	_, err := io.Copy(hash, io.NewSectionReader(newer, 0, int64(older.Size)))
+	return err == nil && meta.Digest(hash.Sum(nil)) == older.Digest
+}
+
+// behindDraft returns the version that a view keeps, unless the draft that is being begun starts from that.
+func (v *view) behindDraft() *version {
+	kept := v.keptVersion()
+	if kept == nil || contentOf(&kept.attr) == v.node.edits.base {
+		return nil
+	}
+	return kept
+}
+
+// checkSeen fails with ESTALE if a change of some bytes of the scratch copy would undo a write
+// that the view does not show. It needs the work lock.
+func (fs *filesystem) checkSeen(v *view, changed extent) error {
+	kept := v.behindDraft()
+	if kept == nil {
+		return nil
+	}
+	var err error
+	if kept.copy == nil {
+		kept.copy, err = fs.store.Fetch(context.Background(), &kept.attr)
+	}
+	if err != nil && !v.begun {
+		return nil // as in sourceToRead
+	}
+	if err != nil || checkSame(kept.copy, v.node.scratch, changed) != nil {
+		return syscall.ESTALE
+	}
+	return nil
+}
+
+// admit decides on an open of a view that keeps a version. After ESTALE the kernel looks the name up and tries once more.
+// If that lookup found this view, its version is as new as the call. Otherwise the call came by no
+// name, as through /proc or a bind mount, and can see the newest contents only if the view follows. It needs the work lock.
+func (fs *filesystem) admit(v *view, thread uint32) error {
+	open := refusedOpen{thread, v.node.inode}
+	newest, isSecondTry := fs.outdatedOpens.take(open)
+	kept := v.keptVersion()
+	switch {
+	case kept == nil, isSecondTry && kept.attr.Version >= newest:
+	case !isSecondTry, thread == 0: // all callers outside the mount's PID namespace have that number
+		fs.outdatedOpens.put(open, v.node.stored().Version)
+		return syscall.ESTALE
+	default:
+		v.follow()
+	}
+	return nil
+}

@@ -1,0 +1,42 @@
+# One kernel inode for each version of an open file
+
+## The problem
+
+Linux has one size and one set of pages for an inode. When another mount rewrote an open file, any `stat` on this machine moved all of its descriptors to the newer size.
+`sendfile` and `copy_file_range`, and so `cp`, then copied parts of two versions or stopped short, with no error. So did mappings and descriptors that may write (M31a).
+Three readers beside one rewriter got a short copy within the first two rewrites.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Read past the kernel's pages, with a copy for each descriptor ([M31](bugs/M31-a-reader-of-two-versions.md)) | It covers only `read`. 100,000 reads of one byte took 5.3, 6.7 and 8.8 s. |
+| Give `ESTALE` to a reader whose file was rewritten | Not built. It refuses where a right answer exists. |
+| A node for each version, each with its own draft | Not built. Two processes on one machine would not see each other's writes, and would conflict as two machines do. |
+| One node with one draft and one table of locks, and a *view* for each kernel inode | Chosen. The same reads took 66, 84 and 71 ms, timed alternately on three cores. |
+
+The second node ID of a held file ([M16](bugs/M16-a-held-file-that-read-forged.md)) is now just another view.
+
+## Decisions within it
+
+- **A version is fixed at the open, and not at the first read**, since `cp` takes the size first. Its blob is still fetched at the first read, so that opening a large file to lock it costs nothing.
+  If `collect` took the blob between the two, the view moves on. The kernel's size cannot be raised safely while a page is being read, so only `read`, which asks again at the end, may go on.
+- **A write or a lock moves every view.** POSIX demands it of a write, and under `flock(1)` any descriptor may be working for the holder. A reader with no lock then sees a change, as on a local disk.
+- **A write through an older view is compared at once** with what the other mount changed. Before, a `stat` was enough to let it overwrite bytes that its program had never been shown.
+- **A change waits until the other views' pages are dropped.** Two changes through two views could each hold a page that the other waits for, so only then is the wait cut to 20 ms.
+- **Former ends belong to the view**, and a lock no longer forgets them. A write at one has its caller looked at in `/proc`, so an `RWF_APPEND` now lands at the end, and a `pwrite` where it was meant. Both used to give `ESTALE`.
+  A caller that cannot be seen is refused, unless its own descriptor was locked or synced since. Refusing that too would break SQLite, whose next page often begins at a former end.
+
+## Wrong guesses
+
+- A `NOTIFY_STORE` of no bytes should raise the size without touching a page. go-fuse sends none, so the last byte stays.
+- We meant to drop the promise that a reader who starts again gets the newer version, since cached reads never reach the mount. But the kernel asks for the size before any read that passes the end, which is enough (`rewind.go`).
+
+## Cost
+
+`tail -f` no longer notices that another machine has truncated its file. It looks at `fstat`, and a smaller size there is what cut the copies short.
+`/proc` shows the older descriptors as deleted. Each kept version takes room in `$TMPDIR` until its last descriptor is closed.
+
+## Tests
+
+`view_test.go` and `kernel_test.go` in `internal/tools/mount`. Six of their tests fail without this.
