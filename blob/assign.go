@@ -42,7 +42,9 @@ func reach(ctx context.Context, c *client.Client, id, where string) (s *Store, e
 		s.backend, err = openBucket(ctx, where)
 	} else {
 		s.where, err = filepath.Abs(where)
-		s.backend = &folder{path: s.where}
+		if err == nil {
+			s.backend, err = openFolder(s.where)
+		}
 	}
 	if err != nil {
 		return nil, fmt.Errorf("opening the store of contents: %w", err)

@@ -2,10 +2,8 @@ package blob_test
 
 import (
 	"errors"
-	"io"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"runtime"
 	"strings"
 	"syscall"
@@ -65,29 +63,6 @@ func TestMovingAStore(t *testing.T) {
 
 	a.fails(blob.Assign(t.Context(), a.client, stale+"/missing", blob.RequireNothing), fs.ErrNotExist, "a folder that does not exist")
 	a.fails(blob.Assign(t.Context(), a.client, stale, blob.RequireNothing), nil, "accepting the loss")
-}
-
-func TestUnixUsersShareAFolderThatAllMayWriteTo(t *testing.T) {
-	if os.Geteuid() != 0 {
-		t.Skip("only root can act as another user")
-	}
-	defer syscall.Umask(syscall.Umask(0o077))
-	where := t.TempDir()
-	must(0, errors.Join(os.Chmod(filepath.Dir(where), 0o711), os.Chmod(where, fs.ModeSticky|0o733)))
-	a := newArchive(t, where)
-	byRoot := a.write("f", "by root")
-	hers := *byRoot
-	asUser(1000, func() {
-		scratch := must(a.Fetch(t.Context(), byRoot))
-		defer scratch.Close()
-		content := must(a.Put(t.Context(), byRoot, io.NewSectionReader(scratch, 0, 2), 2))
-		hers.Size, hers.Digest, hers.Locator = content.Size, content.Digest, content.Locator
-		path := filepath.Join(where, byRoot.Locator)
-		_, err := os.ReadDir(filepath.Dir(path))
-		a.fails(err, fs.ErrPermission, "listing blobs")
-		a.fails(os.Remove(path), fs.ErrPermission, "removing another's blob")
-	})
-	asUser(1001, func() { a.holds(&hers, "by") })
 }
 
 // asUser calls do on a thread that the file system takes for a user's, and that ends with it.

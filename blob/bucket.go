@@ -68,8 +68,6 @@ func (b *bucket) prepare(context.Context, string) error { return nil }
 // hidesNames cannot know what the bucket's policy lets a user's keys do.
 func (b *bucket) hidesNames() bool { return false }
 
-func (b *bucket) takeOver(string, string, func(*os.File) error) error { return nil }
-
 func (b *bucket) find(ctx context.Context, locator string) error {
 	_, err := b.s3.StatObject(ctx, b.name, b.prefix+locator, minio.StatObjectOptions{})
 	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {

@@ -3,11 +3,8 @@ package blob
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
-	"io"
 	"maps"
-	"os"
 	"slices"
 	"sync"
 
@@ -139,6 +136,10 @@ func (k *collector) survey(ctx context.Context) (err error) {
 	k.status, err = adminStatus(ctx, k.admin)
 	if err == nil && !k.dryRun {
 		err = k.prepare(ctx, k.cluster) // an older release left it open
+	}
+	if unguarded, is := errors.AsType[unguardedError](err); is {
+		// Their owners can bring that about, and so can a full disk, so it must not stop a collection.
+		k.result.Unguarded, err = unguarded.count, nil
 	}
 	if err == nil {
 		k.seen, err = k.sight(ctx)
@@ -292,16 +293,13 @@ func (k *collector) examineTrace(name string, t trace) {
 }
 
 func (k *collector) examine(ctx context.Context, o origin) error {
-	file, dead, err := fateOf(ctx, k.admin, o)
+	dead, err := isDead(ctx, k.admin, o)
 	if errors.Is(err, meta.Overloaded) {
 		// A user can make the search for a file long, or keep moving it, which must not stop a collection.
 		k.mu.Lock()
 		defer k.mu.Unlock()
 		k.result.Unchecked++
 		return nil
-	}
-	if file != nil && !k.dryRun {
-		k.guard(ctx, file)
 	}
 	if !dead {
 		return err
@@ -316,60 +314,23 @@ func (k *collector) examine(ctx context.Context, o origin) error {
 	return nil
 }
 
-// guard takes a living blob from the user who stored it. She can make that fail, which must not stop a collection.
-func (k *collector) guard(ctx context.Context, file *meta.Attr) {
-	o, ok := parseLocator(file.Locator)
-	if !ok {
-		return
-	}
-	// A copy that a crash leaves behind is a dead blob.
-	spare := newName(k.cluster, &meta.Attr{Inode: o.inode}, o.reign)
-	err := k.takeOver(o.name, spare, func(to *os.File) error {
-		stored, err := k.get(ctx, o.name)
-		if err != nil {
-			return err
-		}
-		defer stored.Close()
-		// Nobody else can change the copy, so that is what is checked.
-		size, err := copySparse(to, io.LimitReader(stored, int64(file.Size)))
-		hash := sha256.New()
-		if err == nil {
-			err = to.Truncate(size)
-		}
-		if err == nil {
-			_, err = io.Copy(hash, o.key.decrypt(to))
-		}
-		if err == nil && meta.Digest(hash.Sum(nil)) != file.Digest {
-			return ErrCorrupt
-		}
-		return err
-	})
-	if err != nil {
-		k.mu.Lock()
-		defer k.mu.Unlock()
-		k.result.Unguarded++
-	}
-}
-
-// fateOf returns the file if that points at a blob. It asks about the inode by number, which finds it
+// isDead reports whether no file can point at a blob. It asks about the inode by number, which finds it
 // whatever its names are, and also while it is open with none. A blob that is dead stays so:
 // inode numbers are never used again, and versions only rise.
 //
 // Only NotFound says that an inode is gone. Loop says that it exists, too deep to
 // be seen. Any user can move a file there, so that must not stop a collection.
-func fateOf(ctx context.Context, c *client.Client, o origin) (file *meta.Attr, dead bool, err error) {
+func isDead(ctx context.Context, c *client.Client, o origin) (bool, error) {
 	reply, err := c.Do(ctx, &meta.Request{Op: meta.OpStat, At: o.inode})
 	switch {
 	case errors.Is(err, meta.NotFound):
-		return nil, true, nil
+		return true, nil
 	case errors.Is(err, meta.Loop):
-		return nil, false, nil
+		return false, nil
 	case err != nil:
-		return nil, false, err
-	case nameOf(reply.Attr.Locator) == o.name:
-		return &reply.Attr, false, nil
+		return false, err
 	}
-	return nil, reply.Attr.Version > o.version, nil
+	return nameOf(reply.Attr.Locator) != o.name && reply.Attr.Version > o.version, nil
 }
 
 // reprieve spares every blob that a file in the tree points at. It finds none unless a locator was given to another inode than its own.

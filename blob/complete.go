@@ -101,7 +101,7 @@ func (in *inspection) checkBeneath(ctx context.Context, cluster string, cells in
 			continue
 		}
 		group.Go(func() error {
-			_, dead, err := fateOf(ctx, in.client, o)
+			dead, err := isDead(ctx, in.client, o)
 			if dead || err != nil {
 				return err
 			}

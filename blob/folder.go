@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"io/fs"
 	"iter"
@@ -21,35 +20,10 @@ import (
 // at a blob until it is whole, and a torn one is collected like any other.
 //
 // Only prepare makes folders, so a path that leads nowhere is never mistaken for
-// a store. Permissions follow those of the top folder and nobody's umask, so
-// that every user who may write there can read what the others wrote. But only
-// by its name, which the cell keeps for her: she can neither list blobs nor remove another's.
-//
-// Those users can also plant symlinks, and the caller may be root. So no path
-// beneath the top folder is given to the kernel whole, and no link there is followed.
+// a store. Whoever could once write there may have planted symlinks, and the caller may be root.
+// So no path beneath the top folder is given to the kernel whole, and no link there is followed.
 type folder struct {
 	path string
-}
-
-// permissions are those of a store's parts.
-type permissions struct {
-	top, cluster, lives, shard, blob fs.FileMode
-}
-
-// permissionsOf follows the mode of the top folder. Others get none beneath it unless they may write there.
-func permissionsOf(mode fs.FileMode) permissions {
-	p := permissions{top: mode & (fs.ModePerm | fs.ModeSetgid | fs.ModeSticky), blob: 0o444}
-	if mode&0o022 != 0 {
-		p.top |= fs.ModeSticky
-	}
-	p.cluster = p.top
-	if mode&0o002 == 0 {
-		p.cluster &^= 0o007
-		p.blob = 0o440
-	}
-	p.lives = p.cluster &^ 0o022
-	p.shard = p.cluster &^ 0o044
-	return p
 }
 
 // open opens a name beneath the top folder, one component at a time.
@@ -108,103 +82,6 @@ func removeIn(dir *os.File, name string) error {
 
 func (f *folder) hidesNames() bool { return true }
 
-func ownerOf(info fs.FileInfo) int { return int(info.Sys().(*syscall.Stat_t).Uid) }
-
-// isKeeper reports whether a user is trusted with a store: root, and the owner of its top folder.
-func isKeeper(uid int, top fs.FileInfo) bool { return uid == 0 || uid == ownerOf(top) }
-
-// prepare makes every subfolder at once, so that none belongs to a user who happened to need
-// it first. It goes from the top down, so that none can be swapped once it has been seen to.
-func (f *folder) prepare(_ context.Context, cluster string) error {
-	top, err := os.Stat(f.path)
-	if err != nil {
-		return err
-	}
-	p := permissionsOf(top.Mode())
-	if top.Mode()&fs.ModeSticky != p.top&fs.ModeSticky {
-		err = os.Chmod(f.path, p.top)
-	}
-	if err == nil {
-		err = f.keepSubfolder(cluster, p.cluster, top)
-	}
-	if err == nil {
-		err = f.keepSubfolder(livesDir(cluster), p.lives, top)
-	}
-	for shard := 0; err == nil && shard < shards; shard++ {
-		err = f.keepSubfolder(fmt.Sprintf("%s/%02x", cluster, shard), p.shard, top)
-	}
-	if errors.Is(err, fs.ErrPermission) {
-		return fmt.Errorf("%w; only root or the owner of %s can keep its users from each other's contents", err, f.path)
-	}
-	if err != nil {
-		return err
-	}
-	return errors.Join(syncFolder(f.open(cluster, unix.O_DIRECTORY, 0)), syncFolder(os.Open(f.path)))
-}
-
-// keepSubfolder makes a folder unless it exists, and gives it a mode and the top folder's owner.
-func (f *folder) keepSubfolder(name string, mode fs.FileMode, top fs.FileInfo) error {
-	dir, err := f.parent(name)
-	if err != nil {
-		return err
-	}
-	defer dir.Close()
-	name = path.Base(name)
-	err = callIn(dir, "mkdir", name, func(at int) error { return unix.Mkdirat(at, name, uint32(mode.Perm())) })
-	if err != nil && !errors.Is(err, fs.ErrExist) {
-		return err
-	}
-	kept, err := openIn(dir, name, unix.O_DIRECTORY, 0)
-	if err != nil {
-		return err
-	}
-	defer kept.Close()
-	info, err := kept.Stat()
-	// Root leaves none its own, since the owner could then remove nobody's blob from it.
-	if err == nil && ownerOf(info) != ownerOf(top) && (ownerOf(info) != 0 || os.Geteuid() == 0) {
-		err = kept.Chown(ownerOf(top), -1)
-	}
-	if err == nil {
-		info, err = kept.Stat()
-	}
-	if err == nil && info.Mode()&^fs.ModeDir != mode {
-		err = kept.Chmod(mode)
-	}
-	return err
-}
-
-// takeOver needs a copy, since a change of owner would leave the writer her open descriptors.
-func (f *folder) takeOver(locator, spare string, fill func(*os.File) error) error {
-	top, err := os.Stat(f.path)
-	if err != nil {
-		return err
-	}
-	dir, err := f.parent(locator)
-	if err != nil {
-		return err
-	}
-	defer dir.Close()
-	name, spare := path.Base(locator), path.Base(spare)
-	var stat unix.Stat_t
-	err = callIn(dir, "stat", name, func(at int) error { return unix.Fstatat(at, name, &stat, unix.AT_SYMLINK_NOFOLLOW) })
-	if err != nil || isKeeper(int(stat.Uid), top) {
-		return err
-	}
-	mode := permissionsOf(top.Mode()).blob
-	file, err := openIn(dir, spare, unix.O_RDWR|unix.O_CREAT|unix.O_EXCL, mode)
-	if err != nil {
-		return err
-	}
-	err = errors.Join(fill(file), file.Chmod(mode), file.Sync(), file.Close())
-	if err == nil {
-		err = callIn(dir, "rename", spare, func(at int) error { return unix.Renameat(at, spare, at, name) })
-	}
-	if err != nil {
-		return errors.Join(err, removeIn(dir, spare))
-	}
-	return syncFolder(openIn(dir, ".", unix.O_DIRECTORY, 0))
-}
-
 // MakeFolder makes a folder with exactly that mode, and leaves alone one that exists.
 func MakeFolder(path string, mode fs.FileMode) error {
 	err := os.Mkdir(path, mode)
@@ -222,32 +99,29 @@ func (f *folder) put(_ context.Context, locator string, data *io.SectionReader) 
 	if err != nil {
 		return err
 	}
-	mode := permissionsOf(top.Mode()).blob
 	dir, err := f.parent(locator)
 	if err != nil {
 		return err
 	}
 	defer dir.Close()
-	file, err := openIn(dir, path.Base(locator), unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL, mode)
+	return writeIn(dir, path.Base(locator), data, top)
+}
+
+// writeIn makes a durable file in a subfolder.
+func writeIn(dir *os.File, name string, data *io.SectionReader, top fs.FileInfo) error {
+	file, err := openIn(dir, name, unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL, blobMode)
 	if err != nil {
 		return err
 	}
-	_, err = copySparse(file, data)
-	err = errors.Join(err, file.Truncate(data.Size()), file.Chmod(mode), file.Sync(), syncName(dir, file), file.Close())
+	err = giveToOwner(file, blobMode, top)
+	if err == nil {
+		_, err = copySparse(file, data)
+	}
+	err = errors.Join(err, file.Truncate(data.Size()), file.Sync(), syncFolder(openIn(dir, ".", unix.O_DIRECTORY, 0)), file.Close())
 	if err != nil {
-		return errors.Join(err, removeIn(dir, path.Base(locator)))
+		return errors.Join(err, removeIn(dir, name))
 	}
 	return nil
-}
-
-// syncName makes a new file's name durable. A user who may not list its folder
-// cannot open that to sync it, and so syncs the whole file system.
-func syncName(dir, file *os.File) error {
-	err := syncFolder(openIn(dir, ".", unix.O_DIRECTORY, 0))
-	if errors.Is(err, fs.ErrPermission) {
-		return unix.Syncfs(int(file.Fd()))
-	}
-	return err
 }
 
 // syncFolder takes the outcome of opening a folder.

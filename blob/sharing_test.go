@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"math"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -17,19 +18,32 @@ import (
 	"github.com/johannesboyne/gofakes3/backend/s3mem"
 
 	"ledgerline/blob"
+	"ledgerline/meta"
 )
 
 // member is a user, whose group is the store's.
 const member = 1001
 
-// groupsFolder is as docs/MOUNT.md advises.
-func groupsFolder(t *testing.T) string {
+func reachableFolder(t *testing.T) string {
 	if os.Geteuid() != 0 {
 		t.Skip("only root can act as another user")
 	}
 	where := t.TempDir()
-	must(0, errors.Join(os.Chmod(filepath.Dir(where), 0o711), os.Chown(where, 0, member), os.Chmod(where, fs.ModeSetgid|0o770)))
+	must(0, errors.Join(os.Chmod(filepath.Dir(where), 0o711), os.Chown(where, 0, member), os.Chmod(where, 0o755)))
 	return where
+}
+
+// openToGroup leaves a store as older releases did, with some blobs that a member has saved.
+func openToGroup(where string, hers ...*meta.Attr) {
+	must(0, filepath.WalkDir(where, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || !entry.IsDir() {
+			return err
+		}
+		return errors.Join(os.Chown(path, -1, member), os.Chmod(path, fs.ModeSetgid|0o770))
+	}))
+	for _, file := range hers {
+		must(0, os.Chown(filepath.Join(where, file.Locator), member, member))
+	}
 }
 
 func (a *archive) keepsMemberFrom(where, locator string) {
@@ -39,6 +53,8 @@ func (a *archive) keepsMemberFrom(where, locator string) {
 		if found := must(filepath.Glob(where + "/*/??/*")); len(found) > 0 {
 			a.Errorf("a member found %v", found)
 		}
+		_, err := os.ReadFile(path)
+		a.fails(err, fs.ErrPermission, "reading a blob")
 		a.fails(os.Remove(path), fs.ErrPermission, "removing a blob")
 		a.fails(os.Chmod(path, 0o600), fs.ErrPermission, "making it writable")
 		a.fails(os.Chmod(filepath.Dir(path), 0o777), fs.ErrPermission, "opening its folder")
@@ -51,55 +67,87 @@ func (a *archive) keepsMemberFrom(where, locator string) {
 }
 
 func TestTheStoresGroupReadsAndDestroysNothingOfAnothers(t *testing.T) {
-	where := groupsFolder(t)
+	where := reachableFolder(t)
 	a := newArchive(t, where)
 	deed := a.save("deed", "secret")
 	a.keepsMemberFrom(where, deed.Locator)
-	asUser(member, func() { a.holds(a.save("hers", "text"), "text") })
 	a.holds(deed, "secret")
 }
 
-func TestAStoreThatAnOlderReleaseLeftOpenIsClosed(t *testing.T) {
+func TestAFolderThatOthersMayWriteIsRefusedUnchanged(t *testing.T) {
+	old := t.TempDir()
+	a := newArchive(t, old)
+	must(0, os.WriteFile(filepath.Join(old, "not of the store"), nil, 0o600))
+	for _, where := range []string{t.TempDir(), old} {
+		for _, mode := range []fs.FileMode{0o770, fs.ModeSticky | 0o703} {
+			must(0, os.Chmod(where, mode))
+			a.fails(a.assign(where), blob.ErrShared, "setting a folder of mode "+mode.String())
+			if got := must(os.Stat(where)).Mode() &^ fs.ModeDir; got != mode {
+				t.Errorf("its mode became %v", got)
+			}
+		}
+	}
+}
+
+// She can store nothing that would be hers, even before the store has been closed.
+func TestAUserCannotDestroyHerOwnRetainedDeposit(t *testing.T) {
+	where := reachableFolder(t)
+	a := newArchive(t, where)
+	deed := a.save("deed", "text")
+	must(a.session.Do(t.Context(), &meta.Request{Op: meta.OpRetain, Path: "deed", RetainMode: meta.Compliance, Until: math.MaxInt64}))
+	depositFails := func() {
+		_, err := a.Put(t.Context(), deed, strings.NewReader("hers"), 4)
+		a.fails(err, fs.ErrPermission, "storing as a member")
+	}
+	openToGroup(where, deed)
+	asUser(member, depositFails)
+	must(0, a.assign(where))
+	asUser(member, depositFails)
+	a.keepsMemberFrom(where, deed.Locator)
+	a.holds(deed, "text")
+}
+
+func TestAStoreThatAnOlderReleaseLeftOpenIsClosedAndItsBlobsTaken(t *testing.T) {
 	for what, command := range map[string]func(a *archive, where string){
 		"collect":   func(a *archive, _ string) { a.collects(0, "an old store") },
 		"store set": func(a *archive, where string) { must(0, a.assign(where)) },
+		"after chmod": func(a *archive, where string) {
+			must(0, os.Chmod(where, 0o750))
+			must(0, a.assign(where))
+		},
 	} {
 		t.Run(what, func(t *testing.T) {
-			where := groupsFolder(t)
+			where := reachableFolder(t)
 			a := newArchive(t, where)
-			deed := a.save("deed", "secret")
-			must(0, filepath.WalkDir(where, func(path string, entry fs.DirEntry, err error) error {
-				if err != nil || !entry.IsDir() {
-					return err
-				}
-				return os.Chmod(path, fs.ModeSetgid|0o770)
-			}))
-			must(0, os.Chown(filepath.Dir(filepath.Join(where, deed.Locator)), member, -1))
+			deed := a.save("deed", "text")
+			path := filepath.Join(where, deed.Locator)
+			openToGroup(where, deed)
+			must(0, os.Chown(filepath.Dir(path), member, -1))
+			var kept *os.File
+			asUser(member, func() {
+				must(0, os.Chmod(path, 0o600))
+				kept = must(os.OpenFile(path, os.O_WRONLY, 0))
+			})
+			defer kept.Close()
 			command(a, where)
+			must(kept.WriteString("fake"))
 			a.keepsMemberFrom(where, deed.Locator)
+			a.holds(deed, "text")
 		})
 	}
 }
 
-func TestACollectionTakesABlobFromItsWriter(t *testing.T) {
-	where := groupsFolder(t)
+func TestAFoldersOwnerAndRootReadEachOthersBlobs(t *testing.T) {
+	where := reachableFolder(t)
+	must(0, os.Chown(where, member, member))
 	a := newArchive(t, where)
-	var kept *os.File
-	var locator string
+	byRoot := a.save("f", "by root")
+	var hers *meta.Attr
 	asUser(member, func() {
-		locator = a.save("deed", "text").Locator
-		must(0, os.Chmod(filepath.Join(where, locator), 0o600))
-		kept = must(os.OpenFile(filepath.Join(where, locator), os.O_WRONLY, 0))
-		spoilt := filepath.Join(where, a.save("spoilt", "text").Locator)
-		must(0, errors.Join(os.Chmod(spoilt, 0o600), os.WriteFile(spoilt, []byte("fake"), 0)))
+		a.holds(byRoot, "by root")
+		hers = a.save("g", "hers")
 	})
-	defer kept.Close()
-	if got := must(a.Collect(t.Context(), a.client, false)); got != (blob.Collection{Examined: 2, Unguarded: 1}) {
-		t.Errorf("collected %+v", got)
-	}
-	must(kept.WriteString("fake"))
-	a.keepsMemberFrom(where, locator)
-	a.holds(must(a.client.Stat(t.Context(), "deed")), "text")
+	a.holds(hers, "hers")
 }
 
 // The policy is the one that docs/MOUNT.md gives for users' keys.

@@ -25,12 +25,10 @@ var ErrCorrupt = errors.New("the stored contents do not match the voted size and
 
 // backend is a place for blobs, by locator.
 type backend interface {
-	// prepare makes all that put needs for the locators beneath a folder, and keeps its users from each other's blobs.
+	// prepare makes all that put needs for the locators beneath a folder, and closes that to other Unix users.
 	prepare(ctx context.Context, folder string) error
 	// hidesNames reports whether a user can be kept from a blob by not knowing its name.
 	hidesNames() bool
-	// takeOver leaves a blob's writer no way to change it. If that takes a copy, it makes that under the spare name, with fill.
-	takeOver(locator, spare string, fill func(*os.File) error) error
 	// find fails with fs.ErrNotExist if there is no such blob.
 	find(ctx context.Context, locator string) error
 	// put returns once the blob is durable. A failure may leave part of it.

@@ -51,6 +51,10 @@ func advise(err error) error {
 		return err
 	case errors.Is(err, blob.ErrMoved):
 		return fmt.Errorf("%w; give this one a store of its own, such as its copy of the contents, with `ledgerline store set`", err)
+	case errors.Is(err, blob.ErrShared):
+		return fmt.Errorf("%w; close it with `chmod go-w`, or use another folder", err)
+	case errors.Is(err, blob.ErrNotKeeper):
+		return fmt.Errorf("%w; other users work through root's mount", err)
 	case errors.Is(err, blob.ErrClosed):
 		return fmt.Errorf("%w; wait for `ledgerline store set`, or run it again if it was interrupted", err)
 	case errors.Is(err, blob.ErrOtherLife):

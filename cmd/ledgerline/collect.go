@@ -47,7 +47,7 @@ releases stored, since nothing shows in which history that was.`,
 			text += "; one has left " + result.Stranger
 		}
 		if result.Unguarded > 0 {
-			text += fmt.Sprintf("; %d could not be taken from the users who stored them, and may be damaged", result.Unguarded)
+			text += fmt.Sprintf("; %d could not be taken from the users who stored them, who can still change them (`ledgerline store set` says why)", result.Unguarded)
 		}
 		if result.Unchecked > 0 {
 			text += fmt.Sprintf("; kept %d whose files the cell was too busy to find", result.Unchecked)
