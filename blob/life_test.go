@@ -150,7 +150,7 @@ func TestAHalfCopiedStoreIsRefused(t *testing.T) {
 	}
 
 	// A file whose digest was always wrong keeps no true copy out.
-	must(a.session.SetContent(t.Context(), "f", client.Content{Size: 4, Digest: meta.Digest{1}, Locator: named.Locator}))
+	a.point(named.Inode, client.Content{Size: 4, Digest: meta.Digest{1}, Locator: named.Locator})
 	next := t.TempDir()
 	must(0, os.CopyFS(next, os.DirFS(old)))
 	a.fails(a.assign(next), nil, "a true copy")

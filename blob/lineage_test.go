@@ -146,7 +146,7 @@ func TestABlobOfAnOlderReleaseIsReadAndGoesOnlyOnTheAdministratorsWord(t *testin
 	file := a.write("f", "text")
 	older := file.Locator[:strings.LastIndex(file.Locator, "-")]
 	must(0, os.Rename(filepath.Join(where, file.Locator), filepath.Join(where, older)))
-	a.holds(must(a.session.SetContent(t.Context(), "f", client.Content{Size: file.Size, Digest: file.Digest, Locator: older})), "text")
+	a.holds(a.point(file.Inode, client.Content{Size: file.Size, Digest: file.Digest, Locator: older}), "text")
 	must(0, a.session.Unlink(t.Context(), "f"))
 	a.collects(0, "a blob that names no reign")
 	if got := must(a.CollectAcceptingLoss(t.Context(), a.client, false)); got.Unreferenced != 1 {

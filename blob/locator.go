@@ -3,10 +3,9 @@ package blob
 import (
 	"crypto/rand"
 	"fmt"
-	"regexp"
-	"strconv"
 	"strings"
 
+	"ledgerline/internal/core/locator"
 	"ledgerline/meta"
 )
 
@@ -22,9 +21,6 @@ type origin struct {
 	key  key
 }
 
-// Any client can set a locator, so nothing else is ever used as a path.
-var locatorForm = regexp.MustCompile(`^([0-9a-f]{16})/[0-9a-f]{2}/(\d{1,20})-(\d{1,20})-[A-Z2-7]{16}(?:-` + reignForm + `)?(?:\+([A-Z2-7]{26}))?$`)
-
 // shards is the number of folders over which a byte of chance spreads the blobs.
 const shards = 256
 
@@ -39,19 +35,14 @@ func newName(cluster string, file *meta.Attr, r reign) string {
 	return name + "-" + string(r)
 }
 
-func parseLocator(locator string) (o origin, ok bool) {
-	parts := locatorForm.FindStringSubmatch(locator)
-	if parts == nil {
-		return o, false
-	}
-	inode, inodeErr := strconv.ParseUint(parts[2], 10, 64)
-	version, versionErr := strconv.ParseUint(parts[3], 10, 64)
-	return origin{parts[1], inode, version, reign(parts[4]), nameOf(locator), key(parts[5])}, inodeErr == nil && versionErr == nil
+func parseLocator(text string) (origin, bool) {
+	p, ok := locator.Parse(text)
+	return origin{p.Cluster, p.Inode, p.Version, reign(p.Reign), nameOf(text), key(p.Key)}, ok
 }
 
 // nameOf leaves out a locator's key, which must reach neither the store nor a log.
-func nameOf(locator string) string {
-	name, _, _ := strings.Cut(locator, "+")
+func nameOf(text string) string {
+	name, _, _ := strings.Cut(text, "+")
 	return name
 }
 

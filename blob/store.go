@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"iter"
 	"os"
 	"sync"
@@ -21,7 +22,7 @@ import (
 )
 
 // ErrCorrupt says that a blob is not what the cell voted for.
-var ErrCorrupt = errors.New("the stored contents do not match the voted size and digest")
+var ErrCorrupt = errors.New("the stored contents do not match the size and digest")
 
 // backend is a place for blobs, by locator.
 type backend interface {
@@ -124,7 +125,7 @@ func (s *Store) Fetch(ctx context.Context, file *meta.Attr) (*os.File, error) {
 		return nil, err
 	}
 	if file.Digest != (meta.Digest{}) {
-		err = s.copyChecked(ctx, scratch, file)
+		err = s.copyOwn(ctx, scratch, file)
 	}
 	if err == nil {
 		err = scratch.Truncate(int64(file.Size))
@@ -149,24 +150,54 @@ func newScratch() (*os.File, error) {
 	return scratch, nil
 }
 
-func (s *Store) copyChecked(ctx context.Context, to *os.File, file *meta.Attr) error {
+func (s *Store) copyOwn(ctx context.Context, to *os.File, file *meta.Attr) error {
 	// Whoever has learnt a locator must not have root's mount read it, by giving
 	// it to a file of their own. A restored file has another cluster's, but keeps its number.
 	o, ok := parseLocator(file.Locator)
 	if !ok || o.inode != file.Inode {
 		return errors.New("the locator was not made for this file")
 	}
+	return s.copyChecked(ctx, to, o, file.Size, file.Digest)
+}
+
+// copyChecked may leave the copy short of the zeros at its end.
+func (s *Store) copyChecked(ctx context.Context, to *os.File, o origin, size uint64, digest meta.Digest) error {
 	stored, err := s.get(ctx, o.name)
 	if err != nil {
 		return err
 	}
 	defer stored.Close()
 	hash := sha256.New()
-	size, err := copySparse(to, io.TeeReader(io.LimitReader(o.key.decrypt(stored), int64(file.Size)+1), hash))
-	if err == nil && (uint64(size) != file.Size || meta.Digest(hash.Sum(nil)) != file.Digest) {
+	copied, err := copySparse(to, io.TeeReader(io.LimitReader(o.key.decrypt(stored), int64(size)+1), hash))
+	if err == nil && (uint64(copied) != size || meta.Digest(hash.Sum(nil)) != digest) {
 		return ErrCorrupt
 	}
 	return err
+}
+
+// PutCopy is Put for contents that lie in the store already. Their locator is another file's, or the path of
+// any object beneath the store's address. It fails with ErrCorrupt unless they have that size and digest.
+func (s *Store) PutCopy(ctx context.Context, file *meta.Attr, source client.Content) (client.Content, error) {
+	o, isBlob := parseLocator(source.Locator)
+	if !isBlob {
+		o = origin{name: source.Locator}
+	}
+	if !fs.ValidPath(o.name) {
+		return client.Content{}, fmt.Errorf("%w: the locator is no relative path beneath %s", meta.Invalid, s.where)
+	}
+	scratch, err := newScratch()
+	if err != nil {
+		return client.Content{}, err
+	}
+	defer scratch.Close()
+	err = s.copyChecked(ctx, scratch, o, source.Size, source.Digest)
+	if err == nil {
+		err = scratch.Truncate(int64(source.Size))
+	}
+	if err != nil {
+		return client.Content{}, fmt.Errorf("reading %q in %s: %w", o.name, s.where, err)
+	}
+	return s.Put(ctx, file, scratch, int64(source.Size))
 }
 
 // Space returns the size of the store and how much of it is free.

@@ -79,6 +79,13 @@ func (a *archive) put(path, text string) (commit func() error) {
 	}
 }
 
+// point names the file by its number, and so needs no version.
+func (a *archive) point(inode uint64, content client.Content) *meta.Attr {
+	return &must(a.session.Do(a.Context(), &meta.Request{
+		Op: meta.OpSetAttr, At: inode, Set: meta.SetContent, Size: content.Size, Digest: content.Digest, Value: content.Locator,
+	})).Attr
+}
+
 func (a *archive) write(path, text string) *meta.Attr {
 	must(0, a.put(path, text)())
 	return must(a.client.Stat(a.Context(), path))
@@ -157,7 +164,9 @@ func TestCollect(t *testing.T) {
 
 		original := a.write("g", "moved")
 		must(a.session.Mkdir(ctx, "d", 0o755))
-		must(a.session.Create(ctx, "d/g", 0o644, client.Content{Size: original.Size, Digest: original.Digest, Locator: original.Locator}))
+		a.cell.Interpose(meta.Call{Caller: gatewaytest.Admin, Request: meta.Request{ // as an older gateway let it through
+			Op: meta.OpCreate, Path: "d/g", Mode: 0o644, Size: original.Size, Digest: original.Digest, Value: original.Locator,
+		}})
 		must(0, a.session.Unlink(ctx, "g"))
 		if got := must(a.CollectAcceptingLoss(ctx, a.client, false)); got.Unreferenced != 0 {
 			t.Errorf("a locator that was moved to another inode, where no lineage vouches for the numbers: %+v", got)

@@ -194,13 +194,16 @@ func (u *upgraded) expectProtected() {
 func (u *upgraded) expectContentsGuarded() {
 	ctx := u.patiently()
 	plain := u.entry("a/plain")
-	thief, err := u.session.Create(ctx, "a/thief", 0o644, client.Content{Size: plain.Attr.Size, Digest: plain.Attr.Digest, Locator: plain.Attr.Locator})
-	u.must(err)
-	_, err = u.store.Fetch(ctx, thief)
+	_, err := u.session.Create(ctx, "a/thief", 0o644, client.Content{Size: plain.Attr.Size, Digest: plain.Attr.Digest, Locator: plain.Attr.Locator})
+	if err != meta.Invalid {
+		u.Errorf("giving a file's locator to another: %v", err)
+	}
+	thief := plain.Attr // as an older gateway let her make it
+	thief.Inode++
+	_, err = u.store.Fetch(ctx, &thief)
 	if err == nil {
 		u.Error("a file's contents were read by giving its locator to another")
 	}
-	u.must(u.session.Unlink(ctx, "a/thief"))
 	u.mustCommand("collect")
 	u.expectContents(u.store, &plain.Attr, plain.Contents)
 }

@@ -24,7 +24,7 @@ func TestNobodyTakesOverAnothersVolume(t *testing.T) {
 	// forge uses only the everyday commands. It may fail at any step.
 	forge := func(t *testing.T, dir string) {
 		for _, line := range []string{
-			"mkdir " + dir, "touch " + dir + "/deed", "point " + dir + "/deed --size 1 --locator forged --digest " + strings.Repeat("02", 32),
+			"mkdir " + dir, "touch " + dir + "/deed", "point " + dir + "/deed --external --size 1 --locator forged --digest " + strings.Repeat("02", 32),
 		} {
 			if printed, err := c.try(mallory, strings.Fields(line)...); err != nil {
 				t.Logf("%s: %s", line, printed)

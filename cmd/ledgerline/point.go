@@ -2,10 +2,13 @@ package main
 
 import (
 	"encoding/hex"
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
 
+	"ledgerline/blob"
+	"ledgerline/client"
 	"ledgerline/meta"
 )
 
@@ -14,7 +17,13 @@ func init() {
 		Use:   "point PATH --size BYTES --digest SHA256 --locator TEXT",
 		Short: "Point a file at contents that are stored already",
 		Long: `Point a file at contents that are stored already, by setting its size, digest and
-locator in one step. The mount does this itself; this is for a store of your own.`,
+locator in one step.
+
+The locator is another file's, or the path of an object beneath the cluster's store. The
+contents are checked, and the file gets a copy of its own, which mounts can read.
+
+With --external, or if the cluster names no store, the locator is for a store of your
+own. It is recorded as it is given, and no mount can read the file.`,
 		GroupID: namespaceGroup,
 		Args:    cobra.ExactArgs(1),
 	}
@@ -23,6 +32,8 @@ locator in one step. The mount does this itself; this is for a store of your own
 	digest := flags.String("digest", "", "the contents' SHA-256, in hexadecimal")
 	flags.Uint64Var(&request.Size, "size", 0, "their size")
 	flags.StringVar(&request.Value, "locator", "", "where they are")
+	external := flags.Bool("external", false, "record a locator of a store of your own, which no mount can read")
+	openStore := storeFlag(cmd)
 	flags.SetAnnotation("locator", mayBeEmpty, []string{"an empty file is nowhere"})
 	for _, name := range []string{"size", "digest", "locator"} {
 		cmd.MarkFlagRequired(name)
@@ -33,6 +44,40 @@ locator in one step. The mount does this itself; this is for a store of your own
 			return fmt.Errorf("%w: --digest is 64 hexadecimal digits", meta.Invalid)
 		}
 		request.Digest, request.Flags = meta.Digest(sum), override()
-		return in.changeEach(in.args, request)
+		isBlank := request.Digest == meta.Digest{} && request.Value == ""
+		if *external || isBlank {
+			return in.changeEach(in.args, request)
+		}
+		store, err := openStore(in.ctx, in.Client)
+		if errors.Is(err, blob.ErrNoStore) {
+			return in.changeEach(in.args, request)
+		}
+		if err != nil {
+			return err
+		}
+		return in.eachPath(in.args, func(path string) error {
+			return in.changed(path)(pointAtCopy(in, store, path, request))
+		})
 	}))
+}
+
+// pointAtCopy gives a file a blob of its own, since readers and collections honour no other.
+func pointAtCopy(in *invocation, store *blob.Store, path string, request meta.Request) (*meta.Attr, error) {
+	found, err := in.Do(in.ctx, &meta.Request{Op: meta.OpStat, Path: path, Flags: meta.Follow})
+	if err != nil {
+		return nil, err
+	}
+	file := &found.Attr
+	content, err := store.PutCopy(in.ctx, file, client.Content{Size: request.Size, Digest: request.Digest, Locator: request.Value})
+	if err != nil {
+		return nil, fmt.Errorf("%w (a store of your own needs --external)", err)
+	}
+	request.Path, request.Value = path, content.Locator
+	request.IfInode, request.IfVersion = file.Inode, file.Version
+	request.Flags |= meta.Follow
+	reply, err := in.session.Do(in.ctx, &request)
+	if err != nil {
+		return nil, err
+	}
+	return &reply.Attr, store.Confirm(in.ctx, &reply.Attr)
 }

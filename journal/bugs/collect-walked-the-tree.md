@@ -28,3 +28,11 @@ So the walk is back. With it, the first six collections of that test took 8 to 2
 
 A third reader read the walk and the second survey. They only take blobs off the list, and an error in either ends the run before anything is removed. By reading, the walk is of no one moment, so it misses a file
 with another's locator that is moved behind it, and a user who keeps making directories ahead of it can prolong it.
+
+## No file gets another's locator
+
+No walk can be of one moment, so the state that it looks for is now refused. The rules could check it exactly, but four variants would then have to know the store's names. A gateway sees the inode only in a request by number.
+To refuse every request by path that has no condition would break `Session.SetContent`. So the gateway adds the condition: the version in the blob's name, which is the number of a write. That also keeps such a writer from pointing at a blob that has been collected.
+
+The walk stays, for what older gateways let through, and because one write can give two files one version, as an exchange does. Such a file could never be read. `point` now mends it, by copying the blob.
+It used to accept any locator, and so made files that gave `EIO`. The tests are `blob.TestNoFileCanBeGivenAnothersLocator` and `TestPointMakesAFileThatCanBeReadOrRefuses`.

@@ -40,18 +40,26 @@ func (b *batch) add(tag uint64, request []byte) meta.Code {
 	calls := append(append(b.calls, who.encoded...), request...)
 	var decoded meta.Call
 	err := checkInto(&decoded, calls[start:])
+	var ifVersion uint64
+	if err == nil {
+		ifVersion, err = locatorCondition(&decoded.Request, b.pipeline.gateway.cellIndex)
+	}
 	if err != nil {
 		code := meta.Invalid
 		errors.As(err, &code)
 		return code
 	}
 	op, weight := decoded.Op, decoded.Weight()
-	if decoded.Prefix != 0 && !who.admin {
+	prefix := decoded.Prefix
+	if !who.admin {
 		// A short backlink has whoever names the file by its number list all names with
 		// that prefix, and nothing bounds those. No reply shows whether a backlink is short.
+		prefix = 0
+	}
+	if prefix != decoded.Prefix || ifVersion != decoded.IfVersion {
 		var whole meta.Request
 		_ = whole.Decode(string(request)) // it has passed the check
-		whole.Prefix = 0
+		whole.Prefix, whole.IfVersion = prefix, ifVersion
 		calls = whole.Append(calls[:start+len(who.encoded)])
 	}
 	if !who.account.admit(op, len(calls)-start) {

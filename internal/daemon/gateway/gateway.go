@@ -59,7 +59,7 @@ const (
 	cutOffTicks = node.Second
 )
 
-// gateway is the actor. Other goroutines use only post, cutOff, awaitsList, overQuota, guests, lanes, turnstile and the constant id and cells.
+// gateway is the actor. Other goroutines use only post, cutOff, awaitsList, overQuota, guests, lanes, turnstile and the constant id, cells and cellIndex.
 type gateway struct {
 	*voter.Voter
 	id     string
@@ -68,6 +68,8 @@ type gateway struct {
 	now    func() time.Duration
 	health *health.Server
 	cutOff atomic.Bool
+	// cellIndex is the place of its own cell among cells.
+	cellIndex int
 	// awaitsList says that the cell was added, and is not known to have copied the first one's revocations.
 	awaitsList atomic.Bool
 	guests     *guests
@@ -111,6 +113,7 @@ func New(env node.Env, post func(func()), listener net.Listener, setting *Settin
 		return nil, err
 	}
 	g := &gateway{Voter: voter.New(env), id: env.Self().ID, cells: setting.Cells, post: post, now: env.Now, health: health.NewServer(), guests: newGuests(), lanes: lanes}
+	g.cellIndex = setting.cellIndex()
 	g.copier, g.window.places = copier{send: env.Send}, gatewayBulky
 	g.Cells = uint32(len(g.cells))
 	g.showHealth()

@@ -1,0 +1,42 @@
+package gateway
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"ledgerline/internal/core/locator"
+	"ledgerline/meta"
+)
+
+func (s *Setting) cellIndex() int {
+	isOwn := func(cell string) bool { return strings.HasPrefix(cell+" ", s.Cell+" ") }
+	return max(slices.IndexFunc(s.Cells, isOwn), 0) // a cluster of one cell need not list it
+}
+
+// locatorCondition returns the IfVersion that keeps a request from giving one file the blob of another.
+// No reader would honour that, and a collection asks only the blob's own file whether it is still needed.
+//
+// A gateway cannot see where a path or a handle leads. But the blob's name has its file's version,
+// which is the number of the write that last changed it, so the executors can check that.
+func locatorCondition(r *meta.Request, cell int) (ifVersion uint64, err error) {
+	setsAttributes := r.Op == meta.OpSetAttr || r.Op == meta.OpClose && r.Flags&meta.AndSet != 0
+	setsLocator := r.Op == meta.OpCreate || setsAttributes && r.Set&meta.SetContent != 0
+	if !setsLocator {
+		return r.IfVersion, nil
+	}
+	blob, isBlob := locator.Parse(r.Value)
+	if !isBlob {
+		return r.IfVersion, nil
+	}
+	inode, version := blob.Inode&meta.MaxNumber, blob.Version&meta.MaxNumber
+	byNumber := r.Handle == 0 && r.Path == ""
+	switch {
+	case r.Op == meta.OpCreate || meta.CellOf(blob.Inode) != cell:
+	case byNumber && r.At == inode || r.IfInode == inode && inode != 0:
+		return r.IfVersion, nil
+	case !byNumber && version != 0 && (r.IfVersion == 0 || r.IfVersion == version):
+		return version, nil
+	}
+	return 0, fmt.Errorf("%w: the locator was made for another file, or another version of it", meta.Invalid)
+}
