@@ -38,7 +38,7 @@ func markerOf(cluster, id string) string { return cluster + "/store-" + id }
 // reach returns the store as it would be at an address. It makes and checks nothing.
 func reach(ctx context.Context, c *client.Client, id, where string) (s *Store, err error) {
 	s = &Store{client: c, cluster: clusterOf(c), id: id, where: where, reigns: map[int]reign{}, tracers: map[int]*tracer{}}
-	if strings.Contains(where, "://") {
+	if bucketForm.MatchString(where) {
 		s.backend, err = openBucket(ctx, where)
 	} else {
 		s.where, err = filepath.Abs(where)
@@ -310,7 +310,7 @@ func Resume(ctx context.Context, c *client.Client) error {
 		if k.Life == "" || k.ID == "" {
 			unknown = append(unknown, k)
 		}
-		if k.Moved == moved {
+		if k.Moved == moved && !k.showsSecret {
 			continue
 		}
 		err = errors.Join(err, update(ctx, c, k.index, func(a *assignment) error {

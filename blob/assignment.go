@@ -39,6 +39,9 @@ type assignment struct {
 	Home home `json:"home,omitzero"`
 	// Moved says that `up` has found itself elsewhere, which only an administrator can see.
 	Moved bool `json:"moved,omitempty"`
+
+	// showsSecret says that the cell has more of the address than Where, which the next update drops.
+	showsSecret bool
 }
 
 var idForm = regexp.MustCompile(`^[A-Z2-7]+$`)
@@ -62,6 +65,8 @@ func readAssignment(ctx context.Context, c *client.Client, cell int) (assignment
 	}
 	var a assignment
 	err = json.Unmarshal([]byte(reply.Value), &a)
+	public := withoutSecrets(a.Where)
+	a.Where, a.showsSecret = public, public != a.Where
 	switch {
 	case err != nil || !idForm.MatchString(a.ID+a.Life):
 		return assignment{}, fmt.Errorf("%w that this program can read", ErrNoStore)
@@ -116,10 +121,11 @@ func updateOnce(ctx context.Context, c *client.Client, session *client.Session, 
 		return err
 	}
 	before, _ := json.Marshal(a) // it holds nothing that could fail
+	showsSecret := a.showsSecret
 	a.Cluster = clusterOf(c)
 	err = change(&a)
 	after, _ := json.Marshal(a)
-	if err != nil || string(after) == string(before) {
+	if err != nil || string(after) == string(before) && !showsSecret {
 		return err
 	}
 	_, err = session.Do(ctx, &meta.Request{

@@ -1,60 +1,61 @@
 package blob
 
 import (
+	"bufio"
+	"cmp"
 	"context"
-	"crypto/md5"
-	"encoding/base64"
-	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"iter"
-	"net/url"
 	"os"
+	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/minio/minio-go/v7"
-	"github.com/minio/minio-go/v7/pkg/credentials"
 )
 
-const (
-	// bucketBytes stands for the size of a bucket, which has none.
-	bucketBytes = 1 << 50
-	// A large object goes in parts, of which S3 takes only so many.
-	minPartBytes = 16 << 20
-	maxParts     = 10_000
-)
+// bucketBytes stands for the size of a bucket, which has none.
+const bucketBytes = 1 << 50
 
 // bucket keeps each blob in an S3 object.
 type bucket struct {
-	s3   *minio.Client
+	s3   *minio.Core
 	name string
 	// prefix is empty or ends with a slash.
 	prefix string
+	// versioned is what the bucket told the last listAll, if any.
+	versioned atomic.Pointer[bool]
 }
 
 func openBucket(ctx context.Context, where string) (*bucket, error) {
-	address, err := url.Parse(where)
-	if err != nil || address.Scheme != "https" && address.Scheme != "http" {
-		return nil, errors.New("a bucket is named as https://HOST/BUCKET[/PREFIX]")
-	}
-	b := new(bucket)
-	b.name, b.prefix, _ = strings.Cut(strings.Trim(address.Path, "/")+"/", "/")
-	transport, err := watchfulTransport(address.Scheme == "https")
+	address, err := parseBucketAddress(where)
 	if err != nil {
 		return nil, err
 	}
-	b.s3, err = minio.New(address.Host, &minio.Options{
-		Transport: transport,
-		Secure:    address.Scheme == "https",
-		Region:    os.Getenv("AWS_REGION"),
-		Creds:     credentials.NewChainCredentials([]credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}}),
+	keys, err := findCredentials()
+	if err != nil {
+		return nil, err
+	}
+	transport, err := minio.DefaultTransport(address.Scheme == "https")
+	if err != nil {
+		return nil, err
+	}
+	b := new(bucket)
+	b.name, b.prefix, _ = strings.Cut(strings.Trim(address.Path, "/")+"/", "/")
+	b.s3, err = minio.NewCore(address.Host, &minio.Options{
+		Transport:  watchedTransport{transport},
+		Secure:     address.Scheme == "https",
+		Region:     os.Getenv("AWS_REGION"),
+		Creds:      keys,
+		MaxRetries: 1, // that is one try, and persist makes the others
 	})
 	if err != nil {
 		return nil, err
 	}
-	exists, err := b.s3.BucketExists(ctx, b.name)
-	if minio.ToErrorResponse(err).Code == minio.AccessDenied {
+	exists, err := persistFor(ctx, func(ctx context.Context) (bool, error) { return b.s3.BucketExists(ctx, b.name) })
+	if codeOf(err) == minio.AccessDenied {
 		return b, nil // a user's keys need not list the bucket, and the marker is looked for next
 	}
 	if err == nil && !exists {
@@ -63,86 +64,157 @@ func openBucket(ctx context.Context, where string) (*bucket, error) {
 	return b, err
 }
 
+func codeOf(err error) string { return minio.ToErrorResponse(err).Code }
+
+// orNotExist gives fs.ErrNotExist for an object that is missing.
+func orNotExist(err error) error {
+	if codeOf(err) == minio.NoSuchKey {
+		return fs.ErrNotExist
+	}
+	return err
+}
+
 func (b *bucket) prepare(context.Context, string) error { return nil }
 
 // hidesNames cannot know what the bucket's policy lets a user's keys do.
 func (b *bucket) hidesNames() bool { return false }
 
 func (b *bucket) find(ctx context.Context, locator string) error {
-	_, err := b.s3.StatObject(ctx, b.name, b.prefix+locator, minio.StatObjectOptions{})
-	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
-		return fs.ErrNotExist
-	}
-	return err
+	_, err := b.stat(ctx, locator)
+	return orNotExist(err)
 }
 
-// put asks that no object be replaced, so that a policy can refuse every write that does not.
-func (b *bucket) put(ctx context.Context, locator string, data *io.SectionReader) (err error) {
-	// The MD5 has the server check what it received, and every S3 server knows it.
-	options := minio.PutObjectOptions{SendContentMd5: true, DisableContentSha256: true}
-	options.SetMatchETagExcept("*")
-	if data.Size() < minPartBytes {
-		_, err = b.s3.PutObject(ctx, b.name, b.prefix+locator, data, data.Size(), options)
-	} else {
-		err = b.putInParts(ctx, b.prefix+locator, data, options)
-	}
-	if minio.ToErrorResponse(err).Code == minio.PreconditionFailed {
-		return nil // nobody else knows a new name, so an earlier try arrived and its answer did not
-	}
-	return err
+func (b *bucket) stat(ctx context.Context, locator string) (minio.ObjectInfo, error) {
+	return persistFor(ctx, func(ctx context.Context) (minio.ObjectInfo, error) {
+		return b.s3.StatObject(ctx, b.name, b.prefix+locator, minio.StatObjectOptions{})
+	})
 }
 
-// putInParts does what PutObject would, except that it keeps the options for the step that makes the object.
-func (b *bucket) putInParts(ctx context.Context, object string, data *io.SectionReader, options minio.PutObjectOptions) error {
-	core := minio.Core{Client: b.s3}
-	upload, err := core.NewMultipartUpload(ctx, b.name, object, minio.PutObjectOptions{})
-	if err != nil {
-		return err
-	}
-	var parts []minio.CompletePart
-	partBytes := max(minPartBytes, data.Size()/maxParts+1)
-	for offset := int64(0); err == nil && offset < data.Size(); offset += partBytes {
-		var part minio.ObjectPart
-		part, err = b.putPart(ctx, object, upload, len(parts)+1, io.NewSectionReader(data, offset, min(partBytes, data.Size()-offset)))
-		parts = append(parts, minio.CompletePart{PartNumber: len(parts) + 1, ETag: part.ETag})
-	}
-	if err == nil {
-		_, err = core.CompleteMultipartUpload(ctx, b.name, object, upload, parts, options)
-	}
-	if err != nil {
-		_ = core.AbortMultipartUpload(ctx, b.name, object, upload) // the first failure says more
-	}
-	return err
-}
-
-func (b *bucket) putPart(ctx context.Context, object, upload string, number int, data *io.SectionReader) (minio.ObjectPart, error) {
-	hash := md5.New()
-	_, err := io.Copy(hash, io.NewSectionReader(data, 0, data.Size()))
-	if err != nil {
-		return minio.ObjectPart{}, err
-	}
-	options := minio.PutObjectPartOptions{Md5Base64: base64.StdEncoding.EncodeToString(hash.Sum(nil)), DisableContentSha256: true}
-	return minio.Core{Client: b.s3}.PutObjectPart(ctx, b.name, object, upload, number, data, data.Size(), options)
-}
-
+// get returns once the object has begun to arrive.
 func (b *bucket) get(ctx context.Context, locator string) (io.ReadCloser, error) {
-	body, _, _, err := minio.Core{Client: b.s3}.GetObject(ctx, b.name, b.prefix+locator, minio.GetObjectOptions{})
-	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
-		return nil, fs.ErrNotExist
+	ctx, cancel := context.WithCancel(ctx)
+	from, to := io.Pipe()
+	go func() { to.CloseWithError(orNotExist(b.download(ctx, locator, to))) }()
+	object := arrival{bufio.NewReader(from), from, cancel}
+	_, err := object.Peek(1)
+	if err != nil && err != io.EOF {
+		object.Close()
+		return nil, err
 	}
-	return body, err
+	return object, nil
+}
+
+// arrival is the reader's end of a download.
+type arrival struct {
+	*bufio.Reader
+	pipe   *io.PipeReader
+	cancel func()
+}
+
+func (a arrival) Close() error {
+	a.cancel()
+	return a.pipe.Close()
+}
+
+// download goes on where a try broke off.
+func (b *bucket) download(ctx context.Context, locator string, to io.Writer) error {
+	sink := &advancingWriter{to: to, watchdog: newWatchdog()}
+	return sink.watchdog.persist(ctx, func(ctx context.Context) error {
+		// It asks for one byte again, since a range that begins at the end is refused.
+		var options minio.GetObjectOptions
+		if sink.written > 1 {
+			_ = options.SetRange(sink.written-1, 0) // that is a valid one
+		}
+		body, _, header, err := b.s3.GetObject(ctx, b.name, b.prefix+locator, options)
+		if err != nil {
+			return err
+		}
+		defer body.Close()
+		repeated := sink.written // a server may ignore a range
+		if header.Get("Content-Range") != "" {
+			repeated = min(repeated, 1)
+		}
+		_, err = io.CopyN(io.Discard, body, repeated)
+		if err == io.EOF {
+			return io.ErrUnexpectedEOF
+		}
+		if err == nil {
+			_, err = io.Copy(sink, body)
+		}
+		return err
+	})
+}
+
+type advancingWriter struct {
+	to       io.Writer
+	watchdog *watchdog
+	written  int64
+}
+
+func (w *advancingWriter) Write(data []byte) (n int, err error) {
+	w.watchdog.advance(func() { n, err = w.to.Write(data) })
+	w.written += int64(n)
+	return n, err
 }
 
 func (b *bucket) remove(ctx context.Context, locator string) error {
-	return b.s3.RemoveObject(ctx, b.name, b.prefix+locator, minio.RemoveObjectOptions{})
+	return b.removeVersion(ctx, locator, "")
+}
+
+func (b *bucket) removeVersion(ctx context.Context, locator, version string) error {
+	err := persist(ctx, func(ctx context.Context) error {
+		return b.s3.RemoveObject(ctx, b.name, b.prefix+locator, minio.RemoveObjectOptions{VersionID: version})
+	})
+	if code := codeOf(err); code == minio.NoSuchKey || code == minio.NoSuchVersion {
+		return nil // so some servers answer a second try
+	}
+	return err
+}
+
+func (b *bucket) removeMany(ctx context.Context, locators []string) error {
+	var objects []minio.ObjectInfo
+	for _, locator := range locators {
+		objects = append(objects, minio.ObjectInfo{Key: b.prefix + locator})
+	}
+	return persist(ctx, func(ctx context.Context) error {
+		results, err := b.s3.RemoveObjectsWithIter(ctx, b.name, slices.Values(objects), minio.RemoveObjectsOptions{})
+		if err != nil {
+			return err
+		}
+		for result := range results {
+			err = cmp.Or(err, result.Err)
+		}
+		return err
+	})
 }
 
 func (b *bucket) list(ctx context.Context, folder string) iter.Seq2[string, error] {
+	return b.listKeys(ctx, folder, false)
+}
+
+// listKeys goes on where a try broke off, which it can since S3 lists in order.
+func (b *bucket) listKeys(ctx context.Context, folder string, withVersions bool) iter.Seq2[string, error] {
 	return func(yield func(string, error) bool) {
-		for object := range b.s3.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.prefix + folder + "/", Recursive: true}) {
-			if !yield(strings.TrimPrefix(object.Key, b.prefix), object.Err) || object.Err != nil {
-				return
+		w, last, wanted := newWatchdog(), "", true
+		err := w.persist(ctx, func(ctx context.Context) error {
+			options := minio.ListObjectsOptions{Prefix: b.prefix + folder + "/", Recursive: true, WithVersions: withVersions, StartAfter: last}
+			for object := range b.s3.ListObjectsIter(ctx, b.name, options) {
+				if object.Err != nil {
+					return object.Err
+				}
+				if object.Key == last || object.Key <= options.StartAfter {
+					continue
+				}
+				last = object.Key
+				w.advance(func() { wanted = yield(strings.TrimPrefix(last, b.prefix), nil) })
+				if !wanted {
+					return nil
+				}
 			}
+			return ctx.Err() // the library ends a cancelled listing as if it were whole
+		})
+		if err != nil {
+			yield("", err)
 		}
 	}
 }

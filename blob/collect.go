@@ -36,6 +36,12 @@ type Collection struct {
 	Unguarded int `json:"unguarded,omitempty"`
 	// Unchecked blobs were kept, since the cell was too busy to find their files.
 	Unchecked int `json:"unchecked,omitempty"`
+	// Locked blobs are dead, but the bucket keeps their versions, by Object Lock or by its policy.
+	Locked int `json:"locked,omitempty"`
+	// Uploads counts the unfinished ones that were aborted, except in a dry run.
+	Uploads int `json:"uploads,omitempty"`
+	// UploadsRefused is the bucket's answer, if it did not let them be listed or aborted.
+	UploadsRefused string `json:"uploads_refused,omitempty"`
 	// More says that the run stopped at its bound, and another will find more.
 	More bool `json:"more,omitempty"`
 }
@@ -104,6 +110,9 @@ func (k *collector) run(ctx context.Context) (Collection, error) {
 	k.summaries = map[trace]bool{}
 	err := k.survey(ctx)
 	if err == nil {
+		err = k.abortUploads(ctx)
+	}
+	if err == nil {
 		err = k.condemn(ctx)
 	}
 	if err == nil && len(k.condemned) > 0 {
@@ -126,9 +135,24 @@ func (k *collector) run(ctx context.Context) (Collection, error) {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(collectWidth)
 	for _, name := range slices.AppendSeq(k.oldTraces, maps.Keys(k.condemned)) {
-		group.Go(func() error { return k.remove(ctx, name) })
+		group.Go(func() error { return k.destroy(ctx, name) })
 	}
 	return k.result, group.Wait()
+}
+
+// destroy goes on after what the bucket keeps, which a later run will find again.
+func (k *collector) destroy(ctx context.Context, name string) error {
+	err := k.purge(ctx, name)
+	if !errors.Is(err, errLocked) {
+		return err
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.condemned[name] {
+		k.result.Unreferenced--
+		k.result.Locked++
+	}
+	return nil
 }
 
 // survey asks the cells after it has listed the store, so that a reign which began meanwhile is not taken for a stranger.
@@ -260,7 +284,7 @@ func (k *collector) surveyCell(ctx context.Context, index int) error {
 func (k *collector) condemn(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(collectWidth)
-	for name, err := range k.list(ctx, k.cluster) {
+	for name, err := range k.listAll(ctx, k.cluster) {
 		if err == nil {
 			err = k.checkRoom(ctx)
 		}

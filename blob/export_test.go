@@ -2,6 +2,7 @@ package blob
 
 import (
 	"context"
+	"testing"
 	"time"
 
 	"ledgerline/client"
@@ -17,4 +18,11 @@ func WarnOriginalImpatiently(ctx context.Context, c *client.Client, where, origi
 	defer cancel()
 	in := &inspection{client: c, next: next, clusters: map[string]bool{original: true}}
 	return in.warnOriginals(ctx, []*cell{{}})
+}
+
+// SendInPartsOf lasts until the test ends.
+func SendInPartsOf(t *testing.T, bytes int64) {
+	before := minPartBytes
+	t.Cleanup(func() { minPartBytes = before })
+	minPartBytes = bytes
 }

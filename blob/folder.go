@@ -165,6 +165,24 @@ func (f *folder) remove(_ context.Context, locator string) error {
 	return err
 }
 
+func (f *folder) removeMany(ctx context.Context, locators []string) (err error) {
+	for _, locator := range locators {
+		err = errors.Join(err, f.remove(ctx, locator))
+	}
+	return err
+}
+
+func (f *folder) purge(ctx context.Context, locator string) error { return f.remove(ctx, locator) }
+
+// eachUpload finds none, since a torn blob is listed like any other.
+func (f *folder) eachUpload(context.Context, string, func(string, func() error) error) error {
+	return nil
+}
+
+func (f *folder) listAll(ctx context.Context, dir string) iter.Seq2[string, error] {
+	return f.list(ctx, dir)
+}
+
 func (f *folder) list(_ context.Context, dir string) iter.Seq2[string, error] {
 	return func(yield func(string, error) bool) { f.listBeneath(dir, yield) }
 }

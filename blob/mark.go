@@ -162,7 +162,10 @@ func (s *Store) removeMark(ctx context.Context, id string) error {
 	}
 	slices.Sort(parts[id])
 	for _, name := range slices.Backward(parts[id]) {
-		err = s.remove(ctx, name)
+		err = s.purge(ctx, name)
+		if errors.Is(err, errLocked) {
+			err = s.remove(ctx, name)
+		}
 		if err != nil {
 			return err
 		}

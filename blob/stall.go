@@ -2,45 +2,131 @@ package blob
 
 import (
 	"context"
-	"net"
+	"errors"
+	"io"
 	"net/http"
+	"sync"
 	"time"
-
-	"github.com/minio/minio-go/v7"
 )
 
-// stallTime is how long a connection to a bucket may carry nothing before its transfer fails. Only tests change it.
+// stallTime is how long an operation on a bucket may make no progress, over all its tries. The
+// whole may rightly take hours. The other waits are shares of it. Only tests change it.
 var stallTime = 30 * time.Second
 
-// watchfulTransport bounds the wait for each piece of a transfer, since the whole may rightly take hours.
-func watchfulTransport(secure bool) (*http.Transport, error) {
-	transport, err := minio.DefaultTransport(secure)
-	if err != nil {
-		return nil, err
-	}
-	dial, limit := transport.DialContext, stallTime
-	transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
-		conn, err := dial(ctx, network, address)
-		if err != nil {
-			return nil, err
-		}
-		return watchedConn{conn, limit}, nil
-	}
-	return transport, nil
-}
+var errStalled = errors.New("the bucket has stopped answering")
 
-// watchedConn puts off both deadlines at each step either way, because a read waits throughout an upload.
-type watchedConn struct {
-	net.Conn
+// watchdog ends the tries of one operation when they make no progress.
+type watchdog struct {
 	limit time.Duration
+
+	mu sync.Mutex
+	// deadline is when the operation fails, unless it comes further.
+	deadline time.Time
+	// tries counts those since the last advance, and furthest is the most bytes that one of them has moved.
+	tries    int
+	furthest int64
+	// moved counts the present try's bytes, and movedAt is when it began or last moved one.
+	moved   int64
+	movedAt time.Time
+	// alarm cancels the present try.
+	alarm *time.Timer
 }
 
-func (c watchedConn) Read(buffer []byte) (int, error) {
-	_ = c.SetDeadline(time.Now().Add(c.limit)) // if that fails, so does the read
-	return c.Conn.Read(buffer)
+type watchdogKey struct{}
+
+func newWatchdog() *watchdog { return &watchdog{limit: stallTime, deadline: time.Now().Add(stallTime)} }
+
+// watch makes one try, and gives errStalled if it had to end it.
+func (w *watchdog) watch(ctx context.Context, try func(context.Context) error) error {
+	ctx, cancel := context.WithCancelCause(context.WithValue(ctx, watchdogKey{}, w))
+	defer cancel(nil)
+	w.mu.Lock()
+	w.tries++
+	w.moved, w.movedAt = 0, time.Now()
+	w.alarm = time.AfterFunc(w.limit, func() { cancel(errStalled) })
+	defer w.alarm.Stop()
+	w.arm()
+	w.mu.Unlock()
+	err := try(ctx)
+	if err != nil && ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return err
 }
 
-func (c watchedConn) Write(data []byte) (int, error) {
-	_ = c.SetDeadline(time.Now().Add(c.limit)) // if that fails, so does the write
-	return c.Conn.Write(data)
+// arm ends a first try early, since its answer may have been lost in silence. The next has the rest of the time.
+func (w *watchdog) arm() {
+	wait := time.Until(w.deadline)
+	if w.tries == 1 {
+		wait = w.limit / 3
+	}
+	w.alarm.Reset(wait)
+}
+
+// count notes bytes that were sent or received. Those that an earlier try had moved
+// too are no progress, but the time in which they flow steadily is not held against it.
+func (w *watchdog) count(bytes int) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	now := time.Now()
+	w.moved += int64(bytes)
+	if w.moved > w.furthest {
+		w.furthest, w.deadline = w.moved, now.Add(w.limit)
+	} else {
+		w.deadline = w.deadline.Add(min(now.Sub(w.movedAt), w.limit/30))
+	}
+	w.movedAt = now
+	w.arm()
+}
+
+// advance hands over a result that no later try will fetch again, so all limits begin afresh. The receiver may take its time.
+func (w *watchdog) advance(handOver func()) {
+	w.mu.Lock()
+	w.alarm.Stop()
+	w.mu.Unlock()
+	handOver()
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.tries, w.furthest, w.moved = 1, 0, 0
+	w.deadline = time.Now().Add(w.limit)
+	w.arm()
+}
+
+// spent returns the tries since the last advance, and the time that is left.
+func (w *watchdog) spent() (tries int, left time.Duration) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.tries, time.Until(w.deadline)
+}
+
+// watchedTransport shows each request's watchdog the bytes of its body, and of an answer that is no error.
+type watchedTransport struct{ *http.Transport }
+
+func (t watchedTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	w, isWatched := request.Context().Value(watchdogKey{}).(*watchdog)
+	if isWatched && request.Body != nil && request.Body != http.NoBody {
+		request = request.Clone(request.Context())
+		request.Body = watchedBody{request.Body, w}
+	}
+	response, err := t.Transport.RoundTrip(request)
+	if err != nil && context.Cause(request.Context()) == errStalled {
+		t.CloseIdleConnections() // they may be as dead as this one
+	}
+	if err == nil && isWatched && response.StatusCode < http.StatusMultipleChoices {
+		response.Body = watchedBody{response.Body, w}
+	}
+	return response, err
+}
+
+type watchedBody struct {
+	io.ReadCloser
+	watchdog *watchdog
+}
+
+func (b watchedBody) Read(buffer []byte) (int, error) {
+	n, err := b.ReadCloser.Read(buffer)
+	if n > 0 {
+		b.watchdog.count(n)
+	}
+	return n, err
 }

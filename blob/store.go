@@ -37,8 +37,15 @@ type backend interface {
 	get(ctx context.Context, locator string) (io.ReadCloser, error)
 	// remove succeeds if there is no such blob.
 	remove(ctx context.Context, locator string) error
+	removeMany(ctx context.Context, locators []string) error
+	// purge is remove, but also frees what that would only hide. It fails with errLocked if the store forbids that.
+	purge(ctx context.Context, locator string) error
 	// list yields the locators beneath a folder, and ends after an error.
 	list(ctx context.Context, folder string) iter.Seq2[string, error]
+	// listAll is list, with what has been removed and not purged.
+	listAll(ctx context.Context, folder string) iter.Seq2[string, error]
+	// eachUpload visits the puts beneath a folder that are unfinished and that no listing shows, until a visit fails.
+	eachUpload(ctx context.Context, folder string, visit func(locator string, abort func() error) error) error
 	// sync makes blobs durable that something else has copied there.
 	sync() error
 	space() (totalBytes, freeBytes uint64, err error)
@@ -95,7 +102,7 @@ func (s *Store) checkOrRemove(ctx context.Context, inode uint64, locator string)
 		err = s.checkAssigned(ctx, inode)
 	}
 	if err != nil {
-		_ = s.remove(ctx, locator) // it is collected otherwise
+		tidy(ctx, func(ctx context.Context) error { return s.remove(ctx, locator) })
 	}
 	return err
 }

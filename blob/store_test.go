@@ -6,15 +6,11 @@ import (
 	"errors"
 	"io"
 	"io/fs"
-	"net/http/httptest"
 	"reflect"
 	"strings"
 	"testing"
 	"testing/fstest"
 	"time"
-
-	"github.com/johannesboyne/gofakes3"
-	"github.com/johannesboyne/gofakes3/backend/s3mem"
 
 	"ledgerline/blob"
 	"ledgerline/client"
@@ -51,15 +47,7 @@ func (a *archive) dial(caller meta.Caller) *client.Client {
 // eachBackend runs a test on a folder and on a bucket.
 func eachBackend(t *testing.T, test func(t *testing.T, where string)) {
 	t.Run("folder", func(t *testing.T) { test(t, t.TempDir()) })
-	t.Run("bucket", func(t *testing.T) {
-		objects := s3mem.New()
-		must(0, objects.CreateBucket("archive"))
-		server := httptest.NewServer(gofakes3.New(objects).Server())
-		defer server.Close()
-		t.Setenv("AWS_ACCESS_KEY_ID", "key")
-		t.Setenv("AWS_SECRET_ACCESS_KEY", "secret")
-		test(t, server.URL+"/archive/some/prefix")
-	})
+	t.Run("bucket", func(t *testing.T) { test(t, newFakeBucket(t).where+"/some/prefix") })
 }
 
 // put stores contents for a file, which it makes if need be, and returns the

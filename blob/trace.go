@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"regexp"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -35,6 +36,13 @@ func parseTrace(name string) (t trace, ok bool) {
 	return trace{cell, reign(parts[2]), parseTime(parts[3])}, true
 }
 
+const (
+	// keptTraces is not one, or a listing could pass the place of a trace's successor and then find the trace gone.
+	keptTraces = 2
+	// tracesAtOnce is how many older ones a writer removes with one request.
+	tracesAtOnce = 32
+)
+
 // tracer keeps one writer's trace for one reign. Saves that wait for it share the next.
 type tracer struct {
 	reign reign
@@ -43,8 +51,8 @@ type tracer struct {
 
 	mu sync.Mutex
 	at int64
-	// names are its two latest. With one alone, a listing could pass its successor's place and then find it gone.
-	names [2]string
+	// names are the traces that it has not removed, oldest first.
+	names []string
 }
 
 // tracerOf returns that of a cell's present reign. An earlier reign's trace stays in the store.
@@ -79,10 +87,11 @@ func (s *Store) leaveTrace(ctx context.Context, file *meta.Attr) error {
 	if err != nil {
 		return err
 	}
-	if t.names[0] != "" {
-		_ = s.remove(ctx, t.names[0]) // it is collected otherwise
-	}
 	t.at = at
-	t.names = [2]string{t.names[1], name}
+	t.names = append(t.names, name)
+	if len(t.names) == tracesAtOnce+keptTraces {
+		tidy(ctx, func(ctx context.Context) error { return s.removeMany(ctx, t.names[:tracesAtOnce]) })
+		t.names = slices.Delete(t.names, 0, tracesAtOnce)
+	}
 	return nil
 }

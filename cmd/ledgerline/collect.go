@@ -52,6 +52,15 @@ releases stored, since nothing shows in which history that was.`,
 		if result.Unchecked > 0 {
 			text += fmt.Sprintf("; kept %d whose files the cell was too busy to find", result.Unchecked)
 		}
+		if result.Locked > 0 {
+			text += fmt.Sprintf("; the bucket keeps the versions of %d, by Object Lock or by its policy", result.Locked)
+		}
+		if result.Uploads > 0 {
+			text += fmt.Sprintf("; %d unfinished uploads go too", result.Uploads)
+		}
+		if result.UploadsRefused != "" {
+			text += "; unfinished uploads may be left: " + printable(result.UploadsRefused)
+		}
 		if result.More {
 			text += "; run it again for the rest"
 		}
