@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/johannesboyne/gofakes3"
@@ -135,6 +136,16 @@ func TestAStoreThatAnOlderReleaseLeftOpenIsClosedAndItsBlobsTaken(t *testing.T) 
 			a.holds(deed, "text")
 		})
 	}
+}
+
+func TestAnotherUserIsRefusedBeforeHerFirstSave(t *testing.T) {
+	where := reachableFolder(t)
+	a := newArchive(t, where)
+	openToGroup(where)
+	must(0, syscall.Seteuid(member))
+	err := a.open("")
+	must(0, syscall.Seteuid(0))
+	a.fails(err, blob.ErrNotKeeper, "opening the store as a member")
 }
 
 func TestAFoldersOwnerAndRootReadEachOthersBlobs(t *testing.T) {
