@@ -1,5 +1,7 @@
 # How a monitor comes back
 
+Demotion has since [been deleted](no-demotion.md). The rest stands.
+
 ## The problem
 
 A monitor whose disk was rolled back has forgotten votes and acknowledgements, and cannot tell. The first rule, the

@@ -141,19 +141,19 @@ func TestAHalfBrokenLeaderHandsOver(t *testing.T) {
 		alarm string
 	}
 	breakages := []breakage{
-		{"hung disk", slowDisk(fault.HungDisk, 0), "is demoted"},
+		{"hung disk", slowDisk(fault.HungDisk, 0), "has a slow disk"},
 		{"syncs of 450 ms", slowDisk(fault.SlowSyncs, 450*time.Millisecond), "has a slow disk"},
 		{"cut from the gateways", cutLeader(gateways, fault.Mute, fault.Deaf), "is cut off from the gateways"},
 		{"cut from the executors", cutLeader(executors, fault.Mute, fault.Deaf), "is cut off from the executors"},
 	}
 	breakages = append(breakages, form(nil, []breakage{
-		{"syncs of 3 s", slowDisk(fault.SlowSyncs, 3*time.Second), "is demoted"},
+		{"syncs of 3 s", slowDisk(fault.SlowSyncs, 3*time.Second), "has a slow disk"},
 		{"mute to the gateways", cutLeader(gateways, fault.Mute), "is cut off from the gateways"},
 		{"deaf to the gateways", cutLeader(gateways, fault.Deaf), "is cut off from the gateways"},
 		{"mute to the executors", cutLeader(executors, fault.Mute), "is cut off from the executors"},
 		{"deaf to the executors", cutLeader(executors, fault.Deaf), "is cut off from the executors"},
 		{"cut from the seats", cutLeader([]string{"active"}, fault.Mute, fault.Deaf), "is cut off from the executors"},
-		{"deaf to its followers", cutLeader([]string{"follower"}, fault.Deaf), "is demoted"},
+		{"deaf to its followers", cutLeader([]string{"follower"}, fault.Deaf), "is away"},
 	})...)
 	for _, b := range breakages {
 		t.Run(b.name, func(t *testing.T) {
@@ -269,13 +269,17 @@ func TestMonitorsRestartAfterAMachineIsLost(t *testing.T) {
 	lost := r.monitors()[0]
 	absence := r.switchOff(cell.Kill, lost)
 	r.awaitServiceWithout(lost.Machine)
-	r.awaitDemotion(lost)
+	r.awaitAbsence(lost)
 	killNodes := func(nodes []cell.Node) {
 		for _, n := range nodes {
 			r.inject(cell.On(cell.Kill, n.ID))
 		}
 	}
-	reboot := func(nodes []cell.Node) { r.heal(r.switchOff(cell.Kill, nodes...)...) }
+	reboot := func(nodes []cell.Node) {
+		r.heal(r.switchOff(cell.Kill, nodes...)...)
+		r.awaitWaiting(2, lost.Machine, "`ledgerline admit`")
+		r.admit()
+	}
 	for _, restart := range []struct {
 		what  string
 		roles []string

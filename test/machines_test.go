@@ -227,7 +227,7 @@ func TestTwoLostMachinesOfFiveAreReplaced(t *testing.T) {
 	f.boot("d")
 }
 
-// The other machines start again before they have demoted the lost one's monitor, and so wait for it.
+// The other machines start again, and so wait for the lost one's monitor.
 func TestALostMachineIsReplacedInACellWithNoLeader(t *testing.T) {
 	f := startFleet(t, "", "a", "b", "c")
 	f.load()

@@ -99,11 +99,12 @@ func (r *rig) admit() {
 	}
 }
 
-func (r *rig) awaitDemotion(monitor cell.Node) {
+// awaitAbsence waits until a leader has missed a monitor for some seconds.
+func (r *rig) awaitAbsence(monitor cell.Node) {
 	r.Helper()
-	r.await("the demotion of "+monitor.ID, func(s cell.Status) bool {
+	r.await("an alarm for the absence of "+monitor.ID, func(s cell.Status) bool {
 		return !s.Stale && slices.ContainsFunc(s.Alarms, func(alarm string) bool {
-			return strings.HasPrefix(alarm, monitor.ID+" on machine "+monitor.Machine+" is demoted")
+			return strings.HasPrefix(alarm, monitor.ID+" on machine "+monitor.Machine+" is away")
 		})
 	})
 }
@@ -154,78 +155,69 @@ func TestAnOperatorAdmitsMonitorsWithoutTheThirdMachine(t *testing.T) {
 	r.heal(off[0])
 }
 
-func TestTheSettingAdmitsMonitorsUnlessADiskIsKnownToBeLost(t *testing.T) {
-	r := start(t, setup{machines: 3, settings: `admit_after = "2s"`})
-	off := r.switchOff(cell.Kill, r.monitors()...)
-	r.heal(off[1:]...)
+// A monitor that has lost nothing helps a rebooted one to go on, and never one whose disk is known to be lost.
+// The one that stays up at first has heard the others' empty logs, when the cell began.
+func TestAnOperatorAdmitsAMonitorUnlessADiskIsKnownToBeLost(t *testing.T) {
+	r := start(t, setup{machines: 3})
+	monitors := r.monitors()
+	off := r.switchOff(cell.Kill, monitors[:2]...)
+	r.heal(off[1])
+	r.awaitWaiting(1, monitors[0].Machine, "`ledgerline admit`")
+	r.admit()
 	r.serve()
 	r.heal(off[0])
 
-	monitors := r.monitors()
+	monitors = r.monitors()
 	absence := r.switchOff(cell.Kill, monitors[0])
 	r.heal(r.switchOff(cell.WipeDisk, monitors[1])...)
-	r.awaitWaiting(1, monitors[0].Machine, "`ledgerline recover`")
-	r.expectNoLeader()
+	r.expectNoWordToHelp(monitors[0])
 	r.heal(absence...)
 	r.serve()
 }
 
-// The monitor that stays up has heard the others' empty logs, when the cell began.
-func TestTheSettingAdmitsAMonitorInACellsFirstLife(t *testing.T) {
-	r := start(t, setup{machines: 3, settings: `admit_after = "2s"`})
-	off := r.switchOff(cell.Kill, r.monitors()[:2]...)
-	r.heal(off[1])
-	r.serve()
-	r.heal(off[0])
+// expectNoWordToHelp demands that the monitors wait for an absent one, or for a recovery.
+func (r *rig) expectNoWordToHelp(absent cell.Node) {
+	r.Helper()
+	r.awaitWaiting(1, absent.Machine, "`ledgerline recover`")
+	if printed, err := r.tryAdmit(); err == nil {
+		r.Errorf("the monitors took the command: %s", printed)
+	}
+	r.expectNoLeader()
 }
 
-// With the third demoted, the other two may lose their power together, and either its disk.
-func TestOnePeerAdmitsAMonitorWhileTheThirdIsDemoted(t *testing.T) {
+// Its one peer could not tell if it had been rolled back too, however long the third has been away.
+func TestOnePeerDoesNotAdmitAMonitorThatWasRolledBack(t *testing.T) {
 	r := start(t, setup{machines: 3})
 	monitors := r.monitors()
 	absence := r.switchOff(cell.Kill, monitors[2])
 	oldDisk := r.inject(cell.On(cell.RollBack, monitors[1].ID).Lasting(untilHealed))
-	r.awaitDemotion(monitors[2])
+	r.awaitAbsence(monitors[2])
 	r.serve()
 	r.heal(oldDisk)
-	r.serve()
-	r.heal(r.switchOff(cell.Kill, monitors[:2]...)...)
-	r.serve()
-	r.inject(cell.On(cell.WipeDisk, monitors[0].ID))
-	r.serve()
-
-	// Once it is promoted again, the cell can do without another.
+	r.expectNoWordToHelp(monitors[2])
 	r.heal(absence...)
-	r.awaitWhole()
-	absence = r.switchOff(cell.Kill, monitors[0])
 	r.serve()
-	r.serve()
-	r.heal(absence...)
 }
 
-// The absent monitor's log says that every commit is on it. Had the other two gone on, it would
-// admit the one that then loses its disk, and the cell would answer from the old history.
-func TestNoWordLetsADemotedMonitorTakeAnothersPlace(t *testing.T) {
-	r := start(t, setup{machines: 3, settings: `admit_after = "1s"`})
+// One machine is away for a while, and returns only once a second has failed.
+func TestAMonitorThatWasAwayTakesAnothersPlace(t *testing.T) {
+	r := start(t, setup{machines: 3})
 	monitors := r.monitors()
 	first := r.switchOff(cell.Kill, monitors[2])
-	r.awaitDemotion(monitors[2])
+	r.awaitAbsence(monitors[2])
 	second := r.switchOff(cell.Kill, monitors[0])
 	r.heal(first...)
-	r.awaitWaiting(2, monitors[0].Machine, "a demoted monitor cannot stand in")
+	r.awaitWaiting(1, monitors[0].Machine, "`ledgerline admit`")
 	if status := r.Status(); hasAlarm(status, "lost disk") {
 		t.Errorf("no disk was lost, but the alarms are %q", status.Alarms)
 	}
-	printed, err := r.tryAdmit()
-	if err == nil {
-		t.Errorf("the monitors took the command: %s", printed)
-	}
-	r.expectNoLeader()
+	r.admit()
+	r.serve()
 	r.heal(second...)
 	r.serve()
 }
 
-// The leader is gone for good before anybody is demoted, so only the wardens can admit the others.
+// The leader stays away, so only the wardens can admit the others.
 func TestAWardenVouchesForAMonitorThatKeptItsFolder(t *testing.T) {
 	r := start(t, setup{})
 	monitors := r.monitors()

@@ -70,6 +70,12 @@ func (o *deployOptions) run(command *cobra.Command, path string) error {
 	for _, warning := range layout.Warnings() {
 		fmt.Fprintln(command.ErrOrStderr(), "warning:", warning)
 	}
+	for i, cell := range layout.Cells {
+		isNew := running == nil || i >= len(running.Cells)
+		if isNew && cell.Advice() != "" {
+			fmt.Fprintln(command.ErrOrStderr(), "advice:", cell.Advice())
+		}
+	}
 	if o.dryRun {
 		return nil
 	}
@@ -117,7 +123,7 @@ func (o *deployOptions) checkMajorities(ctx context.Context, running, layout *cl
 		cell := &layout.Cells[i]
 		if !cell.KeepsAMajority(&running.Cells[i]) && !o.isBeingRecovered(ctx, &running.Cells[i]) {
 			return fmt.Errorf("nothing was written, because too many monitors of %s would get a new host at once: change one machine at a time while "+
-				"the cell is healthy, or stop its wardens and run `ledgerline recover` first, on the same day (for a cluster that has never run, use a new --dir)", cell.Name)
+				"the cell is healthy, or stop its wardens and run `ledgerline recover` first, on the same day", cell.Name)
 		}
 	}
 	return nil
@@ -161,7 +167,8 @@ func recoveredPath(dir, cell string) string { return filepath.Join(dir, cell+".r
 func (o *deployOptions) checkAffordable(ctx context.Context, running *cluster.Layout, moves []cluster.Move) error {
 	status, err := statusOfFolder(ctx, deploy.Folder(o.dir))
 	if err != nil {
-		return fmt.Errorf("nodes move only in a running cluster (to start afresh, use a new --dir): %w", err)
+		return fmt.Errorf("nothing was written, because nodes move only while a gateway says that the others are ready. Keep %s, and start the wardens. "+
+			"If every gateway's machine is lost, keep one's name in the cluster file and give it a new machine's host (docs/DEPLOYMENT.md). The status failed: %w", o.dir, err)
 	}
 	for i, cell := range status.Cells[:min(len(status.Cells), len(running.Cells))] {
 		nodes := running.Cells[i].Nodes

@@ -8,7 +8,7 @@ import (
 	"ledgerline/meta"
 )
 
-// A recovered log ends with a leap: a round that raises the base past all that lost rounds may have drawn.
+// After a recovery or an admission comes a leap: a round that raises the base past all that lost rounds may have drawn.
 // The rules have no such step, so the host takes it in the round's changes. The machine knows nothing of
 // that, and so executes no later round. The leap cuts a checkpoint, and a new machine starts from there.
 

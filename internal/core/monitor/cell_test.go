@@ -30,6 +30,8 @@ type cell struct {
 	// disksStalled holds every monitor's writes, and the monitor that is cutOff hears no other.
 	disksStalled bool
 	cutOff       string
+	// booting lets the monitor that is cutOff answer the inquiries that admit the others, and nothing else.
+	booting bool
 	// gatewayUnheard loses the gateway's echoes, though its links stay up.
 	gatewayUnheard bool
 
@@ -105,8 +107,10 @@ func (c *cell) openMonitors() {
 	c.history = nil
 }
 
-// cutPower restarts all the monitors on what they had synced.
+// cutPower restarts all the monitors on what they had synced. One that is cut off goes away just after it has admitted the others.
 func (c *cell) cutPower() {
+	c.booting = true
+	defer func() { c.booting = false }()
 	for _, m := range c.monitors {
 		m.env = m.env.AfterPowerCut()
 	}
@@ -154,7 +158,7 @@ func (c *cell) deliver(from *node.Peer, letter nodetest.Letter) {
 		c.tellGateway(letter.Message)
 	case !slices.Contains(c.layout.Monitors, letter.To):
 		c.tellExecutor(c.executor(letter.To), from, letter.Message)
-	case from.ID != c.cutOff && letter.To != c.cutOff:
+	case from.ID != c.cutOff && letter.To != c.cutOff, c.booting && (letter.GetInquiry() != nil || letter.GetStanding() != nil):
 		c.monitor(letter.To).Receive(from, letter.Message)
 	}
 }

@@ -59,7 +59,8 @@ func (l *leader) probeClocks() {
 
 func (l *leader) probeFor(monitor int, serial uint64) *wire.ClockProbe {
 	question := &wire.ClockProbe{Serial: serial, Refuted: l.check.Refuted()}
-	if l.check.Passed() {
+	// Monitors that hear this skip the next check, so any leap that the check calls for must be committed first.
+	if l.check.Passed() && l.copied {
 		question.CheckedRound = l.state.Round
 	}
 	confirmed := l.clock.Confirmation(monitor)

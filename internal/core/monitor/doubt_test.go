@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"ledgerline/internal/core/monitor"
 	"ledgerline/internal/core/node"
@@ -133,7 +132,6 @@ func TestALeaderWaitsForSilentWitnessesUntilAnOperatorsWord(t *testing.T) {
 		for _, m := range c.monitors {
 			m.env = m.env.AfterPowerCut()
 		}
-		c.layout.AdmitAfter = time.Second
 		c.openMonitors()
 		c.run(15 * node.Second)
 		if c.serves() || !strings.Contains(strings.Join(c.view.Alarms, ""), "`ledgerline admit`") {

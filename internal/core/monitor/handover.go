@@ -69,7 +69,7 @@ func (r *replica) abdicate() {
 		return
 	}
 	r.m.env.Log().Warn("hearing no majority, and so asking a follower to stand", "monitor", r.m.nameOf(successor))
-	r.route(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: new(uint64(r.m.self())), To: new(uint64(successor)), Term: new(r.term())})
+	r.route(orderToStand(r.m.self(), successor, r.term()))
 }
 
 // isolation is how long this monitor has not heard enough peers to make a majority with it.
@@ -85,7 +85,7 @@ func (r *replica) isolation() node.Ticks {
 // diskWait is how long the last write to the log took, or the one under way if that is longer.
 func (r *replica) diskWait() node.Ticks { return max(r.savedIn, r.savingFor) }
 
-// timeDisk also tries a slow disk again, since a monitor that is demoted is sent nothing to write.
+// timeDisk also tries a slow disk again, since a monitor without a leader is sent nothing to write.
 func (r *replica) timeDisk() {
 	if r.saving {
 		r.savingFor++

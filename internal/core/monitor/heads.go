@@ -61,13 +61,21 @@ func (l *leader) tickCheck() {
 		l.askForHeads()
 	}
 	if l.refusing() && l.ticks%(10*node.Second) == checkTicks {
-		l.env.Log().Error(l.check.Alarm(l.state.Round))
+		l.env.Log().Error(l.whyRefusing())
 	}
 }
 
 // refusing reports whether the log is in too much doubt for requests to wait.
 func (l *leader) refusing() bool {
-	return l.check.Refuted() || !l.check.Passed() && l.ticks >= checkTicks
+	return l.check.Refuted() || (!l.check.Passed() || l.awaitsClocks()) && l.ticks >= checkTicks
+}
+
+func (l *leader) whyRefusing() string {
+	if !l.check.Passed() {
+		return l.check.Alarm(l.state.Round)
+	}
+	return "no two monitors' clocks agree, so the cell cannot tell which numbers it may have given out before its recovery or admission. " +
+		"Requests are refused: set the wrong clock, or bring back the absent monitor"
 }
 
 // excuseCondemned goes by the wardens. One that finds a store ahead of the log keeps that executor as a witness.

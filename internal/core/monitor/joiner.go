@@ -49,6 +49,8 @@ type joiner struct {
 	// vouchable is what the note says of this life's folder, once it has been admitted.
 	vouchable *rejoin.Note
 	refilling bool
+	// skippedTo is the term that this life entered on an operator's word, or 0. See skippedTerms.
+	skippedTo rejoin.Term
 
 	ticks node.Ticks
 	// leaderless is how long this monitor has neither led nor followed.
@@ -124,7 +126,12 @@ func (j *joiner) takeWardensWord() (refuted bool) {
 
 // saved must be called before anything that is new in the folder is acknowledged.
 func (j *joiner) saved(folder rejoin.Folder) error {
+	before := j.vouchable
 	j.vouchable = new(j.gate.Saved(folder))
+	if before != nil && folder.Term < j.skippedTo {
+		// This write began before the operator's word. No later life may get what that allowed without its term.
+		j.vouchable.Floor = before.Floor
+	}
 	if j.refilling && j.gate.Settled() {
 		j.refilling = false
 		j.m.replica.disk.Do(func() error { return j.m.env.Disk().Remove(refillingDir) }, nil)
@@ -172,10 +179,6 @@ func (j *joiner) tick() {
 	for _, gateway := range j.m.cell.Gateways {
 		j.m.env.Send(gateway, alarm)
 	}
-	wait := j.m.cell.AdmitAfter
-	if wait > 0 && j.leaderless.Duration() >= wait && !j.present().KnowsOfLoss(j.m.replica.standing()) {
-		_ = j.waive() // the alarm says the same as its error
-	}
 }
 
 func (j *joiner) ask() {
@@ -191,7 +194,7 @@ func (j *joiner) ask() {
 func (j *joiner) asked(peer rejoin.ID, inquiry *wire.Inquiry) {
 	startOver := j.starts.Asked(peer, rejoin.Nonce(inquiry.Life), positionOf(inquiry.Last), j.m.replica.acknowledgedBy(peer))
 	if startOver {
-		j.m.replica.startOver(peer)
+		j.m.replica.startOver()
 	}
 	j.peers[peer].waiting = inquiry
 }
@@ -204,7 +207,7 @@ func (j *joiner) told(peer rejoin.ID, encoded []uint64) {
 	}
 	startOver := j.starts.Told(peer, lives)
 	if startOver {
-		j.m.replica.startOver(peer)
+		j.m.replica.startOver()
 	}
 }
 
@@ -315,8 +318,13 @@ func (j *joiner) waive() error {
 	j.m.env.Log().Warn("going on without the monitors that do not answer", "missing", j.m.describe(j.missing()...))
 	j.gate = *gate
 	through, admits := j.gate.Waive(own)
-	if admits {
-		j.m.replica.start(through, j.m.self())
+	switch {
+	case admits:
+		j.skippedTo = through + skippedTerms
+		j.m.replica.start(j.skippedTo, j.m.self())
+	case j.gate.Floor() != gate.Floor():
+		j.skippedTo = through + skippedTerms
+		j.m.replica.enterTerm(uint64(j.skippedTo))
 	}
 	return nil
 }

@@ -45,6 +45,7 @@ type leader struct {
 	judge  *judge.Judge
 	gate   *admission.Gate
 	check  *logcheck.Check
+	dating dating
 	// rules are those of the next round. They are never older than the state's.
 	rules meta.Rules
 	// cells is how many a gateway must tell of, as of the next round. It is 0 until a warden has been heard.
@@ -101,6 +102,7 @@ func newLeader(m *Monitor) *leader {
 		clock: clock.New(len(m.cell.Monitors), node.Draw(m.env), clock.Stamps{
 			LeaseMillis: m.state.LeaseTime, UnprovenMillis: m.state.UnprovenMs, WallTime: m.state.WallTime,
 		}),
+		dating:  newDating(),
 		timers:  timers.New(),
 		duties:  duty.New(m.cell, m.state),
 		relayed: map[string]*relayAllowance{},
@@ -149,6 +151,7 @@ func (l *leader) receive(from *node.Peer, message *wire.Message) {
 	case *wire.Message_Head:
 		l.check.HearExecutor(from.ID, body.Head, l)
 	case *wire.Message_Reading:
+		l.dating.read(from.ID, body.Reading.WallTime)
 		l.takeReading(from.ID, body.Reading)
 	case *wire.Message_Dispute:
 		l.judge.Dispute(from.ID, body.Dispute)
@@ -203,6 +206,7 @@ func (l *leader) link(peer *node.Peer, up bool) {
 
 func (l *leader) tick() {
 	l.ticks++
+	l.dating.read(l.env.Self().ID, l.env.Wall().UnixNano())
 	l.tickCheck()
 	if (!l.stalled() || l.plods()) && l.check.Passed() {
 		l.control.Tick(l.duties, judge.Strain{Waits: l.gate.Waits(), Starved: l.gate.Starved()})

@@ -13,19 +13,11 @@ import (
 	"ledgerline/internal/daemon/pki"
 )
 
-const (
-	// demoteTicks is how long a follower may be silent before its leader demotes it.
-	demoteTicks = 2 * node.Second
-	// presentTicks is how recent an answer to a heartbeat must be to show that a follower is there.
-	presentTicks = 4 * heartbeatTicks
-)
-
-// changeTypes has the type of each step's entry. Raft carries these entries, but is never
-// told to apply them: its own learners take effect too late for rejoin.Roster.
+// changeTypes has the type of each step's entry. Raft only carries these entries: see cancelChanges.
 var changeTypes = []raftpb.ConfChangeType{
-	rejoin.Promotion: raftpb.ConfChangeAddNode,
-	rejoin.Demotion:  raftpb.ConfChangeAddLearnerNode,
-	rejoin.Marker:    raftpb.ConfChangeUpdateNode,
+	wire.Membership_PROMOTION: raftpb.ConfChangeAddNode,
+	wire.Membership_DEMOTION:  raftpb.ConfChangeAddLearnerNode,
+	wire.Membership_MARKER:    raftpb.ConfChangeUpdateNode,
 }
 
 func changeIn(entry *raftpb.Entry) (rejoin.Change, error) {
@@ -63,7 +55,10 @@ func encodeChange(change rejoin.Change) *wire.Membership {
 }
 
 func decodeChange(change *wire.Membership) rejoin.Change {
-	decoded := rejoin.Change{Step: rejoin.Step(change.GetStep()), Monitor: rejoin.ID(change.GetMonitor()), Succeeded: rejoin.ID(change.GetSucceeded())}
+	decoded := rejoin.Change{Monitor: rejoin.ID(change.GetMonitor()), Succeeded: rejoin.ID(change.GetSucceeded())}
+	if change.GetStep() != wire.Membership_PROMOTION {
+		decoded.Step = rejoin.Demotion
+	}
 	for id := range min(len(change.GetGenerations()), len(decoded.Generations)) {
 		decoded.Generations[id] = rejoin.Generation(change.Generations[id])
 	}
@@ -153,18 +148,18 @@ func (r *replica) meet(peer *node.Peer) bool {
 	}
 	current, succeeds := r.m.joiner.gate.Meet(id, generation)
 	if succeeds && r.acknowledgedBy(id).Index > 0 {
-		r.startOver(id)
+		r.startOver()
 	}
 	return current
 }
 
-// changeMembership has a leader demote a follower that is away, promote it when it is back,
-// and put a follower that has moved in the place of its old copy.
+// changeMembership has a leader put a follower that has moved in the place of its
+// old copy, and promote one that the last release left demoted, even if it is still away.
 func (r *replica) changeMembership() {
 	if r.m.leader == nil {
 		return
 	}
-	change, due := r.roster().Next(len(r.m.cell.Monitors), r.absentee(), r.m.joiner.gate.Met())
+	change, due := r.roster().Next(r.m.joiner.gate.Met())
 	if !due {
 		return
 	}
@@ -179,32 +174,8 @@ func (r *replica) changeMembership() {
 	}
 	if change.Succeeded != rejoin.Nobody {
 		r.m.env.Log().Info("recording a move", "monitor", r.m.nameOf(change.Succeeded), "generation", change.Generations[change.Succeeded])
-	} else if change.Monitor == rejoin.Nobody {
-		r.m.env.Log().Info("withdrawing a demotion")
 	} else {
-		r.m.env.Log().Info("changing the membership", "step", encodeChange(change).Step, "monitor", r.m.nameOf(change.Monitor))
+		r.m.env.Log().Info("promoting a monitor that the last release demoted", "monitor", r.m.nameOf(change.Monitor))
 	}
 	r.run()
-}
-
-// absentee returns the follower that a leader should do without, if there is one.
-func (r *replica) absentee() rejoin.ID {
-	demoted := r.roster().Demoted()
-	absent := rejoin.Nobody
-	for id := range rejoin.ID(len(r.m.cell.Monitors)) + 1 {
-		if id == rejoin.Nobody || id == r.m.self() || r.unanswered[id] < presentTicks {
-			continue
-		}
-		if id == demoted {
-			return demoted
-		}
-		if absent != rejoin.Nobody {
-			return rejoin.Nobody // with both followers silent, the fault may be the leader's
-		}
-		absent = id
-	}
-	if min(r.unanswered[absent], r.m.leader.ticks) < demoteTicks {
-		return rejoin.Nobody
-	}
-	return absent
 }

@@ -370,7 +370,7 @@ func (m *Monitor) peers() []string {
 	return slices.DeleteFunc(slices.Clone(m.cell.Monitors), func(id string) bool { return id == m.env.Self().ID })
 }
 
-// voters is Raft's configuration, which never changes: see changeTypes.
+// voters is Raft's configuration, which never changes: see cancelChanges.
 func voters(monitors int) *raftpb.ConfState {
 	all := new(raftpb.ConfState)
 	for id := range uint64(monitors) {

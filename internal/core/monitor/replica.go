@@ -2,7 +2,6 @@ package monitor
 
 import (
 	"errors"
-	"fmt"
 	"log/slog"
 	"math"
 
@@ -48,9 +47,8 @@ type replica struct {
 	// folder is what is durable, and tail is never behind it.
 	folder rejoin.Folder
 	tail   tail
-	// unanswered is how long ago each peer last answered this monitor as its leader.
-	// An answer from one whose disk hangs is none. unheard is since any of Raft's messages.
-	unanswered, unheard [rejoin.MaxMonitors + 1]node.Ticks
+	// unheard is how long ago each peer last sent one of Raft's messages.
+	unheard [rejoin.MaxMonitors + 1]node.Ticks
 
 	// unsaved waits for the write under way, and then goes to disk as one.
 	unsaved []*raftpb.Message
@@ -62,18 +60,16 @@ type replica struct {
 	// unshrunk is the time since the log was last asked to shrink.
 	unshrunk node.Ticks
 
-	silence    node.Ticks
-	campaignAt node.Ticks
-	campaigns  int
+	// silence is how long this monitor has heard no leader. It stands when that reaches campaignAt, and
+	// while most disks are slow not before patientUntil.
+	silence, campaignAt, patientUntil node.Ticks
+	campaigns                         int
 	// nudged has the followers that have been sent an append without entries since the last heartbeat.
 	nudged map[uint64]bool
 }
 
 func newReplica(m *Monitor, log *raftlog.Log, storage *raft.MemoryStorage) (*replica, error) {
 	r := &replica{m: m, log: log, storage: storage, disk: m.env.NewWorker("log"), nudged: map[uint64]bool{}}
-	for id := range r.unanswered {
-		r.unanswered[id] = presentTicks
-	}
 	hard, _, _ := storage.InitialState()
 	r.folder = rejoin.Folder{Term: rejoin.Term(hard.GetTerm()), Vote: rejoin.ID(hard.GetVote()), Last: lastIn(storage)}
 	snapshot, _ := storage.Snapshot()
@@ -95,9 +91,7 @@ func (r *replica) start(term rejoin.Term, vote rejoin.ID) {
 			HeartbeatTick: int(heartbeatTicks), ElectionTick: int(quorumTicks),
 			MaxSizePerMsg: 4 << 20, MaxInflightMsgs: 1024, MaxInflightBytes: 24 << 20,
 			CheckQuorum: true, PreVote: true, AsyncStorageWrites: true, DisableProposalForwarding: true,
-			// A demotion is withdrawn while it is pending, and Raft applies no change of membership anyway.
-			DisableConfChangeValidation: true,
-			Logger:                      &raft.DefaultLogger{Logger: slog.NewLogLogger(r.m.env.Log().Handler(), slog.LevelDebug)},
+			Logger: &raft.DefaultLogger{Logger: slog.NewLogLogger(r.m.env.Log().Handler(), slog.LevelDebug)},
 		})
 	}
 	if err != nil {
@@ -186,20 +180,22 @@ func (r *replica) receive(from rejoin.ID, data []byte) {
 			return
 		}
 		if message.GetType() == raftpb.MsgVote {
-			r.campaignAt = max(r.campaignAt, r.silence+r.backoff())
+			r.backOff()
 		}
 	case raftpb.MsgTimeoutNow:
 		if !gate.Fit(r.folder.Last) || !gate.Listed(r.roster()) {
 			return
 		}
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
-		if message.GetTerm() >= r.term() {
-			r.resetTimers()
+		if message.GetTerm() < r.term() {
+			break
 		}
-	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
-		if !r.m.fitness.DiskHangs(r.m.nameOf(from)) {
-			r.unanswered[from] = 0
+		r.contradiction = r.contradictionIn(message)
+		if r.contradiction != "" {
+			r.stayOut()
+			return
 		}
+		r.resetTimers()
 	}
 	if raft.IsResponseMsg(message.GetType()) && !r.counts(from) {
 		return
@@ -210,39 +206,34 @@ func (r *replica) receive(from rejoin.ID, data []byte) {
 func (r *replica) resetTimers() {
 	r.silence = 0
 	r.campaignAt = 0
+	r.patientUntil = 0
 	r.campaigns = 0
 }
 
-// step ignores Raft's errors, which only say that a message came too late. Its panics say
-// that this log contradicts the leader's. Either may be the true one, so this one is kept.
+// step ignores Raft's errors, which only say that a message came too late.
 func (r *replica) step(message *raftpb.Message) {
-	defer func() {
-		contradiction := recover()
-		if contradiction != nil {
-			r.m.env.Log().Error("this log contradicts the leader's", "detail", contradiction)
-			r.contradiction = fmt.Sprint(contradiction)
-			r.raft = nil
-			r.m.leader = nil
-		}
-	}()
 	_ = r.raft.Step(message)
 	r.m.stepDown()
 }
 
-// startOver has a leader or a candidate stand again at once, with nothing counted. Raft has no
-// call for that, so it is shown a later term and then handed the lead, both in a peer's name.
-func (r *replica) startOver(peer rejoin.ID) {
+// startOver has a leader or a candidate stand again at once, with nothing counted.
+func (r *replica) startOver() {
 	if r.raft == nil || !r.leads() && r.raft.BasicStatus().RaftState != raft.StateCandidate {
 		return
 	}
 	r.m.env.Log().Info("starting over in a new term, since a monitor may have forgotten its word")
-	term := r.term() + 1
-	for _, kind := range []raftpb.MessageType{raftpb.MsgAppResp, raftpb.MsgTimeoutNow} {
-		r.step(&raftpb.Message{Type: kind.Enum(), From: new(uint64(peer)), To: new(uint64(r.m.self())), Term: new(term)})
-	}
+	r.enterTerm(r.term() + 1)
+	r.step(orderToStand(r.anyPeer(), r.m.self(), r.term()))
 	r.silence = silenceTicks
-	r.campaignAt = r.silence + r.backoff()
+	r.campaignAt = 0
+	r.patientUntil = 0
+	r.backOff()
 }
+
+// enterTerm makes this monitor a follower in a later term, with no leader.
+func (r *replica) enterTerm(term uint64) { r.step(newsOfTerm(r.anyPeer(), r.m.self(), term)) }
+
+func (r *replica) anyPeer() rejoin.ID { return r.m.idOf(r.m.peers()[0]) }
 
 // lost reacts to a closed link: a leader that was killed is replaced at once.
 func (r *replica) lost(id rejoin.ID) {
@@ -269,8 +260,7 @@ func (r *replica) tick() {
 	if r.raft == nil {
 		return
 	}
-	for id := range r.unanswered {
-		r.unanswered[id]++
+	for id := range r.unheard {
 		r.unheard[id]++
 	}
 	r.timeDisk()
@@ -285,11 +275,17 @@ func (r *replica) tick() {
 		r.campaignAt = max(r.campaignAt, r.silence+r.precedence()+r.deference())
 		_ = r.raft.ForgetLeader() // now its peer's pre-vote may be granted
 	}
-	if r.silence > silenceTicks && r.silence >= r.campaignAt && r.m.joiner.gate.MayStand(r.folder.Last) && r.m.joiner.gate.Listed(r.roster()) {
+	if r.campaignIsDue() && r.m.joiner.gate.MayStand(r.folder.Last) && r.m.joiner.gate.Listed(r.roster()) {
 		_ = r.raft.Campaign()
 		r.campaigns++
-		r.campaignAt = r.silence + r.backoff()
+		r.backOff()
 	}
+}
+
+// campaignIsDue ends the wait for slow disks as soon as a majority has quick ones, as when an absent monitor returns.
+func (r *replica) campaignIsDue() bool {
+	patient := r.silence < r.patientUntil && !r.m.fitness.MostDisksAreQuick()
+	return r.silence > silenceTicks && r.silence >= r.campaignAt && !patient
 }
 
 // precedence orders the two followers of a lost leader, so that the first need not
@@ -305,9 +301,11 @@ func (r *replica) precedence() node.Ticks {
 
 func (r *replica) jitter() node.Ticks { return 1 + node.Ticks(node.Draw(r.m.env)%uint64(node.Tenth/2)) }
 
-// backoff allows for an election's two round trips and its syncs. It grows, since a disk may be slower than is known.
-func (r *replica) backoff() node.Ticks {
-	return 2*r.m.fitness.Distance().Majority + r.syncAllowance() + (node.Tenth/2+r.jitter())*node.Ticks(min(max(r.campaigns-1, 1), 8))
+// backOff leaves an election the time for its two round trips and its syncs. That grows, since a disk may be slower than is known.
+func (r *replica) backOff() {
+	wait := 2*r.m.fitness.Distance().Majority + (node.Tenth/2+r.jitter())*node.Ticks(min(max(r.campaigns-1, 1), 8))
+	r.campaignAt = max(r.campaignAt, r.silence+wait)
+	r.patientUntil = max(r.patientUntil, r.silence+wait+r.syncAllowance())
 }
 
 // syncAllowance is the time that slow disks add to an election. Two campaigns that begin within a sync
@@ -333,7 +331,7 @@ func (r *replica) deference() node.Ticks {
 func (r *replica) run() {
 	for r.raft != nil && r.raft.HasReady() {
 		ready := r.raft.Ready()
-		// A demotion or a succession must hold before any message that goes with it is sent.
+		// A change of membership must hold before any message that goes with it is sent.
 		if err := r.tail.follow(ready.Snapshot, ready.Entries); err != nil {
 			r.m.env.Fail(err)
 			return
@@ -347,6 +345,7 @@ func (r *replica) run() {
 					r.m.env.Fail(err)
 					return
 				}
+				r.cancelChanges(message.Entries)
 				r.route(message.Responses...)
 			default:
 				r.route(message)
@@ -383,7 +382,7 @@ func (r *replica) route(messages ...*raftpb.Message) {
 }
 
 // withheld picks out the entries for a monitor that does not count. Those of a term that has just
-// ended go too, since the log that they were taken from may have demoted another.
+// ended go too, since the log that they were taken from may have shut out another.
 func (r *replica) withheld(message *raftpb.Message) bool {
 	if message.GetType() != raftpb.MsgApp && message.GetType() != raftpb.MsgSnap {
 		return false

@@ -193,6 +193,75 @@ func TestAMonitorHelpsToElectNoLogThatLacksWhatItMayHaveForgotten(t *testing.T) 
 	}
 }
 
+// changeOf is an entry by which the last release changes the standing of m3.
+func (n *newcomer) changeOf(kind raftpb.ConfChangeType) *raftpb.Entry {
+	return &raftpb.Entry{Type: raftpb.EntryConfChange.Enum(), Data: n.encode(&raftpb.ConfChange{Type: kind.Enum(), NodeId: new(uint64(3))})}
+}
+
+func TestALeaderPromotesAMonitorThatTheLastReleaseDemoted(t *testing.T) {
+	n := newNewcomer(t, 3)
+	n.replicate(2, n.changeOf(raftpb.ConfChangeAddLearnerNode))
+	n.replicate(3, n.changeOf(raftpb.ConfChangeUpdateNode))
+	n.preVoter = "m1"
+	n.voter = "m1"
+	n.run(5 * node.Second)
+	changes := map[uint64]*raftpb.ConfChange{}
+	for _, m := range n.said {
+		for _, entry := range m.Entries {
+			if entry.GetType() == raftpb.EntryConfChange {
+				changes[entry.GetIndex()] = new(raftpb.ConfChange)
+				n.check(proto.Unmarshal(entry.Data, changes[entry.GetIndex()]))
+			}
+		}
+	}
+	const afterItsElection = 5
+	if promotion := changes[afterItsElection]; len(changes) != 1 || promotion.GetType() != raftpb.ConfChangeAddNode || promotion.GetNodeId() != 3 {
+		t.Errorf("while m3 stayed away, it proposed %v", changes)
+	}
+}
+
+// Raft would panic at the first message, and acknowledge the others.
+func TestAMonitorKeepsALogThatContradictsTheLeaders(t *testing.T) {
+	later := new(uint64(peersTerm + 1))
+	third := new(uint64(3))
+	for name, m := range map[string]*raftpb.Message{
+		"a commit past its end": {Type: raftpb.MsgHeartbeat.Enum(), Commit: new(uint64(9))},
+		"another entry":         {Type: raftpb.MsgApp.Enum(), LogTerm: new(uint64(peersTerm)), Index: new(uint64(2)), Entries: []*raftpb.Entry{{Term: later, Index: third}}},
+		"what follows another":  {Type: raftpb.MsgApp.Enum(), LogTerm: later, Index: third},
+		"a snapshot of another": {Type: raftpb.MsgSnap.Enum(), Snapshot: &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Term: later, Index: third}}},
+	} {
+		n := newNewcomer(t, 2)
+		for index := uint64(2); index <= 4; index++ {
+			n.replicate(index, new(raftpb.Entry))
+		}
+		n.tell("m1", raftpb.MsgHeartbeat, &raftpb.Message{Term: new(uint64(peersTerm)), Commit: new(uint64(4))})
+		n.settle()
+		n.said = nil
+		m.Term = later
+		n.tell("m3", m.GetType(), m)
+		n.run(2 * node.Second)
+		n.Receive(gateway, admitCommand)
+		refusal := n.env.TakeSent()[0].GetOutcome().GetError()
+		if len(n.said) > 0 || !strings.Contains(refusal, "contradicts the leader's") {
+			t.Errorf("%s: it said %v, and tells the operator %q", name, n.said, refusal)
+		}
+	}
+}
+
+func TestAPanicInRaftIsNotTakenForAContradiction(t *testing.T) {
+	n := newNewcomer(t, 2)
+	n.replicate(2, new(raftpb.Entry))
+	n.preVoter = "m1"
+	n.voter = "m1"
+	n.run(node.Second)
+	defer func() {
+		if recover() == nil {
+			t.Error("the monitor runs on, where its warden should restart it")
+		}
+	}()
+	n.tell("m1", raftpb.MsgProp, new(raftpb.Message)) // Raft asserts that a proposal has entries
+}
+
 func TestADemotedMonitorsVotesElectNobody(t *testing.T) {
 	for _, test := range []struct {
 		demoted         bool
@@ -208,8 +277,7 @@ func TestADemotedMonitorsVotesElectNobody(t *testing.T) {
 		n := newNewcomer(t, 2)
 		entry := new(raftpb.Entry)
 		if test.demoted {
-			entry.Type = raftpb.EntryConfChange.Enum()
-			entry.Data = n.encode(&raftpb.ConfChange{Type: raftpb.ConfChangeAddLearnerNode.Enum(), NodeId: new(uint64(3))})
+			entry = n.changeOf(raftpb.ConfChangeAddLearnerNode)
 		}
 		n.replicate(2, entry)
 		n.preVoter = test.preVoter

@@ -42,6 +42,10 @@ func (l *leader) flush() {
 	}
 	l.deliver()
 	l.noticeSleep()
+	if l.owesLeap() {
+		l.leap()
+		return
+	}
 	for l.hasRoom() && l.clock.Ready() && !l.pacing() && !l.replica.handingOver() {
 		round := &wire.Round{LeaseTime: l.clock.LeaseTime(), Control: l.control.Decide(), Purge: l.purgeAgreed()}
 		if round.Control == nil && !round.Purge && l.gate.Next(l.backlogs()) == nil && !l.timers.Due(l.clock.Decidable()) && !l.roundDue {
@@ -86,19 +90,29 @@ func (l *leader) purgeAgreed() bool {
 
 func (l *leader) nextRound() uint64 { return l.state.Round + uint64(len(l.inFlight)) + 1 }
 
-func (l *leader) propose(round *wire.Round) error {
-	number := l.nextRound()
+// stamp adds what every round has.
+func (l *leader) stamp(round *wire.Round) {
 	round.WallTime, round.Seed = l.clock.Stamp(), l.seed()
 	round.UnprovenMs = uint32(round.LeaseTime - l.clock.Decidable())
 	round.Rules = uint32(l.rules)
 	round.Cells = l.cells
+}
+
+func (l *leader) propose(round *wire.Round) error {
+	l.stamp(round)
 	round.Decisions = l.timers.Decide(l.clock.Decidable(), maxRoundDecisions)
-	l.duties.Decided(number, round.Decisions, l.timers.Reporters, func() uint64 { return node.Draw(l.env) })
+	l.duties.Decided(l.nextRound(), round.Decisions, l.timers.Reporters, func() uint64 { return node.Draw(l.env) })
 	if seats := uint64(l.judge.Seated()); seats > 0 {
 		round.Voided, l.voids = l.voids/seats, l.voids%seats
 	}
+	return l.submit(round, l.fill(round))
+}
+
+// submit hands a round to Raft, and shows it to the seats.
+func (l *leader) submit(round *wire.Round, reads [][]byte) error {
+	number := l.nextRound()
 	l.signCertificate(round.Control.GetCertify())
-	proposed := proposal{at: l.ticks, reads: l.fill(round)}
+	proposed := proposal{at: l.ticks, reads: reads}
 	l.pauseAfter(number, round)
 	data, err := proto.Marshal(round)
 	if err != nil {

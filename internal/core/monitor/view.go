@@ -4,13 +4,15 @@ import (
 	"slices"
 
 	"ledgerline/internal/core/custody"
-	"ledgerline/internal/core/monitor/rejoin"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
 )
 
 // maxFollowerLag is how many entries a monitor may lack and still be shown as a follower, or be handed the lead.
 const maxFollowerLag = 2000
+
+// absentTicks is how long a monitor may be silent before an alarm names it.
+const absentTicks = 2 * node.Second
 
 // announce sends the view to all who follow it, and the ejections to the gateways.
 func (l *leader) announce(withHistory bool) {
@@ -19,9 +21,7 @@ func (l *leader) announce(withHistory bool) {
 	view.LostBelow = l.state.LostBelow
 	view.Reign = l.state.Reign().GetId()
 	view.Members = append(l.monitors(), view.Members...)
-	if change := decodeChange(l.state.Membership); change.Step == rejoin.Marker {
-		view.Alarms = append(view.Alarms, l.describe(change.Monitor)+" is demoted until it returns: the cell needs both other monitors")
-	}
+	view.Alarms = append(view.Alarms, l.absenceAlarms()...)
 	if l.logIsFull() {
 		view.Alarms = append(view.Alarms, "too few executors hold a checkpoint for the log to be trimmed: requests are refused")
 	}
@@ -30,7 +30,7 @@ func (l *leader) announce(withHistory bool) {
 	if l.refusing() {
 		// What the judge makes of a log in doubt would only mislead.
 		view.Voting = 0
-		view.Alarms = append([]string{l.check.Alarm(l.state.Round)}, l.keptStores()...)
+		view.Alarms = append([]string{l.whyRefusing()}, l.keptStores()...)
 	}
 	l.describeCells(view)
 	l.describeRules(view)
@@ -55,6 +55,16 @@ func (l *leader) announce(withHistory bool) {
 	for _, other := range slices.Concat(l.wardens, l.peers()) {
 		l.env.Send(other, viewed)
 	}
+}
+
+// absenceAlarms is for a cell of three, where a monitor that has lost its warden needs both of its peers.
+func (l *leader) absenceAlarms() (alarms []string) {
+	for _, id := range l.peers() {
+		if len(l.cell.Monitors) == 3 && l.ticks-l.heardAt[id] > absentTicks {
+			alarms = append(alarms, l.describe(l.idOf(id))+" is away: until it returns, the cell needs an operator if another monitor's machine reboots")
+		}
+	}
+	return alarms
 }
 
 // keptStores names the executors whose wardens will not give them up for this log.

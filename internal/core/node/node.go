@@ -48,9 +48,6 @@ type Cell struct {
 	MonitorMachines map[string]string
 	// MonitorMoves has each monitor's generation, for a recovery. A monitor that runs goes by its log.
 	MonitorMoves map[string]uint64
-	// AdmitAfter is how long monitors without a leader wait for one that is absent,
-	// before they go on as if an operator had told them to. 0 is for ever.
-	AdmitAfter time.Duration
 	// RatedLoad is the operations a second that the slowest seat cannot throttle.
 	RatedLoad int
 	// RotateEvery is the mean time between rotations; 0 turns them off.

@@ -1,4 +1,4 @@
-// Package numbering says where a cell's numbers go on after an import or a recovery, when
+// Package numbering says where a cell's numbers go on after an import, a recovery or an admission, when
 // nobody knows which have been drawn: by the rounds that were lost, or by an earlier import.
 //
 // All clusters share one line, which rises with the date faster than any cell draws. A cell

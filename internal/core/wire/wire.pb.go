@@ -256,8 +256,9 @@ type Membership_Step int32
 
 const (
 	Membership_PROMOTION Membership_Step = 0
-	Membership_DEMOTION  Membership_Step = 1
-	Membership_MARKER    Membership_Step = 2
+	// Only the last release writes these. Its marker repeats a demotion that has been committed.
+	Membership_DEMOTION Membership_Step = 1
+	Membership_MARKER   Membership_Step = 2
 )
 
 // Enum value maps for Membership_Step.
@@ -1608,7 +1609,7 @@ type Round struct {
 	Rules uint32 `protobuf:"varint,80,opt,name=rules,proto3" json:"rules,omitempty"`
 	// How far its lease time is ahead of the time by which timers may be decided. See package clock.
 	UnprovenMs uint32 `protobuf:"varint,170,opt,name=unproven_ms,json=unprovenMs,proto3" json:"unproven_ms,omitempty"`
-	// Only in the round that a recovery adds: its time, in milliseconds since 1970. The base leaps to
+	// Only in the first round after a recovery or an admission: its time, in milliseconds since 1970. The base leaps to
 	// where package numbering puts it for that time. Such a round cuts a checkpoint, and does nothing else.
 	LeapAt int64 `protobuf:"varint,330,opt,name=leap_at,json=leapAt,proto3" json:"leap_at,omitempty"`
 	// With leap_at: the recovery found every round that may have been answered, so the feeds go on.

@@ -82,8 +82,6 @@ func (c *Cell) check(machines, ids names) error {
 		return errors.New("the rated load must be positive")
 	case c.ExecutorMemory < minExecutorMemory:
 		return fmt.Errorf("an executor needs at least %v of memory", minExecutorMemory)
-	case c.AdmitAfter < 0:
-		return errors.New("the wait before monitors admit themselves cannot be negative")
 	case c.RotateEvery < 0:
 		return errors.New("the time between rotations cannot be negative")
 	}

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -62,8 +63,6 @@ type Cell struct {
 	RatedLoad      int           `toml:"rated_load"`
 	ExecutorMemory input.Bytes   `toml:"executor_memory"`
 	RotateEvery    time.Duration `toml:"rotate_every"`
-	// AdmitAfter is as in node.Cell.
-	AdmitAfter time.Duration `toml:"admit_after,omitzero"`
 	// Added is as in node.Cell. It never changes.
 	Added bool `toml:"added,omitempty"`
 	// Imported says that the cell began from a backup. It never changes.
@@ -92,14 +91,16 @@ type Node struct {
 func Read(path string) (*Layout, error) {
 	l := new(Layout)
 	fields, err := settings.Read(path, l)
+	// A cluster that the last release deployed must still start.
+	unknown := slices.DeleteFunc(fields.Undecoded(), func(key toml.Key) bool { return key.String() == "cells.admit_after" })
 	switch {
 	case err != nil:
 	case l.Version == firstSpecification:
 		err = errors.New("the cluster follows the first specification, and " + node.ExportAndImport)
 	case !Versions.Has(l.Version):
 		err = fmt.Errorf("it has version %d, and this program reads version %v", l.Version, Versions)
-	case len(fields.Undecoded()) > 0:
-		err = fmt.Errorf("unknown field %s", fields.Undecoded()[0])
+	case len(unknown) > 0:
+		err = fmt.Errorf("unknown field %s", unknown[0])
 	default:
 		err = l.Check()
 	}
@@ -125,7 +126,6 @@ func (l *Layout) Write(path string) error {
 func (c *Cell) Describe() node.Cell {
 	described := node.Cell{Name: c.Name, RatedLoad: c.RatedLoad, RotateEvery: c.RotateEvery, Imported: c.Imported}
 	described.Added = c.Added
-	described.AdmitAfter = c.AdmitAfter
 	described.FirstLeaseMillis = c.FirstLeaseMillis
 	described.MonitorMachines = map[string]string{}
 	described.MonitorMoves = map[string]uint64{}

@@ -37,6 +37,7 @@ func (p *Plan) Place(running *Layout) (*Layout, []Move, error) {
 		} else {
 			err = pl.deal(c)
 		}
+		err = cmp.Or(err, p.checkMonitorsCanPart(&pl.layout.Cells[i]))
 	}
 	if err != nil {
 		return nil, nil, err
@@ -72,7 +73,6 @@ func (p *Plan) newPlacer(running *Layout) (*placer, error) {
 	for i := range layout.Cells {
 		c := &layout.Cells[i]
 		c.ExecutorMemory, c.RotateEvery, c.RatedLoad = p.ExecutorMemory, time.Duration(p.RotateEvery), cmp.Or(p.RatedLoad, RatedLoadPerCore*cores/p.Cells)
-		c.AdmitAfter = p.AdmitAfter
 		for j := range c.Nodes {
 			c.Nodes[j].Machine = ""
 		}
@@ -102,6 +102,22 @@ func (p *Plan) monitorsFor(cell string) int {
 		}
 	}
 	return most
+}
+
+// checkMonitorsCanPart refuses a cell on several machines unless each of its monitors can have one to itself.
+// It goes by the plan, since a cell that grows from one machine takes some steps to get there.
+func (p *Plan) checkMonitorsCanPart(c *Cell) error {
+	machines, forMonitors := 0, 0
+	for _, h := range p.Hosts {
+		machines += count(slices.ContainsFunc(c.Nodes, func(n Node) bool { return h.takes(c.Name, &n) }))
+		forMonitors += count(h.takes(c.Name, &Node{Kind: node.Monitor}))
+	}
+	monitors := len(c.Describe().Monitors)
+	if machines > 1 && forMonitors < monitors {
+		return fmt.Errorf("two monitors of %s would share a machine, so the loss of one disk could undo confirmed writes: "+
+			"list %d machines that may run a monitor, not %d", c.Name, monitors, forMonitors)
+	}
+	return nil
 }
 
 // minority is how many of its monitors a cell can do without.

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -184,11 +185,60 @@ func TestARunningCellKeepsItsNumberOfMonitors(t *testing.T) {
 	}
 }
 
-func TestTwoMonitorsOnOneMachineGetAWarning(t *testing.T) {
-	running, _ := arrive(t, planOf(5, 0, 1), nil)
-	shrunk, _ := arrive(t, planOf(4, 0, 1), running)
-	if warnings := harms(shrunk); len(warnings) != 1 || !strings.Contains(warnings[0], "two monitors") {
-		t.Errorf("the warnings are %q", warnings)
+func TestTwoMonitorsOnOneOfSeveralMachinesAreRefused(t *testing.T) {
+	five, _ := arrive(t, planOf(5, 0, 1), nil)
+	byRoles := planOf(3, 0, 1)
+	byRoles.Hosts[0].Roles = []string{"executor"}
+	draining := planOf(5, 0, 1)
+	draining.Hosts[0].Drain = true
+	for name, c := range map[string]struct {
+		plan    *Plan
+		running *Layout
+	}{
+		"two machines":           {plan: planOf(2, 0, 1)},
+		"two that may run one":   {plan: byRoles},
+		"one of five is removed": {plan: planOf(4, 0, 1), running: five},
+		"one of five is drained": {plan: draining, running: five},
+	} {
+		_, _, err := c.plan.Place(c.running)
+		if err == nil || !strings.Contains(err.Error(), "two monitors of cell-0") {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func TestACellOfThreeMonitorsIsAdvisedToHaveFour(t *testing.T) {
+	for machines, advised := range map[int]bool{3: true, 4: false} {
+		layout, _ := arrive(t, planOf(machines, 0, 1), nil)
+		advice := layout.Cells[0].Advice()
+		if strings.Contains(advice, "Four machines") != advised {
+			t.Errorf("the advice for %d machines is %q", machines, advice)
+		}
+	}
+}
+
+func TestTheFormerSettingThatAdmittedMonitorsStopsNoCluster(t *testing.T) {
+	layout, _ := arrive(t, planOf(3, 0, 1), nil)
+	path := filepath.Join(t.TempDir(), "file.toml")
+	err := layout.Write(path)
+	text, readErr := os.ReadFile(path)
+	old := strings.Replace(string(text), "rated_load", "admit_after = \"10m0s\"\nrated_load", 1)
+	err = errors.Join(err, readErr, os.WriteFile(path, []byte(old), 0o600))
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, err = Read(path)
+	if err != nil {
+		t.Errorf("a layout of the last release: %v", err)
+	}
+
+	err = os.WriteFile(path, []byte("admit_after = \"10m\"\n[[machines]]\nhost = \"a\"\ncores = 1\n"), 0o600)
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, err = ReadPlan(path)
+	if err == nil || !strings.Contains(err.Error(), "remove it") {
+		t.Errorf("a cluster file with the setting: %v", err)
 	}
 }
 

@@ -20,7 +20,6 @@ type Plan struct {
 	// RatedLoad is each cell's. If 0, it follows from the cores that the cell gets.
 	RatedLoad   int            `toml:"rated_load"`
 	RotateEvery input.Duration `toml:"rotate_every"`
-	AdmitAfter  time.Duration  `toml:"admit_after"`
 	// FirstPort is where each machine's ports begin.
 	FirstPort int    `toml:"first_port"`
 	Hosts     []Host `toml:"machines"`
@@ -59,6 +58,8 @@ func ReadPlan(path string) (*Plan, error) {
 	fields, err := settings.Read(path, p)
 	switch {
 	case err != nil:
+	case fields.IsDefined("admit_after"):
+		err = errors.New("admit_after could lose confirmed writes, and is no longer a setting: remove it, and run `ledgerline admit` when status asks for that")
 	case len(fields.Undecoded()) > 0:
 		err = fmt.Errorf("unknown field %s", fields.Undecoded()[0])
 	default:

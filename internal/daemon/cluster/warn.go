@@ -23,6 +23,15 @@ func (l *Layout) Warnings() (warnings []string) {
 	return warnings
 }
 
+// Advice is for a cell that has yet to start, since it keeps its number of monitors. It is empty if there is none.
+func (c *Cell) Advice() string {
+	if len(c.Describe().Monitors) > minMonitors {
+		return ""
+	}
+	return c.Name + " gets three monitors, so while one is away, a reboot of another's machine needs `ledgerline admit`, and the loss of its disk " +
+		"`ledgerline recover`. Four machines or more (five, in three sites) would need neither, but must be listed before the cell first starts"
+}
+
 // warnings considers the loss of each place, be it a machine or a site.
 func (c *Cell) warnings(noun string, placeOf func(Node) string) (warnings []string) {
 	places := map[string]bool{}

@@ -20,7 +20,6 @@ type build struct {
 	series      pki.Series
 	ratedLoad   int
 	rotateEvery time.Duration
-	admitAfter  time.Duration
 	memoryBytes int64
 	directory   string
 }
@@ -34,7 +33,6 @@ func (sv *supervisor) build(cfg *config) (e build, err error) {
 	switch sv.node.Kind {
 	case node.Monitor:
 		e.ratedLoad, e.rotateEvery = cfg.cell.RatedLoad, cfg.cell.RotateEvery
-		e.admitAfter = cfg.cell.AdmitAfter
 	case node.Executor:
 		e.memoryBytes = int64(cfg.cell.ExecutorMemory)
 	case node.Gateway:

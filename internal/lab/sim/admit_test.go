@@ -11,12 +11,6 @@ import (
 	"ledgerline/internal/core/wire"
 )
 
-// insistences are the two ways in which monitors are told to go on, as often as they will listen.
-var insistences = map[string]func(cast){
-	"admit":       func(c cast) { c.admitUntil(c.now + time.Minute) },
-	"admit_after": func(c cast) { c.cell.AdmitAfter = time.Second },
-}
-
 // admitUntil has an operator run the command through every gateway, again and again.
 func (c cast) admitUntil(end time.Duration) {
 	for _, s := range c.sitesOf(node.Gateway) {
@@ -39,48 +33,40 @@ func (c cast) inSecondLives() cast {
 	return castOf(c.world)
 }
 
-// The leader's marker says that every commit is on its own disk, and nobody can tell it otherwise.
+// The old leader knows nothing of what the other two commit after their admission, and must not admit the one that then loses its disk.
 func TestALostDiskAfterAnAdmissionLosesNoWrite(t *testing.T) {
-	t.Parallel()
-	for name, insist := range insistences {
-		t.Run(name, func(t *testing.T) {
-			stage(t, func(c cast) {
-				const absence = 6 * time.Second
-				c = c.inSecondLives()
-				insist(c)
-				c.keepDown(demotionTakes+time.Second, c.stale)
-				c.runUntil(c.now + demotionTakes)
-				c.keepDown(absence, c.leader)
-				c.runUntil(c.now + absence - 100*time.Millisecond)
-				c.keepDown(absence, c.stale)
-				c.restart(c.forgetful, newDisk())
-				c.runUntil(c.now + absence)
-			})
-		})
-	}
+	stage(t, func(c cast) {
+		const absence = 6 * time.Second
+		c = c.inSecondLives()
+		c.admitUntil(c.now + time.Minute)
+		c.keepDown(longAbsence+time.Second, c.stale)
+		c.stale.note = note{}
+		c.runUntil(c.now + longAbsence)
+		c.keepDown(absence, c.leader)
+		c.runUntil(c.now + time.Second)
+		c.expectService(absence - time.Second - 100*time.Millisecond)
+		c.keepDown(absence, c.stale)
+		c.restart(c.forgetful, newDisk())
+		c.runUntil(c.now + absence)
+	})
 }
 
 // Half a log looks like one that merely lags.
 func TestAMonitorThatIsStillRefillingTakesNobodysWord(t *testing.T) {
-	t.Parallel()
-	for name, insist := range insistences {
-		t.Run(name, func(t *testing.T) {
-			stage(t, func(c cast) {
-				const absence = 8 * time.Second
-				c = c.inSecondLives()
-				c.commitUnseen()
-				c.trouble(absence, c.seats...)
-				c.intercept = withoutEntries
-				c.restart(c.forgetful, newDisk())
-				c.runUntil(c.now + time.Second)
-				c.keepDown(absence, c.leader)
-				c.intercept = nil
-				c.restart(c.forgetful, c.forgetful.disk)
-				insist(c)
-				c.expectRefusal(absence)
-			})
-		})
-	}
+	stage(t, func(c cast) {
+		const absence = 8 * time.Second
+		c = c.inSecondLives()
+		c.commitUnseen()
+		c.trouble(absence, c.seats...)
+		c.intercept = withoutEntries
+		c.restart(c.forgetful, newDisk())
+		c.runUntil(c.now + time.Second)
+		c.keepDown(absence, c.leader)
+		c.intercept = nil
+		c.restart(c.forgetful, c.forgetful.disk)
+		c.admitUntil(c.now + time.Minute)
+		c.expectRefusal(absence)
+	})
 }
 
 // withoutEntries empties Raft's appends, so that a follower gets no further than a snapshot.

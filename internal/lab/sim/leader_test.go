@@ -97,17 +97,20 @@ func TestAFaultThatIsNotTheLeadersDoesNotMoveTheLead(t *testing.T) {
 	}
 }
 
-// The other two can then lose their power together, since either vouches for the other.
-func TestAMonitorWhoseDiskHangsIsDemotedUntilItIsWell(t *testing.T) {
+func TestAnAlarmNamesAMonitorWhoseDiskHangsUntilItIsWell(t *testing.T) {
 	stage(t, func(c cast) {
+		named := func(alarm string) bool {
+			return strings.HasPrefix(alarm, c.stale.ID) && strings.Contains(alarm, "has a slow disk")
+		}
 		c.set(fault.Setting{Kind: fault.SlowSyncs, Span: 2 * time.Second}, 2*breakLasts, c.stale)
 		c.runUntil(c.now + breakLasts)
-		i := slices.IndexFunc(c.oracle.view.Members, func(m *wire.Member) bool { return m.Id == c.stale.ID })
-		demoted := func(alarm string) bool { return strings.Contains(alarm, "is demoted") }
-		if c.oracle.view.Members[i].Role == wire.Member_FOLLOWER || !slices.ContainsFunc(c.oracle.view.Alarms, demoted) {
-			c.violate(Steady, "%v still counts\nThe last view: %v", c.stale, c.oracle.view)
+		if !slices.ContainsFunc(c.oracle.view.Alarms, named) {
+			c.violate(Steady, "no alarm names %v\nThe last view: %v", c.stale, c.oracle.view)
 		}
-		c.runUntil(c.now + breakLasts)
+		c.runUntil(c.now + 2*breakLasts)
+		if slices.ContainsFunc(c.oracle.view.Alarms, named) {
+			c.violate(Steady, "an alarm still names %v\nThe last view: %v", c.stale, c.oracle.view)
+		}
 	})
 }
 

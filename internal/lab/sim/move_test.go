@@ -52,7 +52,7 @@ func runOperated(seed uint64, trace io.Writer) (Result, error) {
 		s.kinds = append(s.kinds, strike{"split", (*storm).split}, strike{"power cut", (*storm).cutPower}, strike{"forgetting", (*storm).forget})
 		if admits {
 			s.wipesOnly = true
-			w.cell.AdmitAfter = pick(w, 0, time.Second)
+			pick(w, 0, time.Second) // without this draw, every seed would get other faults than it has always had
 			cast{storm: s}.admitUntil(s.ends + 5*time.Second)
 		}
 		if w.moves {
@@ -99,7 +99,6 @@ func TestAPartitionDuringAMoveGivesOneHistory(t *testing.T) {
 }
 
 func (c cast) partDuringMove() {
-	// That is too short for a demotion. One that the old copy had helped to commit would take `ledgerline recover`.
 	const span = 1800 * time.Millisecond
 	old := c.moving()
 	others := slices.DeleteFunc(c.sitesOf(node.Monitor), func(m *site) bool { return m.ID == old.ID })

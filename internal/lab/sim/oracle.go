@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"ledgerline/internal/core/numbering"
 	"ledgerline/internal/core/wire"
 	"ledgerline/internal/variant"
 	"ledgerline/internal/variant/model"
@@ -35,6 +36,8 @@ type oracle struct {
 	// confirmed is the last round with a write that a client has been answered.
 	confirmed       uint64
 	leaseTimeRoseAt time.Duration
+	// lastWriteSentAt is the latest time at which a write that has been ordered was sent.
+	lastWriteSentAt time.Duration
 
 	// view is the newest that any leader has announced.
 	view   *wire.View
@@ -205,9 +208,34 @@ func (o *oracle) follow(r pastRound) {
 	o.rounds, o.last = append(o.rounds, r), r.Round
 	number := uint64(len(o.rounds))
 	o.noteCondemnations(number, r.Control)
-	if o.execute(number, r.Round); r.cuts != 0 {
+	o.execute(number, r.Round)
+	if r.LeapAt != 0 {
+		o.leap(r.Round)
+	}
+	if r.cuts != 0 {
 		o.checkpoints[r.cuts] = checkpoint{number, o.contents.sum}
 	}
+}
+
+// leap goes on with a new machine, whose base is where the line of numbers is at the round's date.
+func (o *oracle) leap(round *wire.Round) {
+	o.w.count("leaps")
+	date := time.UnixMilli(round.LeapAt)
+	if date.Sub(epoch) < o.lastWriteSentAt || date.Sub(epoch) > o.w.now+wallSlack {
+		o.w.violate(Timely, "a leap is dated %v, before the last write or ahead of true time", date.Sub(epoch))
+	}
+	machine := o.machine.(*model.Machine)
+	var base uint64
+	for r := range machine.Export().All() {
+		if string(r.Key) == numbering.GlobalsKey {
+			base, _ = binary.Uvarint(r.Value)
+		}
+	}
+	records := machine.Leap(numbering.LineAt(date) - base)
+	o.contents.apply(records)
+	store := model.New()
+	_ = store.Load(records) // the model never fails
+	o.machine, _ = store.Start(round.LeaseTime, 0)
 }
 
 func stampOf(round *wire.Round) time.Duration { return time.Unix(0, round.WallTime).Sub(epoch) }
@@ -266,6 +294,7 @@ func (o *oracle) expired(timer, round uint64) {
 // wrote takes the reply that a write was given in its round.
 func (o *oracle) wrote(a *attempt, encoded []byte) {
 	a.expected = encoded
+	o.lastWriteSentAt = max(o.lastWriteSentAt, a.sentAt)
 	var reply meta.Reply
 	_ = reply.Decode(string(encoded)) // the model's replies are well formed
 	switch {

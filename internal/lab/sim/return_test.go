@@ -44,13 +44,18 @@ func plotTrace(t *testing.T) io.Writer {
 
 func staged(plot func(cast)) func(*world) {
 	return func(w *world) {
-		w.cell.RotateEvery, w.storm.ends = 0, 0
-		w.storm.kinds = []strike{{"none", func(*storm) {}}}
-		w.awaitCalm()
-		plot(castOf(w))
+		plot(calmCast(w))
 		w.storm.ends = w.now
 		w.awaitCalm()
 	}
+}
+
+// calmCast waits until a cell that has no storm is healthy.
+func calmCast(w *world) cast {
+	w.cell.RotateEvery, w.storm.ends = 0, 0
+	w.storm.kinds = []strike{{"none", func(*storm) {}}}
+	w.awaitCalm()
+	return castOf(w)
 }
 
 func castOf(w *world) cast {
@@ -161,22 +166,32 @@ func TestAForgetfulMonitorWaitsForTheLeaderHoweverLong(t *testing.T) {
 	}
 }
 
-// demotionTakes is long enough for a leader to demote an absent monitor.
-const demotionTakes = 3 * time.Second
+// longAbsence is long enough for an alarm to name an absent monitor, and for the last release to have demoted it.
+const longAbsence = 3 * time.Second
 
-func TestAWipedMonitorServesWithOnePeerOnceTheThirdIsDemoted(t *testing.T) {
+// Its one peer may have been rolled back, however long the third has been away.
+func TestAWipedMonitorWaitsForBothPeers(t *testing.T) {
 	stage(t, func(c cast) {
 		const absence = 10 * time.Second
 		c.keepDown(absence, c.stale)
-		c.runUntil(c.now + demotionTakes)
+		c.runUntil(c.now + longAbsence)
 		c.restart(c.forgetful, newDisk())
 		c.runUntil(c.now + time.Second)
-		c.expectService(2 * time.Second)
+		c.expectNoWrite(absence - longAbsence - 2*time.Second)
 		c.runUntil(c.now + absence)
 	})
 }
 
-// Before the third is demoted the cell may refuse, but it loses nothing and recovers by itself.
+// expectNoWrite lets time pass, in which none may be confirmed.
+func (c cast) expectNoWrite(span time.Duration) {
+	confirmed := c.oracle.confirmed
+	c.expectRefusal(span)
+	if c.oracle.confirmed != confirmed {
+		c.violate(Durable, "a write was confirmed, although nobody could vouch for %s", c.forgetful)
+	}
+}
+
+// The cell refuses meanwhile, but it loses nothing and recovers by itself.
 func TestAMonitorWipedJustAfterAnotherLeftLosesNothing(t *testing.T) {
 	stage(t, func(c cast) {
 		const absence = 35 * time.Second

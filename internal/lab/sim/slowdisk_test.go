@@ -64,7 +64,7 @@ func TestLeasesExpireThoughNoFasterMonitorCanLead(t *testing.T) {
 	})
 }
 
-// expectServiceAfterAReturn cuts one follower off until it would be demoted. The other's disk hangs from some moment of that time.
+// expectServiceAfterAReturn cuts one follower off for some seconds. The other's disk hangs from some moment of that time.
 func (c cast) expectServiceAfterAReturn(hangsAfter time.Duration) {
 	const (
 		absence = 4 * time.Second
@@ -80,7 +80,7 @@ func (c cast) expectServiceAfterAReturn(hangsAfter time.Duration) {
 	c.runUntil(ends)
 }
 
-func TestNoFollowerIsDemotedWhileTheOthersDiskHangs(t *testing.T) {
+func TestAFollowerThatReturnsStandsInForOneWhoseDiskHangs(t *testing.T) {
 	stage(t, func(c cast) { c.expectServiceAfterAReturn(0) })
 }
 
@@ -95,8 +95,7 @@ func TestThreeVoteSoonAfterTwoSeatsDisksSlowDownTogether(t *testing.T) {
 	})
 }
 
-// A disk counts as hung after a second, and the demotion is proposed within that second.
-func TestADemotionThatCannotCommitShutsNobodyOut(t *testing.T) {
+func TestAFollowerThatReturnsStandsInForOneWhoseDiskHungMeanwhile(t *testing.T) {
 	stage(t, func(c cast) { c.expectServiceAfterAReturn(1500 * time.Millisecond) })
 }
 
@@ -123,5 +122,38 @@ func TestALeaderIsElectedBesideOneSlowDisk(t *testing.T) {
 		c.runUntil(c.now + time.Second)
 		c.expectService(20 * time.Second)
 		c.runUntil(ends)
+	})
+}
+
+// The leader restarts while its only peer is the one whose disk hangs.
+func TestACampaignBesideAHungDiskDoesNotPutOffTheNext(t *testing.T) {
+	stage(t, func(c cast) {
+		const absence, hang = 4 * time.Second, 20 * time.Second
+		returns := c.now + absence
+		c.part(absence, []*site{c.stale}, without(c.sites, c.stale))
+		c.runUntil(c.now + 1500*time.Millisecond)
+		ends := c.now + hang
+		c.set(fault.Setting{Kind: fault.HungDisk}, hang, c.forgetful)
+		c.runUntil(returns - time.Second)
+		c.stop(c.leader)
+		c.runUntil(returns)
+		c.expectService(2 * restoreLimit)
+		c.runUntil(ends)
+	})
+}
+
+// The last write that the monitor has timed took seconds, and without a leader it is sent no other.
+func TestALeaderIsElectedSoonAfterAHungDiskRecovers(t *testing.T) {
+	stage(t, func(c cast) {
+		const hang, absence = 4 * time.Second, 8 * time.Second
+		recovers := c.now + hang
+		c.set(fault.Setting{Kind: fault.HungDisk}, hang, c.forgetful)
+		c.runUntil(c.now + 2*time.Second)
+		returns := c.now + absence
+		c.keepDown(absence, c.leader)
+		c.part(recovers+time.Second-c.now, []*site{c.forgetful}, []*site{c.stale})
+		c.runUntil(recovers + time.Second)
+		c.expectService(3 * time.Second)
+		c.runUntil(returns)
 	})
 }

@@ -247,11 +247,6 @@ func (t *Table) Answers(id string) bool {
 	return echoed && t.ticks-echoedAt <= answerTicks
 }
 
-// DiskHangs reports whether a monitor says that its disk has kept it waiting too long to be of use.
-func (t *Table) DiskHangs(id string) bool {
-	return node.Ticks(t.of(id).report.GetDiskWait()) >= hungTicks
-}
-
 // MajorityDiskWait is the wait of the slowest disk in the fastest majority that has reported, or 0 if none has.
 func (t *Table) MajorityDiskWait() node.Ticks {
 	var waits []node.Ticks
@@ -265,6 +260,17 @@ func (t *Table) MajorityDiskWait() node.Ticks {
 	}
 	slices.Sort(waits)
 	return waits[len(t.monitors)/2]
+}
+
+// MostDisksAreQuick reports whether a majority of the monitors say that their disks are not slow.
+func (t *Table) MostDisksAreQuick() bool {
+	quick := 0
+	for _, m := range t.monitors {
+		if m.report != nil && node.Ticks(m.report.DiskWait) < SlowTicks {
+			quick++
+		}
+	}
+	return 2*quick > len(t.monitors)
 }
 
 // PeerIsFaster reports whether this monitor's disk is slow beside that of some other.
@@ -286,7 +292,7 @@ func (t *Table) Complaints(id string) (complaints []string) {
 	if m.defectsFor >= alarmTicks {
 		lasting = m.defects
 	}
-	if lasting&SlowDisk != 0 || t.DiskHangs(id) {
+	if lasting&SlowDisk != 0 || node.Ticks(m.report.GetDiskWait()) >= hungTicks {
 		complaints = append(complaints, "has a slow disk")
 	}
 	if lasting&NoGateways != 0 {

@@ -63,6 +63,8 @@ type Check struct {
 	belied bool
 	// waited is set once enough has been heard to begin, and stays set.
 	waited bool
+	// onAWord is set if only an operator's word ended the wait.
+	onAWord bool
 	// refuted is set while the verdicts show that the log is stale.
 	refuted bool
 }
@@ -149,7 +151,11 @@ func (c *Check) Tick(seats []*wire.Seat) {
 	}
 	due := c.ticks >= anyTicks || c.ticks >= seatsTicks && confirming >= 2
 	c.waited = due && (c.vouched && !c.belied || c.explained())
+	c.onAWord = c.waited && !c.explained()
 }
+
+// RestsOnAWord reports whether the log passed on an operator's word, and lacks rounds if that was false.
+func (c *Check) RestsOnAWord() bool { return c.onAWord }
 
 // Excuse says whether an executor is still the incarnation that this log has condemned. It was sent
 // no later round, and stays down until a leader lets its store go, so its silence needs no explanation.
@@ -179,6 +185,7 @@ func (c *Check) Waive() bool {
 		return false
 	}
 	c.waited = true
+	c.onAWord = true
 	return true
 }
 

@@ -35,7 +35,7 @@ func NewGate(self ID, generation Generation, monitors int) Gate {
 }
 
 // KnowOfRecovery says that a new log was begun, in a term above those of all earlier ones.
-// A monitor that missed that has a marker which says nothing of the new log's commits.
+// No operator's word then admits a monitor among logs that are all older.
 func (g *Gate) KnowOfRecovery(term Term) { g.recovery = term }
 
 func (g *Gate) superseded(s Standing) bool { return s.Last.Term < g.recovery }
@@ -88,6 +88,9 @@ func (g *Gate) Settled() bool { return g.admitted && g.floor == Position{} }
 // Heard reports whether a peer has answered. Raft's messages from one that has not must
 // be dropped: it may be a leader that counts on entries which this monitor has lost.
 func (g *Gate) Heard(peer ID) bool { return g.answers[peer].heard }
+
+// Floor returns the end of the oldest log that the monitor may help to elect.
+func (g *Gate) Floor() Position { return g.floor }
 
 // Fit reports whether the monitor may help to elect a log that ends at last.
 func (g *Gate) Fit(last Position) bool { return !last.Before(g.floor) }
@@ -178,10 +181,6 @@ func (g *Gate) enough(own Standing, counts func(answer) bool) bool {
 			continue
 		}
 		witnesses++
-		change := a.Roster.Last
-		if change.Step == Marker && change.Monitor != g.self && change.Monitor != ID(peer) && !g.superseded(a.Standing) {
-			return true
-		}
 	}
 	isNew := heard == g.monitors-1 && !used
 	// A majority that this monitor was part of has one more member among so many peers.
@@ -216,8 +215,8 @@ const (
 	Superseded
 	// Loss is that a disk is known to have lost what only an absent monitor may still hold.
 	Loss
-	// Demoted is that the majority would need a demoted monitor. Were that one to count, the absent
-	// monitor's marker would be false, and would later admit a peer that had lost its disk to a stale log.
+	// Demoted is that the majority would need a monitor that the last release demoted. The absent
+	// monitor's log says that it holds every commit, and a peer of that release would later believe it.
 	Demoted
 )
 
@@ -252,7 +251,7 @@ func (g *Gate) Hindrance(own Standing) Hindrance {
 
 // Waive makes do with the answers that there are, on an operator's word that this monitor's disk was
 // not rolled back. That is what a warden's word says too, so it changes nothing about who counts.
-// It returns as Decide does.
+// It returns as Decide does, and the highest known term even if it only lowers the floor.
 func (g *Gate) Waive(own Standing) (through Term, admits bool) {
 	if g.Hindrance(own) != NoHindrance {
 		return 0, false
@@ -266,7 +265,7 @@ func (g *Gate) admit(own Standing) (through Term, admits bool) {
 		if last.Before(g.floor) {
 			g.floor = last
 		}
-		return 0, false
+		return through, false
 	}
 	g.admitted = true
 	g.floor = last

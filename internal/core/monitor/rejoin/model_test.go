@@ -76,12 +76,12 @@ func serving(c *cell, l *monitor) {
 	c.replicateToAll(l)
 }
 
-// afterDemotion goes on to demote the monitor after the leader. So the forgetful one is in
+// afterDemotion has the last release demote the monitor after the leader. So the forgetful one is in
 // turn the leader, the demoted one and the third.
 func afterDemotion(c *cell, l *monitor) {
 	serving(c, l)
 	for range 2 {
-		change, _ := l.roster().Next(c.size, l.id%3+1, l.gate.Met())
+		change, _ := lastReleasesNext(l.roster(), c.size, l.id%3+1, l.gate.Met())
 		l.propose(membership, change)
 		c.replicateToAll(l)
 	}
@@ -92,7 +92,7 @@ func afterDemotion(c *cell, l *monitor) {
 func duringDemotion(c *cell, l *monitor) {
 	serving(c, l)
 	demoted := l.id%3 + 1
-	change, _ := l.roster().Next(c.size, demoted, l.gate.Met())
+	change, _ := lastReleasesNext(l.roster(), c.size, demoted, l.gate.Met())
 	l.propose(membership, change)
 	l.save()
 	c.replicate(l, c.monitors[demoted%3+1], l.log.length, false)
@@ -149,7 +149,7 @@ func afterMove(c *cell, l *monitor) {
 	other.meet(successor)
 	l.campaign(l.term + 1)
 	c.win(l)
-	change, _ := l.roster().Next(c.size, Nobody, l.gate.Met())
+	change, _ := l.roster().Next(l.gate.Met())
 	l.propose(membership, change)
 	l.save()
 	for range 2 {

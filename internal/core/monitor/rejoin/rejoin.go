@@ -4,8 +4,7 @@
 // treated as that one.
 //
 // A Gate decides when a monitor that has started is admitted to Raft. A Roster is how
-// two monitors of three go on without the third, so that each can vouch for the other,
-// and how a monitor that has moved takes the place of the copy that it left behind.
+// a monitor that has moved takes the place of the copy that it left behind.
 // Starts tells a leader or candidate when what it has counted may have been forgotten.
 //
 // All three are plain values without I/O, and model_test.go explores them exhaustively.

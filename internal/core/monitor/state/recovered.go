@@ -46,10 +46,6 @@ func Recovered(kept *wire.State, certificates []*wire.Certificate, through, reco
 		sentence.Round = through
 	}
 	s.Membership = nil // every monitor is a voter again
-	for _, sentence := range s.Sentences {
-		// What was set aside under it may then go only for copies that are newer than the recovery.
-		sentence.Round = through
-	}
 	s.RecoveredAt = recoveredAt
 	s.RecoveredThrough = through
 	return s

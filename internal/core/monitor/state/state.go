@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/numbering"
 	"ledgerline/internal/core/revocation"
 	"ledgerline/internal/core/wire"
 	"ledgerline/meta"
@@ -109,6 +110,9 @@ func (s *State) Apply(round *wire.Round, data []byte) {
 	s.UnprovenMs = round.UnprovenMs
 	s.Rules = round.Rules
 	s.Cells = max(s.Cells, round.Cells)
+	if round.LeapAt != 0 {
+		s.LostBelow = max(s.LostBelow, numbering.LineAt(time.UnixMilli(round.LeapAt)))
+	}
 	s.count(round)
 	if round.Control != nil {
 		s.control(s.inForce(round.Control))

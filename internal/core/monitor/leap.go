@@ -1,0 +1,90 @@
+package monitor
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"ledgerline/internal/core/wire"
+)
+
+// A log may lack rounds that clients were answered from, if it was recovered or if the cell went on
+// at an operator's word. Its next round is then a leap (package numbering), so that no inode,
+// version, fencing token or cursor of those rounds is given out again.
+
+// skippedTerms is how many terms a monitor skips when it takes an operator's word. The gap tells every
+// leader that this monitor helps to elect, whatever restarts meanwhile, until one has committed a round.
+//
+// A monitor skips only after it has waited alarmTicks in vain. So even five of them add no more than a term
+// a millisecond, and the terms of a later recovery, which are its time, stay above theirs.
+const skippedTerms = 200
+
+// owesLeap reports whether this leader's next round must be a leap. Only its first can be.
+func (l *leader) owesLeap() bool {
+	if l.copied || len(l.inFlight) > 0 {
+		return false
+	}
+	recovered := l.state.RecoveredAt != 0 && l.state.Round == l.state.RecoveredThrough
+	// Half the gap will do, since the log may end in a later term than the monitor that skipped knew of.
+	skipped := l.term-l.state.Reign().GetTerm() > skippedTerms/2
+	return recovered || skipped || l.check.RestsOnAWord()
+}
+
+// awaitsClocks reports whether a leap is owed, and cannot be dated yet.
+func (l *leader) awaitsClocks() bool {
+	if !l.owesLeap() {
+		return false
+	}
+	_, agreed := l.dating.agreed()
+	return !agreed
+}
+
+// leap proposes the leap once it can be dated. That round has no requests, timers or purge.
+func (l *leader) leap() {
+	now, agreed := l.dating.agreed()
+	if !agreed || !l.clock.Ready() || l.replica.handingOver() {
+		return
+	}
+	l.control.Cut()
+	round := &wire.Round{LeaseTime: l.clock.LeaseTime(), Control: l.control.Decide()}
+	l.stamp(round)
+	// Package numbering takes a date before the round's own for a clock that was set back.
+	if now >= l.state.WallTime {
+		now = max(now, round.WallTime)
+	}
+	round.LeapAt = max(time.Unix(0, now).UnixMilli(), 0) + 1
+	l.env.Log().Info("leaping past the numbers of any rounds that were lost", "to", time.UnixMilli(round.LeapAt))
+	err := l.submit(round, nil)
+	if err != nil {
+		l.env.Fail(err)
+	}
+}
+
+// dating finds a time that is later than every lost round, and that has truly come, although one clock may be
+// wrong. An earlier one would have numbers drawn again, and a later one would do that to the next leap.
+//
+// Of any two clocks one is right. So the later of two readings is not too early, and once two clocks have
+// reached it, it has come. Three clocks agree at once. Two take as long as they are apart, or until one is set.
+type dating struct {
+	// These have each monitor's readings since this leader's election.
+	earliest, latest map[string]int64
+}
+
+func newDating() dating { return dating{earliest: map[string]int64{}, latest: map[string]int64{}} }
+
+func (d dating) read(monitor string, wall int64) {
+	earliest, known := d.earliest[monitor]
+	if !known || wall < earliest {
+		d.earliest[monitor] = wall
+	}
+	d.latest[monitor] = wall
+}
+
+func (d dating) agreed() (wall int64, found bool) {
+	if len(d.latest) < 2 {
+		return 0, false
+	}
+	notTooEarly := slices.Sorted(maps.Values(d.earliest))[1]
+	reached := slices.Sorted(maps.Values(d.latest))[len(d.latest)-2]
+	return reached, reached >= notTooEarly
+}
