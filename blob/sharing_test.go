@@ -155,7 +155,10 @@ func TestAFoldersOwnerAndRootReadEachOthersBlobs(t *testing.T) {
 	byRoot := a.save("f", "by root")
 	var hers *meta.Attr
 	asUser(member, func() {
-		a.holds(byRoot, "by root")
+		// Fetch would need her to have a right to $TMPDIR.
+		if text, err := os.ReadFile(filepath.Join(where, byRoot.Locator)); string(text) != "by root" {
+			t.Errorf("the owner reads %q (%v)", text, err)
+		}
 		hers = a.save("g", "hers")
 	})
 	a.holds(hers, "hers")
