@@ -1,7 +1,6 @@
 package load
 
 import (
-	"math/rand/v2"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -168,12 +167,12 @@ func TestTheMixIsSent(t *testing.T) {
 // troubled refuses some requests, and hides the outcome of others, half of which ran.
 var troubled = defect{
 	before: func(e *exchange) {
-		if n := rand.IntN(100); n < 6 {
+		if n := e.random.IntN(100); n < 6 {
 			e.skip, e.reply.Code = true, []meta.Code{meta.Overloaded, meta.NoMajority, meta.OutcomeUnknown}[n%3]
 		}
 	},
 	after: func(e *exchange) {
-		if rand.IntN(50) == 0 {
+		if e.random.IntN(50) == 0 {
 			e.reply.Code = meta.OutcomeUnknown
 		}
 	},

@@ -19,6 +19,8 @@ type modelService struct {
 	machine *model.Machine
 	began   time.Time
 	round   uint64
+	// random is for the goroutine that serves.
+	random *rand.Rand
 	// mostWaiting, unless it is 0, is how many requests may wait for a round before a session's next is held up.
 	mostWaiting int
 
@@ -36,13 +38,15 @@ type exchange struct {
 	done  func(*meta.Reply, error)
 	// skip keeps the request from running.
 	skip bool
+	// random is for a defect.
+	random *rand.Rand
 }
 
 // A defect meddles with requests before they run and after. Either may be nil.
 type defect struct{ before, after func(*exchange) }
 
 func startService(t testing.TB) *modelService {
-	s := &modelService{store: model.New(), began: time.Now()}
+	s := &modelService{store: model.New(), began: time.Now(), random: rand.New(rand.NewPCG(1, 0))}
 	s.machine = s.store.NewMachine(0, 0)
 	var serving sync.WaitGroup
 	serving.Go(func() {
@@ -69,7 +73,7 @@ func (s *modelService) Go(request *meta.Request, done func(*meta.Reply, error)) 
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	caller := meta.Caller{Name: "lab", User: meta.User{UID: 7, GID: 7}}
-	s.waiting = append(s.waiting, &exchange{call: meta.Call{Caller: caller, Request: *request}, done: done})
+	s.waiting = append(s.waiting, &exchange{call: meta.Call{Caller: caller, Request: *request}, done: done, random: s.random})
 }
 
 func (s *modelService) isFull() bool {
@@ -83,7 +87,7 @@ func (s *modelService) serveRound() {
 	batch, defect := s.waiting, s.defect
 	s.waiting = nil
 	s.mu.Unlock()
-	shuffle := func() { rand.Shuffle(len(batch), func(i, j int) { batch[i], batch[j] = batch[j], batch[i] }) }
+	shuffle := func() { s.random.Shuffle(len(batch), func(i, j int) { batch[i], batch[j] = batch[j], batch[i] }) }
 	shuffle()
 	for _, e := range batch {
 		if defect.before != nil {
