@@ -47,7 +47,7 @@ func (d durations) expect(j job) time.Duration {
 	switch {
 	case d[j.String()] > 0:
 		return d[j.String()]
-	case j.class != cell:
+	case !j.class.hasCell():
 		return usualTest
 	case d[other.String()] > 0:
 		return d[other.String()]
@@ -65,7 +65,7 @@ func record(results []result) error {
 		}
 		switch {
 		case r.verdict != passed:
-		case r.class == cell || took > 2*usualTest:
+		case r.class.hasCell() || took > 2*usualTest:
 			d[r.job.String()] = max(took, 100*time.Millisecond)
 		default:
 			delete(d, r.job.String())

@@ -18,6 +18,8 @@ const (
 	builds class = "builds"
 	// A cell has a lane to itself.
 	cell class = "cell"
+	// A flood is a cell whose attacker takes all the processor time that it can get. It has two lanes.
+	flood class = "flood"
 	// A timed test may have deadlines in real time. It shares a lane with others of its class, one for each core.
 	timed class = "timed"
 	// A test that computes has no deadline, and gets the processor time that the lanes leave.
@@ -35,11 +37,13 @@ var classes = []struct {
 		`internal/daemon/confine:Test(Hoarding|FillingTheDisk|.*Threads).*`,
 		`test:TestAnExecutorCannot(HoardSharedMemory|TakeEveryEpollWatch|EvictItsNeighboursPages)`,
 	)},
+	{flood, anyOf(`test:Test(AFloodOfHandshakes|Strangers|EmptyConnections|OverloadIsRefused|.*HostileUser).*`)},
 	{cell, anyOf(`(test|cmd/.*|peers/etcd):.*`)},
 	{computes, anyOf(
 		`internal/lab/sim:.*`,
 		`internal/variant:.*`,
-		`internal/variant/.*:TestConformance.*`,
+		`internal/variant/.*:Test(Conformance|LanesChangeNoResult)`,
+		`internal/core/(checkpoint|executor):.*`,
 		`internal/core/monitor/(rejoin|control|clock):.*`,
 		`internal/tools/backup:Test(StatesThatTheRulesMakeAreSound|AnImportAnchorsRandomTreesOfTwoCells)`,
 	)},
@@ -51,12 +55,14 @@ var (
 	// A cell's own processes never have the detector, so a second run would do the same to the same programs.
 	onlyWithDetector = anyOf(`test:.*`)
 	// These press a cell as hard as their client can, and the detector slows that.
-	alsoWithoutDetector = anyOf(`test:Test(.*(Flood|Overload|Strangers|Rationed|Heaviest|CannotKeepUp|TakesAllSheCan).*|EmptyConnections.*)`)
+	alsoWithoutDetector = anyOf(`test:Test(.*(Flood|Overload|Strangers|Rationed|Heaviest|CannotKeepUp|TakesAllSheCan|HostileUser).*|EmptyConnections.*)`)
 	neverWithDetector   = anyOf(
 		// A client that the detector has slowed cannot overload a cell.
 		`test:TestOverloadIsRefusedAndEjectsNobody`,
 		// The code under these long tests starts no goroutine, so the detector has nothing to find.
 		`internal/core/monitor/(rejoin|control):TestModel`,
+		`internal/core/monitor/clock:TestNo(LeaseEnds|FileSettles)Early.*`,
+		`internal/variant/model:TestConformance`,
 	)
 
 	// sweeps would choose their number of seeds by the number of cores.
@@ -69,7 +75,12 @@ var (
 
 	// mayBeSkipped are the tests and subtests that are skipped even for root on a machine with every tool.
 	mayBeSkipped = anyOf(
-		`internal/lab/mutants:TestMutants`, // `make mutants` runs it.
+		// These are very long. `make mutants`, `make model-check` and the flag -planted run them.
+		`internal/lab/mutants:TestMutants`,
+		`internal/core/monitor/(control|rejoin):TestTheModelCheckFindsEachWeakenedRule/.*`,
+		`internal/variant/varianttest:TestCopyWithoutBugs`,
+		// The mount has no O_TMPFILE, and the other case demands what POSIX forbids.
+		`internal/tools/mount:TestPosixSuite/.*/(Tmpfile|FcntlFlockLocksFile)`,
 	)
 )
 
@@ -77,7 +88,7 @@ const (
 	// sweepSeeds is how many seeds each sweep of the simulator runs, without the detector and with it.
 	sweepSeeds, raceSweepSeeds = 640, 32
 	// quickLimit is the longest that a test of `make quick` is expected to take.
-	quickLimit = 2 * time.Second
+	quickLimit = 3 * time.Second
 )
 
 func anyOf(patterns ...string) *regexp.Regexp {
@@ -93,6 +104,8 @@ func classOf(id string) class {
 	return timed
 }
 
+func (c class) hasCell() bool { return c == cell || c == flood }
+
 // limit is when a test is taken to hang. One that computes may have to wait for the cores.
 func (c class) limit() time.Duration {
 	if c == computes {
@@ -101,11 +114,15 @@ func (c class) limit() time.Duration {
 	return 10 * time.Minute
 }
 
+func (j job) isQuick() bool {
+	return quickCells.MatchString(j.id()) || (j.class == timed || j.class == cell) && j.expected <= quickLimit
+}
+
 // wants reports whether the options ask for a job whose name they match.
 func (o options) wants(j job) bool {
 	id := j.id()
 	switch {
-	case o.quick && !quickCells.MatchString(id) && (j.class == builds || j.class == hostile || j.expected > quickLimit):
+	case o.quick && !j.isQuick():
 		return false
 	case neverWithDetector.MatchString(id):
 		return !j.race

@@ -100,7 +100,7 @@ func TestTheRunnerOnAModuleOfSamples(t *testing.T) {
 func TestEveryJobRunsOnceAndNoCellSharesItsCores(t *testing.T) {
 	var jobs []job
 	for i := range 200 {
-		jobs = append(jobs, job{name: fmt.Sprint(i), class: []class{cell, timed, computes, hostile}[i%4], expected: time.Duration(1+i%7) * time.Second})
+		jobs = append(jobs, job{name: fmt.Sprint(i), class: []class{flood, cell, timed, computes, hostile}[i%5], expected: time.Duration(1+i%7) * time.Second})
 	}
 	for _, count := range []int{1, 3, 4, 7, 9, 32} {
 		synctest.Test(t, func(t *testing.T) {

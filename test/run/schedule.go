@@ -9,12 +9,8 @@ import (
 	"ledgerline/internal/lab/lane"
 )
 
-const (
-	// computingThreads bounds a test that computes. Its collector stops all its threads, and so waits for the busiest core.
-	computingThreads = 8
-	// One lane in timedShare begins with the timed tests, so that the longest of those are not left to the end.
-	timedShare = 4
-)
+// computingThreads bounds a test that computes. Its collector stops all its threads, and so waits for the busiest core.
+const computingThreads = 8
 
 // prepare runs the jobs that build programs, all at once and on every core.
 func (r *runner) prepare(ctx context.Context, jobs []job) {
@@ -47,17 +43,24 @@ func schedule(jobs []job, cores lane.Lane, width int, execute func(job, lane.Lan
 		}
 		workers.Wait()
 	}
-	cells, timedTests, computations := queue(jobs, cell), queue(jobs, timed), queue(jobs, computes)
+	floods, cells, timedTests, computations := queue(jobs, flood), queue(jobs, cell), queue(jobs, timed), queue(jobs, computes)
 	var inLanes, computing sync.WaitGroup
-	for i, own := range cores.Split(width) {
-		computing.Go(func() { drain(computations, cores, 1) })
-		inLanes.Go(func() {
-			if i%timedShare == 0 {
-				drain(timedTests, own, len(own))
-			}
-			drain(cells, own, 1)
+	computing.Go(func() { drain(computations, cores, len(cores.Split(width))) })
+	work := func(own lane.Lane, timedFirst bool) {
+		if timedFirst {
 			drain(timedTests, own, len(own))
-			computing.Go(func() { drain(computations, cores, len(own)/2) })
+		}
+		drain(cells, own, 1)
+		drain(timedTests, own, len(own))
+		computing.Go(func() { drain(computations, cores, len(own)-1) })
+	}
+	for i, pair := range cores.Split(2 * width) {
+		inLanes.Go(func() {
+			drain(floods, pair, 1)
+			for k, own := range pair.Split(width) {
+				// One lane begins with the timed tests, so that the longest of those are not left to the end.
+				inLanes.Go(func() { work(own, i == 0 && k == 0) })
+			}
 		})
 	}
 	inLanes.Wait()

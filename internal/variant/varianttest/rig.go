@@ -134,6 +134,9 @@ func (r *rig) end() *step {
 
 func (r *rig) checkInvariants() {
 	r.unchecked = 0
+	if raceDetector {
+		return // The same rounds are checked without it, in a fraction of the time.
+	}
 	must(r.t, fmt.Sprintf("the model or the specification is wrong: after round %d", r.next.Number-1), r.checker.Check(r.model))
 }
 
