@@ -301,6 +301,7 @@ func TestLiarCannotPoisonBackup(t *testing.T) {
 	a.inject(cell.On(cell.Kill, "g1"))
 	a.must(exporting.Wait())
 	stop()
+	a.awaitAnyEffect("the first forgery costs the liar its seat", lies...)
 	a.heal(lies...)
 	a.restore(file)
 	a.expectRestored()

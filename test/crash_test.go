@@ -94,6 +94,7 @@ func TestEveryDiskFailsAtOnce(t *testing.T) {
 				incidents = append(incidents, r.inject(cell.On(kind, n.ID)))
 			}
 		}
+		r.awaitAnyEffect("once some disks have stopped the cell, the others have nothing to write", incidents...)
 		time.Sleep(lateness)
 		r.heal(incidents...)
 		r.serve()
@@ -109,6 +110,7 @@ func TestAFailedSyncAndALaterPowerLossLoseNothing(t *testing.T) {
 			incidents = append(incidents, r.inject(cell.On(fault.FailSyncs, n.ID)))
 		}
 	}
+	r.awaitAnyEffect("once some disks have stopped the cell, the others have nothing to write", incidents...)
 	time.Sleep(time.Second)
 	r.heal(incidents...)
 	r.serve()
@@ -158,7 +160,7 @@ func TestAnyNodeComesBack(t *testing.T) {
 // suffer does a fault, and waits until the cell is over it.
 func (r *rig) suffer(f cell.Fault) {
 	r.Helper()
-	incident := r.inject(f)
+	incident := r.injectForAtLeast(f)
 	r.await("the fault to end", func(cell.Status) bool { return !r.incident(incident).Ended.IsZero() })
 	if f.For == 0 || f.Kind == cell.RollBack {
 		r.awaitRestart(incident)
@@ -195,7 +197,7 @@ func TestRandomFaults(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			r := start(t, setup{up: variants, volumes: *soak})
 			duration, began := form(20*time.Second, 5*time.Minute), time.Now()
-			r.must(r.Play(t.Context(), began, r.RandomFaults(duration)))
+			r.play(began, r.RandomFaults(duration))
 			time.Sleep(time.Until(began.Add(duration)))
 			r.serve()
 		})

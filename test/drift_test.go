@@ -25,9 +25,11 @@ func TestDriftIsReal(t *testing.T) {
 			r := start(t, setup{load: drill.Load{Sessions: meta.PurgeSessions + 100}})
 			defer r.abandon()
 			began := time.Now()
+			var drifts []int
 			for _, variant := range r.Status().Variants() {
-				r.inject(cell.InEveryCopy(kind, variant))
+				drifts = append(drifts, r.inject(cell.InEveryCopy(kind, variant)))
 			}
+			r.awaitAnyEffect("a variant without a seat executes nothing", drifts...)
 			r.await("healthy variants to disagree", func(s cell.Status) bool {
 				outvoted := slices.ContainsFunc(r.Account().Ejections, func(e cell.Ejection) bool { return e.Reason == "wrong" })
 				return outvoted || slices.ContainsFunc(s.Alarms, func(alarm string) bool { return strings.Contains(alarm, "no two variants agree") })
@@ -45,7 +47,8 @@ func TestRacingExpiriesNeverDrift(t *testing.T) {
 	var racers sync.WaitGroup
 	var won, lost atomic.Int64
 	end := time.Now().Add(form(5*time.Second, 10*time.Minute))
-	for range form(50, 500) {
+	for racer := range form[uint64](50, 500) {
+		random := rand.New(rand.NewPCG(uint64(*seed), racer))
 		racers.Go(func() {
 			const ttl = 50
 			var lease uint64
@@ -67,7 +70,7 @@ func TestRacingExpiriesNeverDrift(t *testing.T) {
 				default:
 					won.Add(1)
 				}
-				time.Sleep((ttl+meta.GraceMillis-25)*time.Millisecond + rand.N(50*time.Millisecond))
+				time.Sleep((ttl+meta.GraceMillis-25)*time.Millisecond + time.Duration(random.Int64N(int64(50*time.Millisecond))))
 			}
 		})
 	}

@@ -39,7 +39,7 @@ func TestTheFeedShowsEachRetriedGRPCWriteOnce(t *testing.T) {
 	work.Go(func() error { return followFeed(ctx, watcher, inodes) })
 
 	if *soak {
-		r.must(r.Play(t.Context(), time.Now(), r.RandomFaults(3*time.Minute)))
+		r.play(time.Now(), r.RandomFaults(3*time.Minute))
 	}
 	for _, f := range []cell.Fault{
 		cell.Of(cell.Lie, workload.Active),

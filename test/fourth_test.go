@@ -60,6 +60,7 @@ func TestABackdoorInEveryCopyCostsOneSeatOnce(t *testing.T) {
 	})
 	r.within(cell.RestoreLimit, r.Account().Restore, "from the lie to three-way voting")
 	r.serve()
+	r.awaitAnyEffect("the first lie costs the liar its seat", backdoor...)
 	r.heal(backdoor...)
 	r.expectNoErrors()
 	r.expectEjectedOnly(r.copiesOf(liar.Variant)...)
@@ -100,7 +101,7 @@ func TestRepeatedPoisonLeavesThreeWayVoting(t *testing.T) {
 			bug := cell.InEveryCopy(fault.CrashOnRequest, victim.Variant)
 			bug.Path = "poison"
 			incident := r.inject(bug)
-			time.Sleep(time.Second) // for every copy to read the order
+			r.awaitOrdersRead(r.copiesOf(victim.Variant)...)
 			poison := func() { r.do(meta.Request{Op: op, Path: bug.Path}) }
 			r.await("the victim to return", func(s cell.Status) bool {
 				poison()

@@ -387,6 +387,7 @@ func TestALeaseKeepsItsLengthWithMonitorsFarApart(t *testing.T) {
 		far.Peers = monitors
 		delays = append(delays, r.inject(far))
 	}
+	r.awaitEffect(delays...)
 	time.Sleep(time.Second)
 	r.awaitRestart(r.inject(cell.On(cell.Kill, status.Leader)))
 	shortest := patience

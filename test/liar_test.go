@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"ledgerline/internal/daemon/disk"
 	"ledgerline/internal/fault"
 	"ledgerline/internal/lab/cell"
 	"ledgerline/internal/lab/workload"
@@ -83,34 +84,64 @@ func TestTieWaitsForAStandby(t *testing.T) {
 
 // With no variant in reserve, one liar succeeds another until none is left.
 func TestEveryCopyOfAVariantLies(t *testing.T) {
-	r := start(t, setup{up: threeVariants})
-	variants := r.Status().Variants()
-	liars, honest := variants[int(*seed)%len(variants)], variants[int(*seed+1)%len(variants)]
-	wiped := r.one("standby", honest)
-	r.age()
-	var backdoor []int
-	for _, kind := range []fault.Kind{cell.Lie, fault.CorruptCheckpoints, fault.CorruptRanges} {
-		f := cell.InEveryCopy(kind, liars)
-		f.Forged = true
-		backdoor = append(backdoor, r.inject(f))
+	t.Parallel()
+	begin := func(t *testing.T) (r *rig, liars, honest string) {
+		r = start(t, setup{up: threeVariants})
+		r.age()
+		variants := r.Status().Variants()
+		return r, variants[int(*seed)%len(variants)], variants[int(*seed+1)%len(variants)]
 	}
-	r.awaitEffect(backdoor[0])
-	r.resync(wiped.ID)
-	r.await("a liar to be ejected for each copy", func(cell.Status) bool { return len(r.Account().Ejections) >= len(r.copiesOf(liars)) })
-	time.Sleep(form(lateness, time.Minute))
-	r.heal(backdoor...)
-	r.expectEjectedOnly(r.copiesOf(liars)...)
+	t.Run("in ranges alone", func(t *testing.T) {
+		r, liars, _ := begin(t)
+		ranges := r.forge(fault.CorruptRanges, liars)
+		served := r.resyncUntilStruck(ranges, liars)
+		r.await("the forger to be judged", func(cell.Status) bool { return len(r.Account().Ejections) > 0 })
+		r.heal(ranges)
+		r.expectEjectedOnly(r.copiesOf(liars)...)
+		r.expectUnpoisoned(served)
+	})
+	t.Run("in everything", func(t *testing.T) {
+		r, liars, honest := begin(t)
+		// The lies move seats, so the standby must be gone before they begin.
+		wiped := r.one("standby", honest)
+		hold := r.inject(cell.On(fault.StallResync, wiped.ID))
+		absence := r.takeDown(wiped.ID)
+		r.must(r.BehindTheWardens(disk.Dir(wiped.Dir).Wipe))
 
-	// If the resync was poisoned, the final reading of every file outvotes it.
-	r.awaitWhole()
-	r.seat(wiped)
+		lie, checkpoints, ranges := r.forge(cell.Lie, liars), r.forge(fault.CorruptCheckpoints, liars), r.forge(fault.CorruptRanges, liars)
+		r.excuse("a liar may be ejected before it is asked to serve", checkpoints, ranges)
+		r.awaitEffect(lie)
+		r.heal(absence)
+		r.awaitCopying(wiped, hold)
+		r.heal(hold)
+		r.await(wiped.ID+" to become current", func(s cell.Status) bool { return isCurrent(s.Node(wiped.ID)) })
+		r.await("a liar to be ejected for each copy", func(cell.Status) bool { return len(r.Account().Ejections) >= len(r.copiesOf(liars)) })
+		time.Sleep(form(lateness, time.Minute))
+		r.heal(lie, checkpoints, ranges)
+		r.expectEjectedOnly(r.copiesOf(liars)...)
+		r.expectUnpoisoned(wiped)
+	})
+}
+
+// forge has every copy of a variant misbehave, and sign what it has falsified.
+func (r *rig) forge(kind fault.Kind, variant string) (incident int) {
+	r.Helper()
+	f := cell.InEveryCopy(kind, variant)
+	f.Forged = true
+	return r.inject(f)
+}
+
+// expectUnpoisoned seats a copy and ends the drill. If its resync was poisoned, the final reading of every file outvotes it.
+func (r *rig) expectUnpoisoned(rebuilt cell.Node) {
+	r.Helper()
+	r.seat(rebuilt)
 	r.expectNoErrors()
-	if r.Status().Node(wiped.ID).Role != "active" {
-		t.Errorf("%s did not keep its seat", wiped.ID)
+	if r.Status().Node(rebuilt.ID).Role != "active" {
+		r.Errorf("%s did not keep its seat", rebuilt.ID)
 	}
 	for _, e := range r.Account().Ejections {
-		if e.Node == wiped.ID {
-			t.Errorf("%s was ejected as %s: %s", e.Node, e.Reason, e.Detail)
+		if e.Node == rebuilt.ID {
+			r.Errorf("%s was ejected as %s: %s", e.Node, e.Reason, e.Detail)
 		}
 	}
 }
@@ -145,7 +176,7 @@ func TestRequestCrashesOneProcess(t *testing.T) {
 		f := cell.InEveryCopy(fault.CrashOnRequest, victim.Variant)
 		f.Path = request.Path
 		bug := r.inject(f)
-		time.Sleep(time.Second) // for every copy to read the order
+		r.awaitOrdersRead(r.copiesOf(victim.Variant)...)
 		r.do(request)
 		r.await("the victim to return", func(s cell.Status) bool { return s.Whole() && s.Node(victim.ID).PID != victim.PID })
 		r.serve()

@@ -63,7 +63,7 @@ func TestAMachineForgetsBesideALiar(t *testing.T) {
 				Loss: loss, Forgetful: followers[0].Machine, Stale: followers[1].Machine,
 				Absent: absent.ID, Absence: 2 * lateness, Liar: liar, Sabotage: fault.DeleteJournal,
 			}
-			r.must(r.Play(t.Context(), time.Now(), betrayal.Faults(0)))
+			r.play(time.Now(), betrayal.Faults(0))
 			time.Sleep(betrayal.Absence)
 			r.serve()
 		})
@@ -74,7 +74,7 @@ func TestRandomMachineFaults(t *testing.T) {
 	r := start(t, setup{machines: 3, volumes: *soak})
 	duration := form(20*time.Second, 5*time.Minute)
 	began := time.Now()
-	r.must(r.Play(t.Context(), began, r.RandomFaults(duration)))
+	r.play(began, r.RandomFaults(duration))
 	time.Sleep(time.Until(began.Add(duration)))
 	r.serve()
 }

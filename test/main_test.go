@@ -96,5 +96,6 @@ func startCell(ctx context.Context, t *testing.T, options cell.Options) *cell.Ce
 	started, err := cell.Start(ctx, options)
 	setUp(t, err)
 	t.Cleanup(func() { _ = started.Stop() })
+	t.Cleanup(func() { expectEffects(t, started) })
 	return started
 }

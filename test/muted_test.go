@@ -26,7 +26,9 @@ func TestAClientLeavesAGatewayThatGetsNothingDone(t *testing.T) {
 	c.must(err)
 	defer neighbour.Close()
 
-	defer c.heal(c.inject(cell.On(fault.Mute, "g1").Lasting(untilHealed)))
+	muting := c.inject(cell.On(fault.Mute, "g1").Lasting(untilHealed))
+	defer c.heal(muting)
+	c.awaitEffect(muting)
 	time.Sleep(time.Second)
 	answered, failed := 0, 0
 	var failure error
@@ -52,7 +54,7 @@ func TestAdmitReachesTheMonitorsThatWait(t *testing.T) {
 	r.abandon()
 	monitors := r.monitors()
 	off := r.switchOff(cell.Kill, monitors[1:]...)
-	r.inject(cell.OnMachine(cell.Partition, monitors[0].Machine).Lasting(untilHealed))
+	r.awaitEffect(r.inject(cell.OnMachine(cell.Partition, monitors[0].Machine).Lasting(untilHealed)))
 	time.Sleep(time.Second)
 	r.heal(off...)
 	time.Sleep(5 * time.Second)

@@ -54,6 +54,7 @@ func TestALyingVariantIsOvertaken(t *testing.T) {
 				began := time.Now()
 				incidents := r.corrupt(liar, ruse.Settings...)
 				r.awaitHonestSeats(liar, began)
+				r.awaitAnyEffect("one part of a ruse may cost the liar its seat", incidents...)
 				// It must not win the seat back by behaving well, now that it has none.
 				for end := time.Now().Add(form(time.Second, 5*time.Second)); time.Now().Before(end) && !r.Failed(); time.Sleep(100 * time.Millisecond) {
 					if hasVariant(r.Status().With("active"), liar) {
@@ -96,6 +97,7 @@ func TestALyingChallengerDoesNotDrawOutAnHonestSeatsFault(t *testing.T) {
 			variants := r.Status().Variants()
 			liar := variants[slices.IndexFunc(variants, func(v string) bool { return !hasVariant(actives, v) })]
 			incidents := r.corrupt(liar, fault.Setting{Kind: fault.Lurch, Span: late, While: fault.Challenger}, trickleOnceSeated)
+			r.excuse("the liar need never be seated", incidents[1])
 			began := time.Now()
 			hang := r.inject(cell.On(fault.Hang, actives[0].ID))
 			r.await("the hung seat to be overtaken", func(s cell.Status) bool { return s.Node(actives[0].ID).Role != "active" })

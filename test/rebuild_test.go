@@ -55,11 +55,15 @@ func TestOrdersToRebuildLeaveEnoughForALiarAndALostMachine(t *testing.T) {
 	var incidents []int
 	accepted := 0
 	for _, old := range slices.Concat(before.With("standby"), before.With("active")) {
-		incidents = append(incidents, r.stallRebuilds(old.ID)...)
+		stall := r.stallRebuilds(old.ID)
+		incidents = append(incidents, stall...)
 		err := r.orderRebuild(old)
 		t.Logf("the order for %s (%s on %s): %v", old.ID, old.Variant, old.Machine, err)
 		if err == nil {
 			accepted++
+			r.awaitEffect(stall...)
+		} else {
+			r.excuse("the order was refused, so no store is opened", stall...)
 		}
 	}
 	if accepted < 2 {

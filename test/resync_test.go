@@ -97,21 +97,22 @@ func TestCorruptServingIsRejected(t *testing.T) {
 }
 
 // resyncUntilStruck wipes other variants' standbys, each of which must become
-// current, until one has been served by a faulty copy.
-func (r *rig) resyncUntilStruck(incident int, variant string) {
+// current, until one has been served by a faulty copy. It returns that one.
+func (r *rig) resyncUntilStruck(incident int, variant string) (served cell.Node) {
 	r.Helper()
 	for range 5 {
 		for _, standby := range r.Status().With("standby") {
 			if standby.Variant == variant {
 				continue
 			}
-			if !r.incident(incident).Effect.IsZero() {
-				return
-			}
 			r.resync(standby.ID)
+			if !r.incident(incident).Effect.IsZero() {
+				return standby
+			}
 		}
 	}
 	r.Fatalf("no copy of %s was ever asked to serve", variant)
+	return served
 }
 
 func TestAuditFindsAnAlteredRecord(t *testing.T) {

@@ -68,6 +68,7 @@ func startBackdooredWith(t *testing.T, options cell.Options, replace func(*backd
 	options.Dir, options.Programs, options.Progress = t.TempDir(), r.installed, t.Output()
 	t.Cleanup(func() {
 		if r.Cell != nil {
+			expectEffects(t, r.Cell)
 			if err := r.Stop(); err != nil {
 				t.Error(err)
 			}

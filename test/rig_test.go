@@ -119,6 +119,7 @@ func (r *rig) finish() drill.Result {
 	if r.result != nil {
 		return *r.result
 	}
+	expectEffects(r.T, r.Cell) // some effects need the load
 	if !r.Failed() {
 		if _, err := r.Await(r.patiently(), cell.Status.Whole); err != nil {
 			r.Errorf("the cell did not become whole: %v", err)
@@ -144,9 +145,10 @@ func (r *rig) abandon() {
 	r.result = new(r.drill.Finish(ended))
 }
 
-// stop ends the cell, and keeps its logs if the test failed.
+// stop ends the cell, whose faults must have had their effect, and keeps its logs if the test failed.
 func (r *rig) stop(dir string) {
 	if r.Cell != nil {
+		expectEffects(r.T, r.Cell)
 		err := r.Stop()
 		if err != nil {
 			r.Error(err)
@@ -154,22 +156,6 @@ func (r *rig) stop(dir string) {
 	}
 	celltest.KeepLogs(r.T, cell.Logs(dir))
 }
-
-func (r *rig) inject(f cell.Fault) (incident int) {
-	r.Helper()
-	incident, err := r.Inject(r.patiently(), f)
-	r.must(err)
-	return incident
-}
-
-func (r *rig) heal(incidents ...int) {
-	r.Helper()
-	for _, incident := range incidents {
-		r.must(r.Heal(incident))
-	}
-}
-
-func (r *rig) incident(incident int) cell.Incident { return r.Account().Incidents[incident] }
 
 func (r *rig) await(what string, condition func(cell.Status) bool) cell.Status {
 	r.Helper()
@@ -190,11 +176,6 @@ func isSettled(s cell.Status) bool { return s.Whole() && !givesWay(s) }
 
 func givesWay(s cell.Status) bool {
 	return slices.ContainsFunc(s.Alarms, func(alarm string) bool { return strings.Contains(alarm, "has outvoted others twice") })
-}
-
-func (r *rig) awaitEffect(incident int) {
-	r.Helper()
-	r.await("the fault to have an effect", func(cell.Status) bool { return !r.incident(incident).Effect.IsZero() })
 }
 
 // awaitEjection waits until a fault's victim has been ejected for one of some
@@ -257,10 +238,25 @@ func (r *rig) wipeUntilCopying(id string, records uint64) (incident int) {
 	hold.Records = records
 	incident = r.inject(hold)
 	old := r.incident(r.inject(cell.On(cell.WipeDisk, id))).Victim
-	r.await(id+" to copy ranges", func(s cell.Status) bool {
-		n := s.Node(id)
-		return n.PID != old.PID && n.Resync != nil && n.Resync.Records >= records && !r.incident(incident).Effect.IsZero()
+	r.awaitCopying(old, incident)
+	return incident
+}
+
+// awaitCopying waits until a later process of an executor has resynced as far as a fault.StallResync lets it.
+func (r *rig) awaitCopying(old cell.Node, hold int) {
+	r.Helper()
+	r.await(old.ID+" to copy ranges", func(s cell.Status) bool {
+		n, held := s.Node(old.ID), r.incident(hold)
+		return n.PID != old.PID && n.Resync != nil && n.Resync.Records >= held.Records && !held.Effect.IsZero()
 	})
+}
+
+// takeDown keeps a node down until the incident is healed. It returns once the cell
+// knows, so that a later fault which moves seats cannot give one to this node.
+func (r *rig) takeDown(id string) (incident int) {
+	r.Helper()
+	incident = r.inject(cell.On(cell.Kill, id).Lasting(untilHealed))
+	r.await(id+" to be down", func(s cell.Status) bool { return s.Node(id).Role == "down" })
 	return incident
 }
 

@@ -20,8 +20,12 @@ import (
 const slowWrite = time.Millisecond
 
 func (r *rig) slowEveryVariant() {
+	holders := r.actives()
 	for _, variant := range r.Status().Variants() {
-		r.inject(cell.InEveryCopy(fault.SlowWrites, variant).By(slowWrite).Lasting(untilHealed))
+		slowness := r.inject(cell.InEveryCopy(fault.SlowWrites, variant).By(slowWrite).Lasting(untilHealed))
+		if !hasVariant(holders, variant) {
+			r.excuse("a variant without a seat executes nothing", slowness)
+		}
 	}
 }
 

@@ -181,7 +181,7 @@ func expectTimeToPassBesideAClock(t *testing.T, rate float64) {
 	r.serve()
 	slow := cell.On(fault.ClockRate, followers[1].ID)
 	slow.Rate = rate
-	r.inject(slow)
+	r.awaitEffect(r.inject(slow))
 	time.Sleep(time.Second)
 	session := r.do(meta.Request{Op: meta.OpOpenSession, TTL: 1000}).Session
 	first := r.cellTime()

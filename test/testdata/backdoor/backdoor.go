@@ -51,6 +51,7 @@ type liar struct {
 	orders []control.Order
 	view   *wire.View
 	ticks  int
+	struck []int
 
 	votes     []*wire.Message
 	probes    []*wire.Reply
@@ -70,9 +71,22 @@ func (l *liar) readOrders() {
 	}
 }
 
+func (l *liar) recordEffect(order int) {
+	if slices.Contains(l.struck, order) {
+		return
+	}
+	l.struck = append(l.struck, order)
+	// If this fails, the test fails for want of the effect.
+	effects, _ := os.OpenFile(filepath.Join(os.Getenv(control.Variable), "effects"), os.O_WRONLY|os.O_APPEND, 0)
+	defer effects.Close()
+	_ = json.NewEncoder(effects).Encode(control.Effect{Order: order, Node: l.Self().ID, At: time.Now()})
+}
+
+// order is for a caller that then obeys it.
 func (l *liar) order(kind string) *control.Order {
 	for i, o := range l.orders {
 		if string(o.Kind) == kind && (len(o.Peers) == 0 || slices.Contains(o.Peers, l.Self().ID)) {
+			l.recordEffect(o.ID)
 			return &l.orders[i]
 		}
 	}
@@ -208,7 +222,7 @@ func (l liarActor) Tick() {
 		// The leader closes a link that carries a vote with no statement.
 		l.Env.Send(l.view.GetLeader(), &wire.Message{Body: &wire.Message_Vote{Vote: new(wire.Vote)}})
 	}
-	if l.does("l_confess") && !l.seated() && l.view.GetCertified() > 0 {
+	if !l.seated() && l.view.GetCertified() > 0 && l.does("l_confess") {
 		own := node.State(l, wire.Statement_CHECKPOINT, l.view.Certified, nil, make([]byte, 64))
 		l.complain(own)
 	}
