@@ -147,6 +147,7 @@ func (u *cellUser) session(ttl time.Duration) *client.Session {
 
 // mount serves the tree to every user of the machine.
 func (c *cellOfUsers) mount() (dir string) {
+	mounttest.NeedRoot(c.T, "for a mount that serves every user")
 	dir = mounttest.Dir(c.T)
 	command := exec.Command(filepath.Join(programs, "ledgerline"), "mount", dir, "--config", c.Config())
 	command.Stderr = c.Output()

@@ -108,6 +108,7 @@ func startMount(t *testing.T) string {
 
 // mountOn returns a mount's process once it is ready. The caller ends it.
 func mountOn(t *testing.T, dir string) *exec.Cmd {
+	mounttest.NeedRoot(t, "for a mount that serves every user")
 	mount := exec.Command("ledgerline", "mount", dir)
 	mount.Stderr = t.Output()
 	stdout, err := mount.StdoutPipe()

@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"ledgerline/internal/daemon/gateway/gatewaytest"
+	"ledgerline/internal/tools/mount/mounttest"
 	"ledgerline/meta"
 )
 
@@ -129,6 +130,7 @@ func TestRandomEdits(t *testing.T) {
 }
 
 func TestDamagedContentsAreNeverRead(t *testing.T) {
+	mounttest.NeedRoot(t, "to overwrite a read-only blob")
 	r := newRig(t)
 	m := r.mount()
 	for i, damage := range []func(string) error{
@@ -350,6 +352,7 @@ func TestAReaderKeepsItsFileThroughALostSession(t *testing.T) {
 }
 
 func TestAFileThatIsRemovedAsItIsOpenedOutlivesACollection(t *testing.T) {
+	mounttest.NeedRoot(t, "for a mount that serves every user")
 	r := newRig(t)
 	here, there := r.mount(), r.mount()
 	r.ok(there.write("f", "text"))

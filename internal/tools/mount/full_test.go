@@ -14,6 +14,7 @@ import (
 
 // smallScratch puts the scratch copies on a volume of 1 MiB.
 func (r *rig) smallScratch() string {
+	mounttest.NeedRoot(r.T, "to mount a tmpfs")
 	dir := mounttest.Dir(r.T)
 	r.ok(syscall.Mount("scratch", dir, "tmpfs", 0, "size=1m"))
 	r.Setenv("TMPDIR", dir)

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"ledgerline/internal/daemon/gateway/gatewaytest"
+	"ledgerline/internal/tools/mount/mounttest"
 	"ledgerline/meta"
 )
 
@@ -169,6 +170,7 @@ func TestNothingIsSavedUnderALostLock(t *testing.T) {
 }
 
 func TestALostLockStopsTheHoldersChildrenToo(t *testing.T) {
+	mounttest.NeedRoot(t, "to act as another user")
 	r := newRig(t)
 	m := r.mount()
 	file := r.open(m.path("f"))

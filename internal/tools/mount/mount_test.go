@@ -34,6 +34,7 @@ func (r *rig) mountOn(dir string, cache time.Duration) (*Mount, func() error) {
 }
 
 func TestAMountEndsThoughAnotherNamespaceHasACopy(t *testing.T) {
+	mounttest.NeedRoot(t, "to copy a mount")
 	r := newRig(t)
 	m, stop := r.mountOn(mounttest.Dir(t), 0)
 	// This namespace has a copy of the one mount. That of a container would hold other tests' mounts too.
@@ -43,6 +44,7 @@ func TestAMountEndsThoughAnotherNamespaceHasACopy(t *testing.T) {
 }
 
 func TestADetachedMountLeavesItsSuccessorAlone(t *testing.T) {
+	mounttest.NeedRoot(t, "to detach a mount")
 	r := newRig(t)
 	old, stopOld := r.mountOn(mounttest.Dir(t), 0)
 	busy := must(os.Create(old.path("f")))
@@ -58,6 +60,7 @@ func TestADetachedMountLeavesItsSuccessorAlone(t *testing.T) {
 }
 
 func TestMountingClearsAKilledMountThatHadACache(t *testing.T) {
+	mounttest.NeedRoot(t, "to abort a mount")
 	r := newRig(t)
 	killed, stopKilled := r.mountOn(mounttest.Dir(t), time.Hour)
 	var stat syscall.Stat_t

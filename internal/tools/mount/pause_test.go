@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"ledgerline/internal/daemon/gateway/gatewaytest"
+	"ledgerline/internal/tools/mount/mounttest"
 	"ledgerline/meta"
 )
 
@@ -118,6 +119,7 @@ func TestAFileThatIsClosedEarlyStaysOpen(t *testing.T) {
 
 // TestAnotherClientRemovesAFileDuringItsPause has the removal come just before the file is opened again.
 func TestAnotherClientRemovesAFileDuringItsPause(t *testing.T) {
+	mounttest.NeedRoot(t, "for a mount that serves every user")
 	r := newRig(t)
 	m := r.mount()
 	file := must(os.Create(m.path("f")))

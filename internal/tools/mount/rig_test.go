@@ -99,6 +99,7 @@ func (r *rig) collect() int { return must(r.store.Collect(r.Context(), r.client,
 // checks that what it prints ends as wanted.
 func (r *rig) shell(m *Mount, uid uint32, script, want string) {
 	r.Helper()
+	mounttest.NeedRoot(r.T, "to act as another user")
 	cmd := exec.Command("bash", "-c", "cd "+m.dir+" && umask 022 && { "+script+"; }")
 	cmd.Env = append(os.Environ(), "LC_ALL=C")
 	cmd.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: uid, Gid: uid, Groups: []uint32{500}}}

@@ -16,6 +16,7 @@ import (
 )
 
 func (r *rig) needLoopDevices() {
+	mounttest.NeedRoot(r.T, "for a mount with a loop device")
 	if !passesOnSyncfs(kernelRelease) {
 		r.Skip("this test needs Linux 6.18")
 	}
@@ -68,6 +69,7 @@ func TestSyncfsSavesMappingsAndReportsWhatIsLost(t *testing.T) {
 
 // The namespace ends with the process, and its last unmount asks that process for an answer.
 func TestAMountThatIsAloneInItsNamespaceCanBeKilled(t *testing.T) {
+	mounttest.NeedRoot(t, "to make a mount namespace")
 	const variable = "LEDGERLINE_TEST_VICTIM"
 	r := newRig(t)
 	if os.Getenv(variable) != "" {

@@ -128,6 +128,7 @@ func (c call) outcome(root string, seen map[uint64]unix.Stat_t) string {
 // TestAgainstTmpfs makes the same random calls, as several users, on a mount and
 // on a tmpfs. Every error and every attribute must be the same.
 func TestAgainstTmpfs(t *testing.T) {
+	mounttest.NeedRoot(t, "to mount a tmpfs")
 	twin := mounttest.Dir(t)
 	must(0, unix.Mount("twin", twin, "tmpfs", 0, ""))
 	m := newRig(t).mount()
