@@ -3,7 +3,6 @@ package mount
 import (
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"syscall"
 	"time"
@@ -39,12 +38,6 @@ func kernelAttr(attr meta.Attr) fuse.Attr {
 	return out
 }
 
-// cellTime clamps a time to the range that the cell can hold, as other file systems do.
-func cellTime(seconds uint64, nanos uint32) int64 {
-	const limitSeconds = math.MaxInt64/int64(time.Second) - 1
-	return min(max(int64(seconds), -limitSeconds), limitSeconds)*int64(time.Second) + int64(nanos)
-}
-
 // refresh asks the cell for a node's attributes.
 func (fs *filesystem) refresh(n *node) error {
 	reply, err := fs.reach(n, n.placeFor(anyThread), meta.Request{Op: meta.OpStat}, fs.cell.do)
@@ -61,10 +54,14 @@ func (fs *filesystem) refresh(n *node) error {
 func (fs *filesystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
 	v := fs.nodes.view(in.NodeId)
 	n := v.node
+	if in.Flags()&fuse.FUSE_GETATTR_FH == 0 {
+		fs.collectMappedWrites(n) // they count for the times, and the close must not change those
+	}
 	err := fs.refresh(n)
 	if isRefusal(err) && slices.ContainsFunc(n.openHandles(), func(h *handle) bool { return h.made }) {
 		// The kernel asks within the open that made the file, and EAGAIN would say that this had changed nothing.
 		err = fmt.Errorf("inode %d was made, and then: %v", n.inode, err)
+		n.failed.Store(true)
 	}
 	if err != nil && err != syscall.ESTALE {
 		return fs.status(err)
@@ -96,8 +93,11 @@ func (fs *filesystem) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.A
 	if resize {
 		request.Set &^= meta.SetMtimeNow // the new contents bring their own
 	}
+	if request.Set&setsMtime != 0 && !resize {
+		fs.collectMappedWrites(n) // they came first, and must not undo it later
+	}
 	if request.Set != 0 || !resize {
-		err = fs.setAttr(n, &in.InHeader, request)
+		err = fs.setAttr(v, &in.InHeader, request)
 	}
 	if resize && err == nil {
 		if number, isOpen := in.GetFh(); isOpen {
@@ -142,32 +142,40 @@ func setAttrRequest(in *fuse.SetAttrIn) meta.Request {
 	return request
 }
 
-// setAttr does not store a draft first. Under rules 4 that could seal the file, and programs
-// that copy set its owner, mode and times between the last write and the close.
-func (fs *filesystem) setAttr(n *node, header *fuse.InHeader, request meta.Request) error {
+// setAttr does not store a draft first, since programs that copy set the owner, mode and times between the last write and the close.
+func (fs *filesystem) setAttr(v *view, header *fuse.InHeader, request meta.Request) error {
+	n := v.node
 	n.work.Lock()
 	defer n.work.Unlock()
 	request.As = fs.as(header.Caller)
+	deferred, err := fs.timesOfDraft(n, &request)
+	request.Set &^= deferred
+	if err == nil && (request.Set != 0 || deferred == 0) {
+		err = fs.sendAttributes(n, header, &request)
+	}
+	if err != nil {
+		return err
+	}
+	request.Set |= deferred
+	n.applyToDraft(&request, deferred)
+	if request.Set&setsMtime != 0 {
+		v.showNewMtime()
+	}
+	return nil
+}
+
+// sendAttributes leaves in the request the user who was allowed to set them.
+func (fs *filesystem) sendAttributes(n *node, header *fuse.InHeader, request *meta.Request) error {
 	p := n.placeFor(header.Pid)
-	reply, err := fs.reach(n, p, request, fs.cell.do)
-	if errors.Is(err, meta.NotPermitted) && fs.shared && onlyDropsPrivilege(request, n.stored()) {
+	reply, err := fs.reach(n, p, *request, fs.cell.do)
+	if errors.Is(err, meta.NotPermitted) && fs.shared && onlyDropsPrivilege(*request, n.stored()) {
 		request.As, request.IfVersion = superuser, n.stored().Version
-		reply, err = fs.reach(n, p, request, fs.cell.do)
+		reply, err = fs.reach(n, p, *request, fs.cell.do)
 	}
 	if err != nil {
 		return staleIfGone(err)
 	}
 	n.observe(&reply.Attr)
-	if n.draft != nil {
-		d := *n.draft
-		if request.Set&ownersOnly != 0 {
-			d.author, d.keep = request.As, d.keep|request.Set&(meta.SetMode|meta.SetMtime)
-		}
-		if request.Set&(meta.SetMtime|meta.SetMtimeNow) != 0 {
-			d.mtime = reply.Attr.Mtime
-		}
-		n.setDraft(&d)
-	}
 	return nil
 }
 

@@ -2,29 +2,20 @@ package mount
 
 import (
 	"cmp"
-	"context"
-	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"os"
 	"slices"
 	"syscall"
-	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
-	"ledgerline/client"
 	"ledgerline/meta"
 )
 
-const (
-	// maxFileBytes bounds the time to hash a file, holes and all.
-	maxFileBytes = 1 << 40
-	// maxCommits is how often a draft is stored for a file that others keep changing.
-	maxCommits = 64
-)
+// maxFileBytes bounds the time to hash a file, holes and all.
+const maxFileBytes = 1 << 40
 
 // load makes the scratch copy current, unless it holds a draft.
 func (fs *filesystem) load(n *node) error {
@@ -96,6 +87,9 @@ func (fs *filesystem) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (u
 		displaced = start != offset
 		return effect{changed: extent{start, start + int64(count)}, end: in.Offset + uint64(count), displaced: displaced}, err
 	})
+	if err != nil {
+		fs.breakOffDeposit(h, err)
+	}
 	if displaced && in.Flags&syscall.O_APPEND == 0 {
 		h.view.expectRest(in.Offset + uint64(count))
 	}
@@ -273,8 +267,7 @@ func (fs *filesystem) withdraw(h *handle, why error) error {
 	case n.draft == nil || n.edits.changes > 1:
 		return fmt.Errorf("storing inode %d: %v", n.inode, why)
 	}
-	n.discard()
-	n.outdate()
+	n.loseDraft()
 	go fs.updateKernel(n) // the kernel writes back no page until a truncation is answered
 	return why
 }
@@ -291,7 +284,11 @@ func (fs *filesystem) edit(h *handle, end uint64, apply change) error {
 	defer fs.updateKernelInChange(h.view)
 	h.node.work.Lock()
 	defer h.node.work.Unlock()
-	return fs.editLocked(h, end, apply)
+	err := fs.editLocked(h, end, apply)
+	if err != nil {
+		h.node.failed.Store(true)
+	}
+	return err
 }
 
 func (fs *filesystem) editLocked(h *handle, end uint64, apply change) (err error) {
@@ -302,15 +299,11 @@ func (fs *filesystem) editLocked(h *handle, end uint64, apply change) (err error
 	if h.failure != nil {
 		return h.failure
 	}
-	if n.locks.anyLost() || fs.cell.leases.permit(h.user) == errLockLost {
-		return errLockLost // any process may be working for the holder, as under flock(1)
-	}
-	err = fs.refuseIfLocked(n)
+	err = fs.mayChange(n, h.user)
 	if err != nil {
 		return err
 	}
-	now := time.Now().UnixNano()
-	d := draft{mtime: now, ctime: now, handle: h, author: h.user}
+	d := draft{handle: h, author: h.user}
 	if n.edits == nil {
 		err = fs.beginEdits(n, end == 0)
 		if err != nil {
@@ -323,6 +316,8 @@ func (fs *filesystem) editLocked(h *handle, end uint64, apply change) (err error
 	} else {
 		d.size = n.draft.size
 		d.blank = n.draft.blank
+		d.atime = n.draft.atime
+		d.keep = n.draft.keep & meta.SetAtime
 	}
 	n.edits.addWriters(h)
 	done, err := apply(n, &d)
@@ -333,6 +328,14 @@ func (fs *filesystem) editLocked(h *handle, end uint64, apply change) (err error
 		n.discard() // part of the change may be in the copy
 	}
 	return err
+}
+
+// mayChange refuses a user's change of the draft that could not be saved. It needs the work lock.
+func (fs *filesystem) mayChange(n *node, user *meta.User) error {
+	if n.locks.anyLost() || fs.cell.leases.permit(user) == errLockLost {
+		return errLockLost // any process may be working for the holder, as under flock(1)
+	}
+	return fs.refuseIfLocked(n)
 }
 
 // beginEdits readies the scratch copy for a new draft.
@@ -355,94 +358,5 @@ func (fs *filesystem) beginEdits(n *node, emptying bool) error {
 	n.retire()
 	n.scratch = scratch
 	n.edits = &edits{base: contentOf(&attr)}
-	return nil
-}
-
-// save stores the draft of a handle's file. Closing is that handle if the kernel is closing it, and otherwise nil.
-func (fs *filesystem) save(h, closing *handle) error {
-	n := h.node
-	n.work.Lock()
-	defer n.work.Unlock()
-	if h.failure != nil {
-		return h.failure
-	}
-	return fs.commit(n, closing)
-}
-
-// commit stores the draft, if there is one. After most failures the draft stays and
-// may yet be stored, so a refusal by the cell is not reported as one.
-// Closing is the handle that the kernel is closing, if any.
-func (fs *filesystem) commit(n *node, closing *handle) error {
-	if n.draft == nil || n.draft.handle == nil {
-		return nil
-	}
-	fs.resume(n.draft.handle)
-	if n.draft.handle.session == nil {
-		return nil
-	}
-	err := fs.commitOnce(n, closing)
-	for try := 1; try < maxCommits && errors.Is(err, meta.VersionMismatch); try++ {
-		time.Sleep(rand.N(time.Duration(try) * time.Millisecond))
-		err = fs.commitOnce(n, closing)
-	}
-	if errors.Is(err, meta.Retained) {
-		n.frozen.Store(true)
-	}
-	if errors.Is(err, errLockLost) || errors.Is(err, meta.Retained) {
-		return fs.abandon(n, err)
-	}
-	if isRefusal(err) {
-		return fmt.Errorf("storing inode %d: %v", n.inode, err)
-	}
-	return staleIfGone(err)
-}
-
-// commitOnce makes the blob durable, and then points the file at it, provided
-// that the file has not changed meanwhile. blob.Store.Collect relies on that, and
-// it is why no write that another client has saved can go unseen.
-func (fs *filesystem) commitOnce(n *node, closing *handle) error {
-	if n.locks.anyLost() {
-		return errLockLost
-	}
-	err := fs.refresh(n)
-	if err != nil {
-		return err
-	}
-	if n.stored().Nlink == 0 && closing != nil {
-		return nil // nobody can open it again, and those who have it open elsewhere go by locks and syncs
-	}
-	attr, err := fs.rebase(n)
-	if err != nil {
-		return err
-	}
-	d := n.draft
-	content := client.Content{Size: uint64(d.size)}
-	if !d.blank {
-		content, err = fs.store.Put(context.Background(), &attr, n.scratch, d.size)
-		if err != nil {
-			return err
-		}
-	}
-	save := fs.through
-	if d.handle == closing && fs.mayCloseEarly(closing) {
-		save = fs.saveAndClose
-	}
-	reply, err := save(d.handle, meta.Request{
-		Op: meta.OpSetAttr, Set: meta.SetContent | d.keep, IfVersion: attr.Version, As: d.author,
-		Size: content.Size, Digest: content.Digest, Value: content.Locator, Mode: attr.Mode, Mtime: d.mtime,
-	})
-	if err == nil && !d.blank {
-		err = fs.store.Confirm(context.Background(), &reply.Attr)
-	}
-	if errors.Is(err, meta.OutcomeUnknown) {
-		n.edits.doubt(content)
-	}
-	if err != nil {
-		return err
-	}
-	reply.Attr.Digest = content.Digest // a writer that may not read is shown neither
-	reply.Attr.Locator = content.Locator
-	n.fetched = content
-	n.endSavedDraft(&reply.Attr)
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -32,8 +33,8 @@ type handle struct {
 	made bool
 	// owner is the file's first, if this handle made it.
 	owner uint32
-	// madeOutsideVaults says that it made the file, and not in a vault. No file can move into one.
-	madeOutsideVaults bool
+	// keepsUnsettled says that it only reads, but has a writer's handle in the cell.
+	keepsUnsettled bool
 	// place is the link that it was opened by.
 	place place
 
@@ -50,6 +51,8 @@ type handle struct {
 	mayMap bool
 	// leastEnd is at most any size that the kernel has gone by since the handle's last open, lock or fsync. The node's mu guards it.
 	leastEnd uint64
+	// released says that the kernel has released it.
+	released atomic.Bool
 	// finished says that its last read was at the end, or was of the whole file, as far as the mount has heard.
 	finished atomic.Bool
 	// failure says why what was written through the handle is lost. The work lock guards it too.
@@ -118,6 +121,7 @@ func (fs *filesystem) create(in *fuse.CreateIn, name string, out *fuse.CreateOut
 	if err != nil {
 		return fs.status(err)
 	}
+	sent := time.Now()
 	h := &handle{access: accessOf(in.Flags), user: fs.as(in.Caller), place: place{in.NodeId, name}}
 	reply, err := fs.cell.inSession(func(session *client.Session) (*meta.Reply, error) {
 		err := fs.cell.leases.permit(h.user)
@@ -135,11 +139,12 @@ func (fs *filesystem) create(in *fuse.CreateIn, name string, out *fuse.CreateOut
 	}
 	h.view = fs.enter(&reply.Attr, &in.InHeader, name, &out.EntryOut)
 	h.node = h.view.node
+	h.node.clock.check(sent, reply.Attr.Ctime)
 	h.id = reply.Handle
 	h.made = true
 	h.owner = reply.Attr.UID
 	inVault := reply.Vault.Inode != 0
-	h.madeOutsideVaults = !inVault
+	h.node.vaulted.Store(&inVault)
 	if inVault {
 		h.node.depositor.Store(processOf(in.Caller))
 	}
@@ -241,23 +246,6 @@ func (fs *filesystem) open(v *view, caller fuse.Caller, access meta.Access) (*ha
 	}
 	h.attach()
 	return h, nil
-}
-
-// returnsToDeposit reports whether the process that made a file in a vault is opening it for the
-// second time. Later times do not count, or else it would keep the file unlocked by polling it.
-func (n *node) returnsToDeposit(caller fuse.Caller) bool {
-	depositor := n.depositor.Load()
-	return depositor != 0 && depositor == processOf(caller) && n.depositor.CompareAndSwap(depositor, 0)
-}
-
-// keepUnsettled trades a reader's handle in the cell for a writer's, unless the file has settled.
-// A tool may check a deposit for longer than the settling time, and only then give it its name.
-func (fs *filesystem) keepUnsettled(h *handle) {
-	reader := h.id
-	_, err := fs.openIn(h, h.session, meta.Request{Access: h.access | meta.Write, Flags: meta.Created, As: h.user})
-	if err == nil {
-		closeHandle(h.session, h.node.inode, reader)
-	}
 }
 
 // attach makes a handle one of its node's.
@@ -378,6 +366,7 @@ func (fs *filesystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 		finish()
 		return
 	}
+	h.released.Store(true)
 	go func() {
 		defer finish()
 		err := fs.release(h)
@@ -396,7 +385,7 @@ func (fs *filesystem) finishReleases() {
 
 func (fs *filesystem) release(h *handle) error {
 	err := cmp.Or(fs.unlockHandle(h), fs.detach(h))
-	closeHandle(h.session, h.node.inode, h.id)
+	fs.closeInCell(h)
 	return err
 }
 

@@ -67,13 +67,13 @@ func (fs *filesystem) sharesPagesWithWriters(h *handle) (bool, error) {
 		n.frozen.Store(false) // the cell would have refused it
 		return false, nil
 	}
-	writers := slices.DeleteFunc(n.openHandles(), func(other *handle) bool { return !other.writes() })
+	written := n.viewsWith((*handle).writes)
 	attr := n.stored()
-	if !showsLock(&attr) && slices.ContainsFunc(writers, func(writer *handle) bool { return !writer.madeOutsideVaults }) {
+	if len(written) > 0 && !showsLock(&attr) && fs.mayBeInVault(n) {
 		err := fs.askIfFrozen(n)
 		if err != nil {
 			return false, err
 		}
 	}
-	return slices.Contains(n.viewsWith((*handle).writes), h.view) && n.looksLocked(), nil
+	return slices.Contains(written, h.view) && n.looksLocked(), nil
 }

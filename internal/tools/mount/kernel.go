@@ -254,6 +254,7 @@ func (v *view) publish(d *draft, e effect) {
 	n := v.node
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	n.date(d)
 	n.draft = d
 	for _, other := range n.views {
 		other.followLocked()

@@ -73,7 +73,7 @@ func (fs *filesystem) rebase(n *node) (meta.Attr, error) {
 	d.blank = d.blank && attr.Digest == meta.Digest{}
 	n.scratch.Close()
 	n.scratch = newer
-	n.setDraft(&d)
+	n.setMergedDraft(&d)
 	n.outdate()
 	return attr, nil
 }
@@ -97,8 +97,7 @@ func (fs *filesystem) abandon(n *node, why error) error {
 	for _, l := range n.locks.matching(lock.guardsWrites) {
 		l.handle.dropped = failure
 	}
-	n.discard()
-	n.outdate()
+	n.loseDraft()
 	return failure
 }
 

@@ -16,12 +16,15 @@ import (
 // replies that overtake each other, and outlive an inode that is still in use.
 type node struct {
 	inode uint64
-	// lookups is guarded by the lock of nodes.
-	lookups uint64
+	clock *clock
 	// denied says that the cell has denied a request by number. It is never cleared.
 	denied atomic.Bool
 	// frozen says that the cell refused a change when it was last asked, whatever the attributes show.
 	frozen atomic.Bool
+	// vaulted says whether it is in a vault, which no file enters or leaves. It is nil until that is known.
+	vaulted atomic.Pointer[bool]
+	// failed says that a change has failed or been dropped since the last save.
+	failed atomic.Bool
 	// depositor is the process that made the file in a vault, until it opens it again. Otherwise it is 0.
 	depositor atomic.Uint32
 
@@ -35,7 +38,11 @@ type node struct {
 
 	mu sync.Mutex
 	// attr has the highest version that the cell has shown.
-	attr meta.Attr
+	attr  meta.Attr
+	times ownTimes
+	// saving and closing are for whileSaving and whileClosing.
+	saving  bool
+	closing int
 	// views are those that the kernel knows, the oldest first.
 	views []*view
 	// kernelParent is the directory in which the kernel last found a directory, or 0.
@@ -53,16 +60,17 @@ type node struct {
 
 // draft describes changes to the contents that the cell has not yet been told of.
 type draft struct {
-	size         int64
-	mtime, ctime int64
+	size int64
+	// atime counts only if keep says so.
+	mtime, atime int64
 	// blank says that the contents are all zeros, and so need no blob.
 	blank bool
 	// handle is the one to store it through, and author the user to store it as.
 	// The handle is nil once no writer is left, as only a nameless file can be.
 	handle *handle
 	author *meta.User
-	// keep says which of the mtime and the mode were set after the last write,
-	// and must survive storing it.
+	// keep says which of the mtime and the mode were set after the last write, and must
+	// survive storing it, and whether an atime waits for that.
 	keep meta.Set
 }
 
@@ -93,6 +101,7 @@ func (n *node) observe(attr *meta.Attr) {
 	before := n.attr
 	n.attr = *attr
 	n.attr.Locator, n.attr.Text, n.attr.Holds = strings.Clone(attr.Locator), strings.Clone(attr.Text), make([]string, len(attr.Holds))
+	n.advanceTimes(&before)
 	if n.draft == nil {
 		n.keep(&before)
 	}
@@ -115,8 +124,16 @@ func (n *node) stored() meta.Attr {
 // withDraft returns the attributes as this machine sees them. It needs mu.
 func (n *node) withDraft() meta.Attr {
 	attr := n.attr
-	if d := n.draft; d != nil && !showsLock(&attr) {
-		attr.Size, attr.Mtime, attr.Ctime = uint64(d.size), d.mtime, max(attr.Ctime, d.ctime)
+	attr.Mtime = n.times.mtimeOf(&attr)
+	attr.Ctime = n.times.ctime
+	d := n.draft
+	if d == nil || showsLock(&attr) {
+		return attr
+	}
+	attr.Size = uint64(d.size)
+	attr.Mtime = d.mtime
+	if d.keep&meta.SetAtime != 0 {
+		attr.Atime = d.atime
 	}
 	return attr
 }
@@ -168,12 +185,25 @@ func (n *node) endDraft() {
 
 // endSavedDraft is endDraft for one that the cell has saved, with some attributes.
 func (n *node) endSavedDraft(saved *meta.Attr) {
-	n.observe(saved)
 	n.mu.Lock()
+	if n.draft.keep&meta.SetMtime == 0 {
+		n.times.mtime = n.draft.mtime
+		n.times.savedMtime = saved.Mtime
+	}
 	n.draft = nil
 	n.keep(saved) // another client's save may have followed, and been seen first
 	n.mu.Unlock()
 	n.endDraft()
+}
+
+// loseDraft drops a draft that will not be saved. It needs the work lock.
+func (n *node) loseDraft() {
+	n.discard()
+	n.outdate()
+	n.failed.Store(true)
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.stamp() // the contents that this machine shows have changed
 }
 
 // discard forgets the scratch copy and any draft in it.

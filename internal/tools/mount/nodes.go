@@ -20,6 +20,9 @@ type nodes struct {
 	byID    map[uint64]*view
 	// further counts the node IDs with furtherBit that have been given out.
 	further uint64
+	// forgotten has the times of the latest nodes to go, where those differed from the cell's.
+	forgotten notes[uint64, ownTimes]
+	clock     clock
 }
 
 func newNodes() *nodes {
@@ -32,7 +35,8 @@ func (t *nodes) remember(attr *meta.Attr) *view {
 	defer t.mu.Unlock()
 	n := t.byInode[attr.Inode]
 	if n == nil {
-		n = &node{inode: attr.Inode}
+		n = &node{inode: attr.Inode, clock: &t.clock}
+		n.times, _ = t.forgotten.take(n.inode)
 		t.byInode[n.inode] = n
 	}
 	n.observe(attr)
@@ -91,7 +95,11 @@ func (fs *filesystem) Forget(id, lookups uint64) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.views = slices.DeleteFunc(n.views, func(other *view) bool { return other == v })
-	if len(n.views) == 0 {
-		delete(t.byInode, n.inode)
+	if len(n.views) > 0 {
+		return
+	}
+	delete(t.byInode, n.inode)
+	if n.times.ctime != n.attr.Ctime {
+		t.forgotten.put(n.inode, n.times)
 	}
 }

@@ -57,6 +57,8 @@ type view struct {
 type version struct {
 	// attr names them. It is never changed.
 	attr meta.Attr
+	// mtime is theirs, unless it has been set through the view since. The node's mu guards it.
+	mtime int64
 	// copy is nil until they are needed. The work lock guards it.
 	copy *os.File
 	// unlike are the latest contents that have proved not to begin with these. The work lock guards it too.
@@ -106,7 +108,7 @@ func (n *node) keep(shown *meta.Attr) {
 	}
 	for _, h := range n.handles {
 		if h.reads() && h.view.kept == nil {
-			h.view.kept = &version{attr: *shown}
+			h.view.kept = &version{attr: *shown, mtime: n.times.mtimeOf(shown)}
 		}
 	}
 }
@@ -161,9 +163,18 @@ func (v *view) attr() meta.Attr {
 	attr := v.node.withDraft()
 	if v.kept != nil {
 		attr.Size = v.kept.attr.Size
-		attr.Mtime = v.kept.attr.Mtime
+		attr.Mtime = v.kept.mtime
 	}
 	return attr
+}
+
+// showNewMtime is called once the mtime has been set through a view.
+func (v *view) showNewMtime() {
+	v.node.mu.Lock()
+	defer v.node.mu.Unlock()
+	if v.kept != nil {
+		v.kept.mtime = v.node.attr.Mtime
+	}
 }
 
 // retire gives up the scratch copy, which holds no draft, to the views that keep its contents. It needs the work lock.

@@ -1,0 +1,118 @@
+package mount
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"ledgerline/meta"
+)
+
+// This file is about files in a vault, which settle some time after the cell has closed their last writer's handle.
+
+// handOverRest is the wait between two tries to leave a failed deposit unlocked.
+const handOverRest = time.Second
+
+// returnsToDeposit reports whether the process that made a file in a vault is opening it for the
+// second time. Later times do not count, or else it would keep the file unlocked by polling it.
+func (n *node) returnsToDeposit(caller fuse.Caller) bool {
+	depositor := n.depositor.Load()
+	return depositor != 0 && depositor == processOf(caller) && n.depositor.CompareAndSwap(depositor, 0)
+}
+
+// keepUnsettled trades a reader's handle in the cell for a writer's, unless the file has settled.
+// A tool may check a deposit for longer than the settling time, and only then give it its name.
+func (fs *filesystem) keepUnsettled(h *handle) {
+	reader := h.id
+	_, err := fs.openIn(h, h.session, meta.Request{Access: h.access | meta.Write, Flags: meta.Created, As: h.user})
+	if err == nil {
+		h.keepsUnsettled = true
+		closeHandle(h.session, h.node.inode, reader)
+	}
+}
+
+// mayBeInVault asks the cell once, and says yes if that fails.
+func (fs *filesystem) mayBeInVault(n *node) bool {
+	if known := n.vaulted.Load(); known != nil {
+		return *known
+	}
+	reply, err := fs.reach(n, n.placeFor(anyThread), meta.Request{Op: meta.OpUsage}, fs.cell.do)
+	if err != nil {
+		return true
+	}
+	vaulted := reply.Vault.Inode != 0
+	n.vaulted.Store(&vaulted)
+	return vaulted
+}
+
+// isUnfilledDeposit reports whether a file is in a vault, and none of its contents have been saved.
+func (fs *filesystem) isUnfilledDeposit(n *node) bool {
+	attr := n.stored()
+	return attr.Digest == meta.Digest{} && attr.Nlink > 0 && fs.mayBeInVault(n)
+}
+
+// breakOffDeposit follows a write that failed. Otherwise the close would save the part before it, and the vault would lock that.
+func (fs *filesystem) breakOffDeposit(h *handle, why error) {
+	n := h.node
+	n.work.Lock()
+	defer n.work.Unlock()
+	if h.failure != nil || !fs.isUnfilledDeposit(n) {
+		return
+	}
+	_ = fs.abandon(n, why)
+	h.failure = why
+	go fs.updateKernel(n) // the write may hold a page
+}
+
+// closeInCell closes the cell's handle, once the file has been detached.
+func (fs *filesystem) closeInCell(h *handle) {
+	n := h.node
+	if h.id == 0 || !h.writes() && !h.keepsUnsettled || !fs.mayBeInVault(n) {
+		closeHandle(h.session, n.inode, h.id)
+		return
+	}
+	if n.failed.Load() && fs.isUnfilledDeposit(n) {
+		fs.closeFailedDeposit(h)
+		return
+	}
+	n.whileClosing(func() {
+		closeHandle(h.session, n.inode, h.id)
+		_ = fs.refresh(n) // at worst the ctime advances
+	})
+}
+
+// closeFailedDeposit leaves the file unlocked, so that the deposit can be repeated. Until that has been
+// arranged the handle stays open, which keeps the file from settling, and the session's end would do the rest.
+func (fs *filesystem) closeFailedDeposit(h *handle) {
+	if fs.closeThroughLastSession(h) {
+		return
+	}
+	go func() {
+		for done := false; !done; done = fs.closeThroughLastSession(h) {
+			select {
+			case <-h.session.Lost():
+				return
+			case <-time.After(handOverRest):
+			}
+		}
+	}()
+}
+
+// closeThroughLastSession reports whether it has closed a handle. The cell leaves a file without contents unlocked if its
+// last writer's session ends, as when a mount dies (spec/SPEC.md §13). So a session is opened to be that last writer.
+func (fs *filesystem) closeThroughLastSession(h *handle) bool {
+	last, err := fs.cell.client.OpenSession(context.Background(), sessionTTL)
+	if err != nil {
+		return false
+	}
+	defer last.Close(context.Background()) // it expires otherwise
+	request := meta.Request{Op: meta.OpOpen, Access: meta.Write, Flags: meta.Created, As: fs.vetted()}
+	_, err = fs.reach(h.node, h.place, request, senderOf(last))
+	if err != nil && !errors.Is(err, meta.Retained) && !errors.Is(err, meta.NotFound) {
+		return false
+	}
+	closeHandle(h.session, h.node.inode, h.id)
+	return true
+}

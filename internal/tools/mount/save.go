@@ -1,0 +1,127 @@
+package mount
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"ledgerline/client"
+	"ledgerline/meta"
+)
+
+// maxCommits is how often a draft is stored for a file that others keep changing.
+const maxCommits = 64
+
+// save stores the draft of a handle's file. Closing is that handle if the kernel is closing it, and otherwise nil.
+func (fs *filesystem) save(h, closing *handle) error {
+	n := h.node
+	n.work.Lock()
+	defer n.work.Unlock()
+	if h.failure != nil {
+		return h.failure
+	}
+	return fs.commit(n, closing)
+}
+
+// commit stores the draft, if there is one. After most failures the draft stays and
+// may yet be stored, so a refusal by the cell is not reported as one.
+// Closing is the handle that the kernel is closing, if any.
+func (fs *filesystem) commit(n *node, closing *handle) error {
+	if n.draft == nil || n.draft.handle == nil {
+		return nil
+	}
+	fs.resume(n.draft.handle)
+	if n.draft.handle.session == nil {
+		return nil
+	}
+	err := fs.commitOnce(n, closing)
+	for try := 1; try < maxCommits && errors.Is(err, meta.VersionMismatch); try++ {
+		time.Sleep(rand.N(time.Duration(try) * time.Millisecond))
+		err = fs.commitOnce(n, closing)
+	}
+	if errors.Is(err, meta.Retained) {
+		n.frozen.Store(true)
+	}
+	if errors.Is(err, errLockLost) || errors.Is(err, meta.Retained) {
+		return fs.abandon(n, err)
+	}
+	if isRefusal(err) {
+		return fmt.Errorf("storing inode %d: %v", n.inode, err)
+	}
+	return staleIfGone(err)
+}
+
+// commitOnce makes the blob durable, and then points the file at it, provided
+// that the file has not changed meanwhile. blob.Store.Collect relies on that, and
+// it is why no write that another client has saved can go unseen.
+func (fs *filesystem) commitOnce(n *node, closing *handle) error {
+	if n.locks.anyLost() {
+		return errLockLost
+	}
+	err := fs.refresh(n)
+	if err != nil {
+		return err
+	}
+	if n.stored().Nlink == 0 && closing != nil {
+		return nil // nobody can open it again, and those who have it open elsewhere go by locks and syncs
+	}
+	attr, err := fs.rebase(n)
+	if err != nil {
+		return err
+	}
+	d := n.draft
+	content := client.Content{Size: uint64(d.size)}
+	if !d.blank {
+		content, err = fs.store.Put(context.Background(), &attr, n.scratch, d.size)
+		if err != nil {
+			return err
+		}
+	}
+	var reply *meta.Reply
+	sent := time.Now()
+	n.whileSaving(func() { reply, err = fs.point(n, &attr, content, closing) })
+	misdated := err == nil && !n.clock.check(sent, reply.Attr.Ctime)
+	if err == nil && !d.blank {
+		err = fs.store.Confirm(context.Background(), &reply.Attr)
+	}
+	if errors.Is(err, meta.OutcomeUnknown) {
+		n.edits.doubt(content)
+	}
+	if err != nil {
+		return err
+	}
+	n.fetched = content
+	n.failed.Store(false)
+	n.endSavedDraft(&reply.Attr)
+	if misdated {
+		fs.redate(n, d, reply.Attr.Version)
+	}
+	return nil
+}
+
+// point has the cell point a file, which has some attributes, at the stored contents of its draft.
+func (fs *filesystem) point(n *node, attr *meta.Attr, content client.Content, closing *handle) (*meta.Reply, error) {
+	d := n.draft
+	save := fs.through
+	if d.handle == closing && fs.mayCloseEarly(closing) {
+		save = fs.saveAndClose
+	}
+	request := meta.Request{
+		Op: meta.OpSetAttr, Set: meta.SetContent | meta.SetMtime | d.keep, IfVersion: attr.Version, As: d.author,
+		Size: content.Size, Digest: content.Digest, Value: content.Locator, Mode: attr.Mode, Mtime: d.mtime, Atime: d.atime,
+	}
+	reply, err := save(d.handle, request)
+	if errors.Is(err, meta.NotPermitted) { // under rules 5 only the owner may give a time
+		request.Set &^= meta.SetMtime | meta.SetAtime
+		reply, err = save(d.handle, request)
+	}
+	if err != nil {
+		return nil, err
+	}
+	reply.Attr.Digest = content.Digest // a writer that may not read is shown neither
+	reply.Attr.Locator = content.Locator
+	n.observe(&reply.Attr)
+	return reply, nil
+}

@@ -1,0 +1,48 @@
+# A file's times, and what a failed save leaves
+
+## The problem
+
+A write reaches the cell only with its save. Three faults followed from treating the two as one moment.
+
+- `cp -p` set the mtime in the cell before the close. If that failed, the old bytes had the new mtime, and `rsync` and `cp -u` then skipped the file.
+- The save gave the file new times. git notes those of its `fstat` before the close, so a rebase stopped on changes that were not there.
+- A failed deposit's handle was closed like any other, so the vault locked the empty file for its whole period.
+
+`TestTimesAreThoseOfALocalDisk` runs 27 sequences of calls on ext4 and on the mount, in a vault and outside. It reported 131 differences before the change, and none after.
+
+## The mtime
+
+The draft has it, and the save carries it. Setting the old mtime again after a failure was rejected, since a mount that is killed cannot.
+A draft may be dropped before `cp` sets the times, so a given mtime is refused while a writer whose changes were dropped is open.
+Mapped pages are collected before a `stat` and before a time is set. Otherwise the close would date them.
+
+The mode, the owner and extended attributes are still saved at once. A local disk keeps them after a failed write too, and a `chmod 600` must not wait for somebody's log to be closed.
+
+Writes are now dated by the machine's clock, which may be wrong. Each create and save shows the cell's time, and a clock that is over 2 s off is corrected (`clock.go`).
+On a local cell, a `touch` just after another file's close was dated 5 to 43 ms later than that file's write, in 100 tries. One between the write and the close was dated 3 to 10 ms earlier, since the cell's time trails.
+
+## The ctime
+
+| Option | Result |
+|---|---|
+| Save at each `fstat`, as NFS does | Not built. `cp` calls it just after `O_TRUNC`, so the old contents would be lost before the new were safe, and each call would store the whole file. |
+| Let the save carry a ctime | Not built. An incremental backup that ran elsewhere between the write and the save would miss the file for good. A vault's period also counts from the ctime. |
+| The writer's machine goes on showing the ctime of the write | Chosen. Each machine dates the change by when it could first see it. |
+
+The cost is that two machines show different ctimes. After a new mount, git reads such files once more, and finds them unchanged.
+A vault stamps a file when a writer closes it, and the reply has no attributes. So that close is followed by one more read, and a file that the mount did not make costs one to learn whether it is in a vault.
+
+## A failed deposit
+
+| Option | Result |
+|---|---|
+| Remove the file | Not built. Its creation was confirmed, and tools that remove their own remains would fail to. |
+| A flag on `Close` | It needs new rules, and so helps no cell before its switch. |
+| Make a short session the file's last writer, and end it | Chosen. The cell then treats it as it does a dead mount's deposit. It costs three more writes, only after a failure. |
+
+A write that fails for lack of room in `$TMPDIR` drops the deposit's draft, or else the close would save the first part and the vault would lock that.
+A deposit of which some contents were confirmed still settles as it was last saved. Otherwise a depositor could keep any file unlocked by ending it with a write that fails.
+
+## Tests
+
+`times_test.go` and `failedsave_test.go` in `internal/tools/mount`.
