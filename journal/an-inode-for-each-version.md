@@ -27,6 +27,20 @@ The second node ID of a held file ([M16](bugs/M16-a-held-file-that-read-forged.m
 - **Former ends belong to the view**, and a lock no longer forgets them. A write at one has its caller looked at in `/proc`, so an `RWF_APPEND` now lands at the end, and a `pwrite` where it was meant. Both used to give `ESTALE`.
   A caller that cannot be seen is refused, unless its own descriptor was locked or synced since. Refusing that too would break SQLite, whose next page often begins at a former end.
 
+## A file that has shrunk
+
+A trial made random locked writes and truncations through nine descriptors on three mounts, beside a reader on each that never rested. Within 200 steps of each of 8 runs, a read under the lock ended in zeros up to a former end.
+Only a reply lowers the kernel's size, and Linux ignores that if a notification or another short read has overtaken it.
+
+| Change | Result |
+|---|---|
+| Names lead to a new view once a file has shrunk, and short reads take turns with notifications (`shrink.go`). | Zeros in 2 of 8 runs of 500 steps. |
+| A read-ahead that lies wholly beyond the end is refused once. | No zeros in 32 runs, and one `ESTALE`. |
+| A read that comes 20 ms into a notification counts as younger. | Neither in 40 runs. |
+
+The turns assume that a request or a reply passes between the kernel and the mount within 20 ms. The certain way is a `stat` of the descriptor by another process, which was not built:
+it needs a fork for each such lock, and a descriptor that `/proc` shows.
+
 ## Wrong guesses
 
 - A `NOTIFY_STORE` of no bytes should raise the size without touching a page. go-fuse sends none, so the last byte stays.

@@ -55,7 +55,7 @@ func (fs *filesystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.A
 	v := fs.nodes.view(in.NodeId)
 	n := v.node
 	if in.Flags()&fuse.FUSE_GETATTR_FH == 0 {
-		fs.collectMappedWrites(n) // they count for the times, and the close must not change those
+		fs.collectBeside(n, nil) // they count for the times, and the close must not change those
 	}
 	err := fs.refresh(n)
 	if isRefusal(err) && slices.ContainsFunc(n.openHandles(), func(h *handle) bool { return h.made }) {
@@ -94,7 +94,7 @@ func (fs *filesystem) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.A
 		request.Set &^= meta.SetMtimeNow // the new contents bring their own
 	}
 	if request.Set&setsMtime != 0 && !resize {
-		fs.collectMappedWrites(n) // they came first, and must not undo it later
+		fs.collectBeside(n, nil) // they came first, and must not undo it later
 	}
 	if request.Set != 0 || !resize {
 		err = fs.setAttr(v, &in.InHeader, request)

@@ -40,6 +40,17 @@ func (fs *filesystem) load(n *node) error {
 func (fs *filesystem) Read(_ <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
 	h := fs.handles.get(in.Fh)
 	n := h.node
+	var hasTurn bool
+	var err error
+	if in.ReadFlags&fuse.READ_LOCKOWNER == 0 { // the kernel names an owner only for a read that is not into its pages
+		hasTurn, err = h.view.beginRead(extent{int64(in.Offset), int64(in.Offset) + int64(in.Size)})
+	}
+	if err != nil {
+		return nil, fs.status(err)
+	}
+	if hasTurn {
+		defer h.view.endRead()
+	}
 	n.work.Lock()
 	defer n.work.Unlock()
 	if n.locks.matching(func(l lock) bool { return l.handle == h }).anyLost() {
@@ -55,7 +66,7 @@ func (fs *filesystem) Read(_ <-chan struct{}, in *fuse.ReadIn, buffer []byte) (f
 		return nil, fs.status(err)
 	}
 	if err == io.EOF {
-		h.view.showEnd(in.Offset + uint64(count))
+		h.view.showEnd(in.Offset+uint64(count), hasTurn)
 	}
 	return fuse.ReadResultData(buffer[:count]), fuse.OK
 }
@@ -72,6 +83,7 @@ func (fs *filesystem) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (u
 	}
 	var count int
 	var displaced bool
+	defer h.view.hasPages.Store(true)
 	err := fs.edit(h, in.Offset+uint64(len(data)), func(n *node, d *draft) (effect, error) {
 		appends, err := h.isAppend(in, d)
 		if err != nil {

@@ -23,6 +23,8 @@ var errConflict = errors.New("another client changed the same part of the file m
 // extent is the bytes of a file from start up to, but not including, end.
 type extent struct{ start, end int64 }
 
+func (e extent) overlaps(other extent) bool { return e.start < other.end && other.start < e.end }
+
 // edits records how a draft differs from the contents that it began with, so
 // that it can be laid over contents that another client has saved since.
 //

@@ -33,18 +33,12 @@ func (v *view) showSize(size uint64) {
 	}
 	v.shownSize = size
 	v.kernelSize = min(v.kernelSize, size)
+	v.kernelLimit = max(v.kernelLimit, size)
 	for _, h := range v.node.handles {
 		if h.view == v {
 			h.leastEnd = min(h.leastEnd, size)
 		}
 	}
-}
-
-// showEnd is for a read that comes short, which lowers the kernel's size.
-func (v *view) showEnd(end uint64) {
-	v.node.mu.Lock()
-	defer v.node.mu.Unlock()
-	v.showSize(min(v.shownSize, end))
 }
 
 // outdate takes note that some bytes have changed behind the kernel's back. It needs mu.
@@ -69,7 +63,7 @@ func (n *node) outdate() {
 func (v *view) isOutdated(pages extent) bool {
 	v.node.mu.Lock()
 	defer v.node.mu.Unlock()
-	return v.pagesDroppedAt < v.outdatings && pages.start < v.outdated.end && v.outdated.start < pages.end
+	return v.pagesDroppedAt < v.outdatings && pages.overlaps(v.outdated)
 }
 
 // outgrewKernel reports whether the kernel may take the file for shorter than it is.
@@ -81,20 +75,31 @@ func (v *view) outgrewKernel() bool {
 
 func (v *view) needsUpdate() bool { return v.isOutdated(everything) || v.outgrewKernel() }
 
-// expireAttributes keeps a cached size from cutting new contents short. It never blocks.
+// expireAttributes keeps a cached size from cutting new contents short. It never blocks, and so can take no turn.
 func (fs *filesystem) expireAttributes(v *view) {
-	if fs.Cache > 0 {
+	if fs.Cache > 0 && !v.mayShowZeros() {
 		fs.server.InodeNotify(v.id, -1, 0)
 	}
 }
 
 // collectMappedWrites has the kernel hand over what was written through mappings.
-func (fs *filesystem) collectMappedWrites(n *node) { fs.collectBeside(n, nil) }
+func (fs *filesystem) collectMappedWrites(n *node) {
+	for _, v := range n.viewsWith(func(h *handle) bool { return h.mayMap }) {
+		fs.dropPages(v)
+	}
+}
 
-// collectBeside is collectMappedWrites for all views but one.
+// collectBeside is collectMappedWrites for the views but own, which may be nil. It is
+// called often, and so spares those that have no pages: the kernel ignores the replies that a notification overtakes.
 func (fs *filesystem) collectBeside(n *node, own *view) {
 	for _, v := range n.viewsWith(func(h *handle) bool { return h.mayMap && h.view != own }) {
-		v.await(own, func() { fs.dropPages(v) })
+		v.await(own, func() {
+			v.telling.Lock()
+			defer v.telling.Unlock()
+			if v.hasPages.Load() {
+				fs.invalidate(v)
+			}
+		})
 	}
 }
 
@@ -102,7 +107,15 @@ func (fs *filesystem) collectBeside(n *node, own *view) {
 func (fs *filesystem) dropPages(v *view) {
 	v.telling.Lock()
 	defer v.telling.Unlock()
-	fs.server.InodeNotify(v.id, 0, 0)
+	fs.invalidate(v)
+}
+
+// invalidate is dropPages for one who holds telling.
+func (fs *filesystem) invalidate(v *view) fuse.Status {
+	return v.notify(func() fuse.Status {
+		v.hasPages.Store(false)
+		return fs.server.InodeNotify(v.id, 0, 0)
+	})
 }
 
 // await runs something that needs a view's pages, for a call on the view own, and reports whether it has ended.
@@ -184,7 +197,7 @@ func (fs *filesystem) dropOutdatedPages(v *view) {
 	n.mu.Lock()
 	outdatings, needed := v.outdatings, v.pagesDroppedAt < v.outdatings
 	n.mu.Unlock()
-	if !needed || fs.server.InodeNotify(v.id, 0, 0) != fuse.OK {
+	if !needed || fs.invalidate(v) != fuse.OK {
 		return
 	}
 	n.work.Lock()
@@ -200,13 +213,13 @@ func (fs *filesystem) dropOutdatedPages(v *view) {
 
 // growKernel puts the file's last byte in the kernel's cache, which is the only way to give it a size unasked.
 func (fs *filesystem) growKernel(v *view) {
-	fs.server.InodeNotify(v.id, 0, 0) // a mapping may have changed that byte
+	fs.invalidate(v) // a mapping may have changed that byte
 	offset, last := fs.lastByte(v)
 	if last == nil {
 		return
 	}
-	fs.server.InodeNotifyStoreCache(v.id, offset, last)
-	fs.server.InodeNotify(v.id, offset, 1) // a write may have changed it meanwhile
+	v.notify(func() fuse.Status { return fs.server.InodeNotifyStoreCache(v.id, offset, last) })
+	fs.invalidate(v) // a write may have changed it meanwhile
 }
 
 // lastByte counts the byte as given to the kernel, so that a later truncation can lower
@@ -268,6 +281,7 @@ func (v *view) publish(d *draft, e effect) {
 	if e.resized {
 		v.showSize(e.end)
 		v.formerEnds = nil
+		v.kernelLimit = e.end
 	} else if v.kernelSize < e.end && e.end < v.shownSize {
 		v.noteFormerEnd(e.end)
 	}
@@ -275,6 +289,7 @@ func (v *view) publish(d *draft, e effect) {
 		v.pagesDroppedAt = v.outdatings // the kernel truncates its own
 	}
 	v.shownSize = max(v.shownSize, e.end)
+	v.kernelLimit = max(v.kernelLimit, e.end)
 	if !e.resized { // a truncation by name may yet fail
 		v.kernelSize = max(v.kernelSize, e.end)
 	}

@@ -31,7 +31,6 @@ func (fs *filesystem) noteSizeRequest(h *handle, thread uint32) {
 	n.mu.Unlock()
 	h.finished.Store(atEnd || offset == 0)
 	if atEnd && v.keptVersion() != nil {
-		v.emptied.Store(true)
 		fs.dropPages(v)
 	}
 }
@@ -39,7 +38,7 @@ func (fs *filesystem) noteSizeRequest(h *handle, thread uint32) {
 // notePageRequest is called before a view's pages are read for a thread. It needs the work lock.
 func (fs *filesystem) notePageRequest(h *handle, thread uint32) {
 	v := h.view
-	if !v.emptied.Swap(false) || !h.finished.Load() || !h.isOnlyReader() {
+	if v.hasPages.Swap(true) || v.keptVersion() == nil || !h.finished.Load() || !h.isOnlyReader() {
 		return
 	}
 	if callOf(thread).readOffset() != 0 {

@@ -32,8 +32,8 @@ type view struct {
 	telling sync.Mutex
 	// changing counts the calls that are changing the file through this view.
 	changing atomic.Int32
-	// emptied says that the kernel has read no page since all were dropped for a reader at the end.
-	emptied atomic.Bool
+	// hasPages says that the kernel has read or written since its pages were last dropped.
+	hasPages atomic.Bool
 	// begun says that the kernel has read from it since it was last closed. The node's work lock guards it.
 	begun bool
 
@@ -43,8 +43,9 @@ type view struct {
 	kept *version
 	// left is the version that it kept, until the kernel has dropped the pages of that. It is changed under the work lock too.
 	left *version
-	// shownSize is the size that the kernel was last given, and kernelSize is at most the one that it goes by.
-	shownSize, kernelSize uint64
+	// shownSize is the size that the kernel was last given. The one that it goes by lies from kernelSize to kernelLimit.
+	shownSize, kernelSize, kernelLimit uint64
+	turns                              turns
 	// formerEnds are the other sizes that the kernel may have gone by when its next write began.
 	formerEnds []uint64
 	// outdatings counts the times that the contents changed behind the kernel's back, and pagesDroppedAt is
@@ -91,7 +92,7 @@ func (n *node) viewForNames() (idle *view) {
 	locked := n.frozen.Load() || showsLock(&n.attr)
 	for _, v := range n.views {
 		switch {
-		case v.kept != nil, locked && v.has((*handle).writes):
+		case v.kept != nil, v.isTooLong(), locked && v.has((*handle).writes):
 		case v.has(anyHandle):
 			return v
 		case idle == nil:
@@ -109,6 +110,11 @@ func (n *node) keep(shown *meta.Attr) {
 	for _, h := range n.handles {
 		if h.reads() && h.view.kept == nil {
 			h.view.kept = &version{attr: *shown, mtime: n.times.mtimeOf(shown)}
+		}
+	}
+	for _, v := range n.views {
+		if v.kept == nil && v.isTooLong() {
+			v.outdate(everything) // the kernel then asks for the size again
 		}
 	}
 }
@@ -302,7 +308,7 @@ func (fs *filesystem) checkSeen(v *view, changed extent) error {
 	return nil
 }
 
-// admit decides on an open of a view that keeps a version. After ESTALE the kernel looks the name up and tries once more.
+// admit decides on an open of a view that keeps a version, or is too long. After ESTALE the kernel looks the name up and tries once more.
 // If that lookup found this view, its version is as new as the call. Otherwise the call came by no
 // name, as through /proc or a bind mount, and can see the newest contents only if the view follows. It needs the work lock.
 func (fs *filesystem) admit(v *view, thread uint32) error {
@@ -310,7 +316,8 @@ func (fs *filesystem) admit(v *view, thread uint32) error {
 	newest, isSecondTry := fs.outdatedOpens.take(open)
 	kept := v.keptVersion()
 	switch {
-	case kept == nil, isSecondTry && kept.attr.Version >= newest:
+	case kept == nil && (isSecondTry || !v.mayShowZeros()):
+	case isSecondTry && kept.attr.Version >= newest:
 	case !isSecondTry, thread == 0: // all callers outside the mount's PID namespace have that number
 		fs.outdatedOpens.put(open, v.node.stored().Version)
 		return syscall.ESTALE

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"ledgerline/internal/daemon/gateway/gatewaytest"
@@ -309,4 +310,32 @@ func TestTwoViewsAreMappedAndAppendedToAtOnce(t *testing.T) {
 	writers.Wait()
 	r.ok(files[1].Sync())
 	r.holds(there.path("f"), strings.Repeat("*"+strings.Repeat(".", page-1), 2)+strings.Repeat("record", 2*records))
+}
+
+// The test plays the kernel, which would ignore the size in these replies, and show zeros up to the former end.
+func TestNoShortReadIsOvertakenAfterAFileHasShrunk(t *testing.T) {
+	r := newRig(t)
+	here, there := r.mount(), r.mount()
+	r.ok(there.write("f", strings.Repeat("o", 3*page)))
+	file := r.open(here.path("f"))
+	number := here.lastHandle()
+	v := here.fs.handles.get(number).view
+	r.ok(there.write("f", "new"))
+	r.ok(flock(file, unix.LOCK_SH))
+	r.openWith(file.Name(), os.O_RDONLY)
+	if here.fs.handles.get(here.lastHandle()).view == v {
+		t.Error("a new descriptor has the former size")
+	}
+	read := func(offset uint64) fuse.Status {
+		_, status := here.fs.Read(nil, &fuse.ReadIn{Fh: number, Offset: offset, Size: page}, make([]byte, page))
+		return status
+	}
+	r.want(unix.Errno(read(page)), unix.ESTALE)
+	r.want(unix.Errno(v.notify(func() fuse.Status {
+		v.turns.notifiedAt = time.Now().Add(time.Hour) // however long the read takes to come
+		return read(0)
+	})), unix.ESTALE)
+	if beyond, all := readAt(file, 2*page, 1), readAt(file, 0, 3*page); beyond != "" || all != "new" {
+		t.Errorf("it reads %.10q, and %q beyond its end", all, beyond)
+	}
 }
