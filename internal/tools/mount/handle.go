@@ -367,8 +367,10 @@ func (fs *filesystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 		return
 	}
 	h.released.Store(true)
+	fs.nodes.retain(h.view) // a new node for the file would know nothing of its locks and its draft
 	go func() {
 		defer finish()
+		defer fs.Forget(h.view.id, 1)
 		err := fs.release(h)
 		if err != nil {
 			fs.Log.Error("a file was closed, and its changes could not be stored", "inode", h.node.inode, "error", err)

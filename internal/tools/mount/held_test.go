@@ -27,6 +27,7 @@ func eachLock(t *testing.T, test func(r *rig, writer *os.File, lock func())) {
 			must(r.session.MakeVault(t.Context(), "v", meta.Compliance, time.Hour, time.Hour))
 			m := r.mount()
 			r.ok(m.write("v/deed", deed))
+			r.awaitReleases(m) // a release in a vault asks for the attributes, which would show the lock
 			test(r, r.open(m.path("v/deed")), func() { lock(r) })
 		})
 	}

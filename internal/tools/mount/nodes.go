@@ -56,6 +56,13 @@ func (t *nodes) remember(attr *meta.Attr) *view {
 	return v
 }
 
+// retain keeps a view that the kernel knows until one more lookup is forgotten.
+func (t *nodes) retain(v *view) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	v.lookups++
+}
+
 func (t *nodes) view(id uint64) *view {
 	t.mu.Lock()
 	defer t.mu.Unlock()

@@ -265,7 +265,7 @@ func TestTheTimesOfASaveOutlastTheKernelsMemory(t *testing.T) {
 	m := r.mount()
 	r.ok(m.write("f", "text"))
 	r.awaitReleases(m)
-	before := must(os.Stat(m.path("f")))
+	before := must(r.openWith(m.path("f"), unix.O_PATH).Stat()) // the real kernel must not forget it meanwhile
 
 	// The test plays the kernel, which forgets the file and finds it again.
 	attr := must(r.client.Stat(t.Context(), "f"))
