@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"iter"
 	"os"
 	"sync"
@@ -21,16 +22,14 @@ import (
 )
 
 // ErrCorrupt says that a blob is not what the cell voted for.
-var ErrCorrupt = errors.New("the stored contents do not match the voted size and digest")
+var ErrCorrupt = errors.New("the stored contents do not match the size and digest")
 
 // backend is a place for blobs, by locator.
 type backend interface {
-	// prepare makes all that put needs for the locators beneath a folder, and keeps its users from each other's blobs.
+	// prepare makes all that put needs for the locators beneath a folder, and closes that to other Unix users.
 	prepare(ctx context.Context, folder string) error
 	// hidesNames reports whether a user can be kept from a blob by not knowing its name.
 	hidesNames() bool
-	// takeOver leaves a blob's writer no way to change it. If that takes a copy, it makes that under the spare name, with fill.
-	takeOver(locator, spare string, fill func(*os.File) error) error
 	// find fails with fs.ErrNotExist if there is no such blob.
 	find(ctx context.Context, locator string) error
 	// put returns once the blob is durable. A failure may leave part of it.
@@ -38,8 +37,15 @@ type backend interface {
 	get(ctx context.Context, locator string) (io.ReadCloser, error)
 	// remove succeeds if there is no such blob.
 	remove(ctx context.Context, locator string) error
+	removeMany(ctx context.Context, locators []string) error
+	// purge is remove, but also frees what that would only hide. It fails with errLocked if the store forbids that.
+	purge(ctx context.Context, locator string) error
 	// list yields the locators beneath a folder, and ends after an error.
 	list(ctx context.Context, folder string) iter.Seq2[string, error]
+	// listAll is list, with what has been removed and not purged.
+	listAll(ctx context.Context, folder string) iter.Seq2[string, error]
+	// eachUpload visits the puts beneath a folder that are unfinished and that no listing shows, until a visit fails.
+	eachUpload(ctx context.Context, folder string, visit func(locator string, abort func() error) error) error
 	// sync makes blobs durable that something else has copied there.
 	sync() error
 	space() (totalBytes, freeBytes uint64, err error)
@@ -96,7 +102,7 @@ func (s *Store) checkOrRemove(ctx context.Context, inode uint64, locator string)
 		err = s.checkAssigned(ctx, inode)
 	}
 	if err != nil {
-		_ = s.remove(ctx, locator) // it is collected otherwise
+		tidy(ctx, func(ctx context.Context) error { return s.remove(ctx, locator) })
 	}
 	return err
 }
@@ -126,7 +132,7 @@ func (s *Store) Fetch(ctx context.Context, file *meta.Attr) (*os.File, error) {
 		return nil, err
 	}
 	if file.Digest != (meta.Digest{}) {
-		err = s.copyChecked(ctx, scratch, file)
+		err = s.copyOwn(ctx, scratch, file)
 	}
 	if err == nil {
 		err = scratch.Truncate(int64(file.Size))
@@ -151,24 +157,54 @@ func newScratch() (*os.File, error) {
 	return scratch, nil
 }
 
-func (s *Store) copyChecked(ctx context.Context, to *os.File, file *meta.Attr) error {
+func (s *Store) copyOwn(ctx context.Context, to *os.File, file *meta.Attr) error {
 	// Whoever has learnt a locator must not have root's mount read it, by giving
 	// it to a file of their own. A restored file has another cluster's, but keeps its number.
 	o, ok := parseLocator(file.Locator)
 	if !ok || o.inode != file.Inode {
 		return errors.New("the locator was not made for this file")
 	}
+	return s.copyChecked(ctx, to, o, file.Size, file.Digest)
+}
+
+// copyChecked may leave the copy short of the zeros at its end.
+func (s *Store) copyChecked(ctx context.Context, to *os.File, o origin, size uint64, digest meta.Digest) error {
 	stored, err := s.get(ctx, o.name)
 	if err != nil {
 		return err
 	}
 	defer stored.Close()
 	hash := sha256.New()
-	size, err := copySparse(to, io.TeeReader(io.LimitReader(o.key.decrypt(stored), int64(file.Size)+1), hash))
-	if err == nil && (uint64(size) != file.Size || meta.Digest(hash.Sum(nil)) != file.Digest) {
+	copied, err := copySparse(to, io.TeeReader(io.LimitReader(o.key.decrypt(stored), int64(size)+1), hash))
+	if err == nil && (uint64(copied) != size || meta.Digest(hash.Sum(nil)) != digest) {
 		return ErrCorrupt
 	}
 	return err
+}
+
+// PutCopy is Put for contents that lie in the store already. Their locator is another file's, or the path of
+// any object beneath the store's address. It fails with ErrCorrupt unless they have that size and digest.
+func (s *Store) PutCopy(ctx context.Context, file *meta.Attr, source client.Content) (client.Content, error) {
+	o, isBlob := parseLocator(source.Locator)
+	if !isBlob {
+		o = origin{name: source.Locator}
+	}
+	if !fs.ValidPath(o.name) {
+		return client.Content{}, fmt.Errorf("%w: the locator is no relative path beneath %s", meta.Invalid, s.where)
+	}
+	scratch, err := newScratch()
+	if err != nil {
+		return client.Content{}, err
+	}
+	defer scratch.Close()
+	err = s.copyChecked(ctx, scratch, o, source.Size, source.Digest)
+	if err == nil {
+		err = scratch.Truncate(int64(source.Size))
+	}
+	if err != nil {
+		return client.Content{}, fmt.Errorf("reading %q in %s: %w", o.name, s.where, err)
+	}
+	return s.Put(ctx, file, scratch, int64(source.Size))
 }
 
 // Space returns the size of the store and how much of it is free.

@@ -6,15 +6,11 @@ import (
 	"errors"
 	"io"
 	"io/fs"
-	"net/http/httptest"
 	"reflect"
 	"strings"
 	"testing"
 	"testing/fstest"
 	"time"
-
-	"github.com/johannesboyne/gofakes3"
-	"github.com/johannesboyne/gofakes3/backend/s3mem"
 
 	"ledgerline/blob"
 	"ledgerline/client"
@@ -51,15 +47,7 @@ func (a *archive) dial(caller meta.Caller) *client.Client {
 // eachBackend runs a test on a folder and on a bucket.
 func eachBackend(t *testing.T, test func(t *testing.T, where string)) {
 	t.Run("folder", func(t *testing.T) { test(t, t.TempDir()) })
-	t.Run("bucket", func(t *testing.T) {
-		objects := s3mem.New()
-		must(0, objects.CreateBucket("archive"))
-		server := httptest.NewServer(gofakes3.New(objects).Server())
-		defer server.Close()
-		t.Setenv("AWS_ACCESS_KEY_ID", "key")
-		t.Setenv("AWS_SECRET_ACCESS_KEY", "secret")
-		test(t, server.URL+"/archive/some/prefix")
-	})
+	t.Run("bucket", func(t *testing.T) { test(t, newFakeBucket(t).where+"/some/prefix") })
 }
 
 // put stores contents for a file, which it makes if need be, and returns the
@@ -77,6 +65,13 @@ func (a *archive) put(path, text string) (commit func() error) {
 		})
 		return err
 	}
+}
+
+// point names the file by its number, and so needs no version.
+func (a *archive) point(inode uint64, content client.Content) *meta.Attr {
+	return &must(a.session.Do(a.Context(), &meta.Request{
+		Op: meta.OpSetAttr, At: inode, Set: meta.SetContent, Size: content.Size, Digest: content.Digest, Value: content.Locator,
+	})).Attr
 }
 
 func (a *archive) write(path, text string) *meta.Attr {
@@ -157,7 +152,9 @@ func TestCollect(t *testing.T) {
 
 		original := a.write("g", "moved")
 		must(a.session.Mkdir(ctx, "d", 0o755))
-		must(a.session.Create(ctx, "d/g", 0o644, client.Content{Size: original.Size, Digest: original.Digest, Locator: original.Locator}))
+		a.cell.Interpose(meta.Call{Caller: gatewaytest.Admin, Request: meta.Request{ // as an older gateway let it through
+			Op: meta.OpCreate, Path: "d/g", Mode: 0o644, Size: original.Size, Digest: original.Digest, Value: original.Locator,
+		}})
 		must(0, a.session.Unlink(ctx, "g"))
 		if got := must(a.CollectAcceptingLoss(ctx, a.client, false)); got.Unreferenced != 0 {
 			t.Errorf("a locator that was moved to another inode, where no lineage vouches for the numbers: %+v", got)

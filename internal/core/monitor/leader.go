@@ -45,6 +45,7 @@ type leader struct {
 	judge  *judge.Judge
 	gate   *admission.Gate
 	check  *logcheck.Check
+	dating dating
 	// rules are those of the next round. They are never older than the state's.
 	rules meta.Rules
 	// migrated says that an administrator has reported the end of the migration.
@@ -103,6 +104,7 @@ func newLeader(m *Monitor) *leader {
 		clock: clock.New(len(m.cell.Monitors), node.Draw(m.env), clock.Stamps{
 			LeaseMillis: m.state.LeaseTime, UnprovenMillis: m.state.UnprovenMs, WallTime: m.state.WallTime,
 		}),
+		dating:  newDating(),
 		timers:  timers.New(),
 		duties:  duty.New(m.cell, m.state),
 		relayed: map[string]*relayAllowance{},
@@ -151,6 +153,7 @@ func (l *leader) receive(from *node.Peer, message *wire.Message) {
 	case *wire.Message_Head:
 		l.check.HearExecutor(from.ID, body.Head, l)
 	case *wire.Message_Reading:
+		l.dating.read(from.ID, body.Reading.WallTime)
 		l.takeReading(from.ID, body.Reading)
 	case *wire.Message_Dispute:
 		l.judge.Dispute(from.ID, body.Dispute)
@@ -205,6 +208,7 @@ func (l *leader) link(peer *node.Peer, up bool) {
 
 func (l *leader) tick() {
 	l.ticks++
+	l.dating.read(l.env.Self().ID, l.env.Wall().UnixNano())
 	l.tickCheck()
 	if (!l.stalled() || l.plods()) && l.check.Passed() {
 		l.control.Tick(l.duties, judge.Strain{Waits: l.gate.Waits(), Starved: l.gate.Starved()})

@@ -2,16 +2,10 @@ package gateway
 
 import (
 	"slices"
-	"strings"
 
 	"ledgerline/internal/core/voter"
 	"ledgerline/meta"
 )
-
-// index is the cell's place among the cluster's, which never changes.
-func (s *Setting) index() int {
-	return max(slices.IndexFunc(s.Cells, func(line string) bool { return strings.HasPrefix(line, s.Cell+" ") }), 0)
-}
 
 // withLocalCursors translates a request's cursor, and those of its reply. No executor knows which cell it is in,
 // so a cursor would otherwise name events in another cell too, whose volume may be renamed to the watched path.

@@ -59,7 +59,7 @@ const (
 	cutOffTicks = node.Second
 )
 
-// gateway is the actor. Other goroutines use only post, cutOff, awaitsList, overQuota, guests, lanes, turnstile and the constant id and cells.
+// gateway is the actor. Other goroutines use only post, cutOff, awaitsList, overQuota, guests, lanes, turnstile and the constant id, cells and cellIndex.
 type gateway struct {
 	*voter.Voter
 	id     string
@@ -113,9 +113,9 @@ func New(env node.Env, post func(func()), listener net.Listener, setting *Settin
 		return nil, err
 	}
 	g := &gateway{Voter: voter.New(env), id: env.Self().ID, cells: setting.Cells, post: post, now: env.Now, health: health.NewServer(), guests: newGuests(), lanes: lanes}
+	g.cellIndex = setting.cellIndex()
 	g.copier, g.window.places = copier{send: env.Send}, gatewayBulky
 	g.Cells = uint32(len(g.cells))
-	g.cellIndex = setting.index()
 	g.showHealth()
 	g.turnstile = newTurnstile(runtime.GOMAXPROCS(0))
 	g.awaitsList.Store(setting.Added)

@@ -3,7 +3,6 @@ package mount
 import (
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"syscall"
 	"time"
@@ -39,12 +38,6 @@ func kernelAttr(attr meta.Attr) fuse.Attr {
 	return out
 }
 
-// cellTime clamps a time to the range that the cell can hold, as other file systems do.
-func cellTime(seconds uint64, nanos uint32) int64 {
-	const limitSeconds = math.MaxInt64/int64(time.Second) - 1
-	return min(max(int64(seconds), -limitSeconds), limitSeconds)*int64(time.Second) + int64(nanos)
-}
-
 // refresh asks the cell for a node's attributes.
 func (fs *filesystem) refresh(n *node) error {
 	reply, err := fs.reach(n, n.placeFor(anyThread), meta.Request{Op: meta.OpStat}, fs.cell.do)
@@ -59,11 +52,16 @@ func (fs *filesystem) refresh(n *node) error {
 // GetAttr shows a destroyed inode as it last was, with no links: it may be an
 // open FIFO or a working directory, for which the cell holds no handle.
 func (fs *filesystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
-	n := fs.nodes.get(in.NodeId)
+	v := fs.nodes.view(in.NodeId)
+	n := v.node
+	if in.Flags()&fuse.FUSE_GETATTR_FH == 0 {
+		fs.collectBeside(n, nil) // they count for the times, and the close must not change those
+	}
 	err := fs.refresh(n)
 	if isRefusal(err) && slices.ContainsFunc(n.openHandles(), func(h *handle) bool { return h.made }) {
 		// The kernel asks within the open that made the file, and EAGAIN would say that this had changed nothing.
 		err = fmt.Errorf("inode %d was made, and then: %v", n.inode, err)
+		n.failed.Store(true)
 	}
 	if err != nil && err != syscall.ESTALE {
 		return fs.status(err)
@@ -71,40 +69,49 @@ func (fs *filesystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.A
 	if n.hasMoved() {
 		fs.followMove(n, in.Pid)
 	}
-	out.Attr = n.showAs(in.NodeId)
+	fs.followAppends(v)
+	if h := fs.handles.get(in.Fh()); h != nil && in.Flags()&fuse.FUSE_GETATTR_FH != 0 {
+		fs.noteSizeRequest(h, in.Pid)
+	}
+	if v.isOutdated(everything) {
+		fs.updateView(v) // a larger size would show the zeros that follow the former end in its page
+	}
+	out.Attr = v.show()
 	out.SetTimeout(fs.Cache)
 	return fuse.OK
 }
 
 func (fs *filesystem) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
-	n := fs.nodes.get(in.NodeId)
+	v := fs.nodes.view(in.NodeId)
+	n := v.node
 	if n.stored().Type == meta.TypeDirectory {
 		fs.resumeAll() // its new mode may shut the way to a file that is open
 	}
 	request := setAttrRequest(in)
 	size, resize := in.GetSize()
-	if resize && isAside(in.NodeId) && !n.looksLocked() {
-		return fuse.Status(syscall.ESTALE) // the kernel then looks the name up again
-	}
 	var err error
 	if resize {
 		request.Set &^= meta.SetMtimeNow // the new contents bring their own
 	}
+	if request.Set&setsMtime != 0 && !resize {
+		fs.collectBeside(n, nil) // they came first, and must not undo it later
+	}
 	if request.Set != 0 || !resize {
-		err = fs.setAttr(n, &in.InHeader, request)
+		err = fs.setAttr(v, &in.InHeader, request)
 	}
 	if resize && err == nil {
 		if number, isOpen := in.GetFh(); isOpen {
-			err = fs.resize(fs.handles.get(number), int64(size))
+			err = fs.resize(fs.handles.get(number), int64(size), byDescriptor)
 		} else {
-			err = fs.truncate(n, in.Caller, int64(size))
+			err = fs.truncate(v, in.Caller, int64(size))
 		}
 	}
-	out.Attr = n.showAs(in.NodeId)
-	out.SetTimeout(fs.Cache)
 	if resize && err == nil {
-		n.kernelGrows(out.Size)
+		out.Attr = v.showResized()
+	} else {
+		out.Attr = v.show()
 	}
+	out.SetTimeout(fs.Cache)
 	return fs.status(err)
 }
 
@@ -135,32 +142,40 @@ func setAttrRequest(in *fuse.SetAttrIn) meta.Request {
 	return request
 }
 
-// setAttr does not store a draft first. Under rules 4 that could seal the file, and programs
-// that copy set its owner, mode and times between the last write and the close.
-func (fs *filesystem) setAttr(n *node, header *fuse.InHeader, request meta.Request) error {
+// setAttr does not store a draft first, since programs that copy set the owner, mode and times between the last write and the close.
+func (fs *filesystem) setAttr(v *view, header *fuse.InHeader, request meta.Request) error {
+	n := v.node
 	n.work.Lock()
 	defer n.work.Unlock()
 	request.As = fs.as(header.Caller)
+	deferred, err := fs.timesOfDraft(n, &request)
+	request.Set &^= deferred
+	if err == nil && (request.Set != 0 || deferred == 0) {
+		err = fs.sendAttributes(n, header, &request)
+	}
+	if err != nil {
+		return err
+	}
+	request.Set |= deferred
+	n.applyToDraft(&request, deferred)
+	if request.Set&setsMtime != 0 {
+		v.showNewMtime()
+	}
+	return nil
+}
+
+// sendAttributes leaves in the request the user who was allowed to set them.
+func (fs *filesystem) sendAttributes(n *node, header *fuse.InHeader, request *meta.Request) error {
 	p := n.placeFor(header.Pid)
-	reply, err := fs.reach(n, p, request, fs.cell.do)
-	if errors.Is(err, meta.NotPermitted) && fs.shared && onlyDropsPrivilege(request, n.stored()) {
+	reply, err := fs.reach(n, p, *request, fs.cell.do)
+	if errors.Is(err, meta.NotPermitted) && fs.shared && onlyDropsPrivilege(*request, n.stored()) {
 		request.As, request.IfVersion = superuser, n.stored().Version
-		reply, err = fs.reach(n, p, request, fs.cell.do)
+		reply, err = fs.reach(n, p, *request, fs.cell.do)
 	}
 	if err != nil {
 		return staleIfGone(err)
 	}
 	n.observe(&reply.Attr)
-	if n.draft != nil {
-		d := *n.draft
-		if request.Set&ownersOnly != 0 {
-			d.author, d.keep = request.As, d.keep|request.Set&(meta.SetMode|meta.SetMtime)
-		}
-		if request.Set&(meta.SetMtime|meta.SetMtimeNow) != 0 {
-			d.mtime = reply.Attr.Mtime
-		}
-		n.setDraft(&d)
-	}
 	return nil
 }
 

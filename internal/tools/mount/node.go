@@ -1,7 +1,6 @@
 package mount
 
 import (
-	"math"
 	"os"
 	"slices"
 	"strconv"
@@ -17,21 +16,18 @@ import (
 // replies that overtake each other, and outlive an inode that is still in use.
 type node struct {
 	inode uint64
-	// lookups is guarded by the lock of nodes.
-	lookups uint64
+	clock *clock
 	// denied says that the cell has denied a request by number. It is never cleared.
 	denied atomic.Bool
 	// frozen says that the cell refused a change when it was last asked, whatever the attributes show.
 	frozen atomic.Bool
-	// setAside says that the kernel has been given its second ID. It is never cleared.
-	setAside atomic.Bool
+	// vaulted says whether it is in a vault, which no file enters or leaves. It is nil until that is known.
+	vaulted atomic.Pointer[bool]
+	// failed says that a change has failed or been dropped since the last save.
+	failed atomic.Bool
 	// depositor is the process that made the file in a vault, until it opens it again. Otherwise it is 0.
 	depositor atomic.Uint32
-	// leaving holds a channel for each of its writers whose release is under way.
-	leaving table[chan struct{}]
 
-	// telling is held, before work, to change the kernel's pages or size. That blocks a thread while a page is in use.
-	telling sync.Mutex
 	// work is held, before mu, for all that touches the contents, which may be slow.
 	work sync.Mutex
 	// scratch holds the draft if there is one, and otherwise the contents named by fetched.
@@ -39,15 +35,16 @@ type node struct {
 	fetched client.Content
 	// edits is there exactly while there is a draft.
 	edits *edits
-	// outdatings counts the times that the scratch copy changed behind the kernel's
-	// back, and pagesDroppedAt is that count as of when the kernel last forgot its pages.
-	outdatings, pagesDroppedAt uint64
 
 	mu sync.Mutex
 	// attr has the highest version that the cell has shown.
-	attr meta.Attr
-	// shownSize is the size that the kernel was last given, and kernelSize is at most the one that it goes by.
-	shownSize, kernelSize uint64
+	attr  meta.Attr
+	times ownTimes
+	// saving and closing are for whileSaving and whileClosing.
+	saving  bool
+	closing int
+	// views are those that the kernel knows, the oldest first.
+	views []*view
 	// kernelParent is the directory in which the kernel last found a directory, or 0.
 	kernelParent uint64
 	// linked says that it is no directory, and has or has had several links. It is never cleared.
@@ -63,16 +60,17 @@ type node struct {
 
 // draft describes changes to the contents that the cell has not yet been told of.
 type draft struct {
-	size         int64
-	mtime, ctime int64
+	size int64
+	// atime counts only if keep says so.
+	mtime, atime int64
 	// blank says that the contents are all zeros, and so need no blob.
 	blank bool
 	// handle is the one to store it through, and author the user to store it as.
 	// The handle is nil once no writer is left, as only a nameless file can be.
 	handle *handle
 	author *meta.User
-	// keep says which of the mtime and the mode were set after the last write,
-	// and must survive storing it.
+	// keep says which of the mtime and the mode were set after the last write, and must
+	// survive storing it, and whether an atime waits for that.
 	keep meta.Set
 }
 
@@ -91,18 +89,21 @@ func (n *node) observe(attr *meta.Attr) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.linked = n.linked || hasSeveralLinks(attr)
-	if attr.Version > n.attr.Version && attr.Size > n.attr.Size && n.draft == nil {
-		n.noteFormerEnd()
-	}
 	if attr.Version == n.attr.Version && isHidden(attr) {
 		known := *attr
 		known.Digest = n.attr.Digest
 		known.Locator = n.attr.Locator
 		attr = &known
 	}
-	if attr.Version >= n.attr.Version {
-		n.attr = *attr
-		n.attr.Locator, n.attr.Text, n.attr.Holds = strings.Clone(attr.Locator), strings.Clone(attr.Text), make([]string, len(attr.Holds))
+	if attr.Version < n.attr.Version {
+		return
+	}
+	before := n.attr
+	n.attr = *attr
+	n.attr.Locator, n.attr.Text, n.attr.Holds = strings.Clone(attr.Locator), strings.Clone(attr.Text), make([]string, len(attr.Holds))
+	n.advanceTimes(&before)
+	if n.draft == nil {
+		n.keep(&before)
 	}
 }
 
@@ -123,8 +124,16 @@ func (n *node) stored() meta.Attr {
 // withDraft returns the attributes as this machine sees them. It needs mu.
 func (n *node) withDraft() meta.Attr {
 	attr := n.attr
-	if d := n.draft; d != nil && !showsLock(&attr) {
-		attr.Size, attr.Mtime, attr.Ctime = uint64(d.size), d.mtime, max(attr.Ctime, d.ctime)
+	attr.Mtime = n.times.mtimeOf(&attr)
+	attr.Ctime = n.times.ctime
+	d := n.draft
+	if d == nil || showsLock(&attr) {
+		return attr
+	}
+	attr.Size = uint64(d.size)
+	attr.Mtime = d.mtime
+	if d.keep&meta.SetAtime != 0 {
+		attr.Atime = d.atime
 	}
 	return attr
 }
@@ -174,51 +183,34 @@ func (n *node) endDraft() {
 	}
 }
 
+// endSavedDraft is endDraft for one that the cell has saved, with some attributes.
+func (n *node) endSavedDraft(saved *meta.Attr) {
+	n.mu.Lock()
+	if n.draft.keep&meta.SetMtime == 0 {
+		n.times.mtime = n.draft.mtime
+		n.times.savedMtime = saved.Mtime
+	}
+	n.draft = nil
+	n.keep(saved) // another client's save may have followed, and been seen first
+	n.mu.Unlock()
+	n.endDraft()
+}
+
+// loseDraft drops a draft that will not be saved. It needs the work lock.
+func (n *node) loseDraft() {
+	n.discard()
+	n.outdate()
+	n.failed.Store(true)
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.stamp() // the contents that this machine shows have changed
+}
+
 // discard forgets the scratch copy and any draft in it.
 func (n *node) discard() {
 	n.endDraft()
 	if n.scratch != nil {
 		n.scratch.Close()
 		n.scratch = nil
-	}
-}
-
-// nodes holds each node for as long as the kernel does, which bounds their number.
-type nodes struct {
-	mu      sync.Mutex
-	byInode map[uint64]*node
-}
-
-// remember counts one more lookup, which the kernel will forget.
-func (t *nodes) remember(inode uint64) *node {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if t.byInode == nil {
-		t.byInode = map[uint64]*node{}
-	}
-	n := t.byInode[inode]
-	if n == nil {
-		n = &node{inode: inode, kernelSize: math.MaxUint64} // until the first reply shows it
-		t.byInode[inode] = n
-	}
-	n.lookups++
-	return n
-}
-
-func (t *nodes) get(id uint64) *node {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return t.byInode[id&^asideBit]
-}
-
-func (fs *filesystem) Forget(id, lookups uint64) {
-	inode := id &^ asideBit
-	t := &fs.nodes
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if n := t.byInode[inode]; n != nil && inode != meta.Root {
-		if n.lookups -= lookups; n.lookups == 0 {
-			delete(t.byInode, inode)
-		}
 	}
 }
