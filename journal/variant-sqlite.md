@@ -161,3 +161,18 @@ They are further clauses and steps in the same rows, behind the condition `under
 
 Views must know an orphan's holders (§20), so `live` now keeps, for each inode that several sessions have open, a ring with a row for each of those sessions. Counting the holders that have not ended
 would have been simpler, but then ending a session would have had to visit all its handles. By the sizes of the structures, this costs 16 bytes for each open inode and 48 for each row, before the tables' slack, under either rules.
+
+## Rules 6
+
+Rules 4 are gone, and `underRules5` now means those rules alone, beside `underRules6`. The store's format is as it was: it packs a node's parts as a number of any length, and does not look inside watch records. Speed was not measured again.
+
+- A feed without a slot has shifts of 0, so one function turns sequences into cursors under both versions. Each round of rules 6 looks at the first watch record to see whether slots are due.
+  A flag in the machine would save that lookup, but would be one more thing to set right at every start.
+- `Watch` finds the lowest free slot by a pass over at most 4,096 feeds in memory. It already copies their list, so an index would gain little.
+- Pins reuse the cut-off way that the purge builds for deep links. Its top directory used to pass for the root, and now keeps its parent's number so that its node can be found.
+- The purge closes a handle as a `Close` with `Abandon`, so that rule is written once.
+
+## Deleted files
+
+The store went on writing to a deleted file of pages through its descriptor, and the loss showed only at the next `Open`. It has two files at any size, so every `Apply` now calls `stat` on both.
+The catalog is replaced by one rename, so the check needs no lock and cannot fire falsely. A file that somebody replaces with another of the same name is not noticed by this check.

@@ -69,6 +69,7 @@ type Tables struct {
 	pendingBytes int
 	sectionBytes int
 
+	dir       string
 	folder    folder
 	file      *pageFile
 	rowCache  *cache
@@ -116,6 +117,7 @@ func openIn(f folder, options variant.Options, schema Schema) (*Tables, error) {
 		secret:       c.secret,
 		pendingBytes: min(memoryBytes/5, 448<<20),
 		sectionBytes: min(memoryBytes/512, 4<<20),
+		dir:          options.Dir,
 		folder:       f,
 		file:         pages,
 		rowCache:     newCache(memoryBytes/32, 128),
@@ -235,6 +237,7 @@ func (t *Tables) loadOutline(s *section, a *area, page []byte) error {
 
 // Append adds a sorted batch, and moves the tables to a checkpoint unless that is 0. It waits if memory is full.
 func (t *Tables) Append(checkpoint uint64, changes record.Batch) error {
+	t.fail(t.checkFiles())
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for t.failure == nil && t.layout.Load().pendingBytes() > t.pendingBytes {
@@ -248,6 +251,21 @@ func (t *Tables) Append(checkpoint uint64, changes record.Batch) error {
 	t.applied = max(t.applied, checkpoint)
 	wake(t.toRewrite)
 	return t.failure
+}
+
+// checkFiles notices a deletion, which reads and writes through open descriptors never would.
+// The store itself never leaves either name empty, since it replaces the catalog by one rename.
+func (t *Tables) checkFiles() error {
+	for _, name := range [...]string{catalogName, pagesName} {
+		_, err := os.Stat(filepath.Join(t.dir, name))
+		if errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("%w: the file %q has been deleted", variant.ErrCorrupt, name)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func wake(worker chan<- struct{}) {
