@@ -47,7 +47,7 @@ func (b *bench) check(err error) {
 
 func (b *bench) prepare(requests ...meta.Request) planned {
 	b.rounds++
-	round := &variant.Round{Number: b.rounds, Rules: meta.Rules4}
+	round := &variant.Round{Number: b.rounds, Rules: meta.NewestRules}
 	for _, request := range requests {
 		round.Writes = append(round.Writes, meta.Call{Caller: meta.Caller{Name: "root", Admin: true}, Request: request})
 	}

@@ -44,11 +44,11 @@ func (b *bench) expectRead(view variant.View, call meta.Call, want meta.Code) {
 
 func TestAReadFollowsTheRulesOfItsView(t *testing.T) {
 	b := newBench(t)
-	before, _ := b.viewAfter(meta.Rules4, meta.Request{Op: meta.OpSetXattr, Name: "trusted.a"})
-	after, _ := b.viewAfter(meta.Rules5)
-	call := meta.Call{Caller: meta.Caller{Name: "user", User: meta.User{UID: 1}}, Request: meta.Request{Op: meta.OpGetXattr, Name: "trusted.a"}}
-	b.expectRead(before, call, meta.OK)
-	b.expectRead(after, call, meta.NoAttribute)
+	before, _ := b.viewAfter(meta.Rules5, meta.Request{Op: meta.OpWatch})
+	after, _ := b.viewAfter(meta.Rules6)
+	call := meta.Call{Caller: meta.Caller{Name: "root"}, Request: meta.Request{Op: meta.OpChanges, Cursor: 1000}}
+	b.expectRead(before, call, meta.Invalid)
+	b.expectRead(after, call, meta.CursorExpired)
 }
 
 func TestAViewKeepsAnOrphansHolders(t *testing.T) {

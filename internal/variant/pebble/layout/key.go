@@ -38,7 +38,7 @@ const (
 	EndedFeeds  Table = 'z'
 )
 
-// Derived tables sum up other records by inode, so that a read of an old round can ask about them. They are never stored or reported.
+// Derived tables sum up other records, so that a read of an old round can ask about them. They are never stored or reported.
 const (
 	// Writers has an empty record for a file that some handle may write.
 	Writers Table = 'W'
@@ -47,6 +47,8 @@ const (
 	Holders Table = 'H'
 	// Locks has the numbers of an inode's locks, ascending, each as a be64.
 	Locks Table = 'L'
+	// AnyJob has one empty record while there is any job.
+	AnyJob Table = 'J'
 )
 
 // format says which fields the keys of a table have, and how the table is used.
@@ -79,6 +81,7 @@ var formats = [256]format{
 	EndedFeeds:  {major: true, live: true},
 	Writers:     {major: true, live: true},
 	Holders:     {major: true, minorBytes: 8, live: true},
+	AnyJob:      {live: true},
 	Locks:       {major: true, live: true},
 }
 
@@ -92,7 +95,7 @@ func (t Table) IsScanned() bool { return formats[t].scanned }
 func (t Table) HasMinor() bool { return formats[t].minorBytes > 0 }
 
 // IsDerived reports whether the table is this variant's own.
-func (t Table) IsDerived() bool { return t == Writers || t == Holders || t == Locks }
+func (t Table) IsDerived() bool { return t == Writers || t == Holders || t == Locks || t == AnyJob }
 
 // Key is a key taken apart, so that making one allocates nothing. Fields that its table lacks are zero.
 // The keys that share a table and a major number are a family, and no scan leaves its family.

@@ -8,7 +8,7 @@ import (
 )
 
 // Parts says which optional parts a node has.
-type Parts uint16
+type Parts uint32
 
 // The parts, in the order of their encoding.
 const (
@@ -28,6 +28,7 @@ const (
 	HasVault
 	HasAccount
 	HasAnchor
+	HasLastPinned
 )
 
 // Access is what decides who may use an inode.
@@ -95,9 +96,11 @@ type Node struct {
 	Since    uint64
 	Vault    Vault
 
-	// These four are the part that §19 calls the anchor.
-	GovernanceSecond, ComplianceSecond, PinnedDirectory uint64
-	IsDraft                                             bool
+	// These four are the part that §2 calls the anchor.
+	GovernanceSecond, ComplianceSecond, FirstPinned uint64
+	IsDraft                                         bool
+	// LastPinned is a part only where it differs from FirstPinned.
+	LastPinned uint64
 }
 
 // SecondFor returns the field that says until when a directory is anchored in a mode other than 0.
@@ -248,8 +251,11 @@ func (n *Node) parsePart(part Parts, in *Reader) {
 	case HasAnchor:
 		n.GovernanceSecond = in.Uint()
 		n.ComplianceSecond = in.Uint()
-		n.PinnedDirectory = in.Uint()
+		n.FirstPinned = in.Uint()
+		n.LastPinned = n.FirstPinned
 		n.IsDraft = in.Byte() != 0
+	case HasLastPinned:
+		n.LastPinned = in.Uint()
 	}
 }
 
@@ -285,7 +291,8 @@ func (n *Node) parts() Parts {
 		HasPins.when(n.Pins != 0) |
 		HasVault.when(n.IsVault) |
 		HasAccount.when(n.Account != 0) |
-		HasAnchor.when(n.GovernanceSecond|n.ComplianceSecond|n.PinnedDirectory != 0 || n.IsDraft)
+		HasAnchor.when(n.GovernanceSecond|n.ComplianceSecond|n.FirstPinned != 0 || n.IsDraft) |
+		HasLastPinned.when(n.LastPinned != n.FirstPinned)
 }
 
 // Encode returns the node as a new value.
@@ -333,7 +340,9 @@ func (n *Node) appendPart(part Parts, out Writer) Writer {
 	case HasVault:
 		return out.Byte(byte(n.Vault.Mode)).Uint(n.Vault.PeriodSeconds).Uint(n.Vault.SettleMillis)
 	case HasAnchor:
-		return out.Uint(n.GovernanceSecond).Uint(n.ComplianceSecond).Uint(n.PinnedDirectory).Bool(n.IsDraft)
+		return out.Uint(n.GovernanceSecond).Uint(n.ComplianceSecond).Uint(n.FirstPinned).Bool(n.IsDraft)
+	case HasLastPinned:
+		return out.Uint(n.LastPinned)
 	}
 	return out.Uint(n.Account)
 }

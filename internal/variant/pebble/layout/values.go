@@ -35,10 +35,10 @@ func (a Account) Encode() []byte {
 	return NewWriter(16).Int(a.Files).Int(a.Bytes).Uint(a.FileLimit).Uint(a.ByteLimit)
 }
 
-// IsLost reports whether a figure has lost count, under rules 5 (§20).
+// IsLost reports whether a figure has lost count (§10).
 func IsLost(figure int64) bool { return figure < 0 || figure == meta.Uncounted }
 
-// Moved returns a figure that has been moved by the difference of two amounts, under rules 5.
+// Moved returns a figure that has been moved by the difference of two amounts.
 func Moved(figure int64, up, down uint64) int64 {
 	switch {
 	case IsLost(figure):
@@ -187,29 +187,45 @@ func (s Session) Encode() []byte {
 	return NewWriter(16 + len(s.Name)).Bytes(s.Name).Uint(s.TTL).Uint(s.Deadline).Uint(s.Floor)
 }
 
-// Feed is the front of a watch record or an ended feed. Its events run from First up to but not including Next.
-type Feed struct{ Number, First, Next uint64 }
-
 // Watch is a watch record.
 type Watch struct {
 	Feed
-	// Watcher is the rest of the record, which never changes.
+	// Watcher is the middle of the record, which never changes.
 	Watcher []byte
 }
 
 // ParseWatch reads a watch record.
-func ParseWatch(value []byte) Watch {
+func ParseWatch(value []byte) (w Watch) {
 	in := Reader{value}
-	feed := Feed{in.Uint(), in.Uint(), in.Uint()}
-	return Watch{feed, in.Rest}
+	w.Feed = Feed{Number: in.Uint(), First: in.Uint(), Next: in.Uint()}
+	from := in.Rest
+	in.skipWatcher()
+	w.Watcher = from[:len(from)-len(in.Rest)]
+	w.Slot = in.Uint()
+	w.former = stretch{in.Uint(), in.Uint()}
+	w.present = stretch{in.Uint(), in.Uint()}
+	return w
+}
+
+func (r *Reader) skipWatcher() {
+	r.Bytes()
+	r.Uint()
+	r.Uint()
+	for range min(r.Uint(), meta.MaxGroups) {
+		r.Uint()
+	}
 }
 
 // Encode returns the record.
 func (w Watch) Encode() []byte {
-	return NewWriter(20 + len(w.Watcher)).Uint(w.Number).Uint(w.First).Uint(w.Next).Raw(w.Watcher)
+	out := NewWriter(56 + len(w.Watcher)).Uint(w.Number).Uint(w.First).Uint(w.Next).Raw(w.Watcher)
+	if w.Slot != 0 {
+		out = out.Uint(w.Slot).Uint(w.former.gap).Uint(w.former.shift).Uint(w.present.gap).Uint(w.present.shift)
+	}
+	return out
 }
 
-// EncodeWatcher returns the end of a caller's watch record.
+// EncodeWatcher returns the middle of a caller's watch record.
 func EncodeWatcher(caller *meta.Caller) []byte {
 	out := Writer(nil).String(caller.Name).Uint(uint64(caller.UID)).Uint(uint64(caller.GID)).Uint(uint64(len(caller.Groups)))
 	for _, group := range caller.Groups {

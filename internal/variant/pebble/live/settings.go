@@ -2,6 +2,7 @@ package live
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/tidwall/btree"
 
@@ -12,10 +13,10 @@ import (
 // Classes is the number of feeds that a directory can have.
 const Classes = 2
 
-// Watcher is what never changes of a watch record.
+// Watcher is what no event changes of a watch record.
 type Watcher struct {
 	meta.Caller
-	Feed uint64
+	Feed, Slot uint64
 }
 
 // Settings are the parts that seldom change of records that change all the time: who watches, which directories have
@@ -48,16 +49,45 @@ func (s *Settings) WatchersOf(directory uint64) [Classes]*Watcher {
 	return watchers
 }
 
-// WatchesOf returns the keys of a name's first watch records.
-func (s *Settings) WatchesOf(name string, limit int) (keys []layout.Key) {
+// Watches yields the watch records in the order of their keys.
+func (s *Settings) Watches(yield func(layout.Key, *Watcher) bool) {
 	for directory, watchers := range s.watchers.Scan {
 		for class, watcher := range watchers {
-			if watcher != nil && watcher.Name == name && len(keys) < limit {
-				keys = append(keys, layout.Watches.Pair(directory, uint64(class)))
+			if watcher != nil && !yield(layout.Watches.Pair(directory, uint64(class)), watcher) {
+				return
 			}
 		}
 	}
+}
+
+// WatchesOf returns the keys of a name's first watch records.
+func (s *Settings) WatchesOf(name string, limit int) (keys []layout.Key) {
+	for key, watcher := range s.Watches {
+		if watcher.Name == name && len(keys) < limit {
+			keys = append(keys, key)
+		}
+	}
 	return keys
+}
+
+// LacksSlots reports whether there are watch records of rules 5. Either all are such, or none is.
+func (s *Settings) LacksSlots() bool {
+	for _, watcher := range s.Watches {
+		return watcher.Slot == 0
+	}
+	return false
+}
+
+// FreeSlot returns the lowest slot that no watch record has.
+func (s *Settings) FreeSlot() uint64 {
+	taken := make([]bool, Classes*s.watchers.Len()+2)
+	taken[0] = true
+	for _, watcher := range s.Watches {
+		if watcher.Slot < uint64(len(taken)) {
+			taken[watcher.Slot] = true
+		}
+	}
+	return uint64(slices.Index(taken, false))
 }
 
 func (t *Tables) replaceSettings(change func(*Settings)) {
@@ -94,7 +124,7 @@ func (t *Tables) follow(key layout.Key, old, value []byte) {
 func (t *Tables) followWatch(key layout.Key, old, value []byte) {
 	was := layout.ParseWatch(old)
 	is := layout.ParseWatch(value)
-	if was.Number == is.Number && bytes.Equal(was.Watcher, is.Watcher) {
+	if was.Number == is.Number && was.Slot == is.Slot && bytes.Equal(was.Watcher, is.Watcher) {
 		return
 	}
 	watchers := t.Settings().WatchersOf(key.Major)
@@ -103,7 +133,7 @@ func (t *Tables) followWatch(key layout.Key, old, value []byte) {
 		watchers[key.Minor] = nil
 	}
 	if value != nil {
-		watchers[key.Minor] = &Watcher{is.Caller(), is.Number}
+		watchers[key.Minor] = &Watcher{is.Caller(), is.Number, is.Slot}
 		t.countWatch(watchers[key.Minor].Name, +1)
 	}
 	t.replaceSettings(func(s *Settings) {

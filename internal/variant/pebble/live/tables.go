@@ -107,6 +107,8 @@ func (t *Tables) Get(key layout.Key) []byte {
 		return t.nameOrBlank(key.Name).shares
 	case layout.Jobs:
 		return emptyIf(t.jobs.Contains(key.Major))
+	case layout.AnyJob:
+		return emptyIf(t.HasJobs())
 	case layout.Writers:
 		return emptyIf(t.tenantsOf(key.Major).writers > 0)
 	case layout.Holders:
@@ -180,6 +182,8 @@ func (t *Tables) AppendDerived(derived []layout.Key, key layout.Key, value []byt
 		if t.Get(layout.Orphans.Of(inode)) != nil {
 			derived = append(derived, layout.Holders.Pair(inode, key.Major), layout.Holders.Pair(inode, t.holdings.before(inode, key.Major)))
 		}
+	case layout.Jobs:
+		derived = append(derived, layout.AnyJob.Of(0))
 	case layout.Leases:
 		lease := layout.ParseLease(value)
 		if lease.Space != 0 {
@@ -204,6 +208,9 @@ func (t *Tables) Next(table layout.Table, cursor uint64) uint64 {
 	lowest, _ := set.Min()
 	return lowest
 }
+
+// HasJobs reports whether there is any job.
+func (t *Tables) HasJobs() bool { return t.jobs.Len() > 0 }
 
 // HasBacklog reports whether there is an ended session, an ended feed or a job.
 func (t *Tables) HasBacklog() bool {

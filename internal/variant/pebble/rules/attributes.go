@@ -27,24 +27,29 @@ func (r *request) setAttr() {
 	r.refuse(meta.IsDirectory, r.gives(resizing) && subject.IsDirectory())
 	r.refuse(meta.Invalid, r.gives(resizing) && subject.Type != meta.TypeFile)
 	r.refuse(meta.AccessDenied, r.gives(resizing) && !writable)
-	r.refuse(meta.Invalid, r.hasRules5() && r.beliesDigest(&subject.Node))
+	r.refuse(meta.Invalid, r.beliesDigest(&subject.Node))
 	r.refuse(meta.NotPermitted, r.gives(meta.SetUID) && !r.isSuperuser() && !(owner && r.UID == subject.UID))
 	r.refuse(meta.NotPermitted, r.gives(meta.SetGID) && !(owner && (r.GID == subject.GID || r.maySetgid(r.GID))))
 	r.refuse(meta.NotPermitted, r.gives(meta.SetMode) && !owner)
 	r.refuse(meta.Invalid, r.gives(meta.SetMode) && subject.Type == meta.TypeSymlink)
-	r.refuse(meta.NotPermitted, r.gives(meta.SetAtime|meta.SetMtime) && !owner)
+	r.refuse(meta.NotPermitted, r.gives(meta.SetAtime) && !owner)
+	r.refuse(meta.NotPermitted, r.gives(meta.SetMtime) && !owner && !(r.hasRules6() && r.gives(meta.SetContent)))
 	r.refuse(meta.AccessDenied, r.gives(meta.SetAtimeNow|meta.SetMtimeNow) && !owner && !writable)
+	r.refuse(meta.Retained, r.hasRules6() && r.gives(resizing) && r.shownDefault(&subject.Node).mode != 0)
 	if r.refused() {
 		return
 	}
 	before := subject.Charge()
 	r.setSize(&subject.Node)
-	if r.gives(meta.SetContent) || r.gives(meta.SetSize) && r.hasRules5() {
+	if r.gives(resizing) {
 		// The writer that closes has finished, and no other may change what it stored.
 		r.seal(subject, r.Op != meta.OpClose && subject.handle&meta.Write != 0)
 	}
+	if subject.State == layout.Abandoned && (r.gives(resizing) || r.gives(meta.SetMode) && subject.Mode == 0) {
+		subject.State = layout.Plain
+	}
 	r.setAccess(&subject.Node)
-	r.setTimes(&subject.Node)
+	r.setTimes(&subject.Node, owner)
 	r.recharge(subject, before)
 	r.saveAndReply(subject)
 }
@@ -96,7 +101,7 @@ func (r *request) setAccess(node *layout.Node) {
 	}
 }
 
-func (r *request) setTimes(node *layout.Node) {
+func (r *request) setTimes(node *layout.Node, byOwner bool) {
 	switch {
 	case r.gives(meta.SetAtimeNow):
 		node.Atime = r.Now
@@ -106,7 +111,7 @@ func (r *request) setTimes(node *layout.Node) {
 	switch {
 	case r.gives(meta.SetMtimeNow):
 		node.Mtime = r.Now
-	case r.gives(meta.SetMtime):
+	case r.gives(meta.SetMtime) && (byOwner || node.Mtime < r.Mtime && r.Mtime <= r.Now):
 		node.Mtime = r.Mtime
 	case r.gives(resizing):
 		node.Mtime = r.Now
@@ -124,7 +129,7 @@ func (r *request) findXattr(node *layout.Node) (small, large []byte) {
 
 // hidesXattr reports whether reads keep an xattr from the caller.
 func (r *request) hidesXattr(name string) bool {
-	return r.hasRules5() && !r.isSuperuser() && meta.IsTrustedXattr(name)
+	return !r.isSuperuser() && meta.IsTrustedXattr(name)
 }
 
 func (r *request) getXattr() {
@@ -164,7 +169,7 @@ func (r *request) listXattr() {
 	}
 }
 
-// storeXattr is the xattr of the root that an operator may change whatever locks it has (§19.5).
+// storeXattr is the xattr of the root that an operator may change whatever locks it has (§8).
 const storeXattr = "system.ledgerline.store"
 
 // changeXattr is SetXattr and RemoveXattr.
@@ -176,12 +181,10 @@ func (r *request) changeXattr() {
 	sets := r.Op == meta.OpSetXattr
 	small, large := r.findXattr(&subject.Node)
 	exists := small != nil || large != nil
-	isExempt := r.hasRules5() && subject.Inode == meta.Root && r.Name == storeXattr && r.isOperator()
+	isExempt := subject.Inode == meta.Root && r.Name == storeXattr && r.isOperator()
 	r.refuse(meta.Retained, !isExempt && r.isProtectedFromChange(subject))
-	if r.hasRules5() {
-		r.refuse(meta.NotPermitted, subject.Type == meta.TypeSymlink && !r.owns(subject.Access))
-		r.refuse(meta.NotPermitted, meta.IsPrivilegedXattr(r.Name) && !r.isSuperuser())
-	}
+	r.refuse(meta.NotPermitted, subject.Type == meta.TypeSymlink && !r.owns(subject.Access))
+	r.refuse(meta.NotPermitted, meta.IsPrivilegedXattr(r.Name) && !r.isSuperuser())
 	r.refuse(meta.NotPermitted, subject.IsDirectory() && subject.Mode&sticky != 0 && !r.owns(subject.Access))
 	r.refuse(meta.AccessDenied, !r.may(toWrite, subject.Access))
 	r.refuse(meta.Exists, exists && sets && r.has(meta.NoReplace))

@@ -26,12 +26,8 @@ func (r *request) announceChange(i *inode) {
 		return
 	}
 	r.broadcast(body, i.place, 0)
-	switch {
-	case i.Links <= 1:
-	case r.hasRules5():
+	if i.Links > 1 {
 		r.announceElsewhere(i, body)
-	default:
-		r.putJob(i, body)
 	}
 }
 
@@ -41,7 +37,7 @@ func (r *request) putJob(file *inode, body []byte) {
 	r.Put(key, layout.Job{Again: position != layout.Place{}, Position: position, Origin: file.plain(), Body: body}.Encode())
 }
 
-// announceElsewhere is "A change at a file's other links" (§20).
+// announceElsewhere announces a change at a file's other links, or leaves that to a job if the file is wide (§12).
 func (r *request) announceElsewhere(file *inode, body []byte) {
 	spread := meta.LightSteps
 	if r.heavy {
@@ -87,7 +83,10 @@ func (r *request) otherPlaces(file *inode, spread int) (others []place, fit bool
 
 func (r *request) eventBody(kind meta.EventKind, about *inode) []byte {
 	flags := r.Flags & (meta.Override | meta.Default)
-	if r.hasRules5() && about.IsShared() && r.Get(layout.Jobs.Of(about.Inode)) != nil {
+	if about.IsShared() && r.Get(layout.Jobs.Of(about.Inode)) != nil {
+		flags |= meta.Missed
+	}
+	if r.hasRules6() && kind == meta.EventMovedFrom && about.IsDirectory() && r.Unusually((*live.Tables).HasJobs) {
 		flags |= meta.Missed
 	}
 	operation := r.Op

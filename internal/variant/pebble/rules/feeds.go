@@ -14,9 +14,6 @@ const (
 	ownerClass
 )
 
-// mostEventsInWrite spaces the first sequences of feeds, so that no cursor of one is valid in a later one.
-const mostEventsInWrite = 4
-
 func (r *request) class() uint64 {
 	if r.isSuperuser() {
 		return superuserClass
@@ -36,7 +33,7 @@ func (r *request) ownFeed(i *inode) (feed layout.Feed, isForeign bool) {
 		return layout.Feed{}, false
 	}
 	sameGroups := hasGroupsOf(&watcher, &r.Caller.User) && hasGroupsOf(&r.Caller.User, &watcher)
-	return watch.Feed, r.hasRules5() && r.class() == ownerClass && !sameGroups
+	return watch.Feed, r.class() == ownerClass && !sameGroups
 }
 
 // hasGroupsOf reports whether a user is in every group of another.
@@ -44,8 +41,8 @@ func hasGroupsOf(user, other *meta.User) bool {
 	return inGroup(user, other.GID) && !slices.ContainsFunc(other.Groups, func(gid uint32) bool { return !inGroup(user, gid) })
 }
 
-// isStale reports whether a feed is older than the last import or recovery (§20).
-func (r *request) isStale(feed uint64) bool { return r.hasRules5() && feed < r.Settings().Leap }
+// isStale reports whether a feed is older than the last import or recovery, under rules 5 (§19).
+func (r *request) isStale(feed uint64) bool { return !r.hasRules6() && feed < r.Settings().Leap }
 
 // endFeed ends the feed of a watch record, if there is one.
 func (r *request) endFeed(key layout.Key) {
@@ -84,12 +81,16 @@ func (r *request) watch() {
 	}
 	if feed.Number == 0 {
 		key := layout.Watches.Pair(subject.Inode, r.class())
-		feed = layout.Feed{Number: r.number(), First: mostEventsInWrite * r.number(), Next: mostEventsInWrite * r.number()}
+		first := layout.MostEventsInWrite * r.number()
+		feed = layout.Feed{Number: r.number(), First: first, Next: first}
+		if r.hasRules6() {
+			feed.BeginIn(r.Settings().FreeSlot())
+		}
 		r.endFeed(key)
 		r.Put(key, layout.Watch{Feed: feed, Watcher: layout.EncodeWatcher(&r.Caller)}.Encode())
 	}
 	r.replyAttr(subject)
-	r.replyNumber(cursorTag, feed.Next)
+	r.replyNumber(cursorTag, feed.CursorOf(feed.Next))
 }
 
 // feedsOn counts the directories of a way that have a feed of the caller's class.
@@ -128,28 +129,35 @@ func (r *request) changes() {
 	r.refuse(meta.NotPermitted, !r.owns(subject.Access))
 	r.refuse(meta.Invalid, feed.Number == 0)
 	r.refuse(meta.AccessDenied, !r.may(toRead|toSearch, subject.Access))
-	r.refuse(meta.CursorExpired, r.Cursor < feed.First || isForeign || r.isStale(feed.Number) && r.Cursor >= feed.Next)
-	r.refuse(meta.Invalid, r.Cursor > feed.Next)
+	from, isNamed := feed.SequenceOf(r.Cursor)
+	isStale := r.isStale(feed.Number)
+	r.refuse(meta.CursorExpired, isForeign || isStale && r.Cursor >= feed.Next)
+	r.refuse(meta.Invalid, !r.hasRules6() && r.Cursor > feed.Next)
+	r.refuse(meta.CursorExpired, !isNamed)
 	if r.refused() {
 		return
 	}
-	events := r.scanSome(layout.Events.Pair(feed.Number, r.Cursor), min(feed.Next-r.Cursor, uint64(r.pageLimit())))
+	events := r.scanSome(layout.Events.Pair(feed.Number, from), min(feed.Next-from, uint64(r.pageLimit())))
 	for listed := 0; events.Valid(); listed++ {
+		cursor := feed.CursorOf(events.Key.Minor)
 		if r.isFull(listed) {
 			r.replyMore()
-			r.replyNumber(cursorTag, events.Key.Minor)
+			r.replyNumber(cursorTag, cursor)
 			return
 		}
-		r.replyEvent(events.Key.Minor, events.Value)
+		r.replyEvent(cursor, events.Value)
 		events.Next()
 	}
-	r.replyNumber(cursorTag, feed.Next)
+	if r.hasRules6() && r.Get(layout.AnyJob.Of(0)) != nil {
+		r.replyMore()
+	}
+	r.replyNumber(cursorTag, feed.CursorOf(feed.Next))
 }
 
 // replyEvent cuts an event into its two sections, whose fields are in the order of the record's.
-func (r *request) replyEvent(sequence uint64, event []byte) {
+func (r *request) replyEvent(cursor uint64, event []byte) {
 	in := layout.Reader{Rest: event}
-	r.reply = r.reply.Byte(eventTag).Uint(sequence).Byte(in.Byte()).Int(in.Int()).Bytes(in.Bytes()).Uint(in.Uint()).Uint(in.Uint())
+	r.reply = r.reply.Byte(eventTag).Uint(cursor).Byte(in.Byte()).Int(in.Int()).Bytes(in.Bytes()).Uint(in.Uint()).Uint(in.Uint())
 	var buffer [64]byte
 	detail := layout.Writer(buffer[:0]).Byte(detailTag).Byte(in.Byte()).Uint(in.Uint()).Uint(in.Uint()).Int(in.Int()).Bytes(in.Bytes()).Uint(in.Uint())
 	r.reply = r.reply.Bytes(in.Rest)

@@ -146,14 +146,22 @@ func (r *request) wayInto(directory uint64, limit int) way {
 	return s.way
 }
 
-// endOfWayInto returns the last MaxSteps directories of a way that is longer (§20). It leaves no trail, since it does not reach the root.
-func (r *request) endOfWayInto(directory uint64) way {
+// anyWayInto returns the way into a directory at any depth. Of one that is longer than MaxSteps it has only the near way (§11),
+// and before that the bare number of the directory above, which stands where the root would.
+func (r *request) anyWayInto(directory uint64) way {
+	whole := r.wayInto(directory, meta.MaxSteps)
+	if whole != nil {
+		return whole
+	}
 	s := search{request: r}
 	for range meta.MaxSteps {
 		at := layout.ParsePlace(s.Must(layout.Parents.Of(directory)))
 		s.descend(at)
 		directory = at.Directory
 	}
+	var above ancestor
+	above.Inode = directory
+	s.way = append(s.way, above)
 	slices.Reverse(s.way)
 	return s.way
 }
@@ -291,11 +299,8 @@ func (r *request) start(at uint64, hint layout.Place, path string) search {
 	return s
 }
 
-// refuseUnheld has the rows of the start that are about an orphan's holders (§20).
+// refuseUnheld has the rows of the start that are about an orphan's holders (§5).
 func (r *request) refuseUnheld(orphan uint64) {
-	if !r.hasRules5() {
-		return
-	}
 	next := func(holder uint64) uint64 { return layout.ParseUint(r.Get(layout.Holders.Pair(orphan, holder))) }
 	allEnded := true
 	holders := 0
@@ -329,7 +334,7 @@ func (s *search) approach(component string) {
 	s.steps++
 	s.refuse(s.tooMuchWork(), s.isTooFar(s.steps))
 	if s.leaf == nil {
-		s.refuse(meta.Loop, s.symlinks > 0 && len(s.way) == 1 && s.has(meta.Direct) && s.hasRules5())
+		s.refuse(meta.Loop, s.symlinks > 0 && len(s.way) == 1 && s.has(meta.Direct))
 		s.refuse(meta.AccessDenied, !s.may(toSearch, s.way.last().Access))
 	} else {
 		s.refuse(meta.NotDirectory, !s.leaf.IsDirectory())

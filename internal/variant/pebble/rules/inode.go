@@ -49,6 +49,9 @@ type way []ancestor
 
 func (w way) last() *ancestor { return &w[len(w)-1] }
 
+// near returns the near way (§11).
+func (w way) near() way { return w[max(len(w)-meta.MaxSteps, 0):] }
+
 // key returns where the last directory's node is.
 func (w way) key() layout.Key {
 	return layout.Directories.Named(w[:len(w)-1].directory(), w.last().Name)
@@ -150,7 +153,7 @@ func (r *request) stamp(node *layout.Node) {
 	node.Ctime = r.Now
 	if node.IsMember && !node.IsDirectory() {
 		node.Since = r.LeaseTime
-		if node.State == layout.Abandoned {
+		if node.State == layout.Abandoned && !r.hasRules6() {
 			node.State = layout.Plain
 		}
 	}
@@ -159,8 +162,10 @@ func (r *request) stamp(node *layout.Node) {
 // save stamps an inode and puts its node.
 func (r *request) save(i *inode) {
 	r.stamp(&i.Node)
-	r.Put(homeKey(&i.Node, i.plain()), i.Encode())
+	r.putNode(i)
 }
+
+func (r *request) putNode(i *inode) { r.Put(homeKey(&i.Node, i.plain()), i.Encode()) }
 
 // saveAndReply is how every write of one inode's attributes ends.
 func (r *request) saveAndReply(i *inode) {

@@ -37,8 +37,17 @@ func (r *request) grant(lease layout.Lease) {
 	lease.Session = r.Session
 	lease.Mode = r.LeaseMode
 	lease.Deadline = r.deadlineFor(uint64(r.TTL))
-	r.Put(layout.Leases.Of(r.number()), lease.Encode())
-	r.replyLease(r.number(), lease)
+	r.putLease(r.number(), lease)
+}
+
+// putLease ends a grant or a renewal.
+func (r *request) putLease(number uint64, lease layout.Lease) {
+	r.Put(layout.Leases.Of(number), lease.Encode())
+	endsWithSession := lease.Space != 0 && r.TTL == meta.MaxTTLMillis
+	if r.hasRules6() && !endsWithSession {
+		r.Prolong(r.Session, lease.Deadline)
+	}
+	r.replyLease(number, lease)
 }
 
 func (r *request) acquire() {
@@ -77,9 +86,9 @@ func (r *request) refuseLock(wanted layout.Lease, access meta.Access) {
 	r.refuse(meta.NoSpace, r.isOutOf(live.Leases))
 }
 
-// refuseReadersLock keeps some of an inode's locks for its owner and its writers (§20).
+// refuseReadersLock keeps some of an inode's locks for its owner and its writers (§9).
 func (r *request) refuseReadersLock(i *inode) {
-	if !r.hasRules5() || i.handle&meta.Write != 0 || r.owns(i.Access) {
+	if i.handle&meta.Write != 0 || r.owns(i.Access) {
 		return
 	}
 	number := i.Inode
@@ -136,8 +145,7 @@ func (r *request) renew() {
 		return
 	}
 	lease.Deadline = max(lease.Deadline, r.deadlineFor(uint64(r.TTL)))
-	r.Put(layout.Leases.Of(r.Lease), lease.Encode())
-	r.replyLease(r.Lease, lease)
+	r.putLease(r.Lease, lease)
 }
 
 func (r *request) release() {

@@ -16,7 +16,7 @@ type purge struct {
 	commit  func()
 }
 
-// nobody makes the purge's requests.
+// nobody makes the requests that no client sent.
 var nobody = meta.Call{Request: meta.Request{Flags: meta.Heavy}}
 
 func runPurge(tx *txn.Tx, clock Clock, commit func(), tasks ...func(*purge)) error {
@@ -119,9 +119,7 @@ func (p *purge) deleteBelonging(key layout.Key) (cost int) {
 func (p *purge) stampAbandoned(file *layout.Node) {
 	p.draw()
 	p.stamp(file)
-	if file.Type == meta.TypeFile && file.Size == 0 {
-		file.State = layout.Abandoned
-	}
+	p.abandon(file)
 }
 
 func (p *purge) oldRetries() {
@@ -208,13 +206,7 @@ func (p *purge) advance(key layout.Key, job layout.Job) (steps int) {
 	if job.Position == job.Origin {
 		return 0
 	}
-	w := p.wayInto(job.Position.Directory, meta.MaxSteps)
-	if w == nil && p.hasRules5() {
-		w = p.endOfWayInto(job.Position.Directory)
-	}
-	if w == nil {
-		return meta.MaxSteps
-	}
+	w := p.anyWayInto(job.Position.Directory).near()
 	p.draw()
 	p.broadcast(job.Body, place{w, job.Position.Name}, 0)
 	return len(w)

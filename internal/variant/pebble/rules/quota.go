@@ -92,8 +92,8 @@ func (r *request) setUsage() {
 	account := layout.ParseAccount(value)
 	if subject.Inode != meta.Root {
 		rest := layout.ParseAccount(r.Get(layout.Accounts.Of(meta.Root)))
-		rest.Files = r.balanced(rest.Files, account.Files, int64(r.Files))
-		rest.Bytes = r.balanced(rest.Bytes, account.Bytes, int64(r.Size))
+		rest.Files = balanced(rest.Files, account.Files, int64(r.Files))
+		rest.Bytes = balanced(rest.Bytes, account.Bytes, int64(r.Size))
 		r.Put(layout.Accounts.Of(meta.Root), rest.Encode())
 	}
 	account.Files = int64(r.Files)
@@ -102,11 +102,8 @@ func (r *request) setUsage() {
 }
 
 // balanced returns what a figure of account 1 becomes when SetUsage changes a volume's.
-func (r *request) balanced(figure, before, after int64) int64 {
-	switch {
-	case !r.hasRules5():
-		return figure + before - after
-	case layout.IsLost(before) || layout.IsLost(after):
+func balanced(figure, before, after int64) int64 {
+	if layout.IsLost(before) || layout.IsLost(after) {
 		return figure
 	}
 	return layout.Moved(figure, uint64(before), uint64(after))

@@ -99,9 +99,10 @@ func (r *request) appendExtras(out layout.Writer, i *inode) layout.Writer {
 		out = out.Uint(xattrs)
 	}
 	retention := r.effectiveRetention(i)
-	if retention != (layout.Retention{}) || i.DefaultMode != 0 || i.DefaultPeriod != 0 {
+	shown := r.shownDefault(&i.Node)
+	if retention != (layout.Retention{}) || shown != (defaultRetention{}) {
 		extras |= extraRetention
-		out = out.Byte(byte(retention.Mode)).Int(retention.Until).Byte(byte(i.DefaultMode)).Uint(i.DefaultPeriod)
+		out = out.Byte(byte(retention.Mode)).Int(retention.Until).Byte(byte(shown.mode)).Uint(shown.periodSeconds)
 	}
 	if i.Holds.Count != 0 {
 		extras |= extraHolds
@@ -114,10 +115,10 @@ func (r *request) appendExtras(out layout.Writer, i *inode) layout.Writer {
 	return out
 }
 
-// shownContents returns an inode's digest and locator as the caller may see them (§19.5).
+// shownContents returns an inode's digest and locator as the caller may see them (§6).
 func (r *request) shownContents(i *inode) (digest, locator []byte) {
 	switch {
-	case !r.hasRules5() || r.Caller.Admin || r.owns(i.Access) || i.handle&meta.Read != 0:
+	case r.Caller.Admin || r.owns(i.Access) || i.handle&meta.Read != 0:
 		return i.Digest, i.Locator
 	case r.may(toRead, i.Access) || r.may(toSearch, i.Access):
 		return i.Digest, i.Locator

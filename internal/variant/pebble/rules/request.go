@@ -25,8 +25,8 @@ type Clock struct {
 // ClockOf returns a round's clock.
 func ClockOf(round *variant.Round) Clock { return Clock{round.WallTime, round.LeaseTime, round.Rules} }
 
-// hasRules5 reports whether §19 and §20 apply. What only they can put in a node is heeded without asking.
-func (c Clock) hasRules5() bool { return c.Rules >= meta.Rules5 }
+// hasRules6 is false where §19 applies.
+func (c Clock) hasRules6() bool { return c.Rules >= meta.Rules6 }
 
 // Outcome is the result of one run of a call, beside the effects in its transaction.
 type Outcome struct {
@@ -80,7 +80,8 @@ func newRequest(tx *txn.Tx, clock Clock, call *meta.Call, buffer []byte) *reques
 	r := requests.Get().(*request)
 	r.spare.waysUsed = 0
 	r.spare.inodesUsed = 0
-	*r = request{Tx: tx, Clock: clock, Call: call, reply: append(buffer[:0], byte(meta.OK)), heavy: call.Flags&meta.Heavy != 0, spare: r.spare}
+	heavy := call.Flags&meta.Heavy != 0 || call.Op == meta.OpPin
+	*r = request{Tx: tx, Clock: clock, Call: call, reply: append(buffer[:0], byte(meta.OK)), heavy: heavy, spare: r.spare}
 	return r
 }
 
@@ -171,6 +172,7 @@ var operations = [meta.LastOp + 1]func(*request){
 	meta.OpSetShares:      forOperators((*request).setShares),
 	meta.OpSetLongestTerm: forOperators((*request).setLongestTerm),
 	meta.OpRevoke:         forOperators((*request).revoke),
+	meta.OpPin:            forOperators((*request).protectPath),
 }
 
 // write is "What is common to writes" (§6).

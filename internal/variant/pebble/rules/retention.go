@@ -72,7 +72,7 @@ func retentionFrom(start int64, terms layout.Vault) layout.Retention {
 }
 
 func (r *request) effectiveRetention(i *inode) layout.Retention {
-	if i.IsDraft && r.hasWriter(i) {
+	if i.IsDraft && !r.hasRules6() && r.hasWriter(i) {
 		return layout.Retention{}
 	}
 	if !i.isUnfixedDeposit() || !r.isSettled(i) {
@@ -94,14 +94,18 @@ func (r *request) dueRetention(i *inode) layout.Retention {
 	return retentionFrom(r.Now, terms)
 }
 
+func (r *request) lasts(retention layout.Retention) bool {
+	return retention.Mode != 0 && retention.Until > r.Now
+}
+
 func (r *request) isInForce(retention layout.Retention) bool {
 	overridden := retention.Mode == meta.Governance && r.overrides()
-	return retention.Mode != 0 && retention.Until > r.Now && !overridden
+	return r.lasts(retention) && !overridden
 }
 
 func (r *request) overrides() bool { return r.isOperator() && r.has(meta.Override) }
 
-// isLockedInNode is isLocked for an inode outside vaults, but also true of an open draft that will be locked once it is closed.
+// isLockedInNode is isLocked for an inode outside vaults, but also true of an open draft (§19) that will be locked once it is closed.
 func (r *request) isLockedInNode(i *inode) bool { return i.Holds.Count > 0 || r.isInForce(i.Retention) }
 
 func (r *request) isLocked(i *inode) bool {
@@ -157,34 +161,37 @@ func (r *request) retain() {
 	if subject == nil {
 		return
 	}
-	old := r.dueRetention(subject)
-	longest := r.Settings().LongestTerm
-	_, terms := subject.way.vault()
 	r.refuse(meta.NotPermitted, !r.owns(subject.Access))
-	r.refuse(meta.NotDirectory, r.has(meta.Default) && !subject.IsDirectory())
 	r.refuse(meta.Invalid, subject.IsVault || subject.IsMember && subject.IsDirectory())
-	if r.has(meta.Default) {
-		r.refuse(meta.NotPermitted, !r.isOperator() && r.Period > longest)
-		r.refuse(meta.NotPermitted, r.hasRules5() && !r.isOperator() && defaultRetention{r.RetainMode, r.Period}.isWeakerThan(defaultOf(&subject.Node)))
-	} else {
-		r.refuse(meta.Retained, r.isInForce(old) && (r.RetainMode < old.Mode || r.Until < old.Until))
-		r.refuse(meta.NotPermitted, !r.isOperator() && r.Until > plusSeconds(r.Now, longest+terms.PeriodSeconds))
+	switch {
+	case !r.has(meta.Default):
+		r.setRetention(subject)
+	case r.hasRules6():
+		r.clearDefault(subject)
+	default:
+		r.setDefault(subject)
 	}
+}
+
+func (r *request) setRetention(subject *inode) {
+	old := r.dueRetention(subject)
+	_, terms := subject.way.vault()
+	r.refuse(meta.Retained, r.isInForce(old) && (r.RetainMode < old.Mode || r.Until < old.Until))
+	r.refuse(meta.Invalid, r.hasRules6() && r.RetainMode != 0 && r.Until <= r.Now)
+	r.refuse(meta.NotPermitted, !r.isOperator() && r.Until > plusSeconds(r.Now, r.Settings().LongestTerm+terms.PeriodSeconds))
 	if r.refused() {
 		return
 	}
-	if r.has(meta.Default) {
-		subject.DefaultMode = r.RetainMode
-		subject.DefaultPeriod = r.Period
-	} else {
-		r.fix(subject)
-		subject.Retention = layout.Retention{Mode: r.RetainMode, Until: r.Until}
-		if subject.IsDraft {
-			endDefault(&subject.Node)
-		}
-		r.anchor(subject, subject.way)
+	r.fix(subject)
+	subject.Retention = layout.Retention{Mode: r.RetainMode, Until: r.Until}
+	if subject.IsDraft {
+		endDefault(&subject.Node)
 	}
+	r.anchor(subject, subject.way)
 	r.saveAndReply(subject)
+	if r.RetainMode != 0 {
+		r.replyOtherPaths(subject)
+	}
 }
 
 // changeHolds is Hold and Unhold.
@@ -206,16 +213,24 @@ func (r *request) changeHolds() {
 	if adds {
 		r.fix(subject)
 		subject.HoldNumber = r.number()
-		names = slices.Insert(names, at, r.Name)
-	} else {
-		names = slices.Delete(names, at, at+1)
+		subject.Holds = layout.ListOfNames(slices.Insert(names, at, r.Name))
+		r.beginPins(subject)
+		r.saveAndReply(subject)
+		r.replyOtherPaths(subject)
+		return
 	}
-	subject.Holds = layout.ListOfNames(names)
-	if adds {
-		r.pinPath(subject)
-	} else if len(names) == 0 {
-		r.unpinPath(subject)
+	isLast := len(names) == 1
+	if isLast {
+		r.unpinFirst(subject)
 	}
+	if isLast && subject.FirstPinned != 0 {
+		// The last hold goes only after its pins.
+		r.putNode(subject)
+		r.replyAttr(subject)
+		r.replyMore()
+		return
+	}
+	subject.Holds = layout.ListOfNames(slices.Delete(names, at, at+1))
 	r.saveAndReply(subject)
 }
 
@@ -244,11 +259,4 @@ func (r *request) makeVault() {
 	subject.DefaultPeriod = 0
 	r.pin(subject.way, +1)
 	r.saveAndReply(subject)
-}
-
-// pin adds to the pins of every directory of a way.
-func (r *request) pin(w way, pins int) {
-	for ; len(w) > 0; w = w[:len(w)-1] {
-		r.amend(w, func(directory *layout.Node) { directory.Pins += uint64(pins) })
-	}
 }

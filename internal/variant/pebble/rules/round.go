@@ -28,6 +28,28 @@ func Genesis(tx *txn.Tx, clock Clock) {
 	tx.Put(globalsKey, layout.GlobalValues{Base: meta.Root + 1, LongestTerm: meta.LongestTermSeconds}.Encode())
 }
 
+// GiveSlots converts the watch records of rules 5, if the round follows rules 6 (§3). Commit makes the transaction's effects so far.
+func GiveSlots(tx *txn.Tx, clock Clock, commit func()) {
+	settings := tx.Settings()
+	if !clock.hasRules6() || !settings.LacksSlots() {
+		return
+	}
+	r := newRequest(tx, clock, &nobody, nil)
+	defer r.finish()
+	var slot uint64
+	for key, watcher := range settings.Watches {
+		if watcher.Feed < settings.Leap {
+			r.endFeed(key)
+		} else {
+			slot++
+			watch := layout.ParseWatch(r.Get(key))
+			watch.ContinueIn(slot)
+			r.Put(key, watch.Encode())
+		}
+		commit()
+	}
+}
+
 // Base returns the number of the next write.
 func Base(tx *txn.Tx) uint64 { return layout.ParseGlobals(tx.Get(globalsKey)).Base }
 

@@ -49,7 +49,12 @@ func endSession(session *layout.Session) {
 }
 
 func (r *request) keepAlive() {
-	r.amendSession(r.Session, func(session *layout.Session) { session.Deadline = r.deadlineFor(session.TTL) })
+	r.amendSession(r.Session, func(session *layout.Session) {
+		deadline := r.deadlineFor(session.TTL)
+		if deadline > session.Deadline || !r.hasRules6() {
+			session.Deadline = deadline
+		}
+	})
 }
 
 func (r *request) closeSession() { r.amendSession(r.Session, endSession) }
@@ -113,9 +118,27 @@ func (r *request) close() {
 	if r.refused() {
 		return
 	}
-	r.closeHandle(key, r.stamp)
+	r.closeHandle(key, r.stampClosed)
 	if r.Lease != 0 && r.holdsLease() {
 		r.Delete(layout.Leases.Of(r.Lease))
+	}
+}
+
+func (r *request) stampClosed(file *layout.Node) {
+	r.stamp(file)
+	if r.has(meta.Abandon) {
+		r.abandon(file)
+	}
+}
+
+// abandon keeps a deposit that has no contents from settling (§9).
+func (r *request) abandon(file *layout.Node) {
+	lacksContents := len(file.Digest) == 0
+	if !r.hasRules6() {
+		lacksContents = file.Size == 0
+	}
+	if file.Type == meta.TypeFile && lacksContents {
+		file.State = layout.Abandoned
 	}
 }
 

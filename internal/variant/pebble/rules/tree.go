@@ -21,6 +21,7 @@ func (r *request) makeInode() {
 	r.guardDirectory(at.way)
 	r.refuse(meta.NotPermitted, r.makesDevice() && !r.isSuperuser())
 	r.refuse(meta.NoSpace, opens && (r.isOutOf(live.Handles) || r.LeaseMode != 0 && r.isOutOf(live.Leases)))
+	r.refuse(meta.Retained, r.hasRules6() && at.way.defaultOfLast().mode != 0)
 	if r.refused() {
 		return
 	}
@@ -96,7 +97,7 @@ func (r *request) inherit(node *layout.Node, w way) {
 	} else if !r.maySetgid(node.GID) {
 		node.Mode &^= setgid
 	}
-	if directory.Parts&layout.HasRetention != 0 && (node.IsDirectory() || node.Type == meta.TypeFile) {
+	if !r.hasRules6() && directory.Parts&layout.HasRetention != 0 && (node.IsDirectory() || node.Type == meta.TypeFile) {
 		defaults := layout.ParseNode(directory.Node)
 		node.DefaultMode = defaults.DefaultMode
 		node.DefaultPeriod = defaults.DefaultPeriod
@@ -104,7 +105,15 @@ func (r *request) inherit(node *layout.Node, w way) {
 	if w.isInVault() {
 		node.IsMember = true
 		node.Since = r.LeaseTime
+		if r.hasRules6() && r.makesPlaceholder() {
+			node.State = layout.Abandoned
+		}
 	}
+}
+
+// makesPlaceholder reports whether the request makes a file such as tar puts where a symlink is to be (§8).
+func (r *request) makesPlaceholder() bool {
+	return r.Op == meta.OpCreate && r.Mode == 0 && r.Size == 0 && r.Digest == meta.Digest{}
 }
 
 // locateTarget locates a request's second path. A guess does so even after a refusal, which
@@ -133,17 +142,15 @@ func (r *request) link() {
 	r.refuse(meta.NotPermitted, file.IsMember || to.way.isInVault())
 	r.refuse(meta.CrossVolume, r.accountAt(file.way) != r.charge.Account)
 	r.refuse(meta.TooManyLinks, file.Nlink() >= meta.MaxLinks)
-	r.refuse(meta.Retained, r.isProtectedFromChange(file))
+	r.refuse(meta.Retained, r.isProtectedFromChange(file) || r.hasRules6() && r.lasts(file.Retention))
 	r.refuse(meta.NotPermitted, !r.owns(file.Access))
-	entered := r.defaultEntered(file, to)
-	r.refuse(meta.CrossVolume, file.Type == meta.TypeFile && entered.mode != 0 && defaultOf(&file.Node).isWeakerThan(entered))
+	if r.hasRules6() {
+		r.refuse(meta.Retained, to.way.defaultOfLast().mode != 0)
+	} else {
+		r.linkUnderDefaults(file, to)
+	}
 	if r.refused() {
 		return
-	}
-	if r.hasRules5() && file.DefaultMode != 0 && (!file.IsDraft || entered.mode != 0) {
-		r.startDefault(&file.Node, true)
-		r.anchor(file, file.way)
-		r.anchor(file, to.way)
 	}
 	if file.Prefix != 0 {
 		r.Drop(backlinkKey(&file.Node, file.plain()))
@@ -167,7 +174,7 @@ func (r *request) refuseTaking(i *inode) {
 	r.refuse(meta.AccessDenied, !r.may(toWrite, directory))
 	r.refuse(meta.NotPermitted, directory.Mode&sticky != 0 && !r.owns(directory) && !r.owns(i.Access))
 	r.refuse(meta.NotPermitted, !r.isOperator() && r.isVolume(i))
-	r.refuse(meta.NotPermitted, r.hasRules5() && !r.isOperator() && i.isForward())
+	r.refuse(meta.NotPermitted, !r.isOperator() && i.isForward())
 }
 
 func (i *inode) isForward() bool {
@@ -282,5 +289,5 @@ func (r *request) refuseRename(moves []move, target *inode) {
 	}
 	r.refuse(meta.AccessDenied, crossing(func(m move) bool { return m.IsDirectory() && !r.may(toWrite, m.Access) }))
 	r.refuse(meta.CrossVolume, sourceVault != 0 && crossing(func(m move) bool { return m.IsDirectory() }))
-	r.refuse(meta.CrossVolume, crossing(func(m move) bool { return r.defaultEntered(m.inode, m.to).mode != 0 }))
+	r.refuse(meta.CrossVolume, crossing(func(m move) bool { return m.to.way.defaultOfLast().mode != 0 }))
 }

@@ -6,7 +6,6 @@ import (
 	"ledgerline/internal/core/record"
 	"ledgerline/internal/variant/pebble/layout"
 	"ledgerline/internal/variant/pebble/live"
-	"ledgerline/meta"
 )
 
 // Round is the serial stage at work on one round. It holds the lock of the live tables, and no other reader sees its changes until End.
@@ -14,7 +13,6 @@ type Round struct {
 	round
 	history  *History
 	pin      Pin
-	rules    meta.Rules
 	wallTime int64
 	// sorted is how many of its changes a scan can already find.
 	sorted int
@@ -25,10 +23,10 @@ type Round struct {
 }
 
 // Begin opens the next round. Its transactions read the store under the given pin, which is the one that their guesses had.
-func (h *History) Begin(number uint64, rules meta.Rules, wallTime int64, writes int, pin Pin) *Round {
+func (h *History) Begin(number uint64, wallTime int64, writes int, pin Pin) *Round {
 	const usualChangesInWrite = 4
 	h.live.Lock()
-	r := &Round{history: h, pin: pin, rules: rules, wallTime: wallTime}
+	r := &Round{history: h, pin: pin, wallTime: wallTime}
 	r.Snapshot = Snapshot{Tick: h.Latest().Tick + 1, Round: number}
 	r.changes = make([]*change, 0, usualChangesInWrite*writes)
 	return r
@@ -60,6 +58,9 @@ func (r *Round) Commit(tx *Tx, number uint64) {
 	}
 	if tx.charge != (Charge{}) {
 		r.applyCharge(tx.charge)
+	}
+	if tx.prolonged.session != 0 {
+		r.applyProlonging(tx.prolonged)
 	}
 	if len(tx.posts) > 0 {
 		r.applyPosts(tx)

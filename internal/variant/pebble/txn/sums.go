@@ -60,22 +60,14 @@ func (r *Round) exceedsLimit(c Charge) bool {
 		return false
 	}
 	account := layout.ParseAccount(r.history.live.Get(layout.Accounts.Of(c.Account)))
-	return c.Files > 0 && r.exceeds(account.Files, uint64(c.Files), account.FileLimit) ||
-		c.Gained > c.Lost && r.exceeds(account.Bytes, c.Gained-c.Lost, account.ByteLimit)
+	return c.Files > 0 && exceeds(account.Files, uint64(c.Files), account.FileLimit) ||
+		c.Gained > c.Lost && exceeds(account.Bytes, c.Gained-c.Lost, account.ByteLimit)
 }
 
-// exceeds reports whether figure + rise, without wrapping, is above a limit other than 0. Under rules 5 a lost figure is above them all.
-func (r *Round) exceeds(figure int64, rise, limit uint64) bool {
+// exceeds reports whether figure + rise is above a limit other than 0. A lost figure is above them all.
+func exceeds(figure int64, rise, limit uint64) bool {
 	sum, carry := bits.Add64(uint64(figure), rise, 0)
-	switch {
-	case limit == 0:
-		return false
-	case r.rules >= meta.Rules5 && layout.IsLost(figure):
-		return true
-	case figure < 0:
-		return carry != 0 && sum > limit
-	}
-	return carry != 0 || sum > limit
+	return limit != 0 && (layout.IsLost(figure) || carry != 0 || sum > limit)
 }
 
 func (r *Round) applyCharge(charge Charge) {
@@ -85,14 +77,25 @@ func (r *Round) applyCharge(charge Charge) {
 		return
 	}
 	account := layout.ParseAccount(value)
-	if r.rules >= meta.Rules5 {
-		account.Files = layout.Moved(account.Files, uint64(max(charge.Files, 0)), uint64(max(-charge.Files, 0)))
-		account.Bytes = layout.Moved(account.Bytes, charge.Gained, charge.Lost)
-	} else {
-		account.Files += charge.Files
-		account.Bytes += int64(charge.Gained - charge.Lost)
-	}
+	account.Files = layout.Moved(account.Files, uint64(max(charge.Files, 0)), uint64(max(-charge.Files, 0)))
+	account.Bytes = layout.Moved(account.Bytes, charge.Gained, charge.Lost)
 	r.put(key, nil, account.Encode())
+}
+
+// prolonging is the least deadline that a session is to have.
+type prolonging struct{ session, deadline uint64 }
+
+// Prolong raises a live session's deadline to at least the given one when the transaction commits.
+// It reads nothing, so the leases of one session do not conflict.
+func (tx *Tx) Prolong(session, deadline uint64) { tx.prolonged = prolonging{session, deadline} }
+
+func (r *Round) applyProlonging(p prolonging) {
+	key := layout.Sessions.Of(p.session)
+	session := layout.ParseSession(r.history.live.Get(key))
+	if session.Deadline < p.deadline {
+		session.Deadline = p.deadline
+		r.put(key, nil, session.Encode())
+	}
 }
 
 // post is an event that has yet to be given its sequence.
@@ -128,6 +131,7 @@ func (r *Round) applyPosts(tx *Tx) {
 			continue
 		}
 		watch := layout.ParseWatch(r.history.live.Get(p.watch))
+		watch.Jump(r.history.live.Settings().Leap)
 		for i, other := range tx.posts {
 			if other.watch == p.watch {
 				changes[i].effect = r.history.newEffect(layout.Events.Pair(watch.Number, watch.Next), nil, events[other.start:other.end:other.end])

@@ -37,11 +37,12 @@ type Tx struct {
 	// unchecked says that it depends on something that it did not record, so it can only warm the memo.
 	unchecked bool
 
-	writes  []effect
-	touches []touch
-	charge  Charge
-	posts   []post
-	events  []byte
+	writes    []effect
+	touches   []touch
+	charge    Charge
+	prolonged prolonging
+	posts     []post
+	events    []byte
 	// sealed has a change for each write and then each touch, from Seal on.
 	sealed []change
 
@@ -137,6 +138,7 @@ func (tx *Tx) Discard() {
 	tx.touches = emptied(tx.touches)
 	tx.posts = emptied(tx.posts)
 	tx.charge = Charge{}
+	tx.prolonged = prolonging{}
 	tx.sealed = nil
 	tx.events = tx.events[:0]
 }
