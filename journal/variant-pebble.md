@@ -117,6 +117,18 @@ Drawn workloads 1, 4, 101 and 103 to 106 ran at 10 million files. All held 120,0
 - **That only changing or removing a directory could spoil a trail.** Making one does too, for a view that is older than the trail. The random suite found it at once.
 - **That a faster store would be most of the gain.** At 10 million files, all cached, it took an operation only to about 37 µs. The rest is spread thin over waits for memory.
 
+## Rules 6, and deleted files
+
+None of these choices was timed against its alternative.
+
+- **A lease prolongs its session.** Had a grant read and put the session's record, each guess would spoil every other of that session, in its round and in those planned ahead.
+  So the deadline is raised at commit (`Tx.Prolong`), as an account's figures are, and a guess reads nothing new.
+- **Whether there is any job** is a derived record, since `Changes` may be answered from an old view. Its guess therefore waits for the end of a round. A rename only assumes that there is none.
+- **The lowest free slot** is found by a pass over the watchers, of which there are at most 4,096. A set of slots would have to bear duplicates during a resync.
+- **A slip:** the first version still unlocked an open draft under rules 6. The cases and the random suite both caught it.
+- **Deleted files.** Each `Apply` lists the folder of one of the four trees. At 200 GB that is about 3,200 names, where a look at each table would be as many system calls.
+  The folder's mtime would be cheaper still, but the tree's own merges change it too.
+
 ## What still misses
 
 - The purge and the exchange passed in the last run at 100 million files, but took 0.6 to 2.5 ms, and 65 to 120 µs, in six before it. At 1 million they take 0.5 ms and 29 µs. The gate counts the whole process, and flushes

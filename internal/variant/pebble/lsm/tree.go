@@ -250,7 +250,7 @@ var errClosing = errors.New("the tree is being closed")
 
 func (t *Tree) fail(err error) {
 	if t.failure == nil {
-		t.failure = err
+		t.failure = MissingIsDamage(err)
 	}
 }
 

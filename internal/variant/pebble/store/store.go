@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 
@@ -35,6 +37,10 @@ type Store struct {
 	files     fileCache
 	fileBytes int64
 
+	dir string
+	// checked is the engine whose files were last looked for.
+	checked int
+
 	// writing orders Apply and Load with the lending of the live tables.
 	writing sync.Mutex
 	live    *live.Tables
@@ -51,7 +57,7 @@ func Open(options variant.Options) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Store{live: live.New(), directories: newDirectoryCache(options.MemoryBytes / directoryShare), fileBytes: options.MemoryBytes / fileShare}
+	s := &Store{dir: options.Dir, live: live.New(), directories: newDirectoryCache(options.MemoryBytes / directoryShare), fileBytes: options.MemoryBytes / fileShare}
 	disk := lsm.NewDisk(options, options.MemoryBytes/filterShare)
 	for _, kind := range kinds {
 		tree, err := lsm.Open(disk, kind.options(options.MemoryBytes))
@@ -95,6 +101,10 @@ func (s *Store) Marks() (oldest, newest uint64) {
 
 // Apply implements variant.Store.
 func (s *Store) Apply(checkpoint uint64, changes record.Batch) error {
+	err := s.checkFiles()
+	if err != nil {
+		return err
+	}
 	return s.write(changes, func(e *engine, parts []record.Batch) error {
 		if e.IsPast(checkpoint) {
 			return nil
@@ -102,6 +112,13 @@ func (s *Store) Apply(checkpoint uint64, changes record.Batch) error {
 		defer s.rememberAll(e, parts)
 		return e.Apply(checkpoint, parts)
 	})
+}
+
+// checkFiles looks for deleted files in one tree a call. There are four, which is as many calls as variant.Store allows.
+func (s *Store) checkFiles() error {
+	s.checked = (s.checked + 1) % len(s.engines)
+	_, err := os.Stat(filepath.Join(s.dir, formatFile))
+	return errors.Join(lsm.MissingIsDamage(err), s.engines[s.checked].CheckFiles())
 }
 
 // Load implements variant.Store.

@@ -48,9 +48,10 @@ func fileKey(file int) layout.Key {
 }
 
 func fileNode(file int) []byte {
+	random := rand.New(rand.NewPCG(uint64(file), 1))
 	var digest []byte
 	for range 4 {
-		digest = binary.BigEndian.AppendUint64(digest, rand.Uint64())
+		digest = binary.BigEndian.AppendUint64(digest, random.Uint64())
 	}
 	now := time.Now().UnixNano()
 	node := layout.Node{Type: meta.TypeFile, Inode: uint64(file), Version: uint64(file), Ctime: now, Mtime: now, Atime: now, Digest: digest}
@@ -222,10 +223,11 @@ func BenchmarkStandby(b *testing.B) {
 	must(b, s.Scan(nil, nil, func(_, _ []byte) bool { return true }))
 	b.ReportMetric(float64(files)/time.Since(began).Seconds(), "scanned/s")
 
+	random := rand.New(rand.NewPCG(1, 1))
 	var total, slowest time.Duration
 	for checkpoint := range checkpoints {
 		stride := files / writesInCheckpoint
-		changes := entries(rand.IntN(stride), files, stride)
+		changes := entries(random.IntN(stride), files, stride)
 		began = time.Now()
 		must(b, s.Apply(uint64(2+checkpoint), changes))
 		total += time.Since(began)
