@@ -29,6 +29,7 @@ To answer that order with success would have been false, since the new key had b
 by the custody rule, and sets it aside only after 10 s without leave (`TestAnOvergrownStoreIsSetAsideOnlyIfItMayNotBeDeleted`). The rebuild shows as waiting meanwhile. The unchanged reproduction then passed.
 
 By reading: a survey takes only depth and count for damage, so neither compaction nor a failing disk is; a nest under the name `life` is removed in linear time; and no executor can make a folder that its user cannot list.
-The warden's reading of a condemned store's checkpoints is bounded at 8 GiB, but heeds no stop.
+The warden's reading of a condemned store's checkpoints is bounded at 8 GiB, but heeded no stop. The warden now leaves the reading on a stop, and closes the folder under it.
+A check of the stop between records would not have helped on a hung disk. An unfinished reading finds no certificate, which would have let the store be set aside or deleted, so it counts as ahead (`TestAStopEndsTheReadingOfACondemnedStoreAndLeavesItInPlace`).
 
 A third reader read the deletion in place. It comes after the same check that the store is not ahead, and needs the same leave for the same incarnation, as that of a store which was set aside. A kept store gets no leave, and is set aside after the 10 s.

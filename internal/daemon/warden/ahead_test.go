@@ -64,22 +64,62 @@ func TestOnlyAMonitorsSignatureKeepsAStoreThatIsAhead(t *testing.T) {
 			check(errors.Join(os.Mkdir(filepath.Dir(huge), 0o700), os.WriteFile(huge, nil, 0o600), os.Truncate(huge, 1<<40)))
 		}, false},
 	} {
-		g := &cellGroup{began: time.Now()}
-		g.reports.Store(new(custody.Reports))
-		g.config.Store(&config{custody: custodyOf(spreadCell, own.Trust())})
-		for _, monitor := range spreadCell.Describe().Monitors {
-			g.hear(monitor, &wire.Custody{Sentences: []*wire.Sentence{{Id: "a2", Condemned: 1}}, Reach: new(wire.Reach)})
-		}
-		sv := &supervisor{group: g, node: cluster.Node{ID: "a2"}, folder: folder(filepath.Join(t.TempDir(), "a2")), log: slog.New(slog.DiscardHandler)}
-		check(sv.folder.prepare(t.Context(), 1))
+		sv := condemnedByAnEmptyLog(t, custodyOf(spreadCell, own.Trust()))
 		c.prepare(string(sv.folder))
 
-		ended, cancel := context.WithCancel(t.Context())
-		cancel()
-		_ = sv.vacate(ended, 1)
+		ctx, stop := context.WithCancel(t.Context())
+		go func() {
+			for ctx.Err() == nil && sv.read().waiting == "" {
+				time.Sleep(time.Millisecond)
+			}
+			stop()
+		}()
+		_ = sv.vacate(ctx, 1)
+		stop()
 		if kept := sv.folder.oldStore().path == ""; kept != c.kept {
 			t.Errorf("with %s, the store stays in place: %v", name, kept)
 		}
+	}
+}
+
+func condemnedByAnEmptyLog(t *testing.T, cell *custody.Cell) *supervisor {
+	g := &cellGroup{began: time.Now()}
+	g.reports.Store(new(custody.Reports))
+	g.config.Store(&config{custody: cell})
+	for _, monitor := range cell.Monitors {
+		g.hear(monitor, &wire.Custody{Sentences: []*wire.Sentence{{Id: "a2", Condemned: 1}}, Reach: new(wire.Reach)})
+	}
+	sv := &supervisor{group: g, node: cluster.Node{ID: "a2"}, folder: folder(filepath.Join(t.TempDir(), "a2")), log: slog.New(slog.DiscardHandler)}
+	(&machine{t: t}).check(sv.folder.prepare(t.Context(), 1))
+	return sv
+}
+
+func TestAStopEndsTheReadingOfACondemnedStoreAndLeavesItInPlace(t *testing.T) {
+	check := (&machine{t: t}).check
+	authority, err := pki.NewAuthority()
+	check(err)
+	signer, err := authority.IssueNode(spreadCell.Nodes[0].Identity(spreadCell.Name))
+	check(err)
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	reading, endReading := context.WithTimeout(t.Context(), 20*time.Second)
+	defer endReading()
+	cell := custodyOf(spreadCell, authority.Trust())
+	// The reading calls this, and so hangs from the moment of the stop.
+	cell.Formerly = func([]byte) (*node.Peer, error) {
+		stop()
+		<-reading.Done()
+		return nil, reading.Err()
+	}
+	sv := condemnedByAnEmptyLog(t, cell)
+	claimCheckpoint(check, string(sv.folder), signer)
+
+	err = sv.vacate(ctx, 1)
+	if !errors.Is(err, context.Canceled) || reading.Err() != nil {
+		t.Errorf("the warden waited for the reading, and then gave %v", err)
+	}
+	if sv.folder.oldStore().path != "" {
+		t.Error("a store that was not read to its end was set aside")
 	}
 }
 

@@ -99,7 +99,7 @@ func (sv *supervisor) vacate(ctx context.Context, incarnation uint64) error {
 	// Such a store cannot be measured, so there may be no room for another beside it.
 	overgrown := errors.Is(disk.Dir(sv.folder).Walk(ctx, func(*disk.Entry) error { return nil }), disk.ErrOvergrown)
 	for tries := 0; ; tries++ {
-		err := sv.setAsideUnlessAhead(&store, incarnation, overgrown && tries < overgrownTries)
+		err := sv.setAsideUnlessAhead(ctx, &store, incarnation, overgrown && tries < overgrownTries)
 		if err == nil {
 			return nil
 		}
@@ -131,8 +131,8 @@ var errAhead = errors.New(custody.Ahead)
 
 // setAsideUnlessAhead leaves a store that is ahead in place, and so its executor down.
 // Empty successors would let a cell serve that has forgotten everything.
-func (sv *supervisor) setAsideUnlessAhead(store *examined, incarnation uint64, overgrown bool) error {
-	if sv.isAhead(store, string(sv.folder), incarnation) {
+func (sv *supervisor) setAsideUnlessAhead(ctx context.Context, store *examined, incarnation uint64, overgrown bool) error {
+	if sv.isAhead(ctx, store, string(sv.folder), incarnation) {
 		return errAhead
 	}
 	if overgrown {
@@ -150,23 +150,35 @@ type examined struct {
 
 // isAhead reports whether the store in a folder holds a checkpoint that the monitors' history lacks.
 // An incarnation that has ended gains none, but an operator may take its data away.
-func (sv *supervisor) isAhead(store *examined, dir string, incarnation uint64) bool {
+// One whose reading is cut short by a stop counts as ahead, so that it stays where it is.
+func (sv *supervisor) isAhead(ctx context.Context, store *examined, dir string, incarnation uint64) bool {
 	g := sv.group
 	config := g.config.Load()
 	if store.incarnation != incarnation || time.Since(store.at) > examineEvery {
-		newest := newestProvenIn(dir, config.custody.Formerly)
+		newest, err := newestProvenIn(ctx, dir, config.custody.Formerly)
+		if err != nil {
+			return true
+		}
 		*store = examined{incarnation, newest, time.Now()}
 	}
 	return g.reports.Load().Lack(config.custody, sv.node.ID, store.newest)
 }
 
-func newestProvenIn(dir string, identify func([]byte) (*node.Peer, error)) *wire.Certificate {
+// newestProvenIn fails only if ctx ends first. The reading then ends with the file that it has open, since its root is closed.
+func newestProvenIn(ctx context.Context, dir string, identify func([]byte) (*node.Peer, error)) (*wire.Certificate, error) {
 	root, err := os.OpenRoot(dir)
 	if err != nil {
-		return nil
+		return nil, nil
 	}
 	defer root.Close()
-	return executor.NewestProven(disk.ReadOnly(root), identify)
+	found := make(chan *wire.Certificate, 1)
+	go func() { found <- executor.NewestProven(disk.ReadOnly(root), identify) }()
+	select {
+	case newest := <-found:
+		return newest, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
 }
 
 func (sv *supervisor) setAside(incarnation uint64) error {
@@ -207,7 +219,7 @@ func (sv *supervisor) deleteOldStore(ctx context.Context) error {
 	sv.moving.Lock()
 	defer sv.moving.Unlock()
 	old := sv.noteOldStore()
-	if old.path == "" || !sv.mayDelete(old.incarnation) || sv.isAhead(&sv.aside, old.path, old.incarnation) {
+	if old.path == "" || !sv.mayDelete(old.incarnation) || sv.isAhead(ctx, &sv.aside, old.path, old.incarnation) {
 		return nil
 	}
 	sv.log.Info("deleting the store that was set aside", "incarnation", old.incarnation)
