@@ -15,7 +15,7 @@ import (
 // compareMonitors pings the other nodes, and gives up the lead if another monitor would do better.
 // It goes by Raft's own state: one whose disk hangs can win an election, and never apply an entry.
 func (m *Monitor) compareMonitors() {
-	for _, id := range m.fitness.Tick(m.replica.diskWait(), m.state.Seats[:wire.SeatCount]) {
+	for _, id := range m.fitness.Tick(m.replica.diskWait(), m.state.Seats) {
 		m.env.Send(id, &wire.Message{Body: &wire.Message_Ping{Ping: m.fitness.Ping(id)}})
 	}
 	if !m.replica.leads() || m.replica.handingOver() {

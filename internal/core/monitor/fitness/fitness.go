@@ -91,7 +91,7 @@ func (t *Table) of(id string) *monitor {
 	return &t.monitors[i]
 }
 
-// Tick takes this monitor's wait for its disk and the three seats, and returns the nodes to ping.
+// Tick takes this monitor's wait for its disk and the places of holders and challengers, and returns the nodes to ping.
 func (t *Table) Tick(diskWait node.Ticks, seats []*wire.Seat) (due []string) {
 	t.ticks++
 	if t.ticks%reviewTicks != 0 {
@@ -175,9 +175,17 @@ func (t *Table) defectsOf(report *wire.Fitness, seats []*wire.Seat) (defects Def
 		return 0
 	}
 	holders := 0
-	for _, seat := range seats {
+	for _, seat := range seats[:wire.SeatCount] {
 		if slices.Contains(report.Reaches, seat.Executor) {
 			holders++
+		}
+	}
+	// With two holders in reach it needs no standby. It would still find late the holders and challengers that it misses.
+	needed := t.cell.Executors
+	if holders >= 2 {
+		needed = nil
+		for _, seat := range seats {
+			needed = append(needed, node.Member{ID: seat.Executor, Variant: seat.Variant})
 		}
 	}
 	fasterDisks := 0
@@ -192,7 +200,7 @@ func (t *Table) defectsOf(report *wire.Fitness, seats []*wire.Seat) (defects Def
 			defects |= NoGateways
 		}
 		// One variant is not enough, since a liar chooses whom it answers.
-		if holders < 2 && t.variantsOnlyIn(other.report, report) >= 2 {
+		if variantsOnlyIn(other.report, report, needed) >= 2 {
 			defects |= NoExecutors
 		}
 	}
@@ -212,9 +220,9 @@ func (t *Table) gatewaysIn(report *wire.Fitness) (n int) {
 }
 
 // variantsOnlyIn counts the variants of the executors that one monitor reaches and another does not.
-func (t *Table) variantsOnlyIn(report, other *wire.Fitness) int {
+func variantsOnlyIn(report, other *wire.Fitness, among []node.Member) int {
 	variants := map[string]bool{}
-	for _, executor := range t.cell.Executors {
+	for _, executor := range among {
 		if slices.Contains(report.Reaches, executor.ID) && !slices.Contains(other.Reaches, executor.ID) {
 			variants[executor.Variant] = true
 		}
